@@ -1,0 +1,100 @@
+// Package link frames messages on a connection from package transport. A frame
+// is a four-byte little-endian length, a kind byte, and that many bytes of body.
+package link
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	headerSize = 5
+	// readBuffer is small because a relay holds thousands of idle links. Larger
+	// bodies are read straight into their own slice.
+	readBuffer = 4096
+)
+
+// ErrTooLarge means that a frame is over the link's limit. Sending one leaves
+// the link usable; receiving one does not.
+var ErrTooLarge = errors.New("message is too large")
+
+var frames = sync.Pool{New: func() any { return new([]byte) }}
+
+// Conn is one framed connection. Any goroutine may send; one may receive.
+type Conn struct {
+	conn net.Conn
+	in   *bufio.Reader
+	max  int
+}
+
+// New frames conn, with bodies of at most maxFrame bytes either way.
+func New(conn net.Conn, maxFrame int) *Conn {
+	return &Conn{conn: conn, in: bufio.NewReaderSize(conn, readBuffer), max: maxFrame}
+}
+
+// Send writes one frame whose body is the parts joined. It does not keep them.
+func (c *Conn) Send(kind byte, parts ...[]byte) error {
+	return c.SendFunc(kind, func(b []byte) ([]byte, error) {
+		for _, p := range parts {
+			b = append(b, p...)
+		}
+		return b, nil
+	})
+}
+
+// SendProto writes one frame whose body is m.
+func (c *Conn) SendProto(kind byte, m proto.Message) error {
+	return c.SendFunc(kind, func(b []byte) ([]byte, error) {
+		return proto.MarshalOptions{}.MarshalAppend(b, m)
+	})
+}
+
+// SendFunc writes one frame whose body is what appendBody appends.
+func (c *Conn) SendFunc(kind byte, appendBody func([]byte) ([]byte, error)) error {
+	buf := frames.Get().(*[]byte)
+	defer frames.Put(buf)
+	b, err := appendBody(append((*buf)[:0], 0, 0, 0, 0, kind))
+	if err != nil {
+		return err
+	}
+	size := len(b) - headerSize
+	if size > c.max {
+		return c.tooLarge(uint64(size))
+	}
+	*buf = b
+	binary.LittleEndian.PutUint32(b, uint32(size))
+	_, err = c.conn.Write(b)
+	return err
+}
+
+// Receive waits for the next frame. The body is the caller's to keep.
+func (c *Conn) Receive() (kind byte, body []byte, err error) {
+	header, err := c.in.Peek(headerSize)
+	if err != nil {
+		return 0, nil, err
+	}
+	size, kind := uint64(binary.LittleEndian.Uint32(header)), header[4]
+	if size > uint64(c.max) {
+		return 0, nil, c.tooLarge(size)
+	}
+	_, _ = c.in.Discard(headerSize) // Peek has shown that it is there.
+	body = make([]byte, size)
+	if _, err := io.ReadFull(c.in, body); err != nil {
+		return 0, nil, err
+	}
+	return kind, body, nil
+}
+
+func (c *Conn) tooLarge(size uint64) error {
+	return fmt.Errorf("%w: %d bytes, and the limit is %d", ErrTooLarge, size, c.max)
+}
+
+// Close closes the connection, which ends a Receive in progress.
+func (c *Conn) Close() error { return c.conn.Close() }
