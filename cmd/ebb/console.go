@@ -1,0 +1,79 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"strings"
+	"text/tabwriter"
+
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+)
+
+// console is where a command writes. Results go to Out; progress, logs and errors go to Err.
+type console struct {
+	Out, Err io.Writer
+	JSON     bool
+}
+
+// print writes a command's result: value under --json, and otherwise whatever text writes,
+// with its tab-separated cells aligned.
+func (c *console) print(value any, text func(w io.Writer)) error {
+	if !c.JSON {
+		table := tabwriter.NewWriter(c.Out, 0, 0, 2, ' ', 0)
+		text(table)
+		return table.Flush()
+	}
+	if message, ok := value.(proto.Message); ok {
+		encoded, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(message)
+		if err != nil {
+			return err
+		}
+		value = json.RawMessage(encoded)
+	}
+	encoder := json.NewEncoder(c.Out)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}
+
+// progress tells a waiting person what a long command is doing. It is silent under --json.
+func (c *console) progress(format string, args ...any) {
+	if !c.JSON {
+		fmt.Fprintf(c.Err, format+"\n", args...)
+	}
+}
+
+func (c *console) logger() *slog.Logger {
+	if c.JSON {
+		return slog.New(slog.NewJSONHandler(c.Err, nil))
+	}
+	return slog.New(slog.NewTextHandler(c.Err, nil))
+}
+
+// fail reports err and returns the exit status that goes with it.
+func (c *console) fail(err error) int {
+	switch message := withoutRPCFraming(err); {
+	case message == "":
+	case c.JSON:
+		_ = json.NewEncoder(c.Err).Encode(map[string]string{"error": message}) // nowhere left to report to
+	default:
+		fmt.Fprintln(c.Err, "ebb:", message)
+	}
+	return exitCode(err)
+}
+
+// withoutRPCFraming is err's text less gRPC's "rpc error: code = ... desc =".
+func withoutRPCFraming(err error) string {
+	var rpc interface {
+		error
+		GRPCStatus() *status.Status
+	}
+	if !errors.As(err, &rpc) {
+		return err.Error()
+	}
+	return strings.Replace(err.Error(), rpc.Error(), rpc.GRPCStatus().Message(), 1)
+}

@@ -1,0 +1,19 @@
+package main
+
+import "github.com/lanternfeed/ebb/transport"
+
+// securityFlags say how a command proves who it is. Embed them with `embed:""`.
+type securityFlags struct {
+	Certs    string `env:"EBB_CERTS" placeholder:"DIR" help:"Folder with ca.crt, tls.crt and tls.key. Turns on mutual TLS."`
+	Insecure bool   `env:"EBB_INSECURE" help:"Allow plain text off loopback. Whoever can connect then has every role."`
+}
+
+func (f securityFlags) transport() transport.Config {
+	return transport.Config{CertDir: f.Certs, Insecure: f.Insecure}
+}
+
+// clusterFlags say how a command reaches a running cluster. Embed them with `embed:""`.
+type clusterFlags struct {
+	Servers []string `name:"server" env:"EBB_SERVERS" default:"127.0.0.1:7400" placeholder:"ADDR" help:"Servers to try, separated by commas (default ${default})."`
+	securityFlags
+}

@@ -1,0 +1,61 @@
+// Command ebb runs Ebb's servers and sidecar, operates a cluster, and hosts the lab.
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// commands is the whole command line. A command is a struct whose Run method may ask for a
+// context.Context, which ends at SIGINT or SIGTERM, and for the *console.
+type commands struct {
+	JSON bool `help:"Print results, errors and logs as JSON."`
+
+	Version versionCmd `cmd:"" help:"Print the version."`
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// Once the first signal has asked for an orderly end, a second one kills the process.
+	context.AfterFunc(ctx, stop)
+	os.Exit(run(ctx, os.Args[1:], os.Stdout, os.Stderr))
+}
+
+// run carries out one command line and returns its exit status.
+func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
+	var (
+		cli    commands
+		helped bool
+	)
+	parser := kong.Must(&cli,
+		kong.Name("ebb"),
+		kong.Description("Spend spare, reclaimable compute on optional work, and give it back at once."),
+		kong.Writers(stdout, stderr),
+		kong.Exit(func(int) { helped = true }),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.BindFor(ctx),
+	)
+	if len(args) == 0 {
+		args = []string{"--help"}
+	}
+	parsed, err := parser.Parse(args)
+	if helped {
+		return 0
+	}
+	out := &console{Out: stdout, Err: stderr, JSON: cli.JSON}
+	if err != nil {
+		return out.fail(badInput(fmt.Errorf("%w (see --help)", err)))
+	}
+	slog.SetDefault(out.logger())
+	if err := parsed.Run(out); err != nil {
+		return out.fail(err)
+	}
+	return 0
+}
