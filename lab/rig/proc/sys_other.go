@@ -1,0 +1,28 @@
+//go:build !linux
+
+package proc
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+)
+
+var errNeedsLinux = errors.New("real processes need Linux, to pin them to cores; `ebb lab sim` runs anywhere")
+
+// Cores fails, and so nothing else here is reached.
+func Cores() ([]int, error) { return nil, errNeedsLinux }
+
+// PinSelf fails.
+func PinSelf([]int) error { return errNeedsLinux }
+
+// Freeze has no child to stop.
+func (*Process) Freeze() {}
+
+// Thaw has no child to wake.
+func (*Process) Thaw() {}
+
+func command([]string) *exec.Cmd     { return new(exec.Cmd) }
+func startOn(*exec.Cmd, []int) error { return errNeedsLinux }
+func newSpool() (*Spool, error)      { return nil, errNeedsLinux }
+func release(*os.File, int64, int64) {}
