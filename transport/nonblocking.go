@@ -95,6 +95,13 @@ func (c *nonblocking) flush() {
 	}
 }
 
+// SetWriteDeadline does nothing, since Write never waits. TLS sets one as it closes, which would
+// otherwise cut the backlog off.
+func (c *nonblocking) SetWriteDeadline(time.Time) error { return nil }
+
+// SetDeadline applies to reads only.
+func (c *nonblocking) SetDeadline(t time.Time) error { return c.SetReadDeadline(t) }
+
 // Close ends reads at once. A backlog gets a moment more to leave.
 func (c *nonblocking) Close() error {
 	c.mu.Lock()
@@ -104,5 +111,5 @@ func (c *nonblocking) Close() error {
 		return c.Conn.Close()
 	}
 	now := time.Now()
-	return errors.Join(c.SetReadDeadline(now), c.SetWriteDeadline(now.Add(closeLinger)))
+	return errors.Join(c.SetReadDeadline(now), c.Conn.SetWriteDeadline(now.Add(closeLinger)))
 }

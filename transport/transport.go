@@ -1,51 +1,157 @@
 // Package transport opens the connections that Ebb's processes talk over.
+//
+// The zero Config is plain TCP that neither listens nor dials off loopback. With certificates every
+// connection is mutual TLS, and a peer is known by the roles in its certificate, not by its host name.
 package transport
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
 	"net"
+	"net/netip"
+	"os"
+	"strconv"
+	"syscall"
 	"time"
-
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/credentials/insecure"
 )
+
+// handshakeTimeout bounds how long a peer that has proved nothing can hold a connection.
+const handshakeTimeout = 5 * time.Second
+
+// ErrOffLoopback is returned for plain TCP to or on an address that is not loopback.
+var ErrOffLoopback = errors.New("not a loopback address: give certificates (--certs, EBB_CERTS) or allow plain text (--insecure, EBB_INSECURE=true)")
 
 // Config says how to connect. The zero value is plain TCP on loopback.
 type Config struct {
-	// CertDir holds the certificates for mutual TLS.
+	// CertDir turns on mutual TLS. It holds CAFile, CertFile and KeyFile, which may be replaced at
+	// any time: connections made a second later use the new ones.
 	CertDir string
-	// Insecure allows plain TCP off loopback.
+	// Insecure allows plain TCP off loopback. It has no effect beside CertDir.
 	Insecure bool
 	// Wrap, if set, wraps each dialed connection beneath TLS. Its Write must not block.
 	Wrap func(c net.Conn, addr string) net.Conn
 }
 
-// Role is what a certificate allows its holder to do.
-type Role string
+// FromEnv reads EBB_CERTS and EBB_INSECURE. Anything but a true value leaves Insecure off.
+func FromEnv() Config {
+	insecure, _ := strconv.ParseBool(os.Getenv("EBB_INSECURE"))
+	return Config{CertDir: os.Getenv("EBB_CERTS"), Insecure: insecure}
+}
 
-// The roles.
-const (
-	Client   Role = "client"
-	Gate     Role = "gate"
-	Recorder Role = "recorder"
-	Viewer   Role = "viewer"
-	Operator Role = "operator"
-	Server   Role = "server"
-)
+// Validate reports certificates that cannot be used, without touching the network.
+func (c Config) Validate() error {
+	_, err := c.tlsConfig(nil)
+	return err
+}
 
-// Dial connects to a peer that has one of the wanted roles. Write on the
-// connection never blocks; see ErrBacklog.
-func (c Config) Dial(ctx context.Context, addr string, _ ...Role) (net.Conn, error) {
-	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+// Dial connects to a peer that has one of the wanted roles, or any role if none is given. Write on
+// the connection never blocks; see ErrBacklog.
+func (c Config) Dial(ctx context.Context, addr string, want ...Role) (net.Conn, error) {
+	secure, err := c.tlsConfig(want)
 	if err != nil {
 		return nil, err
 	}
-	conn, err := newNonblocking(tcp.(*net.TCPConn))
+	tcp, err := c.dialTCP(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
-	return c.wrap(conn, addr), nil
+	conn, err := newNonblocking(tcp)
+	if err != nil {
+		return nil, err
+	}
+	conn = c.wrap(conn, addr)
+	if secure == nil {
+		return conn, nil
+	}
+	client := tls.Client(conn, secure)
+	if err := handshake(ctx, client); err != nil {
+		return nil, fmt.Errorf("TLS with %s: %w", addr, err)
+	}
+	return client, nil
+}
+
+// Listen accepts connections whose Write never blocks once Check has passed or a Read has returned.
+// An empty addr is a free port on loopback.
+func (c Config) Listen(addr string) (net.Listener, error) {
+	secure, err := c.tlsConfig(nil)
+	if err != nil {
+		return nil, err
+	}
+	tcp, err := c.listenTCP(addr)
+	if err != nil {
+		return nil, err
+	}
+	return listener{tcp, secure}, nil
+}
+
+type listener struct {
+	*net.TCPListener
+	secure *tls.Config // nil for plain TCP
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	tcp, err := l.AcceptTCP()
+	if err != nil {
+		return nil, err
+	}
+	conn, err := newNonblocking(tcp)
+	if err != nil || l.secure == nil {
+		return conn, err
+	}
+	server := tls.Server(conn, l.secure)
+	// Beside Accept, so that a silent peer holds up nobody. Check and Read return its error.
+	go func() { _ = handshake(context.Background(), server) }()
+	return server, nil
+}
+
+// handshake closes conn if it fails.
+func handshake(ctx context.Context, conn *tls.Conn) error {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	err := conn.HandshakeContext(ctx)
+	if err != nil {
+		_ = conn.Close()
+	}
+	return err
+}
+
+func (c Config) dialTCP(ctx context.Context, addr string) (*net.TCPConn, error) {
+	// Control sees the resolved address before any packet leaves for it.
+	dialer := net.Dialer{Control: func(_, resolved string, _ syscall.RawConn) error {
+		to, err := netip.ParseAddrPort(resolved)
+		if err != nil {
+			return err
+		}
+		return c.permit(to.Addr())
+	}}
+	conn, err := dialer.DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	return conn.(*net.TCPConn), nil
+}
+
+func (c Config) listenTCP(addr string) (*net.TCPListener, error) {
+	if addr == "" {
+		addr = "127.0.0.1:0"
+	}
+	resolved, err := net.ResolveTCPAddr("tcp", addr)
+	if err == nil {
+		err = c.permit(resolved.AddrPort().Addr())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("listen on %s: %w", addr, err)
+	}
+	return net.ListenTCP("tcp", resolved)
+}
+
+func (c Config) permit(ip netip.Addr) error {
+	if c.CertDir != "" || c.Insecure || ip.IsLoopback() {
+		return nil
+	}
+	return ErrOffLoopback
 }
 
 func (c Config) wrap(conn net.Conn, addr string) net.Conn {
@@ -54,56 +160,3 @@ func (c Config) wrap(conn net.Conn, addr string) net.Conn {
 	}
 	return c.Wrap(conn, addr)
 }
-
-// Listen accepts connections whose Write never blocks.
-func (c Config) Listen(addr string) (net.Listener, error) {
-	l, err := net.Listen("tcp", addr)
-	if err != nil {
-		return nil, err
-	}
-	return listener{l.(*net.TCPListener)}, nil
-}
-
-type listener struct{ *net.TCPListener }
-
-func (l listener) Accept() (net.Conn, error) {
-	c, err := l.AcceptTCP()
-	if err != nil {
-		return nil, err
-	}
-	return newNonblocking(c)
-}
-
-// GRPCClient returns a gRPC client that reconnects quickly. Its writes block,
-// as gRPC's flow control expects.
-func (c Config) GRPCClient(addr string, _ ...Role) (*grpc.ClientConn, error) {
-	return grpc.NewClient("passthrough:///"+addr,
-		grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 250 * time.Millisecond},
-			MinConnectTimeout: 2 * time.Second,
-		}),
-		grpc.WithContextDialer(func(ctx context.Context, addr string) (net.Conn, error) {
-			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
-			if err != nil {
-				return nil, err
-			}
-			return c.wrap(conn, addr), nil
-		}))
-}
-
-// GRPCServer returns a gRPC server and the listener to serve it on.
-func (c Config) GRPCServer(addr string, opts ...grpc.ServerOption) (*grpc.Server, net.Listener, error) {
-	l, err := net.Listen("tcp", addr)
-	if err != nil {
-		return nil, nil, err
-	}
-	return grpc.NewServer(opts...), l, nil
-}
-
-// Check fails unless the peer of an accepted connection has one of the roles.
-// Without TLS every peer has every role.
-func Check(_ net.Conn, _ ...Role) error { return nil }
-
-// CheckContext is Check for the caller of a gRPC method.
-func CheckContext(_ context.Context, _ ...Role) error { return nil }

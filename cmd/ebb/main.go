@@ -18,6 +18,8 @@ import (
 type commands struct {
 	JSON bool `help:"Print results, errors and logs as JSON."`
 
+	Certs certsCmd `cmd:"" group:"Run" help:"Make a trial CA and a certificate for each role, or renew them."`
+
 	Version versionCmd `cmd:"" help:"Print the version."`
 }
 
