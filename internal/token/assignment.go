@@ -1,0 +1,89 @@
+// Package token turns an assignment into a short signed string and back.
+//
+// A reply carries the token to wherever its outcome is measured. The token holds all that the
+// ledger needs, so nothing is stored or looked up on the request path.
+package token
+
+import (
+	"fmt"
+	"math"
+)
+
+// MaxName is the longest segment, plan or version name, in bytes.
+const MaxName = 128
+
+// ID names one assignment. Each Signer draws a random Source and counts up from it, which lets
+// the ledger remember an ID in two bits.
+type ID struct {
+	Source uint64
+	Seq    uint64
+}
+
+// String gives the form that exports use.
+func (id ID) String() string { return fmt.Sprintf("%016x-%d", id.Source, id.Seq) }
+
+// Assignment is one draw of the running experiment: a candidate plan was picked for a request,
+// and a coin then decided whether to attempt it.
+//
+// A token keeps Hint, Probability and SampleRate as float32, and Level to three digits.
+type Assignment struct {
+	ID     ID
+	Issued int64  // Unix seconds, on the lease's clock and never the client's wall clock.
+	User   uint64 // A keyed 48-bit hash of the user.
+
+	Segment string
+	Plan    string // The candidate, picked before the coin. Empty if there was none.
+	Version string
+
+	Treated   bool // The coin said to attempt Plan, whatever came of it.
+	Delivered bool // The reply was enhanced. Implies Treated.
+	Sticky    bool // The user is in the sticky holdout, and never gets extra work.
+
+	// Probability is the coin's chance of Treated, on both arms. Only assignments with a
+	// probability strictly between 0 and 1 say anything about uplift.
+	Probability float64
+	// SampleRate is the chance that this request got a token, in (0, 1]. It may differ by arm.
+	SampleRate float64
+	// Hint is the caller's uncorrected value for Plan.
+	Hint float64
+	// Level is the request's hints for all plans, summed up by a [Leveler]. It predicts the baseline
+	// outcome, which sharpens estimates and cannot bias them.
+	Level float64
+}
+
+// A Leveler gives the geometric mean, to within a few percent, of the sizes of a request's nonzero
+// hints. The zero value is ready for use.
+type Leveler struct{ bits, n uint64 }
+
+// Add counts one hint. It relies on a float's bits being nearly its logarithm.
+func (l *Leveler) Add(hint float64) {
+	if size := float32(math.Abs(hint)); size > 0 && size <= math.MaxFloat32 {
+		l.bits += uint64(math.Float32bits(size))
+		l.n++
+	}
+}
+
+// Level is the value for [Assignment.Level]: zero if no hint was counted.
+func (l *Leveler) Level() float64 {
+	if l.n == 0 {
+		return 0
+	}
+	return float64(math.Float32frombits(uint32(l.bits / l.n)))
+}
+
+// Check reports the first field that no honest signer could have written.
+func (a *Assignment) Check() error {
+	switch {
+	case len(a.Segment) > MaxName || len(a.Plan) > MaxName || len(a.Version) > MaxName:
+		return fmt.Errorf("a segment, plan or version name is over %d bytes", MaxName)
+	case !(a.Probability >= 0 && a.Probability <= 1):
+		return fmt.Errorf("probability %v is outside 0 to 1", a.Probability)
+	case !(a.SampleRate > 0 && a.SampleRate <= 1):
+		return fmt.Errorf("sample rate %v is outside 0 to 1", a.SampleRate)
+	case !(math.Abs(a.Hint) <= math.MaxFloat32 && math.Abs(a.Level) <= math.MaxFloat32):
+		return fmt.Errorf("hint %v or level %v is not finite", a.Hint, a.Level)
+	case a.Delivered && !a.Treated:
+		return fmt.Errorf("plan %q was delivered without being assigned", a.Plan)
+	}
+	return nil
+}

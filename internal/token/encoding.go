@@ -1,0 +1,135 @@
+package token
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+)
+
+// A token is unpadded URL-safe base64 of these little-endian fields:
+//
+//	format 1, flags 1, source 8, issued 4, user 6, hint 4, level 2, probability 4,
+//	sample rate 4 (only if under 1), seq varint, three names with a length byte each, MAC 12
+const (
+	format    = 1
+	fixedSize = 30
+	macSize   = 12
+	maxRaw    = fixedSize + 4 + binary.MaxVarintLen64 + 3*(1+MaxName) + macSize
+
+	// MaxLen is the length of the longest token. With short names a token has about 80 characters.
+	MaxLen = (maxRaw*8 + 5) / 6
+)
+
+const (
+	flagTreated = 1 << iota
+	flagDelivered
+	flagSticky
+	flagSampled
+)
+
+var (
+	// ErrMalformed means that a string is not a token.
+	ErrMalformed = errors.New("malformed token")
+	// ErrForged means that a token was altered, or signed with another key.
+	ErrForged = errors.New("forged token: the signature does not match")
+)
+
+var (
+	text = base64.RawURLEncoding.Strict()
+	le   = binary.LittleEndian
+)
+
+func bit(set bool, flag byte) byte {
+	if set {
+		return flag
+	}
+	return 0
+}
+
+func bits32(f float64) uint32    { return math.Float32bits(float32(f)) }
+func float32At(b []byte) float64 { return float64(math.Float32frombits(le.Uint32(b))) }
+
+// appendBody appends all but the MAC. The assignment must have passed Check.
+func appendBody(b []byte, a *Assignment) []byte {
+	sampled := a.SampleRate < 1
+	b = append(b, format, bit(a.Treated, flagTreated)|bit(a.Delivered, flagDelivered)|
+		bit(a.Sticky, flagSticky)|bit(sampled, flagSampled))
+	b = le.AppendUint64(b, a.ID.Source)
+	b = le.AppendUint32(b, uint32(a.Issued))
+	b = le.AppendUint16(le.AppendUint32(b, uint32(a.User)), uint16(a.User>>32))
+	b = le.AppendUint32(b, bits32(a.Hint))
+	b = le.AppendUint16(b, uint16(bits32(a.Level)>>16))
+	b = le.AppendUint32(b, bits32(a.Probability))
+	if sampled {
+		b = le.AppendUint32(b, bits32(a.SampleRate))
+	}
+	b = binary.AppendUvarint(b, a.ID.Seq)
+	for _, name := range [...]string{a.Segment, a.Plan, a.Version} {
+		b = append(append(b, byte(len(name))), name...)
+	}
+	return b
+}
+
+// split decodes s into buf, which holds maxRaw bytes.
+func split(buf []byte, s string) (body, mac []byte, err error) {
+	if len(s) > MaxLen {
+		return nil, nil, fmt.Errorf("%w: over %d characters", ErrMalformed, MaxLen)
+	}
+	n, err := text.Decode(buf, []byte(s))
+	if err != nil || n < fixedSize+macSize || buf[0] != format {
+		return nil, nil, ErrMalformed
+	}
+	return buf[:n-macSize], buf[n-macSize : n], nil
+}
+
+func parseBody(b []byte) (Assignment, error) {
+	flags := b[1]
+	a := Assignment{
+		ID:          ID{Source: le.Uint64(b[2:])},
+		Issued:      int64(le.Uint32(b[10:])),
+		User:        uint64(le.Uint32(b[14:])) | uint64(le.Uint16(b[18:]))<<32,
+		Hint:        float32At(b[20:]),
+		Level:       float64(math.Float32frombits(uint32(le.Uint16(b[24:])) << 16)),
+		Probability: float32At(b[26:]),
+		SampleRate:  1,
+		Treated:     flags&flagTreated != 0,
+		Delivered:   flags&flagDelivered != 0,
+		Sticky:      flags&flagSticky != 0,
+	}
+	b = b[fixedSize:]
+	if flags&flagSampled != 0 {
+		if len(b) < 4 {
+			return Assignment{}, ErrMalformed
+		}
+		a.SampleRate, b = float32At(b), b[4:]
+	}
+	seq, n := binary.Uvarint(b)
+	if n <= 0 {
+		return Assignment{}, ErrMalformed
+	}
+	a.ID.Seq, b = seq, b[n:]
+	all := string(b) // One allocation serves the three names.
+	for _, name := range [...]*string{&a.Segment, &a.Plan, &a.Version} {
+		if len(all) == 0 || len(all) <= int(all[0]) {
+			return Assignment{}, ErrMalformed
+		}
+		end := 1 + int(all[0])
+		*name, all = all[1:end], all[end:]
+	}
+	if err := a.Check(); err != nil {
+		return Assignment{}, fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	return a, nil
+}
+
+// Parse reads a token without checking its signature, for tools that hold no key.
+func Parse(s string) (Assignment, error) {
+	var buf [maxRaw]byte
+	body, _, err := split(buf[:], s)
+	if err != nil {
+		return Assignment{}, err
+	}
+	return parseBody(body)
+}
