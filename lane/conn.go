@@ -1,0 +1,188 @@
+// Package lane makes unary gRPC calls cheaply. It takes the same generated
+// stubs, status codes, deadlines and request metadata as grpc-go, but sends each
+// call as one frame, written from the caller's own goroutine.
+//
+// Extra work always travels this way, and the SDK and the gate see to that. This
+// package offers the same saving to baseline calls, on connections of their own.
+// It is optional: baseline may use any transport.
+package lane
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternfeed/ebb/internal/lanewire"
+	"github.com/lanternfeed/ebb/internal/link"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+	"github.com/lanternfeed/ebb/transport"
+)
+
+const dialTimeout = 5 * time.Second
+
+// Conn is a client of one Server. It connects at once, in the background, and
+// again on the first call after a break. Calls in flight at a break fail with
+// codes.Unavailable, and are never repeated.
+type Conn struct {
+	cfg    transport.Config
+	addr   string
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	mu      sync.Mutex
+	current *session
+}
+
+// session is one connection's life.
+type session struct {
+	dialed chan struct{} // closed once link or err is set
+	link   *link.Conn
+
+	mu      sync.Mutex
+	lastID  uint64
+	pending map[uint64]chan *pb.LaneReply
+	err     error
+}
+
+// Dial returns a client for the Server at addr. It does not wait.
+func Dial(cfg transport.Config, addr string) *Conn {
+	c := &Conn{cfg: cfg, addr: addr}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.session()
+	return c
+}
+
+// Close fails the calls in flight and all later ones.
+func (c *Conn) Close() error {
+	c.cancel()
+	return nil
+}
+
+// Invoke makes one call. Call options are ignored.
+func (c *Conn) Invoke(ctx context.Context, method string, in, out any, _ ...grpc.CallOption) error {
+	call, err := lanewire.NewCall(ctx, method, in)
+	if err != nil {
+		return err
+	}
+	s := c.session()
+	select {
+	case <-s.dialed:
+	case <-ctx.Done():
+		return status.FromContextError(ctx.Err()).Err()
+	}
+	answer := make(chan *pb.LaneReply, 1)
+	if call.Id, err = s.expect(answer); err != nil {
+		return status.Errorf(codes.Unavailable, "%s: %v", c.addr, err)
+	}
+	call.TimeoutNs = lanewire.Timeout(ctx)
+	if err := s.link.SendProto(lanewire.Call, call); errors.Is(err, link.ErrTooLarge) {
+		s.take(call.Id)
+		return status.Error(codes.ResourceExhausted, err.Error())
+	} else if err != nil {
+		s.fail(err)
+	}
+	select {
+	case reply := <-answer:
+		return lanewire.ReadReply(reply, out)
+	case <-ctx.Done():
+		s.take(call.Id)
+		lanewire.Signal(s.link, lanewire.Cancel, call.Id)
+		return status.FromContextError(ctx.Err()).Err()
+	}
+}
+
+// NewStream fails: a lane carries unary calls only.
+func (*Conn) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {
+	return nil, lanewire.ErrNoStreams
+}
+
+func (c *Conn) session() *session {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.current == nil || c.current.broken() {
+		c.current = &session{dialed: make(chan struct{}), pending: map[uint64]chan *pb.LaneReply{}}
+		go c.run(c.current)
+	}
+	return c.current
+}
+
+func (c *Conn) run(s *session) {
+	conn, err := c.dial()
+	if err != nil {
+		s.fail(err)
+		close(s.dialed)
+		return
+	}
+	s.link = link.New(conn, lanewire.MaxFrame)
+	close(s.dialed)
+	defer s.link.Close()
+	defer context.AfterFunc(c.ctx, func() { _ = s.link.Close() })()
+	s.fail(s.read())
+}
+
+func (c *Conn) dial() (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, dialTimeout)
+	defer cancel()
+	return c.cfg.Dial(ctx, c.addr, transport.Gate)
+}
+
+func (s *session) read() error {
+	for {
+		kind, body, err := s.link.Receive()
+		if err != nil {
+			return err
+		}
+		if kind != lanewire.Reply {
+			continue
+		}
+		reply := new(pb.LaneReply)
+		if err := proto.Unmarshal(body, reply); err != nil {
+			return err
+		}
+		if answer := s.take(reply.Id); answer != nil {
+			answer <- reply
+		}
+	}
+}
+
+func (s *session) expect(answer chan *pb.LaneReply) (uint64, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.err != nil {
+		return 0, s.err
+	}
+	s.lastID++
+	s.pending[s.lastID] = answer
+	return s.lastID, nil
+}
+
+func (s *session) take(id uint64) chan *pb.LaneReply {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	answer := s.pending[id]
+	delete(s.pending, id)
+	return answer
+}
+
+func (s *session) broken() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.err != nil
+}
+
+func (s *session) fail(err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.err = err
+	for _, answer := range s.pending {
+		answer <- &pb.LaneReply{Code: uint32(codes.Unavailable), Message: err.Error()}
+	}
+	clear(s.pending)
+}

@@ -1,0 +1,122 @@
+package lane
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternfeed/ebb/internal/lanewire"
+	"github.com/lanternfeed/ebb/internal/link"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+	"github.com/lanternfeed/ebb/transport"
+)
+
+// MaxCalls is how many calls one connection may have in flight. More are
+// refused with codes.ResourceExhausted.
+const MaxCalls = 4096
+
+// Server serves generated gRPC services to Conns.
+type Server struct {
+	services  lanewire.Services
+	intercept grpc.UnaryServerInterceptor
+	acceptor  lanewire.Acceptor
+}
+
+// NewServer returns a server that passes each call through intercept, which may be nil.
+func NewServer(intercept grpc.UnaryServerInterceptor) *Server {
+	return &Server{intercept: intercept}
+}
+
+// RegisterService implements grpc.ServiceRegistrar, for unary methods.
+func (s *Server) RegisterService(desc *grpc.ServiceDesc, impl any) {
+	s.services.RegisterService(desc, impl)
+}
+
+// Serve answers calls on a listener from package transport until it or the
+// server is closed. With TLS, callers need the client or the gate role.
+func (s *Server) Serve(l net.Listener) error {
+	s.acceptor.Serve(l, s.serve)
+	return nil
+}
+
+// Close closes all connections and cancels their calls.
+func (s *Server) Close() error {
+	s.acceptor.Close()
+	return nil
+}
+
+// caller is the calls in flight on one connection.
+type caller struct {
+	link    *link.Conn
+	mu      sync.Mutex
+	cancels map[uint64]context.CancelFunc
+}
+
+func (s *Server) serve(conn net.Conn) {
+	if transport.Check(conn, transport.Client, transport.Gate) != nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	c := &caller{link: link.New(conn, lanewire.MaxFrame), cancels: map[uint64]context.CancelFunc{}}
+	for {
+		kind, body, err := c.link.Receive()
+		switch {
+		case err != nil:
+		case kind == lanewire.Call:
+			call := new(pb.LaneCall)
+			if err = proto.Unmarshal(body, call); err == nil {
+				s.start(ctx, c, call)
+			}
+		case kind == lanewire.Cancel:
+			var signal pb.LaneSignal
+			if err = proto.Unmarshal(body, &signal); err == nil {
+				c.cancel(signal.Id, false)
+			}
+		}
+		if err != nil {
+			return
+		}
+	}
+}
+
+func (s *Server) start(ctx context.Context, c *caller, call *pb.LaneCall) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.cancels) >= MaxCalls || c.cancels[call.Id] != nil {
+		lanewire.SendReply(c.link, call.Id, nil, status.Errorf(codes.ResourceExhausted, "a connection carries at most %d calls, each with its own id", MaxCalls))
+		return
+	}
+	ctx, c.cancels[call.Id] = callContext(ctx, call)
+	go func() {
+		defer c.cancel(call.Id, true)
+		out, err := s.services.Invoke(ctx, call.Method, call.Payload, s.intercept)
+		lanewire.SendReply(c.link, call.Id, out, err)
+	}()
+}
+
+func callContext(ctx context.Context, call *pb.LaneCall) (context.Context, context.CancelFunc) {
+	ctx = lanewire.WithMetadata(ctx, call)
+	if call.TimeoutNs == 0 {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, time.Duration(call.TimeoutNs))
+}
+
+// cancel cancels a call. It counts toward MaxCalls until it has ended.
+func (c *caller) cancel(id uint64, ended bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if cancel := c.cancels[id]; cancel != nil {
+		cancel()
+	}
+	if ended {
+		delete(c.cancels, id)
+	}
+}
