@@ -1,0 +1,101 @@
+// Package quorum replicates a state machine over a Raft group of one, three or
+// five nodes, and keeps what it acknowledged when a minority of disks come back
+// empty or old. docs/replication.md states the rules and what they cost.
+//
+// A [Node] owns a folder with the Raft log and a pebble database. The owner's
+// [StateMachine] turns each committed proposal into writes to that database.
+// [Admin] creates, inspects and repairs a group from outside.
+package quorum
+
+import (
+	"errors"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternfeed/ebb/transport"
+)
+
+// MaxProposal is the largest proposal in bytes. It keeps every message under
+// gRPC's default limit of 4 MiB.
+const MaxProposal = 2 << 20
+
+// Config describes one node.
+type Config struct {
+	// Group names the Raft group, such as "ledger". It is stored in Dir and
+	// checked on every message.
+	Group string
+	// Dir is the node's own folder, created if missing.
+	Dir string
+	// FS holds Dir. Nil means the real file system.
+	FS vfs.FS
+	// Addr is where the others reach the gRPC server given to [Register],
+	// spelled exactly as in their Peers.
+	Addr string
+	// Peers lists the whole group, Addr included. It says who founds the group
+	// and where an empty node looks for it; after that the group's own roster
+	// counts. Empty means a group of one.
+	Peers []string
+	// Transport dials the other nodes.
+	Transport transport.Config
+	// StateMachine applies what the group commits.
+	StateMachine StateMachine
+	// Tune, if set, adjusts the database's options (memtable and cache sizes,
+	// compression, filters, a merger) each time it is opened. The node then sets
+	// FS, Logger, DisableWAL and the write-stall limits itself.
+	Tune func(*pebble.Options)
+	// RetainBytes is how much log is kept for nodes that fall behind. A node
+	// further behind gets a snapshot. Zero means 128 MiB.
+	RetainBytes int64
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// StateMachine is the replicated logic. Its methods are never called
+// concurrently, and must not call the Node. Keys that start with a zero byte
+// belong to this package.
+type StateMachine interface {
+	// Load discards whatever the state machine holds in memory and reads it
+	// afresh from db. It is called before the first Apply, after a snapshot has
+	// replaced the database, and after a disk failure. The database may be older
+	// than before: the missing proposals are then applied again.
+	Load(db pebble.Reader) error
+	// Apply carries out one committed proposal, the same way on every node. db
+	// shows all earlier proposals but not this one's writes. Writes go into batch,
+	// which the node commits atomically with its own position in the log. result
+	// goes to the caller of Propose. data must not be changed, and db must not be
+	// kept.
+	//
+	// Refuse a bad proposal through result. An error means that the disk failed:
+	// the node closes, reopens, calls Load and tries again.
+	Apply(db pebble.Reader, batch *pebble.Batch, data []byte) (result []byte, err error)
+}
+
+// Leadership is what one node knows about who leads.
+type Leadership struct {
+	// Term is the Raft term. At most one node ever leads in a term.
+	Term uint64
+	// Leader is the leader's address, or empty if none is known.
+	Leader string
+	// IsSelf says that this node leads and has applied everything that earlier
+	// leaders committed.
+	IsSelf bool
+}
+
+var (
+	// ErrNotLeader means that nothing was done. [Node.Leadership] says whom to ask.
+	ErrNotLeader = errors.New("this node does not lead its group")
+	// ErrUncertain means that leadership ended with a proposal under way. It may
+	// or may not take effect, so retry only what is idempotent.
+	ErrUncertain = errors.New("leadership ended before the proposal was confirmed")
+	// ErrNotReady means that the node has not caught up since it started.
+	ErrNotReady = errors.New("this node has not caught up with its group")
+	// ErrDisk wraps the cause while the node's disk is full or failing. A proposal
+	// that was under way may or may not take effect.
+	ErrDisk = errors.New("this node's disk is failing")
+	// ErrTooLarge means that a proposal is over MaxProposal.
+	ErrTooLarge = errors.New("proposal is too large")
+	// ErrClosed is returned after Close.
+	ErrClosed = errors.New("this node is closed")
+)
