@@ -1,0 +1,131 @@
+package lanternfeed
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternfeed/ebb/gate"
+	pb "github.com/lanternfeed/ebb/lanternfeed/proto/lanternfeed/v1"
+	"github.com/lanternfeed/ebb/lanternfeed/ranking"
+)
+
+// HostConfig describes one serving host, feature shard or replica. They all run the same code.
+type HostConfig struct {
+	// Listen is the address for baseline calls. The default is any free loopback port.
+	Listen string
+	Wire   Wire
+	// Cores is how many calls run at once. The default is 1.
+	Cores int
+	Costs Costs
+	// Timed holds a virtual core for a call's cost instead of burning a real one.
+	Timed bool
+	// Gate configures the host's gate. Nil is a host with no Ebb in it.
+	Gate *gate.Config
+	// Seed decides which calls misreply.
+	Seed uint64
+	// OnExtra, if set, is called when a piece of extra work leaves its core for
+	// good. It is called concurrently and must not block.
+	OnExtra func(ExtraWork)
+}
+
+// ExtraWork is one call of an extra plan that got onto a core.
+type ExtraWork struct {
+	Request    uint64
+	Plan       ranking.Plan
+	Stage      Stage
+	Start      time.Time
+	CPU        time.Duration // time on the core, whatever the host's speed
+	Candidates int           // extra candidates generated, so zero outside Upstream
+	Finished   bool
+}
+
+// Host serves Lanternfeed's stages: baseline's first come, first served, and extra
+// work through its gate. An extra plan's call that arrives on the baseline address
+// queues like baseline, as it would in a service without Ebb.
+type Host struct {
+	*Faults
+	cfg      HostConfig
+	gate     *gate.Gate
+	listener listener
+	served   chan struct{}
+	cores    cores
+	calls    atomic.Int32 // on the baseline address, running or waiting
+	draining atomic.Bool
+}
+
+// StartHost starts serving. The gate announces itself once it can take work,
+// unless it is configured to stand by.
+func StartHost(cfg HostConfig) (*Host, error) {
+	cfg.Cores = cmp.Or(cfg.Cores, 1)
+	h := &Host{Faults: newFaults(cfg.Seed), cfg: cfg, served: make(chan struct{}), cores: newCores(cfg.Cores)}
+	if cfg.Gate != nil {
+		if err := h.startGate(*cfg.Gate); err != nil {
+			return nil, fmt.Errorf("start gate: %w", err)
+		}
+	}
+	var err error
+	if h.listener, err = cfg.Wire.listen(cmp.Or(cfg.Listen, "127.0.0.1:0")); err != nil {
+		h.closeGate()
+		return nil, fmt.Errorf("listen for baseline: %w", err)
+	}
+	pb.RegisterFeedServiceServer(h.listener, service{host: h})
+	go func() {
+		defer close(h.served)
+		_ = h.listener.serve() // Frontends route round a host that stops serving.
+	}()
+	return h, nil
+}
+
+func (h *Host) startGate(cfg gate.Config) (err error) {
+	standby := cfg.Standby
+	cfg.Standby, cfg.Cores = true, h.cfg.Cores
+	if h.gate, err = gate.New(cfg); err != nil {
+		return err
+	}
+	pb.RegisterFeedServiceServer(h.gate, service{host: h, gated: true})
+	if !standby {
+		h.gate.Ready()
+	}
+	return nil
+}
+
+// Addr returns the address for baseline calls.
+func (h *Host) Addr() string { return h.listener.addr.String() }
+
+// Gate returns the host's gate, or nil if it has none.
+func (h *Host) Gate() *gate.Gate { return h.gate }
+
+// Drain refuses new calls, so that frontends take them elsewhere, and returns
+// when those in hand are done or ctx ends.
+func (h *Host) Drain(ctx context.Context) error {
+	h.draining.Store(true)
+	if h.gate != nil {
+		h.gate.Drain(ctx)
+	}
+	tick := time.NewTicker(time.Millisecond)
+	defer tick.Stop()
+	for h.calls.Load() > 0 {
+		select {
+		case <-tick.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// Close stops the host at once and resets its connections.
+func (h *Host) Close() {
+	h.listener.stop()
+	<-h.served
+	h.closeGate()
+}
+
+func (h *Host) closeGate() {
+	if h.gate != nil {
+		h.gate.Close()
+	}
+}

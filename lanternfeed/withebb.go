@@ -1,0 +1,55 @@
+package lanternfeed
+
+import (
+	"context"
+	"strconv"
+
+	"google.golang.org/grpc"
+
+	"github.com/lanternfeed/ebb"
+	"github.com/lanternfeed/ebb/lanternfeed/ranking"
+)
+
+// WithEbb returns the strategy that lets Ebb choose and place the extra work.
+// This file is all of a frontend's integration.
+func WithEbb(client *ebb.Client) Strategy { return ebbStrategy{client} }
+
+// ShardName returns what Ebb calls a feature shard.
+func ShardName(shard int) string { return strconv.Itoa(shard) }
+
+type ebbStrategy struct{ client *ebb.Client }
+
+func (s ebbStrategy) Serve(ctx context.Context, w *Work) (Reply, error) {
+	r := &w.Request
+	request := ebb.Request{
+		Endpoint: Endpoint, User: strconv.FormatUint(r.User, 10), Segment: r.Segment, Shard: ShardName(r.Shard),
+		Size: r.Size, Deadline: r.Deadline, Start: r.Start,
+	}
+	hinted := r.Hints != [ranking.NumPlans]float64{}
+	if hinted {
+		request.Hints = make([]ebb.Hint, 0, ranking.NumPlans-1)
+	}
+	plans := make(ebb.Plans[ranking.Ranking], ranking.NumPlans-1)
+	for plan := ranking.Heavy; plan < ranking.NumPlans; plan++ {
+		plans[plan.String()] = func(ctx context.Context) (ranking.Ranking, error) { return w.Plan(ctx, plan, s) }
+		if hinted {
+			request.Hints = append(request.Hints, ebb.Hint{Plan: plan.String(), Value: r.Hints[plan]})
+		}
+	}
+
+	result, err := ebb.Do(ctx, s.client, request, w.Baseline, plans)
+	reply := Reply{Ranking: result.Value, Reason: result.Reason.String(), Token: result.Token}
+	reply.Attempted, _ = ranking.ParsePlan(result.Plan)
+	if result.Label == ebb.Enhanced {
+		reply.Served = reply.Attempted
+	}
+	return reply, err
+}
+
+func (ebbStrategy) Split(ctx context.Context, maxParts int, run PartFunc) ([]ranking.Ranking, error) {
+	return ebb.Split(ctx, maxParts, run)
+}
+
+func (ebbStrategy) Conn(ctx context.Context, stage Stage) grpc.ClientConnInterface {
+	return ebb.Stage(ctx, stage.String())
+}

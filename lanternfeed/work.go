@@ -1,0 +1,157 @@
+package lanternfeed
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/lanternfeed/ebb"
+	pb "github.com/lanternfeed/ebb/lanternfeed/proto/lanternfeed/v1"
+	"github.com/lanternfeed/ebb/lanternfeed/ranking"
+)
+
+// Work is one request's computations, for a [Strategy] to run. Baseline runs at most
+// once, and one plan may run beside it. The plan may outlive the reply.
+type Work struct {
+	Request  Request
+	frontend *Frontend
+	fetched  ebb.Shared[list]
+	ranked   ebb.Shared[ranking.Ranking]
+	arrivals arrivals
+}
+
+// PartFunc computes one of a plan's parts.
+type PartFunc = func(ctx context.Context, part, parts int) (ranking.Ranking, error)
+
+// Placer says where a plan's calls run.
+type Placer interface {
+	// Split runs each of up to maxParts parts concurrently, and fails if any does.
+	Split(ctx context.Context, maxParts int, run PartFunc) ([]ranking.Ranking, error)
+	// Conn returns the connection for one call of a stage, from within a part.
+	Conn(ctx context.Context, stage Stage) grpc.ClientConnInterface
+}
+
+func (w *Work) job(plan ranking.Plan, parts int) *pb.Job {
+	r := &w.Request
+	return &pb.Job{Request: r.ID, User: r.User, Plan: uint32(plan), Size: r.Size / float64(parts)}
+}
+
+// Baseline computes the baseline ranking. It is Fetch and then Light.
+func (w *Work) Baseline(ctx context.Context) (ranking.Ranking, error) {
+	ctx, cancel := context.WithDeadline(ctx, w.Request.Start.Add(w.frontend.cfg.Timeout))
+	defer cancel()
+	if err := w.Fetch(ctx); err != nil {
+		return ranking.Ranking{}, err
+	}
+	return w.Light(ctx)
+}
+
+// Fetch gets baseline's candidates and features, and shares them with the plan.
+func (w *Work) Fetch(ctx context.Context) error {
+	var l list
+	job := w.job(ranking.Baseline, 1)
+	err := w.frontend.route(ctx, &w.Request, Upstream, func(host pb.FeedServiceClient) error {
+		return l.fetchCandidates(ctx, host, job, w.Request.Base())
+	})
+	if err != nil {
+		return err
+	}
+	err = w.frontend.route(ctx, &w.Request, Feature, func(host pb.FeedServiceClient) error {
+		return l.fetchFeatures(ctx, host, job)
+	})
+	if err == nil {
+		w.fetched.Publish(l)
+	}
+	return err
+}
+
+// Light scores what Fetch got, and shares the ranking with the plan.
+func (w *Work) Light(ctx context.Context) (base ranking.Ranking, err error) {
+	l, err := w.fetched.Wait(ctx)
+	if err != nil {
+		return base, err
+	}
+	job := w.job(ranking.Baseline, 1)
+	err = w.frontend.route(ctx, &w.Request, Light, func(host pb.FeedServiceClient) (err error) {
+		base, err = l.score(ctx, host, job, Light)
+		return err
+	})
+	if err == nil {
+		w.ranked.Publish(base)
+	}
+	return base, err
+}
+
+// Plan computes an extra plan's whole ranking, or fails. It waits for what it needs of baseline.
+func (w *Work) Plan(ctx context.Context, plan ranking.Plan, placer Placer) (whole ranking.Ranking, err error) {
+	parts, err := placer.Split(ctx, w.frontend.cfg.MaxParts, func(ctx context.Context, part, parts int) (ranking.Ranking, error) {
+		return w.part(ctx, plan, placer, part, parts)
+	})
+	if err != nil {
+		return whole, err
+	}
+	if plan.Model() == ranking.LightModel {
+		if whole, err = w.ranked.Wait(ctx); err != nil {
+			return whole, err
+		}
+	}
+	for _, part := range parts {
+		whole.Merge(part)
+	}
+	return whole, nil
+}
+
+// part takes its share of the plan's candidates through every stage. Parts do not
+// wait for one another, so one slow call delays only its own part.
+func (w *Work) part(ctx context.Context, plan ranking.Plan, placer Placer, part, parts int) (scored ranking.Ranking, err error) {
+	var l list
+	job := w.job(plan, parts)
+	for _, stage := range w.frontend.stages[plan] {
+		if stage == Heavy && plan.Model() == ranking.HeavyModel {
+			base, err := w.fetched.Wait(ctx)
+			if err != nil {
+				return scored, err
+			}
+			l.add(base, w.Request.Base().Part(part, parts))
+		}
+		host := pb.NewFeedServiceClient(placer.Conn(ctx, stage))
+		switch stage {
+		case Upstream:
+			err = l.fetchCandidates(ctx, host, job, w.Request.Extra(plan).Part(part, parts))
+		case Feature:
+			err = l.fetchFeatures(ctx, host, job)
+		case ScoringStage(plan):
+			scored, err = l.score(ctx, host, job, stage)
+		default: // a model that costs this plan time, but does not order its list
+			_, err = l.score(ctx, host, job, stage)
+		}
+		if err != nil {
+			return scored, fmt.Errorf("%s, part %d of %d: %w", stage, part+1, parts, err)
+		}
+	}
+	w.arrivals.note()
+	return scored, nil
+}
+
+// arrivals witnesses the parts as they come back, apart from whatever the strategy claims.
+type arrivals struct {
+	mu    sync.Mutex
+	parts int
+	last  time.Time
+}
+
+func (a *arrivals) note() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.parts++
+	a.last = time.Now()
+}
+
+func (a *arrivals) read() (parts int, last time.Time) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.parts, a.last
+}
