@@ -1,0 +1,139 @@
+package ledgerclient
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+const (
+	maxBodyBytes = 4 << 20
+	httpTimeout  = 10 * time.Second
+	// maxHTTPBatches bounds the memory that callers can tie up while the ledger is slow.
+	maxHTTPBatches = 64
+)
+
+// An Appender is what [OutcomeHandler] needs of a [Client].
+type Appender interface {
+	Append(context.Context, []*ebbv1.LedgerEntry) ([]ebbv1.EntryStatus, error)
+}
+
+type outcomeReply struct {
+	Recorded   int              `json:"recorded"`
+	Duplicates int              `json:"duplicates"`
+	Refused    []refusedOutcome `json:"refused"`
+}
+
+type refusedOutcome struct {
+	Index  int    `json:"index"`
+	Reason string `json:"reason"`
+	Error  string `json:"error"`
+}
+
+// OutcomeHandler takes a POST of {"outcomes": [{"token": "...", "outcome": 1.5}, ...]}.
+// Status 200 acknowledges every outcome that the reply does not list as refused. It checks no role.
+func OutcomeHandler(ledger Appender) http.Handler {
+	slots := make(chan struct{}, maxHTTPBatches)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPost {
+			w.Header().Set("Allow", http.MethodPost)
+			fail(w, http.StatusMethodNotAllowed, errors.New("outcomes are sent with POST"))
+			return
+		}
+		select {
+		case slots <- struct{}{}:
+			defer func() { <-slots }()
+			serveOutcomes(ledger, w, r)
+		default:
+			fail(w, http.StatusServiceUnavailable, fmt.Errorf("%d batches are already waiting for the ledger", maxHTTPBatches))
+		}
+	})
+}
+
+func serveOutcomes(ledger Appender, w http.ResponseWriter, r *http.Request) {
+	entries, err := parseOutcomes(http.MaxBytesReader(w, r.Body, maxBodyBytes))
+	if _, big := errors.AsType[*http.MaxBytesError](err); big || errors.Is(err, errTooMany) {
+		fail(w, http.StatusRequestEntityTooLarge, errTooMany)
+		return
+	} else if err != nil {
+		fail(w, http.StatusBadRequest, err)
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), httpTimeout)
+	defer cancel()
+	statuses, err := ledger.Append(ctx, entries)
+	if errors.Is(err, ErrFull) {
+		fail(w, http.StatusInsufficientStorage, err)
+		return
+	} else if err != nil {
+		fail(w, http.StatusServiceUnavailable, err)
+		return
+	}
+	reply := outcomeReply{Refused: []refusedOutcome{}}
+	for i, s := range statuses {
+		switch err := Refusal(s); {
+		case err != nil:
+			reason := strings.ToLower(strings.TrimPrefix(s.String(), "ENTRY_STATUS_"))
+			reply.Refused = append(reply.Refused, refusedOutcome{i, reason, err.Error()})
+		case s == ebbv1.EntryStatus_ENTRY_STATUS_DUPLICATE:
+			reply.Duplicates++
+		default:
+			reply.Recorded++
+		}
+	}
+	answer(w, http.StatusOK, reply)
+}
+
+var errTooMany = fmt.Errorf("a batch holds at most %d outcomes and %d MiB", MaxBatch, maxBodyBytes>>20)
+
+func parseOutcomes(body io.Reader) ([]*ebbv1.LedgerEntry, error) {
+	data, err := io.ReadAll(body)
+	if err != nil {
+		return nil, err
+	}
+	var batch struct {
+		Outcomes []struct {
+			Token   string   `json:"token"`
+			Outcome *float64 `json:"outcome"`
+		} `json:"outcomes"`
+	}
+	const shape = `want {"outcomes": [{"token": "...", "outcome": 1.5}]}`
+	if err := json.Unmarshal(bytes.TrimPrefix(data, []byte("\ufeff")), &batch); err != nil {
+		return nil, fmt.Errorf("%s: %w", shape, err)
+	}
+	if batch.Outcomes == nil {
+		return nil, errors.New(shape + `: "outcomes" is missing`)
+	}
+	if len(batch.Outcomes) > MaxBatch {
+		return nil, errTooMany
+	}
+	entries := make([]*ebbv1.LedgerEntry, len(batch.Outcomes))
+	for i, o := range batch.Outcomes {
+		if o.Outcome == nil {
+			return nil, fmt.Errorf("outcomes[%d].outcome is missing", i)
+		}
+		entries[i] = &ebbv1.LedgerEntry{Token: o.Token, Outcome: o.Outcome}
+	}
+	return entries, nil
+}
+
+func fail(w http.ResponseWriter, code int, err error) {
+	if code >= http.StatusInternalServerError {
+		w.Header().Set("Retry-After", "1")
+	}
+	answer(w, code, map[string]string{"error": err.Error()})
+}
+
+func answer[T any](w http.ResponseWriter, code int, body T) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(code)
+	_ = json.NewEncoder(w).Encode(body) // The caller has gone, and will send the batch again.
+}

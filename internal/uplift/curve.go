@@ -1,0 +1,29 @@
+package uplift
+
+// A curve predicts a segment's outcome without extra work, as a straight line in the hints' level.
+// Its fields are least-squares sums.
+type curve struct{ N, L, LL, Y, LY float64 }
+
+// add takes an untreated record, for which n says whether it counts as a request.
+func (c *curve) add(r *Record, n float64) {
+	y := r.Outcome * indicator(r.HasOutcome)
+	c.N += n
+	c.L += n * r.Level
+	c.LL += n * r.Level * r.Level
+	c.Y += y
+	c.LY += y * r.Level
+}
+
+func (c *curve) scale(k float64) { *c = curve{c.N * k, c.L * k, c.LL * k, c.Y * k, c.LY * k} }
+
+// line shrinks the slope as if by a few more points, so that the first records cannot tilt it wildly.
+func (c *curve) line() (intercept, slope float64) {
+	if c.N == 0 {
+		return 0, 0
+	}
+	level := c.L / c.N
+	if spread := c.LL - level*c.L + level*level + 1e-9*c.LL; spread > 0 {
+		slope = (c.LY - level*c.Y) / spread
+	}
+	return c.Y/c.N - slope*level, slope
+}

@@ -1,0 +1,123 @@
+package uplift
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+const (
+	// curveMemory is about how many untreated requests a segment's baseline curve rests on.
+	curveMemory = 5000
+	// curveWarmup is how many it needs first. Until then the whole outcome would count as noise,
+	// and a few such records would drown the hundreds after them.
+	curveWarmup = 10
+	sweepEvery  = time.Hour
+	z95         = 1.959964
+)
+
+// An Estimator follows the uplift per delivered reply, a x hint + b, in each cell.
+// The same records in the same order always give the same estimates.
+type Estimator struct {
+	missingIsZero bool
+	now, swept    time.Duration
+	issued        int64 // When the latest assignment was issued, to tell how late an outcome is.
+	curves        map[string]*curve
+	cells         map[Cell]*history
+}
+
+// New returns an Estimator that counts an assignment with no outcome as zero, or leaves it out.
+func New(missingIsZero bool) *Estimator {
+	return &Estimator{missingIsZero: missingIsZero, curves: map[string]*curve{}, cells: map[Cell]*history{}}
+}
+
+// Observe adds a record that arrived at now, on any steady clock. It is as old as its arrival,
+// not its assignment, so that outcomes which always come late still count.
+func (e *Estimator) Observe(now time.Duration, r *Record) {
+	counts := r.counts(e.missingIsZero)
+	if r.Sticky || !counts && !r.HasOutcome {
+		return
+	}
+	if e.now = max(e.now, now); e.now-e.swept > sweepEvery {
+		e.sweep()
+	}
+	if r.First {
+		e.issued = r.Issued
+	}
+	c := entry(e.curves, r.Segment)
+	if c == nil {
+		return
+	}
+	if r.randomized() && c.N >= curveWarmup {
+		if h := entry(e.cells, r.Cell()); h != nil {
+			// The prediction is made before the curve sees r, so it is independent of r's coin.
+			intercept, slope := c.line()
+			h.at(e.now).observe(r, counts, intercept+slope*r.Level, float64(max(e.issued-r.Issued, 0)))
+		}
+	}
+	if !r.Treated {
+		c.add(r, indicator(counts))
+		if c.N > curveMemory {
+			c.scale(0.95)
+		}
+	}
+}
+
+// entry returns m's value for key, adding it unless m already has MaxCells.
+func entry[K comparable, V any](m map[K]*V, key K) *V {
+	v := m[key]
+	if v == nil && len(m) < MaxCells {
+		v = new(V)
+		m[key] = v
+	}
+	return v
+}
+
+// sweep forgets cells that are no longer in use, such as old versions, and then unused segments.
+func (e *Estimator) sweep() {
+	e.swept = e.now
+	used := map[string]bool{}
+	for cell, h := range e.cells {
+		if h.age(e.now); len(*h) == 0 {
+			delete(e.cells, cell)
+		} else {
+			used[cell.Segment] = true
+		}
+	}
+	if len(e.curves) == MaxCells {
+		maps.DeleteFunc(e.curves, func(segment string, _ *curve) bool { return !used[segment] })
+	}
+}
+
+// Estimates returns the present estimate for each cell that has had records.
+func (e *Estimator) Estimates() *ebbv1.Estimates {
+	out := &ebbv1.Estimates{}
+	for _, cell := range slices.SortedFunc(maps.Keys(e.cells), Cell.compare) {
+		if estimate := estimate(cell, *e.cells[cell]); estimate != nil {
+			out.Estimates = append(out.Estimates, estimate)
+		}
+	}
+	return out
+}
+
+// estimate returns nil, which means the prior, rather than a number that is not finite.
+func estimate(cell Cell, h history) *ebbv1.Estimate {
+	used, b := h.current()
+	mean, cov := b.moments()
+	typical := vector{used.Hint / used.Weight, 1}
+	uplift := mean.dot(typical)
+	margin := z95 * math.Sqrt(max(typical.dot(cov.apply(typical)), 0))
+	if sum := uplift + margin; math.IsNaN(sum) || math.IsInf(sum, 0) {
+		return nil
+	}
+	return &ebbv1.Estimate{
+		Segment: cell.Segment, Plan: cell.Plan, Version: cell.Version,
+		A: mean[0], B: mean[1], VarA: max(cov[0][0], 0), VarB: max(cov[1][1], 0), CovAb: cov[0][1],
+		Uplift: uplift, Low: uplift - margin, High: uplift + margin, MeanHint: typical[0],
+		HintsHold: math.Exp(b[0].logWeight), WindowSeconds: (used.To - used.From).Seconds(),
+		Treated: used.Treated, Delivered: used.Delivered, Untreated: used.Untreated,
+	}
+}

@@ -1,0 +1,92 @@
+package uplift
+
+import "time"
+
+// evidence is what a stretch of records says about θ = (a, b) in one cell.
+//
+// Let x = (hint, 1), z = treated - probability, D = delivered and R = outcome - baseline curve.
+// The coin makes z independent of all that came before it, so Σ z x (R - D x·θ) has mean zero:
+// Effect is about Normal(Reach θ, Noise). This z weighs a request by p(1-p), the most that its coin
+// can tell, so that rare exploration and rare holdouts add up without huge weights.
+type evidence struct {
+	From, To time.Duration
+
+	Effect vector // Σ z x R
+	Reach  matrix // Σ z D x xᵀ
+	Noise  matrix // Σ z² R² x xᵀ, but for Overlap
+
+	// When a missing outcome is zero, R² = outcome² + curve² - 2 outcome curve arrives in two pieces.
+	// Overlap sums the last term, which applies only if both pieces are in the same stretch.
+	Overlap      matrix
+	OverlapDelay float64 // Overlap's last element, weighted by each outcome's delay in seconds.
+
+	Weight, Hint, HintSquared float64 // Σ z² times 1, hint and hint².
+
+	Treated, Delivered, Untreated uint64
+}
+
+// observe adds a randomized record, given the curve's prediction for it and how late it is.
+func (e *evidence) observe(r *Record, counts bool, predicted, delaySeconds float64) {
+	n, y := indicator(counts), r.Outcome*indicator(r.HasOutcome)
+	p := r.Probability
+	z := (indicator(r.Treated) - p) / r.SampleRate
+	// Half of z² is replaced by its expectation. That steadies the noise of a stretch with few
+	// records on the rare arm, and the other half keeps one outlier from looking like proof.
+	zz := (z*z + p*(1-p)/r.SampleRate) / 2
+	x := vector{r.Hint, 1}
+	xx := x.outer(x)
+
+	residual := y - n*predicted
+	e.Effect = e.Effect.plus(x.times(z * residual))
+	e.Noise = e.Noise.plus(xx.times(zz * residual * residual))
+	if !counts {
+		overlap := 2 * zz * y * predicted
+		e.Overlap = e.Overlap.plus(xx.times(overlap))
+		e.OverlapDelay += overlap * delaySeconds
+		return
+	}
+	e.Weight += zz
+	e.Hint += zz * r.Hint
+	e.HintSquared += zz * r.Hint * r.Hint
+	if !r.Treated {
+		e.Untreated++
+		return
+	}
+	e.Treated++
+	if r.Delivered {
+		e.Delivered++
+		e.Reach = e.Reach.plus(xx.times(z))
+	}
+}
+
+// then joins e with the stretch that follows it.
+func (e evidence) then(f *evidence) evidence {
+	return evidence{
+		From: e.From, To: f.To,
+		Effect: e.Effect.plus(f.Effect), Reach: e.Reach.plus(f.Reach), Noise: e.Noise.plus(f.Noise),
+		Overlap: e.Overlap.plus(f.Overlap), OverlapDelay: e.OverlapDelay + f.OverlapDelay,
+		Weight: e.Weight + f.Weight, Hint: e.Hint + f.Hint, HintSquared: e.HintSquared + f.HintSquared,
+		Treated: e.Treated + f.Treated, Delivered: e.Delivered + f.Delivered, Untreated: e.Untreated + f.Untreated,
+	}
+}
+
+// noise is the covariance of Effect.
+func (e *evidence) noise() matrix {
+	if e.Overlap[1][1] == 0 {
+		return e.Noise
+	}
+	delay := e.OverlapDelay / e.Overlap[1][1]
+	together := min(max(1-delay/(e.To-e.From).Seconds(), 0), 1)
+	if v := e.Noise.plus(e.Overlap.times(-together)); v[1][1] > 0 && v.determinant() >= -1e-9*v[0][0]*v[1][1] {
+		return v
+	}
+	return e.Noise
+}
+
+// variance is that of one record's R.
+func (e *evidence) variance() float64 {
+	if e.Weight == 0 {
+		return 0
+	}
+	return e.noise()[1][1] / e.Weight
+}

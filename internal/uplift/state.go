@@ -1,0 +1,48 @@
+package uplift
+
+import (
+	"bytes"
+	"encoding/gob"
+	"fmt"
+	"maps"
+	"time"
+)
+
+const stateFormat = 1
+
+// state is an Estimator as saved. The field names here, in curve and in evidence are the format.
+type state struct {
+	Format        int
+	MissingIsZero bool
+	Now, Swept    time.Duration
+	Issued        int64
+	Curves        map[string]*curve
+	Cells         map[Cell]*history
+}
+
+// MarshalBinary saves all that e knows.
+func (e *Estimator) MarshalBinary() ([]byte, error) {
+	var b bytes.Buffer
+	err := gob.NewEncoder(&b).Encode(state{stateFormat, e.missingIsZero, e.now, e.swept, e.issued, e.curves, e.cells})
+	return b.Bytes(), err
+}
+
+// UnmarshalBinary replaces e with a saved Estimator, which carries on exactly as the original would.
+func (e *Estimator) UnmarshalBinary(data []byte) error {
+	var s state
+	if err := gob.NewDecoder(bytes.NewReader(data)).Decode(&s); err != nil {
+		return fmt.Errorf("saved estimator: %w", err)
+	}
+	if s.Format != stateFormat {
+		return fmt.Errorf("saved estimator has format %d, and this build reads %d", s.Format, stateFormat)
+	}
+	*e = *New(s.MissingIsZero)
+	e.now, e.swept, e.issued = s.Now, s.Swept, s.Issued
+	maps.Copy(e.curves, s.Curves)
+	maps.Copy(e.cells, s.Cells)
+	maps.DeleteFunc(e.cells, func(_ Cell, h *history) bool { return len(*h) == 0 })
+	return nil
+}
+
+// Now is the latest time that e was given.
+func (e *Estimator) Now() time.Duration { return e.now }
