@@ -1,0 +1,122 @@
+package raw
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+// Recording is everything that one run recorded, on disk or in memory.
+type Recording struct {
+	Run         Run
+	Requests    Rows[Request]
+	Works       Rows[Work]
+	Firings     Rows[Firing]
+	GateChanges Rows[GateChange]
+	Records     Rows[Record]
+	ReadBacks   Rows[ReadBack]
+	Resources   Rows[Resource]
+	NodeSamples Rows[NodeSample]
+}
+
+// Save writes r as a sealed run under a lab's output folder.
+func (r *Recording) Save(out string) error {
+	dir := Dir(out, r.Run.Pair, r.Run.Arm)
+	err := errors.Join(
+		Requests.Save(dir, r.Requests), Works.Save(dir, r.Works), Firings.Save(dir, r.Firings),
+		GateChanges.Save(dir, r.GateChanges), Records.Save(dir, r.Records), ReadBacks.Save(dir, r.ReadBacks),
+		Resources.Save(dir, r.Resources), NodeSamples.Save(dir, r.NodeSamples))
+	if err != nil {
+		return err
+	}
+	return Seal(dir, r.Run)
+}
+
+// Pair is the runs that share a seed. It has Control, and Treated or Bare or both.
+type Pair struct {
+	Control, Treated, Bare *Recording
+}
+
+// Open finds the finished pairs in output folders, in order. It looks in each
+// folder and in its subfolders, and merges the runs of several machines. Rows
+// are read only when asked for.
+func Open(outs ...string) ([]Pair, error) {
+	found := map[int]map[Arm][]string{}
+	for _, out := range outs {
+		if _, err := os.Stat(out); err != nil {
+			return nil, err
+		}
+		here, _ := fs.Glob(os.DirFS(out), "pair-*/*/"+runFile) // the patterns are valid
+		below, _ := fs.Glob(os.DirFS(out), "*/pair-*/*/"+runFile)
+		for _, path := range slices.Concat(here, below) {
+			dir := filepath.Join(out, filepath.Dir(path))
+			run, err := readRun(dir)
+			if err != nil {
+				return nil, err
+			}
+			if found[run.Pair] == nil {
+				found[run.Pair] = map[Arm][]string{}
+			}
+			found[run.Pair][run.Arm] = append(found[run.Pair][run.Arm], dir)
+		}
+	}
+	var pairs []Pair
+	for _, number := range slices.Sorted(maps.Keys(found)) {
+		control, err1 := openRun(found[number][Control])
+		treated, err2 := openRun(found[number][Treated])
+		bare, err3 := openRun(found[number][Bare])
+		if err := errors.Join(err1, err2, err3); err != nil {
+			return nil, err
+		}
+		if control != nil && (treated != nil || bare != nil) {
+			pairs = append(pairs, Pair{control, treated, bare})
+		}
+	}
+	if len(pairs) == 0 {
+		return nil, fmt.Errorf("no finished pair in %v: expected pair-N/control/%s and pair-N/treated/%[2]s", outs, runFile)
+	}
+	return pairs, nil
+}
+
+// openRun merges the folders that the machines wrote for one run. With no
+// folders there is no run.
+func openRun(dirs []string) (merged *Recording, err error) {
+	machines := map[int]bool{}
+	for _, dir := range dirs {
+		run, err := readRun(dir)
+		if err != nil {
+			return nil, err
+		}
+		if merged == nil {
+			merged = &Recording{
+				Run: run, Requests: Requests.Read(dirs...), Works: Works.Read(dirs...), Firings: Firings.Read(dirs...),
+				GateChanges: GateChanges.Read(dirs...), Records: Records.Read(dirs...), ReadBacks: ReadBacks.Read(dirs...),
+				Resources: Resources.Read(dirs...), NodeSamples: NodeSamples.Read(dirs...),
+			}
+		}
+		if !run.SameSetup(merged.Run) || run.Seed != merged.Run.Seed || machines[run.Machine] {
+			return nil, fmt.Errorf("%s and %s are not two machines' shares of one run", dirs[0], dir)
+		}
+		machines[run.Machine] = true
+		if len(run.Triggered) > len(merged.Run.Triggered) {
+			merged.Run.Triggered = run.Triggered
+		}
+	}
+	if merged != nil {
+		for m := range merged.Run.Machines {
+			if !machines[m] {
+				return nil, fmt.Errorf("%s: the share of machine %d of %d is missing", dirs[0], m, merged.Run.Machines)
+			}
+		}
+	}
+	return merged, nil
+}
+
+// SameSetup reports whether two runs may be judged together.
+func (r Run) SameSetup(other Run) bool {
+	return r.Scenario == other.Scenario && r.Shape == other.Shape && r.Mode == other.Mode
+}

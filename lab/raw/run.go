@@ -1,0 +1,127 @@
+// Package raw writes and reads what a lab run records. The checker sees nothing
+// else.
+//
+// A run's folder holds run.json and one gzipped CSV file per Table. While the run
+// lasts, each process writes parts of tables; Seal joins them and writes run.json
+// last. Every time in a row counts from the start of the run.
+package raw
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternfeed/ebb/lab/scenario"
+)
+
+// Format is the version of a run's folder.
+const Format = 1
+
+const runFile = "run.json"
+
+// Mode is how work was done.
+type Mode string
+
+// The modes.
+const (
+	Burn      Mode = "burn"
+	Timed     Mode = "timed"
+	Simulated Mode = "simulated"
+)
+
+// Arm is a run's part in its pair, and the name of its folder.
+type Arm string
+
+// The arms. Bare is the service with no Ebb in it, and is optional.
+const (
+	Control Arm = "control"
+	Treated Arm = "treated"
+	Bare    Arm = "bare"
+)
+
+// Run is what is needed to make a run's fleet, events and trace again.
+type Run struct {
+	// Format is set by Seal.
+	Format int  `json:"format"`
+	Pair   int  `json:"pair"`
+	Arm    Arm  `json:"arm"`
+	Mode   Mode `json:"mode"`
+	// Null is set if the treated run had extra work off too.
+	Null bool `json:"null,omitempty"`
+	// Seed is the pair's own, and Shape is Fleet.Shape.
+	Seed  uint64         `json:"seed"`
+	Shape scenario.Shape `json:"shape"`
+	// Triggered is the same in all arms. Only one machine need know it.
+	Triggered   scenario.Triggered `json:"triggered_ns,omitempty"`
+	LedgerNodes int                `json:"ledger_nodes"`
+	// Machine counts from 0 up to Machines, which may be 0 for a single machine.
+	Machine  int `json:"machine"`
+	Machines int `json:"machines"`
+	// Notes are shown in the report: the routing, the strategy, the hardware.
+	Notes []string `json:"notes,omitempty"`
+	// Scenario is Scenario.Source.
+	Scenario string `json:"scenario"`
+}
+
+// Dir is the folder of one run under a lab's output folder.
+func Dir(out string, pair int, arm Arm) string {
+	return filepath.Join(out, "pair-"+strconv.Itoa(pair), string(arm))
+}
+
+// Seal finishes a run's folder, once everything that writes to it has closed or
+// died. A folder without run.json is an unfinished run, which Open passes over.
+func Seal(dir string, run Run) error {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	logs, err := filesIn(dir, "", workLogSuffix)
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, log := range logs {
+		group.Go(func() error {
+			if err := Works.Save(dir, readWorkLog(log)); err != nil {
+				return err
+			}
+			return os.Remove(log)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for _, seal := range []func(string) error{Requests.seal, Works.seal, Firings.seal, GateChanges.seal, Records.seal, ReadBacks.seal, Resources.seal, NodeSamples.seal} {
+		group.Go(func() error { return seal(dir) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	run.Format = Format
+	text, err := json.MarshalIndent(run, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, runFile), append(text, '\n'), 0o644)
+}
+
+func readRun(dir string) (Run, error) {
+	var run Run
+	path := filepath.Join(dir, runFile)
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return run, err
+	}
+	if err := json.Unmarshal(text, &run); err != nil {
+		return run, fmt.Errorf("%s: %w", path, err)
+	}
+	if run.Format != Format {
+		return run, fmt.Errorf("%s: this version reads format %d, not %d", path, Format, run.Format)
+	}
+	return run, nil
+}
