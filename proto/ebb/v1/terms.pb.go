@@ -208,14 +208,16 @@ type PoolTerms struct {
 	Sharded  bool                   `protobuf:"varint,3,opt,name=sharded,proto3" json:"sharded,omitempty"`
 	// The pool has no capacity for extra work, at any price.
 	Closed bool `protobuf:"varint,4,opt,name=closed,proto3" json:"closed,omitempty"`
-	// For a sharded pool, the price of a shard that is not listed.
+	// For a sharded pool, the mean over shards. A shard that is not listed is closed.
 	Price float64 `protobuf:"fixed64,5,opt,name=price,proto3" json:"price,omitempty"`
 	// Baseline's use of the pool, from 0 to 1.
 	Busy float64 `protobuf:"fixed64,6,opt,name=busy,proto3" json:"busy,omitempty"`
 	// The demand curve: entry i is the price that fits demand to i/len of the
 	// pool's present capacity.
-	Curve         []float64     `protobuf:"fixed64,7,rep,packed,name=curve,proto3" json:"curve,omitempty"`
-	Shards        []*ShardTerms `protobuf:"bytes,8,rep,name=shards,proto3" json:"shards,omitempty"`
+	Curve  []float64     `protobuf:"fixed64,7,rep,packed,name=curve,proto3" json:"curve,omitempty"`
+	Shards []*ShardTerms `protobuf:"bytes,8,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The live cores that the price was made for.
+	Cores         float64 `protobuf:"fixed64,9,opt,name=cores,proto3" json:"cores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,6 +306,13 @@ func (x *PoolTerms) GetShards() []*ShardTerms {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *PoolTerms) GetCores() float64 {
+	if x != nil {
+		return x.Cores
+	}
+	return 0
 }
 
 type ShardTerms struct {
@@ -922,7 +931,7 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"sampleRate\x12\x1f\n" +
 	"\vsurvey_rate\x18\n" +
 	" \x01(\x01R\n" +
-	"surveyRate\"\xd9\x01\n" +
+	"surveyRate\"\xef\x01\n" +
 	"\tPoolTerms\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\breserved\x18\x02 \x01(\bR\breserved\x12\x18\n" +
@@ -931,7 +940,8 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\x05price\x18\x05 \x01(\x01R\x05price\x12\x12\n" +
 	"\x04busy\x18\x06 \x01(\x01R\x04busy\x12\x14\n" +
 	"\x05curve\x18\a \x03(\x01R\x05curve\x12*\n" +
-	"\x06shards\x18\b \x03(\v2\x12.ebb.v1.ShardTermsR\x06shards\"o\n" +
+	"\x06shards\x18\b \x03(\v2\x12.ebb.v1.ShardTermsR\x06shards\x12\x14\n" +
+	"\x05cores\x18\t \x01(\x01R\x05cores\"o\n" +
 	"\n" +
 	"ShardTerms\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +

@@ -1,0 +1,176 @@
+package choose
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// Compiled is Terms made ready for deciding. It is immutable, and any number of
+// clients may share it.
+type Compiled struct {
+	terms     *pb.Terms
+	plans     []plan // in the order of terms.Plans
+	pools     []pool // in the order of terms.Pools
+	prices    Prices
+	modes     []uint16 // sets of plans, in the order that they are offered a request: live, dark, shadow
+	live      uint16
+	endpoints map[string]*pb.EndpointTerms
+	segments  map[string]*segment
+	others    *segment
+}
+
+type plan struct {
+	Plan
+	terms  *pb.PlanTerms
+	usable bool // on, and with nothing in it that these terms do not define
+	salt   uint64
+	pathMs float64 // all stages end to end, per unit of size
+	uses   []Use
+	draws  []CapUse
+}
+
+// Use is a stage's cost, with pools given by their place in the terms.
+type Use struct {
+	Pool, Or int // Or is Pool if there is no other
+	CostMs   float64
+}
+
+// CapUse is a draw, with the cap given by its place in the terms.
+type CapUse struct {
+	Cap     int
+	PerSize float64
+}
+
+type pool struct {
+	*pb.PoolTerms
+	shards map[string]*pb.ShardTerms
+}
+
+type segment struct {
+	*pb.SegmentTerms
+	index int
+}
+
+// Compile prepares t, which must not change afterwards. Whatever in t makes no
+// sense to this version is left unused, so it can only mean less extra work.
+func Compile(t *pb.Terms) *Compiled {
+	if t == nil {
+		t = &pb.Terms{}
+	}
+	c := &Compiled{
+		terms:     t,
+		endpoints: make(map[string]*pb.EndpointTerms, len(t.Endpoints)),
+		segments:  make(map[string]*segment, len(t.Segments)),
+	}
+	for i, p := range t.Pools[:min(len(t.Pools), MaxPools)] {
+		shards := make(map[string]*pb.ShardTerms, len(p.Shards))
+		for _, s := range p.Shards {
+			shards[s.Name] = s
+		}
+		c.pools = append(c.pools, pool{p, shards})
+		c.prices.Pools[i] = priceOf(p.Price, p.Closed)
+	}
+	for i, k := range t.Caps[:min(len(t.Caps), MaxCaps)] {
+		c.prices.Caps[i] = priceOf(k.Price, k.Closed)
+	}
+	for _, p := range t.Plans[:min(len(t.Plans), MaxPlans)] {
+		c.plans = append(c.plans, c.compilePlan(p))
+	}
+	for _, mode := range []pb.PlanMode{pb.PlanMode_PLAN_MODE_LIVE, pb.PlanMode_PLAN_MODE_DARK, pb.PlanMode_PLAN_MODE_SHADOW} {
+		var set uint16
+		for i := range c.plans {
+			if c.plans[i].terms.Mode == mode {
+				set |= 1 << i
+			}
+		}
+		if mode == pb.PlanMode_PLAN_MODE_LIVE {
+			c.live = set
+		}
+		if set != 0 {
+			c.modes = append(c.modes, set)
+		}
+	}
+	for _, e := range t.Endpoints {
+		c.endpoints[e.Name] = e
+	}
+	for i, s := range t.Segments {
+		if len(s.Plans) < len(c.plans) {
+			s = &pb.SegmentTerms{Name: s.Name, Skip: 1}
+		}
+		c.segments[s.Name] = &segment{s, i}
+	}
+	if c.others = c.segments[""]; c.others == nil {
+		c.others = &segment{SegmentTerms: &pb.SegmentTerms{Skip: 1}}
+	}
+	return c
+}
+
+func priceOf(price float64, closed bool) float64 {
+	if closed || !(price >= 0) {
+		return math.Inf(1)
+	}
+	return price
+}
+
+func (c *Compiled) compilePlan(t *pb.PlanTerms) plan {
+	p := plan{Plan: Plan{Name: t.Name, Version: t.Version}, terms: t, salt: hash(t.Name)}
+	for _, s := range t.Stages {
+		use := Use{Pool: c.poolIndex(s.Pool), CostMs: s.CostMs}
+		if use.Or = use.Pool; s.Or != "" {
+			use.Or = c.poolIndex(s.Or)
+		}
+		if use.Pool < 0 || use.Or < 0 || !(s.CostMs > 0) {
+			return p
+		}
+		on := c.pools[use.Pool]
+		stage := Stage{
+			Name: s.Name, Pool: s.Pool, Or: s.Or, Sharded: on.Sharded, Reserved: on.Reserved,
+			Cost:  time.Duration(s.CostMs * float64(time.Millisecond)),
+			Price: c.prices.Pools[use.Pool], OrPrice: c.prices.Pools[use.Or], Busy: on.Busy,
+		}
+		for _, d := range s.Draws {
+			k := slices.IndexFunc(c.terms.Caps, func(k *pb.CapTerms) bool { return k.Name == d.Cap })
+			if k < 0 || k >= MaxCaps || !(d.PerSize > 0) {
+				return p
+			}
+			stage.Draws = append(stage.Draws, Draw{d.Cap, d.PerSize})
+			p.draws = append(p.draws, CapUse{k, d.PerSize})
+		}
+		p.Stages = append(p.Stages, stage)
+		p.uses = append(p.uses, use)
+		p.pathMs += s.CostMs
+	}
+	p.usable = t.Mode >= pb.PlanMode_PLAN_MODE_SHADOW && t.Mode <= pb.PlanMode_PLAN_MODE_LIVE &&
+		len(p.uses) > 0 && len(t.Finish) >= Classes && len(t.Served) >= Classes
+	return p
+}
+
+func (c *Compiled) poolIndex(name string) int {
+	return slices.IndexFunc(c.pools, func(p pool) bool { return p.Name == name })
+}
+
+// Terms returns what c was compiled from. The caller must not change it.
+func (c *Compiled) Terms() *pb.Terms { return c.terms }
+
+// Uses lists what the i'th plan of the terms consumes per unit of size.
+func (c *Compiled) Uses(i int) ([]Use, []CapUse) { return c.plans[i].uses, c.plans[i].draws }
+
+// priceAt reads the demand curve for a pool left with the given share of the
+// cores that it was priced for.
+func (p pool) priceAt(share float64) float64 {
+	price := priceOf(p.Price, p.Closed || share <= 0)
+	n := len(p.Curve)
+	if !(share < 1) || n == 0 || math.IsInf(price, 1) {
+		return price
+	}
+	x := share * float64(n)
+	i := int(x)
+	next := price
+	if i+1 < n {
+		next = p.Curve[i+1]
+	}
+	return max(price, p.Curve[i]+(next-p.Curve[i])*(x-float64(i)))
+}

@@ -1,0 +1,213 @@
+package choose
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/token"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// Decide picks at most one plan for a request. It takes no lock, allocates
+// nothing, and depends only on its arguments and the latest snapshot.
+func (c *Chooser) Decide(now mono.Time, in *Input, rnd uint64) (d Decision) {
+	v := c.view.Load()
+	if d.Terms = v.terms; v.terms == nil {
+		return d
+	}
+	var options [MaxPlans]Option
+	r := round{view: v, now: now, dice: dice(rnd), bid: Bid{Options: options[:]}}
+	trim := r.price(in.Shard)
+	reason := v.terms.weigh(in, in.Cohort(r.dice.next()), trim, r.dice.next(), &r.bid)
+	if e := r.bid.endpoint; e != nil {
+		d.EndpointCutoff = time.Duration(e.CutoffUs) * time.Microsecond
+	}
+	share := v.share(now)
+	switch {
+	case v.terms.terms.Stopped:
+		d.Reason = Stopped
+		return d
+	case now >= v.expires:
+		return d
+	case reason != Chosen:
+		d.Reason = reason
+	case !r.dice.roll(share):
+		if d.Reason = Ramping; share < v.lease.At(now) {
+			d.Reason = NoLease
+		}
+	case r.dice.roll(r.bid.segment.Skip):
+		d.Reason = Ceiling
+	default:
+		r.assign(&d)
+	}
+	if d.Reason == Excluded || !r.dice.roll(v.terms.terms.SampleRate) {
+		d.Assignment = token.Assignment{}
+		return d
+	}
+	var level token.Leveler
+	for _, h := range in.Hints {
+		level.Add(h.Value)
+	}
+	a := &d.Assignment
+	a.Segment, a.Sticky, a.Level = in.Segment, d.Reason == UserHoldout, level.Level()
+	a.SampleRate, a.Issued = min(v.terms.terms.SampleRate, 1), v.unix+int64(now.Sub(v.unixAt)/time.Second)
+	return d
+}
+
+// round is one decision in the making.
+type round struct {
+	*view
+	now     mono.Time
+	dice    dice
+	bid     Bid
+	prices  Prices
+	charges Charges
+}
+
+// price sets what each pool costs this request, and returns its shard's trim of the cutoff.
+func (r *round) price(shard string) (trim float64) {
+	r.prices.Caps = r.terms.prices.Caps
+	for i, p := range r.terms.pools {
+		news := &r.pools[i]
+		price := news.price(r.now, p)
+		if p.Sharded {
+			if s := p.shards[shard]; s != nil && !math.IsInf(price, 1) {
+				price = priceOf(float64(s.Price), s.Closed)
+				trim = max(trim, float64(s.CutoffTrim))
+			} else {
+				price = math.Inf(1)
+			}
+			if _, lost := slices.BinarySearch(news.lostShards, shard); lost {
+				price = math.Inf(1)
+			}
+		}
+		r.prices.Pools[i] = price
+	}
+	r.terms.Charge(&r.prices, &r.charges)
+	return trim
+}
+
+// winner returns the plan that prices give the request, or -1 and the reason.
+// Soon after a loss the request picks as if nothing had been lost, and runs
+// baseline if it can no longer afford that pick.
+func (r *round) winner() (int, Reason) {
+	bar := r.bid.segment.Bar
+	if slices.ContainsFunc(r.pools, func(n poolNews) bool { return r.now < n.settled }) {
+		if pick := r.formerPick(bar); pick >= 0 {
+			if float64(r.bid.Options[pick].Gain) > r.bid.Size*r.charges[pick]+bar {
+				return pick, Chosen
+			}
+			return -1, NoCapacity
+		}
+	}
+	if best := r.terms.Best(&r.bid, &r.charges, bar); best >= 0 {
+		return best, Chosen
+	}
+	if r.open(r.bid.Plans) == 0 {
+		return -1, NoCapacity
+	}
+	return -1, LowValue
+}
+
+// formerPick is the best plan at the prices before any recent loss. As a loss
+// settles, more and more requests see the present price instead.
+func (r *round) formerPick(bar float64) int {
+	prices := r.prices
+	lag := time.Duration(unit(r.dice.next()) * float64(substituteRamp))
+	for i := range r.pools {
+		if n := &r.pools[i]; r.now.Add(lag) < n.settled && (!r.terms.pools[i].Sharded || math.IsInf(prices.Pools[i], 1)) {
+			prices.Pools[i] = min(prices.Pools[i], n.formerPrice)
+		}
+	}
+	var charges Charges
+	r.terms.Charge(&prices, &charges)
+	return r.terms.Best(&r.bid, &charges, bar)
+}
+
+// open returns those of a set of plans whose resources all have capacity.
+func (r *round) open(plans uint16) uint16 {
+	for set := plans; set != 0; set &= set - 1 {
+		if i := bits.TrailingZeros16(set); math.IsInf(r.charges[i], 1) {
+			plans &^= 1 << i
+		}
+	}
+	return plans
+}
+
+// assign picks a candidate plan and then tosses a coin for it, so that both
+// arms of the experiment are drawn from the same requests.
+func (r *round) assign(d *Decision) {
+	plan, reason := r.winner()
+	if !r.dice.roll(r.ceilings.admit(r.bid.Segment, plan, r.dice.next())) {
+		d.Reason = Ceiling
+		return
+	}
+	if plan >= 0 {
+		switch p := &r.terms.plans[plan]; p.terms.Mode {
+		case pb.PlanMode_PLAN_MODE_SHADOW:
+			plan, reason, d.About = -1, Shadow, p.Name
+		case pb.PlanMode_PLAN_MODE_DARK:
+			r.attempt(d, plan, float64(r.bid.Options[plan].Value))
+			d.Dark = true
+			return
+		default:
+			reason = Holdout
+		}
+	}
+	candidate, chance := r.candidate(plan, reason)
+	if d.Reason = reason; candidate < 0 {
+		return
+	}
+	p, o, a := &r.terms.plans[candidate], &r.bid.Options[candidate], &d.Assignment
+	a.Plan, a.Version, a.Hint, a.Probability = p.Name, p.Version, float64(o.Hint), chance
+	switch a.Treated = r.dice.roll(chance); {
+	case a.Treated && candidate == plan:
+		r.attempt(d, candidate, float64(o.Value))
+	case a.Treated:
+		r.attempt(d, candidate, max(float64(o.Value), p.terms.ExploreBid*r.bid.Size, math.SmallestNonzeroFloat32))
+	case plan >= 0:
+		d.About = r.terms.plans[plan].Name
+	}
+}
+
+// candidate returns the plan to toss the coin for, and the coin's chance. Each
+// live plan but the winner is explored with its own small probability. Where
+// there is no winner, the requests left alone are a free control arm; where there
+// is one, the control arm has to be taken from it too.
+func (r *round) candidate(winner int, reason Reason) (plan int, chance float64) {
+	worth := r.bid.segment.Plans
+	var others uint16
+	if reason != NoCapacity {
+		others = r.open(r.bid.Plans & r.terms.live)
+	}
+	if winner >= 0 {
+		others &^= 1 << winner
+	}
+	if n := bits.OnesCount16(others); n > 0 {
+		for range uint64(uint32(r.dice.next())) * uint64(n) >> 32 {
+			others &= others - 1
+		}
+		plan = bits.TrailingZeros16(others)
+		explore := worth[plan].Explore * float64(n)
+		if winner < 0 && explore > 0 {
+			return plan, min(explore, 0.5)
+		}
+		if r.dice.roll(2 * explore) {
+			return plan, 0.5
+		}
+	}
+	if winner < 0 {
+		return -1, 0
+	}
+	return winner, 1 - worth[winner].Holdout
+}
+
+func (r *round) attempt(d *Decision, plan int, value float64) {
+	p := &r.terms.plans[plan]
+	d.Plan, d.Reason, d.About, d.Value = &p.Plan, Chosen, p.Name, value
+	d.Class, d.Cutoff = int(r.bid.Options[plan].Class), r.bid.cutoff
+	d.MaxWait = time.Duration(r.bid.endpoint.MaxAddedWaitUs) * time.Microsecond
+}

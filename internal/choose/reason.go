@@ -1,0 +1,66 @@
+package choose
+
+// Reason says why a reply is what it is. The numbers travel in reports, so new
+// reasons go at the end.
+type Reason uint8
+
+const (
+	// NoLease: the client holds no lease, or its lease is fading.
+	NoLease Reason = iota
+	// Chosen: a plan is to be attempted. It is never a request's ending.
+	Chosen
+	// Enhanced: the plan finished in time and was served.
+	Enhanced
+	// Refused: no gate took the plan up, so no work was done.
+	Refused
+	// Late: work began and was not complete by the cutoff.
+	Late
+	// Failed: the plan returned an error or panicked.
+	Failed
+	// Dark: the plan finished in time and was discarded, as its mode asks.
+	Dark
+	// Off: the process's own switch is off.
+	Off
+	// Stopped: the operator has stopped all extra work.
+	Stopped
+	// Excluded: the caller excluded the request.
+	Excluded
+	// UserHoldout: the user is in the sticky holdout.
+	UserHoldout
+	// NoCutoff: baseline's tail is not known yet, or the deadline leaves no time.
+	NoCutoff
+	// NoPlan: no plan is both offered by the caller and on for this user.
+	NoPlan
+	// NoCapacity: the plan that the request would get has lost a resource.
+	NoCapacity
+	// LowValue: no plan is worth its price.
+	LowValue
+	// Ceiling: the segment has all the coverage that it may.
+	Ceiling
+	// Ramping: extra work is still being phased in.
+	Ramping
+	// Holdout: the request would get a plan, and is kept back to measure it.
+	Holdout
+	// Shadow: the request would get a plan whose mode is shadow.
+	Shadow
+	// Reasons is the number of reasons.
+	Reasons
+)
+
+var reasonNames = [Reasons]string{
+	NoLease: "no_lease", Chosen: "chosen", Enhanced: "enhanced", Refused: "refused", Late: "late",
+	Failed: "failed", Dark: "dark", Off: "off", Stopped: "stopped", Excluded: "excluded",
+	UserHoldout: "user_holdout", NoCutoff: "no_cutoff", NoPlan: "no_plan", NoCapacity: "no_capacity",
+	LowValue: "low_value", Ceiling: "ceiling", Ramping: "ramping", Holdout: "holdout", Shadow: "shadow",
+}
+
+// String gives the name used in metrics and status.
+func (r Reason) String() string {
+	if r >= Reasons {
+		return "unknown"
+	}
+	return reasonNames[r]
+}
+
+// Attempted reports whether r is the ending of a request that attempted a plan.
+func (r Reason) Attempted() bool { return r >= Enhanced && r <= Dark }

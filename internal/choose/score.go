@@ -1,0 +1,187 @@
+package choose
+
+import (
+	"math"
+	"math/bits"
+	"time"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// An attempt's tightness is its stages' CPU time, end to end, over the time
+// that it has. Chances are learned in classes half an octave apart, from 1/8 to
+// 16. One scale thus covers large requests, short deadlines, a falling cutoff
+// and a rising cost.
+const (
+	Classes       = 15
+	loosestOctave = -3
+)
+
+// Tightness returns the tightness in the middle of a class.
+func Tightness(class int) float64 { return math.Exp2(loosestOctave + float64(class)/2) }
+
+// classOf places a tightness on the scale of classes. A float's bits are its
+// logarithm to within 0.05 of an octave, once centred.
+func classOf(tightness float64) float64 {
+	octave := float64(int64(math.Float64bits(tightness)))/(1<<52) - 1023 + 0.043
+	x := (octave - loosestOctave) * 2
+	switch {
+	case x > Classes-1:
+		return Classes - 1
+	case x > 0:
+		return x
+	}
+	return 0
+}
+
+func interpolate(table []float32, x float64) float64 {
+	i := int(x)
+	if i >= Classes-1 {
+		return float64(table[Classes-1])
+	}
+	return float64(table[i]) + float64(table[i+1]-table[i])*(x-float64(i))
+}
+
+// Prices holds one price for each pool and cap of the terms, in their order.
+type Prices struct {
+	Pools [MaxPools]float64
+	Caps  [MaxCaps]float64
+}
+
+// Charges holds each plan's price per unit of size.
+type Charges [MaxPlans]float64
+
+// Charge prices every plan. A stage with two pools pays for the cheaper.
+func (c *Compiled) Charge(prices *Prices, out *Charges) {
+	for i := range c.plans {
+		sum := 0.0
+		for _, u := range c.plans[i].uses {
+			price := prices.Pools[u.Pool]
+			if or := prices.Pools[u.Or]; or < price {
+				price = or
+			}
+			sum += u.CostMs * price
+		}
+		for _, d := range c.plans[i].draws {
+			sum += d.PerSize * prices.Caps[d.Cap]
+		}
+		out[i] = sum
+	}
+}
+
+// Option is one plan as it looks to one request, before prices.
+type Option struct {
+	Hint  float32 // as given, or 0
+	Value float32 // the hint, corrected by measurement
+	// Gain is Value times the chance of finishing, dithered; 0 for a withdrawn plan.
+	Gain float32
+	// Served is below 1 where gates refuse most such attempts. Those cost nothing,
+	// so it scales gain and cost alike: it can steer a request to another plan, but
+	// never makes a plan a loss.
+	Served float32
+	Class  uint8
+}
+
+// Bid is a request with everything worked out that does not depend on prices.
+type Bid struct {
+	Size float64
+	// Segment is the segment's place in the terms.
+	Segment int
+	// Plans is the set of plans that the request may get. Options is valid for those.
+	Plans   uint16
+	Options []Option
+
+	segment  *segment
+	endpoint *pb.EndpointTerms
+	cutoff   time.Duration
+}
+
+// Weigh fills in b, whose Options must have room for every plan of the terms.
+// It returns Chosen if there is a plan to consider, and otherwise why not.
+func (c *Compiled) Weigh(in *Input, cohort uint16, rnd uint64, b *Bid) Reason {
+	return c.weigh(in, cohort, 0, rnd, b)
+}
+
+func (c *Compiled) weigh(in *Input, cohort uint16, trim float64, rnd uint64, b *Bid) Reason {
+	b.Plans, b.Size = 0, in.Units()
+	if b.segment = c.segments[in.Segment]; b.segment == nil {
+		b.segment = c.others
+	}
+	b.Segment, b.endpoint = b.segment.index, c.endpoints[in.Endpoint]
+	switch {
+	case in.Exclude:
+		return Excluded
+	case inShare(cohort, 0, c.terms.UserHoldout):
+		return UserHoldout
+	case b.segment.Skip >= 1:
+		return Ceiling
+	case b.endpoint == nil:
+		return NoCutoff
+	}
+	b.cutoff = time.Duration(float64(b.endpoint.CutoffUs) * 1e3 * (1 - trim))
+	if in.Deadline != 0 {
+		b.cutoff = min(b.cutoff, in.Deadline-deadlineMargin)
+	}
+	allowed := b.cutoff
+	if wait := b.endpoint.MaxAddedWaitUs; wait > 0 {
+		allowed = min(allowed, time.Duration(b.endpoint.MedianUs+wait)*time.Microsecond)
+	}
+	if allowed <= 0 {
+		return NoCutoff
+	}
+	perMs := b.Size * float64(time.Millisecond) / float64(allowed)
+	for i := range c.plans {
+		p := &c.plans[i]
+		if !p.usable || !inShare(cohort, p.salt, p.terms.Users) || in.Has != nil && !in.Has(p.Name) {
+			continue
+		}
+		worth := b.segment.Plans[i]
+		value := worth.Unhinted
+		hint, hinted := in.HintFor(p.Name)
+		if hinted {
+			value = worth.Slope*hint + worth.Offset
+		}
+		x := classOf(p.pathMs * perMs)
+		o := Option{Hint: float32(hint), Value: float32(value), Served: float32(interpolate(p.terms.Served, x)), Class: uint8(x + 0.5)}
+		if worth.Ceiling > 0 {
+			rnd = rnd*6364136223846793005 + 1442695040888963407
+			o.Gain = float32(value * interpolate(p.terms.Finish, x) * (1 + dither*(2*unit(rnd)-1)))
+		}
+		b.Options[i] = o
+		b.Plans |= 1 << i
+	}
+	if b.Plans == 0 {
+		return NoPlan
+	}
+	return Chosen
+}
+
+// HintFor returns the request's hint for a plan, if it has a usable one.
+func (in *Input) HintFor(plan string) (float64, bool) {
+	for i := range in.Hints {
+		if h := &in.Hints[i]; h.Plan == plan && math.Abs(h.Value) <= math.MaxFloat32 {
+			return h.Value, true
+		}
+	}
+	return 0, false
+}
+
+// Best returns the plan with the largest net value above bar, or -1. A dark
+// plan gets only requests that no live plan wants, and a shadow plan only what
+// is left, so trying a plan out never takes one away from a user.
+func (c *Compiled) Best(b *Bid, charges *Charges, bar float64) int {
+	for _, mode := range c.modes {
+		best, most := -1, 0.0
+		for set := b.Plans & mode; set != 0; set &= set - 1 {
+			i := bits.TrailingZeros16(set) % MaxPlans
+			o := &b.Options[i]
+			if net := float64(o.Served) * (float64(o.Gain) - b.Size*charges[i] - bar); net > most {
+				best, most = i, net
+			}
+		}
+		if best >= 0 {
+			return best
+		}
+	}
+	return -1
+}

@@ -1,0 +1,45 @@
+package choose
+
+import "time"
+
+// The client's constants. The leader's are in package policy.
+const (
+	// deadlineMargin is left between the cutoff and the deadline: a timer fires
+	// about a millisecond late, and the reply still has to leave.
+	deadlineMargin = 2 * time.Millisecond
+
+	// dither is how far each value is scaled up or down at random. Without it,
+	// callers with no hints would all cross a price together, and no price could
+	// admit just some of them.
+	dither = 0.04
+
+	// Attempts fade out over fadeTime, and end fadeMargin before the lease does,
+	// so that the last one's parts also start inside it.
+	fadeTime   = 500 * time.Millisecond
+	fadeMargin = 100 * time.Millisecond
+
+	// A regained lease is phased in over leaseRamp, after a random wait of up to
+	// rampPhase. By then the client's demand is in the prices.
+	leaseRamp = 2 * time.Second
+	rampPhase = 500 * time.Millisecond
+
+	// capacityRamp is how long a whole pool takes to come back into use.
+	capacityRamp = 1500 * time.Millisecond
+
+	// After a loss, requests do not turn to another plan for substituteAfter.
+	// They then do so gradually, over substituteRamp.
+	substituteAfter = 1500 * time.Millisecond
+	substituteRamp  = 1500 * time.Millisecond
+
+	// lossShare is the smallest drop in a pool's cores that holds substitution back.
+	lossShare = 0.05
+
+	// countsPerRenewal is about how many requests a client counts against its
+	// ceilings between renewals. Counting all of them would make a busy
+	// process's cores fight over the counters.
+	countsPerRenewal = 256
+	// ceilingMemory is the share of those counts that survives a renewal.
+	ceilingMemory = 0.9
+
+	minSize, maxSize = 1e-6, 1e9
+)

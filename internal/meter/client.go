@@ -1,0 +1,115 @@
+// Package meter gathers what clients and gates see, and merges their reports.
+// Every report is bounded, however much traffic or however many peers it covers.
+package meter
+
+import (
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"time"
+	"unicode/utf8"
+
+	"github.com/lanternfeed/ebb/internal/choose"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// TailMarks are the shares of the cutoff at which each shard's tail is counted.
+var TailMarks = [...]float64{1, 0.85, 0.7, 0.55, 0.4}
+
+// Client meters one client's requests. It is safe for concurrent use.
+type Client struct {
+	seed    atomic.Uint64
+	tallies striped[clientTally]
+}
+
+// NewClient returns a meter whose sampling follows from seed.
+func NewClient(seed uint64) *Client {
+	c := &Client{}
+	c.seed.Store(seed)
+	return c
+}
+
+// Observe counts one request. baselineTook runs from the request's start to
+// baseline's own completion, and addedWait from there to the reply. It keeps
+// nothing that in refers to.
+func (c *Client) Observe(in *choose.Input, d choose.Decision, baselineTook time.Duration, ending choose.Reason, addedWait time.Duration) {
+	s := c.tallies.lock()
+	defer s.Unlock()
+	t := &s.tally
+	if t.requests++; t.requests == 1 {
+		t.offers.random = *rand.NewPCG(c.seed.Add(1), 0)
+	}
+	e := entry(&t.endpoints, in.Endpoint, MaxEndpoints)
+	e.baseline.Add(baselineTook)
+	if d.Plan != nil {
+		e.addedWait.Add(addedWait)
+		t.attempts.at(attemptKey{d.Plan.Name, uint32(d.Class)}, maxEntries).count(ending)
+	}
+	n := t.endings.find(endingKey{in.Segment, d.About, ending})
+	if n == nil {
+		n = t.endings.at(endingKey{ownName(in.Segment), ownName(d.About), ending}, maxEndings)
+	}
+	n.count++
+	n.size += in.Units()
+	if d.EndpointCutoff > 0 && in.Shard != "" {
+		shard := entry(&t.shards, in.Shard, MaxShards)
+		shard.requests++
+		for i, mark := range TailMarks {
+			if float64(baselineTook) > mark*float64(d.EndpointCutoff) {
+				shard.over[i]++
+			}
+		}
+	}
+	if d.Terms != nil {
+		terms := d.Terms.Terms()
+		if weight := t.offers.draw(terms.SurveyRate); weight > 0 {
+			t.offers.keep(describe(in, terms, weight, t.offers.random.Uint64()))
+		}
+	}
+}
+
+// Drain returns what was seen over the span since the last call, and forgets it.
+func (c *Client) Drain(span time.Duration) *pb.ClientReport {
+	var all *clientTally
+	c.tallies.drain(func(t *clientTally) {
+		if all == nil {
+			all = t
+		} else if t.requests > 0 {
+			all.merge(t.report())
+		}
+	})
+	all.seconds = span.Seconds()
+	return all.report()
+}
+
+func entry[V any](t *table[string, V], name string, limit int) *V {
+	if v := t.find(name); v != nil {
+		return v
+	}
+	return t.at(ownName(name), limit)
+}
+
+// badName stands in for a name that cannot be sent. Terms never list it.
+const badName = "\uFFFD"
+
+// ownName copies a caller's name, which may be part of a large buffer.
+func ownName(name string) string {
+	if len(name) > MaxName || !utf8.ValidString(name) {
+		return badName
+	}
+	return strings.Clone(name)
+}
+
+func describe(in *choose.Input, terms *pb.Terms, weight float64, rnd uint64) *pb.Offer {
+	o := &pb.Offer{
+		Weight: float32(weight), Endpoint: ownName(in.Endpoint), Segment: ownName(in.Segment),
+		Size: float32(in.Units()), DeadlineUs: in.Deadline.Microseconds(), Cohort: uint32(in.Cohort(rnd)),
+	}
+	for _, p := range terms.Plans {
+		if !in.Exclude && (in.Has == nil || in.Has(p.Name)) {
+			hint, hinted := in.HintFor(p.Name)
+			o.Plans = append(o.Plans, &pb.OfferedPlan{Name: p.Name, Hinted: hinted, Hint: float32(hint)})
+		}
+	}
+	return o
+}

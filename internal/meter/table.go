@@ -1,0 +1,83 @@
+package meter
+
+import "math"
+
+// Limits on one report, merged or not. Entries past a limit are dropped, which
+// leaves the endpoint, shard or plan concerned with less extra work or none.
+const (
+	MaxEndpoints = 64
+	MaxShards    = 4096
+	// MaxName is the longest name of any kind, in bytes.
+	MaxName = 128
+
+	maxEndings = 4096
+	maxEntries = 256 // of any other list
+	maxOffers  = 512
+	maxCount   = 1 << 40
+)
+
+// table is a bounded map that keeps its order of insertion, so that equal
+// inputs give equal reports. The zero value is empty.
+type table[K comparable, V any] struct {
+	keys   []K
+	values []*V
+	index  map[K]*V // nil while the table is small enough to scan
+}
+
+const scanLimit = 8
+
+func (t *table[K, V]) find(key K) *V {
+	if t.index != nil {
+		return t.index[key]
+	}
+	for i := range t.keys {
+		if t.keys[i] == key {
+			return t.values[i]
+		}
+	}
+	return nil
+}
+
+// at returns the value for key, adding it if need be. If the table is full it
+// returns a value that is not kept.
+func (t *table[K, V]) at(key K, limit int) *V {
+	if v := t.find(key); v != nil {
+		return v
+	}
+	v := new(V)
+	if len(t.keys) >= limit {
+		return v
+	}
+	t.keys, t.values = append(t.keys, key), append(t.values, v)
+	if t.index != nil {
+		t.index[key] = v
+	} else if len(t.keys) > scanLimit {
+		t.index = make(map[K]*V, 4*scanLimit)
+		for i, k := range t.keys {
+			t.index[k] = t.values[i]
+		}
+	}
+	return v
+}
+
+// list converts every entry, in order.
+func list[K comparable, V, P any](t *table[K, V], convert func(K, *V) P) []P {
+	if len(t.keys) == 0 {
+		return nil
+	}
+	out := make([]P, len(t.keys))
+	for i, k := range t.keys {
+		out[i] = convert(k, t.values[i])
+	}
+	return out
+}
+
+// amount is x if an honest peer could have sent it, and otherwise 0.
+func amount(x float64) float64 {
+	if x > 0 && x < 1e18 {
+		return x
+	}
+	return 0
+}
+
+func finite(x float32) bool { return math.Abs(float64(x)) <= math.MaxFloat32 }
