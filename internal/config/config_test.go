@@ -1,0 +1,131 @@
+package config
+
+import (
+	"errors"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+const example = `# a comment
+pools:
+  features: {kind: reserved, sharded: true}
+  serving: {kind: reserved}
+  ranker: {kind: opportunistic, cost_per_hour: 0.90}
+endpoints: {home: {max_added_wait: 15ms}, 検索: {cutoff: 150%, allow_slower_p99: true}}
+plans:
+  heavy: {version: 1.10, uses: {ranker: 13ms}, mode: live, users: 5%}
+  deep: {uses: {serving: 6ms, features: 5ms}, draws: {candidates: 1500}}
+  both:
+    mode: off
+    stages:
+      - {name: up, pool: serving, cost: 6ms, draws: {candidates: 1.5k}}
+      - {pool: serving, or: ranker, cost: 13.2ms}
+caps: {candidates: 20M/s}
+segments: {minors: {max_coverage: 0%}, 18: {}}
+measure: {user_holdout: 2%, missing_outcome: zero}
+`
+
+func TestParse(t *testing.T) {
+	const ms = time.Millisecond
+	draws := []Draw{{"candidates", 1500}}
+	want := &Config{
+		Pools:     []Pool{{"features", false, true, 0}, {"ranker", true, false, 0.9}, {"serving", false, false, 0}},
+		Endpoints: []Endpoint{{Name: "home", MaxAddedWait: 15 * ms}, {Name: "検索", CutoffShare: 1.5, AllowSlowerP99: true}},
+		Plans: []Plan{
+			{"both", "", pb.PlanMode_PLAN_MODE_OFF, 1, []Stage{{"up", "serving", "", 6 * ms, draws}, {"serving", "serving", "ranker", 13200 * time.Microsecond, nil}}},
+			{"deep", "", pb.PlanMode_PLAN_MODE_SHADOW, 1, []Stage{{"serving", "serving", "", 6 * ms, draws}, {"features", "features", "", 5 * ms, nil}}},
+			{"heavy", "1.10", pb.PlanMode_PLAN_MODE_LIVE, 0.05, []Stage{{"ranker", "ranker", "", 13 * ms, nil}}},
+		},
+		Caps:     []Cap{{"candidates", 20e6}},
+		Segments: []Segment{{"18", 1}, {"minors", 0}},
+		Measure:  Measure{0.02, true, defaultMaxTokensPerSecond},
+	}
+	for name, text := range map[string]string{"clean": example, "as Notepad saves it": "\uFEFF" + strings.ReplaceAll(example, "\n", "\r\n")} {
+		got, err := Parse([]byte(text))
+		if err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+		if want.Digest == 0 {
+			want.Digest = got.Digest
+		}
+		if !reflect.DeepEqual(got, want) {
+			t.Errorf("%s:\n got %+v\nwant %+v", name, got, want)
+		}
+	}
+}
+
+func TestEmptyAllowsNothing(t *testing.T) {
+	for _, text := range []string{"", "# later\n", "---\n", "{}"} {
+		if cfg, err := Parse([]byte(text)); err != nil || len(cfg.Plans) != 0 {
+			t.Errorf("Parse(%q) = %+v, %v", text, cfg, err)
+		}
+	}
+}
+
+func TestAnchors(t *testing.T) {
+	cfg, err := Parse([]byte("pools: {a: &r {kind: reserved}, b: *r}\nplans: {x: {uses: {a: &c 2ms}}, y: {uses: {b: *c}}}"))
+	if err != nil || len(cfg.Pools) != 2 || cfg.Plans[1].Stages[0].Cost != 2*time.Millisecond {
+		t.Fatalf("got %+v, %v", cfg, err)
+	}
+}
+
+func TestFaultsNameTheirLine(t *testing.T) {
+	for _, c := range []struct{ from, to, want string }{
+		{"users: 5%", "user: 5%", `line 8: unknown field "user"`},
+		{"users: 5%", "users: 5", `line 8: plans.heavy.users: want a percentage`},
+		{"users: 5%", "users: 101%", `line 8: plans.heavy.users: want a percentage`},
+		{"users: 5%", "users: NaN%", `line 8: plans.heavy.users: want a percentage`},
+		{"users: 5%", "users: ", `line 8: plans.heavy.users: the value is missing`},
+		{"users: 5%", "users: [5%]", `line 8: want a single plain value`},
+		{"mode: off", "mode: on", `line 11: plans.both.mode: want one of off, shadow, dark, live`},
+		{"ranker: 13ms", "rankr: 13ms", `line 8: plans.heavy.uses.rankr: there is no pool "rankr"`},
+		{"ranker: 13ms", "ranker: 13", `line 8: plans.heavy.uses.ranker: want a duration`},
+		{"uses: {ranker: 13ms}, ", "", `line 8: plans.heavy: a plan needs either uses or stages`},
+		{"cost: 13.2ms", "cost: -1ms", `line 14: plans.both.stages.1.cost: want a duration`},
+		{"or: ranker", "or: features", `line 14: plans.both.stages.1.or: a stage with two pools`},
+		{"name: up, ", "", `line 14: plans.both.stages.1.name: the plan already has a stage`},
+		{"candidates: 1500", "rows: 1500", `line 9: plans.deep.draws.rows: there is no cap`},
+		{"20M/s", "20M", `line 15: caps.candidates: want a rate`},
+		{"{kind: reserved}", "{}", `line 4: pools.serving.kind: want one of reserved, opportunistic`},
+		{"serving: {kind", "features: {kind", `line 4: mapping key "features" already defined`},
+		{", allow_slower_p99: true", "", `line 6: endpoints.検索.cutoff: a cutoff over 90%`},
+		{"minors", strings.Repeat("m", 129), `the name is 129 bytes`},
+		{"minors", "m\xff", `line 16: not UTF-8`},
+		{"measure:", "---\nmeasure:", `line 18: a configuration is one YAML document`},
+		{"# a comment", strings.Repeat("#", MaxBytes), `the limit is 65536`},
+		{"# a comment", "a: " + strings.Repeat("[", MaxBytes/2), `line `},
+	} {
+		_, err := Parse([]byte(strings.Replace(example, c.from, c.to, 1)))
+		if err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("with %.40q: got %v, want %s", c.to, err, c.want)
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add([]byte(example))
+	f.Add([]byte("plans: &a {x: *a}"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		cfg, err := Parse(data)
+		if err != nil {
+			if _, ok := errors.AsType[*Error](err); !ok || cfg != nil {
+				t.Fatalf("got %v and an error with no line: %v", cfg, err)
+			}
+			return
+		}
+		for _, p := range cfg.Plans {
+			if len(p.Stages) == 0 || !(p.Users >= 0 && p.Users <= 1) {
+				t.Fatalf("accepted %+v", p)
+			}
+			for _, s := range p.Stages {
+				if _, ok := cfg.Pool(s.Pool); !ok || s.Cost <= 0 {
+					t.Fatalf("accepted %+v", s)
+				}
+			}
+		}
+	})
+}

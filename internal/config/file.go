@@ -1,0 +1,199 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/goccy/go-yaml"
+	"github.com/goccy/go-yaml/ast"
+	"github.com/goccy/go-yaml/parser"
+)
+
+// file is the configuration as written, with values still as text.
+type file struct {
+	Pools     map[string]poolFile     `yaml:"pools"`
+	Endpoints map[string]endpointFile `yaml:"endpoints"`
+	Plans     map[string]planFile     `yaml:"plans"`
+	Caps      map[string]text         `yaml:"caps"`
+	Segments  map[string]segmentFile  `yaml:"segments"`
+	Measure   measureFile             `yaml:"measure"`
+}
+
+type poolFile struct {
+	Kind        text `yaml:"kind"`
+	Sharded     text `yaml:"sharded"`
+	CostPerHour text `yaml:"cost_per_hour"`
+}
+
+type endpointFile struct {
+	MaxAddedWait   text `yaml:"max_added_wait"`
+	Cutoff         text `yaml:"cutoff"`
+	AllowSlowerP99 text `yaml:"allow_slower_p99"`
+}
+
+type planFile struct {
+	Version text            `yaml:"version"`
+	Mode    text            `yaml:"mode"`
+	Users   text            `yaml:"users"`
+	Uses    map[string]text `yaml:"uses"`
+	Draws   map[string]text `yaml:"draws"`
+	Stages  []stageFile     `yaml:"stages"`
+}
+
+type stageFile struct {
+	Name  text            `yaml:"name"`
+	Pool  text            `yaml:"pool"`
+	Or    text            `yaml:"or"`
+	Cost  text            `yaml:"cost"`
+	Draws map[string]text `yaml:"draws"`
+}
+
+type segmentFile struct {
+	MaxCoverage text `yaml:"max_coverage"`
+}
+
+type measureFile struct {
+	UserHoldout    text `yaml:"user_holdout"`
+	MissingOutcome text `yaml:"missing_outcome"`
+	MaxTokens      text `yaml:"max_tokens"`
+}
+
+// text is a scalar exactly as written, so that version 1.10 is not version 1.1.
+type text struct {
+	value  string
+	offset int // in the file; orders the keys of a map
+}
+
+// UnmarshalYAML implements [yaml.NodeUnmarshaler].
+func (t *text) UnmarshalYAML(node ast.Node) error {
+	switch n := node.(type) {
+	case *ast.AnchorNode:
+		return t.UnmarshalYAML(n.Value)
+	case *ast.StringNode, *ast.IntegerNode, *ast.FloatNode, *ast.BoolNode, *ast.InfinityNode, *ast.NanNode:
+		*t = text{n.GetToken().Value, n.GetToken().Position.Offset}
+		return nil
+	}
+	return &Error{Line: node.GetToken().Position.Line, Problem: "want a single plain value"}
+}
+
+// Error is a fault in a configuration.
+type Error struct {
+	Line int
+	// Field is the path to the value at fault, such as plans.deep.mode, if that is known.
+	Field   string
+	Problem string
+}
+
+func (e *Error) Error() string {
+	if e.Field == "" {
+		return fmt.Sprintf("line %d: %s", e.Line, e.Problem)
+	}
+	return fmt.Sprintf("line %d: %s: %s", e.Line, e.Field, e.Problem)
+}
+
+// Parse reads a configuration. An empty one is valid. Each fault found is an
+// [*Error], and several are joined.
+func Parse(data []byte) (*Config, error) {
+	if len(data) > MaxBytes {
+		return nil, &Error{Line: 1, Problem: fmt.Sprintf("the configuration is %d bytes, and the limit is %d", len(data), MaxBytes)}
+	}
+	data = bytes.ReplaceAll(bytes.TrimPrefix(data, []byte("\uFEFF")), []byte("\r\n"), []byte("\n"))
+	var f file
+	root, err := decode(data, &f)
+	if err != nil {
+		return nil, err
+	}
+	c := checker{root: root}
+	cfg := c.config(&f)
+	if len(c.faults) > 0 {
+		return nil, errors.Join(c.faults...)
+	}
+	digest := fnv.New64a()
+	digest.Write(data)
+	cfg.Digest = digest.Sum64()
+	return cfg, nil
+}
+
+func decode(data []byte, f *file) (root ast.Node, err error) {
+	// The YAML library panics on some malformed input, and this runs in the leader.
+	defer func() {
+		if p := recover(); p != nil {
+			err = &Error{Line: 1, Problem: fmt.Sprint("malformed YAML: ", p)}
+		}
+	}()
+	for i, line := range bytes.Split(data, []byte("\n")) {
+		if !utf8.Valid(line) {
+			return nil, &Error{Line: i + 1, Problem: "not UTF-8"}
+		}
+	}
+	parsed, err := parser.ParseBytes(data, 0)
+	if err != nil {
+		return nil, located(err)
+	}
+	for _, doc := range parsed.Docs {
+		if doc.Body != nil && root != nil {
+			return nil, &Error{Line: doc.Body.GetToken().Position.Line, Problem: "a configuration is one YAML document"}
+		} else if doc.Body != nil {
+			root = doc.Body
+		}
+	}
+	if root != nil {
+		if err := yaml.NodeToValue(root, f, yaml.Strict()); err != nil {
+			return nil, located(err)
+		}
+	}
+	return root, nil
+}
+
+func located(err error) error {
+	if own, ok := errors.AsType[*Error](err); ok {
+		return own
+	}
+	if y, ok := errors.AsType[yaml.Error](err); ok && y.GetToken() != nil {
+		return &Error{Line: y.GetToken().Position.Line, Problem: y.GetMessage()}
+	}
+	return &Error{Line: 1, Problem: err.Error()}
+}
+
+// path leads to a value: map keys, and list indexes in decimal.
+type path []string
+
+func (p path) to(more ...string) path { return append(p[:len(p):len(p)], more...) }
+
+func (p path) String() string { return strings.Join(p, ".") }
+
+// line returns the line of the last step of p that the file has, and whether it has them all.
+func (p path) line(node ast.Node) (line int, whole bool) {
+	line = 1
+	for _, step := range p {
+		var key ast.Node
+		if key, node = child(node, step); key == nil {
+			return line, false
+		}
+		line = key.GetToken().Position.Line
+	}
+	return line, true
+}
+
+func child(node ast.Node, step string) (key, value ast.Node) {
+	switch n := node.(type) {
+	case *ast.AnchorNode:
+		return child(n.Value, step)
+	case *ast.MappingNode:
+		for _, entry := range n.Values {
+			if entry.Key.GetToken().Value == step {
+				return entry.Key, entry.Value
+			}
+		}
+	case *ast.SequenceNode:
+		if i, err := strconv.Atoi(step); err == nil && i >= 0 && i < len(n.Values) {
+			return n.Values[i], n.Values[i]
+		}
+	}
+	return nil, nil
+}
