@@ -763,6 +763,7 @@ type GateView struct {
 	// Forget the groups that are not listed.
 	Complete      bool         `protobuf:"varint,1,opt,name=complete,proto3" json:"complete,omitempty"`
 	Groups        []*GateGroup `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	Pools         []*PoolCores `protobuf:"bytes,3,rep,name=pools,proto3" json:"pools,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -807,6 +808,13 @@ func (x *GateView) GetComplete() bool {
 func (x *GateView) GetGroups() []*GateGroup {
 	if x != nil {
 		return x.Groups
+	}
+	return nil
+}
+
+func (x *GateView) GetPools() []*PoolCores {
+	if x != nil {
+		return x.Pools
 	}
 	return nil
 }
@@ -932,6 +940,59 @@ func (x *GateAddress) GetOpportunistic() bool {
 	return false
 }
 
+// PoolCores counts the usable cores of a whole pool, in all cells.
+type PoolCores struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pool          string                 `protobuf:"bytes,1,opt,name=pool,proto3" json:"pool,omitempty"`
+	Cores         uint32                 `protobuf:"varint,2,opt,name=cores,proto3" json:"cores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PoolCores) Reset() {
+	*x = PoolCores{}
+	mi := &file_ebb_v1_control_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PoolCores) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PoolCores) ProtoMessage() {}
+
+func (x *PoolCores) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_control_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PoolCores.ProtoReflect.Descriptor instead.
+func (*PoolCores) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *PoolCores) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
+}
+
+func (x *PoolCores) GetCores() uint32 {
+	if x != nil {
+		return x.Cores
+	}
+	return 0
+}
+
 type RecordBatch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*LedgerEntry         `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
@@ -943,7 +1004,7 @@ type RecordBatch struct {
 
 func (x *RecordBatch) Reset() {
 	*x = RecordBatch{}
-	mi := &file_ebb_v1_control_proto_msgTypes[11]
+	mi := &file_ebb_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1016,7 @@ func (x *RecordBatch) String() string {
 func (*RecordBatch) ProtoMessage() {}
 
 func (x *RecordBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[11]
+	mi := &file_ebb_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1029,7 @@ func (x *RecordBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBatch.ProtoReflect.Descriptor instead.
 func (*RecordBatch) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RecordBatch) GetEntries() []*LedgerEntry {
@@ -999,7 +1060,7 @@ type RecordResults struct {
 
 func (x *RecordResults) Reset() {
 	*x = RecordResults{}
-	mi := &file_ebb_v1_control_proto_msgTypes[12]
+	mi := &file_ebb_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1072,7 @@ func (x *RecordResults) String() string {
 func (*RecordResults) ProtoMessage() {}
 
 func (x *RecordResults) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[12]
+	mi := &file_ebb_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1085,7 @@ func (x *RecordResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordResults.ProtoReflect.Descriptor instead.
 func (*RecordResults) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecordResults) GetIds() []uint64 {
@@ -1059,7 +1120,7 @@ type FromRelay struct {
 
 func (x *FromRelay) Reset() {
 	*x = FromRelay{}
-	mi := &file_ebb_v1_control_proto_msgTypes[13]
+	mi := &file_ebb_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1132,7 @@ func (x *FromRelay) String() string {
 func (*FromRelay) ProtoMessage() {}
 
 func (x *FromRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[13]
+	mi := &file_ebb_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1145,7 @@ func (x *FromRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromRelay.ProtoReflect.Descriptor instead.
 func (*FromRelay) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FromRelay) GetRequest() *RelayRequest {
@@ -1113,7 +1174,7 @@ type FromController struct {
 
 func (x *FromController) Reset() {
 	*x = FromController{}
-	mi := &file_ebb_v1_control_proto_msgTypes[14]
+	mi := &file_ebb_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1186,7 @@ func (x *FromController) String() string {
 func (*FromController) ProtoMessage() {}
 
 func (x *FromController) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[14]
+	mi := &file_ebb_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1199,7 @@ func (x *FromController) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromController.ProtoReflect.Descriptor instead.
 func (*FromController) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FromController) GetStanding() *Standing {
@@ -1175,7 +1236,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_ebb_v1_control_proto_msgTypes[15]
+	mi := &file_ebb_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1248,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[15]
+	mi := &file_ebb_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1261,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Standing) GetEpoch() uint64 {
@@ -1232,7 +1293,7 @@ type RelayRequest struct {
 
 func (x *RelayRequest) Reset() {
 	*x = RelayRequest{}
-	mi := &file_ebb_v1_control_proto_msgTypes[16]
+	mi := &file_ebb_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1305,7 @@ func (x *RelayRequest) String() string {
 func (*RelayRequest) ProtoMessage() {}
 
 func (x *RelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[16]
+	mi := &file_ebb_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1318,7 @@ func (x *RelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
 func (*RelayRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RelayRequest) GetRequest() uint64 {
@@ -1318,7 +1379,7 @@ type RelayGrant struct {
 
 func (x *RelayGrant) Reset() {
 	*x = RelayGrant{}
-	mi := &file_ebb_v1_control_proto_msgTypes[17]
+	mi := &file_ebb_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1391,7 @@ func (x *RelayGrant) String() string {
 func (*RelayGrant) ProtoMessage() {}
 
 func (x *RelayGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[17]
+	mi := &file_ebb_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1404,7 @@ func (x *RelayGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayGrant.ProtoReflect.Descriptor instead.
 func (*RelayGrant) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RelayGrant) GetOffer() *LeaseOffer {
@@ -1465,10 +1526,11 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x06usable\x18\n" +
 	" \x01(\bR\x06usable\"4\n" +
 	"\bGateNews\x12(\n" +
-	"\x05gates\x18\x01 \x03(\v2\x12.ebb.v1.GateRecordR\x05gates\"Q\n" +
+	"\x05gates\x18\x01 \x03(\v2\x12.ebb.v1.GateRecordR\x05gates\"z\n" +
 	"\bGateView\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12)\n" +
-	"\x06groups\x18\x02 \x03(\v2\x11.ebb.v1.GateGroupR\x06groups\"`\n" +
+	"\x06groups\x18\x02 \x03(\v2\x11.ebb.v1.GateGroupR\x06groups\x12'\n" +
+	"\x05pools\x18\x03 \x03(\v2\x11.ebb.v1.PoolCoresR\x05pools\"`\n" +
 	"\tGateGroup\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12)\n" +
@@ -1476,7 +1538,10 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\vGateAddress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12$\n" +
-	"\ropportunistic\x18\x03 \x01(\bR\ropportunistic\"N\n" +
+	"\ropportunistic\x18\x03 \x01(\bR\ropportunistic\"5\n" +
+	"\tPoolCores\x12\x12\n" +
+	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x14\n" +
+	"\x05cores\x18\x02 \x01(\rR\x05cores\"N\n" +
 	"\vRecordBatch\x12-\n" +
 	"\aentries\x18\x01 \x03(\v2\x13.ebb.v1.LedgerEntryR\aentries\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\"h\n" +
@@ -1543,7 +1608,7 @@ func file_ebb_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_ebb_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_ebb_v1_control_proto_goTypes = []any{
 	(PeerFrame)(0),         // 0: ebb.v1.PeerFrame
 	(*PeerHello)(nil),      // 1: ebb.v1.PeerHello
@@ -1557,52 +1622,54 @@ var file_ebb_v1_control_proto_goTypes = []any{
 	(*GateView)(nil),       // 9: ebb.v1.GateView
 	(*GateGroup)(nil),      // 10: ebb.v1.GateGroup
 	(*GateAddress)(nil),    // 11: ebb.v1.GateAddress
-	(*RecordBatch)(nil),    // 12: ebb.v1.RecordBatch
-	(*RecordResults)(nil),  // 13: ebb.v1.RecordResults
-	(*FromRelay)(nil),      // 14: ebb.v1.FromRelay
-	(*FromController)(nil), // 15: ebb.v1.FromController
-	(*Standing)(nil),       // 16: ebb.v1.Standing
-	(*RelayRequest)(nil),   // 17: ebb.v1.RelayRequest
-	(*RelayGrant)(nil),     // 18: ebb.v1.RelayGrant
-	nil,                    // 19: ebb.v1.GateClaim.HeldEntry
-	nil,                    // 20: ebb.v1.GateClaim.WantsEntry
-	nil,                    // 21: ebb.v1.GateAllowance.SlicesEntry
-	(*ClientReport)(nil),   // 22: ebb.v1.ClientReport
-	(*GateReport)(nil),     // 23: ebb.v1.GateReport
-	(*LedgerEntry)(nil),    // 24: ebb.v1.LedgerEntry
-	(EntryStatus)(0),       // 25: ebb.v1.EntryStatus
-	(*Report)(nil),         // 26: ebb.v1.Report
+	(*PoolCores)(nil),      // 12: ebb.v1.PoolCores
+	(*RecordBatch)(nil),    // 13: ebb.v1.RecordBatch
+	(*RecordResults)(nil),  // 14: ebb.v1.RecordResults
+	(*FromRelay)(nil),      // 15: ebb.v1.FromRelay
+	(*FromController)(nil), // 16: ebb.v1.FromController
+	(*Standing)(nil),       // 17: ebb.v1.Standing
+	(*RelayRequest)(nil),   // 18: ebb.v1.RelayRequest
+	(*RelayGrant)(nil),     // 19: ebb.v1.RelayGrant
+	nil,                    // 20: ebb.v1.GateClaim.HeldEntry
+	nil,                    // 21: ebb.v1.GateClaim.WantsEntry
+	nil,                    // 22: ebb.v1.GateAllowance.SlicesEntry
+	(*ClientReport)(nil),   // 23: ebb.v1.ClientReport
+	(*GateReport)(nil),     // 24: ebb.v1.GateReport
+	(*LedgerEntry)(nil),    // 25: ebb.v1.LedgerEntry
+	(EntryStatus)(0),       // 26: ebb.v1.EntryStatus
+	(*Report)(nil),         // 27: ebb.v1.Report
 }
 var file_ebb_v1_control_proto_depIdxs = []int32{
 	7,  // 0: ebb.v1.PeerHello.gate:type_name -> ebb.v1.GateRecord
-	22, // 1: ebb.v1.Renewal.client_report:type_name -> ebb.v1.ClientReport
-	23, // 2: ebb.v1.Renewal.gate_report:type_name -> ebb.v1.GateReport
+	23, // 1: ebb.v1.Renewal.client_report:type_name -> ebb.v1.ClientReport
+	24, // 2: ebb.v1.Renewal.gate_report:type_name -> ebb.v1.GateReport
 	5,  // 3: ebb.v1.Renewal.claim:type_name -> ebb.v1.GateClaim
 	3,  // 4: ebb.v1.PeerGrant.offer:type_name -> ebb.v1.LeaseOffer
 	9,  // 5: ebb.v1.PeerGrant.view:type_name -> ebb.v1.GateView
 	6,  // 6: ebb.v1.PeerGrant.allowance:type_name -> ebb.v1.GateAllowance
-	19, // 7: ebb.v1.GateClaim.held:type_name -> ebb.v1.GateClaim.HeldEntry
-	20, // 8: ebb.v1.GateClaim.wants:type_name -> ebb.v1.GateClaim.WantsEntry
-	21, // 9: ebb.v1.GateAllowance.slices:type_name -> ebb.v1.GateAllowance.SlicesEntry
+	20, // 7: ebb.v1.GateClaim.held:type_name -> ebb.v1.GateClaim.HeldEntry
+	21, // 8: ebb.v1.GateClaim.wants:type_name -> ebb.v1.GateClaim.WantsEntry
+	22, // 9: ebb.v1.GateAllowance.slices:type_name -> ebb.v1.GateAllowance.SlicesEntry
 	7,  // 10: ebb.v1.GateNews.gates:type_name -> ebb.v1.GateRecord
 	10, // 11: ebb.v1.GateView.groups:type_name -> ebb.v1.GateGroup
-	11, // 12: ebb.v1.GateGroup.gates:type_name -> ebb.v1.GateAddress
-	24, // 13: ebb.v1.RecordBatch.entries:type_name -> ebb.v1.LedgerEntry
-	25, // 14: ebb.v1.RecordResults.statuses:type_name -> ebb.v1.EntryStatus
-	17, // 15: ebb.v1.FromRelay.request:type_name -> ebb.v1.RelayRequest
-	16, // 16: ebb.v1.FromController.standing:type_name -> ebb.v1.Standing
-	18, // 17: ebb.v1.FromController.grant:type_name -> ebb.v1.RelayGrant
-	26, // 18: ebb.v1.RelayRequest.report:type_name -> ebb.v1.Report
-	5,  // 19: ebb.v1.RelayRequest.claims:type_name -> ebb.v1.GateClaim
-	3,  // 20: ebb.v1.RelayGrant.offer:type_name -> ebb.v1.LeaseOffer
-	6,  // 21: ebb.v1.RelayGrant.allowances:type_name -> ebb.v1.GateAllowance
-	14, // 22: ebb.v1.Control.Attach:input_type -> ebb.v1.FromRelay
-	15, // 23: ebb.v1.Control.Attach:output_type -> ebb.v1.FromController
-	23, // [23:24] is the sub-list for method output_type
-	22, // [22:23] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	12, // 12: ebb.v1.GateView.pools:type_name -> ebb.v1.PoolCores
+	11, // 13: ebb.v1.GateGroup.gates:type_name -> ebb.v1.GateAddress
+	25, // 14: ebb.v1.RecordBatch.entries:type_name -> ebb.v1.LedgerEntry
+	26, // 15: ebb.v1.RecordResults.statuses:type_name -> ebb.v1.EntryStatus
+	18, // 16: ebb.v1.FromRelay.request:type_name -> ebb.v1.RelayRequest
+	17, // 17: ebb.v1.FromController.standing:type_name -> ebb.v1.Standing
+	19, // 18: ebb.v1.FromController.grant:type_name -> ebb.v1.RelayGrant
+	27, // 19: ebb.v1.RelayRequest.report:type_name -> ebb.v1.Report
+	5,  // 20: ebb.v1.RelayRequest.claims:type_name -> ebb.v1.GateClaim
+	3,  // 21: ebb.v1.RelayGrant.offer:type_name -> ebb.v1.LeaseOffer
+	6,  // 22: ebb.v1.RelayGrant.allowances:type_name -> ebb.v1.GateAllowance
+	15, // 23: ebb.v1.Control.Attach:input_type -> ebb.v1.FromRelay
+	16, // 24: ebb.v1.Control.Attach:output_type -> ebb.v1.FromController
+	24, // [24:25] is the sub-list for method output_type
+	23, // [23:24] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_control_proto_init() }
@@ -1612,14 +1679,14 @@ func file_ebb_v1_control_proto_init() {
 	}
 	file_ebb_v1_ledger_proto_init()
 	file_ebb_v1_report_proto_init()
-	file_ebb_v1_control_proto_msgTypes[17].OneofWrappers = []any{}
+	file_ebb_v1_control_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_control_proto_rawDesc), len(file_ebb_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

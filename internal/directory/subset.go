@@ -1,0 +1,178 @@
+package directory
+
+import (
+	"cmp"
+	"hash/fnv"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// The size of a client's subset of an unsharded pool, and of each shard.
+const (
+	PoolSubset  = 20
+	ShardSubset = 4
+)
+
+type cell struct {
+	groups  []*group // by pool and shard
+	changed uint64
+}
+
+// group is the gates of one cell, pool and shard, on a ring in the order of their
+// addresses' hashes. A client's subset is a run of neighbours that starts at a
+// rank given by its place. So every gate has the same share of the clients, and
+// one that joins or leaves changes at most one member of any subset.
+type group struct {
+	cell        *cell
+	pool, shard string
+	ring        []*entry
+	changed     uint64
+	emptied     time.Duration
+}
+
+func placeOf(addr string) uint64 {
+	h := fnv.New64a()
+	h.Write([]byte(addr))
+	return rand.NewPCG(h.Sum64(), 0).Uint64() // FNV alone leaves neighbouring ports side by side.
+}
+
+func (d *Directory) enter(e *entry) {
+	r := e.record
+	c := d.cells[r.GetCell()]
+	if c == nil {
+		c = &cell{}
+		d.cells[r.GetCell()] = c
+	}
+	i, found := slices.BinarySearchFunc(c.groups, r, func(g *group, r *ebbv1.GateRecord) int {
+		return cmp.Or(cmp.Compare(g.pool, r.GetPool()), cmp.Compare(g.shard, r.GetShard()))
+	})
+	if !found {
+		c.groups = slices.Insert(c.groups, i, &group{cell: c, pool: r.GetPool(), shard: r.GetShard()})
+	}
+	g := c.groups[i]
+	at, _ := slices.BinarySearchFunc(g.ring, e, func(a, b *entry) int {
+		return cmp.Or(cmp.Compare(a.place, b.place), cmp.Compare(a.record.GetId(), b.record.GetId()))
+	})
+	// A gate that is back as a new process takes its predecessor's place.
+	for _, i := range []int{at - 1, at} {
+		if i >= 0 && i < len(g.ring) && g.ring[i].place == e.place && g.ring[i].address == nil {
+			g.ring[i].group, g.ring[i], e.group = nil, e, g
+			return
+		}
+	}
+	g.ring, e.group = slices.Insert(g.ring, at, e), g
+}
+
+func (d *Directory) leave(e *entry) {
+	g := e.group
+	if g == nil {
+		return
+	}
+	i := slices.Index(g.ring, e)
+	g.ring, g.emptied, e.group = slices.Delete(g.ring, i, i+1), d.age, nil
+	d.version++
+	d.touch(g)
+}
+
+func (d *Directory) touch(g *group) { g.changed, g.cell.changed = d.version, d.version }
+
+func (d *Directory) dropEmpty() {
+	live := map[string]bool{}
+	for name, c := range d.cells {
+		c.groups = slices.DeleteFunc(c.groups, func(g *group) bool { return len(g.ring) == 0 && d.age-g.emptied > forget })
+		for _, g := range c.groups {
+			live[g.pool] = true
+		}
+		if len(c.groups) == 0 {
+			delete(d.cells, name)
+		}
+	}
+	d.pools = slices.DeleteFunc(d.pools, func(p *pool) bool { return !live[p.name] })
+}
+
+// subset returns a client's members, as the runs before and after the ring's end.
+func (g *group) subset(place uint64) [2][]*entry {
+	size := PoolSubset
+	if g.shard != "" {
+		size = ShardSubset
+	}
+	n := len(g.ring)
+	if n <= size {
+		return [2][]*entry{g.ring}
+	}
+	rank, _ := bits.Mul64(place, uint64(n))
+	start := int(rank)
+	return [2][]*entry{g.ring[start:min(start+size, n)], g.ring[:max(start+size-n, 0)]}
+}
+
+// Reader is one client's position in the directory, and what it has been told.
+type Reader struct {
+	Place uint64
+	Cell  string
+	seen  uint64
+	told  bool
+}
+
+// Urgent reports whether the client should hear the news before its next
+// renewal: one of its own gates has come or gone, or much of a pool has gone.
+func (d *Directory) Urgent(r *Reader) bool {
+	if r.seen == d.version {
+		return false
+	}
+	if slices.ContainsFunc(d.pools, func(p *pool) bool { return p.alarm > r.seen }) {
+		return true
+	}
+	for _, g := range d.changedGroups(r) {
+		for _, run := range g.subset(r.Place) {
+			if slices.ContainsFunc(run, func(e *entry) bool { return e.changed > r.seen }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// View returns what has changed for the client since the last call, or nil.
+func (d *Directory) View(r *Reader) *ebbv1.GateView {
+	if r.told && r.seen == d.version {
+		return nil
+	}
+	view := &ebbv1.GateView{Complete: !r.told}
+	for _, g := range d.changedGroups(r) {
+		runs := g.subset(r.Place)
+		gates := make([]*ebbv1.GateAddress, 0, len(runs[0])+len(runs[1]))
+		for _, run := range runs {
+			for _, e := range run {
+				if e.address != nil {
+					gates = append(gates, e.address)
+				}
+			}
+		}
+		view.Groups = append(view.Groups, &ebbv1.GateGroup{Pool: g.pool, Shard: g.shard, Gates: gates})
+	}
+	for _, p := range d.pools {
+		if p.changed > r.seen {
+			view.Pools = append(view.Pools, &ebbv1.PoolCores{Pool: p.name, Cores: p.cores})
+		}
+	}
+	r.seen, r.told = d.version, true
+	return view
+}
+
+func (d *Directory) changedGroups(r *Reader) []*group {
+	c := d.cells[r.Cell]
+	if c == nil || c.changed <= r.seen {
+		return nil
+	}
+	var changed []*group
+	for _, g := range c.groups {
+		if g.changed > r.seen {
+			changed = append(changed, g)
+		}
+	}
+	return changed
+}

@@ -1,0 +1,84 @@
+package fanout
+
+import (
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/lease"
+	"github.com/lanternfeed/ebb/internal/mono"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+const (
+	// termsEvery keeps changed terms, other than cuts, to every second renewal.
+	termsEvery = 800 * time.Millisecond
+	// staleGrant is how far a gate's lease may fall behind what it could have
+	// before that is pushed. In ordinary running the next renewal comes first.
+	staleGrant = 1500 * time.Millisecond
+)
+
+// Grant returns what to tell a peer now, as an answer or a push, and takes it as
+// told. Grants must reach the connection in the order that they were made.
+//
+// A push renews too, but from the peer's last request, so a peer that can no
+// longer be heard runs out like any other.
+func (r *Relay) Grant(now mono.Time, p *Peer) *ebbv1.PeerGrant {
+	if p.gate != nil {
+		return p.gate.grant(p)
+	}
+	if !r.informed {
+		return &ebbv1.PeerGrant{}
+	}
+	grant := &ebbv1.PeerGrant{View: r.directory.View(&p.reader)}
+	if r.lease.Left(now) == 0 {
+		return grant
+	}
+	grant.Offer = p.offer(r.lease.Version(), r.lease.Expires())
+	grant.UnixMs = r.unixMs + now.Sub(r.grantedAt).Milliseconds()
+	if p.terms != r.terms && (p.terms == termsID{} || p.cuts != r.cuts || now.Sub(p.termsAt) >= termsEvery) {
+		grant.Terms, p.terms, p.termsAt = r.encoded, r.terms, now
+	}
+	if p.cuts = r.cuts; p.keys != r.keys {
+		grant.Key, p.keys = r.key, r.keys
+	}
+	return grant
+}
+
+func (p *Peer) offer(version lease.Version, expires mono.Time) *ebbv1.LeaseOffer {
+	return lease.Offer{Version: version, Request: p.request, Life: lease.Life(expires, p.received)}.Proto()
+}
+
+func (g *gate) grant(p *Peer) *ebbv1.PeerGrant {
+	if g.allowance == nil {
+		return &ebbv1.PeerGrant{}
+	}
+	g.toldAny, g.toldShare, g.toldExpires = true, g.allowance.GetShare(), g.expires
+	return &ebbv1.PeerGrant{Offer: p.offer(g.version, g.expires), Allowance: g.allowance}
+}
+
+// Due returns the peers that should not wait for their next renewal, gates first.
+// Each must be given its Grant.
+func (r *Relay) Due(now mono.Time) (due []*Peer) {
+	if !r.Pending() {
+		return nil
+	}
+	r.recheck, r.checked = false, r.directory.Version()
+	for _, p := range r.gates {
+		if g := p.gate; g.allowance != nil &&
+			(!g.toldAny || g.allowance.GetShare() < g.toldShare || g.expires.Sub(g.toldExpires) > staleGrant) {
+			due = append(due, p)
+		}
+	}
+	if !r.informed {
+		return due
+	}
+	leased := r.lease.Left(now) > 0
+	for _, p := range r.clients {
+		if p.request != 0 && (leased && p.cuts != r.cuts || r.directory.Urgent(&p.reader)) {
+			due = append(due, p)
+		}
+	}
+	return due
+}
+
+// Pending reports whether Due may return anything.
+func (r *Relay) Pending() bool { return r.recheck || r.checked != r.directory.Version() }

@@ -1,0 +1,161 @@
+package fanout
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternfeed/ebb/internal/directory"
+	"github.com/lanternfeed/ebb/internal/lease"
+	"github.com/lanternfeed/ebb/internal/mono"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+const (
+	// silentAfter is three and a half of an opportunistic gate's heartbeats.
+	silentAfter = 70 * time.Millisecond
+	// goneAfter is when any silent peer loses its connection.
+	goneAfter = 10 * time.Second
+	// claimFor is how long a gate's claim is repeated to the leader.
+	claimFor = 1500 * time.Millisecond
+	// maxClaimed bounds a claim. No configuration has more caps.
+	maxClaimed = 64
+)
+
+// Peer is one connection's state. It belongs to the Relay that made it.
+type Peer struct {
+	index    int // in Relay.clients or Relay.gates; -1 after Leave
+	heard    time.Duration
+	request  uint64
+	received mono.Time // when that request arrived
+
+	// What a client has been told.
+	reader  directory.Reader
+	terms   termsID
+	termsAt mono.Time
+	cuts    cutID
+	keys    uint64
+
+	gate *gate // nil for a client
+}
+
+type gate struct {
+	hello  *ebbv1.GateRecord
+	record *ebbv1.GateRecord // as last announced
+	claim  *ebbv1.GateClaim
+
+	notice, silent, leased, opportunistic, left bool
+
+	// The leader's last allowance, and the relay's lease that it came with.
+	allowance *ebbv1.GateAllowance
+	version   lease.Version
+	expires   mono.Time
+
+	toldShare   float64
+	toldExpires mono.Time
+	toldAny     bool
+}
+
+// Join admits a peer, or says why not.
+func (r *Relay) Join(hello *ebbv1.PeerHello) (*Peer, error) {
+	if len(r.clients)+len(r.gates) >= r.cfg.MaxPeers {
+		return nil, fmt.Errorf("this relay has its limit of %d peers", r.cfg.MaxPeers)
+	}
+	p := &Peer{heard: r.awake, reader: directory.Reader{Place: hello.GetPlace(), Cell: hello.GetCell()}}
+	if record := hello.GetGate(); record != nil {
+		if err := directory.Check(record); err != nil {
+			return nil, err
+		}
+		if r.directory.Full(record.GetId()) {
+			return nil, fmt.Errorf("the cluster has its limit of %d gates", directory.MaxGates)
+		}
+		p.gate = &gate{hello: record, notice: hello.GetNotice()}
+	} else if len(hello.GetCell()) > directory.MaxName {
+		return nil, fmt.Errorf("the client's cell must be at most %d bytes long", directory.MaxName)
+	}
+	peers := r.listOf(p)
+	p.index, *peers = len(*peers), append(*peers, p)
+	return p, nil
+}
+
+func (r *Relay) listOf(p *Peer) *[]*Peer {
+	if p.gate != nil {
+		return &r.gates
+	}
+	return &r.clients
+}
+
+// Leave forgets a peer. A gate is announced as gone, unless it is moving to
+// another relay or this one is shutting down.
+func (r *Relay) Leave(p *Peer, moving bool) {
+	if p.index < 0 {
+		return
+	}
+	if p.gate != nil && !moving {
+		p.gate.left = true
+		r.announce(p)
+	}
+	peers := r.listOf(p)
+	last := (*peers)[len(*peers)-1]
+	last.index, (*peers)[p.index], (*peers)[len(*peers)-1] = p.index, last, nil
+	p.index, *peers = -1, (*peers)[:len(*peers)-1]
+}
+
+// Renew takes in a renewal. Answer it with Grant.
+func (r *Relay) Renew(now mono.Time, p *Peer, m *ebbv1.Renewal) error {
+	p.request, p.received = m.GetRequest(), now
+	g := p.gate
+	if g == nil {
+		p.heard = r.awake
+		r.merger.AddClient(m.GetClientReport())
+		return nil
+	}
+	claim := m.GetClaim()
+	if claim == nil || len(claim.GetHeld()) > maxClaimed || len(claim.GetWants()) > maxClaimed {
+		return errors.New("a gate's renewal needs a claim, on no more caps than a configuration can have")
+	}
+	claim.Gate, claim.Pool, claim.Shard = g.hello.GetId(), g.hello.GetPool(), g.hello.GetShard()
+	g.claim, g.leased, g.opportunistic = claim, m.GetLeased(), m.GetOpportunistic()
+	r.merger.AddGate(claim.Pool, claim.Shard, m.GetGateReport())
+	if r.lease.Left(now) > 0 && (g.allowance == nil || g.expires < r.lease.Expires()) {
+		r.hurry = true // The last round left this gate out.
+	}
+	p.heard, g.silent = r.awake, false
+	r.announce(p)
+	return nil
+}
+
+// Heartbeat notes that a gate is running. A silent one is back in use at once.
+func (r *Relay) Heartbeat(p *Peer) {
+	if p.heard = r.awake; p.gate != nil && p.gate.silent {
+		p.gate.silent = false
+		r.announce(p)
+	}
+}
+
+// Notice notes that a gate is being reclaimed, or no longer is.
+func (r *Relay) Notice(p *Peer, reclaiming bool) {
+	if p.gate != nil {
+		p.gate.notice = reclaiming
+		r.announce(p)
+	}
+}
+
+// announce publishes a gate's record if it has changed. Nothing is said before
+// its first renewal, so that a gate arriving from another relay never flickers.
+func (r *Relay) announce(p *Peer) {
+	g := p.gate
+	usable := g.leased && (r.cfg.NoDetection || !g.notice && !g.silent && !g.left)
+	if g.claim == nil || g.record != nil && g.record.GetUsable() == usable && g.record.GetOpportunistic() == g.opportunistic {
+		return
+	}
+	record := proto.CloneOf(g.hello)
+	record.Revision, record.Usable, record.Opportunistic = g.record.GetRevision()+1, usable, g.opportunistic
+	g.record = record
+	r.publish(record)
+}
+
+// HasNews reports whether News would return anything, or Request is in a hurry.
+func (r *Relay) HasNews() bool { return len(r.news) > 0 || r.hurry }

@@ -1,0 +1,24 @@
+package lease
+
+import (
+	"time"
+
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// OfferFrom reads an offer off the wire. No Holder accepts that of a nil message.
+func OfferFrom(o *ebbv1.LeaseOffer) Offer {
+	return Offer{
+		Version: Version{Epoch: o.GetEpoch(), Serial: o.GetSerial()},
+		Request: o.GetRequest(),
+		Life:    time.Duration(o.GetLifeNs()),
+	}
+}
+
+// Proto is the offer as it travels: nil if it has no life.
+func (o Offer) Proto() *ebbv1.LeaseOffer {
+	if o.Life <= 0 {
+		return nil
+	}
+	return &ebbv1.LeaseOffer{Epoch: o.Version.Epoch, Serial: o.Version.Serial, Request: o.Request, LifeNs: int64(o.Life)}
+}

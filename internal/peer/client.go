@@ -1,0 +1,207 @@
+package peer
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/choose"
+	"github.com/lanternfeed/ebb/internal/link"
+	"github.com/lanternfeed/ebb/internal/meter"
+	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/peerwire"
+	"github.com/lanternfeed/ebb/internal/renew"
+	"github.com/lanternfeed/ebb/internal/token"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+	"github.com/lanternfeed/ebb/transport"
+)
+
+// clientReportEvery puts a report on every second renewal.
+const clientReportEvery = 800 * time.Millisecond
+
+// Gate is one gate that a client may send extra work to.
+type Gate = renew.Gate
+
+// ClientConfig describes a client to the control plane.
+type ClientConfig struct {
+	Relays    []string
+	Transport transport.Config
+	// The client uses only gates of the same Cell.
+	Cell string
+	// Chooser gets the leases and the supply of gates. Nothing else may update it.
+	Chooser *choose.Chooser
+	// Meter is drained into the renewals.
+	Meter *meter.Client
+	// OnGates is called at once on any change, with all the usable gates of the
+	// client's subset, which it must not modify. Calls never overlap. It must not
+	// block or call Close.
+	OnGates func([]Gate)
+	// Seed picks the relay and the subset. Zero draws one.
+	Seed   uint64
+	Logger *slog.Logger
+}
+
+// Client keeps one client's lease renewed, and carries its records.
+type Client struct {
+	cfg     ClientConfig
+	place   uint64
+	session session
+	outbox  outbox
+
+	signer           atomic.Pointer[token.Signer]
+	renewed, expires atomic.Int64 // each a mono.Time
+
+	// Guarded by session.mu.
+	lease    renew.Client
+	terms    *compiledTerms
+	reported mono.Time
+	gates    []Gate // as last published
+	closed   bool
+
+	lostMu sync.Mutex // taken after session.mu
+	lost   map[uint64]bool
+}
+
+// StartClient starts a client, without waiting for the network.
+func StartClient(cfg ClientConfig) *Client {
+	if cfg.Seed == 0 {
+		cfg.Seed = rand.Uint64()
+	}
+	c := &Client{cfg: cfg, place: rand.New(rand.NewPCG(cfg.Seed, 0x706c616365)).Uint64(), reported: mono.Now()}
+	c.outbox.init()
+	if len(cfg.Relays) == 0 {
+		c.outbox.close(ErrNoRelays)
+	}
+	c.session.start(c, cfg.Relays, cfg.Transport, cfg.Seed, cfg.Logger)
+	return c
+}
+
+// Signer signs tokens. It is nil before the first lease.
+func (c *Client) Signer() *token.Signer { return c.signer.Load() }
+
+// Lost takes a gate out of use, because the caller saw a reset or a notice
+// itself. That lasts until Found, or until the relay too has withdrawn the gate.
+// OnGates follows on another goroutine.
+func (c *Client) Lost(gate uint64) { c.setLost(gate, true) }
+
+// Found undoes Lost.
+func (c *Client) Found(gate uint64) { c.setLost(gate, false) }
+
+func (c *Client) setLost(gate uint64, lost bool) {
+	c.lostMu.Lock()
+	defer c.lostMu.Unlock()
+	if c.lost[gate] == lost {
+		return
+	}
+	if c.lost == nil {
+		c.lost = map[uint64]bool{}
+	}
+	if c.lost[gate] = true; !lost {
+		delete(c.lost, gate)
+	}
+	go func() {
+		c.session.mu.Lock()
+		defer c.session.mu.Unlock()
+		c.publishLocked(mono.Now())
+	}()
+}
+
+// ClientStats describes a client's lease and records.
+type ClientStats struct {
+	// Renewed is when the lease was last renewed, and Expires when it ends. Zero is never.
+	Renewed, Expires mono.Time
+	// Pending counts the calls of Record that await the ledger.
+	Pending int
+	// Dropped counts the calls of Record that failed, and the assignments that found no room.
+	Dropped uint64
+}
+
+// Stats does not wait for the network.
+func (c *Client) Stats() ClientStats {
+	pending, dropped := c.outbox.stats()
+	return ClientStats{Renewed: mono.Time(c.renewed.Load()), Expires: mono.Time(c.expires.Load()), Pending: pending, Dropped: dropped}
+}
+
+// Close stops renewing, and fails the calls of Record in progress. OnGates is
+// not called after it returns.
+func (c *Client) Close() {
+	c.outbox.flush()
+	c.session.close()
+	c.outbox.close(ErrClosed)
+	c.session.mu.Lock()
+	defer c.session.mu.Unlock()
+	c.closed = true
+}
+
+func (c *Client) attach(conn *link.Conn) error {
+	if err := conn.SendProto(peerwire.Hello, &ebbv1.PeerHello{Place: c.place, Cell: c.cfg.Cell}); err != nil {
+		return err
+	}
+	c.outbox.attach(conn)
+	return nil
+}
+
+func (c *Client) detach() { c.outbox.attach(nil) }
+
+func (c *Client) results(r *ebbv1.RecordResults) { c.outbox.results(r) }
+
+func (c *Client) renewal(now mono.Time) *ebbv1.Renewal {
+	c.outbox.flush()
+	r := &ebbv1.Renewal{Request: c.lease.Ask(now)}
+	if span := now.Sub(c.reported); span >= clientReportEvery {
+		r.ClientReport, c.reported = c.cfg.Meter.Drain(span), now
+	}
+	return r
+}
+
+func (c *Client) granted(now mono.Time, g *ebbv1.PeerGrant) (time.Duration, bool) {
+	if g.GetUnixMs() != 0 {
+		c.cfg.Chooser.SetClock(now, g.GetUnixMs()/1000)
+	}
+	if key, old := g.GetKey(), c.signer.Load(); len(key) > 0 && (old == nil || !old.HasKey(key)) {
+		c.signer.Store(token.NewSigner(key))
+	}
+	renewed, gatesChanged := c.lease.Apply(now, g)
+	if gatesChanged {
+		c.publishLocked(now)
+	}
+	if renewed {
+		c.renewLocked(now)
+	}
+	return c.lease.Left(now), false
+}
+
+// renewLocked hands the lease to the chooser. With terms that cannot be read,
+// the chooser's old lease runs out.
+func (c *Client) renewLocked(now mono.Time) {
+	terms := compile(c.lease.Terms(), c.terms)
+	if terms.err != nil && terms != c.terms {
+		c.session.log.Error("ebb: cannot read the terms of the lease", "error", terms.err)
+	}
+	if c.terms = terms; terms.err != nil {
+		return
+	}
+	c.cfg.Chooser.Renew(now, terms.compiled, c.lease.Expires())
+	c.renewed.Store(int64(now))
+	c.expires.Store(int64(c.lease.Expires()))
+}
+
+// publishLocked tells the chooser and OnGates what the client can use now.
+func (c *Client) publishLocked(now mono.Time) {
+	if c.closed {
+		return
+	}
+	c.lostMu.Lock()
+	gates, pools := c.lease.Supply(c.lost)
+	c.lostMu.Unlock()
+	for _, p := range pools {
+		c.cfg.Chooser.Capacity(now, p.Pool, p.Cores, p.LostShards...)
+	}
+	if c.cfg.OnGates != nil && !slices.Equal(gates, c.gates) {
+		c.gates = gates
+		c.cfg.OnGates(gates)
+	}
+}

@@ -1,0 +1,221 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/link"
+	"github.com/lanternfeed/ebb/internal/peerwire"
+	"github.com/lanternfeed/ebb/internal/token"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+const (
+	// MaxPending is the most calls of Record that may wait at once on one client.
+	MaxPending = 16384
+	// maxAssigned is the most assignments kept from one renewal to the next.
+	maxAssigned = 8192
+
+	// answerWithin is longer than a relay waits for the ledger.
+	answerWithin = 5 * time.Second
+	firstRetry   = 100 * time.Millisecond
+	maxRetry     = 4 * time.Second
+)
+
+// The ways in which Record fails by itself.
+var (
+	ErrClosed   = errors.New("the client is closed")
+	ErrNoRelays = errors.New("no relay is configured")
+	ErrBacklog  = fmt.Errorf("%d records already await the ledger", MaxPending)
+)
+
+var (
+	errNoRelay  = errors.New("no relay is connected")
+	errNoAnswer = errors.New("the ledger has not answered")
+)
+
+// Record returns nil once the ledger has acknowledged the outcome. It tries
+// again, through any relay, until the ledger refuses the record for good or ctx
+// ends. After any other error the record may or may not be kept, and it is safe
+// to send again.
+func (c *Client) Record(ctx context.Context, tok string, outcome float64) error {
+	if _, err := token.Parse(tok); err != nil {
+		c.outbox.drop()
+		return err
+	}
+	err := c.outbox.record(ctx, &ebbv1.LedgerEntry{Token: tok, Outcome: &outcome})
+	if err != nil {
+		c.outbox.drop()
+	}
+	return err
+}
+
+// Assigned tells the ledger, with the next renewal, that a token was issued. It
+// does no I/O, and the notice may be lost.
+func (c *Client) Assigned(tok string) {
+	o := &c.outbox
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if len(o.assigned) >= maxAssigned {
+		o.dropped++
+		return
+	}
+	o.assigned = append(o.assigned, tok)
+}
+
+// outbox holds the records that the ledger has yet to acknowledge.
+type outbox struct {
+	mu       sync.Mutex // never held over I/O
+	conn     *link.Conn
+	changed  chan struct{} // closed when conn or closed changes
+	closed   error
+	lastID   uint64
+	pending  map[uint64]chan answer
+	assigned []string
+	dropped  uint64
+}
+
+// answer is the ledger's final word, or why there is none yet.
+type answer struct {
+	status ebbv1.EntryStatus
+	retry  error
+}
+
+func (o *outbox) init() {
+	o.changed, o.pending = make(chan struct{}), map[uint64]chan answer{}
+}
+
+func (o *outbox) attach(conn *link.Conn) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.conn = conn
+	o.wakeLocked()
+}
+
+func (o *outbox) close(why error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.closed = why
+	o.wakeLocked()
+}
+
+func (o *outbox) wakeLocked() {
+	close(o.changed)
+	o.changed = make(chan struct{})
+}
+
+func (o *outbox) record(ctx context.Context, entry *ebbv1.LedgerEntry) error {
+	id, answers, err := o.add()
+	if err != nil {
+		return err
+	}
+	defer o.remove(id)
+	batch := &ebbv1.RecordBatch{Entries: []*ebbv1.LedgerEntry{entry}, Ids: []uint64{id}}
+	timer := time.NewTimer(answerWithin)
+	defer timer.Stop()
+	cause := errNoAnswer
+	for backoff := firstRetry; ; {
+		o.mu.Lock()
+		conn, changed, closed := o.conn, o.changed, o.closed
+		o.mu.Unlock()
+		switch {
+		case closed != nil:
+			return closed
+		case conn == nil || conn.SendProto(peerwire.Records, batch) != nil:
+			cause = errNoRelay
+		case errors.Is(cause, errNoRelay):
+			cause = errNoAnswer
+		}
+		timer.Reset(answerWithin)
+		for resend := false; !resend; {
+			select {
+			case a := <-answers:
+				if a.retry == nil {
+					return ledgerclient.Refusal(a.status)
+				}
+				timer.Reset(backoff/2 + rand.N(backoff/2))
+				cause, backoff = a.retry, min(2*backoff, maxRetry)
+			case <-timer.C:
+				resend = true
+			case <-changed:
+				resend = true
+			case <-ctx.Done():
+				return fmt.Errorf("record is not acknowledged: %w: %w", cause, ctx.Err())
+			}
+		}
+	}
+}
+
+func (o *outbox) add() (uint64, chan answer, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if len(o.pending) >= MaxPending {
+		return 0, nil, ErrBacklog
+	}
+	o.lastID++
+	answers := make(chan answer, 1)
+	o.pending[o.lastID] = answers
+	return o.lastID, answers, nil
+}
+
+func (o *outbox) remove(id uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	delete(o.pending, id)
+}
+
+func (o *outbox) results(r *ebbv1.RecordResults) {
+	var retry error
+	if r.GetError() != "" || len(r.GetStatuses()) != len(r.GetIds()) {
+		retry = fmt.Errorf("the relay says: %s", r.GetError())
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for i, id := range r.GetIds() {
+		a := answer{retry: retry}
+		if retry == nil {
+			a.status = r.GetStatuses()[i]
+		}
+		select {
+		case o.pending[id] <- a:
+		default: // The caller has left, or has an answer to an earlier try and will ask again.
+		}
+	}
+}
+
+// flush sends the assignments, if there is a connection.
+func (o *outbox) flush() {
+	o.mu.Lock()
+	conn, tokens := o.conn, o.assigned
+	if conn == nil {
+		o.mu.Unlock()
+		return
+	}
+	o.assigned = nil
+	o.mu.Unlock()
+	for chunk := range slices.Chunk(tokens, peerwire.MaxBatch) {
+		batch := &ebbv1.RecordBatch{Entries: make([]*ebbv1.LedgerEntry, len(chunk))}
+		for i, tok := range chunk {
+			batch.Entries[i] = &ebbv1.LedgerEntry{Token: tok}
+		}
+		_ = conn.SendProto(peerwire.Records, batch) // Best effort.
+	}
+}
+
+func (o *outbox) drop() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.dropped++
+}
+
+func (o *outbox) stats() (pending int, dropped uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.pending), o.dropped
+}

@@ -1,0 +1,212 @@
+// Package peer connects a client or a gate to the relays. It keeps the lease
+// renewed, delivers reports and records, and moves on when a relay fails. The
+// decisions are in package renew.
+package peer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternfeed/ebb/internal/link"
+	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/peerwire"
+	"github.com/lanternfeed/ebb/internal/renew"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+	"github.com/lanternfeed/ebb/transport"
+)
+
+// complainEvery spaces the warnings of a peer that cannot reach a relay.
+const complainEvery = 30 * time.Second
+
+// role is what differs between a client and a gate. Its methods are called
+// with session.mu held.
+type role interface {
+	// attach greets the relay on a new connection, and detach ends that connection.
+	attach(conn *link.Conn) error
+	detach()
+	renewal(now mono.Time) *ebbv1.Renewal
+	// granted returns what is left of the lease, and whether to renew at once.
+	granted(now mono.Time, g *ebbv1.PeerGrant) (left time.Duration, urgent bool)
+	results(r *ebbv1.RecordResults)
+}
+
+// session keeps one connection to some relay, with one goroutine and one timer.
+type session struct {
+	relays    []string
+	transport transport.Config
+	log       *slog.Logger
+	role      role
+	cancel    context.CancelFunc
+	done      chan struct{}
+
+	mu    sync.Mutex
+	route *renew.Route
+	conn  *link.Conn // nil between connections
+	timer *time.Timer
+}
+
+// start runs the session until close. With no relays it does nothing.
+func (s *session) start(r role, relays []string, t transport.Config, seed uint64, log *slog.Logger) {
+	if log == nil {
+		log = slog.Default()
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	s.role, s.relays, s.transport, s.log, s.cancel, s.done = r, relays, t, log, cancel, make(chan struct{})
+	if len(relays) == 0 {
+		close(s.done)
+		return
+	}
+	s.route = renew.NewRoute(len(relays), seed)
+	go s.run(ctx)
+}
+
+func (s *session) close() {
+	s.cancel()
+	<-s.done
+}
+
+func (s *session) run(ctx context.Context) {
+	defer close(s.done)
+	var complained time.Time
+	for {
+		s.mu.Lock()
+		relay, wait := s.route.Next(mono.Now())
+		timeout := s.route.DialTimeout()
+		s.mu.Unlock()
+		select {
+		case <-time.After(wait):
+		case <-ctx.Done():
+			return
+		}
+		err := s.connect(ctx, s.relays[relay], timeout)
+		if err != nil && ctx.Err() == nil && time.Since(complained) > complainEvery {
+			complained = time.Now()
+			s.log.Warn("ebb: no answer from a relay; trying the next", "relay", s.relays[relay], "error", err)
+		}
+	}
+}
+
+// connect serves one connection to its end. The error is nil if the relay ever granted.
+func (s *session) connect(ctx context.Context, addr string, timeout time.Duration) error {
+	dialCtx, cancel := context.WithTimeout(ctx, timeout)
+	raw, err := s.transport.Dial(dialCtx, addr, transport.Server)
+	timedOut := dialCtx.Err() != nil
+	cancel()
+	if err != nil {
+		if timedOut {
+			s.mu.Lock()
+			s.route.TimedOut(mono.Now())
+			s.mu.Unlock()
+		}
+		return err
+	}
+	conn := link.New(raw, peerwire.MaxFrame)
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	defer s.detach()
+	if err := s.attach(conn); err != nil {
+		return err
+	}
+	for heard := false; ; heard = true {
+		if err := s.receive(conn); err != nil {
+			if heard && !errors.Is(err, errRefused) {
+				return nil
+			}
+			return err
+		}
+	}
+}
+
+func (s *session) attach(conn *link.Conn) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.role.attach(conn); err != nil {
+		return err
+	}
+	s.conn = conn
+	s.route.Connected(mono.Now())
+	s.stepLocked()
+	return nil
+}
+
+func (s *session) detach() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.conn = nil
+	if s.timer != nil {
+		s.timer.Stop()
+	}
+	s.role.detach()
+}
+
+var errRefused = errors.New("refused")
+
+func (s *session) receive(conn *link.Conn) error {
+	kind, body, err := conn.Receive()
+	if err != nil {
+		return err
+	}
+	switch kind {
+	case peerwire.Grant:
+		var g ebbv1.PeerGrant
+		if err := proto.Unmarshal(body, &g); err != nil {
+			return fmt.Errorf("grant: %w", err)
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		now := mono.Now()
+		left, urgent := s.role.granted(now, &g)
+		s.route.Heard(now, left)
+		if urgent {
+			s.route.Hurry(now)
+		}
+		s.stepLocked()
+	case peerwire.Results:
+		var r ebbv1.RecordResults
+		if err := proto.Unmarshal(body, &r); err != nil {
+			return fmt.Errorf("results: %w", err)
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.role.results(&r)
+	case peerwire.Refusal:
+		return fmt.Errorf("%w: %s", errRefused, body)
+	}
+	return nil
+}
+
+func (s *session) step() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.stepLocked()
+}
+
+// stepLocked does what the route asks. A failed send needs no handling here:
+// either the reader sees the connection end, or the answer fails to come.
+func (s *session) stepLocked() {
+	if s.conn == nil {
+		return
+	}
+	now := mono.Now()
+	switch s.route.Step(now) {
+	case renew.Ask:
+		_ = s.conn.SendProto(peerwire.Renewal, s.role.renewal(now))
+	case renew.Move:
+		_ = s.conn.Send(peerwire.Moving)
+		s.conn.Close()
+		s.conn = nil
+		return
+	case renew.Wait:
+	}
+	if wait := s.route.Wake().Sub(now); s.timer == nil {
+		s.timer = time.AfterFunc(wait, s.step)
+	} else {
+		s.timer.Reset(wait)
+	}
+}

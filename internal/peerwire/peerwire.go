@@ -1,0 +1,26 @@
+// Package peerwire names the frames between a peer and its relay, and their
+// limits. proto/ebb/v1/control.proto describes the bodies.
+package peerwire
+
+import ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+
+const (
+	// MaxFrame is the longest body, in bytes.
+	MaxFrame = 1 << 20
+	// MaxBatch is the most records in one frame.
+	MaxBatch = 1024
+)
+
+// The kinds of frame.
+const (
+	Hello     = byte(ebbv1.PeerFrame_PEER_FRAME_HELLO)
+	Renewal   = byte(ebbv1.PeerFrame_PEER_FRAME_RENEWAL)
+	Heartbeat = byte(ebbv1.PeerFrame_PEER_FRAME_HEARTBEAT)
+	Notice    = byte(ebbv1.PeerFrame_PEER_FRAME_NOTICE)
+	Resume    = byte(ebbv1.PeerFrame_PEER_FRAME_RESUME)
+	Moving    = byte(ebbv1.PeerFrame_PEER_FRAME_MOVING)
+	Records   = byte(ebbv1.PeerFrame_PEER_FRAME_RECORDS)
+	Grant     = byte(ebbv1.PeerFrame_PEER_FRAME_GRANT)
+	Results   = byte(ebbv1.PeerFrame_PEER_FRAME_RESULTS)
+	Refusal   = byte(ebbv1.PeerFrame_PEER_FRAME_REFUSAL)
+)

@@ -1,0 +1,111 @@
+package renew
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/lanternfeed/ebb/internal/lease"
+	"github.com/lanternfeed/ebb/internal/mono"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// Gate is one gate that a client may send extra work to.
+type Gate struct {
+	// ID is new with each process, even at the same address.
+	ID                uint64
+	Addr, Pool, Shard string
+	Opportunistic     bool
+}
+
+type groupKey struct{ pool, shard string }
+
+// Client is a client's lease and its subset of the gates. The zero value has neither.
+type Client struct {
+	lease.Holder
+	terms  []byte
+	groups map[groupKey][]*ebbv1.GateAddress
+	cores  map[string]uint32
+}
+
+// Apply takes in a grant. It reports whether the lease was renewed, in which
+// case Terms holds until Expires, and whether the gates may have changed.
+func (c *Client) Apply(now mono.Time, g *ebbv1.PeerGrant) (renewed, gatesChanged bool) {
+	// Terms are kept even from a grant that is refused, as they are sent only once.
+	if g.GetTerms() != nil {
+		c.terms = g.GetTerms()
+	}
+	if view := g.GetView(); view != nil {
+		c.see(view)
+	}
+	return c.Accept(now, lease.OfferFrom(g.GetOffer())), g.GetView() != nil
+}
+
+// Terms returns the encoded terms last received.
+func (c *Client) Terms() []byte { return c.terms }
+
+// see keeps what a complete view leaves out as empty, so that its loss is reported.
+func (c *Client) see(view *ebbv1.GateView) {
+	if c.groups == nil {
+		c.groups, c.cores = map[groupKey][]*ebbv1.GateAddress{}, map[string]uint32{}
+	}
+	if view.GetComplete() {
+		for key := range c.groups {
+			c.groups[key] = nil
+		}
+	}
+	for _, group := range view.GetGroups() {
+		c.groups[groupKey{group.GetPool(), group.GetShard()}] = group.GetGates()
+	}
+	for _, pool := range view.GetPools() {
+		c.cores[pool.GetPool()] = pool.GetCores()
+	}
+}
+
+// Capacity is what is left of one pool, as far as a client can tell.
+type Capacity struct {
+	Pool string
+	// Cores is the whole pool's, scaled down by the part of its subset that the
+	// client has lost by itself. It is zero if the client can reach no gate.
+	Cores      float64
+	LostShards []string
+}
+
+// Supply lists the usable gates of the subset, by pool and shard, and sums up
+// each pool. Gates in lost, which may be nil, are left out. Those that the relay
+// no longer lists are deleted from it, so they count again if they come back.
+func (c *Client) Supply(lost map[uint64]bool) (gates []Gate, pools []Capacity) {
+	keys := slices.SortedFunc(maps.Keys(c.groups), func(a, b groupKey) int {
+		return cmp.Or(cmp.Compare(a.pool, b.pool), cmp.Compare(a.shard, b.shard))
+	})
+	count := 0
+	for _, group := range c.groups {
+		count += len(group)
+	}
+	gates = make([]Gate, 0, count)
+	var stillLost []uint64
+	var listed, poolStart int
+	for i, key := range keys {
+		if i == 0 || key.pool != keys[i-1].pool {
+			pools, listed, poolStart = append(pools, Capacity{Pool: key.pool}), 0, len(gates)
+		}
+		pool, groupStart := &pools[len(pools)-1], len(gates)
+		for _, g := range c.groups[key] {
+			if lost[g.GetId()] {
+				stillLost = append(stillLost, g.GetId())
+				continue
+			}
+			gates = append(gates, Gate{ID: g.GetId(), Addr: g.GetAddr(), Pool: key.pool, Shard: key.shard, Opportunistic: g.GetOpportunistic()})
+		}
+		if key.shard != "" && len(gates) == groupStart {
+			pool.LostShards = append(pool.LostShards, key.shard)
+		}
+		listed += len(c.groups[key])
+		pool.Cores = float64(c.cores[key.pool]) * float64(len(gates)-poolStart) / float64(max(listed, 1))
+	}
+	clear(lost)
+	for _, id := range stillLost {
+		lost[id] = true
+	}
+	return gates, pools
+}

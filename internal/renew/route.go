@@ -1,0 +1,172 @@
+// Package renew is a peer's side of the lease protocol, without the I/O: when
+// to ask, when to give up on a relay, and what a client or gate makes of a grant.
+package renew
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/mono"
+)
+
+const (
+	// askEvery, its jitter and basePatience add up to under a second, which is
+	// how long a hung relay can keep a peer.
+	askEvery     = 500 * time.Millisecond
+	askJitter    = 50 * time.Millisecond
+	basePatience = 300 * time.Millisecond
+	// Patience doubles from the second timeout on, so that a slow link or an
+	// overloaded relay does not set off a storm of reconnections.
+	maxPatience  = 2 * time.Second
+	strikeMemory = 10 * time.Second
+	// A peer that wakes this late was paused itself, and its answer may be unread.
+	overslept = 100 * time.Millisecond
+
+	firstBackoff = 50 * time.Millisecond
+	maxBackoff   = time.Second
+	// settled is the age at which a connection counts as having worked.
+	settled = time.Second
+
+	// A relay that answers but leaves the lease this short may be cut off from
+	// the leader. No ordinary failover takes a lease so low.
+	starved = 2200 * time.Millisecond
+	// When the controllers are down no relay is better, so such moves get rarer.
+	firstWander = 2 * time.Second
+	maxWander   = time.Minute
+
+	// awayFor is the least time before a peer goes back to its first relay,
+	// which evens the load out again after a restart.
+	awayFor = time.Minute
+)
+
+// Action is what a peer should do now.
+type Action int
+
+// The actions.
+const (
+	Wait Action = iota
+	Ask         // send a renewal
+	Move        // close the connection and call Next
+)
+
+// Route paces one peer's renewals and picks its relay.
+type Route struct {
+	rnd   *rand.Rand
+	order []int // the relays in this peer's order; the first is home
+	at    int
+
+	started, homing bool
+	connected       mono.Time
+	answered        bool
+	failures        int
+
+	nextAsk  mono.Time
+	waiting  bool
+	deadline mono.Time
+	excused  bool
+
+	strikes int
+	struck  mono.Time
+
+	wander    time.Duration
+	wandered  mono.Time
+	leaveAt   mono.Time // when to go home
+	unhealthy bool
+}
+
+// NewRoute returns a route over at least one relay.
+func NewRoute(relays int, seed uint64) *Route {
+	rnd := rand.New(rand.NewPCG(seed, 0x72656c6179))
+	return &Route{rnd: rnd, order: rnd.Perm(relays)}
+}
+
+// Next is called at the start, and after a dial fails or a connection ends. It
+// returns the relay to dial and how long to wait first.
+func (r *Route) Next(now mono.Time) (relay int, wait time.Duration) {
+	if !r.started {
+		r.started = true
+		return r.order[0], 0
+	}
+	if r.answered && now.Sub(r.connected) >= settled {
+		r.failures = 0
+	} else {
+		r.failures = min(r.failures+1, 16)
+	}
+	r.answered = false
+	r.at = (r.at + 1) % len(r.order)
+	if r.homing {
+		r.at, r.homing = 0, false
+	}
+	return r.order[r.at], r.upTo(min(firstBackoff<<r.failures, maxBackoff))
+}
+
+// DialTimeout is how long the next dial may take.
+func (r *Route) DialTimeout() time.Duration { return 2 * r.patience() }
+
+// TimedOut notes that a dial took too long.
+func (r *Route) TimedOut(now mono.Time) {
+	r.strikes, r.struck = min(r.strikes+1, 8), now
+}
+
+// Connected starts a connection. The first renewal is due at once.
+func (r *Route) Connected(now mono.Time) {
+	r.connected, r.nextAsk, r.waiting, r.unhealthy = now, now, false, false
+	r.leaveAt = now.Add(awayFor + r.upTo(awayFor))
+}
+
+// Heard notes a grant from the relay. left is what remains of the lease after it.
+func (r *Route) Heard(now mono.Time, left time.Duration) {
+	r.answered, r.waiting = true, false
+	if now.Sub(r.struck) > strikeMemory {
+		r.strikes = 0
+	}
+	r.unhealthy = left < starved && now.Sub(r.connected) >= settled
+	if left >= starved {
+		r.wander = 0
+	}
+}
+
+// Hurry makes the next renewal due at once.
+func (r *Route) Hurry(now mono.Time) { r.nextAsk = now }
+
+// Step says what to do now, and takes it as done. Call it again at Wake.
+func (r *Route) Step(now mono.Time) Action {
+	if r.waiting && now >= r.deadline {
+		if now.Sub(r.deadline) > overslept && !r.excused {
+			r.excused, r.deadline = true, now.Add(basePatience)
+			return Wait
+		}
+		r.TimedOut(now)
+		return Move
+	}
+	if now < r.nextAsk {
+		return Wait
+	}
+	if r.unhealthy && len(r.order) > 1 && (r.wander == 0 || now.Sub(r.wandered) >= r.wander) {
+		r.wandered, r.wander = now, min(max(2*r.wander, firstWander), maxWander)
+		return Move
+	}
+	if r.at != 0 && now >= r.leaveAt {
+		r.homing = true
+		return Move
+	}
+	if !r.waiting {
+		r.waiting, r.excused, r.deadline = true, false, now.Add(r.patience())
+	}
+	r.nextAsk = now.Add(askEvery - askJitter + r.upTo(2*askJitter))
+	return Ask
+}
+
+// Wake is when Step next has something to do.
+func (r *Route) Wake() mono.Time {
+	if r.waiting {
+		return min(r.deadline, r.nextAsk)
+	}
+	return r.nextAsk
+}
+
+func (r *Route) patience() time.Duration {
+	return min(basePatience<<max(r.strikes-1, 0), maxPatience)
+}
+
+func (r *Route) upTo(d time.Duration) time.Duration { return time.Duration(r.rnd.Int64N(int64(d))) }
