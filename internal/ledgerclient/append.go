@@ -14,8 +14,8 @@ const (
 	MaxBatch = 10000
 	// MaxOutcome bounds an outcome's size, so that sums of squares stay finite.
 	MaxOutcome = 1e15
-	// maxRequestBytes keeps a request of long tokens under gRPC's usual limit of 4 MiB.
-	maxRequestBytes = 3 << 20
+	// maxRequestBytes keeps a request of long tokens within what the ledger can replicate at once.
+	maxRequestBytes = 2 << 20
 )
 
 var (

@@ -23,8 +23,8 @@ const (
 	firstPatience = time.Second
 	maxPatience   = 16 * time.Second
 	retryPause    = 25 * time.Millisecond
-	// maxAnswer leaves room for the saved estimators, which end a scan.
-	maxAnswer = 256 << 20
+	// maxAnswer leaves room for the largest block.
+	maxAnswer = 16 << 20
 )
 
 // Config says where the ledger is.

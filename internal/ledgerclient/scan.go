@@ -1,7 +1,9 @@
 package ledgerclient
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -88,13 +90,14 @@ func (c *Client) parts(ctx context.Context, q Query, visit partVisitor) (err err
 	}, q.Progress, visit)
 }
 
-// A partVisitor gets each part of a scan with its rows, which are none for the head and the end.
+// A partVisitor gets each part of a scan with its rows, which only a block has.
 type partVisitor func(*ebbv1.ScanPart, *block.Block) error
 
 // walk reads a scan from a node or a backup file, and checks that it is whole.
 func walk(next func() (*ebbv1.ScanPart, error), progress func(done, total uint64), visit partVisitor) error {
 	var rows block.Block
 	var done, total uint64
+	estimators := sha256.New()
 	for {
 		part, err := next()
 		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
@@ -111,7 +114,12 @@ func walk(next func() (*ebbv1.ScanPart, error), progress func(done, total uint64
 				return fmt.Errorf("after %d rows: %w", done, err)
 			}
 			done += uint64(len(rows.Rows))
+		case *ebbv1.ScanPart_Estimators:
+			estimators.Write(p.Estimators.GetData())
 		case *ebbv1.ScanPart_End:
+			if !bytes.Equal(estimators.Sum(nil), p.End.GetEstimatorsSha256()) {
+				return errors.New("the saved estimates do not match their checksum")
+			}
 			if p.End.GetRows() != done {
 				return fmt.Errorf("read %d rows of %d", done, p.End.GetRows())
 			}

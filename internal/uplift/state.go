@@ -5,6 +5,7 @@ import (
 	"encoding/gob"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 )
 
@@ -42,6 +43,19 @@ func (e *Estimator) UnmarshalBinary(data []byte) error {
 	maps.Copy(e.cells, s.Cells)
 	maps.DeleteFunc(e.cells, func(_ Cell, h *history) bool { return len(*h) == 0 })
 	return nil
+}
+
+// Clone returns a copy that shares nothing with e, so that estimates can be made outside a lock.
+func (e *Estimator) Clone() *Estimator {
+	c := New(e.missingIsZero)
+	c.now, c.swept, c.issued = e.now, e.swept, e.issued
+	for segment, curve := range e.curves {
+		c.curves[segment] = new(*curve)
+	}
+	for cell, h := range e.cells {
+		c.cells[cell] = new(slices.Clone(*h))
+	}
+	return c
 }
 
 // Now is the latest time that e was given.

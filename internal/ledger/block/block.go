@@ -101,6 +101,9 @@ func (b *Block) Extend(other *Block) {
 	}
 }
 
+// Slice returns a read-only view of some of b's rows.
+func (b *Block) Slice(from, to int) *Block { return &Block{Rows: b.Rows[from:to], cells: b.cells} }
+
 // Each calls visit with every row in order, until it fails. The record is reused between calls.
 func (b *Block) Each(visit func(*uplift.Record) error) error {
 	var r uplift.Record

@@ -609,7 +609,7 @@ func (x *ScanRequest) GetUntil() int64 {
 	return 0
 }
 
-// A scan is a head, any number of blocks, and an end. A backup file holds the same parts.
+// A scan is a head, any number of blocks, the saved estimators in pieces, and an end. A backup file holds the same parts.
 type ScanPart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Part:
@@ -617,6 +617,7 @@ type ScanPart struct {
 	//	*ScanPart_Head
 	//	*ScanPart_Block
 	//	*ScanPart_End
+	//	*ScanPart_Estimators
 	Part          isScanPart_Part `protobuf_oneof:"part"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -686,6 +687,15 @@ func (x *ScanPart) GetEnd() *ScanEnd {
 	return nil
 }
 
+func (x *ScanPart) GetEstimators() *EstimatorsPiece {
+	if x != nil {
+		if x, ok := x.Part.(*ScanPart_Estimators); ok {
+			return x.Estimators
+		}
+	}
+	return nil
+}
+
 type isScanPart_Part interface {
 	isScanPart_Part()
 }
@@ -695,12 +705,16 @@ type ScanPart_Head struct {
 }
 
 type ScanPart_Block struct {
-	// Compressed rows.
+	// Rows, in the format of internal/ledger/block.
 	Block []byte `protobuf:"bytes,2,opt,name=block,proto3,oneof"`
 }
 
 type ScanPart_End struct {
 	End *ScanEnd `protobuf:"bytes,3,opt,name=end,proto3,oneof"`
+}
+
+type ScanPart_Estimators struct {
+	Estimators *EstimatorsPiece `protobuf:"bytes,4,opt,name=estimators,proto3,oneof"`
 }
 
 func (*ScanPart_Head) isScanPart_Part() {}
@@ -709,19 +723,73 @@ func (*ScanPart_Block) isScanPart_Part() {}
 
 func (*ScanPart_End) isScanPart_Part() {}
 
-type ScanEnd struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Rows         uint64                 `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
-	PrunedBefore int64                  `protobuf:"varint,2,opt,name=pruned_before,json=prunedBefore,proto3" json:"pruned_before,omitempty"`
-	// The estimators' saved state.
-	Estimators    []byte `protobuf:"bytes,3,opt,name=estimators,proto3" json:"estimators,omitempty"`
+func (*ScanPart_Estimators) isScanPart_Part() {}
+
+type EstimatorsPiece struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *EstimatorsPiece) Reset() {
+	*x = EstimatorsPiece{}
+	mi := &file_ebb_v1_ledger_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EstimatorsPiece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EstimatorsPiece) ProtoMessage() {}
+
+func (x *EstimatorsPiece) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_ledger_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EstimatorsPiece.ProtoReflect.Descriptor instead.
+func (*EstimatorsPiece) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *EstimatorsPiece) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *EstimatorsPiece) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+type ScanEnd struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Rows         uint64                 `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
+	PrunedBefore int64                  `protobuf:"varint,2,opt,name=pruned_before,json=prunedBefore,proto3" json:"pruned_before,omitempty"`
+	// Of all the pieces together.
+	EstimatorsSha256 []byte `protobuf:"bytes,3,opt,name=estimators_sha256,json=estimatorsSha256,proto3" json:"estimators_sha256,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
 func (x *ScanEnd) Reset() {
 	*x = ScanEnd{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[9]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +801,7 @@ func (x *ScanEnd) String() string {
 func (*ScanEnd) ProtoMessage() {}
 
 func (x *ScanEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[9]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +814,7 @@ func (x *ScanEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanEnd.ProtoReflect.Descriptor instead.
 func (*ScanEnd) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ScanEnd) GetRows() uint64 {
@@ -763,9 +831,9 @@ func (x *ScanEnd) GetPrunedBefore() int64 {
 	return 0
 }
 
-func (x *ScanEnd) GetEstimators() []byte {
+func (x *ScanEnd) GetEstimatorsSha256() []byte {
 	if x != nil {
-		return x.Estimators
+		return x.EstimatorsSha256
 	}
 	return nil
 }
@@ -783,7 +851,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[10]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +863,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[10]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +876,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RestoreResponse) GetAdded() uint64 {
@@ -850,7 +918,7 @@ type PruneRequest struct {
 
 func (x *PruneRequest) Reset() {
 	*x = PruneRequest{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[11]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +930,7 @@ func (x *PruneRequest) String() string {
 func (*PruneRequest) ProtoMessage() {}
 
 func (x *PruneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[11]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +943,7 @@ func (x *PruneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PruneRequest.ProtoReflect.Descriptor instead.
 func (*PruneRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PruneRequest) GetBefore() int64 {
@@ -902,7 +970,7 @@ type PruneResponse struct {
 
 func (x *PruneResponse) Reset() {
 	*x = PruneResponse{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[12]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +982,7 @@ func (x *PruneResponse) String() string {
 func (*PruneResponse) ProtoMessage() {}
 
 func (x *PruneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[12]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +995,7 @@ func (x *PruneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PruneResponse.ProtoReflect.Descriptor instead.
 func (*PruneResponse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PruneResponse) GetRows() uint64 {
@@ -952,7 +1020,7 @@ type DescribeLedgerRequest struct {
 
 func (x *DescribeLedgerRequest) Reset() {
 	*x = DescribeLedgerRequest{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[13]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1032,7 @@ func (x *DescribeLedgerRequest) String() string {
 func (*DescribeLedgerRequest) ProtoMessage() {}
 
 func (x *DescribeLedgerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[13]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1045,7 @@ func (x *DescribeLedgerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeLedgerRequest.ProtoReflect.Descriptor instead.
 func (*DescribeLedgerRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 type LedgerInfo struct {
@@ -1001,7 +1069,7 @@ type LedgerInfo struct {
 
 func (x *LedgerInfo) Reset() {
 	*x = LedgerInfo{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[14]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1081,7 @@ func (x *LedgerInfo) String() string {
 func (*LedgerInfo) ProtoMessage() {}
 
 func (x *LedgerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[14]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1094,7 @@ func (x *LedgerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerInfo.ProtoReflect.Descriptor instead.
 func (*LedgerInfo) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LedgerInfo) GetRows() uint64 {
@@ -1143,18 +1211,22 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06merged\x18\x01 \x01(\bR\x06merged\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x14\n" +
-	"\x05until\x18\x03 \x01(\x03R\x05until\"y\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\"\xb4\x01\n" +
 	"\bScanPart\x12(\n" +
 	"\x04head\x18\x01 \x01(\v2\x12.ebb.v1.LedgerInfoH\x00R\x04head\x12\x16\n" +
 	"\x05block\x18\x02 \x01(\fH\x00R\x05block\x12#\n" +
-	"\x03end\x18\x03 \x01(\v2\x0f.ebb.v1.ScanEndH\x00R\x03endB\x06\n" +
-	"\x04part\"b\n" +
+	"\x03end\x18\x03 \x01(\v2\x0f.ebb.v1.ScanEndH\x00R\x03end\x129\n" +
+	"\n" +
+	"estimators\x18\x04 \x01(\v2\x17.ebb.v1.EstimatorsPieceH\x00R\n" +
+	"estimatorsB\x06\n" +
+	"\x04part\"=\n" +
+	"\x0fEstimatorsPiece\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"o\n" +
 	"\aScanEnd\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12#\n" +
-	"\rpruned_before\x18\x02 \x01(\x03R\fprunedBefore\x12\x1e\n" +
-	"\n" +
-	"estimators\x18\x03 \x01(\fR\n" +
-	"estimators\"\x97\x01\n" +
+	"\rpruned_before\x18\x02 \x01(\x03R\fprunedBefore\x12+\n" +
+	"\x11estimators_sha256\x18\x03 \x01(\fR\x10estimatorsSha256\"\x97\x01\n" +
 	"\x0fRestoreResponse\x12\x14\n" +
 	"\x05added\x18\x01 \x01(\x04R\x05added\x12'\n" +
 	"\x0falready_present\x18\x02 \x01(\x04R\x0ealreadyPresent\x12\x16\n" +
@@ -1211,7 +1283,7 @@ func file_ebb_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_ebb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_ebb_v1_ledger_proto_goTypes = []any{
 	(EntryStatus)(0),              // 0: ebb.v1.EntryStatus
 	(*LedgerRedirect)(nil),        // 1: ebb.v1.LedgerRedirect
@@ -1223,36 +1295,38 @@ var file_ebb_v1_ledger_proto_goTypes = []any{
 	(*Estimate)(nil),              // 7: ebb.v1.Estimate
 	(*ScanRequest)(nil),           // 8: ebb.v1.ScanRequest
 	(*ScanPart)(nil),              // 9: ebb.v1.ScanPart
-	(*ScanEnd)(nil),               // 10: ebb.v1.ScanEnd
-	(*RestoreResponse)(nil),       // 11: ebb.v1.RestoreResponse
-	(*PruneRequest)(nil),          // 12: ebb.v1.PruneRequest
-	(*PruneResponse)(nil),         // 13: ebb.v1.PruneResponse
-	(*DescribeLedgerRequest)(nil), // 14: ebb.v1.DescribeLedgerRequest
-	(*LedgerInfo)(nil),            // 15: ebb.v1.LedgerInfo
+	(*EstimatorsPiece)(nil),       // 10: ebb.v1.EstimatorsPiece
+	(*ScanEnd)(nil),               // 11: ebb.v1.ScanEnd
+	(*RestoreResponse)(nil),       // 12: ebb.v1.RestoreResponse
+	(*PruneRequest)(nil),          // 13: ebb.v1.PruneRequest
+	(*PruneResponse)(nil),         // 14: ebb.v1.PruneResponse
+	(*DescribeLedgerRequest)(nil), // 15: ebb.v1.DescribeLedgerRequest
+	(*LedgerInfo)(nil),            // 16: ebb.v1.LedgerInfo
 }
 var file_ebb_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: ebb.v1.AppendRequest.entries:type_name -> ebb.v1.LedgerEntry
 	0,  // 1: ebb.v1.AppendResponse.statuses:type_name -> ebb.v1.EntryStatus
 	7,  // 2: ebb.v1.Estimates.estimates:type_name -> ebb.v1.Estimate
-	15, // 3: ebb.v1.ScanPart.head:type_name -> ebb.v1.LedgerInfo
-	10, // 4: ebb.v1.ScanPart.end:type_name -> ebb.v1.ScanEnd
-	3,  // 5: ebb.v1.Ledger.Append:input_type -> ebb.v1.AppendRequest
-	5,  // 6: ebb.v1.Ledger.Estimate:input_type -> ebb.v1.EstimateRequest
-	8,  // 7: ebb.v1.Ledger.Scan:input_type -> ebb.v1.ScanRequest
-	9,  // 8: ebb.v1.Ledger.Restore:input_type -> ebb.v1.ScanPart
-	12, // 9: ebb.v1.Ledger.Prune:input_type -> ebb.v1.PruneRequest
-	14, // 10: ebb.v1.Ledger.Describe:input_type -> ebb.v1.DescribeLedgerRequest
-	4,  // 11: ebb.v1.Ledger.Append:output_type -> ebb.v1.AppendResponse
-	6,  // 12: ebb.v1.Ledger.Estimate:output_type -> ebb.v1.Estimates
-	9,  // 13: ebb.v1.Ledger.Scan:output_type -> ebb.v1.ScanPart
-	11, // 14: ebb.v1.Ledger.Restore:output_type -> ebb.v1.RestoreResponse
-	13, // 15: ebb.v1.Ledger.Prune:output_type -> ebb.v1.PruneResponse
-	15, // 16: ebb.v1.Ledger.Describe:output_type -> ebb.v1.LedgerInfo
-	11, // [11:17] is the sub-list for method output_type
-	5,  // [5:11] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	16, // 3: ebb.v1.ScanPart.head:type_name -> ebb.v1.LedgerInfo
+	11, // 4: ebb.v1.ScanPart.end:type_name -> ebb.v1.ScanEnd
+	10, // 5: ebb.v1.ScanPart.estimators:type_name -> ebb.v1.EstimatorsPiece
+	3,  // 6: ebb.v1.Ledger.Append:input_type -> ebb.v1.AppendRequest
+	5,  // 7: ebb.v1.Ledger.Estimate:input_type -> ebb.v1.EstimateRequest
+	8,  // 8: ebb.v1.Ledger.Scan:input_type -> ebb.v1.ScanRequest
+	9,  // 9: ebb.v1.Ledger.Restore:input_type -> ebb.v1.ScanPart
+	13, // 10: ebb.v1.Ledger.Prune:input_type -> ebb.v1.PruneRequest
+	15, // 11: ebb.v1.Ledger.Describe:input_type -> ebb.v1.DescribeLedgerRequest
+	4,  // 12: ebb.v1.Ledger.Append:output_type -> ebb.v1.AppendResponse
+	6,  // 13: ebb.v1.Ledger.Estimate:output_type -> ebb.v1.Estimates
+	9,  // 14: ebb.v1.Ledger.Scan:output_type -> ebb.v1.ScanPart
+	12, // 15: ebb.v1.Ledger.Restore:output_type -> ebb.v1.RestoreResponse
+	14, // 16: ebb.v1.Ledger.Prune:output_type -> ebb.v1.PruneResponse
+	16, // 17: ebb.v1.Ledger.Describe:output_type -> ebb.v1.LedgerInfo
+	12, // [12:18] is the sub-list for method output_type
+	6,  // [6:12] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_ledger_proto_init() }
@@ -1265,15 +1339,16 @@ func file_ebb_v1_ledger_proto_init() {
 		(*ScanPart_Head)(nil),
 		(*ScanPart_Block)(nil),
 		(*ScanPart_End)(nil),
+		(*ScanPart_Estimators)(nil),
 	}
-	file_ebb_v1_ledger_proto_msgTypes[14].OneofWrappers = []any{}
+	file_ebb_v1_ledger_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_ledger_proto_rawDesc), len(file_ebb_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,91 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// storeFormat covers the keys below, and the values that have no format byte of their own.
+const storeFormat = 1
+
+// A table is a range of keys that start with one byte. Numbers in keys are big-endian.
+type table byte
+
+const (
+	tableBlocks     table = 'b' // block number: a sealed, compressed block
+	tableEstimators table = 'e' // the estimators at the last checkpoint
+	tableSummaries  table = 'i' // block number: its summary
+	tableJournal    table = 'j' // entry number: a batch of rows since the last checkpoint
+	tableKeys       table = 'k' // position, newest first: a signing key
+	tableMeta       table = 'm' // the meta record
+	tableSeen       table = 's' // source and page number: a page of the seen set
+	tableUpload     table = 'u' // offset: a piece of the estimators that are being restored
+)
+
+var be = binary.BigEndian
+
+func (t table) key(numbers ...uint64) []byte {
+	key := append(make([]byte, 0, 1+8*len(numbers)), byte(t))
+	for _, n := range numbers {
+		key = be.AppendUint64(key, n)
+	}
+	return key
+}
+
+func (t table) end() []byte { return (t + 1).key() }
+
+func (t table) clear(batch *pebble.Batch) error { return batch.DeleteRange(t.key(), t.end(), nil) }
+
+// each visits t's keys from the given one on. visit may end early with io.EOF, and must not keep its arguments.
+func (t table) each(db pebble.Reader, from []byte, visit func(key, value []byte) error) error {
+	it, err := db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: t.end()})
+	if err != nil {
+		return err
+	}
+	for ok := it.First(); ok && err == nil; ok = it.Next() {
+		var value []byte
+		if value, err = it.ValueAndErr(); err == nil {
+			err = visit(it.Key(), value)
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return errors.Join(err, it.Close())
+}
+
+// get calls read with key's value, which it must not keep. The error may be pebble.ErrNotFound.
+func get(db pebble.Reader, key []byte, read func([]byte) error) error {
+	value, closer, err := db.Get(key)
+	if err != nil {
+		return err
+	}
+	return errors.Join(read(value), closer.Close())
+}
+
+// getIfPresent is get for a key that need not exist.
+func getIfPresent(db pebble.Reader, key []byte, read func([]byte) error) error {
+	if err := get(db, key, read); !errors.Is(err, pebble.ErrNotFound) {
+		return err
+	}
+	return nil
+}
+
+// encode and decode handle structs of fixed-size exported fields.
+func encode[T any](v *T) []byte {
+	data, err := binary.Append(nil, be, v)
+	if err != nil {
+		panic(err) // T is not of fixed size.
+	}
+	return data
+}
+
+func decode[T any](v *T) func([]byte) error {
+	return func(data []byte) error {
+		_, err := binary.Decode(data, be, v)
+		return err
+	}
+}
