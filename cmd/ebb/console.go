@@ -7,7 +7,9 @@ import (
 	"io"
 	"log/slog"
 	"strings"
+	"sync"
 	"text/tabwriter"
+	"time"
 
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -18,6 +20,8 @@ import (
 type console struct {
 	Out, Err io.Writer
 	JSON     bool
+
+	progressing sync.Mutex
 }
 
 // print writes a command's result: value under --json, and otherwise whatever text writes,
@@ -43,7 +47,23 @@ func (c *console) print(value any, text func(w io.Writer)) error {
 // progress tells a waiting person what a long command is doing. It is silent under --json.
 func (c *console) progress(format string, args ...any) {
 	if !c.JSON {
+		c.progressing.Lock()
+		defer c.progressing.Unlock()
 		fmt.Fprintf(c.Err, format+"\n", args...)
+	}
+}
+
+// whenSlow says something as progress unless the function it returns is called within a second.
+func (c *console) whenSlow(format string, args ...any) (done func()) {
+	said := make(chan struct{})
+	timer := time.AfterFunc(time.Second, func() {
+		defer close(said)
+		c.progress(format, args...)
+	})
+	return func() {
+		if !timer.Stop() {
+			<-said
+		}
 	}
 }
 

@@ -20,6 +20,14 @@ type commands struct {
 
 	Certs certsCmd `cmd:"" group:"Run" help:"Make a trial CA and a certificate for each role, or renew them."`
 
+	Status  statusCmd  `cmd:"" group:"On call" help:"Is it Ebb? Baseline against the quiet reference, coverage and each resource."`
+	Explain explainCmd `cmd:"" group:"On call" help:"Say what keeps a plan's coverage from being higher."`
+	Stop    stopCmd    `cmd:"" group:"On call" help:"Stop all extra work, until resume."`
+	Limit   limitCmd   `cmd:"" group:"On call" help:"Hold extra work to a share of spare capacity."`
+	Resume  resumeCmd  `cmd:"" group:"On call" help:"End a stop."`
+	Config  configCmd  `cmd:"" group:"On call" help:"Check, apply, show and roll back configuration, and list changes."`
+	Members membersCmd `cmd:"" group:"On call" help:"Show and change the nodes of the controller and the ledger."`
+
 	Version versionCmd `cmd:"" help:"Print the version."`
 }
 

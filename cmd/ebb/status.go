@@ -1,0 +1,59 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/lanternfeed/ebb/internal/admin"
+	"github.com/lanternfeed/ebb/internal/statusview"
+)
+
+type statusCmd struct{ adminFlags }
+
+func (c *statusCmd) Run(ctx context.Context, out *console) error {
+	return c.withAdmin(ctx, out, func(ctx context.Context, cluster *admin.Client) error {
+		status, err := cluster.Status(ctx)
+		if err != nil {
+			return err
+		}
+		return out.print(status, func(w io.Writer) {
+			view := statusview.New(status)
+			for _, note := range view.Notes {
+				fmt.Fprintln(w, note.Text)
+			}
+			fmt.Fprintln(w, view.Cluster)
+			for _, table := range view.Tables {
+				fmt.Fprintf(w, "\n%s\n", strings.ToUpper(strings.Join(table.Columns, "\t")))
+				for _, row := range table.Rows {
+					fmt.Fprintln(w, strings.Join(row, "\t"))
+				}
+			}
+		})
+	})
+}
+
+type explainCmd struct {
+	Plan string `required:"" help:"The plan's name."`
+	adminFlags
+}
+
+func (c *explainCmd) Run(ctx context.Context, out *console) error {
+	return c.withAdmin(ctx, out, func(ctx context.Context, cluster *admin.Client) error {
+		why, err := cluster.Explain(ctx, c.Plan)
+		if err != nil {
+			return err
+		}
+		return out.print(why, func(w io.Writer) {
+			fmt.Fprintf(w, "%s enhances %s of requests.\n", why.GetPlan(), statusview.Percent(why.GetCoverage()))
+			if len(why.GetConstraints()) > 0 {
+				fmt.Fprintln(w, "\nKEPT OUT\tBY\tWHY")
+			}
+			for _, bound := range why.GetConstraints() {
+				by := strings.TrimSpace(bound.GetKind() + " " + bound.GetName())
+				fmt.Fprintf(w, "%s\t%s\t%s\n", statusview.Percent(bound.GetShare()), statusview.Printable(by), statusview.Printable(bound.GetDetail()))
+			}
+		})
+	})
+}

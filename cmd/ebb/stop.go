@@ -1,0 +1,96 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/admin"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+type stopCmd struct {
+	Wait bool `help:"Return only once every gate has confirmed, or has lost its lease."`
+	changeFlags
+}
+
+type stopResult struct {
+	Change    uint64  `json:"change"`
+	Confirmed bool    `json:"confirmed"`
+	Gates     uint32  `json:"gates"`
+	TookMs    float64 `json:"took_ms"`
+}
+
+func (c *stopCmd) Run(ctx context.Context, out *console) error {
+	began := time.Now()
+	return c.withAdmin(ctx, out, func(ctx context.Context, cluster *admin.Client) error {
+		stopped, err := cluster.Stop(ctx, c.author())
+		if err != nil {
+			return err
+		}
+		number := stopped.GetChange().GetNumber()
+		var reached *pb.Confirmation
+		if c.Wait {
+			if reached, err = cluster.AwaitStop(ctx, stopProgress(out)); err != nil {
+				return fmt.Errorf("the stop is saved as change %d, but not confirmed: %w", number, err)
+			}
+		}
+		took := time.Since(began)
+		result := stopResult{number, reached.GetConfirmed(), reached.GetGates(), took.Seconds() * 1000}
+		return out.print(result, func(w io.Writer) {
+			fmt.Fprintf(w, "Change %d: extra work is stopped until `ebb resume`.\n", number)
+			if result.Confirmed {
+				fmt.Fprintf(w, "Confirmed at every gate (%d) after %v.\n", result.Gates, took.Round(time.Millisecond))
+			}
+		})
+	})
+}
+
+// stopProgress says what a stop still awaits, twice a second.
+func stopProgress(out *console) func(*pb.Confirmation) {
+	last := time.Now()
+	return func(c *pb.Confirmation) {
+		if time.Since(last) < time.Second/2 {
+			return
+		}
+		last = time.Now()
+		if c.GetAwaitsOldLeases() {
+			out.progress("the leader is new: waiting for its predecessor's leases to run out")
+		} else {
+			out.progress("%d of %d gates have yet to confirm", c.GetWorking(), c.GetGates())
+		}
+	}
+}
+
+type resumeCmd struct{ changeFlags }
+
+func (c *resumeCmd) Run(ctx context.Context, out *console) error {
+	return c.change(ctx, out, (*admin.Client).Resume)
+}
+
+type limitCmd struct {
+	Share percentage `arg:"" help:"The share of spare capacity that extra work may use, such as 20%. 100% lifts the limit."`
+	changeFlags
+}
+
+func (c *limitCmd) Run(ctx context.Context, out *console) error {
+	return c.change(ctx, out, func(cluster *admin.Client, ctx context.Context, by admin.Author) (*pb.ChangeResponse, error) {
+		return cluster.Limit(ctx, by, float64(c.Share))
+	})
+}
+
+// percentage is a share from 0 to 1. The % sign is required, since a bare 1 could mean either end.
+type percentage float64
+
+func (p *percentage) UnmarshalText(text []byte) error {
+	number, signed := strings.CutSuffix(string(text), "%")
+	percent, err := strconv.ParseFloat(number, 64)
+	if inRange := percent >= 0 && percent <= 100; !signed || err != nil || !inRange {
+		return fmt.Errorf("%q is not a percentage from 0%% to 100%%", text)
+	}
+	*p = percentage(percent / 100)
+	return nil
+}

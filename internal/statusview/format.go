@@ -1,0 +1,49 @@
+package statusview
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"unicode"
+)
+
+// unknown stands for a figure that has not been measured yet.
+const unknown = "-"
+
+// Percent writes a share from 0 to 1. One that is small never reads as zero.
+func Percent(share float64) string {
+	switch percent := 100 * share; {
+	case percent == 0 || percent >= 10:
+		return fmt.Sprintf("%.0f%%", percent)
+	case percent >= 0.1:
+		return fmt.Sprintf("%.1f%%", percent)
+	default:
+		return "<0.1%"
+	}
+}
+
+// Printable quotes text that could break a table or steer a terminal, and leaves the rest alone.
+func Printable(text string) string {
+	if strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsGraphic(r) }) {
+		return strconv.QuoteToGraphic(text)
+	}
+	return text
+}
+
+func millis(ms float64) string {
+	if ms == 0 {
+		return unknown
+	}
+	return fmt.Sprintf("%.1f ms", ms)
+}
+
+func ratio(a, b float64) string {
+	if a == 0 || b == 0 {
+		return unknown
+	}
+	return fmt.Sprintf("%.2f", a/b)
+}
+
+func rate(perSecond float64) string { return fmt.Sprintf("%.0f/s", perSecond) }
+
+func price(p float64) string { return fmt.Sprintf("%.3g", p) }

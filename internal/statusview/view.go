@@ -1,0 +1,98 @@
+// Package statusview words a cluster's status for people. `ebb status` and the status page both
+// show what it returns.
+package statusview
+
+import (
+	"fmt"
+	"time"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// Tone is how much attention a Note deserves.
+type Tone string
+
+// The tones, which are also the page's CSS classes.
+const (
+	Good Tone = "good"
+	Idle Tone = "idle"
+	Bad  Tone = "bad"
+)
+
+// View is a status, worded.
+type View struct {
+	// Notes answer "is it Ebb?". The first says whether extra work is running.
+	Notes []Note
+	// Cluster is one line about the control plane.
+	Cluster string
+	// Tables leaves out those with no rows.
+	Tables []Table
+}
+
+// Note is one sentence.
+type Note struct {
+	Tone Tone
+	Text string
+}
+
+// New words a status.
+func New(s *pb.ClusterStatus) View {
+	p := s.GetPolicy()
+	v := View{
+		Notes: append([]Note{headline(s)}, warnings(s)...),
+		Cluster: fmt.Sprintf("Leader %s (epoch %d). Relays %d, clients %d, gates %d. Next tick in %.0f s.",
+			s.GetLeader(), s.GetEpoch(), s.GetRelays(), s.GetClients(), s.GetGates(), p.GetNextTickS()),
+	}
+	for _, t := range []Table{latency(p), endpoints(p), plans(p), resources(p), caps(p), endings(p)} {
+		if len(t.Rows) > 0 {
+			v.Tables = append(v.Tables, t)
+		}
+	}
+	return v
+}
+
+func headline(s *pb.ClusterStatus) Note {
+	p := s.GetPolicy()
+	switch stop := s.GetControls().GetStop(); {
+	case stop != nil:
+		return Note{Bad, fmt.Sprintf("STOPPED by %q at %s: %q. `ebb resume` ends the stop.", stop.GetWho(), When(stop), stop.GetWhy())}
+	case len(p.GetPlans()) == 0:
+		return Note{Idle, "Idle: no plan is configured. See `ebb config apply`."}
+	case p.GetRequestsPerS() == 0:
+		return Note{Idle, "Idle: no client reports any request."}
+	default:
+		return Note{Good, fmt.Sprintf("Running: %s of %.0f requests/s are enhanced, and %s of extra CPU is wasted.",
+			Percent(p.GetCoverage()), p.GetRequestsPerS(), Percent(p.GetWastedShare()))}
+	}
+}
+
+// staleEstimatesS is when the ledger's silence is worth a mention. It is asked every few seconds.
+const staleEstimatesS = 30
+
+func warnings(s *pb.ClusterStatus) (notes []Note) {
+	if limit := s.GetControls().GetLimit(); limit < 1 {
+		notes = append(notes, Note{Idle, fmt.Sprintf("Limited to %s of spare capacity. `ebb limit 100%%` lifts the limit.", Percent(limit))})
+	}
+	for _, r := range s.GetPolicy().GetResources() {
+		if r.GetHarmed() {
+			notes = append(notes, Note{Bad, fmt.Sprintf("Extra work slowed baseline on %s, so its share was cut to %s.", ResourceName(r), Percent(r.GetShare()))})
+		}
+	}
+	if age := s.GetEstimatesAgeS(); age > staleEstimatesS {
+		notes = append(notes, Note{Bad, fmt.Sprintf("The ledger has not answered for %.0f s, so values are stale. See `ebb members`.", age)})
+	}
+	return notes
+}
+
+// ResourceName is pool or pool/shard.
+func ResourceName(r *pb.ResourceStatus) string {
+	if r.GetShard() == "" {
+		return Printable(r.GetPool())
+	}
+	return Printable(r.GetPool() + "/" + r.GetShard())
+}
+
+// When is the time of a change, in UTC.
+func When(c *pb.LoggedChange) string {
+	return time.UnixMilli(c.GetUnixMs()).UTC().Format(time.RFC3339)
+}
