@@ -1,0 +1,43 @@
+package ebb
+
+import (
+	"log/slog"
+	"os"
+	"strings"
+
+	"github.com/lanternfeed/ebb/internal/script"
+	"github.com/lanternfeed/ebb/transport"
+)
+
+// Config says how a client reaches Ebb. The zero value runs baseline only.
+type Config struct {
+	// Relays are the addresses of Ebb's relays. Give several.
+	Relays    []string
+	Transport transport.Config
+	// Cell, if set, limits the client to gates of the same cell.
+	Cell string
+	// Off starts the client with its local switch off; see Client.SetOff.
+	Off bool
+
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+	// OnGate, if set, is told when the client starts or stops using a gate. It must not block.
+	OnGate func(addr string, usable bool)
+	// Seed picks the client's relay and its subset of each pool. Zero draws one.
+	Seed uint64
+
+	// Script is set by package ebbtest only.
+	Script *script.Script
+}
+
+// FromEnv reads EBB_RELAYS (addresses, separated by commas), EBB_CELL, EBB_CERTS,
+// EBB_INSECURE and EBB_OFF. Any EBB_OFF but "", "0" and "false" turns extra work off.
+func FromEnv() Config {
+	off := strings.ToLower(os.Getenv("EBB_OFF"))
+	return Config{
+		Relays:    strings.Fields(strings.ReplaceAll(os.Getenv("EBB_RELAYS"), ",", " ")),
+		Transport: transport.FromEnv(),
+		Cell:      os.Getenv("EBB_CELL"),
+		Off:       off != "" && off != "0" && off != "false",
+	}
+}

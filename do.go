@@ -1,0 +1,105 @@
+package ebb
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/choose"
+	"github.com/lanternfeed/ebb/internal/mono"
+)
+
+// Do runs baseline on the caller's goroutine, and at most one plan beside it.
+//
+// It returns when baseline is done and the plan has finished, failed or reached
+// the cutoff, which is under baseline's own p99. The error is only ever
+// baseline's, and a panic in a plan is contained.
+func Do[T any](ctx context.Context, c *Client, req Request, baseline func(context.Context) (T, error), plans Plans[T]) (Result[T], error) {
+	if c == nil {
+		value, err := baseline(ctx)
+		return Result[T]{Value: value, Label: Baseline, Reason: Reason(choose.Off.String())}, err
+	}
+	now := mono.Now()
+	start := now
+	if !req.Start.IsZero() {
+		start = now.Add(-max(0, time.Since(req.Start)))
+	}
+	in := choose.Input{
+		Endpoint: req.Endpoint, Segment: req.Segment, Shard: req.Shard, User: req.User, Size: req.Size,
+		Deadline: deadline(ctx, req.Deadline, now.Sub(start)), Hints: req.Hints, Exclude: req.Exclude,
+		Has: func(plan string) bool { return plans[plan] != nil },
+	}
+	d := c.decide(now, &in)
+
+	res := Result[T]{Label: Baseline}
+	var extra *race[T]
+	if d.Plan != nil {
+		res.Plan = d.Plan.Name
+		extra = startRace(c.begin(ctx, &d, &in, start), plans[d.Plan.Name])
+		defer extra.end()
+	}
+
+	var err error
+	res.Value, err = baseline(ctx)
+	baselineDone := mono.Now()
+	replied, ending := baselineDone, d.Reason
+	if extra != nil {
+		if ending = extra.await(&d, err); ending == choose.Enhanced {
+			res.Value, res.Label = extra.value, Enhanced
+		}
+		replied = mono.Now()
+	}
+
+	res.Reason = Reason(ending.String())
+	c.tally.add(d.About, ending, replied.Sub(baselineDone))
+	if err == nil { // A failure's time says nothing of baseline's tail, and it has no outcome.
+		c.meter.Observe(&in, d, baselineDone.Sub(start), ending, replied.Sub(baselineDone))
+		res.Token = c.issue(&d, req.User, ending)
+	}
+	return res, err
+}
+
+// deadline is the sooner of the request's and the context's, from the request's start.
+func deadline(ctx context.Context, stated, elapsed time.Duration) time.Duration {
+	at, ok := ctx.Deadline()
+	if !ok {
+		return stated
+	}
+	left := max(1, elapsed+time.Until(at))
+	if stated == 0 {
+		return left
+	}
+	return min(stated, left)
+}
+
+func (c *Client) decide(now mono.Time, in *choose.Input) choose.Decision {
+	switch {
+	case c.off.Load():
+		return choose.Decision{Reason: choose.Off}
+	case c.script != nil:
+		return scripted(c.script, in)
+	}
+	c.lanes.want()
+	d := c.chooser.Decide(now, in, rand.Uint64())
+	if d.Plan != nil && !c.lanes.directory().Reaches(d.Plan, in.Shard) {
+		d.Plan, d.Reason = nil, choose.NoCapacity
+	}
+	return d
+}
+
+// issue returns the reply's token, and tells the ledger that it exists.
+func (c *Client) issue(d *choose.Decision, user string, ending choose.Reason) string {
+	if d.Assignment.SampleRate == 0 {
+		return ""
+	}
+	signer := c.session.Signer()
+	if signer == nil {
+		return ""
+	}
+	d.Assignment.Delivered = ending == choose.Enhanced
+	token := signer.Issue(d.Assignment, user)
+	if token != "" {
+		c.session.Assigned(token)
+	}
+	return token
+}

@@ -1,0 +1,33 @@
+// Package ebbgrpc connects Ebb to the gRPC servers and clients that carry baseline.
+package ebbgrpc
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/lanternfeed/ebb/gate"
+)
+
+// Server counts every call as baseline, so that g's extra work gives way to it.
+// Put it first in the chain. Extra work reaches only the gate's own address, so
+// no header from a caller can change how a call is treated.
+func Server(g *gate.Gate) grpc.UnaryServerInterceptor {
+	return func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+		defer g.Baseline().End()
+		return handler(ctx, req)
+	}
+}
+
+// Client guards a baseline connection. It refuses calls made by extra work,
+// which would reach the next server as baseline and compete with the real thing.
+func Client() grpc.UnaryClientInterceptor {
+	return func(ctx context.Context, method string, req, reply any, cc *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
+		if gate.IsExtra(ctx) {
+			return status.Errorf(codes.FailedPrecondition, "extra work called %s on a baseline connection; use ebb.Stage or Client.Forward", method)
+		}
+		return invoke(ctx, method, req, reply, cc, opts...)
+	}
+}

@@ -1,0 +1,54 @@
+// Package ebbtest forces each outcome of ebb.Do, for the tests of a service that
+// uses Ebb. Its clients need no controller and open no connection.
+//
+//	client := ebbtest.Enhanced(t, "heavy", connToFakeModel)
+//	res, err := ebb.Do(ctx, client, req, baseline, plans) // res.Label is ebb.Enhanced
+package ebbtest
+
+import (
+	"testing"
+
+	"google.golang.org/grpc"
+
+	"github.com/lanternfeed/ebb"
+	"github.com/lanternfeed/ebb/internal/choose"
+	"github.com/lanternfeed/ebb/internal/script"
+)
+
+// Baseline returns a client that attempts nothing, as one with no lease does.
+func Baseline(t testing.TB) *ebb.Client {
+	return client(t, script.Script{Ending: choose.NoLease})
+}
+
+// Enhanced returns a client that runs the plan and serves its result. Calls to
+// any of its stages go to stages, which may be nil if it makes none. Split uses
+// as many parts as it may. If the plan fails or panics, the reply is baseline.
+func Enhanced(t testing.TB, plan string, stages grpc.ClientConnInterface) *ebb.Client {
+	return client(t, script.Script{Plan: plan, Ending: choose.Enhanced, Conn: stages})
+}
+
+// Dark is Enhanced for a plan whose result is computed and discarded.
+func Dark(t testing.TB, plan string, stages grpc.ClientConnInterface) *ebb.Client {
+	return client(t, script.Script{Plan: plan, Ending: choose.Dark, Conn: stages})
+}
+
+// Refused returns a client that attempts the plan, which no gate takes up.
+func Refused(t testing.TB, plan string) *ebb.Client {
+	return client(t, script.Script{Plan: plan, Ending: choose.Refused})
+}
+
+// Late returns a client that starts the plan and abandons it, so that it runs on
+// after Do has returned. Use it with -race to find buffers that a plan shares.
+func Late(t testing.TB, plan string) *ebb.Client {
+	return client(t, script.Script{Plan: plan, Ending: choose.Late})
+}
+
+func client(t testing.TB, s script.Script) *ebb.Client {
+	t.Helper()
+	c, err := ebb.New(ebb.Config{Script: &s})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = c.Close() })
+	return c
+}

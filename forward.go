@@ -1,0 +1,48 @@
+package ebb
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/lanternfeed/ebb/internal/choose"
+	"github.com/lanternfeed/ebb/internal/extra"
+	"github.com/lanternfeed/ebb/internal/place"
+)
+
+// Hop is a call that extra work on one server makes to the next tier.
+type Hop struct {
+	// Pool is the next tier, and Shard its shard if it is sharded.
+	Pool, Shard string
+	// Cost is about how much CPU the call takes there.
+	Cost time.Duration
+}
+
+// Forward returns a connection on which a gate's handler can call the next tier,
+// still as extra work, with the value and the deadline that it arrived with.
+// Calls from anything but extra work fail.
+func (c *Client) Forward(hop Hop) grpc.ClientConnInterface {
+	c.lanes.want()
+	return forwardConn{client: c, hop: hop}
+}
+
+type forwardConn struct {
+	stageConn
+	client *Client
+	hop    Hop
+}
+
+func (f forwardConn) Invoke(ctx context.Context, method string, in, out any, _ ...grpc.CallOption) error {
+	mark, ok := extra.From(ctx)
+	if !ok {
+		return errOutsidePlan
+	}
+	stage := choose.Stage{Name: f.hop.Pool, Pool: f.hop.Pool, Sharded: f.hop.Shard != "", Cost: f.hop.Cost}
+	a := f.client.newAttempt(ctx, place.Order{
+		Plan: &choose.Plan{Name: mark.Plan, Stages: []choose.Stage{stage}}, Size: 1, Shard: f.hop.Shard,
+		Value: mark.Priority * f.hop.Cost.Seconds() * 1e3, Cutoff: mark.FinishBy, Begun: true,
+	})
+	defer a.end()
+	return stageConn{&scope{attempt: a, share: 1}, stage.Name}.Invoke(ctx, method, in, out)
+}

@@ -1,0 +1,57 @@
+package gate
+
+import "github.com/lanternfeed/ebb/internal/mono"
+
+// Call is a baseline call in progress.
+type Call struct {
+	g     *Gate
+	began mono.Time
+	quiet bool
+}
+
+// Baseline tells the gate that a baseline call has arrived, so that extra work
+// gives up a core. It never waits. End must be called once when the call is done.
+func (g *Gate) Baseline() Call {
+	now := mono.Now()
+	g.claim(now)
+	return Call{g, now, g.quiet.Load()}
+}
+
+// End tells the gate that the call is done.
+func (c Call) End() {
+	now := mono.Now()
+	c.g.meter.Baseline(now.Sub(c.began), c.quiet)
+	c.g.release(now)
+}
+
+// Waiting runs wait, from inside a baseline call, without counting the call
+// against the cores. Wrap a call's waits for other servers in it: otherwise the
+// gate takes the call to be computing all the while, and harvests less.
+func (g *Gate) Waiting(wait func()) {
+	g.release(mono.Now())
+	defer func() { g.claim(mono.Now()) }()
+	wait()
+}
+
+func (g *Gate) claim(now mono.Time) {
+	g.load.Begin(now)
+	if !g.engaged.Load() {
+		return
+	}
+	// With one P, nothing else will run before this call does. With more, the
+	// dispatcher can, and baseline is spared the work.
+	if g.procs == 1 && g.mu.TryLock() {
+		defer g.mu.Unlock()
+		g.stepLocked(g.sched.Advance)
+		return
+	}
+	g.nudge()
+}
+
+// release leaves the scheduling to the dispatcher, so that baseline's reply leaves first.
+func (g *Gate) release(now mono.Time) {
+	g.load.End(now)
+	if g.engaged.Load() {
+		g.nudge()
+	}
+}

@@ -1,0 +1,211 @@
+// Package gate is Ebb's server side. A Gate runs extra work on the CPU that
+// baseline is not using, and takes it off when baseline arrives.
+//
+// Register the same services on the gate as on the server, tell the gate of each
+// baseline call (ebbgrpc and ebbhttp do), and call Yield between slices of work:
+//
+//	g, err := gate.New(gate.Config{Pool: "features", Relays: relays})
+//	server := grpc.NewServer(grpc.ChainUnaryInterceptor(ebbgrpc.Server(g)))
+//	pb.RegisterFeaturesServer(server, impl)
+//	pb.RegisterFeaturesServer(g, impl)
+package gate
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/lanternfeed/ebb/internal/lanewire"
+	"github.com/lanternfeed/ebb/internal/lease"
+	"github.com/lanternfeed/ebb/internal/link"
+	"github.com/lanternfeed/ebb/internal/meter"
+	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/peer"
+	"github.com/lanternfeed/ebb/internal/sched"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// Gate admits and schedules one server's extra work. It is safe for concurrent use.
+type Gate struct {
+	cfg      Config
+	host     sched.Config
+	procs    int
+	addr     string
+	services lanewire.Services
+	acceptor lanewire.Acceptor
+	meter    *meter.Gate
+	load     *sched.Load
+
+	// What the scheduler last said, for paths that must not take mu.
+	next    atomic.Int64 // a mono.Time
+	engaged atomic.Bool
+	quiet   atomic.Bool
+	held    atomic.Int32 // jobs
+
+	wake   chan struct{}
+	closed chan struct{}
+	loops  sync.WaitGroup
+
+	mu       sync.Mutex // guards the rest; sends on lanes never block, so they are made under it
+	sched    *sched.Scheduler
+	timer    *time.Timer
+	lanes    map[uint64]*link.Conn
+	lastLane uint64
+	jobs     map[sched.Key]*job
+	expires  mono.Time
+	refused  int64
+	leaving  bool
+	off      bool
+
+	life    sync.Mutex // guards session and shut; taken before mu
+	session *peer.GateSession
+	shut    bool
+}
+
+// New starts a gate. It does not wait for the network, and admits nothing until it holds a lease.
+func New(cfg Config) (*Gate, error) {
+	if err := cfg.validate(); err != nil {
+		return nil, err
+	}
+	listener, err := cfg.Transport.Listen(cfg.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("gate: Listen: %w", err)
+	}
+	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
+	g := &Gate{
+		cfg: cfg, host: cfg.host(rand.Uint64()), procs: runtime.GOMAXPROCS(0),
+		addr: cmp.Or(cfg.Advertise, listener.Addr().String()), meter: meter.NewGate(),
+		wake: make(chan struct{}, 1), closed: make(chan struct{}), timer: time.NewTimer(0),
+		lanes: map[uint64]*link.Conn{}, jobs: map[sched.Key]*job{},
+	}
+	g.sched = sched.New(mono.Now(), g.host, effects{g}, g.meter)
+	g.load = g.sched.Load()
+	g.loops.Go(g.dispatch)
+	g.loops.Go(func() { g.acceptor.Serve(listener, g.serve) })
+	if !cfg.Standby {
+		g.Ready()
+	}
+	return g, nil
+}
+
+// Addr is the address that the gate announces.
+func (g *Gate) Addr() string { return g.addr }
+
+// RegisterService offers a generated service's unary methods as extra work.
+func (g *Gate) RegisterService(desc *grpc.ServiceDesc, impl any) {
+	g.services.RegisterService(desc, impl)
+}
+
+// HandleOpaque answers every method that no registered service has, undecoded.
+func (g *Gate) HandleOpaque(f func(ctx context.Context, method string, in []byte) ([]byte, error)) {
+	g.services.HandleOpaque(f)
+}
+
+// Ready announces a gate that was started on Standby.
+func (g *Gate) Ready() {
+	g.life.Lock()
+	defer g.life.Unlock()
+	if g.session != nil || g.shut || len(g.cfg.Relays) == 0 {
+		return
+	}
+	g.session = peer.StartGate(peer.GateConfig{
+		Relays: g.cfg.Relays, Transport: g.cfg.Transport, Logger: g.cfg.Logger,
+		Pool: g.cfg.Pool, Shard: g.cfg.Shard, Cell: g.cfg.Cell, Addr: g.addr, Cores: g.host.Cores,
+		Report: g.report, OnGrant: g.granted,
+	})
+	if g.Stats().Reclaiming {
+		g.session.Notice(true)
+	}
+}
+
+func (g *Gate) report() (r *pb.GateReport) {
+	g.step(func(now mono.Time) { r = g.sched.Report(now) })
+	return r
+}
+
+func (g *Gate) granted(grant lease.Grant) {
+	g.step(func(now mono.Time) {
+		g.expires = grant.Expires
+		g.sched.Grant(now, grant)
+		if g.procs == 1 && !g.host.Unsliced && g.sched.Share(now) > 0 {
+			baselinePollsUntil.Store(int64(grant.Expires))
+		}
+	})
+}
+
+// SetOff is the local switch, which needs no controller. Off drops all extra work at once.
+func (g *Gate) SetOff(off bool) {
+	g.step(func(now mono.Time) {
+		g.off = off
+		g.sched.SetOff(now, off)
+	})
+}
+
+// Close drops all extra work and leaves the pool. Baseline calls may go on.
+func (g *Gate) Close() error {
+	g.life.Lock()
+	defer g.life.Unlock()
+	if g.shut {
+		return nil
+	}
+	g.shut = true
+	g.acceptor.Close()
+	if g.session != nil {
+		g.session.Close()
+	}
+	close(g.closed)
+	g.loops.Wait()
+	return nil
+}
+
+// step runs f on the scheduler.
+func (g *Gate) step(f func(now mono.Time)) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.stepLocked(f)
+}
+
+func (g *Gate) stepLocked(f func(now mono.Time)) {
+	now, inFlight := mono.Now(), g.load.InFlight()
+	f(now)
+	engaged, next := g.sched.Engaged(), g.sched.Next()
+	g.engaged.Store(engaged)
+	g.quiet.Store(g.sched.Quiet())
+	g.held.Store(int32(g.sched.Jobs()))
+	if g.next.Swap(int64(next)) != int64(next) {
+		g.timer.Reset(next.Sub(now))
+	}
+	// A baseline call that came or went meanwhile may have seen the old value of engaged.
+	if engaged && g.load.InFlight() != inFlight {
+		g.nudge()
+	}
+}
+
+// nudge has the scheduler advanced soon, on another goroutine.
+func (g *Gate) nudge() {
+	select {
+	case g.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (g *Gate) dispatch() {
+	for {
+		select {
+		case <-g.wake:
+		case <-g.timer.C:
+			g.next.Store(0) // so that the timer is set again even for the same instant
+		case <-g.closed:
+			return
+		}
+		g.step(g.sched.Advance)
+	}
+}

@@ -1,0 +1,60 @@
+package gate
+
+import (
+	"context"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/lanewire"
+	"github.com/lanternfeed/ebb/internal/mono"
+)
+
+const (
+	// drainNotice stands in for the deadline of a Drain that has none.
+	drainNotice = time.Minute
+	drainPoll   = time.Millisecond
+)
+
+// Reclaim announces that this server will be gone after notice. The gate admits
+// nothing more, tells its clients at once, finishes the most valuable work that
+// fits and refuses the rest. Call it, or Drain, on SIGTERM.
+func (g *Gate) Reclaim(notice time.Duration) {
+	g.announce(true, func(now mono.Time) { g.sched.Reclaim(now, notice) })
+}
+
+// Resume withdraws a Reclaim.
+func (g *Gate) Resume() { g.announce(false, g.sched.Resume) }
+
+// Drain is Reclaim with ctx's deadline as the notice. It returns once no extra
+// work is left, or ctx has ended.
+func (g *Gate) Drain(ctx context.Context) {
+	notice := drainNotice
+	if deadline, ok := ctx.Deadline(); ok {
+		notice = time.Until(deadline)
+	}
+	g.Reclaim(notice)
+	for g.held.Load() > 0 && ctx.Err() == nil {
+		time.Sleep(drainPoll)
+	}
+}
+
+func (g *Gate) announce(leaving bool, change func(mono.Time)) {
+	g.life.Lock()
+	defer g.life.Unlock()
+	g.step(func(now mono.Time) {
+		g.leaving = leaving
+		for _, l := range g.lanes {
+			_ = l.Send(g.greetingLocked())
+		}
+		change(now)
+	})
+	if g.session != nil && !g.shut {
+		g.session.Notice(leaving)
+	}
+}
+
+func (g *Gate) greetingLocked() byte {
+	if g.leaving {
+		return lanewire.Leaving
+	}
+	return lanewire.Open
+}

@@ -1,0 +1,43 @@
+package gate
+
+import (
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/mono"
+)
+
+// Stats is a gate's state, and its counts since it started.
+type Stats struct {
+	// Cores is the number of cores, or of slots.
+	Cores         int
+	BaselineCalls int64
+	// BaselineBusy is the core-time that baseline alone has used. Scale reserved
+	// hosts on its rate, not on the process's CPU, which extra work fills.
+	BaselineBusy time.Duration
+
+	// Finished and Abandoned count the calls of extra work that started, and
+	// Refused the tickets, bookings and calls that were turned away.
+	Finished, Abandoned, Refused int64
+	// ExtraCPU is the core-time of all extra work, and WastedCPU that of abandoned calls.
+	ExtraCPU, WastedCPU time.Duration
+
+	// Share is how much of the spare CPU extra work may use now.
+	Share float64
+	// LeaseLeft is zero without a lease.
+	LeaseLeft       time.Duration
+	Reclaiming, Off bool
+}
+
+// Stats reads the gate's state.
+func (g *Gate) Stats() (s Stats) {
+	g.step(func(now mono.Time) {
+		g.sched.Advance(now)
+		t := g.sched.Totals()
+		s = Stats{
+			Cores: g.host.Cores, BaselineCalls: t.BaselineCalls, BaselineBusy: t.BaselineBusy,
+			Finished: t.Finished, Abandoned: t.Abandoned, Refused: g.refused, ExtraCPU: t.ExtraCPU, WastedCPU: t.WastedCPU,
+			Share: g.sched.Share(now), LeaseLeft: max(0, g.expires.Sub(now)), Reclaiming: g.leaving, Off: g.off,
+		}
+	})
+	return s
+}

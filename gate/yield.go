@@ -1,0 +1,99 @@
+package gate
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/extra"
+	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/sched"
+)
+
+const (
+	// extraPoll bounds how long a baseline call can lie unread behind extra work.
+	extraPoll = 80 * time.Microsecond
+	// baselinePoll is how often baseline on a one-core host lets the gate answer
+	// its clients. It costs baseline about half a percent.
+	baselinePoll = 400 * time.Microsecond
+)
+
+// baselinePollsUntil is the end of the lease of a gate in a process with one P.
+// It is global because the network poller is.
+var baselinePollsUntil atomic.Int64
+
+// Yield is where extra work gives way. Call it about every 50 to 100
+// microseconds of computing, and stop if it returns an error. It blocks for as
+// long as baseline needs the core. In a baseline call it never waits for extra
+// work and returns nil, so the same code can serve both.
+func Yield(ctx context.Context) error {
+	j := jobOf(ctx)
+	if j == nil {
+		if until := baselinePollsUntil.Load(); until != 0 {
+			if now := mono.Now(); now < mono.Time(until) {
+				pollNetwork(now, baselinePoll)
+			}
+		}
+		return nil
+	}
+	g, now := j.g, mono.Now()
+	if slice := j.endSlice(now); sched.LongSlice(slice) || now >= mono.Time(g.next.Load()) {
+		g.step(func(now mono.Time) {
+			g.sched.Slice(slice)
+			g.sched.Advance(now)
+		})
+	}
+	if g.load.InFlight()+int(g.held.Load()) >= g.procs {
+		pollNetwork(now, extraPoll)
+	}
+	return j.awaitCore(ctx)
+}
+
+// IsExtra reports whether ctx belongs to extra work, in a plan or in a gate.
+func IsExtra(ctx context.Context) bool {
+	_, ok := extra.From(ctx)
+	return ok
+}
+
+// Preempted is for extra work that waits on something other than the CPU. The
+// channel is closed when the gate wants the core back; call Yield then. The wait
+// does not count as a failure to give way. In baseline the channel is nil.
+func Preempted(ctx context.Context) <-chan struct{} {
+	j := jobOf(ctx)
+	if j == nil {
+		return nil
+	}
+	j.sliceStart.Store(0)
+	if t := j.turn.Load(); t.running {
+		return t.over
+	}
+	return closedChannel
+}
+
+var closedChannel = func() chan struct{} {
+	c := make(chan struct{})
+	close(c)
+	return c
+}()
+
+// awaitCore returns once the job may run, and begins a slice.
+func (j *job) awaitCore(ctx context.Context) error {
+	for t := j.turn.Load(); !t.running && ctx.Err() == nil; t = j.turn.Load() {
+		select {
+		case <-t.over:
+		case <-ctx.Done():
+		}
+	}
+	if !j.g.host.Unsliced {
+		j.sliceStart.Store(int64(mono.Now()))
+	}
+	return ctx.Err()
+}
+
+// endSlice returns how long the job has computed since it last could give way.
+func (j *job) endSlice(now mono.Time) time.Duration {
+	if start := j.sliceStart.Swap(0); start != 0 {
+		return now.Sub(mono.Time(start))
+	}
+	return 0
+}

@@ -1,0 +1,107 @@
+package place
+
+import (
+	"math"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/choose"
+	"github.com/lanternfeed/ebb/internal/mono"
+)
+
+var (
+	// Fanout is how many gates of a pool get a ticket for one part.
+	Fanout = 4
+	// PartShare is how much of the time left the longest part should expect to take.
+	PartShare = 0.25
+	// Exposure is how much of baseline's interference a part still meets when it
+	// starts on a free core and can be handed back.
+	Exposure = 0.4
+	// Patience is how much of its slack a stage may spend waiting when others follow it.
+	Patience = 0.4
+	// WidenAfter is how much of its slack a part waits before more gates are asked.
+	WidenAfter = 0.4
+	// LeadMargin scales the expected path when deciding how late a plan may start.
+	LeadMargin = 1.0
+)
+
+// hop allows for a part's messages.
+const hop = 400 * time.Microsecond
+
+func scale(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }
+
+// cpu is what a share of a stage costs for this request.
+func (o *Order) cpu(st *choose.Stage, share float64) time.Duration {
+	return scale(st.Cost, o.Size*share)
+}
+
+// expected is how long a share of a stage should take beside baseline. All the
+// shares of a sharded stage go to one host, so splitting it gains nothing.
+func (o *Order) expected(st *choose.Stage, share float64) time.Duration {
+	busy := min(st.Busy, 0.95)
+	delay := busy / (1 - busy)
+	if st.Sharded {
+		return scale(o.cpu(st, 1), 1+delay) + hop
+	}
+	return scale(o.cpu(st, share), 1+Exposure*delay) + hop
+}
+
+// path returns how long stages should take one after another, and the least that they can.
+func (o *Order) path(stages []choose.Stage, share float64) (expected, least time.Duration) {
+	for i := range stages {
+		expected += o.expected(&stages[i], share)
+		least += o.cpu(&stages[i], share) + hop
+	}
+	return expected, least
+}
+
+// Parts is how many parts, up to most, the request's work is best split into.
+// More parts finish sooner and lose less when one is handed back, but each one
+// costs messages.
+func (o *Order) Parts(now mono.Time, most int) int {
+	var longest time.Duration
+	for i := range o.Plan.Stages {
+		if st := &o.Plan.Stages[i]; !st.Sharded {
+			longest = max(longest, o.expected(st, 1))
+		}
+	}
+	want := math.Ceil(float64(longest) / (PartShare * float64(max(o.Cutoff.Sub(now), 1))))
+	return int(max(1, min(want, float64(most))))
+}
+
+// priority is the plan's value per millisecond of CPU.
+func (o *Order) priority() float64 {
+	var total time.Duration
+	for i := range o.Plan.Stages {
+		total += o.cpu(&o.Plan.Stages[i], 1)
+	}
+	return max(0, o.Value) / max(total.Seconds()*1e3, 1e-3)
+}
+
+// times are the instants that govern one part.
+type times struct {
+	startBy  mono.Time // with no offer by then, the plan is given up
+	finishBy mono.Time // later, the stages after it cannot finish even on idle hosts
+	widenAt  mono.Time // more gates are asked
+	handBack mono.Time // the last moment at which moving the part is likely to pay
+}
+
+// timesFor shares out the time to the cutoff. A plan that has not begun must
+// expect to finish. One that has goes on while it has any chance.
+func (o *Order) timesFor(now mono.Time, stage int, share float64, begun bool) times {
+	st, rest := &o.Plan.Stages[stage], o.Plan.Stages[stage+1:]
+	restExpected, restLeast := o.path(rest, share)
+	cpu, expected := o.cpu(st, share), o.expected(st, share)
+
+	t := times{finishBy: o.Cutoff.Add(-restLeast)}
+	t.startBy = t.finishBy.Add(-cpu)
+	if !begun {
+		t.startBy = min(t.startBy, o.Cutoff.Add(-scale(restExpected+expected, LeadMargin)))
+	}
+	slack := max(0, o.Cutoff.Sub(now)-restExpected-expected)
+	if len(rest) > 0 {
+		slack = scale(slack, Patience)
+	}
+	t.widenAt = now.Add(scale(slack, WidenAfter))
+	t.handBack = now.Add(max(slack, cpu))
+	return t
+}

@@ -1,0 +1,265 @@
+// Package sched decides which extra work runs on one host, and when. It is a
+// state machine: time comes in as an argument, and decisions leave as Effects.
+//
+// A client leaves a ticket. When a core is free the best ticket is offered it,
+// and only then does the work itself arrive. So a queue holds no work that could
+// have run elsewhere, and what is dropped has cost almost nothing. Baseline is
+// never queued here: it is only counted, and extra work gives way to the count.
+package sched
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/lease"
+	"github.com/lanternfeed/ebb/internal/meter"
+	"github.com/lanternfeed/ebb/internal/mono"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// Never is what Next returns when nothing is due.
+const Never = mono.Time(math.MaxInt64)
+
+// Key names a ticket, a booking or a job: its connection, and its id there.
+type Key struct{ Lane, Call uint64 }
+
+// Effects carries out decisions. Its methods must not call the Scheduler.
+type Effects interface {
+	// Offer tells the client that a core is free, or that a booking is taken.
+	Offer(k Key, held, run time.Duration)
+	// Refuse tells the client that the gate will not do this work.
+	Refuse(k Key)
+	// Run starts or resumes a job.
+	Run(k Key, t *pb.LaneTicket, finishBy mono.Time)
+	// Pause asks a job to give up its core until the next Run.
+	Pause(k Key)
+	// Abort ends a job. One that had been Run keeps its core until Done is called.
+	Abort(k Key)
+}
+
+// Config describes a host.
+type Config struct {
+	// Cores is the number of cores, or of slots if Unsliced.
+	Cores int
+	// KeepFree cores are never given to extra work.
+	KeepFree int
+	// Unsliced work cannot be paused once it has started.
+	Unsliced bool
+	Seed     uint64
+}
+
+// Scheduler is not safe for concurrent use, but for its Load. After any call,
+// Advance is due at Next, and also when the load changes while it is Engaged.
+type Scheduler struct {
+	cfg   Config
+	fx    Effects
+	meter *meter.Gate
+	load  Load
+	usage usage
+	rand  *rand.Rand
+
+	grant   lease.Grant
+	buckets lease.Buckets
+	off     bool
+	leaveAt mono.Time // when a reclaim ends this host; zero if none is announced
+	budget  budget
+	quiet   quiet
+	health  health
+	guard   guard
+	costs   costs
+
+	tickets    []*item // waiting or offered
+	bookings   []*item
+	jobs       []*item       // in the order in which they get cores
+	answerTime time.Duration // from an offer to its answer, lately
+	bookedMean float64       // the priority of recent bookings
+
+	next   mono.Time
+	totals Totals
+	report struct {
+		since        mono.Time
+		busy, usable time.Duration
+	}
+}
+
+// Totals counts from the scheduler's start.
+type Totals struct {
+	BaselineCalls       int64
+	BaselineBusy        time.Duration
+	Finished, Abandoned int64
+	ExtraCPU, WastedCPU time.Duration
+}
+
+// Totals returns the counts as of the last call.
+func (s *Scheduler) Totals() Totals {
+	s.totals.BaselineCalls = s.usage.lastCalls
+	return s.totals
+}
+
+// New returns a scheduler with no lease, which admits nothing.
+func New(now mono.Time, cfg Config, fx Effects, m *meter.Gate) *Scheduler {
+	s := &Scheduler{cfg: cfg, fx: fx, meter: m, rand: rand.New(rand.NewPCG(cfg.Seed, 0)), next: Never}
+	s.load.cores, s.load.shared = int64(cfg.Cores), int64(cfg.Cores-cfg.KeepFree)
+	s.usage.at, s.report.since = now, now
+	s.guard.share = 1
+	s.quiet.plan(now, s.rand)
+	return s
+}
+
+// Load is where baseline calls are counted.
+func (s *Scheduler) Load() *Load { return &s.load }
+
+// Engaged reports whether any extra work is here or waiting.
+func (s *Scheduler) Engaged() bool { return len(s.tickets)+len(s.jobs) > 0 }
+
+// Jobs is how many jobs are here, running or not.
+func (s *Scheduler) Jobs() int { return len(s.jobs) }
+
+// Next is when Advance is due if nothing else happens.
+func (s *Scheduler) Next() mono.Time { return s.next }
+
+// Quiet reports whether baseline has the host to itself by design, so that its
+// latency serves as the reference.
+func (s *Scheduler) Quiet() bool { return s.quiet.on && len(s.jobs)+len(s.bookings) == 0 }
+
+// Share is the part of the spare CPU that extra work may use now.
+func (s *Scheduler) Share(now mono.Time) float64 {
+	if s.off || now >= s.grant.Expires {
+		return 0
+	}
+	return s.grant.Share * s.guard.share
+}
+
+// Grant takes a new lease.
+func (s *Scheduler) Grant(now mono.Time, g lease.Grant) {
+	s.account(now)
+	s.grant = g
+	s.buckets.Set(now, g)
+	s.Advance(now)
+}
+
+// SetOff is the local switch. Off drops all extra work, whatever the lease says.
+func (s *Scheduler) SetOff(now mono.Time, off bool) {
+	s.off = off
+	s.Advance(now)
+}
+
+// Reclaim admits nothing more, and keeps only the jobs that can end within the notice.
+func (s *Scheduler) Reclaim(now mono.Time, notice time.Duration) {
+	s.leaveAt = now.Add(max(notice, 1))
+	slices.SortStableFunc(s.jobs, byValue)
+	for _, j := range s.jobs {
+		j.finishBy = min(j.finishBy, s.leaveAt)
+	}
+	s.Advance(now)
+}
+
+// Resume withdraws a Reclaim.
+func (s *Scheduler) Resume(now mono.Time) {
+	s.leaveAt = 0
+	s.Advance(now)
+}
+
+// Blame counts an answer that its client could not use.
+func (s *Scheduler) Blame(now mono.Time) {
+	s.health.blame(now)
+	s.Advance(now)
+}
+
+// Slice reports how long a job ran between two chances to give way.
+func (s *Scheduler) Slice(took time.Duration) {
+	if s.usage.servesBaseline() {
+		s.guard.observe(took)
+	}
+}
+
+// LongSlice reports whether a slice is long enough for Slice to care.
+func LongSlice(took time.Duration) bool { return took > longSlice }
+
+// Report drains the meter.
+func (s *Scheduler) Report(now mono.Time) *pb.GateReport {
+	s.Advance(now)
+	r := s.meter.Drain(now.Sub(s.report.since), s.report.busy, s.report.usable, s.cfg.Cores)
+	s.report.since, s.report.busy, s.report.usable = now, 0, 0
+	return r
+}
+
+// Advance does what is due at now.
+func (s *Scheduler) Advance(now mono.Time) {
+	s.account(now)
+	s.next = s.quiet.advance(now, s.usage.servesBaseline(), s.rand)
+	s.guard.advance(now)
+	if now < s.grant.Expires {
+		s.due(s.grant.Expires)
+	}
+	free := s.free()
+	s.expireBookings(now)
+	s.runJobs(now, free)
+	s.dropTickets(now)
+	s.offer(now, free)
+}
+
+// free is how many cores extra work may have now. Below zero, baseline is queueing.
+func (s *Scheduler) free() int {
+	return s.cfg.Cores - s.cfg.KeepFree + s.unkept() - s.load.InFlight()
+}
+
+// unkept is the cores that need not be kept free after all, on a replica that serves no baseline.
+func (s *Scheduler) unkept() int {
+	if s.cfg.Unsliced || !s.grant.Opportunistic || s.usage.servesBaseline() {
+		return 0
+	}
+	return s.cfg.KeepFree
+}
+
+func (s *Scheduler) due(t mono.Time) { s.next = min(s.next, t) }
+
+// account charges the time since the last call to the jobs, the budget and the report.
+func (s *Scheduler) account(now mono.Time) {
+	dt := now.Sub(s.usage.at)
+	if dt <= 0 {
+		return
+	}
+	busy, free := s.usage.update(now, &s.load, s.unkept())
+	s.totals.BaselineBusy += busy
+	s.report.busy += busy
+	if s.leaveAt == 0 && !s.health.resting(now) {
+		s.report.usable += time.Duration(float64(free) * s.guard.share)
+	}
+	var ran time.Duration
+	for _, j := range s.jobs {
+		if j.running {
+			j.ran += dt
+			ran += dt
+		}
+	}
+	s.budget.settle(s.Share(now), free, ran, s.cfg.Cores)
+}
+
+// open reports whether new tickets and bookings are taken.
+func (s *Scheduler) open(now mono.Time) bool {
+	return s.Share(now) > 0 && s.leaveAt == 0 && !s.quiet.on && !s.health.resting(now)
+}
+
+// Cancel forgets a ticket or a booking, or aborts a job.
+func (s *Scheduler) Cancel(now mono.Time, k Key) {
+	if t := find(s.tickets, k); t != nil {
+		s.answered(now, t)
+	}
+	s.forget(now, func(it *item) bool { return it.key == k })
+}
+
+// Hangup cancels everything that came over one connection.
+func (s *Scheduler) Hangup(now mono.Time, lane uint64) {
+	s.forget(now, func(it *item) bool { return it.key.Lane == lane })
+}
+
+func (s *Scheduler) forget(now mono.Time, gone func(*item) bool) {
+	s.account(now)
+	s.tickets = slices.DeleteFunc(s.tickets, gone)
+	s.bookings = slices.DeleteFunc(s.bookings, gone)
+	s.jobs = slices.DeleteFunc(s.jobs, func(j *item) bool { return gone(j) && s.abort(j) })
+	s.Advance(now)
+}

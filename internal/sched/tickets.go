@@ -1,0 +1,120 @@
+package sched
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/mono"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// Ticket queues a request for a core. It is refused at once if it cannot be
+// met. One that merely waits too long is dropped without a word, since its
+// client keeps the same time.
+func (s *Scheduler) Ticket(now mono.Time, k Key, t *pb.LaneTicket) {
+	s.Advance(now)
+	it := s.newItem(now, k, t)
+	it.startBy = min(it.startBy, it.finishBy.Add(-it.cost-s.answerTime))
+	if !s.open(now) || !wellFormed(t) || it.startBy < now || !s.canDraw(now, it) {
+		s.fx.Refuse(k)
+		return
+	}
+	at, _ := slices.BinarySearchFunc(s.tickets, it, byRank)
+	s.tickets = slices.Insert(s.tickets, at, it)
+	if last := len(s.tickets) - 1; s.full() {
+		s.fx.Refuse(s.tickets[last].key)
+		s.tickets = slices.Delete(s.tickets, last, last+1)
+	}
+	s.Advance(now)
+}
+
+func (s *Scheduler) full() bool {
+	return len(s.tickets)+len(s.bookings)+len(s.jobs) > MaxHeld*s.cfg.Cores
+}
+
+// canDraw reports whether the caps have room for an item. If not, the demand is
+// noted, so that this gate's slice can grow.
+func (s *Scheduler) canDraw(now mono.Time, it *item) bool {
+	for _, d := range it.Draws {
+		if !s.buckets.Has(now, d.Cap, d.Amount) {
+			s.meter.Drawn(d.Cap, d.Amount, 0)
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Scheduler) dropTickets(now mono.Time) {
+	open := s.open(now)
+	s.tickets = slices.DeleteFunc(s.tickets, func(t *item) bool {
+		switch {
+		case t.offeredAt != 0:
+			return now >= t.finishBy
+		case now > t.startBy:
+			return true
+		case !open:
+			s.fx.Refuse(t.key)
+			return true
+		}
+		return false
+	})
+}
+
+// offer offers each core that is free, or will be by the time that an answer
+// can arrive, to the best ticket.
+func (s *Scheduler) offer(now mono.Time, free int) {
+	if len(s.tickets) == 0 {
+		return
+	}
+	for _, j := range s.jobs {
+		if !s.endsSoon(now, j) {
+			free--
+		}
+	}
+	patience := 2*s.answerTime + offerGrace
+	for _, t := range s.tickets {
+		if lapse := t.offeredAt.Add(patience); t.offeredAt != 0 && now < lapse {
+			free--
+			s.due(lapse)
+		}
+	}
+	for _, t := range s.tickets {
+		s.due(t.finishBy)
+		switch {
+		case free <= 0 || t.offeredAt != 0:
+		case !s.budget.allows(t.Committed):
+			s.due(now.Add(budgetPoll))
+		default:
+			free--
+			t.offeredAt = now
+			s.due(now.Add(patience))
+			s.fx.Offer(t.key, now.Sub(t.arrived), t.cost)
+		}
+	}
+}
+
+// endsSoon reports whether a job should be done within an answer time. One that
+// has overrun its cost by as much is not counted on.
+func (s *Scheduler) endsSoon(now mono.Time, j *item) bool {
+	left := j.cost - j.ran
+	if !j.running || left < -s.answerTime {
+		return false
+	}
+	if left > s.answerTime {
+		s.due(now.Add(left - s.answerTime))
+		return false
+	}
+	return true
+}
+
+// answered learns how long clients take to accept or decline an offer.
+func (s *Scheduler) answered(now mono.Time, t *item) {
+	if t.offeredAt != 0 {
+		s.answerTime += (min(now.Sub(t.offeredAt), maxAnswerTime) - s.answerTime) / 16
+	}
+}
+
+// backlog is how long the baseline calls already here will keep every shared core.
+func (s *Scheduler) backlog(free int) time.Duration {
+	return time.Duration(max(0, 1-free)) * s.usage.callTime() / time.Duration(s.cfg.Cores)
+}

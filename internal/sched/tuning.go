@@ -1,0 +1,59 @@
+package sched
+
+import "time"
+
+// MaxHeld limits the tickets, bookings and jobs that a gate holds for each
+// core. Past it, the ticket of least value goes.
+const MaxHeld = 256
+
+// maxWindow bounds every time that a client states, so that none can pin memory.
+const maxWindow = time.Minute
+
+const (
+	// usageMemory spans many of baseline's busy periods, and still follows a shift in load.
+	usageMemory = time.Second
+
+	// offerGrace is added to twice the usual answer time before an unanswered
+	// offer's core is offered to someone else.
+	offerGrace = 500 * time.Microsecond
+	// maxAnswerTime keeps one far or frozen client from making the gate wait for all.
+	maxAnswerTime = 4 * time.Millisecond
+
+	// costMemory is how long a learned cost is trusted with no new sample. A gate
+	// that has learned to refuse everything must find out when that is over.
+	costMemory = 500 * time.Millisecond
+	costGain   = 0.2
+	maxCosts   = 1024
+
+	// budgetBurst is how much unused budget may be saved up.
+	budgetBurst = 250 * time.Millisecond
+	// budgetPoll is how often tickets that wait only for budget are looked at.
+	budgetPoll = 2 * time.Millisecond
+
+	// A host with baseline on it is quiet for quietShare of the time, in spells
+	// long enough for baseline's queue to forget the extra work before them.
+	quietShare = 0.025
+	quietSpell = 200 * time.Millisecond
+
+	// A gate rests when more than about a quarter of its answers are of no use.
+	// Otherwise a gate that fails fast is always the first to be free.
+	blameGain  = 0.15
+	blameDecay = 0.9
+	blameLimit = 0.4
+	blameRest  = 400 * time.Millisecond
+
+	// A slice longer than longSlice may have held baseline up: the work does not
+	// yield, helps the garbage collector, or was throttled by a CPU quota. If such
+	// slices take over stallShare of a guardWindow, the gate halves its own share.
+	longSlice   = 2 * time.Millisecond
+	stallShare  = 0.03
+	guardWindow = 500 * time.Millisecond
+	guardRaise  = 0.05
+	guardFloor  = 1.0 / 256
+)
+
+// A booking is taken if the expected wait fills at most this much of its window.
+// The share rises with the booking's value, so the last room goes to the best.
+var (
+	BookBase, BookPerWorth, BookMost = 0.55, 0.25, 1.05
+)

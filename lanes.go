@@ -1,0 +1,124 @@
+package ebb
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/peer"
+	"github.com/lanternfeed/ebb/internal/place"
+	"github.com/lanternfeed/ebb/transport"
+)
+
+// linger is how long a lane is kept to a gate that is no longer listed. A gate
+// that only stalled is then back in use without a new handshake.
+const linger = 20 * time.Second
+
+// lanes keeps a lane open to each gate of the client's subset.
+type lanes struct {
+	client    *Client
+	transport transport.Config
+	onGate    func(addr string, usable bool)
+	ctx       context.Context
+	cancel    context.CancelFunc
+	running   sync.WaitGroup
+
+	wanted atomic.Bool // a client that never sees a request dials nothing
+	usable atomic.Pointer[place.Directory[*gateLane]]
+
+	mu     sync.Mutex // guards these, and each lane's listing; taken before any attempt's
+	listed []peer.Gate
+	byAddr map[string]*gateLane
+}
+
+func newLanes(c *Client, cfg Config) *lanes {
+	l := &lanes{client: c, transport: cfg.Transport, onGate: cfg.OnGate, byAddr: map[string]*gateLane{}}
+	l.ctx, l.cancel = context.WithCancel(context.Background())
+	l.usable.Store(&place.Directory[*gateLane]{})
+	return l
+}
+
+func (l *lanes) directory() place.Directory[*gateLane] { return *l.usable.Load() }
+
+func (l *lanes) want() {
+	if !l.wanted.Load() && l.wanted.CompareAndSwap(false, true) {
+		go l.change(func() {})
+	}
+}
+
+// list takes the relay's word on which gates are usable.
+func (l *lanes) list(gates []peer.Gate) { l.change(func() { l.listed = gates }) }
+
+func (l *lanes) close() {
+	l.change(func() {
+		l.cancel()
+		l.listed = nil
+	})
+	l.running.Wait()
+}
+
+// change runs f under the lock, and then brings the lanes and the directory up to date.
+func (l *lanes) change(f func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	f()
+	if !l.wanted.Load() {
+		return
+	}
+	dir, inUse := place.Directory[*gateLane]{}, map[*gateLane]bool{}
+	for _, g := range l.listed {
+		lane := l.laneLocked(g)
+		if inUse[lane] = lane != nil && lane.open; inUse[lane] {
+			dir.Add(place.Site{Pool: g.Pool, Shard: g.Shard}, lane, g.Opportunistic)
+		}
+	}
+	l.usable.Store(&dir)
+	for _, lane := range l.byAddr {
+		usable, listed := inUse[lane]
+		l.setUsableLocked(lane, usable)
+		lane.setListed(listed)
+	}
+}
+
+// laneLocked returns the lane to a gate, which it starts if need be. A new
+// process at an old address gets a new lane: the old one may be dead without a sign.
+func (l *lanes) laneLocked(g peer.Gate) *gateLane {
+	lane := l.byAddr[g.Addr]
+	if lane != nil && lane.gate.ID == g.ID || l.ctx.Err() != nil {
+		return lane
+	}
+	if lane != nil {
+		l.setUsableLocked(lane, false)
+		lane.cancel()
+	}
+	lane = &gateLane{lanes: l, gate: g}
+	lane.ctx, lane.cancel = context.WithCancel(l.ctx)
+	l.byAddr[g.Addr] = lane
+	l.running.Go(lane.run)
+	return lane
+}
+
+func (l *lanes) setUsableLocked(lane *gateLane, usable bool) {
+	if lane.usable == usable {
+		return
+	}
+	lane.usable = usable
+	if l.onGate != nil {
+		l.onGate(lane.gate.Addr, usable)
+	}
+	// A gate that gave notice still finishes what it can, and refuses the rest itself.
+	if !usable && !lane.leaving {
+		l.client.lose(lane)
+	}
+}
+
+// lose tells the attempts in progress that a gate is gone, so that none waits for it.
+func (c *Client) lose(lane *gateLane) {
+	for _, v := range c.attempts.Range {
+		if a, ok := v.(*attempt); ok {
+			a.step(func(now mono.Time) { a.place.Lost(now, lane) })
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package ebb
+
+import (
+	"context"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/choose"
+)
+
+// Request is what Ebb knows of a request when it decides. Every field is optional.
+type Request struct {
+	// Endpoint groups requests whose baseline takes about as long. The cutoff is measured per endpoint.
+	Endpoint string
+	// User keeps a person in or out of roll-outs and the holdout. Only a keyed hash of it is stored.
+	User string
+	// Segment groups requests whose value is measured together.
+	Segment string
+	// Shard is where the request's work goes in a sharded pool.
+	Shard string
+	// Size scales the configured costs and draws. Zero counts as 1.
+	Size float64
+	// Start is when the request arrived, if that was before Do.
+	Start time.Time
+	// Deadline, from Start, is when an enhanced result becomes useless. The context's deadline counts too.
+	Deadline time.Duration
+	// Hints guess what each plan is worth to this request. Measurement corrects them.
+	Hints []Hint
+	// Exclude keeps the request out of extra work and out of its measurement.
+	Exclude bool
+}
+
+// Hint is a struct with the fields Plan, a string, and Value, a float64: the
+// outcome that the plan is expected to add.
+type Hint = choose.Hint
+
+// Plans holds the enhanced computations that a caller can run, by their names in
+// Ebb's configuration. Each returns a whole result, as baseline does.
+//
+// A plan runs on its own goroutine, and may outlive Do. It must not touch buffers
+// that the caller reuses, or have side effects that matter. Its context ends when
+// its result is no longer wanted.
+type Plans[T any] map[string]func(context.Context) (T, error)
+
+// Result is a reply, and how it came about.
+type Result[T any] struct {
+	// Value is exactly what baseline returned, or exactly what Plan returned.
+	Value T
+	Label Label
+	// Plan is the plan that was attempted, served or not; empty if none was.
+	Plan   string
+	Reason Reason
+	// Token names this reply to Client.Record. It is empty if the reply was not sampled.
+	Token string
+}
+
+// Label says which computation a reply is.
+type Label string
+
+// The labels.
+const (
+	Baseline Label = "baseline"
+	Enhanced Label = "enhanced"
+)
+
+// Reason says why a reply has its label: "enhanced", "refused", "late",
+// "low_value" and so on. docs/sdk.md lists them. It is fit for a metric's label.
+type Reason string
+
+func (r Reason) String() string { return string(r) }
