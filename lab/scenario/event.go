@@ -125,3 +125,6 @@ type Cold struct {
 	Speed float64 `yaml:"speed"`
 	ForS  Seconds `yaml:"for_s"`
 }
+
+// Stops reports whether events of this kind stop their targets from working.
+func (k Kind) Stops() bool { return k == Reclaim || k == Stall || k == Crash }

@@ -1,0 +1,102 @@
+package report
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+)
+
+// Show writes n with a format for one float, or a dash if n has no value.
+func Show(format string, n Number) string {
+	switch {
+	case !n.Known():
+		return "–"
+	case math.IsInf(float64(n), 0) || n >= math.MaxFloat32/2:
+		return "infinite"
+	default:
+		return fmt.Sprintf(format, float64(n))
+	}
+}
+
+func percent(n Number) string { return Show("%.1f%%", 100*n) }
+
+// Count writes n with its thousands set apart.
+func Count(n int) string {
+	if n < 1000 {
+		return fmt.Sprint(n)
+	}
+	return fmt.Sprintf("%s,%03d", Count(n/1000), n%1000)
+}
+
+func words[T ~string](name T) string { return strings.ReplaceAll(string(name), "_", " ") }
+
+// Headline is the verdict in a sentence.
+func (r *Report) Headline() string {
+	with := func(status Status) string {
+		var names []string
+		for _, p := range Promises {
+			if r.Promises[p] == status {
+				names = append(names, words(p))
+			}
+		}
+		return strings.Join(names, ", ")
+	}
+	switch {
+	case r.Verdict == Fail:
+		return "Broken: " + with(Broken) + "."
+	case r.Verdict == Undecided && r.WantsMorePairs:
+		return "Too close to call: " + with(Inconclusive) + ". More pairs would settle it."
+	case r.Verdict == Undecided:
+		return "These runs cannot judge: " + with(Inconclusive) + "."
+	case r.Null:
+		return "Extra work was off in every run, and the rig is fit to judge."
+	case r.Expectations == Missed:
+		return "Every promise held, but the scenario expected more."
+	default:
+		return "Every promise held, and the scenario's expectations were met."
+	}
+}
+
+// Setup says what was run.
+func (r *Report) Setup() string {
+	pairs := "pairs"
+	if r.Pairs == 1 {
+		pairs = "pair"
+	}
+	return fmt.Sprintf("%s mode, %s %d-core hosts, %s clients, peak %s requests/s, %d %s of %g s, %s requests",
+		r.Mode, Count(r.Hosts), r.HostCores, Count(r.Clients), Count(int(r.PeakRPS)), r.Pairs, pairs, r.DurationS, Count(r.Requests))
+}
+
+// Bounds is what the check asks for.
+func (c Check) Bounds() string {
+	var bounds []string
+	if c.Min != nil {
+		bounds = append(bounds, fmt.Sprintf("at least %g", *c.Min))
+	}
+	if c.Max != nil {
+		bounds = append(bounds, fmt.Sprintf("at most %g", *c.Max))
+	}
+	return strings.Join(bounds, ", ")
+}
+
+// ReasonList lists the reasons, the most common first.
+func (p PlanUse) ReasonList() string {
+	reasons := slices.Sorted(maps.Keys(p.Reasons))
+	slices.SortStableFunc(reasons, func(a, b string) int { return p.Reasons[b] - p.Reasons[a] })
+	for i, reason := range reasons {
+		reasons[i] = reason + " " + Count(p.Reasons[reason])
+	}
+	return strings.Join(reasons, "; ")
+}
+
+// String says where the test was made and what it counted.
+func (t LatencyTest) String() string {
+	who := [...]string{1: "requests", 2: "baseline replies"}[t.Gate]
+	if t.Slice != "" {
+		who += " of " + t.Slice
+	}
+	return fmt.Sprintf("%s, %s of %s %s (%s) took over %s", t.Window, Count(t.Over), Count(t.Requests), who,
+		Show("%.2f%%", 100*Number(t.Over)/Number(t.Requests)), Show("%.1f ms", t.LimitMs))
+}

@@ -1,0 +1,48 @@
+package report
+
+import (
+	_ "embed"
+	"html/template"
+	"io"
+
+	"github.com/lanternfeed/ebb/internal/chart"
+)
+
+// Timelines are the page's charts. WriteHTML adds the events to each.
+type Timelines struct {
+	// Main tell what happened, and Resources show each resource's use and price.
+	Main, Resources []chart.Chart
+}
+
+//go:embed report.html.tmpl
+var pageText string
+
+var page = template.Must(template.New("report").Funcs(template.FuncMap{
+	"show": Show, "percent": percent, "count": Count,
+	"promise": words[Promise], "status": words[Status],
+	"promises": func() []Promise { return Promises },
+	"style":    chart.Style, "script": chart.Script,
+}).Parse(pageText))
+
+// WriteHTML writes the report as one page that loads nothing else.
+func (r *Report) WriteHTML(w io.Writer) error {
+	var bands []chart.Band
+	for _, e := range r.Events {
+		band := chart.Band{From: Number(e.StartS), To: Number(e.EndS), Label: words(e.Kind)}
+		if e.EndS-e.StartS > r.DurationS/2 {
+			band.To = band.From // shading most of the run would say nothing
+		}
+		bands = append(bands, band)
+	}
+	dress := func(charts []chart.Chart) (dressed []chart.Chart) {
+		for _, c := range charts {
+			c.Bands, c.Span = bands, []Number{0, Number(r.DurationS)}
+			dressed = append(dressed, c)
+		}
+		return dressed
+	}
+	return page.Execute(w, struct {
+		*Report
+		Charts map[string][]chart.Chart
+	}{r, map[string][]chart.Chart{"main": dress(r.Timelines.Main), "resources": dress(r.Timelines.Resources)}})
+}

@@ -1,0 +1,265 @@
+// Package report holds the checker's findings, and writes them as JSON, as a web
+// page and as text.
+package report
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+
+	"github.com/lanternfeed/ebb/internal/chart"
+	"github.com/lanternfeed/ebb/lab/raw"
+)
+
+// Format is the version of report.json.
+const Format = 1
+
+// Number is a figure that may have no value, which JSON shows as null.
+type Number = chart.Number
+
+// Verdict is about the promises and the cap.
+type Verdict string
+
+// The verdicts.
+const (
+	Pass      Verdict = "pass"
+	Fail      Verdict = "fail"
+	Undecided Verdict = "inconclusive"
+)
+
+// Status is the result of one gate.
+type Status string
+
+// The statuses.
+const (
+	Hold         Status = "hold"
+	Broken       Status = "broken"
+	Inconclusive Status = "inconclusive"
+	NotExercised Status = "not_exercised"
+)
+
+// Promise names a gate.
+type Promise string
+
+// The gates.
+const (
+	Latency    Promise = "latency"
+	NoFailures Promise = "no_failures"
+	Purity     Promise = "purity"
+	Decay      Promise = "decay"
+	Durability Promise = "durability"
+	Cap        Promise = "cap"
+)
+
+// Promises lists the gates in the order in which they are shown.
+var Promises = []Promise{Latency, NoFailures, Purity, Decay, Durability, Cap}
+
+// The values of Report.Expectations.
+const (
+	Met    = "met"
+	Missed = "missed"
+)
+
+// Report is everything that the checker found. Figures are pooled over pairs.
+type Report struct {
+	Format   int      `json:"format"`
+	Scenario string   `json:"scenario"`
+	Story    string   `json:"story"`
+	Verdict  Verdict  `json:"verdict"`
+	Mode     raw.Mode `json:"mode"`
+	// Null is set if no run had extra work on, so that only the rig is judged.
+	Null      bool     `json:"null"`
+	Hosts     int      `json:"hosts"`
+	HostCores int      `json:"host_cores"`
+	Clients   int      `json:"clients"`
+	Pairs     int      `json:"pairs"`
+	Seeds     []uint64 `json:"seeds"`
+	// Requests counts those scheduled in the treated runs.
+	Requests  int     `json:"requests"`
+	PeakRPS   float64 `json:"peak_rps"`
+	DurationS float64 `json:"duration_s"`
+	WarmupS   float64 `json:"warmup_s"`
+
+	Promises map[Promise]Status `json:"promises"`
+	// Evidence says in a sentence why each promise has its status.
+	Evidence map[Promise]string `json:"evidence"`
+	// WantsMorePairs is set if another pair could settle an inconclusive verdict.
+	WantsMorePairs bool `json:"wants_more_pairs"`
+
+	P99Ratio struct {
+		Whole       Number `json:"whole"`
+		WorstWindow Number `json:"worst_window"`
+	} `json:"p99_ratio"`
+	P50Ratio Number         `json:"p50_ratio"`
+	Latency  LatencyDetails `json:"latency"`
+	Failures struct {
+		Control int `json:"control"`
+		Treated int `json:"treated"`
+	} `json:"failures"`
+
+	// Harvest is 0 if the verdict is Fail. HarvestIgnoringLatency is 0 only if
+	// another gate is broken. These and what follows count from the warm-up's end.
+	Harvest                Number        `json:"harvest"`
+	HarvestIgnoringLatency Number        `json:"harvest_ignoring_latency"`
+	HarvestByPair          []Number      `json:"harvest_by_pair"`
+	Coverage               Number        `json:"coverage"`
+	WastedShare            Number        `json:"wasted_share"`
+	Plans                  []PlanUse     `json:"plans"`
+	Resources              []ResourceUse `json:"resources"`
+
+	ShedMs   Number `json:"shed_ms"`
+	RecoverS Number `json:"recover_s"`
+	DecayS   Number `json:"decay_s"`
+	// CapUse is the most drawn in any 5 s, over the 6 s' worth that the gate allows.
+	CapUse  Number  `json:"cap_use"`
+	Records Records `json:"records"`
+	Events  []Event `json:"events"`
+	Nodes   []Node  `json:"nodes,omitempty"`
+
+	HarvestMin   *float64 `json:"harvest_min,omitempty"`
+	Checks       []Check  `json:"checks"`
+	Expectations string   `json:"expectations"`
+	// Misses says what made Expectations Missed.
+	Misses []string `json:"misses,omitempty"`
+	Notes  []string `json:"notes,omitempty"`
+
+	// Timelines appear only in the web page.
+	Timelines Timelines `json:"-"`
+}
+
+// LatencyDetails is what lies behind the latency gate.
+type LatencyDetails struct {
+	Control Quantiles `json:"control"`
+	Treated Quantiles `json:"treated"`
+	// Bare is the service with no Ebb in it, if that was run, and ControlBesideBare
+	// the control in the same pairs.
+	Bare              *Quantiles `json:"bare,omitempty"`
+	ControlBesideBare *Quantiles `json:"control_beside_bare,omitempty"`
+	// UntouchedP50Ratio is gate 3: the requests that attempted nothing.
+	UntouchedP50Ratio Number `json:"untouched_p50_ratio"`
+	// VoidShare is the share of windows in which the rig itself lagged.
+	VoidShare Number `json:"void_share"`
+	// Tests counts every window, gate and slice; Worst holds those nearest to broken.
+	Tests int           `json:"tests"`
+	Worst []LatencyTest `json:"worst"`
+}
+
+// Quantiles are of latency, in milliseconds.
+type Quantiles struct {
+	P50Ms Number `json:"p50_ms"`
+	P99Ms Number `json:"p99_ms"`
+}
+
+// LatencyTest is gate 1 or 2 in one window: Over of Requests passed the limit.
+type LatencyTest struct {
+	Gate   int    `json:"gate"`
+	Window string `json:"window"`
+	// Slice is the group whose requests were taken alone, if any.
+	Slice    string `json:"slice,omitempty"`
+	Requests int    `json:"requests"`
+	Over     int    `json:"over"`
+	LimitMs  Number `json:"limit_ms"`
+	// Ratio is the p99 over the control's.
+	Ratio  Number `json:"ratio"`
+	Status Status `json:"status"`
+}
+
+// PlanUse sets one plan beside the oracle's use of it. Shares of requests are of
+// all requests, and harvests are of the oracle's whole value.
+type PlanUse struct {
+	Plan           string `json:"plan"`
+	Attempted      Number `json:"attempted"`
+	Coverage       Number `json:"coverage"`
+	OracleCoverage Number `json:"oracle_coverage"`
+	Harvest        Number `json:"harvest"`
+	OracleHarvest  Number `json:"oracle_harvest"`
+	DeliveredCores Number `json:"delivered_cores"`
+	WastedCores    Number `json:"wasted_cores"`
+	OracleCores    Number `json:"oracle_cores"`
+	// Reasons counts the SDK's reasons among the requests that attempted the plan.
+	Reasons map[string]int `json:"reasons"`
+}
+
+// ResourceUse is a resource's mean use, in cores.
+type ResourceUse struct {
+	Name           string `json:"name"`
+	SpareCores     Number `json:"spare_cores"`
+	DeliveredCores Number `json:"delivered_cores"`
+	WastedCores    Number `json:"wasted_cores"`
+	OracleCores    Number `json:"oracle_cores"`
+}
+
+// Records counts outcomes, each once however often it was sent.
+type Records struct {
+	Sent         int `json:"sent"`
+	Acknowledged int `json:"acknowledged"`
+	// Lost were acknowledged, and some ledger node lacks them or holds another value.
+	Lost       int `json:"lost"`
+	Duplicated int `json:"duplicated"`
+	// Late were not acknowledged within 30 s of the ledger being healthy.
+	Late int `json:"late"`
+}
+
+// Event is one occurrence, with its times in the first pair.
+type Event struct {
+	Kind   string  `json:"kind"`
+	What   string  `json:"what"`
+	StartS float64 `json:"start_s"`
+	EndS   float64 `json:"end_s"`
+	// P99Ratio is the worse of the seconds after its start and its end.
+	P99Ratio Number `json:"p99_ratio"`
+	ShedMs   Number `json:"shed_ms"`
+	RecoverS Number `json:"recover_s"`
+}
+
+// Node is the most that any process of one kind used in a treated run.
+type Node struct {
+	Kind        string `json:"kind"`
+	MeanCores   Number `json:"mean_cores"`
+	RSSMB       Number `json:"rss_mb"`
+	HeapMB      Number `json:"heap_mb"`
+	Goroutines  int    `json:"goroutines"`
+	Connections int    `json:"connections"`
+}
+
+// Check is the result of one of the scenario's checks. One whose metric has no
+// value, such as a ratio to nothing, is not OK.
+type Check struct {
+	Metric string   `json:"metric"`
+	Value  Number   `json:"value"`
+	OK     bool     `json:"ok"`
+	Min    *float64 `json:"min,omitempty"`
+	Max    *float64 `json:"max,omitempty"`
+	// Scope is the window and the filters, in words.
+	Scope string `json:"scope"`
+	Why   string `json:"why"`
+}
+
+// ExitCode is the lab's exit status: 0 pass, 1 fail, 3 inconclusive, and 4 for a
+// pass that missed an expectation.
+func (r *Report) ExitCode() int {
+	switch {
+	case r.Verdict == Fail:
+		return 1
+	case r.Verdict == Undecided:
+		return 3
+	case r.Expectations == Missed:
+		return 4
+	default:
+		return 0
+	}
+}
+
+// Save writes report.json and report.html in dir.
+func (r *Report) Save(dir string) error {
+	text, err := json.MarshalIndent(r, "", "  ")
+	var page bytes.Buffer
+	if err := errors.Join(err, r.WriteHTML(&page), os.MkdirAll(dir, 0o755)); err != nil {
+		return err
+	}
+	return errors.Join(
+		os.WriteFile(filepath.Join(dir, "report.json"), append(text, '\n'), 0o644),
+		os.WriteFile(filepath.Join(dir, "report.html"), page.Bytes(), 0o644))
+}
