@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	pb "github.com/lanternfeed/ebb/lanternfeed/proto/lanternfeed/v1"
@@ -43,6 +42,9 @@ type Request struct {
 	Deadline time.Duration
 	// Hints is the guessed value of each extra plan. All zero is no guess.
 	Hints [ranking.NumPlans]float64
+	// FirstHost, if set, gives the position in FrontendConfig.Serving of the host that
+	// a stage of baseline tries first. The default is a random one, seeded by ID.
+	FirstHost func(Stage) int
 }
 
 // Reply is a labeled ranking.
@@ -81,7 +83,6 @@ type Frontend struct {
 	cfg               FrontendConfig
 	stages            [ranking.NumPlans][]Stage
 	serving, features pool
-	weights           atomic.Pointer[[]float64]
 }
 
 // NewFrontend returns a frontend without waiting for the network.
@@ -91,7 +92,6 @@ func NewFrontend(cfg FrontendConfig) (*Frontend, error) {
 	}
 	cfg.MaxParts, cfg.Timeout = cmp.Or(cfg.MaxParts, 4), cmp.Or(cfg.Timeout, time.Second)
 	f := &Frontend{cfg: cfg}
-	f.SetWeights(nil)
 	for plan := range ranking.NumPlans {
 		f.stages[plan] = cfg.Costs.Stages(plan)
 	}

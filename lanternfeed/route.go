@@ -21,35 +21,16 @@ const (
 
 var errNoHost = errors.New("every host is down")
 
-// PickHost returns which of n hosts a stage of a request goes to on the given try.
-// It depends on nothing else, so two runs of one trace load the hosts alike.
-// Weights, if not nil, are the hosts' relative shares. Later tries walk on from
-// the first, beginning at a second random host so that no neighbour inherits a load.
-func PickHost(request uint64, stage Stage, try, n int, weights []float64) int {
-	hash := ranking.Mix(ranking.Mix(request) + uint64(stage))
-	first := int(hash % uint64(n))
-	if weights != nil {
-		var total float64
-		for _, w := range weights {
-			total += w
-		}
-		at := unit(hash) * total
-		for first = 0; first < n-1 && at >= weights[first]; first++ {
-			at -= weights[first]
-		}
-	}
-	return stepFrom(first, hash, try, n)
-}
-
-// PickShard is [PickHost] for the feature stage, whose first try is the request's own shard.
-func PickShard(request uint64, shard, try, n int) int { return stepFrom(shard, request, try, n) }
-
-func stepFrom(first int, seed uint64, try, n int) int {
+// NthHost returns which of n hosts a request goes to on the given try, when its
+// first try is first. Later tries cover all the others, beginning at a random one
+// so that no neighbour inherits a dead host's load. Nothing else counts, so two
+// runs of one trace load the hosts alike.
+func NthHost(request uint64, first, try, n int) int {
 	if try == 0 || n == 1 {
 		return first
 	}
 	others := uint64(n - 1)
-	return (first + 1 + int((ranking.Mix(seed)%others+uint64(try-1))%others)) % n
+	return (first + 1 + int((ranking.Mix(request)%others+uint64(try-1))%others)) % n
 }
 
 // remote is one host as a frontend sees it.
@@ -64,10 +45,10 @@ type remote struct {
 type pool []*remote
 
 // call offers a stage to one host after another until one gives a whole answer.
-func (p pool) call(ctx context.Context, pick func(try int) int, send func(pb.FeedServiceClient) error) error {
+func (p pool) call(ctx context.Context, request uint64, first int, send func(pb.FeedServiceClient) error) error {
 	err := errNoHost
 	for try, sent := 0, 0; try < len(p) && sent < MaxTries; try++ {
-		host := p[pick(try)]
+		host := p[NthHost(request, first, try, len(p))]
 		if host.down.Load() {
 			continue
 		}
@@ -118,32 +99,26 @@ func (f *Frontend) SetDown(addr string, down bool) {
 	}
 }
 
-// SetWeights gives the serving hosts, in the configured order, unequal shares of
-// baseline. Nil makes them equal again. The caller must not change the slice afterwards.
-func (f *Frontend) SetWeights(weights []float64) { f.weights.Store(&weights) }
-
 // route runs one stage of baseline.
 func (f *Frontend) route(ctx context.Context, r *Request, stage Stage, send func(pb.FeedServiceClient) error) error {
-	hosts, weights := f.serving, *f.weights.Load()
-	pick := func(try int) int { return PickHost(r.ID, stage, try, len(hosts), weights) }
-	if stage == Feature {
-		hosts = f.features
-		pick = func(try int) int { return PickShard(r.ID, r.Shard, try, len(hosts)) }
-	} else if f.cfg.LeastLoaded && len(hosts) > 1 {
-		if a := pick(0); hosts.lessLoaded(ctx, a, pick(1)) != a {
-			random := pick
-			pick = func(try int) int { return random(swapFirstTwo(try)) }
-		}
+	hosts, first := f.features, r.Shard
+	if stage != Feature {
+		hosts, first = f.serving, f.pickServing(ctx, r, stage)
 	}
-	if err := hosts.call(ctx, pick, send); err != nil {
+	if err := hosts.call(ctx, r.ID, first, send); err != nil {
 		return fmt.Errorf("%s: %w", stage, err)
 	}
 	return nil
 }
 
-func swapFirstTwo(try int) int {
-	if try < 2 {
-		return 1 - try
+func (f *Frontend) pickServing(ctx context.Context, r *Request, stage Stage) int {
+	n, seed := len(f.serving), ranking.Mix(r.ID)+uint64(stage)
+	first := int(ranking.Mix(seed) % uint64(n))
+	if r.FirstHost != nil {
+		first = r.FirstHost(stage)
 	}
-	return try
+	if !f.cfg.LeastLoaded || n == 1 {
+		return first
+	}
+	return f.serving.lessLoaded(ctx, first, NthHost(^seed, first, 1, n))
 }
