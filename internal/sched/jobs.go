@@ -98,7 +98,7 @@ func (s *Scheduler) runJobs(now mono.Time, free int) {
 		}
 		hasCore := s.pinned(j) || free > 0
 		giveUp := j.finishBy
-		if !j.running || !hasCore {
+		if !j.running || !hasCore || s.leaveAt != 0 {
 			giveUp = giveUp.Add(-j.left())
 		}
 		if !hasCore {

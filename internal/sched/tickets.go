@@ -48,8 +48,10 @@ func (s *Scheduler) dropTickets(now mono.Time) {
 	open := s.open(now)
 	s.tickets = slices.DeleteFunc(s.tickets, func(t *item) bool {
 		switch {
+		case now >= t.finishBy:
+			return true
 		case t.offeredAt != 0:
-			return now >= t.finishBy
+			return false
 		case now > t.startBy:
 			return true
 		case !open:

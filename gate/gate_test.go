@@ -1,0 +1,224 @@
+package gate
+
+import (
+	"context"
+	"log/slog"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternfeed/ebb/internal/lanewire"
+	"github.com/lanternfeed/ebb/internal/lease"
+	"github.com/lanternfeed/ebb/internal/link"
+	"github.com/lanternfeed/ebb/internal/mono"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+	"github.com/lanternfeed/ebb/transport"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// leasedGate is a one-core gate that holds a lease from nobody.
+func leasedGate(t testing.TB, handle func(ctx context.Context) error) *Gate {
+	g, err := New(Config{Pool: "p", Cores: 1, Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = g.Close() })
+	g.HandleOpaque(func(ctx context.Context, _ string, in []byte) ([]byte, error) { return in, handle(ctx) })
+	g.granted(lease.Grant{Expires: mono.Now().Add(time.Hour), Share: 1})
+	return g
+}
+
+// caller speaks the lane protocol by hand.
+type caller struct {
+	*link.Conn
+	t *testing.T
+}
+
+func connect(t *testing.T, g *Gate) caller {
+	conn, err := transport.Config{}.Dial(t.Context(), g.Addr())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = conn.Close() })
+	c := caller{link.New(conn, lanewire.MaxFrame), t}
+	c.expect(lanewire.Open)
+	return c
+}
+
+func (c caller) expect(want byte) []byte {
+	c.t.Helper()
+	kind, body, err := c.Receive()
+	if err != nil || kind != want {
+		c.t.Fatalf("got a frame of kind %d (%v), want %d", kind, err, want)
+	}
+	return body
+}
+
+func (c caller) ticket(id uint64) {
+	minute := int64(time.Minute)
+	_ = c.SendProto(lanewire.Ticket, &pb.LaneTicket{Id: id, Units: 1, CostNs: 1e6, StartWithinNs: minute, FinishWithinNs: minute})
+}
+
+func (c caller) start(id uint64) {
+	c.t.Helper()
+	c.ticket(id)
+	c.expect(lanewire.Offer)
+	_ = c.SendProto(lanewire.Call, &pb.LaneCall{Id: id, Payload: []byte("work")})
+}
+
+func (c caller) reply() *pb.LaneReply {
+	c.t.Helper()
+	r := new(pb.LaneReply)
+	if err := proto.Unmarshal(c.expect(lanewire.Reply), r); err != nil {
+		c.t.Fatal(err)
+	}
+	return r
+}
+
+func TestExtraWorkStandsStillWhileBaselineRuns(t *testing.T) {
+	for _, procs := range []int{1, 4} {
+		func() {
+			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(procs))
+			var slices atomic.Int64
+			var finish atomic.Bool
+			started := make(chan (<-chan struct{}))
+			g := leasedGate(t, func(ctx context.Context) (err error) {
+				for started <- Preempted(ctx); err == nil && !finish.Load(); slices.Add(1) {
+					err = Yield(ctx)
+				}
+				return err
+			})
+			c := connect(t, g)
+			c.start(1)
+			preempted := <-started
+
+			call := g.Baseline()
+			<-preempted
+			before := slices.Load()
+			time.Sleep(20 * time.Millisecond)
+			if ran := slices.Load() - before; ran > 1 {
+				t.Errorf("with %d Ps, %d slices ran during a baseline call", procs, ran)
+			}
+			finish.Store(true)
+			call.End()
+			if r := c.reply(); string(r.Payload) != "work" {
+				t.Errorf("got %v", r)
+			}
+		}()
+	}
+}
+
+func TestACallThatIsWaitingLeavesItsCoreFree(t *testing.T) {
+	g := leasedGate(t, func(context.Context) error { return nil })
+	c := connect(t, g)
+	defer g.Baseline().End()
+	g.Waiting(func() {
+		c.start(1)
+		c.reply()
+	})
+}
+
+func TestAPanicCostsOneCall(t *testing.T) {
+	var calls atomic.Int32
+	g := leasedGate(t, func(ctx context.Context) error {
+		if calls.Add(1) == 1 || !IsExtra(ctx) {
+			panic("boom")
+		}
+		return nil
+	})
+	c := connect(t, g)
+	for id, want := range []codes.Code{codes.Internal, codes.OK} {
+		c.start(uint64(id))
+		if r := c.reply(); codes.Code(r.Code) != want {
+			t.Errorf("call %d: %v", id, r)
+		}
+	}
+}
+
+func TestAClientThatHangsUpFreesItsCore(t *testing.T) {
+	started := make(chan struct{}, 2)
+	g := leasedGate(t, func(ctx context.Context) error {
+		started <- struct{}{}
+		<-ctx.Done()
+		return nil
+	})
+	for range 2 {
+		c := connect(t, g)
+		c.start(1)
+		<-started
+		_ = c.Close()
+	}
+}
+
+func TestTheNoticeReachesClientsAndCanBeWithdrawn(t *testing.T) {
+	g := leasedGate(t, func(context.Context) error { return nil })
+	c := connect(t, g)
+	g.Drain(t.Context())
+	c.expect(lanewire.Leaving)
+	c.ticket(1)
+	c.expect(lanewire.Refuse)
+	g.Resume()
+	c.expect(lanewire.Open)
+	c.start(2)
+	c.reply()
+}
+
+func TestTheLocalSwitchNeedsNoController(t *testing.T) {
+	g := leasedGate(t, func(context.Context) error { return nil })
+	c := connect(t, g)
+	g.SetOff(true)
+	c.ticket(1)
+	c.expect(lanewire.Refuse)
+	if s := g.Stats(); !s.Off || s.Share != 0 || s.Refused != 1 {
+		t.Errorf("stats: %+v", s)
+	}
+}
+
+func TestUninvitedWorkIsRefusedAndGarbageEndsTheLane(t *testing.T) {
+	c := connect(t, leasedGate(t, func(context.Context) error { panic("must not run") }))
+	_ = c.Send(200, []byte("a kind from a later version"))
+	_ = c.SendProto(lanewire.Call, &pb.LaneCall{Id: 1})
+	c.expect(lanewire.Refuse)
+	_ = c.Send(lanewire.Ticket, []byte{0xff})
+	if _, _, err := c.Receive(); err == nil {
+		t.Error("the lane survived a malformed ticket")
+	}
+}
+
+func TestABadConfigNamesItsField(t *testing.T) {
+	for field, cfg := range map[string]Config{
+		"Pool":     {},
+		"Cores":    {Pool: "p", Cores: -1},
+		"KeepFree": {Pool: "p", Slots: 2, KeepFree: 2},
+		"Listen":   {Pool: "p", Listen: "no port"},
+	} {
+		if _, err := New(cfg); err == nil || !strings.Contains(err.Error(), field) {
+			t.Errorf("%s: %v", field, err)
+		}
+	}
+}
+
+// BenchmarkBaseline is what the gate adds to a baseline call. ns/call is the time
+// as each caller sees it; ns/op is that divided by the callers.
+func BenchmarkBaseline(b *testing.B) {
+	g, err := New(Config{Pool: "p"})
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer g.Close()
+	g.granted(lease.Grant{Expires: mono.Now().Add(time.Hour), Share: 1})
+	b.ReportAllocs()
+	b.RunParallel(func(p *testing.PB) {
+		for p.Next() {
+			g.Baseline().End()
+		}
+	})
+	b.ReportMetric(float64(b.Elapsed())*float64(runtime.GOMAXPROCS(0))/float64(b.N), "ns/call")
+}
