@@ -32,11 +32,16 @@ func (c Config) HTTPServer(addr string, handler http.Handler) (*http.Server, net
 		ReadTimeout:       requestTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
+		Protocols:         new(http.Protocols),
 	}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetHTTP2(true)
+	server.Protocols.SetUnencryptedHTTP2(true)
 	if secure == nil {
 		return server, l, nil
 	}
 	verify := secure.VerifyConnection
+	secure.NextProtos = []string{"h2", "http/1.1"}
 	secure.ClientAuth = tls.RequestClientCert
 	secure.VerifyConnection = func(state tls.ConnectionState) error {
 		if len(state.PeerCertificates) == 0 {

@@ -18,6 +18,7 @@ import (
 type commands struct {
 	JSON bool `help:"Print results, errors and logs as JSON."`
 
+	Proxy proxyCmd `cmd:"" group:"Run" help:"Be the gate of a model server that cannot be changed."`
 	Certs certsCmd `cmd:"" group:"Run" help:"Make a trial CA and a certificate for each role, or renew them."`
 
 	Status  statusCmd  `cmd:"" group:"On call" help:"Is it Ebb? Baseline against the quiet reference, coverage and each resource."`

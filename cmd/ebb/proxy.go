@@ -1,0 +1,152 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/alecthomas/kong"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternfeed/ebb/ebbprom"
+	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/proxy"
+	"github.com/lanternfeed/ebb/transport"
+)
+
+type proxyCmd struct {
+	Pool     string   `required:"" help:"The backend's pool in the configuration."`
+	Shard    string   `help:"Its shard, in a sharded pool."`
+	Backend  string   `required:"" placeholder:"URL" help:"The model server: http://HOST:PORT or grpc://HOST:PORT."`
+	Slots    int      `required:"" help:"How many calls the backend runs at once without slowing down, such as its batch size."`
+	Baseline string   `placeholder:"ADDR" help:"Pass baseline traffic on this address through to the backend."`
+	KeepFree *int     `help:"Slots kept for baseline (default: half with --baseline, else none)."`
+	Relays   []string `name:"relay" env:"EBB_RELAYS" default:"127.0.0.1:7410" placeholder:"ADDR" help:"Relays, separated by commas (default ${default})."`
+
+	Listen    string `default:"127.0.0.1:0" placeholder:"ADDR" help:"Address for extra work (default: a free port on loopback)."`
+	Advertise string `placeholder:"ADDR" help:"What clients dial, if it is not --listen."`
+	HTTP      string `default:"127.0.0.1:7481" placeholder:"ADDR" help:"Address for probes, metrics and local calls (default ${default})."`
+
+	Health      string               `help:"HTTP path that must answer 2xx, or gRPC service that must be serving."`
+	Warmup      string               `placeholder:"TARGET" help:"HTTP path to POST to, or gRPC method to call, before taking work."`
+	WarmupBody  kong.FileContentFlag `placeholder:"FILE" help:"The body, or encoded message, of a warm-up call."`
+	WarmupType  string               `default:"application/json" help:"Its content type over HTTP (default ${default})."`
+	WarmupCount int                  `default:"20" help:"How many warm-up calls to make (default ${default})."`
+	Timeout     time.Duration        `default:"30s" help:"A backend that takes longer over one call is hung (default ${default})."`
+	Notice      time.Duration        `default:"200ms" help:"How long work may go on after SIGTERM or POST /reclaim (default ${default})."`
+	securityFlags
+}
+
+func (c *proxyCmd) config() (proxy.Config, error) {
+	cfg := proxy.Config{
+		Gate: gate.Config{
+			Pool: c.Pool, Shard: c.Shard, Listen: c.Listen, Advertise: c.Advertise, Relays: c.Relays,
+			Transport: c.transport(), Slots: c.Slots, Logger: slog.Default(),
+		},
+		Backend: c.Backend, Health: c.Health, Timeout: c.Timeout, Notice: c.Notice,
+	}
+	if c.KeepFree != nil {
+		cfg.Gate.KeepFree = *c.KeepFree
+	} else if c.Baseline != "" {
+		cfg.Gate.KeepFree = (c.Slots + 1) / 2
+	}
+	if c.Warmup != "" {
+		cfg.Warmup = proxy.Warmup{Target: c.Warmup, ContentType: c.WarmupType, Body: c.WarmupBody, Count: c.WarmupCount}
+	}
+	switch {
+	case c.Slots < 1:
+		return cfg, errors.New("--slots must be at least 1")
+	case cfg.Gate.KeepFree >= c.Slots:
+		return cfg, fmt.Errorf("keeping %d of %d slots free leaves none for extra work: see --keep-free", cfg.Gate.KeepFree, c.Slots)
+	case c.Timeout <= 0 || c.Notice < 0 || c.WarmupCount < 1:
+		return cfg, errors.New("--timeout and --warmup-count must be positive, and --notice must not be negative")
+	case c.Warmup == "" && c.WarmupBody != nil:
+		return cfg, errors.New("--warmup-body needs --warmup")
+	case c.Warmup != "" && !strings.HasPrefix(c.Warmup, "/"):
+		return cfg, errors.New("--warmup must start with /, as in /predict or /package.Service/Method")
+	case c.Health != "" && strings.HasPrefix(c.Backend, "http:") && !strings.HasPrefix(c.Health, "/"):
+		return cfg, errors.New("--health must start with / for an HTTP backend")
+	}
+	return cfg, checkAdvertised(c.Listen, c.Advertise)
+}
+
+// checkAdvertised refuses to announce an address, such as 0.0.0.0, that nobody else can dial.
+func checkAdvertised(listen, advertise string) error {
+	host, _, err := net.SplitHostPort(listen)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	if advertise == "" && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		return fmt.Errorf("--listen %s is every interface, so --advertise must say which address others dial", listen)
+	}
+	return nil
+}
+
+type proxyAddrs struct {
+	Gate     string `json:"gate"`
+	HTTP     string `json:"http"`
+	Baseline string `json:"baseline,omitempty"`
+}
+
+func (c *proxyCmd) Run(ctx context.Context, out *console) error {
+	cfg, err := c.config()
+	if err != nil {
+		return badInput(err)
+	}
+	p, err := proxy.New(cfg)
+	if err != nil {
+		return badInput(err)
+	}
+	defer p.Close()
+
+	web, webListener, err := c.transport().HTTPServer(c.HTTP, proxyRoutes(p))
+	if err != nil {
+		return badInput(fmt.Errorf("--http: %w", err))
+	}
+	defer webListener.Close()
+	addrs := proxyAddrs{Gate: p.Gate().Addr(), HTTP: c.webURL(webListener)}
+	running, ctx := errgroup.WithContext(ctx)
+	if c.Baseline != "" {
+		through, l, err := c.transport().HTTPServer(c.Baseline, transport.Require(p.Baseline(), transport.Client))
+		if err != nil {
+			return badInput(fmt.Errorf("--baseline: %w", err))
+		}
+		through.ReadTimeout, through.MaxHeaderBytes = 0, 0 // baseline may stream, and is not ours to limit
+		addrs.Baseline = l.Addr().String()
+		running.Go(func() error { return serveHTTP(ctx, through, l) })
+	}
+	running.Go(func() error { return serveHTTP(ctx, web, webListener) })
+	running.Go(func() error { p.Run(ctx); return nil })
+	running.Go(func() error {
+		return out.print(addrs, func(w io.Writer) {
+			fmt.Fprintf(w, "extra work\t%s\nmetrics\t%s/metrics\n", addrs.Gate, addrs.HTTP)
+			if addrs.Baseline != "" {
+				fmt.Fprintf(w, "baseline\t%s\n", addrs.Baseline)
+			}
+		})
+	})
+	return running.Wait()
+}
+
+func proxyRoutes(p *proxy.Proxy) http.Handler {
+	mux := newMux(p.Ready, ebbprom.Gate(p.Gate()))
+	for path, do := range map[string]func(){
+		"/reclaim": p.Reclaim,
+		"/resume":  p.Resume,
+		"/off":     func() { p.Gate().SetOff(true) },
+		"/on":      func() { p.Gate().SetOff(false) },
+	} {
+		mux.Handle("POST "+path, transport.Require(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			do()
+			slog.Info("local call", "path", path)
+			w.WriteHeader(http.StatusNoContent)
+		}), transport.Gate, transport.Operator))
+	}
+	return mux
+}

@@ -1,0 +1,85 @@
+package proxy
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/lanternfeed/ebb/ebbhttp"
+	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/transport"
+)
+
+// grpcBackend sends extra work over a gRPC client, and baseline over plain HTTP/2 of its own,
+// which carries streams and trailers without knowing them.
+type grpcBackend struct {
+	addr, health string
+	extra        *grpc.ClientConn
+	baseline     *http.Transport
+}
+
+func newGRPCBackend(addr, health string) (backend, error) {
+	// The backend knows nothing of Ebb's certificates, and its operator named it explicitly.
+	conn, err := transport.Config{Insecure: true}.GRPCClient(addr)
+	if err != nil {
+		return nil, err
+	}
+	h2c := &http.Transport{Protocols: new(http.Protocols), DisableCompression: true}
+	h2c.Protocols.SetUnencryptedHTTP2(true)
+	return &grpcBackend{addr: addr, health: health, extra: conn, baseline: h2c}, nil
+}
+
+func (b *grpcBackend) attach(g *gate.Gate, guard guard) {
+	g.HandleOpaque(func(ctx context.Context, method string, in []byte) (out []byte, err error) {
+		incoming, _ := metadata.FromIncomingContext(ctx)
+		md := metadata.Join(incoming)
+		md.Set(ebbhttp.ExtraHeader, "1")
+		err = guard(metadata.NewOutgoingContext(ctx, md), func(ctx context.Context) error {
+			return b.extra.Invoke(ctx, method, &in, &out, grpc.ForceCodec(rawCodec{}))
+		})
+		return out, err
+	})
+}
+
+// probe takes a server that has no health service for healthy: it did answer.
+func (b *grpcBackend) probe(ctx context.Context) error {
+	reply, err := healthpb.NewHealthClient(b.extra).Check(ctx, &healthpb.HealthCheckRequest{Service: b.health})
+	switch {
+	case status.Code(err) == codes.Unimplemented && b.health == "":
+		return nil
+	case err == nil && reply.GetStatus() != healthpb.HealthCheckResponse_SERVING:
+		return fmt.Errorf("its health is %v", reply.GetStatus())
+	}
+	return err
+}
+
+func (b *grpcBackend) warm(ctx context.Context, w Warmup) error {
+	return b.extra.Invoke(ctx, w.Target, &w.Body, new([]byte), grpc.ForceCodec(rawCodec{}))
+}
+
+func (b *grpcBackend) passThrough(failed func()) http.Handler {
+	return reverseProxy(b.addr, b.baseline, failed)
+}
+
+func (b *grpcBackend) close() {
+	_ = b.extra.Close()
+	b.baseline.CloseIdleConnections()
+}
+
+// rawCodec passes encoded messages, as *[]byte, through unread.
+type rawCodec struct{}
+
+func (rawCodec) Name() string { return "proto" }
+
+func (rawCodec) Marshal(v any) ([]byte, error) { return *v.(*[]byte), nil }
+
+func (rawCodec) Unmarshal(data []byte, v any) error {
+	*v.(*[]byte) = data
+	return nil
+}

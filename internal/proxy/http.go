@@ -1,0 +1,107 @@
+package proxy
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/lanternfeed/ebb/ebbhttp"
+	"github.com/lanternfeed/ebb/gate"
+)
+
+const (
+	// baselineIdleConns is how many connections are kept for baseline, which slots do not bound.
+	baselineIdleConns = 256
+	// idleTimeout is under the 2 s and 5 s after which gunicorn and uvicorn close an idle
+	// connection. A POST that races with such a close cannot be retried.
+	idleTimeout = 1500 * time.Millisecond
+)
+
+// httpBackend keeps extra work and baseline on separate connections.
+type httpBackend struct {
+	addr, health    string
+	extra, baseline *http.Transport
+}
+
+func newHTTPBackend(addr, health string, slots int) *httpBackend {
+	pool := func(idle int) *http.Transport {
+		return &http.Transport{MaxIdleConnsPerHost: idle, IdleConnTimeout: idleTimeout, DisableCompression: true}
+	}
+	return &httpBackend{addr: addr, health: health, extra: pool(slots + 1), baseline: pool(baselineIdleConns)}
+}
+
+func (b *httpBackend) attach(g *gate.Gate, guard guard) {
+	ebbhttp.Register(g, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var (
+			resp *http.Response
+			body []byte
+		)
+		err := guard(r.Context(), func(ctx context.Context) (err error) {
+			resp, body, err = b.exchange(r.WithContext(ctx))
+			return err
+		})
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusBadGateway)
+			return
+		}
+		maps.Copy(w.Header(), resp.Header)
+		w.WriteHeader(resp.StatusCode)
+		_, _ = w.Write(body) // the gate turns a body over the limit into the call's error
+	}))
+}
+
+// exchange sends r to the backend and reads the answer to its end, or to just past the limit.
+func (b *httpBackend) exchange(r *http.Request) (*http.Response, []byte, error) {
+	r.URL.Scheme, r.URL.Host, r.RequestURI = "http", b.addr, ""
+	resp, err := b.extra.RoundTrip(r)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer resp.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(resp.Body, ebbhttp.MaxBody+1))
+	return resp, body, err
+}
+
+func (b *httpBackend) probe(ctx context.Context) error {
+	if b.health != "" {
+		return b.expectOK(ctx, http.MethodGet, Warmup{Target: b.health})
+	}
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", b.addr)
+	if err != nil {
+		return err
+	}
+	return conn.Close()
+}
+
+func (b *httpBackend) warm(ctx context.Context, w Warmup) error {
+	return b.expectOK(ctx, http.MethodPost, w)
+}
+
+func (b *httpBackend) expectOK(ctx context.Context, method string, call Warmup) error {
+	r, err := http.NewRequestWithContext(ctx, method, call.Target, bytes.NewReader(call.Body))
+	if err != nil {
+		return err
+	}
+	if call.ContentType != "" {
+		r.Header.Set("Content-Type", call.ContentType)
+	}
+	resp, body, err := b.exchange(r) //nolint:bodyclose // exchange has closed it
+	if err == nil && resp.StatusCode/100 != 2 {
+		return fmt.Errorf("%s %s: %s: %.200q", method, call.Target, resp.Status, body)
+	}
+	return err
+}
+
+func (b *httpBackend) passThrough(failed func()) http.Handler {
+	return reverseProxy(b.addr, b.baseline, failed)
+}
+
+func (b *httpBackend) close() {
+	b.extra.CloseIdleConnections()
+	b.baseline.CloseIdleConnections()
+}

@@ -1,0 +1,132 @@
+package proxy
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+)
+
+const (
+	probeEvery   = 250 * time.Millisecond
+	probeTimeout = 2 * time.Second
+	// probeGap keeps a backend that fails every call from also getting a probe for each.
+	probeGap = 10 * time.Millisecond
+)
+
+// valve is the part of a gate that the watcher turns.
+type valve interface {
+	Ready()
+	Reclaim(notice time.Duration)
+	Resume()
+}
+
+// watcher keeps the valve open exactly while the backend is warm and no reclaim is announced.
+//
+// A failed call only brings the next probe forward. If it closed the valve, one request that the
+// backend chokes on would take the replica away from everybody.
+type watcher struct {
+	valve       valve
+	probe, warm func(context.Context) error
+	log         *slog.Logger
+	wake        chan struct{}
+
+	mu        sync.Mutex // held while turning the valve, so that turns keep their order
+	healthy   bool
+	reclaimed bool
+	announced bool   // the valve has been opened at least once
+	complaint string // the last failure logged
+}
+
+func newWatcher(v valve, probe, warm func(context.Context) error, log *slog.Logger) *watcher {
+	return &watcher{valve: v, probe: probe, warm: warm, log: log, wake: make(chan struct{}, 1)}
+}
+
+func (w *watcher) run(ctx context.Context) {
+	for {
+		w.examine(ctx)
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(probeGap):
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-w.wake:
+		case <-time.After(probeEvery - probeGap):
+		}
+	}
+}
+
+func (w *watcher) examine(ctx context.Context) {
+	probing, cancel := context.WithTimeout(ctx, probeTimeout)
+	err := w.probe(probing)
+	cancel()
+	cold := err == nil && !w.isHealthy()
+	if cold {
+		err = w.warm(ctx)
+	}
+	switch {
+	case ctx.Err() != nil:
+	case err != nil:
+		w.condemn(err)
+	case cold:
+		w.log.Info("the backend is ready")
+		w.change(0, func() { w.healthy, w.complaint = true, "" })
+	}
+}
+
+// suspect asks for a probe now.
+func (w *watcher) suspect() {
+	select {
+	case w.wake <- struct{}{}:
+	default:
+	}
+}
+
+// condemn withdraws the backend until it has passed a probe and warmed up again.
+func (w *watcher) condemn(cause error) {
+	w.change(0, func() {
+		if cause.Error() != w.complaint {
+			w.log.Warn("the backend is not ready, so it gets no extra work", "error", cause)
+		}
+		w.healthy, w.complaint = false, cause.Error()
+	})
+}
+
+func (w *watcher) setReclaimed(reclaimed bool, notice time.Duration) {
+	w.change(notice, func() { w.reclaimed = reclaimed })
+}
+
+// change applies update, and turns the valve if that changed what is offered.
+func (w *watcher) change(notice time.Duration, update func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	was := w.offeringLocked()
+	update()
+	switch now := w.offeringLocked(); {
+	case now == was:
+	case !now:
+		w.valve.Reclaim(notice)
+	case w.announced:
+		w.valve.Resume()
+	default:
+		w.announced = true
+		w.valve.Ready()
+	}
+}
+
+func (w *watcher) offeringLocked() bool { return w.healthy && !w.reclaimed }
+
+func (w *watcher) offering() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.offeringLocked()
+}
+
+func (w *watcher) isHealthy() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.healthy
+}

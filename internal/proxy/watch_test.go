@@ -1,0 +1,132 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// story is a backend and a valve that write down what happens to them.
+type story struct {
+	t *testing.T
+	*watcher
+
+	mu         sync.Mutex
+	down, cold error
+	events     []string
+}
+
+func (s *story) Ready()                  { s.note("ready") }
+func (s *story) Resume()                 { s.note("resume") }
+func (s *story) Reclaim(d time.Duration) { s.note(fmt.Sprint("reclaim ", d)) }
+
+func (s *story) note(event string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.events = append(s.events, event)
+}
+
+func (s *story) setBackend(down, cold error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.down, s.cold = down, cold
+}
+
+func (s *story) backend() (down, cold error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.down, s.cold
+}
+
+// after lets d pass, and checks what happened since the last check.
+func (s *story) after(d time.Duration, want ...string) {
+	s.t.Helper()
+	time.Sleep(d)
+	synctest.Wait()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !slices.Equal(s.events, want) {
+		s.t.Fatalf("events = %q, want %q", s.events, want)
+	}
+	s.events = nil
+}
+
+var errDown = errors.New("connection refused")
+
+// tell starts a watcher whose backend is down at first.
+func tell(t *testing.T, plot func(*story)) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &story{t: t, down: errDown}
+		probe := func(context.Context) error { down, _ := s.backend(); return down }
+		warm := func(context.Context) error {
+			_, cold := s.backend()
+			if cold == nil {
+				s.note("warm")
+			}
+			return cold
+		}
+		s.watcher = newWatcher(s, probe, warm, slog.New(slog.DiscardHandler))
+		go s.run(t.Context())
+		plot(s)
+	})
+}
+
+func (s *story) comeUp() {
+	s.t.Helper()
+	s.setBackend(nil, nil)
+	s.after(time.Second+probeEvery/2, "warm", "ready")
+}
+
+func TestNothingIsOfferedBeforeWarmUp(t *testing.T) {
+	tell(t, func(s *story) {
+		s.after(time.Second)
+		s.setBackend(nil, errors.New("the model is loading"))
+		s.after(time.Second)
+		s.comeUp()
+	})
+}
+
+func TestDeadBackendIsWithdrawnAtItsFirstFailedCallAndWarmedAgain(t *testing.T) {
+	tell(t, func(s *story) {
+		s.comeUp()
+		s.setBackend(errDown, nil)
+		s.suspect()
+		s.after(0, "reclaim 0s")
+		s.setBackend(nil, nil)
+		s.after(time.Second, "warm", "resume")
+	})
+}
+
+func TestOneBadCallDoesNotWithdrawAHealthyBackend(t *testing.T) {
+	tell(t, func(s *story) {
+		s.comeUp()
+		s.suspect()
+		s.after(time.Second)
+	})
+}
+
+func TestRecoveryDoesNotUndoANotice(t *testing.T) {
+	tell(t, func(s *story) {
+		s.comeUp()
+		s.setReclaimed(true, time.Second)
+		s.condemn(errors.New("hung"))
+		s.after(time.Second, "reclaim 1s", "warm")
+		s.setReclaimed(false, 0)
+		s.after(0, "resume")
+	})
+}
+
+func TestResumeDoesNotOfferADeadBackend(t *testing.T) {
+	tell(t, func(s *story) {
+		s.setReclaimed(true, time.Second)
+		s.setReclaimed(false, 0)
+		s.after(time.Second)
+		s.comeUp()
+	})
+}
