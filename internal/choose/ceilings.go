@@ -21,9 +21,9 @@ type ceilings struct {
 }
 
 type ceilingCell struct {
-	count  atomic.Uint32
-	recent float32
-	keep   float32
+	count           atomic.Uint32 // since the last renewal
+	wanted, allowed float32       // recently
+	keep            float32
 }
 
 func (c *ceilings) row(segment int) []ceilingCell {
@@ -54,16 +54,11 @@ func (c *ceilings) renew(terms *Compiled) *ceilings {
 	if c != nil && c.sameShape(t) {
 		next.carry(c)
 	}
-	for s, segment := range t.Segments {
-		row := next.row(s)
-		offered := float64(row[len(t.Plans)].recent)
-		for p := range min(len(segment.Plans), len(t.Plans)) {
-			row[p].keep = 1
-			// A client sees few requests, so only a clear excess counts.
-			allowed := segment.Plans[p].Ceiling * offered
-			if wanted := float64(row[p].recent); wanted > allowed+3*math.Sqrt(allowed+1) {
-				row[p].keep = float32(allowed / wanted)
-			}
+	for i := range next.cells {
+		cell := &next.cells[i]
+		// A client sees few requests, so only a clear excess counts.
+		if cell.keep = 1; cell.wanted > cell.allowed+3*float32(math.Sqrt(float64(cell.allowed+1))) {
+			cell.keep = cell.allowed / cell.wanted
 		}
 	}
 	return next
@@ -74,12 +69,17 @@ func (c *ceilings) sameShape(t *pb.Terms) bool {
 		slices.EqualFunc(c.terms.Segments, t.Segments, func(a, b *pb.SegmentTerms) bool { return a.Name == b.Name })
 }
 
+// carry takes over old's counts, each against the ceiling that it was made under.
 func (c *ceilings) carry(old *ceilings) {
 	var counted uint64
-	for i := range c.cells {
-		n := old.cells[i].count.Load()
-		c.cells[i].recent = old.cells[i].recent*ceilingMemory + float32(n)
-		counted += uint64(n)
+	for s, segment := range old.terms.Segments {
+		from, to := old.row(s), c.row(s)
+		offered := from[len(from)-1].count.Load()
+		counted += uint64(offered)
+		for p := range min(len(segment.Plans), len(from)-1) {
+			to[p].wanted = from[p].wanted*ceilingMemory + float32(from[p].count.Load())
+			to[p].allowed = from[p].allowed*ceilingMemory + float32(segment.Plans[p].Ceiling*float64(offered))
+		}
 	}
 	for requests := counted * (old.mask + 1); requests > 2*countsPerRenewal; requests /= 2 {
 		c.mask = c.mask<<1 | 1

@@ -23,7 +23,7 @@ func (c *Chooser) Decide(now mono.Time, in *Input, rnd uint64) (d Decision) {
 	trim := r.price(in.Shard)
 	reason := v.terms.weigh(in, in.Cohort(r.dice.next()), trim, r.dice.next(), &r.bid)
 	if e := r.bid.endpoint; e != nil {
-		d.EndpointCutoff = time.Duration(e.CutoffUs) * time.Microsecond
+		d.SafeCutoff = time.Duration(e.SafeCutoffUs) * time.Microsecond
 	}
 	share := v.share(now)
 	switch {
@@ -176,7 +176,7 @@ func (r *round) assign(d *Decision) {
 // candidate returns the plan to toss the coin for, and the coin's chance. Each
 // live plan but the winner is explored with its own small probability. Where
 // there is no winner, the requests left alone are a free control arm; where there
-// is one, the control arm has to be taken from it too.
+// is one, the control arm has to be taken from it too, so half as many are treated.
 func (r *round) candidate(winner int, reason Reason) (plan int, chance float64) {
 	worth := r.bid.segment.Plans
 	var others uint16
@@ -192,10 +192,13 @@ func (r *round) candidate(winner int, reason Reason) (plan int, chance float64) 
 		}
 		plan = bits.TrailingZeros16(others)
 		explore := worth[plan].Explore * float64(n)
+		if t, class := r.terms.plans[plan].terms, r.bid.Options[plan].Class; t.Finish[class]*t.Served[class] < hopeless {
+			explore = 0
+		}
 		if winner < 0 && explore > 0 {
 			return plan, min(explore, 0.5)
 		}
-		if r.dice.roll(2 * explore) {
+		if r.dice.roll(explore) {
 			return plan, 0.5
 		}
 	}

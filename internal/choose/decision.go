@@ -70,8 +70,8 @@ type Decision struct {
 	Terms *Compiled
 	// Class is the tightness class of the attempt.
 	Class int
-	// EndpointCutoff is the cutoff before anything particular to this request.
-	EndpointCutoff time.Duration
+	// SafeCutoff is what the meter counts a shard's tail against, or 0.
+	SafeCutoff time.Duration
 }
 
 // Plan is one whole enhanced computation. It is shared and must not be changed.

@@ -118,7 +118,10 @@ func (c *Compiled) weigh(in *Input, cohort uint16, trim float64, rnd uint64, b *
 	case b.endpoint == nil:
 		return NoCutoff
 	}
-	b.cutoff = time.Duration(float64(b.endpoint.CutoffUs) * 1e3 * (1 - trim))
+	b.cutoff = time.Duration(b.endpoint.CutoffUs) * time.Microsecond
+	if safe := b.endpoint.SafeCutoffUs; safe > 0 && trim > 0 {
+		b.cutoff = min(b.cutoff, time.Duration(float64(safe)*1e3*(1-trim)))
+	}
 	if in.Deadline != 0 {
 		b.cutoff = min(b.cutoff, in.Deadline-deadlineMargin)
 	}

@@ -34,6 +34,10 @@ const (
 	// lossShare is the smallest drop in a pool's cores that holds substitution back.
 	lossShare = 0.05
 
+	// hopeless is the chance of delivery under which a plan is not explored. The
+	// chance returns to its prior by itself, and exploration with it.
+	hopeless = 0.05
+
 	// countsPerRenewal is about how many requests a client counts against its
 	// ceilings between renewals. Counting all of them would make a busy
 	// process's cores fight over the counters.

@@ -13,7 +13,7 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// TailMarks are the shares of the cutoff at which each shard's tail is counted.
+// TailMarks are the shares of the safe cutoff at which each shard's tail is counted.
 var TailMarks = [...]float64{1, 0.85, 0.7, 0.55, 0.4}
 
 // Client meters one client's requests. It is safe for concurrent use.
@@ -51,11 +51,11 @@ func (c *Client) Observe(in *choose.Input, d choose.Decision, baselineTook time.
 	}
 	n.count++
 	n.size += in.Units()
-	if d.EndpointCutoff > 0 && in.Shard != "" {
+	if d.SafeCutoff > 0 && in.Shard != "" {
 		shard := entry(&t.shards, in.Shard, MaxShards)
 		shard.requests++
 		for i, mark := range TailMarks {
-			if float64(baselineTook) > mark*float64(d.EndpointCutoff) {
+			if float64(baselineTook) > mark*float64(d.SafeCutoff) {
 				shard.over[i]++
 			}
 		}
@@ -89,13 +89,13 @@ func entry[V any](t *table[string, V], name string, limit int) *V {
 	return t.at(ownName(name), limit)
 }
 
-// badName stands in for a name that cannot be sent. Terms never list it.
-const badName = "\uFFFD"
+// BadName stands in for a name that cannot be sent. Terms never list it.
+const BadName = "\uFFFD"
 
 // ownName copies a caller's name, which may be part of a large buffer.
 func ownName(name string) string {
 	if len(name) > MaxName || !utf8.ValidString(name) {
-		return badName
+		return BadName
 	}
 	return strings.Clone(name)
 }

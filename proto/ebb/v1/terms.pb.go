@@ -320,7 +320,7 @@ type ShardTerms struct {
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Closed bool                   `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
 	Price  float32                `protobuf:"fixed32,3,opt,name=price,proto3" json:"price,omitempty"`
-	// The share taken off the cutoff, for a shard whose requests are faster than the rest.
+	// The share taken off the safe cutoff, for a shard whose requests are faster than the rest.
 	CutoffTrim    float32 `protobuf:"fixed32,4,opt,name=cutoff_trim,json=cutoffTrim,proto3" json:"cutoff_trim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -687,7 +687,10 @@ type EndpointTerms struct {
 	// The longest that a finished baseline is held; 0 leaves it to the cutoff.
 	MaxAddedWaitUs int64 `protobuf:"varint,3,opt,name=max_added_wait_us,json=maxAddedWaitUs,proto3" json:"max_added_wait_us,omitempty"`
 	// Baseline's median, which turns the added wait into time for the plan.
-	MedianUs      int64 `protobuf:"varint,4,opt,name=median_us,json=medianUs,proto3" json:"median_us,omitempty"`
+	MedianUs int64 `protobuf:"varint,4,opt,name=median_us,json=medianUs,proto3" json:"median_us,omitempty"`
+	// The longest cutoff that keeps the latency promise, which shards' tails are
+	// counted against and trimmed from. 0 if the operator has given the promise up.
+	SafeCutoffUs  int64 `protobuf:"varint,5,opt,name=safe_cutoff_us,json=safeCutoffUs,proto3" json:"safe_cutoff_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -746,6 +749,13 @@ func (x *EndpointTerms) GetMaxAddedWaitUs() int64 {
 func (x *EndpointTerms) GetMedianUs() int64 {
 	if x != nil {
 		return x.MedianUs
+	}
+	return 0
+}
+
+func (x *EndpointTerms) GetSafeCutoffUs() int64 {
+	if x != nil {
+		return x.SafeCutoffUs
 	}
 	return 0
 }
@@ -972,12 +982,13 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\x05draws\x18\x05 \x03(\v2\x11.ebb.v1.DrawTermsR\x05draws\"8\n" +
 	"\tDrawTerms\x12\x10\n" +
 	"\x03cap\x18\x01 \x01(\tR\x03cap\x12\x19\n" +
-	"\bper_size\x18\x02 \x01(\x01R\aperSize\"\x88\x01\n" +
+	"\bper_size\x18\x02 \x01(\x01R\aperSize\"\xae\x01\n" +
 	"\rEndpointTerms\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tcutoff_us\x18\x02 \x01(\x03R\bcutoffUs\x12)\n" +
 	"\x11max_added_wait_us\x18\x03 \x01(\x03R\x0emaxAddedWaitUs\x12\x1b\n" +
-	"\tmedian_us\x18\x04 \x01(\x03R\bmedianUs\"r\n" +
+	"\tmedian_us\x18\x04 \x01(\x03R\bmedianUs\x12$\n" +
+	"\x0esafe_cutoff_us\x18\x05 \x01(\x03R\fsafeCutoffUs\"r\n" +
 	"\fSegmentTerms\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04skip\x18\x02 \x01(\x01R\x04skip\x12\x10\n" +

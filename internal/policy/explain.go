@@ -1,0 +1,172 @@
+package policy
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/lanternfeed/ebb/internal/choose"
+	"github.com/lanternfeed/ebb/internal/mono"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// A cause is what keeps one request from a plan. Its text is a sentence in
+// which %s, if present, stands for the name.
+type cause struct{ kind, name, text string }
+
+// Explain says what keeps requests from a plan, by asking of each request in
+// the sample why it does not get it. It changes nothing.
+func (b *Brain) Explain(_ mono.Time, name string) (*pb.Explanation, error) {
+	p := slices.IndexFunc(b.plans, func(p *plan) bool { return p.Name == name })
+	if p < 0 {
+		var known []string
+		for _, p := range b.plans {
+			known = append(known, p.Name)
+		}
+		return nil, fmt.Errorf("there is no plan %q; the configuration has %s", name, cmp.Or(strings.Join(known, ", "), "none"))
+	}
+	recent := b.traffic.recent()
+	shares := map[cause]float64{}
+	if c, ok := b.blanketCause(p); ok {
+		shares[c] = 1
+	} else {
+		b.sampleCauses(p, shares)
+		shares[cause{"gates", name, "Gates did not take %s up: they had more valuable work, or it could not have finished."}] = recent.share(name, choose.Refused)
+		shares[cause{"cutoff", name, "Attempts of %s began, and were not complete by the cutoff."}] = recent.share(name, choose.Late)
+		shares[cause{"gates", name, "Attempts of %s failed with an error."}] = recent.share(name, choose.Failed)
+	}
+	e := &pb.Explanation{Plan: name, Coverage: recent.share(name, choose.Enhanced)}
+	for c, share := range shares {
+		if share >= 0.001 {
+			e.Constraints = append(e.Constraints, &pb.Constraint{Kind: c.kind, Name: c.name, Share: share, Detail: strings.Replace(c.text, "%s", c.name, 1)})
+		}
+	}
+	slices.SortFunc(e.Constraints, func(a, b *pb.Constraint) int {
+		return cmp.Or(cmp.Compare(b.Share, a.Share), cmp.Compare(a.Detail, b.Detail))
+	})
+	return e, nil
+}
+
+// blanketCause returns a cause that holds for every request, if there is one.
+func (b *Brain) blanketCause(p int) (cause, bool) {
+	plan := b.plans[p]
+	switch {
+	case b.stopped:
+		return cause{"stop", "", "An operator has stopped all extra work. `ebb resume` lifts that."}, true
+	case b.limit == 0:
+		return cause{"limit", "", "An operator has limited extra work to 0%. `ebb resume` lifts that."}, true
+	case plan.Mode == pb.PlanMode_PLAN_MODE_OFF:
+		return cause{"mode", plan.Name, "The mode of %s is off."}, true
+	case b.market != nil:
+		return cause{}, false
+	case len(b.out.Terms.GetEndpoints()) == 0 && slices.ContainsFunc(slices.Collect(maps.Values(b.endpoints)), func(t *tail) bool { return t.low() > 0 }):
+		return cause{"cutoff", "", "Baseline's p99 is too short to leave any time. Set a cutoff with allow_slower_p99 to wait longer."}, true
+	}
+	return cause{"traffic", "", fmt.Sprintf("This leader has not seen enough requests yet: a cutoff needs %d from one endpoint.", minTailSamples)}, true
+}
+
+func (b *Brain) sampleCauses(p int, shares map[cause]float64) {
+	m, plan := b.market, b.plans[p]
+	var total float64
+	for i := range m.bids {
+		total += m.bids[i].rate
+	}
+	for i := range m.bids {
+		bid := &m.bids[i]
+		share, segment := ratio(bid.rate, total), m.terms.Segments[bid.Segment]
+		c, kept := b.causeFor(bid, p, i%shardTiers)
+		if kept {
+			shares[c] += share
+			continue
+		}
+		shares[maxCoverage(segment)] += share * segment.Skip
+		share *= 1 - segment.Skip
+		switch plan.Mode {
+		case pb.PlanMode_PLAN_MODE_SHADOW:
+			shares[cause{"mode", plan.Name, "These would get %s, but its mode is shadow."}] += share
+		case pb.PlanMode_PLAN_MODE_DARK:
+			shares[cause{"mode", plan.Name, "These compute %s and discard it, because its mode is dark."}] += share
+		default:
+			shares[cause{"holdout", "", "These are held out, to measure the plan's value."}] += share * segment.Plans[p].Holdout
+		}
+	}
+}
+
+func maxCoverage(segment *pb.SegmentTerms) cause {
+	return cause{"segment", segment.Name, "Segment %s is at its max_coverage."}
+}
+
+// causeFor returns what keeps a request from plan p, if anything does.
+func (b *Brain) causeFor(bid *bid, p, tier int) (cause, bool) {
+	m, name := b.market, b.plans[p].Name
+	segment, o := m.terms.Segments[bid.Segment], bid.Options[p]
+	switch {
+	case bid.reason == choose.UserHoldout:
+		return cause{"holdout", "", "These users are in the sticky holdout."}, true
+	case bid.reason == choose.Ceiling:
+		return maxCoverage(segment), true
+	case bid.reason == choose.NoCutoff:
+		return cause{"cutoff", bid.offer.Endpoint, "Endpoint %s has no cutoff yet, or these requests' deadlines leave no time."}, true
+	case !bid.offer.Has(name):
+		return cause{"caller", name, "Callers exclude these requests, or do not offer %s for them."}, true
+	case bid.Plans&(1<<p) == 0:
+		return cause{"users", name, "These users are outside the share that %s is on for."}, true
+	case segment.Plans[p].Ceiling == 0:
+		return cause{"value", segment.Name, "The plan was measured to do harm in segment %s, and is withdrawn there."}, true
+	case o.Value <= 0:
+		return cause{"value", segment.Name, "The plan is worth nothing to these requests of segment %s."}, true
+	}
+	var charges choose.Charges
+	prices := m.pricesAt(tier)
+	m.compiled.Charge(&prices, &charges)
+	cost := bid.Size * charges[p]
+	switch best := m.compiled.Best(&bid.Bid, &charges, segment.Bar); {
+	case best == p:
+		return cause{}, false
+	case best >= 0 && float64(o.Gain) > cost+segment.Bar:
+		return cause{"plan", b.plans[best].Name, "These are better off with %s."}, true
+	case float64(o.Value) > cost+segment.Bar && o.Gain < o.Value/2:
+		return cause{"cutoff", bid.offer.Endpoint, "On endpoint %s these are unlikely to finish by the cutoff."}, true
+	case segment.Bar >= cost:
+		return maxCoverage(segment), true
+	}
+	return b.dearest(p, tier, &prices), true
+}
+
+// dearest returns the resource that makes up most of a plan's price.
+func (b *Brain) dearest(p, tier int, prices *choose.Prices) cause {
+	var byPool [choose.MaxPools]float64
+	uses, draws := b.market.compiled.Uses(p)
+	worst := uses[0].Pool
+	for _, u := range uses {
+		on := u.Pool
+		if prices.Pools[u.Or] < prices.Pools[on] {
+			on = u.Or
+		}
+		if byPool[on] += u.CostMs * prices.Pools[on]; byPool[on] > byPool[worst] {
+			worst = on
+		}
+	}
+	for _, d := range draws {
+		if d.PerSize*prices.Caps[d.Cap] > byPool[worst] {
+			return cause{"cap", b.caps[d.Cap].Name, "Cap %s is used up by more valuable requests."}
+		}
+	}
+	pool, tiers := b.pools[worst], b.market.tiers[worst]
+	switch closed := math.IsInf(byPool[worst], 1); {
+	case closed && tiers != nil:
+		return cause{"shard", pool.Name, "These requests' shards of %s have no live gate."}
+	case closed:
+		return cause{"pool", pool.Name, "Pool %s has no live gate, or no spare capacity."}
+	case b.limit < pool.booking(1):
+		return cause{"limit", pool.Name, fmt.Sprintf("An operator has limited extra work to %.0f%% of the spare capacity of %%s.", b.limit*100)}
+	case tiers != nil && prices.Pools[worst] > 1.25*tiers[shardTiers/2].price:
+		return cause{"shard", pool.Name + "/" + tiers[tier].shard, "Shard %s is fuller than the others."}
+	case b.pricedAt < pool.harmEnds:
+		return cause{"pool", pool.Name, "The budget of pool %s was cut, because extra work slowed baseline there."}
+	}
+	return cause{"pool", pool.Name, "Pool %s is full of more valuable work."}
+}

@@ -1,0 +1,122 @@
+package policy
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternfeed/ebb/internal/mono"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// stateFormat is the version of PolicyState. A state of any other is ignored,
+// which costs a cold start and nothing more.
+const stateFormat = 1
+
+// handover is the predecessor's terms, which stand until this leader has heard
+// enough to make its own.
+type handover struct {
+	terms  *pb.Terms
+	digest uint64
+	limit  float64
+	began  mono.Time
+}
+
+func (b *Brain) save(now mono.Time) *pb.PolicyState {
+	s := &pb.PolicyState{
+		Format: stateFormat, Terms: b.out.Terms, ConfigDigest: b.cfg.Digest, Limit: b.limit,
+		Clients: b.traffic.clients, NextTickS: b.tickAt.Sub(now).Seconds(),
+	}
+	for _, p := range b.pools {
+		s.Pools = append(s.Pools, &pb.SavedPool{Name: p.Name, Share: p.share})
+	}
+	for _, name := range slices.Sorted(maps.Keys(b.endpoints)) {
+		t := b.endpoints[name]
+		lows := t.lows
+		if len(lows) == 0 && t.lately > 0 {
+			lows = []lowP99{{t.lately, now}}
+		}
+		for _, low := range lows {
+			s.Tails = append(s.Tails, &pb.SavedTail{Endpoint: name, P99Us: low.p99.Microseconds(), AgeMs: now.Sub(low.at).Milliseconds()})
+		}
+	}
+	for _, p := range b.plans {
+		s.Plans = append(s.Plans, &pb.SavedPlan{
+			Name: p.Name, Version: p.Version, CpuSeconds: p.total.used, DeliveredSeconds: p.total.delivered, Cost: p.money,
+		})
+	}
+	return s
+}
+
+func (b *Brain) restore(now mono.Time, s *pb.PolicyState) {
+	if s.GetFormat() != stateFormat || s.Terms == nil {
+		return
+	}
+	b.handover = &handover{proto.CloneOf(s.Terms), s.ConfigDigest, s.Limit, now}
+	b.tickAt = now.Add(min(max(time.Duration(s.NextTickS*float64(time.Second)), minHandover), tick))
+	if s.Clients > 0 {
+		// Enough to outvote the steps in which relays are still reconnecting.
+		b.traffic.counts = slices.Repeat([]float64{s.Clients}, int(maxHandover/step))
+	}
+	for _, p := range b.pools {
+		if saved := named(s.Pools, p.Name); saved != nil {
+			p.share = min(max(saved.Share, minShare), 1)
+		}
+	}
+	for _, low := range s.Tails {
+		t := b.endpoints[low.Endpoint]
+		if t == nil {
+			median := named(s.Terms.Endpoints, low.Endpoint).GetMedianUs()
+			t = &tail{seen: now, p50: time.Duration(median) * time.Microsecond}
+			b.endpoints[low.Endpoint] = t
+		}
+		t.lows = append(t.lows, lowP99{time.Duration(low.P99Us) * time.Microsecond, now.Add(-time.Duration(low.AgeMs) * time.Millisecond)})
+	}
+	for _, p := range b.plans {
+		if saved := named(s.Plans, p.Name); saved != nil && saved.Version == p.Version {
+			p.total, p.money = spending{saved.CpuSeconds, saved.DeliveredSeconds}, saved.Cost
+			p.restore(named(s.Terms.Plans, p.Name))
+		}
+	}
+	for _, segment := range s.Terms.Segments {
+		for i, p := range s.Terms.Plans[:min(len(s.Terms.Plans), len(segment.Plans))] {
+			b.values.restore(valueKey{segment.Name, p.Name, p.Version}, segment.Plans[i])
+		}
+	}
+}
+
+// restore takes learned costs and chances from terms, as a modest amount of evidence.
+func (p *plan) restore(t *pb.PlanTerms) {
+	for i, stage := range p.Stages {
+		if saved := named(t.GetStages(), stage.Name); saved.GetCostMs() > 0 {
+			p.costs[i] = stageCost{costUnits, costUnits * saved.CostMs / 1e3}
+		}
+	}
+	const evidence = 4 * chancePrior
+	for i := range min(len(t.GetFinish()), len(t.GetServed()), len(p.classes)) {
+		begun, finish := float64(evidence), float64(t.Finish[i])
+		if t.Served[i] < 1 {
+			begun *= float64(t.Served[i]) * normalUptake
+		}
+		p.classes[i] = attempts{begun * finish, begun * (1 - finish), evidence - begun}
+	}
+}
+
+// inherited returns the predecessor's terms while they still stand, and otherwise nil.
+func (b *Brain) inherited(now mono.Time) *pb.Terms {
+	h := b.handover
+	if h == nil {
+		return nil
+	}
+	if b.stopped || h.terms.Stopped || h.digest != b.cfg.Digest || h.limit != b.limit || len(h.terms.Endpoints) == 0 {
+		b.handover = nil
+		return nil
+	}
+	waited := now.Sub(h.began)
+	if waited >= maxHandover || waited >= minHandover && len(b.traffic.sample) >= 2*minSample {
+		return nil
+	}
+	return h.terms
+}

@@ -1,0 +1,199 @@
+package policy
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/choose"
+	"github.com/lanternfeed/ebb/internal/config"
+	"github.com/lanternfeed/ebb/internal/meter"
+	"github.com/lanternfeed/ebb/internal/mono"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// resource is a pool or a shard: its live gates, and their recent use of core time.
+type resource struct {
+	gates int
+	cores float64
+
+	total, baseline, usable, extra float64
+}
+
+func (r *resource) fade(keep float64) {
+	r.total, r.baseline, r.usable, r.extra = r.total*keep, r.baseline*keep, r.usable*keep, r.extra*keep
+}
+
+func (r *resource) add(u *pb.GateUse) {
+	r.total += u.GetTotal()
+	r.baseline += u.GetBaseline()
+	r.usable += u.GetUsable()
+	r.extra += u.GetExtra()
+}
+
+// spareShare is the part of a core that extra work can use.
+func (r *resource) spareShare(prior float64) float64 {
+	const priorSeconds = 0.02
+	return (r.usable + prior*priorSeconds) / (r.total + priorSeconds)
+}
+
+// pool is what the leader knows of one configured pool.
+type pool struct {
+	config.Pool
+	resource
+	shards     map[string]*resource // the live ones
+	shardNames []string             // sorted
+
+	share float64 // of spare capacity, as tail latency has moved it
+	harm  harmTest
+	// The share is not raised before harmEnds, and attempts teach nothing before outageEnds.
+	harmEnds, outageEnds mono.Time
+
+	booked      choose.Ramp // share x overbooking x cores
+	pricedCores float64
+	// The demand curve, and when and for what supply it was drawn.
+	curve       []float64
+	curveAt     mono.Time
+	curveSupply float64
+}
+
+func newPool(c config.Pool) *pool {
+	p := &pool{Pool: c, share: firstShareReserved, harmEnds: math.MinInt64, outageEnds: math.MinInt64}
+	if c.Opportunistic {
+		p.share = firstShareOpportunistic
+	}
+	return p
+}
+
+func (p *pool) adopt(c config.Pool) bool {
+	same := c.Name == p.Name && c.Opportunistic == p.Opportunistic
+	if same {
+		p.Pool = c
+	}
+	return same
+}
+
+// count finds the pool's gates among all that are live. It reports whether
+// prices should follow at once, and whether that is for a loss.
+func (p *pool) count(now mono.Time, gates []Gate) (changed, lost bool) {
+	before, shards := p.cores, make(map[string]*resource, len(p.shards))
+	p.gates, p.cores = 0, 0
+	for _, g := range gates {
+		if g.Pool != p.Name || g.Cores <= 0 {
+			continue
+		}
+		p.gates++
+		p.cores += float64(g.Cores)
+		if !p.Sharded || shards[g.Shard] == nil && len(shards) >= meter.MaxShards {
+			continue
+		}
+		if shards[g.Shard] == nil {
+			s := &resource{}
+			if old := p.shards[g.Shard]; old != nil {
+				*s = *old
+				s.gates, s.cores = 0, 0
+			}
+			shards[g.Shard] = s
+		}
+		shards[g.Shard].gates++
+		shards[g.Shard].cores += float64(g.Cores)
+	}
+	changed = len(shards) != len(p.shards) || math.Abs(p.cores-p.pricedCores) > capacityChange*p.pricedCores
+	lost = p.cores < p.pricedCores*(1-urgentCut)
+	if changed && p.cores < before {
+		p.outageEnds = now.Add(outageShadow)
+	}
+	p.shards, p.shardNames = shards, slices.Sorted(maps.Keys(shards))
+	return changed, lost
+}
+
+// learn takes a step's reports, and says whether they made it cut the share.
+func (p *pool) learn(now mono.Time, elapsed time.Duration, r *pb.Report) (harmed bool) {
+	own := named(r.GetPools(), p.Name)
+	if own != nil {
+		keep := fade(elapsed, spareMemory)
+		p.fade(keep)
+		p.add(own.Gates.GetUse())
+		for _, s := range p.shards {
+			s.fade(keep)
+		}
+		for _, use := range own.Shards {
+			if s := p.shards[use.Name]; s != nil {
+				s.add(use.Use)
+			}
+		}
+	}
+	if harmed = p.harm.add(elapsed, own.GetGates()); harmed {
+		p.share, p.harmEnds = max(p.share*shareCut, minShare), now.Add(tick)
+	}
+	return harmed
+}
+
+func (p *pool) raiseShare(now mono.Time) {
+	if now >= p.harmEnds {
+		p.share = min(p.share+shareStep, 1)
+	}
+}
+
+// spare returns the spare cores of the pool, or of one of its shards.
+func (p *pool) spare(r *resource) float64 {
+	prior := priorSpareReserved
+	if p.Opportunistic {
+		prior = priorSpareOpportunistic
+	}
+	if r != &p.resource {
+		prior = p.spareShare(prior)
+	}
+	return r.cores * r.spareShare(prior)
+}
+
+// booking is the multiple of spare capacity that prices aim at once any ramp is over.
+func (p *pool) booking(limit float64) float64 {
+	booking := p.share * overbookReserved
+	if p.Opportunistic {
+		booking = p.share * overbookOpportunistic
+	}
+	if limit < 1 {
+		return min(booking, limit)
+	}
+	return booking
+}
+
+// ramp heads r for target, and returns where it will be midway to the next step.
+func ramp(r *choose.Ramp, now mono.Time, target float64, over time.Duration, jump bool) float64 {
+	if jump {
+		r.Jump(target)
+	}
+	r.Set(now, target, over)
+	return r.At(now.Add(step / 2))
+}
+
+// capState is what the leader knows of one cap.
+type capState struct {
+	config.Cap
+	booked               choose.Ramp
+	seconds, wanted, got float64 // recent
+}
+
+func newCap(c config.Cap) *capState { return &capState{Cap: c} }
+
+func (c *capState) adopt(next config.Cap) bool {
+	if next.Name == c.Name {
+		c.Cap = next
+	}
+	return next.Name == c.Name
+}
+
+func (c *capState) learn(elapsed time.Duration, r *pb.Report) {
+	keep := fade(elapsed, statusMemory)
+	c.seconds, c.wanted, c.got = c.seconds*keep+elapsed.Seconds(), c.wanted*keep, c.got*keep
+	for _, p := range r.GetPools() {
+		for _, d := range p.Gates.GetDraws() {
+			if d.Cap == c.Name {
+				c.wanted += d.Wanted
+				c.got += d.Got
+			}
+		}
+	}
+}

@@ -1,0 +1,213 @@
+package policy
+
+import (
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/choose"
+	"github.com/lanternfeed/ebb/internal/config"
+	"github.com/lanternfeed/ebb/internal/meter"
+	"github.com/lanternfeed/ebb/internal/mono"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// traffic is what clients are being asked for, whatever they then do about it.
+type traffic struct {
+	random *rand.PCG
+	sample []offer // a ring of the latest
+	next   int
+
+	// The rate is requests per client-second times clients, so that reports which
+	// are late or lost do not read as a fall in demand.
+	requests, clientSeconds float64
+	clients                 float64
+	arrivals                []arrival
+	counts                  []float64 // of clients, one for each recent step
+
+	segments map[string]*segmentTraffic
+	shards   map[string]*shardTraffic
+	endings  map[ending]float64 // recent counts
+}
+
+type offer struct {
+	choose.Input
+	weight float64
+	cohort uint16
+	rnd    uint64
+}
+
+type arrival struct{ wall, clientSeconds float64 }
+
+type segmentTraffic struct {
+	seen   mono.Time
+	hinted bool
+}
+
+type shardTraffic struct {
+	recent   float64 // requests, over rateMemory
+	requests float64 // over shardTailMemory, as is over
+	over     [len(meter.TailMarks)]float64
+}
+
+type ending struct {
+	segment, plan string
+	reason        choose.Reason
+}
+
+func newTraffic(seed uint64) traffic {
+	return traffic{
+		random:   rand.NewPCG(seed, 0),
+		segments: map[string]*segmentTraffic{},
+		shards:   map[string]*shardTraffic{},
+		endings:  map[ending]float64{},
+	}
+}
+
+// rate is the offered requests per second.
+func (t *traffic) rate() float64 { return ratio(t.requests, t.clientSeconds) * t.clients }
+
+func (t *traffic) learn(now mono.Time, elapsed time.Duration, r *pb.ClientReport) {
+	t.countClients(elapsed, r.GetClientSeconds())
+	t.learnEndings(elapsed, r)
+	if r.GetClientSeconds() == 0 {
+		return
+	}
+	keep := fade(elapsed, rateMemory)
+	t.requests = t.requests*keep + float64(r.Requests)
+	t.clientSeconds = t.clientSeconds*keep + r.ClientSeconds
+	maps.DeleteFunc(t.segments, func(_ string, s *segmentTraffic) bool { return now.Sub(s.seen) > forgetAfter })
+	for _, o := range r.Offers {
+		t.addOffer(now, o)
+	}
+	t.learnShards(elapsed, r.Shards)
+}
+
+func (t *traffic) countClients(elapsed time.Duration, clientSeconds float64) {
+	if clientSeconds == 0 && len(t.arrivals) == 0 {
+		return
+	}
+	t.arrivals = keepLast(append(t.arrivals, arrival{elapsed.Seconds(), clientSeconds}), int(clientWindow/step))
+	if clientSeconds == 0 {
+		return
+	}
+	var sum arrival
+	for _, a := range t.arrivals {
+		sum.wall += a.wall
+		sum.clientSeconds += a.clientSeconds
+	}
+	lately := sum.clientSeconds / max(sum.wall, 1)
+	t.counts = keepLast(append(t.counts, lately), int(clientMemory/step))
+	// Reports arrive in lumps, which the square root allows for.
+	t.clients = max(slices.Sorted(slices.Values(t.counts))[len(t.counts)/2], lately-math.Sqrt(lately)/2)
+}
+
+func keepLast[T any](list []T, n int) []T { return slices.Delete(list, 0, max(len(list)-n, 0)) }
+
+func (t *traffic) addOffer(now mono.Time, o *pb.Offer) {
+	in := choose.Input{
+		Endpoint: o.Endpoint, Segment: o.Segment, Size: float64(o.Size),
+		Deadline: time.Duration(o.DeadlineUs) * time.Microsecond,
+		Has: func(plan string) bool {
+			return slices.ContainsFunc(o.Plans, func(p *pb.OfferedPlan) bool { return p.Name == plan })
+		},
+	}
+	for _, p := range o.Plans {
+		if p.Hinted {
+			in.Hints = append(in.Hints, choose.Hint{Plan: p.Name, Value: float64(p.Hint)})
+		}
+	}
+	if s := t.segment(now, o.Segment); s != nil && len(in.Hints) > 0 {
+		s.hinted = true
+	}
+	if len(t.sample) < sampleSize {
+		t.sample = append(t.sample, offer{})
+	}
+	t.sample[t.next] = offer{in, float64(o.Weight), uint16(o.Cohort), t.random.Uint64()}
+	t.next = (t.next + 1) % sampleSize
+}
+
+// segment notes that a segment is in use. It returns nil past the limit, where a
+// segment shares the terms of those that are not listed.
+func (t *traffic) segment(now mono.Time, name string) *segmentTraffic {
+	s := t.segments[name]
+	if s == nil {
+		if len(t.segments) >= config.MaxSegments || name == meter.BadName {
+			return nil
+		}
+		s = &segmentTraffic{}
+		t.segments[name] = s
+	}
+	s.seen = now
+	return s
+}
+
+func (t *traffic) learnShards(elapsed time.Duration, counts []*pb.ShardCount) {
+	fast, slow := fade(elapsed, rateMemory), fade(elapsed, shardTailMemory)
+	for name, s := range t.shards {
+		s.recent *= fast
+		for i := range s.over {
+			s.over[i] *= slow
+		}
+		if s.requests *= slow; s.requests < 0.01 {
+			delete(t.shards, name)
+		}
+	}
+	for _, c := range counts {
+		s := t.shards[c.Name]
+		if s == nil {
+			if len(t.shards) >= meter.MaxShards {
+				continue
+			}
+			s = &shardTraffic{}
+			t.shards[c.Name] = s
+		}
+		s.recent += float64(c.Requests)
+		s.requests += float64(c.Requests)
+		for i, n := range c.Over {
+			s.over[i] += float64(n)
+		}
+	}
+}
+
+// shardWeight is proportional to a shard's share of requests. Shards with few
+// requests count as equal.
+func (t *traffic) shardWeight(name string) float64 {
+	const prior = 5
+	if s := t.shards[name]; s != nil {
+		return s.recent + prior
+	}
+	return prior
+}
+
+// cutoffTrim is the share to take off the cutoff so that it is not above a shard's own p99.
+func (t *traffic) cutoffTrim(name string) float64 {
+	s := t.shards[name]
+	if s == nil {
+		return 0
+	}
+	tail := s.requests / 100
+	for i, mark := range meter.TailMarks {
+		if s.over[i] >= tail-shardTailSigmas*math.Sqrt(tail) {
+			return 1 - mark
+		}
+	}
+	return 1
+}
+
+func (t *traffic) learnEndings(elapsed time.Duration, r *pb.ClientReport) {
+	const maxEndings = 1 << 14
+	keep := fade(elapsed, statusMemory)
+	for e := range t.endings {
+		if t.endings[e] *= keep; t.endings[e] < 0.01 {
+			delete(t.endings, e)
+		}
+	}
+	for _, e := range r.GetEndings() {
+		if key := (ending{e.Segment, e.Plan, choose.Reason(e.Reason)}); len(t.endings) < maxEndings || t.endings[key] > 0 {
+			t.endings[key] += float64(e.Count)
+		}
+	}
+}

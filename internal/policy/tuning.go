@@ -1,0 +1,182 @@
+package policy
+
+import "time"
+
+// Every constant of the leader's policy, with its reason. The client's are in
+// package choose. A "memory" is the time in which old evidence fades to 1/e.
+
+// Pace.
+const (
+	// tick is how often values and budget raises are decided.
+	tick = 30 * time.Second
+	// step is how often the policy is restated as prices. Clients renew about once
+	// a second, so more often would reach few of them.
+	step = 500 * time.Millisecond
+	// A change of more than capacityChange in a pool's cores is priced at once, but
+	// no more often than repriceGap, since a mass reclaim arrives host by host.
+	capacityChange = 0.03
+	repriceGap     = 20 * time.Millisecond
+	// raiseRamp is how long any capacity takes to go from none to all. Clients'
+	// renewal phases spread it over another second.
+	raiseRamp = 2 * time.Second
+	// rolloutRamp is the same for a plan's share of users. It is as long as the
+	// sample takes to show who offers a new plan.
+	rolloutRamp = 5 * time.Second
+	// urgentCut is the fall in a budget or a cutoff that is worth pushing to every
+	// client at once. Smaller ones wait for the next renewal.
+	urgentCut = 0.1
+	saveEvery = 2 * time.Second
+	// A successor repeats its predecessor's terms for at least minHandover, while
+	// relays reconnect and report, and at most maxHandover if traffic is thin.
+	minHandover = 2 * time.Second
+	maxHandover = 10 * time.Second
+)
+
+// Budgets. Prices aim attempted cost at overbooking x share x spare capacity.
+const (
+	// Gates auction their cores and an attempt that loses burns nothing, so asking
+	// for more than there is keeps replicas busy between arrivals. On reserved hosts
+	// even a losing ticket takes CPU from baseline. Limits and caps are never overbooked.
+	overbookOpportunistic = 1.2
+	overbookReserved      = 1.0
+
+	firstShareOpportunistic = 1.0
+	firstShareReserved      = 0.8
+	// Harm multiplies a share by shareCut. A tick without harm adds shareStep.
+	// minShare leaves enough extra work to tell when the harm has passed.
+	shareCut  = 0.5
+	shareStep = 0.15
+	minShare  = 0.05
+
+	// capUse leaves room under a cap for uneven slices and bursts.
+	capUse = 0.97
+)
+
+// Learning from reports.
+const (
+	// The sample holds about four seconds of surveys. Its noise, about 3% of the
+	// load on a resource, is then like that of the arrivals themselves.
+	sampleSize       = 4096
+	surveysPerSecond = 1000
+	// minSample is the fewest offers that prices are made from, and minSegmentSample
+	// the fewest that a segment's coverage is predicted from.
+	minSample        = 100
+	minSegmentSample = 50
+
+	rateMemory   = 2 * time.Second
+	spareMemory  = 1500 * time.Millisecond
+	statusMemory = 3 * time.Second
+	// The number of clients is the median over clientMemory, or the last
+	// clientWindow's if that is more. Clients that are cut off thus stay in the
+	// prices, and do not overshoot when they return.
+	clientWindow = 3 * time.Second
+	clientMemory = 30 * time.Second
+	// forgetAfter drops an endpoint or a segment that has had no traffic.
+	forgetAfter = 10 * time.Minute
+
+	// The spare share of a core, until its gate has reported.
+	priorSpareReserved      = 0.3
+	priorSpareOpportunistic = 0.9
+
+	// A cost rests on the last costMemory of work, or on the last costUnits of it if
+	// that goes further back.
+	costMemory = time.Second
+	costUnits  = 20
+
+	// A chance rests on at most chanceAttempts recent attempts, plus its prior with
+	// the weight of chancePrior attempts.
+	chanceMemory   = 8 * time.Second
+	chanceAttempts = 300
+	chancePrior    = 5
+	// evenTightness is where the prior chance of finishing is a half. It is over 1
+	// because stages can be split into parts, which the configuration does not show.
+	evenTightness  = 2.5
+	minPriorChance = 0.1
+	// Overbooking makes some refusals normal. Only when gates take up less than
+	// normalUptake of a class's attempts is the class discounted, down to minServed.
+	normalUptake = 0.5
+	minServed    = 0.05
+	// outageShadow is how long after a loss reports still hold attempts that it killed.
+	outageShadow = 2 * time.Second
+)
+
+// The cutoff.
+const (
+	// timerSlack is how late a Go timer fires in an idle process.
+	timerSlack = time.Millisecond
+	// The low recent p99 is the least over tailMemory of windows that have at least
+	// longSamples and last longSpan. With fewer samples noise alone would drag the
+	// least of them far down.
+	tailMemory  = time.Minute
+	longSamples = 4500
+	longSpan    = 2 * time.Second
+	longSigmas  = 0.5
+	// Shorter windows catch a p99 that is falling now. They count at shortSigmas
+	// above their estimate, and are not remembered.
+	shortSamples = 400
+	shortSigmas  = 1.5
+	// minTailSamples is the fewest that a cutoff is made from.
+	minTailSamples = 200
+
+	// A shard's cutoff is trimmed while, over shardTailMemory, its baselines pass
+	// the cutoff less often than 1 in 100 by shardTailSigmas.
+	shardTailMemory = 10 * time.Second
+	shardTailSigmas = 1.5
+)
+
+// The test for harm to baseline.
+const (
+	// Harm is a tail that is longer with extra work than without by more than
+	// harmRatio and harmFloor together, at harmSigmas.
+	harmRatio  = 1.05
+	harmFloor  = 200 * time.Microsecond
+	harmSigmas = 3.5
+	// Slow calls come in bursts, since they share a queue. harmClumping is the least
+	// that this is taken to multiply a count's variance by.
+	harmClumping = 4
+	// The test looks at the last harmShort and harmLong batches of harmBatch each.
+	harmBatch = time.Second
+	harmShort = 5
+	harmLong  = 30
+)
+
+// Measuring value.
+const (
+	// The holdout grows from sure to unsure with the doubt about a plan's value.
+	holdoutSure   = 0.03
+	holdoutUnsure = 0.15
+	// So does exploration, of each plan, as a share of requests. Explored work is
+	// worth little, so all of it may take at most exploreBudget of any resource.
+	exploreSure   = 0.01
+	exploreUnsure = 0.05
+	exploreBudget = 0.04
+	// exploreBid is explored work's value in the gates' auction, as a multiple of the
+	// mean of the work that the plan normally gets.
+	exploreBid = 1.5
+	// priorUnhinted is what a request with no hint is worth until it is measured.
+	priorUnhinted = 1
+
+	// A client's ceiling is ceilingRatio times the planned coverage, plus
+	// ceilingSlack, because one client's users are not the fleet's.
+	ceilingRatio = 1.5
+	ceilingSlack = 0.05
+)
+
+// The solver.
+const (
+	// tolerance is how close a load must come to its target. It is under the sample's noise.
+	tolerance = 0.015
+	maxSweeps = 8
+	// A stage with two pools is split between them while their prices are within
+	// tieBand of each other, as gates would split it.
+	tieBand = 0.15
+	// Shards are priced exactly at shardLevels levels of headroom, and interpolated
+	// between. The sample is spread over shardTiers quantiles of their prices.
+	shardLevels = 5
+	shardTiers  = 32
+	// A demand curve has curvePoints points, is drawn from every curveStride'th
+	// offer, and is redrawn every curveEvery.
+	curvePoints = 8
+	curveStride = 3
+	curveEvery  = 2 * time.Second
+)

@@ -1,0 +1,96 @@
+package policy
+
+import (
+	"math"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// values holds what each plan is worth in each segment, as the ledger measured it.
+type values struct {
+	latest  *pb.Estimates
+	adopted map[valueKey]value
+}
+
+type valueKey struct{ segment, plan, version string }
+
+type value struct {
+	slope, offset, unhinted float64
+	// doubt runs from 0 to 1, and buys holdout and exploration.
+	doubt     float64
+	withdrawn bool
+}
+
+// offer keeps e for the next tick, and reports whether it withdrew a plan now.
+func (v *values) offer(e *pb.Estimates) (withdrew bool) {
+	if e == nil {
+		return false
+	}
+	v.latest = e
+	for _, estimate := range e.Estimates {
+		if next, ok := valueOf(estimate); ok && next.withdrawn && !v.adopted[keyOf(estimate)].withdrawn {
+			v.adopted[keyOf(estimate)], withdrew = next, true
+		}
+	}
+	return withdrew
+}
+
+// adopt switches to the latest estimates. While the ledger is down they stay as they were.
+func (v *values) adopt() {
+	if v.latest == nil {
+		return
+	}
+	clear(v.adopted)
+	for _, estimate := range v.latest.Estimates {
+		if next, ok := valueOf(estimate); ok {
+			v.adopted[keyOf(estimate)] = next
+		}
+	}
+}
+
+func keyOf(e *pb.Estimate) valueKey { return valueKey{e.Segment, e.Plan, e.Version} }
+
+func valueOf(e *pb.Estimate) (v value, ok bool) {
+	if sum := e.A + e.B + e.Uplift + e.Low + e.High + e.HintsHold; math.IsNaN(sum) || math.IsInf(sum, 0) {
+		return v, false
+	}
+	margin := max(e.High-e.Low, 0) / 2
+	v = value{slope: e.A, offset: e.B, unhinted: e.Uplift, withdrawn: e.High < 0}
+	if margin > 0 {
+		v.doubt = min(margin/math.Abs(e.Uplift), 1)
+	}
+	if e.MeanHint != 0 {
+		// Hints that hold need little measuring, however noisy the outcomes.
+		v.doubt *= 1 - min(max(e.HintsHold, 0), 1)
+	} else {
+		// With nothing else to go on, a plan has the benefit of the doubt. Otherwise
+		// an unlucky start would leave it with only exploration to recover by.
+		v.unhinted = max(e.Uplift+margin/2, e.High/4)
+	}
+	return v, true
+}
+
+// terms returns a plan's worth in a segment. Explore and Ceiling are upper bounds, for the market to lower.
+func (v *values) terms(key valueKey, hinted bool) *pb.ValueTerms {
+	worth, ok := v.adopted[key]
+	if !ok {
+		if worth = (value{slope: 1, unhinted: priorUnhinted}); !hinted {
+			worth.doubt = 1
+		}
+	}
+	t := &pb.ValueTerms{
+		Slope: worth.slope, Offset: worth.offset, Unhinted: worth.unhinted, Ceiling: 1,
+		Holdout: holdoutSure + (holdoutUnsure-holdoutSure)*worth.doubt,
+		Explore: exploreSure + (exploreUnsure-exploreSure)*worth.doubt,
+	}
+	if worth.withdrawn {
+		t.Ceiling = 0
+	}
+	return t
+}
+
+// restore is the inverse of terms.
+func (v *values) restore(key valueKey, t *pb.ValueTerms) {
+	doubt := min(max((t.Holdout-holdoutSure)/(holdoutUnsure-holdoutSure), 0), 1)
+	v.adopted[key] = value{t.Slope, t.Offset, t.Unhinted, doubt, t.Ceiling == 0}
+}
