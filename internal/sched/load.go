@@ -9,67 +9,81 @@ import (
 
 // Load counts the baseline calls on a host, and the core-time that they take.
 // It is the one part of this package that any goroutine may use without a lock.
+// Until baseline fills the host, a call touches only one word that all cores share.
 type Load struct {
 	cores, shared int64 // all cores, and those that extra work may use
-	inFlight      atomic.Int64
-	calls         atomic.Int64
-	onAll         coreTime
-	onShared      coreTime
+
+	_          cacheLine
+	all        callTime
+	_          cacheLine
+	overCores  callTime // of the calls that found no core
+	overShared callTime // of those that found no shared one
+	ended      [16]struct {
+		_ cacheLine
+		n atomic.Int64
+	}
 }
 
+type cacheLine [56]byte
+
 // Begin counts a baseline call that wants a core from now on.
-func (l *Load) Begin(now mono.Time) {
-	l.shift(now, l.inFlight.Add(1), 1)
-}
+func (l *Load) Begin(now mono.Time) { l.overflow(now, l.all.shift(now, 1), 1) }
 
 // End is the end of a Begin.
 func (l *Load) End(now mono.Time) {
-	l.calls.Add(1)
-	l.shift(now, l.inFlight.Add(-1)+1, -1)
+	l.ended[uint64(now)/64%uint64(len(l.ended))].n.Add(1)
+	l.overflow(now, l.all.shift(now, -1)+1, -1)
 }
 
 // InFlight is how many baseline calls want a core now.
-func (l *Load) InFlight() int { return int(l.inFlight.Load()) }
+func (l *Load) InFlight() int { return int(openIn(l.all.packed.Load())) }
 
-// shift opens or closes an interval on the nth core, if there is one.
-func (l *Load) shift(now mono.Time, nth, by int64) {
-	if nth <= l.cores {
-		l.onAll.shift(now, by)
+func (l *Load) overflow(now mono.Time, nth, by int64) {
+	if nth > l.shared {
+		l.overShared.shift(now, by)
 	}
-	if nth <= l.shared {
-		l.onShared.shift(now, by)
+	if nth > l.cores {
+		l.overCores.shift(now, by)
 	}
 }
 
-// coreTime sums the lengths of intervals, open ones included, with one atomic
-// add at each end. The low 16 bits count the open intervals. The rest holds
-// ends less starts in microseconds, and may wrap.
-type coreTime struct{ packed atomic.Int64 }
-
-const countBits = 16
-
-func (c *coreTime) shift(now mono.Time, by int64) {
-	c.packed.Add(by * (1 - int64(now)/1e3<<countBits))
+func (l *Load) calls() (n int64) {
+	for i := range l.ended {
+		n += l.ended[i].n.Load()
+	}
+	return n
 }
 
-// since returns the time summed since the reading in last, and updates it.
-func (c *coreTime) since(now mono.Time, last *int64) time.Duration {
+// callTime sums the lengths of intervals, open ones included, with one atomic
+// add at each end. The low bits count the open intervals. The rest holds ends
+// less starts in microseconds, and may wrap.
+type callTime struct{ packed atomic.Int64 }
+
+const countBits = 20
+
+func openIn(packed int64) int64 { return packed << (64 - countBits) >> (64 - countBits) }
+
+// shift opens or closes an interval, and returns how many are then open.
+func (c *callTime) shift(now mono.Time, by int64) int64 {
+	return openIn(c.packed.Add(by * (1 - (int64(now)/1e3)<<countBits)))
+}
+
+// since returns the time summed since the reading in last, and updates it. It
+// can be a little off either way while other cores are stamping intervals, and
+// the next reading makes that good.
+func (c *callTime) since(now mono.Time, last *int64) time.Duration {
 	v := c.packed.Load()
-	open := int64(int16(v))
-	total := v - open + open*(int64(now)/1e3)<<countBits
+	total := v - openIn(v) + (openIn(v)*(int64(now)/1e3))<<countBits
 	d := time.Duration((total-*last)>>countBits) * time.Microsecond
-	if d < 0 { // Another core stamped an interval a moment after our now.
-		return 0
-	}
 	*last = total
 	return d
 }
 
 // usage is what the scheduler has learned from its Load.
 type usage struct {
-	at                  mono.Time
-	lastAll, lastShared int64
-	lastCalls           int64
+	at                                     mono.Time
+	lastAll, lastOverCores, lastOverShared int64
+	lastCalls                              int64
 
 	// Decaying sums over about usageMemory, in seconds and calls.
 	span, busy, free, calls float64
@@ -79,9 +93,10 @@ type usage struct {
 // baseline used and that extra work could have used.
 func (u *usage) update(now mono.Time, l *Load, unkept int) (busy, free time.Duration) {
 	dt := now.Sub(u.at)
-	busy = l.onAll.since(now, &u.lastAll)
-	free = max(0, dt*time.Duration(l.shared+int64(unkept))-l.onShared.since(now, &u.lastShared))
-	calls := l.calls.Load()
+	all := l.all.since(now, &u.lastAll)
+	busy = all - l.overCores.since(now, &u.lastOverCores)
+	free = dt*time.Duration(l.shared+int64(unkept)) - all + l.overShared.since(now, &u.lastOverShared)
+	calls := l.calls()
 	keep := float64(usageMemory) / float64(usageMemory+dt)
 	u.span = u.span*keep + dt.Seconds()
 	u.busy = u.busy*keep + busy.Seconds()

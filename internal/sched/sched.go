@@ -181,7 +181,7 @@ func LongSlice(took time.Duration) bool { return took > longSlice }
 // Report drains the meter.
 func (s *Scheduler) Report(now mono.Time) *pb.GateReport {
 	s.Advance(now)
-	r := s.meter.Drain(now.Sub(s.report.since), s.report.busy, s.report.usable, s.cfg.Cores)
+	r := s.meter.Drain(now.Sub(s.report.since), max(0, s.report.busy), max(0, s.report.usable), s.cfg.Cores)
 	s.report.since, s.report.busy, s.report.usable = now, 0, 0
 	return r
 }
