@@ -18,8 +18,10 @@ import (
 type commands struct {
 	JSON bool `help:"Print results, errors and logs as JSON."`
 
-	Proxy proxyCmd `cmd:"" group:"Run" help:"Be the gate of a model server that cannot be changed."`
-	Certs certsCmd `cmd:"" group:"Run" help:"Make a trial CA and a certificate for each role, or renew them."`
+	Server    serverCmd    `cmd:"" group:"Run" help:"Run a controller, a ledger node, a relay, or all three."`
+	Bootstrap bootstrapCmd `cmd:"" group:"Run" help:"Create a cluster out of running servers, unless it exists."`
+	Proxy     proxyCmd     `cmd:"" group:"Run" help:"Be the gate of a model server that cannot be changed."`
+	Certs     certsCmd     `cmd:"" group:"Run" help:"Make a trial CA and a certificate for each role, or renew them."`
 
 	Status  statusCmd  `cmd:"" group:"On call" help:"Is it Ebb? Baseline against the quiet reference, coverage and each resource."`
 	Explain explainCmd `cmd:"" group:"On call" help:"Say what keeps a plan's coverage from being higher."`

@@ -1,0 +1,164 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternfeed/ebb/internal/admin"
+	"github.com/lanternfeed/ebb/internal/server"
+	"github.com/lanternfeed/ebb/transport"
+)
+
+// groupAddrs names every node of the two Raft groups.
+type groupAddrs struct {
+	Controllers []string `env:"EBB_CONTROLLERS" placeholder:"ADDR" help:"Every controller's address, separated by commas."`
+	Ledgers     []string `env:"EBB_LEDGERS" placeholder:"ADDR" help:"Every ledger node's address, separated by commas."`
+}
+
+type serverCmd struct {
+	Roles     []string `name:"role" enum:"controller,ledger,relay" default:"controller,ledger,relay" help:"Roles to run (default ${default})."`
+	Config    string   `placeholder:"FILE" help:"The first configuration. Once the cluster has one, use config apply."`
+	Data      string   `default:"ebb-data" placeholder:"DIR" help:"Folder for the controller and the ledger (default ${default})."`
+	Bootstrap bool     `help:"Create the cluster, if it does not exist, with this server as its only node."`
+	groupAddrs
+
+	Listen      string `default:"127.0.0.1:7400" placeholder:"ADDR" help:"Address for commands and other servers (default ${default})."`
+	Advertise   string `placeholder:"ADDR" help:"How --controllers and --ledgers spell this server, if not as --listen."`
+	RelayListen string `default:"127.0.0.1:7410" placeholder:"ADDR" help:"Address for clients and gates (default ${default})."`
+	HTTP        string `default:"127.0.0.1:7480" placeholder:"ADDR" help:"Address for the status page, metrics, probes and outcomes (default ${default})."`
+	MaxPeers    int    `help:"The most clients and gates that the relay takes."`
+	securityFlags
+}
+
+func (c *serverCmd) config() (cfg server.Config, err error) {
+	cfg = server.Config{
+		Controller: slices.Contains(c.Roles, "controller"), Ledger: slices.Contains(c.Roles, "ledger"), Relay: slices.Contains(c.Roles, "relay"),
+		Listen: c.Listen, Advertise: c.Advertise, RelayListen: c.RelayListen, Controllers: c.Controllers, Ledgers: c.Ledgers,
+		Transport: c.transport(), DataDir: c.Data, Bootstrap: c.Bootstrap, MaxPeers: c.MaxPeers,
+	}
+	if c.Bootstrap && (cfg.Controller && len(c.Controllers) > 1 || cfg.Ledger && len(c.Ledgers) > 1) {
+		return cfg, errors.New("--bootstrap is for a single node: start every node without it, then run `ebb bootstrap` once")
+	}
+	if c.Config != "" {
+		if !cfg.Controller {
+			return cfg, errors.New("--config is for a controller")
+		}
+		if cfg.InitialConfig, _, err = readConfig(c.Config); err != nil {
+			return cfg, err
+		}
+	}
+	if cfg.Controller || cfg.Ledger {
+		err = checkAdvertised(c.Listen, c.Advertise)
+	}
+	return cfg, errors.Join(err, cfg.Validate())
+}
+
+type serverAddrs struct {
+	Server string `json:"server,omitempty"`
+	Relay  string `json:"relay,omitempty"`
+	HTTP   string `json:"http"`
+}
+
+func (c *serverCmd) Run(ctx context.Context, out *console) error {
+	cfg, err := c.config()
+	if err != nil {
+		return badInput(err)
+	}
+	// The routes come later, so that a bad address is refused before any data is touched.
+	routes := http.NewServeMux()
+	web, webListener, err := c.transport().HTTPServer(c.HTTP, routes)
+	if err != nil {
+		return badInput(fmt.Errorf("--http: %w", err))
+	}
+	defer webListener.Close()
+	node, err := server.Start(cfg)
+	if errors.Is(err, transport.ErrOffLoopback) {
+		return badInput(err)
+	} else if err != nil {
+		return err
+	}
+	defer node.Close()
+	site, err := newServerSite(cfg, node)
+	if err != nil {
+		return err
+	}
+	defer site.close()
+	routes.Handle("/", site.routes())
+
+	running, ctx := errgroup.WithContext(ctx)
+	running.Go(func() error { return node.Wait(ctx) })
+	running.Go(func() error { return serveHTTP(ctx, web, webListener) })
+	if cfg.Controller {
+		running.Go(func() error { site.page.Watch(ctx); return nil })
+	}
+	running.Go(func() error { c.advise(ctx, node, site.cluster, cfg.InitialConfig); return nil })
+	running.Go(func() error {
+		addrs := serverAddrs{node.Addr(), node.RelayAddr(), c.webURL(webListener)}
+		return out.print(addrs, func(w io.Writer) {
+			for _, line := range [][2]string{{"EBB_SERVERS", addrs.Server}, {"EBB_RELAYS", addrs.Relay}, {"web", addrs.HTTP}} {
+				if line[1] != "" {
+					fmt.Fprintf(w, "%s\t%s\n", line[0], line[1])
+				}
+			}
+		})
+	})
+	return running.Wait()
+}
+
+// settleTime is how long a server may take to find its feet before it is given advice.
+const settleTime = 2 * time.Second
+
+// advise warns of the two ways in which a server silently does not do what was meant.
+func (c *serverCmd) advise(ctx context.Context, node *server.Server, cluster *admin.Client, fromFile []byte) {
+	select {
+	case <-ctx.Done():
+		return
+	case <-time.After(settleTime):
+	}
+	for group, member := range node.Stats().Members {
+		if member.State == "empty" {
+			slog.Warn("this node is empty and has found no cluster; to create one, use --bootstrap or run `ebb bootstrap`", "group", group)
+		}
+	}
+	if c.Config == "" {
+		return
+	}
+	if inForce, err := cluster.Config(ctx, 0); err == nil && inForce.GetNumber() > 0 && !bytes.Equal(inForce.GetConfig(), fromFile) {
+		slog.Warn("the cluster keeps the configuration that it has; `ebb config apply` replaces it", "unused", c.Config, "change", inForce.GetNumber())
+	}
+}
+
+type bootstrapCmd struct {
+	groupAddrs
+	Timeout time.Duration `default:"5m" help:"How long to wait for every node to be up (default ${default})."`
+	securityFlags
+}
+
+func (c *bootstrapCmd) Run(ctx context.Context, out *console) error {
+	nodes := slices.Concat(c.Controllers, c.Ledgers)
+	if len(nodes) == 0 {
+		return badInput(errors.New("give --controllers, --ledgers or both"))
+	}
+	if err := c.transport().Validate(); err != nil {
+		return badInput(err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	defer out.whenSlow("waiting for %s, for at most %v", strings.Join(nodes, ", "), c.Timeout)()
+	if err := server.Bootstrap(ctx, c.transport(), c.Controllers, c.Ledgers); err != nil {
+		return err
+	}
+	return out.print(map[string][]string{"controllers": c.Controllers, "ledgers": c.Ledgers}, func(w io.Writer) {
+		fmt.Fprintln(w, "The cluster exists. `ebb members` shows its nodes.")
+	})
+}

@@ -1,0 +1,66 @@
+package main
+
+import (
+	"cmp"
+	"net/http"
+
+	"github.com/lanternfeed/ebb/internal/admin"
+	"github.com/lanternfeed/ebb/internal/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/metrics"
+	"github.com/lanternfeed/ebb/internal/server"
+	"github.com/lanternfeed/ebb/internal/statuspage"
+	"github.com/lanternfeed/ebb/transport"
+)
+
+// serverSite is what `ebb server` serves over HTTP.
+type serverSite struct {
+	metrics metrics.Server
+	cluster *admin.Client        // on a controller
+	page    *statuspage.Page     // on a controller
+	ledger  *ledgerclient.Client // wherever the ledger's addresses are known
+}
+
+func newServerSite(cfg server.Config, node *server.Server) (site *serverSite, err error) {
+	site = &serverSite{metrics: metrics.Server{
+		Stats: node.Stats,
+		Seats: map[string]int{admin.ControllerGroup: len(cfg.Controllers), admin.LedgerGroup: len(cfg.Ledgers)},
+	}}
+	self := []string{cmp.Or(cfg.Advertise, node.Addr())}
+	if cfg.Controller {
+		if site.cluster, err = admin.Dial(cfg.Transport, self); err != nil {
+			return nil, err
+		}
+		site.metrics.Status, site.page = site.cluster.Status, statuspage.New(site.cluster.Status)
+	}
+	ledgers := cfg.Ledgers
+	if cfg.Ledger && len(ledgers) == 0 {
+		ledgers = self
+	}
+	if len(ledgers) > 0 {
+		if site.ledger, err = ledgerclient.New(ledgerclient.Config{Addrs: ledgers, Transport: cfg.Transport}); err != nil {
+			site.close()
+			return nil, err
+		}
+	}
+	return site, nil
+}
+
+func (s *serverSite) routes() http.Handler {
+	mux := newMux(s.metrics.Ready, s.metrics.Collector())
+	if s.page != nil {
+		mux.Handle("GET /", transport.Require(s.page.Handler(), readers...))
+	}
+	if s.ledger != nil {
+		mux.Handle("POST /v1/outcomes", transport.Require(ledgerclient.OutcomeHandler(s.ledger), transport.Recorder))
+	}
+	return mux
+}
+
+func (s *serverSite) close() {
+	if s.cluster != nil {
+		_ = s.cluster.Close()
+	}
+	if s.ledger != nil {
+		_ = s.ledger.Close()
+	}
+}
