@@ -1,0 +1,135 @@
+package ebb_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+
+	"go.uber.org/goleak"
+
+	"github.com/lanternfeed/ebb"
+	"github.com/lanternfeed/ebb/ebbtest"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+type planFunc = func(context.Context) (string, error)
+
+func answer(s string) planFunc { return func(context.Context) (string, error) { return s, nil } }
+
+func do(t *testing.T, c *ebb.Client, plan planFunc) ebb.Result[string] {
+	t.Helper()
+	res, err := ebb.Do(t.Context(), c, ebb.Request{}, answer("base"), ebb.Plans[string]{"better": plan})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return res
+}
+
+func TestEachEndingHasItsValueLabelAndReason(t *testing.T) {
+	unconfigured, err := ebb.New(ebb.Config{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unconfigured.Close()
+	off := ebbtest.Enhanced(t, "better", nil)
+	off.SetOff(true)
+
+	for _, c := range []struct {
+		client *ebb.Client
+		plan   planFunc
+		want   ebb.Result[string]
+	}{
+		{ebbtest.Enhanced(t, "better", nil), answer("more"), ebb.Result[string]{Value: "more", Label: ebb.Enhanced, Plan: "better", Reason: "enhanced"}},
+		{ebbtest.Dark(t, "better", nil), answer("more"), fallback("better", "dark")},
+		{ebbtest.Refused(t, "better"), answer("more"), fallback("better", "refused")},
+		{ebbtest.Late(t, "better"), answer("more"), fallback("better", "late")},
+		{ebbtest.Enhanced(t, "better", nil), func(context.Context) (string, error) { return "half", errors.New("no") }, fallback("better", "failed")},
+		{ebbtest.Enhanced(t, "better", nil), func(context.Context) (string, error) { panic("boom") }, fallback("better", "failed")},
+		{ebbtest.Enhanced(t, "unknown", nil), answer("more"), fallback("", "no_plan")},
+		{ebbtest.Baseline(t), answer("more"), fallback("", "no_lease")},
+		{unconfigured, answer("more"), fallback("", "no_lease")},
+		{off, answer("more"), fallback("", "off")},
+		{nil, answer("more"), fallback("", "off")},
+	} {
+		if got := do(t, c.client, c.plan); got != c.want {
+			t.Errorf("got %+v, want %+v", got, c.want)
+		}
+	}
+}
+
+func fallback(plan string, reason ebb.Reason) ebb.Result[string] {
+	return ebb.Result[string]{Value: "base", Label: ebb.Baseline, Plan: plan, Reason: reason}
+}
+
+func TestBaselinesErrorIsReturnedWithoutWaitingForThePlan(t *testing.T) {
+	broken, abandoned := errors.New("baseline broke"), make(chan struct{})
+	res, err := ebb.Do(t.Context(), ebbtest.Enhanced(t, "better", nil), ebb.Request{},
+		func(context.Context) (string, error) { return "", broken },
+		ebb.Plans[string]{"better": func(ctx context.Context) (string, error) {
+			<-ctx.Done()
+			close(abandoned)
+			return "more", nil
+		}})
+	if !errors.Is(err, broken) || res.Label != ebb.Baseline || res.Value != "" {
+		t.Errorf("got %+v, %v", res, err)
+	}
+	<-abandoned
+}
+
+func TestAPlanThatSwallowsAFailedPartIsStillNotServed(t *testing.T) {
+	got := do(t, ebbtest.Enhanced(t, "better", nil), func(ctx context.Context) (string, error) {
+		_, _ = ebb.Split(ctx, 3, func(_ context.Context, part, _ int) (int, error) {
+			if part == 2 {
+				panic("one part")
+			}
+			return part, nil
+		})
+		return "two thirds", nil
+	})
+	if want := fallback("better", "failed"); got != want {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestPartsSeeWhatBaselinePublishesAndComeBackInOrder(t *testing.T) {
+	var shared ebb.Shared[int]
+	res, err := ebb.Do(t.Context(), ebbtest.Enhanced(t, "better", nil), ebb.Request{},
+		func(context.Context) ([]int, error) {
+			shared.Publish(10)
+			shared.Publish(99)
+			return nil, nil
+		},
+		ebb.Plans[[]int]{"better": func(ctx context.Context) ([]int, error) {
+			return ebb.Split(ctx, 3, func(ctx context.Context, part, _ int) (int, error) {
+				base, err := shared.Wait(ctx)
+				return base + part, err
+			})
+		}})
+	if err != nil || !slices.Equal(res.Value, []int{10, 11, 12}) {
+		t.Errorf("got %+v, %v", res, err)
+	}
+}
+
+func TestStatsCountEndings(t *testing.T) {
+	c := ebbtest.Enhanced(t, "better", nil)
+	for range 50 {
+		do(t, c, answer("more"))
+	}
+	want := []ebb.Count{{Plan: "better", Label: ebb.Enhanced, Reason: "enhanced", N: 50}}
+	if got := c.Stats().Requests; !slices.Equal(got, want) {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestFromEnv(t *testing.T) {
+	t.Setenv("EBB_RELAYS", "a:1, b:2,")
+	t.Setenv("EBB_OFF", "yes")
+	if cfg := ebb.FromEnv(); !slices.Equal(cfg.Relays, []string{"a:1", "b:2"}) || !cfg.Off {
+		t.Errorf("got %+v", cfg)
+	}
+	if _, err := ebb.New(ebb.Config{Relays: []string{"no-port"}}); err == nil {
+		t.Error("a relay with no port was accepted")
+	}
+}
