@@ -88,6 +88,9 @@ func (l *leaderConn) Invoke(ctx context.Context, method string, in, out any, opt
 			tried = append(tried, addr)
 			attempt, cancel := context.WithTimeout(ctx, patience)
 			err := conn.Invoke(attempt, method, in, out, opts...)
+			if status.Code(err) == codes.Unimplemented {
+				err = l.askTheWay(attempt, conn, err)
+			}
 			cancel()
 			if !l.retryable(err) {
 				l.prefer(addr)
@@ -105,23 +108,39 @@ func (l *leaderConn) Invoke(ctx context.Context, method string, in, out any, opt
 	}
 }
 
+// askTheWay learns the controllers from a server that is not one. For a
+// controller, which is then too old for the call, it returns unimplemented.
+func (l *leaderConn) askTheWay(ctx context.Context, conn *grpc.ClientConn, unimplemented error) error {
+	where, err := ebbv1.NewAdminClient(conn).Locate(ctx, &ebbv1.LocateRequest{})
+	if err != nil {
+		return err
+	}
+	if slices.Contains(where.GetRoles(), ControllerGroup) {
+		return unimplemented
+	}
+	l.follow(where)
+	return status.Error(codes.Unavailable, "this server is not a controller")
+}
+
 // retryable reports whether another server might do better, and notes any that
 // the answer points to.
 func (l *leaderConn) retryable(err error) bool {
 	st := status.Convert(err)
 	for _, detail := range st.Details() {
-		where, ok := detail.(*ebbv1.Location)
-		if !ok {
-			continue
+		if where, ok := detail.(*ebbv1.Location); ok {
+			l.follow(where)
 		}
-		for _, addr := range append(where.GetControllers(), where.GetControllerLeader()) {
-			if addr != "" {
-				_ = l.learn(addr) // One that cannot be dialed from here is no help.
-			}
-		}
-		l.prefer(where.GetControllerLeader())
 	}
 	return st.Code() == codes.Unavailable || st.Code() == codes.DeadlineExceeded || st.Code() == codes.Canceled
+}
+
+func (l *leaderConn) follow(where *ebbv1.Location) {
+	for _, addr := range append(where.GetControllers(), where.GetControllerLeader()) {
+		if addr != "" {
+			_ = l.learn(addr) // One that cannot be dialed from here is no help.
+		}
+	}
+	l.prefer(where.GetControllerLeader())
 }
 
 func (l *leaderConn) gaveUp(ctx context.Context, why map[string]error) error {

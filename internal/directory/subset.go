@@ -25,7 +25,8 @@ type cell struct {
 // group is the gates of one cell, pool and shard, on a ring in the order of their
 // addresses' hashes. A client's subset is a run of neighbours that starts at a
 // rank given by its place. So every gate has the same share of the clients, and
-// one that joins or leaves changes at most one member of any subset.
+// one that joins or leaves changes at most one member of a subset, or two of one
+// that wraps round.
 type group struct {
 	cell        *cell
 	pool, shard string

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -65,7 +66,7 @@ type tally struct {
 // NewBook opens the book of a leader elected at or before now. It allows no
 // increase until its predecessors' leases have run out, unless it is the first.
 func NewBook(now mono.Time, epoch uint64, first bool) *Book {
-	b := &Book{epoch: epoch, settled: now, accounts: map[uint64]*account{}}
+	b := &Book{epoch: epoch, settled: math.MinInt64, accounts: map[uint64]*account{}}
 	if !first {
 		b.settled = now.Add(Max)
 	}
@@ -114,7 +115,9 @@ func (b *Book) Grant(now mono.Time, serial uint64, c Claim, working bool) (grant
 	}
 	a.claim, a.claimed = c, now
 
-	extendOnly = now < b.settled
+	// By the confirmation and not by now: a leader deposed before that point cannot
+	// know that its successor has not extended those leases.
+	extendOnly = b.confirmed < b.settled
 	for name, t := range b.caps {
 		want, draws := c.Wants[name]
 		if !draws {
@@ -180,5 +183,5 @@ func (b *Book) Working(now mono.Time) (working, known int, complete bool) {
 			working++
 		}
 	}
-	return working, len(b.accounts), now >= b.settled
+	return working, len(b.accounts), b.confirmed >= b.settled
 }

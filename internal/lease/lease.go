@@ -43,7 +43,7 @@ type Offer struct {
 }
 
 // remembered is how many requests a Holder can still accept answers to.
-const remembered = 16
+const remembered = 32
 
 // Holder is one process's side of a lease. The zero value holds nothing.
 type Holder struct {

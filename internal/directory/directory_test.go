@@ -1,0 +1,172 @@
+package directory
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/mono"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+func record(id, session, revision uint64, usable bool) *ebbv1.GateRecord {
+	return &ebbv1.GateRecord{Id: id, Session: session, Revision: revision, Addr: fmt.Sprint("10.0.0.1:", id), Pool: "p", Cores: 2, Usable: usable}
+}
+
+func fleet(n int) *Directory {
+	d := New(0)
+	for id := range uint64(n) {
+		d.Hear(record(id+1, 1, 1, true))
+	}
+	return d
+}
+
+func subset(d *Directory, r Reader) (ids []uint64) {
+	for _, g := range d.View(&r).GetGroups() {
+		for _, gate := range g.GetGates() {
+			ids = append(ids, gate.GetId())
+		}
+	}
+	return ids
+}
+
+func pass(d *Directory, span time.Duration, repeat bool) {
+	for end := d.last.Add(span); d.last < end; {
+		d.Advance(d.last.Add(250 * time.Millisecond))
+		for _, r := range slices.Collect(d.Records()) {
+			if repeat {
+				d.Hear(r)
+			}
+		}
+	}
+}
+
+func TestSubsetsAreBoundedEvenAndStable(t *testing.T) {
+	const gates, clients = 600, 10_000
+	d, grown := fleet(gates), fleet(gates+1)
+	rnd := rand.New(rand.NewPCG(1, 1))
+	load := map[uint64]int{}
+	for range clients {
+		r := Reader{Place: rnd.Uint64()}
+		before, after := subset(d, r), subset(grown, r)
+		if len(before) != PoolSubset {
+			t.Fatalf("a subset has %d gates", len(before))
+		}
+		moved := 0
+		for _, id := range before {
+			if load[id]++; !slices.Contains(after, id) {
+				moved++
+			}
+		}
+		if wraps := r.Place/(1<<63/gates*2) >= gates-PoolSubset; moved > 2 || moved > 1 && !wraps {
+			t.Fatalf("one new gate displaced %d", moved)
+		}
+	}
+	for id := range uint64(gates) {
+		if got, mean := float64(load[id+1]), float64(clients*PoolSubset)/gates; got < 0.8*mean || got > 1.2*mean {
+			t.Errorf("gate %d has %v clients, against a mean of %v", id+1, got, mean)
+		}
+	}
+}
+
+func TestClientSeesEveryShardOfItsOwnCellOnly(t *testing.T) {
+	d := New(0)
+	for id := range uint64(120) {
+		r := record(id+1, 1, 1, true)
+		r.Cell, r.Shard = fmt.Sprint(id%2), fmt.Sprint(id%3)
+		d.Hear(r)
+	}
+	got := subset(d, Reader{Place: 7, Cell: "1"})
+	if len(got) != 3*ShardSubset || slices.ContainsFunc(got, func(id uint64) bool { return (id-1)%2 != 1 }) {
+		t.Errorf("the subset is %v", got)
+	}
+}
+
+func TestOrderOfArrivalDoesNotMatter(t *testing.T) {
+	// The gate fell silent at one relay, moved to another, and the first saw it go.
+	history := []*ebbv1.GateRecord{record(1, 1, 1, true), record(1, 1, 2, false), record(1, 2, 1, true), record(1, 1, 3, false), record(1, 2, 1, true)}
+	for seed := range uint64(100) {
+		d := New(0)
+		for _, i := range rand.New(rand.NewPCG(seed, 1)).Perm(len(history)) {
+			d.Hear(history[i])
+		}
+		if view := d.View(&Reader{}); len(view.GetGroups()[0].GetGates()) != 1 || view.GetPools()[0].GetCores() != 2 {
+			t.Fatalf("seed %d: %v", seed, view)
+		}
+	}
+}
+
+func TestLostGateIsPushedToItsClientsAndReplacedLater(t *testing.T) {
+	d := fleet(600)
+	own, other := Reader{Place: 0}, Reader{Place: 1 << 63}
+	lost := subset(d, own)[0]
+	d.View(&own)
+	d.View(&other)
+	d.Hear(record(lost, 1, 2, false))
+	if !d.Urgent(&own) || d.Urgent(&other) {
+		t.Errorf("urgent for its client: %v; for another: %v", d.Urgent(&own), d.Urgent(&other))
+	}
+	if got := len(subset(d, Reader{})); got != PoolSubset-1 {
+		t.Errorf("%d gates at once", got)
+	}
+	pass(d, hold+time.Second, true)
+	if got := len(subset(d, Reader{})); got != PoolSubset {
+		t.Errorf("%d gates after the hold", got)
+	}
+	kept := subset(d, Reader{Place: other.Place})
+	for id := range uint64(60) {
+		if !slices.Contains(kept, id+1) {
+			d.Hear(record(id+1, 1, 2, false))
+		}
+	}
+	if !d.Urgent(&other) {
+		t.Error("the loss of a tenth of the pool is not urgent for all")
+	}
+}
+
+func TestRestartedGateKeepsItsClients(t *testing.T) {
+	d := fleet(100)
+	before := subset(d, Reader{})
+	d.Hear(record(before[3], 1, 2, false))
+	reborn := record(before[3], 1, 1, true)
+	reborn.Id, before[3] = 1000, 1000
+	d.Hear(reborn)
+	if after := subset(d, Reader{}); !slices.Equal(after, before) {
+		t.Errorf("got %v, want %v", after, before)
+	}
+}
+
+func TestRecordsLapseButNotForAPause(t *testing.T) {
+	d := fleet(3)
+	d.Advance(mono.Time(time.Hour))
+	if got := subset(d, Reader{}); len(got) != 3 {
+		t.Errorf("after a pause: %v", got)
+	}
+	pass(d, lapse, false)
+	if got := subset(d, Reader{}); len(got) != 0 {
+		t.Errorf("unrepeated: %v", got)
+	}
+	pass(d, forget+time.Second, false)
+	if len(d.gates)+len(d.cells)+len(d.pools) != 0 {
+		t.Error("an empty directory keeps state")
+	}
+}
+
+func TestBadRecordsAreIgnored(t *testing.T) {
+	for _, spoil := range []func(*ebbv1.GateRecord){
+		func(r *ebbv1.GateRecord) { r.Id = 0 },
+		func(r *ebbv1.GateRecord) { r.Addr = "" },
+		func(r *ebbv1.GateRecord) { r.Pool = "" },
+		func(r *ebbv1.GateRecord) { r.Cores = MaxCores + 1 },
+		func(r *ebbv1.GateRecord) { r.Shard = strings.Repeat("x", MaxName+1) },
+	} {
+		d, r := New(0), record(1, 1, 1, true)
+		spoil(r)
+		if d.Hear(r); Check(r) == nil || d.Version() != 0 {
+			t.Errorf("accepted %v", r)
+		}
+	}
+}

@@ -1,0 +1,230 @@
+// Package relay runs one relay: it serves clients and gates, keeps a stream to
+// every controller, and batches records to the ledger. It has no disk. The
+// decisions are in package fanout.
+package relay
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/directory"
+	"github.com/lanternfeed/ebb/internal/fanout"
+	"github.com/lanternfeed/ebb/internal/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/mono"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+	"github.com/lanternfeed/ebb/transport"
+)
+
+// Config describes one relay.
+type Config struct {
+	Listen      string
+	Transport   transport.Config
+	Controllers []string
+	// Ledgers may be empty, and records are then never acknowledged.
+	Ledgers []string
+	// MaxPeers and NoDetection are as in fanout.Config.
+	MaxPeers    int
+	NoDetection bool
+	Logger      *slog.Logger
+}
+
+// Relay is safe for concurrent use.
+type Relay struct {
+	cfg      Config
+	listener net.Listener
+	ledger   *ledgerclient.Client // nil if there is none
+	records  *batcher
+	uplinks  []*uplink
+	cancel   context.CancelFunc
+	wg       sync.WaitGroup
+
+	pumpNow, pushNow signal
+
+	// mu is taken after peer.mu, and is never held over I/O.
+	mu    sync.Mutex
+	core  *fanout.Relay
+	peers map[*fanout.Peer]*peer
+}
+
+// signal wakes one goroutine, however many times it is raised.
+type signal chan struct{}
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// Start listens for peers, and returns without waiting for the controllers.
+func Start(cfg Config) (*Relay, error) {
+	if cfg.MaxPeers <= 0 {
+		cfg.MaxPeers = fanout.DefaultMaxPeers
+	}
+	r := &Relay{
+		cfg: cfg, pumpNow: make(signal, 1), pushNow: make(signal, 1), peers: map[*fanout.Peer]*peer{},
+		core: fanout.New(mono.Now(), fanout.Config{MaxPeers: cfg.MaxPeers, NoDetection: cfg.NoDetection, Seed: rand.Uint64()}),
+	}
+	var err error
+	if r.listener, err = cfg.Transport.Listen(cfg.Listen); err != nil {
+		return nil, err
+	}
+	r.records = newBatcher(noLedger{})
+	if len(cfg.Ledgers) > 0 {
+		if r.ledger, err = ledgerclient.New(ledgerclient.Config{Addrs: cfg.Ledgers, Transport: cfg.Transport, Key: r.key}); err != nil {
+			r.listener.Close()
+			return nil, err
+		}
+		r.records = newBatcher(r.ledger)
+	}
+	for _, addr := range cfg.Controllers {
+		r.uplinks = append(r.uplinks, &uplink{addr: addr})
+	}
+
+	var ctx context.Context
+	ctx, r.cancel = context.WithCancel(context.Background())
+	for _, u := range r.uplinks {
+		r.wg.Go(func() { r.keepAttached(ctx, u) })
+	}
+	for range appenders {
+		r.wg.Go(func() { r.records.run(ctx) })
+	}
+	r.wg.Go(func() { r.accept(ctx) })
+	r.wg.Go(func() { r.pump(ctx) })
+	r.wg.Go(func() { r.push(ctx) })
+	r.wg.Go(func() { r.teachKey(ctx) })
+	return r, nil
+}
+
+// Addr is where peers connect.
+func (r *Relay) Addr() string { return r.listener.Addr().String() }
+
+// Stats describes a relay.
+type Stats struct {
+	Clients, Gates int
+	// LeaseLeft is what remains of the relay's own lease.
+	LeaseLeft time.Duration
+	// QueuedRecords await a batch. ShedRecords counts those turned away because the
+	// queue was full or the ledger did not answer; clients send outcomes again.
+	QueuedRecords int
+	ShedRecords   uint64
+}
+
+// Stats describes the relay now.
+func (r *Relay) Stats() Stats {
+	queued, shed := r.records.stats()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s := r.core.Stats(mono.Now())
+	return Stats{Clients: s.Clients, Gates: s.Gates, LeaseLeft: s.LeaseLeft, QueuedRecords: queued, ShedRecords: shed}
+}
+
+// Close drops every peer, which moves to another relay. Its gates stay listed.
+func (r *Relay) Close() error {
+	r.cancel()
+	err := r.listener.Close()
+	r.wg.Wait()
+	if r.ledger != nil {
+		_ = r.ledger.Close() // Nothing is under way.
+	}
+	return err
+}
+
+func (r *Relay) key() []byte {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.core.Key()
+}
+
+// update runs f on the core, and wakes whoever has work because of it.
+func (r *Relay) update(f func(now mono.Time)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f(mono.Now())
+	if r.core.HasNews() {
+		r.pumpNow.raise()
+	}
+	if r.core.Pending() {
+		r.pushNow.raise()
+	}
+}
+
+// pump runs the core's timers, and sends its news and requests upstream.
+func (r *Relay) pump(ctx context.Context) {
+	tick := time.NewTicker(fanout.TickEvery)
+	defer tick.Stop()
+	for {
+		select {
+		case <-tick.C:
+		case <-r.pumpNow:
+		case <-ctx.Done():
+			return
+		}
+		r.mu.Lock()
+		now := mono.Now()
+		gone := r.connectionsLocked(r.core.Tick(now))
+		news, request := r.core.News(), r.core.Request(now)
+		if r.core.Pending() {
+			r.pushNow.raise()
+		}
+		r.mu.Unlock()
+
+		parts, err := directory.Encode(news)
+		if err != nil {
+			r.cfg.Logger.Error("cannot encode the news of gates", "error", err)
+		}
+		for _, part := range parts {
+			for _, u := range r.uplinks {
+				u.send(&ebbv1.FromRelay{News: part})
+			}
+		}
+		if request != nil {
+			r.ask(request)
+		}
+		for _, p := range gone {
+			p.conn.Close()
+		}
+	}
+}
+
+func (r *Relay) connectionsLocked(peers []*fanout.Peer) []*peer {
+	connections := make([]*peer, len(peers))
+	for i, p := range peers {
+		connections[i] = r.peers[p]
+	}
+	return connections
+}
+
+// pushShare is the fewest peers that are worth another goroutine in a push.
+const pushShare = 256
+
+// push tells the peers that cannot wait for their next renewal. What happens
+// during one pass is told in the next, so a mass reclaim takes a few passes and
+// not one for each gate.
+func (r *Relay) push(ctx context.Context) {
+	for {
+		select {
+		case <-r.pushNow:
+		case <-ctx.Done():
+			return
+		}
+		r.mu.Lock()
+		due := r.connectionsLocked(r.core.Due(mono.Now()))
+		r.mu.Unlock()
+		var pass sync.WaitGroup
+		for share := range slices.Chunk(due, max(pushShare, len(due)/runtime.GOMAXPROCS(0)+1)) {
+			pass.Go(func() {
+				for _, p := range share {
+					_ = r.tell(p, nil) // The peer's own goroutine sees a broken connection.
+				}
+			})
+		}
+		pass.Wait()
+	}
+}

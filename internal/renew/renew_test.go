@@ -1,0 +1,110 @@
+package renew
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/mono"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+func TestRedialsBackOffAndVisitEveryRelay(t *testing.T) {
+	r := NewRoute(5, 1)
+	seen, now := map[int]bool{}, mono.Time(0)
+	for range 100 {
+		relay, wait := r.Next(now)
+		if wait > maxBackoff {
+			t.Fatalf("a wait of %v", wait)
+		}
+		seen[relay], now = true, now.Add(wait)
+	}
+	if len(seen) != 5 || now.Sub(0) < 100*maxBackoff/3 {
+		t.Errorf("100 dials of %d relays in %v", len(seen), now.Sub(0))
+	}
+}
+
+// converse runs one connection whose relay answers after rtt, and returns when
+// the route moves on, or after limit.
+func converse(r *Route, now mono.Time, rtt, limit time.Duration) (end mono.Time, moved bool) {
+	r.Connected(now)
+	var answers []mono.Time
+	for end := now.Add(limit); now < end; now = now.Add(10 * time.Millisecond) {
+		if len(answers) > 0 && answers[0] <= now {
+			answers = answers[1:]
+			r.Heard(now, 4*time.Second)
+		}
+		switch r.Step(now) {
+		case Ask:
+			answers = append(answers, now.Add(rtt))
+		case Move:
+			return now, true
+		case Wait:
+		}
+	}
+	return now, false
+}
+
+func TestSlowLinkIsSettledFor(t *testing.T) {
+	r, moves := NewRoute(2, 1), 0
+	for now, moved := mono.Time(time.Hour), true; moved; moves++ {
+		r.Next(now)
+		if now, moved = converse(r, now, 700*time.Millisecond, 50*time.Second); moves > 4 {
+			t.Fatal("still moving")
+		}
+	}
+}
+
+func TestPausedPeerDoesNotBlameItsRelay(t *testing.T) {
+	r := NewRoute(2, 1)
+	r.Next(0)
+	r.Connected(0)
+	r.Step(0)
+	woke := mono.Time(5 * time.Second)
+	if r.Step(woke) == Move {
+		t.Error("moved without reading")
+	}
+	if r.Step(woke.Add(basePatience)) != Move {
+		t.Error("stayed with a silent relay")
+	}
+}
+
+func TestPeerGoesHome(t *testing.T) {
+	r := NewRoute(5, 1)
+	home, _ := r.Next(0)
+	r.Next(0)
+	now, moved := converse(r, 0, 0, 3*awayFor)
+	if next, _ := r.Next(now); !moved || now.Sub(0) < awayFor || next != home {
+		t.Errorf("after %v: moved %v, to %d; home is %d", now.Sub(0), moved, next, home)
+	}
+	if _, moved := converse(r, now, 0, 3*awayFor); moved {
+		t.Error("left home")
+	}
+}
+
+func TestSupply(t *testing.T) {
+	group := func(pool, shard string, ids ...uint64) *ebbv1.GateGroup {
+		g := &ebbv1.GateGroup{Pool: pool, Shard: shard}
+		for _, id := range ids {
+			g.Gates = append(g.Gates, &ebbv1.GateAddress{Id: id})
+		}
+		return g
+	}
+	var c Client
+	lost := map[uint64]bool{2: true, 3: true}
+	expect := func(view *ebbv1.GateView, gates int, want ...Capacity) {
+		t.Helper()
+		c.Apply(0, &ebbv1.PeerGrant{View: view})
+		if listed, got := c.Supply(lost); len(listed) != gates || !reflect.DeepEqual(got, want) {
+			t.Errorf("got %v and %v, want %d gates and %v", listed, got, gates, want)
+		}
+	}
+	expect(&ebbv1.GateView{
+		Groups: []*ebbv1.GateGroup{group("f", "a", 1), group("f", "b", 2), group("r", "", 3, 4, 5, 6)},
+		Pools:  []*ebbv1.PoolCores{{Pool: "f", Cores: 2}, {Pool: "r", Cores: 100}},
+	}, 4, Capacity{"f", 1, []string{"b"}}, Capacity{"r", 75, nil})
+	// The relay withdraws gate 2 too, so it counts again when it is listed again.
+	expect(&ebbv1.GateView{Groups: []*ebbv1.GateGroup{group("f", "b")}}, 4, Capacity{"f", 2, []string{"b"}}, Capacity{"r", 75, nil})
+	expect(&ebbv1.GateView{Groups: []*ebbv1.GateGroup{group("f", "b", 2)}}, 5, Capacity{"f", 2, nil}, Capacity{"r", 75, nil})
+	expect(&ebbv1.GateView{Complete: true}, 0, Capacity{"f", 0, []string{"a", "b"}}, Capacity{"r", 0, nil})
+}
