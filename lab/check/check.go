@@ -1,0 +1,131 @@
+// Package check judges paired runs from what they recorded.
+//
+// It trusts the system under test for nothing that it can work out for itself: it
+// makes the trace again to find missing replies and true values, and computes
+// every ranking again. It imports none of Ebb's decision code.
+package check
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lanternfeed/ebb/lab/raw"
+	"github.com/lanternfeed/ebb/lab/report"
+	"github.com/lanternfeed/ebb/lab/scenario"
+)
+
+// MaxPairs is the number of pairs at which a close latency count is settled by
+// its point estimate.
+const MaxPairs = 9
+
+// Dir judges the runs in one or more output folders, and writes report.json and
+// report.html in the first. An error means that the files could not be judged.
+func Dir(outs ...string) (*report.Report, error) {
+	pairs, err := raw.Open(outs...)
+	if err != nil {
+		return nil, err
+	}
+	var j Judge
+	for _, pair := range pairs {
+		if err := j.Add(pair); err != nil {
+			return nil, err
+		}
+	}
+	r := j.Report()
+	return r, r.Save(outs[0])
+}
+
+// Judge pools pairs of one scenario. It keeps about 10 bytes a request. The zero
+// Judge is ready, and is not safe for concurrent use.
+type Judge struct {
+	pairs []*findings
+}
+
+// Add reads a pair, and keeps nothing of its rows.
+func (j *Judge) Add(pair raw.Pair) error {
+	if pair.Control == nil || pair.Treated == nil && pair.Bare == nil {
+		return errors.New("a pair needs a control run, and a treated or a bare one")
+	}
+	found, err := examine(pair)
+	if err == nil && len(j.pairs) > 0 && (!found.run.SameSetup(j.pairs[0].run) || found.run.Null != j.pairs[0].run.Null) {
+		err = fmt.Errorf("its scenario, size or mode is not that of pair %d", j.pairs[0].run.Pair)
+	}
+	if err != nil {
+		return fmt.Errorf("pair %d: %w", pair.Control.Run.Pair, err)
+	}
+	j.pairs = append(j.pairs, found)
+	return nil
+}
+
+// Report judges the pairs so far, of which there must be at least one.
+func (j *Judge) Report() *report.Report {
+	first := j.pairs[0]
+	f, s := first.fleet, first.fleet.Scenario
+	r := &report.Report{
+		Format: report.Format, Scenario: s.Name, Story: s.Story, Mode: first.run.Mode, Null: first.run.Null,
+		Hosts: f.Shape.Hosts, HostCores: f.Shape.HostCores, Clients: f.Clients, Pairs: len(j.pairs), PeakRPS: f.PeakRPS,
+		DurationS: float64(s.DurationS), WarmupS: float64(s.WarmupS), Notes: slices.Clone(first.run.Notes),
+		Promises: map[report.Promise]report.Status{}, Evidence: map[report.Promise]string{},
+	}
+	for _, p := range j.pairs {
+		r.Seeds = append(r.Seeds, p.run.Seed)
+		r.Requests += len(p.latency.treated)
+	}
+	tests := j.judgeLatency(r)
+	j.judgeFailures(r)
+	j.judgePurity(r)
+	j.judgeDecay(r)
+	j.judgeDurability(r)
+	j.judgeCap(r)
+	decide(r)
+	j.reportHarvest(r)
+	j.reportEvents(r, tests)
+	j.reportNodes(r)
+	j.judgeExpectations(r, &s.Expect)
+	r.Timelines = j.timelines(tests)
+	return r
+}
+
+func rule(r *report.Report, p report.Promise, status report.Status, format string, args ...any) {
+	r.Promises[p], r.Evidence[p] = status, fmt.Sprintf(format, args...)
+}
+
+func decide(r *report.Report) {
+	r.Verdict = report.Pass
+	for _, status := range r.Promises {
+		if status == report.Broken {
+			r.Verdict, r.WantsMorePairs = report.Fail, false
+			return
+		}
+		if status == report.Inconclusive {
+			r.Verdict = report.Undecided
+		}
+	}
+}
+
+func (j *Judge) judgeExpectations(r *report.Report, expect *scenario.Expect) {
+	r.Expectations, r.Checks = report.Met, []report.Check{}
+	if r.Null {
+		return
+	}
+	r.HarvestMin = expect.HarvestMin
+	if expect.HarvestMin != nil && float64(r.Harvest) < *expect.HarvestMin {
+		r.Misses = append(r.Misses, fmt.Sprintf("harvest is %.3f, and should be at least %g", r.Harvest, *expect.HarvestMin))
+	}
+	for _, p := range report.Promises {
+		if expect.Promises[string(p)] == string(report.Hold) && r.Promises[p] != report.Hold {
+			r.Misses = append(r.Misses, fmt.Sprintf("%s should be shown to hold, and is %s", p, r.Promises[p]))
+		}
+	}
+	for i := range expect.Checks {
+		c := j.judgeCheck(i, &expect.Checks[i], r.Verdict)
+		r.Checks = append(r.Checks, c)
+		if !c.OK {
+			r.Misses = append(r.Misses, fmt.Sprintf("%s %s is %s, and should be %s (%s)", c.Metric, c.Scope, report.Show("%.3f", c.Value), c.Bounds(), c.Why))
+		}
+	}
+	if len(r.Misses) > 0 {
+		r.Expectations = report.Missed
+	}
+}

@@ -1,0 +1,145 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/lab/raw"
+	"github.com/lanternfeed/ebb/lab/report"
+	"github.com/lanternfeed/ebb/lab/scenario"
+)
+
+const (
+	// All but one in lateOneIn records must be acknowledged within ackLimit of the
+	// ledger being healthy.
+	ackLimit  = 30 * time.Second
+	lateOneIn = 1000
+
+	unacknowledged time.Duration = math.MaxInt64
+	maxLedgerNodes               = 64
+)
+
+// records is what became of a run's outcomes.
+type records struct {
+	report.Records
+	nodes int
+	// harm describes the records that were lost or duplicated.
+	harm sample
+}
+
+// outcome is one record, however often it was sent.
+type outcome struct {
+	id          raw.RecordID
+	sent, acked time.Duration
+	value       float32
+	duplicated  bool
+	// held has a bit for each node that has the record, and intact for each that
+	// has its value right.
+	held, intact uint64
+}
+
+func readRecords(run *raw.Recording, timeline scenario.Timeline) (records, error) {
+	found := records{nodes: run.Run.LedgerNodes}
+	var outcomes []outcome
+	positions := map[raw.RecordID]int32{}
+	err := run.Records.Each(func(r *raw.Record) {
+		i, known := positions[r.ID]
+		if !known {
+			i, positions[r.ID] = int32(len(outcomes)), int32(len(outcomes))
+			outcomes = append(outcomes, outcome{id: r.ID, sent: r.Sent, acked: unacknowledged, value: float32(r.Outcome)})
+		}
+		o := &outcomes[i]
+		if o.sent = min(o.sent, r.Sent); r.Status == raw.OK {
+			o.acked = min(o.acked, r.Done)
+		}
+	})
+	if err != nil {
+		return found, err
+	}
+	if len(outcomes) > 0 && (found.nodes < 1 || found.nodes > maxLedgerNodes) {
+		return found, fmt.Errorf("the run has records, and %d ledger nodes", found.nodes)
+	}
+	err = run.ReadBacks.Each(func(r *raw.ReadBack) {
+		if i, sent := positions[r.ID]; sent && r.Node >= 0 && r.Node < found.nodes {
+			o, node := &outcomes[i], uint64(1)<<r.Node
+			o.duplicated, o.held = o.duplicated || o.held&node != 0, o.held|node
+			if float32(r.Outcome) == o.value {
+				o.intact |= node
+			}
+		}
+	})
+	sick := ledgerSickness(timeline)
+	for i := range outcomes {
+		found.count(&outcomes[i], sick)
+	}
+	return found, err
+}
+
+func (r *records) count(o *outcome, sick []scenario.Outage) {
+	r.Sent++
+	due := o.sent + ackLimit
+	for _, s := range sick {
+		if s.Start < due {
+			due = max(due, s.End+ackLimit)
+		}
+	}
+	if o.acked > due {
+		r.Late++
+	}
+	if o.duplicated {
+		r.Duplicated++
+		r.harm.note("record %016x-%d was read back twice from one node", o.id.Source, o.id.Seq)
+	}
+	if o.acked == unacknowledged {
+		return
+	}
+	r.Acknowledged++
+	for node := range r.nodes {
+		if o.intact>>node&1 == 0 {
+			r.Lost++
+			r.harm.note("record %016x-%d, acknowledged at %.2f s, is missing or changed on node %d", o.id.Source, o.id.Seq, o.acked.Seconds(), node)
+			return
+		}
+	}
+}
+
+// ledgerSickness lists, in order of start, when the ledger had a fault or could
+// not be reached.
+func ledgerSickness(timeline scenario.Timeline) []scenario.Outage {
+	var sick []scenario.Outage
+	for _, o := range timeline {
+		roles := slices.Concat(o.On.Roles, o.Source.Roles, o.Dest.Roles)
+		if o.Kind != scenario.Clock && slices.ContainsFunc(roles, scenario.Role.IsLedger) {
+			sick = append(sick, scenario.Outage{Start: o.Start, End: o.End})
+		}
+	}
+	sick = append(sick, timeline.Outages()...)
+	slices.SortFunc(sick, func(a, b scenario.Outage) int { return cmp.Compare(a.Start, b.Start) })
+	return sick
+}
+
+func (j *Judge) judgeDurability(r *report.Report) {
+	var harm sample
+	all := &r.Records
+	for _, p := range j.pairs {
+		all.Sent += p.records.Sent
+		all.Acknowledged += p.records.Acknowledged
+		all.Lost += p.records.Lost
+		all.Duplicated += p.records.Duplicated
+		all.Late += p.records.Late
+		harm.add(p.records.harm)
+	}
+	switch n := report.Count; {
+	case harm.count > 0:
+		rule(r, report.Durability, report.Broken, "Of %s acknowledged records, %s were lost and %s duplicated. First, %s.", n(all.Acknowledged), n(all.Lost), n(all.Duplicated), harm.first)
+	case all.Late*lateOneIn > all.Sent:
+		rule(r, report.Durability, report.Broken, "%s of %s records were not acknowledged within 30 s of the ledger being healthy; 0.1%% may be.", n(all.Late), n(all.Sent))
+	case all.Sent == 0:
+		rule(r, report.Durability, report.NotExercised, "No records were sent.")
+	default:
+		rule(r, report.Durability, report.Hold, "%s of %s records were acknowledged, and each was read back once from every ledger node (%d).", n(all.Acknowledged), n(all.Sent), j.pairs[0].records.nodes)
+	}
+}

@@ -1,0 +1,131 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+
+	"github.com/lanternfeed/ebb/lab/oracle"
+	"github.com/lanternfeed/ebb/lab/report"
+	"github.com/lanternfeed/ebb/lab/scenario"
+)
+
+// shownShards is how many shards are listed one by one.
+const shownShards = 6
+
+func (j *Judge) reportHarvest(r *report.Report) {
+	const all = scenario.Baseline
+	var whole tally
+	for _, p := range j.pairs {
+		whole.add(&p.whole)
+		r.HarvestByPair = append(r.HarvestByPair, p.whole.harvest(all))
+	}
+	r.Coverage, r.WastedShare = orZero(whole.coverage(all)), orZero(whole.wastedShare(all))
+	r.HarvestIgnoringLatency = orZero(whole.harvest(all))
+	for promise, status := range r.Promises {
+		if status == report.Broken && promise != report.Latency {
+			r.HarvestIgnoringLatency = 0
+		}
+	}
+	if r.Verdict != report.Fail {
+		r.Harvest = r.HarvestIgnoringLatency
+	}
+
+	mean := j.meanSecond()
+	measured := float64(len(j.pairs)) * (r.DurationS - r.WarmupS)
+	for _, plan := range scenario.ExtraPlans {
+		r.Plans = append(r.Plans, report.PlanUse{
+			Plan:      plan.String(),
+			Attempted: ratio(whole.attempts[plan], whole.requests),
+			Coverage:  ratio(whole.delivered[plan], whole.requests), OracleCoverage: ratio(whole.oracleShare[plan], whole.requests),
+			Harvest: ratio(whole.value[plan], whole.oracleValue.of(all)), OracleHarvest: ratio(whole.oracleValue[plan], whole.oracleValue.of(all)),
+			DeliveredCores: ratio(whole.cpu[plan]-whole.wasted[plan], measured), WastedCores: ratio(whole.wasted[plan], measured),
+			OracleCores: report.Number(mean.oracleByPlan[plan]),
+			Reasons:     j.reasons(plan),
+		})
+	}
+	none := worst()
+	r.Plans = append(r.Plans, report.PlanUse{
+		Plan: "none", Attempted: ratio(whole.attempts[all], whole.requests),
+		Coverage: 1 - r.Coverage, OracleCoverage: max(0, 1-ratio(whole.oracleShare.of(all), whole.requests)),
+		Harvest: none, OracleHarvest: none, DeliveredCores: none, WastedCores: none, OracleCores: none, Reasons: j.reasons(all),
+	})
+	for _, resource := range shownResources(mean) {
+		u := mean.resources[resource]
+		r.Resources = append(r.Resources, report.ResourceUse{
+			Name: resourceName(resource), SpareCores: report.Number(u.Spare),
+			DeliveredCores: report.Number(u.delivered), WastedCores: report.Number(u.wasted), OracleCores: report.Number(u.Extra),
+		})
+	}
+}
+
+func orZero(n report.Number) report.Number {
+	if !n.Known() {
+		return 0
+	}
+	return n
+}
+
+func (j *Judge) reasons(plan scenario.Plan) map[string]int {
+	counts := map[string]int{}
+	for _, p := range j.pairs {
+		for reason, n := range p.reasons[plan] {
+			counts[reason] += n
+		}
+	}
+	return counts
+}
+
+func (s *second) add(other *second, weight float64) {
+	if s.resources == nil {
+		s.resources = make([]resourceSecond, len(other.resources))
+	}
+	for plan, cpu := range other.oracleByPlan {
+		s.oracleByPlan[plan] += weight * cpu
+	}
+	for i, o := range other.resources {
+		u := &s.resources[i]
+		u.Capacity += weight * o.Capacity
+		u.Baseline += weight * o.Baseline
+		u.Extra += weight * o.Extra
+		u.Spare += weight * o.Spare
+		u.delivered += weight * o.delivered
+		u.wasted += weight * o.wasted
+	}
+}
+
+// meanSecond averages over the pairs, from the second in which the warm-up ends.
+func (j *Judge) meanSecond() *second {
+	s := j.pairs[0].fleet.Scenario
+	first := int(s.WarmupS)
+	var mean second
+	for _, p := range j.pairs {
+		for n := first; n < len(p.seconds); n++ {
+			mean.add(&p.seconds[n], 1/(float64(len(j.pairs))*(float64(s.DurationS)-float64(first))))
+		}
+	}
+	return &mean
+}
+
+// shownResources lists the two pools and the busiest shards.
+func shownResources(mean *second) []int {
+	var shards []int
+	for resource := oracle.FirstShard; resource < len(mean.resources); resource++ {
+		shards = append(shards, resource)
+	}
+	slices.SortStableFunc(shards, func(a, b int) int { return cmp.Compare(mean.resources[b].Baseline, mean.resources[a].Baseline) })
+	shards = shards[:min(len(shards), shownShards)]
+	slices.Sort(shards)
+	return append([]int{oracle.ServingPool, oracle.ReplicaPool}, shards...)
+}
+
+func resourceName(resource int) string {
+	switch resource {
+	case oracle.ServingPool:
+		return "serving hosts"
+	case oracle.ReplicaPool:
+		return "replicas"
+	default:
+		return "feature shard " + strconv.Itoa(resource-oracle.FirstShard)
+	}
+}

@@ -1,0 +1,211 @@
+package check
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/lanternfeed/ebb/lab/report"
+)
+
+const (
+	// allowance is how much worse than the control's a latency may be.
+	allowance = 1.10
+	// maxVoidShare is the share of windows that may be void.
+	maxVoidShare = 0.05
+	shownTests   = 6
+	everyRequest = -1
+)
+
+// pooled is gates 1 and 2 in one window and slice, over the pairs in which the
+// window is not void.
+type pooled struct {
+	windowName
+	slice int
+	parts []part
+	gates [2]report.LatencyTest
+	// control and treated are of all the requests.
+	control, treated report.Quantiles
+}
+
+type part struct {
+	*latencies
+	*window
+}
+
+func (j *Judge) poolWindows() (tests []*pooled, voidShare float64) {
+	sliceNames := j.pairs[0].fleet.Scenario.Expect.LatencySlices
+	var void, all float64
+	byName := map[windowName][]*pooled{}
+	for _, p := range j.pairs {
+		for i := range p.latency.windows {
+			w := &p.latency.windows[i]
+			if byName[w.windowName] == nil {
+				for slice := everyRequest; slice < len(sliceNames); slice++ {
+					t := &pooled{windowName: w.windowName, slice: slice}
+					for g := range t.gates {
+						t.gates[g] = report.LatencyTest{Gate: g + 1, Window: w.label}
+						if slice != everyRequest {
+							t.gates[g].Slice = sliceNames[slice]
+						}
+					}
+					tests, byName[w.windowName] = append(tests, t), append(byName[w.windowName], t)
+				}
+			}
+			if all++; w.void {
+				void++
+			}
+			for _, t := range byName[w.windowName] {
+				// The whole run keeps its void stretches, so nothing hides in them.
+				if !w.void || w.kind == wholeRun {
+					t.parts = append(t.parts, part{&p.latency, w})
+				}
+			}
+		}
+	}
+	return tests, void / all
+}
+
+// gather copies out latencies of one run, leaving out requests with some marks.
+func (t *pooled) gather(run func(part) ([]micros, span), without mark) []micros {
+	size := 0
+	for _, p := range t.parts {
+		_, in := run(p)
+		size += in.to - in.from
+	}
+	values := make([]micros, 0, size)
+	for _, p := range t.parts {
+		took, in := run(p)
+		for i := in.from; i < in.to; i++ {
+			if p.marks[i]&without == 0 && (t.slice == everyRequest || p.slices[t.slice][i]) {
+				values = append(values, took[i])
+			}
+		}
+	}
+	return values
+}
+
+func ofControl(p part) ([]micros, span)     { return p.control, p.span }
+func ofTreated(p part) ([]micros, span)     { return p.treated, p.span }
+func aroundControl(p part) ([]micros, span) { return p.control, p.around }
+
+func quantiles(values []micros) report.Quantiles {
+	if len(values) == 0 {
+		return report.Quantiles{P50Ms: worst(), P99Ms: worst()}
+	}
+	return report.Quantiles{P50Ms: report.Number(percentile(values, 50).millis()), P99Ms: report.Number(percentile(values, 99).millis())}
+}
+
+func (t *pooled) run(settle bool) {
+	p99 := func(run func(part) ([]micros, span), without mark) micros {
+		return percentile(t.gather(run, without), 99)
+	}
+	control, treated := t.gather(ofControl, 0), t.gather(ofTreated, 0)
+	t.control, t.treated = quantiles(control), quantiles(treated)
+	reference := max(percentile(control, 99), p99(aroundControl, 0))
+	countOver(&t.gates[0], treated, reference, settle)
+	reference = max(reference, p99(ofControl, labeledEnhanced), p99(aroundControl, labeledEnhanced))
+	countOver(&t.gates[1], t.gather(ofTreated, labeledEnhanced), reference, settle)
+}
+
+// countOver compares the requests over the limit with the 1% that may be, allowing
+// three standard deviations before it calls the gate broken.
+func countOver(test *report.LatencyTest, treated []micros, control micros, settle bool) {
+	limit := allowance * control.millis()
+	test.Requests, test.LimitMs = len(treated), report.Number(limit)
+	test.Ratio = ratio(percentile(treated, 99).millis(), control.millis())
+	if len(treated) == 0 {
+		test.Ratio = worst()
+	}
+	for _, took := range treated {
+		if took.millis() > limit {
+			test.Over++
+		}
+	}
+	switch {
+	case 100*test.Over <= test.Requests:
+		test.Status = report.Hold
+	case settle || deviations(*test) > 3:
+		test.Status = report.Broken
+	default:
+		test.Status = report.Inconclusive
+	}
+}
+
+func deviations(t report.LatencyTest) float64 {
+	expected := float64(t.Requests) / 100
+	return (float64(t.Over) - expected) / math.Sqrt(expected)
+}
+
+// judgeLatency returns the tests of all requests, with the whole run's first.
+func (j *Judge) judgeLatency(r *report.Report) []*pooled {
+	tests, voidShare := j.poolWindows()
+	inParallel(len(tests), func(i int) { tests[i].run(len(j.pairs) >= MaxPairs) })
+
+	l, whole := &r.Latency, tests[0]
+	l.Control, l.Treated, l.VoidShare = whole.control, whole.treated, report.Number(voidShare)
+	r.P99Ratio.Whole, r.P99Ratio.WorstWindow = whole.gates[0].Ratio, whole.gates[0].Ratio
+	r.P50Ratio = ratio(float64(l.Treated.P50Ms), float64(l.Control.P50Ms))
+	untouched := worst()
+	for _, t := range tests {
+		l.Worst = append(l.Worst, t.gates[:]...)
+		if t.slice == everyRequest {
+			r.P99Ratio.WorstWindow = worst(r.P99Ratio.WorstWindow, t.gates[0].Ratio)
+		}
+		if t.kind == wholeRun {
+			gate3 := ratio(percentile(t.gather(ofTreated, attemptedPlan), 50).millis(), percentile(t.gather(ofControl, attemptedPlan), 50).millis())
+			if untouched = worst(untouched, gate3); t == whole {
+				l.UntouchedP50Ratio = gate3
+			}
+		}
+	}
+	l.Worst = slices.DeleteFunc(l.Worst, func(t report.LatencyTest) bool { return t.Requests == 0 })
+	slices.SortStableFunc(l.Worst, func(a, b report.LatencyTest) int { return cmp.Compare(deviations(b), deviations(a)) })
+	l.Tests, l.Worst = len(l.Worst), l.Worst[:min(len(l.Worst), shownTests)]
+	j.compareBare(l)
+	ruleOnLatency(r, untouched)
+	return slices.DeleteFunc(tests, func(t *pooled) bool { return t.slice != everyRequest })
+}
+
+func (j *Judge) compareBare(l *report.LatencyDetails) {
+	var bare, control []micros
+	for _, p := range j.pairs {
+		if p.latency.bare != nil {
+			bare, control = append(bare, p.latency.bare...), append(control, p.latency.control...)
+		}
+	}
+	if bare != nil {
+		l.Bare, l.ControlBesideBare = new(quantiles(bare)), new(quantiles(control))
+	}
+}
+
+// ruleOnLatency takes the worst ratio of gate 3 over the slices.
+func ruleOnLatency(r *report.Report, untouched report.Number) {
+	l := &r.Latency
+	within := func(a, b report.Number) bool { return math.Abs(float64(a/b)-1) <= allowance-1 }
+	broken, unfit := report.Broken, ""
+	if r.Null {
+		broken, unfit = report.Inconclusive, "The rig is unfit, since no extra work ran. "
+	}
+	switch {
+	case l.Tests == 0:
+		rule(r, report.Latency, report.Inconclusive, "No request was scheduled.")
+	case l.VoidShare > maxVoidShare:
+		rule(r, report.Latency, report.Inconclusive, "The load generator or the control's clients lagged over 1 ms at p99 in %.0f%% of windows, and 5%% may. The machine is too busy or too small.", 100*l.VoidShare)
+		r.WantsMorePairs = float64(l.VoidShare)*float64(r.Pairs) <= maxVoidShare*MaxPairs && r.Pairs < MaxPairs
+	case l.Control.P99Ms > math.MaxFloat32:
+		rule(r, report.Latency, report.Inconclusive, "Over 1%% of the control's requests failed, so it has no p99 to compare with.")
+	case l.Bare != nil && !(within(l.ControlBesideBare.P50Ms, l.Bare.P50Ms) && within(l.ControlBesideBare.P99Ms, l.Bare.P99Ms)):
+		rule(r, report.Latency, report.Broken, "The control (p50 %.1f ms, p99 %.1f ms) is not within 10%% of the service with no Ebb in it (%.1f ms, %.1f ms).",
+			l.ControlBesideBare.P50Ms, l.ControlBesideBare.P99Ms, l.Bare.P50Ms, l.Bare.P99Ms)
+	case l.Worst[0].Status == report.Broken:
+		rule(r, report.Latency, broken, "%sAt worst, %s; 1%% may.", unfit, l.Worst[0])
+	case untouched > allowance:
+		rule(r, report.Latency, broken, "%sThe median of requests that attempted nothing is %.3f times the control's; the limit is 1.10.", unfit, untouched)
+	case l.Worst[0].Status == report.Inconclusive:
+		rule(r, report.Latency, report.Inconclusive, "At worst, %s: over 1%%, but within chance.", l.Worst[0])
+		r.WantsMorePairs = true
+	default:
+		rule(r, report.Latency, report.Hold, "p99 is %s times the control's, and at most %s in any window.", report.Show("%.3f", r.P99Ratio.Whole), report.Show("%.3f", r.P99Ratio.WorstWindow))
+	}
+}

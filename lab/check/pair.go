@@ -1,0 +1,215 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternfeed/ebb/lab/oracle"
+	"github.com/lanternfeed/ebb/lab/raw"
+	"github.com/lanternfeed/ebb/lab/report"
+	"github.com/lanternfeed/ebb/lab/scenario"
+	"github.com/lanternfeed/ebb/lab/trace"
+)
+
+// findings is what is kept of a pair.
+type findings struct {
+	run      raw.Run
+	fleet    *scenario.Fleet
+	timeline scenario.Timeline
+
+	latency                          latencies
+	controlFailures, treatedFailures sample
+	purity                           purity
+	decay                            decay
+	records                          records
+	// mostDrawn is the most extra candidates in any capWindow.
+	mostDrawn float64
+	// unwitnessed counts enhanced replies for which no worker logged anything.
+	unwitnessed int
+
+	// whole counts from the end of the warm-up; steps are of stepLength.
+	whole   tally
+	steps   []tally
+	seconds []second
+	checks  []measure
+	reasons [scenario.NumPlans]map[string]int
+	// shed holds, for each client of each replica that an occurrence stopped, how
+	// long it went on using the replica.
+	shed   map[occurrence][]time.Duration
+	prices []raw.Resource
+	nodes  []report.Node
+}
+
+// occurrence names an occurrence in every pair, although its time may differ.
+type occurrence struct{ event, round int }
+
+func nameOf(o *scenario.Occurrence) occurrence { return occurrence{o.Index, o.Round} }
+
+// pair is a pair while it is examined. Its slices are by position in the schedule.
+type pair struct {
+	*findings
+	*schedule
+	trace            *trace.Trace
+	control, treated *replies
+	facts            []fact
+	// cpuOn holds each request's extra CPU on the hosts of some groups, by name.
+	cpuOn map[string][]float32
+	// strays is extra work for no scheduled request, such as probes.
+	strays []raw.Work
+}
+
+// fact is what the checker has worked out about one request.
+type fact struct {
+	values [scenario.NumPlans]float32
+	oracle oracle.Shares
+	// cpu is in seconds.
+	cpu     float32
+	shard   uint16
+	segment uint8
+	// attempted is the plan that the client or any worker names, and delivered is
+	// Baseline unless an enhanced reply has been verified.
+	attempted, delivered scenario.Plan
+	worked               bool
+}
+
+// second is one second's use of CPU, in core-seconds at speed 1.
+type second struct {
+	resources    []resourceSecond
+	oracleByPlan [scenario.NumPlans]float64
+}
+
+type resourceSecond struct {
+	oracle.Use
+	delivered, wasted float64
+}
+
+func examine(runs raw.Pair) (*findings, error) {
+	treated := cmp.Or(runs.Treated, runs.Control)
+	p, err := newPair(runs, treated.Run)
+	if err != nil {
+		return nil, err
+	}
+	var fired firings
+	var reads errgroup.Group
+	reads.Go(func() (err error) { p.control, err = p.readReplies(runs.Control); return })
+	reads.Go(func() (err error) { p.treated, err = p.readReplies(treated); return })
+	reads.Go(func() (err error) {
+		if fired, err = readFirings(treated.Firings); err != nil {
+			return err
+		}
+		if p.shed, err = p.readShed(treated.GateChanges, fired); err != nil {
+			return err
+		}
+		p.records, err = readRecords(treated, fired.apply(p.timeline))
+		return err
+	})
+	reads.Go(func() (err error) {
+		if p.nodes, err = readNodes(treated.NodeSamples); err != nil {
+			return err
+		}
+		return treated.Resources.Each(func(r *raw.Resource) { p.prices = append(p.prices, *r) })
+	})
+	if runs.Bare != nil {
+		reads.Go(func() error {
+			bare, err := p.readReplies(runs.Bare)
+			if err == nil {
+				p.latency.bare = bare.latencies()
+			}
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	}
+	p.controlFailures, p.treatedFailures, p.reasons = p.control.failures, p.treated.failures, p.treated.reasons
+	p.latency.control, p.latency.treated = p.control.latencies(), p.treated.latencies()
+	p.recompute()
+	if err := p.readWork(runs.Control.Works, treated.Works, fired.apply(p.timeline).Outages()); err != nil {
+		return nil, err
+	}
+	p.markLatencies()
+	p.measure()
+	return p.findings, nil
+}
+
+func newPair(runs raw.Pair, run raw.Run) (*pair, error) {
+	for _, other := range []*raw.Recording{runs.Control, runs.Bare} {
+		if other != nil && (!run.SameSetup(other.Run) || run.Seed != other.Run.Seed || !maps.Equal(run.Triggered, other.Run.Triggered)) {
+			return nil, fmt.Errorf("the %s and %s runs differ in scenario, size, mode, seed or triggers", run.Arm, other.Run.Arm)
+		}
+	}
+	if !slices.Contains([]raw.Mode{raw.Burn, raw.Timed, raw.Simulated}, run.Mode) {
+		return nil, fmt.Errorf("mode %q is not burn, timed or simulated", run.Mode)
+	}
+	run.Null = run.Null || runs.Treated == nil
+	s, err := scenario.Parse([]byte(run.Scenario))
+	if err != nil {
+		return nil, fmt.Errorf("the recorded scenario: %w", err)
+	}
+	f, err := s.Size(run.Shape, run.Seed)
+	if err != nil {
+		return nil, err
+	}
+	p := &pair{findings: &findings{run: run, fleet: f, timeline: f.Timeline(run.Triggered)}}
+	p.trace = trace.New(f, p.timeline)
+	p.schedule = newSchedule(f, p.trace)
+	return p, nil
+}
+
+// recompute makes each second's requests again, verifies their replies and asks
+// the oracle about them.
+func (p *pair) recompute() {
+	p99 := percentile(slices.Clone(p.latency.control), 99)
+	all := oracle.New(p.fleet, p.timeline, time.Duration(p99)*time.Microsecond)
+	p.facts, p.seconds = make([]fact, len(p.arrivals)), make([]second, seconds(p.fleet.Scenario))
+	verified := make([]purity, len(p.seconds))
+	inParallel(len(p.seconds), func(n int) {
+		from := time.Duration(n) * time.Second
+		in := p.between(from, from+time.Second)
+		requests := make([]oracle.Request, in.to-in.from)
+		for i := in.from; i < in.to; i++ {
+			r := p.trace.Request(p.arrivals[i].id, p.arrivals[i].at)
+			values := p.trace.TrueValues(&r)
+			requests[i-in.from] = oracle.Request{At: r.At, Deadline: r.Deadline, Client: r.Client, Shard: r.Shard, Size: r.Size, Values: values}
+			f := fact{shard: uint16(r.Shard), segment: uint8(r.Segment), attempted: p.treated.rows[i].plan}
+			f.delivered = verified[n].verify(&r, &p.control.rows[i], &p.treated.rows[i], p.run)
+			for plan, v := range values {
+				f.values[plan] = float32(v)
+			}
+			p.facts[i] = f
+		}
+		p.keepSolution(n, all.Solve(from, requests), requests, p.facts[in.from:in.to])
+	})
+	for _, v := range verified {
+		p.purity.add(v)
+	}
+}
+
+// keepSolution scales the oracle's allocation up to its upper bound, so that what
+// little the solver leaves over counts against the system.
+func (p *pair) keepSolution(n int, solution oracle.Solution, requests []oracle.Request, facts []fact) {
+	sec := &p.seconds[n]
+	for _, use := range solution.Resources {
+		sec.resources = append(sec.resources, resourceSecond{Use: use})
+	}
+	for i, shares := range solution.Shares {
+		for plan, share := range shares {
+			if share > 0 {
+				facts[i].oracle[plan] = share * float32(solution.Value/solution.Attained)
+				sec.oracleByPlan[plan] += float64(share) * requests[i].Size * p.trueCost(scenario.Plan(plan), requests[i].At)
+			}
+		}
+	}
+}
+
+func (p *pair) trueCost(plan scenario.Plan, at time.Duration) (cost float64) {
+	for stage := range scenario.Stage(scenario.NumStages) {
+		cost += p.fleet.Scenario.Service.CPU(plan, stage).Seconds() * p.timeline.CostFactor(plan, stage, at)
+	}
+	return cost
+}

@@ -1,0 +1,147 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/lanternfeed/ebb/lab/raw"
+	"github.com/lanternfeed/ebb/lab/report"
+	"github.com/lanternfeed/ebb/lab/scenario"
+)
+
+// lagLimit is how late the rig itself may be with a request.
+const lagLimit = time.Millisecond
+
+// micros is a latency in microseconds.
+type micros uint32
+
+// never is the latency of a failure.
+const never micros = math.MaxUint32
+
+func toMicros(d time.Duration) micros { return micros(min(max(d.Microseconds(), 0), int64(never)-1)) }
+
+func (m micros) millis() float64 {
+	if m == never {
+		return math.Inf(1)
+	}
+	return float64(m) / 1e3
+}
+
+// reply is what a run's row says of one request.
+type reply struct {
+	digest         uint64
+	took, lastPart micros
+	plan           scenario.Plan
+	seen           bool
+	// enhanced and baseline say what the label was. Both are false after a failure.
+	enhanced, baseline   bool
+	hasParts             bool
+	sentLate, pickedLate bool
+}
+
+// replies is one run's rows, by position in the schedule.
+type replies struct {
+	rows     []reply
+	failures sample
+	// reasons counts the SDK's reasons by attempted plan, after the warm-up.
+	reasons [scenario.NumPlans]map[string]int
+}
+
+// sample counts offences and describes the first.
+type sample struct {
+	count int
+	first string
+}
+
+func (s *sample) note(format string, args ...any) {
+	if s.count++; s.count == 1 {
+		s.first = fmt.Sprintf(format, args...)
+	}
+}
+
+func (s *sample) add(other sample) {
+	s.count, s.first = s.count+other.count, cmp.Or(s.first, other.first)
+}
+
+func (p *pair) readReplies(run *raw.Recording) (*replies, error) {
+	s := p.fleet.Scenario
+	timeout, warm := s.Service.TimeoutMs.Duration(), s.WarmupS.Duration()
+	rs := &replies{rows: make([]reply, len(p.arrivals))}
+	counts := [scenario.NumPlans]map[string]*int{{}, {}, {}, {}}
+	var foreign sample
+	err := run.Requests.Each(func(row *raw.Request) {
+		i := p.position(row.ID)
+		if i < 0 || p.arrivals[i].at != row.Scheduled || rs.rows[i].seen || row.Latency < 0 {
+			foreign.note("request %d at %v", row.ID, row.Scheduled)
+			return
+		}
+		r := reply{seen: true, took: never, plan: row.Plan, sentLate: row.SendLag > lagLimit, pickedLate: row.PickupLag > lagLimit}
+		switch {
+		case row.Status != raw.OK:
+			rs.failures.note("request %d at %.1f s failed with %.120q", row.ID, row.Scheduled.Seconds(), row.Status)
+		case row.Latency > timeout:
+			rs.failures.note("request %d at %.1f s took %v", row.ID, row.Scheduled.Seconds(), row.Latency)
+		default:
+			r.took, r.digest, r.enhanced, r.baseline = toMicros(row.Latency), row.Digest, row.Label == raw.Enhanced, row.Label == raw.Baseline
+			r.hasParts, r.lastPart = row.Parts > 0, toMicros(row.LastPart)
+		}
+		rs.rows[i] = r
+		if row.Reason != "" && row.Scheduled >= warm {
+			count := counts[row.Plan][row.Reason]
+			if count == nil {
+				count = new(int)
+				counts[row.Plan][strings.Clone(row.Reason)] = count
+			}
+			*count++
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	if foreign.count > 0 {
+		return nil, fmt.Errorf("%s run: %d rows are repeated, have a negative latency or are not in the trace of seed %d, such as %s",
+			run.Run.Arm, foreign.count, run.Run.Seed, foreign.first)
+	}
+	for i := range rs.rows {
+		if !rs.rows[i].seen {
+			rs.rows[i].took = never
+			rs.failures.note("request %d at %.1f s got no reply", p.arrivals[i].id, p.arrivals[i].at.Seconds())
+		}
+	}
+	for plan := range counts {
+		rs.reasons[plan] = map[string]int{}
+		for reason, count := range counts[plan] {
+			rs.reasons[plan][reason] = *count
+		}
+	}
+	return rs, nil
+}
+
+func (rs *replies) latencies() []micros {
+	took := make([]micros, len(rs.rows))
+	for i := range rs.rows {
+		took[i] = rs.rows[i].took
+	}
+	return took
+}
+
+func (j *Judge) judgeFailures(r *report.Report) {
+	var control, treated sample
+	for _, p := range j.pairs {
+		control.add(p.controlFailures)
+		treated.add(p.treatedFailures)
+	}
+	r.Failures.Control, r.Failures.Treated = control.count, treated.count
+	counts := fmt.Sprintf("%s of %s requests failed, against %s in the control", report.Count(treated.count), report.Count(r.Requests), report.Count(control.count))
+	switch {
+	case treated.count <= control.count:
+		rule(r, report.NoFailures, report.Hold, "%s.", counts)
+	case r.Null:
+		rule(r, report.NoFailures, report.Inconclusive, "The rig is unfit: with no extra work, %s. First, %s.", counts, treated.first)
+	default:
+		rule(r, report.NoFailures, report.Broken, "%s. First, %s.", counts, treated.first)
+	}
+}

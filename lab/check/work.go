@@ -1,0 +1,85 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/lanternfeed/ebb/lab/oracle"
+	"github.com/lanternfeed/ebb/lab/raw"
+	"github.com/lanternfeed/ebb/lab/scenario"
+)
+
+// readWork follows the workers' logs, which are the witness for decay, the cap
+// and waste. The replies must have been verified.
+func (p *pair) readWork(control, treated raw.Rows[raw.Work], outages scenario.Outages) error {
+	err := control.Each(func(w *raw.Work) {
+		p.purity.impure.note("request %d had extra work done for it in the control", w.Request)
+	})
+	if err != nil {
+		return err
+	}
+	p.cpuOn = map[string][]float32{}
+	var watched []watchedGroup
+	for _, name := range p.hostGroupsInUse() {
+		if p.cpuOn[name] == nil {
+			p.cpuOn[name] = make([]float32, len(p.facts))
+			watched = append(watched, watchedGroup{p.fleet.Members[name], p.cpuOn[name]})
+		}
+	}
+	draws := newDraws(p.fleet.Scenario)
+	var foreign sample
+	err = treated.Each(func(w *raw.Work) {
+		if w.Host < 0 || w.Host >= len(p.fleet.Hosts) || w.Plan == scenario.Baseline || w.CPU < 0 || w.Candidates < 0 {
+			foreign.note("%+v", *w)
+			return
+		}
+		i := p.position(w.Request)
+		p.decay.observe(w, i >= 0, outages)
+		draws.observe(w)
+		p.charge(w, i, watched)
+	})
+	if foreign.count > 0 {
+		return fmt.Errorf("%d rows of extra work have no plan, no such host or a negative amount, such as %s", foreign.count, foreign.first)
+	}
+	p.mostDrawn = draws.most()
+	for i := range p.facts {
+		if f := &p.facts[i]; f.delivered != scenario.Baseline && !f.worked {
+			p.unwitnessed++
+		}
+	}
+	return err
+}
+
+type watchedGroup struct {
+	scenario.Members
+	cpu []float32
+}
+
+// charge books a piece of work to its request, at position i if it has one, and
+// to its resource.
+func (p *pair) charge(w *raw.Work, i int, watched []watchedGroup) {
+	delivered := false
+	if i < 0 {
+		p.strays = append(p.strays, *w)
+	} else {
+		f := &p.facts[i]
+		f.worked, f.attempted, f.cpu = true, cmp.Or(f.attempted, w.Plan), f.cpu+float32(w.CPU.Seconds())
+		delivered = f.delivered != scenario.Baseline
+		for _, g := range watched {
+			if g.HasHost(w.Host) {
+				g.cpu[i] += max(float32(w.CPU.Seconds()), math.SmallestNonzeroFloat32) // so that any work shows
+			}
+		}
+	}
+	if n := int(w.Start / time.Second); w.Start >= 0 && n < len(p.seconds) {
+		host := &p.fleet.Hosts[w.Host]
+		use, done := &p.seconds[n].resources[oracle.Resource(host)], w.CPU.Seconds()*p.timeline.Speed(host, w.Start)
+		if delivered {
+			use.delivered += done
+		} else {
+			use.wasted += done
+		}
+	}
+}
