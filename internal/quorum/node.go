@@ -2,39 +2,245 @@ package quorum
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-	"google.golang.org/grpc"
+	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// Why a session ends, other than the disk or Close.
+var (
+	errBehind = errors.New("this node lacks what its group believes it has")
+	errReopen = errors.New("reopening on an operator's order")
 )
 
 // Node is one member of a group. Its methods are safe for concurrent use.
-type Node struct{}
+//
+// Its life is a series of sessions. Each opens the folder, goes through start-up,
+// and then runs a replica until the disk fails or the node proves to be behind.
+type Node struct {
+	cfg   Config
+	lock  io.Closer
+	peers *peers
 
-// Open starts a node and returns without waiting for its group.
-func Open(cfg Config) (*Node, error) { return &Node{}, nil }
+	closing context.Context
+	close   context.CancelCauseFunc
+	closed  chan struct{}
+	orders  chan order
 
-// Register serves the nodes' peers and admins on s. Call it once per server, with every node that shares it.
-func Register(s grpc.ServiceRegistrar, nodes ...*Node) {}
+	// These belong to the goroutine that runs the sessions.
+	floor   *floor // nil until enough others have answered
+	joinAs  uint64 // the id under which the node asks to rejoin; never saved before it is granted
+	carried *order // taken by a replica, for the next start-up to carry out
 
-// Propose returns Apply's result once a majority has synced data and this node, the leader, has applied it.
-func (n *Node) Propose(ctx context.Context, data []byte) ([]byte, error) { return nil, ErrNotLeader }
+	mu      sync.Mutex
+	status  *pb.QuorumStatus // immutable
+	replica *replica         // nil between sessions and during start-up
+	fault   error            // why the disk is failing
+	leading Leadership
+	changed chan struct{} // closed when leading changes
+	started chan struct{} // closed when replica changes
+}
 
-// Leadership returns the present view, and a channel that is closed when it changes.
-func (n *Node) Leadership() (Leadership, <-chan struct{}) { return Leadership{}, nil }
+// Open starts a node and returns without waiting for its group. It fails on a
+// folder that is in use, corrupt, or another group's. On a disk that is merely
+// full or failing, the node keeps trying.
+func Open(cfg Config) (*Node, error) {
+	cfg, err := cfg.withDefaults()
+	if err != nil {
+		return nil, err
+	}
+	if err := raftlog.MakeDir(cfg.FS, cfg.Dir); err != nil {
+		return nil, fmt.Errorf("%s: %w", cfg.Group, err)
+	}
+	lock, err := cfg.FS.Lock(cfg.FS.PathJoin(cfg.Dir, lockFile))
+	if err != nil {
+		return nil, fmt.Errorf("%s: cannot lock %s, which another process may be using: %w", cfg.Group, cfg.Dir, err)
+	}
+	n := &Node{
+		cfg: cfg, lock: lock, closed: make(chan struct{}), orders: make(chan order),
+		status: &pb.QuorumStatus{Addr: cfg.Addr}, changed: make(chan struct{}), started: make(chan struct{}),
+	}
+	n.closing, n.close = context.WithCancelCause(context.Background())
+	n.peers = newPeers(n.closing, &n.cfg)
+	first := n.open()
+	if err := context.Cause(first.ctx); errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, errWrongFolder) {
+		n.close(ErrClosed)
+		return nil, errors.Join(fmt.Errorf("%s: %w", cfg.Group, explain(err, cfg.Dir)), lock.Close())
+	}
+	go n.run(first)
+	return n, nil
+}
 
-// ConfirmLeader returns the term once a majority has confirmed, after the call began, that this node leads. It touches no disk.
-func (n *Node) ConfirmLeader(ctx context.Context) (term uint64, err error) { return 0, ErrNotLeader }
+func explain(err error, dir string) error {
+	if errors.Is(err, raftlog.ErrCorrupt) {
+		return fmt.Errorf("%w; if the rest of the group is healthy, empty %s and the node will copy it again", err, dir)
+	}
+	return err
+}
 
-// CatchUp returns, on any node, once it has applied everything acknowledged before the call.
-func (n *Node) CatchUp(ctx context.Context) error { return ErrNotReady }
+// session is one opening of the folder. Its context's cause is why it ended.
+type session struct {
+	ctx    context.Context
+	end    context.CancelCauseFunc
+	folder *folder // nil if it could not be opened
+}
 
-// View calls read with a consistent snapshot of the database. read must return soon after its context ends.
-func (n *Node) View(ctx context.Context, read func(context.Context, pebble.Reader) error) error {
-	return ErrNotReady
+func (n *Node) open() session {
+	ctx, end := context.WithCancelCause(n.closing)
+	f, err := openFolder(&n.cfg, end)
+	if err != nil {
+		end(err)
+		n.diskFailed(err)
+		return session{ctx, end, nil}
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.fault != nil {
+		n.cfg.Logger.Info("the disk works again")
+	}
+	n.fault, n.status = nil, f.status(pb.QuorumState_QUORUM_STATE_STARTING)
+	return session{ctx, end, f}
+}
+
+func (n *Node) run(s session) {
+	defer close(n.closed)
+	for ; ; s = n.open() {
+		if s.folder != nil {
+			n.serve(s)
+		}
+		switch cause := context.Cause(s.ctx); {
+		case n.closing.Err() != nil:
+			return
+		case errors.Is(cause, errBehind):
+			n.cfg.Logger.Warn("rejoining under a new id", "because", cause)
+			n.joinAs = randomID()
+		case errors.Is(cause, errReopen):
+		default:
+			n.diskFailed(cause)
+			if !n.sleep(n.closing, retryTicks) {
+				return
+			}
+		}
+	}
+}
+
+// serve returns once s has ended and its folder is closed.
+func (n *Node) serve(s session) {
+	defer s.folder.close()
+	if err := n.startUp(s.ctx, s.folder); err != nil {
+		s.end(err)
+		return
+	}
+	r := newReplica(n, s)
+	n.setReplica(r)
+	r.run()
+	n.setReplica(nil)
+	// What this process has promised is known without asking anyone.
+	*n.floor = r.floor.raise(floor{r.hard.Term, s.folder.log.Last()})
+	if n.closing.Err() != nil {
+		// Spares the next start the replay. If it fails, the log has everything.
+		ctx, cancel := context.WithTimeout(context.Background(), stallTicks*n.cfg.tick)
+		defer cancel()
+		_ = s.folder.store.Flush(ctx)
+	}
+}
+
+func (n *Node) sleep(ctx context.Context, ticks time.Duration) (awake bool) {
+	return sleep(ctx, ticks*n.cfg.tick)
+}
+
+func sleep(ctx context.Context, d time.Duration) (awake bool) {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+func (n *Node) diskFailed(cause error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	cause = explain(cause, n.cfg.Dir)
+	if n.fault == nil {
+		n.cfg.Logger.Error("the disk is failing: acknowledging nothing until it works", "error", cause)
+	}
+	n.fault = fmt.Errorf("%w: %w", ErrDisk, cause)
+	n.status = &pb.QuorumStatus{
+		Addr: n.cfg.Addr, Cluster: n.status.Cluster, Id: n.status.Id, Roster: n.status.Roster,
+		State: pb.QuorumState_QUORUM_STATE_DISK_FAILED, Detail: cause.Error(),
+	}
+}
+
+func (n *Node) setReplica(r *replica) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.replica = r
+	close(n.started)
+	n.started = make(chan struct{})
+}
+
+// running returns the replica, or why there is none and a channel that is closed when that may have changed.
+func (n *Node) running() (*replica, <-chan struct{}, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	switch {
+	case n.closing.Err() != nil:
+		return nil, nil, ErrClosed
+	case n.replica != nil:
+		return n.replica, n.started, nil
+	case n.fault != nil:
+		return nil, n.started, n.fault
+	}
+	return nil, n.started, ErrNotReady
+}
+
+// publish replaces what probes and Leadership are told.
+func (n *Node) publish(status *pb.QuorumStatus, leading Leadership) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if status.State != n.status.State {
+		n.cfg.Logger.Info("now "+stateName(status.State), "term", status.Term, "awaits", status.Awaits)
+	}
+	n.status = status
+	n.peers.hurry(leading.Leader == "")
+	if leading != n.leading {
+		n.leading = leading
+		close(n.changed)
+		n.changed = make(chan struct{})
+	}
+}
+
+func (n *Node) probe() *pb.QuorumStatus {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.status
 }
 
 // Status describes this node.
-func (n *Node) Status() Member { return Member{} }
+func (n *Node) Status() Member { return memberOf(n.probe()) }
 
-// Close hands leadership over if it can, and stops the node.
-func (n *Node) Close() error { return nil }
+// Leadership returns the present view, and a channel that is closed when it changes.
+// A deposed leader may take 600 ms to find out, so use ConfirmLeader where that matters.
+func (n *Node) Leadership() (Leadership, <-chan struct{}) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.leading, n.changed
+}
+
+// Close hands leadership over if it can, and stops the node. Close the node before
+// its gRPC server, and call it only once.
+func (n *Node) Close() error {
+	if r, _, err := n.running(); err == nil {
+		r.resign()
+	}
+	n.close(ErrClosed)
+	<-n.closed
+	n.peers.wait()
+	return n.lock.Close()
+}

@@ -8,8 +8,12 @@
 package quorum
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"log/slog"
+	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,6 +24,17 @@ import (
 // MaxProposal is the largest proposal in bytes. It keeps every message under
 // gRPC's default limit of 4 MiB.
 const MaxProposal = 2 << 20
+
+// Timing, in ticks. A follower calls an election after 300 to 580 ms of silence.
+const (
+	defaultTick    = 20 * time.Millisecond
+	heartbeatTicks = 3
+	electionTicks  = 15
+	// retryTicks separates attempts at a read, a roster change, a snapshot or a failed disk.
+	retryTicks = 10
+	// stallTicks is how long a leader waits for its own disk before it hands over.
+	stallTicks = 100
+)
 
 // Config describes one node.
 type Config struct {
@@ -50,6 +65,31 @@ type Config struct {
 	RetainBytes int64
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
+
+	tick        time.Duration // tests shorten it
+	withoutRule bool          // a test shows what is lost without the floor
+}
+
+func (c Config) withDefaults() (Config, error) {
+	if len(c.Peers) == 0 {
+		c.Peers = []string{c.Addr}
+	}
+	c.Peers = slices.Sorted(slices.Values(c.Peers))
+	switch {
+	case c.Group == "" || c.Dir == "" || c.Addr == "" || c.StateMachine == nil:
+		return c, errors.New("quorum: Group, Dir, Addr and StateMachine are required")
+	case !slices.Contains(c.Peers, c.Addr):
+		return c, fmt.Errorf("%s: this node's address %s is not among its peers %v", c.Group, c.Addr, c.Peers)
+	case len(slices.Compact(slices.Clone(c.Peers))) < len(c.Peers):
+		return c, fmt.Errorf("%s: an address is listed twice in %v", c.Group, c.Peers)
+	case len(c.Peers) > maxSeats:
+		return c, fmt.Errorf("%s: %d peers, but a group has at most %d", c.Group, len(c.Peers), maxSeats)
+	}
+	c.FS = cmp.Or(c.FS, vfs.Default)
+	c.RetainBytes = cmp.Or(c.RetainBytes, 128<<20)
+	c.Logger = cmp.Or(c.Logger, slog.Default()).With("group", c.Group)
+	c.tick = cmp.Or(c.tick, defaultTick)
+	return c, nil
 }
 
 // StateMachine is the replicated logic. Its methods are never called

@@ -1,0 +1,132 @@
+package quorum
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternfeed/ebb/internal/quorum/store"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// A proposal's entry is its id and then its data.
+const idSize = 8
+
+// entryCost stands for the work of replaying an entry, whatever its size.
+const entryCost = 256
+
+// outcome is the result of applying one proposal.
+type outcome struct {
+	id     uint64
+	result []byte
+}
+
+// applyLoop applies committed entries, which Raft releases only once they are in the local log.
+func (r *replica) applyLoop() error {
+	var unflushed int64
+	flushing := make(chan struct{}, 1)
+	defer func() { flushing <- struct{}{} }()
+	for jobs := r.applies.take(r.ctx); jobs != nil; jobs = r.applies.take(r.ctx) {
+		for _, m := range jobs {
+			var outcomes []outcome
+			before := r.folder.store.Applied()
+			for _, entry := range m.Entries {
+				if err := r.apply(entry, &outcomes); err != nil {
+					r.end(err) // before waiting for the flush
+					return err
+				}
+				unflushed += int64(len(entry.Data)) + entryCost
+			}
+			applied := r.folder.store.Applied()
+			r.post(func() {
+				r.noteApplied(applied)
+				r.requests.finish(outcomes)
+				for _, response := range m.Responses {
+					r.send(response)
+				}
+			})
+			// A flush lets the log be cut, and puts a new roster where start-up finds it.
+			// Waiting for the one before bounds memory when the disk is slow.
+			if unflushed >= r.cfg.RetainBytes/2 || applied.Roster.GetVersion() != before.Roster.GetVersion() {
+				unflushed = 0
+				flushing <- struct{}{}
+				go func() {
+					r.flush(applied.Index)
+					<-flushing
+				}()
+			}
+		}
+	}
+	return nil
+}
+
+func (r *replica) flush(index uint64) {
+	if err := r.folder.store.Flush(r.ctx); err == nil {
+		r.flushed.Store(index)
+	} else if !errors.Is(err, store.ErrReplaced) {
+		r.end(err)
+	}
+}
+
+func (r *replica) apply(entry *raftpb.Entry, outcomes *[]outcome) error {
+	return r.folder.store.Apply(entry.GetIndex(), func(db pebble.Reader, batch *pebble.Batch) (*pb.QuorumApplied, error) {
+		at := &pb.QuorumApplied{Index: entry.GetIndex(), Term: entry.GetTerm(), Roster: r.folder.store.Applied().Roster}
+		switch {
+		case entry.GetType() == raftpb.EntryConfChangeV2:
+			change, err := rosterChangeOf(entry)
+			if err != nil {
+				return nil, err
+			}
+			if change.BaseVersion == 0 || change.BaseVersion == at.Roster.GetVersion() {
+				at.Roster = &pb.QuorumRoster{Version: at.Index, Seats: change.Seats}
+			}
+		case len(entry.Data) >= idSize:
+			result, err := r.cfg.StateMachine.Apply(db, batch, entry.Data[idSize:])
+			if err != nil {
+				return nil, fmt.Errorf("apply entry %d: %w", at.Index, err)
+			}
+			*outcomes = append(*outcomes, outcome{binary.BigEndian.Uint64(entry.Data), result})
+		}
+		return at, nil
+	})
+}
+
+// noteApplied brings the loop, and Raft's configuration, up to the database.
+func (r *replica) noteApplied(at *pb.QuorumApplied) {
+	if at.Index > r.applied.Index {
+		r.applied = at
+	}
+	if at.Roster.GetVersion() > r.roster.GetVersion() {
+		for _, change := range confChanges(r.roster, at.Roster) {
+			r.raft.ApplyConfChange(change)
+		}
+		r.roster = at.Roster
+		r.hear()
+	}
+}
+
+// rosterEntry wraps a change so that Raft treats it as one of configuration, and
+// allows only one at a time. What Raft applies is worked out by confChanges.
+func rosterEntry(change *pb.QuorumRosterChange) (*raftpb.Entry, error) {
+	context, err := proto.Marshal(change)
+	if err != nil {
+		return nil, err
+	}
+	data, err := proto.Marshal(&raftpb.ConfChangeV2{
+		Changes: []*raftpb.ConfChangeSingle{{Type: raftpb.ConfChangeUpdateNode.Enum()}},
+		Context: context,
+	})
+	return &raftpb.Entry{Type: raftpb.EntryConfChangeV2.Enum(), Data: data}, err
+}
+
+func rosterChangeOf(entry *raftpb.Entry) (*pb.QuorumRosterChange, error) {
+	wrapper, change := new(raftpb.ConfChangeV2), new(pb.QuorumRosterChange)
+	if err := proto.Unmarshal(entry.Data, wrapper); err != nil {
+		return nil, err
+	}
+	return change, proto.Unmarshal(wrapper.Context, change)
+}

@@ -1,0 +1,159 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lanternfeed/ebb/internal/quorum/store"
+)
+
+// maxPendingBytes bounds the proposals that are under way. Later ones wait.
+const maxPendingBytes = 32 << 20
+
+// reply is the loop's answer to a caller.
+type reply[T any] struct {
+	value T
+	err   error
+}
+
+// call runs start on the loop and waits until the loop calls finish. If the session ends first, it returns cutShort or the disk's error.
+func call[T any](ctx context.Context, r *replica, cutShort error, start func(finish func(T, error))) (value T, err error) {
+	done := make(chan reply[T], 1)
+	r.post(func() { start(func(value T, err error) { done <- reply[T]{value, err} }) })
+	select {
+	case answer := <-done:
+		return answer.value, answer.err
+	case <-ctx.Done():
+		return value, context.Cause(ctx)
+	case <-r.ctx.Done():
+		return value, r.ended(cutShort)
+	}
+}
+
+// leader returns the replica of a node that may be the leader.
+func (n *Node) leader() (*replica, error) {
+	r, _, err := n.running()
+	if errors.Is(err, ErrNotReady) {
+		err = ErrNotLeader
+	}
+	return r, err
+}
+
+// Propose returns Apply's result once a majority has synced data and this node,
+// the leader, has applied it. Concurrent calls share syncs. After ErrNotLeader or
+// ErrTooLarge the proposal will never take effect; after any other error it may.
+func (n *Node) Propose(ctx context.Context, data []byte) ([]byte, error) {
+	if len(data) > MaxProposal {
+		return nil, fmt.Errorf("%w: %d bytes, and the limit is %d", ErrTooLarge, len(data), MaxProposal)
+	}
+	r, err := n.leader()
+	if err != nil {
+		return nil, err
+	}
+	cost := int64(len(data)) + entryCost
+	if err := r.reserve(ctx, cost); err != nil {
+		return nil, err
+	}
+	entry := append(make([]byte, idSize, idSize+len(data)), data...)
+	return call(ctx, r, ErrUncertain, func(finish func([]byte, error)) {
+		r.requests.propose(proposal{entry, func(result []byte, err error) {
+			r.room.Release(cost)
+			finish(result, err)
+		}})
+	})
+}
+
+// reserve waits for room for a proposal.
+func (r *replica) reserve(ctx context.Context, cost int64) error {
+	if err := ctx.Err(); err != nil || r.room.TryAcquire(cost) {
+		return err
+	}
+	ctx, cancel := r.within(ctx)
+	defer cancel()
+	err := r.room.Acquire(ctx, cost)
+	if r.ctx.Err() != nil {
+		return r.ended(ErrNotLeader)
+	}
+	return err
+}
+
+// within returns a context that also ends with the session.
+func (r *replica) within(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(r.ctx, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
+	}
+}
+
+// ConfirmLeader returns the term once a majority has confirmed, after the call
+// began, that this node leads. It costs one round of heartbeats and touches no disk.
+func (n *Node) ConfirmLeader(ctx context.Context) (term uint64, err error) {
+	r, err := n.leader()
+	if err != nil {
+		return 0, err
+	}
+	return r.read(ctx, true, ErrNotLeader)
+}
+
+func (r *replica) read(ctx context.Context, ownTerm bool, cutShort error) (term uint64, err error) {
+	return call(ctx, r, cutShort, func(finish func(uint64, error)) {
+		r.requests.read(&read{ctx: ctx, ownTerm: ownTerm, finish: finish})
+	})
+}
+
+// CatchUp returns, on any node, once it has applied everything that was
+// acknowledged before the call. It waits out start-up, elections and a failing
+// disk until ctx ends.
+func (n *Node) CatchUp(ctx context.Context) error {
+	for {
+		r, changed, err := n.running()
+		if err == nil {
+			if _, err = r.read(ctx, false, ErrNotReady); err == nil {
+				r.caughtUp.Store(true)
+				return nil
+			}
+		}
+		select {
+		case <-changed:
+		case <-n.closing.Done():
+			return ErrClosed
+		case <-ctx.Done():
+			if errors.Is(err, ErrDisk) {
+				return fmt.Errorf("%w: %w", err, context.Cause(ctx))
+			}
+			return fmt.Errorf("%w: %w", ErrNotReady, context.Cause(ctx))
+		}
+	}
+}
+
+// View calls read with a consistent snapshot of the database, which on a follower
+// may lag: call CatchUp first to see every acknowledged proposal. A node that has
+// not caught up since it started returns ErrNotReady. read must return soon after
+// its context ends, since the database cannot close or be replaced before.
+func (n *Node) View(ctx context.Context, read func(context.Context, pebble.Reader) error) error {
+	return n.useStore(func(s *store.Store) error { return s.View(ctx, read) })
+}
+
+// Compact frees the space of this node's deleted keys from start to end now, rather than in time.
+func (n *Node) Compact(ctx context.Context, start, end []byte) error {
+	return n.useStore(func(s *store.Store) error { return s.Compact(ctx, start, end) })
+}
+
+func (n *Node) useStore(use func(*store.Store) error) error {
+	r, _, err := n.running()
+	if err != nil {
+		return err
+	}
+	if !r.caughtUp.Load() {
+		return ErrNotReady
+	}
+	if err = use(r.folder.store); errors.Is(err, store.ErrReplaced) {
+		return fmt.Errorf("%w: %w", ErrNotReady, err)
+	}
+	return err
+}

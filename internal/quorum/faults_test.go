@@ -1,0 +1,236 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+var (
+	seeds     = flag.Int("seeds", 2, "random fault schedules to run")
+	firstSeed = flag.Int("first-seed", 1, "seed of the first schedule")
+)
+
+func TestPowerLossOfEveryNode(t *testing.T) {
+	t.Parallel()
+	test := func(size int) func(*testing.T) {
+		return func(t *testing.T) {
+			c, rng := startCluster(t, size, smallLog), rand.New(rand.NewPCG(1, 1))
+			stop := c.load()
+			for _, percent := range []int{0, 50, 0, 90} {
+				c.write(60)
+				powerOff(rng, percent, c.hosts...)
+				start(c.hosts...)
+			}
+			stop()
+			c.verify()
+		}
+	}
+	together(t, map[string]func(*testing.T){"one": test(1), "three": test(3)})
+}
+
+func TestFailingDisksAcknowledgeNothingAndRecover(t *testing.T) {
+	t.Parallel()
+	test := func(size int, pick func(*cluster) []*host) func(*testing.T) {
+		return func(t *testing.T) {
+			c := startCluster(t, size)
+			c.write(10)
+			failing := pick(c)
+			for _, h := range failing {
+				h.failing.Store(true)
+			}
+			for from := time.Now(); time.Since(from) < quiet; time.Sleep(testTick) {
+				for _, h := range c.hosts {
+					ctx, cancel := context.WithTimeout(t.Context(), quiet)
+					if c.history.write(ctx, h.node()) == nil {
+						t.Errorf("%s acknowledged a write", h.addr)
+					}
+					cancel()
+				}
+			}
+			for _, h := range failing {
+				if _, err := h.node().Propose(t.Context(), nil); h.state() == "disk_failed" && !errors.Is(err, syscall.ENOSPC) {
+					t.Errorf("the error does not name the cause: %v", err)
+				}
+				h.failing.Store(false)
+			}
+			c.verify()
+		}
+	}
+	all := func(c *cluster) []*host { return c.hosts }
+	together(t, map[string]func(*testing.T){
+		"alone": test(1, all), "all three": test(3, all),
+		"both followers": test(3, func(c *cluster) []*host { return c.except(c.leader()) }),
+	})
+}
+
+// The process remembers what it has promised, so a disk that recovers need not wait for a dead peer.
+func TestDiskRecoversWhileAPeerIsDead(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	kill(c.hosts[0])
+	c.write(5)
+	c.hosts[1].failing.Store(true)
+	stop := c.load()
+	c.eventually("the disk fails", func() bool { return c.hosts[1].state() == "disk_failed" })
+	stop()
+	c.hosts[1].failing.Store(false)
+	c.verify()
+}
+
+// Pebble ends the process on some errors and panics on others. This fails each of
+// the first writes in turn, which covers opening, flushes, compactions and the manifest.
+func TestDiskFailsAtEveryWrite(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, func(cfg *Config) { cfg.RetainBytes, cfg.tick = 1<<10, 100*time.Microsecond })
+	h, rng := c.hosts[0], rand.New(rand.NewPCG(2, 2))
+	for n := range int64(120) {
+		h.failIn.Store(n + 1)
+		c.eventually("the disk fails", func() bool {
+			for c.history.write(t.Context(), h.node()) == nil {
+			}
+			return h.state() == "disk_failed"
+		})
+		if n%3 == 0 {
+			powerOff(rng, 50, h)
+			h.failing.Store(false)
+			start(h)
+		}
+		h.failing.Store(false)
+		c.eventually("the node reopens", func() bool { return h.state() != "disk_failed" })
+	}
+	h.failIn.Store(0)
+	c.verify()
+}
+
+func TestLeaderWithAStalledDiskHandsOver(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	stalled := c.leader()
+	stalled.syncDelay.Store(int64(patience))
+	stop := c.load()
+	c.eventually("another node leads", func() bool { return c.leader() != stalled })
+	c.write(10)
+	stalled.syncDelay.Store(0)
+	stop()
+	c.verify()
+}
+
+func TestSyncsLongerThanTheElectionTimeout(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	for _, h := range c.hosts {
+		h.syncDelay.Store(int64(3 * electionTicks * testTick))
+	}
+	c.write(1)
+	kill(c.leader())
+	c.write(1)
+	c.verify()
+}
+
+func TestCutOffLeaderConfirmsAndAcknowledgesNothing(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	old := c.leader()
+	old.cut.Store(true)
+	if err := c.history.confirm(c.ctx(), old.node()); !errors.Is(err, ErrNotLeader) {
+		t.Errorf("ConfirmLeader: %v", err)
+	}
+	if err := c.history.write(c.ctx(), old.node()); err == nil {
+		t.Error("a write was acknowledged")
+	}
+	c.write(10)
+	old.cut.Store(false)
+	c.verify()
+}
+
+// schedule injects faults of every kind, overlapping. Its one restraint is the
+// promise's own: a minority of disks may be lost before the group is whole again.
+type schedule struct {
+	*cluster
+	rng    *rand.Rand
+	images map[*host][]*vfs.MemFS
+	lost   map[*host]bool
+}
+
+func (s *schedule) mend() {
+	for _, h := range s.hosts {
+		h.cut.Store(false)
+		h.failing.Store(false)
+		h.syncDelay.Store(0)
+	}
+	for _, h := range s.hosts {
+		if h.process.Load() == nil {
+			start(h)
+		}
+	}
+}
+
+func (s *schedule) strike() {
+	h := s.hosts[s.rng.IntN(len(s.hosts))]
+	if leader := s.leaderNow(); s.rng.IntN(3) == 0 && leader != nil {
+		h = leader
+	}
+	s.images[h] = append(s.images[h], h.image())
+	kind, image := s.rng.IntN(12), s.images[h][s.rng.IntN(len(s.images[h]))]
+	s.Logf("fault %d at %s", kind, h.addr)
+	switch kind {
+	case 0:
+		kill(h)
+	case 1:
+		powerOff(s.rng, 50, h)
+	case 2:
+		powerOff(s.rng, 30, s.hosts...)
+	case 3:
+		h.cut.Store(true)
+	case 4:
+		h.failing.Store(true)
+	case 5:
+		h.syncDelay.Store(int64(4 * testTick))
+	case 6, 7, 8:
+		if !s.lost[h] && len(s.lost) == len(s.hosts)/2 {
+			s.mend()
+			s.heal()
+			clear(s.lost)
+		}
+		s.lost[h] = true
+		kill(h)
+		if h.disk = image.CrashClone(vfs.CrashCloneCfg{}); kind == 8 {
+			h.wipe()
+		}
+		h.failing.Store(false)
+		start(h)
+	default:
+		s.mend()
+	}
+}
+
+func TestRandomFaultsUnderLoad(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			s := &schedule{
+				cluster: startCluster(t, 3+seed%2*2, smallLog), rng: rand.New(rand.NewPCG(uint64(seed), 0)),
+				images: map[*host][]*vfs.MemFS{}, lost: map[*host]bool{},
+			}
+			stop := s.load()
+			for range 25 {
+				s.strike()
+				time.Sleep(time.Duration(s.rng.IntN(2*electionTicks)) * testTick)
+			}
+			s.mend()
+			s.write(10)
+			stop()
+			s.verify()
+			t.Logf("%d writes acknowledged", s.history.acknowledged())
+		})
+	}
+}

@@ -1,0 +1,190 @@
+package quorum
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
+	"github.com/lanternfeed/ebb/internal/quorum/store"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// format is the version of a node's folder.
+const format = 1
+
+// What a node's folder holds.
+const (
+	lockFile     = "LOCK"
+	identityFile = "IDENTITY"
+	scratchFile  = "scratch"
+	logDir       = "log"
+	stateDir     = "state"
+)
+
+// errWrongFolder marks a folder that is sound, but not this node's to use.
+var errWrongFolder = errors.New("cannot use this folder")
+
+// folder is a node's open files. After any disk error it is closed and opened again.
+type folder struct {
+	cfg      *Config
+	identity *pb.QuorumIdentity // immutable; replaced by setIdentity
+	log      *raftlog.Log
+	store    *store.Store
+}
+
+// randomID is never zero, nor one of the two largest values, which Raft reserves.
+func randomID() uint64 {
+	var b [8]byte
+	_, _ = rand.Read(b[:]) // never fails
+	return binary.LittleEndian.Uint64(b[:])>>1 | 1
+}
+
+// openFolder calls failed, from any goroutine, if the disk fails in the background.
+func openFolder(cfg *Config, failed func(error)) (_ *folder, err error) {
+	f := &folder{cfg: cfg}
+	defer func() {
+		if err != nil {
+			f.close()
+		}
+	}()
+	// A cheap trial first: a disk that keeps failing is tried again and again.
+	if err := f.writeScratch([]byte("trial")); err != nil {
+		return nil, err
+	}
+	if err := f.loadIdentity(); err != nil {
+		return nil, err
+	}
+	if f.log, err = raftlog.Open(cfg.FS, f.path(logDir), cfg.RetainBytes/8); err != nil {
+		return nil, err
+	}
+	f.store, err = store.Open(store.Config{
+		FS: cfg.FS, Dir: f.path(stateDir), Tune: cfg.Tune,
+		Load: cfg.StateMachine.Load, Failed: failed, Logger: cfg.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return f, f.align()
+}
+
+func (f *folder) path(name string) string { return f.cfg.FS.PathJoin(f.cfg.Dir, name) }
+
+func (f *folder) loadIdentity() error {
+	path := f.path(identityFile)
+	data, err := raftlog.ReadFile(f.cfg.FS, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if _, err := f.cfg.FS.Stat(f.path(logDir)); err == nil {
+			return fmt.Errorf("%w: %s is missing", raftlog.ErrCorrupt, path)
+		}
+		return f.setIdentity(0, randomID(), nil)
+	} else if err != nil {
+		return err
+	}
+	f.identity = new(pb.QuorumIdentity)
+	switch _, whole := raftlog.ReadFrame(data, f.identity); {
+	case !whole:
+		return fmt.Errorf("%w: %s has a bad checksum", raftlog.ErrCorrupt, path)
+	case f.identity.Format != format:
+		return fmt.Errorf("%w: %s is in format %d, and this build reads format %d", errWrongFolder, f.cfg.Dir, f.identity.Format, format)
+	case f.identity.Group != f.cfg.Group:
+		return fmt.Errorf("%w: %s belongs to the group %q, not %q", errWrongFolder, f.cfg.Dir, f.identity.Group, f.cfg.Group)
+	}
+	return raftlog.SyncDir(f.cfg.FS, f.cfg.Dir) // a killed process may have left the rename unsynced
+}
+
+// setIdentity replaces the identity, atomically and durably.
+func (f *folder) setIdentity(cluster, id uint64, admittedBy *pb.QuorumRoster) error {
+	identity := &pb.QuorumIdentity{Format: format, Group: f.cfg.Group, Cluster: cluster, Id: id, AdmittedBy: admittedBy}
+	data, err := raftlog.AppendFrame(nil, identity)
+	if err != nil {
+		return err
+	}
+	if err := f.writeScratch(data); err != nil {
+		return err
+	}
+	if err := f.cfg.FS.Rename(f.path(scratchFile), f.path(identityFile)); err != nil {
+		return err
+	}
+	if err := raftlog.SyncDir(f.cfg.FS, f.cfg.Dir); err != nil {
+		return err
+	}
+	f.identity = identity
+	return nil
+}
+
+func (f *folder) writeScratch(data []byte) error {
+	file, err := f.cfg.FS.Create(f.path(scratchFile), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// found makes the node a founder of a group.
+func (f *folder) found(cluster uint64, founders *pb.QuorumRoster) error {
+	if err := f.setIdentity(cluster, f.identity.Id, founders); err != nil {
+		return err
+	}
+	return f.align()
+}
+
+// align makes the log continue from the database, finishing a founding or the
+// installation of a snapshot, either of which a crash may have cut short.
+func (f *folder) align() error {
+	if founders := f.identity.AdmittedBy; founders.GetVersion() == founding && f.store.Applied().Index == 0 {
+		f.store.Seed(&pb.QuorumApplied{Index: founding, Term: founding, Roster: founders})
+	}
+	applied := f.store.Applied()
+	if base := f.log.Base(); applied.Index < base {
+		return fmt.Errorf("%w: the database ends at entry %d, and the log starts after %d", raftlog.ErrCorrupt, applied.Index, base)
+	}
+	if term, err := f.log.Term(applied.Index); err == nil && term == applied.Term {
+		return nil
+	}
+	return f.log.Restart(f.hardState(applied.Term), raftlog.Position{Term: applied.Term, Index: applied.Index})
+}
+
+// hardState returns the saved one, advanced to at least term and to what has been applied.
+func (f *folder) hardState(term uint64) raftlog.HardState {
+	hard := f.log.HardState()
+	if term > hard.Term {
+		hard.Term, hard.Vote = term, 0
+	}
+	hard.Commit = max(hard.Commit, f.store.Applied().Index)
+	return hard
+}
+
+// roster returns the newest roster on disk.
+func (f *folder) roster() *pb.QuorumRoster {
+	return newer(f.identity.AdmittedBy, f.store.Applied().Roster)
+}
+
+// status describes the node as far as its disk can.
+func (f *folder) status(state pb.QuorumState) *pb.QuorumStatus {
+	last := f.log.Last()
+	return &pb.QuorumStatus{
+		Addr: f.cfg.Addr, Cluster: f.identity.Cluster, Id: f.identity.Id, State: state,
+		Term: f.log.HardState().Term, LastTerm: last.Term, LastIndex: last.Index, AppliedIndex: f.store.Applied().Index,
+		Roster: f.roster(), AdmittedBy: f.identity.AdmittedBy,
+	}
+}
+
+// close can lose nothing: the log is synced, and the database is rebuilt from it.
+func (f *folder) close() {
+	var err error
+	if f.store != nil {
+		err = f.store.Close()
+	}
+	if f.log != nil {
+		err = errors.Join(err, f.log.Close())
+	}
+	if err != nil {
+		f.cfg.Logger.Debug("closing the folder", "error", err)
+	}
+}

@@ -1,0 +1,169 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"go.etcd.io/raft/v3"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// office is what a node keeps only while it leads: the leader alone mends the roster.
+type office struct {
+	term uint64
+	ctx  context.Context // ends with the leadership
+	end  context.CancelFunc
+
+	nextChange int             // the tick before which no roster change is proposed
+	goals      map[uint64]goal // by learner
+}
+
+// goal is a commit index for a learner to reach, and the tick at which it was set.
+type goal struct {
+	index uint64
+	tick  int
+}
+
+func (r *replica) takeOffice(leads bool, term uint64) {
+	if r.office != nil && (!leads || r.office.term != term) {
+		r.office.end()
+		r.office = nil
+		r.needed.Store(math.MaxUint64)
+	}
+	if leads && r.office == nil {
+		r.office = &office{term: term, goals: map[uint64]goal{}}
+		r.office.ctx, r.office.end = context.WithCancel(r.ctx)
+	}
+}
+
+// govern runs at each tick.
+func (r *replica) govern() {
+	if r.office == nil {
+		return
+	}
+	if r.ticks-r.savedAt > stallTicks {
+		r.savedAt = r.ticks
+		// Followers can commit without the leader's disk, but it can answer nobody.
+		if heir := r.heir(); r.progress(heir).Match > r.folder.log.Last().Index {
+			r.cfg.Logger.Warn("the disk is stalled: handing leadership over")
+			r.raft.TransferLeader(heir)
+		}
+	}
+	needed := uint64(math.MaxUint64)
+	for _, seat := range r.roster.Seats {
+		switch status := r.heard[seat.Addr]; {
+		case seat.Id == r.id && seat.Addr != r.cfg.Addr: // a group of one has moved
+			r.changeRoster(seat.Addr, &pb.QuorumSeat{Addr: r.cfg.Addr, Id: r.id, Voter: true})
+		case status == nil:
+		case status.Id == seat.Id && status.State != pb.QuorumState_QUORUM_STATE_DISK_FAILED:
+			progress := r.progress(seat.Id)
+			needed = min(needed, max(progress.Match, progress.PendingSnapshot))
+			if !seat.Voter && r.whole(status) {
+				r.changeRoster(seat.Addr, &pb.QuorumSeat{Addr: seat.Addr, Id: seat.Id, Voter: true})
+			}
+		case status.State == pb.QuorumState_QUORUM_STATE_JOINING && (status.Cluster == 0 || status.Cluster == r.cluster):
+			r.changeRoster(seat.Addr, &pb.QuorumSeat{Addr: seat.Addr, Id: status.Id})
+		}
+	}
+	r.needed.Store(needed)
+}
+
+// whole says whether a learner has synced and applied everything that was committed a moment ago.
+func (r *replica) whole(learner *pb.QuorumStatus) bool {
+	const moment = 4 * electionTicks
+	g, ok := r.office.goals[learner.Id]
+	if !ok || r.ticks-g.tick > moment {
+		g = goal{r.hard.Commit, r.ticks}
+		r.office.goals[learner.Id] = g
+	}
+	return learner.Proven && learner.AppliedIndex >= g.index && r.progress(learner.Id).Match >= g.index
+}
+
+// changeRoster proposes that seat, which may be nil, take the place of the one at
+// addr. The proposal may be dropped, so callers repeat it until they see it done.
+// Each change adds or removes at most one voter, which keeps majorities overlapping.
+func (r *replica) changeRoster(addr string, seat *pb.QuorumSeat) {
+	if !r.leading.IsSelf || r.ticks < r.office.nextChange {
+		return
+	}
+	r.office.nextChange = r.ticks + retryTicks
+	entry, err := rosterEntry(reseat(r.roster, addr, seat))
+	if err == nil {
+		err = propose(r.raft, entry)
+	}
+	r.cfg.Logger.Info("changing the roster", "at", addr, "to", seat, "error", err)
+}
+
+// active says whether the seat's holder is a voter that answers and takes part.
+func (r *replica) active(seat *pb.QuorumSeat) bool {
+	s := r.heard[seat.Addr]
+	return seat.Voter && (seat.Id == r.id || s.GetId() == seat.Id && s.State == pb.QuorumState_QUORUM_STATE_FOLLOWER)
+}
+
+// heir returns the other active voter with the longest log, or raft.None.
+func (r *replica) heir() uint64 {
+	heir := raft.None
+	for _, seat := range r.roster.Seats {
+		if seat.Id != r.id && r.active(seat) && r.progress(seat.Id).Match >= r.progress(heir).Match {
+			heir = seat.Id
+		}
+	}
+	return heir
+}
+
+// resign hands leadership over, and waits at most one election timeout for that.
+func (r *replica) resign() {
+	ctx, cancel := context.WithTimeout(r.ctx, electionTicks*r.cfg.tick)
+	defer cancel()
+	_, _ = call(ctx, r, ErrClosed, func(finish func(struct{}, error)) {
+		done := func() { finish(struct{}{}, nil) }
+		if r.office == nil || r.heir() == raft.None {
+			done()
+			return
+		}
+		r.raft.TransferLeader(r.heir())
+		context.AfterFunc(r.office.ctx, done)
+	})
+}
+
+// errRefused marks an operator's request that repeating cannot help.
+var errRefused = errors.New("refused")
+
+// replace takes one step toward giving oldAddr's seat to newAddr, and says whether that is done.
+func (r *replica) replace(oldAddr, newAddr string, begun bool) (done bool, err error) {
+	if !r.leading.IsSelf || r.office == nil {
+		return false, ErrNotLeader
+	}
+	old, taken := seatAt(r.roster, oldAddr), seatAt(r.roster, newAddr) != nil
+	voters, active := 0, 0
+	for _, seat := range r.roster.Seats {
+		if seat != old && seat.Voter {
+			voters++
+		}
+		if seat != old && r.active(seat) {
+			active++
+		}
+	}
+	switch {
+	case old == nil && (taken || begun && newAddr == ""):
+		return true, nil
+	case old == nil && oldAddr != "":
+		return false, fmt.Errorf("%w: no seat is at %s; the seats are %v", errRefused, oldAddr, addrsOf(r.roster))
+	case taken:
+		return false, fmt.Errorf("%w: %s already has a seat (a node with an empty disk takes its own back by itself)", errRefused, newAddr)
+	case old == nil && len(r.roster.Seats) >= maxSeats:
+		return false, fmt.Errorf("%w: a group has at most %d seats", errRefused, maxSeats)
+	case active < majority(voters):
+		return false, fmt.Errorf("%w: that would leave %d voters with %d answering, which is no majority", errRefused, voters, active)
+	case old.GetId() == r.id:
+		r.raft.TransferLeader(r.heir())
+	case newAddr == "":
+		r.changeRoster(oldAddr, nil)
+	default:
+		r.changeRoster(oldAddr, &pb.QuorumSeat{Addr: newAddr})
+	}
+	return false, nil
+}

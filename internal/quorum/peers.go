@@ -1,0 +1,199 @@
+package quorum
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+	"github.com/lanternfeed/ebb/transport"
+)
+
+const (
+	// probeTimeout is how long a silent peer keeps its connection. gRPC's own
+	// keepalive cannot go below 10 s.
+	probeTimeout = 2 * time.Second
+	// Probes are this many ticks apart: the first while either end has no leader, else the second.
+	eagerTicks, idleTicks = 2, 12
+
+	linkQueue  = 4096
+	batchBytes = 1 << 20
+)
+
+// peers keeps a connection to each other node, probes it without end, and carries
+// Raft's messages to it. It outlives sessions.
+type peers struct {
+	ctx     context.Context
+	cfg     *Config
+	news    chan struct{} // signalled when answers changes
+	hurried atomic.Bool
+	running sync.WaitGroup
+
+	mu      sync.Mutex
+	links   map[string]*link
+	answers statuses // replaced, never changed
+}
+
+type link struct {
+	addr   string
+	outbox chan letter
+	stop   context.CancelFunc
+	client pb.QuorumClient // guarded by peers.mu; nil unless the peer is answering
+}
+
+func newPeers(ctx context.Context, cfg *Config) *peers {
+	return &peers{ctx: ctx, cfg: cfg, news: make(chan struct{}, 1), links: map[string]*link{}, answers: statuses{}}
+}
+
+func (p *peers) heard() statuses {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.answers
+}
+
+func (p *peers) hurry(on bool) { p.hurried.Store(on) }
+
+// wait returns once the context has ended and every connection is closed.
+func (p *peers) wait() { p.running.Wait() }
+
+// keep links to addrs and to no others.
+func (p *peers) keep(addrs []string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for addr, l := range p.links {
+		if !slices.Contains(addrs, addr) {
+			l.stop()
+			p.recordLocked(l, nil, nil)
+			delete(p.links, addr)
+		}
+	}
+	for _, addr := range addrs {
+		if p.links[addr] == nil && addr != p.cfg.Addr {
+			ctx, stop := context.WithCancel(p.ctx)
+			l := &link{addr: addr, outbox: make(chan letter, linkQueue), stop: stop}
+			p.links[addr] = l
+			p.running.Go(func() { p.maintain(ctx, l) })
+		}
+	}
+}
+
+// send never blocks. It drops what it cannot deliver, which Raft makes good.
+func (p *peers) send(addr string, message letter) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if l := p.links[addr]; l != nil {
+		select {
+		case l.outbox <- message:
+		default:
+		}
+	}
+}
+
+// client returns the connection to addr, whose calls fail if the peer falls silent.
+func (p *peers) client(addr string) (pb.QuorumClient, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if l := p.links[addr]; l != nil && l.client != nil {
+		return l.client, nil
+	}
+	return nil, fmt.Errorf("%s is not answering", addr)
+}
+
+func (p *peers) record(l *link, client pb.QuorumClient, status *pb.QuorumStatus) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.recordLocked(l, client, status)
+}
+
+func (p *peers) recordLocked(l *link, client pb.QuorumClient, status *pb.QuorumStatus) {
+	if p.links[l.addr] != l || status == nil && l.client == nil {
+		return
+	}
+	l.client, p.answers = client, maps.Clone(p.answers)
+	if p.answers[l.addr] = status; status == nil {
+		delete(p.answers, l.addr)
+	}
+	signal(p.news)
+}
+
+// maintain dials afresh after any failure, so that neither gRPC's backoff nor
+// TCP's delays the return of a peer.
+func (p *peers) maintain(ctx context.Context, l *link) {
+	for awake := true; awake; awake = sleep(ctx, eagerTicks*p.cfg.tick) {
+		err := p.connect(ctx, l)
+		if p.heard()[l.addr] != nil && ctx.Err() == nil {
+			p.cfg.Logger.Info("lost a peer", "addr", l.addr, "error", err)
+		}
+		p.record(l, nil, nil)
+		for len(l.outbox) > 0 {
+			<-l.outbox
+		}
+	}
+}
+
+func (p *peers) connect(ctx context.Context, l *link) error {
+	conn, err := p.cfg.Transport.GRPCClient(l.addr, transport.Server)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	client := pb.NewQuorumClient(conn)
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return p.deliver(ctx, client, l.outbox) })
+	tasks.Go(func() error {
+		for {
+			status, err := probe(ctx, client, p.cfg.Group)
+			if err != nil {
+				return err
+			}
+			// One node under two names must not be counted twice.
+			if status.Addr != l.addr {
+				return fmt.Errorf("the node at %s calls itself %s", l.addr, status.Addr)
+			}
+			p.record(l, client, status)
+			pause := idleTicks * p.cfg.tick
+			if p.hurried.Load() || status.Leader == "" || status.State == pb.QuorumState_QUORUM_STATE_LEARNER {
+				pause = eagerTicks * p.cfg.tick
+			}
+			if !sleep(ctx, pause) {
+				return ctx.Err()
+			}
+		}
+	})
+	return tasks.Wait()
+}
+
+func probe(ctx context.Context, client pb.QuorumClient, group string) (*pb.QuorumStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	return client.Probe(ctx, &pb.QuorumRequest{Group: group})
+}
+
+// deliver sends whatever has gathered in outbox as one batch.
+func (p *peers) deliver(ctx context.Context, client pb.QuorumClient, outbox <-chan letter) error {
+	stream, err := client.Deliver(ctx)
+	for err == nil {
+		batch := &pb.QuorumBatch{Group: p.cfg.Group}
+		for size := 0; size == 0 || size < batchBytes && len(outbox) > 0; {
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case l := <-outbox:
+				envelope, err := l.seal()
+				if err != nil {
+					return err
+				}
+				batch.Envelopes = append(batch.Envelopes, envelope)
+				size += len(envelope.Message) + len(envelope.FromAddr)
+			}
+		}
+		err = stream.Send(batch)
+	}
+	return err
+}

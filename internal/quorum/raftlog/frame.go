@@ -1,0 +1,78 @@
+package raftlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// ErrCorrupt marks damage that no crash can explain.
+var ErrCorrupt = errors.New("data is corrupt")
+
+// A frame is its body's length, its body's CRC-32C, and its body.
+const headerSize = 8
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// AppendFrame appends m to buf with its length and checksum.
+func AppendFrame(buf []byte, m proto.Message) ([]byte, error) {
+	start := len(buf)
+	buf, err := proto.MarshalOptions{}.MarshalAppend(append(buf, make([]byte, headerSize)...), m)
+	if err != nil {
+		return nil, err
+	}
+	body := buf[start+headerSize:]
+	binary.LittleEndian.PutUint32(buf[start:], uint32(len(body)))
+	binary.LittleEndian.PutUint32(buf[start+4:], checksum(body))
+	return buf, nil
+}
+
+// checksum is inverted so that a run of zeros is not a valid empty frame.
+func checksum(body []byte) uint32 { return ^crc32.Checksum(body, castagnoli) }
+
+// ReadFrame decodes the frame at the start of data into m. size is what the
+// header claims, bounded by data, even if the frame is not whole.
+func ReadFrame(data []byte, m proto.Message) (size int, whole bool) {
+	if len(data) < headerSize {
+		return len(data), false
+	}
+	length := int64(binary.LittleEndian.Uint32(data))
+	if length > int64(len(data)-headerSize) {
+		return len(data), false
+	}
+	body := data[headerSize : headerSize+length]
+	whole = checksum(body) == binary.LittleEndian.Uint32(data[4:]) && proto.Unmarshal(body, m) == nil
+	return headerSize + len(body), whole
+}
+
+// scanFrames calls visit for each frame of a segment. A damaged last frame is a
+// write that a crash cut short. Each frame is synced before the next is written,
+// so a damaged frame that a whole one follows is corruption.
+func scanFrames(data []byte, visit func(f *pb.QuorumFrame, offset int64, size int) error) error {
+	for offset := 0; offset < len(data); {
+		frame := new(pb.QuorumFrame)
+		size, whole := ReadFrame(data[offset:], frame)
+		if !whole {
+			if _, followed := ReadFrame(data[offset+size:], frame); followed {
+				return fmt.Errorf("%w: bad checksum at byte %d", ErrCorrupt, offset)
+			}
+			return nil
+		}
+		if err := visit(frame, int64(offset), size); err != nil {
+			return err
+		}
+		offset += size
+	}
+	return nil
+}
+
+func entryOf(f *pb.QuorumFrame, index uint64) *raftpb.Entry {
+	e := f.Entries[index-f.PrevIndex-1]
+	return &raftpb.Entry{Term: &e.Term, Index: &index, Type: raftpb.EntryType(e.Type).Enum(), Data: e.Data}
+}

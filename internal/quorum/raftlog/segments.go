@@ -1,0 +1,122 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+const segmentName = "%016x.log"
+
+type segment struct {
+	number  uint64
+	path    string
+	size    int64  // of its whole frames
+	highest uint64 // the furthest that the log reached while it was written
+}
+
+// Open reads the log in dir, or starts an empty one. It writes and syncs, so it
+// fails while the disk does.
+func Open(fs vfs.FS, dir string, segmentSize int64) (*Log, error) {
+	if err := MakeDir(fs, dir); err != nil {
+		return nil, err
+	}
+	names, err := fs.List(dir)
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(names)
+	l := &Log{fs: fs, dir: dir, segmentSize: segmentSize}
+	last := &pb.QuorumFrame{Restart: true}
+	for _, name := range names {
+		s := &segment{path: fs.PathJoin(dir, name)}
+		if _, err := fmt.Sscanf(name, segmentName, &s.number); err != nil {
+			continue
+		}
+		data, err := ReadFile(fs, s.path)
+		if err != nil {
+			return nil, err
+		}
+		l.segments = append(l.segments, s)
+		err = scanFrames(data, func(f *pb.QuorumFrame, offset int64, size int) error {
+			last = f
+			return l.index(f, offset, size)
+		})
+		if err == nil && s.size == 0 && name == names[len(names)-1] {
+			l.segments, err = l.segments[:len(l.segments)-1], fs.Remove(s.path)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", s.path, err)
+		}
+	}
+	// The last frame may be only in the page cache: its sync was cut short, or
+	// failed, and Linux then marks the pages clean, so syncing again proves
+	// nothing. Writing it again changes no entry and makes it durable.
+	if err := l.write(last, true); err != nil {
+		return nil, errors.Join(err, l.Close())
+	}
+	return l, nil
+}
+
+func (l *Log) newest() *segment { return l.segments[len(l.segments)-1] }
+
+func (l *Log) roll() (err error) {
+	if err := l.Close(); err != nil {
+		return err
+	}
+	s := &segment{number: 1}
+	if len(l.segments) > 0 {
+		s.number = l.newest().number + 1
+	}
+	s.path = l.fs.PathJoin(l.dir, fmt.Sprintf(segmentName, s.number))
+	file, err := l.fs.Create(s.path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	l.file, l.segments = file, append(l.segments, s)
+	return SyncDir(l.fs, l.dir)
+}
+
+// ReadFile returns a file's contents.
+func ReadFile(fs vfs.FS, path string) ([]byte, error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil || info.Size() == 0 {
+		return nil, err
+	}
+	data := make([]byte, info.Size())
+	_, err = io.ReadFull(file, data)
+	return data, err
+}
+
+// SyncDir makes the creation, renaming and removal of dir's files durable.
+func SyncDir(fs vfs.FS, dir string) error {
+	d, err := fs.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}
+
+// MakeDir creates dir and its missing parents durably.
+func MakeDir(fs vfs.FS, dir string) error {
+	parent := fs.PathDir(dir)
+	if _, err := fs.Stat(parent); err != nil && parent != dir {
+		if err := MakeDir(fs, parent); err != nil {
+			return err
+		}
+	}
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return SyncDir(fs, parent)
+}

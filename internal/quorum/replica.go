@@ -1,0 +1,277 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// replica runs Raft for one session. Its loop never waits for a sync: one
+// goroutine appends to the log and another applies, and both report back through
+// post. So heartbeats and leases go on while the disk is slow.
+type replica struct {
+	session
+	node    *Node
+	cfg     *Config
+	id      uint64
+	cluster uint64
+
+	tasks   chan func() // run by the loop
+	appends *queue[appendJob]
+	applies *queue[*raftpb.Message]
+	workers sync.WaitGroup
+
+	flushed  atomic.Uint64 // the database is durable up to here
+	needed   atomic.Uint64 // every reachable node has the log up to here
+	caughtUp atomic.Bool   // the database has been current once in this session
+	intake   intake
+	room     *semaphore.Weighted // bytes of proposals that may yet be started
+
+	// The rest belongs to the loop.
+	raft    *raft.RawNode
+	hard    raftlog.HardState
+	terms   raftlog.Terms     // of Raft's log, unsynced entries included
+	applied *pb.QuorumApplied // as Raft has been told
+	roster  *pb.QuorumRoster  // what Raft's configuration follows
+	addrs   map[uint64]string
+	floor   floor
+	proven  bool // the log has reached the floor
+	heard   statuses
+	leading Leadership
+	ticks   int
+
+	unsavedVotes int // term or vote changes that are not synced yet
+	unsaved      int // all writes that are not synced yet
+	savedAt      int // the tick at which the disk last kept up
+
+	requests requests
+	office   *office // nil unless Raft says that this node leads
+}
+
+func newReplica(n *Node, s session) *replica {
+	f := s.folder
+	r := &replica{
+		session: s, node: n, cfg: &n.cfg, id: f.identity.Id, cluster: f.identity.Cluster,
+		tasks: make(chan func(), 256), appends: newQueue[appendJob](), applies: newQueue[*raftpb.Message](),
+		hard: f.hardState(n.floor.term), terms: f.log.Terms(), applied: f.store.Applied(),
+		addrs: map[uint64]string{}, floor: *n.floor, requests: newRequests(), room: semaphore.NewWeighted(maxPendingBytes),
+	}
+	r.roster = r.applied.Roster
+	r.flushed.Store(r.applied.Index)
+	r.needed.Store(math.MaxUint64)
+	return r
+}
+
+// run returns once the session has ended and nothing uses its folder any more.
+func (r *replica) run() {
+	r.spawn(r.appendLoop)
+	r.spawn(r.applyLoop)
+	r.end(r.loop())
+	status := r.status()
+	status.State, status.Leader = pb.QuorumState_QUORUM_STATE_STARTING, ""
+	r.node.publish(status, Leadership{Term: r.hard.Term})
+	r.workers.Wait()
+}
+
+// spawn runs work beside the loop, which alone may call it. An error ends the session.
+func (r *replica) spawn(work func() error) {
+	r.workers.Go(func() {
+		if err := work(); err != nil {
+			r.end(err)
+		}
+	})
+}
+
+// post has the loop run task, unless the session ends first.
+func (r *replica) post(task func()) {
+	select {
+	case r.tasks <- task:
+	case <-r.ctx.Done():
+	}
+}
+
+func (r *replica) loop() (err error) {
+	defer recoverReadFault(&err)
+	r.raft, err = raft.NewRawNode(&raft.Config{
+		ID: r.id, Applied: r.applied.Index, Storage: raftStorage{r.folder.log, r}, Logger: raftLogger(r.cfg.Logger),
+		HeartbeatTick: heartbeatTicks, ElectionTick: electionTicks,
+		PreVote: true, CheckQuorum: true, StepDownOnRemoval: true,
+		AsyncStorageWrites: true, DisableProposalForwarding: true,
+		MaxSizePerMsg: batchBytes, MaxInflightMsgs: linkQueue / 2, MaxInflightBytes: 16 << 20,
+		MaxCommittedSizePerReady: 16 << 20,
+	})
+	if err != nil {
+		return err
+	}
+	r.hear()
+	r.requests.read(&read{ctx: r.ctx, finish: func(uint64, error) { r.caughtUp.Store(true) }})
+	if voters := confState(r.roster).Voters; len(voters) == 1 && voters[0] == r.id {
+		_ = r.raft.Campaign() // cannot fail for a voter
+	}
+	ticker := time.NewTicker(r.cfg.tick)
+	defer ticker.Stop()
+	for r.ctx.Err() == nil {
+		r.advance()
+		select {
+		case <-r.ctx.Done():
+		case <-ticker.C:
+			r.tick()
+		case <-r.node.peers.news:
+			r.hear()
+		case o := <-r.node.orders:
+			r.node.carried = &o
+			return errReopen
+		case task := <-r.tasks:
+			task()
+			for waiting := len(r.tasks); waiting > 0 && r.ctx.Err() == nil; waiting-- {
+				(<-r.tasks)()
+			}
+		}
+	}
+	return context.Cause(r.ctx)
+}
+
+func (r *replica) tick() {
+	r.ticks++
+	if r.unsaved == 0 {
+		r.savedAt = r.ticks
+	}
+	// An election's clock starts once the vote is on disk. Otherwise a sync longer
+	// than the timeout would make every election time out.
+	if r.unsavedVotes == 0 || r.office != nil {
+		r.raft.Tick()
+	}
+	if r.ticks%retryTicks == 0 {
+		r.requests.retry()
+	}
+	r.govern()
+}
+
+// hear acts on the peers' latest answers to probes.
+func (r *replica) hear() {
+	r.heard = r.node.peers.heard()
+	roster := r.newestRoster()
+	if seatOf(roster, r.id) == nil {
+		r.end(fmt.Errorf("%w: its id has been removed", errBehind))
+		return
+	}
+	var others []string
+	for _, seat := range roster.Seats {
+		if seat.Id != r.id {
+			r.addrs[seat.Id], others = seat.Addr, append(others, seat.Addr)
+		}
+	}
+	r.node.peers.keep(others)
+	// The floor may be an unsynced entry that has since been lost everywhere. Any
+	// later survey is as safe as the first, so take the lower.
+	if !r.proven {
+		if again := r.heard.survey(r.cfg.Addr, r.cluster, r.node.electorate(roster)); again.enough && again.floor.log.Compare(r.floor.log) < 0 {
+			r.floor.log = again.floor.log
+		}
+	}
+}
+
+// newestRoster includes the one that admitted this node, so older ones never count.
+func (r *replica) newestRoster() *pb.QuorumRoster {
+	return r.heard.newestRoster(r.cluster, newer(r.folder.identity.AdmittedBy, r.roster))
+}
+
+// advance carries out everything that Raft wants done.
+func (r *replica) advance() {
+	for busy := true; busy; {
+		var ready raft.Ready
+		if busy = r.raft.HasReady(); busy {
+			ready = r.raft.Ready()
+			r.track(&ready)
+		}
+		// Before anything is sent: a probe must cover every entry that a peer may acknowledge.
+		r.publish()
+		r.requests.settle(ready.ReadStates, r.applied.Index)
+		for _, m := range ready.Messages {
+			switch m.GetTo() {
+			case raft.LocalAppendThread:
+				r.save(m)
+			case raft.LocalApplyThread:
+				r.applies.push(m)
+			default:
+				r.send(m)
+			}
+		}
+		busy = r.requests.submit(r.raft, r.leading, r.cfg.Addr) || busy
+	}
+}
+
+// track follows the changes that Raft has made to its log.
+func (r *replica) track(ready *raft.Ready) {
+	if !raft.IsEmptySnap(ready.Snapshot) {
+		r.terms = raftlog.NewTerms(snapshotPosition(ready.Snapshot))
+	}
+	for _, e := range ready.Entries {
+		r.terms.Put(raftlog.Position{Term: e.GetTerm(), Index: e.GetIndex()})
+	}
+}
+
+func (r *replica) publish() {
+	basic := r.raft.BasicStatus()
+	if !r.proven && r.folder.log.Last().Compare(r.floor.log) >= 0 {
+		r.proven, r.floor.log = true, raftlog.Position{} // Raft's own comparison is enough from here
+	}
+	r.takeOffice(basic.RaftState == raft.StateLeader, basic.GetTerm())
+	leading := Leadership{Term: basic.GetTerm(), Leader: r.addrs[basic.Lead]}
+	switch basic.Lead {
+	case raft.None:
+		leading.Leader = ""
+	case r.id:
+		leading.Leader, leading.IsSelf = r.cfg.Addr, r.applied.Term == leading.Term
+	}
+	if leading != r.leading {
+		r.leading = leading
+		if leading.IsSelf {
+			r.caughtUp.Store(true)
+		}
+		r.requests.leaderChanged()
+	}
+	r.node.publish(r.status(), leading)
+}
+
+func (r *replica) status() *pb.QuorumStatus {
+	last := r.terms.Last()
+	s := &pb.QuorumStatus{
+		Addr: r.cfg.Addr, Cluster: r.cluster, Id: r.id, State: pb.QuorumState_QUORUM_STATE_FOLLOWER,
+		Term: max(r.hard.Term, r.leading.Term), LastTerm: last.Term, LastIndex: last.Index, AppliedIndex: r.applied.Index,
+		Proven: r.proven, Leader: r.leading.Leader, Roster: r.newestRoster(), AdmittedBy: r.folder.identity.AdmittedBy,
+	}
+	if r.office != nil {
+		s.State = pb.QuorumState_QUORUM_STATE_LEADER
+	} else if !seatOf(s.Roster, r.id).GetVoter() {
+		s.State = pb.QuorumState_QUORUM_STATE_LEARNER
+	}
+	if s.Leader == "" {
+		s.Awaits, s.Detail = r.heard.survey(s.Addr, r.cluster, s.Roster).awaits, "has no leader"
+		if !r.proven {
+			s.Detail = fmt.Sprintf("votes only for a log that reaches entry %d of term %d", r.floor.log.Index, r.floor.log.Term)
+		}
+	}
+	return s
+}
+
+// ended names the end of the session for a caller whose request was under way.
+func (r *replica) ended(otherwise error) error {
+	switch cause := context.Cause(r.ctx); {
+	case errors.Is(cause, ErrClosed), errors.Is(cause, errBehind), errors.Is(cause, errReopen):
+		return otherwise
+	default:
+		return fmt.Errorf("%w: %w", ErrDisk, cause)
+	}
+}

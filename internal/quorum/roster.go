@@ -1,0 +1,96 @@
+package quorum
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// Rosters are immutable, and a nil one has no seats.
+
+const (
+	maxSeats = 5
+	// founding is the version of a group's first roster, and the index and term at which its log starts.
+	founding = 1
+)
+
+func seatAt(r *pb.QuorumRoster, addr string) *pb.QuorumSeat {
+	for _, seat := range r.GetSeats() {
+		if seat.Addr == addr {
+			return seat
+		}
+	}
+	return nil
+}
+
+func seatOf(r *pb.QuorumRoster, id uint64) *pb.QuorumSeat {
+	for _, seat := range r.GetSeats() {
+		if seat.Id == id && id != 0 {
+			return seat
+		}
+	}
+	return nil
+}
+
+func addrsOf(r *pb.QuorumRoster) []string {
+	var addrs []string
+	for _, seat := range r.GetSeats() {
+		addrs = append(addrs, seat.Addr)
+	}
+	return addrs
+}
+
+func newer(a, b *pb.QuorumRoster) *pb.QuorumRoster {
+	if b.GetVersion() > a.GetVersion() {
+		return b
+	}
+	return a
+}
+
+// reseat returns the change that removes the seat at addr, if any, and adds seat, if not nil.
+func reseat(r *pb.QuorumRoster, addr string, seat *pb.QuorumSeat) *pb.QuorumRosterChange {
+	seats := slices.DeleteFunc(slices.Clone(r.Seats), func(s *pb.QuorumSeat) bool { return s.Addr == addr })
+	if seat != nil {
+		seats = append(seats, seat)
+	}
+	return &pb.QuorumRosterChange{BaseVersion: r.Version, Seats: seats}
+}
+
+func confState(r *pb.QuorumRoster) *raftpb.ConfState {
+	state := new(raftpb.ConfState)
+	for _, seat := range r.GetSeats() {
+		if seat.Voter {
+			state.Voters = append(state.Voters, seat.Id)
+		} else if seat.Id != 0 {
+			state.Learners = append(state.Learners, seat.Id)
+		}
+	}
+	return raftpb.EnsureConfState(state)
+}
+
+func majority(voters int) int { return voters/2 + 1 }
+
+// confChanges takes Raft from one roster to the next in single steps. Additions
+// come first, since Raft refuses to be left without a voter.
+func confChanges(from, to *pb.QuorumRoster) []*raftpb.ConfChange {
+	var changes []*raftpb.ConfChange
+	add := func(kind raftpb.ConfChangeType, id uint64) {
+		changes = append(changes, &raftpb.ConfChange{Type: &kind, NodeId: &id})
+	}
+	for _, seat := range to.GetSeats() {
+		switch old := seatOf(from, seat.Id); {
+		case seat.Voter && !old.GetVoter():
+			add(raftpb.ConfChangeAddNode, seat.Id)
+		case seat.Id != 0 && old == nil:
+			add(raftpb.ConfChangeAddLearnerNode, seat.Id)
+		}
+	}
+	for _, seat := range from.GetSeats() {
+		if seat.Id != 0 && seatOf(to, seat.Id) == nil {
+			add(raftpb.ConfChangeRemoveNode, seat.Id)
+		}
+	}
+	return changes
+}

@@ -1,0 +1,163 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"net"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+	"github.com/lanternfeed/ebb/transport"
+)
+
+// Register serves the nodes' peers and admins on s. Call it once per server, with
+// every node that shares it. The server must accept messages of 4 MiB.
+func Register(s grpc.ServiceRegistrar, nodes ...*Node) {
+	pb.RegisterQuorumServer(s, &service{nodes: nodes})
+}
+
+type service struct {
+	pb.UnimplementedQuorumServer
+	nodes []*Node
+}
+
+// node returns the group's node if the caller has one of the roles.
+func (s *service) node(ctx context.Context, group string, roles ...transport.Role) (*Node, error) {
+	if err := transport.CheckContext(ctx, roles...); err != nil {
+		return nil, err
+	}
+	for _, n := range s.nodes {
+		if n.cfg.Group != group {
+			continue
+		}
+		if n.closing.Err() != nil {
+			return nil, statusOf(ErrClosed)
+		}
+		return n, nil
+	}
+	return nil, status.Errorf(codes.NotFound, "this server has no node of the group %q", group)
+}
+
+// statusOf gives Unavailable to whatever a retry may mend.
+func statusOf(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, errRefused):
+		return status.Error(codes.FailedPrecondition, err.Error())
+	}
+	return status.Error(codes.Unavailable, err.Error())
+}
+
+func (s *service) Probe(ctx context.Context, req *pb.QuorumRequest) (*pb.QuorumStatus, error) {
+	n, err := s.node(ctx, req.Group, transport.Server, transport.Operator, transport.Viewer)
+	if err != nil {
+		return nil, err
+	}
+	return n.probe(), nil
+}
+
+func (s *service) Deliver(stream pb.Quorum_DeliverServer) error {
+	ctx := stream.Context()
+	if err := transport.CheckContext(ctx, transport.Server); err != nil {
+		return err
+	}
+	var n *Node
+	for {
+		batch, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if n == nil || n.cfg.Group != batch.Group {
+			if n, err = s.node(ctx, batch.Group, transport.Server); err != nil {
+				return err
+			}
+		}
+		r, _, err := n.running()
+		if errors.Is(err, ErrClosed) {
+			return statusOf(err)
+		} else if err != nil {
+			continue
+		}
+		var letters []letter
+		for _, envelope := range batch.Envelopes {
+			if l, ok := r.unseal(envelope); ok && l.message.GetType() != raftpb.MsgSnap {
+				letters = append(letters, l)
+			}
+		}
+		r.post(func() {
+			for _, l := range letters {
+				r.receive(l)
+			}
+		})
+	}
+}
+
+func (s *service) Snapshot(stream pb.Quorum_SnapshotServer) error {
+	ctx := stream.Context()
+	if err := transport.CheckContext(ctx, transport.Server); err != nil {
+		return err
+	}
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	n, err := s.node(ctx, first.Group, transport.Server)
+	if err != nil {
+		return err
+	}
+	r, _, err := n.running()
+	if err != nil {
+		return statusOf(err)
+	}
+	l, ok := r.unseal(first.Header)
+	if !ok {
+		return status.Error(codes.FailedPrecondition, "the snapshot is for another node")
+	}
+	if err := r.receiveSnapshot(ctx, l, stream.Recv); err != nil {
+		return statusOf(err)
+	}
+	return stream.SendAndClose(&pb.QuorumReply{})
+}
+
+func (s *service) Bootstrap(ctx context.Context, req *pb.QuorumRequest) (*pb.QuorumBootstrapReply, error) {
+	n, err := s.node(ctx, req.Group, transport.Operator, transport.Server)
+	if err != nil {
+		return nil, err
+	}
+	created, err := n.bootstrap(ctx)
+	return &pb.QuorumBootstrapReply{Created: created}, statusOf(err)
+}
+
+func (s *service) Replace(ctx context.Context, req *pb.QuorumReplaceRequest) (*pb.QuorumReply, error) {
+	n, err := s.node(ctx, req.Group, transport.Operator)
+	if err != nil {
+		return nil, err
+	}
+	if req.OldAddr == "" || req.NewAddr != "" {
+		if _, _, err := net.SplitHostPort(req.NewAddr); err != nil {
+			return nil, status.Errorf(codes.InvalidArgument, "the new address must be host:port: %v", err)
+		}
+	}
+	return &pb.QuorumReply{}, statusOf(n.replace(ctx, req.OldAddr, req.NewAddr))
+}
+
+func (s *service) Override(ctx context.Context, req *pb.QuorumRequest) (*pb.QuorumReply, error) {
+	n, err := s.node(ctx, req.Group, transport.Operator)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.QuorumReply{}, statusOf(n.override(ctx))
+}
+
+func (s *service) Rebuild(ctx context.Context, req *pb.QuorumRequest) (*pb.QuorumReply, error) {
+	n, err := s.node(ctx, req.Group, transport.Operator)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.QuorumReply{}, statusOf(n.rebuild(ctx))
+}

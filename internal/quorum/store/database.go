@@ -1,0 +1,135 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// ErrReplaced ends a read when its database is closed or a snapshot replaces it.
+var ErrReplaced = errors.New("the database was closed or replaced")
+
+var appliedKey = []byte("\x00applied")
+
+// database is one open pebble folder, which closes only when its users are done.
+type database struct {
+	*pebble.DB
+	dir   string
+	guard *guard
+
+	closing context.Context
+	close   context.CancelCauseFunc
+	users   sync.RWMutex // read-locked by each user
+}
+
+func (c *Config) options() *pebble.Options {
+	o := &pebble.Options{FormatMajorVersion: pebble.FormatColumnarBlocks}
+	if c.Tune != nil {
+		c.Tune(o)
+	}
+	return o
+}
+
+func (c *Config) openDatabase(dir string) (*database, error) {
+	if err := syncManifests(c.FS, dir); err != nil {
+		return nil, err
+	}
+	d := &database{dir: dir, guard: newGuard(c.FS, c.Logger)}
+	options := c.options()
+	d.guard.protect(options)
+	var err error
+	if d.DB, err = pebble.Open(dir, options); pebble.IsCorruptionError(err) {
+		return nil, fmt.Errorf("%s: %w: %w", dir, raftlog.ErrCorrupt, err)
+	} else if err != nil {
+		return nil, err
+	}
+	if err := d.guard.err(); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	d.closing, d.close = context.WithCancelCause(d.guard.failed)
+	return d, nil
+}
+
+// syncManifests makes durable what a killed process left in the page cache,
+// before pebble deletes tables, or we delete log, on its word.
+func syncManifests(fs vfs.FS, dir string) error {
+	if err := raftlog.MakeDir(fs, dir); err != nil {
+		return err
+	}
+	names, err := fs.List(dir)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if !strings.HasPrefix(name, "MANIFEST-") {
+			continue
+		}
+		file, err := fs.OpenReadWrite(fs.PathJoin(dir, name), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(file.Sync(), file.Close()); err != nil {
+			return err
+		}
+	}
+	return raftlog.SyncDir(fs, dir)
+}
+
+// use keeps the database open while f runs, and ends f's context if it must close.
+func (d *database) use(ctx context.Context, f func(context.Context) error) error {
+	if !d.users.TryRLock() {
+		return ErrReplaced
+	}
+	defer d.users.RUnlock()
+	if d.closing.Err() != nil {
+		return context.Cause(d.closing)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(d.closing, func() { cancel(context.Cause(d.closing)) })()
+	return f(ctx)
+}
+
+// shut closes the database without flushing it.
+func (d *database) shut() error {
+	d.close(ErrReplaced)
+	d.users.Lock()
+	defer d.users.Unlock()
+	return d.Close()
+}
+
+// flush returns once everything committed so far is durable.
+func (d *database) flush(ctx context.Context) error {
+	done, err := d.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-done:
+		return d.guard.err() // a hidden directory error may have spoiled it
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// applied returns the database's position in the log, which is zero if it is new.
+func (d *database) applied() (*pb.QuorumApplied, error) {
+	applied := new(pb.QuorumApplied)
+	value, closer, err := d.Get(appliedKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return applied, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer closer.Close()
+	return applied, proto.Unmarshal(value, applied)
+}

@@ -1,0 +1,179 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"path/filepath"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+const (
+	chunkSize   = 1 << 20
+	incomingDir = "incoming"
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Send streams a copy of the database's files, as of now or later, while writes go on.
+func (s *Store) Send(ctx context.Context, send func(*pb.QuorumChunk) error) (err error) {
+	fs, db := s.cfg.FS, s.live.Load()
+	dir := fs.PathJoin(s.cfg.Dir, fmt.Sprint("outgoing-", s.outgoing.Add(1)))
+	defer func() { err = errors.Join(err, fs.RemoveAll(dir)) }()
+	err = db.use(ctx, func(ctx context.Context) error {
+		if err := db.flush(ctx); err != nil {
+			return err
+		}
+		return db.Checkpoint(dir)
+	})
+	if err != nil {
+		return err
+	}
+	names, err := fs.List(dir)
+	if err != nil {
+		return err
+	}
+	var sum uint32
+	for _, name := range names {
+		err := readChunks(fs, fs.PathJoin(dir, name), func(data []byte) error {
+			sum = crc32.Update(sum, castagnoli, data)
+			return send(&pb.QuorumChunk{File: name, Data: data, Checksum: sum})
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return send(&pb.QuorumChunk{Checksum: sum, End: true})
+}
+
+// readChunks calls visit at least once, so that empty files travel too.
+func readChunks(fs vfs.FS, path string, visit func([]byte) error) error {
+	file, err := fs.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	for left := info.Size(); ; {
+		data := make([]byte, min(left, chunkSize))
+		if _, err := io.ReadFull(file, data); err != nil {
+			return err
+		}
+		if err := visit(data); err != nil {
+			return err
+		}
+		if left -= int64(len(data)); left == 0 {
+			return nil
+		}
+	}
+}
+
+// Receive stores what Send sent beside the live database, checks it, and returns
+// its position in the log. Install or Discard must follow before the next Receive.
+func (s *Store) Receive(ctx context.Context, next func() (*pb.QuorumChunk, error)) (*pb.QuorumApplied, error) {
+	dir := s.cfg.FS.PathJoin(s.cfg.Dir, incomingDir)
+	if err := errors.Join(s.Discard(), raftlog.MakeDir(s.cfg.FS, dir)); err != nil {
+		return nil, err
+	}
+	var sum uint32
+	checked := func() (*pb.QuorumChunk, error) {
+		chunk, err := next()
+		if err != nil {
+			return nil, err
+		}
+		if sum = crc32.Update(sum, castagnoli, chunk.Data); sum != chunk.Checksum {
+			return nil, fmt.Errorf("snapshot: bad checksum in %q", chunk.File)
+		}
+		return chunk, nil
+	}
+	chunk, err := checked()
+	for err == nil && !chunk.End {
+		if !filepath.IsLocal(chunk.File) || chunk.File != filepath.Base(chunk.File) {
+			return nil, fmt.Errorf("snapshot: %q is not a plain file name", chunk.File)
+		}
+		path := s.cfg.FS.PathJoin(dir, chunk.File)
+		if chunk, err = s.receiveFile(path, chunk, checked); err == nil && strings.HasSuffix(path, ".sst") {
+			err = s.checkTable(ctx, path)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	// Opening also proves that every table that the manifest names is there.
+	db, err := s.cfg.openDatabase(dir)
+	if err != nil {
+		return nil, err
+	}
+	applied, err := db.applied()
+	if err == nil && applied.Index == 0 {
+		err = errors.New("snapshot: the database is empty")
+	}
+	return applied, errors.Join(err, db.shut(), db.guard.err())
+}
+
+// receiveFile writes chunk and the rest of its file, and returns the chunk after them.
+func (s *Store) receiveFile(path string, chunk *pb.QuorumChunk, next func() (*pb.QuorumChunk, error)) (*pb.QuorumChunk, error) {
+	raw, err := s.cfg.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	// Steady write-back, so that no single sync holds up the disk.
+	file := vfs.NewSyncingFile(raw, vfs.SyncingFileOptions{BytesPerSync: chunkSize})
+	for name := chunk.File; err == nil && chunk.File == name; {
+		if _, err = file.Write(chunk.Data); err == nil {
+			chunk, err = next()
+		}
+	}
+	return chunk, errors.Join(err, file.Sync(), file.Close())
+}
+
+// checkTable verifies the checksums that were made when the table was written,
+// so that damage on the sender's disk does not spread.
+func (s *Store) checkTable(ctx context.Context, path string) error {
+	file, err := s.cfg.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	options := s.cfg.options()
+	options.EnsureDefaults()
+	table, err := sstable.NewReader(ctx, readable, options.MakeReaderOptions())
+	if err != nil {
+		return fmt.Errorf("snapshot: %s: %w", path, errors.Join(err, readable.Close()))
+	}
+	if err := errors.Join(table.ValidateBlockChecksums(), table.Close()); err != nil {
+		return fmt.Errorf("snapshot: %s: %w", path, err)
+	}
+	return nil
+}
+
+// Install makes the received snapshot, which ends at index, the live database.
+func (s *Store) Install(index uint64) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	fs := s.cfg.FS
+	dir := fs.PathJoin(s.cfg.Dir, fmt.Sprintf(liveName, index))
+	if err := fs.Rename(fs.PathJoin(s.cfg.Dir, incomingDir), dir); err != nil {
+		return err
+	}
+	return s.adopt(dir) // which first syncs the rename
+}
+
+// Discard removes a received snapshot that was not installed.
+func (s *Store) Discard() error {
+	return s.cfg.FS.RemoveAll(s.cfg.FS.PathJoin(s.cfg.Dir, incomingDir))
+}

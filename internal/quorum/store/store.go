@@ -1,0 +1,165 @@
+// Package store keeps a replicated state machine's pebble database together with
+// its position in the Raft log, and moves it whole between nodes.
+//
+// The database has no write-ahead log. After a crash it is as of its last flush,
+// and the caller applies the rest of the Raft log again.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// A database's folder is named for the snapshot that it began as. The highest is
+// the live one, so that one rename installs a snapshot.
+const (
+	livePrefix = "db-"
+	liveName   = livePrefix + "%016x"
+)
+
+// Config describes a Store.
+type Config struct {
+	FS  vfs.FS
+	Dir string
+	// Tune, if set, adjusts pebble's options.
+	Tune func(*pebble.Options)
+	// Load is told of each database that becomes the live one.
+	Load func(pebble.Reader) error
+	// Failed is told, from any goroutine, when the disk fails in the background.
+	// The Store must then be closed and opened again.
+	Failed func(error)
+	Logger *slog.Logger
+}
+
+// Store is safe for concurrent use, but nothing may overlap Close except reads.
+type Store struct {
+	cfg      Config
+	live     atomic.Pointer[database]
+	applied  atomic.Pointer[pb.QuorumApplied]
+	outgoing atomic.Uint64 // numbers the checkpoints
+
+	writing sync.Mutex // orders Apply and Install
+}
+
+// Open opens the live database in cfg.Dir, or creates one, and removes what
+// unfinished snapshots left behind.
+func Open(cfg Config) (*Store, error) {
+	if err := errors.Join(raftlog.MakeDir(cfg.FS, cfg.Dir), raftlog.SyncDir(cfg.FS, cfg.Dir)); err != nil {
+		return nil, err
+	}
+	names, err := cfg.FS.List(cfg.Dir)
+	if err != nil {
+		return nil, err
+	}
+	live := fmt.Sprintf(liveName, 0)
+	for _, name := range names {
+		if strings.HasPrefix(name, livePrefix) {
+			live = max(live, name)
+		}
+	}
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return name == live }) {
+		if err := cfg.FS.RemoveAll(cfg.FS.PathJoin(cfg.Dir, name)); err != nil {
+			return nil, err
+		}
+	}
+	s := &Store{cfg: cfg}
+	if err := s.adopt(cfg.FS.PathJoin(cfg.Dir, live)); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// adopt makes the database in dir the live one.
+func (s *Store) adopt(dir string) error {
+	db, err := s.cfg.openDatabase(dir)
+	if err != nil {
+		return err
+	}
+	applied, err := db.applied()
+	if err == nil {
+		err = s.cfg.Load(db.DB)
+	}
+	if err != nil {
+		return errors.Join(err, db.shut())
+	}
+	context.AfterFunc(db.guard.failed, func() { s.cfg.Failed(db.guard.err()) })
+	s.applied.Store(applied)
+	if old := s.live.Swap(db); old != nil {
+		return errors.Join(old.shut(), s.cfg.FS.RemoveAll(old.dir))
+	}
+	return nil
+}
+
+// Applied returns the position in the log. It must not be changed.
+func (s *Store) Applied() *pb.QuorumApplied { return s.applied.Load() }
+
+// Seed sets the position of a database to which nothing has been applied. It is
+// saved with the next Apply.
+func (s *Store) Seed(at *pb.QuorumApplied) { s.applied.Store(at) }
+
+// Apply commits what write puts in its batch together with the position that it
+// returns. It does nothing if a snapshot has already brought the database past index.
+func (s *Store) Apply(index uint64, write func(pebble.Reader, *pebble.Batch) (*pb.QuorumApplied, error)) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if index <= s.Applied().Index {
+		return nil
+	}
+	db := s.live.Load()
+	batch := db.NewBatch()
+	defer batch.Close()
+	applied, err := write(db.DB, batch)
+	if err != nil {
+		return err
+	}
+	value, err := proto.Marshal(applied)
+	if err != nil {
+		return err
+	}
+	if err := batch.Set(appliedKey, value, nil); err != nil {
+		return err
+	}
+	if err := errors.Join(batch.Commit(pebble.NoSync), db.guard.err()); err != nil {
+		return err
+	}
+	s.applied.Store(applied)
+	return nil
+}
+
+// Flush makes everything applied so far durable.
+func (s *Store) Flush(ctx context.Context) error {
+	db := s.live.Load()
+	return db.use(ctx, db.flush)
+}
+
+// View calls read with a snapshot of the database, and ends read's context if the database must close.
+func (s *Store) View(ctx context.Context, read func(context.Context, pebble.Reader) error) error {
+	db := s.live.Load()
+	return db.use(ctx, func(ctx context.Context) error {
+		snapshot := db.NewSnapshot()
+		defer snapshot.Close()
+		return read(ctx, snapshot)
+	})
+}
+
+// Compact rewrites the keys from start to end, which frees what was deleted there.
+func (s *Store) Compact(ctx context.Context, start, end []byte) error {
+	db := s.live.Load()
+	return db.use(ctx, func(ctx context.Context) error { return db.Compact(ctx, start, end, false) })
+}
+
+// Close ends all reads and closes the database without flushing it.
+func (s *Store) Close() error { return s.live.Load().shut() }
