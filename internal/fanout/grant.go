@@ -25,10 +25,13 @@ func (r *Relay) Grant(now mono.Time, p *Peer) *ebbv1.PeerGrant {
 	if p.gate != nil {
 		return p.gate.grant(p)
 	}
-	if !r.informed {
-		return &ebbv1.PeerGrant{}
+	if p.sequence++; p.sequence == 1 {
+		p.sequence = p.request << 32
 	}
-	grant := &ebbv1.PeerGrant{View: r.directory.View(&p.reader)}
+	grant := &ebbv1.PeerGrant{Sequence: p.sequence}
+	if r.informed {
+		grant.View = r.directory.View(&p.reader)
+	}
 	if r.lease.Left(now) == 0 {
 		return grant
 	}

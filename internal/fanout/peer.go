@@ -32,11 +32,12 @@ type Peer struct {
 	received mono.Time // when that request arrived
 
 	// What a client has been told.
-	reader  directory.Reader
-	terms   termsID
-	termsAt mono.Time
-	cuts    cutID
-	keys    uint64
+	sequence uint64
+	reader   directory.Reader
+	terms    termsID
+	termsAt  mono.Time
+	cuts     cutID
+	keys     uint64
 
 	gate *gate // nil for a client
 }

@@ -23,14 +23,21 @@ type groupKey struct{ pool, shard string }
 // Client is a client's lease and its subset of the gates. The zero value has neither.
 type Client struct {
 	lease.Holder
-	terms  []byte
-	groups map[groupKey][]*ebbv1.GateAddress
-	cores  map[string]uint32
+	sequence uint64
+	terms    []byte
+	groups   map[groupKey][]*ebbv1.GateAddress
+	cores    map[string]uint32
 }
 
 // Apply takes in a grant. It reports whether the lease was renewed, in which
 // case Terms holds until Expires, and whether the gates may have changed.
 func (c *Client) Apply(now mono.Time, g *ebbv1.PeerGrant) (renewed, gatesChanged bool) {
+	// A grant holds changes, so a replayed one would bring back old terms and gates.
+	next := g.GetSequence()
+	if opens := next > c.sequence && uint32(next) == 0; !opens && next != c.sequence+1 {
+		return false, false
+	}
+	c.sequence = next
 	// Terms are kept even from a grant that is refused, as they are sent only once.
 	if g.GetTerms() != nil {
 		c.terms = g.GetTerms()

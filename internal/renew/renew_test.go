@@ -94,7 +94,7 @@ func TestSupply(t *testing.T) {
 	lost := map[uint64]bool{2: true, 3: true}
 	expect := func(view *ebbv1.GateView, gates int, want ...Capacity) {
 		t.Helper()
-		c.Apply(0, &ebbv1.PeerGrant{View: view})
+		c.Apply(0, &ebbv1.PeerGrant{Sequence: c.sequence + 1, View: view})
 		if listed, got := c.Supply(lost); len(listed) != gates || !reflect.DeepEqual(got, want) {
 			t.Errorf("got %v and %v, want %d gates and %v", listed, got, gates, want)
 		}

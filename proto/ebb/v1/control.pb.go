@@ -343,7 +343,11 @@ type PeerGrant struct {
 	View      *GateView      `protobuf:"bytes,4,opt,name=view,proto3" json:"view,omitempty"`
 	Allowance *GateAllowance `protobuf:"bytes,5,opt,name=allowance,proto3" json:"allowance,omitempty"`
 	// The leader's wall clock.
-	UnixMs        int64 `protobuf:"varint,6,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	UnixMs int64 `protobuf:"varint,6,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// To a client: the number of its first request on this connection in the high
+	// 32 bits, and of the grants before this one in the low.
+	// Changes are applied once, in order.
+	Sequence      uint64 `protobuf:"varint,7,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -416,6 +420,13 @@ func (x *PeerGrant) GetAllowance() *GateAllowance {
 func (x *PeerGrant) GetUnixMs() int64 {
 	if x != nil {
 		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *PeerGrant) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
 	}
 	return 0
 }
@@ -1479,14 +1490,15 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x18\n" +
 	"\arequest\x18\x03 \x01(\x04R\arequest\x12\x17\n" +
-	"\alife_ns\x18\x04 \x01(\x03R\x06lifeNs\"\xd1\x01\n" +
+	"\alife_ns\x18\x04 \x01(\x03R\x06lifeNs\"\xed\x01\n" +
 	"\tPeerGrant\x12(\n" +
 	"\x05offer\x18\x01 \x01(\v2\x12.ebb.v1.LeaseOfferR\x05offer\x12\x14\n" +
 	"\x05terms\x18\x02 \x01(\fR\x05terms\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12$\n" +
 	"\x04view\x18\x04 \x01(\v2\x10.ebb.v1.GateViewR\x04view\x123\n" +
 	"\tallowance\x18\x05 \x01(\v2\x15.ebb.v1.GateAllowanceR\tallowance\x12\x17\n" +
-	"\aunix_ms\x18\x06 \x01(\x03R\x06unixMs\"\xed\x02\n" +
+	"\aunix_ms\x18\x06 \x01(\x03R\x06unixMs\x12\x1a\n" +
+	"\bsequence\x18\a \x01(\x04R\bsequence\"\xed\x02\n" +
 	"\tGateClaim\x12\x12\n" +
 	"\x04gate\x18\x01 \x01(\x06R\x04gate\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x14\n" +
