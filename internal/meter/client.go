@@ -16,6 +16,9 @@ import (
 // TailMarks are the shares of the safe cutoff at which each shard's tail is counted.
 var TailMarks = [...]float64{1, 0.85, 0.7, 0.55, 0.4}
 
+// longestGap is the most time between the reports of a client that is in touch.
+const longestGap = 1500 * time.Millisecond
+
 // Client meters one client's requests. It is safe for concurrent use.
 type Client struct {
 	seed    atomic.Uint64
@@ -78,7 +81,7 @@ func (c *Client) Drain(span time.Duration) *pb.ClientReport {
 			all.merge(t.report())
 		}
 	})
-	all.seconds = span.Seconds()
+	all.seconds, all.backlog = span.Seconds(), max(span-longestGap, 0).Seconds()
 	return all.report()
 }
 

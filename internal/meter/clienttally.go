@@ -11,6 +11,7 @@ import (
 // clientTally is a client report in the making, in a client or in a relay.
 type clientTally struct {
 	seconds   float64
+	backlog   float64
 	requests  uint64
 	endpoints table[string, endpointTally]
 	endings   table[endingKey, endingTally]
@@ -57,6 +58,7 @@ func (t *clientTally) merge(r *pb.ClientReport) {
 		return
 	}
 	t.seconds += amount(r.ClientSeconds)
+	t.backlog += min(amount(r.BacklogSeconds), amount(r.ClientSeconds))
 	t.requests += r.Requests
 	for _, e := range r.Endpoints {
 		into := entry(&t.endpoints, e.Name, MaxEndpoints)
@@ -103,9 +105,10 @@ func soundOffer(o *pb.Offer) bool {
 // report hands over t's memory, so t must not be used again.
 func (t *clientTally) report() *pb.ClientReport {
 	return &pb.ClientReport{
-		ClientSeconds: t.seconds,
-		Requests:      t.requests,
-		Offers:        t.offers.kept,
+		ClientSeconds:  t.seconds,
+		BacklogSeconds: t.backlog,
+		Requests:       t.requests,
+		Offers:         t.offers.kept,
 		Endpoints: list(&t.endpoints, func(name string, e *endpointTally) *pb.EndpointReport {
 			return &pb.EndpointReport{Name: name, Baseline: e.baseline.Proto(), AddedWait: e.addedWait.Proto()}
 		}),

@@ -161,12 +161,18 @@ func (b *Brain) dearest(p, tier int, prices *choose.Prices) cause {
 		return cause{"shard", pool.Name, "These requests' shards of %s have no live gate."}
 	case closed:
 		return cause{"pool", pool.Name, "Pool %s has no live gate, or no spare capacity."}
-	case b.limit < pool.booking(1):
+	case pool.booking(b.limit) < pool.booking(1):
 		return cause{"limit", pool.Name, fmt.Sprintf("An operator has limited extra work to %.0f%% of the spare capacity of %%s.", b.limit*100)}
-	case tiers != nil && prices.Pools[worst] > 1.25*tiers[shardTiers/2].price:
+	case tiers != nil && prices.Pools[worst] > 1.25*cheapest(tiers):
 		return cause{"shard", pool.Name + "/" + tiers[tier].shard, "Shard %s is fuller than the others."}
 	case b.pricedAt < pool.harmEnds:
 		return cause{"pool", pool.Name, "The budget of pool %s was cut, because extra work slowed baseline there."}
 	}
 	return cause{"pool", pool.Name, "Pool %s is full of more valuable work."}
+}
+
+// cheapest is a low price among a pool's shards: the one that a quarter of its traffic pays at most.
+func cheapest(tiers *[shardTiers]tier) float64 {
+	sorted := slices.SortedFunc(slices.Values(tiers[:]), func(a, b tier) int { return cmp.Compare(a.price, b.price) })
+	return sorted[shardTiers/4].price
 }

@@ -70,7 +70,7 @@ func newTraffic(seed uint64) traffic {
 func (t *traffic) rate() float64 { return ratio(t.requests, t.clientSeconds) * t.clients }
 
 func (t *traffic) learn(now mono.Time, elapsed time.Duration, r *pb.ClientReport) {
-	t.countClients(elapsed, r.GetClientSeconds())
+	t.countClients(elapsed, r.GetClientSeconds()-r.GetBacklogSeconds())
 	t.learnEndings(elapsed, r)
 	if r.GetClientSeconds() == 0 {
 		return

@@ -60,8 +60,8 @@ func valueOf(e *pb.Estimate) (v value, ok bool) {
 		v.doubt = min(margin/math.Abs(e.Uplift), 1)
 	}
 	if e.MeanHint != 0 {
-		// Hints that hold need little measuring, however noisy the outcomes.
-		v.doubt *= 1 - min(max(e.HintsHold, 0), 1)
+		// Hints that more likely hold than not need little measuring, however noisy the outcomes.
+		v.doubt *= min(max(1-2*e.HintsHold, 0), 1)
 	} else {
 		// With nothing else to go on, a plan has the benefit of the doubt. Otherwise
 		// an unlucky start would leave it with only exploration to recover by.

@@ -82,14 +82,16 @@ type ClientReport struct {
 	// The time covered, summed over clients.
 	ClientSeconds float64 `protobuf:"fixed64,1,opt,name=client_seconds,json=clientSeconds,proto3" json:"client_seconds,omitempty"`
 	// Requests, whether or not they got extra work.
-	Requests      uint64            `protobuf:"varint,2,opt,name=requests,proto3" json:"requests,omitempty"`
-	Endpoints     []*EndpointReport `protobuf:"bytes,3,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
-	Offers        []*Offer          `protobuf:"bytes,4,rep,name=offers,proto3" json:"offers,omitempty"`
-	Endings       []*EndingCount    `protobuf:"bytes,5,rep,name=endings,proto3" json:"endings,omitempty"`
-	Attempts      []*AttemptCount   `protobuf:"bytes,6,rep,name=attempts,proto3" json:"attempts,omitempty"`
-	Shards        []*ShardCount     `protobuf:"bytes,7,rep,name=shards,proto3" json:"shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Requests  uint64            `protobuf:"varint,2,opt,name=requests,proto3" json:"requests,omitempty"`
+	Endpoints []*EndpointReport `protobuf:"bytes,3,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
+	Offers    []*Offer          `protobuf:"bytes,4,rep,name=offers,proto3" json:"offers,omitempty"`
+	Endings   []*EndingCount    `protobuf:"bytes,5,rep,name=endings,proto3" json:"endings,omitempty"`
+	Attempts  []*AttemptCount   `protobuf:"bytes,6,rep,name=attempts,proto3" json:"attempts,omitempty"`
+	Shards    []*ShardCount     `protobuf:"bytes,7,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The part of client_seconds that is reported late, by clients that were cut off.
+	BacklogSeconds float64 `protobuf:"fixed64,8,opt,name=backlog_seconds,json=backlogSeconds,proto3" json:"backlog_seconds,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClientReport) Reset() {
@@ -169,6 +171,13 @@ func (x *ClientReport) GetShards() []*ShardCount {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *ClientReport) GetBacklogSeconds() float64 {
+	if x != nil {
+		return x.BacklogSeconds
+	}
+	return 0
 }
 
 type EndpointReport struct {
@@ -1069,7 +1078,7 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\x13ebb/v1/report.proto\x12\x06ebb.v1\":\n" +
 	"\x06Sketch\x12\x18\n" +
 	"\abuckets\x18\x01 \x03(\rR\abuckets\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xbb\x02\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xe4\x02\n" +
 	"\fClientReport\x12%\n" +
 	"\x0eclient_seconds\x18\x01 \x01(\x01R\rclientSeconds\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\x04R\brequests\x124\n" +
@@ -1077,7 +1086,8 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\x06offers\x18\x04 \x03(\v2\r.ebb.v1.OfferR\x06offers\x12-\n" +
 	"\aendings\x18\x05 \x03(\v2\x13.ebb.v1.EndingCountR\aendings\x120\n" +
 	"\battempts\x18\x06 \x03(\v2\x14.ebb.v1.AttemptCountR\battempts\x12*\n" +
-	"\x06shards\x18\a \x03(\v2\x12.ebb.v1.ShardCountR\x06shards\"\x7f\n" +
+	"\x06shards\x18\a \x03(\v2\x12.ebb.v1.ShardCountR\x06shards\x12'\n" +
+	"\x0fbacklog_seconds\x18\b \x01(\x01R\x0ebacklogSeconds\"\x7f\n" +
 	"\x0eEndpointReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\bbaseline\x18\x02 \x01(\v2\x0e.ebb.v1.SketchR\bbaseline\x12-\n" +
