@@ -15,7 +15,6 @@ import (
 // share of choices to keep.
 type ceilings struct {
 	terms *pb.Terms
-	mask  uint64 // a request is counted if its random number has none of these bits
 	// A row for each segment: a cell for each plan, then one for all requests.
 	cells []ceilingCell
 }
@@ -33,10 +32,10 @@ func (c *ceilings) row(segment int) []ceilingCell {
 
 // admit counts a request that wants plan, or none if it is negative, and
 // returns the chance that it may have it.
-func (c *ceilings) admit(segment, plan int, rnd uint64) float64 {
+func (c *ceilings) admit(segment, plan int) float64 {
 	row := c.row(segment)
-	if rnd&c.mask == 0 {
-		row[len(row)-1].count.Add(1)
+	if offered := &row[len(row)-1].count; offered.Load() < countsPerRenewal {
+		offered.Add(1)
 		if plan >= 0 {
 			row[plan].count.Add(1)
 		}
@@ -71,17 +70,12 @@ func (c *ceilings) sameShape(t *pb.Terms) bool {
 
 // carry takes over old's counts, each against the ceiling that it was made under.
 func (c *ceilings) carry(old *ceilings) {
-	var counted uint64
 	for s, segment := range old.terms.Segments {
 		from, to := old.row(s), c.row(s)
 		offered := from[len(from)-1].count.Load()
-		counted += uint64(offered)
 		for p := range min(len(segment.Plans), len(from)-1) {
 			to[p].wanted = from[p].wanted*ceilingMemory + float32(from[p].count.Load())
 			to[p].allowed = from[p].allowed*ceilingMemory + float32(segment.Plans[p].Ceiling*float64(offered))
 		}
-	}
-	for requests := counted * (old.mask + 1); requests > 2*countsPerRenewal; requests /= 2 {
-		c.mask = c.mask<<1 | 1
 	}
 }

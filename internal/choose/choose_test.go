@@ -311,16 +311,9 @@ func BenchmarkDecide(b *testing.B) {
 	for i := range 480 {
 		terms.Pools[1].Shards = append(terms.Pools[1].Shards, &pb.ShardTerms{Name: fmt.Sprint(i), Price: 0.1})
 	}
-	c, compiled := leased(terms), Compile(terms)
+	c := leased(terms)
 	for _, p := range terms.Pools {
 		c.Capacity(0, p.Name, p.Cores)
-	}
-	// Two busy renewals thin out the counting against ceilings, as they would in service.
-	for range 2 {
-		for range 50 {
-			shares(c, begin, request(2, 5, 1))
-		}
-		c.Renew(begin, compiled, 10*begin)
 	}
 	b.ReportAllocs()
 	b.ResetTimer()

@@ -141,7 +141,7 @@ func (r *round) open(plans uint16) uint16 {
 // arms of the experiment are drawn from the same requests.
 func (r *round) assign(d *Decision) {
 	plan, reason := r.winner()
-	if !r.dice.roll(r.ceilings.admit(r.bid.Segment, plan, r.dice.next())) {
+	if !r.dice.roll(r.ceilings.admit(r.bid.Segment, plan)) {
 		d.Reason = Ceiling
 		return
 	}

@@ -38,8 +38,8 @@ const (
 	// chance returns to its prior by itself, and exploration with it.
 	hopeless = 0.05
 
-	// countsPerRenewal is about how many requests a client counts against its
-	// ceilings between renewals. Counting all of them would make a busy
+	// countsPerRenewal is how many of a segment's requests a client counts against
+	// its ceilings between renewals. Counting all would make a busy
 	// process's cores fight over the counters.
 	countsPerRenewal = 256
 	// ceilingMemory is the share of those counts that survives a renewal.

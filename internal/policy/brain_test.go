@@ -158,6 +158,7 @@ func TestReconnectDoesNotOvershoot(t *testing.T) {
 	w.cutOff = true
 	w.run(4 * second)
 	w.within("attempts with no lease", w.run(4 * second)["attempts"], 0, 0)
+	w.within("clients in status", w.brain.Status(w.now).Clients, 0, 0)
 	w.cutOff = false
 	for range 10 {
 		w.within("attempts", w.run(second)["attempts"]/full, 0, 1.15)

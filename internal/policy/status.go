@@ -14,8 +14,12 @@ import (
 func (b *Brain) Status(now mono.Time) *pb.PolicyStatus {
 	recent := b.traffic.recent()
 	s := &pb.PolicyStatus{
-		Stopped: b.stopped, Limit: b.limit, Clients: b.traffic.clients, RequestsPerS: b.traffic.rate(),
+		Stopped: b.stopped, Limit: b.limit,
 		NextTickS: max(b.tickAt.Sub(now).Seconds(), 0), Reasons: map[string]float64{},
+	}
+	// Prices keep absent clients in mind, but an operator needs to see that they are gone.
+	if slices.ContainsFunc(b.traffic.arrivals, func(a arrival) bool { return a.clientSeconds > 0 }) {
+		s.Clients, s.RequestsPerS = b.traffic.clients, b.traffic.rate()
 	}
 	for reason, n := range recent.reasons {
 		if n > 0 {
