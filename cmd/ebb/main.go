@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/lanternfeed/ebb/lab/node"
 )
 
 // commands is the whole command line. A command is a struct whose Run method may ask for a
@@ -31,10 +33,15 @@ type commands struct {
 	Config  configCmd  `cmd:"" group:"On call" help:"Check, apply, show and roll back configuration, and list changes."`
 	Members membersCmd `cmd:"" group:"On call" help:"Show and change the nodes of the controller and the ledger."`
 
+	Demo demoCmd `cmd:"" group:"Try it" help:"Watch a whole cluster give its extra work back, in about a minute."`
+	Up   upCmd   `cmd:"" group:"Try it" help:"Start a whole cluster with Lanternfeed on it, and keep it up."`
+	Lab  labCmd  `cmd:"" group:"Try it" help:"Run scenarios, on real processes or simulated, and judge them."`
+
 	Version versionCmd `cmd:"" help:"Print the version."`
 }
 
 func main() {
+	node.Intercept(nil)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// Once the first signal has asked for an orderly end, a second one kills the process.
 	context.AfterFunc(ctx, stop)

@@ -62,20 +62,27 @@ func (r Rule) covers(from, to string) bool {
 // Network applies rules to the connections that one process dials, in both
 // directions. Every process is given every rule, so each link is covered once.
 type Network struct {
+	possible []Rule
+
 	mu    sync.Mutex // taken before any line's lock
 	rules []Rule
 	conns map[*conn]struct{}
 	seeds *rand.Rand
 }
 
-// NewNetwork returns a healthy network. The seed draws its jitter and loss.
-func NewNetwork(seed uint64) *Network {
-	return &Network{conns: map[*conn]struct{}{}, seeds: rand.New(rand.NewPCG(seed, 0))}
+// NewNetwork returns a healthy network. The seed draws its jitter and loss. A
+// link that none of the possible rules covers is left unwrapped, so it costs
+// nothing, and no later rule reaches it.
+func NewNetwork(seed uint64, possible []Rule) *Network {
+	return &Network{possible: possible, conns: map[*conn]struct{}{}, seeds: rand.New(rand.NewPCG(seed, 0))}
 }
 
 // Wrap returns a transport.Config.Wrap for the end named self.
 func (n *Network) Wrap(self string) func(net.Conn, string) net.Conn {
 	return func(inner net.Conn, addr string) net.Conn {
+		if !slices.ContainsFunc(n.possible, func(r Rule) bool { return r.covers(self, addr) || r.covers(addr, self) }) {
+			return inner
+		}
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		c := newConn(inner, self, addr, n.seeds.Uint64())

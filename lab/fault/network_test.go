@@ -20,7 +20,7 @@ type wire struct {
 func onWire(t *testing.T, test func(*testing.T, wire)) {
 	synctest.Test(t, func(t *testing.T) {
 		inner, b := net.Pipe()
-		w := wire{Network: NewNetwork(1), b: b}
+		w := wire{Network: NewNetwork(1, aToB(Condition{})), b: b}
 		w.a = w.Wrap("a")(inner, "b")
 		w.atA, w.atB = listen(w.a), listen(w.b)
 		test(t, w)
@@ -131,6 +131,13 @@ func TestRulesForOtherEndsChangeNothing(t *testing.T) {
 	})
 }
 
+func TestLinksThatNoRuleCanCoverAreNotWrapped(t *testing.T) {
+	inner, _ := net.Pipe()
+	if NewNetwork(1, aToB(Condition{})).Wrap("a")(inner, "c") != inner {
+		t.Error("the link from a to c was wrapped")
+	}
+}
+
 func TestHeldDataIsBounded(t *testing.T) {
 	onWire(t, func(t *testing.T, w wire) {
 		w.SetRules(aToB(Condition{Cut: true, DeliverLate: true}))
@@ -143,7 +150,7 @@ func TestHeldDataIsBounded(t *testing.T) {
 func TestReadKeepsItsDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		inner, _ := net.Pipe()
-		c := NewNetwork(1).Wrap("a")(inner, "b")
+		c := NewNetwork(1, aToB(Condition{})).Wrap("a")(inner, "b")
 		defer c.Close()
 		c.SetDeadline(time.Now().Add(time.Second))
 		if _, err := c.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {

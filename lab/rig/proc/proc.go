@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"time"
 )
 
 // Spec describes a child.
@@ -44,11 +45,19 @@ func (s *Supervisor) Close() { close(s.starts) }
 type Process struct {
 	// Input is its standard input.
 	Input io.WriteCloser
-	// Output is its standard output, which stays readable after its death.
+	// Output is its standard output, which the caller must close.
 	Output *Spool
 
 	cmd  *exec.Cmd
 	done chan struct{}
+}
+
+// Footprint is what a process has used and what it holds.
+type Footprint struct {
+	CPU      time.Duration
+	RSSBytes uint64
+	// Files counts its open files, which are its connections and a few more.
+	Files int
 }
 
 // Start starts a child.
@@ -70,6 +79,7 @@ func (s *Supervisor) Start(spec Spec) (*Process, error) {
 		return nil, fmt.Errorf("start %v: %w", spec.Args, err)
 	}
 	p := &Process{Input: input, Output: output, cmd: cmd, done: make(chan struct{})}
+	output.ended = p.done
 	go func() {
 		_ = cmd.Wait() // Exit reports how it ended.
 		close(p.done)
@@ -82,6 +92,9 @@ func (p *Process) Done() <-chan struct{} { return p.done }
 
 // Exit says how the child ended. It is valid once Done is closed.
 func (p *Process) Exit() string { return p.cmd.ProcessState.String() }
+
+// Succeeded reports whether the child exited with status 0, once Done is closed.
+func (p *Process) Succeeded() bool { return p.cmd.ProcessState.Success() }
 
 // Kill ends the child with no warning, stopped or not, and waits for it.
 func (p *Process) Kill() {

@@ -1,48 +1,49 @@
 package proc
 
 import (
-	"bytes"
 	"errors"
 	"io"
 	"os"
-	"slices"
+	"time"
 )
 
-// Spool is a file in memory that a child writes lines to. Unlike a pipe or a
-// disk it never makes the writer wait or wake anyone, and unlike a buffer it
-// keeps every line through a kill.
+const (
+	pollEvery = 20 * time.Millisecond
+	// releaseStep is small because the writer waits for each release.
+	releaseStep = 64 << 10
+)
+
+// Spool is a file in memory that a child writes to. Unlike a pipe or a disk it
+// never makes the writer wait or wake anyone, and unlike a buffer it keeps every
+// write through a kill. Memory is freed as it is read.
 type Spool struct {
 	file   *os.File
 	offset int64
-	buf    []byte // holds an unfinished line between calls
+	ended  <-chan struct{}
 }
 
-// Lines calls visit with each line written since the last call, and frees its
-// memory. A line is valid only during its visit.
-func (s *Spool) Lines(visit func(line []byte)) error {
-	for {
-		s.buf = slices.Grow(s.buf, 16<<10)
-		n, err := s.file.ReadAt(s.buf[len(s.buf):cap(s.buf)], s.offset)
-		if err != nil && !errors.Is(err, io.EOF) {
-			return err
+// Read waits for the child to write, and returns io.EOF after all that it ever wrote.
+func (s *Spool) Read(p []byte) (int, error) {
+	for last := false; ; {
+		n, err := s.file.ReadAt(p, s.offset)
+		if n > 0 {
+			s.advance(int64(n))
+			return n, nil
 		}
-		s.buf = s.buf[:len(s.buf)+n]
-		whole := bytes.LastIndexByte(s.buf, '\n') + 1
-		for line := range bytes.Lines(s.buf[:whole]) {
-			visit(line)
+		if last || !errors.Is(err, io.EOF) {
+			return 0, err
 		}
-		s.buf = slices.Delete(s.buf, 0, whole)
-		s.advance(int64(n))
-		if err != nil {
-			return nil
+		// All spools wake at the same instants, which costs one wake-up and not many.
+		select {
+		case <-time.After(time.Until(time.Now().Truncate(pollEvery).Add(pollEvery))):
+		case <-s.ended:
+			last = true
 		}
 	}
 }
 
-// advance frees memory in small steps, because the writer waits for each.
 func (s *Spool) advance(n int64) {
-	const step = 64 << 10
-	from, to := s.offset/step*step, (s.offset+n)/step*step
+	from, to := s.offset/releaseStep*releaseStep, (s.offset+n)/releaseStep*releaseStep
 	s.offset += n
 	if to > from {
 		release(s.file, from, to-from)

@@ -1,10 +1,12 @@
 package proc
 
 import (
+	"bytes"
 	"os"
 	"os/exec"
 	"strconv"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -65,6 +67,27 @@ func (p *Process) Freeze() { _ = p.cmd.Process.Signal(syscall.SIGSTOP) }
 
 // Thaw lets a frozen child run again.
 func (p *Process) Thaw() { _ = p.cmd.Process.Signal(syscall.SIGCONT) }
+
+// Footprint reads the child's use of the machine from outside, at no cost to it.
+func (p *Process) Footprint() (f Footprint, err error) {
+	dir := "/proc/" + strconv.Itoa(p.cmd.Process.Pid)
+	stat, err := os.ReadFile(dir + "/stat")
+	if err != nil {
+		return f, err
+	}
+	// These are positions after the command's name, which may hold spaces. See proc(5).
+	const userTicks, systemTicks, residentPages, tick = 11, 12, 21, 10 * time.Millisecond
+	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+	number := func(i int) int {
+		n, _ := strconv.Atoi(string(fields[i]))
+		return n
+	}
+	f.CPU = time.Duration(number(userTicks)+number(systemTicks)) * tick
+	f.RSSBytes = uint64(number(residentPages) * os.Getpagesize())
+	files, err := os.ReadDir(dir + "/fd")
+	f.Files = len(files)
+	return f, err
+}
 
 func newSpool() (*Spool, error) {
 	fd, err := unix.MemfdCreate("ebb-lab-spool", unix.MFD_CLOEXEC)

@@ -22,6 +22,9 @@ func (*Process) Freeze() {}
 // Thaw has no child to wake.
 func (*Process) Thaw() {}
 
+// Footprint fails.
+func (*Process) Footprint() (Footprint, error) { return Footprint{}, errNeedsLinux }
+
 func command([]string) *exec.Cmd     { return new(exec.Cmd) }
 func startOn(*exec.Cmd, []int) error { return errNeedsLinux }
 func newSpool() (*Spool, error)      { return nil, errNeedsLinux }

@@ -1,0 +1,104 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lanternfeed/ebb"
+	"github.com/lanternfeed/ebb/lab/raw"
+	"github.com/lanternfeed/ebb/lab/scenario"
+	"github.com/lanternfeed/ebb/lanternfeed"
+)
+
+// Strategies makes, for one client, the strategy that Env.Strategy names. It lets
+// another program have the lab judge something in place of Ebb.
+type Strategies func(Env) (lanternfeed.Strategy, error)
+
+// Env is what a strategy may know about its client.
+type Env struct {
+	Strategy string
+	Client   int
+	Fleet    *scenario.Fleet
+	// Serving, Features and Replicas are the baseline addresses of the client's cell.
+	Serving, Features, Replicas []string
+	Wire                        lanternfeed.Wire
+	// Ebb is for a strategy that makes an SDK instance of its own. It names no relay in a run with no Ebb in it.
+	Ebb ebb.Config
+}
+
+// client is one front end, with its own SDK instance, lease and connections.
+type client struct {
+	sdk *ebb.Client
+	// frontend is nil for an idle client.
+	frontend *lanternfeed.Frontend
+	// serving is the fleet's index of each of the frontend's serving hosts.
+	serving []int
+}
+
+func (n *node) newClient(id int, replicas map[string]int, strategies Strategies) (c *client, err error) {
+	cell := &n.fleet.Cells[n.fleet.ClientCell(id)]
+	c = &client{serving: cell.Serving}
+	env := Env{
+		Strategy: n.Strategy, Client: id, Fleet: n.fleet,
+		Serving: n.baselineAddrs(cell.Serving), Features: n.baselineAddrs(cell.Feature), Replicas: n.baselineAddrs(cell.Opportunistic),
+		Wire: lanternfeed.Wire{Transport: n.transport(ClientEnd(id)), GRPC: n.GRPC},
+	}
+	var strategy lanternfeed.Strategy
+	if !n.Bare {
+		env.Ebb = ebb.Config{
+			Relays: n.Relays, Transport: env.Wire.Transport, Off: n.Off,
+			Seed: n.Seed<<32 + uint64(id) + 1, Cell: n.cellName(n.fleet.ClientCell(id)),
+			OnGate: func(addr string, usable bool) {
+				if host, ok := replicas[addr]; ok && id < n.fleet.Clients {
+					n.report(Report{GateChange: &raw.GateChange{Client: id, Host: host, Usable: usable, At: n.now()}})
+				}
+			},
+		}
+	}
+	if !n.Bare && n.Strategy == "" {
+		if c.sdk, err = ebb.New(env.Ebb); err != nil {
+			return nil, err
+		}
+		strategy = lanternfeed.WithEbb(c.sdk)
+	}
+	if id >= n.fleet.Clients {
+		return c, nil
+	}
+	if n.Strategy != "" {
+		if strategies == nil {
+			return nil, fmt.Errorf("this program has no strategy %q", n.Strategy)
+		}
+		if strategy, err = strategies(env); err != nil {
+			return nil, err
+		}
+	}
+	service := &n.fleet.Scenario.Service
+	c.frontend, err = lanternfeed.NewFrontend(lanternfeed.FrontendConfig{
+		Serving: env.Serving, Features: env.Features, Wire: env.Wire, LeastLoaded: n.LeastLoaded,
+		Costs: Costs(n.fleet.Scenario), MaxParts: service.MaxParallelParts, Timeout: service.TimeoutMs.Duration(), Strategy: strategy,
+	})
+	return c, err
+}
+
+func (n *node) baselineAddrs(hosts []int) []string {
+	addrs := make([]string, len(hosts))
+	for i, host := range hosts {
+		addrs[i] = n.Hosts[host].Baseline
+	}
+	return addrs
+}
+
+// replicasByGate gives each replica's index in the fleet, by its gate's address.
+func (n *node) replicasByGate() map[string]int {
+	replicas := map[string]int{}
+	for _, host := range n.fleet.Pool(scenario.Opportunistic) {
+		replicas[n.Hosts[host].Gate] = host
+	}
+	return replicas
+}
+
+func (c *client) routeRound(was, now []string) {
+	for _, addr := range slices.Concat(was, now) {
+		c.frontend.SetDown(addr, slices.Contains(now, addr))
+	}
+}

@@ -1,0 +1,135 @@
+// Package node is the inside of each process that the lab starts: a host, some
+// clients, a load generator or a server.
+//
+// The lab writes a Spec to a node's standard input, and then a Condition whenever
+// that changes. The node writes Reports to its standard output. All are gobs,
+// which is safe because both ends are the same build.
+package node
+
+import (
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/lab/fault"
+	"github.com/lanternfeed/ebb/lab/raw"
+	"github.com/lanternfeed/ebb/lab/scenario"
+)
+
+// Role is what a node does.
+type Role string
+
+// The roles.
+const (
+	Host       Role = "host"
+	Clients    Role = "clients"
+	Generator  Role = "generator"
+	Controller Role = "controller"
+	Relay      Role = "relay"
+	Ledger     Role = "ledger"
+)
+
+// Setup is what all the nodes of a run are told.
+type Setup struct {
+	// Scenario is the file's text. With Shape and Seed it gives the fleet and the trace.
+	Scenario string
+	Shape    scenario.Shape
+	Seed     uint64
+
+	// Timed, GRPC and LeastLoaded are as in package lanternfeed.
+	Timed, GRPC, LeastLoaded bool
+	// Bare leaves Ebb out: no gates, no SDK and no servers.
+	Bare bool
+	// Off keeps Ebb in, with the SDK's off switch on.
+	Off bool
+	// Strategy names what the program's Strategies puts in place of Ebb's. Empty is Ebb.
+	Strategy    string
+	NoDetection bool
+	// Config is Ebb's configuration.
+	Config []byte
+	// ProfileDir, if set, gets a CPU profile from each node.
+	ProfileDir string
+	// Insecure allows plain TCP between machines.
+	Insecure bool
+	// PossibleRules cover every link that an event may act on, and FaultyDisks is
+	// set if one may act on a disk. The rest runs without those layers.
+	PossibleRules []fault.Rule
+	FaultyDisks   bool
+
+	// Hosts are by index in the fleet.
+	Hosts                        []HostAddrs
+	Controllers, Relays, Ledgers []string
+}
+
+// HostAddrs are where a host takes baseline and extra work.
+type HostAddrs struct{ Baseline, Gate string }
+
+// Spec tells one process what it is.
+type Spec struct {
+	Setup
+	Name string
+	Role Role
+	// Addr is where a server or a process of clients listens.
+	Addr string
+	// Host is a host's index in the fleet.
+	Host int
+	// Clients are those in a process of clients, and HTTP is where, if anywhere,
+	// the first of them also serves Lanternfeed's feed.
+	Clients []int
+	HTTP    string
+	// Targets are the processes that a generator sends to, and Spin says that it
+	// has a core to itself.
+	Targets []Target
+	Spin    bool
+	// Dir is a server's data folder.
+	Dir string
+}
+
+// Target is a process of clients.
+type Target struct {
+	Addr    string
+	Clients []int
+}
+
+// Condition is all that the lab is doing to a node at one time. It is sent whole,
+// so a process that replaces another needs no history.
+type Condition struct {
+	// Start is when the run starts, or zero while that is unknown. The lab and its
+	// nodes share one machine, whose boot is the clock's origin.
+	Start     mono.Time
+	Triggered scenario.Triggered
+	// Leave asks the node to finish what it has in hand, and then exit.
+	Leave bool
+	// GiveUp ends clients' wait for records to be acknowledged.
+	GiveUp bool
+	// Avoid lists the addresses that load is routed round.
+	Avoid       []string
+	Rules       []fault.Rule
+	ClockOffset time.Duration
+
+	// Hosts only.
+	Speed       float64
+	CostFactors [scenario.NumPlans][scenario.NumStages]float64
+	Misreply    scenario.How
+	Probability float64
+	// Reclaimed says that the host has been told that it dies after Notice.
+	Reclaimed bool
+	Notice    time.Duration
+
+	// Servers only. Copies lists folders, each of which gets a copy of the disk
+	// when it is first listed.
+	SyncDelay time.Duration
+	DiskFull  bool
+	Copies    []string
+}
+
+// Report is one message from a node. It has one field set.
+type Report struct {
+	// Ready says that the node can take work.
+	Ready bool
+	// Sample has only what cannot be seen from outside: the heap and goroutines.
+	Sample     *raw.NodeSample
+	Request    *raw.Request
+	Work       *raw.Work
+	Record     *raw.Record
+	GateChange *raw.GateChange
+}

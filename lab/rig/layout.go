@@ -1,0 +1,155 @@
+package rig
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/lanternfeed/ebb/lab/node"
+	"github.com/lanternfeed/ebb/lab/scenario"
+)
+
+const (
+	groupSize     = 3 // controllers, and ledger nodes
+	peersPerRelay = 2000
+	// rpsPerSlot gives the standard rig's 1,500 requests/s three cores of clients.
+	rpsPerSlot = 500
+	// timedHostLoad is about how much of a real core a timed host's virtual core uses.
+	timedHostLoad = 0.15
+	// tieredFrom is how many machines it takes for each tier to have its own.
+	tieredFrom = groupSize + 3
+)
+
+// seat is the place of one node, which successive processes may fill.
+type seat struct {
+	node.Spec // all but Setup
+	machine   int
+	// slot is shared by the processes of clients that share a core.
+	slot int
+	// gate is a host's address for extra work. Addr is its address for baseline.
+	gate  string
+	cores []int
+	// procs is its GOMAXPROCS.
+	procs int
+}
+
+func (s *seat) isServer() bool {
+	return s.Role == node.Controller || s.Role == node.Relay || s.Role == node.Ledger
+}
+
+// tier is a kind of node that has machines of its own when there are enough, so
+// that cutting off or losing a machine hits one kind.
+type tier struct {
+	cores       float64 // that it needs
+	first, size int     // its machines
+	dealt       int
+}
+
+func (t *tier) deal() int {
+	t.dealt++
+	return t.first + (t.dealt-1)%t.size
+}
+
+// layOut lists a run's nodes and gives each a machine. Hosts come first, by index
+// in the fleet. Every machine computes the same list.
+func layOut(f *scenario.Fleet, setup *node.Setup, machines int) []*seat {
+	relays := 2 + (f.Clients+f.IdleClients+len(f.Hosts))/peersPerRelay
+	slots := min(f.Clients, int(math.Ceil(f.PeakRPS/rpsPerSlot)))
+	perHost, replicas := float64(f.Shape.HostCores), len(f.Pool(scenario.Opportunistic))
+	if setup.Timed {
+		perHost *= timedHostLoad
+	}
+	control := &tier{cores: float64(groupSize+relays) + f.PeakRPS/10_000, size: groupSize}
+	clients := &tier{cores: float64(slots) * 7 / 6, size: 1} // with a generator on each machine
+	reserved := &tier{cores: perHost * float64(len(f.Hosts)-replicas), size: 1}
+	spot := &tier{cores: perHost * float64(replicas), size: 1}
+	shareOut(machines, control, clients, reserved, spot)
+
+	var seats []*seat
+	for _, h := range f.Hosts {
+		t := reserved
+		if h.Pool == scenario.Opportunistic {
+			t = spot
+		}
+		seats = append(seats, &seat{Spec: node.Spec{Name: h.Name, Role: node.Host, Host: h.Index}, machine: t.deal()})
+	}
+	seats = append(seats, clientSeats(f, slots, clients)...)
+	if setup.Bare {
+		return seats
+	}
+	for _, group := range []struct {
+		role node.Role
+		size int
+	}{{node.Controller, groupSize}, {node.Ledger, groupSize}, {node.Relay, relays}} {
+		for i := range group.size {
+			seats = append(seats, &seat{Spec: node.Spec{Name: fmt.Sprintf("%s-%d", group.role, i), Role: group.role}, machine: control.deal()})
+		}
+	}
+	return seats
+}
+
+// shareOut gives each spare machine to the tier whose machines are fullest. With
+// too few machines, every tier is spread over all of them.
+func shareOut(machines int, tiers ...*tier) {
+	if machines < tieredFrom {
+		for _, t := range tiers {
+			t.size = machines
+		}
+		return
+	}
+	for range machines - tieredFrom {
+		slices.MaxFunc(tiers, func(a, b *tier) int {
+			return int(math.Copysign(1, a.cores/float64(a.size)-b.cores/float64(b.size)))
+		}).size++
+	}
+	for i, t := range tiers[1:] {
+		t.first = tiers[i].first + tiers[i].size
+	}
+}
+
+// clientSeats deals the clients to processes, and gives each machine that has any
+// a generator. Clients share a process only if the same events freeze it, kill it
+// and step its clock.
+func clientSeats(f *scenario.Fleet, slots int, t *tier) []*seat {
+	var whole scenario.Timeline
+	for _, o := range f.Timeline(earliestTriggers(f.Scenario)) {
+		if o.Round == 0 && (o.Kind == scenario.Stall || o.Kind == scenario.Crash || o.Kind == scenario.Clock) {
+			whole = append(whole, o)
+		}
+	}
+	var seats []*seat
+	hasGenerator := map[int]bool{}
+	for slot := range slots {
+		machine, byFate := t.deal(), map[string]*seat{}
+		if !hasGenerator[machine] {
+			hasGenerator[machine] = true
+			seats = append(seats, &seat{Spec: node.Spec{Name: fmt.Sprintf("generator-%d", machine), Role: node.Generator}, machine: machine})
+		}
+		for c := slot; c < f.Clients+f.IdleClients; c += slots {
+			var hitBy []int
+			for _, o := range whole {
+				if o.On.HasClient(c) {
+					hitBy = append(hitBy, o.Index)
+				}
+			}
+			fate := fmt.Sprint(hitBy)
+			if byFate[fate] == nil {
+				byFate[fate] = &seat{Spec: node.Spec{Name: fmt.Sprintf("clients-%d", c), Role: node.Clients}, machine: machine, slot: slot}
+				seats = append(seats, byFate[fate])
+			}
+			byFate[fate].Clients = append(byFate[fate].Clients, c)
+		}
+	}
+	return seats
+}
+
+// earliestTriggers fires every trigger as soon as it can.
+func earliestTriggers(s *scenario.Scenario) scenario.Triggered {
+	earliest := scenario.Triggered{}
+	for i, e := range s.Events {
+		if e.Trigger != nil {
+			earliest[i] = e.Trigger.FromS.Duration()
+		}
+	}
+	return earliest
+}

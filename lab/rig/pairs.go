@@ -1,0 +1,139 @@
+package rig
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/lanternfeed/ebb/lab/check"
+	"github.com/lanternfeed/ebb/lab/raw"
+	"github.com/lanternfeed/ebb/lab/report"
+	"github.com/lanternfeed/ebb/lab/scenario"
+)
+
+// Run runs the pairs, writes the raw files and the report, and returns the report.
+// On many machines it returns no report: check.Dir makes one from all their folders.
+// It pins the calling process while a run lasts, so calls must not overlap.
+func Run(ctx context.Context, o Options) (*report.Report, error) {
+	o.Pairs = cmp.Or(o.Pairs, defaultPairs)
+	if err := o.prepare(); err != nil {
+		return nil, BadInput{err}
+	}
+	for pair := 0; ; pair++ {
+		if err := o.runPair(ctx, pair); err != nil {
+			return nil, err
+		}
+		if pair+1 < o.Pairs {
+			continue
+		}
+		if o.many() {
+			return nil, nil
+		}
+		o.Observer.step("checking")
+		rep, err := check.Dir(o.Out)
+		if err != nil || o.ExactPairs || !rep.WantsMorePairs {
+			return rep, err
+		}
+		o.Observer.step("inconclusive after %d pairs: adding one", pair+1)
+	}
+}
+
+// prepare finds whatever is wrong with the options, and only then touches Out.
+func (o *Options) prepare() error {
+	if err := o.validate(); err != nil {
+		return err
+	}
+	first, err := o.newPlan(0, raw.Control)
+	if err != nil {
+		return err
+	}
+	if o.ControlFrom != "" {
+		if err := o.checkControlFrom(first); err != nil {
+			return fmt.Errorf("control-from: %w", err)
+		}
+	}
+	if o.many() {
+		o.Out = filepath.Join(o.Out, fmt.Sprintf("machine-%d", o.Machines.Index))
+	}
+	earlier, _ := fs.Glob(os.DirFS(o.Out), "pair-[0-9]*") // The pattern is valid.
+	if len(earlier) > 0 && !o.Overwrite {
+		return fmt.Errorf("out: %s already holds runs; choose another folder, or overwrite them", o.Out)
+	}
+	for _, name := range earlier {
+		if err := os.RemoveAll(filepath.Join(o.Out, name)); err != nil {
+			return err
+		}
+	}
+	return os.MkdirAll(o.Out, 0o755)
+}
+
+func (o *Options) checkControlFrom(first *plan) error {
+	earlier, err := raw.Open(o.ControlFrom)
+	if err != nil {
+		return err
+	}
+	if run := earlier[0].Control.Run; !run.SameSetup(first.describe()) || run.Seed != o.seed(run.Pair) {
+		return fmt.Errorf("%s was run with another scenario, size, kind of work or seed", o.ControlFrom)
+	}
+	from, _ := os.Stat(o.ControlFrom)
+	if out, err := os.Stat(o.Out); err == nil && os.SameFile(from, out) {
+		return fmt.Errorf("%s is also the output folder", o.ControlFrom)
+	}
+	return nil
+}
+
+// arms gives a pair's halves in the order in which they run. That alternates,
+// unless the control has to replay when the treated run's triggers fired.
+func (o *Options) arms(pair int) [2]raw.Arm {
+	other := raw.Treated
+	if o.Bare {
+		other = raw.Bare
+	}
+	if pair%2 == 0 || o.Scenario.HasTriggers() {
+		return [2]raw.Arm{other, raw.Control}
+	}
+	return [2]raw.Arm{raw.Control, other}
+}
+
+func (o *Options) runPair(ctx context.Context, pair int) error {
+	var triggered scenario.Triggered
+	for half, arm := range o.arms(pair) {
+		if arm == raw.Control && o.hasEarlierControl(pair) {
+			o.Observer.step("pair %d, control: copied from %s", pair, o.ControlFrom)
+			if err := os.CopyFS(raw.Dir(o.Out, pair, arm), os.DirFS(raw.Dir(o.ControlFrom, pair, arm))); err != nil {
+				return err
+			}
+			continue
+		}
+		p, err := o.newPlan(pair, arm)
+		if err != nil {
+			return err
+		}
+		p.watch, p.triggered = half == 0, triggered
+		if o.many() {
+			p.schedule = newSchedule(o.Machines.Start, 2*pair+half, p.fleet)
+		}
+		o.Observer.step("pair %d, %s: %v s with seed %d", pair, arm, o.Scenario.DurationS, p.fleet.Seed)
+		if err := p.run(ctx); err != nil {
+			return fmt.Errorf("pair %d, %s: %w", pair, arm, err)
+		}
+		triggered = p.triggered
+	}
+	return nil
+}
+
+func (o *Options) hasEarlierControl(pair int) bool {
+	if o.ControlFrom == "" {
+		return false
+	}
+	earlier, _ := raw.Open(o.ControlFrom) // prepare has opened it.
+	for _, p := range earlier {
+		if p.Control.Run.Pair == pair {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,104 @@
+package rig
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/lanternfeed/ebb/lab/node"
+	"github.com/lanternfeed/ebb/lab/raw"
+	"github.com/lanternfeed/ebb/lab/rig/proc"
+	"github.com/lanternfeed/ebb/lab/scenario"
+	"github.com/lanternfeed/ebb/lanternfeed"
+	"github.com/lanternfeed/ebb/lanternfeed/ranking"
+)
+
+// plan is one run, laid out but not started.
+type plan struct {
+	*Options
+	pair  int
+	arm   raw.Arm
+	fleet *scenario.Fleet
+	setup node.Setup
+	// seats are the nodes of every machine, and local are this machine's.
+	seats, local []*seat
+	cores        coreMap
+	// watch lets triggers fire, which adds to triggered.
+	watch     bool
+	triggered scenario.Triggered
+	// schedule is nil on one machine.
+	schedule *schedule
+}
+
+func (o *Options) newPlan(pair int, arm raw.Arm) (*plan, error) {
+	fleet, err := o.Scenario.Size(o.Shape, o.seed(pair))
+	if err != nil {
+		return nil, err
+	}
+	p := &plan{Options: o, pair: pair, arm: arm, fleet: fleet}
+	p.setup = node.Setup{
+		Scenario: o.Scenario.Source, Shape: fleet.Shape, Seed: fleet.Seed,
+		Timed: o.Timed, GRPC: o.GRPC, LeastLoaded: o.LeastLoaded, NoDetection: o.NoDetection, Insecure: o.Machines.Insecure,
+		Bare: arm == raw.Bare || o.Ungated, Off: arm == raw.Control || o.Null, Config: o.Config,
+		FaultyDisks: slices.ContainsFunc(o.Scenario.Events, needsFaultyDisk),
+	}
+	if arm == raw.Treated && !o.Null {
+		p.setup.Strategy = o.Strategy
+	}
+	if o.Config == nil {
+		p.setup.Config = lanternfeed.EbbConfig(node.Costs(o.Scenario), fleet.Cap()*ranking.PerSize)
+	}
+	p.seats = layOut(fleet, &p.setup, max(1, len(o.Machines.Addrs)))
+	for _, s := range p.seats {
+		if s.machine == o.Machines.Index {
+			p.local = append(p.local, s)
+		}
+	}
+	if o.many() {
+		if err := p.addressMachines(); err != nil {
+			return nil, err
+		}
+	}
+	cores, err := proc.Cores()
+	if err == nil {
+		p.cores, err = assignCores(p.local, cores, fleet.Shape.HostCores, o.Timed)
+	}
+	return p, err
+}
+
+func needsFaultyDisk(e scenario.Event) bool {
+	return e.Kind == scenario.Disk || e.How == scenario.PowerLoss || e.How == scenario.OldDisk
+}
+
+// withRole lists the seats of one role, on every machine.
+func (p *plan) withRole(role node.Role) (seats []*seat) {
+	for _, s := range p.seats {
+		if s.Role == role {
+			seats = append(seats, s)
+		}
+	}
+	return seats
+}
+
+// describe gives the run's entry in the raw files.
+func (p *plan) describe() raw.Run {
+	notes := []string{p.cores.String()}
+	note := func(applies bool, text string) {
+		if applies {
+			notes = append(notes, text)
+		}
+	}
+	note(p.many(), fmt.Sprintf("Run on %d machines; the line on cores describes one of them.", len(p.Machines.Addrs)))
+	note(p.LeastLoaded, "Baseline is routed to the less loaded of two hosts.")
+	note(p.GRPC, "Baseline travels over grpc-go.")
+	note(p.NoDetection, "Failure detection is switched off.")
+	note(p.Config != nil, "Ebb's configuration was given, and not made from the scenario.")
+	note(p.Strategy != "", "The treated run uses "+p.Strategy+" in place of Ebb's strategy.")
+	note(p.Profile, "Not a standard run: every node was profiled.")
+	note(p.ControlFrom != "", "Not a standard run: controls were copied from an earlier run.")
+	return raw.Run{
+		Pair: p.pair, Arm: p.arm, Mode: p.mode(), Null: p.Null && p.arm == raw.Treated,
+		Seed: p.fleet.Seed, Shape: p.fleet.Shape, Triggered: p.triggered, LedgerNodes: len(p.withRole(node.Ledger)),
+		Machine: p.Machines.Index, Machines: cmp.Or(len(p.Machines.Addrs), 1), Notes: notes, Scenario: p.Scenario.Source,
+	}
+}
