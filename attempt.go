@@ -48,8 +48,8 @@ func (c *Client) newAttempt(ctx context.Context, o place.Order) *attempt {
 	a.ctx, a.cancel = context.WithTimeout(ctx, o.Cutoff.Sub(mono.Now()))
 	a.place = place.New(o, c.lanes.directory(), a)
 	c.attempts.Store(o.Serial, a)
-	if c.script != nil {
-		a.follow(c.script)
+	if c.script.Stub != nil {
+		a.follow(c.script.Stub)
 	}
 	return a
 }

@@ -21,7 +21,7 @@ import (
 // one. It is safe for concurrent use, and a nil Client runs baseline only.
 type Client struct {
 	log     *slog.Logger
-	script  *script.Script
+	script  script.Script
 	chooser *choose.Chooser
 	meter   *meter.Client
 	session *peer.Client

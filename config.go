@@ -26,8 +26,8 @@ type Config struct {
 	// Seed picks the client's relay and its subset of each pool. Zero draws one.
 	Seed uint64
 
-	// Script is set by package ebbtest only.
-	Script *script.Script
+	// Script is set by package ebbtest.
+	Script script.Script
 }
 
 // FromEnv reads EBB_RELAYS (addresses, separated by commas), EBB_CELL, EBB_CERTS,

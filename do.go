@@ -72,15 +72,16 @@ func deadline(ctx context.Context, stated, elapsed time.Duration) time.Duration 
 	return min(stated, left)
 }
 
-func (c *Client) decide(now mono.Time, in *choose.Input) choose.Decision {
-	switch {
-	case c.off.Load():
+func (c *Client) decide(now mono.Time, in *choose.Input) (d choose.Decision) {
+	if c.off.Load() {
 		return choose.Decision{Reason: choose.Off}
-	case c.script != nil:
-		return scripted(c.script, in)
 	}
 	c.lanes.want()
-	d := c.chooser.Decide(now, in, rand.Uint64())
+	if c.script.Decide != nil {
+		d = c.script.Decide(in)
+	} else {
+		d = c.chooser.Decide(now, in, rand.Uint64())
+	}
 	if d.Plan != nil && !c.lanes.directory().Reaches(d.Plan, in.Shard) {
 		d.Plan, d.Reason = nil, choose.NoCapacity
 	}

@@ -66,7 +66,7 @@ func Split[P any](ctx context.Context, most int, part func(ctx context.Context, 
 	}
 	a := whole.attempt
 	parts := a.place.Parts(mono.Now(), most)
-	if a.client.script != nil {
+	if a.client.script.Stub != nil {
 		parts = max(most, 1)
 	}
 	results, errs := make([]P, parts), make([]error, parts)

@@ -47,8 +47,8 @@ func (c stageConn) Invoke(ctx context.Context, method string, in, out any, _ ...
 
 func (c stageConn) invoke(ctx context.Context, method string, in, out any) error {
 	a := c.scope.attempt
-	if a.client.script != nil {
-		return a.invokeScripted(ctx, method, in, out)
+	if stub := a.client.script.Stub; stub != nil {
+		return a.invokeStub(ctx, stub, method, in, out)
 	}
 	plan := a.place.Plan
 	stage := slices.IndexFunc(plan.Stages, func(s choose.Stage) bool { return s.Name == c.name })

@@ -7,6 +7,7 @@ package ebbtest
 
 import (
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -17,35 +18,49 @@ import (
 
 // Baseline returns a client that attempts nothing, as one with no lease does.
 func Baseline(t testing.TB) *ebb.Client {
-	return client(t, script.Script{Ending: choose.NoLease})
+	return client(t, "", script.Stub{})
 }
 
 // Enhanced returns a client that runs the plan and serves its result. Calls to
 // any of its stages go to stages, which may be nil if it makes none. Split uses
 // as many parts as it may. If the plan fails or panics, the reply is baseline.
 func Enhanced(t testing.TB, plan string, stages grpc.ClientConnInterface) *ebb.Client {
-	return client(t, script.Script{Plan: plan, Ending: choose.Enhanced, Conn: stages})
+	return client(t, plan, script.Stub{Ending: choose.Enhanced, Conn: stages})
 }
 
 // Dark is Enhanced for a plan whose result is computed and discarded.
 func Dark(t testing.TB, plan string, stages grpc.ClientConnInterface) *ebb.Client {
-	return client(t, script.Script{Plan: plan, Ending: choose.Dark, Conn: stages})
+	return client(t, plan, script.Stub{Ending: choose.Dark, Conn: stages})
 }
 
 // Refused returns a client that attempts the plan, which no gate takes up.
 func Refused(t testing.TB, plan string) *ebb.Client {
-	return client(t, script.Script{Plan: plan, Ending: choose.Refused})
+	return client(t, plan, script.Stub{Ending: choose.Refused})
 }
 
 // Late returns a client that starts the plan and abandons it, so that it runs on
 // after Do has returned. Use it with -race to find buffers that a plan shares.
 func Late(t testing.TB, plan string) *ebb.Client {
-	return client(t, script.Script{Plan: plan, Ending: choose.Late})
+	return client(t, plan, script.Stub{Ending: choose.Late})
 }
 
-func client(t testing.TB, s script.Script) *ebb.Client {
+// cutoff is long enough for any test, a debugger included.
+const cutoff = time.Hour
+
+func client(t testing.TB, plan string, stub script.Stub) *ebb.Client {
 	t.Helper()
-	c, err := ebb.New(ebb.Config{Script: &s})
+	decide := func(in *choose.Input) choose.Decision {
+		switch {
+		case plan == "":
+			return choose.Decision{Reason: choose.NoLease}
+		case in.Exclude:
+			return choose.Decision{Reason: choose.Excluded}
+		case !in.Has(plan):
+			return choose.Decision{Reason: choose.NoPlan}
+		}
+		return choose.Decision{Plan: &choose.Plan{Name: plan}, About: plan, Reason: choose.Chosen, Cutoff: cutoff, Dark: stub.Ending == choose.Dark}
+	}
+	c, err := ebb.New(ebb.Config{Script: script.Script{Decide: decide, Stub: &stub}})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,4 +1,5 @@
-// Package script is how package ebbtest tells a client what to do in place of a lease.
+// Package script tells a client what to do in place of its lease. Package
+// ebbtest and the ablations under bench/ use it.
 package script
 
 import (
@@ -7,10 +8,15 @@ import (
 	"github.com/lanternfeed/ebb/internal/choose"
 )
 
-// Script is the fate of every request of a client under test.
+// Script replaces a client's decisions.
 type Script struct {
-	// Plan is attempted unless it is empty.
-	Plan string
+	Decide func(*choose.Input) choose.Decision
+	// Stub, if set, replaces the gates too.
+	Stub *Stub
+}
+
+// Stub is the fate of every attempt of a client under test.
+type Stub struct {
 	// Ending is the reason of the reply, provided that the plan itself does not fail.
 	Ending choose.Reason
 	// Conn serves the plan's stages.
