@@ -1,12 +1,14 @@
 package quorum
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
@@ -138,7 +140,12 @@ func (f *folder) found(cluster uint64, founders *pb.QuorumRoster) error {
 // installation of a snapshot, either of which a crash may have cut short.
 func (f *folder) align() error {
 	if founders := f.identity.AdmittedBy; founders.GetVersion() == founding && f.store.Applied().Index == 0 {
-		f.store.Seed(&pb.QuorumApplied{Index: founding, Term: founding, Roster: founders})
+		err := f.store.Apply(founding, func(pebble.Reader, *pebble.Batch) (*pb.QuorumApplied, error) {
+			return &pb.QuorumApplied{Index: founding, Term: founding, Roster: founders}, nil
+		})
+		if err := errors.Join(err, f.store.Flush(context.Background())); err != nil {
+			return err
+		}
 	}
 	applied := f.store.Applied()
 	if base := f.log.Base(); applied.Index < base {

@@ -58,7 +58,7 @@ type Config struct {
 	StateMachine StateMachine
 	// Tune, if set, adjusts the database's options (memtable and cache sizes,
 	// compression, filters, a merger) each time it is opened. The node then sets
-	// FS, Logger, DisableWAL and the write-stall limits itself.
+	// FS, Logger, EventListener, DisableWAL and the write-stall limits itself.
 	Tune func(*pebble.Options)
 	// RetainBytes is how much log is kept for nodes that fall behind. A node
 	// further behind gets a snapshot. Zero means 128 MiB.

@@ -115,7 +115,7 @@ func (d *database) flush(ctx context.Context) error {
 	}
 	select {
 	case <-done:
-		return d.guard.err() // a hidden directory error may have spoiled it
+		return d.guard.err() // a hidden error may have spoiled it
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}

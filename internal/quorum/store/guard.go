@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
+
+const tableSuffix = ".sst"
 
 // guard turns the disk errors that pebble answers by ending the process into a
 // crash of the database alone. After the first, nothing more reaches the disk, so
@@ -27,7 +30,7 @@ func newGuard(fs vfs.FS, log *slog.Logger) *guard {
 	g := &guard{log: log}
 	g.failed, g.fail = context.WithCancelCause(context.Background())
 	g.FS = errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if g.failed.Err() != nil && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose {
+		if g.failed.Err() != nil && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			return g.err()
 		}
 		return nil
@@ -46,39 +49,70 @@ func (g *guard) protect(o *pebble.Options) {
 	// A stalled write waits for a flush, which never comes on a failed disk. The
 	// writer bounds unflushed data itself.
 	o.MemTableStopWritesThreshold, o.L0StopWritesThreshold = 1<<20, 1<<20
-	o.AddEventListener(pebble.EventListener{
+	o.EventListener = &pebble.EventListener{
 		BackgroundError: func(err error) {
 			if !errors.Is(err, pebble.ErrCancelledCompaction) && !errors.Is(err, context.Canceled) {
 				g.fail(err)
 			}
 		},
 		DataCorruption: func(info pebble.DataCorruptionInfo) { g.fail(info.Details) },
-	})
+	}
 }
 
-// OpenDir hides a directory's sync errors from pebble, which panics on them.
+// Create hides the errors of every file but a table, whose failure pebble handles.
+// A failed manifest write leaves its memory inconsistent, and an Open that fails
+// late leaves compactions running on a half-closed database.
+func (g *guard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := g.FS.Create(name, category)
+	if strings.HasSuffix(name, tableSuffix) {
+		return file, err
+	}
+	if err != nil {
+		g.fail(err)
+		return vfs.NewMem().Create("nowhere", category)
+	}
+	return infallible{file, g}, nil
+}
+
+// Rename hides its errors, as Create does. Pebble never renames a table.
+func (g *guard) Rename(oldname, newname string) error {
+	return g.hide(g.FS.Rename(oldname, newname))
+}
+
+func (g *guard) hide(err error) error {
+	if err != nil {
+		g.fail(err)
+	}
+	return nil
+}
+
+// OpenDir hides a directory's sync errors, on which pebble panics.
 func (g *guard) OpenDir(name string) (vfs.File, error) {
 	dir, err := g.FS.OpenDir(name)
 	if err != nil {
 		return nil, err
 	}
-	return guardedDir{dir, g}, nil
+	return infallible{dir, g}, nil
 }
 
-type guardedDir struct {
+// infallible reports its errors to the guard, and success to pebble. So whoever
+// relies on something being durable must ask the guard afterwards.
+type infallible struct {
 	vfs.File
 	guard *guard
 }
 
-func (d guardedDir) Sync() error {
-	if err := d.File.Sync(); err != nil {
-		d.guard.fail(err)
-	}
-	return nil
+func (f infallible) Write(p []byte) (int, error) {
+	_, err := f.File.Write(p)
+	return len(p), f.guard.hide(err)
 }
 
-// Fatalf returns, after which pebble hands the error to its caller.
-func (g *guard) Fatalf(format string, args ...any) { g.fail(fmt.Errorf(format, args...)) }
+func (f infallible) Sync() error     { return f.guard.hide(f.File.Sync()) }
+func (f infallible) SyncData() error { return f.guard.hide(f.File.SyncData()) }
+func (f infallible) Close() error    { return f.guard.hide(f.File.Close()) }
+
+// Fatalf is left with pebble's broken invariants, after which nothing is safe.
+func (g *guard) Fatalf(format string, args ...any) { panic("pebble: " + fmt.Sprintf(format, args...)) }
 
 func (g *guard) Errorf(format string, args ...any) {
 	if g.failed.Err() == nil {

@@ -32,7 +32,7 @@ func (s *Store) Send(ctx context.Context, send func(*pb.QuorumChunk) error) (err
 		if err := db.flush(ctx); err != nil {
 			return err
 		}
-		return db.Checkpoint(dir)
+		return errors.Join(db.Checkpoint(dir), db.guard.err())
 	})
 	if err != nil {
 		return err
@@ -103,7 +103,7 @@ func (s *Store) Receive(ctx context.Context, next func() (*pb.QuorumChunk, error
 			return nil, fmt.Errorf("snapshot: %q is not a plain file name", chunk.File)
 		}
 		path := s.cfg.FS.PathJoin(dir, chunk.File)
-		if chunk, err = s.receiveFile(path, chunk, checked); err == nil && strings.HasSuffix(path, ".sst") {
+		if chunk, err = s.receiveFile(path, chunk, checked); err == nil && strings.HasSuffix(path, tableSuffix) {
 			err = s.checkTable(ctx, path)
 		}
 	}

@@ -106,10 +106,6 @@ func (s *Store) adopt(dir string) error {
 // Applied returns the position in the log. It must not be changed.
 func (s *Store) Applied() *pb.QuorumApplied { return s.applied.Load() }
 
-// Seed sets the position of a database to which nothing has been applied. It is
-// saved with the next Apply.
-func (s *Store) Seed(at *pb.QuorumApplied) { s.applied.Store(at) }
-
 // Apply commits what write puts in its batch together with the position that it
 // returns. It does nothing if a snapshot has already brought the database past index.
 func (s *Store) Apply(index uint64, write func(pebble.Reader, *pebble.Batch) (*pb.QuorumApplied, error)) error {

@@ -1,0 +1,183 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func open(fs vfs.FS) (*Store, error) {
+	return Open(Config{
+		FS: fs, Dir: "/state", Logger: slog.New(slog.DiscardHandler),
+		Tune: func(o *pebble.Options) { o.L0CompactionThreshold, o.MaxManifestFileSize = 1, 1 },
+		Load: func(pebble.Reader) error { return nil }, Failed: func(error) {},
+	})
+}
+
+// grow applies one more entry, which adds one key, and flushes it.
+func grow(s *Store) error {
+	index := s.Applied().Index + 1
+	err := s.Apply(index, func(_ pebble.Reader, b *pebble.Batch) (*pb.QuorumApplied, error) {
+		return &pb.QuorumApplied{Index: index}, b.Set(fmt.Append(nil, "key", index), fmt.Append(nil, rand.Uint64()), nil)
+	})
+	return errors.Join(err, s.Flush(context.Background()))
+}
+
+func keys(s *Store) (count uint64) {
+	must(0, s.View(context.Background(), func(_ context.Context, db pebble.Reader) error {
+		iter := must(db.NewIter(&pebble.IterOptions{LowerBound: []byte("key")}))
+		for iter.First(); iter.Valid(); iter.Next() {
+			count++
+		}
+		return iter.Close()
+	}))
+	return count
+}
+
+func snapshot(s *Store) (chunks []*pb.QuorumChunk, err error) {
+	err = s.Send(context.Background(), func(c *pb.QuorumChunk) error {
+		chunks = append(chunks, c)
+		return nil
+	})
+	return chunks, err
+}
+
+// receive clones the chunks, since MemFS may scribble on what it is given.
+func receive(s *Store, chunks []*pb.QuorumChunk) (*pb.QuorumApplied, error) {
+	return s.Receive(context.Background(), func() (*pb.QuorumChunk, error) {
+		if len(chunks) == 0 {
+			return nil, io.EOF
+		}
+		chunk := proto.CloneOf(chunks[0])
+		chunks = chunks[1:]
+		return chunk, nil
+	})
+}
+
+// life takes a store through all that it can do, and returns the last index that was said to be durable.
+func life(fs vfs.FS) (durable uint64, err error) {
+	s, err := open(fs)
+	if err != nil {
+		return 0, err
+	}
+	defer s.Close()
+	for round := range 6 {
+		if err := grow(s); err != nil {
+			return durable, err
+		}
+		if durable = s.Applied().Index; round != 3 {
+			continue
+		}
+		chunks, err := snapshot(s)
+		if err != nil {
+			return durable, err
+		}
+		if _, err := receive(s, chunks); err != nil {
+			return durable, err
+		}
+		if err := s.Install(durable); err != nil {
+			return durable, err
+		}
+	}
+	return durable, nil
+}
+
+func TestDiskMayFailAtAnyWrite(t *testing.T) {
+	for n, reached := int64(1), true; reached; n++ {
+		for _, lasting := range []bool{true, false} {
+			mem := vfs.NewCrashableMem()
+			var writes atomic.Int64
+			durable, _ := life(errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+					if count := writes.Add(1); count == n || lasting && count > n {
+						return syscall.EIO
+					}
+				}
+				return nil
+			})))
+			reached = writes.Load() >= n
+			s, err := open(mem.CrashClone(vfs.CrashCloneCfg{}))
+			if err != nil {
+				t.Fatalf("write %d failed: %v", n, err)
+			}
+			if index := s.Applied().Index; index < durable || keys(s) != index || !reached && durable != 6 {
+				t.Fatalf("write %d failed: %d keys at index %d, after %d was durable", n, keys(s), index, durable)
+			}
+			must(0, s.Close())
+		}
+	}
+}
+
+func TestDamagedSnapshotsAreRefused(t *testing.T) {
+	fs := vfs.NewMem()
+	from, to := must(open(fs)), must(open(vfs.NewMem()))
+	defer from.Close()
+	defer to.Close()
+	must(0, grow(from))
+	must(0, from.Compact(t.Context(), []byte{0}, []byte("z")))
+	good := must(snapshot(from))
+	table := slices.IndexFunc(good, func(c *pb.QuorumChunk) bool { return strings.HasSuffix(c.File, tableSuffix) })
+	with := func(change func(*pb.QuorumChunk)) []*pb.QuorumChunk {
+		chunks := slices.Clone(good)
+		chunks[table] = proto.CloneOf(good[table])
+		change(chunks[table])
+		return chunks
+	}
+	rot := must(fs.OpenReadWrite(fs.PathJoin(from.live.Load().dir, good[table].File), ""))
+	must(rot.WriteAt([]byte{^good[table].Data[10]}, 10))
+
+	for name, chunks := range map[string][]*pb.QuorumChunk{
+		"cut short":               good[:len(good)-1],
+		"missing a file":          slices.Delete(slices.Clone(good), table, table+1),
+		"changed on the way":      with(func(c *pb.QuorumChunk) { c.Data[0]++ }),
+		"outside its folder":      with(func(c *pb.QuorumChunk) { c.File = "../" + c.File }),
+		"rotten on sender's disk": must(snapshot(from)),
+	} {
+		if _, err := receive(to, chunks); err == nil {
+			t.Errorf("a snapshot that is %s was accepted", name)
+		}
+	}
+	must(0, to.Install(must(receive(to, good)).Index))
+	if keys(to) != 1 {
+		t.Error("the sound snapshot was not installed")
+	}
+}
+
+func TestCloseEndsALongRead(t *testing.T) {
+	s := must(open(vfs.NewMem()))
+	reading, result := make(chan struct{}), make(chan error)
+	go func() {
+		result <- s.View(t.Context(), func(ctx context.Context, _ pebble.Reader) error {
+			close(reading)
+			<-ctx.Done()
+			return context.Cause(ctx)
+		})
+	}()
+	<-reading
+	must(0, s.Close())
+	if err := <-result; !errors.Is(err, ErrReplaced) || !errors.Is(s.View(t.Context(), nil), ErrReplaced) {
+		t.Errorf("the read ended with %v", err)
+	}
+}
