@@ -17,7 +17,9 @@ import (
 
 type labCmd struct {
 	Run   labRunCmd   `cmd:"" help:"Run a scenario on real processes, in pairs with and without extra work, and check it."`
+	Sim   labSimCmd   `cmd:"" help:"Run a scenario on virtual time, driving the same decision code, and check it."`
 	Check labCheckCmd `cmd:"" help:"Make the report again from the raw files alone."`
+	Swarm swarmCmd    `cmd:"" help:"Measure the control plane with thousands of clients and gates."`
 }
 
 type labRunCmd struct {

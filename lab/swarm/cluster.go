@@ -1,0 +1,218 @@
+package swarm
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/meter"
+	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/lab/rig/proc"
+)
+
+const (
+	controllerRole = "controller"
+	ledgerRole     = "ledger"
+	relayRole      = "relay"
+
+	groupSize         = 3
+	clientsPerProcess = 5000
+	gatesPerProcess   = 1000
+	replicaProcesses  = 10
+
+	pollEvery = 100 * time.Millisecond
+	patience  = time.Minute
+)
+
+// member is a process that can be killed and started again.
+type member struct {
+	*proc.Process
+	name    string
+	threads int
+	spec    spec
+	replies *json.Decoder
+}
+
+// cluster is every process of a swarm.
+type cluster struct {
+	o          Options
+	dir        string
+	log        *os.File
+	cores      []int
+	supervisor *proc.Supervisor
+
+	controllers, ledgers, relays, hosts, replicas, clients []*member
+}
+
+// layOut gives each server a loopback address of its own, so that it can listen
+// again on its old port whatever the clients have bound meanwhile.
+func (c *cluster) layOut() {
+	subnet, port := fmt.Sprintf("127.%d", 16+rand.IntN(200)), 2000+rand.IntN(8000)
+	servers := 0
+	group := func(role string, n, threads int) (members []*member) {
+		for i := range n {
+			servers++
+			name := fmt.Sprint(role, "-", i)
+			members = append(members, &member{name: name, threads: threads, spec: spec{Server: &serverSpec{
+				Role: role, Addr: fmt.Sprintf("%s.%d.%d:%d", subnet, servers/200, 1+servers%200, port), Dir: filepath.Join(c.dir, name),
+			}}})
+		}
+		return members
+	}
+	c.controllers, c.relays = group(controllerRole, groupSize, 4), group(relayRole, c.o.Relays, 2)
+	if c.o.Records > 0 {
+		c.ledgers = group(ledgerRole, groupSize, 4)
+	}
+	for _, m := range c.servers() {
+		s := m.spec.Server
+		s.Controllers, s.Ledgers, s.Config = addrs(c.controllers), addrs(c.ledgers), configuration(c.o.Gates)
+	}
+
+	// The customer's mix: 64% serving hosts, 16% feature hosts and 20% replicas.
+	replicas, features := c.o.Gates/5, c.o.Gates*16/100
+	shardCount := min(shards, features)
+	pool := func(name string, count, processes, shards int) (members []*member) {
+		for i := range processes {
+			s := &gatesSpec{Relays: addrs(c.relays), Pool: name, Process: fmt.Sprint(name, "-", i), Count: share(count, processes, i), Shards: shards}
+			members = append(members, &member{name: s.Process, threads: 2, spec: spec{Gates: s}})
+		}
+		return members
+	}
+	serving := c.o.Gates - replicas - features
+	c.hosts = append(pool(servingPool, serving, 1+serving/gatesPerProcess, 0), pool(featurePool, features, 1+features/gatesPerProcess, shardCount)...)
+	c.replicas = pool(replicaPool, replicas, min(replicas, replicaProcesses), 0)
+	processes := 1 + (c.o.Clients-1)/clientsPerProcess
+	processes = max(processes, min(int(c.o.Records/25_000), c.o.Clients))
+	for i := range processes {
+		c.clients = append(c.clients, &member{name: fmt.Sprint("clients-", i), threads: 4, spec: spec{Clients: &clientsSpec{
+			Relays: addrs(c.relays), Count: share(c.o.Clients, processes, i), Shards: shardCount,
+			Requests: float64(c.o.Gates*requestsPerGate) / float64(processes), Records: c.o.Records / float64(processes),
+		}}})
+	}
+}
+
+// share is the i'th of n nearly equal parts of total.
+func share(total, n, i int) int { return total*(i+1)/n - total*i/n }
+
+func addrs(servers []*member) (list []string) {
+	for _, m := range servers {
+		list = append(list, m.spec.Server.Addr)
+	}
+	return list
+}
+
+func (c *cluster) servers() []*member { return slices.Concat(c.controllers, c.ledgers, c.relays) }
+
+func (c *cluster) start(members ...*member) (err error) {
+	for _, m := range members {
+		m.Process, err = c.supervisor.Start(proc.Spec{Args: c.o.PartArgs, Env: []string{fmt.Sprint("GOMAXPROCS=", m.threads)}, Cores: c.cores, Log: c.log})
+		if err != nil {
+			return err
+		}
+		m.replies = json.NewDecoder(m.Output)
+		if err := json.NewEncoder(m.Input).Encode(m.spec); err != nil {
+			return fmt.Errorf("%s: %w", m.name, err)
+		}
+	}
+	return nil
+}
+
+// kill ends the members together.
+func kill(members ...*member) {
+	var all sync.WaitGroup
+	for _, m := range members {
+		if p := m.Process; p != nil {
+			m.Process = nil
+			all.Go(func() {
+				p.Kill()
+				p.Output.Close()
+			})
+		}
+	}
+	all.Wait()
+}
+
+// footprint sums what the members have used and hold.
+func footprint(members ...*member) (sum proc.Footprint, err error) {
+	for _, m := range members {
+		f, err := m.Footprint()
+		if err != nil {
+			return sum, fmt.Errorf("%s: %w", m.name, err)
+		}
+		sum.CPU, sum.RSSBytes = sum.CPU+f.CPU, sum.RSSBytes+f.RSSBytes
+	}
+	return sum, nil
+}
+
+// total is the tallies of all the clients' processes together.
+type total struct {
+	tally
+	news, acknowledged meter.Sketch
+}
+
+func (c *cluster) ask(o order) (*total, error) {
+	for _, m := range c.clients {
+		if err := json.NewEncoder(m.Input).Encode(o); err != nil {
+			return nil, fmt.Errorf("%s: %w", m.name, err)
+		}
+	}
+	sum := &total{tally: tally{LeastLease: time.Hour}}
+	for _, m := range c.clients {
+		var t tally
+		if err := m.replies.Decode(&t); err != nil {
+			return nil, fmt.Errorf("%s: %w", m.name, err)
+		}
+		sum.Renewed, sum.WithReplicas, sum.Losses = sum.Renewed+t.Renewed, sum.WithReplicas+t.WithReplicas, sum.Losses+t.Losses
+		sum.LastRenewed, sum.LastExpiry = max(sum.LastRenewed, t.LastRenewed), max(sum.LastExpiry, t.LastExpiry)
+		sum.LeastLease, sum.FailedRecords = min(sum.LeastLease, t.LeastLease), sum.FailedRecords+t.FailedRecords
+		sum.news.MergeProto(t.News)
+		sum.acknowledged.MergeProto(t.Acknowledged)
+		for i := range t.Requests {
+			sum.Requests, sum.Attempts = addAt(sum.Requests, i, t.Requests[i]), addAt(sum.Attempts, i, t.Attempts[i])
+		}
+	}
+	return sum, nil
+}
+
+// mark starts the clients' tallies afresh, and returns the time.
+func (c *cluster) mark() (mono.Time, error) {
+	now := mono.Now()
+	_, err := c.ask(order{Mark: now})
+	return now, err
+}
+
+// until asks for tallies until one satisfies done.
+func (c *cluster) until(ctx context.Context, what string, o order, done func(*total) bool) (*total, error) {
+	for end := time.Now().Add(patience); time.Now().Before(end); {
+		if err := sleep(ctx, pollEvery); err != nil {
+			return nil, err
+		}
+		if t, err := c.ask(o); err != nil || done(t) {
+			return t, err
+		}
+	}
+	return nil, fmt.Errorf("waited %v in vain until %s", patience, what)
+}
+
+// after returns the tally once d has passed.
+func (c *cluster) after(ctx context.Context, d time.Duration) (*total, error) {
+	if err := sleep(ctx, d); err != nil {
+		return nil, err
+	}
+	return c.ask(order{})
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,95 @@
+package swarm
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/meter"
+	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/peer"
+	"github.com/lanternfeed/ebb/internal/server"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// spec tells a child process what to be. Exactly one field is set.
+type spec struct {
+	Server  *serverSpec
+	Gates   *gatesSpec
+	Clients *clientsSpec
+}
+
+type serverSpec struct {
+	Role, Addr, Dir      string
+	Controllers, Ledgers []string
+	Config               string
+}
+
+type gatesSpec struct {
+	Relays []string
+	Pool   string
+	// Process is the host part of the gates' addresses, which nobody dials.
+	Process       string
+	Count, Shards int
+}
+
+// Part plays one process of a swarm, as told on in, until in ends.
+func Part(in io.Reader, out io.Writer) error {
+	orders := json.NewDecoder(in)
+	var s spec
+	if err := orders.Decode(&s); err != nil {
+		return fmt.Errorf("only a swarm starts its parts: %w", err)
+	}
+	if s.Clients != nil {
+		return startClients(*s.Clients).serve(orders, json.NewEncoder(out))
+	}
+	ctx, orphaned := context.WithCancel(context.Background())
+	defer orphaned()
+	go func() {
+		_, _ = io.Copy(io.Discard, in)
+		orphaned()
+	}()
+	if s.Server != nil {
+		return server.Run(ctx, server.Config{
+			Controller: s.Server.Role == controllerRole, Ledger: s.Server.Role == ledgerRole, Relay: s.Server.Role == relayRole,
+			Listen: s.Server.Addr, RelayListen: s.Server.Addr, DataDir: s.Server.Dir,
+			Controllers: s.Server.Controllers, Ledgers: s.Server.Ledgers, InitialConfig: []byte(s.Server.Config),
+		})
+	}
+	for i := range s.Gates.Count {
+		startGate(*s.Gates, i)
+	}
+	<-ctx.Done()
+	return nil
+}
+
+// startGate starts a session whose reports are those of a one-core host at peak.
+func startGate(s gatesSpec, index int) {
+	const baselineCallsPerSecond, baselineCall = 225, 2700 * time.Microsecond
+	cfg := peer.GateConfig{
+		Relays: s.Relays, Pool: s.Pool, Addr: fmt.Sprint(s.Process, ":", index), Cores: 1,
+		Logger: slog.New(slog.DiscardHandler),
+	}
+	if s.Shards > 0 {
+		cfg.Shard = shardName(index % s.Shards)
+	}
+	m, last := meter.NewGate(), mono.Now()
+	cfg.Report = func() *ebbv1.GateReport {
+		now := mono.Now()
+		span, busy := now.Sub(last), time.Duration(0)
+		if last = now; s.Pool != replicaPool {
+			for i := range int(min(span.Seconds(), 1) * baselineCallsPerSecond) {
+				m.Baseline(baselineCall*time.Duration(10+i%23)/10, i%10 == 0)
+			}
+			busy = time.Duration(span.Seconds() * baselineCallsPerSecond * float64(baselineCall))
+		}
+		if s.Pool == servingPool {
+			m.Drawn(capName, 20*span.Seconds(), 20*span.Seconds())
+		}
+		return m.Drain(span, busy, span-busy, 1)
+	}
+	peer.StartGate(cfg)
+}

@@ -1,0 +1,142 @@
+// Package swarm measures the control plane at scale on one machine. Real
+// controller and relay processes serve real client and gate sessions, thousands
+// to a process, on loopback sockets. No extra work is done.
+package swarm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/admin"
+	"github.com/lanternfeed/ebb/internal/fanout"
+	"github.com/lanternfeed/ebb/lab/rig/proc"
+	"github.com/lanternfeed/ebb/transport"
+)
+
+// The sizes that a swarm may have.
+const (
+	MaxClients = 500_000
+	MinGates   = 10
+	MaxGates   = 20_000
+	MaxRecords = 2_000_000
+
+	peersPerRelay = 2000
+)
+
+// Options sizes a swarm.
+type Options struct {
+	Clients, Gates int
+	// Relays defaults to one for every 2,000 peers, and at least two.
+	Relays int
+	// Records is how many outcomes the clients record a second, in all. With none
+	// there is no ledger.
+	Records float64
+	// Steady is how long the undisturbed cluster is measured for.
+	Steady time.Duration
+	// Steps names the steps to take after that. Nil means all of Steps.
+	Steps []string
+	// PartArgs are the arguments that make this program call Part.
+	PartArgs []string
+	Progress func(text string)
+}
+
+// Validate fills in the defaults, and reports what is wrong.
+func (o *Options) Validate() error {
+	peers := o.Clients + o.Gates
+	if o.Relays == 0 {
+		o.Relays = max(2, (peers+peersPerRelay-1)/peersPerRelay)
+	}
+	if o.Steps == nil {
+		o.Steps = Steps()
+	}
+	for _, name := range o.Steps {
+		if !slices.Contains(Steps(), name) {
+			return fmt.Errorf("steps: %q is not one of %v", name, Steps())
+		}
+	}
+	switch {
+	case o.Clients < 1 || o.Clients > MaxClients:
+		return fmt.Errorf("clients: must be from 1 to %d", MaxClients)
+	case o.Gates < MinGates || o.Gates > MaxGates:
+		return fmt.Errorf("gates: must be from %d to %d", MinGates, MaxGates)
+	case o.Relays > 1000 || (o.Relays-1)*fanout.DefaultMaxPeers < peers:
+		return fmt.Errorf("relays: must be at most 1000, and all but one must have room for %d peers, at %d each", peers, fanout.DefaultMaxPeers)
+	case !(o.Records >= 0 && o.Records <= MaxRecords):
+		return fmt.Errorf("records: must be from 0 to %d", MaxRecords)
+	case o.Steady < time.Second:
+		return errors.New("steady: must be at least 1s")
+	}
+	return nil
+}
+
+// Figure is one measurement.
+type Figure struct {
+	Step  string  `json:"step"`
+	Name  string  `json:"name"`
+	Value float64 `json:"value"`
+	Unit  string  `json:"unit"`
+}
+
+// run is a swarm being measured.
+type run struct {
+	cluster
+	admin   *admin.Client
+	step    string
+	figures []Figure
+}
+
+// Run starts a swarm, takes it through its steps, and leaves nothing behind. If
+// a step fails, it returns the figures so far, and keeps the processes' log.
+func Run(ctx context.Context, o Options) (_ []Figure, err error) {
+	if err := o.Validate(); err != nil {
+		return nil, err
+	}
+	r := &run{cluster: cluster{o: o}}
+	if r.cores, err = proc.Cores(); err != nil {
+		return nil, err
+	}
+	if r.dir, err = os.MkdirTemp("", "ebb-swarm"); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(r.dir)) }()
+	if r.log, err = os.Create(filepath.Clean(r.dir) + ".log"); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if r.log.Close(); err == nil || ctx.Err() != nil {
+			os.Remove(r.log.Name())
+		} else {
+			err = fmt.Errorf("%s: %w (the processes' log is %s)", r.step, err, r.log.Name())
+		}
+	}()
+	r.layOut()
+	if r.admin, err = admin.Dial(transport.Config{}, addrs(r.controllers)); err != nil {
+		return nil, err
+	}
+	defer r.admin.Close()
+	r.supervisor = proc.NewSupervisor()
+	defer r.supervisor.Close()
+	defer kill(slices.Concat(r.servers(), r.hosts, r.replicas, r.clients)...)
+
+	for i, s := range steps {
+		if i >= compulsory && !slices.Contains(o.Steps, s.name) {
+			continue
+		}
+		if r.step = s.name; o.Progress != nil {
+			o.Progress(s.name + ": " + s.story)
+		}
+		if err := s.take(r, ctx); err != nil {
+			return r.figures, err
+		}
+	}
+	return r.figures, nil
+}
+
+func (r *run) note(name string, value float64, unit string) {
+	r.figures = append(r.figures, Figure{Step: r.step, Name: name, Value: value, Unit: unit})
+}
