@@ -24,7 +24,7 @@ const (
 	// appenders is how many batches may be under way, and linger how long one is
 	// left to grow.
 	appenders = 4
-	linger    = 4 * time.Millisecond
+	linger    = 15 * time.Millisecond
 	// appendWithin outlasts an election. A client waits longer still.
 	appendWithin = 3 * time.Second
 	teachEvery   = 250 * time.Millisecond
