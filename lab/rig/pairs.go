@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -58,16 +57,7 @@ func (o *Options) prepare() error {
 	if o.many() {
 		o.Out = filepath.Join(o.Out, fmt.Sprintf("machine-%d", o.Machines.Index))
 	}
-	earlier, _ := fs.Glob(os.DirFS(o.Out), "pair-[0-9]*") // The pattern is valid.
-	if len(earlier) > 0 && !o.Overwrite {
-		return fmt.Errorf("out: %s already holds runs; choose another folder, or overwrite them", o.Out)
-	}
-	for _, name := range earlier {
-		if err := os.RemoveAll(filepath.Join(o.Out, name)); err != nil {
-			return err
-		}
-	}
-	return os.MkdirAll(o.Out, 0o755)
+	return raw.MakeOut(o.Out, o.Overwrite)
 }
 
 func (o *Options) checkControlFrom(first *plan) error {

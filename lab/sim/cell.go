@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/lab/raw"
+	"github.com/lanternfeed/ebb/lab/scenario"
+	"github.com/lanternfeed/ebb/lab/trace"
+	"github.com/lanternfeed/ebb/lanternfeed"
+)
+
+// sweepEvery is how often requests are checked for their timeout.
+const sweepEvery = 5 * time.Millisecond
+
+// cell is some hosts and their clients, which run on one loop, and the load on them.
+type cell struct {
+	*loop
+	*shared
+	name string
+	spec *scenario.Cell
+	// witness is set for the one cell whose records appear in the raw files.
+	witness     bool
+	hostsByName map[string]*hostNode
+	terms       termsCache
+
+	stream *trace.Stream
+	nextID uint64
+	nextAt time.Duration
+	// open holds the requests since the oldest that is unanswered, in order of time.
+	open []*request
+	// Since the last look of the triggers:
+	begun, attempted int
+
+	requests    *rows[raw.Request]
+	works       *rows[raw.Work]
+	gateChanges *rows[raw.GateChange]
+	records     *rows[raw.Record]
+}
+
+// shared is what all cells read. It changes only between epochs.
+type shared struct {
+	fleet    *scenario.Fleet
+	timeline scenario.Timeline
+	trace    *trace.Trace
+	costs    lanternfeed.Costs
+	stages   [scenario.NumPlans][]lanternfeed.Stage
+	off      bool
+	control  *control
+	hosts    []*hostNode
+	clients  []*clientNode
+}
+
+func (w *world) newCell(index int) *cell {
+	t := &w.tables
+	c := &cell{
+		loop: w.newLoop(), shared: &w.shared, name: fmt.Sprint("cell-", index), spec: &w.fleet.Cells[index], witness: index == 0,
+		hostsByName: map[string]*hostNode{},
+		requests:    t.requests.source(), works: t.works.source(), gateChanges: t.gateChanges.source(), records: t.records.source(),
+	}
+	c.stream = w.trace.Stream(c.spec.Clients)
+	c.schedule()
+	c.at(origin, c.sweep)
+	return c
+}
+
+func (c *cell) schedule() {
+	var more bool
+	if c.nextID, c.nextAt, more = c.stream.NextArrival(); more {
+		c.at(origin.Add(c.nextAt), c.arrive)
+	}
+}
+
+// arrive hands a request to its client, or to another while that one restarts in good order.
+func (c *cell) arrive() {
+	r := &request{Request: c.trace.Request(c.nextID, c.nextAt)}
+	c.schedule()
+	to := c.clients[r.Client]
+	if to.avoided {
+		peers := c.spec.Clients
+		first, _ := slices.BinarySearch(peers, r.Client)
+		for try := 1; try < len(peers) && to.avoided; try++ {
+			to = c.clients[peers[lanternfeed.NthHost(r.ID, first, try, len(peers))]]
+		}
+	}
+	r.client, c.open = to.client, append(c.open, r)
+	c.push(event{at: c.now.Add(hopLeast), to: &r.client.mail, do: r.begin})
+}
+
+func (c *cell) sweep() {
+	c.at(c.now.Add(sweepEvery), c.sweep)
+	timeout := c.fleet.Scenario.Service.TimeoutMs.Duration()
+	for len(c.open) > 0 && (c.open[0].over || c.now.Sub(c.open[0].start()) > timeout) {
+		c.open[0].fail("timeout")
+		c.open[0], c.open = nil, c.open[1:]
+	}
+}

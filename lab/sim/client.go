@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/lanternfeed/ebb/internal/choose"
+	"github.com/lanternfeed/ebb/internal/meter"
+	"github.com/lanternfeed/ebb/internal/place"
+	"github.com/lanternfeed/ebb/internal/renew"
+)
+
+// clientNode is a client through all its lives.
+type clientNode struct {
+	*node
+	cell   *cell
+	number int
+	// client is the present process's.
+	client *client
+}
+
+// client stands where a Lanternfeed frontend and its ebb.Client do, round the
+// shipped chooser, meter and lease.
+type client struct {
+	*process
+	cell    *cell
+	number  int
+	chooser *choose.Chooser
+	meter   *meter.Client
+	session *clientSession
+	outbox  outbox
+
+	listed     []renew.Gate
+	wantsLanes bool // a client that decides nothing dials nothing
+	lanes      []*lane
+	directory  place.Directory[*lane]
+
+	requests int // unanswered
+	serial   uint64
+	attempts []*attempt // in progress
+}
+
+func (n *clientNode) bootClient(p *process) {
+	seed := p.rand.Uint64()
+	c := &client{process: p, cell: n.cell, number: n.number, chooser: choose.NewChooser(seed), meter: meter.NewClient(seed)}
+	n.client = c
+	p.idle = func() bool { return c.requests == 0 }
+	c.outbox = outbox{client: c, source: seed}
+	c.session = startClientSession(c)
+}
+
+func (c *client) decide(in *choose.Input) choose.Decision {
+	if c.cell.off {
+		return choose.Decision{Reason: choose.Off}
+	}
+	if !c.wantsLanes {
+		c.wantsLanes = true
+		c.list(c.listed)
+	}
+	d := c.chooser.Decide(c.now, in, c.rand.Uint64())
+	if d.Plan != nil && !c.directory.Reaches(d.Plan, in.Shard) {
+		d.Plan, d.Reason = nil, choose.NoCapacity
+	}
+	return d
+}
+
+// attempt returns the attempt with that serial, or nil if it is over.
+func (c *client) attempt(serial uint64) *attempt {
+	if i := slices.IndexFunc(c.attempts, func(a *attempt) bool { return a.place.Serial == serial }); i >= 0 {
+		return c.attempts[i]
+	}
+	return nil
+}
+
+func (c *client) setLost(gate uint64, lost bool) { c.session.setLost(gate, lost) }

@@ -1,0 +1,58 @@
+package sim
+
+import (
+	"fmt"
+
+	"github.com/lanternfeed/ebb/internal/config"
+	"github.com/lanternfeed/ebb/internal/leader"
+	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/uplift"
+	"github.com/lanternfeed/ebb/lab/raw"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// control is the control plane, which runs on one loop.
+type control struct {
+	*loop
+	noDetection bool
+	// end is when the last request may be scheduled.
+	end mono.Time
+
+	relays      []*relayNode
+	controllers []*controllerNode
+	raft        group // the controllers'
+	ledger      ledger
+	resources   *rows[raw.Resource]
+
+	// What the controllers have committed.
+	settings leader.Settings
+	saved    *pb.PolicyState
+	leaders  int
+	// wantedLimit is what the operator is asking for.
+	wantedLimit float64
+}
+
+func (w *world) newControl(cfg *config.Config) *control {
+	f, l := w.fleet, w.newLoop()
+	c := &control{
+		loop: l, noDetection: w.NoDetection, end: origin.Add(f.Scenario.DurationS.Duration()), resources: w.tables.resources.source(),
+		raft:     group{loop: l},
+		ledger:   ledger{group: group{loop: l}, estimator: uplift.New(cfg.Measure.MissingIsZero), readBacks: w.tables.readBacks.source()},
+		settings: leader.Settings{Config: cfg, Limit: 1}, wantedLimit: 1,
+	}
+	for i := range groupSize {
+		n := &controllerNode{control: c}
+		n.member = c.raft.add(w.net.add(l, fmt.Sprint("controller-", i), n.bootController))
+		c.controllers = append(c.controllers, n)
+		c.ledger.add(w.net.add(l, fmt.Sprint("ledger-", i), func(*process) {}))
+	}
+	peers := len(f.Hosts) + f.Clients + f.IdleClients
+	for i := range max(2, (peers+peersPerRelay-1)/peersPerRelay) {
+		n := &relayNode{control: c}
+		n.node = w.net.add(l, fmt.Sprint("relay-", i), n.bootRelay)
+		c.relays = append(c.relays, n)
+	}
+	l.at(l.now, c.raft.tick)
+	l.at(l.now, c.ledger.tick)
+	return c
+}

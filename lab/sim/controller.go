@@ -1,0 +1,199 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/directory"
+	"github.com/lanternfeed/ebb/internal/leader"
+	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/lab/raw"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// As in package controller.
+const (
+	confirmEvery   = 200 * time.Millisecond
+	gatesEvery     = 100 * time.Millisecond
+	saveEvery      = 500 * time.Millisecond
+	estimatesEvery = time.Second
+	standingEvery  = 250 * time.Millisecond
+	newsGap        = 2 * time.Millisecond
+)
+
+// controllerNode is a controller through all its lives.
+type controllerNode struct {
+	*member
+	control *control
+	// controller is the present process's.
+	controller *controller
+}
+
+// controller stands where package controller does, round the shipped leader and directory.
+type controller struct {
+	*process
+	control   *control
+	member    *member
+	directory *directory.Directory
+	relays    []*uplink
+	standing  *pb.Standing
+	news      []*pb.GateRecord
+	flush     *alarm
+	flushed   mono.Time
+	// bornUnixMs is the wall clock at the origin, as this process read it when it started.
+	bornUnixMs int64
+
+	leader *leader.Leader // nil unless in office
+	epoch  uint64
+}
+
+func (n *controllerNode) bootController(p *process) {
+	c := &controller{
+		process: p, control: n.control, member: n.member, directory: directory.New(p.now), standing: &pb.Standing{},
+		bornUnixMs: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC).Add(n.clockStep).UnixMilli(),
+	}
+	n.controller = c
+	c.flush = p.newAlarm(c.flushNews)
+	p.every(groupTick, c.follow)
+	p.every(standingEvery, func() {
+		c.directory.Advance(c.now)
+		c.broadcastStanding()
+	})
+	p.every(confirmEvery, c.inOffice(c.confirm))
+	p.every(gatesEvery, c.inOffice(func() { c.leader.Gates(c.now, c.directory) }))
+	p.every(saveEvery, c.inOffice(c.save))
+	p.every(estimatesEvery, c.inOffice(c.estimate))
+	p.every(time.Second, c.inOffice(c.sample))
+}
+
+// inOffice returns a function that does duty if this controller believes that it leads.
+func (c *controller) inOffice(duty func()) func() {
+	return func() {
+		if c.leader != nil {
+			duty()
+			c.announce(c.leader.Standing())
+		}
+	}
+}
+
+// inTerm is inOffice for the answer to something begun now, which a later term must not take.
+func (c *controller) inTerm(duty func()) func() {
+	asked := c.leader
+	return c.inOffice(func() {
+		if c.leader == asked {
+			duty()
+		}
+	})
+}
+
+// follow takes and leaves office as the group decides, and passes on the operator's
+// limit. A write that is lost is made again at the next call.
+func (c *controller) follow() {
+	control, epoch := c.control, c.member.termLed()
+	if epoch != c.epoch {
+		c.leader, c.epoch = nil, epoch
+		c.announce(&pb.Standing{})
+	}
+	switch wanted := control.wantedLimit; {
+	case epoch != 0 && c.leader == nil:
+		c.member.write(func() { c.takeOffice(epoch) })
+	case c.leader != nil && wanted != control.settings.Limit:
+		c.member.write(c.inTerm(func() {
+			if control.settings.Limit != wanted {
+				control.settings.Limit = wanted
+				c.leader.Set(c.now, control.settings)
+			}
+		}))
+	}
+}
+
+func (c *controller) takeOffice(epoch uint64) {
+	if c.leader != nil {
+		return
+	}
+	control := c.control
+	control.leaders++
+	c.leader = leader.New(c.now, leader.Office{
+		Epoch: epoch, First: control.leaders == 1, Settings: control.settings, Saved: control.saved,
+		Key: []byte("nothing is signed here"), Seed: c.rand.Uint64(),
+	})
+	c.confirm()
+}
+
+func (c *controller) confirm() {
+	started := c.now
+	c.member.confirm(c.inTerm(func() {
+		c.leader.Gates(c.now, c.directory)
+		c.leader.Confirm(c.now, started)
+	}))
+}
+
+func (c *controller) save() {
+	if state := c.leader.TakeSave(); state != nil {
+		c.member.write(func() { c.control.saved = state })
+	}
+}
+
+func (c *controller) estimate() {
+	var estimates *pb.Estimates
+	c.control.ledger.call(c.process, func(_ *member, answer func()) {
+		estimates = c.control.ledger.estimator.Estimates()
+		answer()
+	}, c.inTerm(func() { c.leader.Estimates(c.now, estimates) }))
+}
+
+func (c *controller) sample() {
+	if c.now < origin || c.now > c.control.end {
+		return
+	}
+	for _, r := range c.leader.Status(c.now).GetPolicy().GetResources() {
+		row := raw.Resource{At: c.elapsed(), Name: r.GetPool(), Baseline: r.GetBaselineUse(), Extra: r.GetExtraUse(), Price: r.GetPrice()}
+		if r.GetShard() != "" {
+			row.Name += "/" + r.GetShard()
+		}
+		c.control.resources.add(row)
+	}
+}
+
+func (c *controller) renew(from *uplink, request *pb.RelayRequest) {
+	c.inOffice(func() {
+		if grant := c.leader.Renew(c.now, request, c.bornUnixMs+c.elapsed().Milliseconds()); grant != nil {
+			from.sendGrant(grant)
+		}
+	})()
+}
+
+func (c *controller) accept(u *uplink) {
+	u.controller, c.relays = c, append(c.relays, u)
+	u.far.onClose = func() { c.relays = slices.DeleteFunc(c.relays, func(other *uplink) bool { return other == u }) }
+	u.sendNews(slices.Collect(c.directory.Records()))
+	u.sendStanding(c.standing)
+}
+
+func (c *controller) hear(news []*pb.GateRecord) {
+	for _, record := range news {
+		c.directory.Hear(record)
+	}
+	c.news = append(c.news, news...)
+	c.flush.set(max(c.now, c.flushed.Add(newsGap)))
+}
+
+func (c *controller) flushNews() {
+	for _, u := range c.relays {
+		u.sendNews(c.news)
+	}
+	c.news, c.flushed = nil, c.now
+}
+
+func (c *controller) announce(s *pb.Standing) {
+	if s.GetEpoch() != c.standing.GetEpoch() || s.GetCuts() != c.standing.GetCuts() {
+		c.standing = s
+		c.broadcastStanding()
+	}
+}
+
+func (c *controller) broadcastStanding() {
+	for _, u := range c.relays {
+		u.sendStanding(c.standing)
+	}
+}

@@ -1,0 +1,155 @@
+package sim
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/mono"
+)
+
+const never = mono.Time(math.MaxInt64)
+
+// loop is the events of one cell, or of the control plane, in order of time.
+// During an epoch it touches nothing that belongs to another loop.
+type loop struct {
+	now    mono.Time
+	rand   *rand.Rand
+	events []event // a heap with four children to a parent
+	pushed uint64
+	// outbox holds events for other loops until the epoch ends.
+	outbox []parcel
+}
+
+type event struct {
+	at    mono.Time
+	order uint64 // settles ties, first come first served
+	// to, if set, is where the event must be handled. Otherwise it just happens.
+	to *port
+	do func()
+}
+
+type parcel struct {
+	loop *loop
+	event
+}
+
+func (e *event) before(other *event) bool {
+	return e.at < other.at || e.at == other.at && e.order < other.order
+}
+
+func newLoop(now mono.Time, seed, stream uint64) *loop {
+	return &loop{now: now, rand: rand.New(rand.NewPCG(seed, stream))}
+}
+
+// elapsed is the time since the start of the run.
+func (l *loop) elapsed() time.Duration { return l.now.Sub(origin) }
+
+// upTo draws a duration from 0 up to d.
+func (l *loop) upTo(d time.Duration) time.Duration {
+	return time.Duration(l.rand.Float64() * float64(d))
+}
+
+// at makes something happen that no process's state can stop.
+func (l *loop) at(t mono.Time, do func()) { l.push(event{at: t, do: do}) }
+
+// pushTo schedules an event on any loop. On another, it must be at least an epoch away.
+func (l *loop) pushTo(other *loop, e event) {
+	if other == l {
+		l.push(e)
+		return
+	}
+	l.outbox = append(l.outbox, parcel{other, e})
+}
+
+// forward empties the outbox. No loop may be running.
+func (l *loop) forward() {
+	for _, p := range l.outbox {
+		p.loop.push(p.event)
+	}
+	clear(l.outbox)
+	l.outbox = l.outbox[:0]
+}
+
+func (l *loop) push(e event) {
+	l.pushed++
+	e.at, e.order = max(e.at, l.now), l.pushed
+	l.events = append(l.events, e)
+	i := len(l.events) - 1
+	for ; i > 0 && e.before(&l.events[(i-1)/4]); i = (i - 1) / 4 {
+		l.events[i] = l.events[(i-1)/4]
+	}
+	l.events[i] = e
+}
+
+func (l *loop) pop() event {
+	n := len(l.events) - 1
+	first, last := l.events[0], l.events[n]
+	l.events[n] = event{}
+	h := l.events[:n]
+	l.events = h
+	i := 0
+	for child := 1; child < n; child = 4*i + 1 {
+		least := child
+		for c := child + 1; c < min(child+4, n); c++ {
+			if h[c].before(&h[least]) {
+				least = c
+			}
+		}
+		if !h[least].before(&last) {
+			break
+		}
+		h[i], i = h[least], least
+	}
+	if n > 0 {
+		h[i] = last
+	}
+	return first
+}
+
+// runUntil handles every event before end.
+func (l *loop) runUntil(end mono.Time) {
+	for len(l.events) > 0 && l.events[0].at < end {
+		e := l.pop()
+		if l.now = e.at; e.to == nil {
+			e.do()
+		} else {
+			e.to.deliver(e.do)
+		}
+	}
+	l.now = end
+}
+
+// alarm wakes a process at the earliest time that it was set for. It may also ring
+// when nothing is due any more, so its owner checks, and sets it again.
+type alarm struct {
+	proc *process
+	due  mono.Time
+	ring func()
+}
+
+func (p *process) newAlarm(wake func()) *alarm {
+	a := &alarm{proc: p, due: never}
+	a.ring = func() {
+		if a.due <= p.now {
+			a.due = never
+			wake()
+		}
+	}
+	return a
+}
+
+func (a *alarm) set(t mono.Time) {
+	if t < a.due {
+		a.due = t
+		a.proc.push(event{at: t, to: &a.proc.self, do: a.ring})
+	}
+}
+
+// setLate sets the alarm as a real timer would keep it. Time then always passes
+// between two rings, even for an owner that is forever due.
+func (a *alarm) setLate(t mono.Time, by time.Duration) {
+	if t != never {
+		a.set(max(t, a.proc.now).Add(by))
+	}
+}

@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/mono"
+)
+
+// This file is every number that the simulator assumes about machines.
+// docs/simulator.md compares the result with real processes.
+
+// The network.
+const (
+	// A message takes hopLeast and an exponential extra, the sender's and receiver's wake-ups included.
+	hopLeast = 50 * time.Microsecond
+	hopExtra = 30 * time.Microsecond
+	// epoch is how long a message takes between a cell and the control plane. So
+	// nothing that one sends can matter to the other sooner, and they can run apart for that long.
+	epoch = time.Millisecond
+	// retransmitAfter is TCP's wait after a loss. It doubles for each further loss.
+	retransmitAfter = 200 * time.Millisecond
+	maxRetransmits  = 6
+)
+
+// Hosts.
+const (
+	// messageCost is the CPU that a host spends on each message in or out, at baseline's priority.
+	messageCost = 8 * time.Microsecond
+	// callCost is what decoding, running and answering one call adds to its burn.
+	callCost = 30 * time.Microsecond
+	// A host whose cores are all busy reads the network only this often.
+	pollBehindExtra    = 100 * time.Microsecond
+	pollBehindBaseline = 400 * time.Microsecond
+	// yieldCost is the share of extra work's time that goes on offering its core.
+	yieldCost = 0.03
+	// abortTakes is how long aborted work keeps its core.
+	abortTakes = 40 * time.Microsecond
+	// hostTimerLate and clientTimerLate are how late timers fire.
+	hostTimerLate   = 100 * time.Microsecond
+	clientTimerLate = 300 * time.Microsecond
+	// bootTakes is how long a process takes to start.
+	bootTakes = 50 * time.Millisecond
+)
+
+// The two Raft groups.
+const (
+	groupSize = 3
+	// An election takes from one to two electionTimeouts.
+	electionTimeout = 300 * time.Millisecond
+	// commitTakes is a round of replication with a healthy disk.
+	commitTakes = 3 * time.Millisecond
+	// rebuildTakes is how long a node with an empty or old disk needs to catch up.
+	rebuildTakes = time.Second
+)
+
+// A run.
+const (
+	// origin is the start of the run on the virtual clock, far from the zero that means "never".
+	origin = mono.Time(time.Hour)
+	// settle is how long the cluster runs before the first request.
+	settle = 3 * time.Second
+	// aftermath is how long it runs after the last reply is due, for outcomes to be recorded.
+	aftermath = 5 * time.Second
+	// peersPerRelay sets the number of relays, of which there are at least two.
+	peersPerRelay = 2000
+)

@@ -1,0 +1,158 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/mono"
+)
+
+// network is the faults on the links. It changes only between epochs.
+type network struct {
+	rules []rule
+	nodes []*node
+}
+
+// rule impairs or cuts the traffic from some nodes to others for a while.
+type rule struct {
+	from, to   []bool // by node id; nil is every node
+	bothWays   bool
+	start, end mono.Time
+
+	delay, jitter time.Duration
+	loss          float64
+	// A cut drops what is sent, unless late, when it holds it until the end.
+	cut, late bool
+}
+
+func (w *network) add(l *loop, name string, boot func(*process)) *node {
+	n := &node{loop: l, net: w, id: len(w.nodes), name: name, boot: boot}
+	w.nodes = append(w.nodes, n)
+	return n
+}
+
+func (r *rule) covers(from, to *node) bool {
+	joins := func(a, b *node) bool { return r.from[a.id] && (r.to == nil || r.to[b.id]) }
+	return r.start <= from.now && from.now < r.end && (joins(from, to) || r.bothWays && joins(to, from))
+}
+
+// reaches reports whether two nodes of one loop can talk both ways.
+func (n *node) reaches(other *node) bool {
+	for i := range n.net.rules {
+		if r := &n.net.rules[i]; n != other && (r.cut || r.loss == 1) && (r.covers(n, other) || r.covers(other, n)) {
+			return false
+		}
+	}
+	return true
+}
+
+// transit draws when a message sent now arrives. If it is dropped, that is when the cut ends.
+func (n *node) transit(to *node) (at mono.Time, dropped bool) {
+	takes, leaves := hopLeast+time.Duration(n.rand.ExpFloat64()*float64(hopExtra)), n.now
+	if n.loop != to.loop {
+		takes += epoch
+	}
+	for i := range n.net.rules {
+		r := &n.net.rules[i]
+		if !r.covers(n, to) {
+			continue
+		}
+		takes += r.delay + n.upTo(r.jitter)
+		for losses := 0; losses < maxRetransmits && n.rand.Float64() < r.loss; losses++ {
+			takes += retransmitAfter << losses
+		}
+		if r.cut {
+			leaves, dropped = max(leaves, r.end), dropped || !r.late
+		}
+	}
+	return leaves.Add(takes), dropped
+}
+
+// post sends a message that needs no connection: arrive runs at the other node, dead or alive.
+func (n *node) post(to *node, arrive func()) {
+	if at, dropped := n.transit(to); !dropped {
+		n.pushTo(to.loop, event{at: at, do: arrive})
+	}
+}
+
+// socket is one end of a connection, which keeps its messages in order as TCP does.
+type socket struct {
+	port
+	local, remote *node
+	peer          *socket
+	// onClose runs when the other end closes, or the connection breaks.
+	onClose func()
+
+	index  int // in the process's sockets
+	last   mono.Time
+	broken bool // a cut has made a hole in what this end sent
+}
+
+// connection is both ends, each of which belongs to its own node's loop.
+type connection struct{ near, far socket }
+
+// dial opens the connection without waiting, as what is sent queues behind the
+// opening. accept runs in the other process. A refusal arrives as a close.
+func (c *connection) dial(from *process, to *node, accept, onClose func()) {
+	c.near = socket{port: port{wire: true}, local: from.node, remote: to, peer: &c.far, onClose: onClose}
+	c.far = socket{port: port{wire: true}, local: to, remote: from.node, peer: &c.near}
+	c.near.bind(from)
+	c.near.transmit(nil, func() {
+		if c.far.bind(to.proc); to.proc.dead && !to.proc.silent {
+			c.far.close()
+		}
+		c.far.deliver(accept)
+	})
+}
+
+func (s *socket) bind(p *process) {
+	s.proc, s.index, p.sockets = p, len(p.sockets), append(p.sockets, s)
+}
+
+// send runs do in the other process, unless the connection ends first.
+func (s *socket) send(do func()) {
+	if s.closed {
+		return
+	}
+	if s.proc.cores != nil {
+		s.proc.cores.charge()
+	}
+	s.transmit(&s.peer.port, do)
+}
+
+func (s *socket) transmit(to *port, do func()) {
+	at, dropped := s.local.transit(s.remote)
+	switch {
+	case s.broken:
+	case dropped:
+		s.broken = true
+		s.local.push(event{at: at, to: &s.port, do: s.hangUp})
+	default:
+		s.last = max(s.last, at)
+		s.local.pushTo(s.remote.loop, event{at: s.last, to: to, do: do})
+	}
+}
+
+// close ends the connection. The other end learns so when the network lets it.
+func (s *socket) close() {
+	if s.closed {
+		return
+	}
+	s.closed = true
+	sockets := s.proc.sockets
+	last := sockets[len(sockets)-1]
+	last.index, sockets[s.index] = s.index, last
+	s.proc.sockets = sockets[:len(sockets)-1]
+	at, _ := s.local.transit(s.remote)
+	s.local.pushTo(s.remote.loop, event{at: max(s.last, at), to: &s.peer.port, do: s.peer.hangUp})
+}
+
+// hangUp closes the socket and tells its owner.
+func (s *socket) hangUp() {
+	if s.closed {
+		return
+	}
+	s.close()
+	if s.onClose != nil {
+		s.onClose()
+	}
+}

@@ -1,0 +1,169 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternfeed/ebb/internal/choose"
+	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/renew"
+	"github.com/lanternfeed/ebb/lab/scenario"
+	"github.com/lanternfeed/ebb/lanternfeed"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// How often package peer puts a report on a renewal.
+const (
+	clientReportEvery = 800 * time.Millisecond
+	gateReportEvery   = 400 * time.Millisecond
+)
+
+// clientSession hands a client's leases and gates to its chooser.
+type clientSession struct {
+	session
+	client   *client
+	place    uint64
+	lease    renew.Client
+	lost     map[uint64]bool
+	reported mono.Time
+}
+
+func startClientSession(c *client) *clientSession {
+	s := &clientSession{client: c, place: c.rand.Uint64(), lost: map[uint64]bool{}, reported: c.now}
+	s.open(c.process, s, c.cell.control.relays)
+	return s
+}
+
+func (s *clientSession) hello() *pb.PeerHello {
+	return &pb.PeerHello{Place: s.place, Cell: s.client.cell.name}
+}
+
+func (s *clientSession) renewal() *pb.Renewal {
+	s.client.outbox.flush()
+	r := &pb.Renewal{Request: s.lease.Ask(s.now)}
+	if span := s.now.Sub(s.reported); span >= clientReportEvery {
+		r.ClientReport, s.reported = s.client.meter.Drain(span), s.now
+	}
+	return r
+}
+
+func (s *clientSession) granted(g *pb.PeerGrant) (time.Duration, bool) {
+	if g.GetUnixMs() != 0 {
+		s.client.chooser.SetClock(s.now, g.GetUnixMs()/1000)
+	}
+	renewed, gatesChanged := s.lease.Apply(s.now, g)
+	if gatesChanged {
+		s.publish()
+	}
+	if renewed {
+		s.client.chooser.Renew(s.now, s.client.cell.terms.compile(s.lease.Terms()), s.lease.Expires())
+	}
+	return s.lease.Left(s.now), false
+}
+
+func (s *clientSession) setLost(gate uint64, lost bool) {
+	if s.lost[gate] == lost {
+		return
+	}
+	if s.lost[gate] = true; !lost {
+		delete(s.lost, gate)
+	}
+	s.publish()
+}
+
+func (s *clientSession) publish() {
+	gates, pools := s.lease.Supply(s.lost)
+	for _, p := range pools {
+		s.client.chooser.Capacity(s.now, p.Pool, p.Cores, p.LostShards...)
+	}
+	if !slices.Equal(gates, s.client.listed) {
+		s.client.list(gates)
+	}
+}
+
+// termsCache lets a cell's clients share compiled terms, as those of one process do.
+type termsCache struct {
+	recent [8]struct {
+		encoded  []byte
+		compiled *choose.Compiled
+	}
+	next int
+}
+
+func (c *termsCache) compile(encoded []byte) *choose.Compiled {
+	for _, known := range c.recent {
+		if known.compiled != nil && bytes.Equal(known.encoded, encoded) {
+			return known.compiled
+		}
+	}
+	terms := new(pb.Terms)
+	if err := proto.Unmarshal(encoded, terms); err != nil {
+		panic("sim: the leader's terms cannot be read: " + err.Error())
+	}
+	c.next = (c.next + 1) % len(c.recent)
+	slot := &c.recent[c.next]
+	slot.encoded, slot.compiled = encoded, choose.Compile(terms)
+	return slot.compiled
+}
+
+// gateSession announces a gate and hands its leases to its scheduler.
+type gateSession struct {
+	session
+	gate      *gate
+	id, count uint64
+	lease     renew.GateLease
+	reported  mono.Time
+	beating   bool
+}
+
+var pools = map[scenario.Pool]string{
+	scenario.Serving: lanternfeed.ServingPool, scenario.Feature: lanternfeed.FeaturePool, scenario.Opportunistic: lanternfeed.ReplicaPool,
+}
+
+func startGateSession(g *gate) *gateSession {
+	s := &gateSession{gate: g, id: g.rand.Uint64() | 1, reported: g.now}
+	s.open(g.process, s, g.cell.control.relays)
+	return s
+}
+
+func (s *gateSession) hello() *pb.PeerHello {
+	g := s.gate
+	s.count++
+	record := &pb.GateRecord{Id: s.id, Session: s.count, Addr: g.name, Pool: pools[g.spec.Pool], Cell: g.cell.name, Cores: uint32(g.cores.count)}
+	if g.spec.Pool == scenario.Feature {
+		record.Shard = lanternfeed.ShardName(g.spec.Shard)
+	}
+	return &pb.PeerHello{Gate: record, Notice: g.leaving}
+}
+
+func (s *gateSession) renewal() *pb.Renewal {
+	var report *pb.GateReport
+	if span := s.now.Sub(s.reported); span >= gateReportEvery {
+		report, s.reported = s.gate.sched.Report(s.now), s.now
+		s.gate.rearm()
+		s.lease.Observe(span, report)
+	}
+	r := s.lease.Renewal(s.now)
+	r.GateReport = report
+	return r
+}
+
+func (s *gateSession) granted(m *pb.PeerGrant) (time.Duration, bool) {
+	renewed, urgent := s.lease.Apply(s.now, m)
+	if renewed {
+		s.gate.sched.Grant(s.now, s.lease.Grant())
+		s.gate.rearm()
+	}
+	if s.lease.Grant().Opportunistic && !s.beating {
+		s.beating = true
+		s.every(renew.HeartbeatEvery, func() { s.send(func(c *peerConn) { c.relay.core.Heartbeat(c.peer) }) })
+	}
+	return s.lease.Left(s.now), urgent
+}
+
+func (s *gateSession) notice(reclaiming bool) {
+	s.send(func(c *peerConn) { c.relay.core.Notice(c.peer, reclaiming) })
+}

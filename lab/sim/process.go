@@ -1,0 +1,145 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/mono"
+)
+
+// node is a place where one process after another runs.
+type node struct {
+	*loop
+	net  *network
+	id   int
+	name string
+	proc *process
+	// boot starts the node's program in a new process.
+	boot func(*process)
+	// outages counts the faults that keep the node down.
+	outages int
+	// avoided tells load balancing that the node is leaving or has left in good order.
+	avoided bool
+}
+
+// process is one life of a node.
+type process struct {
+	*node
+	self    port // for its own timers
+	mail    port // for messages that come over no socket
+	sockets []*socket
+	// cores, on a host, pays for its messages.
+	cores *cores
+	// idle, if set, reports whether a graceful stop has nothing left to wait for.
+	idle func() bool
+	// onReset runs when the process is dead and its callers learn so.
+	onReset func()
+
+	dead, silent bool
+	stalls       int
+	stalledAt    mono.Time
+	backlog      []pending
+}
+
+// port is a way into a process.
+type port struct {
+	proc         *process
+	wire, closed bool
+}
+
+type pending struct {
+	to *port
+	do func()
+}
+
+// deliver runs do as soon as the process can, or never if it or the port is gone.
+func (p *port) deliver(do func()) {
+	switch proc := p.proc; {
+	case p.closed || proc == nil || proc.dead:
+	case proc.stalls > 0:
+		proc.backlog = append(proc.backlog, pending{p, do})
+	case p.wire && proc.cores != nil:
+		proc.cores.receive(pending{p, do})
+	default:
+		do()
+	}
+}
+
+func (n *node) start() {
+	p := &process{node: n}
+	p.self, p.mail = port{proc: p}, port{proc: p, wire: true}
+	n.proc, n.avoided = p, false
+	n.boot(p)
+}
+
+// running reports whether the node is alive and not frozen.
+func (n *node) running() bool { return !n.proc.dead && n.proc.stalls == 0 }
+
+func (p *process) after(d time.Duration, do func()) {
+	p.push(event{at: p.now.Add(d), to: &p.self, do: do})
+}
+
+// every calls do at intervals, from a random phase, for as long as the process lives.
+func (p *process) every(d time.Duration, do func()) {
+	var tick func()
+	tick = func() {
+		do()
+		p.after(d, tick)
+	}
+	p.after(p.upTo(d), tick)
+}
+
+func (p *process) stall() {
+	if p.stalls++; p.stalls == 1 {
+		p.stalledAt = p.now
+	}
+}
+
+func (p *process) resume() {
+	if p.stalls--; p.stalls > 0 || p.dead {
+		return
+	}
+	if p.cores != nil {
+		p.cores.thaw(p.now.Sub(p.stalledAt))
+	}
+	backlog := p.backlog
+	p.backlog = nil
+	for _, e := range backlog {
+		e.to.deliver(e.do)
+	}
+}
+
+// kill ends the process. A silent death leaves its connections open until reset is called.
+func (p *process) kill(silent bool) {
+	if p.dead {
+		return
+	}
+	p.dead, p.silent, p.backlog = true, true, nil
+	if !silent {
+		p.reset()
+	}
+}
+
+func (p *process) reset() {
+	if !p.silent {
+		return
+	}
+	p.silent = false
+	for _, s := range slices.Clone(p.sockets) {
+		s.close()
+	}
+	if p.onReset != nil {
+		p.onReset()
+	}
+}
+
+// restore ends one outage, and starts a new process after the last.
+func (n *node) restore() {
+	n.at(n.now.Add(bootTakes), func() {
+		if n.outages--; n.outages == 0 {
+			n.proc.kill(false)
+			n.proc.reset()
+			n.start()
+		}
+	})
+}

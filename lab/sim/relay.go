@@ -1,0 +1,159 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/fanout"
+	"github.com/lanternfeed/ebb/internal/mono"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+const (
+	// As in package relay.
+	controllerSilence = 1500 * time.Millisecond
+	reattachAfter     = 100 * time.Millisecond
+	// pushPerPeer is what one grant of a push takes. Changes during a push wait for the next.
+	pushPerPeer = 5 * time.Microsecond
+)
+
+// relayNode is a relay through all its lives.
+type relayNode struct {
+	*node
+	control *control
+	// relay is the present process's.
+	relay *relay
+}
+
+// relay stands where package relay does, round the shipped fanout.
+type relay struct {
+	*process
+	control    *control
+	core       *fanout.Relay
+	peers      map[*fanout.Peer]*peerConn
+	uplinks    [groupSize]*uplink
+	pump, push *alarm
+	pushedTo   mono.Time
+}
+
+// uplink is one stream from a relay to a controller.
+type uplink struct {
+	connection
+	relay       *relay
+	heard       mono.Time
+	epoch, cuts uint64 // the controller's standing
+	// Set at the far end:
+	controller *controller
+}
+
+func (n *relayNode) bootRelay(p *process) {
+	r := &relay{process: p, control: n.control, peers: map[*fanout.Peer]*peerConn{}}
+	n.relay = r
+	r.core = fanout.New(p.now, fanout.Config{NoDetection: n.control.noDetection, Seed: p.rand.Uint64()})
+	r.pump, r.push = p.newAlarm(r.tick), p.newAlarm(r.pushDue)
+	p.every(fanout.TickEvery, r.tick)
+	for i := range r.uplinks {
+		r.attach(i)
+	}
+}
+
+// changed follows every call to the core.
+func (r *relay) changed() {
+	if r.core.HasNews() {
+		r.pump.set(r.now.Add(hopLeast))
+	}
+	if r.core.Pending() {
+		r.push.set(max(r.now, r.pushedTo))
+	}
+}
+
+func (r *relay) tick() {
+	for _, p := range r.core.Tick(r.now) {
+		r.peers[p].far.hangUp()
+	}
+	news, request := r.core.News(), r.core.Request(r.now)
+	var leader *uplink
+	for _, u := range r.uplinks {
+		if r.now.Sub(u.heard) > controllerSilence {
+			u.near.hangUp()
+		}
+		if len(news) > 0 {
+			u.near.send(func() { u.controller.hear(news) })
+		}
+		if u.epoch > 0 && (leader == nil || u.epoch > leader.epoch) {
+			leader = u
+		}
+	}
+	if request != nil && leader != nil {
+		leader.near.send(func() { leader.controller.renew(leader, request) })
+	}
+	if r.core.Pending() {
+		r.push.set(max(r.now, r.pushedTo))
+	}
+}
+
+func (r *relay) pushDue() {
+	due := r.core.Due(r.now)
+	for _, p := range due {
+		r.tell(r.peers[p])
+	}
+	r.pushedTo = r.now.Add(time.Duration(len(due)) * pushPerPeer)
+}
+
+func (r *relay) accept(c *peerConn, hello *pb.PeerHello) {
+	peer, err := r.core.Join(hello)
+	if err != nil {
+		c.far.close()
+		return
+	}
+	c.relay, c.peer, r.peers[peer] = r, peer, c
+	c.far.onClose = func() {
+		r.core.Leave(peer, c.moving)
+		delete(r.peers, peer)
+		r.changed()
+	}
+}
+
+func (r *relay) renew(c *peerConn, renewal *pb.Renewal) {
+	if err := r.core.Renew(r.now, c.peer, renewal); err != nil {
+		c.far.hangUp()
+		return
+	}
+	r.tell(c)
+}
+
+func (r *relay) tell(c *peerConn) {
+	grant := r.core.Grant(r.now, c.peer)
+	c.far.send(func() { c.session.receive(grant) })
+}
+
+func (r *relay) attach(i int) {
+	u, to := &uplink{relay: r, heard: r.now}, r.control.controllers[i]
+	r.uplinks[i] = u
+	u.dial(r.process, to.node, func() { to.controller.accept(u) }, func() {
+		u.epoch = 0
+		r.after(reattachAfter, func() { r.attach(i) })
+	})
+	r.core.Repeat()
+}
+
+// down sends the relay a message from the controller.
+func (u *uplink) down(do func(r *relay)) {
+	u.far.send(func() {
+		u.heard = u.relay.now
+		do(u.relay)
+		u.relay.changed()
+	})
+}
+
+func (u *uplink) sendNews(news []*pb.GateRecord) { u.down(func(r *relay) { r.core.Hear(news) }) }
+
+func (u *uplink) sendGrant(g *pb.RelayGrant) { u.down(func(r *relay) { r.core.Granted(r.now, g) }) }
+
+func (u *uplink) sendStanding(s *pb.Standing) {
+	u.down(func(r *relay) {
+		if s.GetEpoch() != u.epoch || s.GetCuts() != u.cuts {
+			u.epoch, u.cuts = s.GetEpoch(), s.GetCuts()
+			r.core.Hurry()
+		}
+	})
+}

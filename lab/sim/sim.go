@@ -1,0 +1,133 @@
+// Package sim runs the lab's scenarios on virtual time.
+//
+// Every decision is made by the code that ships: packages choose, meter, place,
+// sched, renew, lease, fanout, directory, leader, policy and uplift. This package
+// stands in for what is round them: processes, cores, sockets, Raft and disks.
+// Its runs are judged by the same checker as real ones, and one seed gives one result.
+package sim
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternfeed/ebb/lab/check"
+	"github.com/lanternfeed/ebb/lab/raw"
+	"github.com/lanternfeed/ebb/lab/report"
+	"github.com/lanternfeed/ebb/lab/scenario"
+)
+
+const defaultPairs = 3
+
+// Options describes a simulation.
+type Options struct {
+	Scenario *scenario.Scenario
+	Shape    scenario.Shape
+	// Seed is the first pair's.
+	Seed uint64
+	// Pairs is 3 if zero. More are added while the verdict is inconclusive, unless ExactPairs.
+	Pairs      int
+	ExactPairs bool
+	// Out is the folder for raw files and the report, and must hold no runs. If it is
+	// empty nothing is written, and every row is kept in memory.
+	Out string
+	// Null turns extra work off in the treated runs too.
+	Null bool
+	// NoDetection keeps relays from spreading the news of lost gates.
+	NoDetection bool
+	// Progress, if set, is told the share of the pairs in hand that is simulated, a
+	// hundredth at a time. Calls may overlap.
+	Progress func(share float64)
+
+	progress *progress
+}
+
+// Run simulates the pairs, all at once, and judges them.
+func Run(ctx context.Context, o Options) (*report.Report, error) {
+	var judge check.Judge
+	for first, end := 0, cmp.Or(o.Pairs, defaultPairs); ; first, end = end, min(end+defaultPairs, check.MaxPairs) {
+		pairs, err := o.simulate(ctx, first, end)
+		if err != nil {
+			return nil, err
+		}
+		var rep *report.Report
+		if o.Out != "" {
+			rep, err = check.Dir(o.Out)
+		} else {
+			rep, err = judgeAll(&judge, pairs)
+		}
+		if err != nil || o.ExactPairs || !rep.WantsMorePairs || end >= check.MaxPairs {
+			return rep, err
+		}
+	}
+}
+
+func judgeAll(judge *check.Judge, pairs []raw.Pair) (*report.Report, error) {
+	for _, pair := range pairs {
+		if err := judge.Add(pair); err != nil {
+			return nil, err
+		}
+	}
+	return judge.Report(), nil
+}
+
+// simulate runs the pairs numbered from first up to end.
+func (o Options) simulate(ctx context.Context, first, end int) ([]raw.Pair, error) {
+	pairs := make([]raw.Pair, end-first)
+	perRun := settle + o.Scenario.DurationS.Duration() + o.Scenario.Service.TimeoutMs.Duration() + aftermath
+	o.progress = &progress{whole: 2 * time.Duration(len(pairs)) * perRun, tell: o.Progress}
+	runs, ctx := errgroup.WithContext(ctx)
+	runs.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range pairs {
+		pair := &pairs[i]
+		run := func(into **raw.Recording, arm raw.Arm, triggered scenario.Triggered) error {
+			w, err := newWorld(&o, first+i, arm, triggered)
+			if err == nil {
+				*into, err = w.simulate(ctx)
+			}
+			return err
+		}
+		if !o.Scenario.HasTriggers() {
+			runs.Go(func() error { return run(&pair.Treated, raw.Treated, nil) })
+			runs.Go(func() error { return run(&pair.Control, raw.Control, nil) })
+			continue
+		}
+		runs.Go(func() error {
+			if err := run(&pair.Treated, raw.Treated, nil); err != nil {
+				return err
+			}
+			return run(&pair.Control, raw.Control, pair.Treated.Run.Triggered)
+		})
+	}
+	return pairs, runs.Wait()
+}
+
+func (o *Options) notes(f *scenario.Fleet) []string {
+	notes := []string{"Raft and the disks are modelled as elections, delays and outages, so this run cannot show that a record survives a crash."}
+	if len(f.Cells) > 1 {
+		notes = append(notes, fmt.Sprintf("All outcomes reach the estimator, but the records counted are those of one cell in %d.", len(f.Cells)))
+	}
+	if o.NoDetection {
+		notes = append(notes, "Failure detection is off.")
+	}
+	return notes
+}
+
+// progress sums the virtual time of runs that go at once.
+type progress struct {
+	whole time.Duration
+	done  atomic.Int64
+	tell  func(share float64)
+}
+
+func (p *progress) advance(d time.Duration) {
+	done := time.Duration(p.done.Add(int64(d)))
+	if p.tell != nil && 100*done/p.whole > 100*(done-d)/p.whole {
+		p.tell(min(1, float64(done)/float64(p.whole)))
+	}
+}

@@ -1,0 +1,151 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/config"
+	"github.com/lanternfeed/ebb/internal/mono"
+	labnode "github.com/lanternfeed/ebb/lab/node"
+	"github.com/lanternfeed/ebb/lab/raw"
+	"github.com/lanternfeed/ebb/lab/scenario"
+	"github.com/lanternfeed/ebb/lab/trace"
+	"github.com/lanternfeed/ebb/lanternfeed"
+	"github.com/lanternfeed/ebb/lanternfeed/ranking"
+)
+
+// world is one run: the cells and the control plane, which advance together one epoch at a time.
+type world struct {
+	*Options
+	shared
+	run    raw.Run
+	dir    string // empty if rows stay in memory
+	now    mono.Time
+	net    network
+	loops  []*loop
+	cells  []*cell
+	tables tables
+	faults faults
+	watch  *scenario.Watch // nil unless this run's attempts fire triggers
+}
+
+// newWorld sets up one run. The control arm replays the triggers that it is given.
+func newWorld(o *Options, pair int, arm raw.Arm, triggered scenario.Triggered) (*world, error) {
+	seed := o.Seed + uint64(pair)
+	fleet, err := o.Scenario.Size(o.Shape, seed)
+	if err != nil {
+		return nil, err
+	}
+	w := &world{Options: o, now: origin.Add(-settle)}
+	w.run = raw.Run{
+		Pair: pair, Arm: arm, Mode: raw.Simulated, Null: o.Null && arm == raw.Treated, Seed: seed, Shape: fleet.Shape,
+		Triggered: maps.Clone(triggered), LedgerNodes: groupSize, Scenario: o.Scenario.Source, Notes: o.notes(fleet),
+	}
+	if o.Out != "" {
+		w.dir = raw.Dir(o.Out, pair, arm)
+	}
+	if arm == raw.Treated && o.Scenario.HasTriggers() {
+		w.watch, w.run.Triggered = new(scenario.Watch), scenario.Triggered{}
+	}
+	w.shared = shared{fleet: fleet, costs: labnode.Costs(o.Scenario), off: o.Null || arm == raw.Control}
+	for plan := range ranking.NumPlans {
+		w.stages[plan] = w.costs.Stages(plan)
+	}
+	w.resolveTimeline()
+	cfg, err := config.Parse(lanternfeed.EbbConfig(w.costs, fleet.Cap()*ranking.PerSize))
+	if err != nil {
+		return nil, fmt.Errorf("the scenario's costs and cap as Ebb's configuration: %w", err)
+	}
+	w.populate(cfg)
+	return w, nil
+}
+
+func (w *world) resolveTimeline() {
+	w.timeline = w.fleet.Timeline(w.run.Triggered)
+	w.trace = trace.New(w.fleet, w.timeline)
+}
+
+func (w *world) newLoop() *loop {
+	w.loops = append(w.loops, newLoop(w.now, w.run.Seed, uint64(len(w.loops))))
+	return w.loops[len(w.loops)-1]
+}
+
+func (w *world) populate(cfg *config.Config) {
+	w.control = w.newControl(cfg)
+	for i := range w.fleet.Cells {
+		w.cells = append(w.cells, w.newCell(i))
+	}
+	for i := range w.fleet.Hosts {
+		spec := &w.fleet.Hosts[i]
+		n := &hostNode{cell: w.cells[spec.Cell], spec: spec}
+		n.node = w.net.add(n.cell.loop, spec.Name, n.bootHost)
+		w.hosts, n.cell.hostsByName[spec.Name] = append(w.hosts, n), n
+	}
+	for i := range w.fleet.Clients + w.fleet.IdleClients {
+		n := &clientNode{cell: w.cells[w.fleet.ClientCell(i)], number: i}
+		n.node = w.net.add(n.cell.loop, fmt.Sprint("client-", i), n.bootClient)
+		w.clients = append(w.clients, n)
+	}
+	for _, n := range w.net.nodes {
+		n.start()
+	}
+	w.faults = faults{world: w, begun: map[[2]int]bool{}, firings: w.tables.firings.source()}
+}
+
+// simulate runs the world to its end. The recording holds rows only if there is no folder for them.
+func (w *world) simulate(ctx context.Context) (*raw.Recording, error) {
+	t := &w.tables
+	t.open(w.dir)
+	step, stop := lockstep(w.loops)
+	defer stop()
+	end := w.control.end.Add(w.Scenario.Service.TimeoutMs.Duration() + aftermath)
+	for w.now < end && ctx.Err() == nil {
+		if w.now.Sub(origin)%scenario.WatchStep == 0 {
+			w.fireTriggers()
+			t.collect()
+			w.progress.advance(scenario.WatchStep)
+		}
+		w.faults.begin(w.now.Add(epoch))
+		w.now = w.now.Add(epoch)
+		step(w.now)
+		for _, l := range w.loops {
+			l.forward()
+		}
+	}
+	for _, n := range w.clients {
+		if !n.client.dead {
+			n.client.outbox.report(n.client.outbox.unacknowledged, "not acknowledged")
+		}
+	}
+	recording := &raw.Recording{Run: w.run}
+	if err := errors.Join(t.close(recording), ctx.Err()); err != nil || w.dir == "" {
+		return recording, err
+	}
+	return recording, raw.Seal(w.dir, w.run)
+}
+
+// fireTriggers starts an event just after the requests that the cells have already drawn.
+func (w *world) fireTriggers() {
+	now := w.now.Sub(origin)
+	if w.watch == nil || now <= 0 {
+		return
+	}
+	at := now
+	for _, c := range w.cells {
+		w.watch.Add(now-1, c.begun, c.attempted)
+		c.begun, c.attempted, at = 0, 0, max(at, c.nextAt+time.Microsecond)
+	}
+	for i, e := range w.Scenario.Events {
+		if _, fired := w.run.Triggered[i]; !fired && e.Trigger != nil && at < e.AtS.Duration() && w.watch.Fires(e.Trigger, now) {
+			w.run.Triggered[i] = at
+			w.resolveTimeline()
+			w.faults.next = 0
+			for _, c := range w.cells {
+				c.stream.Switch(w.trace)
+			}
+		}
+	}
+}
