@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"errors"
 	"math"
 	"time"
 )
@@ -41,7 +40,7 @@ func (c Curve) Max() float64 {
 	return most
 }
 
-var errCurve = errors.New("a curve is a number or [[t_s, value], ...] in order of time")
+const curveForm = "a curve is a number or [[t_s, value], ...] in order of time"
 
 // UnmarshalYAML reads a number or a list of points. Two points at one time make
 // a step.
@@ -53,12 +52,12 @@ func (c *Curve) UnmarshalYAML(unmarshal func(any) error) error {
 	}
 	var points [][]float64
 	if unmarshal(&points) != nil || len(points) == 0 {
-		return errCurve
+		return refuse(unmarshal, curveForm)
 	}
 	*c = make(Curve, len(points))
 	for i, p := range points {
 		if len(p) != 2 || !(math.Abs(p[0]) <= maxSeconds) || i > 0 && p[0] < points[i-1][0] {
-			return errCurve
+			return refuse(unmarshal, curveForm)
 		}
 		(*c)[i] = Point{Seconds(p[0]).Duration(), p[1]}
 	}

@@ -3,7 +3,9 @@ package scenario
 import (
 	"errors"
 	"fmt"
+	"math"
 	"reflect"
+	"slices"
 	"strings"
 
 	"github.com/goccy/go-yaml"
@@ -13,6 +15,8 @@ import (
 
 // maxFields bounds a file once its aliases are expanded.
 const maxFields = 50_000
+
+var wholeNumbers = []string{"schema", "seed", "max_parallel_parts", "times"}
 
 // fields knows which fields a file sets and where, by paths such as
 // "events[2].cold.speed". Decoding alone cannot tell a zero from a field that
@@ -54,6 +58,11 @@ func (f *fields) visit(node ast.Node, path string) error {
 	switch n := node.(type) {
 	case *ast.NullNode:
 		return f.errorf(path, "has no value")
+	case *ast.FloatNode:
+		// The YAML library would cut the fraction off.
+		if n.Value != math.Trunc(n.Value) && slices.Contains(wholeNumbers, path[strings.LastIndex(path, ".")+1:]) {
+			return f.errorf(path, "must be a whole number")
+		}
 	case *ast.TagNode:
 		return f.errorf(path, "has a YAML tag, which scenarios do not use")
 	case *ast.AnchorNode:
@@ -96,6 +105,15 @@ func (f *fields) errorf(path, format string, args ...any) error {
 	return fmt.Errorf("line %d: %s: %s", max(1, f.lines[near]), path, fmt.Sprintf(format, args...))
 }
 
+// refuse is the error of an UnmarshalYAML, with the place that explain needs.
+func refuse(unmarshal func(any) error, message string) error {
+	var node ast.Node
+	if err := unmarshal(&node); err != nil {
+		return err
+	}
+	return &yaml.SyntaxError{Message: message, Token: node.GetToken()}
+}
+
 // explain restates the YAML library's error with the file's own names.
 func (f *fields) explain(err error) error {
 	var located yaml.Error
@@ -106,11 +124,14 @@ func (f *fields) explain(err error) error {
 	var (
 		wrongType *yaml.TypeError
 		unknown   *yaml.UnknownFieldError
+		wrongNode *yaml.UnexpectedNodeTypeError
 	)
 	if errors.As(err, &wrongType) {
 		message = "must be " + describe(wrongType.DstType)
 	} else if errors.As(err, &unknown) {
 		message = "unknown field"
+	} else if errors.As(err, &wrongNode) {
+		message = "must be a " + strings.Replace(wrongNode.Expected.YAMLName(), "sequence", "list, as in [a, b]", 1)
 	}
 	if path := f.paths[located.GetToken()]; path != "" {
 		message = path + ": " + message
@@ -129,6 +150,6 @@ func describe(t reflect.Type) string {
 	case reflect.String:
 		return "text"
 	default:
-		return "written as the other scenarios write it"
+		return "a " + t.Kind().String()
 	}
 }

@@ -82,7 +82,8 @@ func Parse(text []byte) (*Scenario, error) {
 	}
 	d := defaults()
 	f := file{Scenario: Scenario{Fleet: d.Fleet, Service: d.Service, Traffic: d.Traffic, Value: d.Value}}
-	if err := yaml.NodeToValue(written.root, &f, yaml.Strict()); err != nil {
+	// The parser has refused repeated keys. Those that are left override a merge.
+	if err := yaml.NodeToValue(written.root, &f, yaml.Strict(), yaml.AllowDuplicateMapKey()); err != nil {
 		return nil, written.explain(err)
 	}
 	v := &validator{Scenario: &f.Scenario, written: written}

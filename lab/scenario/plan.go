@@ -29,10 +29,9 @@ func (p Plan) String() string { return planNames[p] }
 // ParsePlan is the inverse of Plan.String.
 func ParsePlan(name string) (Plan, error) { return parseName[Plan](planNames, name) }
 
-// UnmarshalText reads a plan's name.
-func (p *Plan) UnmarshalText(text []byte) (err error) {
-	*p, err = ParsePlan(string(text))
-	return err
+// UnmarshalYAML reads a plan's name.
+func (p *Plan) UnmarshalYAML(unmarshal func(any) error) error {
+	return unmarshalName(unmarshal, planNames, p)
 }
 
 // Includes reports whether p uses every lever that q does: DeepHeavy includes
@@ -63,10 +62,21 @@ func (s Stage) String() string { return stageNames[s] }
 // ParseStage is the inverse of Stage.String.
 func ParseStage(name string) (Stage, error) { return parseName[Stage](stageNames, name) }
 
-// UnmarshalText reads a stage's name.
-func (s *Stage) UnmarshalText(text []byte) (err error) {
-	*s, err = ParseStage(string(text))
-	return err
+// UnmarshalYAML reads a stage's name.
+func (s *Stage) UnmarshalYAML(unmarshal func(any) error) error {
+	return unmarshalName(unmarshal, stageNames, s)
+}
+
+func unmarshalName[T ~uint8](unmarshal func(any) error, names []string, into *T) error {
+	var name string
+	err := unmarshal(&name)
+	if err != nil {
+		return err
+	}
+	if *into, err = parseName[T](names, name); err != nil {
+		return refuse(unmarshal, err.Error())
+	}
+	return nil
 }
 
 func parseName[T ~uint8](names []string, name string) (T, error) {

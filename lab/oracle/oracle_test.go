@@ -1,0 +1,207 @@
+package oracle
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"gonum.org/v1/gonum/mat"
+	"gonum.org/v1/gonum/optimize/convex/lp"
+
+	"github.com/lanternfeed/ebb/lab/scenario"
+	"github.com/lanternfeed/ebb/lab/trace"
+)
+
+const ms = time.Millisecond
+
+func fleet(t testing.TB, fields string, shape scenario.Shape) *scenario.Fleet {
+	t.Helper()
+	s, err := scenario.Parse([]byte("schema: 1\nname: test\nduration_s: 20\n" + fields))
+	if err != nil {
+		t.Fatal(err)
+	}
+	f, err := s.Size(shape, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return f
+}
+
+// reference writes the whole program out, one variable a request and way, for
+// gonum's simplex.
+func reference(t *testing.T, p *program) float64 {
+	type variable struct {
+		row, shard  int
+		way         way
+		size, value float64
+	}
+	var variables []variable
+	rows := numShared + len(p.shards)
+	for s, sh := range p.shards {
+		for _, it := range sh.items {
+			for plan, ways := range p.menus[it.menu] {
+				for _, w := range ways {
+					variables = append(variables, variable{rows, s, w, it.size, it.values[plan]})
+				}
+			}
+			rows++
+		}
+	}
+	a, b, c := mat.NewDense(rows, len(variables)+rows, nil), make([]float64, rows), make([]float64, len(variables)+rows)
+	var slacks []int
+	for row := range rows {
+		a.Set(row, len(variables)+row, 1)
+		b[row], slacks = 1, append(slacks, len(variables)+row)
+	}
+	copy(b, p.shared[:])
+	for s, sh := range p.shards {
+		b[numShared+s] = sh.spare
+	}
+	for i, v := range variables {
+		c[i] = -v.value
+		a.Set(v.row, i, 1)
+		a.Set(numShared+v.shard, i, v.size*v.way.shard)
+		for row, use := range v.way.shared {
+			a.Set(row, i, v.size*use)
+		}
+	}
+	least, _, err := lp.Simplex(c, a, b, 1e-10, slacks)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return -least
+}
+
+func TestMatchesAReferenceSolver(t *testing.T) {
+	for seed := range uint64(60) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		limit := func() float64 { return max(0, 22*rng.Float64()-2) } // sometimes nothing
+		p := &program{shared: [numShared]float64{limit(), limit(), 2 * limit()}, shards: make([]shard, 1+rng.IntN(3))}
+		for range 2 {
+			var c costs
+			for plan := range c {
+				for stage := range c[plan] {
+					c[plan][stage] = max(0, 3*rng.Float64()-1)
+				}
+			}
+			p.menus = append(p.menus, c.menu())
+		}
+		for s := range p.shards {
+			p.shards[s].spare = limit() / 3
+		}
+		const requests = 20
+		for i := range requests {
+			it := item{request: i, menu: rng.IntN(2), size: 0.3 + 2*rng.Float64()}
+			for _, plan := range scenario.ExtraPlans {
+				it.values[plan] = 4*rng.Float64() - 1
+			}
+			s := &p.shards[rng.IntN(len(p.shards))]
+			s.items = append(s.items, it)
+		}
+		got := Solution{Shares: make([]Shares, requests), Resources: make([]Use, FirstShard+len(p.shards))}
+		p.solve(&got)
+		if want := reference(t, p); got.Value < want-1e-7 || got.Attained > want+1e-7 || got.Value > want*(1+tolerance)+1e-7 {
+			t.Errorf("seed %d: bounds %v to %v, but the optimum is %v", seed, got.Attained, got.Value, want)
+		}
+	}
+}
+
+func firstSecond(f *scenario.Fleet) (requests []Request) {
+	tr := trace.New(f, f.Timeline(nil))
+	for r := range tr.All() {
+		if r.At >= time.Second {
+			break
+		}
+		requests = append(requests, Request{r.At, r.Deadline, r.Client, r.Shard, r.Size, tr.TrueValues(&r)})
+	}
+	return requests
+}
+
+func TestAllocationIsFeasibleAndTight(t *testing.T) {
+	for _, fields := range []string{"", "traffic: {load: 0.4}", "service: {deep_cap: 0.04}", "traffic: {load: 0.6, size_sigma: 0}\nvalue: {user_sigma: 0}"} {
+		for _, shape := range []scenario.Shape{{Hosts: 25}, {Hosts: 100, Cells: 1}} {
+			f := fleet(t, fields, shape)
+			requests := firstSecond(f)
+			s := New(f, nil, 60*ms).Solve(0, requests)
+			var value, drawn float64
+			for i, shares := range s.Shares {
+				for plan, share := range shares {
+					value += float64(share) * requests[i].Values[plan]
+				}
+				drawn += float64(shares[scenario.Deep]+shares[scenario.DeepHeavy]) * scenario.DeepDraw * requests[i].Size
+				if sum := shares[1] + shares[2] + shares[3]; sum > 1+1e-5 {
+					t.Fatalf("%q: a request's shares add up to %v", fields, sum)
+				}
+			}
+			if math.Abs(value/s.Attained-1) > 1e-5 || s.Attained < s.Value*(1-tolerance) || drawn > f.Cap()*(1+1e-5) {
+				t.Errorf("%q: shares are worth %v, attained %v, bound %v; drew %v of %v", fields, value, s.Attained, s.Value, drawn, f.Cap())
+			}
+			for r, use := range s.Resources {
+				if use.Extra > use.Spare*(1+1e-6) {
+					t.Errorf("%q: resource %d: %+v", fields, r, use)
+				}
+			}
+		}
+	}
+}
+
+// Each case offers 1,000 like requests in second 10. Baseline leaves the serving
+// pool 16 - 6.4 cores and each shard 1 - 0.4. Heavy costs 12.8 ms on 5 replicas,
+// and deep 6 ms upstream, 4.8 ms on a shard and 13.2 ms of light.
+func TestLimitsWorkedOutByHand(t *testing.T) {
+	const heavy, deep = scenario.Heavy, scenario.Deep
+	const freeFeatures = "service: {deep_cap: 9, cost: {deep: {feature: 0}}}\n"
+	event := func(e string) string { return "events: [{" + e + "}]" }
+	for _, c := range []struct {
+		name, fields  string
+		plan          scenario.Plan
+		deadline, p99 time.Duration
+		want          float64
+	}{
+		{"replicas", "", heavy, 100 * ms, 60 * ms, 5 / 0.0128},
+		{"standing speed", "groups: {g: {pool: opportunistic, fraction: 0.2, speed: 0.5}}", heavy, 100 * ms, 60 * ms, 4.5 / 0.0128},
+		{"alive through the notice", event("at_s: 10.3, kind: reclaim, target: [opportunistic], notice_ms: 200"), heavy, 100 * ms, 60 * ms, 2.5 / 0.0128},
+		{"stalled", event("at_s: 9, kind: stall, target: [opportunistic]"), heavy, 100 * ms, 60 * ms, 0},
+		{"cold", event("at_s: 5, for_s: 4, kind: reclaim, target: [opportunistic], cold: {speed: 0.5, for_s: 1.5}"), heavy, 100 * ms, 60 * ms, 3.75 / 0.0128},
+		{"slowing", event("at_s: 10, kind: slow, target: [opportunistic], speed: 0.5, ramp_s: 1"), heavy, 100 * ms, 60 * ms, 3.75 / 0.0128},
+		{"budget", event("at_s: 0, kind: budget, share: 0.1"), heavy, 100 * ms, 60 * ms, 0.5 / 0.0128},
+		{"shards", "", deep, 100 * ms, 60 * ms, 2.4 / 0.0048},
+		{"true cost", event("at_s: 0, kind: cost, resource: feature, plans: [deep], factor: 3"), deep, 100 * ms, 60 * ms, 2.4 / 0.0144},
+		{"cap", "service: {deep_cap: 0.04}", deep, 100 * ms, 60 * ms, 60},
+		{"light on serving hosts and replicas", freeFeatures, deep, 100 * ms, 60 * ms, 14.6 / 0.0192},
+		{"light with no replicas", freeFeatures + event("at_s: 0, kind: crash, target: [opportunistic]"), deep, 100 * ms, 60 * ms, 9.6 / 0.0192},
+		{"cut off for under 5 s", event("at_s: 6, kind: crash, target: [controller]"), heavy, 100 * ms, 60 * ms, 5 / 0.0128},
+		{"cut off for over 5 s", event("at_s: 5.1, kind: partition, from: [clients], to: [controller]"), heavy, 100 * ms, 60 * ms, 101},
+		// In one part, heavy's path is 3.6 ms of baseline and 12.8 ms of its own.
+		{"path within the deadline", "service: {max_parallel_parts: 1}", heavy, 17 * ms, 60 * ms, 5 / 0.0128},
+		{"path past the deadline", "service: {max_parallel_parts: 1}", heavy, 16 * ms, 60 * ms, 0},
+		{"path within 1.10 times p99", "service: {max_parallel_parts: 1}", heavy, 100 * ms, 15 * ms, 5 / 0.0128},
+		{"path past 1.10 times p99", "service: {max_parallel_parts: 1}", heavy, 100 * ms, 14 * ms, 0},
+		{"path in four parts", "", heavy, 9 * ms, 60 * ms, 5 / 0.0128},
+	} {
+		f := fleet(t, c.fields, scenario.Shape{Hosts: 25})
+		requests := make([]Request, 1000)
+		for i := range requests {
+			requests[i] = Request{At: 10*time.Second + time.Duration(i)*ms, Deadline: c.deadline, Shard: i % 4, Size: 1}
+			requests[i].Values[c.plan] = 1
+		}
+		if got := New(f, f.Timeline(nil), c.p99).Solve(10*time.Second, requests).Value; math.Abs(got-c.want) > 2*tolerance*c.want {
+			t.Errorf("%s: value %v, want %v", c.name, got, c.want)
+		}
+	}
+}
+
+func BenchmarkSolveOneSecond(b *testing.B) {
+	for _, shape := range []scenario.Shape{{Hosts: 25}, {Hosts: 3000}, {Hosts: 400, Cells: 1}} {
+		f := fleet(b, "", shape)
+		requests, o := firstSecond(f), New(f, nil, 60*ms)
+		b.Run(fmt.Sprintf("hosts=%d/shards=%d", shape.Hosts, f.Shards), func(b *testing.B) {
+			for b.Loop() {
+				s := o.Solve(0, requests)
+				b.ReportMetric(1-s.Attained/s.Value, "gap")
+			}
+		})
+	}
+}
