@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -36,6 +37,9 @@ type commands struct {
 	Demo demoCmd `cmd:"" group:"Try it" help:"Watch a whole cluster give its extra work back, in about a minute."`
 	Up   upCmd   `cmd:"" group:"Try it" help:"Start a whole cluster with Lanternfeed on it, and keep it up."`
 	Lab  labCmd  `cmd:"" group:"Try it" help:"Run scenarios, on real processes or simulated, and judge them."`
+
+	Value  valueCmd  `cmd:"" group:"Measure" help:"Does it pay? Uplift with intervals, CPU used and wasted, and value net of cost."`
+	Ledger ledgerCmd `cmd:"" group:"Measure" help:"Show, export, back up, restore and prune the records."`
 
 	Version versionCmd `cmd:"" help:"Print the version."`
 }
@@ -69,7 +73,7 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	if helped {
 		return 0
 	}
-	out := &console{Out: stdout, Err: stderr, JSON: cli.JSON}
+	out := &console{Out: stdout, Err: stderr, JSON: cli.JSON || slices.Contains(args, "--json")} // a failed parse sets no flag
 	if err != nil {
 		return out.fail(badInput(fmt.Errorf("%w (see --help)", err)))
 	}

@@ -1,0 +1,144 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/lanternfeed/ebb"
+	"github.com/lanternfeed/ebb/ebbhttp"
+	"github.com/lanternfeed/ebb/internal/trialca/catest"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+	"github.com/lanternfeed/ebb/transport"
+)
+
+func TestProxyHoldsSlotsUntilTheBackendAnswers(t *testing.T) {
+	t.Parallel()
+	var (
+		extra, warmups atomic.Int64
+		answer         = make(chan struct{})
+	)
+	backend := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.URL.Path == "/warm":
+			warmups.Add(1)
+		case r.Header.Get(ebbhttp.ExtraHeader) != "":
+			if extra.Add(1); warmups.Load() < 5 {
+				t.Error("work arrived before the warm-up had ended")
+			}
+			select { // deaf to the caller's cancellation
+			case <-answer:
+			case <-t.Context().Done():
+			}
+		}
+	}))
+	t.Cleanup(backend.Close)
+	var plain transport.Config
+	pilot := startPilot(t, writeFile(t, "ebb.yaml", modelConfig), plain)
+	var addrs proxyAddrs
+	spawnEbb(t, "proxy", "--json", "--pool", "model", "--backend", backend.URL, "--slots", "3", "--keep-free", "1", "--timeout", "10m",
+		"--warmup", "/warm", "--warmup-count", "5", "--relay", pilot.Relay, "--http", freeAddr(), "--baseline", freeAddr()).firstJSON(&addrs)
+	front := startService(t, plain, callOverHTTP, pilot.Relay)
+
+	eventually(t, "the slots to fill", func() bool { return extra.Load() >= 2 })
+	eventually(t, "their callers to give up, and more to try", func() bool {
+		ended := map[ebb.Reason]uint64{}
+		for _, count := range front.Stats().Requests {
+			ended[count.Reason] += count.N
+		}
+		return ended["late"] >= 2 && ended["refused"] >= 10
+	})
+	if n := extra.Load(); n != 2 {
+		t.Errorf("the backend has %d calls of extra work, with 2 slots for them", n)
+	}
+	forged := must(http.NewRequest(http.MethodGet, "http://"+addrs.Baseline, nil))
+	forged.Header.Set(ebbhttp.ExtraHeader, "1") // were it passed on, the backend would never answer
+	resp := must((&http.Client{Timeout: patience}).Do(forged))
+	if resp.Body.Close(); resp.StatusCode != http.StatusOK {
+		t.Errorf("baseline, while extra work fills its slots: %s", resp.Status)
+	}
+
+	close(answer)
+	awaitMore(t, "enhanced replies", &front.enhanced, 10)
+}
+
+func TestProxyInFrontOfGRPCUnderTLS(t *testing.T) {
+	t.Parallel()
+	// The health service stands in for a model too: the proxy reads no payload.
+	model, marked := health.NewServer(), new(atomic.Int64)
+	model.SetServingStatus("question", healthpb.HealthCheckResponse_NOT_SERVING)
+	backend := grpc.NewServer(grpc.UnaryInterceptor(func(ctx context.Context, in any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
+		if md, _ := metadata.FromIncomingContext(ctx); len(md.Get(ebbhttp.ExtraHeader)) == 1 && len(md.Get("trace")) == 1 {
+			marked.Add(1)
+		}
+		return next(ctx, in)
+	}))
+	healthpb.RegisterHealthServer(backend, model)
+	l := must(net.Listen("tcp", "127.0.0.1:0"))
+	go func() { _ = backend.Serve(l) }()
+	t.Cleanup(backend.Stop)
+	ask := func(ctx context.Context, conn grpc.ClientConnInterface, service string) error {
+		ctx = metadata.AppendToOutgoingContext(ctx, "trace", "7")
+		reply, err := healthpb.NewHealthClient(conn).Check(ctx, &healthpb.HealthCheckRequest{Service: service})
+		if err == nil && reply.GetStatus() != healthpb.HealthCheckResponse_NOT_SERVING {
+			t.Errorf("the answer changed on its way: %v", reply)
+		}
+		return err
+	}
+
+	issue := catest.New(t)
+	client, gate, viewer := issue(transport.Client), issue(transport.Gate), issue(transport.Viewer)
+	pilot := startPilot(t, writeFile(t, "ebb.yaml", modelConfig), issue(transport.Server))
+	var addrs proxyAddrs
+	spawnEbb(t, "proxy", "--json", "--pool", "model", "--backend", "grpc://"+l.Addr().String(), "--slots", "8", "--certs", gate.CertDir,
+		"--warmup", healthpb.Health_Check_FullMethodName, "--relay", pilot.Relay, "--http", freeAddr(), "--baseline", freeAddr()).firstJSON(&addrs)
+	front := startService(t, client, func(ctx context.Context) error { return ask(ctx, ebb.Stage(ctx, "model"), "question") }, pilot.Relay)
+	awaitMore(t, "enhanced replies", &front.enhanced, 10)
+	if marked.Load() < 10 {
+		t.Errorf("%d calls carried the caller's metadata and the mark", marked.Load())
+	}
+
+	through := must(client.GRPCClient(addrs.Baseline, transport.Gate))
+	defer through.Close()
+	if err := ask(t.Context(), through, "question"); err != nil {
+		t.Errorf("baseline: %v", err)
+	}
+	if err := ask(t.Context(), through, "unknown"); status.Code(err) != codes.NotFound {
+		t.Errorf("baseline's error: %v, want NotFound", err)
+	}
+
+	call := func(as transport.Config, method, path string, want int) {
+		t.Helper()
+		if got, body := fetch(webClient(viewer, as), method, addrs.HTTP+path, nil); got != want {
+			t.Fatalf("%s %s with certificates %q: %d %s, want %d", method, path, as.CertDir, got, strings.TrimSpace(body), want)
+		}
+	}
+	gates := func(n uint32) {
+		t.Helper()
+		awaitStatus(t, viewer, []string{pilot.Server}, "the number of gates", func(s *pb.ClusterStatus) bool { return s.GetGates() == n })
+	}
+	var anonymous transport.Config
+	call(anonymous, http.MethodPost, "/reclaim", http.StatusForbidden)
+	call(issue(everyRoleBut(transport.Gate, transport.Operator)...), http.MethodPost, "/reclaim", http.StatusForbidden)
+	call(anonymous, http.MethodGet, "/readyz", http.StatusOK)
+	call(gate, http.MethodPost, "/reclaim", http.StatusNoContent)
+	call(anonymous, http.MethodGet, "/readyz", http.StatusServiceUnavailable)
+	gates(0)
+	call(gate, http.MethodPost, "/resume", http.StatusNoContent)
+	gates(1)
+	model.SetServingStatus("", healthpb.HealthCheckResponse_NOT_SERVING)
+	gates(0)
+}

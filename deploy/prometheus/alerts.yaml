@@ -1,0 +1,70 @@
+# Pages are for broken promises. A reclaim, however large, is normal and alerts nobody.
+# docs/operations.md says what to do about each alert.
+groups:
+  - name: ebb-pages
+    rules:
+      - alert: EbbBaselineHarmed
+        expr: |
+          max by (pool) (avg_over_time(ebb_pool_p99_seconds[2m]))
+            > 1.10 * (max by (pool) (avg_over_time(ebb_pool_quiet_p99_seconds[2m])) > 0)
+          and on (pool) max by (pool) (max_over_time(ebb_resource_extra_utilization_ratio[2m])) > 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: Baseline p99 on {{ $labels.pool }} has been over 10% above its quiet reference for 10 minutes.
+      - alert: EbbExtraWorkAfterStop
+        # The gates' own counters catch one that the controller cannot hear.
+        expr: |
+          max(ebb_stopped) == 1
+          and (sum(rate(ebb_gate_extra_cpu_seconds_total[1m])) > 0 or max(ebb_resource_extra_utilization_ratio) > 0.001)
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Extra work is still running although it was stopped.
+      - alert: EbbCapBroken
+        expr: max by (cap) (ebb_cap_used_per_second) > 1.05 * max by (cap) (ebb_cap_limit_per_second)
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Gates are drawing more than the cap {{ $labels.cap }} allows.
+      - alert: EbbRecordsLost
+        expr: sum(increase(ebb_client_records_dropped_total[5m])) > 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: Clients have been dropping records that the ledger never acknowledged.
+      - alert: EbbLedgerFull
+        expr: max(ebb_ledger_full) == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: The ledger is refusing records for lack of disk.
+
+  # These cost harvest or redundancy. Baseline is safe.
+  - name: ebb-tickets
+    rules:
+      - alert: EbbNoLeader
+        expr: max by (group) (ebb_member_leader) == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The {{ $labels.group }} group has no leader.
+      - alert: EbbMemberDown
+        # One more failure would stop a group of three.
+        expr: sum by (group) (ebb_member_voting) < max by (group) (ebb_group_seats)
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: A node of the {{ $labels.group }} group has not voted for 30 minutes.
+      - alert: EbbLedgerFilling
+        expr: min(ebb_ledger_disk_left_seconds) < 7 * 86400
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: The ledger has under a week of disk left.
+      - alert: EbbClientsWithoutLease
+        expr: avg(ebb_client_lease_left_seconds == bool 0) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Over a tenth of the clients hold no lease, and run baseline only.

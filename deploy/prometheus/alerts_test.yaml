@@ -1,0 +1,126 @@
+# promtool test rules deploy/prometheus/alerts_test.yaml
+rule_files: [alerts.yaml]
+evaluation_interval: 30s
+
+tests:
+  - name: lasting harm pages; a short spike, a slow pool and a pool with no extra work do not
+    interval: 30s
+    input_series:
+      - {series: 'ebb_pool_p99_seconds{pool="harmed"}', values: 0.060x40}
+      - {series: 'ebb_pool_quiet_p99_seconds{pool="harmed"}', values: 0.050x40}
+      - {series: 'ebb_resource_extra_utilization_ratio{pool="harmed"}', values: 0.2x40}
+      - {series: 'ebb_pool_p99_seconds{pool="spike"}', values: 0.050x18 0.200x6 0.050x14}
+      - {series: 'ebb_pool_quiet_p99_seconds{pool="spike"}', values: 0.050x40}
+      - {series: 'ebb_resource_extra_utilization_ratio{pool="spike"}', values: 0.2x40}
+      - {series: 'ebb_pool_p99_seconds{pool="slow"}', values: 0.500x40}
+      - {series: 'ebb_pool_quiet_p99_seconds{pool="slow"}', values: 0.490x40}
+      - {series: 'ebb_resource_extra_utilization_ratio{pool="slow"}', values: 0.2x40}
+      - {series: 'ebb_pool_p99_seconds{pool="idle"}', values: 0.060x40}
+      - {series: 'ebb_pool_quiet_p99_seconds{pool="idle"}', values: 0.050x40}
+      - {series: 'ebb_resource_extra_utilization_ratio{pool="idle"}', values: 0x40}
+      - {series: 'ebb_pool_p99_seconds{pool="unmeasured"}', values: 0.060x40}
+      - {series: 'ebb_pool_quiet_p99_seconds{pool="unmeasured"}', values: 0x40}
+      - {series: 'ebb_resource_extra_utilization_ratio{pool="unmeasured"}', values: 0.2x40}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: EbbBaselineHarmed, exp_alerts: []}
+      - eval_time: 13m
+        alertname: EbbBaselineHarmed
+        exp_alerts:
+          - exp_labels: {severity: page, pool: harmed}
+            exp_annotations: {summary: Baseline p99 on harmed has been over 10% above its quiet reference for 10 minutes.}
+
+  - name: a mass reclaim alerts nobody
+    interval: 30s
+    input_series:
+      - {series: ebb_stopped, values: 0x80}
+      - {series: 'ebb_resource_gates{pool="ranker"}', values: 600x10 0x69}
+      - {series: 'ebb_resource_extra_utilization_ratio{pool="ranker"}', values: 0.9x10 0x69}
+      - {series: 'ebb_pool_p99_seconds{pool="ranker"}', values: 0x80}
+      - {series: 'ebb_pool_quiet_p99_seconds{pool="ranker"}', values: 0x80}
+      - {series: 'ebb_gate_extra_cpu_seconds_total{instance="replica"}', values: 0+30x10 stale}
+      - {series: 'ebb_gate_reclaiming{instance="replica"}', values: 0x9 1 stale}
+      - {series: 'up{instance="replica"}', values: 1x10 0x69}
+      - {series: ebb_coverage_ratio, values: 0.4x10 0x69}
+      - {series: ebb_client_lease_left_seconds, values: 3x80}
+      - {series: ebb_client_records_dropped_total, values: 0x80}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS[40m])', eval_time: 40m, exp_samples: []}
+
+  - name: a stop that takes effect is silent
+    interval: 30s
+    input_series:
+      - {series: ebb_stopped, values: 0x9 1x20}
+      - {series: ebb_gate_extra_cpu_seconds_total, values: 0+30x10 300x19}
+      - {series: ebb_resource_extra_utilization_ratio, values: 0.5x10 0x19}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[15m])', eval_time: 15m, exp_samples: []}
+
+  - name: one gate that works on after a stop pages, unseen by the controller
+    interval: 30s
+    input_series:
+      - {series: ebb_stopped, values: 0x9 1x20}
+      - {series: 'ebb_gate_extra_cpu_seconds_total{instance="a"}', values: 0+30x10 300x19}
+      - {series: 'ebb_gate_extra_cpu_seconds_total{instance="b"}', values: 0+30x30}
+      - {series: ebb_resource_extra_utilization_ratio, values: 0.5x10 0x19}
+    alert_rule_test:
+      - eval_time: 8m
+        alertname: EbbExtraWorkAfterStop
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: Extra work is still running although it was stopped.}
+
+  - name: a broken cap pages and a full one does not
+    interval: 30s
+    input_series:
+      - {series: 'ebb_cap_limit_per_second{cap="broken"}', values: 1000x10}
+      - {series: 'ebb_cap_used_per_second{cap="broken"}', values: 1200x10}
+      - {series: 'ebb_cap_limit_per_second{cap="full"}', values: 1000x10}
+      - {series: 'ebb_cap_used_per_second{cap="full"}', values: 1000x10}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: EbbCapBroken
+        exp_alerts:
+          - exp_labels: {severity: page, cap: broken}
+            exp_annotations: {summary: Gates are drawing more than the cap broken allows.}
+
+  - name: records dropped for long page, and one blip does not
+    interval: 30s
+    input_series:
+      - {series: ebb_client_records_dropped_total, values: 0x3 5x35 5+10x40}
+      - {series: ebb_ledger_full, values: 0x39 1x40}
+    alert_rule_test:
+      - {eval_time: 13m, alertname: EbbRecordsLost, exp_alerts: []}
+      - {eval_time: 13m, alertname: EbbLedgerFull, exp_alerts: []}
+      - eval_time: 35m
+        alertname: EbbRecordsLost
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: Clients have been dropping records that the ledger never acknowledged.}
+      - eval_time: 35m
+        alertname: EbbLedgerFull
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: The ledger is refusing records for lack of disk.}
+
+  - name: a sick control plane files tickets, and a failover does not
+    interval: 1m
+    input_series:
+      - {series: 'ebb_member_leader{group="controller",instance="a"}', values: 1x4 0x65}
+      - {series: 'ebb_member_leader{group="controller",instance="b"}', values: 0x5 1x64}
+      - {series: 'ebb_member_voting{group="controller",instance="a"}', values: 1x70}
+      - {series: 'ebb_member_voting{group="controller",instance="b"}', values: 1x70}
+      - {series: 'ebb_group_seats{group="controller",instance="a"}', values: 2x70}
+      - {series: 'ebb_member_leader{group="ledger",instance="c"}', values: 0x70}
+      - {series: 'ebb_member_voting{group="ledger",instance="c"}', values: 1x70}
+      - {series: 'ebb_group_seats{group="ledger",instance="c"}', values: 3x70}
+      - {series: ebb_ledger_disk_left_seconds, values: 259200x70}
+      - {series: 'ebb_client_lease_left_seconds{instance="x"}', values: 0x70}
+      - {series: 'ebb_client_lease_left_seconds{instance="y"}', values: 3x70}
+    promql_expr_test:
+      - expr: count by (alertname, group, severity) (count_over_time(ALERTS{alertstate="firing"}[65m]))
+        eval_time: 65m
+        exp_samples:
+          - {labels: '{alertname="EbbNoLeader",group="ledger",severity="ticket"}', value: 1}
+          - {labels: '{alertname="EbbMemberDown",group="ledger",severity="ticket"}', value: 1}
+          - {labels: '{alertname="EbbLedgerFilling",severity="ticket"}', value: 1}
+          - {labels: '{alertname="EbbClientsWithoutLease",severity="ticket"}', value: 1}
