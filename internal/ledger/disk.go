@@ -89,15 +89,12 @@ func (w *diskWatch) watchPeers(ctx context.Context) {
 	q := &w.node.cfg.Quorum
 	for pause(ctx, peerInterval) {
 		full := 0
-		for _, addr := range q.Peers {
-			if addr == q.Addr || !w.node.leadership().IsSelf {
-				continue
+		if len(q.Peers) > 1 && w.node.leadership().IsSelf {
+			for _, node := range w.peers.DescribeAll(ctx, q.Peers, peerInterval).Nodes {
+				if node.Info.GetFull() {
+					full++
+				}
 			}
-			ask, cancel := context.WithTimeout(ctx, peerInterval)
-			if info, err := w.peers.Describe(ask, addr); err == nil && info.Full {
-				full++
-			}
-			cancel()
 		}
 		w.peersFull.Store(full > 0 && len(q.Peers)-full <= len(q.Peers)/2)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"unicode/utf8"
 
 	"github.com/lanternfeed/ebb/internal/token"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -70,13 +71,13 @@ func (c *Client) Append(ctx context.Context, entries []*ebbv1.LedgerEntry) ([]eb
 	return statuses, nil
 }
 
-// sendable returns as many of the first entries as fit in a request. One that is too long to be a
+// sendable returns as many of the first entries as fit in a request. One that cannot be sent as a
 // token is blanked, so that it is refused by itself instead of sinking its batch.
 func sendable(entries []*ebbv1.LedgerEntry) []*ebbv1.LedgerEntry {
 	const framing = 16
 	out, size := make([]*ebbv1.LedgerEntry, 0, len(entries)), 0
 	for _, e := range entries {
-		if len(e.GetToken()) > token.MaxLen {
+		if len(e.GetToken()) > token.MaxLen || !utf8.ValidString(e.GetToken()) {
 			e = &ebbv1.LedgerEntry{}
 		}
 		if size += len(e.GetToken()) + framing; size > maxRequestBytes {

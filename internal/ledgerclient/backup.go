@@ -52,8 +52,8 @@ func readBackup(r io.Reader, progress func(done, total uint64), visit partVisito
 }
 
 // CheckBackup reads a whole backup, and fails if any of it is missing or damaged.
-func CheckBackup(r io.Reader, progress func(done, total uint64)) error {
-	return readBackup(r, progress, func(*ebbv1.ScanPart, *block.Block) error { return nil })
+func CheckBackup(ctx context.Context, r io.Reader, progress func(done, total uint64)) error {
+	return readBackup(r, progress, func(*ebbv1.ScanPart, *block.Block) error { return ctx.Err() })
 }
 
 // Restore adds a backup's records to the ledger. It deletes nothing and counts nothing twice, so an

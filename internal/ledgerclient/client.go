@@ -182,6 +182,24 @@ func (c *Client) Describe(ctx context.Context, addr string) (*ebbv1.LedgerInfo, 
 	return info, nil
 }
 
+// DescribeAll asks several nodes at once, and waits for none longer than patience.
+func (c *Client) DescribeAll(ctx context.Context, addrs []string, patience time.Duration) *ebbv1.LedgerNodes {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	nodes := make([]*ebbv1.LedgerNode, len(addrs))
+	var asking sync.WaitGroup
+	for i, addr := range addrs {
+		asking.Go(func() {
+			info, err := c.Describe(ctx, addr)
+			if nodes[i] = (&ebbv1.LedgerNode{Addr: addr, Info: info}); err != nil {
+				nodes[i].Error = err.Error()
+			}
+		})
+	}
+	asking.Wait()
+	return &ebbv1.LedgerNodes{Nodes: nodes}
+}
+
 // Leader waits for the ledger to have a leader, and returns its address.
 func (c *Client) Leader(ctx context.Context) (string, error) {
 	_, err := c.Estimates(ctx, false)

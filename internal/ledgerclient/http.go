@@ -16,6 +16,7 @@ import (
 
 const (
 	maxBodyBytes = 4 << 20
+	maxFields    = 8 // An outcome has two, and others are ignored.
 	httpTimeout  = 10 * time.Second
 	// maxHTTPBatches bounds the memory that callers can tie up while the ledger is slow.
 	maxHTTPBatches = 64
@@ -98,6 +99,10 @@ func parseOutcomes(body io.Reader) ([]*ebbv1.LedgerEntry, error) {
 	data, err := io.ReadAll(body)
 	if err != nil {
 		return nil, err
+	}
+	// Tokens hold no commas, so this refuses a flood of tiny elements before it is decoded.
+	if bytes.Count(data, []byte(",")) > maxFields*MaxBatch {
+		return nil, errTooMany
 	}
 	var batch struct {
 		Outcomes []struct {

@@ -29,6 +29,8 @@ type Query struct {
 	// Merged gives one record for each assignment, with its outcome if it has one. Otherwise an
 	// outcome may come beside an earlier notice of its assignment, which is cheaper to read.
 	Merged bool
+	// Head, if set, hears about the copy before its first record.
+	Head func(*ebbv1.LedgerInfo)
 	// Progress, if set, hears how many rows have been read, and about how many the ledger has.
 	Progress func(done, total uint64)
 }
@@ -49,7 +51,10 @@ func (c *Client) Records(ctx context.Context, addr string, visit func(*Record) e
 // It returns nil only if it has seen them all.
 func (c *Client) Scan(ctx context.Context, q Query, visit func(*Record) error) error {
 	since, until := unix(q.Since), unix(q.Until)
-	return c.parts(ctx, q, func(_ *ebbv1.ScanPart, rows *block.Block) error {
+	return c.parts(ctx, q, func(part *ebbv1.ScanPart, rows *block.Block) error {
+		if head := part.GetHead(); head != nil && q.Head != nil {
+			q.Head(head)
+		}
 		return rows.Each(func(r *Record) error {
 			if r.Issued < since || until != 0 && r.Issued >= until {
 				return nil

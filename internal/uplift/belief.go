@@ -10,12 +10,10 @@ import (
 // Less is too little to know its own noise.
 const minWeight = 3
 
-// A belief about (a, b) is a mix of three Gaussians that all start at (1, 0): the hints are about
-// right, they are wrong by about their own size, or they say nothing of the effect's size.
-//
-// One Gaussian would have to choose between passing noise on and being slow to move. The mix stays
-// put while the data agree with the hints, and lets go of them once the data clearly do not.
-type belief [3]gaussian
+// A belief about (a, b) is a mix of four Gaussians, from narrow to wide. One Gaussian would have
+// to choose between passing noise on and being slow to move. The mix stays put while the data agree
+// with it, and lets go once they clearly do not.
+type belief [4]gaussian
 
 type gaussian struct {
 	logWeight float64
@@ -23,24 +21,46 @@ type gaussian struct {
 	cov       matrix
 }
 
-// prior takes its scales from the data, so that the outcome's unit does not matter.
-func prior(all *evidence) belief {
-	var hint2 float64
-	if all.Weight > 0 {
-		hint2 = all.HintSquared / all.Weight
+// scales are the squared sizes that beliefs are stated in, so that the outcome's unit does not matter.
+type scales struct {
+	hint        float64 // of this cell's hints
+	largestHint float64 // of any cell's: the size of effect that the caller thinks possible
+	outcome     float64 // the long-run variance of one record
+}
+
+// spread lets the uplift at a typical hint move by about sqrt(variance), through a and through b.
+func (s scales) spread(variance float64) matrix {
+	if s.hint == 0 {
+		return diagonal(0, variance)
 	}
-	outcome2 := all.variance()
-	wideA, wideB := 1.0, max(hint2, outcome2/4)
-	if hint2 > 0 {
-		wideA = wideB / hint2
+	return diagonal(variance/s.hint, variance)
+}
+
+// around returns a belief centered on mean: the truth is about there, or off by the size of this
+// cell's effect, or by half the largest effect hinted anywhere, or by the outcome's noise.
+//
+// Effects are often far smaller than that noise, so the last gets very little weight. Otherwise each
+// lucky few seconds would move the estimate by more than the effect. It is there for wrong units.
+func (s scales) around(mean vector, aboutRight float64) belief {
+	own := max(s.hint, mean[0]*mean[0]*s.hint+mean[1]*mean[1])
+	largest := min(s.largestHint/4, s.outcome)
+	if largest == 0 {
+		largest = s.outcome / 100
 	}
-	hints := vector{1, 0}
+	wrong := 1 - aboutRight
 	return belief{
-		{math.Log(0.90), hints, diagonal(0.01, 0.01*hint2+0.0001*outcome2)},
-		{math.Log(0.07), hints, diagonal(1, hint2+0.01*outcome2)},
-		{math.Log(0.03), hints, diagonal(wideA, wideB)},
+		{math.Log(aboutRight), mean, s.spread(0.01 * own)},
+		{math.Log(0.5 * wrong), mean, s.spread(own)},
+		{math.Log(0.499 * wrong), mean, s.spread(max(own, largest))},
+		{math.Log(0.001 * wrong), mean, s.spread(max(own, s.outcome))},
 	}
 }
+
+// prior is a = 1 and b = 0.
+func (s scales) prior() belief { return s.around(vector{1, 0}, 0.75) }
+
+// afterChange is centered on what held before, so that without data a suspected change pulls nowhere.
+func (s scales) afterChange(before vector) belief { return s.around(before, 0.01) }
 
 // readable reports whether e is enough to update on.
 func (e *evidence) readable() bool { return e.Weight >= minWeight && e.variance() > 0 }

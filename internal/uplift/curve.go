@@ -1,8 +1,12 @@
 package uplift
 
+import "time"
+
 // A curve predicts a segment's outcome without extra work, as a straight line in the hints' level.
-// Its fields are least-squares sums.
-type curve struct{ N, L, LL, Y, LY float64 }
+type curve struct {
+	N, L, LL, Y, LY float64       // Least-squares sums.
+	Born            time.Duration // When an Estimator began it.
+}
 
 // add takes an untreated record, for which n says whether it counts as a request.
 func (c *curve) add(r *Record, n float64) {
@@ -14,7 +18,7 @@ func (c *curve) add(r *Record, n float64) {
 	c.LY += y * r.Level
 }
 
-func (c *curve) scale(k float64) { *c = curve{c.N * k, c.L * k, c.LL * k, c.Y * k, c.LY * k} }
+func (c *curve) scale(k float64) { *c = curve{c.N * k, c.L * k, c.LL * k, c.Y * k, c.LY * k, c.Born} }
 
 // line shrinks the slope as if by a few more points, so that the first records cannot tilt it wildly.
 func (c *curve) line() (intercept, slope float64) {

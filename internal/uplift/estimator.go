@@ -51,11 +51,20 @@ func (e *Estimator) Observe(now time.Duration, r *Record) {
 	if c == nil {
 		return
 	}
+	if c.N == 0 {
+		c.Born = e.now
+	}
 	if r.randomized() && c.N >= curveWarmup {
 		if h := entry(e.cells, r.Cell()); h != nil {
 			// The prediction is made before the curve sees r, so it is independent of r's coin.
 			intercept, slope := c.line()
-			h.at(e.now).observe(r, counts, intercept+slope*r.Level, float64(max(e.issued-r.Issued, 0)))
+			predicted, delay := intercept+slope*r.Level, float64(max(e.issued-r.Issued, 0))
+			if !counts {
+				// Here it stands for the prediction made at the assignment. A young curve was lower
+				// then, for want of the outcomes still on their way.
+				predicted *= max(1-delay/(e.now-c.Born+time.Second).Seconds(), 0)
+			}
+			h.at(e.now).observe(r, counts, predicted, delay)
 		}
 	}
 	if !r.Treated {
@@ -94,9 +103,13 @@ func (e *Estimator) sweep() {
 
 // Estimates returns the present estimate for each cell that has had records.
 func (e *Estimator) Estimates() *ebbv1.Estimates {
+	var largestHint float64
+	for _, h := range e.cells {
+		largestHint = max(largestHint, h.suffixes()[0].meanSquaredHint())
+	}
 	out := &ebbv1.Estimates{}
 	for _, cell := range slices.SortedFunc(maps.Keys(e.cells), Cell.compare) {
-		if estimate := estimate(cell, *e.cells[cell]); estimate != nil {
+		if estimate := estimate(cell, e.cells[cell].read(largestHint)); estimate != nil {
 			out.Estimates = append(out.Estimates, estimate)
 		}
 	}
@@ -104,9 +117,8 @@ func (e *Estimator) Estimates() *ebbv1.Estimates {
 }
 
 // estimate returns nil, which means the prior, rather than a number that is not finite.
-func estimate(cell Cell, h history) *ebbv1.Estimate {
-	used, b := h.current()
-	mean, cov := b.moments()
+func estimate(cell Cell, r reading) *ebbv1.Estimate {
+	used, mean, cov := r.since, r.mean, r.cov
 	typical := vector{used.Hint / used.Weight, 1}
 	uplift := mean.dot(typical)
 	margin := z95 * math.Sqrt(max(typical.dot(cov.apply(typical)), 0))
@@ -117,7 +129,7 @@ func estimate(cell Cell, h history) *ebbv1.Estimate {
 		Segment: cell.Segment, Plan: cell.Plan, Version: cell.Version,
 		A: mean[0], B: mean[1], VarA: max(cov[0][0], 0), VarB: max(cov[1][1], 0), CovAb: cov[0][1],
 		Uplift: uplift, Low: uplift - margin, High: uplift + margin, MeanHint: typical[0],
-		HintsHold: math.Exp(b[0].logWeight), WindowSeconds: (used.To - used.From).Seconds(),
+		HintsHold: r.hintsHold, WindowSeconds: (used.To - used.From).Seconds(),
 		Treated: used.Treated, Delivered: used.Delivered, Untreated: used.Untreated,
 	}
 }

@@ -76,7 +76,9 @@ func (e *evidence) noise() matrix {
 		return e.Noise
 	}
 	delay := e.OverlapDelay / e.Overlap[1][1]
-	together := min(max(1-delay/(e.To-e.From).Seconds(), 0), 1)
+	// The delay counts twice, because an outcome that straddles a boundary pushes the stretches on
+	// its two sides apart, which would look like a change.
+	together := min(max(1-2*delay/(e.To-e.From).Seconds(), 0), 1)
 	if v := e.Noise.plus(e.Overlap.times(-together)); v[1][1] > 0 && v.determinant() >= -1e-9*v[0][0]*v[1][1] {
 		return v
 	}
@@ -89,4 +91,11 @@ func (e *evidence) variance() float64 {
 		return 0
 	}
 	return e.noise()[1][1] / e.Weight
+}
+
+func (e *evidence) meanSquaredHint() float64 {
+	if e.Weight == 0 {
+		return 0
+	}
+	return e.HintSquared / e.Weight
 }

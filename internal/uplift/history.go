@@ -1,8 +1,11 @@
 package uplift
 
 import (
+	"math"
 	"slices"
 	"time"
+
+	"gonum.org/v1/gonum/floats"
 )
 
 const (
@@ -10,8 +13,10 @@ const (
 	stretch = 4 * time.Second
 	// memory is when evidence is forgotten even though no change was seen.
 	memory = 7 * 24 * time.Hour
-	// changeLogOdds is how much better a change must explain the data than none: about 20 to 1.
-	changeLogOdds = 3
+	// changeOdds are the prior odds of a change at each boundary. Higher is quicker and noisier.
+	changeOdds     = 0.1
+	luckyRatio     = 1.5
+	certainLogOdds = 5
 )
 
 // A history is one cell's evidence, oldest first. Stretches are merged as they age, to at most a
@@ -50,33 +55,68 @@ func (h history) suffixes() []evidence {
 	return sums
 }
 
-// current returns the evidence since the last change, and the belief that it leads to.
+// A reading is what a history says now.
+type reading struct {
+	mean vector
+	// cov, since and hintsHold are for the likeliest account of when the last change was.
+	cov       matrix
+	since     evidence
+	hintsHold float64
+}
+
+// read forgets by looking for changes. A steady cell keeps a week of evidence and a changed one
+// drops all of the stale part at once, which no single half-life can do.
 //
-// Each boundary is tried as the moment of a change, by asking whether what follows it is better
-// predicted by the prior than by what came before. So a steady cell keeps a week of evidence and
-// a changed one drops all of the stale part at once, which no single half-life can do. The search
-// starts afresh on each call, so a false alarm lasts only while the data support it.
-func (h history) current() (evidence, belief) {
+// Each boundary is tried as the moment of the last change. Its odds say how much better the
+// evidence after it is predicted by a jump than by the evidence before it. If one is near certain,
+// the search starts again from there. The estimate is the mean of the remaining accounts, by their
+// odds. Nothing is discarded for good, so a false alarm lasts only while the data support it.
+func (h history) read(largestHint float64) reading {
 	since := h.suffixes()
-	start, usual := prior(&since[0]), since[0].variance()
-	fresh := make([]float64, len(h))
-	for i := range h {
-		_, fresh[i] = start.update(&since[i], usual)
-	}
-	for first := 0; ; {
-		best, bestOdds := first, float64(changeLogOdds)
+	s := scales{since[0].meanSquaredHint(), largestHint, since[0].variance()}
+	starts, logOdds := make([]belief, len(h)), make([]float64, len(h))
+	ends := make([]belief, len(h))
+	starts[0] = s.prior()
+	ends[0], _ = starts[0].update(&since[0], s.outcome)
+
+	var first, best int
+	for {
+		logOdds[first] = 0
 		before := h[first]
 		for i := first + 1; i < len(h); i++ {
-			old, _ := start.update(&before, usual)
-			if _, unchanged := old.update(&since[i], usual); fresh[i]-unchanged > bestOdds {
-				best, bestOdds = i, fresh[i]-unchanged
+			old, _ := starts[first].update(&before, s.outcome)
+			_, unchanged := old.update(&since[i], s.outcome)
+			mean, _ := old.moments()
+			starts[i] = s.afterChange(mean)
+			var changed float64
+			ends[i], changed = starts[i].update(&since[i], s.outcome)
+			if logOdds[i] = changeLogOdds(changed - unchanged); logOdds[i] > logOdds[best] {
+				best = i
 			}
 			before = before.then(&h[i])
 		}
-		if best == first {
-			b, _ := start.update(&since[first], usual)
-			return since[first], b
+		if !(logOdds[best] >= certainLogOdds) {
+			break
 		}
 		first = best
 	}
+
+	r := reading{since: since[best]}
+	total := floats.LogSumExp(logOdds[first:])
+	for i := first; i < len(h); i++ {
+		mean, _ := ends[i].moments()
+		r.mean = r.mean.plus(mean.times(math.Exp(logOdds[i] - total)))
+	}
+	mean, cov := ends[best].moments()
+	gap := mean.plus(r.mean.times(-1))
+	if r.cov = cov.plus(gap.outer(gap)); best == 0 {
+		r.hintsHold = math.Exp(ends[0][0].logWeight)
+	}
+	return r
+}
+
+// changeLogOdds turns a log likelihood ratio into odds. Luck alone often gives a small ratio, and
+// there are many boundaries, so the first part of each ratio counts for nothing.
+func changeLogOdds(logRatio float64) float64 {
+	return math.Log(changeOdds) + logRatio + math.Log(max(1-luckyRatio*math.Exp(-logRatio), 0))
 }

@@ -382,7 +382,7 @@ type Estimate struct {
 	VarA  float64 `protobuf:"fixed64,6,opt,name=var_a,json=varA,proto3" json:"var_a,omitempty"`
 	VarB  float64 `protobuf:"fixed64,7,opt,name=var_b,json=varB,proto3" json:"var_b,omitempty"`
 	CovAb float64 `protobuf:"fixed64,8,opt,name=cov_ab,json=covAb,proto3" json:"cov_ab,omitempty"`
-	// The uplift at mean_hint, and its 95% interval.
+	// The uplift at mean_hint, and its 95% interval if nothing has changed since window_seconds ago.
 	Uplift   float64 `protobuf:"fixed64,9,opt,name=uplift,proto3" json:"uplift,omitempty"`
 	Low      float64 `protobuf:"fixed64,10,opt,name=low,proto3" json:"low,omitempty"`
 	High     float64 `protobuf:"fixed64,11,opt,name=high,proto3" json:"high,omitempty"`
@@ -1167,6 +1167,111 @@ func (x *LedgerInfo) GetHorizonSeconds() int64 {
 	return 0
 }
 
+type LedgerNodes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []*LedgerNode          `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerNodes) Reset() {
+	*x = LedgerNodes{}
+	mi := &file_ebb_v1_ledger_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerNodes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerNodes) ProtoMessage() {}
+
+func (x *LedgerNodes) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_ledger_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerNodes.ProtoReflect.Descriptor instead.
+func (*LedgerNodes) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *LedgerNodes) GetNodes() []*LedgerNode {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+// LedgerNode has info, or why the node gave none.
+type LedgerNode struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addr          string                 `protobuf:"bytes,1,opt,name=addr,proto3" json:"addr,omitempty"`
+	Info          *LedgerInfo            `protobuf:"bytes,2,opt,name=info,proto3" json:"info,omitempty"`
+	Error         string                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerNode) Reset() {
+	*x = LedgerNode{}
+	mi := &file_ebb_v1_ledger_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerNode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerNode) ProtoMessage() {}
+
+func (x *LedgerNode) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_ledger_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerNode.ProtoReflect.Descriptor instead.
+func (*LedgerNode) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *LedgerNode) GetAddr() string {
+	if x != nil {
+		return x.Addr
+	}
+	return ""
+}
+
+func (x *LedgerNode) GetInfo() *LedgerInfo {
+	if x != nil {
+		return x.Info
+	}
+	return nil
+}
+
+func (x *LedgerNode) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
 var File_ebb_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_ledger_proto_rawDesc = "" +
@@ -1253,7 +1358,14 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\x0fhorizon_seconds\x18\n" +
 	" \x01(\x03R\x0ehorizonSecondsB\f\n" +
 	"\n" +
-	"_days_left*\xd4\x01\n" +
+	"_days_left\"7\n" +
+	"\vLedgerNodes\x12(\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x12.ebb.v1.LedgerNodeR\x05nodes\"^\n" +
+	"\n" +
+	"LedgerNode\x12\x12\n" +
+	"\x04addr\x18\x01 \x01(\tR\x04addr\x12&\n" +
+	"\x04info\x18\x02 \x01(\v2\x12.ebb.v1.LedgerInfoR\x04info\x12\x14\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error*\xd4\x01\n" +
 	"\vEntryStatus\x12\x1c\n" +
 	"\x18ENTRY_STATUS_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15ENTRY_STATUS_RECORDED\x10\x01\x12\x1a\n" +
@@ -1283,7 +1395,7 @@ func file_ebb_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_ebb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_ebb_v1_ledger_proto_goTypes = []any{
 	(EntryStatus)(0),              // 0: ebb.v1.EntryStatus
 	(*LedgerRedirect)(nil),        // 1: ebb.v1.LedgerRedirect
@@ -1302,6 +1414,8 @@ var file_ebb_v1_ledger_proto_goTypes = []any{
 	(*PruneResponse)(nil),         // 14: ebb.v1.PruneResponse
 	(*DescribeLedgerRequest)(nil), // 15: ebb.v1.DescribeLedgerRequest
 	(*LedgerInfo)(nil),            // 16: ebb.v1.LedgerInfo
+	(*LedgerNodes)(nil),           // 17: ebb.v1.LedgerNodes
+	(*LedgerNode)(nil),            // 18: ebb.v1.LedgerNode
 }
 var file_ebb_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: ebb.v1.AppendRequest.entries:type_name -> ebb.v1.LedgerEntry
@@ -1310,23 +1424,25 @@ var file_ebb_v1_ledger_proto_depIdxs = []int32{
 	16, // 3: ebb.v1.ScanPart.head:type_name -> ebb.v1.LedgerInfo
 	11, // 4: ebb.v1.ScanPart.end:type_name -> ebb.v1.ScanEnd
 	10, // 5: ebb.v1.ScanPart.estimators:type_name -> ebb.v1.EstimatorsPiece
-	3,  // 6: ebb.v1.Ledger.Append:input_type -> ebb.v1.AppendRequest
-	5,  // 7: ebb.v1.Ledger.Estimate:input_type -> ebb.v1.EstimateRequest
-	8,  // 8: ebb.v1.Ledger.Scan:input_type -> ebb.v1.ScanRequest
-	9,  // 9: ebb.v1.Ledger.Restore:input_type -> ebb.v1.ScanPart
-	13, // 10: ebb.v1.Ledger.Prune:input_type -> ebb.v1.PruneRequest
-	15, // 11: ebb.v1.Ledger.Describe:input_type -> ebb.v1.DescribeLedgerRequest
-	4,  // 12: ebb.v1.Ledger.Append:output_type -> ebb.v1.AppendResponse
-	6,  // 13: ebb.v1.Ledger.Estimate:output_type -> ebb.v1.Estimates
-	9,  // 14: ebb.v1.Ledger.Scan:output_type -> ebb.v1.ScanPart
-	12, // 15: ebb.v1.Ledger.Restore:output_type -> ebb.v1.RestoreResponse
-	14, // 16: ebb.v1.Ledger.Prune:output_type -> ebb.v1.PruneResponse
-	16, // 17: ebb.v1.Ledger.Describe:output_type -> ebb.v1.LedgerInfo
-	12, // [12:18] is the sub-list for method output_type
-	6,  // [6:12] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	18, // 6: ebb.v1.LedgerNodes.nodes:type_name -> ebb.v1.LedgerNode
+	16, // 7: ebb.v1.LedgerNode.info:type_name -> ebb.v1.LedgerInfo
+	3,  // 8: ebb.v1.Ledger.Append:input_type -> ebb.v1.AppendRequest
+	5,  // 9: ebb.v1.Ledger.Estimate:input_type -> ebb.v1.EstimateRequest
+	8,  // 10: ebb.v1.Ledger.Scan:input_type -> ebb.v1.ScanRequest
+	9,  // 11: ebb.v1.Ledger.Restore:input_type -> ebb.v1.ScanPart
+	13, // 12: ebb.v1.Ledger.Prune:input_type -> ebb.v1.PruneRequest
+	15, // 13: ebb.v1.Ledger.Describe:input_type -> ebb.v1.DescribeLedgerRequest
+	4,  // 14: ebb.v1.Ledger.Append:output_type -> ebb.v1.AppendResponse
+	6,  // 15: ebb.v1.Ledger.Estimate:output_type -> ebb.v1.Estimates
+	9,  // 16: ebb.v1.Ledger.Scan:output_type -> ebb.v1.ScanPart
+	12, // 17: ebb.v1.Ledger.Restore:output_type -> ebb.v1.RestoreResponse
+	14, // 18: ebb.v1.Ledger.Prune:output_type -> ebb.v1.PruneResponse
+	16, // 19: ebb.v1.Ledger.Describe:output_type -> ebb.v1.LedgerInfo
+	14, // [14:20] is the sub-list for method output_type
+	8,  // [8:14] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_ledger_proto_init() }
@@ -1348,7 +1464,7 @@ func file_ebb_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_ledger_proto_rawDesc), len(file_ebb_v1_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,166 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+
+	"github.com/lanternfeed/ebb/internal/admin"
+	"github.com/lanternfeed/ebb/internal/config"
+	"github.com/lanternfeed/ebb/internal/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/statusview"
+	"github.com/lanternfeed/ebb/internal/uplift"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+type valueCmd struct {
+	Worth   float64 `default:"1" placeholder:"X" help:"What one unit of outcome is worth, in the currency of cost_per_hour (default ${default})."`
+	Missing string  `enum:"zero,unknown," default:"" help:"What a missing outcome is: zero or unknown (default: as configured). With this, no controller is needed."`
+	periodFlags
+	readFlags
+}
+
+type valueReport struct {
+	MissingOutcome string               `json:"missing_outcome"`
+	Worth          float64              `json:"worth"`
+	Uplift         []uplift.PlanValue   `json:"uplift"`
+	Sticky         []uplift.StickyValue `json:"sticky_holdout"`
+	Plans          []planAccount        `json:"plans"`
+	Notes          []string             `json:"notes"`
+}
+
+// planAccount sets the configured version of a plan against what it has cost.
+type planAccount struct {
+	Plan           string           `json:"plan"`
+	Version        string           `json:"version"`
+	CPUHours       float64          `json:"cpu_hours"`
+	WastedCPUHours float64          `json:"wasted_cpu_hours"`
+	Cost           float64          `json:"cost"`
+	Value          *uplift.Interval `json:"value"`
+	Net            *uplift.Interval `json:"net"`
+	// Unmeasured counts enhanced replies in segments with too little data, which Value leaves out.
+	Unmeasured float64 `json:"unmeasured_replies"`
+}
+
+func (c *valueCmd) Run(ctx context.Context, out *console) error {
+	if !(c.Worth > 0) || math.IsInf(c.Worth, 0) {
+		return badInput(fmt.Errorf("--worth must be a number above 0, not %v", c.Worth))
+	}
+	report := valueReport{MissingOutcome: c.Missing, Worth: c.Worth, Plans: []planAccount{}, Notes: []string{}}
+	costs, err := c.askController(ctx, out, &report)
+	if err != nil && c.Missing == "" {
+		return fmt.Errorf("%w (with --missing, the controller is not needed)", err)
+	} else if err != nil {
+		report.Notes = append(report.Notes, "There are no costs, since the controller did not answer: "+withoutRPCFraming(err))
+	}
+
+	tally, whole := uplift.NewTally(report.MissingOutcome == "zero"), c.periodFlags == periodFlags{}
+	if err := c.read(ctx, out, c.periodFlags, func(ledger *ledgerclient.Client, q ledgerclient.Query) error {
+		q.Head = func(info *pb.LedgerInfo) {
+			if info.PrunedBefore > 0 {
+				report.Notes = append(report.Notes, "The ledger has been pruned. Value counts the records that are left, and cost the whole life of each version.")
+			}
+		}
+		return ledger.Scan(ctx, q, tally.Add)
+	}); err != nil {
+		return err
+	}
+	report.Uplift, report.Sticky = tally.Plans(), tally.Sticky()
+	for _, plan := range costs {
+		report.Plans = append(report.Plans, account(plan, report.Uplift, c.Worth, whole))
+	}
+	if !whole && len(costs) > 0 {
+		report.Notes = append(report.Notes, "CPU and cost are for the whole life of each version, so there is no net value for a shorter period.")
+	}
+	return out.print(report, report.write)
+}
+
+// askController returns each plan's costs, and settles what a missing outcome is unless that was given.
+func (c *valueCmd) askController(ctx context.Context, out *console, report *valueReport) (plans []*pb.PlanStatus, err error) {
+	err = c.withAdmin(ctx, out, func(ctx context.Context, cluster *admin.Client) error {
+		status, err := cluster.Status(ctx)
+		if plans = status.GetPolicy().GetPlans(); err != nil || report.MissingOutcome != "" {
+			return err
+		}
+		var text []byte
+		if number := status.GetControls().GetConfigChange(); number != 0 {
+			change, err := cluster.Config(ctx, number)
+			if err != nil {
+				return err
+			}
+			text = change.GetConfig()
+		}
+		cfg, err := config.Parse(text)
+		if report.MissingOutcome = "unknown"; err == nil && cfg.Measure.MissingIsZero {
+			report.MissingOutcome = "zero"
+		}
+		return err
+	})
+	return plans, err
+}
+
+func account(plan *pb.PlanStatus, all []uplift.PlanValue, worth float64, whole bool) planAccount {
+	a := planAccount{Plan: plan.Name, Version: plan.Version, CPUHours: plan.CpuHours, WastedCPUHours: plan.WastedCpuHours, Cost: plan.Cost}
+	own := slices.DeleteFunc(slices.Clone(all), func(v uplift.PlanValue) bool { return v.Plan != a.Plan || v.Version != a.Version })
+	total := uplift.Total(own)
+	less := func(cost float64) *uplift.Interval {
+		return &uplift.Interval{Estimate: worth*total.Estimate - cost, Low: worth*total.Low - cost, High: worth*total.High - cost}
+	}
+	for _, v := range own {
+		if v.Uplift == nil {
+			a.Unmeasured += v.Replies
+		} else if a.Value = less(0); whole {
+			a.Net = less(a.Cost)
+		}
+	}
+	return a
+}
+
+// intervalCells is two cells of a table.
+func intervalCells(i *uplift.Interval) string {
+	if i == nil {
+		return "-\t-"
+	}
+	if math.Abs(i.Estimate) >= 1000 {
+		return fmt.Sprintf("%.0f\t%.0f to %.0f", i.Estimate, i.Low, i.High)
+	}
+	return fmt.Sprintf("%.4g\t%.4g to %.4g", i.Estimate, i.Low, i.High)
+}
+
+func (r *valueReport) write(w io.Writer) {
+	name := func(text string) string {
+		if text == "" {
+			return "-"
+		}
+		return statusview.Printable(text)
+	}
+	if len(r.Uplift) == 0 {
+		fmt.Fprintln(w, "No plan has been assigned in this period. Is one live, and is traffic reaching it?")
+	} else {
+		fmt.Fprintf(w, "Uplift per enhanced reply. A missing outcome is %s, and - is too little data.\n", r.MissingOutcome)
+		fmt.Fprintln(w, "SEGMENT\tPLAN\tVERSION\tUPLIFT\t95% INTERVAL\tENHANCED\tTREATED\tUNTREATED")
+	}
+	for _, v := range r.Uplift {
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%.0f\t%d\t%d\n", name(v.Segment), name(v.Plan), name(v.Version), intervalCells(v.Uplift), v.Replies, v.Treated, v.Untreated)
+	}
+	if len(r.Sticky) > 0 {
+		fmt.Fprintln(w, "\nOutcome per request, other users less the sticky holdout.")
+		fmt.Fprintln(w, "SEGMENT\tDIFFERENCE\t95% INTERVAL\tHOLDOUT\tOTHERS")
+	}
+	for _, v := range r.Sticky {
+		fmt.Fprintf(w, "%s\t%s\t%d\t%d\n", name(v.Segment), intervalCells(v.Difference), v.Holdout, v.Others)
+	}
+	if len(r.Plans) > 0 {
+		fmt.Fprintf(w, "\nTotals, with one unit of outcome worth %g.\n", r.Worth)
+		fmt.Fprintln(w, "PLAN\tVERSION\tCPU-HOURS\tWASTED\tCOST\tVALUE\t95% INTERVAL\tNET\t95% INTERVAL\tUNMEASURED REPLIES")
+	}
+	for _, p := range r.Plans {
+		fmt.Fprintf(w, "%s\t%s\t%.3f\t%.3f\t%.2f\t%s\t%s\t%.0f\n", name(p.Plan), name(p.Version), p.CPUHours, p.WastedCPUHours, p.Cost,
+			intervalCells(p.Value), intervalCells(p.Net), p.Unmeasured)
+	}
+	for _, note := range r.Notes {
+		fmt.Fprintln(w, "\n"+statusview.Printable(note))
+	}
+}
