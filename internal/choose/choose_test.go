@@ -281,6 +281,22 @@ func TestCeilingBindsWhenHintsOutrunThePrices(t *testing.T) {
 	}
 }
 
+func TestAFastClientShortensItsOwnCutoff(t *testing.T) {
+	for p99, want := range map[time.Duration]time.Duration{58 * ms: 50 * ms, 38 * ms: 35 * ms} {
+		c, terms, in, random := leased(testTerms()), Compile(testTerms()), request(2, 0, 0), rand.New(rand.NewPCG(3, 3))
+		for range 100 {
+			for range 40 {
+				d := c.Decide(begin, &in, random.Uint64())
+				d.BaselineTook(time.Duration(float64(p99) * math.Exp(0.45*(random.NormFloat64()-2.326))))
+			}
+			c.Renew(begin, terms, 10*begin)
+		}
+		if got := c.Decide(begin, &in, 1).Cutoff; got.Round(ms) != want {
+			t.Errorf("with its own p99 at %v, the cutoff is %v, want %v", p99, got, want)
+		}
+	}
+}
+
 func FuzzAnyTermsAreSafe(f *testing.F) {
 	seed, _ := proto.Marshal(testTerms())
 	f.Add(seed, 1.0, 4.0)

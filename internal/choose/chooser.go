@@ -25,6 +25,7 @@ type view struct {
 	lease    Ramp       // the share of requests that may be considered
 	pools    []poolNews // in the order of the terms
 	ceilings *ceilings
+	tail     *ownTail
 	// The lease's clock read unix at unixAt.
 	unix   int64
 	unixAt mono.Time
@@ -64,7 +65,7 @@ func (c *Chooser) Renew(now mono.Time, terms *Compiled, expires mono.Time) {
 		v.lease.Jump(share)
 		v.lease.Set(start, 1, leaseRamp)
 	}
-	v.ceilings = old.ceilings.renew(terms)
+	v.ceilings, v.tail = old.ceilings.renew(terms), old.tail.renew()
 	c.publish(now, old, &v)
 }
 

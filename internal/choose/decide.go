@@ -20,10 +20,10 @@ func (c *Chooser) Decide(now mono.Time, in *Input, rnd uint64) (d Decision) {
 	}
 	var options [MaxPlans]Option
 	r := round{view: v, now: now, dice: dice(rnd), bid: Bid{Options: options[:]}}
-	trim := r.price(in.Shard)
+	trim := max(r.price(in.Shard), v.tail.trim)
 	reason := v.terms.weigh(in, in.Cohort(r.dice.next()), trim, r.dice.next(), &r.bid)
 	if e := r.bid.endpoint; e != nil {
-		d.SafeCutoff = time.Duration(e.SafeCutoffUs) * time.Microsecond
+		d.SafeCutoff, d.tail = time.Duration(e.SafeCutoffUs)*time.Microsecond, v.tail
 	}
 	share := v.share(now)
 	switch {

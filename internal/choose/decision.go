@@ -70,8 +70,10 @@ type Decision struct {
 	Terms *Compiled
 	// Class is the tightness class of the attempt.
 	Class int
-	// SafeCutoff is what the meter counts a shard's tail against, or 0.
+	// SafeCutoff is what baseline's tail is counted against, or 0.
 	SafeCutoff time.Duration
+
+	tail *ownTail
 }
 
 // Plan is one whole enhanced computation. It is shared and must not be changed.

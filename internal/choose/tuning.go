@@ -38,12 +38,18 @@ const (
 	// chance returns to its prior by itself, and exploration with it.
 	hopeless = 0.05
 
-	// countsPerRenewal is how many of a segment's requests a client counts against
-	// its ceilings between renewals. Counting all would make a busy
+	// countsPerRenewal is how many requests a client counts between renewals, for
+	// its tail and for each segment's ceilings. Counting all would make a busy
 	// process's cores fight over the counters.
 	countsPerRenewal = 256
 	// ceilingMemory is the share of those counts that survives a renewal.
 	ceilingMemory = 0.9
+
+	// A group's cutoff is trimmed while its baselines pass it less often than 1 in
+	// 100, by tailSigmas. tailMemory is the share of a client's counts that survives
+	// a renewal: it needs some hundreds of requests to tell.
+	tailSigmas = 1.5
+	tailMemory = 0.98
 
 	minSize, maxSize = 1e-6, 1e9
 )

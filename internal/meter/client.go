@@ -13,9 +13,6 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// TailMarks are the shares of the safe cutoff at which each shard's tail is counted.
-var TailMarks = [...]float64{1, 0.85, 0.7, 0.55, 0.4}
-
 // longestGap is the most time between the reports of a client that is in touch.
 const longestGap = 1500 * time.Millisecond
 
@@ -54,11 +51,11 @@ func (c *Client) Observe(in *choose.Input, d choose.Decision, baselineTook time.
 	}
 	n.count++
 	n.size += in.Units()
-	if d.SafeCutoff > 0 && in.Shard != "" {
+	if over, counted := d.BaselineTook(baselineTook); counted && in.Shard != "" {
 		shard := entry(&t.shards, in.Shard, MaxShards)
 		shard.requests++
-		for i, mark := range TailMarks {
-			if float64(baselineTook) > mark*float64(d.SafeCutoff) {
+		for i, passed := range over {
+			if passed {
 				shard.over[i]++
 			}
 		}

@@ -37,7 +37,7 @@ type (
 	attemptTally struct{ finished, late, refused uint64 }
 	shardTally   struct {
 		requests uint64
-		over     [len(TailMarks)]uint64
+		over     [len(choose.TailMarks)]uint64
 	}
 )
 

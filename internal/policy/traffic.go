@@ -47,9 +47,8 @@ type segmentTraffic struct {
 }
 
 type shardTraffic struct {
-	recent   float64 // requests, over rateMemory
-	requests float64 // over shardTailMemory, as is over
-	over     [len(meter.TailMarks)]float64
+	recent float64     // requests, over rateMemory
+	tail   choose.Tail // over shardTailMemory
 }
 
 type ending struct {
@@ -148,10 +147,7 @@ func (t *traffic) learnShards(elapsed time.Duration, counts []*pb.ShardCount) {
 	fast, slow := fade(elapsed, rateMemory), fade(elapsed, shardTailMemory)
 	for name, s := range t.shards {
 		s.recent *= fast
-		for i := range s.over {
-			s.over[i] *= slow
-		}
-		if s.requests *= slow; s.requests < 0.01 {
+		if s.tail.Fade(slow); s.tail.Requests < 0.01 {
 			delete(t.shards, name)
 		}
 	}
@@ -165,9 +161,9 @@ func (t *traffic) learnShards(elapsed time.Duration, counts []*pb.ShardCount) {
 			t.shards[c.Name] = s
 		}
 		s.recent += float64(c.Requests)
-		s.requests += float64(c.Requests)
+		s.tail.Requests += float64(c.Requests)
 		for i, n := range c.Over {
-			s.over[i] += float64(n)
+			s.tail.Over[i] += float64(n)
 		}
 	}
 }
@@ -182,19 +178,11 @@ func (t *traffic) shardWeight(name string) float64 {
 	return prior
 }
 
-// cutoffTrim is the share to take off the cutoff so that it is not above a shard's own p99.
-func (t *traffic) cutoffTrim(name string) float64 {
-	s := t.shards[name]
-	if s == nil {
-		return 0
+func (t *traffic) cutoffTrim(shard string) float64 {
+	if s := t.shards[shard]; s != nil {
+		return s.tail.Trim()
 	}
-	tail := s.requests / 100
-	for i, mark := range meter.TailMarks {
-		if s.over[i] >= tail-shardTailSigmas*math.Sqrt(tail) {
-			return 1 - mark
-		}
-	}
-	return 1
+	return 0
 }
 
 func (t *traffic) learnEndings(elapsed time.Duration, r *pb.ClientReport) {

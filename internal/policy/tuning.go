@@ -118,10 +118,8 @@ const (
 	// minTailSamples is the fewest that a cutoff is made from.
 	minTailSamples = 200
 
-	// A shard's cutoff is trimmed while, over shardTailMemory, its baselines pass
-	// the cutoff less often than 1 in 100 by shardTailSigmas.
+	// shardTailMemory is for finding shards whose own p99 is under the cutoff.
 	shardTailMemory = 10 * time.Second
-	shardTailSigmas = 1.5
 )
 
 // The test for harm to baseline.

@@ -558,7 +558,7 @@ type ShardCount struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Requests uint64                 `protobuf:"varint,2,opt,name=requests,proto3" json:"requests,omitempty"`
-	// Entry i counts the baselines that took longer than meter.TailMarks[i] times
+	// Entry i counts the baselines that took longer than choose.TailMarks[i] times
 	// their endpoint's safe cutoff.
 	Over          []uint64 `protobuf:"varint,3,rep,packed,name=over,proto3" json:"over,omitempty"`
 	unknownFields protoimpl.UnknownFields
