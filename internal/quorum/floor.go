@@ -40,6 +40,16 @@ func lastOf(s *pb.QuorumStatus) raftlog.Position {
 	return raftlog.Position{Term: s.LastTerm, Index: s.LastIndex}
 }
 
+// floorOf returns what a node adds to another's floor. The log of one that cannot
+// lead is left out, or nobody might ever reach it. That is safe: a learner's has
+// counted toward no commit, and a joining node is reckoned as a lost disk.
+func floorOf(s *pb.QuorumStatus) floor {
+	if s.NeverCounted || s.State == pb.QuorumState_QUORUM_STATE_JOINING || s.State == pb.QuorumState_QUORUM_STATE_REMOVED {
+		return floor{term: s.Term}
+	}
+	return floor{s.Term, lastOf(s)}
+}
+
 // statuses holds, by address, the latest answer of each node that is answering now.
 type statuses map[string]*pb.QuorumStatus
 
@@ -78,7 +88,7 @@ func (heard statuses) survey(self string, cluster uint64, roster *pb.QuorumRoste
 		case s == nil, s.State == pb.QuorumState_QUORUM_STATE_DISK_FAILED, s.Cluster != cluster && s.Cluster != 0:
 			result.awaits = append(result.awaits, seat.Addr)
 		default:
-			result.floor = result.floor.raise(floor{s.Term, lastOf(s)})
+			result.floor = result.floor.raise(floorOf(s))
 			if !s.Proven {
 				unproven++
 			}

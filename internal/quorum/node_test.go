@@ -123,6 +123,38 @@ func TestMessagesForAnotherIdentityAreDropped(t *testing.T) {
 	}
 }
 
+func TestSurvey(t *testing.T) {
+	node := func(index uint64, proven bool) *pb.QuorumStatus {
+		return &pb.QuorumStatus{Cluster: 1, Term: 2, LastTerm: 2, LastIndex: index, Proven: proven}
+	}
+	learner, joining := node(9, true), node(9, false)
+	learner.NeverCounted, joining.State = true, pb.QuorumState_QUORUM_STATE_JOINING
+	for name, c := range map[string]struct {
+		seats string
+		heard statuses
+		floor uint64 // zero: not enough
+	}{
+		"three, both heard":         {"abc", statuses{"b": node(5, false), "c": node(7, false)}, 7},
+		"three, one heard":          {"abc", statuses{"b": node(5, true)}, 0},
+		"three, one empty":          {"abc", statuses{"b": node(5, false), "c": {}}, 5},
+		"three, one foreign":        {"abc", statuses{"b": node(5, true), "c": {Cluster: 2}}, 0},
+		"three, one without a disk": {"abc", statuses{"b": node(5, true), "c": {Cluster: 1, State: pb.QuorumState_QUORUM_STATE_DISK_FAILED}}, 0},
+		"three, a learner is ahead": {"abc", statuses{"b": node(5, true), "c": learner}, 5},
+		"three, a joiner is ahead":  {"abc", statuses{"b": node(5, true), "c": joining}, 5},
+		"five, three proven":        {"abcde", statuses{"b": node(5, true), "c": node(6, true), "d": node(4, true)}, 6},
+		"five, one of three not":    {"abcde", statuses{"b": node(5, true), "c": node(6, true), "d": node(4, false)}, 0},
+		"five, two proven":          {"abcde", statuses{"b": node(5, true), "c": node(6, true)}, 0},
+	} {
+		roster := new(pb.QuorumRoster)
+		for _, addr := range c.seats {
+			roster.Seats = append(roster.Seats, &pb.QuorumSeat{Addr: string(addr), Id: uint64(addr), Voter: true})
+		}
+		if got := c.heard.survey("a", 1, roster); got.enough != (c.floor > 0) || got.enough && got.floor.log.Index != c.floor {
+			t.Errorf("%s: %+v", name, got)
+		}
+	}
+}
+
 // An old disk may be long enough, and still hold a dead leader's entries where the live one believes its own to be.
 func TestHolds(t *testing.T) {
 	log := raftlog.NewTerms(raftlog.Position{Term: 1, Index: 1})

@@ -17,8 +17,9 @@ type office struct {
 	ctx  context.Context // ends with the leadership
 	end  context.CancelFunc
 
-	nextChange int             // the tick before which no roster change is proposed
-	goals      map[uint64]goal // by learner
+	nextChange  int             // the tick before which no roster change is proposed
+	changeIndex uint64          // the entry of the latest roster change
+	goals       map[uint64]goal // by learner
 }
 
 // goal is a commit index for a learner to reach, and the tick at which it was set.
@@ -86,7 +87,7 @@ func (r *replica) whole(learner *pb.QuorumStatus) bool {
 // addr. The proposal may be dropped, so callers repeat it until they see it done.
 // Each change adds or removes at most one voter, which keeps majorities overlapping.
 func (r *replica) changeRoster(addr string, seat *pb.QuorumSeat) {
-	if !r.leading.IsSelf || r.ticks < r.office.nextChange {
+	if !r.leading.IsSelf || r.ticks < r.office.nextChange || r.applied.Index < r.office.changeIndex {
 		return
 	}
 	r.office.nextChange = r.ticks + retryTicks

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -78,7 +79,7 @@ func (r *replica) run() {
 	r.spawn(r.appendLoop)
 	r.spawn(r.applyLoop)
 	r.end(r.loop())
-	status := r.status()
+	status := proto.CloneOf(r.node.probe())
 	status.State, status.Leader = pb.QuorumState_QUORUM_STATE_STARTING, ""
 	r.node.publish(status, Leadership{Term: r.hard.Term})
 	r.workers.Wait()
@@ -158,35 +159,6 @@ func (r *replica) tick() {
 	r.govern()
 }
 
-// hear acts on the peers' latest answers to probes.
-func (r *replica) hear() {
-	r.heard = r.node.peers.heard()
-	roster := r.newestRoster()
-	if seatOf(roster, r.id) == nil {
-		r.end(fmt.Errorf("%w: its id has been removed", errBehind))
-		return
-	}
-	var others []string
-	for _, seat := range roster.Seats {
-		if seat.Id != r.id {
-			r.addrs[seat.Id], others = seat.Addr, append(others, seat.Addr)
-		}
-	}
-	r.node.peers.keep(others)
-	// The floor may be an unsynced entry that has since been lost everywhere. Any
-	// later survey is as safe as the first, so take the lower.
-	if !r.proven {
-		if again := r.heard.survey(r.cfg.Addr, r.cluster, r.node.electorate(roster)); again.enough && again.floor.log.Compare(r.floor.log) < 0 {
-			r.floor.log = again.floor.log
-		}
-	}
-}
-
-// newestRoster includes the one that admitted this node, so older ones never count.
-func (r *replica) newestRoster() *pb.QuorumRoster {
-	return r.heard.newestRoster(r.cluster, newer(r.folder.identity.AdmittedBy, r.roster))
-}
-
 // advance carries out everything that Raft wants done.
 func (r *replica) advance() {
 	for busy := true; busy; {
@@ -208,7 +180,12 @@ func (r *replica) advance() {
 				r.send(m)
 			}
 		}
-		busy = r.requests.submit(r.raft, r.leading, r.cfg.Addr) || busy
+		busy = r.requests.submitReads(r.raft, r.leading, r.cfg.Addr) || busy
+		// Nothing follows a roster change until it is applied. So whatever a promoted
+		// node helps to commit reaches it together with the news of its promotion.
+		if r.office == nil || r.applied.Index >= r.office.changeIndex {
+			busy = r.requests.submitProposals(r.raft, r.leading) || busy
+		}
 	}
 }
 
@@ -219,51 +196,10 @@ func (r *replica) track(ready *raft.Ready) {
 	}
 	for _, e := range ready.Entries {
 		r.terms.Put(raftlog.Position{Term: e.GetTerm(), Index: e.GetIndex()})
-	}
-}
-
-func (r *replica) publish() {
-	basic := r.raft.BasicStatus()
-	if !r.proven && r.folder.log.Last().Compare(r.floor.log) >= 0 {
-		r.proven, r.floor.log = true, raftlog.Position{} // Raft's own comparison is enough from here
-	}
-	r.takeOffice(basic.RaftState == raft.StateLeader, basic.GetTerm())
-	leading := Leadership{Term: basic.GetTerm(), Leader: r.addrs[basic.Lead]}
-	switch basic.Lead {
-	case raft.None:
-		leading.Leader = ""
-	case r.id:
-		leading.Leader, leading.IsSelf = r.cfg.Addr, r.applied.Term == leading.Term
-	}
-	if leading != r.leading {
-		r.leading = leading
-		if leading.IsSelf {
-			r.caughtUp.Store(true)
-		}
-		r.requests.leaderChanged()
-	}
-	r.node.publish(r.status(), leading)
-}
-
-func (r *replica) status() *pb.QuorumStatus {
-	last := r.terms.Last()
-	s := &pb.QuorumStatus{
-		Addr: r.cfg.Addr, Cluster: r.cluster, Id: r.id, State: pb.QuorumState_QUORUM_STATE_FOLLOWER,
-		Term: max(r.hard.Term, r.leading.Term), LastTerm: last.Term, LastIndex: last.Index, AppliedIndex: r.applied.Index,
-		Proven: r.proven, Leader: r.leading.Leader, Roster: r.newestRoster(), AdmittedBy: r.folder.identity.AdmittedBy,
-	}
-	if r.office != nil {
-		s.State = pb.QuorumState_QUORUM_STATE_LEADER
-	} else if !seatOf(s.Roster, r.id).GetVoter() {
-		s.State = pb.QuorumState_QUORUM_STATE_LEARNER
-	}
-	if s.Leader == "" {
-		s.Awaits, s.Detail = r.heard.survey(s.Addr, r.cluster, s.Roster).awaits, "has no leader"
-		if !r.proven {
-			s.Detail = fmt.Sprintf("votes only for a log that reaches entry %d of term %d", r.floor.log.Index, r.floor.log.Term)
+		if r.office != nil && e.GetType() == raftpb.EntryConfChangeV2 {
+			r.office.changeIndex = e.GetIndex()
 		}
 	}
-	return s
 }
 
 // ended names the end of the session for a caller whose request was under way.

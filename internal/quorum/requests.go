@@ -50,8 +50,8 @@ func (q *requests) read(r *read) {
 // canRead says whether a read can be started. A new leader does not yet know what is committed.
 func canRead(l Leadership, self string) bool { return l.IsSelf || l.Leader != "" && l.Leader != self }
 
-// submit gives Raft everything that is waiting, the proposals as one batch, and says whether there was anything.
-func (q *requests) submit(node *raft.RawNode, leading Leadership, self string) (submitted bool) {
+// submitReads starts a round for each read that needs one, and says whether any did.
+func (q *requests) submitReads(node *raft.RawNode, leading Leadership, self string) (submitted bool) {
 	for id, r := range q.reads {
 		switch {
 		case r.ownTerm && !leading.IsSelf:
@@ -62,8 +62,13 @@ func (q *requests) submit(node *raft.RawNode, leading Leadership, self string) (
 			node.ReadIndex(binary.BigEndian.AppendUint64(nil, id))
 		}
 	}
+	return submitted
+}
+
+// submitProposals gives Raft those that are queued as one batch, and says whether there were any.
+func (q *requests) submitProposals(node *raft.RawNode, leading Leadership) (submitted bool) {
 	if len(q.queued) == 0 {
-		return submitted
+		return false
 	}
 	entries := make([]*raftpb.Entry, len(q.queued))
 	for i, p := range q.queued {

@@ -409,9 +409,11 @@ type QuorumStatus struct {
 	// The newest roster that the node knows to be committed.
 	Roster *QuorumRoster `protobuf:"bytes,11,opt,name=roster,proto3" json:"roster,omitempty"`
 	// The roster that gave the node its id.
-	AdmittedBy    *QuorumRoster `protobuf:"bytes,12,opt,name=admitted_by,json=admittedBy,proto3" json:"admitted_by,omitempty"`
-	Awaits        []string      `protobuf:"bytes,13,rep,name=awaits,proto3" json:"awaits,omitempty"`
-	Detail        string        `protobuf:"bytes,14,opt,name=detail,proto3" json:"detail,omitempty"`
+	AdmittedBy *QuorumRoster `protobuf:"bytes,12,opt,name=admitted_by,json=admittedBy,proto3" json:"admitted_by,omitempty"`
+	Awaits     []string      `protobuf:"bytes,13,rep,name=awaits,proto3" json:"awaits,omitempty"`
+	Detail     string        `protobuf:"bytes,14,opt,name=detail,proto3" json:"detail,omitempty"`
+	// The node is no voter as of all that it knows to be committed, so no commit has relied on it.
+	NeverCounted  bool `protobuf:"varint,15,opt,name=never_counted,json=neverCounted,proto3" json:"never_counted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -542,6 +544,13 @@ func (x *QuorumStatus) GetDetail() string {
 		return x.Detail
 	}
 	return ""
+}
+
+func (x *QuorumStatus) GetNeverCounted() bool {
+	if x != nil {
+		return x.NeverCounted
+	}
+	return false
 }
 
 type QuorumEnvelope struct {
@@ -1131,7 +1140,7 @@ const file_ebb_v1_quorum_proto_rawDesc = "" +
 	"\x05voter\x18\x03 \x01(\bR\x05voter\"R\n" +
 	"\fQuorumRoster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
-	"\x05seats\x18\x02 \x03(\v2\x12.ebb.v1.QuorumSeatR\x05seats\"\xb1\x03\n" +
+	"\x05seats\x18\x02 \x03(\v2\x12.ebb.v1.QuorumSeatR\x05seats\"\xd6\x03\n" +
 	"\fQuorumStatus\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x0e\n" +
@@ -1149,7 +1158,8 @@ const file_ebb_v1_quorum_proto_rawDesc = "" +
 	"\vadmitted_by\x18\f \x01(\v2\x14.ebb.v1.QuorumRosterR\n" +
 	"admittedBy\x12\x16\n" +
 	"\x06awaits\x18\r \x03(\tR\x06awaits\x12\x16\n" +
-	"\x06detail\x18\x0e \x01(\tR\x06detail\"\xa1\x01\n" +
+	"\x06detail\x18\x0e \x01(\tR\x06detail\x12#\n" +
+	"\rnever_counted\x18\x0f \x01(\bR\fneverCounted\"\xa1\x01\n" +
 	"\x0eQuorumEnvelope\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1b\n" +
 	"\tfrom_addr\x18\x02 \x01(\tR\bfromAddr\x12\x18\n" +
