@@ -14,7 +14,19 @@ const (
 	// staleGrant is how far a gate's lease may fall behind what it could have
 	// before that is pushed. In ordinary running the next renewal comes first.
 	staleGrant = 1500 * time.Millisecond
+
+	// Each client adds this much to the relay's budget of pushes. The burst covers
+	// two mass reclaims. Past it news waits for renewals, so that flickering gates
+	// cannot take the CPU whose lack makes more of them flicker.
+	pushBurst       = 12
+	pushesPerSecond = 1
+	// fewClients are counted in any case: pushing to them costs next to nothing.
+	fewClients = 1000
 )
+
+func (r *Relay) pushBase() float64 { return float64(max(len(r.clients), fewClients)) }
+
+func (r *Relay) mayPush() bool { return r.informed && r.pushed < pushBurst*r.pushBase() }
 
 // Grant returns what to tell a peer now, as an answer or a push, and takes it as
 // told. Grants must reach the connection in the order that they were made.
@@ -64,24 +76,26 @@ func (r *Relay) Due(now mono.Time) (due []*Peer) {
 	if !r.Pending() {
 		return nil
 	}
-	r.recheck, r.checked = false, r.directory.Version()
+	r.recheck = false
 	for _, p := range r.gates {
 		if g := p.gate; g.allowance != nil &&
 			(!g.toldAny || g.allowance.GetShare() < g.toldShare || g.expires.Sub(g.toldExpires) > staleGrant) {
 			due = append(due, p)
 		}
 	}
-	if !r.informed {
+	if !r.mayPush() {
 		return due
 	}
+	r.checked = r.directory.Version()
 	leased := r.lease.Left(now) > 0
 	for _, p := range r.clients {
 		if p.request != 0 && (leased && p.cuts != r.cuts || r.directory.Urgent(&p.reader)) {
 			due = append(due, p)
+			r.pushed++
 		}
 	}
 	return due
 }
 
 // Pending reports whether Due may return anything.
-func (r *Relay) Pending() bool { return r.recheck || r.checked != r.directory.Version() }
+func (r *Relay) Pending() bool { return r.recheck || r.mayPush() && r.checked != r.directory.Version() }

@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// silentAfter is three and a half of an opportunistic gate's heartbeats.
-	silentAfter = 70 * time.Millisecond
 	// goneAfter is when any silent peer loses its connection.
 	goneAfter = 10 * time.Second
 	// claimFor is how long a gate's claim is repeated to the leader.
@@ -47,7 +45,8 @@ type gate struct {
 	record *ebbv1.GateRecord // as last announced
 	claim  *ebbv1.GateClaim
 
-	notice, silent, leased, opportunistic, left bool
+	pulse
+	notice, leased, opportunistic, left bool
 
 	// The leader's last allowance, and the relay's lease that it came with.
 	allowance *ebbv1.GateAllowance
@@ -123,15 +122,15 @@ func (r *Relay) Renew(now mono.Time, p *Peer, m *ebbv1.Renewal) error {
 	if r.lease.Left(now) > 0 && (g.allowance == nil || g.expires < r.lease.Expires()) {
 		r.hurry = true // The last round left this gate out.
 	}
-	p.heard, g.silent = r.awake, false
+	r.Heartbeat(p)
 	r.announce(p)
 	return nil
 }
 
 // Heartbeat notes that a gate is running. A silent one is back in use at once.
 func (r *Relay) Heartbeat(p *Peer) {
-	if p.heard = r.awake; p.gate != nil && p.gate.silent {
-		p.gate.silent = false
+	gap := r.awake - p.heard
+	if p.heard = r.awake; p.gate != nil && p.gate.revive(r.awake, gap) {
 		r.announce(p)
 	}
 }

@@ -65,6 +65,7 @@ type Relay struct {
 	news           []*ebbv1.GateRecord
 	checked        uint64 // the directory's version when Due last looked
 	recheck        bool
+	pushed         float64 // recent pushes to clients, which wear off
 }
 
 type termsID struct{ epoch, number uint64 }
@@ -85,11 +86,11 @@ func New(now mono.Time, cfg Config) *Relay {
 // Tick runs the timers, and returns the peers that have been silent for so long
 // that their connections should be closed.
 func (r *Relay) Tick(now mono.Time) (gone []*Peer) {
-	r.awake += min(max(now.Sub(r.ticked), 0), 2*TickEvery)
-	r.ticked = now
+	step := min(max(now.Sub(r.ticked), 0), 2*TickEvery)
+	r.awake, r.ticked = r.awake+step, now
+	r.pushed = max(r.pushed-step.Seconds()*pushesPerSecond*r.pushBase(), 0)
 	for _, p := range r.gates {
-		if p.gate.opportunistic && !p.gate.silent && r.awake-p.heard > silentAfter {
-			p.gate.silent = true
+		if p.gate.opportunistic && p.gate.fallsSilent(r.awake, r.awake-p.heard) {
 			r.announce(p)
 		}
 	}

@@ -22,6 +22,7 @@ import (
 
 const (
 	loadEvery    = 5 * time.Millisecond
+	loadAtOnce   = 1000
 	watchEvery   = 100 * time.Millisecond
 	recordWithin = 30 * time.Second
 )
@@ -125,14 +126,14 @@ func (cs *clients) see(c *client, gates []peer.Gate) {
 	c.replicas, c.gates = replicas, len(gates)
 }
 
-// load is open loop: what falls due is sent, however late.
+// load is open loop: what falls due is sent, however late, a bounded part at a time.
 func (cs *clients) load() {
 	rnd, began := rand.New(rand.NewPCG(rand.Uint64(), 0)), mono.Now()
 	var hints [3]choose.Hint
 	var sent, recorded int
 	for range time.Tick(loadEvery) {
 		elapsed, requests, attempts := mono.Now().Sub(began).Seconds(), 0, 0
-		for ; sent < int(elapsed*cs.spec.Requests); sent++ {
+		for ; sent < int(elapsed*cs.spec.Requests) && requests < loadAtOnce; sent++ {
 			c := cs.all[rnd.IntN(len(cs.all))]
 			in, took := request(rnd, cs.spec.Shards, &hints)
 			d := c.chooser.Decide(mono.Now(), &in, rnd.Uint64())

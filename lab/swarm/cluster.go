@@ -23,6 +23,7 @@ const (
 
 	groupSize         = 3
 	clientsPerProcess = 5000
+	loadPerProcess    = 25_000 // requests and records a second
 	gatesPerProcess   = 1000
 	replicaProcesses  = 10
 
@@ -88,7 +89,7 @@ func (c *cluster) layOut() {
 	c.hosts = append(pool(servingPool, serving, 1+serving/gatesPerProcess, 0), pool(featurePool, features, 1+features/gatesPerProcess, shardCount)...)
 	c.replicas = pool(replicaPool, replicas, min(replicas, replicaProcesses), 0)
 	processes := 1 + (c.o.Clients-1)/clientsPerProcess
-	processes = max(processes, min(int(c.o.Records/25_000), c.o.Clients))
+	processes = max(processes, min(int(c.o.Records+float64(c.o.Gates*requestsPerGate))/loadPerProcess, c.o.Clients))
 	for i := range processes {
 		c.clients = append(c.clients, &member{name: fmt.Sprint("clients-", i), threads: 4, spec: spec{Clients: &clientsSpec{
 			Relays: addrs(c.relays), Count: share(c.o.Clients, processes, i), Shards: shardCount,

@@ -135,8 +135,10 @@ func (r *run) steady(ctx context.Context) error {
 
 // attempted is the share of requests that attempted a plan, in each whole second.
 func (t *total) attempted() (shares []float64) {
-	for i := range max(len(t.Requests)-1, 1) {
-		shares = append(shares, float64(t.Attempts[i])/float64(max(t.Requests[i], 1)))
+	last := max(len(t.Requests)-2, 0)
+	requests, attempts := addAt(t.Requests, last, 0), addAt(t.Attempts, last, 0)
+	for i := range last + 1 {
+		shares = append(shares, float64(attempts[i])/float64(max(requests[i], 1)))
 	}
 	return shares
 }
@@ -278,7 +280,7 @@ func (r *run) restart(ctx context.Context) error {
 	}
 	r.note("relays, per 10,000 peers: most memory", float64(peak)/megabyte/r.tenThousands(), "MB")
 	shares, settled := t.attempted(), 0.0
-	for _, s := range shares[len(shares)-reference:] {
+	for _, s := range shares[max(len(shares)-reference, 0):] {
 		settled += s / reference
 	}
 	r.note("attempted share, settled", settled, "")

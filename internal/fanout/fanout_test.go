@@ -1,0 +1,75 @@
+package fanout
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/lease"
+	"github.com/lanternfeed/ebb/internal/mono"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// The relay's main promises are tested with the other cores, in package leader.
+
+func TestFlickeringGateIsGivenMoreTimeUntilItSettles(t *testing.T) {
+	var p pulse
+	var now time.Duration
+	alarms := func(gap time.Duration, times int) (n int) {
+		for range times {
+			if now += gap; p.fallsSilent(now, gap) {
+				n++
+			}
+			p.revive(now, gap)
+		}
+		return n
+	}
+	if got := alarms(5*time.Second, 3) + alarms(80*time.Millisecond, 2); got != 5 {
+		t.Errorf("%d alarms for three real stalls and two short ones", got)
+	}
+	if got := alarms(200*time.Millisecond, 500); got != 1 {
+		t.Errorf("%d alarms for a gate that keeps pausing", got)
+	}
+	if alarms(20*time.Millisecond, 600); alarms(80*time.Millisecond, 1) != 1 {
+		t.Error("a gate that has settled is still given more time")
+	}
+}
+
+func TestPushesAreBoundedHoweverGatesFlicker(t *testing.T) {
+	const clients, seconds = 2000, 4
+	now := mono.Time(time.Hour)
+	r := New(now, Config{})
+	r.Granted(now, &ebbv1.RelayGrant{Terms: []byte{1}, Offer: lease.Offer{Request: r.Request(now).GetRequest(), Life: lease.Max}.Proto()})
+	for range clients {
+		p, err := r.Join(&ebbv1.PeerHello{})
+		if err != nil || r.Renew(now, p, &ebbv1.Renewal{Request: 1}) != nil {
+			t.Fatal("a client was refused")
+		}
+	}
+	pushes := 0
+	for i := range uint64(seconds * time.Second / TickEvery) {
+		now = now.Add(TickEvery)
+		r.Tick(now)
+		r.Hear([]*ebbv1.GateRecord{{Id: 1, Revision: i, Addr: "a:1", Pool: "p", Cores: 1, Usable: i%2 == 0}})
+		for _, p := range r.Due(now) {
+			r.Grant(now, p)
+			pushes++
+		}
+	}
+	if each := pushes / clients; each < pushBurst || each > pushBurst+seconds*pushesPerSecond+1 {
+		t.Errorf("%d pushes to each client", each)
+	}
+}
+
+func TestSilentPeersAreDropped(t *testing.T) {
+	r := New(0, Config{})
+	p, _ := r.Join(&ebbv1.PeerHello{})
+	for now := mono.Time(0); now.Sub(0) < 2*goneAfter; now = now.Add(TickEvery) {
+		if gone := r.Tick(now); len(gone) > 0 {
+			if gone[0] != p || now.Sub(0) < goneAfter {
+				t.Errorf("dropped after %v", now.Sub(0))
+			}
+			return
+		}
+	}
+	t.Error("never dropped")
+}
