@@ -81,10 +81,10 @@ type outbox struct {
 	dropped  uint64
 }
 
-// answer is the ledger's final word, or why there is none yet.
+// answer is the last word on a record, or why there is none yet.
 type answer struct {
-	status ebbv1.EntryStatus
-	retry  error
+	err   error
+	final bool
 }
 
 func (o *outbox) init() {
@@ -136,11 +136,11 @@ func (o *outbox) record(ctx context.Context, entry *ebbv1.LedgerEntry) error {
 		for resend := false; !resend; {
 			select {
 			case a := <-answers:
-				if a.retry == nil {
-					return ledgerclient.Refusal(a.status)
+				if a.final {
+					return a.err
 				}
 				timer.Reset(backoff/2 + rand.N(backoff/2))
-				cause, backoff = a.retry, min(2*backoff, maxRetry)
+				cause, backoff = a.err, min(2*backoff, maxRetry)
 			case <-timer.C:
 				resend = true
 			case <-changed:
@@ -171,16 +171,16 @@ func (o *outbox) remove(id uint64) {
 }
 
 func (o *outbox) results(r *ebbv1.RecordResults) {
-	var retry error
+	var failure error
 	if r.GetError() != "" || len(r.GetStatuses()) != len(r.GetIds()) {
-		retry = fmt.Errorf("the relay says: %s", r.GetError())
+		failure = fmt.Errorf("the relay says: %s", r.GetError())
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for i, id := range r.GetIds() {
-		a := answer{retry: retry}
-		if retry == nil {
-			a.status = r.GetStatuses()[i]
+		a := answer{failure, r.GetFinal()}
+		if failure == nil {
+			a = answer{ledgerclient.Refusal(r.GetStatuses()[i]), true}
 		}
 		select {
 		case o.pending[id] <- a:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -31,6 +32,8 @@ type peer struct {
 	conn  *link.Conn
 	state *fanout.Peer
 	gate  bool
+	// notRecorder is why the peer may not record outcomes, or nil.
+	notRecorder error
 	// mu keeps grants in the order that they were made.
 	mu sync.Mutex
 }
@@ -102,6 +105,7 @@ func (r *Relay) greet(raw net.Conn, p *peer) error {
 	if err := errors.Join(transport.Check(raw, role), raw.SetReadDeadline(time.Time{})); err != nil {
 		return err
 	}
+	p.notRecorder = transport.Check(raw, transport.Recorder)
 	r.update(func(mono.Time) {
 		if p.state, err = r.core.Join(&hello); err == nil {
 			r.peers[p.state] = p
@@ -135,6 +139,9 @@ func (r *Relay) receive(p *peer) error {
 		var batch ebbv1.RecordBatch
 		if err := proto.Unmarshal(body, &batch); err != nil {
 			return fmt.Errorf("records: %w", err)
+		}
+		if p.notRecorder != nil && slices.ContainsFunc(batch.GetEntries(), func(e *ebbv1.LedgerEntry) bool { return e.Outcome != nil }) {
+			return p.conn.SendProto(peerwire.Results, &ebbv1.RecordResults{Ids: batch.GetIds(), Error: p.notRecorder.Error(), Final: true})
 		}
 		return r.records.add(p.conn, &batch)
 	}

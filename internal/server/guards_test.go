@@ -88,7 +88,15 @@ func TestRoles(t *testing.T) {
 	ctx, as := within(t), catest.New(t)
 	s := pilot(t, as(transport.Server))
 	g, c := startGate(t, as(transport.Gate), "serving", s.RelayAddr()), startClient(t, as(transport.Client), s.RelayAddr())
-	await(t, "the right roles work", func() bool { return g.working() && c.uses(g) })
+	await(t, "the right roles work", func() bool { return g.working() && c.uses(g) && c.Signer() != nil })
+
+	if err := c.Record(ctx, issue(c.Signer()), 1); err == nil || !strings.Contains(err.Error(), string(transport.Recorder)) {
+		t.Errorf("an outcome from a client that is no recorder: %v", err)
+	}
+	recorder := startClient(t, as(transport.Client, transport.Recorder), s.RelayAddr())
+	if err := recorder.Record(ctx, issue(c.Signer()), 1); err != nil {
+		t.Errorf("an outcome from a recorder: %v", err)
+	}
 
 	renewal := frame(t, peerwire.Renewal, &ebbv1.Renewal{Request: 1, Claim: &ebbv1.GateClaim{}})
 	for role, hello := range map[transport.Role]*ebbv1.PeerHello{transport.Client: {Gate: someGate}, transport.Gate: {}, transport.Operator: {}} {

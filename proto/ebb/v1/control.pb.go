@@ -1063,8 +1063,9 @@ type RecordResults struct {
 	Ids   []uint64               `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
 	// One for each id, unless there is an error.
 	Statuses []EntryStatus `protobuf:"varint,2,rep,packed,name=statuses,proto3,enum=ebb.v1.EntryStatus" json:"statuses,omitempty"`
-	// Why the ledger gave no answer. The client sends these records again.
+	// Why the ledger gave no answer. The client sends these records again, unless it is final.
 	Error         string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	Final         bool   `protobuf:"varint,4,opt,name=final,proto3" json:"final,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1118,6 +1119,13 @@ func (x *RecordResults) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *RecordResults) GetFinal() bool {
+	if x != nil {
+		return x.Final
+	}
+	return false
 }
 
 type FromRelay struct {
@@ -1556,11 +1564,12 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x05cores\x18\x02 \x01(\rR\x05cores\"N\n" +
 	"\vRecordBatch\x12-\n" +
 	"\aentries\x18\x01 \x03(\v2\x13.ebb.v1.LedgerEntryR\aentries\x12\x10\n" +
-	"\x03ids\x18\x02 \x03(\x04R\x03ids\"h\n" +
+	"\x03ids\x18\x02 \x03(\x04R\x03ids\"~\n" +
 	"\rRecordResults\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12/\n" +
 	"\bstatuses\x18\x02 \x03(\x0e2\x13.ebb.v1.EntryStatusR\bstatuses\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error\"O\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\x12\x14\n" +
+	"\x05final\x18\x04 \x01(\bR\x05final\"O\n" +
 	"\tFromRelay\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.ebb.v1.RelayRequestR\arequest\x12\x12\n" +
 	"\x04news\x18\x02 \x01(\fR\x04news\"|\n" +
