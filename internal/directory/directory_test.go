@@ -170,3 +170,25 @@ func TestBadRecordsAreIgnored(t *testing.T) {
 		}
 	}
 }
+
+func TestChangesAddUpToTheWholeView(t *testing.T) {
+	rnd, d := rand.New(rand.NewPCG(1, 1)), New(0)
+	r, have := Reader{Place: rnd.Uint64()}, []uint64(nil)
+	for revision := range uint64(5000) {
+		next := record(1+rnd.Uint64N(80), 1, revision, rnd.IntN(3) > 0)
+		next.Addr = fmt.Sprint("host:", next.GetId()%60)
+		if d.Hear(next); rnd.IntN(4) == 0 {
+			pass(d, 250*time.Millisecond, false)
+		}
+		if rnd.IntN(3) > 0 {
+			continue
+		}
+		told := r
+		if len(d.View(&r).GetGroups()) > 0 {
+			have = subset(d, told)
+		}
+		if want := subset(d, Reader{Place: r.Place}); !slices.Equal(have, want) {
+			t.Fatalf("at step %d the client has %v, want %v", revision, have, want)
+		}
+	}
+}

@@ -32,6 +32,7 @@ type group struct {
 	pool, shard string
 	ring        []*entry
 	changed     uint64
+	reshaped    uint64 // the version of the last change to the ring's length
 	emptied     time.Duration
 }
 
@@ -65,7 +66,7 @@ func (d *Directory) enter(e *entry) {
 			return
 		}
 	}
-	g.ring, e.group = slices.Insert(g.ring, at, e), g
+	g.ring, g.reshaped, e.group = slices.Insert(g.ring, at, e), d.version, g
 }
 
 func (d *Directory) leave(e *entry) {
@@ -76,6 +77,7 @@ func (d *Directory) leave(e *entry) {
 	i := slices.Index(g.ring, e)
 	g.ring, g.emptied, e.group = slices.Delete(g.ring, i, i+1), d.age, nil
 	d.version++
+	g.reshaped = d.version
 	d.touch(g)
 }
 
@@ -127,14 +129,7 @@ func (d *Directory) Urgent(r *Reader) bool {
 	if slices.ContainsFunc(d.pools, func(p *pool) bool { return p.alarm > r.seen }) {
 		return true
 	}
-	for _, g := range d.changedGroups(r) {
-		for _, run := range g.subset(r.Place) {
-			if slices.ContainsFunc(run, func(e *entry) bool { return e.changed > r.seen }) {
-				return true
-			}
-		}
-	}
-	return false
+	return slices.ContainsFunc(d.groupsFor(r), func(g *group) bool { return g.membersChanged(r) })
 }
 
 // View returns what has changed for the client since the last call, or nil.
@@ -143,7 +138,10 @@ func (d *Directory) View(r *Reader) *ebbv1.GateView {
 		return nil
 	}
 	view := &ebbv1.GateView{Complete: !r.told}
-	for _, g := range d.changedGroups(r) {
+	for _, g := range d.groupsFor(r) {
+		if g.reshaped <= r.seen && !g.membersChanged(r) {
+			continue
+		}
 		runs := g.subset(r.Place)
 		gates := make([]*ebbv1.GateAddress, 0, len(runs[0])+len(runs[1]))
 		for _, run := range runs {
@@ -164,16 +162,20 @@ func (d *Directory) View(r *Reader) *ebbv1.GateView {
 	return view
 }
 
-func (d *Directory) changedGroups(r *Reader) []*group {
-	c := d.cells[r.Cell]
-	if c == nil || c.changed <= r.seen {
-		return nil
+// groupsFor returns the groups of the client's cell, unless none has changed.
+func (d *Directory) groupsFor(r *Reader) []*group {
+	if c := d.cells[r.Cell]; c != nil && c.changed > r.seen {
+		return c.groups
 	}
-	var changed []*group
-	for _, g := range c.groups {
-		if g.changed > r.seen {
-			changed = append(changed, g)
-		}
+	return nil
+}
+
+// membersChanged reports whether a gate of the client's subset has come or gone.
+func (g *group) membersChanged(r *Reader) bool {
+	if g.changed <= r.seen {
+		return false
 	}
-	return changed
+	runs := g.subset(r.Place)
+	changed := func(e *entry) bool { return e.changed > r.seen }
+	return slices.ContainsFunc(runs[0], changed) || slices.ContainsFunc(runs[1], changed)
 }

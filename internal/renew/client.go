@@ -2,7 +2,6 @@ package renew
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/lanternfeed/ebb/internal/lease"
@@ -18,14 +17,12 @@ type Gate struct {
 	Opportunistic     bool
 }
 
-type groupKey struct{ pool, shard string }
-
 // Client is a client's lease and its subset of the gates. The zero value has neither.
 type Client struct {
 	lease.Holder
 	sequence uint64
 	terms    []byte
-	groups   map[groupKey][]*ebbv1.GateAddress
+	groups   []*ebbv1.GateGroup // by pool and shard
 	cores    map[string]uint32
 }
 
@@ -53,16 +50,22 @@ func (c *Client) Terms() []byte { return c.terms }
 
 // see keeps what a complete view leaves out as empty, so that its loss is reported.
 func (c *Client) see(view *ebbv1.GateView) {
-	if c.groups == nil {
-		c.groups, c.cores = map[groupKey][]*ebbv1.GateAddress{}, map[string]uint32{}
+	if c.cores == nil {
+		c.cores = map[string]uint32{}
 	}
 	if view.GetComplete() {
-		for key := range c.groups {
-			c.groups[key] = nil
+		for i, old := range c.groups {
+			c.groups[i] = &ebbv1.GateGroup{Pool: old.GetPool(), Shard: old.GetShard()}
 		}
 	}
 	for _, group := range view.GetGroups() {
-		c.groups[groupKey{group.GetPool(), group.GetShard()}] = group.GetGates()
+		i, found := slices.BinarySearchFunc(c.groups, group, func(a, b *ebbv1.GateGroup) int {
+			return cmp.Or(cmp.Compare(a.GetPool(), b.GetPool()), cmp.Compare(a.GetShard(), b.GetShard()))
+		})
+		if !found {
+			c.groups = slices.Insert(c.groups, i, nil)
+		}
+		c.groups[i] = group
 	}
 	for _, pool := range view.GetPools() {
 		c.cores[pool.GetPool()] = pool.GetCores()
@@ -82,33 +85,31 @@ type Capacity struct {
 // each pool. Gates in lost, which may be nil, are left out. Those that the relay
 // no longer lists are deleted from it, so they count again if they come back.
 func (c *Client) Supply(lost map[uint64]bool) (gates []Gate, pools []Capacity) {
-	keys := slices.SortedFunc(maps.Keys(c.groups), func(a, b groupKey) int {
-		return cmp.Or(cmp.Compare(a.pool, b.pool), cmp.Compare(a.shard, b.shard))
-	})
 	count := 0
 	for _, group := range c.groups {
-		count += len(group)
+		count += len(group.GetGates())
 	}
 	gates = make([]Gate, 0, count)
 	var stillLost []uint64
 	var listed, poolStart int
-	for i, key := range keys {
-		if i == 0 || key.pool != keys[i-1].pool {
-			pools, listed, poolStart = append(pools, Capacity{Pool: key.pool}), 0, len(gates)
+	for i, group := range c.groups {
+		name, shard := group.GetPool(), group.GetShard()
+		if i == 0 || name != c.groups[i-1].GetPool() {
+			pools, listed, poolStart = append(pools, Capacity{Pool: name}), 0, len(gates)
 		}
 		pool, groupStart := &pools[len(pools)-1], len(gates)
-		for _, g := range c.groups[key] {
+		for _, g := range group.GetGates() {
 			if lost[g.GetId()] {
 				stillLost = append(stillLost, g.GetId())
 				continue
 			}
-			gates = append(gates, Gate{ID: g.GetId(), Addr: g.GetAddr(), Pool: key.pool, Shard: key.shard, Opportunistic: g.GetOpportunistic()})
+			gates = append(gates, Gate{ID: g.GetId(), Addr: g.GetAddr(), Pool: name, Shard: shard, Opportunistic: g.GetOpportunistic()})
 		}
-		if key.shard != "" && len(gates) == groupStart {
-			pool.LostShards = append(pool.LostShards, key.shard)
+		if shard != "" && len(gates) == groupStart {
+			pool.LostShards = append(pool.LostShards, shard)
 		}
-		listed += len(c.groups[key])
-		pool.Cores = float64(c.cores[key.pool]) * float64(len(gates)-poolStart) / float64(max(listed, 1))
+		listed += len(group.GetGates())
+		pool.Cores = float64(c.cores[name]) * float64(len(gates)-poolStart) / float64(max(listed, 1))
 	}
 	clear(lost)
 	for _, id := range stillLost {
