@@ -70,10 +70,7 @@ func (p *plan) withCluster(ctx context.Context, dir string, tables *tables, use 
 		defer release()
 	}
 	p.introduce()
-	if err := proc.PinSelf(p.cores.lab); err != nil {
-		return err
-	}
-	defer func() { _ = proc.PinSelf(p.cores.all) }() // It has just worked.
+	defer proc.PinSelf(p.cores.lab)()
 
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)

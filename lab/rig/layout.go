@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -15,7 +16,7 @@ const (
 	// rpsPerSlot gives the standard rig's 1,500 requests/s three cores of clients.
 	rpsPerSlot = 500
 	// timedHostLoad is about how much of a real core a timed host's virtual core uses.
-	timedHostLoad = 0.15
+	timedHostLoad = 0.2
 	// tieredFrom is how many machines it takes for each tier to have its own.
 	tieredFrom = groupSize + 3
 )
@@ -99,7 +100,7 @@ func shareOut(machines int, tiers ...*tier) {
 	}
 	for range machines - tieredFrom {
 		slices.MaxFunc(tiers, func(a, b *tier) int {
-			return int(math.Copysign(1, a.cores/float64(a.size)-b.cores/float64(b.size)))
+			return cmp.Compare(a.cores/float64(a.size), b.cores/float64(b.size))
 		}).size++
 	}
 	for i, t := range tiers[1:] {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/lanternfeed/ebb/lab/node"
 	"github.com/lanternfeed/ebb/lab/raw"
@@ -82,13 +83,14 @@ func (p *plan) withRole(role node.Role) (seats []*seat) {
 
 // describe gives the run's entry in the raw files.
 func (p *plan) describe() raw.Run {
-	notes := []string{p.cores.String()}
+	var notes []string
 	note := func(applies bool, text string) {
 		if applies {
 			notes = append(notes, text)
 		}
 	}
-	note(p.many(), fmt.Sprintf("Run on %d machines; the line on cores describes one of them.", len(p.Machines.Addrs)))
+	note(!p.many() || p.cores.crowded, p.cores.String())
+	note(p.many(), fmt.Sprintf("Run on %d machines: %s. Times between machines are only as good as their clocks.", len(p.Machines.Addrs), p.whoRunsWhat()))
 	note(p.LeastLoaded, "Baseline is routed to the less loaded of two hosts.")
 	note(p.GRPC, "Baseline travels over grpc-go.")
 	note(p.NoDetection, "Failure detection is switched off.")
@@ -101,4 +103,21 @@ func (p *plan) describe() raw.Run {
 		Seed: p.fleet.Seed, Shape: p.fleet.Shape, Triggered: p.triggered, LedgerNodes: len(p.withRole(node.Ledger)),
 		Machine: p.Machines.Index, Machines: cmp.Or(len(p.Machines.Addrs), 1), Notes: notes, Scenario: p.Scenario.Source,
 	}
+}
+
+// whoRunsWhat gives the range of machines that holds each kind of node.
+func (p *plan) whoRunsWhat() string {
+	var kinds []string
+	machines := map[string][]int{}
+	for _, s := range p.seats {
+		kind, _, _ := strings.Cut(s.Name, "-")
+		if machines[kind] == nil {
+			kinds = append(kinds, kind)
+		}
+		machines[kind] = append(machines[kind], s.machine)
+	}
+	for i, kind := range kinds {
+		kinds[i] = fmt.Sprintf("%s %d-%d", kind, slices.Min(machines[kind]), slices.Max(machines[kind]))
+	}
+	return strings.Join(kinds, ", ")
 }

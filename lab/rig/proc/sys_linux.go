@@ -2,9 +2,12 @@ package proc
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"os/exec"
+	"runtime"
 	"strconv"
+	"sync"
 	"syscall"
 	"time"
 
@@ -37,29 +40,44 @@ func coreSet(cores []int) *unix.CPUSet {
 	return &set
 }
 
-// Cores lists the cores that the calling thread may run on.
+// allowed is read once, since PinSelf changes it. A container's CPU quota shows
+// only in GOMAXPROCS.
+var allowed = sync.OnceValues(func() (set unix.CPUSet, usable int) {
+	_ = unix.SchedGetaffinity(0, &set) // If it fails, there are no cores.
+	return set, min(set.Count(), runtime.GOMAXPROCS(0))
+})
+
+// Cores lists the cores that this process may fill.
 func Cores() ([]int, error) {
-	var set unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &set); err != nil {
-		return nil, err
-	}
+	set, usable := allowed()
 	var cores []int
-	for core := 0; len(cores) < set.Count(); core++ {
+	for core := 0; len(cores) < usable; core++ {
 		if set.IsSet(core) {
 			cores = append(cores, core)
 		}
 	}
+	if usable == 0 {
+		return nil, errors.New("cannot read which cores this process may use")
+	}
 	return cores, nil
 }
 
-// PinSelf moves every thread of this process to the given cores.
-func PinSelf(cores []int) error {
-	threads, err := os.ReadDir("/proc/self/task")
-	for _, thread := range threads {
-		id, _ := strconv.Atoi(thread.Name())
-		_ = unix.SchedSetaffinity(id, coreSet(cores)) // The thread may have ended.
+// PinSelf moves every thread of this process to the given cores, until unpin.
+func PinSelf(cores []int) (unpin func()) {
+	was, _ := allowed()
+	pinThreads(coreSet(cores))
+	return func() { pinThreads(&was) }
+}
+
+// pinThreads goes round twice, for threads that begin during the first round.
+func pinThreads(set *unix.CPUSet) {
+	for range 2 {
+		threads, _ := os.ReadDir("/proc/self/task") // Without /proc no child can start, which is reported.
+		for _, thread := range threads {
+			id, _ := strconv.Atoi(thread.Name())
+			_ = unix.SchedSetaffinity(id, set) // The thread may have ended.
+		}
 	}
-	return err
 }
 
 // Freeze stops the child with its connections open.

@@ -13,8 +13,8 @@ var errNeedsLinux = errors.New("real processes need Linux, to pin them to cores;
 // Cores fails, and so nothing else here is reached.
 func Cores() ([]int, error) { return nil, errNeedsLinux }
 
-// PinSelf fails.
-func PinSelf([]int) error { return errNeedsLinux }
+// PinSelf does nothing.
+func PinSelf([]int) (unpin func()) { return func() {} }
 
 // Freeze has no child to stop.
 func (*Process) Freeze() {}

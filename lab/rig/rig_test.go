@@ -1,0 +1,138 @@
+//go:build linux
+
+package rig
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/lab/node"
+	"github.com/lanternfeed/ebb/lab/raw"
+	"github.com/lanternfeed/ebb/lab/report"
+	"github.com/lanternfeed/ebb/lab/scenario"
+)
+
+func TestMain(m *testing.M) {
+	node.Intercept(nil)
+	os.Exit(m.Run())
+}
+
+// Nothing here depends on speed. Callers wait long, and baseline is slow enough
+// for a plan to finish beside it even on a busy machine.
+const gentle = `
+service: {timeout_ms: 20000, baseline_cpu_ms: 30}
+traffic: {load: 0.15}
+segments:
+  all: {share: 1, users: 1, user_sigma: 1, deadline_ms: 2000, outcome_base: 5, uplift: {heavy: 1, deep: 1, deep_heavy: 2}}
+`
+
+func TestPairOnRealProcessesKeepsItsPromises(t *testing.T) {
+	s := parse(t, "duration_s: 9"+gentle+`events:
+  - {at_s: 1, kind: crash, target: [value_store], how: power_loss, for_s: 0.3}
+  - {at_s: 2, kind: reclaim, target: [opportunistic], how: silent, for_s: 0.5}
+  - {at_s: 3, kind: network, target: [opportunistic], delay_ms: 2, for_s: 0.5}`)
+	out := t.TempDir()
+	rep, err := Run(t.Context(), Options{Scenario: s, Shape: scenario.Shape{Hosts: 6}, Timed: true, Out: out, Pairs: 1, ExactPairs: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, p := range []report.Promise{report.NoFailures, report.Purity, report.Durability} {
+		if rep.Promises[p] != report.Hold {
+			t.Errorf("%s is %s: %s", p, rep.Promises[p], rep.Evidence[p])
+		}
+	}
+	if !(rep.Coverage > 0) || rep.Records.Acknowledged == 0 {
+		t.Errorf("coverage is %v, with %d records acknowledged", rep.Coverage, rep.Records.Acknowledged)
+	}
+	pairs, err := raw.Open(out)
+	if err != nil {
+		t.Fatal(err)
+	}
+	firings, extraInControl := 0, 0
+	_ = pairs[0].Treated.Firings.Each(func(*raw.Firing) { firings++ })
+	_ = pairs[0].Control.Works.Each(func(*raw.Work) { extraInControl++ })
+	if firings != 2*(3+1+1) || extraInControl != 0 {
+		t.Errorf("%d starts and ends of events, and %d pieces of extra work in the control", firings, extraInControl)
+	}
+	if left := childrenOf(os.Getpid()); len(left) > 0 {
+		t.Errorf("processes %v are left", left)
+	}
+}
+
+const labOutVar = "EBB_TEST_LAB_OUT"
+
+func TestNoProcessOutlivesAKilledLab(t *testing.T) {
+	if out := os.Getenv(labOutVar); out != "" {
+		s := parse(t, "duration_s: 120"+gentle+"events: [{at_s: 0, kind: stall, target: [opportunistic, relay]}]")
+		_, err := Run(context.Background(), Options{
+			Scenario: s, Shape: scenario.Shape{Hosts: 3}, Timed: true, Out: out,
+			Observer: Observer{Second: func(Second) { fmt.Println("running") }},
+		})
+		t.Fatal(err)
+	}
+	lab := exec.CommandContext(t.Context(), os.Args[0], "-test.run="+t.Name())
+	lab.Env = append(os.Environ(), labOutVar+"="+t.TempDir())
+	output, err := lab.StdoutPipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := lab.Start(); err != nil {
+		t.Fatal(err)
+	}
+	if line, _ := bufio.NewReader(output).ReadString('\n'); line != "running\n" {
+		t.Fatalf("the lab said %q", line)
+	}
+	nodes, stopped := childrenOf(lab.Process.Pid), 0
+	for _, pid := range nodes {
+		if state, _ := stateOf(pid); state == "T" {
+			stopped++
+		}
+	}
+	if len(nodes) != 13 || stopped == 0 {
+		t.Errorf("the lab has %d nodes, %d of them stopped", len(nodes), stopped)
+	}
+	_ = lab.Process.Kill()
+	_ = lab.Wait()
+	deadline := time.Now().Add(time.Minute)
+	for _, pid := range nodes {
+		for state, _ := stateOf(pid); state != "" && state != "Z"; state, _ = stateOf(pid) {
+			if time.Sleep(10 * time.Millisecond); time.Now().After(deadline) {
+				t.Errorf("process %d outlived the lab in state %s", pid, state)
+				_ = syscall.Kill(pid, syscall.SIGKILL)
+				break
+			}
+		}
+	}
+}
+
+// stateOf returns no state for a process that has gone.
+func stateOf(pid int) (state string, parent int) {
+	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	if err != nil {
+		return "", 0
+	}
+	fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
+	parent, _ = strconv.Atoi(fields[1])
+	return fields[0], parent
+}
+
+func childrenOf(pid int) (children []int) {
+	dirs, _ := filepath.Glob("/proc/[0-9]*")
+	for _, dir := range dirs {
+		child, _ := strconv.Atoi(filepath.Base(dir))
+		if _, parent := stateOf(child); parent == pid {
+			children = append(children, child)
+		}
+	}
+	return children
+}
