@@ -5,7 +5,7 @@ function ebbChart(element, first) {
   const child = (tag) => element.appendChild(document.createElement(tag));
   element.classList.add("chart");
   const title = child("h3"), caption = child("p"), holder = child("div");
-  let chart, plot, drawnNames;
+  let chart, shown, plot, drawnNames;
 
   const format = (v) => {
     if (v == null) return "";
@@ -52,24 +52,25 @@ function ebbChart(element, first) {
 
   const size = () => ({ width: Math.max(holder.clientWidth, 240), height: chart.height || 180 });
   const axis = { stroke: "#5b6470", font: "11px system-ui, sans-serif", grid: { stroke: "#0000000f", width: 1 }, ticks: { show: false } };
-  const seconds = chart => chart.clock ? {} : { values: (_, ticks) => ticks.map((t) => t + " s") };
 
   const options = (series) => ({
     ...size(),
     padding: [18, 14, 0, 0],
+    legend: { markers: { dash: (_, i) => (series[i - 1]?.dashed ? "dashed" : "solid") } },
     cursor: { sync: { key: "ebb" }, y: false, drag: { x: false, y: false } },
     scales: {
       x: { time: !!chart.clock, range: (_, low, high) => chart.span || [low, high] },
       y: { range: (_, low, high) => [Math.min(low, 0), high > 0 ? high * 1.06 : 1] },
     },
     axes: [
-      { ...axis, size: chart.clock ? 40 : 24, ...seconds(chart) },
+      chart.clock ? { ...axis, size: 40 } : { ...axis, size: 24, values: (_, ticks) => ticks.map((t) => t + " s") },
       { ...axis, size: 58, space: 26, values: (_, ticks) => ticks.map(format) },
     ],
     series: [
       chart.clock ? {} : { label: "time", value: (_, t) => (t == null ? "" : t + " s") },
       ...series.map((s, i) => ({
         label: s.name,
+        class: s.stacked ? "area" : undefined,
         stroke: s.color,
         fill: s.stacked ? s.color : undefined,
         width: s.stacked ? 0.5 : 1.6,
@@ -81,7 +82,6 @@ function ebbChart(element, first) {
     hooks: { draw: [drawBands] },
   });
 
-  let shown;
   const show = (next) => {
     chart = next;
     title.textContent = chart.title;

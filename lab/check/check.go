@@ -42,7 +42,7 @@ type Judge struct {
 	pairs []*findings
 }
 
-// Add reads a pair, and keeps nothing of its rows.
+// Add reads a pair, several of its tables at once, and keeps nothing of its rows.
 func (j *Judge) Add(pair raw.Pair) error {
 	if pair.Control == nil || pair.Treated == nil && pair.Bare == nil {
 		return errors.New("a pair needs a control run, and a treated or a bare one")

@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -19,7 +20,7 @@ const (
 	lateOneIn = 1000
 
 	unacknowledged time.Duration = math.MaxInt64
-	maxLedgerNodes               = 64
+	maxLedgerNodes               = 16
 )
 
 // records is what became of a run's outcomes.
@@ -32,26 +33,45 @@ type records struct {
 
 // outcome is one record, however often it was sent.
 type outcome struct {
-	id          raw.RecordID
 	sent, acked time.Duration
 	value       float32
 	duplicated  bool
 	// held has a bit for each node that has the record, and intact for each that
 	// has its value right.
-	held, intact uint64
+	held, intact uint16
+}
+
+// source is the outcomes of one signer of tokens. Rows come in runs from few
+// sources, so this stays in cache where one table of all records would not.
+type source struct {
+	positions map[uint64]int32
+	outcomes  []outcome
+}
+
+func (s *source) find(seq uint64) *outcome {
+	if s != nil {
+		if i, ok := s.positions[seq]; ok {
+			return &s.outcomes[i]
+		}
+	}
+	return nil
 }
 
 func readRecords(run *raw.Recording, timeline scenario.Timeline) (records, error) {
 	found := records{nodes: run.Run.LedgerNodes}
-	var outcomes []outcome
-	positions := map[raw.RecordID]int32{}
+	sources := map[uint64]*source{}
 	err := run.Records.Each(func(r *raw.Record) {
-		i, known := positions[r.ID]
-		if !known {
-			i, positions[r.ID] = int32(len(outcomes)), int32(len(outcomes))
-			outcomes = append(outcomes, outcome{id: r.ID, sent: r.Sent, acked: unacknowledged, value: float32(r.Outcome)})
+		s := sources[r.ID.Source]
+		if s == nil {
+			s = &source{positions: map[uint64]int32{}}
+			sources[r.ID.Source] = s
 		}
-		o := &outcomes[i]
+		o := s.find(r.ID.Seq)
+		if o == nil {
+			s.positions[r.ID.Seq] = int32(len(s.outcomes))
+			s.outcomes = append(s.outcomes, outcome{sent: r.Sent, acked: unacknowledged, value: float32(r.Outcome)})
+			o = &s.outcomes[len(s.outcomes)-1]
+		}
 		if o.sent = min(o.sent, r.Sent); r.Status == raw.OK {
 			o.acked = min(o.acked, r.Done)
 		}
@@ -59,12 +79,12 @@ func readRecords(run *raw.Recording, timeline scenario.Timeline) (records, error
 	if err != nil {
 		return found, err
 	}
-	if len(outcomes) > 0 && (found.nodes < 1 || found.nodes > maxLedgerNodes) {
-		return found, fmt.Errorf("the run has records, and %d ledger nodes", found.nodes)
+	if len(sources) > 0 && (found.nodes < 1 || found.nodes > maxLedgerNodes) {
+		return found, fmt.Errorf("the run has records, and %d ledger nodes; it may have 1 to %d", found.nodes, maxLedgerNodes)
 	}
 	err = run.ReadBacks.Each(func(r *raw.ReadBack) {
-		if i, sent := positions[r.ID]; sent && r.Node >= 0 && r.Node < found.nodes {
-			o, node := &outcomes[i], uint64(1)<<r.Node
+		if o := sources[r.ID.Source].find(r.ID.Seq); o != nil && r.Node >= 0 && r.Node < found.nodes {
+			node := uint16(1) << r.Node
 			o.duplicated, o.held = o.duplicated || o.held&node != 0, o.held|node
 			if float32(r.Outcome) == o.value {
 				o.intact |= node
@@ -72,13 +92,16 @@ func readRecords(run *raw.Recording, timeline scenario.Timeline) (records, error
 		}
 	})
 	sick := ledgerSickness(timeline)
-	for i := range outcomes {
-		found.count(&outcomes[i], sick)
+	for _, name := range slices.Sorted(maps.Keys(sources)) {
+		s := sources[name]
+		for _, seq := range slices.Sorted(maps.Keys(s.positions)) {
+			found.count(raw.RecordID{Source: name, Seq: seq}, s.find(seq), sick)
+		}
 	}
 	return found, err
 }
 
-func (r *records) count(o *outcome, sick []scenario.Outage) {
+func (r *records) count(id raw.RecordID, o *outcome, sick []scenario.Outage) {
 	r.Sent++
 	due := o.sent + ackLimit
 	for _, s := range sick {
@@ -91,7 +114,7 @@ func (r *records) count(o *outcome, sick []scenario.Outage) {
 	}
 	if o.duplicated {
 		r.Duplicated++
-		r.harm.note("record %016x-%d was read back twice from one node", o.id.Source, o.id.Seq)
+		r.harm.note("record %016x-%d was read back twice from one node", id.Source, id.Seq)
 	}
 	if o.acked == unacknowledged {
 		return
@@ -100,7 +123,7 @@ func (r *records) count(o *outcome, sick []scenario.Outage) {
 	for node := range r.nodes {
 		if o.intact>>node&1 == 0 {
 			r.Lost++
-			r.harm.note("record %016x-%d, acknowledged at %.2f s, is missing or changed on node %d", o.id.Source, o.id.Seq, o.acked.Seconds(), node)
+			r.harm.note("record %016x-%d, acknowledged at %.2f s, is missing or changed on node %d", id.Source, id.Seq, o.acked.Seconds(), node)
 			return
 		}
 	}

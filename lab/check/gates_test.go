@@ -213,14 +213,15 @@ func TestAnUnfitRigIsInconclusive(t *testing.T) {
 		edit func(y *toy)
 		exit int
 	}{
-		"a generator that lags":             {func(y *toy) { y.each(9, 10, func(_ int, r *raw.Request) { r.SendLag = 2 * ms }) }, 3},
-		"treated clients that lag":          {func(y *toy) { y.each(9, 10, func(_ int, r *raw.Request) { r.PickupLag = 2 * ms }) }, 0},
-		"workers that log nothing":          {func(y *toy) { y.works = nil }, 3},
-		"a null run that matches":           {null, 0},
-		"a null run that does not":          {func(y *toy) { null(y); y.each(9, 12, func(_ int, r *raw.Request) { r.Latency *= 2 }) }, 3},
-		"a control close to the bare run":   {func(y *toy) { scaled(y, 0.95) }, 0},
-		"a control padded beyond the bare":  {func(y *toy) { scaled(y, 0.85) }, 1},
-		"control clients that lag, and all": {func(y *toy) { y.each(9, 10, func(i int, _ *raw.Request) { y.control[i].PickupLag = 2 * ms }) }, 3},
+		"a generator that lags":            {func(y *toy) { y.each(9, 10, func(_ int, r *raw.Request) { r.SendLag = 2 * ms }) }, 3},
+		"treated clients that lag":         {func(y *toy) { y.each(9, 10, func(_ int, r *raw.Request) { r.PickupLag = 2 * ms }) }, 0},
+		"a control that mostly fails":      {func(y *toy) { y.each(0, 20, func(i int, _ *raw.Request) { y.control[i].Status = "timeout" }) }, 3},
+		"workers that log nothing":         {func(y *toy) { y.works = nil }, 3},
+		"a null run that matches":          {null, 0},
+		"a null run that does not":         {func(y *toy) { null(y); y.each(9, 12, func(_ int, r *raw.Request) { r.Latency *= 2 }) }, 3},
+		"a control close to the bare run":  {func(y *toy) { scaled(y, 0.95) }, 0},
+		"a control padded beyond the bare": {func(y *toy) { scaled(y, 0.85) }, 1},
+		"control clients that lag":         {func(y *toy) { y.each(9, 10, func(i int, _ *raw.Request) { y.control[i].PickupLag = 2 * ms }) }, 3},
 	} {
 		y := sound.clone()
 		c.edit(y)

@@ -161,6 +161,11 @@ func (j *Judge) judgeLatency(r *report.Report) []*pooled {
 	}
 	l.Worst = slices.DeleteFunc(l.Worst, func(t report.LatencyTest) bool { return t.Requests == 0 })
 	slices.SortStableFunc(l.Worst, func(a, b report.LatencyTest) int { return cmp.Compare(deviations(b), deviations(a)) })
+	for _, t := range l.Worst {
+		if math.IsInf(float64(t.LimitMs), 1) {
+			l.Unbounded++
+		}
+	}
 	l.Tests, l.Worst = len(l.Worst), l.Worst[:min(len(l.Worst), shownTests)]
 	j.compareBare(l)
 	ruleOnLatency(r, untouched)
@@ -193,8 +198,8 @@ func ruleOnLatency(r *report.Report, untouched report.Number) {
 	case l.VoidShare > maxVoidShare:
 		rule(r, report.Latency, report.Inconclusive, "The load generator or the control's clients lagged over 1 ms at p99 in %.0f%% of windows, and 5%% may. The machine is too busy or too small.", 100*l.VoidShare)
 		r.WantsMorePairs = float64(l.VoidShare)*float64(r.Pairs) <= maxVoidShare*MaxPairs && r.Pairs < MaxPairs
-	case l.Control.P99Ms > math.MaxFloat32:
-		rule(r, report.Latency, report.Inconclusive, "Over 1%% of the control's requests failed, so it has no p99 to compare with.")
+	case 2*l.Unbounded > l.Tests:
+		rule(r, report.Latency, report.Inconclusive, "In most windows over 1%% of the control's requests failed, so there is no p99 to compare with.")
 	case l.Bare != nil && !(within(l.ControlBesideBare.P50Ms, l.Bare.P50Ms) && within(l.ControlBesideBare.P99Ms, l.Bare.P99Ms)):
 		rule(r, report.Latency, report.Broken, "The control (p50 %.1f ms, p99 %.1f ms) is not within 10%% of the service with no Ebb in it (%.1f ms, %.1f ms).",
 			l.ControlBesideBare.P50Ms, l.ControlBesideBare.P99Ms, l.Bare.P50Ms, l.Bare.P99Ms)

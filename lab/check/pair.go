@@ -94,47 +94,48 @@ func examine(runs raw.Pair) (*findings, error) {
 	if err != nil {
 		return nil, err
 	}
-	var fired firings
-	var reads errgroup.Group
-	reads.Go(func() (err error) { p.control, err = p.readReplies(runs.Control); return })
-	reads.Go(func() (err error) { p.treated, err = p.readReplies(treated); return })
-	reads.Go(func() (err error) {
-		if fired, err = readFirings(treated.Firings); err != nil {
-			return err
-		}
-		if p.shed, err = p.readShed(treated.GateChanges, fired); err != nil {
-			return err
-		}
-		p.records, err = readRecords(treated, fired.apply(p.timeline))
-		return err
-	})
-	reads.Go(func() (err error) {
-		if p.nodes, err = readNodes(treated.NodeSamples); err != nil {
-			return err
-		}
+	fired, err := readFirings(treated.Firings)
+	if err != nil {
+		return nil, err
+	}
+	actual := fired.apply(p.timeline)
+	var parts errgroup.Group
+	parts.Go(func() error { return p.examineRequests(runs.Control, treated, runs.Bare, actual.Outages()) })
+	parts.Go(func() (err error) { p.records, err = readRecords(treated, actual); return })
+	parts.Go(func() (err error) { p.shed, err = p.readShed(treated.GateChanges, fired); return })
+	parts.Go(func() (err error) { p.nodes, err = readNodes(treated.NodeSamples); return })
+	parts.Go(func() error {
 		return treated.Resources.Each(func(r *raw.Resource) { p.prices = append(p.prices, *r) })
 	})
-	if runs.Bare != nil {
+	return p.findings, parts.Wait()
+}
+
+func (p *pair) examineRequests(control, treated, bare *raw.Recording, outages scenario.Outages) error {
+	p.schedule = newSchedule(p.fleet, p.trace)
+	var reads errgroup.Group
+	reads.Go(func() (err error) { p.control, err = p.readReplies(control); return })
+	reads.Go(func() (err error) { p.treated, err = p.readReplies(treated); return })
+	if bare != nil {
 		reads.Go(func() error {
-			bare, err := p.readReplies(runs.Bare)
+			replies, err := p.readReplies(bare)
 			if err == nil {
-				p.latency.bare = bare.latencies()
+				p.latency.bare = replies.latencies()
 			}
 			return err
 		})
 	}
 	if err := reads.Wait(); err != nil {
-		return nil, err
+		return err
 	}
 	p.controlFailures, p.treatedFailures, p.reasons = p.control.failures, p.treated.failures, p.treated.reasons
 	p.latency.control, p.latency.treated = p.control.latencies(), p.treated.latencies()
 	p.recompute()
-	if err := p.readWork(runs.Control.Works, treated.Works, fired.apply(p.timeline).Outages()); err != nil {
-		return nil, err
+	if err := p.readWork(control.Works, treated.Works, outages); err != nil {
+		return err
 	}
 	p.markLatencies()
 	p.measure()
-	return p.findings, nil
+	return nil
 }
 
 func newPair(runs raw.Pair, run raw.Run) (*pair, error) {
@@ -157,7 +158,6 @@ func newPair(runs raw.Pair, run raw.Run) (*pair, error) {
 	}
 	p := &pair{findings: &findings{run: run, fleet: f, timeline: f.Timeline(run.Triggered)}}
 	p.trace = trace.New(f, p.timeline)
-	p.schedule = newSchedule(f, p.trace)
 	return p, nil
 }
 

@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	blue, lightBlue, grey, lightGrey = "#0072b2", "#56b4e9", "#4b5563", "#c9ced6"
-	green, orange, red               = "#009e73", "#e69f00", "#d1392c"
+	grey, midGrey, lightGrey = "#4b5563", "#9199a5", "#c9ced6"
+	blue, lightBlue          = "#0072b2", "#56b4e9"
+	green, orange, red       = "#009e73", "#e69f00", "#d1392c"
 
 	tallyBin    = 500 * time.Millisecond
 	shownPrices = 8
@@ -54,7 +55,7 @@ func latencyChart(tests []*pooled) chart.Chart {
 		X: line(chart.Series{}, windows, func(t *pooled) report.Number { return report.Number((t.from + windowLength/2).Seconds()) }).Values,
 		Series: []chart.Series{
 			line(chart.Series{Name: "limit", Color: red, Dashed: true}, windows, func(t *pooled) report.Number { return allowance * t.control.P99Ms }),
-			line(chart.Series{Name: "p99 control", Color: grey}, windows, func(t *pooled) report.Number { return t.control.P99Ms }),
+			line(chart.Series{Name: "p99 control", Color: midGrey}, windows, func(t *pooled) report.Number { return t.control.P99Ms }),
 			line(chart.Series{Name: "p99 treated", Color: blue}, windows, func(t *pooled) report.Number { return t.treated.P99Ms }),
 			line(chart.Series{Name: "median control", Color: lightGrey}, windows, func(t *pooled) report.Number { return t.control.P50Ms }),
 			line(chart.Series{Name: "median treated", Color: lightBlue}, windows, func(t *pooled) report.Number { return t.treated.P50Ms }),
@@ -152,7 +153,7 @@ func (j *Judge) controllerCharts() []chart.Chart {
 		return c
 	}
 	return []chart.Chart{
-		draw(chart.Chart{Title: "Prices", Caption: "Value per CPU-millisecond, in the first pair. In a gap, no controller answered."}, func(r *raw.Resource) float64 { return r.Price }),
+		draw(chart.Chart{Title: "Prices", Caption: "Value per CPU-millisecond in the first pair, under the names in Ebb's configuration. In a gap, no controller answered."}, func(r *raw.Resource) float64 { return r.Price }),
 		draw(chart.Chart{Title: "Use as the controller saw it", Caption: "Baseline and extra work together, in the first pair.", Unit: "%"}, func(r *raw.Resource) float64 { return r.Baseline + r.Extra }),
 	}
 }

@@ -31,7 +31,7 @@ func fleet(t testing.TB, fields string, shape scenario.Shape) *scenario.Fleet {
 
 // reference writes the whole program out, one variable a request and way, for
 // gonum's simplex.
-func reference(t *testing.T, p *program) float64 {
+func reference(t testing.TB, p *program) float64 {
 	type variable struct {
 		row, shard  int
 		way         way
@@ -74,35 +74,45 @@ func reference(t *testing.T, p *program) float64 {
 	return -least
 }
 
+// randomProgram has limits that bind, and now and then one of nothing.
+func randomProgram(seed uint64, requests int) *program {
+	rng := rand.New(rand.NewPCG(seed, 0))
+	limit := func() float64 { return float64(requests) * max(0, 1.1*rng.Float64()-0.1) }
+	p := &program{shared: [numShared]float64{limit(), limit(), 2 * limit()}, shards: make([]shard, 1+rng.IntN(3))}
+	for range 2 {
+		var c costs
+		for plan := range c {
+			for stage := range c[plan] {
+				c[plan][stage] = max(0, 3*rng.Float64()-1)
+			}
+		}
+		p.menus = append(p.menus, c.menu())
+	}
+	for s := range p.shards {
+		p.shards[s].spare = limit() / 3
+	}
+	for i := range requests {
+		it := item{request: i, menu: rng.IntN(2), size: 0.3 + 2*rng.Float64()}
+		for _, plan := range scenario.ExtraPlans {
+			it.values[plan] = 4*rng.Float64() - 1
+		}
+		s := &p.shards[rng.IntN(len(p.shards))]
+		s.items = append(s.items, it)
+	}
+	return p
+}
+
+func solve(p *program, requests int) Solution {
+	s := Solution{Shares: make([]Shares, requests), Resources: make([]Use, FirstShard+len(p.shards))}
+	p.solve(&s)
+	return s
+}
+
 func TestMatchesAReferenceSolver(t *testing.T) {
+	const requests = 20
 	for seed := range uint64(60) {
-		rng := rand.New(rand.NewPCG(seed, 0))
-		limit := func() float64 { return max(0, 22*rng.Float64()-2) } // sometimes nothing
-		p := &program{shared: [numShared]float64{limit(), limit(), 2 * limit()}, shards: make([]shard, 1+rng.IntN(3))}
-		for range 2 {
-			var c costs
-			for plan := range c {
-				for stage := range c[plan] {
-					c[plan][stage] = max(0, 3*rng.Float64()-1)
-				}
-			}
-			p.menus = append(p.menus, c.menu())
-		}
-		for s := range p.shards {
-			p.shards[s].spare = limit() / 3
-		}
-		const requests = 20
-		for i := range requests {
-			it := item{request: i, menu: rng.IntN(2), size: 0.3 + 2*rng.Float64()}
-			for _, plan := range scenario.ExtraPlans {
-				it.values[plan] = 4*rng.Float64() - 1
-			}
-			s := &p.shards[rng.IntN(len(p.shards))]
-			s.items = append(s.items, it)
-		}
-		got := Solution{Shares: make([]Shares, requests), Resources: make([]Use, FirstShard+len(p.shards))}
-		p.solve(&got)
-		if want := reference(t, p); got.Value < want-1e-7 || got.Attained > want+1e-7 || got.Value > want*(1+tolerance)+1e-7 {
+		p := randomProgram(seed, requests)
+		if got, want := solve(p, requests), reference(t, p); got.Value < want-1e-7 || got.Attained > want+1e-7 || got.Value > want*(1+tolerance)+1e-7 {
 			t.Errorf("seed %d: bounds %v to %v, but the optimum is %v", seed, got.Attained, got.Value, want)
 		}
 	}
@@ -201,6 +211,22 @@ func BenchmarkSolveOneSecond(b *testing.B) {
 			for b.Loop() {
 				s := o.Solve(0, requests)
 				b.ReportMetric(1-s.Attained/s.Value, "gap")
+			}
+		})
+	}
+}
+
+func BenchmarkAgainstTheReference(b *testing.B) {
+	for _, requests := range []int{50, 100, 200} {
+		p := randomProgram(1, requests)
+		b.Run(fmt.Sprintf("decomposed/requests=%d", requests), func(b *testing.B) {
+			for b.Loop() {
+				solve(p, requests)
+			}
+		})
+		b.Run(fmt.Sprintf("whole/requests=%d", requests), func(b *testing.B) {
+			for b.Loop() {
+				reference(b, p)
 			}
 		})
 	}

@@ -182,6 +182,18 @@ func BenchmarkWorkLog(b *testing.B) {
 	must(b, log.Close())
 }
 
+// BenchmarkWorkLogByWrite is the other way to survive SIGKILL: a system call an entry.
+func BenchmarkWorkLogByWrite(b *testing.B) {
+	file, err := createPart(b.TempDir(), "log")
+	must(b, err)
+	entry := make([]byte, workEntryBytes)
+	for b.Loop() {
+		_, err := file.Write(entry)
+		must(b, err)
+	}
+	must(b, file.Close())
+}
+
 func BenchmarkWriteRequest(b *testing.B) {
 	w, err := Requests.Create(b.TempDir())
 	must(b, err)

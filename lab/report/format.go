@@ -30,6 +30,13 @@ func Count(n int) string {
 	return fmt.Sprintf("%s,%03d", Count(n/1000), n%1000)
 }
 
+func plural(n int, noun string) string {
+	if n != 1 {
+		noun += "s"
+	}
+	return Count(n) + " " + noun
+}
+
 func words[T ~string](name T) string { return strings.ReplaceAll(string(name), "_", " ") }
 
 // Headline is the verdict in a sentence.
@@ -61,12 +68,8 @@ func (r *Report) Headline() string {
 
 // Setup says what was run.
 func (r *Report) Setup() string {
-	pairs := "pairs"
-	if r.Pairs == 1 {
-		pairs = "pair"
-	}
-	return fmt.Sprintf("%s mode, %s %d-core hosts, %s clients, peak %s requests/s, %d %s of %g s, %s requests",
-		r.Mode, Count(r.Hosts), r.HostCores, Count(r.Clients), Count(int(r.PeakRPS)), r.Pairs, pairs, r.DurationS, Count(r.Requests))
+	return fmt.Sprintf("Mode %s: %s of %s, %s, peak %s requests/s; %s of %g s, %s requests",
+		r.Mode, plural(r.Hosts, "host"), plural(r.HostCores, "core"), plural(r.Clients, "client"), Count(int(r.PeakRPS)), plural(r.Pairs, "pair"), r.DurationS, Count(r.Requests))
 }
 
 // Bounds is what the check asks for.

@@ -141,9 +141,11 @@ type LatencyDetails struct {
 	UntouchedP50Ratio Number `json:"untouched_p50_ratio"`
 	// VoidShare is the share of windows in which the rig itself lagged.
 	VoidShare Number `json:"void_share"`
-	// Tests counts every window, gate and slice; Worst holds those nearest to broken.
-	Tests int           `json:"tests"`
-	Worst []LatencyTest `json:"worst"`
+	// Tests counts every window, gate and slice, and Unbounded those in which the
+	// control's own p99 is a failure. Worst holds those nearest to broken.
+	Tests     int           `json:"tests"`
+	Unbounded int           `json:"unbounded"`
+	Worst     []LatencyTest `json:"worst"`
 }
 
 // Quantiles are of latency, in milliseconds.

@@ -57,13 +57,13 @@ func (r *Report) writeHarvest(row func(...string)) {
 		row("events", fmt.Sprintf("shed %s; recover %s; decay %s", Show("%.1f ms", r.ShedMs), Show("%.1f s", r.RecoverS), Show("%.2f s", r.DecayS)))
 	}
 	row()
-	row("plan", "attempted", "coverage/oracle", "harvest/oracle", "cores/wasted/oracle", "reasons")
+	row("plan", "attempted", "enhanced / oracle", "harvest / oracle", "cores used / wasted / oracle", "reasons")
 	for _, p := range r.Plans {
 		row(p.Plan, percent(p.Attempted), percent(p.Coverage)+" / "+percent(p.OracleCoverage),
 			Show("%.3f", p.Harvest)+" / "+Show("%.3f", p.OracleHarvest), cores(p.DeliveredCores, p.WastedCores, p.OracleCores), p.ReasonList())
 	}
 	row()
-	row("resource", "spare cores", "cores/wasted/oracle")
+	row("resource", "spare cores", "used / wasted / oracle")
 	for _, u := range r.Resources {
 		row(u.Name, Show("%.2f", u.SpareCores), cores(u.DeliveredCores, u.WastedCores, u.OracleCores))
 	}

@@ -1,14 +1,28 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 )
 
+var targetWords = map[string]string{
+	string(Serving): "all serving hosts", string(Feature): "all feature hosts", string(Opportunistic): "all replicas", string(Clients): "all clients",
+	string(Controller): "all controllers", string(ControllerLeader): "the leading controller", string(Relay): "all relays", string(OneRelay): "one relay",
+	string(ValueStore): "all ledger nodes", string(ValueStoreLeader): "the ledger's leader", string(ValueStoreFollower): "one ledger follower",
+}
+
+func inWords(targets []string) string {
+	words := make([]string, len(targets))
+	for i, name := range targets {
+		words[i] = cmp.Or(targetWords[name], "the group \""+name+"\"")
+	}
+	return strings.Join(words, ", ")
+}
+
 // Describe says what the event does, in a short sentence for people.
 func (e *Event) Describe() string {
-	list := func(names []string) string { return strings.Join(names, ", ") }
-	target := list(e.Target)
+	target := inWords(e.Target)
 	switch e.Kind {
 	case Reclaim:
 		notice := "no notice"
@@ -34,17 +48,17 @@ func (e *Event) Describe() string {
 		return fmt.Sprintf("Links of %s get %g ms of delay, %g ms of jitter and %.3g%% loss", target, e.DelayMs, e.JitterMs, 100*e.Loss)
 	case Partition:
 		if e.BothWays {
-			return "Partition between " + list(e.From) + " and " + list(e.To)
+			return "Partition between " + inWords(e.From) + " and " + inWords(e.To)
 		}
-		return "One-way partition from " + list(e.From) + " to " + list(e.To)
+		return "One-way partition from " + inWords(e.From) + " to " + inWords(e.To)
 	case Crash:
 		return fmt.Sprintf("Crash of %s (%s)", target, e.How)
 	case Clock:
 		return fmt.Sprintf("Wall clock of %s steps by %g s", target, e.StepS)
 	default:
 		if e.Full {
-			return "Disk of " + target + " is full"
+			return "Full disk on " + target
 		}
-		return fmt.Sprintf("Disk of %s takes %g ms more to sync", target, e.FsyncMs)
+		return fmt.Sprintf("Syncs take %g ms longer on %s", e.FsyncMs, target)
 	}
 }
