@@ -24,6 +24,7 @@ type view struct {
 	expires  mono.Time
 	lease    Ramp       // the share of requests that may be considered
 	pools    []poolNews // in the order of the terms
+	settled  mono.Time  // the latest of the pools'
 	ceilings *ceilings
 	tail     *ownTail
 	// The lease's clock read unix at unixAt.
@@ -46,7 +47,7 @@ type poolNews struct {
 // NewChooser returns a Chooser with no lease, which allows nothing.
 func NewChooser(seed uint64) *Chooser {
 	c := &Chooser{dice: dice(seed), news: map[string]*poolNews{}}
-	c.view.Store(&view{})
+	c.view.Store(&view{settled: math.MinInt64})
 	return c
 }
 
@@ -109,7 +110,7 @@ func (c *Chooser) publish(now mono.Time, old, v *view) {
 					n.noteLoss(now, p, old.terms.pools[j], &old.pools[j])
 				}
 			}
-			v.pools[i] = *n
+			v.pools[i], v.settled = *n, max(v.settled, n.settled)
 		}
 	}
 	c.view.Store(v)

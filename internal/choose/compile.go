@@ -24,12 +24,13 @@ type Compiled struct {
 
 type plan struct {
 	Plan
-	terms  *pb.PlanTerms
-	usable bool // on, and with nothing in it that these terms do not define
-	salt   uint64
-	pathMs float64 // all stages end to end, per unit of size
-	uses   []Use
-	draws  []CapUse
+	terms   *pb.PlanTerms
+	usable  bool // on, and with nothing in it that these terms do not define
+	salt    uint64
+	class   float64 // of a request of size 1 with a millisecond to run in
+	chances [Classes]chance
+	uses    []Use
+	draws   []CapUse
 }
 
 // Use is a stage's cost, with pools given by their place in the terms.
@@ -117,6 +118,7 @@ func priceOf(price float64, closed bool) float64 {
 
 func (c *Compiled) compilePlan(t *pb.PlanTerms) plan {
 	p := plan{Plan: Plan{Name: t.Name, Version: t.Version}, terms: t, salt: hash(t.Name)}
+	var pathMs float64
 	for _, s := range t.Stages {
 		use := Use{Pool: c.poolIndex(s.Pool), CostMs: s.CostMs}
 		if use.Or = use.Pool; s.Or != "" {
@@ -141,10 +143,13 @@ func (c *Compiled) compilePlan(t *pb.PlanTerms) plan {
 		}
 		p.Stages = append(p.Stages, stage)
 		p.uses = append(p.uses, use)
-		p.pathMs += s.CostMs
+		pathMs += s.CostMs
 	}
 	p.usable = t.Mode >= pb.PlanMode_PLAN_MODE_SHADOW && t.Mode <= pb.PlanMode_PLAN_MODE_LIVE &&
 		len(p.uses) > 0 && len(t.Finish) >= Classes && len(t.Served) >= Classes
+	if p.usable {
+		p.class, p.chances = 2*(math.Log2(pathMs)-loosestOctave), chancesOf(t)
+	}
 	return p
 }
 

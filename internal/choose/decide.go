@@ -19,7 +19,8 @@ func (c *Chooser) Decide(now mono.Time, in *Input, rnd uint64) (d Decision) {
 		return d
 	}
 	var options [MaxPlans]Option
-	r := round{view: v, now: now, dice: dice(rnd), bid: Bid{Options: options[:]}}
+	var r round
+	r.view, r.now, r.dice, r.bid.Options = v, now, dice(rnd), options[:]
 	trim := max(r.price(in.Shard), v.tail.trim)
 	reason := v.terms.weigh(in, in.Cohort(r.dice.next()), trim, r.dice.next(), &r.bid)
 	if e := r.bid.endpoint; e != nil {
@@ -52,6 +53,7 @@ func (c *Chooser) Decide(now mono.Time, in *Input, rnd uint64) (d Decision) {
 		level.Add(h.Value)
 	}
 	a := &d.Assignment
+	a.Hint, _ = in.HintFor(a.Plan)
 	a.Segment, a.Sticky, a.Level = in.Segment, d.Reason == UserHoldout, level.Level()
 	a.SampleRate, a.Issued = min(v.terms.terms.SampleRate, 1), v.unix+int64(now.Sub(v.unixAt)/time.Second)
 	return d
@@ -95,9 +97,9 @@ func (r *round) price(shard string) (trim float64) {
 // baseline if it can no longer afford that pick.
 func (r *round) winner() (int, Reason) {
 	bar := r.bid.segment.Bar
-	if slices.ContainsFunc(r.pools, func(n poolNews) bool { return r.now < n.settled }) {
+	if r.now < r.settled {
 		if pick := r.formerPick(bar); pick >= 0 {
-			if float64(r.bid.Options[pick].Gain) > r.bid.Size*r.charges[pick]+bar {
+			if r.bid.Options[pick].Gain > r.bid.Size*r.charges[pick]+bar {
 				return pick, Chosen
 			}
 			return -1, NoCapacity
@@ -150,7 +152,7 @@ func (r *round) assign(d *Decision) {
 		case pb.PlanMode_PLAN_MODE_SHADOW:
 			plan, reason, d.About = -1, Shadow, p.Name
 		case pb.PlanMode_PLAN_MODE_DARK:
-			r.attempt(d, plan, float64(r.bid.Options[plan].Value))
+			r.attempt(d, plan, r.bid.Options[plan].Value)
 			d.Dark = true
 			return
 		default:
@@ -162,12 +164,12 @@ func (r *round) assign(d *Decision) {
 		return
 	}
 	p, o, a := &r.terms.plans[candidate], &r.bid.Options[candidate], &d.Assignment
-	a.Plan, a.Version, a.Hint, a.Probability = p.Name, p.Version, float64(o.Hint), chance
+	a.Plan, a.Version, a.Probability = p.Name, p.Version, chance
 	switch a.Treated = r.dice.roll(chance); {
 	case a.Treated && candidate == plan:
-		r.attempt(d, candidate, float64(o.Value))
+		r.attempt(d, candidate, o.Value)
 	case a.Treated:
-		r.attempt(d, candidate, max(float64(o.Value), p.terms.ExploreBid*r.bid.Size, math.SmallestNonzeroFloat32))
+		r.attempt(d, candidate, max(o.Value, p.terms.ExploreBid*r.bid.Size, math.SmallestNonzeroFloat32))
 	case plan >= 0:
 		d.About = r.terms.plans[plan].Name
 	}
@@ -211,6 +213,6 @@ func (r *round) candidate(winner int, reason Reason) (plan int, chance float64) 
 func (r *round) attempt(d *Decision, plan int, value float64) {
 	p := &r.terms.plans[plan]
 	d.Plan, d.Reason, d.About, d.Value = &p.Plan, Chosen, p.Name, value
-	d.Class, d.Cutoff = int(r.bid.Options[plan].Class), r.bid.cutoff
+	d.Class, d.Cutoff = r.bid.Options[plan].Class, r.bid.cutoff
 	d.MaxWait = time.Duration(r.bid.endpoint.MaxAddedWaitUs) * time.Microsecond
 }

@@ -20,26 +20,24 @@ const (
 // Tightness returns the tightness in the middle of a class.
 func Tightness(class int) float64 { return math.Exp2(loosestOctave + float64(class)/2) }
 
-// classOf places a tightness on the scale of classes. A float's bits are its
-// logarithm to within 0.05 of an octave, once centred.
-func classOf(tightness float64) float64 {
-	octave := float64(int64(math.Float64bits(tightness)))/(1<<52) - 1023 + 0.043
-	x := (octave - loosestOctave) * 2
-	switch {
-	case x > Classes-1:
-		return Classes - 1
-	case x > 0:
-		return x
-	}
-	return 0
+// halfOctaves is twice the logarithm of x to base 2. A float's bits are that
+// to within 0.1, once centred.
+func halfOctaves(x float64) float64 {
+	return float64(int64(math.Float64bits(x)))/(1<<51) - 2*(1023-0.043)
 }
 
-func interpolate(table []float32, x float64) float64 {
-	i := int(x)
-	if i >= Classes-1 {
-		return float64(table[Classes-1])
+// chance is one class of a plan's tables, and the change from it to the next.
+type chance struct{ finish, finishStep, served, servedStep float64 }
+
+func chancesOf(t *pb.PlanTerms) (table [Classes]chance) {
+	for i := range table {
+		next := min(i+1, Classes-1)
+		table[i] = chance{
+			float64(t.Finish[i]), float64(t.Finish[next] - t.Finish[i]),
+			float64(t.Served[i]), float64(t.Served[next] - t.Served[i]),
+		}
 	}
-	return float64(table[i]) + float64(table[i+1]-table[i])*(x-float64(i))
+	return table
 }
 
 // Prices holds one price for each pool and cap of the terms, in their order.
@@ -71,15 +69,14 @@ func (c *Compiled) Charge(prices *Prices, out *Charges) {
 
 // Option is one plan as it looks to one request, before prices.
 type Option struct {
-	Hint  float32 // as given, or 0
-	Value float32 // the hint, corrected by measurement
+	Value float64 // the hint, corrected by measurement
 	// Gain is Value times the chance of finishing, dithered; 0 for a withdrawn plan.
-	Gain float32
+	Gain float64
 	// Served is below 1 where gates refuse most such attempts. Those cost nothing,
 	// so it scales gain and cost alike: it can steer a request to another plan, but
 	// never makes a plan a loss.
-	Served float32
-	Class  uint8
+	Served float64
+	Class  int
 }
 
 // Bid is a request with everything worked out that does not depend on prices.
@@ -132,7 +129,7 @@ func (c *Compiled) weigh(in *Input, cohort uint16, trim float64, rnd uint64, b *
 	if allowed <= 0 {
 		return NoCutoff
 	}
-	perMs := b.Size * float64(time.Millisecond) / float64(allowed)
+	hurry := halfOctaves(b.Size * float64(time.Millisecond) / float64(allowed))
 	for i := range c.plans {
 		p := &c.plans[i]
 		if !p.usable || !inShare(cohort, p.salt, p.terms.Users) || in.Has != nil && !in.Has(p.Name) {
@@ -140,17 +137,23 @@ func (c *Compiled) weigh(in *Input, cohort uint16, trim float64, rnd uint64, b *
 		}
 		worth := b.segment.Plans[i]
 		value := worth.Unhinted
-		hint, hinted := in.HintFor(p.Name)
-		if hinted {
+		if hint, ok := in.HintFor(p.Name); ok {
 			value = worth.Slope*hint + worth.Offset
 		}
-		x := classOf(p.pathMs * perMs)
-		o := Option{Hint: float32(hint), Value: float32(value), Served: float32(interpolate(p.terms.Served, x)), Class: uint8(x + 0.5)}
+		x := p.class + hurry
+		if x > Classes-1 {
+			x = Classes - 1
+		} else if !(x > 0) {
+			x = 0
+		}
+		class := int(x)
+		odds, along := &p.chances[class], x-float64(class)
+		o := &b.Options[i]
+		o.Value, o.Gain, o.Served, o.Class = value, 0, odds.served+odds.servedStep*along, int(x+0.5)
 		if worth.Ceiling > 0 {
 			rnd = rnd*6364136223846793005 + 1442695040888963407
-			o.Gain = float32(value * interpolate(p.terms.Finish, x) * (1 + dither*(2*unit(rnd)-1)))
+			o.Gain = value * (odds.finish + odds.finishStep*along) * (1 + dither*(2*unit(rnd)-1))
 		}
-		b.Options[i] = o
 		b.Plans |= 1 << i
 	}
 	if b.Plans == 0 {
@@ -178,7 +181,7 @@ func (c *Compiled) Best(b *Bid, charges *Charges, bar float64) int {
 		for set := b.Plans & mode; set != 0; set &= set - 1 {
 			i := bits.TrailingZeros16(set) % MaxPlans
 			o := &b.Options[i]
-			if net := float64(o.Served) * (float64(o.Gain) - b.Size*charges[i] - bar); net > most {
+			if net := o.Served * (o.Gain - b.Size*charges[i] - bar); net > most {
 				best, most = i, net
 			}
 		}

@@ -126,9 +126,9 @@ func (b *Brain) causeFor(bid *bid, p, tier int) (cause, bool) {
 	switch best := m.compiled.Best(&bid.Bid, &charges, segment.Bar); {
 	case best == p:
 		return cause{}, false
-	case best >= 0 && float64(o.Gain) > cost+segment.Bar:
+	case best >= 0 && o.Gain > cost+segment.Bar:
 		return cause{"plan", b.plans[best].Name, "These are better off with %s."}, true
-	case float64(o.Value) > cost+segment.Bar && o.Gain < o.Value/2:
+	case o.Value > cost+segment.Bar && o.Gain < o.Value/2:
 		return cause{"cutoff", bid.offer.Endpoint, "On endpoint %s these are unlikely to finish by the cutoff."}, true
 	case segment.Bar >= cost:
 		return maxCoverage(segment), true

@@ -84,7 +84,7 @@ func newMarket(terms *pb.Terms, t *traffic, old *market) *market {
 		for set := b.Plans; set != 0; set &= set - 1 {
 			p := bits.TrailingZeros16(set)
 			m.offered[b.Segment][p] += b.rate * b.Size
-			m.meanGain += max(float64(b.Options[p].Gain), 0)
+			m.meanGain += max(b.Options[p].Gain, 0)
 			m.meanSize += b.Size
 			options++
 		}
@@ -137,9 +137,9 @@ func (m *market) demand(stride int) (d demand) {
 		}
 		segment, rate := &m.segments[b.Segment], b.rate*float64(stride)
 		segment.wins[p] += rate
-		rate *= segment.attempted[p] * float64(b.Options[p].Served)
+		rate *= segment.attempted[p] * b.Options[p].Served
 		d.units[p] += rate * b.Size
-		d.gain[p] += rate * float64(b.Options[p].Value)
+		d.gain[p] += rate * b.Options[p].Value
 	}
 	return d
 }
