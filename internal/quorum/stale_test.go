@@ -70,7 +70,7 @@ func TestFloorOutlivesTheNodeThatSetIt(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	a, b, stopped := stopC(c, false, false)
-	// A answers probes, but is too slow to save a vote.
+	// A answers probes, but its clock is too slow for it to campaign.
 	c.adjust = func(cfg *Config) { cfg.tick = patience }
 	start(a)
 	c.eventually("B and C take part", func() bool { return b.state() == "follower" && stopped.state() == "follower" })
