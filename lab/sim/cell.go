@@ -72,20 +72,32 @@ func (c *cell) schedule() {
 	}
 }
 
-// arrive hands a request to its client, or to another while that one restarts in good order.
 func (c *cell) arrive() {
 	r := &request{Request: c.trace.Request(c.nextID, c.nextAt)}
 	c.schedule()
-	to := c.clients[r.Client]
-	if to.avoided {
-		peers := c.spec.Clients
+	c.open = append(c.open, r)
+	c.balance(r)
+}
+
+// balance hands a request to its client, or as a load balancer would, to another while that one is away.
+func (c *cell) balance(r *request) {
+	to, peers := c.clients[r.Client], c.spec.Clients
+	for try := 1; try < len(peers) && (to.avoided || to.proc.dead); try++ {
 		first, _ := slices.BinarySearch(peers, r.Client)
-		for try := 1; try < len(peers) && to.avoided; try++ {
-			to = c.clients[peers[lanternfeed.NthHost(r.ID, first, try, len(peers))]]
+		to = c.clients[peers[lanternfeed.NthHost(r.ID, first, try, len(peers))]]
+	}
+	r.client = to.client
+	c.push(event{at: c.now.Add(hopLeast), to: &r.client.mail, do: r.begin})
+}
+
+// rebalance starts again elsewhere the requests that a dead client had not answered. Their time runs on.
+func (c *cell) rebalance(dead *client) {
+	for i, r := range c.open {
+		if r.client == dead && !r.over {
+			r.over, c.open[i] = true, &request{Request: r.Request}
+			c.balance(c.open[i])
 		}
 	}
-	r.client, c.open = to.client, append(c.open, r)
-	c.push(event{at: c.now.Add(hopLeast), to: &r.client.mail, do: r.begin})
 }
 
 func (c *cell) sweep() {

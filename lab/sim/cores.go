@@ -39,7 +39,7 @@ func newCores(p *process, count int, speed func() float64) *cores {
 
 // start runs a task at the host's present speed until it is done or stopped.
 func (c *cores) start(t *task) {
-	if t.speed = c.speed(); t.extra {
+	if t.speed = c.speed() * (1 - interruptCost); t.extra {
 		t.speed *= 1 - yieldCost
 	}
 	t.doneAt = c.proc.now.Add(time.Duration(t.left / t.speed))

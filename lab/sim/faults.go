@@ -38,7 +38,7 @@ func (f *faults) begin(before mono.Time) {
 			f.inject(o)
 		}
 	}
-	f.net.rules = slices.DeleteFunc(f.net.rules, func(r rule) bool { return r.end <= f.now })
+	f.net.rules = slices.DeleteFunc(f.net.rules, func(r rule) bool { return r.end <= f.control.now })
 }
 
 func (f *faults) inject(o *scenario.Occurrence) {

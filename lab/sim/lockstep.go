@@ -4,37 +4,73 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/lab/scenario"
 )
 
-// lockstep returns a function that runs every loop up to a time, on as many cores as pay.
-func lockstep(loops []*loop) (step func(until mono.Time), stop func()) {
-	const loopsPerWorker = 8
+// The loops run side by side for an epoch, and then exchange messages. The control
+// plane runs one epoch behind the cells. So what a cell sends arrives on time, and
+// what the control plane sends waits for one to two epochs.
+const (
+	shortEpoch = time.Millisecond
+	// A fleet of several cells takes long epochs while nothing is happening to it.
+	// In a short one a cell does too little to repay loading it into a core's cache.
+	longEpoch = 50 * time.Millisecond
+	// newsTakes is how long after a fault the epochs stay short.
+	newsTakes = 200 * time.Millisecond
+)
+
+// epoch returns the length of the next epoch. It depends on the scenario alone, not on the machine.
+func (w *world) epoch() time.Duration {
+	now := w.now.Sub(origin)
+	if len(w.cells) == 1 || now%longEpoch != 0 {
+		return shortEpoch
+	}
+	near := func(edge, lasts time.Duration) bool { return edge-2*longEpoch < now && now < edge+lasts+newsTakes }
+	for i := range w.timeline {
+		o := &w.timeline[i]
+		if near(o.Start, o.SpreadMs.Duration()) || near(o.Start+o.NoticeMs.Duration(), o.SpreadMs.Duration()) || near(o.End, 0) ||
+			o.Kind == scenario.Network && len(o.On.Roles) > 0 && o.Active(now) {
+			return shortEpoch
+		}
+	}
+	return longEpoch
+}
+
+// lockstep returns a function that runs one epoch, on as many cores as pay. The
+// first loop is the control plane's, and runs only up to the epoch's start.
+func lockstep(loops []*loop) (step func(start, end mono.Time), stop func()) {
+	const loopsPerHelper = 3
 	var taken atomic.Int64
-	work := func(until mono.Time) {
-		for i := taken.Add(1) - 1; i < int64(len(loops)); i = taken.Add(1) - 1 {
-			loops[i].runUntil(until)
+	work := func(end mono.Time) {
+		for i := taken.Add(1); i < int64(len(loops)); i = taken.Add(1) {
+			loops[i].runUntil(end)
 		}
 	}
 	var working sync.WaitGroup
 	orders := make(chan mono.Time, len(loops))
-	helpers := min(runtime.GOMAXPROCS(0)-1, len(loops)/loopsPerWorker)
+	helpers := min(runtime.GOMAXPROCS(0)-1, len(loops)/loopsPerHelper)
 	for range helpers {
 		go func() {
-			for until := range orders {
-				work(until)
+			for end := range orders {
+				work(end)
 				working.Done()
 			}
 		}()
 	}
-	return func(until mono.Time) {
+	return func(start, end mono.Time) {
 		taken.Store(0)
 		working.Add(helpers)
 		for range helpers {
-			orders <- until
+			orders <- end
 		}
-		work(until)
+		loops[0].runUntil(start)
+		work(end)
 		working.Wait()
+		for _, l := range loops {
+			l.forward()
+		}
 	}, func() { close(orders) }
 }

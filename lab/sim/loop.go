@@ -13,13 +13,19 @@ const never = mono.Time(math.MaxInt64)
 // loop is the events of one cell, or of the control plane, in order of time.
 // During an epoch it touches nothing that belongs to another loop.
 type loop struct {
+	_      cacheLine
 	now    mono.Time
-	rand   *rand.Rand
+	source rand.PCG
+	rand   rand.Rand
 	events []event // a heap with four children to a parent
 	pushed uint64
 	// outbox holds events for other loops until the epoch ends.
 	outbox []parcel
+	_      cacheLine
 }
+
+// cacheLine keeps what different cores write apart.
+type cacheLine [64]byte
 
 type event struct {
 	at    mono.Time
@@ -39,7 +45,9 @@ func (e *event) before(other *event) bool {
 }
 
 func newLoop(now mono.Time, seed, stream uint64) *loop {
-	return &loop{now: now, rand: rand.New(rand.NewPCG(seed, stream))}
+	l := &loop{now: now, source: *rand.NewPCG(seed, stream)}
+	l.rand = *rand.New(&l.source)
+	return l
 }
 
 // elapsed is the time since the start of the run.
@@ -53,7 +61,7 @@ func (l *loop) upTo(d time.Duration) time.Duration {
 // at makes something happen that no process's state can stop.
 func (l *loop) at(t mono.Time, do func()) { l.push(event{at: t, do: do}) }
 
-// pushTo schedules an event on any loop. On another, it must be at least an epoch away.
+// pushTo schedules an event on any loop. Another loop gets it after this epoch, and at once if it is then past due.
 func (l *loop) pushTo(other *loop, e event) {
 	if other == l {
 		l.push(e)

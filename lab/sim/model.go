@@ -14,9 +14,6 @@ const (
 	// A message takes hopLeast and an exponential extra, the sender's and receiver's wake-ups included.
 	hopLeast = 50 * time.Microsecond
 	hopExtra = 30 * time.Microsecond
-	// epoch is how long a message takes between a cell and the control plane. So
-	// nothing that one sends can matter to the other sooner, and they can run apart for that long.
-	epoch = time.Millisecond
 	// retransmitAfter is TCP's wait after a loss. It doubles for each further loss.
 	retransmitAfter = 200 * time.Millisecond
 	maxRetransmits  = 6
@@ -26,8 +23,10 @@ const (
 const (
 	// messageCost is the CPU that a host spends on each message in or out, at baseline's priority.
 	messageCost = 8 * time.Microsecond
-	// callCost is what decoding, running and answering one call adds to its burn.
-	callCost = 30 * time.Microsecond
+	// callCost is what waking for, decoding and answering one call adds to its burn.
+	callCost = 160 * time.Microsecond
+	// interruptCost is the share of a busy core's time that goes to the kernel and the hypervisor.
+	interruptCost = 0.05
 	// A host whose cores are all busy reads the network only this often.
 	pollBehindExtra    = 100 * time.Microsecond
 	pollBehindBaseline = 400 * time.Microsecond

@@ -7,7 +7,10 @@ import (
 )
 
 // rows collects one loop's rows of a table until the run takes them.
-type rows[T any] struct{ kept []T }
+type rows[T any] struct {
+	kept []T
+	_    cacheLine
+}
 
 func (r *rows[T]) add(row T) { r.kept = append(r.kept, row) }
 

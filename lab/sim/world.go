@@ -108,12 +108,10 @@ func (w *world) simulate(ctx context.Context) (*raw.Recording, error) {
 			t.collect()
 			w.progress.advance(scenario.WatchStep)
 		}
-		w.faults.begin(w.now.Add(epoch))
-		w.now = w.now.Add(epoch)
-		step(w.now)
-		for _, l := range w.loops {
-			l.forward()
-		}
+		next := w.now.Add(w.epoch())
+		w.faults.begin(next)
+		step(w.now, next)
+		w.now = next
 	}
 	for _, n := range w.clients {
 		if !n.client.dead {
