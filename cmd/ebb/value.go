@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/lanternfeed/ebb/internal/admin"
 	"github.com/lanternfeed/ebb/internal/config"
@@ -53,7 +54,8 @@ func (c *valueCmd) Run(ctx context.Context, out *console) error {
 	if err != nil && c.Missing == "" {
 		return fmt.Errorf("%w (with --missing, the controller is not needed)", err)
 	} else if err != nil {
-		report.Notes = append(report.Notes, "There are no costs, since the controller did not answer: "+withoutRPCFraming(err))
+		cause, _, _ := strings.Cut(withoutRPCFraming(err), "\n")
+		report.Notes = append(report.Notes, "There are no costs: "+cause)
 	}
 
 	tally, whole := uplift.NewTally(report.MissingOutcome == "zero"), c.periodFlags == periodFlags{}

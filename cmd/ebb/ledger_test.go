@@ -1,0 +1,142 @@
+package main
+
+import (
+	"encoding/json"
+	"math"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/server"
+	"github.com/lanternfeed/ebb/internal/token"
+	"github.com/lanternfeed/ebb/internal/uplift"
+	"github.com/lanternfeed/ebb/internal/uplift/upliftest"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+func startLedger(t *testing.T) (addr string) {
+	const config = `
+pools: {ranker: {kind: opportunistic, cost_per_hour: 0.9}}
+plans: {heavy: {version: v7, uses: {ranker: 13ms}, mode: live}}
+measure: {missing_outcome: zero}
+`
+	s := must(server.Start(server.Config{Controller: true, Ledger: true, Bootstrap: true, DataDir: t.TempDir(), InitialConfig: []byte(config), Logger: quiet}))
+	t.Cleanup(func() { s.Close() })
+	return s.Addr()
+}
+
+// fillLedger records n requests from two days ago, on which "heavy" is worth about 2 and is often hinted so.
+func fillLedger(t *testing.T, addr string, n int) {
+	key := []byte("key")
+	client := must(ledgerclient.New(ledgerclient.Config{Addrs: []string{addr}, Key: func() []byte { return key }}))
+	defer client.Close()
+	w, signer := upliftest.NewWorld(1), token.NewSigner(key)
+	w.Users, w.Sticky, w.Holdout = 100_000, 0.05, 0.3
+	var entries []*pb.LedgerEntry
+	for range n {
+		r := w.Request(&upliftest.Segment{Name: "daily", Base: 5, Hinted: [3]float64{5, 0, 0}, Uplift: [3]float64{2, 0, 0}})
+		r.Issued, r.Version = time.Now().Add(-48*time.Hour).Unix(), "v7"
+		if entries = append(entries, &pb.LedgerEntry{Token: signer.Sign(r.Assignment)}); r.HasOutcome {
+			entries = append(entries, &pb.LedgerEntry{Token: signer.Sign(r.Assignment), Outcome: &r.Outcome})
+		}
+	}
+	for batch := range slices.Chunk(entries, ledgerclient.MaxBatch) {
+		must(client.Append(t.Context(), batch))
+	}
+}
+
+func valueOf(t *testing.T, addr string, args ...string) (report valueReport) {
+	must(0, json.Unmarshal([]byte(expect(t, 0, "", append([]string{"value", "--json", "--server", addr}, args...)...)), &report))
+	return report
+}
+
+func TestValueExportBackupRestoreAndPrune(t *testing.T) {
+	t.Parallel()
+	const n = 8000
+	first, second, dir := startLedger(t), startLedger(t), t.TempDir()
+	expect(t, 0, "No plan has been assigned", "value", "--server", first)
+	fillLedger(t, first, n)
+
+	report := valueOf(t, first)
+	heavy := report.Uplift[slices.IndexFunc(report.Uplift, func(v uplift.PlanValue) bool { return v.Plan == "heavy" })]
+	// A tenth of the outcomes are missing, and count as zero.
+	if report.MissingOutcome != "zero" || math.Abs(heavy.Uplift.Estimate-1.8) > 0.5 || len(report.Sticky) != 1 || report.Plans[0].Net == nil {
+		t.Errorf("report %+v, uplift %+v", report, heavy.Uplift)
+	}
+	if recent := valueOf(t, first, "--since", "1d"); len(recent.Uplift) != 0 {
+		t.Errorf("the last day has %+v", recent.Uplift)
+	}
+	expect(t, 0, "95% INTERVAL", "value", "--server", first)
+
+	csv := expect(t, 0, "probability", "ledger", "export", "-", "--server", first, "--node", first)
+	if rows := strings.Count(csv, "\n") - 1; rows != n {
+		t.Errorf("exported %d rows for %d assignments", rows, n)
+	}
+	expect(t, 0, "Wrote 8000 assignments", "ledger", "export", filepath.Join(dir, "all.parquet"), "--server", first)
+
+	backup := filepath.Join(dir, "backup")
+	expect(t, 0, "Wrote 8000 assignments", "ledger", "backup", backup, "--server", first)
+	expect(t, exitBadInput, "exists", "ledger", "backup", backup, "--server", first)
+	data := must(os.ReadFile(backup))
+	expect(t, exitBadInput, "nothing was restored", "ledger", "restore", writeFile(t, "cut", string(data[:len(data)-9])), "--server", second)
+	expect(t, 0, "; 0 were already there", "ledger", "restore", backup, "--server", second)
+	if restored := valueOf(t, second); !reflect.DeepEqual(restored.Uplift, report.Uplift) {
+		t.Errorf("restored value %+v, want %+v", restored.Uplift, report.Uplift)
+	}
+
+	expect(t, exitBadInput, "add --yes", "ledger", "prune", "--before", "1d", "--server", second)
+	expect(t, 0, "Deleted 0 rows", "ledger", "prune", "--before", "3d", "--yes", "--server", second)
+	expect(t, 0, `"assignments": "8000"`, "ledger", "--json", "--server", second)
+	expect(t, 0, "Deleted", "ledger", "prune", "--before", "1d", "--yes", "--server", second)
+	expect(t, 0, `"assignments": "0"`, "ledger", "--json", "--server", second)
+}
+
+func TestBadLedgerInputIsNamedAndLeavesNoFile(t *testing.T) {
+	t.Parallel()
+	dir, nobody := t.TempDir(), freeAddr()
+	for words, args := range map[string][]string{
+		"is not a time":        {"value", "--since", "yesterday"},
+		"must be before":       {"value", "--since", "1d", "--until", "2d"},
+		"--worth":              {"value", "--worth", "0"},
+		"give --format":        {"ledger", "export", filepath.Join(dir, "records.txt")},
+		"no such file":         {"ledger", "backup", filepath.Join(dir, "missing", "backup")},
+		"is not a regular":     {"ledger", "backup", dir, "--force"},
+		"is in the future":     {"ledger", "prune", "--before", "2999-01-01", "--yes"},
+		"not a backup that th": {"ledger", "restore", writeFile(t, "notes", "hello")},
+	} {
+		expect(t, exitBadInput, words, append(args, "--server", nobody)...)
+	}
+	expect(t, 1, nobody, "ledger", "backup", filepath.Join(dir, "backup"), "--server", nobody, "--timeout", "100ms")
+	if left := must(os.ReadDir(dir)); len(left) > 0 {
+		t.Errorf("left behind: %v", left)
+	}
+}
+
+func TestNetValueIsForTheConfiguredVersion(t *testing.T) {
+	got := account(&pb.PlanStatus{Name: "p", Version: "2", Cost: 50}, []uplift.PlanValue{
+		{Plan: "p", Version: "1", Replies: 1000, Uplift: &uplift.Interval{Estimate: 9, Low: 8, High: 10}},
+		{Plan: "p", Version: "2", Replies: 30, Uplift: &uplift.Interval{Estimate: 2, Low: 1, High: 3}},
+		{Plan: "p", Version: "2", Replies: 40, Uplift: &uplift.Interval{Estimate: 1, Low: 0, High: 2}},
+		{Plan: "p", Version: "2", Replies: 7},
+	}, 2, true)
+	if want := (uplift.Interval{Estimate: 150, Low: 50, High: 250}); *got.Net != want || got.Unmeasured != 7 {
+		t.Errorf("net %+v with %v unmeasured, want %+v with 7", got.Net, got.Unmeasured, want)
+	}
+}
+
+func FuzzMoment(f *testing.F) {
+	for _, seed := range []string{"30d", "1h30m", "2027-01-31", "-5h", "99999999d"} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		var m moment
+		if m.UnmarshalText([]byte(text)) == nil && !strings.Contains(text[1:], "-") && m.After(time.Now()) {
+			t.Errorf("%q ago is in the future", text)
+		}
+	})
+}
