@@ -106,8 +106,8 @@ func TestLostGateIsPushedToItsClientsAndReplacedLater(t *testing.T) {
 	d.View(&own)
 	d.View(&other)
 	d.Hear(record(lost, 1, 2, false))
-	if !d.Urgent(&own) || d.Urgent(&other) {
-		t.Errorf("urgent for its client: %v; for another: %v", d.Urgent(&own), d.Urgent(&other))
+	if !d.Urgent(&own, false) || d.Urgent(&other, false) {
+		t.Errorf("urgent for its client: %v; for another: %v", d.Urgent(&own, false), d.Urgent(&other, false))
 	}
 	if got := len(subset(d, Reader{})); got != PoolSubset-1 {
 		t.Errorf("%d gates at once", got)
@@ -122,7 +122,7 @@ func TestLostGateIsPushedToItsClientsAndReplacedLater(t *testing.T) {
 			d.Hear(record(id+1, 1, 2, false))
 		}
 	}
-	if !d.Urgent(&other) {
+	if !d.Urgent(&other, false) {
 		t.Error("the loss of a tenth of the pool is not urgent for all")
 	}
 }

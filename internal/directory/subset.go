@@ -121,15 +121,16 @@ type Reader struct {
 }
 
 // Urgent reports whether the client should hear the news before its next
-// renewal: one of its own gates has come or gone, or much of a pool has gone.
-func (d *Directory) Urgent(r *Reader) bool {
+// renewal: much of a pool has gone, or one of its own gates has. With gains, so
+// does one of them becoming usable.
+func (d *Directory) Urgent(r *Reader, gains bool) bool {
 	if r.seen == d.version {
 		return false
 	}
 	if slices.ContainsFunc(d.pools, func(p *pool) bool { return p.alarm > r.seen }) {
 		return true
 	}
-	return slices.ContainsFunc(d.groupsFor(r), func(g *group) bool { return g.membersChanged(r) })
+	return slices.ContainsFunc(d.groupsFor(r), func(g *group) bool { return g.membersChanged(r, gains) })
 }
 
 // View returns what has changed for the client since the last call, or nil.
@@ -139,7 +140,7 @@ func (d *Directory) View(r *Reader) *ebbv1.GateView {
 	}
 	view := &ebbv1.GateView{Complete: !r.told}
 	for _, g := range d.groupsFor(r) {
-		if g.reshaped <= r.seen && !g.membersChanged(r) {
+		if g.reshaped <= r.seen && !g.membersChanged(r, true) {
 			continue
 		}
 		runs := g.subset(r.Place)
@@ -170,12 +171,12 @@ func (d *Directory) groupsFor(r *Reader) []*group {
 	return nil
 }
 
-// membersChanged reports whether a gate of the client's subset has come or gone.
-func (g *group) membersChanged(r *Reader) bool {
+// membersChanged reports whether a gate of the client's subset has gone, or with gains, come.
+func (g *group) membersChanged(r *Reader, gains bool) bool {
 	if g.changed <= r.seen {
 		return false
 	}
 	runs := g.subset(r.Place)
-	changed := func(e *entry) bool { return e.changed > r.seen }
+	changed := func(e *entry) bool { return e.changed > r.seen && (gains || e.address == nil) }
 	return slices.ContainsFunc(runs[0], changed) || slices.ContainsFunc(runs[1], changed)
 }

@@ -20,6 +20,8 @@ const (
 	// cannot take the CPU whose lack makes more of them flicker.
 	pushBurst       = 12
 	pushesPerSecond = 1
+	// Gates that come, as opposed to go, may use only this much of the burst.
+	gainBurst = 1
 	// fewClients are counted in any case: pushing to them costs next to nothing.
 	fewClients = 1000
 )
@@ -31,7 +33,7 @@ func (r *Relay) mayPush() bool { return r.informed && r.pushed < pushBurst*r.pus
 // Grant returns what to tell a peer now, as an answer or a push, and takes it as
 // told. Grants must reach the connection in the order that they were made.
 //
-// A push renews too, but from the peer's last request, so a peer that can no
+// A push may renew too, but from the peer's last request, so a peer that can no
 // longer be heard runs out like any other.
 func (r *Relay) Grant(now mono.Time, p *Peer) *ebbv1.PeerGrant {
 	if p.gate != nil {
@@ -44,9 +46,10 @@ func (r *Relay) Grant(now mono.Time, p *Peer) *ebbv1.PeerGrant {
 	if r.informed {
 		grant.View = r.directory.View(&p.reader)
 	}
-	if r.lease.Left(now) == 0 {
-		return grant
+	if r.lease.Left(now) == 0 || p.offered == p.request && p.cuts == r.cuts {
+		return grant // News alone is kept small, since all clients get it at once.
 	}
+	p.offered = p.request
 	grant.Offer = p.offer(r.lease.Version(), r.lease.Expires())
 	grant.UnixMs = r.unixMs + now.Sub(r.grantedAt).Milliseconds()
 	if p.terms != r.terms && (p.terms == termsID{} || p.cuts != r.cuts || now.Sub(p.termsAt) >= termsEvery) {
@@ -87,9 +90,9 @@ func (r *Relay) Due(now mono.Time) (due []*Peer) {
 		return due
 	}
 	r.checked = r.directory.Version()
-	leased := r.lease.Left(now) > 0
+	leased, gains := r.lease.Left(now) > 0, r.pushed < gainBurst*r.pushBase()
 	for _, p := range r.clients {
-		if p.request != 0 && (leased && p.cuts != r.cuts || r.directory.Urgent(&p.reader)) {
+		if p.request != 0 && (leased && p.cuts != r.cuts || r.directory.Urgent(&p.reader, gains)) {
 			due = append(due, p)
 			r.pushed++
 		}

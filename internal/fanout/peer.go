@@ -31,6 +31,7 @@ type Peer struct {
 
 	// What a client has been told.
 	sequence uint64
+	offered  uint64 // the last request that got an offer
 	reader   directory.Reader
 	terms    termsID
 	termsAt  mono.Time

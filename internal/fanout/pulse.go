@@ -3,8 +3,8 @@ package fanout
 import "time"
 
 const (
-	// silentAfter is three and a half of an opportunistic gate's heartbeats.
-	silentAfter = 70 * time.Millisecond
+	// silentAfter is three of an opportunistic gate's heartbeats.
+	silentAfter = 60 * time.Millisecond
 	// A silence that ends within falseAlarm was a busy machine or a lost packet. From
 	// the second in alarmMemory on, each doubles the silence that is allowed.
 	falseAlarm  = 600 * time.Millisecond

@@ -59,6 +59,7 @@ type Client struct {
 	terms    *compiledTerms
 	reported mono.Time
 	gates    []Gate // as last published
+	pools    []renew.Capacity
 	closed   bool
 
 	lostMu sync.Mutex // taken after session.mu
@@ -198,8 +199,11 @@ func (c *Client) publishLocked(now mono.Time) {
 	gates, pools := c.lease.Supply(c.lost)
 	c.lostMu.Unlock()
 	for _, p := range pools {
-		c.cfg.Chooser.Capacity(now, p.Pool, p.Cores, p.LostShards...)
+		if !slices.ContainsFunc(c.pools, p.Equal) {
+			c.cfg.Chooser.Capacity(now, p.Pool, p.Cores, p.LostShards...)
+		}
 	}
+	c.pools = pools
 	if c.cfg.OnGates != nil && !slices.Equal(gates, c.gates) {
 		c.gates = gates
 		c.cfg.OnGates(gates)

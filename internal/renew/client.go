@@ -81,6 +81,11 @@ type Capacity struct {
 	LostShards []string
 }
 
+// Equal reports whether c and d say the same.
+func (c Capacity) Equal(d Capacity) bool {
+	return c.Pool == d.Pool && c.Cores == d.Cores && slices.Equal(c.LostShards, d.LostShards)
+}
+
 // Supply lists the usable gates of the subset, by pool and shard, and sums up
 // each pool. Gates in lost, which may be nil, are left out. Those that the relay
 // no longer lists are deleted from it, so they count again if they come back.

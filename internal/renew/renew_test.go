@@ -59,6 +59,7 @@ func TestPausedPeerDoesNotBlameItsRelay(t *testing.T) {
 	r := NewRoute(2, 1)
 	r.Next(0)
 	r.Connected(0)
+	r.Heard(0, 4*time.Second)
 	r.Step(0)
 	woke := mono.Time(5 * time.Second)
 	if r.Step(woke) == Move {

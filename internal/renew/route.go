@@ -19,6 +19,9 @@ const (
 	// overloaded relay does not set off a storm of reconnections.
 	maxPatience  = 2 * time.Second
 	strikeMemory = 10 * time.Second
+	// A dial, and the first answer after it, get at least herdPatience: a relay that
+	// has just started is busy with everybody's, and giving up only adds to them.
+	herdPatience = time.Second
 	// A peer that wakes this late was paused itself, and its answer may be unread.
 	overslept = 100 * time.Millisecond
 
@@ -101,7 +104,7 @@ func (r *Route) Next(now mono.Time) (relay int, wait time.Duration) {
 }
 
 // DialTimeout is how long the next dial may take.
-func (r *Route) DialTimeout() time.Duration { return 2 * r.patience() }
+func (r *Route) DialTimeout() time.Duration { return max(2*r.patience(), herdPatience) }
 
 // TimedOut notes that a dial took too long.
 func (r *Route) TimedOut(now mono.Time) {
@@ -152,8 +155,15 @@ func (r *Route) Step(now mono.Time) Action {
 	}
 	if !r.waiting {
 		r.waiting, r.excused, r.deadline = true, false, now.Add(r.patience())
+		if !r.answered {
+			r.deadline = now.Add(r.DialTimeout())
+		}
 	}
-	r.nextAsk = now.Add(askEvery - askJitter + r.upTo(2*askJitter))
+	interval := askEvery - askJitter + r.upTo(2*askJitter)
+	if r.strikes > 1 {
+		interval *= 2 // Relays are struggling, and a lease needs no more than this.
+	}
+	r.nextAsk = now.Add(interval)
 	return Ask
 }
 

@@ -66,7 +66,7 @@ func (c *cluster) layOut() {
 		}
 		return members
 	}
-	c.controllers, c.relays = group(controllerRole, groupSize, 4), group(relayRole, c.o.Relays, 2)
+	c.controllers, c.relays = group(controllerRole, groupSize, 4), group(relayRole, c.o.Relays, max(2, (c.o.Clients+c.o.Gates)/c.o.Relays/peersPerRelay+1))
 	if c.o.Records > 0 {
 		c.ledgers = group(ledgerRole, groupSize, 4)
 	}
