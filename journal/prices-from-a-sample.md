@@ -42,6 +42,20 @@ After all clients were cut off for 8 s, attempts in each second after their retu
 The guess was that the first would overshoot, as demand seems to vanish and prices fall to zero. It did the opposite: each client came back with 8 s of requests in one
 report, which read as a surge. The second option, written to prevent the overshoot, had the same fault in its count of clients. Reports now say how much of their span is backlog.
 
+## Should a refused attempt count as load?
+
+It burns nothing, so at first it did not count where gates refused over half of a class. That was a feedback loop after all. In a simulated `steady`, refused deep attempts climbed from 150 to 390 a second
+while about 85 finished throughout. Harvest from `ebb lab sim SCENARIO --pairs 2`, 25 hosts:
+
+| Refused attempts | steady | off-peak | bottleneck-shift | mass-stall | mass-reclaim |
+|---|---|---|---|---|---|
+| Discounted | 0.549 | 0.529 | 0.398 | 0.485 | 0.476 |
+| Discounted relative to the plan's other classes | 0.549 | 0.522 | 0.400 | 0.480 | 0.475 |
+| Counted in full | 0.544 | 0.530 | 0.401 | 0.487 | 0.481 |
+
+Harvest does not care, because the gates' auction picks the same winners. They now count in full, since each one costs a reserved host a ticket. The exception is a class that is refused seven times in eight,
+which would otherwise hold capacity that it cannot use.
+
 ## Failover
 
 A successor has no sample. Starting cold, attempts over its first 2 s were 0.30 of the level before, and it lost the budget raises of earlier ticks. Repeating the saved terms until it

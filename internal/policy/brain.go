@@ -155,8 +155,7 @@ func (b *Brain) Report(_ mono.Time, r *pb.Report) { b.inbox.Add(r) }
 func (b *Brain) Gates(now mono.Time, gates []Gate) {
 	b.gates = gates
 	for _, p := range b.pools {
-		changed, lost := p.count(now, gates)
-		b.stale, b.urgent = b.stale || changed, b.urgent || lost
+		b.stale = p.count(now, gates) || b.stale
 	}
 }
 

@@ -99,6 +99,16 @@ func TestMassReclaim(t *testing.T) {
 	w.within("poor over rich", half["poor"]/half["rich"], 0, 0.08)
 }
 
+func TestAShortStallCostsLittleMoreThanItself(t *testing.T) {
+	t.Parallel()
+	w := settled(t, twoLevers)
+	before := w.run(4 * second)
+	w.setCores("spot", 0)
+	w.within("work during the stall", w.run(second / 5)["spot"], 0, 0)
+	w.setCores("spot", 5)
+	w.within("the second after", w.run(second)["big"]/before["big"], 0.85, 1.15)
+}
+
 func TestHotShardAndRisingCost(t *testing.T) {
 	t.Parallel()
 	w := settled(t, twoLevers)

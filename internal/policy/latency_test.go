@@ -153,5 +153,5 @@ func TestHarmCutsAtOnceAndTicksRaiseInSteps(t *testing.T) {
 	w.within("after the cut", w.out.Pools["web"].Share, cut-1e-9, cut+1e-9)
 	w.within("the other pool", w.out.Pools["store"].Share, firstShareReserved, firstShareReserved)
 	w.within("at the next tick", share(tick), cut-1e-9, cut+1e-9)
-	w.within("at the one after", share(2*tick), cut+shareStep-1e-9, cut+shareStep+1e-9)
+	w.within("at the one after", share(2*tick), cut+shareStep-1e-9, firstShareReserved-1e-9)
 }

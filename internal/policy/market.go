@@ -137,7 +137,7 @@ func (m *market) demand(stride int) (d demand) {
 		}
 		segment, rate := &m.segments[b.Segment], b.rate*float64(stride)
 		segment.wins[p] += rate
-		rate *= segment.attempted[p] * b.Options[p].Served
+		rate *= segment.attempted[p] * min(b.Options[p].Served/fullLoadServed, 1)
 		d.units[p] += rate * b.Size
 		d.gain[p] += rate * b.Options[p].Value
 	}

@@ -50,8 +50,10 @@ type pool struct {
 	// The share is not raised before harmEnds, and attempts teach nothing before outageEnds.
 	harmEnds, outageEnds mono.Time
 
-	booked      choose.Ramp // share x overbooking x cores
+	booked choose.Ramp // share x overbooking x cores
+	// The cores that the terms are for. After a loss they stand until graceEnds.
 	pricedCores float64
+	graceEnds   mono.Time
 	// The demand curve, and when and for what supply it was drawn.
 	curve       []float64
 	curveAt     mono.Time
@@ -59,11 +61,14 @@ type pool struct {
 }
 
 func newPool(c config.Pool) *pool {
-	p := &pool{Pool: c, share: firstShareReserved, harmEnds: math.MinInt64, outageEnds: math.MinInt64}
+	return &pool{Pool: c, share: firstShare(c), harmEnds: math.MinInt64, outageEnds: math.MinInt64, graceEnds: math.MinInt64}
+}
+
+func firstShare(c config.Pool) float64 {
 	if c.Opportunistic {
-		p.share = firstShareOpportunistic
+		return firstShareOpportunistic
 	}
-	return p
+	return firstShareReserved
 }
 
 func (p *pool) adopt(c config.Pool) bool {
@@ -75,8 +80,8 @@ func (p *pool) adopt(c config.Pool) bool {
 }
 
 // count finds the pool's gates among all that are live. It reports whether
-// prices should follow at once, and whether that is for a loss.
-func (p *pool) count(now mono.Time, gates []Gate) (changed, lost bool) {
+// prices should follow at once.
+func (p *pool) count(now mono.Time, gates []Gate) (changed bool) {
 	before, shards := p.cores, make(map[string]*resource, len(p.shards))
 	p.gates, p.cores = 0, 0
 	for _, g := range gates {
@@ -99,13 +104,23 @@ func (p *pool) count(now mono.Time, gates []Gate) (changed, lost bool) {
 		shards[g.Shard].gates++
 		shards[g.Shard].cores += float64(g.Cores)
 	}
-	changed = len(shards) != len(p.shards) || math.Abs(p.cores-p.pricedCores) > capacityChange*p.pricedCores
-	lost = p.cores < p.pricedCores*(1-urgentCut)
-	if changed && p.cores < before {
-		p.outageEnds = now.Add(outageShadow)
+	changed = len(shards) != len(p.shards) || p.cores > p.pricedCores*(1+capacityChange)
+	if least := p.pricedCores * (1 - capacityChange); p.cores < before && p.cores < least {
+		if p.outageEnds = now.Add(outageShadow); before >= least && !p.Sharded {
+			p.graceEnds = now.Add(lossGrace)
+		}
 	}
 	p.shards, p.shardNames = shards, slices.Sorted(maps.Keys(shards))
-	return changed, lost
+	return changed
+}
+
+// coresToPrice is the live cores, except just after a loss. Clients have had the
+// news by then, and have raised the price themselves.
+func (p *pool) coresToPrice(now mono.Time) float64 {
+	if now < p.graceEnds {
+		return max(p.cores, p.pricedCores)
+	}
+	return p.cores
 }
 
 // learn takes a step's reports, and says whether they made it cut the share.
@@ -132,11 +147,11 @@ func (p *pool) learn(now mono.Time, elapsed time.Duration, r *pb.Report) (harmed
 
 func (p *pool) raiseShare(now mono.Time) {
 	if now >= p.harmEnds {
-		p.share = min(p.share+shareStep, 1)
+		p.share = min(p.share+max(shareStep, (firstShare(p.Pool)-p.share)/2), 1)
 	}
 }
 
-// spare returns the spare cores of the pool, or of one of its shards.
+// spare returns the spare share of a core of the pool, or of one of its shards.
 func (p *pool) spare(r *resource) float64 {
 	prior := priorSpareReserved
 	if p.Opportunistic {
@@ -145,7 +160,7 @@ func (p *pool) spare(r *resource) float64 {
 	if r != &p.resource {
 		prior = p.spareShare(prior)
 	}
-	return r.cores * r.spareShare(prior)
+	return r.spareShare(prior)
 }
 
 // booking is the multiple of spare capacity that prices aim at once any ramp is over.

@@ -55,16 +55,19 @@ func (b *Brain) Status(now mono.Time) *pb.PolicyStatus {
 
 func (b *Brain) poolStatus(now mono.Time, p *pool) []*pb.ResourceStatus {
 	describe := func(r *resource) *pb.ResourceStatus {
+		if r.cores == 0 {
+			r = &resource{}
+		}
 		return &pb.ResourceStatus{
 			Pool: p.Name, Opportunistic: p.Opportunistic, Gates: uint32(r.gates), Cores: r.cores,
-			BaselineUse: ratio(r.baseline, r.total), ExtraUse: ratio(r.extra, r.total), SpareCores: p.spare(r),
+			BaselineUse: ratio(r.baseline, r.total), ExtraUse: ratio(r.extra, r.total), SpareCores: r.cores * p.spare(r),
 			Share: min(p.share, b.allowed()), Harmed: now < p.harmEnds, Closed: true,
 		}
 	}
 	whole, latency := describe(&p.resource), pooled(p.harm.batches)
 	whole.ActiveP99Ms, whole.QuietP99Ms = millis(latency.active.Quantile(0.99)), millis(latency.quiet.Quantile(0.99))
 	terms := named(b.out.Terms.GetPools(), p.Name)
-	whole.Price, whole.Closed = terms.GetPrice(), terms == nil || terms.Closed
+	whole.Price, whole.Closed = terms.GetPrice(), terms == nil || terms.Closed || p.cores == 0
 	list := []*pb.ResourceStatus{whole}
 	for _, name := range p.shardNames {
 		shard := describe(p.shards[name])

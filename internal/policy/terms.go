@@ -42,7 +42,7 @@ func (b *Brain) draft(now mono.Time) *pb.Terms {
 	for _, p := range b.pools {
 		t.Pools = append(t.Pools, &pb.PoolTerms{
 			Name: p.Name, Reserved: !p.Opportunistic, Sharded: p.Sharded, Closed: true,
-			Busy: ratio(p.baseline, p.total), Cores: p.cores,
+			Busy: ratio(p.baseline, p.total), Cores: p.coresToPrice(now),
 		})
 	}
 	for _, c := range b.caps {
@@ -84,13 +84,13 @@ func (b *Brain) supply(now mono.Time, t *pb.Terms, ready bool) *supply {
 		limit = 0
 	}
 	for i, p := range b.pools {
-		booking := ratio(ramp(&p.booked, now, p.booking(limit)*p.cores, raiseRamp, inherited), p.cores)
-		spare := p.spare(&p.resource)
+		p.pricedCores = t.Pools[i].Cores
+		booking := ratio(ramp(&p.booked, now, p.booking(limit)*p.pricedCores, raiseRamp, inherited), p.pricedCores)
+		spare := p.pricedCores * p.spare(&p.resource)
 		if p.Sharded {
 			s.shards[i], spare = b.shardSupply(p)
 		}
 		s.pools = append(s.pools, booking*spare*1e3)
-		p.pricedCores = p.cores
 	}
 	for _, c := range b.caps {
 		s.caps = append(s.caps, ramp(&c.booked, now, c.PerSecond*capUse*math.Ceil(limit), raiseRamp, inherited))
@@ -105,7 +105,7 @@ func (b *Brain) supply(now mono.Time, t *pb.Terms, ready bool) *supply {
 func (b *Brain) shardSupply(p *pool) (shards []shardSupply, spare float64) {
 	var traffic float64
 	for _, name := range p.shardNames {
-		s := shardSupply{name: name, traffic: b.traffic.shardWeight(name), capacity: p.spare(p.shards[name])}
+		s := shardSupply{name: name, traffic: b.traffic.shardWeight(name), capacity: p.shards[name].cores * p.spare(p.shards[name])}
 		shards, traffic, spare = append(shards, s), traffic+s.traffic, spare+s.capacity
 	}
 	for _, name := range slices.Sorted(maps.Keys(b.traffic.shards)) {

@@ -12,10 +12,13 @@ const (
 	// step is how often the policy is restated as prices. Clients renew about once
 	// a second, so more often would reach few of them.
 	step = 500 * time.Millisecond
-	// A change of more than capacityChange in a pool's cores is priced at once, but
-	// no more often than repriceGap, since a mass reclaim arrives host by host.
+	// A gain of more than capacityChange in a pool's cores is priced at once, but
+	// no more often than repriceGap, since a fleet returns host by host.
 	capacityChange = 0.03
 	repriceGap     = 20 * time.Millisecond
+	// A loss is priced after lossGrace. Until then clients follow the demand curve,
+	// which they can undo the moment that a stall ends; new terms would outlast it.
+	lossGrace = time.Second
 	// raiseRamp is how long any capacity takes to go from none to all. Clients'
 	// renewal phases spread it over another second.
 	raiseRamp = 2 * time.Second
@@ -42,10 +45,11 @@ const (
 
 	firstShareOpportunistic = 1.0
 	firstShareReserved      = 0.8
-	// Harm multiplies a share by shareCut. A tick without harm adds shareStep.
+	// Harm multiplies a share by shareCut. A tick without harm adds shareStep, or
+	// half the way back to the first share if that is more.
 	// minShare leaves enough extra work to tell when the harm has passed.
 	shareCut  = 0.5
-	shareStep = 0.15
+	shareStep = 0.1
 	minShare  = 0.05
 
 	// capUse leaves room under a cap for uneven slices and bursts.
@@ -96,6 +100,10 @@ const (
 	// normalUptake of a class's attempts is the class discounted, down to minServed.
 	normalUptake = 0.5
 	minServed    = 0.05
+	// An attempt counts as load in full, refused or not, unless its class is served
+	// less than fullLoadServed and so can hardly ever run. Otherwise refusals would
+	// lower prices, and bring more refusals.
+	fullLoadServed = 0.25
 	// outageShadow is how long after a loss reports still hold attempts that it killed.
 	outageShadow = 2 * time.Second
 )
