@@ -19,9 +19,6 @@ const (
 	tolerance = 1e-4
 	// maxRounds is far more than a program needs. The upper bound holds anyway.
 	maxRounds = 2000
-	// steadiness is how far prices are drawn toward the best so far. The master's
-	// own prices swing wildly, and take about twice the rounds.
-	steadiness = 0.6
 )
 
 // way is what one way of running a plan uses for a request of size 1.
@@ -80,7 +77,7 @@ func (p *program) solve(into *Solution) {
 	master := newSimplex(len(limits) + len(p.shards))
 	var offers []offer
 	upper, lower := math.Inf(1), 0.0
-	best, prices := make([]float64, len(limits)), make([]float64, len(limits))
+	prices := make([]float64, len(limits))
 	for range maxRounds {
 		bound := 0.0
 		for row, limit := range limits {
@@ -92,19 +89,12 @@ func (p *program) solve(into *Solution) {
 			offers = append(offers, o)
 			master.add(o.value, p.column(o))
 		}
-		if bound < upper {
-			upper = bound
-			copy(best, prices)
-		}
-		before, pull := lower, steadiness
-		if lower = master.optimize(); upper-lower <= tolerance*upper {
+		if upper, lower = min(upper, bound), master.optimize(); upper-lower <= tolerance*upper {
 			break
-		} else if lower == before {
-			pull = 0
 		}
 		for row, limit := range limits {
 			if limit > 0 {
-				prices[row] = pull*best[row] + (1-pull)*max(0, master.duals[row])/limit
+				prices[row] = max(0, master.duals[row]) / limit
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/goccy/go-yaml"
@@ -58,9 +59,10 @@ func (f *fields) visit(node ast.Node, path string) error {
 	switch n := node.(type) {
 	case *ast.NullNode:
 		return f.errorf(path, "has no value")
-	case *ast.FloatNode:
+	case *ast.FloatNode, *ast.StringNode:
 		// The YAML library would cut the fraction off.
-		if n.Value != math.Trunc(n.Value) && slices.Contains(wholeNumbers, path[strings.LastIndex(path, ".")+1:]) {
+		x, _ := strconv.ParseFloat(n.GetToken().Value, 64)
+		if x != math.Trunc(x) && slices.Contains(wholeNumbers, path[strings.LastIndex(path, ".")+1:]) {
 			return f.errorf(path, "must be a whole number")
 		}
 	case *ast.TagNode:

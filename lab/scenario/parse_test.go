@@ -2,6 +2,8 @@ package scenario
 
 import (
 	"reflect"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -45,6 +47,35 @@ func TestDefaultsAreByFieldAndStayUnchanged(t *testing.T) {
 	steady, _ := Load("steady")
 	if bare := parse(t, ""); !reflect.DeepEqual([]any{bare.Fleet, bare.Service, bare.Traffic, bare.Value, bare.Segments}, []any{steady.Fleet, steady.Service, steady.Traffic, steady.Value, steady.Segments}) {
 		t.Errorf("the defaults are not steady's: %+v", bare)
+	}
+}
+
+func TestNumbersMayBeQuotedOrHaveAnExponent(t *testing.T) {
+	s := parse(t, `warmup_s: "2.5"`+"\nservice: {timeout_ms: 2e3, max_parallel_parts: '2'}\nvalue: {outcome_delay_s: ['1', 1e1]}\ntraffic: {load: '0.5'}")
+	if s.WarmupS != 2.5 || s.Service.TimeoutMs != 2000 || s.Service.MaxParallelParts != 2 || s.Value.OutcomeDelayS[1] != 10 || s.Traffic.Load.Max() != 0.5 {
+		t.Errorf("%+v", s)
+	}
+}
+
+// Every value of every built-in scenario is replaced by values of other types.
+func TestNoValueOfTheWrongTypeCrashes(t *testing.T) {
+	value := regexp.MustCompile(`(\w+): (\[[^\[\]]*\]|[\w.-]+)`)
+	tried := map[string]bool{}
+	for _, name := range scenarios.Names() {
+		text, _ := scenarios.Text(name)
+		for _, at := range value.FindAllSubmatchIndex(text, -1) {
+			field := string(text[at[2]:at[3]])
+			if tried[field] {
+				continue
+			}
+			tried[field] = true
+			for _, other := range []string{`"7"`, "7", "-7.5", "true", "word", "[1]", "[[]]", "{a: 1}", ".inf", "1e99", "*x"} {
+				_, err := Parse(slices.Concat(text[:at[4]], []byte(other), text[at[5]:]))
+				if err != nil && !strings.HasPrefix(err.Error(), "line ") {
+					t.Errorf("%s: %s gives an error with no line: %v", field, other, err)
+				}
+			}
+		}
 	}
 }
 

@@ -38,11 +38,18 @@ func (s Seconds) Duration() time.Duration {
 	return time.Duration(math.Round(float64(s)*1e6)) * time.Microsecond
 }
 
+// UnmarshalYAML reads a number. Without it, the YAML library panics on one that
+// it took for text, such as "5" or 1e3.
+func (s *Seconds) UnmarshalYAML(unmarshal func(any) error) error { return unmarshal((*float64)(s)) }
+
 // Millis is a span in milliseconds as a file states it.
 type Millis float64
 
 // Duration converts m, to the microsecond.
 func (m Millis) Duration() time.Duration { return Seconds(m / 1e3).Duration() }
+
+// UnmarshalYAML reads a number, as for Seconds.
+func (m *Millis) UnmarshalYAML(unmarshal func(any) error) error { return unmarshal((*float64)(m)) }
 
 // Split is each pool's share of the hosts.
 type Split struct {
