@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -67,8 +68,8 @@ func (a Admin) Bootstrap(ctx context.Context) (created bool, err error) {
 }
 
 func (a Admin) bootstrapAt(ctx context.Context, addr string) (bool, error) {
-	reply, err := invoke(ctx, a, addr, func(ctx context.Context, c pb.QuorumClient) (*pb.QuorumBootstrapReply, error) {
-		return c.Bootstrap(ctx, &pb.QuorumRequest{Group: a.Group})
+	reply, err := invoke(ctx, a, addr, func(ctx context.Context, conn *grpc.ClientConn) (*pb.QuorumBootstrapReply, error) {
+		return pb.NewQuorumClient(conn).Bootstrap(ctx, &pb.QuorumRequest{Group: a.Group})
 	})
 	return reply.GetCreated(), err
 }
@@ -128,8 +129,8 @@ func (a Admin) Replace(ctx context.Context, oldAddr, newAddr string) error {
 		return addrs
 	}
 	return retry(ctx, leaders, func(addr string) error {
-		_, err := invoke(ctx, a, addr, func(ctx context.Context, c pb.QuorumClient) (*pb.QuorumReply, error) {
-			return c.Replace(ctx, &pb.QuorumReplaceRequest{Group: a.Group, OldAddr: oldAddr, NewAddr: newAddr})
+		_, err := invoke(ctx, a, addr, func(ctx context.Context, conn *grpc.ClientConn) (*pb.QuorumReply, error) {
+			return pb.NewQuorumClient(conn).Replace(ctx, &pb.QuorumReplaceRequest{Group: a.Group, OldAddr: oldAddr, NewAddr: newAddr})
 		})
 		return err
 	})
@@ -138,8 +139,8 @@ func (a Admin) Replace(ctx context.Context, oldAddr, newAddr string) error {
 // Override tells the node at addr to stop waiting for the nodes that it cannot
 // hear. It loses nothing unless that node's disk is stale.
 func (a Admin) Override(ctx context.Context, addr string) error {
-	_, err := invoke(ctx, a, addr, func(ctx context.Context, c pb.QuorumClient) (*pb.QuorumReply, error) {
-		return c.Override(ctx, &pb.QuorumRequest{Group: a.Group})
+	_, err := invoke(ctx, a, addr, func(ctx context.Context, conn *grpc.ClientConn) (*pb.QuorumReply, error) {
+		return pb.NewQuorumClient(conn).Override(ctx, &pb.QuorumRequest{Group: a.Group})
 	})
 	return err
 }
@@ -147,8 +148,8 @@ func (a Admin) Override(ctx context.Context, addr string) error {
 // Rebuild makes the node at addr the only voter, after a majority of disks are
 // lost. Whatever that node lacks is gone. Empty nodes at the other seats then join.
 func (a Admin) Rebuild(ctx context.Context, addr string) error {
-	_, err := invoke(ctx, a, addr, func(ctx context.Context, c pb.QuorumClient) (*pb.QuorumReply, error) {
-		return c.Rebuild(ctx, &pb.QuorumRequest{Group: a.Group})
+	_, err := invoke(ctx, a, addr, func(ctx context.Context, conn *grpc.ClientConn) (*pb.QuorumReply, error) {
+		return pb.NewQuorumClient(conn).Rebuild(ctx, &pb.QuorumRequest{Group: a.Group})
 	})
 	return err
 }
@@ -165,8 +166,8 @@ func (a Admin) ask(ctx context.Context, addrs []string) []answer {
 	var asking sync.WaitGroup
 	for i, addr := range addrs {
 		asking.Go(func() {
-			s, err := invoke(ctx, a, addr, func(ctx context.Context, c pb.QuorumClient) (*pb.QuorumStatus, error) {
-				return probe(ctx, c, a.Group)
+			s, err := invoke(ctx, a, addr, func(ctx context.Context, conn *grpc.ClientConn) (*pb.QuorumStatus, error) {
+				return probe(ctx, conn, a.Group)
 			})
 			answers[i] = answer{addr, s, err}
 		})
@@ -176,7 +177,7 @@ func (a Admin) ask(ctx context.Context, addrs []string) []answer {
 }
 
 // invoke makes one call on a connection of its own.
-func invoke[T any](ctx context.Context, a Admin, addr string, f func(context.Context, pb.QuorumClient) (*T, error)) (*T, error) {
+func invoke[T any](ctx context.Context, a Admin, addr string, f func(context.Context, *grpc.ClientConn) (*T, error)) (*T, error) {
 	conn, err := a.Transport.GRPCClient(addr, transport.Server)
 	if err != nil {
 		return nil, err
@@ -184,7 +185,8 @@ func invoke[T any](ctx context.Context, a Admin, addr string, f func(context.Con
 	defer conn.Close()
 	ctx, cancel := context.WithTimeout(ctx, 3*probeTimeout)
 	defer cancel()
-	return f(ctx, pb.NewQuorumClient(conn))
+	defer closeWith(ctx, conn)()
+	return f(ctx, conn)
 }
 
 // retry tries each address in turn until one succeeds or refuses, or ctx ends.

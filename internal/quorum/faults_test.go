@@ -6,6 +6,8 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"net"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -148,6 +150,22 @@ func TestCutOffLeaderConfirmsAndAcknowledgesNothing(t *testing.T) {
 	}
 	c.write(10)
 	old.cut.Store(false)
+	c.verify()
+}
+
+// gRPC waits for the reader to notice a failed write, whatever the call's context says.
+func TestConnectionsThatFailOnlyWritesAreReplaced(t *testing.T) {
+	t.Parallel()
+	var generation atomic.Int64
+	c := startCluster(t, 3, func(cfg *Config) {
+		wrap := cfg.Transport.Wrap
+		cfg.Transport.Wrap = func(conn net.Conn, addr string) net.Conn {
+			born := generation.Load()
+			return muteConn{wrap(conn, addr), func() bool { return generation.Load() != born }}
+		}
+	})
+	c.write(5)
+	generation.Add(1)
 	c.verify()
 }
 

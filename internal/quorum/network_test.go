@@ -98,3 +98,16 @@ func (c *heldConn) Close() error {
 	c.closing.Store(true)
 	return c.Conn.Close()
 }
+
+// muteConn fails writes once it is mute, and stays readable.
+type muteConn struct {
+	net.Conn
+	mute func() bool
+}
+
+func (c muteConn) Write(p []byte) (int, error) {
+	if c.mute() {
+		return 0, net.ErrClosed
+	}
+	return c.Conn.Write(p)
+}

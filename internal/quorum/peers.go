@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
@@ -145,10 +146,11 @@ func (p *peers) connect(ctx context.Context, l *link) error {
 	defer conn.Close()
 	client := pb.NewQuorumClient(conn)
 	tasks, ctx := errgroup.WithContext(ctx)
+	defer closeWith(ctx, conn)()
 	tasks.Go(func() error { return p.deliver(ctx, client, l.outbox) })
 	tasks.Go(func() error {
 		for {
-			status, err := probe(ctx, client, p.cfg.Group)
+			status, err := probe(ctx, conn, p.cfg.Group)
 			if err != nil {
 				return err
 			}
@@ -169,10 +171,22 @@ func (p *peers) connect(ctx context.Context, l *link) error {
 	return tasks.Wait()
 }
 
-func probe(ctx context.Context, client pb.QuorumClient, group string) (*pb.QuorumStatus, error) {
+// probe closes conn if the peer is silent.
+func probe(ctx context.Context, conn *grpc.ClientConn, group string) (*pb.QuorumStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	return client.Probe(ctx, &pb.QuorumRequest{Group: group})
+	defer closeWith(ctx, conn)()
+	status, err := pb.NewQuorumClient(conn).Probe(ctx, &pb.QuorumRequest{Group: group})
+	if err != nil && ctx.Err() != nil {
+		err = fmt.Errorf("no answer: %w", ctx.Err())
+	}
+	return status, err
+}
+
+// closeWith closes conn when ctx ends. After a failed write, gRPC ignores a call's
+// context and waits for the reader to fail too, which it may never do.
+func closeWith(ctx context.Context, conn *grpc.ClientConn) (stop func() bool) {
+	return context.AfterFunc(ctx, func() { _ = conn.Close() })
 }
 
 // deliver sends whatever has gathered in outbox as one batch.
