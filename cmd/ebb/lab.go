@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -71,7 +72,7 @@ func (c *labRunCmd) options() (o rig.Options, err error) {
 		Machines: rig.Machines{Addrs: c.Machines, Index: c.Index, Start: c.Start.time, Insecure: c.Insecure},
 	}
 	if c.Pairs == 0 || c.HostCores == 0 {
-		return o, fmt.Errorf("--pairs and --host-cores must be at least 1")
+		return o, errors.New("--pairs and --host-cores must be at least 1")
 	}
 	if o.Scenario, err = scenario.Load(c.Scenario); err == nil && c.Duration != 0 {
 		o.Scenario, err = rig.Shorten(o.Scenario, scenario.Seconds(c.Duration))

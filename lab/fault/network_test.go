@@ -67,8 +67,8 @@ func aToB(c Condition) []Rule { return []Rule{{From: Named("a"), To: Named("b"),
 func TestDelayHoldsBothDirectionsOfATargetsLinks(t *testing.T) {
 	onWire(t, func(t *testing.T, w wire) {
 		w.SetRules([]Rule{{From: Named("b"), To: Ends{All: true}, BothWays: true, Condition: Condition{Delay: 20 * time.Millisecond}}})
-		io.WriteString(w.a, "ping")
-		io.WriteString(w.b, "pong")
+		say(t, w.a, "ping")
+		say(t, w.b, "pong")
 		time.Sleep(19 * time.Millisecond)
 		expect(t, w.atB, "")
 		expect(t, w.atA, "")
@@ -84,7 +84,7 @@ func TestLossAndJitterDelayButKeepOrder(t *testing.T) {
 		const text = "abcdefghijklmnopqrstuvwxyz"
 		start := time.Now()
 		for _, letter := range text {
-			io.WriteString(w.a, string(letter))
+			say(t, w.a, string(letter))
 		}
 		for _, letter := range text {
 			if got := <-w.atB; got != string(letter) {
@@ -100,8 +100,8 @@ func TestLossAndJitterDelayButKeepOrder(t *testing.T) {
 func TestOneWayCutDropsAndThenResets(t *testing.T) {
 	onWire(t, func(t *testing.T, w wire) {
 		w.SetRules(aToB(Condition{Cut: true}))
-		io.WriteString(w.a, "lost")
-		io.WriteString(w.b, "heard")
+		say(t, w.a, "lost")
+		say(t, w.b, "heard")
 		time.Sleep(time.Hour)
 		expect(t, w.atB, "")
 		expect(t, w.atA, "heard")
@@ -114,7 +114,7 @@ func TestOneWayCutDropsAndThenResets(t *testing.T) {
 func TestDeliverLateReleasesDataAndTheClose(t *testing.T) {
 	onWire(t, func(t *testing.T, w wire) {
 		w.SetRules(aToB(Condition{Cut: true, DeliverLate: true}))
-		io.WriteString(w.a, "old news")
+		say(t, w.a, "old news")
 		w.a.Close()
 		time.Sleep(time.Hour)
 		expect(t, w.atB, "")
@@ -126,7 +126,7 @@ func TestDeliverLateReleasesDataAndTheClose(t *testing.T) {
 func TestRulesForOtherEndsChangeNothing(t *testing.T) {
 	onWire(t, func(t *testing.T, w wire) {
 		w.SetRules([]Rule{{From: Named("a"), To: Named("c"), BothWays: true, Condition: Condition{Cut: true}}})
-		io.WriteString(w.a, "hello")
+		say(t, w.a, "hello")
 		expect(t, w.atB, "hello")
 	})
 }
@@ -152,7 +152,7 @@ func TestReadKeepsItsDeadline(t *testing.T) {
 		inner, _ := net.Pipe()
 		c := NewNetwork(1, aToB(Condition{})).Wrap("a")(inner, "b")
 		defer c.Close()
-		c.SetDeadline(time.Now().Add(time.Second))
+		_ = c.SetDeadline(time.Now().Add(time.Second))
 		if _, err := c.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Errorf("Read = %v, want a timeout", err)
 		}
@@ -168,4 +168,11 @@ func TestClockStepShowsInIntervals(t *testing.T) {
 			t.Errorf("the clock moved by %v", got)
 		}
 	})
+}
+
+func say(t *testing.T, c net.Conn, text string) {
+	t.Helper()
+	if _, err := io.WriteString(c, text); err != nil {
+		t.Fatal(err)
+	}
 }

@@ -33,7 +33,7 @@ type clients struct {
 	active   []*client
 	trace    atomic.Pointer[trace.Trace]
 	inFlight sync.WaitGroup
-	outcomes outcomes
+	outcomes *outcomes
 	giveUp   func()
 }
 
@@ -41,7 +41,7 @@ type clients struct {
 func (n *node) runClients(strategies Strategies) error {
 	recording, giveUp := context.WithCancel(context.Background())
 	defer giveUp()
-	p := &clients{node: n, byID: map[int]*client{}, outcomes: outcomes{node: n, ctx: recording}, giveUp: giveUp}
+	p := &clients{node: n, byID: map[int]*client{}, outcomes: newOutcomes(recording, n), giveUp: giveUp}
 	replicas := n.replicasByGate()
 	for _, id := range n.Clients {
 		c, err := n.newClient(id, replicas, strategies)

@@ -11,8 +11,13 @@ import (
 	"github.com/lanternfeed/ebb/lab/trace"
 )
 
-// duplicateAfter is how long after an outcome its duplicate comes.
-const duplicateAfter = 300 * time.Millisecond
+const (
+	// duplicateAfter is how long after an outcome its duplicate comes.
+	duplicateAfter = 300 * time.Millisecond
+	// maxRecording bounds one client's calls of Record. While the ledger is down,
+	// further outcomes wait in a queue, which costs far less than a goroutine each.
+	maxRecording = 64
+)
 
 // outcomes plays the application, which learns each request's outcome some time
 // after the reply and records it with the reply's token.
@@ -24,34 +29,68 @@ type outcomes struct {
 
 	mu      sync.Mutex
 	delayed map[*time.Timer]struct{}
+	queues  map[*ebb.Client]*queue
+}
+
+type queue struct {
+	recording int
+	waiting   []learned
+}
+
+// learned is an outcome from the moment at which it is known.
+type learned struct {
+	token   string
+	request uint64
+	value   float64
+	at      time.Duration
+}
+
+func newOutcomes(ctx context.Context, n *node) *outcomes {
+	return &outcomes{node: n, ctx: ctx, delayed: map[*time.Timer]struct{}{}, queues: map[*ebb.Client]*queue{}}
 }
 
 func (o *outcomes) expect(sdk *ebb.Client, request uint64, tok string, outcome trace.Outcome) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.delayed == nil {
-		o.delayed = map[*time.Timer]struct{}{}
+	if o.queues[sdk] == nil {
+		o.queues[sdk] = &queue{}
 	}
 	for i := range time.Duration(outcome.Copies) {
 		o.pending.Add(1)
 		var timer *time.Timer
 		timer = time.AfterFunc(outcome.Delay+i*duplicateAfter, func() {
-			defer o.pending.Done()
 			o.mu.Lock()
+			defer o.mu.Unlock()
 			delete(o.delayed, timer)
-			o.mu.Unlock()
-			o.record(sdk, request, tok, outcome.Value)
+			q := o.queues[sdk]
+			q.waiting = append(q.waiting, learned{tok, request, outcome.Value, o.node.now()})
+			o.drainLocked(sdk, q)
 		})
 		o.delayed[timer] = struct{}{}
 	}
 }
 
-func (o *outcomes) record(sdk *ebb.Client, request uint64, tok string, value float64) {
-	row := raw.Record{Request: request, Outcome: value, Sent: o.node.now(), Status: raw.OK}
-	assignment, err := token.Parse(tok)
+// drainLocked records what waits, unless enough goroutines are doing so. It lets
+// go of the lock during each call.
+func (o *outcomes) drainLocked(sdk *ebb.Client, q *queue) {
+	for len(q.waiting) > 0 && q.recording < maxRecording {
+		next := q.waiting[0]
+		q.waiting = q.waiting[1:]
+		q.recording++
+		o.mu.Unlock()
+		o.record(sdk, next)
+		o.mu.Lock()
+		q.recording--
+	}
+}
+
+func (o *outcomes) record(sdk *ebb.Client, l learned) {
+	defer o.pending.Done()
+	row := raw.Record{Request: l.request, Outcome: l.value, Sent: l.at, Status: raw.OK}
+	assignment, err := token.Parse(l.token)
 	if err == nil {
 		row.ID = raw.RecordID(assignment.ID)
-		err = sdk.Record(o.ctx, tok, value)
+		err = sdk.Record(o.ctx, l.token, l.value)
 	}
 	if row.Done = o.node.now(); err != nil {
 		row.Status = err.Error()

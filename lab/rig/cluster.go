@@ -23,6 +23,8 @@ const (
 	// settleWithin is the 30 s in which a healthy ledger must acknowledge records,
 	// and a little more.
 	settleWithin = 35 * time.Second
+	// giveUpWithin is for clients to report the records that were never acknowledged.
+	giveUpWithin = 5 * time.Second
 )
 
 // cluster is this machine's share of a run in progress.
@@ -48,7 +50,9 @@ func (p *plan) run(ctx context.Context) error {
 		return err
 	}
 	err = p.withCluster(ctx, dir, tables, func(ctx context.Context, c *cluster) error {
-		c.play(ctx)
+		if c.play(ctx); ctx.Err() != nil {
+			return ctx.Err()
+		}
 		return c.settle(ctx)
 	})
 	if err := errors.Join(err, tables.close()); err != nil {
@@ -171,7 +175,7 @@ func (c *cluster) settle(ctx context.Context) error {
 	c.director.change(func() { c.director.dismissed = true })
 	c.awaitExit(settling, node.Clients)
 	c.director.change(func() { c.director.givenUp = true })
-	last, cancel := context.WithTimeout(ctx, time.Second)
+	last, cancel := context.WithTimeout(ctx, giveUpWithin)
 	defer cancel()
 	c.awaitExit(last, node.Clients)
 

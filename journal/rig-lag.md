@@ -1,0 +1,50 @@
+# Keeping the rig out of its own measurements
+
+## The problem
+
+A window is void if the load generator or a client lags by 1 ms at p99, and the latency gate allows 10% on a p99 of 56 ms.
+The rig's own timers, logs and collections had to cost much less. All figures are from a 32-core AMD EPYC VM, one run each.
+
+## Pacing
+
+`go test ./lab/load -bench Lag`, at 1,500 sends a second:
+
+| Way to wait | p50 late | p99 late |
+|---|---|---|
+| Go timer | 522 µs | 1,054 µs |
+| `nanosleep` | 94 µs | 138 µs |
+| **`nanosleep`, then spin for the last 2 ms** | 0 | 0 |
+
+The generator spins when it has a core to itself, and only sleeps when it has not. In a real run it was 19 to 50 µs late at p99.
+
+## Logging
+
+A host's rows must survive SIGKILL, so they cannot wait in a buffer. `go test -C bench ./nodelog -bench .` writes 128 bytes every 200 µs beside three files that sync without pause:
+
+| Where a row goes | p50 | p99.9 | Worst |
+|---|---|---|---|
+| A file | 1.3 µs | 35 µs | 90 µs |
+| A mapped file | 0.03 µs | 110 µs | 172 µs |
+| A pipe | 11 µs | 53 µs | 86 µs |
+| **A file in memory** | 0.8 µs | 24 µs | 37 µs |
+
+The guess was that syncs on the same disk would stall the first two for milliseconds. On this disk they did not, and any of the four would do.
+The file in memory stayed because it has the shortest tail, can never fill up as a pipe does, and lets the lab read rows as they come, which triggers and the demo need.
+The lab's own process does all the compressing.
+
+## Clients' pauses
+
+The first run of 25 hosts had treated clients picking requests up 2.5 ms late at p99, against 0.33 ms in the control. That counts against Ebb, though it comes from packing 28 clients in a process.
+
+| Change (`steady`, 16 s, treated) | p99 | p99 in the first second |
+|---|---|---|
+| None | 2.5 ms | 29.5 ms |
+| Collect every 256 MiB and not every 64; grow the table of open files at the start; begin once every client has a lease | 0.8 ms | 4.5 ms |
+
+The three went in together, beside other work on the SDK, so their shares are not known. A collection took 15 to 23 ms on a client's one core, every 5 s.
+
+About once a second, some client still stopped for 5 to 28 ms. The guess was first touches of fresh memory, which are dear in a VM. But a loop that touched
+memory and slept lost its time waiting for its core, and not in the touch. The likely cause is a periodic kernel thread of the VM (`kdamond`, 0.8% of a core).
+It can land on any core in either half of a pair, and the rig does nothing about it.
+
+That last treated run had a p99 of 0.91 times a control from 15 minutes and several commits before. So a copied control is marked as not standard, and is no evidence on latency.
