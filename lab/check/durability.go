@@ -159,7 +159,7 @@ func (j *Judge) judgeDurability(r *report.Report) {
 	case harm.count > 0:
 		rule(r, report.Durability, report.Broken, "Of %s acknowledged records, %s were lost and %s duplicated. First, %s.", n(all.Acknowledged), n(all.Lost), n(all.Duplicated), harm.first)
 	case all.Late*lateOneIn > all.Sent:
-		rule(r, report.Durability, report.Broken, "%s of %s records were not acknowledged within 30 s of the ledger being healthy; 0.1%% may be.", n(all.Late), n(all.Sent))
+		rule(r, report.Durability, report.Broken, "%s of %s records were not acknowledged within 30 s of the ledger being healthy; the limit is 0.1%%.", n(all.Late), n(all.Sent))
 	case all.Sent == 0:
 		rule(r, report.Durability, report.NotExercised, "No records were sent.")
 	default:

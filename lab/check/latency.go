@@ -196,7 +196,7 @@ func ruleOnLatency(r *report.Report, untouched report.Number) {
 	case l.Tests == 0:
 		rule(r, report.Latency, report.Inconclusive, "No request was scheduled.")
 	case l.VoidShare > maxVoidShare:
-		rule(r, report.Latency, report.Inconclusive, "The load generator or the control's clients lagged over 1 ms at p99 in %.0f%% of windows, and 5%% may. The machine is too busy or too small.", 100*l.VoidShare)
+		rule(r, report.Latency, report.Inconclusive, "The load generator or the control's clients lagged over 1 ms at p99 in %.0f%% of windows; the limit is 5%%. The machine is too busy or too small.", 100*l.VoidShare)
 		r.WantsMorePairs = float64(l.VoidShare)*float64(r.Pairs) <= maxVoidShare*MaxPairs && r.Pairs < MaxPairs
 	case 2*l.Unbounded > l.Tests:
 		rule(r, report.Latency, report.Inconclusive, "In most windows over 1%% of the control's requests failed, so there is no p99 to compare with.")
@@ -204,7 +204,7 @@ func ruleOnLatency(r *report.Report, untouched report.Number) {
 		rule(r, report.Latency, report.Broken, "The control (p50 %.1f ms, p99 %.1f ms) is not within 10%% of the service with no Ebb in it (%.1f ms, %.1f ms).",
 			l.ControlBesideBare.P50Ms, l.ControlBesideBare.P99Ms, l.Bare.P50Ms, l.Bare.P99Ms)
 	case l.Worst[0].Status == report.Broken:
-		rule(r, report.Latency, broken, "%sAt worst, %s; 1%% may.", unfit, l.Worst[0])
+		rule(r, report.Latency, broken, "%sAt worst, %s; the limit is 1%%.", unfit, l.Worst[0])
 	case untouched > allowance:
 		rule(r, report.Latency, broken, "%sThe median of requests that attempted nothing is %.3f times the control's; the limit is 1.10.", unfit, untouched)
 	case l.Worst[0].Status == report.Inconclusive:

@@ -54,7 +54,7 @@ func (r *Report) Headline() string {
 	case r.Verdict == Fail:
 		return "Broken: " + with(Broken) + "."
 	case r.Verdict == Undecided && r.WantsMorePairs:
-		return "Too close to call: " + with(Inconclusive) + ". More pairs would settle it."
+		return "Not yet settled: " + with(Inconclusive) + ". More pairs may settle it."
 	case r.Verdict == Undecided:
 		return "These runs cannot judge: " + with(Inconclusive) + "."
 	case r.Null:
