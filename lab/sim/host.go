@@ -26,6 +26,8 @@ type host struct {
 	gate *gate
 	// calls holds baseline's calls in order of arrival. The first of them, one a core, are running.
 	calls []*baselineCall
+	// unread holds the requests whose calls have arrived, and that the process has yet to see.
+	unread []*request
 }
 
 // baselineCall is one stage of a request, sent to one host.
@@ -42,10 +44,13 @@ func (n *hostNode) bootHost(p *process) {
 	h := &host{process: p, cell: n.cell, spec: n.spec}
 	n.host = h
 	p.cores = newCores(p, n.cell.fleet.Shape.HostCores, func() float64 { return n.cell.timeline.Speed(n.spec, p.elapsed()) })
-	p.idle = func() bool { return len(h.calls) == 0 && h.gate.sched.Jobs() == 0 }
+	p.idle = func() bool { return len(h.calls)+len(h.unread) == 0 && h.gate.sched.Jobs() == 0 }
 	p.onReset = func() {
 		for _, call := range h.calls {
 			h.answer(call.request, false)
+		}
+		for _, r := range h.unread {
+			h.answer(r, false)
 		}
 	}
 	h.gate = startGate(h)
@@ -58,7 +63,12 @@ func (n *hostNode) call(r *request, stage scenario.Stage) {
 		h.answer(r, false)
 		return
 	}
-	h.mail.deliver(func() { h.serve(r, stage) })
+	h.unread = append(h.unread, r)
+	h.mail.deliver(func() {
+		i := slices.Index(h.unread, r)
+		h.unread = slices.Delete(h.unread, i, i+1)
+		h.serve(r, stage)
+	})
 }
 
 // work returns what a call costs, with the faults in force, and how it is answered wrongly if it is.
