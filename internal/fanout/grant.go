@@ -22,7 +22,8 @@ const (
 	pushesPerSecond = 1
 	// Gates that come, as opposed to go, may use only this much of the burst.
 	gainBurst = 1
-	// fewClients are counted in any case: pushing to them costs next to nothing.
+	// fewClients cost next to nothing. They are counted in the budget in any case,
+	// and may renew twice a second, which finds a hung relay sooner.
 	fewClients = 1000
 )
 
@@ -42,7 +43,7 @@ func (r *Relay) Grant(now mono.Time, p *Peer) *ebbv1.PeerGrant {
 	if p.sequence++; p.sequence == 1 {
 		p.sequence = p.request << 32
 	}
-	grant := &ebbv1.PeerGrant{Sequence: p.sequence}
+	grant := &ebbv1.PeerGrant{Sequence: p.sequence, Relax: len(r.clients) > fewClients}
 	if r.informed {
 		grant.View = r.directory.View(&p.reader)
 	}

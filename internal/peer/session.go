@@ -163,6 +163,7 @@ func (s *session) receive(conn *link.Conn) error {
 		now := mono.Now()
 		left, urgent := s.role.granted(now, &g)
 		s.route.Heard(now, left)
+		s.route.Relax(g.GetRelax())
 		if urgent {
 			s.route.Hurry(now)
 		}

@@ -11,14 +11,18 @@ import (
 
 const (
 	// askEvery, its jitter and basePatience add up to under a second, which is
-	// how long a hung relay can keep a peer.
+	// how long a hung relay can keep a peer that it has not told to relax.
 	askEvery     = 500 * time.Millisecond
 	askJitter    = 50 * time.Millisecond
 	basePatience = 300 * time.Millisecond
 	// Patience doubles from the second timeout on, so that a slow link or an
 	// overloaded relay does not set off a storm of reconnections.
-	maxPatience  = 2 * time.Second
+	maxPatience  = 4 * time.Second
 	strikeMemory = 10 * time.Second
+	// A relay that is slow is not silent: patience is also this many times the
+	// recent worst round trip, which fades by slowFade with each answer.
+	slowMargin = 3
+	slowFade   = 0.7
 	// A dial, and the first answer after it, get at least herdPatience: a relay that
 	// has just started is busy with everybody's, and giving up only adds to them.
 	herdPatience = time.Second
@@ -63,10 +67,12 @@ type Route struct {
 	answered        bool
 	failures        int
 
-	nextAsk  mono.Time
-	waiting  bool
-	deadline mono.Time
-	excused  bool
+	nextAsk         mono.Time
+	waiting         bool
+	asked, deadline mono.Time
+	slow            time.Duration
+	relaxed         bool
+	excused         bool
 
 	strikes int
 	struck  mono.Time
@@ -104,7 +110,7 @@ func (r *Route) Next(now mono.Time) (relay int, wait time.Duration) {
 }
 
 // DialTimeout is how long the next dial may take.
-func (r *Route) DialTimeout() time.Duration { return max(2*r.patience(), herdPatience) }
+func (r *Route) DialTimeout() time.Duration { return max(r.patience(), herdPatience) }
 
 // TimedOut notes that a dial took too long.
 func (r *Route) TimedOut(now mono.Time) {
@@ -119,64 +125,69 @@ func (r *Route) Connected(now mono.Time) {
 
 // Heard notes a grant from the relay. left is what remains of the lease after it.
 func (r *Route) Heard(now mono.Time, left time.Duration) {
+	if r.waiting {
+		r.slow = min(max(now.Sub(r.asked), time.Duration(slowFade*float64(r.slow))), maxPatience)
+	}
 	r.answered, r.waiting = true, false
 	if now.Sub(r.struck) > strikeMemory {
 		r.strikes = 0
 	}
-	r.unhealthy = left < starved && now.Sub(r.connected) >= settled
+	// A slow answer shortens the lease too, and no other relay would mend that.
+	r.unhealthy = left+r.slow < starved && now.Sub(r.connected) >= settled
 	if left >= starved {
 		r.wander = 0
 	}
 }
 
+// Relax halves the rate of renewals, as a relay with many clients asks, or restores it.
+func (r *Route) Relax(relaxed bool) { r.relaxed = relaxed }
+
 // Hurry makes the next renewal due at once.
 func (r *Route) Hurry(now mono.Time) { r.nextAsk = now }
 
-// Step says what to do now, and takes it as done. Call it again at Wake.
+// Step says what to do now, and takes it as done. Call it again at Wake, and
+// after Heard. Only one renewal is outstanding at a time, so peers slow down with
+// a relay that is overloaded.
 func (r *Route) Step(now mono.Time) Action {
-	if r.waiting && now >= r.deadline {
-		if now.Sub(r.deadline) > overslept && !r.excused {
-			r.excused, r.deadline = true, now.Add(basePatience)
-			return Wait
-		}
+	switch {
+	case r.waiting && now < r.deadline:
+		return Wait
+	case r.waiting && now.Sub(r.deadline) > overslept && !r.excused:
+		r.excused, r.deadline = true, now.Add(r.patience())
+		return Wait
+	case r.waiting:
 		r.TimedOut(now)
 		return Move
-	}
-	if now < r.nextAsk {
-		return Wait
-	}
-	if r.unhealthy && len(r.order) > 1 && (r.wander == 0 || now.Sub(r.wandered) >= r.wander) {
+	case r.unhealthy && len(r.order) > 1 && (r.wander == 0 || now.Sub(r.wandered) >= r.wander):
 		r.wandered, r.wander = now, min(max(2*r.wander, firstWander), maxWander)
 		return Move
-	}
-	if r.at != 0 && now >= r.leaveAt {
+	case now < r.nextAsk:
+		return Wait
+	case r.at != 0 && now >= r.leaveAt:
 		r.homing = true
 		return Move
 	}
-	if !r.waiting {
-		r.waiting, r.excused, r.deadline = true, false, now.Add(r.patience())
-		if !r.answered {
-			r.deadline = now.Add(r.DialTimeout())
-		}
+	patience, interval := r.patience(), askEvery-askJitter+r.upTo(2*askJitter)
+	if !r.answered {
+		patience = r.DialTimeout()
 	}
-	interval := askEvery - askJitter + r.upTo(2*askJitter)
-	if r.strikes > 1 {
-		interval *= 2 // Relays are struggling, and a lease needs no more than this.
+	if r.relaxed {
+		interval *= 2
 	}
-	r.nextAsk = now.Add(interval)
+	r.waiting, r.excused, r.asked, r.deadline, r.nextAsk = true, false, now, now.Add(patience), now.Add(interval)
 	return Ask
 }
 
 // Wake is when Step next has something to do.
 func (r *Route) Wake() mono.Time {
 	if r.waiting {
-		return min(r.deadline, r.nextAsk)
+		return r.deadline
 	}
 	return r.nextAsk
 }
 
 func (r *Route) patience() time.Duration {
-	return min(basePatience<<max(r.strikes-1, 0), maxPatience)
+	return max(min(basePatience<<max(r.strikes-1, 0), maxPatience), slowMargin*r.slow)
 }
 
 func (r *Route) upTo(d time.Duration) time.Duration { return time.Duration(r.rnd.Int64N(int64(d))) }

@@ -347,7 +347,9 @@ type PeerGrant struct {
 	// To a client: the number of its first request on this connection in the high
 	// 32 bits, and of the grants before this one in the low.
 	// Changes are applied once, in order.
-	Sequence      uint64 `protobuf:"varint,7,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence uint64 `protobuf:"varint,7,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The relay has many clients, and asks them to renew once a second and not twice.
+	Relax         bool `protobuf:"varint,8,opt,name=relax,proto3" json:"relax,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +431,13 @@ func (x *PeerGrant) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *PeerGrant) GetRelax() bool {
+	if x != nil {
+		return x.Relax
+	}
+	return false
 }
 
 // GateClaim is what a gate presents when it renews. Rates are per second, by cap.
@@ -1498,7 +1507,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x18\n" +
 	"\arequest\x18\x03 \x01(\x04R\arequest\x12\x17\n" +
-	"\alife_ns\x18\x04 \x01(\x03R\x06lifeNs\"\xed\x01\n" +
+	"\alife_ns\x18\x04 \x01(\x03R\x06lifeNs\"\x83\x02\n" +
 	"\tPeerGrant\x12(\n" +
 	"\x05offer\x18\x01 \x01(\v2\x12.ebb.v1.LeaseOfferR\x05offer\x12\x14\n" +
 	"\x05terms\x18\x02 \x01(\fR\x05terms\x12\x10\n" +
@@ -1506,7 +1515,8 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x04view\x18\x04 \x01(\v2\x10.ebb.v1.GateViewR\x04view\x123\n" +
 	"\tallowance\x18\x05 \x01(\v2\x15.ebb.v1.GateAllowanceR\tallowance\x12\x17\n" +
 	"\aunix_ms\x18\x06 \x01(\x03R\x06unixMs\x12\x1a\n" +
-	"\bsequence\x18\a \x01(\x04R\bsequence\"\xed\x02\n" +
+	"\bsequence\x18\a \x01(\x04R\bsequence\x12\x14\n" +
+	"\x05relax\x18\b \x01(\bR\x05relax\"\xed\x02\n" +
 	"\tGateClaim\x12\x12\n" +
 	"\x04gate\x18\x01 \x01(\x06R\x04gate\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x14\n" +
