@@ -254,3 +254,35 @@ func TestHTTPProbesNeedNoCertificateAndAllElseDoes(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkConnection times a new connection, and an echo of 2 KiB on an open one.
+func BenchmarkConnection(b *testing.B) {
+	for name, cfg := range map[string]transport.Config{"plain": {}, "TLS": catest.New(b)(transport.Gate)} {
+		l := must(cfg.Listen(""))
+		b.Cleanup(func() { l.Close() })
+		go func() {
+			for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+				go func() { _, _ = io.Copy(conn, conn); conn.Close() }()
+			}
+		}()
+		message := make([]byte, 2048)
+		echo := func(conn net.Conn) {
+			must(conn.Write(message))
+			must(io.ReadFull(conn, message))
+		}
+		b.Run(name+"/connect", func(b *testing.B) {
+			for b.Loop() {
+				conn := must(cfg.Dial(b.Context(), l.Addr().String()))
+				echo(conn)
+				conn.Close()
+			}
+		})
+		b.Run(name+"/echo", func(b *testing.B) {
+			conn := must(cfg.Dial(b.Context(), l.Addr().String()))
+			defer conn.Close()
+			for b.Loop() {
+				echo(conn)
+			}
+		})
+	}
+}

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os/user"
@@ -29,7 +30,19 @@ func (f adminFlags) withAdmin(ctx context.Context, out *console, do func(context
 	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
 	defer cancel()
 	defer out.whenSlow("waiting for the cluster, for at most %v", f.Timeout)()
-	return do(ctx, client)
+	err = do(ctx, client)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("%w\n%s", err, f.hint())
+	}
+	return err
+}
+
+// hint is what to try when no answer came. A server under TLS just hangs up on plain text.
+func (f adminFlags) hint() string {
+	if f.Certs == "" {
+		return "Check --server, and give --certs if the cluster uses TLS. `ebb members` works without a leader."
+	}
+	return "Check --server. `ebb members` works without a leader."
 }
 
 // changeFlags are for commands that change something, which is logged.

@@ -36,7 +36,7 @@ caps: {rows: 100000/s}
 var quiet = slog.New(slog.DiscardHandler)
 
 // startPilot runs one server with every role.
-func startPilot(t *testing.T, configFile string, as transport.Config) (addrs serverAddrs) {
+func startPilot(t testing.TB, configFile string, as transport.Config) (addrs serverAddrs) {
 	t.Helper()
 	spawnEbb(t, "server", "--json", "--bootstrap", "--config", configFile, "--data", t.TempDir(), "--certs", as.CertDir,
 		"--listen", freeAddr(), "--relay-listen", freeAddr(), "--http", freeAddr()).firstJSON(&addrs)
@@ -44,7 +44,7 @@ func startPilot(t *testing.T, configFile string, as transport.Config) (addrs ser
 }
 
 // awaitStatus waits for the leader's status to be as wanted.
-func awaitStatus(t *testing.T, as transport.Config, servers []string, what string, wanted func(*pb.ClusterStatus) bool) (status *pb.ClusterStatus) {
+func awaitStatus(t testing.TB, as transport.Config, servers []string, what string, wanted func(*pb.ClusterStatus) bool) (status *pb.ClusterStatus) {
 	t.Helper()
 	cluster := must(admin.Dial(as, servers))
 	defer cluster.Close()
@@ -64,7 +64,7 @@ type replica struct {
 	calls atomic.Int64
 }
 
-func startReplica(t *testing.T, as transport.Config, relays ...string) *replica {
+func startReplica(t testing.TB, as transport.Config, relays ...string) *replica {
 	r := &replica{Gate: must(gate.New(gate.Config{Pool: "model", Slots: 4, Relays: relays, Transport: as, Logger: quiet}))}
 	t.Cleanup(func() { r.Close() })
 	ebbhttp.Register(r.Gate, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { r.calls.Add(1) }))
@@ -86,7 +86,7 @@ func callOverHTTP(ctx context.Context) error {
 	return resp.Body.Close()
 }
 
-func startService(t *testing.T, as transport.Config, call func(context.Context) error, relays ...string) *service {
+func startService(t testing.TB, as transport.Config, call func(context.Context) error, relays ...string) *service {
 	s := &service{Client: must(ebb.New(ebb.Config{Relays: relays, Transport: as, Logger: quiet}))}
 	baseline := func(context.Context) (ebb.Label, error) { time.Sleep(20 * time.Millisecond); return ebb.Baseline, nil }
 	plans := ebb.Plans[ebb.Label]{"better": func(ctx context.Context) (ebb.Label, error) { return ebb.Enhanced, call(ctx) }}
@@ -114,7 +114,7 @@ func startService(t *testing.T, as transport.Config, call func(context.Context) 
 }
 
 // awaitMore waits for a counter to rise by n.
-func awaitMore(t *testing.T, what string, counter *atomic.Int64, n int64) {
+func awaitMore(t testing.TB, what string, counter *atomic.Int64, n int64) {
 	t.Helper()
 	goal := counter.Load() + n
 	eventually(t, what, func() bool { return counter.Load() >= goal })

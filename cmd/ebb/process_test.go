@@ -37,7 +37,7 @@ func TestMain(m *testing.M) {
 
 // process is a child that ends with its test.
 type process struct {
-	t              *testing.T
+	t              testing.TB
 	cmd            *exec.Cmd
 	stdout, stderr lockedBuffer
 	ended          chan struct{}
@@ -60,7 +60,7 @@ func (b *lockedBuffer) String() string {
 	return b.buf.String()
 }
 
-func spawn(t *testing.T, env []string, program string, args ...string) *process {
+func spawn(t testing.TB, env []string, program string, args ...string) *process {
 	t.Helper()
 	p := &process{t: t, cmd: exec.Command(program, args...), ended: make(chan struct{})}
 	p.cmd.Env = append(append(os.Environ(), "GORACE=atexit_sleep_ms=0"), env...)
@@ -83,7 +83,7 @@ func spawn(t *testing.T, env []string, program string, args ...string) *process 
 	return p
 }
 
-func spawnEbb(t *testing.T, args ...string) *process {
+func spawnEbb(t testing.TB, args ...string) *process {
 	t.Helper()
 	return spawn(t, []string{asEbb + "=1"}, must(os.Executable()), args...)
 }
@@ -114,7 +114,7 @@ func (p *process) firstJSON(out any) {
 }
 
 // expect runs one ebb command, checks its exit status and output, and returns its standard output.
-func expect(t *testing.T, status int, words string, args ...string) string {
+func expect(t testing.TB, status int, words string, args ...string) string {
 	t.Helper()
 	p := spawnEbb(t, args...)
 	if got, said := p.wait(), p.stdout.String()+p.stderr.String(); got != status || !strings.Contains(said, words) {
@@ -123,7 +123,7 @@ func expect(t *testing.T, status int, words string, args ...string) string {
 	return p.stdout.String()
 }
 
-func eventually(t *testing.T, what string, done func() bool) {
+func eventually(t testing.TB, what string, done func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(patience); !done(); time.Sleep(25 * time.Millisecond) {
 		if time.Now().After(deadline) {
@@ -132,7 +132,7 @@ func eventually(t *testing.T, what string, done func() bool) {
 	}
 }
 
-func needProgram(t *testing.T, name string) string {
+func needProgram(t testing.TB, name string) string {
 	t.Helper()
 	path, err := exec.LookPath(name)
 	if err != nil {
@@ -157,7 +157,7 @@ func freeAddr() string {
 	}
 }
 
-func writeFile(t *testing.T, name, text string) string {
+func writeFile(t testing.TB, name, text string) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), name)
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {

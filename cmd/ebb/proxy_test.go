@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -66,7 +67,10 @@ func TestProxyHoldsSlotsUntilTheBackendAnswers(t *testing.T) {
 	}
 	forged := must(http.NewRequest(http.MethodGet, "http://"+addrs.Baseline, nil))
 	forged.Header.Set(ebbhttp.ExtraHeader, "1") // were it passed on, the backend would never answer
-	resp := must((&http.Client{Timeout: patience}).Do(forged))
+	resp, err := (&http.Client{Timeout: patience}).Do(forged)
+	if err != nil {
+		t.Fatal(err)
+	}
 	if resp.Body.Close(); resp.StatusCode != http.StatusOK {
 		t.Errorf("baseline, while extra work fills its slots: %s", resp.Status)
 	}
@@ -141,4 +145,23 @@ func TestProxyInFrontOfGRPCUnderTLS(t *testing.T) {
 	gates(1)
 	model.SetServingStatus("", healthpb.HealthCheckResponse_NOT_SERVING)
 	gates(0)
+}
+
+// BenchmarkProxyBaseline times one 1 KiB request at a time, to the backend and through the proxy.
+func BenchmarkProxyBaseline(b *testing.B) {
+	backend := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { _, _ = w.Write(must(io.ReadAll(r.Body))) }))
+	b.Cleanup(backend.Close)
+	var addrs proxyAddrs
+	spawnEbb(b, "proxy", "--json", "--pool", "model", "--backend", backend.URL, "--slots", "8", "--relay", freeAddr(),
+		"--http", freeAddr(), "--baseline", freeAddr()).firstJSON(&addrs)
+	body := strings.Repeat("x", 1024)
+	for name, url := range map[string]string{"direct": backend.URL, "proxied": "http://" + addrs.Baseline} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if _, echo := fetch(http.DefaultClient, http.MethodPost, url, strings.NewReader(body)); echo != body {
+					b.Fatal(echo)
+				}
+			}
+		})
+	}
 }

@@ -49,18 +49,17 @@ func (c *stopCmd) Run(ctx context.Context, out *console) error {
 	})
 }
 
-// stopProgress says what a stop still awaits, twice a second.
+// stopProgress says what a stop still awaits, when that changes and at most twice a second.
 func stopProgress(out *console) func(*pb.Confirmation) {
-	last := time.Now()
+	said, saidAt := "", time.Now()
 	return func(c *pb.Confirmation) {
-		if time.Since(last) < time.Second/2 {
-			return
-		}
-		last = time.Now()
+		news := fmt.Sprintf("%d of %d gates have yet to confirm", c.GetWorking(), c.GetGates())
 		if c.GetAwaitsOldLeases() {
-			out.progress("the leader is new: waiting for its predecessor's leases to run out")
-		} else {
-			out.progress("%d of %d gates have yet to confirm", c.GetWorking(), c.GetGates())
+			news = "the leader is new: waiting for its predecessor's leases to run out"
+		}
+		if news != said && time.Since(saidAt) >= time.Second/2 {
+			said, saidAt = news, time.Now()
+			out.progress("%s", news)
 		}
 	}
 }

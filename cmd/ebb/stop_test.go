@@ -3,43 +3,66 @@
 package main
 
 import (
+	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/lanternfeed/ebb/ebbhttp"
 	"github.com/lanternfeed/ebb/internal/trialca/catest"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
 
+// trio is three servers under TLS, each with every role, and modelConfig in force.
+type trio struct {
+	t                   testing.TB
+	issue               func(...transport.Role) transport.Config
+	server, operator    transport.Config
+	addrs, relays, dirs []string
+	nodes               [3]*process
+}
+
+func startTrio(t testing.TB) *trio {
+	c := &trio{t: t, issue: catest.New(t)}
+	c.server, c.operator = c.issue(transport.Server), c.issue(transport.Operator)
+	for range c.nodes {
+		c.addrs, c.relays, c.dirs = append(c.addrs, freeAddr()), append(c.relays, freeAddr()), append(c.dirs, t.TempDir())
+	}
+	c.start()
+	all := strings.Join(c.addrs, ",")
+	for range 2 {
+		expect(t, 0, "exists", "bootstrap", "--certs", c.operator.CertDir, "--controllers", all, "--ledgers", all)
+	}
+	c.operate("Change 1", "config", "apply", writeFile(t, "ebb.yaml", modelConfig), "--reason", "first")
+	return c
+}
+
+func (c *trio) start() {
+	all := strings.Join(c.addrs, ",")
+	for i := range c.nodes {
+		c.nodes[i] = spawnEbb(c.t, "server", "--certs", c.server.CertDir, "--data", c.dirs[i], "--controllers", all, "--ledgers", all,
+			"--listen", c.addrs[i], "--relay-listen", c.relays[i], "--http", freeAddr())
+	}
+}
+
+// operate runs a command that must succeed and say words.
+func (c *trio) operate(words string, args ...string) {
+	c.t.Helper()
+	expect(c.t, 0, words, append(args, "--certs", c.operator.CertDir, "--server", strings.Join(c.addrs, ","), "--timeout", patience.String())...)
+}
+
 func TestStopHoldsThroughFailoverConfigurationAndRestart(t *testing.T) {
 	t.Parallel()
-	issue := catest.New(t)
-	server, operator := issue(transport.Server), issue(transport.Operator)
-	addrs, relays := []string{freeAddr(), freeAddr(), freeAddr()}, []string{freeAddr(), freeAddr(), freeAddr()}
-	all := strings.Join(addrs, ",")
-	dirs, nodes := []string{t.TempDir(), t.TempDir(), t.TempDir()}, make([]*process, 3)
-	start := func(i int) {
-		nodes[i] = spawnEbb(t, "server", "--certs", server.CertDir, "--data", dirs[i], "--controllers", all, "--ledgers", all,
-			"--listen", addrs[i], "--relay-listen", relays[i], "--http", freeAddr())
-	}
-	operate := func(words string, args ...string) {
-		t.Helper()
-		expect(t, 0, words, append(args, "--certs", operator.CertDir, "--server", all, "--timeout", patience.String())...)
-	}
-	for i := range nodes {
-		start(i)
-	}
-	for range 2 {
-		expect(t, 0, "exists", "bootstrap", "--certs", operator.CertDir, "--controllers", all, "--ledgers", all)
-	}
-	operate("Change 1", "config", "apply", writeFile(t, "ebb.yaml", modelConfig), "--reason", "first")
-	model := startReplica(t, issue(transport.Gate), relays...)
-	front := startService(t, issue(transport.Client), callOverHTTP, relays...)
+	c := startTrio(t)
+	model := startReplica(t, c.issue(transport.Gate), c.relays...)
+	front := startService(t, c.issue(transport.Client), callOverHTTP, c.relays...)
 	awaitMore(t, "enhanced replies", &front.enhanced, 20)
 
-	operate("Confirmed at every gate (1)", "stop", "--wait", "--reason", "p99 is up")
+	c.operate("Confirmed at every gate (1)", "stop", "--wait", "--reason", "p99 is up")
 	// What the gate had admitted before it confirmed may still reach its handler.
 	eventually(t, "admitted work to end", func() bool {
 		s := model.Stats()
@@ -49,31 +72,63 @@ func TestStopHoldsThroughFailoverConfigurationAndRestart(t *testing.T) {
 	// stillStopped counts only time in which work could flow: a leader, a leased gate and a leased client.
 	stillStopped := func(when string) (leader int) {
 		t.Helper()
-		status := awaitStatus(t, operator, addrs, "everybody to be back", func(s *pb.ClusterStatus) bool {
+		status := awaitStatus(t, c.operator, c.addrs, "everybody to be back", func(s *pb.ClusterStatus) bool {
 			return s.GetGates() == 1 && s.GetClients() > 0 && front.Stats().LeaseLeft > 0
 		})
 		awaitMore(t, "requests", &front.requests, 400)
 		if extra := model.calls.Load() - calls; extra != 0 || status.GetControls().GetStop().GetWhy() != "p99 is up" {
 			t.Fatalf("%s: %d calls of extra work, with controls %v", when, extra, status.GetControls())
 		}
-		return slices.Index(addrs, status.GetLeader())
+		return slices.Index(c.addrs, status.GetLeader())
 	}
 
 	leader := stillStopped("after the stop")
-	nodes[leader].end(syscall.SIGKILL)
-	operate("still stopped", "config", "apply", writeFile(t, "ebb.yaml", strings.Replace(modelConfig, "v1", "v2", 1)))
-	operate("unreachable", "members")
+	c.nodes[leader].end(syscall.SIGKILL)
+	c.operate("still stopped", "config", "apply", writeFile(t, "ebb.yaml", strings.Replace(modelConfig, "v1", "v2", 1)))
+	c.operate("unreachable", "members")
 	stillStopped("after a failover and a new configuration")
 
-	for _, node := range nodes {
+	for _, node := range c.nodes {
 		node.end(syscall.SIGKILL)
 	}
-	for i := range nodes {
-		start(i)
-	}
+	c.start()
 	stillStopped("after every server restarted")
-	operate(`STOPPED by "[operator]"`, "status")
+	c.operate(`STOPPED by "[operator]"`, "status")
 
-	operate("resumed", "resume")
+	c.operate("resumed", "resume")
 	awaitMore(t, "enhanced replies after the resume", &front.enhanced, 20)
+}
+
+// BenchmarkStop times `ebb stop --wait` from the start of its process: until the last extra work
+// starts at any of 50 gates, and until it returns. Run it with -benchtime 10x.
+func BenchmarkStop(b *testing.B) {
+	c := startTrio(b)
+	var (
+		mu       sync.Mutex
+		lastWork time.Time
+	)
+	asGate := c.issue(transport.Gate)
+	for range 50 {
+		ebbhttp.Register(startReplica(b, asGate, c.relays...).Gate, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+			mu.Lock()
+			defer mu.Unlock()
+			lastWork = time.Now()
+		}))
+	}
+	front := startService(b, c.issue(transport.Client), callOverHTTP, c.relays...)
+	var worstWork, worstConfirm time.Duration
+	for b.Loop() {
+		awaitMore(b, "enhanced replies", &front.enhanced, 100)
+		began := time.Now()
+		c.operate("Confirmed at every gate (50)", "stop", "--wait")
+		worstConfirm = max(worstConfirm, time.Since(began))
+		time.Sleep(time.Second)
+		mu.Lock()
+		worstWork = max(worstWork, lastWork.Sub(began))
+		mu.Unlock()
+		c.operate("resumed", "resume")
+	}
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(worstWork.Milliseconds()), "worst-last-work-ms")
+	b.ReportMetric(float64(worstConfirm.Milliseconds()), "worst-confirmed-ms")
 }

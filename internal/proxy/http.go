@@ -37,34 +37,38 @@ func newHTTPBackend(addr, health string, slots int) *httpBackend {
 
 func (b *httpBackend) attach(g *gate.Gate, guard guard) {
 	ebbhttp.Register(g, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var (
-			resp *http.Response
-			body []byte
-		)
+		var got answer
 		err := guard(r.Context(), func(ctx context.Context) (err error) {
-			resp, body, err = b.exchange(r.WithContext(ctx))
+			got, err = b.exchange(r.WithContext(ctx))
 			return err
 		})
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusBadGateway)
 			return
 		}
-		maps.Copy(w.Header(), resp.Header)
-		w.WriteHeader(resp.StatusCode)
-		_, _ = w.Write(body) // the gate turns a body over the limit into the call's error
+		maps.Copy(w.Header(), got.header)
+		w.WriteHeader(got.status)
+		_, _ = w.Write(got.body) // the gate turns a body over the limit into the call's error
 	}))
 }
 
+// answer is a response that has been read.
+type answer struct {
+	status int
+	header http.Header
+	body   []byte
+}
+
 // exchange sends r to the backend and reads the answer to its end, or to just past the limit.
-func (b *httpBackend) exchange(r *http.Request) (*http.Response, []byte, error) {
+func (b *httpBackend) exchange(r *http.Request) (answer, error) {
 	r.URL.Scheme, r.URL.Host, r.RequestURI = "http", b.addr, ""
 	resp, err := b.extra.RoundTrip(r)
 	if err != nil {
-		return nil, nil, err
+		return answer{}, err
 	}
 	defer resp.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(resp.Body, ebbhttp.MaxBody+1))
-	return resp, body, err
+	return answer{resp.StatusCode, resp.Header, body}, err
 }
 
 func (b *httpBackend) probe(ctx context.Context) error {
@@ -90,9 +94,9 @@ func (b *httpBackend) expectOK(ctx context.Context, method string, call Warmup) 
 	if call.ContentType != "" {
 		r.Header.Set("Content-Type", call.ContentType)
 	}
-	resp, body, err := b.exchange(r) //nolint:bodyclose // exchange has closed it
-	if err == nil && resp.StatusCode/100 != 2 {
-		return fmt.Errorf("%s %s: %s: %.200q", method, call.Target, resp.Status, body)
+	got, err := b.exchange(r)
+	if err == nil && got.status/100 != 2 {
+		return fmt.Errorf("%s %s: status %d: %.200q", method, call.Target, got.status, got.body)
 	}
 	return err
 }

@@ -65,7 +65,7 @@ func resources(p *pb.PolicyStatus) Table {
 		if r.GetClosed() {
 			cost = "closed"
 		}
-		t.add(ResourceName(r), fmt.Sprint(r.GetGates()), fmt.Sprintf("%.0f", r.GetCores()),
+		t.add(resourceName(r), fmt.Sprint(r.GetGates()), fmt.Sprintf("%.0f", r.GetCores()),
 			Percent(r.GetBaselineUse()), Percent(r.GetExtraUse()), Percent(r.GetShare()), cost)
 	}
 	shards := map[string][]*pb.ResourceStatus{}

@@ -74,8 +74,11 @@ func warnings(s *pb.ClusterStatus) (notes []Note) {
 		notes = append(notes, Note{Idle, fmt.Sprintf("Limited to %s of spare capacity. `ebb limit 100%%` lifts the limit.", Percent(limit))})
 	}
 	for _, r := range s.GetPolicy().GetResources() {
+		if r.GetGates() == 0 && r.GetShard() == "" {
+			notes = append(notes, Note{Idle, fmt.Sprintf("The pool %s has no usable gate, so plans that need it are not run.", resourceName(r))})
+		}
 		if r.GetHarmed() {
-			notes = append(notes, Note{Bad, fmt.Sprintf("Extra work slowed baseline on %s, so its share was cut to %s.", ResourceName(r), Percent(r.GetShare()))})
+			notes = append(notes, Note{Bad, fmt.Sprintf("Extra work slowed baseline on %s, so its share was cut to %s.", resourceName(r), Percent(r.GetShare()))})
 		}
 	}
 	if age := s.GetEstimatesAgeS(); age > staleEstimatesS {
@@ -84,8 +87,8 @@ func warnings(s *pb.ClusterStatus) (notes []Note) {
 	return notes
 }
 
-// ResourceName is pool or pool/shard.
-func ResourceName(r *pb.ResourceStatus) string {
+// resourceName is pool or pool/shard.
+func resourceName(r *pb.ResourceStatus) string {
 	if r.GetShard() == "" {
 		return Printable(r.GetPool())
 	}

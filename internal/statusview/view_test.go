@@ -1,0 +1,36 @@
+package statusview
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+func TestNotesSayWhatHoldsExtraWorkBack(t *testing.T) {
+	view := New(&pb.ClusterStatus{
+		Controls:      &pb.Controls{Limit: 0.2, Stop: &pb.LoggedChange{Who: "ops", Why: "two\nlines"}},
+		EstimatesAgeS: new(90.0),
+		Policy: &pb.PolicyStatus{Resources: []*pb.ResourceStatus{
+			{Pool: "ranker"},
+			{Pool: "serving", Gates: 3, Harmed: true, Share: 0.0005},
+		}},
+	})
+	want := []string{`STOPPED by "ops" at 1970-01-01T00:00:00Z: "two\nlines"`, "Limited to 20%", "ranker has no usable gate", "serving, so its share was cut to <0.1%", "not answered for 90 s"}
+	if !slices.EqualFunc(view.Notes, want, func(n Note, words string) bool { return strings.Contains(n.Text, words) }) {
+		t.Errorf("notes %q\nwant %q", view.Notes, want)
+	}
+}
+
+func TestOnlyTheBusiestShardsAreListed(t *testing.T) {
+	all := []*pb.ResourceStatus{{Pool: "features"}}
+	for shard := range 480 {
+		all = append(all, &pb.ResourceStatus{Pool: "features", Shard: fmt.Sprint(shard), BaselineUse: float64(shard) / 480})
+	}
+	rows := resources(&pb.PolicyStatus{Resources: all}).Rows
+	if len(rows) != shardsShown+2 || rows[1][0] != "features/479" || rows[len(rows)-1][0] != "(472 less busy)" {
+		t.Errorf("rows = %q", rows)
+	}
+}
