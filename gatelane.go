@@ -70,8 +70,8 @@ func (g *gateLane) run() {
 		}
 	}
 	g.lanes.change(func() {
-		if g.lanes.byAddr[g.gate.Addr] == g {
-			delete(g.lanes.byAddr, g.gate.Addr)
+		if g.lanes.byID[g.gate.ID] == g {
+			delete(g.lanes.byID, g.gate.ID)
 		}
 	})
 	// With no lane left to learn better, the relay's word must count again.

@@ -30,11 +30,11 @@ type lanes struct {
 
 	mu     sync.Mutex // guards these, and each lane's listing; taken before any attempt's
 	listed []peer.Gate
-	byAddr map[string]*gateLane
+	byID   map[uint64]*gateLane
 }
 
 func newLanes(c *Client, cfg Config) *lanes {
-	l := &lanes{client: c, transport: cfg.Transport, onGate: cfg.OnGate, byAddr: map[string]*gateLane{}}
+	l := &lanes{client: c, transport: cfg.Transport, onGate: cfg.OnGate, byID: map[uint64]*gateLane{}}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.usable.Store(&place.Directory[*gateLane]{})
 	return l
@@ -75,7 +75,7 @@ func (l *lanes) change(f func()) {
 		}
 	}
 	l.usable.Store(&dir)
-	for _, lane := range l.byAddr {
+	for _, lane := range l.byID {
 		usable, listed := inUse[lane]
 		l.setUsableLocked(lane, usable)
 		lane.setListed(listed)
@@ -84,18 +84,15 @@ func (l *lanes) change(f func()) {
 
 // laneLocked returns the lane to a gate, which it starts if need be. A new
 // process at an old address gets a new lane: the old one may be dead without a sign.
+// Both may be listed for a while, so neither lane displaces the other.
 func (l *lanes) laneLocked(g peer.Gate) *gateLane {
-	lane := l.byAddr[g.Addr]
-	if lane != nil && lane.gate.ID == g.ID || l.ctx.Err() != nil {
+	lane := l.byID[g.ID]
+	if lane != nil || l.ctx.Err() != nil {
 		return lane
-	}
-	if lane != nil {
-		l.setUsableLocked(lane, false)
-		lane.cancel()
 	}
 	lane = &gateLane{lanes: l, gate: g}
 	lane.ctx, lane.cancel = context.WithCancel(l.ctx)
-	l.byAddr[g.Addr] = lane
+	l.byID[g.ID] = lane
 	l.running.Go(lane.run)
 	return lane
 }

@@ -11,13 +11,14 @@ import (
 	"github.com/lanternfeed/ebb/lab/scenario"
 )
 
-// The SDK's pauses between dials of a gate.
+// As in the SDK.
 const (
+	linger      = 20 * time.Second
 	firstRedial = 20 * time.Millisecond
 	lastRedial  = time.Second
 )
 
-// lane is a client's way to one gate process, dialed again for as long as the gate is listed.
+// lane is a client's way to one gate process, dialed again until the gate has long been unlisted.
 type lane struct {
 	client *client
 	gate   renew.Gate
@@ -25,6 +26,8 @@ type lane struct {
 	conn   *laneConn
 	pause  time.Duration
 	dialed mono.Time
+	// expires is when the lane ends, or zero while its gate is listed.
+	expires mono.Time
 
 	open, leaving  bool // what the gate itself last said
 	listed, usable bool
@@ -47,22 +50,31 @@ func (c *client) list(gates []renew.Gate) {
 	}
 	for _, l := range c.lanes {
 		l.setUsable(l.listed && l.open)
+		if l.listed {
+			l.expires = 0
+		} else if l.expires == 0 {
+			l.expires = c.now.Add(linger)
+			c.after(linger, l.expire)
+		}
 	}
 }
 
-// laneTo returns the lane to a gate. A new process at an old address gets a new one.
+func (l *lane) expire() {
+	c := l.client
+	if l.expires == 0 || c.now < l.expires {
+		return
+	}
+	c.lanes = slices.DeleteFunc(c.lanes, func(other *lane) bool { return other == l })
+	if l.conn != nil {
+		l.conn.near.close()
+	}
+	c.setLost(l.gate.ID, false)
+}
+
+// laneTo returns the lane to a gate process, which it starts if need be.
 func (c *client) laneTo(g renew.Gate) *lane {
-	if i := slices.IndexFunc(c.lanes, func(l *lane) bool { return l.gate.Addr == g.Addr }); i >= 0 {
-		old := c.lanes[i]
-		if old.gate.ID == g.ID {
-			return old
-		}
-		c.lanes = slices.Delete(c.lanes, i, i+1)
-		old.leaving = false
-		old.setUsable(false)
-		if old.conn != nil {
-			old.conn.near.close()
-		}
+	if i := slices.IndexFunc(c.lanes, func(l *lane) bool { return l.gate.ID == g.ID }); i >= 0 {
+		return c.lanes[i]
 	}
 	l := &lane{client: c, gate: g, to: c.cell.hostsByName[g.Addr], pause: firstRedial}
 	c.lanes = append(c.lanes, l)

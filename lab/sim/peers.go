@@ -28,6 +28,7 @@ type clientSession struct {
 	place    uint64
 	lease    renew.Client
 	lost     map[uint64]bool
+	pools    []renew.Capacity // as last published
 	reported mono.Time
 }
 
@@ -77,9 +78,11 @@ func (s *clientSession) setLost(gate uint64, lost bool) {
 func (s *clientSession) publish() {
 	gates, pools := s.lease.Supply(s.lost)
 	for _, p := range pools {
-		s.client.chooser.Capacity(s.now, p.Pool, p.Cores, p.LostShards...)
+		if !slices.ContainsFunc(s.pools, p.Equal) {
+			s.client.chooser.Capacity(s.now, p.Pool, p.Cores, p.LostShards...)
+		}
 	}
-	if !slices.Equal(gates, s.client.listed) {
+	if s.pools = pools; !slices.Equal(gates, s.client.listed) {
 		s.client.list(gates)
 	}
 }

@@ -84,7 +84,8 @@ func (s *session) step() {
 
 func (s *session) receive(grant *pb.PeerGrant) {
 	left, urgent := s.role.granted(grant)
-	if s.route.Heard(s.now, left); urgent {
+	s.route.Heard(s.now, left)
+	if s.route.Relax(grant.GetRelax()); urgent {
 		s.route.Hurry(s.now)
 	}
 	s.step()

@@ -140,6 +140,16 @@ func TestRandomSchedulesKeepEveryPromise(t *testing.T) {
 	}
 }
 
+// A relay that was frozen lists a restarted host's old process beside its new one for some seconds.
+func TestAGateListedTwiceIsNotDialedInALoop(t *testing.T) {
+	t.Parallel()
+	s, err := Schedule(parse(t, "duration_s: 20\nwarmup_s: 2"), 1055, 40)
+	if err != nil {
+		t.Fatal(err)
+	}
+	mustPass(t, mustRun(t, Options{Scenario: s, Shape: scenario.Shape{Hosts: scenario.StandardHosts}}))
+}
+
 func TestSchedulesAreValidAndUseEveryKind(t *testing.T) {
 	base, kinds := parse(t, "duration_s: 20\nwarmup_s: 2"), map[scenario.Kind]bool{}
 	for seed := range uint64(40) {
