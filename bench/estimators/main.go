@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"text/tabwriter"
 	"time"
@@ -17,6 +18,8 @@ import (
 const (
 	seeds  = 32
 	length = 166 // seconds
+
+	unpooled = "no peer hints"
 )
 
 type design struct {
@@ -27,7 +30,9 @@ type design struct {
 var designs = []design{
 	{"shipped", func() upliftest.Estimator { return uplift.New(false) }},
 	{"shipped, missing is zero", func() upliftest.Estimator { return uplift.New(true) }},
-	{"trust the hints", func() upliftest.Estimator { return trusting{} }},
+	{"prior alone", func() upliftest.Estimator { return trusting{} }},
+	{unpooled, func() upliftest.Estimator { return uplift.New(false) }},
+	{unpooled + ", prior alone", func() upliftest.Estimator { return trusting{} }},
 	{"no baseline curve", func() upliftest.Estimator { return blind{uplift.New(false)} }},
 	{"curve instead of holdout", func() upliftest.Estimator { return uncontrolled{uplift.New(false)} }},
 	{"half-life 15 s", func() upliftest.Estimator { return newDecaying(15 * time.Second) }},
@@ -44,6 +49,7 @@ type result struct {
 func run(d design, seed uint64, segments func(time.Duration) []upliftest.Segment, adjust func(*upliftest.World)) (r result) {
 	w := upliftest.NewWorld(seed)
 	adjust(w)
+	w.Unpooled = strings.HasPrefix(d.name, unpooled)
 	var deepFans, heavyLurkers [length]int
 	w.Run(d.make(), length*time.Second, segments, func(t time.Duration, q *upliftest.Request) {
 		if t >= 30*time.Second {
@@ -81,13 +87,14 @@ func race(d design, segments func(time.Duration) []upliftest.Segment, adjust fun
 func main() {
 	steady := func(time.Duration) []upliftest.Segment { return upliftest.Drift(0) }
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "design\thints right\tsize confounds\tnoise 100\tdrift\tharm stops, s (median, p90, worst)\tvalue found, s")
+	fmt.Fprintln(table, "design\thints right\thints exact\tsize confounds\tnoise 100\tdrift\tharm stops, s (median, p90, worst)\tvalue found, s")
 	for _, d := range designs {
 		right, _, _ := race(d, steady, func(*upliftest.World) {})
 		confounded, _, _ := race(d, steady, func(w *upliftest.World) { w.SizeEffect = 0.5 })
+		exact, _, _ := race(d, steady, func(w *upliftest.World) { w.ExactHints = true })
 		faint, _, _ := race(d, steady, func(w *upliftest.World) { w.Noise = 100 })
 		drift, stop, find := race(d, upliftest.Drift, func(*upliftest.World) {})
-		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%.0f\t%.0f\t%d, %d, %d\t%d, %d, %d\n", d.name, right, confounded, faint, drift,
+		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%d, %d, %d\t%d, %d, %d\n", d.name, right, exact, confounded, faint, drift,
 			stop[seeds/2], stop[seeds*9/10], stop[seeds-1], find[seeds/2], find[seeds*9/10], find[seeds-1])
 	}
 	table.Flush()

@@ -8,7 +8,7 @@ import (
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// trusting never corrects a hint.
+// trusting keeps the prior.
 type trusting struct{}
 
 func (trusting) Observe(time.Duration, *uplift.Record) {}
@@ -72,7 +72,7 @@ func (d *decaying) Observe(now time.Duration, r *uplift.Record) {
 	if u[0] >= 10 {
 		slope := (u[4] - u[1]*u[3]/u[0]) / (u[2] - u[1]*u[1]/u[0])
 		residual := r.Outcome - (u[3]-slope*u[1])/u[0] - slope*r.Level
-		p, h := r.Probability, r.Hint
+		p, h := r.Probability, r.Hint+r.Shift/2
 		z, reach := -p, 0.0
 		if r.Treated {
 			z++
@@ -100,7 +100,8 @@ func (d *decaying) Estimates() *ebbv1.Estimates {
 		s00, s01, s11 := c[5]+m00*m00+m01*m01+1e-6, c[6]+m01*(m00+m11), c[7]+m01*m01+m11*m11+1e-6
 		r0, r1, det := c[0]-m00, c[1]-m01, s00*s11-s01*s01
 		w0, w1 := (s11*r0-s01*r1)/det, (s00*r1-s01*r0)/det
-		out.Estimates = append(out.Estimates, &ebbv1.Estimate{Segment: cell.Segment, Plan: cell.Plan, A: 1 + m00*w0 + m01*w1, B: m01*w0 + m11*w1})
+		half := (1 + m00*w0 + m01*w1) / 2
+		out.Estimates = append(out.Estimates, &ebbv1.Estimate{Segment: cell.Segment, Plan: cell.Plan, A: half, C: half, B: m01*w0 + m11*w1})
 	}
 	return out
 }

@@ -164,7 +164,7 @@ func (r *round) assign(d *Decision) {
 		return
 	}
 	p, o, a := &r.terms.plans[candidate], &r.bid.Options[candidate], &d.Assignment
-	a.Plan, a.Version, a.Probability = p.Name, p.Version, chance
+	a.Plan, a.Version, a.Probability, a.Shift = p.Name, p.Version, chance, o.shift
 	switch a.Treated = r.dice.roll(chance); {
 	case a.Treated && candidate == plan:
 		r.attempt(d, candidate, o.Value)

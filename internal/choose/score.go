@@ -70,6 +70,7 @@ func (c *Compiled) Charge(prices *Prices, out *Charges) {
 // Option is one plan as it looks to one request, before prices.
 type Option struct {
 	Value float64 // the hint, corrected by measurement
+	shift float64 // from the hint to the peer hint
 	// Gain is Value times the chance of finishing, dithered; 0 for a withdrawn plan.
 	Gain float64
 	// Served is below 1 where gates refuse most such attempts. Those cost nothing,
@@ -130,16 +131,15 @@ func (c *Compiled) weigh(in *Input, cohort uint16, trim float64, rnd uint64, b *
 		return NoCutoff
 	}
 	hurry := halfOctaves(b.Size * float64(time.Millisecond) / float64(allowed))
+	var hints hintSet
+	hints.gather(c, in, b.segment)
 	for i := range c.plans {
 		p := &c.plans[i]
 		if !p.usable || !inShare(cohort, p.salt, p.terms.Users) || in.Has != nil && !in.Has(p.Name) {
 			continue
 		}
 		worth := b.segment.Plans[i]
-		value := worth.Unhinted
-		if hint, ok := in.HintFor(p.Name); ok {
-			value = worth.Slope*hint + worth.Offset
-		}
+		value, shift := hints.value(i, worth)
 		x := p.class + hurry
 		if x > Classes-1 {
 			x = Classes - 1
@@ -150,7 +150,7 @@ func (c *Compiled) weigh(in *Input, cohort uint16, trim float64, rnd uint64, b *
 		odds, along := &p.chances[class], x-float64(class)
 		o := &b.Options[i]
 		o.Value, o.Gain, o.Served, o.Class = value, 0, odds.served+odds.servedStep*along, int(x+0.5)
-		if worth.Ceiling > 0 {
+		if o.shift = shift; worth.Ceiling > 0 {
 			rnd = rnd*6364136223846793005 + 1442695040888963407
 			o.Gain = value * (odds.finish + odds.finishStep*along) * (1 + dither*(2*unit(rnd)-1))
 		}

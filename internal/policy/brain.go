@@ -159,8 +159,8 @@ func (b *Brain) Gates(now mono.Time, gates []Gate) {
 	}
 }
 
-// Estimates takes the ledger's latest. They are adopted at the next tick, except
-// that a plan that does harm is withdrawn at once.
+// Estimates takes the ledger's latest. They reach the next prices, except that a
+// plan that was withdrawn for harm comes back only at a tick.
 func (b *Brain) Estimates(_ mono.Time, e *pb.Estimates) {
 	if b.values.offer(e) {
 		b.stale = true

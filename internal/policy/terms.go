@@ -68,7 +68,7 @@ func (b *Brain) draft(now mono.Time) *pb.Terms {
 		}
 		seen := b.traffic.segments[name]
 		for _, p := range b.plans {
-			s.Plans = append(s.Plans, b.values.terms(valueKey{name, p.Name, p.Version}, seen != nil && seen.hinted))
+			s.Plans = append(s.Plans, b.values.terms(valueKey{name, p.Name, p.Version}, seen != nil && seen.hinted, seen.typicalHint(p.Name)))
 		}
 		t.Segments = append(t.Segments, s)
 	}

@@ -44,6 +44,7 @@ type arrival struct{ wall, clientSeconds float64 }
 type segmentTraffic struct {
 	seen   mono.Time
 	hinted bool
+	hints  hintPool
 }
 
 type shardTraffic struct {
@@ -120,6 +121,7 @@ func (t *traffic) addOffer(now mono.Time, o *pb.Offer) {
 	}
 	if s := t.segment(now, o.Segment); s != nil && len(in.Hints) > 0 {
 		s.hinted = true
+		s.hints.learn(in.Hints)
 	}
 	if len(t.sample) < sampleSize {
 		t.sample = append(t.sample, offer{})

@@ -15,21 +15,22 @@ type values struct {
 type valueKey struct{ segment, plan, version string }
 
 type value struct {
-	slope, offset, unhinted float64
+	slope, peerSlope, offset, unhinted float64
 	// doubt runs from 0 to 1, and buys holdout and exploration.
 	doubt     float64
 	withdrawn bool
 }
 
-// offer keeps e for the next tick, and reports whether it withdrew a plan now.
+// offer takes e at once, and reports whether it withdrew a plan. A plan that is withdrawn stays so
+// until the next tick, so that an estimate near zero cannot make it flicker.
 func (v *values) offer(e *pb.Estimates) (withdrew bool) {
 	if e == nil {
 		return false
 	}
 	v.latest = e
 	for _, estimate := range e.Estimates {
-		if next, ok := valueOf(estimate); ok && next.withdrawn && !v.adopted[keyOf(estimate)].withdrawn {
-			v.adopted[keyOf(estimate)], withdrew = next, true
+		if next, ok := valueOf(estimate); ok && !v.adopted[keyOf(estimate)].withdrawn {
+			v.adopted[keyOf(estimate)], withdrew = next, withdrew || next.withdrawn
 		}
 	}
 	return withdrew
@@ -51,11 +52,11 @@ func (v *values) adopt() {
 func keyOf(e *pb.Estimate) valueKey { return valueKey{e.Segment, e.Plan, e.Version} }
 
 func valueOf(e *pb.Estimate) (v value, ok bool) {
-	if sum := e.A + e.B + e.Uplift + e.Low + e.High + e.HintsHold; math.IsNaN(sum) || math.IsInf(sum, 0) {
+	if sum := e.A + e.B + e.C + e.Uplift + e.Low + e.High + e.HintsHold; math.IsNaN(sum) || math.IsInf(sum, 0) {
 		return v, false
 	}
 	margin := max(e.High-e.Low, 0) / 2
-	v = value{slope: e.A, offset: e.B, unhinted: e.Uplift, withdrawn: e.High < 0}
+	v = value{slope: e.A, peerSlope: e.C, offset: e.B, unhinted: e.Uplift, withdrawn: e.High < 0}
 	if margin > 0 {
 		v.doubt = min(margin/math.Abs(e.Uplift), 1)
 	}
@@ -71,15 +72,16 @@ func valueOf(e *pb.Estimate) (v value, ok bool) {
 }
 
 // terms returns a plan's worth in a segment. Explore and Ceiling are upper bounds, for the market to lower.
-func (v *values) terms(key valueKey, hinted bool) *pb.ValueTerms {
+func (v *values) terms(key valueKey, hinted bool, typicalHint float64) *pb.ValueTerms {
 	worth, ok := v.adopted[key]
 	if !ok {
-		if worth = (value{slope: 1, unhinted: priorUnhinted}); !hinted {
+		if worth = (value{slope: 0.5, peerSlope: 0.5, unhinted: priorUnhinted}); !hinted {
 			worth.doubt = 1
 		}
 	}
 	t := &pb.ValueTerms{
-		Slope: worth.slope, Offset: worth.offset, Unhinted: worth.unhinted, Ceiling: 1,
+		Slope: worth.slope, PeerSlope: worth.peerSlope, TypicalHint: typicalHint,
+		Offset: worth.offset, Unhinted: worth.unhinted, Ceiling: 1,
 		Holdout: holdoutSure + (holdoutUnsure-holdoutSure)*worth.doubt,
 		Explore: exploreSure + (exploreUnsure-exploreSure)*worth.doubt,
 	}
@@ -92,5 +94,5 @@ func (v *values) terms(key valueKey, hinted bool) *pb.ValueTerms {
 // restore is the inverse of terms.
 func (v *values) restore(key valueKey, t *pb.ValueTerms) {
 	doubt := min(max((t.Holdout-holdoutSure)/(holdoutUnsure-holdoutSure), 0), 1)
-	v.adopted[key] = value{t.Slope, t.Offset, t.Unhinted, doubt, t.Ceiling == 0}
+	v.adopted[key] = value{t.Slope, t.PeerSlope, t.Offset, t.Unhinted, doubt, t.Ceiling == 0}
 }

@@ -25,7 +25,7 @@ func (id ID) String() string { return fmt.Sprintf("%016x-%d", id.Source, id.Seq)
 // Assignment is one draw of the running experiment: a candidate plan was picked for a request,
 // and a coin then decided whether to attempt it.
 //
-// A token keeps Hint, Probability and SampleRate as float32, and Level to three digits.
+// A token keeps Hint, Probability and SampleRate as float32, and Level and Shift to three digits.
 type Assignment struct {
 	ID     ID
 	Issued int64  // Unix seconds, on the lease's clock and never the client's wall clock.
@@ -46,6 +46,9 @@ type Assignment struct {
 	SampleRate float64
 	// Hint is the caller's uncorrected value for Plan.
 	Hint float64
+	// Shift leads from Hint to the peer hint: what all of the request's hints together suggest for
+	// Plan. It is zero where there is nothing to pool.
+	Shift float64
 	// Level is the request's hints for all plans, summed up by a [Leveler]. It predicts the baseline
 	// outcome, which sharpens estimates and cannot bias them.
 	Level float64
@@ -62,6 +65,9 @@ func (l *Leveler) Add(hint float64) {
 		l.n++
 	}
 }
+
+// Count is how many hints were counted.
+func (l *Leveler) Count() int { return int(l.n) }
 
 // Level is the value for [Assignment.Level]: zero if no hint was counted.
 func (l *Leveler) Level() float64 {
@@ -80,8 +86,8 @@ func (a *Assignment) Check() error {
 		return fmt.Errorf("probability %v is outside 0 to 1", a.Probability)
 	case !(a.SampleRate > 0 && a.SampleRate <= 1):
 		return fmt.Errorf("sample rate %v is outside 0 to 1", a.SampleRate)
-	case !(math.Abs(a.Hint) <= math.MaxFloat32 && math.Abs(a.Level) <= math.MaxFloat32):
-		return fmt.Errorf("hint %v or level %v is not finite", a.Hint, a.Level)
+	case !(math.Abs(a.Hint) <= math.MaxFloat32 && math.Abs(a.Level) <= math.MaxFloat32 && math.Abs(a.Shift) <= math.MaxFloat32):
+		return fmt.Errorf("hint %v, level %v or shift %v is not finite", a.Hint, a.Level, a.Shift)
 	case a.Delivered && !a.Treated:
 		return fmt.Errorf("plan %q was delivered without being assigned", a.Plan)
 	}

@@ -10,11 +10,11 @@ import (
 
 // A token is unpadded URL-safe base64 of these little-endian fields:
 //
-//	format 1, flags 1, source 8, issued 4, user 6, hint 4, level 2, probability 4,
+//	format 1, flags 1, source 8, issued 4, user 6, hint 4, level 2, probability 4, shift 2,
 //	sample rate 4 (only if under 1), seq varint, three names with a length byte each, MAC 12
 const (
 	format    = 1
-	fixedSize = 30
+	fixedSize = 32
 	macSize   = 12
 	maxRaw    = fixedSize + 4 + binary.MaxVarintLen64 + 3*(1+MaxName) + macSize
 
@@ -51,6 +51,12 @@ func bit(set bool, flag byte) byte {
 func bits32(f float64) uint32    { return math.Float32bits(float32(f)) }
 func float32At(b []byte) float64 { return float64(math.Float32frombits(le.Uint32(b))) }
 
+// Short keeps a number's first three digits, in two bytes.
+func Short(f float64) uint16 { return uint16(bits32(f) >> 16) }
+
+// Long is the inverse of Short.
+func Long(short uint16) float64 { return float64(math.Float32frombits(uint32(short) << 16)) }
+
 // appendBody appends all but the MAC. The assignment must have passed Check.
 func appendBody(b []byte, a *Assignment) []byte {
 	sampled := a.SampleRate < 1
@@ -60,8 +66,9 @@ func appendBody(b []byte, a *Assignment) []byte {
 	b = le.AppendUint32(b, uint32(a.Issued))
 	b = le.AppendUint16(le.AppendUint32(b, uint32(a.User)), uint16(a.User>>32))
 	b = le.AppendUint32(b, bits32(a.Hint))
-	b = le.AppendUint16(b, uint16(bits32(a.Level)>>16))
+	b = le.AppendUint16(b, Short(a.Level))
 	b = le.AppendUint32(b, bits32(a.Probability))
+	b = le.AppendUint16(b, Short(a.Shift))
 	if sampled {
 		b = le.AppendUint32(b, bits32(a.SampleRate))
 	}
@@ -91,7 +98,8 @@ func parseBody(b []byte) (Assignment, error) {
 		Issued:      int64(le.Uint32(b[10:])),
 		User:        uint64(le.Uint32(b[14:])) | uint64(le.Uint16(b[18:]))<<32,
 		Hint:        float32At(b[20:]),
-		Level:       float64(math.Float32frombits(uint32(le.Uint16(b[24:])) << 16)),
+		Level:       Long(le.Uint16(b[24:])),
+		Shift:       Long(le.Uint16(b[30:])),
 		Probability: float32At(b[26:]),
 		SampleRate:  1,
 		Treated:     flags&flagTreated != 0,

@@ -15,14 +15,14 @@ var (
 	typical = token.Assignment{
 		ID: token.ID{Source: 1 << 63, Seq: 70000}, Issued: 1_800_000_000, User: 1<<48 - 1,
 		Segment: "occasional", Plan: "heavy", Version: "v7", Treated: true, Delivered: true,
-		Probability: 0.9375, SampleRate: 1, Hint: -1.25, Level: 2.5,
+		Probability: 0.9375, SampleRate: 1, Hint: -1.25, Level: 2.5, Shift: -0.75,
 	}
 )
 
 func TestTokensAreShortURLSafeAndExact(t *testing.T) {
 	long := strings.Repeat("日", token.MaxName/3) + "ab"
 	largest := token.Assignment{ID: token.ID{Seq: math.MaxUint64}, Segment: long, Plan: long, Version: long, Sticky: true, SampleRate: 0.25}
-	for limit, want := range map[int]token.Assignment{90: typical, token.MaxLen: largest} {
+	for limit, want := range map[int]token.Assignment{96: typical, token.MaxLen: largest} {
 		s := token.NewSigner(key).Sign(want)
 		if got, err := token.NewSigner(key).Verify(s); err != nil || got != want {
 			t.Errorf("got %+v, %v; want %+v", got, err, want)

@@ -10,7 +10,7 @@ import (
 // Less is too little to know its own noise.
 const minWeight = 3
 
-// A belief about (a, b) is a mix of four Gaussians, from narrow to wide. One Gaussian would have
+// A belief about θ is a mix of four Gaussians, from narrow to wide. One Gaussian would have
 // to choose between passing noise on and being slow to move. The mix stays put while the data agree
 // with it, and lets go once they clearly do not.
 type belief [4]gaussian
@@ -28,12 +28,13 @@ type scales struct {
 	outcome     float64 // the long-run variance of one record
 }
 
-// spread lets the uplift at a typical hint move by about sqrt(variance), through a and through b.
+// spread lets the uplift at a typical hint move by about sqrt(variance), through the slope and
+// through the offset. The lean is always open: -1 trusts only the peer hint, and 1 only the plan's own.
 func (s scales) spread(variance float64) matrix {
 	if s.hint == 0 {
-		return diagonal(0, variance)
+		return diagonal(0, variance, 0)
 	}
-	return diagonal(variance/s.hint, variance)
+	return diagonal(variance/s.hint, variance, max(variance/s.hint, 1)/4)
 }
 
 // around returns a belief centered on mean: the truth is about there, or off by the size of this
@@ -56,8 +57,8 @@ func (s scales) around(mean vector, aboutRight float64) belief {
 	}
 }
 
-// prior is a = 1 and b = 0.
-func (s scales) prior() belief { return s.around(vector{1, 0}, 0.75) }
+// prior takes the hint and the peer hint half and half, with no offset.
+func (s scales) prior() belief { return s.around(vector{1, 0, 0}, 0.75) }
 
 // afterChange is centered on what held before, so that without data a suspected change pulls nowhere.
 func (s scales) afterChange(before vector) belief { return s.around(before, 0.01) }
@@ -72,12 +73,10 @@ func (b belief) update(e *evidence, usual float64) (belief, float64) {
 	if !e.readable() {
 		return b, 0
 	}
-	noise := e.noise().times(max(1, usual/e.variance()))
+	noise := e.noise().times(max(1, usual/e.variance())).ridged()
 	var logs [len(b)]float64
 	for i, g := range b {
 		s := noise.plus(e.Reach.mul(g.cov).mul(e.Reach))
-		// Constant hints make s singular. The ridge is the same for every belief, so it cancels.
-		s = s.plus(diagonal(1e-6*noise[0][0]+1e-30*noise[1][1], 1e-6*noise[1][1]))
 		inverse := s.inverse()
 		gain := g.cov.mul(e.Reach).mul(inverse)
 		surprise := e.Effect.plus(e.Reach.apply(g.mean).times(-1))

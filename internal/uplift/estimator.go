@@ -19,7 +19,7 @@ const (
 	z95         = 1.959964
 )
 
-// An Estimator follows the uplift per delivered reply, a x hint + b, in each cell.
+// An Estimator follows the uplift per delivered reply, a x hint + c x peer hint + b, in each cell.
 // The same records in the same order always give the same estimates.
 type Estimator struct {
 	missingIsZero bool
@@ -119,15 +119,15 @@ func (e *Estimator) Estimates() *ebbv1.Estimates {
 // estimate returns nil, which means the prior, rather than a number that is not finite.
 func estimate(cell Cell, r reading) *ebbv1.Estimate {
 	used, mean, cov := r.since, r.mean, r.cov
-	typical := vector{used.Hint / used.Weight, 1}
+	typical := vector{used.Hint / used.Weight, 1, 0}
 	uplift := mean.dot(typical)
 	margin := z95 * math.Sqrt(max(typical.dot(cov.apply(typical)), 0))
-	if sum := uplift + margin; math.IsNaN(sum) || math.IsInf(sum, 0) {
+	if sum := uplift + margin + mean[2]; math.IsNaN(sum) || math.IsInf(sum, 0) {
 		return nil
 	}
 	return &ebbv1.Estimate{
 		Segment: cell.Segment, Plan: cell.Plan, Version: cell.Version,
-		A: mean[0], B: mean[1], VarA: max(cov[0][0], 0), VarB: max(cov[1][1], 0), CovAb: cov[0][1],
+		A: (mean[0] + mean[2]) / 2, B: mean[1], C: (mean[0] - mean[2]) / 2,
 		Uplift: uplift, Low: uplift - margin, High: uplift + margin, MeanHint: typical[0],
 		HintsHold: r.hintsHold, WindowSeconds: (used.To - used.From).Seconds(),
 		Treated: used.Treated, Delivered: used.Delivered, Untreated: used.Untreated,

@@ -58,17 +58,20 @@ func TestDriftIsActedOnWithinAMinuteOfItsEnd(t *testing.T) {
 	}
 }
 
-func TestRightHintsAreNotMadeWorse(t *testing.T) {
+func TestLearningCostsLittleWhenHintsAreRight(t *testing.T) {
 	t.Parallel()
 	steady := func(time.Duration) []upliftest.Segment { return upliftest.Drift(0) }
-	for _, noise := range []float64{3.5, 100} {
+	// With noise 50 times the effects there is nothing to learn yet, and looking is all cost.
+	for noise, least := range map[float64]float64{3.5: 0.98, 100: 0.8} {
 		var surplus [2]float64
-		for i, e := range []upliftest.Estimator{frozen{uplift.New(false)}, uplift.New(false)} {
-			w := upliftest.NewWorld(7)
-			w.Noise = noise
-			w.Run(e, 120*time.Second, steady, func(_ time.Duration, r *upliftest.Request) { surplus[i] += r.Surplus })
+		for seed := range uint64(3) {
+			for i, e := range []upliftest.Estimator{frozen{uplift.New(false)}, uplift.New(false)} {
+				w := upliftest.NewWorld(7 + seed)
+				w.Noise = noise
+				w.Run(e, time.Minute, steady, func(_ time.Duration, r *upliftest.Request) { surplus[i] += r.Surplus })
+			}
 		}
-		if surplus[1] < 0.9*surplus[0] {
+		if surplus[1] < least*surplus[0] {
 			t.Errorf("noise %v: surplus %.0f with estimates, and %.0f on the hints alone", noise, surplus[1], surplus[0])
 		}
 	}
@@ -91,6 +94,19 @@ func TestNeitherConfoundingNorLostCapacityReadsAsLostValue(t *testing.T) {
 			if got := find(t, e, "s", plan); math.Abs(got.Uplift-want) > 0.6 || got.High-got.Low > 1.5 {
 				t.Errorf("missing is zero %v: %s is worth %v, and the estimate is %v", missingIsZero, plan, want, got)
 			}
+		}
+	}
+}
+
+func TestOutcomesSettleWhetherHintsDifferByNoiseOrBySignal(t *testing.T) {
+	t.Parallel()
+	segment := upliftest.Segment{Name: "s", PerSecond: 3000, Base: 2, Hinted: [3]float64{2, 3, 4}, Uplift: [3]float64{2, 3, 4}}
+	for _, exact := range []bool{false, true} {
+		w, e := upliftest.NewWorld(5), uplift.New(false)
+		w.ExactHints = exact
+		w.Run(e, time.Minute, only(segment), unwatched)
+		if got := find(t, e, "s", "deep"); exact != (got.A > got.C) || math.Abs(got.A-got.C) < 0.4 {
+			t.Errorf("exact hints %v: %v", exact, got)
 		}
 	}
 }
@@ -144,7 +160,7 @@ func TestStateStaysSmallAndOldVersionsAreForgotten(t *testing.T) {
 		}
 		e.Observe(now, &r.Record)
 	}
-	if saved, _ := e.MarshalBinary(); len(saved) > 48<<10 {
+	if saved, _ := e.MarshalBinary(); len(saved) > 96<<10 {
 		t.Errorf("three cells take %d bytes", len(saved))
 	}
 	estimates := e.Estimates().Estimates
@@ -164,7 +180,7 @@ func TestDegenerateDataLeavesThePrior(t *testing.T) {
 			r.Treated, r.Outcome = i%2 == 0, -r.Outcome
 			e.Observe(time.Duration(i)*time.Second, &r)
 		}
-		if got := find(t, e, "s", "p"); math.Abs(got.A-1) > 1e-9 || math.Abs(got.B) > 1e-9 {
+		if got := find(t, e, "s", "p"); math.Abs(got.A-0.5) > 1e-9 || math.Abs(got.C-0.5) > 1e-9 || math.Abs(got.B) > 1e-9 {
 			t.Errorf("%s: %v", name, got)
 		}
 	}

@@ -2,9 +2,10 @@ package uplift
 
 import "time"
 
-// evidence is what a stretch of records says about θ = (a, b) in one cell.
+// evidence is what a stretch of records says about θ in one cell, where the uplift is x·θ.
 //
-// Let x = (hint, 1), z = treated - probability, D = delivered and R = outcome - baseline curve.
+// x is (mid, 1, lean): the midpoint of the hint and the peer hint, and how far the hint lies above it.
+// Let z = treated - probability, D = delivered and R = outcome - baseline curve.
 // The coin makes z independent of all that came before it, so Σ z x (R - D x·θ) has mean zero:
 // Effect is about Normal(Reach θ, Noise). This z weighs a request by p(1-p), the most that its coin
 // can tell, so that rare exploration and rare holdouts add up without huge weights.
@@ -20,7 +21,7 @@ type evidence struct {
 	Overlap      matrix
 	OverlapDelay float64 // Overlap's last element, weighted by each outcome's delay in seconds.
 
-	Weight, Hint, HintSquared float64 // Σ z² times 1, hint and hint².
+	Weight, Hint, HintSquared float64 // Σ z² times 1, mid and mid².
 
 	Treated, Delivered, Untreated uint64
 }
@@ -33,21 +34,20 @@ func (e *evidence) observe(r *Record, counts bool, predicted, delaySeconds float
 	// Half of z² is replaced by its expectation. That steadies the noise of a stretch with few
 	// records on the rare arm, and the other half keeps one outlier from looking like proof.
 	zz := (z*z + p*(1-p)/r.SampleRate) / 2
-	x := vector{r.Hint, 1}
-	xx := x.outer(x)
+	x := vector{r.Hint + r.Shift/2, 1, -r.Shift / 2}
 
 	residual := y - n*predicted
 	e.Effect = e.Effect.plus(x.times(z * residual))
-	e.Noise = e.Noise.plus(xx.times(zz * residual * residual))
+	e.Noise.addSquare(zz*residual*residual, &x)
 	if !counts {
 		overlap := 2 * zz * y * predicted
-		e.Overlap = e.Overlap.plus(xx.times(overlap))
+		e.Overlap.addSquare(overlap, &x)
 		e.OverlapDelay += overlap * delaySeconds
 		return
 	}
 	e.Weight += zz
-	e.Hint += zz * r.Hint
-	e.HintSquared += zz * r.Hint * r.Hint
+	e.Hint += zz * x[0]
+	e.HintSquared += zz * x[0] * x[0]
 	if !r.Treated {
 		e.Untreated++
 		return
@@ -55,7 +55,7 @@ func (e *evidence) observe(r *Record, counts bool, predicted, delaySeconds float
 	e.Treated++
 	if r.Delivered {
 		e.Delivered++
-		e.Reach = e.Reach.plus(xx.times(z))
+		e.Reach.addSquare(z, &x)
 	}
 }
 
@@ -79,7 +79,7 @@ func (e *evidence) noise() matrix {
 	// The delay counts twice, because an outcome that straddles a boundary pushes the stretches on
 	// its two sides apart, which would look like a change.
 	together := min(max(1-2*delay/(e.To-e.From).Seconds(), 0), 1)
-	if v := e.Noise.plus(e.Overlap.times(-together)); v[1][1] > 0 && v.determinant() >= -1e-9*v[0][0]*v[1][1] {
+	if v := e.Noise.plus(e.Overlap.times(-together)); v[1][1] > 0 && v[0][0] >= 0 && v[2][2] >= 0 && v.ridged().determinant() > 0 {
 		return v
 	}
 	return e.Noise

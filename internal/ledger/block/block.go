@@ -3,7 +3,6 @@ package block
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/lanternfeed/ebb/internal/token"
@@ -30,7 +29,7 @@ type Row struct {
 	user                          uint64
 	outcome                       float64
 	hint, probability, sampleRate float32
-	level                         uint16
+	level, shift                  uint16
 	flags                         uint8
 }
 
@@ -83,7 +82,7 @@ func (b *Block) Add(r *uplift.Record) {
 	b.Rows = append(b.Rows, Row{
 		ID: r.ID, Issued: uint32(r.Issued), cell: b.intern(r.Cell()), user: r.User, outcome: r.Outcome,
 		hint: float32(r.Hint), probability: float32(r.Probability), sampleRate: float32(r.SampleRate),
-		level: uint16(math.Float32bits(float32(r.Level)) >> 16),
+		level: token.Short(r.Level), shift: token.Short(r.Shift),
 		flags: flag(r.Treated, flagTreated) | flag(r.Delivered, flagDelivered) | flag(r.Sticky, flagSticky) |
 			flag(r.First, flagFirst) | flag(r.HasOutcome, flagOutcome),
 	})
@@ -114,7 +113,7 @@ func (b *Block) Each(visit func(*uplift.Record) error) error {
 		r.Segment, r.Plan, r.Version = cell.Segment, cell.Plan, cell.Version
 		r.Treated, r.Delivered, r.Sticky = row.flags&flagTreated != 0, row.flags&flagDelivered != 0, row.flags&flagSticky != 0
 		r.Probability, r.SampleRate = float64(row.probability), float64(row.sampleRate)
-		r.Hint, r.Level = float64(row.hint), float64(math.Float32frombits(uint32(row.level)<<16))
+		r.Hint, r.Level, r.Shift = float64(row.hint), token.Long(row.level), token.Long(row.shift)
 		r.First, r.HasOutcome, r.Outcome = row.First(), row.HasOutcome(), row.outcome
 		if err := visit(&r); err != nil {
 			return err

@@ -26,7 +26,7 @@ const (
 	formatPlain      = 1
 	formatCompressed = 2 // zstd, with its checksum
 
-	planes      = 37
+	planes      = 39
 	maxBodySize = 64 << 20
 )
 
@@ -58,6 +58,7 @@ func (r *Row) pack(p *[planes]byte) {
 	le.PutUint32(p[28:], r.Issued)
 	le.PutUint32(p[32:], r.cell)
 	p[36] = r.flags
+	le.PutUint16(p[37:], r.shift)
 }
 
 func (r *Row) unpack(p *[planes]byte) {
@@ -70,6 +71,7 @@ func (r *Row) unpack(p *[planes]byte) {
 	r.Issued = le.Uint32(p[28:])
 	r.cell = le.Uint32(p[32:])
 	r.flags = p[36]
+	r.shift = le.Uint16(p[37:])
 }
 
 // tile is how many rows are transposed at a time, so that each plane is touched a cache line at a time.

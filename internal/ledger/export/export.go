@@ -35,6 +35,7 @@ type Row struct {
 	Probability float32  `parquet:"probability"`
 	SampleRate  float32  `parquet:"sample_rate"`
 	Hint        float32  `parquet:"hint"`
+	Peer        float32  `parquet:"peer_hint"`
 	Level       float32  `parquet:"hint_level"`
 	Outcome     *float64 `parquet:"outcome,optional"`
 }
@@ -61,7 +62,7 @@ func (w *parquetWriter) Write(r *uplift.Record) error {
 		Source: r.ID.Source, Seq: r.ID.Seq, Issued: r.Issued * 1000, User: r.User,
 		Segment: valid(r.Segment), Plan: valid(r.Plan), Version: valid(r.Version),
 		Treated: r.Treated, Delivered: r.Delivered, Sticky: r.Sticky,
-		Probability: float32(r.Probability), SampleRate: float32(r.SampleRate), Hint: float32(r.Hint), Level: float32(r.Level),
+		Probability: float32(r.Probability), SampleRate: float32(r.SampleRate), Hint: float32(r.Hint), Peer: float32(r.Hint + r.Shift), Level: float32(r.Level),
 	}
 	if r.HasOutcome {
 		row.Outcome = &w.outcomes[len(w.rows)]
@@ -109,7 +110,7 @@ func (w *csvWriter) Write(r *uplift.Record) error {
 		time.Unix(r.Issued, 0).UTC().Format(time.RFC3339), strconv.FormatUint(r.User, 10),
 		inert(r.Segment), inert(r.Plan), inert(r.Version),
 		strconv.FormatBool(r.Treated), strconv.FormatBool(r.Delivered), strconv.FormatBool(r.Sticky),
-		short(r.Probability), short(r.SampleRate), short(r.Hint), short(r.Level), outcome)
+		short(r.Probability), short(r.SampleRate), short(r.Hint), short(r.Hint+r.Shift), short(r.Level), outcome)
 	return w.out.Write(w.fields)
 }
 

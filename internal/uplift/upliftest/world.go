@@ -32,6 +32,10 @@ type World struct {
 	Holdout, Explore float64
 	Noise, Missing   float64
 	SizeEffect       float64 // How much of the base outcome follows the request's size.
+	// ExactHints makes what differs between a request's hints real value, instead of noise.
+	ExactHints bool
+	// Unpooled gives no peer hints.
+	Unpooled bool
 	// Delivery scales the chance that an attempt is served enhanced.
 	Delivery float64
 	// Users, if not zero, draws each request from this many users, of whom a few are very hot.
@@ -93,15 +97,23 @@ func (w *World) Request(s *Segment) Request {
 	w.seq++
 	user, factor, sticky := w.user()
 	size := lognormal(w.Rand, 0.45)
-	var hints [3]float64
-	var level token.Leveler
+	var own, hints, peers [3]float64
+	var level, shared token.Leveler
+	for i := range hints {
+		own[i] = factor * lognormal(w.Rand, 0.45)
+		hints[i] = s.Hinted[i] * own[i]
+		if level.Add(hints[i]); hints[i] > 0 {
+			shared.Add(own[i])
+		}
+	}
 	plan, best := -1, 0.0
 	for i := range hints {
-		hints[i] = s.Hinted[i] * factor * lognormal(w.Rand, 0.45)
-		level.Add(hints[i])
-		value := hints[i]
+		if peers[i] = hints[i]; !w.Unpooled && shared.Count() > 1 {
+			peers[i] = s.Hinted[i] * shared.Level()
+		}
+		value := (hints[i] + peers[i]) / 2
 		if e := w.estimates[uplift.Cell{Segment: s.Name, Plan: Plans[i]}]; e != nil {
-			value = e.A*value + e.B
+			value = e.A*hints[i] + e.C*peers[i] + e.B
 		}
 		if surplus := value - Prices[i]*size; surplus > best {
 			plan, best = i, surplus
@@ -115,10 +127,12 @@ func (w *World) Request(s *Segment) Request {
 		} else {
 			r.Probability, plan = w.Explore, w.Rand.IntN(len(Plans))
 		}
-		r.Plan, r.Hint = Plans[plan], hints[plan]
+		r.Plan, r.Hint, r.Shift = Plans[plan], hints[plan], peers[plan]-hints[plan]
 		r.Treated = w.Rand.Float64() < r.Probability
 		if r.Delivered = r.Treated && w.Rand.Float64() < w.Delivery/(1+size*size/4); r.Delivered {
-			r.Gain = s.Uplift[plan] * factor
+			if r.Gain = s.Uplift[plan] * factor; w.ExactHints {
+				r.Gain = s.Uplift[plan] * own[plan]
+			}
 			r.Surplus = r.Gain - Prices[plan]*size
 		}
 	}

@@ -327,7 +327,7 @@ func (x *EstimateRequest) GetMissingIsZero() bool {
 
 type Estimates struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Sorted by segment, plan and version. One that is absent is at the prior, a = 1 and b = 0.
+	// Sorted by segment, plan and version. One that is absent is at the prior, a = c = 0.5 and b = 0.
 	Estimates     []*Estimate `protobuf:"bytes,1,rep,name=estimates,proto3" json:"estimates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -370,7 +370,8 @@ func (x *Estimates) GetEstimates() []*Estimate {
 	return nil
 }
 
-// Estimate says that a delivered reply is worth a x hint + b. It is already shrunk to the prior.
+// Estimate says that a delivered reply is worth a x hint + c x peer hint + b (see ValueTerms).
+// It is already shrunk to the prior.
 type Estimate struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Segment string                 `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
@@ -378,10 +379,7 @@ type Estimate struct {
 	Version string                 `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
 	A       float64                `protobuf:"fixed64,4,opt,name=a,proto3" json:"a,omitempty"`
 	B       float64                `protobuf:"fixed64,5,opt,name=b,proto3" json:"b,omitempty"`
-	// The variance of a x hint + b is var_a x hint^2 + 2 x cov_ab x hint + var_b.
-	VarA  float64 `protobuf:"fixed64,6,opt,name=var_a,json=varA,proto3" json:"var_a,omitempty"`
-	VarB  float64 `protobuf:"fixed64,7,opt,name=var_b,json=varB,proto3" json:"var_b,omitempty"`
-	CovAb float64 `protobuf:"fixed64,8,opt,name=cov_ab,json=covAb,proto3" json:"cov_ab,omitempty"`
+	C       float64                `protobuf:"fixed64,6,opt,name=c,proto3" json:"c,omitempty"`
 	// The uplift at mean_hint, and its 95% interval if nothing has changed since window_seconds ago.
 	Uplift   float64 `protobuf:"fixed64,9,opt,name=uplift,proto3" json:"uplift,omitempty"`
 	Low      float64 `protobuf:"fixed64,10,opt,name=low,proto3" json:"low,omitempty"`
@@ -463,23 +461,9 @@ func (x *Estimate) GetB() float64 {
 	return 0
 }
 
-func (x *Estimate) GetVarA() float64 {
+func (x *Estimate) GetC() float64 {
 	if x != nil {
-		return x.VarA
-	}
-	return 0
-}
-
-func (x *Estimate) GetVarB() float64 {
-	if x != nil {
-		return x.VarB
-	}
-	return 0
-}
-
-func (x *Estimate) GetCovAb() float64 {
-	if x != nil {
-		return x.CovAb
+		return x.C
 	}
 	return 0
 }
@@ -1292,16 +1276,14 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\x0fEstimateRequest\x12&\n" +
 	"\x0fmissing_is_zero\x18\x01 \x01(\bR\rmissingIsZero\";\n" +
 	"\tEstimates\x12.\n" +
-	"\testimates\x18\x01 \x03(\v2\x10.ebb.v1.EstimateR\testimates\"\xa6\x03\n" +
+	"\testimates\x18\x01 \x03(\v2\x10.ebb.v1.EstimateR\testimates\"\xff\x02\n" +
 	"\bEstimate\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\tR\asegment\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\tR\x04plan\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\tR\aversion\x12\f\n" +
 	"\x01a\x18\x04 \x01(\x01R\x01a\x12\f\n" +
-	"\x01b\x18\x05 \x01(\x01R\x01b\x12\x13\n" +
-	"\x05var_a\x18\x06 \x01(\x01R\x04varA\x12\x13\n" +
-	"\x05var_b\x18\a \x01(\x01R\x04varB\x12\x15\n" +
-	"\x06cov_ab\x18\b \x01(\x01R\x05covAb\x12\x16\n" +
+	"\x01b\x18\x05 \x01(\x01R\x01b\x12\f\n" +
+	"\x01c\x18\x06 \x01(\x01R\x01c\x12\x16\n" +
 	"\x06uplift\x18\t \x01(\x01R\x06uplift\x12\x10\n" +
 	"\x03low\x18\n" +
 	" \x01(\x01R\x03low\x12\x12\n" +
@@ -1312,7 +1294,7 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\x0ewindow_seconds\x18\x0e \x01(\x01R\rwindowSeconds\x12\x18\n" +
 	"\atreated\x18\x0f \x01(\x04R\atreated\x12\x1c\n" +
 	"\tdelivered\x18\x10 \x01(\x04R\tdelivered\x12\x1c\n" +
-	"\tuntreated\x18\x11 \x01(\x04R\tuntreated\"Q\n" +
+	"\tuntreated\x18\x11 \x01(\x04R\tuntreatedJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"Q\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06merged\x18\x01 \x01(\bR\x06merged\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x14\n" +

@@ -835,7 +835,7 @@ func (x *SegmentTerms) GetPlans() []*ValueTerms {
 // ValueTerms is what one plan is worth in one segment.
 type ValueTerms struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A request with a hint is worth slope x hint + offset.
+	// A request with a hint is worth slope x hint + peer_slope x peer hint + offset.
 	Slope  float64 `protobuf:"fixed64,1,opt,name=slope,proto3" json:"slope,omitempty"`
 	Offset float64 `protobuf:"fixed64,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	// What a request with no hint is worth.
@@ -846,7 +846,13 @@ type ValueTerms struct {
 	Explore float64 `protobuf:"fixed64,5,opt,name=explore,proto3" json:"explore,omitempty"`
 	// The most of the segment's requests that a client may give the plan. 0
 	// withdraws the plan, except for exploration.
-	Ceiling       float64 `protobuf:"fixed64,6,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
+	Ceiling   float64 `protobuf:"fixed64,6,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
+	PeerSlope float64 `protobuf:"fixed64,7,opt,name=peer_slope,json=peerSlope,proto3" json:"peer_slope,omitempty"`
+	// The geometric mean of the plan's positive hints, or 0 not to pool them.
+	// A request's peer hint for a plan is typical_hint times the geometric mean,
+	// over its plans with positive hints, of hint / typical_hint. With fewer than
+	// two such plans, or for a plan that is not one, it is the hint itself.
+	TypicalHint   float64 `protobuf:"fixed64,8,opt,name=typical_hint,json=typicalHint,proto3" json:"typical_hint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -923,6 +929,20 @@ func (x *ValueTerms) GetCeiling() float64 {
 	return 0
 }
 
+func (x *ValueTerms) GetPeerSlope() float64 {
+	if x != nil {
+		return x.PeerSlope
+	}
+	return 0
+}
+
+func (x *ValueTerms) GetTypicalHint() float64 {
+	if x != nil {
+		return x.TypicalHint
+	}
+	return 0
+}
+
 var File_ebb_v1_terms_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_terms_proto_rawDesc = "" +
@@ -993,7 +1013,7 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04skip\x18\x02 \x01(\x01R\x04skip\x12\x10\n" +
 	"\x03bar\x18\x03 \x01(\x01R\x03bar\x12(\n" +
-	"\x05plans\x18\x04 \x03(\v2\x12.ebb.v1.ValueTermsR\x05plans\"\xa4\x01\n" +
+	"\x05plans\x18\x04 \x03(\v2\x12.ebb.v1.ValueTermsR\x05plans\"\xe6\x01\n" +
 	"\n" +
 	"ValueTerms\x12\x14\n" +
 	"\x05slope\x18\x01 \x01(\x01R\x05slope\x12\x16\n" +
@@ -1001,7 +1021,10 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\bunhinted\x18\x03 \x01(\x01R\bunhinted\x12\x18\n" +
 	"\aholdout\x18\x04 \x01(\x01R\aholdout\x12\x18\n" +
 	"\aexplore\x18\x05 \x01(\x01R\aexplore\x12\x18\n" +
-	"\aceiling\x18\x06 \x01(\x01R\aceiling*[\n" +
+	"\aceiling\x18\x06 \x01(\x01R\aceiling\x12\x1d\n" +
+	"\n" +
+	"peer_slope\x18\a \x01(\x01R\tpeerSlope\x12!\n" +
+	"\ftypical_hint\x18\b \x01(\x01R\vtypicalHint*[\n" +
 	"\bPlanMode\x12\x11\n" +
 	"\rPLAN_MODE_OFF\x10\x00\x12\x14\n" +
 	"\x10PLAN_MODE_SHADOW\x10\x01\x12\x12\n" +
