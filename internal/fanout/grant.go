@@ -18,7 +18,7 @@ const (
 	// Each client adds this much to the relay's budget of pushes. The burst covers
 	// two mass reclaims. Past it news waits for renewals, so that flickering gates
 	// cannot take the CPU whose lack makes more of them flicker.
-	pushBurst       = 12
+	pushBurst       = 8
 	pushesPerSecond = 1
 	// Gates that come, as opposed to go, may use only this much of the burst.
 	gainBurst = 1

@@ -23,8 +23,8 @@ const (
 	// recent worst round trip, which fades by slowFade with each answer.
 	slowMargin = 3
 	slowFade   = 0.7
-	// A dial, and the first answer after it, get at least herdPatience: a relay that
-	// has just started is busy with everybody's, and giving up only adds to them.
+	// A dial, the first answer after it, and a relay with many clients get at least
+	// herdPatience. Thousands that give up together make a busy moment last.
 	herdPatience = time.Second
 	// A peer that wakes this late was paused itself, and its answer may be unread.
 	overslept = 100 * time.Millisecond
@@ -139,7 +139,8 @@ func (r *Route) Heard(now mono.Time, left time.Duration) {
 	}
 }
 
-// Relax halves the rate of renewals, as a relay with many clients asks, or restores it.
+// Relax halves the rate of renewals and adds patience, as a relay with many
+// clients asks, or undoes that.
 func (r *Route) Relax(relaxed bool) { r.relaxed = relaxed }
 
 // Hurry makes the next renewal due at once.
@@ -187,7 +188,11 @@ func (r *Route) Wake() mono.Time {
 }
 
 func (r *Route) patience() time.Duration {
-	return max(min(basePatience<<max(r.strikes-1, 0), maxPatience), slowMargin*r.slow)
+	base := basePatience
+	if r.relaxed {
+		base = herdPatience
+	}
+	return max(min(base<<max(r.strikes-1, 0), maxPatience), slowMargin*r.slow)
 }
 
 func (r *Route) upTo(d time.Duration) time.Duration { return time.Duration(r.rnd.Int64N(int64(d))) }
