@@ -148,6 +148,23 @@ func TestDamageThatNoCrashExplainsIsReported(t *testing.T) {
 	}
 }
 
+func TestReopeningDoesNotGrowTheLog(t *testing.T) {
+	fs, want := vfs.NewCrashableMem(), model{terms: []uint64{0, 1, 1}, term: 1}
+	l := must(Open(fs, "/log", testSegment))
+	if err := l.Append(HardState{Term: 1}, []*raftpb.Entry{entry(1, 1), entry(1, 2)}); err != nil {
+		t.Fatal(err)
+	}
+	for range 20 {
+		fs = fs.CrashClone(vfs.CrashCloneCfg{})
+		if err := want.differs(must(Open(fs, "/log", testSegment))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if names := must(fs.List("/log")); len(names) > 2 {
+		t.Errorf("the log has %d segments after 20 starts that appended nothing", len(names))
+	}
+}
+
 func FuzzOpen(f *testing.F) {
 	first := must(AppendFrame(nil, &pb.QuorumFrame{Restart: true}))
 	f.Add(must(AppendFrame(first, &pb.QuorumFrame{Term: 1, Entries: []*pb.QuorumEntry{{Term: 1, Data: []byte("x")}}})))

@@ -32,7 +32,7 @@ func Open(fs vfs.FS, dir string, segmentSize int64) (*Log, error) {
 	}
 	slices.Sort(names)
 	l := &Log{fs: fs, dir: dir, segmentSize: segmentSize}
-	last := &pb.QuorumFrame{Restart: true}
+	last, alone := &pb.QuorumFrame{Restart: true}, false
 	for _, name := range names {
 		s := &segment{path: fs.PathJoin(dir, name)}
 		if _, err := fmt.Sscanf(name, segmentName, &s.number); err != nil {
@@ -44,7 +44,7 @@ func Open(fs vfs.FS, dir string, segmentSize int64) (*Log, error) {
 		}
 		l.segments = append(l.segments, s)
 		err = scanFrames(data, func(f *pb.QuorumFrame, offset int64, size int) error {
-			last = f
+			last, alone = f, offset == 0
 			return l.index(f, offset, size)
 		})
 		if err == nil && s.size == 0 && name == names[len(names)-1] {
@@ -57,10 +57,23 @@ func Open(fs vfs.FS, dir string, segmentSize int64) (*Log, error) {
 	// The last frame may be only in the page cache: its sync was cut short, or
 	// failed, and Linux then marks the pages clean, so syncing again proves
 	// nothing. Writing it again changes no entry and makes it durable.
-	if err := l.write(last, true); err != nil {
+	if err = l.write(last, true); err == nil && alone {
+		err = l.dropRewritten()
+	}
+	if err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
 	return l, nil
+}
+
+// dropRewritten deletes the segment before the newest, whose only frame the newest
+// repeats. A node that cannot get past start-up opens its log again and again, and
+// would otherwise fill the disk with copies.
+func (l *Log) dropRewritten() error {
+	i := len(l.segments) - 2
+	path := l.segments[i].path
+	l.segments = slices.Delete(l.segments, i, i+1)
+	return errors.Join(l.fs.Remove(path), SyncDir(l.fs, l.dir))
 }
 
 func (l *Log) newest() *segment { return l.segments[len(l.segments)-1] }
