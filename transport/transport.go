@@ -20,6 +20,10 @@ import (
 // handshakeTimeout bounds how long a peer that has proved nothing can hold a connection.
 const handshakeTimeout = 5 * time.Second
 
+// silenceLimit is how long a dialed connection outlives a peer that acknowledges nothing. Linux
+// would keep it for 15 minutes, and back off until it noticed a healed link only 2 minutes late.
+const silenceLimit = 10 * time.Second
+
 // ErrOffLoopback is returned for plain TCP to or on an address that is not loopback.
 var ErrOffLoopback = errors.New("not a loopback address: give certificates (--certs, EBB_CERTS) or allow plain text (--insecure, EBB_INSECURE=true)")
 
@@ -119,12 +123,12 @@ func handshake(ctx context.Context, conn *tls.Conn) error {
 
 func (c Config) dialTCP(ctx context.Context, addr string) (*net.TCPConn, error) {
 	// Control sees the resolved address before any packet leaves for it.
-	dialer := net.Dialer{Control: func(_, resolved string, _ syscall.RawConn) error {
+	dialer := net.Dialer{Control: func(_, resolved string, socket syscall.RawConn) error {
 		to, err := netip.ParseAddrPort(resolved)
 		if err != nil {
 			return err
 		}
-		return c.permit(to.Addr())
+		return errors.Join(c.permit(to.Addr()), limitSilence(socket))
 	}}
 	conn, err := dialer.DialContext(ctx, "tcp", addr)
 	if err != nil {
