@@ -113,11 +113,13 @@ func (c *proxyCmd) Run(ctx context.Context, out *console) error {
 	addrs := proxyAddrs{Gate: p.Gate().Addr(), HTTP: c.webURL(webListener)}
 	running, ctx := errgroup.WithContext(ctx)
 	if c.Baseline != "" {
-		through, l, err := c.transport().HTTPServer(c.Baseline, transport.Require(p.Baseline(), transport.Client))
+		baseline := transport.Require(p.Baseline(), transport.Client)
+		through, l, err := c.transport().HTTPServer(c.Baseline, baseline)
 		if err != nil {
 			return badInput(fmt.Errorf("--baseline: %w", err))
 		}
-		through.ReadTimeout, through.MaxHeaderBytes = 0, 0 // baseline may stream, and is not ours to limit
+		// Baseline may stream, or carry a browser's headers. Only the backend may limit or refuse it.
+		through.Handler, through.ReadTimeout, through.MaxHeaderBytes = baseline, 0, 0
 		addrs.Baseline = l.Addr().String()
 		running.Go(func() error { return serveHTTP(ctx, through, l) })
 	}

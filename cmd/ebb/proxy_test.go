@@ -65,8 +65,9 @@ func TestProxyHoldsSlotsUntilTheBackendAnswers(t *testing.T) {
 	if n := extra.Load(); n != 2 {
 		t.Errorf("the backend has %d calls of extra work, with 2 slots for them", n)
 	}
-	forged := must(http.NewRequest(http.MethodGet, "http://"+addrs.Baseline, nil))
-	forged.Header.Set(ebbhttp.ExtraHeader, "1") // were it passed on, the backend would never answer
+	forged := must(http.NewRequest(http.MethodPost, "http://"+addrs.Baseline, nil))
+	forged.Header.Set(ebbhttp.ExtraHeader, "1")       // were it passed on, the backend would never answer
+	forged.Header.Set("Sec-Fetch-Site", "cross-site") // for the backend to judge
 	resp, err := (&http.Client{Timeout: patience}).Do(forged)
 	if err != nil {
 		t.Fatal(err)
