@@ -5,11 +5,9 @@ import (
 	"compress/gzip"
 	"encoding/csv"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -18,32 +16,8 @@ import (
 	"github.com/lanternfeed/ebb/lab/scenario"
 )
 
-const (
-	victimEnv   = "RAW_TEST_VICTIM"
-	victimWorks = 5000
-)
-
 func TestMain(m *testing.M) {
-	if dir := os.Getenv(victimEnv); dir != "" {
-		logWorkAndDie(dir)
-	}
 	goleak.VerifyTestMain(m)
-}
-
-func someWork(i int) Work {
-	return Work{Request: uint64(i), Host: 7, Plan: scenario.Deep, Stage: scenario.StageLight, Start: time.Duration(i-9) * time.Millisecond, Candidates: i}
-}
-
-func logWorkAndDie(dir string) {
-	log, err := CreateWorkLog(dir)
-	if err != nil {
-		panic(err)
-	}
-	for i := range victimWorks {
-		log.Add(someWork(i)).SetCPU(time.Millisecond)
-	}
-	_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
-	select {}
 }
 
 func collect[T any](t *testing.T, rows Rows[T]) (all []T) {
@@ -58,26 +32,6 @@ func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
-	}
-}
-
-func TestWorkLogSurvivesSIGKILL(t *testing.T) {
-	dir := t.TempDir()
-	victim := exec.CommandContext(t.Context(), os.Args[0])
-	victim.Env = append(os.Environ(), victimEnv+"="+dir)
-	if out, err := victim.CombinedOutput(); err == nil || !strings.Contains(err.Error(), "killed") {
-		t.Fatalf("%v: %s", err, out)
-	}
-	must(t, Seal(dir, Run{}))
-	works := collect(t, Works.Read(dir))
-	if len(works) != victimWorks {
-		t.Fatalf("%d entries survived", len(works))
-	}
-	for i, got := range works {
-		want := someWork(i)
-		if want.CPU = time.Millisecond; got != want {
-			t.Fatalf("got %+v, want %+v", got, want)
-		}
 	}
 }
 
@@ -171,27 +125,6 @@ func FuzzRead(f *testing.F) {
 			t.Errorf("%d rows from %d lines", rows, lines)
 		}
 	})
-}
-
-func BenchmarkWorkLog(b *testing.B) {
-	log, err := CreateWorkLog(b.TempDir())
-	must(b, err)
-	for b.Loop() {
-		log.Add(someWork(1))
-	}
-	must(b, log.Close())
-}
-
-// BenchmarkWorkLogByWrite is the other way to survive SIGKILL: a system call an entry.
-func BenchmarkWorkLogByWrite(b *testing.B) {
-	file, err := createPart(b.TempDir(), "log")
-	must(b, err)
-	entry := make([]byte, workEntryBytes)
-	for b.Loop() {
-		_, err := file.Write(entry)
-		must(b, err)
-	}
-	must(b, file.Close())
 }
 
 func BenchmarkWriteRequest(b *testing.B) {

@@ -84,7 +84,7 @@ type Work struct {
 	Candidates int
 }
 
-// Works is the table of Work. Hosts that may be killed write it with a WorkLog.
+// Works is the table of Work.
 var Works = &Table[Work]{name: "work", columns: []column[Work]{
 	unsigned("request", func(w *Work) *uint64 { return &w.Request }),
 	integer("host", func(w *Work) *int { return &w.Host }),

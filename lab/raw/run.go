@@ -79,23 +79,8 @@ func Seal(dir string, run Run) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
-	logs, err := filesIn(dir, "", workLogSuffix)
-	if err != nil {
-		return err
-	}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, log := range logs {
-		group.Go(func() error {
-			if err := Works.Save(dir, readWorkLog(log)); err != nil {
-				return err
-			}
-			return os.Remove(log)
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
 	for _, seal := range []func(string) error{Requests.seal, Works.seal, Firings.seal, GateChanges.seal, Records.seal, ReadBacks.seal, Resources.seal, NodeSamples.seal} {
 		group.Go(func() error { return seal(dir) })
 	}
