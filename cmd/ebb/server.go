@@ -16,6 +16,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/admin"
 	"github.com/lanternfeed/ebb/internal/server"
+	"github.com/lanternfeed/ebb/internal/wait"
 	"github.com/lanternfeed/ebb/transport"
 )
 
@@ -120,10 +121,8 @@ const settleTime = 2 * time.Second
 
 // advise warns of the two ways in which a server silently does not do what was meant.
 func (c *serverCmd) advise(ctx context.Context, node *server.Server, cluster *admin.Client, fromFile []byte) {
-	select {
-	case <-ctx.Done():
+	if !wait.Sleep(ctx, settleTime) {
 		return
-	case <-time.After(settleTime):
 	}
 	for group, member := range node.Stats().Members {
 		if member.State == "empty" {

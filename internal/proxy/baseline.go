@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/ebbhttp"
+	"github.com/lanternfeed/ebb/internal/wait"
 )
 
 // Baseline passes requests through to the backend, gRPC included, and counts each against the
@@ -24,9 +25,7 @@ func (p *Proxy) Baseline() http.Handler {
 func lingering(parent context.Context, linger time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(parent))
 	stop := context.AfterFunc(parent, func() {
-		select {
-		case <-ctx.Done():
-		case <-time.After(linger):
+		if wait.Sleep(ctx, linger) {
 			cancel()
 		}
 	})

@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"github.com/lanternfeed/ebb/internal/wait"
 )
 
 const (
@@ -29,7 +31,7 @@ type watcher struct {
 	valve       valve
 	probe, warm func(context.Context) error
 	log         *slog.Logger
-	wake        chan struct{}
+	wake        wait.Signal
 
 	mu        sync.Mutex // held while turning the valve, so that turns keep their order
 	healthy   bool
@@ -39,16 +41,14 @@ type watcher struct {
 }
 
 func newWatcher(v valve, probe, warm func(context.Context) error, log *slog.Logger) *watcher {
-	return &watcher{valve: v, probe: probe, warm: warm, log: log, wake: make(chan struct{}, 1)}
+	return &watcher{valve: v, probe: probe, warm: warm, log: log, wake: wait.NewSignal()}
 }
 
 func (w *watcher) run(ctx context.Context) {
 	for {
 		w.examine(ctx)
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, probeGap) {
 			return
-		case <-time.After(probeGap):
 		}
 		select {
 		case <-ctx.Done():
@@ -78,12 +78,7 @@ func (w *watcher) examine(ctx context.Context) {
 }
 
 // suspect asks for a probe now.
-func (w *watcher) suspect() {
-	select {
-	case w.wake <- struct{}{}:
-	default:
-	}
-}
+func (w *watcher) suspect() { w.wake.Raise() }
 
 // condemn withdraws the backend until it has passed a probe and warmed up again.
 func (w *watcher) condemn(cause error) {

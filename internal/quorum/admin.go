@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lanternfeed/ebb/internal/wait"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -192,7 +193,7 @@ func invoke[T any](ctx context.Context, a Admin, addr string, f func(context.Con
 // retry tries each address in turn until one succeeds or refuses, or ctx ends.
 func retry(ctx context.Context, addrs func() []string, try func(addr string) error) error {
 	last := errors.New("no address was given")
-	for awake := true; awake; awake = sleep(ctx, adminRetry) {
+	for awake := true; awake; awake = wait.Sleep(ctx, adminRetry) {
 		for _, addr := range addrs() {
 			err := try(addr)
 			if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded && code != codes.Canceled {

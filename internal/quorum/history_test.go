@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lanternfeed/ebb/internal/wait"
 )
 
 // list is a state machine that appends each proposal and answers with its place,
@@ -199,7 +201,7 @@ func (c *cluster) load() (stop func()) {
 	for _, h := range c.hosts {
 		for _, call := range []func(context.Context, *Node) error{c.history.write, c.history.write, c.history.write, c.history.read, c.history.confirm} {
 			clients.Go(func() {
-				for sleep(ctx, 2*testTick) {
+				for wait.Sleep(ctx, 2*testTick) {
 					if p := h.process.Load(); p != nil {
 						ctx, cancel := context.WithTimeout(ctx, time.Second)
 						_ = call(ctx, p.Node)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
+	"github.com/lanternfeed/ebb/internal/wait"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -151,16 +152,7 @@ func (n *Node) serve(s session) {
 }
 
 func (n *Node) sleep(ctx context.Context, ticks time.Duration) (awake bool) {
-	return sleep(ctx, ticks*n.cfg.tick)
-}
-
-func sleep(ctx context.Context, d time.Duration) (awake bool) {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
+	return wait.Sleep(ctx, ticks*n.cfg.tick)
 }
 
 func (n *Node) diskFailed(cause error) {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
+	"github.com/lanternfeed/ebb/internal/wait"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -32,7 +33,7 @@ const (
 type peers struct {
 	ctx     context.Context
 	cfg     *Config
-	news    chan struct{} // signalled when answers changes
+	news    wait.Signal // raised when answers changes
 	hurried atomic.Bool
 	running sync.WaitGroup
 
@@ -49,7 +50,7 @@ type link struct {
 }
 
 func newPeers(ctx context.Context, cfg *Config) *peers {
-	return &peers{ctx: ctx, cfg: cfg, news: make(chan struct{}, 1), links: map[string]*link{}, answers: statuses{}}
+	return &peers{ctx: ctx, cfg: cfg, news: wait.NewSignal(), links: map[string]*link{}, answers: statuses{}}
 }
 
 func (p *peers) heard() statuses {
@@ -120,13 +121,13 @@ func (p *peers) recordLocked(l *link, client pb.QuorumClient, status *pb.QuorumS
 	if p.answers[l.addr] = status; status == nil {
 		delete(p.answers, l.addr)
 	}
-	signal(p.news)
+	p.news.Raise()
 }
 
 // maintain dials afresh after any failure, so that neither gRPC's backoff nor
 // TCP's delays the return of a peer.
 func (p *peers) maintain(ctx context.Context, l *link) {
-	for awake := true; awake; awake = sleep(ctx, eagerTicks*p.cfg.tick) {
+	for awake := true; awake; awake = wait.Sleep(ctx, eagerTicks*p.cfg.tick) {
 		err := p.connect(ctx, l)
 		if p.heard()[l.addr] != nil && ctx.Err() == nil {
 			p.cfg.Logger.Info("lost a peer", "addr", l.addr, "error", err)
@@ -163,7 +164,7 @@ func (p *peers) connect(ctx context.Context, l *link) error {
 			if p.hurried.Load() || status.Leader == "" || status.State == pb.QuorumState_QUORUM_STATE_LEARNER {
 				pause = eagerTicks * p.cfg.tick
 			}
-			if !sleep(ctx, pause) {
+			if !wait.Sleep(ctx, pause) {
 				return ctx.Err()
 			}
 		}

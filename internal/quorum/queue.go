@@ -3,6 +3,8 @@ package quorum
 import (
 	"context"
 	"sync"
+
+	"github.com/lanternfeed/ebb/internal/wait"
 )
 
 // queue hands work from the loop to one worker without ever blocking the loop.
@@ -10,16 +12,16 @@ import (
 type queue[T any] struct {
 	mu    sync.Mutex
 	items []T
-	wake  chan struct{}
+	wake  wait.Signal
 }
 
-func newQueue[T any]() *queue[T] { return &queue[T]{wake: make(chan struct{}, 1)} }
+func newQueue[T any]() *queue[T] { return &queue[T]{wake: wait.NewSignal()} }
 
 func (q *queue[T]) push(item T) {
 	q.mu.Lock()
 	q.items = append(q.items, item)
 	q.mu.Unlock()
-	signal(q.wake)
+	q.wake.Raise()
 }
 
 // take waits for items and returns all of them, or none once ctx has ended.
@@ -38,12 +40,4 @@ func (q *queue[T]) take(ctx context.Context) []T {
 		}
 	}
 	return nil
-}
-
-// signal leaves a wake-up in a channel of capacity one.
-func signal(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
 }

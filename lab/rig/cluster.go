@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/wait"
 	"github.com/lanternfeed/ebb/lab/node"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/rig/proc"
@@ -65,7 +66,7 @@ func (p *plan) run(ctx context.Context) error {
 // Logs and disks go under dir. tables may be nil.
 func (p *plan) withCluster(ctx context.Context, dir string, tables *tables, use func(context.Context, *cluster) error) error {
 	if p.many() {
-		sleep(ctx, time.Until(p.schedule.setUp))
+		wait.Sleep(ctx, time.Until(p.schedule.setUp))
 	} else {
 		release, err := p.addressHere()
 		if err != nil {
@@ -181,9 +182,9 @@ func (c *cluster) settle(ctx context.Context) error {
 
 	deadline = time.Now().Add(readyWithin)
 	if c.many() {
-		sleep(ctx, time.Until(c.schedule.settled))
+		wait.Sleep(ctx, time.Until(c.schedule.settled))
 		deadline = c.schedule.end
-		defer func() { sleep(ctx, time.Until(deadline)) }() // Other machines' nodes need this one's to answer.
+		defer func() { wait.Sleep(ctx, time.Until(deadline)) }() // Other machines' nodes need this one's to answer.
 	}
 	reading, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/wait"
 	"github.com/lanternfeed/ebb/lab/fault"
 	"github.com/lanternfeed/ebb/lab/scenario"
 )
@@ -69,7 +70,7 @@ func (d *director) now() time.Duration {
 }
 
 func (d *director) sleepUntil(ctx context.Context, at time.Duration) bool {
-	return sleep(ctx, d.origin.Add(at).Sub(mono.Now()))
+	return wait.Sleep(ctx, d.origin.Add(at).Sub(mono.Now()))
 }
 
 // run returns once the scenario is over and every occurrence has ended.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/wait"
 	"github.com/lanternfeed/ebb/lab/fault/disk"
 	"github.com/lanternfeed/ebb/lab/node"
 	"github.com/lanternfeed/ebb/lab/raw"
@@ -83,13 +84,13 @@ func (d *director) begins(ctx context.Context, o *scenario.Occurrence, m *member
 	case scenario.Reclaim:
 		if o.NoticeMs > 0 {
 			defer d.touch(m, o)()
-			sleep(ctx, o.NoticeMs.Duration())
+			wait.Sleep(ctx, o.NoticeMs.Duration())
 		}
 		m.die(o.How == scenario.Silent)
 		return m.revive, nil
 	case scenario.Crash:
 		if l := m.current(); o.How == scenario.Graceful && l != nil {
-			sleep(ctx, routeAhead)
+			wait.Sleep(ctx, routeAhead)
 			defer d.touch(m, o)()
 			select {
 			case <-l.Done():

@@ -1,7 +1,6 @@
 package rig
 
 import (
-	"context"
 	"time"
 
 	"github.com/lanternfeed/ebb/lab/scenario"
@@ -25,17 +24,4 @@ func newSchedule(first time.Time, n int, f *scenario.Fleet) *schedule {
 	const toTearDown = 2 * time.Second
 	at := first.Add(time.Duration(n) * (toEnd + toTearDown))
 	return &schedule{at, at.Add(toStart), at.Add(toSettled), at.Add(toEnd)}
-}
-
-// sleep reports whether all of d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d <= 0 {
-		return ctx.Err() == nil
-	}
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/admin"
 	"github.com/lanternfeed/ebb/internal/ledgerclient"
 	"github.com/lanternfeed/ebb/internal/server"
+	"github.com/lanternfeed/ebb/internal/wait"
 	"github.com/lanternfeed/ebb/lab/node"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/transport"
@@ -84,7 +85,7 @@ func (s *servers) leader(ctx context.Context, role node.Role) string {
 	if role == node.Ledger {
 		addrs = s.setup.Ledgers
 	}
-	for ok := true; ok; ok = sleep(ctx, retryEvery) {
+	for ok := true; ok; ok = wait.Sleep(ctx, retryEvery) {
 		asking, cancel := context.WithTimeout(ctx, askWithin)
 		named := make(chan string, len(addrs))
 		for _, addr := range addrs {
@@ -109,7 +110,7 @@ func (s *servers) leader(ctx context.Context, role node.Role) string {
 // followBudget keeps the operator's limit at what the scenario says. A change that
 // falls due while there is no leader is made when there is one.
 func (c *cluster) followBudget(ctx context.Context) {
-	for set := c.fleet.Timeline(nil).Budget(0); sleep(ctx, retryEvery); {
+	for set := c.fleet.Timeline(nil).Budget(0); wait.Sleep(ctx, retryEvery); {
 		if want := c.director.budget(); want != set {
 			if _, err := c.servers.admin.Limit(ctx, operator, want); err == nil {
 				set = want
@@ -151,7 +152,7 @@ func (c *cluster) readBack(ctx context.Context) error {
 // rows, and the checker counts its records as lost.
 func (c *cluster) readNode(ctx context.Context, index int, s *seat) error {
 	var err error
-	for ok := true; ok; ok = sleep(ctx, 5*retryEvery) {
+	for ok := true; ok; ok = wait.Sleep(ctx, 5*retryEvery) {
 		var rows []raw.ReadBack
 		err = c.servers.ledger.Records(ctx, s.Addr, func(r *ledgerclient.Record) error {
 			if r.HasOutcome {
