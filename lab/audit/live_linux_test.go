@@ -1,0 +1,161 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// site is three machines on loopback, each with an ebb server process of every role and a beacon.
+type site struct {
+	t        *testing.T
+	dir, ebb string
+	subnet   string
+	kill     [3]func()
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newSite(t *testing.T) *site {
+	slog.SetDefault(slog.New(slog.DiscardHandler))
+	// Addresses of its own let a server come back on the ports that it had.
+	s := &site{t: t, dir: t.TempDir(), subnet: fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(250))}
+	s.ebb = filepath.Join(s.dir, "ebb")
+	s.command("go", "build", "-ldflags=-s -w", "-o", s.ebb, "github.com/lanternfeed/ebb/cmd/ebb")
+	must(t, os.WriteFile(filepath.Join(s.dir, "ebb.yaml"), []byte(liveLimits.config()), 0o644))
+	for node := range s.kill {
+		s.start(node)
+	}
+	s.command(s.ebb, append([]string{"bootstrap"}, s.groups()...)...)
+	return s
+}
+
+func (s *site) command(name string, args ...string) {
+	if printed, err := exec.Command(name, args...).CombinedOutput(); err != nil {
+		s.t.Fatalf("%s: %v: %s", name, err, printed)
+	}
+}
+
+func (s *site) addrs(port string) []string {
+	return []string{s.subnet + "1:" + port, s.subnet + "2:" + port, s.subnet + "3:" + port}
+}
+
+func (s *site) groups() []string {
+	servers := strings.Join(s.addrs("7400"), ",")
+	return []string{"--controllers", servers, "--ledgers", servers}
+}
+
+func (s *site) data(node int) string { return filepath.Join(s.dir, fmt.Sprint("data", node)) }
+
+func (s *site) diary(name string) diary { return diary{filepath.Join(s.dir, name+historyEnding)} }
+
+// run keeps a part of the audit going until the returned function is called, or the test ends.
+func (s *site) run(part func(context.Context) error) (end func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := part(ctx); err != nil {
+			s.t.Error(err)
+		}
+	})
+	end = func() { cancel(); running.Wait() }
+	s.t.Cleanup(end)
+	return end
+}
+
+func (s *site) start(node int) {
+	server := exec.Command(s.ebb, append([]string{
+		"server", "--data", s.data(node), "--config", filepath.Join(s.dir, "ebb.yaml"),
+		"--listen", s.addrs("7400")[node], "--relay-listen", s.addrs("7410")[node], "--http", s.addrs("7480")[node],
+	}, s.groups()...)...)
+	server.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	must(s.t, server.Start())
+	endBeacon := s.run((&beaconCmd{s.addrs("7600")[node], s.addrs("7600"), true}).Run)
+	s.kill[node] = sync.OnceFunc(func() { _, _ = server.Process.Kill(), server.Wait(); endBeacon() })
+	s.t.Cleanup(s.kill[node])
+}
+
+// awaitService returns once the client has had new enhanced replies and acknowledgements.
+func (s *site) awaitService() {
+	s.t.Helper()
+	since := now()
+	for sleep(s.t.Context(), 200*time.Millisecond) && now().sub(since) < time.Minute {
+		client, err := loadProcess(s.diary("client").History)
+		if err != nil { // A line is half written.
+			continue
+		}
+		deep := slices.DeleteFunc(client.replies, func(r reply) bool { return r.Start < since || r.Label != "enhanced" || r.Plan != "deep" })
+		if len(deep) >= 10 && slices.ContainsFunc(client.records, func(r record) bool { return r.ID == deep[5].ID && r.Error == "" }) {
+			return
+		}
+	}
+	s.t.Fatal("service did not return")
+}
+
+// The grace is long, since a test shares its machine.
+var liveLimits = limits{capFlag{Cap: 100 * items}, time.Minute}
+
+func TestRealServersKeepEveryPromiseThroughKillsAndALostDisk(t *testing.T) {
+	s := newSite(t)
+	reach := link{s.addrs("7410"), s.addrs("7600")}
+	endStore := s.run((&workerCmd{diary: s.diary("store"), link: reach, Pool: "store"}).Run)
+	endModel := s.run((&workerCmd{diary: s.diary("model"), link: reach, Pool: "model"}).Run)
+	endClient := s.run((&clientCmd{diary: s.diary("client"), link: reach, Rate: 150, For: 10 * time.Minute}).Run)
+	operator := console{s.diary("operator"), s.ebb, s.addrs("7400"), s.addrs("7400")}
+	notes, err := operator.open()
+	must(t, err)
+	s.awaitService()
+
+	t.Log("a node loses its disk, and is read as soon as it is back")
+	s.kill[0]()
+	must(t, os.RemoveAll(s.data(0)))
+	s.awaitService()
+	s.start(0)
+	must(t, operator.countOutcomes(t.Context(), notes, operator.Ledgers[0]))
+
+	t.Log("every node is killed for longer than a lease")
+	s.awaitService()
+	for _, kill := range s.kill {
+		kill()
+	}
+	time.Sleep(decayLimit + time.Second)
+	for node := range s.kill {
+		s.start(node)
+	}
+	s.awaitService()
+	must(t, operator.noteLeaders(t.Context(), notes))
+
+	t.Log("a stop")
+	must(t, operator.stopAndResume(t.Context(), notes, time.Second))
+	s.awaitService()
+
+	endClient()
+	endStore()
+	endModel()
+	must(t, notes.close())
+	must(t, (&readbackCmd{operator}).Run(t.Context()))
+	h, err := load(s.dir)
+	must(t, err)
+	findings := liveLimits.check(h)
+	_ = summarize(t.Output(), findings) // Whether work was under way at each fault depends on timing, so only breaches count.
+	for _, f := range findings {
+		if f.verdict() == "BROKEN" || f.trials == 0 && f.promise != "stop" && f.promise != "decay" {
+			t.Errorf("%s: %s", f.promise, f.verdict())
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"fmt"
+	"hash/crc32"
+	"time"
+)
+
+// The audited service sums a hash over a request's items. Each plan adds further
+// stages to baseline's sum, so a reply with any part missing, doubled or taken
+// from another request has the wrong value.
+const (
+	items    = 12
+	maxParts = 4 // Every number of parts up to this divides the items evenly.
+	itemCost = 40 * time.Microsecond
+	deadline = 100 * time.Millisecond
+	// cappedStage draws one unit of the cap for each item.
+	cappedStage = "fetch"
+)
+
+var stagesOf = map[string][]string{"heavy": {"score"}, "deep": {cappedStage, "score"}}
+
+type capFlag struct {
+	Cap float64 `default:"1200" help:"The cap, in items a second."`
+}
+
+func (f capFlag) config() string {
+	return fmt.Sprintf(`pools:
+  store: {kind: reserved}
+  model: {kind: opportunistic}
+plans:
+  heavy:
+    mode: live
+    stages:
+      - {name: score, pool: model, cost: %[1]v}
+  deep:
+    mode: live
+    stages:
+      - {name: fetch, pool: store, cost: %[1]v, draws: {items: %[2]d}}
+      - {name: score, pool: model, cost: %[1]v}
+caps: {items: %[3]v/s}
+`, items*itemCost, items, f.Cap)
+}
+
+// part is the items from Low up to High, in one stage of one request.
+type part struct {
+	ID        uint64
+	Stage     string
+	Low, High int
+}
+
+func (p part) sum() (total uint32) {
+	for item := p.Low; item < p.High; item++ {
+		h := crc32.ChecksumIEEE(fmt.Append(nil, p.ID, p.Stage, item))
+		total += h * (h>>15 | 1)
+	}
+	return total
+}
+
+func wholeStage(id uint64, stage string) uint32 { return part{id, stage, 0, items}.sum() }
+
+// An outcome is a gain in halves, with the request's id in its low bits. So a
+// row of the ledger names its request, and tokens need never be read.
+const (
+	idBits  = 40
+	seqBits = 28
+)
+
+func outcomeOf(id uint64, gain float64) float64 { return gain + float64(id)/(1<<idBits) }
+
+func requestOf(outcome float64) uint64 { return uint64(outcome*(1<<idBits)) % (1 << (idBits - 1)) }

@@ -1,0 +1,82 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/transport"
+)
+
+type workerCmd struct {
+	diary
+	link
+	Pool      string `required:"" enum:"store,model" help:"store is reserved, and has baseline calls of its own. model is opportunistic."`
+	Listen    string `help:"The gate's address (default: a free port on loopback)."`
+	Advertise string `help:"The address that clients dial, if not that one."`
+}
+
+func (c *workerCmd) Run(ctx context.Context) error {
+	return c.witness(c.diary, func(out *recorder) error {
+		g, err := gate.New(gate.Config{
+			Pool: c.Pool, Listen: c.Listen, Advertise: c.Advertise, Relays: c.Relays,
+			Transport: transport.FromEnv(), Cores: 1, Logger: slog.Default(),
+		})
+		if err != nil {
+			return err
+		}
+		g.HandleOpaque(func(ctx context.Context, _ string, in []byte) ([]byte, error) { return serve(ctx, out, in) })
+		for sleep(ctx, rand.N(20*time.Millisecond)) {
+			if c.Pool == "store" {
+				call := g.Baseline()
+				time.Sleep(time.Millisecond)
+				call.End()
+			}
+		}
+		return g.Close()
+	})
+}
+
+// serve computes one part. A few parts fail, panic or never finish, as real ones do.
+func serve(ctx context.Context, out *recorder, in []byte) ([]byte, error) {
+	var call wrapperspb.BytesValue
+	var r run
+	if err := errors.Join(proto.Unmarshal(in, &call), json.Unmarshal(call.Value, &r.part)); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if r.From != 0 {
+			out.write(event{Run: &r})
+		}
+	}()
+	fate := rand.N(1000)
+	endless := fate < 3
+	for item := r.Low; item < r.High || endless; item++ {
+		// The time is read first, so a delay here cannot make the gate look late.
+		asked := now()
+		if err := gate.Yield(ctx); err != nil {
+			return nil, err
+		}
+		if r.To = asked; r.From == 0 {
+			r.From = asked
+		}
+		for began := time.Now(); time.Since(began) < itemCost; {
+			_ = r.sum()
+		}
+	}
+	switch fate {
+	case 3:
+		panic("a bug in extra work")
+	case 4, 5, 6:
+		return nil, errors.New("a failure in extra work")
+	}
+	r.Finished = true
+	return proto.Marshal(wrapperspb.UInt32(r.sum()))
+}
