@@ -21,6 +21,11 @@ type tail struct {
 	lows    []lowP99    // of long windows; ascending in both time and value
 	seen    mono.Time
 
+	// opening is the least estimate made before the first long window. One burst of
+	// queueing can fill that window, so this stays a bound until openingEnds.
+	opening     time.Duration
+	openingEnds mono.Time
+
 	lately   time.Duration // the bound from the latest windows; 0 if there is none
 	p50, p99 time.Duration
 	wait     meter.Sketch
@@ -94,6 +99,12 @@ func (t *tail) measure(now mono.Time) {
 	case len(t.lows) == 0:
 		// With little to go on, err towards a short cutoff.
 		t.lately = min(t.lately, p99Bound(&window, -1))
+		if window.Count() >= shortSamples {
+			t.opening, t.openingEnds = min(cmp.Or(t.opening, t.lately), t.lately), cmp.Or(t.openingEnds, now.Add(openingFor))
+		}
+	}
+	if now < t.openingEnds {
+		t.lately = min(t.lately, t.opening)
 	}
 }
 

@@ -59,6 +59,14 @@ func TestCutoffFollowsAFallAndIgnoresASpell(t *testing.T) {
 	w.within("once it is the new normal", spell[139], 0.75, 0.92)
 }
 
+func TestABurstInTheFirstWindowDoesNotSetTheCutoff(t *testing.T) {
+	t.Parallel()
+	w, tail := newWorld(t, ""), &tail{}
+	w.feed(tail, 1500, 60*ms, second)
+	burst := w.feed(tail, 1500, 120*ms, 4*second)
+	w.within("the cutoff over the usual p99, after a burst", burst[len(burst)-1]*2, 0.5, 0.92)
+}
+
 func TestOperatorsWait(t *testing.T) {
 	known := &tail{lately: 100 * ms}
 	for _, c := range []struct {
