@@ -18,7 +18,7 @@ const (
 	macSize   = 12
 	maxRaw    = fixedSize + 4 + binary.MaxVarintLen64 + 3*(1+MaxName) + macSize
 
-	// MaxLen is the length of the longest token. With short names a token has about 80 characters.
+	// MaxLen is the length of the longest token. With short names a token has about 90 characters.
 	MaxLen = (maxRaw*8 + 5) / 6
 )
 

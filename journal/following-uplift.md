@@ -1,0 +1,42 @@
+# How the running estimate forgets, and what it compares with
+
+## The problem
+
+Hints go stale, and the controller must notice within about a minute, from a 5% holdout and 2% exploration, in outcomes whose noise is several times the effect.
+When the hints are right, any movement of the estimate is a loss. A real outcome such as a click needs days of data, so one memory length cannot suit everybody.
+
+## Options
+
+`go run -C bench ./estimators`: a closed loop on made-up traffic, 32 seeds. Figures are true value less price, per second. "Size confounds" makes large requests both better and less often chosen.
+
+| Design | Hints right | Size confounds | Noise 100, not 3.5 | Drift | Harm stops, median |
+|---|---|---|---|---|---|
+| The prior alone | 480 | 480 | 480 | -657 | never |
+| Half-life 15 s, one Gaussian prior | 468 | 459 | 413 | 391 | 22 s |
+| Half-life 60 s | 476 | 468 | 400 | 342 | 38 s |
+| **Average over change points, mixed prior** | 494 | 482 | 429 | 378 | 14 s |
+| The same with no baseline curve | 476 | 477 | 442 | 294 | 47 s |
+| The same, comparing with the curve instead of the holdout | 488 | 46 | 196 | 395 | 8 s |
+
+The chosen design is not the best under drift: a 15 s half-life is 3% ahead, with a prior set by hand to these units. It is chosen because it is best when nothing changes, has no
+unit or memory to set, and keeps a week of evidence in under 70 sums.
+
+All untreated requests of a segment say what the outcome is without extra work, and there are far more of them than holdouts. Comparing treated requests with that curve is the quickest design,
+and loses 90% once anything that drives the choice also drives the outcome. So the curve is only subtracted from both arms, where it cannot bias. That alone cuts the time to stop harm from 47 s to 14 s.
+
+## What failed
+
+These were measured before hints were pooled, when the prior alone earned 427.
+
+- **Picking the one best change point** past a threshold of 20 to 1 earned 301 under drift, and lost to both half-lives. Averaging over all of them by their odds gave 363.
+- **Falling back to the hints after a suspected change** kept reviving a harmful plan, since a withdrawn plan yields little data to refute it. A change is now a jump from the last belief.
+- **Scaling the jump by the outcome's noise** looked unit-free and harmless. With noise 100 it earned 225. Scaling it by the hints, and ignoring likelihood ratios under 1.5, gave 394. That is still under 427.
+- **Weighting down requests with high hints**, whose outcomes are noisier, gained nothing (345 against 363).
+- **When a missing outcome is zero**, an assignment and its outcome arrive apart. One that straddles a boundary pushes the two sides opposite ways, which looked like a change: 364 with right hints. Counting that noise twice gave 412.
+
+The constants were chosen on this traffic, which copies the `value-drift` scenario's segments. The other columns are the only guard against having fitted to it.
+
+## Intervals for people
+
+`ebb value` does not use this estimate. Its intervals must cover the truth 95 times in 100 whatever the hints say, so it has no prior, and takes its error from a jackknife over 64 random groups.
+That needs only sums, so a notice and its outcome never have to be joined.

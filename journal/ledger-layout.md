@@ -1,0 +1,35 @@
+# How the ledger stores a million records a second
+
+## The problem
+
+Each record must be checked against every other of the last 7 days, and kept in under 32 bytes. With a key per record and random ids, that is a read from disk and a write to a
+sorted store for each one, and the id alone takes 16 bytes. This was ruled out by arithmetic, and not built.
+
+## The choice
+
+**An id is a random source and a counter.** The set of ids seen is then a bitmap, with one page for 256 ids of a source, and is exact.
+A time in the id would not have helped: pages are dropped only by a prune, which also refuses tokens that old, so no clock can cause a record to count twice.
+
+**Rows are sealed into blocks of 65,536**, sorted by id, split into byte planes and compressed (`go test -v -run Under28 ./internal/ledger/block`, 10,000 clients):
+
+| Encoding | Bytes a row |
+|---|---|
+| Fixed fields, as in the Raft log | 41.7 |
+| Planes and zstd, in arrival order | 30.4 |
+| **Sorted by id first** | 22.8 |
+
+About 13 of those are the user's hash and the outcome, which do not compress. The outcome keeps all 64 bits, so that it reads back exactly.
+
+**What changes with every row is not written with every row.** A batch goes to a journal. The bitmap and the estimators are saved every 8 blocks, and a restart replays the journal.
+A scan loads its own copy from a snapshot in the same way, so it takes no lock, and tests that code each time it runs.
+
+**A notice and its outcome are two rows.** Every statistic is a sum, so they are never joined; export drops a notice by asking the bitmap. The price is up to twice the disk.
+
+## What it costs
+
+Applying is one thread, at 1.0 µs a row (`go test -run NONE -bench Apply ./internal/ledger`, on a busy machine): a third in the bitmap, a quarter in sealing, a fifth in the estimators. That sets the peak of 1.07 million a second.
+A seal holds the log up for about 20 ms, which is most of the p99 of 28 ms at 200,000 a second. Sealing beside the log would remove both, at the price of blocks whose place in the log is no longer the same on every node. It was not needed for the targets.
+
+## What the fault test found
+
+Cutting a node's writes while its reads stayed open made it hang for ever on closing: gRPC's `Send` then ignores its context. The group now closes the connection when the context ends.
