@@ -14,6 +14,8 @@ type Outage struct {
 	Start, End time.Duration
 	// Everyone is set if the control plane itself is gone. Otherwise Members are cut off.
 	Everyone bool
+	// relaysRemain is set if only the controllers are gone.
+	relaysRemain bool
 	Members
 }
 
@@ -39,6 +41,7 @@ func (tl Timeline) Outages() Outages {
 		case o.Kind == Partition && whole(o.Dest):
 			outage.Members = o.Source.Members
 		}
+		outage.relaysRemain = o.On.HasRole(Controller) && !o.On.HasRole(Relay)
 		if outage.Everyone || len(outage.Hosts)+len(outage.Clients) > 0 {
 			outages = append(outages, outage)
 		}
@@ -57,13 +60,25 @@ func (os Outages) OfHost(host int, t time.Duration) (start, end time.Duration, o
 	return os.around(t, host, Members.HasHost)
 }
 
+// around leaves out the cuts since which the member could reach a relay. That
+// relay may have held a lease as new as the controllers' last moment, so their
+// outage counts from its own start, and not from that of a cut which overlapped it.
 func (os Outages) around(t time.Duration, member int, has func(Members, int) bool) (start, end time.Duration, ok bool) {
+	reached, _, cut := os.stretch(t, func(o *Outage) bool { return o.Everyone && !o.relaysRemain || has(o.Members, member) })
+	if !cut {
+		reached = t
+	}
+	return os.stretch(t, func(o *Outage) bool { return o.Everyone || o.End > reached && has(o.Members, member) })
+}
+
+// stretch joins the outages that count and that overlap, around t.
+func (os Outages) stretch(t time.Duration, counts func(*Outage) bool) (start, end time.Duration, ok bool) {
 	for i := range os {
 		o := &os[i]
 		if o.Start > max(t, end) {
 			break
 		}
-		if o.Everyone || has(o.Members, member) {
+		if counts(o) {
 			if o.Start > end {
 				start = o.Start
 			}
