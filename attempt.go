@@ -25,6 +25,7 @@ type attempt struct {
 	place  *place.Attempt[*gateLane]
 	calls  []*call
 	timer  *time.Timer
+	booked chan struct{} // set while a booking is awaited
 	due    mono.Time
 	ending choose.Reason // Chosen until it is known
 }
@@ -35,10 +36,6 @@ type call struct {
 	reply   *pb.LaneReply
 	from    *gateLane
 	done    chan struct{}
-}
-
-func (c *Client) begin(ctx context.Context, d *choose.Decision, in *choose.Input, start mono.Time) *attempt {
-	return c.newAttempt(ctx, place.Order{Plan: d.Plan, Value: d.Value, Size: in.Units(), Shard: in.Shard, Cutoff: start.Add(d.Cutoff)})
 }
 
 func (c *Client) newAttempt(ctx context.Context, o place.Order) *attempt {
@@ -67,6 +64,10 @@ func (a *attempt) step(f func(now mono.Time)) {
 	defer a.mu.Unlock()
 	now := mono.Now()
 	f(now)
+	if a.booked != nil && a.place.Booked() {
+		close(a.booked)
+		a.booked = nil
+	}
 	next := a.place.Next()
 	if next >= a.due {
 		return
@@ -84,6 +85,21 @@ func (a *attempt) tick() {
 		a.due = place.Never
 		a.place.Advance(now)
 	})
+}
+
+// book books the plan's shards, and reports whether they took it.
+func (a *attempt) book(limit time.Duration) bool {
+	booked := make(chan struct{})
+	a.step(func(now mono.Time) {
+		a.booked = booked
+		a.place.Book(now, limit)
+	})
+	select {
+	case <-booked:
+		return true
+	case <-a.ctx.Done():
+		return false
+	}
 }
 
 // succeed notes that the plan has returned a result. It counts only if nothing
@@ -152,6 +168,10 @@ func (a *attempt) Send(to *gateLane, n int, id uint64, t *pb.LaneTicket) {
 	request := a.calls[n].request
 	request.Id, request.Ticket = id, t
 	_ = to.send(lanewire.Call, request)
+}
+
+func (a *attempt) Resting(gate *gateLane, now mono.Time) bool {
+	return now < mono.Time(gate.restUntil.Load())
 }
 
 func (a *attempt) Fail() {

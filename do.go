@@ -33,9 +33,8 @@ func Do[T any](ctx context.Context, c *Client, req Request, baseline func(contex
 
 	res := Result[T]{Label: Baseline}
 	var extra *race[T]
-	if d.Plan != nil {
-		res.Plan = d.Plan.Name
-		extra = startRace(c.begin(ctx, &d, &in, start), plans[d.Plan.Name])
+	if d.Plan != nil || d.Book != nil {
+		extra = startRace(ctx, c, &in, &d, start, plans)
 		defer extra.end()
 	}
 
@@ -44,10 +43,12 @@ func Do[T any](ctx context.Context, c *Client, req Request, baseline func(contex
 	baselineDone := mono.Now()
 	replied, ending := baselineDone, d.Reason
 	if extra != nil {
-		if ending = extra.await(&d, err); ending == choose.Enhanced {
+		if ending = extra.await(err); ending == choose.Enhanced {
 			res.Value, res.Label = extra.value, Enhanced
 		}
-		replied = mono.Now()
+		if replied, d = mono.Now(), extra.decision; d.Plan != nil {
+			res.Plan = d.Plan.Name
+		}
 	}
 
 	res.Reason = Reason(ending.String())
@@ -82,9 +83,7 @@ func (c *Client) decide(now mono.Time, in *choose.Input) (d choose.Decision) {
 	} else {
 		d = c.chooser.Decide(now, in, rand.Uint64())
 	}
-	if d.Plan != nil && !c.lanes.directory().Reaches(d.Plan, in.Shard) {
-		d.Plan, d.Reason = nil, choose.NoCapacity
-	}
+	c.lanes.directory().Vet(&d, in.Shard)
 	return d
 }
 

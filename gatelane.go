@@ -30,6 +30,8 @@ type gateLane struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	link   atomic.Pointer[link.Conn]
+	// restUntil is the mono.Time before which the gate wants no tickets.
+	restUntil atomic.Int64
 
 	// Guarded by the lanes' lock.
 	open, leaving bool // what the gate itself last said
@@ -127,6 +129,9 @@ func (g *gateLane) receive(kind byte, body []byte) error {
 		var s pb.LaneSignal
 		if err := proto.Unmarshal(body, &s); err != nil {
 			return err
+		}
+		if s.StayAwayNs > 0 {
+			g.restUntil.Store(int64(mono.Now().Add(time.Duration(s.StayAwayNs))))
 		}
 		if a, ok := g.lanes.client.attemptOf(s.Id); ok {
 			a.step(func(now mono.Time) {

@@ -49,6 +49,7 @@ type Gate struct {
 	engaged atomic.Bool
 	quiet   atomic.Bool
 	held    atomic.Int32 // jobs
+	shared  atomic.Bool  // with baseline
 
 	wake   chan struct{}
 	closed chan struct{}
@@ -136,7 +137,7 @@ func (g *Gate) granted(grant lease.Grant) {
 		g.expires = grant.Expires
 		g.sched.Grant(now, grant)
 		if g.procs == 1 && !g.host.Unsliced && g.sched.Share(now) > 0 {
-			baselinePollsUntil.Store(int64(grant.Expires))
+			pollBehindBaseline(grant.Expires, g.sched.IdleShare())
 		}
 	})
 }
@@ -180,6 +181,7 @@ func (g *Gate) stepLocked(f func(now mono.Time)) {
 	g.engaged.Store(engaged)
 	g.quiet.Store(g.sched.Quiet())
 	g.held.Store(int32(g.sched.Jobs()))
+	g.shared.Store(g.sched.ServesBaseline())
 	if g.next.Swap(int64(next)) != int64(next) {
 		g.timer.Reset(next.Sub(now))
 	}

@@ -106,10 +106,10 @@ func (e effects) Offer(k sched.Key, held, run time.Duration) {
 	}
 }
 
-func (e effects) Refuse(k sched.Key) {
+func (e effects) Refuse(k sched.Key, stayAway time.Duration) {
 	e.g.refused++
 	if l := e.g.lanes[k.Lane]; l != nil {
-		lanewire.Signal(l, lanewire.Refuse, k.Call)
+		_ = l.SendProto(lanewire.Refuse, &pb.LaneSignal{Id: k.Call, StayAwayNs: int64(stayAway)})
 	}
 }
 

@@ -13,14 +13,25 @@ import (
 const (
 	// extraPoll bounds how long a baseline call can lie unread behind extra work.
 	extraPoll = 80 * time.Microsecond
-	// baselinePoll is how often baseline on a one-core host lets the gate answer
-	// its clients. It costs baseline about half a percent.
+	// baselinePoll is how often the gate reads its lanes when no baseline call can be
+	// waiting on it: behind baseline on a one-core host, or on a host that serves none.
 	baselinePoll = 400 * time.Microsecond
 )
 
 // baselinePollsUntil is the end of the lease of a gate in a process with one P.
 // It is global because the network poller is.
 var baselinePollsUntil atomic.Int64
+
+// baselinePollsEvery is baselinePoll, or longer on a host with little idle time,
+// where the same cost would lengthen baseline's queue more.
+var baselinePollsEvery atomic.Int64
+
+func pollBehindBaseline(until mono.Time, idleShare float64) {
+	const roomy, least = 0.35, 0.01
+	tight := max(1, roomy/max(idleShare, least))
+	baselinePollsEvery.Store(int64(float64(baselinePoll) * tight * tight))
+	baselinePollsUntil.Store(int64(until))
+}
 
 // Yield is where extra work gives way. Call it about every 50 to 100
 // microseconds of computing, and stop if it returns an error. It blocks for as
@@ -31,7 +42,7 @@ func Yield(ctx context.Context) error {
 	if j == nil {
 		if until := baselinePollsUntil.Load(); until != 0 {
 			if now := mono.Now(); now < mono.Time(until) {
-				pollNetwork(now, baselinePoll)
+				pollNetwork(now, time.Duration(baselinePollsEvery.Load()))
 			}
 		}
 		return nil
@@ -44,7 +55,11 @@ func Yield(ctx context.Context) error {
 		})
 	}
 	if g.load.InFlight()+int(g.held.Load()) >= g.procs {
-		pollNetwork(now, extraPoll)
+		every := baselinePoll
+		if g.shared.Load() {
+			every = extraPoll
+		}
+		pollNetwork(now, every)
 	}
 	return j.awaitCore(ctx)
 }

@@ -45,18 +45,8 @@ func (s Stage) String() string { return stages[s].name }
 // Pool returns the pool that runs the stage. Extra work in Light may also run on replicas.
 func (s Stage) Pool() string { return stages[s].pool }
 
-// ParseStage returns the stage of that name.
-func ParseStage(name string) (Stage, bool) {
-	for s := range NumStages {
-		if s.String() == name {
-			return s, true
-		}
-	}
-	return 0, false
-}
-
-// ScoringStage returns the stage whose scores make the plan's ranking.
-func ScoringStage(p ranking.Plan) Stage {
+// scoringStage returns the stage whose scores make the plan's ranking.
+func scoringStage(p ranking.Plan) Stage {
 	if p.Model() == ranking.HeavyModel {
 		return Heavy
 	}
@@ -84,7 +74,7 @@ func (c *Costs) Stages(p ranking.Plan) []Stage {
 	var called []Stage
 	for s := range NumStages {
 		fetches := s < Light && p != ranking.Heavy
-		if fetches || s == ScoringStage(p) || c[p][s] > 0 {
+		if fetches || s == scoringStage(p) || c[p][s] > 0 {
 			called = append(called, s)
 		}
 	}

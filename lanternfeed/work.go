@@ -123,7 +123,7 @@ func (w *Work) part(ctx context.Context, plan ranking.Plan, placer Placer, part,
 			err = l.fetchCandidates(ctx, host, job, w.Request.Extra(plan).Part(part, parts))
 		case Feature:
 			err = l.fetchFeatures(ctx, host, job)
-		case ScoringStage(plan):
+		case scoringStage(plan):
 			scored, err = l.score(ctx, host, job, stage)
 		default: // a model that costs this plan time, but does not order its list
 			_, err = l.score(ctx, host, job, stage)

@@ -23,7 +23,8 @@ type labCmd struct {
 	Swarm swarmCmd    `cmd:"" help:"Measure the control plane with thousands of clients and gates."`
 }
 
-type labRunCmd struct {
+// pairFlags are what a real run and a simulated one both take.
+type pairFlags struct {
 	Scenario  string  `arg:"" help:"A scenario file, or the name of a built-in one, such as steady."`
 	Out       string  `required:"" placeholder:"DIR" help:"Folder for the raw files and the report."`
 	Overwrite bool    `help:"Delete the runs that the folder already holds."`
@@ -33,7 +34,15 @@ type labRunCmd struct {
 	Pairs     int     `default:"3" help:"Pairs of runs (default ${default}). More are added, up to 9, while the verdict is inconclusive."`
 	NoMore    bool    `name:"no-more-pairs" help:"Add no pairs."`
 	Seed      *uint64 `placeholder:"S" help:"The first pair's seed (default: the scenario's)."`
-	Work      string  `enum:"burn,timed" default:"burn" help:"burn uses real CPU; timed holds a virtual core for as long."`
+}
+
+func (f *pairFlags) shape() scenario.Shape {
+	return scenario.Shape{Hosts: f.Hosts, HostCores: f.HostCores, Cells: f.Cells}
+}
+
+type labRunCmd struct {
+	pairFlags `embed:""`
+	Work      string `enum:"burn,timed" default:"burn" help:"burn uses real CPU; timed holds a virtual core for as long."`
 
 	Routing     string `group:"Variants" enum:"random,least-loaded" default:"random" help:"How baseline picks a serving host: random or least-loaded."`
 	Transport   string `group:"Variants" enum:"lane,grpc" default:"lane" help:"What carries baseline's calls: lane or grpc."`
@@ -65,7 +74,7 @@ func (t *instant) UnmarshalText(text []byte) error {
 
 func (c *labRunCmd) options() (o rig.Options, err error) {
 	o = rig.Options{
-		Shape: scenario.Shape{Hosts: c.Hosts, HostCores: c.HostCores, Cells: c.Cells},
+		Shape: c.shape(),
 		Out:   c.Out, Overwrite: c.Overwrite, Pairs: c.Pairs, ExactPairs: c.NoMore, Seed: c.Seed,
 		Timed: c.Work == "timed", GRPC: c.Transport == "grpc", LeastLoaded: c.Routing == "least-loaded",
 		Null: c.Null, Bare: c.Bare, NoDetection: c.NoDetection, ControlFrom: c.ControlFrom, Profile: c.Profile,

@@ -22,24 +22,17 @@ import (
 )
 
 const (
-	maxSimPairs     = 100
-	maxSchedules    = 1_000_000
-	scheduleSeconds = 40
+	maxSimPairs  = 100
+	maxSchedules = 1_000_000
+	// A random schedule is held in memory.
+	scheduleSeconds, minScheduleSeconds, maxScheduleSeconds = 40, 5, 300
 	// A simulation makes much garbage and keeps little, so it collects rarely until it nears this much memory.
-	simMemory    = 10 << 30
+	simMemory    = 12 << 30
 	simGCPercent = 400
 )
 
 type labSimCmd struct {
-	Scenario  string  `arg:"" help:"A scenario file, or the name of a built-in one, such as steady."`
-	Out       string  `required:"" placeholder:"DIR" help:"Folder for the raw files and the report."`
-	Overwrite bool    `help:"Delete the runs that the folder already holds."`
-	Hosts     int     `default:"25" help:"How many hosts (default ${default})."`
-	HostCores int     `default:"1" help:"Cores for each host (default ${default})."`
-	Cells     int     `help:"How many cells (default: as many as leave each 25 hosts)."`
-	Pairs     int     `default:"3" help:"Pairs of runs (default ${default}). More are added, up to 9, while the verdict is inconclusive."`
-	NoMore    bool    `name:"no-more-pairs" help:"Add no pairs."`
-	Seed      *uint64 `placeholder:"S" help:"The first pair's seed (default: the scenario's)."`
+	pairFlags `embed:""`
 
 	Null         bool    `group:"Variants" help:"Run control against control."`
 	NoDetection  bool    `group:"Variants" help:"Switch off the detection of dead and stalled gates."`
@@ -55,9 +48,11 @@ func (c *labSimCmd) options() (o sim.Options, err error) {
 		return o, errors.New("--host-cores must be at least 1")
 	case c.RandomFaults < 0 || c.RandomFaults > maxSchedules:
 		return o, fmt.Errorf("--random-faults: %d is not between 0 and %d", c.RandomFaults, maxSchedules)
+	case c.RandomFaults > 0 && c.Duration != 0 && !(c.Duration >= minScheduleSeconds && c.Duration <= maxScheduleSeconds):
+		return o, fmt.Errorf("--duration: %v is not between %d and %d for random schedules", c.Duration, minScheduleSeconds, maxScheduleSeconds)
 	}
 	o = sim.Options{
-		Shape: scenario.Shape{Hosts: c.Hosts, HostCores: c.HostCores, Cells: c.Cells},
+		Shape: c.shape(),
 		Out:   c.Out, Pairs: c.Pairs, ExactPairs: c.NoMore, Null: c.Null, NoDetection: c.NoDetection,
 	}
 	if o.Scenario, err = scenario.Load(c.Scenario); err != nil {

@@ -20,12 +20,15 @@ type Compiled struct {
 	endpoints map[string]*pb.EndpointTerms
 	segments  map[string]*segment
 	others    *segment
+	// elsewhere is the set of live plans that a request may turn to when its shard is busy.
+	elsewhere uint16
 }
 
 type plan struct {
 	Plan
 	terms   *pb.PlanTerms
 	usable  bool // on, and with nothing in it that these terms do not define
+	booked  bool // it has a sharded stage
 	salt    uint64
 	class   float64 // of a request of size 1 with a millisecond to run in
 	chances [Classes]chance
@@ -94,6 +97,11 @@ func Compile(t *pb.Terms) *Compiled {
 			c.modes = append(c.modes, set)
 		}
 	}
+	for i := range c.plans {
+		if p := &c.plans[i]; !p.booked && !slices.ContainsFunc(p.uses, func(u Use) bool { return c.pools[u.Pool].Reserved || c.pools[u.Or].Reserved }) {
+			c.elsewhere |= c.live & (1 << i)
+		}
+	}
 	for _, e := range t.Endpoints {
 		c.endpoints[e.Name] = e
 	}
@@ -128,6 +136,7 @@ func (c *Compiled) compilePlan(t *pb.PlanTerms) plan {
 			return p
 		}
 		on := c.pools[use.Pool]
+		p.booked = p.booked || on.Sharded
 		stage := Stage{
 			Name: s.Name, Pool: s.Pool, Or: s.Or, Sharded: on.Sharded, Reserved: on.Reserved,
 			Cost:  time.Duration(s.CostMs * float64(time.Millisecond)),

@@ -14,9 +14,28 @@ import (
 // Decide picks at most one plan for a request. It takes no lock, allocates
 // nothing, and depends only on its arguments and the latest snapshot.
 func (c *Chooser) Decide(now mono.Time, in *Input, rnd uint64) (d Decision) {
+	c.decide(now, in, rnd, false, &d)
+	return d
+}
+
+// Instead decides for a request whose first plan could not be booked. It may turn
+// only to plans that run wholly on replicas, so this never moves load onto
+// reserved hosts. No work has started, and the coin is tossed afresh.
+func (c *Chooser) Instead(now mono.Time, in *Input, rnd uint64, first *Decision) (d Decision) {
+	c.decide(now, in, rnd, true, &d)
+	if first.Plan != nil {
+		d.Passed, d.PassedClass = first.Plan, first.Class
+	}
+	if d.Plan == nil && d.Reason != Holdout {
+		d.Reason, d.About = ShardBusy, first.Book.Name
+	}
+	return d
+}
+
+func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, second bool, d *Decision) {
 	v := c.view.Load()
 	if d.Terms = v.terms; v.terms == nil {
-		return d
+		return
 	}
 	var options [MaxPlans]Option
 	var r round
@@ -30,9 +49,9 @@ func (c *Chooser) Decide(now mono.Time, in *Input, rnd uint64) (d Decision) {
 	switch {
 	case v.terms.terms.Stopped:
 		d.Reason = Stopped
-		return d
+		return
 	case now >= v.expires:
-		return d
+		return
 	case reason != Chosen:
 		d.Reason = reason
 	case !r.dice.roll(share):
@@ -42,11 +61,14 @@ func (c *Chooser) Decide(now mono.Time, in *Input, rnd uint64) (d Decision) {
 	case r.dice.roll(r.bid.segment.Skip):
 		d.Reason = Ceiling
 	default:
-		r.assign(&d)
+		if second {
+			r.bid.Plans &= v.terms.elsewhere
+		}
+		r.assign(d)
 	}
 	if d.Reason == Excluded || !r.dice.roll(v.terms.terms.SampleRate) {
 		d.Assignment = token.Assignment{}
-		return d
+		return
 	}
 	var level token.Leveler
 	for _, h := range in.Hints {
@@ -56,7 +78,6 @@ func (c *Chooser) Decide(now mono.Time, in *Input, rnd uint64) (d Decision) {
 	a.Hint, _ = in.HintFor(a.Plan)
 	a.Segment, a.Sticky, a.Level = in.Segment, d.Reason == UserHoldout, level.Level()
 	a.SampleRate, a.Issued = min(v.terms.terms.SampleRate, 1), v.unix+int64(now.Sub(v.unixAt)/time.Second)
-	return d
 }
 
 // round is one decision in the making.
@@ -166,8 +187,14 @@ func (r *round) assign(d *Decision) {
 	p, o, a := &r.terms.plans[candidate], &r.bid.Options[candidate], &d.Assignment
 	a.Plan, a.Version, a.Probability, a.Shift = p.Name, p.Version, chance, o.shift
 	switch a.Treated = r.dice.roll(chance); {
-	case a.Treated && candidate == plan:
+	case candidate == plan:
 		r.attempt(d, candidate, o.Value)
+		if p.booked {
+			d.Book = d.Plan
+		}
+		if !a.Treated {
+			d.Plan, d.Reason = nil, Holdout
+		}
 	case a.Treated:
 		r.attempt(d, candidate, max(o.Value, p.terms.ExploreBid*r.bid.Size, math.SmallestNonzeroFloat32))
 	case plan >= 0:

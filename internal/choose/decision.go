@@ -51,6 +51,13 @@ func (in *Input) Units() float64 {
 type Decision struct {
 	// Plan is nil if only baseline runs.
 	Plan *Plan
+	// Book, if set, must be booked on its shards before the decision stands. If that
+	// fails, Instead decides again. It is set for a held-out request too, whose Plan is
+	// nil, so that both arms of the experiment are requests that could be booked.
+	Book *Plan
+	// Passed is the plan that could not be booked, and PassedClass its class.
+	Passed      *Plan
+	PassedClass int
 	// Dark says to compute the plan and discard its result.
 	Dark bool
 	// Reason is Chosen if Plan is set, and otherwise why it is not.

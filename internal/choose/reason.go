@@ -43,6 +43,8 @@ const (
 	Holdout
 	// Shadow: the request would get a plan whose mode is shadow.
 	Shadow
+	// ShardBusy: the plan that the request would get could not be booked on its shard.
+	ShardBusy
 	// Reasons is the number of reasons.
 	Reasons
 )
@@ -52,6 +54,7 @@ var reasonNames = [Reasons]string{
 	Failed: "failed", Dark: "dark", Off: "off", Stopped: "stopped", Excluded: "excluded",
 	UserHoldout: "user_holdout", NoCutoff: "no_cutoff", NoPlan: "no_plan", NoCapacity: "no_capacity",
 	LowValue: "low_value", Ceiling: "ceiling", Ramping: "ramping", Holdout: "holdout", Shadow: "shadow",
+	ShardBusy: "shard_busy",
 }
 
 // String gives the name used in metrics and status.

@@ -181,7 +181,11 @@ func (c *Compiled) Best(b *Bid, charges *Charges, bar float64) int {
 		for set := b.Plans & mode; set != 0; set &= set - 1 {
 			i := bits.TrailingZeros16(set) % MaxPlans
 			o := &b.Options[i]
-			if net := o.Served * (o.Gain - b.Size*charges[i] - bar); net > most {
+			net := o.Gain - b.Size*charges[i] - bar
+			if !c.plans[i].booked { // A refused booking loses nothing: the request turns to another plan.
+				net *= o.Served
+			}
+			if net > most {
 				best, most = i, net
 			}
 		}
@@ -190,4 +194,15 @@ func (c *Compiled) Best(b *Bid, charges *Charges, bar float64) int {
 		}
 	}
 	return -1
+}
+
+// Booked reports whether a plan is booked before it starts. If so, second is the
+// plan that the request turns to when the booking fails, or -1.
+func (c *Compiled) Booked(plan int, b *Bid, charges *Charges, bar float64) (second int, booked bool) {
+	if !c.plans[plan].booked {
+		return -1, false
+	}
+	rest := *b
+	rest.Plans &= c.elsewhere
+	return c.Best(&rest, charges, bar), true
 }

@@ -45,6 +45,9 @@ func (c *Client) Observe(in *choose.Input, d choose.Decision, baselineTook time.
 		e.addedWait.Add(addedWait)
 		t.attempts.at(attemptKey{d.Plan.Name, uint32(d.Class)}, maxEntries).count(ending)
 	}
+	if d.Passed != nil {
+		t.attempts.at(attemptKey{d.Passed.Name, uint32(d.PassedClass)}, maxEntries).count(choose.Refused)
+	}
 	n := t.endings.find(endingKey{in.Segment, d.About, ending})
 	if n == nil {
 		n = t.endings.at(endingKey{ownName(in.Segment), ownName(d.About), ending}, maxEndings)

@@ -9,6 +9,7 @@ package place
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/lanternfeed/ebb/internal/choose"
 	"github.com/lanternfeed/ebb/internal/mono"
@@ -46,6 +47,8 @@ type Effects[G comparable] interface {
 	Cancel(gate G, id uint64)
 	// Send sends a call's payload. t is nil if the gate has offered a core for id.
 	Send(gate G, call int, id uint64, t *pb.LaneTicket)
+	// Resting reports whether a gate has told this client to stay away.
+	Resting(gate G, now mono.Time) bool
 	// Fail says that the plan cannot finish. Everything has been cancelled.
 	Fail()
 }
@@ -82,29 +85,43 @@ func (a *Attempt[G]) Call(now mono.Time, stage int, share float64) {
 	switch {
 	case len(a.parts) > MaxCalls:
 		a.fail()
-	case len(a.parts) == 1:
-		a.book(now, share)
+	case len(a.parts) == 1 && len(a.bookings) == 0:
+		a.book(now, share, Never)
 	}
 	a.Advance(now)
 }
 
-func (a *Attempt[G]) book(now mono.Time, share float64) {
-	lead := a.timesFor(now, a.parts[0].stage, share, a.Begun)
+// Book books the plan's sharded stages before any call. It soon ends in Booked or
+// in Fail, and within limit unless that is zero, so that there is still time for another plan.
+func (a *Attempt[G]) Book(now mono.Time, limit time.Duration) {
+	wait := scale(a.Cutoff.Sub(now), bookWait)
+	if limit > 0 {
+		wait = min(wait, limit)
+	}
+	a.book(now, 1/float64(a.Parts(now, usualParts)), now.Add(wait))
+}
+
+// Booked reports whether every booking has been taken.
+func (a *Attempt[G]) Booked() bool {
+	return !a.ended && !slices.ContainsFunc(a.bookings, func(b booking[G]) bool { return b.answerBy != Never })
+}
+
+func (a *Attempt[G]) book(now mono.Time, share float64, answerBy mono.Time) {
+	answerBy = min(answerBy, a.timesFor(now, 0, share, a.Begun).startBy)
 	for i := range a.Plan.Stages {
 		st := &a.Plan.Stages[i]
 		if !st.Sharded || a.ended {
 			continue
 		}
 		gates := a.dir[Site{st.Pool, a.Shard}].List
-		if len(gates) == 0 || lead.startBy < now {
+		if len(gates) == 0 || a.fx.Resting(gates[a.cursor%len(gates)], now) || answerBy < now {
 			a.fail()
 			return
 		}
-		before, _ := a.path(a.Plan.Stages[:i], share)
 		after, _ := a.path(a.Plan.Stages[i+1:], share)
 		t := a.ticket(i, 1)
-		t.StartWithinNs, t.FinishWithinNs = int64(before), int64(a.Cutoff.Sub(now)-after)
-		b := booking[G]{i, gates[a.cursor%len(gates)], t.Id, lead.startBy}
+		t.StartWithinNs, t.FinishWithinNs = int64(answerBy.Sub(now)), int64(a.Cutoff.Sub(now)-after)
+		b := booking[G]{i, gates[a.cursor%len(gates)], t.Id, answerBy}
 		a.bookings = append(a.bookings, b)
 		a.fx.Book(b.gate, t)
 	}

@@ -34,6 +34,7 @@ type client struct {
 	t       *testing.T
 	now     mono.Time
 	log     []string
+	resting string
 	tickets map[uint64]*pb.LaneTicket
 }
 
@@ -50,6 +51,7 @@ func (c *client) Ticket(g string, t *pb.LaneTicket)                 { c.note("ti
 func (c *client) Book(g string, t *pb.LaneTicket)                   { c.note("book", g, t.Id) }
 func (c *client) Cancel(g string, id uint64)                        { c.note("cancel", g, id) }
 func (c *client) Send(g string, _ int, id uint64, _ *pb.LaneTicket) { c.note("send", g, id) }
+func (c *client) Resting(g string, _ mono.Time) bool                { return g == c.resting }
 func (c *client) Fail()                                             { c.log = append(c.log, "fail") }
 func (c *client) offer(g string, id uint64)                         { c.Offer(c.now, g, id, time.Second, 3*ms) }
 
@@ -171,7 +173,40 @@ func TestLargerRequestsAndShorterCutoffsGetMoreParts(t *testing.T) {
 }
 
 func TestReaches(t *testing.T) {
-	if !fleet.Reaches(deep, "7") || fleet.Reaches(deep, "8") || (Directory[string]{}).Reaches(heavy, "") {
+	if !fleet.reaches(deep, "7") || fleet.reaches(deep, "8") || (Directory[string]{}).reaches(heavy, "") {
 		t.Error("a plan is reachable exactly when each stage has a gate")
 	}
+}
+
+func TestABookingAheadOfThePlanEndsSoonEitherWay(t *testing.T) {
+	c := attempt(t, deep, false)
+	c.Attempt.Book(c.now, 0)
+	if c.Booked() {
+		t.Error("booked before the shard answered")
+	}
+	c.offer("f7", 1)
+	if c.Call(c.now, 0, 1); !c.Booked() {
+		t.Error("not booked after the shard answered")
+	}
+	c.expect("book f7 1, ticket s1 2, ticket s2 2")
+
+	c = attempt(t, deep, false)
+	began := c.now
+	c.Attempt.Book(c.now, 2*ms)
+	c.waitForNext()
+	if c.expect("book f7 1, cancel f7 1, fail"); c.now.Sub(began) != 2*ms || c.Booked() {
+		t.Errorf("gave up after %v", c.now.Sub(began))
+	}
+}
+
+func TestAGateThatSaidToStayAwayIsNotAsked(t *testing.T) {
+	c := attempt(t, heavy, false)
+	c.resting = "r1"
+	c.Call(c.now, 0, 1)
+	c.expect("ticket r2 1")
+
+	c = attempt(t, deep, false)
+	c.resting = "f7"
+	c.Attempt.Book(c.now, 0)
+	c.expect("fail")
 }

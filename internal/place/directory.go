@@ -1,6 +1,10 @@
 package place
 
-import "github.com/lanternfeed/ebb/internal/choose"
+import (
+	"cmp"
+
+	"github.com/lanternfeed/ebb/internal/choose"
+)
 
 // Directory is the gates that a client can use now. It is not changed once in use.
 type Directory[G comparable] map[Site]Gates[G]
@@ -19,8 +23,14 @@ func (d Directory[G]) Add(site Site, gate G, opportunistic bool) {
 	d[site] = Gates[G]{append(d[site].List, gate), opportunistic}
 }
 
-// Reaches reports whether every stage of a plan has a gate to go to.
-func (d Directory[G]) Reaches(plan *choose.Plan, shard string) bool {
+// Vet withdraws a decision's plan if one of its stages has no gate to go to.
+func (d Directory[G]) Vet(decision *choose.Decision, shard string) {
+	if plan := cmp.Or(decision.Plan, decision.Book); plan != nil && !d.reaches(plan, shard) {
+		decision.Plan, decision.Book, decision.Reason = nil, nil, choose.NoCapacity
+	}
+}
+
+func (d Directory[G]) reaches(plan *choose.Plan, shard string) bool {
 	for i := range plan.Stages {
 		st := &plan.Stages[i]
 		site := Site{Pool: st.Pool}

@@ -89,9 +89,15 @@ func (a *Attempt[G]) place(now mono.Time, call int) {
 			return
 		}
 	}
-	a.ask(now, p, st.Pool)
-	if st.Or != "" && (st.OrPrice <= st.Price || p.moved) {
+	// A part that cannot be handed back again goes where it will not meet baseline.
+	if p.moved && a.dir[Site{Pool: st.Or}].Opportunistic {
 		a.ask(now, p, st.Or)
+	}
+	if len(p.asked) == 0 {
+		a.ask(now, p, st.Pool)
+		if st.Or != "" && (st.OrPrice <= st.Price || p.moved) {
+			a.ask(now, p, st.Or)
+		}
 	}
 	if !a.Begun { // A plan that has cost nothing yet is not worth more messages.
 		p.widenAt = p.startBy
@@ -114,9 +120,10 @@ func (a *Attempt[G]) ask(now mono.Time, p *part[G], pool string) {
 		return
 	}
 	t := p.stamped(now, !p.moved)
-	for range min(Fanout, len(gates.List)) {
+	for tried, asked := 0, 0; tried < len(gates.List) && asked < fanout; tried++ {
 		a.cursor++
-		if gate := gates.List[a.cursor%len(gates.List)]; p.askedAt(gate) < 0 {
+		if gate := gates.List[a.cursor%len(gates.List)]; p.askedAt(gate) < 0 && !a.fx.Resting(gate, now) {
+			asked++
 			p.asked = append(p.asked, ask[G]{gate, now, gates.Opportunistic})
 			a.fx.Ticket(gate, t)
 		}

@@ -8,21 +8,26 @@ import (
 	"github.com/lanternfeed/ebb/internal/mono"
 )
 
-var (
-	// Fanout is how many gates of a pool get a ticket for one part.
-	Fanout = 4
-	// PartShare is how much of the time left the longest part should expect to take.
-	PartShare = 0.25
-	// Exposure is how much of baseline's interference a part still meets when it
-	// starts on a free core and can be handed back.
-	Exposure = 0.4
-	// Patience is how much of its slack a stage may spend waiting when others follow it.
-	Patience = 0.4
-	// WidenAfter is how much of its slack a part waits before more gates are asked.
-	WidenAfter = 0.4
-	// LeadMargin scales the expected path when deciding how late a plan may start.
-	LeadMargin = 1.0
+const (
+	// fanout is how many gates of a pool get a ticket for one part. More find a
+	// free core sooner, and each costs baseline two messages.
+	fanout = 4
+	// partShare is how much of the time left the longest part should expect to take.
+	partShare = 0.14
+	// exposure is how much of baseline's mean interference a part still meets when it
+	// starts on a free core and can be handed back. A booked stage cannot be.
+	exposure       = 0.6
+	bookedExposure = 0.7
+	// patience is how much of its slack a stage may spend waiting when others follow it.
+	patience = 0.4
+	// widenAfter is how much of its slack a part waits before more gates are asked.
+	widenAfter = 0.15
+	// bookWait is how much of the time left a plan may wait for its booking.
+	bookWait = 0.12
 )
+
+// usualParts is how many parts a plan is taken to allow, before it has said.
+const usualParts = 4
 
 // hop allows for a part's messages.
 const hop = 400 * time.Microsecond
@@ -40,9 +45,9 @@ func (o *Order) expected(st *choose.Stage, share float64) time.Duration {
 	busy := min(st.Busy, 0.95)
 	delay := busy / (1 - busy)
 	if st.Sharded {
-		return scale(o.cpu(st, 1), 1+delay) + hop
+		return scale(o.cpu(st, 1), 1+bookedExposure*delay) + hop
 	}
-	return scale(o.cpu(st, share), 1+Exposure*delay) + hop
+	return scale(o.cpu(st, share), 1+exposure*delay) + hop
 }
 
 // path returns how long stages should take one after another, and the least that they can.
@@ -64,7 +69,7 @@ func (o *Order) Parts(now mono.Time, most int) int {
 			longest = max(longest, o.expected(st, 1))
 		}
 	}
-	want := math.Ceil(float64(longest) / (PartShare * float64(max(o.Cutoff.Sub(now), 1))))
+	want := math.Ceil(float64(longest) / (partShare * float64(max(o.Cutoff.Sub(now), 1))))
 	return int(max(1, min(want, float64(most))))
 }
 
@@ -95,13 +100,13 @@ func (o *Order) timesFor(now mono.Time, stage int, share float64, begun bool) ti
 	t := times{finishBy: o.Cutoff.Add(-restLeast)}
 	t.startBy = t.finishBy.Add(-cpu)
 	if !begun {
-		t.startBy = min(t.startBy, o.Cutoff.Add(-scale(restExpected+expected, LeadMargin)))
+		t.startBy = min(t.startBy, o.Cutoff.Add(-restExpected-expected))
 	}
 	slack := max(0, o.Cutoff.Sub(now)-restExpected-expected)
 	if len(rest) > 0 {
-		slack = scale(slack, Patience)
+		slack = scale(slack, patience)
 	}
-	t.widenAt = now.Add(scale(slack, WidenAfter))
+	t.widenAt = now.Add(scale(slack, widenAfter))
 	t.handBack = now.Add(max(slack, cpu))
 	return t
 }

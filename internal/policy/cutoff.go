@@ -98,7 +98,7 @@ func (t *tail) measure(now mono.Time) {
 		t.lately = 0
 	case len(t.lows) == 0:
 		// With little to go on, err towards a short cutoff.
-		t.lately = min(t.lately, p99Bound(&window, -1))
+		t.lately = min(t.lately, p99Bound(&window, -firstSigmas))
 		if window.Count() >= shortSamples {
 			t.opening, t.openingEnds = min(cmp.Or(t.opening, t.lately), t.lately), cmp.Or(t.openingEnds, now.Add(openingFor))
 		}

@@ -96,10 +96,7 @@ func (p *plan) restore(t *pb.PlanTerms) {
 	}
 	const evidence = 4 * chancePrior
 	for i := range min(len(t.GetFinish()), len(t.GetServed()), len(p.classes)) {
-		begun, finish := float64(evidence), float64(t.Finish[i])
-		if t.Served[i] < 1 {
-			begun *= float64(t.Served[i]) * normalUptake
-		}
+		begun, finish := evidence*float64(t.Served[i]), float64(t.Finish[i])
 		p.classes[i] = attempts{begun * finish, begun * (1 - finish), evidence - begun}
 	}
 }

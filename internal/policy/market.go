@@ -53,6 +53,7 @@ type segmentDemand struct {
 // demand is what the sample takes at some prices.
 type demand struct {
 	units [choose.MaxPlans]float64 // size per second that gates are asked to run
+	asked [choose.MaxPlans]float64 // and to book, which is what a shard's price holds down
 	gain  [choose.MaxPlans]float64
 }
 
@@ -137,11 +138,23 @@ func (m *market) demand(stride int) (d demand) {
 		}
 		segment, rate := &m.segments[b.Segment], b.rate*float64(stride)
 		segment.wins[p] += rate
-		rate *= segment.attempted[p] * min(b.Options[p].Served/fullLoadServed, 1)
-		d.units[p] += rate * b.Size
-		d.gain[p] += rate * b.Options[p].Value
+		served := b.Options[p].Served
+		load := rate * min(served/fullLoadServed, 1)
+		d.asked[p] += load * segment.attempted[p] * b.Size
+		if second, booked := m.compiled.Booked(p, &b.Bid, &charges[i%shardTiers], m.terms.Segments[b.Segment].Bar); booked {
+			if load = rate * served; second >= 0 {
+				segment.wins[second] += rate - load
+				d.add(b, second, (rate-load)*segment.attempted[second])
+			}
+		}
+		d.add(b, p, load*segment.attempted[p])
 	}
 	return d
+}
+
+func (d *demand) add(b *bid, plan int, rate float64) {
+	d.units[plan] += rate * b.Size
+	d.gain[plan] += rate * b.Options[plan].Value
 }
 
 // poolLoad is the CPU-milliseconds per second that some units of each plan put on a pool.

@@ -123,7 +123,7 @@ func (p *plan) chances() (finish, served []float32) {
 		lastFinish = (c.finished + prior*chancePrior) / (begun + chancePrior)
 		lastUptake = (begun + lastUptake*chancePrior) / (begun + c.refused + chancePrior)
 		finish = append(finish, float32(lastFinish))
-		served = append(served, float32(min(max(lastUptake/normalUptake, minServed), 1)))
+		served = append(served, float32(min(max(lastUptake, minServed), 1)))
 	}
 	return finish, served
 }

@@ -92,7 +92,13 @@ func closeIfEmpty(price *float64, supply float64) (closed bool) {
 }
 
 func (m *market) poolConstraint(pool int, target float64, stride int) constraint {
-	load := func() float64 { d := m.demand(stride); return m.poolLoad(&d.units, pool) }
+	load := func() float64 {
+		d := m.demand(stride)
+		if m.terms.Pools[pool].Sharded {
+			return m.poolLoad(&d.asked, pool)
+		}
+		return m.poolLoad(&d.units, pool)
+	}
 	return constraint{&m.prices.Pools[pool], load, target, m.scale(max(m.poolLoad(&oneOfEach, pool), 1e-3))}
 }
 

@@ -40,7 +40,7 @@ const (
 	// Gates auction their cores and an attempt that loses burns nothing, so asking
 	// for more than there is keeps replicas busy between arrivals. On reserved hosts
 	// even a losing ticket takes CPU from baseline. Limits and caps are never overbooked.
-	overbookOpportunistic = 1.2
+	overbookOpportunistic = 1.15
 	overbookReserved      = 1.0
 
 	firstShareOpportunistic = 1.0
@@ -96,10 +96,8 @@ const (
 	// because stages can be split into parts, which the configuration does not show.
 	evenTightness  = 2.5
 	minPriorChance = 0.1
-	// Overbooking makes some refusals normal. Only when gates take up less than
-	// normalUptake of a class's attempts is the class discounted, down to minServed.
-	normalUptake = 0.5
-	minServed    = 0.05
+	// A class is discounted by the share of its attempts that gates take up, down to minServed.
+	minServed = 0.05
 	// An attempt counts as load in full, refused or not, unless its class is served
 	// less than fullLoadServed and so can hardly ever run. Otherwise refusals would
 	// lower prices, and bring more refusals.
@@ -118,11 +116,13 @@ const (
 	tailMemory  = time.Minute
 	longSamples = 4500
 	longSpan    = 2 * time.Second
-	longSigmas  = 0.5
+	longSigmas  = 2
 	// Shorter windows catch a p99 that is falling now. They count at shortSigmas
 	// above their estimate, and are not remembered.
 	shortSamples = 400
 	shortSigmas  = 1.5
+	// Before there is a long window, the estimate counts at firstSigmas below itself.
+	firstSigmas = 2.5
 	// minTailSamples is the fewest that a cutoff is made from.
 	minTailSamples = 200
 	// openingFor is how long an endpoint's first estimates stay a bound: several long windows.
@@ -151,13 +151,13 @@ const (
 // Measuring value.
 const (
 	// The holdout grows from sure to unsure with the doubt about a plan's value.
-	holdoutSure   = 0.03
+	holdoutSure   = 0.02
 	holdoutUnsure = 0.15
 	// So does exploration, of each plan, as a share of requests. Explored work is
 	// worth little, so all of it may take at most exploreBudget of any resource.
 	exploreSure   = 0.01
 	exploreUnsure = 0.05
-	exploreBudget = 0.04
+	exploreBudget = 0.03
 	// exploreBid is explored work's value in the gates' auction, as a multiple of the
 	// mean of the work that the plan normally gets.
 	exploreBid = 1.5

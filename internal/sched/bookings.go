@@ -8,39 +8,39 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// Book takes or refuses a whole stage before its plan starts. It is for work
+// Book queues a request for a whole stage, before its plan starts. It is for work
 // that has no other host to go to, such as a shard's, which would otherwise be
-// refused only after the stages before it had been paid for.
+// refused only after the stages before it had been paid for. Like a ticket, it
+// waits its turn by value.
 func (s *Scheduler) Book(now mono.Time, k Key, t *pb.LaneTicket) {
-	s.Advance(now)
-	b := s.newItem(now, k, t)
-	if !s.open(now) || !wellFormed(t) || s.full() || !s.budget.allows(false) || !s.canDraw(now, b) || !s.fits(now, b) {
-		s.fx.Refuse(k)
-		return
-	}
-	s.bookings = append(s.bookings, b)
-	s.due(b.finishBy)
-	s.fx.Offer(k, 0, b.cost)
+	s.enqueue(now, k, t, &s.requests)
 }
 
-// fits reports whether the spare time before a booking's end should cover all
-// that is ahead of it, and whether the time after its work arrives covers its own.
-func (s *Scheduler) fits(now mono.Time, b *item) bool {
-	if s.bookedMean == 0 {
-		s.bookedMean = b.Priority
+// takeBookings takes the most valuable requests that fit.
+func (s *Scheduler) takeBookings(now mono.Time, free int) {
+	if len(s.requests) == 0 {
+		return
 	}
-	s.bookedMean += (b.Priority - s.bookedMean) / 32
-	room := s.usage.spareCores() * min(BookBase+BookPerWorth*b.Priority/max(s.bookedMean, 1e-12), BookMost)
-
-	ahead := s.backlog(s.free()) * time.Duration(s.cfg.Cores)
-	for _, other := range s.bookings {
-		ahead += other.cost
+	ahead := s.backlog(free) * time.Duration(s.cfg.Cores)
+	for _, b := range s.bookings {
+		ahead += b.cost
 	}
 	for _, j := range s.jobs {
 		ahead += j.left()
 	}
-	return float64(ahead+b.cost) <= room*float64(b.finishBy.Sub(now)) &&
-		float64(b.cost) <= s.usage.spareCores()*float64(b.finishBy.Sub(b.startBy))
+	room := bookRoom * s.usage.spareCores()
+	s.requests = slices.DeleteFunc(s.requests, func(b *item) bool {
+		// The spare time before its end should cover all that is ahead of it, and itself.
+		if !s.budget.allows(false) || float64(ahead+b.cost) > room*float64(b.finishBy.Sub(now)) {
+			s.due(min(b.startBy+1, now.Add(budgetPoll)))
+			return false
+		}
+		ahead += b.cost
+		s.bookings = append(s.bookings, b)
+		s.due(b.finishBy)
+		s.fx.Offer(b.key, now.Sub(b.arrived), b.cost)
+		return true
+	})
 }
 
 // redeem moves a job's cost out of its booking, and reports whether it had one.

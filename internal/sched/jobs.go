@@ -19,7 +19,7 @@ func (s *Scheduler) Work(now mono.Time, k Key, t *pb.LaneTicket) {
 		}
 		s.jobs = slices.Insert(s.jobs, at, j)
 	} else {
-		s.fx.Refuse(k)
+		s.fx.Refuse(k, 0)
 		s.fx.Abort(k)
 	}
 	s.Advance(now)
@@ -105,7 +105,7 @@ func (s *Scheduler) runJobs(now mono.Time, free int) {
 			giveUp = min(giveUp, j.handBackAt.Add(-backlog))
 		}
 		if !licensed || now >= giveUp || hasCore && !j.started && !s.draw(now, j) {
-			s.fx.Refuse(j.key)
+			s.fx.Refuse(j.key, 0)
 			return s.abort(j)
 		}
 		s.due(giveUp)

@@ -109,6 +109,10 @@ func (u *usage) update(now mono.Time, l *Load, unkept int) (busy, free time.Dura
 // spareCores is how many cores extra work has had to itself lately, on average.
 func (u *usage) spareCores() float64 { return u.free / max(u.span, 1e-9) }
 
+func (u *usage) idleShare(cores int) float64 {
+	return max(0, 1-u.busy/max(u.span, 1e-9)/float64(cores))
+}
+
 // callTime is the mean time that a baseline call keeps a core.
 func (u *usage) callTime() time.Duration {
 	return time.Duration(u.busy / max(u.calls, 1) * 1e9)

@@ -29,8 +29,9 @@ type Key struct{ Lane, Call uint64 }
 type Effects interface {
 	// Offer tells the client that a core is free, or that a booking is taken.
 	Offer(k Key, held, run time.Duration)
-	// Refuse tells the client that the gate will not do this work.
-	Refuse(k Key)
+	// Refuse tells the client that the gate will not do this work, and to ask for
+	// nothing more during stayAway.
+	Refuse(k Key, stayAway time.Duration)
 	// Run starts or resumes a job.
 	Run(k Key, t *pb.LaneTicket, finishBy mono.Time)
 	// Pause asks a job to give up its core until the next Run.
@@ -68,13 +69,14 @@ type Scheduler struct {
 	quiet   quiet
 	health  health
 	guard   guard
+	chatter chatter
 	costs   costs
 
 	tickets    []*item // waiting or offered
+	requests   []*item // for bookings
 	bookings   []*item
 	jobs       []*item       // in the order in which they get cores
 	answerTime time.Duration // from an offer to its answer, lately
-	bookedMean float64       // the priority of recent bookings
 
 	next   mono.Time
 	totals Totals
@@ -112,7 +114,13 @@ func New(now mono.Time, cfg Config, fx Effects, m *meter.Gate) *Scheduler {
 func (s *Scheduler) Load() *Load { return &s.load }
 
 // Engaged reports whether any extra work is here or waiting.
-func (s *Scheduler) Engaged() bool { return len(s.tickets)+len(s.jobs) > 0 }
+func (s *Scheduler) Engaged() bool { return len(s.tickets)+len(s.requests)+len(s.jobs) > 0 }
+
+// ServesBaseline reports whether this host has had baseline calls lately.
+func (s *Scheduler) ServesBaseline() bool { return s.usage.servesBaseline() }
+
+// IdleShare is the share of the host that baseline has left idle lately.
+func (s *Scheduler) IdleShare() float64 { return s.usage.idleShare(s.cfg.Cores) }
 
 // Jobs is how many jobs are here, running or not.
 func (s *Scheduler) Jobs() int { return len(s.jobs) }
@@ -197,7 +205,8 @@ func (s *Scheduler) Advance(now mono.Time) {
 	free := s.free()
 	s.expireBookings(now)
 	s.runJobs(now, free)
-	s.dropTickets(now)
+	s.tickets, s.requests = s.stillWanted(now, s.tickets), s.stillWanted(now, s.requests)
+	s.takeBookings(now, free)
 	s.offer(now, free)
 }
 
@@ -235,6 +244,7 @@ func (s *Scheduler) account(now mono.Time) {
 			ran += dt
 		}
 	}
+	s.chatter.settle(dt, s.IdleShare()*float64(s.cfg.Cores))
 	s.budget.settle(s.Share(now), free, ran, s.cfg.Cores)
 }
 
@@ -259,6 +269,7 @@ func (s *Scheduler) Hangup(now mono.Time, lane uint64) {
 func (s *Scheduler) forget(now mono.Time, gone func(*item) bool) {
 	s.account(now)
 	s.tickets = slices.DeleteFunc(s.tickets, gone)
+	s.requests = slices.DeleteFunc(s.requests, gone)
 	s.bookings = slices.DeleteFunc(s.bookings, gone)
 	s.jobs = slices.DeleteFunc(s.jobs, func(j *item) bool { return gone(j) && s.abort(j) })
 	s.Advance(now)

@@ -44,7 +44,7 @@ func (h *host) lease(share float64) {
 
 func (h *host) note(what string, k Key)         { h.log = append(h.log, fmt.Sprint(what, " ", k.Call)) }
 func (h *host) Offer(k Key, _, _ time.Duration) { h.note("offer", k) }
-func (h *host) Refuse(k Key)                    { h.note("refuse", k) }
+func (h *host) Refuse(k Key, _ time.Duration)   { h.note("refuse", k) }
 func (h *host) Abort(k Key)                     { h.note("abort", k) }
 func (h *host) Pause(k Key)                     { h.note("pause", k); delete(h.running, k.Call) }
 func (h *host) Run(k Key, _ *pb.LaneTicket, _ mono.Time) {
@@ -232,23 +232,20 @@ func TestAReclaimFinishesWhatFitsAndRefusesTheRest(t *testing.T) {
 	h.expect("offer 4")
 }
 
-func TestBookingsStopWhenTheirWindowIsFull(t *testing.T) {
+func TestBookingsWaitByValueWhileTheirWindowIsFull(t *testing.T) {
 	h := leased(t, Config{Cores: 1})
-	book := func(id uint64) {
-		b := part(1, 10*ms, 30*ms)
-		b.StartWithinNs = 0
-		h.Book(h.now, Key{Call: id}, b)
+	for id := range uint64(4) {
+		h.Book(h.now, Key{Call: id + 1}, part(float64(id), 10*ms, 30*ms))
 	}
-	book(1)
-	book(2)
-	book(3)
-	h.expect("offer 1", "offer 2", "refuse 3")
+	h.expect("offer 1", "offer 2")
+	h.Cancel(h.now, Key{Call: 1})
+	h.expect("offer 4")
 	direct := part(1, 10*ms, 30*ms)
 	direct.Booking = 3
-	h.Work(h.now, Key{Call: 4}, direct)
+	h.Work(h.now, Key{Call: 6}, direct)
 	direct.Booking = 2
 	h.Work(h.now, Key{Call: 5}, direct)
-	h.expect("refuse 4", "abort 4", "run 5")
+	h.expect("refuse 6", "abort 6", "run 5")
 }
 
 // saturate keeps a one-core host supplied with 2 ms parts, and returns how many ran.
@@ -371,5 +368,28 @@ func TestBaselineAlwaysHasItsCores(t *testing.T) {
 		if h.Engaged() {
 			t.Fatalf("seed %d: %d tickets are left", seed, len(h.tickets))
 		}
+	}
+}
+
+func TestANearlyFullHostReadsFewTickets(t *testing.T) {
+	taken := func(busy time.Duration) (n int) {
+		h := newHost(t, Config{Cores: 1})
+		for id := range uint64(10000) {
+			h.lease(1)
+			h.arrive()
+			h.wait(busy)
+			h.leave()
+			h.log = nil
+			h.ticket(id, part(1, ms, 50*ms))
+			if slices.Equal(h.log, []string{fmt.Sprint("offer ", id)}) {
+				n++
+			}
+			h.Cancel(h.now, Key{Call: id})
+			h.wait(2*ms - busy)
+		}
+		return n
+	}
+	if half, full := taken(ms), taken(1900*time.Microsecond); half < 9000 || full > 1750 {
+		t.Errorf("of 10,000 tickets, a host half idle took %d and one 5%% idle took %d", half, full)
 	}
 }

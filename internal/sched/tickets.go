@@ -12,24 +12,38 @@ import (
 // met. One that merely waits too long is dropped without a word, since its
 // client keeps the same time.
 func (s *Scheduler) Ticket(now mono.Time, k Key, t *pb.LaneTicket) {
+	s.enqueue(now, k, t, &s.tickets)
+}
+
+func (s *Scheduler) enqueue(now mono.Time, k Key, t *pb.LaneTicket, queue *[]*item) {
 	s.Advance(now)
+	if !s.cfg.Unsliced && s.ServesBaseline() {
+		switch full := s.chatter.count(); {
+		case full > 1:
+			s.fx.Refuse(k, stayAway(s.IdleShare()))
+			return
+		case full > freshChatter && !t.Committed:
+			s.fx.Refuse(k, 0)
+			return
+		}
+	}
 	it := s.newItem(now, k, t)
 	it.startBy = min(it.startBy, it.finishBy.Add(-it.cost-s.answerTime))
 	if !s.open(now) || !wellFormed(t) || it.startBy < now || !s.canDraw(now, it) {
-		s.fx.Refuse(k)
+		s.fx.Refuse(k, 0)
 		return
 	}
-	at, _ := slices.BinarySearchFunc(s.tickets, it, byRank)
-	s.tickets = slices.Insert(s.tickets, at, it)
-	if last := len(s.tickets) - 1; s.full() {
-		s.fx.Refuse(s.tickets[last].key)
-		s.tickets = slices.Delete(s.tickets, last, last+1)
+	at, _ := slices.BinarySearchFunc(*queue, it, byRank)
+	*queue = slices.Insert(*queue, at, it)
+	if last := len(*queue) - 1; s.full() {
+		s.fx.Refuse((*queue)[last].key, 0)
+		*queue = slices.Delete(*queue, last, last+1)
 	}
 	s.Advance(now)
 }
 
 func (s *Scheduler) full() bool {
-	return len(s.tickets)+len(s.bookings)+len(s.jobs) > MaxHeld*s.cfg.Cores
+	return len(s.tickets)+len(s.requests)+len(s.bookings)+len(s.jobs) > MaxHeld*s.cfg.Cores
 }
 
 // canDraw reports whether the caps have room for an item. If not, the demand is
@@ -44,9 +58,10 @@ func (s *Scheduler) canDraw(now mono.Time, it *item) bool {
 	return true
 }
 
-func (s *Scheduler) dropTickets(now mono.Time) {
+// stillWanted returns a queue less what has waited too long, or can no longer be admitted.
+func (s *Scheduler) stillWanted(now mono.Time, queue []*item) []*item {
 	open := s.open(now)
-	s.tickets = slices.DeleteFunc(s.tickets, func(t *item) bool {
+	return slices.DeleteFunc(queue, func(t *item) bool {
 		switch {
 		case now >= t.finishBy:
 			return true
@@ -55,7 +70,7 @@ func (s *Scheduler) dropTickets(now mono.Time) {
 		case now > t.startBy:
 			return true
 		case !open:
-			s.fx.Refuse(t.key)
+			s.fx.Refuse(t.key, 0)
 			return true
 		}
 		return false

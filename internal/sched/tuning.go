@@ -25,10 +25,25 @@ const (
 	costGain   = 0.2
 	maxCosts   = 1024
 
+	// bookRoom is how much of the spare time expected in its window a booking may
+	// count on. The rest is for baseline's bad luck.
+	bookRoom = 0.8
+
 	// budgetBurst is how much unused budget may be saved up.
 	budgetBurst = 250 * time.Millisecond
 	// budgetPoll is how often tickets that wait only for budget are looked at.
 	budgetPoll = 2 * time.Millisecond
+
+	// Tickets may take chatterShare of the idle CPU, at about ticketCost each with
+	// their offers and cancellations. Past freshChatter of that allowance no plan
+	// may begin, and past all of it clients are told to stay away.
+	chatterShare    = 0.035
+	ticketCost      = 20 * time.Microsecond
+	chatterBurst    = 200 * time.Millisecond
+	leastChatter    = 8
+	freshChatter    = 0.6
+	stayAwayUnit    = 25 * time.Millisecond
+	longestStayAway = 3 * time.Second
 
 	// A host with baseline on it is quiet for quietShare of the time, in spells
 	// long enough for baseline's queue to forget the extra work before them.
@@ -50,10 +65,4 @@ const (
 	guardWindow = 500 * time.Millisecond
 	guardRaise  = 0.05
 	guardFloor  = 1.0 / 256
-)
-
-// A booking is taken if the expected wait fills at most this much of its window.
-// The share rises with the booking's value, so the last room goes to the best.
-var (
-	BookBase, BookPerWorth, BookMost = 0.55, 0.25, 1.05
 )

@@ -20,6 +20,7 @@ type attempt struct {
 	stages  []lanternfeed.Stage // in the order of the configuration's
 	place   *place.Attempt[*lane]
 	due     *alarm
+	booking bool          // the plan has not started, and waits for its booking
 	ending  choose.Reason // Chosen until it is known
 
 	parts    []part
@@ -33,18 +34,25 @@ type part struct {
 	waiting bool // for baseline's features
 }
 
-func startAttempt(r *request) {
+func newAttempt(r *request, p *choose.Plan) *attempt {
 	c, d := r.client, &r.decision
-	plan, _ := ranking.ParsePlan(d.Plan.Name) // The configuration is Lanternfeed's own.
+	plan, _ := ranking.ParsePlan(p.Name) // The configuration is Lanternfeed's own.
 	a := &attempt{client: c, request: r, plan: scenario.Plan(plan), stages: c.cell.stages[plan], ending: choose.Chosen}
 	c.serial++
 	a.place = place.New(place.Order{
-		Serial: c.serial, Plan: d.Plan, Value: d.Value, Size: r.input.Units(), Shard: r.input.Shard,
+		Serial: c.serial, Plan: p, Value: d.Value, Size: r.input.Units(), Shard: r.input.Shard,
 		Cutoff: r.start().Add(d.Cutoff), Random: c.rand.Uint32(),
 	}, c.directory, a)
 	a.due = c.newAlarm(a.wake)
+	c.attempts = append(c.attempts, a)
+	return a
+}
+
+// start runs the plan.
+func (a *attempt) start() {
+	c := a.client
+	c.cell.attempted++
 	a.parts = make([]part, a.place.Parts(c.now, c.cell.fleet.Scenario.Service.MaxParallelParts))
-	r.attempt, c.attempts = a, append(c.attempts, a)
 	for i := range a.parts {
 		a.advance(i)
 	}
@@ -61,6 +69,9 @@ func (a *attempt) limit() mono.Time {
 
 // rearm follows every call to the placement.
 func (a *attempt) rearm() {
+	if a.booking && a.place.Booked() {
+		a.request.booked(a, true)
+	}
 	if a.ending == choose.Chosen {
 		a.due.setLate(min(a.place.Next(), a.limit()), clientTimerLate)
 	}
@@ -119,7 +130,7 @@ func (a *attempt) replied(from *lane, id uint64, whole bool) {
 
 // conclude ends a plan that has all its parts, and baseline's scores if it is merged with them.
 func (a *attempt) conclude() {
-	if a.arrived < len(a.parts) || !a.plan.Includes(scenario.Heavy) && a.request.baselineDone == 0 {
+	if a.booking || a.arrived < len(a.parts) || !a.plan.Includes(scenario.Heavy) && a.request.baselineDone == 0 {
 		return
 	}
 	switch {
@@ -139,7 +150,9 @@ func (a *attempt) end(ending choose.Reason) {
 	a.ending = ending
 	a.place.End()
 	a.client.attempts = slices.DeleteFunc(a.client.attempts, func(other *attempt) bool { return other == a })
-	a.request.settle()
+	if a.request.attempt == a {
+		a.request.settle()
+	}
 }
 
 // The methods below are place.Effects.
@@ -159,7 +172,12 @@ func (a *attempt) Send(to *lane, call int, id uint64, t *pb.LaneTicket) {
 	to.conn.call(id, p, t)
 }
 
+func (a *attempt) Resting(gate *lane, now mono.Time) bool { return now < gate.restUntil }
+
 func (a *attempt) Fail() {
+	if a.booking {
+		a.request.booked(a, false)
+	}
 	if a.place.Begun {
 		a.end(choose.Late)
 	}

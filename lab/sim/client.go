@@ -57,10 +57,11 @@ func (c *client) decide(in *choose.Input) choose.Decision {
 		c.wantsLanes = true
 		c.list(c.listed)
 	}
-	d := c.chooser.Decide(c.now, in, c.rand.Uint64())
-	if d.Plan != nil && !c.directory.Reaches(d.Plan, in.Shard) {
-		d.Plan, d.Reason = nil, choose.NoCapacity
-	}
+	return c.reachable(c.chooser.Decide(c.now, in, c.rand.Uint64()), in)
+}
+
+func (c *client) reachable(d choose.Decision, in *choose.Input) choose.Decision {
+	c.directory.Vet(&d, in.Shard)
 	return d
 }
 

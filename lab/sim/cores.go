@@ -98,8 +98,8 @@ func (c *cores) receive(message pending) {
 }
 
 func (c *cores) read() {
-	for i := 0; i < len(c.unread); i++ {
-		if message := c.unread[i]; !message.to.closed {
+	for _, message := range c.unread {
+		if !message.to.closed {
 			c.charge()
 			message.do()
 		}

@@ -138,9 +138,9 @@ func (g *gate) Offer(k sched.Key, held, run time.Duration) {
 	}
 }
 
-func (g *gate) Refuse(k sched.Key) {
+func (g *gate) Refuse(k sched.Key, stayAway time.Duration) {
 	if l := g.lanes[k.Lane]; l != nil {
-		l.refuse(k.Call)
+		l.refuse(k.Call, stayAway)
 	}
 }
 

@@ -20,12 +20,13 @@ const (
 
 // lane is a client's way to one gate process, dialed again until the gate has long been unlisted.
 type lane struct {
-	client *client
-	gate   renew.Gate
-	to     *hostNode
-	conn   *laneConn
-	pause  time.Duration
-	dialed mono.Time
+	restUntil mono.Time
+	client    *client
+	gate      renew.Gate
+	to        *hostNode
+	conn      *laneConn
+	pause     time.Duration
+	dialed    mono.Time
 	// expires is when the lane ends, or zero while its gate is listed.
 	expires mono.Time
 

@@ -46,10 +46,38 @@ func (r *request) begin() {
 	r.decision = c.decide(&r.input)
 	c.cell.begun++
 	r.retry()
-	if r.decision.Plan != nil && !r.over {
-		c.cell.attempted++
-		startAttempt(r)
+	r.pursue()
+}
+
+// pursue books the decision's plan if that comes first, and otherwise starts it.
+func (r *request) pursue() {
+	switch d := &r.decision; {
+	case r.over:
+	case d.Book != nil:
+		a := newAttempt(r, d.Book)
+		r.attempt, a.booking = a, true
+		a.place.Book(r.client.now, d.MaxWait)
+		a.rearm()
+	case d.Plan != nil:
+		r.attempt = newAttempt(r, d.Plan)
+		r.attempt.start()
 	}
+}
+
+// booked follows the end of a booking.
+func (r *request) booked(a *attempt, taken bool) {
+	c := r.client
+	if a.booking = false; taken && r.decision.Plan != nil {
+		a.start()
+		return
+	}
+	r.attempt = nil
+	a.end(choose.Refused)
+	if !taken {
+		r.decision = c.reachable(c.chooser.Instead(c.now, &r.input, c.rand.Uint64(), &r.decision), &r.input)
+		r.pursue()
+	}
+	r.settle()
 }
 
 // retry sends baseline's stage to the next host that is not avoided, as the frontend does.

@@ -375,8 +375,10 @@ type LaneSignal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// In an offer: how long the ticket waited, and how long the gate expects to need.
-	HeldNs        int64 `protobuf:"varint,2,opt,name=held_ns,json=heldNs,proto3" json:"held_ns,omitempty"`
-	RunNs         int64 `protobuf:"varint,3,opt,name=run_ns,json=runNs,proto3" json:"run_ns,omitempty"`
+	HeldNs int64 `protobuf:"varint,2,opt,name=held_ns,json=heldNs,proto3" json:"held_ns,omitempty"`
+	RunNs  int64 `protobuf:"varint,3,opt,name=run_ns,json=runNs,proto3" json:"run_ns,omitempty"`
+	// In a refusal: how long the client is to send this gate no more tickets.
+	StayAwayNs    int64 `protobuf:"varint,4,opt,name=stay_away_ns,json=stayAwayNs,proto3" json:"stay_away_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -432,6 +434,13 @@ func (x *LaneSignal) GetRunNs() int64 {
 	return 0
 }
 
+func (x *LaneSignal) GetStayAwayNs() int64 {
+	if x != nil {
+		return x.StayAwayNs
+	}
+	return 0
+}
+
 var File_ebb_v1_lane_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_lane_proto_rawDesc = "" +
@@ -467,12 +476,14 @@ const file_ebb_v1_lane_proto_rawDesc = "" +
 	"\x05draws\x18\f \x03(\v2\x10.ebb.v1.LaneDrawR\x05draws\"4\n" +
 	"\bLaneDraw\x12\x10\n" +
 	"\x03cap\x18\x01 \x01(\tR\x03cap\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x01R\x06amount\"L\n" +
+	"\x06amount\x18\x02 \x01(\x01R\x06amount\"n\n" +
 	"\n" +
 	"LaneSignal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\aheld_ns\x18\x02 \x01(\x03R\x06heldNs\x12\x15\n" +
-	"\x06run_ns\x18\x03 \x01(\x03R\x05runNsB/Z-github.com/lanternfeed/ebb/proto/ebb/v1;ebbv1b\x06proto3"
+	"\x06run_ns\x18\x03 \x01(\x03R\x05runNs\x12 \n" +
+	"\fstay_away_ns\x18\x04 \x01(\x03R\n" +
+	"stayAwayNsB/Z-github.com/lanternfeed/ebb/proto/ebb/v1;ebbv1b\x06proto3"
 
 var (
 	file_ebb_v1_lane_proto_rawDescOnce sync.Once

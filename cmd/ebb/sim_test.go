@@ -1,0 +1,30 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestLabSim(t *testing.T) {
+	t.Parallel()
+	file := writeFile(t, "short.yaml", "schema: 1\nname: short\nstory: No faults.\nseed: 1\nduration_s: 8\nwarmup_s: 4\n")
+	out := filepath.Join(t.TempDir(), "out")
+	sim := func(status int, words string, flags ...string) {
+		t.Helper()
+		expect(t, status, words, append([]string{"lab", "sim", file, "--out", out, "--hosts", "6", "--pairs", "1"}, flags...)...)
+	}
+
+	sim(exitBadInput, "hosts", "--hosts", "2")
+	sim(exitBadInput, "--pairs", "--pairs", "0")
+	sim(exitBadInput, "--random-faults", "--random-faults=-1")
+	sim(exitBadInput, "--duration", "--random-faults", "1", "--duration", "0.5")
+	if _, err := os.Stat(out); err == nil {
+		t.Error("bad input made the output folder")
+	}
+
+	sim(0, "simulated")
+	expect(t, 0, "PASS", "lab", "check", out)
+	sim(exitBadInput, "already holds runs")
+	sim(0, "2 of 2", "--overwrite", "--random-faults", "2", "--duration", "6")
+}
