@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/wait"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -124,9 +125,7 @@ func (c *Client) AwaitStop(ctx context.Context, progress func(*ebbv1.Confirmatio
 		case progress != nil:
 			progress(got)
 		}
-		select {
-		case <-time.After(confirmEvery):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, confirmEvery) {
 			return got, fmt.Errorf("%d of %d gates have not confirmed the stop: %w", got.GetWorking(), got.GetGates(), ctx.Err())
 		}
 	}

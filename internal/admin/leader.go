@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lanternfeed/ebb/internal/wait"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -100,9 +101,7 @@ func (l *leaderConn) Invoke(ctx context.Context, method string, in, out any, opt
 				why[addr] = err
 			}
 		}
-		select {
-		case <-time.After(betweenRounds):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, betweenRounds) {
 			return l.gaveUp(ctx, why)
 		}
 	}

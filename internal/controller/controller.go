@@ -16,6 +16,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/directory"
 	"github.com/lanternfeed/ebb/internal/mono"
 	"github.com/lanternfeed/ebb/internal/quorum"
+	"github.com/lanternfeed/ebb/internal/wait"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -66,7 +67,7 @@ func Open(cfg Config) (*Controller, error) {
 	c := &Controller{cfg: cfg, born: cfg.WallClock(), bornAt: mono.Now()}
 	c.board = switchboard{
 		directory: directory.New(mono.Now()), relays: map[*relay]struct{}{},
-		standing: &ebbv1.Standing{}, wake: make(chan struct{}, 1),
+		standing: &ebbv1.Standing{}, wake: wait.NewSignal(),
 	}
 	cfg.Quorum.StateMachine = &c.store
 	var err error

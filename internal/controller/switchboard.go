@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/directory"
 	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/wait"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -55,7 +56,7 @@ func (r *relay) send(m *ebbv1.FromController) {
 // every controller, so news keeps flowing through an election, and a new leader
 // already knows the gates.
 type switchboard struct {
-	wake chan struct{}
+	wake wait.Signal
 
 	mu        sync.Mutex
 	directory *directory.Directory
@@ -163,10 +164,7 @@ func (b *switchboard) hear(r *relay, m *ebbv1.FromRelay) error {
 		b.flushLocked()
 	}
 	b.news = append(b.news, m.GetNews()...)
-	select {
-	case b.wake <- struct{}{}:
-	default:
-	}
+	b.wake.Raise()
 	return nil
 }
 

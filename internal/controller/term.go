@@ -13,6 +13,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/config"
 	"github.com/lanternfeed/ebb/internal/leader"
 	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/wait"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -39,9 +40,7 @@ type term struct {
 // slow disk nor a dead ledger delays the confirmations that leases hang on.
 func (c *Controller) lead(ctx context.Context, epoch uint64) {
 	for err := c.inaugurate(ctx); err != nil; err = c.inaugurate(ctx) {
-		select {
-		case <-time.After(retryEvery):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, retryEvery) {
 			c.cfg.Logger.Info("lost the lead before taking office", "epoch", epoch, "error", err)
 			return
 		}

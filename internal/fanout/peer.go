@@ -120,7 +120,8 @@ func (r *Relay) Renew(now mono.Time, p *Peer, m *ebbv1.Renewal) error {
 	claim.Gate, claim.Pool, claim.Shard = g.hello.GetId(), g.hello.GetPool(), g.hello.GetShard()
 	g.claim, g.leased, g.opportunistic = claim, m.GetLeased(), m.GetOpportunistic()
 	r.merger.AddGate(claim.Pool, claim.Shard, m.GetGateReport())
-	if r.lease.Left(now) > 0 && (g.allowance == nil || g.expires < r.lease.Expires()) {
+	// Not while a request is under way, or a slow leader would be sent ever more.
+	if r.awaited == 0 && r.lease.Left(now) > 0 && (g.allowance == nil || g.expires < r.lease.Expires()) {
 		r.hurry = true // The last round left this gate out.
 	}
 	r.Heartbeat(p)

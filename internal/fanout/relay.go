@@ -52,7 +52,8 @@ type Relay struct {
 
 	lease     lease.Holder
 	hurry     bool
-	informed  bool // a controller's directory has arrived
+	awaited   uint64 // the last request, until it is answered
+	informed  bool   // a controller's directory has arrived
 	terms     termsID
 	encoded   []byte
 	cuts      cutID
@@ -151,16 +152,22 @@ func (r *Relay) Request(now mono.Time) *ebbv1.RelayRequest {
 		return nil
 	}
 	r.sent, r.hurry = now, false
+	r.awaited = r.lease.Ask(now)
 	req := &ebbv1.RelayRequest{
-		Request: r.lease.Ask(now), Report: r.merger.Drain(), Clients: uint32(len(r.clients)),
+		Request: r.awaited, Report: r.merger.Drain(), Clients: uint32(len(r.clients)),
 		TermsEpoch: r.terms.epoch, TermsNumber: r.terms.number,
 	}
 	for _, p := range r.gates {
-		if p.gate.claim != nil && now.Sub(p.received) < claimFor {
+		if p.claiming(now) {
 			req.Claims = append(req.Claims, p.gate.claim)
 		}
 	}
 	return req
+}
+
+// claiming reports whether a gate belongs in the next request.
+func (p *Peer) claiming(now mono.Time) bool {
+	return p.gate.claim != nil && now.Sub(p.received) < claimFor
 }
 
 // Granted takes in the leader's answer.
@@ -169,6 +176,9 @@ func (r *Relay) Granted(now mono.Time, g *ebbv1.RelayGrant) {
 	terms := termsID{offer.Version.Epoch, g.GetTermsNumber()}
 	if g.Terms == nil && terms != r.terms || !r.lease.Accept(now, offer) {
 		return
+	}
+	if offer.Request == r.awaited {
+		r.awaited = 0
 	}
 	if g.Terms != nil {
 		r.terms, r.encoded = terms, g.GetTerms()
@@ -190,6 +200,8 @@ func (r *Relay) Granted(now mono.Time, g *ebbv1.RelayGrant) {
 	for _, p := range r.gates {
 		if a := allowances[p.gate.hello.GetId()]; a != nil {
 			p.gate.allowance, p.gate.version, p.gate.expires = a, offer.Version, r.lease.Expires()
+		} else if r.awaited == 0 && p.claiming(now) {
+			r.hurry = true // It renewed while the request was under way.
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/mono"
 	"github.com/lanternfeed/ebb/internal/peerwire"
 	"github.com/lanternfeed/ebb/internal/renew"
+	"github.com/lanternfeed/ebb/internal/wait"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -76,12 +77,10 @@ func (s *session) run(ctx context.Context) {
 	var complained time.Time
 	for {
 		s.mu.Lock()
-		relay, wait := s.route.Next(mono.Now())
+		relay, pause := s.route.Next(mono.Now())
 		timeout := s.route.DialTimeout()
 		s.mu.Unlock()
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, pause) {
 			return
 		}
 		err := s.connect(ctx, s.relays[relay], timeout)
@@ -205,9 +204,9 @@ func (s *session) stepLocked() {
 		return
 	case renew.Wait:
 	}
-	if wait := s.route.Wake().Sub(now); s.timer == nil {
-		s.timer = time.AfterFunc(wait, s.step)
+	if until := s.route.Wake().Sub(now); s.timer == nil {
+		s.timer = time.AfterFunc(until, s.step)
 	} else {
-		s.timer.Reset(wait)
+		s.timer.Reset(until)
 	}
 }

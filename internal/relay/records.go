@@ -12,6 +12,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/link"
 	"github.com/lanternfeed/ebb/internal/peerwire"
 	"github.com/lanternfeed/ebb/internal/token"
+	"github.com/lanternfeed/ebb/internal/wait"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -48,7 +49,7 @@ type queued struct {
 // the ledger said. It never acknowledges anything itself, so it may drop any.
 type batcher struct {
 	ledger  ledgerclient.Appender
-	ready   signal
+	ready   wait.Signal
 	forming sync.Mutex // held by the one appender that is waiting for a batch
 
 	mu      sync.Mutex
@@ -58,7 +59,7 @@ type batcher struct {
 }
 
 func newBatcher(ledger ledgerclient.Appender) *batcher {
-	return &batcher{ledger: ledger, ready: make(signal, 1)}
+	return &batcher{ledger: ledger, ready: wait.NewSignal()}
 }
 
 // add fails only for a batch that breaks the protocol.
@@ -85,7 +86,7 @@ func (b *batcher) add(from *link.Conn, batch *ebbv1.RecordBatch) error {
 	}
 	b.mu.Unlock()
 	if room {
-		b.ready.raise()
+		b.ready.Raise()
 	} else {
 		b.answer([]queued{{from, kept}}, nil, errQueueFull)
 	}
@@ -127,7 +128,7 @@ func (b *batcher) take(ctx context.Context) (batch []queued, entries []*ebbv1.Le
 	}
 	batch, b.queue = b.queue[:n:n], b.queue[n:]
 	if b.entries -= len(entries); b.entries > 0 {
-		b.ready.raise()
+		b.ready.Raise()
 	} else {
 		b.queue = nil
 	}
@@ -181,9 +182,7 @@ func (r *Relay) teachKey(ctx context.Context) {
 			}
 			cancel()
 		}
-		select {
-		case <-time.After(teachEvery):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, teachEvery) {
 			return
 		}
 	}

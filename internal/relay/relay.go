@@ -17,6 +17,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/fanout"
 	"github.com/lanternfeed/ebb/internal/ledgerclient"
 	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/wait"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -44,22 +45,12 @@ type Relay struct {
 	cancel   context.CancelFunc
 	wg       sync.WaitGroup
 
-	pumpNow, pushNow signal
+	pumpNow, pushNow wait.Signal
 
 	// mu is taken after peer.mu, and is never held over I/O.
 	mu    sync.Mutex
 	core  *fanout.Relay
 	peers map[*fanout.Peer]*peer
-}
-
-// signal wakes one goroutine, however many times it is raised.
-type signal chan struct{}
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
 }
 
 // Start listens for peers, and returns without waiting for the controllers.
@@ -68,7 +59,7 @@ func Start(cfg Config) (*Relay, error) {
 		cfg.MaxPeers = fanout.DefaultMaxPeers
 	}
 	r := &Relay{
-		cfg: cfg, pumpNow: make(signal, 1), pushNow: make(signal, 1), peers: map[*fanout.Peer]*peer{},
+		cfg: cfg, pumpNow: wait.NewSignal(), pushNow: wait.NewSignal(), peers: map[*fanout.Peer]*peer{},
 		core: fanout.New(mono.Now(), fanout.Config{MaxPeers: cfg.MaxPeers, NoDetection: cfg.NoDetection, Seed: rand.Uint64()}),
 	}
 	var err error
@@ -148,10 +139,10 @@ func (r *Relay) update(f func(now mono.Time)) {
 	defer r.mu.Unlock()
 	f(mono.Now())
 	if r.core.HasNews() {
-		r.pumpNow.raise()
+		r.pumpNow.Raise()
 	}
 	if r.core.Pending() {
-		r.pushNow.raise()
+		r.pushNow.Raise()
 	}
 }
 
@@ -171,7 +162,7 @@ func (r *Relay) pump(ctx context.Context) {
 		gone := r.connectionsLocked(r.core.Tick(now))
 		news, request := r.core.News(), r.core.Request(now)
 		if r.core.Pending() {
-			r.pushNow.raise()
+			r.pushNow.Raise()
 		}
 		r.mu.Unlock()
 

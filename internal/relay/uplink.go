@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/wait"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -73,9 +74,7 @@ func (r *Relay) keepAttached(ctx context.Context, u *uplink) {
 			complained = true
 			r.cfg.Logger.Warn("no stream to a controller; trying again", "controller", u.addr, "error", err)
 		}
-		select {
-		case <-time.After(reattachAfter):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, reattachAfter) {
 			return
 		}
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/meter"
 	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/wait"
 	"github.com/lanternfeed/ebb/lab/rig/proc"
 )
 
@@ -210,10 +211,6 @@ func (c *cluster) after(ctx context.Context, d time.Duration) (*total, error) {
 }
 
 func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	wait.Sleep(ctx, d)
+	return ctx.Err()
 }
