@@ -103,10 +103,10 @@ func (a *attempt) book(limit time.Duration) bool {
 }
 
 // succeed notes that the plan has returned a result. It counts only if nothing
-// has gone wrong before, and the cutoff has not passed.
+// has gone wrong before, and neither the cutoff nor the caller can have cut it short.
 func (a *attempt) succeed() {
 	a.step(func(now mono.Time) {
-		if now <= a.place.Cutoff {
+		if now <= a.place.Cutoff && a.ctx.Err() == nil {
 			a.endLocked(choose.Enhanced)
 		}
 		a.Fail()

@@ -60,7 +60,11 @@ func New(cfg Config) (*Client, error) {
 
 // SetOff is the local switch, which needs no controller. While it is off, Do
 // runs baseline only.
-func (c *Client) SetOff(off bool) { c.off.Store(off) }
+func (c *Client) SetOff(off bool) {
+	if c != nil {
+		c.off.Store(off)
+	}
+}
 
 // Record reports the outcome of the reply that carried token, in the units that
 // hints are in. It returns nil only once a majority of the ledger's nodes has the

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"go.uber.org/goleak"
 
@@ -120,6 +121,34 @@ func TestStatsCountEndings(t *testing.T) {
 	want := []ebb.Count{{Plan: "better", Label: ebb.Enhanced, Reason: "enhanced", N: 50}}
 	if got := c.Stats().Requests; !slices.Equal(got, want) {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestAPlanThatItsCallerCutShortIsNotServed(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	res, err := ebb.Do(ctx, ebbtest.Enhanced(t, "better", nil), ebb.Request{},
+		func(context.Context) (string, error) {
+			cancel()
+			time.Sleep(20 * time.Millisecond) // for the plan to return
+			return "base", nil
+		},
+		ebb.Plans[string]{"better": func(ctx context.Context) (string, error) {
+			<-ctx.Done()
+			return "half", nil
+		}})
+	if err != nil || res.Value != "base" || res.Label != ebb.Baseline {
+		t.Errorf("got %+v, %v", res, err)
+	}
+}
+
+func TestANilClientIsOff(t *testing.T) {
+	var c *ebb.Client
+	c.SetOff(false)
+	if !c.Stats().Off {
+		t.Error("Stats says that it is on")
+	}
+	if err := c.Forward(ebb.Hop{Pool: "next"}).Invoke(t.Context(), "/a/b", nil, nil); err == nil {
+		t.Error("a call was forwarded")
 	}
 }
 

@@ -21,8 +21,11 @@ type Hop struct {
 
 // Forward returns a connection on which a gate's handler can call the next tier,
 // still as extra work, with the value and the deadline that it arrived with.
-// Calls from anything but extra work fail.
+// Calls from anything but extra work fail, as do all through a nil Client.
 func (c *Client) Forward(hop Hop) grpc.ClientConnInterface {
+	if c == nil {
+		return stageConn{}
+	}
 	c.lanes.want()
 	return forwardConn{client: c, hop: hop}
 }

@@ -37,6 +37,9 @@ type Count struct {
 
 // Stats reads the client's state.
 func (c *Client) Stats() Stats {
+	if c == nil {
+		return Stats{Off: true}
+	}
 	now, session := mono.Now(), c.session.Stats()
 	s := Stats{PendingRecords: session.Pending, DroppedRecords: session.Dropped, Off: c.off.Load()}
 	if session.Renewed != 0 {

@@ -13,7 +13,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/promsink"
 )
 
-// Client collects the metrics of c, which must not be nil.
+// Client collects the metrics of c.
 func Client(c *ebb.Client) prometheus.Collector {
 	return promsink.Collector(func(s promsink.Sink) {
 		stats := c.Stats()
