@@ -1,6 +1,10 @@
 package gate
 
-import "github.com/lanternfeed/ebb/internal/mono"
+import (
+	"context"
+
+	"github.com/lanternfeed/ebb/internal/mono"
+)
 
 // Call is a baseline call in progress.
 type Call struct {
@@ -26,8 +30,14 @@ func (c Call) End() {
 
 // Waiting runs wait, from inside a baseline call, without counting the call
 // against the cores. Wrap a call's waits for other servers in it: otherwise the
-// gate takes the call to be computing all the while, and harvests less.
-func (g *Gate) Waiting(wait func()) {
+// gate takes the call to be computing all the while, and harvests less. A call
+// may be in only one Waiting at a time, so wrap a fan-out as a whole. In extra
+// work it just runs wait, so the same code can serve both.
+func (g *Gate) Waiting(ctx context.Context, wait func()) {
+	if IsExtra(ctx) {
+		wait()
+		return
+	}
 	g.release(mono.Now())
 	defer func() { g.claim(mono.Now()) }()
 	wait()

@@ -4,14 +4,16 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"runtime"
 
+	"github.com/lanternfeed/ebb/internal/directory"
 	"github.com/lanternfeed/ebb/internal/sched"
 	"github.com/lanternfeed/ebb/transport"
 )
 
-// maxCores is far above any host, and below what the load counter can hold.
-const maxCores = 10000
+// maxCores is the most that a relay lets a gate announce.
+const maxCores = directory.MaxCores
 
 // Config describes one server to Ebb.
 type Config struct {
@@ -32,7 +34,8 @@ type Config struct {
 	Transport transport.Config
 
 	// Cores is how many cores the server has. The default is GOMAXPROCS, which
-	// follows a container's CPU quota.
+	// is a container's CPU quota rounded up, and at least 2. So set
+	// GOMAXPROCS to 1 under a quota of less than 2 CPUs.
 	Cores int
 	// Slots, if set, is how many calls a server that cannot slice its work runs at
 	// once. Extra work then keeps its slot until its handler returns.
@@ -50,6 +53,10 @@ func (c *Config) validate() error {
 	switch {
 	case c.Pool == "":
 		return errors.New("gate: Pool is required")
+	case max(len(c.Pool), len(c.Shard), len(c.Cell)) > directory.MaxName:
+		return fmt.Errorf("gate: Pool, Shard and Cell must each be at most %d bytes long", directory.MaxName)
+	case c.Advertise == "" && everyInterface(c.Listen):
+		return fmt.Errorf("gate: Listen %s is every interface, so Advertise must say which address clients dial", c.Listen)
 	case c.Cores < 0 || c.Cores > maxCores:
 		return fmt.Errorf("gate: Cores is %d; it must be from 0 to %d", c.Cores, maxCores)
 	case c.Slots < 0 || c.Slots > maxCores:
@@ -58,6 +65,11 @@ func (c *Config) validate() error {
 		return fmt.Errorf("gate: KeepFree is %d; it must be at least 0 and less than Slots (%d)", c.KeepFree, c.Slots)
 	}
 	return c.Transport.Validate()
+}
+
+func everyInterface(addr string) bool {
+	host, _, err := net.SplitHostPort(addr)
+	return err == nil && (host == "" || net.ParseIP(host).IsUnspecified())
 }
 
 // host keeps one of several cores free, so that baseline's threads and the

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/extra"
 	"github.com/lanternfeed/ebb/internal/lanewire"
 	"github.com/lanternfeed/ebb/internal/lease"
 	"github.com/lanternfeed/ebb/internal/link"
@@ -119,9 +120,19 @@ func TestACallThatIsWaitingLeavesItsCoreFree(t *testing.T) {
 	g := leasedGate(t, func(context.Context) error { return nil })
 	c := connect(t, g)
 	defer g.Baseline().End()
-	g.Waiting(func() {
+	g.Waiting(t.Context(), func() {
 		c.start(1)
 		c.reply()
+	})
+}
+
+func TestExtraWorkThatWaitsHidesNoBaselineCall(t *testing.T) {
+	g := leasedGate(t, nil)
+	defer g.Baseline().End()
+	g.Waiting(extra.With(t.Context(), extra.Mark{}), func() {
+		if n := g.load.InFlight(); n != 1 {
+			t.Errorf("the gate counts %d baseline calls, want 1", n)
+		}
 	})
 }
 
@@ -194,10 +205,13 @@ func TestUninvitedWorkIsRefusedAndGarbageEndsTheLane(t *testing.T) {
 
 func TestABadConfigNamesItsField(t *testing.T) {
 	for field, cfg := range map[string]Config{
-		"Pool":     {},
-		"Cores":    {Pool: "p", Cores: -1},
-		"KeepFree": {Pool: "p", Slots: 2, KeepFree: 2},
-		"Listen":   {Pool: "p", Listen: "no port"},
+		"Pool":      {},
+		"Cores":     {Pool: "p", Cores: -1},
+		"KeepFree":  {Pool: "p", Slots: 2, KeepFree: 2},
+		"Listen":    {Pool: "p", Listen: "no port"},
+		"Advertise": {Pool: "p", Listen: ":0", Transport: transport.Config{Insecure: true}},
+		"Shard":     {Pool: "p", Shard: strings.Repeat("s", 129)},
+		"Slots":     {Pool: "p", Slots: 5000},
 	} {
 		if _, err := New(cfg); err == nil || !strings.Contains(err.Error(), field) {
 			t.Errorf("%s: %v", field, err)
