@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -109,6 +110,10 @@ func (e *Estimator) Estimates() *ebbv1.Estimates {
 	}
 	out := &ebbv1.Estimates{}
 	for _, cell := range slices.SortedFunc(maps.Keys(e.cells), Cell.compare) {
+		// A caller's segment may be any bytes. Protobuf would refuse the whole message for one that is not text.
+		if !utf8.ValidString(cell.Segment) {
+			continue
+		}
 		if estimate := estimate(cell, e.cells[cell].read(largestHint)); estimate != nil {
 			out.Estimates = append(out.Estimates, estimate)
 		}
