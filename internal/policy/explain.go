@@ -57,7 +57,7 @@ func (b *Brain) blanketCause(p int) (cause, bool) {
 	case b.stopped:
 		return cause{"stop", "", "An operator has stopped all extra work. `ebb resume` lifts that."}, true
 	case b.limit == 0:
-		return cause{"limit", "", "An operator has limited extra work to 0%. `ebb resume` lifts that."}, true
+		return cause{"limit", "", "An operator has limited extra work to 0%. `ebb limit 100%` lifts that."}, true
 	case plan.Mode == pb.PlanMode_PLAN_MODE_OFF:
 		return cause{"mode", plan.Name, "The mode of %s is off."}, true
 	case b.market != nil:
