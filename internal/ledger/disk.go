@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternfeed/ebb/internal/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/wait"
 )
 
 const (
@@ -61,7 +62,7 @@ func (w *diskWatch) watchOwn(ctx context.Context) {
 	var used uint64
 	var rows int64
 	var grown, elapsed float64
-	for look := 0; pause(ctx, diskInterval); look++ {
+	for look := 0; wait.Sleep(ctx, diskInterval); look++ {
 		state := w.measure()
 		if look%folderEvery == 0 {
 			used = folderBytes(q.FS, q.Dir)
@@ -87,7 +88,7 @@ func (w *diskWatch) watchOwn(ctx context.Context) {
 
 func (w *diskWatch) watchPeers(ctx context.Context) {
 	q := &w.node.cfg.Quorum
-	for pause(ctx, peerInterval) {
+	for wait.Sleep(ctx, peerInterval) {
 		full := 0
 		if len(q.Peers) > 1 && w.node.leadership().IsSelf {
 			for _, node := range w.peers.DescribeAll(ctx, q.Peers, peerInterval).Nodes {
@@ -97,16 +98,6 @@ func (w *diskWatch) watchPeers(ctx context.Context) {
 			}
 		}
 		w.peersFull.Store(full > 0 && len(q.Peers)-full <= len(q.Peers)/2)
-	}
-}
-
-// pause reports whether ctx is still live after d.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/wait"
 )
 
 // requireEverywhere checks each node's records and counts, and that all nodes estimate alike.
@@ -49,7 +50,7 @@ func TestAcknowledgedRecordsSurviveFaultsUnderLoadAndCountOnce(t *testing.T) {
 	var load errgroup.Group
 	for _, s := range sources {
 		load.Go(func() error {
-			for !stop.Load() && pause(ctx, 10*time.Millisecond) {
+			for !stop.Load() && wait.Sleep(ctx, 10*time.Millisecond) {
 				if err := send(ctx, c.client, s.entries(40, time.Now())); err != nil {
 					return err
 				}

@@ -17,6 +17,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/token"
 	"github.com/lanternfeed/ebb/internal/uplift"
 	"github.com/lanternfeed/ebb/internal/uplift/upliftest"
+	"github.com/lanternfeed/ebb/internal/wait"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -45,7 +46,7 @@ func patient(t *testing.T) context.Context {
 func eventually(t *testing.T, what string, done func() bool) {
 	t.Helper()
 	for ctx := patient(t); !done(); {
-		if !pause(ctx, 10*time.Millisecond) {
+		if !wait.Sleep(ctx, 10*time.Millisecond) {
 			t.Fatalf("gave up waiting until %s", what)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lanternfeed/ebb/internal/wait"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -141,10 +142,8 @@ func onLeader[In, Out any](ctx context.Context, c *Client, call method[In, Out],
 			cause = named(addr, err)
 		}
 		c.moveOn(addr, err)
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, retryPause) {
 			return out, fmt.Errorf("no answer from the ledger's leader (%w); last: %w", ctx.Err(), cause)
-		case <-time.After(retryPause):
 		}
 	}
 }
