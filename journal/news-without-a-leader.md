@@ -15,7 +15,8 @@ These were weighed by arithmetic for 600 replicas and 50 relays. Only the last w
 | **Relays repeat their own gates' records each second, through every controller; records merge by version and lapse after 6 s** | Each controller repeats 3,000 records a second to each relay |
 
 Nothing is cleaned up when a relay dies: its gates turn up at another with a higher session number, long before their records lapse. A gate that gives up on a relay says so before closing, or the close would read as its death.
-In `ebb lab swarm`, killing or freezing a relay under 10,000 clients took no gate out of any client's use.
+In `ebb lab swarm`, killing or freezing a relay under 10,000 clients took no gate out of any client's use in five tries out of six.
+In the sixth, on a busy machine, clients dropped about one of their 104 gates each, probably for late heartbeats; attempts did not dip.
 
 Relays reach controllers on gRPC streams, and not in the frames that peers use. There are only tens of them, and a controller then needs one port.
 

@@ -24,10 +24,10 @@ To leave a hung relay within a second, a client must ask about twice a second. W
 | 30,000 clients, 8,000 peers a relay | 1.2 | |
 | 100,000 clients, 2,000 peers a relay | | 0.92 and 1.2 |
 | 100,000 clients, 8,000 peers a relay | | 0.92 |
-| Until every client has left a frozen relay | 0.77 s | 1.4 s, and up to 0.7 s more with 1 s of patience |
+| Until every client has left a frozen relay | 0.77 s | 1.4 s, and 2.1 s with 1 s of patience |
 
 Small relays keep twice a second, and those with over 1,000 clients ask for once. That gives up the one-second repair at scale, to stay under a core per 10,000 peers. The slower repair costs news for those two seconds, and no lease:
-the least that any client had left was 2.6 s, and the share of requests attempting extra work did not move.
+the least that any client had left was 2.0 s, and the share of requests attempting extra work did not move.
 
 ## Batches of records
 
