@@ -14,9 +14,9 @@ const (
 	DefaultPort = 10000
 
 	loopback = "127.0.0.1"
-	// One machine's ports lie below Linux's ephemeral range, so that no outgoing
+	// One machine's ports lie below the ephemeral range, which may start at 16384, so that no outgoing
 	// connection can take a port while its node is dead.
-	firstBlock, lastPort, blockSize = 16384, 32767, 128
+	firstBlock, lastPort, blockSize = 12288, 16383, 128
 )
 
 // ports hands out one machine's addresses in order.
