@@ -14,8 +14,8 @@ const (
 	DefaultPort = 10000
 
 	loopback = "127.0.0.1"
-	// One machine's ports lie below the ephemeral range, which may start at 16384, so that no outgoing
-	// connection can take a port while its node is dead.
+	// One machine's ports lie below the ephemeral range, which may start at 16384, so that
+	// no outgoing connection can take a port while its node is dead.
 	firstBlock, lastPort, blockSize = 12288, 16383, 128
 )
 
