@@ -1,0 +1,195 @@
+package ebb_test
+
+import (
+	"context"
+	"net"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/emptypb"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/lanternfeed/ebb"
+	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/server"
+)
+
+// These tests repeat ways in which other systems have failed their users. docs/guarantees.md lists them.
+
+func eventually(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for end := time.Now().Add(time.Minute); !done(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatalf("never: %s", what)
+		}
+	}
+}
+
+func liveHeap() int64 {
+	runtime.GC()
+	var m runtime.MemStats
+	runtime.ReadMemStats(&m)
+	return int64(m.HeapAlloc)
+}
+
+func TestALeaseThatEndsInMidRequestLeavesBaselineAlone(t *testing.T) {
+	t.Parallel()
+	c, _ := startCluster(t)
+	eventually(t, "a plan was under way", func() bool {
+		began := make(chan struct{})
+		ended := false
+		res, err := ebb.Do(t.Context(), c.client, ebb.Request{},
+			func(ctx context.Context) (string, error) {
+				select {
+				case <-began:
+					_ = c.server.Close()
+					eventually(t, "the lease ended", func() bool { return c.client.Stats().LeaseLeft == 0 })
+					ended = true
+				case <-time.After(20 * time.Millisecond):
+				}
+				return "base", ctx.Err()
+			},
+			ebb.Plans[string]{"better": func(ctx context.Context) (string, error) {
+				close(began)
+				<-ctx.Done()
+				return "cut short", ctx.Err()
+			}})
+		if err != nil || res.Value != "base" || res.Label != ebb.Baseline {
+			t.Fatalf("got %+v, %v", res, err)
+		}
+		return ended
+	})
+}
+
+func listen(t *testing.T) net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return listener
+}
+
+// valve forwards connections. Once shut, it keeps them open and reads no more, as a stopped process does.
+type valve struct {
+	net.Listener
+	shut atomic.Bool
+}
+
+func (v *valve) forward(ctx context.Context, to string) {
+	pass := func(dst, src net.Conn) {
+		context.AfterFunc(ctx, func() { _ = src.Close() })
+		for buffer := make([]byte, 4096); ; {
+			n, err := src.Read(buffer)
+			if err != nil || v.shut.Load() {
+				return
+			}
+			_, _ = dst.Write(buffer[:n])
+		}
+	}
+	for {
+		client, err := v.Accept()
+		if err != nil {
+			return
+		}
+		replica, err := net.Dial("tcp", to)
+		if err != nil {
+			_ = client.Close()
+			continue
+		}
+		go pass(client, replica)
+		go pass(replica, client)
+	}
+}
+
+// The replica's heartbeats go on, so nothing but the SDK's own bounds protects the client.
+func TestAReplicaThatReadsNothingCostsNoRequestAndNoMemory(t *testing.T) {
+	const attempts, payload = 1000, 256 << 10
+	c, first := startCluster(t)
+	_ = first.Close()
+	v, behind := &valve{Listener: listen(t)}, listen(t)
+	defer v.Close()
+	_ = behind.Close() // Its port is for the gate.
+	replica, err := gate.New(gate.Config{
+		Pool: "model", Slots: 32, Listen: behind.Addr().String(), Advertise: v.Addr().String(),
+		Relays: []string{c.server.RelayAddr()}, Logger: silent,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer replica.Close()
+	replica.HandleOpaque(func(context.Context, string, []byte) ([]byte, error) { return nil, nil })
+	go v.forward(t.Context(), behind.Addr().String())
+	eventually(t, "the replica served", func() bool { return replica.Stats().Finished > 0 })
+
+	v.shut.Store(true)
+	heap, goroutines := liveHeap(), runtime.NumGoroutine()
+	var attempted atomic.Int64
+	eventually(t, "enough plans were attempted", func() bool {
+		var callers sync.WaitGroup
+		for range 50 {
+			callers.Go(func() {
+				res, err := ebb.Do(t.Context(), c.client, ebb.Request{},
+					func(context.Context) (string, error) { time.Sleep(10 * time.Millisecond); return "base", nil },
+					ebb.Plans[string]{"better": func(ctx context.Context) (string, error) {
+						attempted.Add(1)
+						return "more", ebb.Stage(ctx, "model").Invoke(ctx, "/m/M", wrapperspb.Bytes(make([]byte, payload)), &emptypb.Empty{})
+					}})
+				if err != nil || res.Value != "base" {
+					t.Errorf("got %+v, %v", res, err)
+				}
+			})
+		}
+		callers.Wait()
+		return attempted.Load() >= attempts
+	})
+	eventually(t, "the plans' goroutines ended", func() bool { return runtime.NumGoroutine() < goroutines+attempts/10 })
+	if grown := liveHeap() - heap; grown > attempts*payload/10 {
+		t.Errorf("the heap grew by %d MB", grown>>20)
+	}
+}
+
+func TestAServerRestartsUnderAllItsClientsInBoundedMemory(t *testing.T) {
+	cfg := server.Config{Controller: true, Relay: true, Bootstrap: true, DataDir: t.TempDir(), InitialConfig: []byte(clusterConfig), Logger: silent}
+	before := liveHeap()
+	s, err := server.Start(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = s.Close() }()
+	cfg.RelayListen = s.RelayAddr()
+	clients := make([]*ebb.Client, 200)
+	for i := range clients {
+		if clients[i], err = ebb.New(ebb.Config{Relays: []string{cfg.RelayListen}, Logger: silent}); err != nil {
+			t.Fatal(err)
+		}
+		defer clients[i].Close()
+	}
+	// join returns the most heap in use until every client has a lease from the running server.
+	join := func() (peak int64) {
+		started := time.Now()
+		eventually(t, "every client had a new lease", func() bool {
+			peak = max(peak, liveHeap()-before)
+			return !slices.ContainsFunc(clients, func(c *ebb.Client) bool {
+				stats := c.Stats()
+				return stats.LeaseLeft == 0 || stats.LeaseAge > time.Since(started)
+			})
+		})
+		return max(peak, liveHeap()-before)
+	}
+	settled := join()
+	for range 2 {
+		_ = s.Close()
+		restarted, err := server.Start(cfg)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s = restarted
+		if peak := join(); peak > 2*settled {
+			t.Errorf("the heap reached %d kB in the restart, from %d kB", peak>>10, settled>>10)
+		}
+	}
+}
