@@ -91,8 +91,8 @@ func (t target) suffer(o *scenario.Occurrence, end mono.Time) {
 		p.self.deliver(func() { t.host.host.gate.reclaim(end.Sub(t.now)) })
 		p.after(end.Sub(t.now), t.host.host.gate.withdrawNotice)
 	case scenario.Stall:
-		p.stall()
-		t.at(end, p.resume)
+		t.stall()
+		t.at(end, t.resume)
 	case scenario.Crash:
 		t.crash(o.How, end)
 	case scenario.Clock:

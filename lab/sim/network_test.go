@@ -73,11 +73,21 @@ func TestACutDeliversLateOrResets(t *testing.T) {
 
 func TestAStalledProcessAnswersAfterwards(t *testing.T) {
 	l := newLine()
-	l.b.proc.stall()
+	l.b.stall()
 	l.send(1, 2)
 	l.expect(t, time.Second, nil)
-	l.b.proc.resume()
+	l.b.resume()
 	l.expect(t, 0, []int{1, 2})
+}
+
+func TestAStallOutlastsARestart(t *testing.T) {
+	l := newLine()
+	l.b.boot = func(p *process) { p.after(0, func() { l.got = append(l.got, 1) }) }
+	l.b.stall()
+	target{node: l.b}.takeDown(false, l.now)
+	l.expect(t, time.Second, nil, "a")
+	l.b.resume()
+	l.expect(t, 0, []int{1}, "a")
 }
 
 func TestASilentDeathShowsOnlyOnReturn(t *testing.T) {

@@ -18,6 +18,9 @@ type node struct {
 	boot func(*process)
 	// outages counts the faults that keep the node down.
 	outages int
+	// stalls counts the faults that freeze it. They hold for a process that starts meanwhile too.
+	stalls    int
+	stalledAt mono.Time
 	// avoided tells load balancing that the node is leaving or has left in good order.
 	avoided bool
 }
@@ -36,8 +39,6 @@ type process struct {
 	onReset func()
 
 	dead, silent bool
-	stalls       int
-	stalledAt    mono.Time
 	backlog      []pending
 }
 
@@ -73,7 +74,7 @@ func (n *node) start() {
 }
 
 // running reports whether the node is alive and not frozen.
-func (n *node) running() bool { return !n.proc.dead && n.proc.stalls == 0 }
+func (n *node) running() bool { return !n.proc.dead && n.stalls == 0 }
 
 func (p *process) after(d time.Duration, do func()) {
 	p.push(event{at: p.now.Add(d), to: &p.self, do: do})
@@ -89,18 +90,19 @@ func (p *process) every(d time.Duration, do func()) {
 	p.after(p.upTo(d), tick)
 }
 
-func (p *process) stall() {
-	if p.stalls++; p.stalls == 1 {
-		p.stalledAt = p.now
+func (n *node) stall() {
+	if n.stalls++; n.stalls == 1 {
+		n.stalledAt = n.now
 	}
 }
 
-func (p *process) resume() {
-	if p.stalls--; p.stalls > 0 || p.dead {
+func (n *node) resume() {
+	p := n.proc
+	if n.stalls--; n.stalls > 0 || p.dead {
 		return
 	}
 	if p.cores != nil {
-		p.cores.thaw(p.now.Sub(p.stalledAt))
+		p.cores.thaw(n.now.Sub(n.stalledAt))
 	}
 	backlog := p.backlog
 	p.backlog = nil
