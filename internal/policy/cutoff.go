@@ -22,9 +22,10 @@ type tail struct {
 	seen    mono.Time
 
 	// opening is the least estimate made before the first long window. One burst of
-	// queueing can fill that window, so this stays a bound until openingEnds.
-	opening     time.Duration
-	openingEnds mono.Time
+	// queueing can fill that window, so this stays a bound for tailMemory. It errs low,
+	// so it is let up steadily, to double by then.
+	opening time.Duration
+	opened  mono.Time
 
 	lately   time.Duration // the bound from the latest windows; 0 if there is none
 	p50, p99 time.Duration
@@ -100,11 +101,11 @@ func (t *tail) measure(now mono.Time) {
 		// With little to go on, err towards a short cutoff.
 		t.lately = min(t.lately, p99Bound(&window, -firstSigmas))
 		if window.Count() >= shortSamples {
-			t.opening, t.openingEnds = min(cmp.Or(t.opening, t.lately), t.lately), cmp.Or(t.openingEnds, now.Add(openingFor))
+			t.opening, t.opened = min(cmp.Or(t.opening, t.lately), t.lately), cmp.Or(t.opened, now)
 		}
 	}
-	if now < t.openingEnds {
-		t.lately = min(t.lately, t.opening)
+	if age := now.Sub(t.opened); t.opening > 0 && age < tailMemory {
+		t.lately = min(t.lately, time.Duration(float64(t.opening)*(1+float64(age)/float64(tailMemory))))
 	}
 }
 

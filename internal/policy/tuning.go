@@ -125,8 +125,6 @@ const (
 	firstSigmas = 2.5
 	// minTailSamples is the fewest that a cutoff is made from.
 	minTailSamples = 200
-	// openingFor is how long an endpoint's first estimates stay a bound: several long windows.
-	openingFor = 9 * time.Second
 
 	// shardTailMemory is for finding shards whose own p99 is under the cutoff.
 	shardTailMemory = 10 * time.Second
