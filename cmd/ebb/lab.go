@@ -59,6 +59,9 @@ type labRunCmd struct {
 	Index    int      `group:"Many machines" help:"This machine's place in the list, from 0."`
 	Start    instant  `group:"Many machines" placeholder:"TIME" help:"When all begin, in Unix seconds or RFC 3339."`
 	Insecure bool     `group:"Many machines" help:"Allow plain text between machines. Whoever can connect then has every role."`
+
+	Split      []int `group:"Many machines" placeholder:"N" help:"Four counts of machines: for the control plane, clients, reserved hosts and replicas (default: by their need of CPU)."`
+	WholeCells bool  `group:"Many machines" help:"Give each cell one machine, for its hosts and its clients. The control plane has the first machines."`
 }
 
 // instant is a time on the command line.
@@ -78,7 +81,7 @@ func (c *labRunCmd) options() (o rig.Options, err error) {
 		Out:   c.Out, Overwrite: c.Overwrite, Pairs: c.Pairs, ExactPairs: c.NoMore, Seed: c.Seed,
 		Timed: c.Work == "timed", GRPC: c.Transport == "grpc", LeastLoaded: c.Routing == "least-loaded",
 		Null: c.Null, Bare: c.Bare, NoDetection: c.NoDetection, ControlFrom: c.ControlFrom, Profile: c.Profile,
-		Machines: rig.Machines{Addrs: c.Machines, Index: c.Index, Start: c.Start.time, Insecure: c.Insecure},
+		Machines: rig.Machines{Addrs: c.Machines, Index: c.Index, Start: c.Start.time, Insecure: c.Insecure, Split: c.Split, WholeCells: c.WholeCells},
 	}
 	if c.Pairs == 0 || c.HostCores == 0 {
 		return o, errors.New("--pairs and --host-cores must be at least 1")

@@ -2,6 +2,7 @@ package rig
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -51,9 +52,26 @@ func (t *tier) deal() int {
 	return t.first + (t.dealt-1)%t.size
 }
 
+// checkLayout reports a layout that does not match the machines and the fleet.
+func (m *Machines) checkLayout(f *scenario.Fleet) error {
+	sum := 0
+	for _, n := range m.Split {
+		sum += n
+	}
+	switch {
+	case m.WholeCells && m.Split != nil:
+		return errors.New("split and whole-cells each lay the machines out: choose one")
+	case m.WholeCells && len(m.Addrs) <= len(f.Cells):
+		return fmt.Errorf("whole-cells: %d cells need a machine each, and the control plane at least one more, but there are %d", len(f.Cells), len(m.Addrs))
+	case m.Split != nil && (len(m.Split) != 4 || slices.Min(m.Split) < 1 || sum != len(m.Addrs)):
+		return fmt.Errorf("split: need four counts from 1 up that add up to the %d machines, not %v", len(m.Addrs), m.Split)
+	}
+	return nil
+}
+
 // layOut lists a run's nodes and gives each a machine. Hosts come first, by index
 // in the fleet. Every machine computes the same list.
-func layOut(f *scenario.Fleet, setup *node.Setup, machines int) []*seat {
+func layOut(f *scenario.Fleet, setup *node.Setup, m *Machines) []*seat {
 	relays := 2 + (f.Clients+f.IdleClients+len(f.Hosts))/peersPerRelay
 	slots := min(f.Clients, int(math.Ceil(f.PeakRPS/rpsPerSlot)))
 	perHost, replicas := float64(f.Shape.HostCores), len(f.Pool(scenario.Opportunistic))
@@ -64,15 +82,33 @@ func layOut(f *scenario.Fleet, setup *node.Setup, machines int) []*seat {
 	clients := &tier{cores: float64(slots) * 7 / 6, size: 1} // with a generator on each machine
 	reserved := &tier{cores: perHost * float64(len(f.Hosts)-replicas), size: 1}
 	spot := &tier{cores: perHost * float64(replicas), size: 1}
-	shareOut(machines, control, clients, reserved, spot)
+	switch cells := len(f.Cells); {
+	case m.WholeCells:
+		// Clients, slots and each pool's hosts are all dealt to the cells in turn.
+		slots, control.size = min(f.Clients, (slots+cells-1)/cells*cells), len(m.Addrs)-cells
+		clients.first, clients.size = control.size, cells
+	case m.Split != nil:
+		for i, t := range []*tier{control, clients, reserved, spot} {
+			t.size = m.Split[i]
+		}
+		lineUp(control, clients, reserved, spot)
+	default:
+		shareOut(max(1, len(m.Addrs)), control, clients, reserved, spot)
+	}
+	relays = max(relays, control.size-2*groupSize)
 
 	var seats []*seat
 	for _, h := range f.Hosts {
-		t := reserved
-		if h.Pool == scenario.Opportunistic {
-			t = spot
+		s := &seat{Spec: node.Spec{Name: h.Name, Role: node.Host, Host: h.Index}}
+		switch {
+		case m.WholeCells:
+			s.machine = clients.first + h.Cell
+		case h.Pool == scenario.Opportunistic:
+			s.machine = spot.deal()
+		default:
+			s.machine = reserved.deal()
 		}
-		seats = append(seats, &seat{Spec: node.Spec{Name: h.Name, Role: node.Host, Host: h.Index}, machine: t.deal()})
+		seats = append(seats, s)
 	}
 	seats = append(seats, clientSeats(f, slots, clients)...)
 	if setup.Bare {
@@ -103,6 +139,11 @@ func shareOut(machines int, tiers ...*tier) {
 			return cmp.Compare(a.cores/float64(a.size), b.cores/float64(b.size))
 		}).size++
 	}
+	lineUp(tiers...)
+}
+
+// lineUp puts each tier's machines after those of the one before.
+func lineUp(tiers ...*tier) {
 	for i, t := range tiers[1:] {
 		t.first = tiers[i].first + tiers[i].size
 	}

@@ -35,7 +35,7 @@ func laidOut(t *testing.T, s *scenario.Scenario, shape scenario.Shape, timed boo
 		t.Fatal(err)
 	}
 	p := &plan{Options: &Options{Scenario: s}, fleet: fleet, setup: node.Setup{Timed: timed}}
-	p.seats = layOut(fleet, &p.setup, machines)
+	p.seats = layOut(fleet, &p.setup, &Machines{Addrs: make([]string, machines)})
 	return p
 }
 

@@ -64,6 +64,12 @@ type Machines struct {
 	Start time.Time
 	// Insecure allows plain TCP off loopback.
 	Insecure bool
+	// Split, if set, is how many machines hold the control plane, the clients, the
+	// reserved hosts and the replicas. Otherwise that follows their need of CPU.
+	Split []int
+	// WholeCells puts each cell's hosts and clients on one machine. The control
+	// plane has the machines before those.
+	WholeCells bool
 }
 
 // Observer hears how a run is going. Any field may be nil, and calls may be concurrent.

@@ -104,7 +104,7 @@ func (o *Options) runPair(ctx context.Context, pair int) error {
 		}
 		p.watch, p.triggered = half == 0, triggered
 		if o.many() {
-			p.schedule = newSchedule(o.Machines.Start, 2*pair+half, p.fleet)
+			p.schedule = o.newSchedule(pair, half, p.fleet)
 			o.Observer.step("load starts at %s; machines: %s", p.schedule.start.UTC().Format("15:04:05.000 MST"), p.whoRunsWhat())
 			o.Observer.step("this machine: %v", p.cores)
 		}

@@ -49,7 +49,10 @@ func (o *Options) newPlan(pair int, arm raw.Arm) (*plan, error) {
 	if o.Config == nil {
 		p.setup.Config = lanternfeed.EbbConfig(node.Costs(o.Scenario), fleet.Cap()*ranking.PerSize)
 	}
-	p.seats = layOut(fleet, &p.setup, max(1, len(o.Machines.Addrs)))
+	if err := o.Machines.checkLayout(fleet); err != nil {
+		return nil, err
+	}
+	p.seats = layOut(fleet, &p.setup, &o.Machines)
 	for _, s := range p.seats {
 		if s.machine == o.Machines.Index {
 			p.local = append(p.local, s)
@@ -91,6 +94,7 @@ func (p *plan) describe() raw.Run {
 	}
 	note(!p.many() || p.cores.crowded, p.cores.String())
 	note(p.many(), fmt.Sprintf("Run on %d machines: %s. Times between machines are only as good as their clocks.", len(p.Machines.Addrs), p.whoRunsWhat()))
+	note(p.Machines.WholeCells, "Each cell is on one machine, so only the control plane's traffic crosses the network.")
 	note(p.LeastLoaded, "Baseline is routed to the less loaded of two hosts.")
 	note(p.GRPC, "Baseline travels over grpc-go.")
 	note(p.NoDetection, "Failure detection is switched off.")

@@ -3,6 +3,7 @@ package rig
 import (
 	"time"
 
+	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/scenario"
 )
 
@@ -14,14 +15,22 @@ type schedule struct {
 	setUp, start, settled, end time.Time
 }
 
-// newSchedule gives the times of the n'th run from the first.
-func newSchedule(first time.Time, n int, f *scenario.Fleet) *schedule {
+// newSchedule gives the times of one half of a pair, after all the runs before it.
+func (o *Options) newSchedule(pair, half int, f *scenario.Fleet) *schedule {
 	const hostsStartedPerS, recordsReadPerS = 300, 400_000
+	const toTearDown = 2 * time.Second
 	duration := f.Scenario.DurationS
 	toStart := (5 + scenario.Seconds(len(f.Hosts))/hostsStartedPerS).Duration()
 	toSettled := toStart + (duration + 5).Duration() + f.Scenario.Service.TimeoutMs.Duration()
-	toEnd := toSettled + (3 + duration*scenario.Seconds(f.PeakRPS)/recordsReadPerS).Duration()
-	const toTearDown = 2 * time.Second
-	at := first.Add(time.Duration(n) * (toEnd + toTearDown))
-	return &schedule{at, at.Add(toStart), at.Add(toSettled), at.Add(toEnd)}
+	at := o.Machines.Start
+	for n := 0; ; n++ {
+		toEnd := toSettled + 3*time.Second
+		if o.arms(n / 2)[n%2] == raw.Treated { // No other arm records outcomes.
+			toEnd += (duration * scenario.Seconds(f.PeakRPS) / recordsReadPerS).Duration()
+		}
+		if n == 2*pair+half {
+			return &schedule{at, at.Add(toStart), at.Add(toSettled), at.Add(toEnd)}
+		}
+		at = at.Add(toEnd + toTearDown)
+	}
 }

@@ -1,0 +1,80 @@
+package rig
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/lab/node"
+	"github.com/lanternfeed/ebb/lab/raw"
+	"github.com/lanternfeed/ebb/lab/scenario"
+)
+
+func laidOutOn(t *testing.T, hosts int, m Machines) *plan {
+	t.Helper()
+	p := laidOut(t, load(t, "synchronized-raise"), scenario.Shape{Hosts: hosts}, true, 1)
+	if err := m.checkLayout(p.fleet); err != nil {
+		t.Fatal(err)
+	}
+	p.seats = layOut(p.fleet, &p.setup, &m)
+	return p
+}
+
+func TestSplitSaysWhoRunsWhat(t *testing.T) {
+	p := laidOutOn(t, 200, Machines{Addrs: make([]string, 72), Split: []int{12, 24, 28, 8}})
+	const want = "serving 36-63, feature 36-63, opportunistic 64-71, generator 12-35, clients 12-35, controller 0-2, ledger 3-5, relay 6-11"
+	if got := p.whoRunsWhat(); got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+func TestWholeCellsKeepClientsWithTheirHosts(t *testing.T) {
+	const control = 9
+	for _, hosts := range []int{25, 110, 3000} {
+		cells := len(laidOutOn(t, hosts, Machines{}).fleet.Cells)
+		p := laidOutOn(t, hosts, Machines{Addrs: make([]string, control+cells), WholeCells: true})
+		for _, s := range p.seats {
+			if s.isServer() != (s.machine < control) || s.Role == node.Host && s.machine != control+p.fleet.Hosts[s.Host].Cell {
+				t.Fatalf("%d hosts: %s is on machine %d", hosts, s.Name, s.machine)
+			}
+			for _, c := range s.Clients {
+				if s.machine != control+p.fleet.ClientCell(c) {
+					t.Fatalf("%d hosts: client %d is on machine %d", hosts, c, s.machine)
+				}
+			}
+		}
+	}
+}
+
+func TestLayoutsThatDoNotMatchTheMachinesAreRefused(t *testing.T) {
+	fleet, eight := laidOutOn(t, 200, Machines{}).fleet, make([]string, 8)
+	for _, c := range []struct {
+		Machines
+		want string
+	}{
+		{Machines{Split: []int{1, 1, 1, 1}}, "the 0 machines"},
+		{Machines{Addrs: eight, Split: []int{4, 4}}, "four counts"},
+		{Machines{Addrs: eight, Split: []int{4, 2, 2, 0}}, "from 1 up"},
+		{Machines{Addrs: eight, WholeCells: true}, "8 cells need a machine each"},
+		{Machines{Addrs: eight, WholeCells: true, Split: []int{2, 2, 2, 2}}, "choose one"},
+	} {
+		if err := c.checkLayout(fleet); err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%+v: got %v, want %q", c.Machines, err, c.want)
+		}
+	}
+}
+
+func TestRunsFollowEachOtherAndOnlyTreatedOnesWaitForRecords(t *testing.T) {
+	p := laidOutOn(t, 3000, Machines{})
+	p.Machines.Start = time.Unix(1e9, 0)
+	var free time.Time
+	for pair := range 3 {
+		for half, arm := range p.arms(pair) {
+			s := p.newSchedule(pair, half, p.fleet)
+			if reading := s.end.Sub(s.settled); !s.setUp.After(free) || (reading > 30*time.Second) != (arm == raw.Treated) {
+				t.Errorf("pair %d, %s: %+v after a run that ends at %v", pair, arm, s, free)
+			}
+			free = s.end
+		}
+	}
+}
