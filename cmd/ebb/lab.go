@@ -34,6 +34,7 @@ type pairFlags struct {
 	Pairs     int     `default:"3" help:"Pairs of runs (default ${default}). More are added, up to 9, while the verdict is inconclusive."`
 	NoMore    bool    `name:"no-more-pairs" help:"Add no pairs."`
 	Seed      *uint64 `placeholder:"S" help:"The first pair's seed (default: the scenario's)."`
+	Config    string  `group:"Variants" placeholder:"FILE" help:"Ebb's configuration, in place of the one made from the scenario."`
 }
 
 func (f *pairFlags) shape() scenario.Shape {
@@ -49,7 +50,6 @@ type labRunCmd struct {
 	Null        bool   `group:"Variants" xor:"arm" help:"Run control against control, to see whether the rig is fit."`
 	Bare        bool   `group:"Variants" xor:"arm" help:"Run the control against the service with no Ebb in it."`
 	NoDetection bool   `group:"Variants" help:"Switch off the detection of dead and stalled gates."`
-	Config      string `group:"Variants" placeholder:"FILE" help:"Ebb's configuration, in place of the one made from the scenario."`
 
 	Duration    float64 `group:"Tuning (the report says that the run is not standard)" placeholder:"S" help:"Run only the scenario's first seconds."`
 	ControlFrom string  `group:"Tuning (the report says that the run is not standard)" placeholder:"DIR" help:"Take the controls from an earlier run."`

@@ -58,6 +58,11 @@ func (c *labSimCmd) options() (o sim.Options, err error) {
 	if o.Scenario, err = scenario.Load(c.Scenario); err != nil {
 		return o, err
 	}
+	if c.Config != "" {
+		if o.Config, _, err = readConfig(c.Config); err != nil {
+			return o, err
+		}
+	}
 	if o.Seed = o.Scenario.Seed; c.Seed != nil {
 		o.Seed = *c.Seed
 	}

@@ -283,7 +283,9 @@ func TestCeilingBindsWhenHintsOutrunThePrices(t *testing.T) {
 
 func TestAFastClientShortensItsOwnCutoff(t *testing.T) {
 	for p99, want := range map[time.Duration]time.Duration{58 * ms: 50 * ms, 38 * ms: 35 * ms} {
-		c, terms, in, random := leased(testTerms()), Compile(testTerms()), request(2, 0, 0), rand.New(rand.NewPCG(3, 3))
+		tailOnly := testTerms()
+		tailOnly.Endpoints[0].MedianUs = 0 // The pace has its own test.
+		c, terms, in, random := leased(tailOnly), Compile(tailOnly), request(2, 0, 0), rand.New(rand.NewPCG(3, 3))
 		for range 100 {
 			for range 40 {
 				d := c.Decide(begin, &in, random.Uint64())
@@ -294,6 +296,33 @@ func TestAFastClientShortensItsOwnCutoff(t *testing.T) {
 		if got := c.Decide(begin, &in, 1).Cutoff; got.Round(ms) != want {
 			t.Errorf("with its own p99 at %v, the cutoff is %v, want %v", p99, got, want)
 		}
+	}
+}
+
+func TestAFewQuickBaselinesShortenTheCutoffAtOnce(t *testing.T) {
+	terms := testTerms()
+	e := terms.Endpoints[0]
+	e.SafeCutoffUs, e.MedianUs = e.CutoffUs, e.CutoffUs/2
+	full, usual := time.Duration(e.CutoffUs)*time.Microsecond, time.Duration(e.MedianUs)*time.Microsecond
+	c, in := leased(terms), request(9, 0, 0)
+	cutoffAfter := func(n int, took time.Duration) (cutoff time.Duration) {
+		for i := range n {
+			d := c.Decide(begin, &in, uint64(i))
+			d.BaselineTook(took)
+		}
+		for rnd := uint64(0); cutoff == 0 && rnd < 100; rnd++ {
+			cutoff = c.Decide(begin, &in, rnd).Cutoff
+		}
+		return cutoff
+	}
+	if got := cutoffAfter(1, usual/100); got < full*9/10 {
+		t.Errorf("one cache hit cut the cutoff to %v of %v", got, full)
+	}
+	if got := cutoffAfter(5, usual/3); got == 0 || got > full/2 {
+		t.Errorf("after five baselines at a third of the usual time, the cutoff is %v of %v", got, full)
+	}
+	if got := cutoffAfter(5, usual); got != full {
+		t.Errorf("after five usual ones, it is %v of %v", got, full)
 	}
 }
 

@@ -40,10 +40,11 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, second bool, d *D
 	var options [MaxPlans]Option
 	var r round
 	r.view, r.now, r.dice, r.bid.Options = v, now, dice(rnd), options[:]
-	trim := max(r.price(in.Shard), v.tail.trim)
+	trim := max(r.price(in.Shard), v.tail.cut())
 	reason := v.terms.weigh(in, in.Cohort(r.dice.next()), trim, r.dice.next(), &r.bid)
 	if e := r.bid.endpoint; e != nil {
 		d.SafeCutoff, d.tail = time.Duration(e.SafeCutoffUs)*time.Microsecond, v.tail
+		d.usual = time.Duration(e.MedianUs) * time.Microsecond
 	}
 	share := v.share(now)
 	switch {

@@ -80,7 +80,8 @@ type Decision struct {
 	// SafeCutoff is what baseline's tail is counted against, or 0.
 	SafeCutoff time.Duration
 
-	tail *ownTail
+	tail  *ownTail
+	usual time.Duration
 }
 
 // Plan is one whole enhanced computation. It is shared and must not be changed.

@@ -43,13 +43,35 @@ type ownTail struct {
 
 	recent Tail
 	trim   float64
+	pace   *pace
 }
+
+// pace follows how quick one client's last few baselines were, as the mean
+// logarithm of their times over the usual one. When a slow spell ends, the leader
+// takes over a second to lower the cutoff, and replies held to the old one would
+// break the promise. A tail takes hundreds of requests to measure, but a sharp fall
+// in the median shows in four.
+type pace struct {
+	mean atomic.Uint64 // the bits of a float64; a lost update does no harm
+	cut  atomic.Uint64 // likewise: the share to take off the safe cutoff
+}
+
+func (p *pace) observe(took, usual time.Duration) {
+	sample := min(max(math.Log(float64(took)/float64(usual)), paceLeast), paceMost)
+	mean := math.Float64frombits(p.mean.Load())
+	mean += (sample - mean) * paceGain
+	p.mean.Store(math.Float64bits(mean))
+	p.cut.Store(math.Float64bits(max(0, 1-math.Exp(paceSlope*(mean+paceMargin)))))
+}
+
+// cut is the share that this client takes off the safe cutoff.
+func (o *ownTail) cut() float64 { return max(o.trim, math.Float64frombits(o.pace.cut.Load())) }
 
 // renew returns the successor of o, which may be nil.
 func (o *ownTail) renew() *ownTail {
-	next := &ownTail{}
+	next := &ownTail{pace: &pace{}}
 	if o != nil {
-		next.recent = o.recent
+		next.recent, next.pace = o.recent, o.pace
 		next.recent.Fade(tailMemory)
 		next.recent.Requests += float64(o.requests.Load())
 		for i := range o.over {
@@ -69,6 +91,10 @@ func (d *Decision) BaselineTook(took time.Duration) (over [len(TailMarks)]bool, 
 	own := d.tail != nil && d.tail.requests.Load() < countsPerRenewal
 	if own {
 		d.tail.requests.Add(1)
+	}
+	// A busy client goes on with a sample, picked by the last digits of the time.
+	if d.tail != nil && d.usual > 0 && (own || took%busyPaceSample == 0) {
+		d.tail.pace.observe(took, d.usual)
 	}
 	for i, mark := range TailMarks {
 		if over[i] = float64(took) > mark*float64(d.SafeCutoff); over[i] && own {

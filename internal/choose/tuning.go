@@ -51,5 +51,12 @@ const (
 	tailSigmas = 1.5
 	tailMemory = 0.98
 
+	// A client's pace rests on about four baselines. Once they are paceMargin under the
+	// usual time, in logarithms, the cutoff falls with them, and faster, as tails do.
+	paceGain, paceMargin, paceSlope = 0.25, 0.35, 1.5
+	// One request counts only so far, or a cache hit would pass for a quick system.
+	paceLeast, paceMost = -1.5, 0.5
+	busyPaceSample      = 61
+
 	minSize, maxSize = 1e-6, 1e9
 )

@@ -129,7 +129,7 @@ func TestSilenceEndsAPlanWhileThereWouldStillBeTimeToRunIt(t *testing.T) {
 func TestAnOfferFromTooFarAwayIsDeclined(t *testing.T) {
 	c := attempt(t, heavy, false)
 	c.Call(c.now, 0, 1)
-	c.Offer(c.now.Add(22*ms), "r1", 1, 0, 12*ms)
+	c.Offer(c.now.Add(20*ms), "r1", 1, 0, 12*ms)
 	c.expect("ticket r1 1, ticket r2 1, cancel r1 1")
 }
 

@@ -24,6 +24,10 @@ const (
 	widenAfter = 0.15
 	// bookWait is how much of the time left a plan may wait for its booking.
 	bookWait = 0.12
+	// However far off the cutoff is, a plan waits for its first core only leadWait times that
+	// stage's usual cost, and paces itself to end within dawdle times its own.
+	leadWait, leastLeadWait = 1.7, 10 * time.Millisecond
+	dawdle, leastDawdle     = 1.5, 30 * time.Millisecond
 )
 
 // usualParts is how many parts a plan is taken to allow, before it has said.
@@ -59,6 +63,17 @@ func (o *Order) path(stages []choose.Stage, share float64) (expected, least time
 	return expected, least
 }
 
+// unhurried is the time left, or less if that is far more than the plan should
+// need. A plan that dawdles up to a long cutoff gains little, and holds its reply
+// past the promise if baseline's tail has just fallen.
+func (o *Order) unhurried(now mono.Time) time.Duration {
+	var usual time.Duration
+	for i := range o.Plan.Stages {
+		usual += o.Plan.Stages[i].Cost
+	}
+	return min(o.Cutoff.Sub(now), max(scale(usual, dawdle), leastDawdle))
+}
+
 // Parts is how many parts, up to most, the request's work is best split into.
 // More parts finish sooner and lose less when one is handed back, but each one
 // costs messages.
@@ -69,7 +84,7 @@ func (o *Order) Parts(now mono.Time, most int) int {
 			longest = max(longest, o.expected(st, 1))
 		}
 	}
-	want := math.Ceil(float64(longest) / (partShare * float64(max(o.Cutoff.Sub(now), 1))))
+	want := math.Ceil(float64(longest) / (partShare * float64(max(o.unhurried(now), 1))))
 	return int(max(1, min(want, float64(most))))
 }
 
@@ -100,9 +115,9 @@ func (o *Order) timesFor(now mono.Time, stage int, share float64, begun bool) ti
 	t := times{finishBy: o.Cutoff.Add(-restLeast)}
 	t.startBy = t.finishBy.Add(-cpu)
 	if !begun {
-		t.startBy = min(t.startBy, o.Cutoff.Add(-restExpected-expected))
+		t.startBy = min(t.startBy, o.Cutoff.Add(-restExpected-expected), now.Add(max(scale(st.Cost, leadWait), leastLeadWait)))
 	}
-	slack := max(0, o.Cutoff.Sub(now)-restExpected-expected)
+	slack := max(0, o.unhurried(now)-restExpected-expected)
 	if len(rest) > 0 {
 		slack = scale(slack, patience)
 	}

@@ -29,6 +29,7 @@ type tail struct {
 
 	lately   time.Duration // the bound from the latest windows; 0 if there is none
 	p50, p99 time.Duration
+	body     time.Duration // at bodyQuantile
 	wait     meter.Sketch
 }
 
@@ -84,12 +85,15 @@ func (t *tail) measure(now mono.Time) {
 		batch := &t.batches[i]
 		window.Merge(&batch.baseline)
 		t.wait.Merge(&batch.wait)
+		if window.Count() >= bodySamples && t.body > 0 {
+			t.lately = min(t.lately, time.Duration(bodyMargin*float64(window.Quantile(bodyQuantile))*float64(t.p99)/float64(t.body)))
+		}
 		if window.Count() >= shortSamples {
 			t.lately = min(t.lately, p99Bound(&window, shortSigmas))
 		}
 		long = window.Count() >= longSamples && now.Sub(batch.closed)+step >= longSpan
 	}
-	t.p50, t.p99 = window.Quantile(0.5), window.Quantile(0.99)
+	t.p50, t.body, t.p99 = window.Quantile(0.5), window.Quantile(bodyQuantile), window.Quantile(0.99)
 	t.lows = slices.DeleteFunc(t.lows, func(l lowP99) bool { return now.Sub(l.at) > tailMemory })
 	switch {
 	case long:

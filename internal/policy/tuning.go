@@ -123,6 +123,11 @@ const (
 	shortSigmas  = 1.5
 	// Before there is a long window, the estimate counts at firstSigmas below itself.
 	firstSigmas = 2.5
+	// A fall in the body of the distribution shows sooner still. A window of bodySamples
+	// bounds p99 at bodyMargin times what its bodyQuantile implies, if the shape has held.
+	bodySamples  = 150
+	bodyQuantile = 0.85
+	bodyMargin   = 1.15
 	// minTailSamples is the fewest that a cutoff is made from.
 	minTailSamples = 200
 

@@ -31,7 +31,9 @@ func (s *Scheduler) takeBookings(now mono.Time, free int) {
 	room := bookRoom * s.usage.spareCores()
 	s.requests = slices.DeleteFunc(s.requests, func(b *item) bool {
 		// The spare time before its end should cover all that is ahead of it, and itself.
-		if !s.budget.allows(false) || float64(ahead+b.cost) > room*float64(b.finishBy.Sub(now)) {
+		// And however long that is, only a few usual bookings may be ahead of it.
+		if !s.budget.allows(false) || float64(ahead) > bookAhead*float64(s.cfg.Cores)*float64(b.cost)/b.Units ||
+			float64(ahead+b.cost) > room*float64(b.finishBy.Sub(now)) {
 			s.due(min(b.startBy+1, now.Add(budgetPoll)))
 			return false
 		}

@@ -28,6 +28,8 @@ const (
 	// bookRoom is how much of the spare time expected in its window a booking may
 	// count on. The rest is for baseline's bad luck.
 	bookRoom = 0.8
+	// bookAhead is how many bookings of the usual size may be ahead of one, for each core.
+	bookAhead = 1.5
 
 	// budgetBurst is how much unused budget may be saved up.
 	budgetBurst = 250 * time.Millisecond

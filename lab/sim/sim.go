@@ -36,6 +36,8 @@ type Options struct {
 	// Out is the folder for raw files and the report, and must hold no runs. If it is
 	// empty nothing is written, and every row is kept in memory.
 	Out string
+	// Config, if set, is Ebb's configuration in place of the one made from the scenario.
+	Config []byte
 	// Null turns extra work off in the treated runs too.
 	Null bool
 	// NoDetection keeps relays from spreading the news of lost gates.

@@ -55,7 +55,11 @@ func newWorld(o *Options, pair int, arm raw.Arm, triggered scenario.Triggered) (
 		w.stages[plan] = w.costs.Stages(plan)
 	}
 	w.resolveTimeline()
-	cfg, err := config.Parse(lanternfeed.EbbConfig(w.costs, fleet.Cap()*ranking.PerSize))
+	text := o.Config
+	if text == nil {
+		text = lanternfeed.EbbConfig(w.costs, fleet.Cap()*ranking.PerSize)
+	}
+	cfg, err := config.Parse(text)
 	if err != nil {
 		return nil, fmt.Errorf("the scenario's costs and cap as Ebb's configuration: %w", err)
 	}
