@@ -31,3 +31,6 @@ way, onto replicas, and before any work has begun. A refused booking is not coun
 - A back-of-envelope estimate promised 0.06, and the first sweep, with one pair, showed nothing at all. It nearly got the design thrown out. Two pairs showed 0.013 to 0.025.
 - Letting bookings wait their turn by value, instead of refusing at once, was expected to matter. Waits from 3 to 30% of the time left all gave 0.557 to 0.567.
 - Counting only the attempts that gates take up as load looked more exact. It ran away: refusals lowered the price, which brought more refusals (0.468 against 0.514).
+- We then made the same mistake by another road. A booked plan that the serving hosts refused was counted like a refused booking, as if it had a second choice and
+  used nothing. In a scenario written afterwards, where serving hosts bind and shards do not (`bench/scenarios/held-light-features.yaml`), their price fell to zero, 68% of requests
+  attempted deep, and harvest was 0.239. Such a refusal now lowers the chance of finishing.

@@ -43,7 +43,11 @@ func (c *Client) Observe(in *choose.Input, d choose.Decision, baselineTook time.
 	e.baseline.Add(baselineTook)
 	if d.Plan != nil {
 		e.addedWait.Add(addedWait)
-		t.attempts.at(attemptKey{d.Plan.Name, uint32(d.Class)}, maxEntries).count(ending)
+		outcome := ending
+		if d.Book != nil && ending == choose.Refused {
+			outcome = choose.Late // It had its booking, so there is no second choice: the value is lost.
+		}
+		t.attempts.at(attemptKey{d.Plan.Name, uint32(d.Class)}, maxEntries).count(outcome)
 	}
 	if d.Passed != nil {
 		t.attempts.at(attemptKey{d.Passed.Name, uint32(d.PassedClass)}, maxEntries).count(choose.Refused)
