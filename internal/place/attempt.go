@@ -38,6 +38,8 @@ type Order struct {
 	Random uint32
 	// Begun marks work that continues a plan admitted further up the call chain.
 	Begun bool
+
+	hop time.Duration // to the furthest of the plan's pools
 }
 
 // Effects carries out decisions. Its methods must not call the Attempt.
@@ -76,6 +78,10 @@ type booking[G comparable] struct {
 
 // New returns an attempt that has sent nothing yet.
 func New[G comparable](o Order, dir Directory[G], fx Effects[G]) *Attempt[G] {
+	o.hop = leastHop
+	for i := range o.Plan.Stages {
+		o.hop = max(o.hop, dir.of(&o.Plan.Stages[i], o.Shard).hop())
+	}
 	return &Attempt[G]{Order: o, dir: dir, fx: fx, lastID: o.Serial << IDBits, cursor: int(o.Random >> 1)}
 }
 
@@ -94,7 +100,7 @@ func (a *Attempt[G]) Call(now mono.Time, stage int, share float64) {
 // Book books the plan's sharded stages before any call. It soon ends in Booked or
 // in Fail, and within limit unless that is zero, so that there is still time for another plan.
 func (a *Attempt[G]) Book(now mono.Time, limit time.Duration) {
-	wait := scale(a.Cutoff.Sub(now), bookWait)
+	wait := scale(a.Cutoff.Sub(now), bookWait) + a.hop/2
 	if limit > 0 {
 		wait = min(wait, limit)
 	}
@@ -113,7 +119,7 @@ func (a *Attempt[G]) book(now mono.Time, share float64, answerBy mono.Time) {
 		if !st.Sharded || a.ended {
 			continue
 		}
-		gates := a.dir[Site{st.Pool, a.Shard}].List
+		gates := a.dir.of(st, a.Shard).List
 		if len(gates) == 0 || a.fx.Resting(gates[a.cursor%len(gates)], now) || answerBy < now {
 			a.fail()
 			return

@@ -2,11 +2,13 @@ package place
 
 import (
 	"cmp"
+	"sync/atomic"
+	"time"
 
 	"github.com/lanternfeed/ebb/internal/choose"
 )
 
-// Directory is the gates that a client can use now. It is not changed once in use.
+// Directory is the gates that a client can use now. Once in use, it only learns their distance.
 type Directory[G comparable] map[Site]Gates[G]
 
 // Site is a pool, or one shard of it.
@@ -16,11 +18,28 @@ type Site struct{ Pool, Shard string }
 type Gates[G comparable] struct {
 	List          []G
 	Opportunistic bool
+	roundTrip     *atomic.Int64 // lately, in nanoseconds; a lost update does no harm
+}
+
+func (g Gates[G]) observe(roundTrip time.Duration) {
+	if g.roundTrip != nil {
+		old := time.Duration(g.roundTrip.Load())
+		// A rise counts only so far, since one busy gate is not distance.
+		g.roundTrip.Store(int64(old + (min(roundTrip, 2*old+tripRise)-old)/4))
+	}
+}
+
+// hop is how long one part's messages take: its ticket and offer, then its payload and reply.
+func (g Gates[G]) hop() time.Duration {
+	if g.roundTrip == nil {
+		return leastHop
+	}
+	return max(leastHop, 2*time.Duration(g.roundTrip.Load())-leastHop)
 }
 
 // Add lists a gate.
 func (d Directory[G]) Add(site Site, gate G, opportunistic bool) {
-	d[site] = Gates[G]{append(d[site].List, gate), opportunistic}
+	d[site] = Gates[G]{append(d[site].List, gate), opportunistic, new(atomic.Int64)}
 }
 
 // Vet withdraws a decision's plan if one of its stages has no gate to go to.
@@ -33,13 +52,17 @@ func (d Directory[G]) Vet(decision *choose.Decision, shard string) {
 func (d Directory[G]) reaches(plan *choose.Plan, shard string) bool {
 	for i := range plan.Stages {
 		st := &plan.Stages[i]
-		site := Site{Pool: st.Pool}
-		if st.Sharded {
-			site.Shard = shard
-		}
-		if len(d[site].List)+len(d[Site{Pool: st.Or}].List) == 0 {
+		if len(d.of(st, shard).List)+len(d[Site{Pool: st.Or}].List) == 0 {
 			return false
 		}
 	}
 	return true
+}
+
+// of returns the gates of a stage's own pool, or of its shard there.
+func (d Directory[G]) of(st *choose.Stage, shard string) Gates[G] {
+	if !st.Sharded {
+		shard = ""
+	}
+	return d[Site{st.Pool, shard}]
 }

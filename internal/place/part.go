@@ -33,9 +33,9 @@ type part[G comparable] struct {
 }
 
 type ask[G comparable] struct {
-	gate          G
-	at            mono.Time
-	opportunistic bool
+	gate G
+	at   mono.Time
+	pool Gates[G]
 }
 
 func (p *part[G]) askedAt(gate G) int {
@@ -124,7 +124,7 @@ func (a *Attempt[G]) ask(now mono.Time, p *part[G], pool string) {
 		a.cursor++
 		if gate := gates.List[a.cursor%len(gates.List)]; p.askedAt(gate) < 0 && !a.fx.Resting(gate, now) {
 			asked++
-			p.asked = append(p.asked, ask[G]{gate, now, gates.Opportunistic})
+			p.asked = append(p.asked, ask[G]{gate, now, gates})
 			a.fx.Ticket(gate, t)
 		}
 	}
@@ -172,6 +172,7 @@ func (a *Attempt[G]) Offer(now mono.Time, gate G, id uint64, held, run time.Dura
 		a.bookings[i].answerBy = Never
 	} else if call, k, ok := a.takeAsk(gate, id, asking); ok {
 		roundTrip := max(0, now.Sub(k.at)-held)
+		k.pool.observe(roundTrip)
 		if now.Add(roundTrip+run) <= a.parts[call].finishBy {
 			a.send(call, k, nil)
 		} else {
@@ -190,7 +191,7 @@ func (a *Attempt[G]) Refuse(now mono.Time, gate G, id uint64) {
 		if p.moved || a.Plan.Stages[p.stage].Sharded {
 			a.fail()
 		}
-		p.state, p.moved, p.replicaOnly = held, true, k.opportunistic
+		p.state, p.moved, p.replicaOnly = held, true, k.pool.Opportunistic
 	}
 	a.Advance(now)
 }

@@ -33,8 +33,8 @@ const (
 // usualParts is how many parts a plan is taken to allow, before it has said.
 const usualParts = 4
 
-// hop allows for a part's messages.
-const hop = 400 * time.Microsecond
+// leastHop allows for a part's messages between neighbours.
+const leastHop, tripRise = 400 * time.Microsecond, time.Millisecond
 
 func scale(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }
 
@@ -49,16 +49,16 @@ func (o *Order) expected(st *choose.Stage, share float64) time.Duration {
 	busy := min(st.Busy, 0.95)
 	delay := busy / (1 - busy)
 	if st.Sharded {
-		return scale(o.cpu(st, 1), 1+bookedExposure*delay) + hop
+		return scale(o.cpu(st, 1), 1+bookedExposure*delay) + o.hop
 	}
-	return scale(o.cpu(st, share), 1+exposure*delay) + hop
+	return scale(o.cpu(st, share), 1+exposure*delay) + o.hop
 }
 
 // path returns how long stages should take one after another, and the least that they can.
 func (o *Order) path(stages []choose.Stage, share float64) (expected, least time.Duration) {
 	for i := range stages {
 		expected += o.expected(&stages[i], share)
-		least += o.cpu(&stages[i], share) + hop
+		least += o.cpu(&stages[i], share) + o.hop
 	}
 	return expected, least
 }
@@ -81,11 +81,11 @@ func (o *Order) Parts(now mono.Time, most int) int {
 	var longest time.Duration
 	for i := range o.Plan.Stages {
 		if st := &o.Plan.Stages[i]; !st.Sharded {
-			longest = max(longest, o.expected(st, 1))
+			longest = max(longest, o.expected(st, 1)-o.hop)
 		}
 	}
 	want := math.Ceil(float64(longest) / (partShare * float64(max(o.unhurried(now), 1))))
-	return int(max(1, min(want, float64(most))))
+	return int(max(1, min(want, float64(most), float64(longest/max(o.hop, 1)))))
 }
 
 // priority is the plan's value per millisecond of CPU.
@@ -115,13 +115,13 @@ func (o *Order) timesFor(now mono.Time, stage int, share float64, begun bool) ti
 	t := times{finishBy: o.Cutoff.Add(-restLeast)}
 	t.startBy = t.finishBy.Add(-cpu)
 	if !begun {
-		t.startBy = min(t.startBy, o.Cutoff.Add(-restExpected-expected), now.Add(max(scale(st.Cost, leadWait), leastLeadWait)))
+		t.startBy = min(t.startBy, o.Cutoff.Add(-restExpected-expected), now.Add(max(scale(st.Cost, leadWait), leastLeadWait)+o.hop/2))
 	}
 	slack := max(0, o.unhurried(now)-restExpected-expected)
 	if len(rest) > 0 {
 		slack = scale(slack, patience)
 	}
-	t.widenAt = now.Add(scale(slack, widenAfter))
+	t.widenAt = now.Add(scale(slack, widenAfter) + o.hop - leastHop)
 	t.handBack = now.Add(max(slack, cpu))
 	return t
 }

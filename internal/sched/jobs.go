@@ -30,7 +30,7 @@ func (s *Scheduler) admit(now mono.Time, k Key, t *pb.LaneTicket) *item {
 	switch {
 	case j != nil:
 		s.tickets = slices.DeleteFunc(s.tickets, func(it *item) bool { return it == j })
-		s.answered(now, j)
+		s.answered(now, j, 0)
 		if j.offeredAt == 0 {
 			return nil
 		}

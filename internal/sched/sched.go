@@ -77,6 +77,7 @@ type Scheduler struct {
 	bookings   []*item
 	jobs       []*item       // in the order in which they get cores
 	answerTime time.Duration // from an offer to its answer, lately
+	declined   float64       // the share of offers, lately
 
 	next   mono.Time
 	totals Totals
@@ -256,7 +257,7 @@ func (s *Scheduler) open(now mono.Time) bool {
 // Cancel forgets a ticket or a booking, or aborts a job.
 func (s *Scheduler) Cancel(now mono.Time, k Key) {
 	if t := find(s.tickets, k); t != nil {
-		s.answered(now, t)
+		s.answered(now, t, 1)
 	}
 	s.forget(now, func(it *item) bool { return it.key == k })
 }

@@ -83,26 +83,32 @@ func (s *Scheduler) offer(now mono.Time, free int) {
 	if len(s.tickets) == 0 {
 		return
 	}
+	// From far clients, one offer at a time would leave the cores idle for most of
+	// each round trip. So offers go on until the work expected covers a few.
+	short := time.Duration(free) * offerTrips * s.answerTime
 	for _, j := range s.jobs {
-		if !s.endsSoon(now, j) {
+		if short -= j.left(); !s.endsSoon(now, j) {
 			free--
 		}
+	}
+	if short <= 0 && len(s.jobs) > 0 && s.jobs[0].running {
+		s.due(now.Add(max(-short, offerGrace/4)))
 	}
 	patience := 2*s.answerTime + offerGrace
 	for _, t := range s.tickets {
 		if lapse := t.offeredAt.Add(patience); t.offeredAt != 0 && now < lapse {
-			free--
+			free, short = free-1, short-s.expectedOf(t)
 			s.due(lapse)
 		}
 	}
 	for _, t := range s.tickets {
 		s.due(t.finishBy)
 		switch {
-		case free <= 0 || t.offeredAt != 0:
+		case free <= 0 && short <= 0 || t.offeredAt != 0:
 		case !s.budget.allows(t.Committed):
 			s.due(now.Add(budgetPoll))
 		default:
-			free--
+			free, short = free-1, short-s.expectedOf(t)
 			t.offeredAt = now
 			s.due(now.Add(patience))
 			s.fx.Offer(t.key, now.Sub(t.arrived), t.cost)
@@ -124,9 +130,16 @@ func (s *Scheduler) endsSoon(now mono.Time, j *item) bool {
 	return true
 }
 
-// answered learns how long clients take to accept or decline an offer.
-func (s *Scheduler) answered(now mono.Time, t *item) {
+// expectedOf is how much work an offer should bring, given that some are declined.
+func (s *Scheduler) expectedOf(t *item) time.Duration {
+	return time.Duration(float64(t.cost) * max(1-s.declined, leastAccepted))
+}
+
+// answered learns how long clients take to answer an offer, and how often they
+// decline it, which is 1 or 0 this time.
+func (s *Scheduler) answered(now mono.Time, t *item, declined float64) {
 	if t.offeredAt != 0 {
+		s.declined += (declined - s.declined) / 32
 		s.answerTime += (min(now.Sub(t.offeredAt), maxAnswerTime) - s.answerTime) / 16
 	}
 }

@@ -17,7 +17,11 @@ const (
 	// offer's core is offered to someone else.
 	offerGrace = 500 * time.Microsecond
 	// maxAnswerTime keeps one far or frozen client from making the gate wait for all.
-	maxAnswerTime = 4 * time.Millisecond
+	maxAnswerTime = 15 * time.Millisecond
+	// offerTrips is how many round trips of work a gate tries to have on the way. An offer that is declined costs one.
+	offerTrips = 3
+	// leastAccepted bounds how far a gate overbooks its offers.
+	leastAccepted = 0.25
 
 	// costMemory is how long a learned cost is trusted with no new sample. A gate
 	// that has learned to refuse everything must find out when that is over.
