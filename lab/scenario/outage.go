@@ -16,6 +16,8 @@ type Outage struct {
 	Everyone bool
 	// relaysRemain is set if only the controllers are gone.
 	relaysRemain bool
+	// answersHeld is set if requests for leases got through, and their answers arrive at End.
+	answersHeld bool
 	Members
 }
 
@@ -37,7 +39,7 @@ func (tl Timeline) Outages() Outages {
 		case o.Kind == Partition && whole(o.Source) && whole(o.Dest):
 			outage.Everyone = o.Source.HasRole(Controller) || o.Dest.HasRole(Controller)
 		case o.Kind == Partition && whole(o.Source):
-			outage.Members = o.Dest.Members
+			outage.Members, outage.answersHeld = o.Dest.Members, !o.BothWays && o.OnHeal == DeliverLate
 		case o.Kind == Partition && whole(o.Dest):
 			outage.Members = o.Source.Members
 		}
@@ -63,12 +65,14 @@ func (os Outages) OfHost(host int, t time.Duration) (start, end time.Duration, o
 // around leaves out the cuts since which the member could reach a relay. That
 // relay may have held a lease as new as the controllers' last moment, so their
 // outage counts from its own start, and not from that of a cut which overlapped it.
+// For the same reason it leaves out a healed cut that only held answers back.
 func (os Outages) around(t time.Duration, member int, has func(Members, int) bool) (start, end time.Duration, ok bool) {
-	reached, _, cut := os.stretch(t, func(o *Outage) bool { return o.Everyone && !o.relaysRemain || has(o.Members, member) })
+	cuts := func(o *Outage) bool { return has(o.Members, member) && (!o.answersHeld || t < o.End) }
+	reached, _, cut := os.stretch(t, func(o *Outage) bool { return o.Everyone && !o.relaysRemain || cuts(o) })
 	if !cut {
 		reached = t
 	}
-	return os.stretch(t, func(o *Outage) bool { return o.Everyone || o.End > reached && has(o.Members, member) })
+	return os.stretch(t, func(o *Outage) bool { return o.Everyone || o.End > reached && cuts(o) })
 }
 
 // stretch joins the outages that count and that overlap, around t.

@@ -15,6 +15,9 @@ func TestOverlappingOutagesCountFromTheLastLeaseThatCouldArrive(t *testing.T) {
 		"healed, relays have leases": {cut + "at_s: 1, until_s: 4}, {kind: crash, target: [controller], at_s: 3}", 8, 3},
 		"healed, relays are gone":    {cut + "at_s: 1, until_s: 4}, {kind: crash, target: [relay], at_s: 3}", 8, 1},
 		"cut after the crash":        {cut + "at_s: 3, until_s: 9}, {kind: crash, target: [controller], at_s: 1, until_s: 4}", 8, 1},
+		"answers held, and released": {cut + "at_s: 1, until_s: 4, on_heal: deliver_late}, {kind: crash, target: [relay], at_s: 3}", 8, 3},
+		"answers still held":         {cut + "at_s: 1, until_s: 9, on_heal: deliver_late}, {kind: crash, target: [relay], at_s: 3}", 8, 1},
+		"requests held too":          {cut + "at_s: 1, until_s: 4, on_heal: deliver_late, both_ways: true}, {kind: crash, target: [relay], at_s: 3}", 8, 1},
 		"cut twice":                  {cut + "at_s: 1, until_s: 4}, " + cut + "at_s: 3, until_s: 9}", 8, 1},
 	} {
 		s, err := Parse([]byte("schema: 1\nname: t\nstory: t\nseed: 1\nduration_s: 20\nwarmup_s: 1\nevents: [" + tc.events + "]"))
