@@ -25,7 +25,15 @@ const (
 	// fewClients cost next to nothing. They are counted in the budget in any case,
 	// and may renew twice a second, which finds a hung relay sooner.
 	fewClients = 1000
+
+	passGapPerPeer = 12 * time.Microsecond
+	maxPassGap     = 25 * time.Millisecond
 )
+
+// PassGap is how long after Due has returned that many peers it may be called again.
+// The kernel takes writes faster than clients read them, so the last news would only
+// queue behind the first, and many small passes would use up the budget of pushes.
+func PassGap(peers int) time.Duration { return min(time.Duration(peers)*passGapPerPeer, maxPassGap) }
 
 func (r *Relay) pushBase() float64 { return float64(max(len(r.clients), fewClients)) }
 

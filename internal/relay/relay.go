@@ -192,15 +192,8 @@ func (r *Relay) connectionsLocked(peers []*fanout.Peer) []*peer {
 	return connections
 }
 
-const (
-	// pushShare is the fewest peers that are worth another goroutine in a push.
-	pushShare = 256
-	// Passes start at least pushPace for each peer apart, up to maxPushPace. The
-	// kernel takes writes faster than clients read them, and the last news would
-	// only queue behind the first.
-	pushPace    = 12 * time.Microsecond
-	maxPushPace = 25 * time.Millisecond
-)
+// pushShare is the fewest peers that are worth another goroutine in a push.
+const pushShare = 256
 
 // push tells the peers that cannot wait for their next renewal. What happens
 // during one pass is told in the next, so a mass reclaim takes a few passes and
@@ -215,7 +208,7 @@ func (r *Relay) push(ctx context.Context) {
 		r.mu.Lock()
 		due := r.connectionsLocked(r.core.Due(mono.Now()))
 		r.mu.Unlock()
-		next := time.Now().Add(min(time.Duration(len(due))*pushPace, maxPushPace))
+		next := time.Now().Add(fanout.PassGap(len(due)))
 		var pass sync.WaitGroup
 		for share := range slices.Chunk(due, max(pushShare, len(due)/runtime.GOMAXPROCS(0)+1)) {
 			pass.Go(func() {

@@ -12,8 +12,6 @@ const (
 	// As in package relay.
 	controllerSilence = 1500 * time.Millisecond
 	reattachAfter     = 100 * time.Millisecond
-	// pushPerPeer is what one grant of a push takes. Changes during a push wait for the next.
-	pushPerPeer = 5 * time.Microsecond
 )
 
 // relayNode is a relay through all its lives.
@@ -96,7 +94,7 @@ func (r *relay) pushDue() {
 	for _, p := range due {
 		r.tell(r.peers[p])
 	}
-	r.pushedTo = r.now.Add(time.Duration(len(due)) * pushPerPeer)
+	r.pushedTo = r.now.Add(fanout.PassGap(len(due)))
 }
 
 func (r *relay) accept(c *peerConn, hello *pb.PeerHello) {
