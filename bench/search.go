@@ -22,7 +22,7 @@ type trial struct {
 	Scenario     string        `json:"scenario"`
 	Mode         string        `json:"mode"`
 	ControlP99Ms report.Number `json:"control_p99_ms"`
-	// Passes is true unless a gate was broken: one pair is too few to ask for more.
+	// Passes is true if the run passed, or if it was inconclusive and no window's p99 was over the limit.
 	Passes bool `json:"passes"`
 	// Harvest is with the latency gate ignored.
 	Harvest     report.Number `json:"harvest"`
@@ -84,6 +84,11 @@ func (s *search) run(name string, kind peers.Kind) {
 	}
 }
 
+func passes(r *report.Report) bool {
+	const limit = 1.10
+	return r.Verdict == report.Pass || r.Verdict != report.Fail && r.P99Ratio.WorstWindow <= limit
+}
+
 func (c *searchCmd) Run(ctx context.Context) error {
 	entry, err := peers.Find(c.Name)
 	if err != nil {
@@ -96,7 +101,7 @@ func (c *searchCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return trial{}, err
 		}
-		t := trial{setting, r.Scenario, string(r.Mode), r.Latency.Control.P99Ms, r.Verdict != report.Fail, r.HarvestIgnoringLatency, r.P99Ratio.WorstWindow}
+		t := trial{setting, r.Scenario, string(r.Mode), r.Latency.Control.P99Ms, passes(r), r.HarvestIgnoringLatency, r.P99Ratio.WorstWindow}
 		return t, json.NewEncoder(os.Stdout).Encode(t)
 	}}
 	s.run(entry.Name, entry.Kind)
