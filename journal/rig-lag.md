@@ -48,3 +48,15 @@ memory and slept lost its time waiting for its core, and not in the touch. The l
 It can land on any core in either half of a pair, and the rig does nothing about it.
 
 That last treated run had a p99 of 0.91 times a control from 15 minutes and several commits before. So a copied control is marked as not standard, and is no evidence on latency.
+
+## Sleeping cores
+
+An hour later the same rig failed `--null`: 75% of windows were void, with about 1% of CPU time stolen by the VM's host. No build or test was running. The generator, which spins, was mostly on time,
+and the clients, whose cores are three quarters idle, were not. An idle virtual core goes back to the host and must be scheduled again.
+
+| Clients' cores (`steady --null --duration 10`, alternating, two runs each) | Pick-up lag at p99, in each 5 s |
+|---|---|
+| Left to sleep | 0.38 to 1.17 ms |
+| **Kept awake by a process in the kernel's idle class** | 0.20 to 0.34 ms |
+
+The rule for void windows is unchanged, and both halves of a pair get the same.

@@ -35,7 +35,11 @@ func Intercept(strategies Strategies) {
 		return
 	}
 	_ = os.WriteFile("/proc/self/comm", []byte("ebb-node"), 0) // It is only for ps and top.
-	if err := run(os.Stdin, os.Stdout, strategies); err != nil {
+	play := func() error { return run(os.Stdin, os.Stdout, strategies) }
+	if os.Args[3] == Waker {
+		play = keepAwake
+	}
+	if err := play(); err != nil {
 		fmt.Fprintf(os.Stderr, "%s: %v\n", os.Args[3], err)
 		os.Exit(1)
 	}

@@ -82,6 +82,13 @@ func (p *plan) withCluster(ctx context.Context, dir string, tables *tables, use 
 	c := &cluster{plan: p, dir: dir, fail: fail, supervisor: proc.NewSupervisor(), members: map[*seat]*member{}}
 	c.recorder, c.director = &recorder{tables: tables}, newDirector(c)
 	defer c.stop()
+	for _, core := range p.cores.awake {
+		waker, err := c.supervisor.Start(proc.Spec{Args: node.Args(node.Waker), Env: []string{"GODEBUG=asyncpreemptoff=1"}, Cores: []int{core}, Log: os.Stderr})
+		if err != nil {
+			return err
+		}
+		defer waker.Kill()
+	}
 	err := c.start(ctx)
 	if err == nil {
 		err = use(ctx, c)

@@ -18,6 +18,8 @@ type coreMap struct {
 	hosts, clients, generators int
 	// crowded means that clients and the generator have no cores of their own.
 	crowded bool
+	// awake are the clients' own cores, which are kept from sleeping while they are measured.
+	awake []int
 }
 
 func (m coreMap) String() string {
@@ -66,6 +68,9 @@ func assignCores(seats []*seat, cores []int, hostCores int, timed bool) (coreMap
 		m.lab = rest[:len(rest)-drivers]
 	}
 	forDrivers := rest[len(m.lab):]
+	if !m.crowded {
+		m.awake = forDrivers[m.generators:]
+	}
 	for _, s := range seats {
 		s.cores, s.procs = m.lab, 1
 		switch {

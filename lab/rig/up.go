@@ -59,7 +59,7 @@ func Up(ctx context.Context, o Options, feed string, ready func(Addresses) error
 	feed = probe.Addr().String()
 	_ = probe.Close()
 	p.withRole(node.Clients)[0].HTTP = feed
-	p.withRole(node.Generator)[0].Spin = false // Nothing is measured.
+	p.withRole(node.Generator)[0].Spin, p.cores.awake = false, nil // Nothing is measured.
 	for role, usual := range map[node.Role]string{node.Controller: server.DefaultListen, node.Relay: server.DefaultRelayListen} {
 		if isFree(usual) {
 			p.withRole(role)[0].Addr = usual

@@ -119,3 +119,8 @@ func newSpool() (*Spool, error) {
 func release(f *os.File, offset, length int64) {
 	_ = unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
 }
+
+// RunOnlyWhenIdle puts the calling thread in the kernel's idle class.
+func RunOnlyWhenIdle() error {
+	return unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0)
+}

@@ -29,3 +29,6 @@ func command([]string) *exec.Cmd     { return new(exec.Cmd) }
 func startOn(*exec.Cmd, []int) error { return errNeedsLinux }
 func newSpool() (*Spool, error)      { return nil, errNeedsLinux }
 func release(*os.File, int64, int64) {}
+
+// RunOnlyWhenIdle needs Linux.
+func RunOnlyWhenIdle() error { return errors.ErrUnsupported }
