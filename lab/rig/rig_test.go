@@ -98,7 +98,8 @@ func TestNoProcessOutlivesAKilledLab(t *testing.T) {
 			stopped++
 		}
 	}
-	if len(nodes) != 13 || stopped == 0 {
+	// Where the clients have a core of their own, one more process keeps it awake.
+	if len(nodes) != 13 && len(nodes) != 14 || stopped == 0 {
 		t.Errorf("the lab has %d nodes, %d of them stopped", len(nodes), stopped)
 	}
 	_ = lab.Process.Kill()
