@@ -73,6 +73,16 @@ func TestAnchors(t *testing.T) {
 	}
 }
 
+func TestTheDeepestConfigurationInBlockStyle(t *testing.T) {
+	text := "pools:\n a:\n  kind: reserved\ncaps:\n c: 1/s\nplans:\n x:\n  stages:\n"
+	for _, name := range "abcdefgh" {
+		text += "   - draws:\n      c: 1\n     pool: a\n     cost: 1ms\n     name: " + string(name) + "\n"
+	}
+	if cfg, err := Parse([]byte(text)); err != nil || len(cfg.Plans[0].Stages) != MaxStages {
+		t.Fatalf("got %+v, %v", cfg, err)
+	}
+}
+
 func TestFaultsNameTheirLine(t *testing.T) {
 	for _, c := range []struct{ from, to, want string }{
 		{"users: 5%", "user: 5%", `line 8: unknown field "user"`},
@@ -97,7 +107,10 @@ func TestFaultsNameTheirLine(t *testing.T) {
 		{"minors", "m\xff", `line 16: not UTF-8`},
 		{"measure:", "---\nmeasure:", `line 18: a configuration is one YAML document`},
 		{"# a comment", strings.Repeat("#", MaxBytes), `the limit is 65536`},
-		{"# a comment", "a: " + strings.Repeat("[", MaxBytes/2), `line `},
+		{"# a comment", "a: " + strings.Repeat("[", MaxBytes/2), `line 1: nested more than`},
+		{"# a comment", strings.Repeat("- ", MaxBytes/4), `line 1: nested more than`},
+		{"# a comment", "a: [" + strings.Repeat("? ", MaxBytes/4), `line 1: nested more than`},
+		{"# a comment", strings.Repeat("k", MaxBytes/2) + ": [1, 1]", `line 1: a key or a value of 32768 bytes`},
 	} {
 		_, err := Parse([]byte(strings.Replace(example, c.from, c.to, 1)))
 		if err == nil || !strings.Contains(err.Error(), c.want) {
