@@ -62,6 +62,9 @@ func (c *configCheckCmd) Run(out *console) error {
 	}
 	return out.print(map[string][]checkedPlan{"plans": plans}, func(w io.Writer) {
 		fmt.Fprintf(w, "%s is valid.\n", c.File)
+		if len(plans) == 0 {
+			fmt.Fprintln(w, "It has no plans, so it allows no extra work.")
+		}
 		for _, plan := range plans {
 			fmt.Fprintf(w, "  %s\t%s for %s of users\n", plan.Name, plan.Mode, statusview.Percent(plan.Users))
 		}

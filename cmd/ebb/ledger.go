@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/admin"
 	"github.com/lanternfeed/ebb/internal/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/quorum"
 	"github.com/lanternfeed/ebb/internal/statusview"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -135,7 +136,7 @@ type ledgerStatusCmd struct{ adminFlags }
 
 func (c *ledgerStatusCmd) Run(ctx context.Context, out *console) error {
 	return c.withLedger(ctx, out, func(ledger *ledgerclient.Client, addrs []string) error {
-		nodes := ledger.DescribeAll(ctx, addrs, c.Timeout)
+		nodes := ledger.DescribeAll(ctx, c.seated(ctx, addrs), c.Timeout)
 		err := out.print(nodes, func(w io.Writer) {
 			fmt.Fprintln(w, "NODE\tASSIGNMENTS\tOUTCOMES\tUSED\tFREE\tDAYS LEFT\tNOTE")
 			for _, node := range nodes.Nodes {
@@ -149,6 +150,20 @@ func (c *ledgerStatusCmd) Run(ctx context.Context, out *console) error {
 		}
 		return errors.Join(err, errors.New("no ledger node answered"))
 	})
+}
+
+// seated returns the ledger's present members, which a server's flags lag after `members replace`.
+func (c *ledgerStatusCmd) seated(ctx context.Context, known []string) (addrs []string) {
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	members, err := quorum.Admin{Group: admin.LedgerGroup, Addrs: known, Transport: c.transport()}.Members(ctx)
+	if err != nil {
+		return known // Asking them says why each does not answer.
+	}
+	for _, m := range members {
+		addrs = append(addrs, m.Addr)
+	}
+	return addrs
 }
 
 func writeLedgerNode(w io.Writer, node *pb.LedgerNode) {

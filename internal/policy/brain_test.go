@@ -55,6 +55,20 @@ func TestColdStartFillsEveryPoolAndStaysFlat(t *testing.T) {
 	}
 }
 
+func TestExplainPointsOutAMisspeltPool(t *testing.T) {
+	t.Parallel()
+	w := settled(t, twoLevers)
+	for i := range w.gates {
+		w.gates[i].Pool = strings.Replace(w.gates[i].Pool, "spot", "sp%st", 1)
+	}
+	w.brain.Gates(w.now, w.gates)
+	w.run(3 * second)
+	why, err := w.brain.Explain(w.now, "big")
+	if err != nil || !strings.Contains(why.GetConstraints()[0].GetDetail(), `Pool spot has no live gate, or no spare capacity. A gate gives its pool as "sp%st"`) {
+		t.Errorf("got %v, %v", why, err)
+	}
+}
+
 func TestOneSeedGivesOneResult(t *testing.T) {
 	t.Parallel()
 	a, b := settled(t, twoLevers), settled(t, twoLevers)

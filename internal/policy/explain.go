@@ -136,6 +136,16 @@ func (b *Brain) causeFor(bid *bid, p, tier int) (cause, bool) {
 	return b.dearest(p, tier, &prices), true
 }
 
+// strayGate points out a gate whose pool is not configured, since one of the two names may be misspelt.
+func (b *Brain) strayGate() string {
+	for _, g := range b.gates {
+		if _, listed := b.cfg.Pool(g.Pool); !listed {
+			return fmt.Sprintf(" A gate gives its pool as %q, which the configuration does not have.", g.Pool)
+		}
+	}
+	return ""
+}
+
 // dearest returns the resource that makes up most of a plan's price.
 func (b *Brain) dearest(p, tier int, prices *choose.Prices) cause {
 	var byPool [choose.MaxPools]float64
@@ -158,9 +168,9 @@ func (b *Brain) dearest(p, tier int, prices *choose.Prices) cause {
 	pool, tiers := b.pools[worst], b.market.tiers[worst]
 	switch closed := math.IsInf(byPool[worst], 1); {
 	case closed && tiers != nil:
-		return cause{"shard", pool.Name, "These requests' shards of %s have no live gate."}
+		return cause{"shard", pool.Name, "These requests' shards of %s have no live gate." + b.strayGate()}
 	case closed:
-		return cause{"pool", pool.Name, "Pool %s has no live gate, or no spare capacity."}
+		return cause{"pool", pool.Name, "Pool %s has no live gate, or no spare capacity." + b.strayGate()}
 	case pool.booking(b.limit) < pool.booking(1):
 		return cause{"limit", pool.Name, fmt.Sprintf("An operator has limited extra work to %.0f%% of the spare capacity of %%s.", b.limit*100)}
 	case tiers != nil && prices.Pools[worst] > 1.25*cheapest(tiers):
