@@ -1,11 +1,11 @@
 package gate
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
-	"runtime"
 
 	"github.com/lanternfeed/ebb/internal/directory"
 	"github.com/lanternfeed/ebb/internal/sched"
@@ -33,9 +33,9 @@ type Config struct {
 	Relays    []string
 	Transport transport.Config
 
-	// Cores is how many cores the server has. The default is GOMAXPROCS, which
-	// is a container's CPU quota rounded up, and at least 2. So set
-	// GOMAXPROCS to 1 under a quota of less than 2 CPUs.
+	// Cores is how many cores the server has. The default is GOMAXPROCS, or a
+	// container's CPU quota rounded down if that is less. By default a quota under
+	// 1.5 CPUs leaves no room for extra work beside baseline.
 	Cores int
 	// Slots, if set, is how many calls a server that cannot slice its work runs at
 	// once. Extra work then keeps its slot until its handler returns.
@@ -72,15 +72,19 @@ func everyInterface(addr string) bool {
 	return err == nil && (host == "" || net.ParseIP(host).IsUnspecified())
 }
 
+// leastQuota is the smallest CPU quota that has room for a core of extra work and for baseline's bursts.
+const leastQuota = 1.5
+
 // host keeps one of several cores free, so that baseline's threads and the
-// network poller never wait for a slice to end.
-func (c *Config) host(seed uint64) sched.Config {
+// network poller never wait for a slice to end. Under a quota it counts only
+// whole CPUs, since extra work that uses the quota up gets baseline throttled too.
+func (c *Config) host(seed uint64, procs int, quota float64) sched.Config {
 	if c.Slots > 0 {
 		return sched.Config{Cores: c.Slots, KeepFree: c.KeepFree, Unsliced: true, Seed: seed}
 	}
-	cores := c.Cores
-	if cores == 0 {
-		cores = runtime.GOMAXPROCS(0)
+	if c.Cores == 0 && quota < min(float64(procs), leastQuota) {
+		return sched.Config{Cores: 1, KeepFree: 1, Seed: seed}
 	}
+	cores := cmp.Or(c.Cores, int(min(float64(procs), quota)))
 	return sched.Config{Cores: cores, KeepFree: min(cores-1, 1), Seed: seed}
 }

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -81,14 +82,22 @@ func New(cfg Config) (*Gate, error) {
 		return nil, fmt.Errorf("gate: Listen: %w", err)
 	}
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
+	procs, quota := runtime.GOMAXPROCS(0), cpuQuota(os.DirFS("/"))
 	g := &Gate{
-		cfg: cfg, host: cfg.host(rand.Uint64()), procs: runtime.GOMAXPROCS(0),
+		cfg: cfg, host: cfg.host(rand.Uint64(), procs, quota), procs: procs,
 		addr: cmp.Or(cfg.Advertise, listener.Addr().String()), meter: meter.NewGate(),
 		wake: make(chan struct{}, 1), closed: make(chan struct{}), timer: time.NewTimer(0),
 		lanes: map[uint64]*link.Conn{}, jobs: map[sched.Key]*job{},
 	}
 	g.sched = sched.New(mono.Now(), g.host, effects{g}, g.meter)
 	g.load = g.sched.Load()
+	if g.host.KeepFree == g.host.Cores {
+		cfg.Logger.Warn("ebb gate: the CPU quota is too small for extra work beside baseline", "cpus", quota, "least", leastQuota)
+	}
+	// On one core, collecting makes slices long, and the scheduler sees that by itself.
+	if procs > 1 && cfg.Cores != 1 && !g.host.Unsliced {
+		g.loops.Go(g.watchHeap)
+	}
 	g.loops.Go(g.dispatch)
 	g.loops.Go(func() { g.acceptor.Serve(listener, g.serve) })
 	if !cfg.Standby {

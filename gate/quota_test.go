@@ -2,15 +2,51 @@ package gate
 
 import (
 	"log/slog"
+	"os"
 	"runtime"
 	"testing"
+	"testing/fstest"
 )
 
-// The runtime sets GOMAXPROCS from a container's CPU quota. Making a real quota needs root.
+// Making a real quota needs root; bench/quota does.
+func TestCoresUnderAQuota(t *testing.T) {
+	type files = map[string]string
+	const v2, v1 = "0::/pod/app\n", "3:cpuset:/\n2:cpu,cpuacct:/docker/id\n0::/\n"
+	for _, c := range []struct {
+		name, cgroups       string
+		files               files
+		procs, given        int
+		cores, forExtraWork int
+	}{
+		{"no cgroups", "", nil, 8, 0, 8, 7},
+		{"one core", v2, files{"pod/app/cpu.max": "max 100000\n"}, 1, 0, 1, 1},
+		{"one core, and a quota that it cannot use up", v2, files{"pod/app/cpu.max": "100000 100000\n"}, 1, 0, 1, 1},
+		{"whole", v2, files{"pod/app/cpu.max": "400000 100000\n"}, 4, 0, 4, 3},
+		{"fractional", v2, files{"pod/app/cpu.max": "250000 100000\n"}, 3, 0, 2, 1},
+		{"the parent's", v2, files{"pod/app/cpu.max": "800000 100000\n", "pod/cpu.max": "75000 50000\n"}, 8, 0, 1, 1},
+		{"too small", v2, files{"pod/app/cpu.max": "100000 100000\n"}, 2, 0, 1, 0},
+		{"overridden", v2, files{"pod/app/cpu.max": "50000 100000\n"}, 2, 4, 4, 3},
+		{"v1, mounted as the root", v1, files{"cpu/cpu.cfs_quota_us": "350000\n", "cpu/cpu.cfs_period_us": "100000\n"}, 4, 0, 3, 2},
+		{"v1, unlimited", v1, files{"cpu/cpu.cfs_quota_us": "-1\n", "cpu/cpu.cfs_period_us": "100000\n"}, 4, 0, 4, 3},
+	} {
+		root := fstest.MapFS{"proc/self/cgroup": {Data: []byte(c.cgroups)}}
+		for name, text := range c.files {
+			root["sys/fs/cgroup/"+name] = &fstest.MapFile{Data: []byte(text)}
+		}
+		host := (&Config{Cores: c.given}).host(0, c.procs, cpuQuota(root))
+		if host.Cores != c.cores || host.Cores-host.KeepFree != c.forExtraWork {
+			t.Errorf("%s: got %+v, want %d cores and %d of them for extra work", c.name, host, c.cores, c.forExtraWork)
+		}
+	}
+}
+
 func TestCoresFollowTheRuntimesLimitAndNotTheHost(t *testing.T) {
 	limit := 3
 	if runtime.NumCPU() == limit {
 		limit = 2
+	}
+	if cpuQuota(os.DirFS("/")) < float64(limit) {
+		t.Skip("this process's own quota is lower")
 	}
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(limit))
 	g, err := New(Config{Pool: "p", Logger: slog.New(slog.DiscardHandler)})

@@ -7,7 +7,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/mono"
 )
 
-// This file holds the five reasons for which a gate leaves a free core unused.
+// This file and garbage.go hold the reasons for which a gate leaves a free core unused.
 
 // budget holds extra work to a share of the spare CPU.
 type budget struct {

@@ -69,6 +69,7 @@ type Scheduler struct {
 	quiet   quiet
 	health  health
 	guard   guard
+	garbage garbage
 	chatter chatter
 	costs   costs
 
@@ -106,7 +107,7 @@ func New(now mono.Time, cfg Config, fx Effects, m *meter.Gate) *Scheduler {
 	s := &Scheduler{cfg: cfg, fx: fx, meter: m, rand: rand.New(rand.NewPCG(cfg.Seed, 0)), next: Never}
 	s.load.cores, s.load.shared = int64(cfg.Cores), int64(cfg.Cores-cfg.KeepFree)
 	s.usage.at, s.report.since = now, now
-	s.guard.share = 1
+	s.guard.share, s.garbage.share = 1, 1
 	s.quiet.plan(now, s.rand)
 	return s
 }
@@ -138,7 +139,15 @@ func (s *Scheduler) Share(now mono.Time) float64 {
 	if s.off || now >= s.grant.Expires {
 		return 0
 	}
-	return s.grant.Share * s.guard.share
+	return s.grant.Share * s.ownShare()
+}
+
+// ownShare is the part of the spare CPU that the host itself finds safe.
+func (s *Scheduler) ownShare() float64 {
+	if s.usage.servesBaseline() {
+		return min(s.guard.share, s.garbage.share)
+	}
+	return s.guard.share
 }
 
 // Grant takes a new lease.
@@ -236,7 +245,7 @@ func (s *Scheduler) account(now mono.Time) {
 	s.totals.BaselineBusy += busy
 	s.report.busy += busy
 	if s.leaveAt == 0 && !s.health.resting(now) {
-		s.report.usable += time.Duration(float64(free) * s.guard.share)
+		s.report.usable += time.Duration(float64(free) * s.ownShare())
 	}
 	var ran time.Duration
 	for _, j := range s.jobs {
@@ -245,6 +254,7 @@ func (s *Scheduler) account(now mono.Time) {
 			ran += dt
 		}
 	}
+	s.garbage.ran += ran
 	s.chatter.settle(dt, s.IdleShare()*float64(s.cfg.Cores))
 	s.budget.settle(s.Share(now), free, ran, s.cfg.Cores)
 }

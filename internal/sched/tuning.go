@@ -6,6 +6,9 @@ import "time"
 // core. Past it, the ticket of least value goes.
 const MaxHeld = 256
 
+// HeapEvery is how often Heap is due. A quiet spell holds one whole interval.
+const HeapEvery = quietSpell / 2
+
 // maxWindow bounds every time that a client states, so that none can pin memory.
 const maxWindow = time.Minute
 
@@ -71,4 +74,12 @@ const (
 	guardWindow = 500 * time.Millisecond
 	guardRaise  = 0.05
 	guardFloor  = 1.0 / 256
+
+	// Extra work may keep the garbage collector busy for collectingShare of the
+	// host's time, which is too little to reach the p99, plus collectingRaise of
+	// what baseline causes itself. A byte's cost is taken over many collections.
+	collectingShare  = 0.005
+	collectingRaise  = 0.2
+	collectingMemory = time.Minute
+	garbageMemory    = 500 * time.Millisecond
 )

@@ -1,0 +1,57 @@
+package sched
+
+import (
+	"testing"
+	"time"
+)
+
+func TestExtraWorkIsHeldToTheCollectingThatItCauses(t *testing.T) {
+	const (
+		mb       = 1 << 20
+		perMB    = 200 * time.Microsecond
+		interval = float64(HeapEvery) / float64(time.Second)
+	)
+	for _, c := range []struct {
+		name           string
+		baseline       bool
+		ownMB, extraMB float64 // a second, and a core-second
+		least, most    float64
+	}{
+		{"work that allocates little", true, 5, 5, 1, 1},
+		{"garbage that is baseline's own", true, 1000, 5, 1, 1},
+		{"work that allocates heavily", true, 5, 1000, guardFloor, 1.2 * collectingShare / (3 * 1000 * perMB.Seconds()) * 1.1},
+		{"a host with no baseline", false, 5, 1000, 1, 1},
+	} {
+		h := leased(t, Config{Cores: 4, KeepFree: 1})
+		var heap Heap
+		run := func(intervals int, extraMB float64, working bool) {
+			for id := range uint64(intervals) {
+				h.lease(1)
+				if c.baseline {
+					h.arrive()
+					h.leave()
+				}
+				if working {
+					h.ticket(id, part(1, HeapEvery, time.Second))
+					h.work(id)
+				}
+				made := c.ownMB * interval
+				if h.wait(HeapEvery); h.running[id] {
+					made += extraMB * interval
+					h.done(id)
+				}
+				h.Cancel(h.now, Key{Call: id})
+				heap.Bytes, heap.Collecting = heap.Bytes+uint64(made*mb), heap.Collecting+time.Duration(made*float64(perMB))
+				h.Heap(h.now, heap)
+			}
+		}
+		run(10, 0, false)
+		run(50, c.extraMB, true)
+		if share := h.Share(h.now); share < c.least || share > c.most {
+			t.Errorf("%s: the share is %.3f, want %.3f to %.3f", c.name, share, c.least, c.most)
+		}
+		if run(1200, 1, true); h.Share(h.now) != 1 {
+			t.Errorf("%s: the share is %.3f two minutes after the garbage ended", c.name, h.Share(h.now))
+		}
+	}
+}
