@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/lanternfeed/ebb/internal/admin"
 	"github.com/lanternfeed/ebb/internal/ledgerclient"
 	"github.com/lanternfeed/ebb/internal/quorum"
@@ -124,7 +126,8 @@ func (f readFlags) read(ctx context.Context, out *console, period periodFlags, d
 			node = f.Node
 			ask, cancel := context.WithTimeout(ctx, f.Timeout)
 			defer cancel()
-			if _, err := ledger.Describe(ask, node); err != nil {
+			// The node may be starting.
+			if _, err := ledger.Describe(ask, node, grpc.WaitForReady(true)); err != nil {
 				return err
 			}
 		}

@@ -169,12 +169,12 @@ func (c *Client) Estimates(ctx context.Context, missingIsZero bool) (*ebbv1.Esti
 }
 
 // Describe asks one node about its own copy.
-func (c *Client) Describe(ctx context.Context, addr string) (*ebbv1.LedgerInfo, error) {
+func (c *Client) Describe(ctx context.Context, addr string, opts ...grpc.CallOption) (*ebbv1.LedgerInfo, error) {
 	node, err := c.node(addr)
 	if err != nil {
 		return nil, err
 	}
-	info, err := node.Describe(ctx, &ebbv1.DescribeLedgerRequest{})
+	info, err := node.Describe(ctx, &ebbv1.DescribeLedgerRequest{}, opts...)
 	if err != nil {
 		return nil, named(addr, err)
 	}

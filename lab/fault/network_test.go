@@ -28,6 +28,8 @@ func onWire(t *testing.T, test func(*testing.T, wire)) {
 		w.a.Close()
 		w.b.Close()
 		time.Sleep(time.Minute)
+		w.mu.Lock()
+		defer w.mu.Unlock()
 		if len(w.conns) != 0 {
 			t.Error("the network still tracks a closed connection")
 		}
