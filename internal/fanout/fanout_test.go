@@ -34,8 +34,9 @@ func TestFlickeringGateIsGivenMoreTimeUntilItSettles(t *testing.T) {
 	}
 }
 
-func TestPushesAreBoundedHoweverGatesFlicker(t *testing.T) {
-	const clients, seconds = 2000, 4
+// relayWith returns a leased relay with that many clients, and its time.
+func relayWith(t *testing.T, clients int) (*Relay, mono.Time) {
+	t.Helper()
 	now := mono.Time(time.Hour)
 	r := New(now, Config{})
 	r.Granted(now, &ebbv1.RelayGrant{Terms: []byte{1}, Offer: lease.Offer{Request: r.Request(now).GetRequest(), Life: lease.Max}.Proto()})
@@ -45,6 +46,12 @@ func TestPushesAreBoundedHoweverGatesFlicker(t *testing.T) {
 			t.Fatal("a client was refused")
 		}
 	}
+	return r, now
+}
+
+func TestPushesAreBoundedHoweverGatesFlicker(t *testing.T) {
+	const clients, seconds = 2000, 4
+	r, now := relayWith(t, clients)
 	pushes := 0
 	for i := range uint64(seconds * time.Second / TickEvery) {
 		now = now.Add(TickEvery)
@@ -57,6 +64,38 @@ func TestPushesAreBoundedHoweverGatesFlicker(t *testing.T) {
 	}
 	if each := pushes / clients; each < pushBurst || each > pushBurst+seconds*pushesPerSecond+1 {
 		t.Errorf("%d pushes to each client", each)
+	}
+}
+
+func TestLossThatDragsOnIsPushedToItsEnd(t *testing.T) {
+	const gates = 200 // One goes each millisecond.
+	for _, clients := range []int{500, 1250, 8000} {
+		r, now := relayWith(t, clients)
+		hear := func(id uint64, usable bool) {
+			r.Hear([]*ebbv1.GateRecord{{Id: id + 1, Revision: uint64(now), Addr: "a:1", Pool: "p", Cores: 1, Usable: usable}})
+		}
+		for id := range uint64(gates) {
+			hear(id, true)
+		}
+		for _, p := range r.clients {
+			r.Grant(now, p)
+		}
+		var next mono.Time
+		for ms := range uint64(gates + maxThriftyGap/time.Millisecond) {
+			if now = now.Add(time.Millisecond); ms < gates {
+				hear(ms, false)
+			}
+			if r.Tick(now); now >= next {
+				due := r.Due(now)
+				for _, p := range due {
+					r.Grant(now, p)
+				}
+				next = now.Add(r.PassGap(len(due)))
+			}
+		}
+		if view := r.Grant(now, r.clients[0]).GetView(); view != nil {
+			t.Errorf("%d clients: left for the next renewal: %v", clients, view.GetPools())
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"math"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/lease"
@@ -28,12 +29,18 @@ const (
 
 	passGapPerPeer = 12 * time.Microsecond
 	maxPassGap     = 25 * time.Millisecond
+	maxThriftyGap  = 100 * time.Millisecond
 )
 
 // PassGap is how long after Due has returned that many peers it may be called again.
 // The kernel takes writes faster than clients read them, so the last news would only
-// queue behind the first, and many small passes would use up the budget of pushes.
-func PassGap(peers int) time.Duration { return min(time.Duration(peers)*passGapPerPeer, maxPassGap) }
+// queue behind the first. Past half the burst the gap doubles with each push to all,
+// so that a loss which drags on does not use up the budget before it ends.
+func (r *Relay) PassGap(peers int) time.Duration {
+	gap := min(time.Duration(peers)*passGapPerPeer, maxPassGap)
+	over := max(r.pushed/r.pushBase()-pushBurst/2, 0)
+	return min(time.Duration(float64(gap)*math.Exp2(over)), maxThriftyGap)
+}
 
 func (r *Relay) pushBase() float64 { return float64(max(len(r.clients), fewClients)) }
 

@@ -207,8 +207,8 @@ func (r *Relay) push(ctx context.Context) {
 		}
 		r.mu.Lock()
 		due := r.connectionsLocked(r.core.Due(mono.Now()))
+		next := time.Now().Add(r.core.PassGap(len(due)))
 		r.mu.Unlock()
-		next := time.Now().Add(fanout.PassGap(len(due)))
 		var pass sync.WaitGroup
 		for share := range slices.Chunk(due, max(pushShare, len(due)/runtime.GOMAXPROCS(0)+1)) {
 			pass.Go(func() {

@@ -94,7 +94,7 @@ func (r *relay) pushDue() {
 	for _, p := range due {
 		r.tell(r.peers[p])
 	}
-	r.pushedTo = r.now.Add(fanout.PassGap(len(due)))
+	r.pushedTo = r.now.Add(r.core.PassGap(len(due)))
 }
 
 func (r *relay) accept(c *peerConn, hello *pb.PeerHello) {
