@@ -35,7 +35,7 @@ No way was found to lose an acknowledged record, stretch a lease or exceed a cap
 | 5 | `Gate.Waiting` in a handler that was running as extra work subtracted a real baseline call, so extra work kept that call's core. | It takes the context, and counts nothing in extra work. |
 | 6 | The proxy answered 403 to a baseline POST that carried a browser's cross-site headers. | The backend judges them. |
 | 7 | A gate on `:7420` with no `Advertise` announced an address that every client takes for itself. One with over 4,096 slots, or a long name, started and was refused by the relays for ever. | `gate.New` refuses, and names the field. |
-| 8 | The docs said that `Cores` follows a CPU quota. Go rounds it up, and to at least 2. | They say what to set. |
+| 8 | The docs said that `Cores` follows a CPU quota. Go rounds it up, and to at least 2. | The gate [reads the quota](cpu-quota.md). |
 | 9 | `Stats`, `SetOff` and `Forward` panicked on the nil client that the docs allow. `ebb explain` advised `ebb resume` for a limit, which it does not lift. | Both corrected. |
 
 Each fault in the code has a test, but for the advice in 9. The test for 4 only reads the socket's option back: no faster recovery was measured.
