@@ -7,6 +7,7 @@ under real quotas, with runs of 10 s:
 |---|---|---|---|---|
 | 4 | allocates flat out | 1.04, 1.05, 1.09 | 0.07 to 0.15 | 0 |
 | 2.5 | the same | **1.16, 1.43, 1.48** | 0.17 to 0.45 | 1 to 17 |
+| 1.5 | the same, for 15 s | 1.07, **1.11, 1.24** | 0.11 to 0.22 | 5 to 22, of 150 |
 | 4 | only computes | 0.99 | 0.95 | 0 |
 | 2.5 | the same | 1.06 | 0.75 | 1 |
 | 1 | the same | **1.22** | 0.26 | 18 |
@@ -34,5 +35,5 @@ acts before the collection. The 0.5% is half of the 1% of calls that a p99 ignor
 was within the limit, so a rule that spends the fraction may exist. At 4 CPUs, allocating work fell from about 0.1 cores to 0.01, though it had passed narrowly.
 
 **What misled.** The first runs after the change, of 10 s, gave 0.93 and 1.10 at 2.5 CPUs, 0.96 and 1.03 at 4, and 1.03 and 1.11 at 1.5, with under 0.01 cores of
-finished extra work. A p99 of 1,500 to 2,500 calls rests on about 20 of them, and the runs with extra work off differed by up to 18% among themselves. The published runs are of
+finished extra work. A p99 of 1,500 to 2,500 calls rests on about 20 of them, so noise is the likely cause. The published runs are of
 25 s or 15 s, on the same code. Three pairs with a live heap of 1 GiB gave 1.00 to 1.02 and prove nothing: no collection fell inside a run, and next to no extra work finished.
