@@ -41,6 +41,27 @@ The load was 600 requests/s between bursts, for 15 minutes. There was one run, w
 | Fresh reads | 846 reads of single nodes, compared by their number of outcomes |
 | One leader | 16 terms of the controller and 13 of the ledger |
 
+## Again, on the final code
+
+Commit 036c242, in the same roles, on 11 VMs of 8 cores. There was one run, of 6 minutes and 25 rounds: those above, with one server replaced and not three.
+Where several machines lost power, they did so about 0.4 s apart.
+
+| Promise | `audit check` found no breach in |
+|---|---|
+| No failures | 295,478 requests. The longest hold of a finished baseline was 37 ms. |
+| Purity | 185,654 enhanced replies, and 7,085 dropped attempts |
+| Decay | 24 cases. Work ended within 4.32 s at gates and 4.41 s at clients. |
+| The cap | 19,629 parts, at worst 1.00 s of the cap ahead. The busiest second drew 199%, and the busiest ten 106%. |
+| Stop | 11 confirmed stops, 7 of them with work under way |
+| Durability | 216,015 acknowledged outcomes, each once on all three nodes. 68,949 of 305,789 calls ended unacknowledged. |
+| Fresh reads | 359 reads of single nodes |
+| One leader | 14 terms of the controller and 13 of the ledger |
+| Recovery | Both clients had enhanced replies in their last 10 s |
+
+The faults came closer together than in the first run, and the load began some seconds before the groups were created. A larger share of `Record` calls failed: 23%, against 7%.
+The hold of 209 ms did not recur, but these machines had more cores, so that does not explain it.
+The same build passed [1,000 simulated schedules](../docs/simulator.md#random-faults).
+
 ## Can it fail?
 
 | Broken on purpose | Result |
