@@ -1,0 +1,45 @@
+# The commit that later versions are measured against
+
+The tag `first-working` is on `ea5f534`. It is the first commit that was measured whole on the standard rig, and it already has the first round of tuning:
+the rig could hold only one set of three-pair runs before the work had to move on.
+
+## Figures
+
+`ebb lab run SCENARIO --out DIR`: real burn, 25 hosts, a 32-core AMD EPYC VM. No request failed and no record was lost.
+
+| Scenario | Verdict | Harvest | From heavy, deep, both | p99 ratio, whole and worst window | Median ratio |
+|---|---|---|---|---|---|
+| `steady` | pass | 0.643 | 0.440, 0.175, 0.027 | 1.005, 1.044 | 1.19 |
+| `mass-reclaim` | pass | 0.541 | 0.329, 0.193, 0.020 | 1.011, 1.082 | 1.16 |
+| `mass-stall` | pass | 0.548 | 0.342, 0.186, 0.020 | 1.024, 1.062 | 1.19 |
+| `bottleneck-shift`, three pairs | inconclusive | 0.449 | 0.156, 0.283, 0.010 | 0.994, 1.063 | 1.35 |
+| `bottleneck-shift`, with a fourth | pass | 0.450 | | 0.992, 1.030 | 1.35 |
+
+With three pairs, 45 of the hot shard's 3,925 baseline replies in one window were over the limit, where 39 hold. The lab's rule is then to add a pair. It was run apart, with the next seed,
+renumbered, and checked with the others. Judged alone, which the gates are not meant to be, that fourth pair fails: 32 of the hot shard's 1,478 baseline
+replies were over the limit in another window. The margin on a hot shard is thin, and it is also where a run on many machines had timeouts ([at-scale](at-scale.md)).
+
+| Also | Result |
+|---|---|
+| `steady --bare`, one pair | The control's p50 and p99 are 20.2 and 56.7 ms, against 19.0 and 56.5 with no Ebb. |
+| `go run -C bench . compare mass-reclaim --only replace-and-retry --pairs 1`, against a copied control | The usual design fails: p99 is 2.57 times the control's overall, and 3.07 in the second after the silent reclaim. `bench/peers` has a test of its stampede in calls. |
+
+Two tests were unreliable at that commit, and are fixed in the next few: one had a data race of its own, and one showed that `ebb ledger export` did not wait for a node that was starting.
+
+## Before the tuning
+
+`c869439` is the last commit with no tuning, and `cff975e` has most of it. They were run alternately on another 32-core VM, three pairs each. That VM was short of CPU,
+every verdict was inconclusive, and the figures show little.
+
+| Harvest, and the p99 ratio | `c869439` | `cff975e` |
+|---|---|---|
+| `steady` | 0.400, 1.03 | 0.482, 1.14 |
+| `mass-stall` | 0.397, 1.46 | 0.383, 0.97 |
+| `mass-reclaim` | 0.390, 1.14 | 0.495, 1.05 |
+
+On the quiet rig, short single pairs of `steady` gave 0.52 to 0.53 before any tuning.
+
+## What went wrong in measuring
+
+Three earlier runs on this rig were void, a `--null` among them, because the VM woke idle cores late; see [rig-lag](rig-lag.md). Two of them were single pairs of `controller-loss` and `ledger-faults`.
+In those, no request failed, decay took 4.14 s, and all 275,560 records were read back once from each node. Their latency says nothing, though one window of `ledger-faults` was at 1.67 and has not been explained.
