@@ -11,7 +11,7 @@ the rig could hold only one set of three-pair runs before the work had to move o
 |---|---|---|---|---|---|
 | `steady` | pass | 0.643 | 0.440, 0.175, 0.027 | 1.005, 1.044 | 1.19 |
 | `mass-reclaim` | pass | 0.541 | 0.329, 0.193, 0.020 | 1.011, 1.082 | 1.16 |
-| `mass-stall` | pass | 0.548 | 0.342, 0.186, 0.020 | 1.024, 1.062 | 1.19 |
+| `mass-stall` | pass | 0.548 | 0.342, 0.186, 0.020 | 1.024, 1.062 | 1.18 |
 | `bottleneck-shift`, three pairs | inconclusive | 0.449 | 0.156, 0.283, 0.010 | 0.994, 1.063 | 1.35 |
 | `bottleneck-shift`, with a fourth | pass | 0.450 | | 0.992, 1.030 | 1.35 |
 
@@ -21,6 +21,7 @@ replies were over the limit in another window. The margin on a hot shard is thin
 
 | Also | Result |
 |---|---|
+| `steady --null` | Inconclusive with three pairs (1.11% over in one window), and a pass with a fourth, added in the same way: 1.004, and 1.087 in the worst window. |
 | `steady --bare`, one pair | The control's p50 and p99 are 20.2 and 56.7 ms, against 19.0 and 56.5 with no Ebb. |
 | `go run -C bench . compare mass-reclaim --only replace-and-retry --pairs 1`, against a copied control | The usual design fails: p99 is 2.57 times the control's overall, and 3.07 in the second after the silent reclaim. `bench/peers` has a test of its stampede in calls. |
 
