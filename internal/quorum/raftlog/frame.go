@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -36,15 +37,14 @@ func AppendFrame(buf []byte, m proto.Message) ([]byte, error) {
 // checksum is inverted so that a run of zeros is not a valid empty frame.
 func checksum(body []byte) uint32 { return ^crc32.Checksum(body, castagnoli) }
 
-// ReadFrame decodes the frame at the start of data into m. size is what the
-// header claims, bounded by data, even if the frame is not whole.
+// ReadFrame decodes the frame at the start of data into m, and returns its size if it is whole.
 func ReadFrame(data []byte, m proto.Message) (size int, whole bool) {
 	if len(data) < headerSize {
-		return len(data), false
+		return 0, false
 	}
 	length := int64(binary.LittleEndian.Uint32(data))
 	if length > int64(len(data)-headerSize) {
-		return len(data), false
+		return 0, false
 	}
 	body := data[headerSize : headerSize+length]
 	whole = checksum(body) == binary.LittleEndian.Uint32(data[4:]) && proto.Unmarshal(body, m) == nil
@@ -59,8 +59,8 @@ func scanFrames(data []byte, visit func(f *pb.QuorumFrame, offset int64, size in
 		frame := new(pb.QuorumFrame)
 		size, whole := ReadFrame(data[offset:], frame)
 		if !whole {
-			if _, followed := ReadFrame(data[offset+size:], frame); followed {
-				return fmt.Errorf("%w: bad checksum at byte %d", ErrCorrupt, offset)
+			if holdsFrame(data[offset+1:]) {
+				return fmt.Errorf("%w: bad frame at byte %d", ErrCorrupt, offset)
 			}
 			return nil
 		}
@@ -70,6 +70,35 @@ func scanFrames(data []byte, visit func(f *pb.QuorumFrame, offset int64, size in
 		offset += size
 	}
 	return nil
+}
+
+// holdsFrame looks for a whole frame at every offset, since a damaged header does
+// not say where the next one starts.
+func holdsFrame(data []byte) bool {
+	for ; len(data) > headerSize; data = data[1:] {
+		length := int64(binary.LittleEndian.Uint32(data))
+		if length <= int64(len(data)-headerSize) && shapedLikeBody(data[headerSize:headerSize+length]) {
+			if _, whole := ReadFrame(data, new(pb.QuorumFrame)); whole {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// shapedLikeBody spares holdsFrame nearly all checksums, which would make it
+// quadratic. Every frame but a log's first starts with its term.
+func shapedLikeBody(body []byte) bool {
+	const termField, entriesField = 1, 7
+	var last protowire.Number
+	for len(body) > 0 {
+		field, _, size := protowire.ConsumeField(body)
+		if size < 0 || last == 0 && field != termField || field <= last && field != entriesField {
+			return false
+		}
+		last, body = field, body[size:]
+	}
+	return last != 0
 }
 
 func entryOf(f *pb.QuorumFrame, index uint64) *raftpb.Entry {

@@ -148,6 +148,56 @@ func TestDamageThatNoCrashExplainsIsReported(t *testing.T) {
 	}
 }
 
+// newestSegment returns a log of one segment with six entries, and where each entry's frame starts.
+func newestSegment(t *testing.T, data []byte) (segment []byte, starts []int) {
+	fs := vfs.NewMem()
+	l := must(Open(fs, "/log", 1<<30))
+	for index := range uint64(6) {
+		starts = append(starts, int(l.newest().size))
+		e := entry(1, index+1)
+		e.Data = data
+		if err := l.Append(HardState{Term: 1, Vote: 9, Commit: index}, []*raftpb.Entry{e}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return must(ReadFile(fs, l.newest().path)), starts
+}
+
+func openSegment(data []byte) (*Log, error) {
+	fs := vfs.NewMem()
+	must(must(fs.Create("/"+fmt.Sprintf(segmentName, 1), "")).Write(slices.Clone(data)))
+	return Open(fs, "/", testSegment)
+}
+
+func TestAnyDamageBeforeTheLastFrameIsReported(t *testing.T) {
+	sound, starts := newestSegment(t, []byte("some data"))
+	for bit := range 8 * starts[5] {
+		damaged := slices.Clone(sound)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		if _, err := openSegment(damaged); !errors.Is(err, ErrCorrupt) {
+			t.Fatalf("bit %d of byte %d flipped: %v", bit%8, bit/8, err)
+		}
+	}
+	clear(sound[starts[1]:starts[4]])
+	if _, err := openSegment(sound); !errors.Is(err, ErrCorrupt) {
+		t.Errorf("three frames zeroed: %v", err)
+	}
+}
+
+func TestATornLastFrameIsDroppedWhereverItIsCut(t *testing.T) {
+	emptyFrame := must(AppendFrame(nil, &pb.QuorumFrame{}))
+	sound, starts := newestSegment(t, bytes.Repeat(emptyFrame, 4))
+	for cut := starts[5]; cut < len(sound)-1; cut++ {
+		noHead := slices.Clone(sound)
+		clear(noHead[starts[5] : cut+1])
+		for _, torn := range [][]byte{sound[:cut], noHead} {
+			if l, err := openSegment(torn); err != nil || l.Last().Index != 5 {
+				t.Fatalf("torn at byte %d: %v", cut, err)
+			}
+		}
+	}
+}
+
 func TestReopeningDoesNotGrowTheLog(t *testing.T) {
 	fs, want := vfs.NewCrashableMem(), model{terms: []uint64{0, 1, 1}, term: 1}
 	l := must(Open(fs, "/log", testSegment))
@@ -170,9 +220,7 @@ func FuzzOpen(f *testing.F) {
 	f.Add(must(AppendFrame(first, &pb.QuorumFrame{Term: 1, Entries: []*pb.QuorumEntry{{Term: 1, Data: []byte("x")}}})))
 	f.Add(make([]byte, 64))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		fs := vfs.NewMem()
-		must(must(fs.Create("/"+fmt.Sprintf(segmentName, 1), "")).Write(slices.Clone(data)))
-		l, err := Open(fs, "/", testSegment)
+		l, err := openSegment(data)
 		if err == nil {
 			_, err = l.Entries(l.Base()+1, l.Last().Index+1, math.MaxUint64)
 		}
