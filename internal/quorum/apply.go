@@ -64,9 +64,11 @@ func (r *replica) applyLoop() error {
 	return nil
 }
 
+// flush reports through the loop, so that Raft knows that an entry is applied before
+// it can be cut. Before a campaign Raft reads all the others, and panics if one is gone.
 func (r *replica) flush(index uint64) {
 	if err := r.folder.store.Flush(r.ctx); err == nil {
-		r.flushed.Store(index)
+		r.post(func() { r.flushed.Store(index) })
 	} else if !errors.Is(err, store.ErrReplaced) {
 		r.end(err)
 	}

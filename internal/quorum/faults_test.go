@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -251,4 +253,94 @@ func TestRandomFaultsUnderLoad(t *testing.T) {
 			t.Logf("%d writes acknowledged", s.history.acknowledged())
 		})
 	}
+}
+
+// stallingConn sets stalled once it has carried limit bytes, if no other has taken the turn.
+type stallingConn struct {
+	net.Conn
+	limit   int
+	turn    *atomic.Bool
+	stalled *atomic.Bool
+}
+
+func (c *stallingConn) Write(p []byte) (int, error) {
+	if c.limit -= len(p); c.limit < 0 && c.turn.CompareAndSwap(true, false) {
+		c.stalled.Store(true)
+	}
+	return c.Conn.Write(p)
+}
+
+func TestASlowSnapshotHoldsUpNoProbeAndDoesNotStartOver(t *testing.T) {
+	t.Parallel()
+	var target atomic.Pointer[string]
+	var turn, slow atomic.Bool
+	c := startCluster(t, 3, smallLog, func(cfg *Config) {
+		wrap := cfg.Transport.Wrap
+		cfg.Transport.Wrap = func(conn net.Conn, addr string) net.Conn {
+			if conn = wrap(conn, addr); target.Load() == nil || *target.Load() != addr {
+				return conn
+			}
+			stalled := new(atomic.Bool)
+			return &stallingConn{&heldConn{Conn: conn, held: func() bool { return stalled.Load() && slow.Load() }}, 1 << 20, &turn, stalled}
+		}
+	})
+	laggard := c.except(c.leader())[0]
+	before := laggard.node().Status().Last
+	kill(laggard)
+	noise := make([]byte, MaxProposal)
+	must(rand.NewChaCha8([32]byte{}).Read(noise))
+	for _, h := range c.except(laggard) {
+		c.eventually("the log is cut after a large entry", func() bool {
+			_, _ = c.leader().node().Propose(c.ctx(), noise)
+			r, _, _ := h.node().running()
+			return r.folder.log.Base() > before+3
+		})
+	}
+	target.Store(&laggard.addr)
+	turn.Store(true)
+	slow.Store(true)
+	start(laggard)
+	c.eventually("the snapshot is under way", func() bool { return !turn.Load() })
+	// Only the first transfer stalls, so the laggard catches up only if that one is given up, as
+	// it rightly is when a busy machine causes an election.
+	term := c.leader().node().Status().Term
+	time.Sleep(probeTimeout + 2*quiet)
+	if applied := laggard.node().Status().Applied; applied > before && c.leader().node().Status().Term == term {
+		t.Errorf("the snapshot started over: the laggard is at entry %d", applied)
+	}
+	slow.Store(false)
+	c.heal()
+}
+
+// pausedList takes one proposal, and waits in Apply.
+type pausedList struct {
+	list
+	applying chan struct{}
+	resume   chan struct{}
+}
+
+func (l *pausedList) Apply(db pebble.Reader, batch *pebble.Batch, data []byte) ([]byte, error) {
+	close(l.applying)
+	<-l.resume
+	return l.list.Apply(db, batch, data)
+}
+
+func TestNoEntryMayBeCutBeforeRaftKnowsThatItIsApplied(t *testing.T) {
+	t.Parallel()
+	machine := &pausedList{applying: make(chan struct{}), resume: make(chan struct{})}
+	c := startCluster(t, 1, smallLog, func(cfg *Config) { cfg.StateMachine = machine })
+	n := c.leader().node()
+	r, _, _ := n.running()
+	var proposing sync.WaitGroup
+	proposing.Go(func() { must(n.Propose(c.ctx(), make([]byte, n.cfg.RetainBytes))) })
+	<-machine.applying
+	r.post(func() { // The loop is busy while the entry is applied and flushed.
+		close(machine.resume)
+		time.Sleep(quiet)
+		if flushed, known := r.flushed.Load(), r.raft.BasicStatus().Applied; flushed > known {
+			t.Errorf("the log may be cut to entry %d, and Raft still reads from %d", flushed, known+1)
+		}
+	})
+	proposing.Wait()
+	c.eventually("the log may be cut", func() bool { return r.flushed.Load() == n.Status().Applied })
 }

@@ -46,7 +46,8 @@ type link struct {
 	addr   string
 	outbox chan letter
 	stop   context.CancelFunc
-	client pb.QuorumClient // guarded by peers.mu; nil unless the peer is answering
+	// answering ends when the peer falls silent, and is then nil. It is guarded by peers.mu.
+	answering context.Context
 }
 
 func newPeers(ctx context.Context, cfg *Config) *peers {
@@ -71,7 +72,7 @@ func (p *peers) keep(addrs []string) {
 	for addr, l := range p.links {
 		if !slices.Contains(addrs, addr) {
 			l.stop()
-			p.recordLocked(l, nil, nil)
+			p.forgetLocked(l)
 			delete(p.links, addr)
 		}
 	}
@@ -97,31 +98,52 @@ func (p *peers) send(addr string, message letter) {
 	}
 }
 
-// client returns the connection to addr, whose calls fail if the peer falls silent.
-func (p *peers) client(addr string) (pb.QuorumClient, error) {
+// dial opens a connection for a long transfer, so that probes and heartbeats never
+// queue behind it. It is closed when ctx ends or the peer falls silent.
+func (p *peers) dial(ctx context.Context, addr string) (pb.QuorumClient, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if l := p.links[addr]; l != nil && l.client != nil {
-		return l.client, nil
+	l := p.links[addr]
+	if l == nil || l.answering == nil {
+		return nil, fmt.Errorf("%s is not answering", addr)
 	}
-	return nil, fmt.Errorf("%s is not answering", addr)
+	conn, err := p.cfg.Transport.GRPCClient(addr, transport.Server)
+	if err != nil {
+		return nil, err
+	}
+	answering := l.answering
+	p.running.Go(func() {
+		select {
+		case <-ctx.Done():
+		case <-answering.Done():
+		}
+		_ = conn.Close()
+	})
+	return pb.NewQuorumClient(conn), nil
 }
 
-func (p *peers) record(l *link, client pb.QuorumClient, status *pb.QuorumStatus) {
+func (p *peers) record(answering context.Context, l *link, status *pb.QuorumStatus) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.recordLocked(l, client, status)
+	if p.links[l.addr] == l {
+		l.answering, p.answers = answering, maps.Clone(p.answers)
+		p.answers[l.addr] = status
+		p.news.Raise()
+	}
 }
 
-func (p *peers) recordLocked(l *link, client pb.QuorumClient, status *pb.QuorumStatus) {
-	if p.links[l.addr] != l || status == nil && l.client == nil {
-		return
-	}
-	l.client, p.answers = client, maps.Clone(p.answers)
-	if p.answers[l.addr] = status; status == nil {
+func (p *peers) forget(l *link) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.forgetLocked(l)
+}
+
+func (p *peers) forgetLocked(l *link) {
+	if p.links[l.addr] == l && l.answering != nil {
+		l.answering, p.answers = nil, maps.Clone(p.answers)
 		delete(p.answers, l.addr)
+		p.news.Raise()
 	}
-	p.news.Raise()
 }
 
 // maintain dials afresh after any failure, so that neither gRPC's backoff nor
@@ -132,7 +154,7 @@ func (p *peers) maintain(ctx context.Context, l *link) {
 		if p.heard()[l.addr] != nil && ctx.Err() == nil {
 			p.cfg.Logger.Info("lost a peer", "addr", l.addr, "error", err)
 		}
-		p.record(l, nil, nil)
+		p.forget(l)
 		for len(l.outbox) > 0 {
 			<-l.outbox
 		}
@@ -145,10 +167,9 @@ func (p *peers) connect(ctx context.Context, l *link) error {
 		return err
 	}
 	defer conn.Close()
-	client := pb.NewQuorumClient(conn)
 	tasks, ctx := errgroup.WithContext(ctx)
 	defer closeWith(ctx, conn)()
-	tasks.Go(func() error { return p.deliver(ctx, client, l.outbox) })
+	tasks.Go(func() error { return p.deliver(ctx, pb.NewQuorumClient(conn), l.outbox) })
 	tasks.Go(func() error {
 		for {
 			status, err := probe(ctx, conn, p.cfg.Group)
@@ -159,7 +180,7 @@ func (p *peers) connect(ctx context.Context, l *link) error {
 			if status.Addr != l.addr {
 				return fmt.Errorf("the node at %s calls itself %s", l.addr, status.Addr)
 			}
-			p.record(l, client, status)
+			p.record(ctx, l, status)
 			pause := idleTicks * p.cfg.tick
 			if p.hurried.Load() || status.Leader == "" || status.State == pb.QuorumState_QUORUM_STATE_LEARNER {
 				pause = eagerTicks * p.cfg.tick

@@ -40,7 +40,7 @@ func (r *replica) sendSnapshot(l letter) {
 func (r *replica) streamSnapshot(ctx context.Context, addr string, l letter) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	client, err := r.node.peers.client(addr)
+	client, err := r.node.peers.dial(ctx, addr)
 	if err != nil {
 		return err
 	}
