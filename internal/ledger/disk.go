@@ -36,7 +36,7 @@ type diskWatch struct {
 	node  *Node
 	peers *ledgerclient.Client
 	own   atomic.Pointer[diskState]
-	// peersFull is set on a leader when the nodes with room are not a majority.
+	// peersFull is set on a leader when the voters with room are not a majority.
 	peersFull atomic.Bool
 }
 
@@ -87,17 +87,16 @@ func (w *diskWatch) watchOwn(ctx context.Context) {
 }
 
 func (w *diskWatch) watchPeers(ctx context.Context) {
-	q := &w.node.cfg.Quorum
 	for wait.Sleep(ctx, peerInterval) {
-		full := 0
-		if len(q.Peers) > 1 && w.node.leadership().IsSelf {
-			for _, node := range w.peers.DescribeAll(ctx, q.Peers, peerInterval).Nodes {
+		voters, full := w.node.group.Voters(), 0
+		if len(voters) > 1 && w.node.leadership().IsSelf {
+			for _, node := range w.peers.DescribeAll(ctx, voters, peerInterval).Nodes {
 				if node.Info.GetFull() {
 					full++
 				}
 			}
 		}
-		w.peersFull.Store(full > 0 && len(q.Peers)-full <= len(q.Peers)/2)
+		w.peersFull.Store(full > 0 && len(voters)-full <= len(voters)/2)
 	}
 }
 

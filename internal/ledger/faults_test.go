@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/quorum"
 	"github.com/lanternfeed/ebb/internal/wait"
 )
 
@@ -153,4 +154,24 @@ func TestANearlyFullLedgerRefusesAndRecovers(t *testing.T) {
 		eventually(t, "records are taken again", func() bool { return send(ctx, c.client, fresh) == nil })
 	}
 	c.requireEverywhere(s.want)
+}
+
+func TestFullNodesAreCountedByTheRosterAndNotByTheFlags(t *testing.T) {
+	t.Parallel()
+	c, ctx := newCluster(t, 3), patient(t)
+	c.awaitVoters()
+	gone, stays := (c.leader()+1)%3, (c.leader()+2)%3
+	c.addHost()
+	c.start(3)
+	if err := (quorum.Admin{Group: "ledger", Addrs: c.addrs}).Replace(ctx, c.addrs[gone], c.addrs[3]); err != nil {
+		t.Fatal(err)
+	}
+	c.powerOff(gone)
+	c.hosts[stays].full.Store(true)
+	c.hosts[3].full.Store(true)
+	entry := newSource(1).entries(1, time.Now())
+	eventually(t, "records are refused", func() bool {
+		_, err := c.client.Append(ctx, entry)
+		return errors.Is(err, ledgerclient.ErrFull)
+	})
 }

@@ -110,8 +110,7 @@ type cluster struct {
 func newCluster(t *testing.T, size int) *cluster {
 	c := &cluster{t: t}
 	for range size {
-		port := must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
-		c.hosts, c.addrs = append(c.hosts, &host{port: port, disk: vfs.NewCrashableMem()}), append(c.addrs, port.Addr().String())
+		c.addHost()
 	}
 	for i := range size {
 		c.start(i)
@@ -126,6 +125,11 @@ func newCluster(t *testing.T, size int) *cluster {
 	})
 	must(quorum.Admin{Group: "ledger", Addrs: c.addrs}.Bootstrap(patient(t)))
 	return c
+}
+
+func (c *cluster) addHost() {
+	port := must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	c.hosts, c.addrs = append(c.hosts, &host{port: port, disk: vfs.NewCrashableMem()}), append(c.addrs, port.Addr().String())
 }
 
 func (c *cluster) all() (indexes []int) {

@@ -217,6 +217,16 @@ func (n *Node) probe() *pb.QuorumStatus {
 // Status describes this node.
 func (n *Node) Status() Member { return memberOf(n.probe()) }
 
+// Voters returns the addresses of the group's voters, by the newest roster that this node has heard of.
+func (n *Node) Voters() (addrs []string) {
+	for _, seat := range n.probe().Roster.GetSeats() {
+		if seat.Voter {
+			addrs = append(addrs, seat.Addr)
+		}
+	}
+	return addrs
+}
+
 // Leadership returns the present view, and a channel that is closed when it changes.
 // A deposed leader may take 600 ms to find out, so use ConfirmLeader where that matters.
 func (n *Node) Leadership() (Leadership, <-chan struct{}) {
