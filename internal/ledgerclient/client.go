@@ -2,6 +2,7 @@
 package ledgerclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,8 +20,8 @@ import (
 )
 
 const (
-	// A node that is cut off answers nothing, so each try has a time limit. It doubles when it is
-	// hit, so that a leader with a slow disk gets through.
+	// A node that is cut off answers nothing, so a try ends after this much silence. It doubles
+	// when it is hit, for slow links.
 	firstPatience = time.Second
 	maxPatience   = 16 * time.Second
 	retryPause    = 25 * time.Millisecond
@@ -36,6 +37,9 @@ type Config struct {
 	// Key, if set, gives the key that tokens are signed with, or nil while that is unknown. It
 	// rides on each Append, which is how the ledger learns it. It needs the role "server".
 	Key func() []byte
+	// RetryFor, if set, is how long a call looks for a leader. A leader that is merely slow is
+	// waited for until the call's context ends.
+	RetryFor time.Duration
 }
 
 // A Client finds the ledger's leader and follows it. It is safe for concurrent use.
@@ -113,17 +117,44 @@ func (c *Client) moveOn(failed string, err error) {
 // method is a unary call of the ledger's service, as a method expression.
 type method[In, Out any] func(ebbv1.LedgerClient, context.Context, In, ...grpc.CallOption) (Out, error)
 
-// onLeader repeats a call until the leader answers it or ctx ends.
+var errSilent = status.Error(codes.DeadlineExceeded, "it neither answers nor says that it leads")
+
+// whileLeading returns a context that ends with errSilent once node has not said for patience that
+// it leads. A plain time limit cannot tell a slow disk from a dead node, and would give a ledger
+// that is slower than the limit the same records for ever.
+func whileLeading(ctx context.Context, node ebbv1.LedgerClient, patience time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	watch := time.AfterFunc(patience/2, func() {
+		for leads := true; leads; {
+			check, done := context.WithTimeout(ctx, patience/2)
+			info, _ := node.Describe(check, &ebbv1.DescribeLedgerRequest{})
+			<-check.Done()
+			done()
+			leads = info.GetLeader()
+		}
+		cancel(errSilent)
+	})
+	return ctx, func() {
+		watch.Stop()
+		cancel(nil)
+	}
+}
+
+// onLeader repeats a call until the leader answers it, ctx ends or RetryFor has passed.
 func onLeader[In, Out any](ctx context.Context, c *Client, call method[In, Out], in In) (out Out, err error) {
 	var cause error
+	began := time.Now()
 	for patience := firstPatience; ; {
 		addr := c.guess()
 		node, err := c.node(addr)
 		if err != nil {
 			return out, err
 		}
-		try, cancel := context.WithTimeout(ctx, patience)
+		try, cancel := whileLeading(ctx, node, patience)
 		out, err = call(node, try, in, grpc.MaxCallRecvMsgSize(maxAnswer))
+		if status.Code(err) == codes.Canceled && errors.Is(context.Cause(try), errSilent) {
+			err = errSilent
+		}
 		cancel()
 		switch status.Code(err) {
 		case codes.OK:
@@ -142,8 +173,8 @@ func onLeader[In, Out any](ctx context.Context, c *Client, call method[In, Out],
 			cause = named(addr, err)
 		}
 		c.moveOn(addr, err)
-		if !wait.Sleep(ctx, retryPause) {
-			return out, fmt.Errorf("no answer from the ledger's leader (%w); last: %w", ctx.Err(), cause)
+		if !wait.Sleep(ctx, retryPause) || c.cfg.RetryFor > 0 && time.Since(began) >= c.cfg.RetryFor {
+			return out, fmt.Errorf("no answer from the ledger's leader (%w); last: %w", cmp.Or(ctx.Err(), context.DeadlineExceeded), cause)
 		}
 	}
 }

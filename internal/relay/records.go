@@ -26,12 +26,18 @@ const (
 	// left to grow.
 	appenders = 4
 	linger    = 15 * time.Millisecond
-	// appendWithin outlasts an election. A client waits longer still.
-	appendWithin = 3 * time.Second
+	// findLeaderWithin outlasts an election. A client waits longer still before it sends again.
+	findLeaderWithin = 3 * time.Second
+	// appendWithin is for a leader that is alive and slow. A client takes an answer however late.
+	appendWithin = time.Minute
 	teachEvery   = 250 * time.Millisecond
 )
 
 var errQueueFull = fmt.Errorf("%d records already await the ledger", MaxQueued)
+
+func (r *Relay) dialLedger() (*ledgerclient.Client, error) {
+	return ledgerclient.New(ledgerclient.Config{Addrs: r.cfg.Ledgers, Transport: r.cfg.Transport, Key: r.key, RetryFor: findLeaderWithin})
+}
 
 type noLedger struct{}
 

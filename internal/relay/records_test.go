@@ -3,14 +3,21 @@ package relay
 import (
 	"context"
 	"net"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/fanout"
 	"github.com/lanternfeed/ebb/internal/link"
+	"github.com/lanternfeed/ebb/internal/mono"
 	"github.com/lanternfeed/ebb/internal/peerwire"
+	"github.com/lanternfeed/ebb/internal/wait"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+	"github.com/lanternfeed/ebb/transport"
 )
 
 // inbox is a client's connection, which keeps the results sent to it.
@@ -97,5 +104,74 @@ func TestQueueIsBoundedAndNoticesGiveWayToOutcomes(t *testing.T) {
 	}
 	if r := <-got; r.GetError() != errQueueFull.Error() || len(r.GetStatuses()) > 0 {
 		t.Errorf("the batch that found no room got %q and %d statuses", r.GetError(), len(r.GetStatuses()))
+	}
+}
+
+// slowLedger leads, and takes a while over each batch. One that is frozen answers nothing at all.
+type slowLedger struct {
+	ebbv1.UnimplementedLedgerServer
+	takes   time.Duration
+	frozen  bool
+	batches atomic.Int64
+}
+
+func (l *slowLedger) Describe(ctx context.Context, _ *ebbv1.DescribeLedgerRequest) (*ebbv1.LedgerInfo, error) {
+	if l.frozen {
+		<-ctx.Done()
+	}
+	return &ebbv1.LedgerInfo{Leader: true}, ctx.Err()
+}
+
+func (l *slowLedger) Append(ctx context.Context, r *ebbv1.AppendRequest) (*ebbv1.AppendResponse, error) {
+	l.batches.Add(1)
+	wait.Sleep(ctx, l.takes)
+	statuses, _ := byName{}.Append(ctx, r.GetEntries())
+	return &ebbv1.AppendResponse{Statuses: statuses}, ctx.Err()
+}
+
+// recordThrough returns what a client is told of one record, by a relay with these ledger nodes.
+func recordThrough(t *testing.T, nodes ...*slowLedger) *ebbv1.RecordResults {
+	r := &Relay{core: fanout.New(mono.Now(), fanout.Config{})}
+	for _, node := range nodes {
+		server, listener, err := transport.Config{}.GRPCServer("127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		ebbv1.RegisterLedgerServer(server, node)
+		go func() { _ = server.Serve(listener) }()
+		t.Cleanup(server.Stop)
+		r.cfg.Ledgers = append(r.cfg.Ledgers, listener.Addr().String())
+	}
+	ledger, err := r.dialLedger()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = ledger.Close() })
+	b := newBatcher(ledger)
+	conn, got := newInbox()
+	add(t, b, conn, batchOf(true, "RECORDED"))
+	run(t, b)
+	return <-got
+}
+
+func TestASlowLedgerIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	slow := &slowLedger{takes: findLeaderWithin + time.Second}
+	if r := recordThrough(t, slow); len(r.GetStatuses()) != 1 {
+		t.Errorf("got %v after sending %d batches", r, slow.batches.Load())
+	}
+}
+
+func TestAFrozenLedgerNodeIsLeftForTheNext(t *testing.T) {
+	t.Parallel()
+	if r := recordThrough(t, &slowLedger{takes: time.Hour, frozen: true}, &slowLedger{}); len(r.GetStatuses()) != 1 {
+		t.Errorf("got %v", r)
+	}
+}
+
+func TestClientsAreToldWhenNoLedgerNodeAnswers(t *testing.T) {
+	t.Parallel()
+	if r := recordThrough(t, &slowLedger{takes: time.Hour, frozen: true}); !strings.Contains(r.GetError(), "neither answers nor says that it leads") {
+		t.Errorf("got %v", r)
 	}
 }

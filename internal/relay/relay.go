@@ -68,7 +68,7 @@ func Start(cfg Config) (*Relay, error) {
 	}
 	r.records = newBatcher(noLedger{})
 	if len(cfg.Ledgers) > 0 {
-		if r.ledger, err = ledgerclient.New(ledgerclient.Config{Addrs: cfg.Ledgers, Transport: cfg.Transport, Key: r.key}); err != nil {
+		if r.ledger, err = r.dialLedger(); err != nil {
 			r.listener.Close()
 			return nil, err
 		}
