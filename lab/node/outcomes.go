@@ -30,19 +30,12 @@ type outcomes struct {
 	mu      sync.Mutex
 	delayed map[*time.Timer]struct{}
 	queues  map[*ebb.Client]*queue
+	file    pageFile
 }
 
 type queue struct {
 	recording int
-	waiting   []learned
-}
-
-// learned is an outcome from the moment at which it is known.
-type learned struct {
-	token   string
-	request uint64
-	value   float64
-	at      time.Duration
+	waiting   backlog
 }
 
 func newOutcomes(ctx context.Context, n *node) *outcomes {
@@ -53,7 +46,7 @@ func (o *outcomes) expect(sdk *ebb.Client, request uint64, tok string, outcome t
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.queues[sdk] == nil {
-		o.queues[sdk] = &queue{}
+		o.queues[sdk] = &queue{waiting: backlog{file: &o.file}}
 	}
 	for i := range time.Duration(outcome.Copies) {
 		o.pending.Add(1)
@@ -63,7 +56,7 @@ func (o *outcomes) expect(sdk *ebb.Client, request uint64, tok string, outcome t
 			defer o.mu.Unlock()
 			delete(o.delayed, timer)
 			q := o.queues[sdk]
-			q.waiting = append(q.waiting, learned{tok, request, outcome.Value, o.node.now()})
+			q.waiting.push(learned{tok, request, outcome.Value, o.node.now()})
 			o.drainLocked(sdk, q)
 		})
 		o.delayed[timer] = struct{}{}
@@ -73,9 +66,8 @@ func (o *outcomes) expect(sdk *ebb.Client, request uint64, tok string, outcome t
 // drainLocked records what waits, unless enough goroutines are doing so. It lets
 // go of the lock during each call.
 func (o *outcomes) drainLocked(sdk *ebb.Client, q *queue) {
-	for len(q.waiting) > 0 && q.recording < maxRecording {
-		next := q.waiting[0]
-		q.waiting = q.waiting[1:]
+	for !q.waiting.empty() && q.recording < maxRecording {
+		next := q.waiting.pop()
 		q.recording++
 		o.mu.Unlock()
 		o.record(sdk, next)
@@ -86,11 +78,11 @@ func (o *outcomes) drainLocked(sdk *ebb.Client, q *queue) {
 
 func (o *outcomes) record(sdk *ebb.Client, l learned) {
 	defer o.pending.Done()
-	row := raw.Record{Request: l.request, Outcome: l.value, Sent: l.at, Status: raw.OK}
-	assignment, err := token.Parse(l.token)
+	row := raw.Record{Request: l.Request, Outcome: l.Value, Sent: l.At, Status: raw.OK}
+	assignment, err := token.Parse(l.Token)
 	if err == nil {
 		row.ID = raw.RecordID(assignment.ID)
-		err = sdk.Record(o.ctx, l.token, l.value)
+		err = sdk.Record(o.ctx, l.Token, l.Value)
 	}
 	if row.Done = o.node.now(); err != nil {
 		row.Status = err.Error()
