@@ -34,6 +34,18 @@ func TestFlickeringGateIsGivenMoreTimeUntilItSettles(t *testing.T) {
 	}
 }
 
+func TestRepeatedStallsAreFoundAsSoonAsTheFirst(t *testing.T) {
+	for _, stall := range []time.Duration{130 * time.Millisecond, 200 * time.Millisecond, 500 * time.Millisecond} {
+		var p pulse
+		for now := time.Second; now < 10*time.Second; now += time.Second {
+			if !p.fallsSilent(now, silentAfter+TickEvery) {
+				t.Errorf("a stall of %v at %v was given more time", stall, now)
+			}
+			p.revive(now+stall, stall)
+		}
+	}
+}
+
 // relayWith returns a leased relay with that many clients, and its time.
 func relayWith(t *testing.T, clients int) (*Relay, mono.Time) {
 	t.Helper()
