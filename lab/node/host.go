@@ -46,7 +46,11 @@ func (n *node) runHost() error {
 			cfg.Gate.Shard = lanternfeed.ShardName(self.Shard)
 		}
 	}
-	collectAfter(hostGarbage)
+	if n.fleet.Hosts[n.Host].Pool == scenario.Opportunistic {
+		collectAfter(replicaGarbage)
+	} else {
+		collectAfter(hostGarbage)
+	}
 	host, err := lanternfeed.StartHost(cfg)
 	if err != nil {
 		return err
