@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/lease"
 	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/peerwire"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -24,7 +25,7 @@ const (
 	// Gates that come, as opposed to go, may use only this much of the burst.
 	gainBurst = 1
 	// fewClients cost next to nothing. They are counted in the budget in any case,
-	// and may renew twice a second, which finds a hung relay sooner.
+	// and renew twice a second. More renew once, and get a heartbeat in between.
 	fewClients = 1000
 
 	passGapPerPeer = 12 * time.Microsecond
@@ -58,7 +59,8 @@ func (r *Relay) Grant(now mono.Time, p *Peer) *ebbv1.PeerGrant {
 	if p.sequence++; p.sequence == 1 {
 		p.sequence = p.request << 32
 	}
-	grant := &ebbv1.PeerGrant{Sequence: p.sequence, Relax: len(r.clients) > fewClients}
+	p.sent, p.relaxed = now, len(r.clients) > fewClients
+	grant := &ebbv1.PeerGrant{Sequence: p.sequence, Relax: p.relaxed}
 	if r.informed {
 		grant.View = r.directory.View(&p.reader)
 	}
@@ -111,6 +113,17 @@ func (r *Relay) Due(now mono.Time) (due []*Peer) {
 		if p.request != 0 && (leased && p.cuts != r.cuts || r.directory.Urgent(&p.reader, gains)) {
 			due = append(due, p)
 			r.pushed++
+		}
+	}
+	return due
+}
+
+// Beats returns the clients to send a heartbeat to, by which they can tell a hung
+// relay as soon as if they renewed twice as often. Call it every TickEvery.
+func (r *Relay) Beats(now mono.Time) (due []*Peer) {
+	for _, p := range r.clients {
+		if p.relaxed && now.Sub(p.sent) >= peerwire.RelayBeat {
+			due, p.sent = append(due, p), now
 		}
 	}
 	return due

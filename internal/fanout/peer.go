@@ -32,6 +32,8 @@ type Peer struct {
 	// What a client has been told.
 	sequence uint64
 	offered  uint64 // the last request that got an offer
+	relaxed  bool
+	sent     mono.Time // its last grant or heartbeat
 	reader   directory.Reader
 	terms    termsID
 	termsAt  mono.Time

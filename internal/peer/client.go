@@ -51,8 +51,8 @@ type Client struct {
 	session session
 	outbox  outbox
 
-	signer           atomic.Pointer[token.Signer]
-	renewed, expires atomic.Int64 // each a mono.Time
+	signer                   atomic.Pointer[token.Signer]
+	renewed, expires, joined atomic.Int64 // each a mono.Time
 
 	// Guarded by session.mu.
 	lease    renew.Client
@@ -61,6 +61,7 @@ type Client struct {
 	gates    []Gate // as last published
 	pools    []renew.Capacity
 	closed   bool
+	joining  bool // the connection has yet to renew the lease
 
 	lostMu sync.Mutex // taken after session.mu
 	lost   map[uint64]bool
@@ -114,6 +115,8 @@ func (c *Client) setLost(gate uint64, lost bool) {
 type ClientStats struct {
 	// Renewed is when the lease was last renewed, and Expires when it ends. Zero is never.
 	Renewed, Expires mono.Time
+	// Joined is when it was first renewed on the latest connection that has done so.
+	Joined mono.Time
 	// Pending counts the calls of Record that await the ledger.
 	Pending int
 	// Dropped counts the calls of Record that failed, and the assignments that found no room.
@@ -123,7 +126,10 @@ type ClientStats struct {
 // Stats does not wait for the network.
 func (c *Client) Stats() ClientStats {
 	pending, dropped := c.outbox.stats()
-	return ClientStats{Renewed: mono.Time(c.renewed.Load()), Expires: mono.Time(c.expires.Load()), Pending: pending, Dropped: dropped}
+	return ClientStats{
+		Renewed: mono.Time(c.renewed.Load()), Expires: mono.Time(c.expires.Load()), Joined: mono.Time(c.joined.Load()),
+		Pending: pending, Dropped: dropped,
+	}
 }
 
 // Close stops renewing, and fails the calls of Record in progress. OnGates is
@@ -141,6 +147,7 @@ func (c *Client) attach(conn *link.Conn) error {
 	if err := conn.SendProto(peerwire.Hello, &ebbv1.PeerHello{Place: c.place, Cell: c.cfg.Cell}); err != nil {
 		return err
 	}
+	c.joining = true
 	c.outbox.attach(conn)
 	return nil
 }
@@ -186,6 +193,10 @@ func (c *Client) renewLocked(now mono.Time) {
 		return
 	}
 	c.cfg.Chooser.Renew(now, terms.compiled, c.lease.Expires())
+	if c.joining {
+		c.joining = false
+		c.joined.Store(int64(now))
+	}
 	c.renewed.Store(int64(now))
 	c.expires.Store(int64(c.lease.Expires()))
 }

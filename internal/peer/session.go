@@ -167,6 +167,11 @@ func (s *session) receive(conn *link.Conn) error {
 			s.route.Hurry(now)
 		}
 		s.stepLocked()
+	case peerwire.Heartbeat:
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.route.Beat(mono.Now())
+		s.stepLocked()
 	case peerwire.Results:
 		var r ebbv1.RecordResults
 		if err := proto.Unmarshal(body, &r); err != nil {

@@ -2,13 +2,20 @@
 // limits. proto/ebb/v1/control.proto describes the bodies.
 package peerwire
 
-import ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+import (
+	"time"
+
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
 
 const (
 	// MaxFrame is the longest body, in bytes.
 	MaxFrame = 1 << 20
 	// MaxBatch is the most records in one frame.
 	MaxBatch = 1024
+	// RelayBeat is the longest that a relay leaves a client without a frame, once it
+	// has told it to relax.
+	RelayBeat = 500 * time.Millisecond
 )
 
 // The kinds of frame.

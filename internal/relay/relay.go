@@ -17,6 +17,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/fanout"
 	"github.com/lanternfeed/ebb/internal/ledgerclient"
 	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/peerwire"
 	"github.com/lanternfeed/ebb/internal/wait"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
@@ -89,6 +90,7 @@ func Start(cfg Config) (*Relay, error) {
 	r.wg.Go(func() { r.accept(ctx) })
 	r.wg.Go(func() { r.pump(ctx) })
 	r.wg.Go(func() { r.push(ctx) })
+	r.wg.Go(func() { r.beat(ctx) })
 	r.wg.Go(func() { r.teachKey(ctx) })
 	return r, nil
 }
@@ -190,6 +192,19 @@ func (r *Relay) connectionsLocked(peers []*fanout.Peer) []*peer {
 		connections[i] = r.peers[p]
 	}
 	return connections
+}
+
+// beat shows quiet clients that the relay is running. Each pass is one burst of
+// writes, which costs far less than waking for a renewal from each.
+func (r *Relay) beat(ctx context.Context) {
+	for wait.Sleep(ctx, fanout.TickEvery) {
+		r.mu.Lock()
+		due := r.connectionsLocked(r.core.Beats(mono.Now()))
+		r.mu.Unlock()
+		for _, p := range due {
+			_ = p.conn.Send(peerwire.Heartbeat) // The peer's own goroutine sees a broken connection.
+		}
+	}
 }
 
 // pushShare is the fewest peers that are worth another goroutine in a push.

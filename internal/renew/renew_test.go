@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/peerwire"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -67,6 +68,39 @@ func TestPausedPeerDoesNotBlameItsRelay(t *testing.T) {
 	}
 	if r.Step(woke.Add(basePatience)) != Move {
 		t.Error("stayed with a silent relay")
+	}
+}
+
+// relaxedUntil runs a connection to a large relay that stops answering at deaf and
+// hangs at hung, and returns when the route leaves it.
+func relaxedUntil(r *Route, deaf, hung mono.Time) (now mono.Time) {
+	r.Next(0)
+	r.Connected(0)
+	for sent := now; now < mono.Time(awayFor); now = now.Add(time.Millisecond) {
+		switch action := r.Step(now); {
+		case action == Move:
+			return now
+		case action == Ask && now < deaf:
+			r.Heard(now, 4*time.Second)
+			r.Relax(true)
+			sent = now
+		case now.Sub(sent) >= peerwire.RelayBeat && now < hung:
+			r.Beat(now)
+			sent = now
+		}
+	}
+	return now
+}
+
+func TestLargeRelayIsLeftWhenItHangsOrGoesDeaf(t *testing.T) {
+	for seed := range uint64(50) {
+		at := mono.Time(3*time.Second + time.Duration(seed)*23*time.Millisecond)
+		if took := relaxedUntil(NewRoute(2, seed), at, at).Sub(at); took < 0 || took > 800*time.Millisecond {
+			t.Errorf("seed %d: left a hung relay after %v", seed, took)
+		}
+		if took := relaxedUntil(NewRoute(2, seed), at, mono.Time(awayFor)).Sub(at); took < 0 || took > 2*time.Second {
+			t.Errorf("seed %d: left a relay that beats but does not answer after %v", seed, took)
+		}
 	}
 }
 

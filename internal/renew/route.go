@@ -3,15 +3,18 @@
 package renew
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/peerwire"
 )
 
 const (
 	// askEvery, its jitter and basePatience add up to under a second, which is
-	// how long a hung relay can keep a peer that it has not told to relax.
+	// how long a hung relay can keep a peer. So do peerwire.RelayBeat and basePatience,
+	// for one that it has told to relax.
 	askEvery     = 500 * time.Millisecond
 	askJitter    = 50 * time.Millisecond
 	basePatience = 300 * time.Millisecond
@@ -23,8 +26,8 @@ const (
 	// recent worst round trip, which fades by slowFade with each answer.
 	slowMargin = 3
 	slowFade   = 0.7
-	// A dial, the first answer after it, and a relay with many clients get at least
-	// herdPatience. Thousands that give up together make a busy moment last.
+	// A dial, the first answer after it, and the answers of a relay with many clients get
+	// at least herdPatience. Thousands that give up together make a busy moment last.
 	herdPatience = time.Second
 	// A peer that wakes this late was paused itself, and its answer may be unread.
 	overslept = 100 * time.Millisecond
@@ -73,6 +76,9 @@ type Route struct {
 	slow            time.Duration
 	relaxed         bool
 	excused         bool
+	// The relay has sent a heartbeat on this connection, and owes some frame by beatBy.
+	beats  bool
+	beatBy mono.Time
 
 	strikes int
 	struck  mono.Time
@@ -119,7 +125,7 @@ func (r *Route) TimedOut(now mono.Time) {
 
 // Connected starts a connection. The first renewal is due at once.
 func (r *Route) Connected(now mono.Time) {
-	r.connected, r.nextAsk, r.waiting, r.unhealthy = now, now, false, false
+	r.connected, r.nextAsk, r.waiting, r.unhealthy, r.beats = now, now, false, false, false
 	r.leaveAt = now.Add(awayFor + r.upTo(awayFor))
 }
 
@@ -132,11 +138,40 @@ func (r *Route) Heard(now mono.Time, left time.Duration) {
 	if now.Sub(r.struck) > strikeMemory {
 		r.strikes = 0
 	}
+	r.expectBeat(now)
 	// A slow answer shortens the lease too, and no other relay would mend that.
 	r.unhealthy = left+r.slow < starved && now.Sub(r.connected) >= settled
 	if left >= starved {
 		r.wander = 0
 	}
+}
+
+// Beat notes a heartbeat. It answers no renewal, which the relay may not be hearing.
+func (r *Route) Beat(now mono.Time) {
+	r.beats = true
+	r.expectBeat(now)
+}
+
+// expectBeat is as impatient as a small relay's peer only once: if the next relay is
+// late too, it is the whole system that is slow.
+func (r *Route) expectBeat(now mono.Time) {
+	patience := max(basePatience, slowMargin*r.slow)
+	if r.strikes > 0 {
+		patience = r.patience()
+	}
+	r.beatBy, r.excused = now.Add(peerwire.RelayBeat+patience), false
+}
+
+// overdue is when the relay will have been silent for too long.
+func (r *Route) overdue() mono.Time {
+	at := mono.Time(math.MaxInt64)
+	if r.waiting {
+		at = r.deadline
+	}
+	if r.beats && r.relaxed {
+		at = min(at, r.beatBy)
+	}
+	return at
 }
 
 // Relax halves the rate of renewals and adds patience, as a relay with many
@@ -150,15 +185,15 @@ func (r *Route) Hurry(now mono.Time) { r.nextAsk = now }
 // after Heard. Only one renewal is outstanding at a time, so peers slow down with
 // a relay that is overloaded.
 func (r *Route) Step(now mono.Time) Action {
-	switch {
-	case r.waiting && now < r.deadline:
-		return Wait
-	case r.waiting && now.Sub(r.deadline) > overslept && !r.excused:
-		r.excused, r.deadline = true, now.Add(r.patience())
-		return Wait
-	case r.waiting:
+	switch overdue := r.overdue(); {
+	case now >= overdue && now.Sub(overdue) > overslept && !r.excused:
+		r.excused, r.deadline, r.beatBy = true, now.Add(r.patience()), now.Add(r.patience())
+		return r.Step(now)
+	case now >= overdue:
 		r.TimedOut(now)
 		return Move
+	case r.waiting:
+		return Wait
 	case r.unhealthy && len(r.order) > 1 && (r.wander == 0 || now.Sub(r.wandered) >= r.wander):
 		r.wandered, r.wander = now, min(max(2*r.wander, firstWander), maxWander)
 		return Move
@@ -173,7 +208,7 @@ func (r *Route) Step(now mono.Time) Action {
 		patience = r.DialTimeout()
 	}
 	if r.relaxed {
-		interval *= 2
+		interval += askEvery - askJitter // Just short of a second heartbeat.
 	}
 	r.waiting, r.excused, r.asked, r.deadline, r.nextAsk = true, false, now, now.Add(patience), now.Add(interval)
 	return Ask
@@ -182,9 +217,9 @@ func (r *Route) Step(now mono.Time) Action {
 // Wake is when Step next has something to do.
 func (r *Route) Wake() mono.Time {
 	if r.waiting {
-		return r.deadline
+		return r.overdue()
 	}
-	return r.nextAsk
+	return min(r.nextAsk, r.overdue())
 }
 
 func (r *Route) patience() time.Duration {

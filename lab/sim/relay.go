@@ -68,6 +68,10 @@ func (r *relay) tick() {
 	for _, p := range r.core.Tick(r.now) {
 		r.peers[p].far.hangUp()
 	}
+	for _, p := range r.core.Beats(r.now) {
+		c := r.peers[p]
+		c.far.send(c.session.beat)
+	}
 	news, request := r.core.News(), r.core.Request(r.now)
 	var leader *uplink
 	for _, u := range r.uplinks {

@@ -90,3 +90,8 @@ func (s *session) receive(grant *pb.PeerGrant) {
 	}
 	s.step()
 }
+
+func (s *session) beat() {
+	s.route.Beat(s.now)
+	s.step()
+}

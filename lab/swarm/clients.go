@@ -48,6 +48,9 @@ type tally struct {
 	// Renewed counts the clients whose lease was renewed, the last first at LastRenewed.
 	Renewed     int
 	LastRenewed mono.Time
+	// Moved counts the clients that have renewed on a new connection, the last at LastMoved.
+	Moved     int
+	LastMoved mono.Time
 	// LeastLease is the least that any lease had left, and LastExpiry the latest end of any.
 	LeastLease time.Duration
 	LastExpiry mono.Time
@@ -220,6 +223,9 @@ func (cs *clients) answer(o order, out *json.Encoder) error {
 	for _, c := range cs.all {
 		if c.renewed = c.renewed && o.Mark == 0; len(c.replicas) > 0 {
 			t.WithReplicas++
+		}
+		if joined := c.Stats().Joined; joined > cs.mark {
+			t.Moved, t.LastMoved = t.Moved+1, max(t.LastMoved, joined)
 		}
 	}
 	var news meter.Sketch

@@ -173,6 +173,7 @@ func (c *cluster) ask(o order) (*total, error) {
 		sum.Renewed, sum.WithReplicas, sum.Losses = sum.Renewed+t.Renewed, sum.WithReplicas+t.WithReplicas, sum.Losses+t.Losses
 		sum.LastRenewed, sum.LastExpiry = max(sum.LastRenewed, t.LastRenewed), max(sum.LastExpiry, t.LastExpiry)
 		sum.LeastLease, sum.FailedRecords = min(sum.LeastLease, t.LeastLease), sum.FailedRecords+t.FailedRecords
+		sum.Moved, sum.LastMoved = sum.Moved+t.Moved, max(sum.LastMoved, t.LastMoved)
 		sum.news.MergeProto(t.News)
 		sum.acknowledged.MergeProto(t.Acknowledged)
 		for i := range t.Requests {

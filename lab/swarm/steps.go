@@ -144,6 +144,7 @@ func (t *total) attempted() (shares []float64) {
 }
 
 func (r *run) noteHarm(t *total) {
+	r.note("clients that changed relay", float64(t.Moved), "")
 	r.note("least lease left", t.LeastLease.Seconds(), "s")
 	r.note("live gates dropped, per client", float64(t.Losses)/float64(r.o.Clients), "")
 	r.note("attempted share, lowest second", slices.Min(t.attempted()), "")
@@ -175,6 +176,7 @@ func (r *run) loseReplicas(ctx context.Context, freeze bool) error {
 	}
 	r.note("news p50", t.news.Quantile(0.5).Seconds()*1e3, "ms")
 	r.note("news p99", t.news.Quantile(0.99).Seconds()*1e3, "ms")
+	r.note("clients that changed relay", float64(t.Moved), "")
 
 	began := time.Now()
 	for _, m := range r.replicas {
@@ -238,6 +240,7 @@ func (r *run) loseRelay(ctx context.Context, freeze bool) error {
 	if err != nil {
 		return err
 	}
+	r.note("until the last client has renewed at another relay", max(t.LastMoved.Sub(began), 0).Seconds(), "s")
 	if r.noteHarm(t); freeze {
 		relay.Thaw()
 		return nil
