@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/lease"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -105,7 +106,10 @@ func (s *store) Apply(db pebble.Reader, batch *pebble.Batch, data []byte) ([]byt
 			next.state.Key = c.Inaugurate
 		}
 	case *ebbv1.ControllerCommand_Save:
-		next.saved, err = c.Save, put(batch, []byte{policyKey}, c.Save)
+		// A save that comes late must not take the horizon back. One without any revives nothing.
+		if h := c.Save.GetHorizon(); h == nil || !lease.VersionFrom(h).Before(lease.VersionFrom(next.saved.GetHorizon())) {
+			next.saved, err = c.Save, put(batch, []byte{policyKey}, c.Save)
+		}
 	case *ebbv1.ControllerCommand_Change:
 		result, err = next.change(db, batch, c.Change, cmd.GetUnixMs())
 	default:

@@ -62,7 +62,7 @@ func (c *Controller) lead(ctx context.Context, epoch uint64) {
 	var duties sync.WaitGroup
 	duties.Go(func() { every(ctx, confirmEvery, func() { c.confirm(ctx, epoch) }) })
 	duties.Go(func() { every(ctx, gatesEvery, func() { c.decide(c.countGates) }) })
-	duties.Go(func() { every(ctx, saveEvery, func() { c.save(ctx) }) })
+	duties.Go(func() { every(ctx, saveEvery, func() { c.save(ctx, t) }) })
 	if c.cfg.Ledger != nil {
 		duties.Go(func() { every(ctx, estimatesEvery, func() { c.estimate(ctx) }) })
 	}
@@ -157,14 +157,16 @@ func (c *Controller) countGates(now mono.Time, t *term) {
 	t.Gates(now, c.board.directory)
 }
 
-func (c *Controller) save(ctx context.Context) {
+func (c *Controller) save(ctx context.Context, t *term) {
 	var state *ebbv1.PolicyState
-	c.decide(func(_ mono.Time, t *term) { state = t.TakeSave() })
+	c.decide(func(mono.Time, *term) { state = t.TakeSave() })
 	if state == nil {
 		return
 	}
 	_, err := c.propose(ctx, &ebbv1.ControllerCommand{Command: &ebbv1.ControllerCommand_Save{Save: state}})
-	if err != nil && ctx.Err() == nil {
+	if err == nil {
+		c.decide(func(now mono.Time, _ *term) { t.Saved(now, state) })
+	} else if ctx.Err() == nil {
 		c.cfg.Logger.Warn("cannot save the policy, so a successor would start from an older one", "error", err)
 	}
 }

@@ -155,7 +155,7 @@ func (r *Relay) Request(now mono.Time) *ebbv1.RelayRequest {
 	r.awaited = r.lease.Ask(now)
 	req := &ebbv1.RelayRequest{
 		Request: r.awaited, Report: r.merger.Drain(), Clients: uint32(len(r.clients)),
-		TermsEpoch: r.terms.epoch, TermsNumber: r.terms.number,
+		TermsEpoch: r.terms.epoch, TermsNumber: r.terms.number, Leased: r.lease.Left(now) > 0,
 	}
 	for _, p := range r.gates {
 		if p.claiming(now) {

@@ -72,7 +72,8 @@ type fleet struct {
 
 	settings  leader.Settings
 	epoch     uint64
-	leader    *controller   // nil during an election
+	leader    *controller // nil during an election
+	saved     *ebbv1.PolicyState
 	confirmed time.Duration // the start of the last quorum round
 	relays    []*relay
 	peers     []*peer
@@ -184,10 +185,14 @@ func (f *fleet) run(d time.Duration, check func()) {
 func (f *fleet) elect() {
 	f.epoch++
 	c := &controller{process: f.process()}
-	c.Leader = leader.New(f.clock(&c.process), leader.Office{Epoch: f.epoch, First: f.epoch == 1, Settings: f.settings, Key: []byte("key")})
+	c.Leader = leader.New(f.clock(&c.process), leader.Office{Epoch: f.epoch, First: f.epoch == 1, Settings: f.settings, Saved: f.saved, Key: []byte("key")})
 	f.leader = c
 	confirm := func() {
 		if f.leader == c {
+			if save := c.TakeSave(); save != nil {
+				f.saved = save
+				c.Saved(f.clock(&c.process), save)
+			}
 			f.confirmed = f.now
 			c.Confirm(f.clock(&c.process), f.clock(&c.process))
 		}

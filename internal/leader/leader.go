@@ -4,6 +4,7 @@
 package leader
 
 import (
+	"cmp"
 	"math"
 
 	"google.golang.org/protobuf/proto"
@@ -53,7 +54,8 @@ type Leader struct {
 	termsNumber uint64
 	encoded     []byte
 	drawn       map[string][]string // the caps that each pool draws on
-	save        *ebbv1.PolicyState
+	save        *ebbv1.PolicyState  // the latest, which is at first the predecessor's
+	unsaved     bool
 
 	gatesVersion uint64
 	gates        int
@@ -64,7 +66,8 @@ type Leader struct {
 func New(now mono.Time, o Office) *Leader {
 	l := &Leader{
 		epoch: o.Epoch, key: o.Key, settings: o.Settings, drawn: capsByPool(o.Settings.Config),
-		brain: policy.New(o.Settings.Config, o.Saved, now, o.Seed), book: lease.NewBook(now, o.Epoch, o.First),
+		brain: policy.New(o.Settings.Config, o.Saved, now, o.Seed), book: lease.NewBook(now, o.Epoch, o.First, lease.VersionFrom(o.Saved.GetHorizon())),
+		save: o.Saved,
 	}
 	l.brain.SetLimit(now, o.Settings.Limit)
 	l.brain.Stop(now, o.Settings.Stopped)
@@ -144,7 +147,8 @@ func (l *Leader) advance(now mono.Time) {
 		l.cuts++
 	}
 	if out.Save != nil {
-		l.save = out.Save
+		l.save, l.unsaved = out.Save, true
+		l.save.Epoch = l.epoch
 	}
 	l.out = out
 }
@@ -155,6 +159,9 @@ func (l *Leader) advance(now mono.Time) {
 func (l *Leader) Renew(now mono.Time, req *ebbv1.RelayRequest, unixMs int64) *ebbv1.RelayGrant {
 	if req.GetReport() != nil {
 		l.brain.Report(now, req.GetReport())
+	}
+	if req.GetLeased() && req.GetTermsEpoch() == l.save.GetEpoch() {
+		l.brain.InForce(now, req.GetTermsNumber())
 	}
 	if !l.leased || l.book.Expires() <= now {
 		return nil
@@ -189,7 +196,8 @@ func (l *Leader) allow(now mono.Time, c *ebbv1.GateClaim) *ebbv1.GateAllowance {
 			claim.Held[name], claim.Wants[name] = rate(c.GetHeld()[name]), rate(c.GetWants()[name])
 		}
 	}
-	a.Slices, a.ExtendOnly = l.book.Grant(now, l.serial, claim, a.Share > 0)
+	granted := l.book.Grant(now, l.serial, claim, a.Share > 0)
+	a.Slices, a.ExtendOnly, a.Horizon = granted.Slices, granted.ExtendOnly, granted.Horizon.Proto()
 	return a
 }
 
@@ -211,12 +219,21 @@ func (l *Leader) Standing() *ebbv1.Standing {
 	return &ebbv1.Standing{Epoch: l.epoch, Cuts: l.cuts}
 }
 
-// TakeSave returns the policy to replicate for a successor, or nil if there is
-// nothing new.
+// TakeSave returns the state to replicate for a successor, or nil if there is
+// nothing new. Call Saved once it has been.
 func (l *Leader) TakeSave() *ebbv1.PolicyState {
-	save := l.save
-	l.save = nil
+	horizon, unrecorded := l.book.Horizon()
+	if !l.unsaved && !unrecorded {
+		return nil
+	}
+	save := proto.CloneOf(cmp.Or(l.save, &ebbv1.PolicyState{}))
+	save.Horizon, l.unsaved = horizon.Proto(), false
 	return save
+}
+
+// Saved notes that the group holds a state from TakeSave.
+func (l *Leader) Saved(now mono.Time, s *ebbv1.PolicyState) {
+	l.book.Recorded(now, lease.VersionFrom(s.GetHorizon()))
 }
 
 // Confirmation says how far a stop has reached.

@@ -23,7 +23,7 @@ type Claim struct {
 	// Applied is the newest grant in force at the gate, which will accept no
 	// older one.
 	Applied Version
-	// Held is its unexpired slices.
+	// Held is the slices of that grant, which may have lapsed.
 	Held map[string]float64
 	// Wants is its recent demand per second, with an entry for every cap that
 	// it may draw on.
@@ -34,12 +34,23 @@ type Claim struct {
 // grant until the gate has applied a later one or the grant has run out, so the
 // slices in force never add up to more than a cap. Gates are known by id, not
 // by relay, so the death of a relay changes nothing here.
+//
+// Slices that have lapsed are kept for their gate until the group has recorded a
+// horizon past their grant. So a successor may revive every grant from the recorded
+// horizon on, and an outage of the controllers is not followed by a wait for old leases.
 type Book struct {
 	epoch     uint64
+	first     bool
 	settled   mono.Time // when every predecessor's lease has run out
 	confirmed mono.Time
 	accounts  map[uint64]*account
 	caps      map[string]*tally
+
+	lapsed uint64 // one more than the last serial whose slices have lapsed
+	// horizon is known to every successor. recorded will be, once a quorum round
+	// begun after recordedAt shows that none had taken office by then.
+	horizon, recorded Version
+	recordedAt        mono.Time
 }
 
 type account struct {
@@ -65,19 +76,36 @@ type tally struct {
 
 // NewBook opens the book of a leader elected at or before now. It allows no
 // increase until its predecessors' leases have run out, unless it is the first.
-func NewBook(now mono.Time, epoch uint64, first bool) *Book {
-	b := &Book{epoch: epoch, settled: math.MinInt64, accounts: map[uint64]*account{}}
+// horizon is the last that they recorded, or zero.
+func NewBook(now mono.Time, epoch uint64, first bool, horizon Version) *Book {
+	b := &Book{epoch: epoch, first: first, settled: math.MinInt64, accounts: map[uint64]*account{}, horizon: horizon, recorded: horizon}
 	if !first {
 		b.settled = now.Add(Max)
 	}
 	return b
 }
 
+// Horizon returns the horizon that the group should hold, and whether it has yet to
+// be told. Call Recorded once it does.
+func (b *Book) Horizon() (horizon Version, unrecorded bool) {
+	horizon = Version{b.epoch, b.lapsed}
+	return horizon, b.recorded != horizon
+}
+
+// Recorded notes that the group holds a horizon that Horizon returned.
+func (b *Book) Recorded(now mono.Time, horizon Version) {
+	if b.recorded.Before(horizon) {
+		b.recorded, b.recordedAt = horizon, now
+	}
+}
+
 // Confirm records that a quorum confirmed this leader in a round begun at
 // started, sets the caps (per second), and frees the grants that had run out by
 // then. One that ran out later stays counted: a successor may have extended it.
 func (b *Book) Confirm(started mono.Time, caps map[string]float64) {
-	b.confirmed = max(b.confirmed, started)
+	if b.confirmed = max(b.confirmed, started); started >= b.recordedAt {
+		b.horizon = b.recorded
+	}
 	b.caps = make(map[string]*tally, len(caps))
 	for name, total := range caps {
 		b.caps[name] = &tally{total: total}
@@ -85,7 +113,14 @@ func (b *Book) Confirm(started mono.Time, caps map[string]float64) {
 	// In order, so that the sums round the same way in every simulated run.
 	for _, id := range slices.Sorted(maps.Keys(b.accounts)) {
 		a := b.accounts[id]
-		a.open = slices.DeleteFunc(a.open, func(e entry) bool { return e.expires <= b.confirmed })
+		for _, e := range a.open {
+			if e.expires <= b.confirmed && len(e.slices) > 0 {
+				b.lapsed = max(b.lapsed, e.serial+1)
+			}
+		}
+		a.open = slices.DeleteFunc(a.open, func(e entry) bool {
+			return e.expires <= b.confirmed && (len(e.slices) == 0 || Version{b.epoch, e.serial}.Before(b.horizon))
+		})
 		if b.confirmed.Sub(a.claimed) > claimLife {
 			a.claim.Wants = nil
 			if len(a.open) == 0 {
@@ -102,8 +137,9 @@ func (b *Book) Expires() mono.Time { return b.confirmed.Add(Max) }
 
 // Grant answers a claim with the gate's slices, and counts them as the grant
 // numbered serial, which lasts until Expires. Serials must not decrease. working
-// says whether the grant lets the gate do any extra work.
-func (b *Book) Grant(now mono.Time, serial uint64, c Claim, working bool) (granted map[string]float64, extendOnly bool) {
+// says whether the grant lets the gate do any extra work, which is for the caller
+// to fill in.
+func (b *Book) Grant(now mono.Time, serial uint64, c Claim, working bool) (granted Allowance) {
 	a := b.accounts[c.Gate]
 	if a == nil {
 		a = &account{}
@@ -116,8 +152,11 @@ func (b *Book) Grant(now mono.Time, serial uint64, c Claim, working bool) (grant
 	a.claim, a.claimed = c, now
 
 	// By the confirmation and not by now: a leader deposed before that point cannot
-	// know that its successor has not extended those leases.
-	extendOnly = b.confirmed < b.settled
+	// know that its successor has not extended those leases. Nor may it give away
+	// what a successor could still revive of its predecessors' grants.
+	if b.confirmed < b.settled || !b.first && b.horizon.Epoch != b.epoch {
+		granted.ExtendOnly, granted.Horizon = true, b.horizon
+	}
 	for name, t := range b.caps {
 		want, draws := c.Wants[name]
 		if !draws {
@@ -125,19 +164,19 @@ func (b *Book) Grant(now mono.Time, serial uint64, c Claim, working bool) (grant
 		}
 		// The tally leaves this gate out at present, so room is all that it may have.
 		slice := max(t.total-t.counted, 0)
-		if extendOnly {
+		if granted.ExtendOnly {
 			slice = min(slice, c.Held[name])
 		} else {
 			slice = min(slice, t.fair(want))
 		}
-		if granted == nil {
-			granted = map[string]float64{}
+		if granted.Slices == nil {
+			granted.Slices = map[string]float64{}
 		}
-		granted[name] = slice
+		granted.Slices[name] = slice
 	}
-	a.open = append(a.open, entry{serial: serial, expires: b.Expires(), working: working, slices: granted})
+	a.open = append(a.open, entry{serial: serial, expires: b.Expires(), working: working, slices: granted.Slices})
 	b.count(a, +1)
-	return granted, extendOnly
+	return granted
 }
 
 // fair is the slice due to a gate that is not in the tally.

@@ -17,15 +17,17 @@ var testCaps = map[string]float64{"c": testCap}
 // reorders and loses. Deposed leaders go on answering for as long as they can.
 type world struct {
 	rnd     *rand.Rand
+	disk    *rand.Rand // when horizons are recorded
 	now     mono.Time
 	gates   []Holding
 	wants   []float64
 	leaders []*Book
 	serial  uint64
+	horizon Version // as the group holds it
 	claims  []claimSent
 	grants  []grantSent
 	// Ways to break the protocol, to show that the check can fail.
-	forgetPredecessor, gateTrustsLeader, freeByOwnClock bool
+	forgetPredecessor, gateTrustsLeader, freeByOwnClock, freeUnrecorded, reviveAny bool
 }
 
 type claimSent struct {
@@ -40,32 +42,45 @@ type grantSent struct {
 }
 
 func newWorld(seed uint64, gates int) *world {
-	w := &world{rnd: rand.New(rand.NewPCG(seed, 1)), now: at(0), gates: make([]Holding, gates), wants: make([]float64, gates)}
+	w := &world{rnd: rand.New(rand.NewPCG(seed, 1)), disk: rand.New(rand.NewPCG(seed, 2)), now: at(0), gates: make([]Holding, gates), wants: make([]float64, gates)}
 	w.elect()
 	return w
 }
 
 func (w *world) elect() {
-	b := NewBook(w.now, uint64(len(w.leaders)+1), len(w.leaders) == 0 || w.forgetPredecessor)
+	b := NewBook(w.now, uint64(len(w.leaders)+1), len(w.leaders) == 0 || w.forgetPredecessor, w.horizon)
 	b.Confirm(w.now, testCaps)
 	w.leaders = append(w.leaders, b)
 }
 
+// record has the group store a leader's horizon. A deposed leader's may get in too.
+func (w *world) record(b *Book) {
+	horizon, _ := b.Horizon()
+	if w.horizon.Before(horizon) && (!w.freeUnrecorded || horizon.Serial == 0) {
+		w.horizon = horizon
+	}
+	b.Recorded(w.now+1, horizon)
+}
+
 func (w *world) claim(gate int) claimSent {
 	g := &w.gates[gate]
-	return claimSent{Claim{uint64(gate), g.Version(), g.Held(w.now), map[string]float64{"c": w.wants[gate]}}, g.Ask(w.now)}
+	return claimSent{Claim{uint64(gate), g.Version(), g.Grant().Slices, map[string]float64{"c": w.wants[gate]}}, g.Ask(w.now)}
 }
 
 func (w *world) answer(b *Book, c claimSent) grantSent {
 	if w.freeByOwnClock {
 		confirmed := b.confirmed
-		b.Confirm(w.now, testCaps)
+		w.record(b)
+		b.Confirm(w.now+1, testCaps)
 		b.confirmed = confirmed
 	}
 	w.serial++
-	slices, extendOnly := b.Grant(w.now, w.serial, c.Claim, true)
+	a := b.Grant(w.now, w.serial, c.Claim, true)
+	if a.Share, a.ExtendOnly = 1, a.ExtendOnly && !w.gateTrustsLeader; w.reviveAny {
+		a.Horizon = Version{Epoch: 1}
+	}
 	offer := Offer{Version{b.epoch, w.serial}, c.request, Life(b.Expires(), w.now)}
-	return grantSent{c.Gate, offer, Allowance{Share: 1, Slices: slices, ExtendOnly: extendOnly && !w.gateTrustsLeader}}
+	return grantSent{c.Gate, offer, a}
 }
 
 func (w *world) deliver(g grantSent) { w.gates[g.gate].Accept(w.now, g.offer, g.Allowance) }
@@ -100,6 +115,9 @@ func (w *world) chaos(steps int) (most float64) {
 		case len(w.grants) > 0:
 			w.deliver(w.grants[w.recent(len(w.grants))])
 		}
+		if w.disk.IntN(8) == 0 {
+			w.record(w.leaders[max(len(w.leaders)-1-w.disk.IntN(4)/3, 0)])
+		}
 		most = max(most, w.inForce())
 	}
 	return most
@@ -111,6 +129,7 @@ func (w *world) calm(d time.Duration) (least float64) {
 	for end := w.now.Add(d); w.now < end; w.now = w.now.Add(250 * time.Millisecond) {
 		b := w.leaders[len(w.leaders)-1]
 		b.Confirm(w.now, testCaps)
+		w.record(b)
 		for i := range w.gates {
 			w.deliver(w.answer(b, w.claim(i)))
 		}
@@ -139,6 +158,8 @@ func TestEachRuleOfTheHandoverIsNeeded(t *testing.T) {
 		"a successor that grants the cap again":        func(w *world) { w.forgetPredecessor = true },
 		"a gate that takes what it once presented":     func(w *world) { w.gateTrustsLeader = true },
 		"a deposed leader that frees by its own clock": func(w *world) { w.freeByOwnClock = true },
+		"a leader that frees without recording it":     func(w *world) { w.freeUnrecorded = true },
+		"a gate that revives whatever it last held":    func(w *world) { w.reviveAny = true },
 	} {
 		broken := false
 		for seed := uint64(0); seed < chaosSeeds && !broken; seed++ {
@@ -168,8 +189,18 @@ func TestSlicesFollowDemandAndSurviveFailover(t *testing.T) {
 	}
 }
 
+func TestSlicesAreBackAtOnceAfterAnOutage(t *testing.T) {
+	w := newWorld(1, 4)
+	w.calm(2 * time.Second)
+	w.now = w.now.Add(time.Minute)
+	w.elect()
+	if least := w.calm(2 * Max); least < 0.999*testCap {
+		t.Errorf("only %v in force after an outage", least)
+	}
+}
+
 func TestStopIsConfirmedByAcknowledgementOrExpiry(t *testing.T) {
-	b := NewBook(at(0), 2, false)
+	b := NewBook(at(0), 2, false, Version{})
 	b.Confirm(at(0), nil)
 	b.Grant(at(0), 1, Claim{Gate: 1}, true)
 	b.Grant(at(0), 1, Claim{Gate: 2}, true)

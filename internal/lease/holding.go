@@ -10,6 +10,9 @@ type Allowance struct {
 	// ExtendOnly marks the allowance of a leader whose predecessor's leases may
 	// still run. The gate keeps what it holds, up to Slices, and gains nothing.
 	ExtendOnly bool
+	// Horizon, unless it is zero, lets a gate under ExtendOnly keep lapsed slices
+	// too, if their grant is not before it. Nobody else has been given those.
+	Horizon Version
 }
 
 // Holding is a gate's side of a lease. The zero value holds nothing.
@@ -24,6 +27,9 @@ type Holding struct {
 // have shrunk or expired since, and the predecessor given the rest to another.
 func (h *Holding) Accept(now mono.Time, o Offer, a Allowance) bool {
 	held := h.Held(now)
+	if last := h.Version(); a.Horizon != (Version{}) && !last.Before(a.Horizon) && last.Before(o.Version) {
+		held = h.grant.Slices
+	}
 	if !h.Holder.Accept(now, o) {
 		return false
 	}

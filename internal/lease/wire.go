@@ -22,3 +22,14 @@ func (o Offer) Proto() *ebbv1.LeaseOffer {
 	}
 	return &ebbv1.LeaseOffer{Epoch: o.Version.Epoch, Serial: o.Version.Serial, Request: o.Request, LifeNs: int64(o.Life)}
 }
+
+// VersionFrom reads a version off the wire. That of a nil message is zero.
+func VersionFrom(v *ebbv1.GrantVersion) Version { return Version{v.GetEpoch(), v.GetSerial()} }
+
+// Proto is the version as it travels: nil if it is zero.
+func (v Version) Proto() *ebbv1.GrantVersion {
+	if v == (Version{}) {
+		return nil
+	}
+	return &ebbv1.GrantVersion{Epoch: v.Epoch, Serial: v.Serial}
+}

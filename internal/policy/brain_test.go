@@ -197,6 +197,7 @@ func TestSuccessorCarriesOnWithoutADip(t *testing.T) {
 	w.run(31 * second)
 	before, share := w.run(4*second), w.out.Pools["web"].Share
 	w.brain = New(w.cfg, w.saved, w.now, 2)
+	w.brain.InForce(w.now, w.out.Terms.Serial)
 	w.run(second / 2)
 	w.brain.Gates(w.now, w.gates)
 	for range 4 {
@@ -210,6 +211,32 @@ func TestSuccessorCarriesOnWithoutADip(t *testing.T) {
 	w.brain.SetLimit(w.now, 0.1)
 	if terms := w.brain.Advance(w.now).Terms; !terms.Pools[0].Closed {
 		t.Errorf("a successor under a new limit repeated the old terms: %v", terms.Pools[0])
+	}
+}
+
+func TestSuccessorTrustsNoCutoffOfUnknownAge(t *testing.T) {
+	t.Parallel()
+	const p99 = 30 * time.Millisecond // half of what was saved
+	for _, rate := range []float64{1500, 100} {
+		w := settled(t, twoLevers)
+		w.brain, w.rate = New(w.cfg, w.saved, w.now, 2), rate
+		w.brain.Gates(w.now, w.gates)
+		w.brain.InForce(w.now, w.saved.Terms.Serial+maxUnsavedTerms+1)
+		w.baseline = func(string) time.Duration { return w.lognormal(p99) }
+		for _, c := range w.clients {
+			c.meter.Drain(second)
+		}
+		for range maxHandover / worldStep {
+			w.run(worldStep)
+			for _, e := range w.out.Terms.Endpoints {
+				if cutoff := time.Duration(e.CutoffUs) * time.Microsecond; cutoff > p99*11/10 {
+					t.Fatalf("at %v requests/s: a cutoff of %v, and p99 is %v", rate, cutoff, p99)
+				}
+			}
+		}
+		if len(w.out.Terms.Endpoints) == 0 {
+			t.Errorf("at %v requests/s: still no cutoff", rate)
+		}
 	}
 }
 

@@ -15,13 +15,46 @@ import (
 // which costs a cold start and nothing more.
 const stateFormat = 1
 
-// handover is the predecessor's terms, which stand until this leader has heard
+// handover is the predecessor's state, whose terms stand until this leader has heard
 // enough to make its own.
 type handover struct {
-	terms  *pb.Terms
-	digest uint64
-	limit  float64
+	saved  *pb.PolicyState
 	began  mono.Time
+	recent bool // see InForce
+}
+
+// InForce says that a relay still holds a lease under the terms with that serial,
+// from the leader that saved the state. No clock can tell a successor how old that
+// state is, and p99 may have fallen since. So its p99s count only after this, and
+// otherwise each endpoint waits for a fresh one, as in a new cluster.
+func (b *Brain) InForce(now mono.Time, serial uint64) {
+	h := b.handover
+	if h == nil || h.recent || serial > h.saved.Terms.Serial+maxUnsavedTerms {
+		return
+	}
+	h.recent = true
+	for _, low := range slices.Backward(h.saved.Tails) {
+		t := b.endpoints[low.Endpoint]
+		if t == nil {
+			median := named(h.saved.Terms.Endpoints, low.Endpoint).GetMedianUs()
+			t = &tail{seen: now, p50: time.Duration(median) * time.Microsecond}
+			b.endpoints[low.Endpoint] = t
+		}
+		if p99 := time.Duration(low.P99Us) * time.Microsecond; len(t.lows) == 0 || p99 < t.lows[0].p99 {
+			t.lows = slices.Insert(t.lows, 0, lowP99{p99, h.began.Add(-time.Duration(low.AgeMs) * time.Millisecond)})
+		}
+	}
+	b.command(now, false)
+}
+
+// cutoffs returns the terms of each endpoint that has a cutoff.
+func (b *Brain) cutoffs() (endpoints []*pb.EndpointTerms) {
+	for _, name := range slices.Sorted(maps.Keys(b.endpoints)) {
+		if e := b.endpoints[name].terms(name, b.cfg.Endpoint(name)); e != nil {
+			endpoints = append(endpoints, e)
+		}
+	}
+	return endpoints
 }
 
 func (b *Brain) save(now mono.Time) *pb.PolicyState {
@@ -54,7 +87,7 @@ func (b *Brain) restore(now mono.Time, s *pb.PolicyState) {
 	if s.GetFormat() != stateFormat || s.Terms == nil {
 		return
 	}
-	b.handover = &handover{proto.CloneOf(s.Terms), s.ConfigDigest, s.Limit, now}
+	b.handover = &handover{saved: s, began: now}
 	b.tickAt = now.Add(min(max(time.Duration(s.NextTickS*float64(time.Second)), minHandover), tick))
 	if s.Clients > 0 {
 		// Enough to outvote the steps in which relays are still reconnecting.
@@ -64,15 +97,6 @@ func (b *Brain) restore(now mono.Time, s *pb.PolicyState) {
 		if saved := named(s.Pools, p.Name); saved != nil {
 			p.share = min(max(saved.Share, minShare), 1)
 		}
-	}
-	for _, low := range s.Tails {
-		t := b.endpoints[low.Endpoint]
-		if t == nil {
-			median := named(s.Terms.Endpoints, low.Endpoint).GetMedianUs()
-			t = &tail{seen: now, p50: time.Duration(median) * time.Microsecond}
-			b.endpoints[low.Endpoint] = t
-		}
-		t.lows = append(t.lows, lowP99{time.Duration(low.P99Us) * time.Microsecond, now.Add(-time.Duration(low.AgeMs) * time.Millisecond)})
 	}
 	for _, p := range b.plans {
 		if saved := named(s.Plans, p.Name); saved != nil && saved.Version == p.Version {
@@ -102,12 +126,13 @@ func (p *plan) restore(t *pb.PlanTerms) {
 }
 
 // inherited returns the predecessor's terms while they still stand, and otherwise nil.
+// Their cutoffs fall with what this leader has measured.
 func (b *Brain) inherited(now mono.Time) *pb.Terms {
 	h := b.handover
 	if h == nil {
 		return nil
 	}
-	if b.stopped || h.terms.Stopped || h.digest != b.cfg.Digest || h.limit != b.limit || len(h.terms.Endpoints) == 0 {
+	if b.stopped || h.saved.Terms.Stopped || h.saved.ConfigDigest != b.cfg.Digest || h.saved.Limit != b.limit || len(h.saved.Terms.Endpoints) == 0 {
 		b.handover = nil
 		return nil
 	}
@@ -115,5 +140,13 @@ func (b *Brain) inherited(now mono.Time) *pb.Terms {
 	if waited >= maxHandover || waited >= minHandover && len(b.traffic.sample) >= 2*minSample {
 		return nil
 	}
-	return h.terms
+	terms := proto.CloneOf(h.saved.Terms)
+	terms.Endpoints = nil
+	for _, e := range b.cutoffs() {
+		if was := named(h.saved.Terms.Endpoints, e.Name); was != nil && was.CutoffUs < e.CutoffUs {
+			e = was
+		}
+		terms.Endpoints = append(terms.Endpoints, e)
+	}
+	return terms
 }

@@ -51,11 +51,7 @@ func (b *Brain) draft(now mono.Time) *pb.Terms {
 	for _, p := range b.plans {
 		t.Plans = append(t.Plans, p.terms(ramp(&p.users, now, p.Users, rolloutRamp, false)))
 	}
-	for _, name := range slices.Sorted(maps.Keys(b.endpoints)) {
-		if e := b.endpoints[name].terms(name, b.cfg.Endpoint(name)); e != nil {
-			t.Endpoints = append(t.Endpoints, e)
-		}
-	}
+	t.Endpoints = b.cutoffs()
 	names := slices.AppendSeq([]string{""}, maps.Keys(b.traffic.segments))
 	for _, s := range b.cfg.Segments {
 		names = append(names, s.Name)

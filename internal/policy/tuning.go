@@ -33,6 +33,9 @@ const (
 	// relays reconnect and report, and at most maxHandover if traffic is thin.
 	minHandover = 2 * time.Second
 	maxHandover = 10 * time.Second
+	// Saved terms count as recent if at most this many came after them: four times
+	// what is usual between saves.
+	maxUnsavedTerms = 16
 )
 
 // Budgets. Prices aim attempted cost at overbooking x share x spare capacity.

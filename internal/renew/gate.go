@@ -50,7 +50,7 @@ func (g *GateLease) Renewal(now mono.Time) *ebbv1.Renewal {
 		Opportunistic: g.Grant().Opportunistic,
 		Claim: &ebbv1.GateClaim{
 			AppliedEpoch: applied.Epoch, AppliedSerial: applied.Serial,
-			Held: g.Held(now), Wants: g.wants,
+			Held: g.Grant().Slices, Wants: g.wants,
 		},
 	}
 }
@@ -65,6 +65,7 @@ func (g *GateLease) Apply(now mono.Time, m *ebbv1.PeerGrant) (renewed, urgent bo
 	hadNone, worked := g.Left(now) == 0, g.Grant().Share > 0
 	renewed = g.Accept(now, lease.OfferFrom(m.GetOffer()), lease.Allowance{
 		Share: a.GetShare(), Opportunistic: a.GetOpportunistic(), Slices: a.GetSlices(), ExtendOnly: a.GetExtendOnly(),
+		Horizon: lease.VersionFrom(a.GetHorizon()),
 	})
 	return renewed, renewed && (hadNone || worked && a.GetShare() == 0)
 }

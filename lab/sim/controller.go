@@ -130,7 +130,11 @@ func (c *controller) confirm() {
 
 func (c *controller) save() {
 	if state := c.leader.TakeSave(); state != nil {
-		c.member.write(func() { c.control.saved = state })
+		saved := c.inTerm(func() { c.leader.Saved(c.now, state) })
+		c.member.write(func() {
+			c.control.saved = state
+			saved()
+		})
 	}
 }
 

@@ -31,7 +31,8 @@ const (
 	PeerFrame_PEER_FRAME_HELLO PeerFrame = 1
 	// From a peer: Renewal. The relay answers at once with a grant.
 	PeerFrame_PEER_FRAME_RENEWAL PeerFrame = 2
-	// From an opportunistic gate, with no body.
+	// With no body. From an opportunistic gate, and from a relay to a client that it
+	// has told to relax and has sent nothing for half a second.
 	PeerFrame_PEER_FRAME_HEARTBEAT PeerFrame = 3
 	// From a gate, with no body: it is being reclaimed, or no longer is.
 	PeerFrame_PEER_FRAME_NOTICE PeerFrame = 4
@@ -447,8 +448,9 @@ type GateClaim struct {
 	Pool  string                 `protobuf:"bytes,2,opt,name=pool,proto3" json:"pool,omitempty"`
 	Shard string                 `protobuf:"bytes,3,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The newest grant in force at the gate.
-	AppliedEpoch  uint64             `protobuf:"varint,4,opt,name=applied_epoch,json=appliedEpoch,proto3" json:"applied_epoch,omitempty"`
-	AppliedSerial uint64             `protobuf:"varint,5,opt,name=applied_serial,json=appliedSerial,proto3" json:"applied_serial,omitempty"`
+	AppliedEpoch  uint64 `protobuf:"varint,4,opt,name=applied_epoch,json=appliedEpoch,proto3" json:"applied_epoch,omitempty"`
+	AppliedSerial uint64 `protobuf:"varint,5,opt,name=applied_serial,json=appliedSerial,proto3" json:"applied_serial,omitempty"`
+	// Its slices, which may have lapsed.
 	Held          map[string]float64 `protobuf:"bytes,6,rep,name=held,proto3" json:"held,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	Wants         map[string]float64 `protobuf:"bytes,7,rep,name=wants,proto3" json:"wants,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -541,7 +543,9 @@ type GateAllowance struct {
 	Opportunistic bool                   `protobuf:"varint,3,opt,name=opportunistic,proto3" json:"opportunistic,omitempty"`
 	Slices        map[string]float64     `protobuf:"bytes,4,rep,name=slices,proto3" json:"slices,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// Keep the slices held, up to these, and gain nothing.
-	ExtendOnly    bool `protobuf:"varint,5,opt,name=extend_only,json=extendOnly,proto3" json:"extend_only,omitempty"`
+	ExtendOnly bool `protobuf:"varint,5,opt,name=extend_only,json=extendOnly,proto3" json:"extend_only,omitempty"`
+	// With extend_only: lapsed slices count as held, unless granted before this.
+	Horizon       *GrantVersion `protobuf:"bytes,6,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -609,6 +613,13 @@ func (x *GateAllowance) GetExtendOnly() bool {
 		return x.ExtendOnly
 	}
 	return false
+}
+
+func (x *GateAllowance) GetHorizon() *GrantVersion {
+	if x != nil {
+		return x.Horizon
+	}
+	return nil
 }
 
 // GateRecord is one gate as its relay sees it. Of two records with one id, that
@@ -1312,9 +1323,11 @@ type RelayRequest struct {
 	Report  *Report                `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
 	Claims  []*GateClaim           `protobuf:"bytes,3,rep,name=claims,proto3" json:"claims,omitempty"`
 	// The terms that the relay has, which need not be sent again.
-	TermsEpoch    uint64 `protobuf:"varint,4,opt,name=terms_epoch,json=termsEpoch,proto3" json:"terms_epoch,omitempty"`
-	TermsNumber   uint64 `protobuf:"varint,5,opt,name=terms_number,json=termsNumber,proto3" json:"terms_number,omitempty"`
-	Clients       uint32 `protobuf:"varint,6,opt,name=clients,proto3" json:"clients,omitempty"`
+	TermsEpoch  uint64 `protobuf:"varint,4,opt,name=terms_epoch,json=termsEpoch,proto3" json:"terms_epoch,omitempty"`
+	TermsNumber uint64 `protobuf:"varint,5,opt,name=terms_number,json=termsNumber,proto3" json:"terms_number,omitempty"`
+	Clients     uint32 `protobuf:"varint,6,opt,name=clients,proto3" json:"clients,omitempty"`
+	// The relay's lease still runs, so those terms are in force.
+	Leased        bool `protobuf:"varint,7,opt,name=leased,proto3" json:"leased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1389,6 +1402,13 @@ func (x *RelayRequest) GetClients() uint32 {
 		return x.Clients
 	}
 	return 0
+}
+
+func (x *RelayRequest) GetLeased() bool {
+	if x != nil {
+		return x.Leased
+	}
+	return false
 }
 
 type RelayGrant struct {
@@ -1488,7 +1508,7 @@ var File_ebb_v1_control_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x14ebb/v1/control.proto\x12\x06ebb.v1\x1a\x13ebb/v1/ledger.proto\x1a\x13ebb/v1/report.proto\"u\n" +
+	"\x14ebb/v1/control.proto\x12\x06ebb.v1\x1a\x13ebb/v1/ledger.proto\x1a\x13ebb/v1/report.proto\x1a\x13ebb/v1/status.proto\"u\n" +
 	"\tPeerHello\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\x06R\x05place\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12&\n" +
@@ -1531,14 +1551,15 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"WantsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xf6\x01\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xa6\x02\n" +
 	"\rGateAllowance\x12\x12\n" +
 	"\x04gate\x18\x01 \x01(\x06R\x04gate\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x12$\n" +
 	"\ropportunistic\x18\x03 \x01(\bR\ropportunistic\x129\n" +
 	"\x06slices\x18\x04 \x03(\v2!.ebb.v1.GateAllowance.SlicesEntryR\x06slices\x12\x1f\n" +
 	"\vextend_only\x18\x05 \x01(\bR\n" +
-	"extendOnly\x1a9\n" +
+	"extendOnly\x12.\n" +
+	"\ahorizon\x18\x06 \x01(\v2\x14.ebb.v1.GrantVersionR\ahorizon\x1a9\n" +
 	"\vSlicesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xf8\x01\n" +
@@ -1589,7 +1610,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x04news\x18\x03 \x01(\fR\x04news\"4\n" +
 	"\bStanding\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04cuts\x18\x02 \x01(\x04R\x04cuts\"\xd9\x01\n" +
+	"\x04cuts\x18\x02 \x01(\x04R\x04cuts\"\xf1\x01\n" +
 	"\fRelayRequest\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x04R\arequest\x12&\n" +
 	"\x06report\x18\x02 \x01(\v2\x0e.ebb.v1.ReportR\x06report\x12)\n" +
@@ -1597,7 +1618,8 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\vterms_epoch\x18\x04 \x01(\x04R\n" +
 	"termsEpoch\x12!\n" +
 	"\fterms_number\x18\x05 \x01(\x04R\vtermsNumber\x12\x18\n" +
-	"\aclients\x18\x06 \x01(\rR\aclients\"\xf4\x01\n" +
+	"\aclients\x18\x06 \x01(\rR\aclients\x12\x16\n" +
+	"\x06leased\x18\a \x01(\bR\x06leased\"\xf4\x01\n" +
 	"\n" +
 	"RelayGrant\x12(\n" +
 	"\x05offer\x18\x01 \x01(\v2\x12.ebb.v1.LeaseOfferR\x05offer\x12!\n" +
@@ -1666,9 +1688,10 @@ var file_ebb_v1_control_proto_goTypes = []any{
 	nil,                    // 22: ebb.v1.GateAllowance.SlicesEntry
 	(*ClientReport)(nil),   // 23: ebb.v1.ClientReport
 	(*GateReport)(nil),     // 24: ebb.v1.GateReport
-	(*LedgerEntry)(nil),    // 25: ebb.v1.LedgerEntry
-	(EntryStatus)(0),       // 26: ebb.v1.EntryStatus
-	(*Report)(nil),         // 27: ebb.v1.Report
+	(*GrantVersion)(nil),   // 25: ebb.v1.GrantVersion
+	(*LedgerEntry)(nil),    // 26: ebb.v1.LedgerEntry
+	(EntryStatus)(0),       // 27: ebb.v1.EntryStatus
+	(*Report)(nil),         // 28: ebb.v1.Report
 }
 var file_ebb_v1_control_proto_depIdxs = []int32{
 	7,  // 0: ebb.v1.PeerHello.gate:type_name -> ebb.v1.GateRecord
@@ -1681,26 +1704,27 @@ var file_ebb_v1_control_proto_depIdxs = []int32{
 	20, // 7: ebb.v1.GateClaim.held:type_name -> ebb.v1.GateClaim.HeldEntry
 	21, // 8: ebb.v1.GateClaim.wants:type_name -> ebb.v1.GateClaim.WantsEntry
 	22, // 9: ebb.v1.GateAllowance.slices:type_name -> ebb.v1.GateAllowance.SlicesEntry
-	7,  // 10: ebb.v1.GateNews.gates:type_name -> ebb.v1.GateRecord
-	10, // 11: ebb.v1.GateView.groups:type_name -> ebb.v1.GateGroup
-	12, // 12: ebb.v1.GateView.pools:type_name -> ebb.v1.PoolCores
-	11, // 13: ebb.v1.GateGroup.gates:type_name -> ebb.v1.GateAddress
-	25, // 14: ebb.v1.RecordBatch.entries:type_name -> ebb.v1.LedgerEntry
-	26, // 15: ebb.v1.RecordResults.statuses:type_name -> ebb.v1.EntryStatus
-	18, // 16: ebb.v1.FromRelay.request:type_name -> ebb.v1.RelayRequest
-	17, // 17: ebb.v1.FromController.standing:type_name -> ebb.v1.Standing
-	19, // 18: ebb.v1.FromController.grant:type_name -> ebb.v1.RelayGrant
-	27, // 19: ebb.v1.RelayRequest.report:type_name -> ebb.v1.Report
-	5,  // 20: ebb.v1.RelayRequest.claims:type_name -> ebb.v1.GateClaim
-	3,  // 21: ebb.v1.RelayGrant.offer:type_name -> ebb.v1.LeaseOffer
-	6,  // 22: ebb.v1.RelayGrant.allowances:type_name -> ebb.v1.GateAllowance
-	15, // 23: ebb.v1.Control.Attach:input_type -> ebb.v1.FromRelay
-	16, // 24: ebb.v1.Control.Attach:output_type -> ebb.v1.FromController
-	24, // [24:25] is the sub-list for method output_type
-	23, // [23:24] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	25, // 10: ebb.v1.GateAllowance.horizon:type_name -> ebb.v1.GrantVersion
+	7,  // 11: ebb.v1.GateNews.gates:type_name -> ebb.v1.GateRecord
+	10, // 12: ebb.v1.GateView.groups:type_name -> ebb.v1.GateGroup
+	12, // 13: ebb.v1.GateView.pools:type_name -> ebb.v1.PoolCores
+	11, // 14: ebb.v1.GateGroup.gates:type_name -> ebb.v1.GateAddress
+	26, // 15: ebb.v1.RecordBatch.entries:type_name -> ebb.v1.LedgerEntry
+	27, // 16: ebb.v1.RecordResults.statuses:type_name -> ebb.v1.EntryStatus
+	18, // 17: ebb.v1.FromRelay.request:type_name -> ebb.v1.RelayRequest
+	17, // 18: ebb.v1.FromController.standing:type_name -> ebb.v1.Standing
+	19, // 19: ebb.v1.FromController.grant:type_name -> ebb.v1.RelayGrant
+	28, // 20: ebb.v1.RelayRequest.report:type_name -> ebb.v1.Report
+	5,  // 21: ebb.v1.RelayRequest.claims:type_name -> ebb.v1.GateClaim
+	3,  // 22: ebb.v1.RelayGrant.offer:type_name -> ebb.v1.LeaseOffer
+	6,  // 23: ebb.v1.RelayGrant.allowances:type_name -> ebb.v1.GateAllowance
+	15, // 24: ebb.v1.Control.Attach:input_type -> ebb.v1.FromRelay
+	16, // 25: ebb.v1.Control.Attach:output_type -> ebb.v1.FromController
+	25, // [25:26] is the sub-list for method output_type
+	24, // [24:25] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_control_proto_init() }
@@ -1710,6 +1734,7 @@ func file_ebb_v1_control_proto_init() {
 	}
 	file_ebb_v1_ledger_proto_init()
 	file_ebb_v1_report_proto_init()
+	file_ebb_v1_status_proto_init()
 	file_ebb_v1_control_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

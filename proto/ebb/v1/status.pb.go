@@ -895,8 +895,12 @@ type PolicyState struct {
 	NextTickS    float64      `protobuf:"fixed64,6,opt,name=next_tick_s,json=nextTickS,proto3" json:"next_tick_s,omitempty"`
 	Pools        []*SavedPool `protobuf:"bytes,7,rep,name=pools,proto3" json:"pools,omitempty"`
 	// Low recent p99s, by endpoint.
-	Tails         []*SavedTail `protobuf:"bytes,8,rep,name=tails,proto3" json:"tails,omitempty"`
-	Plans         []*SavedPlan `protobuf:"bytes,9,rep,name=plans,proto3" json:"plans,omitempty"`
+	Tails []*SavedTail `protobuf:"bytes,8,rep,name=tails,proto3" json:"tails,omitempty"`
+	Plans []*SavedPlan `protobuf:"bytes,9,rep,name=plans,proto3" json:"plans,omitempty"`
+	// The epoch of the leader that made all the above.
+	Epoch uint64 `protobuf:"varint,20,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Lapsed slices of caps have gone to other gates only if granted before this.
+	Horizon       *GrantVersion `protobuf:"bytes,21,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -994,6 +998,73 @@ func (x *PolicyState) GetPlans() []*SavedPlan {
 	return nil
 }
 
+func (x *PolicyState) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *PolicyState) GetHorizon() *GrantVersion {
+	if x != nil {
+		return x.Horizon
+	}
+	return nil
+}
+
+// GrantVersion is a place in the order of all leaders' grants.
+type GrantVersion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Serial        uint64                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrantVersion) Reset() {
+	*x = GrantVersion{}
+	mi := &file_ebb_v1_status_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantVersion) ProtoMessage() {}
+
+func (x *GrantVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_status_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantVersion.ProtoReflect.Descriptor instead.
+func (*GrantVersion) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *GrantVersion) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *GrantVersion) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
 type SavedPool struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1004,7 +1075,7 @@ type SavedPool struct {
 
 func (x *SavedPool) Reset() {
 	*x = SavedPool{}
-	mi := &file_ebb_v1_status_proto_msgTypes[10]
+	mi := &file_ebb_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1087,7 @@ func (x *SavedPool) String() string {
 func (*SavedPool) ProtoMessage() {}
 
 func (x *SavedPool) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[10]
+	mi := &file_ebb_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1100,7 @@ func (x *SavedPool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedPool.ProtoReflect.Descriptor instead.
 func (*SavedPool) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SavedPool) GetName() string {
@@ -1057,7 +1128,7 @@ type SavedTail struct {
 
 func (x *SavedTail) Reset() {
 	*x = SavedTail{}
-	mi := &file_ebb_v1_status_proto_msgTypes[11]
+	mi := &file_ebb_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1140,7 @@ func (x *SavedTail) String() string {
 func (*SavedTail) ProtoMessage() {}
 
 func (x *SavedTail) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[11]
+	mi := &file_ebb_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1153,7 @@ func (x *SavedTail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedTail.ProtoReflect.Descriptor instead.
 func (*SavedTail) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SavedTail) GetEndpoint() string {
@@ -1119,7 +1190,7 @@ type SavedPlan struct {
 
 func (x *SavedPlan) Reset() {
 	*x = SavedPlan{}
-	mi := &file_ebb_v1_status_proto_msgTypes[12]
+	mi := &file_ebb_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1202,7 @@ func (x *SavedPlan) String() string {
 func (*SavedPlan) ProtoMessage() {}
 
 func (x *SavedPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[12]
+	mi := &file_ebb_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1215,7 @@ func (x *SavedPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedPlan.ProtoReflect.Descriptor instead.
 func (*SavedPlan) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SavedPlan) GetName() string {
@@ -1273,7 +1344,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\x01R\x05share\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xba\x02\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\x80\x03\n" +
 	"\vPolicyState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12#\n" +
 	"\x05terms\x18\x02 \x01(\v2\r.ebb.v1.TermsR\x05terms\x12#\n" +
@@ -1283,7 +1354,12 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\vnext_tick_s\x18\x06 \x01(\x01R\tnextTickS\x12'\n" +
 	"\x05pools\x18\a \x03(\v2\x11.ebb.v1.SavedPoolR\x05pools\x12'\n" +
 	"\x05tails\x18\b \x03(\v2\x11.ebb.v1.SavedTailR\x05tails\x12'\n" +
-	"\x05plans\x18\t \x03(\v2\x11.ebb.v1.SavedPlanR\x05plans\"5\n" +
+	"\x05plans\x18\t \x03(\v2\x11.ebb.v1.SavedPlanR\x05plans\x12\x14\n" +
+	"\x05epoch\x18\x14 \x01(\x04R\x05epoch\x12.\n" +
+	"\ahorizon\x18\x15 \x01(\v2\x14.ebb.v1.GrantVersionR\ahorizon\"<\n" +
+	"\fGrantVersion\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"5\n" +
 	"\tSavedPool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\"U\n" +
@@ -1311,7 +1387,7 @@ func file_ebb_v1_status_proto_rawDescGZIP() []byte {
 	return file_ebb_v1_status_proto_rawDescData
 }
 
-var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_ebb_v1_status_proto_goTypes = []any{
 	(*PolicyStatus)(nil),   // 0: ebb.v1.PolicyStatus
 	(*EndpointStatus)(nil), // 1: ebb.v1.EndpointStatus
@@ -1323,34 +1399,36 @@ var file_ebb_v1_status_proto_goTypes = []any{
 	(*Explanation)(nil),    // 7: ebb.v1.Explanation
 	(*Constraint)(nil),     // 8: ebb.v1.Constraint
 	(*PolicyState)(nil),    // 9: ebb.v1.PolicyState
-	(*SavedPool)(nil),      // 10: ebb.v1.SavedPool
-	(*SavedTail)(nil),      // 11: ebb.v1.SavedTail
-	(*SavedPlan)(nil),      // 12: ebb.v1.SavedPlan
-	nil,                    // 13: ebb.v1.PolicyStatus.ReasonsEntry
-	(PlanMode)(0),          // 14: ebb.v1.PlanMode
-	(*ValueTerms)(nil),     // 15: ebb.v1.ValueTerms
-	(*Terms)(nil),          // 16: ebb.v1.Terms
+	(*GrantVersion)(nil),   // 10: ebb.v1.GrantVersion
+	(*SavedPool)(nil),      // 11: ebb.v1.SavedPool
+	(*SavedTail)(nil),      // 12: ebb.v1.SavedTail
+	(*SavedPlan)(nil),      // 13: ebb.v1.SavedPlan
+	nil,                    // 14: ebb.v1.PolicyStatus.ReasonsEntry
+	(PlanMode)(0),          // 15: ebb.v1.PlanMode
+	(*ValueTerms)(nil),     // 16: ebb.v1.ValueTerms
+	(*Terms)(nil),          // 17: ebb.v1.Terms
 }
 var file_ebb_v1_status_proto_depIdxs = []int32{
 	1,  // 0: ebb.v1.PolicyStatus.endpoints:type_name -> ebb.v1.EndpointStatus
 	2,  // 1: ebb.v1.PolicyStatus.resources:type_name -> ebb.v1.ResourceStatus
 	3,  // 2: ebb.v1.PolicyStatus.caps:type_name -> ebb.v1.CapStatus
 	4,  // 3: ebb.v1.PolicyStatus.plans:type_name -> ebb.v1.PlanStatus
-	13, // 4: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
-	14, // 5: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
+	14, // 4: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
+	15, // 5: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
 	5,  // 6: ebb.v1.PlanStatus.stages:type_name -> ebb.v1.StageStatus
 	6,  // 7: ebb.v1.PlanStatus.segments:type_name -> ebb.v1.SegmentStatus
-	15, // 8: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
+	16, // 8: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
 	8,  // 9: ebb.v1.Explanation.constraints:type_name -> ebb.v1.Constraint
-	16, // 10: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
-	10, // 11: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
-	11, // 12: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
-	12, // 13: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	17, // 10: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
+	11, // 11: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
+	12, // 12: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
+	13, // 13: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
+	10, // 14: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_status_proto_init() }
@@ -1365,7 +1443,7 @@ func file_ebb_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_status_proto_rawDesc), len(file_ebb_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
