@@ -3,13 +3,12 @@ package ebb
 import (
 	"cmp"
 	"maps"
-	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/choose"
 	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/stripe"
 )
 
 // Stats is a client's state, and its counts since it started.
@@ -20,7 +19,8 @@ type Stats struct {
 	// LeaseAge is the time since the lease was renewed, and LeaseLeft the time that
 	// it still runs. Both are zero before the first.
 	LeaseAge, LeaseLeft time.Duration
-	// PendingRecords await the ledger. DroppedRecords were given up unacknowledged.
+	// PendingRecords await the ledger. DroppedRecords counts the outcomes given up
+	// unacknowledged, and the tokens that the ledger was not told of for lack of room.
 	PendingRecords int
 	DroppedRecords uint64
 	Off            bool
@@ -49,12 +49,12 @@ func (c *Client) Stats() Stats {
 	return s
 }
 
-// tally counts endings. It is striped, so that many cores seldom share a lock.
-type tally [16]struct {
-	mu     sync.Mutex
-	counts map[ending]uint64
-	waited time.Duration
-	_      [40]byte // fills the cache line
+// tally counts endings.
+type tally struct {
+	stripes stripe.Set[struct {
+		counts map[ending]uint64
+		waited time.Duration
+	}]
 }
 
 type ending struct {
@@ -63,31 +63,22 @@ type ending struct {
 }
 
 func (t *tally) add(plan string, reason choose.Reason, waited time.Duration) {
-	s := &t[rand.N(len(t))]
-	for !s.mu.TryLock() {
-		if s = &t[rand.N(len(t))]; s == &t[0] {
-			s.mu.Lock()
-			break
-		}
+	s := t.stripes.Lock()
+	defer s.Unlock()
+	if s.Value.counts == nil {
+		s.Value.counts = map[ending]uint64{}
 	}
-	defer s.mu.Unlock()
-	if s.counts == nil {
-		s.counts = map[ending]uint64{}
-	}
-	s.counts[ending{plan, reason}]++
-	s.waited += waited
+	s.Value.counts[ending{plan, reason}]++
+	s.Value.waited += waited
 }
 
 func (t *tally) read() (counts []Count, waited time.Duration) {
 	sum := map[ending]uint64{}
-	for i := range t {
-		s := &t[i]
-		s.mu.Lock()
+	for s := range t.stripes.All() {
 		for e, n := range s.counts {
 			sum[e] += n
 		}
 		waited += s.waited
-		s.mu.Unlock()
 	}
 	for _, e := range slices.SortedFunc(maps.Keys(sum), func(a, b ending) int {
 		return cmp.Or(cmp.Compare(a.plan, b.plan), cmp.Compare(a.reason, b.reason))

@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/lanternfeed/ebb/internal/choose"
+	"github.com/lanternfeed/ebb/internal/stripe"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -19,7 +20,7 @@ const longestGap = 1500 * time.Millisecond
 // Client meters one client's requests. It is safe for concurrent use.
 type Client struct {
 	seed    atomic.Uint64
-	tallies striped[clientTally]
+	tallies stripe.Set[clientTally]
 }
 
 // NewClient returns a meter whose sampling follows from seed.
@@ -33,9 +34,9 @@ func NewClient(seed uint64) *Client {
 // baseline's own completion, and addedWait from there to the reply. It keeps
 // nothing that in refers to.
 func (c *Client) Observe(in *choose.Input, d choose.Decision, baselineTook time.Duration, ending choose.Reason, addedWait time.Duration) {
-	s := c.tallies.lock()
+	s := c.tallies.Lock()
 	defer s.Unlock()
-	t := &s.tally
+	t := &s.Value
 	if t.requests++; t.requests == 1 {
 		t.offers.random = *rand.NewPCG(c.seed.Add(1), 0)
 	}
@@ -78,13 +79,13 @@ func (c *Client) Observe(in *choose.Input, d choose.Decision, baselineTook time.
 // Drain returns what was seen over the span since the last call, and forgets it.
 func (c *Client) Drain(span time.Duration) *pb.ClientReport {
 	var all *clientTally
-	c.tallies.drain(func(t *clientTally) {
+	for t := range c.tallies.Drain() {
 		if all == nil {
 			all = t
 		} else if t.requests > 0 {
 			all.merge(t.report())
 		}
-	})
+	}
 	all.seconds, all.backlog = span.Seconds(), max(span-longestGap, 0).Seconds()
 	return all.report()
 }

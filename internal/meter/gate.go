@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/stripe"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -20,7 +21,7 @@ const (
 
 // Gate meters one gate. It is safe for concurrent use, and its zero value is ready.
 type Gate struct {
-	latency striped[latencyTally]
+	latency stripe.Set[latencyTally]
 
 	mu              sync.Mutex
 	work            gateTally
@@ -32,11 +33,11 @@ func NewGate() *Gate { return &Gate{} }
 
 // Baseline counts one baseline call. quiet says that the gate was doing no extra work on purpose.
 func (g *Gate) Baseline(took time.Duration, quiet bool) {
-	s := g.latency.lock()
+	s := g.latency.Lock()
 	if quiet {
-		s.tally.quiet.Add(took)
+		s.Value.quiet.Add(took)
 	} else {
-		s.tally.active.Add(took)
+		s.Value.active.Add(took)
 	}
 	s.Unlock()
 }
@@ -75,10 +76,10 @@ func (g *Gate) Drain(span, baselineBusy, usable time.Duration, cores int) *pb.Ga
 	g.parts, g.finished = g.parts*fade, g.finished*fade
 	g.mu.Unlock()
 
-	g.latency.drain(func(l *latencyTally) {
+	for l := range g.latency.Drain() {
 		t.quiet.Merge(&l.quiet)
 		t.active.Merge(&l.active)
-	})
+	}
 	t.use.total = span.Seconds() * float64(cores)
 	t.use.baseline, t.use.usable = baselineBusy.Seconds(), usable.Seconds()*health
 	return t.report()
