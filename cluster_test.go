@@ -3,7 +3,6 @@ package ebb_test
 import (
 	"context"
 	"log/slog"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -35,10 +34,12 @@ type cluster struct {
 	model atomic.Pointer[func(context.Context) error]
 }
 
-func startCluster(t testing.TB) (*cluster, *gate.Gate) {
+func startCluster(t testing.TB) (*cluster, *gate.Gate) { return startClusterOf(t, clusterConfig) }
+
+func startClusterOf(t testing.TB, config string) (*cluster, *gate.Gate) {
 	s, err := server.Start(server.Config{
 		Controller: true, Ledger: true, Relay: true, Bootstrap: true,
-		DataDir: t.TempDir(), InitialConfig: []byte(clusterConfig), Logger: silent,
+		DataDir: t.TempDir(), InitialConfig: []byte(config), Logger: silent,
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -157,26 +158,4 @@ func TestAClusterFromFirstLeaseToLast(t *testing.T) {
 	if res := c.request(t.Context()); res.Reason != "no_lease" || replica.Stats().Share != 0 {
 		t.Errorf("got %+v, and the gate has %+v", res, replica.Stats())
 	}
-}
-
-// BenchmarkDo is what Do adds to a request of a leased client that attempts
-// nothing. ns/call is the time as each caller sees it.
-func BenchmarkDo(b *testing.B) {
-	c, _ := startCluster(b)
-	c.await("enhanced")
-	b.Run("worthless", func(b *testing.B) {
-		req := ebb.Request{User: "someone", Deadline: 3 * time.Millisecond, Size: 1e6, Hints: []ebb.Hint{{Plan: "better"}}}
-		baseline, plans := answer("base"), ebb.Plans[string]{"better": answer("more")}
-		var explored atomic.Int64
-		b.ReportAllocs()
-		b.RunParallel(func(p *testing.PB) {
-			for p.Next() {
-				if res, _ := ebb.Do(context.Background(), c.client, req, baseline, plans); res.Plan != "" {
-					explored.Add(1)
-				}
-			}
-		})
-		b.ReportMetric(float64(explored.Load())/float64(b.N), "explored/op")
-		b.ReportMetric(float64(b.Elapsed())*float64(runtime.GOMAXPROCS(0))/float64(b.N), "ns/call")
-	})
 }

@@ -79,7 +79,7 @@ func (c *Client) decide(now mono.Time, in *choose.Input) (d choose.Decision) {
 	}
 	c.lanes.want()
 	if c.script.Decide != nil {
-		d = c.script.Decide(in)
+		d = c.script.Decide(new(*in)) // A copy, or every request's would be on the heap.
 	} else {
 		d = c.chooser.Decide(now, in, rand.Uint64())
 	}

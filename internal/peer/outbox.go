@@ -19,8 +19,6 @@ import (
 const (
 	// MaxPending is the most calls of Record that may wait at once on one client.
 	MaxPending = 16384
-	// maxAssigned is the most assignments kept from one renewal to the next.
-	maxAssigned = 8192
 
 	// answerWithin is longer than a relay waits for the ledger.
 	answerWithin = 5 * time.Second
@@ -56,29 +54,17 @@ func (c *Client) Record(ctx context.Context, tok string, outcome float64) error 
 	return err
 }
 
-// Assigned tells the ledger, with the next renewal, that a token was issued. It
-// does no I/O, and the notice may be lost.
-func (c *Client) Assigned(tok string) {
-	o := &c.outbox
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if len(o.assigned) >= maxAssigned {
-		o.dropped++
-		return
-	}
-	o.assigned = append(o.assigned, tok)
-}
-
 // outbox holds the records that the ledger has yet to acknowledge.
 type outbox struct {
-	mu       sync.Mutex // never held over I/O
-	conn     *link.Conn
-	changed  chan struct{} // closed when conn or closed changes
-	closed   error
-	lastID   uint64
-	pending  map[uint64]chan answer
-	assigned []string
-	dropped  uint64
+	assigned assignments // not guarded by mu
+
+	mu      sync.Mutex // never held over I/O
+	conn    *link.Conn
+	changed chan struct{} // closed when conn or closed changes
+	closed  error
+	lastID  uint64
+	pending map[uint64]chan answer
+	dropped uint64
 }
 
 // answer is the last word on a record, or why there is none yet.
@@ -192,14 +178,12 @@ func (o *outbox) results(r *ebbv1.RecordResults) {
 // flush sends the assignments, if there is a connection.
 func (o *outbox) flush() {
 	o.mu.Lock()
-	conn, tokens := o.conn, o.assigned
+	conn := o.conn
+	o.mu.Unlock()
 	if conn == nil {
-		o.mu.Unlock()
 		return
 	}
-	o.assigned = nil
-	o.mu.Unlock()
-	for chunk := range slices.Chunk(tokens, peerwire.MaxBatch) {
+	for chunk := range slices.Chunk(o.assigned.take(), peerwire.MaxBatch) {
 		batch := &ebbv1.RecordBatch{Entries: make([]*ebbv1.LedgerEntry, len(chunk))}
 		for i, tok := range chunk {
 			batch.Entries[i] = &ebbv1.LedgerEntry{Token: tok}
@@ -217,5 +201,5 @@ func (o *outbox) drop() {
 func (o *outbox) stats() (pending int, dropped uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return len(o.pending), o.dropped
+	return len(o.pending), o.dropped + o.assigned.dropped()
 }

@@ -6,13 +6,17 @@ import (
 	"crypto/sha256"
 	"hash"
 	"slices"
-	"sync"
 	"sync/atomic"
+
+	"github.com/lanternfeed/ebb/internal/stripe"
 )
 
 // userDomain starts the message behind a user's hash. No token starts with it, so a hash
 // can never stand in for a signature.
 const userDomain = 0
+
+// seqBlock is how many IDs a core takes at a time. A block is never thrown away, so IDs stay dense.
+const seqBlock = 64
 
 // A Signer issues and verifies tokens under one key. It is safe for concurrent use.
 //
@@ -20,13 +24,14 @@ const userDomain = 0
 type Signer struct {
 	key     []byte
 	source  uint64
-	seq     atomic.Uint64
-	scratch sync.Pool // of *scratch
+	scratch stripe.Set[scratch]
+	seq     atomic.Uint64 // the end of the last block taken
 }
 
 // scratch keeps the keyed hash's set-up and all buffers off the request path.
 type scratch struct {
 	mac  hash.Hash
+	seq  uint64 // the last one issued here
 	raw  [maxRaw]byte
 	sum  [sha256.Size]byte
 	text [MaxLen]byte
@@ -42,27 +47,40 @@ func (w *scratch) sign(message []byte) []byte {
 func NewSigner(key []byte) *Signer {
 	var source [8]byte
 	_, _ = rand.Read(source[:]) // Never fails.
-	s := &Signer{key: slices.Clone(key), source: le.Uint64(source[:])}
-	s.scratch.New = func() any { return &scratch{mac: hmac.New(sha256.New, s.key)} }
-	return s
+	return &Signer{key: slices.Clone(key), source: le.Uint64(source[:])}
+}
+
+// lock returns scratch space, which the caller must unlock.
+func (s *Signer) lock() *stripe.Stripe[scratch] {
+	held := s.scratch.Lock()
+	if held.Value.mac == nil {
+		held.Value.mac = hmac.New(sha256.New, s.key)
+	}
+	return held
 }
 
 // HasKey reports whether s signs with key.
 func (s *Signer) HasKey(key []byte) bool { return hmac.Equal(s.key, key) }
 
-// Issue gives a the next ID and the keyed hash of user, and signs it.
+// Issue gives a an unused ID and the keyed hash of user, and signs it.
 func (s *Signer) Issue(a Assignment, user string) string {
-	w := s.scratch.Get().(*scratch)
-	defer s.scratch.Put(w)
-	a.ID = ID{Source: s.source, Seq: s.seq.Add(1)}
+	held := s.lock()
+	defer held.Unlock()
+	w := &held.Value
+	if w.seq%seqBlock == 0 {
+		w.seq = s.seq.Add(seqBlock) - seqBlock
+	}
+	w.seq++
+	a.ID = ID{Source: s.source, Seq: w.seq}
 	a.User = le.Uint64(w.sign(append(append(w.raw[:0], userDomain), user...)))
 	return w.token(&a)
 }
 
 // Sign returns the token for a exactly as given, or "" if a fails [Assignment.Check].
 func (s *Signer) Sign(a Assignment) string {
-	w := s.scratch.Get().(*scratch)
-	defer s.scratch.Put(w)
+	held := s.lock()
+	defer held.Unlock()
+	w := &held.Value
 	return w.token(&a)
 }
 
@@ -76,8 +94,9 @@ func (w *scratch) token(a *Assignment) string {
 
 // Verify reads a token. Its error is [ErrMalformed] or [ErrForged].
 func (s *Signer) Verify(token string) (Assignment, error) {
-	w := s.scratch.Get().(*scratch)
-	defer s.scratch.Put(w)
+	held := s.lock()
+	defer held.Unlock()
+	w := &held.Value
 	body, mac, err := split(w.raw[:], token)
 	if err != nil {
 		return Assignment{}, err

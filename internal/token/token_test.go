@@ -4,7 +4,10 @@ import (
 	"errors"
 	"math"
 	"net/url"
+	"runtime"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/lanternfeed/ebb/internal/token"
@@ -128,5 +131,25 @@ func BenchmarkVerify(b *testing.B) {
 		if _, err := signer.Verify(s); err != nil {
 			b.Fatal(err)
 		}
+	}
+}
+
+func TestIDsFromManyGoroutinesAreDistinctAndDense(t *testing.T) {
+	const callers, each = 8, 2000
+	signer, seqs := token.NewSigner(key), make([]uint64, callers*each)
+	var running sync.WaitGroup
+	for mine := range slices.Chunk(seqs, each) {
+		running.Go(func() {
+			for i := range mine {
+				a, _ := token.Parse(signer.Issue(typical, "ann"))
+				mine[i] = a.ID.Seq
+			}
+		})
+	}
+	running.Wait()
+	slices.Sort(seqs)
+	unused := int(seqs[len(seqs)-1]) - len(seqs)
+	if distinct := len(slices.Compact(seqs)); distinct != callers*each || unused > 64*(2*runtime.GOMAXPROCS(0)+1) {
+		t.Errorf("%d distinct IDs of %d, and %d unused", distinct, callers*each, unused)
 	}
 }
