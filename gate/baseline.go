@@ -25,7 +25,7 @@ func (g *Gate) Baseline() Call {
 func (c Call) End() {
 	now := mono.Now()
 	c.g.meter.Baseline(now.Sub(c.began), c.quiet)
-	c.g.release(now)
+	c.g.release(now, 1)
 }
 
 // Waiting runs wait, from inside a baseline call, without counting the call
@@ -38,14 +38,13 @@ func (g *Gate) Waiting(ctx context.Context, wait func()) {
 		wait()
 		return
 	}
-	g.release(mono.Now())
+	g.release(mono.Now(), 0)
 	defer func() { g.claim(mono.Now()) }()
 	wait()
 }
 
 func (g *Gate) claim(now mono.Time) {
-	g.load.Begin(now)
-	if !g.engaged.Load() {
+	if !g.census.begin(now) {
 		return
 	}
 	// With one P, nothing else will run before this call does. With more, the
@@ -59,9 +58,8 @@ func (g *Gate) claim(now mono.Time) {
 }
 
 // release leaves the scheduling to the dispatcher, so that baseline's reply leaves first.
-func (g *Gate) release(now mono.Time) {
-	g.load.End(now)
-	if g.engaged.Load() {
+func (g *Gate) release(now mono.Time, calls int64) {
+	if g.census.end(now, calls) {
 		g.nudge()
 	}
 }

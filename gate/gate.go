@@ -31,6 +31,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/mono"
 	"github.com/lanternfeed/ebb/internal/peer"
 	"github.com/lanternfeed/ebb/internal/sched"
+	"github.com/lanternfeed/ebb/internal/wait"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -44,15 +45,15 @@ type Gate struct {
 	acceptor lanewire.Acceptor
 	meter    *meter.Gate
 	load     *sched.Load
+	census   *census
 
 	// What the scheduler last said, for paths that must not take mu.
-	next    atomic.Int64 // a mono.Time
-	engaged atomic.Bool
-	quiet   atomic.Bool
-	held    atomic.Int32 // jobs
-	shared  atomic.Bool  // with baseline
+	next   atomic.Int64 // a mono.Time
+	quiet  atomic.Bool
+	held   atomic.Int32 // jobs
+	shared atomic.Bool  // with baseline
 
-	wake   chan struct{}
+	wake   wait.Signal
 	closed chan struct{}
 	loops  sync.WaitGroup
 
@@ -64,7 +65,7 @@ type Gate struct {
 	jobs     map[sched.Key]*job
 	expires  mono.Time
 	refused  int64
-	leaving  bool
+	leaving  bool // changed under life too
 	off      bool
 
 	life    sync.Mutex // guards session and shut; taken before mu
@@ -86,11 +87,12 @@ func New(cfg Config) (*Gate, error) {
 	g := &Gate{
 		cfg: cfg, host: cfg.host(rand.Uint64(), procs, quota), procs: procs,
 		addr: cmp.Or(cfg.Advertise, listener.Addr().String()), meter: meter.NewGate(),
-		wake: make(chan struct{}, 1), closed: make(chan struct{}), timer: time.NewTimer(0),
+		wake: wait.NewSignal(), closed: make(chan struct{}), timer: time.NewTimer(0),
 		lanes: map[uint64]*link.Conn{}, jobs: map[sched.Key]*job{},
 	}
 	g.sched = sched.New(mono.Now(), g.host, effects{g}, g.meter)
 	g.load = g.sched.Load()
+	g.census = newCensus(g.load, g.nudge)
 	if g.host.KeepFree == g.host.Cores {
 		cfg.Logger.Warn("ebb gate: the CPU quota is too small for extra work beside baseline", "cpus", quota, "least", leastQuota)
 	}
@@ -131,7 +133,7 @@ func (g *Gate) Ready() {
 		Pool: g.cfg.Pool, Shard: g.cfg.Shard, Cell: g.cfg.Cell, Addr: g.addr, Cores: g.host.Cores,
 		Report: g.report, OnGrant: g.granted,
 	})
-	if g.Stats().Reclaiming {
+	if g.leaving {
 		g.session.Notice(true)
 	}
 }
@@ -184,29 +186,23 @@ func (g *Gate) step(f func(now mono.Time)) {
 }
 
 func (g *Gate) stepLocked(f func(now mono.Time)) {
-	now, inFlight := mono.Now(), g.load.InFlight()
+	changes := g.load.Changes()
+	now := mono.Now()
 	f(now)
-	engaged, next := g.sched.Engaged(), g.sched.Next()
-	g.engaged.Store(engaged)
 	g.quiet.Store(g.sched.Quiet())
 	g.held.Store(int32(g.sched.Jobs()))
 	g.shared.Store(g.sched.ServesBaseline())
-	if g.next.Swap(int64(next)) != int64(next) {
+	if next := g.sched.Next(); g.next.Swap(int64(next)) != int64(next) {
 		g.timer.Reset(next.Sub(now))
 	}
-	// A baseline call that came or went meanwhile may have seen the old value of engaged.
-	if engaged && g.load.InFlight() != inFlight {
+	// A baseline call that came or went meanwhile may have gone by the old room.
+	if room := int64(g.sched.Room()); room < g.census.room.Swap(room) && g.load.Changes() != changes {
 		g.nudge()
 	}
 }
 
 // nudge has the scheduler advanced soon, on another goroutine.
-func (g *Gate) nudge() {
-	select {
-	case g.wake <- struct{}{}:
-	default:
-	}
-}
+func (g *Gate) nudge() { g.wake.Raise() }
 
 func (g *Gate) dispatch() {
 	for {

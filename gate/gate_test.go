@@ -26,7 +26,11 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // leasedGate is a one-core gate that holds a lease from nobody.
 func leasedGate(t testing.TB, handle func(ctx context.Context) error) *Gate {
-	g, err := New(Config{Pool: "p", Cores: 1, Logger: slog.New(slog.DiscardHandler)})
+	return leasedGateOf(t, 1, handle)
+}
+
+func leasedGateOf(t testing.TB, cores int, handle func(ctx context.Context) error) *Gate {
+	g, err := New(Config{Pool: "p", Cores: cores, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -39,10 +43,10 @@ func leasedGate(t testing.TB, handle func(ctx context.Context) error) *Gate {
 // caller speaks the lane protocol by hand.
 type caller struct {
 	*link.Conn
-	t *testing.T
+	t testing.TB
 }
 
-func connect(t *testing.T, g *Gate) caller {
+func connect(t testing.TB, g *Gate) caller {
 	conn, err := transport.Config{}.Dial(t.Context(), g.Addr())
 	if err != nil {
 		t.Fatal(err)
@@ -113,6 +117,41 @@ func TestExtraWorkStandsStillWhileBaselineRuns(t *testing.T) {
 				t.Errorf("got %v", r)
 			}
 		}()
+	}
+}
+
+func TestExtraWorkGivesWayToTheCallThatWouldTakeTheFreeCore(t *testing.T) {
+	started := make(chan (<-chan struct{}))
+	g := leasedGateOf(t, 4, func(ctx context.Context) error {
+		preempted := Preempted(ctx)
+		started <- preempted
+		<-preempted
+		return Yield(ctx)
+	})
+	c := connect(t, g)
+	c.start(1)
+	preempted := <-started
+	defer g.Baseline().End()
+	defer g.Baseline().End()
+	g.step(g.sched.Advance)
+	select {
+	case <-preempted:
+		t.Fatal("the job was paused with two cores idle")
+	default:
+	}
+	third := g.Baseline()
+	<-preempted
+	third.End()
+	c.reply()
+}
+
+func TestACallThatWaitsCountsOnce(t *testing.T) {
+	g := leasedGate(t, nil)
+	call := g.Baseline()
+	g.Waiting(t.Context(), func() {})
+	call.End()
+	if n := g.Stats().BaselineCalls; n != 1 {
+		t.Errorf("%d calls", n)
 	}
 }
 
@@ -217,22 +256,4 @@ func TestABadConfigNamesItsField(t *testing.T) {
 			t.Errorf("%s: %v", field, err)
 		}
 	}
-}
-
-// BenchmarkBaseline is what the gate adds to a baseline call. ns/call is the time
-// as each caller sees it; ns/op is that divided by the callers.
-func BenchmarkBaseline(b *testing.B) {
-	g, err := New(Config{Pool: "p"})
-	if err != nil {
-		b.Fatal(err)
-	}
-	defer g.Close()
-	g.granted(lease.Grant{Expires: mono.Now().Add(time.Hour), Share: 1})
-	b.ReportAllocs()
-	b.RunParallel(func(p *testing.PB) {
-		for p.Next() {
-			g.Baseline().End()
-		}
-	})
-	b.ReportMetric(float64(b.Elapsed())*float64(runtime.GOMAXPROCS(0))/float64(b.N), "ns/call")
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/lanewire"
 	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/wait"
 )
 
 const (
@@ -32,8 +33,7 @@ func (g *Gate) Drain(ctx context.Context) {
 		notice = time.Until(deadline)
 	}
 	g.Reclaim(notice)
-	for g.held.Load() > 0 && ctx.Err() == nil {
-		time.Sleep(drainPoll)
+	for g.held.Load() > 0 && wait.Sleep(ctx, drainPoll) {
 	}
 }
 

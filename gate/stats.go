@@ -30,11 +30,12 @@ type Stats struct {
 
 // Stats reads the gate's state.
 func (g *Gate) Stats() (s Stats) {
+	g.census.settle()
 	g.step(func(now mono.Time) {
 		g.sched.Advance(now)
 		t := g.sched.Totals()
 		s = Stats{
-			Cores: g.host.Cores, BaselineCalls: t.BaselineCalls, BaselineBusy: t.BaselineBusy,
+			Cores: g.host.Cores, BaselineCalls: g.census.calls(), BaselineBusy: t.BaselineBusy,
 			Finished: t.Finished, Abandoned: t.Abandoned, Refused: g.refused, ExtraCPU: t.ExtraCPU, WastedCPU: t.WastedCPU,
 			Share: g.sched.Share(now), LeaseLeft: max(0, g.expires.Sub(now)), Reclaiming: g.leaving, Off: g.off,
 		}

@@ -9,49 +9,46 @@ import (
 
 // Load counts the baseline calls on a host, and the core-time that they take.
 // It is the one part of this package that any goroutine may use without a lock.
-// Until baseline fills the host, a call touches only one word that all cores share.
+// Until baseline fills the host, a call touches only one cache line that all cores share.
 type Load struct {
 	cores, shared int64 // all cores, and those that extra work may use
 
 	_          cacheLine
 	all        callTime
-	_          cacheLine
 	overCores  callTime // of the calls that found no core
 	overShared callTime // of those that found no shared one
-	ended      [16]struct {
-		_ cacheLine
-		n atomic.Int64
-	}
+	ended      atomic.Int64
+	_          cacheLine
 }
 
 type cacheLine [56]byte
 
-// Begin counts a baseline call that wants a core from now on.
-func (l *Load) Begin(now mono.Time) { l.overflow(now, l.all.shift(now, 1), 1) }
+// Begin counts a baseline call that wants a core from now on. It returns how many are in flight with it.
+func (l *Load) Begin(now mono.Time) int { return l.overflow(now, l.all.shift(now, 1), 1) }
 
-// End is the end of a Begin.
-func (l *Load) End(now mono.Time) {
-	l.ended[uint64(now)/64%uint64(len(l.ended))].n.Add(1)
-	l.overflow(now, l.all.shift(now, -1)+1, -1)
+// End is the end of a Begin. It returns how many were in flight with it.
+func (l *Load) End(now mono.Time) int {
+	l.ended.Add(1)
+	return l.overflow(now, l.all.shift(now, -1)+1, -1)
 }
+
+// Passed counts calls that each passed their core straight to the next, with no End or Begin.
+func (l *Load) Passed(calls int) { l.ended.Add(int64(calls)) }
 
 // InFlight is how many baseline calls want a core now.
 func (l *Load) InFlight() int { return int(openIn(l.all.packed.Load())) }
 
-func (l *Load) overflow(now mono.Time, nth, by int64) {
+// Changes differs after any Begin or End.
+func (l *Load) Changes() [2]int64 { return [2]int64{l.all.packed.Load(), l.ended.Load()} }
+
+func (l *Load) overflow(now mono.Time, nth, by int64) int {
 	if nth > l.shared {
 		l.overShared.shift(now, by)
 	}
 	if nth > l.cores {
 		l.overCores.shift(now, by)
 	}
-}
-
-func (l *Load) calls() (n int64) {
-	for i := range l.ended {
-		n += l.ended[i].n.Load()
-	}
-	return n
+	return int(nth)
 }
 
 // callTime sums the lengths of intervals, open ones included, with one atomic
@@ -96,7 +93,7 @@ func (u *usage) update(now mono.Time, l *Load, unkept int) (busy, free time.Dura
 	all := l.all.since(now, &u.lastAll)
 	busy = all - l.overCores.since(now, &u.lastOverCores)
 	free = dt*time.Duration(l.shared+int64(unkept)) - all + l.overShared.since(now, &u.lastOverShared)
-	calls := l.calls()
+	calls := l.ended.Load()
 	keep := float64(usageMemory) / float64(usageMemory+dt)
 	u.span = u.span*keep + dt.Seconds()
 	u.busy = u.busy*keep + busy.Seconds()

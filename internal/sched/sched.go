@@ -90,17 +90,13 @@ type Scheduler struct {
 
 // Totals counts from the scheduler's start.
 type Totals struct {
-	BaselineCalls       int64
 	BaselineBusy        time.Duration
 	Finished, Abandoned int64
 	ExtraCPU, WastedCPU time.Duration
 }
 
 // Totals returns the counts as of the last call.
-func (s *Scheduler) Totals() Totals {
-	s.totals.BaselineCalls = s.usage.lastCalls
-	return s.totals
-}
+func (s *Scheduler) Totals() Totals { return s.totals }
 
 // New returns a scheduler with no lease, which admits nothing.
 func New(now mono.Time, cfg Config, fx Effects, m *meter.Gate) *Scheduler {
@@ -117,6 +113,18 @@ func (s *Scheduler) Load() *Load { return &s.load }
 
 // Engaged reports whether any extra work is here or waiting.
 func (s *Scheduler) Engaged() bool { return len(s.tickets)+len(s.requests)+len(s.jobs) > 0 }
+
+// Room is the most baseline calls that can be in flight with no effect on extra
+// work. Changes of the load that stay within it need no Advance.
+func (s *Scheduler) Room() int {
+	switch {
+	case !s.Engaged():
+		return math.MaxInt
+	case len(s.tickets)+len(s.requests) > 0:
+		return 0
+	}
+	return s.cfg.Cores - s.cfg.KeepFree - len(s.jobs)
+}
 
 // ServesBaseline reports whether this host has had baseline calls lately.
 func (s *Scheduler) ServesBaseline() bool { return s.usage.servesBaseline() }
