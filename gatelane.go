@@ -13,6 +13,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/link"
 	"github.com/lanternfeed/ebb/internal/mono"
 	"github.com/lanternfeed/ebb/internal/peer"
+	"github.com/lanternfeed/ebb/internal/wait"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -66,16 +67,9 @@ func (g *gateLane) run() {
 		if time.Since(began) > dialTimeout+lastRedial {
 			pause = firstRedial
 		}
-		select {
-		case <-time.After(pause/2 + rand.N(pause/2)):
-		case <-g.ctx.Done():
-		}
+		wait.Sleep(g.ctx, pause/2+rand.N(pause/2))
 	}
-	g.lanes.change(func() {
-		if g.lanes.byID[g.gate.ID] == g {
-			delete(g.lanes.byID, g.gate.ID)
-		}
-	})
+	g.lanes.change(func() { delete(g.lanes.byID, g.gate.ID) })
 	// With no lane left to learn better, the relay's word must count again.
 	g.lanes.client.session.Found(g.gate.ID)
 }

@@ -52,10 +52,7 @@ func (l *lanes) want() {
 func (l *lanes) list(gates []peer.Gate) { l.change(func() { l.listed = gates }) }
 
 func (l *lanes) close() {
-	l.change(func() {
-		l.cancel()
-		l.listed = nil
-	})
+	l.change(l.cancel)
 	l.running.Wait()
 }
 
@@ -67,18 +64,21 @@ func (l *lanes) change(f func()) {
 	if !l.wanted.Load() {
 		return
 	}
-	dir, inUse := place.Directory[*gateLane]{}, map[*gateLane]bool{}
+	if l.ctx.Err() != nil {
+		l.listed = nil
+	}
+	dir, listed := place.Directory[*gateLane]{}, map[*gateLane]bool{}
 	for _, g := range l.listed {
 		lane := l.laneLocked(g)
-		if inUse[lane] = lane != nil && lane.open; inUse[lane] {
+		listed[lane] = true
+		if lane.open {
 			dir.Add(place.Site{Pool: g.Pool, Shard: g.Shard}, lane, g.Opportunistic)
 		}
 	}
 	l.usable.Store(&dir)
 	for _, lane := range l.byID {
-		usable, listed := inUse[lane]
-		l.setUsableLocked(lane, usable)
-		lane.setListed(listed)
+		l.setUsableLocked(lane, listed[lane] && lane.open)
+		lane.setListed(listed[lane])
 	}
 }
 
@@ -86,11 +86,10 @@ func (l *lanes) change(f func()) {
 // process at an old address gets a new lane: the old one may be dead without a sign.
 // Both may be listed for a while, so neither lane displaces the other.
 func (l *lanes) laneLocked(g peer.Gate) *gateLane {
-	lane := l.byID[g.ID]
-	if lane != nil || l.ctx.Err() != nil {
+	if lane := l.byID[g.ID]; lane != nil {
 		return lane
 	}
-	lane = &gateLane{lanes: l, gate: g}
+	lane := &gateLane{lanes: l, gate: g}
 	lane.ctx, lane.cancel = context.WithCancel(l.ctx)
 	l.byID[g.ID] = lane
 	l.running.Go(lane.run)
