@@ -34,10 +34,12 @@ const (
 type labSimCmd struct {
 	pairFlags `embed:""`
 
-	Null         bool    `group:"Variants" help:"Run control against control."`
-	NoDetection  bool    `group:"Variants" help:"Switch off the detection of dead and stalled gates."`
-	RandomFaults int     `group:"Variants" placeholder:"N" help:"In place of the scenario's events, try N random schedules of faults, 40 s each."`
-	Duration     float64 `group:"Variants" placeholder:"S" help:"Run only the scenario's first seconds, or make each random schedule this long."`
+	Null              bool          `group:"Variants" help:"Run control against control."`
+	NoDetection       bool          `group:"Variants" help:"Switch off the detection of dead and stalled gates."`
+	NoSpells          bool          `group:"Variants" help:"Have clients ignore quiet spells, so that harm outside the gates goes unseen."`
+	ClientMessageCost time.Duration `group:"Variants" placeholder:"100us" help:"Have clients share machines, on which each message takes this long."`
+	RandomFaults      int           `group:"Variants" placeholder:"N" help:"In place of the scenario's events, try N random schedules of faults, 40 s each."`
+	Duration          float64       `group:"Variants" placeholder:"S" help:"Run only the scenario's first seconds, or make each random schedule this long."`
 }
 
 func (c *labSimCmd) options() (o sim.Options, err error) {
@@ -46,6 +48,8 @@ func (c *labSimCmd) options() (o sim.Options, err error) {
 		return o, fmt.Errorf("--pairs: %d is not between 1 and %d", c.Pairs, maxSimPairs)
 	case c.HostCores < 1:
 		return o, errors.New("--host-cores must be at least 1")
+	case c.ClientMessageCost < 0 || c.ClientMessageCost > time.Second:
+		return o, fmt.Errorf("--client-message-cost: %v is not between 0 and 1s", c.ClientMessageCost)
 	case c.RandomFaults < 0 || c.RandomFaults > maxSchedules:
 		return o, fmt.Errorf("--random-faults: %d is not between 0 and %d", c.RandomFaults, maxSchedules)
 	case c.RandomFaults > 0 && c.Duration != 0 && !(c.Duration >= minScheduleSeconds && c.Duration <= maxScheduleSeconds):
@@ -54,6 +58,7 @@ func (c *labSimCmd) options() (o sim.Options, err error) {
 	o = sim.Options{
 		Shape: c.shape(),
 		Out:   c.Out, Pairs: c.Pairs, ExactPairs: c.NoMore, Null: c.Null, NoDetection: c.NoDetection,
+		NoSpells: c.NoSpells, ClientMessageCost: c.ClientMessageCost,
 	}
 	if o.Scenario, err = scenario.Load(c.Scenario); err != nil {
 		return o, err

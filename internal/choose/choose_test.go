@@ -117,7 +117,7 @@ func TestDecide(t *testing.T) {
 func TestDecisionCarriesItsCutoffAndAssignment(t *testing.T) {
 	terms, in := testTerms(), request(2, 0, 0)
 	c := leased(terms)
-	c.SetClock(begin, 1000)
+	c.SetClock(begin, 1_000_000)
 	d := c.Decide(begin.Add(3*time.Second), &in, 1)
 	if a := d.Assignment; d.Cutoff != 50*ms || d.Value != 2 || a.Plan != "spot" || a.Version != "v1" || a.Hint != 2 || !a.Treated || a.Issued != 1003 || a.Check() != nil {
 		t.Errorf("got %+v", d)

@@ -27,8 +27,8 @@ type view struct {
 	settled  mono.Time  // the latest of the pools'
 	ceilings *ceilings
 	tail     *ownTail
-	// The lease's clock read unix at unixAt.
-	unix   int64
+	// The lease's clock read unixMs at unixAt.
+	unixMs int64
 	unixAt mono.Time
 }
 
@@ -86,10 +86,10 @@ func (c *Chooser) Capacity(now mono.Time, pool string, cores float64, lostShards
 	c.publish(now, old, &v)
 }
 
-// SetClock gives the lease's clock, in Unix seconds, which assignments are stamped with.
-func (c *Chooser) SetClock(now mono.Time, unix int64) {
+// SetClock gives the lease's clock, in Unix milliseconds, which stamps assignments and times quiet spells.
+func (c *Chooser) SetClock(now mono.Time, unixMs int64) {
 	v := *c.view.Load()
-	v.unix, v.unixAt = unix, now
+	v.unixMs, v.unixAt = unixMs, now
 	c.view.Store(&v)
 }
 

@@ -46,7 +46,8 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, second bool, d *D
 		d.SafeCutoff, d.tail = time.Duration(e.SafeCutoffUs)*time.Microsecond, v.tail
 		d.usual = time.Duration(e.MedianUs) * time.Microsecond
 	}
-	share := v.share(now)
+	share, quiet := v.share(now), false
+	d.Spell, quiet = v.spellAt(now)
 	switch {
 	case v.terms.terms.Stopped:
 		d.Reason = Stopped
@@ -55,6 +56,8 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, second bool, d *D
 		return
 	case reason != Chosen:
 		d.Reason = reason
+	case quiet:
+		d.Reason = Quiet
 	case !r.dice.roll(share):
 		if d.Reason = Ramping; share < v.lease.At(now) {
 			d.Reason = NoLease
@@ -78,7 +81,7 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, second bool, d *D
 	a := &d.Assignment
 	a.Hint, _ = in.HintFor(a.Plan)
 	a.Segment, a.Sticky, a.Level = in.Segment, d.Reason == UserHoldout, level.Level()
-	a.SampleRate, a.Issued = min(v.terms.terms.SampleRate, 1), v.unix+int64(now.Sub(v.unixAt)/time.Second)
+	a.SampleRate, a.Issued = min(v.terms.terms.SampleRate, 1), v.clockMs(now)/1000
 }
 
 // round is one decision in the making.

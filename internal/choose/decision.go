@@ -79,6 +79,7 @@ type Decision struct {
 	Class int
 	// SafeCutoff is what baseline's tail is counted against, or 0.
 	SafeCutoff time.Duration
+	Spell      Spell
 
 	tail  *ownTail
 	usual time.Duration

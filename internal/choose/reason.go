@@ -45,6 +45,8 @@ const (
 	Shadow
 	// ShardBusy: the plan that the request would get could not be booked on its shard.
 	ShardBusy
+	// Quiet: the request began in a quiet spell.
+	Quiet
 	// Reasons is the number of reasons.
 	Reasons
 )
@@ -54,7 +56,7 @@ var reasonNames = [Reasons]string{
 	Failed: "failed", Dark: "dark", Off: "off", Stopped: "stopped", Excluded: "excluded",
 	UserHoldout: "user_holdout", NoCutoff: "no_cutoff", NoPlan: "no_plan", NoCapacity: "no_capacity",
 	LowValue: "low_value", Ceiling: "ceiling", Ramping: "ramping", Holdout: "holdout", Shadow: "shadow",
-	ShardBusy: "shard_busy",
+	ShardBusy: "shard_busy", Quiet: "quiet",
 }
 
 // String gives the name used in metrics and status.

@@ -155,7 +155,7 @@ func (l *Leader) advance(now mono.Time) {
 
 // Renew answers a relay's request, received at now, or returns nil if the
 // leader's own lease has run out. The policy is advanced on the way, so one that
-// is stuck renews nothing. unixMs is the wall clock that tokens are stamped with.
+// is stuck renews nothing. unixMs is the wall clock that stamps tokens and times quiet spells.
 func (l *Leader) Renew(now mono.Time, req *ebbv1.RelayRequest, unixMs int64) *ebbv1.RelayGrant {
 	if req.GetReport() != nil {
 		l.brain.Report(now, req.GetReport())
@@ -166,6 +166,7 @@ func (l *Leader) Renew(now mono.Time, req *ebbv1.RelayRequest, unixMs int64) *eb
 	if !l.leased || l.book.Expires() <= now {
 		return nil
 	}
+	l.brain.SetClock(now, unixMs)
 	l.advance(now)
 	l.serial++
 	offer := lease.Offer{

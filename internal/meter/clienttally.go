@@ -21,8 +21,11 @@ type clientTally struct {
 }
 
 type (
-	endpointTally struct{ baseline, addedWait Sketch }
-	endingKey     struct {
+	endpointTally struct {
+		baseline, addedWait Sketch
+		spells              spellTallies
+	}
+	endingKey struct {
 		segment, plan string
 		reason        choose.Reason
 	}
@@ -64,6 +67,7 @@ func (t *clientTally) merge(r *pb.ClientReport) {
 		into := entry(&t.endpoints, e.Name, MaxEndpoints)
 		into.baseline.MergeProto(e.Baseline)
 		into.addedWait.MergeProto(e.AddedWait)
+		into.spells.merge(e.Spells)
 	}
 	for _, e := range r.Endings {
 		if e.Reason < uint32(choose.Reasons) && e.Count <= r.Requests && len(e.Segment) <= MaxName && len(e.Plan) <= MaxName {
@@ -110,7 +114,7 @@ func (t *clientTally) report() *pb.ClientReport {
 		Requests:       t.requests,
 		Offers:         t.offers.kept,
 		Endpoints: list(&t.endpoints, func(name string, e *endpointTally) *pb.EndpointReport {
-			return &pb.EndpointReport{Name: name, Baseline: e.baseline.Proto(), AddedWait: e.addedWait.Proto()}
+			return &pb.EndpointReport{Name: name, Baseline: e.baseline.Proto(), AddedWait: e.addedWait.Proto(), Spells: e.spells.report()}
 		}),
 		Endings: list(&t.endings, func(k endingKey, e *endingTally) *pb.EndingCount {
 			return &pb.EndingCount{Segment: k.segment, Plan: k.plan, Reason: uint32(k.reason), Count: e.count, Size: e.size}

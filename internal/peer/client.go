@@ -167,7 +167,7 @@ func (c *Client) renewal(now mono.Time) *ebbv1.Renewal {
 
 func (c *Client) granted(now mono.Time, g *ebbv1.PeerGrant) (time.Duration, bool) {
 	if g.GetUnixMs() != 0 {
-		c.cfg.Chooser.SetClock(now, g.GetUnixMs()/1000)
+		c.cfg.Chooser.SetClock(now, g.GetUnixMs())
 	}
 	if key, old := g.GetKey(), c.signer.Load(); len(key) > 0 && (old == nil || !old.HasKey(key)) {
 		c.signer.Store(token.NewSigner(key))

@@ -56,6 +56,7 @@ type Brain struct {
 	traffic   traffic
 	endpoints map[string]*tail
 	values    values
+	guard     guard
 	// In the order of the configuration.
 	pools []*pool
 	caps  []*capState
@@ -80,6 +81,7 @@ func New(cfg *config.Config, saved *pb.PolicyState, now mono.Time, seed uint64) 
 		traffic:   newTraffic(random.Uint64()),
 		endpoints: map[string]*tail{},
 		values:    values{adopted: map[valueKey]value{}},
+		guard:     newGuard(),
 		learnedAt: now, savedAt: now,
 		tickAt: now.Add(time.Duration(random.Int64N(int64(tick)))),
 	}
@@ -201,6 +203,7 @@ func (b *Brain) learn(now mono.Time, elapsed time.Duration) {
 			b.urgent = true
 		}
 	}
+	b.watch(now, elapsed, r.GetClients())
 	for _, c := range b.caps {
 		c.learn(elapsed, r)
 	}

@@ -171,6 +171,8 @@ func (b *Brain) dearest(p, tier int, prices *choose.Prices) cause {
 		return cause{"shard", pool.Name, "These requests' shards of %s have no live gate." + b.strayGate()}
 	case closed:
 		return cause{"pool", pool.Name, "Pool %s has no live gate, or no spare capacity." + b.strayGate()}
+	case b.guard.limit < b.limit:
+		return cause{"guard", "", fmt.Sprintf("Extra work slowed baseline at the clients, so it is limited to %.0f%% of spare capacity.", b.guard.limit*100)}
 	case pool.booking(b.limit) < pool.booking(1):
 		return cause{"limit", pool.Name, fmt.Sprintf("An operator has limited extra work to %.0f%% of the spare capacity of %%s.", b.limit*100)}
 	case tiers != nil && prices.Pools[worst] > 1.25*cheapest(tiers):

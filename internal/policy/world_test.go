@@ -49,6 +49,7 @@ type world struct {
 	// Knobs.
 	rate     float64
 	cutOff   bool
+	clock    bool                          // leases carry one, so there are quiet spells
 	hints    map[string]map[string]float64 // by segment and plan; nil for none
 	shard    func() string
 	factor   map[string]float64 // of a stage's declared cost
@@ -150,6 +151,9 @@ func (w *world) request() {
 	}
 	d := c.Decide(w.now, in, w.random.Uint64())
 	ending := d.Reason
+	if ending == choose.Quiet {
+		w.sums["quiet"]++
+	}
 	if d.Plan != nil {
 		ending = w.ending(in, d)
 		for _, key := range []string{"attempts", d.Plan.Name, in.Segment, in.Segment + "/" + d.Plan.Name} {
@@ -206,6 +210,10 @@ func (w *world) exchange() {
 			}
 			relay.AddGate(g.Pool, g.Shard, w.meter(g).Drain(span, total-usable, usable, g.Cores))
 		}
+	}
+	if unixMs := time.Duration(w.now).Milliseconds(); w.clock {
+		w.brain.SetClock(w.now, unixMs)
+		c.SetClock(w.now, unixMs)
 	}
 	w.brain.Report(w.now, relay.Drain())
 	if w.out = w.brain.Advance(w.now); w.out.Save != nil {

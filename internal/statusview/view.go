@@ -73,6 +73,9 @@ func warnings(s *pb.ClusterStatus) (notes []Note) {
 	if limit := s.GetControls().GetLimit(); limit < 1 {
 		notes = append(notes, Note{Idle, fmt.Sprintf("Limited to %s of spare capacity. `ebb limit 100%%` lifts the limit.", Percent(limit))})
 	}
+	if limit := s.GetPolicy().GetGuardLimit(); limit > 0 && limit < 1 {
+		notes = append(notes, Note{Bad, fmt.Sprintf("Extra work slowed baseline at the clients, so it is limited to %s of spare capacity. Front ends may be short of CPU or network.", Percent(limit))})
+	}
 	for _, r := range s.GetPolicy().GetResources() {
 		if r.GetGates() == 0 && r.GetShard() == "" {
 			notes = append(notes, Note{Idle, fmt.Sprintf("The pool %s has no usable gate, so plans that need it are not run.", resourceName(r))})

@@ -59,6 +59,7 @@ func (w *world) newCell(index int) *cell {
 		hostsByName: map[string]*hostNode{},
 		requests:    t.requests.source(), works: t.works.source(), gateChanges: t.gateChanges.source(), records: t.records.source(),
 	}
+	c.terms.noSpells = w.NoSpells
 	c.stream = w.trace.Stream(c.spec.Clients)
 	c.schedule()
 	c.at(origin, c.sweep)

@@ -47,7 +47,7 @@ func (n *node) reaches(other *node) bool {
 
 // transit draws when a message sent now arrives. If it is dropped, that is when the cut ends.
 func (n *node) transit(to *node) (at mono.Time, dropped bool) {
-	takes, leaves := hopLeast+time.Duration(n.rand.ExpFloat64()*float64(hopExtra)), n.now
+	takes, leaves := hopLeast+time.Duration(n.rand.ExpFloat64()*float64(hopExtra))+n.queueing(to), n.now
 	for i := range n.net.rules {
 		r := &n.net.rules[i]
 		if !r.covers(n, to) {

@@ -53,7 +53,7 @@ func (s *clientSession) renewal() *pb.Renewal {
 
 func (s *clientSession) granted(g *pb.PeerGrant) (time.Duration, bool) {
 	if g.GetUnixMs() != 0 {
-		s.client.chooser.SetClock(s.now, g.GetUnixMs()/1000)
+		s.client.chooser.SetClock(s.now, g.GetUnixMs())
 	}
 	renewed, gatesChanged := s.lease.Apply(s.now, g)
 	if gatesChanged {
@@ -93,7 +93,8 @@ type termsCache struct {
 		encoded  []byte
 		compiled *choose.Compiled
 	}
-	next int
+	next     int
+	noSpells bool
 }
 
 func (c *termsCache) compile(encoded []byte) *choose.Compiled {
@@ -105,6 +106,9 @@ func (c *termsCache) compile(encoded []byte) *choose.Compiled {
 	terms := new(pb.Terms)
 	if err := proto.Unmarshal(encoded, terms); err != nil {
 		panic("sim: the leader's terms cannot be read: " + err.Error())
+	}
+	if c.noSpells {
+		terms.Spells = nil
 	}
 	c.next = (c.next + 1) % len(c.recent)
 	slot := &c.recent[c.next]

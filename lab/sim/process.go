@@ -23,6 +23,8 @@ type node struct {
 	stalledAt mono.Time
 	// avoided tells load balancing that the node is leaving or has left in good order.
 	avoided bool
+	// machine is nil unless the node is a client that shares one.
+	machine *machine
 }
 
 // process is one life of a node.

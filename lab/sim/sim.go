@@ -42,6 +42,11 @@ type Options struct {
 	Null bool
 	// NoDetection keeps relays from spreading the news of lost gates.
 	NoDetection bool
+	// ClientMessageCost is how long each message to or from a host holds up all the
+	// clients of a machine. Zero gives them unlimited CPU and network.
+	ClientMessageCost time.Duration
+	// NoSpells makes clients ignore quiet spells, which blinds the guard.
+	NoSpells bool
 	// Progress, if set, is told the share of the pairs in hand that is simulated, a
 	// hundredth at a time. Calls may overlap.
 	Progress func(share float64)
@@ -116,6 +121,12 @@ func (o *Options) notes(f *scenario.Fleet) []string {
 	}
 	if o.NoDetection {
 		notes = append(notes, "Failure detection is off.")
+	}
+	if o.ClientMessageCost > 0 {
+		notes = append(notes, fmt.Sprintf("Clients share machines, %d to each, on which a message takes %v.", clientsPerMachine, o.ClientMessageCost))
+	}
+	if o.NoSpells {
+		notes = append(notes, "Clients ignore quiet spells.")
 	}
 	return notes
 }

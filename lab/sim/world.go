@@ -93,6 +93,11 @@ func (w *world) populate(cfg *config.Config) {
 		n.node = w.net.add(n.cell.loop, fmt.Sprint("client-", i), n.bootClient)
 		w.clients = append(w.clients, n)
 	}
+	for _, c := range w.cells {
+		if w.ClientMessageCost > 0 {
+			c.shareMachines(w.ClientMessageCost)
+		}
+	}
 	for _, n := range w.net.nodes {
 		n.start()
 	}

@@ -186,7 +186,8 @@ type EndpointReport struct {
 	// Baseline's own completion times, never the replies'.
 	Baseline *Sketch `protobuf:"bytes,2,opt,name=baseline,proto3" json:"baseline,omitempty"`
 	// How long replies of requests that attempted a plan were held.
-	AddedWait     *Sketch `protobuf:"bytes,3,opt,name=added_wait,json=addedWait,proto3" json:"added_wait,omitempty"`
+	AddedWait     *Sketch        `protobuf:"bytes,3,opt,name=added_wait,json=addedWait,proto3" json:"added_wait,omitempty"`
+	Spells        []*SpellReport `protobuf:"bytes,4,rep,name=spells,proto3" json:"spells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +243,74 @@ func (x *EndpointReport) GetAddedWait() *Sketch {
 	return nil
 }
 
+func (x *EndpointReport) GetSpells() []*SpellReport {
+	if x != nil {
+		return x.Spells
+	}
+	return nil
+}
+
+// SpellReport is baseline's completion times in one QuietSpell, and just before and after it.
+type SpellReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartMs       int64                  `protobuf:"varint,1,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
+	Quiet         *Sketch                `protobuf:"bytes,2,opt,name=quiet,proto3" json:"quiet,omitempty"`
+	Active        *Sketch                `protobuf:"bytes,3,opt,name=active,proto3" json:"active,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpellReport) Reset() {
+	*x = SpellReport{}
+	mi := &file_ebb_v1_report_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpellReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpellReport) ProtoMessage() {}
+
+func (x *SpellReport) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_report_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpellReport.ProtoReflect.Descriptor instead.
+func (*SpellReport) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SpellReport) GetStartMs() int64 {
+	if x != nil {
+		return x.StartMs
+	}
+	return 0
+}
+
+func (x *SpellReport) GetQuiet() *Sketch {
+	if x != nil {
+		return x.Quiet
+	}
+	return nil
+}
+
+func (x *SpellReport) GetActive() *Sketch {
+	if x != nil {
+		return x.Active
+	}
+	return nil
+}
+
 // Offer describes one request, drawn without regard to what it got.
 type Offer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -261,7 +330,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_ebb_v1_report_proto_msgTypes[3]
+	mi := &file_ebb_v1_report_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -273,7 +342,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[3]
+	mi := &file_ebb_v1_report_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -286,7 +355,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{3}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Offer) GetWeight() float32 {
@@ -349,7 +418,7 @@ type OfferedPlan struct {
 
 func (x *OfferedPlan) Reset() {
 	*x = OfferedPlan{}
-	mi := &file_ebb_v1_report_proto_msgTypes[4]
+	mi := &file_ebb_v1_report_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +430,7 @@ func (x *OfferedPlan) String() string {
 func (*OfferedPlan) ProtoMessage() {}
 
 func (x *OfferedPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[4]
+	mi := &file_ebb_v1_report_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +443,7 @@ func (x *OfferedPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferedPlan.ProtoReflect.Descriptor instead.
 func (*OfferedPlan) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{4}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OfferedPlan) GetName() string {
@@ -414,7 +483,7 @@ type EndingCount struct {
 
 func (x *EndingCount) Reset() {
 	*x = EndingCount{}
-	mi := &file_ebb_v1_report_proto_msgTypes[5]
+	mi := &file_ebb_v1_report_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +495,7 @@ func (x *EndingCount) String() string {
 func (*EndingCount) ProtoMessage() {}
 
 func (x *EndingCount) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[5]
+	mi := &file_ebb_v1_report_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +508,7 @@ func (x *EndingCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndingCount.ProtoReflect.Descriptor instead.
 func (*EndingCount) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{5}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EndingCount) GetSegment() string {
@@ -491,7 +560,7 @@ type AttemptCount struct {
 
 func (x *AttemptCount) Reset() {
 	*x = AttemptCount{}
-	mi := &file_ebb_v1_report_proto_msgTypes[6]
+	mi := &file_ebb_v1_report_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +572,7 @@ func (x *AttemptCount) String() string {
 func (*AttemptCount) ProtoMessage() {}
 
 func (x *AttemptCount) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[6]
+	mi := &file_ebb_v1_report_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +585,7 @@ func (x *AttemptCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptCount.ProtoReflect.Descriptor instead.
 func (*AttemptCount) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{6}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AttemptCount) GetPlan() string {
@@ -567,7 +636,7 @@ type ShardCount struct {
 
 func (x *ShardCount) Reset() {
 	*x = ShardCount{}
-	mi := &file_ebb_v1_report_proto_msgTypes[7]
+	mi := &file_ebb_v1_report_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +648,7 @@ func (x *ShardCount) String() string {
 func (*ShardCount) ProtoMessage() {}
 
 func (x *ShardCount) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[7]
+	mi := &file_ebb_v1_report_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +661,7 @@ func (x *ShardCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCount.ProtoReflect.Descriptor instead.
 func (*ShardCount) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{7}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShardCount) GetName() string {
@@ -631,7 +700,7 @@ type GateUse struct {
 
 func (x *GateUse) Reset() {
 	*x = GateUse{}
-	mi := &file_ebb_v1_report_proto_msgTypes[8]
+	mi := &file_ebb_v1_report_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +712,7 @@ func (x *GateUse) String() string {
 func (*GateUse) ProtoMessage() {}
 
 func (x *GateUse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[8]
+	mi := &file_ebb_v1_report_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +725,7 @@ func (x *GateUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateUse.ProtoReflect.Descriptor instead.
 func (*GateUse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{8}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GateUse) GetTotal() float64 {
@@ -702,7 +771,7 @@ type GateReport struct {
 
 func (x *GateReport) Reset() {
 	*x = GateReport{}
-	mi := &file_ebb_v1_report_proto_msgTypes[9]
+	mi := &file_ebb_v1_report_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +783,7 @@ func (x *GateReport) String() string {
 func (*GateReport) ProtoMessage() {}
 
 func (x *GateReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[9]
+	mi := &file_ebb_v1_report_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +796,7 @@ func (x *GateReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateReport.ProtoReflect.Descriptor instead.
 func (*GateReport) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{9}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GateReport) GetUse() *GateUse {
@@ -780,7 +849,7 @@ type StageWork struct {
 
 func (x *StageWork) Reset() {
 	*x = StageWork{}
-	mi := &file_ebb_v1_report_proto_msgTypes[10]
+	mi := &file_ebb_v1_report_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +861,7 @@ func (x *StageWork) String() string {
 func (*StageWork) ProtoMessage() {}
 
 func (x *StageWork) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[10]
+	mi := &file_ebb_v1_report_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +874,7 @@ func (x *StageWork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageWork.ProtoReflect.Descriptor instead.
 func (*StageWork) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{10}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StageWork) GetPlan() string {
@@ -855,7 +924,7 @@ type CapDraw struct {
 
 func (x *CapDraw) Reset() {
 	*x = CapDraw{}
-	mi := &file_ebb_v1_report_proto_msgTypes[11]
+	mi := &file_ebb_v1_report_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +936,7 @@ func (x *CapDraw) String() string {
 func (*CapDraw) ProtoMessage() {}
 
 func (x *CapDraw) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[11]
+	mi := &file_ebb_v1_report_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +949,7 @@ func (x *CapDraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapDraw.ProtoReflect.Descriptor instead.
 func (*CapDraw) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{11}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CapDraw) GetCap() string {
@@ -915,7 +984,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_ebb_v1_report_proto_msgTypes[12]
+	mi := &file_ebb_v1_report_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +996,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[12]
+	mi := &file_ebb_v1_report_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1009,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{12}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Report) GetClients() *ClientReport {
@@ -970,7 +1039,7 @@ type PoolReport struct {
 
 func (x *PoolReport) Reset() {
 	*x = PoolReport{}
-	mi := &file_ebb_v1_report_proto_msgTypes[13]
+	mi := &file_ebb_v1_report_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1051,7 @@ func (x *PoolReport) String() string {
 func (*PoolReport) ProtoMessage() {}
 
 func (x *PoolReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[13]
+	mi := &file_ebb_v1_report_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1064,7 @@ func (x *PoolReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolReport.ProtoReflect.Descriptor instead.
 func (*PoolReport) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{13}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PoolReport) GetName() string {
@@ -1029,7 +1098,7 @@ type ShardUse struct {
 
 func (x *ShardUse) Reset() {
 	*x = ShardUse{}
-	mi := &file_ebb_v1_report_proto_msgTypes[14]
+	mi := &file_ebb_v1_report_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1110,7 @@ func (x *ShardUse) String() string {
 func (*ShardUse) ProtoMessage() {}
 
 func (x *ShardUse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[14]
+	mi := &file_ebb_v1_report_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1123,7 @@ func (x *ShardUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUse.ProtoReflect.Descriptor instead.
 func (*ShardUse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{14}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardUse) GetName() string {
@@ -1087,12 +1156,17 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\aendings\x18\x05 \x03(\v2\x13.ebb.v1.EndingCountR\aendings\x120\n" +
 	"\battempts\x18\x06 \x03(\v2\x14.ebb.v1.AttemptCountR\battempts\x12*\n" +
 	"\x06shards\x18\a \x03(\v2\x12.ebb.v1.ShardCountR\x06shards\x12'\n" +
-	"\x0fbacklog_seconds\x18\b \x01(\x01R\x0ebacklogSeconds\"\x7f\n" +
+	"\x0fbacklog_seconds\x18\b \x01(\x01R\x0ebacklogSeconds\"\xac\x01\n" +
 	"\x0eEndpointReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\bbaseline\x18\x02 \x01(\v2\x0e.ebb.v1.SketchR\bbaseline\x12-\n" +
 	"\n" +
-	"added_wait\x18\x03 \x01(\v2\x0e.ebb.v1.SketchR\taddedWait\"\xcd\x01\n" +
+	"added_wait\x18\x03 \x01(\v2\x0e.ebb.v1.SketchR\taddedWait\x12+\n" +
+	"\x06spells\x18\x04 \x03(\v2\x13.ebb.v1.SpellReportR\x06spells\"v\n" +
+	"\vSpellReport\x12\x19\n" +
+	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12$\n" +
+	"\x05quiet\x18\x02 \x01(\v2\x0e.ebb.v1.SketchR\x05quiet\x12&\n" +
+	"\x06active\x18\x03 \x01(\v2\x0e.ebb.v1.SketchR\x06active\"\xcd\x01\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x02R\x06weight\x12\x1a\n" +
 	"\bendpoint\x18\x02 \x01(\tR\bendpoint\x12\x18\n" +
@@ -1169,48 +1243,52 @@ func file_ebb_v1_report_proto_rawDescGZIP() []byte {
 	return file_ebb_v1_report_proto_rawDescData
 }
 
-var file_ebb_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_ebb_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_ebb_v1_report_proto_goTypes = []any{
 	(*Sketch)(nil),         // 0: ebb.v1.Sketch
 	(*ClientReport)(nil),   // 1: ebb.v1.ClientReport
 	(*EndpointReport)(nil), // 2: ebb.v1.EndpointReport
-	(*Offer)(nil),          // 3: ebb.v1.Offer
-	(*OfferedPlan)(nil),    // 4: ebb.v1.OfferedPlan
-	(*EndingCount)(nil),    // 5: ebb.v1.EndingCount
-	(*AttemptCount)(nil),   // 6: ebb.v1.AttemptCount
-	(*ShardCount)(nil),     // 7: ebb.v1.ShardCount
-	(*GateUse)(nil),        // 8: ebb.v1.GateUse
-	(*GateReport)(nil),     // 9: ebb.v1.GateReport
-	(*StageWork)(nil),      // 10: ebb.v1.StageWork
-	(*CapDraw)(nil),        // 11: ebb.v1.CapDraw
-	(*Report)(nil),         // 12: ebb.v1.Report
-	(*PoolReport)(nil),     // 13: ebb.v1.PoolReport
-	(*ShardUse)(nil),       // 14: ebb.v1.ShardUse
+	(*SpellReport)(nil),    // 3: ebb.v1.SpellReport
+	(*Offer)(nil),          // 4: ebb.v1.Offer
+	(*OfferedPlan)(nil),    // 5: ebb.v1.OfferedPlan
+	(*EndingCount)(nil),    // 6: ebb.v1.EndingCount
+	(*AttemptCount)(nil),   // 7: ebb.v1.AttemptCount
+	(*ShardCount)(nil),     // 8: ebb.v1.ShardCount
+	(*GateUse)(nil),        // 9: ebb.v1.GateUse
+	(*GateReport)(nil),     // 10: ebb.v1.GateReport
+	(*StageWork)(nil),      // 11: ebb.v1.StageWork
+	(*CapDraw)(nil),        // 12: ebb.v1.CapDraw
+	(*Report)(nil),         // 13: ebb.v1.Report
+	(*PoolReport)(nil),     // 14: ebb.v1.PoolReport
+	(*ShardUse)(nil),       // 15: ebb.v1.ShardUse
 }
 var file_ebb_v1_report_proto_depIdxs = []int32{
 	2,  // 0: ebb.v1.ClientReport.endpoints:type_name -> ebb.v1.EndpointReport
-	3,  // 1: ebb.v1.ClientReport.offers:type_name -> ebb.v1.Offer
-	5,  // 2: ebb.v1.ClientReport.endings:type_name -> ebb.v1.EndingCount
-	6,  // 3: ebb.v1.ClientReport.attempts:type_name -> ebb.v1.AttemptCount
-	7,  // 4: ebb.v1.ClientReport.shards:type_name -> ebb.v1.ShardCount
+	4,  // 1: ebb.v1.ClientReport.offers:type_name -> ebb.v1.Offer
+	6,  // 2: ebb.v1.ClientReport.endings:type_name -> ebb.v1.EndingCount
+	7,  // 3: ebb.v1.ClientReport.attempts:type_name -> ebb.v1.AttemptCount
+	8,  // 4: ebb.v1.ClientReport.shards:type_name -> ebb.v1.ShardCount
 	0,  // 5: ebb.v1.EndpointReport.baseline:type_name -> ebb.v1.Sketch
 	0,  // 6: ebb.v1.EndpointReport.added_wait:type_name -> ebb.v1.Sketch
-	4,  // 7: ebb.v1.Offer.plans:type_name -> ebb.v1.OfferedPlan
-	8,  // 8: ebb.v1.GateReport.use:type_name -> ebb.v1.GateUse
-	0,  // 9: ebb.v1.GateReport.quiet:type_name -> ebb.v1.Sketch
-	0,  // 10: ebb.v1.GateReport.active:type_name -> ebb.v1.Sketch
-	10, // 11: ebb.v1.GateReport.stages:type_name -> ebb.v1.StageWork
-	11, // 12: ebb.v1.GateReport.draws:type_name -> ebb.v1.CapDraw
-	1,  // 13: ebb.v1.Report.clients:type_name -> ebb.v1.ClientReport
-	13, // 14: ebb.v1.Report.pools:type_name -> ebb.v1.PoolReport
-	9,  // 15: ebb.v1.PoolReport.gates:type_name -> ebb.v1.GateReport
-	14, // 16: ebb.v1.PoolReport.shards:type_name -> ebb.v1.ShardUse
-	8,  // 17: ebb.v1.ShardUse.use:type_name -> ebb.v1.GateUse
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	3,  // 7: ebb.v1.EndpointReport.spells:type_name -> ebb.v1.SpellReport
+	0,  // 8: ebb.v1.SpellReport.quiet:type_name -> ebb.v1.Sketch
+	0,  // 9: ebb.v1.SpellReport.active:type_name -> ebb.v1.Sketch
+	5,  // 10: ebb.v1.Offer.plans:type_name -> ebb.v1.OfferedPlan
+	9,  // 11: ebb.v1.GateReport.use:type_name -> ebb.v1.GateUse
+	0,  // 12: ebb.v1.GateReport.quiet:type_name -> ebb.v1.Sketch
+	0,  // 13: ebb.v1.GateReport.active:type_name -> ebb.v1.Sketch
+	11, // 14: ebb.v1.GateReport.stages:type_name -> ebb.v1.StageWork
+	12, // 15: ebb.v1.GateReport.draws:type_name -> ebb.v1.CapDraw
+	1,  // 16: ebb.v1.Report.clients:type_name -> ebb.v1.ClientReport
+	14, // 17: ebb.v1.Report.pools:type_name -> ebb.v1.PoolReport
+	10, // 18: ebb.v1.PoolReport.gates:type_name -> ebb.v1.GateReport
+	15, // 19: ebb.v1.PoolReport.shards:type_name -> ebb.v1.ShardUse
+	9,  // 20: ebb.v1.ShardUse.use:type_name -> ebb.v1.GateUse
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_report_proto_init() }
@@ -1224,7 +1302,7 @@ func file_ebb_v1_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_report_proto_rawDesc), len(file_ebb_v1_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -40,7 +40,11 @@ type PolicyStatus struct {
 	Caps      []*CapStatus      `protobuf:"bytes,10,rep,name=caps,proto3" json:"caps,omitempty"`
 	Plans     []*PlanStatus     `protobuf:"bytes,11,rep,name=plans,proto3" json:"plans,omitempty"`
 	// The share of requests that ended for each reason.
-	Reasons       map[string]float64 `protobuf:"bytes,12,rep,name=reasons,proto3" json:"reasons,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Reasons map[string]float64 `protobuf:"bytes,12,rep,name=reasons,proto3" json:"reasons,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// The limit that harm to baseline, as clients see it, has brought about; 1 if there is none.
+	GuardLimit float64 `protobuf:"fixed64,13,opt,name=guard_limit,json=guardLimit,proto3" json:"guard_limit,omitempty"`
+	// Baseline's time at clients with extra work over its time in quiet spells; 0 if not known.
+	Slowdown      float64 `protobuf:"fixed64,14,opt,name=slowdown,proto3" json:"slowdown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +161,20 @@ func (x *PolicyStatus) GetReasons() map[string]float64 {
 		return x.Reasons
 	}
 	return nil
+}
+
+func (x *PolicyStatus) GetGuardLimit() float64 {
+	if x != nil {
+		return x.GuardLimit
+	}
+	return 0
+}
+
+func (x *PolicyStatus) GetSlowdown() float64 {
+	if x != nil {
+		return x.Slowdown
+	}
+	return 0
 }
 
 type EndpointStatus struct {
@@ -895,8 +913,9 @@ type PolicyState struct {
 	NextTickS    float64      `protobuf:"fixed64,6,opt,name=next_tick_s,json=nextTickS,proto3" json:"next_tick_s,omitempty"`
 	Pools        []*SavedPool `protobuf:"bytes,7,rep,name=pools,proto3" json:"pools,omitempty"`
 	// Low recent p99s, by endpoint.
-	Tails []*SavedTail `protobuf:"bytes,8,rep,name=tails,proto3" json:"tails,omitempty"`
-	Plans []*SavedPlan `protobuf:"bytes,9,rep,name=plans,proto3" json:"plans,omitempty"`
+	Tails      []*SavedTail `protobuf:"bytes,8,rep,name=tails,proto3" json:"tails,omitempty"`
+	Plans      []*SavedPlan `protobuf:"bytes,9,rep,name=plans,proto3" json:"plans,omitempty"`
+	GuardLimit float64      `protobuf:"fixed64,10,opt,name=guard_limit,json=guardLimit,proto3" json:"guard_limit,omitempty"`
 	// The epoch of the leader that made all the above.
 	Epoch uint64 `protobuf:"varint,20,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Lapsed slices of caps have gone to other gates only if granted before this.
@@ -996,6 +1015,13 @@ func (x *PolicyState) GetPlans() []*SavedPlan {
 		return x.Plans
 	}
 	return nil
+}
+
+func (x *PolicyState) GetGuardLimit() float64 {
+	if x != nil {
+		return x.GuardLimit
+	}
+	return 0
 }
 
 func (x *PolicyState) GetEpoch() uint64 {
@@ -1257,7 +1283,7 @@ var File_ebb_v1_status_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x13ebb/v1/status.proto\x12\x06ebb.v1\x1a\x12ebb/v1/terms.proto\"\x93\x04\n" +
+	"\x13ebb/v1/status.proto\x12\x06ebb.v1\x1a\x12ebb/v1/terms.proto\"\xd0\x04\n" +
 	"\fPolicyStatus\x12\x18\n" +
 	"\astopped\x18\x01 \x01(\bR\astopped\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x01R\x05limit\x12\x18\n" +
@@ -1271,7 +1297,10 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x04caps\x18\n" +
 	" \x03(\v2\x11.ebb.v1.CapStatusR\x04caps\x12(\n" +
 	"\x05plans\x18\v \x03(\v2\x12.ebb.v1.PlanStatusR\x05plans\x12;\n" +
-	"\areasons\x18\f \x03(\v2!.ebb.v1.PolicyStatus.ReasonsEntryR\areasons\x1a:\n" +
+	"\areasons\x18\f \x03(\v2!.ebb.v1.PolicyStatus.ReasonsEntryR\areasons\x12\x1f\n" +
+	"\vguard_limit\x18\r \x01(\x01R\n" +
+	"guardLimit\x12\x1a\n" +
+	"\bslowdown\x18\x0e \x01(\x01R\bslowdown\x1a:\n" +
 	"\fReasonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xe7\x01\n" +
@@ -1344,7 +1373,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\x01R\x05share\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\x80\x03\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xa1\x03\n" +
 	"\vPolicyState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12#\n" +
 	"\x05terms\x18\x02 \x01(\v2\r.ebb.v1.TermsR\x05terms\x12#\n" +
@@ -1354,7 +1383,10 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\vnext_tick_s\x18\x06 \x01(\x01R\tnextTickS\x12'\n" +
 	"\x05pools\x18\a \x03(\v2\x11.ebb.v1.SavedPoolR\x05pools\x12'\n" +
 	"\x05tails\x18\b \x03(\v2\x11.ebb.v1.SavedTailR\x05tails\x12'\n" +
-	"\x05plans\x18\t \x03(\v2\x11.ebb.v1.SavedPlanR\x05plans\x12\x14\n" +
+	"\x05plans\x18\t \x03(\v2\x11.ebb.v1.SavedPlanR\x05plans\x12\x1f\n" +
+	"\vguard_limit\x18\n" +
+	" \x01(\x01R\n" +
+	"guardLimit\x12\x14\n" +
 	"\x05epoch\x18\x14 \x01(\x04R\x05epoch\x12.\n" +
 	"\ahorizon\x18\x15 \x01(\v2\x14.ebb.v1.GrantVersionR\ahorizon\"<\n" +
 	"\fGrantVersion\x12\x14\n" +

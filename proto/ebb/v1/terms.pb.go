@@ -96,7 +96,9 @@ type Terms struct {
 	// The share of assignments that get a token.
 	SampleRate float64 `protobuf:"fixed64,9,opt,name=sample_rate,json=sampleRate,proto3" json:"sample_rate,omitempty"`
 	// The share of requests that clients describe in their reports.
-	SurveyRate    float64 `protobuf:"fixed64,10,opt,name=survey_rate,json=surveyRate,proto3" json:"survey_rate,omitempty"`
+	SurveyRate float64 `protobuf:"fixed64,10,opt,name=survey_rate,json=surveyRate,proto3" json:"survey_rate,omitempty"`
+	// The coming times in which no client starts extra work.
+	Spells        []*QuietSpell `protobuf:"bytes,11,rep,name=spells,proto3" json:"spells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +203,66 @@ func (x *Terms) GetSurveyRate() float64 {
 	return 0
 }
 
+func (x *Terms) GetSpells() []*QuietSpell {
+	if x != nil {
+		return x.Spells
+	}
+	return nil
+}
+
+// QuietSpell is timed by the clock that leases carry, in Unix milliseconds.
+type QuietSpell struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartMs       int64                  `protobuf:"varint,1,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
+	LengthMs      int64                  `protobuf:"varint,2,opt,name=length_ms,json=lengthMs,proto3" json:"length_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuietSpell) Reset() {
+	*x = QuietSpell{}
+	mi := &file_ebb_v1_terms_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuietSpell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuietSpell) ProtoMessage() {}
+
+func (x *QuietSpell) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_terms_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuietSpell.ProtoReflect.Descriptor instead.
+func (*QuietSpell) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *QuietSpell) GetStartMs() int64 {
+	if x != nil {
+		return x.StartMs
+	}
+	return 0
+}
+
+func (x *QuietSpell) GetLengthMs() int64 {
+	if x != nil {
+		return x.LengthMs
+	}
+	return 0
+}
+
 type PoolTerms struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -224,7 +286,7 @@ type PoolTerms struct {
 
 func (x *PoolTerms) Reset() {
 	*x = PoolTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[1]
+	mi := &file_ebb_v1_terms_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +298,7 @@ func (x *PoolTerms) String() string {
 func (*PoolTerms) ProtoMessage() {}
 
 func (x *PoolTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[1]
+	mi := &file_ebb_v1_terms_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +311,7 @@ func (x *PoolTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolTerms.ProtoReflect.Descriptor instead.
 func (*PoolTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{1}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PoolTerms) GetName() string {
@@ -328,7 +390,7 @@ type ShardTerms struct {
 
 func (x *ShardTerms) Reset() {
 	*x = ShardTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[2]
+	mi := &file_ebb_v1_terms_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -340,7 +402,7 @@ func (x *ShardTerms) String() string {
 func (*ShardTerms) ProtoMessage() {}
 
 func (x *ShardTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[2]
+	mi := &file_ebb_v1_terms_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +415,7 @@ func (x *ShardTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTerms.ProtoReflect.Descriptor instead.
 func (*ShardTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{2}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ShardTerms) GetName() string {
@@ -395,7 +457,7 @@ type CapTerms struct {
 
 func (x *CapTerms) Reset() {
 	*x = CapTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[3]
+	mi := &file_ebb_v1_terms_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +469,7 @@ func (x *CapTerms) String() string {
 func (*CapTerms) ProtoMessage() {}
 
 func (x *CapTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[3]
+	mi := &file_ebb_v1_terms_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +482,7 @@ func (x *CapTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapTerms.ProtoReflect.Descriptor instead.
 func (*CapTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{3}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CapTerms) GetName() string {
@@ -465,7 +527,7 @@ type PlanTerms struct {
 
 func (x *PlanTerms) Reset() {
 	*x = PlanTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[4]
+	mi := &file_ebb_v1_terms_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +539,7 @@ func (x *PlanTerms) String() string {
 func (*PlanTerms) ProtoMessage() {}
 
 func (x *PlanTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[4]
+	mi := &file_ebb_v1_terms_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +552,7 @@ func (x *PlanTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanTerms.ProtoReflect.Descriptor instead.
 func (*PlanTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{4}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PlanTerms) GetName() string {
@@ -564,7 +626,7 @@ type StageTerms struct {
 
 func (x *StageTerms) Reset() {
 	*x = StageTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[5]
+	mi := &file_ebb_v1_terms_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +638,7 @@ func (x *StageTerms) String() string {
 func (*StageTerms) ProtoMessage() {}
 
 func (x *StageTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[5]
+	mi := &file_ebb_v1_terms_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +651,7 @@ func (x *StageTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageTerms.ProtoReflect.Descriptor instead.
 func (*StageTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{5}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StageTerms) GetName() string {
@@ -637,7 +699,7 @@ type DrawTerms struct {
 
 func (x *DrawTerms) Reset() {
 	*x = DrawTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[6]
+	mi := &file_ebb_v1_terms_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +711,7 @@ func (x *DrawTerms) String() string {
 func (*DrawTerms) ProtoMessage() {}
 
 func (x *DrawTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[6]
+	mi := &file_ebb_v1_terms_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +724,7 @@ func (x *DrawTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawTerms.ProtoReflect.Descriptor instead.
 func (*DrawTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{6}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DrawTerms) GetCap() string {
@@ -697,7 +759,7 @@ type EndpointTerms struct {
 
 func (x *EndpointTerms) Reset() {
 	*x = EndpointTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[7]
+	mi := &file_ebb_v1_terms_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +771,7 @@ func (x *EndpointTerms) String() string {
 func (*EndpointTerms) ProtoMessage() {}
 
 func (x *EndpointTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[7]
+	mi := &file_ebb_v1_terms_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +784,7 @@ func (x *EndpointTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndpointTerms.ProtoReflect.Descriptor instead.
 func (*EndpointTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{7}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EndpointTerms) GetName() string {
@@ -776,7 +838,7 @@ type SegmentTerms struct {
 
 func (x *SegmentTerms) Reset() {
 	*x = SegmentTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[8]
+	mi := &file_ebb_v1_terms_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +850,7 @@ func (x *SegmentTerms) String() string {
 func (*SegmentTerms) ProtoMessage() {}
 
 func (x *SegmentTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[8]
+	mi := &file_ebb_v1_terms_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +863,7 @@ func (x *SegmentTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentTerms.ProtoReflect.Descriptor instead.
 func (*SegmentTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{8}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SegmentTerms) GetName() string {
@@ -859,7 +921,7 @@ type ValueTerms struct {
 
 func (x *ValueTerms) Reset() {
 	*x = ValueTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[9]
+	mi := &file_ebb_v1_terms_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +933,7 @@ func (x *ValueTerms) String() string {
 func (*ValueTerms) ProtoMessage() {}
 
 func (x *ValueTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[9]
+	mi := &file_ebb_v1_terms_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +946,7 @@ func (x *ValueTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValueTerms.ProtoReflect.Descriptor instead.
 func (*ValueTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{9}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ValueTerms) GetSlope() float64 {
@@ -947,7 +1009,7 @@ var File_ebb_v1_terms_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\n" +
-	"\x12ebb/v1/terms.proto\x12\x06ebb.v1\"\xfd\x02\n" +
+	"\x12ebb/v1/terms.proto\x12\x06ebb.v1\"\xa9\x03\n" +
 	"\x05Terms\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\astopped\x18\x02 \x01(\bR\astopped\x12'\n" +
@@ -961,7 +1023,12 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"sampleRate\x12\x1f\n" +
 	"\vsurvey_rate\x18\n" +
 	" \x01(\x01R\n" +
-	"surveyRate\"\xef\x01\n" +
+	"surveyRate\x12*\n" +
+	"\x06spells\x18\v \x03(\v2\x12.ebb.v1.QuietSpellR\x06spells\"D\n" +
+	"\n" +
+	"QuietSpell\x12\x19\n" +
+	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12\x1b\n" +
+	"\tlength_ms\x18\x02 \x01(\x03R\blengthMs\"\xef\x01\n" +
 	"\tPoolTerms\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\breserved\x18\x02 \x01(\bR\breserved\x12\x18\n" +
@@ -1044,36 +1111,38 @@ func file_ebb_v1_terms_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_terms_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_terms_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_ebb_v1_terms_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_ebb_v1_terms_proto_goTypes = []any{
 	(PlanMode)(0),         // 0: ebb.v1.PlanMode
 	(*Terms)(nil),         // 1: ebb.v1.Terms
-	(*PoolTerms)(nil),     // 2: ebb.v1.PoolTerms
-	(*ShardTerms)(nil),    // 3: ebb.v1.ShardTerms
-	(*CapTerms)(nil),      // 4: ebb.v1.CapTerms
-	(*PlanTerms)(nil),     // 5: ebb.v1.PlanTerms
-	(*StageTerms)(nil),    // 6: ebb.v1.StageTerms
-	(*DrawTerms)(nil),     // 7: ebb.v1.DrawTerms
-	(*EndpointTerms)(nil), // 8: ebb.v1.EndpointTerms
-	(*SegmentTerms)(nil),  // 9: ebb.v1.SegmentTerms
-	(*ValueTerms)(nil),    // 10: ebb.v1.ValueTerms
+	(*QuietSpell)(nil),    // 2: ebb.v1.QuietSpell
+	(*PoolTerms)(nil),     // 3: ebb.v1.PoolTerms
+	(*ShardTerms)(nil),    // 4: ebb.v1.ShardTerms
+	(*CapTerms)(nil),      // 5: ebb.v1.CapTerms
+	(*PlanTerms)(nil),     // 6: ebb.v1.PlanTerms
+	(*StageTerms)(nil),    // 7: ebb.v1.StageTerms
+	(*DrawTerms)(nil),     // 8: ebb.v1.DrawTerms
+	(*EndpointTerms)(nil), // 9: ebb.v1.EndpointTerms
+	(*SegmentTerms)(nil),  // 10: ebb.v1.SegmentTerms
+	(*ValueTerms)(nil),    // 11: ebb.v1.ValueTerms
 }
 var file_ebb_v1_terms_proto_depIdxs = []int32{
-	2,  // 0: ebb.v1.Terms.pools:type_name -> ebb.v1.PoolTerms
-	4,  // 1: ebb.v1.Terms.caps:type_name -> ebb.v1.CapTerms
-	5,  // 2: ebb.v1.Terms.plans:type_name -> ebb.v1.PlanTerms
-	8,  // 3: ebb.v1.Terms.endpoints:type_name -> ebb.v1.EndpointTerms
-	9,  // 4: ebb.v1.Terms.segments:type_name -> ebb.v1.SegmentTerms
-	3,  // 5: ebb.v1.PoolTerms.shards:type_name -> ebb.v1.ShardTerms
-	0,  // 6: ebb.v1.PlanTerms.mode:type_name -> ebb.v1.PlanMode
-	6,  // 7: ebb.v1.PlanTerms.stages:type_name -> ebb.v1.StageTerms
-	7,  // 8: ebb.v1.StageTerms.draws:type_name -> ebb.v1.DrawTerms
-	10, // 9: ebb.v1.SegmentTerms.plans:type_name -> ebb.v1.ValueTerms
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	3,  // 0: ebb.v1.Terms.pools:type_name -> ebb.v1.PoolTerms
+	5,  // 1: ebb.v1.Terms.caps:type_name -> ebb.v1.CapTerms
+	6,  // 2: ebb.v1.Terms.plans:type_name -> ebb.v1.PlanTerms
+	9,  // 3: ebb.v1.Terms.endpoints:type_name -> ebb.v1.EndpointTerms
+	10, // 4: ebb.v1.Terms.segments:type_name -> ebb.v1.SegmentTerms
+	2,  // 5: ebb.v1.Terms.spells:type_name -> ebb.v1.QuietSpell
+	4,  // 6: ebb.v1.PoolTerms.shards:type_name -> ebb.v1.ShardTerms
+	0,  // 7: ebb.v1.PlanTerms.mode:type_name -> ebb.v1.PlanMode
+	7,  // 8: ebb.v1.PlanTerms.stages:type_name -> ebb.v1.StageTerms
+	8,  // 9: ebb.v1.StageTerms.draws:type_name -> ebb.v1.DrawTerms
+	11, // 10: ebb.v1.SegmentTerms.plans:type_name -> ebb.v1.ValueTerms
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_terms_proto_init() }
@@ -1087,7 +1156,7 @@ func file_ebb_v1_terms_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_terms_proto_rawDesc), len(file_ebb_v1_terms_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,77 @@
+package policy
+
+import (
+	"math"
+	"testing"
+	"time"
+)
+
+// guarded is a world with spells, whose baseline takes slow(busy) times as long, where
+// busy is the share of the last few dozen requests that attempted a plan.
+func guarded(t *testing.T, slow func(w *world, busy float64) float64) *world {
+	w := newWorld(t, twoLevers)
+	w.clock = true
+	var busy, attempts float64
+	w.baseline = func(string) time.Duration {
+		busy += (min(math.Abs(w.sums["attempts"]-attempts), 1) - busy) / 20
+		attempts = w.sums["attempts"]
+		return time.Duration(float64(w.lognormal(60*ms)) * slow(w, busy))
+	}
+	return w
+}
+
+func TestTheGuardCutsHarmAndLetsWorkBack(t *testing.T) {
+	t.Parallel()
+	harm := 0.0
+	w := guarded(t, func(_ *world, busy float64) float64 { return 1 + harm*busy })
+	w.run(15 * second)
+	free, cutoff := w.run(5 * second)["attempts"], w.out.Terms.Endpoints[0].CutoffUs
+
+	harm = 1
+	w.run(20 * second)
+	w.within("attempts under harm", w.run(5 * second)["attempts"]/free, 0.02, 0.4)
+	w.within("the cutoff under harm", float64(w.out.Terms.Endpoints[0].CutoffUs)/float64(cutoff), 0.9, 1.05)
+	w.blames("big", "guard", "", 0.3)
+
+	limit := w.brain.Status(w.now).GuardLimit
+	w.brain = New(w.cfg, w.saved, w.now, 2)
+	w.setGates(w.gates...)
+	w.within("a successor's limit", w.brain.Status(w.now).GuardLimit/limit, 0.6, 1.6)
+
+	harm = 0
+	w.run(90 * second)
+	w.within("attempts once it has passed", w.run(5 * second)["attempts"]/free, 0.85, 1.3)
+}
+
+func TestTheGuardIsCheapAndCalmWhenLoadMoves(t *testing.T) {
+	t.Parallel()
+	for name, slow := range map[string]func(seconds float64) float64{
+		"steady": func(float64) float64 { return 1 },
+		"ramp":   func(s float64) float64 { return 1 + s/30 },
+		"steps":  func(s float64) float64 { return 1 + 0.5*float64(int(s/3.7)%2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := guarded(t, func(w *world, _ float64) float64 { return slow(time.Duration(w.now).Seconds()) })
+			w.run(10 * second)
+			var quiet float64
+			for range 24 {
+				quiet += w.run(5 * second)["quiet"] / w.rate / 24
+				if limit := w.brain.guard.limit; limit < 1 {
+					t.Fatalf("a false alarm at %v", time.Duration(w.now))
+				}
+			}
+			w.within("the share of requests in spells", quiet, 0.001, 0.02)
+		})
+	}
+}
+
+func TestAFleetTooQuietToJudgeHasNoSpellsAndIsNotLeftCut(t *testing.T) {
+	t.Parallel()
+	w := guarded(t, func(*world, float64) float64 { return 1 })
+	w.rate = 100
+	w.brain.guard.move(0.5)
+	if quiet := w.run(70 * second)["quiet"]; quiet > 0 || w.brain.guard.limit != 1 {
+		t.Errorf("%v requests a second were quiet, and the limit is %v", quiet, w.brain.guard.limit)
+	}
+}

@@ -1,0 +1,82 @@
+package policy
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/lanternfeed/ebb/internal/choose"
+	"github.com/lanternfeed/ebb/internal/meter"
+	"github.com/lanternfeed/ebb/internal/mono"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// spell is a time in which no client starts extra work, and what they have reported of it.
+type spell struct {
+	terms     *pb.QuietSpell
+	reported  mono.Time // when nearly all reports are in
+	endpoints map[string]*harmSample
+}
+
+// finding is what one spell showed, in each of spellBands.
+type finding [len(spellBands)]excess
+
+// excess is the logarithm of baseline's time with extra work over its time without.
+type excess struct{ mean, variance float64 }
+
+func (s *spell) add(endpoint string, r *pb.SpellReport) {
+	if s.endpoints[endpoint] == nil {
+		if len(s.endpoints) >= meter.MaxEndpoints {
+			return
+		}
+		s.endpoints[endpoint] = &harmSample{}
+	}
+	s.endpoints[endpoint].quiet.MergeProto(r.Quiet)
+	s.endpoints[endpoint].active.MergeProto(r.Active)
+}
+
+// finding averages over endpoints, by their traffic. There is none if too few requests
+// began in the spell, or if it fell in a lull, which is quicker for a reason of its own.
+func (s *spell) finding() (f finding, ok bool) {
+	var quiet, active float64
+	for _, name := range slices.Sorted(maps.Keys(s.endpoints)) {
+		e := s.endpoints[name]
+		n := e.quiet.Count()
+		if min(n, e.active.Count()) < spellLeastSamples {
+			continue
+		}
+		quiet, active = quiet+n, active+e.active.Count()
+		spread := math.Log(float64(e.active.Quantile(0.84))/float64(e.active.Quantile(0.16))) / 2
+		for i, band := range spellBands {
+			for _, q := range band.quantiles {
+				f[i].mean += n * math.Log(float64(e.active.Quantile(q))/float64(e.quiet.Quantile(q))) / float64(len(band.quantiles))
+			}
+			f[i].variance += n * n * band.noise * spread * spread * (1/n + 1/e.active.Count())
+		}
+	}
+	expected := active * choose.QuietSpan / choose.ActiveSpan
+	if quiet == 0 || quiet < expected*(1-lullShare)-2*math.Sqrt(expected) {
+		return f, false
+	}
+	for i := range f {
+		f[i] = excess{min(max(f[i].mean/quiet, -excessMost), excessMost), f[i].variance / (quiet * quiet)}
+	}
+	return f, true
+}
+
+// bound is the excess that some findings agree on, less a number of its standard errors,
+// in the band where that is greatest. Requests in one spell share their queues, so the
+// variance is that between spells if that is more than their counts imply.
+func bound(findings []finding, sigmas float64) float64 {
+	n, most := float64(len(findings)), math.Inf(-1)
+	for band := range spellBands {
+		var sum, squares, implied float64
+		for _, f := range findings {
+			e := f[band]
+			sum, squares, implied = sum+e.mean, squares+e.mean*e.mean, implied+e.variance
+		}
+		variance := max(ratio(squares-sum*sum/n, n-1), implied/n)
+		most = max(most, sum/n-sigmas*math.Sqrt(variance/n))
+	}
+	return most
+}
