@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -8,17 +9,31 @@ import (
 // DecayLimit is how long extra work may go on without the control plane.
 const DecayLimit = 5 * time.Second
 
-// Outage is a stretch in which some clients and hosts cannot get a lease, however
-// the system is built.
+// step is a set of the steps by which a lease reaches its holder.
+type step uint8
+
+const (
+	// renewal is a relay hearing from the controllers.
+	renewal step = 1 << iota
+	// exchange is the holder's request reaching a relay, and getting an answer that is not lost.
+	exchange
+	// delivery is that answer arriving.
+	delivery
+)
+
+// Outage is a stretch in which some clients and hosts cannot get a new lease,
+// however the system is built.
 type Outage struct {
 	Start, End time.Duration
 	// Everyone is set if the control plane itself is gone. Otherwise Members are cut off.
 	Everyone bool
-	// relaysRemain is set if only the controllers are gone.
-	relaysRemain bool
-	// answersHeld is set if requests for leases got through, and their answers arrive at End.
-	answersHeld bool
 	Members
+	blocks step
+}
+
+// KeepsFromRelays reports whether the client has no relay to talk to.
+func (o *Outage) KeepsFromRelays(client int) bool {
+	return o.blocks != renewal && (o.Everyone || o.HasClient(client))
 }
 
 // Outages are in order of Start.
@@ -27,52 +42,78 @@ type Outages []Outage
 // Outages finds the events that take all controllers or all relays away from
 // someone. A cut in one direction is enough, since a lease is asked for and given.
 func (tl Timeline) Outages() Outages {
-	whole := func(t Targets) bool { return t.HasRole(Controller) || t.HasRole(Relay) }
 	var outages Outages
-	for _, o := range tl {
-		outage := Outage{Start: o.Start + o.SpreadMs.Duration(), End: o.End}
-		switch {
-		case o.Kind == Crash || o.Kind == Stall:
-			outage.Everyone = whole(o.On)
-		case o.Kind == Network && o.Loss == 1:
-			outage.Everyone, outage.Members = whole(o.On), o.On.Members
-		case o.Kind == Partition && whole(o.Source) && whole(o.Dest):
-			outage.Everyone = o.Source.HasRole(Controller) || o.Dest.HasRole(Controller)
-		case o.Kind == Partition && whole(o.Source):
-			outage.Members, outage.answersHeld = o.Dest.Members, !o.BothWays && o.OnHeal == DeliverLate
-		case o.Kind == Partition && whole(o.Dest):
-			outage.Members = o.Source.Members
+	for i := range tl {
+		o := &tl[i]
+		add := func(everyone bool, members Members, blocks step) {
+			if everyone || len(members.Hosts)+len(members.Clients) > 0 {
+				outages = append(outages, Outage{o.Start + o.SpreadMs.Duration(), o.End, everyone, members, blocks})
+			}
 		}
-		outage.relaysRemain = o.On.HasRole(Controller) && !o.On.HasRole(Relay)
-		if outage.Everyone || len(outage.Hosts)+len(outage.Clients) > 0 {
-			outages = append(outages, outage)
+		silent := o.Kind == Network && o.Loss == 1
+		if silent || o.Kind == Crash || o.Kind == Stall {
+			add(o.On.HasRole(Controller), Members{}, renewal)
+			add(o.On.HasRole(Relay), Members{}, renewal|exchange)
 		}
+		if silent {
+			add(false, o.On.Members, exchange|delivery)
+		}
+		asks, answers := o.cuts()
+		from, to := o.Source.hasAllRelays(), o.Dest.hasAllRelays()
+		if from {
+			add(false, o.Dest.Members, answers)
+		}
+		if to {
+			add(false, o.Source.Members, asks)
+		}
+		add(from && o.Dest.HasRole(Controller) || to && o.Source.HasRole(Controller), Members{}, renewal|exchange)
 	}
-	slices.SortStableFunc(outages, func(a, b Outage) int { return int(a.Start - b.Start) })
+	slices.SortStableFunc(outages, func(a, b Outage) int { return cmp.Compare(a.Start, b.Start) })
 	return outages
 }
 
-// OfClient is the unbroken stretch around t in which the client is cut off.
+// hasAllRelays is for one side of a partition.
+func (t Targets) hasAllRelays() bool { return t.HasRole(Controller) || t.HasRole(Relay) }
+
+// cuts gives what a partition blocks for those who cannot reach the relays, and
+// for those whom the relays cannot reach.
+func (e *Event) cuts() (asks, answers step) {
+	switch {
+	case e.BothWays:
+		return exchange | delivery, exchange | delivery
+	case e.OnHeal == DeliverLate:
+		return exchange, delivery
+	}
+	return exchange, exchange | delivery
+}
+
+// OfClient reports whether the client is cut off at t. If so, start is the last
+// moment at which the controllers could have backed a lease that it holds.
 func (os Outages) OfClient(client int, t time.Duration) (start, end time.Duration, ok bool) {
 	return os.around(t, client, Members.HasClient)
 }
 
-// OfHost is the unbroken stretch around t in which the host is cut off.
+// OfHost is OfClient for a host.
 func (os Outages) OfHost(host int, t time.Duration) (start, end time.Duration, ok bool) {
 	return os.around(t, host, Members.HasHost)
 }
 
-// around leaves out the cuts since which the member could reach a relay. That
-// relay may have held a lease as new as the controllers' last moment, so their
-// outage counts from its own start, and not from that of a cut which overlapped it.
-// For the same reason it leaves out a healed cut that only held answers back.
+// around follows the newest possible lease backwards: it was delivered after it
+// was exchanged, and exchanged after the relay's renewal. So overlapping outages
+// count as one, unless a newer lease could really have passed between them.
 func (os Outages) around(t time.Duration, member int, has func(Members, int) bool) (start, end time.Duration, ok bool) {
-	cuts := func(o *Outage) bool { return has(o.Members, member) && (!o.answersHeld || t < o.End) }
-	reached, _, cut := os.stretch(t, func(o *Outage) bool { return o.Everyone && !o.relaysRemain || cuts(o) })
-	if !cut {
-		reached = t
+	blocking := func(steps step) func(*Outage) bool {
+		return func(o *Outage) bool { return o.blocks&steps != 0 && (o.Everyone || has(o.Members, member)) }
 	}
-	return os.stretch(t, func(o *Outage) bool { return o.Everyone || o.End > reached && cuts(o) })
+	if _, end, ok = os.stretch(t, blocking(renewal|exchange|delivery)); !ok {
+		return 0, 0, false
+	}
+	for _, s := range [...]step{delivery, exchange, renewal} {
+		if since, _, blocked := os.stretch(t, blocking(s)); blocked {
+			start, t = since, since-1
+		}
+	}
+	return start, end, true
 }
 
 // stretch joins the outages that count and that overlap, around t.

@@ -18,6 +18,11 @@ func TestOverlappingOutagesCountFromTheLastLeaseThatCouldArrive(t *testing.T) {
 		"answers held, and released": {cut + "at_s: 1, until_s: 4, on_heal: deliver_late}, {kind: crash, target: [relay], at_s: 3}", 8, 3},
 		"answers still held":         {cut + "at_s: 1, until_s: 9, on_heal: deliver_late}, {kind: crash, target: [relay], at_s: 3}", 8, 1},
 		"requests held too":          {cut + "at_s: 1, until_s: 4, on_heal: deliver_late, both_ways: true}, {kind: crash, target: [relay], at_s: 3}", 8, 1},
+		"held twice":                 {cut + "at_s: 1, until_s: 4, on_heal: deliver_late}, " + cut + "at_s: 3, until_s: 9, on_heal: deliver_late}", 8, 1},
+		"held, then dropped":         {cut + "at_s: 1, until_s: 4, on_heal: deliver_late}, " + cut + "at_s: 3, until_s: 9}", 8, 1},
+		"released, but cannot ask":   {cut + "at_s: 1, until_s: 4, on_heal: deliver_late}, {kind: partition, from: [clients], to: [relay], at_s: 3}", 8, 3},
+		"cut as the crash ends":      {cut + "at_s: 4, until_s: 9}, {kind: crash, target: [controller], at_s: 1, until_s: 4}", 8, 1},
+		"cut with the relays":        {"{kind: partition, from: [clients, relay], to: [relay], at_s: 1}", 8, 1},
 		"cut twice":                  {cut + "at_s: 1, until_s: 4}, " + cut + "at_s: 3, until_s: 9}", 8, 1},
 	} {
 		s, err := Parse([]byte("schema: 1\nname: t\nstory: t\nseed: 1\nduration_s: 20\nwarmup_s: 1\nevents: [" + tc.events + "]"))

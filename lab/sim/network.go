@@ -45,6 +45,16 @@ func (n *node) reaches(other *node) bool {
 	return true
 }
 
+// cutUntil is when the cuts that are now in force towards a node end, or zero if there are none.
+func (n *node) cutUntil(to *node) (end mono.Time) {
+	for i := range n.net.rules {
+		if r := &n.net.rules[i]; r.cut && r.covers(n, to) {
+			end = max(end, r.end)
+		}
+	}
+	return end
+}
+
 // transit draws when a message sent now arrives. If it is dropped, that is when the cut ends.
 func (n *node) transit(to *node) (at mono.Time, dropped bool) {
 	takes, leaves := hopLeast+time.Duration(n.rand.ExpFloat64()*float64(hopExtra))+n.queueing(to), n.now
@@ -81,7 +91,8 @@ type socket struct {
 
 	index  int // in the process's sockets
 	last   mono.Time
-	broken bool // a cut has made a hole in what this end sent
+	broken bool      // a cut has made a hole in what this end sent
+	held   []pending // by a cut
 }
 
 // connection is both ends, each of which belongs to its own node's loop.
@@ -118,14 +129,30 @@ func (s *socket) send(do func()) {
 
 func (s *socket) transmit(to *port, do func()) {
 	at, dropped := s.local.transit(s.remote)
-	switch {
+	switch healed := s.local.cutUntil(s.remote); {
 	case s.broken:
 	case dropped:
 		s.broken = true
 		s.local.push(event{at: at, to: &s.port, do: s.hangUp})
+	case healed != 0 || len(s.held) > 0:
+		if s.held = append(s.held, pending{to, do}); len(s.held) == 1 {
+			s.local.at(healed, s.release)
+		}
 	default:
 		s.last = max(s.last, at)
 		s.local.pushTo(s.remote.loop, event{at: s.last, to: to, do: do})
+	}
+}
+
+// release sends what a cut held, which another cut may by now hold or drop.
+func (s *socket) release() {
+	held := s.held
+	s.held = nil
+	for _, m := range held {
+		s.transmit(m.to, m.do)
+	}
+	if s.closed {
+		s.tellClosed()
 	}
 }
 
@@ -139,8 +166,14 @@ func (s *socket) close() {
 	last := sockets[len(sockets)-1]
 	last.index, sockets[s.index] = s.index, last
 	s.proc.sockets = sockets[:len(sockets)-1]
-	at, _ := s.local.transit(s.remote)
-	s.local.pushTo(s.remote.loop, event{at: max(s.last, at), to: &s.peer.port, do: s.peer.hangUp})
+	s.tellClosed()
+}
+
+func (s *socket) tellClosed() {
+	if len(s.held) == 0 {
+		at, _ := s.local.transit(s.remote)
+		s.local.pushTo(s.remote.loop, event{at: max(s.last, at), to: &s.peer.port, do: s.peer.hangUp})
+	}
 }
 
 // hangUp closes the socket and tells its owner.

@@ -71,6 +71,18 @@ func TestACutDeliversLateOrResets(t *testing.T) {
 	lost.expect(t, 2*time.Second, nil, "a", "b")
 }
 
+func TestWhatOneCutHeldWaitsForTheNext(t *testing.T) {
+	l := newLine()
+	l.impair(rule{cut: true, late: true})
+	l.send(1)
+	l.wait(time.Second)
+	l.impair(rule{cut: true, late: true})
+	l.send(2)
+	l.near.close()
+	l.expect(t, 1500*time.Millisecond, nil)
+	l.expect(t, time.Second, []int{1, 2}, "b")
+}
+
 func TestAStalledProcessAnswersAfterwards(t *testing.T) {
 	l := newLine()
 	l.b.stall()
