@@ -43,6 +43,7 @@ func (f *pairFlags) shape() scenario.Shape {
 
 type labRunCmd struct {
 	pairFlags `embed:""`
+	Add       bool   `help:"Add --pairs pairs to those that the folder holds. Repeat the other options."`
 	Work      string `enum:"burn,timed" default:"burn" help:"burn uses real CPU; timed holds a virtual core for as long."`
 
 	Routing     string `group:"Variants" enum:"random,least-loaded" default:"random" help:"How baseline picks a serving host: random or least-loaded."`
@@ -78,7 +79,7 @@ func (t *instant) UnmarshalText(text []byte) error {
 func (c *labRunCmd) options() (o rig.Options, err error) {
 	o = rig.Options{
 		Shape: c.shape(),
-		Out:   c.Out, Overwrite: c.Overwrite, Pairs: c.Pairs, ExactPairs: c.NoMore, Seed: c.Seed,
+		Out:   c.Out, Overwrite: c.Overwrite, Add: c.Add, Pairs: c.Pairs, ExactPairs: c.NoMore, Seed: c.Seed,
 		Timed: c.Work == "timed", GRPC: c.Transport == "grpc", LeastLoaded: c.Routing == "least-loaded",
 		Null: c.Null, Bare: c.Bare, NoDetection: c.NoDetection, ControlFrom: c.ControlFrom, Profile: c.Profile,
 		Machines: rig.Machines{Addrs: c.Machines, Index: c.Index, Start: c.Start.time, Insecure: c.Insecure, Split: c.Split, WholeCells: c.WholeCells},

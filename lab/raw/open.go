@@ -50,9 +50,7 @@ func Open(outs ...string) ([]Pair, error) {
 		if _, err := os.Stat(out); err != nil {
 			return nil, err
 		}
-		here, _ := fs.Glob(os.DirFS(out), "pair-*/*/"+runFile) // the patterns are valid
-		below, _ := fs.Glob(os.DirFS(out), "*/pair-*/*/"+runFile)
-		for _, path := range slices.Concat(here, below) {
+		for _, path := range findInPairs(out, "/*/"+runFile) {
 			dir := filepath.Join(out, filepath.Dir(path))
 			run, err := readRun(dir)
 			if err != nil {
@@ -80,6 +78,13 @@ func Open(outs ...string) ([]Pair, error) {
 		return nil, fmt.Errorf("no finished pair in %v: expected pair-N/control/%s and pair-N/treated/%[2]s", outs, runFile)
 	}
 	return pairs, nil
+}
+
+// findInPairs matches a pattern below the pairs' folders, in out and in its subfolders.
+func findInPairs(out, pattern string) []string {
+	here, _ := fs.Glob(os.DirFS(out), "pair-*"+pattern) // the patterns are valid
+	below, _ := fs.Glob(os.DirFS(out), "*/pair-*"+pattern)
+	return slices.Concat(here, below)
 }
 
 // openRun merges the folders that the machines wrote for one run. With no

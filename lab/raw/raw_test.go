@@ -116,6 +116,24 @@ func TestOpenPassesOverUnfinishedPairs(t *testing.T) {
 	}
 }
 
+func TestPairsAreAddedOnlyToTheirLike(t *testing.T) {
+	out := t.TempDir()
+	for _, run := range []Run{{Seed: 7, Arm: Control}, {Seed: 7, Arm: Treated}, {Pair: 1, Seed: 8, Arm: Control}} {
+		must(t, (&Recording{Run: run}).Save(out))
+	}
+	if next, err := NextPair(out, Run{Seed: 7, Arm: Treated}); next != 2 || err != nil {
+		t.Errorf("after a pair and a half, the next is %d (%v)", next, err)
+	}
+	for _, other := range []Run{
+		{Seed: 8, Arm: Treated}, {Seed: 7, Arm: Bare}, {Seed: 7, Arm: Treated, Null: true},
+		{Seed: 7, Arm: Treated, Mode: Timed}, {Seed: 7, Arm: Treated, Notes: []string{"Failure detection is off."}},
+	} {
+		if _, err := NextPair(out, other); err == nil {
+			t.Errorf("%+v was let in", other)
+		}
+	}
+}
+
 func FuzzRead(f *testing.F) {
 	f.Add([]byte("client,host,usable,at_us\n1,2,true,3\n\"4\",5,false,-6"))
 	f.Fuzz(func(t *testing.T, text []byte) {

@@ -101,7 +101,7 @@ type Firing struct {
 	// Event and Round are the occurrence's Index and Round.
 	Event, Round int
 	Ends         bool
-	// Node is a name for people, such as "controller-1".
+	// Node is the kind of node and a number, such as "controller-1".
 	Node string
 	// Host is the node's index in the fleet, or -1 if it is not a host.
 	Host int

@@ -185,7 +185,9 @@ func (c *cluster) settle(ctx context.Context) error {
 	c.director.change(func() { c.director.givenUp = true })
 	last, cancel := context.WithTimeout(ctx, giveUpWithin)
 	defer cancel()
-	c.awaitExit(last, node.Clients)
+	if c.awaitExit(last, node.Clients); last.Err() != nil && c.setup.Strategy == "" {
+		return errors.New("some clients never ended, so the records that they had not got acknowledged are unknown")
+	}
 
 	deadline = time.Now().Add(readyWithin)
 	if c.many() {

@@ -22,6 +22,8 @@ type Options struct {
 	// runs is refused, unless Overwrite.
 	Out       string
 	Overwrite bool
+	// Add keeps the pairs in Out, which must be of the same options, and numbers the new ones after them.
+	Add bool
 	// Pairs is how many pairs to run; the default is 3. More are added while the
 	// verdict is inconclusive, unless ExactPairs.
 	Pairs      int
@@ -110,6 +112,8 @@ func (o *Options) validate() error {
 	switch {
 	case o.Pairs < 1 || o.Pairs > maxPairs:
 		return fmt.Errorf("pairs: %d is not between 1 and %d", o.Pairs, maxPairs)
+	case o.Add && o.Overwrite:
+		return errors.New("add keeps the earlier runs and overwrite deletes them: choose one")
 	case o.Null && o.Bare:
 		return errors.New("null and bare each replace the treated run: choose one")
 	case o.ControlFrom != "" && o.Scenario.HasTriggers():
@@ -125,6 +129,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("start: %s has passed", m.Start.UTC().Format(time.RFC3339))
 	case o.Scenario.HasTriggers():
 		return errors.New("trigger: not built for many machines, where none sees all the requests")
+	case o.Add:
+		return errors.New("add: not built for many machines")
 	case o.ControlFrom != "":
 		return errors.New("control-from: not built for many machines")
 	}

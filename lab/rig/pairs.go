@@ -18,14 +18,15 @@ import (
 // It pins the calling process while a run lasts, so calls must not overlap.
 func Run(ctx context.Context, o Options) (*report.Report, error) {
 	o.Pairs = cmp.Or(o.Pairs, defaultPairs)
-	if err := o.prepare(); err != nil {
+	first, err := o.prepare()
+	if err != nil {
 		return nil, BadInput{err}
 	}
-	for pair := 0; ; pair++ {
+	for pair := first; ; pair++ {
 		if err := o.runPair(ctx, pair); err != nil {
 			return nil, err
 		}
-		if pair+1 < o.Pairs {
+		if pair+1 < first+o.Pairs {
 			continue
 		}
 		if o.many() {
@@ -36,28 +37,32 @@ func Run(ctx context.Context, o Options) (*report.Report, error) {
 		if err != nil || o.ExactPairs || !rep.WantsMorePairs {
 			return rep, err
 		}
-		o.Observer.step("inconclusive after %d pairs: adding one", pair+1)
+		o.Observer.step("inconclusive after %d pairs: adding one", rep.Pairs)
 	}
 }
 
 // prepare finds whatever is wrong with the options, and only then touches Out.
-func (o *Options) prepare() error {
+// It returns the number of the first pair to run.
+func (o *Options) prepare() (pair int, err error) {
 	if err := o.validate(); err != nil {
-		return err
+		return 0, err
 	}
-	first, err := o.newPlan(0, raw.Control)
+	first, err := o.newPlan(0, o.arms(0)[0])
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if o.ControlFrom != "" {
 		if err := o.checkControlFrom(first); err != nil {
-			return fmt.Errorf("control-from: %w", err)
+			return 0, fmt.Errorf("control-from: %w", err)
 		}
+	}
+	if o.Add {
+		return raw.NextPair(o.Out, first.describe())
 	}
 	if o.many() {
 		o.Out = filepath.Join(o.Out, fmt.Sprintf("machine-%d", o.Machines.Index))
 	}
-	return raw.MakeOut(o.Out, o.Overwrite)
+	return 0, raw.MakeOut(o.Out, o.Overwrite)
 }
 
 func (o *Options) checkControlFrom(first *plan) error {

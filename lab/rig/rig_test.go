@@ -69,6 +69,19 @@ func TestPairOnRealProcessesKeepsItsPromises(t *testing.T) {
 	}
 }
 
+func TestAPairIsAddedToAFinishedRun(t *testing.T) {
+	o := Options{Scenario: parse(t, "duration_s: 0.5"+gentle), Shape: scenario.Shape{Hosts: 3}, Timed: true, Ungated: true, Null: true, Out: t.TempDir(), Pairs: 1, ExactPairs: true}
+	for pairs := 1; pairs <= 2; pairs++ {
+		rep, err := Run(t.Context(), o)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if o.Add = true; rep.Pairs != pairs || rep.Seeds[pairs-1] != o.seed(pairs-1) {
+			t.Fatalf("run %d left %d pairs, of seeds %v", pairs, rep.Pairs, rep.Seeds)
+		}
+	}
+}
+
 const labOutVar = "EBB_TEST_LAB_OUT"
 
 func TestNoProcessOutlivesAKilledLab(t *testing.T) {
