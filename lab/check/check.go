@@ -33,6 +33,11 @@ func Dir(outs ...string) (*report.Report, error) {
 		}
 	}
 	r := j.Report()
+	for _, number := range raw.Begun(outs...) {
+		if !slices.ContainsFunc(pairs, func(p raw.Pair) bool { return p.Control.Run.Pair == number }) {
+			r.Notes = append(r.Notes, fmt.Sprintf("Pair %d was begun and not finished, and is left out. A node may have crashed: see its logs.", number))
+		}
+	}
 	return r, r.Save(outs[0])
 }
 
@@ -51,6 +56,9 @@ func (j *Judge) Add(pair raw.Pair) error {
 	if err == nil && len(j.pairs) > 0 && (!found.run.SameSetup(j.pairs[0].run) || found.run.Null != j.pairs[0].run.Null) {
 		err = fmt.Errorf("its scenario, size or mode is not that of pair %d", j.pairs[0].run.Pair)
 	}
+	if err == nil && slices.ContainsFunc(j.pairs, func(p *findings) bool { return p.run.Seed == found.run.Seed }) {
+		err = fmt.Errorf("another pair has seed %d, so its requests would count twice", found.run.Seed)
+	}
 	if err != nil {
 		return fmt.Errorf("pair %d: %w", pair.Control.Run.Pair, err)
 	}
@@ -65,7 +73,7 @@ func (j *Judge) Report() *report.Report {
 	r := &report.Report{
 		Format: report.Format, Scenario: s.Name, Story: s.Story, Mode: first.run.Mode, Null: first.run.Null,
 		Hosts: f.Shape.Hosts, HostCores: f.Shape.HostCores, Clients: f.Clients, Pairs: len(j.pairs), PeakRPS: f.PeakRPS,
-		DurationS: float64(s.DurationS), WarmupS: float64(s.WarmupS), Notes: slices.Clone(first.run.Notes),
+		DurationS: float64(s.DurationS), WarmupS: float64(s.WarmupS),
 		Promises: map[report.Promise]report.Status{}, Evidence: map[report.Promise]string{},
 	}
 	for _, p := range j.pairs {
@@ -82,6 +90,7 @@ func (j *Judge) Report() *report.Report {
 	j.reportHarvest(r)
 	j.reportEvents(r, tests)
 	j.reportNodes(r)
+	j.reportNotes(r)
 	j.judgeExpectations(r, &s.Expect)
 	r.Timelines = j.timelines(tests)
 	return r

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/report"
 	"github.com/lanternfeed/ebb/lab/scenario"
+	"github.com/lanternfeed/ebb/lab/trace"
 )
 
 const (
@@ -44,6 +45,7 @@ type outcome struct {
 // source is the outcomes of one signer of tokens. Rows come in runs from few
 // sources, so this stays in cache where one table of all records would not.
 type source struct {
+	client    int
 	positions map[uint64]int32
 	outcomes  []outcome
 }
@@ -63,7 +65,7 @@ func readRecords(run *raw.Recording, timeline scenario.Timeline) (records, error
 	err := run.Records.Each(func(r *raw.Record) {
 		s := sources[r.ID.Source]
 		if s == nil {
-			s = &source{positions: map[uint64]int32{}}
+			s = &source{client: trace.ClientOf(r.Request), positions: map[uint64]int32{}}
 			sources[r.ID.Source] = s
 		}
 		o := s.find(r.ID.Seq)
@@ -91,9 +93,10 @@ func readRecords(run *raw.Recording, timeline scenario.Timeline) (records, error
 			}
 		}
 	})
-	sick := ledgerSickness(timeline)
+	outages := timeline.Outages()
 	for _, name := range slices.Sorted(maps.Keys(sources)) {
 		s := sources[name]
+		sick := ledgerSickness(timeline, outages, s.client)
 		for _, seq := range slices.Sorted(maps.Keys(s.positions)) {
 			found.count(raw.RecordID{Source: name, Seq: seq}, s.find(seq), sick)
 		}
@@ -129,9 +132,9 @@ func (r *records) count(id raw.RecordID, o *outcome, sick []scenario.Outage) {
 	}
 }
 
-// ledgerSickness lists, in order of start, when the ledger had a fault or could
-// not be reached.
-func ledgerSickness(timeline scenario.Timeline) []scenario.Outage {
+// ledgerSickness lists, in order of start, when the ledger had a fault or the
+// client could not reach it. Records need no controller.
+func ledgerSickness(timeline scenario.Timeline, outages scenario.Outages, client int) []scenario.Outage {
 	var sick []scenario.Outage
 	for _, o := range timeline {
 		roles := slices.Concat(o.On.Roles, o.Source.Roles, o.Dest.Roles)
@@ -139,7 +142,11 @@ func ledgerSickness(timeline scenario.Timeline) []scenario.Outage {
 			sick = append(sick, scenario.Outage{Start: o.Start, End: o.End})
 		}
 	}
-	sick = append(sick, timeline.Outages()...)
+	for _, o := range outages {
+		if o.KeepsFromRelays(client) {
+			sick = append(sick, o)
+		}
+	}
 	slices.SortFunc(sick, func(a, b scenario.Outage) int { return cmp.Compare(a.Start, b.Start) })
 	return sick
 }

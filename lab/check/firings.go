@@ -2,11 +2,15 @@ package check
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/scenario"
 )
+
+// controllerPrefix starts a controller's name in a raw.Firing.
+const controllerPrefix = "controller-"
 
 // firings is when the occurrences really reached each node.
 type firings map[occurrence][]raw.Firing
@@ -41,4 +45,41 @@ func (f firings) apply(planned scenario.Timeline) scenario.Timeline {
 		o.End = f.first(o, o.End, func(f *raw.Firing) bool { return f.Ends })
 	}
 	return actual
+}
+
+// missed lists the occurrences that act on nodes and reached none, as when there
+// was no leader to kill.
+func (f firings) missed(planned scenario.Timeline) scenario.Timeline {
+	return slices.DeleteFunc(slices.Clone(planned), func(o scenario.Occurrence) bool {
+		return len(f[nameOf(&o)]) > 0 || !o.Kind.Stops() && o.Kind != scenario.FalseNotice && o.Kind != scenario.Disk
+	})
+}
+
+// lostMajorities gives a crash of the controllers for each stretch in which two of
+// the three were dead or frozen. Only the firings say which node a leader was.
+func (f firings) lostMajorities(planned scenario.Timeline) (crashes scenario.Timeline) {
+	type absence struct {
+		node       string
+		start, end time.Duration
+	}
+	var absences []absence
+	for i := range planned {
+		o := &planned[i]
+		for _, began := range f[nameOf(o)] {
+			if !o.Kind.Stops() || began.Ends || !strings.HasPrefix(began.Node, controllerPrefix) {
+				continue
+			}
+			a := absence{began.Node, began.At, f.first(o, o.End, func(f *raw.Firing) bool { return f.Ends && f.Node == began.Node })}
+			for _, b := range absences {
+				if start, end := max(a.start, b.start), min(a.end, b.end); a.node != b.node && start < end {
+					crashes = append(crashes, scenario.Occurrence{
+						Event: &scenario.Event{Kind: scenario.Crash}, Start: start, End: end,
+						On: scenario.Targets{Roles: []scenario.Role{scenario.Controller}},
+					})
+				}
+			}
+			absences = append(absences, a)
+		}
+	}
+	return crashes
 }

@@ -1,6 +1,8 @@
 package check
 
 import (
+	"errors"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -90,6 +92,13 @@ func TestEachGateCatchesABrokenSystem(t *testing.T) {
 		{"decays too slowly from when the fault really came", report.Decay, "12.50 s", func(y *toy) {
 			y.firings = []raw.Firing{{Event: 1, Host: -1, At: 12500 * ms}}
 		}},
+		{"carries on under one controller of three", report.Decay, "2.00 s", func(y *toy) {
+			y.firings = []raw.Firing{
+				{Event: 1, Node: "controller-0", At: 14 * time.Second},
+				{Event: 0, Node: "controller-1", At: time.Second}, {Event: 0, Node: "controller-1", Ends: true, At: 9 * time.Second},
+				{Event: 0, Node: "controller-2", At: 2 * time.Second}, {Event: 0, Node: "controller-2", Ends: true, At: 9 * time.Second},
+			}
+		}},
 		{"acknowledges before the sync", report.Durability, "node 2", func(y *toy) { y.readBacks = y.readBacks[:len(y.readBacks)-1] }},
 		{"corrupts a record", report.Durability, "changed", func(y *toy) { y.readBacks[4].Outcome++ }},
 		{"counts a retry twice", report.Durability, "twice", func(y *toy) { y.readBacks = append(y.readBacks, y.readBacks[0]) }},
@@ -163,6 +172,101 @@ func TestDecayOfOneSideOfAPartition(t *testing.T) {
 		if r := judge(t, y); r.Promises[report.Decay] != want {
 			t.Errorf("with all work on host %d, decay is %s: %s", host, r.Promises[report.Decay], r.Evidence[report.Decay])
 		}
+	}
+}
+
+func TestOnlyALedgerOutOfReachExcusesLateRecords(t *testing.T) {
+	for event, want := range map[string]report.Status{
+		"kind: crash, target: [relay]":                    report.Hold,
+		"kind: partition, from: [clients], to: [relay]":   report.Hold,
+		"kind: crash, target: [controller]":               report.Broken,
+		"kind: partition, from: [west], to: [relay]":      report.Broken,
+		"kind: partition, from: [busy], to: [controller]": report.Broken,
+	} {
+		y := newToy(t, strings.Split(story, "events:")[0]+"events: [{at_s: 1, "+event+"}]", 25, 0, raw.Simulated)
+		for i := range y.records {
+			y.records[i].Done = 40 * time.Second
+		}
+		if r := judge(t, y); r.Promises[report.Durability] != want {
+			t.Errorf("%s: %s", event, r.Evidence[report.Durability])
+		}
+	}
+}
+
+func TestWhatAKilledClientHadInHandIsAccountedFor(t *testing.T) {
+	sound := newToy(t, strings.Split(story, "events:")[0]+"events: [{at_s: 5, kind: crash, target: [clients], for_s: 1}]", 25, 0, raw.Simulated)
+	at := func(t time.Duration) int {
+		return slices.IndexFunc(sound.treated, func(r raw.Request) bool { return r.Scheduled >= t })
+	}
+	held := at(4950 * ms)
+	for name, c := range map[string]struct {
+		edit func(y *toy)
+		want int
+	}{
+		"a held reply":          {func(*toy) {}, 1},
+		"and one held too long": {func(y *toy) { y.treated[at(4850*ms)].Latency = time.Hour }, 0},
+		"and one after":         {func(y *toy) { y.treated[at(5010*ms)].Latency = time.Hour }, 0},
+		"and an error":          {func(y *toy) { y.treated[held-1].Status = "plan failed" }, 0},
+	} {
+		y := sound.clone()
+		y.treated = slices.Delete(y.treated, held, held+1)
+		c.edit(y)
+		if r := judge(t, y); r.Promises[report.NoFailures] != report.Broken || r.Failures.ExcessInHand() != c.want {
+			t.Errorf("%s: %+v: %s", name, r.Failures, r.Evidence[report.NoFailures])
+		}
+	}
+}
+
+func TestWhatWouldFlatterARunIsNoted(t *testing.T) {
+	sound := newToy(t, strings.Split(story, "events:")[0], 25, 0, raw.Simulated)
+	sound.works = nil
+	for i, r := range sound.requests {
+		plan, cell := sound.treated[i].Plan, sound.fleet.Cells[0]
+		for stage, host := range []int{cell.Serving[0], cell.Feature[r.Shard], cell.Opportunistic[0], cell.Opportunistic[0]} {
+			if cost := sound.fleet.Scenario.Service.CPU(plan, scenario.Stage(stage)); plan != scenario.Baseline {
+				sound.works = append(sound.works, raw.Work{Request: r.ID, Host: host, Plan: plan, Stage: scenario.Stage(stage), CPU: time.Duration(r.Size * float64(cost))})
+			}
+		}
+	}
+	if r := judge(t, sound); len(r.Notes) > 0 || r.PaidShare < 0.999 || r.PaidShare > 1.001 {
+		t.Errorf("paid %v, with notes %q", r.PaidShare, r.Notes)
+	}
+	eachWork := func(edit func(*raw.Work)) func(*toy) {
+		return func(y *toy) {
+			for i := range y.works {
+				edit(&y.works[i])
+			}
+		}
+	}
+	for name, c := range map[string]struct {
+		edit func(*toy)
+		says string
+	}{
+		"skimps":               {eachWork(func(w *raw.Work) { w.CPU -= w.CPU / 10 }), "only 90%"},
+		"runs all on one pool": {eachWork(func(w *raw.Work) { w.Host = 0 }), "true cost"},
+		"splits too finely":    {func(y *toy) { y.first(raw.Enhanced).Parts = 5 }, "max_parallel_parts"},
+		"misses its fault":     {func(y *toy) { y.run.Scenario += "events: [{at_s: 23, kind: crash, target: [controller_leader]}]" }, "reached no node"},
+	} {
+		y := sound.clone()
+		c.edit(y)
+		if r := judge(t, y); len(r.Notes) != 1 || !strings.Contains(r.Notes[0], c.says) {
+			t.Errorf("%s: notes %q", name, r.Notes)
+		}
+	}
+}
+
+func TestPairsAreNeitherCountedTwiceNorDroppedUnseen(t *testing.T) {
+	pair := newToy(t, "{schema: 1, name: short, duration_s: 1}", 25, 0, raw.Simulated).pair()
+	var j Judge
+	if first, again := j.Add(pair), j.Add(pair); first != nil || again == nil {
+		t.Errorf("one pair, added twice: %v, %v", first, again)
+	}
+	out := t.TempDir()
+	if err := errors.Join(pair.Control.Save(out), pair.Treated.Save(out), os.MkdirAll(raw.Dir(out, 1, raw.Treated), 0o755)); err != nil {
+		t.Fatal(err)
+	}
+	if r, err := Dir(out); err != nil || !strings.Contains(strings.Join(r.Notes, " "), "Pair 1 was begun") {
+		t.Errorf("an unfinished pair went unmentioned (%v)", err)
 	}
 }
 

@@ -23,7 +23,7 @@ type findings struct {
 	timeline scenario.Timeline
 
 	latency                          latencies
-	controlFailures, treatedFailures sample
+	controlFailures, treatedFailures failures
 	purity                           purity
 	decay                            decay
 	records                          records
@@ -31,6 +31,12 @@ type findings struct {
 	mostDrawn float64
 	// unwitnessed counts enhanced replies for which no worker logged anything.
 	unwitnessed int
+	// paid is the CPU that enhanced replies used where it may be used, in core-seconds at speed 1.
+	paid float64
+	// overSplit counts enhanced replies of more parts than the scenario allows.
+	overSplit int
+	// missed holds the occurrences that reached no node.
+	missed scenario.Timeline
 
 	// whole counts from the end of the warm-up; steps are of stepLength.
 	whole   tally
@@ -81,6 +87,8 @@ type fact struct {
 type second struct {
 	resources    []resourceSecond
 	oracleByPlan [scenario.NumPlans]float64
+	// owed is the true cost of the enhanced replies.
+	owed float64
 }
 
 type resourceSecond struct {
@@ -99,8 +107,10 @@ func examine(runs raw.Pair) (*findings, error) {
 		return nil, err
 	}
 	actual := fired.apply(p.timeline)
+	outages := slices.Concat(actual, fired.lostMajorities(p.timeline)).Outages()
+	p.missed = fired.missed(p.timeline)
 	var parts errgroup.Group
-	parts.Go(func() error { return p.examineRequests(runs.Control, treated, runs.Bare, actual.Outages()) })
+	parts.Go(func() error { return p.examineRequests(runs.Control, treated, runs.Bare, actual, outages) })
 	parts.Go(func() (err error) { p.records, err = readRecords(treated, actual); return })
 	parts.Go(func() (err error) { p.shed, err = p.readShed(treated.GateChanges, fired); return })
 	parts.Go(func() (err error) { p.nodes, err = readNodes(treated.NodeSamples); return })
@@ -110,7 +120,7 @@ func examine(runs raw.Pair) (*findings, error) {
 	return p.findings, parts.Wait()
 }
 
-func (p *pair) examineRequests(control, treated, bare *raw.Recording, outages scenario.Outages) error {
+func (p *pair) examineRequests(control, treated, bare *raw.Recording, actual scenario.Timeline, outages scenario.Outages) error {
 	p.schedule = newSchedule(p.fleet, p.trace)
 	var reads errgroup.Group
 	reads.Go(func() (err error) { p.control, err = p.readReplies(control); return })
@@ -127,9 +137,11 @@ func (p *pair) examineRequests(control, treated, bare *raw.Recording, outages sc
 	if err := reads.Wait(); err != nil {
 		return err
 	}
-	p.controlFailures, p.treatedFailures, p.reasons = p.control.failures, p.treated.failures, p.treated.reasons
+	p.reasons, p.overSplit = p.treated.reasons, p.treated.overSplit
 	p.latency.control, p.latency.treated = p.control.latencies(), p.treated.latencies()
 	p.recompute()
+	p.controlFailures = failures{p.control.failures, p.countInHand(p.control, actual)}
+	p.treatedFailures = failures{p.treated.failures, p.countInHand(p.treated, actual)}
 	if err := p.readWork(control.Works, treated.Works, outages); err != nil {
 		return err
 	}
@@ -178,6 +190,9 @@ func (p *pair) recompute() {
 			requests[i-in.from] = oracle.Request{At: r.At, Deadline: r.Deadline, Client: r.Client, Shard: r.Shard, Size: r.Size, Values: values}
 			f := fact{shard: uint16(r.Shard), segment: uint8(r.Segment), attempted: p.treated.rows[i].plan}
 			f.delivered = verified[n].verify(&r, &p.control.rows[i], &p.treated.rows[i], p.run)
+			if f.delivered != scenario.Baseline {
+				p.seconds[n].owed += r.Size * p.trueCost(f.delivered, r.At)
+			}
 			for plan, v := range values {
 				f.values[plan] = float32(v)
 			}

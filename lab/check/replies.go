@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/lab/raw"
-	"github.com/lanternfeed/ebb/lab/report"
 	"github.com/lanternfeed/ebb/lab/scenario"
 )
 
@@ -35,7 +34,8 @@ type reply struct {
 	digest         uint64
 	took, lastPart micros
 	plan           scenario.Plan
-	seen           bool
+	// answered is set if a reply or an error came within the timeout.
+	seen, answered bool
 	// enhanced and baseline say what the label was. Both are false after a failure.
 	enhanced, baseline   bool
 	hasParts             bool
@@ -46,6 +46,8 @@ type reply struct {
 type replies struct {
 	rows     []reply
 	failures sample
+	// overSplit counts replies of more parts than the scenario allows.
+	overSplit int
 	// reasons counts the SDK's reasons by attempted plan, after the warm-up.
 	reasons [scenario.NumPlans]map[string]int
 }
@@ -78,7 +80,7 @@ func (p *pair) readReplies(run *raw.Recording) (*replies, error) {
 			foreign.note("request %d at %v", row.ID, row.Scheduled)
 			return
 		}
-		r := reply{seen: true, took: never, plan: row.Plan, sentLate: row.SendLag > lagLimit, pickedLate: row.PickupLag > lagLimit}
+		r := reply{seen: true, answered: row.Latency <= timeout, took: never, plan: row.Plan, sentLate: row.SendLag > lagLimit, pickedLate: row.PickupLag > lagLimit}
 		switch {
 		case row.Status != raw.OK:
 			rs.failures.note("request %d at %.1f s failed with %.120q", row.ID, row.Scheduled.Seconds(), row.Status)
@@ -88,7 +90,9 @@ func (p *pair) readReplies(run *raw.Recording) (*replies, error) {
 			r.took, r.digest, r.enhanced, r.baseline = toMicros(row.Latency), row.Digest, row.Label == raw.Enhanced, row.Label == raw.Baseline
 			r.hasParts, r.lastPart = row.Parts > 0, toMicros(row.LastPart)
 		}
-		rs.rows[i] = r
+		if rs.rows[i] = r; r.enhanced && row.Parts > s.Service.MaxParallelParts {
+			rs.overSplit++
+		}
 		if row.Reason != "" && row.Scheduled >= warm {
 			count := counts[row.Plan][row.Reason]
 			if count == nil {
@@ -126,22 +130,4 @@ func (rs *replies) latencies() []micros {
 		took[i] = rs.rows[i].took
 	}
 	return took
-}
-
-func (j *Judge) judgeFailures(r *report.Report) {
-	var control, treated sample
-	for _, p := range j.pairs {
-		control.add(p.controlFailures)
-		treated.add(p.treatedFailures)
-	}
-	r.Failures.Control, r.Failures.Treated = control.count, treated.count
-	counts := fmt.Sprintf("%s of %s requests failed, against %s in the control", report.Count(treated.count), report.Count(r.Requests), report.Count(control.count))
-	switch {
-	case treated.count <= control.count:
-		rule(r, report.NoFailures, report.Hold, "%s.", counts)
-	case r.Null:
-		rule(r, report.NoFailures, report.Inconclusive, "The rig is unfit: with no extra work, %s. First, %s.", counts, treated.first)
-	default:
-		rule(r, report.NoFailures, report.Broken, "%s. First, %s.", counts, treated.first)
-	}
 }

@@ -60,13 +60,16 @@ type watchedGroup struct {
 // charge books a piece of work to its request, at position i if it has one, and
 // to its resource.
 func (p *pair) charge(w *raw.Work, i int, watched []watchedGroup) {
-	delivered := false
+	host, delivered := &p.fleet.Hosts[w.Host], false
+	done := w.CPU.Seconds() * p.timeline.Speed(host, w.Start)
 	if i < 0 {
 		p.strays = append(p.strays, *w)
 	} else {
 		f := &p.facts[i]
 		f.worked, f.attempted, f.cpu = true, cmp.Or(f.attempted, w.Plan), f.cpu+float32(w.CPU.Seconds())
-		delivered = f.delivered != scenario.Baseline
+		if delivered = f.delivered != scenario.Baseline; delivered && mayRun(host, w, int(f.shard)) {
+			p.paid += done
+		}
 		for _, g := range watched {
 			if g.HasHost(w.Host) {
 				g.cpu[i] += max(float32(w.CPU.Seconds()), math.SmallestNonzeroFloat32) // so that any work shows
@@ -74,12 +77,23 @@ func (p *pair) charge(w *raw.Work, i int, watched []watchedGroup) {
 		}
 	}
 	if n := int(w.Start / time.Second); w.Start >= 0 && n < len(p.seconds) {
-		host := &p.fleet.Hosts[w.Host]
-		use, done := &p.seconds[n].resources[oracle.Resource(host)], w.CPU.Seconds()*p.timeline.Speed(host, w.Start)
+		use := &p.seconds[n].resources[oracle.Resource(host)]
 		if delivered {
 			use.delivered += done
 		} else {
 			use.wasted += done
 		}
+	}
+}
+
+// mayRun reports whether the scenario lets the host do that work for a request of that shard.
+func mayRun(host *scenario.Host, w *raw.Work, shard int) bool {
+	switch host.Pool {
+	case scenario.Serving:
+		return w.Stage == scenario.StageUpstream || w.Stage == scenario.StageLight
+	case scenario.Feature:
+		return w.Stage == scenario.StageFeature && host.Shard == shard
+	default:
+		return w.Stage == scenario.StageHeavy || w.Stage == scenario.StageLight && w.Plan.Includes(scenario.Deep)
 	}
 }

@@ -94,10 +94,7 @@ type Report struct {
 	} `json:"p99_ratio"`
 	P50Ratio Number         `json:"p50_ratio"`
 	Latency  LatencyDetails `json:"latency"`
-	Failures struct {
-		Control int `json:"control"`
-		Treated int `json:"treated"`
-	} `json:"failures"`
+	Failures Failures       `json:"failures"`
 
 	// Harvest is 0 if the verdict is Fail. HarvestIgnoringLatency is 0 only if
 	// another gate is broken. These and what follows count from the warm-up's end.
@@ -108,6 +105,9 @@ type Report struct {
 	WastedShare            Number        `json:"wasted_share"`
 	Plans                  []PlanUse     `json:"plans"`
 	Resources              []ResourceUse `json:"resources"`
+	// PaidShare is the CPU that workers logged for enhanced replies, on hosts that may
+	// run those stages, over the replies' true cost. It counts from the start.
+	PaidShare Number `json:"paid_share"`
 
 	ShedMs   Number `json:"shed_ms"`
 	RecoverS Number `json:"recover_s"`
@@ -127,6 +127,24 @@ type Report struct {
 
 	// Timelines appear only in the web page.
 	Timelines Timelines `json:"-"`
+}
+
+// Failures counts errors, timeouts and missing replies.
+type Failures struct {
+	Control int `json:"control"`
+	Treated int `json:"treated"`
+	// Of those, some were in a client's hands, within their deadline, when it was killed.
+	ControlInHand int `json:"control_in_hand"`
+	TreatedInHand int `json:"treated_in_hand"`
+}
+
+// ExcessInHand is how many more requests the treated runs lost, if killed clients
+// had them all in hand, and otherwise 0. Such a loss still breaks the gate.
+func (f Failures) ExcessInHand() int {
+	if f.Treated-f.TreatedInHand > f.Control-f.ControlInHand {
+		return 0
+	}
+	return max(0, f.Treated-f.Control)
 }
 
 // LatencyDetails is what lies behind the latency gate.

@@ -80,25 +80,16 @@ func (c *cell) arrive() {
 	c.balance(r)
 }
 
-// balance hands a request to its client, or as a load balancer would, to another while that one is away.
+// balance hands a request to its client, or to another while that one is away in good order.
+// What a killed client has or is sent is lost.
 func (c *cell) balance(r *request) {
 	to, peers := c.clients[r.Client], c.spec.Clients
-	for try := 1; try < len(peers) && (to.avoided || to.proc.dead); try++ {
+	for try := 1; try < len(peers) && to.avoided; try++ {
 		first, _ := slices.BinarySearch(peers, r.Client)
 		to = c.clients[peers[lanternfeed.NthHost(r.ID, first, try, len(peers))]]
 	}
 	r.client = to.client
 	c.push(event{at: c.now.Add(hopLeast), to: &r.client.mail, do: r.begin})
-}
-
-// rebalance starts again elsewhere the requests that a dead client had not answered. Their time runs on.
-func (c *cell) rebalance(dead *client) {
-	for i, r := range c.open {
-		if r.client == dead && !r.over {
-			r.over, c.open[i] = true, &request{Request: r.Request}
-			c.balance(c.open[i])
-		}
-	}
 }
 
 func (c *cell) sweep() {

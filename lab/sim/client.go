@@ -44,7 +44,6 @@ func (n *clientNode) bootClient(p *process) {
 	c := &client{process: p, cell: n.cell, number: n.number, chooser: choose.NewChooser(seed), meter: meter.NewClient(seed)}
 	n.client = c
 	p.idle = func() bool { return c.requests == 0 }
-	p.onReset = func() { c.cell.rebalance(c) }
 	c.outbox = outbox{client: c, source: seed}
 	c.session = startClientSession(c)
 }

@@ -68,10 +68,15 @@ func Run(ctx context.Context, o Options) (*report.Report, error) {
 		} else {
 			rep, err = judgeAll(&judge, pairs)
 		}
-		if err != nil || o.ExactPairs || !rep.WantsMorePairs || end >= check.MaxPairs {
+		if err != nil || o.ExactPairs || !wantsMorePairs(rep) || end >= check.MaxPairs {
 			return rep, err
 		}
 	}
+}
+
+// wantsMorePairs does not let the replies lost with a killed client leave latency unsettled.
+func wantsMorePairs(rep *report.Report) bool {
+	return rep.WantsMorePairs || rep.Failures.ExcessInHand() > 0 && rep.Promises[report.Latency] == report.Inconclusive
 }
 
 func judgeAll(judge *check.Judge, pairs []raw.Pair) (*report.Report, error) {

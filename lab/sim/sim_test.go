@@ -110,6 +110,23 @@ expect:
     - {metric: attempts, window_s: [31, 33], max: 0, why: no budget}`)}))
 }
 
+// Nothing is sent again, so the replies that a client holds die with it. One that drains loses none.
+func TestOnlyAKilledClientLosesWhatItHolds(t *testing.T) {
+	t.Parallel()
+	restart := func(how string) *report.Report {
+		return mustRun(t, Options{Shape: small, ExactPairs: true, Scenario: parse(t, `duration_s: 30
+warmup_s: 2
+groups: {some: {pool: clients, fraction: 0.7}}
+events: [{at_s: 8, kind: crash, target: [some], for_s: 0.01, repeat: {every_s: 7, times: 4}, how: `+how+`}]`)})
+	}
+	if rep := restart("kill"); rep.Promises[report.NoFailures] != report.Broken || rep.Failures.Control == 0 || rep.Failures.ExcessInHand() == 0 {
+		t.Errorf("killed: %+v", rep.Failures)
+	}
+	if rep := restart("graceful"); rep.Failures != (report.Failures{}) {
+		t.Errorf("drained: %+v", rep.Failures)
+	}
+}
+
 func TestTheControlReplaysATrigger(t *testing.T) {
 	t.Parallel()
 	o := Options{Shape: scenario.Shape{Hosts: 6}, Scenario: parse(t, `duration_s: 12
@@ -134,7 +151,7 @@ func TestRandomSchedulesKeepEveryPromise(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, trial := range trials {
-		if trial.Verdict != report.Pass {
+		if !trial.AsDesigned() {
 			t.Errorf("%+v", trial)
 		}
 	}

@@ -1,0 +1,41 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lanternfeed/ebb/lab/report"
+)
+
+// leastPaid is the share of their true cost that enhanced replies must be seen to
+// have used. It leaves room for work under way when a speed or a cost changes.
+const leastPaid = 0.97
+
+// reportNotes gives every pair's notes, and what would otherwise flatter the result unseen.
+func (j *Judge) reportNotes(r *report.Report) {
+	note := func(text string) {
+		if !slices.Contains(r.Notes, text) {
+			r.Notes = append(r.Notes, text)
+		}
+	}
+	var paid, owed float64
+	var overSplit int
+	for _, p := range j.pairs {
+		for _, text := range p.run.Notes {
+			note(text)
+		}
+		for _, o := range p.missed {
+			note(fmt.Sprintf("In pair %d, the %s at %.1f s reached no node, so it tested nothing.", p.run.Pair, o.Kind, o.Start.Seconds()))
+		}
+		for _, s := range p.seconds {
+			owed += s.owed
+		}
+		paid, overSplit = paid+p.paid, overSplit+p.overSplit
+	}
+	if r.PaidShare = ratio(paid, owed); r.PaidShare < leastPaid {
+		note(fmt.Sprintf("Harvest is overstated: hosts that may run their stages logged only %.0f%% of the enhanced replies' true cost.", 100*r.PaidShare))
+	}
+	if overSplit > 0 {
+		note(fmt.Sprintf("Harvest is overstated: %s enhanced replies had more parts than max_parallel_parts.", report.Count(overSplit)))
+	}
+}
