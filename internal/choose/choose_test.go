@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -356,17 +357,22 @@ func BenchmarkDecide(b *testing.B) {
 	for i := range 480 {
 		terms.Pools[1].Shards = append(terms.Pools[1].Shards, &pb.ShardTerms{Name: fmt.Sprint(i), Price: 0.1})
 	}
-	c := leased(terms)
-	for _, p := range terms.Pools {
-		c.Capacity(0, p.Name, p.Cores)
-	}
-	b.ReportAllocs()
-	b.ResetTimer()
-	b.RunParallel(func(p *testing.PB) {
-		in := request(2, 5, 1)
-		in.Has = func(string) bool { return true }
-		for rnd := rand.Uint64(); p.Next(); rnd++ {
-			c.Decide(begin, &in, rnd)
+	// A client that knows of a loss cannot use the charges that came with the terms.
+	for name, left := range map[string]float64{"whole": 1, "after-a-loss": 0.99} {
+		c := leased(terms)
+		for _, p := range terms.Pools {
+			c.Capacity(0, p.Name, left*p.Cores)
 		}
-	})
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			b.RunParallel(func(p *testing.PB) {
+				in := request(2, 5, 1)
+				in.Has = func(string) bool { return true }
+				for rnd := rand.Uint64(); p.Next(); rnd++ {
+					c.Decide(begin, &in, rnd)
+				}
+			})
+			b.ReportMetric(float64(b.Elapsed())*float64(runtime.GOMAXPROCS(0))/float64(b.N), "ns/call")
+		})
+	}
 }

@@ -25,6 +25,7 @@ type view struct {
 	lease    Ramp       // the share of requests that may be considered
 	pools    []poolNews // in the order of the terms
 	settled  mono.Time  // the latest of the pools'
+	whole    bool       // every pool has all that it was priced for
 	ceilings *ceilings
 	tail     *ownTail
 	// The lease's clock read unixMs at unixAt.
@@ -102,7 +103,7 @@ func (c *Chooser) newsOf(pool string) *poolNews {
 
 func (c *Chooser) publish(now mono.Time, old, v *view) {
 	if v.terms != nil {
-		v.pools = make([]poolNews, len(v.terms.pools))
+		v.pools, v.whole = make([]poolNews, len(v.terms.pools)), true
 		for i, p := range v.terms.pools {
 			n := c.newsOf(p.Name)
 			if old.terms != nil {
@@ -111,6 +112,7 @@ func (c *Chooser) publish(now mono.Time, old, v *view) {
 				}
 			}
 			v.pools[i], v.settled = *n, max(v.settled, n.settled)
+			v.whole = v.whole && n.whole(now, p)
 		}
 	}
 	c.view.Store(v)
@@ -141,6 +143,12 @@ func (n *poolNews) live(p pool) float64 {
 		return min(n.cores.to, p.Cores)
 	}
 	return p.Cores
+}
+
+// whole reports whether the pool's price is the terms' own, from now until further news.
+func (n *poolNews) whole(now mono.Time, p pool) bool {
+	cores := n.cores.At(now)
+	return !n.told || cores > 0 && cores >= p.Cores && len(n.lostShards) == 0
 }
 
 // price is the pool's price for the cores that this client believes in.

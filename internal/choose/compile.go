@@ -20,6 +20,8 @@ type Compiled struct {
 	endpoints map[string]*pb.EndpointTerms
 	segments  map[string]*segment
 	others    *segment
+	shards    map[string]*shard
+	noShard   *shard
 	// elsewhere is the set of live plans that a request may turn to when its shard is busy.
 	elsewhere uint16
 }
@@ -48,10 +50,7 @@ type CapUse struct {
 	PerSize float64
 }
 
-type pool struct {
-	*pb.PoolTerms
-	shards map[string]*pb.ShardTerms
-}
+type pool struct{ *pb.PoolTerms }
 
 type segment struct {
 	*pb.SegmentTerms
@@ -70,11 +69,7 @@ func Compile(t *pb.Terms) *Compiled {
 		segments:  make(map[string]*segment, len(t.Segments)),
 	}
 	for i, p := range t.Pools[:min(len(t.Pools), MaxPools)] {
-		shards := make(map[string]*pb.ShardTerms, len(p.Shards))
-		for _, s := range p.Shards {
-			shards[s.Name] = s
-		}
-		c.pools = append(c.pools, pool{p, shards})
+		c.pools = append(c.pools, pool{p})
 		c.prices.Pools[i] = priceOf(p.Price, p.Closed)
 	}
 	for i, k := range t.Caps[:min(len(t.Caps), MaxCaps)] {
@@ -102,6 +97,7 @@ func Compile(t *pb.Terms) *Compiled {
 			c.elsewhere |= c.live & (1 << i)
 		}
 	}
+	c.compileShards()
 	for _, e := range t.Endpoints {
 		c.endpoints[e.Name] = e
 	}

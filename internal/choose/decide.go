@@ -32,14 +32,21 @@ func (c *Chooser) Instead(now mono.Time, in *Input, rnd uint64, first *Decision)
 	return d
 }
 
+// fewPlans is enough for most configurations, which are spared clearing room for MaxPlans.
+const fewPlans = 4
+
 func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, second bool, d *Decision) {
 	v := c.view.Load()
 	if d.Terms = v.terms; v.terms == nil {
 		return
 	}
-	var options [MaxPlans]Option
 	var r round
-	r.view, r.now, r.dice, r.bid.Options = v, now, dice(rnd), options[:]
+	r.view, r.now, r.dice = v, now, dice(rnd)
+	if len(v.terms.plans) <= fewPlans {
+		r.bid.Options = make([]Option, fewPlans)
+	} else {
+		r.bid.Options = make([]Option, MaxPlans)
+	}
 	trim := max(r.price(in.Shard), v.tail.cut())
 	reason := v.terms.weigh(in, in.Cohort(r.dice.next()), trim, r.dice.next(), &r.bid)
 	if e := r.bid.endpoint; e != nil {
@@ -90,28 +97,26 @@ type round struct {
 	now     mono.Time
 	dice    dice
 	bid     Bid
-	prices  Prices
+	prices  Prices // set only where they may differ from the terms'
 	charges Charges
 }
 
 // price sets what each pool costs this request, and returns its shard's trim of the cutoff.
-func (r *round) price(shard string) (trim float64) {
+func (r *round) price(name string) (trim float64) {
+	shard := r.terms.shard(name)
+	if r.whole && r.now >= r.settled {
+		copy(r.charges[:], shard.charges)
+		return shard.trim
+	}
 	r.prices.Caps = r.terms.prices.Caps
 	for i, p := range r.terms.pools {
-		news := &r.pools[i]
-		price := news.price(r.now, p)
-		if p.Sharded {
-			if s := p.shards[shard]; s != nil && !math.IsInf(price, 1) {
-				price = priceOf(float64(s.Price), s.Closed)
-				trim = max(trim, float64(s.CutoffTrim))
-			} else {
-				price = math.Inf(1)
-			}
-			if _, lost := slices.BinarySearch(news.lostShards, shard); lost {
-				price = math.Inf(1)
-			}
+		r.prices.Pools[i] = r.pools[i].price(r.now, p)
+	}
+	trim = r.terms.priceShard(shard, &r.prices)
+	for i, p := range r.terms.pools {
+		if _, lost := slices.BinarySearch(r.pools[i].lostShards, name); lost && p.Sharded {
+			r.prices.Pools[i] = math.Inf(1)
 		}
-		r.prices.Pools[i] = price
 	}
 	r.terms.Charge(&r.prices, &r.charges)
 	return trim
@@ -225,7 +230,7 @@ func (r *round) candidate(winner int, reason Reason) (plan int, chance float64) 
 		}
 		plan = bits.TrailingZeros16(others)
 		explore := worth[plan].Explore * float64(n)
-		if t, class := r.terms.plans[plan].terms, r.bid.Options[plan].Class; t.Finish[class]*t.Served[class] < hopeless {
+		if odds := &r.terms.plans[plan].chances[r.bid.Options[plan].Class]; odds.finish*odds.served < hopeless {
 			explore = 0
 		}
 		if winner < 0 && explore > 0 {
