@@ -17,8 +17,8 @@ type Compiled struct {
 	prices    Prices
 	modes     []uint16 // sets of plans, in the order that they are offered a request: live, dark, shadow
 	live      uint16
-	endpoints map[string]*pb.EndpointTerms
-	segments  map[string]*segment
+	endpoints index[pb.EndpointTerms]
+	segments  index[segment]
 	others    *segment
 	shards    map[string]*shard
 	noShard   *shard
@@ -63,11 +63,7 @@ func Compile(t *pb.Terms) *Compiled {
 	if t == nil {
 		t = &pb.Terms{}
 	}
-	c := &Compiled{
-		terms:     t,
-		endpoints: make(map[string]*pb.EndpointTerms, len(t.Endpoints)),
-		segments:  make(map[string]*segment, len(t.Segments)),
-	}
+	c := &Compiled{terms: t}
 	for i, p := range t.Pools[:min(len(t.Pools), MaxPools)] {
 		c.pools = append(c.pools, pool{p})
 		c.prices.Pools[i] = priceOf(p.Price, p.Closed)
@@ -99,15 +95,15 @@ func Compile(t *pb.Terms) *Compiled {
 	}
 	c.compileShards()
 	for _, e := range t.Endpoints {
-		c.endpoints[e.Name] = e
+		c.endpoints.add(e.Name, e)
 	}
 	for i, s := range t.Segments {
 		if len(s.Plans) < len(c.plans) {
 			s = &pb.SegmentTerms{Name: s.Name, Skip: 1}
 		}
-		c.segments[s.Name] = &segment{s, i}
+		c.segments.add(s.Name, &segment{s, i})
 	}
-	if c.others = c.segments[""]; c.others == nil {
+	if c.others = c.segments.find(""); c.others == nil {
 		c.others = &segment{SegmentTerms: &pb.SegmentTerms{Skip: 1}}
 	}
 	return c

@@ -86,7 +86,6 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, second bool, d *D
 		level.Add(h.Value)
 	}
 	a := &d.Assignment
-	a.Hint, _ = in.HintFor(a.Plan)
 	a.Segment, a.Sticky, a.Level = in.Segment, d.Reason == UserHoldout, level.Level()
 	a.SampleRate, a.Issued = min(v.terms.terms.SampleRate, 1), v.clockMs(now)/1000
 }
@@ -194,7 +193,7 @@ func (r *round) assign(d *Decision) {
 		return
 	}
 	p, o, a := &r.terms.plans[candidate], &r.bid.Options[candidate], &d.Assignment
-	a.Plan, a.Version, a.Probability, a.Shift = p.Name, p.Version, chance, o.shift
+	a.Plan, a.Version, a.Probability, a.Hint, a.Shift = p.Name, p.Version, chance, o.hint, o.shift
 	switch a.Treated = r.dice.roll(chance); {
 	case candidate == plan:
 		r.attempt(d, candidate, o.Value)

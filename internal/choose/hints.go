@@ -20,17 +20,34 @@ type hintSet struct {
 
 func (h *hintSet) gather(c *Compiled, in *Input, segment *segment) {
 	var shared token.Leveler
-	for i := range c.plans {
-		if hint, ok := in.HintFor(c.plans[i].Name); ok {
-			h.hints[i], h.hinted = hint, h.hinted|1<<i
-			if typical := segment.Plans[i].TypicalHint; hint > 0 && typical > 0 {
-				shared.Add(hint / typical)
-			}
+	for at, hint := range in.Hints {
+		i := c.planIndex(hint.Plan, at)
+		if i < 0 || h.hinted&(1<<i) != 0 || !hint.usable() {
+			continue
+		}
+		h.hints[i], h.hinted = hint.Value, h.hinted|1<<i
+		if typical := segment.Plans[i].TypicalHint; hint.Value > 0 && typical > 0 {
+			shared.Add(hint.Value / typical)
 		}
 	}
 	if shared.Count() > 1 {
 		h.shared = shared.Level()
 	}
+}
+
+func (h Hint) usable() bool { return math.Abs(h.Value) <= math.MaxFloat32 }
+
+// planIndex returns a plan's place in the terms, or -1. It looks first where it is likely to be.
+func (c *Compiled) planIndex(name string, likely int) int {
+	if likely < len(c.plans) && c.plans[likely].Name == name {
+		return likely
+	}
+	for i := range c.plans {
+		if c.plans[i].Name == name {
+			return i
+		}
+	}
+	return -1
 }
 
 // value returns what a plan is worth to the request, and the step from its hint to its peer hint.

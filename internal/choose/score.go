@@ -70,6 +70,7 @@ func (c *Compiled) Charge(prices *Prices, out *Charges) {
 // Option is one plan as it looks to one request, before prices.
 type Option struct {
 	Value float64 // the hint, corrected by measurement
+	hint  float64 // or 0
 	shift float64 // from the hint to the peer hint
 	// Gain is Value times the chance of finishing, dithered; 0 for a withdrawn plan.
 	Gain float64
@@ -102,10 +103,10 @@ func (c *Compiled) Weigh(in *Input, cohort uint16, rnd uint64, b *Bid) Reason {
 
 func (c *Compiled) weigh(in *Input, cohort uint16, trim float64, rnd uint64, b *Bid) Reason {
 	b.Plans, b.Size = 0, in.Units()
-	if b.segment = c.segments[in.Segment]; b.segment == nil {
+	if b.segment = c.segments.find(in.Segment); b.segment == nil {
 		b.segment = c.others
 	}
-	b.Segment, b.endpoint = b.segment.index, c.endpoints[in.Endpoint]
+	b.Segment, b.endpoint = b.segment.index, c.endpoints.find(in.Endpoint)
 	switch {
 	case in.Exclude:
 		return Excluded
@@ -133,12 +134,10 @@ func (c *Compiled) weigh(in *Input, cohort uint16, trim float64, rnd uint64, b *
 	hurry := halfOctaves(b.Size * float64(time.Millisecond) / float64(allowed))
 	var hints hintSet
 	hints.gather(c, in, b.segment)
-	for i := range c.plans {
-		p := &c.plans[i]
-		if !p.usable || !inShare(cohort, p.salt, p.terms.Users) || in.Has != nil && !in.Has(p.Name) {
-			continue
-		}
-		worth := b.segment.Plans[i]
+	b.Plans = c.offered(in, cohort)
+	for set := b.Plans; set != 0; set &= set - 1 {
+		i := bits.TrailingZeros16(set) % MaxPlans
+		p, worth := &c.plans[i], b.segment.Plans[i]
 		value, shift := hints.value(i, worth)
 		x := p.class + hurry
 		if x > Classes-1 {
@@ -150,11 +149,10 @@ func (c *Compiled) weigh(in *Input, cohort uint16, trim float64, rnd uint64, b *
 		odds, along := &p.chances[class], x-float64(class)
 		o := &b.Options[i]
 		o.Value, o.Gain, o.Served, o.Class = value, 0, odds.served+odds.servedStep*along, int(x+0.5)
-		if o.shift = shift; worth.Ceiling > 0 {
+		if o.hint, o.shift = hints.hints[i], shift; worth.Ceiling > 0 {
 			rnd = rnd*6364136223846793005 + 1442695040888963407
 			o.Gain = value * (odds.finish + odds.finishStep*along) * (1 + dither*(2*unit(rnd)-1))
 		}
-		b.Plans |= 1 << i
 	}
 	if b.Plans == 0 {
 		return NoPlan
@@ -162,10 +160,20 @@ func (c *Compiled) weigh(in *Input, cohort uint16, trim float64, rnd uint64, b *
 	return Chosen
 }
 
+// offered is the set of plans that the caller can run, and that are on for the cohort.
+func (c *Compiled) offered(in *Input, cohort uint16) (set uint16) {
+	for i := range c.plans {
+		if p := &c.plans[i]; p.usable && inShare(cohort, p.salt, p.terms.Users) && (in.Has == nil || in.Has(p.Name)) {
+			set |= 1 << (i % MaxPlans)
+		}
+	}
+	return set
+}
+
 // HintFor returns the request's hint for a plan, if it has a usable one.
 func (in *Input) HintFor(plan string) (float64, bool) {
 	for i := range in.Hints {
-		if h := &in.Hints[i]; h.Plan == plan && math.Abs(h.Value) <= math.MaxFloat32 {
+		if h := &in.Hints[i]; h.Plan == plan && h.usable() {
 			return h.Value, true
 		}
 	}
