@@ -84,11 +84,36 @@ func (b belief) update(e *evidence, usual float64) (belief, float64) {
 		b[i].mean = g.mean.plus(gain.apply(surprise))
 		b[i].cov = g.cov.plus(gain.mul(e.Reach).mul(g.cov).times(-1))
 	}
+	return b.weighted(logs)
+}
+
+// weighted returns b with weights in proportion to exp(logs), and the log of their sum.
+func (b belief) weighted(logs [len(belief{})]float64) (belief, float64) {
 	total := floats.LogSumExp(logs[:])
 	for i := range b {
 		b[i].logWeight = logs[i] - total
 	}
 	return b, total
+}
+
+// lessLuck discounts a log likelihood ratio. Luck alone often gives a small ratio, and there are
+// many cells and boundaries for it to try, so the first part of each counts for nothing.
+func lessLuck(logRatio float64) float64 {
+	const luckyRatio = 1.5
+	return logRatio + math.Log(max(1-luckyRatio*math.Exp(-logRatio), 0))
+}
+
+// beyondLuck gives weight to "the hints are wrong" only as far as the evidence since prior favors
+// it by more than luck would. Otherwise noise moves the estimate long before anything can be learned.
+func (b belief) beyondLuck(prior belief) belief {
+	var logs [len(b)]float64
+	logs[0] = prior[0].logWeight
+	for i := 1; i < len(b); i++ {
+		logRatio := (b[i].logWeight - prior[i].logWeight) - (b[0].logWeight - prior[0].logWeight)
+		logs[i] = prior[i].logWeight + lessLuck(logRatio)
+	}
+	b, _ = b.weighted(logs)
+	return b
 }
 
 func (b belief) moments() (mean vector, cov matrix) {

@@ -58,21 +58,35 @@ func TestDriftIsActedOnWithinAMinuteOfItsEnd(t *testing.T) {
 	}
 }
 
+func TestRightHintsAreNotMadeWorse(t *testing.T) {
+	t.Parallel()
+	for _, noise := range []float64{3.5, 100} {
+		if got := shareOfHintsAlone(noise, 2*time.Minute, 7); got < 0.9 {
+			t.Errorf("noise %v: the surplus with estimates is %.3f of that on the hints alone", noise, got)
+		}
+	}
+}
+
+// shareOfHintsAlone divides the surplus with estimates by that without, when the hints are right.
+func shareOfHintsAlone(noise float64, length time.Duration, seeds ...uint64) float64 {
+	steady := func(time.Duration) []upliftest.Segment { return upliftest.Drift(0) }
+	var surplus [2]float64
+	for _, seed := range seeds {
+		for i, e := range []upliftest.Estimator{frozen{uplift.New(false)}, uplift.New(false)} {
+			w := upliftest.NewWorld(seed)
+			w.Noise = noise
+			w.Run(e, length, steady, func(_ time.Duration, r *upliftest.Request) { surplus[i] += r.Surplus })
+		}
+	}
+	return surplus[1] / surplus[0]
+}
+
 func TestLearningCostsLittleWhenHintsAreRight(t *testing.T) {
 	t.Parallel()
-	steady := func(time.Duration) []upliftest.Segment { return upliftest.Drift(0) }
 	// With noise 50 times the effects there is nothing to learn yet, and looking is all cost.
-	for noise, least := range map[float64]float64{3.5: 0.98, 100: 0.8} {
-		var surplus [2]float64
-		for seed := range uint64(3) {
-			for i, e := range []upliftest.Estimator{frozen{uplift.New(false)}, uplift.New(false)} {
-				w := upliftest.NewWorld(7 + seed)
-				w.Noise = noise
-				w.Run(e, time.Minute, steady, func(_ time.Duration, r *upliftest.Request) { surplus[i] += r.Surplus })
-			}
-		}
-		if surplus[1] < least*surplus[0] {
-			t.Errorf("noise %v: surplus %.0f with estimates, and %.0f on the hints alone", noise, surplus[1], surplus[0])
+	for noise, least := range map[float64]float64{3.5: 0.98, 100: 0.9} {
+		if got := shareOfHintsAlone(noise, time.Minute, 7, 8, 9); got < least {
+			t.Errorf("noise %v: the surplus with estimates is %.3f of that on the hints alone", noise, got)
 		}
 	}
 }

@@ -15,7 +15,6 @@ const (
 	memory = 7 * 24 * time.Hour
 	// changeOdds are the prior odds of a change at each boundary. Higher is quicker and noisier.
 	changeOdds     = 0.1
-	luckyRatio     = 1.5
 	certainLogOdds = 5
 )
 
@@ -90,7 +89,7 @@ func (h history) read(largestHint float64) reading {
 			starts[i] = s.afterChange(mean)
 			var changed float64
 			ends[i], changed = starts[i].update(&since[i], s.outcome)
-			if logOdds[i] = changeLogOdds(changed - unchanged); logOdds[i] > logOdds[best] {
+			if logOdds[i] = math.Log(changeOdds) + lessLuck(changed-unchanged); logOdds[i] > logOdds[best] {
 				best = i
 			}
 			before = before.then(&h[i])
@@ -104,7 +103,11 @@ func (h history) read(largestHint float64) reading {
 	r := reading{since: since[best]}
 	total := floats.LogSumExp(logOdds[first:])
 	for i := first; i < len(h); i++ {
-		mean, _ := ends[i].moments()
+		end := ends[i]
+		if i == 0 {
+			end = end.beyondLuck(starts[0])
+		}
+		mean, _ := end.moments()
 		r.mean = r.mean.plus(mean.times(math.Exp(logOdds[i] - total)))
 	}
 	mean, cov := ends[best].moments()
@@ -113,10 +116,4 @@ func (h history) read(largestHint float64) reading {
 		r.hintsHold = math.Exp(ends[0][0].logWeight)
 	}
 	return r
-}
-
-// changeLogOdds turns a log likelihood ratio into odds. Luck alone often gives a small ratio, and
-// there are many boundaries, so the first part of each ratio counts for nothing.
-func changeLogOdds(logRatio float64) float64 {
-	return math.Log(changeOdds) + logRatio + math.Log(max(1-luckyRatio*math.Exp(-logRatio), 0))
 }
