@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -28,10 +29,14 @@ func must[T any](v T, err error) T {
 	return v
 }
 
+// open returns a store that compacts and starts a new manifest as often as it can.
 func open(fs vfs.FS) (*Store, error) {
+	return openTuned(fs, func(o *pebble.Options) { o.L0CompactionThreshold, o.MaxManifestFileSize = 1, 1 })
+}
+
+func openTuned(fs vfs.FS, tune func(*pebble.Options)) (*Store, error) {
 	return Open(Config{
-		FS: fs, Dir: "/state", Logger: slog.New(slog.DiscardHandler),
-		Tune: func(o *pebble.Options) { o.L0CompactionThreshold, o.MaxManifestFileSize = 1, 1 },
+		FS: fs, Dir: "/state", Logger: slog.New(slog.DiscardHandler), Tune: tune,
 		Load: func(pebble.Reader) error { return nil }, Failed: func(error) {},
 	})
 }
@@ -179,5 +184,63 @@ func TestCloseEndsALongRead(t *testing.T) {
 	must(0, s.Close())
 	if err := <-result; !errors.Is(err, ErrReplaced) || !errors.Is(s.View(t.Context(), nil), ErrReplaced) {
 		t.Errorf("the read ended with %v", err)
+	}
+}
+
+// forgetfulFS fails one sync of a manifest as Linux does: what it should have saved
+// can still be read, later syncs succeed, and it never reaches the disk.
+type forgetfulFS struct {
+	vfs.FS
+	failIn  atomic.Int64
+	spoiled sync.Map // by path
+}
+
+type forgetfulFile struct {
+	vfs.File
+	fs   *forgetfulFS
+	path string
+}
+
+func (fs *forgetfulFS) Create(path string, c vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(path, c)
+	return forgetfulFile{file, fs, path}, err
+}
+
+func (fs *forgetfulFS) OpenReadWrite(path string, c vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.OpenReadWrite(path, c, opts...)
+	return forgetfulFile{file, fs, path}, err
+}
+
+func (f forgetfulFile) Sync() error {
+	if _, spoiled := f.fs.spoiled.Load(f.path); spoiled {
+		return nil
+	}
+	if strings.Contains(f.path, "/MANIFEST-") && f.fs.failIn.Add(-1) == 0 {
+		f.fs.spoiled.Store(f.path, true)
+		return syscall.EIO
+	}
+	return f.File.Sync()
+}
+
+func TestWhatIsReadBackAfterAFailedSyncSurvivesPowerLoss(t *testing.T) {
+	for n := range int64(12) {
+		mem := vfs.NewCrashableMem()
+		fs := &forgetfulFS{FS: mem}
+		s := must(openTuned(fs, nil))
+		for fs.failIn.Store(n + 1); grow(s) == nil; {
+		}
+		_ = s.Close() // It has failed.
+		s = must(openTuned(fs, nil))
+		found := s.Applied().Index
+		must(0, s.Close())
+
+		s, err := open(mem.CrashClone(vfs.CrashCloneCfg{}))
+		if err != nil {
+			t.Fatalf("sync %d: %v", n, err)
+		}
+		if got := keys(s); got != found {
+			t.Errorf("sync %d: %d entries were found after the failure, and %d after the power loss", n, found, got)
+		}
+		must(0, s.Close())
 	}
 }
