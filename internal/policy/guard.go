@@ -28,10 +28,15 @@ const (
 	// A spell with lullShare fewer requests than the time beside it shows nothing.
 	lullShare = 0.05
 	// One spell counts for at most excessMost, so that gross harm is not read as noise.
-	excessMost = 0.4
+	excessMost = 0.6
+	// However many requests a spell has, load that wanders leaves it this uncertain.
+	leastError = 0.04
 
 	// With no sign of harm, spells take routineDuty of the time. A median that has risen
-	// by signRatio since the last one asks for another, up to signDuty in all.
+	// by signRatio since the last one asks for another, up to signDuty in all. If extra work
+	// has just grown too, by growthRatio over its mean of signMemory, it gets a whole round.
+	growthRatio = 1.2
+	signMemory = 10 * time.Second
 	routineDuty = 0.002
 	signDuty    = 0.006
 	signBurst   = 2
@@ -42,9 +47,9 @@ const (
 	grossExcess = 0.2
 	harmExcess  = 0.07
 	cutSigmas   = 2.5
-	doubtSigmas = 1.25
+	doubtSigmas = 1.5
 	guardRound  = 4
-	guardMemory = 16
+	guardMemory = 32
 	// A cut aims at calmExcess, as if harm were proportional to use, but multiplies use by
 	// at least deepestCut and at most shareCut. Under calmExcess the limit rises by
 	// guardRaise, and twice over if the excess is under half of it.
@@ -56,12 +61,13 @@ const (
 
 // spellBands are the parts of baseline's distribution that are compared: its body and
 // its tail. noise is a band's variance, in units of that of a mean of independent requests.
+// It is large because a few more arrivals slow every request that shares their queues.
 var spellBands = [...]struct {
 	quantiles []float64
 	noise     float64
 }{
-	{[]float64{0.3, 0.4, 0.5, 0.6, 0.7}, 3},
-	{[]float64{0.85, 0.9, 0.95}, 6},
+	{[]float64{0.3, 0.4, 0.5, 0.6, 0.7}, 12},
+	{[]float64{0.85, 0.9, 0.95}, 18},
 }
 
 // guard limits all extra work when it slows baseline as clients see it. Gates watch
@@ -78,7 +84,9 @@ type guard struct {
 	owed     int       // spells that are due whatever they cost
 	// rested is the time since the last spell, and credit what signs may spend on spells.
 	rested, credit time.Duration
-	medians        map[string]time.Duration // each endpoint's least since the last spell
+	// medians has each endpoint's as of the last spell, following it down and never up.
+	medians map[string]time.Duration
+	usual float64 // extra work's recent CPU
 
 	// The lease's clock read unixMs at unixAt. Zero is unknown.
 	unixMs int64
@@ -99,14 +107,9 @@ func (b *Brain) watch(now mono.Time, elapsed time.Duration, r *pb.ClientReport) 
 	if g.collect(now, r) && g.judge(b.extraUse()) {
 		b.urgent, b.savedAt = true, now.Add(-saveEvery)
 	}
-	length, slower := spellShortest, false
-	maps.DeleteFunc(g.medians, func(name string, _ time.Duration) bool { return b.endpoints[name] == nil })
-	for name, t := range b.endpoints {
-		if t.p50 > 0 && t.wait.Count() > 0 {
-			length = max(length, min(spellP99s*t.low(), spellLongest))
-			g.medians[name] = min(cmp.Or(g.medians[name], t.p50), t.p50)
-			slower = slower || float64(t.p50) > signRatio*float64(g.medians[name])
-		}
+	length, slower := g.notice(elapsed, b.endpoints)
+	if g.grew(elapsed, b.pools) && slower && len(g.awaited) == 0 {
+		g.owed = guardRound
 	}
 	g.rested += elapsed
 	g.credit = min(g.credit+time.Duration(signDuty*float64(elapsed)), signBurst*length)
@@ -117,6 +120,32 @@ func (b *Brain) watch(now mono.Time, elapsed time.Duration, r *pb.ClientReport) 
 	case g.rested >= tick: // Nothing could show that the harm has passed.
 		g.limit, g.rested = min(g.limit*guardRaise*guardRaise, 1), 0
 	}
+}
+
+// notice returns how long a spell should be, and whether baseline has slowed since the
+// last one. It looks only at endpoints that get extra work.
+func (g *guard) notice(elapsed time.Duration, endpoints map[string]*tail) (length time.Duration, slower bool) {
+	maps.DeleteFunc(g.medians, func(name string, _ time.Duration) bool { return endpoints[name] == nil })
+	length = spellShortest
+	for name, t := range endpoints {
+		if t.p50 > 0 && t.wait.Count() > 0 {
+			length = max(length, min(spellP99s*t.low(), spellLongest))
+			was := cmp.Or(g.medians[name], t.p50)
+			g.medians[name] = min(was, t.p50+time.Duration(float64(was-t.p50)*fade(elapsed, signMemory)))
+			slower = slower || float64(t.p50) > signRatio*float64(was)
+		}
+	}
+	return length, slower
+}
+
+// grew reports whether there is clearly more extra work than there lately was.
+func (g *guard) grew(elapsed time.Duration, pools []*pool) bool {
+	var extra float64
+	for _, p := range pools {
+		extra += p.extra
+	}
+	g.usual = extra + (g.usual-extra)*fade(elapsed, signMemory)
+	return extra > growthRatio*g.usual
 }
 
 // extraUse is the most that extra work takes of any pool's spare CPU.
@@ -188,7 +217,7 @@ func (g *guard) wanted(length time.Duration, slower bool) (spells int) {
 
 // inDoubt reports whether the latest findings point to harm.
 func (g *guard) inDoubt() bool {
-	for n := 1; n <= min(len(g.findings), guardRound); n++ {
+	for n := 1; n <= len(g.findings); n++ {
 		if bound(g.findings[len(g.findings)-n:], doubtSigmas) > harmExcess {
 			return true
 		}

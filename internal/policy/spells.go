@@ -59,7 +59,7 @@ func (s *spell) finding() (f finding, ok bool) {
 		return f, false
 	}
 	for i := range f {
-		f[i] = excess{min(max(f[i].mean/quiet, -excessMost), excessMost), f[i].variance / (quiet * quiet)}
+		f[i] = excess{min(max(f[i].mean/quiet, -excessMost), excessMost), f[i].variance/(quiet*quiet) + leastError*leastError}
 	}
 	return f, true
 }

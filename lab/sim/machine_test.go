@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/lab/raw"
+	"github.com/lanternfeed/ebb/lab/scenario"
+)
+
+// Extra work's messages crowd the clients' machines, which no gate can see. The guard
+// needs some seconds to find that out, so only the requests after the warm-up are judged.
+func TestTheGuardKeepsP99WhenClientsAreTheBottleneck(t *testing.T) {
+	t.Parallel()
+	s := parse(t, "duration_s: 30\nwarmup_s: 15")
+	run := func(arm raw.Arm, blind bool) (p99 time.Duration, enhanced int) {
+		w, err := newWorld(&Options{
+			Scenario: s, Shape: scenario.Shape{Hosts: scenario.StandardHosts}, Seed: s.Seed,
+			ClientMessageCost: 140 * time.Microsecond, NoSpells: blind, progress: &progress{},
+		}, 0, arm, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		recording, err := w.simulate(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		var latencies []time.Duration
+		if err := recording.Requests.Each(func(r *raw.Request) {
+			if r.Scheduled >= s.WarmupS.Duration() {
+				if latencies = append(latencies, r.Latency); r.Label == raw.Enhanced {
+					enhanced++
+				}
+			}
+		}); err != nil {
+			t.Fatal(err)
+		}
+		slices.Sort(latencies)
+		return latencies[len(latencies)*99/100], enhanced
+	}
+	control, _ := run(raw.Control, false)
+	limit := control * 11 / 10
+	if blind, _ := run(raw.Treated, true); blind <= limit {
+		t.Errorf("without spells p99 is %v, within 10%% of %v, so this shows nothing", blind, control)
+	}
+	if guarded, enhanced := run(raw.Treated, false); guarded > limit || enhanced == 0 {
+		t.Errorf("with the guard p99 is %v against %v, and %d replies were enhanced", guarded, control, enhanced)
+	}
+}
