@@ -53,7 +53,8 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, second bool, d *D
 		d.SafeCutoff, d.tail = time.Duration(e.SafeCutoffUs)*time.Microsecond, v.tail
 		d.usual = time.Duration(e.MedianUs) * time.Microsecond
 	}
-	share, quiet := v.share(now), false
+	share := v.share(now)
+	var quiet bool
 	d.Spell, quiet = v.spellAt(now)
 	switch {
 	case v.terms.terms.Stopped:

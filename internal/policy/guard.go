@@ -36,7 +36,7 @@ const (
 	// by signRatio since the last one asks for another, up to signDuty in all. If extra work
 	// has just grown too, by growthRatio over its mean of signMemory, it gets a whole round.
 	growthRatio = 1.2
-	signMemory = 10 * time.Second
+	signMemory  = 10 * time.Second
 	routineDuty = 0.002
 	signDuty    = 0.006
 	signBurst   = 2
@@ -86,7 +86,7 @@ type guard struct {
 	rested, credit time.Duration
 	// medians has each endpoint's as of the last spell, following it down and never up.
 	medians map[string]time.Duration
-	usual float64 // extra work's recent CPU
+	usual   float64 // extra work's recent CPU
 
 	// The lease's clock read unixMs at unixAt. Zero is unknown.
 	unixMs int64
@@ -144,7 +144,9 @@ func (g *guard) grew(elapsed time.Duration, pools []*pool) bool {
 	for _, p := range pools {
 		extra += p.extra
 	}
-	g.usual = extra + (g.usual-extra)*fade(elapsed, signMemory)
+	if g.usual = extra + (g.usual-extra)*fade(elapsed, signMemory); len(g.awaited) > 1 {
+		g.usual = extra // A round is judging this much already.
+	}
 	return extra > growthRatio*g.usual
 }
 
