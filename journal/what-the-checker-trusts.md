@@ -15,7 +15,7 @@ A trigger can move a `hot` event while the run is going. Arrivals are therefore 
 
 ## The workers' log
 
-Times are on a busy 32-core AMD EPYC VM (`go test ./lab/raw -run '^$' -bench .`).
+Times are on a busy 32-core AMD EPYC VM (`go test ./lab/raw -run '^$' -bench .` still measures the first).
 
 | Option | An entry costs | After SIGKILL |
 |---|---|---|
@@ -23,7 +23,7 @@ Times are on a busy 32-core AMD EPYC VM (`go test ./lab/raw -run '^$' -bench .`)
 | A `write` call an entry | 1,327 ns | all there |
 | A shared mapping of a file | 36 ns | all there |
 
-The mapping was chosen, and is turned into CSV after the run. The file grows by real writes, so a full disk is an error and not a SIGBUS. Since an empty log would pass the decay and cap gates, an enhanced reply that no worker logged makes the verdict inconclusive.
+The mapping was chosen at first. The rig now sends each entry down a pipe to the lab's own process, which also outlives a kill. An entry is made when the work ends, so work that was under way at a kill is missing. Since an empty log would pass the decay and cap gates, an enhanced reply that no worker logged makes the verdict inconclusive.
 
 ## What went wrong
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/goccy/go-yaml"
 
@@ -37,12 +38,23 @@ func Schedule(base *scenario.Scenario, seed uint64, seconds float64) (*scenario.
 		"few":   fields{"pool": scenario.Serving, "fraction": 0.125},
 		"shard": fields{"pool": scenario.Feature, "fraction": 0.25},
 		"some":  fields{"pool": scenario.Clients, "fraction": 0.3},
+		// Groups are dealt in order of name, so this is whoever is not in some.
+		"spared": fields{"pool": scenario.Clients, "fraction": 0.7},
+	}
+	if slices.ContainsFunc(events, killsClients) {
+		// While clients are dead the control has no p99, so the others are judged alone too.
+		file["expect"] = fields{"latency_slices": []string{"spared"}}
 	}
 	text, err := yaml.Marshal(file)
 	if err != nil {
 		return nil, err
 	}
 	return scenario.Parse(text)
+}
+
+func killsClients(event fields) bool {
+	target, _ := event["target"].([]string)
+	return event["how"] == string(scenario.Kill) && slices.Contains(target, "some")
 }
 
 type dice struct{ *rand.Rand }

@@ -183,6 +183,16 @@ func TestSchedulesAreValidAndUseEveryKind(t *testing.T) {
 	}
 }
 
+func TestLatencyIsJudgedWhileClientsAreDead(t *testing.T) {
+	s, err := Schedule(parse(t, "duration_s: 20\nwarmup_s: 2"), 1296, 40)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(s.Expect.LatencySlices) != 1 {
+		t.Errorf("a schedule that kills clients has the slices %q", s.Expect.LatencySlices)
+	}
+}
+
 func TestOneSeedGivesOneResultOnAnyNumberOfCores(t *testing.T) {
 	s := parse(t, `duration_s: 7
 warmup_s: 4
