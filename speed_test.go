@@ -3,7 +3,7 @@ package ebb_test
 import (
 	"context"
 	"runtime"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
 
@@ -18,27 +18,43 @@ func BenchmarkDo(b *testing.B) {
 measure: {max_tokens: 1000000k/s}
 `)
 	c.await("enhanced")
-	run := func(name string, req ebb.Request) {
-		baseline, plans := answer("base"), ebb.Plans[string]{req.Hints[0].Plan: answer("more")}
-		b.Run(name, func(b *testing.B) {
-			var allAttempts, allTokens atomic.Int64
-			b.ReportAllocs()
-			b.RunParallel(func(p *testing.PB) {
-				var attempts, tokens int64
-				for p.Next() {
-					res, _ := ebb.Do(context.Background(), c.client, req, baseline, plans)
-					attempts, tokens = attempts+int64(min(len(res.Plan), 1)), tokens+int64(min(len(res.Token), 1))
-				}
-				allAttempts.Add(attempts)
-				allTokens.Add(tokens)
-			})
-			b.ReportMetric(float64(allAttempts.Load())/float64(b.N), "attempts/op")
-			b.ReportMetric(float64(allTokens.Load())/float64(b.N), "tokens/op")
-			b.ReportMetric(float64(b.Elapsed())*float64(runtime.GOMAXPROCS(0))/float64(b.N), "ns/call")
-		})
-	}
 	// A shadow plan is weighed and priced like any other, and never attempted.
-	run("no-attempt", ebb.Request{User: "someone", Deadline: time.Second, Hints: []ebb.Hint{{Plan: "trial", Value: 1}}})
-	// A live plan is explored now and then, however worthless.
-	run("explored", ebb.Request{User: "someone", Deadline: 3 * time.Millisecond, Size: 1e6, Hints: []ebb.Hint{{Plan: "better"}}})
+	b.Run("no-attempt", func(b *testing.B) { timeDo(b, c.client, ebb.Hint{Plan: "trial", Value: 1}) })
+	// A live plan is explored now and then, however worthless. The attempt is too late to start.
+	b.Run("explored", func(b *testing.B) { timeDo(b, c.client, ebb.Hint{Plan: "better", Value: -1}) })
+}
+
+func timeDo(b *testing.B, c *ebb.Client, hint ebb.Hint) {
+	var (
+		mu       sync.Mutex
+		shares   = map[string]float64{}
+		baseline = answer("base")
+		plans    = ebb.Plans[string]{hint.Plan: answer("more")}
+	)
+	b.ReportAllocs()
+	b.RunParallel(func(p *testing.PB) {
+		req := ebb.Request{User: "someone", Hints: []ebb.Hint{hint}}
+		var attempts, tokens, unweighed float64
+		for i := 0; p.Next(); i++ {
+			if i%1024 == 0 { // Baselines that took no time would leave no cutoff, and so little to decide.
+				req.Start = time.Now().Add(-200 * time.Millisecond)
+			}
+			res, _ := ebb.Do(context.Background(), c, req, baseline, plans)
+			if res.Plan != "" {
+				attempts++
+			} else if res.Reason != "shadow" && res.Reason != "low_value" {
+				unweighed++
+			}
+			tokens += float64(min(len(res.Token), 1))
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		shares["attempts/op"] += attempts
+		shares["tokens/op"] += tokens
+		shares["unweighed/op"] += unweighed
+	})
+	for unit, n := range shares {
+		b.ReportMetric(n/float64(b.N), unit)
+	}
+	b.ReportMetric(float64(b.Elapsed())*float64(runtime.GOMAXPROCS(0))/float64(b.N), "ns/call")
 }
