@@ -31,7 +31,7 @@ func Do[T any](ctx context.Context, c *Client, req Request, baseline func(contex
 	}
 	d := c.decide(now, &in)
 
-	res := Result[T]{Label: Baseline}
+	var res Result[T]
 	var extra *race[T]
 	if d.Plan != nil || d.Book != nil {
 		extra = startRace(ctx, c, &in, &d, start, plans)
@@ -40,18 +40,18 @@ func Do[T any](ctx context.Context, c *Client, req Request, baseline func(contex
 
 	var err error
 	res.Value, err = baseline(ctx)
-	baselineDone := mono.Now()
+	baselineDone := mono.Quick()
 	replied, ending := baselineDone, d.Reason
 	if extra != nil {
 		if ending = extra.await(err); ending == choose.Enhanced {
-			res.Value, res.Label = extra.value, Enhanced
+			res.Value = extra.value
 		}
-		if replied, d = mono.Now(), extra.decision; d.Plan != nil {
+		if replied, d = mono.Quick(), extra.decision; d.Plan != nil {
 			res.Plan = d.Plan.Name
 		}
 	}
 
-	res.Reason = Reason(ending.String())
+	res.Label, res.Reason = labelOf(ending), Reason(ending.String())
 	c.tally.add(d.About, ending, replied.Sub(baselineDone))
 	if err == nil { // A failure's time says nothing of baseline's tail, and it has no outcome.
 		c.meter.Observe(&in, d, baselineDone.Sub(start), ending, replied.Sub(baselineDone))

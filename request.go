@@ -62,6 +62,13 @@ const (
 	Enhanced Label = "enhanced"
 )
 
+func labelOf(ending choose.Reason) Label {
+	if ending == choose.Enhanced {
+		return Enhanced
+	}
+	return Baseline
+}
+
 // Reason says why a reply has its label: "enhanced", "refused", "late",
 // "low_value" and so on. docs/sdk.md lists them. It is fit for a metric's label.
 type Reason string

@@ -1,7 +1,6 @@
 package ebb
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -49,45 +48,51 @@ func (c *Client) Stats() Stats {
 	return s
 }
 
-// tally counts endings.
+// tally counts endings, by the plan that they concern.
 type tally struct {
-	stripes stripe.Set[struct {
-		counts map[ending]uint64
-		waited time.Duration
-	}]
+	stripes stripe.Set[endings]
 }
 
-type ending struct {
-	plan   string
-	reason choose.Reason
+type endings struct {
+	byPlan map[string]*[choose.Reasons]uint64
+	waited time.Duration
+}
+
+func (e *endings) of(plan string) *[choose.Reasons]uint64 {
+	counts := e.byPlan[plan]
+	if counts == nil {
+		if e.byPlan == nil {
+			e.byPlan = map[string]*[choose.Reasons]uint64{}
+		}
+		counts = new([choose.Reasons]uint64)
+		e.byPlan[plan] = counts
+	}
+	return counts
 }
 
 func (t *tally) add(plan string, reason choose.Reason, waited time.Duration) {
 	s := t.stripes.Lock()
 	defer s.Unlock()
-	if s.Value.counts == nil {
-		s.Value.counts = map[ending]uint64{}
-	}
-	s.Value.counts[ending{plan, reason}]++
+	s.Value.of(plan)[reason]++
 	s.Value.waited += waited
 }
 
 func (t *tally) read() (counts []Count, waited time.Duration) {
-	sum := map[ending]uint64{}
+	var sum endings
 	for s := range t.stripes.All() {
-		for e, n := range s.counts {
-			sum[e] += n
+		for plan, byReason := range s.byPlan {
+			for reason, n := range byReason {
+				sum.of(plan)[reason] += n
+			}
 		}
 		waited += s.waited
 	}
-	for _, e := range slices.SortedFunc(maps.Keys(sum), func(a, b ending) int {
-		return cmp.Or(cmp.Compare(a.plan, b.plan), cmp.Compare(a.reason, b.reason))
-	}) {
-		label := Baseline
-		if e.reason == choose.Enhanced {
-			label = Enhanced
+	for _, plan := range slices.Sorted(maps.Keys(sum.byPlan)) {
+		for reason := range choose.Reasons {
+			if n := sum.byPlan[plan][reason]; n > 0 {
+				counts = append(counts, Count{plan, labelOf(reason), Reason(reason.String()), n})
+			}
 		}
-		counts = append(counts, Count{e.plan, label, Reason(e.reason.String()), sum[e]})
 	}
 	return counts, waited
 }

@@ -16,14 +16,14 @@ type Call struct {
 // Baseline tells the gate that a baseline call has arrived, so that extra work
 // gives up a core. It never waits. End must be called once when the call is done.
 func (g *Gate) Baseline() Call {
-	now := mono.Now()
+	now := mono.Quick()
 	g.claim(now)
 	return Call{g, now, g.quiet.Load()}
 }
 
 // End tells the gate that the call is done.
 func (c Call) End() {
-	now := mono.Now()
+	now := mono.Quick()
 	c.g.meter.Baseline(now.Sub(c.began), c.quiet)
 	c.g.release(now, 1)
 }
@@ -38,8 +38,8 @@ func (g *Gate) Waiting(ctx context.Context, wait func()) {
 		wait()
 		return
 	}
-	g.release(mono.Now(), 0)
-	defer func() { g.claim(mono.Now()) }()
+	g.release(mono.Quick(), 0)
+	defer func() { g.claim(mono.Quick()) }()
 	wait()
 }
 

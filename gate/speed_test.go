@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"runtime"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/lanternfeed/ebb/internal/meter"
 )
 
 // BenchmarkBaseline is what the gate adds to a baseline call, when every processor
@@ -38,22 +40,34 @@ func BenchmarkBaseline(b *testing.B) {
 }
 
 func timeCalls(b *testing.B, g *Gate, work time.Duration) {
-	var total atomic.Int64
+	var (
+		mu    sync.Mutex
+		total time.Duration
+		times meter.Sketch // times 1,000, since a sketch starts at a microsecond
+	)
 	b.ReportAllocs()
 	b.ResetTimer()
 	b.RunParallel(func(p *testing.PB) {
 		var spent time.Duration
+		var mine meter.Sketch
 		for origin := time.Now(); p.Next(); {
 			before := time.Since(origin)
 			call := g.Baseline()
 			began := time.Since(origin)
 			done := spin(origin, began+work)
 			call.End()
-			spent += began - before + time.Since(origin) - done
+			took := began - before + time.Since(origin) - done
+			spent += took
+			mine.Add(1000 * took)
 		}
-		total.Add(int64(spent))
+		mu.Lock()
+		defer mu.Unlock()
+		total += spent
+		times.Merge(&mine)
 	})
-	b.ReportMetric(float64(total.Load())/float64(b.N), "ns/call")
+	b.ReportMetric(float64(total)/float64(b.N), "ns/call")
+	b.ReportMetric(float64(times.Quantile(0.5)/1000), "p50-ns")
+	b.ReportMetric(float64(times.Quantile(0.99)/1000), "p99-ns")
 }
 
 // spin computes until a time after origin, and returns the time.

@@ -53,6 +53,7 @@ type ownTail struct {
 // in the median shows in four.
 type pace struct {
 	mean atomic.Uint64 // the bits of a float64; a lost update does no harm
+	_    [56]byte      // Every decision reads cut, which changes far less often.
 	cut  atomic.Uint64 // likewise: the share to take off the safe cutoff
 }
 
@@ -61,7 +62,9 @@ func (p *pace) observe(took, usual time.Duration) {
 	mean := math.Float64frombits(p.mean.Load())
 	mean += (sample - mean) * paceGain
 	p.mean.Store(math.Float64bits(mean))
-	p.cut.Store(math.Float64bits(max(0, 1-math.Exp(paceSlope*(mean+paceMargin)))))
+	if cut := math.Float64bits(max(0, 1-math.Exp(paceSlope*(mean+paceMargin)))); cut != p.cut.Load() {
+		p.cut.Store(cut)
+	}
 }
 
 // cut is the share that this client takes off the safe cutoff.

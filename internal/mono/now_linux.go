@@ -34,6 +34,13 @@ func Now() Time {
 	return a.boot.Add(elapsed)
 }
 
+// Quick is Now at half the cost, for timing work. It misses a suspend until
+// somebody calls Now, so no lease may be checked against it.
+func Quick() Time {
+	a := current.Load()
+	return a.boot.Add(time.Since(a.at))
+}
+
 // reanchor reads the kernel's clock first, so that a delay between the two
 // readings can only understate a suspend, by that delay, and never invent one.
 func reanchor(old *anchor) Time {

@@ -23,3 +23,9 @@ func TestReanchoringCountsASuspendAndNeverGoesBack(t *testing.T) {
 		}
 	}
 }
+
+func TestQuickKeepsInStepWithNow(t *testing.T) {
+	if before, quick, after := Now(), Quick(), Now(); quick < before || quick > after {
+		t.Errorf("Quick read %d between %d and %d", quick, before, after)
+	}
+}
