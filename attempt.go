@@ -6,9 +6,12 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternfeed/ebb/internal/choose"
 	"github.com/lanternfeed/ebb/internal/extra"
 	"github.com/lanternfeed/ebb/internal/lanewire"
+	"github.com/lanternfeed/ebb/internal/link"
 	"github.com/lanternfeed/ebb/internal/mono"
 	"github.com/lanternfeed/ebb/internal/place"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -23,6 +26,7 @@ type attempt struct {
 
 	mu     sync.Mutex // guards the rest; sends on lanes never block, so they are made under it
 	place  *place.Attempt[*gateLane]
+	out    link.Batch // sent before mu is released
 	calls  []*call
 	timer  *time.Timer
 	booked chan struct{} // set while a booking is awaited
@@ -64,6 +68,7 @@ func (a *attempt) step(f func(now mono.Time)) {
 	defer a.mu.Unlock()
 	now := mono.Now()
 	f(now)
+	a.out.Flush()
 	if a.booked != nil && a.place.Booked() {
 		close(a.booked)
 		a.booked = nil
@@ -128,6 +133,7 @@ func (a *attempt) end() choose.Reason {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.Fail()
+	a.out.Flush()
 	return a.ending
 }
 
@@ -154,20 +160,27 @@ func (a *attempt) answer(from *gateLane, reply *pb.LaneReply) {
 	})
 }
 
+// send queues a frame. One step often has several for a gate, and each write costs both ends a system call.
+func (a *attempt) send(to *gateLane, kind byte, m proto.Message) {
+	if l := to.link.Load(); l != nil {
+		_ = a.out.Add(l, kind, m) // A call too large to send was refused before it was placed.
+	}
+}
+
 // The methods below are place.Effects, and are called with mu held.
 
-func (a *attempt) Ticket(to *gateLane, t *pb.LaneTicket) { _ = to.send(lanewire.Ticket, t) }
+func (a *attempt) Ticket(to *gateLane, t *pb.LaneTicket) { a.send(to, lanewire.Ticket, t) }
 
-func (a *attempt) Book(to *gateLane, t *pb.LaneTicket) { _ = to.send(lanewire.Book, t) }
+func (a *attempt) Book(to *gateLane, t *pb.LaneTicket) { a.send(to, lanewire.Book, t) }
 
 func (a *attempt) Cancel(to *gateLane, id uint64) {
-	_ = to.send(lanewire.Cancel, &pb.LaneSignal{Id: id})
+	a.send(to, lanewire.Cancel, &pb.LaneSignal{Id: id})
 }
 
 func (a *attempt) Send(to *gateLane, n int, id uint64, t *pb.LaneTicket) {
 	request := a.calls[n].request
 	request.Id, request.Ticket = id, t
-	_ = to.send(lanewire.Call, request)
+	a.send(to, lanewire.Call, request)
 }
 
 func (a *attempt) Resting(gate *gateLane, now mono.Time) bool {

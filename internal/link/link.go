@@ -50,28 +50,43 @@ func (c *Conn) Send(kind byte, parts ...[]byte) error {
 }
 
 // SendProto writes one frame whose body is m.
-func (c *Conn) SendProto(kind byte, m proto.Message) error {
-	return c.SendFunc(kind, func(b []byte) ([]byte, error) {
-		return proto.MarshalOptions{}.MarshalAppend(b, m)
-	})
+func (c *Conn) SendProto(kind byte, m proto.Message) error { return c.SendFunc(kind, marshal(m)) }
+
+func marshal(m proto.Message) func([]byte) ([]byte, error) {
+	return func(b []byte) ([]byte, error) { return proto.MarshalOptions{}.MarshalAppend(b, m) }
 }
 
 // SendFunc writes one frame whose body is what appendBody appends.
 func (c *Conn) SendFunc(kind byte, appendBody func([]byte) ([]byte, error)) error {
-	buf := frames.Get().(*[]byte)
+	buf := emptyFrames()
 	defer frames.Put(buf)
-	b, err := appendBody(append((*buf)[:0], 0, 0, 0, 0, kind))
+	if err := c.appendFrame(buf, kind, appendBody); err != nil {
+		return err
+	}
+	_, err := c.conn.Write(*buf)
+	return err
+}
+
+func emptyFrames() *[]byte {
+	buf := frames.Get().(*[]byte)
+	*buf = (*buf)[:0]
+	return buf
+}
+
+// appendFrame leaves buf as it was if it fails.
+func (c *Conn) appendFrame(buf *[]byte, kind byte, appendBody func([]byte) ([]byte, error)) error {
+	start := len(*buf)
+	b, err := appendBody(append(*buf, 0, 0, 0, 0, kind))
 	if err != nil {
 		return err
 	}
-	size := len(b) - headerSize
+	size := len(b) - start - headerSize
 	if size > c.max {
 		return c.tooLarge(uint64(size))
 	}
+	binary.LittleEndian.PutUint32(b[start:], uint32(size))
 	*buf = b
-	binary.LittleEndian.PutUint32(b, uint32(size))
-	_, err = c.conn.Write(b)
-	return err
+	return nil
 }
 
 // Receive waits for the next frame. The body is the caller's to keep.

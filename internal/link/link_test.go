@@ -5,6 +5,9 @@ import (
 	"errors"
 	"net"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 )
 
 // tape is a connection that reads back what was written to it.
@@ -28,6 +31,43 @@ func TestFramesKeepTheirBounds(t *testing.T) {
 		if kind, got, err := c.Receive(); err != nil || int(kind) != want || !bytes.Equal(got, body) {
 			t.Fatalf("frame %d: kind %d, %d bytes, %v", want, kind, len(got), err)
 		}
+	}
+}
+
+// counted is a tape that counts its writes.
+type counted struct {
+	tape
+	writes int
+}
+
+func (c *counted) Write(p []byte) (int, error) {
+	c.writes++
+	return c.tape.Write(p)
+}
+
+func TestABatchWritesOnceToEachConn(t *testing.T) {
+	wires := [2]counted{}
+	conns := [2]*Conn{New(&wires[0], 16), New(&wires[1], 16)}
+	var b Batch
+	for kind := range byte(6) {
+		if err := b.Add(conns[kind%2], kind, wrapperspb.UInt32(uint32(kind))); err != nil {
+			t.Fatal(err)
+		}
+		if err := b.Add(conns[0], 9, wrapperspb.Bytes(make([]byte, 16))); !errors.Is(err, ErrTooLarge) {
+			t.Fatalf("a frame over the limit: %v", err)
+		}
+	}
+	b.Flush()
+	b.Flush()
+	for want := range byte(6) {
+		var m wrapperspb.UInt32Value
+		kind, body, err := conns[want%2].Receive()
+		if err != nil || kind != want || proto.Unmarshal(body, &m) != nil || m.Value != uint32(want) {
+			t.Fatalf("frame %d: kind %d, value %d, %v", want, kind, m.Value, err)
+		}
+	}
+	if wires[0].writes != 1 || wires[1].writes != 1 {
+		t.Errorf("%d and %d writes", wires[0].writes, wires[1].writes)
 	}
 }
 
