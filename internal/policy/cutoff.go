@@ -19,6 +19,7 @@ type tail struct {
 	open    tailBatch
 	batches []tailBatch // oldest first
 	lows    []lowP99    // of long windows; ascending in both time and value
+	recent  []lowP99    // the plain estimate of every long window
 	seen    mono.Time
 
 	// opening is the least estimate made before the first long window. One burst of
@@ -94,11 +95,13 @@ func (t *tail) measure(now mono.Time) {
 		long = window.Count() >= longSamples && now.Sub(batch.closed)+step >= longSpan
 	}
 	t.p50, t.body, t.p99 = window.Quantile(0.5), window.Quantile(bodyQuantile), window.Quantile(0.99)
-	t.lows = slices.DeleteFunc(t.lows, func(l lowP99) bool { return now.Sub(l.at) > tailMemory })
+	old := func(l lowP99) bool { return now.Sub(l.at) > tailMemory }
+	t.lows, t.recent = slices.DeleteFunc(t.lows, old), slices.DeleteFunc(t.recent, old)
 	switch {
 	case long:
 		low := p99Bound(&window, longSigmas)
 		t.lows = append(slices.DeleteFunc(t.lows, func(l lowP99) bool { return l.p99 >= low }), lowP99{low, now})
+		t.recent = append(t.recent, lowP99{t.p99, now})
 	case window.Count() < minTailSamples:
 		t.lately = 0
 	case len(t.lows) == 0:
@@ -122,9 +125,22 @@ func p99Bound(s *meter.Sketch, sigmas float64) time.Duration {
 // low returns the low recent p99, or 0 if it is not known.
 func (t *tail) low() time.Duration {
 	if len(t.lows) > 0 {
-		return min(t.lows[0].p99, cmp.Or(t.lately, math.MaxInt64))
+		return min(t.calm(), cmp.Or(t.lately, math.MaxInt64))
 	}
 	return t.lately
+}
+
+// calm is the mean p99 of the long windows that are near the least. Slow requests
+// come in bursts, so the least alone is well under the p99 of even the calmest spell.
+func (t *tail) calm() time.Duration {
+	least := t.lows[0].p99
+	var sum, n time.Duration
+	for _, window := range t.recent {
+		if float64(window.p99) <= calmBand*float64(least) {
+			sum, n = sum+window.p99, n+1
+		}
+	}
+	return max(least, sum/max(n, 1))
 }
 
 // terms returns nil if the endpoint has no cutoff, and so gets no extra work.

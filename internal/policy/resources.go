@@ -166,8 +166,11 @@ func (p *pool) spare(r *resource) float64 {
 // booking is the multiple of spare capacity that prices aim at once any ramp is over.
 func (p *pool) booking(limit float64) float64 {
 	booking := p.share * overbookReserved
-	if p.Opportunistic {
+	switch {
+	case p.Opportunistic:
 		booking = p.share * overbookOpportunistic
+	case p.Sharded:
+		booking = p.share * overbookSharded
 	}
 	if limit < 1 {
 		return min(booking, limit)

@@ -42,9 +42,11 @@ const (
 const (
 	// Gates auction their cores and an attempt that loses burns nothing, so asking
 	// for more than there is keeps replicas busy between arrivals. On reserved hosts
-	// even a losing ticket takes CPU from baseline. Limits and caps are never overbooked.
+	// even a losing ticket takes CPU from baseline, but a refused booking is one short
+	// exchange, and lets a shard choose. Limits and caps are never overbooked.
 	overbookOpportunistic = 1.15
 	overbookReserved      = 1.0
+	overbookSharded       = 1.3
 
 	firstShareOpportunistic = 1.0
 	firstShareReserved      = 0.8
@@ -120,6 +122,9 @@ const (
 	longSamples = 4500
 	longSpan    = 2 * time.Second
 	longSigmas  = 2
+	// Windows within calmBand of the least are taken to differ from it by chance. If they
+	// are a slow spell after all, the cutoff is still no longer than the least p99.
+	calmBand = 1.11
 	// Shorter windows catch a p99 that is falling now. They count at shortSigmas
 	// above their estimate, and are not remembered.
 	shortSamples = 400

@@ -232,7 +232,11 @@ func (w *world) exchange() {
 // booked is the CPU-ms per second that prices should ask of a pool, or of one of its shards.
 func (w *world) booked(pool string, cores float64) float64 {
 	if budget := w.out.Pools[pool]; !budget.Opportunistic {
-		return cores * 1e3 * worldSpare * budget.Share * overbookReserved
+		overbook := overbookReserved
+		if named(w.out.Terms.Pools, pool).Sharded {
+			overbook = overbookSharded
+		}
+		return cores * 1e3 * worldSpare * budget.Share * overbook
 	}
 	return cores * 1e3 * w.out.Pools[pool].Share * overbookOpportunistic
 }
