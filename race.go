@@ -72,7 +72,8 @@ func (r *race[T]) admit() *attempt {
 
 func (r *race[T]) newAttempt(plan *choose.Plan) *attempt {
 	return r.client.newAttempt(r.ctx, place.Order{
-		Plan: plan, Value: r.decision.Value, Size: r.in.Units(), Shard: r.in.Shard, Cutoff: r.start.Add(r.decision.Cutoff),
+		Plan: plan, Value: r.decision.Value, Edge: r.decision.Edge,
+		Size: r.in.Units(), Shard: r.in.Shard, Cutoff: r.start.Add(r.decision.Cutoff),
 	})
 }
 

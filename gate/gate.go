@@ -147,9 +147,6 @@ func (g *Gate) granted(grant lease.Grant) {
 	g.step(func(now mono.Time) {
 		g.expires = grant.Expires
 		g.sched.Grant(now, grant)
-		if g.procs == 1 && !g.host.Unsliced && g.sched.Share(now) > 0 {
-			pollBehindBaseline(grant.Expires, g.sched.IdleShare())
-		}
 	})
 }
 
@@ -192,6 +189,9 @@ func (g *Gate) stepLocked(f func(now mono.Time)) {
 	g.quiet.Store(g.sched.Quiet())
 	g.held.Store(int32(g.sched.Jobs()))
 	g.shared.Store(g.sched.ServesBaseline())
+	if g.procs == 1 && !g.host.Unsliced && g.sched.Share(now) > 0 {
+		pollBehindBaseline(g.expires, g.sched.IdleShare())
+	}
 	if next := g.sched.Next(); g.next.Swap(int64(next)) != int64(next) {
 		g.timer.Reset(next.Sub(now))
 	}

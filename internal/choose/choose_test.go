@@ -184,9 +184,19 @@ func TestLossOnlyRemovesWorkAtFirst(t *testing.T) {
 				t.Errorf("%s, after %v: %v", name, step.after, got)
 			}
 		}
-		if got := shares(c, begin, request(0, 3, 0)); got["web"] != 1 {
-			t.Errorf("%s: a plan that did not need the pool was dropped: %v", name, got)
+		if got := shares(c, begin, request(0, 3, 0)); math.Abs(got["web"]-(1-lossRelief)) > 0.03 {
+			t.Errorf("%s: a plan that can do without the pool: %v", name, got)
 		}
+	}
+}
+
+func TestLossLeavesAPlanThatNeverUsedThePool(t *testing.T) {
+	terms := testTerms()
+	terms.Plans[1].Stages = []*pb.StageTerms{{Name: "score", Pool: "web", CostMs: 10}}
+	c := leased(terms)
+	c.Capacity(begin, "spot", 0)
+	if got := shares(c, begin, request(0, 3, 0)); got["web"] != 1 {
+		t.Errorf("it was dropped: %v", got)
 	}
 }
 

@@ -43,6 +43,8 @@ type poolNews struct {
 	settled     mono.Time
 	formerPrice float64
 	formerCores float64
+	// wholeCores is what the pool had before the loss.
+	wholeCores float64
 }
 
 // NewChooser returns a Chooser with no lease, which allows nothing.
@@ -128,7 +130,7 @@ func (n *poolNews) noteLoss(now mono.Time, p, was pool, knew *poolNews) {
 	}
 	switch {
 	case now >= n.settled:
-		n.formerPrice = knew.price(now, was)
+		n.formerPrice, n.wholeCores = knew.price(now, was), before
 	case cores > n.formerCores/2:
 		return
 	}

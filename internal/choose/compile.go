@@ -31,6 +31,7 @@ type plan struct {
 	terms   *pb.PlanTerms
 	usable  bool // on, and with nothing in it that these terms do not define
 	booked  bool // it has a sharded stage
+	elastic bool // it is booked, or has a stage with two pools
 	salt    uint64
 	class   float64 // of a request of size 1 with a millisecond to run in
 	chances [Classes]chance
@@ -129,6 +130,7 @@ func (c *Compiled) compilePlan(t *pb.PlanTerms) plan {
 		}
 		on := c.pools[use.Pool]
 		p.booked = p.booked || on.Sharded
+		p.elastic = p.elastic || on.Sharded || use.Or != use.Pool
 		stage := Stage{
 			Name: s.Name, Pool: s.Pool, Or: s.Or, Sharded: on.Sharded, Reserved: on.Reserved,
 			Cost:  time.Duration(s.CostMs * float64(time.Millisecond)),

@@ -129,7 +129,8 @@ func (r *round) winner() (int, Reason) {
 	bar := r.bid.segment.Bar
 	if r.now < r.settled {
 		if pick := r.formerPick(bar); pick >= 0 {
-			if r.bid.Options[pick].Gain > r.bid.Size*r.charges[pick]+bar {
+			affords := r.bid.Options[pick].Gain > r.bid.Size*r.charges[pick]+bar
+			if affords && (!r.terms.plans[pick].elastic || !r.dice.roll(r.relief())) {
 				return pick, Chosen
 			}
 			return -1, NoCapacity
@@ -142,6 +143,19 @@ func (r *round) winner() (int, Reason) {
 		return -1, NoCapacity
 	}
 	return -1, LowValue
+}
+
+// relief is the share of elastic plans to leave out just after replicas are lost. The
+// same requests would bring reserved hosts more calls than before: stages that could
+// run on either pool all land there, and fewer bookings are refused.
+func (r *round) relief() (share float64) {
+	for i, p := range r.terms.pools {
+		if n := &r.pools[i]; !p.Reserved && r.now < n.settled && n.wholeCores > 0 {
+			fade := min(float64(n.settled.Sub(r.now))/float64(substituteRamp), 1)
+			share = max(share, lossRelief*fade*(1-n.live(p)/n.wholeCores))
+		}
+	}
+	return share
 }
 
 // formerPick is the best plan at the prices before any recent loss. As a loss
@@ -199,7 +213,7 @@ func (r *round) assign(d *Decision) {
 	case candidate == plan:
 		r.attempt(d, candidate, o.Value)
 		if p.booked {
-			d.Book = d.Plan
+			d.Book, d.Edge = d.Plan, r.edge(candidate)
 		}
 		if !a.Treated {
 			d.Plan, d.Reason = nil, Holdout
@@ -244,6 +258,16 @@ func (r *round) candidate(winner int, reason Reason) (plan int, chance float64) 
 		return -1, 0
 	}
 	return winner, 1 - worth[winner].Holdout
+}
+
+// edge is a booked plan's gain, less the net gain of the plan that would replace it.
+func (r *round) edge(plan int) float64 {
+	edge := r.bid.Options[plan].Gain
+	if second, _ := r.terms.Booked(plan, &r.bid, &r.charges, r.bid.segment.Bar); second >= 0 {
+		o := &r.bid.Options[second]
+		edge -= (o.Gain - r.bid.Size*r.charges[second]) * o.Served
+	}
+	return max(edge, math.SmallestNonzeroFloat32)
 }
 
 func (r *round) attempt(d *Decision, plan int, value float64) {

@@ -66,6 +66,8 @@ type Decision struct {
 	About string
 	// Value is what the result is worth, for the gates' auction. It is positive.
 	Value float64
+	// Edge is set with Book: what the request would lose by turning to its second choice.
+	Edge float64
 	// Cutoff is counted from the request's start, with deadline and margins applied.
 	Cutoff time.Duration
 	// MaxWait, if not zero, also limits how long a finished baseline is held.

@@ -31,6 +31,9 @@ const (
 	substituteAfter = 1500 * time.Millisecond
 	substituteRamp  = 1500 * time.Millisecond
 
+	// lossRelief is how much of reserved hosts' extra work is held back meanwhile, if all replicas are lost.
+	lossRelief = 0.3
+
 	// lossShare is the smallest drop in a pool's cores that holds substitution back.
 	lossShare = 0.05
 

@@ -7,6 +7,7 @@
 package place
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -30,10 +31,11 @@ type Order struct {
 	// Serial is unique among a client's attempts. An id on a lane, shifted right by IDBits, gives it back.
 	Serial uint64
 	Plan   *choose.Plan
-	Value  float64
-	Size   float64
-	Shard  string
-	Cutoff mono.Time
+	// Edge is how much of Value would be lost if the booking failed. Zero means all of it.
+	Value, Edge float64
+	Size        float64
+	Shard       string
+	Cutoff      mono.Time
 	// Random picks the gates.
 	Random uint32
 	// Begun marks work that continues a plan admitted further up the call chain.
@@ -126,6 +128,7 @@ func (a *Attempt[G]) book(now mono.Time, share float64, answerBy mono.Time) {
 		}
 		after, _ := a.path(a.Plan.Stages[i+1:], share)
 		t := a.ticket(i, 1)
+		t.Priority = a.priority(cmp.Or(a.Edge, a.Value))
 		t.StartWithinNs, t.FinishWithinNs = int64(answerBy.Sub(now)), int64(a.Cutoff.Sub(now)-after)
 		b := booking[G]{i, gates[a.cursor%len(gates)], t.Id, answerBy}
 		a.bookings = append(a.bookings, b)
@@ -138,7 +141,7 @@ func (a *Attempt[G]) ticket(stage int, share float64) *pb.LaneTicket {
 	st := &a.Plan.Stages[stage]
 	a.lastID++
 	t := &pb.LaneTicket{
-		Id: a.lastID, Plan: a.Plan.Name, Stage: st.Name, Priority: a.priority(),
+		Id: a.lastID, Plan: a.Plan.Name, Stage: st.Name, Priority: a.priority(a.Value),
 		Units: a.Size * share, CostNs: int64(a.cpu(st, share)), Committed: a.Begun,
 	}
 	for _, d := range st.Draws {

@@ -13,7 +13,8 @@ const (
 	// free core sooner, and each costs baseline two messages.
 	fanout = 4
 	// partShare is how much of the time left the longest part should expect to take.
-	partShare = 0.14
+	// A part that meets no baseline varies less, and may take lonePartShare.
+	partShare, lonePartShare = 0.14, 0.2
 	// exposure is how much of baseline's mean interference a part still meets when it
 	// starts on a free core and can be handed back. A booked stage cannot be.
 	exposure       = 0.6
@@ -79,22 +80,27 @@ func (o *Order) unhurried(now mono.Time) time.Duration {
 // costs messages.
 func (o *Order) Parts(now mono.Time, most int) int {
 	var longest time.Duration
+	share := lonePartShare
 	for i := range o.Plan.Stages {
-		if st := &o.Plan.Stages[i]; !st.Sharded {
+		st := &o.Plan.Stages[i]
+		if !st.Sharded {
 			longest = max(longest, o.expected(st, 1)-o.hop)
 		}
+		if st.Reserved {
+			share = partShare
+		}
 	}
-	want := math.Ceil(float64(longest) / (partShare * float64(max(o.unhurried(now), 1))))
+	want := math.Ceil(float64(longest) / (share * float64(max(o.unhurried(now), 1))))
 	return int(max(1, min(want, float64(most), float64(longest/max(o.hop, 1)))))
 }
 
-// priority is the plan's value per millisecond of CPU.
-func (o *Order) priority() float64 {
+// priority is a value per millisecond of the plan's CPU.
+func (o *Order) priority(value float64) float64 {
 	var total time.Duration
 	for i := range o.Plan.Stages {
 		total += o.cpu(&o.Plan.Stages[i], 1)
 	}
-	return max(0, o.Value) / max(total.Seconds()*1e3, 1e-3)
+	return max(0, value) / max(total.Seconds()*1e3, 1e-3)
 }
 
 // times are the instants that govern one part.

@@ -1,6 +1,8 @@
 package sched
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -13,7 +15,17 @@ import (
 // refused only after the stages before it had been paid for. Like a ticket, it
 // waits its turn by value.
 func (s *Scheduler) Book(now mono.Time, k Key, t *pb.LaneTicket) {
+	if wellFormed(t) {
+		s.noteBid(t.Priority)
+	}
 	s.enqueue(now, k, t, &s.requests)
+}
+
+// noteBid follows the usual bid. Values are skewed, so one bid counts only so far,
+// unless the usual one is on another scale altogether.
+func (s *Scheduler) noteBid(bid float64) {
+	usual := max(cmp.Or(s.usualBid, bid), bid/otherScale)
+	s.usualBid = usual + (min(bid, highestBid*usual)-usual)*bidGain
 }
 
 // takeBookings takes the most valuable requests that fit.
@@ -28,8 +40,8 @@ func (s *Scheduler) takeBookings(now mono.Time, free int) {
 	for _, j := range s.jobs {
 		ahead += j.left()
 	}
-	room := bookRoom * s.usage.spareCores()
 	s.requests = slices.DeleteFunc(s.requests, func(b *item) bool {
+		room := s.roomFor(b) * s.usage.spareCores()
 		// The spare time before its end should cover all that is ahead of it, and itself.
 		// And however long that is, only a few usual bookings may be ahead of it.
 		if !s.budget.allows(false) || float64(ahead) > bookAhead*float64(s.cfg.Cores)*float64(b.cost)/b.Units ||
@@ -43,6 +55,16 @@ func (s *Scheduler) takeBookings(now mono.Time, free int) {
 		s.fx.Offer(b.key, now.Sub(b.arrived), b.cost)
 		return true
 	})
+}
+
+// roomFor is the share of the spare time in its window that a booking may count on.
+// One that bids low is taken only by a shard with little else to do, which keeps
+// the room for the few that bid high.
+func (s *Scheduler) roomFor(b *item) float64 {
+	if s.usualBid == 0 {
+		return bookRoom
+	}
+	return bookRoom * min(math.Sqrt(b.Priority/s.usualBid), boldestBooking)
 }
 
 // redeem moves a job's cost out of its booking, and reports whether it had one.

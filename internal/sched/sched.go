@@ -79,6 +79,7 @@ type Scheduler struct {
 	jobs       []*item       // in the order in which they get cores
 	answerTime time.Duration // from an offer to its answer, lately
 	declined   float64       // the share of offers, lately
+	usualBid   float64       // the mean priority of requests for bookings, lately
 
 	next   mono.Time
 	totals Totals
@@ -129,8 +130,13 @@ func (s *Scheduler) Room() int {
 // ServesBaseline reports whether this host has had baseline calls lately.
 func (s *Scheduler) ServesBaseline() bool { return s.usage.servesBaseline() }
 
-// IdleShare is the share of the host that baseline has left idle lately.
-func (s *Scheduler) IdleShare() float64 { return s.usage.idleShare(s.cfg.Cores) }
+// IdleShare is the share of the host that baseline has left idle lately, or less
+// if its queue is long now. An overload shows in the queue a second before it does
+// in the average, and whatever is spent on extra work meanwhile is added to the queue.
+func (s *Scheduler) IdleShare() float64 {
+	waiting := max(0, s.load.InFlight()-s.cfg.Cores)
+	return min(s.usage.idleShare(s.cfg.Cores), queueIdle/float64(1+waiting))
+}
 
 // Jobs is how many jobs are here, running or not.
 func (s *Scheduler) Jobs() int { return len(s.jobs) }

@@ -19,10 +19,11 @@ const ms = time.Millisecond
 // host is a scheduler on virtual time, with its effects written down.
 type host struct {
 	*Scheduler
-	t       *testing.T
-	now     mono.Time
-	log     []string
-	running map[uint64]bool
+	t        *testing.T
+	now      mono.Time
+	log      []string
+	running  map[uint64]bool
+	stayAway time.Duration // in the last refusal
 }
 
 func newHost(t *testing.T, cfg Config) *host {
@@ -42,11 +43,11 @@ func (h *host) lease(share float64) {
 	h.Grant(h.now, lease.Grant{Expires: h.now.Add(4 * time.Second), Share: share, Slices: map[string]float64{"items": 100}})
 }
 
-func (h *host) note(what string, k Key)         { h.log = append(h.log, fmt.Sprint(what, " ", k.Call)) }
-func (h *host) Offer(k Key, _, _ time.Duration) { h.note("offer", k) }
-func (h *host) Refuse(k Key, _ time.Duration)   { h.note("refuse", k) }
-func (h *host) Abort(k Key)                     { h.note("abort", k) }
-func (h *host) Pause(k Key)                     { h.note("pause", k); delete(h.running, k.Call) }
+func (h *host) note(what string, k Key)          { h.log = append(h.log, fmt.Sprint(what, " ", k.Call)) }
+func (h *host) Offer(k Key, _, _ time.Duration)  { h.note("offer", k) }
+func (h *host) Refuse(k Key, away time.Duration) { h.note("refuse", k); h.stayAway = away }
+func (h *host) Abort(k Key)                      { h.note("abort", k) }
+func (h *host) Pause(k Key)                      { h.note("pause", k); delete(h.running, k.Call) }
 func (h *host) Run(k Key, _ *pb.LaneTicket, _ mono.Time) {
 	h.note("run", k)
 	h.running[k.Call] = true
@@ -235,7 +236,7 @@ func TestAReclaimFinishesWhatFitsAndRefusesTheRest(t *testing.T) {
 func TestBookingsWaitByValueWhileTheirWindowIsFull(t *testing.T) {
 	h := leased(t, Config{Cores: 1})
 	for id := range uint64(4) {
-		h.Book(h.now, Key{Call: id + 1}, part(float64(id), 10*ms, 30*ms))
+		h.Book(h.now, Key{Call: id + 1}, part(float64(100+id), 10*ms, 30*ms))
 	}
 	h.expect("offer 1", "offer 2")
 	h.Cancel(h.now, Key{Call: 1})
@@ -246,6 +247,44 @@ func TestBookingsWaitByValueWhileTheirWindowIsFull(t *testing.T) {
 	direct.Booking = 2
 	h.Work(h.now, Key{Call: 5}, direct)
 	h.expect("refuse 6", "abort 6", "run 5")
+}
+
+func TestALowBidIsBookedOnlyOnAnEmptyShard(t *testing.T) {
+	h := leased(t, Config{Cores: 1})
+	book := func(id uint64, bid float64) { h.Book(h.now, Key{Call: id}, part(bid, 10*ms, 30*ms)) }
+	book(1, 1)
+	book(2, 0.3)
+	h.expect("offer 1")
+	h.Cancel(h.now, Key{Call: 1})
+	h.expect("offer 2")
+	book(3, 1)
+	book(4, 1)
+	book(5, 3)
+	h.expect("offer 3", "offer 5")
+}
+
+func TestALongQueueSendsClientsAwayBeforeTheAverageShowsIt(t *testing.T) {
+	read := func(queue int) (n uint64) {
+		h := leased(t, Config{Cores: 1})
+		for range 500 {
+			h.lease(1)
+			h.arrive()
+			h.wait(2 * ms)
+			h.leave()
+			h.wait(2 * ms)
+		}
+		for range queue {
+			h.arrive()
+		}
+		for ; n < 150 && h.stayAway == 0; n++ {
+			h.wait(ms)
+			h.ticket(n, part(1, ms, 2*ms))
+		}
+		return n
+	}
+	if short, long := read(2), read(40); short < 150 || long > 30 {
+		t.Errorf("read %d tickets behind a short queue, and %d behind a long one", short, long)
+	}
 }
 
 // saturate keeps a one-core host supplied with 2 ms parts, and returns how many ran.

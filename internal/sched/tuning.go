@@ -32,9 +32,13 @@ const (
 	costGain   = 0.2
 	maxCosts   = 1024
 
-	// bookRoom is how much of the spare time expected in its window a booking may
-	// count on. The rest is for baseline's bad luck.
-	bookRoom = 0.8
+	// bookRoom is how much of the spare time expected in its window a booking of the
+	// usual priority may count on. The rest is for baseline's bad luck. The room goes
+	// with the root of the priority, up to boldestBooking times as much.
+	bookRoom       = 0.8
+	boldestBooking = 2
+	// The usual priority rests on some tens of bookings, each counted as at most highestBid times it.
+	bidGain, highestBid, otherScale = 1.0 / 32, 3, 100
 	// bookAhead is how many bookings of the usual size may be ahead of one, for each core.
 	bookAhead = 1.5
 
@@ -53,6 +57,10 @@ const (
 	freshChatter    = 0.6
 	stayAwayUnit    = 25 * time.Millisecond
 	longestStayAway = 3 * time.Second
+
+	// A queue of n calls is usual on a host whose idle share is about 1/n. It counts
+	// as queueIdle times that, so that a host with room to spare rides out its bursts.
+	queueIdle = 2.0
 
 	// A host with baseline on it is quiet for quietShare of the time, in spells
 	// long enough for baseline's queue to forget the extra work before them.

@@ -40,7 +40,7 @@ func newAttempt(r *request, p *choose.Plan) *attempt {
 	a := &attempt{client: c, request: r, plan: scenario.Plan(plan), stages: c.cell.stages[plan], ending: choose.Chosen}
 	c.serial++
 	a.place = place.New(place.Order{
-		Serial: c.serial, Plan: p, Value: d.Value, Size: r.input.Units(), Shard: r.input.Shard,
+		Serial: c.serial, Plan: p, Value: d.Value, Edge: d.Edge, Size: r.input.Units(), Shard: r.input.Shard,
 		Cutoff: r.start().Add(d.Cutoff), Random: c.rand.Uint32(),
 	}, c.directory, a)
 	a.due = c.newAlarm(a.wake)
