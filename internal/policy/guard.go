@@ -38,7 +38,7 @@ const (
 	growthRatio = 1.2
 	signMemory  = 10 * time.Second
 	routineDuty = 0.002
-	signDuty    = 0.006
+	signDuty    = 0.004
 	signBurst   = 2
 	signRatio   = 1.1
 
