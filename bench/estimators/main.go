@@ -1,5 +1,6 @@
 // Command estimators races the shipped uplift estimator against rejected designs, in a closed loop
 // on made-up traffic. It prints the surplus (true value less price) that each earns in a second.
+// Arguments, if any, name the designs to run.
 package main
 
 import (
@@ -86,15 +87,20 @@ func race(d design, segments func(time.Duration) []upliftest.Segment, adjust fun
 
 func main() {
 	steady := func(time.Duration) []upliftest.Segment { return upliftest.Drift(0) }
+	drifted := func(time.Duration) []upliftest.Segment { return upliftest.Drift(time.Hour) }
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "design\thints right\thints exact\tsize confounds\tnoise 100\tdrift\tharm stops, s (median, p90, worst)\tvalue found, s")
+	fmt.Fprintln(table, "design\thints right\thints exact\tsize confounds\tnoise 100\thints wrong, noise 20\tdrift\tharm stops, s (median, p90, worst)\tvalue found, s")
 	for _, d := range designs {
+		if len(os.Args) > 1 && !slices.Contains(os.Args[1:], d.name) {
+			continue
+		}
 		right, _, _ := race(d, steady, func(*upliftest.World) {})
 		confounded, _, _ := race(d, steady, func(w *upliftest.World) { w.SizeEffect = 0.5 })
 		exact, _, _ := race(d, steady, func(w *upliftest.World) { w.ExactHints = true })
 		faint, _, _ := race(d, steady, func(w *upliftest.World) { w.Noise = 100 })
+		wrong, _, _ := race(d, drifted, func(w *upliftest.World) { w.Noise = 20 })
 		drift, stop, find := race(d, upliftest.Drift, func(*upliftest.World) {})
-		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%d, %d, %d\t%d, %d, %d\n", d.name, right, exact, confounded, faint, drift,
+		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%d, %d, %d\t%d, %d, %d\n", d.name, right, exact, confounded, faint, wrong, drift,
 			stop[seeds/2], stop[seeds*9/10], stop[seeds-1], find[seeds/2], find[seeds*9/10], find[seeds-1])
 	}
 	table.Flush()
