@@ -12,8 +12,8 @@ and one record. It did not read the lab's checker, oracle, rig or simulator.
 
 | Rests on | Checked | Result |
 |---|---|---|
-| etcd's Raft | With asynchronous writes, votes and acknowledgements leave only after the sync. Compaction stays behind what is flushed. Snapshots and roster changes keep their order. A read index is asked for after the lease's clock starts. | Holds. |
-| pebble | With no write-ahead log, the applied index is in each batch, and the log is cut only after a flush. Checkpoints follow a flush. Iterators and values are closed. A filter set on level 0 reaches all levels (source). | Holds. |
+| etcd's Raft | With asynchronous writes, votes and acknowledgements leave only after the sync. Compaction stays behind what is flushed. Snapshots and roster changes keep their order. A read index is asked for after the lease's clock starts. All later checked again (source, below). | Fault 10. |
+| pebble | With no write-ahead log, the applied index is in each batch, and the log is cut only after a flush. Checkpoints follow a flush. Iterators and values are closed. A filter set on level 0 reaches all levels. All later checked again (source, below). | Holds. |
 | Linux files | Write, sync, rename, sync the folder. No sync is repeated after a failure. Each segment's removal is synced. | Holds, but for fault 3. |
 | Linux sockets | Writes that must not block, partial writes, silent peers. | Fault 4. |
 | grpc-go | Messages under 4 MiB. It sets `TCP_USER_TIMEOUT` only with keepalives, and leaves a failed write for the reader to notice (source). | Fault 4. |
@@ -42,17 +42,45 @@ Each fault in the code has a test, but for the advice in 9. The test for 4 only 
 
 In the design, a work log that nothing wrote is gone, and the many copies of a cancellable sleep and a wake-up channel are now package `wait`.
 
+## Raft and pebble, from their source
+
+A second reader, who also wrote none of the code, read `internal/quorum` and `internal/ledger` beside Raft 3.7.0 (`raft.go`, `rawnode.go`, `log.go`, `log_unstable.go`, `read_only.go`, `tracker/progress.go`)
+and pebble 2.1.7 (opening, committing, flushing, checkpoints, manual compaction and closing). Pebble's table format and its choice of compactions were not read.
+
+| The source says | Ebb | Result |
+|---|---|---|
+| Only votes and append replies wait for the write. A request for votes does not, so a candidate can win on two others' votes before its own term is saved. | After a crash it could then lead twice in one term. The floor prevents that: a starting node takes the highest term that it hears of. | Holds, for a reason that nobody had written down. |
+| A roster change is safe only if the commit index that came with it is saved with it. | The commit index is saved lazily, but always in the same frame as entries. | Holds. |
+| A heartbeat that commits past a follower's log panics. | `holds` ends the session first. | Holds. |
+| A snapshot is ignored, or only commits, or replaces the log and the configuration. | `offer` tells the three apart as `restore` does. Every transfer is reported. | Holds. |
+| A lone voter answers reads at once. Others confirm by a counter that starts again in each term. | Reads wait for an entry of the leader's own term, and a leader never returns to a term. | Holds. |
+| Storage errors are compared with `==`, and any other panics. | The log returns them bare, and turns disk errors into its own panic, which it recovers. | Holds. |
+| Before a campaign, Raft reads every entry that it has not been told is applied, and panics if one is gone. | The flush let the log be cut without waiting for the loop to tell Raft. | **Fault 10.** |
+| Proposals are cloned. A message holds one entry even over the limit. | At most 1 MiB and one proposal go in a batch, which is under 4 MiB. | Holds. |
+| A flush's channel closes after the manifest's sync, and never on failure. A batch lies in one memtable, and memtables flush in order. | It waits on the guard too, and asks it afterwards. | Holds. |
+| `Open` deletes tables on the manifest's word, and a manifest whose sync failed may be only in the page cache. | This looked like a fault, and a fix was written. Its test passed without it: `Open` flushes an empty memtable first, which writes a new manifest. | Holds by accident, so the test stays. |
+| Buffers come from `malloc`, and memtables are charged to the cache. | The memory was never given back. | **Fault 11.** |
+
+| | Fault | Fix |
+|---|---|---|
+| 10 | A node far behind in applying could cut its log ahead of what Raft knew, and then panic in an election. The loop had to be held up for a whole flush, and it was never seen. | The flush reports through the loop. |
+| 11 | A ledger node's memory kept rising. | [One malloc arena](memory-that-rose.md). It was measured, and has no test. |
+| 12 | Damage to a frame's length hid the frames after it, which were dropped as a torn write. | Opening looks for a whole frame at every later offset. A checksum for the header would have needed a new format, and could not find the next frame either. |
+| 13 | A relay gave the ledger 1 s and then 2 s, afresh for each batch. A ledger that always took longer acknowledged nothing. | A try lasts while the node, asked every half second, says that it leads. Longer limits would have slowed every failover, and sent a slow disk the same batch again. |
+| 14 | The ledger's leader asked its configured peers whether they were full, and missed a newcomer. | It asks the roster's voters. |
+| 15 | Probes and heartbeats queued behind a snapshot, so a slow one started over. | A snapshot has its own connection, which closes when the probes go unanswered. |
+
+The tests for 10, 12, 14 and 15 were seen to fail on the old code. The first reading had left 12 to 15 open.
+
 ## What was left
 
 None of these gives a wrong answer.
 
-- Damage to the length of a frame in the log's newest segment looks like a torn write, and drops the frames after it. A group of three repairs that as a stale disk. A group of one does not notice.
-- A relay waits 1 s and then 2 s for the ledger, and starts afresh with each batch. A ledger that always takes over 2 s stores records and acknowledges none.
-- The ledger's leader asks its configured peers whether they are full, not the roster. After `ebb members replace`, and until its flags are updated, a full newcomer is not counted.
+- Damage to the log's very last frame looks like a torn write. A group of three repairs that as a stale disk. A group of one does not notice.
+- A ledger's leader decodes a batch before it can refuse it, so [under overload](memory-that-rose.md) its memory follows what its callers have under way.
 - A new leader repeats the last saved cutoff for 2 to 10 s, however old it is. If p99 fell while no controller ran, only each client's own trim covers that time.
 - Terms over 1 MiB, which takes thousands of shards with long names in several pools, cannot be sent. Clients then run baseline only.
-- Probes share a connection with snapshots. On a link so slow that its buffers hold 2 s, a snapshot would start over.
 - `ebbgrpc` counts unary calls only. A streaming handler must call `Baseline` itself.
-- The admin client and the ledger's client each find a leader in their own way. They follow different redirects, and one type would need more options than it saves lines.
+- The admin client and the ledger's client each find a leader in their own way, and a second look kept it so. One tries every server in a round, 400 ms each, so that a stop is never held up, and asks other roles the way. The other shares one guess among concurrent batches, waits for a slow leader, and streams from a named node. They have only a map of connections in common.
 - The SDK stripes its counters in `stats.go`, and package `meter` does so again in its own way. Joining them touches the request path, so it needs a measurement first.
 - Limits that docs name, such as `peer.MaxPending`, stay exported from internal packages that alone use them.

@@ -36,6 +36,28 @@ These were measured before hints were pooled, when the prior alone earned 427.
 
 The constants were chosen on this traffic, which copies the `value-drift` scenario's segments. The other columns are the only guard against having fitted to it.
 
+## Noise alone should move nothing
+
+A test once required that, with right hints and noise 100, the estimates earn 0.9 of what the hints alone do. When hints were pooled it was loosened to 0.8 and given other seeds.
+The original was right: on its seed the estimator earned 0.74, and it was under 0.9 on 6 of 40 fresh seeds. A posterior mean moves a little with every lucky second, and each move reorders plans.
+Likelihood ratios under 1.5 were already ignored for a change. They are now also ignored for "the hints were wrong from the start". The original test is back, and the later one has 0.9 too.
+
+Tried on those 40 seeds, for 120 s each. The hints alone earn about 480 when right.
+
+| Design | Noise 100: surplus | Worst seed's share | Hints wrong from the start, noise 20 | Drift |
+|---|---|---|---|---|
+| As it was | 461 | 0.77 | 41 | 385 |
+| **Ratios under 1.5 ignored for the hints too** | 477 | 0.91 | -36 | 388 |
+| Ratios under 3 ignored, for both | 480 | 0.95 | -73 | 381 |
+| Ratios under 3 ignored, for changes only | 460 | 0.74 | 37 | 384 |
+| 95% trust in the hints, not 75% | 473 | 0.78 | -63 | 392 |
+
+The fourth row was the first guess, that false change points did the harm. They did not.
+
+It is not free. `go run -C bench ./estimators shipped`, which leaves out the first 30 s, went from 429 to 467 with noise 100 and from 378 to 384 under drift, but from 194 to 141 where the hints are wrong and the noise is 20 (the hints alone: -669).
+The table under Options is from before this. Over 192 seeds of drift the medians are the same and the tail is a little longer: the slowest stop of harm went from 70 s to not settled in 136 s, and new value was unsettled by then in 4 runs, not 1.
+Simulated harvest, 3 pairs, went from 0.599 to 0.604 in `steady` and from 0.628 to 0.639 in `value-drift`.
+
 ## Intervals for people
 
 `ebb value` does not use this estimate. Its intervals must cover the truth 95 times in 100 whatever the hints say, so it has no prior, and takes its error from a jackknife over 64 random groups.
