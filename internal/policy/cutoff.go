@@ -27,6 +27,8 @@ type tail struct {
 	// so it is let up steadily, to double by then.
 	opening time.Duration
 	opened  mono.Time
+	// first is when the first estimate was made with no earlier p99 to go by.
+	first mono.Time
 
 	lately   time.Duration // the bound from the latest windows; 0 if there is none
 	p50, p99 time.Duration
@@ -106,13 +108,16 @@ func (t *tail) measure(now mono.Time) {
 		t.lately = 0
 	case len(t.lows) == 0:
 		// With little to go on, err towards a short cutoff.
-		t.lately = min(t.lately, p99Bound(&window, -firstSigmas))
+		t.lately, t.first = min(t.lately, p99Bound(&window, -firstSigmas)), cmp.Or(t.first, now)
 		if window.Count() >= shortSamples {
 			t.opening, t.opened = min(cmp.Or(t.opening, t.lately), t.lately), cmp.Or(t.opened, now)
 		}
 	}
 	if age := now.Sub(t.opened); t.opening > 0 && age < tailMemory {
 		t.lately = min(t.lately, time.Duration(float64(t.opening)*(1+float64(age)/float64(tailMemory))))
+	}
+	if age := now.Sub(t.first); t.first != 0 && age < firstRamp {
+		t.lately = time.Duration(float64(t.lately) * (firstTrust + (1-firstTrust)*float64(age)/float64(firstRamp)))
 	}
 }
 

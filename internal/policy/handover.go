@@ -40,6 +40,7 @@ func (b *Brain) InForce(now mono.Time, serial uint64) {
 			t = &tail{seen: now, p50: time.Duration(median) * time.Microsecond}
 			b.endpoints[low.Endpoint] = t
 		}
+		t.first = 0
 		if p99 := time.Duration(low.P99Us) * time.Microsecond; len(t.lows) == 0 || p99 < t.lows[0].p99 {
 			t.lows = slices.Insert(t.lows, 0, lowP99{p99, h.began.Add(-time.Duration(low.AgeMs) * time.Millisecond)})
 		}

@@ -3,6 +3,7 @@ package policy
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -65,6 +66,13 @@ func TestABurstInTheFirstWindowDoesNotSetTheCutoff(t *testing.T) {
 	w.feed(tail, 1500, 60*ms, second)
 	burst := w.feed(tail, 1500, 120*ms, 4*second)
 	w.within("the cutoff over the usual p99, after a burst", burst[len(burst)-1]*2, 0.5, 0.92)
+}
+
+func TestAnOpeningSpellDoesNotSetTheCutoff(t *testing.T) {
+	t.Parallel()
+	w, tail := newWorld(t, ""), &tail{}
+	spell := w.feed(tail, 1500, 80*ms, 2*second)
+	w.within("the cutoff over the spell's p99", slices.Max(spell), 0.3, 0.7)
 }
 
 func TestOperatorsWait(t *testing.T) {

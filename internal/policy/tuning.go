@@ -131,6 +131,10 @@ const (
 	shortSigmas  = 1.5
 	// Before there is a long window, the estimate counts at firstSigmas below itself.
 	firstSigmas = 2.5
+	// The first seconds may all be one spell of queueing, so the estimate counts for
+	// only firstTrust at first, and in full after firstRamp.
+	firstTrust = 0.7
+	firstRamp  = 5 * time.Second
 	// A fall in the body of the distribution shows sooner still. A window of bodySamples
 	// bounds p99 at bodyMargin times what its bodyQuantile implies, if the shape has held.
 	bodySamples  = 150
