@@ -20,14 +20,16 @@ type Chooser struct {
 
 // view is everything that Decide reads. It is replaced, never changed.
 type view struct {
-	terms    *Compiled
-	expires  mono.Time
-	lease    Ramp       // the share of requests that may be considered
-	pools    []poolNews // in the order of the terms
-	settled  mono.Time  // the latest of the pools'
-	whole    bool       // every pool has all that it was priced for
-	ceilings *ceilings
-	tail     *ownTail
+	terms   *Compiled
+	expires mono.Time
+	lease   Ramp       // the share of requests that may be considered
+	pools   []poolNews // in the order of the terms
+	settled mono.Time  // the latest of the pools'
+	// Unless some pool is rising, believed holds until further news. If whole, it is the terms' own, and no shard is lost.
+	believed      Prices
+	rising, whole bool
+	ceilings      *ceilings
+	tail          *ownTail
 	// The lease's clock read unixMs at unixAt.
 	unixMs int64
 	unixAt mono.Time
@@ -105,7 +107,8 @@ func (c *Chooser) newsOf(pool string) *poolNews {
 
 func (c *Chooser) publish(now mono.Time, old, v *view) {
 	if v.terms != nil {
-		v.pools, v.whole = make([]poolNews, len(v.terms.pools)), true
+		v.pools = make([]poolNews, len(v.terms.pools))
+		v.believed, v.rising, v.whole = v.terms.prices, false, true
 		for i, p := range v.terms.pools {
 			n := c.newsOf(p.Name)
 			if old.terms != nil {
@@ -114,7 +117,8 @@ func (c *Chooser) publish(now mono.Time, old, v *view) {
 				}
 			}
 			v.pools[i], v.settled = *n, max(v.settled, n.settled)
-			v.whole = v.whole && n.whole(now, p)
+			v.believed.Pools[i], v.rising = n.price(now, p), v.rising || n.cores.At(now) < n.cores.to
+			v.whole = v.whole && !v.rising && v.believed.Pools[i] == v.terms.prices.Pools[i] && len(n.lostShards) == 0
 		}
 	}
 	c.view.Store(v)
@@ -147,10 +151,9 @@ func (n *poolNews) live(p pool) float64 {
 	return p.Cores
 }
 
-// whole reports whether the pool's price is the terms' own, from now until further news.
-func (n *poolNews) whole(now mono.Time, p pool) bool {
-	cores := n.cores.At(now)
-	return !n.told || cores > 0 && cores >= p.Cores && len(n.lostShards) == 0
+func (n *poolNews) hasLost(shard string) bool {
+	_, lost := slices.BinarySearch(n.lostShards, shard)
+	return lost
 }
 
 // price is the pool's price for the cores that this client believes in.

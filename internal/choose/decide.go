@@ -3,7 +3,6 @@ package choose
 import (
 	"math"
 	"math/bits"
-	"slices"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/mono"
@@ -108,13 +107,14 @@ func (r *round) price(name string) (trim float64) {
 		copy(r.charges[:], shard.charges)
 		return shard.trim
 	}
-	r.prices.Caps = r.terms.prices.Caps
-	for i, p := range r.terms.pools {
-		r.prices.Pools[i] = r.pools[i].price(r.now, p)
+	if r.prices = r.believed; r.rising {
+		for i, p := range r.terms.pools {
+			r.prices.Pools[i] = r.pools[i].price(r.now, p)
+		}
 	}
 	trim = r.terms.priceShard(shard, &r.prices)
 	for i, p := range r.terms.pools {
-		if _, lost := slices.BinarySearch(r.pools[i].lostShards, name); lost && p.Sharded {
+		if p.Sharded && r.pools[i].hasLost(name) {
 			r.prices.Pools[i] = math.Inf(1)
 		}
 	}
