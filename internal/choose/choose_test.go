@@ -161,6 +161,16 @@ func TestLeaseRampsUpAndFadesBeforeItEnds(t *testing.T) {
 	expect(11500*ms, 1, 1)
 }
 
+func TestFirstCutoffIsPhasedIn(t *testing.T) {
+	c, in, waiting := NewChooser(1), request(2, 0, 0), testTerms()
+	waiting.Endpoints = nil
+	c.Renew(0, Compile(waiting), mono.Time(4000*ms))
+	c.Renew(mono.Time(3000*ms), Compile(testTerms()), mono.Time(7000*ms))
+	if first, later := shares(c, mono.Time(3000*ms), in)["spot"], shares(c, mono.Time(4500*ms), in)["spot"]; first > 0.3 || later < 1 {
+		t.Errorf("%.2f of requests attempt at once, and %.2f later", first, later)
+	}
+}
+
 func TestLossOnlyRemovesWorkAtFirst(t *testing.T) {
 	closed := testTerms()
 	closed.Pools[0].Closed, closed.Pools[0].Price, closed.Pools[0].Cores = true, 0, 0

@@ -58,7 +58,7 @@ func NewChooser(seed uint64) *Chooser {
 
 // Renew installs terms that hold until expires. The leader ramps its own raises
 // and clients renew at their own phases, so terms apply as they stand. A lease
-// that had faded or lapsed is phased in again.
+// that had faded, lapsed or had no cutoff is phased in again.
 func (c *Chooser) Renew(now mono.Time, terms *Compiled, expires mono.Time) {
 	old := c.view.Load()
 	v := *old
@@ -70,6 +70,10 @@ func (c *Chooser) Renew(now mono.Time, terms *Compiled, expires mono.Time) {
 		}
 		v.lease.Jump(share)
 		v.lease.Set(start, 1, leaseRamp)
+	}
+	if old.terms != nil && len(old.terms.terms.Endpoints) == 0 && v.lease.At(now) > headStart {
+		v.lease.Jump(headStart)
+		v.lease.Set(now, 1, leaseRamp)
 	}
 	v.ceilings, v.tail = old.ceilings.renew(terms), old.tail.renew()
 	c.publish(now, old, &v)

@@ -20,8 +20,10 @@ const (
 
 	// A regained lease is phased in over leaseRamp, after a random wait of up to
 	// rampPhase. By then the client's demand is in the prices.
-	leaseRamp = 2 * time.Second
+	leaseRamp = 1600 * time.Millisecond
 	rampPhase = 500 * time.Millisecond
+	// headStart is how much of that ramp may pass while the terms have no cutoff yet.
+	headStart = 0.25
 
 	// capacityRamp is how long a whole pool takes to come back into use.
 	capacityRamp = 1500 * time.Millisecond
