@@ -12,6 +12,8 @@ import (
 	"sync"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternfeed/ebb/transport"
 )
 
 const (
@@ -106,6 +108,12 @@ func (c *Conn) Receive() (kind byte, body []byte, err error) {
 	}
 	return kind, body, nil
 }
+
+// Buffered reports whether more has already been read. Only the receiver may call it.
+func (c *Conn) Buffered() bool { return c.in.Buffered() > 0 }
+
+// Unread is transport.Unread. Any goroutine may call it.
+func (c *Conn) Unread() bool { return transport.Unread(c.conn) }
 
 func (c *Conn) tooLarge(size uint64) error {
 	return fmt.Errorf("%w: %d bytes, and the limit is %d", ErrTooLarge, size, c.max)

@@ -55,13 +55,14 @@ type Client struct {
 	renewed, expires, joined atomic.Int64 // each a mono.Time
 
 	// Guarded by session.mu.
-	lease    renew.Client
-	terms    *compiledTerms
-	reported mono.Time
-	gates    []Gate // as last published
-	pools    []renew.Capacity
-	closed   bool
-	joining  bool // the connection has yet to renew the lease
+	lease       renew.Client
+	terms       *compiledTerms
+	reported    mono.Time
+	gates       []Gate // as last published
+	pools       []renew.Capacity
+	closed      bool
+	unpublished bool // the lease has news of gates
+	joining     bool // the connection has yet to renew the lease
 
 	lostMu sync.Mutex // taken after session.mu
 	lost   map[uint64]bool
@@ -173,13 +174,20 @@ func (c *Client) granted(now mono.Time, g *ebbv1.PeerGrant) (time.Duration, bool
 		c.signer.Store(token.NewSigner(key))
 	}
 	renewed, gatesChanged := c.lease.Apply(now, g)
-	if gatesChanged {
-		c.publishLocked(now)
-	}
-	if renewed {
+	if c.unpublished = c.unpublished || gatesChanged; renewed {
+		c.caughtUp(now)
 		c.renewLocked(now)
 	}
 	return c.lease.Left(now), false
+}
+
+// caughtUp publishes news once for all the grants that were waiting, so that a
+// client which has fallen behind does less work and not more.
+func (c *Client) caughtUp(now mono.Time) {
+	if c.unpublished {
+		c.unpublished = false
+		c.publishLocked(now)
+	}
 }
 
 // renewLocked hands the lease to the chooser. With terms that cannot be read,

@@ -139,6 +139,8 @@ func (g *GateSession) granted(now mono.Time, m *ebbv1.PeerGrant) (time.Duration,
 	return g.lease.Left(now), urgent
 }
 
+func (*GateSession) caughtUp(mono.Time) {}
+
 func (*GateSession) results(*ebbv1.RecordResults) {}
 
 func (g *GateSession) setBeatingLocked(on bool) {

@@ -34,6 +34,8 @@ type role interface {
 	renewal(now mono.Time) *ebbv1.Renewal
 	// granted returns what is left of the lease, and whether to renew at once.
 	granted(now mono.Time, g *ebbv1.PeerGrant) (left time.Duration, urgent bool)
+	// caughtUp follows the last of the frames that arrived together.
+	caughtUp(now mono.Time)
 	results(r *ebbv1.RecordResults)
 }
 
@@ -119,6 +121,11 @@ func (s *session) connect(ctx context.Context, addr string, timeout time.Duratio
 			}
 			return err
 		}
+		if !conn.Buffered() {
+			s.mu.Lock()
+			s.role.caughtUp(mono.Now())
+			s.mu.Unlock()
+		}
 	}
 }
 
@@ -141,6 +148,7 @@ func (s *session) detach() {
 	if s.timer != nil {
 		s.timer.Stop()
 	}
+	s.role.caughtUp(mono.Now())
 	s.role.detach()
 }
 
@@ -199,6 +207,9 @@ func (s *session) stepLocked() {
 		return
 	}
 	now := mono.Now()
+	if s.route.Overdue(now) && s.conn.Unread() {
+		s.route.Excuse(now)
+	}
 	switch s.route.Step(now) {
 	case renew.Ask:
 		_ = s.conn.SendProto(peerwire.Renewal, s.role.renewal(now))

@@ -22,8 +22,14 @@ type Client struct {
 	lease.Holder
 	sequence uint64
 	terms    []byte
-	groups   []*ebbv1.GateGroup // by pool and shard
+	groups   []group // by pool and shard
 	cores    map[string]uint32
+}
+
+// group is the listed gates of one pool or shard.
+type group struct {
+	pool, shard string
+	gates       []Gate
 }
 
 // Apply takes in a grant. It reports whether the lease was renewed, in which
@@ -54,18 +60,22 @@ func (c *Client) see(view *ebbv1.GateView) {
 		c.cores = map[string]uint32{}
 	}
 	if view.GetComplete() {
-		for i, old := range c.groups {
-			c.groups[i] = &ebbv1.GateGroup{Pool: old.GetPool(), Shard: old.GetShard()}
+		for i := range c.groups {
+			c.groups[i].gates = nil
 		}
 	}
-	for _, group := range view.GetGroups() {
-		i, found := slices.BinarySearchFunc(c.groups, group, func(a, b *ebbv1.GateGroup) int {
-			return cmp.Or(cmp.Compare(a.GetPool(), b.GetPool()), cmp.Compare(a.GetShard(), b.GetShard()))
+	for _, m := range view.GetGroups() {
+		i, found := slices.BinarySearchFunc(c.groups, m, func(g group, m *ebbv1.GateGroup) int {
+			return cmp.Or(cmp.Compare(g.pool, m.GetPool()), cmp.Compare(g.shard, m.GetShard()))
 		})
 		if !found {
-			c.groups = slices.Insert(c.groups, i, nil)
+			c.groups = slices.Insert(c.groups, i, group{pool: m.GetPool(), shard: m.GetShard()})
 		}
-		c.groups[i] = group
+		g := &c.groups[i]
+		g.gates = make([]Gate, len(m.GetGates()))
+		for j, a := range m.GetGates() {
+			g.gates[j] = Gate{ID: a.GetId(), Addr: a.GetAddr(), Pool: g.pool, Shard: g.shard, Opportunistic: a.GetOpportunistic()}
+		}
 	}
 	for _, pool := range view.GetPools() {
 		c.cores[pool.GetPool()] = pool.GetCores()
@@ -92,28 +102,30 @@ func (c Capacity) Equal(d Capacity) bool {
 func (c *Client) Supply(lost map[uint64]bool) (gates []Gate, pools []Capacity) {
 	count := 0
 	for _, group := range c.groups {
-		count += len(group.GetGates())
+		count += len(group.gates)
 	}
 	gates = make([]Gate, 0, count)
 	var stillLost []uint64
+	isLost := func(g Gate) bool {
+		if lost[g.ID] {
+			stillLost = append(stillLost, g.ID)
+		}
+		return lost[g.ID]
+	}
 	var listed, poolStart int
 	for i, group := range c.groups {
-		name, shard := group.GetPool(), group.GetShard()
-		if i == 0 || name != c.groups[i-1].GetPool() {
+		name, shard := group.pool, group.shard
+		if i == 0 || name != c.groups[i-1].pool {
 			pools, listed, poolStart = append(pools, Capacity{Pool: name}), 0, len(gates)
 		}
 		pool, groupStart := &pools[len(pools)-1], len(gates)
-		for _, g := range group.GetGates() {
-			if lost[g.GetId()] {
-				stillLost = append(stillLost, g.GetId())
-				continue
-			}
-			gates = append(gates, Gate{ID: g.GetId(), Addr: g.GetAddr(), Pool: name, Shard: shard, Opportunistic: g.GetOpportunistic()})
+		if gates = append(gates, group.gates...); len(lost) > 0 {
+			gates = gates[:groupStart+len(slices.DeleteFunc(gates[groupStart:], isLost))]
 		}
 		if shard != "" && len(gates) == groupStart {
 			pool.LostShards = append(pool.LostShards, shard)
 		}
-		listed += len(group.GetGates())
+		listed += len(group.gates)
 		pool.Cores = float64(c.cores[name]) * float64(len(gates)-poolStart) / float64(max(listed, 1))
 	}
 	clear(lost)

@@ -162,6 +162,14 @@ func (r *Route) expectBeat(now mono.Time) {
 	r.beatBy, r.excused = now.Add(peerwire.RelayBeat+patience), false
 }
 
+// Overdue reports whether Step may now give the relay up as silent.
+func (r *Route) Overdue(now mono.Time) bool { return now >= r.overdue() }
+
+// Excuse gives the relay more time, because it is the peer that is behind.
+func (r *Route) Excuse(now mono.Time) {
+	r.excused, r.deadline, r.beatBy = true, now.Add(r.patience()), now.Add(r.patience())
+}
+
 // overdue is when the relay will have been silent for too long.
 func (r *Route) overdue() mono.Time {
 	at := mono.Time(math.MaxInt64)
@@ -187,7 +195,7 @@ func (r *Route) Hurry(now mono.Time) { r.nextAsk = now }
 func (r *Route) Step(now mono.Time) Action {
 	switch overdue := r.overdue(); {
 	case now >= overdue && now.Sub(overdue) > overslept && !r.excused:
-		r.excused, r.deadline, r.beatBy = true, now.Add(r.patience()), now.Add(r.patience())
+		r.Excuse(now)
 		return r.Step(now)
 	case now >= overdue:
 		r.TimedOut(now)
@@ -208,7 +216,7 @@ func (r *Route) Step(now mono.Time) Action {
 		patience = r.DialTimeout()
 	}
 	if r.relaxed {
-		interval += askEvery - askJitter // Just short of a second heartbeat.
+		interval += 2*peerwire.RelayBeat - askEvery - askJitter // Just short of a second heartbeat.
 	}
 	r.waiting, r.excused, r.asked, r.deadline, r.nextAsk = true, false, now, now.Add(patience), now.Add(interval)
 	return Ask

@@ -113,7 +113,10 @@ func startClients(s clientsSpec) *clients {
 func (cs *clients) see(c *client, gates []peer.Gate) {
 	var replicas []string
 	for _, g := range gates {
-		if process, _, _ := strings.Cut(g.Addr, ":"); g.Pool == replicaPool && !slices.Contains(replicas, process) {
+		if !g.Opportunistic {
+			continue
+		}
+		if process, _, _ := strings.Cut(g.Addr, ":"); !slices.Contains(replicas, process) {
 			replicas = append(replicas, process)
 		}
 	}

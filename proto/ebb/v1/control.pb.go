@@ -32,7 +32,7 @@ const (
 	// From a peer: Renewal. The relay answers at once with a grant.
 	PeerFrame_PEER_FRAME_RENEWAL PeerFrame = 2
 	// With no body. From an opportunistic gate, and from a relay to a client that it
-	// has told to relax and has sent nothing for half a second.
+	// has told to relax and has sent nothing for about half a second.
 	PeerFrame_PEER_FRAME_HEARTBEAT PeerFrame = 3
 	// From a gate, with no body: it is being reclaimed, or no longer is.
 	PeerFrame_PEER_FRAME_NOTICE PeerFrame = 4

@@ -1,0 +1,25 @@
+package transport
+
+import (
+	"crypto/tls"
+	"net"
+	"syscall"
+)
+
+// Unread reports whether the kernel holds bytes from the peer that have not been
+// read, which shows that a silence is the reader's own. It never blocks, and is
+// false for a connection that it cannot see into.
+func Unread(conn net.Conn) (unread bool) {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	c, ok := conn.(*nonblocking)
+	if !ok {
+		return false
+	}
+	_ = c.raw.Control(func(fd uintptr) { // It fails only on a closed connection.
+		n, _, _ := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK)
+		unread = n > 0
+	})
+	return unread
+}
