@@ -79,6 +79,8 @@ The same build passed [1,000 simulated schedules](../docs/simulator.md#random-fa
 | Nor does a healed one-way cut that only delayed answers | The same. The leases were asked for in time, and were not stretched. |
 | The simulator resends a killed client's requests, in both arms | **Not as strict.** The control now has no failures, so a single one counts. But the test can no longer see the 1 to 3 held replies that had died with a client, in 5 of 96 schedules. No design that holds replies avoids that loss, so the promise was narrowed, in [guarantees](../docs/guarantees.md). The rig does not resend. |
 
+A [later review](reviewing-the-lab.md) found the second too loose as well, tightened the rule, and removed the resending.
+
 ## Not covered
 
 Latency, TLS, groups of five, the proxy, sharded pools, clock steps and the death of a client are left to the lab and the packages' own tests.

@@ -17,10 +17,12 @@ The limit behind 1711 remains: if Ebb has seen only overload for a minute, the c
 ## In the check
 
 **Decay under overlapping outages** (1197). Clients were cut off, the controllers hung during the cut, and the cut healed. The relay then handed over the rest of its lease, and work began 3.9 s after the hang but 5.3 s after the cut.
-The checker had joined the two outages into one. It now gives each its own 5 s. Seed 1617 is a relative: a one-way cut delivers held grants just after every relay has frozen.
+The checker had joined the two outages into one. It was changed to give each its own 5 s. Seed 1617 is a relative: a one-way cut delivers held grants just after every relay has frozen.
 
 **A killed front end** (5 of the first 96). The treated run failed 1 to 3 more requests than the control's thousands: the replies that were being held for extra work at that moment. No design that holds replies avoids this.
-The simulator now resends such requests in both runs, as a load balancer would, so that the rest of the schedule can be judged. That hides the loss, which is a real limit of the promise of no failures.
+The simulator was made to resend such requests in both runs, as a load balancer would, so that the rest of the schedule can be judged. That hides the loss, which is a real limit of the promise of no failures.
+
+Both changes were [later replaced](reviewing-the-lab.md) by stricter ones.
 
 ## In the simulator
 
