@@ -161,6 +161,29 @@ func TestLeaseRampsUpAndFadesBeforeItEnds(t *testing.T) {
 	expect(11500*ms, 1, 1)
 }
 
+func TestABusyClientCountsItsSlowBaselinesToo(t *testing.T) {
+	terms, in := testTerms(), request(2, 0, 0)
+	terms.Endpoints[0].SafeCutoffUs = terms.Endpoints[0].CutoffUs
+	c, compiled := NewChooser(1), Compile(terms)
+	for range 10 {
+		c.Renew(begin, compiled, 10*begin)
+		var slow []Decision
+		for i := range uint64(4 * countsPerRenewal) {
+			if d := c.Decide(begin, &in, i); i%50 == 0 {
+				slow = append(slow, d)
+			} else {
+				d.BaselineTook(d.SafeCutoff / 4)
+			}
+		}
+		for _, d := range slow {
+			d.BaselineTook(2 * d.SafeCutoff)
+		}
+	}
+	if tail := c.view.Load().tail; tail.recent.Requests == 0 || tail.trim != 0 {
+		t.Errorf("2%% of baselines passed the cutoff, and it is trimmed by %v on %+v", tail.trim, tail.recent)
+	}
+}
+
 func TestFirstCutoffIsPhasedIn(t *testing.T) {
 	c, in, waiting := NewChooser(1), request(2, 0, 0), testTerms()
 	waiting.Endpoints = nil

@@ -50,6 +50,7 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, second bool, d *D
 	reason := v.terms.weigh(in, in.Cohort(r.dice.next()), trim, r.dice.next(), &r.bid)
 	if e := r.bid.endpoint; e != nil {
 		d.SafeCutoff, d.tail = time.Duration(e.SafeCutoffUs)*time.Microsecond, v.tail
+		d.inTail = v.tail.requests.Load() < countsPerRenewal
 		d.usual = time.Duration(e.MedianUs) * time.Microsecond
 	}
 	share := v.share(now)

@@ -83,8 +83,10 @@ type Decision struct {
 	SafeCutoff time.Duration
 	Spell      Spell
 
-	tail  *ownTail
-	usual time.Duration
+	tail *ownTail
+	// inTail is settled before baseline runs: the first to finish would all be quick ones.
+	inTail bool
+	usual  time.Duration
 }
 
 // Plan is one whole enhanced computation. It is shared and must not be changed.

@@ -91,7 +91,7 @@ func (d *Decision) BaselineTook(took time.Duration) (over [len(TailMarks)]bool, 
 	if d.SafeCutoff <= 0 {
 		return over, false
 	}
-	own := d.tail != nil && d.tail.requests.Load() < countsPerRenewal
+	own := d.inTail
 	if own {
 		d.tail.requests.Add(1)
 	}
