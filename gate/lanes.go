@@ -107,7 +107,9 @@ func (e effects) Offer(k sched.Key, held, run time.Duration) {
 }
 
 func (e effects) Refuse(k sched.Key, stayAway time.Duration) {
-	e.g.refused++
+	if k.Call != 0 { // Otherwise it only ends a client's stay.
+		e.g.refused++
+	}
 	if l := e.g.lanes[k.Lane]; l != nil {
 		_ = l.SendProto(lanewire.Refuse, &pb.LaneSignal{Id: k.Call, StayAwayNs: int64(stayAway)})
 	}

@@ -30,7 +30,7 @@ type Effects interface {
 	// Offer tells the client that a core is free, or that a booking is taken.
 	Offer(k Key, held, run time.Duration)
 	// Refuse tells the client that the gate will not do this work, and to ask for
-	// nothing more during stayAway.
+	// nothing more during stayAway. That replaces any earlier one, unless it is zero.
 	Refuse(k Key, stayAway time.Duration)
 	// Run starts or resumes a job.
 	Run(k Key, t *pb.LaneTicket, finishBy mono.Time)
@@ -72,6 +72,8 @@ type Scheduler struct {
 	garbage garbage
 	chatter chatter
 	costs   costs
+
+	dismissed []uint64 // lanes
 
 	tickets    []*item // waiting or offered
 	requests   []*item // for bookings
@@ -223,6 +225,7 @@ func (s *Scheduler) Advance(now mono.Time) {
 	s.account(now)
 	s.next = s.quiet.advance(now, s.usage.servesBaseline(), s.rand)
 	s.guard.advance(now)
+	s.recall()
 	if now < s.grant.Expires {
 		s.due(s.grant.Expires)
 	}
@@ -288,6 +291,7 @@ func (s *Scheduler) Cancel(now mono.Time, k Key) {
 
 // Hangup cancels everything that came over one connection.
 func (s *Scheduler) Hangup(now mono.Time, lane uint64) {
+	s.dismissed = slices.DeleteFunc(s.dismissed, func(l uint64) bool { return l == lane })
 	s.forget(now, func(it *item) bool { return it.key.Lane == lane })
 }
 

@@ -287,6 +287,29 @@ func TestALongQueueSendsClientsAwayBeforeTheAverageShowsIt(t *testing.T) {
 	}
 }
 
+func TestAFullHostDismissesClientsAndCallsThemBack(t *testing.T) {
+	h := leased(t, Config{Cores: 1})
+	serve := func(busy, idle time.Duration) {
+		for end := h.now.Add(3 * time.Second); h.now < end; h.wait(idle) {
+			h.lease(1)
+			h.arrive()
+			h.wait(busy)
+			h.leave()
+		}
+	}
+	serve(9*ms, ms)
+	h.ticket(1, part(1, ms/2, 50*ms))
+	if h.expect("refuse 1"); h.stayAway != dismissal {
+		t.Errorf("sent away for %v", h.stayAway)
+	}
+	serve(9*ms, ms)
+	h.expect()
+	serve(5*ms, 5*ms)
+	if h.expect("refuse 0"); h.stayAway != 1 {
+		t.Errorf("called back with %v", h.stayAway)
+	}
+}
+
 // saturate keeps a one-core host supplied with 2 ms parts, and returns how many ran.
 func (h *host) saturate(d time.Duration, share float64, draws ...*pb.LaneDraw) (ran int) {
 	for id, end := uint64(1), h.now.Add(d); h.now < end; id++ {

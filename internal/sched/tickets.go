@@ -18,6 +18,9 @@ func (s *Scheduler) Ticket(now mono.Time, k Key, t *pb.LaneTicket) {
 func (s *Scheduler) enqueue(now mono.Time, k Key, t *pb.LaneTicket, queue *[]*item) {
 	s.Advance(now)
 	if !s.cfg.Unsliced && s.ServesBaseline() {
+		if s.dismiss(k) {
+			return
+		}
 		switch full := s.chatter.count(); {
 		case full > 1:
 			s.fx.Refuse(k, stayAway(s.IdleShare()))

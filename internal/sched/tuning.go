@@ -62,6 +62,10 @@ const (
 	// as queueIdle times that, so that a host with room to spare rides out its bursts.
 	queueIdle = 2.0
 
+	// Under fullHeadroom, clients are dismissed. They come back at roomyHeadroom, or after the dismissal.
+	fullHeadroom, roomyHeadroom = 0.2, 0.25
+	dismissal                   = 15 * time.Second
+
 	// A host with baseline on it is quiet for quietShare of the time, in spells
 	// long enough for baseline's queue to forget the extra work before them.
 	quietShare = 0.025

@@ -78,7 +78,9 @@ func (l *laneConn) offer(id uint64, held, run time.Duration) {
 
 func (l *laneConn) refuse(id uint64, stayAway time.Duration) {
 	l.far.send(func() {
-		l.lane.restUntil = max(l.lane.restUntil, l.lane.client.now.Add(stayAway))
+		if stayAway > 0 {
+			l.lane.restUntil = l.lane.client.now.Add(stayAway)
+		}
 		if a := l.lane.client.attempt(id >> place.IDBits); a != nil {
 			a.place.Refuse(a.client.now, l.lane, id)
 			a.rearm()
