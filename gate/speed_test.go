@@ -5,24 +5,32 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/meter"
 )
 
-// BenchmarkBaseline is what the gate adds to a baseline call, when every processor
-// makes calls of the given length without a pause. ns/call is the time that each
-// caller spends in Baseline and End, with two readings of the clock.
+// BenchmarkBaseline is what the gate adds to a baseline call, when callers make calls
+// of the given length without a pause. ns/call is the time that each spends in
+// Baseline and End, with two readings of the clock.
 func BenchmarkBaseline(b *testing.B) {
 	for _, host := range []struct {
-		name              string
-		jobs, coresPerCPU int
-	}{{"alone", 0, 1}, {"roomy", 1, 4}, {"full", 1, 1}} {
+		name           string
+		jobs           int
+		cores, callers float64 // for each processor
+	}{
+		{"alone", 0, 1, 1},
+		{"roomy", 1, 4, 1},
+		{"full", 1, 1, 1},
+		{"waking", 1, 0.25, 0.25}, // The dispatcher is needed, and its thread is asleep.
+	} {
 		for _, work := range []time.Duration{0, 5 * time.Microsecond, 25 * time.Microsecond, time.Millisecond} {
 			b.Run(fmt.Sprintf("%s/%v", host.name, work), func(b *testing.B) {
+				count := func(each float64) int { return max(1, int(each*float64(runtime.GOMAXPROCS(0)))) }
 				started := make(chan struct{})
-				g := leasedGateOf(b, host.coresPerCPU*runtime.GOMAXPROCS(0), func(ctx context.Context) (err error) {
+				g := leasedGateOf(b, count(host.cores), func(ctx context.Context) (err error) {
 					for close(started); err == nil; err = Yield(ctx) {
 						spin(time.Now(), 50*time.Microsecond)
 						time.Sleep(time.Millisecond) // The callers need the processor.
@@ -33,14 +41,15 @@ func BenchmarkBaseline(b *testing.B) {
 					connect(b, g).start(1)
 					<-started
 				}
-				timeCalls(b, g, work)
+				timeCalls(b, g, count(host.callers), work)
 			})
 		}
 	}
 }
 
-func timeCalls(b *testing.B, g *Gate, work time.Duration) {
+func timeCalls(b *testing.B, g *Gate, callers int, work time.Duration) {
 	var (
+		came  atomic.Int32
 		mu    sync.Mutex
 		total time.Duration
 		times meter.Sketch // times 1,000, since a sketch starts at a microsecond
@@ -48,6 +57,9 @@ func timeCalls(b *testing.B, g *Gate, work time.Duration) {
 	b.ReportAllocs()
 	b.ResetTimer()
 	b.RunParallel(func(p *testing.PB) {
+		if int(came.Add(1)) > callers {
+			return
+		}
 		var spent time.Duration
 		var mine meter.Sketch
 		for origin := time.Now(); p.Next(); {

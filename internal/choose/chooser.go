@@ -156,6 +156,9 @@ func (n *poolNews) live(p pool) float64 {
 }
 
 func (n *poolNews) hasLost(shard string) bool {
+	if len(n.lostShards) == 0 {
+		return false
+	}
 	_, lost := slices.BinarySearch(n.lostShards, shard)
 	return lost
 }

@@ -21,6 +21,7 @@ type Compiled struct {
 	segments  index[segment]
 	others    *segment
 	shards    map[string]*shard
+	sharded   []int // the pools that are
 	noShard   *shard
 	// elsewhere is the set of live plans that a request may turn to when its shard is busy.
 	elsewhere uint16

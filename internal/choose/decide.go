@@ -114,8 +114,8 @@ func (r *round) price(name string) (trim float64) {
 		}
 	}
 	trim = r.terms.priceShard(shard, &r.prices)
-	for i, p := range r.terms.pools {
-		if p.Sharded && r.pools[i].hasLost(name) {
+	for _, i := range r.terms.sharded {
+		if r.pools[i].hasLost(name) {
 			r.prices.Pools[i] = math.Inf(1)
 		}
 	}

@@ -18,6 +18,10 @@ type shard struct {
 func (c *Compiled) compileShards() {
 	c.shards, c.noShard = map[string]*shard{}, &shard{in: make([]*pb.ShardTerms, len(c.pools))}
 	for i, p := range c.pools {
+		if !p.Sharded {
+			continue
+		}
+		c.sharded = append(c.sharded, i)
 		for _, t := range p.Shards {
 			if c.shards[t.Name] == nil {
 				c.shards[t.Name] = &shard{in: make([]*pb.ShardTerms, len(c.pools))}
@@ -47,12 +51,10 @@ func (c *Compiled) shard(name string) *shard {
 
 // priceShard puts a shard's prices in place of its open pools', and returns its trim of the cutoff.
 func (c *Compiled) priceShard(s *shard, prices *Prices) (trim float64) {
-	for i, p := range c.pools {
-		switch t := s.in[i]; {
-		case !p.Sharded:
-		case t == nil || math.IsInf(prices.Pools[i], 1):
+	for _, i := range c.sharded {
+		if t := s.in[i]; t == nil || math.IsInf(prices.Pools[i], 1) {
 			prices.Pools[i] = math.Inf(1)
-		default:
+		} else {
 			prices.Pools[i], trim = priceOf(float64(t.Price), t.Closed), max(trim, float64(t.CutoffTrim))
 		}
 	}
