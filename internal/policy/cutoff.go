@@ -30,6 +30,10 @@ type tail struct {
 	// first is when the first estimate was made with no earlier p99 to go by.
 	first mono.Time
 
+	// former is a predecessor's low p99, of any age. A first estimate that is no higher
+	// does not come from a slow spell, and needs less caution.
+	former time.Duration
+
 	lately   time.Duration // the bound from the latest windows; 0 if there is none
 	p50, p99 time.Duration
 	body     time.Duration // at bodyQuantile
@@ -99,6 +103,7 @@ func (t *tail) measure(now mono.Time) {
 	t.p50, t.body, t.p99 = window.Quantile(0.5), window.Quantile(bodyQuantile), window.Quantile(0.99)
 	old := func(l lowP99) bool { return now.Sub(l.at) > tailMemory }
 	t.lows, t.recent = slices.DeleteFunc(t.lows, old), slices.DeleteFunc(t.recent, old)
+	agreed := min(t.former, t.lately, p99Bound(&window, -agreedSigmas))
 	switch {
 	case long:
 		low := p99Bound(&window, longSigmas)
@@ -118,6 +123,9 @@ func (t *tail) measure(now mono.Time) {
 	}
 	if age := now.Sub(t.first); t.first != 0 && age < firstRamp {
 		t.lately = time.Duration(float64(t.lately) * (firstTrust + (1-firstTrust)*float64(age)/float64(firstRamp)))
+	}
+	if t.lately > 0 {
+		t.lately = max(t.lately, agreed)
 	}
 }
 

@@ -26,7 +26,7 @@ type handover struct {
 // InForce says that a relay still holds a lease under the terms with that serial,
 // from the leader that saved the state. No clock can tell a successor how old that
 // state is, and p99 may have fallen since. So its p99s count only after this, and
-// otherwise each endpoint waits for a fresh one, as in a new cluster.
+// otherwise each endpoint waits for a fresh one.
 func (b *Brain) InForce(now mono.Time, serial uint64) {
 	h := b.handover
 	if h == nil || h.recent || serial > h.saved.Terms.Serial+maxUnsavedTerms {
@@ -36,9 +36,7 @@ func (b *Brain) InForce(now mono.Time, serial uint64) {
 	for _, low := range slices.Backward(h.saved.Tails) {
 		t := b.endpoints[low.Endpoint]
 		if t == nil {
-			median := named(h.saved.Terms.Endpoints, low.Endpoint).GetMedianUs()
-			t = &tail{seen: now, p50: time.Duration(median) * time.Microsecond}
-			b.endpoints[low.Endpoint] = t
+			continue
 		}
 		t.first = 0
 		if p99 := time.Duration(low.P99Us) * time.Microsecond; len(t.lows) == 0 || p99 < t.lows[0].p99 {
@@ -98,6 +96,12 @@ func (b *Brain) restore(now mono.Time, s *pb.PolicyState) {
 	for _, p := range b.pools {
 		if saved := named(s.Pools, p.Name); saved != nil {
 			p.share = min(max(saved.Share, minShare), 1)
+		}
+	}
+	for _, low := range s.Tails {
+		if b.endpoints[low.Endpoint] == nil { // The least comes first.
+			median := named(s.Terms.Endpoints, low.Endpoint).GetMedianUs()
+			b.endpoints[low.Endpoint] = &tail{seen: now, p50: time.Duration(median) * time.Microsecond, former: time.Duration(low.P99Us) * time.Microsecond}
 		}
 	}
 	for _, p := range b.plans {

@@ -131,6 +131,8 @@ const (
 	shortSigmas  = 1.5
 	// Before there is a long window, the estimate counts at firstSigmas below itself.
 	firstSigmas = 2.5
+	// Up to a predecessor's p99, it counts at agreedSigmas below itself.
+	agreedSigmas = 1
 	// The first seconds may all be one spell of queueing, so the estimate counts for
 	// only firstTrust at first, and in full after firstRamp.
 	firstTrust = 0.7
