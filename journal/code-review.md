@@ -82,5 +82,4 @@ None of these gives a wrong answer.
 - Terms over 1 MiB, which takes thousands of shards with long names in several pools, cannot be sent. Clients then run baseline only.
 - `ebbgrpc` counts unary calls only. A streaming handler must call `Baseline` itself.
 - The admin client and the ledger's client each find a leader in their own way, and a second look kept it so. One tries every server in a round, 400 ms each, so that a stop is never held up, and asks other roles the way. The other shares one guess among concurrent batches, waits for a slow leader, and streams from a named node. They have only a map of connections in common.
-- The SDK stripes its counters in `stats.go`, and package `meter` does so again in its own way. Joining them touches the request path, so it needs a measurement first.
 - Limits that docs name, such as `peer.MaxPending`, stay exported from internal packages that alone use them.

@@ -23,4 +23,4 @@ Leases must count through a suspend, which only `CLOCK_BOOTTIME` does, and readi
 A suspend also moves the wall clock against Go's monotonic one, and both of those are read without the kernel. So the kernel is asked only when they part. The cost fell to 207 ns.
 
 With 32 cores doing nothing but beginning and ending calls, the one shared counter costs each 3.5 µs, at 9 million calls a second in all. Packing three counters into one word changed that
-by only a tenth. Striping it would make the gate's view of free cores approximate, and was not built.
+by only a tenth. Striping it would make the gate's view of free cores approximate, and was not built; [a later design](many-cores-calling.md) keeps the one counter and touches it less.
