@@ -29,6 +29,35 @@ The first version had only three rules, and an argument on paper that they were 
 the second is deposed before its wait ends, the third extends one of the first's slices, and the second, whose own lease still runs, sees its clock pass 4.5 s and hands that slice out again.
 Rule 4 was a change of one line. Whatever a leader concludes from the passing of time holds only up to its last confirmation.
 
-## What it costs
+## After an outage
 
-After an outage that outlasts all leases, capped plans wait 4.5 s more, since the new leader cannot know how long the outage was. The first leader of a new cluster does not wait.
+With those rules alone, a gate whose lease had ended had nothing to present, so capped plans waited 4.5 s more after every long outage. `recover_s` was 7.5 in the simulated `controller-loss`.
+The raise ramp was the first suspect, but the wait was most of it.
+
+| Option | Why not, or why |
+|---|---|
+| Read the outage's length from the wall clock | A step of that clock would break the cap. Not built. |
+| Ask the voters how long they have been without a leader | A restarted process does not know. Not built. |
+| Hand out only half of the cap, and leave the rest to a successor | No help when the cap is tight, and smaller buckets when it is not. Not built. |
+| **Keep a lapsed slice for its gate until a horizon past it is stored** | One write when a slice lapses or a leader starts, and none in a renewal. |
+
+A successor reads the horizon, and gates revive any slice granted from there on. That adds two rules, and the same test finds the cap exceeded without either:
+
+5. A leader gives a lapsed slice away only once the horizon is stored, and a later quorum round shows that it still leads.
+6. The gate revives nothing from before the horizon.
+
+| Simulated `controller-loss`, 3 pairs | `recover_s` | Overshoot on reconnecting, in `synchronized-raise` |
+|---|---|---|
+| Before | 7.5 | |
+| Slices revived | 5.0 | 1.09 |
+| And the first cutoff pushed, with a ramp of 1 s that starts only then | 4.8 | 1.07 |
+| Or with a ramp of 1.5 s, of which a quarter may pass before it | 4.6 | 1.06 |
+| That at 1.6 s, after other changes to the cutoff | 5.4 | 1.08 |
+| **And a first p99 trusted up to the predecessor's** | 4.9; 4.7, 4.7 and 4.9 with other seeds | 1.06 |
+
+The figure counts from the replicas' return, which is 2.5 s before any controller is back. So the margin is thin, and a real election may use it up.
+
+## A cutoff of unknown age
+
+The same ignorance of time let a successor repeat a cutoff that was hours old. It now uses the saved p99 only if a relay still holds a lease under those terms, and otherwise waits for 200 requests.
+The first attempt kept the saved p99 and let the usual short windows lower it. Those err upwards on purpose, and at 100 requests/s gave a cutoff of 40 ms against a p99 of 30.

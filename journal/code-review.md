@@ -78,7 +78,6 @@ None of these gives a wrong answer.
 
 - Damage to the log's very last frame looks like a torn write. A group of three repairs that as a stale disk. A group of one does not notice.
 - A ledger's leader decodes a batch before it can refuse it, so [under overload](memory-that-rose.md) its memory follows what its callers have under way.
-- A new leader repeats the last saved cutoff for 2 to 10 s, however old it is. If p99 fell while no controller ran, only each client's own trim covers that time.
 - Terms over 1 MiB, which takes thousands of shards with long names in several pools, cannot be sent. Clients then run baseline only.
 - `ebbgrpc` counts unary calls only. A streaming handler must call `Baseline` itself.
 - The admin client and the ledger's client each find a leader in their own way, and a second look kept it so. One tries every server in a round, 400 ms each, so that a stop is never held up, and asks other roles the way. The other shares one guess among concurrent batches, waits for a slow leader, and streams from a named node. They have only a map of connections in common.

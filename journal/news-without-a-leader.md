@@ -30,3 +30,33 @@ A lost gate keeps its place for 6 s. Refilling at once would have sent every cli
 - A view carries only what changed. The fault test replayed one, and a client kept an old list for good. TCP does not replay, but the promise says that replay is harmless, so grants are now numbered.
 - The target was 99% of clients within 100 ms. With 10,000 clients, killed replicas meet it (88, 100 and 90 ms in three runs) and frozen ones do not (139, 142 and 169 ms).
   Those runs were of three versions: cheaper pushes, a silence of 60 ms in place of 70, and paced pushes moved nothing beyond the noise. We did not find where the rest of the time goes.
+
+## A stall taken for a false alarm
+
+`mass-stall` shed in 118 ms on the real rig, with a silence of 60 ms. We looked for a slow hop, and there was none: in the raw rows every stall was shed within 68 ms, except the last of three short ones in each run.
+Two stalls of 200 ms had counted as false alarms and doubled the silence allowed, which could not have hidden either. Now only a silence that doubling would have covered counts, so a replica whose heartbeats are merely late gains patience as before.
+In one real run of 19 s, five such stalls 1.2 s apart were shed in 50 to 72 ms, and no healthy replica was dropped.
+
+A reset took up to 11 ms, and no client heard for the first 4.4. Linux frees a killed process's memory before it closes its sockets: a small test process took 1.4 ms to close, 6.6 ms with 32 MB and 39 ms with 256 MB.
+The lab let replicas pile up 64 MB of garbage, to spare a baseline that they do not have. With 8 MB, ten resets in that run were shed in 5.6 to 7.6 ms. That changes the lab and not Ebb:
+a large model server's death shows by its missing heartbeats first.
+
+## News at 100,000 clients
+
+The target of 100 ms is missed. Each row is one run of `ebb lab swarm --steps reclaim` on one 32-core VM, at `--clients 100000 --relays 13` unless it says otherwise.
+
+| Design | p50, p99, ms |
+|---|---|
+| Paced pushes, and relays' heartbeats | 257, 897 |
+| Clients keep their gates in flat lists (with a profiler running) | 282, 784 |
+| And publish once for all the grants that are waiting | 308, 839 |
+| **And renew a tenth less often** | 185, 447 |
+| That, with every process's garbage collector off | 185, 358 |
+| Collector off, and passes 60 ms apart in place of 25 | 163, 388 |
+| 24,000 clients on 3 relays | 54, 187 |
+| 20,000 clients on 12 relays | 62, 126 |
+| 10,000 clients on 7 relays | 38, 83 |
+
+The limit is the machine. Clients and relays use 24 of its cores before anything fails, and in the profile of a reclaim socket writes alone were 46% of the relays' time. Collecting the heap that 5,000 clients share was 23% of the clients'.
+The rows at 100,000 differ by little more than runs do, so no design is shown to be quicker; fewer passes were not. Few large relays were slower than many small ones, so keep to 2,000 peers a relay.
+Whether that meets the target with clients on machines of their own was not measured. Not built: sending only the ids that remain, and one frame for all the clients of a machine.
