@@ -43,3 +43,9 @@ For that second the hold is now the only thing that prevents substitution.
 
 A ramp that restarts from zero would turn a 200 ms stall into a 2 s loss. So the level that a quantity may jump back to falls only at the pace at which it would rise.
 A short dip is undone almost at once, and a long one is not. This was not measured on its own.
+
+## The same requests make more calls
+
+On many machines, extra calls to reserved hosts rose by 22 to 38% when the replicas went, although no request changed its plan. The simulator showed three causes, and 13% in all at 25 hosts.
+Stages that may run on either pool all land on the reserved one. Bookings that `deep_heavy` held go to `deep`. And front ends that were short of CPU now get their bookings through in time.
+So for the length of the hold, plans that are booked or have two pools are thinned by 30%, times the share of the replicas that was lost. A unit test that expected such a plan to be untouched now expects that.
