@@ -1,0 +1,55 @@
+# Seeing harm that no gate owns
+
+## The problem
+
+On [many machines](at-scale.md) p99 was 1.1 to 2.8 times the control's, and nothing backed off. Requests that attempted nothing were slower too, so baseline itself was being slowed.
+A gate's quiet spells cannot show that: while one gate rests, the front ends and the network are as busy as ever.
+
+To work on it, the simulator got machines that 28 clients share, on which every message takes its turn (`--client-message-cost`).
+At 140 µs, `steady` then shows what the real runs did: p99 1.24 to 1.43 times the control's in every 5 s from the tenth second on, with no gate complaining.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| Compare with the time before extra work began | Free | The reference is stale within minutes, and any rise in load reads as harm. It is kept only as the sign that asks for a spell. |
+| Each front end watches its own scheduling delay | Acts in milliseconds | It sees one of the three suspected causes. Not built, so not measured. |
+| Each client rests at its own times | No clock needed | A machine holds many clients, and a network holds all. Nothing shared is relieved. Not built. |
+| **All clients rest together, by the lease's clock** | Sees any cause, with a live reference | Costs harvest, and takes seconds |
+
+The leader lists the spells in the terms 2 s ahead. A formula in each client would need no notice, but clients with older terms would then disagree on which spells exist.
+Each spell is compared with the 250 ms on both sides of it, so a ramp cancels out. One that falls in a lull of arrivals is dropped.
+
+The cut goes through prices, so the lowest value goes first. It starts from the CPU in use, since halving a limit that does not bind does nothing.
+
+## What we got wrong
+
+**A spell is twice as noisy as we assumed.** We allowed three times the variance of independent requests, which gave 7% at 25 hosts. Findings with no harm varied by 12 to 17%:
+125 ms holds 190 arrivals, give or take 7%, and at peak load that moves everybody's queueing.
+
+| At 25 hosts, with no harm | Runs with a false cut | Requests in spells after warm-up |
+|---|---|---|
+| 7% a spell | At least 2 of 33 (`controller-loss` fell from 0.53 to 0.47) | Up to 5.2% |
+| **14% a spell, or the variance between spells if more** | 0 of 80 | 0 to 1.3% |
+
+**One spell cannot confirm a sign.** With the honest noise, lifting an operator's limit raised the median 1.37 times, and went unnoticed for the 40 s left in the run.
+Asking for four spells at every sign would cost too much under bursts. But load that rises shrinks extra work, so a slower baseline *with more extra work* is a specific sign, and only that gets a round.
+The same lifting (from 2%, two seeds) is then cut after 8 and 13 s.
+
+## What it does
+
+`ebb lab sim steady --pairs 1 --client-message-cost 140us`, with and without `--no-spells`. p99 over the control's, in 5 s bins:
+
+| | 0 to 5 s | 5 to 10 s | After that | Share of requests enhanced |
+|---|---|---|---|---|
+| No spells | 3.11 | 1.75 | 1.24 to 1.43 | 0.26 |
+| Guard | 3.11 | 1.63 | 1.01 to 1.06 | 0.05 |
+
+The first bin includes every client dialing its lanes through the same machines. [Sizing](../docs/sizing.md#many-machines) has the real runs.
+
+## What it does not do
+
+- **The first 7 to 14 s of harm are not prevented**, so the lab still fails such a run as a whole. A slow start would have to take over 30 s to stay behind the evidence, on every fleet. It was not built.
+- At 25 hosts and 100 µs, the median is 1.2 times the control's and p99 about 1.09. One seed of two was cut, and the other never. On real machines, 1.13 at 25 hosts was missed too.
+- It cuts further than it must. It aims at an excess of 4%, where the promise allows 10%, because it cannot tell 10% from 4% in a few spells.
+- The cutoff needed no rule of its own. It is the least p99 of a minute, and the cut comes well within that.
