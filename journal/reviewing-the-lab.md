@@ -25,7 +25,7 @@ A reply that is being held dies with its front end, where the control had alread
 | **Resend nothing, keep the gate, and account for the excess** | The run fails. The checker counts, in each arm, the unanswered requests whose client was killed before their deadline. A random schedule is set apart, and not passed, only if that is its sole breach and the other failures are no more than the control's. |
 
 Such a schedule loses about two requests more than its control. On the rig, with four kills of 70% of 33 clients (`--hosts 10 --work timed`, one pair, a busy machine), 208 failed against 177.
-Of those 45 and 33 were in hand. The rest were sent while the process was starting again, which takes a different time in each run, so the rig cannot account for its excess as the simulator can.
+Of those 45 and 33 were in hand. The other 163 and 144 include all that was sent while the processes started again, which takes a different time in each run, so the rig cannot account for its excess as the simulator can.
 
 The first try at this was weaker than the resend in one way: while clients are dead the control has no p99, so latency went unjudged, and seed 1296 was inconclusive. The surviving clients are now judged alone as well.
 
@@ -51,7 +51,7 @@ The oracle, the trace and the latency gate's counting were found to match their 
 ## Left as it is
 
 - No failures compares counts, pooled over pairs. Where the control fails thousands of requests, a few that Ebb caused could hide in the difference.
-- Work under way when its worker is killed is not logged. It is at most a few parts a host.
+- Work under way when its worker is killed is not logged. How much that leaves out of `wasted_share` was not measured.
 - No gate checks that a `budget` is obeyed. Only a scenario's own checks do.
 - A cut between the controllers and the relays is taken to remove the relays too, which is stricter than the promise.
-- A step of the clock changes nothing on a client or a gate, since they read no wall clock. A test of imports and calls guards that, and not the scenario.
+- A step of the clock changes nothing on a client or a gate, since they read no wall clock. `TestDecisionsReadNoClock` guards that for the deciding packages, and the scenario does not.
