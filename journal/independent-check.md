@@ -60,7 +60,7 @@ Where several machines lost power, they did so about 0.4 s apart.
 
 The faults came closer together than in the first run, and the load began some seconds before the groups were created. A larger share of `Record` calls failed: 23%, against 7%.
 The hold of 209 ms did not recur, but these machines had more cores, so that does not explain it.
-The same build passed [1,000 simulated schedules](../docs/simulator.md#random-faults).
+The same build passed 1,000 simulated schedules, under the rules of that time, which [were too loose](reviewing-the-lab.md).
 
 ## Can it fail?
 
