@@ -72,7 +72,7 @@ func (l *lanes) change(f func()) {
 		lane := l.laneLocked(g)
 		listed[lane] = true
 		if lane.open {
-			dir.Add(place.Site{Pool: g.Pool, Shard: g.Shard}, lane, g.Opportunistic)
+			dir.Add(place.Site{Pool: g.Pool, Shard: g.Shard}, lane, g.Opportunistic, g.Cores)
 		}
 	}
 	l.usable.Store(&dir)

@@ -54,6 +54,9 @@ func Yield(ctx context.Context) error {
 			g.sched.Advance(now)
 		})
 	}
+	if g.procs > 1 && g.shared.Load() {
+		yieldCore()
+	}
 	if g.load.InFlight()+int(g.held.Load()) >= g.procs {
 		every := baselinePoll
 		if g.shared.Load() {

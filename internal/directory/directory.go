@@ -139,7 +139,7 @@ func (d *Directory) replace(e *entry, r *ebbv1.GateRecord) {
 	}
 	if r.GetUsable() {
 		d.addCores(r.GetPool(), int(r.GetCores()))
-		e.address = &ebbv1.GateAddress{Id: r.GetId(), Addr: r.GetAddr(), Opportunistic: r.GetOpportunistic()}
+		e.address = &ebbv1.GateAddress{Id: r.GetId(), Addr: r.GetAddr(), Opportunistic: r.GetOpportunistic(), Cores: r.GetCores()}
 		if e.group == nil {
 			d.enter(e)
 		}

@@ -18,6 +18,7 @@ type Site struct{ Pool, Shard string }
 type Gates[G comparable] struct {
 	List          []G
 	Opportunistic bool
+	cores         int           // of all in List
 	roundTrip     *atomic.Int64 // lately, in nanoseconds; a lost update does no harm
 }
 
@@ -37,9 +38,19 @@ func (g Gates[G]) hop() time.Duration {
 	return max(leastHop, 2*time.Duration(g.roundTrip.Load())-leastHop)
 }
 
+// fanout is how many gates get a ticket for one part. A reserved host with several
+// cores is likelier to have one free, and each ticket wakes a thread there that the
+// kernel may put on baseline's core. So those count for as many gates as they have cores.
+func (g Gates[G]) fanout() int {
+	if g.Opportunistic || g.cores == 0 {
+		return fanout
+	}
+	return (fanout*len(g.List) + g.cores - 1) / g.cores
+}
+
 // Add lists a gate.
-func (d Directory[G]) Add(site Site, gate G, opportunistic bool) {
-	d[site] = Gates[G]{append(d[site].List, gate), opportunistic, new(atomic.Int64)}
+func (d Directory[G]) Add(site Site, gate G, opportunistic bool, cores int) {
+	d[site] = Gates[G]{append(d[site].List, gate), opportunistic, d[site].cores + max(cores, 1), new(atomic.Int64)}
 }
 
 // Vet withdraws a decision's plan if one of its stages has no gate to go to.

@@ -120,7 +120,7 @@ func (a *Attempt[G]) ask(now mono.Time, p *part[G], pool string) {
 		return
 	}
 	t := p.stamped(now, !p.moved)
-	for tried, asked := 0, 0; tried < len(gates.List) && asked < fanout; tried++ {
+	for tried, asked := 0, 0; tried < len(gates.List) && asked < gates.fanout(); tried++ {
 		a.cursor++
 		if gate := gates.List[a.cursor%len(gates.List)]; p.askedAt(gate) < 0 && !a.fx.Resting(gate, now) {
 			asked++

@@ -15,6 +15,7 @@ type Gate struct {
 	ID                uint64
 	Addr, Pool, Shard string
 	Opportunistic     bool
+	Cores             int
 }
 
 // Client is a client's lease and its subset of the gates. The zero value has neither.
@@ -74,7 +75,7 @@ func (c *Client) see(view *ebbv1.GateView) {
 		g := &c.groups[i]
 		g.gates = make([]Gate, len(m.GetGates()))
 		for j, a := range m.GetGates() {
-			g.gates[j] = Gate{ID: a.GetId(), Addr: a.GetAddr(), Pool: g.pool, Shard: g.shard, Opportunistic: a.GetOpportunistic()}
+			g.gates[j] = Gate{ID: a.GetId(), Addr: a.GetAddr(), Pool: g.pool, Shard: g.shard, Opportunistic: a.GetOpportunistic(), Cores: int(a.GetCores())}
 		}
 	}
 	for _, pool := range view.GetPools() {

@@ -46,7 +46,7 @@ func (c *client) list(gates []renew.Gate) {
 	for _, g := range gates {
 		l := c.laneTo(g)
 		if l.listed = true; l.open {
-			c.directory.Add(place.Site{Pool: g.Pool, Shard: g.Shard}, l, g.Opportunistic)
+			c.directory.Add(place.Site{Pool: g.Pool, Shard: g.Shard}, l, g.Opportunistic, g.Cores)
 		}
 	}
 	for _, l := range c.lanes {

@@ -916,6 +916,7 @@ type GateAddress struct {
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Addr          string                 `protobuf:"bytes,2,opt,name=addr,proto3" json:"addr,omitempty"`
 	Opportunistic bool                   `protobuf:"varint,3,opt,name=opportunistic,proto3" json:"opportunistic,omitempty"`
+	Cores         uint32                 `protobuf:"varint,4,opt,name=cores,proto3" json:"cores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -969,6 +970,13 @@ func (x *GateAddress) GetOpportunistic() bool {
 		return x.Opportunistic
 	}
 	return false
+}
+
+func (x *GateAddress) GetCores() uint32 {
+	if x != nil {
+		return x.Cores
+	}
+	return 0
 }
 
 // PoolCores counts the usable cores of a whole pool, in all cells.
@@ -1585,11 +1593,12 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\tGateGroup\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12)\n" +
-	"\x05gates\x18\x03 \x03(\v2\x13.ebb.v1.GateAddressR\x05gates\"W\n" +
+	"\x05gates\x18\x03 \x03(\v2\x13.ebb.v1.GateAddressR\x05gates\"m\n" +
 	"\vGateAddress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12$\n" +
-	"\ropportunistic\x18\x03 \x01(\bR\ropportunistic\"5\n" +
+	"\ropportunistic\x18\x03 \x01(\bR\ropportunistic\x12\x14\n" +
+	"\x05cores\x18\x04 \x01(\rR\x05cores\"5\n" +
 	"\tPoolCores\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x14\n" +
 	"\x05cores\x18\x02 \x01(\rR\x05cores\"N\n" +
