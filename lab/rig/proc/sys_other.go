@@ -26,7 +26,7 @@ func (*Process) Thaw() {}
 func (*Process) Footprint() (Footprint, error) { return Footprint{}, errNeedsLinux }
 
 func command([]string) *exec.Cmd     { return new(exec.Cmd) }
-func startOn(*exec.Cmd, []int) error { return errNeedsLinux }
+func startOn(*exec.Cmd, []int, bool) error { return errNeedsLinux }
 func newSpool() (*Spool, error)      { return nil, errNeedsLinux }
 func release(*os.File, int64, int64) {}
 
