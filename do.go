@@ -97,9 +97,9 @@ func (c *Client) issue(d *choose.Decision, user string, ending choose.Reason) st
 		return ""
 	}
 	d.Assignment.Delivered = ending == choose.Enhanced
-	token := signer.Issue(d.Assignment, user)
-	if token != "" {
-		c.session.Assigned(token)
+	// With no notice, only the tokens that get an outcome would be counted, and value would be inflated.
+	if token := signer.Issue(d.Assignment, user); token != "" && c.session.Assigned(token) {
+		return token
 	}
-	return token
+	return ""
 }

@@ -10,8 +10,8 @@ import (
 const maxAssigned = 8192
 
 // Assigned tells the ledger, with the next renewal, that a token was issued. It
-// does no I/O, and the notice may be lost.
-func (c *Client) Assigned(tok string) { c.outbox.assigned.add(tok) }
+// does no I/O, and the notice may be lost. It reports false if there is no room for the notice.
+func (c *Client) Assigned(tok string) bool { return c.outbox.assigned.add(tok) }
 
 // assignments holds the tokens that the ledger has yet to hear of. Every request
 // may add one, so the cores write to one word at most maxAssigned times a renewal.
@@ -23,8 +23,8 @@ type assignments struct {
 	}]
 }
 
-func (a *assignments) add(tok string) {
-	room := a.reserve()
+func (a *assignments) add(tok string) (room bool) {
+	room = a.reserve()
 	s := a.stripes.Lock()
 	defer s.Unlock()
 	if room {
@@ -32,6 +32,7 @@ func (a *assignments) add(tok string) {
 	} else {
 		s.Value.dropped++
 	}
+	return room
 }
 
 func (a *assignments) reserve() bool {
