@@ -38,7 +38,26 @@ The default layout counts only CPU, so `--split` was added to give clients more 
 
 At 200 hosts, 1,558 requests timed out while one shard was hot, against none in the control. The scenario puts that shard at 76% of a core, and calls cost enough more on these VMs to make it 83 to 90%.
 Ebb had left those hosts: extra work took at most 0.2% of each. The two that fell behind were 84% busy with 600 calls waiting, so something else had the rest of their cores, and their VMs reported almost no stolen time.
-The likeliest is the tunnel's threads, which carry the other hosts' extra traffic and outrank them. Machines were also being added to the network during that run. It was not run again.
+The likeliest is the tunnel's threads, which carry the other hosts' extra traffic and outrank them. Machines were also being added to the network during that run.
+
+It was run again at 150 hosts, with quiet spells, and with every core and process sampled each 2 s. No request timed out, but p99 reached 382 ms against 130 while the shard was hot.
+Extra work had under 0.1% of the six hot hosts. Each pair below is treated, then control:
+
+| Hot host | Its process, % of its core | The whole core | Network threads pinned to that core | The machine's tunnel, in cores | Most goroutines |
+|---|---|---|---|---|---|
+| 0 | 87, 85 | 96, 87 | 7, 4 | 0.55, 0.30 | 203, 110 |
+| 1 | 90, 89 | 99, 94 | 6, 5 | 0.51, 0.36 | 344, 105 |
+| 2 | 84, 86 | 88, 94 | 4, 5 | 0.28, 0.36 | 182, 152 |
+| 3 | 86, 87 | 93, 92 | 5, 5 | 0.45, 0.34 | 182, 97 |
+| 4 | 84, 85 | 90, 89 | 5, 4 | 0.40, 0.32 | 180, 105 |
+| 5 | 83, 86 | 88, 91 | 4, 5 | 0.27, 0.29 | 187, 105 |
+
+A treated host has about 80 more goroutines in any case. All six happened to be on a core where the VM runs its network driver, and almost no time was stolen.
+The two that queued were on the machines whose tunnels grew most, and other threads took 9% of their cores, against 2 and 5% in the control.
+So the guess holds up: a neighbour's extra traffic took the last few percent of a core that baseline had all but filled. It is a correlation over six hosts, and nothing was moved to test it.
+
+The guard did not help. Only two hosts' requests were hurt, and a queue of 300 ms does not drain in a spell of 200. It even raised its limit meanwhile.
+Hosts that share a machine need their cores kept from its networking.
 
 ## News that outlasts its budget
 
@@ -51,3 +70,24 @@ The likely cause: the machines' clocks spread the loss over more than 100 ms, an
 | **The same, doubling with each push past the fourth, up to 100 ms** | All of it is pushed, on relays of 500, 1,250 and 8,000 clients |
 
 The simulator had shown the same, as 451 ms to shed in `mass-reclaim` at 3,000 hosts, for a different reason: its own copy of the gap was 5 µs a peer. It now calls the relay's, and gave 83 ms before the doubling was added.
+
+## Calls to reserved hosts when the replicas go
+
+They rose by 22 to 38% at 2,500 hosts, although no request changed its plan. The simulator's logs of work gave three causes, for the second after a loss:
+
+| Cause | Evidence |
+|---|---|
+| A stage that may run on either pool now has only one | `mass-stall` at 25 hosts, three pairs: 149 of 570 more calls a second |
+| Bookings that `deep_heavy` held go to `deep` | Part of the rest, where attempts of either rose 7% |
+| Front ends are relieved, so bookings that timed out now arrive | With `--client-message-cost 110us --no-spells` at 100 hosts, 172 calls a second became 2,161 |
+
+Clients held their asking flat, but not how much of it was served. They now leave some of those plans out for as long as substitution is held back.
+At 150 hosts the calls were then 0.70, 0.91 and 1.01 times as many, but the guard had cut extra work too, so the two are not separated.
+
+## The runs with quiet spells
+
+We meant to repeat all four scenarios at 200 hosts. Only 29 of 40 machines started, so three ran at 150, and `synchronized-raise` did not run.
+A run at 25 hosts without spells was stopped unfinished, since the one with them had cut nothing and so already showed that case.
+
+We expected the guard to keep the promise once it had acted. It brought a steady excess of 20 to 40% down to between 3 and 13%, but no run passed.
+The first 10 s count, a hot shard is beyond it, and on these VMs two runs a few minutes apart differ by about as much as the promise allows.

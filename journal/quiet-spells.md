@@ -29,7 +29,7 @@ The cut goes through prices, so the lowest value goes first. It starts from the 
 
 | At 25 hosts, with no harm | Runs with a false cut | Requests in spells after warm-up |
 |---|---|---|
-| 7% a spell | At least 2 of 33 (`controller-loss` fell from 0.53 to 0.47) | Up to 5.2% |
+| 7% a spell | 2 of 33, going by their spells (`controller-loss` fell from 0.53 to 0.47) | Up to 5.2% |
 | **14% a spell, or the variance between spells if more** | 0 of 80 | 0 to 1.3% |
 
 **One spell cannot confirm a sign.** With the honest noise, lifting an operator's limit raised the median 1.37 times, and went unnoticed for the 40 s left in the run.
@@ -51,5 +51,6 @@ The first bin includes every client dialing its lanes through the same machines.
 
 - **The first 7 to 14 s of harm are not prevented**, so the lab still fails such a run as a whole. A slow start would have to take over 30 s to stay behind the evidence, on every fleet. It was not built.
 - At 25 hosts and 100 µs, the median is 1.2 times the control's and p99 about 1.09. One seed of two was cut, and the other never. On real machines, 1.13 at 25 hosts was missed too.
+- It cannot see a queue that takes longer than a spell to drain, on a few hosts. That is how [`bottleneck-shift`](at-scale.md#the-failure-in-bottleneck-shift) still fails on many machines.
 - It cuts further than it must. It aims at an excess of 4%, where the promise allows 10%, because it cannot tell 10% from 4% in a few spells.
 - The cutoff needed no rule of its own. It is the least p99 of a minute, and the cut comes well within that.
