@@ -210,3 +210,20 @@ func TestAGateThatSaidToStayAwayIsNotAsked(t *testing.T) {
 	c.Attempt.Book(c.now, 0)
 	c.expect("fail")
 }
+
+func TestReservedHostsWithSeveralCoresGetFewerTickets(t *testing.T) {
+	for _, want := range []struct {
+		cores, tickets int
+		replicas       bool
+	}{{1, 4, false}, {0, 4, false}, {2, 2, false}, {4, 1, false}, {64, 1, false}, {4, 4, true}} {
+		dir := Directory[string]{}
+		for i := range 6 {
+			dir.Add(Site{Pool: "replicas"}, fmt.Sprint("g", i), want.replicas, want.cores)
+		}
+		c := attempt(t, heavy, false)
+		c.Attempt = New(c.Order, dir, c)
+		if c.Call(c.now, 0, 1); len(c.log) != want.tickets {
+			t.Errorf("%+v: %q", want, c.log)
+		}
+	}
+}
