@@ -63,8 +63,21 @@ type outbox struct {
 	changed chan struct{} // closed when conn or closed changes
 	closed  error
 	lastID  uint64
-	pending map[uint64]chan answer
+	pending map[uint64]*call
 	dropped uint64
+	pace    pace
+	due     []*call // the calls that await their turn; a timer runs while there are any
+}
+
+// call is one call of Record.
+type call struct {
+	id      uint64
+	entry   *ebbv1.LedgerEntry
+	answers chan answer
+
+	// Guarded by the outbox's mu.
+	due    bool
+	sentAt time.Time
 }
 
 // answer is the last word on a record, or why there is none yet.
@@ -74,7 +87,7 @@ type answer struct {
 }
 
 func (o *outbox) init() {
-	o.changed, o.pending = make(chan struct{}), map[uint64]chan answer{}
+	o.changed, o.pending = make(chan struct{}), map[uint64]*call{}
 }
 
 func (o *outbox) attach(conn *link.Conn) {
@@ -97,38 +110,40 @@ func (o *outbox) wakeLocked() {
 }
 
 func (o *outbox) record(ctx context.Context, entry *ebbv1.LedgerEntry) error {
-	id, answers, err := o.add()
+	c, err := o.add(entry)
 	if err != nil {
 		return err
 	}
-	defer o.remove(id)
-	batch := &ebbv1.RecordBatch{Entries: []*ebbv1.LedgerEntry{entry}, Ids: []uint64{id}}
+	defer o.remove(c.id)
 	timer := time.NewTimer(answerWithin)
 	defer timer.Stop()
 	cause := errNoAnswer
-	for backoff := firstRetry; ; {
+	for backoff, again := firstRetry, false; ; again = true {
 		o.mu.Lock()
 		conn, changed, closed := o.conn, o.changed, o.closed
+		now := conn != nil && closed == nil && o.turnLocked(c, again, time.Now())
 		o.mu.Unlock()
 		switch {
 		case closed != nil:
 			return closed
-		case conn == nil || conn.SendProto(peerwire.Records, batch) != nil:
+		case conn == nil || now && send(conn, []*call{c}) != nil:
 			cause = errNoRelay
 		case errors.Is(cause, errNoRelay):
 			cause = errNoAnswer
 		}
 		timer.Reset(answerWithin)
-		for resend := false; !resend; {
+		for resend, refused := false, false; !resend; {
 			select {
-			case a := <-answers:
+			case a := <-c.answers:
 				if a.final {
 					return a.err
 				}
 				timer.Reset(backoff/2 + rand.N(backoff/2))
-				cause, backoff = a.err, min(2*backoff, maxRetry)
+				cause, backoff, refused = a.err, min(2*backoff, maxRetry), true
 			case <-timer.C:
-				resend = true
+				left := o.patience(c)
+				resend = refused || left <= 0
+				timer.Reset(left)
 			case <-changed:
 				resend = true
 			case <-ctx.Done():
@@ -138,16 +153,79 @@ func (o *outbox) record(ctx context.Context, entry *ebbv1.LedgerEntry) error {
 	}
 }
 
-func (o *outbox) add() (uint64, chan answer, error) {
+// turnLocked reports whether c may be sent now. If not, sendDue will send it.
+func (o *outbox) turnLocked(c *call, again bool, now time.Time) bool {
+	if c.due {
+		return false
+	}
+	if again {
+		o.pace.failed(now)
+	}
+	if o.pace.free(now) {
+		c.sentAt = now
+		return true
+	}
+	if len(o.due) == 0 {
+		time.AfterFunc(paceEvery, o.sendDue)
+	}
+	c.due, o.due = true, append(o.due, c)
+	return false
+}
+
+// patience is how much longer c should wait for an answer.
+func (o *outbox) patience(c *call) time.Duration {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if c.due {
+		return answerWithin
+	}
+	return answerWithin - time.Since(c.sentAt)
+}
+
+// sendDue sends one turn's worth of the calls that wait.
+func (o *outbox) sendDue() {
+	o.mu.Lock()
+	now := time.Now()
+	var calls []*call
+	for n := o.pace.batch(now, len(o.due)); len(calls) < n && len(o.due) > 0; {
+		c := o.due[0]
+		o.due[0], o.due = nil, o.due[1:]
+		if o.pending[c.id] != nil { // Otherwise its caller has left.
+			c.due, c.sentAt = false, now
+			calls = append(calls, c)
+		}
+	}
+	if len(o.due) > 0 {
+		time.AfterFunc(paceEvery, o.sendDue)
+	}
+	conn := o.conn
+	o.mu.Unlock()
+	if conn == nil {
+		return
+	}
+	for chunk := range slices.Chunk(calls, peerwire.MaxBatch) {
+		_ = send(conn, chunk) // Each call sends again if no answer comes.
+	}
+}
+
+func send(conn *link.Conn, calls []*call) error {
+	batch := &ebbv1.RecordBatch{Entries: make([]*ebbv1.LedgerEntry, len(calls)), Ids: make([]uint64, len(calls))}
+	for i, c := range calls {
+		batch.Entries[i], batch.Ids[i] = c.entry, c.id
+	}
+	return conn.SendProto(peerwire.Records, batch)
+}
+
+func (o *outbox) add(entry *ebbv1.LedgerEntry) (*call, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if len(o.pending) >= MaxPending {
-		return 0, nil, ErrBacklog
+		return nil, ErrBacklog
 	}
 	o.lastID++
-	answers := make(chan answer, 1)
-	o.pending[o.lastID] = answers
-	return o.lastID, answers, nil
+	c := &call{id: o.lastID, entry: entry, answers: make(chan answer, 1)}
+	o.pending[c.id] = c
+	return c, nil
 }
 
 func (o *outbox) remove(id uint64) {
@@ -164,13 +242,17 @@ func (o *outbox) results(r *ebbv1.RecordResults) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for i, id := range r.GetIds() {
+		c := o.pending[id]
+		if c == nil {
+			continue // The caller has left.
+		}
 		a := answer{failure, r.GetFinal()}
 		if failure == nil {
 			a = answer{ledgerclient.Refusal(r.GetStatuses()[i]), true}
 		}
 		select {
-		case o.pending[id] <- a:
-		default: // The caller has left, or has an answer to an earlier try and will ask again.
+		case c.answers <- a:
+		default: // The caller has an answer to an earlier try and will ask again.
 		}
 	}
 }

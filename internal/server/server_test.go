@@ -91,6 +91,44 @@ func TestRecordsAreAcknowledgedOnlyByTheLedger(t *testing.T) {
 	}
 }
 
+func TestABacklogArrivesWholeAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	const kept, abandoned = 300, 100
+	ctx := within(t)
+	ledger := start(t, server.Config{Ledger: true, Bootstrap: true})
+	s := start(t, server.Config{Controller: true, Relay: true, Bootstrap: true, Ledgers: []string{ledger.Addr()}})
+	c := startClient(t, plain, s.RelayAddr())
+	await(t, "the client has the key", func() bool { return c.Signer() != nil })
+
+	ledger.Close()
+	impatient, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	var callers sync.WaitGroup
+	record := func(ctx context.Context, want error) {
+		tok := issue(c.Signer())
+		callers.Go(func() {
+			if err := c.Record(ctx, tok, 1); !errors.Is(err, want) {
+				t.Errorf("Record: %v, want %v", err, want)
+			}
+		})
+	}
+	for range kept {
+		record(ctx, nil)
+	}
+	for range abandoned {
+		record(impatient, context.Canceled)
+	}
+	await(t, "every call waits", func() bool { return c.Stats().Pending == kept+abandoned })
+	s.Close()
+	s.restart(t) // Every call must now be sent again, and so in turns.
+	giveUp()
+	ledger.restart(t)
+	callers.Wait()
+	if n := ledger.Stats().Ledger.GetOutcomes(); n < kept || n > kept+abandoned || c.Stats().Pending != 0 {
+		t.Errorf("the ledger has %d outcomes, and the client %+v", n, c.Stats())
+	}
+}
+
 func TestConfigurationHistory(t *testing.T) {
 	t.Parallel()
 	ctx, s := within(t), pilot(t, plain)
