@@ -41,7 +41,7 @@ The load was 600 requests/s between bursts, for 15 minutes. There was one run, w
 | Fresh reads | 846 reads of single nodes, compared by their number of outcomes |
 | One leader | 16 terms of the controller and 13 of the ledger |
 
-## Again, on the final code
+## A second run
 
 Commit 036c242, in the same roles, on 11 VMs of 8 cores. There was one run, of 6 minutes and 25 rounds: those above, with one server replaced and not three.
 Where several machines lost power, they did so about 0.4 s apart.
@@ -61,6 +61,28 @@ Where several machines lost power, they did so about 0.4 s apart.
 The faults came closer together than in the first run, and the load began some seconds before the groups were created. A larger share of `Record` calls failed: 23%, against 7%.
 The hold of 209 ms did not recur, but these machines had more cores, so that does not explain it.
 The same build passed 1,000 simulated schedules, under the rules of that time, which [were too loose](reviewing-the-lab.md).
+
+## Not yet run: the paced outbox
+
+Commit 47d6530 **has not been checked on separate machines**, since none could be started. The Raft package, the ledger, leases and the SDK's outbox
+have changed since the second run, so the results above are no evidence for it.
+
+Its `internal/peer/outbox.go` and `pace.go` were read, and not run. No way was found to acknowledge a record falsely, to lose an acknowledged one, or to hold a call for ever.
+But the pace can fail calls while the ledger is well:
+
+| Finding | Cause |
+|---|---|
+| A busy recorder that calls `Record` before it has connected is held to 400 records/s, doubling every 30 s. | The first send after connecting counts as a resend, and there is no usual rate yet. |
+| So, nearly, is one that must resend just after a long paced spell. | Paced records do not count towards the usual rate, which fades over 10 s. |
+| While calls with one deadline come faster than the pace, almost none is acknowledged. | The oldest call leaves first, just before its deadline, so the answer comes too late. |
+| Callers that wait under 3 s and then retry are not paced by a ledger outage. | A relay reports a missing leader only after 3 s, and a new call is no resend. `audit client` waits 2 s, so a ledger outage alone would not test the pace. |
+
+A model of the queue alone, with no usual rate and answers after 25 ms, gives the size of the first and third:
+
+| Records/s | With a deadline of 2 s | With one of 60 s |
+|---|---|---|
+| 2,000 | Nothing is acknowledged for 67 s | 54,000 calls find the backlog full, until 70 s |
+| 5,000 | Nothing is acknowledged for 107 s | 331,000 calls find the backlog full, until 109 s |
 
 ## Can it fail?
 
