@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/gob"
 	"fmt"
-	"io"
 	"net"
 	"os"
 	"runtime"
@@ -13,6 +12,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/mono"
@@ -35,7 +35,7 @@ func Intercept(strategies Strategies) {
 		return
 	}
 	_ = os.WriteFile("/proc/self/comm", []byte("ebb-node"), 0) // It is only for ps and top.
-	play := func() error { return run(os.Stdin, os.Stdout, strategies) }
+	play := func() error { return run(strategies) }
 	if os.Args[3] == Waker {
 		play = keepAwake
 	}
@@ -60,8 +60,14 @@ type node struct {
 	output   *gob.Encoder
 }
 
-func run(in io.Reader, out io.Writer, strategies Strategies) error {
-	n := &node{input: gob.NewDecoder(in), output: gob.NewEncoder(out)}
+func run(strategies Strategies) error {
+	// A goroutine that blocks in a read keeps its processor until the runtime notices,
+	// up to 20 ms later. Each new condition would freeze a one-core node for that long.
+	if err := syscall.SetNonblock(syscall.Stdin, true); err != nil {
+		return err
+	}
+	in := os.NewFile(uintptr(syscall.Stdin), "conditions")
+	n := &node{input: gob.NewDecoder(in), output: gob.NewEncoder(os.Stdout)}
 	if err := n.input.Decode(&n.Spec); err != nil {
 		return fmt.Errorf("only the lab starts nodes: %w", err)
 	}
