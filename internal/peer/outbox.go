@@ -71,13 +71,14 @@ type outbox struct {
 
 // call is one call of Record.
 type call struct {
-	id      uint64
-	entry   *ebbv1.LedgerEntry
-	answers chan answer
+	id       uint64
+	entry    *ebbv1.LedgerEntry
+	deadline time.Time // zero if there is none
+	answers  chan answer
 
 	// Guarded by the outbox's mu.
-	due    bool
-	sentAt time.Time
+	due   bool
+	since time.Time // when it was last sent, or else made
 }
 
 // answer is the last word on a record, or why there is none yet.
@@ -110,18 +111,19 @@ func (o *outbox) wakeLocked() {
 }
 
 func (o *outbox) record(ctx context.Context, entry *ebbv1.LedgerEntry) error {
-	c, err := o.add(entry)
+	deadline, _ := ctx.Deadline()
+	c, err := o.add(entry, deadline)
 	if err != nil {
 		return err
 	}
-	defer o.remove(c.id)
+	defer o.remove(c)
 	timer := time.NewTimer(answerWithin)
 	defer timer.Stop()
 	cause := errNoAnswer
-	for backoff, again := firstRetry, false; ; again = true {
+	for backoff := firstRetry; ; {
 		o.mu.Lock()
 		conn, changed, closed := o.conn, o.changed, o.closed
-		now := conn != nil && closed == nil && o.turnLocked(c, again, time.Now())
+		now := conn != nil && closed == nil && o.turnLocked(c, time.Now())
 		o.mu.Unlock()
 		switch {
 		case closed != nil:
@@ -154,15 +156,13 @@ func (o *outbox) record(ctx context.Context, entry *ebbv1.LedgerEntry) error {
 }
 
 // turnLocked reports whether c may be sent now. If not, sendDue will send it.
-func (o *outbox) turnLocked(c *call, again bool, now time.Time) bool {
+func (o *outbox) turnLocked(c *call, now time.Time) bool {
 	if c.due {
 		return false
 	}
-	if again {
-		o.pace.failed(now)
-	}
-	if o.pace.free(now) {
-		c.sentAt = now
+	o.pace.unanswered(now, now.Sub(c.since))
+	if o.pace.free(now, c.deadline, len(o.due)) {
+		c.since = now
 		return true
 	}
 	if len(o.due) == 0 {
@@ -179,7 +179,7 @@ func (o *outbox) patience(c *call) time.Duration {
 	if c.due {
 		return answerWithin
 	}
-	return answerWithin - time.Since(c.sentAt)
+	return answerWithin - time.Since(c.since)
 }
 
 // sendDue sends one turn's worth of the calls that wait.
@@ -191,7 +191,7 @@ func (o *outbox) sendDue() {
 		c := o.due[0]
 		o.due[0], o.due = nil, o.due[1:]
 		if o.pending[c.id] != nil { // Otherwise its caller has left.
-			c.due, c.sentAt = false, now
+			c.due, c.since = false, now
 			calls = append(calls, c)
 		}
 	}
@@ -216,22 +216,25 @@ func send(conn *link.Conn, calls []*call) error {
 	return conn.SendProto(peerwire.Records, batch)
 }
 
-func (o *outbox) add(entry *ebbv1.LedgerEntry) (*call, error) {
+func (o *outbox) add(entry *ebbv1.LedgerEntry, deadline time.Time) (*call, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if len(o.pending) >= MaxPending {
 		return nil, ErrBacklog
 	}
 	o.lastID++
-	c := &call{id: o.lastID, entry: entry, answers: make(chan answer, 1)}
+	c := &call{id: o.lastID, entry: entry, deadline: deadline, answers: make(chan answer, 1), since: time.Now()}
 	o.pending[c.id] = c
 	return c, nil
 }
 
-func (o *outbox) remove(id uint64) {
+func (o *outbox) remove(c *call) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	delete(o.pending, id)
+	delete(o.pending, c.id)
+	if now := time.Now(); !c.due {
+		o.pace.unanswered(now, now.Sub(c.since))
+	}
 }
 
 func (o *outbox) results(r *ebbv1.RecordResults) {

@@ -120,7 +120,8 @@ func TestABacklogArrivesWholeAfterAnOutage(t *testing.T) {
 	}
 	await(t, "every call waits", func() bool { return c.Stats().Pending == kept+abandoned })
 	s.Close()
-	s.restart(t) // Every call must now be sent again, and so in turns.
+	time.Sleep(time.Second)
+	s.restart(t) // Every call is now overdue, and so is sent again in turns.
 	giveUp()
 	ledger.restart(t)
 	callers.Wait()
