@@ -35,4 +35,4 @@ The first try at this showed nothing. The lab's processes collect so rarely that
 ## Ten minutes again
 
 After both changes, on 8-core VMs: the largest ledger node had 273 MiB after one minute, 377 at most, and 343 after ten, and acknowledged at a p99 of 30 ms, where it had been 48 on another VM.
-With the ledger down, the clients' heap went from 9 to 10 MiB. That run [broke the latency promise](../docs/sizing.md#ten-minutes-of-a-fault) while the backlog was recorded, as the earlier one may have: its worst window was 1.74.
+With the ledger down, the clients' heap went from 9 to 10 MiB. That run [broke the latency promise](pacing-a-backlog.md) while the backlog was recorded, as the earlier one may have: its worst window was 1.74.

@@ -37,7 +37,9 @@ That was true and did not suffice. A scenario of 22 s was written to show only t
 |---|---|
 | Allowance from the average alone (`gray-failures`, one pair) | 1.186 |
 | And from the present queue (the short scenario, two pairs) | 1.102, broken |
-| **And a nearly full host dismisses every client until it has room** (`gray-failures`, three pairs) | GRAYRESULT |
+| **And a nearly full host dismisses every client until it has room** (`gray-failures`, three pairs) | 0.779, and in a second run 1.015. Both broke in one window. |
+
+The `gray-failures` rows are clouded by [a fault of the rig's](a-ramp-that-froze-hosts.md), which froze the slowed hosts during their ramp. With that fixed, the last option passes. The others were not run again.
 
 With an allowance, every client comes back each few seconds to be sent away again, and the few plans that get in bring their cancellations and hand-backs. A dismissal costs two messages a client for the whole spell.
 Because the gate calls clients back, it can afford to dismiss them for any queue of ten, which a healthy host has about 1% of the time. In the simulator the whole-run ratio of `gray-failures` fell from 1.018 to 1.004, and its harvest did not move beyond noise (0.597 to 0.609).
