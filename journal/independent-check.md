@@ -62,27 +62,64 @@ The faults came closer together than in the first run, and the load began some s
 The hold of 209 ms did not recur, but these machines had more cores, so that does not explain it.
 The same build passed 1,000 simulated schedules, under the rules of that time, which [were too loose](reviewing-the-lab.md).
 
-## Not yet run: the paced outbox
+## A third run, on loopback
 
-Commit 47d6530 **has not been checked on separate machines**, since none could be started. The Raft package, the ledger, leases and the SDK's outbox
-have changed since the second run, so the results above are no evidence for it.
+Commit 7250504 **has not been checked on separate machines**, since none could be started. The Raft package, the ledger, leases and the SDK's outbox
+have changed since the second run. Loopback gives **no power loss and no partition**: a killed process keeps its unsynced writes, and a pause cuts all of a process's links both ways.
+So this run is no evidence that writes are synced, or about one-way cuts.
 
-Its `internal/peer/outbox.go` and `pace.go` were read, and not run. No way was found to acknowledge a record falsely, to lose an acknowledged one, or to hold a call for ever.
-But the pace can fail calls while the ledger is well:
+There was one run, of 3.5 minutes, on a 32-core VM that other tests kept busy. It had three controllers, three ledger nodes, two relays, four gates, two clients and an operator, each a process.
+The load was 800 requests/s between bursts. Each of 25 rounds began once `ebb members` showed both groups whole:
 
-| Finding | Cause |
+| Rounds | Fault |
 |---|---|
-| A busy recorder that calls `Record` before it has connected is held to 400 records/s, doubling every 30 s. | The first send after connecting counts as a resend, and there is no usual rate yet. |
-| So, nearly, is one that must resend just after a long paced spell. | Paced records do not count towards the usual rate, which fades over 10 s. |
-| While calls with one deadline come faster than the pace, almost none is acknowledged. | The oldest call leaves first, just before its deadline, so the answer comes too late. |
-| Callers that wait under 3 s and then retry are not paced by a ledger outage. | A relay reports a missing leader only after 3 s, and a new call is no resend. `audit client` waits 2 s, so a ledger outage alone would not test the pace. |
+| 2, 1, 1, 1 | A kill of each group's leader; of both controller followers; of all six servers; of both relays |
+| 1, 1, 1, 1 | A pause of both leaders; of all controllers; of both relays; of a client |
+| 3 | A hung relay, a killed relay and the loss of the controller's leader, within 0.8 s, with 63 to 80% of the cap drawn just before |
+| 4 | C is killed or paused, A and B acknowledge for 3 s and are killed, and C returns with B, 3.5 s before A. B's disk was old three times and empty once. Nothing was acknowledged before A returned. |
+| 3 | Each server's disks emptied in turn, all within 2 s |
+| 1, 1 | Both leaders rolled back by 3 s; both emptied, and killed again 0.5 s after their start |
+| 1, 1 | All ledger nodes killed for 22 s; both ledger followers paused for 6 s while a relay is killed |
+| 1, 1 | Two gates killed and a third paused; a gate that draws on the cap paused through a failover |
 
-A model of the queue alone, with no usual rate and answers after 25 ms, gives the size of the first and third:
+| Promise | `audit check` found no breach in |
+|---|---|
+| No failures | 220,257 requests. The longest hold of a finished baseline was 95 ms, leaving out the client's pause. |
+| Purity | 123,763 enhanced replies, and 10,362 dropped attempts |
+| Decay | 32 cases. Work ended within 4.34 s at gates and at clients. |
+| The cap | 9,401 parts, at worst 0.99 s of the cap ahead. The busiest second drew 198%, and the busiest ten 90%. |
+| Stop | 7 confirmed stops, 3 of them with work under way |
+| Durability | 163,352 acknowledged outcomes, each once on all three nodes. 114,674 of 293,806 calls ended unacknowledged. |
+| Fresh reads | 179 reads of single nodes |
+| One leader | 15 terms of the controller and 14 of the ledger |
+| Recovery | Both clients had enhanced replies in their last 10 s |
 
-| Records/s | With a deadline of 2 s | With one of 60 s |
-|---|---|---|
-| 2,000 | Nothing is acknowledged for 67 s | 54,000 calls find the backlog full, until 70 s |
-| 5,000 | Nothing is acknowledged for 107 s | 331,000 calls find the backlog full, until 109 s |
+Calls of `Record` failed only while the ledger, the relays or the client itself were away, or within a second of their return. Two things were unexpected:
+
+- After the outage of 22 s, **15,739 calls were acknowledged within 60 ms**, which is the burst that the pace is meant to prevent. Its effect on latency was not measured.
+- After one of the three relay rounds, the draw on the cap fell from 88% to about 15% for 3 s. The cause was not traced.
+
+## The paced outbox
+
+`internal/peer/outbox.go` and `pace.go` were read at 7250504, and run on virtual time against a mock relay, for 30 s a case.
+No way was found to acknowledge a record falsely, to lose an acknowledged one, or to hold a call for ever. The first design had four faults:
+
+| Fault | Now |
+|---|---|
+| A recorder that began before it had connected was held to 400 records/s. | Fixed. With a connection after 50 ms nothing is paced. After 1.2 s, no later call failed at 2,000 or 5,000 records/s. At 20,000, with deadlines of 60 s, 4% found the backlog full, until 11.5 s. |
+| A long paced spell made a client forget its usual rate. | Fixed, by reading: the usual rate no longer fades while the client is paced. |
+| Calls that came faster than the pace were all sent just too late. | Fixed if the ledger answers within 1 s. Otherwise see below. |
+| Callers that wait under 3 s and then retry were not paced. | **Partly fixed.** One that waits 1 s or more starts the pace. But the pace spaces sends and not answers, and a call with a deadline of 2 s passes a line of 400. Relays hold what was sent during an outage, and answer it together, as in the run above. |
+
+**The pace still fails calls when the ledger is working but takes over 1 s to answer**, in a client that has no usual rate yet. Each slow acknowledgement restarts the pace, so it never doubles and the usual rate is never learned.
+A call may also wait in line until 1 s before its deadline, which is then too late. With answers after 1.2 s:
+
+| Records/s | Deadline | Slow from the client's start | The same, with the pace's limit lifted | Slow after 10 s of health |
+|---|---|---|---|---|
+| 600 | 2 s | 10,974 of 18,000 time out | None fails | None fails |
+| 10,000 | 60 s | 69,657 of 300,000 find the backlog full | None fails | None fails |
+
+The failures last to the end of each case. With deadlines of 2 s they occurred at 500 to 1,000 records/s, and not at 400 or 1,500. With answers after 0.9 s there were none.
 
 ## Can it fail?
 
@@ -102,6 +139,20 @@ A model of the queue alone, with no usual rate and answers after 25 ms, gives th
 | The simulator resends a killed client's requests, in both arms | **Not as strict.** The control now has no failures, so a single one counts. But the test can no longer see the 1 to 3 held replies that had died with a client, in 5 of 96 schedules. No design that holds replies avoids that loss, so the promise was narrowed, in [guarantees](../docs/guarantees.md). The rig does not resend. |
 
 A [later review](reviewing-the-lab.md) found the second too loose as well, tightened the rule, and removed the resending.
+
+## The rig's conditions
+
+Commit edd1686 makes the lab's nodes read their conditions through the network poller, [since a blocking read froze them](a-ramp-that-froze-hosts.md).
+**The old rig was wrong, and the new one is as strict for the faults that a scenario names.**
+
+| Question | Finding |
+|---|---|
+| Was the old rig wrong? | Yes. `slow` only multiplies a host's speed. From 45 to 46 s in `gray-failures`, on the ramp, the control's p99 was 342 to 423 ms, and is now 56 to 86. |
+| Did a limit, seed or workload change? | No. Both runs have the same scenario, seeds and 395,624 requests. The control's p99 fell from 93.3 to 69.6 ms, and the limit with it. |
+| Does each fault still arrive? | The sender and the code that applies a condition are unchanged, and kills and stalls are signals. From 50 to 56 s, with the hosts at their slowest, the control's p99 in each second is within 7 ms of the old rig's in 16 of 18 seconds, and within 13 in all. |
+| As promptly? | Yes. The false notice reached the last client in 4.5 to 6.1 ms, against 7.6 to 8.3. In a model of a one-core host with no gate, 60% busy, a condition's p99 delay was 17 ms against 57. An overloaded host hears late either way. |
+| Was the failure chance? | **Not shown.** The old rig was not run control against control. In three of the four pairs examined, the ramp's worst second was 12 to 23% worse with extra work, and in one it was 15% better. |
+| What is no longer tested? | By accident, the old rig froze busy serving hosts briefly, 20 times a second. If Ebb makes that worse, `gray-failures` no longer shows it. A repeated `stall` of serving hosts would settle it, and has not been run. |
 
 ## Not covered
 
