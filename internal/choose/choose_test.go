@@ -161,6 +161,19 @@ func TestLeaseRampsUpAndFadesBeforeItEnds(t *testing.T) {
 	expect(11500*ms, 1, 1)
 }
 
+func TestAClientThatMissesRenewalsShortensItsCutoff(t *testing.T) {
+	terms, in := testTerms(), request(2, 0, 0)
+	terms.Endpoints[0].SafeCutoffUs = terms.Endpoints[0].CutoffUs
+	full := time.Duration(terms.Endpoints[0].CutoffUs) * time.Microsecond
+	c := NewChooser(1)
+	c.Renew(0, Compile(terms), mono.Time(10*time.Second))
+	for left, want := range map[time.Duration]time.Duration{2850 * ms: full, 2500 * ms: full * 3 / 4} {
+		if d := c.Decide(mono.Time(10*time.Second-left), &in, 1); d.Plan == nil || d.Cutoff != want {
+			t.Errorf("with %v of the lease left: %v, and a cutoff of %v; want %v", left, d.Reason, d.Cutoff, want)
+		}
+	}
+}
+
 func TestABusyClientCountsItsSlowBaselinesToo(t *testing.T) {
 	terms, in := testTerms(), request(2, 0, 0)
 	terms.Endpoints[0].SafeCutoffUs = terms.Endpoints[0].CutoffUs

@@ -47,6 +47,9 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, second bool, d *D
 		r.bid.Options = make([]Option, MaxPlans)
 	}
 	trim := max(r.price(in.Shard), v.tail.cut())
+	if v.expires.Sub(now) < staleLeft {
+		trim = max(trim, staleTrim)
+	}
 	reason := v.terms.weigh(in, in.Cohort(r.dice.next()), trim, r.dice.next(), &r.bid)
 	if e := r.bid.endpoint; e != nil {
 		d.SafeCutoff, d.tail = time.Duration(e.SafeCutoffUs)*time.Microsecond, v.tail

@@ -18,6 +18,11 @@ const (
 	fadeTime   = 500 * time.Millisecond
 	fadeMargin = 100 * time.Millisecond
 
+	// A lease with under staleLeft to run has missed a renewal, even on a large relay.
+	// Its client may not have been told that p99 fell, so it takes staleTrim off the cutoff.
+	staleLeft = 2800 * time.Millisecond
+	staleTrim = 0.25
+
 	// A regained lease is phased in over leaseRamp, after a random wait of up to
 	// rampPhase. By then the client's demand is in the prices.
 	leaseRamp = 1600 * time.Millisecond
