@@ -13,6 +13,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/link"
 	"github.com/lanternfeed/ebb/internal/peerwire"
 	"github.com/lanternfeed/ebb/internal/token"
+	"github.com/lanternfeed/ebb/internal/wait"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -60,180 +61,122 @@ type outbox struct {
 
 	mu      sync.Mutex // never held over I/O
 	conn    *link.Conn
-	changed chan struct{} // closed when conn or closed changes
 	closed  error
 	lastID  uint64
 	pending map[uint64]*call
 	dropped uint64
 	pace    pace
-	due     []*call // the calls that await their turn; a timer runs while there are any
+	due     []*call // have news, and await their turn to hear it; a timer runs while there are any
 }
 
 // call is one call of Record.
 type call struct {
-	id       uint64
-	entry    *ebbv1.LedgerEntry
-	deadline time.Time // zero if there is none
-	answers  chan answer
+	id     uint64
+	made   time.Time
+	wake   wait.Signal
+	resend *time.Timer
 
 	// Guarded by the outbox's mu.
-	due   bool
-	since time.Time // when it was last sent, or else made
+	news news
+	due  bool
 }
 
-// answer is the last word on a record, or why there is none yet.
-type answer struct {
-	err   error
-	final bool
+// news is the last word on a record, or why there is none yet.
+type news struct {
+	err         error
+	final       bool
+	reconnected bool
 }
 
-func (o *outbox) init() {
-	o.changed, o.pending = make(chan struct{}), map[uint64]*call{}
-}
+func (o *outbox) init() { o.pending = map[uint64]*call{} }
 
 func (o *outbox) attach(conn *link.Conn) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.conn = conn
-	o.wakeLocked()
+	if o.conn = conn; conn == nil {
+		return
+	}
+	now := time.Now()
+	for _, c := range o.pending {
+		o.tellLocked(c, news{reconnected: true}, now)
+	}
 }
 
 func (o *outbox) close(why error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.closed = why
-	o.wakeLocked()
-}
-
-func (o *outbox) wakeLocked() {
-	close(o.changed)
-	o.changed = make(chan struct{})
+	for _, c := range o.pending {
+		c.wake.Raise()
+	}
 }
 
 func (o *outbox) record(ctx context.Context, entry *ebbv1.LedgerEntry) error {
-	deadline, _ := ctx.Deadline()
-	c, err := o.add(entry, deadline)
+	c, err := o.add()
 	if err != nil {
 		return err
 	}
 	defer o.remove(c)
-	timer := time.NewTimer(answerWithin)
-	defer timer.Stop()
+	batch := &ebbv1.RecordBatch{Entries: []*ebbv1.LedgerEntry{entry}, Ids: []uint64{c.id}}
+	defer c.resend.Stop()
 	cause := errNoAnswer
-	for backoff := firstRetry; ; {
-		o.mu.Lock()
-		conn, changed, closed := o.conn, o.changed, o.closed
-		now := conn != nil && closed == nil && o.turnLocked(c, time.Now())
-		o.mu.Unlock()
+	for backoff, send := firstRetry, true; ; {
+		// Whatever woke the caller, it takes its news without waiting for its turn.
+		n, conn, closed := o.take(c)
 		switch {
+		case n.final:
+			return n.err
 		case closed != nil:
 			return closed
-		case conn == nil || now && send(conn, []*call{c}) != nil:
-			cause = errNoRelay
-		case errors.Is(cause, errNoRelay):
-			cause = errNoAnswer
-		}
-		timer.Reset(answerWithin)
-		for resend, refused := false, false; !resend; {
-			select {
-			case a := <-c.answers:
-				if a.final {
-					return a.err
-				}
-				timer.Reset(backoff/2 + rand.N(backoff/2))
-				cause, backoff, refused = a.err, min(2*backoff, maxRetry), true
-			case <-timer.C:
-				left := o.patience(c)
-				resend = refused || left <= 0
-				timer.Reset(left)
-			case <-changed:
-				resend = true
-			case <-ctx.Done():
-				return fmt.Errorf("record is not acknowledged: %w: %w", cause, ctx.Err())
+		case ctx.Err() != nil:
+			if conn == nil {
+				cause = errNoRelay
 			}
+			return fmt.Errorf("record is not acknowledged: %w: %w", cause, ctx.Err())
+		case send || n.reconnected:
+			if conn != nil {
+				_ = conn.SendProto(peerwire.Records, batch) // If that fails, no answer comes.
+			}
+			c.resend.Reset(answerWithin)
+		case n.err != nil:
+			c.resend.Reset(backoff/2 + rand.N(backoff/2))
+			cause, backoff = n.err, min(2*backoff, maxRetry)
+		}
+		send = false
+		select {
+		case <-c.resend.C:
+			send = true
+		case <-c.wake:
+		case <-ctx.Done():
 		}
 	}
 }
 
-// turnLocked reports whether c may be sent now. If not, sendDue will send it.
-func (o *outbox) turnLocked(c *call, now time.Time) bool {
-	if c.due {
-		return false
-	}
-	o.pace.unanswered(now, now.Sub(c.since))
-	if o.pace.free(now, c.deadline, len(o.due)) {
-		c.since = now
-		return true
-	}
-	if len(o.due) == 0 {
-		time.AfterFunc(paceEvery, o.sendDue)
-	}
-	c.due, o.due = true, append(o.due, c)
-	return false
-}
-
-// patience is how much longer c should wait for an answer.
-func (o *outbox) patience(c *call) time.Duration {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if c.due {
-		return answerWithin
-	}
-	return answerWithin - time.Since(c.since)
-}
-
-// sendDue sends one turn's worth of the calls that wait.
-func (o *outbox) sendDue() {
-	o.mu.Lock()
-	now := time.Now()
-	var calls []*call
-	for n := o.pace.batch(now, len(o.due)); len(calls) < n && len(o.due) > 0; {
-		c := o.due[0]
-		o.due[0], o.due = nil, o.due[1:]
-		if o.pending[c.id] != nil { // Otherwise its caller has left.
-			c.due, c.since = false, now
-			calls = append(calls, c)
-		}
-	}
-	if len(o.due) > 0 {
-		time.AfterFunc(paceEvery, o.sendDue)
-	}
-	conn := o.conn
-	o.mu.Unlock()
-	if conn == nil {
-		return
-	}
-	for chunk := range slices.Chunk(calls, peerwire.MaxBatch) {
-		_ = send(conn, chunk) // Each call sends again if no answer comes.
-	}
-}
-
-func send(conn *link.Conn, calls []*call) error {
-	batch := &ebbv1.RecordBatch{Entries: make([]*ebbv1.LedgerEntry, len(calls)), Ids: make([]uint64, len(calls))}
-	for i, c := range calls {
-		batch.Entries[i], batch.Ids[i] = c.entry, c.id
-	}
-	return conn.SendProto(peerwire.Records, batch)
-}
-
-func (o *outbox) add(entry *ebbv1.LedgerEntry, deadline time.Time) (*call, error) {
+func (o *outbox) add() (*call, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if len(o.pending) >= MaxPending {
 		return nil, ErrBacklog
 	}
 	o.lastID++
-	c := &call{id: o.lastID, entry: entry, deadline: deadline, answers: make(chan answer, 1), since: time.Now()}
+	c := &call{id: o.lastID, made: time.Now(), wake: wait.NewSignal(), resend: time.NewTimer(answerWithin)}
 	o.pending[c.id] = c
 	return c, nil
+}
+
+func (o *outbox) take(c *call) (n news, conn *link.Conn, closed error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	n, c.news = c.news, news{}
+	return n, o.conn, o.closed
 }
 
 func (o *outbox) remove(c *call) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	delete(o.pending, c.id)
-	if now := time.Now(); !c.due {
-		o.pace.unanswered(now, now.Sub(c.since))
+	if o.pending[c.id] != nil {
+		delete(o.pending, c.id)
+		o.pace.waited(time.Now(), c.made)
 	}
 }
 
@@ -244,19 +187,50 @@ func (o *outbox) results(r *ebbv1.RecordResults) {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	now := time.Now()
 	for i, id := range r.GetIds() {
 		c := o.pending[id]
 		if c == nil {
-			continue // The caller has left.
+			continue // The caller has left, or has its answer.
 		}
-		a := answer{failure, r.GetFinal()}
+		n := news{err: failure, final: r.GetFinal()}
 		if failure == nil {
-			a = answer{ledgerclient.Refusal(r.GetStatuses()[i]), true}
+			n = news{err: ledgerclient.Refusal(r.GetStatuses()[i]), final: true}
 		}
-		select {
-		case c.answers <- a:
-		default: // The caller has an answer to an earlier try and will ask again.
+		if n.final {
+			delete(o.pending, id)
+			c.resend.Stop()
 		}
+		o.tellLocked(c, n, now)
+	}
+}
+
+// tellLocked leaves news for a caller, and wakes it now or in its turn.
+func (o *outbox) tellLocked(c *call, n news, now time.Time) {
+	c.news = n
+	switch o.pace.waited(now, c.made); {
+	case o.pace.free(now):
+		c.wake.Raise()
+	case !c.due:
+		if len(o.due) == 0 {
+			time.AfterFunc(paceEvery, o.wakeDue)
+		}
+		c.due, o.due = true, append(o.due, c)
+	}
+}
+
+// wakeDue wakes one turn's worth of callers.
+func (o *outbox) wakeDue() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	turn := o.due[:o.pace.turn(time.Now(), len(o.due))]
+	for _, c := range turn {
+		c.due = false
+		c.wake.Raise()
+	}
+	clear(turn)
+	if o.due = o.due[len(turn):]; len(o.due) > 0 {
+		time.AfterFunc(paceEvery, o.wakeDue)
 	}
 }
 

@@ -6,13 +6,12 @@ import (
 )
 
 const (
-	// paceEvery is the time between two batches of a client that is catching up.
-	paceEvery = 20 * time.Millisecond
-	// awayAfter is how long a record goes unanswered before a backlog is expected.
+	// awayAfter is how long a call of Record lasts before a backlog is expected.
 	awayAfter = time.Second
-	// Each second, a client that is catching up sends leastPace records, paceOverUsual
-	// times its usual number, or as many as wait, whichever is most. The first
-	// clears ten minutes of 18 records/s in about 20 s.
+	// paceEvery is the time between two turns of a client that is catching up.
+	paceEvery = 20 * time.Millisecond
+	// Each second it wakes leastPace callers, paceOverUsual times its usual number, or
+	// as many as wait, whichever is most. The first clears ten minutes of 18 records/s in about 20 s.
 	leastPace     = 400
 	paceOverUsual = 4
 	// paceDoublesIn frees a client whose usual rate was no guide.
@@ -22,37 +21,34 @@ const (
 	caughtUpAfter = maxRetry + time.Second
 )
 
-// pace decides how fast records leave once the ledger has been away. A backlog
-// sent at once is answered at once, and its callers then all wake ahead of baseline.
+// pace decides how fast the callers of Record are woken once the ledger has been
+// away. It answers a backlog at once, and they would all run ahead of baseline.
 type pace struct {
-	recent   float64 // records sent unpaced, each fading over usualOver
+	recent   float64 // callers woken unpaced, each fading over usualOver
 	recentAt time.Time
 	awayAt   time.Time
 	until    time.Time
 }
 
-// unanswered notes how long a record has gone without an acknowledgement.
-func (p *pace) unanswered(now time.Time, lasted time.Duration) {
-	if lasted >= awayAfter {
+// waited notes that a call has gone unacknowledged since it was made.
+func (p *pace) waited(now, made time.Time) {
+	if now.Sub(made) >= awayAfter {
 		p.awayAt, p.until = now, now.Add(caughtUpAfter)
 	}
 }
 
-// free reports whether a record may leave at once. One that could not wait its
-// turn behind the others may: in line, it would be sent just too late.
-func (p *pace) free(now, deadline time.Time, waiting int) bool {
-	since := now.Sub(p.recentAt)
-	p.recentAt = now
+// free reports whether a caller may be woken at once, and if so counts it.
+func (p *pace) free(now time.Time) bool {
 	if now.Before(p.until) {
-		turn := min(time.Duration(waiting)*time.Second/leastPace, answerWithin)
-		return !deadline.IsZero() && deadline.Sub(now) < turn+awayAfter
+		return false
 	}
-	p.recent = 1 + p.recent*math.Exp(-min(since, awayAfter).Seconds()/usualOver.Seconds())
+	faded := min(now.Sub(p.recentAt), awayAfter) // An outage says nothing of the usual rate.
+	p.recent, p.recentAt = 1+p.recent*math.Exp(-faded.Seconds()/usualOver.Seconds()), now
 	return true
 }
 
-// batch is how many of the waiting records may leave in this turn.
-func (p *pace) batch(now time.Time, waiting int) int {
+// turn is how many of the waiting callers may be woken now.
+func (p *pace) turn(now time.Time, waiting int) int {
 	rate := max(leastPace, paceOverUsual*p.recent/usualOver.Seconds(), float64(waiting))
 	most := rate * math.Exp2(now.Sub(p.awayAt).Seconds()/paceDoublesIn.Seconds()) * paceEvery.Seconds()
 	if float64(waiting) <= most {

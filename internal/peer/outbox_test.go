@@ -1,0 +1,65 @@
+package peer
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// acknowledgeAll plays a ledger that answers every waiting call at once.
+func acknowledgeAll(o *outbox) {
+	r := &ebbv1.RecordResults{}
+	o.mu.Lock()
+	for id := range o.pending {
+		r.Ids, r.Statuses = append(r.Ids, id), append(r.Statuses, ebbv1.EntryStatus_ENTRY_STATUS_RECORDED)
+	}
+	o.mu.Unlock()
+	o.results(r)
+}
+
+func TestABacklogAnsweredAtOnceWakesInTurnsAndFailsNoCall(t *testing.T) {
+	const calls, outage = 10_000, 3 * time.Second
+	for name, c := range map[string]struct {
+		deadline time.Duration
+		atOnce   int
+	}{
+		"patient callers":            {time.Minute, calls / 45},
+		"deadlines before the turns": {outage + time.Millisecond, calls},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			o := &outbox{}
+			o.init()
+			ctx, cancel := context.WithTimeout(t.Context(), c.deadline)
+			defer cancel()
+			var callers sync.WaitGroup
+			var mu sync.Mutex
+			acknowledged := map[time.Time]int{}
+			for range calls {
+				callers.Go(func() {
+					if o.record(ctx, &ebbv1.LedgerEntry{}) == nil {
+						mu.Lock()
+						defer mu.Unlock()
+						acknowledged[time.Now()]++
+					}
+				})
+			}
+			time.Sleep(outage)
+			acknowledgeAll(o)
+			if pending, _ := o.stats(); pending != 0 {
+				t.Errorf("%s: %d answered calls still count toward the limit", name, pending)
+			}
+			callers.Wait()
+			total, most := 0, 0
+			for _, n := range acknowledged {
+				total, most = total+n, max(most, n)
+			}
+			if total != calls || most > c.atOnce {
+				t.Errorf("%s: %d acknowledged, up to %d at once", name, total, most)
+			}
+		})
+	}
+}
