@@ -75,8 +75,9 @@ func everyInterface(addr string) bool {
 // leastQuota is the smallest CPU quota that has room for a core of extra work and for baseline's bursts.
 const leastQuota = 1.5
 
-// host counts only whole CPUs under a quota, since extra work that uses the
-// quota up gets baseline throttled too.
+// host keeps one of several cores free, so that baseline's threads and the
+// network poller never wait for a slice to end. Under a quota it counts only
+// whole CPUs, since extra work that uses the quota up gets baseline throttled too.
 func (c *Config) host(seed uint64, procs int, quota float64) sched.Config {
 	if c.Slots > 0 {
 		return sched.Config{Cores: c.Slots, KeepFree: c.KeepFree, Unsliced: true, Seed: seed}
@@ -85,5 +86,5 @@ func (c *Config) host(seed uint64, procs int, quota float64) sched.Config {
 		return sched.Config{Cores: 1, KeepFree: 1, Seed: seed}
 	}
 	cores := cmp.Or(c.Cores, int(min(float64(procs), quota)))
-	return sched.Config{Cores: cores, KeepFree: sched.KeptFree(cores), Seed: seed}
+	return sched.Config{Cores: cores, KeepFree: min(cores-1, 1), Seed: seed}
 }

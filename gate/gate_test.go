@@ -120,9 +120,9 @@ func TestExtraWorkStandsStillWhileBaselineRuns(t *testing.T) {
 	}
 }
 
-func TestExtraWorkGivesWayToTheCallThatWouldTakeAFreeCore(t *testing.T) {
+func TestExtraWorkGivesWayToTheCallThatWouldTakeTheFreeCore(t *testing.T) {
 	started := make(chan (<-chan struct{}))
-	g := leasedGateOf(t, 5, func(ctx context.Context) error {
+	g := leasedGateOf(t, 4, func(ctx context.Context) error {
 		preempted := Preempted(ctx)
 		started <- preempted
 		<-preempted
@@ -136,7 +136,7 @@ func TestExtraWorkGivesWayToTheCallThatWouldTakeAFreeCore(t *testing.T) {
 	g.step(g.sched.Advance)
 	select {
 	case <-preempted:
-		t.Fatal("the job was paused with a core to spare")
+		t.Fatal("the job was paused with two cores idle")
 	default:
 	}
 	third := g.Baseline()

@@ -18,16 +18,16 @@ func TestCoresUnderAQuota(t *testing.T) {
 		procs, given        int
 		cores, forExtraWork int
 	}{
-		{"no cgroups", "", nil, 8, 0, 8, 6},
+		{"no cgroups", "", nil, 8, 0, 8, 7},
 		{"one core", v2, files{"pod/app/cpu.max": "max 100000\n"}, 1, 0, 1, 1},
 		{"one core, and a quota that it cannot use up", v2, files{"pod/app/cpu.max": "100000 100000\n"}, 1, 0, 1, 1},
-		{"whole", v2, files{"pod/app/cpu.max": "400000 100000\n"}, 4, 0, 4, 2},
+		{"whole", v2, files{"pod/app/cpu.max": "400000 100000\n"}, 4, 0, 4, 3},
 		{"fractional", v2, files{"pod/app/cpu.max": "250000 100000\n"}, 3, 0, 2, 1},
 		{"the parent's", v2, files{"pod/app/cpu.max": "800000 100000\n", "pod/cpu.max": "75000 50000\n"}, 8, 0, 1, 1},
 		{"too small", v2, files{"pod/app/cpu.max": "100000 100000\n"}, 2, 0, 1, 0},
-		{"overridden", v2, files{"pod/app/cpu.max": "50000 100000\n"}, 2, 4, 4, 2},
+		{"overridden", v2, files{"pod/app/cpu.max": "50000 100000\n"}, 2, 4, 4, 3},
 		{"v1, mounted as the root", v1, files{"cpu/cpu.cfs_quota_us": "350000\n", "cpu/cpu.cfs_period_us": "100000\n"}, 4, 0, 3, 2},
-		{"v1, unlimited", v1, files{"cpu/cpu.cfs_quota_us": "-1\n", "cpu/cpu.cfs_period_us": "100000\n"}, 4, 0, 4, 2},
+		{"v1, unlimited", v1, files{"cpu/cpu.cfs_quota_us": "-1\n", "cpu/cpu.cfs_period_us": "100000\n"}, 4, 0, 4, 3},
 	} {
 		root := fstest.MapFS{"proc/self/cgroup": {Data: []byte(c.cgroups)}}
 		for name, text := range c.files {

@@ -39,7 +39,7 @@ func TestTenMinutesOfRecordsAreAnsweredInSmallTurns(t *testing.T) {
 	if p.free(now.Add(took)) {
 		t.Error("the pace ended while callers may still have had a backlog")
 	}
-	if !p.free(now.Add(took+caughtUpAfter)) {
+	if !p.free(now.Add(took + caughtUpAfter)) {
 		t.Error("the pace outlived the backlog")
 	}
 }

@@ -6,11 +6,6 @@ import "time"
 // core. Past it, the ticket of least value goes.
 const MaxHeld = 256
 
-// KeptFree is how many of a host's cores sliced extra work leaves idle. One is for
-// the next baseline call and one for the threads that read the network: with less,
-// the kernel puts two threads on a core and takes milliseconds to part them.
-func KeptFree(cores int) int { return min(cores/2, 2) }
-
 // HeapEvery is how often Heap is due. A quiet spell holds one whole interval.
 const HeapEvery = quietSpell / 2
 

@@ -42,7 +42,7 @@ type job struct {
 
 func startGate(h *host) *gate {
 	g := &gate{host: h, meter: meter.NewGate(), jobs: map[sched.Key]*job{}}
-	g.sched = sched.New(h.now, sched.Config{Cores: h.cores.count, KeepFree: sched.KeptFree(h.cores.count), Seed: h.rand.Uint64()}, g, g.meter)
+	g.sched = sched.New(h.now, sched.Config{Cores: h.cores.count, KeepFree: min(h.cores.count-1, 1), Seed: h.rand.Uint64()}, g, g.meter)
 	g.due = h.newAlarm(func() {
 		if g.now >= g.sched.Next() {
 			g.sched.Advance(g.now)
