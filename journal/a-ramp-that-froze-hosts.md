@@ -14,7 +14,7 @@ The third run, of three pairs, had a p99 of 1.015 times the control's and a wind
 | The slowed hosts were 65 to 70% busy in the sample that covers the first 1.4 s of the ramp. | A full queue. Calls were waiting beside an idle core. |
 
 The lab sends a ramp as a new speed every 50 ms, on the node's standard input. A Go program reads that with a blocking call, which keeps its processor until the runtime's monitor takes it back.
-In a busy process the monitor looks every 10 ms, and a one-core host has one processor. So each step could stop the host for 10 to 20 ms, in both halves of a pair, by chance amounts.
+In a busy process the monitor looks every 10 ms, and a one-core host has one processor. So each step could stop the host for 10 to 20 ms, in both halves of a pair.
 
 ## The fix
 
@@ -26,6 +26,9 @@ Nodes now read their conditions through the network poller. A scenario of 10 s w
 | **Polled** | 60, 58 ms | 0.982 |
 
 No limit, seed or workload changed, and the control's p99 in `gray-failures` fell from 93 to 70 ms, so the limit is now tighter. The next run passed. [A reader who did not write the change](independent-check.md) has judged it.
+
+That reader noted that chance was not proven: three of four frozen pairs were worse with extra work, and the fix removes an accidental test of hosts that stutter.
+So that test is now deliberate. `ebb lab run bench/scenarios/stutter.yaml` freezes the slowed hosts for 15 ms, twenty times a second. It passed with three pairs, at 1.023 and a worst window of 1.048.
 
 ## Wrong guesses
 

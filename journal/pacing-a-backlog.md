@@ -10,18 +10,23 @@ After ten minutes with the ledger down, p99 was 1.5 to 1.7 times the control's f
 
 `ebb lab run lab/soak/ledger-returns.yaml --pairs 1`, which has an outage of one minute. Each design was run three times, alternately with the unpaced one, on a 32-core AMD EPYC VM with other tenants on its host.
 
-| Design | p99 over the control's, in the 10 s after the return |
-|---|---|
-| Unpaced | 1.67, 1.32, 1.28, and later 2.07, 1.34, 1.34 |
-| A batch every 20 ms, from the first resend | 0.96, 0.98, 1.03 |
-| **The same, from a second without an answer, and faster when many wait** | 1.00, 0.98, 1.00 |
+| Design | p99 over the control's, in the 10 s after the return | Latency verdict of each pair |
+|---|---|---|
+| Unpaced | 1.67, 1.32, 1.28; 2.07, 1.34, 1.34; 1.55, 1.42, 1.24 | Of the last six, four broken and two void for lag |
+| Send a batch every 20 ms, from the first resend | 0.96, 0.98, 1.03 | Not kept |
+| The same, from a second without an answer, and faster when many wait | 1.00, 0.98, 1.00 | Broken (1.15, in the middle of the outage), inconclusive, holds |
+| **Send at once, and wake the callers in turns** | 1.02, 1.04, 1.02 | Inconclusive (1.125), holds, holds |
 
-The last design's three pairs were judged broken, inconclusive and holding. The broken window was 1.15, from 38 to 43 s, which is in the middle of the outage. Its cause was not found.
-On that machine the unpaced build's first run of each series was 1.14 and 1.50 before the ledger returned at all.
+The unpaced build's first run of each series was already 1.11 to 1.50 before the ledger returned, while the VM waited for its host.
 
 Two designs were not built. A fixed limit on records in flight lowers a healthy client's peak, and still wakes them together. A pace tied to the client's own tokens starves a process that records for others.
 
-## What the first design got wrong
+## Why pacing the sends was wrong
 
-[A reader](independent-check.md) found that it could fail calls while the ledger was healthy. A call made before the first connection counted as a resend, so a busy recorder began at 400 a second.
-And a queue served oldest first, under deadlines shorter than itself, sends every record just too late. Now the pace is at least the queue's length each second, and a call that cannot wait does not queue.
+It measured a little better in the lab, whose clients have at most 64 calls waiting. [Two readers](independent-check.md) found what that hid.
+
+- It could fail calls while the ledger worked. With answers after 1.2 s and deadlines of 2 s, 10,974 of 18,000 calls timed out, each sent just too late.
+- It did not stop the burst. Relays queue records through an outage, and 15,739 calls were acknowledged within 60 ms.
+
+The harm is in the waking, so that is what is now paced. A caller whose context ends takes the answer that is waiting for it, so the pace cannot turn an acknowledgement into a timeout. The same probes then had none.
+The price is that records are not batched. The paced sender is in the history, at commit 7250504.

@@ -10,6 +10,7 @@ Each failure was traced to its cause, and no seed was dropped.
 | 1055 | Baseline's p99 at 3.3 times the control's | A frozen relay kept a restarted host's old id listed beside its new one. Lanes were kept by address, so each id displaced the other's: 8,500 dials a second at one host. | Lanes are kept by id. |
 | 1398, 1435 | The latency gate broke in the first 9 s, whatever the faults | One burst filled the only long window, and the cutoff rose to 75 or 80 ms over a p99 of 55. | The first estimates stay a bound. |
 | 1711 | The same at 11 s | That bound ended after 9 s, in a hot spell that had filled every window. The cutoff jumped from 42 to 77 ms as the spell ended. | The bound is let up over a minute. |
+| 1365 | Baseline's p99 over the limit for 1.20% of the surviving clients' requests | A third of the clients were killed, so p99 fell. Every relay died a second later, and the survivors kept the old cutoff for 3 s. | A client that has missed a renewal takes a quarter off its cutoff. |
 
 Holding the bound until several long windows had passed was tried first. At 20 requests a second that takes minutes, and left the cutoff at 0.72 of the p99.
 The limit behind 1711 remains: if Ebb has seen only overload for a minute, the cutoff took 2.5 s to follow the fall when it ended.

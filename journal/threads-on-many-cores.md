@@ -33,3 +33,21 @@ Spinning idle-class processes on the hosts' cores, as the rig does for clients, 
 
 Neither guard cut anything. A gate times a baseline call from its handler's start, and this delay comes before that or falls on both of its samples. The fleet-wide quiet spells see it, but need a clear 7% to act, which leaves no room under a promise of 10%.
 They catch gross harm. Staying well inside the promise has to come from the design.
+
+## It is not fixed
+
+With one ticket and `sched_yield`, `mass-stall` passed on these hosts (1.047, worst window 1.078). `steady` did not. Each row is `ebb lab run steady --hosts 6 --host-cores 4`, three pairs.
+
+| Build | Verdict | p99 ratio, whole and worst window | p97 of untouched requests over the control's, by pair | Harvest, with the gate ignored |
+|---|---|---|---|---|
+| One core kept free | **fail** | 1.047, 1.263 | 1.05, 1.03, 1.05 | 0.507 |
+| Two cores kept free (commit 1343e63, reverted) | **fail** | 1.177, 2.274 | 1.09, 1.06, 1.07 | 0.376 |
+| `--null` | inconclusive | 0.955, 1.151 | 1.03, 0.99, 1.00 | |
+
+There are two things here.
+
+- **Noise.** In either arm a host's queue jumps by 30 to 60 ms for a few tenths of a second, many times a run. The first half second has a p99 of 50 to 190 ms, before more than a dozen requests have attempted anything; that is the window of 2.274.
+  This kernel is booted with `sched_vcpu_pack=15`, which by its name packs threads onto fewer cores. That setting belongs to the machine's operator and was left alone, so it is only a suspect.
+- **A real cost of about 5%**, which leaves too little room for the noise. The guess was extra work on the reserved hosts. But with two cores kept free they ran almost none, and the cost was no smaller.
+
+A fifth of the tickets' allowance, on top of two free cores, changed nothing in one run of 24 s either.
