@@ -1,11 +1,15 @@
 package server_test
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net"
+	"os"
 	"slices"
+	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -76,9 +80,10 @@ type node struct {
 
 func start(t *testing.T, cfg server.Config) *node {
 	cfg.DataDir, cfg.FS, cfg.Logger = "data", vfs.NewMem(), quiet
+	addrs := freeAddrs(t, 2)
+	cfg.Listen, cfg.RelayListen = cmp.Or(cfg.Listen, addrs[0]), cmp.Or(cfg.RelayListen, addrs[1])
 	n := &node{cfg: cfg}
 	n.restart(t)
-	n.cfg.Listen, n.cfg.RelayListen = n.Addr(), n.RelayAddr()
 	t.Cleanup(func() {
 		if err := n.Close(); err != nil {
 			t.Error(err)
@@ -97,14 +102,22 @@ func pilot(t *testing.T, with transport.Config) *node {
 	return start(t, server.Config{Controller: true, Ledger: true, Relay: true, Bootstrap: true, InitialConfig: []byte(testConfig), Transport: with})
 }
 
-// freeAddrs reserves ports for a group, whose members must know each other's beforehand.
+var portsTaken atomic.Int32
+
+// freeAddrs returns ports for servers that start later or start again. They lie below
+// the ephemeral range and the lab's, so that no other socket is given one meanwhile.
 func freeAddrs(t *testing.T, n int) (addrs []string) {
-	for range n {
-		l := must(net.Listen("tcp", "127.0.0.1:0"))(t)
-		defer l.Close()
-		addrs = append(addrs, l.Addr().String())
+	const first, span = 7700, 2000
+	for range span {
+		port := first + (100*os.Getpid()+int(portsTaken.Add(1)))%span
+		if l, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port)); err == nil && l.Close() == nil {
+			if addrs = append(addrs, l.Addr().String()); len(addrs) == n {
+				return addrs
+			}
+		}
 	}
-	return addrs
+	t.Fatal("too few ports are free")
+	return nil
 }
 
 func dial(t *testing.T, with transport.Config, addrs ...string) *admin.Client {
