@@ -99,27 +99,59 @@ Calls of `Record` failed only while the ledger, the relays or the client itself 
 - After the outage of 22 s, **15,739 calls were acknowledged within 60 ms**, which is the burst that the pace is meant to prevent. Its effect on latency was not measured.
 - After one of the three relay rounds, the draw on the cap fell from 88% to about 15% for 3 s. The cause was not traced.
 
+## A fourth run, on loopback
+
+Commit 0d7625a, with the same processes and load, and the same limits: **no separate machines, no power loss and no partition**.
+There was one run, of 3.7 minutes and 26 rounds, in a new order and with new timings. It had most of the third run's faults, and these:
+
+| Rounds | Fault |
+|---|---|
+| 5 | The case of A, B and C, with C paused three times and killed twice. B's disk was old four times and empty once. Nothing was acknowledged in the 4 s before A returned. |
+| 1 | All ledger nodes killed for 24 s, and each relay killed and restarted meanwhile |
+| 1 | All ledger nodes paused for 8 s, and each relay killed about a second after they resumed |
+| 2, 1 | Each group's leader killed three times running; all servers and relays killed together |
+| 1 | A follower of each group emptied, and the leaders killed 0.25 s after its start |
+
+| Promise | `audit check` found no breach in |
+|---|---|
+| No failures | 228,023 requests. The longest hold of a finished baseline was 43 ms, leaving out a client's pause. |
+| Purity | 149,646 enhanced replies, and 12,510 dropped attempts |
+| Decay | 25 cases. Work ended within 4.09 s at gates and 4.08 s at clients. |
+| The cap | 11,620 parts, at worst 0.99 s of the cap ahead. The busiest second drew 198%, and the busiest ten 108%. |
+| Stop | 5 confirmed stops, 3 of them with work under way |
+| Durability | 189,304 acknowledged outcomes, each once on all three nodes. 152,770 of 359,959 calls ended unacknowledged. |
+| Fresh reads | 177 reads of single nodes |
+| One leader | 18 terms of the controller and 15 of the ledger |
+| Recovery | Both clients had enhanced replies in their last 10 s |
+
+After the outage of 24 s, at most 1,853 calls were acknowledged within 60 ms, against 15,739 in the third run. Latency was not measured. Two things were unexpected:
+
+- When both relays returned, with the ledger healthy, calls went on timing out for up to 0.8 s after their client's first acknowledgement: 600 in one round and 508 in another. That fits the first open defect below.
+- For 11 s the draw on the cap stayed under 5%, while `heavy` was served as usual. It followed a failover, the end of a stop and a client's pause. The cause was not traced.
+
 ## The paced outbox
 
-`internal/peer/outbox.go` and `pace.go` were read at 7250504, and run on virtual time against a mock relay, for 30 s a case.
-No way was found to acknowledge a record falsely, to lose an acknowledged one, or to hold a call for ever. The first design had four faults:
+At 7250504 the SDK paced the sending of records. At 0d7625a it paces the waking of their callers (`internal/peer/outbox.go` and `pace.go`).
+Both were read, and run on virtual time against a mock relay, for 30 s a case. No way was found to acknowledge a record falsely, to lose an acknowledged one, or to hold a call for ever.
+With answers randomly lost, late or refused, and the connection dropped, all 150,000 calls of the new design were acknowledged, half of them under the race detector.
 
-| Fault | Now |
-|---|---|
-| A recorder that began before it had connected was held to 400 records/s. | Fixed. With a connection after 50 ms nothing is paced. After 1.2 s, no later call failed at 2,000 or 5,000 records/s. At 20,000, with deadlines of 60 s, 4% found the backlog full, until 11.5 s. |
-| A long paced spell made a client forget its usual rate. | Fixed, by reading: the usual rate no longer fades while the client is paced. |
-| Calls that came faster than the pace were all sent just too late. | Fixed if the ledger answers within 1 s. Otherwise see below. |
-| Callers that wait under 3 s and then retry were not paced. | **Partly fixed.** One that waits 1 s or more starts the pace. But the pace spaces sends and not answers, and a call with a deadline of 2 s passes a line of 400. Relays hold what was sent during an outage, and answer it together, as in the run above. |
+| Earlier defect | Case | 7250504 | 0d7625a |
+|---|---|---|---|
+| The pace failed calls behind a slow ledger. **Fixed.** | Answers after 1.2 s, 600 records/s, deadlines of 2 s | 10,972 of 18,000 time out | None fails, from 400 to 1,500 records/s |
+| | The same, 10,000 records/s, deadlines of 60 s | 69,694 of 300,000 find the backlog full | None fails |
+| A backlog's callers woke together. **Fixed, but for the last case below.** | An outage of 20 s, 500 records/s, deadlines of 2 to 60 s | 6,742 to 9,559 in 20 ms | 160 to 297 |
+| A recorder that connected late was held back. **Fixed.** | A connection after 1.2 s, 20,000 records/s | The backlog is full until 11.5 s | Until 1.3 s |
 
-**The pace still fails calls when the ledger is working but takes over 1 s to answer**, in a client that has no usual rate yet. Each slow acknowledgement restarts the pace, so it never doubles and the usual rate is never learned.
-A call may also wait in line until 1 s before its deadline, which is then too late. With answers after 1.2 s:
+Three defects are open at 0d7625a. None breaks durability.
 
-| Records/s | Deadline | Slow from the client's start | The same, with the pace's limit lifted | Slow after 10 s of health |
-|---|---|---|---|---|
-| 600 | 2 s | 10,974 of 18,000 time out | None fails | None fails |
-| 10,000 | 60 s | 69,657 of 300,000 find the backlog full | None fails | None fails |
+| Open defect | Case | 7250504 | 0d7625a |
+|---|---|---|---|
+| **A resend waits its turn whatever its deadline**, since news of a reconnection joins the same line as answers. So a call can time out unsent while the ledger is healthy. | No relay for 6 s, 1,000 records/s, deadlines of 2 s, callers that retry | None fails with 0.2 s or more left at the return | 845 do, within 0.9 s of it. 800 were never sent. |
+| | One change of relay, answers after 1.2 s, 1,000 records/s, deadlines of 3 s | None fails | 707 time out, within 3 s |
+| **A call that ends in line does not report the relay's error**, such as a full ledger. It says that the ledger has not answered. | Every record gets an error at once, 2,000 records/s, deadlines of 1 s | All name the error | 27,642 of 60,000 do not. With deadlines of 2 s, all do. |
+| Callers that wait under 1 s and then retry never start the pace. | The outage of 20 s, with deadlines of 0.5 s | 9,810 wake in 20 ms | The same |
 
-The failures last to the end of each case. With deadlines of 2 s they occurred at 500 to 1,000 records/s, and not at 400 or 1,500. With answers after 0.9 s there were none.
+The redesign removed `TestARecordThatCannotWaitItsTurnLeavesAtOnce`, whose rule the first of these breaks. Its replacement has no connection, so it sends nothing. No other test's limits changed.
 
 ## Can it fail?
 
