@@ -1,9 +1,11 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -72,6 +74,7 @@ type outbox struct {
 // call is one call of Record.
 type call struct {
 	id     uint64
+	entry  *ebbv1.LedgerEntry
 	made   time.Time
 	wake   wait.Signal
 	resend *time.Timer
@@ -83,23 +86,33 @@ type call struct {
 
 // news is the last word on a record, or why there is none yet.
 type news struct {
-	err         error
-	final       bool
-	reconnected bool
+	err   error
+	final bool
 }
 
 func (o *outbox) init() { o.pending = map[uint64]*call{} }
 
+// attach sends every pending record on a new connection, without waking its caller.
 func (o *outbox) attach(conn *link.Conn) {
 	o.mu.Lock()
-	defer o.mu.Unlock()
-	if o.conn = conn; conn == nil {
+	o.conn = conn
+	calls := slices.Collect(maps.Values(o.pending))
+	o.mu.Unlock()
+	if conn == nil {
 		return
 	}
-	now := time.Now()
-	for _, c := range o.pending {
-		o.tellLocked(c, news{reconnected: true}, now)
+	for chunk := range slices.Chunk(calls, peerwire.MaxBatch) {
+		send(conn, chunk...)
 	}
+}
+
+// send needs no error: where it fails no answer comes, and each call sends again.
+func send(conn *link.Conn, calls ...*call) {
+	batch := &ebbv1.RecordBatch{}
+	for _, c := range calls {
+		batch.Entries, batch.Ids = append(batch.Entries, c.entry), append(batch.Ids, c.id)
+	}
+	_ = conn.SendProto(peerwire.Records, batch)
 }
 
 func (o *outbox) close(why error) {
@@ -112,17 +125,17 @@ func (o *outbox) close(why error) {
 }
 
 func (o *outbox) record(ctx context.Context, entry *ebbv1.LedgerEntry) error {
-	c, err := o.add()
+	c, err := o.add(entry)
 	if err != nil {
 		return err
 	}
 	defer o.remove(c)
-	batch := &ebbv1.RecordBatch{Entries: []*ebbv1.LedgerEntry{entry}, Ids: []uint64{c.id}}
 	defer c.resend.Stop()
 	cause := errNoAnswer
-	for backoff, send := firstRetry, true; ; {
+	for backoff, unsent := firstRetry, true; ; {
 		// Whatever woke the caller, it takes its news without waiting for its turn.
 		n, conn, closed := o.take(c)
+		cause = cmp.Or(n.err, cause)
 		switch {
 		case n.final:
 			return n.err
@@ -133,33 +146,33 @@ func (o *outbox) record(ctx context.Context, entry *ebbv1.LedgerEntry) error {
 				cause = errNoRelay
 			}
 			return fmt.Errorf("record is not acknowledged: %w: %w", cause, ctx.Err())
-		case send || n.reconnected:
+		case unsent:
 			if conn != nil {
-				_ = conn.SendProto(peerwire.Records, batch) // If that fails, no answer comes.
+				send(conn, c)
 			}
 			c.resend.Reset(answerWithin)
 		case n.err != nil:
 			c.resend.Reset(backoff/2 + rand.N(backoff/2))
-			cause, backoff = n.err, min(2*backoff, maxRetry)
+			backoff = min(2*backoff, maxRetry)
 		}
-		send = false
+		unsent = false
 		select {
 		case <-c.resend.C:
-			send = true
+			unsent = true
 		case <-c.wake:
 		case <-ctx.Done():
 		}
 	}
 }
 
-func (o *outbox) add() (*call, error) {
+func (o *outbox) add(entry *ebbv1.LedgerEntry) (*call, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if len(o.pending) >= MaxPending {
 		return nil, ErrBacklog
 	}
 	o.lastID++
-	c := &call{id: o.lastID, made: time.Now(), wake: wait.NewSignal(), resend: time.NewTimer(answerWithin)}
+	c := &call{id: o.lastID, entry: entry, made: time.Now(), wake: wait.NewSignal(), resend: time.NewTimer(answerWithin)}
 	o.pending[c.id] = c
 	return c, nil
 }

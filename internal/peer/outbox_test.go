@@ -2,11 +2,15 @@ package peer
 
 import (
 	"context"
+	"net"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/link"
+	"github.com/lanternfeed/ebb/internal/peerwire"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -62,4 +66,45 @@ func TestABacklogAnsweredAtOnceWakesInTurnsAndFailsNoCall(t *testing.T) {
 			}
 		})
 	}
+}
+
+// tokenCounter is a connection that counts the records sent on it.
+type tokenCounter struct {
+	net.Conn
+	seen *int
+}
+
+func (c tokenCounter) Write(frame []byte) (int, error) {
+	*c.seen += strings.Count(string(frame), "a token")
+	return len(frame), nil
+}
+
+func TestAReconnectionResendsAtOnceAndACallerLearnsWhyItFailed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const calls = 3000
+		o := &outbox{}
+		o.init()
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second+time.Millisecond)
+		defer cancel()
+		errs := make(chan error, calls)
+		for range calls {
+			go func() { errs <- o.record(ctx, &ebbv1.LedgerEntry{Token: "a token"}) }()
+		}
+		time.Sleep(2 * time.Second)
+		var sent int
+		o.attach(link.New(tokenCounter{seen: &sent}, peerwire.MaxFrame))
+		if synctest.Wait(); sent != calls {
+			t.Errorf("%d of %d records were sent on the new connection", sent, calls)
+		}
+		refusal := &ebbv1.RecordResults{Error: "nearly full"}
+		for id := range uint64(calls) {
+			refusal.Ids = append(refusal.Ids, id+1)
+		}
+		o.results(refusal)
+		for range calls {
+			if err := <-errs; err == nil || !strings.Contains(err.Error(), refusal.Error) {
+				t.Fatalf("Record: %v", err)
+			}
+		}
+	})
 }
