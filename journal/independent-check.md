@@ -153,6 +153,9 @@ Three defects are open at 0d7625a. None breaks durability.
 
 The redesign removed `TestARecordThatCannotWaitItsTurnLeavesAtOnce`, whose rule the first of these breaks. Its replacement has no connection, so it sends nothing. No other test's limits changed.
 
+The code's author fixed the first two in c21ee7d, with a test, and ran this check's probes and its fault schedule again, unchanged. No call timed out while the ledger was well, none lost the relay's error,
+and `audit check` found no breach in 226,422 requests and 187,271 acknowledged outcomes. Nobody else has read that fix. The third defect remains.
+
 ## Can it fail?
 
 | Broken on purpose | Result |

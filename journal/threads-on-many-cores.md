@@ -51,3 +51,6 @@ There are two things here.
 - **A real cost of about 5%**, which leaves too little room for the noise. The guess was extra work on the reserved hosts. But with two cores kept free they ran almost none, and the cost was no smaller.
 
 A fifth of the tickets' allowance, on top of two free cores, changed nothing in one run of 24 s either.
+
+With the deep plans switched off (`--duration 24`, three pairs), untouched requests cost 0.99, 1.00 and 1.02 at p97, and harvest was 0.485. So the cost is not the replicas' burn or the front ends.
+It comes with talking to the reserved hosts' gates at all. The next suspect is that a waiting ticket makes every baseline call wake the dispatcher.
