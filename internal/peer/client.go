@@ -153,7 +153,7 @@ func (c *Client) attach(conn *link.Conn) error {
 	return nil
 }
 
-func (c *Client) detach() { c.outbox.attach(nil) }
+func (c *Client) detach() { c.outbox.detach() }
 
 func (c *Client) results(r *ebbv1.RecordResults) { c.outbox.results(r) }
 

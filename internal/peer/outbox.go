@@ -98,12 +98,15 @@ func (o *outbox) attach(conn *link.Conn) {
 	o.conn = conn
 	calls := slices.Collect(maps.Values(o.pending))
 	o.mu.Unlock()
-	if conn == nil {
-		return
-	}
 	for chunk := range slices.Chunk(calls, peerwire.MaxBatch) {
 		send(conn, chunk...)
 	}
+}
+
+func (o *outbox) detach() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.conn = nil
 }
 
 // send needs no error: where it fails no answer comes, and each call sends again.
@@ -221,7 +224,8 @@ func (o *outbox) results(r *ebbv1.RecordResults) {
 // tellLocked leaves news for a caller, and wakes it now or in its turn.
 func (o *outbox) tellLocked(c *call, n news, now time.Time) {
 	c.news = n
-	switch o.pace.waited(now, c.made); {
+	o.pace.waited(now, c.made)
+	switch {
 	case o.pace.free(now):
 		c.wake.Raise()
 	case !c.due:
