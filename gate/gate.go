@@ -48,10 +48,12 @@ type Gate struct {
 	census   *census
 
 	// What the scheduler last said, for paths that must not take mu.
-	next   atomic.Int64 // a mono.Time
-	quiet  atomic.Bool
-	held   atomic.Int32 // jobs
-	shared atomic.Bool  // with baseline
+	next      atomic.Int64 // a mono.Time
+	quiet     atomic.Bool
+	held      atomic.Int32 // jobs
+	shared    atomic.Bool  // with baseline
+	pollUntil atomic.Int64 // a mono.Time
+	pollEvery atomic.Int64 // a time.Duration
 
 	wake   wait.Signal
 	closed chan struct{}
@@ -172,6 +174,7 @@ func (g *Gate) Close() error {
 	}
 	close(g.closed)
 	g.loops.Wait()
+	pollingGate.CompareAndSwap(g, nil)
 	return nil
 }
 
@@ -189,8 +192,8 @@ func (g *Gate) stepLocked(f func(now mono.Time)) {
 	g.quiet.Store(g.sched.Quiet())
 	g.held.Store(int32(g.sched.Jobs()))
 	g.shared.Store(g.sched.ServesBaseline())
-	if g.procs == 1 && !g.host.Unsliced && g.sched.Share(now) > 0 {
-		pollBehindBaseline(g.expires, g.sched.IdleShare())
+	if !g.host.Unsliced && g.sched.Share(now) > 0 {
+		g.keepPolling(g.sched.IdleShare() * float64(g.host.Cores))
 	}
 	if next := g.sched.Next(); g.next.Swap(int64(next)) != int64(next) {
 		g.timer.Reset(next.Sub(now))

@@ -2,36 +2,12 @@ package gate
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/extra"
 	"github.com/lanternfeed/ebb/internal/mono"
 	"github.com/lanternfeed/ebb/internal/sched"
 )
-
-const (
-	// extraPoll bounds how long a baseline call can lie unread behind extra work.
-	extraPoll = 80 * time.Microsecond
-	// baselinePoll is how often the gate reads its lanes when no baseline call can be
-	// waiting on it: behind baseline on a one-core host, or on a host that serves none.
-	baselinePoll = 400 * time.Microsecond
-)
-
-// baselinePollsUntil is the end of the lease of a gate in a process with one P.
-// It is global because the network poller is.
-var baselinePollsUntil atomic.Int64
-
-// baselinePollsEvery is baselinePoll, or longer on a host with little idle time,
-// where the same cost would lengthen baseline's queue more.
-var baselinePollsEvery atomic.Int64
-
-func pollBehindBaseline(until mono.Time, idleShare float64) {
-	const roomy, least = 0.35, 0.01
-	tight := max(1, roomy/max(idleShare, least))
-	baselinePollsEvery.Store(int64(float64(baselinePoll) * tight * tight))
-	baselinePollsUntil.Store(int64(until))
-}
 
 // Yield is where extra work gives way. Call it about every 50 to 100
 // microseconds of computing, and stop if it returns an error. It blocks for as
@@ -40,10 +16,8 @@ func pollBehindBaseline(until mono.Time, idleShare float64) {
 func Yield(ctx context.Context) error {
 	j := jobOf(ctx)
 	if j == nil {
-		if until := baselinePollsUntil.Load(); until != 0 {
-			if now := mono.Now(); now < mono.Time(until) {
-				pollNetwork(now, time.Duration(baselinePollsEvery.Load()))
-			}
+		if g := pollingGate.Load(); g != nil {
+			g.pollBehindBaseline()
 		}
 		return nil
 	}
