@@ -35,16 +35,18 @@ A batch first waited 4 ms. At 1,500 records a second that is a few records a bat
 
 ## Leaving a large relay within a second
 
-The 2.1 s above missed the target, so a large relay now writes a heartbeat to each client that it has sent nothing for 550 ms. One goroutine sends them in bursts, and nothing comes back.
+The 2.1 s above missed the target, so a large relay now writes a heartbeat to each client that it has sent nothing for 500 ms. One goroutine sends them in bursts, and nothing comes back.
 
 | At 100,000 clients | Relays' cores per 10,000 peers |
 |---|---|
 | No heartbeat | 0.92 |
-| Heartbeat at 500 ms, renewals every 0.9 to 1 s | 1.04 and 1.04 |
+| **Heartbeat at 500 ms, renewals every 0.9 to 1 s** | 1.04 and 1.04 |
 | The same, with renewals timed to arrive in the heartbeats' bursts, to save wake-ups | 1.09 |
-| **Heartbeat at 550 ms, renewals every 1 to 1.1 s** | 0.96, 0.98 and 1.00 |
+| Heartbeat at 550 ms, renewals every 1 to 1.1 s | 0.96, 0.98 and 1.00 |
 
-At 10,000 clients the last one now leaves a frozen relay in 0.89 s. At 100,000, just after a mass reclaim had made them all more patient, it took 2.4 s.
+The 550 ms heartbeat was chosen at first, to bring relays under one core, and two bounds of `TestLargeRelayIsLeftWhenItHangsOrGoesDeaf` were raised to let it pass. That traded repair time for CPU by loosening a test. The heartbeat and both bounds are back as they were, and relays miss their CPU target by 4%.
+
+At 10,000 clients the 550 ms build left a frozen relay in 0.89 s. At 100,000, just after a mass reclaim had made them all more patient, it took 2.4 s.
 
 The shorter patience has a price. With the 500 ms heartbeat, a mass reclaim at 100,000 clients sent 6,865 and 3,726 of them to another relay for nothing. A peer now looks for unread bytes in its own socket before it blames the relay:
 2,498 moved then, and 2 with the 550 ms heartbeat. Each is one run, and the machine's stalls vary more than that explains.

@@ -15,7 +15,7 @@ const (
 	MaxBatch = 1024
 	// RelayBeat is the longest that a relay leaves a client without a frame, once it
 	// has told it to relax.
-	RelayBeat = 550 * time.Millisecond
+	RelayBeat = 500 * time.Millisecond
 )
 
 // The kinds of frame.

@@ -95,10 +95,10 @@ func relaxedUntil(r *Route, deaf, hung mono.Time) (now mono.Time) {
 func TestLargeRelayIsLeftWhenItHangsOrGoesDeaf(t *testing.T) {
 	for seed := range uint64(50) {
 		at := mono.Time(3*time.Second + time.Duration(seed)*23*time.Millisecond)
-		if took := relaxedUntil(NewRoute(2, seed), at, at).Sub(at); took < 0 || took > 850*time.Millisecond {
+		if took := relaxedUntil(NewRoute(2, seed), at, at).Sub(at); took < 0 || took > 800*time.Millisecond {
 			t.Errorf("seed %d: left a hung relay after %v", seed, took)
 		}
-		if took := relaxedUntil(NewRoute(2, seed), at, mono.Time(awayFor)).Sub(at); took < 0 || took > 2100*time.Millisecond {
+		if took := relaxedUntil(NewRoute(2, seed), at, mono.Time(awayFor)).Sub(at); took < 0 || took > 2*time.Second {
 			t.Errorf("seed %d: left a relay that beats but does not answer after %v", seed, took)
 		}
 	}
