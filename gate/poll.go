@@ -34,17 +34,6 @@ func (g *Gate) keepPolling(idleCores float64) {
 	}
 }
 
-// pollBehindBaseline polls while baseline fills every P. Otherwise its queue would
-// lie unread in the sockets, and the gate would take a swamped host for one just full.
-func (g *Gate) pollBehindBaseline() {
-	if g.procs > 1 && g.load.InFlight() < g.procs {
-		return
-	}
-	if now := mono.Now(); now < mono.Time(g.pollUntil.Load()) {
-		pollNetwork(now, time.Duration(g.pollEvery.Load()))
-	}
-}
-
 // Go reads the network only when a P has nothing to run, or every 10 ms. So
 // while work fills every P, a baseline call lies unread, and runtime.Gosched does
 // not help: the scheduler finds the yielding goroutine before it polls. Waiting

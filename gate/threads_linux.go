@@ -1,8 +1,25 @@
 package gate
 
-import "syscall"
+import (
+	"unsafe"
 
-// yieldCore lets another thread have this one's core, if one is waiting for it. The
-// kernel often wakes a thread on a busy core while another is idle, and takes
-// milliseconds to move it. It may be baseline's, or the one that reads the network.
-func yieldCore() { _, _, _ = syscall.RawSyscall(syscall.SYS_SCHED_YIELD, 0, 0, 0) }
+	"golang.org/x/sys/unix"
+)
+
+// These calls are raw, so that the goroutine keeps its P.
+
+// yieldCore lets another thread have this one's core, if one is waiting for it. It
+// may be baseline's, or the one that reads the network.
+func yieldCore() { _, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }
+
+func whereRunning() (core, thread int) {
+	var cpu uint32
+	_, _, _ = unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&cpu)), 0, 0)
+	return int(cpu), unix.Gettid()
+}
+
+// nap sleeps for the kernel's timer slack, which is 50 µs by default.
+func nap() {
+	least := unix.Timespec{Nsec: 1000}
+	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&least)), 0, 0)
+}

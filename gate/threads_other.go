@@ -3,3 +3,8 @@
 package gate
 
 func yieldCore() {}
+
+// whereRunning makes all threads look like one, which never naps.
+func whereRunning() (core, thread int) { return 0, 0 }
+
+func nap() {}

@@ -17,7 +17,7 @@ func Yield(ctx context.Context) error {
 	j := jobOf(ctx)
 	if j == nil {
 		if g := pollingGate.Load(); g != nil {
-			g.pollBehindBaseline()
+			g.betweenBaselineSlices(mono.Now())
 		}
 		return nil
 	}
@@ -29,6 +29,7 @@ func Yield(ctx context.Context) error {
 		})
 	}
 	if g.procs > 1 && g.shared.Load() {
+		leaveSharedCore(now)
 		yieldCore()
 	}
 	if g.load.InFlight()+int(g.held.Load()) >= g.procs {
@@ -39,6 +40,20 @@ func Yield(ctx context.Context) error {
 		pollNetwork(now, every)
 	}
 	return j.awaitCore(ctx)
+}
+
+// betweenBaselineSlices polls while baseline fills every P. Otherwise its queue would
+// lie unread in the sockets, and the gate would take a swamped host for one just full.
+func (g *Gate) betweenBaselineSlices(now mono.Time) {
+	if now >= mono.Time(g.pollUntil.Load()) {
+		return
+	}
+	if g.procs > 1 {
+		leaveSharedCore(now)
+	}
+	if g.procs == 1 || g.load.InFlight() >= g.procs {
+		pollNetwork(now, time.Duration(g.pollEvery.Load()))
+	}
 }
 
 // IsExtra reports whether ctx belongs to extra work, in a plan or in a gate.
