@@ -40,7 +40,6 @@ type life struct {
 func (m *member) startLocked() error {
 	p, err := m.cluster.supervisor.Start(proc.Spec{
 		Args: node.Args(m.Name), Env: []string{"GOMAXPROCS=" + strconv.Itoa(m.procs)}, Cores: m.cores, Log: m.log,
-		Urgent: !m.isServer() && len(m.cluster.cores.awake) > 0,
 	})
 	if err != nil {
 		return err

@@ -17,8 +17,6 @@ type Spec struct {
 	Args, Env []string
 	// Cores are the cores that it may run on.
 	Cores []int
-	// Urgent puts it ahead of the machine's other work, where this user may do that.
-	Urgent bool
 	// Log receives its standard error.
 	Log *os.File
 }
@@ -73,7 +71,7 @@ func (s *Supervisor) Start(spec Spec) (*Process, error) {
 	input, err := cmd.StdinPipe()
 	if err == nil {
 		result := make(chan error)
-		s.starts <- func() { result <- startOn(cmd, spec.Cores, spec.Urgent) }
+		s.starts <- func() { result <- startOn(cmd, spec.Cores) }
 		err = <-result
 	}
 	if err != nil {

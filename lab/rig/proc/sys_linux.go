@@ -24,14 +24,10 @@ func command(args []string) *exec.Cmd {
 	}
 }
 
-// startOn starts cmd from the calling thread, whose affinity and priority the child inherits.
-func startOn(cmd *exec.Cmd, cores []int, urgent bool) error {
+// startOn starts cmd from the calling thread, whose affinity the child inherits.
+func startOn(cmd *exec.Cmd, cores []int) error {
 	if err := unix.SchedSetaffinity(0, coreSet(cores)); err != nil {
 		return err
-	}
-	const urgentNice, niceOffset = -15, 20 // The kernel reports niceOffset less the nice value.
-	if was, err := unix.Getpriority(unix.PRIO_PROCESS, 0); err == nil && urgent && unix.Setpriority(unix.PRIO_PROCESS, 0, urgentNice) == nil {
-		defer func() { _ = unix.Setpriority(unix.PRIO_PROCESS, 0, niceOffset-was) }() // Lowering it is always allowed.
 	}
 	return cmd.Start()
 }

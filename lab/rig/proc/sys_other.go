@@ -25,10 +25,10 @@ func (*Process) Thaw() {}
 // Footprint fails.
 func (*Process) Footprint() (Footprint, error) { return Footprint{}, errNeedsLinux }
 
-func command([]string) *exec.Cmd           { return new(exec.Cmd) }
-func startOn(*exec.Cmd, []int, bool) error { return errNeedsLinux }
-func newSpool() (*Spool, error)            { return nil, errNeedsLinux }
-func release(*os.File, int64, int64)       {}
+func command([]string) *exec.Cmd     { return new(exec.Cmd) }
+func startOn(*exec.Cmd, []int) error { return errNeedsLinux }
+func newSpool() (*Spool, error)      { return nil, errNeedsLinux }
+func release(*os.File, int64, int64) {}
 
 // RunOnlyWhenIdle needs Linux.
 func RunOnlyWhenIdle() error { return errors.ErrUnsupported }
