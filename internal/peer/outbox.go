@@ -23,7 +23,7 @@ const (
 	// MaxPending is the most calls of Record that may wait at once on one client.
 	MaxPending = 16384
 
-	// answerWithin is longer than a relay waits for the ledger.
+	// answerWithin is longer than a relay looks for the ledger's leader.
 	answerWithin = 5 * time.Second
 	firstRetry   = 100 * time.Millisecond
 	maxRetry     = 4 * time.Second

@@ -14,6 +14,10 @@ const (
 	// as many as wait, whichever is most. The first clears ten minutes of 18 records/s in about 20 s.
 	leastPace     = 400
 	paceOverUsual = 4
+	// After a long outage it goes faster, to clear the likely backlog in clearIn. But
+	// baseline comes first, so that asks for at most clearingPace, a tenth of a core.
+	clearIn      = 25 * time.Second
+	clearingPace = 5000
 	// paceDoublesIn frees a client whose usual rate was no guide.
 	paceDoublesIn = 30 * time.Second
 	usualOver     = 10 * time.Second
@@ -27,14 +31,20 @@ type pace struct {
 	recent   float64 // callers woken unpaced, each fading over usualOver
 	recentAt time.Time
 	awayAt   time.Time
+	awayFor  time.Duration
 	until    time.Time
 }
 
 // waited notes that a call has gone unacknowledged since it was made.
 func (p *pace) waited(now, made time.Time) {
-	if now.Sub(made) >= awayAfter {
-		p.awayAt, p.until = now, now.Add(caughtUpAfter)
+	waited := now.Sub(made)
+	if waited < awayAfter {
+		return
 	}
+	if !now.Before(p.until) {
+		p.awayFor = 0
+	}
+	p.awayAt, p.awayFor, p.until = now, max(p.awayFor, waited), now.Add(caughtUpAfter)
 }
 
 // free reports whether a caller may be woken at once, and if so counts it.
@@ -49,7 +59,9 @@ func (p *pace) free(now time.Time) bool {
 
 // turn is how many of the waiting callers may be woken now.
 func (p *pace) turn(now time.Time, waiting int) int {
-	rate := max(leastPace, paceOverUsual*p.recent/usualOver.Seconds(), float64(waiting))
+	usual := p.recent / usualOver.Seconds()
+	clearing := min(usual*p.awayFor.Seconds()/clearIn.Seconds(), clearingPace)
+	rate := max(leastPace, paceOverUsual*usual, float64(waiting), clearing)
 	most := rate * math.Exp2(now.Sub(p.awayAt).Seconds()/paceDoublesIn.Seconds()) * paceEvery.Seconds()
 	if float64(waiting) <= most {
 		return waiting

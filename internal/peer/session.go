@@ -188,6 +188,7 @@ func (s *session) receive(conn *link.Conn) error {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.role.results(&r)
+		s.route.Recorded(mono.Now(), r.GetError() == "" || r.GetFinal())
 	case peerwire.Refusal:
 		return fmt.Errorf("%w: %s", errRefused, body)
 	}

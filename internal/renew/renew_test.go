@@ -92,6 +92,42 @@ func relaxedUntil(r *Route, deaf, hung mono.Time) (now mono.Time) {
 	return now
 }
 
+// failRecords has the relay renew leases and fail records until the peer moves, or for limit.
+func failRecords(r *Route, from mono.Time, limit time.Duration) (took time.Duration) {
+	r.Connected(from)
+	for ; took < limit; took += 100 * time.Millisecond {
+		now := from.Add(took)
+		r.Recorded(now, false)
+		switch r.Step(now) {
+		case Ask:
+			r.Heard(now, 4*time.Second)
+		case Move:
+			return took
+		case Wait:
+		}
+	}
+	return took
+}
+
+func TestARelayThatCannotReachTheLedgerIsLeft(t *testing.T) {
+	const start = mono.Time(time.Second)
+	for seed := range uint64(50) {
+		r, now := NewRoute(2, seed), start
+		for i, least := range []time.Duration{5 * time.Second, 10 * time.Second, 20 * time.Second, 5 * time.Second} {
+			if i == 3 {
+				r.Recorded(now, true)
+			}
+			took := failRecords(r, now, time.Minute)
+			if now = now.Add(took); took < least || took > 2*least {
+				t.Errorf("seed %d: move %d came after %v", seed, i+1, took)
+			}
+		}
+		if took := failRecords(NewRoute(1, seed), start, time.Minute); took < time.Minute {
+			t.Errorf("seed %d: left the only relay after %v", seed, took)
+		}
+	}
+}
+
 func TestLargeRelayIsLeftWhenItHangsOrGoesDeaf(t *testing.T) {
 	for seed := range uint64(50) {
 		at := mono.Time(3*time.Second + time.Duration(seed)*23*time.Millisecond)

@@ -43,6 +43,9 @@ const (
 	// When the controllers are down no relay is better, so such moves get rarer.
 	firstWander = 2 * time.Second
 	maxWander   = time.Minute
+	// A relay that fails every record for this long, or up to twice that, may be cut off
+	// from the ledger. It outlasts an election, and grows like the wandering above.
+	firstRecordWait = 5 * time.Second
 
 	// awayFor is the least time before a peer goes back to its first relay,
 	// which evens the load out again after a restart.
@@ -87,6 +90,10 @@ type Route struct {
 	wandered  mono.Time
 	leaveAt   mono.Time // when to go home
 	unhealthy bool
+
+	recordWait time.Duration
+	recordBy   mono.Time // zero while records get through
+	unrecorded bool
 }
 
 // NewRoute returns a route over at least one relay.
@@ -126,6 +133,7 @@ func (r *Route) TimedOut(now mono.Time) {
 // Connected starts a connection. The first renewal is due at once.
 func (r *Route) Connected(now mono.Time) {
 	r.connected, r.nextAsk, r.waiting, r.unhealthy, r.beats = now, now, false, false, false
+	r.recordBy, r.unrecorded = 0, false
 	r.leaveAt = now.Add(awayFor + r.upTo(awayFor))
 }
 
@@ -143,6 +151,19 @@ func (r *Route) Heard(now mono.Time, left time.Duration) {
 	r.unhealthy = left+r.slow < starved && now.Sub(r.connected) >= settled
 	if left >= starved {
 		r.wander = 0
+	}
+}
+
+// Recorded notes whether the relay got the ledger's answer to some records.
+func (r *Route) Recorded(now mono.Time, answered bool) {
+	switch {
+	case answered:
+		r.recordWait, r.recordBy, r.unrecorded = 0, 0, false
+	case r.recordBy == 0:
+		r.recordWait = min(max(2*r.recordWait, firstRecordWait), maxWander)
+		r.recordBy = now.Add(r.recordWait + r.upTo(r.recordWait))
+	default:
+		r.unrecorded = now >= r.recordBy
 	}
 }
 
@@ -204,6 +225,8 @@ func (r *Route) Step(now mono.Time) Action {
 		return Wait
 	case r.unhealthy && len(r.order) > 1 && (r.wander == 0 || now.Sub(r.wandered) >= r.wander):
 		r.wandered, r.wander = now, min(max(2*r.wander, firstWander), maxWander)
+		return Move
+	case r.unrecorded && len(r.order) > 1:
 		return Move
 	case now < r.nextAsk:
 		return Wait
