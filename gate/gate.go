@@ -172,6 +172,7 @@ func (g *Gate) Close() error {
 	if g.session != nil {
 		g.session.Close()
 	}
+	g.step(func(mono.Time) { g.expires = 0 }) // So that a job's end does not set baseline polling again.
 	close(g.closed)
 	g.loops.Wait()
 	pollingGate.CompareAndSwap(g, nil)
@@ -192,8 +193,10 @@ func (g *Gate) stepLocked(f func(now mono.Time)) {
 	g.quiet.Store(g.sched.Quiet())
 	g.held.Store(int32(g.sched.Jobs()))
 	g.shared.Store(g.sched.ServesBaseline())
-	if !g.host.Unsliced && g.sched.Share(now) > 0 {
+	if !g.host.Unsliced && g.host.KeepFree < g.host.Cores && now < g.expires && g.sched.Share(now) > 0 {
 		g.keepPolling(g.sched.IdleShare() * float64(g.host.Cores))
+	} else {
+		g.pollUntil.Store(0)
 	}
 	if next := g.sched.Next(); g.next.Swap(int64(next)) != int64(next) {
 		g.timer.Reset(next.Sub(now))

@@ -19,18 +19,26 @@ const (
 	leastNapGap, longestNapGap = 300 * time.Microsecond, 20 * time.Millisecond
 )
 
+// sitter is a thread, and what it computes.
+type sitter struct {
+	thread int
+	extra  bool
+}
+
 // seat is who last computed on one core.
 type seat struct {
-	thread  int
+	sitter  sitter
 	at      mono.Time
 	nextNap mono.Time
 	napGap  time.Duration
 }
 
 // take notes that a thread is computing here, or reports that it should nap instead.
-func (s *seat) take(now mono.Time, thread int) (nap bool) {
-	if thread == s.thread || now.Sub(s.at) >= displacedWithin || now < s.nextNap {
-		s.thread, s.at = thread, now
+// Baseline never leaves a core to extra work.
+func (s *seat) take(now mono.Time, who sitter) (nap bool) {
+	displaced := who.thread != s.sitter.thread && now.Sub(s.at) < displacedWithin
+	if !displaced || s.sitter.extra && !who.extra || now < s.nextNap {
+		s.sitter, s.at = who, now
 		return false
 	}
 	if now.Sub(s.nextNap) >= displacedWithin {
@@ -45,17 +53,17 @@ func (s *seat) take(now mono.Time, thread int) (nap bool) {
 var seats [1024]struct {
 	sync.Mutex
 	seat
-	_ [24]byte // fills a cache line
+	_ [16]byte // fills a cache line
 }
 
 // leaveSharedCore moves this thread to an idle core if it has displaced another that was computing.
-func leaveSharedCore(now mono.Time) {
+func leaveSharedCore(now mono.Time, extra bool) {
 	core, thread := whereRunning()
 	s := &seats[core%len(seats)]
 	if !s.TryLock() {
 		return
 	}
-	leave := s.take(now, thread)
+	leave := s.take(now, sitter{thread, extra})
 	s.Unlock()
 	if leave {
 		nap()

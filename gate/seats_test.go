@@ -12,22 +12,26 @@ const aSlice = 50 * time.Microsecond
 func TestOnlyAThreadThatDisplacesAnotherNaps(t *testing.T) {
 	var s seat
 	now := mono.Time(time.Second)
+	first, second, third, extra := sitter{thread: 1}, sitter{thread: 2}, sitter{thread: 3}, sitter{4, true}
 	for _, step := range []struct {
-		what   string
-		after  time.Duration
-		thread int
-		nap    bool
+		what  string
+		after time.Duration
+		who   sitter
+		nap   bool
 	}{
-		{"the first on a core", 0, 1, false},
-		{"its next slice", aSlice, 1, false},
-		{"a thread that cuts in", aSlice, 2, true},
-		{"the first, going on", aSlice, 1, false},
-		{"the other, woken here again", aSlice, 2, false},
-		{"a thread on a core that has been idle", time.Millisecond, 3, false},
-		{"a later one that cuts in", aSlice, 1, true},
+		{"the first on a core", 0, first, false},
+		{"its next slice", aSlice, first, false},
+		{"a thread that cuts in", aSlice, second, true},
+		{"the first, going on", aSlice, first, false},
+		{"the other, woken here again", aSlice, second, false},
+		{"a thread on a core that has been idle", time.Millisecond, third, false},
+		{"a later one that cuts in", aSlice, first, true},
+		{"extra work on an idle core", time.Millisecond, extra, false},
+		{"baseline that cuts in on it", aSlice, first, false},
+		{"the extra work, coming back", aSlice, extra, true},
 	} {
 		now = now.Add(step.after)
-		if got := s.take(now, step.thread); got != step.nap {
+		if got := s.take(now, step.who); got != step.nap {
 			t.Errorf("%s: nap = %v", step.what, got)
 		}
 	}
@@ -38,7 +42,7 @@ func TestNapsThatDoNotHelpBecomeRare(t *testing.T) {
 	var s seat
 	now, naps := mono.Time(time.Second), 0
 	for turn := range int(time.Second / aSlice) {
-		if now = now.Add(aSlice); s.take(now, 1+turn%2) {
+		if now = now.Add(aSlice); s.take(now, sitter{thread: 1 + turn%2}) {
 			naps++
 		}
 	}
@@ -48,7 +52,7 @@ func TestNapsThatDoNotHelpBecomeRare(t *testing.T) {
 	now = now.Add(time.Second)
 	for range 2 {
 		now = now.Add(time.Millisecond)
-		if s.take(now, 1); !s.take(now.Add(aSlice), 2) {
+		if s.take(now, sitter{thread: 1}); !s.take(now.Add(aSlice), sitter{thread: 2}) {
 			t.Error("naps stayed rare after the sharing had ended")
 		}
 	}
@@ -56,6 +60,6 @@ func TestNapsThatDoNotHelpBecomeRare(t *testing.T) {
 
 func BenchmarkLeaveSharedCore(b *testing.B) {
 	for b.Loop() {
-		leaveSharedCore(mono.Now())
+		leaveSharedCore(mono.Now(), false)
 	}
 }

@@ -29,7 +29,7 @@ func Yield(ctx context.Context) error {
 		})
 	}
 	if g.procs > 1 && g.shared.Load() {
-		leaveSharedCore(now)
+		leaveSharedCore(now, true)
 		yieldCore()
 	}
 	if g.load.InFlight()+int(g.held.Load()) >= g.procs {
@@ -49,7 +49,7 @@ func (g *Gate) betweenBaselineSlices(now mono.Time) {
 		return
 	}
 	if g.procs > 1 {
-		leaveSharedCore(now)
+		leaveSharedCore(now, false)
 	}
 	if g.procs == 1 || g.load.InFlight() >= g.procs {
 		pollNetwork(now, time.Duration(g.pollEvery.Load()))
