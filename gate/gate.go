@@ -48,12 +48,10 @@ type Gate struct {
 	census   *census
 
 	// What the scheduler last said, for paths that must not take mu.
-	next      atomic.Int64 // a mono.Time
-	quiet     atomic.Bool
-	held      atomic.Int32 // jobs
-	shared    atomic.Bool  // with baseline
-	pollUntil atomic.Int64 // a mono.Time
-	pollEvery atomic.Int64 // a time.Duration
+	next   atomic.Int64 // a mono.Time
+	quiet  atomic.Bool
+	held   atomic.Int32 // jobs
+	shared atomic.Bool  // with baseline
 
 	wake   wait.Signal
 	closed chan struct{}
@@ -172,10 +170,8 @@ func (g *Gate) Close() error {
 	if g.session != nil {
 		g.session.Close()
 	}
-	g.step(func(mono.Time) { g.expires = 0 }) // So that a job's end does not set baseline polling again.
 	close(g.closed)
 	g.loops.Wait()
-	pollingGate.CompareAndSwap(g, nil)
 	return nil
 }
 
@@ -193,10 +189,12 @@ func (g *Gate) stepLocked(f func(now mono.Time)) {
 	g.quiet.Store(g.sched.Quiet())
 	g.held.Store(int32(g.sched.Jobs()))
 	g.shared.Store(g.sched.ServesBaseline())
-	if !g.host.Unsliced && g.host.KeepFree < g.host.Cores && now < g.expires && g.sched.Share(now) > 0 {
-		g.keepPolling(g.sched.IdleShare() * float64(g.host.Cores))
-	} else {
-		g.pollUntil.Store(0)
+	switch {
+	case g.host.Unsliced || g.sched.Share(now) == 0:
+	case g.procs == 1:
+		pollBehindBaseline(g.expires, g.sched.IdleShare())
+	case g.host.KeepFree < g.host.Cores:
+		baselineNapsUntil.Store(int64(g.expires))
 	}
 	if next := g.sched.Next(); g.next.Swap(int64(next)) != int64(next) {
 		g.timer.Reset(next.Sub(now))

@@ -4,35 +4,11 @@ import (
 	"os"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/mono"
 )
-
-const (
-	// extraPoll bounds how long a baseline call can lie unread behind extra work.
-	extraPoll = 80 * time.Microsecond
-	// baselinePoll is how often the gate reads its lanes when no baseline call can be
-	// waiting on it: behind baseline, or on a host that serves none.
-	baselinePoll = 400 * time.Microsecond
-)
-
-// pollingGate is the gate for which baseline's Yield polls. It is global because the network poller is.
-var pollingGate atomic.Pointer[Gate]
-
-// keepPolling has baseline's Yield poll until the lease ends. It polls less often on a
-// host with little idle time, where the same cost would lengthen baseline's queue more.
-func (g *Gate) keepPolling(idleCores float64) {
-	const roomy, least = 0.35, 0.01
-	tight := max(1, roomy/max(idleCores, least))
-	g.pollEvery.Store(int64(float64(baselinePoll) * tight * tight))
-	g.pollUntil.Store(int64(g.expires))
-	if pollingGate.Load() != g {
-		pollingGate.Store(g)
-	}
-}
 
 // Go reads the network only when a P has nothing to run, or every 10 ms. So
 // while work fills every P, a baseline call lies unread, and runtime.Gosched does

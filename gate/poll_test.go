@@ -12,30 +12,6 @@ import (
 	"github.com/lanternfeed/ebb/internal/mono"
 )
 
-func TestBaselinePollsOnlyWhileItFillsEveryProcessor(t *testing.T) {
-	for _, procs := range []int{1, 4} {
-		func() {
-			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(procs))
-			g := leasedGateOf(t, procs, nil)
-			polls := func() bool {
-				poller.last = 0
-				_ = Yield(t.Context())
-				return poller.last != 0
-			}
-			for calls := 1; calls <= procs+1; calls++ {
-				defer g.Baseline().End()
-				if got := polls(); got != (calls >= procs) {
-					t.Errorf("%d calls on %d processors: polled = %v", calls, procs, got)
-				}
-			}
-			_ = g.Close()
-			if polls() {
-				t.Errorf("%d processors: polled for a gate that is closed", procs)
-			}
-		}()
-	}
-}
-
 // BenchmarkWakeBehindWork is how long a message lies unread while work in slices
 // of 50 µs fills the only P, for each way of giving way between slices.
 func BenchmarkWakeBehindWork(b *testing.B) {

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
@@ -55,6 +56,29 @@ func TestNapsThatDoNotHelpBecomeRare(t *testing.T) {
 		if s.take(now, sitter{thread: 1}); !s.take(now.Add(aSlice), sitter{thread: 2}) {
 			t.Error("naps stayed rare after the sharing had ended")
 		}
+	}
+}
+
+func TestBaselineTakesASeatOnlyUnderALease(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
+	sits := func() (sat bool) {
+		time.Sleep(2 * displacedWithin) // So that it displaces nobody.
+		before := mono.Now()
+		_ = Yield(t.Context())
+		for i := range seats {
+			s := &seats[i]
+			s.Lock()
+			sat = sat || s.at >= before && !s.sitter.extra
+			s.Unlock()
+		}
+		return sat
+	}
+	baselineNapsUntil.Store(0)
+	if sits() {
+		t.Error("baseline took a seat with no gate in the process")
+	}
+	if leasedGateOf(t, 4, nil); !sits() {
+		t.Error("baseline took no seat under a lease")
 	}
 }
 

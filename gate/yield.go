@@ -2,12 +2,39 @@ package gate
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/extra"
 	"github.com/lanternfeed/ebb/internal/mono"
 	"github.com/lanternfeed/ebb/internal/sched"
 )
+
+const (
+	// extraPoll bounds how long a baseline call can lie unread behind extra work.
+	extraPoll = 80 * time.Microsecond
+	// baselinePoll is how often the gate reads its lanes when no baseline call can be
+	// waiting on it: behind baseline on a one-core host, or on a host that serves none.
+	baselinePoll = 400 * time.Microsecond
+)
+
+// baselinePollsUntil is the end of the lease of a gate in a process with one P.
+// It is global because the network poller is.
+var baselinePollsUntil atomic.Int64
+
+// baselineNapsUntil is the same in a process with several.
+var baselineNapsUntil atomic.Int64
+
+// baselinePollsEvery is baselinePoll, or longer on a host with little idle time,
+// where the same cost would lengthen baseline's queue more.
+var baselinePollsEvery atomic.Int64
+
+func pollBehindBaseline(until mono.Time, idleShare float64) {
+	const roomy, least = 0.35, 0.01
+	tight := max(1, roomy/max(idleShare, least))
+	baselinePollsEvery.Store(int64(float64(baselinePoll) * tight * tight))
+	baselinePollsUntil.Store(int64(until))
+}
 
 // Yield is where extra work gives way. Call it about every 50 to 100
 // microseconds of computing, and stop if it returns an error. It blocks for as
@@ -16,9 +43,7 @@ import (
 func Yield(ctx context.Context) error {
 	j := jobOf(ctx)
 	if j == nil {
-		if g := pollingGate.Load(); g != nil {
-			g.betweenBaselineSlices(mono.Now())
-		}
+		yieldInBaseline()
 		return nil
 	}
 	g, now := j.g, mono.Now()
@@ -42,17 +67,17 @@ func Yield(ctx context.Context) error {
 	return j.awaitCore(ctx)
 }
 
-// betweenBaselineSlices polls while baseline fills every P. Otherwise its queue would
-// lie unread in the sockets, and the gate would take a swamped host for one just full.
-func (g *Gate) betweenBaselineSlices(now mono.Time) {
-	if now >= mono.Time(g.pollUntil.Load()) {
+func yieldInBaseline() {
+	polls, naps := mono.Time(baselinePollsUntil.Load()), mono.Time(baselineNapsUntil.Load())
+	if polls == 0 && naps == 0 {
 		return
 	}
-	if g.procs > 1 {
-		leaveSharedCore(now, false)
+	now := mono.Now()
+	if now < polls {
+		pollNetwork(now, time.Duration(baselinePollsEvery.Load()))
 	}
-	if g.procs == 1 || g.load.InFlight() >= g.procs {
-		pollNetwork(now, time.Duration(g.pollEvery.Load()))
+	if now < naps {
+		leaveSharedCore(now, false)
 	}
 }
 
