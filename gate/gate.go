@@ -192,9 +192,9 @@ func (g *Gate) stepLocked(f func(now mono.Time)) {
 	switch {
 	case g.host.Unsliced || g.sched.Share(now) == 0:
 	case g.procs == 1:
-		pollBehindBaseline(g.expires, g.sched.IdleShare())
+		inBaseline.keepPolling(g.expires, g.sched.IdleShare())
 	case g.host.KeepFree < g.host.Cores:
-		baselineNapsUntil.Store(int64(g.expires))
+		inBaseline.keepNapping(g.expires)
 	}
 	if next := g.sched.Next(); g.next.Swap(int64(next)) != int64(next) {
 		g.timer.Reset(next.Sub(now))

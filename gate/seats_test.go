@@ -73,7 +73,7 @@ func TestBaselineTakesASeatOnlyUnderALease(t *testing.T) {
 		}
 		return sat
 	}
-	baselineNapsUntil.Store(0)
+	inBaseline.keepNapping(0)
 	if sits() {
 		t.Error("baseline took a seat with no gate in the process")
 	}

@@ -2,7 +2,6 @@ package gate
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/extra"
@@ -18,24 +17,6 @@ const (
 	baselinePoll = 400 * time.Microsecond
 )
 
-// baselinePollsUntil is the end of the lease of a gate in a process with one P.
-// It is global because the network poller is.
-var baselinePollsUntil atomic.Int64
-
-// baselineNapsUntil is the same in a process with several.
-var baselineNapsUntil atomic.Int64
-
-// baselinePollsEvery is baselinePoll, or longer on a host with little idle time,
-// where the same cost would lengthen baseline's queue more.
-var baselinePollsEvery atomic.Int64
-
-func pollBehindBaseline(until mono.Time, idleShare float64) {
-	const roomy, least = 0.35, 0.01
-	tight := max(1, roomy/max(idleShare, least))
-	baselinePollsEvery.Store(int64(float64(baselinePoll) * tight * tight))
-	baselinePollsUntil.Store(int64(until))
-}
-
 // Yield is where extra work gives way. Call it about every 50 to 100
 // microseconds of computing, and stop if it returns an error. It blocks for as
 // long as baseline needs the core. In a baseline call it never waits for extra
@@ -43,7 +24,7 @@ func pollBehindBaseline(until mono.Time, idleShare float64) {
 func Yield(ctx context.Context) error {
 	j := jobOf(ctx)
 	if j == nil {
-		yieldInBaseline()
+		inBaseline.yield()
 		return nil
 	}
 	g, now := j.g, mono.Now()
@@ -65,20 +46,6 @@ func Yield(ctx context.Context) error {
 		pollNetwork(now, every)
 	}
 	return j.awaitCore(ctx)
-}
-
-func yieldInBaseline() {
-	polls, naps := mono.Time(baselinePollsUntil.Load()), mono.Time(baselineNapsUntil.Load())
-	if polls == 0 && naps == 0 {
-		return
-	}
-	now := mono.Now()
-	if now < polls {
-		pollNetwork(now, time.Duration(baselinePollsEvery.Load()))
-	}
-	if now < naps {
-		leaveSharedCore(now, false)
-	}
 }
 
 // IsExtra reports whether ctx belongs to extra work, in a plan or in a gate.
