@@ -156,6 +156,54 @@ The redesign removed `TestARecordThatCannotWaitItsTurnLeavesAtOnce`, whose rule 
 The code's author fixed the first two in c21ee7d, with a test, and ran this check's probes and its fault schedule again, unchanged. No call timed out while the ledger was well, none lost the relay's error,
 and `audit check` found no breach in 226,422 requests and 187,271 acknowledged outcomes. Nobody else has read that fix. The third defect remains.
 
+## A fifth run, on loopback
+
+Commit 6b501ad, again with **no separate machines, no power loss and no partition**. There was one run and no false start: 3.5 minutes and 26 rounds, shuffled by seed 8675413, on 14 cores of a shared VM.
+It had three controllers, three ledger nodes, two relays, five gates and five clients, at 830 requests/s between bursts. The checker was unchanged. A copy of the client and the worker added these:
+
+- Two clients give `Record` 60 s, so that their calls live through a change of relay. One posts its outcomes over HTTP.
+- Three gates have four cores, and a baseline that computes and calls `Yield`. A read-only hook in the gate sampled its naps.
+
+| Rounds | Fault |
+|---|---|
+| 4, 2, 1 | A kill of each leader, of both relays, and of all servers and relays; a pause of both leaders, and of a client; one relay paused and the other killed |
+| 3, 2 | The case of A, B and C in the ledger, and in the controller during a stop. B's disk was old three times and empty twice. |
+| 2, 1, 1, 1 | Each disk of a group emptied in turn; both leaders rolled back; a follower of each group emptied and the leaders killed; the controller's leader emptied during a stop |
+| 3 | Gates killed, or paused through a failover or a stop |
+| 2 | A relay with four clients grants leases but has no ledger: a wrong address, or a paused forwarder and a kill of the controller's leader |
+| 2 | All ledger nodes killed for 27 s, and one disk emptied; all paused for 22 s, with all controllers killed for 6 s of it |
+| 2 | Each four-core gate confined to one core, through a stop and through a pause of all controllers |
+
+| Promise | `audit check` found no breach in |
+|---|---|
+| No failures | 231,839 requests. The longest hold of a finished baseline was 39 ms, leaving out a client's pause. |
+| Purity | 164,020 enhanced replies, and 19,717 dropped attempts |
+| Decay | 31 cases. Work ended within 4.02 s at gates and at clients. |
+| The cap | 14,954 parts, at worst 0.98 s of the cap ahead. The busiest second drew 197%, and the busiest ten 106%. |
+| Stop | 5 confirmed stops, 2 of them with work under way. The slowest took 4.39 s, with two gates paused. |
+| Durability | 197,092 acknowledged outcomes, 6,913 of them over HTTP, each once on all three nodes. 170,760 of 387,366 calls ended unacknowledged, but none of the 106,637 that had 60 s. |
+| Fresh reads | 124 reads of single nodes |
+| One leader | 13 terms of the controller and 11 of the ledger |
+| Recovery | All five clients had enhanced replies in their last 10 s |
+
+| Also checked | Result |
+|---|---|
+| A relay with no ledger is left | In 8 cases of 8, after 8.2 to 14.0 s with no acknowledgement |
+| A whole-ledger outage | Each SDK client moved once in the first and twice in the second. Nothing was acknowledged meanwhile, and each client had an acknowledgement within 0.71 s of the ledger's return. |
+| The ledger acknowledges nothing without A | In one round 411 calls returned nil up to 0.32 s after A and B were killed. All were made before the kill and were kept, which fits the pace. |
+| `Yield` on several cores | No error in 4.9 million calls from baseline, of which 102 took over 2 ms. Those gates ran 95,876 parts, and napped at least 13,846 times. |
+| `ebb value`, with true uplifts of 1 and 2 | Intervals of 0.96 to 1.02, and 1.92 to 2.12 |
+
+Reading the changes since dd64540 and measuring them found three defects. None breaks a promise above.
+
+| Open defect | Evidence |
+|---|---|
+| **The faster pace after a long outage needs a call that lasts over 100 s.** `pace.waited` takes the longest call for the outage's length, so callers that time out and retry keep the old pace. [Measuring value](../docs/value.md) says 25 s. | On virtual time, with 128 callers, ten minutes of 30, 80 and 200 records/s clear in 32, 58 and 65 s if calls last 2, 30 or 60 s. They clear in 20 s if a call lasts the whole outage. |
+| **A client goes back to a first relay that still has no ledger**, every one to two minutes, and its records stop again. | A second cluster had such a relay throughout. The one client of eight that began there went back twice, for 12.6 and 9.5 s with no acknowledgement. 1,662 of its 7,776 calls failed, and none of the others'. All 44,325 acknowledged outcomes were kept once. |
+| [The protocol](../docs/protocol.md#when-a-relay-fails) gives 5 to 10 s for leaving such a relay. That runs from the first error, which takes 3 s, and the move waits for a further error. | The 8.2 to 14.0 s above |
+
+This run did not cover latency, a full ledger, or the faster pace on real processes. Baseline's polling on one core, which 6b501ad changes, was only read.
+
 ## Can it fail?
 
 | Broken on purpose | Result |
