@@ -31,20 +31,14 @@ type pace struct {
 	recent   float64 // callers woken unpaced, each fading over usualOver
 	recentAt time.Time
 	awayAt   time.Time
-	awayFor  time.Duration
 	until    time.Time
 }
 
 // waited notes that a call has gone unacknowledged since it was made.
 func (p *pace) waited(now, made time.Time) {
-	waited := now.Sub(made)
-	if waited < awayAfter {
-		return
+	if now.Sub(made) >= awayAfter {
+		p.awayAt, p.until = now, now.Add(caughtUpAfter)
 	}
-	if !now.Before(p.until) {
-		p.awayFor = 0
-	}
-	p.awayAt, p.awayFor, p.until = now, max(p.awayFor, waited), now.Add(caughtUpAfter)
 }
 
 // free reports whether a caller may be woken at once, and if so counts it.
@@ -59,8 +53,8 @@ func (p *pace) free(now time.Time) bool {
 
 // turn is how many of the waiting callers may be woken now.
 func (p *pace) turn(now time.Time, waiting int) int {
-	usual := p.recent / usualOver.Seconds()
-	clearing := min(usual*p.awayFor.Seconds()/clearIn.Seconds(), clearingPace)
+	usual, outage := p.recent/usualOver.Seconds(), p.awayAt.Sub(p.recentAt)
+	clearing := min(usual*outage.Seconds()/clearIn.Seconds(), clearingPace)
 	rate := max(leastPace, paceOverUsual*usual, float64(waiting), clearing)
 	most := rate * math.Exp2(now.Sub(p.awayAt).Seconds()/paceDoublesIn.Seconds()) * paceEvery.Seconds()
 	if float64(waiting) <= most {

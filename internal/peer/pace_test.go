@@ -47,14 +47,15 @@ func TestTenMinutesOfRecordsAreAnsweredInSmallTurns(t *testing.T) {
 func TestThePaceFollowsTheLengthOfTheOutage(t *testing.T) {
 	for _, rate := range []int{30, 80, 200} {
 		p, now := running(t, rate)
-		made := now
 		now = now.Add(10 * time.Minute)
-		p.waited(now, made)
+		p.waited(now, now.Add(-2*time.Second)) // Callers give up and try again.
 		took, _ := drain(p, now, rate*600, 128)
 		if took > 25*time.Second {
 			t.Errorf("ten minutes of %d records/s took %v", rate, took)
 		}
 		now = now.Add(time.Minute)
+		p.free(now)
+		now = now.Add(awayAfter)
 		p.waited(now, now.Add(-awayAfter))
 		if n := p.turn(now, 128); n > 16 {
 			t.Errorf("at %d records/s, a short outage after the long one had a turn of %d", rate, n)
