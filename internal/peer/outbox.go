@@ -17,6 +17,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/token"
 	"github.com/lanternfeed/ebb/internal/wait"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+	"github.com/lanternfeed/ebb/transport"
 )
 
 const (
@@ -92,13 +93,21 @@ type news struct {
 
 func (o *outbox) init() { o.pending = map[uint64]*call{} }
 
-// attach sends every pending record on a new connection, without waking its caller.
+// attach sends the pending records on a new connection, without waking their
+// callers. Those that could overflow it are left for their callers to resend.
 func (o *outbox) attach(conn *link.Conn) {
 	o.mu.Lock()
 	o.conn = conn
 	calls := slices.Collect(maps.Values(o.pending))
 	o.mu.Unlock()
+	room := transport.MaxBacklog / 2
 	for chunk := range slices.Chunk(calls, peerwire.MaxBatch) {
+		for _, c := range chunk {
+			room -= len(c.entry.GetToken())
+		}
+		if room < 0 {
+			return
+		}
 		send(conn, chunk...)
 	}
 }

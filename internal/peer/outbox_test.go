@@ -11,7 +11,9 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/link"
 	"github.com/lanternfeed/ebb/internal/peerwire"
+	"github.com/lanternfeed/ebb/internal/token"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+	"github.com/lanternfeed/ebb/transport"
 )
 
 // acknowledgeAll plays a ledger that answers every waiting call at once.
@@ -105,6 +107,24 @@ func TestAReconnectionResendsAtOnceAndACallerLearnsWhyItFailed(t *testing.T) {
 			if err := <-errs; err == nil || !strings.Contains(err.Error(), refusal.Error) {
 				t.Fatalf("Record: %v", err)
 			}
+		}
+	})
+}
+
+func TestAFullOutboxOfLongTokensFitsANewConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := &outbox{}
+		o.init()
+		defer o.close(ErrClosed)
+		long := "a token" + strings.Repeat(".", token.MaxLen-len("a token"))
+		for range MaxPending {
+			go func() { _ = o.record(t.Context(), &ebbv1.LedgerEntry{Token: long}) }()
+		}
+		synctest.Wait()
+		var sent int
+		o.attach(link.New(tokenCounter{seen: &sent}, peerwire.MaxFrame))
+		if sent == 0 || sent*token.MaxLen > transport.MaxBacklog {
+			t.Errorf("%d bytes of tokens were sent at once; a connection holds %d", sent*token.MaxLen, transport.MaxBacklog)
 		}
 	})
 }
