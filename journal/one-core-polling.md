@@ -17,6 +17,21 @@ Slices let extra work give way to a baseline call that the gate knows of. But Go
 `Gosched` does not help because the scheduler finds the yielding goroutine again before it polls. A goroutine that parks on a file makes it poll at once, on the same thread.
 Spare Ps would also work, at the price of thread switches on one core and of a setting that every user would have to know.
 
+## Polling from baseline can harm baseline
+
+On one core, baseline's own `Yield` polls too, so that the gate can answer clients while a long call runs. Lanternfeed makes the calls that it reads wait their turn.
+A reviewer asked about a server that does not. There each call that is read starts at once and shares the core, which lengthens the slowest calls most. It does so in the control too, so no ratio shows it.
+
+`steady`, three pairs of 30 s for each design:
+
+| Baseline's `Yield` | Control's p99, no run limit | Lanternfeed: harvest, wasted CPU |
+|---|---|---|
+| Always polls | 72 to 76 ms | as the last row |
+| Never polls | 54 ms | 0.610 to 0.623, 14 to 15% |
+| **Polls, but stops for a minute once a poll has let one call overtake another** | 54.1 to 54.5 ms | 0.626 to 0.630, 8% |
+
+With the last, the server with no run limit had p99 ratios of 1.007, 1.015 and 1.035, with one window of 1.154 in a single pair, and wasted 14%.
+
 ## A cheap clock
 
 Leases must count through a suspend, which only `CLOCK_BOOTTIME` does, and reading it is a real system call. We guessed 60 to 100 ns; it was 200, and the gate's cost to a baseline call was 617 ns.

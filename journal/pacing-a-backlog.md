@@ -31,3 +31,13 @@ It measured a little better in the lab, whose clients have at most 64 calls wait
 The harm is in the waking, so that is what is now paced. A caller whose context ends takes the answer that is waiting for it, so the pace cannot turn an acknowledgement into a timeout. The same probes then had none.
 Resends after a reconnection at first waited for their caller's turn too, and 845 calls timed out in one probe. The outbox now resends them itself, and that probe has none.
 Callers that give up within a second and retry are still never paced. The price is that records are not batched. The paced sender is in the history, at commit 7250504.
+
+## Two ways to miss the 30 s
+
+Records must be acknowledged within 30 s of the ledger being healthy, and a reader found two ways past that.
+
+- **A long outage.** At four times the usual rate, ten minutes of backlog takes over two minutes. The pace now also aims to clear the likely backlog in 25 s, but asks no more than 5,000 callers a second for that, since baseline comes first.
+- **A relay that is cut off from the ledger** still renews leases, so its clients stayed and every record failed. A client now leaves a relay that fails all its records.
+  In `bench/scenarios/relay-cut-from-ledger.yaml` (6 hosts, one pair), 3,023 of 18,499 records had waited over 30 s, the longest 44.2 s. Afterwards none did, and the longest waited 15.9 s.
+
+The same reader saw that a full outbox of the longest tokens is 9.7 MB, and a connection holds 8.4. Sent at once, it could close each new connection. The outbox now sends at most half a connection's worth, and the callers resend the rest.

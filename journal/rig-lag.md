@@ -60,3 +60,18 @@ and the clients, whose cores are three quarters idle, were not. An idle virtual 
 | **Kept awake by a process in the kernel's idle class** | 0.20 to 0.34 ms |
 
 The rule for void windows is unchanged, and both halves of a pair get the same.
+
+## Raised priority, and why it went
+
+For a while the rig started hosts and clients at nice -15 where it was allowed to, to keep the machine's other work off their cores. Ten scenarios passed that way.
+A reviewer who had not written it judged the test less strict: a user without root does not get that priority, and it also put the hosts ahead of Ebb's own control plane.
+It was taken out, and every scenario was run again. The first four runs without it, on a busy VM, were all inconclusive at three pairs:
+
+| Scenario | Harvest | p99 ratio, whole and worst window | Why |
+|---|---|---|---|
+| `gray-failures` | 0.607 | 0.974, 1.068 | 1.03% of one second's requests over the limit |
+| `ledger-faults` | 0.602 | 1.072, 1.211 | 8% of windows void |
+| `steady`, four-core hosts | 0.463 | 1.043, 1.100 | 1.01% of one window's requests over the limit |
+| `mass-stall`, four-core hosts | 0.365 | 1.027, 1.103 | 9% of windows void |
+
+Pairs were added to them, but that machine was shut down with the results.

@@ -34,7 +34,7 @@ Spinning idle-class processes on the hosts' cores, as the rig does for clients, 
 Neither guard cut anything. A gate times a baseline call from its handler's start, and this delay comes before that or falls on both of its samples. The fleet-wide quiet spells see it, but need a clear 7% to act, which leaves no room under a promise of 10%.
 They catch gross harm. Staying well inside the promise has to come from the design.
 
-## It is not fixed
+## That was not enough
 
 With one ticket and `sched_yield`, `mass-stall` passed on these hosts (1.047, worst window 1.078). `steady` did not. Each row is `ebb lab run steady --hosts 6 --host-cores 4`, three pairs.
 
@@ -54,3 +54,27 @@ A fifth of the tickets' allowance, on top of two free cores, changed nothing in 
 
 With the deep plans switched off (`--duration 24`, three pairs), untouched requests cost 0.99, 1.00 and 1.02 at p97, and harvest was 0.485. So the cost is not the replicas' burn or the front ends.
 It comes with talking to the reserved hosts' gates at all. The next suspect is that a waiting ticket makes every baseline call wake the dispatcher.
+
+## The cause, and a nap
+
+That suspect was wrong too. A trace of every stage of every request, in pairs of 20 s, showed baseline calls that took 4 or 8 ms longer than their CPU time while another core idled.
+Those are one and two kernel ticks: two computing threads were sharing a core. There were 50 such spells with extra work and 13 without. `sched_yield` does not part them, since both stay on that core's queue;
+calling it from baseline made things worse (1.060 against 1.031).
+
+The kernel does choose a core afresh at every wake-up. So `gate.Yield` now notes which thread last computed on its core, and a thread that has just displaced another sleeps for an instant. Baseline never does so for extra work.
+It costs about 0.5 µs a `Yield`, only under a lease and with several cores, and needs no affinity and no privilege.
+
+Polling the network from baseline, as on one core, had been added first, on the guess that a full host does not see its queue. Both rows of each table were run alternately, one pair at a time, on `steady --hosts 6 --host-cores 4`.
+
+| 30 s, three pairs | p99 ratio | Worst window | The control's p99 |
+|---|---|---|---|
+| Polling alone | 1.128, 0.981, 1.192 | 1.32, 1.31, 2.20 | 29.5 to 32.9 ms |
+| Polling and naps | 1.046, 1.012, 1.016 | 1.089, 1.036, 1.062 | 25.4 to 25.8 ms |
+
+| 22 s, four pairs | p99 ratio | The control's p99 | The same, in a server that runs every call at once |
+|---|---|---|---|
+| Polling and naps | 1.017 to 1.029 | 25.3 to 25.7 ms | 28.5 to 28.6 ms |
+| **Naps alone** | 0.981 to 1.014 | 26.5 to 27.3 ms | 26.4 to 26.9 ms |
+
+Polling helps Lanternfeed a little and harms an ordinary server, so it went; it is kept in `bench/patches/poll-on-many-cores.patch`. The naps also took away the spike in the first half second, and much of what had been called noise.
+They act in both halves of a pair, since a control's gates hold leases too. They have not been measured on a machine that has more busy threads than cores; there the gap between naps grows to 20 ms.
