@@ -204,6 +204,56 @@ Reading the changes since dd64540 and measuring them found three defects. None b
 
 This run did not cover latency, a full ledger, or the faster pace on real processes. Baseline's polling on one core, which 6b501ad changes, was only read.
 
+## A sixth run, on loopback
+
+Commit 1813dad, again with **no separate machines, no power loss and no partition**. There was one run, after a 20 s trial of the driver: 7.6 minutes and 39 rounds, shuffled by seed 60931877, on a 32-core VM.
+It had three controllers, three ledger nodes, two relays, five gates and four clients, at 980 requests/s between bursts. The checker was unchanged. Two clients were altered copies:
+one gives `Record` 90 s and has tokens of 378 characters, and one records through a pool of 128 callers that wait 2 s and retry.
+
+| Rounds | Fault |
+|---|---|
+| 8 | A kill of each leader three times running, of one or both followers of each group, of all controllers, of both relays, and of all servers, relays and gates; SIGTERM to both leaders |
+| 6 | A pause of both leaders, of all followers, of all controllers, of both relays, and of two clients; one relay paused and the other killed |
+| 4 | Gates killed, ended or paused, once through a failover |
+| 5, 2 | The case of A, B and C in the ledger, and in the controller during a stop. B's disk was old four times and empty three times. |
+| 2, 2, 1 | Each disk of a group emptied in turn; both leaders rolled back, by seconds and to the run's start; an emptied ledger node killed as it rejoined, and then its leader |
+| 1, 2 | All ledger nodes killed for 26 s, and one rolled back; all paused for about 25 s, and the relays killed with 16,384 calls pending on one client |
+| 3 | A stop with two gates paused; through a kill of all controllers and relays; through a new configuration and a restart of all gates |
+| 3 | 14 random kills, pauses and starts, overlapping |
+
+| Promise | `audit check` found no breach in |
+|---|---|
+| No failures | 592,992 requests. The longest hold of a finished baseline was 37 ms, leaving out the clients' pause. |
+| Purity | 453,237 enhanced replies, and 14,343 dropped attempts |
+| Decay | 79 cases. Work ended within 4.27 s at gates and at clients. |
+| The cap | 30,483 parts, at worst 0.98 s of the cap ahead. The busiest second drew 196%, and the busiest ten 107%. |
+| Stop | 5 confirmed stops, 4 of them with work under way. The slowest took 4.34 s, with two gates paused. |
+| Durability | 525,853 acknowledged outcomes, each once on all three nodes. 222,806 of 796,743 calls ended unacknowledged. Nothing was acknowledged without A, or with the whole ledger away. |
+| Fresh reads | 183 reads of single nodes. Another 33, begun as a node came back, were compared record by record and lacked none. |
+| One leader | 17 terms of the controller and 21 of the ledger |
+| Recovery | All four clients had enhanced replies in their last 10 s, and an acknowledgement within 0.75 s of each of the three long outages of the ledger. |
+
+A second cluster ran meanwhile, with clients on the outbox of 6b501ad beside the present ones. Its ledger was killed for 300 s and lost a disk, and was later paused for 24 s before both relays were killed.
+All 192,543 acknowledged outcomes were kept once, and none of 192,551 requests failed. It did not test decay or a stop.
+
+| Case, on real processes | 6b501ad | 1813dad |
+|---|---|---|
+| 128 callers clear 31,300 records after the 300 s. **The fifth run's first defect is fixed.** | 49.5 s | 21.5 s |
+| A new connection, with 16,384 long tokens pending and about 8,300 more to be retried | 69 pending after 0.5 s; clear in 5.3 s | 5,956 pending after 0.5 s; clear in 6.4 s |
+
+Reading the two changes, and running them on virtual time against a mock relay, found three defects. None breaks a promise above.
+
+| Open defect | Case | 6b501ad | 1813dad |
+|---|---|---|---|
+| **Records past the first 4 MiB wait up to 5 s to be resent**, so a call can time out unsent while the ledger is healthy. It takes tokens of over 256 characters; the usual is 90. | 16,384 calls with 1.8 s left, and tokens of 260, 380 and 594 characters. The mock never overflows. | None fails | 1,024, 6,144 and 10,240 fail |
+| **The resend's bound leaves out the notices** that the next renewal sends. A connection holds 8.39 MB beyond the kernel's buffer. Only bytes were counted: no overflow was seen. | The longest tokens, a full outbox and 8,192 notices | 14.93 MB | 8.67 MB |
+| **Any long time without an unpaced answer counts as an outage**, so the pace is fast with no backlog to clear. `clearingPace` still bounds it. | 200 records/s, then ten minutes idle and a 1 s outage; or ten minutes with one slow second in four | Turns of 15 | Turns of 95 |
+
+Commit e9cd4b3 made the first half of `TestThePaceFollowsTheLengthOfTheOutage` stricter, and **the second half looser**: it added a prompt answer before the short outage.
+Without that answer, the turns at 80 and 200 records/s are 42 and 100, against the test's limit of 16. That is the third defect.
+
+This run did not cover latency, a full ledger, outcomes over HTTP, or a relay that alone has no ledger.
+
 ## Can it fail?
 
 | Broken on purpose | Result |
