@@ -40,4 +40,8 @@ Records must be acknowledged within 30 s of the ledger being healthy, and a read
 - **A relay that is cut off from the ledger** still renews leases, so its clients stayed and every record failed. A client now leaves a relay that fails all its records.
   In `bench/scenarios/relay-cut-from-ledger.yaml` (6 hosts, one pair), 3,023 of 18,499 records had waited over 30 s, the longest 44.2 s. Afterwards none did, and the longest waited 15.9 s.
 
-The same reader saw that a full outbox of the longest tokens is 9.7 MB, and a connection holds 8.4. Sent at once, it could close each new connection. The outbox now sends at most half a connection's worth, and the callers resend the rest.
+The same reader saw that a full outbox of the longest tokens is 9.7 MB, and a connection holds 8.4. Sent at once, it could close each new connection. The outbox now sends at most a quarter of a connection's worth, and the callers resend the rest within 1.5 s.
+
+Both fixes were wrong at first, and [the next check](independent-check.md) said so. The rest had been left to their 5 s timers, which could fail a call while the ledger was healthy.
+And an outage was measured first by the longest call, which misses callers that retry, and then from the last prompt answer, which counts idle time. That second try had also loosened its test.
+The test is back as it was. An outage is now a run of slow calls, each begun within 5 s of the last. A ledger that is slow every few seconds therefore counts as one long outage, and gets the faster pace.

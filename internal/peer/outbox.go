@@ -94,21 +94,26 @@ type news struct {
 func (o *outbox) init() { o.pending = map[uint64]*call{} }
 
 // attach sends the pending records on a new connection, without waking their
-// callers. Those that could overflow it are left for their callers to resend.
+// callers. Those that could overflow it are resent by their callers, a chunk at a time.
 func (o *outbox) attach(conn *link.Conn) {
 	o.mu.Lock()
 	o.conn = conn
 	calls := slices.Collect(maps.Values(o.pending))
 	o.mu.Unlock()
-	room := transport.MaxBacklog / 2
+	room := transport.MaxBacklog / 4 // The assignments follow, and may need most of it.
+	var later time.Duration
 	for chunk := range slices.Chunk(calls, peerwire.MaxBatch) {
 		for _, c := range chunk {
 			room -= len(c.entry.GetToken())
 		}
-		if room < 0 {
-			return
+		if room >= 0 {
+			send(conn, chunk...)
+			continue
 		}
-		send(conn, chunk...)
+		later += firstRetry
+		for _, c := range chunk {
+			c.resend.Reset(later)
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -73,11 +74,11 @@ func TestABacklogAnsweredAtOnceWakesInTurnsAndFailsNoCall(t *testing.T) {
 // tokenCounter is a connection that counts the records sent on it.
 type tokenCounter struct {
 	net.Conn
-	seen *int
+	seen *atomic.Int64
 }
 
 func (c tokenCounter) Write(frame []byte) (int, error) {
-	*c.seen += strings.Count(string(frame), "a token")
+	c.seen.Add(int64(strings.Count(string(frame), "a token")))
 	return len(frame), nil
 }
 
@@ -93,10 +94,10 @@ func TestAReconnectionResendsAtOnceAndACallerLearnsWhyItFailed(t *testing.T) {
 			go func() { errs <- o.record(ctx, &ebbv1.LedgerEntry{Token: "a token"}) }()
 		}
 		time.Sleep(2 * time.Second)
-		var sent int
+		var sent atomic.Int64
 		o.attach(link.New(tokenCounter{seen: &sent}, peerwire.MaxFrame))
-		if synctest.Wait(); sent != calls {
-			t.Errorf("%d of %d records were sent on the new connection", sent, calls)
+		if synctest.Wait(); sent.Load() != calls {
+			t.Errorf("%d of %d records were sent on the new connection", sent.Load(), calls)
 		}
 		refusal := &ebbv1.RecordResults{Error: "nearly full"}
 		for id := range uint64(calls) {
@@ -121,10 +122,14 @@ func TestAFullOutboxOfLongTokensFitsANewConnection(t *testing.T) {
 			go func() { _ = o.record(t.Context(), &ebbv1.LedgerEntry{Token: long}) }()
 		}
 		synctest.Wait()
-		var sent int
+		var sent atomic.Int64
 		o.attach(link.New(tokenCounter{seen: &sent}, peerwire.MaxFrame))
-		if sent == 0 || sent*token.MaxLen > transport.MaxBacklog {
-			t.Errorf("%d bytes of tokens were sent at once; a connection holds %d", sent*token.MaxLen, transport.MaxBacklog)
+		if size := sent.Load() * token.MaxLen; size == 0 || size > transport.MaxBacklog {
+			t.Errorf("%d bytes of tokens were sent at once; a connection holds %d", size, transport.MaxBacklog)
+		}
+		time.Sleep(1500 * time.Millisecond)
+		if sent.Load() != MaxPending {
+			t.Errorf("%d of %d records were sent in 1.5 s", sent.Load(), MaxPending)
 		}
 	})
 }

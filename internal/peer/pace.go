@@ -30,15 +30,21 @@ const (
 type pace struct {
 	recent   float64 // callers woken unpaced, each fading over usualOver
 	recentAt time.Time
+	awayFrom time.Time
 	awayAt   time.Time
 	until    time.Time
 }
 
-// waited notes that a call has gone unacknowledged since it was made.
+// waited notes that a call has gone unacknowledged since it was made. Such calls
+// are one outage while they follow one another, since callers give up and try again.
 func (p *pace) waited(now, made time.Time) {
-	if now.Sub(made) >= awayAfter {
-		p.awayAt, p.until = now, now.Add(caughtUpAfter)
+	if now.Sub(made) < awayAfter {
+		return
 	}
+	if made.After(p.until) {
+		p.awayFrom = made
+	}
+	p.awayAt, p.until = now, now.Add(caughtUpAfter)
 }
 
 // free reports whether a caller may be woken at once, and if so counts it.
@@ -53,7 +59,7 @@ func (p *pace) free(now time.Time) bool {
 
 // turn is how many of the waiting callers may be woken now.
 func (p *pace) turn(now time.Time, waiting int) int {
-	usual, outage := p.recent/usualOver.Seconds(), p.awayAt.Sub(p.recentAt)
+	usual, outage := p.recent/usualOver.Seconds(), p.awayAt.Sub(p.awayFrom)
 	clearing := min(usual*outage.Seconds()/clearIn.Seconds(), clearingPace)
 	rate := max(leastPace, paceOverUsual*usual, float64(waiting), clearing)
 	most := rate * math.Exp2(now.Sub(p.awayAt).Seconds()/paceDoublesIn.Seconds()) * paceEvery.Seconds()

@@ -47,19 +47,38 @@ func TestTenMinutesOfRecordsAreAnsweredInSmallTurns(t *testing.T) {
 func TestThePaceFollowsTheLengthOfTheOutage(t *testing.T) {
 	for _, rate := range []int{30, 80, 200} {
 		p, now := running(t, rate)
+		made := now
 		now = now.Add(10 * time.Minute)
-		p.waited(now, now.Add(-2*time.Second)) // Callers give up and try again.
+		p.waited(now, made)
 		took, _ := drain(p, now, rate*600, 128)
 		if took > 25*time.Second {
 			t.Errorf("ten minutes of %d records/s took %v", rate, took)
 		}
 		now = now.Add(time.Minute)
-		p.free(now)
-		now = now.Add(awayAfter)
 		p.waited(now, now.Add(-awayAfter))
 		if n := p.turn(now, 128); n > 16 {
 			t.Errorf("at %d records/s, a short outage after the long one had a turn of %d", rate, n)
 		}
+	}
+}
+
+func TestRetriesMakeOneOutageAndIdleTimeNone(t *testing.T) {
+	const rate, outage = 200, 10 * time.Minute
+	for _, timeout := range []time.Duration{2 * time.Second, 30 * time.Second, time.Minute} {
+		p, now := running(t, rate)
+		for range outage / timeout {
+			now = now.Add(timeout)
+			p.waited(now, now.Add(-timeout))
+		}
+		if took, _ := drain(p, now, rate*int(outage.Seconds()), 128); took > 25*time.Second {
+			t.Errorf("with calls of %v, the backlog took %v", timeout, took)
+		}
+	}
+	p, now := running(t, rate)
+	now = now.Add(outage)
+	p.waited(now, now.Add(-awayAfter))
+	if n := p.turn(now, 128); n > 16 {
+		t.Errorf("a short outage after a long idle time had a turn of %d", n)
 	}
 }
 
