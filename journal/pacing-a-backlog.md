@@ -32,6 +32,8 @@ The harm is in the waking, so that is what is now paced. A caller whose context 
 Resends after a reconnection at first waited for their caller's turn too, and 845 calls timed out in one probe. The outbox now resends them itself, and that probe has none.
 Callers that give up within a second and retry are still never paced. The price is that records are not batched. The paced sender is in the history, at commit 7250504.
 
+After ten minutes, the unpaced build's 1.5 to 1.7 became 1.12 in the worst window, on one pair at c356533, which is inconclusive.
+
 ## Two ways to miss the 30 s
 
 Records must be acknowledged within 30 s of the ledger being healthy, and a reader found two ways past that.

@@ -78,3 +78,12 @@ Polling the network from baseline, as on one core, had been added first, on the 
 
 Polling helps Lanternfeed a little and harms an ordinary server, so it went; it is kept in `bench/patches/poll-on-many-cores.patch`. The naps also took away the spike in the first half second, and much of what had been called noise.
 They act in both halves of a pair, since a control's gates hold leases too. They have not been measured on a machine that has more busy threads than cores; there the gap between naps grows to 20 ms.
+
+Whole runs settled it. Each build ran four pairs, alternately, at ordinary priority.
+
+| `--hosts 6 --host-cores 4` | Without naps (dd64540) | With them (c356533) |
+|---|---|---|
+| `steady` | **fail**: 1.076, worst window 1.598 | pass: 1.012, 1.062 |
+| `mass-stall` | **fail**: 1.096, 1.442 | pass: 0.995, 1.036 |
+
+The first failed after every pair, and the second passed after every pair.
