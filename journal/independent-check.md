@@ -243,7 +243,7 @@ All 192,543 acknowledged outcomes were kept once, and none of 192,551 requests f
 
 Reading the two changes, and running them on virtual time against a mock relay, found three defects. None breaks a promise above.
 
-| Open defect | Case | 6b501ad | 1813dad |
+| Defect | Case | 6b501ad | 1813dad |
 |---|---|---|---|
 | **Records past the first 4 MiB wait up to 5 s to be resent**, so a call can time out unsent while the ledger is healthy. It takes tokens of over 256 characters; the usual is 90. | 16,384 calls with 1.8 s left, and tokens of 260, 380 and 594 characters. The mock never overflows. | None fails | 1,024, 6,144 and 10,240 fail |
 | **The resend's bound leaves out the notices** that the next renewal sends. A connection holds 8.39 MB beyond the kernel's buffer. Only bytes were counted: no overflow was seen. | The longest tokens, a full outbox and 8,192 notices | 14.93 MB | 8.67 MB |
@@ -253,6 +253,22 @@ Commit e9cd4b3 made the first half of `TestThePaceFollowsTheLengthOfTheOutage` s
 Without that answer, the turns at 80 and 200 records/s are 42 and 100, against the test's limit of 16. That is the third defect.
 
 This run did not cover latency, a full ledger, outcomes over HTTP, or a relay that alone has no ledger.
+
+### Repeated after the fixes
+
+The first cluster's run was repeated once on the code of cb248c1, with the same driver, seed, 39 rounds and checker. It had 12 of the VM's cores, and CI ran on the others.
+**All nine checks passed**: 588,365 requests, 471,109 enhanced replies, 78 cases of decay (at most 4.25 s), 26,996 capped parts (at most 0.97 s ahead), 5 stops,
+531,909 acknowledged outcomes on all three nodes, 192 fresh reads and 33 more compared by record, and 16 and 23 terms. Acknowledgements resumed within 0.57 s of each long outage. The second cluster's run was not repeated.
+
+| Defect, on virtual time | At cb248c1 |
+|---|---|
+| Late resends | **Fixed for the case found**: no call with 1.8 s left fails. The wait is now at most 1.5 s, but starts at tokens of over 128 characters, not 256. With 0.45 s left and tokens of 206, 3,072 of 16,384 calls fail, where none did at 1813dad. |
+| The resend's bound | **Fixed for the first burst**: 6.79 MB with the notices. The rest follows on timers, however slowly the connection drains, and the total is 8.69 MB after 0.35 s. No test guards the bound: the outbox's tests pass with the old half in place of the quarter. |
+| What counts as an outage | **Half fixed.** Idle time gives turns of 15. One slow second in four still gives 95, [by choice](pacing-a-backlog.md). Callers that all pause 6 s between tries now count as short outages: ten minutes of 200 records/s clear in 65 s, against 21 s with pauses of 4 s. |
+
+The loosened test is again exactly that of 6b501ad, and the outbox's tests only gained assertions. The present tests catch the code of both 6b501ad and 1813dad.
+**One case of e9cd4b3 was replaced, and fails if put back**: a single 2 s call after ten silent minutes takes 32, 58 and 65 s at 30, 80 and 200 records/s, against 25 s. That input is also what idle time looks like, so the case was wrong.
+Its replacement retries throughout the outage under the same limit, but only at 200 records/s.
 
 ## Can it fail?
 
