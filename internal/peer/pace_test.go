@@ -63,22 +63,24 @@ func TestThePaceFollowsTheLengthOfTheOutage(t *testing.T) {
 }
 
 func TestRetriesMakeOneOutageAndIdleTimeNone(t *testing.T) {
-	const rate, outage = 200, 10 * time.Minute
-	for _, timeout := range []time.Duration{2 * time.Second, 30 * time.Second, time.Minute} {
+	const outage = 10 * time.Minute
+	for _, rate := range []int{30, 80, 200} {
+		for _, timeout := range []time.Duration{2 * time.Second, 30 * time.Second, time.Minute} {
+			p, now := running(t, rate)
+			for range outage / timeout {
+				now = now.Add(timeout)
+				p.waited(now, now.Add(-timeout))
+			}
+			if took, _ := drain(p, now, rate*int(outage.Seconds()), 128); took > 25*time.Second {
+				t.Errorf("at %d records/s with calls of %v, the backlog took %v", rate, timeout, took)
+			}
+		}
 		p, now := running(t, rate)
-		for range outage / timeout {
-			now = now.Add(timeout)
-			p.waited(now, now.Add(-timeout))
+		now = now.Add(outage)
+		p.waited(now, now.Add(-awayAfter))
+		if n := p.turn(now, 128); n > 16 {
+			t.Errorf("at %d records/s, a short outage after a long idle time had a turn of %d", rate, n)
 		}
-		if took, _ := drain(p, now, rate*int(outage.Seconds()), 128); took > 25*time.Second {
-			t.Errorf("with calls of %v, the backlog took %v", timeout, took)
-		}
-	}
-	p, now := running(t, rate)
-	now = now.Add(outage)
-	p.waited(now, now.Add(-awayAfter))
-	if n := p.turn(now, 128); n > 16 {
-		t.Errorf("a short outage after a long idle time had a turn of %d", n)
 	}
 }
 
