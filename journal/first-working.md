@@ -44,3 +44,12 @@ On the quiet rig, short single pairs of `steady` gave 0.52 to 0.53 before any tu
 
 Three earlier runs on this rig were void, a `--null` among them, because the VM woke idle cores late; see [rig-lag](rig-lag.md). Two of them were single pairs of `controller-loss` and `ledger-faults`.
 In those, no request failed, decay took 4.14 s, and all 275,560 records were read back once from each node. Their latency says nothing, though one window of `ledger-faults` was at 1.67 and has not been explained.
+
+## Timed against a later build
+
+Three single pairs of `steady` were run alternately at ea5f534 and at 0d7625a, whose rig ran at [raised priority](rig-lag.md#raised-priority-and-why-it-went). [The present comparison](../docs/harvest.md#real-processes) does not.
+
+| Commit | Harvest, with the latency gate ignored | Latency |
+|---|---|---|
+| ea5f534 | 0.612, 0.624, 0.615 | Broken while the VM waited for its host, inconclusive, holds |
+| 0d7625a | 0.628, 0.634, 0.630 | Holds, holds, inconclusive |
