@@ -1,8 +1,11 @@
 package ebb_test
 
 import (
+	"bytes"
 	"context"
 	"net"
+	"os"
+	"os/exec"
 	"runtime"
 	"slices"
 	"sync"
@@ -34,6 +37,22 @@ func liveHeap() int64 {
 	var m runtime.MemStats
 	runtime.ReadMemStats(&m)
 	return int64(m.HeapAlloc)
+}
+
+// ranAlone runs the test in a process of its own, unless this is that process.
+// Megabytes left by an earlier test can be freed at any moment, and would be
+// subtracted from what this one measures.
+func ranAlone(t *testing.T) bool {
+	const alone = "EBB_TEST_ALONE"
+	if os.Getenv(alone) != "" {
+		return false
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), alone+"=1")
+	if out, err := child.CombinedOutput(); err != nil || !bytes.Contains(out, []byte("--- PASS: "+t.Name())) {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	return true
 }
 
 func TestALeaseThatEndsInMidRequestLeavesBaselineAlone(t *testing.T) {
@@ -153,6 +172,9 @@ func TestAReplicaThatReadsNothingCostsNoRequestAndNoMemory(t *testing.T) {
 }
 
 func TestAServerRestartsUnderAllItsClientsInBoundedMemory(t *testing.T) {
+	if ranAlone(t) {
+		return
+	}
 	cfg := server.Config{Controller: true, Relay: true, Bootstrap: true, DataDir: t.TempDir(), InitialConfig: []byte(clusterConfig), Logger: silent}
 	before := liveHeap()
 	s, err := server.Start(cfg)
