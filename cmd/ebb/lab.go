@@ -54,7 +54,7 @@ type labRunCmd struct {
 
 	Duration    float64 `group:"Tuning (the report says that the run is not standard)" placeholder:"S" help:"Run only the scenario's first seconds."`
 	ControlFrom string  `group:"Tuning (the report says that the run is not standard)" placeholder:"DIR" help:"Take the controls from an earlier run."`
-	Profile     bool    `group:"Tuning (the report says that the run is not standard)" help:"Put a CPU profile of each node beside its log."`
+	Profile     bool    `group:"Tuning (the report says that the run is not standard)" help:"Put CPU and allocation profiles of each node beside its log."`
 
 	Machines []string `group:"Many machines" placeholder:"HOST[:PORT]" help:"Every machine, in one order for all, with its first port (default 10000)."`
 	Index    int      `group:"Many machines" help:"This machine's place in the list, from 0."`

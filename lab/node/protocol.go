@@ -46,7 +46,7 @@ type Setup struct {
 	NoDetection bool
 	// Config is Ebb's configuration.
 	Config []byte
-	// ProfileDir, if set, gets a CPU profile from each node.
+	// ProfileDir, if set, gets CPU and allocation profiles from each node.
 	ProfileDir string
 	// Insecure allows plain TCP between machines.
 	Insecure bool

@@ -49,7 +49,7 @@ type Options struct {
 
 	// ControlFrom is the Out of an earlier run, whose controls are copied and not run again.
 	ControlFrom string
-	// Profile puts a CPU profile of each node beside its log.
+	// Profile puts CPU and allocation profiles of each node beside its log.
 	Profile bool
 
 	Machines Machines
