@@ -32,16 +32,20 @@ func main() {
 
 // lab is the flags that both commands share. All runs of one command are judged against the same controls.
 type lab struct {
-	Scenario    string `arg:"" help:"A scenario file, or a built-in scenario's name."`
-	Out         string `required:"" help:"Folder for the results."`
-	Hosts       int    `default:"25" help:"Number of hosts."`
-	Work        string `default:"burn" enum:"burn,timed" help:"Burn real CPU, or hold virtual cores."`
-	ControlFrom string `help:"Reuse the controls of an earlier lab run of this scenario."`
+	Scenario    string  `arg:"" help:"A scenario file, or a built-in scenario's name."`
+	Out         string  `required:"" help:"Folder for the results."`
+	Hosts       int     `default:"25" help:"Number of hosts."`
+	Work        string  `default:"burn" enum:"burn,timed" help:"Burn real CPU, or hold virtual cores."`
+	Duration    float64 `placeholder:"S" help:"Run only the scenario's first seconds."`
+	ControlFrom string  `help:"Reuse the controls of an earlier lab run of this scenario."`
 }
 
 // run judges one setting, or Ebb if its name is empty, in a folder under Out.
 func (l *lab) run(ctx context.Context, folder string, s peers.Setting, pairs int) (*report.Report, error) {
 	loaded, err := scenario.Load(l.Scenario)
+	if err == nil && l.Duration != 0 {
+		loaded, err = rig.Shorten(loaded, scenario.Seconds(l.Duration))
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternfeed/ebb/bench/peers"
 	"github.com/lanternfeed/ebb/lab/report"
+	"github.com/lanternfeed/ebb/lab/scenario"
 )
 
 type searchCmd struct {
@@ -20,6 +21,7 @@ type searchCmd struct {
 type trial struct {
 	peers.Setting
 	Scenario     string        `json:"scenario"`
+	DurationS    float64       `json:"duration_s,omitzero"` // zero is the whole scenario
 	Mode         string        `json:"mode"`
 	ControlP99Ms report.Number `json:"control_p99_ms"`
 	// Passes is true if the run passed, or if it was inconclusive and no window's p99 was over the limit.
@@ -94,6 +96,10 @@ func (c *searchCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	loaded, err := scenario.Load(c.Lab.Scenario)
+	if err != nil {
+		return err
+	}
 	trials := 0
 	s := search{try: func(setting peers.Setting) (trial, error) {
 		trials++
@@ -101,7 +107,7 @@ func (c *searchCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return trial{}, err
 		}
-		t := trial{setting, r.Scenario, string(r.Mode), r.Latency.Control.P99Ms, passes(r), r.HarvestIgnoringLatency, r.P99Ratio.WorstWindow}
+		t := trial{setting, loaded.Name, c.Lab.Duration, string(r.Mode), r.Latency.Control.P99Ms, passes(r), r.HarvestIgnoringLatency, r.P99Ratio.WorstWindow}
 		return t, json.NewEncoder(os.Stdout).Encode(t)
 	}}
 	s.run(entry.Name, entry.Kind)
