@@ -154,8 +154,10 @@ func (a *attempt) endLocked(ending choose.Reason) {
 func (a *attempt) answer(from *gateLane, reply *pb.LaneReply) {
 	a.step(func(mono.Time) {
 		if n, ok := a.place.Reply(from, reply.Id); ok {
-			a.calls[n].reply, a.calls[n].from = reply, from
-			close(a.calls[n].done)
+			k := a.calls[n]
+			lanewire.Recycle(k.request) // An answered call is never sent again.
+			k.request, k.reply, k.from = nil, reply, from
+			close(k.done)
 		}
 	})
 }

@@ -71,6 +71,7 @@ func (c *Conn) Invoke(ctx context.Context, method string, in, out any, _ ...grpc
 	if err != nil {
 		return err
 	}
+	defer lanewire.Recycle(call)
 	s := c.session()
 	select {
 	case <-s.dialed:

@@ -66,13 +66,22 @@ func fine(context.Context, string) error { return nil }
 
 func TestConcurrentCallsGetTheirOwnAnswers(t *testing.T) {
 	l := listen(t, "")
-	serve(t, l, fine)
+	// Buffers pass from call to call, so each length has a text of its own.
+	textOf := func(length int) string { return strings.Repeat(string(rune('!'+length%89)), length) }
+	serve(t, l, func(_ context.Context, text string) error {
+		if text != textOf(len(text)) {
+			return fmt.Errorf("a call of %d bytes arrived changed", len(text))
+		}
+		return nil
+	})
 	c := dial(t, l)
 	var calls sync.WaitGroup
 	for i := range 100 {
 		calls.Go(func() {
-			if err := check(t.Context(), c, strings.Repeat("x", i*i*5)); err != nil {
-				t.Error(err)
+			for j := range 5 {
+				if err := check(t.Context(), c, textOf(i*i*5+j)); err != nil {
+					t.Error(err)
+				}
 			}
 		})
 	}

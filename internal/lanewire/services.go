@@ -55,7 +55,7 @@ func (s *Services) Invoke(ctx context.Context, name string, in []byte, intercept
 		if err != nil {
 			return nil, err
 		}
-		return marshal(out)
+		return marshal(nil, out)
 	case other != nil:
 		return other(ctx, name, in)
 	}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -19,7 +20,7 @@ import (
 const (
 	headerSize = 5
 	// readBuffer is small because a relay holds thousands of idle links. Larger
-	// bodies are read straight into their own slice.
+	// bodies are read straight into a pooled buffer.
 	readBuffer = 4096
 )
 
@@ -34,6 +35,8 @@ type Conn struct {
 	conn net.Conn
 	in   *bufio.Reader
 	max  int
+	// lent holds the body that Receive returned last.
+	lent *[]byte
 }
 
 // New frames conn, with bodies of at most maxFrame bytes either way.
@@ -91,8 +94,12 @@ func (c *Conn) appendFrame(buf *[]byte, kind byte, appendBody func([]byte) ([]by
 	return nil
 }
 
-// Receive waits for the next frame. The body is the caller's to keep.
+// Receive waits for the next frame. The body is valid until the next Receive.
 func (c *Conn) Receive() (kind byte, body []byte, err error) {
+	if c.lent != nil { // An idle link keeps no buffer.
+		frames.Put(c.lent)
+		c.lent = nil
+	}
 	header, err := c.in.Peek(headerSize)
 	if err != nil {
 		return 0, nil, err
@@ -102,7 +109,9 @@ func (c *Conn) Receive() (kind byte, body []byte, err error) {
 		return 0, nil, c.tooLarge(size)
 	}
 	_, _ = c.in.Discard(headerSize) // Peek has shown that it is there.
-	body = make([]byte, size)
+	c.lent = emptyFrames()
+	body = slices.Grow(*c.lent, int(size))[:size]
+	*c.lent = body
 	if _, err := io.ReadFull(c.in, body); err != nil {
 		return 0, nil, err
 	}
