@@ -12,11 +12,14 @@ import (
 const Waker = "waker"
 
 // keepAwake spins until the lab ends the process, and gives way to anything else at once.
+// The idle class is not enough for that: now and then the kernel picks it over a
+// client that has been busy, and leaves it there until the next tick or longer.
 func keepAwake() error {
 	runtime.LockOSThread()
 	if err := proc.RunOnlyWhenIdle(); err != nil {
 		return err
 	}
-	for { //nolint:staticcheck // Spinning is the point.
+	for {
+		proc.GiveWay()
 	}
 }

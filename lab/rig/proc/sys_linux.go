@@ -124,3 +124,6 @@ func release(f *os.File, offset, length int64) {
 func RunOnlyWhenIdle() error {
 	return unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0)
 }
+
+// GiveWay lets any other thread that waits for this core have it.
+func GiveWay() { _, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }

@@ -32,3 +32,6 @@ func release(*os.File, int64, int64) {}
 
 // RunOnlyWhenIdle needs Linux.
 func RunOnlyWhenIdle() error { return errors.ErrUnsupported }
+
+// GiveWay does nothing here.
+func GiveWay() {}
