@@ -42,7 +42,12 @@ var ErrNoStreams = status.Error(codes.Unimplemented, "a lane carries unary calls
 var spent = sync.Pool{New: func() any { return new(pb.LaneCall) }}
 
 // Recycle takes back a call from NewCall that nothing will read again.
-func Recycle(call *pb.LaneCall) { spent.Put(call) }
+func Recycle(call *pb.LaneCall) {
+	const most = 64 << 10 // Or small calls in flight could each hold the memory of the largest.
+	if cap(call.Payload) <= most {
+		spent.Put(call)
+	}
+}
 
 // NewCall encodes a request, with ctx's outgoing metadata.
 func NewCall(ctx context.Context, method string, request any) (*pb.LaneCall, error) {
