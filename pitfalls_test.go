@@ -47,7 +47,7 @@ func ranAlone(t *testing.T) bool {
 	if os.Getenv(alone) != "" {
 		return false
 	}
-	child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.timeout=4m", "-test.run=^"+t.Name()+"$")
 	child.Env = append(os.Environ(), alone+"=1")
 	if out, err := child.CombinedOutput(); err != nil || !bytes.Contains(out, []byte("--- PASS: "+t.Name())) {
 		t.Fatalf("%v\n%s", err, out)
