@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	_ "embed"
 	"encoding/json"
@@ -87,19 +86,19 @@ func (c *compareCmd) entries() ([]peers.Entry, error) {
 
 // bestSetting is an entry's best trial on this scenario or, if it was never
 // searched, on steady.
-func bestSetting(trials []byte, e peers.Entry, scenarioName string) (peers.Setting, error) {
+func bestSetting(lines []byte, e peers.Entry, scenarioName string) (peers.Setting, error) {
 	switch e.Kind {
 	case itself:
 		return peers.Setting{}, nil
 	case peers.Usual: // No setting passes. This one fills the replicas, and waits as long as a result is of use.
 		return peers.Setting{Name: e.Name, Heavy: 0.3, TimeoutMs: 100, Parts: 1}, nil
 	}
+	trials, err := readTrials(lines)
+	if err != nil {
+		return peers.Setting{}, err
+	}
 	best := map[string]trial{}
-	for line := range bytes.Lines(trials) {
-		var t trial
-		if err := json.Unmarshal(line, &t); err != nil {
-			return peers.Setting{}, fmt.Errorf("search.jsonl: %w", err)
-		}
+	for _, t := range trials {
 		if old, seen := best[t.Scenario]; t.Name == e.Name && (!seen || t.beats(old)) {
 			best[t.Scenario] = t
 		}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -13,8 +14,9 @@ import (
 )
 
 type searchCmd struct {
-	Lab  lab    `embed:""`
-	Name string `required:"" help:"The peer or ablation."`
+	Lab    lab    `embed:""`
+	Name   string `required:"" help:"The peer or ablation."`
+	Resume bool   `help:"Do not repeat the trials that are in search.jsonl."`
 }
 
 // trial is one setting's result on one pair.
@@ -29,6 +31,17 @@ type trial struct {
 	// Harvest is with the latency gate ignored.
 	Harvest     report.Number `json:"harvest"`
 	WorstWindow report.Number `json:"worst_window"`
+}
+
+func readTrials(lines []byte) (trials []trial, err error) {
+	for line := range bytes.Lines(lines) {
+		var t trial
+		if err := json.Unmarshal(line, &t); err != nil {
+			return nil, fmt.Errorf("search.jsonl: %w", err)
+		}
+		trials = append(trials, t)
+	}
+	return trials, nil
 }
 
 // beats prefers a setting that passes, and then the harvest or, among failures, the nearer miss.
@@ -46,7 +59,23 @@ func (t trial) beats(u trial) bool {
 type search struct {
 	try  func(peers.Setting) (trial, error)
 	best trial
-	err  error
+	// richest is the trial with the most harvest, whether or not it passed.
+	richest trial
+	err     error
+}
+
+// step tries a setting, and reports whether it is the best so far.
+func (s *search) step(x peers.Setting) (t trial, best bool) {
+	if t, s.err = s.try(x); s.err != nil {
+		return t, false
+	}
+	if t.Harvest > s.richest.Harvest {
+		s.richest = t
+	}
+	if best = t.beats(s.best); best {
+		s.best = t
+	}
+	return t, best
 }
 
 // climb repeats a change for as long as it helps, and reports whether it ever did.
@@ -56,13 +85,21 @@ func (s *search) climb(most int, change func(*peers.Setting)) (helped bool) {
 		if change(&next); s.err != nil || next == s.best.Setting {
 			break
 		}
-		var t trial
-		if t, s.err = s.try(next); s.err != nil || !t.beats(s.best) {
+		if _, best := s.step(next); !best {
 			break
 		}
-		s.best, helped = t, true
+		helped = true
 	}
 	return helped
+}
+
+// rescue shortens the timeout of a setting that gained more than the best but
+// failed, until it passes or has lost its lead. Climbing never gives one thing up for another.
+func (s *search) rescue(stepMs float64) {
+	for t := s.richest; s.err == nil && !t.Passes && t.Harvest > s.best.Harvest && t.TimeoutMs > stepMs; {
+		t.TimeoutMs -= stepMs
+		t, _ = s.step(t.Setting)
+	}
 }
 
 func (s *search) run(name string, kind peers.Kind) {
@@ -72,7 +109,8 @@ func (s *search) run(name string, kind peers.Kind) {
 	}
 	p99 := float64(s.best.ControlP99Ms)
 	s.climb(1, func(x *peers.Setting) { x.TimeoutMs = math.Round(0.65 * p99) })
-	s.climb(4, func(x *peers.Setting) { x.TimeoutMs += math.Round(0.12 * p99) })
+	stepMs := math.Round(0.12 * p99)
+	s.climb(4, func(x *peers.Setting) { x.TimeoutMs += stepMs })
 	deepStep := 0.15
 	if kind == peers.Peer {
 		deepStep = 0.03 // With no gate, deep work takes its CPU from baseline.
@@ -84,6 +122,7 @@ func (s *search) run(name string, kind peers.Kind) {
 	if !s.climb(3, func(x *peers.Setting) { x.Heavy = min(x.Heavy*1.35, 1-x.Deep) }) {
 		s.climb(2, func(x *peers.Setting) { x.Heavy /= 1.25 })
 	}
+	s.rescue(stepMs)
 }
 
 func passes(r *report.Report) bool {
@@ -100,9 +139,18 @@ func (c *searchCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	earlier, err := readTrials(recorded)
+	if err != nil {
+		return err
+	}
 	trials := 0
 	s := search{try: func(setting peers.Setting) (trial, error) {
 		trials++
+		for _, t := range earlier {
+			if c.Resume && t.Setting == setting && t.Scenario == loaded.Name && t.DurationS == c.Lab.Duration && t.Mode == c.Lab.Work {
+				return t, nil
+			}
+		}
 		r, err := c.Lab.run(ctx, fmt.Sprint("trial-", trials), setting, 1)
 		if err != nil {
 			return trial{}, err

@@ -26,3 +26,17 @@ func TestEveryEntryHasARecordedSetting(t *testing.T) {
 		}
 	}
 }
+
+func TestTheSearchGivesUpTimeoutForABetterShare(t *testing.T) {
+	s := search{try: func(x peers.Setting) (trial, error) {
+		harvest, longest := x.TimeoutMs/1000, 52.0
+		if x.Heavy < 0.3 {
+			harvest, longest = harvest+0.1, 40
+		}
+		return trial{Setting: x, ControlP99Ms: 50, Passes: x.TimeoutMs <= longest && x.Deep == 0, Harvest: report.Number(harvest)}, nil
+	}}
+	s.run("any", peers.Peer)
+	if got := s.best; !got.Passes || got.TimeoutMs != 39 || got.Heavy > 0.3 {
+		t.Errorf("settled on %+v", got)
+	}
+}
