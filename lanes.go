@@ -2,6 +2,7 @@ package ebb
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -9,12 +10,17 @@ import (
 	"github.com/lanternfeed/ebb/internal/mono"
 	"github.com/lanternfeed/ebb/internal/peer"
 	"github.com/lanternfeed/ebb/internal/place"
+	"github.com/lanternfeed/ebb/internal/wait"
 	"github.com/lanternfeed/ebb/transport"
 )
 
 // linger is how long a lane is kept to a gate that is no longer listed. A gate
 // that only stalled is then back in use without a new handshake.
 const linger = 20 * time.Second
+
+// firstDials is the time over which a client opens its first lanes. All at once,
+// they would delay the very requests that showed them to be wanted.
+const firstDials = time.Second
 
 // lanes keeps a lane open to each gate of the client's subset.
 type lanes struct {
@@ -31,6 +37,7 @@ type lanes struct {
 	mu     sync.Mutex // guards these, and each lane's listing; taken before any attempt's
 	listed []peer.Gate
 	byID   map[uint64]*gateLane
+	openBy mono.Time // the end of firstDials
 }
 
 func newLanes(c *Client, cfg Config) *lanes {
@@ -64,6 +71,9 @@ func (l *lanes) change(f func()) {
 	if !l.wanted.Load() {
 		return
 	}
+	if l.openBy == 0 {
+		l.openBy = mono.Now().Add(firstDials)
+	}
 	if l.ctx.Err() != nil {
 		l.listed = nil
 	}
@@ -92,7 +102,11 @@ func (l *lanes) laneLocked(g peer.Gate) *gateLane {
 	lane := &gateLane{lanes: l, gate: g}
 	lane.ctx, lane.cancel = context.WithCancel(l.ctx)
 	l.byID[g.ID] = lane
-	l.running.Go(lane.run)
+	delay := rand.N(max(1, l.openBy.Sub(mono.Now())))
+	l.running.Go(func() {
+		wait.Sleep(lane.ctx, delay)
+		lane.run()
+	})
 	return lane
 }
 
