@@ -255,6 +255,17 @@ func TestWhatWouldFlatterARunIsNoted(t *testing.T) {
 	}
 }
 
+func TestStolenTimeIsNotedAndExcusesNothing(t *testing.T) {
+	y := newToy(t, story, 25, 0, raw.Simulated)
+	quiet := judge(t, y)
+	y.run.Stolen = raw.Stolen{Total: 27 * time.Second, Worst: 310 * time.Millisecond, Node: "serving-0", At: 10 * time.Second}
+	r := judge(t, y)
+	if r.Verdict != quiet.Verdict || len(r.Notes) != len(quiet.Notes)+2 ||
+		!strings.Contains(strings.Join(r.Notes, " "), "treated run's machine lost 27.0 s of CPU to its hypervisor: at worst 310 ms from serving-0 in the second from 10 s") {
+		t.Errorf("%s, with notes %q", r.Verdict, r.Notes)
+	}
+}
+
 func TestPairsAreNeitherCountedTwiceNorDroppedUnseen(t *testing.T) {
 	pair := newToy(t, "{schema: 1, name: short, duration_s: 1}", 25, 0, raw.Simulated).pair()
 	var j Judge

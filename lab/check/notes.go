@@ -3,13 +3,18 @@ package check
 import (
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/report"
 )
 
 // leastPaid is the share of their true cost that enhanced replies must be seen to
 // have used. It leaves room for work under way when a speed or a cost changes.
 const leastPaid = 0.97
+
+// muchStolen from one core is enough to put its queue over the latency limit. It changes no verdict.
+const muchStolen = 50 * time.Millisecond
 
 // reportNotes gives every pair's notes, and what would otherwise flatter the result unseen.
 func (j *Judge) reportNotes(r *report.Report) {
@@ -23,6 +28,12 @@ func (j *Judge) reportNotes(r *report.Report) {
 	for _, p := range j.pairs {
 		for _, text := range p.run.Notes {
 			note(text)
+		}
+		for _, run := range []raw.Run{p.control, p.run} {
+			if s := run.Stolen; s.Worst >= muchStolen {
+				note(fmt.Sprintf("In pair %d, the %s run's machine lost %.1f s of CPU to its hypervisor: at worst %d ms from %s in the second from %.0f s.",
+					run.Pair, run.Arm, s.Total.Seconds(), s.Worst.Milliseconds(), s.Node, s.At.Seconds()))
+			}
 		}
 		for _, o := range p.missed {
 			note(fmt.Sprintf("In pair %d, the %s at %.1f s reached no node, so it tested nothing.", p.run.Pair, o.Kind, o.Start.Seconds()))

@@ -19,6 +19,7 @@ import (
 // findings is what is kept of a pair.
 type findings struct {
 	run      raw.Run
+	control  raw.Run
 	fleet    *scenario.Fleet
 	timeline scenario.Timeline
 
@@ -168,7 +169,7 @@ func newPair(runs raw.Pair, run raw.Run) (*pair, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &pair{findings: &findings{run: run, fleet: f, timeline: f.Timeline(run.Triggered)}}
+	p := &pair{findings: &findings{run: run, control: runs.Control.Run, fleet: f, timeline: f.Timeline(run.Triggered)}}
 	p.trace = trace.New(f, p.timeline)
 	return p, nil
 }

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strconv"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -63,9 +64,19 @@ type Run struct {
 	Machine  int `json:"machine"`
 	Machines int `json:"machines"`
 	// Notes are shown in the report: the routing, the strategy, the hardware.
-	Notes []string `json:"notes,omitempty"`
+	Notes  []string `json:"notes,omitempty"`
+	Stolen Stolen   `json:"stolen,omitzero"`
 	// Scenario is Scenario.Source.
 	Scenario string `json:"scenario"`
+}
+
+// Stolen is the time for which a virtual machine's host kept its cores waiting.
+type Stolen struct {
+	Total time.Duration `json:"total_ns"`
+	// Worst is the most that a core of a host or of clients lost in one second: Node's, from At.
+	Worst time.Duration `json:"worst_ns"`
+	Node  string        `json:"node"`
+	At    time.Duration `json:"at_ns"`
 }
 
 // Dir is the folder of one run under a lab's output folder.

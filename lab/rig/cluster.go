@@ -50,8 +50,9 @@ func (p *plan) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var stolen raw.Stolen
 	err = p.withCluster(ctx, dir, tables, func(ctx context.Context, c *cluster) error {
-		if c.play(ctx); ctx.Err() != nil {
+		if stolen = c.play(ctx); ctx.Err() != nil {
 			return ctx.Err()
 		}
 		return c.settle(ctx)
@@ -59,7 +60,9 @@ func (p *plan) run(ctx context.Context) error {
 	if err := errors.Join(err, tables.close()); err != nil {
 		return err
 	}
-	return raw.Seal(dir, p.describe())
+	run := p.describe()
+	run.Stolen = stolen
+	return raw.Seal(dir, run)
 }
 
 // withCluster calls use once every node is ready, and leaves no process behind.
@@ -153,7 +156,7 @@ func (c *cluster) logs() string  { return filepath.Join(c.dir, "logs") }
 func (c *cluster) disks() string { return filepath.Join(c.dir, "disks") }
 
 // play runs the load and the events, and returns at the scenario's end with every fault undone.
-func (c *cluster) play(ctx context.Context) {
+func (c *cluster) play(ctx context.Context) (stolen raw.Stolen) {
 	wait := startAfter
 	if c.many() {
 		wait = time.Until(c.schedule.start)
@@ -162,6 +165,7 @@ func (c *cluster) play(ctx context.Context) {
 	watching, stop := context.WithCancel(ctx)
 	var watchers sync.WaitGroup
 	watchers.Go(func() { c.showSeconds(watching) })
+	watchers.Go(func() { stolen = c.watchStolen(watching) })
 	if c.servers != nil && c.servers.operates {
 		watchers.Go(func() { c.sampleStatus(watching) })
 		watchers.Go(func() { c.followBudget(watching) })
@@ -169,6 +173,7 @@ func (c *cluster) play(ctx context.Context) {
 	c.director.run(ctx)
 	stop()
 	watchers.Wait()
+	return stolen
 }
 
 // settle waits for the last replies and records, and reads the ledger back.
