@@ -75,3 +75,16 @@ It was taken out, and every scenario was run again. The first four runs without 
 | `mass-stall`, four-core hosts | 0.365 | 1.027, 1.103 | 9% of windows void |
 
 Pairs were added to them, but that machine was shut down with the results.
+
+## The waker ran ahead of the clients
+
+Treated clients still stalled far more often than their controls. The guesses were collections, and then `kdamond`. But a client collects once in 15 s, and `kdamond` was on no client's core in a treated run that had 27 stalls.
+Go's trace showed reads and writes that cannot block taking 4 to 8 ms. A trace of context switches showed who had the core: the process that keeps it awake. The idle class has a small weight, not none, and a client that has been busy loses its turn to it.
+
+| Waker (`steady`, treated, 10 s on three cores, two runs each) | Time it ran while a client waited | Times over 1 ms | Longest |
+|---|---|---|---|
+| Spins | 708, 744 ms | 117, 130 | 6.4 ms |
+| **Yields in a loop** | 5, 3 ms | 0 | 0.9 ms |
+
+A reviewer who had not written it found the rig as strict: no gate changed, and it probably helps the treated half more, but only by removing what no user has. Controls from before it must not be mixed with runs after it.
+Stalls over 10 ms remain: 19 to 25 half seconds in a treated `mass-reclaim`, against 2 or 3 in its control. Their cause was not found. A client's core is nearly half busy with extra work, a third of that in writes.
