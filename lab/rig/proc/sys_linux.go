@@ -1,7 +1,6 @@
 package proc
 
 import (
-	"bytes"
 	"errors"
 	"os"
 	"os/exec"
@@ -11,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -88,22 +88,17 @@ func (p *Process) Thaw() { _ = p.cmd.Process.Signal(syscall.SIGCONT) }
 
 // Footprint reads the child's use of the machine from outside, at no cost to it.
 func (p *Process) Footprint() (f Footprint, err error) {
-	dir := "/proc/" + strconv.Itoa(p.cmd.Process.Pid)
-	stat, err := os.ReadFile(dir + "/stat")
+	child, err := procfs.NewProc(p.cmd.Process.Pid)
 	if err != nil {
 		return f, err
 	}
-	// These are positions after the command's name, which may hold spaces. See proc(5).
-	const userTicks, systemTicks, residentPages, tick = 11, 12, 21, 10 * time.Millisecond
-	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
-	number := func(i int) int {
-		n, _ := strconv.Atoi(string(fields[i]))
-		return n
+	stat, err := child.Stat()
+	if err != nil {
+		return f, err
 	}
-	f.CPU = time.Duration(number(userTicks)+number(systemTicks)) * tick
-	f.RSSBytes = uint64(number(residentPages) * os.Getpagesize())
-	files, err := os.ReadDir(dir + "/fd")
-	f.Files = len(files)
+	const tick = 10 * time.Millisecond
+	f.CPU, f.RSSBytes = time.Duration(stat.UTime+stat.STime)*tick, uint64(stat.ResidentMemory())
+	f.Files, err = child.FileDescriptorsLen()
 	return f, err
 }
 
