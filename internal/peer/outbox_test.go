@@ -121,15 +121,19 @@ func TestAFullOutboxOfLongTokensFitsANewConnection(t *testing.T) {
 		for range MaxPending {
 			go func() { _ = o.record(t.Context(), &ebbv1.LedgerEntry{Token: long}) }()
 		}
+		for range maxAssigned {
+			o.assigned.add(long)
+		}
 		synctest.Wait()
 		var sent atomic.Int64
 		o.attach(link.New(tokenCounter{seen: &sent}, peerwire.MaxFrame))
-		if size := sent.Load() * token.MaxLen; size == 0 || size > transport.MaxBacklog {
+		o.flush()
+		if size := sent.Load() * token.MaxLen; sent.Load() <= maxAssigned || size > transport.MaxBacklog {
 			t.Errorf("%d bytes of tokens were sent at once; a connection holds %d", size, transport.MaxBacklog)
 		}
 		time.Sleep(1500 * time.Millisecond)
-		if sent.Load() != MaxPending {
-			t.Errorf("%d of %d records were sent in 1.5 s", sent.Load(), MaxPending)
+		if records := sent.Load() - maxAssigned; records != MaxPending {
+			t.Errorf("%d of %d records were sent in 1.5 s", records, MaxPending)
 		}
 	})
 }
