@@ -270,6 +270,66 @@ The loosened test is again exactly that of 6b501ad, and the outbox's tests only 
 **One case of e9cd4b3 was replaced, and fails if put back**: a single 2 s call after ten silent minutes takes 32, 58 and 65 s at 30, 80 and 200 records/s, against 25 s. That input is also what idle time looks like, so the case was wrong.
 Its replacement retries throughout the outage under the same limit, but only at 200 records/s.
 
+## A seventh run, on loopback
+
+Commit 1f5b589, again with **no separate machines, no power loss and no partition**. Two clusters ran once each, at the same time, on 12 cores of a VM that was overloaded: its load average reached 52. The checker was unchanged.
+
+- **The sixth run's schedule**, with its driver, seed and 39 rounds, took 7.7 minutes. One round went wrong. The three paused ledger nodes died of SIGHUP, most likely because the driver's parent exited then, so that outage lasted 33 s and ended in a restart.
+- **A new schedule** of 31 rounds, shuffled by seed 170341229, took 5.5 minutes at 570 requests/s between bursts, with mutual TLS. Each call and reply carried up to 128 KiB of its own, compared at both ends.
+  A seventh of requests had their context cancelled within 2 ms. Two of the four client processes closed and replaced their clients under load, 1,391 times. Two client processes, a gate and a relay ran under the race detector.
+
+| Rounds | Fault in the new schedule |
+|---|---|
+| 2, 3, 1 | Gates killed, ended or paused at random for 8 s; all gates paused, the replicas killed, and a gate paused through a failover; all gates restarted with no controller |
+| 2, 4, 1 | Each group's leader killed three times running; a pause of all controllers, both relays, all followers, and two clients; each relay killed four times |
+| 1, 1, 2 | 12 short pauses of servers and relays; deposed leaders resumed as a follower of each group is paused; 14 random, overlapping faults |
+| 3, 2 | The case of A, B and C in the ledger, and in the controller during a stop. B's disk was old three times and empty twice. |
+| 2, 1, 1 | Each disk of a group emptied in turn; both leaders rolled back; an emptied ledger node killed as it rejoined |
+| 2, 1 | All servers and relays killed, with a disk of each group emptied or rolled back; all ledger nodes killed for 12 s, and one emptied |
+| 2 | A stop while gates come and go; a stop with a gate paused, and then a failover |
+
+| `audit check` found no breach of | The sixth run's schedule | The new schedule |
+|---|---|---|
+| No failures | 595,294 requests | 250,782 |
+| Purity | 365,815 enhanced replies, and 114,833 dropped attempts | 98,821 and 40,756, with no changed payload and no race |
+| Decay | 80 cases, within 4.35 s | 46, within 4.20 s |
+| The cap | 22,966 parts, at worst 0.98 s ahead | 9,929, at worst 0.79 s |
+| Stop | 5 confirmed, 4 with work under way | 4 and 3 |
+| Durability | 533,161 acknowledged outcomes, each once on all three nodes. 323,146 of 905,083 calls ended unacknowledged. | 217,133. 57,495 of 295,321 ended so. |
+| Fresh reads | 175 by count, and 32 record by record | 129 and 27 |
+| One leader | 17 terms of the controller and 22 of the ledger | 19 and 17 |
+| Recovery | All four clients | All four |
+
+**Some replies were held past their deadline of 100 ms**, within the checker's grace of 250: 151 and 118 by over 1 ms, and at worst by 158 and 107 ms. The longest holds were 212 and 200 ms, against 37 in the sixth run.
+That leaves out 107 and 866 requests that met a pause or a stall of their client. Every client stalled for 100 to 270 ms at times, which points to the overload, but the cause was not traced.
+
+Since cb248c1, the buffers of frames and calls are reused. Every reader of a frame copies from it before the next, and a call is recycled only when it cannot be sent again.
+One process then ran a server, 8 gates, 3 clients and baseline's lanes, with distinct payloads of up to 3 MiB. It cancelled calls, and closed and replaced gates, lanes and a client throughout.
+
+| Build | Calls answered, through the SDK and through `lane` | Second placements | Wrong payloads |
+|---|---|---|---|
+| As committed, 50 s | 38,056 and 72,361 | 142 | None |
+| Under the race detector | 1,697 and 5,583 | 16 | None, and no race |
+| The same, with each buffer wiped as it is given back | 2,232 and 6,278 | 21 | None, and no race |
+| Broken on purpose: a call is recycled once sent, 25 s | 51,252 and 63,653 | 138 | **Caught**: 454 wrong enhanced values |
+| Broken on purpose: a frame is given back before it is read, 25 s | 28,324 and 56,445 | 73 | **Caught**: 261 changed calls, and a wrong enhanced value |
+
+**`Close` leaks nothing measurable.** Each lived for up to 5 s under load, and was closed in any state. After each of 12 batches, one goroutine was left, the open files had not grown since the first, and everything closed had been collected.
+
+| Started and closed | Cycles | Live heap after the first batch | After the last |
+|---|---|---|---|
+| A client | 3,129 | 5,569 KiB | 5,573 |
+| A gate | 1,214 | 5,142 KiB | 5,158 |
+| A server with all three roles, a gate and a client | 569 | 5,751 KiB | 5,777 |
+
+One defect was found. It breaks no promise above.
+
+| Defect | Evidence |
+|---|---|
+| **The first dials are not spread if the list of gates comes late.** Their second runs from the first request, even when no gate is known. So a client that serves before a relay answers still dials all at once. | 24 dials took 901 ms with the relay there, 479 ms with it 0.5 s late, and 20 ms with it 1.5 s late. The effect on latency was not measured. |
+
+This run did not cover latency, a full ledger, outcomes over HTTP, or a relay that alone has no ledger.
+
 ## Can it fail?
 
 | Broken on purpose | Result |
@@ -305,4 +365,4 @@ Commit edd1686 makes the lab's nodes read their conditions through the network p
 
 ## Not covered
 
-Latency, TLS, groups of five, the proxy, sharded pools, clock steps and the death of a client are left to the lab and the packages' own tests.
+Latency, the refusals of TLS roles, groups of five, the proxy, sharded pools, clock steps and the death of a client are left to the lab and the packages' own tests.
