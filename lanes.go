@@ -37,7 +37,7 @@ type lanes struct {
 	mu     sync.Mutex // guards these, and each lane's listing; taken before any attempt's
 	listed []peer.Gate
 	byID   map[uint64]*gateLane
-	openBy mono.Time // the end of firstDials
+	openBy mono.Time // the end of firstDials, which begins once there is a gate to dial
 }
 
 func newLanes(c *Client, cfg Config) *lanes {
@@ -71,7 +71,7 @@ func (l *lanes) change(f func()) {
 	if !l.wanted.Load() {
 		return
 	}
-	if l.openBy == 0 {
+	if l.openBy == 0 && len(l.listed) > 0 {
 		l.openBy = mono.Now().Add(firstDials)
 	}
 	if l.ctx.Err() != nil {
