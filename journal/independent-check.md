@@ -330,6 +330,38 @@ One defect was found. It breaks no promise above.
 
 This run did not cover latency, a full ledger, outcomes over HTTP, or a relay that alone has no ledger.
 
+### Repeated after the fix
+
+Commit ffa266c begins that second once a gate is known. Both schedules ran once more on it, at the same time, on 16 cores, with the same seeds, rounds, workloads and checker. All 39 and 31 rounds ran as planned. **No defect was found.**
+
+| `audit check` found no breach of | The sixth run's schedule | The new schedule |
+|---|---|---|
+| No failures | 584,574 requests | 243,564 |
+| Purity | 439,887 enhanced replies, and 14,004 dropped attempts | 129,436 and 19,859, with no changed payload and no race |
+| Decay | 76 cases, within 4.23 s | 43, within 4.31 s |
+| The cap | 27,892 parts, at worst 0.98 s ahead | 13,099, at worst 0.93 s |
+| Stop | 5 confirmed, 4 with work under way | 4 and 2 |
+| Durability | 514,738 acknowledged outcomes, each once on all three nodes. 208,725 of 770,759 calls ended unacknowledged. | 208,673. 50,661 of 279,701 ended so. |
+| Fresh reads | 200 by count, and 33 record by record | 133 and 27 |
+| One leader | 20 terms of the controller and 22 of the ledger | 16 and 19 |
+| Recovery | All four clients | All four |
+
+The 24 first dials now take 961 ms with the relay there, 915 ms with it 0.5 s late, and 962 ms with it 1.5 s late. `TestAClientOpensEveryLaneButNotAllAtOnce` fails with the fix taken out.
+A gate that is listed after that second is still dialed at once, however many come with it. The effect of that on latency was not measured.
+
+**No reply was held past its deadline.** The audit's baseline only sleeps, so its own lateness measures the machine's.
+
+| Both clusters | At 1f5b589 | At ffa266c |
+|---|---|---|
+| CPU time taken by the hypervisor, in 8 minutes | About 1,300 s | 2.7 s |
+| Replies held over 1 ms past the deadline | 269 | 0 |
+| Longest hold | 212 ms | 50 ms |
+| Baselines that woke over 20 ms late | 3,419 | 6 |
+| Requests left out, for a pause or a stall of their client | 973 | 14, all in the planned pauses |
+
+For 248 of the 269, a baseline in the same process woke over 20 ms late during the request. The fix does not touch the wait, so the late replies are put down to the machine.
+The hypervisor's share cannot be told from the overload's: the repeat also had four more cores, and left out the tests of buffers and of `Close`. Like the first, it did not judge latency.
+
 ## Can it fail?
 
 | Broken on purpose | Result |
