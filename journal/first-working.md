@@ -47,9 +47,42 @@ In those, no request failed, decay took 4.14 s, and all 275,560 records were rea
 
 ## Timed against a later build
 
-Three single pairs of `steady` were run alternately at ea5f534 and at 0d7625a, whose rig ran at [raised priority](rig-lag.md#raised-priority-and-why-it-went). [The present comparison](../docs/harvest.md#real-processes) does not.
+Three single pairs of `steady` were run alternately at ea5f534 and at 0d7625a, whose rig ran at [raised priority](rig-lag.md#raised-priority-and-why-it-went). The comparison below does not.
 
 | Commit | Harvest, with the latency gate ignored | Latency |
 |---|---|---|
 | ea5f534 | 0.612, 0.624, 0.615 | Broken while the VM waited for its host, inconclusive, holds |
 | 0d7625a | 0.628, 0.634, 0.630 | Holds, holds, inconclusive |
+
+## Every scenario on quieter machines
+
+These are all the completed runs at c356533. Rows marked † ran on shared VMs, a pair at a time, alternately with an older build. `gray-failures` was inconclusive at three pairs.
+
+| Scenario | Verdict, pairs | Harvest | Target | p99 ratio, whole and worst window | Median ratio | Wasted CPU | Shed, recovery, decay |
+|---|---|---|---|---|---|---|---|
+| `steady` † | pass, 3 | **0.625** | 0.65 | 1.015, 1.046 | 1.21 | 8% | |
+| `off-peak` | pass, 3 | 0.617 | 0.60 | 0.986, 1.032 | 1.42 | 10% | |
+| `mass-reclaim` † | **fail**, 3 | **0**, or 0.533 with the gate ignored | 0.55 | 1.018, **1.120** | 1.17 | 11% | 69 ms, 3.5 s |
+| `mass-reclaim` | pass, 3 | **0.549** | 0.55 | 1.014, 1.062 | 1.18 | 11% | 69 ms, 3.7 s |
+| `mass-stall` † | pass, 3 | **0.544** | 0.55 | 1.007, 1.064 | 1.18 | 10% | 71 ms, 2.2 s |
+| `bottleneck-shift` | pass, 3 | **0.495** | 0.50 | 0.985, 1.011 | 1.39 | 7% | |
+| `synchronized-raise` | pass, 3 | 0.628 | 0.50 | 0.978, 1.013 | 1.19 | 9% | decay 4.24 s |
+| `controller-loss` | pass, 3 | 0.588 | 0.45 | 1.005, 1.047 | 1.24 | 9% | 69 ms, 4.9 s, 4.29 s |
+| `ledger-faults` | pass, 3 | 0.665 | 0.60 | 0.986, 1.009 | 1.35 | 9% | |
+| `gray-failures` | pass, 4 | 0.637 | 0.50 | 0.992, 1.022 | 1.38 | 8% | |
+| `value-drift` | pass, 3 | 0.617 | 0.35 | 0.992, 1.046 | 1.32 | 9% | |
+| `tight-cap` | pass, 3 | 0.795 | 0.60 | 1.014, 1.064 | 1.34 | 3% | decay 4.23 s |
+| `mass-reclaim --no-detection` † | pass, 3 | **0.532** | 0.55 | 1.018, 1.053 | 1.24 | 12% | recovery 2.3 s |
+| `mass-stall --no-detection` † | pass, 3 | **0.548** | 0.55 | 1.015, 1.044 | 1.27 | 11% | recovery 0.9 s |
+| `steady --hosts 6 --host-cores 4` † | pass, 4 | **0.479** | 0.65 | 1.012, 1.062 | 1.24 | 5% | |
+| `mass-stall --hosts 6 --host-cores 4` † | pass, 4 | **0.382** | 0.55 | 0.995, 1.036 | 1.18 | 7% | 61 ms, 2.5 s |
+
+The older build for the first three † rows was `first-working` (ea5f534). Harvest by pair, with the latency gate ignored:
+
+| Scenario | ea5f534 | Its latency, by pair | c356533 |
+|---|---|---|---|
+| `steady` | 0.575, 0.610, 0.615 | Inconclusive, inconclusive, holds | 0.623, 0.637, 0.614 |
+| `mass-reclaim` | 0.501, 0.527, 0.523 | Broken, inconclusive, holds | 0.529, 0.535, 0.535 |
+| `mass-stall` | 0.534, 0.533, 0.539 | Holds, broken, holds | 0.538, 0.545, 0.547 |
+
+The VM was waiting for its host during the first pairs of ea5f534.
