@@ -46,6 +46,7 @@ type Gate struct {
 	meter    *meter.Gate
 	load     *sched.Load
 	census   *census
+	ticks    ticks // as of the last report
 
 	// What the scheduler last said, for paths that must not take mu.
 	next   atomic.Int64 // a mono.Time
@@ -140,6 +141,9 @@ func (g *Gate) Ready() {
 
 func (g *Gate) report() (r *pb.GateReport) {
 	g.step(func(now mono.Time) { r = g.sched.Report(now) })
+	before := g.ticks
+	g.ticks = readTicks(os.DirFS("/"))
+	r.Use.Stolen = r.Use.Total * g.ticks.stolenSince(before)
 	return r
 }
 

@@ -95,7 +95,7 @@ type gateTally struct {
 
 type (
 	latencyTally struct{ quiet, active Sketch }
-	useTally     struct{ total, baseline, usable, extra float64 }
+	useTally     struct{ total, baseline, usable, extra, stolen float64 }
 	stageTally   struct{ units, seconds, lost float64 }
 	drawTally    struct{ wanted, got float64 }
 )
@@ -145,8 +145,9 @@ func (u *useTally) merge(r *pb.GateUse) {
 	u.baseline += min(amount(r.GetBaseline()), total)
 	u.usable += min(amount(r.GetUsable()), total)
 	u.extra += amount(r.GetExtra())
+	u.stolen += min(amount(r.GetStolen()), total)
 }
 
 func (u *useTally) report() *pb.GateUse {
-	return &pb.GateUse{Total: u.total, Baseline: u.baseline, Usable: u.usable, Extra: u.extra}
+	return &pb.GateUse{Total: u.total, Baseline: u.baseline, Usable: u.usable, Extra: u.extra, Stolen: u.stolen}
 }

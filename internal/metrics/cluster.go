@@ -21,6 +21,8 @@ func cluster(s promsink.Sink, status *pb.ClusterStatus) {
 	s.Gauge("ebb_requests_per_second", "Requests that clients report.", p.GetRequestsPerS())
 	s.Gauge("ebb_coverage_ratio", "The share of requests answered enhanced.", p.GetCoverage())
 	s.Gauge("ebb_wasted_ratio", "The share of extra CPU that reached no enhanced reply.", p.GetWastedShare())
+	s.Gauge("ebb_stolen_ratio", "The share of reserved cores' time that hypervisors take.", p.GetStolen())
+	s.Gauge("ebb_stolen_limit_ratio", "The limit that a rise in stolen time has set, as a share of spare capacity.", p.GetStolenLimit())
 	for reason, share := range p.GetReasons() {
 		s.With("reason", reason).Gauge("ebb_reason_ratio", "The share of requests that ended for a reason.", share)
 	}

@@ -57,6 +57,7 @@ type Brain struct {
 	endpoints map[string]*tail
 	values    values
 	guard     guard
+	stolen    stolen
 	// In the order of the configuration.
 	pools []*pool
 	caps  []*capState
@@ -82,6 +83,7 @@ func New(cfg *config.Config, saved *pb.PolicyState, now mono.Time, seed uint64) 
 		endpoints: map[string]*tail{},
 		values:    values{adopted: map[valueKey]value{}},
 		guard:     newGuard(),
+		stolen:    stolen{limit: 1},
 		learnedAt: now, savedAt: now,
 		tickAt: now.Add(time.Duration(random.Int64N(int64(tick)))),
 	}
@@ -204,6 +206,9 @@ func (b *Brain) learn(now mono.Time, elapsed time.Duration) {
 		}
 	}
 	b.watch(now, elapsed, r.GetClients())
+	if cut := b.stolen.learn(elapsed, b.stolenShare(r)); cut {
+		b.urgent = true
+	}
 	for _, c := range b.caps {
 		c.learn(elapsed, r)
 	}

@@ -15,6 +15,7 @@ func (b *Brain) Status(now mono.Time) *pb.PolicyStatus {
 	recent := b.traffic.recent()
 	s := &pb.PolicyStatus{
 		Stopped: b.stopped, Limit: b.limit, GuardLimit: b.guard.limit, Slowdown: b.guard.slowdown(),
+		Stolen: b.stolen.level, StolenLimit: b.stolen.limit,
 		NextTickS: max(b.tickAt.Sub(now).Seconds(), 0), Reasons: map[string]float64{},
 	}
 	// Prices keep absent clients in mind, but an operator needs to see that they are gone.

@@ -75,7 +75,7 @@ func (b *Brain) draft(now mono.Time) *pb.Terms {
 // A successor's ramps start where its predecessor's terms stood: at the top.
 func (b *Brain) supply(now mono.Time, t *pb.Terms, ready bool) *supply {
 	s := &supply{shards: make([][]shardSupply, len(b.pools))}
-	limit, inherited := min(b.allowed(), b.guard.limit), b.handover != nil
+	limit, inherited := min(b.allowed(), b.guard.limit, b.stolen.limit), b.handover != nil
 	if !ready {
 		limit = 0
 	}

@@ -165,6 +165,25 @@ const (
 	harmLong  = 30
 )
 
+// Time that hypervisors steal, as a share of reserved cores' time.
+const (
+	// The level is the median of stolenSteps steps. One pause is over before anything
+	// could be done, and reaches the leader in at most three.
+	stolenSteps = 7
+	// A level is high if it is over stolenRatio times the usual one, plus stolenSlack. Only a
+	// running core can be stolen from, and extra work can double the time that cores run.
+	// A host with room takes a tenth of stolenSlack, and three times it adds 5% to p99.
+	stolenRatio = 2
+	stolenSlack = 0.003
+	// A cut lasts until the level is within stolenSlack of the usual one, which follows it
+	// with usualStolenMemory. So a neighbor's short burst is waited out, and a long one is not.
+	usualStolenMemory = 10 * time.Second
+	// A cut is to stolenCut of spare capacity, which keeps the most valuable work. The limit
+	// takes stolenRamp to rise by 1, so that the next cut can come before it is all back.
+	stolenCut  = 0.2
+	stolenRamp = 12 * time.Second
+)
+
 // Measuring value.
 const (
 	// The holdout grows from sure to unsure with the doubt about a plan's value.

@@ -55,6 +55,7 @@ type world struct {
 	factor   map[string]float64 // of a stage's declared cost
 	baseline func(shard string) time.Duration
 	ending   func(in *choose.Input, d choose.Decision) choose.Reason
+	stolen   func(pool string) float64 // share of core time; may be nil
 
 	// sums holds, for the latest run: CPU-ms by pool and by shard, draws by cap,
 	// and attempts in all, by plan, by segment and by segment/plan.
@@ -208,7 +209,11 @@ func (w *world) exchange() {
 			if p, _ := w.cfg.Pool(g.Pool); !p.Opportunistic {
 				usable = time.Duration(worldSpare * float64(total))
 			}
-			relay.AddGate(g.Pool, g.Shard, w.meter(g).Drain(span, total-usable, usable, g.Cores))
+			r := w.meter(g).Drain(span, total-usable, usable, g.Cores)
+			if w.stolen != nil {
+				r.Use.Stolen = r.Use.Total * w.stolen(g.Pool)
+			}
+			relay.AddGate(g.Pool, g.Shard, r)
 		}
 	}
 	if unixMs := time.Duration(w.now).Milliseconds(); w.clock {

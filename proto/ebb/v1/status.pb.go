@@ -44,7 +44,11 @@ type PolicyStatus struct {
 	// The limit that harm to baseline, as clients see it, has brought about; 1 if there is none.
 	GuardLimit float64 `protobuf:"fixed64,13,opt,name=guard_limit,json=guardLimit,proto3" json:"guard_limit,omitempty"`
 	// Baseline's time at clients with extra work over its time in quiet spells; 0 if not known.
-	Slowdown      float64 `protobuf:"fixed64,14,opt,name=slowdown,proto3" json:"slowdown,omitempty"`
+	Slowdown float64 `protobuf:"fixed64,14,opt,name=slowdown,proto3" json:"slowdown,omitempty"`
+	// The share of reserved cores' time that hypervisors have lately taken.
+	Stolen float64 `protobuf:"fixed64,15,opt,name=stolen,proto3" json:"stolen,omitempty"`
+	// The limit that a rise in it has brought about; 1 if there is none.
+	StolenLimit   float64 `protobuf:"fixed64,16,opt,name=stolen_limit,json=stolenLimit,proto3" json:"stolen_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +177,20 @@ func (x *PolicyStatus) GetGuardLimit() float64 {
 func (x *PolicyStatus) GetSlowdown() float64 {
 	if x != nil {
 		return x.Slowdown
+	}
+	return 0
+}
+
+func (x *PolicyStatus) GetStolen() float64 {
+	if x != nil {
+		return x.Stolen
+	}
+	return 0
+}
+
+func (x *PolicyStatus) GetStolenLimit() float64 {
+	if x != nil {
+		return x.StolenLimit
 	}
 	return 0
 }
@@ -1283,7 +1301,7 @@ var File_ebb_v1_status_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x13ebb/v1/status.proto\x12\x06ebb.v1\x1a\x12ebb/v1/terms.proto\"\xd0\x04\n" +
+	"\x13ebb/v1/status.proto\x12\x06ebb.v1\x1a\x12ebb/v1/terms.proto\"\x8b\x05\n" +
 	"\fPolicyStatus\x12\x18\n" +
 	"\astopped\x18\x01 \x01(\bR\astopped\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x01R\x05limit\x12\x18\n" +
@@ -1300,7 +1318,9 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\areasons\x18\f \x03(\v2!.ebb.v1.PolicyStatus.ReasonsEntryR\areasons\x12\x1f\n" +
 	"\vguard_limit\x18\r \x01(\x01R\n" +
 	"guardLimit\x12\x1a\n" +
-	"\bslowdown\x18\x0e \x01(\x01R\bslowdown\x1a:\n" +
+	"\bslowdown\x18\x0e \x01(\x01R\bslowdown\x12\x16\n" +
+	"\x06stolen\x18\x0f \x01(\x01R\x06stolen\x12!\n" +
+	"\fstolen_limit\x18\x10 \x01(\x01R\vstolenLimit\x1a:\n" +
 	"\fReasonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xe7\x01\n" +

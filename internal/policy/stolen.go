@@ -1,0 +1,51 @@
+package policy
+
+import (
+	"slices"
+	"time"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// stolen limits all extra work while hypervisors take more than usual from reserved
+// hosts. On a host that is short of CPU, a guest's idle time is not spare: using it
+// gets baseline paused too, whichever of the host's guests does the extra work.
+type stolen struct {
+	// limit is a share of every resource's spare capacity, like the operator's.
+	limit float64
+
+	recent []float64 // each step's share since the last cut, oldest first
+	level  float64   // their median
+	// usual is the loss that extra work is not to blame for. It rises only under a cut.
+	usual float64
+}
+
+// stolenShare is the part of reserved cores' time that a step's reports say was stolen.
+func (b *Brain) stolenShare(r *pb.Report) float64 {
+	var lost, total float64
+	for _, p := range b.pools {
+		if use := named(r.GetPools(), p.Name).GetGates().GetUse(); !p.Opportunistic {
+			lost, total = lost+use.GetStolen(), total+use.GetTotal()
+		}
+	}
+	return ratio(lost, total)
+}
+
+// learn takes a step's share, and says whether it made a cut.
+func (s *stolen) learn(elapsed time.Duration, share float64) (cut bool) {
+	if s.recent = keepLast(append(s.recent, share), stolenSteps); len(s.recent) < stolenSteps {
+		return false
+	}
+	s.level = slices.Sorted(slices.Values(s.recent))[stolenSteps/2]
+	if s.limit == stolenCut || s.level < s.usual {
+		s.usual = s.level + (s.usual-s.level)*fade(elapsed, usualStolenMemory)
+	}
+	switch {
+	case s.limit > stolenCut && s.level > stolenRatio*s.usual+stolenSlack:
+		s.limit, s.recent = stolenCut, nil
+		return true
+	case s.limit > stolenCut || s.level <= s.usual+stolenSlack:
+		s.limit = min(s.limit+elapsed.Seconds()/stolenRamp.Seconds(), 1)
+	}
+	return false
+}

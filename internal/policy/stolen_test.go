@@ -1,0 +1,65 @@
+package policy
+
+import (
+	"testing"
+	"time"
+)
+
+func TestExtraWorkThatGetsTimeStolenIsKeptLow(t *testing.T) {
+	t.Parallel()
+	w := settled(t, twoLevers)
+	free := w.run(5 * second)["spot"]
+	var reports, harmed float64
+	w.stolen = func(string) float64 {
+		if reports++; w.brain.extraUse() < 0.6 {
+			return 0.0003
+		}
+		harmed++
+		return 0.01
+	}
+	w.run(3 * second)
+	w.within("work just after the loss begins", w.run(2 * second)["spot"]/free, 0.05, 0.3)
+	w.blames("big", "stolen", "", 0.3)
+
+	w.run(60 * second)
+	reports, harmed = 0, 0
+	w.within("work while the host stays short", w.run(60 * second)["spot"]/free, 0.2, 0.6)
+	w.within("the share of that time with a loss", harmed/reports, 0, 0.3)
+
+	w.stolen = nil
+	w.run(20 * second)
+	w.within("work once it has room", w.run(5 * second)["spot"]/free, 0.9, 1.1)
+}
+
+func TestALossThatACutDoesNotEndIsLeftAlone(t *testing.T) {
+	t.Parallel()
+	w := settled(t, twoLevers)
+	free := w.run(5 * second)["spot"]
+	loss := 0.02
+	w.stolen = func(string) float64 { return loss * (0.5 + w.random.Float64()) }
+	w.run(40 * second)
+	w.within("work under a steady loss", w.run(60 * second)["spot"]/free, 0.9, 1.1)
+	w.within("the loss in the status", w.brain.Status(w.now).Stolen, 0.015, 0.025)
+
+	loss = 0
+	w.run(60 * second)
+	loss = 0.01
+	w.run(4 * second)
+	w.within("the limit when a smaller loss comes much later", w.brain.Status(w.now).StolenLimit, 0.2, 0.2)
+}
+
+func TestPausesAndReplicasLossesCutNothing(t *testing.T) {
+	t.Parallel()
+	w := settled(t, twoLevers)
+	w.stolen = func(pool string) float64 {
+		if pool == "spot" || time.Duration(w.now)%(5*second) < second {
+			return 0.3
+		}
+		return 0.001
+	}
+	for range 60 {
+		if w.run(500 * ms); w.brain.Status(w.now).StolenLimit < 1 {
+			t.Fatalf("a cut at %v", time.Duration(w.now))
+		}
+	}
+}
