@@ -362,6 +362,44 @@ A gate that is listed after that second is still dialed at once, however many co
 For 248 of the 269, a baseline in the same process woke over 20 ms late during the request. The fix does not touch the wait, so the late replies are put down to the machine.
 The hypervisor's share cannot be told from the overload's: the repeat also had four more cores, and left out the tests of buffers and of `Close`. Like the first, it did not judge latency.
 
+## An eighth run, with stolen time
+
+Commit da15031 [cuts extra work](../docs/policy.md#stolen-time) while hypervisors take more than usual. Both schedules ran on it at the same time, on 16 cores, with the same seeds, rounds, workloads and checker. All 39 and 31 rounds ran as planned. **No promise under faults was broken.**
+
+The new schedule's processes read a made-up `/proc/stat`, which lost 2% for 10 s in every 30. Its status showed 12 cuts, and a limit under 100% in 251 of 600 samples. One of its stops came during a cut.
+Its load is light, so a third cluster ran on other cores, with one replica about 70% busy. It met losses of 2% and 5%, a limit, a stop, four kills of the leader and 12 s without relays.
+
+| `audit check` found no breach of | The sixth run's schedule | The new schedule, with stolen time | The third cluster |
+|---|---|---|---|
+| No failures | 588,513 requests | 241,151 | 523,297 |
+| Purity | 461,360 enhanced replies, and 25,691 dropped attempts | 119,831 and 20,059, with no changed payload and no race | 192,560 and 89,219 |
+| Decay | 80 cases, within 4.33 s | 45, within 4.34 s | 5, within 3.66 s |
+| The cap | 29,249 parts, at worst 1.00 s ahead | 14,428, at worst 0.95 s | 26,549, at worst 0.95 s |
+| Stop | 5 confirmed, 4 with work under way | 4 and 3 | 1 and 1, during a cut |
+| Durability | 530,297 acknowledged outcomes, each once on all three nodes. 253,322 of 831,947 calls ended unacknowledged. | 202,122. 45,671 of 267,365 ended so. | 500,101. 19,852 of 569,882 ended so. |
+| Fresh reads | 200 by count, and 33 record by record | 130 and 27 | 140 by count |
+| One leader | 16 terms of the controller and 23 of the ledger | 17 and 18 | 4 and 1 |
+| Recovery | All four clients | All four | Both |
+
+In the two schedules no reply was held over 1 ms past its deadline. The longest hold was 67 ms, and 11 requests were left out for a pause of their client.
+
+| What the commit promises | On the third cluster |
+|---|---|
+| A cut in about 3 s | 2.0 to 2.5 s, in four cases |
+| 20% of spare CPU | The replica's use fell from 69% to between 22 and 24% on average, and reached 45% in bursts of three times the traffic. |
+| The limit rises over 10 s | 9.0 to 9.5 s |
+| A steady 2% becomes usual in about 20 s | 19.5 to 22.1 s, before that rise |
+| An operator's lower limit stands | Under `ebb limit 10%`, use averaged 8% and reached 12%, through a cut and a change of leader. |
+
+| Defect | Evidence |
+|---|---|
+| **A new leader drops a cut that is in force.** The guard's limit is saved, and this one is not. | At a loss of 5%, the limit was 100% for 4 s. In the last of them the replica began 841 parts, against about 275 a second under the cut. The new schedule lost three cuts so. |
+| **A step with no reports counts as no loss**, so an outage wears the usual loss down. | At a steady 2% that had become usual, 12 s without relays brought a new cut. The limit was under 100% for 29 s. |
+| **A new leader starts with no usual loss**, as the docs say. So where over 0.3% is usual, every failover costs harvest. | At the same 2%, the limit was under 100% for 32 s. |
+| The README and the guarantees still say that Ebb does not watch for stolen time. | By reading |
+
+The loss was made up, so it slowed nothing and did not fall with a cut. This run does not show that a cut protects latency, nor that probing takes at most 30% of the time.
+
 ## Can it fail?
 
 | Broken on purpose | Result |
