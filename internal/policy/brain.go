@@ -206,9 +206,7 @@ func (b *Brain) learn(now mono.Time, elapsed time.Duration) {
 		}
 	}
 	b.watch(now, elapsed, r.GetClients())
-	if cut := b.stolen.learn(elapsed, b.stolenShare(r)); cut {
-		b.urgent = true
-	}
+	b.watchStolen(now, elapsed, r)
 	for _, c := range b.caps {
 		c.learn(elapsed, r)
 	}

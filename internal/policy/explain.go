@@ -171,7 +171,7 @@ func (b *Brain) dearest(p, tier int, prices *choose.Prices) cause {
 		return cause{"shard", pool.Name, "These requests' shards of %s have no live gate." + b.strayGate()}
 	case closed:
 		return cause{"pool", pool.Name, "Pool %s has no live gate, or no spare capacity." + b.strayGate()}
-	case b.stolen.limit < min(b.limit, b.guard.limit):
+	case b.stolen.limit < min(b.limit, b.guard.limit, pool.booking(1)):
 		return cause{"stolen", "", fmt.Sprintf("Hypervisors took more than usual of reserved hosts' CPU, so extra work is limited to %.0f%% of spare capacity.", b.stolen.limit*100)}
 	case b.guard.limit < b.limit:
 		return cause{"guard", "", fmt.Sprintf("Extra work slowed baseline at the clients, so it is limited to %.0f%% of spare capacity.", b.guard.limit*100)}

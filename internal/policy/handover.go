@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -59,6 +60,7 @@ func (b *Brain) cutoffs() (endpoints []*pb.EndpointTerms) {
 func (b *Brain) save(now mono.Time) *pb.PolicyState {
 	s := &pb.PolicyState{
 		Format: stateFormat, Terms: b.out.Terms, ConfigDigest: b.cfg.Digest, Limit: b.limit,
+		StolenLimit: b.stolen.limit, UsualStolen: b.stolen.usual,
 		GuardLimit: b.guard.limit, Clients: b.traffic.clients, NextTickS: b.tickAt.Sub(now).Seconds(),
 	}
 	for _, p := range b.pools {
@@ -89,6 +91,7 @@ func (b *Brain) restore(now mono.Time, s *pb.PolicyState) {
 	b.handover = &handover{saved: s, began: now}
 	b.tickAt = now.Add(min(max(time.Duration(s.NextTickS*float64(time.Second)), minHandover), tick))
 	b.guard.restore(s.GuardLimit)
+	b.stolen = stolen{limit: cmp.Or(s.StolenLimit, 1), usual: s.UsualStolen}
 	if s.Clients > 0 {
 		// Enough to outvote the steps in which relays are still reconnecting.
 		b.traffic.counts = slices.Repeat([]float64{s.Clients}, int(maxHandover/step))

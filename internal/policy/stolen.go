@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/mono"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -20,15 +21,17 @@ type stolen struct {
 	usual float64
 }
 
-// stolenShare is the part of reserved cores' time that a step's reports say was stolen.
-func (b *Brain) stolenShare(r *pb.Report) float64 {
+// watchStolen takes a step's reports. A step in which no gate was heard from shows nothing.
+func (b *Brain) watchStolen(now mono.Time, elapsed time.Duration, r *pb.Report) {
 	var lost, total float64
 	for _, p := range b.pools {
 		if use := named(r.GetPools(), p.Name).GetGates().GetUse(); !p.Opportunistic {
 			lost, total = lost+use.GetStolen(), total+use.GetTotal()
 		}
 	}
-	return ratio(lost, total)
+	if len(r.GetPools()) > 0 && b.stolen.learn(elapsed, ratio(lost, total)) {
+		b.urgent, b.savedAt = true, now.Add(-saveEvery)
+	}
 }
 
 // learn takes a step's share, and says whether it made a cut.

@@ -1,6 +1,8 @@
 package policy
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 )
@@ -61,5 +63,36 @@ func TestPausesAndReplicasLossesCutNothing(t *testing.T) {
 		if w.run(500 * ms); w.brain.Status(w.now).StolenLimit < 1 {
 			t.Fatalf("a cut at %v", time.Duration(w.now))
 		}
+	}
+}
+
+func TestACutAndTheUsualLossOutlastALeaderAndAnOutage(t *testing.T) {
+	t.Parallel()
+	w := settled(t, twoLevers)
+	free := w.run(5 * second)["spot"]
+	w.stolen = func(string) float64 { return 0.02 }
+	upsets := map[string]func(){
+		"a new leader": func() {
+			w.brain = New(w.cfg, w.saved, w.now, 2)
+			w.setGates(w.gates...)
+		},
+		"no reports": func() {
+			gates := w.gates
+			w.gates = nil
+			w.run(12 * second)
+			w.gates = gates
+		},
+	}
+	for _, name := range slices.Sorted(maps.Keys(upsets)) {
+		upset := upsets[name]
+		w.brain.stolen = stolen{limit: 1}
+		w.run(5 * second)
+		upset()
+		w.within("work under a cut, after "+name, w.run(4 * second)["spot"]/free, 0.05, 0.3)
+
+		w.run(35 * second)
+		upset()
+		w.run(5 * second)
+		w.within("the limit under the usual loss, after "+name, w.brain.Status(w.now).StolenLimit, 1, 1)
 	}
 }

@@ -934,6 +934,9 @@ type PolicyState struct {
 	Tails      []*SavedTail `protobuf:"bytes,8,rep,name=tails,proto3" json:"tails,omitempty"`
 	Plans      []*SavedPlan `protobuf:"bytes,9,rep,name=plans,proto3" json:"plans,omitempty"`
 	GuardLimit float64      `protobuf:"fixed64,10,opt,name=guard_limit,json=guardLimit,proto3" json:"guard_limit,omitempty"`
+	// The limit for stolen time, or 0 if there is none, and the loss that is taken as usual.
+	StolenLimit float64 `protobuf:"fixed64,11,opt,name=stolen_limit,json=stolenLimit,proto3" json:"stolen_limit,omitempty"`
+	UsualStolen float64 `protobuf:"fixed64,12,opt,name=usual_stolen,json=usualStolen,proto3" json:"usual_stolen,omitempty"`
 	// The epoch of the leader that made all the above.
 	Epoch uint64 `protobuf:"varint,20,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Lapsed slices of caps have gone to other gates only if granted before this.
@@ -1038,6 +1041,20 @@ func (x *PolicyState) GetPlans() []*SavedPlan {
 func (x *PolicyState) GetGuardLimit() float64 {
 	if x != nil {
 		return x.GuardLimit
+	}
+	return 0
+}
+
+func (x *PolicyState) GetStolenLimit() float64 {
+	if x != nil {
+		return x.StolenLimit
+	}
+	return 0
+}
+
+func (x *PolicyState) GetUsualStolen() float64 {
+	if x != nil {
+		return x.UsualStolen
 	}
 	return 0
 }
@@ -1393,7 +1410,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\x01R\x05share\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xa1\x03\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xe7\x03\n" +
 	"\vPolicyState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12#\n" +
 	"\x05terms\x18\x02 \x01(\v2\r.ebb.v1.TermsR\x05terms\x12#\n" +
@@ -1406,7 +1423,9 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x05plans\x18\t \x03(\v2\x11.ebb.v1.SavedPlanR\x05plans\x12\x1f\n" +
 	"\vguard_limit\x18\n" +
 	" \x01(\x01R\n" +
-	"guardLimit\x12\x14\n" +
+	"guardLimit\x12!\n" +
+	"\fstolen_limit\x18\v \x01(\x01R\vstolenLimit\x12!\n" +
+	"\fusual_stolen\x18\f \x01(\x01R\vusualStolen\x12\x14\n" +
 	"\x05epoch\x18\x14 \x01(\x04R\x05epoch\x12.\n" +
 	"\ahorizon\x18\x15 \x01(\v2\x14.ebb.v1.GrantVersionR\ahorizon\"<\n" +
 	"\fGrantVersion\x12\x14\n" +
