@@ -400,6 +400,46 @@ In the two schedules no reply was held over 1 ms past its deadline. The longest 
 
 The loss was made up, so it slowed nothing and did not fall with a cut. This run does not show that a cut protects latency, nor that probing takes at most 30% of the time.
 
+### Repeated after the fixes
+
+Commit fe0a9a5 saves the limit and the usual loss, and skips steps with no reports. All three clusters ran once more on it, with the same seeds, rounds, workloads and checker. The third began about 3 minutes after the first.
+All 39 and 31 rounds ran as planned. **No promise under faults was broken, and the four defects are gone.** The real hypervisor took 50 s of CPU time, against 9 s before.
+
+| `audit check` found no breach of | The sixth run's schedule | The new schedule, with stolen time | The third cluster |
+|---|---|---|---|
+| No failures | 588,772 requests | 237,084 | 520,833 |
+| Purity | 441,100 enhanced replies, and 15,672 dropped attempts | 52,391 and 11,836, with no changed payload and no race | 221,836 and 117,633 |
+| Decay | 80 cases, within 4.35 s | 44, within 4.20 s | 5, within 4.10 s |
+| The cap | 30,494 parts, at worst 0.98 s ahead | 16,025, at worst 0.90 s | 26,879, at worst 0.95 s |
+| Stop | 5 confirmed, 4 with work under way | 4 and 3 | 1 and 1, during a cut |
+| Durability | 519,799 acknowledged outcomes, each once on all three nodes. 228,932 of 796,201 calls ended unacknowledged. | 205,833. 63,668 of 289,673 ended so. | 504,667. 43,509 of 598,415 ended so. |
+| Fresh reads | 194 by count, and 33 record by record | 132 and 27 | 141 by count |
+| One leader | 19 terms of the controller and 20 of the ledger | 19 and 15 | 4 and 1 |
+| Recovery | All four clients | All four | Both |
+
+No reply was held over 1 ms past its deadline. The longest hold was 53 ms, and 5 requests were left out for a pause of their client.
+
+| Defect | Now |
+|---|---|
+| A new leader drops a cut | The limit stayed at 20%, and the replica began 227 to 262 parts a second in the next 4 s. In the new schedule, eight new leaders met a cut and all kept it. |
+| An outage wears the usual loss down | At a usual 2%, the limit stayed at 100% through 12 s without relays, and afterwards. |
+| A new leader starts with no usual loss | At the same 2%, the limit stayed at 100%. |
+| The docs contradict the code | The README, the guarantees and the harvest page now agree with it. |
+
+Four cuts came in 2.0 to 2.5 s. The replica's use fell from 77% to between 22 and 26% on average, and reached 38%. The limit rose in 9.0 to 9.5 s, or 14 s across a failover, and 2% became usual in 21 s.
+Under `ebb limit 10%`, use averaged 8% and reached 12%. `ebb_stolen_ratio` read 0, 0.020 and 0.050 at those losses, and `ebb_stolen_limit_ratio` read 1, 0.2 and 0.2.
+
+**The new schedule enhanced 22% of requests, against 50% before.** Its limit for stolen time was under 100% in 471 of 602 samples, against 251 of 600, but from 15 s on the guard's limit was the lower.
+
+| Still open | Evidence |
+|---|---|
+| **The guard cut extra work with no harm to be seen.** This commit does not touch it, and it made no cut in the last run of this schedule. | After 15 s it set a limit of 2.7%, and later 2%. Through many failovers, that never passed 12% in the remaining 320 s. In the seven spells before the first cut, baseline's median and p90 were within 5% of those beside them. |
+| A step in which only replicas' gates report still counts as no loss. | By reading. It was not tested. |
+| A new leader's status shows a loss of 0 for about 4 s, even under a cut. | At losses of 2% and 5% |
+
+The guard's likely cause is by reading only. One baseline in 16 takes 45 ms and the rest 5 ms, so the p95 of a spell's few requests can fall on the quick side, which reads as gross harm.
+As before, the loss was made up, so this run does not show that a cut protects latency.
+
 ## Can it fail?
 
 | Broken on purpose | Result |
