@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -15,7 +16,7 @@ func guarded(t *testing.T, slow func(w *world, busy float64) float64) *world {
 	w.baseline = func(string) time.Duration {
 		busy += (min(math.Abs(w.sums["attempts"]-attempts), 1) - busy) / 20
 		attempts = w.sums["attempts"]
-		return time.Duration(float64(w.lognormal(60*ms)) * slow(w, busy))
+		return time.Duration(float64(w.usual()) * slow(w, busy))
 	}
 	return w
 }
@@ -73,5 +74,39 @@ func TestAFleetTooQuietToJudgeHasNoSpellsAndIsNotLeftCut(t *testing.T) {
 	w.brain.guard.move(0.5)
 	if quiet := w.run(70 * second)["quiet"]; quiet > 0 || w.brain.guard.limit != 1 {
 		t.Errorf("%v requests a second were quiet, and the limit is %v", quiet, w.brain.guard.limit)
+	}
+}
+
+// A cache that mostly hits gives such a baseline. A spell's few requests put a quantile
+// near the step on either side of it, by chance.
+func TestTheGuardJudgesABaselineWithTwoSpeeds(t *testing.T) {
+	t.Parallel()
+	for _, slowShare := range []float64{0.0625, 0.11, 0.14, 0.5} {
+		for _, rate := range []float64{300, 800} {
+			t.Run(fmt.Sprint(slowShare, rate), func(t *testing.T) {
+				t.Parallel()
+				harm := 0.0
+				w := guarded(t, func(_ *world, busy float64) float64 { return 1 + harm*busy })
+				w.rate = rate
+				w.usual = func() time.Duration {
+					if w.random.Float64() < slowShare {
+						return 45 * ms
+					}
+					return 5 * ms
+				}
+				for range 24 {
+					w.brain.guard.owed = guardRound
+					if w.run(5 * second); w.brain.guard.limit < 1 {
+						t.Fatalf("a false alarm at %v", time.Duration(w.now))
+					}
+				}
+				if slowShare == 0.5 && rate == 300 {
+					return // So wide a baseline needs more requests to show even gross harm.
+				}
+				harm = 1
+				w.run(30 * second)
+				w.within("the limit under harm", w.brain.guard.limit, 0, 0.6)
+			})
+		}
 	}
 }

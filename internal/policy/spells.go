@@ -48,10 +48,13 @@ func (s *spell) finding() (f finding, ok bool) {
 		quiet, active = quiet+n, active+e.active.Count()
 		spread := math.Log(float64(e.active.Quantile(0.84))/float64(e.active.Quantile(0.16))) / 2
 		for i, band := range spellBands {
+			var scatter float64
 			for _, q := range band.quantiles {
-				f[i].mean += n * math.Log(float64(e.active.Quantile(q))/float64(e.quiet.Quantile(q))) / float64(len(band.quantiles))
+				mean, deviation := logQuantile(&e.active, q, n)
+				f[i].mean += n * (mean - math.Log(float64(e.quiet.Quantile(q)))) / float64(len(band.quantiles))
+				scatter += deviation / float64(len(band.quantiles))
 			}
-			f[i].variance += n * n * band.noise * spread * spread * (1/n + 1/e.active.Count())
+			f[i].variance += n * (1 + n/e.active.Count()) * max(band.noise*spread*spread, n*scatter*scatter)
 		}
 	}
 	expected := active * choose.QuietSpan / choose.ActiveSpan
@@ -62,6 +65,20 @@ func (s *spell) finding() (f finding, ok bool) {
 		f[i] = excess{min(max(f[i].mean/quiet, -excessMost), excessMost), f[i].variance/(quiet*quiet) + leastError*leastError}
 	}
 	return f, true
+}
+
+// normalDeciles are the middles of ten equally likely parts of the standard normal.
+var normalDeciles = [...]float64{-1.64, -1.04, -0.67, -0.39, -0.13, 0.13, 0.39, 0.67, 1.04, 1.64}
+
+// logQuantile describes the logarithm of the q'th quantile of n requests like those in s.
+// Near a step, as between a cache's hits and misses, it is far from s's own: it falls on either side.
+func logQuantile(s *meter.Sketch, q, n float64) (mean, deviation float64) {
+	var squares float64
+	for _, z := range normalDeciles {
+		x := math.Log(float64(s.Quantile(min(q+z*math.Sqrt(q*(1-q)/n), 1))))
+		mean, squares = mean+x/float64(len(normalDeciles)), squares+x*x/float64(len(normalDeciles))
+	}
+	return mean, math.Sqrt(max(squares-mean*mean, 0))
 }
 
 // bound is the excess that some findings agree on, less a number of its standard errors,

@@ -21,25 +21,28 @@ type stolen struct {
 	usual float64
 }
 
-// watchStolen takes a step's reports. A step in which no gate was heard from shows nothing.
+// watchStolen takes a step's reports. A step with none from a reserved gate shows
+// nothing, unless only other gates are left.
 func (b *Brain) watchStolen(now mono.Time, elapsed time.Duration, r *pb.Report) {
-	var lost, total float64
+	var lost, total, cores float64
 	for _, p := range b.pools {
 		if use := named(r.GetPools(), p.Name).GetGates().GetUse(); !p.Opportunistic {
-			lost, total = lost+use.GetStolen(), total+use.GetTotal()
+			lost, total, cores = lost+use.GetStolen(), total+use.GetTotal(), cores+p.cores
 		}
 	}
-	if len(r.GetPools()) > 0 && b.stolen.learn(elapsed, ratio(lost, total)) {
+	heard := total > 0 || cores == 0 && len(r.GetPools()) > 0
+	if heard && b.stolen.learn(elapsed, ratio(lost, total)) {
 		b.urgent, b.savedAt = true, now.Add(-saveEvery)
 	}
 }
 
 // learn takes a step's share, and says whether it made a cut.
 func (s *stolen) learn(elapsed time.Duration, share float64) (cut bool) {
-	if s.recent = keepLast(append(s.recent, share), stolenSteps); len(s.recent) < stolenSteps {
+	s.recent = keepLast(append(s.recent, share), stolenSteps)
+	s.level = slices.Sorted(slices.Values(s.recent))[len(s.recent)/2]
+	if len(s.recent) < stolenSteps {
 		return false
 	}
-	s.level = slices.Sorted(slices.Values(s.recent))[stolenSteps/2]
 	if s.limit == stolenCut || s.level < s.usual {
 		s.usual = s.level + (s.usual-s.level)*fade(elapsed, usualStolenMemory)
 	}

@@ -71,17 +71,19 @@ func TestACutAndTheUsualLossOutlastALeaderAndAnOutage(t *testing.T) {
 	w := settled(t, twoLevers)
 	free := w.run(5 * second)["spot"]
 	w.stolen = func(string) float64 { return 0.02 }
+	hearOnly := func(some ...Gate) {
+		all := w.gates
+		w.gates = some
+		w.run(12 * second)
+		w.gates = all
+	}
 	upsets := map[string]func(){
 		"a new leader": func() {
 			w.brain = New(w.cfg, w.saved, w.now, 2)
 			w.setGates(w.gates...)
 		},
-		"no reports": func() {
-			gates := w.gates
-			w.gates = nil
-			w.run(12 * second)
-			w.gates = gates
-		},
+		"no reports":             func() { hearOnly() },
+		"only replicas' reports": func() { hearOnly(Gate{"spot", "", 5}) },
 	}
 	for _, name := range slices.Sorted(maps.Keys(upsets)) {
 		upset := upsets[name]
@@ -95,4 +97,15 @@ func TestACutAndTheUsualLossOutlastALeaderAndAnOutage(t *testing.T) {
 		w.run(5 * second)
 		w.within("the limit under the usual loss, after "+name, w.brain.Status(w.now).StolenLimit, 1, 1)
 	}
+}
+
+func TestACutEndsWhenNoReservedGateIsLeft(t *testing.T) {
+	t.Parallel()
+	w := settled(t, twoLevers)
+	w.stolen = func(string) float64 { return 0.02 }
+	w.run(5 * second)
+	w.within("the limit", w.brain.Status(w.now).StolenLimit, 0.2, 0.2)
+	w.setGates(Gate{"spot", "", 5})
+	w.run(15 * second)
+	w.within("the limit with replicas alone", w.brain.Status(w.now).StolenLimit, 1, 1)
 }

@@ -52,7 +52,8 @@ type world struct {
 	clock    bool                          // leases carry one, so there are quiet spells
 	hints    map[string]map[string]float64 // by segment and plan; nil for none
 	shard    func() string
-	factor   map[string]float64 // of a stage's declared cost
+	factor   map[string]float64   // of a stage's declared cost
+	usual    func() time.Duration // baseline's time unless a test sets that
 	baseline func(shard string) time.Duration
 	ending   func(in *choose.Input, d choose.Decision) choose.Reason
 	stolen   func(pool string) float64 // share of core time; may be nil
@@ -82,7 +83,8 @@ func newWorld(t testing.TB, text string) *world {
 	}
 	w.hints = map[string]map[string]float64{"rich": {"big": 2, "wide": 2.5}, "poor": {"big": 0.5, "wide": 0.4}}
 	w.shard = func() string { return fmt.Sprint(w.random.IntN(4)) }
-	w.baseline = func(string) time.Duration { return w.lognormal(60 * time.Millisecond) }
+	w.usual = func() time.Duration { return w.lognormal(60 * time.Millisecond) }
+	w.baseline = func(string) time.Duration { return w.usual() }
 	w.ending = func(*choose.Input, choose.Decision) choose.Reason { return choose.Enhanced }
 	w.setGates(Gate{"web", "", 16}, Gate{"spot", "", 5}, Gate{"store", "0", 1}, Gate{"store", "1", 1}, Gate{"store", "2", 1}, Gate{"store", "3", 1})
 	return w
