@@ -440,6 +440,48 @@ Under `ebb limit 10%`, use averaged 8% and reached 12%. `ebb_stolen_ratio` read 
 The guard's likely cause is by reading only. One baseline in 16 takes 45 ms and the rest 5 ms, so the p95 of a spell's few requests can fall on the quick side, which reads as gross harm.
 As before, the loss was made up, so this run does not show that a cut protects latency.
 
+### Repeated after the guard's fix
+
+Commit 70b039e addresses those three. All three clusters ran once more on it, with the same seeds, rounds, workloads and checker.
+All 39 and 31 rounds ran as planned. **No promise under faults was broken.** The real hypervisor took 33 s of CPU time, and other jobs shared the machine.
+
+| `audit check` found no breach of | The sixth run's schedule | The new schedule, with stolen time | The third cluster |
+|---|---|---|---|
+| No failures | 587,392 requests | 240,104 | 521,119 |
+| Purity | 435,176 enhanced replies, and 14,382 dropped attempts | 118,480 and 19,874, with no changed payload and no race | 222,077 and 118,197 |
+| Decay | 70 cases, within 4.31 s | 44, within 4.32 s | 5, within 3.93 s |
+| The cap | 30,392 parts, at worst 0.97 s ahead | 15,503, at worst 0.97 s | 26,852, at worst 0.99 s |
+| Stop | 5 confirmed, 4 with work under way | 4 and 3 | 1 and 1, during a cut |
+| Durability | 509,676 acknowledged outcomes, each once on all three nodes. 253,095 of 809,417 calls ended unacknowledged. | 203,549. 45,967 of 269,258 ended so. | 504,785. 50,482 of 605,614 ended so. |
+| Fresh reads | 193 by count, and 33 record by record | 136 and 27 | 136 by count |
+| One leader | 17 terms of the controller and 22 of the ledger | 17 and 16 | 4 and 1 |
+| Recovery | All four clients | All four | Both |
+
+No reply was held over 1 ms past its deadline. The longest hold was 42 ms, and 11 requests were left out for a pause of their client.
+The first schedule enhanced 74% of requests, against 75% and 78% in the last two runs, and had 70 cases of decay against 80. Its status was not sampled, so the cause is not known.
+
+A fourth cluster, with 24,299 requests at a usual loss of 2%, had its reserved gates paused and then killed while its replica ran on. It broke no promise, but had no stop to check.
+
+| Defect | Now |
+|---|---|
+| The guard cuts with no harm | Gone from these runs. Its limit was 100% in all 599 samples of the new schedule, which enhanced 49% of requests, against 22%. |
+| Only replicas' reports count as no loss | **Partly fixed.** With the reserved gates paused for 3 s and for 12 s, the limit stayed at 100%. With all of them killed for 12 s, the loss read 0, and their return brought a cut. The limit was under 100% for 28.5 s. The code counts such steps on purpose, so that a cut can end. |
+| A new leader shows a loss of 0 | For about 1 s, against 4 s |
+
+The false cut had come in only one run of two, so the guard's test was also given made-up spells: 1,000 trials of eight for each case.
+
+| Baseline, and quiet requests in a spell | Trials with a cut, before | Now |
+|---|---|---|
+| One in 16 slow, no harm; 60, 100 and 160 | 532, 498 and 403 | 0, 0 and 3 |
+| 11% slow, no harm; 100 | 343 | 0 |
+| Half slow, or lognormal, no harm; 100 | 0 | 0 |
+| Six cases with harm of 20 to 100%; 100 or 250 | All | All |
+
+Those requests were independent, and real ones share queues. No cluster met real harm. The commit's own test does not ask the guard to see a doubling when half of 300 requests/s are slow.
+
+On the third cluster, four cuts each came in 2.5 s. The replica's use fell from 82% to between 18 and 25% on average, and reached 40%. The limit rose in 9.0 to 9.5 s, or 14 s across a failover, and 2% became usual in 21 s.
+That loss stayed usual through a failover and 12 s without relays. Under `ebb limit 10%`, use averaged 9% and reached 12%. No new leader dropped a cut. As before, the loss was made up.
+
 ## Can it fail?
 
 | Broken on purpose | Result |
