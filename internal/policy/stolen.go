@@ -21,8 +21,7 @@ type stolen struct {
 	usual float64
 }
 
-// watchStolen takes a step's reports. A step with none from a reserved gate shows
-// nothing, unless only other gates are left.
+// watchStolen takes a step's reports. A step with none from a reserved gate shows nothing.
 func (b *Brain) watchStolen(now mono.Time, elapsed time.Duration, r *pb.Report) {
 	var lost, total, cores float64
 	for _, p := range b.pools {
@@ -30,9 +29,13 @@ func (b *Brain) watchStolen(now mono.Time, elapsed time.Duration, r *pb.Report) 
 			lost, total, cores = lost+use.GetStolen(), total+use.GetTotal(), cores+p.cores
 		}
 	}
-	heard := total > 0 || cores == 0 && len(r.GetPools()) > 0
-	if heard && b.stolen.learn(elapsed, ratio(lost, total)) {
-		b.urgent, b.savedAt = true, now.Add(-saveEvery)
+	switch {
+	case total > 0:
+		if cut := b.stolen.learn(elapsed, lost/total); cut {
+			b.urgent, b.savedAt = true, now.Add(-saveEvery)
+		}
+	case cores == 0 && len(r.GetPools()) > 0: // Only replicas are left, so nothing else could end a cut.
+		b.stolen.raise(elapsed)
 	}
 }
 
@@ -51,7 +54,11 @@ func (s *stolen) learn(elapsed time.Duration, share float64) (cut bool) {
 		s.limit, s.recent = stolenCut, nil
 		return true
 	case s.limit > stolenCut || s.level <= s.usual+stolenSlack:
-		s.limit = min(s.limit+elapsed.Seconds()/stolenRamp.Seconds(), 1)
+		s.raise(elapsed)
 	}
 	return false
+}
+
+func (s *stolen) raise(elapsed time.Duration) {
+	s.limit = min(s.limit+elapsed.Seconds()/stolenRamp.Seconds(), 1)
 }

@@ -105,7 +105,16 @@ func TestACutEndsWhenNoReservedGateIsLeft(t *testing.T) {
 	w.stolen = func(string) float64 { return 0.02 }
 	w.run(5 * second)
 	w.within("the limit", w.brain.Status(w.now).StolenLimit, 0.2, 0.2)
+	all := w.gates
 	w.setGates(Gate{"spot", "", 5})
 	w.run(15 * second)
 	w.within("the limit with replicas alone", w.brain.Status(w.now).StolenLimit, 1, 1)
+
+	w.setGates(all...)
+	w.run(40 * second)
+	w.setGates(Gate{"spot", "", 5})
+	w.run(15 * second)
+	w.setGates(all...)
+	w.run(5 * second)
+	w.within("the limit when they return to their usual loss", w.brain.Status(w.now).StolenLimit, 1, 1)
 }
