@@ -69,9 +69,9 @@ The treated half lost more time to the hypervisor than its control in 29 of the 
 Such a pair has used half of the 10% before anything else happens. In `off-peak` and in `value-drift`, the broken window held one pair that was losing time (26 s and 12 s in the run)
 and another with a single pause of about 20 ms that also delayed the load generator.
 
-So it was wrong to treat stolen time as the rig's noise. On a host that is short of CPU, a guest's idle time is not spare, and Ebb should give it back. **This is not fixed.**
+So it was wrong to treat stolen time as the rig's noise. On a host that is short of CPU, a guest's idle time is not spare, and Ebb should give it back. [The second design below was then built](stolen-time.md).
 
-| Design, none built | For | Against |
+| Design | For | Against |
 |---|---|---|
 | A gate stops while its own cores lose time | Local and simple | `/proc/stat` counts in 10 ms, and these pairs lost about 1% of each core. One core shows that only after seconds. A VM that always loses 2% would never harvest. |
 | Gates report stolen time, and the leader cuts the pool while the sum is over its own recent floor | 20 cores show 1% within a second, and a steady loss is left alone | It needs a new field, and replicas must be cut too where they share a machine with baseline |

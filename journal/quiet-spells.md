@@ -54,3 +54,13 @@ The first bin includes every client dialing its lanes through the same machines.
 - It cannot see a queue that takes longer than a spell to drain, on a few hosts. That is how [`bottleneck-shift`](at-scale.md#the-failure-in-bottleneck-shift) still fails on many machines.
 - It cuts further than it must. It aims at an excess of 4%, where the promise allows 10%, because it cannot tell 10% from 4% in a few spells.
 - The cutoff needed no rule of its own. It is the least p99 of a minute, and the cut comes well within that.
+
+## A baseline with two speeds looked like harm
+
+An [independent check](independent-check.md) saw the guard hold extra work under 12% for five minutes, with no harm. One baseline in 16 took 45 ms there, and the rest 5 ms.
+The p95 of a spell's few requests often fell on the quick side of that step, and the p95 of the many beside it did not. That is a bias, so more spells only made the guard surer.
+
+A larger variance alone would have left the bias. The spell is now compared with what a sample of its own size, drawn from the time beside it, would give, and that scatter bounds the variance from below.
+In `TestTheGuardJudgesABaselineWithTwoSpeeds`, false cuts went from six of eight cases to none. All eleven simulated scenarios gave the same figures as before.
+
+With half of 300 requests/s slow, neither version saw baseline slowed by up to double within 30 s. The test asserts only the absence of false cuts there.
