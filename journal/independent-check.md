@@ -482,6 +482,37 @@ Those requests were independent, and real ones share queues. No cluster met real
 On the third cluster, four cuts each came in 2.5 s. The replica's use fell from 82% to between 18 and 25% on average, and reached 40%. The limit rose in 9.0 to 9.5 s, or 14 s across a failover, and 2% became usual in 21 s.
 That loss stayed usual through a failover and 12 s without relays. Under `ebb limit 10%`, use averaged 9% and reached 12%. No new leader dropped a cut. As before, the loss was made up.
 
+### Repeated after the last fix
+
+Commit 924ab1a keeps the usual loss while every reserved gate is down. All four clusters ran once more on it, with the same seeds, rounds, workloads and checker.
+All 39 and 31 rounds ran as planned. **No promise under faults was broken.** The real hypervisor took 14 s of CPU time.
+
+| `audit check` found no breach of | The sixth run's schedule | The new schedule, with stolen time | The third cluster | The fourth |
+|---|---|---|---|---|
+| No failures | 588,656 requests | 236,933 | 523,431 | 24,168 |
+| Purity | 449,673 enhanced replies, and 16,504 dropped attempts | 120,818 and 20,786, with no changed payload and no race | 224,546 and 106,335 | 16,915 and 5,682 |
+| Decay | 80 cases, within 4.32 s | 45, within 4.29 s | 5, within 3.96 s | 4, within 0.04 s |
+| The cap | 31,279 parts, at worst 0.99 s ahead | 16,849, at worst 0.99 s | 26,407, at worst 0.97 s | 11,700, at worst 0.92 s |
+| Stop | 5 confirmed, 4 with work under way | 4 and 3 | 1 and 1, during a cut | It has no stop, so the check fails as untested. |
+| Durability | 520,497 acknowledged outcomes, each once on all three nodes. 218,588 of 786,635 calls ended unacknowledged. | 204,712. 60,759 of 285,471 ended so. | 504,300. 37,721 of 592,409 ended so. | 24,164. None of 26,581 ended so. |
+| Fresh reads | 200 by count, and 33 record by record | 130 and 27 | 147 by count | 80 by count |
+| One leader | 18 terms of the controller and 22 of the ledger | 19 and 17 | 4 and 1 | 1 and 1 |
+| Recovery | All four clients | All four | Both | Its one client |
+
+No reply was held over 1 ms past its deadline. The longest hold was 42 ms, and 15 requests were left out for a pause of their client.
+The two schedules enhanced 76% and 51% of requests, against 74% and 49%. In the new one, 21% of `Record` calls ended unacknowledged, against 17%, and 22% in the run before that.
+
+| Defect | Evidence |
+|---|---|
+| The usual loss wears down while every reserved gate is dead | **Gone.** The limit was 100% in all 266 samples from the first pause on, through the kill of 12 s and the return. The commit's test fails on 70b039e. |
+| **New: readings from before such an outage can bring a needless cut after it.** It costs only harvest. | In a model of the controller, the reserved gates died 4 to 10 s into a loss of 2%, and returned a minute later with no loss. The limit fell to 20%, and was under 100% for 13 s. There was no cut after a loss of 12 s or more, nor on 70b039e. Status shows the old loss meanwhile. No cluster met this case. |
+
+On the third cluster, four cuts came in 2.0 to 3.0 s, against 2.5. The replica's use fell from about 76% to between 21 and 24% on average, and reached 41% in bursts. The limit rose in 9.0 to 9.5 s, or 13.5 s across a failover, and 2% became usual in 22.5 s, against 21.
+That loss stayed usual through a failover and 12 s without relays. No new leader dropped a cut, and the guard made none in the three clusters whose status was sampled.
+
+That cluster kills the leader three times, not four as said above: the kill during its stop hits the former leader, by then a follower. The two schedules cover a stop through a failover.
+As before, the loss was made up, and loopback gives no power loss and no partition.
+
 ## Can it fail?
 
 | Broken on purpose | Result |
