@@ -46,6 +46,7 @@ The cost is plain, though. With 10 s lost in each of two halves, `steady` fell f
 ## What is left
 
 - Record the loss and the limit each second in the lab, so that the next failure can be read.
+- Forget the latest readings while only replicas are left. They can bring one needless cut of 13 s when reserved gates return.
 - Try a cut to nothing, and a usual loss that is learned only with no extra work at all. At 20%, a rig's load is still well over its control's.
 - Try a slow first rise. It would give a host time to make room, at the price of every start's first minute.
 
