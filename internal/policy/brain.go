@@ -9,6 +9,7 @@ package policy
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/config"
@@ -268,5 +269,8 @@ func ratio(a, b float64) float64 {
 	}
 	return 0
 }
+
+// median is the middle value, or the greater of two. There must be at least one.
+func median(values []float64) float64 { return slices.Sorted(slices.Values(values))[len(values)/2] }
 
 func millis(d time.Duration) float64 { return d.Seconds() * 1e3 }

@@ -75,7 +75,7 @@ var normalDeciles = [...]float64{-1.64, -1.04, -0.67, -0.39, -0.13, 0.13, 0.39, 
 func logQuantile(s *meter.Sketch, q, n float64) (mean, deviation float64) {
 	var squares float64
 	for _, z := range normalDeciles {
-		x := math.Log(float64(s.Quantile(min(q+z*math.Sqrt(q*(1-q)/n), 1))))
+		x := math.Log(float64(s.Quantile(q + z*math.Sqrt(q*(1-q)/n))))
 		mean, squares = mean+x/float64(len(normalDeciles)), squares+x*x/float64(len(normalDeciles))
 	}
 	return mean, math.Sqrt(max(squares-mean*mean, 0))

@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"slices"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/mono"
@@ -42,7 +41,7 @@ func (b *Brain) watchStolen(now mono.Time, elapsed time.Duration, r *pb.Report) 
 // learn takes a step's share, and says whether it made a cut.
 func (s *stolen) learn(elapsed time.Duration, share float64) (cut bool) {
 	s.recent = keepLast(append(s.recent, share), stolenSteps)
-	s.level = slices.Sorted(slices.Values(s.recent))[len(s.recent)/2]
+	s.level = median(s.recent)
 	if len(s.recent) < stolenSteps {
 		return false
 	}

@@ -101,7 +101,7 @@ func (t *traffic) countClients(elapsed time.Duration, clientSeconds float64) {
 	lately := sum.clientSeconds / max(sum.wall, 1)
 	t.counts = keepLast(append(t.counts, lately), int(clientMemory/step))
 	// Reports arrive in lumps, which the square root allows for.
-	t.clients = max(slices.Sorted(slices.Values(t.counts))[len(t.counts)/2], lately-math.Sqrt(lately)/2)
+	t.clients = max(median(t.counts), lately-math.Sqrt(lately)/2)
 }
 
 func keepLast[T any](list []T, n int) []T { return slices.Delete(list, 0, max(len(list)-n, 0)) }
