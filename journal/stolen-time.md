@@ -31,7 +31,7 @@ Old and new builds ran alternately, a pair at a time, on five fresh VMs. The las
 | `steady` | 924ab1a | pass, 0.626; 9.1, 0.5, 1.6 | pass, 0.601; **4.7**, 0.2, 0.2 |
 | `steady` | ffa266c | pass, 0.615; **13**, 0.2, 0.7 | pass, 0.632; 0.6, 0.7, 0.8 |
 
-**The first two rows looked like a clear win, and are not.** Swapping the order showed that a VM's first half with extra work (in bold) takes the loss, whichever build runs it.
+**The first two rows looked like a clear win, and are not.** Swapping the order showed that a VM's first half with extra work (in bold) loses time whichever build runs it, and the most on four VMs of five.
 Earlier comparisons on such VMs usually gave the older build that place, so their verdicts lean towards the newer one.
 
 The next guess was that a fresh VM loses time whatever it runs. It loses far less without extra work: the null pairs' first halves lost 0.8 and 2.5 s, and the first halves with extra work after them lost 4.7 and 13.
