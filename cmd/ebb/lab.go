@@ -25,7 +25,6 @@ type labCmd struct {
 
 // pairFlags are what a real run and a simulated one both take.
 type pairFlags struct {
-	Scenario  string  `arg:"" help:"A scenario file, or the name of a built-in one, such as steady."`
 	Out       string  `required:"" placeholder:"DIR" help:"Folder for the raw files and the report."`
 	Overwrite bool    `help:"Delete the runs that the folder already holds."`
 	Hosts     int     `default:"25" help:"How many hosts (default ${default})."`
@@ -42,6 +41,7 @@ func (f *pairFlags) shape() scenario.Shape {
 }
 
 type labRunCmd struct {
+	Scenario  string `arg:"" help:"A scenario file, or the name of a built-in one, such as steady."`
 	pairFlags `embed:""`
 	Add       bool   `help:"Add --pairs pairs to those that the folder holds. Repeat the other options."`
 	Work      string `enum:"burn,timed" default:"burn" help:"burn uses real CPU; timed holds a virtual core for as long."`

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/lanternfeed/ebb/lab/rig"
 	"github.com/lanternfeed/ebb/lab/scenario"
 	"github.com/lanternfeed/ebb/lab/sim"
+	"github.com/lanternfeed/ebb/scenarios"
 )
 
 const (
@@ -32,24 +34,57 @@ const (
 )
 
 type labSimCmd struct {
+	Scenarios []string `arg:"" name:"scenario" help:"Scenario files, names of built-in ones such as steady, or all. Several get a folder each, and one table."`
 	pairFlags `embed:""`
+	RoundTrip time.Duration `placeholder:"2ms" help:"Add this round trip, and up to a fifth more, to every link between two nodes."`
 
-	Null              bool          `group:"Variants" help:"Run control against control."`
-	NoDetection       bool          `group:"Variants" help:"Switch off the detection of dead and stalled gates."`
-	NoSpells          bool          `group:"Variants" help:"Have clients ignore quiet spells, so that harm outside the gates goes unseen."`
-	ClientMessageCost time.Duration `group:"Variants" placeholder:"100us" help:"Have clients share machines, on which each message takes this long."`
-	RandomFaults      int           `group:"Variants" placeholder:"N" help:"In place of the scenario's events, try N random schedules of faults, 40 s each."`
-	Duration          float64       `group:"Variants" placeholder:"S" help:"Run only the scenario's first seconds, or make each random schedule this long."`
+	Null              bool           `group:"Variants" help:"Run control against control."`
+	NoDetection       bool           `group:"Variants" help:"Switch off the detection of dead and stalled gates."`
+	NoSpells          bool           `group:"Variants" help:"Have clients ignore quiet spells, so that harm outside the gates goes unseen."`
+	ClientMessageCost *time.Duration `group:"Variants" placeholder:"100us" help:"How long each message holds the core that clients share (default: as on the standard rig)."`
+	RandomFaults      int            `group:"Variants" placeholder:"N" help:"In place of the scenario's events, try N random schedules of faults, 40 s each."`
+	Duration          float64        `group:"Variants" placeholder:"S" help:"Run only the scenario's first seconds, or make each random schedule this long."`
 }
 
-func (c *labSimCmd) options() (o sim.Options, err error) {
+// simulations checks every scenario before it makes any folder.
+func (c *labSimCmd) simulations() ([]sim.Options, error) {
+	names := c.Scenarios
+	if slices.Equal(names, []string{"all"}) {
+		names = scenarios.Names()
+	}
+	if len(names) > 1 && c.RandomFaults > 0 {
+		return nil, errors.New("--random-faults takes one scenario")
+	}
+	var all []sim.Options
+	for _, name := range names {
+		o, err := c.options(name)
+		if err != nil {
+			return nil, err
+		}
+		if len(names) > 1 {
+			o.Out = filepath.Join(c.Out, strings.TrimSuffix(filepath.Base(name), filepath.Ext(name)))
+		}
+		if slices.ContainsFunc(all, func(other sim.Options) bool { return other.Out == o.Out }) {
+			return nil, fmt.Errorf("two scenarios would share the folder %s", o.Out)
+		}
+		all = append(all, o)
+	}
+	for _, o := range all {
+		if err := raw.MakeOut(o.Out, c.Overwrite); err != nil {
+			return nil, err
+		}
+	}
+	return all, nil
+}
+
+func (c *labSimCmd) options(name string) (o sim.Options, err error) {
 	switch {
 	case c.Pairs < 1 || c.Pairs > maxSimPairs:
 		return o, fmt.Errorf("--pairs: %d is not between 1 and %d", c.Pairs, maxSimPairs)
 	case c.HostCores < 1:
 		return o, errors.New("--host-cores must be at least 1")
-	case c.ClientMessageCost < 0 || c.ClientMessageCost > time.Second:
-		return o, fmt.Errorf("--client-message-cost: %v is not between 0 and 1s", c.ClientMessageCost)
+	case c.ClientMessageCost != nil && (*c.ClientMessageCost < 0 || *c.ClientMessageCost > time.Second):
+		return o, fmt.Errorf("--client-message-cost: %v is not between 0 and 1s", *c.ClientMessageCost)
 	case c.RandomFaults < 0 || c.RandomFaults > maxSchedules:
 		return o, fmt.Errorf("--random-faults: %d is not between 0 and %d", c.RandomFaults, maxSchedules)
 	case c.RandomFaults > 0 && c.Duration != 0 && !(c.Duration >= minScheduleSeconds && c.Duration <= maxScheduleSeconds):
@@ -58,9 +93,12 @@ func (c *labSimCmd) options() (o sim.Options, err error) {
 	o = sim.Options{
 		Shape: c.shape(),
 		Out:   c.Out, Pairs: c.Pairs, ExactPairs: c.NoMore, Null: c.Null, NoDetection: c.NoDetection,
-		NoSpells: c.NoSpells, ClientMessageCost: c.ClientMessageCost,
+		NoSpells: c.NoSpells, ClientMessageCost: c.ClientMessageCost, RoundTrip: scenario.RoundTrip(c.RoundTrip),
 	}
-	if o.Scenario, err = scenario.Load(c.Scenario); err != nil {
+	if err := o.RoundTrip.Validate(); err != nil {
+		return o, err
+	}
+	if o.Scenario, err = scenario.Load(name); err != nil {
 		return o, err
 	}
 	if c.Config != "" {
@@ -84,14 +122,11 @@ func (c *labSimCmd) options() (o sim.Options, err error) {
 	if err == nil {
 		_, err = sized.Size(o.Shape, o.Seed)
 	}
-	if err == nil {
-		err = raw.MakeOut(c.Out, c.Overwrite)
-	}
 	return o, err
 }
 
 func (c *labSimCmd) Run(ctx context.Context, out *console) error {
-	o, err := c.options()
+	all, err := c.simulations()
 	if err != nil {
 		return badInput(err)
 	}
@@ -99,6 +134,10 @@ func (c *labSimCmd) Run(ctx context.Context, out *console) error {
 		defer debug.SetGCPercent(debug.SetGCPercent(simGCPercent))
 		defer debug.SetMemoryLimit(debug.SetMemoryLimit(simMemory))
 	}
+	if len(all) > 1 {
+		return tabulate(ctx, out, all, c.Out)
+	}
+	o := all[0]
 	o.Progress = simProgress(out)
 	if c.RandomFaults > 0 {
 		return c.survey(ctx, out, o)
@@ -108,6 +147,22 @@ func (c *labSimCmd) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	return printReport(out, rep, c.Out)
+}
+
+// tabulate simulates several scenarios, whose folders are in dir.
+func tabulate(ctx context.Context, out *console, all []sim.Options, dir string) error {
+	table, err := sim.RunEach(ctx, all, func(r *report.Report) { out.progress("%s: %s", r.Scenario, r.Verdict) })
+	if err != nil {
+		return err
+	}
+	err = out.print(table, func(w io.Writer) {
+		_ = table.WriteText(w) // print meets the same error, and reports it.
+		fmt.Fprintf(w, "reports: %s\n", filepath.Join(dir, "*", "report.html"))
+	})
+	if code := table.ExitCode(); err == nil && code != 0 {
+		return exitError{code: code}
+	}
+	return err
 }
 
 // simProgress speaks at most every two seconds.

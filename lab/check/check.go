@@ -54,7 +54,7 @@ func (j *Judge) Add(pair raw.Pair) error {
 	}
 	found, err := examine(pair)
 	if err == nil && len(j.pairs) > 0 && (!found.run.SameSetup(j.pairs[0].run) || found.run.Null != j.pairs[0].run.Null) {
-		err = fmt.Errorf("its scenario, size or mode is not that of pair %d", j.pairs[0].run.Pair)
+		err = fmt.Errorf("its scenario, size, mode or round trip is not that of pair %d", j.pairs[0].run.Pair)
 	}
 	if err == nil && slices.ContainsFunc(j.pairs, func(p *findings) bool { return p.run.Seed == found.run.Seed }) {
 		err = fmt.Errorf("another pair has seed %d, so its requests would count twice", found.run.Seed)
@@ -113,6 +113,11 @@ func decide(r *report.Report) {
 	}
 }
 
+// beyondSimulation reports whether a promise went untested because it needs real rankings or disks.
+func beyondSimulation(r *report.Report, p report.Promise) bool {
+	return r.Mode == raw.Simulated && r.Promises[p] == report.NotExercised && (p == report.Purity || p == report.Durability)
+}
+
 func (j *Judge) judgeExpectations(r *report.Report, expect *scenario.Expect) {
 	r.Expectations, r.Checks = report.Met, []report.Check{}
 	if r.Null {
@@ -123,7 +128,7 @@ func (j *Judge) judgeExpectations(r *report.Report, expect *scenario.Expect) {
 		r.Misses = append(r.Misses, fmt.Sprintf("harvest is %.3f, and should be at least %g", r.Harvest, *expect.HarvestMin))
 	}
 	for _, p := range report.Promises {
-		if expect.Promises[string(p)] == string(report.Hold) && r.Promises[p] != report.Hold {
+		if expect.Promises[string(p)] == string(report.Hold) && r.Promises[p] != report.Hold && !beyondSimulation(r, p) {
 			r.Misses = append(r.Misses, fmt.Sprintf("%s should be shown to hold, and is %s", p, r.Promises[p]))
 		}
 	}

@@ -169,6 +169,8 @@ func (j *Judge) judgeDurability(r *report.Report) {
 		rule(r, report.Durability, report.Broken, "%s of %s records were not acknowledged within 30 s of the ledger being healthy; the limit is 0.1%%.", n(all.Late), n(all.Sent))
 	case all.Sent == 0:
 		rule(r, report.Durability, report.NotExercised, "No records were sent.")
+	case r.Mode == raw.Simulated:
+		rule(r, report.Durability, report.NotExercised, "A simulation has no disks or Raft to lose records with. %s of %s reached its model of the ledger.", n(all.Acknowledged), n(all.Sent))
 	default:
 		rule(r, report.Durability, report.Hold, "%s of %s records were acknowledged, and each was read back once from every ledger node (%d).", n(all.Acknowledged), n(all.Sent), j.pairs[0].records.nodes)
 	}

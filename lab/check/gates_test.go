@@ -183,7 +183,7 @@ func TestOnlyALedgerOutOfReachExcusesLateRecords(t *testing.T) {
 		"kind: partition, from: [west], to: [relay]":      report.Broken,
 		"kind: partition, from: [busy], to: [controller]": report.Broken,
 	} {
-		y := newToy(t, strings.Split(story, "events:")[0]+"events: [{at_s: 1, "+event+"}]", 25, 0, raw.Simulated)
+		y := newToy(t, strings.Split(story, "events:")[0]+"events: [{at_s: 1, "+event+"}]", 25, 0, raw.Burn)
 		for i := range y.records {
 			y.records[i].Done = 40 * time.Second
 		}

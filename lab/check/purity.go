@@ -77,7 +77,7 @@ func (j *Judge) judgePurity(r *report.Report) {
 	case all.impure.count > 0:
 		rule(r, report.Purity, report.Broken, "Impure replies: %s. First, %s.", report.Count(all.impure.count), all.impure.first)
 	case r.Mode == raw.Simulated:
-		rule(r, report.Purity, report.Hold, "All parts of %s enhanced replies arrived by the deadline. A simulation has no rankings to compute again.", report.Count(all.enhanced))
+		rule(r, report.Purity, report.NotExercised, "A simulation has no rankings to compute again. All parts of %s enhanced replies arrived by the deadline.", report.Count(all.enhanced))
 	default:
 		rule(r, report.Purity, report.Hold, "%s enhanced and %s baseline rankings were computed again and match, with every part on time.", report.Count(all.enhanced), report.Count(all.baseline))
 	}

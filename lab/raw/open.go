@@ -123,5 +123,5 @@ func openRun(dirs []string) (merged *Recording, err error) {
 
 // SameSetup reports whether two runs may be judged together.
 func (r Run) SameSetup(other Run) bool {
-	return r.Scenario == other.Scenario && r.Shape == other.Shape && r.Mode == other.Mode
+	return r.Scenario == other.Scenario && r.Shape == other.Shape && r.Mode == other.Mode && r.RoundTrip == other.RoundTrip
 }

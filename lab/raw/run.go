@@ -57,6 +57,8 @@ type Run struct {
 	// Seed is the pair's own, and Shape is Fleet.Shape.
 	Seed  uint64         `json:"seed"`
 	Shape scenario.Shape `json:"shape"`
+	// RoundTrip was added to every link between two nodes.
+	RoundTrip scenario.RoundTrip `json:"round_trip_ns,omitempty"`
 	// Triggered is the same in all arms. Only one machine need know it.
 	Triggered   scenario.Triggered `json:"triggered_ns,omitempty"`
 	LedgerNodes int                `json:"ledger_nodes"`

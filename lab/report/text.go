@@ -11,12 +11,7 @@ import (
 // WriteText writes a summary for a terminal.
 func (r *Report) WriteText(w io.Writer) error {
 	out := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	row := func(cells ...string) {
-		for i, cell := range cells {
-			cells[i] = strings.Map(printable, cell)
-		}
-		fmt.Fprintln(out, strings.Join(cells, "\t"))
-	}
+	row := rowWriter(out)
 	row(fmt.Sprintf("%s: %s. %s", r.Scenario, strings.ToUpper(string(r.Verdict)), r.Headline()))
 	row(r.Setup())
 	row()
@@ -47,12 +42,16 @@ func (r *Report) WriteText(w io.Writer) error {
 	return out.Flush()
 }
 
-func (r *Report) writeHarvest(row func(...string)) {
+func (r *Report) showHarvest() string {
 	harvest := Show("%.3f", r.Harvest)
 	if r.HarvestIgnoringLatency != r.Harvest {
 		harvest += Show(" (%.3f with the latency gate ignored)", r.HarvestIgnoringLatency)
 	}
-	row("harvest", fmt.Sprintf("%s; coverage %s; wasted extra CPU %s", harvest, percent(r.Coverage), percent(r.WastedShare)))
+	return harvest
+}
+
+func (r *Report) writeHarvest(row func(...string)) {
+	row("harvest", fmt.Sprintf("%s; coverage %s; wasted extra CPU %s", r.showHarvest(), percent(r.Coverage), percent(r.WastedShare)))
 	if r.ShedMs.Known() || r.RecoverS.Known() || r.DecayS.Known() {
 		row("events", fmt.Sprintf("shed %s; recover %s; decay %s", Show("%.1f ms", r.ShedMs), Show("%.1f s", r.RecoverS), Show("%.2f s", r.DecayS)))
 	}

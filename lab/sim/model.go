@@ -41,6 +41,12 @@ const (
 	bootTakes = 50 * time.Millisecond
 )
 
+// Front ends.
+const (
+	// clientMessageCost is how long each message in or out holds the core that some clients share.
+	clientMessageCost = 30 * time.Microsecond
+)
+
 // The two Raft groups.
 const (
 	groupSize = 3

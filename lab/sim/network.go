@@ -6,8 +6,11 @@ import (
 	"github.com/lanternfeed/ebb/internal/mono"
 )
 
-// network is the faults on the links. It changes only between epochs.
+// network is the links and their faults. It changes only between epochs.
 type network struct {
+	// Every message takes delay, and up to jitter, more than it would on one machine.
+	delay, jitter time.Duration
+
 	rules []rule
 	nodes []*node
 }
@@ -55,9 +58,14 @@ func (n *node) cutUntil(to *node) (end mono.Time) {
 	return end
 }
 
+// hop draws how long a sound link takes, one way.
+func (n *node) hop() time.Duration {
+	return hopLeast + time.Duration(n.rand.ExpFloat64()*float64(hopExtra)) + n.net.delay + n.upTo(n.net.jitter)
+}
+
 // transit draws when a message sent now arrives. If it is dropped, that is when the cut ends.
 func (n *node) transit(to *node) (at mono.Time, dropped bool) {
-	takes, leaves := hopLeast+time.Duration(n.rand.ExpFloat64()*float64(hopExtra))+n.queueing(to), n.now
+	takes, leaves := n.hop()+n.queueing(to), n.now
 	for i := range n.net.rules {
 		r := &n.net.rules[i]
 		if !r.covers(n, to) {

@@ -43,8 +43,10 @@ type Options struct {
 	// NoDetection keeps relays from spreading the news of lost gates.
 	NoDetection bool
 	// ClientMessageCost is how long each message to or from a host holds up all the
-	// clients of a machine. Zero gives them unlimited CPU and network.
-	ClientMessageCost time.Duration
+	// clients of a machine. Nil is as on the standard rig, and zero gives them unlimited CPU.
+	ClientMessageCost *time.Duration
+	// RoundTrip is added to every link between two nodes.
+	RoundTrip scenario.RoundTrip
 	// NoSpells makes clients ignore quiet spells, which blinds the guard.
 	NoSpells bool
 	// Progress, if set, is told the share of the pairs in hand that is simulated, a
@@ -72,6 +74,24 @@ func Run(ctx context.Context, o Options) (*report.Report, error) {
 			return rep, err
 		}
 	}
+}
+
+// RunEach runs several simulations side by side, and calls done as each ends. Calls may overlap.
+func RunEach(ctx context.Context, all []Options, done func(*report.Report)) (report.Table, error) {
+	table := make(report.Table, len(all))
+	group, ctx := errgroup.WithContext(ctx)
+	// Each takes a core for each of its runs, but only one while it is checked.
+	group.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
+	for i, o := range all {
+		group.Go(func() (err error) {
+			if table[i], err = Run(ctx, o); err != nil {
+				return fmt.Errorf("%s: %w", o.Scenario.Name, err)
+			}
+			done(table[i])
+			return nil
+		})
+	}
+	return table, group.Wait()
 }
 
 // wantsMorePairs does not let the replies lost with a killed client leave latency unsettled.
@@ -120,15 +140,15 @@ func (o Options) simulate(ctx context.Context, first, end int) ([]raw.Pair, erro
 }
 
 func (o *Options) notes(f *scenario.Fleet) []string {
-	notes := []string{"Raft and the disks are modelled as elections, delays and outages, so this run cannot show that a record survives a crash."}
+	var notes []string
 	if len(f.Cells) > 1 {
 		notes = append(notes, fmt.Sprintf("All outcomes reach the estimator, but the records counted are those of one cell in %d.", len(f.Cells)))
 	}
 	if o.NoDetection {
 		notes = append(notes, "Failure detection is off.")
 	}
-	if o.ClientMessageCost > 0 {
-		notes = append(notes, fmt.Sprintf("Clients share machines, %d to each, on which a message takes %v.", clientsPerMachine, o.ClientMessageCost))
+	if o.ClientMessageCost != nil {
+		notes = append(notes, fmt.Sprintf("Clients share machines, %d to each, on which a message takes %v.", clientsPerMachine, *o.ClientMessageCost))
 	}
 	if o.NoSpells {
 		notes = append(notes, "Clients ignore quiet spells.")

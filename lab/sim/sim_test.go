@@ -275,3 +275,23 @@ func BenchmarkSteady(b *testing.B) {
 		}
 	}
 }
+
+func TestWhatIsOnlyModelledIsNotExercised(t *testing.T) {
+	t.Parallel()
+	rep := mustRun(t, Options{Shape: small, Scenario: parse(t, "duration_s: 8\nwarmup_s: 4\nexpect: {promises: {purity: hold, durability: hold}}")})
+	mustPass(t, rep)
+	if rep.Records.Sent == 0 || rep.Promises[report.Purity] != report.NotExercised || rep.Promises[report.Durability] != report.NotExercised {
+		t.Errorf("with %d records, the promises are %v", rep.Records.Sent, rep.Promises)
+	}
+}
+
+func TestEachStageOfBaselinePaysTheRoundTrip(t *testing.T) {
+	t.Parallel()
+	p50 := func(roundTrip time.Duration) report.Number {
+		s := parse(t, "duration_s: 8\nwarmup_s: 4\ntraffic: {load: 0.2}")
+		return mustRun(t, Options{Shape: small, Scenario: s, ExactPairs: true, RoundTrip: scenario.RoundTrip(roundTrip)}).Latency.Control.P50Ms
+	}
+	if added := p50(2*time.Millisecond) - p50(0); added < 6.3 || added > 6.9 {
+		t.Errorf("three round trips of 2 to 2.4 ms added %.2f ms", added)
+	}
+}

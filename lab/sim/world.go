@@ -42,8 +42,9 @@ func newWorld(o *Options, pair int, arm raw.Arm, triggered scenario.Triggered) (
 	w := &world{Options: o, now: origin.Add(-settle)}
 	w.run = raw.Run{
 		Pair: pair, Arm: arm, Mode: raw.Simulated, Null: o.Null && arm == raw.Treated, Seed: seed, Shape: fleet.Shape,
-		Triggered: maps.Clone(triggered), LedgerNodes: groupSize, Scenario: o.Scenario.Source, Notes: o.notes(fleet),
+		Triggered: maps.Clone(triggered), LedgerNodes: groupSize, Scenario: o.Scenario.Source, Notes: o.notes(fleet), RoundTrip: o.RoundTrip,
 	}
+	w.net.delay, w.net.jitter = o.RoundTrip.OneWay()
 	if o.Out != "" {
 		w.dir = raw.Dir(o.Out, pair, arm)
 	}
@@ -93,10 +94,12 @@ func (w *world) populate(cfg *config.Config) {
 		n.node = w.net.add(n.cell.loop, fmt.Sprint("client-", i), n.bootClient)
 		w.clients = append(w.clients, n)
 	}
+	perMessage := clientMessageCost
+	if w.ClientMessageCost != nil {
+		perMessage = *w.ClientMessageCost
+	}
 	for _, c := range w.cells {
-		if w.ClientMessageCost > 0 {
-			c.shareMachines(w.ClientMessageCost)
-		}
+		c.shareMachines(perMessage)
 	}
 	for _, n := range w.net.nodes {
 		n.start()
