@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"slices"
 	"sync"
@@ -35,8 +34,8 @@ type Conn struct {
 	conn net.Conn
 	in   *bufio.Reader
 	max  int
-	// lent holds the body that Receive returned last.
-	lent *[]byte
+	// lent holds the body that Receive returned last, unless that lies in the read buffer.
+	lent largeBody
 }
 
 // New frames conn, with bodies of at most maxFrame bytes either way.
@@ -96,10 +95,7 @@ func (c *Conn) appendFrame(buf *[]byte, kind byte, appendBody func([]byte) ([]by
 
 // Receive waits for the next frame. The body is valid until the next Receive.
 func (c *Conn) Receive() (kind byte, body []byte, err error) {
-	if c.lent != nil { // An idle link keeps no buffer.
-		frames.Put(c.lent)
-		c.lent = nil
-	}
+	c.lent.release() // An idle link keeps no buffer.
 	header, err := c.in.Peek(headerSize)
 	if err != nil {
 		return 0, nil, err
@@ -109,13 +105,15 @@ func (c *Conn) Receive() (kind byte, body []byte, err error) {
 		return 0, nil, c.tooLarge(size)
 	}
 	_, _ = c.in.Discard(headerSize) // Peek has shown that it is there.
-	c.lent = emptyFrames()
-	body = slices.Grow(*c.lent, int(size))[:size]
-	*c.lent = body
-	if _, err := io.ReadFull(c.in, body); err != nil {
+	if size > readBuffer {
+		body, err = c.lent.read(c.in, int(size))
+	} else if body, err = c.in.Peek(int(size)); err == nil {
+		_, _ = c.in.Discard(len(body))
+	}
+	if err != nil {
 		return 0, nil, err
 	}
-	return kind, body, nil
+	return kind, slices.Clip(body), nil
 }
 
 // Buffered reports whether more has already been read. Only the receiver may call it.

@@ -3,6 +3,7 @@ package link
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"testing"
 
@@ -100,4 +101,62 @@ func FuzzReceive(f *testing.F) {
 			t.Errorf("the frames read from %x encode as %x", data, out.buf.Bytes())
 		}
 	})
+}
+
+// stalled is a connection whose peer sends some bytes and then nothing. It notes the largest buffer
+// that it was asked to fill.
+type stalled struct {
+	tape
+	largest int
+}
+
+func (s *stalled) Read(p []byte) (int, error) {
+	s.largest = max(s.largest, cap(p))
+	return s.tape.Read(p)
+}
+
+func TestMemoryFollowsTheBytesReceivedAndNotTheHeader(t *testing.T) {
+	const claimed = 4 << 20
+	whole := new(tape)
+	if err := New(whole, claimed).Send(1, make([]byte, claimed)); err != nil {
+		t.Fatal(err)
+	}
+	frame := bytes.Clone(whole.buf.Bytes())
+	for _, sent := range []int{0, 1, readBuffer, 100_000} {
+		// Whole frames leave large buffers in the pools, which a mere header must not get either.
+		whole.buf.Reset()
+		whole.buf.Write(frame)
+		used := New(whole, claimed)
+		if _, body, err := used.Receive(); err != nil || len(body) != claimed {
+			t.Fatalf("a whole frame: %d bytes, %v", len(body), err)
+		}
+		_, _, _ = used.Receive()
+
+		peer := new(stalled)
+		peer.buf.Write(frame[:headerSize+sent])
+		if _, _, err := New(peer, claimed).Receive(); err == nil {
+			t.Fatal("part of a frame was taken for a whole one")
+		}
+		if limit := max(16<<10, 4*sent); peer.largest > limit {
+			t.Errorf("%d bytes of a body got a buffer of %d, want at most %d", sent, peer.largest, limit)
+		}
+	}
+}
+
+func TestBodiesOfEverySizeArriveWhole(t *testing.T) {
+	c := New(new(tape), 1<<20)
+	data := make([]byte, 1<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	for edge := 1 << 10; edge < len(data); edge *= 2 {
+		for size := edge - headerSize - 1; size <= edge+1; size++ {
+			if err := errors.Join(c.Send(1, data[:size]), c.Send(2, data[size:])); err != nil {
+				t.Fatal(err)
+			}
+			for _, want := range [][]byte{data[:size], data[size:]} {
+				if _, got, err := c.Receive(); err != nil || !bytes.Equal(got, want) {
+					t.Fatalf("a body of %d bytes arrived changed, as %d: %v", len(want), len(got), err)
+				}
+			}
+		}
+	}
 }
