@@ -42,8 +42,10 @@ type Conn struct {
 
 // session is one connection's life.
 type session struct {
-	dialed chan struct{} // closed once link or err is set
-	link   *link.Conn
+	dialed chan struct{} // closed once out or err is set
+	out    *sender
+	// room holds a token for each call that the server has yet to answer, given up or not.
+	room chan struct{}
 
 	mu      sync.Mutex
 	lastID  uint64
@@ -78,23 +80,25 @@ func (c *Conn) Invoke(ctx context.Context, method string, in, out any, _ ...grpc
 	case <-ctx.Done():
 		return status.FromContextError(ctx.Err()).Err()
 	}
+	select {
+	case s.room <- struct{}{}:
+	case <-ctx.Done():
+		return status.FromContextError(ctx.Err()).Err()
+	}
 	answer := make(chan *pb.LaneReply, 1)
 	if call.Id, err = s.expect(answer); err != nil {
+		<-s.room
 		return status.Errorf(codes.Unavailable, "%s: %v", c.addr, err)
 	}
-	call.TimeoutNs = lanewire.Timeout(ctx)
-	if err := s.link.SendProto(lanewire.Call, call); errors.Is(err, link.ErrTooLarge) {
+	if err := s.send(ctx, call); err != nil {
 		s.take(call.Id)
-		return status.Error(codes.ResourceExhausted, err.Error())
-	} else if err != nil {
-		s.fail(err)
+		return err
 	}
 	select {
 	case reply := <-answer:
 		return lanewire.ReadReply(reply, out)
 	case <-ctx.Done():
-		s.take(call.Id)
-		lanewire.Signal(s.link, lanewire.Cancel, call.Id)
+		lanewire.Signal(s.out.link, lanewire.Cancel, call.Id)
 		return status.FromContextError(ctx.Err()).Err()
 	}
 }
@@ -108,7 +112,7 @@ func (c *Conn) session() *session {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.current == nil || c.current.broken() {
-		c.current = &session{dialed: make(chan struct{}), pending: map[uint64]chan *pb.LaneReply{}}
+		c.current = &session{dialed: make(chan struct{}), room: make(chan struct{}, MaxCalls), pending: map[uint64]chan *pb.LaneReply{}}
 		go c.run(c.current)
 	}
 	return c.current
@@ -121,10 +125,10 @@ func (c *Conn) run(s *session) {
 		close(s.dialed)
 		return
 	}
-	s.link = link.New(conn, lanewire.MaxFrame)
+	s.out = newSender(conn)
 	close(s.dialed)
-	defer s.link.Close()
-	defer context.AfterFunc(c.ctx, func() { _ = s.link.Close() })()
+	defer conn.Close()
+	defer context.AfterFunc(c.ctx, func() { _ = conn.Close() })()
 	s.fail(s.read())
 }
 
@@ -134,9 +138,24 @@ func (c *Conn) dial() (net.Conn, error) {
 	return c.cfg.Dial(ctx, c.addr, transport.Gate)
 }
 
+// send fails only the call. A broken connection fails the session, which answers the call.
+func (s *session) send(ctx context.Context, call *pb.LaneCall) error {
+	if err := s.out.lock(ctx); err != nil {
+		return status.FromContextError(err).Err()
+	}
+	defer s.out.unlock()
+	call.TimeoutNs = lanewire.Timeout(ctx)
+	if err := s.out.link.SendProto(lanewire.Call, call); errors.Is(err, link.ErrTooLarge) {
+		return status.Error(codes.ResourceExhausted, err.Error())
+	} else if err != nil {
+		s.fail(err)
+	}
+	return nil
+}
+
 func (s *session) read() error {
 	for {
-		kind, body, err := s.link.Receive()
+		kind, body, err := s.out.link.Receive()
 		if err != nil {
 			return err
 		}
@@ -168,7 +187,10 @@ func (s *session) take(id uint64) chan *pb.LaneReply {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	answer := s.pending[id]
-	delete(s.pending, id)
+	if answer != nil {
+		delete(s.pending, id)
+		<-s.room
+	}
 	return answer
 }
 
@@ -184,6 +206,7 @@ func (s *session) fail(err error) {
 	s.err = err
 	for _, answer := range s.pending {
 		answer <- &pb.LaneReply{Code: uint32(codes.Unavailable), Message: err.Error()}
+		<-s.room
 	}
 	clear(s.pending)
 }

@@ -12,13 +12,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/lanewire"
-	"github.com/lanternfeed/ebb/internal/link"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
 
-// MaxCalls is how many calls one connection may have in flight. More are
-// refused with codes.ResourceExhausted.
+// MaxCalls is how many calls one connection may have in flight. A Conn makes
+// further calls wait their turn.
 const MaxCalls = 4096
 
 // Server serves generated gRPC services to Conns.
@@ -53,7 +52,7 @@ func (s *Server) Close() error {
 
 // caller is the calls in flight on one connection.
 type caller struct {
-	link    *link.Conn
+	*sender
 	mu      sync.Mutex
 	cancels map[uint64]context.CancelFunc
 }
@@ -64,7 +63,7 @@ func (s *Server) serve(conn net.Conn) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	c := &caller{link: link.New(conn, lanewire.MaxFrame), cancels: map[uint64]context.CancelFunc{}}
+	c := &caller{sender: newSender(conn), cancels: map[uint64]context.CancelFunc{}}
 	for {
 		kind, body, err := c.link.Receive()
 		switch {
@@ -93,10 +92,16 @@ func (s *Server) start(ctx context.Context, c *caller, call *pb.LaneCall) {
 		lanewire.SendReply(c.link, call.Id, nil, status.Errorf(codes.ResourceExhausted, "a connection carries at most %d calls, each with its own id", MaxCalls))
 		return
 	}
+	open := ctx
 	ctx, c.cancels[call.Id] = callContext(ctx, call)
 	go func() {
-		defer c.cancel(call.Id, true)
 		out, err := s.services.Invoke(ctx, call.Method, call.Payload, s.intercept)
+		closed := c.lock(open)
+		c.cancel(call.Id, true) // Before the reply, which tells the client that it may call again.
+		if closed != nil {
+			return
+		}
+		defer c.unlock()
 		lanewire.SendReply(c.link, call.Id, out, err)
 	}()
 }

@@ -28,10 +28,11 @@ type nonblocking struct {
 	try func(fd uintptr) bool // writeOnce, bound once so that Write does not allocate
 
 	mu       sync.Mutex
-	unsent   []byte // what writeOnce has left of the current Write
-	backlog  []byte // accepted, and not yet handed to flush
-	flushing int    // bytes that flush is writing; -1 when it is not running
-	err      error  // sticky
+	unsent   []byte        // what writeOnce has left of the current Write
+	backlog  []byte        // accepted, and not yet handed to flush
+	flushing int           // bytes that flush is writing; -1 when it is not running
+	err      error         // sticky
+	flushed  chan struct{} // closed when the last flush to start has ended
 }
 
 func newNonblocking(c *net.TCPConn) (net.Conn, error) {
@@ -62,7 +63,7 @@ func (c *nonblocking) Write(p []byte) (int, error) {
 	}
 	c.backlog = append(c.backlog, rest...)
 	if len(rest) > 0 && c.flushing < 0 {
-		c.flushing = 0
+		c.flushing, c.flushed = 0, make(chan struct{})
 		go c.flush()
 	}
 	return len(p), nil
@@ -90,6 +91,7 @@ func (c *nonblocking) flush() {
 		}
 	}
 	c.flushing = -1
+	close(c.flushed)
 	if c.err != nil {
 		_ = c.Conn.Close()
 	}

@@ -65,7 +65,9 @@ func (c Config) Dial(ctx context.Context, addr string, want ...Role) (net.Conn, 
 	if err != nil {
 		return nil, err
 	}
-	conn = c.wrap(conn, addr)
+	if outer := c.wrap(conn, addr); outer != conn {
+		conn = wrapped{outer, conn}
+	}
 	if secure == nil {
 		return conn, nil
 	}

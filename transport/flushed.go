@@ -1,0 +1,37 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+)
+
+// wrapped is what Config.Wrap made of a connection.
+type wrapped struct {
+	net.Conn
+	under net.Conn
+}
+
+// Flushed waits until the kernel has taken everything written to a connection from Dial or Listen,
+// or the connection has failed. A writer that would rather wait than meet ErrBacklog calls it before
+// each Write. The only error is ctx's.
+func Flushed(ctx context.Context, conn net.Conn) error {
+	switch c := conn.(type) {
+	case *tls.Conn:
+		return Flushed(ctx, c.NetConn())
+	case wrapped:
+		return Flushed(ctx, c.under)
+	case *nonblocking:
+		c.mu.Lock()
+		running, flushed := c.flushing >= 0, c.flushed
+		c.mu.Unlock()
+		if running {
+			select {
+			case <-flushed:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	}
+	return nil
+}
