@@ -21,7 +21,8 @@ type Request struct {
 	Size float64
 	// Start is when the request arrived, if that was before Do.
 	Start time.Time
-	// Deadline, from Start, is when an enhanced result becomes useless. The context's deadline counts too.
+	// Deadline, from Start, is when an enhanced result becomes useless. The context's deadline counts too:
+	// a plan gets at most half of that time, so that the reply can reach a distant caller.
 	Deadline time.Duration
 	// Hints guess what each plan is worth to this request. Measurement corrects them.
 	Hints []Hint
