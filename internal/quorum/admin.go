@@ -115,7 +115,8 @@ func (a Admin) Members(ctx context.Context) ([]Member, error) {
 
 // Replace gives oldAddr's seat to newAddr, retrying until ctx ends. An empty
 // oldAddr adds a seat, and an empty newAddr removes one. An empty node at newAddr
-// that has a member among its Peers then joins by itself.
+// that has a member among its Peers then joins by itself. It returns once the
+// group no longer needs oldAddr's disk.
 func (a Admin) Replace(ctx context.Context, oldAddr, newAddr string) error {
 	leaders := func() (addrs []string) {
 		members, _ := a.Members(ctx)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 
 	"go.etcd.io/raft/v3"
 
@@ -85,13 +86,18 @@ func (r *replica) whole(learner *pb.QuorumStatus) bool {
 
 // changeRoster proposes that seat, which may be nil, take the place of the one at
 // addr. The proposal may be dropped, so callers repeat it until they see it done.
+// One that would leave writes on too few disks is not made.
 // Each change adds or removes at most one voter, which keeps majorities overlapping.
 func (r *replica) changeRoster(addr string, seat *pb.QuorumSeat) {
 	if !r.leading.IsSelf || r.ticks < r.office.nextChange || r.applied.Index < r.office.changeIndex {
 		return
 	}
+	change := reseat(r.roster, addr, seat)
+	if thins(r.roster, change) {
+		return
+	}
 	r.office.nextChange = r.ticks + retryTicks
-	entry, err := rosterEntry(reseat(r.roster, addr, seat))
+	entry, err := rosterEntry(change)
 	if err == nil {
 		err = propose(r.raft, entry)
 	}
@@ -133,6 +139,17 @@ func (r *replica) resign() {
 // errRefused marks an operator's request that repeating cannot help.
 var errRefused = errors.New("refused")
 
+// spread says whether a majority of the voters hold all that was committed under earlier rosters.
+func (r *replica) spread() bool {
+	voters, holding := confState(r.roster).Voters, 0
+	for _, id := range voters {
+		if r.progress(id).Match >= r.roster.Version {
+			holding++
+		}
+	}
+	return holding >= majority(len(voters))
+}
+
 // replace takes one step toward giving oldAddr's seat to newAddr, and says whether that is done.
 func (r *replica) replace(oldAddr, newAddr string, begun bool) (done bool, err error) {
 	if !r.leading.IsSelf || r.office == nil {
@@ -148,9 +165,13 @@ func (r *replica) replace(oldAddr, newAddr string, begun bool) (done bool, err e
 			active++
 		}
 	}
-	switch {
+	var seat *pb.QuorumSeat
+	if newAddr != "" {
+		seat = &pb.QuorumSeat{Addr: newAddr}
+	}
+	switch change := reseat(r.roster, oldAddr, seat); {
 	case old == nil && (taken || begun && newAddr == ""):
-		return true, nil
+		return oldAddr == "" || r.spread(), nil
 	case old == nil && oldAddr != "":
 		return false, fmt.Errorf("%w: no seat is at %s; the seats are %v", errRefused, oldAddr, addrsOf(r.roster))
 	case taken:
@@ -159,12 +180,17 @@ func (r *replica) replace(oldAddr, newAddr string, begun bool) (done bool, err e
 		return false, fmt.Errorf("%w: a group has at most %d seats", errRefused, maxSeats)
 	case active < majority(voters):
 		return false, fmt.Errorf("%w: that would leave %d voters with %d answering, which is no majority", errRefused, voters, active)
+	case thins(r.roster, change):
+		have, need := copies(change.Seats)
+		advice := "add the new node first, and remove the old one once that votes"
+		if waiting := nonVoters(r.roster); waiting != nil {
+			advice = "wait until " + strings.Join(waiting, " and ") + " votes, or remove its seat"
+		}
+		return false, fmt.Errorf("%w: each write would be on %d of the %d disks that keep it safe; %s", errRefused, have, need, advice)
 	case old.GetId() == r.id:
 		r.raft.TransferLeader(r.heir())
-	case newAddr == "":
-		r.changeRoster(oldAddr, nil)
 	default:
-		r.changeRoster(oldAddr, &pb.QuorumSeat{Addr: newAddr})
+		r.changeRoster(oldAddr, seat)
 	}
 	return false, nil
 }

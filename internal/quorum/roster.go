@@ -72,6 +72,29 @@ func confState(r *pb.QuorumRoster) *raftpb.ConfState {
 
 func majority(voters int) int { return voters/2 + 1 }
 
+// copies returns on how many disks a write lies when it is acknowledged, and on how many it
+// must lie to outlive the loss of a minority of the seats, and of one disk at least.
+func copies(seats []*pb.QuorumSeat) (have, need int) {
+	voters := confState(&pb.QuorumRoster{Seats: seats}).Voters
+	return majority(len(voters)), max((len(seats)+1)/2, min(len(seats), 2))
+}
+
+// thins says whether a change takes a vote away that writes cannot do without.
+func thins(r *pb.QuorumRoster, change *pb.QuorumRosterChange) bool {
+	have, need := copies(change.Seats)
+	return have < need && len(confState(&pb.QuorumRoster{Seats: change.Seats}).Voters) < len(confState(r).Voters)
+}
+
+// nonVoters returns the addresses of the seats that are vacant or held by a learner.
+func nonVoters(r *pb.QuorumRoster) (addrs []string) {
+	for _, seat := range r.GetSeats() {
+		if !seat.Voter {
+			addrs = append(addrs, seat.Addr)
+		}
+	}
+	return addrs
+}
+
 // confChanges takes Raft from one roster to the next in single steps. Additions
 // come first, since Raft refuses to be left without a voter.
 func confChanges(from, to *pb.QuorumRoster) []*raftpb.ConfChange {

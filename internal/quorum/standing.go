@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"fmt"
+	"strings"
 
 	"go.etcd.io/raft/v3"
 
@@ -80,7 +81,7 @@ func (r *replica) status() *pb.QuorumStatus {
 		NeverCounted: !r.votes() && r.applied.Index >= r.raft.BasicStatus().GetCommit(),
 	}
 	if r.office != nil {
-		s.State = pb.QuorumState_QUORUM_STATE_LEADER
+		s.State, s.Detail = pb.QuorumState_QUORUM_STATE_LEADER, shortfall(r.roster)
 	} else if !seatOf(s.Roster, r.id).GetVoter() {
 		s.State = pb.QuorumState_QUORUM_STATE_LEARNER
 	}
@@ -91,4 +92,16 @@ func (r *replica) status() *pb.QuorumStatus {
 		}
 	}
 	return s
+}
+
+// shortfall says what a group that is not whole is waiting for, or nothing.
+func shortfall(roster *pb.QuorumRoster) string {
+	waiting := strings.Join(nonVoters(roster), " and ")
+	if waiting == "" {
+		return ""
+	}
+	if have, need := copies(roster.Seats); have < need {
+		return fmt.Sprintf("each write is on only %d of the %d disks that keep it safe, until %s votes", have, need, waiting)
+	}
+	return "the group is not whole until " + waiting + " votes"
 }
