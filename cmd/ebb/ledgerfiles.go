@@ -150,7 +150,7 @@ func (c *ledgerRestoreCmd) Run(ctx context.Context, out *console) error {
 			if done.EstimatesRestored {
 				fmt.Fprintln(w, "The estimates are the backup's.")
 			} else {
-				fmt.Fprintln(w, "The ledger has taken live records, so it keeps its own estimates.")
+				fmt.Fprintln(w, "The ledger keeps its own estimates, which come from live records or a newer backup.")
 			}
 		})
 	})

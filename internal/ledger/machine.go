@@ -26,6 +26,7 @@ const (
 	commandKey                        // nothing, and a signing key
 	commandPrune                      // the time to prune before, and a cursor; gives a count and a cursor
 	commandUpload                     // an offset, and a piece of saved estimators
+	commandAdoptV1                    // as commandAdopt, but it also prunes; found only in logs that e6f8121 wrote
 	commandAdopt                      // the backup's prune time, and the upload's SHA-256; gives 1 if adopted
 
 	proposalHead = 9
@@ -114,9 +115,11 @@ func (m *machine) run(db pebble.Reader, batch *pebble.Batch, c command, number u
 			}
 		}
 		return nil, batch.Set(tableUpload.key(number), body, nil)
-	case commandAdopt:
+	case commandAdoptV1: // Other nodes may have applied it already, so its meaning cannot change.
 		s.meta.PrunedBefore = max(s.meta.PrunedBefore, int64(number))
-		return s.adopt(db, batch, body)
+		return s.adopt(db, batch, body, 0, 0)
+	case commandAdopt:
+		return s.adopt(db, batch, body, s.meta.Clock, int64(number))
 	default:
 		return nil, fmt.Errorf("command %d in the log is from a newer Ebb: upgrade this node", c)
 	}
@@ -150,8 +153,9 @@ func (s *store) addKey(batch *pebble.Batch, key []byte) (err error) {
 	return err
 }
 
-// adopt takes the uploaded estimators, unless this ledger has learned from live records, which are newer.
-func (s *store) adopt(db pebble.Reader, batch *pebble.Batch, sum []byte) (adopted []byte, err error) {
+// adopt takes the uploaded estimators, unless their clock is before notBefore or this ledger has
+// learned from live records, which are newer. They have counted what their own ledger pruned.
+func (s *store) adopt(db pebble.Reader, batch *pebble.Batch, sum []byte, notBefore time.Duration, prunedBefore int64) (adopted []byte, err error) {
 	var saved []byte
 	err = tableUpload.each(db, tableUpload.key(), func(_, piece []byte) error {
 		saved = append(saved, piece...)
@@ -164,7 +168,10 @@ func (s *store) adopt(db pebble.Reader, batch *pebble.Batch, sum []byte) (adopte
 	if got := sha256.Sum256(saved); s.meta.Stamp != 0 || !bytes.Equal(got[:], sum) || restored.decode(saved) != nil {
 		return nil, nil
 	}
-	s.estimators = restored
-	s.meta.Clock = max(restored.unknown.Now(), restored.zero.Now())
-	return []byte{1}, s.checkpoint(batch)
+	clock := max(restored.unknown.Now(), restored.zero.Now())
+	if clock < notBefore {
+		return nil, nil
+	}
+	s.estimators, s.meta.Clock, s.countedBefore = restored, clock, prunedBefore
+	return []byte{1}, errors.Join(batch.Set(tableCounted.key(), encode(&prunedBefore), nil), s.checkpoint(batch))
 }

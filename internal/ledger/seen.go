@@ -78,6 +78,11 @@ func (s seenSet) add(db pebble.Reader, row *block.Row) (news bool, err error) {
 	return true, nil
 }
 
+func (s seenSet) known(db pebble.Reader, id token.ID) (bool, error) {
+	p, at, bit, err := s.locate(db, id)
+	return err == nil && p.known[at]&bit != 0, err
+}
+
 func (s seenSet) answered(db pebble.Reader, id token.ID) (bool, error) {
 	p, at, bit, err := s.locate(db, id)
 	return err == nil && p.answered[at]&bit != 0, err

@@ -76,6 +76,8 @@ type store struct {
 	open       block.Block
 	seen       seenSet
 	estimators estimators
+	// The estimators came from a backup, and may have counted assignments from before this time that it no longer held.
+	countedBefore int64
 }
 
 func loadStore(db pebble.Reader, l layout) (*store, error) {
@@ -84,6 +86,7 @@ func loadStore(db pebble.Reader, l layout) (*store, error) {
 	if s.meta.Format != storeFormat {
 		return nil, fmt.Errorf("the ledger's data has format %d, and this build reads %d", s.meta.Format, storeFormat)
 	}
+	err = errors.Join(err, getIfPresent(db, tableCounted.key(), decode(&s.countedBefore)))
 	if err = errors.Join(err, getIfPresent(db, tableEstimators.key(), s.estimators.decode)); err != nil {
 		return nil, err
 	}
@@ -135,8 +138,10 @@ const (
 func (s *store) add(db pebble.Reader, batch *pebble.Batch, at time.Duration, rows *block.Block) ([]verdict, error) {
 	verdicts, kept := make([]verdict, len(rows.Rows)), rows.Rows[:0]
 	for i, row := range rows.Rows {
-		if int64(row.Issued) < s.meta.PrunedBefore {
-			verdicts[i] = verdictPruned // Its page of the seen set may be gone.
+		if pruned, err := s.pruned(db, &row, at != 0); err != nil {
+			return nil, err
+		} else if pruned {
+			verdicts[i] = verdictPruned
 			continue
 		}
 		switch news, err := s.seen.add(db, &row); {
@@ -170,6 +175,18 @@ func (s *store) add(db pebble.Reader, batch *pebble.Batch, at time.Duration, row
 		return verdicts, s.seal(batch)
 	}
 	return verdicts, nil
+}
+
+// pruned says whether a row may have been counted and then forgotten, so that it would count twice.
+func (s *store) pruned(db pebble.Reader, row *block.Row, live bool) (bool, error) {
+	switch issued := int64(row.Issued); {
+	case issued < s.meta.PrunedBefore:
+		return true, nil
+	case live && issued < s.countedBefore:
+		known, err := s.seen.known(db, row.ID)
+		return !known, err
+	}
+	return false, nil
 }
 
 // trim bounds the seen set where no checkpoint does: in a scan, or a long run of duplicates.

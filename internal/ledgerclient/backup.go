@@ -58,7 +58,7 @@ func CheckBackup(ctx context.Context, r io.Reader, progress func(done, total uin
 
 // Restore adds a backup's records to the ledger. It deletes nothing and counts nothing twice, so an
 // interrupted restore can be run again. The estimates are restored too, unless the ledger has
-// already taken live records.
+// already taken live records, or those of a newer backup.
 func (c *Client) Restore(ctx context.Context, r io.Reader, progress func(done, total uint64)) (*ebbv1.RestoreResponse, error) {
 	total := &ebbv1.RestoreResponse{}
 	send := func(part *ebbv1.ScanPart) error {
