@@ -11,7 +11,7 @@ import (
 
 // Config says how a client reaches Ebb. The zero value runs baseline only.
 type Config struct {
-	// Relays are the addresses of Ebb's relays. Give several.
+	// Relays are the addresses of Ebb's relays. Give several, or a DNS name that stands for several.
 	Relays    []string
 	Transport transport.Config
 	// Cell, if set, limits the client to gates of the same cell.

@@ -15,4 +15,4 @@ data:
   EBB_CERTS: /certs
   EBB_CONTROLLERS: controller-0.controller.ebb.svc:7400,controller-1.controller.ebb.svc:7400,controller-2.controller.ebb.svc:7400
   EBB_LEDGERS: ledger-0.ledger.ebb.svc:7400,ledger-1.ledger.ebb.svc:7400,ledger-2.ledger.ebb.svc:7400
-  EBB_RELAYS: relay-0.relay.ebb.svc:7410,relay-1.relay.ebb.svc:7410,relay-2.relay.ebb.svc:7410
+  EBB_RELAYS: relay.ebb.svc:7410

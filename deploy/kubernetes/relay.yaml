@@ -21,7 +21,7 @@ spec:
   selector:
     matchLabels: {app.kubernetes.io/name: ebb, app.kubernetes.io/component: relay}
 ---
-# A StatefulSet only for its stable names: a relay has no disk.
+# A relay has no disk. The StatefulSet gives each a name, for services that list them one by one.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:

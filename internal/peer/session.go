@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,17 +43,19 @@ type role interface {
 
 // session keeps one connection to some relay, with one goroutine and one timer.
 type session struct {
-	relays    []string
+	names     relayNames
 	transport transport.Config
 	log       *slog.Logger
 	role      role
 	cancel    context.CancelFunc
 	done      chan struct{}
 
-	mu    sync.Mutex
-	route *renew.Route
-	conn  *link.Conn // nil between connections
-	timer *time.Timer
+	mu     sync.Mutex
+	relays []string // what the route's numbers stand for
+	relay  string   // the one that was dialed last
+	route  *renew.Route
+	conn   *link.Conn // nil between connections
+	timer  *time.Timer
 }
 
 // start runs the session until close. With no relays it does nothing.
@@ -66,7 +70,30 @@ func (s *session) start(r role, relays []string, t transport.Config, seed uint64
 		return
 	}
 	s.route = renew.NewRoute(len(relays), seed)
-	go s.run(ctx)
+	s.names.given, s.names.stale = relays, make(chan struct{}, 1)
+	if s.names.lookup == nil {
+		s.names.lookup = net.DefaultResolver.LookupNetIP
+	}
+	go func() {
+		defer close(s.done)
+		var running sync.WaitGroup
+		defer running.Wait()
+		if slices.ContainsFunc(relays, isName) {
+			unknown, known := context.WithCancel(ctx)
+			running.Go(func() { s.names.follow(ctx, func(addrs []string) { s.setRelays(addrs); known() }) })
+			wait.Sleep(unknown, firstLookupWait)
+		}
+		s.run(ctx)
+	}()
+}
+
+func (s *session) setRelays(addrs []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !slices.Equal(addrs, s.relays) {
+		s.relays = addrs
+		s.route.Relist(mono.Now(), len(addrs), slices.Index(addrs, s.relay))
+	}
 }
 
 func (s *session) close() {
@@ -75,20 +102,22 @@ func (s *session) close() {
 }
 
 func (s *session) run(ctx context.Context) {
-	defer close(s.done)
 	var complained time.Time
 	for {
 		s.mu.Lock()
-		relay, pause := s.route.Next(mono.Now())
+		next, pause := s.route.Next(mono.Now())
+		relay := s.relays[next]
+		s.relay = relay
 		timeout := s.route.DialTimeout()
 		s.mu.Unlock()
 		if !wait.Sleep(ctx, pause) {
 			return
 		}
-		err := s.connect(ctx, s.relays[relay], timeout)
+		err := s.connect(ctx, relay, timeout)
+		s.names.doubt()
 		if err != nil && ctx.Err() == nil && time.Since(complained) > complainEvery {
 			complained = time.Now()
-			s.log.Warn("ebb: no answer from a relay; trying the next", "relay", s.relays[relay], "error", err)
+			s.log.Warn("ebb: no answer from a relay; trying the next", "relay", relay, "error", err)
 		}
 	}
 }

@@ -179,3 +179,23 @@ func TestSupply(t *testing.T) {
 	expect(&ebbv1.GateView{Groups: []*ebbv1.GateGroup{group("f", "b", 2)}}, 5, Capacity{"f", 2, nil}, Capacity{"r", 75, nil})
 	expect(&ebbv1.GateView{Complete: true}, 0, Capacity{"f", 0, []string{"a", "b"}}, Capacity{"r", 0, nil})
 }
+
+func TestPeersSpreadOverANewListWithinAMinute(t *testing.T) {
+	const peers, relays = 400, 4
+	var load [relays]int
+	for seed := range uint64(peers) {
+		r, relay := NewRoute(1, seed), 0
+		r.Next(0)
+		r.Connected(0)
+		r.Relist(0, relays, relay)
+		if r.Step(mono.Time(awayFor)) == Move {
+			relay, _ = r.Next(mono.Time(awayFor))
+		}
+		load[relay]++
+	}
+	for _, n := range load {
+		if n < peers/relays*2/3 {
+			t.Fatalf("the relays have %v peers", load)
+		}
+	}
+}

@@ -5,6 +5,7 @@ package renew
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/mono"
@@ -100,6 +101,13 @@ type Route struct {
 func NewRoute(relays int, seed uint64) *Route {
 	rnd := rand.New(rand.NewPCG(seed, 0x72656c6179))
 	return &Route{rnd: rnd, order: rnd.Perm(relays)}
+}
+
+// Relist replaces the relays with a new list of at least one. current is the place in it of the relay
+// in use, or -1. The peer draws a new home and goes there in its own time, so a new relay gets its share.
+func (r *Route) Relist(now mono.Time, relays, current int) {
+	r.order = r.rnd.Perm(relays)
+	r.at, r.leaveAt = max(0, slices.Index(r.order, current)), now.Add(r.upTo(awayFor))
 }
 
 // Next is called at the start, and after a dial fails or a connection ends. It
