@@ -49,6 +49,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The {{ $labels.group }} group has no leader.
+      - alert: EbbGroupDown
+        # A node that is down exports nothing, so the other rules cannot see a group that is wholly gone.
+        expr: max by (group) (max_over_time(ebb_group_seats[7d])) unless max by (group) (ebb_group_seats)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: No node of the {{ $labels.group }} group can be scraped.
       - alert: EbbMemberDown
         # One more failure would stop a group of three.
         expr: sum by (group) (ebb_member_voting) < max by (group) (ebb_group_seats)

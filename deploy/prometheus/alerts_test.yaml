@@ -124,3 +124,18 @@ tests:
           - {labels: '{alertname="EbbMemberDown",group="ledger",severity="ticket"}', value: 1}
           - {labels: '{alertname="EbbLedgerFilling",severity="ticket"}', value: 1}
           - {labels: '{alertname="EbbClientsWithoutLease",severity="ticket"}', value: 1}
+
+  - name: a group that is wholly gone files a ticket until it returns, and a restart does not
+    interval: 1m
+    input_series:
+      - {series: 'ebb_group_seats{group="ledger",instance="a"}', values: 3x4 stale _x1500 3x10}
+      - {series: 'ebb_group_seats{group="ledger",instance="b"}', values: 3x4 stale}
+      - {series: 'ebb_group_seats{group="controller",instance="c"}', values: 1x4 stale _x2 1x1510}
+    promql_expr_test:
+      - expr: count by (group) (count_over_time(ALERTS{alertname="EbbGroupDown",alertstate="firing"}[15m]))
+        eval_time: 15m
+        exp_samples: [{labels: '{group="ledger"}', value: 1}]
+      - expr: count by (group) (ALERTS{alertname="EbbGroupDown",alertstate="firing"})
+        eval_time: 25h
+        exp_samples: [{labels: '{group="ledger"}', value: 1}]
+      - {expr: 'ALERTS{alertname="EbbGroupDown"}', eval_time: 25h10m, exp_samples: []}
