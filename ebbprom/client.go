@@ -15,9 +15,9 @@ import (
 
 // Client collects the metrics of c.
 func Client(c *ebb.Client) prometheus.Collector {
-	return promsink.Collector(func(s promsink.Sink) {
+	return promsink.Fixed(func(s promsink.Sink) {
 		stats := c.Stats()
-		for _, count := range stats.Requests {
+		for _, count := range promsink.Rows(s, stats.Requests) {
 			s.With("plan", count.Plan).With("label", string(count.Label)).With("reason", string(count.Reason)).
 				Counter("ebb_client_requests_total", "Calls of Do, by how they ended.", float64(count.N))
 		}

@@ -9,7 +9,7 @@ import (
 
 // Gate collects the metrics of g.
 func Gate(g *gate.Gate) prometheus.Collector {
-	return promsink.Collector(func(s promsink.Sink) {
+	return promsink.Fixed(func(s promsink.Sink) {
 		stats := g.Stats()
 		s.Gauge("ebb_gate_cores", "Cores, or slots.", float64(stats.Cores))
 		s.Counter("ebb_gate_baseline_calls_total", "Baseline calls.", float64(stats.BaselineCalls))
