@@ -71,9 +71,7 @@ func (c *nonblocking) Write(p []byte) (int, error) {
 
 // writeOnce leaves errors to flush, which meets them again and names them.
 func (c *nonblocking) writeOnce(fd uintptr) bool {
-	if n, err := syscall.Write(int(fd), c.unsent); err == nil {
-		c.unsent = c.unsent[n:]
-	}
+	c.unsent = c.unsent[writeNow(fd, c.unsent):]
 	return true
 }
 

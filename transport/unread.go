@@ -3,7 +3,6 @@ package transport
 import (
 	"crypto/tls"
 	"net"
-	"syscall"
 )
 
 // Unread reports whether the kernel holds bytes from the peer that have not been
@@ -18,8 +17,7 @@ func Unread(conn net.Conn) (unread bool) {
 		return false
 	}
 	_ = c.raw.Control(func(fd uintptr) { // It fails only on a closed connection.
-		n, _, _ := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK)
-		unread = n > 0
+		unread = readable(fd)
 	})
 	return unread
 }

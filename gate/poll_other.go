@@ -1,0 +1,13 @@
+//go:build !unix
+
+package gate
+
+import (
+	"runtime"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/mono"
+)
+
+// pollNetwork can only give way to goroutines that are already runnable, since pipes are not polled here.
+func pollNetwork(mono.Time, time.Duration) { runtime.Gosched() }
