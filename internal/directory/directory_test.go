@@ -192,3 +192,17 @@ func TestChangesAddUpToTheWholeView(t *testing.T) {
 		}
 	}
 }
+
+func TestMembersKeepALostGateForAWhile(t *testing.T) {
+	d := fleet(3)
+	before := d.CellVersion("")
+	d.Hear(record(2, 1, 2, false))
+	unusable := func(m Member) bool { return m.ID == 2 && !m.Usable }
+	if got := d.Members(""); len(got) != 3 || !slices.ContainsFunc(got, unusable) || d.CellVersion("") == before {
+		t.Errorf("at once, in version %d: %v", d.CellVersion(""), got)
+	}
+	pass(d, lapse+time.Second, false)
+	if got := d.Members(""); len(got) != 0 {
+		t.Errorf("after the records lapsed: %v", got)
+	}
+}

@@ -138,7 +138,7 @@ func (d *Directory) View(r *Reader) *ebbv1.GateView {
 	if r.told && r.seen == d.version {
 		return nil
 	}
-	view := &ebbv1.GateView{Complete: !r.told}
+	view := &ebbv1.GateView{Complete: !r.told, Cell: r.Cell}
 	for _, g := range d.groupsFor(r) {
 		if g.reshaped <= r.seen && !g.membersChanged(r, true) {
 			continue

@@ -206,6 +206,12 @@ func (r *Relay) Granted(now mono.Time, g *ebbv1.RelayGrant) {
 	}
 }
 
+// Members returns the gates of a cell, as directory.Directory does.
+func (r *Relay) Members(cell string) []directory.Member { return r.directory.Members(cell) }
+
+// CellVersion changes whenever Members would.
+func (r *Relay) CellVersion(cell string) uint64 { return r.directory.CellVersion(cell) }
+
 // Key is the key that tokens are signed with, or nil before the first lease.
 func (r *Relay) Key() []byte { return r.key }
 

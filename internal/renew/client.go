@@ -23,6 +23,7 @@ type Client struct {
 	lease.Holder
 	sequence uint64
 	terms    []byte
+	cell     string
 	groups   []group // by pool and shard
 	cores    map[string]uint32
 }
@@ -55,8 +56,13 @@ func (c *Client) Apply(now mono.Time, g *ebbv1.PeerGrant) (renewed, gatesChanged
 // Terms returns the encoded terms last received.
 func (c *Client) Terms() []byte { return c.terms }
 
+// Cell returns the cell that the relay has put the client in. It can change only
+// when Apply reports that the gates may have.
+func (c *Client) Cell() string { return c.cell }
+
 // see keeps what a complete view leaves out as empty, so that its loss is reported.
 func (c *Client) see(view *ebbv1.GateView) {
+	c.cell = view.GetCell()
 	if c.cores == nil {
 		c.cores = map[string]uint32{}
 	}

@@ -792,9 +792,11 @@ func (x *GateNews) GetGates() []*GateRecord {
 type GateView struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Forget the groups that are not listed.
-	Complete      bool         `protobuf:"varint,1,opt,name=complete,proto3" json:"complete,omitempty"`
-	Groups        []*GateGroup `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
-	Pools         []*PoolCores `protobuf:"bytes,3,rep,name=pools,proto3" json:"pools,omitempty"`
+	Complete bool         `protobuf:"varint,1,opt,name=complete,proto3" json:"complete,omitempty"`
+	Groups   []*GateGroup `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	Pools    []*PoolCores `protobuf:"bytes,3,rep,name=pools,proto3" json:"pools,omitempty"`
+	// The cell that the client is in, whose dispatcher it should use.
+	Cell          string `protobuf:"bytes,4,opt,name=cell,proto3" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -848,6 +850,13 @@ func (x *GateView) GetPools() []*PoolCores {
 		return x.Pools
 	}
 	return nil
+}
+
+func (x *GateView) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
 }
 
 // GateGroup is the usable gates in a client's subset of one pool or shard.
@@ -1585,11 +1594,12 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x06usable\x18\n" +
 	" \x01(\bR\x06usable\"4\n" +
 	"\bGateNews\x12(\n" +
-	"\x05gates\x18\x01 \x03(\v2\x12.ebb.v1.GateRecordR\x05gates\"z\n" +
+	"\x05gates\x18\x01 \x03(\v2\x12.ebb.v1.GateRecordR\x05gates\"\x8e\x01\n" +
 	"\bGateView\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12)\n" +
 	"\x06groups\x18\x02 \x03(\v2\x11.ebb.v1.GateGroupR\x06groups\x12'\n" +
-	"\x05pools\x18\x03 \x03(\v2\x11.ebb.v1.PoolCoresR\x05pools\"`\n" +
+	"\x05pools\x18\x03 \x03(\v2\x11.ebb.v1.PoolCoresR\x05pools\x12\x12\n" +
+	"\x04cell\x18\x04 \x01(\tR\x04cell\"`\n" +
 	"\tGateGroup\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12)\n" +
