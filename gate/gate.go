@@ -132,7 +132,7 @@ func (g *Gate) Ready() {
 	g.session = peer.StartGate(peer.GateConfig{
 		Relays: g.cfg.Relays, Transport: g.cfg.Transport, Logger: g.cfg.Logger,
 		Pool: g.cfg.Pool, Shard: g.cfg.Shard, Cell: g.cfg.Cell, Addr: g.addr, Cores: g.host.Cores,
-		Report: g.report, OnGrant: g.granted,
+		Report: g.report, OnGrant: g.granted, Running: g.running,
 	})
 	if g.leaving {
 		g.session.Notice(true)
@@ -145,6 +145,13 @@ func (g *Gate) report() (r *pb.GateReport) {
 	g.ticks = readTicks(os.DirFS("/"))
 	r.Use.Stolen = r.Use.Total * g.ticks.stolenSince(before)
 	return r
+}
+
+// running reports whether a handler of extra work has yet to return, even one that was cancelled.
+func (g *Gate) running() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return len(g.jobs) > 0
 }
 
 func (g *Gate) granted(grant lease.Grant) {

@@ -30,6 +30,7 @@ func TestConfigurationHistoryAndRollback(t *testing.T) {
 	if shown := run(0, "", "config", "show"); shown != first {
 		t.Errorf("after a rollback the configuration is %q, want %q", shown, first)
 	}
+	run(exitBadInput, "none to go back to", "config", "rollback")
 	run(0, `"a\x1b[2Jb\tc"`, "config", "history")
 	run(exitBadInput, "99", "config", "rollback", "99")
 	run(0, "重い enhances 0%", "explain", "--plan", "重い")
@@ -40,6 +41,26 @@ func TestConfigurationHistoryAndRollback(t *testing.T) {
 			t.Errorf("%s --json printed %q", command, out)
 		}
 	}
+}
+
+func TestEachRollbackGoesFurtherBack(t *testing.T) {
+	t.Parallel()
+	version := func(v string) string { return writeFile(t, "ebb.yaml", strings.Replace(modelConfig, "v1", v, 1)) }
+	pilot := startPilot(t, version("v1"), transport.Config{})
+	run := func(status int, words string, args ...string) {
+		t.Helper()
+		expect(t, status, words, append(args, "--server", pilot.Server, "--timeout", patience.String())...)
+	}
+	for _, v := range []string{"v2", "v3", "v3"} {
+		run(0, "", "config", "apply", version(v))
+	}
+	for _, want := range []string{"v2", "v1"} {
+		run(0, "", "config", "rollback")
+		run(0, want, "config", "show")
+	}
+	run(exitBadInput, "none to go back to", "config", "rollback")
+	run(0, "", "config", "rollback", "3")
+	run(0, "v3", "config", "show")
 }
 
 func TestBadInputIsNamedAndStartsNothing(t *testing.T) {

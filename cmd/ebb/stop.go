@@ -13,7 +13,7 @@ import (
 )
 
 type stopCmd struct {
-	Wait bool `help:"Return only once every gate has confirmed, or has lost its lease."`
+	Wait bool `help:"Return only once every gate has ended its extra work, or has lost its lease."`
 	changeFlags
 }
 
@@ -53,11 +53,7 @@ func (c *stopCmd) Run(ctx context.Context, out *console) error {
 func stopProgress(out *console) func(*pb.Confirmation) {
 	said, saidAt := "", time.Now()
 	return func(c *pb.Confirmation) {
-		news := fmt.Sprintf("%d of %d gates have yet to confirm", c.GetWorking(), c.GetGates())
-		if c.GetAwaitsOldLeases() {
-			news = "the leader is new: waiting for its predecessor's leases to run out"
-		}
-		if news != said && time.Since(saidAt) >= time.Second/2 {
+		if news := admin.Awaited(c); news != said && time.Since(saidAt) >= time.Second/2 {
 			said, saidAt = news, time.Now()
 			out.progress("%s", news)
 		}

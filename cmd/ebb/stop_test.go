@@ -3,10 +3,12 @@
 package main
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -63,11 +65,6 @@ func TestStopHoldsThroughFailoverConfigurationAndRestart(t *testing.T) {
 	awaitMore(t, "enhanced replies", &front.enhanced, 20)
 
 	c.operate("Confirmed at every gate (1)", "stop", "--wait", "--reason", "p99 is up")
-	// What the gate had admitted before it confirmed may still reach its handler.
-	eventually(t, "admitted work to end", func() bool {
-		s := model.Stats()
-		return s.Finished+s.Abandoned >= model.calls.Load()
-	})
 	calls := model.calls.Load()
 	// stillStopped counts only time in which work could flow: a leader, a leased gate and a leased client.
 	stillStopped := func(when string) (leader int) {
@@ -97,6 +94,25 @@ func TestStopHoldsThroughFailoverConfigurationAndRestart(t *testing.T) {
 
 	c.operate("resumed", "resume")
 	awaitMore(t, "enhanced replies after the resume", &front.enhanced, 20)
+}
+
+func TestStopIsNotConfirmedWhileAHandlerRuns(t *testing.T) {
+	t.Parallel()
+	pilot := startPilot(t, writeFile(t, "ebb.yaml", modelConfig), transport.Config{})
+	var entered atomic.Int64
+	held, release := context.WithCancel(t.Context())
+	defer release()
+	ebbhttp.Register(startReplica(t, transport.Config{}, pilot.Relay).Gate, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		entered.Add(1)
+		<-held.Done() // It heeds neither its context nor gate.Yield.
+	}))
+	startService(t, transport.Config{}, callOverHTTP, pilot.Relay)
+	eventually(t, "a handler to start", func() bool { return entered.Load() > 0 })
+
+	// Longer than a lease: the gate is in touch, so its old lease's end settles nothing.
+	expect(t, exitFailed, "1 of 1 gates", "stop", "--wait", "--server", pilot.Server, "--timeout", "6s")
+	release()
+	expect(t, 0, "Confirmed at every gate (1)", "stop", "--wait", "--server", pilot.Server, "--timeout", patience.String())
 }
 
 // BenchmarkStop times `ebb stop --wait` from the start of its process: until the last extra work

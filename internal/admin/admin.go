@@ -84,7 +84,7 @@ func (c *Client) Apply(ctx context.Context, by Author, config []byte) (*ebbv1.Ch
 }
 
 // Rollback restores the configuration set by the numbered change. Zero is the
-// one that the present configuration replaced.
+// one before the present one, and each such call goes further back.
 func (c *Client) Rollback(ctx context.Context, by Author, number uint64) (*ebbv1.ChangeResponse, error) {
 	return c.change(ctx, by, &ebbv1.ChangeRequest{Kind: ebbv1.ChangeKind_CHANGE_KIND_ROLLBACK, Restore: number})
 }
@@ -110,12 +110,15 @@ func (c *Client) change(ctx context.Context, by Author, req *ebbv1.ChangeRequest
 	return c.rpc.Change(ctx, req)
 }
 
-// AwaitStop returns once every gate has acknowledged the stop or lost its lease.
+// AwaitStop returns once every gate has ended its extra work or lost its lease.
 // progress, which may be nil, is called with each answer before that.
 func (c *Client) AwaitStop(ctx context.Context, progress func(*ebbv1.Confirmation)) (*ebbv1.Confirmation, error) {
+	var last *ebbv1.Confirmation
 	for {
 		got, err := c.rpc.Confirm(ctx, &ebbv1.ConfirmRequest{})
 		switch {
+		case err != nil && last != nil && ctx.Err() != nil:
+			return last, fmt.Errorf("at the leader's last answer, %s", Awaited(last))
 		case err != nil:
 			return nil, err
 		case got.GetConfirmed():
@@ -125,8 +128,15 @@ func (c *Client) AwaitStop(ctx context.Context, progress func(*ebbv1.Confirmatio
 		case progress != nil:
 			progress(got)
 		}
-		if !wait.Sleep(ctx, confirmEvery) {
-			return got, fmt.Errorf("%d of %d gates have not confirmed the stop: %w", got.GetWorking(), got.GetGates(), ctx.Err())
-		}
+		last = got
+		wait.Sleep(ctx, confirmEvery)
 	}
+}
+
+// Awaited says what keeps a stop from being confirmed.
+func Awaited(c *ebbv1.Confirmation) string {
+	if c.GetWorking() == 0 && c.GetAwaitsOldLeases() {
+		return "the leader is new, and its predecessor's leases may run for up to 5 s"
+	}
+	return fmt.Sprintf("%d of %d gates still run extra work, or have yet to answer", c.GetWorking(), c.GetGates())
 }

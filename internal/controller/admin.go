@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -190,18 +191,29 @@ func (s adminService) Change(ctx context.Context, req *ebbv1.ChangeRequest) (*eb
 
 // resolveRollback fills in the change to restore, and its configuration.
 func (s adminService) resolveRollback(ctx context.Context, req *ebbv1.ChangeRequest) error {
+	named, err := s.GetConfig(ctx, &ebbv1.GetConfigRequest{Number: req.GetRestore()})
+	if err != nil {
+		return err
+	}
 	if req.GetRestore() == 0 {
-		current, err := s.GetConfig(ctx, &ebbv1.GetConfigRequest{})
-		if err != nil {
+		var repeated bool
+		var before *ebbv1.LoggedChange
+		if err := s.view(ctx, func(db pebble.Reader) (err error) {
+			if repeated, err = get(db, numbered(requestPrefix, req.GetId()), &ebbv1.ChangeResponse{}); err == nil {
+				before, err = configBefore(db, named)
+			}
+			return err
+		}); err != nil {
 			return err
 		}
-		if req.Restore = current.GetReplaced(); req.GetRestore() == 0 {
-			return status.Error(codes.NotFound, "the configuration in force is the first, so there is none to go back to")
+		// A request that is sent again gets its first answer from the log, whatever it holds now.
+		if before == nil && !repeated {
+			return status.Error(codes.NotFound, "the configuration in force is the earliest, so there is none to go back to; `ebb config rollback N` restores that of any change")
 		}
+		named = cmp.Or(before, named)
 	}
-	old, err := s.GetConfig(ctx, &ebbv1.GetConfigRequest{Number: req.GetRestore()})
-	req.Config = old.GetConfig()
-	return err
+	req.Restore, req.Config = named.GetNumber(), named.GetConfig()
+	return nil
 }
 
 func checkChange(req *ebbv1.ChangeRequest) error {

@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -156,6 +158,24 @@ func (s *snapshot) change(db pebble.Reader, batch *pebble.Batch, req *ebbv1.Chan
 		return nil, err
 	}
 	return proto.Marshal(resp)
+}
+
+// configBefore returns the different configuration that came before current, or nil. A rollback
+// stands where the change that it restored stood, so what was rolled back does not return.
+func configBefore(db pebble.Reader, current *ebbv1.LoggedChange) (*ebbv1.LoggedChange, error) {
+	for at := current; ; {
+		number := cmp.Or(at.GetRestored(), at.GetReplaced())
+		if number == 0 || number >= at.GetNumber() {
+			return nil, nil
+		}
+		at = &ebbv1.LoggedChange{}
+		if found, err := get(db, numbered(configPrefix, number), at); !found || err != nil {
+			return nil, err
+		}
+		if !bytes.Equal(at.GetConfig(), current.GetConfig()) {
+			return at, nil
+		}
+	}
 }
 
 // history lists up to limit changes numbered below before, newest first.

@@ -190,7 +190,7 @@ func (l *Leader) allow(now mono.Time, c *ebbv1.GateClaim) *ebbv1.GateAllowance {
 	if l.settings.Stopped {
 		a.Share = 0
 	}
-	claim := lease.Claim{Gate: c.GetGate(), Applied: lease.Version{Epoch: c.GetAppliedEpoch(), Serial: c.GetAppliedSerial()}}
+	claim := lease.Claim{Gate: c.GetGate(), Applied: lease.Version{Epoch: c.GetAppliedEpoch(), Serial: c.GetAppliedSerial()}, Running: c.GetRunning()}
 	if caps := l.drawn[c.GetPool()]; len(caps) > 0 {
 		claim.Held, claim.Wants = map[string]float64{}, map[string]float64{}
 		for _, name := range caps {

@@ -28,6 +28,8 @@ type Claim struct {
 	// Wants is its recent demand per second, with an entry for every cap that
 	// it may draw on.
 	Wants map[string]float64
+	// Running says that extra work from an earlier grant has yet to end.
+	Running bool
 }
 
 // Book is one leader's account of what every gate may be using. It counts each
@@ -213,12 +215,12 @@ func (b *Book) Counted(name string) float64 {
 	return 0
 }
 
-// Working counts the gates that may still hold a grant to do extra work, out of
-// all that are known. The count is complete unless a predecessor's leases, which
-// this book never saw, may still run.
+// Working counts the gates that may still hold a grant to do extra work, or say
+// that they still run some, out of all that are known. The count is complete unless
+// a predecessor's leases, which this book never saw, may still run.
 func (b *Book) Working(now mono.Time) (working, known int, complete bool) {
 	for _, a := range b.accounts {
-		if slices.ContainsFunc(a.open, func(e entry) bool { return e.working && e.expires > now }) {
+		if slices.ContainsFunc(a.open, func(e entry) bool { return (e.working || a.claim.Running) && e.expires > now }) {
 			working++
 		}
 	}

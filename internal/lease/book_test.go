@@ -64,7 +64,7 @@ func (w *world) record(b *Book) {
 
 func (w *world) claim(gate int) claimSent {
 	g := &w.gates[gate]
-	return claimSent{Claim{uint64(gate), g.Version(), g.Grant().Slices, map[string]float64{"c": w.wants[gate]}}, g.Ask(w.now)}
+	return claimSent{Claim{Gate: uint64(gate), Applied: g.Version(), Held: g.Grant().Slices, Wants: map[string]float64{"c": w.wants[gate]}}, g.Ask(w.now)}
 }
 
 func (w *world) answer(b *Book, c claimSent) grantSent {

@@ -19,6 +19,9 @@ import (
 // gateReportEvery lets every regular renewal carry a report, but not a hurried one.
 const gateReportEvery = 400 * time.Millisecond
 
+// idleCheckEvery is how often a stopped gate looks whether its last handler has returned.
+const idleCheckEvery = 10 * time.Millisecond
+
 // GateConfig describes a gate to the control plane.
 type GateConfig struct {
 	Relays    []string
@@ -31,6 +34,9 @@ type GateConfig struct {
 	// OnGrant must have put the grant in force when it returns. It and Report are
 	// never called at the same time, and must not call Close.
 	OnGrant func(lease.Grant)
+	// Running reports whether any handler of extra work has yet to return, cancelled or not.
+	// A stop is not confirmed while one has. It is called like Report, and may be nil.
+	Running func() bool
 	Logger  *slog.Logger
 }
 
@@ -45,6 +51,7 @@ type GateSession struct {
 	lease    renew.GateLease
 	reported mono.Time
 	sessions uint64
+	idle     *time.Timer // runs while the leader believes that a stopped gate is Running
 
 	// mu is taken after session.mu and is never held over a callback, so neither a
 	// notice nor a heartbeat waits for one.
@@ -60,6 +67,8 @@ func StartGate(cfg GateConfig) *GateSession {
 	g := &GateSession{cfg: cfg, id: rand.Uint64() | 1, reported: mono.Now()}
 	g.beat = time.AfterFunc(time.Hour, g.heartbeat)
 	g.beat.Stop()
+	g.idle = time.AfterFunc(time.Hour, g.checkIdle)
+	g.idle.Stop()
 	g.session.start(g, cfg.Relays, cfg.Transport, g.id, cfg.Logger)
 	return g
 }
@@ -122,7 +131,30 @@ func (g *GateSession) renewal(now mono.Time) *ebbv1.Renewal {
 	}
 	r := g.lease.Renewal(now)
 	r.GateReport = report
+	if r.Claim.Running = g.overrunning(); r.Claim.Running {
+		g.idle.Reset(idleCheckEvery)
+	}
 	return r
+}
+
+// overrunning reports whether extra work goes on under a grant that allows none, or has run out.
+func (g *GateSession) overrunning() bool {
+	barred := g.lease.Grant().Share == 0 || g.lease.Left(mono.Now()) == 0
+	return barred && g.cfg.Running != nil && g.cfg.Running()
+}
+
+// checkIdle confirms a stop as soon as the last handler has returned.
+func (g *GateSession) checkIdle() {
+	g.session.mu.Lock()
+	defer g.session.mu.Unlock()
+	switch {
+	case g.session.conn == nil: // The next connection begins with a renewal.
+	case g.overrunning():
+		g.idle.Reset(idleCheckEvery)
+	default:
+		g.session.route.Hurry(mono.Now())
+		g.session.stepLocked()
+	}
 }
 
 func (g *GateSession) granted(now mono.Time, m *ebbv1.PeerGrant) (time.Duration, bool) {

@@ -761,11 +761,11 @@ func (*ConfirmRequest) Descriptor() ([]byte, []int) {
 
 type Confirmation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Extra work is stopped, and no gate can still hold a lease to do any.
+	// Extra work is stopped: no gate can still hold a lease to do any, and none that is in touch still runs any.
 	Confirmed bool   `protobuf:"varint,1,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	Stopped   bool   `protobuf:"varint,2,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	Gates     uint32 `protobuf:"varint,3,opt,name=gates,proto3" json:"gates,omitempty"`
-	// Gates that have not acknowledged the stop, and whose lease has not run out.
+	// Gates that have not acknowledged the stop, and whose lease has not run out, or that still run a handler.
 	Working uint32 `protobuf:"varint,4,opt,name=working,proto3" json:"working,omitempty"`
 	// The leader is new, and leases that it never saw may run for a few seconds more.
 	AwaitsOldLeases bool `protobuf:"varint,5,opt,name=awaits_old_leases,json=awaitsOldLeases,proto3" json:"awaits_old_leases,omitempty"`

@@ -451,8 +451,10 @@ type GateClaim struct {
 	AppliedEpoch  uint64 `protobuf:"varint,4,opt,name=applied_epoch,json=appliedEpoch,proto3" json:"applied_epoch,omitempty"`
 	AppliedSerial uint64 `protobuf:"varint,5,opt,name=applied_serial,json=appliedSerial,proto3" json:"applied_serial,omitempty"`
 	// Its slices, which may have lapsed.
-	Held          map[string]float64 `protobuf:"bytes,6,rep,name=held,proto3" json:"held,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	Wants         map[string]float64 `protobuf:"bytes,7,rep,name=wants,proto3" json:"wants,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Held  map[string]float64 `protobuf:"bytes,6,rep,name=held,proto3" json:"held,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Wants map[string]float64 `protobuf:"bytes,7,rep,name=wants,proto3" json:"wants,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// That grant allows no extra work, and a handler that began under an earlier one has yet to return.
+	Running       bool `protobuf:"varint,8,opt,name=running,proto3" json:"running,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -534,6 +536,13 @@ func (x *GateClaim) GetWants() map[string]float64 {
 		return x.Wants
 	}
 	return nil
+}
+
+func (x *GateClaim) GetRunning() bool {
+	if x != nil {
+		return x.Running
+	}
+	return false
 }
 
 type GateAllowance struct {
@@ -1553,7 +1562,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\tallowance\x18\x05 \x01(\v2\x15.ebb.v1.GateAllowanceR\tallowance\x12\x17\n" +
 	"\aunix_ms\x18\x06 \x01(\x03R\x06unixMs\x12\x1a\n" +
 	"\bsequence\x18\a \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05relax\x18\b \x01(\bR\x05relax\"\xed\x02\n" +
+	"\x05relax\x18\b \x01(\bR\x05relax\"\x87\x03\n" +
 	"\tGateClaim\x12\x12\n" +
 	"\x04gate\x18\x01 \x01(\x06R\x04gate\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x14\n" +
@@ -1561,7 +1570,8 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\rapplied_epoch\x18\x04 \x01(\x04R\fappliedEpoch\x12%\n" +
 	"\x0eapplied_serial\x18\x05 \x01(\x04R\rappliedSerial\x12/\n" +
 	"\x04held\x18\x06 \x03(\v2\x1b.ebb.v1.GateClaim.HeldEntryR\x04held\x122\n" +
-	"\x05wants\x18\a \x03(\v2\x1c.ebb.v1.GateClaim.WantsEntryR\x05wants\x1a7\n" +
+	"\x05wants\x18\a \x03(\v2\x1c.ebb.v1.GateClaim.WantsEntryR\x05wants\x12\x18\n" +
+	"\arunning\x18\b \x01(\bR\arunning\x1a7\n" +
 	"\tHeldEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a8\n" +
