@@ -8,6 +8,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -32,12 +33,13 @@ func main() {
 
 // lab is the flags that both commands share. All runs of one command are judged against the same controls.
 type lab struct {
-	Scenario    string  `arg:"" help:"A scenario file, or a built-in scenario's name."`
-	Out         string  `required:"" help:"Folder for the results."`
-	Hosts       int     `default:"25" help:"Number of hosts."`
-	Work        string  `default:"burn" enum:"burn,timed" help:"Burn real CPU, or hold virtual cores."`
-	Duration    float64 `placeholder:"S" help:"Run only the scenario's first seconds."`
-	ControlFrom string  `help:"Reuse the controls of an earlier lab run of this scenario."`
+	Scenario    string        `arg:"" help:"A scenario file, or a built-in scenario's name."`
+	Out         string        `required:"" help:"Folder for the results."`
+	Hosts       int           `default:"25" help:"Number of hosts."`
+	Work        string        `default:"burn" enum:"burn,timed" help:"Burn real CPU, or hold virtual cores."`
+	Duration    float64       `placeholder:"S" help:"Run only the scenario's first seconds."`
+	RoundTrip   time.Duration `placeholder:"2ms" help:"Add this round trip, and up to a fifth more, to every link between two nodes."`
+	ControlFrom string        `help:"Reuse the controls of an earlier lab run of this scenario."`
 }
 
 // run judges one setting, or Ebb if its name is empty, in a folder under Out.
@@ -51,7 +53,7 @@ func (l *lab) run(ctx context.Context, folder string, s peers.Setting, pairs int
 	}
 	o := rig.Options{
 		Scenario: loaded, Shape: scenario.Shape{Hosts: l.Hosts}, Out: filepath.Join(l.Out, folder),
-		Pairs: pairs, ExactPairs: true, Timed: l.Work == "timed", ControlFrom: l.ControlFrom,
+		Pairs: pairs, ExactPairs: true, Timed: l.Work == "timed", ControlFrom: l.ControlFrom, RoundTrip: scenario.RoundTrip(l.RoundTrip),
 		Observer: rig.Observer{Step: func(text string) { fmt.Fprintf(os.Stderr, "%s: %s\n", folder, text) }},
 	}
 	if s.Name != "" {

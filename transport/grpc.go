@@ -46,7 +46,21 @@ func (c Config) GRPCServer(addr string, opts ...grpc.ServerOption) (*grpc.Server
 		return nil, nil, err
 	}
 	own := []grpc.ServerOption{grpc.Creds(grpcCredentials(secure)), grpc.ConnectionTimeout(handshakeTimeout)}
-	return grpc.NewServer(append(own, opts...)...), l, nil
+	return grpc.NewServer(append(own, opts...)...), blockingListener{l, &c}, nil
+}
+
+// blockingListener accepts connections whose writes block.
+type blockingListener struct {
+	net.Listener
+	config *Config
+}
+
+func (l blockingListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return l.config.wrapAccepted(conn), nil
 }
 
 func grpcCredentials(secure *tls.Config) credentials.TransportCredentials {

@@ -36,6 +36,8 @@ type Config struct {
 	Insecure bool
 	// Wrap, if set, wraps each dialed connection beneath TLS. Its Write must not block.
 	Wrap func(c net.Conn, addr string) net.Conn
+	// WrapAccepted is Wrap for the connections that Listen and GRPCServer accept.
+	WrapAccepted func(net.Conn) net.Conn
 }
 
 // FromEnv reads EBB_CERTS and EBB_INSECURE. Anything but a true value leaves Insecure off.
@@ -89,12 +91,13 @@ func (c Config) Listen(addr string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return listener{tcp, secure}, nil
+	return listener{tcp, secure, &c}, nil
 }
 
 type listener struct {
 	*net.TCPListener
 	secure *tls.Config // nil for plain TCP
+	config *Config
 }
 
 func (l listener) Accept() (net.Conn, error) {
@@ -103,8 +106,11 @@ func (l listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	conn, err := newNonblocking(tcp)
-	if err != nil || l.secure == nil {
-		return conn, err
+	if err != nil {
+		return nil, err
+	}
+	if conn = l.config.wrapAccepted(conn); l.secure == nil {
+		return conn, nil
 	}
 	server := tls.Server(conn, l.secure)
 	// Beside Accept, so that a silent peer holds up nobody. Check and Read return its error.
@@ -165,4 +171,11 @@ func (c Config) wrap(conn net.Conn, addr string) net.Conn {
 		return conn
 	}
 	return c.Wrap(conn, addr)
+}
+
+func (c Config) wrapAccepted(conn net.Conn) net.Conn {
+	if c.WrapAccepted == nil {
+		return conn
+	}
+	return wrapped{c.WrapAccepted(conn), conn}
 }

@@ -12,6 +12,9 @@ func Unread(conn net.Conn) (unread bool) {
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn()
 	}
+	if w, ok := conn.(wrapped); ok {
+		conn = w.under
+	}
 	c, ok := conn.(*nonblocking)
 	if !ok {
 		return false

@@ -36,7 +36,6 @@ const (
 type labSimCmd struct {
 	Scenarios []string `arg:"" name:"scenario" help:"Scenario files, names of built-in ones such as steady, or all. Several get a folder each, and one table."`
 	pairFlags `embed:""`
-	RoundTrip time.Duration `placeholder:"2ms" help:"Add this round trip, and up to a fifth more, to every link between two nodes."`
 
 	Null              bool           `group:"Variants" help:"Run control against control."`
 	NoDetection       bool           `group:"Variants" help:"Switch off the detection of dead and stalled gates."`

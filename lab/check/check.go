@@ -90,6 +90,7 @@ func (j *Judge) Report() *report.Report {
 	j.reportHarvest(r)
 	j.reportEvents(r, tests)
 	j.reportNodes(r)
+	j.reportCost(r)
 	j.reportNotes(r)
 	j.judgeExpectations(r, &s.Expect)
 	r.Timelines = j.timelines(tests)

@@ -1,31 +1,53 @@
 package check
 
 import (
+	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/report"
 )
 
-// readNodes gives each process's peak footprint and mean CPU, under its name
-// without the number.
-func readNodes(rows raw.Rows[raw.NodeSample]) ([]report.Node, error) {
+// process is the samples of one node, in order of time. Its kind is its name without the number.
+type process struct {
+	kind    string
+	samples []raw.NodeSample
+}
+
+func readProcesses(rows raw.Rows[raw.NodeSample]) (processes []process, err error) {
 	samples := map[string][]raw.NodeSample{}
-	err := rows.Each(func(s *raw.NodeSample) { samples[s.Node] = append(samples[s.Node], *s) })
+	err = rows.Each(func(s *raw.NodeSample) { samples[s.Node] = append(samples[s.Node], *s) })
+	for _, name := range slices.Sorted(maps.Keys(samples)) {
+		slices.SortStableFunc(samples[name], func(a, b raw.NodeSample) int { return cmp.Compare(a.At, b.At) })
+		processes = append(processes, process{strings.TrimRight(name, "-0123456789"), samples[name]})
+	}
+	return processes, err
+}
+
+// cores is the mean use of CPU between the samples that lie between two times.
+func (p *process) cores(from, to time.Duration) float64 {
+	var cpu, span time.Duration
+	for i, s := range p.samples[1:] {
+		if last := p.samples[i]; last.At >= from && s.At <= to {
+			cpu, span = cpu+max(0, s.CPU-last.CPU), span+s.At-last.At // a restart counts from 0 again
+		}
+	}
+	return float64(orZero(ratio(cpu.Seconds(), span.Seconds())))
+}
+
+// readNodes gives each process's peak footprint and mean CPU.
+func readNodes(rows raw.Rows[raw.NodeSample]) ([]report.Node, error) {
+	processes, err := readProcesses(rows)
 	var nodes []report.Node
-	for name, ofNode := range samples {
-		slices.SortFunc(ofNode, func(a, b raw.NodeSample) int { return int(a.At - b.At) })
-		n := report.Node{Kind: strings.TrimRight(name, "-0123456789")}
-		var cpu float64
-		for i, s := range ofNode {
-			if i > 0 {
-				cpu += max(0, s.CPU-ofNode[i-1].CPU).Seconds() // a restart counts from 0 again
-			}
+	for _, p := range processes {
+		n := report.Node{Kind: p.kind, MeanCores: report.Number(p.cores(math.MinInt64, math.MaxInt64))}
+		for _, s := range p.samples {
 			n = larger(n, report.Node{RSSMB: report.Number(s.RSSBytes) / 1e6, HeapMB: report.Number(s.HeapBytes) / 1e6, Goroutines: s.Goroutines, Connections: s.Connections})
 		}
-		n.MeanCores = orZero(ratio(cpu, (ofNode[len(ofNode)-1].At - ofNode[0].At).Seconds()))
 		nodes = append(nodes, n)
 	}
 	return nodes, err
@@ -39,6 +61,9 @@ func larger(a, b report.Node) report.Node {
 }
 
 func (j *Judge) reportNodes(r *report.Report) {
+	if r.Mode == raw.Simulated {
+		return // Its samples stand for no process.
+	}
 	byKind := map[string]report.Node{}
 	for _, p := range j.pairs {
 		for _, n := range p.nodes {

@@ -50,6 +50,9 @@ type findings struct {
 	shed   map[occurrence][]time.Duration
 	prices []raw.Resource
 	nodes  []report.Node
+
+	controlFootprint, treatedFootprint footprint
+	messages                           messageFit
 }
 
 // occurrence names an occurrence in every pair, although its time may differ.
@@ -115,6 +118,8 @@ func examine(runs raw.Pair) (*findings, error) {
 	parts.Go(func() (err error) { p.records, err = readRecords(treated, actual); return })
 	parts.Go(func() (err error) { p.shed, err = p.readShed(treated.GateChanges, fired); return })
 	parts.Go(func() (err error) { p.nodes, err = readNodes(treated.NodeSamples); return })
+	parts.Go(func() (err error) { p.controlFootprint, err = readFootprint(runs.Control, p.fleet.Scenario); return })
+	parts.Go(func() (err error) { p.treatedFootprint, err = readFootprint(treated, p.fleet.Scenario); return })
 	parts.Go(func() error {
 		return treated.Resources.Each(func(r *raw.Resource) { p.prices = append(p.prices, *r) })
 	})
@@ -148,7 +153,7 @@ func (p *pair) examineRequests(control, treated, bare *raw.Recording, actual sce
 	}
 	p.markLatencies()
 	p.measure()
-	return nil
+	return p.fitMessages(control.Traffics, treated.Traffics)
 }
 
 func newPair(runs raw.Pair, run raw.Run) (*pair, error) {

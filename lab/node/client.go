@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/lab/raw"
@@ -33,6 +34,8 @@ type client struct {
 	frontend *lanternfeed.Frontend
 	// serving is the fleet's index of each of the frontend's serving hosts.
 	serving []int
+	// messages counts the frames on its connections.
+	messages atomic.Int64
 }
 
 func (n *node) newClient(id int, replicas map[string]int, strategies Strategies) (c *client, err error) {
@@ -43,10 +46,14 @@ func (n *node) newClient(id int, replicas map[string]int, strategies Strategies)
 		Serving: n.baselineAddrs(cell.Serving), Features: n.baselineAddrs(cell.Feature), Replicas: n.baselineAddrs(cell.Opportunistic),
 		Wire: lanternfeed.Wire{Transport: n.transport(ClientEnd(id)), GRPC: n.GRPC},
 	}
+	counted := countFrames(env.Wire.Transport, &c.messages)
+	if !n.GRPC {
+		env.Wire.Transport = counted
+	}
 	var strategy lanternfeed.Strategy
 	if !n.Bare {
 		env.Ebb = ebb.Config{
-			Relays: n.Relays, Transport: env.Wire.Transport, Off: n.Off,
+			Relays: n.Relays, Transport: counted, Off: n.Off,
 			Seed: n.Seed<<32 + uint64(id) + 1, Cell: n.cellName(n.fleet.ClientCell(id)),
 			OnGate: func(addr string, usable bool) {
 				if host, ok := replicas[addr]; ok && id < n.fleet.Clients {

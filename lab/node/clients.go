@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"net"
 	"slices"
 	"sync"
@@ -54,7 +55,7 @@ func (n *node) runClients(strategies Strategies) error {
 	}
 	asked := n.follow(p.apply)
 	p.warm()
-	if err := p.serveHTTP(); err != nil {
+	if err := errors.Join(p.serveHTTP(), p.watchTraffic()); err != nil {
 		return err
 	}
 	listener, err := transport.Config{}.Listen(n.Addr)

@@ -145,7 +145,7 @@ func (n *node) now() time.Duration {
 
 // transport is how the link end with that name reaches others.
 func (n *node) transport(self string) transport.Config {
-	return transport.Config{Insecure: n.Insecure, Wrap: n.network.Wrap(self)}
+	return n.Transport(n.network.Wrap(self))
 }
 
 // listenOn is what to listen on in order to be reached at addr. A machine's name

@@ -7,12 +7,14 @@
 package node
 
 import (
+	"net"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/mono"
 	"github.com/lanternfeed/ebb/lab/fault"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/scenario"
+	"github.com/lanternfeed/ebb/transport"
 )
 
 // Role is what a node does.
@@ -34,6 +36,9 @@ type Setup struct {
 	Scenario string
 	Shape    scenario.Shape
 	Seed     uint64
+
+	// RoundTrip is added to every link but the generator's, which stands for no network.
+	RoundTrip scenario.RoundTrip
 
 	// Timed, GRPC and LeastLoaded are as in package lanternfeed.
 	Timed, GRPC, LeastLoaded bool
@@ -58,6 +63,12 @@ type Setup struct {
 	// Hosts are by index in the fleet.
 	Hosts                        []HostAddrs
 	Controllers, Relays, Ledgers []string
+}
+
+// Transport is how nodes are reached. wrap may be nil.
+func (s *Setup) Transport(wrap func(net.Conn, string) net.Conn) transport.Config {
+	delay, jitter := s.RoundTrip.OneWay()
+	return fault.Distance{Delay: delay, Jitter: jitter}.Apply(transport.Config{Insecure: s.Insecure, Wrap: wrap})
 }
 
 // HostAddrs are where a host takes baseline and extra work.
@@ -132,4 +143,6 @@ type Report struct {
 	Work       *raw.Work
 	Record     *raw.Record
 	GateChange *raw.GateChange
+	Traffic    *raw.Traffic
+	RoundTrip  *raw.RoundTrip
 }

@@ -21,6 +21,8 @@ type Recording struct {
 	ReadBacks   Rows[ReadBack]
 	Resources   Rows[Resource]
 	NodeSamples Rows[NodeSample]
+	Traffics    Rows[Traffic]
+	RoundTrips  Rows[RoundTrip]
 }
 
 // Save writes r as a sealed run under a lab's output folder.
@@ -29,7 +31,8 @@ func (r *Recording) Save(out string) error {
 	err := errors.Join(
 		Requests.Save(dir, r.Requests), Works.Save(dir, r.Works), Firings.Save(dir, r.Firings),
 		GateChanges.Save(dir, r.GateChanges), Records.Save(dir, r.Records), ReadBacks.Save(dir, r.ReadBacks),
-		Resources.Save(dir, r.Resources), NodeSamples.Save(dir, r.NodeSamples))
+		Resources.Save(dir, r.Resources), NodeSamples.Save(dir, r.NodeSamples),
+		Traffics.Save(dir, r.Traffics), RoundTrips.Save(dir, r.RoundTrips))
 	if err != nil {
 		return err
 	}
@@ -100,7 +103,7 @@ func openRun(dirs []string) (merged *Recording, err error) {
 			merged = &Recording{
 				Run: run, Requests: Requests.Read(dirs...), Works: Works.Read(dirs...), Firings: Firings.Read(dirs...),
 				GateChanges: GateChanges.Read(dirs...), Records: Records.Read(dirs...), ReadBacks: ReadBacks.Read(dirs...),
-				Resources: Resources.Read(dirs...), NodeSamples: NodeSamples.Read(dirs...),
+				Resources: Resources.Read(dirs...), NodeSamples: NodeSamples.Read(dirs...), Traffics: Traffics.Read(dirs...), RoundTrips: RoundTrips.Read(dirs...),
 			}
 		}
 		if !run.SameSetup(merged.Run) || run.Seed != merged.Run.Seed || machines[run.Machine] {

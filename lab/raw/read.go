@@ -65,7 +65,9 @@ type parsed[T any] struct {
 // rows in order on the caller's.
 func (t *Table[T]) readFile(path string, each func(*T)) error {
 	file, err := os.Open(path)
-	if err != nil {
+	if t.optional && errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return errors.Unwrap(err)
 	}
 	defer file.Close()

@@ -215,3 +215,28 @@ var NodeSamples = &Table[NodeSample]{name: "nodes", columns: []column[NodeSample
 	integer("goroutines", func(n *NodeSample) *int { return &n.Goroutines }),
 	integer("connections", func(n *NodeSample) *int { return &n.Connections }),
 }}
+
+// TrafficStep is how long a Traffic row covers.
+const TrafficStep = 2 * time.Second
+
+// Traffic is the frames that one client sent and received in the TrafficStep from a time.
+type Traffic struct {
+	From             time.Duration
+	Client, Messages int
+}
+
+// Traffics is the table of Traffic.
+var Traffics = &Table[Traffic]{name: "traffic", optional: true, columns: []column[Traffic]{
+	micros("from_us", func(t *Traffic) *time.Duration { return &t.From }),
+	integer("client", func(t *Traffic) *int { return &t.Client }),
+	integer("messages", func(t *Traffic) *int { return &t.Messages }),
+}}
+
+// RoundTrip is how long a host took to answer a client's call that asks for no work.
+type RoundTrip struct{ At, Took time.Duration }
+
+// RoundTrips is the table of RoundTrip.
+var RoundTrips = &Table[RoundTrip]{name: "roundtrips", optional: true, columns: []column[RoundTrip]{
+	micros("at_us", func(r *RoundTrip) *time.Duration { return &r.At }),
+	micros("took_us", func(r *RoundTrip) *time.Duration { return &r.Took }),
+}}

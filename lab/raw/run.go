@@ -94,7 +94,7 @@ func Seal(dir string, run Run) error {
 	}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, seal := range []func(string) error{Requests.seal, Works.seal, Firings.seal, GateChanges.seal, Records.seal, ReadBacks.seal, Resources.seal, NodeSamples.seal} {
+	for _, seal := range []func(string) error{Requests.seal, Works.seal, Firings.seal, GateChanges.seal, Records.seal, ReadBacks.seal, Resources.seal, NodeSamples.seal, Traffics.seal, RoundTrips.seal} {
 		group.Go(func() error { return seal(dir) })
 	}
 	if err := group.Wait(); err != nil {

@@ -25,6 +25,8 @@ const (
 type Table[T any] struct {
 	name    string
 	columns []column[T]
+	// An optional table is missing from the runs of the first release.
+	optional bool
 }
 
 // Writer writes one part of a table. It is safe for concurrent use. Rows reach

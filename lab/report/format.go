@@ -72,6 +72,21 @@ func (r *Report) Setup() string {
 		r.Mode, plural(r.Hosts, "host"), plural(r.HostCores, "core"), plural(r.Clients, "client"), Count(int(r.PeakRPS)), plural(r.Pairs, "pair"), r.DurationS, Count(r.Requests))
 }
 
+// String gives the round trip that resulted.
+func (t RoundTrip) String() string {
+	return fmt.Sprintf("%s in the control and %s in the treated half, with %g ms added", Show("%.2f ms", t.ControlMs), Show("%.2f ms", t.TreatedMs), float64(t.AddedMs))
+}
+
+// String gives every cost in a line.
+func (c Cost) String() string {
+	text := fmt.Sprintf("front ends' CPU %s times the control's; control plane %s cores; extra messages at a front end: %s a request",
+		Show("%.2f", c.FrontEndCPURatio), Show("%.2f", c.ControlPlaneCores), Show("%.1f", c.FrontEndMessagesPerRequest))
+	for _, plan := range slices.Sorted(maps.Keys(c.FrontEndMessages)) {
+		text += fmt.Sprintf(", %s a %s reply", Show("%.1f", c.FrontEndMessages[plan]), plan)
+	}
+	return text
+}
+
 // Bounds is what the check asks for.
 func (c Check) Bounds() string {
 	var bounds []string

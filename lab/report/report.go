@@ -77,10 +77,11 @@ type Report struct {
 	Pairs     int      `json:"pairs"`
 	Seeds     []uint64 `json:"seeds"`
 	// Requests counts those scheduled in the treated runs.
-	Requests  int     `json:"requests"`
-	PeakRPS   float64 `json:"peak_rps"`
-	DurationS float64 `json:"duration_s"`
-	WarmupS   float64 `json:"warmup_s"`
+	Requests  int       `json:"requests"`
+	PeakRPS   float64   `json:"peak_rps"`
+	DurationS float64   `json:"duration_s"`
+	WarmupS   float64   `json:"warmup_s"`
+	RoundTrip RoundTrip `json:"round_trip"`
 
 	Promises map[Promise]Status `json:"promises"`
 	// Evidence says in a sentence why each promise has its status.
@@ -115,6 +116,7 @@ type Report struct {
 	// CapUse is the most drawn in any 5 s, over the 6 s' worth that the gate allows.
 	CapUse  Number  `json:"cap_use"`
 	Records Records `json:"records"`
+	Cost    Cost    `json:"cost"`
 	Events  []Event `json:"events"`
 	Nodes   []Node  `json:"nodes,omitempty"`
 
@@ -127,6 +129,26 @@ type Report struct {
 
 	// Timelines appear only in the web page.
 	Timelines Timelines `json:"-"`
+}
+
+// RoundTrip is how far apart the nodes were.
+type RoundTrip struct {
+	AddedMs Number `json:"added_ms"`
+	// The median that resulted in each half, for a call from a client to a host that asks for no work.
+	ControlMs Number `json:"control_ms"`
+	TreatedMs Number `json:"treated_ms"`
+}
+
+// Cost is what extra work takes from machines that do none of it, after the warm-up.
+type Cost struct {
+	// FrontEndCPURatio is the clients' CPU over the control's.
+	FrontEndCPURatio Number `json:"front_end_cpu_ratio"`
+	// ControlPlaneCores is the CPU of all controllers, relays and ledger nodes.
+	ControlPlaneCores Number `json:"control_plane_cores"`
+	// FrontEndMessages is, by plan, the frames that a client sends and receives for a served reply, beyond baseline's.
+	FrontEndMessages map[string]Number `json:"front_end_messages"`
+	// FrontEndMessagesPerRequest is all frames beyond the control's, those of failed attempts and records too, over all requests.
+	FrontEndMessagesPerRequest Number `json:"front_end_messages_per_request"`
 }
 
 // Failures counts errors, timeouts and missing replies.

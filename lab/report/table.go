@@ -25,14 +25,14 @@ func (t Table) ExitCode() int {
 func (t Table) WriteText(w io.Writer) error {
 	out := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	row := rowWriter(out)
-	row("scenario", "mode", "verdict", "expectations", "pairs", "harvest", "at least", "coverage", "wasted", "p99 ratio", "worst window", "p50 ratio")
+	row("scenario", "mode", "verdict", "expectations", "pairs", "harvest", "at least", "coverage", "wasted", "p99 ratio", "worst window", "p50 ratio", "front ends' CPU")
 	for _, r := range t {
 		least := "–"
 		if r.HarvestMin != nil {
 			least = fmt.Sprintf("%.2f", *r.HarvestMin)
 		}
 		row(r.Scenario, string(r.Mode), string(r.Verdict), r.Expectations, Count(r.Pairs), r.showHarvest(), least, percent(r.Coverage), percent(r.WastedShare),
-			Show("%.3f", r.P99Ratio.Whole), Show("%.3f", r.P99Ratio.WorstWindow), Show("%.3f", r.P50Ratio))
+			Show("%.3f", r.P99Ratio.Whole), Show("%.3f", r.P99Ratio.WorstWindow), Show("%.3f", r.P50Ratio), Show("%.2f", r.Cost.FrontEndCPURatio))
 	}
 	row()
 	for _, r := range t {

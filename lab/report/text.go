@@ -24,6 +24,7 @@ func (r *Report) WriteText(w io.Writer) error {
 		Show("%.1f ms", l.Treated.P99Ms), Show("%.1f ms", l.Control.P99Ms), Show("%.3f", r.P99Ratio.Whole), Show("%.3f", r.P99Ratio.WorstWindow)))
 	row("p50", fmt.Sprintf("%s against %s: %s; requests that attempted nothing %s",
 		Show("%.1f ms", l.Treated.P50Ms), Show("%.1f ms", l.Control.P50Ms), Show("%.3f", r.P50Ratio), Show("%.3f", l.UntouchedP50Ratio)))
+	row("round trip", r.RoundTrip.String())
 	if l.Bare != nil {
 		row("bare", fmt.Sprintf("p50 %s, p99 %s with no Ebb in the service", Show("%.1f ms", l.Bare.P50Ms), Show("%.1f ms", l.Bare.P99Ms)))
 	}
@@ -52,6 +53,7 @@ func (r *Report) showHarvest() string {
 
 func (r *Report) writeHarvest(row func(...string)) {
 	row("harvest", fmt.Sprintf("%s; coverage %s; wasted extra CPU %s", r.showHarvest(), percent(r.Coverage), percent(r.WastedShare)))
+	row("cost", r.Cost.String())
 	if r.ShedMs.Known() || r.RecoverS.Known() || r.DecayS.Known() {
 		row("events", fmt.Sprintf("shed %s; recover %s; decay %s", Show("%.1f ms", r.ShedMs), Show("%.1f s", r.RecoverS), Show("%.2f s", r.DecayS)))
 	}

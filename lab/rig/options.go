@@ -30,6 +30,8 @@ type Options struct {
 	ExactPairs bool
 	// Seed, if set, replaces the scenario's.
 	Seed *uint64
+	// RoundTrip is added to every link between two nodes.
+	RoundTrip scenario.RoundTrip
 
 	// Timed holds virtual cores in place of burning real ones, GRPC carries
 	// baseline over grpc-go, and LeastLoaded routes it to the better of two hosts.
@@ -137,7 +139,7 @@ func (o *Options) validate() error {
 	if _, err := config.Parse(o.Config); err != nil {
 		return fmt.Errorf("config: %w", err)
 	}
-	return nil
+	return o.RoundTrip.Validate()
 }
 
 func (o *Options) mode() raw.Mode {

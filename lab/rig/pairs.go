@@ -71,7 +71,7 @@ func (o *Options) checkControlFrom(first *plan) error {
 		return err
 	}
 	if run := earlier[0].Control.Run; !run.SameSetup(first.describe()) || run.Seed != o.seed(run.Pair) {
-		return fmt.Errorf("%s was run with another scenario, size, kind of work or seed", o.ControlFrom)
+		return fmt.Errorf("%s was run with another scenario, size, kind of work, round trip or seed", o.ControlFrom)
 	}
 	from, _ := os.Stat(o.ControlFrom)
 	if out, err := os.Stat(o.Out); err == nil && os.SameFile(from, out) {

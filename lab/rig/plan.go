@@ -38,7 +38,7 @@ func (o *Options) newPlan(pair int, arm raw.Arm) (*plan, error) {
 	}
 	p := &plan{Options: o, pair: pair, arm: arm, fleet: fleet}
 	p.setup = node.Setup{
-		Scenario: o.Scenario.Source, Shape: fleet.Shape, Seed: fleet.Seed,
+		Scenario: o.Scenario.Source, Shape: fleet.Shape, Seed: fleet.Seed, RoundTrip: o.RoundTrip,
 		Timed: o.Timed, GRPC: o.GRPC, LeastLoaded: o.LeastLoaded, NoDetection: o.NoDetection, Insecure: o.Machines.Insecure,
 		Bare: arm == raw.Bare || o.Ungated, Off: arm == raw.Control || o.Null, Config: o.Config,
 		FaultyDisks: slices.ContainsFunc(o.Scenario.Events, needsFaultyDisk),
@@ -104,7 +104,7 @@ func (p *plan) describe() raw.Run {
 	note(p.ControlFrom != "", "Not a standard run: controls were copied from an earlier run.")
 	return raw.Run{
 		Pair: p.pair, Arm: p.arm, Mode: p.mode(), Null: p.Null && p.arm == raw.Treated,
-		Seed: p.fleet.Seed, Shape: p.fleet.Shape, Triggered: p.triggered, LedgerNodes: len(p.withRole(node.Ledger)),
+		Seed: p.fleet.Seed, Shape: p.fleet.Shape, RoundTrip: p.RoundTrip, Triggered: p.triggered, LedgerNodes: len(p.withRole(node.Ledger)),
 		Machine: p.Machines.Index, Machines: cmp.Or(len(p.Machines.Addrs), 1), Notes: notes, Scenario: p.Scenario.Source,
 	}
 }

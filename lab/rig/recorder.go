@@ -16,14 +16,16 @@ import (
 // tables are a run's raw files. Only the lab's own process writes them, so no
 // node compresses or waits for a disk.
 type tables struct {
-	requests  *raw.Writer[raw.Request]
-	works     *raw.Writer[raw.Work]
-	firings   *raw.Writer[raw.Firing]
-	gates     *raw.Writer[raw.GateChange]
-	records   *raw.Writer[raw.Record]
-	resources *raw.Writer[raw.Resource]
-	samples   *raw.Writer[raw.NodeSample]
-	closers   []func() error
+	requests   *raw.Writer[raw.Request]
+	works      *raw.Writer[raw.Work]
+	firings    *raw.Writer[raw.Firing]
+	gates      *raw.Writer[raw.GateChange]
+	records    *raw.Writer[raw.Record]
+	resources  *raw.Writer[raw.Resource]
+	samples    *raw.Writer[raw.NodeSample]
+	traffic    *raw.Writer[raw.Traffic]
+	roundTrips *raw.Writer[raw.RoundTrip]
+	closers    []func() error
 }
 
 func createTables(dir string) (*tables, error) {
@@ -31,7 +33,8 @@ func createTables(dir string) (*tables, error) {
 	err := errors.Join(
 		create(t, dir, raw.Requests, &t.requests), create(t, dir, raw.Works, &t.works), create(t, dir, raw.Firings, &t.firings),
 		create(t, dir, raw.GateChanges, &t.gates), create(t, dir, raw.Records, &t.records),
-		create(t, dir, raw.Resources, &t.resources), create(t, dir, raw.NodeSamples, &t.samples))
+		create(t, dir, raw.Resources, &t.resources), create(t, dir, raw.NodeSamples, &t.samples),
+		create(t, dir, raw.Traffics, &t.traffic), create(t, dir, raw.RoundTrips, &t.roundTrips))
 	if err != nil {
 		return nil, errors.Join(err, t.close())
 	}
@@ -93,6 +96,10 @@ func (r *recorder) take(report *node.Report, from *proc.Process) {
 		t.records.Write(report.Record)
 	case report.GateChange != nil:
 		t.gates.Write(report.GateChange)
+	case report.Traffic != nil:
+		t.traffic.Write(report.Traffic)
+	case report.RoundTrip != nil:
+		t.roundTrips.Write(report.RoundTrip)
 	case report.Sample != nil:
 		if f, err := from.Footprint(); err == nil { // Otherwise it has just died.
 			report.Sample.CPU, report.Sample.RSSBytes, report.Sample.Connections = f.CPU, f.RSSBytes, f.Files

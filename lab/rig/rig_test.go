@@ -42,7 +42,7 @@ func TestPairOnRealProcessesKeepsItsPromises(t *testing.T) {
   - {at_s: 2, kind: reclaim, target: [opportunistic], how: silent, for_s: 0.5}
   - {at_s: 3, kind: network, target: [opportunistic], delay_ms: 2, for_s: 0.5}`)
 	out := t.TempDir()
-	rep, err := Run(t.Context(), Options{Scenario: s, Shape: scenario.Shape{Hosts: 6}, Timed: true, Out: out, Pairs: 1, ExactPairs: true})
+	rep, err := Run(t.Context(), Options{Scenario: s, Shape: scenario.Shape{Hosts: 6}, Timed: true, Out: out, Pairs: 1, ExactPairs: true, RoundTrip: scenario.RoundTrip(2 * time.Millisecond)})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -53,6 +53,12 @@ func TestPairOnRealProcessesKeepsItsPromises(t *testing.T) {
 	}
 	if !(rep.Coverage > 0) || rep.Records.Acknowledged == 0 {
 		t.Errorf("coverage is %v, with %d records acknowledged", rep.Coverage, rep.Records.Acknowledged)
+	}
+	if !(rep.RoundTrip.ControlMs >= 2 && rep.RoundTrip.TreatedMs >= 2) {
+		t.Errorf("the round trip was %v", rep.RoundTrip)
+	}
+	if c := rep.Cost; !(c.FrontEndCPURatio > 0 && c.ControlPlaneCores > 0 && c.FrontEndMessagesPerRequest > 0) {
+		t.Errorf("the cost was: %v", c)
 	}
 	pairs, err := raw.Open(out)
 	if err != nil {

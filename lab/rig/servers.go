@@ -37,7 +37,7 @@ type servers struct {
 
 func dialServers(p *plan) (s *servers, err error) {
 	s = &servers{
-		setup: &p.setup, transport: transport.Config{Insecure: p.setup.Insecure},
+		setup: &p.setup, transport: p.setup.Transport(nil),
 		operates: p.withRole(node.Controller)[0].machine == p.Machines.Index, each: map[string]*admin.Client{},
 	}
 	if s.admin, err = admin.Dial(s.transport, p.setup.Controllers); err != nil {

@@ -45,7 +45,12 @@ const (
 const (
 	// clientMessageCost is how long each message in or out holds the core that some clients share.
 	clientMessageCost = 30 * time.Microsecond
+	// clientRequestCost is the rest of the CPU that a request takes there.
+	clientRequestCost = 200 * time.Microsecond
 )
+
+// serverMessageCost is the CPU that a server spends on each message in or out. It delays nothing.
+const serverMessageCost = 30 * time.Microsecond
 
 // The two Raft groups.
 const (

@@ -65,6 +65,7 @@ func (n *node) hop() time.Duration {
 
 // transit draws when a message sent now arrives. If it is dropped, that is when the cut ends.
 func (n *node) transit(to *node) (at mono.Time, dropped bool) {
+	n.messages++
 	takes, leaves := n.hop()+n.queueing(to), n.now
 	for i := range n.net.rules {
 		r := &n.net.rules[i]

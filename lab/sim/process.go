@@ -25,6 +25,8 @@ type node struct {
 	avoided bool
 	// machine is nil unless the node is a client that shares one.
 	machine *machine
+	// messages counts those sent and received, of which sampled are in the raw files.
+	messages, sampled int
 }
 
 // process is one life of a node.
@@ -61,9 +63,12 @@ func (p *port) deliver(do func()) {
 	case p.closed || proc == nil || proc.dead:
 	case proc.stalls > 0:
 		proc.backlog = append(proc.backlog, pending{p, do})
-	case p.wire && proc.cores != nil:
+	case !p.wire:
+		do()
+	case proc.cores != nil:
 		proc.cores.receive(pending{p, do})
 	default:
+		proc.messages++
 		do()
 	}
 }

@@ -8,11 +8,12 @@ import (
 
 // rows collects one loop's rows of a table until the run takes them.
 type rows[T any] struct {
-	kept []T
-	_    cacheLine
+	kept  []T
+	added int // ever
+	_     cacheLine
 }
 
-func (r *rows[T]) add(row T) { r.kept = append(r.kept, row) }
+func (r *rows[T]) add(row T) { r.kept, r.added = append(r.kept, row), r.added+1 }
 
 // table gathers the rows of all loops in a fixed order, so that one seed gives the
 // same files however the loops were scheduled. They go to a file, beside the run, or else to memory.
@@ -80,6 +81,9 @@ type tables struct {
 	records     table[raw.Record]
 	readBacks   table[raw.ReadBack]
 	resources   table[raw.Resource]
+	samples     table[raw.NodeSample]
+	traffic     table[raw.Traffic]
+	roundTrips  table[raw.RoundTrip]
 }
 
 func (t *tables) open(dir string) {
@@ -90,6 +94,9 @@ func (t *tables) open(dir string) {
 	t.records.open(raw.Records, dir)
 	t.readBacks.open(raw.ReadBacks, dir)
 	t.resources.open(raw.Resources, dir)
+	t.samples.open(raw.NodeSamples, dir)
+	t.traffic.open(raw.Traffics, dir)
+	t.roundTrips.open(raw.RoundTrips, dir)
 }
 
 // collect passes on the tables that grow with the load. The others wait for close.
@@ -103,5 +110,6 @@ func (t *tables) collect() {
 func (t *tables) close(r *raw.Recording) error {
 	return errors.Join(
 		t.requests.close(&r.Requests), t.works.close(&r.Works), t.firings.close(&r.Firings), t.gateChanges.close(&r.GateChanges),
-		t.records.close(&r.Records), t.readBacks.close(&r.ReadBacks), t.resources.close(&r.Resources))
+		t.records.close(&r.Records), t.readBacks.close(&r.ReadBacks), t.resources.close(&r.Resources),
+		t.samples.close(&r.NodeSamples), t.traffic.close(&r.Traffics), t.roundTrips.close(&r.RoundTrips))
 }

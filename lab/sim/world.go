@@ -21,15 +21,16 @@ import (
 type world struct {
 	*Options
 	shared
-	run    raw.Run
-	dir    string // empty if rows stay in memory
-	now    mono.Time
-	net    network
-	loops  []*loop
-	cells  []*cell
-	tables tables
-	faults faults
-	watch  *scenario.Watch // nil unless this run's attempts fire triggers
+	run      raw.Run
+	dir      string // empty if rows stay in memory
+	now      mono.Time
+	net      network
+	loops    []*loop
+	cells    []*cell
+	tables   tables
+	faults   faults
+	costRows costRows
+	watch    *scenario.Watch // nil unless this run's attempts fire triggers
 }
 
 // newWorld sets up one run. The control arm replays the triggers that it is given.
@@ -104,6 +105,7 @@ func (w *world) populate(cfg *config.Config) {
 	for _, n := range w.net.nodes {
 		n.start()
 	}
+	w.costRows = costRows{w.tables.samples.source(), w.tables.traffic.source(), w.tables.roundTrips.source()}
 	w.faults = faults{world: w, begun: map[[2]int]bool{}, firings: w.tables.firings.source()}
 }
 
@@ -117,6 +119,7 @@ func (w *world) simulate(ctx context.Context) (*raw.Recording, error) {
 	for w.now < end && ctx.Err() == nil {
 		if w.now.Sub(origin)%scenario.WatchStep == 0 {
 			w.fireTriggers()
+			w.sampleCosts()
 			t.collect()
 			w.progress.advance(scenario.WatchStep)
 		}

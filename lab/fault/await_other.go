@@ -1,0 +1,11 @@
+//go:build !linux
+
+package fault
+
+import (
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/mono"
+)
+
+func awaitPoll(at mono.Time) { time.Sleep(at.Sub(mono.Now())) }

@@ -1,0 +1,45 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/lanternfeed/ebb/lab/raw"
+)
+
+// costRows is the rows in which a run says what its messages cost.
+type costRows struct {
+	samples    *rows[raw.NodeSample]
+	traffic    *rows[raw.Traffic]
+	roundTrips *rows[raw.RoundTrip]
+}
+
+// sampleCosts records what the rig would of front ends and servers. No loop may be running.
+func (w *world) sampleCosts() {
+	at := w.now.Sub(origin)
+	if at < 0 || at%raw.TrafficStep != 0 || at > w.Scenario.DurationS.Duration() {
+		return
+	}
+	sample := func(name string, cpu time.Duration) {
+		w.costRows.samples.add(raw.NodeSample{At: at, Node: name, CPU: cpu})
+	}
+	for i, c := range w.cells {
+		cpu := time.Duration(c.requests.added) * clientRequestCost
+		for _, number := range c.spec.Clients {
+			n := w.clients[number]
+			cpu += time.Duration(n.messages) * n.machine.perMessage
+			if at > 0 {
+				w.costRows.traffic.add(raw.Traffic{From: at - raw.TrafficStep, Client: number, Messages: n.messages - n.sampled})
+			}
+			n.sampled = n.messages
+		}
+		sample(fmt.Sprint("clients-", i), cpu)
+		first := w.clients[c.spec.Clients[0]]
+		w.costRows.roundTrips.add(raw.RoundTrip{At: at, Took: first.hop() + first.hop()})
+	}
+	for _, n := range w.net.nodes {
+		if n.loop == w.control.loop {
+			sample(n.name, time.Duration(n.messages)*serverMessageCost)
+		}
+	}
+}
