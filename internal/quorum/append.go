@@ -59,13 +59,19 @@ func (r *replica) appendLoop() error {
 		if err := log.Append(hard, entries); err != nil {
 			return err
 		}
+		if err := r.folder.receipts.add(log.Last().Index); err != nil {
+			return err
+		}
 		r.post(func() {
 			for _, job := range jobs {
 				job.then()
 			}
 		})
-		flushed := r.flushed.Load()
-		if err := log.Compact(min(flushed, r.needed.Load()), r.cfg.RetainBytes); err != nil {
+		flushed, needed := r.flushed.Load(), r.needed.Load()
+		if r.node.damage.Load() != nil {
+			needed = 0 // The log must reach back to the copy that is on its way.
+		}
+		if err := log.Compact(min(flushed, needed), r.cfg.RetainBytes); err != nil {
 			return err
 		}
 		if err := log.Compact(flushed, holdFactor*r.cfg.RetainBytes); err != nil {

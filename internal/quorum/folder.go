@@ -7,9 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
 	"github.com/lanternfeed/ebb/internal/quorum/store"
@@ -24,6 +24,8 @@ const (
 	lockFile     = "LOCK"
 	identityFile = "IDENTITY"
 	scratchFile  = "scratch"
+	syncedFile   = "SYNCED"
+	spareDir     = "spare"
 	logDir       = "log"
 	stateDir     = "state"
 )
@@ -34,7 +36,8 @@ var errWrongFolder = errors.New("cannot use this folder")
 // folder is a node's open files. After any disk error it is closed and opened again.
 type folder struct {
 	cfg      *Config
-	identity *pb.QuorumIdentity // immutable; replaced by setIdentity
+	identity atomic.Pointer[pb.QuorumIdentity] // immutable; replaced by setIdentity
+	receipts receipts
 	log      *raftlog.Log
 	store    *store.Store
 }
@@ -46,55 +49,72 @@ func randomID() uint64 {
 	return binary.LittleEndian.Uint64(b[:])>>1 | 1
 }
 
-// openFolder calls failed, from any goroutine, if the disk fails in the background.
-func openFolder(cfg *Config, failed func(error)) (_ *folder, err error) {
-	f := &folder{cfg: cfg}
-	defer func() {
-		if err != nil {
-			f.close()
-		}
-	}()
-	// A cheap trial first: a disk that keeps failing is tried again and again.
-	if err := f.writeScratch([]byte("trial")); err != nil {
-		return nil, err
-	}
-	if err := f.loadIdentity(); err != nil {
-		return nil, err
-	}
-	if f.log, err = raftlog.Open(cfg.FS, f.path(logDir), cfg.RetainBytes/8); err != nil {
-		return nil, err
-	}
-	f.store, err = store.Open(store.Config{
-		FS: cfg.FS, Dir: f.path(stateDir), Tune: cfg.Tune,
-		Load: cfg.StateMachine.Load, Failed: failed, Logger: cfg.Logger,
-	})
-	if err != nil {
-		return nil, err
-	}
-	return f, f.align()
+func newFolder(cfg *Config) *folder {
+	return &folder{cfg: cfg, receipts: receipts{fs: cfg.FS, path: cfg.path(syncedFile)}}
 }
 
-func (f *folder) path(name string) string { return f.cfg.FS.PathJoin(f.cfg.Dir, name) }
+// openLog opens all but the database. If it or openStore fails, the folder must be closed.
+func (f *folder) openLog() (err error) {
+	cfg := f.cfg
+	// A cheap trial first: a disk that keeps failing is tried again and again.
+	if err := raftlog.WriteFile(cfg.FS, cfg.path(scratchFile), []byte("trial")); err != nil {
+		return err
+	}
+	if err := f.loadIdentity(); err != nil {
+		return err
+	}
+	if err := raftlog.Mend(cfg.FS, cfg.path(logDir), cfg.Logger); err != nil {
+		return err
+	}
+	f.log, err = raftlog.Open(cfg.FS, cfg.path(logDir), cfg.RetainBytes/8)
+	return err
+}
+
+// takeSpare puts s in the place of the database, if the log continues from it.
+func (f *folder) takeSpare(s *spare) (taken bool, err error) {
+	if s == nil || s.cluster != f.identity.Load().Cluster || s.index < f.log.Base() {
+		return false, nil
+	}
+	err = f.cfg.storeConfig(nil).Replace(f.cfg.path(spareDir))
+	return err == nil, err
+}
+
+// openStore calls failed, from any goroutine, if the disk fails in the background.
+func (f *folder) openStore(failed func(error)) (err error) {
+	if f.store, err = store.Open(f.cfg.storeConfig(failed)); err != nil {
+		return err
+	}
+	if err := f.align(); err != nil {
+		return err
+	}
+	return f.checkReceipts()
+}
+
+func (c *Config) storeConfig(failed func(error)) store.Config {
+	return store.Config{FS: c.FS, Dir: c.path(stateDir), Tune: c.Tune, Load: c.StateMachine.Load, Failed: failed, Logger: c.Logger}
+}
+
+func (c *Config) path(name string) string { return c.FS.PathJoin(c.Dir, name) }
 
 func (f *folder) loadIdentity() error {
-	path := f.path(identityFile)
+	path := f.cfg.path(identityFile)
 	data, err := raftlog.ReadFile(f.cfg.FS, path)
 	if errors.Is(err, fs.ErrNotExist) {
-		if _, err := f.cfg.FS.Stat(f.path(logDir)); err == nil {
+		if _, err := f.cfg.FS.Stat(f.cfg.path(logDir)); err == nil {
 			return fmt.Errorf("%w: %s is missing", raftlog.ErrCorrupt, path)
 		}
 		return f.setIdentity(0, randomID(), nil)
 	} else if err != nil {
 		return err
 	}
-	f.identity = new(pb.QuorumIdentity)
-	switch _, whole := raftlog.ReadFrame(data, f.identity); {
+	f.identity.Store(new(pb.QuorumIdentity))
+	switch _, whole := raftlog.ReadFrame(data, f.identity.Load()); {
 	case !whole:
 		return fmt.Errorf("%w: %s has a bad checksum", raftlog.ErrCorrupt, path)
-	case f.identity.Format != format:
-		return fmt.Errorf("%w: %s is in format %d, and this build reads format %d", errWrongFolder, f.cfg.Dir, f.identity.Format, format)
-	case f.identity.Group != f.cfg.Group:
-		return fmt.Errorf("%w: %s belongs to the group %q, not %q", errWrongFolder, f.cfg.Dir, f.identity.Group, f.cfg.Group)
+	case f.identity.Load().Format != format:
+		return fmt.Errorf("%w: %s is in format %d, and this build reads format %d", errWrongFolder, f.cfg.Dir, f.identity.Load().Format, format)
+	case f.identity.Load().Group != f.cfg.Group:
+		return fmt.Errorf("%w: %s belongs to the group %q, not %q", errWrongFolder, f.cfg.Dir, f.identity.Load().Group, f.cfg.Group)
 	}
 	return raftlog.SyncDir(f.cfg.FS, f.cfg.Dir) // a killed process may have left the rename unsynced
 }
@@ -106,31 +126,16 @@ func (f *folder) setIdentity(cluster, id uint64, admittedBy *pb.QuorumRoster) er
 	if err != nil {
 		return err
 	}
-	if err := f.writeScratch(data); err != nil {
+	if err := raftlog.ReplaceFile(f.cfg.FS, f.cfg.path(scratchFile), f.cfg.path(identityFile), data); err != nil {
 		return err
 	}
-	if err := f.cfg.FS.Rename(f.path(scratchFile), f.path(identityFile)); err != nil {
-		return err
-	}
-	if err := raftlog.SyncDir(f.cfg.FS, f.cfg.Dir); err != nil {
-		return err
-	}
-	f.identity = identity
+	f.identity.Store(identity)
 	return nil
-}
-
-func (f *folder) writeScratch(data []byte) error {
-	file, err := f.cfg.FS.Create(f.path(scratchFile), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // found makes the node a founder of a group.
 func (f *folder) found(cluster uint64, founders *pb.QuorumRoster) error {
-	if err := f.setIdentity(cluster, f.identity.Id, founders); err != nil {
+	if err := f.setIdentity(cluster, f.identity.Load().Id, founders); err != nil {
 		return err
 	}
 	return f.align()
@@ -139,7 +144,7 @@ func (f *folder) found(cluster uint64, founders *pb.QuorumRoster) error {
 // align makes the log continue from the database, finishing a founding or the
 // installation of a snapshot, either of which a crash may have cut short.
 func (f *folder) align() error {
-	if founders := f.identity.AdmittedBy; founders.GetVersion() == founding && f.store.Applied().Index == 0 {
+	if founders := f.identity.Load().AdmittedBy; founders.GetVersion() == founding && f.store.Applied().Index == 0 {
 		err := f.store.Apply(founding, func(pebble.Reader, *pebble.Batch) (*pb.QuorumApplied, error) {
 			return &pb.QuorumApplied{Index: founding, Term: founding, Roster: founders}, nil
 		})
@@ -149,7 +154,7 @@ func (f *folder) align() error {
 	}
 	applied := f.store.Applied()
 	if base := f.log.Base(); applied.Index < base {
-		return fmt.Errorf("%w: the database ends at entry %d, and the log starts after %d", raftlog.ErrCorrupt, applied.Index, base)
+		return fmt.Errorf("%w: it ends at entry %d, and the log starts after %d", store.ErrDamaged, applied.Index, base)
 	}
 	if term, err := f.log.Term(applied.Index); err == nil && term == applied.Term {
 		return nil
@@ -169,24 +174,24 @@ func (f *folder) hardState(term uint64) raftlog.HardState {
 
 // roster returns the newest roster on disk.
 func (f *folder) roster() *pb.QuorumRoster {
-	return newer(f.identity.AdmittedBy, f.store.Applied().Roster)
+	return newer(f.identity.Load().AdmittedBy, f.store.Applied().Roster)
 }
 
 // status describes the node as far as its disk can.
 func (f *folder) status(state pb.QuorumState) *pb.QuorumStatus {
 	last := f.log.Last()
 	return &pb.QuorumStatus{
-		Addr: f.cfg.Addr, Cluster: f.identity.Cluster, Id: f.identity.Id, State: state,
+		Addr: f.cfg.Addr, Cluster: f.identity.Load().Cluster, Id: f.identity.Load().Id, State: state,
 		Term: f.log.HardState().Term, LastTerm: last.Term, LastIndex: last.Index, AppliedIndex: f.store.Applied().Index,
-		Roster: f.roster(), AdmittedBy: f.identity.AdmittedBy,
+		Roster: f.roster(), AdmittedBy: f.identity.Load().AdmittedBy,
 	}
 }
 
 // close can lose nothing: the log is synced, and the database is rebuilt from it.
 func (f *folder) close() {
-	var err error
+	err := f.receipts.close()
 	if f.store != nil {
-		err = f.store.Close()
+		err = errors.Join(err, f.store.Close())
 	}
 	if f.log != nil {
 		err = errors.Join(err, f.log.Close())

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
@@ -16,7 +17,7 @@ import (
 // Why a session ends, other than the disk or Close.
 var (
 	errBehind = errors.New("this node lacks what its group believes it has")
-	errReopen = errors.New("reopening on an operator's order")
+	errReopen = errors.New("reopening the folder")
 )
 
 // Node is one member of a group. Its methods are safe for concurrent use.
@@ -30,8 +31,11 @@ type Node struct {
 
 	closing context.Context
 	close   context.CancelCauseFunc
-	closed  chan struct{}
+	loops   sync.WaitGroup
 	orders  chan order
+
+	damage  atomic.Pointer[damage] // nil unless the database awaits its replacement
+	damaged wait.Signal
 
 	// These belong to the goroutine that runs the sessions.
 	floor   *floor // nil until enough others have answered
@@ -39,6 +43,8 @@ type Node struct {
 	carried *order // taken by a replica, for the next start-up to carry out
 
 	mu      sync.Mutex
+	session session          // the latest
+	spare   *spare           // for the next session
 	status  *pb.QuorumStatus // immutable
 	replica *replica         // nil between sessions and during start-up
 	fault   error            // why the disk is failing
@@ -48,7 +54,7 @@ type Node struct {
 }
 
 // Open starts a node and returns without waiting for its group. It fails on a
-// folder that is in use, corrupt, or another group's. On a disk that is merely
+// folder that is in use, corrupt beyond what its peers can mend, or another group's. On a disk that is merely
 // full or failing, the node keeps trying.
 func Open(cfg Config) (*Node, error) {
 	cfg, err := cfg.withDefaults()
@@ -63,23 +69,29 @@ func Open(cfg Config) (*Node, error) {
 		return nil, fmt.Errorf("%s: cannot lock %s, which another process may be using: %w", cfg.Group, cfg.Dir, err)
 	}
 	n := &Node{
-		cfg: cfg, lock: lock, closed: make(chan struct{}), orders: make(chan order),
+		cfg: cfg, lock: lock, damaged: wait.NewSignal(), orders: make(chan order),
 		status: &pb.QuorumStatus{Addr: cfg.Addr}, changed: make(chan struct{}), started: make(chan struct{}),
 	}
 	n.closing, n.close = context.WithCancelCause(context.Background())
 	n.peers = newPeers(n.closing, &n.cfg)
+	_ = cfg.FS.RemoveAll(cfg.path(spareDir)) // It only takes room.
 	first := n.open()
-	if err := context.Cause(first.ctx); errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, errWrongFolder) {
+	mendable := n.damage.Load() != nil && len(cfg.Peers) > 1
+	if err := context.Cause(first.ctx); errors.Is(err, raftlog.ErrCorrupt) && !mendable || errors.Is(err, errWrongFolder) {
 		n.close(ErrClosed)
-		return nil, errors.Join(fmt.Errorf("%s: %w", cfg.Group, explain(err, cfg.Dir)), lock.Close())
+		return nil, errors.Join(fmt.Errorf("%s: %w", cfg.Group, cfg.explain(err)), lock.Close())
 	}
-	go n.run(first)
+	if mendable {
+		n.peers.keep(cfg.Peers)
+	}
+	n.loops.Go(func() { n.run(first) })
+	n.loops.Go(n.mendLoop)
 	return n, nil
 }
 
-func explain(err error, dir string) error {
-	if errors.Is(err, raftlog.ErrCorrupt) {
-		return fmt.Errorf("%w; if the rest of the group is healthy, empty %s and the node will copy it again", err, dir)
+func (c *Config) explain(err error) error {
+	if errors.Is(err, raftlog.ErrCorrupt) && len(c.Peers) > 1 {
+		return fmt.Errorf("%w; if the rest of the group is healthy, empty %s and the node will copy it again", err, c.Dir)
 	}
 	return err
 }
@@ -93,8 +105,14 @@ type session struct {
 
 func (n *Node) open() session {
 	ctx, end := context.WithCancelCause(n.closing)
-	f, err := openFolder(&n.cfg, end)
-	if err != nil {
+	n.mu.Lock()
+	spare := n.spare
+	n.session, n.spare = session{ctx, end, nil}, nil
+	n.mu.Unlock()
+	f := newFolder(&n.cfg)
+	if err := n.openFolder(f, spare, end); err != nil {
+		n.noteDamage(f, err)
+		f.close()
 		end(err)
 		n.diskFailed(err)
 		return session{ctx, end, nil}
@@ -105,14 +123,32 @@ func (n *Node) open() session {
 		n.cfg.Logger.Info("the disk works again")
 	}
 	n.fault, n.status = nil, f.status(pb.QuorumState_QUORUM_STATE_STARTING)
-	return session{ctx, end, f}
+	n.session.folder = f
+	return n.session
+}
+
+func (n *Node) openFolder(f *folder, s *spare, failed func(error)) (err error) {
+	var taken bool
+	if s != nil {
+		defer func() { s.taken <- taken }()
+	}
+	if err := f.openLog(); err != nil {
+		return err
+	}
+	if taken, err = f.takeSpare(s); err != nil {
+		return err
+	} else if taken {
+		n.damage.Store(nil)
+		n.cfg.Logger.Info("replaced the damaged database", "index", s.index)
+	}
+	return f.openStore(failed)
 }
 
 func (n *Node) run(s session) {
-	defer close(n.closed)
 	for ; ; s = n.open() {
 		if s.folder != nil {
 			n.serve(s)
+			n.noteDamage(s.folder, context.Cause(s.ctx))
 		}
 		switch cause := context.Cause(s.ctx); {
 		case n.closing.Err() != nil:
@@ -158,7 +194,7 @@ func (n *Node) sleep(ctx context.Context, ticks time.Duration) (awake bool) {
 func (n *Node) diskFailed(cause error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	cause = explain(cause, n.cfg.Dir)
+	cause = n.cfg.explain(cause)
 	if n.fault == nil {
 		n.cfg.Logger.Error("the disk is failing: acknowledging nothing until it works", "error", cause)
 	}
@@ -198,6 +234,9 @@ func (n *Node) publish(status *pb.QuorumStatus, leading Leadership) {
 	defer n.mu.Unlock()
 	if status.State != n.status.State {
 		n.cfg.Logger.Info("now "+stateName(status.State), "term", status.Term, "awaits", status.Awaits)
+	}
+	if d := n.damage.Load(); d != nil {
+		status.Detail = "waits for a sound copy from another node: " + d.cause.Error()
 	}
 	n.status = status
 	n.peers.hurry(leading.Leader == "")
@@ -242,7 +281,7 @@ func (n *Node) Close() error {
 		r.resign()
 	}
 	n.close(ErrClosed)
-	<-n.closed
+	n.loops.Wait()
 	n.peers.wait()
 	return n.lock.Close()
 }

@@ -63,7 +63,7 @@ type replica struct {
 func newReplica(n *Node, s session) *replica {
 	f := s.folder
 	r := &replica{
-		session: s, node: n, cfg: &n.cfg, id: f.identity.Id, cluster: f.identity.Cluster,
+		session: s, node: n, cfg: &n.cfg, id: f.identity.Load().Id, cluster: f.identity.Load().Cluster,
 		tasks: make(chan func(), 256), appends: newQueue[appendJob](), applies: newQueue[*raftpb.Message](),
 		hard: f.hardState(n.floor.term), terms: f.log.Terms(), applied: f.store.Applied(),
 		addrs: map[uint64]string{}, floor: *n.floor, requests: newRequests(), room: semaphore.NewWeighted(maxPendingBytes),

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lanternfeed/ebb/internal/quorum/store"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -118,10 +119,21 @@ func (s *service) Snapshot(stream pb.Quorum_SnapshotServer) error {
 	if !ok {
 		return status.Error(codes.FailedPrecondition, "the snapshot is for another node")
 	}
-	if err := r.receiveSnapshot(ctx, l, stream.Recv); err != nil {
+	// ErrDisk would be about this node's own database.
+	if err := r.receiveSnapshot(ctx, l, stream.Recv); errors.Is(err, store.ErrDamaged) && !errors.Is(err, ErrDisk) {
+		return status.Error(codes.DataLoss, err.Error())
+	} else if err != nil {
 		return statusOf(err)
 	}
 	return stream.SendAndClose(&pb.QuorumReply{})
+}
+
+func (s *service) Copy(req *pb.QuorumCopyRequest, stream pb.Quorum_CopyServer) error {
+	n, err := s.node(stream.Context(), req.Group, transport.Server)
+	if err != nil {
+		return err
+	}
+	return statusOf(n.lend(stream.Context(), req.Cluster, stream.Send))
 }
 
 func (s *service) Bootstrap(ctx context.Context, req *pb.QuorumRequest) (*pb.QuorumBootstrapReply, error) {

@@ -3,13 +3,17 @@ package quorum
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"sync"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	"github.com/lanternfeed/ebb/internal/quorum/store"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -25,6 +29,7 @@ func (r *replica) sendSnapshot(l letter) {
 		result := raft.SnapshotFinish
 		if err := r.streamSnapshot(office.ctx, addr, l); err != nil && office.ctx.Err() == nil {
 			r.cfg.Logger.Warn("sending a snapshot failed", "to", addr, "error", err)
+			r.node.noteDamage(r.folder, err)
 			result = raft.SnapshotFailure
 			r.node.sleep(office.ctx, retryTicks)
 		}
@@ -57,6 +62,9 @@ func (r *replica) streamSnapshot(ctx context.Context, addr string, l letter) err
 	}
 	if err == nil || errors.Is(err, io.EOF) { // the receiver's reason comes with its reply
 		_, err = stream.CloseAndRecv()
+	}
+	if status.Code(err) == codes.DataLoss {
+		return fmt.Errorf("%w, says %s: %s", store.ErrDamaged, addr, status.Convert(err).Message())
 	}
 	return err
 }

@@ -46,7 +46,7 @@ func (r *replica) votes() bool { return seatOf(r.roster, r.id).GetVoter() }
 
 // newestRoster includes the one that admitted this node, so older ones never count.
 func (r *replica) newestRoster() *pb.QuorumRoster {
-	return r.heard.newestRoster(r.cluster, newer(r.folder.identity.AdmittedBy, r.roster))
+	return r.heard.newestRoster(r.cluster, newer(r.folder.identity.Load().AdmittedBy, r.roster))
 }
 
 func (r *replica) publish() {
@@ -77,7 +77,7 @@ func (r *replica) status() *pb.QuorumStatus {
 	s := &pb.QuorumStatus{
 		Addr: r.cfg.Addr, Cluster: r.cluster, Id: r.id, State: pb.QuorumState_QUORUM_STATE_FOLLOWER,
 		Term: max(r.hard.Term, r.leading.Term), LastTerm: last.Term, LastIndex: last.Index, AppliedIndex: r.applied.Index,
-		Proven: r.proven, Leader: r.leading.Leader, Roster: r.newestRoster(), AdmittedBy: r.folder.identity.AdmittedBy,
+		Proven: r.proven, Leader: r.leading.Leader, Roster: r.newestRoster(), AdmittedBy: r.folder.identity.Load().AdmittedBy,
 		NeverCounted: !r.votes() && r.applied.Index >= r.raft.BasicStatus().GetCommit(),
 	}
 	if r.office != nil {

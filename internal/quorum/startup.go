@@ -41,7 +41,7 @@ func (n *Node) startUp(ctx context.Context, f *folder) error {
 
 // takeSeat saves a new identity if some node's roster has one for this node.
 func (n *Node) takeSeat(f *folder, heard statuses) error {
-	own := f.identity
+	own := f.identity.Load()
 	for _, s := range heard {
 		switch {
 		case own.Cluster != 0 && s.Cluster != own.Cluster:
@@ -160,7 +160,7 @@ func (n *Node) give(ctx context.Context, o order) (changed bool, err error) {
 // obey returns only disk errors.
 func (n *Node) obey(f *folder, o order) error {
 	defer close(o.done)
-	own := f.identity
+	own := f.identity.Load()
 	switch {
 	case o.kind == orderFound && own.Cluster == 0 && n.joinAs == 0 && seatOf(o.founders, own.Id) != nil:
 		if err := f.found(randomID(), o.founders); err != nil {
@@ -189,9 +189,9 @@ func (n *Node) obey(f *folder, o order) error {
 // rebuild commits the whole log and a roster in which every other seat is vacant.
 // The cluster id changes first, so that no survivor's log can ever mix with this one.
 func rebuild(f *folder) error {
-	seats := []*pb.QuorumSeat{{Addr: f.cfg.Addr, Id: f.identity.Id, Voter: true}}
+	seats := []*pb.QuorumSeat{{Addr: f.cfg.Addr, Id: f.identity.Load().Id, Voter: true}}
 	for _, seat := range f.roster().Seats {
-		if seat.Addr != f.cfg.Addr && seat.Id != f.identity.Id {
+		if seat.Addr != f.cfg.Addr && seat.Id != f.identity.Load().Id {
 			seats = append(seats, &pb.QuorumSeat{Addr: seat.Addr})
 		}
 	}
@@ -201,7 +201,7 @@ func rebuild(f *folder) error {
 	}
 	hard := raftlog.HardState{Term: f.log.HardState().Term + 1, Commit: f.log.Last().Index + 1}
 	entry.Term, entry.Index = &hard.Term, &hard.Commit
-	if err := f.setIdentity(randomID(), f.identity.Id, &pb.QuorumRoster{Version: hard.Commit, Seats: seats}); err != nil {
+	if err := f.setIdentity(randomID(), f.identity.Load().Id, &pb.QuorumRoster{Version: hard.Commit, Seats: seats}); err != nil {
 		return err
 	}
 	return f.log.Append(hard, []*raftpb.Entry{entry})

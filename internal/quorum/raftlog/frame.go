@@ -39,16 +39,21 @@ func checksum(body []byte) uint32 { return ^crc32.Checksum(body, castagnoli) }
 
 // ReadFrame decodes the frame at the start of data into m, and returns its size if it is whole.
 func ReadFrame(data []byte, m proto.Message) (size int, whole bool) {
+	body, whole := frameBody(data)
+	return headerSize + len(body), whole && proto.Unmarshal(body, m) == nil
+}
+
+// frameBody returns the body of the frame at the start of data, unless that is cut short, and whether its checksum fits.
+func frameBody(data []byte) (body []byte, whole bool) {
 	if len(data) < headerSize {
-		return 0, false
+		return nil, false
 	}
 	length := int64(binary.LittleEndian.Uint32(data))
 	if length > int64(len(data)-headerSize) {
-		return 0, false
+		return nil, false
 	}
-	body := data[headerSize : headerSize+length]
-	whole = checksum(body) == binary.LittleEndian.Uint32(data[4:]) && proto.Unmarshal(body, m) == nil
-	return headerSize + len(body), whole
+	body = data[headerSize : headerSize+length]
+	return body, checksum(body) == binary.LittleEndian.Uint32(data[4:])
 }
 
 // scanFrames calls visit for each frame of a segment. A damaged last frame is a

@@ -229,3 +229,19 @@ func FuzzOpen(f *testing.F) {
 		}
 	})
 }
+
+func TestMendRestoresAnyOneBitAndLeavesATornWriteAlone(t *testing.T) {
+	sound, starts := newestSegment(t, []byte("some data"))
+	for bit := range 8 * len(sound) {
+		damaged := slices.Clone(sound)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		if mended, _ := mendFrames(damaged); mended != 1 || !bytes.Equal(damaged, sound) {
+			t.Fatalf("bit %d of byte %d was not put back", bit%8, bit/8)
+		}
+	}
+	for cut := starts[5]; cut < len(sound); cut++ {
+		if mended, whole := mendFrames(slices.Clone(sound[:cut])); mended != 0 || whole != starts[5] {
+			t.Fatalf("torn at byte %d: %d frames mended, %d bytes whole", cut, mended, whole)
+		}
+	}
+}

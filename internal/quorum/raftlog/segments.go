@@ -11,7 +11,10 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-const segmentName = "%016x.log"
+const (
+	segmentSuffix = ".log"
+	segmentName   = "%016x" + segmentSuffix
+)
 
 type segment struct {
 	number  uint64

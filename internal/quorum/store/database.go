@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
@@ -17,6 +19,17 @@ import (
 
 // ErrReplaced ends a read when its database is closed or a snapshot replaces it.
 var ErrReplaced = errors.New("the database was closed or replaced")
+
+// ErrDamaged marks a database whose files are not as they were written.
+var ErrDamaged = fmt.Errorf("the database's %w", raftlog.ErrCorrupt)
+
+// markDamage adds ErrDamaged to an error from reading a database, if it is one.
+func markDamage(err error) error {
+	if !errors.Is(err, ErrDamaged) && (pebble.IsCorruptionError(err) || record.IsInvalidRecord(err) || errors.Is(err, fs.ErrNotExist)) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return err
+}
 
 var appliedKey = []byte("\x00applied")
 
@@ -31,7 +44,7 @@ type database struct {
 	users   sync.RWMutex // read-locked by each user
 }
 
-func (c *Config) options() *pebble.Options {
+func (c Config) options() *pebble.Options {
 	o := &pebble.Options{FormatMajorVersion: pebble.FormatColumnarBlocks}
 	if c.Tune != nil {
 		c.Tune(o)
@@ -39,7 +52,7 @@ func (c *Config) options() *pebble.Options {
 	return o
 }
 
-func (c *Config) openDatabase(dir string) (*database, error) {
+func (c Config) openDatabase(dir string) (*database, error) {
 	if err := syncManifests(c.FS, dir); err != nil {
 		return nil, err
 	}
@@ -47,10 +60,8 @@ func (c *Config) openDatabase(dir string) (*database, error) {
 	options := c.options()
 	d.guard.protect(options)
 	var err error
-	if d.DB, err = pebble.Open(dir, options); pebble.IsCorruptionError(err) {
-		return nil, fmt.Errorf("%s: %w: %w", dir, raftlog.ErrCorrupt, err)
-	} else if err != nil {
-		return nil, err
+	if d.DB, err = pebble.Open(dir, options); err != nil {
+		return nil, fmt.Errorf("%s: %w", dir, d.guard.explain(err))
 	}
 	if err := d.guard.err(); err != nil {
 		return nil, errors.Join(err, d.Close())

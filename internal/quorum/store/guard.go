@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,6 +41,9 @@ func newGuard(fs vfs.FS, log *slog.Logger) *guard {
 
 func (g *guard) err() error { return context.Cause(g.failed) }
 
+// explain returns why an operation failed. After a hidden error, what pebble finds missing is no damage.
+func (g *guard) explain(err error) error { return cmp.Or(g.err(), markDamage(err)) }
+
 // protect sets the options that route pebble's I/O and errors through g.
 func (g *guard) protect(o *pebble.Options) {
 	o.FS, o.Logger = g, g
@@ -52,10 +56,10 @@ func (g *guard) protect(o *pebble.Options) {
 	o.EventListener = &pebble.EventListener{
 		BackgroundError: func(err error) {
 			if !errors.Is(err, pebble.ErrCancelledCompaction) && !errors.Is(err, context.Canceled) {
-				g.fail(err)
+				g.fail(markDamage(err))
 			}
 		},
-		DataCorruption: func(info pebble.DataCorruptionInfo) { g.fail(info.Details) },
+		DataCorruption: func(info pebble.DataCorruptionInfo) { g.fail(fmt.Errorf("%w: %w", ErrDamaged, info.Details)) },
 	}
 }
 

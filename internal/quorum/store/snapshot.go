@@ -24,6 +24,7 @@ const (
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Send streams a copy of the database's files, as of now or later, while writes go on.
+// It returns ErrDamaged if they cannot be read. Only the receiver checks their contents.
 func (s *Store) Send(ctx context.Context, send func(*pb.QuorumChunk) error) (err error) {
 	fs, db := s.cfg.FS, s.live.Load()
 	dir := fs.PathJoin(s.cfg.Dir, fmt.Sprint("outgoing-", s.outgoing.Add(1)))
@@ -32,7 +33,7 @@ func (s *Store) Send(ctx context.Context, send func(*pb.QuorumChunk) error) (err
 		if err := db.flush(ctx); err != nil {
 			return err
 		}
-		return errors.Join(db.Checkpoint(dir), db.guard.err())
+		return db.guard.explain(db.Checkpoint(dir))
 	})
 	if err != nil {
 		return err
@@ -43,6 +44,9 @@ func (s *Store) Send(ctx context.Context, send func(*pb.QuorumChunk) error) (err
 	}
 	var sum uint32
 	for _, name := range names {
+		if strings.HasPrefix(name, "OPTIONS-") { // It has no checksum, and the receiver writes its own.
+			continue
+		}
 		err := readChunks(fs, fs.PathJoin(dir, name), func(data []byte) error {
 			sum = crc32.Update(sum, castagnoli, data)
 			return send(&pb.QuorumChunk{File: name, Data: data, Checksum: sum})
@@ -68,7 +72,7 @@ func readChunks(fs vfs.FS, path string, visit func([]byte) error) error {
 	for left := info.Size(); ; {
 		data := make([]byte, min(left, chunkSize))
 		if _, err := io.ReadFull(file, data); err != nil {
-			return err
+			return fmt.Errorf("%w: %w", ErrDamaged, err)
 		}
 		if err := visit(data); err != nil {
 			return err
@@ -82,8 +86,13 @@ func readChunks(fs vfs.FS, path string, visit func([]byte) error) error {
 // Receive stores what Send sent beside the live database, checks it, and returns
 // its position in the log. Install or Discard must follow before the next Receive.
 func (s *Store) Receive(ctx context.Context, next func() (*pb.QuorumChunk, error)) (*pb.QuorumApplied, error) {
-	dir := s.cfg.FS.PathJoin(s.cfg.Dir, incomingDir)
-	if err := errors.Join(s.Discard(), raftlog.MakeDir(s.cfg.FS, dir)); err != nil {
+	return s.cfg.Receive(ctx, s.cfg.FS.PathJoin(s.cfg.Dir, incomingDir), next)
+}
+
+// Receive stores what Send sent in dir, checks it, and returns its position in
+// the log. ErrDamaged means that it arrived as it was sent, and is not sound.
+func (c Config) Receive(ctx context.Context, dir string, next func() (*pb.QuorumChunk, error)) (*pb.QuorumApplied, error) {
+	if err := errors.Join(c.FS.RemoveAll(dir), raftlog.MakeDir(c.FS, dir)); err != nil {
 		return nil, err
 	}
 	var sum uint32
@@ -102,29 +111,29 @@ func (s *Store) Receive(ctx context.Context, next func() (*pb.QuorumChunk, error
 		if !filepath.IsLocal(chunk.File) || chunk.File != filepath.Base(chunk.File) {
 			return nil, fmt.Errorf("snapshot: %q is not a plain file name", chunk.File)
 		}
-		path := s.cfg.FS.PathJoin(dir, chunk.File)
-		if chunk, err = s.receiveFile(path, chunk, checked); err == nil && strings.HasSuffix(path, tableSuffix) {
-			err = s.checkTable(ctx, path)
+		path := c.FS.PathJoin(dir, chunk.File)
+		if chunk, err = c.receiveFile(path, chunk, checked); err == nil && strings.HasSuffix(path, tableSuffix) {
+			err = markDamage(c.checkTable(ctx, path))
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
 	// Opening also proves that every table that the manifest names is there.
-	db, err := s.cfg.openDatabase(dir)
+	db, err := c.openDatabase(dir)
 	if err != nil {
 		return nil, err
 	}
 	applied, err := db.applied()
 	if err == nil && applied.Index == 0 {
-		err = errors.New("snapshot: the database is empty")
+		err = fmt.Errorf("%w: the snapshot is empty", ErrDamaged)
 	}
-	return applied, errors.Join(err, db.shut(), db.guard.err())
+	return applied, db.guard.explain(errors.Join(err, db.shut()))
 }
 
 // receiveFile writes chunk and the rest of its file, and returns the chunk after them.
-func (s *Store) receiveFile(path string, chunk *pb.QuorumChunk, next func() (*pb.QuorumChunk, error)) (*pb.QuorumChunk, error) {
-	raw, err := s.cfg.FS.Create(path, vfs.WriteCategoryUnspecified)
+func (c Config) receiveFile(path string, chunk *pb.QuorumChunk, next func() (*pb.QuorumChunk, error)) (*pb.QuorumChunk, error) {
+	raw, err := c.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
@@ -140,8 +149,8 @@ func (s *Store) receiveFile(path string, chunk *pb.QuorumChunk, next func() (*pb
 
 // checkTable verifies the checksums that were made when the table was written,
 // so that damage on the sender's disk does not spread.
-func (s *Store) checkTable(ctx context.Context, path string) error {
-	file, err := s.cfg.FS.Open(path)
+func (c Config) checkTable(ctx context.Context, path string) error {
+	file, err := c.FS.Open(path)
 	if err != nil {
 		return err
 	}
@@ -149,7 +158,7 @@ func (s *Store) checkTable(ctx context.Context, path string) error {
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
-	options := s.cfg.options()
+	options := c.options()
 	options.EnsureDefaults()
 	table, err := sstable.NewReader(ctx, readable, options.MakeReaderOptions())
 	if err != nil {

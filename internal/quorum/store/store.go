@@ -60,17 +60,11 @@ func Open(cfg Config) (*Store, error) {
 	if err := errors.Join(raftlog.MakeDir(cfg.FS, cfg.Dir), raftlog.SyncDir(cfg.FS, cfg.Dir)); err != nil {
 		return nil, err
 	}
-	names, err := cfg.FS.List(cfg.Dir)
+	live, others, err := cfg.list()
 	if err != nil {
 		return nil, err
 	}
-	live := fmt.Sprintf(liveName, 0)
-	for _, name := range names {
-		if strings.HasPrefix(name, livePrefix) {
-			live = max(live, name)
-		}
-	}
-	for _, name := range slices.DeleteFunc(names, func(name string) bool { return name == live }) {
+	for _, name := range others {
 		if err := cfg.FS.RemoveAll(cfg.FS.PathJoin(cfg.Dir, name)); err != nil {
 			return nil, err
 		}
@@ -80,6 +74,31 @@ func Open(cfg Config) (*Store, error) {
 		return nil, err
 	}
 	return s, nil
+}
+
+// list returns the names in Dir: the live database's, and the rest.
+func (c Config) list() (live string, others []string, err error) {
+	names, err := c.FS.List(c.Dir)
+	live = fmt.Sprintf(liveName, 0)
+	for _, name := range names {
+		if strings.HasPrefix(name, livePrefix) {
+			live = max(live, name)
+		}
+	}
+	return live, slices.DeleteFunc(names, func(name string) bool { return name == live }), err
+}
+
+// Replace makes the database received in dir the one that the next Open finds. No Store may be open.
+func (c Config) Replace(dir string) error {
+	if err := raftlog.MakeDir(c.FS, c.Dir); err != nil {
+		return err
+	}
+	live, _, err := c.list()
+	if err != nil {
+		return err
+	}
+	// The name sorts after the live one, and before that of any later snapshot.
+	return c.FS.Rename(dir, c.FS.PathJoin(c.Dir, live+"+"))
 }
 
 // adopt makes the database in dir the live one.
@@ -93,7 +112,7 @@ func (s *Store) adopt(dir string) error {
 		err = s.cfg.Load(db.DB)
 	}
 	if err != nil {
-		return errors.Join(err, db.shut())
+		return errors.Join(db.guard.explain(err), db.shut())
 	}
 	context.AfterFunc(db.guard.failed, func() { s.cfg.Failed(db.guard.err()) })
 	s.applied.Store(applied)
@@ -119,7 +138,7 @@ func (s *Store) Apply(index uint64, write func(pebble.Reader, *pebble.Batch) (*p
 	defer batch.Close()
 	applied, err := write(db.DB, batch)
 	if err != nil {
-		return err
+		return db.guard.explain(err)
 	}
 	value, err := proto.Marshal(applied)
 	if err != nil {

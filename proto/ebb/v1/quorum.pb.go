@@ -172,6 +172,58 @@ func (*QuorumReply) Descriptor() ([]byte, []int) {
 	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{1}
 }
 
+type QuorumCopyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Cluster       uint64                 `protobuf:"fixed64,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuorumCopyRequest) Reset() {
+	*x = QuorumCopyRequest{}
+	mi := &file_ebb_v1_quorum_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuorumCopyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuorumCopyRequest) ProtoMessage() {}
+
+func (x *QuorumCopyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_quorum_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuorumCopyRequest.ProtoReflect.Descriptor instead.
+func (*QuorumCopyRequest) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *QuorumCopyRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *QuorumCopyRequest) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
+}
+
 type QuorumBootstrapReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Created       bool                   `protobuf:"varint,1,opt,name=created,proto3" json:"created,omitempty"`
@@ -181,7 +233,7 @@ type QuorumBootstrapReply struct {
 
 func (x *QuorumBootstrapReply) Reset() {
 	*x = QuorumBootstrapReply{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[2]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -193,7 +245,7 @@ func (x *QuorumBootstrapReply) String() string {
 func (*QuorumBootstrapReply) ProtoMessage() {}
 
 func (x *QuorumBootstrapReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[2]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -206,7 +258,7 @@ func (x *QuorumBootstrapReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumBootstrapReply.ProtoReflect.Descriptor instead.
 func (*QuorumBootstrapReply) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{2}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *QuorumBootstrapReply) GetCreated() bool {
@@ -227,7 +279,7 @@ type QuorumReplaceRequest struct {
 
 func (x *QuorumReplaceRequest) Reset() {
 	*x = QuorumReplaceRequest{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[3]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +291,7 @@ func (x *QuorumReplaceRequest) String() string {
 func (*QuorumReplaceRequest) ProtoMessage() {}
 
 func (x *QuorumReplaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[3]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +304,7 @@ func (x *QuorumReplaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumReplaceRequest.ProtoReflect.Descriptor instead.
 func (*QuorumReplaceRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{3}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *QuorumReplaceRequest) GetGroup() string {
@@ -289,7 +341,7 @@ type QuorumSeat struct {
 
 func (x *QuorumSeat) Reset() {
 	*x = QuorumSeat{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[4]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +353,7 @@ func (x *QuorumSeat) String() string {
 func (*QuorumSeat) ProtoMessage() {}
 
 func (x *QuorumSeat) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[4]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +366,7 @@ func (x *QuorumSeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumSeat.ProtoReflect.Descriptor instead.
 func (*QuorumSeat) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{4}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *QuorumSeat) GetAddr() string {
@@ -349,7 +401,7 @@ type QuorumRoster struct {
 
 func (x *QuorumRoster) Reset() {
 	*x = QuorumRoster{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[5]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +413,7 @@ func (x *QuorumRoster) String() string {
 func (*QuorumRoster) ProtoMessage() {}
 
 func (x *QuorumRoster) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[5]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +426,7 @@ func (x *QuorumRoster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumRoster.ProtoReflect.Descriptor instead.
 func (*QuorumRoster) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{5}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *QuorumRoster) GetVersion() uint64 {
@@ -420,7 +472,7 @@ type QuorumStatus struct {
 
 func (x *QuorumStatus) Reset() {
 	*x = QuorumStatus{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[6]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +484,7 @@ func (x *QuorumStatus) String() string {
 func (*QuorumStatus) ProtoMessage() {}
 
 func (x *QuorumStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[6]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -445,7 +497,7 @@ func (x *QuorumStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumStatus.ProtoReflect.Descriptor instead.
 func (*QuorumStatus) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{6}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *QuorumStatus) GetAddr() string {
@@ -569,7 +621,7 @@ type QuorumEnvelope struct {
 
 func (x *QuorumEnvelope) Reset() {
 	*x = QuorumEnvelope{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[7]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +633,7 @@ func (x *QuorumEnvelope) String() string {
 func (*QuorumEnvelope) ProtoMessage() {}
 
 func (x *QuorumEnvelope) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[7]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +646,7 @@ func (x *QuorumEnvelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumEnvelope.ProtoReflect.Descriptor instead.
 func (*QuorumEnvelope) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{7}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *QuorumEnvelope) GetCluster() uint64 {
@@ -642,7 +694,7 @@ type QuorumBatch struct {
 
 func (x *QuorumBatch) Reset() {
 	*x = QuorumBatch{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[8]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +706,7 @@ func (x *QuorumBatch) String() string {
 func (*QuorumBatch) ProtoMessage() {}
 
 func (x *QuorumBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[8]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +719,7 @@ func (x *QuorumBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumBatch.ProtoReflect.Descriptor instead.
 func (*QuorumBatch) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{8}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *QuorumBatch) GetGroup() string {
@@ -701,7 +753,7 @@ type QuorumChunk struct {
 
 func (x *QuorumChunk) Reset() {
 	*x = QuorumChunk{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[9]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +765,7 @@ func (x *QuorumChunk) String() string {
 func (*QuorumChunk) ProtoMessage() {}
 
 func (x *QuorumChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[9]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +778,7 @@ func (x *QuorumChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumChunk.ProtoReflect.Descriptor instead.
 func (*QuorumChunk) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{9}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *QuorumChunk) GetGroup() string {
@@ -785,7 +837,7 @@ type QuorumIdentity struct {
 
 func (x *QuorumIdentity) Reset() {
 	*x = QuorumIdentity{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[10]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +849,7 @@ func (x *QuorumIdentity) String() string {
 func (*QuorumIdentity) ProtoMessage() {}
 
 func (x *QuorumIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[10]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +862,7 @@ func (x *QuorumIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumIdentity.ProtoReflect.Descriptor instead.
 func (*QuorumIdentity) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{10}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *QuorumIdentity) GetFormat() uint32 {
@@ -866,7 +918,7 @@ type QuorumFrame struct {
 
 func (x *QuorumFrame) Reset() {
 	*x = QuorumFrame{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[11]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +930,7 @@ func (x *QuorumFrame) String() string {
 func (*QuorumFrame) ProtoMessage() {}
 
 func (x *QuorumFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[11]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +943,7 @@ func (x *QuorumFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumFrame.ProtoReflect.Descriptor instead.
 func (*QuorumFrame) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{11}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *QuorumFrame) GetTerm() uint64 {
@@ -955,7 +1007,7 @@ type QuorumEntry struct {
 
 func (x *QuorumEntry) Reset() {
 	*x = QuorumEntry{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[12]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1019,7 @@ func (x *QuorumEntry) String() string {
 func (*QuorumEntry) ProtoMessage() {}
 
 func (x *QuorumEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[12]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1032,7 @@ func (x *QuorumEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumEntry.ProtoReflect.Descriptor instead.
 func (*QuorumEntry) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{12}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *QuorumEntry) GetTerm() uint64 {
@@ -1016,7 +1068,7 @@ type QuorumApplied struct {
 
 func (x *QuorumApplied) Reset() {
 	*x = QuorumApplied{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[13]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1080,7 @@ func (x *QuorumApplied) String() string {
 func (*QuorumApplied) ProtoMessage() {}
 
 func (x *QuorumApplied) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[13]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1093,7 @@ func (x *QuorumApplied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumApplied.ProtoReflect.Descriptor instead.
 func (*QuorumApplied) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{13}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *QuorumApplied) GetIndex() uint64 {
@@ -1077,7 +1129,7 @@ type QuorumRosterChange struct {
 
 func (x *QuorumRosterChange) Reset() {
 	*x = QuorumRosterChange{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[14]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1141,7 @@ func (x *QuorumRosterChange) String() string {
 func (*QuorumRosterChange) ProtoMessage() {}
 
 func (x *QuorumRosterChange) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[14]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1154,7 @@ func (x *QuorumRosterChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumRosterChange.ProtoReflect.Descriptor instead.
 func (*QuorumRosterChange) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{14}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *QuorumRosterChange) GetBaseVersion() uint64 {
@@ -1126,7 +1178,10 @@ const file_ebb_v1_quorum_proto_rawDesc = "" +
 	"\x13ebb/v1/quorum.proto\x12\x06ebb.v1\"%\n" +
 	"\rQuorumRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\"\r\n" +
-	"\vQuorumReply\"0\n" +
+	"\vQuorumReply\"C\n" +
+	"\x11QuorumCopyRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
+	"\acluster\x18\x02 \x01(\x06R\acluster\"0\n" +
 	"\x14QuorumBootstrapReply\x12\x18\n" +
 	"\acreated\x18\x01 \x01(\bR\acreated\"b\n" +
 	"\x14QuorumReplaceRequest\x12\x14\n" +
@@ -1214,11 +1269,12 @@ const file_ebb_v1_quorum_proto_rawDesc = "" +
 	"\x14QUORUM_STATE_LEARNER\x10\x05\x12\x19\n" +
 	"\x15QUORUM_STATE_FOLLOWER\x10\x06\x12\x17\n" +
 	"\x13QUORUM_STATE_LEADER\x10\a\x12\x1c\n" +
-	"\x18QUORUM_STATE_DISK_FAILED\x10\b2\x9c\x03\n" +
+	"\x18QUORUM_STATE_DISK_FAILED\x10\b2\xd6\x03\n" +
 	"\x06Quorum\x124\n" +
 	"\x05Probe\x12\x15.ebb.v1.QuorumRequest\x1a\x14.ebb.v1.QuorumStatus\x125\n" +
 	"\aDeliver\x12\x13.ebb.v1.QuorumBatch\x1a\x13.ebb.v1.QuorumReply(\x01\x126\n" +
-	"\bSnapshot\x12\x13.ebb.v1.QuorumChunk\x1a\x13.ebb.v1.QuorumReply(\x01\x12@\n" +
+	"\bSnapshot\x12\x13.ebb.v1.QuorumChunk\x1a\x13.ebb.v1.QuorumReply(\x01\x128\n" +
+	"\x04Copy\x12\x19.ebb.v1.QuorumCopyRequest\x1a\x13.ebb.v1.QuorumChunk0\x01\x12@\n" +
 	"\tBootstrap\x12\x15.ebb.v1.QuorumRequest\x1a\x1c.ebb.v1.QuorumBootstrapReply\x12<\n" +
 	"\aReplace\x12\x1c.ebb.v1.QuorumReplaceRequest\x1a\x13.ebb.v1.QuorumReply\x126\n" +
 	"\bOverride\x12\x15.ebb.v1.QuorumRequest\x1a\x13.ebb.v1.QuorumReply\x125\n" +
@@ -1237,52 +1293,55 @@ func file_ebb_v1_quorum_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_quorum_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_ebb_v1_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_ebb_v1_quorum_proto_goTypes = []any{
 	(QuorumState)(0),             // 0: ebb.v1.QuorumState
 	(*QuorumRequest)(nil),        // 1: ebb.v1.QuorumRequest
 	(*QuorumReply)(nil),          // 2: ebb.v1.QuorumReply
-	(*QuorumBootstrapReply)(nil), // 3: ebb.v1.QuorumBootstrapReply
-	(*QuorumReplaceRequest)(nil), // 4: ebb.v1.QuorumReplaceRequest
-	(*QuorumSeat)(nil),           // 5: ebb.v1.QuorumSeat
-	(*QuorumRoster)(nil),         // 6: ebb.v1.QuorumRoster
-	(*QuorumStatus)(nil),         // 7: ebb.v1.QuorumStatus
-	(*QuorumEnvelope)(nil),       // 8: ebb.v1.QuorumEnvelope
-	(*QuorumBatch)(nil),          // 9: ebb.v1.QuorumBatch
-	(*QuorumChunk)(nil),          // 10: ebb.v1.QuorumChunk
-	(*QuorumIdentity)(nil),       // 11: ebb.v1.QuorumIdentity
-	(*QuorumFrame)(nil),          // 12: ebb.v1.QuorumFrame
-	(*QuorumEntry)(nil),          // 13: ebb.v1.QuorumEntry
-	(*QuorumApplied)(nil),        // 14: ebb.v1.QuorumApplied
-	(*QuorumRosterChange)(nil),   // 15: ebb.v1.QuorumRosterChange
+	(*QuorumCopyRequest)(nil),    // 3: ebb.v1.QuorumCopyRequest
+	(*QuorumBootstrapReply)(nil), // 4: ebb.v1.QuorumBootstrapReply
+	(*QuorumReplaceRequest)(nil), // 5: ebb.v1.QuorumReplaceRequest
+	(*QuorumSeat)(nil),           // 6: ebb.v1.QuorumSeat
+	(*QuorumRoster)(nil),         // 7: ebb.v1.QuorumRoster
+	(*QuorumStatus)(nil),         // 8: ebb.v1.QuorumStatus
+	(*QuorumEnvelope)(nil),       // 9: ebb.v1.QuorumEnvelope
+	(*QuorumBatch)(nil),          // 10: ebb.v1.QuorumBatch
+	(*QuorumChunk)(nil),          // 11: ebb.v1.QuorumChunk
+	(*QuorumIdentity)(nil),       // 12: ebb.v1.QuorumIdentity
+	(*QuorumFrame)(nil),          // 13: ebb.v1.QuorumFrame
+	(*QuorumEntry)(nil),          // 14: ebb.v1.QuorumEntry
+	(*QuorumApplied)(nil),        // 15: ebb.v1.QuorumApplied
+	(*QuorumRosterChange)(nil),   // 16: ebb.v1.QuorumRosterChange
 }
 var file_ebb_v1_quorum_proto_depIdxs = []int32{
-	5,  // 0: ebb.v1.QuorumRoster.seats:type_name -> ebb.v1.QuorumSeat
+	6,  // 0: ebb.v1.QuorumRoster.seats:type_name -> ebb.v1.QuorumSeat
 	0,  // 1: ebb.v1.QuorumStatus.state:type_name -> ebb.v1.QuorumState
-	6,  // 2: ebb.v1.QuorumStatus.roster:type_name -> ebb.v1.QuorumRoster
-	6,  // 3: ebb.v1.QuorumStatus.admitted_by:type_name -> ebb.v1.QuorumRoster
-	8,  // 4: ebb.v1.QuorumBatch.envelopes:type_name -> ebb.v1.QuorumEnvelope
-	8,  // 5: ebb.v1.QuorumChunk.header:type_name -> ebb.v1.QuorumEnvelope
-	6,  // 6: ebb.v1.QuorumIdentity.admitted_by:type_name -> ebb.v1.QuorumRoster
-	13, // 7: ebb.v1.QuorumFrame.entries:type_name -> ebb.v1.QuorumEntry
-	6,  // 8: ebb.v1.QuorumApplied.roster:type_name -> ebb.v1.QuorumRoster
-	5,  // 9: ebb.v1.QuorumRosterChange.seats:type_name -> ebb.v1.QuorumSeat
+	7,  // 2: ebb.v1.QuorumStatus.roster:type_name -> ebb.v1.QuorumRoster
+	7,  // 3: ebb.v1.QuorumStatus.admitted_by:type_name -> ebb.v1.QuorumRoster
+	9,  // 4: ebb.v1.QuorumBatch.envelopes:type_name -> ebb.v1.QuorumEnvelope
+	9,  // 5: ebb.v1.QuorumChunk.header:type_name -> ebb.v1.QuorumEnvelope
+	7,  // 6: ebb.v1.QuorumIdentity.admitted_by:type_name -> ebb.v1.QuorumRoster
+	14, // 7: ebb.v1.QuorumFrame.entries:type_name -> ebb.v1.QuorumEntry
+	7,  // 8: ebb.v1.QuorumApplied.roster:type_name -> ebb.v1.QuorumRoster
+	6,  // 9: ebb.v1.QuorumRosterChange.seats:type_name -> ebb.v1.QuorumSeat
 	1,  // 10: ebb.v1.Quorum.Probe:input_type -> ebb.v1.QuorumRequest
-	9,  // 11: ebb.v1.Quorum.Deliver:input_type -> ebb.v1.QuorumBatch
-	10, // 12: ebb.v1.Quorum.Snapshot:input_type -> ebb.v1.QuorumChunk
-	1,  // 13: ebb.v1.Quorum.Bootstrap:input_type -> ebb.v1.QuorumRequest
-	4,  // 14: ebb.v1.Quorum.Replace:input_type -> ebb.v1.QuorumReplaceRequest
-	1,  // 15: ebb.v1.Quorum.Override:input_type -> ebb.v1.QuorumRequest
-	1,  // 16: ebb.v1.Quorum.Rebuild:input_type -> ebb.v1.QuorumRequest
-	7,  // 17: ebb.v1.Quorum.Probe:output_type -> ebb.v1.QuorumStatus
-	2,  // 18: ebb.v1.Quorum.Deliver:output_type -> ebb.v1.QuorumReply
-	2,  // 19: ebb.v1.Quorum.Snapshot:output_type -> ebb.v1.QuorumReply
-	3,  // 20: ebb.v1.Quorum.Bootstrap:output_type -> ebb.v1.QuorumBootstrapReply
-	2,  // 21: ebb.v1.Quorum.Replace:output_type -> ebb.v1.QuorumReply
-	2,  // 22: ebb.v1.Quorum.Override:output_type -> ebb.v1.QuorumReply
-	2,  // 23: ebb.v1.Quorum.Rebuild:output_type -> ebb.v1.QuorumReply
-	17, // [17:24] is the sub-list for method output_type
-	10, // [10:17] is the sub-list for method input_type
+	10, // 11: ebb.v1.Quorum.Deliver:input_type -> ebb.v1.QuorumBatch
+	11, // 12: ebb.v1.Quorum.Snapshot:input_type -> ebb.v1.QuorumChunk
+	3,  // 13: ebb.v1.Quorum.Copy:input_type -> ebb.v1.QuorumCopyRequest
+	1,  // 14: ebb.v1.Quorum.Bootstrap:input_type -> ebb.v1.QuorumRequest
+	5,  // 15: ebb.v1.Quorum.Replace:input_type -> ebb.v1.QuorumReplaceRequest
+	1,  // 16: ebb.v1.Quorum.Override:input_type -> ebb.v1.QuorumRequest
+	1,  // 17: ebb.v1.Quorum.Rebuild:input_type -> ebb.v1.QuorumRequest
+	8,  // 18: ebb.v1.Quorum.Probe:output_type -> ebb.v1.QuorumStatus
+	2,  // 19: ebb.v1.Quorum.Deliver:output_type -> ebb.v1.QuorumReply
+	2,  // 20: ebb.v1.Quorum.Snapshot:output_type -> ebb.v1.QuorumReply
+	11, // 21: ebb.v1.Quorum.Copy:output_type -> ebb.v1.QuorumChunk
+	4,  // 22: ebb.v1.Quorum.Bootstrap:output_type -> ebb.v1.QuorumBootstrapReply
+	2,  // 23: ebb.v1.Quorum.Replace:output_type -> ebb.v1.QuorumReply
+	2,  // 24: ebb.v1.Quorum.Override:output_type -> ebb.v1.QuorumReply
+	2,  // 25: ebb.v1.Quorum.Rebuild:output_type -> ebb.v1.QuorumReply
+	18, // [18:26] is the sub-list for method output_type
+	10, // [10:18] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -1299,7 +1358,7 @@ func file_ebb_v1_quorum_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_quorum_proto_rawDesc), len(file_ebb_v1_quorum_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

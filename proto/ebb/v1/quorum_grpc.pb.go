@@ -22,6 +22,7 @@ const (
 	Quorum_Probe_FullMethodName     = "/ebb.v1.Quorum/Probe"
 	Quorum_Deliver_FullMethodName   = "/ebb.v1.Quorum/Deliver"
 	Quorum_Snapshot_FullMethodName  = "/ebb.v1.Quorum/Snapshot"
+	Quorum_Copy_FullMethodName      = "/ebb.v1.Quorum/Copy"
 	Quorum_Bootstrap_FullMethodName = "/ebb.v1.Quorum/Bootstrap"
 	Quorum_Replace_FullMethodName   = "/ebb.v1.Quorum/Replace"
 	Quorum_Override_FullMethodName  = "/ebb.v1.Quorum/Override"
@@ -39,8 +40,10 @@ type QuorumClient interface {
 	Probe(ctx context.Context, in *QuorumRequest, opts ...grpc.CallOption) (*QuorumStatus, error)
 	// Deliver carries Raft messages one way. Role: server.
 	Deliver(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[QuorumBatch, QuorumReply], error)
-	// Snapshot carries a whole database. Role: server.
+	// Snapshot carries a whole database, and answers DATA_LOSS if that is damaged. Role: server.
 	Snapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[QuorumChunk, QuorumReply], error)
+	// Copy gives this node's database to one whose own is damaged. Role: server.
+	Copy(ctx context.Context, in *QuorumCopyRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[QuorumChunk], error)
 	// Bootstrap creates the group unless it exists. Roles: operator, server.
 	Bootstrap(ctx context.Context, in *QuorumRequest, opts ...grpc.CallOption) (*QuorumBootstrapReply, error)
 	// Replace moves, adds or removes a seat. Only the leader accepts it. Role: operator.
@@ -95,6 +98,25 @@ func (c *quorumClient) Snapshot(ctx context.Context, opts ...grpc.CallOption) (g
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Quorum_SnapshotClient = grpc.ClientStreamingClient[QuorumChunk, QuorumReply]
 
+func (c *quorumClient) Copy(ctx context.Context, in *QuorumCopyRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[QuorumChunk], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Quorum_ServiceDesc.Streams[2], Quorum_Copy_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[QuorumCopyRequest, QuorumChunk]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Quorum_CopyClient = grpc.ServerStreamingClient[QuorumChunk]
+
 func (c *quorumClient) Bootstrap(ctx context.Context, in *QuorumRequest, opts ...grpc.CallOption) (*QuorumBootstrapReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(QuorumBootstrapReply)
@@ -146,8 +168,10 @@ type QuorumServer interface {
 	Probe(context.Context, *QuorumRequest) (*QuorumStatus, error)
 	// Deliver carries Raft messages one way. Role: server.
 	Deliver(grpc.ClientStreamingServer[QuorumBatch, QuorumReply]) error
-	// Snapshot carries a whole database. Role: server.
+	// Snapshot carries a whole database, and answers DATA_LOSS if that is damaged. Role: server.
 	Snapshot(grpc.ClientStreamingServer[QuorumChunk, QuorumReply]) error
+	// Copy gives this node's database to one whose own is damaged. Role: server.
+	Copy(*QuorumCopyRequest, grpc.ServerStreamingServer[QuorumChunk]) error
 	// Bootstrap creates the group unless it exists. Roles: operator, server.
 	Bootstrap(context.Context, *QuorumRequest) (*QuorumBootstrapReply, error)
 	// Replace moves, adds or removes a seat. Only the leader accepts it. Role: operator.
@@ -174,6 +198,9 @@ func (UnimplementedQuorumServer) Deliver(grpc.ClientStreamingServer[QuorumBatch,
 }
 func (UnimplementedQuorumServer) Snapshot(grpc.ClientStreamingServer[QuorumChunk, QuorumReply]) error {
 	return status.Error(codes.Unimplemented, "method Snapshot not implemented")
+}
+func (UnimplementedQuorumServer) Copy(*QuorumCopyRequest, grpc.ServerStreamingServer[QuorumChunk]) error {
+	return status.Error(codes.Unimplemented, "method Copy not implemented")
 }
 func (UnimplementedQuorumServer) Bootstrap(context.Context, *QuorumRequest) (*QuorumBootstrapReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Bootstrap not implemented")
@@ -239,6 +266,17 @@ func _Quorum_Snapshot_Handler(srv interface{}, stream grpc.ServerStream) error {
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Quorum_SnapshotServer = grpc.ClientStreamingServer[QuorumChunk, QuorumReply]
+
+func _Quorum_Copy_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(QuorumCopyRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(QuorumServer).Copy(m, &grpc.GenericServerStream[QuorumCopyRequest, QuorumChunk]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Quorum_CopyServer = grpc.ServerStreamingServer[QuorumChunk]
 
 func _Quorum_Bootstrap_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(QuorumRequest)
@@ -350,6 +388,11 @@ var Quorum_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "Snapshot",
 			Handler:       _Quorum_Snapshot_Handler,
 			ClientStreams: true,
+		},
+		{
+			StreamName:    "Copy",
+			Handler:       _Quorum_Copy_Handler,
+			ServerStreams: true,
 		},
 	},
 	Metadata: "ebb/v1/quorum.proto",

@@ -1,0 +1,79 @@
+package quorum
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// The log alone cannot tell a last write that a crash cut short, which nobody was told of, from
+// one that was damaged later. So after each sync a receipt is added to a file beside it. Receipts
+// are not synced: each is true if it is there, and only a power loss takes the newest.
+
+// receiptsPerFile bounds the file, of which only the last receipt counts.
+const receiptsPerFile = 4096
+
+type receipts struct {
+	fs    vfs.FS
+	path  string
+	file  vfs.File
+	count int
+}
+
+// last returns the furthest entry that is known to have been synced.
+func (r *receipts) last() (index uint64, err error) {
+	data, err := raftlog.ReadFile(r.fs, r.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	}
+	for receipt := new(pb.QuorumApplied); ; {
+		size, whole := raftlog.ReadFrame(data, receipt)
+		if !whole {
+			return index, err
+		}
+		index, data = receipt.Index, data[size:]
+	}
+}
+
+func (r *receipts) add(index uint64) (err error) {
+	if r.count%receiptsPerFile == 0 {
+		if err := r.close(); err != nil {
+			return err
+		}
+		file, err := r.fs.Create(r.path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		r.file = file
+	}
+	r.count++
+	data, err := raftlog.AppendFrame(nil, &pb.QuorumApplied{Index: index})
+	if err == nil {
+		_, err = r.file.Write(data)
+	}
+	return err
+}
+
+func (r *receipts) close() error {
+	if r.file == nil {
+		return nil
+	}
+	file := r.file
+	r.file = nil
+	return file.Close()
+}
+
+// checkReceipts fails if the only voter has lost what it acknowledged. In a larger group that is an old disk like any other.
+func (f *folder) checkReceipts() error {
+	synced, err := f.receipts.last()
+	if held := f.log.Last().Index; synced > held && len(confState(f.roster()).Voters) == 1 {
+		return fmt.Errorf("%w: the log ends at entry %d, and entries up to %d were acknowledged; restore a backup into an empty folder, or delete %s to start without them",
+			raftlog.ErrCorrupt, held, synced, f.receipts.path)
+	}
+	return err
+}
