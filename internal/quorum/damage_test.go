@@ -131,8 +131,14 @@ func (h *host) flush() {
 
 // settled returns a group whose logs no longer reach back to its start, and whose tables are at rest.
 func settled(t *testing.T, log *lines) *cluster {
-	c := startCluster(t, 3, smallLog, log.collect)
-	c.write(300)
+	c := startCluster(t, 3, func(cfg *Config) { cfg.RetainBytes = 2 << 10 }, log.collect)
+	for _, h := range c.hosts {
+		c.eventually("the log is cut", func() bool {
+			c.write(5)
+			r, _, err := h.node().running()
+			return err == nil && r.folder.log.Base() > 10
+		})
+	}
 	c.heal()
 	for _, h := range c.hosts {
 		h.flush()
