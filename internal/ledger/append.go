@@ -23,6 +23,15 @@ const (
 	maxKeyBytes = 64
 )
 
+// inFlightLimit also keeps what is under way when the disk becomes full within half of the reserve, if that is known.
+func inFlightLimit(reserve uint64) int64 {
+	const entryBytes = 128 // In the log, the journal and a block at once.
+	if reserve == 0 {
+		return maxInFlight
+	}
+	return int64(min(max(reserve/2/entryBytes, ledgerclient.MaxBatch), maxInFlight))
+}
+
 var statusOf = [...]ebbv1.EntryStatus{
 	verdictAdded:     ebbv1.EntryStatus_ENTRY_STATUS_RECORDED,
 	verdictDuplicate: ebbv1.EntryStatus_ENTRY_STATUS_DUPLICATE,

@@ -43,8 +43,12 @@ type diskWatch struct {
 func newDiskWatch(n *Node, peers *ledgerclient.Client) *diskWatch {
 	w := &diskWatch{node: n, peers: peers}
 	w.own.Store(new(w.measure()))
+	w.tendBallast(*w.own.Load())
 	return w
 }
+
+// usualReserve is a tenth of the disk up to 1 GiB. Sealing and compacting take some megabytes on the smallest.
+func usualReserve(total uint64) uint64 { return min(1<<30, max(total/10, min(16<<20, total/3))) }
 
 // measure takes a file system that cannot say how full it is to have room.
 func (w *diskWatch) measure() diskState {
@@ -53,7 +57,7 @@ func (w *diskWatch) measure() diskState {
 	if err != nil {
 		return diskState{}
 	}
-	reserve := cmp.Or(w.node.cfg.ReserveBytes, min(1<<30, usage.TotalBytes/10))
+	reserve := cmp.Or(w.node.cfg.ReserveBytes, usualReserve(usage.TotalBytes))
 	return diskState{free: usage.AvailBytes, reserve: reserve, full: usage.AvailBytes <= reserve}
 }
 
@@ -64,6 +68,7 @@ func (w *diskWatch) watchOwn(ctx context.Context) {
 	var grown, elapsed float64
 	for look := 0; wait.Sleep(ctx, diskInterval); look++ {
 		state := w.measure()
+		w.tendBallast(state)
 		if look%folderEvery == 0 {
 			used = folderBytes(q.FS, q.Dir)
 		}

@@ -105,10 +105,11 @@ type cluster struct {
 	addrs  []string
 	hosts  []*host
 	client *ledgerclient.Client
+	adjust []func(*Config)
 }
 
-func newCluster(t *testing.T, size int) *cluster {
-	c := &cluster{t: t}
+func newCluster(t *testing.T, size int, adjust ...func(*Config)) *cluster {
+	c := &cluster{t: t, adjust: adjust}
 	for range size {
 		c.addHost()
 	}
@@ -143,11 +144,15 @@ func (c *cluster) start(indexes ...int) {
 	for _, i := range indexes {
 		h, cut := c.hosts[i], new(atomic.Bool)
 		h.cut, h.server, h.served = cut, grpc.NewServer(), make(chan struct{})
-		h.node = must(Open(Config{layout: smallLayout, Quorum: quorum.Config{
+		cfg := Config{layout: smallLayout, Quorum: quorum.Config{
 			Dir: "ledger", FS: fillableDisk{h.disk, &h.full}, Addr: c.addrs[i], Peers: c.addrs, RetainBytes: 64 << 10,
 			Transport: transport.Config{Wrap: func(conn net.Conn, _ string) net.Conn { return cuttableConn{conn, cut} }},
 			Logger:    slog.New(slog.DiscardHandler),
-		}}))
+		}}
+		for _, adjust := range c.adjust {
+			adjust(&cfg)
+		}
+		h.node = must(Open(cfg))
 		h.node.Register(h.server)
 		quorum.Register(h.server, h.node.Group())
 		_ = h.port.SetDeadline(time.Time{})

@@ -15,6 +15,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/ledger/block"
 	"github.com/lanternfeed/ebb/internal/token"
 	"github.com/lanternfeed/ebb/internal/uplift"
+	"github.com/lanternfeed/ebb/internal/wait"
 )
 
 // A proposal is a command byte, a 64-bit number and a body. Each is safe to apply twice.
@@ -50,10 +51,11 @@ type machine struct {
 
 	signers atomic.Pointer[[]*token.Signer]
 	meta    atomic.Pointer[meta]
+	pruned  wait.Signal // Raised by each step of a prune.
 }
 
 func newMachine(l layout) *machine {
-	m := &machine{layout: l, store: &store{estimators: newEstimators()}}
+	m := &machine{layout: l, store: &store{estimators: newEstimators()}, pruned: wait.NewSignal()}
 	m.publishKeys()
 	m.meta.Store(&meta{})
 	return m
@@ -106,6 +108,7 @@ func (m *machine) run(db pebble.Reader, batch *pebble.Batch, c command, number u
 		defer m.publishKeys()
 		return nil, s.addKey(batch, body)
 	case commandPrune:
+		defer m.pruned.Raise()
 		rows, cursor, err := s.prune(db, batch, int64(number), body)
 		return append(be.AppendUint64(nil, uint64(rows)), cursor...), err
 	case commandUpload:

@@ -35,7 +35,7 @@ type Config struct {
 	// Horizon defaults to DefaultHorizon.
 	Horizon time.Duration
 	// ReserveBytes is the free space under which records are refused, so that the node can still
-	// compact, replicate and prune. Zero means 1 GiB, or a tenth of a disk under 10 GiB.
+	// compact, replicate and prune. Zero picks it by the size of the disk.
 	ReserveBytes uint64
 	// WallClock defaults to time.Now. It is read once: a later step of the clock refuses no token.
 	WallClock func() time.Time
@@ -78,10 +78,12 @@ func Open(cfg Config) (*Node, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	n := &Node{
-		cfg: cfg, group: group, machine: m, inFlight: semaphore.NewWeighted(maxInFlight),
+		cfg: cfg, group: group, machine: m,
 		startWall: cfg.WallClock(), startMono: mono.Now(), stop: stop,
 	}
 	n.disk = newDiskWatch(n, peers)
+	n.inFlight = semaphore.NewWeighted(inFlightLimit(n.disk.own.Load().reserve))
+	n.watching.Go(func() { n.reclaim(ctx) })
 	n.watching.Go(func() { n.disk.watchOwn(ctx) })
 	n.watching.Go(func() { n.disk.watchPeers(ctx) })
 	return n, nil
@@ -90,6 +92,11 @@ func Open(cfg Config) (*Node, error) {
 func tune(o *pebble.Options) {
 	o.MemTableSize = 64 << 20
 	o.CacheSize = 160 << 20 // Memtables are charged to the cache.
+	// No file holds keys of two tables. So sealed blocks are not rewritten with what changes
+	// beside them, which would take as much room again, and deleted ones are dropped as whole files.
+	o.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{}, table(start[0]).end(), nil
+	}
 	// Gives back the space of a prune, even if nothing else is being written.
 	o.FlushDelayDeleteRange = 3 * time.Second
 	// Nearly every look-up is for a page of the seen set that does not exist yet.

@@ -36,11 +36,12 @@ func (s service) unavailable(cause error) error {
 	return st.Err()
 }
 
-// writable fails unless this node leads and the group has room. A full node that knows no leader
-// says that it is full, which is the likely reason.
+// writable measures afresh, since a small disk fills between two of the watch's looks. It fails
+// unless this node leads and the group has room. A full node that knows no leader says that it is full,
+// which is the likely reason.
 func (s service) writable() error {
 	const advice = "no new record is taken until there is room: grow the disk, or run `ebb ledger backup` and `ebb ledger prune`"
-	switch l, disk := s.leadership(), s.disk.own.Load(); {
+	switch l, disk := s.leadership(), s.disk.measure(); {
 	case disk.full && (l.IsSelf || l.Leader == ""):
 		return status.Errorf(codes.ResourceExhausted, "%v, with %d MiB free and %d MiB kept in reserve; %s",
 			ledgerclient.ErrFull, disk.free>>20, disk.reserve>>20, advice)

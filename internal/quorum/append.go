@@ -14,6 +14,8 @@ type appendJob struct {
 	hard     raftlog.HardState
 	snapshot *raftpb.Snapshot
 	entries  []*raftpb.Entry
+	// shed cuts all of the log that no node needs, whatever RetainBytes says.
+	shed bool
 	// then runs on the loop once this job, and all before it, are durable.
 	then func()
 }
@@ -29,7 +31,7 @@ func (r *replica) save(m *raftpb.Message) {
 		r.hard = raftlog.HardState{Term: m.GetTerm(), Vote: m.GetVote(), Commit: m.GetCommit()}
 	}
 	r.unsaved, r.unsavedVotes = r.unsaved+1, r.unsavedVotes+votes
-	r.appends.push(appendJob{r.hard, m.Snapshot, m.Entries, func() {
+	r.appends.push(appendJob{hard: r.hard, snapshot: m.Snapshot, entries: m.Entries, then: func() {
 		r.unsaved, r.unsavedVotes, r.savedAt = r.unsaved-1, r.unsavedVotes-votes, r.ticks
 		if m.Snapshot != nil {
 			r.noteApplied(r.folder.store.Applied())
@@ -46,8 +48,11 @@ func (r *replica) appendLoop() error {
 	for jobs := r.appends.take(r.ctx); jobs != nil; jobs = r.appends.take(r.ctx) {
 		var hard raftlog.HardState
 		var entries []*raftpb.Entry
+		retain := r.cfg.RetainBytes
 		for _, job := range jobs {
-			hard = job.hard
+			if hard = job.hard; job.shed {
+				retain = 0
+			}
 			if job.snapshot != nil {
 				entries = nil // the snapshot supersedes them
 				if err := r.install(hard, snapshotPosition(job.snapshot)); err != nil {
@@ -71,7 +76,12 @@ func (r *replica) appendLoop() error {
 		if r.node.damage.Load() != nil {
 			needed = 0 // The log must reach back to the copy that is on its way.
 		}
-		if err := log.Compact(min(flushed, needed), r.cfg.RetainBytes); err != nil {
+		if retain == 0 {
+			if err := log.Seal(); err != nil {
+				return err
+			}
+		}
+		if err := log.Compact(min(flushed, needed), retain); err != nil {
 			return err
 		}
 		if err := log.Compact(flushed, holdFactor*r.cfg.RetainBytes); err != nil {

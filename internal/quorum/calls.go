@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -142,6 +143,24 @@ func (n *Node) View(ctx context.Context, read func(context.Context, pebble.Reade
 // Compact frees the space of this node's deleted keys from start to end now, rather than in time.
 func (n *Node) Compact(ctx context.Context, start, end []byte) error {
 	return n.useStore(func(s *store.Store) error { return s.Compact(ctx, start, end) })
+}
+
+// ShedLog has this node cut the log that its database now covers, and that no node is known to need.
+func (n *Node) ShedLog(ctx context.Context) error {
+	r, _, err := n.running()
+	if err != nil {
+		return err
+	}
+	// As in flush, Raft must know that an entry is applied before it is cut.
+	applied, err := call(ctx, r, ErrNotReady, func(finish func(uint64, error)) { finish(r.applied.Index, nil) })
+	if err = cmp.Or(err, r.folder.store.Flush(ctx)); err != nil {
+		return err
+	}
+	_, err = call(ctx, r, ErrNotReady, func(finish func(struct{}, error)) {
+		r.flushed.Store(max(applied, r.flushed.Load()))
+		r.appends.push(appendJob{hard: r.hard, shed: true, then: func() { finish(struct{}{}, nil) }})
+	})
+	return err
 }
 
 func (n *Node) useStore(use func(*store.Store) error) error {

@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,6 +65,7 @@ func Open(cfg Config) (*Node, error) {
 	if err := raftlog.MakeDir(cfg.FS, cfg.Dir); err != nil {
 		return nil, fmt.Errorf("%s: %w", cfg.Group, err)
 	}
+	cfg.RetainBytes = cmp.Or(cfg.RetainBytes, cfg.usualRetention())
 	lock, err := cfg.FS.Lock(cfg.FS.PathJoin(cfg.Dir, lockFile))
 	if err != nil {
 		return nil, fmt.Errorf("%s: cannot lock %s, which another process may be using: %w", cfg.Group, cfg.Dir, err)

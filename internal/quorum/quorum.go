@@ -61,7 +61,7 @@ type Config struct {
 	// FS, Logger, EventListener, DisableWAL and the write-stall limits itself.
 	Tune func(*pebble.Options)
 	// RetainBytes is how much log is kept for nodes that fall behind. A node
-	// further behind gets a snapshot. Zero means 128 MiB.
+	// further behind gets a snapshot. Zero means 128 MiB, or 1/128 of a disk under 16 GiB.
 	RetainBytes int64
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
@@ -86,10 +86,18 @@ func (c Config) withDefaults() (Config, error) {
 		return c, fmt.Errorf("%s: %d peers, but a group has at most %d", c.Group, len(c.Peers), maxSeats)
 	}
 	c.FS = cmp.Or(c.FS, vfs.Default)
-	c.RetainBytes = cmp.Or(c.RetainBytes, 128<<20)
 	c.Logger = cmp.Or(c.Logger, slog.Default()).With("group", c.Group)
 	c.tick = cmp.Or(c.tick, defaultTick)
 	return c, nil
+}
+
+// usualRetention keeps the log within a quarter of the disk, even while it is held for a node that is catching up.
+func (c *Config) usualRetention() int64 {
+	const most = 128 << 20
+	if usage, err := c.FS.GetDiskUsage(c.Dir); err == nil && usage.TotalBytes > 0 {
+		return int64(min(most, usage.TotalBytes/(4*holdFactor)))
+	}
+	return most
 }
 
 // StateMachine is the replicated logic. Its methods are never called

@@ -24,7 +24,7 @@ const cacheBytes = 32 << 20
 // HardState is what a node must remember besides its entries.
 type HardState struct{ Term, Vote, Commit uint64 }
 
-// Log is a durable Raft log. Append, Restart, Compact and Close belong to one
+// Log is a durable Raft log. Append, Restart, Seal, Compact and Close belong to one
 // goroutine. The other methods may be called from any, and never wait for a sync.
 type Log struct {
 	fs          vfs.FS
@@ -173,6 +173,9 @@ func (l *Log) Restart(hard HardState, base Position) error {
 	}
 	return l.Compact(0, 0)
 }
+
+// Seal starts a new segment, so that Compact can delete all that has been written.
+func (l *Log) Seal() error { return l.write(newFrame(l.HardState(), l.Last()), true) }
 
 func newFrame(hard HardState, prev Position) *pb.QuorumFrame {
 	return &pb.QuorumFrame{Term: hard.Term, Vote: hard.Vote, Commit: hard.Commit, PrevIndex: prev.Index, PrevTerm: prev.Term}
