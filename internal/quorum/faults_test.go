@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"flag"
@@ -255,16 +256,21 @@ func TestRandomFaultsUnderLoad(t *testing.T) {
 	}
 }
 
-// stallingConn sets stalled once it has carried limit bytes, if no other has taken the turn.
+// stallingConn sets stalled once it has carried limit bytes of a snapshot, if no other has taken
+// the turn. Large entries that were still queued for a node when it came back do not count.
 type stallingConn struct {
 	net.Conn
 	limit   int
 	turn    *atomic.Bool
 	stalled *atomic.Bool
+	begun   bool
 }
 
 func (c *stallingConn) Write(p []byte) (int, error) {
-	if c.limit -= len(p); c.limit < 0 && c.turn.CompareAndSwap(true, false) {
+	if c.begun = c.begun || bytes.Contains(p, []byte(".sst")); c.begun {
+		c.limit -= len(p)
+	}
+	if c.limit < 0 && c.turn.CompareAndSwap(true, false) {
 		c.stalled.Store(true)
 	}
 	return c.Conn.Write(p)
@@ -281,7 +287,7 @@ func TestASlowSnapshotHoldsUpNoProbeAndDoesNotStartOver(t *testing.T) {
 				return conn
 			}
 			stalled := new(atomic.Bool)
-			return &stallingConn{&heldConn{Conn: conn, held: func() bool { return stalled.Load() && slow.Load() }}, 1 << 20, &turn, stalled}
+			return &stallingConn{&heldConn{Conn: conn, held: func() bool { return stalled.Load() && slow.Load() }}, 1 << 20, &turn, stalled, false}
 		}
 	})
 	laggard := c.except(c.leader())[0]
