@@ -21,7 +21,7 @@ type Config struct {
 	Pool string
 	// Shard is the shard that it holds, in a sharded pool.
 	Shard string
-	// Cell, if set, serves only clients of the same cell.
+	// Cell, if set, serves only clients of the same cell. Otherwise Ebb forms the cells.
 	Cell string
 
 	// Listen is the address for extra work, which never shares baseline's. The
@@ -63,6 +63,9 @@ func (c *Config) validate() error {
 		return fmt.Errorf("gate: Slots is %d; it must be from 0 to %d", c.Slots, maxCores)
 	case c.KeepFree < 0 || c.KeepFree > 0 && c.KeepFree >= c.Slots:
 		return fmt.Errorf("gate: KeepFree is %d; it must be at least 0 and less than Slots (%d)", c.KeepFree, c.Slots)
+	}
+	if err := directory.CheckCell(c.Cell); err != nil {
+		return fmt.Errorf("gate: Cell: %w", err)
 	}
 	return c.Transport.Validate()
 }

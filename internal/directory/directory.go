@@ -14,8 +14,10 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/cells"
 	"github.com/lanternfeed/ebb/internal/mono"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -56,6 +58,19 @@ func Check(r *ebbv1.GateRecord) error {
 		return fmt.Errorf("the gate's pool, shard and cell must each be at most %d bytes long", MaxName)
 	case r.GetCores() < 1 || r.GetCores() > MaxCores:
 		return fmt.Errorf("the gate must have 1 to %d cores, not %d", MaxCores, r.GetCores())
+	case len(r.GetCells()) > cells.MaxDispatchers || slices.ContainsFunc(r.GetCells(), func(cell uint32) bool { return cell >= cells.Max }):
+		return fmt.Errorf("the gate must be in at most %d formed cells, numbered below %d", cells.MaxDispatchers, cells.Max)
+	}
+	return CheckCell(r.GetCell())
+}
+
+// CheckCell reports what is wrong with the cell that a gate or a client names.
+func CheckCell(name string) error {
+	switch {
+	case len(name) > MaxName:
+		return fmt.Errorf("the name of a cell must be at most %d bytes long", MaxName)
+	case strings.HasPrefix(name, cells.Prefix):
+		return fmt.Errorf("the name of a cell must not begin with %q, which is kept for the cells that Ebb forms", cells.Prefix)
 	}
 	return nil
 }
@@ -75,7 +90,7 @@ type entry struct {
 	record  *ebbv1.GateRecord
 	address *ebbv1.GateAddress
 	place   uint64
-	group   *group // nil while the gate is on no ring
+	groups  []*group // the rings that it is on, one in each of its cells
 	heard   time.Duration
 	lost    time.Duration // when it became unusable
 	changed uint64
@@ -129,23 +144,24 @@ func (d *Directory) Hear(r *ebbv1.GateRecord) {
 func (d *Directory) replace(e *entry, r *ebbv1.GateRecord) {
 	old := e.record
 	e.record = r
-	if !old.GetUsable() && !r.GetUsable() || old.GetUsable() && r.GetUsable() && old.GetOpportunistic() == r.GetOpportunistic() {
+	if !old.GetUsable() && !r.GetUsable() || old.GetUsable() && r.GetUsable() && old.GetOpportunistic() == r.GetOpportunistic() && slices.Equal(old.GetCells(), r.GetCells()) {
 		return
 	}
 	d.version++
-	if old.GetUsable() {
+	if !r.GetUsable() {
 		d.addCores(old.GetPool(), -int(old.GetCores()))
 		e.lost, e.address = d.age, nil
-	}
-	if r.GetUsable() {
-		d.addCores(r.GetPool(), int(r.GetCores()))
-		e.address = &ebbv1.GateAddress{Id: r.GetId(), Addr: r.GetAddr(), Opportunistic: r.GetOpportunistic(), Cores: r.GetCores()}
-		if e.group == nil {
-			d.enter(e)
+	} else {
+		if !old.GetUsable() {
+			d.addCores(r.GetPool(), int(r.GetCores()))
 		}
+		e.address = &ebbv1.GateAddress{Id: r.GetId(), Addr: r.GetAddr(), Opportunistic: r.GetOpportunistic(), Cores: r.GetCores()}
+		d.seat(e, d.cellsOf(r))
 	}
 	e.changed = d.version
-	d.touch(e.group)
+	for _, g := range e.groups {
+		d.touch(g)
+	}
 }
 
 // alarmingFall is the loss of a pool's cores that is pushed to every client,
@@ -172,13 +188,21 @@ func (d *Directory) Advance(now mono.Time) {
 	for id, e := range d.gates {
 		if d.age-e.heard > lapse {
 			d.replace(e, nil)
-			d.leave(e)
+			d.seat(e, nil)
 			delete(d.gates, id)
 		} else if e.address == nil && d.age-e.lost > hold {
-			d.leave(e)
+			d.seat(e, nil)
 		}
 	}
 	d.dropEmpty()
+}
+
+// FormedCells returns the formed cells in a gate's record, if there is one.
+func (d *Directory) FormedCells(id uint64) []uint32 {
+	if e := d.gates[id]; e != nil {
+		return e.record.GetCells()
+	}
+	return nil
 }
 
 // Records yields every record, in order of id.

@@ -8,12 +8,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/cells"
 	"github.com/lanternfeed/ebb/internal/mono"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 func record(id, session, revision uint64, usable bool) *ebbv1.GateRecord {
-	return &ebbv1.GateRecord{Id: id, Session: session, Revision: revision, Addr: fmt.Sprint("10.0.0.1:", id), Pool: "p", Cores: 2, Usable: usable}
+	return &ebbv1.GateRecord{Id: id, Session: session, Revision: revision, Addr: fmt.Sprint("10.0.0.1:", id), Pool: "p", Cores: 2, Usable: usable, Cells: []uint32{0}}
 }
 
 func fleet(n int) *Directory {
@@ -160,6 +161,8 @@ func TestBadRecordsAreIgnored(t *testing.T) {
 		func(r *ebbv1.GateRecord) { r.Id = 0 },
 		func(r *ebbv1.GateRecord) { r.Addr = "" },
 		func(r *ebbv1.GateRecord) { r.Pool = "" },
+		func(r *ebbv1.GateRecord) { r.Cell = cells.Name(1) },
+		func(r *ebbv1.GateRecord) { r.Cells = []uint32{cells.Max} },
 		func(r *ebbv1.GateRecord) { r.Cores = MaxCores + 1 },
 		func(r *ebbv1.GateRecord) { r.Shard = strings.Repeat("x", MaxName+1) },
 	} {
@@ -204,5 +207,29 @@ func TestMembersKeepALostGateForAWhile(t *testing.T) {
 	pass(d, lapse+time.Second, false)
 	if got := d.Members(""); len(got) != 0 {
 		t.Errorf("after the records lapsed: %v", got)
+	}
+}
+
+func TestGateIsInTheFormedCellsOfItsRecord(t *testing.T) {
+	d := fleet(cells.Cores)
+	in := func(cell uint32) bool {
+		return slices.ContainsFunc(d.Members(cells.Name(cell)), func(m Member) bool { return m.ID == 1000 })
+	}
+	for revision, formed := range [][]uint32{nil, {1, 2}, {2}, {0}} {
+		r := record(1000, 1, uint64(revision), true)
+		r.Cells = formed
+		was, version := in(1), d.CellVersion(cells.Name(1))
+		d.Hear(r)
+		for cell := range uint32(3) {
+			if in(cell) != slices.Contains(formed, cell) {
+				t.Errorf("with the cells %v, it is in cell %d: %v", formed, cell, in(cell))
+			}
+		}
+		if in(1) != was && d.CellVersion(cells.Name(1)) == version {
+			t.Errorf("with the cells %v, the version of cell 1 is unchanged", formed)
+		}
+		if cores := d.View(&Reader{}).GetPools()[0].GetCores(); cores != 2*(cells.Cores+1) {
+			t.Errorf("with the cells %v, the pool has %d cores", formed, cores)
+		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// newsRecords keeps a message under 1 MiB, however long the names.
+// newsRecords keeps a message under 1 MiB, however long the names and the lists of cells.
 const newsRecords = 1024
 
 // Encode returns the records as any number of encoded GateNews messages.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/cells"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -18,6 +19,7 @@ const (
 )
 
 type cell struct {
+	name    string
 	groups  []*group // by pool and shard
 	changed uint64
 }
@@ -42,12 +44,42 @@ func placeOf(addr string) uint64 {
 	return rand.NewPCG(h.Sum64(), 0).Uint64() // FNV alone leaves neighbouring ports side by side.
 }
 
-func (d *Directory) enter(e *entry) {
+// cellsOf names the cells of a gate. One that the leader has yet to place, a third of
+// a second at most, waits for that unless the fleet is so small that there is no choice.
+func (d *Directory) cellsOf(r *ebbv1.GateRecord) (names []string) {
+	if r.GetCell() != "" || len(r.GetCells()) == 0 && len(d.gates) <= cells.Cores {
+		return []string{r.GetCell()}
+	}
+	for _, number := range r.GetCells() {
+		names = append(names, cells.Name(number))
+	}
+	return names
+}
+
+// seat puts a gate on the rings of the named cells, and takes it off all others.
+func (d *Directory) seat(e *entry, names []string) {
+	for _, g := range slices.Clone(e.groups) {
+		if !slices.Contains(names, g.cell.name) {
+			d.leave(e, g)
+		}
+	}
+	for _, name := range names {
+		if !slices.ContainsFunc(e.groups, func(g *group) bool { return g.cell.name == name }) {
+			d.enter(e, name)
+		}
+	}
+}
+
+func (e *entry) drop(g *group) {
+	e.groups = slices.DeleteFunc(e.groups, func(other *group) bool { return other == g })
+}
+
+func (d *Directory) enter(e *entry, name string) {
 	r := e.record
-	c := d.cells[r.GetCell()]
+	c := d.cells[name]
 	if c == nil {
-		c = &cell{}
-		d.cells[r.GetCell()] = c
+		c = &cell{name: name}
+		d.cells[name] = c
 	}
 	i, found := slices.BinarySearchFunc(c.groups, r, func(g *group, r *ebbv1.GateRecord) int {
 		return cmp.Or(cmp.Compare(g.pool, r.GetPool()), cmp.Compare(g.shard, r.GetShard()))
@@ -56,26 +88,25 @@ func (d *Directory) enter(e *entry) {
 		c.groups = slices.Insert(c.groups, i, &group{cell: c, pool: r.GetPool(), shard: r.GetShard()})
 	}
 	g := c.groups[i]
+	e.groups = append(e.groups, g)
 	at, _ := slices.BinarySearchFunc(g.ring, e, func(a, b *entry) int {
 		return cmp.Or(cmp.Compare(a.place, b.place), cmp.Compare(a.record.GetId(), b.record.GetId()))
 	})
 	// A gate that is back as a new process takes its predecessor's place.
 	for _, i := range []int{at - 1, at} {
 		if i >= 0 && i < len(g.ring) && g.ring[i].place == e.place && g.ring[i].address == nil {
-			g.ring[i].group, g.ring[i], e.group = nil, e, g
+			g.ring[i].drop(g)
+			g.ring[i] = e
 			return
 		}
 	}
-	g.ring, g.reshaped, e.group = slices.Insert(g.ring, at, e), d.version, g
+	g.ring, g.reshaped = slices.Insert(g.ring, at, e), d.version
 }
 
-func (d *Directory) leave(e *entry) {
-	g := e.group
-	if g == nil {
-		return
-	}
+func (d *Directory) leave(e *entry, g *group) {
+	e.drop(g)
 	i := slices.Index(g.ring, e)
-	g.ring, g.emptied, e.group = slices.Delete(g.ring, i, i+1), d.age, nil
+	g.ring, g.emptied = slices.Delete(g.ring, i, i+1), d.age
 	d.version++
 	g.reshaped = d.version
 	d.touch(g)
@@ -94,7 +125,7 @@ func (d *Directory) dropEmpty() {
 			delete(d.cells, name)
 		}
 	}
-	d.pools = slices.DeleteFunc(d.pools, func(p *pool) bool { return !live[p.name] })
+	d.pools = slices.DeleteFunc(d.pools, func(p *pool) bool { return !live[p.name] && p.cores == 0 })
 }
 
 // subset returns a client's members, as the runs before and after the ring's end.
@@ -118,6 +149,16 @@ type Reader struct {
 	Cell  string
 	seen  uint64
 	told  bool
+}
+
+// Enter moves the client to a cell, and reports whether it had been told of another.
+// Its next view is then complete.
+func (r *Reader) Enter(cell string) (moved bool) {
+	if cell == r.Cell {
+		return false
+	}
+	moved, *r = r.told, Reader{Place: r.Place, Cell: cell}
+	return moved
 }
 
 // Urgent reports whether the client should hear the news before its next

@@ -62,6 +62,7 @@ func (r *Relay) Grant(now mono.Time, p *Peer) *ebbv1.PeerGrant {
 	p.sent, p.relaxed = now, len(r.clients) > fewClients
 	grant := &ebbv1.PeerGrant{Sequence: p.sequence, Relax: p.relaxed}
 	if r.informed {
+		p.moved = false
 		grant.View = r.directory.View(&p.reader)
 	}
 	if r.lease.Left(now) == 0 || p.offered == p.request && p.cuts == r.cuts {
@@ -110,7 +111,7 @@ func (r *Relay) Due(now mono.Time) (due []*Peer) {
 	r.checked = r.directory.Version()
 	leased, gains := r.lease.Left(now) > 0, r.pushed < gainBurst*r.pushBase()
 	for _, p := range r.clients {
-		if p.request != 0 && (leased && p.cuts != r.cuts || r.directory.Urgent(&p.reader, gains)) {
+		if p.request != 0 && (p.moved || leased && p.cuts != r.cuts || r.directory.Urgent(&p.reader, gains)) {
 			due = append(due, p)
 			r.pushed++
 		}

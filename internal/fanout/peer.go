@@ -3,10 +3,12 @@ package fanout
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/cells"
 	"github.com/lanternfeed/ebb/internal/directory"
 	"github.com/lanternfeed/ebb/internal/lease"
 	"github.com/lanternfeed/ebb/internal/mono"
@@ -40,6 +42,10 @@ type Peer struct {
 	cuts     cutID
 	keys     uint64
 
+	// placed is set for a client that names no cell, and moved until it is told of a new one.
+	placed *cells.Client
+	moved  bool
+
 	gate *gate // nil for a client
 }
 
@@ -47,6 +53,7 @@ type gate struct {
 	hello  *ebbv1.GateRecord
 	record *ebbv1.GateRecord // as last announced
 	claim  *ebbv1.GateClaim
+	cells  []uint32 // from the leader, or nil if it has given this relay none
 
 	pulse
 	notice, leased, opportunistic, left bool
@@ -75,8 +82,11 @@ func (r *Relay) Join(hello *ebbv1.PeerHello) (*Peer, error) {
 			return nil, fmt.Errorf("the cluster has its limit of %d gates", directory.MaxGates)
 		}
 		p.gate = &gate{hello: record, notice: hello.GetNotice()}
-	} else if len(hello.GetCell()) > directory.MaxName {
-		return nil, fmt.Errorf("the client's cell must be at most %d bytes long", directory.MaxName)
+	} else if err := directory.CheckCell(hello.GetCell()); err != nil {
+		return nil, err
+	} else if hello.GetCell() == "" {
+		p.placed = cells.NewClient(hello.GetPlace(), hello.FormerCell)
+		r.place(p)
 	}
 	peers := r.listOf(p)
 	p.index, *peers = len(*peers), append(*peers, p)
@@ -113,6 +123,9 @@ func (r *Relay) Renew(now mono.Time, p *Peer, m *ebbv1.Renewal) error {
 	if g == nil {
 		p.heard = r.awake
 		r.merger.AddClient(m.GetClientReport())
+		if p.placed != nil {
+			p.placed.Observe(m.GetClientReport())
+		}
 		return nil
 	}
 	claim := m.GetClaim()
@@ -152,12 +165,16 @@ func (r *Relay) Notice(p *Peer, reclaiming bool) {
 func (r *Relay) announce(p *Peer) {
 	g := p.gate
 	usable := g.leased && (r.cfg.NoDetection || !g.notice && !g.silent && !g.left)
-	if g.claim == nil || g.record != nil && g.record.GetUsable() == usable && g.record.GetOpportunistic() == g.opportunistic {
+	formed := g.cells
+	if formed == nil {
+		formed = r.directory.FormedCells(g.hello.GetId()) // As its last relay had them.
+	}
+	if g.claim == nil || g.record != nil && g.record.GetUsable() == usable && g.record.GetOpportunistic() == g.opportunistic && slices.Equal(g.record.GetCells(), formed) {
 		return
 	}
 	record := proto.CloneOf(g.hello)
 	record.Revision, record.Usable, record.Opportunistic = g.record.GetRevision()+1, usable, g.opportunistic
-	g.record = record
+	record.Cells, g.record = formed, record
 	r.publish(record)
 }
 

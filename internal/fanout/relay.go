@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/cells"
 	"github.com/lanternfeed/ebb/internal/directory"
 	"github.com/lanternfeed/ebb/internal/lease"
 	"github.com/lanternfeed/ebb/internal/meter"
@@ -35,7 +36,8 @@ type Config struct {
 	// NoDetection leaves gates listed when they go silent, give notice or
 	// disconnect. It exists to show that no promise rests on detection.
 	NoDetection bool
-	Seed        uint64
+	// Seed must differ between relays, which the leader tells apart by it.
+	Seed uint64
 }
 
 // Relay is one relay's state. It is not safe for concurrent use.
@@ -61,6 +63,7 @@ type Relay struct {
 	keys      uint64 // counts the keys
 	unixMs    int64  // the leader's clock at grantedAt
 	grantedAt mono.Time
+	formed    int // the number of formed cells
 
 	clients, gates []*Peer
 	news           []*ebbv1.GateRecord
@@ -156,6 +159,7 @@ func (r *Relay) Request(now mono.Time) *ebbv1.RelayRequest {
 	req := &ebbv1.RelayRequest{
 		Request: r.awaited, Report: r.merger.Drain(), Clients: uint32(len(r.clients)),
 		TermsEpoch: r.terms.epoch, TermsNumber: r.terms.number, Leased: r.lease.Left(now) > 0,
+		Relay: r.cfg.Seed, Demand: cells.Demand(r.placedClients(), r.formed),
 	}
 	for _, p := range r.gates {
 		if p.claiming(now) {
@@ -193,6 +197,8 @@ func (r *Relay) Granted(now mono.Time, g *ebbv1.RelayGrant) {
 	}
 	r.unixMs, r.grantedAt, r.informed, r.recheck = g.GetUnixMs(), now, true, true
 
+	r.spread(now, g.GetCellPlan())
+
 	allowances := make(map[uint64]*ebbv1.GateAllowance, len(g.GetAllowances()))
 	for _, a := range g.GetAllowances() {
 		allowances[a.GetGate()] = a
@@ -200,6 +206,10 @@ func (r *Relay) Granted(now mono.Time, g *ebbv1.RelayGrant) {
 	for _, p := range r.gates {
 		if a := allowances[p.gate.hello.GetId()]; a != nil {
 			p.gate.allowance, p.gate.version, p.gate.expires = a, offer.Version, r.lease.Expires()
+			if len(a.GetCells()) > 0 {
+				p.gate.cells = a.GetCells()
+				r.announce(p)
+			}
 		} else if r.awaited == 0 && p.claiming(now) {
 			r.hurry = true // It renewed while the request was under way.
 		}

@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-const decisions = `ebb/internal/(choose|directory|fanout|leader|lease|meter|place|policy|renew|sched|uplift)`
+const decisions = `ebb/internal/(cells|choose|directory|fanout|leader|lease|meter|place|policy|renew|sched|uplift)`
 
 var rules = []struct {
 	why            string

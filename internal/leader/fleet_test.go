@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/config"
+	"github.com/lanternfeed/ebb/internal/directory"
 	"github.com/lanternfeed/ebb/internal/fanout"
 	"github.com/lanternfeed/ebb/internal/leader"
 	"github.com/lanternfeed/ebb/internal/mono"
@@ -78,6 +79,8 @@ type fleet struct {
 	relays    []*relay
 	peers     []*peer
 	board     process // the controllers' switchboards
+	// directory is the switchboards'. Leaders are told of no gates while it is nil.
+	directory *directory.Directory
 }
 
 type controller struct {
@@ -99,6 +102,7 @@ type peer struct {
 	conn   *conn
 	client renew.Client
 	gate   renew.GateLease
+	report *ebbv1.ClientReport // sent with each of a client's renewals
 }
 
 type conn struct {
@@ -114,23 +118,30 @@ func newFleet(t *testing.T, seed uint64, detect bool) *fleet {
 		t.Fatal(err)
 	}
 	f := &fleet{rnd: rand.New(rand.NewPCG(seed, 1)), maxDelay: time.Millisecond, settings: leader.Settings{Config: cfg, Limit: 1}}
-	for range 2 {
+	for seed := range uint64(2) {
 		r := &relay{process: f.process(), conns: map[*fanout.Peer]*conn{}}
-		r.Relay = fanout.New(r.origin, fanout.Config{NoDetection: !detect})
+		r.Relay = fanout.New(r.origin, fanout.Config{NoDetection: !detect, Seed: seed})
 		f.relays = append(f.relays, r)
 		f.every(&r.process, fanout.TickEvery, func() { f.pump(r) })
 	}
 	for i := range uint64(12) {
-		p := &peer{process: f.process(), route: renew.NewRoute(2, f.rnd.Uint64()), hello: &ebbv1.PeerHello{Place: f.rnd.Uint64()}}
 		if i < 6 {
-			p.hello.Gate = &ebbv1.GateRecord{Id: i + 1, Addr: fmt.Sprint("gate:", i), Pool: []string{"serving", "ranker"}[i/4], Cores: 1}
+			f.addPeer(&ebbv1.GateRecord{Id: i + 1, Addr: fmt.Sprint("gate:", i), Pool: []string{"serving", "ranker"}[i/4], Cores: 1})
+		} else {
+			f.addPeer(nil)
 		}
-		f.peers = append(f.peers, p)
-		f.dial(p)
-		f.every(&p.process, renew.HeartbeatEvery, func() { f.step(p) })
 	}
 	f.elect()
 	return f
+}
+
+// addPeer starts a gate, or a client if that is nil.
+func (f *fleet) addPeer(gate *ebbv1.GateRecord) *peer {
+	p := &peer{process: f.process(), route: renew.NewRoute(2, f.rnd.Uint64()), hello: &ebbv1.PeerHello{Place: f.rnd.Uint64(), Gate: gate}}
+	f.peers = append(f.peers, p)
+	f.dial(p)
+	f.every(&p.process, renew.HeartbeatEvery, func() { f.step(p) })
+	return p
 }
 
 func (f *fleet) gates() []*peer   { return f.peers[:6] }
@@ -193,6 +204,10 @@ func (f *fleet) elect() {
 				f.saved = save
 				c.Saved(f.clock(&c.process), save)
 			}
+			if f.directory != nil {
+				f.directory.Advance(f.clock(&f.board))
+				c.Gates(f.clock(&c.process), f.directory)
+			}
 			f.confirmed = f.now
 			c.Confirm(f.clock(&c.process), f.clock(&c.process))
 		}
@@ -220,6 +235,9 @@ func (f *fleet) pump(r *relay) {
 	}
 	if news := r.News(); news != nil {
 		f.send(&r.process, &f.board, nil, func() {
+			for i := 0; f.directory != nil && i < len(news); i++ {
+				f.directory.Hear(news[i])
+			}
 			for _, other := range f.relays {
 				f.send(&f.board, &other.process, nil, func() { other.Hear(news) })
 			}
@@ -253,6 +271,9 @@ func (f *fleet) dial(p *peer) {
 			p.hello.Gate.Session++
 		}
 		hello := proto.CloneOf(p.hello)
+		if hello.Gate == nil {
+			hello = p.client.Hello(hello.GetPlace(), hello.GetCell())
+		}
 		f.up(c, func() {
 			c.state, _ = c.relay.Join(hello)
 			c.relay.conns[c.state] = c
@@ -279,7 +300,7 @@ func (f *fleet) step(p *peer) {
 	case renew.Ask:
 		var m *ebbv1.Renewal
 		if p.hello.Gate == nil {
-			m = &ebbv1.Renewal{Request: p.client.Ask(now)}
+			m = &ebbv1.Renewal{Request: p.client.Ask(now), ClientReport: p.report}
 		} else {
 			p.gate.Observe(time.Second, &ebbv1.GateReport{Draws: []*ebbv1.CapDraw{{Cap: "candidates", Wanted: 500 * f.rnd.ExpFloat64()}}})
 			m = p.gate.Renewal(now)

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/cells"
 	"github.com/lanternfeed/ebb/internal/config"
 	"github.com/lanternfeed/ebb/internal/directory"
 	"github.com/lanternfeed/ebb/internal/lease"
@@ -59,6 +60,9 @@ type Leader struct {
 
 	gatesVersion uint64
 	gates        int
+	former       cells.Former
+	formed       mono.Time
+	turns        cells.Turns
 }
 
 // New takes office at now, which must be no earlier than the election. The
@@ -117,8 +121,12 @@ func (l *Leader) Set(now mono.Time, s Settings) {
 	}
 }
 
-// Gates tells the policy of the usable gates, if they have changed.
+// Gates forms the cells, and tells the policy of the usable gates if they have changed.
 func (l *Leader) Gates(now mono.Time, d *directory.Directory) {
+	if d.Version() != l.gatesVersion || now.Sub(l.formed) >= cells.FormEvery {
+		l.formed = now
+		l.former.Form(now, d.Records())
+	}
 	if d.Version() == l.gatesVersion {
 		return
 	}
@@ -174,6 +182,7 @@ func (l *Leader) Renew(now mono.Time, req *ebbv1.RelayRequest, unixMs int64) *eb
 		Request: req.GetRequest(), Life: lease.Life(l.book.Expires(), now),
 	}
 	grant := &ebbv1.RelayGrant{Offer: offer.Proto(), TermsNumber: l.termsNumber, Cuts: l.cuts, Key: l.key, UnixMs: unixMs}
+	grant.CellPlan = l.turns.Plan(now, req, l.former.Capacity())
 	if req.GetTermsEpoch() != l.epoch || req.GetTermsNumber() != l.termsNumber {
 		grant.Terms = append([]byte{}, l.encoded...)
 	}
@@ -186,7 +195,7 @@ func (l *Leader) Renew(now mono.Time, req *ebbv1.RelayRequest, unixMs int64) *eb
 // allow gives a gate of a pool that is not configured a lease with no share.
 func (l *Leader) allow(now mono.Time, c *ebbv1.GateClaim) *ebbv1.GateAllowance {
 	budget := l.out.Pools[c.GetPool()]
-	a := &ebbv1.GateAllowance{Gate: c.GetGate(), Share: budget.Share, Opportunistic: budget.Opportunistic}
+	a := &ebbv1.GateAllowance{Gate: c.GetGate(), Share: budget.Share, Opportunistic: budget.Opportunistic, Cells: l.former.Cells(c.GetGate())}
 	if l.settings.Stopped {
 		a.Share = 0
 	}

@@ -145,7 +145,7 @@ func (c *Client) Close() {
 }
 
 func (c *Client) attach(conn *link.Conn) error {
-	if err := conn.SendProto(peerwire.Hello, &ebbv1.PeerHello{Place: c.place, Cell: c.cfg.Cell}); err != nil {
+	if err := conn.SendProto(peerwire.Hello, c.lease.Hello(c.place, c.cfg.Cell)); err != nil {
 		return err
 	}
 	c.joining = true

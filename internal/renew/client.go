@@ -23,7 +23,7 @@ type Client struct {
 	lease.Holder
 	sequence uint64
 	terms    []byte
-	cell     string
+	cell     *string // nil until a relay has said
 	groups   []group // by pool and shard
 	cores    map[string]uint32
 }
@@ -58,11 +58,16 @@ func (c *Client) Terms() []byte { return c.terms }
 
 // Cell returns the cell that the relay has put the client in. It can change only
 // when Apply reports that the gates may have.
-func (c *Client) Cell() string { return c.cell }
+func (c *Client) Cell() string { return *cmp.Or(c.cell, new(string)) }
+
+// Hello greets a relay. cell is the one that the client names, if any.
+func (c *Client) Hello(place uint64, cell string) *ebbv1.PeerHello {
+	return &ebbv1.PeerHello{Place: place, Cell: cell, FormerCell: c.cell}
+}
 
 // see keeps what a complete view leaves out as empty, so that its loss is reported.
 func (c *Client) see(view *ebbv1.GateView) {
-	c.cell = view.GetCell()
+	c.cell = new(view.GetCell())
 	if c.cores == nil {
 		c.cores = map[string]uint32{}
 	}

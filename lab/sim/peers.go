@@ -39,7 +39,7 @@ func startClientSession(c *client) *clientSession {
 }
 
 func (s *clientSession) hello() *pb.PeerHello {
-	return &pb.PeerHello{Place: s.place, Cell: s.client.cell.name}
+	return s.lease.Hello(s.place, s.client.cell.name)
 }
 
 func (s *clientSession) renewal() *pb.Renewal {

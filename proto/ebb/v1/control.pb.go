@@ -110,11 +110,13 @@ type PeerHello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A client's place on every ring of gates, which picks its subsets.
 	Place uint64 `protobuf:"fixed64,1,opt,name=place,proto3" json:"place,omitempty"`
-	// A client's cell.
+	// The cell that a client names, if any.
 	Cell string `protobuf:"bytes,2,opt,name=cell,proto3" json:"cell,omitempty"`
 	// Set by a gate, whose state is up to the relay.
-	Gate          *GateRecord `protobuf:"bytes,3,opt,name=gate,proto3" json:"gate,omitempty"`
-	Notice        bool        `protobuf:"varint,4,opt,name=notice,proto3" json:"notice,omitempty"`
+	Gate   *GateRecord `protobuf:"bytes,3,opt,name=gate,proto3" json:"gate,omitempty"`
+	Notice bool        `protobuf:"varint,4,opt,name=notice,proto3" json:"notice,omitempty"`
+	// The cell that a relay last told the client it was in, where it should stay.
+	FormerCell    *string `protobuf:"bytes,5,opt,name=former_cell,json=formerCell,proto3,oneof" json:"former_cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +177,13 @@ func (x *PeerHello) GetNotice() bool {
 		return x.Notice
 	}
 	return false
+}
+
+func (x *PeerHello) GetFormerCell() string {
+	if x != nil && x.FormerCell != nil {
+		return *x.FormerCell
+	}
+	return ""
 }
 
 type Renewal struct {
@@ -554,7 +563,9 @@ type GateAllowance struct {
 	// Keep the slices held, up to these, and gain nothing.
 	ExtendOnly bool `protobuf:"varint,5,opt,name=extend_only,json=extendOnly,proto3" json:"extend_only,omitempty"`
 	// With extend_only: lapsed slices count as held, unless granted before this.
-	Horizon       *GrantVersion `protobuf:"bytes,6,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Horizon *GrantVersion `protobuf:"bytes,6,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// The formed cells that the relay should put in the gate's record. None is no change.
+	Cells         []uint32 `protobuf:"varint,7,rep,packed,name=cells,proto3" json:"cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -631,6 +642,13 @@ func (x *GateAllowance) GetHorizon() *GrantVersion {
 	return nil
 }
 
+func (x *GateAllowance) GetCells() []uint32 {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
 // GateRecord is one gate as its relay sees it. Of two records with one id, that
 // with the greater (session, revision) stands.
 type GateRecord struct {
@@ -648,7 +666,9 @@ type GateRecord struct {
 	Cores         uint32 `protobuf:"varint,8,opt,name=cores,proto3" json:"cores,omitempty"`
 	Opportunistic bool   `protobuf:"varint,9,opt,name=opportunistic,proto3" json:"opportunistic,omitempty"`
 	// It is connected, heard from, holds a lease and has given no notice.
-	Usable        bool `protobuf:"varint,10,opt,name=usable,proto3" json:"usable,omitempty"`
+	Usable bool `protobuf:"varint,10,opt,name=usable,proto3" json:"usable,omitempty"`
+	// If it names no cell: the numbers of the formed cells that the leader has put it in.
+	Cells         []uint32 `protobuf:"varint,11,rep,packed,name=cells,proto3" json:"cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -751,6 +771,13 @@ func (x *GateRecord) GetUsable() bool {
 		return x.Usable
 	}
 	return false
+}
+
+func (x *GateRecord) GetCells() []uint32 {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
 }
 
 type GateNews struct {
@@ -1353,7 +1380,11 @@ type RelayRequest struct {
 	TermsNumber uint64 `protobuf:"varint,5,opt,name=terms_number,json=termsNumber,proto3" json:"terms_number,omitempty"`
 	Clients     uint32 `protobuf:"varint,6,opt,name=clients,proto3" json:"clients,omitempty"`
 	// The relay's lease still runs, so those terms are in force.
-	Leased        bool `protobuf:"varint,7,opt,name=leased,proto3" json:"leased,omitempty"`
+	Leased bool `protobuf:"varint,7,opt,name=leased,proto3" json:"leased,omitempty"`
+	// Random, and new with each process.
+	Relay uint64 `protobuf:"fixed64,8,opt,name=relay,proto3" json:"relay,omitempty"`
+	// The requests a second of its clients, by formed cell.
+	Demand        []float32 `protobuf:"fixed32,9,rep,packed,name=demand,proto3" json:"demand,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1437,16 +1468,32 @@ func (x *RelayRequest) GetLeased() bool {
 	return false
 }
 
+func (x *RelayRequest) GetRelay() uint64 {
+	if x != nil {
+		return x.Relay
+	}
+	return 0
+}
+
+func (x *RelayRequest) GetDemand() []float32 {
+	if x != nil {
+		return x.Demand
+	}
+	return nil
+}
+
 type RelayGrant struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Offer       *LeaseOffer            `protobuf:"bytes,1,opt,name=offer,proto3" json:"offer,omitempty"`
 	TermsNumber uint64                 `protobuf:"varint,2,opt,name=terms_number,json=termsNumber,proto3" json:"terms_number,omitempty"`
 	// An encoded Terms. Absent if the relay has them.
-	Terms         []byte           `protobuf:"bytes,3,opt,name=terms,proto3,oneof" json:"terms,omitempty"`
-	Cuts          uint64           `protobuf:"varint,4,opt,name=cuts,proto3" json:"cuts,omitempty"`
-	Key           []byte           `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
-	UnixMs        int64            `protobuf:"varint,6,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	Allowances    []*GateAllowance `protobuf:"bytes,7,rep,name=allowances,proto3" json:"allowances,omitempty"`
+	Terms      []byte           `protobuf:"bytes,3,opt,name=terms,proto3,oneof" json:"terms,omitempty"`
+	Cuts       uint64           `protobuf:"varint,4,opt,name=cuts,proto3" json:"cuts,omitempty"`
+	Key        []byte           `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
+	UnixMs     int64            `protobuf:"varint,6,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	Allowances []*GateAllowance `protobuf:"bytes,7,rep,name=allowances,proto3" json:"allowances,omitempty"`
+	// Absent while the leader has formed no cell.
+	CellPlan      *CellPlan `protobuf:"bytes,8,opt,name=cell_plan,json=cellPlan,proto3" json:"cell_plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1530,16 +1577,81 @@ func (x *RelayGrant) GetAllowances() []*GateAllowance {
 	return nil
 }
 
+func (x *RelayGrant) GetCellPlan() *CellPlan {
+	if x != nil {
+		return x.CellPlan
+	}
+	return nil
+}
+
+// CellPlan is what a relay needs to spread its clients over the formed cells.
+type CellPlan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cores of each cell.
+	Capacity []float32 `protobuf:"fixed32,1,rep,packed,name=capacity,proto3" json:"capacity,omitempty"`
+	// The other relays' demand, summed. Present only when it is this relay's turn to move clients.
+	OthersDemand  []float32 `protobuf:"fixed32,2,rep,packed,name=others_demand,json=othersDemand,proto3" json:"others_demand,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellPlan) Reset() {
+	*x = CellPlan{}
+	mi := &file_ebb_v1_control_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellPlan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellPlan) ProtoMessage() {}
+
+func (x *CellPlan) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_control_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellPlan.ProtoReflect.Descriptor instead.
+func (*CellPlan) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *CellPlan) GetCapacity() []float32 {
+	if x != nil {
+		return x.Capacity
+	}
+	return nil
+}
+
+func (x *CellPlan) GetOthersDemand() []float32 {
+	if x != nil {
+		return x.OthersDemand
+	}
+	return nil
+}
+
 var File_ebb_v1_control_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x14ebb/v1/control.proto\x12\x06ebb.v1\x1a\x13ebb/v1/ledger.proto\x1a\x13ebb/v1/report.proto\x1a\x13ebb/v1/status.proto\"u\n" +
+	"\x14ebb/v1/control.proto\x12\x06ebb.v1\x1a\x13ebb/v1/ledger.proto\x1a\x13ebb/v1/report.proto\x1a\x13ebb/v1/status.proto\"\xab\x01\n" +
 	"\tPeerHello\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\x06R\x05place\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12&\n" +
 	"\x04gate\x18\x03 \x01(\v2\x12.ebb.v1.GateRecordR\x04gate\x12\x16\n" +
-	"\x06notice\x18\x04 \x01(\bR\x06notice\"\xfa\x01\n" +
+	"\x06notice\x18\x04 \x01(\bR\x06notice\x12$\n" +
+	"\vformer_cell\x18\x05 \x01(\tH\x00R\n" +
+	"formerCell\x88\x01\x01B\x0e\n" +
+	"\f_former_cell\"\xfa\x01\n" +
 	"\aRenewal\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x04R\arequest\x129\n" +
 	"\rclient_report\x18\x02 \x01(\v2\x14.ebb.v1.ClientReportR\fclientReport\x123\n" +
@@ -1578,7 +1690,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"WantsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xa6\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xbc\x02\n" +
 	"\rGateAllowance\x12\x12\n" +
 	"\x04gate\x18\x01 \x01(\x06R\x04gate\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x12$\n" +
@@ -1586,10 +1698,11 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x06slices\x18\x04 \x03(\v2!.ebb.v1.GateAllowance.SlicesEntryR\x06slices\x12\x1f\n" +
 	"\vextend_only\x18\x05 \x01(\bR\n" +
 	"extendOnly\x12.\n" +
-	"\ahorizon\x18\x06 \x01(\v2\x14.ebb.v1.GrantVersionR\ahorizon\x1a9\n" +
+	"\ahorizon\x18\x06 \x01(\v2\x14.ebb.v1.GrantVersionR\ahorizon\x12\x14\n" +
+	"\x05cells\x18\a \x03(\rR\x05cells\x1a9\n" +
 	"\vSlicesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xf8\x01\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x8e\x02\n" +
 	"\n" +
 	"GateRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
@@ -1602,7 +1715,8 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x05cores\x18\b \x01(\rR\x05cores\x12$\n" +
 	"\ropportunistic\x18\t \x01(\bR\ropportunistic\x12\x16\n" +
 	"\x06usable\x18\n" +
-	" \x01(\bR\x06usable\"4\n" +
+	" \x01(\bR\x06usable\x12\x14\n" +
+	"\x05cells\x18\v \x03(\rR\x05cells\"4\n" +
 	"\bGateNews\x12(\n" +
 	"\x05gates\x18\x01 \x03(\v2\x12.ebb.v1.GateRecordR\x05gates\"\x8e\x01\n" +
 	"\bGateView\x12\x1a\n" +
@@ -1639,7 +1753,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x04news\x18\x03 \x01(\fR\x04news\"4\n" +
 	"\bStanding\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04cuts\x18\x02 \x01(\x04R\x04cuts\"\xf1\x01\n" +
+	"\x04cuts\x18\x02 \x01(\x04R\x04cuts\"\x9f\x02\n" +
 	"\fRelayRequest\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x04R\arequest\x12&\n" +
 	"\x06report\x18\x02 \x01(\v2\x0e.ebb.v1.ReportR\x06report\x12)\n" +
@@ -1648,7 +1762,9 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"termsEpoch\x12!\n" +
 	"\fterms_number\x18\x05 \x01(\x04R\vtermsNumber\x12\x18\n" +
 	"\aclients\x18\x06 \x01(\rR\aclients\x12\x16\n" +
-	"\x06leased\x18\a \x01(\bR\x06leased\"\xf4\x01\n" +
+	"\x06leased\x18\a \x01(\bR\x06leased\x12\x14\n" +
+	"\x05relay\x18\b \x01(\x06R\x05relay\x12\x16\n" +
+	"\x06demand\x18\t \x03(\x02R\x06demand\"\xa3\x02\n" +
 	"\n" +
 	"RelayGrant\x12(\n" +
 	"\x05offer\x18\x01 \x01(\v2\x12.ebb.v1.LeaseOfferR\x05offer\x12!\n" +
@@ -1659,8 +1775,12 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\aunix_ms\x18\x06 \x01(\x03R\x06unixMs\x125\n" +
 	"\n" +
 	"allowances\x18\a \x03(\v2\x15.ebb.v1.GateAllowanceR\n" +
-	"allowancesB\b\n" +
-	"\x06_terms*\x92\x02\n" +
+	"allowances\x12-\n" +
+	"\tcell_plan\x18\b \x01(\v2\x10.ebb.v1.CellPlanR\bcellPlanB\b\n" +
+	"\x06_terms\"K\n" +
+	"\bCellPlan\x12\x1a\n" +
+	"\bcapacity\x18\x01 \x03(\x02R\bcapacity\x12#\n" +
+	"\rothers_demand\x18\x02 \x03(\x02R\fothersDemand*\x92\x02\n" +
 	"\tPeerFrame\x12\x1a\n" +
 	"\x16PEER_FRAME_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10PEER_FRAME_HELLO\x10\x01\x12\x16\n" +
@@ -1690,7 +1810,7 @@ func file_ebb_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_ebb_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_ebb_v1_control_proto_goTypes = []any{
 	(PeerFrame)(0),         // 0: ebb.v1.PeerFrame
 	(*PeerHello)(nil),      // 1: ebb.v1.PeerHello
@@ -1712,48 +1832,50 @@ var file_ebb_v1_control_proto_goTypes = []any{
 	(*Standing)(nil),       // 17: ebb.v1.Standing
 	(*RelayRequest)(nil),   // 18: ebb.v1.RelayRequest
 	(*RelayGrant)(nil),     // 19: ebb.v1.RelayGrant
-	nil,                    // 20: ebb.v1.GateClaim.HeldEntry
-	nil,                    // 21: ebb.v1.GateClaim.WantsEntry
-	nil,                    // 22: ebb.v1.GateAllowance.SlicesEntry
-	(*ClientReport)(nil),   // 23: ebb.v1.ClientReport
-	(*GateReport)(nil),     // 24: ebb.v1.GateReport
-	(*GrantVersion)(nil),   // 25: ebb.v1.GrantVersion
-	(*LedgerEntry)(nil),    // 26: ebb.v1.LedgerEntry
-	(EntryStatus)(0),       // 27: ebb.v1.EntryStatus
-	(*Report)(nil),         // 28: ebb.v1.Report
+	(*CellPlan)(nil),       // 20: ebb.v1.CellPlan
+	nil,                    // 21: ebb.v1.GateClaim.HeldEntry
+	nil,                    // 22: ebb.v1.GateClaim.WantsEntry
+	nil,                    // 23: ebb.v1.GateAllowance.SlicesEntry
+	(*ClientReport)(nil),   // 24: ebb.v1.ClientReport
+	(*GateReport)(nil),     // 25: ebb.v1.GateReport
+	(*GrantVersion)(nil),   // 26: ebb.v1.GrantVersion
+	(*LedgerEntry)(nil),    // 27: ebb.v1.LedgerEntry
+	(EntryStatus)(0),       // 28: ebb.v1.EntryStatus
+	(*Report)(nil),         // 29: ebb.v1.Report
 }
 var file_ebb_v1_control_proto_depIdxs = []int32{
 	7,  // 0: ebb.v1.PeerHello.gate:type_name -> ebb.v1.GateRecord
-	23, // 1: ebb.v1.Renewal.client_report:type_name -> ebb.v1.ClientReport
-	24, // 2: ebb.v1.Renewal.gate_report:type_name -> ebb.v1.GateReport
+	24, // 1: ebb.v1.Renewal.client_report:type_name -> ebb.v1.ClientReport
+	25, // 2: ebb.v1.Renewal.gate_report:type_name -> ebb.v1.GateReport
 	5,  // 3: ebb.v1.Renewal.claim:type_name -> ebb.v1.GateClaim
 	3,  // 4: ebb.v1.PeerGrant.offer:type_name -> ebb.v1.LeaseOffer
 	9,  // 5: ebb.v1.PeerGrant.view:type_name -> ebb.v1.GateView
 	6,  // 6: ebb.v1.PeerGrant.allowance:type_name -> ebb.v1.GateAllowance
-	20, // 7: ebb.v1.GateClaim.held:type_name -> ebb.v1.GateClaim.HeldEntry
-	21, // 8: ebb.v1.GateClaim.wants:type_name -> ebb.v1.GateClaim.WantsEntry
-	22, // 9: ebb.v1.GateAllowance.slices:type_name -> ebb.v1.GateAllowance.SlicesEntry
-	25, // 10: ebb.v1.GateAllowance.horizon:type_name -> ebb.v1.GrantVersion
+	21, // 7: ebb.v1.GateClaim.held:type_name -> ebb.v1.GateClaim.HeldEntry
+	22, // 8: ebb.v1.GateClaim.wants:type_name -> ebb.v1.GateClaim.WantsEntry
+	23, // 9: ebb.v1.GateAllowance.slices:type_name -> ebb.v1.GateAllowance.SlicesEntry
+	26, // 10: ebb.v1.GateAllowance.horizon:type_name -> ebb.v1.GrantVersion
 	7,  // 11: ebb.v1.GateNews.gates:type_name -> ebb.v1.GateRecord
 	10, // 12: ebb.v1.GateView.groups:type_name -> ebb.v1.GateGroup
 	12, // 13: ebb.v1.GateView.pools:type_name -> ebb.v1.PoolCores
 	11, // 14: ebb.v1.GateGroup.gates:type_name -> ebb.v1.GateAddress
-	26, // 15: ebb.v1.RecordBatch.entries:type_name -> ebb.v1.LedgerEntry
-	27, // 16: ebb.v1.RecordResults.statuses:type_name -> ebb.v1.EntryStatus
+	27, // 15: ebb.v1.RecordBatch.entries:type_name -> ebb.v1.LedgerEntry
+	28, // 16: ebb.v1.RecordResults.statuses:type_name -> ebb.v1.EntryStatus
 	18, // 17: ebb.v1.FromRelay.request:type_name -> ebb.v1.RelayRequest
 	17, // 18: ebb.v1.FromController.standing:type_name -> ebb.v1.Standing
 	19, // 19: ebb.v1.FromController.grant:type_name -> ebb.v1.RelayGrant
-	28, // 20: ebb.v1.RelayRequest.report:type_name -> ebb.v1.Report
+	29, // 20: ebb.v1.RelayRequest.report:type_name -> ebb.v1.Report
 	5,  // 21: ebb.v1.RelayRequest.claims:type_name -> ebb.v1.GateClaim
 	3,  // 22: ebb.v1.RelayGrant.offer:type_name -> ebb.v1.LeaseOffer
 	6,  // 23: ebb.v1.RelayGrant.allowances:type_name -> ebb.v1.GateAllowance
-	15, // 24: ebb.v1.Control.Attach:input_type -> ebb.v1.FromRelay
-	16, // 25: ebb.v1.Control.Attach:output_type -> ebb.v1.FromController
-	25, // [25:26] is the sub-list for method output_type
-	24, // [24:25] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	20, // 24: ebb.v1.RelayGrant.cell_plan:type_name -> ebb.v1.CellPlan
+	15, // 25: ebb.v1.Control.Attach:input_type -> ebb.v1.FromRelay
+	16, // 26: ebb.v1.Control.Attach:output_type -> ebb.v1.FromController
+	26, // [26:27] is the sub-list for method output_type
+	25, // [25:26] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_control_proto_init() }
@@ -1764,6 +1886,7 @@ func file_ebb_v1_control_proto_init() {
 	file_ebb_v1_ledger_proto_init()
 	file_ebb_v1_report_proto_init()
 	file_ebb_v1_status_proto_init()
+	file_ebb_v1_control_proto_msgTypes[0].OneofWrappers = []any{}
 	file_ebb_v1_control_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1771,7 +1894,7 @@ func file_ebb_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_control_proto_rawDesc), len(file_ebb_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
