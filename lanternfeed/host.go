@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/lanternfeed/ebb/gate"
 	pb "github.com/lanternfeed/ebb/lanternfeed/proto/lanternfeed/v1"
 	"github.com/lanternfeed/ebb/lanternfeed/ranking"
@@ -24,6 +26,8 @@ type HostConfig struct {
 	Timed bool
 	// Gate configures the host's gate. Nil is a host with no Ebb in it.
 	Gate *gate.Config
+	// Intercept, if set, wraps every call to the baseline address, as a limiter of the service's own would.
+	Intercept grpc.UnaryServerInterceptor
 	// Seed decides which calls misreply.
 	Seed uint64
 	// OnExtra, if set, is called when a piece of extra work leaves its core for
@@ -67,7 +71,7 @@ func StartHost(cfg HostConfig) (*Host, error) {
 		}
 	}
 	var err error
-	if h.listener, err = cfg.Wire.listen(cmp.Or(cfg.Listen, "127.0.0.1:0")); err != nil {
+	if h.listener, err = cfg.Wire.listen(cmp.Or(cfg.Listen, "127.0.0.1:0"), cfg.Intercept); err != nil {
 		h.closeGate()
 		return nil, fmt.Errorf("listen for baseline: %w", err)
 	}

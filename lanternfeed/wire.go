@@ -38,9 +38,9 @@ type listener struct {
 	stop  func()
 }
 
-func (w Wire) listen(addr string) (listener, error) {
+func (w Wire) listen(addr string, intercept grpc.UnaryServerInterceptor) (listener, error) {
 	if w.GRPC {
-		server, lis, err := w.Transport.GRPCServer(addr)
+		server, lis, err := w.Transport.GRPCServer(addr, grpc.UnaryInterceptor(intercept))
 		if err != nil {
 			return listener{}, err
 		}
@@ -50,6 +50,6 @@ func (w Wire) listen(addr string) (listener, error) {
 	if err != nil {
 		return listener{}, err
 	}
-	server := lane.NewServer(nil)
+	server := lane.NewServer(intercept)
 	return listener{server, lis.Addr(), func() error { return server.Serve(lis) }, func() { server.Close() }}, nil
 }

@@ -16,7 +16,10 @@ import (
 // Work is one request's computations, for a [Strategy] to run. Baseline runs at most
 // once, and one plan may run beside it. The plan may outlive the reply.
 type Work struct {
-	Request  Request
+	Request Request
+	// BaselineTook is how long after the request's start Baseline returned.
+	BaselineTook time.Duration
+
 	frontend *Frontend
 	fetched  ebb.Shared[list]
 	ranked   ebb.Shared[ranking.Ranking]
@@ -43,6 +46,7 @@ func (w *Work) job(plan ranking.Plan, parts int) *pb.Job {
 func (w *Work) Baseline(ctx context.Context) (ranking.Ranking, error) {
 	ctx, cancel := context.WithDeadline(ctx, w.Request.Start.Add(w.frontend.cfg.Timeout))
 	defer cancel()
+	defer func() { w.BaselineTook = time.Since(w.Request.Start) }()
 	if err := w.Fetch(ctx); err != nil {
 		return ranking.Ranking{}, err
 	}

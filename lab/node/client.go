@@ -22,7 +22,9 @@ type Env struct {
 	Fleet    *scenario.Fleet
 	// Serving, Features and Replicas are the baseline addresses of the client's cell.
 	Serving, Features, Replicas []string
-	Wire                        lanternfeed.Wire
+	// Gateways are where Rival.Gateway listens.
+	Gateways []string
+	Wire     lanternfeed.Wire
 	// Ebb is for a strategy that makes an SDK instance of its own. It names no relay in a run with no Ebb in it.
 	Ebb ebb.Config
 }
@@ -42,7 +44,7 @@ func (n *node) newClient(id int, replicas map[string]int, strategies Strategies)
 	cell := &n.fleet.Cells[n.fleet.ClientCell(id)]
 	c = &client{serving: cell.Serving}
 	env := Env{
-		Strategy: n.Strategy, Client: id, Fleet: n.fleet,
+		Strategy: n.Strategy, Client: id, Fleet: n.fleet, Gateways: n.Gateways,
 		Serving: n.baselineAddrs(cell.Serving), Features: n.baselineAddrs(cell.Feature), Replicas: n.baselineAddrs(cell.Opportunistic),
 		Wire: lanternfeed.Wire{Transport: n.transport(ClientEnd(id)), GRPC: n.GRPC},
 	}

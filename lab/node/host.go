@@ -30,7 +30,7 @@ func Costs(s *scenario.Scenario) (costs lanternfeed.Costs) {
 	return costs
 }
 
-func (n *node) runHost() error {
+func (n *node) runHost(rival Rival) error {
 	addrs := n.Hosts[n.Host]
 	wire := lanternfeed.Wire{Transport: n.transport(addrs.Baseline), GRPC: n.GRPC}
 	cfg := lanternfeed.HostConfig{
@@ -50,6 +50,12 @@ func (n *node) runHost() error {
 		collectAfter(replicaGarbage)
 	} else {
 		collectAfter(hostGarbage)
+	}
+	if n.Strategy != "" && rival.Host != nil {
+		var err error
+		if cfg.Intercept, err = rival.Host(n.serverEnv(wire)); err != nil {
+			return err
+		}
 	}
 	host, err := lanternfeed.StartHost(cfg)
 	if err != nil {

@@ -30,12 +30,15 @@ func Args(name string) []string { return []string{"lab", "node", name} }
 // Intercept returns at once, unless the lab started this process as a node. Then
 // it plays that part and exits. A program that calls rig.Run must call it first
 // thing, in main or TestMain. strategies may be nil.
-func Intercept(strategies Strategies) {
+func Intercept(strategies Strategies) { Rival{Client: strategies}.Intercept() }
+
+// Intercept is the package's Intercept, for a rival that has servers too.
+func (r Rival) Intercept() {
 	if len(os.Args) != 4 || !slices.Equal(os.Args[1:], Args(os.Args[3])) {
 		return
 	}
 	_ = os.WriteFile("/proc/self/comm", []byte("ebb-node"), 0) // It is only for ps and top.
-	play := func() error { return run(strategies) }
+	play := func() error { return run(r) }
 	if os.Args[3] == Waker {
 		play = keepAwake
 	}
@@ -60,7 +63,7 @@ type node struct {
 	output   *gob.Encoder
 }
 
-func run(strategies Strategies) error {
+func run(rival Rival) error {
 	// A goroutine that blocks in a read keeps its processor until the runtime notices,
 	// up to 20 ms later. Each new condition would freeze a one-core node for that long.
 	if err := syscall.SetNonblock(syscall.Stdin, true); err != nil {
@@ -87,9 +90,11 @@ func run(strategies Strategies) error {
 	go n.sample()
 	switch n.Role {
 	case Host:
-		return n.runHost()
+		return n.runHost(rival)
 	case Clients:
-		return n.runClients(strategies)
+		return n.runClients(rival.Client)
+	case Gateway:
+		return n.runGateway(rival)
 	case Generator:
 		return n.runGenerator()
 	default:

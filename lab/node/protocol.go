@@ -28,6 +28,8 @@ const (
 	Controller Role = "controller"
 	Relay      Role = "relay"
 	Ledger     Role = "ledger"
+	// Gateway is a rival's central server.
+	Gateway Role = "gateway"
 )
 
 // Setup is what all the nodes of a run are told.
@@ -63,6 +65,8 @@ type Setup struct {
 	// Hosts are by index in the fleet.
 	Hosts                        []HostAddrs
 	Controllers, Relays, Ledgers []string
+	// Gateways has one address if a rival runs with no Ebb in the service.
+	Gateways []string
 }
 
 // Transport is how nodes are reached. wrap may be nil.

@@ -136,7 +136,7 @@ func isFree(addr string) bool {
 // introduce tells the nodes of each other, once all have addresses.
 func (p *plan) introduce() {
 	setup := &p.setup
-	byRole := map[node.Role]*[]string{node.Controller: &setup.Controllers, node.Relay: &setup.Relays, node.Ledger: &setup.Ledgers}
+	byRole := map[node.Role]*[]string{node.Controller: &setup.Controllers, node.Relay: &setup.Relays, node.Ledger: &setup.Ledgers, node.Gateway: &setup.Gateways}
 	for _, s := range p.seats {
 		if s.Role == node.Host {
 			setup.Hosts = append(setup.Hosts, node.HostAddrs{Baseline: s.Addr, Gate: s.gate})

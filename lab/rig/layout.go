@@ -36,7 +36,7 @@ type seat struct {
 }
 
 func (s *seat) isServer() bool {
-	return s.Role == node.Controller || s.Role == node.Relay || s.Role == node.Ledger
+	return s.Role == node.Controller || s.Role == node.Relay || s.Role == node.Ledger || s.Role == node.Gateway
 }
 
 // tier is a kind of node that has machines of its own when there are enough, so
@@ -112,6 +112,9 @@ func layOut(f *scenario.Fleet, setup *node.Setup, m *Machines) []*seat {
 	}
 	seats = append(seats, clientSeats(f, slots, clients)...)
 	if setup.Bare {
+		if setup.Strategy != "" {
+			seats = append(seats, &seat{Spec: node.Spec{Name: "gateway-0", Role: node.Gateway}, machine: control.deal()})
+		}
 		return seats
 	}
 	for _, group := range []struct {
