@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	_ "embed"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -11,18 +10,14 @@ import (
 
 	"github.com/lanternfeed/ebb/bench/peers"
 	"github.com/lanternfeed/ebb/lab/report"
-	"github.com/lanternfeed/ebb/lab/scenario"
 )
 
-// recorded is every trial of the search that the settings come from.
-//
-//go:embed search.jsonl
-var recorded []byte
-
 type compareCmd struct {
-	Lab   lab      `embed:""`
-	Pairs int      `default:"3" help:"Pairs of runs for each entry."`
-	Only  []string `help:"Run only these entries. replace-and-retry, the usual design, runs only if named."`
+	Scenario    string   `arg:"" help:"A scenario file, or a built-in scenario's name."`
+	ControlFrom string   `help:"Reuse the controls of an earlier lab run of this scenario."`
+	Lab         lab      `embed:""`
+	Pairs       int      `default:"3" help:"Pairs of runs for each entry."`
+	Only        []string `help:"Run only these entries. replace-and-retry, the usual design, runs only if named."`
 }
 
 type result struct {
@@ -36,21 +31,15 @@ type result struct {
 }
 
 func (c *compareCmd) Run(ctx context.Context) error {
-	loaded, err := scenario.Load(c.Lab.Scenario)
-	if err != nil {
-		return err
-	}
+	c.Lab.controls = map[string]string{c.Scenario: c.ControlFrom}
 	entries, err := c.entries()
 	if err != nil {
 		return err
 	}
 	results := map[string]result{}
 	for _, e := range entries {
-		setting, err := bestSetting(recorded, e, loaded.Name)
-		if err != nil {
-			return err
-		}
-		r, err := c.Lab.run(ctx, e.Name, setting, c.Pairs)
+		setting := peers.Settings[e.Name]
+		r, err := c.Lab.run(ctx, c.Scenario, e.Name, setting, c.Pairs)
 		if err != nil {
 			return fmt.Errorf("%s: %w", e.Name, err)
 		}
@@ -82,31 +71,4 @@ func (c *compareCmd) entries() ([]peers.Entry, error) {
 		}
 		return !slices.Contains(c.Only, e.Name)
 	}), nil
-}
-
-// bestSetting is an entry's best trial on this scenario or, if it was never
-// searched, on steady.
-func bestSetting(lines []byte, e peers.Entry, scenarioName string) (peers.Setting, error) {
-	switch e.Kind {
-	case itself:
-		return peers.Setting{}, nil
-	case peers.Usual: // No setting passes. This one fills the replicas, and waits as long as a result is of use.
-		return peers.Setting{Name: e.Name, Heavy: 0.3, TimeoutMs: 100, Parts: 1}, nil
-	}
-	trials, err := readTrials(lines)
-	if err != nil {
-		return peers.Setting{}, err
-	}
-	best := map[string]trial{}
-	for _, t := range trials {
-		if old, seen := best[t.Scenario]; t.Name == e.Name && (!seen || t.beats(old)) {
-			best[t.Scenario] = t
-		}
-	}
-	for _, name := range []string{scenarioName, "steady"} {
-		if t, ok := best[name]; ok {
-			return t.Setting, nil
-		}
-	}
-	return peers.Setting{}, fmt.Errorf("search.jsonl has no trial of %s", e.Name)
 }

@@ -13,38 +13,38 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/lanternfeed/ebb/bench/peers"
-	"github.com/lanternfeed/ebb/lab/node"
 	"github.com/lanternfeed/ebb/lab/report"
 	"github.com/lanternfeed/ebb/lab/rig"
 	"github.com/lanternfeed/ebb/lab/scenario"
 )
 
 func main() {
-	node.Intercept(peers.Strategy)
+	peers.Rival.Intercept()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	var commands struct {
 		Compare compareCmd `cmd:"" help:"Run Ebb and each peer in turn, and write compare.json."`
-		Search  searchCmd  `cmd:"" help:"Look for one peer's best setting, and print each trial as a line of JSON."`
+		Search  searchCmd  `cmd:"" help:"Look for one entry's best setting over the compared scenarios, and print each trial as a line of JSON."`
 	}
 	k := kong.Parse(&commands, kong.BindTo(ctx, (*context.Context)(nil)), kong.Exit(func(code int) { os.Exit(min(code, 2)) }))
 	k.FatalIfErrorf(k.Run())
 }
 
-// lab is the flags that both commands share. All runs of one command are judged against the same controls.
+// lab is the flags that both commands share. All runs of one scenario are judged against the same controls.
 type lab struct {
-	Scenario    string        `arg:"" help:"A scenario file, or a built-in scenario's name."`
-	Out         string        `required:"" help:"Folder for the results."`
-	Hosts       int           `default:"25" help:"Number of hosts."`
-	Work        string        `default:"burn" enum:"burn,timed" help:"Burn real CPU, or hold virtual cores."`
-	Duration    float64       `placeholder:"S" help:"Run only the scenario's first seconds."`
-	RoundTrip   time.Duration `placeholder:"2ms" help:"Add this round trip, and up to a fifth more, to every link between two nodes."`
-	ControlFrom string        `help:"Reuse the controls of an earlier lab run of this scenario."`
+	Out       string        `required:"" help:"Folder for the results."`
+	Hosts     int           `default:"25" help:"Number of hosts."`
+	Work      string        `default:"burn" enum:"burn,timed" help:"Burn real CPU, or hold virtual cores."`
+	Duration  float64       `placeholder:"S" help:"Run only the scenario's first seconds."`
+	RoundTrip time.Duration `placeholder:"2ms" help:"Add this round trip, and up to a fifth more, to every link between two nodes."`
+
+	// controls has, for each scenario, the folder whose controls are reused.
+	controls map[string]string
 }
 
 // run judges one setting, or Ebb if its name is empty, in a folder under Out.
-func (l *lab) run(ctx context.Context, folder string, s peers.Setting, pairs int) (*report.Report, error) {
-	loaded, err := scenario.Load(l.Scenario)
+func (l *lab) run(ctx context.Context, name, folder string, s peers.Setting, pairs int) (*report.Report, error) {
+	loaded, err := scenario.Load(name)
 	if err == nil && l.Duration != 0 {
 		loaded, err = rig.Shorten(loaded, scenario.Seconds(l.Duration))
 	}
@@ -53,7 +53,7 @@ func (l *lab) run(ctx context.Context, folder string, s peers.Setting, pairs int
 	}
 	o := rig.Options{
 		Scenario: loaded, Shape: scenario.Shape{Hosts: l.Hosts}, Out: filepath.Join(l.Out, folder),
-		Pairs: pairs, ExactPairs: true, Timed: l.Work == "timed", ControlFrom: l.ControlFrom, RoundTrip: scenario.RoundTrip(l.RoundTrip),
+		Pairs: pairs, ExactPairs: true, Timed: l.Work == "timed", ControlFrom: l.controls[name], RoundTrip: scenario.RoundTrip(l.RoundTrip),
 		Observer: rig.Observer{Step: func(text string) { fmt.Fprintf(os.Stderr, "%s: %s\n", folder, text) }},
 	}
 	if s.Name != "" {
@@ -64,8 +64,8 @@ func (l *lab) run(ctx context.Context, folder string, s peers.Setting, pairs int
 		o.Strategy, o.Ungated = s.String(), entry.Kind != peers.Ablation
 	}
 	r, err := rig.Run(ctx, o)
-	if err == nil && l.ControlFrom == "" {
-		l.ControlFrom = o.Out
+	if err == nil && o.ControlFrom == "" {
+		l.controls[name] = o.Out
 	}
 	return r, err
 }

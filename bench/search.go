@@ -1,163 +1,117 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
 	"math"
 	"os"
+	"path/filepath"
 
 	"github.com/lanternfeed/ebb/bench/peers"
 	"github.com/lanternfeed/ebb/lab/report"
-	"github.com/lanternfeed/ebb/lab/scenario"
 )
 
 type searchCmd struct {
-	Lab    lab    `embed:""`
-	Name   string `required:"" help:"The peer or ablation."`
-	Resume bool   `help:"Do not repeat the trials that are in search.jsonl."`
+	Lab       lab      `embed:""`
+	Name      string   `required:"" help:"The peer or ablation. The search starts from its present setting."`
+	Scenarios []string `default:"steady,deep-rich,mass-reclaim,bottleneck-shift" help:"The scenarios that the one setting must suit."`
 }
 
-// trial is one setting's result on one pair.
+// trial is one setting's results, on one pair of each scenario.
 type trial struct {
 	peers.Setting
-	Scenario     string        `json:"scenario"`
-	DurationS    float64       `json:"duration_s,omitzero"` // zero is the whole scenario
-	Mode         string        `json:"mode"`
-	ControlP99Ms report.Number `json:"control_p99_ms"`
-	// Passes is true if the run passed, or if it was inconclusive and no window's p99 was over the limit.
-	Passes bool `json:"passes"`
+	Runs []run `json:"runs"`
+}
+
+type run struct {
+	Scenario string `json:"scenario"`
 	// Harvest is with the latency gate ignored.
-	Harvest     report.Number `json:"harvest"`
-	WorstWindow report.Number `json:"worst_window"`
+	Harvest report.Number `json:"harvest"`
+	// P99 and UntouchedP50 are the whole run's ratios. One pair's windows are too noisy to steer by.
+	P99          report.Number `json:"p99"`
+	UntouchedP50 report.Number `json:"untouched_p50"`
 }
 
-func readTrials(lines []byte) (trials []trial, err error) {
-	for line := range bytes.Lines(lines) {
-		var t trial
-		if err := json.Unmarshal(line, &t); err != nil {
-			return nil, fmt.Errorf("search.jsonl: %w", err)
-		}
-		trials = append(trials, t)
+// score is the mean harvest, less a steep charge for latency past the gates. A
+// zero for each miss would leave the search no slope to follow.
+func (t trial) score() (sum float64) {
+	const limit, charge = 1.10, 2
+	for _, r := range t.Runs {
+		sum += float64(r.Harvest - charge*max(0, r.P99-limit, r.UntouchedP50-limit))
 	}
-	return trials, nil
+	return sum / float64(len(t.Runs))
 }
 
-// beats prefers a setting that passes, and then the harvest or, among failures, the nearer miss.
-func (t trial) beats(u trial) bool {
-	switch {
-	case t.Passes != u.Passes:
-		return t.Passes
-	case t.Passes:
-		return t.Harvest > u.Harvest
-	}
-	return t.WorstWindow < u.WorstWindow
+// knob is one number of a setting, and the factor by which a step moves it.
+type knob struct {
+	of   func(*peers.Setting) *float64
+	step float64
 }
 
-// search climbs one setting at a time, from a cautious start.
-type search struct {
-	try  func(peers.Setting) (trial, error)
-	best trial
-	// richest is the trial with the most harvest, whether or not it passed.
-	richest trial
-	err     error
+var knobs = []knob{
+	{func(s *peers.Setting) *float64 { return &s.Wait }, 1.1},
+	{func(s *peers.Setting) *float64 { return &s.Shards }, 1.5},
+	{func(s *peers.Setting) *float64 { return &s.Serving }, 1.5},
+	{func(s *peers.Setting) *float64 { return &s.Replicas }, 1.2},
+	{func(s *peers.Setting) *float64 { return &s.PartMs }, 2},
+	{func(s *peers.Setting) *float64 { return &s.DeepPartMs }, 2},
+	{func(s *peers.Setting) *float64 { return &s.AgeMs }, 4},
+	{func(s *peers.Setting) *float64 { return &s.LeanMs }, 3},
+	{func(s *peers.Setting) *float64 { return &s.HopMs }, 1.5},
+	{func(s *peers.Setting) *float64 { return &s.Depth }, 1.5},
 }
 
-// step tries a setting, and reports whether it is the best so far.
-func (s *search) step(x peers.Setting) (t trial, best bool) {
-	if t, s.err = s.try(x); s.err != nil {
-		return t, false
-	}
-	if t.Harvest > s.richest.Harvest {
-		s.richest = t
-	}
-	if best = t.beats(s.best); best {
-		s.best = t
-	}
-	return t, best
-}
-
-// climb repeats a change for as long as it helps, and reports whether it ever did.
-func (s *search) climb(most int, change func(*peers.Setting)) (helped bool) {
-	for range most {
-		next := s.best.Setting
-		if change(&next); s.err != nil || next == s.best.Setting {
-			break
-		}
-		if _, best := s.step(next); !best {
-			break
-		}
-		helped = true
-	}
-	return helped
-}
-
-// rescue shortens the timeout of a setting that gained more than the best but
-// failed, until it passes or has lost its lead. Climbing never gives one thing up for another.
-func (s *search) rescue(stepMs float64) {
-	for t := s.richest; s.err == nil && !t.Passes && t.Harvest > s.best.Harvest && t.TimeoutMs > stepMs; {
-		t.TimeoutMs -= stepMs
-		t, _ = s.step(t.Setting)
-	}
-}
-
-func (s *search) run(name string, kind peers.Kind) {
-	const cautiousMs = 20
-	if s.best, s.err = s.try(peers.Setting{Name: name, Heavy: 0.35, TimeoutMs: cautiousMs, Parts: 2}); s.err != nil {
-		return
-	}
-	p99 := float64(s.best.ControlP99Ms)
-	s.climb(1, func(x *peers.Setting) { x.TimeoutMs = math.Round(0.65 * p99) })
-	stepMs := math.Round(0.12 * p99)
-	s.climb(4, func(x *peers.Setting) { x.TimeoutMs += stepMs })
-	deepStep := 0.15
-	if kind == peers.Peer {
-		deepStep = 0.03 // With no gate, deep work takes its CPU from baseline.
-		if !s.climb(1, func(x *peers.Setting) { x.Parts = 4 }) {
-			s.climb(1, func(x *peers.Setting) { x.Parts = 1 })
+// climb moves one knob at a time, up or down, for as long as that helps, until
+// none does. A knob at zero is one that the entry does not use.
+func climb(start peers.Setting, try func(peers.Setting) (trial, error)) (trial, error) {
+	best, err := try(start)
+	tried := map[peers.Setting]bool{start: true}
+	for before := (peers.Setting{}); err == nil && before != best.Setting; {
+		before = best.Setting
+		for _, k := range knobs {
+			for _, factor := range []float64{k.step, 1 / k.step} {
+				for helps := true; helps; {
+					next := best.Setting
+					*k.of(&next) = math.Round(*k.of(&next)*factor*1000) / 1000
+					if tried[next] {
+						break
+					}
+					tried[next] = true
+					t, err := try(next)
+					if err != nil {
+						return best, err
+					}
+					if helps = t.score() > best.score(); helps {
+						best = t
+					}
+				}
+			}
 		}
 	}
-	s.climb(4, func(x *peers.Setting) { x.Deep = min(x.Deep+deepStep, 1-x.Heavy) })
-	if !s.climb(3, func(x *peers.Setting) { x.Heavy = min(x.Heavy*1.35, 1-x.Deep) }) {
-		s.climb(2, func(x *peers.Setting) { x.Heavy /= 1.25 })
-	}
-	s.rescue(stepMs)
-}
-
-func passes(r *report.Report) bool {
-	const limit = 1.10
-	return r.Verdict == report.Pass || r.Verdict != report.Fail && r.P99Ratio.WorstWindow <= limit
+	return best, err
 }
 
 func (c *searchCmd) Run(ctx context.Context) error {
-	entry, err := peers.Find(c.Name)
-	if err != nil {
+	if _, err := peers.Find(c.Name); err != nil {
 		return err
 	}
-	loaded, err := scenario.Load(c.Lab.Scenario)
-	if err != nil {
-		return err
-	}
-	earlier, err := readTrials(recorded)
-	if err != nil {
-		return err
-	}
+	c.Lab.controls = map[string]string{}
 	trials := 0
-	s := search{try: func(setting peers.Setting) (trial, error) {
+	best, err := climb(peers.Settings[c.Name], func(setting peers.Setting) (trial, error) {
 		trials++
-		for _, t := range earlier {
-			if c.Resume && t.Setting == setting && t.Scenario == loaded.Name && t.DurationS == c.Lab.Duration && t.Mode == c.Lab.Work {
-				return t, nil
+		t := trial{Setting: setting}
+		for i, name := range c.Scenarios {
+			r, err := c.Lab.run(ctx, name, filepath.Join(fmt.Sprint("trial-", trials), fmt.Sprint(i)), setting, 1)
+			if err != nil {
+				return t, fmt.Errorf("%s: %w", name, err)
 			}
+			t.Runs = append(t.Runs, run{r.Scenario, r.HarvestIgnoringLatency, r.P99Ratio.Whole, r.Latency.UntouchedP50Ratio})
 		}
-		r, err := c.Lab.run(ctx, fmt.Sprint("trial-", trials), setting, 1)
-		if err != nil {
-			return trial{}, err
-		}
-		t := trial{setting, loaded.Name, c.Lab.Duration, string(r.Mode), r.Latency.Control.P99Ms, passes(r), r.HarvestIgnoringLatency, r.P99Ratio.WorstWindow}
 		return t, json.NewEncoder(os.Stdout).Encode(t)
-	}}
-	s.run(entry.Name, entry.Kind)
-	return s.err
+	})
+	if len(best.Runs) == len(c.Scenarios) {
+		fmt.Fprintf(os.Stderr, "best, with a score of %.3f: %v\n", best.score(), best.Setting)
+	}
+	return err
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"math"
 	"testing"
 
@@ -8,35 +9,33 @@ import (
 	"github.com/lanternfeed/ebb/lab/report"
 )
 
-func TestTheSearchClimbsAsFarAsTheGateAllows(t *testing.T) {
-	s := search{try: func(x peers.Setting) (trial, error) {
-		harvest := x.TimeoutMs/100 + x.Deep - math.Abs(x.Heavy-0.47)
-		return trial{Setting: x, ControlP99Ms: 50, Passes: x.TimeoutMs <= 52 && x.Deep < 0.07, Harvest: report.Number(harvest)}, nil
-	}}
-	s.run("any", peers.Peer)
-	if got := s.best; !got.Passes || got.TimeoutMs != 51 || got.Deep != 0.06 || math.Abs(got.Heavy-0.47) > 0.01 {
-		t.Errorf("settled on %+v", got)
+func TestTheSearchStopsAtTheGateOfTheStrictestScenario(t *testing.T) {
+	best, err := climb(peers.Setting{Name: "any", Wait: 0.5, Replicas: 2}, func(s peers.Setting) (trial, error) {
+		harvest := report.Number(s.Wait/2 - math.Abs(s.Replicas-1))
+		return trial{s, []run{{Harvest: harvest, P99: 1}, {Harvest: harvest, P99: report.Number(s.Wait / 0.82)}}}, nil
+	})
+	if err != nil || best.Wait < 0.85 || best.Wait > 0.902 || math.Abs(best.Replicas-1) > 0.1 || best.Depth != 0 {
+		t.Errorf("settled on %v, %v", best.Setting, err)
 	}
 }
 
-func TestEveryEntryHasARecordedSetting(t *testing.T) {
+func TestAFailedTrialEndsTheSearchAndKeepsTheBest(t *testing.T) {
+	failure := errors.New("no cores")
+	best, err := climb(peers.Setting{Name: "any", Wait: 1}, func(s peers.Setting) (trial, error) {
+		if s.Wait > 1.15 {
+			return trial{}, failure
+		}
+		return trial{s, []run{{Harvest: report.Number(s.Wait)}}}, nil
+	})
+	if !errors.Is(err, failure) || best.Wait != 1.1 {
+		t.Errorf("settled on %v, %v", best.Setting, err)
+	}
+}
+
+func TestEveryEntryHasOneSetting(t *testing.T) {
 	for _, e := range peers.Entries {
-		if s, err := bestSetting(recorded, e, "a scenario that was never searched"); err != nil || s.Name != e.Name {
-			t.Errorf("%s: %+v, %v", e.Name, s, err)
+		if s := peers.Settings[e.Name]; s.Name != e.Name || s.Replicas == 0 {
+			t.Errorf("%s: %v", e.Name, s)
 		}
-	}
-}
-
-func TestTheSearchGivesUpTimeoutForABetterShare(t *testing.T) {
-	s := search{try: func(x peers.Setting) (trial, error) {
-		harvest, longest := x.TimeoutMs/1000, 52.0
-		if x.Heavy < 0.3 {
-			harvest, longest = harvest+0.1, 40
-		}
-		return trial{Setting: x, ControlP99Ms: 50, Passes: x.TimeoutMs <= longest && x.Deep == 0, Harvest: report.Number(harvest)}, nil
-	}}
-	s.run("any", peers.Peer)
-	if got := s.best; !got.Passes || got.TimeoutMs != 39 || got.Heavy > 0.3 {
-		t.Errorf("settled on %+v", got)
 	}
 }

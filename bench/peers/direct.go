@@ -3,99 +3,115 @@ package peers
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
-	"sync"
-	"sync/atomic"
+	"math"
+	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/lanternfeed/ebb/lab/node"
 	"github.com/lanternfeed/ebb/lanternfeed"
 	"github.com/lanternfeed/ebb/lanternfeed/ranking"
 )
 
-// ejection is how long a host that could not be reached is passed over.
-const ejection = time.Second
-
-// hosts is a client's own connections for extra calls, apart from baseline's.
-type hosts struct {
-	serving, features, replicas []*host
+// caller is one client's way to the hosts.
+type caller struct {
+	Setting
+	costs                       lanternfeed.Costs
+	serving, features, replicas pool
 }
 
-type host struct {
-	lanternfeed.Conn
-	inFlight     atomic.Int32
-	ejectedUntil atomic.Int64
-}
-
-func dialAll(env node.Env) (*hosts, error) {
-	var errs []error
-	dial := func(addrs []string) (pool []*host) {
-		for _, addr := range addrs {
-			conn, err := env.Wire.Dial(addr)
-			pool, errs = append(pool, &host{Conn: conn}), append(errs, err)
-		}
-		return pool
+func newCaller(s Setting, env node.Env) (*caller, error) {
+	c := &caller{Setting: s, costs: node.Costs(env.Fleet.Scenario)}
+	var errs [3]error
+	c.serving, errs[0] = dial(env.Wire, env.Serving)
+	c.features, errs[1] = dial(env.Wire, env.Features)
+	if s.Name == Gateway {
+		c.replicas, errs[2] = dial(lanternfeed.Wire{Transport: env.Wire.Transport}, env.Gateways)
+	} else {
+		c.replicas, errs[2] = dial(env.Wire, env.Replicas)
 	}
-	h := &hosts{dial(env.Serving), dial(env.Features), dial(env.Replicas)}
-	return h, errors.Join(errs...)
+	return c, errors.Join(errs[:]...)
 }
 
-func (h *host) Invoke(ctx context.Context, method string, in, out any, _ ...grpc.CallOption) error {
-	defer h.inFlight.Add(-1)
-	err := h.Conn.Invoke(ctx, method, in, out)
-	if status.Code(err) == codes.Unavailable {
-		h.ejectedUntil.Store(time.Now().Add(ejection).UnixNano())
-	}
-	return err
+// run computes the chosen plan by the deadline, or fails.
+func (c *caller) run(ctx context.Context, w *lanternfeed.Work, chosen choice, deadline time.Time) (ranking.Ranking, error) {
+	return w.Plan(ctx, chosen.plan, &direct{caller: c, choice: chosen, request: &w.Request, deadline: deadline})
 }
 
-// leastBusy is the usual client-side balancer: the fewest calls in flight, with outliers ejected.
-func leastBusy(pool []*host) *host {
-	now, first := time.Now().UnixNano(), rand.N(len(pool))
-	best := pool[first]
-	for i := range pool {
-		h := pool[(first+i)%len(pool)]
-		if h.ejectedUntil.Load() < now && (best.ejectedUntil.Load() >= now || h.inFlight.Load() < best.inFlight.Load()) {
-			best = h
-		}
-	}
-	best.inFlight.Add(1)
-	return best
-}
-
-// direct places one request's calls straight on the hosts.
+// direct places one request's calls.
 type direct struct {
-	*hosts
-	shard, parts int
+	*caller
+	choice
+	request  *lanternfeed.Request
+	deadline time.Time
+	parts    int
 }
 
-func (d direct) Conn(_ context.Context, stage lanternfeed.Stage) grpc.ClientConnInterface {
-	switch stage {
-	case lanternfeed.Feature:
-		return leastBusy(d.features[d.shard : d.shard+1])
-	case lanternfeed.Heavy:
-		return leastBusy(d.replicas)
+func (d *direct) Split(ctx context.Context, most int, run lanternfeed.PartFunc) ([]ranking.Ranking, error) {
+	cpuMs, partMs := 1e3*d.request.Size*(d.use[replicaCPU]+d.use[shardCPU]+d.use[servingCPU]), d.PartMs
+	if d.plan.IsDeep() {
+		partMs = d.DeepPartMs
 	}
-	return leastBusy(d.serving)
-}
-
-func (d direct) Split(ctx context.Context, most int, run lanternfeed.PartFunc) ([]ranking.Ranking, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	parts := max(1, min(d.parts, most))
-	results, errs := make([]ranking.Ranking, parts), make([]error, parts)
-	var running sync.WaitGroup
-	for i := range parts {
-		running.Go(func() {
-			if results[i], errs[i] = run(ctx, i, parts); errs[i] != nil {
-				cancel()
-			}
+	d.parts = int(min(float64(most), max(1, math.Ceil(cpuMs/partMs))))
+	results := make([]ranking.Ranking, d.parts)
+	running, ctx := errgroup.WithContext(ctx)
+	for i := range d.parts {
+		running.Go(func() (err error) {
+			results[i], err = run(ctx, i, d.parts)
+			return err
 		})
 	}
-	running.Wait()
-	return results, errors.Join(errs...)
+	return results, running.Wait()
+}
+
+func (d *direct) cost(stage lanternfeed.Stage) time.Duration {
+	return time.Duration(float64(d.costs[d.plan][stage]) * d.request.Size / float64(d.parts))
+}
+
+// Conn gives a call the deadline that leaves time for the later stages.
+func (d *direct) Conn(_ context.Context, stage lanternfeed.Stage) grpc.ClientConnInterface {
+	uses := d.uses(stage)
+	c := call{deadline: d.deadline, sheddable: sheddable{d.value / (d.use[uses]*d.request.Size + 1e-6), d.cost(stage)}}
+	stages := d.costs.Stages(d.plan)
+	for _, later := range stages[slices.Index(stages, stage)+1:] {
+		c.deadline = c.deadline.Add(-d.cost(later) - milliseconds(d.HopMs))
+	}
+	switch uses {
+	case shardCPU:
+		c.pool = d.features[d.request.Shard:][:1]
+	case replicaCPU:
+		c.pool = d.replicas
+	default:
+		c.pool = d.serving
+	}
+	return c
+}
+
+// call is one call of a stage. If a host turns it away, it is offered to one more.
+type call struct {
+	grpc.ClientConnInterface // It has no streams.
+	sheddable
+	pool     pool
+	deadline time.Time
+}
+
+func (c call) Invoke(ctx context.Context, method string, in, out any, _ ...grpc.CallOption) (err error) {
+	ctx, cancel := context.WithDeadline(c.mark(ctx), c.deadline)
+	defer cancel()
+	err = errShed
+	var last *host
+	for range 2 {
+		h := c.pool.leastBusy(func(h *host) bool { return h != last })
+		if h == nil || ctx.Err() != nil || time.Until(c.deadline) < c.cost {
+			break
+		}
+		h.begin(c.cost)
+		err, last = h.Invoke(ctx, method, in, out), h
+		if h.end(c.cost); err == nil {
+			break
+		}
+	}
+	return err
 }

@@ -81,3 +81,8 @@ func newQualityFactor() (limiter, error) {
 		return observe, merit >= 1-factor
 	}, nil
 }
+
+// noLimiter leaves shedding to the servers.
+func noLimiter() (limiter, error) {
+	return func(context.Context, float64) (func(bool), bool) { return func(bool) {}, true }, nil
+}

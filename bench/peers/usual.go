@@ -2,6 +2,7 @@ package peers
 
 import (
 	"context"
+	"time"
 
 	"github.com/lanternfeed/ebb/lab/node"
 	"github.com/lanternfeed/ebb/lanternfeed"
@@ -13,20 +14,21 @@ import (
 // While the replicas are up they carry part of the reserved hosts' load. When
 // they go, that load comes back at once, with the retries on top.
 type usual struct {
-	Setting
-	hosts *hosts
+	*caller
+	*knowledge
 }
 
 func replaceAndRetry(s Setting, env node.Env) (lanternfeed.Strategy, error) {
-	hosts, err := dialAll(env)
-	return usual{s, hosts}, err
+	s.Shards, s.Serving = 0, 0
+	c, err := newCaller(s, env)
+	return usual{c, knowledgeOf(s, env)}, err
 }
 
 func (u usual) Serve(ctx context.Context, w *lanternfeed.Work) (reply lanternfeed.Reply, err error) {
-	if plan, _ := u.pick(&w.Request); plan == ranking.Heavy {
-		reply.Attempted, reply.Reason = plan, "retried"
-		if reply.Ranking, err = u.heavy(ctx, w); err == nil {
-			reply.Served, reply.Reason = plan, "enhanced"
+	if chosen := u.choose(&w.Request); chosen.plan == ranking.Heavy {
+		reply.Attempted, reply.Reason = chosen.plan, "retried"
+		if reply.Ranking, err = u.heavy(ctx, w, chosen); err == nil {
+			reply.Served, reply.Reason = chosen.plan, "enhanced"
 			return reply, nil
 		}
 	}
@@ -34,11 +36,13 @@ func (u usual) Serve(ctx context.Context, w *lanternfeed.Work) (reply lanternfee
 	return reply, err
 }
 
-func (u usual) heavy(ctx context.Context, w *lanternfeed.Work) (ranking.Ranking, error) {
-	ctx, cancel := context.WithDeadline(ctx, w.Request.Start.Add(u.limit(&w.Request)))
+// heavy waits for as long as a result is of use.
+func (u usual) heavy(ctx context.Context, w *lanternfeed.Work, chosen choice) (ranking.Ranking, error) {
+	deadline := w.Request.Start.Add(usable(&w.Request, time.Minute))
+	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	if err := w.Fetch(ctx); err != nil {
 		return ranking.Ranking{}, err
 	}
-	return w.Plan(ctx, ranking.Heavy, direct{u.hosts, w.Request.Shard, u.Parts})
+	return u.run(ctx, w, chosen, deadline)
 }
