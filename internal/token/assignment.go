@@ -5,6 +5,7 @@
 package token
 
 import (
+	"errors"
 	"fmt"
 	"math"
 )
@@ -38,6 +39,8 @@ type Assignment struct {
 	Treated   bool // The coin said to attempt Plan, whatever came of it.
 	Delivered bool // The reply was enhanced. Implies Treated.
 	Sticky    bool // The user is in the sticky holdout, and never gets extra work.
+	// Unlisted says that Segment had no terms of its own, and was decided by those of the segment "".
+	Unlisted bool
 
 	// Probability is the coin's chance of Treated, on both arms. Only assignments with a
 	// probability strictly between 0 and 1 say anything about uplift.
@@ -52,6 +55,34 @@ type Assignment struct {
 	// Level is the request's hints for all plans, summed up by a [Leveler]. It predicts the baseline
 	// outcome, which sharpens estimates and cannot bias them.
 	Level float64
+
+	// Refused is set if Plan was the request's second choice.
+	Refused Refused
+}
+
+// Refused is a request's first draw, whose coin said to attempt a plan that was then turned away.
+// Its fields mean what they do in an [Assignment].
+type Refused struct {
+	Plan, Version            string
+	Probability, Hint, Shift float64
+}
+
+// After returns the one assignment of a request whose first draw was treated and refused, and
+// whose second is a. The first plan's held-out requests never learn that they would be refused, so
+// its treated arm has to keep those that were.
+func (a Assignment) After(first *Assignment) Assignment {
+	both := *first
+	if a.Plan != "" && first.Plan != "" {
+		both.Refused = Refused{first.Plan, first.Version, first.Probability, first.Hint, first.Shift}
+		both.Plan, both.Version, both.Treated, both.Delivered = a.Plan, a.Version, a.Treated, a.Delivered
+		both.Probability, both.Hint, both.Shift = a.Probability, a.Hint, a.Shift
+	}
+	return both
+}
+
+// HasRoomFor reports whether a's token can name another plan too, within [MaxLen].
+func (a *Assignment) HasRoomFor(plan, version string) bool {
+	return len(a.Segment)+len(a.Plan)+len(a.Version)+len(plan)+len(version)+2+refusedSize <= 3*MaxName
 }
 
 // A Leveler gives the geometric mean, to within a few percent, of the sizes of a request's nonzero
@@ -90,6 +121,12 @@ func (a *Assignment) Check() error {
 		return fmt.Errorf("hint %v, level %v or shift %v is not finite", a.Hint, a.Level, a.Shift)
 	case a.Delivered && !a.Treated:
 		return fmt.Errorf("plan %q was delivered without being assigned", a.Plan)
+	case a.Refused.Plan != "" && !a.HasRoomFor(a.Refused.Plan, a.Refused.Version):
+		return errors.New("the names of the two plans are too long for one token")
+	case a.Refused.Plan != "":
+		first := Assignment{Plan: a.Refused.Plan, Version: a.Refused.Version, SampleRate: 1}
+		first.Probability, first.Hint, first.Shift = a.Refused.Probability, a.Refused.Hint, a.Refused.Shift
+		return first.Check()
 	}
 	return nil
 }

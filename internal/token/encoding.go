@@ -11,12 +11,14 @@ import (
 // A token is unpadded URL-safe base64 of these little-endian fields:
 //
 //	format 1, flags 1, source 8, issued 4, user 6, hint 4, level 2, probability 4, shift 2,
-//	sample rate 4 (only if under 1), seq varint, three names with a length byte each, MAC 12
+//	sample rate 4 (only if under 1), seq varint, three names with a length byte each,
+//	only after a refusal: its probability 4, hint 4, shift 2 and two names, MAC 12
 const (
-	format    = 1
-	fixedSize = 32
-	macSize   = 12
-	maxRaw    = fixedSize + 4 + binary.MaxVarintLen64 + 3*(1+MaxName) + macSize
+	format      = 1
+	fixedSize   = 32
+	macSize     = 12
+	refusedSize = 10
+	maxRaw      = fixedSize + 4 + binary.MaxVarintLen64 + 3*(1+MaxName) + macSize
 
 	// MaxLen is the length of the longest token. With short names a token has about 90 characters.
 	MaxLen = (maxRaw*8 + 5) / 6
@@ -27,6 +29,8 @@ const (
 	flagDelivered
 	flagSticky
 	flagSampled
+	flagUnlisted
+	flagRefused
 )
 
 var (
@@ -61,7 +65,7 @@ func Long(short uint16) float64 { return float64(math.Float32frombits(uint32(sho
 func appendBody(b []byte, a *Assignment) []byte {
 	sampled := a.SampleRate < 1
 	b = append(b, format, bit(a.Treated, flagTreated)|bit(a.Delivered, flagDelivered)|
-		bit(a.Sticky, flagSticky)|bit(sampled, flagSampled))
+		bit(a.Sticky, flagSticky)|bit(sampled, flagSampled)|bit(a.Unlisted, flagUnlisted)|bit(a.Refused.Plan != "", flagRefused))
 	b = le.AppendUint64(b, a.ID.Source)
 	b = le.AppendUint32(b, uint32(a.Issued))
 	b = le.AppendUint16(le.AppendUint32(b, uint32(a.User)), uint16(a.User>>32))
@@ -73,10 +77,32 @@ func appendBody(b []byte, a *Assignment) []byte {
 		b = le.AppendUint32(b, bits32(a.SampleRate))
 	}
 	b = binary.AppendUvarint(b, a.ID.Seq)
-	for _, name := range [...]string{a.Segment, a.Plan, a.Version} {
+	b = appendNames(b, a.Segment, a.Plan, a.Version)
+	if r := &a.Refused; r.Plan != "" {
+		b = le.AppendUint16(le.AppendUint32(le.AppendUint32(b, bits32(r.Probability)), bits32(r.Hint)), Short(r.Shift))
+		b = appendNames(b, r.Plan, r.Version)
+	}
+	return b
+}
+
+func appendNames(b []byte, names ...string) []byte {
+	for _, name := range names {
 		b = append(append(b, byte(len(name))), name...)
 	}
 	return b
+}
+
+// cutNames fills names from the front of b, and returns the rest.
+func cutNames(b []byte, names ...*string) (rest []byte, ok bool) {
+	all := string(b) // One allocation serves them all.
+	for _, name := range names {
+		if len(all) == 0 || len(all) <= int(all[0]) {
+			return nil, false
+		}
+		end := 1 + int(all[0])
+		*name, all = all[1:end], all[end:]
+	}
+	return b[len(b)-len(all):], true
 }
 
 // split decodes s into buf, which holds maxRaw bytes.
@@ -105,6 +131,7 @@ func parseBody(b []byte) (Assignment, error) {
 		Treated:     flags&flagTreated != 0,
 		Delivered:   flags&flagDelivered != 0,
 		Sticky:      flags&flagSticky != 0,
+		Unlisted:    flags&flagUnlisted != 0,
 	}
 	b = b[fixedSize:]
 	if flags&flagSampled != 0 {
@@ -118,13 +145,15 @@ func parseBody(b []byte) (Assignment, error) {
 		return Assignment{}, ErrMalformed
 	}
 	a.ID.Seq, b = seq, b[n:]
-	all := string(b) // One allocation serves the three names.
-	for _, name := range [...]*string{&a.Segment, &a.Plan, &a.Version} {
-		if len(all) == 0 || len(all) <= int(all[0]) {
-			return Assignment{}, ErrMalformed
+	b, ok := cutNames(b, &a.Segment, &a.Plan, &a.Version)
+	if r := &a.Refused; ok && flags&flagRefused != 0 {
+		if ok = len(b) >= refusedSize; ok {
+			r.Probability, r.Hint, r.Shift = float32At(b), float32At(b[4:]), Long(le.Uint16(b[8:]))
+			_, ok = cutNames(b[refusedSize:], &r.Plan, &r.Version)
 		}
-		end := 1 + int(all[0])
-		*name, all = all[1:end], all[end:]
+	}
+	if !ok {
+		return Assignment{}, ErrMalformed
 	}
 	if err := a.Check(); err != nil {
 		return Assignment{}, fmt.Errorf("%w: %w", ErrMalformed, err)

@@ -25,7 +25,11 @@ var (
 func TestTokensAreShortURLSafeAndExact(t *testing.T) {
 	long := strings.Repeat("日", token.MaxName/3) + "ab"
 	largest := token.Assignment{ID: token.ID{Seq: math.MaxUint64}, Segment: long, Plan: long, Version: long, Sticky: true, SampleRate: 0.25}
-	for limit, want := range map[int]token.Assignment{96: typical, token.MaxLen: largest} {
+	second := typical.After(&token.Assignment{Segment: "s", Unlisted: true, Plan: "deep", Version: "v1", Probability: 0.75, SampleRate: 0.5, Hint: 3, Shift: 0.5})
+	if second.Plan != typical.Plan || second.Refused.Plan != "deep" || second.SampleRate != 0.5 {
+		t.Errorf("a second choice is %+v", second)
+	}
+	for limit, want := range map[int]token.Assignment{96: typical, 112: second, token.MaxLen: largest} {
 		s := token.NewSigner(key).Sign(want)
 		if got, err := token.NewSigner(key).Verify(s); err != nil || got != want {
 			t.Errorf("got %+v, %v; want %+v", got, err, want)

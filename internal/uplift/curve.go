@@ -5,7 +5,10 @@ import "time"
 // A curve predicts a segment's outcome without extra work, as a straight line in the hints' level.
 type curve struct {
 	N, L, LL, Y, LY float64       // Least-squares sums.
-	Born            time.Duration // When an Estimator began it.
+	Born            time.Duration // When an Estimator began it,
+	Used            time.Duration // and last had a record for it.
+	Levels          bound
+	Answers         answers // Of all the segment's requests, treated or not.
 }
 
 // add takes an untreated record, for which n says whether it counts as a request.
@@ -18,7 +21,19 @@ func (c *curve) add(r *Record, n float64) {
 	c.LY += y * r.Level
 }
 
-func (c *curve) scale(k float64) { *c = curve{c.N * k, c.L * k, c.LL * k, c.Y * k, c.LY * k, c.Born} }
+// admit notes any record of the segment, and returns it with its level in bounds.
+func (c *curve) admit(r *Record) Record {
+	c.Answers.add(r)
+	c.Levels.learn(r.Level)
+	tamed := *r
+	tamed.Level = c.Levels.clip(r.Level)
+	return tamed
+}
+
+func (c *curve) scale(k float64) {
+	c.N, c.L, c.LL, c.Y, c.LY = c.N*k, c.L*k, c.LL*k, c.Y*k, c.LY*k
+	c.Answers.scale(k)
+}
 
 // line shrinks the slope as if by a few more points, so that the first records cannot tilt it wildly.
 func (c *curve) line() (intercept, slope float64) {

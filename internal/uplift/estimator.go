@@ -16,7 +16,6 @@ const (
 	// curveWarmup is how many it needs first. Until then the whole outcome would count as noise,
 	// and a few such records would drown the hundreds after them.
 	curveWarmup = 10
-	sweepEvery  = time.Hour
 	z95         = 1.959964
 )
 
@@ -28,78 +27,79 @@ type Estimator struct {
 	issued        int64 // When the latest assignment was issued, to tell how late an outcome is.
 	curves        map[string]*curve
 	cells         map[Cell]*history
+	hints         map[Cell]*bound
 }
 
 // New returns an Estimator that counts an assignment with no outcome as zero, or leaves it out.
 func New(missingIsZero bool) *Estimator {
-	return &Estimator{missingIsZero: missingIsZero, curves: map[string]*curve{}, cells: map[Cell]*history{}}
+	return &Estimator{missingIsZero: missingIsZero, curves: map[string]*curve{}, cells: map[Cell]*history{}, hints: map[Cell]*bound{}}
 }
 
 // Observe adds a record that arrived at now, on any steady clock. It is as old as its arrival,
 // not its assignment, so that outcomes which always come late still count.
-func (e *Estimator) Observe(now time.Duration, r *Record) {
-	counts := r.counts(e.missingIsZero)
-	if r.Sticky || !counts && !r.HasOutcome {
+func (e *Estimator) Observe(now time.Duration, record *Record) {
+	if record.Sticky {
 		return
 	}
 	if e.now = max(e.now, now); e.now-e.swept > sweepEvery {
 		e.sweep()
 	}
-	if r.First {
-		e.issued = r.Issued
+	if record.First {
+		e.issued = record.Issued
 	}
-	c := entry(e.curves, r.Segment)
-	if c == nil {
-		return
+	// Segments that are decided together are measured together.
+	segment := record.Segment
+	if record.Unlisted {
+		segment = ""
 	}
-	if c.N == 0 {
+	if len(e.curves) >= MaxCells && e.curves[segment] == nil {
+		e.dropCurves()
+	}
+	c := entry(e.curves, segment)
+	if c.Used = e.now; c.N == 0 {
 		c.Born = e.now
 	}
-	if r.randomized() && c.N >= curveWarmup {
-		if h := entry(e.cells, r.Cell()); h != nil {
-			// The prediction is made before the curve sees r, so it is independent of r's coin.
-			intercept, slope := c.line()
-			predicted, delay := intercept+slope*r.Level, float64(max(e.issued-r.Issued, 0))
-			if !counts {
-				// Here it stands for the prediction made at the assignment. A young curve was lower
-				// then, for want of the outcomes still on their way.
-				predicted *= max(1-delay/(e.now-c.Born+time.Second).Seconds(), 0)
-			}
-			h.at(e.now).observe(r, counts, predicted, delay)
+	r := c.admit(record)
+	r.Segment = segment
+	counts := r.counts(e.missingIsZero)
+	if !counts && !r.HasOutcome {
+		return
+	}
+	if c.N >= curveWarmup {
+		// The prediction is made before the curve sees r, so it is independent of r's coin.
+		intercept, slope := c.line()
+		predicted, delay := intercept+slope*r.Level, float64(max(e.issued-r.Issued, 0))
+		if !counts {
+			// Here it stands for the prediction made at the assignment. A young curve was lower
+			// then, for want of the outcomes still on their way.
+			predicted *= max(1-delay/(e.now-c.Born+time.Second).Seconds(), 0)
 		}
+		if first, ok := r.refused(); ok {
+			e.observeDraw(&first, counts, predicted, delay)
+		}
+		e.observeDraw(&r, counts, predicted, delay)
 	}
 	if !r.Treated {
-		c.add(r, indicator(counts))
+		c.add(&r, indicator(counts))
 		if c.N > curveMemory {
 			c.scale(0.95)
 		}
 	}
 }
 
-// entry returns m's value for key, adding it unless m already has MaxCells.
-func entry[K comparable, V any](m map[K]*V, key K) *V {
-	v := m[key]
-	if v == nil && len(m) < MaxCells {
-		v = new(V)
-		m[key] = v
+// observeDraw adds r to its cell, once it has brought r's hints within bounds.
+func (e *Estimator) observeDraw(r *Record, counts bool, predicted, delaySeconds float64) {
+	if !r.randomized() {
+		return
 	}
-	return v
-}
-
-// sweep forgets cells that are no longer in use, such as old versions, and then unused segments.
-func (e *Estimator) sweep() {
-	e.swept = e.now
-	used := map[string]bool{}
-	for cell, h := range e.cells {
-		if h.age(e.now); len(*h) == 0 {
-			delete(e.cells, cell)
-		} else {
-			used[cell.Segment] = true
-		}
+	cell := r.Cell()
+	if len(e.cells) >= MaxCells && e.cells[cell] == nil {
+		e.dropCells()
 	}
-	if len(e.curves) == MaxCells {
-		maps.DeleteFunc(e.curves, func(segment string, _ *curve) bool { return !used[segment] })
-	}
+	hints := entry(e.hints, cell)
+	hints.learn(r.Hint)
+	r.Hint, r.Shift = hints.clip(r.Hint), hints.clip(r.Hint+r.Shift)-hints.clip(r.Hint)
+	entry(e.cells, cell).at(e.now).observe(r, counts, predicted, delaySeconds)
 }
 
 // Estimates returns the present estimate for each cell that has had records.
@@ -114,7 +114,11 @@ func (e *Estimator) Estimates() *ebbv1.Estimates {
 		if !utf8.ValidString(cell.Segment) {
 			continue
 		}
-		if estimate := estimate(cell, e.cells[cell].read(largestHint)); estimate != nil {
+		reading := e.cells[cell].read(largestHint)
+		if estimate := estimate(cell, reading); estimate != nil {
+			if c := e.curves[cell.Segment]; c != nil && !e.missingIsZero {
+				estimate.Bias = c.Answers.bias(reading.uneven)
+			}
 			out.Estimates = append(out.Estimates, estimate)
 		}
 	}

@@ -1,6 +1,9 @@
 package uplift
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // evidence is what a stretch of records says about θ in one cell, where the uplift is x·θ.
 //
@@ -22,6 +25,7 @@ type evidence struct {
 	OverlapDelay float64 // Overlap's last element, weighted by each outcome's delay in seconds.
 
 	Weight, Hint, HintSquared float64 // Σ z² times 1, mid and mid².
+	Tilt                      float64 // Σ z over the requests that count. Its mean is zero unless the coin has a say in which do.
 
 	Treated, Delivered, Untreated uint64
 }
@@ -33,7 +37,7 @@ func (e *evidence) observe(r *Record, counts bool, predicted, delaySeconds float
 	z := (indicator(r.Treated) - p) / r.SampleRate
 	// Half of z² is replaced by its expectation. That steadies the noise of a stretch with few
 	// records on the rare arm, and the other half keeps one outlier from looking like proof.
-	zz := (z*z + p*(1-p)/r.SampleRate) / 2
+	zz := (z*z*(1+r.thinned) + p*(1-p)/r.SampleRate) / 2
 	x := vector{r.Hint + r.Shift/2, 1, -r.Shift / 2}
 
 	residual := y - n*predicted
@@ -46,6 +50,7 @@ func (e *evidence) observe(r *Record, counts bool, predicted, delaySeconds float
 		return
 	}
 	e.Weight += zz
+	e.Tilt += z
 	e.Hint += zz * x[0]
 	e.HintSquared += zz * x[0] * x[0]
 	if !r.Treated {
@@ -65,7 +70,7 @@ func (e evidence) then(f *evidence) evidence {
 		From: e.From, To: f.To,
 		Effect: e.Effect.plus(f.Effect), Reach: e.Reach.plus(f.Reach), Noise: e.Noise.plus(f.Noise),
 		Overlap: e.Overlap.plus(f.Overlap), OverlapDelay: e.OverlapDelay + f.OverlapDelay,
-		Weight: e.Weight + f.Weight, Hint: e.Hint + f.Hint, HintSquared: e.HintSquared + f.HintSquared,
+		Weight: e.Weight + f.Weight, Hint: e.Hint + f.Hint, HintSquared: e.HintSquared + f.HintSquared, Tilt: e.Tilt + f.Tilt,
 		Treated: e.Treated + f.Treated, Delivered: e.Delivered + f.Delivered, Untreated: e.Untreated + f.Untreated,
 	}
 }
@@ -84,6 +89,9 @@ func (e *evidence) noise() matrix {
 	}
 	return e.Noise
 }
+
+// uneven reports whether one arm is clearly short of requests that count.
+func (e *evidence) uneven() bool { return math.Abs(e.Tilt) > runningUnevenSigmas*math.Sqrt(e.Weight) }
 
 // variance is that of one record's R.
 func (e *evidence) variance() float64 {

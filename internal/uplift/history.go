@@ -61,6 +61,7 @@ type reading struct {
 	cov       matrix
 	since     evidence
 	hintsHold float64
+	uneven    bool // In all of the history, or since that change.
 }
 
 // read forgets by looking for changes. A steady cell keeps a week of evidence and a changed one
@@ -100,7 +101,7 @@ func (h history) read(largestHint float64) reading {
 		first = best
 	}
 
-	r := reading{since: since[best]}
+	r := reading{since: since[best], uneven: since[0].uneven() || since[best].uneven()}
 	total := floats.LogSumExp(logOdds[first:])
 	for i := first; i < len(h); i++ {
 		end := ends[i]

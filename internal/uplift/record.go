@@ -16,9 +16,6 @@ import (
 	"github.com/lanternfeed/ebb/internal/token"
 )
 
-// MaxCells bounds how many combinations of segment, plan and version are measured at once.
-const MaxCells = 4096
-
 // A Record is news of one assignment: that it was made, its outcome, or both. Each assignment is
 // given once with First, and at most once with HasOutcome.
 type Record struct {
@@ -26,6 +23,24 @@ type Record struct {
 	First      bool
 	HasOutcome bool
 	Outcome    float64
+
+	// thinned is the share of such records that a second choice took away.
+	thinned float64
+}
+
+// refused returns what r says of the plan that its request was refused, if it says anything.
+//
+// That plan's treated arm needs its refused requests as they would have been with baseline. The
+// second coin held a random few of them out, and those stand for all.
+func (r *Record) refused() (first Record, ok bool) {
+	if r.Refused.Plan == "" || r.Treated || r.Probability == 1 {
+		return first, false
+	}
+	first = *r
+	first.Plan, first.Version, first.Treated = r.Refused.Plan, r.Refused.Version, true
+	first.Probability, first.Hint, first.Shift = r.Refused.Probability, r.Refused.Hint, r.Refused.Shift
+	first.thinned, first.SampleRate = r.Probability, r.SampleRate*(1-r.Probability)
+	return first, true
 }
 
 // A Cell is what uplift is estimated for.

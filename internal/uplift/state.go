@@ -11,7 +11,7 @@ import (
 
 const stateFormat = 1
 
-// state is an Estimator as saved. The field names here, in curve and in evidence are the format.
+// state is an Estimator as saved. The field names here and in the types that it holds are the format.
 type state struct {
 	Format        int
 	MissingIsZero bool
@@ -19,12 +19,13 @@ type state struct {
 	Issued        int64
 	Curves        map[string]*curve
 	Cells         map[Cell]*history
+	Hints         map[Cell]*bound
 }
 
 // MarshalBinary saves all that e knows.
 func (e *Estimator) MarshalBinary() ([]byte, error) {
 	var b bytes.Buffer
-	err := gob.NewEncoder(&b).Encode(state{stateFormat, e.missingIsZero, e.now, e.swept, e.issued, e.curves, e.cells})
+	err := gob.NewEncoder(&b).Encode(state{stateFormat, e.missingIsZero, e.now, e.swept, e.issued, e.curves, e.cells, e.hints})
 	return b.Bytes(), err
 }
 
@@ -41,6 +42,7 @@ func (e *Estimator) UnmarshalBinary(data []byte) error {
 	e.now, e.swept, e.issued = s.Now, s.Swept, s.Issued
 	maps.Copy(e.curves, s.Curves)
 	maps.Copy(e.cells, s.Cells)
+	maps.Copy(e.hints, s.Hints)
 	maps.DeleteFunc(e.cells, func(_ Cell, h *history) bool { return len(*h) == 0 })
 	return nil
 }
@@ -54,6 +56,9 @@ func (e *Estimator) Clone() *Estimator {
 	}
 	for cell, h := range e.cells {
 		c.cells[cell] = new(slices.Clone(*h))
+	}
+	for cell, b := range e.hints {
+		c.hints[cell] = new(*b)
 	}
 	return c
 }

@@ -15,6 +15,9 @@ const (
 	t95       = 1.9983 // Student's t with groups-1 degrees of freedom.
 	// minArm is the fewest requests on each arm for which an interval is given.
 	minArm = 20
+	// Once a Tally has fullTally cells or segments, at a few kB each, further segments count as "".
+	// Only versions can then add cells, up to maxTally.
+	fullTally, maxTally = 100_000, 200_000
 )
 
 func group(key uint64) uint64 {
@@ -67,6 +70,10 @@ func (g *grouped) jackknife(statistic func(sums) float64) *Interval {
 
 // A Tally sums up a period's records, in any order and in bounded memory. It uses no prior.
 type Tally struct {
+	// MissingAtRandom is the operator's word that outcomes go missing by chance; see [BiasOf].
+	MissingAtRandom bool
+
+	merged        bool
 	missingIsZero bool
 	segments      map[string]*segmentTally
 	cells         map[Cell]*cellTally
@@ -78,52 +85,72 @@ type segmentTally struct {
 	// is drawn by user, so its groups are too.
 	byUser        grouped
 	sticky, other uint64
+	// turnoutByUser is laid out alike, with requests and how many had an outcome.
+	turnoutByUser grouped
+	turnout       turnout
 }
 
 type cellTally struct {
 	// byRequest has Σ z times outcome, 1, level and delivered, where z weighs the untreated up to
 	// stand for the treated. Each request has a coin of its own, however hot its user.
 	byRequest grouped
+	turnout   turnout
 	PlanValue
 }
 
 // NewTally returns a Tally that counts an assignment with no outcome as zero, or leaves it out.
 func NewTally(missingIsZero bool) *Tally {
-	return &Tally{missingIsZero, map[string]*segmentTally{}, map[Cell]*cellTally{}}
+	return &Tally{missingIsZero: missingIsZero, segments: map[string]*segmentTally{}, cells: map[Cell]*cellTally{}}
 }
 
-var errTooManyCells = fmt.Errorf("over %d combinations of segment, plan and version: choose a shorter period", MaxCells)
+var errTooManyCells = fmt.Errorf("over %d combinations of segment, plan and version: choose a shorter period", maxTally)
 
-// Add counts a record. It fails only past MaxCells.
-func (t *Tally) Add(r *Record) error {
-	s := entry(t.segments, r.Segment)
-	if s == nil {
-		return errTooManyCells
+// Merged reports whether some segments were counted as "", for want of room.
+func (t *Tally) Merged() bool { return t.merged }
+
+// Add counts a record. It fails only if there are very many versions.
+func (t *Tally) Add(record *Record) error {
+	segment := record.Segment
+	if max(len(t.cells), len(t.segments)) >= fullTally && t.segments[segment] == nil {
+		segment, t.merged = "", true
 	}
-	counts := r.counts(t.missingIsZero)
-	n, y, w := indicator(counts), r.Outcome*indicator(r.HasOutcome), 1/r.SampleRate
-	if r.Sticky {
+	s := entry(t.segments, segment)
+	r := s.curve.admit(record)
+	r.Segment = segment
+	n, y, w := indicator(r.counts(t.missingIsZero)), r.Outcome*indicator(r.HasOutcome), 1/r.SampleRate
+	first, answered := indicator(r.First), indicator(r.HasOutcome)
+	if s.turnout.add(&r, r.Sticky, w); r.Sticky {
 		s.sticky += uint64(n)
 		s.byUser[group(r.User)].add(w, sums{n, y, 0, 0})
+		s.turnoutByUser[group(r.User)].add(w, sums{first, answered, 0, 0})
 		return nil
 	}
 	s.other += uint64(n)
 	s.byUser[group(r.User)].add(w, sums{0, 0, n, y})
+	s.turnoutByUser[group(r.User)].add(w, sums{0, 0, first, answered})
 	if !r.Treated {
-		s.curve.add(r, n)
+		s.curve.add(&r, n)
 	}
-	if r.Plan == "" {
-		return nil
+	if refused, ok := r.refused(); ok {
+		entry(t.cells, refused.Cell()).add(&refused, n, y)
 	}
-	c := entry(t.cells, r.Cell())
-	if c == nil {
+	if r.Plan != "" {
+		entry(t.cells, r.Cell()).add(&r, n, y)
+	}
+	if len(t.cells) > maxTally {
 		return errTooManyCells
 	}
+	return nil
+}
+
+// add takes a record that counts as n requests, with the outcome y.
+func (c *cellTally) add(r *Record, n, y float64) {
+	w := 1 / r.SampleRate
 	if r.First && r.Delivered {
 		c.Replies += w
 	}
 	if !r.randomized() {
-		return nil
+		return
 	}
 	if r.Treated {
 		c.Treated += uint64(n)
@@ -131,8 +158,19 @@ func (t *Tally) Add(r *Record) error {
 		c.Untreated += uint64(n)
 		w *= -r.Probability / (1 - r.Probability)
 	}
+	c.turnout.add(r, r.Treated, math.Abs(w))
 	c.byRequest[group(r.ID.Source+r.ID.Seq)].add(w, sums{y, n, n * r.Level, n * indicator(r.Delivered)})
-	return nil
+}
+
+// withheld says why a segment's outcomes allow no estimate, if they do not.
+func (t *Tally) withheld(s *segmentTally, uneven bool) string {
+	switch {
+	case s.curve.Answers.Outcomes == 0:
+		return noOutcomes
+	case t.missingIsZero:
+		return ""
+	}
+	return Cause(excuse(s.curve.Answers.bias(uneven), t.MissingAtRandom))
 }
 
 // PlanValue is what one plan did for one segment.
@@ -145,8 +183,10 @@ type PlanValue struct {
 	Untreated uint64 `json:"untreated"`
 	// Replies is how many enhanced replies were served, scaled up for sampling.
 	Replies float64 `json:"enhanced_replies"`
-	// Uplift is the mean gain in outcome per enhanced reply. It is nil if there is too little data.
-	Uplift *Interval `json:"uplift"`
+	// Uplift is the mean gain in outcome per enhanced reply. It is nil if there is too little
+	// data, or for the reason in Withheld.
+	Uplift   *Interval `json:"uplift"`
+	Withheld string    `json:"withheld,omitempty"`
 }
 
 // StickyValue compares one segment's sticky holdout with its other users.
@@ -154,8 +194,9 @@ type StickyValue struct {
 	Segment string `json:"segment"`
 	Holdout uint64 `json:"holdout"`
 	Others  uint64 `json:"others"`
-	// Difference is the others' mean outcome per request less the holdout's, or nil if there is too little data.
+	// Difference is the others' mean outcome per request less the holdout's, or nil as a PlanValue's Uplift is.
 	Difference *Interval `json:"difference"`
+	Withheld   string    `json:"withheld,omitempty"`
 }
 
 // Plans returns the value of each cell, sorted.
@@ -165,8 +206,9 @@ func (t *Tally) Plans() []PlanValue {
 		c := t.cells[cell]
 		v := c.PlanValue
 		v.Segment, v.Plan, v.Version = cell.Segment, cell.Plan, cell.Version
-		if min(v.Treated, v.Untreated) >= minArm {
-			intercept, slope := t.segments[cell.Segment].curve.line()
+		s := t.segments[cell.Segment]
+		if v.Withheld = t.withheld(s, c.turnout.uneven()); v.Withheld == "" && min(v.Treated, v.Untreated) >= minArm {
+			intercept, slope := s.curve.line()
 			v.Uplift = c.byRequest.jackknife(func(s sums) float64 { return (s[0] - intercept*s[1] - slope*s[2]) / s[3] })
 		}
 		values = append(values, v)
@@ -183,8 +225,12 @@ func (t *Tally) Sticky() []StickyValue {
 			continue
 		}
 		v := StickyValue{Segment: segment, Holdout: s.sticky, Others: s.other}
-		if min(s.sticky, s.other) >= minArm {
-			v.Difference = s.byUser.jackknife(func(s sums) float64 { return s[3]/s[2] - s[1]/s[0] })
+		difference := func(s sums) float64 { return s[3]/s[2] - s[1]/s[0] }
+		// A hot user who seldom answers can tilt an arm alone, so the gap must also stand out among users.
+		gap := s.turnoutByUser.jackknife(difference)
+		uneven := s.turnout.uneven() && gap != nil && math.Abs(gap.Estimate) > (gap.High-gap.Estimate)*unevenSigmas/t95
+		if v.Withheld = t.withheld(s, uneven); v.Withheld == "" && min(s.sticky, s.other) >= minArm {
+			v.Difference = s.byUser.jackknife(difference)
 		}
 		values = append(values, v)
 	}

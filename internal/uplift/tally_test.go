@@ -80,7 +80,9 @@ func TestIntervalsCoverTheTruth95TimesIn100(t *testing.T) {
 			for seed := range uint64(runs) {
 				tally, truth := tally(t, seed, &segment, c.missingIsZero)
 				for _, p := range tally.Plans() {
-					plans.add(p.Uplift, truth[p.Plan])
+					if plans.add(p.Uplift, truth[p.Plan]); p.Uplift == nil {
+						continue // Withheld by a false alarm, which counts as a miss.
+					}
 					bias += (p.Uplift.Estimate - truth[p.Plan]) / (3 * runs)
 					width += (p.Uplift.High - p.Uplift.Low) / (3 * runs)
 				}

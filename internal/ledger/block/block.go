@@ -18,6 +18,8 @@ const (
 	flagSticky
 	flagFirst
 	flagOutcome
+	flagUnlisted
+	flagRefused
 )
 
 // A Row is an [uplift.Record] with no pointers, at the precision that a token has.
@@ -31,6 +33,14 @@ type Row struct {
 	hint, probability, sampleRate float32
 	level, shift                  uint16
 	flags                         uint8
+	refused                       refusedDraw // Zero without flagRefused.
+}
+
+// refusedDraw is a [token.Refused].
+type refusedDraw struct {
+	cell              uint32
+	probability, hint float32
+	shift             uint16
 }
 
 // First reports whether this row was the ledger's first news of its assignment.
@@ -84,8 +94,13 @@ func (b *Block) Add(r *uplift.Record) {
 		hint: float32(r.Hint), probability: float32(r.Probability), sampleRate: float32(r.SampleRate),
 		level: token.Short(r.Level), shift: token.Short(r.Shift),
 		flags: flag(r.Treated, flagTreated) | flag(r.Delivered, flagDelivered) | flag(r.Sticky, flagSticky) |
-			flag(r.First, flagFirst) | flag(r.HasOutcome, flagOutcome),
+			flag(r.First, flagFirst) | flag(r.HasOutcome, flagOutcome) | flag(r.Unlisted, flagUnlisted),
 	})
+	if first, row := &r.Refused, &b.Rows[len(b.Rows)-1]; first.Plan != "" {
+		cell := b.intern(uplift.Cell{Segment: r.Segment, Plan: first.Plan, Version: first.Version})
+		row.refused = refusedDraw{cell, float32(first.Probability), float32(first.Hint), token.Short(first.Shift)}
+		row.flags |= flagRefused
+	}
 }
 
 // Extend appends all of other's rows.
@@ -95,7 +110,9 @@ func (b *Block) Extend(other *Block) {
 		cells[i] = b.intern(cell)
 	}
 	for _, row := range other.Rows {
-		row.cell = cells[row.cell]
+		if row.cell = cells[row.cell]; row.flags&flagRefused != 0 {
+			row.refused.cell = cells[row.refused.cell]
+		}
 		b.Rows = append(b.Rows, row)
 	}
 }
@@ -115,6 +132,13 @@ func (b *Block) Each(visit func(*uplift.Record) error) error {
 		r.Probability, r.SampleRate = float64(row.probability), float64(row.sampleRate)
 		r.Hint, r.Level, r.Shift = float64(row.hint), token.Long(row.level), token.Long(row.shift)
 		r.First, r.HasOutcome, r.Outcome = row.First(), row.HasOutcome(), row.outcome
+		r.Unlisted, r.Refused = row.flags&flagUnlisted != 0, token.Refused{}
+		if first := &row.refused; row.flags&flagRefused != 0 {
+			r.Refused = token.Refused{
+				Plan: b.cells[first.cell].Plan, Version: b.cells[first.cell].Version,
+				Probability: float64(first.probability), Hint: float64(first.hint), Shift: token.Long(first.shift),
+			}
+		}
 		if err := visit(&r); err != nil {
 			return err
 		}

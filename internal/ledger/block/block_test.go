@@ -51,6 +51,19 @@ func TestBothEncodingsKeepEveryRecord(t *testing.T) {
 	}
 }
 
+func TestASecondChoiceKeepsItsFirstDraw(t *testing.T) {
+	want := uplift.Record{Assignment: token.Assignment{Segment: "s", Unlisted: true, Plan: "second", Probability: 0.5, SampleRate: 1}}
+	want.Refused = token.Refused{Plan: "first", Version: "v2", Probability: 0.75, Hint: 3, Shift: -0.5}
+	var own, decoded block.Block
+	own.Add(&want)
+	b := traffic(100)
+	b.Extend(&own)
+	b.Sort()
+	if err := decoded.Decode(b.Compressed()); err != nil || records(&decoded)[want.ID] != want {
+		t.Errorf("got %+v, %v", records(&decoded)[want.ID], err)
+	}
+}
+
 func TestARowTakesUnder28Bytes(t *testing.T) {
 	b := traffic(1 << 16)
 	unsorted := len(b.Compressed())

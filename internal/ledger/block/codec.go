@@ -20,6 +20,7 @@ import (
 //	row count
 //	runs of rows with one source: source (8 bytes), length, and each seq less the one before
 //	the other fields as byte planes: byte 0 of every row, then byte 1 of every row, and so on
+//	for each row that is a second choice, its refused draw: cell, probability 4, hint 4, shift 2
 //
 // Counts are varints. Planes put bytes that hardly vary side by side, where they compress to nothing.
 const (
@@ -120,6 +121,12 @@ func (b *Block) appendBody(out []byte) []byte {
 			}
 		}
 	}
+	for i := range b.Rows {
+		if first := &b.Rows[i].refused; b.Rows[i].flags&flagRefused != 0 {
+			out = le.AppendUint32(binary.AppendUvarint(out, uint64(first.cell)), math.Float32bits(first.probability))
+			out = le.AppendUint16(le.AppendUint32(out, math.Float32bits(first.hint)), first.shift)
+		}
+	}
 	return out
 }
 
@@ -194,14 +201,15 @@ func (b *Block) decodeBody(r *reader) (ok bool) {
 			b.Rows = append(b.Rows, Row{ID: id})
 		}
 	}
-	if r.bad || len(r.rest) != n*planes {
+	if r.bad || len(r.rest) < n*planes {
 		return false
 	}
+	fields := r.take(n * planes)
 	var packed [tile][planes]byte
 	for from := 0; from < n; from += tile {
 		count := min(tile, n-from)
 		for p := range planes {
-			for i, v := range r.rest[p*n+from:][:count] {
+			for i, v := range fields[p*n+from:][:count] {
 				packed[i][p] = v
 			}
 		}
@@ -210,7 +218,12 @@ func (b *Block) decodeBody(r *reader) (ok bool) {
 			if row.unpack(&packed[i]); int(row.cell) >= len(b.cells) {
 				return false
 			}
+			if first := &row.refused; row.flags&flagRefused != 0 {
+				first.cell = uint32(r.uvarint(uint64(len(b.cells) - 1)))
+				first.probability, first.hint = math.Float32frombits(le.Uint32(r.take(4))), math.Float32frombits(le.Uint32(r.take(4)))
+				first.shift = le.Uint16(r.take(2))
+			}
 		}
 	}
-	return true
+	return !r.bad && len(r.rest) == 0
 }

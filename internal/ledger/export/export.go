@@ -38,6 +38,11 @@ type Row struct {
 	Peer        float32  `parquet:"peer_hint"`
 	Level       float32  `parquet:"hint_level"`
 	Outcome     *float64 `parquet:"outcome,optional"`
+	// The plan that was assigned first and refused, if Plan is a second choice.
+	RefusedPlan        string  `parquet:"refused_plan,dict"`
+	RefusedVersion     string  `parquet:"refused_version,dict"`
+	RefusedProbability float32 `parquet:"refused_probability"`
+	RefusedHint        float32 `parquet:"refused_hint"`
 }
 
 const (
@@ -63,6 +68,7 @@ func (w *parquetWriter) Write(r *uplift.Record) error {
 		Segment: valid(r.Segment), Plan: valid(r.Plan), Version: valid(r.Version),
 		Treated: r.Treated, Delivered: r.Delivered, Sticky: r.Sticky,
 		Probability: float32(r.Probability), SampleRate: float32(r.SampleRate), Hint: float32(r.Hint), Peer: float32(r.Hint + r.Shift), Level: float32(r.Level),
+		RefusedPlan: valid(r.Refused.Plan), RefusedVersion: valid(r.Refused.Version), RefusedProbability: float32(r.Refused.Probability), RefusedHint: float32(r.Refused.Hint),
 	}
 	if r.HasOutcome {
 		row.Outcome = &w.outcomes[len(w.rows)]
@@ -110,7 +116,8 @@ func (w *csvWriter) Write(r *uplift.Record) error {
 		time.Unix(r.Issued, 0).UTC().Format(time.RFC3339), strconv.FormatUint(r.User, 10),
 		inert(r.Segment), inert(r.Plan), inert(r.Version),
 		strconv.FormatBool(r.Treated), strconv.FormatBool(r.Delivered), strconv.FormatBool(r.Sticky),
-		short(r.Probability), short(r.SampleRate), short(r.Hint), short(r.Hint+r.Shift), short(r.Level), outcome)
+		short(r.Probability), short(r.SampleRate), short(r.Hint), short(r.Hint+r.Shift), short(r.Level), outcome,
+		inert(r.Refused.Plan), inert(r.Refused.Version), short(r.Refused.Probability), short(r.Refused.Hint))
 	return w.out.Write(w.fields)
 }
 

@@ -84,6 +84,58 @@ func (EntryStatus) EnumDescriptor() ([]byte, []int) {
 	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{0}
 }
 
+// Bias is a sign that leaving out the requests with no outcome misleads.
+type Bias int32
+
+const (
+	Bias_BIAS_NONE Bias = 0
+	// One arm gets more of its outcomes than the other.
+	Bias_BIAS_UNEVEN Bias = 1
+	// Only positive outcomes are recorded, so silence may well mean zero.
+	Bias_BIAS_EVENTS_ONLY Bias = 2
+)
+
+// Enum value maps for Bias.
+var (
+	Bias_name = map[int32]string{
+		0: "BIAS_NONE",
+		1: "BIAS_UNEVEN",
+		2: "BIAS_EVENTS_ONLY",
+	}
+	Bias_value = map[string]int32{
+		"BIAS_NONE":        0,
+		"BIAS_UNEVEN":      1,
+		"BIAS_EVENTS_ONLY": 2,
+	}
+)
+
+func (x Bias) Enum() *Bias {
+	p := new(Bias)
+	*p = x
+	return p
+}
+
+func (x Bias) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Bias) Descriptor() protoreflect.EnumDescriptor {
+	return file_ebb_v1_ledger_proto_enumTypes[1].Descriptor()
+}
+
+func (Bias) Type() protoreflect.EnumType {
+	return &file_ebb_v1_ledger_proto_enumTypes[1]
+}
+
+func (x Bias) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Bias.Descriptor instead.
+func (Bias) EnumDescriptor() ([]byte, []int) {
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{1}
+}
+
 type LedgerRedirect struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Leader        string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
@@ -392,6 +444,7 @@ type Estimate struct {
 	Treated       uint64  `protobuf:"varint,15,opt,name=treated,proto3" json:"treated,omitempty"`
 	Delivered     uint64  `protobuf:"varint,16,opt,name=delivered,proto3" json:"delivered,omitempty"`
 	Untreated     uint64  `protobuf:"varint,17,opt,name=untreated,proto3" json:"untreated,omitempty"`
+	Bias          Bias    `protobuf:"varint,18,opt,name=bias,proto3,enum=ebb.v1.Bias" json:"bias,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -529,6 +582,13 @@ func (x *Estimate) GetUntreated() uint64 {
 		return x.Untreated
 	}
 	return 0
+}
+
+func (x *Estimate) GetBias() Bias {
+	if x != nil {
+		return x.Bias
+	}
+	return Bias_BIAS_NONE
 }
 
 type ScanRequest struct {
@@ -1276,7 +1336,7 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\x0fEstimateRequest\x12&\n" +
 	"\x0fmissing_is_zero\x18\x01 \x01(\bR\rmissingIsZero\";\n" +
 	"\tEstimates\x12.\n" +
-	"\testimates\x18\x01 \x03(\v2\x10.ebb.v1.EstimateR\testimates\"\xff\x02\n" +
+	"\testimates\x18\x01 \x03(\v2\x10.ebb.v1.EstimateR\testimates\"\xa1\x03\n" +
 	"\bEstimate\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\tR\asegment\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\tR\x04plan\x12\x18\n" +
@@ -1294,7 +1354,8 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\x0ewindow_seconds\x18\x0e \x01(\x01R\rwindowSeconds\x12\x18\n" +
 	"\atreated\x18\x0f \x01(\x04R\atreated\x12\x1c\n" +
 	"\tdelivered\x18\x10 \x01(\x04R\tdelivered\x12\x1c\n" +
-	"\tuntreated\x18\x11 \x01(\x04R\tuntreatedJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"Q\n" +
+	"\tuntreated\x18\x11 \x01(\x04R\tuntreated\x12 \n" +
+	"\x04bias\x18\x12 \x01(\x0e2\f.ebb.v1.BiasR\x04biasJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"Q\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06merged\x18\x01 \x01(\bR\x06merged\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x14\n" +
@@ -1355,7 +1416,11 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\x16ENTRY_STATUS_MALFORMED\x10\x03\x12\x17\n" +
 	"\x13ENTRY_STATUS_FORGED\x10\x04\x12\x1d\n" +
 	"\x19ENTRY_STATUS_PAST_HORIZON\x10\x05\x12\x1c\n" +
-	"\x18ENTRY_STATUS_BAD_OUTCOME\x10\x062\xd5\x02\n" +
+	"\x18ENTRY_STATUS_BAD_OUTCOME\x10\x06*<\n" +
+	"\x04Bias\x12\r\n" +
+	"\tBIAS_NONE\x10\x00\x12\x0f\n" +
+	"\vBIAS_UNEVEN\x10\x01\x12\x14\n" +
+	"\x10BIAS_EVENTS_ONLY\x10\x022\xd5\x02\n" +
 	"\x06Ledger\x127\n" +
 	"\x06Append\x12\x15.ebb.v1.AppendRequest\x1a\x16.ebb.v1.AppendResponse\x126\n" +
 	"\bEstimate\x12\x17.ebb.v1.EstimateRequest\x1a\x11.ebb.v1.Estimates\x12/\n" +
@@ -1376,55 +1441,57 @@ func file_ebb_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_ebb_v1_ledger_proto_rawDescData
 }
 
-var file_ebb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_ebb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_ebb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_ebb_v1_ledger_proto_goTypes = []any{
 	(EntryStatus)(0),              // 0: ebb.v1.EntryStatus
-	(*LedgerRedirect)(nil),        // 1: ebb.v1.LedgerRedirect
-	(*LedgerEntry)(nil),           // 2: ebb.v1.LedgerEntry
-	(*AppendRequest)(nil),         // 3: ebb.v1.AppendRequest
-	(*AppendResponse)(nil),        // 4: ebb.v1.AppendResponse
-	(*EstimateRequest)(nil),       // 5: ebb.v1.EstimateRequest
-	(*Estimates)(nil),             // 6: ebb.v1.Estimates
-	(*Estimate)(nil),              // 7: ebb.v1.Estimate
-	(*ScanRequest)(nil),           // 8: ebb.v1.ScanRequest
-	(*ScanPart)(nil),              // 9: ebb.v1.ScanPart
-	(*EstimatorsPiece)(nil),       // 10: ebb.v1.EstimatorsPiece
-	(*ScanEnd)(nil),               // 11: ebb.v1.ScanEnd
-	(*RestoreResponse)(nil),       // 12: ebb.v1.RestoreResponse
-	(*PruneRequest)(nil),          // 13: ebb.v1.PruneRequest
-	(*PruneResponse)(nil),         // 14: ebb.v1.PruneResponse
-	(*DescribeLedgerRequest)(nil), // 15: ebb.v1.DescribeLedgerRequest
-	(*LedgerInfo)(nil),            // 16: ebb.v1.LedgerInfo
-	(*LedgerNodes)(nil),           // 17: ebb.v1.LedgerNodes
-	(*LedgerNode)(nil),            // 18: ebb.v1.LedgerNode
+	(Bias)(0),                     // 1: ebb.v1.Bias
+	(*LedgerRedirect)(nil),        // 2: ebb.v1.LedgerRedirect
+	(*LedgerEntry)(nil),           // 3: ebb.v1.LedgerEntry
+	(*AppendRequest)(nil),         // 4: ebb.v1.AppendRequest
+	(*AppendResponse)(nil),        // 5: ebb.v1.AppendResponse
+	(*EstimateRequest)(nil),       // 6: ebb.v1.EstimateRequest
+	(*Estimates)(nil),             // 7: ebb.v1.Estimates
+	(*Estimate)(nil),              // 8: ebb.v1.Estimate
+	(*ScanRequest)(nil),           // 9: ebb.v1.ScanRequest
+	(*ScanPart)(nil),              // 10: ebb.v1.ScanPart
+	(*EstimatorsPiece)(nil),       // 11: ebb.v1.EstimatorsPiece
+	(*ScanEnd)(nil),               // 12: ebb.v1.ScanEnd
+	(*RestoreResponse)(nil),       // 13: ebb.v1.RestoreResponse
+	(*PruneRequest)(nil),          // 14: ebb.v1.PruneRequest
+	(*PruneResponse)(nil),         // 15: ebb.v1.PruneResponse
+	(*DescribeLedgerRequest)(nil), // 16: ebb.v1.DescribeLedgerRequest
+	(*LedgerInfo)(nil),            // 17: ebb.v1.LedgerInfo
+	(*LedgerNodes)(nil),           // 18: ebb.v1.LedgerNodes
+	(*LedgerNode)(nil),            // 19: ebb.v1.LedgerNode
 }
 var file_ebb_v1_ledger_proto_depIdxs = []int32{
-	2,  // 0: ebb.v1.AppendRequest.entries:type_name -> ebb.v1.LedgerEntry
+	3,  // 0: ebb.v1.AppendRequest.entries:type_name -> ebb.v1.LedgerEntry
 	0,  // 1: ebb.v1.AppendResponse.statuses:type_name -> ebb.v1.EntryStatus
-	7,  // 2: ebb.v1.Estimates.estimates:type_name -> ebb.v1.Estimate
-	16, // 3: ebb.v1.ScanPart.head:type_name -> ebb.v1.LedgerInfo
-	11, // 4: ebb.v1.ScanPart.end:type_name -> ebb.v1.ScanEnd
-	10, // 5: ebb.v1.ScanPart.estimators:type_name -> ebb.v1.EstimatorsPiece
-	18, // 6: ebb.v1.LedgerNodes.nodes:type_name -> ebb.v1.LedgerNode
-	16, // 7: ebb.v1.LedgerNode.info:type_name -> ebb.v1.LedgerInfo
-	3,  // 8: ebb.v1.Ledger.Append:input_type -> ebb.v1.AppendRequest
-	5,  // 9: ebb.v1.Ledger.Estimate:input_type -> ebb.v1.EstimateRequest
-	8,  // 10: ebb.v1.Ledger.Scan:input_type -> ebb.v1.ScanRequest
-	9,  // 11: ebb.v1.Ledger.Restore:input_type -> ebb.v1.ScanPart
-	13, // 12: ebb.v1.Ledger.Prune:input_type -> ebb.v1.PruneRequest
-	15, // 13: ebb.v1.Ledger.Describe:input_type -> ebb.v1.DescribeLedgerRequest
-	4,  // 14: ebb.v1.Ledger.Append:output_type -> ebb.v1.AppendResponse
-	6,  // 15: ebb.v1.Ledger.Estimate:output_type -> ebb.v1.Estimates
-	9,  // 16: ebb.v1.Ledger.Scan:output_type -> ebb.v1.ScanPart
-	12, // 17: ebb.v1.Ledger.Restore:output_type -> ebb.v1.RestoreResponse
-	14, // 18: ebb.v1.Ledger.Prune:output_type -> ebb.v1.PruneResponse
-	16, // 19: ebb.v1.Ledger.Describe:output_type -> ebb.v1.LedgerInfo
-	14, // [14:20] is the sub-list for method output_type
-	8,  // [8:14] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	8,  // 2: ebb.v1.Estimates.estimates:type_name -> ebb.v1.Estimate
+	1,  // 3: ebb.v1.Estimate.bias:type_name -> ebb.v1.Bias
+	17, // 4: ebb.v1.ScanPart.head:type_name -> ebb.v1.LedgerInfo
+	12, // 5: ebb.v1.ScanPart.end:type_name -> ebb.v1.ScanEnd
+	11, // 6: ebb.v1.ScanPart.estimators:type_name -> ebb.v1.EstimatorsPiece
+	19, // 7: ebb.v1.LedgerNodes.nodes:type_name -> ebb.v1.LedgerNode
+	17, // 8: ebb.v1.LedgerNode.info:type_name -> ebb.v1.LedgerInfo
+	4,  // 9: ebb.v1.Ledger.Append:input_type -> ebb.v1.AppendRequest
+	6,  // 10: ebb.v1.Ledger.Estimate:input_type -> ebb.v1.EstimateRequest
+	9,  // 11: ebb.v1.Ledger.Scan:input_type -> ebb.v1.ScanRequest
+	10, // 12: ebb.v1.Ledger.Restore:input_type -> ebb.v1.ScanPart
+	14, // 13: ebb.v1.Ledger.Prune:input_type -> ebb.v1.PruneRequest
+	16, // 14: ebb.v1.Ledger.Describe:input_type -> ebb.v1.DescribeLedgerRequest
+	5,  // 15: ebb.v1.Ledger.Append:output_type -> ebb.v1.AppendResponse
+	7,  // 16: ebb.v1.Ledger.Estimate:output_type -> ebb.v1.Estimates
+	10, // 17: ebb.v1.Ledger.Scan:output_type -> ebb.v1.ScanPart
+	13, // 18: ebb.v1.Ledger.Restore:output_type -> ebb.v1.RestoreResponse
+	15, // 19: ebb.v1.Ledger.Prune:output_type -> ebb.v1.PruneResponse
+	17, // 20: ebb.v1.Ledger.Describe:output_type -> ebb.v1.LedgerInfo
+	15, // [15:21] is the sub-list for method output_type
+	9,  // [9:15] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_ledger_proto_init() }
@@ -1445,7 +1512,7 @@ func file_ebb_v1_ledger_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_ledger_proto_rawDesc), len(file_ebb_v1_ledger_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,

@@ -1,0 +1,69 @@
+package uplift
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// MaxCells bounds how many combinations of segment, plan and version are followed at once. It is
+	// more than one set of terms can name: 257 segments by 16 plans.
+	MaxCells = 5120
+	// dropped is how many entries go at a time from a table that is full.
+	dropped    = MaxCells / 10
+	sweepEvery = time.Hour
+)
+
+// sweep forgets the cells whose evidence has all aged out.
+func (e *Estimator) sweep() {
+	e.swept = e.now
+	for cell, h := range e.cells {
+		if h.age(e.now); len(*h) == 0 {
+			e.forget(cell)
+		}
+	}
+}
+
+func (e *Estimator) forget(cell Cell) {
+	delete(e.cells, cell)
+	delete(e.hints, cell)
+}
+
+// dropCells makes room. Versions that another has replaced go first, and then the longest idle.
+func (e *Estimator) dropCells() {
+	used := func(c Cell) time.Duration { return (*e.cells[c])[len(*e.cells[c])-1].To }
+	versions, plans := map[Cell]time.Duration{}, map[string]time.Duration{}
+	for c := range e.cells {
+		version := Cell{Plan: c.Plan, Version: c.Version}
+		versions[version], plans[c.Plan] = max(versions[version], used(c)), max(plans[c.Plan], used(c))
+	}
+	current := func(c Cell) float64 {
+		return indicator(versions[Cell{Plan: c.Plan, Version: c.Version}] == plans[c.Plan])
+	}
+	for _, c := range slices.SortedFunc(maps.Keys(e.cells), func(a, b Cell) int {
+		return cmp.Or(cmp.Compare(current(a), current(b)), cmp.Compare(used(a), used(b)), a.compare(b))
+	})[:dropped] {
+		e.forget(c)
+	}
+}
+
+// dropCurves makes room, by forgetting the longest idle.
+func (e *Estimator) dropCurves() {
+	for _, segment := range slices.SortedFunc(maps.Keys(e.curves), func(a, b string) int {
+		return cmp.Or(cmp.Compare(e.curves[a].Used, e.curves[b].Used), cmp.Compare(a, b))
+	})[:dropped] {
+		delete(e.curves, segment)
+	}
+}
+
+// entry returns m's value for key, which it adds if need be.
+func entry[K comparable, V any](m map[K]*V, key K) *V {
+	v := m[key]
+	if v == nil {
+		v = new(V)
+		m[key] = v
+	}
+	return v
+}
