@@ -27,7 +27,7 @@ func Do[T any](ctx context.Context, c *Client, req Request, baseline func(contex
 	in := choose.Input{
 		Endpoint: req.Endpoint, Segment: req.Segment, Shard: req.Shard, User: req.User, Size: req.Size,
 		Deadline: deadline(ctx, req.Deadline, now.Sub(start)), Hints: req.Hints, Exclude: req.Exclude,
-		Has: func(plan string) bool { return plans[plan] != nil },
+		Has: func(plan string) bool { return plans.named(plan) != nil },
 	}
 	d := c.decide(now, &in)
 

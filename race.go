@@ -39,7 +39,7 @@ func (r *race[T]) run(plans Plans[T]) {
 		close(r.settled)
 		return
 	}
-	plan := plans[r.decision.Plan.Name]
+	plan := plans.named(r.decision.Plan.Name)
 	r.attempt = a
 	close(r.settled)
 	_ = (&scope{attempt: a, share: 1}).run(a.ctx, func(ctx context.Context) (err error) {

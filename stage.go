@@ -11,6 +11,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/choose"
 	"github.com/lanternfeed/ebb/internal/lanewire"
 	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/spelling"
 )
 
 // maxPayload leaves room in a frame for the rest of the call.
@@ -51,7 +52,7 @@ func (c stageConn) invoke(ctx context.Context, method string, in, out any) error
 		return a.invokeStub(ctx, stub, method, in, out)
 	}
 	plan := a.place.Plan
-	stage := slices.IndexFunc(plan.Stages, func(s choose.Stage) bool { return s.Name == c.name })
+	stage := slices.IndexFunc(plan.Stages, func(s choose.Stage) bool { return spelling.Same(s.Name, c.name) })
 	if stage < 0 {
 		return fmt.Errorf("ebb: plan %q has no stage %q in the configuration", plan.Name, c.name)
 	}

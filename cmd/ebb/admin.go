@@ -70,6 +70,9 @@ func (f changeFlags) change(ctx context.Context, out *console, send func(*admin.
 		return out.print(done, func(w io.Writer) {
 			change, controls := done.GetChange(), done.GetControls()
 			fmt.Fprintf(w, "Change %d: %s.\n", change.GetNumber(), describeChange(change))
+			if kind := change.GetKind(); kind == pb.ChangeKind_CHANGE_KIND_CONFIG || kind == pb.ChangeKind_CHANGE_KIND_ROLLBACK {
+				writeDifferences(w, done.GetDifferences())
+			}
 			if controls.GetStop() != nil {
 				fmt.Fprintln(w, "Extra work is still stopped: `ebb resume` ends the stop.")
 			}

@@ -3,12 +3,17 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/lanternfeed/ebb"
+	"github.com/lanternfeed/ebb/ebbhttp"
+	"github.com/lanternfeed/ebb/gate"
 	"github.com/lanternfeed/ebb/transport"
 )
 
@@ -25,7 +30,8 @@ func TestConfigurationHistoryAndRollback(t *testing.T) {
 
 	run(exitBadInput, `line 2: unknown field "plan"`, "config", "apply", writeFile(t, "typo.yaml", "pools: {}\nplan: {}\n"))
 	run(0, "Change 2", "config", "apply", writeFile(t, "second.yaml", modelConfig), "--who", "ops", "--reason", "a\x1b[2Jb\tc")
-	run(0, "limit set to 20%", "limit", "20%")
+	run(0, "~ plans.better.users: 100% -> 5%", "config", "apply", "--dry-run", writeFile(t, "third.yaml", strings.Replace(modelConfig, "100%", "5%", 1)))
+	run(0, "limit set to 20%", "limit", "20 %")
 	run(0, "limit of 20% still holds", "config", "rollback")
 	if shown := run(0, "", "config", "show"); shown != first {
 		t.Errorf("after a rollback the configuration is %q, want %q", shown, first)
@@ -55,12 +61,44 @@ func TestEachRollbackGoesFurtherBack(t *testing.T) {
 		run(0, "", "config", "apply", version(v))
 	}
 	for _, want := range []string{"v2", "v1"} {
-		run(0, "", "config", "rollback")
+		run(0, "-> "+want, "config", "rollback")
 		run(0, want, "config", "show")
 	}
 	run(exitBadInput, "none to go back to", "config", "rollback")
 	run(0, "", "config", "rollback", "3")
 	run(0, "v3", "config", "show")
+}
+
+func TestTheUsualWaysToAskForHelpAndTheVersion(t *testing.T) {
+	t.Parallel()
+	for command, words := range map[string]string{"help": "On call", "help config apply": "--dry-run", "--version": "ebb ", "--version --json": `"version"`} {
+		expect(t, 0, words, strings.Fields(command)...)
+	}
+}
+
+func TestNamesInAnotherLetterCaseStillWork(t *testing.T) {
+	t.Parallel()
+	config := strings.NewReplacer("pools: {model", "pools: {MODEL", "home", "Home", "better", "Better", "{rows: 1}", "{Rows: 1}").Replace(modelConfig)
+	pilot := startPilot(t, writeFile(t, "ebb.yaml", config), transport.Config{})
+	g := must(gate.New(gate.Config{Pool: "Model", Cell: "EU", Slots: 4, Relays: []string{pilot.Relay}, Logger: quiet}))
+	defer g.Close()
+	ebbhttp.Register(g, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	client := must(ebb.New(ebb.Config{Relays: []string{pilot.Relay}, Cell: "Eu", Logger: quiet}))
+	defer client.Close()
+	plans := ebb.Plans[int]{"BETTER": func(ctx context.Context) (int, error) {
+		resp, err := ebbhttp.Stage("mOdel").RoundTrip(must(http.NewRequestWithContext(ctx, http.MethodPost, "http://model/", nil)))
+		if err != nil {
+			return 0, err
+		}
+		return 1, resp.Body.Close()
+	}}
+	eventually(t, "an enhanced reply", func() bool {
+		var enhanced int
+		for range 10 {
+			enhanced += must(ebb.Do(t.Context(), client, ebb.Request{Endpoint: "home"}, func(context.Context) (int, error) { return 0, nil }, plans)).Value
+		}
+		return enhanced > 0
+	})
 }
 
 func TestBadInputIsNamedAndStartsNothing(t *testing.T) {

@@ -6,6 +6,9 @@ import (
 	"io"
 	"os"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/lanternfeed/ebb/internal/admin"
 	"github.com/lanternfeed/ebb/internal/config"
 	"github.com/lanternfeed/ebb/internal/statusview"
@@ -14,7 +17,7 @@ import (
 
 type configCmd struct {
 	Check    configCheckCmd    `cmd:"" help:"Check a file, with no cluster."`
-	Apply    configApplyCmd    `cmd:"" help:"Put a file in force. A stop and a limit stay."`
+	Apply    configApplyCmd    `cmd:"" help:"Put a file in force, and show what that changes. A stop and a limit stay."`
 	Show     configShowCmd     `cmd:"" help:"Print the configuration in force, or an earlier one."`
 	History  configHistoryCmd  `cmd:"" help:"List changes, newest first, with who and why."`
 	Rollback configRollbackCmd `cmd:"" help:"Go back to an earlier configuration."`
@@ -72,7 +75,8 @@ func (c *configCheckCmd) Run(out *console) error {
 }
 
 type configApplyCmd struct {
-	File string `arg:"" help:"The configuration."`
+	File   string `arg:"" help:"The configuration."`
+	DryRun bool   `help:"Only show what it would change."`
 	changeFlags
 }
 
@@ -81,9 +85,35 @@ func (c *configApplyCmd) Run(ctx context.Context, out *console) error {
 	if err != nil {
 		return err
 	}
+	if c.DryRun {
+		return c.preview(ctx, out, text)
+	}
 	return c.change(ctx, out, func(cluster *admin.Client, ctx context.Context, by admin.Author) (*pb.ChangeResponse, error) {
 		return cluster.Apply(ctx, by, text)
 	})
+}
+
+func (c *configApplyCmd) preview(ctx context.Context, out *console, text []byte) error {
+	return c.withAdmin(ctx, out, func(ctx context.Context, cluster *admin.Client) error {
+		current, err := cluster.Config(ctx, 0)
+		if err != nil && status.Code(err) != codes.NotFound {
+			return err
+		}
+		differences := config.Changes(current.GetConfig(), text)
+		return out.print(map[string][]string{"differences": differences}, func(w io.Writer) {
+			fmt.Fprintln(w, "Nothing was applied. Against the configuration in force:")
+			writeDifferences(w, differences)
+		})
+	})
+}
+
+func writeDifferences(w io.Writer, lines []string) {
+	if len(lines) == 0 {
+		fmt.Fprintln(w, "  No setting differs.")
+	}
+	for _, line := range lines {
+		fmt.Fprintln(w, " ", statusview.Printable(line))
+	}
 }
 
 type configRollbackCmd struct {

@@ -96,6 +96,33 @@ func TestValueExportBackupRestoreAndPrune(t *testing.T) {
 	expect(t, 0, `"assignments": "0"`, "ledger", "--json", "--server", second)
 }
 
+func TestValueWithholdsWhatOnlyClicksCannotShow(t *testing.T) {
+	t.Parallel()
+	s := must(server.Start(server.Config{Controller: true, Ledger: true, Bootstrap: true, DataDir: t.TempDir(), Logger: quiet}))
+	defer s.Close()
+	key := []byte("key")
+	client := must(ledgerclient.New(ledgerclient.Config{Addrs: []string{s.Addr()}, Key: func() []byte { return key }}))
+	defer client.Close()
+	var entries []*pb.LedgerEntry
+	for i := range 4000 {
+		treated := i%2 == 0
+		a := token.Assignment{ID: token.ID{Seq: uint64(i)}, Issued: time.Now().Unix(), Plan: "heavy", Treated: treated, Delivered: treated, Probability: 0.5, SampleRate: 1}
+		entry := &pb.LedgerEntry{Token: token.NewSigner(key).Sign(a)}
+		if percentile := i / 2 % 100; percentile < 20 || treated && percentile < 35 {
+			entry.Outcome = new(1.0)
+		}
+		entries = append(entries, entry)
+	}
+	must(client.Append(t.Context(), entries))
+	expect(t, 0, "Withheld: The plan changes how many requests get an outcome", "value", "--server", s.Addr())
+	if got := valueOf(t, s.Addr()).Uplift[0]; got.Uplift != nil {
+		t.Errorf("by default: %+v", got.Uplift)
+	}
+	if got := valueOf(t, s.Addr(), "--missing", "zero").Uplift[0].Uplift; math.Abs(got.Estimate-0.15) > 1e-6 {
+		t.Errorf("with silence as zero: %+v", got)
+	}
+}
+
 func TestBadLedgerInputIsNamedAndLeavesNoFile(t *testing.T) {
 	t.Parallel()
 	dir, nobody := t.TempDir(), freeAddr()

@@ -66,10 +66,7 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.BindFor(ctx),
 	)
-	if len(args) == 0 {
-		args = []string{"--help"}
-	}
-	parsed, err := parser.Parse(args)
+	parsed, err := parser.Parse(customary(args))
 	if helped {
 		return 0
 	}
@@ -82,4 +79,17 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		return out.fail(err)
 	}
 	return 0
+}
+
+// customary turns the usual ways to ask for help or the version into those that the parser knows.
+func customary(args []string) []string {
+	switch {
+	case len(args) == 0:
+		return []string{"--help"}
+	case args[0] == "help":
+		return append(slices.Clone(args[1:]), "--help")
+	case slices.Contains([]string{"--version", "-version", "-v", "-V"}, args[0]):
+		return append([]string{"version"}, args[1:]...)
+	}
+	return args
 }

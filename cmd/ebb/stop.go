@@ -82,7 +82,7 @@ type percentage float64
 
 func (p *percentage) UnmarshalText(text []byte) error {
 	number, signed := strings.CutSuffix(string(text), "%")
-	percent, err := strconv.ParseFloat(number, 64)
+	percent, err := strconv.ParseFloat(strings.TrimSpace(number), 64)
 	if inRange := percent >= 0 && percent <= 100; !signed || err != nil || !inRange {
 		return fmt.Errorf("%q is not a percentage from 0%% to 100%%", text)
 	}

@@ -30,6 +30,8 @@ type valueReport struct {
 	Sticky         []uplift.StickyValue `json:"sticky_holdout"`
 	Plans          []planAccount        `json:"plans"`
 	Notes          []string             `json:"notes"`
+
+	missingAtRandom bool // The configuration says unknown in so many words.
 }
 
 // planAccount sets the configured version of a plan against what it has cost.
@@ -41,7 +43,7 @@ type planAccount struct {
 	Cost           float64          `json:"cost"`
 	Value          *uplift.Interval `json:"value"`
 	Net            *uplift.Interval `json:"net"`
-	// Unmeasured counts enhanced replies in segments with too little data, which Value leaves out.
+	// Unmeasured counts enhanced replies in segments with no estimate, which Value leaves out.
 	Unmeasured float64 `json:"unmeasured_replies"`
 }
 
@@ -59,6 +61,7 @@ func (c *valueCmd) Run(ctx context.Context, out *console) error {
 	}
 
 	tally, whole := uplift.NewTally(report.MissingOutcome == "zero"), c.periodFlags == periodFlags{}
+	tally.MissingAtRandom = c.Missing == "unknown" || report.missingAtRandom
 	if err := c.read(ctx, out, c.periodFlags, func(ledger *ledgerclient.Client, q ledgerclient.Query) error {
 		q.Head = func(info *pb.LedgerInfo) {
 			if info.PrunedBefore > 0 {
@@ -70,6 +73,10 @@ func (c *valueCmd) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	report.Uplift, report.Sticky = tally.Plans(), tally.Sticky()
+	report.noteWithheld()
+	if tally.Merged() {
+		report.Notes = append(report.Notes, "There are too many segments to list. Those that came last are counted under the one with no name.")
+	}
 	for _, plan := range costs {
 		report.Plans = append(report.Plans, account(plan, report.Uplift, c.Worth, whole))
 	}
@@ -77,6 +84,23 @@ func (c *valueCmd) Run(ctx context.Context, out *console) error {
 		report.Notes = append(report.Notes, "CPU and cost are for the whole life of each version, so there is no net value for a shorter period.")
 	}
 	return out.print(report, report.write)
+}
+
+// noteWithheld gives each reason for a withheld estimate once.
+func (r *valueReport) noteWithheld() {
+	var causes []string
+	for _, v := range r.Uplift {
+		causes = append(causes, v.Withheld)
+	}
+	for _, v := range r.Sticky {
+		causes = append(causes, v.Withheld)
+	}
+	slices.Sort(causes)
+	for _, cause := range slices.Compact(causes) {
+		if cause != "" {
+			r.Notes = append(r.Notes, "Withheld: "+cause)
+		}
+	}
 }
 
 // askController returns each plan's costs, and settles what a missing outcome is unless that was given.
@@ -95,10 +119,13 @@ func (c *valueCmd) askController(ctx context.Context, out *console, report *valu
 			text = change.GetConfig()
 		}
 		cfg, err := config.Parse(text)
-		if report.MissingOutcome = "unknown"; err == nil && cfg.Measure.MissingIsZero {
+		if err != nil {
+			return err
+		}
+		if report.MissingOutcome, report.missingAtRandom = "unknown", cfg.Measure.MissingAtRandom; cfg.Measure.MissingIsZero {
 			report.MissingOutcome = "zero"
 		}
-		return err
+		return nil
 	})
 	return plans, err
 }
@@ -131,6 +158,14 @@ func intervalCells(i *uplift.Interval) string {
 	return fmt.Sprintf("%.4g\t%.4g to %.4g", i.Estimate, i.Low, i.High)
 }
 
+// estimateCells is intervalCells for an estimate that may have been withheld.
+func estimateCells(i *uplift.Interval, withheld string) string {
+	if withheld != "" {
+		return "withheld\t-"
+	}
+	return intervalCells(i)
+}
+
 func (r *valueReport) write(w io.Writer) {
 	name := func(text string) string {
 		if text == "" {
@@ -145,14 +180,14 @@ func (r *valueReport) write(w io.Writer) {
 		fmt.Fprintln(w, "SEGMENT\tPLAN\tVERSION\tUPLIFT\t95% INTERVAL\tENHANCED\tTREATED\tUNTREATED")
 	}
 	for _, v := range r.Uplift {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%.0f\t%d\t%d\n", name(v.Segment), name(v.Plan), name(v.Version), intervalCells(v.Uplift), v.Replies, v.Treated, v.Untreated)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%.0f\t%d\t%d\n", name(v.Segment), name(v.Plan), name(v.Version), estimateCells(v.Uplift, v.Withheld), v.Replies, v.Treated, v.Untreated)
 	}
 	if len(r.Sticky) > 0 {
 		fmt.Fprintln(w, "\nOutcome per request, other users less the sticky holdout.")
 		fmt.Fprintln(w, "SEGMENT\tDIFFERENCE\t95% INTERVAL\tHOLDOUT\tOTHERS")
 	}
 	for _, v := range r.Sticky {
-		fmt.Fprintf(w, "%s\t%s\t%d\t%d\n", name(v.Segment), intervalCells(v.Difference), v.Holdout, v.Others)
+		fmt.Fprintf(w, "%s\t%s\t%d\t%d\n", name(v.Segment), estimateCells(v.Difference, v.Withheld), v.Holdout, v.Others)
 	}
 	if len(r.Plans) > 0 {
 		fmt.Fprintf(w, "\nTotals, with one unit of outcome worth %g.\n", r.Worth)

@@ -1,10 +1,12 @@
 package choose
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/spelling"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -17,8 +19,10 @@ type Compiled struct {
 	prices    Prices
 	modes     []uint16 // sets of plans, in the order that they are offered a request: live, dark, shadow
 	live      uint16
+	dark      uint16
 	endpoints index[pb.EndpointTerms]
 	segments  index[segment]
+	respelt   map[string]*segment // by spelling.Key
 	others    *segment
 	shards    map[string]*shard
 	sharded   []int // the pools that are
@@ -65,7 +69,7 @@ func Compile(t *pb.Terms) *Compiled {
 	if t == nil {
 		t = &pb.Terms{}
 	}
-	c := &Compiled{terms: t}
+	c := &Compiled{terms: t, respelt: map[string]*segment{}}
 	for i, p := range t.Pools[:min(len(t.Pools), MaxPools)] {
 		c.pools = append(c.pools, pool{p})
 		c.prices.Pools[i] = priceOf(p.Price, p.Closed)
@@ -83,8 +87,11 @@ func Compile(t *pb.Terms) *Compiled {
 				set |= 1 << i
 			}
 		}
-		if mode == pb.PlanMode_PLAN_MODE_LIVE {
+		switch mode {
+		case pb.PlanMode_PLAN_MODE_LIVE:
 			c.live = set
+		case pb.PlanMode_PLAN_MODE_DARK:
+			c.dark = set
 		}
 		if set != 0 {
 			c.modes = append(c.modes, set)
@@ -104,11 +111,20 @@ func Compile(t *pb.Terms) *Compiled {
 			s = &pb.SegmentTerms{Name: s.Name, Skip: 1}
 		}
 		c.segments.add(s.Name, &segment{s, i})
+		c.respelt[spelling.Key(s.Name)] = c.segments.find(s.Name)
 	}
 	if c.others = c.segments.find(""); c.others == nil {
 		c.others = &segment{SegmentTerms: &pb.SegmentTerms{Skip: 1}}
 	}
 	return c
+}
+
+// segment returns the terms that a request of the named segment is decided by.
+func (c *Compiled) segment(name string) *segment {
+	if s := c.segments.find(name); s != nil {
+		return s
+	}
+	return cmp.Or(c.respelt[spelling.Key(name)], c.others)
 }
 
 func priceOf(price float64, closed bool) float64 {

@@ -13,7 +13,7 @@ import (
 // Decide picks at most one plan for a request. It takes no lock, allocates
 // nothing, and depends only on its arguments and the latest snapshot.
 func (c *Chooser) Decide(now mono.Time, in *Input, rnd uint64) (d Decision) {
-	c.decide(now, in, rnd, false, &d)
+	c.decide(now, in, rnd, nil, &d)
 	return d
 }
 
@@ -21,7 +21,7 @@ func (c *Chooser) Decide(now mono.Time, in *Input, rnd uint64) (d Decision) {
 // only to plans that run wholly on replicas, so this never moves load onto
 // reserved hosts. No work has started, and the coin is tossed afresh.
 func (c *Chooser) Instead(now mono.Time, in *Input, rnd uint64, first *Decision) (d Decision) {
-	c.decide(now, in, rnd, true, &d)
+	c.decide(now, in, rnd, first, &d)
 	if first.Plan != nil {
 		d.Passed, d.PassedClass = first.Plan, first.Class
 	}
@@ -34,7 +34,7 @@ func (c *Chooser) Instead(now mono.Time, in *Input, rnd uint64, first *Decision)
 // fewPlans is enough for most configurations, which are spared clearing room for MaxPlans.
 const fewPlans = 4
 
-func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, second bool, d *Decision) {
+func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, first, d *Decision) {
 	v := c.view.Load()
 	if d.Terms = v.terms; v.terms == nil {
 		return
@@ -76,12 +76,16 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, second bool, d *D
 	case r.dice.roll(r.bid.segment.Skip):
 		d.Reason = Ceiling
 	default:
-		if second {
-			r.bid.Plans &= v.terms.elsewhere
+		if first != nil {
+			r.bid.Plans &= v.terms.secondChoices(&first.Assignment)
 		}
 		r.assign(d)
 	}
-	if d.Reason == Excluded || !r.dice.roll(v.terms.terms.SampleRate) {
+	sampled := r.dice.roll(v.terms.terms.SampleRate)
+	if first != nil { // A request is sampled once, however many choices it makes.
+		sampled = first.Assignment.SampleRate > 0
+	}
+	if d.Reason == Excluded || !sampled {
 		d.Assignment = token.Assignment{}
 		return
 	}
@@ -90,8 +94,22 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, second bool, d *D
 		level.Add(h.Value)
 	}
 	a := &d.Assignment
-	a.Segment, a.Sticky, a.Level = in.Segment, d.Reason == UserHoldout, level.Level()
+	a.Segment, a.Sticky, a.Level = r.bid.segment.Name, d.Reason == UserHoldout, level.Level()
+	if a.Unlisted = r.bid.segment == v.terms.others && in.Segment != ""; a.Unlisted && len(in.Segment) <= token.MaxName {
+		a.Segment = in.Segment
+	}
 	a.SampleRate, a.Issued = min(v.terms.terms.SampleRate, 1), v.clockMs(now)/1000
+}
+
+// secondChoices is the set of plans that may follow first. One token must be able to name both.
+func (c *Compiled) secondChoices(first *token.Assignment) uint16 {
+	plans := c.elsewhere
+	for set := plans; set != 0; set &= set - 1 {
+		if i := bits.TrailingZeros16(set); !first.HasRoomFor(c.plans[i].Name, c.plans[i].Version) {
+			plans &^= 1 << i
+		}
+	}
+	return plans
 }
 
 // round is one decision in the making.
@@ -187,26 +205,34 @@ func (r *round) open(plans uint16) uint16 {
 	return plans
 }
 
-// assign picks a candidate plan and then tosses a coin for it, so that both
-// arms of the experiment are drawn from the same requests.
+// assign runs the experiment among live plans. A dark plan gets the requests that it leaves
+// with baseline, so that it runs however many the live plans want, and takes none from them.
 func (r *round) assign(d *Decision) {
 	plan, reason := r.winner()
 	if !r.dice.roll(r.ceilings.admit(r.bid.Segment, plan)) {
-		d.Reason = Ceiling
+		d.Reason, d.About = Ramping, r.terms.plans[plan].Name
 		return
 	}
+	dark := -1
 	if plan >= 0 {
 		switch p := &r.terms.plans[plan]; p.terms.Mode {
 		case pb.PlanMode_PLAN_MODE_SHADOW:
 			plan, reason, d.About = -1, Shadow, p.Name
 		case pb.PlanMode_PLAN_MODE_DARK:
-			r.attempt(d, plan, r.bid.Options[plan].Value)
-			d.Dark = true
-			return
+			plan, dark = -1, plan
 		default:
-			reason = Holdout
+			reason, dark = Holdout, r.terms.Dark(&r.bid, &r.charges, r.bid.segment.Bar)
 		}
 	}
+	if r.toss(d, plan, reason); dark >= 0 && d.Plan == nil && d.Book == nil {
+		r.attempt(d, dark, r.bid.Options[dark].Value)
+		d.Dark = true
+	}
+}
+
+// toss picks a candidate plan and then tosses a coin for it, so that both
+// arms of the experiment are drawn from the same requests.
+func (r *round) toss(d *Decision, plan int, reason Reason) {
 	candidate, chance := r.candidate(plan, reason)
 	if d.Reason = reason; candidate < 0 {
 		return

@@ -3,6 +3,7 @@ package choose
 import (
 	"math"
 
+	"github.com/lanternfeed/ebb/internal/spelling"
 	"github.com/lanternfeed/ebb/internal/token"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -43,7 +44,7 @@ func (c *Compiled) planIndex(name string, likely int) int {
 		return likely
 	}
 	for i := range c.plans {
-		if c.plans[i].Name == name {
+		if spelling.Same(c.plans[i].Name, name) {
 			return i
 		}
 	}

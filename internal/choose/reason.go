@@ -35,9 +35,10 @@ const (
 	NoCapacity
 	// LowValue: no plan is worth its price.
 	LowValue
-	// Ceiling: the segment has all the coverage that it may.
+	// Ceiling: the segment is at its max_coverage.
 	Ceiling
-	// Ramping: extra work is still being phased in.
+	// Ramping: extra work is still being phased in, or this client wants a plan for far more
+	// of its requests than the prices foresaw.
 	Ramping
 	// Holdout: the request would get a plan, and is kept back to measure it.
 	Holdout

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/spelling"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -103,9 +104,7 @@ func (c *Compiled) Weigh(in *Input, cohort uint16, rnd uint64, b *Bid) Reason {
 
 func (c *Compiled) weigh(in *Input, cohort uint16, trim float64, rnd uint64, b *Bid) Reason {
 	b.Plans, b.Size = 0, in.Units()
-	if b.segment = c.segments.find(in.Segment); b.segment == nil {
-		b.segment = c.others
-	}
+	b.segment = c.segment(in.Segment)
 	b.Segment, b.endpoint = b.segment.index, c.endpoints.find(in.Endpoint)
 	switch {
 	case in.Exclude:
@@ -173,7 +172,7 @@ func (c *Compiled) offered(in *Input, cohort uint16) (set uint16) {
 // HintFor returns the request's hint for a plan, if it has a usable one.
 func (in *Input) HintFor(plan string) (float64, bool) {
 	for i := range in.Hints {
-		if h := &in.Hints[i]; h.Plan == plan && h.usable() {
+		if h := &in.Hints[i]; spelling.Same(h.Plan, plan) && h.usable() {
 			return h.Value, true
 		}
 	}
@@ -182,7 +181,7 @@ func (in *Input) HintFor(plan string) (float64, bool) {
 
 // Best returns the plan with the largest net value above bar, or -1. A dark
 // plan gets only requests that no live plan wants, and a shadow plan only what
-// is left, so trying a plan out never takes one away from a user.
+// is left, so trying a plan out never takes one away from a user. See also [Compiled.Dark].
 func (c *Compiled) Best(b *Bid, charges *Charges, bar float64) int {
 	for _, mode := range c.modes {
 		best, most := -1, 0.0
@@ -202,6 +201,16 @@ func (c *Compiled) Best(b *Bid, charges *Charges, bar float64) int {
 		}
 	}
 	return -1
+}
+
+// Dark returns the best dark plan, or -1. It runs if the request is held out from a live one.
+func (c *Compiled) Dark(b *Bid, charges *Charges, bar float64) int {
+	if b.Plans&c.dark == 0 {
+		return -1
+	}
+	rest := *b
+	rest.Plans &= c.dark
+	return c.Best(&rest, charges, bar)
 }
 
 // Booked reports whether a plan is booked before it starts. If so, second is the

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/choose"
 	"github.com/lanternfeed/ebb/internal/meter"
+	"github.com/lanternfeed/ebb/internal/spelling"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -44,6 +45,7 @@ func (c *checker) measure(at path, f measureFile) Measure {
 	}
 	if at := at.to("missing_outcome"); c.given(at, f.MissingOutcome) {
 		m.MissingIsZero = c.oneOf(at, f.MissingOutcome, "unknown", "zero") == 1
+		m.MissingAtRandom = !m.MissingIsZero
 	}
 	if at := at.to("max_tokens"); c.given(at, f.MaxTokens) {
 		m.MaxTokensPerSecond = c.rate(at, f.MaxTokens)
@@ -53,7 +55,7 @@ func (c *checker) measure(at path, f measureFile) Measure {
 
 func (c *checker) pool(at path, name string, f poolFile) Pool {
 	p := Pool{
-		Name:          name,
+		Name:          spelling.Key(name),
 		Opportunistic: c.oneOf(at.to("kind"), f.Kind, "reserved", "opportunistic") == 1,
 		Sharded:       c.flag(at.to("sharded"), f.Sharded),
 	}
@@ -70,7 +72,7 @@ func (c *checker) endpoint(at path, name string, f endpointFile) Endpoint {
 	}
 	switch at := at.to("cutoff"); {
 	case !c.given(at, f.Cutoff):
-	case !strings.HasSuffix(f.Cutoff.value, "%"):
+	case !strings.HasSuffix(bare(f.Cutoff.value), "%"):
 		e.Cutoff = c.duration(at, f.Cutoff)
 	default:
 		if e.CutoffShare = c.percent(at, f.Cutoff, maxCutoffShare); e.CutoffShare == 0 {
@@ -114,7 +116,7 @@ func (c *checker) plan(at path, name string, whole *file) Plan {
 		slices.SortStableFunc(pools, func(a, b string) int { return cmp.Compare(f.Uses[a].offset, f.Uses[b].offset) })
 		for _, pool := range pools {
 			at := at.to("uses", pool)
-			p.Stages = append(p.Stages, Stage{Name: pool, Pool: c.poolName(at, pool, whole), Cost: c.duration(at, f.Uses[pool])})
+			p.Stages = append(p.Stages, Stage{Name: spelling.Key(pool), Pool: c.poolName(at, pool, whole), Cost: c.duration(at, f.Uses[pool])})
 		}
 		if len(p.Stages) > 0 {
 			p.Stages[0].Draws = c.draws(at.to("draws"), f.Draws, whole)
@@ -125,7 +127,7 @@ func (c *checker) plan(at path, name string, whole *file) Plan {
 
 func (c *checker) stage(at path, f stageFile, earlier []Stage, whole *file) Stage {
 	s := Stage{
-		Name:  f.Pool.value,
+		Name:  spelling.Key(f.Pool.value),
 		Pool:  c.poolName(at.to("pool"), f.Pool.value, whole),
 		Cost:  c.duration(at.to("cost"), f.Cost),
 		Draws: c.draws(at.to("draws"), f.Draws, whole),
@@ -133,14 +135,14 @@ func (c *checker) stage(at path, f stageFile, earlier []Stage, whole *file) Stag
 	if at := at.to("name"); c.given(at, f.Name) {
 		s.Name = c.name(at, f.Name.value)
 	}
-	if slices.ContainsFunc(earlier, func(e Stage) bool { return e.Name == s.Name }) {
+	if slices.ContainsFunc(earlier, func(e Stage) bool { return spelling.Same(e.Name, s.Name) }) {
 		c.fail(at.to("name"), "the plan already has a stage named %q", s.Name)
 	}
 	if at := at.to("or"); c.given(at, f.Or) {
 		switch s.Or = c.poolName(at, f.Or.value, whole); {
 		case s.Or == s.Pool:
 			c.fail(at, "want a pool other than %q", s.Pool)
-		case whole.Pools[s.Or].Sharded.value == "true" || whole.Pools[s.Pool].Sharded.value == "true":
+		case whole.sharded(s.Or) || whole.sharded(s.Pool):
 			c.fail(at, "a stage with two pools cannot use a sharded one")
 		}
 	}
@@ -148,17 +150,22 @@ func (c *checker) stage(at path, f stageFile, earlier []Stage, whole *file) Stag
 }
 
 func (c *checker) poolName(at path, name string, whole *file) string {
-	if _, ok := whole.Pools[name]; !ok {
+	if _, _, ok := spelling.Find(whole.Pools, name); !ok {
 		c.fail(at, "there is no pool %q under pools", name)
 	}
-	return name
+	return spelling.Key(name)
+}
+
+func (f *file) sharded(pool string) bool {
+	_, p, _ := spelling.Find(f.Pools, pool)
+	return flags[bare(p.Sharded.value)]
 }
 
 func (c *checker) draws(at path, f map[string]text, whole *file) []Draw {
 	var draws []Draw
 	for _, name := range names(c, at, f, choose.MaxCaps) {
-		d := Draw{name, c.number(at.to(name), f[name])}
-		if _, ok := whole.Caps[name]; !ok {
+		declared, _, ok := spelling.Find(whole.Caps, name)
+		if d := (Draw{declared, c.number(at.to(name), f[name])}); !ok {
 			c.fail(at.to(name), "there is no cap %q under caps", name)
 		} else if d.PerSize > 0 {
 			draws = append(draws, d)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/spelling"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -31,6 +32,7 @@ type Config struct {
 
 // Pool is a set of hosts behind gates.
 type Pool struct {
+	// Name is a [spelling.Key], as the pool of every gate is.
 	Name                   string
 	Opportunistic, Sharded bool
 	// CostPerHour is the price of one core for an hour, in the operator's currency.
@@ -92,6 +94,8 @@ type Measure struct {
 	UserHoldout float64
 	// MissingIsZero counts a request with no outcome as zero instead of leaving it out.
 	MissingIsZero bool
+	// MissingAtRandom says that leaving it out was the operator's choice, and not just the default.
+	MissingAtRandom bool
 	// MaxTokensPerSecond bounds the ledger's load, by sampling.
 	MaxTokensPerSecond float64
 }
@@ -100,23 +104,23 @@ const defaultMaxTokensPerSecond = 200_000
 
 // Pool returns the named pool, and whether there is one.
 func (c *Config) Pool(name string) (Pool, bool) {
-	return find(c.Pools, func(p Pool) bool { return p.Name == name })
+	return find(c.Pools, func(p Pool) bool { return spelling.Same(p.Name, name) })
 }
 
 // Plan returns the named plan, and whether there is one.
 func (c *Config) Plan(name string) (Plan, bool) {
-	return find(c.Plans, func(p Plan) bool { return p.Name == name })
+	return find(c.Plans, func(p Plan) bool { return spelling.Same(p.Name, name) })
 }
 
 // Endpoint returns an endpoint's settings. One that is not listed has the defaults.
 func (c *Config) Endpoint(name string) Endpoint {
-	e, _ := find(c.Endpoints, func(e Endpoint) bool { return e.Name == name })
+	e, _ := find(c.Endpoints, func(e Endpoint) bool { return spelling.Same(e.Name, name) })
 	return e
 }
 
 // MaxCoverage returns the most of a segment's requests that may attempt a plan.
 func (c *Config) MaxCoverage(segment string) float64 {
-	if s, ok := find(c.Segments, func(s Segment) bool { return s.Name == segment }); ok {
+	if s, ok := find(c.Segments, func(s Segment) bool { return spelling.Same(s.Name, segment) }); ok {
 		return s.MaxCoverage
 	}
 	return 1

@@ -42,7 +42,7 @@ func TestParse(t *testing.T) {
 		},
 		Caps:     []Cap{{"candidates", 20e6}},
 		Segments: []Segment{{"18", 1}, {"minors", 0}},
-		Measure:  Measure{0.02, true, defaultMaxTokensPerSecond},
+		Measure:  Measure{0.02, true, false, defaultMaxTokensPerSecond},
 	}
 	for name, text := range map[string]string{"clean": example, "as Notepad saves it": "\uFEFF" + strings.ReplaceAll(example, "\n", "\r\n")} {
 		got, err := Parse([]byte(text))
@@ -55,6 +55,41 @@ func TestParse(t *testing.T) {
 		if !reflect.DeepEqual(got, want) {
 			t.Errorf("%s:\n got %+v\nwant %+v", name, got, want)
 		}
+	}
+}
+
+func TestOrdinarySpellingsChangeNothing(t *testing.T) {
+	for from, spellings := range map[string][]string{
+		"15ms":           {"15 ms", "15MS", "15\u00a0ms", "0.015 seconds", "15 msec", "15000 µs", `" 15ms "`},
+		"live":           {"LIVE", "Live"},
+		"true":           {"True", "TRUE", "yes", "On"},
+		"5%":             {"5 %", "5.0%"},
+		"150%":           {"150 %"},
+		"20M/s":          {"20 M/s", "20000K / S", "20M/sec", "2e7/second"},
+		"mode: off":      {"mode:\u00a0off", "mode:\tOFF"},
+		"zero":           {"Zero"},
+		"{ranker: 13":    {"{Ranker: 13"},
+		"or: ranker":     {"or: RANKER"},
+		"  serving:":     {"  Serving:"},
+		"{candidates: 1": {"{Candidates: 1"},
+	} {
+		for _, to := range spellings {
+			text := []byte(strings.Replace(example, from, to, 1))
+			if _, err := Parse(text); err != nil || len(Changes([]byte(example), text)) > 0 {
+				t.Errorf("%q: %v, %q", to, err, Changes([]byte(example), text))
+			}
+		}
+	}
+}
+
+func TestChanges(t *testing.T) {
+	after := strings.NewReplacer("users: 5%", "users: 7%", "13ms", "20ms", "minors: {max_coverage: 0%}, ", "", "{kind: reserved}", "{kind: reserved, cost_per_hour: 2}").Replace(example)
+	want := []string{
+		"~ plans.heavy.stages: ranker 13ms -> ranker 20ms", "~ plans.heavy.users: 5% -> 7%",
+		"+ pools.serving.cost_per_hour: 2", "- segments.minors.max_coverage: 0%",
+	}
+	if got := Changes([]byte(example), []byte(after)); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %q, want %q", got, want)
 	}
 }
 
@@ -86,6 +121,7 @@ func TestTheDeepestConfigurationInBlockStyle(t *testing.T) {
 func TestFaultsNameTheirLine(t *testing.T) {
 	for _, c := range []struct{ from, to, want string }{
 		{"users: 5%", "user: 5%", `line 8: unknown field "user"`},
+		{"max_coverage", "Max_Coverage", `line 16: unknown field "Max_Coverage"`},
 		{"users: 5%", "users: 5", `line 8: plans.heavy.users: want a percentage`},
 		{"users: 5%", "users: 101%", `line 8: plans.heavy.users: want a percentage`},
 		{"users: 5%", "users: NaN%", `line 8: plans.heavy.users: want a percentage`},
@@ -104,6 +140,12 @@ func TestFaultsNameTheirLine(t *testing.T) {
 		{"serving: {kind", "features: {kind", `line 4: mapping key "features" already defined`},
 		{", allow_slower_p99: true", "", `line 6: endpoints.検索.cutoff: a cutoff over 90%`},
 		{"minors", strings.Repeat("m", 129), `the name is 129 bytes`},
+		{"18: {}", "Minors: {}", `line 16: segments.minors: "Minors" is there too`},
+		{"  serving:", "\tserving:", `line 4: the line is indented with a tab`},
+		{"    mode: off", "  \tmode: off", `line 11: the line is indented with a tab`},
+		{"ranker: 13ms", "ranker: 1 3ms", `want a duration`},
+		{"20M/s", "20m/s", `want a rate`},
+		{"sharded: true", "sharded: maybe", `want true or false`},
 		{"minors", "m\xff", `line 16: not UTF-8`},
 		{"measure:", "---\nmeasure:", `line 18: a configuration is one YAML document`},
 		{"# a comment", strings.Repeat("#", MaxBytes), `the limit is 65536`},

@@ -104,10 +104,11 @@ func Parse(data []byte) (*Config, error) {
 		return nil, &Error{Line: 1, Problem: fmt.Sprintf("the configuration is %d bytes, and the limit is %d", len(data), MaxBytes)}
 	}
 	data = bytes.ReplaceAll(bytes.TrimPrefix(data, []byte("\uFEFF")), []byte("\r\n"), []byte("\n"))
+	data = bytes.ReplaceAll(data, []byte("\u00a0"), []byte(" ")) // Text copied from a web page has no-break spaces.
 	var f file
 	root, err := decode(data, &f)
 	if err != nil {
-		return nil, err
+		return nil, blameTab(data, err)
 	}
 	c := checker{root: root}
 	cfg := c.config(&f)
@@ -153,6 +154,19 @@ func decode(data []byte, f *file) (root ast.Node, err error) {
 		}
 	}
 	return root, nil
+}
+
+// blameTab names a tab in the indentation, up to the line after a fault, as its likely cause.
+// Between brackets such a tab is allowed, so it is no fault by itself.
+func blameTab(data []byte, fault error) error {
+	at, _ := errors.AsType[*Error](fault)
+	for i, line := range strings.Split(string(data), "\n") {
+		rest := strings.TrimLeft(line, " \t")
+		if at != nil && i <= at.Line && rest != "" && rest[0] != '#' && strings.Contains(line[:len(line)-len(rest)], "\t") {
+			return errors.Join(&Error{Line: i + 1, Problem: "the line is indented with a tab, and YAML needs spaces"}, fault)
+		}
+	}
+	return fault
 }
 
 func located(err error) error {

@@ -186,7 +186,24 @@ func (s adminService) Change(ctx context.Context, req *ebbv1.ChangeRequest) (*eb
 		return nil, status.Error(codes.Internal, err.Error())
 	}
 	s.c.cfg.Logger.Info("change", "number", resp.GetChange().GetNumber(), "kind", req.GetKind(), "who", req.GetWho(), "why", req.GetWhy())
-	return resp, nil
+	return resp, s.describe(ctx, resp)
+}
+
+// describe fills in what a new configuration changed. If it fails, the caller sends the change
+// again, which is harmless.
+func (s adminService) describe(ctx context.Context, resp *ebbv1.ChangeResponse) error {
+	change := resp.GetChange()
+	if kind := change.GetKind(); kind != ebbv1.ChangeKind_CHANGE_KIND_CONFIG && kind != ebbv1.ChangeKind_CHANGE_KIND_ROLLBACK {
+		return nil
+	}
+	var before, after ebbv1.LoggedChange
+	err := s.view(ctx, func(db pebble.Reader) error {
+		_, errBefore := get(db, numbered(configPrefix, change.GetReplaced()), &before)
+		_, errAfter := get(db, numbered(configPrefix, change.GetNumber()), &after)
+		return errors.Join(errBefore, errAfter)
+	})
+	resp.Differences = config.Changes(before.GetConfig(), after.GetConfig())
+	return err
 }
 
 // resolveRollback fills in the change to restore, and its configuration.

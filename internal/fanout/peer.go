@@ -12,6 +12,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/directory"
 	"github.com/lanternfeed/ebb/internal/lease"
 	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/spelling"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -73,8 +74,9 @@ func (r *Relay) Join(hello *ebbv1.PeerHello) (*Peer, error) {
 	if len(r.clients)+len(r.gates) >= r.cfg.MaxPeers {
 		return nil, fmt.Errorf("this relay has its limit of %d peers", r.cfg.MaxPeers)
 	}
-	p := &Peer{heard: r.awake, reader: directory.Reader{Place: hello.GetPlace(), Cell: hello.GetCell()}}
+	p := &Peer{heard: r.awake, reader: directory.Reader{Place: hello.GetPlace(), Cell: spelling.Key(hello.GetCell())}}
 	if record := hello.GetGate(); record != nil {
+		record.Pool, record.Cell = spelling.Key(record.Pool), spelling.Key(record.Cell)
 		if err := directory.Check(record); err != nil {
 			return nil, err
 		}

@@ -106,6 +106,8 @@ func (b *Brain) SetConfig(now mono.Time, cfg *config.Config) {
 		return
 	}
 	b.cfg, b.market = cfg, nil
+	b.traffic.configure(cfg.Segments)
+	b.values.missingAtRandom = cfg.Measure.MissingAtRandom
 	b.pools = reconfigure(b.pools, cfg.Pools, (*pool).adopt, newPool)
 	b.caps = reconfigure(b.caps, cfg.Caps, (*capState).adopt, newCap)
 	b.plans = reconfigure(b.plans, cfg.Plans, (*plan).adopt, newPlan)

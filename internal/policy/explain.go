@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/choose"
 	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/spelling"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -20,7 +21,7 @@ type cause struct{ kind, name, text string }
 // Explain says what keeps requests from a plan, by asking of each request in
 // the sample why it does not get it. It changes nothing.
 func (b *Brain) Explain(_ mono.Time, name string) (*pb.Explanation, error) {
-	p := slices.IndexFunc(b.plans, func(p *plan) bool { return p.Name == name })
+	p := slices.IndexFunc(b.plans, func(p *plan) bool { return spelling.Same(p.Name, name) })
 	if p < 0 {
 		var known []string
 		for _, p := range b.plans {
@@ -28,12 +29,14 @@ func (b *Brain) Explain(_ mono.Time, name string) (*pb.Explanation, error) {
 		}
 		return nil, fmt.Errorf("there is no plan %q; the configuration has %s", name, cmp.Or(strings.Join(known, ", "), "none"))
 	}
+	name = b.plans[p].Name
 	recent := b.traffic.recent()
 	shares := map[cause]float64{}
 	if c, ok := b.blanketCause(p); ok {
 		shares[c] = 1
 	} else {
 		b.sampleCauses(p, shares)
+		shares[cause{"ramping", name, "Some clients want %s far more often than the prices foresaw, and hold back until those catch up."}] = recent.share(name, choose.Ramping)
 		shares[cause{"gates", name, "Gates did not take %s up: they had more valuable work, or it could not have finished."}] = recent.share(name, choose.Refused)
 		shares[cause{"cutoff", name, "Attempts of %s began, and were not complete by the cutoff."}] = recent.share(name, choose.Late)
 		shares[cause{"gates", name, "Attempts of %s failed with an error."}] = recent.share(name, choose.Failed)
@@ -69,7 +72,7 @@ func (b *Brain) blanketCause(p int) (cause, bool) {
 }
 
 func (b *Brain) sampleCauses(p int, shares map[cause]float64) {
-	m, plan := b.market, b.plans[p]
+	m, plan := b.marketFor(p), b.plans[p]
 	var total float64
 	for i := range m.bids {
 		total += m.bids[i].rate
@@ -77,11 +80,9 @@ func (b *Brain) sampleCauses(p int, shares map[cause]float64) {
 	for i := range m.bids {
 		bid := &m.bids[i]
 		share, segment := ratio(bid.rate, total), m.terms.Segments[bid.Segment]
-		c, kept := b.causeFor(bid, p, i%shardTiers)
-		if kept {
-			shares[c] += share
-			continue
-		}
+		c, kept := b.causeFor(m, bid, p, i%shardTiers)
+		shares[c] += share * kept
+		share *= 1 - kept
 		shares[maxCoverage(segment)] += share * segment.Skip
 		share *= 1 - segment.Skip
 		switch plan.Mode {
@@ -99,25 +100,25 @@ func maxCoverage(segment *pb.SegmentTerms) cause {
 	return cause{"segment", segment.Name, "Segment %s is at its max_coverage."}
 }
 
-// causeFor returns what keeps a request from plan p, if anything does.
-func (b *Brain) causeFor(bid *bid, p, tier int) (cause, bool) {
-	m, name := b.market, b.plans[p].Name
+// causeFor returns what keeps a request from plan p, and the chance that it does.
+func (b *Brain) causeFor(m *market, bid *bid, p, tier int) (cause, float64) {
+	name := b.plans[p].Name
 	segment, o := m.terms.Segments[bid.Segment], bid.Options[p]
 	switch {
 	case bid.reason == choose.UserHoldout:
-		return cause{"holdout", "", "These users are in the sticky holdout."}, true
+		return cause{"holdout", "", "These users are in the sticky holdout."}, 1
 	case bid.reason == choose.Ceiling:
-		return maxCoverage(segment), true
+		return maxCoverage(segment), 1
 	case bid.reason == choose.NoCutoff:
-		return cause{"cutoff", bid.offer.Endpoint, "Endpoint %s has no cutoff yet, or these requests' deadlines leave no time."}, true
+		return cause{"cutoff", bid.offer.Endpoint, "Endpoint %s has no cutoff yet, or these requests' deadlines leave no time."}, 1
 	case !bid.offer.Has(name):
-		return cause{"caller", name, "Callers exclude these requests, or do not offer %s for them."}, true
+		return cause{"caller", name, "Callers exclude these requests, or do not offer %s for them."}, 1
 	case bid.Plans&(1<<p) == 0:
-		return cause{"users", name, "These users are outside the share that %s is on for."}, true
+		return cause{"users", name, "These users are outside the share that %s is on for."}, 1
 	case segment.Plans[p].Ceiling == 0:
-		return cause{"value", segment.Name, "The plan was measured to do harm in segment %s, and is withdrawn there."}, true
+		return cause{"value", segment.Name, "The plan was measured to do harm in segment %s, and is withdrawn there."}, 1
 	case o.Value <= 0:
-		return cause{"value", segment.Name, "The plan is worth nothing to these requests of segment %s."}, true
+		return cause{"value", segment.Name, "The plan is worth nothing to these requests of segment %s."}, 1
 	}
 	var charges choose.Charges
 	prices := m.pricesAt(tier)
@@ -125,31 +126,33 @@ func (b *Brain) causeFor(bid *bid, p, tier int) (cause, bool) {
 	cost := bid.Size * charges[p]
 	switch best := m.compiled.Best(&bid.Bid, &charges, segment.Bar); {
 	case best == p:
-		return cause{}, false
+		return cause{}, 0
+	case best >= 0 && m.compiled.Dark(&bid.Bid, &charges, segment.Bar) == p:
+		return cause{"plan", b.plans[best].Name, "These get %s, which is live. A dark plan runs only on those that are held out from it."}, 1 - segment.Plans[best].Holdout
+	case o.Gain == 0 && b.plans[p].Mode == pb.PlanMode_PLAN_MODE_SHADOW:
+		return cause{"cutoff", bid.offer.Endpoint, "In one piece the plan takes longer than endpoint %s allows. If it splits its work, dark mode will show whether it finishes."}, 1
 	case best >= 0 && o.Gain > cost+segment.Bar:
-		return cause{"plan", b.plans[best].Name, "These are better off with %s."}, true
+		return cause{"plan", b.plans[best].Name, "These are better off with %s."}, 1
 	case o.Value > cost+segment.Bar && o.Gain < o.Value/2:
-		return cause{"cutoff", bid.offer.Endpoint, "On endpoint %s these are unlikely to finish by the cutoff."}, true
+		return cause{"cutoff", bid.offer.Endpoint, "On endpoint %s these are unlikely to finish by the cutoff."}, 1
 	case segment.Bar >= cost:
-		return maxCoverage(segment), true
+		return maxCoverage(segment), 1
 	}
-	return b.dearest(p, tier, &prices), true
+	return b.dearest(m, p, tier, &prices), 1
 }
 
-// strayGate points out a gate whose pool is not configured, since one of the two names may be misspelt.
+// strayGate is a sentence to add to a cause, or nothing.
 func (b *Brain) strayGate() string {
-	for _, g := range b.gates {
-		if _, listed := b.cfg.Pool(g.Pool); !listed {
-			return fmt.Sprintf(" A gate gives its pool as %q, which the configuration does not have.", g.Pool)
-		}
+	if notes := b.strayPools(); len(notes) > 0 {
+		return " " + notes[0]
 	}
 	return ""
 }
 
 // dearest returns the resource that makes up most of a plan's price.
-func (b *Brain) dearest(p, tier int, prices *choose.Prices) cause {
+func (b *Brain) dearest(m *market, p, tier int, prices *choose.Prices) cause {
 	var byPool [choose.MaxPools]float64
-	uses, draws := b.market.compiled.Uses(p)
+	uses, draws := m.compiled.Uses(p)
 	worst := uses[0].Pool
 	for _, u := range uses {
 		on := u.Pool
@@ -165,7 +168,7 @@ func (b *Brain) dearest(p, tier int, prices *choose.Prices) cause {
 			return cause{"cap", b.caps[d.Cap].Name, "Cap %s is used up by more valuable requests."}
 		}
 	}
-	pool, tiers := b.pools[worst], b.market.tiers[worst]
+	pool, tiers := b.pools[worst], m.tiers[worst]
 	switch closed := math.IsInf(byPool[worst], 1); {
 	case closed && tiers != nil:
 		return cause{"shard", pool.Name, "These requests' shards of %s have no live gate." + b.strayGate()}

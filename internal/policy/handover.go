@@ -127,6 +127,9 @@ func (p *plan) restore(t *pb.PlanTerms) {
 			p.costs[i] = stageCost{costUnits, costUnits * saved.CostMs / 1e3}
 		}
 	}
+	if t.GetMode() == pb.PlanMode_PLAN_MODE_SHADOW {
+		return // Its chances were assumed.
+	}
 	const evidence = 4 * chancePrior
 	for i := range min(len(t.GetFinish()), len(t.GetServed()), len(p.classes)) {
 		begun, finish := evidence*float64(t.Served[i]), float64(t.Finish[i])

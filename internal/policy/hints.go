@@ -12,6 +12,8 @@ const (
 	minHints   = 50
 	// Pooling starts at the first correlation between plans' hints, and stops under the second.
 	poolFrom, poolUntil = 0.3, 0.2
+	// farthestLog is how far one hint's logarithm is taken to lie from the mean, at most.
+	farthestLog = 6
 )
 
 // hintPool learns what clients need to pool one segment's hints. It sees offered requests, because
@@ -47,6 +49,9 @@ func (p *hintPool) learn(hints []choose.Hint) {
 			p.logs[h.Plan] = logs
 		}
 		x := math.Log(h.Value)
+		if logs.count >= minHints {
+			x = min(max(x, logs.mean-farthestLog), logs.mean+farthestLog)
+		}
 		logs.add(x)
 		x -= logs.mean
 		n, sum, squares = n+1, sum+x, squares+x*x

@@ -3,6 +3,7 @@ package policy
 import (
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/lanternfeed/ebb/internal/choose"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -16,6 +17,7 @@ type market struct {
 	bids     []bid
 	options  []choose.Option // the bids' storage
 
+	supply *supply // what it was solved for
 	prices choose.Prices
 	// tiers holds a sharded pool's prices, at evenly spaced quantiles of its
 	// traffic. Bid i pays tier i mod shardTiers. It is nil for other pools.
@@ -28,6 +30,8 @@ type market struct {
 	offered [][choose.MaxPlans]float64
 	// meanGain and meanSize are over all options, and give prices their scale.
 	meanGain, meanSize float64
+	// In any sum, one request's value and size count up to these, or it could outweigh all the rest.
+	mostValue, mostSize float64
 }
 
 type bid struct {
@@ -82,17 +86,43 @@ func newMarket(terms *pb.Terms, t *traffic, old *market) *market {
 		b.reason = m.compiled.Weigh(&o.Input, o.cohort, o.rnd, &b.Bid)
 		m.segments[b.Segment].samples++
 		m.segments[b.Segment].rate += b.rate
+	}
+	m.findBounds()
+	for i := range m.bids {
+		b := &m.bids[i]
 		for set := b.Plans; set != 0; set &= set - 1 {
 			p := bits.TrailingZeros16(set)
-			m.offered[b.Segment][p] += b.rate * b.Size
-			m.meanGain += max(b.Options[p].Gain, 0)
-			m.meanSize += b.Size
+			m.offered[b.Segment][p] += b.rate * m.size(b)
+			m.meanGain += min(max(b.Options[p].Gain, 0), m.mostValue)
+			m.meanSize += m.size(b)
 			options++
 		}
 	}
 	m.meanGain, m.meanSize = ratio(m.meanGain, options), ratio(m.meanSize, options)
 	return m
 }
+
+// findBounds sets mostValue and mostSize.
+func (m *market) findBounds() {
+	values, sizes := make([]float64, 0, len(m.bids)), make([]float64, 0, len(m.bids))
+	for i := range m.bids {
+		b, best := &m.bids[i], 0.0
+		for set := b.Plans; set != 0; set &= set - 1 {
+			best = max(best, b.Options[bits.TrailingZeros16(set)].Value)
+		}
+		if sizes = append(sizes, b.Size); best > 0 {
+			values = append(values, best)
+		}
+	}
+	slices.Sort(values)
+	slices.Sort(sizes)
+	high := func(sorted []float64) float64 { return wildRatio * sorted[(len(sorted)-1)*99/100] }
+	if m.mostSize = high(sizes); len(values) > 0 {
+		m.mostValue = min(high(values), wildValue*values[(len(values)-1)/2])
+	}
+}
+
+func (m *market) size(b *bid) float64 { return min(b.Size, m.mostSize) }
 
 // open fixes the share of each plan's winners that will attempt it. The terms'
 // holdouts and skips must be final.
@@ -140,21 +170,26 @@ func (m *market) demand(stride int) (d demand) {
 		segment.wins[p] += rate
 		served := b.Options[p].Served
 		load := rate * min(served/fullLoadServed, 1)
-		d.asked[p] += load * segment.attempted[p] * b.Size
+		d.asked[p] += load * segment.attempted[p] * m.size(b)
 		if second, booked := m.compiled.Booked(p, &b.Bid, &charges[i%shardTiers], m.terms.Segments[b.Segment].Bar); booked {
 			if load = rate * served; second >= 0 {
 				segment.wins[second] += rate - load
-				d.add(b, second, (rate-load)*segment.attempted[second])
+				m.add(&d, b, second, (rate-load)*segment.attempted[second])
 			}
 		}
-		d.add(b, p, load*segment.attempted[p])
+		m.add(&d, b, p, load*segment.attempted[p])
+		if dark := m.compiled.Dark(&b.Bid, &charges[i%shardTiers], m.terms.Segments[b.Segment].Bar); dark >= 0 && dark != p {
+			held := rate * m.terms.Segments[b.Segment].Plans[p].Holdout
+			segment.wins[dark] += held
+			m.add(&d, b, dark, held*segment.attempted[dark])
+		}
 	}
 	return d
 }
 
-func (d *demand) add(b *bid, plan int, rate float64) {
-	d.units[plan] += rate * b.Size
-	d.gain[plan] += rate * b.Options[plan].Value
+func (m *market) add(d *demand, b *bid, plan int, rate float64) {
+	d.units[plan] += rate * m.size(b)
+	d.gain[plan] += rate * min(b.Options[plan].Value, m.mostValue)
 }
 
 // poolLoad is the CPU-milliseconds per second that some units of each plan put on a pool.

@@ -131,6 +131,12 @@ func (p *plan) chances() (finish, served []float32) {
 func (p *plan) terms(users float64) *pb.PlanTerms {
 	t := &pb.PlanTerms{Name: p.Name, Version: p.Version, Mode: p.Mode, Users: users}
 	t.Finish, t.Served = p.chances()
+	// Only running a plan shows whether it splits its work, so a forecast must not count on that.
+	for i := range t.Finish {
+		if p.Mode == pb.PlanMode_PLAN_MODE_SHADOW && choose.Tightness(i) >= 1 {
+			t.Finish[i] = 0
+		}
+	}
 	for i, s := range p.Stages {
 		stage := &pb.StageTerms{Name: s.Name, Pool: s.Pool, Or: s.Or, CostMs: p.costMs(i)}
 		for _, d := range s.Draws {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/choose"
 	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/spelling"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -16,7 +17,7 @@ func (b *Brain) Status(now mono.Time) *pb.PolicyStatus {
 	s := &pb.PolicyStatus{
 		Stopped: b.stopped, Limit: b.limit, GuardLimit: b.guard.limit, Slowdown: b.guard.slowdown(),
 		Stolen: b.stolen.level, StolenLimit: b.stolen.limit,
-		NextTickS: max(b.tickAt.Sub(now).Seconds(), 0), Reasons: map[string]float64{},
+		NextTickS: max(b.tickAt.Sub(now).Seconds(), 0), Reasons: map[string]float64{}, Notes: b.notes(),
 	}
 	// Prices keep absent clients in mind, but an operator needs to see that they are gone.
 	if slices.ContainsFunc(b.traffic.arrivals, func(a arrival) bool { return a.clientSeconds > 0 }) {
@@ -96,16 +97,17 @@ func (b *Brain) planStatus(i int, recent *recentEndings) *pb.PlanStatus {
 	for j, stage := range p.Stages {
 		s.Stages = append(s.Stages, &pb.StageStatus{Name: stage.Name, Pool: stage.Pool, DeclaredMs: millis(stage.Cost), LearnedMs: p.costMs(j)})
 	}
-	if b.market == nil {
+	m := b.marketFor(i)
+	if m == nil {
 		return s
 	}
 	var rate float64
-	for j, segment := range b.market.terms.Segments {
-		if d := &b.market.segments[j]; d.samples > 0 {
-			wins := d.wins[i] * (1 - segment.Skip)
+	for j, segment := range m.terms.Segments {
+		if d := &m.segments[j]; d.samples > 0 {
+			wins, key := d.wins[i]*(1-segment.Skip), spelling.Key(segment.Name)
 			s.Segments = append(s.Segments, &pb.SegmentStatus{
 				Name: segment.Name, Target: ratio(wins, d.rate), Value: segment.Plans[i],
-				Coverage: ratio(b.traffic.endings[ending{segment.Name, p.Name, choose.Enhanced}], recent.segments[segment.Name]),
+				Coverage: ratio(b.traffic.endings[ending{key, p.Name, choose.Enhanced}], recent.segments[key]),
 			})
 			s.Target, rate = s.Target+wins, rate+d.rate
 		}

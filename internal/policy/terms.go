@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/choose"
 	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/spelling"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -23,7 +24,7 @@ func (b *Brain) price(now mono.Time) *pb.Terms {
 		return t
 	}
 	m := newMarket(t, &b.traffic, b.market)
-	b.market = m
+	b.market, m.supply = m, s
 	m.boundSegments(s)
 	m.budgetExploration(s)
 	m.open()
@@ -52,17 +53,12 @@ func (b *Brain) draft(now mono.Time) *pb.Terms {
 		t.Plans = append(t.Plans, p.terms(ramp(&p.users, now, p.Users, rolloutRamp, false)))
 	}
 	t.Endpoints = b.cutoffs()
-	names := slices.AppendSeq([]string{""}, maps.Keys(b.traffic.segments))
-	for _, s := range b.cfg.Segments {
-		names = append(names, s.Name)
-	}
-	slices.Sort(names)
-	for _, name := range slices.Compact(names) {
+	for _, name := range b.traffic.segmentNames(b.cfg.Segments) {
 		s := &pb.SegmentTerms{Name: name, Bar: named(b.out.Terms.GetSegments(), name).GetBar()}
 		if b.cfg.MaxCoverage(name) == 0 {
 			s.Skip = 1
 		}
-		seen := b.traffic.segments[name]
+		seen := b.traffic.segments[spelling.Key(name)]
 		for _, p := range b.plans {
 			s.Plans = append(s.Plans, b.values.terms(valueKey{name, p.Name, p.Version}, seen != nil && seen.hinted, seen.typicalHint(p.Name)))
 		}

@@ -11,14 +11,14 @@ import (
 	"github.com/lanternfeed/ebb/internal/config"
 	"github.com/lanternfeed/ebb/internal/meter"
 	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/spelling"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // traffic is what clients are being asked for, whatever they then do about it.
 type traffic struct {
 	random *rand.PCG
-	sample []offer // a ring of the latest
-	next   int
+	sample []offer // the latest, oldest first
 
 	// The rate is requests per client-second times clients, so that reports which
 	// are late or lost do not read as a fall in demand.
@@ -27,13 +27,15 @@ type traffic struct {
 	arrivals                []arrival
 	counts                  []float64 // of clients, one for each recent step
 
-	segments map[string]*segmentTraffic
-	shards   map[string]*shardTraffic
-	endings  map[ending]float64 // recent counts
+	segments   map[string]*segmentTraffic // by spelling.Key
+	configured map[string]bool            // likewise
+	shards     map[string]*shardTraffic
+	endings    map[ending]float64 // recent counts
 }
 
 type offer struct {
 	choose.Input
+	at     mono.Time
 	weight float64
 	cohort uint16
 	rnd    uint64
@@ -42,6 +44,7 @@ type offer struct {
 type arrival struct{ wall, clientSeconds float64 }
 
 type segmentTraffic struct {
+	name   string // as requests first spelt it
 	seen   mono.Time
 	hinted bool
 	hints  hintPool
@@ -53,7 +56,7 @@ type shardTraffic struct {
 }
 
 type ending struct {
-	segment, plan string
+	segment, plan string // The segment is a spelling.Key.
 	reason        choose.Reason
 }
 
@@ -119,30 +122,51 @@ func (t *traffic) addOffer(now mono.Time, o *pb.Offer) {
 			in.Hints = append(in.Hints, choose.Hint{Plan: p.Name, Value: float64(p.Hint)})
 		}
 	}
-	if s := t.segment(now, o.Segment); s != nil && len(in.Hints) > 0 {
+	if s := t.segment(now, o.Segment); len(in.Hints) > 0 {
 		s.hinted = true
 		s.hints.learn(in.Hints)
 	}
-	if len(t.sample) < sampleSize {
-		t.sample = append(t.sample, offer{})
+	// Offers leave in whole rounds, so that the others keep their tiers and their places on the curve.
+	const round = shardTiers * curveStride
+	for len(t.sample) >= sampleSize || len(t.sample) >= thinSample+round && now.Sub(t.sample[round].at) > sampleAge {
+		t.sample = t.sample[round:]
 	}
-	t.sample[t.next] = offer{in, float64(o.Weight), uint16(o.Cohort), t.random.Uint64()}
-	t.next = (t.next + 1) % sampleSize
+	t.sample = append(t.sample, offer{in, now, float64(o.Weight), uint16(o.Cohort), t.random.Uint64()})
 }
 
-// segment notes that a segment is in use. It returns nil past the limit, where a
-// segment shares the terms of those that are not listed.
+// segment notes that a segment is in use. Past the limit it counts as the segment "", unless it is
+// configured.
 func (t *traffic) segment(now mono.Time, name string) *segmentTraffic {
-	s := t.segments[name]
-	if s == nil {
-		if len(t.segments) >= config.MaxSegments || name == meter.BadName {
-			return nil
-		}
-		s = &segmentTraffic{}
-		t.segments[name] = s
+	key := spelling.Key(name)
+	if key == "" || name == meter.BadName || t.segments[key] == nil && len(t.segments) >= config.MaxSegments && !t.configured[key] {
+		key, name = "", ""
 	}
-	s.seen = now
-	return s
+	if t.segments[key] == nil {
+		t.segments[key] = &segmentTraffic{name: name}
+	}
+	t.segments[key].seen = now
+	return t.segments[key]
+}
+
+// configure notes which segments the configuration lists.
+func (t *traffic) configure(segments []config.Segment) {
+	t.configured = map[string]bool{}
+	for _, s := range segments {
+		t.configured[spelling.Key(s.Name)] = true
+	}
+}
+
+// segmentNames lists the segments that get terms of their own, each once. Requests' spelling comes
+// before the configuration's, since records are kept under it.
+func (t *traffic) segmentNames(configured []config.Segment) []string {
+	names := map[string]string{"": ""}
+	for _, s := range configured {
+		names[spelling.Key(s.Name)] = s.Name
+	}
+	for key, s := range t.segments {
+		names[key] = s.name
+	}
+	return slices.Sorted(maps.Values(names))
 }
 
 func (t *traffic) learnShards(elapsed time.Duration, counts []*pb.ShardCount) {
@@ -196,7 +220,7 @@ func (t *traffic) learnEndings(elapsed time.Duration, r *pb.ClientReport) {
 		}
 	}
 	for _, e := range r.GetEndings() {
-		if key := (ending{e.Segment, e.Plan, choose.Reason(e.Reason)}); len(t.endings) < maxEndings || t.endings[key] > 0 {
+		if key := (ending{spelling.Key(e.Segment), e.Plan, choose.Reason(e.Reason)}); len(t.endings) < maxEndings || t.endings[key] > 0 {
 			t.endings[key] += float64(e.Count)
 		}
 	}

@@ -67,6 +67,13 @@ const (
 	// load on a resource, is then like that of the arrivals themselves.
 	sampleSize       = 4096
 	surveysPerSecond = 1000
+	// In thin traffic offers leave at sampleAge, down to thinSample of them. Old ones
+	// know nothing of a new plan, or of new hints.
+	sampleAge  = 8 * time.Second
+	thinSample = 400
+	// One request counts for at most wildRatio times the sample's 99th percentile, in size and
+	// in value, and its value for at most wildValue times the median.
+	wildRatio, wildValue = 4, 100
 	// minSample is the fewest offers that prices are made from, and minSegmentSample
 	// the fewest that a segment's coverage is predicted from.
 	minSample        = 100

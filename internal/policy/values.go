@@ -1,8 +1,11 @@
 package policy
 
 import (
+	"fmt"
 	"math"
+	"slices"
 
+	"github.com/lanternfeed/ebb/internal/uplift"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -10,6 +13,8 @@ import (
 type values struct {
 	latest  *pb.Estimates
 	adopted map[valueKey]value
+	// missingAtRandom is the configuration's.
+	missingAtRandom bool
 }
 
 type valueKey struct{ segment, plan, version string }
@@ -29,7 +34,11 @@ func (v *values) offer(e *pb.Estimates) (withdrew bool) {
 	}
 	v.latest = e
 	for _, estimate := range e.Estimates {
-		if next, ok := valueOf(estimate); ok && !v.adopted[keyOf(estimate)].withdrawn {
+		switch next, ok := valueOf(estimate); {
+		case v.adopted[keyOf(estimate)].withdrawn:
+		case v.biased(estimate):
+			delete(v.adopted, keyOf(estimate))
+		case ok:
 			v.adopted[keyOf(estimate)], withdrew = next, withdrew || next.withdrawn
 		}
 	}
@@ -43,10 +52,25 @@ func (v *values) adopt() {
 	}
 	clear(v.adopted)
 	for _, estimate := range v.latest.Estimates {
-		if next, ok := valueOf(estimate); ok {
+		if next, ok := valueOf(estimate); ok && !v.biased(estimate) {
 			v.adopted[keyOf(estimate)] = next
 		}
 	}
+}
+
+// biased reports whether missing outcomes may have bent an estimate. The plan then goes by its hints.
+func (v *values) biased(e *pb.Estimate) bool {
+	return uplift.BiasOf(e, v.missingAtRandom) != pb.Bias_BIAS_NONE
+}
+
+// biases words the estimates that are left unused, among those of the plans' present versions.
+func (v *values) biases(plans []*plan) (notes []string) {
+	for _, e := range v.latest.GetEstimates() {
+		if v.biased(e) && slices.ContainsFunc(plans, func(p *plan) bool { return p.Name == e.Plan && p.Version == e.Version }) {
+			notes = append(notes, fmt.Sprintf("The value of %s in segment %q is not measured, so hints alone decide. %s", e.Plan, e.Segment, uplift.Cause(e.Bias)))
+		}
+	}
+	return notes
 }
 
 func keyOf(e *pb.Estimate) valueKey { return valueKey{e.Segment, e.Plan, e.Version} }

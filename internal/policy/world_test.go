@@ -52,8 +52,10 @@ type world struct {
 	clock    bool                          // leases carry one, so there are quiet spells
 	hints    map[string]map[string]float64 // by segment and plan; nil for none
 	shard    func() string
-	factor   map[string]float64   // of a stage's declared cost
-	usual    func() time.Duration // baseline's time unless a test sets that
+	segment  func() string
+	decided  func(choose.Decision) // may be nil
+	factor   map[string]float64    // of a stage's declared cost
+	usual    func() time.Duration  // baseline's time unless a test sets that
 	baseline func(shard string) time.Duration
 	ending   func(in *choose.Input, d choose.Decision) choose.Reason
 	stolen   func(pool string) float64 // share of core time; may be nil
@@ -82,6 +84,7 @@ func newWorld(t testing.TB, text string) *world {
 		w.clients = append(w.clients, worldClient{Chooser: choose.NewChooser(uint64(i)), meter: meter.NewClient(uint64(i) << 32)})
 	}
 	w.hints = map[string]map[string]float64{"rich": {"big": 2, "wide": 2.5}, "poor": {"big": 0.5, "wide": 0.4}}
+	w.segment = func() string { return []string{"rich", "poor"}[w.random.IntN(2)] }
 	w.shard = func() string { return fmt.Sprint(w.random.IntN(4)) }
 	w.usual = func() time.Duration { return w.lognormal(60 * time.Millisecond) }
 	w.baseline = func(string) time.Duration { return w.usual() }
@@ -144,7 +147,7 @@ func (w *world) run(d time.Duration) map[string]float64 {
 func (w *world) request() {
 	c := w.clients[w.random.IntN(len(w.clients))]
 	in := &choose.Input{
-		Endpoint: "home", Segment: []string{"rich", "poor"}[w.random.IntN(2)], Shard: w.shard(), User: fmt.Sprint(w.random.Uint32()),
+		Endpoint: "home", Segment: w.segment(), Shard: w.shard(), User: fmt.Sprint(w.random.Uint32()),
 	}
 	if w.hints != nil {
 		in.Size = math.Exp(0.4 * w.random.NormFloat64())
@@ -153,6 +156,9 @@ func (w *world) request() {
 		}
 	}
 	d := c.Decide(w.now, in, w.random.Uint64())
+	if w.decided != nil {
+		w.decided(d)
+	}
 	ending := d.Reason
 	if ending == choose.Quiet {
 		w.sums["quiet"]++

@@ -87,6 +87,9 @@ func warnings(s *pb.ClusterStatus) (notes []Note) {
 			notes = append(notes, Note{Bad, fmt.Sprintf("Extra work slowed baseline on %s, so its share was cut to %s.", resourceName(r), Percent(r.GetShare()))})
 		}
 	}
+	for _, text := range s.GetPolicy().GetNotes() {
+		notes = append(notes, Note{Idle, Printable(text)})
+	}
 	if age := s.GetEstimatesAgeS(); age > staleEstimatesS {
 		notes = append(notes, Note{Bad, fmt.Sprintf("The ledger has not answered for %.0f s, so values are stale. See `ebb members`.", age)})
 	}

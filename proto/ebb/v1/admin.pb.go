@@ -560,8 +560,10 @@ func (x *ChangeRequest) GetLimit() float64 {
 type ChangeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without its configuration text.
-	Change        *LoggedChange `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
-	Controls      *Controls     `protobuf:"bytes,2,opt,name=controls,proto3" json:"controls,omitempty"`
+	Change   *LoggedChange `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
+	Controls *Controls     `protobuf:"bytes,2,opt,name=controls,proto3" json:"controls,omitempty"`
+	// For a new configuration: each setting that differs from the one that it replaced.
+	Differences   []string `protobuf:"bytes,3,rep,name=differences,proto3" json:"differences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -606,6 +608,13 @@ func (x *ChangeResponse) GetChange() *LoggedChange {
 func (x *ChangeResponse) GetControls() *Controls {
 	if x != nil {
 		return x.Controls
+	}
+	return nil
+}
+
+func (x *ChangeResponse) GetDifferences() []string {
+	if x != nil {
+		return x.Differences
 	}
 	return nil
 }
@@ -1211,10 +1220,11 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\x03why\x18\x04 \x01(\tR\x03why\x12\x16\n" +
 	"\x06config\x18\x05 \x01(\fR\x06config\x12\x18\n" +
 	"\arestore\x18\x06 \x01(\x04R\arestore\x12\x14\n" +
-	"\x05limit\x18\a \x01(\x01R\x05limit\"l\n" +
+	"\x05limit\x18\a \x01(\x01R\x05limit\"\x8e\x01\n" +
 	"\x0eChangeResponse\x12,\n" +
 	"\x06change\x18\x01 \x01(\v2\x14.ebb.v1.LoggedChangeR\x06change\x12,\n" +
-	"\bcontrols\x18\x02 \x01(\v2\x10.ebb.v1.ControlsR\bcontrols\"\xf1\x01\n" +
+	"\bcontrols\x18\x02 \x01(\v2\x10.ebb.v1.ControlsR\bcontrols\x12 \n" +
+	"\vdifferences\x18\x03 \x03(\tR\vdifferences\"\xf1\x01\n" +
 	"\fLoggedChange\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12&\n" +

@@ -48,7 +48,9 @@ type PolicyStatus struct {
 	// The share of reserved cores' time that hypervisors have lately taken.
 	Stolen float64 `protobuf:"fixed64,15,opt,name=stolen,proto3" json:"stolen,omitempty"`
 	// The limit that a rise in it has brought about; 1 if there is none.
-	StolenLimit   float64 `protobuf:"fixed64,16,opt,name=stolen_limit,json=stolenLimit,proto3" json:"stolen_limit,omitempty"`
+	StolenLimit float64 `protobuf:"fixed64,16,opt,name=stolen_limit,json=stolenLimit,proto3" json:"stolen_limit,omitempty"`
+	// Sentences on names that match nothing, and on values that cannot be measured.
+	Notes         []string `protobuf:"bytes,20,rep,name=notes,proto3" json:"notes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,6 +195,13 @@ func (x *PolicyStatus) GetStolenLimit() float64 {
 		return x.StolenLimit
 	}
 	return 0
+}
+
+func (x *PolicyStatus) GetNotes() []string {
+	if x != nil {
+		return x.Notes
+	}
+	return nil
 }
 
 type EndpointStatus struct {
@@ -518,7 +527,7 @@ type PlanStatus struct {
 	Mode    PlanMode               `protobuf:"varint,3,opt,name=mode,proto3,enum=ebb.v1.PlanMode" json:"mode,omitempty"`
 	Users   float64                `protobuf:"fixed64,4,opt,name=users,proto3" json:"users,omitempty"`
 	// Shares of all requests: planned for, attempted and answered enhanced. For a
-	// shadow plan, target is the share that would attempt it.
+	// shadow plan, target is the share that it would win if it alone went live.
 	Target    float64 `protobuf:"fixed64,5,opt,name=target,proto3" json:"target,omitempty"`
 	Attempted float64 `protobuf:"fixed64,6,opt,name=attempted,proto3" json:"attempted,omitempty"`
 	Coverage  float64 `protobuf:"fixed64,7,opt,name=coverage,proto3" json:"coverage,omitempty"`
@@ -1318,7 +1327,7 @@ var File_ebb_v1_status_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x13ebb/v1/status.proto\x12\x06ebb.v1\x1a\x12ebb/v1/terms.proto\"\x8b\x05\n" +
+	"\x13ebb/v1/status.proto\x12\x06ebb.v1\x1a\x12ebb/v1/terms.proto\"\xa1\x05\n" +
 	"\fPolicyStatus\x12\x18\n" +
 	"\astopped\x18\x01 \x01(\bR\astopped\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x01R\x05limit\x12\x18\n" +
@@ -1337,7 +1346,8 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"guardLimit\x12\x1a\n" +
 	"\bslowdown\x18\x0e \x01(\x01R\bslowdown\x12\x16\n" +
 	"\x06stolen\x18\x0f \x01(\x01R\x06stolen\x12!\n" +
-	"\fstolen_limit\x18\x10 \x01(\x01R\vstolenLimit\x1a:\n" +
+	"\fstolen_limit\x18\x10 \x01(\x01R\vstolenLimit\x12\x14\n" +
+	"\x05notes\x18\x14 \x03(\tR\x05notes\x1a:\n" +
 	"\fReasonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xe7\x01\n" +

@@ -1,0 +1,88 @@
+package config
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// Changes words what differs in effect between two configurations, one setting to a line. A text
+// that does not parse counts as empty, as it does in a controller.
+func Changes(before, after []byte) []string {
+	was, is := settings(before), settings(after)
+	both := maps.Clone(was)
+	maps.Copy(both, is)
+	lines := []string{}
+	for _, key := range slices.Sorted(maps.Keys(both)) {
+		switch from, to := was[key], is[key]; {
+		case from == to:
+		case from == "":
+			lines = append(lines, fmt.Sprintf("+ %s: %s", key, to))
+		case to == "":
+			lines = append(lines, fmt.Sprintf("- %s: %s", key, from))
+		default:
+			lines = append(lines, fmt.Sprintf("~ %s: %s -> %s", key, from, to))
+		}
+	}
+	return lines
+}
+
+// settings gives each setting's value by its path. One that is not set is missing or empty.
+func settings(text []byte) map[string]string {
+	c, err := Parse(text)
+	if err != nil {
+		c, _ = Parse(nil)
+	}
+	all := map[string]string{}
+	set := func(given bool, value string, at ...string) {
+		if given {
+			all[path(at).String()] = value
+		}
+	}
+	number := func(x float64) string { return strconv.FormatFloat(x, 'g', 12, 64) }
+	percent := func(share float64) string { return number(100*share) + "%" }
+	for _, p := range c.Pools {
+		set(p.Opportunistic, "opportunistic", "pools", p.Name, "kind")
+		set(!p.Opportunistic, "reserved", "pools", p.Name, "kind")
+		set(p.Sharded, "true", "pools", p.Name, "sharded")
+		set(p.CostPerHour > 0, number(p.CostPerHour), "pools", p.Name, "cost_per_hour")
+	}
+	for _, e := range c.Endpoints {
+		set(e.MaxAddedWait > 0, e.MaxAddedWait.String(), "endpoints", e.Name, "max_added_wait")
+		set(e.Cutoff > 0, e.Cutoff.String(), "endpoints", e.Name, "cutoff")
+		set(e.CutoffShare > 0, percent(e.CutoffShare), "endpoints", e.Name, "cutoff")
+		set(e.AllowSlowerP99, "true", "endpoints", e.Name, "allow_slower_p99")
+	}
+	for _, p := range c.Plans {
+		set(true, p.Version, "plans", p.Name, "version")
+		set(true, modes[p.Mode], "plans", p.Name, "mode")
+		set(true, percent(p.Users), "plans", p.Name, "users")
+		var stages []string
+		for _, s := range p.Stages {
+			stage := fmt.Sprintf("%s %v", s.Name, s.Cost)
+			if s.Or != "" {
+				stage += " on " + s.Pool + " or " + s.Or
+			} else if s.Pool != s.Name {
+				stage += " on " + s.Pool
+			}
+			for _, d := range s.Draws {
+				stage += ", drawing " + number(d.PerSize) + " " + d.Cap
+			}
+			stages = append(stages, stage)
+		}
+		set(true, strings.Join(stages, "; "), "plans", p.Name, "stages")
+	}
+	for _, k := range c.Caps {
+		set(true, number(k.PerSecond)+"/s", "caps", k.Name)
+	}
+	for _, s := range c.Segments {
+		set(true, percent(s.MaxCoverage), "segments", s.Name, "max_coverage")
+	}
+	set(true, percent(c.Measure.UserHoldout), "measure", "user_holdout")
+	set(c.Measure.MissingIsZero, "zero", "measure", "missing_outcome")
+	set(c.Measure.MissingAtRandom, "unknown", "measure", "missing_outcome")
+	set(true, number(c.Measure.MaxTokensPerSecond)+"/s", "measure", "max_tokens")
+	return all
+}
