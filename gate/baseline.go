@@ -3,6 +3,7 @@ package gate
 import (
 	"context"
 
+	"github.com/lanternfeed/ebb/internal/busy"
 	"github.com/lanternfeed/ebb/internal/mono"
 )
 
@@ -28,6 +29,10 @@ func (c Call) End() {
 	c.g.release(now, 1)
 }
 
+// Discard is End for a call whose length says nothing of the server's speed, such as a stream that
+// has gone idle. It is left out of baseline's latency.
+func (c Call) Discard() { c.g.release(mono.Quick(), 0) }
+
 // Waiting runs wait, from inside a baseline call, without counting the call
 // against the cores. Wrap a call's waits for other servers in it: otherwise the
 // gate takes the call to be computing all the while, and harvests less. A call
@@ -36,6 +41,10 @@ func (c Call) End() {
 func (g *Gate) Waiting(ctx context.Context, wait func()) {
 	if IsExtra(ctx) {
 		wait()
+		return
+	}
+	if stream := busy.From(ctx); stream != nil { // It may be idle, and so not counted.
+		stream.Pause(wait)
 		return
 	}
 	g.release(mono.Quick(), 0)

@@ -94,6 +94,24 @@ func (c Config) Listen(addr string) (net.Listener, error) {
 	return listener{tcp, secure, &c}, nil
 }
 
+// ListenRaw is Listen for bytes that are not Ebb's own. Its connections are *net.TCPConn, or
+// *tls.Conn over one, so Write blocks. TLS settles on the first of protocols that a caller offers.
+func (c Config) ListenRaw(addr string, protocols ...string) (net.Listener, error) {
+	secure, err := c.tlsConfig(nil)
+	if err != nil {
+		return nil, err
+	}
+	tcp, err := c.listenTCP(addr)
+	if err != nil {
+		return nil, err
+	}
+	if secure == nil {
+		return tcp, nil
+	}
+	secure.NextProtos = protocols
+	return tls.NewListener(tcp, secure), nil
+}
+
 type listener struct {
 	*net.TCPListener
 	secure *tls.Config // nil for plain TCP

@@ -49,7 +49,7 @@ func (c *proxyCmd) config() (proxy.Config, error) {
 			Pool: c.Pool, Shard: c.Shard, Listen: c.Listen, Advertise: c.Advertise, Relays: c.Relays,
 			Transport: c.transport(), Slots: c.Slots, Logger: slog.Default(),
 		},
-		Backend: c.Backend, Health: c.Health, Timeout: c.Timeout, Notice: c.Notice,
+		Backend: c.Backend, Baseline: c.Baseline, Health: c.Health, Timeout: c.Timeout, Notice: c.Notice,
 	}
 	if c.KeepFree != nil {
 		cfg.Gate.KeepFree = *c.KeepFree
@@ -110,21 +110,13 @@ func (c *proxyCmd) Run(ctx context.Context, out *console) error {
 		return badInput(fmt.Errorf("--http: %w", err))
 	}
 	defer webListener.Close()
-	addrs := proxyAddrs{Gate: p.Gate().Addr(), HTTP: c.webURL(webListener)}
+	addrs := proxyAddrs{Gate: p.Gate().Addr(), HTTP: c.webURL(webListener), Baseline: p.BaselineAddr()}
 	running, ctx := errgroup.WithContext(ctx)
-	if c.Baseline != "" {
-		baseline := transport.Require(p.Baseline(), transport.Client)
-		through, l, err := c.transport().HTTPServer(c.Baseline, baseline)
-		if err != nil {
-			return badInput(fmt.Errorf("--baseline: %w", err))
-		}
-		// Baseline may stream, or carry a browser's headers. Only the backend may limit or refuse it.
-		through.Handler, through.ReadTimeout, through.MaxHeaderBytes = baseline, 0, 0
-		addrs.Baseline = l.Addr().String()
-		running.Go(func() error { return serveHTTP(ctx, through, l) })
-	}
-	running.Go(func() error { return serveHTTP(ctx, web, webListener) })
-	running.Go(func() error { p.Run(ctx); return nil })
+	// Probes and metrics go on for as long as baseline does.
+	draining, drained := context.WithCancel(context.WithoutCancel(ctx))
+	defer drained()
+	running.Go(func() error { return serveHTTP(draining, web, webListener) })
+	running.Go(func() error { p.Run(ctx); drained(); return nil })
 	running.Go(func() error {
 		return out.print(addrs, func(w io.Writer) {
 			fmt.Fprintf(w, "extra work\t%s\nmetrics\t%s/metrics\n", addrs.Gate, addrs.HTTP)

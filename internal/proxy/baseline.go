@@ -2,46 +2,51 @@ package proxy
 
 import (
 	"context"
-	"net/http"
-	"net/http/httputil"
+	"net"
 	"time"
 
-	"github.com/lanternfeed/ebb/ebbhttp"
-	"github.com/lanternfeed/ebb/internal/wait"
+	"github.com/lanternfeed/ebb/internal/busy"
+	"github.com/lanternfeed/ebb/internal/conduit"
 )
 
-// Baseline passes requests through to the backend, gRPC included, and counts each against the
-// slots until the backend has answered. It never refuses or delays one.
-func (p *Proxy) Baseline() http.Handler {
-	forward := p.backend.passThrough(p.watcher.suspect)
-	return ebbhttp.Middleware(p.gate, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		ctx, cancel := lingering(r.Context(), p.cfg.Timeout)
-		defer cancel()
-		forward.ServeHTTP(w, r.WithContext(ctx))
-	}))
+// stragglers is how long baseline must have stayed away before the proxy believes that it has
+// stopped. Load balancers go on routing to a replica for a moment after it is told to leave.
+const stragglers = 3 * time.Second
+
+// baseline is the port on which baseline passes through to the backend, counted against the slots.
+type baseline struct {
+	*conduit.Conduit
+	listener net.Listener
+	calls    *busy.Counter
 }
 
-// lingering returns a context that ends a while after parent does.
-func lingering(parent context.Context, linger time.Duration) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(context.WithoutCancel(parent))
-	stop := context.AfterFunc(parent, func() {
-		if wait.Sleep(ctx, linger) {
-			cancel()
-		}
-	})
-	return ctx, func() { stop(); cancel() }
-}
-
-func reverseProxy(addr string, via http.RoundTripper, failed func()) http.Handler {
-	return &httputil.ReverseProxy{
-		Transport: via,
-		Rewrite: func(r *httputil.ProxyRequest) {
-			r.Out.URL.Scheme, r.Out.URL.Host = "http", addr
-			r.Out.URL.RawQuery = r.In.URL.RawQuery
-		},
-		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
-			failed()
-			http.Error(w, "ebb proxy: "+err.Error(), http.StatusBadGateway)
-		},
+func (p *Proxy) passBaseline(backend string) (*baseline, error) {
+	l, err := p.cfg.Gate.Transport.ListenRaw(p.cfg.Baseline, p.backend.protocols()...)
+	if err != nil {
+		return nil, err
 	}
+	calls := busy.NewCounter(func() busy.Slot { return p.gate.Baseline() }, p.cfg.Timeout)
+	b := &baseline{conduit.New(backend, calls, p.watcher.suspect), l, calls}
+	go b.Serve(l)
+	return b, nil
+}
+
+// BaselineAddr is the address on which baseline is passed through, or "".
+func (p *Proxy) BaselineAddr() string {
+	if p.baseline == nil {
+		return ""
+	}
+	return p.baseline.listener.Addr().String()
+}
+
+// drain serves on until baseline stops coming, for at most timeout. It then takes no more
+// connections, and gives the calls in progress as long again.
+func (b *baseline) drain(timeout time.Duration) {
+	serving, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	b.AwaitQuiet(serving, stragglers)
+	_ = b.listener.Close()
+	finishing, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	b.Drain(finishing)
 }

@@ -3,7 +3,6 @@ package proxy
 import (
 	"context"
 	"fmt"
-	"net/http"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -16,12 +15,9 @@ import (
 	"github.com/lanternfeed/ebb/transport"
 )
 
-// grpcBackend sends extra work over a gRPC client, and baseline over plain HTTP/2 of its own,
-// which carries streams and trailers without knowing them.
 type grpcBackend struct {
-	addr, health string
-	extra        *grpc.ClientConn
-	baseline     *http.Transport
+	health string
+	extra  *grpc.ClientConn
 }
 
 func newGRPCBackend(addr, health string) (backend, error) {
@@ -30,9 +26,7 @@ func newGRPCBackend(addr, health string) (backend, error) {
 	if err != nil {
 		return nil, err
 	}
-	h2c := &http.Transport{Protocols: new(http.Protocols), DisableCompression: true}
-	h2c.Protocols.SetUnencryptedHTTP2(true)
-	return &grpcBackend{addr: addr, health: health, extra: conn, baseline: h2c}, nil
+	return &grpcBackend{health: health, extra: conn}, nil
 }
 
 func (b *grpcBackend) attach(g *gate.Gate, guard guard) {
@@ -63,14 +57,9 @@ func (b *grpcBackend) warm(ctx context.Context, w Warmup) error {
 	return b.extra.Invoke(ctx, w.Target, &w.Body, new([]byte), grpc.ForceCodec(rawCodec{}))
 }
 
-func (b *grpcBackend) passThrough(failed func()) http.Handler {
-	return reverseProxy(b.addr, b.baseline, failed)
-}
+func (*grpcBackend) protocols() []string { return []string{"h2", "http/1.1"} }
 
-func (b *grpcBackend) close() {
-	_ = b.extra.Close()
-	b.baseline.CloseIdleConnections()
-}
+func (b *grpcBackend) close() { _ = b.extra.Close() }
 
 // rawCodec passes encoded messages, as *[]byte, through unread.
 type rawCodec struct{}

@@ -14,25 +14,18 @@ import (
 	"github.com/lanternfeed/ebb/gate"
 )
 
-const (
-	// baselineIdleConns is how many connections are kept for baseline, which slots do not bound.
-	baselineIdleConns = 256
-	// idleTimeout is under the 2 s and 5 s after which gunicorn and uvicorn close an idle
-	// connection. A POST that races with such a close cannot be retried.
-	idleTimeout = 1500 * time.Millisecond
-)
+// idleTimeout is under the 2 s and 5 s after which gunicorn and uvicorn close an idle
+// connection. A POST that races with such a close cannot be retried.
+const idleTimeout = 1500 * time.Millisecond
 
-// httpBackend keeps extra work and baseline on separate connections.
 type httpBackend struct {
-	addr, health    string
-	extra, baseline *http.Transport
+	addr, health string
+	extra        *http.Transport
 }
 
 func newHTTPBackend(addr, health string, slots int) *httpBackend {
-	pool := func(idle int) *http.Transport {
-		return &http.Transport{MaxIdleConnsPerHost: idle, IdleConnTimeout: idleTimeout, DisableCompression: true}
-	}
-	return &httpBackend{addr: addr, health: health, extra: pool(slots + 1), baseline: pool(baselineIdleConns)}
+	pool := &http.Transport{MaxIdleConnsPerHost: slots + 1, IdleConnTimeout: idleTimeout, DisableCompression: true}
+	return &httpBackend{addr: addr, health: health, extra: pool}
 }
 
 func (b *httpBackend) attach(g *gate.Gate, guard guard) {
@@ -101,11 +94,6 @@ func (b *httpBackend) expectOK(ctx context.Context, method string, call Warmup) 
 	return err
 }
 
-func (b *httpBackend) passThrough(failed func()) http.Handler {
-	return reverseProxy(b.addr, b.baseline, failed)
-}
+func (*httpBackend) protocols() []string { return []string{"http/1.1", "h2"} }
 
-func (b *httpBackend) close() {
-	b.extra.CloseIdleConnections()
-	b.baseline.CloseIdleConnections()
-}
+func (b *httpBackend) close() { b.extra.CloseIdleConnections() }

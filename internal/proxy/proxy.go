@@ -6,12 +6,11 @@ package proxy
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternfeed/ebb/gate"
 )
@@ -22,6 +21,8 @@ type Config struct {
 	Gate gate.Config
 	// Backend is http://HOST:PORT or grpc://HOST:PORT.
 	Backend string
+	// Baseline, if set, is an address on which baseline is passed through to the backend.
+	Baseline string
 	// Health is the path that an HTTP backend answers with 2xx, or the service that a gRPC backend
 	// reports as serving. Without it, an HTTP backend has only to accept a connection.
 	Health string
@@ -47,8 +48,8 @@ type backend interface {
 	attach(g *gate.Gate, guard guard)
 	probe(ctx context.Context) error
 	warm(ctx context.Context, w Warmup) error
-	// passThrough forwards requests as they are, and calls failed when it gets no answer.
-	passThrough(failed func()) http.Handler
+	// protocols is what to offer baseline's callers under TLS, likeliest first.
+	protocols() []string
 	close()
 }
 
@@ -57,15 +58,19 @@ type guard func(ctx context.Context, call func(ctx context.Context) error) error
 
 // Proxy is a running sidecar.
 type Proxy struct {
-	cfg     Config
-	gate    *gate.Gate
-	backend backend
-	watcher *watcher
+	cfg      Config
+	gate     *gate.Gate
+	backend  backend
+	watcher  *watcher
+	baseline *baseline // nil without Config.Baseline
+
+	extra  atomic.Int64 // calls in the backend
+	warmed int          // calls of the warm-up in progress
 }
 
 // New opens the gate, on standby until Run.
 func New(cfg Config) (*Proxy, error) {
-	b, err := newBackend(cfg)
+	b, addr, err := newBackend(cfg)
 	if err != nil {
 		return nil, err
 	}
@@ -78,43 +83,63 @@ func New(cfg Config) (*Proxy, error) {
 	p := &Proxy{cfg: cfg, gate: g, backend: b}
 	p.watcher = newWatcher(g, b.probe, p.warmUp, cfg.Gate.Logger)
 	b.attach(g, p.guard)
+	if cfg.Baseline != "" {
+		if p.baseline, err = p.passBaseline(addr); err != nil {
+			return nil, errors.Join(fmt.Errorf("baseline: %w", err), p.Close())
+		}
+	}
 	return p, nil
 }
 
-func newBackend(cfg Config) (backend, error) {
+func newBackend(cfg Config) (b backend, addr string, err error) {
 	u, err := url.Parse(cfg.Backend)
 	if err == nil && u.Port() != "" && (u.Path == "" || u.Path == "/") {
 		switch u.Scheme {
 		case "http":
-			return newHTTPBackend(u.Host, cfg.Health, cfg.Gate.Slots), nil
+			return newHTTPBackend(u.Host, cfg.Health, cfg.Gate.Slots), u.Host, nil
 		case "grpc":
-			return newGRPCBackend(u.Host, cfg.Health)
+			b, err = newGRPCBackend(u.Host, cfg.Health)
+			return b, u.Host, err
 		}
 	}
-	return nil, fmt.Errorf("backend %q: want http://HOST:PORT or grpc://HOST:PORT", cfg.Backend)
+	return nil, "", fmt.Errorf("backend %q: want http://HOST:PORT or grpc://HOST:PORT", cfg.Backend)
 }
 
 // Run offers the backend's slots whenever it is healthy and warm. The end of ctx is a reclaim
-// notice: Run then finishes the work that fits in it.
+// notice: Run then finishes the work that fits in it, and returns once baseline has stopped coming.
 func (p *Proxy) Run(ctx context.Context) {
 	p.watcher.run(ctx)
 	p.Reclaim()
 	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), p.cfg.Notice)
 	defer cancel()
 	p.gate.Drain(grace)
+	if p.baseline != nil {
+		p.cfg.Gate.Logger.Info("passing baseline through until it stops coming")
+		p.baseline.drain(p.cfg.Timeout)
+	}
 }
 
 // Close drops whatever work is left.
 func (p *Proxy) Close() error {
 	defer p.backend.close()
+	if p.baseline != nil {
+		p.baseline.Close()
+	}
 	return p.gate.Close()
 }
 
 // Gate is the proxy's gate, for its address, statistics and off switch.
 func (p *Proxy) Gate() *gate.Gate { return p.gate }
 
-// Ready reports whether the backend is healthy and warm, and no reclaim is announced.
-func (p *Proxy) Ready() bool { return p.watcher.offering() }
+// Ready reports whether the backend is healthy and warm, and no reclaim is announced. A load balancer
+// may route baseline by it. So with baseline, once warm, it asks only that probes pass: neither a hung
+// call of extra work nor a warm-up that must wait takes the replica away.
+func (p *Proxy) Ready() bool {
+	if p.baseline != nil {
+		return p.watcher.serving()
+	}
+	return p.watcher.offering()
+}
 
 // Reclaim gives notice that this replica is about to go.
 func (p *Proxy) Reclaim() { p.watcher.setReclaimed(true, p.cfg.Notice) }
@@ -125,6 +150,8 @@ func (p *Proxy) Resume() { p.watcher.setReclaimed(false, 0) }
 func (p *Proxy) guard(ctx context.Context, call func(ctx context.Context) error) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), p.cfg.Timeout)
 	defer cancel()
+	p.extra.Add(1)
+	defer p.extra.Add(-1)
 	err := call(ctx)
 	switch {
 	case err == nil:
@@ -134,22 +161,4 @@ func (p *Proxy) guard(ctx context.Context, call func(ctx context.Context) error)
 		p.watcher.suspect()
 	}
 	return err
-}
-
-// warmUp fills every slot at once, so that a batching backend warms up at its real batch sizes too.
-func (p *Proxy) warmUp(ctx context.Context) error {
-	for left := p.cfg.Warmup.Count; left > 0; left -= p.cfg.Gate.Slots {
-		var round errgroup.Group
-		for range min(left, p.cfg.Gate.Slots) {
-			round.Go(func() error {
-				ctx, cancel := context.WithTimeout(ctx, p.cfg.Timeout)
-				defer cancel()
-				return p.backend.warm(ctx, p.cfg.Warmup)
-			})
-		}
-		if err := round.Wait(); err != nil {
-			return fmt.Errorf("warm-up: %w", err)
-		}
-	}
-	return nil
 }

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -34,6 +35,7 @@ type watcher struct {
 	wake        wait.Signal
 
 	mu        sync.Mutex // held while turning the valve, so that turns keep their order
+	alive     bool       // the last probe passed
 	healthy   bool
 	reclaimed bool
 	announced bool   // the valve has been opened at least once
@@ -63,12 +65,13 @@ func (w *watcher) examine(ctx context.Context) {
 	probing, cancel := context.WithTimeout(ctx, probeTimeout)
 	err := w.probe(probing)
 	cancel()
+	w.change(0, func() { w.alive = err == nil })
 	cold := err == nil && !w.isHealthy()
 	if cold {
 		err = w.warm(ctx)
 	}
 	switch {
-	case ctx.Err() != nil:
+	case ctx.Err() != nil, errors.Is(err, errNoRoom):
 	case err != nil:
 		w.condemn(err)
 	case cold:
@@ -118,6 +121,13 @@ func (w *watcher) offering() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.offeringLocked()
+}
+
+// serving reports whether the backend is fit for baseline, which needs no second warm-up.
+func (w *watcher) serving() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.alive && w.announced && !w.reclaimed
 }
 
 func (w *watcher) isHealthy() bool {

@@ -1,0 +1,108 @@
+package conduit
+
+import (
+	"encoding/binary"
+
+	"golang.org/x/net/http2"
+)
+
+const (
+	http2Preface    = http2.ClientPreface
+	frameHeaderSize = 9
+	streamIDMask    = 1<<31 - 1
+)
+
+var http2Protocol = protocol{(*calls).http2Requests, (*calls).http2Responses}
+
+// opensHTTP2 reports whether a server's first four bytes are those of its SETTINGS.
+func opensHTTP2(start []byte) bool {
+	return start[0] == 0 && http2.FrameType(start[3]) == http2.FrameSettings
+}
+
+// peekFrameHeader reads the header of a frame that starts so far ahead.
+func peekFrameHeader(t *tap, ahead int) (http2.FrameHeader, error) {
+	b, err := t.peek(ahead + frameHeaderSize)
+	if err != nil {
+		return http2.FrameHeader{}, err
+	}
+	b = b[ahead:]
+	return http2.FrameHeader{
+		Length: binary.BigEndian.Uint32(b) >> 8, Type: http2.FrameType(b[3]), Flags: http2.Flags(b[4]),
+		StreamID: binary.BigEndian.Uint32(b[5:]) & streamIDMask,
+	}, nil
+}
+
+// skipFrame tells arrived of the payload if it is data.
+func skipFrame(t *tap, f http2.FrameHeader, arrived func()) error {
+	if f.Type != http2.FrameData {
+		arrived = func() {}
+	}
+	t.advance(frameHeaderSize)
+	return t.skip(uint64(f.Length), arrived)
+}
+
+func endsStream(f http2.FrameHeader) bool {
+	return (f.Type == http2.FrameData || f.Type == http2.FrameHeaders) && f.Flags.Has(http2.FlagDataEndStream)
+}
+
+func (c *calls) http2Requests(t *tap) (err error) {
+	if preface, err := t.peek(len(http2Preface)); err != nil {
+		return err
+	} else if string(preface) != http2Preface {
+		return errUnreadable
+	}
+	t.advance(len(http2Preface))
+	headers := newHeaderFilter()
+	defer func() { err = headers.explain(err) }()
+	t.hold = func([]byte) bool { return true } // Only a part of a frame's header, or of a block of headers, is ever unparsed.
+	for newest := uint32(0); ; {
+		f, err := peekFrameHeader(t, 0)
+		if err != nil {
+			return err
+		}
+		if f.Type == http2.FrameHeaders {
+			if f.StreamID > newest {
+				newest = f.StreamID
+				c.begin(newest, ordinary)
+			}
+			err = headers.pass(t, f)
+		} else {
+			err = skipFrame(t, f, c.get(f.StreamID).Asked)
+		}
+		switch {
+		case err != nil:
+			return err
+		case f.Type == http2.FrameRSTStream:
+			c.take(f.StreamID).Abandon()
+		case endsStream(f):
+			c.get(f.StreamID).AskedAll()
+		}
+	}
+}
+
+func (c *calls) http2Responses(t *tap) error {
+	for {
+		f, err := peekFrameHeader(t, 0)
+		if err != nil {
+			return err
+		}
+		if c.protocol.Load() == &opaque {
+			return errUnreadable
+		}
+		if f.Type == http2.FrameGoAway && f.Length >= 4 {
+			b, err := t.peek(frameHeaderSize + 4)
+			if err != nil {
+				return err
+			}
+			c.dropAbove(binary.BigEndian.Uint32(b[frameHeaderSize:]) & streamIDMask)
+		}
+		switch err := skipFrame(t, f, c.get(f.StreamID).Answered); {
+		case err != nil:
+			return err
+		case f.Type == http2.FrameRSTStream:
+			c.take(f.StreamID).Drop()
+		case endsStream(f):
+			c.take(f.StreamID).End()
+		}
+	}
+}

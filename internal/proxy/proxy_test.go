@@ -1,0 +1,127 @@
+package proxy
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/gate"
+)
+
+func eventually(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}
+
+// shared is a proxy before a backend of 8 slots that also serves baseline, with 4 kept free.
+type shared struct {
+	*Proxy
+	stop    context.CancelFunc
+	stopped chan struct{}
+}
+
+func startShared(t *testing.T, warmup Warmup, handler http.HandlerFunc) shared {
+	backend := httptest.NewServer(handler)
+	t.Cleanup(backend.Close)
+	p, err := New(Config{
+		Gate:    gate.Config{Pool: "model", Slots: 8, KeepFree: 4, Logger: slog.New(slog.DiscardHandler)},
+		Backend: backend.URL, Baseline: "127.0.0.1:0", Health: "/health", Warmup: warmup, Timeout: time.Hour,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	s := shared{p, stop, make(chan struct{})}
+	go func() { p.Run(ctx); close(s.stopped) }()
+	t.Cleanup(func() { _ = p.Close(); <-s.stopped })
+	eventually(t, "readiness", p.Ready)
+	return s
+}
+
+// get makes a baseline request on a new connection.
+func (s shared) get(path string) error {
+	resp, err := (&http.Client{Transport: &http.Transport{DisableKeepAlives: true}}).Get("http://" + s.BaselineAddr() + path)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	_, err = io.ReadAll(resp.Body)
+	return err
+}
+
+func TestWarmUpKeepsToExtraWorksSlotsAndSwitch(t *testing.T) {
+	t.Parallel()
+	var (
+		sick                          atomic.Bool
+		probes, warmups, warming, fit atomic.Int64
+	)
+	fit.Store(4)
+	s := startShared(t, Warmup{Target: "/warm", Count: 8}, func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case "/health":
+			if probes.Add(1); sick.Swap(false) {
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+		case "/warm":
+			if n := warming.Add(1); n > fit.Load() {
+				t.Errorf("%d warm-up calls at once, with room for %d", n, fit.Load())
+			}
+			time.Sleep(20 * time.Millisecond)
+			warming.Add(-1)
+			warmups.Add(1)
+		default:
+			<-r.Context().Done()
+		}
+	})
+	s.Gate().SetOff(true)
+	fit.Store(0)
+	sick.Store(true)
+	from := probes.Load()
+	eventually(t, "probes after the failed one", func() bool { return probes.Load() > from+3 })
+	if !s.Ready() {
+		t.Error("a warm-up that must wait keeps baseline away")
+	}
+
+	for range 3 {
+		go func() { _ = s.get("/slow") }()
+	}
+	eventually(t, "baseline", func() bool { return s.baseline.calls.Working() == 3 })
+	fit.Store(1)
+	s.Gate().SetOff(false)
+	eventually(t, "the second warm-up", func() bool { return warmups.Load() == 16 && s.watcher.offering() })
+}
+
+func TestBaselineOutlivesTheNotice(t *testing.T) {
+	t.Parallel()
+	answer, slow := make(chan struct{}), make(chan error)
+	s := startShared(t, Warmup{}, func(_ http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/slow" {
+			<-answer
+		}
+	})
+	go func() { slow <- s.get("/slow") }()
+	eventually(t, "baseline", func() bool { return s.baseline.calls.Working() == 1 })
+	s.stop()
+	select {
+	case <-s.stopped:
+		t.Error("the proxy stopped under a baseline call")
+	case <-time.After(stragglers + time.Second):
+	}
+	if err := s.get("/late"); err != nil || s.Ready() {
+		t.Errorf("a late request: %v, with readiness %t", err, s.Ready())
+	}
+	close(answer)
+	if err := <-slow; err != nil {
+		t.Error(err)
+	}
+	<-s.stopped
+}
