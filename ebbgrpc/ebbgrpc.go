@@ -11,7 +11,15 @@ import (
 	"github.com/lanternfeed/ebb/gate"
 )
 
-// Server counts every call as baseline, so that g's extra work gives way to it.
+// ServerOptions counts all of a server's calls as baseline, unary and streaming. Put it before any
+// other interceptor:
+//
+//	server := grpc.NewServer(append(ebbgrpc.ServerOptions(g), others...)...)
+func ServerOptions(g *gate.Gate) []grpc.ServerOption {
+	return []grpc.ServerOption{grpc.ChainUnaryInterceptor(Server(g)), grpc.ChainStreamInterceptor(StreamServer(g))}
+}
+
+// Server counts every unary call as baseline, so that g's extra work gives way to it.
 // Put it first in the chain. Extra work reaches only the gate's own address, so
 // no header from a caller can change how a call is treated.
 func Server(g *gate.Gate) grpc.UnaryServerInterceptor {
@@ -25,9 +33,16 @@ func Server(g *gate.Gate) grpc.UnaryServerInterceptor {
 // which would reach the next server as baseline and compete with the real thing.
 func Client() grpc.UnaryClientInterceptor {
 	return func(ctx context.Context, method string, req, reply any, cc *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
-		if gate.IsExtra(ctx) {
-			return status.Errorf(codes.FailedPrecondition, "extra work called %s on a baseline connection; use ebb.Stage or Client.Forward", method)
+		if err := refuseExtra(ctx, method); err != nil {
+			return err
 		}
 		return invoke(ctx, method, req, reply, cc, opts...)
 	}
+}
+
+func refuseExtra(ctx context.Context, method string) error {
+	if gate.IsExtra(ctx) {
+		return status.Errorf(codes.FailedPrecondition, "extra work called %s on a baseline connection; use ebb.Stage or Client.Forward", method)
+	}
+	return nil
 }

@@ -5,7 +5,7 @@
 // baseline call (ebbgrpc and ebbhttp do), and call Yield between slices of work:
 //
 //	g, err := gate.New(gate.Config{Pool: "features", Relays: relays})
-//	server := grpc.NewServer(grpc.ChainUnaryInterceptor(ebbgrpc.Server(g)))
+//	server := grpc.NewServer(ebbgrpc.ServerOptions(g)...)
 //	pb.RegisterFeaturesServer(server, impl)
 //	pb.RegisterFeaturesServer(g, impl)
 package gate

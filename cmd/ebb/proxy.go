@@ -24,7 +24,7 @@ type proxyCmd struct {
 	Pool     string   `required:"" help:"The backend's pool in the configuration."`
 	Shard    string   `help:"Its shard, in a sharded pool."`
 	Backend  string   `required:"" placeholder:"URL" help:"The model server: http://HOST:PORT or grpc://HOST:PORT."`
-	Slots    int      `required:"" help:"How many calls the backend runs at once without slowing down, such as its batch size."`
+	Slots    int      `required:"" help:"How many calls keep the backend at its full rate: its workers, or twice its batch size."`
 	Baseline string   `placeholder:"ADDR" help:"Pass baseline traffic on this address through to the backend."`
 	KeepFree *int     `help:"Slots kept for baseline (default: half with --baseline, else none)."`
 	Relays   []string `name:"relay" env:"EBB_RELAYS" default:"127.0.0.1:7410" placeholder:"ADDR" help:"Relays, separated by commas (default ${default})."`
