@@ -8,7 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"sync"
+	"slices"
 	"sync/atomic"
 
 	"github.com/lanternfeed/ebb/internal/choose"
@@ -25,12 +25,9 @@ type Client struct {
 	chooser *choose.Chooser
 	meter   *meter.Client
 	session *peer.Client
-	lanes   *lanes
+	route   *route
 	tally   tally
 	off     atomic.Bool
-
-	serial   atomic.Uint64
-	attempts sync.Map // the attempts in progress, by serial
 }
 
 // New returns a client at once; it connects in the background. It fails only on
@@ -50,12 +47,33 @@ func New(cfg Config) (*Client, error) {
 		chooser: choose.NewChooser(seed), meter: meter.NewClient(seed),
 	}
 	c.off.Store(cfg.Off)
-	c.lanes = newLanes(c, cfg)
+	c.route = newRoute(c, cfg.Transport, seed)
 	c.session = peer.StartClient(peer.ClientConfig{
 		Relays: cfg.Relays, Transport: cfg.Transport, Cell: cfg.Cell, Seed: seed, Logger: c.log,
-		Chooser: c.chooser, Meter: c.meter, OnGates: c.lanes.list,
+		Chooser: c.chooser, Meter: c.meter, OnGates: gateChanges(cfg.OnGate), OnCell: c.route.aim,
 	})
 	return c, nil
+}
+
+// gateChanges turns lists of usable gates into calls of Config.OnGate.
+func gateChanges(onGate func(addr string, usable bool)) func([]peer.Gate) {
+	if onGate == nil {
+		return nil
+	}
+	var before []peer.Gate
+	return func(gates []peer.Gate) {
+		for _, g := range before {
+			if !slices.Contains(gates, g) {
+				onGate(g.Addr, false)
+			}
+		}
+		for _, g := range gates {
+			if !slices.Contains(before, g) {
+				onGate(g.Addr, true)
+			}
+		}
+		before = gates
+	}
 }
 
 // SetOff is the local switch, which needs no controller. While it is off, Do
@@ -85,7 +103,7 @@ func (c *Client) Record(ctx context.Context, token string, outcome float64) erro
 func (c *Client) Close() error {
 	if c != nil {
 		c.off.Store(true)
-		c.lanes.close()
+		c.route.close()
 		c.session.Close()
 	}
 	return nil

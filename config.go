@@ -21,7 +21,7 @@ type Config struct {
 
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
-	// OnGate, if set, is told when the client starts or stops using a gate. It must not block.
+	// OnGate, if set, is told when one of the gates that the client hears of becomes usable or unusable. It must not block.
 	OnGate func(addr string, usable bool)
 	// Seed picks the client's relay and its subset of each pool. Zero draws one.
 	Seed uint64

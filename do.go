@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/choose"
 	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/place"
 )
 
 // Do runs baseline on the caller's goroutine, and at most one plan beside it.
@@ -43,8 +44,8 @@ func Do[T any](ctx context.Context, c *Client, req Request, baseline func(contex
 	baselineDone := mono.Quick()
 	replied, ending := baselineDone, d.Reason
 	if extra != nil {
-		if ending = extra.await(err); ending == choose.Enhanced {
-			res.Value = extra.value
+		if ending, res.Err = extra.await(err); ending == choose.Enhanced {
+			res.Value = *extra.value
 		}
 		if replied, d = mono.Quick(), extra.decision; d.Plan != nil {
 			res.Plan = d.Plan.Name
@@ -85,13 +86,15 @@ func (c *Client) decide(now mono.Time, in *choose.Input) (d choose.Decision) {
 	if c.off.Load() {
 		return choose.Decision{Reason: choose.Off}
 	}
-	c.lanes.want()
+	c.route.want()
 	if c.script.Decide != nil {
 		d = c.script.Decide(new(*in)) // A copy, or every request's would be on the heap.
 	} else {
 		d = c.chooser.Decide(now, in, rand.Uint64())
 	}
-	c.lanes.directory().Vet(&d, in.Shard)
+	if c.script.Stub == nil {
+		place.Vet(&d, c.route.current.Load())
+	}
 	return d
 }
 

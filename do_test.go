@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"go.uber.org/goleak"
+
+	"google.golang.org/grpc"
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbtest"
@@ -54,7 +57,11 @@ func TestEachEndingHasItsValueLabelAndReason(t *testing.T) {
 		{off, answer("more"), fallback("", "off")},
 		{nil, answer("more"), fallback("", "off")},
 	} {
-		if got := do(t, c.client, c.plan); got != c.want {
+		got := do(t, c.client, c.plan)
+		if (got.Err != nil) != (got.Reason == "failed") {
+			t.Errorf("%s came with the error %v", got.Reason, got.Err)
+		}
+		if got.Err = nil; got != c.want {
 			t.Errorf("got %+v, want %+v", got, c.want)
 		}
 	}
@@ -89,9 +96,62 @@ func TestAPlanThatSwallowsAFailedPartIsStillNotServed(t *testing.T) {
 		})
 		return "two thirds", nil
 	})
-	if want := fallback("better", "failed"); got != want {
-		t.Errorf("got %+v", got)
+	expectFailure(t, got, "one part")
+}
+
+func expectFailure(t *testing.T, got ebb.Result[string], cause string) {
+	t.Helper()
+	err := got.Err
+	if got.Err = nil; got != fallback("better", "failed") || err == nil || !strings.Contains(err.Error(), cause) {
+		t.Errorf("got %+v and the error %v, want a failure that names %q", got, err, cause)
 	}
+}
+
+// slowStages answers at once, except that calls to the method "slow" wait for release.
+type slowStages struct {
+	grpc.ClientConnInterface
+	entered, release chan struct{}
+}
+
+func (s slowStages) Invoke(_ context.Context, method string, _, _ any, _ ...grpc.CallOption) error {
+	if method == "slow" {
+		close(s.entered)
+		<-s.release
+	}
+	return nil
+}
+
+func TestAPlanThatReturnsWithoutACallOrAPartIsNotServed(t *testing.T) {
+	call := func(ctx context.Context, method string) error {
+		return ebb.Stage(ctx, "model").Invoke(ctx, method, nil, nil)
+	}
+	for name, begin := range map[string]func(context.Context, slowStages){
+		"a call": func(ctx context.Context, _ slowStages) { _ = call(ctx, "slow") },
+		"a part": func(ctx context.Context, s slowStages) {
+			_, _ = ebb.Split(ctx, 1, func(ctx context.Context, _, _ int) (int, error) { return 0, s.Invoke(ctx, "slow", nil, nil) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stages := slowStages{entered: make(chan struct{}), release: make(chan struct{})}
+			defer close(stages.release)
+			expectFailure(t, do(t, ebbtest.Enhanced(t, "better", stages), func(ctx context.Context) (string, error) {
+				go begin(ctx, stages)
+				<-stages.entered
+				return "one of two", call(ctx, "quick")
+			}), "still in progress")
+		})
+	}
+}
+
+func TestACallThatOutlastsThePlansOwnTimeoutFailsThePlan(t *testing.T) {
+	stages := slowStages{entered: make(chan struct{}), release: make(chan struct{})}
+	expectFailure(t, do(t, ebbtest.Enhanced(t, "better", stages), func(ctx context.Context) (string, error) {
+		own, cancel := context.WithTimeout(ctx, time.Millisecond)
+		defer cancel()
+		context.AfterFunc(own, func() { close(stages.release) })
+		_ = ebb.Stage(ctx, "model").Invoke(own, "slow", nil, nil)
+		return "without it", nil
+	}), "deadline")
 }
 
 func TestPartsSeeWhatBaselinePublishesAndComeBackInOrder(t *testing.T) {

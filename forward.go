@@ -26,7 +26,7 @@ func (c *Client) Forward(hop Hop) grpc.ClientConnInterface {
 	if c == nil {
 		return stageConn{}
 	}
-	c.lanes.want()
+	c.route.want()
 	return forwardConn{client: c, hop: hop}
 }
 
@@ -45,7 +45,7 @@ func (f forwardConn) Invoke(ctx context.Context, method string, in, out any, _ .
 	a := f.client.newAttempt(ctx, place.Order{
 		Plan: &choose.Plan{Name: mark.Plan, Stages: []choose.Stage{stage}}, Size: 1, Shard: f.hop.Shard,
 		Value: mark.Priority * f.hop.Cost.Seconds() * 1e3, Cutoff: mark.FinishBy, Begun: true,
-	})
-	defer a.end()
+	}, false, nil)
+	defer a.end() //nolint:errcheck // The call has returned the error.
 	return stageConn{&scope{attempt: a, share: 1}, stage.Name}.Invoke(ctx, method, in, out)
 }

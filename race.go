@@ -3,106 +3,112 @@ package ebb
 import (
 	"context"
 	"math/rand/v2"
-	"time"
+	"sync"
 
 	"github.com/lanternfeed/ebb/internal/choose"
 	"github.com/lanternfeed/ebb/internal/mono"
 	"github.com/lanternfeed/ebb/internal/place"
 )
 
-// race is the extra work of one request, from its booking to its cutoff.
+// race is the extra work of one request: its plan, and its second choice if that is refused.
 type race[T any] struct {
 	client *Client
 	ctx    context.Context
-	cancel context.CancelFunc
-	in     choose.Input
 	start  mono.Time
 
-	// settled is closed once decision and attempt are final. Nothing of the
-	// caller's request is read after that, and Do does not return before it.
-	settled  chan struct{}
+	mu       sync.Mutex // guards the rest; taken before the route's
+	in       choose.Input
+	plans    Plans[T]
 	decision choose.Decision
 	attempt  *attempt // nil if no plan runs after all
-	value    T        // valid once the attempt has ended as Enhanced
+	value    *T       // valid once the attempt has ended as Enhanced
+	// Once over, the decision is final, and nothing of the caller's request is read.
+	over bool
 }
 
 func startRace[T any](ctx context.Context, c *Client, in *choose.Input, d *choose.Decision, start mono.Time, plans Plans[T]) *race[T] {
-	r := &race[T]{client: c, in: *in, start: start, decision: *d, settled: make(chan struct{})}
-	r.ctx, r.cancel = context.WithCancel(ctx)
-	go r.run(plans)
+	r := &race[T]{client: c, ctx: ctx, in: *in, plans: plans, start: start, decision: *d}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.pursueLocked()
 	return r
 }
 
-func (r *race[T]) run(plans Plans[T]) {
-	a := r.admit()
-	if a == nil {
-		close(r.settled)
+// pursueLocked starts the decision's plan, or asks whether it could have started.
+func (r *race[T]) pursueLocked() {
+	d := &r.decision
+	if r.attempt = nil; d.Plan == nil && d.Book == nil {
 		return
 	}
-	plan := plans.named(r.decision.Plan.Name)
-	r.attempt = a
-	close(r.settled)
-	_ = (&scope{attempt: a, share: 1}).run(a.ctx, func(ctx context.Context) (err error) {
-		if r.value, err = plan(ctx); err == nil {
+	a := r.client.newAttempt(r.ctx, place.OrderFor(d, &r.in, r.start), d.Book != nil, func(a *attempt) { r.follow(a, true) })
+	if r.attempt = a; d.Plan == nil {
+		return
+	}
+	plan, value := r.plans.named(d.Plan.Name), new(T)
+	r.value = value
+	go (&scope{attempt: a, share: 1}).run(a.ctx, func(ctx context.Context) (err error) { //nolint:errcheck // The attempt has the error.
+		if *value, err = plan(ctx); err == nil {
 			a.succeed()
 		}
 		return err
 	})
 }
 
-// admit books the decision's plan if it must be, and decides again if that fails.
-func (r *race[T]) admit() *attempt {
-	c, d := r.client, &r.decision
-	if d.Book != nil {
-		a := r.newAttempt(d.Book)
-		taken := a.book(d.MaxWait)
-		if taken && d.Plan != nil {
-			return a
-		}
-		if a.end(); !taken {
-			*d = c.chooser.Instead(mono.Now(), &r.in, rand.Uint64(), d)
-			c.lanes.directory().Vet(d, r.in.Shard)
-		}
+// follow acts on the end of an attempt, unless that has been done, and returns the attempt that stands.
+func (r *race[T]) follow(a *attempt, goOn bool) *attempt {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	instead := func() choose.Decision {
+		d := r.client.chooser.Instead(mono.Now(), &r.in, rand.Uint64(), &r.decision)
+		place.Vet(&d, r.client.route.current.Load())
+		return d
 	}
-	if d.Plan == nil {
-		return nil
+	if a != nil && a == r.attempt && !r.over && a.place.Next(&r.decision, instead) {
+		r.pursueLocked()
 	}
-	return r.newAttempt(d.Plan)
+	r.over = r.over || !goOn && a == r.attempt
+	return r.attempt
 }
 
-func (r *race[T]) newAttempt(plan *choose.Plan) *attempt {
-	return r.client.newAttempt(r.ctx, place.Order{
-		Plan: plan, Value: r.decision.Value, Edge: r.decision.Edge,
-		Size: r.in.Units(), Shard: r.in.Shard, Cutoff: r.start.Add(r.decision.Cutoff),
-	})
-}
-
-// await holds a finished baseline for as long as the decision allows, and
-// returns how the request ended.
-func (r *race[T]) await(baselineErr error) choose.Reason {
+// await holds a finished baseline for as long as the decision allows, and returns how
+// the request ended, and why if it Failed. The race is then over.
+func (r *race[T]) await(baselineErr error) (choose.Reason, error) {
 	if baselineErr != nil {
 		r.end()
-		return choose.Failed
+		return choose.Failed, nil
 	}
-	began := mono.Now()
-	if <-r.settled; r.attempt == nil {
-		return r.decision.Reason
+	r.mu.Lock()
+	a, maxWait := r.attempt, r.decision.MaxWait
+	r.mu.Unlock()
+	var waited <-chan struct{}
+	if maxWait > 0 {
+		ctx, cancel := context.WithTimeout(context.Background(), maxWait)
+		defer cancel()
+		waited = ctx.Done()
 	}
-	if wait := r.decision.MaxWait; wait > 0 {
-		defer time.AfterFunc(began.Add(wait).Sub(mono.Now()), r.cancel).Stop()
+	for a != nil {
+		select {
+		case <-a.ctx.Done():
+		case <-waited:
+		}
+		ending, err := a.end()
+		if next := r.follow(a, false); next != a {
+			a = next
+		} else if ending == choose.Enhanced && r.decision.Dark {
+			return choose.Dark, nil
+		} else {
+			return ending, err
+		}
 	}
-	<-r.attempt.ctx.Done()
-	ending := r.attempt.end()
-	if ending == choose.Enhanced && r.decision.Dark {
-		return choose.Dark
-	}
-	return ending
+	return r.decision.Reason, nil
 }
 
 // end abandons whatever is still going on.
 func (r *race[T]) end() {
-	r.cancel()
-	if <-r.settled; r.attempt != nil {
-		r.attempt.end()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.over && r.attempt != nil {
+		_, _ = r.attempt.end()
 	}
+	r.over = true
 }

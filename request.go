@@ -57,6 +57,8 @@ type Result[T any] struct {
 	// Plan is the plan that was attempted, served or not; empty if none was.
 	Plan   string
 	Reason Reason
+	// Err is the plan's error, if it failed. The request has not: Value is then baseline's.
+	Err error
 	// Token names this reply to Client.Record. It is empty if the reply was not sampled.
 	Token string
 }

@@ -1,15 +1,18 @@
 package ebb
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
+	"time"
 
-	"github.com/lanternfeed/ebb/internal/lanewire"
+	"google.golang.org/grpc/status"
+
 	"github.com/lanternfeed/ebb/internal/mono"
-	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 var (
@@ -21,7 +24,7 @@ var (
 type scope struct {
 	attempt *attempt
 	share   float64
-	last    atomic.Pointer[gateLane] // the gate that answered last
+	last    atomic.Uint64 // the gate that answered last
 }
 
 type scopeKey struct{}
@@ -36,23 +39,38 @@ func (s *scope) run(ctx context.Context, f func(context.Context) error) (err err
 	err = errPanicked
 	defer func() {
 		if p := recover(); p != nil {
+			err = fmt.Errorf("%w: %v", errPanicked, p)
 			s.attempt.client.log.Error("ebb: a plan panicked", "plan", s.attempt.place.Plan.Name, "panic", p, "stack", string(debug.Stack()))
 		}
 		if err != nil {
-			s.fail()
+			s.fail(err)
 		}
 	}()
 	return f(context.WithValue(ctx, scopeKey{}, s))
 }
 
-// fail fails the plan, and complains to the gate whose answer came just before.
-// Only the plan can tell a wrong answer, and only the gate hears from enough
-// clients to tell bad luck from a bad host.
-func (s *scope) fail() {
-	if gate := s.last.Swap(nil); gate != nil && s.attempt.ctx.Err() == nil {
-		_ = gate.send(lanewire.Blame, &pb.LaneSignal{})
+func (s *scope) fail(err error) { s.attempt.fail(err, s.last.Swap(0)) }
+
+// closeCall is how long before its own deadline a call must end. A plan that is watching
+// the same deadline might not see a later answer, and go on without it.
+const closeCall = time.Millisecond
+
+// track runs a call or a split, which the plan must not return without.
+func (s *scope) track(ctx context.Context, f func() error) error {
+	a := s.attempt
+	a.track(1)
+	err := f()
+	own, _ := ctx.Deadline()
+	if cutoff, _ := a.ctx.Deadline(); err == nil && (ctx.Err() != nil || !own.IsZero() && own.Before(cutoff) && time.Until(own) < closeCall) {
+		s.last.Store(0)
+		err = status.FromContextError(cmp.Or(ctx.Err(), context.DeadlineExceeded)).Err()
 	}
-	s.attempt.fail()
+	if err != nil {
+		s.fail(err)
+		return err
+	}
+	a.track(-1)
+	return nil
 }
 
 // Split runs a plan's work as parts at once, and returns their results in order.
@@ -76,13 +94,16 @@ func Split[P any](ctx context.Context, most int, part func(ctx context.Context, 
 			return err
 		})
 	}
-	var others sync.WaitGroup
-	for i := 1; i < parts; i++ {
-		others.Go(func() { runPart(i) })
-	}
-	runPart(0)
-	others.Wait()
-	if err := errors.Join(errs...); err != nil {
+	err := whole.track(ctx, func() error {
+		var others sync.WaitGroup
+		for i := 1; i < parts; i++ {
+			others.Go(func() { runPart(i) })
+		}
+		runPart(0)
+		others.Wait()
+		return errors.Join(errs...)
+	})
+	if err != nil {
 		return nil, err
 	}
 	return results, nil

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	"github.com/lanternfeed/ebb/internal/choose"
 	"github.com/lanternfeed/ebb/internal/mono"
 	"github.com/lanternfeed/ebb/internal/script"
@@ -11,20 +14,39 @@ import (
 
 // This file is what a client from package ebbtest does in place of the network.
 
-// follow ends at once an attempt that is not to finish. Its plan still runs,
+// followLocked ends at once an attempt that is not to finish. Its plan still runs,
 // with a context that has ended, as an abandoned plan may.
-func (a *attempt) follow(s *script.Stub) {
+func (a *attempt) followLocked(now mono.Time, s *script.Stub) {
 	if s.Ending != choose.Enhanced && s.Ending != choose.Dark {
-		a.step(func(mono.Time) { a.endLocked(s.Ending) })
+		a.endLocked(now, s.Ending)
 	}
 }
 
-func (a *attempt) invokeStub(ctx context.Context, s *script.Stub, method string, in, out any) error {
+func (a *attempt) invokeStub(ctx context.Context, s *script.Stub, calls []call) error {
 	if err := a.ctx.Err(); err != nil {
 		return err
 	}
 	if s.Conn == nil {
 		return errors.New("ebbtest: the plan called a stage, and the client was given no connection")
 	}
-	return s.Conn.Invoke(ctx, method, in, out)
+	for _, c := range calls {
+		if len(c.carries) > 0 {
+			in := proto.Clone(c.in.(proto.Message))
+			for _, carry := range c.carries {
+				from := calls[carry.Step].out.(proto.Message).ProtoReflect()
+				if field := fieldsOf(from.Interface()).ByNumber(protoreflect.FieldNumber(carry.From)); from.Has(field) {
+					in.ProtoReflect().Set(fieldsOf(in).ByNumber(protoreflect.FieldNumber(carry.To)), from.Get(field))
+				}
+			}
+			c.in = in
+		}
+		err := s.Conn.Invoke(ctx, c.method, c.in, c.out)
+		if err == nil && c.check != nil {
+			err = c.check()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -62,11 +62,10 @@ type Gate struct {
 	mu       sync.Mutex // guards the rest; sends on lanes never block, so they are made under it
 	sched    *sched.Scheduler
 	timer    *time.Timer
-	lanes    map[uint64]*link.Conn
+	lanes    map[uint64]*link.Queue
 	lastLane uint64
 	jobs     map[sched.Key]*job
 	expires  mono.Time
-	refused  int64
 	leaving  bool // changed under life too
 	off      bool
 
@@ -91,8 +90,9 @@ func New(cfg Config) (*Gate, error) {
 		cfg: cfg, host: cfg.host(rand.Uint64(), procs, quota), procs: procs,
 		addr: cmp.Or(cfg.Advertise, listener.Addr().String()), meter: meter.NewGate(),
 		wake: wait.NewSignal(), closed: make(chan struct{}), timer: time.NewTimer(0),
-		lanes: map[uint64]*link.Conn{}, jobs: map[sched.Key]*job{},
+		lanes: map[uint64]*link.Queue{}, jobs: map[sched.Key]*job{},
 	}
+	g.host.ID, g.host.Pool, g.host.Shard = rand.Uint64()|1, cfg.Pool, cfg.Shard
 	g.sched = sched.New(mono.Now(), g.host, effects{g}, g.meter)
 	g.load = g.sched.Load()
 	g.census = newCensus(g.load, g.nudge)
@@ -132,7 +132,7 @@ func (g *Gate) Ready() {
 		return
 	}
 	g.session = peer.StartGate(peer.GateConfig{
-		Relays: g.cfg.Relays, Transport: g.cfg.Transport, Logger: g.cfg.Logger,
+		ID: g.host.ID, Relays: g.cfg.Relays, Transport: g.cfg.Transport, Logger: g.cfg.Logger,
 		Pool: g.cfg.Pool, Shard: g.cfg.Shard, Cell: g.cfg.Cell, Addr: g.addr, Cores: g.host.Cores,
 		Report: g.report, OnGrant: g.granted, Running: g.running,
 	})

@@ -40,7 +40,7 @@ func leasedGateOf(t testing.TB, cores int, handle func(ctx context.Context) erro
 	return g
 }
 
-// caller speaks the lane protocol by hand.
+// caller speaks a dispatcher's protocol by hand.
 type caller struct {
 	*link.Conn
 	t testing.TB
@@ -52,36 +52,53 @@ func connect(t testing.TB, g *Gate) caller {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = conn.Close() })
-	c := caller{link.New(conn, lanewire.MaxFrame), t}
-	c.expect(lanewire.Open)
+	c := caller{link.New(conn, lanewire.MaxDispatchFrame), t}
+	c.await(func(m *pb.FromGate) bool { return m.Gate == g.host.ID })
 	return c
 }
 
-func (c caller) expect(want byte) []byte {
+// await returns the first frame that matches.
+func (c caller) await(matches func(*pb.FromGate) bool) *pb.FromGate {
 	c.t.Helper()
-	kind, body, err := c.Receive()
-	if err != nil || kind != want {
-		c.t.Fatalf("got a frame of kind %d (%v), want %d", kind, err, want)
+	for {
+		m := new(pb.FromGate)
+		kind, body, err := c.Receive()
+		if err != nil || kind != lanewire.FromGate || proto.Unmarshal(body, m) != nil {
+			c.t.Fatalf("got a frame of kind %d (%v)", kind, err)
+		}
+		if matches(m) {
+			return m
+		}
 	}
-	return body
 }
 
-func (c caller) ticket(id uint64) {
-	minute := int64(time.Minute)
-	_ = c.SendProto(lanewire.Ticket, &pb.LaneTicket{Id: id, Units: 1, CostNs: 1e6, StartWithinNs: minute, FinishWithinNs: minute})
-}
-
-func (c caller) start(id uint64) {
+func (c caller) awaitIntake(want pb.Intake) {
 	c.t.Helper()
-	c.ticket(id)
-	c.expect(lanewire.Offer)
-	_ = c.SendProto(lanewire.Call, &pb.LaneCall{Id: id, Payload: []byte("work")})
+	c.await(func(m *pb.FromGate) bool { return m.Intake == want })
 }
+
+func (c caller) expect(want pb.JobNews) *pb.FromGate {
+	c.t.Helper()
+	m := c.await(func(m *pb.FromGate) bool { return m.Job != 0 })
+	if m.News != want {
+		c.t.Fatalf("got %v, want %v", m, want)
+	}
+	return m
+}
+
+func testJob(id uint64) *pb.Job {
+	call, _ := proto.Marshal(&pb.LaneCall{Payload: []byte("work")})
+	return &pb.Job{Id: id, Pool: "p", Begun: true, Units: 1, CostNs: 1e6, FinishBy: int64(mono.Now().Add(time.Minute)), Call: call}
+}
+
+func (c caller) send(job *pb.Job) { _ = c.SendProto(lanewire.ToGate, &pb.ToGate{Job: job}) }
+
+func (c caller) start(id uint64) { c.send(testJob(id)) }
 
 func (c caller) reply() *pb.LaneReply {
 	c.t.Helper()
 	r := new(pb.LaneReply)
-	if err := proto.Unmarshal(c.expect(lanewire.Reply), r); err != nil {
+	if err := proto.Unmarshal(c.expect(pb.JobNews_JOB_NEWS_ANSWERED).Reply, r); err != nil {
 		c.t.Fatal(err)
 	}
 	return r
@@ -185,14 +202,14 @@ func TestAPanicCostsOneCall(t *testing.T) {
 	})
 	c := connect(t, g)
 	for id, want := range []codes.Code{codes.Internal, codes.OK} {
-		c.start(uint64(id))
+		c.start(uint64(id + 1))
 		if r := c.reply(); codes.Code(r.Code) != want {
 			t.Errorf("call %d: %v", id, r)
 		}
 	}
 }
 
-func TestAClientThatHangsUpFreesItsCore(t *testing.T) {
+func TestADispatcherThatHangsUpFreesItsCore(t *testing.T) {
 	started := make(chan struct{}, 2)
 	g := leasedGate(t, func(ctx context.Context) error {
 		started <- struct{}{}
@@ -207,15 +224,15 @@ func TestAClientThatHangsUpFreesItsCore(t *testing.T) {
 	}
 }
 
-func TestTheNoticeReachesClientsAndCanBeWithdrawn(t *testing.T) {
+func TestTheNoticeReachesTheDispatcherAndCanBeWithdrawn(t *testing.T) {
 	g := leasedGate(t, func(context.Context) error { return nil })
 	c := connect(t, g)
 	g.Drain(t.Context())
-	c.expect(lanewire.Leaving)
-	c.ticket(1)
-	c.expect(lanewire.Refuse)
+	c.awaitIntake(pb.Intake_INTAKE_NONE)
+	c.start(1)
+	c.expect(pb.JobNews_JOB_NEWS_REFUSED)
 	g.Resume()
-	c.expect(lanewire.Open)
+	c.awaitIntake(pb.Intake_INTAKE_ALL)
 	c.start(2)
 	c.reply()
 }
@@ -224,22 +241,29 @@ func TestTheLocalSwitchNeedsNoController(t *testing.T) {
 	g := leasedGate(t, func(context.Context) error { return nil })
 	c := connect(t, g)
 	g.SetOff(true)
-	c.ticket(1)
-	c.expect(lanewire.Refuse)
+	c.start(1)
+	c.expect(pb.JobNews_JOB_NEWS_REFUSED)
 	if s := g.Stats(); !s.Off || s.Share != 0 || s.Refused != 1 {
 		t.Errorf("stats: %+v", s)
 	}
 }
 
-func TestUninvitedWorkIsRefusedAndGarbageEndsTheLane(t *testing.T) {
+func TestWorkForAnotherPoolOrShardIsRefusedAndGarbageEndsTheLane(t *testing.T) {
 	c := connect(t, leasedGate(t, func(context.Context) error { panic("must not run") }))
 	_ = c.Send(200, []byte("a kind from a later version"))
-	_ = c.SendProto(lanewire.Call, &pb.LaneCall{Id: 1})
-	c.expect(lanewire.Refuse)
-	_ = c.Send(lanewire.Ticket, []byte{0xff})
-	if _, _, err := c.Receive(); err == nil {
-		t.Error("the lane survived a malformed ticket")
+	otherPool, otherShard := testJob(1), testJob(2)
+	otherPool.Pool, otherShard.Shard = "q", "b"
+	for _, job := range []*pb.Job{otherPool, otherShard} {
+		c.send(job)
+		c.expect(pb.JobNews_JOB_NEWS_REFUSED)
 	}
+	_ = c.Send(lanewire.ToGate, []byte{0xff})
+	for range 100 {
+		if _, _, err := c.Receive(); err != nil {
+			return
+		}
+	}
+	t.Error("the lane survived a malformed frame")
 }
 
 func TestABadConfigNamesItsField(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/extra"
 	"github.com/lanternfeed/ebb/internal/lanewire"
-	"github.com/lanternfeed/ebb/internal/link"
 	"github.com/lanternfeed/ebb/internal/mono"
 	"github.com/lanternfeed/ebb/internal/sched"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -18,10 +17,9 @@ import (
 
 // job is one call of extra work, from its arrival to its handler's return.
 type job struct {
-	g    *Gate
-	key  sched.Key
-	link *link.Conn
-	call *pb.LaneCall
+	g   *Gate
+	key sched.Key
+	*pb.Job
 
 	cancel     context.CancelFunc // set, under the gate's lock, when it starts
 	turn       atomic.Pointer[turn]
@@ -49,13 +47,12 @@ func (j *job) newTurn(running bool) {
 
 func (j *job) pauseLocked() { j.newTurn(false) }
 
-func (j *job) runLocked(t *pb.LaneTicket, finishBy mono.Time) {
+func (j *job) runLocked() {
 	j.newTurn(true)
 	if j.cancel != nil {
 		return
 	}
-	ctx := lanewire.WithMetadata(context.Background(), j.call)
-	ctx = extra.With(ctx, extra.Mark{Plan: t.Plan, Priority: t.Priority, FinishBy: finishBy})
+	ctx := extra.With(context.Background(), extra.Mark{Plan: j.Plan, Priority: j.Priority, FinishBy: mono.Time(j.FinishBy)})
 	ctx, j.cancel = context.WithCancel(context.WithValue(ctx, jobKey{}, j))
 	go j.serve(ctx)
 }
@@ -66,26 +63,29 @@ func (j *job) serve(ctx context.Context) {
 	err := status.Error(codes.Internal, "the handler of extra work panicked")
 	defer func() {
 		if p := recover(); p != nil {
-			j.g.cfg.Logger.Error("ebb gate: extra work panicked", "method", j.call.Method, "panic", p, "stack", string(debug.Stack()))
+			j.g.cfg.Logger.Error("ebb gate: extra work panicked", "plan", j.Plan, "stage", j.Stage, "panic", p, "stack", string(debug.Stack()))
 		}
-		j.finish(ctx, out, err)
+		j.finish(out, err)
 	}()
 	if stop := j.awaitCore(ctx); stop != nil {
 		err = stop
 		return
 	}
-	out, err = j.g.services.Invoke(ctx, j.call.Method, j.call.Payload, nil)
+	call, bad := lanewire.CallOf(j.Job)
+	if bad != nil {
+		err = status.Error(codes.InvalidArgument, bad.Error())
+		return
+	}
+	out, err = j.g.services.Invoke(lanewire.WithMetadata(ctx, call), call.Method, call.Payload, nil)
 }
 
-func (j *job) finish(ctx context.Context, out []byte, err error) {
+func (j *job) finish(out []byte, err error) {
+	reply, ok := lanewire.EncodeReply(out, err)
 	slice := j.endSlice(mono.Now())
-	if ctx.Err() == nil { // An aborted job's client has been told, or has gone.
-		lanewire.SendReply(j.link, j.key.Call, out, err)
-	}
 	j.cancel()
 	j.g.step(func(now mono.Time) {
-		j.g.sched.Slice(slice)
-		j.g.sched.Done(now, j.key, err == nil)
 		delete(j.g.jobs, j.key)
+		j.g.sched.Slice(slice)
+		j.g.sched.Done(now, j.key, reply, ok)
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/lanewire"
 	"github.com/lanternfeed/ebb/internal/mono"
 	"github.com/lanternfeed/ebb/internal/wait"
 )
@@ -16,7 +15,7 @@ const (
 )
 
 // Reclaim announces that this server will be gone after notice. The gate admits
-// nothing more, tells its clients at once, finishes the most valuable work that
+// nothing more, tells its dispatcher at once, finishes the most valuable work that
 // fits and refuses the rest. Call it, or Drain, on SIGTERM.
 func (g *Gate) Reclaim(notice time.Duration) {
 	g.announce(true, func(now mono.Time) { g.sched.Reclaim(now, notice) })
@@ -42,19 +41,9 @@ func (g *Gate) announce(leaving bool, change func(mono.Time)) {
 	defer g.life.Unlock()
 	g.step(func(now mono.Time) {
 		g.leaving = leaving
-		for _, l := range g.lanes {
-			_ = l.Send(g.greetingLocked())
-		}
 		change(now)
 	})
 	if g.session != nil && !g.shut {
 		g.session.Notice(leaving)
 	}
-}
-
-func (g *Gate) greetingLocked() byte {
-	if g.leaving {
-		return lanewire.Leaving
-	}
-	return lanewire.Open
 }

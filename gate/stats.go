@@ -16,7 +16,7 @@ type Stats struct {
 	BaselineBusy time.Duration
 
 	// Finished and Abandoned count the calls of extra work that started, and
-	// Refused the tickets, bookings and calls that were turned away.
+	// Refused those that were turned away or given up.
 	Finished, Abandoned, Refused int64
 	// ExtraCPU is the core-time of all extra work, and WastedCPU that of abandoned calls.
 	ExtraCPU, WastedCPU time.Duration
@@ -36,7 +36,7 @@ func (g *Gate) Stats() (s Stats) {
 		t := g.sched.Totals()
 		s = Stats{
 			Cores: g.host.Cores, BaselineCalls: g.census.calls(), BaselineBusy: t.BaselineBusy,
-			Finished: t.Finished, Abandoned: t.Abandoned, Refused: g.refused, ExtraCPU: t.ExtraCPU, WastedCPU: t.WastedCPU,
+			Finished: t.Finished, Abandoned: t.Abandoned, Refused: t.Refused, ExtraCPU: t.ExtraCPU, WastedCPU: t.WastedCPU,
 			Share: g.sched.Share(now), LeaseLeft: max(0, g.expires.Sub(now)), Reclaiming: g.leaving, Off: g.off,
 		}
 	})

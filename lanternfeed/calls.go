@@ -20,6 +20,10 @@ func (l *list) fetchCandidates(ctx context.Context, host pb.FeedServiceClient, j
 	if err != nil {
 		return err
 	}
+	return l.takeCandidates(out, s)
+}
+
+func (l *list) takeCandidates(out *pb.CandidatesResponse, s ranking.Span) error {
 	l.candidates = out.GetCandidates()
 	return whole("bytes of candidates", len(l.candidates), s.Len()*ranking.Width)
 }
@@ -29,6 +33,10 @@ func (l *list) fetchFeatures(ctx context.Context, host pb.FeedServiceClient, job
 	if err != nil {
 		return err
 	}
+	return l.takeFeatures(out)
+}
+
+func (l *list) takeFeatures(out *pb.FeaturesResponse) error {
 	l.features = out.GetFeatures()
 	return whole("bytes of features", len(l.features), len(l.candidates))
 }
@@ -38,6 +46,10 @@ func (l *list) score(ctx context.Context, host pb.FeedServiceClient, job *pb.Job
 	if err != nil {
 		return ranking.Ranking{}, err
 	}
+	return rankingOf(out, l.candidates.Len())
+}
+
+func rankingOf(out *pb.ScoreResponse, candidates int) (ranking.Ranking, error) {
 	if err := whole("top items", len(out.GetTop()), ranking.TopK); err != nil {
 		return ranking.Ranking{}, err
 	}
@@ -45,7 +57,7 @@ func (l *list) score(ctx context.Context, host pb.FeedServiceClient, job *pb.Job
 	for i, item := range out.GetTop() {
 		r.Top[i] = ranking.Item(item)
 	}
-	return r, whole("scores", r.Scored, l.candidates.Len())
+	return r, whole("scores", r.Scored, candidates)
 }
 
 // add appends a span of another list, which it neither changes nor lets others change.

@@ -53,3 +53,7 @@ func (ebbStrategy) Split(ctx context.Context, maxParts int, run PartFunc) ([]ran
 func (ebbStrategy) Conn(ctx context.Context, stage Stage) grpc.ClientConnInterface {
 	return ebb.Stage(ctx, stage.String())
 }
+
+func (ebbStrategy) Chain(ctx context.Context, steps ...ebb.Step) error {
+	return ebb.Chain(ctx, steps...)
+}

@@ -113,7 +113,13 @@ func (w *Work) Plan(ctx context.Context, plan ranking.Plan, placer Placer) (whol
 func (w *Work) part(ctx context.Context, plan ranking.Plan, placer Placer, part, parts int) (scored ranking.Ranking, err error) {
 	var l list
 	job := w.job(plan, parts)
-	for _, stage := range w.frontend.stages[plan] {
+	stages := w.frontend.stages[plan]
+	if chainer, ok := placer.(Chainer); ok && plan.IsDeep() {
+		if stages, err = l.chain(ctx, chainer, job, w.Request.Extra(plan).Part(part, parts), stages, &scored); err != nil {
+			return scored, fmt.Errorf("part %d of %d: %w", part+1, parts, err)
+		}
+	}
+	for _, stage := range stages {
 		if stage == Heavy && plan.Model() == ranking.HeavyModel {
 			base, err := w.fetched.Wait(ctx)
 			if err != nil {

@@ -21,12 +21,12 @@ type Role string
 
 // The roles.
 const (
-	Client   Role = "client"   // holds leases and sends extra work to gates
+	Client   Role = "client"   // holds leases and sends extra work to dispatchers
 	Gate     Role = "gate"     // announces capacity and reclaims
 	Recorder Role = "recorder" // records outcomes
 	Viewer   Role = "viewer"   // reads status and metrics
 	Operator Role = "operator" // changes things
-	Server   Role = "server"   // a controller, ledger node or relay
+	Server   Role = "server"   // a controller, ledger node or relay; sends extra work to gates
 )
 
 // URI is the subject alternative name that grants the role, such as ebb://role/gate.

@@ -158,7 +158,7 @@ func (c *Compiled) compilePlan(t *pb.PlanTerms) plan {
 			if k < 0 || k >= MaxCaps || !(d.PerSize > 0) {
 				return p
 			}
-			stage.Draws = append(stage.Draws, Draw{d.Cap, d.PerSize})
+			stage.Draws = append(stage.Draws, Draw{d.Cap, d.PerSize, c.prices.Caps[k] > 0})
 			p.draws = append(p.draws, CapUse{k, d.PerSize})
 		}
 		p.Stages = append(p.Stages, stage)

@@ -243,7 +243,7 @@ func (r *round) toss(d *Decision, plan int, reason Reason) {
 	case candidate == plan:
 		r.attempt(d, candidate, o.Value)
 		if p.booked {
-			d.Book, d.Edge = d.Plan, r.edge(candidate)
+			d.Book, d.Floor = d.Plan, r.floor(candidate)
 		}
 		if !a.Treated {
 			d.Plan, d.Reason = nil, Holdout
@@ -290,19 +290,20 @@ func (r *round) candidate(winner int, reason Reason) (plan int, chance float64) 
 	return winner, 1 - worth[winner].Holdout
 }
 
-// edge is a booked plan's gain, less the net gain of the plan that would replace it.
-func (r *round) edge(plan int) float64 {
-	edge := r.bid.Options[plan].Gain
+// floor is what a booked plan must be expected to deliver: part of its price, and the
+// net gain of the plan that would replace it.
+func (r *round) floor(plan int) float64 {
+	floor := floorCharge*r.bid.Size*r.charges[plan] + r.bid.segment.Bar
 	if second, _ := r.terms.Booked(plan, &r.bid, &r.charges, r.bid.segment.Bar); second >= 0 {
 		o := &r.bid.Options[second]
-		edge -= (o.Gain - r.bid.Size*r.charges[second]) * o.Served
+		floor += floorSecond * (o.Gain - r.bid.Size*r.charges[second] - r.bid.segment.Bar) * o.Served
 	}
-	return max(edge, math.SmallestNonzeroFloat32)
+	return floor
 }
 
 func (r *round) attempt(d *Decision, plan int, value float64) {
 	p := &r.terms.plans[plan]
 	d.Plan, d.Reason, d.About, d.Value = &p.Plan, Chosen, p.Name, value
-	d.Class, d.Cutoff = r.bid.Options[plan].Class, r.bid.cutoff
+	d.Class, d.Cutoff, d.Expires = r.bid.Options[plan].Class, r.bid.cutoff, r.expires
 	d.MaxWait = time.Duration(r.bid.endpoint.MaxAddedWaitUs) * time.Microsecond
 }

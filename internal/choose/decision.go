@@ -9,6 +9,7 @@ package choose
 import (
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/mono"
 	"github.com/lanternfeed/ebb/internal/token"
 )
 
@@ -64,10 +65,12 @@ type Decision struct {
 	Reason Reason
 	// About names the plan that Reason concerns, if there is one.
 	About string
-	// Value is what the result is worth, for the gates' auction. It is positive.
+	// Value is what the result is worth, for the dispatcher's queue. It is positive.
 	Value float64
-	// Edge is set with Book: what the request would lose by turning to its second choice.
-	Edge float64
+	// Floor is set with Book: what Value times the chance of finishing must exceed.
+	Floor float64
+	// Expires is when the lease ends.
+	Expires mono.Time
 	// Cutoff is counted from the request's start, with deadline and margins applied.
 	Cutoff time.Duration
 	// MaxWait, if not zero, also limits how long a finished baseline is held.
@@ -116,4 +119,6 @@ type Stage struct {
 type Draw struct {
 	Cap     string
 	PerSize float64
+	// Priced is set while demand for the cap exceeds it.
+	Priced bool
 }

@@ -48,6 +48,8 @@ const (
 	ShardBusy
 	// Quiet: the request began in a quiet spell.
 	Quiet
+	// NoDispatcher: no relay serves as the dispatcher of the client's cell.
+	NoDispatcher
 	// Reasons is the number of reasons.
 	Reasons
 )
@@ -57,7 +59,7 @@ var reasonNames = [Reasons]string{
 	Failed: "failed", Dark: "dark", Off: "off", Stopped: "stopped", Excluded: "excluded",
 	UserHoldout: "user_holdout", NoCutoff: "no_cutoff", NoPlan: "no_plan", NoCapacity: "no_capacity",
 	LowValue: "low_value", Ceiling: "ceiling", Ramping: "ramping", Holdout: "holdout", Shadow: "shadow",
-	ShardBusy: "shard_busy", Quiet: "quiet",
+	ShardBusy: "shard_busy", NoDispatcher: "no_dispatcher", Quiet: "quiet",
 }
 
 // String gives the name used in metrics and status.

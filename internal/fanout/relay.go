@@ -235,3 +235,6 @@ type Stats struct {
 func (r *Relay) Stats(now mono.Time) Stats {
 	return Stats{Clients: len(r.clients), Gates: len(r.gates), LeaseLeft: r.lease.Left(now)}
 }
+
+// Expires is when the relay's own lease ends.
+func (r *Relay) Expires() mono.Time { return r.lease.Expires() }

@@ -1,5 +1,5 @@
 // Package lanewire is what both ends of a lane agree on: the kinds of frame,
-// and how a gRPC call, its reply and a ticket are carried in them.
+// and how a gRPC call and its reply are carried in them.
 package lanewire
 
 import (
@@ -23,16 +23,9 @@ const MaxFrame = 4 << 20
 
 // The kinds of frame. An end skips kinds that it does not know, so the list can grow.
 const (
-	Call    byte = iota + 1 // LaneCall, to the server
-	Reply                   // LaneReply, to the client
-	Cancel                  // LaneSignal, to the server: a call, ticket or booking is not wanted
-	Ticket                  // LaneTicket, to a gate
-	Book                    // LaneTicket, to a gate
-	Offer                   // LaneSignal, from a gate: a core is free, or a booking is taken
-	Refuse                  // LaneSignal, from a gate
-	Blame                   // LaneSignal, to a gate: its answer was of no use
-	Open                    // empty, from a gate: it takes work
-	Leaving                 // empty, from a gate: it is being reclaimed
+	Call   byte = iota + 1 // LaneCall, to the server
+	Reply                  // LaneReply, to the client
+	Cancel                 // LaneSignal, to the server: a call is not wanted
 )
 
 // ErrNoStreams is the answer to an attempt to open a stream on a lane.
@@ -87,11 +80,28 @@ func SendReply(l *link.Conn, id uint64, payload []byte, err error) {
 		}
 		err = status.Error(codes.ResourceExhausted, err.Error())
 	}
+	_ = l.SendProto(Reply, failure(id, err))
+}
+
+// EncodeReply is SendReply for an answer that goes through a dispatcher. It reports whether that is no error.
+func EncodeReply(payload []byte, err error) (encoded []byte, ok bool) {
+	reply := &pb.LaneReply{Payload: payload}
+	if err != nil {
+		reply = failure(0, err)
+	}
+	if size := proto.Size(reply); size > MaxEncoded {
+		reply = failure(0, status.Errorf(codes.ResourceExhausted, "the answer is %d bytes, and the limit is %d", size, MaxFrame))
+	}
+	encoded, _ = proto.Marshal(reply) // Its only string is valid.
+	return encoded, reply.Code == uint32(codes.OK)
+}
+
+func failure(id uint64, err error) *pb.LaneReply {
 	s, ok := status.FromError(err)
 	if !ok {
 		s = status.FromContextError(err)
 	}
-	_ = l.SendProto(Reply, &pb.LaneReply{Id: id, Code: uint32(s.Code()), Message: strings.ToValidUTF8(s.Message(), "?")})
+	return &pb.LaneReply{Id: id, Code: uint32(s.Code()), Message: strings.ToValidUTF8(s.Message(), "?")}
 }
 
 // ReadReply decodes a reply into out, or returns the error that it carries.

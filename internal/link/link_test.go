@@ -46,29 +46,23 @@ func (c *counted) Write(p []byte) (int, error) {
 	return c.tape.Write(p)
 }
 
-func TestABatchWritesOnceToEachConn(t *testing.T) {
-	wires := [2]counted{}
-	conns := [2]*Conn{New(&wires[0], 16), New(&wires[1], 16)}
-	var b Batch
+func TestFramesThatArePutTogetherLeaveInOneWriteAndInOrder(t *testing.T) {
+	var wire counted
+	conn, q := New(&wire, 16), NewQueue()
 	for kind := range byte(6) {
-		if err := b.Add(conns[kind%2], kind, wrapperspb.UInt32(uint32(kind))); err != nil {
-			t.Fatal(err)
-		}
-		if err := b.Add(conns[0], 9, wrapperspb.Bytes(make([]byte, 16))); !errors.Is(err, ErrTooLarge) {
-			t.Fatalf("a frame over the limit: %v", err)
-		}
+		q.Put(kind, wrapperspb.UInt32(uint32(kind)), 0)
 	}
-	b.Flush()
-	b.Flush()
-	for want := range byte(6) {
+	q.Run(ended, conn, func() {})
+	q.Send(6, wrapperspb.UInt32(6), 0)
+	for want := range byte(7) {
 		var m wrapperspb.UInt32Value
-		kind, body, err := conns[want%2].Receive()
+		kind, body, err := conn.Receive()
 		if err != nil || kind != want || proto.Unmarshal(body, &m) != nil || m.Value != uint32(want) {
 			t.Fatalf("frame %d: kind %d, value %d, %v", want, kind, m.Value, err)
 		}
 	}
-	if wires[0].writes != 1 || wires[1].writes != 1 {
-		t.Errorf("%d and %d writes", wires[0].writes, wires[1].writes)
+	if wire.writes != 2 {
+		t.Errorf("%d writes, want one for the six that were put and one for the one sent", wire.writes)
 	}
 }
 

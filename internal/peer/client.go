@@ -39,6 +39,8 @@ type ClientConfig struct {
 	// client's subset, which it must not modify. Calls never overlap. It must not
 	// block or call Close.
 	OnGates func([]Gate)
+	// OnCell, if set, is called likewise with the client's cell and the relays' addresses.
+	OnCell func(cell string, relays []string)
 	// Seed picks the relay and the subset. Zero draws one.
 	Seed   uint64
 	Logger *slog.Logger
@@ -60,6 +62,8 @@ type Client struct {
 	reported    mono.Time
 	gates       []Gate // as last published
 	pools       []renew.Capacity
+	cell        string // as last published, with relays
+	relays      []string
 	closed      bool
 	unpublished bool // the lease has news of gates
 	joining     bool // the connection has yet to renew the lease
@@ -201,6 +205,10 @@ func (c *Client) renewLocked(now mono.Time) {
 		return
 	}
 	c.cfg.Chooser.Renew(now, terms.compiled, c.lease.Expires())
+	if cell, relays := c.lease.Cell(), c.session.relays; c.cfg.OnCell != nil && (cell != c.cell || !slices.Equal(relays, c.relays)) {
+		c.cell, c.relays = cell, relays
+		c.cfg.OnCell(cell, relays)
+	}
 	if c.joining {
 		c.joining = false
 		c.joined.Store(int64(now))

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -24,6 +25,8 @@ const idleCheckEvery = 10 * time.Millisecond
 
 // GateConfig describes a gate to the control plane.
 type GateConfig struct {
+	// ID must be new with each process. Zero draws one.
+	ID        uint64
 	Relays    []string
 	Transport transport.Config
 	// Only clients of the same Cell use the gate. Addr is where they dial it.
@@ -64,7 +67,7 @@ type GateSession struct {
 
 // StartGate starts a session, without waiting for the network.
 func StartGate(cfg GateConfig) *GateSession {
-	g := &GateSession{cfg: cfg, id: rand.Uint64() | 1, reported: mono.Now()}
+	g := &GateSession{cfg: cfg, id: cmp.Or(cfg.ID, rand.Uint64()|1), reported: mono.Now()}
 	g.beat = time.AfterFunc(time.Hour, g.heartbeat)
 	g.beat.Stop()
 	g.idle = time.AfterFunc(time.Hour, g.checkIdle)

@@ -1,14 +1,8 @@
-// Package place decides where the parts of one plan run. It is the client's
-// half of what package sched does on a host, and like it a state machine.
-//
-// A plan is admitted whole: its sharded stages are booked, and one lead part
-// must win a core on its value, before any other part is placed. After that its
-// parts are committed, and go ahead of plans that have not begun.
+// Package place is a client's side of dispatching: which dispatcher it uses, how a plan
+// is split, and what it sends for a plan. It does no I/O and reads no clock.
 package place
 
 import (
-	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -17,192 +11,142 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// Never is what Next returns when nothing is due.
-const Never = mono.Time(math.MaxInt64)
-
-// IDBits is how many low bits of an id on a lane tell one attempt's tickets apart.
-const IDBits = 12
-
-// MaxCalls is how many calls one attempt may make. Each may be placed twice.
-const MaxCalls = 1 << (IDBits - 2)
-
 // Order is one request's plan.
 type Order struct {
-	// Serial is unique among a client's attempts. An id on a lane, shifted right by IDBits, gives it back.
-	Serial uint64
-	Plan   *choose.Plan
-	// Edge is how much of Value would be lost if the booking failed. Zero means all of it.
-	Value, Edge float64
-	Size        float64
-	Shard       string
-	Cutoff      mono.Time
-	// Random picks the gates.
-	Random uint32
-	// Begun marks work that continues a plan admitted further up the call chain.
+	Plan *choose.Plan
+	// Value is what the result is worth, and Floor what that times the chance of finishing must exceed.
+	Value, Floor float64
+	Size         float64
+	Shard        string
+	// Cutoff is also no later than the end of the client's lease.
+	Cutoff mono.Time
+	// Begun is set for work that an earlier tier has started.
 	Begun bool
-
-	hop time.Duration // to the furthest of the plan's pools
+	// AskOnly only asks whether the plan would be admitted.
+	AskOnly bool
 }
 
-// Effects carries out decisions. Its methods must not call the Attempt.
-type Effects[G comparable] interface {
-	Ticket(gate G, t *pb.LaneTicket)
-	Book(gate G, t *pb.LaneTicket)
-	Cancel(gate G, id uint64)
-	// Send sends a call's payload. t is nil if the gate has offered a core for id.
-	Send(gate G, call int, id uint64, t *pb.LaneTicket)
-	// Resting reports whether a gate has told this client to stay away.
-	Resting(gate G, now mono.Time) bool
-	// Fail says that the plan cannot finish. Everything has been cancelled.
-	Fail()
+// OrderFor returns the order that a decision calls for, which has a Plan or a Book.
+func OrderFor(d *choose.Decision, in *choose.Input, start mono.Time) Order {
+	o := Order{Plan: d.Plan, Value: d.Value, Floor: d.Floor, Size: in.Units(), Shard: in.Shard, Cutoff: start.Add(d.Cutoff)}
+	if d.Expires != 0 {
+		o.Cutoff = min(o.Cutoff, d.Expires)
+	}
+	if d.Plan == nil {
+		o.Plan, o.AskOnly = d.Book, true
+	}
+	return o
 }
 
-// Attempt places one plan. It is not safe for concurrent use.
-type Attempt[G comparable] struct {
+// Attempt is an order in progress. Its methods return the frames to send on its Line, or nil.
+type Attempt struct {
 	Order
-	dir Directory[G]
-	fx  Effects[G]
+	ID   uint64
+	Line *Line
 
-	lastID   uint64
-	cursor   int // moves round each pool, so that parts ask different gates
-	bookings []booking[G]
-	parts    []part[G] // by call number
-	ended    bool
+	// Verdict is the dispatcher's last word, if it has said one.
+	Verdict pb.Verdict
+
+	opened bool
+	parts  uint32
+	open   int       // parts with no answer
+	called []float64 // the share of each stage
 }
 
-// booking is a sharded stage's place on one gate.
-type booking[G comparable] struct {
-	stage    int
-	gate     G
-	id       uint64
-	answerBy mono.Time // Never once it is taken
+// NewAttempt begins an order. The id must be new, and not zero.
+func NewAttempt(o Order, id uint64, line *Line) *Attempt {
+	return &Attempt{Order: o, ID: id, Line: line, called: make([]float64, len(o.Plan.Stages))}
 }
 
-// New returns an attempt that has sent nothing yet.
-func New[G comparable](o Order, dir Directory[G], fx Effects[G]) *Attempt[G] {
-	o.hop = leastHop
-	for i := range o.Plan.Stages {
-		o.hop = max(o.hop, dir.of(&o.Plan.Stages[i], o.Shard).hop())
+// Open sends the order by itself. Otherwise it goes with the first part.
+func (a *Attempt) Open(now mono.Time) *pb.FromClient {
+	m := &pb.FromClient{Id: a.ID}
+	if a.Line.await(now); a.opened {
+		return m
 	}
-	return &Attempt[G]{Order: o, dir: dir, fx: fx, lastID: o.Serial << IDBits, cursor: int(o.Random >> 1)}
+	a.opened = true
+	m.Order = &pb.Order{
+		Plan: a.Plan.Name, Stages: make([]*pb.OrderStage, len(a.Plan.Stages)), Value: a.Value, Floor: a.Floor, Size: a.Size,
+		Sent: int64(a.Line.clock.Least(now)), Cutoff: int64(a.Line.clock.Least(a.Cutoff)), Begun: a.Begun, AskOnly: a.AskOnly,
+	}
+	for i, st := range a.Plan.Stages {
+		to := &pb.OrderStage{Name: st.Name, Pool: st.Pool, Sharded: st.Sharded, Or: st.Or, OrIsCheaper: st.OrPrice < st.Price, CostNs: int64(st.Cost)}
+		for _, d := range st.Draws {
+			to.Draws, to.Scarce = append(to.Draws, &pb.Draw{Cap: d.Cap, Amount: d.PerSize}), to.Scarce || d.Priced
+		}
+		if m.Order.Stages[i] = to; st.Sharded {
+			m.Order.Shard = a.Shard
+		}
+	}
+	return m
 }
 
-// Call places a share of a stage. Calls are numbered from 0 in the order made.
-func (a *Attempt[G]) Call(now mono.Time, stage int, share float64) {
-	a.parts = append(a.parts, part[G]{stage: stage, share: share})
+// Call sends a part. Parts are numbered from zero.
+func (a *Attempt) Call(now mono.Time, share float64, steps []*pb.Step) *pb.FromClient {
+	m := a.Open(now)
+	m.Part = &pb.Part{Number: a.parts, Share: share, Steps: steps}
+	a.parts++
+	a.open++
+	for _, step := range steps {
+		a.called[step.Stage] += share
+	}
+	return m
+}
+
+// Hear takes a frame with the attempt's id, and reports whether it answers a part. Any other is the Verdict.
+func (a *Attempt) Hear(m *pb.ToClient) (answer bool) {
+	if a.Verdict = m.Verdict; a.Verdict != pb.Verdict_VERDICT_UNSPECIFIED {
+		return false
+	}
+	a.open--
+	return true
+}
+
+// Busy reports whether the plan was refused for work of more value, which is the one reason to try a second choice.
+func (a *Attempt) Busy() bool { return a.Verdict == pb.Verdict_VERDICT_BUSY }
+
+// Missed is how the attempt ended, given that it did not finish.
+func (a *Attempt) Missed() choose.Reason {
 	switch {
-	case len(a.parts) > MaxCalls:
-		a.fail()
-	case len(a.parts) == 1 && len(a.bookings) == 0:
-		a.book(now, share, Never)
+	case a.Verdict == pb.Verdict_VERDICT_NO_HOST:
+		return choose.NoCapacity
+	case a.Busy() || !a.opened:
+		return choose.Refused
 	}
-	a.Advance(now)
+	return choose.Late
 }
 
-// Book books the plan's sharded stages before any call. It soon ends in Booked or
-// in Fail, and within limit unless that is zero, so that there is still time for another plan.
-func (a *Attempt[G]) Book(now mono.Time, limit time.Duration) {
-	wait := scale(a.Cutoff.Sub(now), bookWait) + a.hop/2
-	if limit > 0 {
-		wait = min(wait, limit)
+// End withdraws the order, unless the dispatcher has nothing left to do or keep for it.
+func (a *Attempt) End(now mono.Time) *pb.FromClient {
+	const whole = 0.999
+	short := a.open > 0 || slices.ContainsFunc(a.called, func(share float64) bool { return share < whole })
+	if !a.opened || !short || a.Verdict != pb.Verdict_VERDICT_UNSPECIFIED || now >= a.Cutoff {
+		return nil
 	}
-	a.book(now, 1/float64(a.Parts(now, usualParts)), now.Add(wait))
+	return &pb.FromClient{Id: a.ID, Withdraw: true}
 }
 
-// Booked reports whether every booking has been taken.
-func (a *Attempt[G]) Booked() bool {
-	return !a.ended && !slices.ContainsFunc(a.bookings, func(b booking[G]) bool { return b.answerBy != Never })
-}
+func scale(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }
 
-func (a *Attempt[G]) book(now mono.Time, share float64, answerBy mono.Time) {
-	answerBy = min(answerBy, a.timesFor(now, 0, share, a.Begun).startBy)
-	for i := range a.Plan.Stages {
-		st := &a.Plan.Stages[i]
-		if !st.Sharded || a.ended {
-			continue
-		}
-		gates := a.dir.of(st, a.Shard).List
-		if len(gates) == 0 || a.fx.Resting(gates[a.cursor%len(gates)], now) || answerBy < now {
-			a.fail()
-			return
-		}
-		after, _ := a.path(a.Plan.Stages[i+1:], share)
-		t := a.ticket(i, 1)
-		t.Priority = a.priority(cmp.Or(a.Edge, a.Value))
-		t.StartWithinNs, t.FinishWithinNs = int64(answerBy.Sub(now)), int64(a.Cutoff.Sub(now)-after)
-		b := booking[G]{i, gates[a.cursor%len(gates)], t.Id, answerBy}
-		a.bookings = append(a.bookings, b)
-		a.fx.Book(b.gate, t)
+// Vet withdraws a decision's plan if there is no line to send it on.
+func Vet(d *choose.Decision, line *Line) {
+	if line == nil && (d.Plan != nil || d.Book != nil) {
+		d.Plan, d.Book, d.Reason = nil, nil, choose.NoDispatcher
 	}
 }
 
-// ticket describes a share of a stage under a new id.
-func (a *Attempt[G]) ticket(stage int, share float64) *pb.LaneTicket {
-	st := &a.Plan.Stages[stage]
-	a.lastID++
-	t := &pb.LaneTicket{
-		Id: a.lastID, Plan: a.Plan.Name, Stage: st.Name, Priority: a.priority(a.Value),
-		Units: a.Size * share, CostNs: int64(a.cpu(st, share)), Committed: a.Begun,
+// Next returns what a request does once its attempt has a Verdict or has run out of
+// time, if that changes its decision. instead makes the decision for a second choice.
+func (a *Attempt) Next(d *choose.Decision, instead func() choose.Decision) (changed bool) {
+	switch {
+	case a.Busy() && d.Book != nil:
+		*d = instead()
+	case a.AskOnly:
+		d.Book = nil
+	case a.Verdict == pb.Verdict_VERDICT_NO_HOST:
+		d.Plan, d.Book, d.Reason = nil, nil, choose.NoCapacity
+	default:
+		return false
 	}
-	for _, d := range st.Draws {
-		t.Draws = append(t.Draws, &pb.LaneDraw{Cap: d.Cap, Amount: d.PerSize * t.Units})
-	}
-	return t
-}
-
-// Next is when Advance is due if nothing else happens.
-func (a *Attempt[G]) Next() mono.Time {
-	next := Never
-	if a.ended {
-		return next
-	}
-	for _, b := range a.bookings {
-		next = min(next, b.answerBy)
-	}
-	for i := range a.parts {
-		if p := &a.parts[i]; p.state == asking {
-			next = min(next, p.startBy, p.widenAt)
-		}
-	}
-	return next
-}
-
-// Advance does what is due at now.
-func (a *Attempt[G]) Advance(now mono.Time) {
-	for _, b := range a.bookings {
-		if b.answerBy != Never {
-			if now >= b.answerBy {
-				a.fail()
-			}
-			return
-		}
-	}
-	for i := 0; i < len(a.parts) && !a.ended && (i == 0 || a.Begun); i++ {
-		a.advancePart(now, i)
-	}
-}
-
-// End cancels whatever is still out. Nothing is sent after it.
-func (a *Attempt[G]) End() {
-	if a.ended {
-		return
-	}
-	a.ended = true
-	for i := range a.parts {
-		a.withdraw(&a.parts[i])
-	}
-	for _, b := range a.bookings {
-		a.fx.Cancel(b.gate, b.id)
-	}
-}
-
-func (a *Attempt[G]) fail() {
-	if !a.ended {
-		a.End()
-		a.fx.Fail()
-	}
-}
-
-func (a *Attempt[G]) bookingAt(gate G, id uint64) int {
-	return slices.IndexFunc(a.bookings, func(b booking[G]) bool { return b.gate == gate && b.id == id })
+	return true
 }

@@ -44,9 +44,6 @@ const (
 	// for more than there is keeps replicas busy between arrivals. On reserved hosts
 	// even a losing ticket takes CPU from baseline, but a refused booking is one short
 	// exchange, and lets a shard choose. Limits and caps are never overbooked.
-	overbookOpportunistic = 1.15
-	overbookReserved      = 1.0
-	overbookSharded       = 1.3
 
 	firstShareOpportunistic = 1.0
 	firstShareReserved      = 0.8

@@ -11,7 +11,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/desk"
 	"github.com/lanternfeed/ebb/internal/fanout"
+	"github.com/lanternfeed/ebb/internal/lanewire"
 	"github.com/lanternfeed/ebb/internal/link"
 	"github.com/lanternfeed/ebb/internal/mono"
 	"github.com/lanternfeed/ebb/internal/peerwire"
@@ -39,7 +41,7 @@ type peer struct {
 }
 
 func (r *Relay) accept(ctx context.Context) {
-	open := make(chan struct{}, r.cfg.MaxPeers+maxStrangers)
+	open := make(chan struct{}, r.cfg.MaxPeers+desk.MaxClients+maxStrangers)
 	for {
 		select {
 		case open <- struct{}{}:
@@ -94,6 +96,9 @@ func (r *Relay) greet(raw net.Conn, p *peer) error {
 	if err != nil {
 		return err
 	}
+	if kind == lanewire.DispatchHello {
+		return r.dispatch(raw, p.conn, body)
+	}
 	var hello ebbv1.PeerHello
 	if kind != peerwire.Hello || proto.Unmarshal(body, &hello) != nil {
 		return errors.New("the first frame must be a hello")
@@ -112,6 +117,15 @@ func (r *Relay) greet(raw net.Conn, p *peer) error {
 		}
 	})
 	return err
+}
+
+// dispatch hands the desk a connection that carries extra work, and returns why that ended.
+func (r *Relay) dispatch(raw net.Conn, conn *link.Conn, body []byte) error {
+	var hello ebbv1.DispatchHello
+	if err := errors.Join(proto.Unmarshal(body, &hello), transport.Check(raw, transport.Client), raw.SetReadDeadline(time.Time{})); err != nil {
+		return err
+	}
+	return r.desk.Serve(conn, &hello)
 }
 
 func (r *Relay) receive(p *peer) error {

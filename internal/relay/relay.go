@@ -1,5 +1,6 @@
 // Package relay runs one relay: it serves clients and gates, keeps a stream to
-// every controller, and batches records to the ledger. It has no disk. The
+// every controller, batches records to the ledger, and dispatches through package desk.
+// It has no disk. The
 // decisions are in package fanout.
 package relay
 
@@ -13,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/desk"
 	"github.com/lanternfeed/ebb/internal/directory"
 	"github.com/lanternfeed/ebb/internal/fanout"
 	"github.com/lanternfeed/ebb/internal/ledgerclient"
@@ -33,7 +35,9 @@ type Config struct {
 	// MaxPeers and NoDetection are as in fanout.Config.
 	MaxPeers    int
 	NoDetection bool
-	Logger      *slog.Logger
+	// OnGate is as in desk.Config.
+	OnGate func(addr string, using bool)
+	Logger *slog.Logger
 }
 
 // Relay is safe for concurrent use.
@@ -42,6 +46,7 @@ type Relay struct {
 	listener net.Listener
 	ledger   *ledgerclient.Client // nil if there is none
 	records  *batcher
+	desk     *desk.Desk
 	uplinks  []*uplink
 	cancel   context.CancelFunc
 	wg       sync.WaitGroup
@@ -79,6 +84,7 @@ func Start(cfg Config) (*Relay, error) {
 		r.uplinks = append(r.uplinks, &uplink{addr: addr})
 	}
 
+	r.desk = desk.New(desk.Config{Transport: cfg.Transport, Brief: r.brief, NoDetection: cfg.NoDetection, OnGate: cfg.OnGate, Logger: cfg.Logger})
 	var ctx context.Context
 	ctx, r.cancel = context.WithCancel(context.Background())
 	for _, u := range r.uplinks {
@@ -123,10 +129,21 @@ func (r *Relay) Close() error {
 	r.cancel()
 	err := r.listener.Close()
 	r.wg.Wait()
+	r.desk.Close()
 	if r.ledger != nil {
 		_ = r.ledger.Close() // Nothing is under way.
 	}
 	return err
+}
+
+func (r *Relay) brief(cell string, version uint64) desk.Briefing {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	b := desk.Briefing{Version: r.core.CellVersion(cell), Expires: r.core.Expires()}
+	if b.Version != version {
+		b.Members = r.core.Members(cell)
+	}
+	return b
 }
 
 func (r *Relay) key() []byte {

@@ -18,7 +18,7 @@ type cost struct {
 	at      mono.Time
 }
 
-func (c costs) expect(now mono.Time, t *pb.LaneTicket) time.Duration {
+func (c costs) expect(now mono.Time, t *pb.Job) time.Duration {
 	if known := c[stageName{t.Plan, t.Stage}]; known != nil && now.Sub(known.at) < costMemory {
 		return window(int64(min(known.perUnit*t.Units, float64(maxWindow))))
 	}

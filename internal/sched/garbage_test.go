@@ -24,23 +24,24 @@ func TestExtraWorkIsHeldToTheCollectingThatItCauses(t *testing.T) {
 	} {
 		h := leased(t, Config{Cores: 4, KeepFree: 1})
 		var heap Heap
+		var id uint64
 		run := func(intervals int, extraMB float64, working bool) {
-			for id := range uint64(intervals) {
+			for range intervals {
+				id++
 				h.lease(1)
 				if c.baseline {
 					h.arrive()
 					h.leave()
 				}
 				if working {
-					h.ticket(id, part(1, HeapEvery, time.Second))
-					h.work(id)
+					h.send(id, h.part(1, HeapEvery, time.Second))
 				}
 				made := c.ownMB * interval
 				if h.wait(HeapEvery); h.running[id] {
 					made += extraMB * interval
 					h.done(id)
 				}
-				h.Cancel(h.now, Key{Call: id})
+				h.cancel(id)
 				heap.Bytes, heap.Collecting = heap.Bytes+uint64(made*mb), heap.Collecting+time.Duration(made*float64(perMB))
 				h.Heap(h.now, heap)
 			}

@@ -2,53 +2,47 @@ package sched
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternfeed/ebb/internal/mono"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// Work takes a job: one that was offered a core, or with t set, one that was
-// booked. A job that is not taken is refused and aborted.
-func (s *Scheduler) Work(now mono.Time, k Key, t *pb.LaneTicket) {
-	s.Advance(now)
-	if j := s.admit(now, k, t); j != nil {
-		// Started jobs keep their place. The others go by deadline.
-		at := len(s.jobs)
-		for at > 0 && !s.jobs[at-1].started && s.jobs[at-1].finishBy > j.finishBy {
-			at--
-		}
-		s.jobs = slices.Insert(s.jobs, at, j)
-	} else {
-		s.fx.Refuse(k, 0)
-		s.fx.Abort(k)
+// take queues a job, or refuses it.
+func (s *Scheduler) take(now mono.Time, l *lane, m *pb.Job) {
+	s.news.interest = now.Add(interestFor)
+	j := &item{Job: m, key: Key{l.id, m.Id}, lane: l, finishBy: min(mono.Time(m.FinishBy), now.Add(maxWindow))}
+	intake := s.intake(now)
+	if m.Pool != s.cfg.Pool || m.Shard != s.cfg.Shard || !wellFormed(m) ||
+		intake == pb.Intake_INTAKE_NONE || intake == pb.Intake_INTAKE_BEGUN && !m.Begun || !s.canDraw(now, j) {
+		s.refuse(j)
+		return
 	}
-	s.Advance(now)
+	j.cost = s.costs.expect(now, m)
+	at := len(s.jobs)
+	for at > 0 && s.jobs[at-1].Rank > m.Rank && (preempt > 0 || !s.jobs[at-1].started) {
+		at--
+	}
+	if s.jobs = slices.Insert(s.jobs, at, j); len(s.jobs) <= MaxHeld*s.cfg.Cores {
+		return
+	}
+	for _, other := range s.jobs {
+		if !other.started && other.Priority < j.Priority {
+			j = other
+		}
+	}
+	s.refuse(j)
+	s.jobs = slices.DeleteFunc(s.jobs, func(other *item) bool { return other == j })
 }
 
-func (s *Scheduler) admit(now mono.Time, k Key, t *pb.LaneTicket) *item {
-	j := find(s.tickets, k)
-	switch {
-	case j != nil:
-		s.tickets = slices.DeleteFunc(s.tickets, func(it *item) bool { return it == j })
-		s.answered(now, j, 0)
-		if j.offeredAt == 0 {
-			return nil
-		}
-	case t != nil && wellFormed(t) && !s.full():
-		if j = s.newItem(now, k, t); !s.redeem(j) {
-			return nil
-		}
-	default:
-		return nil
-	}
-	if s.Share(now) == 0 || s.leaveAt != 0 || now.Add(j.cost) > j.finishBy || !s.canDraw(now, j) {
-		return nil
-	}
-	return j
+func (s *Scheduler) refuse(j *item) {
+	s.totals.Refused++
+	s.mention(j, &pb.FromGate{News: pb.JobNews_JOB_NEWS_REFUSED})
 }
 
 // Done is the end of a job that was Run, whether it succeeded, failed or was aborted.
-func (s *Scheduler) Done(now mono.Time, k Key, succeeded bool) {
+// reply is an encoded LaneReply.
+func (s *Scheduler) Done(now mono.Time, k Key, reply []byte, succeeded bool) {
 	s.account(now)
 	j := find(s.jobs, k)
 	if j == nil {
@@ -60,6 +54,9 @@ func (s *Scheduler) Done(now mono.Time, k Key, succeeded bool) {
 	}
 	if succeeded {
 		s.health.served()
+	}
+	if !j.aborted {
+		s.mention(j, &pb.FromGate{News: pb.JobNews_JOB_NEWS_ANSWERED, Reply: reply, Failed: !succeeded, RanNs: int64(j.ran)})
 	}
 	finished := succeeded && !j.aborted
 	s.meter.Extra(j.Plan, j.Stage, j.Units, j.ran, finished)
@@ -75,18 +72,18 @@ func (s *Scheduler) Done(now mono.Time, k Key, succeeded bool) {
 
 // abort ends a job, and reports whether it can be forgotten at once.
 func (s *Scheduler) abort(j *item) bool {
-	if !j.aborted {
-		j.aborted = true
+	if j.started && !j.aborted {
 		s.fx.Abort(j.key)
 	}
+	j.aborted = true
 	return !j.started
 }
 
-// runJobs gives the free cores to the first jobs, and takes them from the rest.
-// It refuses the jobs that cannot finish, and hands back those that baseline is
-// likely to keep waiting until it is too late to move them.
+// runJobs gives the free cores to the first jobs, and takes them from the rest. It
+// refuses the jobs that cannot finish, and reports those that baseline is likely to
+// keep waiting for longer than it would take to run them elsewhere.
 func (s *Scheduler) runJobs(now mono.Time, free int) {
-	licensed, backlog := s.Share(now) > 0, s.backlog(free)
+	licensed := s.Share(now) > 0
 	for _, j := range s.jobs {
 		if s.pinned(j) {
 			free--
@@ -102,26 +99,35 @@ func (s *Scheduler) runJobs(now mono.Time, free int) {
 			giveUp = giveUp.Add(-j.left())
 		}
 		if !hasCore {
-			giveUp = min(giveUp, j.handBackAt.Add(-backlog))
+			giveUp = giveUp.Add(-s.backlog())
 		}
 		if !licensed || now >= giveUp || hasCore && !j.started && !s.draw(now, j) {
-			s.fx.Refuse(j.key, 0)
+			s.refuse(j)
 			return s.abort(j)
 		}
 		s.due(giveUp)
-		if hasCore && !s.pinned(j) {
+		if !s.pinned(j) {
 			free--
+		}
+		if patience := window(j.PatienceNs); !hasCore && !j.stuck && patience > 0 && s.ServesBaseline() && s.blockedFor(-free) > patience+time.Duration(handShare*float64(j.ran)) {
+			j.stuck = true
+			s.mention(j, &pb.FromGate{News: pb.JobNews_JOB_NEWS_STUCK})
 		}
 		s.setRunning(j, hasCore)
 		return false
 	})
 }
 
+// backlog is how long the baseline calls already waiting will keep every shared core, if no more come.
+func (s *Scheduler) backlog() time.Duration {
+	return time.Duration(max(0, -s.free())) * s.usage.callTime() / time.Duration(s.cfg.Cores)
+}
+
 func (s *Scheduler) setRunning(j *item, run bool) {
 	switch {
 	case run && !j.running:
 		j.started, j.running = true, true
-		s.fx.Run(j.key, j.LaneTicket, j.finishBy)
+		s.fx.Run(j.key, j.Job)
 	case !run && j.running:
 		j.running = false
 		s.fx.Pause(j.key)
@@ -143,3 +149,15 @@ func (s *Scheduler) draw(now mono.Time, j *item) bool {
 
 // pinned reports whether a job is on a core that it cannot be taken off.
 func (s *Scheduler) pinned(j *item) bool { return j.running && (s.cfg.Unsliced || j.aborted) }
+
+// canDraw reports whether the caps have room for a job. If not, the demand is
+// noted, so that this gate's slice can grow.
+func (s *Scheduler) canDraw(now mono.Time, it *item) bool {
+	for _, d := range it.Draws {
+		if !s.buckets.Has(now, d.Cap, d.Amount) {
+			s.meter.Drawn(d.Cap, d.Amount, 0)
+			return false
+		}
+	}
+	return true
+}

@@ -29,31 +29,6 @@ func (b *budget) allows(committed bool) bool {
 	return b.unlimited || b.balance > 0 || committed && b.balance > -b.burst
 }
 
-// chatter bounds the tickets that a host reads. Reading is done at baseline's
-// priority, and baseline's queue grows with the inverse of the idle share. So what
-// is harmless on a host half idle would lengthen the tail of one nearly full.
-type chatter struct {
-	owed, most float64 // tickets read and not yet paid for by idle time, and the limit of that
-}
-
-func (c *chatter) settle(dt time.Duration, idleCores float64) {
-	rate := idleCores * chatterShare / ticketCost.Seconds()
-	c.owed, c.most = max(0, c.owed-rate*dt.Seconds()), max(leastChatter, rate*chatterBurst.Seconds())
-}
-
-// count counts a ticket, and returns how full the allowance is.
-func (c *chatter) count() float64 {
-	most := max(c.most, leastChatter)
-	c.owed = min(c.owed+1, most+1)
-	return c.owed / most
-}
-
-// stayAway is how long a client is sent away for. The fuller the host, the fewer
-// returning clients it can afford to send away again.
-func stayAway(idleShare float64) time.Duration {
-	return time.Duration(min(float64(stayAwayUnit)/(idleShare*idleShare), float64(longestStayAway)))
-}
-
 // quiet is the random schedule of spells with no extra work.
 type quiet struct {
 	on    bool

@@ -1,9 +1,8 @@
 // Package sched decides which extra work runs on one host, and when. It is a
 // state machine: time comes in as an argument, and decisions leave as Effects.
 //
-// A client leaves a ticket. When a core is free the best ticket is offered it,
-// and only then does the work itself arrive. So a queue holds no work that could
-// have run elsewhere, and what is dropped has cost almost nothing. Baseline is
+// Dispatchers send it jobs, and it tells them how soon it could start another. It trusts
+// none of them: it checks each job against its own lease, budget and caps. Baseline is
 // never queued here: it is only counted, and extra work gives way to the count.
 package sched
 
@@ -22,26 +21,26 @@ import (
 // Never is what Next returns when nothing is due.
 const Never = mono.Time(math.MaxInt64)
 
-// Key names a ticket, a booking or a job: its connection, and its id there.
-type Key struct{ Lane, Call uint64 }
+// Key names a job: its dispatcher's connection, and its id there.
+type Key struct{ Lane, Job uint64 }
 
 // Effects carries out decisions. Its methods must not call the Scheduler.
 type Effects interface {
-	// Offer tells the client that a core is free, or that a booking is taken.
-	Offer(k Key, held, run time.Duration)
-	// Refuse tells the client that the gate will not do this work, and to ask for
-	// nothing more during stayAway. That replaces any earlier one, unless it is zero.
-	Refuse(k Key, stayAway time.Duration)
+	// Tell sends a frame to a dispatcher.
+	Tell(lane uint64, m *pb.FromGate)
 	// Run starts or resumes a job.
-	Run(k Key, t *pb.LaneTicket, finishBy mono.Time)
+	Run(k Key, job *pb.Job)
 	// Pause asks a job to give up its core until the next Run.
 	Pause(k Key)
-	// Abort ends a job. One that had been Run keeps its core until Done is called.
+	// Abort ends a job that has been Run. It keeps its core until Done is called.
 	Abort(k Key)
 }
 
 // Config describes a host.
 type Config struct {
+	// ID, Pool and Shard are as the gate announces them.
+	ID          uint64
+	Pool, Shard string
 	// Cores is the number of cores, or of slots if Unsliced.
 	Cores int
 	// KeepFree cores are never given to extra work.
@@ -52,7 +51,7 @@ type Config struct {
 }
 
 // Scheduler is not safe for concurrent use, but for its Load. After any call,
-// Advance is due at Next, and also when the load changes while it is Engaged.
+// Advance is due at Next, and also when the load changes beyond its Room.
 type Scheduler struct {
 	cfg   Config
 	fx    Effects
@@ -70,18 +69,12 @@ type Scheduler struct {
 	health  health
 	guard   guard
 	garbage garbage
-	chatter chatter
 	costs   costs
+	crowded bool
+	news    news
 
-	dismissed []uint64 // lanes
-
-	tickets    []*item // waiting or offered
-	requests   []*item // for bookings
-	bookings   []*item
-	jobs       []*item       // in the order in which they get cores
-	answerTime time.Duration // from an offer to its answer, lately
-	declined   float64       // the share of offers, lately
-	usualBid   float64       // the mean priority of requests for bookings, lately
+	lanes []*lane
+	jobs  []*item // in the order in which they get cores
 
 	next   mono.Time
 	totals Totals
@@ -93,9 +86,9 @@ type Scheduler struct {
 
 // Totals counts from the scheduler's start.
 type Totals struct {
-	BaselineBusy        time.Duration
-	Finished, Abandoned int64
-	ExtraCPU, WastedCPU time.Duration
+	BaselineBusy                 time.Duration
+	Finished, Abandoned, Refused int64
+	ExtraCPU, WastedCPU          time.Duration
 }
 
 // Totals returns the counts as of the last call.
@@ -114,19 +107,17 @@ func New(now mono.Time, cfg Config, fx Effects, m *meter.Gate) *Scheduler {
 // Load is where baseline calls are counted.
 func (s *Scheduler) Load() *Load { return &s.load }
 
-// Engaged reports whether any extra work is here or waiting.
-func (s *Scheduler) Engaged() bool { return len(s.tickets)+len(s.requests)+len(s.jobs) > 0 }
-
 // Room is the most baseline calls that can be in flight with no effect on extra
 // work. Changes of the load that stay within it need no Advance.
 func (s *Scheduler) Room() int {
+	room := s.cfg.Cores - s.cfg.KeepFree - len(s.jobs)
 	switch {
-	case !s.Engaged():
+	case s.news.watching:
+		return room - mostOpen
+	case len(s.jobs) == 0:
 		return math.MaxInt
-	case len(s.tickets)+len(s.requests) > 0:
-		return 0
 	}
-	return s.cfg.Cores - s.cfg.KeepFree - len(s.jobs)
+	return room
 }
 
 // ServesBaseline reports whether this host has had baseline calls lately.
@@ -148,7 +139,7 @@ func (s *Scheduler) Next() mono.Time { return s.next }
 
 // Quiet reports whether baseline has the host to itself by design, so that its
 // latency serves as the reference.
-func (s *Scheduler) Quiet() bool { return s.quiet.on && len(s.jobs)+len(s.bookings) == 0 }
+func (s *Scheduler) Quiet() bool { return s.quiet.on && len(s.jobs) == 0 }
 
 // Share is the part of the spare CPU that extra work may use now.
 func (s *Scheduler) Share(now mono.Time) float64 {
@@ -196,12 +187,6 @@ func (s *Scheduler) Resume(now mono.Time) {
 	s.Advance(now)
 }
 
-// Blame counts an answer that its client could not use.
-func (s *Scheduler) Blame(now mono.Time) {
-	s.health.blame(now)
-	s.Advance(now)
-}
-
 // Slice reports how long a job ran between two chances to give way.
 func (s *Scheduler) Slice(took time.Duration) {
 	if s.usage.servesBaseline() {
@@ -225,16 +210,12 @@ func (s *Scheduler) Advance(now mono.Time) {
 	s.account(now)
 	s.next = s.quiet.advance(now, s.usage.servesBaseline(), s.rand)
 	s.guard.advance(now)
-	s.recall()
+	s.checkCrowding()
 	if now < s.grant.Expires {
 		s.due(s.grant.Expires)
 	}
-	free := s.free()
-	s.expireBookings(now)
-	s.runJobs(now, free)
-	s.tickets, s.requests = s.stillWanted(now, s.tickets), s.stillWanted(now, s.requests)
-	s.takeBookings(now, free)
-	s.offer(now, free)
+	s.runJobs(now, s.free())
+	s.spread(now)
 }
 
 // free is how many cores extra work may have now. Below zero, baseline is queueing.
@@ -272,34 +253,25 @@ func (s *Scheduler) account(now mono.Time) {
 		}
 	}
 	s.garbage.ran += ran
-	s.chatter.settle(dt, s.IdleShare()*float64(s.cfg.Cores))
+	s.news.settle(dt, s.IdleShare()*float64(s.cfg.Cores))
 	s.budget.settle(s.Share(now), free, ran, s.cfg.Cores)
 }
 
-// open reports whether new tickets and bookings are taken.
-func (s *Scheduler) open(now mono.Time) bool {
-	return s.Share(now) > 0 && s.leaveAt == 0 && !s.quiet.on && !s.health.resting(now)
-}
-
-// Cancel forgets a ticket or a booking, or aborts a job.
-func (s *Scheduler) Cancel(now mono.Time, k Key) {
-	if t := find(s.tickets, k); t != nil {
-		s.answered(now, t, 1)
+// intake is the work that the host takes now.
+func (s *Scheduler) intake(now mono.Time) pb.Intake {
+	switch {
+	case s.Share(now) == 0 || s.leaveAt != 0 || s.health.resting(now) || s.crowded || !s.budget.allows(true):
+		return pb.Intake_INTAKE_NONE
+	case s.quiet.on || !s.budget.allows(false):
+		return pb.Intake_INTAKE_BEGUN
 	}
-	s.forget(now, func(it *item) bool { return it.key == k })
+	return pb.Intake_INTAKE_ALL
 }
 
-// Hangup cancels everything that came over one connection.
-func (s *Scheduler) Hangup(now mono.Time, lane uint64) {
-	s.dismissed = slices.DeleteFunc(s.dismissed, func(l uint64) bool { return l == lane })
-	s.forget(now, func(it *item) bool { return it.key.Lane == lane })
-}
-
-func (s *Scheduler) forget(now mono.Time, gone func(*item) bool) {
-	s.account(now)
-	s.tickets = slices.DeleteFunc(s.tickets, gone)
-	s.requests = slices.DeleteFunc(s.requests, gone)
-	s.bookings = slices.DeleteFunc(s.bookings, gone)
-	s.jobs = slices.DeleteFunc(s.jobs, func(j *item) bool { return gone(j) && s.abort(j) })
-	s.Advance(now)
+// checkCrowding closes a host that baseline nearly fills. It has little to give, and its
+// queue grows by a tenth for every 1% of a core that is spent on frames.
+func (s *Scheduler) checkCrowding() {
+	// The idle share of a one-core host whose queue would be as easily lengthened.
+	headroom := s.IdleShare() * math.Sqrt(float64(s.cfg.Cores))
+	s.crowded = !s.cfg.Unsliced && s.ServesBaseline() && (headroom < fullHeadroom || s.crowded && headroom < roomyHeadroom)
 }

@@ -51,6 +51,8 @@ type Config struct {
 	MaxPeers int
 	// NoDetection keeps a relay from withdrawing gates that have gone.
 	NoDetection bool
+	// OnGate, if set, is told when a relay starts or stops dispatching to a gate. It must not block.
+	OnGate func(addr string, using bool)
 
 	// WallClock stamps changes and tokens. Nil means time.Now.
 	WallClock func() time.Time

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"github.com/lanternfeed/ebb"
-	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/scenario"
 	"github.com/lanternfeed/ebb/lanternfeed"
 )
@@ -40,7 +39,7 @@ type client struct {
 	messages atomic.Int64
 }
 
-func (n *node) newClient(id int, replicas map[string]int, strategies Strategies) (c *client, err error) {
+func (n *node) newClient(id int, strategies Strategies) (c *client, err error) {
 	cell := &n.fleet.Cells[n.fleet.ClientCell(id)]
 	c = &client{serving: cell.Serving}
 	env := Env{
@@ -56,12 +55,7 @@ func (n *node) newClient(id int, replicas map[string]int, strategies Strategies)
 	if !n.Bare {
 		env.Ebb = ebb.Config{
 			Relays: n.Relays, Transport: counted, Off: n.Off,
-			Seed: n.Seed<<32 + uint64(id) + 1, Cell: n.cellName(n.fleet.ClientCell(id)),
-			OnGate: func(addr string, usable bool) {
-				if host, ok := replicas[addr]; ok && id < n.fleet.Clients {
-					n.report(Report{GateChange: &raw.GateChange{Client: id, Host: host, Usable: usable, At: n.now()}})
-				}
-			},
+			Seed: n.Seed<<32 + uint64(id) + 1, Cell: CellName(n.fleet, n.fleet.ClientCell(id)),
 		}
 	}
 	if !n.Bare && n.Strategy == "" {
@@ -95,15 +89,6 @@ func (n *node) baselineAddrs(hosts []int) []string {
 		addrs[i] = n.Hosts[host].Baseline
 	}
 	return addrs
-}
-
-// replicasByGate gives each replica's index in the fleet, by its gate's address.
-func (n *node) replicasByGate() map[string]int {
-	replicas := map[string]int{}
-	for _, host := range n.fleet.Pool(scenario.Opportunistic) {
-		replicas[n.Hosts[host].Gate] = host
-	}
-	return replicas
 }
 
 func (c *client) routeRound(was, now []string) {

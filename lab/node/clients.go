@@ -43,9 +43,8 @@ func (n *node) runClients(strategies Strategies) error {
 	recording, giveUp := context.WithCancel(context.Background())
 	defer giveUp()
 	p := &clients{node: n, byID: map[int]*client{}, outcomes: newOutcomes(recording, n), giveUp: giveUp}
-	replicas := n.replicasByGate()
 	for _, id := range n.Clients {
-		c, err := n.newClient(id, replicas, strategies)
+		c, err := n.newClient(id, strategies)
 		if err != nil {
 			return err
 		}

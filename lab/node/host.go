@@ -40,7 +40,7 @@ func (n *node) runHost(rival Rival) error {
 	if self := n.fleet.Hosts[n.Host]; !n.Bare {
 		cfg.Gate = &gate.Config{
 			Pool: ebbPools[self.Pool], Listen: n.listenOn(addrs.Gate), Advertise: addrs.Gate, Relays: n.Relays,
-			Transport: wire.Transport, Standby: true, Cell: n.cellName(self.Cell),
+			Transport: wire.Transport, Standby: true, Cell: CellName(n.fleet, self.Cell),
 		}
 		if self.Pool == scenario.Feature {
 			cfg.Gate.Shard = lanternfeed.ShardName(self.Shard)

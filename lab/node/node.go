@@ -163,9 +163,9 @@ func (n *node) listenOn(addr string) string {
 	return net.JoinHostPort("", port)
 }
 
-// cellName is what Ebb calls a cell. A fleet of one cell has no name.
-func (n *node) cellName(cell int) string {
-	if len(n.fleet.Cells) == 1 {
+// CellName is what Ebb calls a cell. A fleet of one cell has no name.
+func CellName(fleet *scenario.Fleet, cell int) string {
+	if len(fleet.Cells) == 1 {
 		return ""
 	}
 	return strconv.Itoa(cell)

@@ -3,9 +3,12 @@ package node
 import (
 	"log/slog"
 	"os"
+	"slices"
 
 	"github.com/lanternfeed/ebb/internal/server"
 	"github.com/lanternfeed/ebb/lab/fault/disk"
+	"github.com/lanternfeed/ebb/lab/raw"
+	"github.com/lanternfeed/ebb/lab/scenario"
 )
 
 func (n *node) runServer() (err error) {
@@ -14,6 +17,14 @@ func (n *node) runServer() (err error) {
 		Listen: n.listenOn(n.Addr), RelayListen: n.listenOn(n.Addr), Advertise: n.Addr,
 		Controllers: n.Controllers, Ledgers: n.Ledgers, Transport: n.transport(n.Addr),
 		DataDir: n.Dir, InitialConfig: n.Config, NoDetection: n.NoDetection, WallClock: n.clock.Now,
+	}
+	if n.Role == Relay {
+		replicas, self := n.replicasByGate(), slices.Index(n.Relays, n.Addr)
+		cfg.OnGate = func(addr string, using bool) {
+			if host, ok := replicas[addr]; ok {
+				n.report(Report{GateChange: &raw.GateChange{Client: self, Host: host, Usable: using, At: n.now()}})
+			}
+		}
 	}
 	var faulty *disk.FS
 	if n.FaultyDisks && n.Dir != "" {
@@ -53,4 +64,13 @@ func applyToDisk(faulty *disk.FS, was, now *Condition) {
 			slog.Error("copying the disk", "error", err) // The event that needs it will fail the run.
 		}
 	}
+}
+
+// replicasByGate gives each replica's index in the fleet, by its gate's address.
+func (n *node) replicasByGate() map[string]int {
+	replicas := map[string]int{}
+	for _, host := range n.fleet.Pool(scenario.Opportunistic) {
+		replicas[n.Hosts[host].Gate] = host
+	}
+	return replicas
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/lanternfeed/ebb/internal/place"
 	"github.com/lanternfeed/ebb/lab/fault"
 	"github.com/lanternfeed/ebb/lab/node"
 	"github.com/lanternfeed/ebb/lab/scenario"
@@ -18,7 +19,7 @@ func groupOf(r scenario.Role) node.Role {
 	switch {
 	case r.IsLedger():
 		return node.Ledger
-	case r == scenario.Relay || r == scenario.OneRelay:
+	case r == scenario.Relay || r == scenario.OneRelay || r == scenario.Dispatcher || r == scenario.OneDispatcher:
 		return node.Relay
 	}
 	return node.Controller
@@ -73,6 +74,14 @@ func (p *plan) seatsOfRole(o *scenario.Occurrence, r scenario.Role, lead leaders
 	case len(group) == 0:
 	case r == scenario.OneRelay && lead != nil:
 		return anyOne(group)
+	case r == scenario.OneDispatcher && lead != nil:
+		var addrs []string
+		for _, s := range group {
+			addrs = append(addrs, s.Addr)
+		}
+		// The relay that a cell uses while all are up.
+		first := place.Rank(node.CellName(p.fleet, (o.Index+o.Round)%len(p.fleet.Cells)), addrs)[0]
+		return group[slices.Index(addrs, first):][:1]
 	case r == scenario.ValueStoreFollower && known:
 		return anyOne(slices.DeleteFunc(group, leads))
 	case (r == scenario.ControllerLeader || r == scenario.ValueStoreLeader) && known:

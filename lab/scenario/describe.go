@@ -9,6 +9,7 @@ import (
 var targetWords = map[string]string{
 	string(Serving): "all serving hosts", string(Feature): "all feature hosts", string(Opportunistic): "all replicas", string(Clients): "all clients",
 	string(Controller): "all controllers", string(ControllerLeader): "the leading controller", string(Relay): "all relays", string(OneRelay): "one relay",
+	string(Dispatcher): "all dispatchers", string(OneDispatcher): "one dispatcher",
 	string(ValueStore): "all ledger nodes", string(ValueStoreLeader): "the ledger's leader", string(ValueStoreFollower): "one ledger follower",
 }
 

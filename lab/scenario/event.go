@@ -40,18 +40,21 @@ const (
 // follower or the one relay is decided when the event fires.
 type Role string
 
-// The roles. In a partition, Controller stands for the relays too.
+// The roles. In a partition, Controller stands for the relays too. Every relay can
+// dispatch, so Dispatcher stands for them all, and OneDispatcher for one that a cell uses.
 const (
 	Controller         Role = "controller"
 	ControllerLeader   Role = "controller_leader"
 	Relay              Role = "relay"
 	OneRelay           Role = "one_relay"
+	Dispatcher         Role = "dispatcher"
+	OneDispatcher      Role = "one_dispatcher"
 	ValueStore         Role = "value_store"
 	ValueStoreLeader   Role = "value_store_leader"
 	ValueStoreFollower Role = "value_store_follower"
 )
 
-var roles = []Role{Controller, ControllerLeader, Relay, OneRelay, ValueStore, ValueStoreLeader, ValueStoreFollower}
+var roles = []Role{Controller, ControllerLeader, Relay, OneRelay, Dispatcher, OneDispatcher, ValueStore, ValueStoreLeader, ValueStoreFollower}
 
 // IsLedger reports whether r names ledger nodes.
 func (r Role) IsLedger() bool {

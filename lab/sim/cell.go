@@ -23,6 +23,7 @@ type cell struct {
 	// witness is set for the one cell whose records appear in the raw files.
 	witness     bool
 	hostsByName map[string]*hostNode
+	desks       map[string]*deskNode // by the relay's name
 	terms       termsCache
 
 	stream *trace.Stream

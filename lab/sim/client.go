@@ -6,7 +6,6 @@ import (
 	"github.com/lanternfeed/ebb/internal/choose"
 	"github.com/lanternfeed/ebb/internal/meter"
 	"github.com/lanternfeed/ebb/internal/place"
-	"github.com/lanternfeed/ebb/internal/renew"
 )
 
 // clientNode is a client through all its lives.
@@ -29,10 +28,10 @@ type client struct {
 	session *clientSession
 	outbox  outbox
 
-	listed     []renew.Gate
-	wantsLanes bool // a client that decides nothing dials nothing
-	lanes      []*lane
-	directory  place.Directory[*lane]
+	route    *place.Route
+	due      *alarm
+	cellName *string // nil until a relay has said
+	wanted   bool    // a client that decides nothing dials nothing
 
 	requests int // unanswered
 	serial   uint64
@@ -45,6 +44,7 @@ func (n *clientNode) bootClient(p *process) {
 	n.client = c
 	p.idle = func() bool { return c.requests == 0 }
 	c.outbox = outbox{client: c, source: seed}
+	c.startRoute()
 	c.session = startClientSession(c)
 }
 
@@ -52,24 +52,19 @@ func (c *client) decide(in *choose.Input) choose.Decision {
 	if c.cell.off {
 		return choose.Decision{Reason: choose.Off}
 	}
-	if !c.wantsLanes {
-		c.wantsLanes = true
-		c.list(c.listed)
+	if !c.wanted {
+		c.wanted = true
+		c.aim()
 	}
-	return c.reachable(c.chooser.Decide(c.now, in, c.rand.Uint64()), in)
-}
-
-func (c *client) reachable(d choose.Decision, in *choose.Input) choose.Decision {
-	c.directory.Vet(&d, in.Shard)
+	d := c.chooser.Decide(c.now, in, c.rand.Uint64())
+	place.Vet(&d, c.line())
 	return d
 }
 
-// attempt returns the attempt with that serial, or nil if it is over.
-func (c *client) attempt(serial uint64) *attempt {
-	if i := slices.IndexFunc(c.attempts, func(a *attempt) bool { return a.place.Serial == serial }); i >= 0 {
+// attempt returns the attempt with that id, or nil if it is over.
+func (c *client) attempt(id uint64) *attempt {
+	if i := slices.IndexFunc(c.attempts, func(a *attempt) bool { return a.place.ID == id }); i >= 0 {
 		return c.attempts[i]
 	}
 	return nil
 }
-
-func (c *client) setLost(gate uint64, lost bool) { c.session.setLost(gate, lost) }

@@ -25,8 +25,20 @@ type faults struct {
 // target is a node that an occurrence acts on.
 type target struct {
 	*node
-	host   *hostNode // or nil
-	member *member   // or nil
+	host   *hostNode  // or nil
+	member *member    // or nil
+	desks  *relayNode // or nil
+}
+
+// nodes is the target, with the desks that share its fate.
+func (t target) nodes() []target {
+	all := []target{t}
+	if t.desks != nil {
+		for _, d := range t.desks.desks {
+			all = append(all, target{node: d.node})
+		}
+	}
+	return all
 }
 
 // begin sets off the occurrences that start before a time.
@@ -62,7 +74,9 @@ func (f *faults) inject(o *scenario.Occurrence) {
 		targets := f.resolve(o, o.On)
 		for i, t := range targets {
 			reached := origin.Add(o.Reaches(i, len(targets)))
-			t.at(reached, func() { t.suffer(o, max(end, reached)) })
+			for _, n := range t.nodes() {
+				n.at(reached, func() { n.suffer(o, max(end, reached)) })
+			}
 			f.note(o, t, reached, false)
 			f.note(o, t, max(end, reached), true)
 		}
@@ -172,7 +186,7 @@ func (f *faults) playing(o *scenario.Occurrence, role scenario.Role) (targets []
 	for _, m := range g.members {
 		leads := m == g.leading()
 		switch role {
-		case scenario.Relay, scenario.OneRelay:
+		case scenario.Relay, scenario.OneRelay, scenario.Dispatcher, scenario.OneDispatcher:
 		case scenario.ControllerLeader, scenario.ValueStoreLeader, scenario.ValueStoreFollower:
 			if leads == (role != scenario.ValueStoreFollower) {
 				targets = append(targets, target{node: m.node, member: m})
@@ -181,9 +195,10 @@ func (f *faults) playing(o *scenario.Occurrence, role scenario.Role) (targets []
 			targets = append(targets, target{node: m.node, member: m})
 		}
 	}
-	if role == scenario.Relay || role == scenario.OneRelay || role == scenario.Controller && o.Kind == scenario.Partition {
-		for _, r := range f.control.relays {
-			targets = append(targets, target{node: r.node})
+	for _, r := range f.control.relays {
+		if role == scenario.Relay || role == scenario.OneRelay || role == scenario.Dispatcher || role == scenario.Controller && o.Kind == scenario.Partition ||
+			role == scenario.OneDispatcher && r.name == f.cells[(o.Index+o.Round)%len(f.cells)].busiestRelay() {
+			targets = append(targets, target{node: r.node, desks: r})
 		}
 	}
 	if role == scenario.OneRelay || role == scenario.ValueStoreFollower {
@@ -195,7 +210,9 @@ func (f *faults) playing(o *scenario.Occurrence, role scenario.Role) (targets []
 func (f *faults) set(o *scenario.Occurrence, named scenario.Targets) []bool {
 	in := make([]bool, len(f.net.nodes))
 	for _, t := range f.resolve(o, named) {
-		in[t.id] = true
+		for _, n := range t.nodes() {
+			in[n.id] = true
+		}
 	}
 	return in
 }

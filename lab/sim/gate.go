@@ -8,6 +8,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/sched"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/scenario"
+	"github.com/lanternfeed/ebb/lanternfeed"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -18,31 +19,26 @@ type gate struct {
 	meter   *meter.Gate
 	due     *alarm
 	session *gateSession
-	lanes   []*laneConn // by the number in a sched.Key; nil once closed
+	id      uint64
+	lanes   []*gateConn // by the number in a sched.Key; nil once closed
 	jobs    map[sched.Key]*job
 	leaving bool
-}
-
-// payload is all that a worker needs to know of one call of extra work.
-type payload struct {
-	request    uint64
-	plan       scenario.Plan
-	stage      scenario.Stage
-	size       float64
-	candidates int
 }
 
 type job struct {
 	task
 	payload
 	key      sched.Key
-	start    mono.Time // zero until it has had a core
+	start    mono.Time
 	misreply scenario.How
 }
 
 func startGate(h *host) *gate {
-	g := &gate{host: h, meter: meter.NewGate(), jobs: map[sched.Key]*job{}}
-	g.sched = sched.New(h.now, sched.Config{Cores: h.cores.count, KeepFree: min(h.cores.count-1, 1), Seed: h.rand.Uint64()}, g, g.meter)
+	g := &gate{host: h, id: h.rand.Uint64() | 1, meter: meter.NewGate(), jobs: map[sched.Key]*job{}}
+	g.sched = sched.New(h.now, sched.Config{
+		ID: g.id, Pool: pools[h.spec.Pool], Shard: g.shard(),
+		Cores: h.cores.count, KeepFree: min(h.cores.count-1, 1), Seed: h.rand.Uint64(),
+	}, g, g.meter)
 	g.due = h.newAlarm(func() {
 		if g.now >= g.sched.Next() {
 			g.sched.Advance(g.now)
@@ -57,19 +53,17 @@ func startGate(h *host) *gate {
 func (g *gate) rearm() { g.due.setLate(g.sched.Next(), hostTimerLate) }
 
 func (g *gate) baselineBegins() (quiet bool) {
-	g.sched.Load().Begin(g.now)
-	g.loadChanged()
+	g.loadChanged(g.sched.Load().Begin(g.now))
 	return g.sched.Quiet()
 }
 
 func (g *gate) baselineEnds(took time.Duration, quiet bool) {
 	g.meter.Baseline(took, quiet)
-	g.sched.Load().End(g.now)
-	g.loadChanged()
+	g.loadChanged(g.sched.Load().End(g.now))
 }
 
-func (g *gate) loadChanged() {
-	if g.sched.Engaged() {
+func (g *gate) loadChanged(nth int) {
+	if nth > g.sched.Room() {
 		g.sched.Advance(g.now)
 		g.rearm()
 	}
@@ -89,35 +83,32 @@ func (g *gate) withdrawNotice() {
 
 func (g *gate) announce(leaving bool) {
 	g.leaving = leaving
-	for _, l := range g.lanes {
-		if l != nil {
-			l.greet()
-		}
-	}
 	g.session.notice(leaving)
 }
 
-func (g *gate) accept(l *laneConn) {
+func (g *gate) shard() string {
+	if g.spec.Pool != scenario.Feature {
+		return ""
+	}
+	return lanternfeed.ShardName(g.spec.Shard)
+}
+
+func (g *gate) accept(l *gateConn) {
 	l.gate, l.number, g.lanes = g, uint64(len(g.lanes)), append(g.lanes, l)
 	l.far.onClose = func() {
 		g.sched.Hangup(g.now, l.number)
 		g.lanes[l.number] = nil
 		g.rearm()
 	}
-	l.greet()
-}
-
-func (g *gate) take(k sched.Key, p payload, t *pb.LaneTicket) {
-	if g.jobs[k] == nil {
-		g.jobs[k] = &job{payload: p, key: k}
-		g.sched.Work(g.now, k, t)
-	}
+	g.sched.Connect(g.now, l.number)
+	g.rearm()
 }
 
 // end is the handler's return.
 func (g *gate) end(j *job, aborted bool) {
-	if l := g.lanes[j.key.Lane]; l != nil && !aborted {
-		l.reply(j.key.Call, j.misreply == "")
+	reply := wholeReply
+	if j.misreply != "" {
+		reply = nil
 	}
 	if j.misreply != scenario.InstantError {
 		g.cell.works.add(raw.Work{
@@ -125,28 +116,24 @@ func (g *gate) end(j *job, aborted bool) {
 			Start: j.start.Sub(origin), CPU: max(0, j.cpu-callCost), Candidates: j.candidates,
 		})
 	}
-	g.sched.Done(g.now, j.key, !aborted && j.misreply != scenario.InstantError)
 	delete(g.jobs, j.key)
+	g.sched.Done(g.now, j.key, reply, !aborted && j.misreply != scenario.InstantError)
 	g.rearm()
 }
 
 // The methods below are sched.Effects.
 
-func (g *gate) Offer(k sched.Key, held, run time.Duration) {
-	if l := g.lanes[k.Lane]; l != nil {
-		l.offer(k.Call, held, run)
+func (g *gate) Tell(lane uint64, m *pb.FromGate) {
+	if l := g.lanes[lane]; l != nil {
+		l.far.send(func() { l.hear(m) })
 	}
 }
 
-func (g *gate) Refuse(k sched.Key, stayAway time.Duration) {
-	if l := g.lanes[k.Lane]; l != nil {
-		l.refuse(k.Call, stayAway)
-	}
-}
-
-func (g *gate) Run(k sched.Key, _ *pb.LaneTicket, _ mono.Time) {
+func (g *gate) Run(k sched.Key, m *pb.Job) {
 	j := g.jobs[k]
-	if j.start == 0 {
+	if j == nil {
+		j = &job{payload: decodePayload(m.Call), key: k}
+		g.jobs[k] = j
 		j.start, j.extra, j.done = g.now, true, func() { g.end(j, false) }
 		if j.left, j.misreply = g.work(j.request, j.plan, j.stage, j.size); j.misreply == scenario.Truncated {
 			j.candidates /= 2
@@ -159,10 +146,6 @@ func (g *gate) Pause(k sched.Key) { g.cores.stop(&g.jobs[k].task) }
 
 func (g *gate) Abort(k sched.Key) {
 	j := g.jobs[k]
-	if j.start == 0 {
-		delete(g.jobs, k)
-		return
-	}
 	g.cores.stop(&j.task)
 	g.after(abortTakes, func() { g.end(j, true) })
 }

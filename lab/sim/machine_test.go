@@ -14,7 +14,7 @@ import (
 func TestTheGuardKeepsP99WhenClientsAreTheBottleneck(t *testing.T) {
 	t.Parallel()
 	s := parse(t, "duration_s: 30\nwarmup_s: 15")
-	perMessage := 140 * time.Microsecond
+	perMessage := 220 * time.Microsecond
 	run := func(arm raw.Arm, blind bool) (p99 time.Duration, enhanced int) {
 		w, err := newWorld(&Options{
 			Scenario: s, Shape: scenario.Shape{Hosts: scenario.StandardHosts}, Seed: s.Seed,

@@ -27,13 +27,12 @@ type clientSession struct {
 	client   *client
 	place    uint64
 	lease    renew.Client
-	lost     map[uint64]bool
 	pools    []renew.Capacity // as last published
 	reported mono.Time
 }
 
 func startClientSession(c *client) *clientSession {
-	s := &clientSession{client: c, place: c.rand.Uint64(), lost: map[uint64]bool{}, reported: c.now}
+	s := &clientSession{client: c, place: c.rand.Uint64(), reported: c.now}
 	s.open(c.process, s, c.cell.control.relays)
 	return s
 }
@@ -65,26 +64,16 @@ func (s *clientSession) granted(g *pb.PeerGrant) (time.Duration, bool) {
 	return s.lease.Left(s.now), false
 }
 
-func (s *clientSession) setLost(gate uint64, lost bool) {
-	if s.lost[gate] == lost {
-		return
-	}
-	if s.lost[gate] = true; !lost {
-		delete(s.lost, gate)
-	}
-	s.publish()
-}
-
 func (s *clientSession) publish() {
-	gates, pools := s.lease.Supply(s.lost)
+	_, pools := s.lease.Supply(nil)
 	for _, p := range pools {
 		if !slices.ContainsFunc(s.pools, p.Equal) {
 			s.client.chooser.Capacity(s.now, p.Pool, p.Cores, p.LostShards...)
 		}
 	}
-	if s.pools = pools; !slices.Equal(gates, s.client.listed) {
-		s.client.list(gates)
-	}
+	s.pools = pools
+	s.client.cellName = new(s.lease.Cell())
+	s.client.aim()
 }
 
 // termsCache lets a cell's clients share compiled terms, as those of one process do.
@@ -131,7 +120,7 @@ var pools = map[scenario.Pool]string{
 }
 
 func startGateSession(g *gate) *gateSession {
-	s := &gateSession{gate: g, id: g.rand.Uint64() | 1, reported: g.now}
+	s := &gateSession{gate: g, id: g.id, reported: g.now}
 	s.open(g.process, s, g.cell.control.relays)
 	return s
 }
@@ -139,10 +128,7 @@ func startGateSession(g *gate) *gateSession {
 func (s *gateSession) hello() *pb.PeerHello {
 	g := s.gate
 	s.count++
-	record := &pb.GateRecord{Id: s.id, Session: s.count, Addr: g.name, Pool: pools[g.spec.Pool], Cell: g.cell.name, Cores: uint32(g.cores.count)}
-	if g.spec.Pool == scenario.Feature {
-		record.Shard = lanternfeed.ShardName(g.spec.Shard)
-	}
+	record := &pb.GateRecord{Id: s.id, Session: s.count, Addr: g.name, Pool: pools[g.spec.Pool], Shard: g.shard(), Cell: g.cell.name, Cores: uint32(g.cores.count)}
 	return &pb.PeerHello{Gate: record, Notice: g.leaving}
 }
 

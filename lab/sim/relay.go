@@ -20,6 +20,9 @@ type relayNode struct {
 	control *control
 	// relay is the present process's.
 	relay *relay
+	// desks has one for each loop of cells, and asking those that have a cell.
+	desks  []*deskNode
+	asking []*briefing
 }
 
 // relay stands where package relay does, round the shipped fanout.
@@ -31,6 +34,7 @@ type relay struct {
 	uplinks    [groupSize]*uplink
 	pump, push *alarm
 	pushedTo   mono.Time
+	all        *relayNode
 }
 
 // uplink is one stream from a relay to a controller.
@@ -44,7 +48,7 @@ type uplink struct {
 }
 
 func (n *relayNode) bootRelay(p *process) {
-	r := &relay{process: p, control: n.control, peers: map[*fanout.Peer]*peerConn{}}
+	r := &relay{all: n, process: p, control: n.control, peers: map[*fanout.Peer]*peerConn{}}
 	n.relay = r
 	r.core = fanout.New(p.now, fanout.Config{NoDetection: n.control.noDetection, Seed: p.rand.Uint64()})
 	r.pump, r.push = p.newAlarm(r.tick), p.newAlarm(r.pushDue)
@@ -56,6 +60,7 @@ func (n *relayNode) bootRelay(p *process) {
 
 // changed follows every call to the core.
 func (r *relay) changed() {
+	r.brief()
 	if r.core.HasNews() {
 		r.pump.set(r.now.Add(hopLeast))
 	}
@@ -65,6 +70,7 @@ func (r *relay) changed() {
 }
 
 func (r *relay) tick() {
+	defer r.brief()
 	for _, p := range r.core.Tick(r.now) {
 		r.peers[p].far.hangUp()
 	}

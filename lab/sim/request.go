@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/choose"
 	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/place"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/scenario"
 	"github.com/lanternfeed/ebb/lab/trace"
@@ -49,33 +50,24 @@ func (r *request) begin() {
 	r.pursue()
 }
 
-// pursue books the decision's plan if that comes first, and otherwise starts it.
+// pursue starts the decision's plan, or asks whether it could have started.
 func (r *request) pursue() {
-	switch d := &r.decision; {
-	case r.over:
-	case d.Book != nil:
-		a := newAttempt(r, d.Book)
-		r.attempt, a.booking = a, true
-		a.place.Book(r.client.now, d.MaxWait)
-		a.rearm()
-	case d.Plan != nil:
-		r.attempt = newAttempt(r, d.Plan)
+	if d := &r.decision; !r.over && (d.Plan != nil || d.Book != nil) {
+		r.attempt = newAttempt(r)
 		r.attempt.start()
 	}
 }
 
-// booked follows the end of a booking.
-func (r *request) booked(a *attempt, taken bool) {
+// ended follows the end of an attempt.
+func (r *request) ended(a *attempt) {
 	c := r.client
-	if a.booking = false; taken && r.decision.Plan != nil {
-		a.start()
-		return
-	}
-	r.attempt = nil
-	a.end(choose.Refused)
-	if !taken {
-		r.decision = c.reachable(c.chooser.Instead(c.now, &r.input, c.rand.Uint64(), &r.decision), &r.input)
+	if a.place.Next(&r.decision, func() choose.Decision { return c.chooser.Instead(c.now, &r.input, c.rand.Uint64(), &r.decision) }) {
+		r.attempt = nil
+		place.Vet(&r.decision, c.line())
 		r.pursue()
+	}
+	if r.attempt == a {
+		c.cell.attempted++
 	}
 	r.settle()
 }
@@ -148,7 +140,7 @@ func (r *request) fail(status string) {
 	row.Status, row.Label = status, ""
 	r.client.cell.requests.add(row)
 	if a := r.attempt; a != nil {
-		r.client.self.deliver(a.Fail)
+		r.client.self.deliver(a.miss)
 	}
 }
 

@@ -83,6 +83,7 @@ func (w *world) populate(cfg *config.Config) {
 	w.control = w.newControl(cfg)
 	for i := range w.fleet.Cells {
 		w.cells = append(w.cells, w.newCell(i))
+		w.addDesks(w.cells[i])
 	}
 	for i := range w.fleet.Hosts {
 		spec := &w.fleet.Hosts[i]

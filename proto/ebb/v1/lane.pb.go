@@ -27,12 +27,10 @@ type LaneCall struct {
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Method  string                 `protobuf:"bytes,2,opt,name=method,proto3" json:"method,omitempty"`
 	Payload []byte                 `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
-	// Zero means no deadline. A gate goes by the ticket instead.
+	// Zero means no deadline. A gate goes by the Job instead.
 	TimeoutNs int64 `protobuf:"varint,4,opt,name=timeout_ns,json=timeoutNs,proto3" json:"timeout_ns,omitempty"`
 	// Keys and values, alternating.
-	Metadata [][]byte `protobuf:"bytes,5,rep,name=metadata,proto3" json:"metadata,omitempty"`
-	// Set when the call goes to a gate without waiting for an offer.
-	Ticket        *LaneTicket `protobuf:"bytes,6,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Metadata      [][]byte `protobuf:"bytes,5,rep,name=metadata,proto3" json:"metadata,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -98,13 +96,6 @@ func (x *LaneCall) GetTimeoutNs() int64 {
 func (x *LaneCall) GetMetadata() [][]byte {
 	if x != nil {
 		return x.Metadata
-	}
-	return nil
-}
-
-func (x *LaneCall) GetTicket() *LaneTicket {
-	if x != nil {
-		return x.Ticket
 	}
 	return nil
 }
@@ -179,213 +170,17 @@ func (x *LaneReply) GetPayload() []byte {
 	return nil
 }
 
-// LaneTicket asks a gate for a core, or books one ahead.
-type LaneTicket struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Plan  string                 `protobuf:"bytes,2,opt,name=plan,proto3" json:"plan,omitempty"`
-	Stage string                 `protobuf:"bytes,3,opt,name=stage,proto3" json:"stage,omitempty"`
-	// The plan's value per millisecond of its CPU.
-	Priority float64 `protobuf:"fixed64,4,opt,name=priority,proto3" json:"priority,omitempty"`
-	// The request's size, times this part's share of the stage.
-	Units          float64 `protobuf:"fixed64,5,opt,name=units,proto3" json:"units,omitempty"`
-	CostNs         int64   `protobuf:"varint,6,opt,name=cost_ns,json=costNs,proto3" json:"cost_ns,omitempty"`
-	StartWithinNs  int64   `protobuf:"varint,7,opt,name=start_within_ns,json=startWithinNs,proto3" json:"start_within_ns,omitempty"`
-	FinishWithinNs int64   `protobuf:"varint,8,opt,name=finish_within_ns,json=finishWithinNs,proto3" json:"finish_within_ns,omitempty"`
-	// When to hand the part back if baseline still keeps it waiting; zero for never.
-	HandBackAfterNs int64 `protobuf:"varint,9,opt,name=hand_back_after_ns,json=handBackAfterNs,proto3" json:"hand_back_after_ns,omitempty"`
-	// Some of the plan's work has begun.
-	Committed bool `protobuf:"varint,10,opt,name=committed,proto3" json:"committed,omitempty"`
-	// The booking that this part draws on, if any.
-	Booking       uint64      `protobuf:"varint,11,opt,name=booking,proto3" json:"booking,omitempty"`
-	Draws         []*LaneDraw `protobuf:"bytes,12,rep,name=draws,proto3" json:"draws,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LaneTicket) Reset() {
-	*x = LaneTicket{}
-	mi := &file_ebb_v1_lane_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LaneTicket) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LaneTicket) ProtoMessage() {}
-
-func (x *LaneTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_lane_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LaneTicket.ProtoReflect.Descriptor instead.
-func (*LaneTicket) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_lane_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *LaneTicket) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *LaneTicket) GetPlan() string {
-	if x != nil {
-		return x.Plan
-	}
-	return ""
-}
-
-func (x *LaneTicket) GetStage() string {
-	if x != nil {
-		return x.Stage
-	}
-	return ""
-}
-
-func (x *LaneTicket) GetPriority() float64 {
-	if x != nil {
-		return x.Priority
-	}
-	return 0
-}
-
-func (x *LaneTicket) GetUnits() float64 {
-	if x != nil {
-		return x.Units
-	}
-	return 0
-}
-
-func (x *LaneTicket) GetCostNs() int64 {
-	if x != nil {
-		return x.CostNs
-	}
-	return 0
-}
-
-func (x *LaneTicket) GetStartWithinNs() int64 {
-	if x != nil {
-		return x.StartWithinNs
-	}
-	return 0
-}
-
-func (x *LaneTicket) GetFinishWithinNs() int64 {
-	if x != nil {
-		return x.FinishWithinNs
-	}
-	return 0
-}
-
-func (x *LaneTicket) GetHandBackAfterNs() int64 {
-	if x != nil {
-		return x.HandBackAfterNs
-	}
-	return 0
-}
-
-func (x *LaneTicket) GetCommitted() bool {
-	if x != nil {
-		return x.Committed
-	}
-	return false
-}
-
-func (x *LaneTicket) GetBooking() uint64 {
-	if x != nil {
-		return x.Booking
-	}
-	return 0
-}
-
-func (x *LaneTicket) GetDraws() []*LaneDraw {
-	if x != nil {
-		return x.Draws
-	}
-	return nil
-}
-
-// LaneDraw is what a part takes from a global cap.
-type LaneDraw struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cap           string                 `protobuf:"bytes,1,opt,name=cap,proto3" json:"cap,omitempty"`
-	Amount        float64                `protobuf:"fixed64,2,opt,name=amount,proto3" json:"amount,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LaneDraw) Reset() {
-	*x = LaneDraw{}
-	mi := &file_ebb_v1_lane_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LaneDraw) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LaneDraw) ProtoMessage() {}
-
-func (x *LaneDraw) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_lane_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LaneDraw.ProtoReflect.Descriptor instead.
-func (*LaneDraw) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_lane_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *LaneDraw) GetCap() string {
-	if x != nil {
-		return x.Cap
-	}
-	return ""
-}
-
-func (x *LaneDraw) GetAmount() float64 {
-	if x != nil {
-		return x.Amount
-	}
-	return 0
-}
-
-// LaneSignal is an offer, a refusal, a cancellation or a complaint.
+// LaneSignal cancels a call.
 type LaneSignal struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// In an offer: how long the ticket waited, and how long the gate expects to need.
-	HeldNs int64 `protobuf:"varint,2,opt,name=held_ns,json=heldNs,proto3" json:"held_ns,omitempty"`
-	RunNs  int64 `protobuf:"varint,3,opt,name=run_ns,json=runNs,proto3" json:"run_ns,omitempty"`
-	// In a refusal: how long the client is to send this gate no more tickets.
-	StayAwayNs    int64 `protobuf:"varint,4,opt,name=stay_away_ns,json=stayAwayNs,proto3" json:"stay_away_ns,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LaneSignal) Reset() {
 	*x = LaneSignal{}
-	mi := &file_ebb_v1_lane_proto_msgTypes[4]
+	mi := &file_ebb_v1_lane_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +192,7 @@ func (x *LaneSignal) String() string {
 func (*LaneSignal) ProtoMessage() {}
 
 func (x *LaneSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_lane_proto_msgTypes[4]
+	mi := &file_ebb_v1_lane_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +205,7 @@ func (x *LaneSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneSignal.ProtoReflect.Descriptor instead.
 func (*LaneSignal) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_lane_proto_rawDescGZIP(), []int{4}
+	return file_ebb_v1_lane_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LaneSignal) GetId() uint64 {
@@ -420,70 +215,26 @@ func (x *LaneSignal) GetId() uint64 {
 	return 0
 }
 
-func (x *LaneSignal) GetHeldNs() int64 {
-	if x != nil {
-		return x.HeldNs
-	}
-	return 0
-}
-
-func (x *LaneSignal) GetRunNs() int64 {
-	if x != nil {
-		return x.RunNs
-	}
-	return 0
-}
-
-func (x *LaneSignal) GetStayAwayNs() int64 {
-	if x != nil {
-		return x.StayAwayNs
-	}
-	return 0
-}
-
 var File_ebb_v1_lane_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_lane_proto_rawDesc = "" +
 	"\n" +
-	"\x11ebb/v1/lane.proto\x12\x06ebb.v1\"\xb3\x01\n" +
+	"\x11ebb/v1/lane.proto\x12\x06ebb.v1\"\x8d\x01\n" +
 	"\bLaneCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06method\x18\x02 \x01(\tR\x06method\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12\x1d\n" +
 	"\n" +
 	"timeout_ns\x18\x04 \x01(\x03R\ttimeoutNs\x12\x1a\n" +
-	"\bmetadata\x18\x05 \x03(\fR\bmetadata\x12*\n" +
-	"\x06ticket\x18\x06 \x01(\v2\x12.ebb.v1.LaneTicketR\x06ticket\"c\n" +
+	"\bmetadata\x18\x05 \x03(\fR\bmetadataJ\x04\b\x06\x10\a\"c\n" +
 	"\tLaneReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x18\n" +
-	"\apayload\x18\x04 \x01(\fR\apayload\"\xf0\x02\n" +
-	"\n" +
-	"LaneTicket\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04plan\x18\x02 \x01(\tR\x04plan\x12\x14\n" +
-	"\x05stage\x18\x03 \x01(\tR\x05stage\x12\x1a\n" +
-	"\bpriority\x18\x04 \x01(\x01R\bpriority\x12\x14\n" +
-	"\x05units\x18\x05 \x01(\x01R\x05units\x12\x17\n" +
-	"\acost_ns\x18\x06 \x01(\x03R\x06costNs\x12&\n" +
-	"\x0fstart_within_ns\x18\a \x01(\x03R\rstartWithinNs\x12(\n" +
-	"\x10finish_within_ns\x18\b \x01(\x03R\x0efinishWithinNs\x12+\n" +
-	"\x12hand_back_after_ns\x18\t \x01(\x03R\x0fhandBackAfterNs\x12\x1c\n" +
-	"\tcommitted\x18\n" +
-	" \x01(\bR\tcommitted\x12\x18\n" +
-	"\abooking\x18\v \x01(\x04R\abooking\x12&\n" +
-	"\x05draws\x18\f \x03(\v2\x10.ebb.v1.LaneDrawR\x05draws\"4\n" +
-	"\bLaneDraw\x12\x10\n" +
-	"\x03cap\x18\x01 \x01(\tR\x03cap\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x01R\x06amount\"n\n" +
+	"\apayload\x18\x04 \x01(\fR\apayload\"\"\n" +
 	"\n" +
 	"LaneSignal\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
-	"\aheld_ns\x18\x02 \x01(\x03R\x06heldNs\x12\x15\n" +
-	"\x06run_ns\x18\x03 \x01(\x03R\x05runNs\x12 \n" +
-	"\fstay_away_ns\x18\x04 \x01(\x03R\n" +
-	"stayAwayNsB/Z-github.com/lanternfeed/ebb/proto/ebb/v1;ebbv1b\x06proto3"
+	"\x02id\x18\x01 \x01(\x04R\x02idJ\x04\b\x02\x10\x05B/Z-github.com/lanternfeed/ebb/proto/ebb/v1;ebbv1b\x06proto3"
 
 var (
 	file_ebb_v1_lane_proto_rawDescOnce sync.Once
@@ -497,22 +248,18 @@ func file_ebb_v1_lane_proto_rawDescGZIP() []byte {
 	return file_ebb_v1_lane_proto_rawDescData
 }
 
-var file_ebb_v1_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_ebb_v1_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_ebb_v1_lane_proto_goTypes = []any{
 	(*LaneCall)(nil),   // 0: ebb.v1.LaneCall
 	(*LaneReply)(nil),  // 1: ebb.v1.LaneReply
-	(*LaneTicket)(nil), // 2: ebb.v1.LaneTicket
-	(*LaneDraw)(nil),   // 3: ebb.v1.LaneDraw
-	(*LaneSignal)(nil), // 4: ebb.v1.LaneSignal
+	(*LaneSignal)(nil), // 2: ebb.v1.LaneSignal
 }
 var file_ebb_v1_lane_proto_depIdxs = []int32{
-	2, // 0: ebb.v1.LaneCall.ticket:type_name -> ebb.v1.LaneTicket
-	3, // 1: ebb.v1.LaneTicket.draws:type_name -> ebb.v1.LaneDraw
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0, // [0:0] is the sub-list for method output_type
+	0, // [0:0] is the sub-list for method input_type
+	0, // [0:0] is the sub-list for extension type_name
+	0, // [0:0] is the sub-list for extension extendee
+	0, // [0:0] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_lane_proto_init() }
@@ -526,7 +273,7 @@ func file_ebb_v1_lane_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_lane_proto_rawDesc), len(file_ebb_v1_lane_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,217 @@
+// Package dispatch schedules one cell's extra work. It is a state machine: time and
+// frames come in as arguments, and frames leave as Effects.
+//
+// A client sends an order, which is one request's plan, and then the plan's parts. The
+// cell admits the order if it is likely enough to finish, and keeps each part in the queue
+// of its site (a pool, or a shard of one) until a host there is about to have a core
+// for it. A step that is bound to a host is a job.
+package dispatch
+
+import (
+	"cmp"
+	"container/heap"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/mono"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// Never is what Next returns when nothing is due.
+const Never = mono.Time(math.MaxInt64)
+
+// Effects carries out decisions. Its methods must not call the Cell.
+type Effects interface {
+	ToClient(*Client, *pb.ToClient)
+	ToGate(*Host, *pb.ToGate)
+	// Dial starts keeping a connection to a gate, and Forget stops.
+	Dial(*Host)
+	Forget(*Host)
+	// Using reports that the cell has started or stopped sending work to a gate.
+	Using(h *Host, using bool)
+}
+
+// Config holds what tests and the lab may change.
+type Config struct {
+	// NoDetection goes on sending work to gates that have fallen silent. It exists to
+	// show that no promise rests on detection.
+	NoDetection bool
+	// Held, if set, counts the bytes of calls in all the cells that share MaxHeld.
+	Held *atomic.Int64
+}
+
+// Cell is not safe for concurrent use. After any call, Advance is due at Next.
+type Cell struct {
+	cfg     Config
+	fx      Effects
+	now     mono.Time
+	expires mono.Time // the lease
+	closed  string    // what clients were last told
+
+	clients []*Client
+	hosts   []*Host
+	sites   map[siteName]*site
+	hungry  []*site // those with a queue, or that had one when last fed
+	orders  agenda
+	odds    odds
+
+	feedAt, checkAt mono.Time
+}
+
+// Client is one client's connection.
+type Client struct {
+	// Link belongs to whoever carries out the Effects.
+	Link   any
+	orders map[uint64]*order
+	held   int
+	trip   mono.Trip
+}
+
+// New returns a cell with no lease and no gates.
+func New(cfg Config, fx Effects) *Cell {
+	cfg.Held = cmp.Or(cfg.Held, new(atomic.Int64))
+	return &Cell{cfg: cfg, fx: fx, sites: map[siteName]*site{}, odds: odds{}, closed: noLease, feedAt: Never}
+}
+
+// Next is when Advance is due if nothing else happens.
+func (c *Cell) Next() mono.Time {
+	next := min(c.feedAt, c.checkAt)
+	if len(c.orders) > 0 {
+		next = min(next, c.orders[0].wakeAt)
+	}
+	return next
+}
+
+// Advance does what is due at now.
+func (c *Cell) Advance(now mono.Time) {
+	c.now = now
+	for len(c.orders) > 0 && c.orders[0].wakeAt <= now {
+		c.wake(c.orders[0])
+	}
+	if now >= c.checkAt {
+		c.checkHosts()
+		c.checkService()
+	}
+	c.feedAt = Never
+	hungry := c.hungry
+	c.hungry = nil
+	for _, s := range hungry {
+		s.hungry = false
+		c.feed(s)
+	}
+}
+
+// Renew takes the end of the dispatcher's lease. No job may finish after it.
+func (c *Cell) Renew(now, expires mono.Time) {
+	c.now, c.expires = now, expires
+	c.checkService()
+}
+
+// Join admits a client.
+func (c *Cell) Join(now mono.Time, link any) *Client {
+	c.now = now
+	client := &Client{Link: link, orders: map[uint64]*order{}}
+	c.clients = append(c.clients, client)
+	c.tell(client, &pb.ToClient{})
+	return client
+}
+
+// Leave drops a client's work.
+func (c *Cell) Leave(now mono.Time, client *Client) {
+	c.now = now
+	c.clients = slices.DeleteFunc(c.clients, func(other *Client) bool { return other == client })
+	for _, o := range slices.Clone(c.orders) {
+		if o.client == client {
+			c.end(o)
+		}
+	}
+}
+
+// FromClient takes a client's frame, which must not be changed afterwards.
+func (c *Cell) FromClient(now mono.Time, client *Client, m *pb.FromClient) {
+	c.now = now
+	if m.Order != nil && client.orders[m.Id] == nil {
+		c.take(client, m.Id, m.Order)
+	}
+	if o := client.orders[m.Id]; o != nil && m.Part != nil {
+		c.takePart(o, m.Part)
+	}
+	if h := c.host(m.Blame); h != nil && h.open {
+		c.fx.ToGate(h, &pb.ToGate{Blame: true})
+	}
+	if o := client.orders[m.Id]; o != nil && m.Withdraw {
+		c.end(o)
+	}
+	if m.Ping {
+		c.tell(client, &pb.ToClient{})
+	}
+}
+
+func (c *Cell) tell(client *Client, m *pb.ToClient) {
+	m.Clock, m.Closed, m.TripNs = int64(c.now), c.closed, int64(client.trip)
+	c.fx.ToClient(client, m)
+}
+
+// Why a cell sends its clients elsewhere.
+const (
+	noLease = "the dispatcher has no lease"
+	noGates = "the dispatcher reaches none of the cell's gates"
+)
+
+// checkService sends clients elsewhere while another dispatcher might do better.
+func (c *Cell) checkService() {
+	var listed, reached bool
+	for _, h := range c.hosts {
+		listed, reached = listed || h.Usable, reached || h.Usable && h.open && !h.silent
+	}
+	closed := ""
+	switch {
+	case c.expires.Sub(c.now) < leastLease:
+		closed = noLease
+	case listed && !reached:
+		closed = noGates
+	}
+	if closed != c.closed {
+		c.closed = closed
+		for _, client := range c.clients {
+			c.tell(client, &pb.ToClient{})
+		}
+	}
+}
+
+// agenda is a heap of all orders, by when each must next be looked at.
+type agenda []*order
+
+func (a agenda) Len() int           { return len(a) }
+func (a agenda) Less(i, j int) bool { return a[i].wakeAt < a[j].wakeAt }
+
+func (a agenda) Swap(i, j int) {
+	a[i], a[j] = a[j], a[i]
+	a[i].index, a[j].index = i, j
+}
+
+func (a *agenda) Push(x any) {
+	o := x.(*order)
+	o.index, *a = len(*a), append(*a, o)
+}
+
+func (a *agenda) Pop() any {
+	last := len(*a) - 1
+	o := (*a)[last]
+	(*a)[last], *a = nil, (*a)[:last]
+	return o
+}
+
+// wakeBy has an order looked at no later than t.
+func (c *Cell) wakeBy(o *order, t mono.Time) {
+	if t < o.wakeAt {
+		o.wakeAt = t
+		heap.Fix(&c.orders, o.index)
+	}
+}
+
+func scale(d time.Duration, by float64) time.Duration {
+	return time.Duration(min(float64(d)*by, float64(maxWindow)))
+}

@@ -1,0 +1,220 @@
+package dispatch
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/directory"
+	"github.com/lanternfeed/ebb/internal/mono"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// Host is one gate process, as the cell knows it.
+//
+// Its times are those at which a job would have to leave the dispatcher. A job sent
+// at freeAt arrives just as a core comes free, however far away the host is.
+type Host struct {
+	directory.Member
+	// Link belongs to whoever carries out the Effects.
+	Link any
+	site *site
+
+	open, silent, using bool
+	heardAt, pingedAt   mono.Time // pingedAt is zero unless an answer is awaited
+	clock               mono.Remote
+	trip                time.Duration
+
+	// The gate's last word, with the jobs sent since added to it.
+	intake          pb.Intake
+	slots           int
+	blocked, owed   time.Duration
+	at              mono.Time // when owed was true
+	spare, variance float64
+	unseen          int // bytes
+
+	// pace is how long jobs took lately, over what they were said to cost.
+	pace    float64
+	pacedAt mono.Time
+
+	jobs    []*job
+	lastJob uint64
+	sentAt  mono.Time
+}
+
+// SetGates takes the directory's word on the cell's gates.
+func (c *Cell) SetGates(now mono.Time, members []directory.Member) {
+	c.now = now
+	known := make(map[uint64]*Host, len(c.hosts))
+	for _, h := range c.hosts {
+		known[h.ID] = h
+	}
+	old := c.hosts
+	c.hosts = make([]*Host, 0, len(members))
+	for _, m := range members {
+		h := known[m.ID]
+		if delete(known, m.ID); h == nil {
+			h = &Host{Member: m, site: c.siteNamed(siteName{m.Pool, m.Shard}), pace: 1}
+			h.site.hosts = append(h.site.hosts, h)
+			c.fx.Dial(h)
+		}
+		h.Usable, h.Opportunistic, c.hosts = m.Usable, m.Opportunistic, append(c.hosts, h)
+		c.review(h)
+	}
+	for _, h := range old {
+		if known[h.ID] != nil {
+			c.Lost(now, h)
+			c.removeFromSite(h)
+			c.fx.Forget(h)
+		}
+	}
+	c.checkService()
+}
+
+func (c *Cell) host(id uint64) *Host {
+	if id == 0 {
+		return nil
+	}
+	if i := slices.IndexFunc(c.hosts, func(h *Host) bool { return h.ID == id }); i >= 0 {
+		return c.hosts[i]
+	}
+	return nil
+}
+
+// Lost is the end of a connection to a gate. Its jobs may have run, so they are not sent again.
+func (c *Cell) Lost(now mono.Time, h *Host) {
+	c.now = now
+	h.open, h.clock, h.lastJob, h.unseen = false, mono.Remote{}, 0, 0
+	c.review(h)
+	for len(h.jobs) > 0 {
+		j := h.jobs[0]
+		if j.unbind(); len(j.part.copies) == 0 {
+			c.drop(j.part.order)
+		}
+	}
+	c.checkService()
+}
+
+// FromGate takes a gate's frame, which must not be changed afterwards. It reports
+// false if that came from another process, which has the gate's old address.
+func (c *Cell) FromGate(now mono.Time, h *Host, m *pb.FromGate) bool {
+	if !h.open && m.Gate != h.ID {
+		return false
+	}
+	c.now = now
+	revived := !h.open || h.silent
+	h.open, h.silent, h.heardAt, h.pingedAt = true, false, now, 0
+	h.hear(now, m)
+	c.review(h)
+	if i := slices.IndexFunc(h.jobs, func(j *job) bool { return j.id == m.Job }); i >= 0 {
+		c.jobNews(h.jobs[i], m)
+	}
+	if revived {
+		c.checkService()
+	}
+	c.feed(h.site)
+	return true
+}
+
+func (h *Host) hear(now mono.Time, m *pb.FromGate) {
+	h.clock.Hear(now, mono.Time(m.Clock))
+	h.trip, h.intake = window(m.TripNs), m.Intake
+	h.spare, h.variance = within(float64(m.Spare), leastSpare, float64(h.Cores)), within(float64(m.Variance), 0, maxVariance)
+	h.slots, h.blocked, h.owed, h.at, h.unseen = int(m.Open), window(m.BlockedNs), window(m.OwedNs), now.Add(-h.trip), 0
+	for _, j := range h.jobs {
+		if j.id > m.Seen {
+			h.add(max(j.sentAt, h.at), j)
+		}
+	}
+}
+
+// add counts a job that the gate has yet to see.
+func (h *Host) add(now mono.Time, j *job) {
+	h.owed, h.at = h.owedAt(now), now
+	h.unseen += j.size
+	if h.slots = max(h.slots-1, 0); h.slots == 0 {
+		h.owed += scale(j.cost, h.pace/max(h.spare, 1))
+	}
+}
+
+func (h *Host) owedAt(now mono.Time) time.Duration {
+	if h.blocked > 0 {
+		return h.owed
+	}
+	return max(0, h.owed-now.Sub(h.at))
+}
+
+// wait is how long a job sent now should wait for its core.
+func (h *Host) wait(now mono.Time) time.Duration {
+	if h.slots > 0 {
+		return 0
+	}
+	return h.blocked + h.owedAt(now)
+}
+
+// paceAt trusts the host again as its record ages, since a slow host gets no work to prove itself on.
+func (h *Host) paceAt(now mono.Time) float64 {
+	if h.pace <= 1 {
+		return h.pace
+	}
+	return 1 + (h.pace-1)*max(0, 1-now.Sub(h.pacedAt).Seconds()/paceMemory.Seconds())
+}
+
+func (h *Host) learnPace(now mono.Time, ran, cost time.Duration) {
+	pace := h.paceAt(now)
+	// One job that met a hiccup moves the estimate only so far.
+	h.pace, h.pacedAt = pace+(within(float64(ran)/float64(max(cost, 1)), pace/2, 2*pace)-pace)*paceGain, now
+	h.pace = within(h.pace, 1/maxPace, maxPace)
+}
+
+// stretch is how many times its cost work takes here on average, with baseline cutting in.
+func (h *Host) stretch() float64 { return 1 / min(h.spare, 1) }
+
+// review follows any change to whether a host can be used.
+func (c *Cell) review(h *Host) {
+	using := h.Usable && h.open && !h.silent && h.intake != pb.Intake_INTAKE_NONE
+	if using != h.using {
+		h.using = using
+		c.fx.Using(h, using)
+		c.starve(h.site, c.now)
+	}
+}
+
+// checkHosts asks after gates that have said nothing for a while, and stops using those that do not answer.
+func (c *Cell) checkHosts() {
+	// After a pause of the dispatcher's own, answers may be lying unread.
+	paused := c.now.Sub(c.checkAt) > busyCheck
+	c.checkAt = c.now.Add(idleCheck)
+	for _, h := range c.hosts {
+		quiet := idleQuiet
+		if len(h.jobs) > 0 {
+			quiet = busyQuiet + h.trip
+		}
+		switch {
+		case !h.open || h.silent:
+			continue
+		case h.pingedAt == 0 && c.now.Sub(h.heardAt) > quiet:
+			h.pingedAt = c.now
+			c.fx.ToGate(h, &pb.ToGate{Ping: true})
+		case h.pingedAt == 0:
+		case paused:
+			h.pingedAt = c.now
+		case c.now.Sub(h.pingedAt) > answerWithin+2*h.trip && !c.cfg.NoDetection:
+			h.silent = true
+			c.review(h)
+		}
+		if len(h.jobs) > 0 || h.pingedAt != 0 {
+			c.checkAt = c.now.Add(busyCheck)
+		}
+	}
+}
+
+func window(ns int64) time.Duration { return min(max(time.Duration(ns), 0), maxWindow) }
+
+// within takes a number that is not one for the least.
+func within(x, least, most float64) float64 {
+	if math.IsNaN(x) {
+		return least
+	}
+	return max(min(x, most), least)
+}

@@ -1,0 +1,130 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// bind sends a part's present step to a host.
+func (c *Cell) bind(p *part, h *Host) {
+	o, step, st := p.order, p.step(), p.stage()
+	described := o.Stages[step.Stage]
+	p.dequeue()
+	if len(p.copies) >= int(maxCopies) {
+		c.cancel(p.copies[0])
+	}
+	h.lastJob++
+	j := &job{id: h.lastJob, part: p, host: h, cost: p.cost, size: p.size(), sentAt: c.now}
+	p.copies, h.jobs, h.sentAt = append(p.copies, j), append(h.jobs, j), c.now
+	p.sent++
+	h.add(c.now, j)
+
+	finishBy, rank := p.finishBy, o.rank
+	if st.booking != nil {
+		// The order's other parts need this shard too, and after this one.
+		finishBy = finishBy.Add(-scale(o.unsent(step.Stage), siblingRoom*h.pace/float64(h.Cores*len(h.site.hosts))))
+	}
+	if p.rescued {
+		rank = c.now
+	}
+	m := &pb.Job{
+		Id: j.id, Pool: h.Pool, Shard: h.Shard, Plan: o.Plan, Stage: described.Name,
+		Priority: o.priority, Units: o.Size * p.Share, CostNs: int64(p.cost), Begun: o.begun,
+		Sent: int64(h.clock.Least(c.now)), FinishBy: int64(h.clock.Least(finishBy)), Rank: int64(h.clock.Least(rank)),
+		Call: step.Call, Carries: step.Carries,
+	}
+	if len(step.Carries) > 0 {
+		m.Replies = p.replies
+	}
+	for _, d := range described.Draws {
+		m.Draws = append(m.Draws, &pb.Draw{Cap: d.Cap, Amount: d.Amount * m.Units})
+	}
+	if len(h.site.hosts) > 1 && p.sent < int(maxSends) && !described.Scarce {
+		m.PatienceNs = int64(scale(h.trip, tripPatience) + leastPatience)
+	}
+	c.fx.ToGate(h, &pb.ToGate{Job: m})
+	c.checkAt = min(c.checkAt, c.now.Add(busyCheck))
+	o.begin()
+}
+
+// unsent is the cost of the share of a stage that is neither done nor on a host.
+func (o *order) unsent(stage uint32) time.Duration {
+	st := &o.stages[stage]
+	share := 1 - st.done
+	for _, p := range o.parts {
+		if p.step().Stage == stage && len(p.copies) > 0 {
+			share -= p.Share
+		}
+	}
+	return scale(st.cost, max(share, 0))
+}
+
+func (j *job) unbind() {
+	same := func(other *job) bool { return other == j }
+	j.host.jobs, j.part.copies = slices.DeleteFunc(j.host.jobs, same), slices.DeleteFunc(j.part.copies, same)
+}
+
+func (c *Cell) cancel(j *job) {
+	j.unbind()
+	c.fx.ToGate(j.host, &pb.ToGate{Cancel: j.id})
+}
+
+func (c *Cell) jobNews(j *job, m *pb.FromGate) {
+	p := j.part
+	switch m.News {
+	case pb.JobNews_JOB_NEWS_ANSWERED:
+		j.unbind()
+		if !m.Failed {
+			j.host.learnPace(c.now, window(m.RanNs), j.cost)
+		}
+		c.stepDone(p, j.host, m)
+	case pb.JobNews_JOB_NEWS_REFUSED:
+		j.unbind()
+		p.refusers = append(p.refusers, j.host)
+		c.placeAgain(p, j.host.site)
+	case pb.JobNews_JOB_NEWS_STUCK:
+		j.stuck = true
+		c.placeAgain(p, j.host.site)
+	case pb.JobNews_JOB_NEWS_UNSPECIFIED:
+	}
+}
+
+// placeAgain queues a step that is getting nowhere. It stays in its pool, so it never goes from a replica to a reserved host.
+func (c *Cell) placeAgain(p *part, s *site) {
+	if p.queuedAt != nil || slices.ContainsFunc(p.copies, func(j *job) bool { return !j.stuck }) {
+		return
+	}
+	if p.sent < int(maxSends) && len(p.refusers) < maxRefusals && slices.ContainsFunc(s.hosts, func(h *Host) bool { return h.using && !p.tried(h) }) {
+		s.insert(p)
+	} else if len(p.copies) == 0 {
+		if p.rescueAt == Never {
+			c.drop(p.order)
+			return
+		}
+		p.rescueAt = c.now
+	}
+	c.attend(p)
+}
+
+func (c *Cell) stepDone(p *part, from *Host, m *pb.FromGate) {
+	o := p.order
+	c.recall(p)
+	if !m.Failed {
+		c.answered(o, int(p.step().Stage), p.Share)
+	}
+	tooLarge := p.size()-len(p.step().Call)+len(m.Reply) > maxJob
+	p.replies, p.gates = append(p.replies, m.Reply), append(p.gates, from.ID)
+	switch {
+	case tooLarge:
+		c.drop(o)
+	case m.Failed || len(p.replies) == len(p.Steps):
+		c.tell(o.client, &pb.ToClient{Id: o.id, Part: p.Number, Replies: p.replies, Gates: p.gates})
+		c.release(p)
+	case c.hold(p, len(m.Reply)) && p.size() <= maxJob:
+		c.startStep(p)
+	default:
+		c.drop(o)
+	}
+}

@@ -1,0 +1,154 @@
+package dispatch
+
+import (
+	"container/heap"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/mono"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// order is an admitted plan. It is kept until its cutoff, since only its client knows when it has made its last call.
+type order struct {
+	*pb.Order
+	client *Client
+	id     uint64
+	trip   time.Duration // to the client and back
+	cutoff mono.Time
+	stages []stage
+
+	priority float64   // value per millisecond of CPU
+	rank     mono.Time // its jobs' place in a gate's queue
+	// begun is set once a part has gone to a host, or a shard has been booked.
+	begun, over bool
+	bet         bet
+
+	parts  []*part // unanswered
+	taken  int
+	wakeAt mono.Time
+	index  int // in the agenda
+}
+
+// stage is where one of a plan's stages can run.
+type stage struct {
+	own, or *site         // either may be nil
+	cost    time.Duration // for the whole request
+	// least is what the stages after it need for all of the request, if their hosts are
+	// idle: fixed however it is split, and divided among its parts.
+	fixedAfter, dividedAfter time.Duration
+	booking                  *booking
+	done                     float64 // the share that has been answered
+}
+
+func sound(m *pb.Order) bool {
+	const most = 1e15
+	for _, st := range m.Stages {
+		if len(st.Draws) > maxDraws || slices.ContainsFunc(st.Draws, func(d *pb.Draw) bool { return !(d.Amount >= 0 && d.Amount < most) }) {
+			return false
+		}
+	}
+	return len(m.Stages) > 0 && len(m.Stages) <= maxStages && m.Size > 0 && m.Size < most && m.Value >= 0 && !math.IsNaN(m.Floor)
+}
+
+// take admits an order, or refuses it.
+func (c *Cell) take(client *Client, id uint64, m *pb.Order) {
+	client.trip.Hear(c.now, mono.Time(m.Sent))
+	o := &order{
+		Order: m, client: client, id: id, begun: m.Begun,
+		trip: time.Duration(client.trip), cutoff: min(mono.Time(m.Cutoff), c.expires, c.now.Add(maxWindow)),
+	}
+	verdict := pb.Verdict_VERDICT_NO_HOST
+	if sound(m) && c.now < o.cutoff && len(c.orders) < MaxOrders && len(client.orders) < MaxClientOrders {
+		verdict = c.admit(o)
+	}
+	if verdict != pb.Verdict_VERDICT_ADMITTED || m.AskOnly {
+		c.tell(client, &pb.ToClient{Id: id, Verdict: verdict})
+		return
+	}
+	for i := range o.stages {
+		if st := &o.stages[i]; m.Stages[i].Sharded && st.own != nil {
+			st.booking, o.begun = &booking{o, st.cost}, true
+			st.own.booked = append(st.own.booked, st.booking)
+		}
+	}
+	o.wakeAt, client.orders[id] = o.cutoff, o
+	heap.Push(&c.orders, o)
+}
+
+// wake does what is due for an order.
+func (c *Cell) wake(o *order) {
+	if c.now >= o.cutoff {
+		c.end(o) // Its client keeps the same time.
+		return
+	}
+	o.wakeAt = o.cutoff
+	heap.Fix(&c.orders, o.index)
+	for _, p := range slices.Clone(o.parts) {
+		if !o.over {
+			c.attend(p)
+		}
+	}
+}
+
+// begin puts the rest of an order's parts ahead of plans that have not begun.
+func (o *order) begin() {
+	if o.begun {
+		return
+	}
+	o.begun = true
+	for _, p := range o.parts {
+		if s := p.queuedAt; s != nil {
+			p.dequeue()
+			s.insert(p)
+		}
+	}
+}
+
+// drop gives an order up, and tells its client.
+func (c *Cell) drop(o *order) {
+	if o.over {
+		return
+	}
+	verdict := pb.Verdict_VERDICT_BUSY
+	if o.begun {
+		verdict = pb.Verdict_VERDICT_DROPPED
+	}
+	c.tell(o.client, &pb.ToClient{Id: o.id, Verdict: verdict})
+	c.end(o)
+}
+
+func (c *Cell) end(o *order) {
+	o.over = true
+	for len(o.parts) > 0 {
+		c.release(o.parts[0])
+	}
+	for i := range o.stages {
+		o.stages[i].unbook()
+	}
+	c.settle(o, false)
+	delete(o.client.orders, o.id)
+	heap.Remove(&c.orders, o.index)
+}
+
+// answered counts a share of a stage as done.
+func (c *Cell) answered(o *order, stage int, share float64) {
+	const whole = 0.999
+	st := &o.stages[stage]
+	if st.done += share; st.done > whole {
+		st.unbook()
+	} else if st.booking != nil {
+		st.booking.left = scale(st.cost, 1-st.done)
+	}
+	if stage == len(o.stages)-1 && st.done > whole {
+		c.settle(o, true)
+	}
+}
+
+func (st *stage) unbook() {
+	if st.booking != nil {
+		st.own.booked = slices.DeleteFunc(st.own.booked, func(b *booking) bool { return b == st.booking })
+		st.booking = nil
+	}
+}

@@ -1,0 +1,169 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/mono"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// part is a share of an order on its way through its steps. It is at the first step that has no reply.
+type part struct {
+	*pb.Part
+	order   *order
+	replies [][]byte
+	gates   []uint64
+	held    int // bytes
+
+	// Of the present step:
+	cost time.Duration
+	// Its answer must be here by finishBy. A plan that has not begun is refused at startBy.
+	finishBy, startBy mono.Time
+	// At rescueAt it goes to its stage's other pool, where no baseline can delay it.
+	rescueAt mono.Time
+	rescued  bool
+	queuedAt *site
+	copies   []*job
+	refusers []*Host
+	sent     int
+}
+
+// job is a step on a host.
+type job struct {
+	id     uint64
+	part   *part
+	host   *Host
+	cost   time.Duration
+	size   int
+	sentAt mono.Time
+	stuck  bool
+}
+
+func (p *part) step() *pb.Step { return p.Steps[len(p.replies)] }
+
+func (p *part) stage() *stage { return &p.order.stages[p.step().Stage] }
+
+// size is about how many bytes the present step's job has.
+func (p *part) size() int {
+	size := len(p.step().Call)
+	for _, reply := range p.replies {
+		size += len(reply)
+	}
+	return size
+}
+
+func (p *part) tried(h *Host) bool {
+	return slices.Contains(p.refusers, h) || slices.ContainsFunc(p.copies, func(j *job) bool { return j.host == h })
+}
+
+func (c *Cell) takePart(o *order, m *pb.Part) {
+	size, ok := 0, len(m.Steps) > 0 && len(m.Steps) <= maxStages && m.Share > 0 && m.Share <= 1
+	for _, step := range m.Steps {
+		size, ok = size+len(step.Call)+stepOverhead, ok && int(step.Stage) < len(o.stages)
+	}
+	if !ok || len(o.parts) >= MaxParts {
+		c.drop(o)
+		return
+	}
+	p := &part{Part: m, order: o}
+	o.parts, o.taken = append(o.parts, p), o.taken+1
+	if c.hold(p, size) && p.size() <= maxJob {
+		c.startStep(p)
+	} else {
+		c.drop(o)
+	}
+}
+
+// hold counts bytes that a part keeps in memory, and reports whether they are within the limits.
+func (c *Cell) hold(p *part, bytes int) bool {
+	client := p.order.client
+	p.held, client.held = p.held+bytes, client.held+bytes
+	return c.cfg.Held.Add(int64(bytes)) <= MaxHeld && client.held <= MaxClientHeld
+}
+
+// release forgets a part.
+func (c *Cell) release(p *part) {
+	c.recall(p)
+	c.hold(p, -p.held)
+	p.order.parts = slices.DeleteFunc(p.order.parts, func(other *part) bool { return other == p })
+}
+
+// recall takes a part's present step out of its queue, and off its hosts.
+func (c *Cell) recall(p *part) {
+	p.dequeue()
+	for len(p.copies) > 0 {
+		c.cancel(p.copies[0])
+	}
+}
+
+// startStep works out the present step's times, and queues it.
+func (c *Cell) startStep(p *part) {
+	o, n := p.order, int(p.step().Stage)
+	st := &o.stages[n]
+	p.cost, p.rescued, p.rescueAt, p.refusers, p.sent = scale(st.cost, p.Share), false, Never, nil, 0
+	// Each later stage that is not one of this part's steps needs a trip to the client.
+	trips := max(0, len(o.stages)-1-n-(len(p.Steps)-1-len(p.replies)))
+	p.finishBy = o.cutoff.Add(-st.fixedAfter - scale(st.dividedAfter, p.Share) - time.Duration(trips)*o.trip)
+
+	to, own, or := st.own, st.own.supply(c.now), st.or.supply(c.now)
+	switch {
+	case or.hosts == 0:
+	case own.hosts == 0 || o.Stages[n].OrIsCheaper && useCheaper > 0 || own.intake != pb.Intake_INTAKE_ALL && !o.begun:
+		to, own = st.or, or
+	case or.opportunistic && !own.opportunistic && rescue > 0:
+		p.rescueAt = p.finishBy.Add(-scale(p.cost, or.pace*rescueRoom) - or.trip - rescueMargin)
+		// A try that could not be over by then is not worth making.
+		if c.now.Add(scale(p.cost, own.pace*tryRoom)+own.trip) > p.rescueAt {
+			to, own, p.rescued, p.rescueAt = st.or, or, true, Never
+		}
+	}
+	if own.hosts == 0 {
+		c.strand(p)
+		return
+	}
+	p.startBy = min(p.finishBy.Add(-scale(p.cost, own.pace*startRoom)-own.trip-startMargin), c.now.Add(max(scale(window(o.Stages[n].CostNs), leadWait), leastLeadWait)))
+	to.insert(p)
+	c.feed(to)
+	if c.shed(to); !o.over {
+		c.attend(p)
+	}
+}
+
+// attend does what is due for a part, and has its order woken for the rest.
+func (c *Cell) attend(p *part) {
+	o := p.order
+	if c.now >= p.rescueAt {
+		if p.rescueAt = Never; p.stage().or.supply(c.now).hosts > 0 {
+			p.dequeue()
+			p.rescued = true
+			p.stage().or.insert(p)
+			c.feed(p.stage().or)
+		}
+	}
+	giveUp := p.finishBy
+	switch {
+	case !o.begun:
+		giveUp = p.startBy
+	case len(p.copies) == 0:
+		giveUp = p.finishBy.Add(-p.cost)
+	}
+	if c.now >= giveUp {
+		c.drop(o)
+	} else if !o.over {
+		c.wakeBy(o, min(giveUp, p.rescueAt))
+	}
+}
+
+// strand is for a part whose site has no host left. Lost capacity is no reason to try another pool.
+func (c *Cell) strand(p *part) {
+	switch o := p.order; {
+	case len(p.copies) > 0:
+		p.dequeue()
+	case o.begun:
+		c.drop(o)
+	default:
+		c.tell(o.client, &pb.ToClient{Id: o.id, Verdict: pb.Verdict_VERDICT_NO_HOST})
+		c.end(o)
+	}
+}

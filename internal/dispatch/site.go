@@ -1,0 +1,187 @@
+package dispatch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/mono"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+type siteName struct{ pool, shard string }
+
+// site is the hosts of one pool or shard, and the parts that wait for them.
+type site struct {
+	siteName
+	hosts  []*Host
+	queue  []*part // the first to be served first
+	hungry bool
+	// booked holds the admitted orders with work still to do here, if the site is a shard.
+	booked []*booking
+}
+
+// booking is what an order has yet to run on a shard.
+type booking struct {
+	order *order
+	left  time.Duration
+}
+
+func (c *Cell) siteNamed(name siteName) *site {
+	if c.sites[name] == nil {
+		c.sites[name] = &site{siteName: name}
+	}
+	return c.sites[name]
+}
+
+func (c *Cell) removeFromSite(h *Host) {
+	s := h.site
+	if s.hosts = slices.DeleteFunc(s.hosts, func(other *Host) bool { return other == h }); len(s.hosts) == 0 {
+		delete(c.sites, s.siteName)
+	}
+}
+
+// supply sums up the hosts of a site that are in use.
+type supply struct {
+	hosts           int
+	intake          pb.Intake // the most that any takes
+	opportunistic   bool
+	spare, variance float64
+	pace            float64       // the mean
+	trip            time.Duration // the mean
+	// blocked and owed are the spare time that baseline's backlog and the jobs on the hosts will take.
+	blocked, owed time.Duration
+}
+
+// supply is zero for a nil site.
+func (s *site) supply(now mono.Time) (sum supply) {
+	if s == nil {
+		return sum
+	}
+	for _, h := range s.hosts {
+		if !h.using {
+			continue
+		}
+		sum.hosts++
+		sum.intake, sum.opportunistic = max(sum.intake, h.intake), h.Opportunistic
+		sum.spare += h.spare
+		sum.variance += h.variance
+		sum.pace += h.paceAt(now)
+		sum.trip += h.trip
+		sum.blocked += scale(h.blocked, h.spare)
+		sum.owed += scale(h.owedAt(now), max(h.spare, 1))
+	}
+	if sum.hosts > 0 {
+		sum.pace, sum.trip = sum.pace/float64(sum.hosts), sum.trip/time.Duration(sum.hosts)
+	}
+	return sum
+}
+
+// byTurn orders a queue. Plans that have begun go before all others, so that work
+// begun is work finished. The rest compete on value.
+func byTurn(a, b *part) int {
+	switch {
+	case a.order.begun && b.order.begun:
+		return cmp.Compare(a.order.rank, b.order.rank)
+	case a.order.begun:
+		return -1
+	case b.order.begun:
+		return 1
+	}
+	return cmp.Compare(b.order.priority, a.order.priority)
+}
+
+func (s *site) insert(p *part) {
+	at := len(s.queue)
+	for at > 0 && byTurn(p, s.queue[at-1]) < 0 {
+		at--
+	}
+	s.queue, p.queuedAt = slices.Insert(s.queue, at, p), s
+}
+
+func (p *part) dequeue() {
+	if s := p.queuedAt; s != nil {
+		i := slices.Index(s.queue, p)
+		s.queue, p.queuedAt = slices.Delete(s.queue, i, i+1), nil
+	}
+}
+
+// starve has a site fed no later than t.
+func (c *Cell) starve(s *site, t mono.Time) {
+	if len(s.queue) == 0 {
+		return
+	}
+	if c.feedAt = min(c.feedAt, t); !s.hungry {
+		s.hungry, c.hungry = true, append(c.hungry, s)
+	}
+}
+
+// feed binds the first parts of a queue to the hosts that are about to have a core.
+func (c *Cell) feed(s *site) {
+	for i := 0; i < min(len(s.queue), feedDepth); {
+		p := s.queue[i]
+		switch h, again := c.pick(s, p); {
+		case h != nil:
+			c.bind(p, h)
+			i = 0
+		case again == Never && s.supply(c.now).hosts == 0:
+			c.strand(p)
+			i = 0
+		default:
+			c.starve(s, again)
+			i++
+		}
+	}
+}
+
+// pick returns the host that would finish a part soonest, of those that are ready for
+// it. With none, again is when one should be, if it is only a matter of time.
+func (c *Cell) pick(s *site, p *part) (best *Host, again mono.Time) {
+	again = Never
+	var least time.Duration
+	for _, h := range s.hosts {
+		if !h.using || h.intake == pb.Intake_INTAKE_BEGUN && !p.order.begun || h.unseen > 0 && h.unseen+p.size() > maxUnseen || p.tried(h) {
+			continue
+		}
+		wait, run := h.wait(c.now), scale(p.cost, h.paceAt(c.now))
+		// With no other host to wait for, the gate's own queue is the better place. A
+		// rescue is more urgent than what a replica has, and takes its core.
+		if ahead := wait - feedAhead; ahead > 0 && !p.rescued && (len(s.hosts) > 1 || !p.order.begun) {
+			if h.blocked == 0 {
+				again = min(again, c.now.Add(ahead))
+			}
+			continue
+		}
+		if c.now.Add(run+h.trip) > p.finishBy {
+			continue
+		}
+		// Among equals, the host that has gone longest without a job.
+		if takes := wait + scale(run, 1+(h.stretch()-1)*exposure) + h.trip - scale(min(c.now.Sub(h.sentAt), turnAge), turnWeight); best == nil || takes < least {
+			best, least = h, takes
+		}
+	}
+	return best, again
+}
+
+// shed refuses, from a queue, the plans that have not begun and will not get a core in time.
+func (c *Cell) shed(s *site) {
+	if len(s.queue) == 0 {
+		return
+	}
+	sum := s.supply(c.now)
+	if sum.hosts == 0 {
+		return
+	}
+	var hopeless []*order
+	ahead := sum.blocked + sum.owed
+	for _, p := range s.queue {
+		if !p.order.begun && c.now.Add(scale(ahead, shedShare/sum.spare)) > p.startBy {
+			hopeless = append(hopeless, p.order)
+			continue
+		}
+		ahead += scale(p.cost, sum.pace)
+	}
+	for _, o := range hopeless {
+		c.drop(o)
+	}
+}

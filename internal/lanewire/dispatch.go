@@ -1,0 +1,62 @@
+package lanewire
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// The kinds of frame to and from a dispatcher. They differ from all that an earlier release, or a relay's peer, knows.
+const (
+	DispatchHello byte = iota + 32
+	FromClient
+	ToClient
+	ToGate
+	FromGate
+)
+
+const (
+	// MaxEncoded limits the encoded calls of one part, and its replies, each together. It leaves room for metadata beside MaxFrame of payload.
+	MaxEncoded = MaxFrame + 32<<10
+	// MaxDispatchFrame leaves room for the rest of a frame.
+	MaxDispatchFrame = MaxEncoded + 64<<10
+)
+
+// Size adds up the lengths of some encoded messages.
+func Size(encoded [][]byte) (size int) {
+	for _, b := range encoded {
+		size += len(b)
+	}
+	return size
+}
+
+// CallOf decodes a job's call, and adds the fields that it carries from earlier replies.
+func CallOf(job *pb.Job) (*pb.LaneCall, error) {
+	call := new(pb.LaneCall)
+	if err := proto.Unmarshal(job.Call, call); err != nil {
+		return nil, err
+	}
+	for _, c := range job.Carries {
+		var reply pb.LaneReply
+		if int(c.Step) >= len(job.Replies) || proto.Unmarshal(job.Replies[c.Step], &reply) != nil {
+			return nil, fmt.Errorf("step %d has no reply to carry a field from", c.Step)
+		}
+		for rest := reply.Payload; len(rest) > 0; {
+			number, kind, length := protowire.ConsumeField(rest)
+			if length < 0 {
+				return nil, fmt.Errorf("the reply to step %d: %w", c.Step, protowire.ParseError(length))
+			}
+			if _, _, tag := protowire.ConsumeTag(rest); number == protowire.Number(c.From) {
+				call.Payload = append(protowire.AppendTag(call.Payload, protowire.Number(c.To), kind), rest[tag:length]...)
+			}
+			rest = rest[length:]
+		}
+		if len(call.Payload) > MaxEncoded {
+			return nil, fmt.Errorf("with the fields that it carries, the request is over the limit of %d bytes", MaxFrame)
+		}
+	}
+	return call, nil
+}

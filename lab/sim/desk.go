@@ -1,0 +1,172 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/dispatch"
+	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/lab/raw"
+	"github.com/lanternfeed/ebb/lab/scenario"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// deskNode is the part of one relay that dispatches for the clients of one loop. It
+// runs on that loop, since the control plane's lags by an epoch, and shares its relay's faults.
+type deskNode struct {
+	*node
+	cell  *cell
+	relay *relayNode
+	// dispatchers are the present process's, by the name of their cell.
+	dispatchers map[string]*dispatcher
+}
+
+func (w *world) addDesks(c *cell) {
+	c.desks = map[string]*deskNode{}
+	for _, r := range w.control.relays {
+		d := &deskNode{cell: c, relay: r}
+		d.node = w.net.add(c.loop, r.name, func(*process) { d.dispatchers = map[string]*dispatcher{} })
+		c.desks[r.name], r.desks = d, append(r.desks, d)
+	}
+}
+
+// busiestRelay names the relay that most of the cell's clients use.
+func (c *cell) busiestRelay() string {
+	users, most := map[string]int{}, c.control.relays[0].name
+	for _, i := range c.spec.Clients {
+		if l := c.clients[i].client.line(); l != nil {
+			if users[l.Addr]++; users[l.Addr] > users[most] {
+				most = l.Addr
+			}
+		}
+	}
+	return most
+}
+
+// dispatcher stands where package desk does, round the shipped scheduler of one cell.
+type dispatcher struct {
+	*process
+	cell *cell
+	core *dispatch.Cell
+	due  *alarm
+}
+
+// briefing is what a relay has told a dispatcher. It belongs to the control plane's loop.
+type briefing struct {
+	to      *dispatcher
+	cell    string
+	version uint64
+	expires mono.Time
+}
+
+func (n *deskNode) dispatcher(name string) *dispatcher {
+	if d := n.dispatchers[name]; d != nil {
+		return d
+	}
+	d := &dispatcher{process: n.proc, cell: n.cell}
+	d.core = dispatch.New(dispatch.Config{NoDetection: n.cell.control.noDetection}, d)
+	d.due = d.newAlarm(func() {
+		if d.now >= d.core.Next() {
+			d.core.Advance(d.now)
+		}
+		d.rearm()
+	})
+	n.dispatchers[name] = d
+	n.pushTo(n.relay.loop, event{at: n.now, do: func() {
+		r := n.relay
+		r.asking = slices.DeleteFunc(r.asking, func(b *briefing) bool { return b.to.node == d.node && b.cell == name })
+		if r.asking = append(r.asking, &briefing{to: d, cell: name}); r.running() {
+			r.relay.brief()
+		}
+	}})
+	return d
+}
+
+// brief passes the relay's lease and directory to its dispatchers.
+func (r *relay) brief() {
+	expires := r.core.Expires()
+	for _, b := range r.all.asking {
+		d := b.to
+		if version := r.core.CellVersion(b.cell); version != b.version {
+			members := r.core.Members(b.cell)
+			b.version = version
+			r.pushTo(d.loop, event{at: r.now, to: &d.self, do: func() { d.core.SetGates(d.now, members); d.rearm() }})
+		}
+		if expires != b.expires {
+			b.expires = expires
+			r.pushTo(d.loop, event{at: r.now, to: &d.self, do: func() { d.core.Renew(d.now, expires); d.rearm() }})
+		}
+	}
+}
+
+// rearm follows every call to the core.
+func (d *dispatcher) rearm() { d.due.setLate(d.core.Next(), clientTimerLate) }
+
+func (d *dispatcher) accept(c *clientConn) {
+	c.dispatcher, c.joined = d, d.core.Join(d.now, c)
+	c.far.onClose = func() {
+		d.core.Leave(d.now, c.joined)
+		d.rearm()
+	}
+	d.rearm()
+}
+
+// gateConn is one connection from a dispatcher to a gate.
+type gateConn struct {
+	connection
+	dispatcher *dispatcher
+	host       *dispatch.Host
+	// Set at the far end:
+	gate   *gate
+	number uint64
+}
+
+func (l *gateConn) hear(m *pb.FromGate) {
+	d := l.dispatcher
+	if !d.core.FromGate(d.now, l.host, m) {
+		l.near.hangUp()
+	}
+	d.rearm()
+}
+
+func (d *dispatcher) dial(h *dispatch.Host, pause time.Duration) {
+	l, to := &gateConn{dispatcher: d, host: h}, d.cell.hostsByName[h.Addr]
+	h.Link = l
+	l.dial(d.process, to.node, func() { to.host.gate.accept(l) }, func() {
+		d.core.Lost(d.now, h)
+		d.rearm()
+		d.after(pause, func() {
+			if h.Link == l {
+				d.dial(h, min(2*pause, dispatch.LastRedial))
+			}
+		})
+	})
+}
+
+// The methods below are dispatch.Effects.
+
+func (d *dispatcher) ToClient(to *dispatch.Client, m *pb.ToClient) {
+	c := to.Link.(*clientConn)
+	c.far.send(func() { c.hear(m) })
+}
+
+func (d *dispatcher) ToGate(h *dispatch.Host, m *pb.ToGate) {
+	l := h.Link.(*gateConn)
+	l.near.send(func() {
+		l.gate.sched.Hear(l.gate.now, l.number, m)
+		l.gate.rearm()
+	})
+}
+
+func (d *dispatcher) Dial(h *dispatch.Host) { d.dial(h, dispatch.FirstRedial) }
+
+func (d *dispatcher) Forget(h *dispatch.Host) {
+	h.Link.(*gateConn).near.close()
+	h.Link = nil
+}
+
+func (d *dispatcher) Using(h *dispatch.Host, using bool) {
+	if spec := d.cell.hostsByName[h.Addr].spec; spec.Pool == scenario.Opportunistic {
+		d.cell.gateChanges.add(raw.GateChange{Client: d.id, Host: spec.Index, Usable: using, At: d.elapsed()})
+	}
+}

@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/lanternfeed/ebb/internal/dispatch"
+	"github.com/lanternfeed/ebb/internal/place"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// clientConn is one connection from a client to a dispatcher.
+type clientConn struct {
+	connection
+	client *client
+	line   *place.Line
+	// Set at the far end:
+	dispatcher *dispatcher
+	joined     *dispatch.Client
+}
+
+func (c *client) startRoute() {
+	c.route = place.NewRoute(c.rand.Uint64(), c)
+	c.due = c.newAlarm(func() {
+		if c.now >= c.route.Next() {
+			c.route.Advance(c.now)
+		}
+		c.rearm()
+	})
+}
+
+// rearm follows every call to the route.
+func (c *client) rearm() { c.due.setLate(c.route.Next(), clientTimerLate) }
+
+func (c *client) aim() {
+	if !c.wanted || c.cellName == nil {
+		return
+	}
+	var relays []string
+	for _, r := range c.cell.control.relays {
+		relays = append(relays, r.name)
+	}
+	c.route.Aim(c.now, *c.cellName, relays)
+	c.rearm()
+}
+
+func (c *client) line() *place.Line {
+	l, _ := c.route.Current()
+	return l
+}
+
+func (l *clientConn) hear(m *pb.ToClient) {
+	c := l.client
+	c.route.Hear(c.now, l.line, m)
+	if a := c.attempt(m.Id); a != nil {
+		a.hear(m)
+	}
+	c.rearm()
+}
+
+// The methods below are place.Effects.
+
+func (c *client) Dial(line *place.Line, cell string) {
+	l, to := &clientConn{client: c, line: line}, c.cell.desks[line.Addr]
+	line.Link = l
+	l.dial(c.process, to.node, func() { to.dispatcher(cell).accept(l) }, func() {
+		c.route.Broken(c.now, line, "the connection closed")
+		c.rearm()
+	})
+}
+
+func (c *client) Hangup(line *place.Line) {
+	line.Link.(*clientConn).near.close()
+	c.after(0, func() {
+		for _, a := range slices.Clone(c.attempts) {
+			if a.place.Line == line {
+				a.miss()
+			}
+		}
+	})
+}
+
+func (c *client) Send(line *place.Line, m *pb.FromClient) {
+	l := line.Link.(*clientConn)
+	l.near.send(func() {
+		d := l.dispatcher
+		d.core.FromClient(d.now, l.joined, m)
+		d.rearm()
+	})
+}
