@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/spelling"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -17,13 +18,14 @@ func (c *Cell) admit(o *order) pb.Verdict {
 	var total, fixed, divided time.Duration
 	for i := len(o.Stages) - 1; i >= 0; i-- {
 		m, st := o.Stages[i], &o.stages[i]
-		st.own, st.cost = c.sites[siteName{pool: m.Pool}], scale(window(m.CostNs), o.Size)
+		name := siteName{pool: spelling.Key(m.Pool)}
 		if m.Sharded {
-			st.own = c.sites[siteName{m.Pool, o.Shard}]
+			name.shard = o.Shard
 		}
+		st.own, st.cost = c.sites[name], scale(window(m.CostNs), o.Size)
 		sum := st.own.supply(c.now)
 		if m.Or != "" {
-			st.or = c.sites[siteName{pool: m.Or}]
+			st.or = c.sites[siteName{pool: spelling.Key(m.Or)}]
 			if or := st.or.supply(c.now); or.intake > sum.intake {
 				sum = or
 			}
