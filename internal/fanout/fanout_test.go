@@ -1,11 +1,13 @@
 package fanout
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/lease"
 	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/peerwire"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -53,7 +55,7 @@ func relayWith(t *testing.T, clients int) (*Relay, mono.Time) {
 	r := New(now, Config{})
 	r.Granted(now, &ebbv1.RelayGrant{Terms: []byte{1}, Offer: lease.Offer{Request: r.Request(now).GetRequest(), Life: lease.Max}.Proto()})
 	for range clients {
-		p, err := r.Join(&ebbv1.PeerHello{})
+		p, err := r.Join(&ebbv1.PeerHello{Protocol: peerwire.Protocol})
 		if err != nil || r.Renew(now, p, &ebbv1.Renewal{Request: 1}) != nil {
 			t.Fatal("a client was refused")
 		}
@@ -123,4 +125,33 @@ func TestSilentPeersAreDropped(t *testing.T) {
 		}
 	}
 	t.Error("never dropped")
+}
+
+func TestOutdatedClientGetsNoWorkAndIsToldWhyOnceItServes(t *testing.T) {
+	r, now := relayWith(t, 0)
+	r.Hear([]*ebbv1.GateRecord{{Id: 1, Addr: "a:1", Pool: "p", Cores: 1, Usable: true}})
+	renew := func(requests uint64) error {
+		p, err := r.Join(&ebbv1.PeerHello{Place: 7})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer r.Leave(p, false)
+		err = r.Renew(now, p, &ebbv1.Renewal{Request: 1, ClientReport: &ebbv1.ClientReport{ClientSeconds: 1, Requests: requests}})
+		if g := r.Grant(now, p); g.GetOffer() == nil || g.Terms != nil || !g.GetView().GetComplete() || g.GetView().GetGroups() != nil {
+			t.Errorf("it was granted %v", g)
+		}
+		return err
+	}
+	if idle, first, again := renew(0), renew(5), renew(5); idle != nil || !errors.Is(first, errOutdatedClient) || again != nil {
+		t.Errorf("while idle: %v; when it first serves: %v; on its return: %v", idle, first, again)
+	}
+	if report := r.Request(now.Add(roundEvery)).GetReport(); report != nil {
+		t.Errorf("the leader is told of %v", report)
+	}
+	for at := now; r.awake < firstWarningGap; at = at.Add(TickEvery) {
+		r.Tick(at)
+	}
+	if renew(5) == nil {
+		t.Error("it is not told again, though it may not have logged the first refusal")
+	}
 }

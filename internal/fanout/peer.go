@@ -12,6 +12,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/directory"
 	"github.com/lanternfeed/ebb/internal/lease"
 	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/peerwire"
 	"github.com/lanternfeed/ebb/internal/spelling"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -29,6 +30,7 @@ const (
 type Peer struct {
 	index    int // in Relay.clients or Relay.gates; -1 after Leave
 	heard    time.Duration
+	outdated bool // its protocol is older than the relay's
 	request  uint64
 	received mono.Time // when that request arrived
 
@@ -74,8 +76,11 @@ func (r *Relay) Join(hello *ebbv1.PeerHello) (*Peer, error) {
 	if len(r.clients)+len(r.gates) >= r.cfg.MaxPeers {
 		return nil, fmt.Errorf("this relay has its limit of %d peers", r.cfg.MaxPeers)
 	}
-	p := &Peer{heard: r.awake, reader: directory.Reader{Place: hello.GetPlace(), Cell: spelling.Key(hello.GetCell())}}
+	p := &Peer{heard: r.awake, outdated: hello.GetProtocol() < peerwire.Protocol, reader: directory.Reader{Place: hello.GetPlace(), Cell: spelling.Key(hello.GetCell())}}
 	if record := hello.GetGate(); record != nil {
+		if p.outdated {
+			return nil, errOutdatedGate
+		}
 		record.Pool, record.Cell = spelling.Key(record.Pool), spelling.Key(record.Cell)
 		if err := directory.Check(record); err != nil {
 			return nil, err
@@ -84,9 +89,9 @@ func (r *Relay) Join(hello *ebbv1.PeerHello) (*Peer, error) {
 			return nil, fmt.Errorf("the cluster has its limit of %d gates", directory.MaxGates)
 		}
 		p.gate = &gate{hello: record, notice: hello.GetNotice()}
-	} else if err := directory.CheckCell(hello.GetCell()); err != nil {
+	} else if err := directory.CheckCell(p.reader.Cell); err != nil {
 		return nil, err
-	} else if hello.GetCell() == "" {
+	} else if p.reader.Cell == "" && !p.outdated {
 		p.placed = cells.NewClient(hello.GetPlace(), hello.FormerCell)
 		r.place(p)
 	}
@@ -124,6 +129,9 @@ func (r *Relay) Renew(now mono.Time, p *Peer, m *ebbv1.Renewal) error {
 	g := p.gate
 	if g == nil {
 		p.heard = r.awake
+		if p.outdated {
+			return r.warnOutdated(p, m.GetClientReport())
+		}
 		r.merger.AddClient(m.GetClientReport())
 		if p.placed != nil {
 			p.placed.Observe(m.GetClientReport())

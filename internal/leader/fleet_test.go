@@ -270,9 +270,9 @@ func (f *fleet) dial(p *peer) {
 		if p.conn = c; p.hello.Gate != nil {
 			p.hello.Gate.Session++
 		}
-		hello := proto.CloneOf(p.hello)
+		hello := renew.GateHello(proto.CloneOf(p.hello.GetGate()), false)
 		if hello.Gate == nil {
-			hello = p.client.Hello(hello.GetPlace(), hello.GetCell())
+			hello = p.client.Hello(p.hello.GetPlace(), p.hello.GetCell())
 		}
 		f.up(c, func() {
 			c.state, _ = c.relay.Join(hello)

@@ -113,10 +113,10 @@ func (g *GateSession) attach(conn *link.Conn) error {
 	g.sessions++
 	g.conn = conn
 	g.setBeatingLocked(g.lease.Grant().Opportunistic)
-	return conn.SendProto(peerwire.Hello, &ebbv1.PeerHello{Notice: g.notice, Gate: &ebbv1.GateRecord{
+	return conn.SendProto(peerwire.Hello, renew.GateHello(&ebbv1.GateRecord{
 		Id: g.id, Session: g.sessions, Addr: g.cfg.Addr,
 		Pool: g.cfg.Pool, Shard: g.cfg.Shard, Cell: g.cfg.Cell, Cores: uint32(max(g.cfg.Cores, 1)),
-	}})
+	}, g.notice))
 }
 
 func (g *GateSession) detach() {

@@ -9,6 +9,9 @@ import (
 )
 
 const (
+	// Protocol is what peers put in their hello. A peer with a lower one can take
+	// no part in extra work.
+	Protocol = 1
 	// MaxFrame is the longest body, in bytes.
 	MaxFrame = 1 << 20
 	// MaxBatch is the most records in one frame.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/lease"
 	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/peerwire"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -62,7 +63,7 @@ func (c *Client) Cell() string { return *cmp.Or(c.cell, new(string)) }
 
 // Hello greets a relay. cell is the one that the client names, if any.
 func (c *Client) Hello(place uint64, cell string) *ebbv1.PeerHello {
-	return &ebbv1.PeerHello{Place: place, Cell: cell, FormerCell: c.cell}
+	return &ebbv1.PeerHello{Protocol: peerwire.Protocol, Place: place, Cell: cell, FormerCell: c.cell}
 }
 
 // see keeps what a complete view leaves out as empty, so that its loss is reported.

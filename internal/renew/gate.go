@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/lease"
 	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/peerwire"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -21,6 +22,11 @@ const demandMemory = 4 * time.Second
 type GateLease struct {
 	lease.Holding
 	wants map[string]float64
+}
+
+// GateHello greets a relay. notice says that the gate is being reclaimed.
+func GateHello(record *ebbv1.GateRecord, notice bool) *ebbv1.PeerHello {
+	return &ebbv1.PeerHello{Protocol: peerwire.Protocol, Gate: record, Notice: notice}
 }
 
 // Observe folds in a report that covers span.

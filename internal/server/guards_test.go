@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/link"
 	"github.com/lanternfeed/ebb/internal/peerwire"
+	"github.com/lanternfeed/ebb/internal/renew"
 	"github.com/lanternfeed/ebb/internal/server"
 	"github.com/lanternfeed/ebb/internal/trialca/catest"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -46,14 +47,16 @@ var someGate = &ebbv1.GateRecord{Id: 1, Addr: "host:1", Pool: "ranker", Cores: 1
 func TestRelayRefusesBadFramesByName(t *testing.T) {
 	t.Parallel()
 	s := pilot(t, plain)
-	client, gate := frame(t, peerwire.Hello, &ebbv1.PeerHello{}), frame(t, peerwire.Hello, &ebbv1.PeerHello{Gate: someGate})
+	client, gate := frame(t, peerwire.Hello, &ebbv1.PeerHello{}), frame(t, peerwire.Hello, renew.GateHello(someGate, false))
 	one := []*ebbv1.LedgerEntry{{Token: "x"}}
 	for want, frames := range map[string][][]byte{
 		"must be a hello":     {frame(t, peerwire.Renewal, &ebbv1.Renewal{})},
 		"too large":           {client, {0xff, 0xff, 0xff, 0x7f, peerwire.Renewal}},
 		"renewal:":            {client, {1, 0, 0, 0, peerwire.Renewal, 0xff}},
 		"cell must be":        {frame(t, peerwire.Hello, &ebbv1.PeerHello{Cell: strings.Repeat("x", 200)})},
-		"has no id":           {frame(t, peerwire.Hello, &ebbv1.PeerHello{Gate: &ebbv1.GateRecord{}})},
+		"has no id":           {frame(t, peerwire.Hello, renew.GateHello(&ebbv1.GateRecord{}, false))},
+		"upgrade the gate":    {frame(t, peerwire.Hello, &ebbv1.PeerHello{Gate: someGate})},
+		"upgrade the SDK":     {client, frame(t, peerwire.Renewal, &ebbv1.Renewal{Request: 1, ClientReport: &ebbv1.ClientReport{Requests: 1}})},
 		"needs a claim":       {gate, frame(t, peerwire.Renewal, &ebbv1.Renewal{Request: 1})},
 		"may not send record": {gate, frame(t, peerwire.Records, &ebbv1.RecordBatch{Entries: one})},
 		"an id for each":      {client, frame(t, peerwire.Records, &ebbv1.RecordBatch{Entries: one, Ids: []uint64{1, 2}})},
@@ -99,7 +102,7 @@ func TestRoles(t *testing.T) {
 	}
 
 	renewal := frame(t, peerwire.Renewal, &ebbv1.Renewal{Request: 1, Claim: &ebbv1.GateClaim{}})
-	for role, hello := range map[transport.Role]*ebbv1.PeerHello{transport.Client: {Gate: someGate}, transport.Gate: {}, transport.Operator: {}} {
+	for role, hello := range map[transport.Role]*ebbv1.PeerHello{transport.Client: renew.GateHello(someGate, false), transport.Gate: {}, transport.Operator: {}} {
 		if kind, _ := reply(t, as(role), s.RelayAddr(), frame(t, peerwire.Hello, hello), renewal); kind == peerwire.Grant {
 			t.Errorf("the role %s was served after the hello %v", role, hello)
 		}

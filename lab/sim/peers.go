@@ -129,7 +129,7 @@ func (s *gateSession) hello() *pb.PeerHello {
 	g := s.gate
 	s.count++
 	record := &pb.GateRecord{Id: s.id, Session: s.count, Addr: g.name, Pool: pools[g.spec.Pool], Shard: g.shard(), Cell: g.cell.name, Cores: uint32(g.cores.count)}
-	return &pb.PeerHello{Gate: record, Notice: g.leaving}
+	return renew.GateHello(record, g.leaving)
 }
 
 func (s *gateSession) renewal() *pb.Renewal {

@@ -116,7 +116,10 @@ type PeerHello struct {
 	Gate   *GateRecord `protobuf:"bytes,3,opt,name=gate,proto3" json:"gate,omitempty"`
 	Notice bool        `protobuf:"varint,4,opt,name=notice,proto3" json:"notice,omitempty"`
 	// The cell that a relay last told the client it was in, where it should stay.
-	FormerCell    *string `protobuf:"bytes,5,opt,name=former_cell,json=formerCell,proto3,oneof" json:"former_cell,omitempty"`
+	FormerCell *string `protobuf:"bytes,5,opt,name=former_cell,json=formerCell,proto3,oneof" json:"former_cell,omitempty"`
+	// Which way of placing extra work the peer knows. Zero is the first release's
+	// tickets, and 1 is through dispatchers.
+	Protocol      uint32 `protobuf:"varint,6,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +187,13 @@ func (x *PeerHello) GetFormerCell() string {
 		return *x.FormerCell
 	}
 	return ""
+}
+
+func (x *PeerHello) GetProtocol() uint32 {
+	if x != nil {
+		return x.Protocol
+	}
+	return 0
 }
 
 type Renewal struct {
@@ -1643,14 +1653,15 @@ var File_ebb_v1_control_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x14ebb/v1/control.proto\x12\x06ebb.v1\x1a\x13ebb/v1/ledger.proto\x1a\x13ebb/v1/report.proto\x1a\x13ebb/v1/status.proto\"\xab\x01\n" +
+	"\x14ebb/v1/control.proto\x12\x06ebb.v1\x1a\x13ebb/v1/ledger.proto\x1a\x13ebb/v1/report.proto\x1a\x13ebb/v1/status.proto\"\xc7\x01\n" +
 	"\tPeerHello\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\x06R\x05place\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12&\n" +
 	"\x04gate\x18\x03 \x01(\v2\x12.ebb.v1.GateRecordR\x04gate\x12\x16\n" +
 	"\x06notice\x18\x04 \x01(\bR\x06notice\x12$\n" +
 	"\vformer_cell\x18\x05 \x01(\tH\x00R\n" +
-	"formerCell\x88\x01\x01B\x0e\n" +
+	"formerCell\x88\x01\x01\x12\x1a\n" +
+	"\bprotocol\x18\x06 \x01(\rR\bprotocolB\x0e\n" +
 	"\f_former_cell\"\xfa\x01\n" +
 	"\aRenewal\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x04R\arequest\x129\n" +
