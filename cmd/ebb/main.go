@@ -24,6 +24,7 @@ type commands struct {
 	Server    serverCmd    `cmd:"" group:"Run" help:"Run a controller, a ledger node, a relay, or all three."`
 	Bootstrap bootstrapCmd `cmd:"" group:"Run" help:"Create a cluster out of running servers, unless it exists."`
 	Proxy     proxyCmd     `cmd:"" group:"Run" help:"Be the gate of a model server that cannot be changed."`
+	Front     frontCmd     `cmd:"" group:"Run" help:"Be the client for a front end in any language, on the way to its model server."`
 	Certs     certsCmd     `cmd:"" group:"Run" help:"Make a trial CA and a certificate for each role, or renew them."`
 
 	Status  statusCmd  `cmd:"" group:"On call" help:"Is it Ebb? Baseline against the quiet reference, coverage and each resource."`

@@ -136,11 +136,7 @@ func proxyRoutes(p *proxy.Proxy) http.Handler {
 		"/off":     func() { p.Gate().SetOff(true) },
 		"/on":      func() { p.Gate().SetOff(false) },
 	} {
-		mux.Handle("POST "+path, transport.Require(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			do()
-			slog.Info("local call", "path", path)
-			w.WriteHeader(http.StatusNoContent)
-		}), transport.Gate, transport.Operator))
+		mux.Handle("POST "+path, localCall(do, transport.Gate))
 	}
 	return mux
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"time"
@@ -62,4 +63,13 @@ func (f securityFlags) webURL(l net.Listener) string {
 		return "https://" + l.Addr().String()
 	}
 	return "http://" + l.Addr().String()
+}
+
+// localCall serves a switch on a sidecar, to its own role and to operators.
+func localCall(do func(), own transport.Role) http.Handler {
+	return transport.Require(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		do()
+		slog.Info("local call", "path", r.URL.Path)
+		w.WriteHeader(http.StatusNoContent)
+	}), own, transport.Operator)
 }

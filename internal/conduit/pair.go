@@ -14,9 +14,9 @@ import (
 	"github.com/lanternfeed/ebb/internal/busy"
 )
 
-// lastWords is how long an end that has gone may take to have what it sent delivered, such as a
+// LastWords is how long an end that has gone may take to have what it sent delivered, such as a
 // refusal of the upload that is still being written to it.
-const lastWords = 5 * time.Second
+const LastWords = 5 * time.Second
 
 // pair is a caller's connection and its connection to the backend.
 type pair struct {
@@ -57,7 +57,7 @@ func carry(from, to *end, read func(*tap) error) {
 	switch {
 	case t.writeErr != nil: // The other direction reads from that end, and will pass its fate on.
 		to.wasReset.Store(errors.Is(t.writeErr, syscall.ECONNRESET))
-		_ = from.SetWriteDeadline(time.Now().Add(lastWords))
+		_ = from.SetWriteDeadline(time.Now().Add(LastWords))
 	case errors.Is(err, io.EOF) && !from.wasReset.Load(), errors.Is(err, os.ErrDeadlineExceeded):
 		closeWrite(to.Conn)
 	default:
@@ -83,4 +83,13 @@ func socket(c net.Conn) *net.TCPConn {
 		c = secure.NetConn()
 	}
 	return c.(*net.TCPConn)
+}
+
+// PassEnd ends the stream to a connection as another's ended: cleanly, or with a reset.
+func PassEnd(to net.Conn, clean bool) {
+	if clean {
+		closeWrite(to)
+	} else {
+		reset(to)
+	}
 }

@@ -1,0 +1,123 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternfeed/ebb"
+	"github.com/lanternfeed/ebb/ebbprom"
+	"github.com/lanternfeed/ebb/internal/front"
+	"github.com/lanternfeed/ebb/transport"
+)
+
+// frontQuiet is how long requests must have stayed away before a draining front believes that they have stopped.
+const frontQuiet = 3 * time.Second
+
+type frontCmd struct {
+	Backend string   `required:"" placeholder:"URL" help:"Baseline's model server: http://HOST:PORT or grpc://HOST:PORT."`
+	Routes  []string `name:"route" required:"" sep:"none" placeholder:"ROUTE" help:"A unary request that may get a plan: '[METHOD] PATH plan=NAME pool=POOL [path=PATH] [endpoint=NAME]'. Repeat it for more."`
+	Relays  []string `name:"relay" env:"EBB_RELAYS" default:"127.0.0.1:7410" placeholder:"ADDR" help:"Relays, separated by commas (default ${default})."`
+
+	Listen string        `default:"127.0.0.1:7430" placeholder:"ADDR" help:"Address for the model client. It is plain text on loopback, with --certs too (default ${default})."`
+	HTTP   string        `default:"127.0.0.1:7482" placeholder:"ADDR" help:"Address for probes, metrics and local calls (default ${default})."`
+	Drain  time.Duration `default:"60s" help:"The longest that requests are still served after SIGTERM (default ${default})."`
+	securityFlags
+}
+
+type frontAddrs struct {
+	Listen string `json:"listen"`
+	HTTP   string `json:"http"`
+}
+
+func (c *frontCmd) Run(ctx context.Context, out *console) error {
+	backend, err := url.Parse(c.Backend)
+	if err != nil || backend.Scheme != "http" && backend.Scheme != "grpc" || backend.Port() == "" || strings.Trim(backend.RequestURI(), "/") != "" || backend.User != nil {
+		return badInput(fmt.Errorf("--backend %q: want http://HOST:PORT or grpc://HOST:PORT", c.Backend))
+	}
+	routes, err := front.ParseRoutes(c.Routes)
+	if err != nil {
+		return badInput(fmt.Errorf("--route %w", err))
+	}
+	l, err := c.listen(backend.Scheme)
+	if err != nil {
+		return badInput(fmt.Errorf("--listen: %w", err))
+	}
+	defer l.Close()
+	if reachesItself(l, backend.Host) {
+		return badInput(fmt.Errorf("--backend %s is the front's own address", c.Backend))
+	}
+	cfg := ebb.FromEnv()
+	cfg.Relays, cfg.Transport = strings.Fields(strings.Join(c.Relays, " ")), c.transport()
+	client, err := ebb.New(cfg)
+	if err != nil {
+		return badInput(err)
+	}
+	defer client.Close()
+	web, webListener, err := c.transport().HTTPServer(c.HTTP, frontRoutes(ctx, client))
+	if err != nil {
+		return badInput(fmt.Errorf("--http: %w", err))
+	}
+	defer webListener.Close()
+
+	f := front.New(front.Config{Backend: backend.Host, Routes: routes, Client: client, Logger: slog.Default()})
+	defer f.Close()
+	go f.Serve(l)
+	running, ctx := errgroup.WithContext(ctx)
+	// Probes and metrics go on for as long as baseline does.
+	serving, drained := context.WithCancel(context.WithoutCancel(ctx))
+	running.Go(func() error { return serveHTTP(serving, web, webListener) })
+	running.Go(func() error {
+		defer drained()
+		<-ctx.Done()
+		limit, cancel := context.WithTimeout(serving, c.Drain)
+		defer cancel()
+		f.Drain(limit, frontQuiet)
+		return nil
+	})
+	running.Go(func() error {
+		addrs := frontAddrs{Listen: l.Addr().String(), HTTP: c.webURL(webListener)}
+		return out.print(addrs, func(w io.Writer) { fmt.Fprintf(w, "model client\t%s\nmetrics\t%s/metrics\n", addrs.Listen, addrs.HTTP) })
+	})
+	return running.Wait()
+}
+
+// listen leaves loopback in plain text, so that the model client beside a front needs no certificate.
+func (c *frontCmd) listen(scheme string) (net.Listener, error) {
+	addr, err := net.ResolveTCPAddr("tcp", c.Listen)
+	switch {
+	case err != nil:
+		return nil, err
+	case addr.IP.IsLoopback():
+		return transport.Config{}.ListenRaw(addr.String())
+	case scheme == "grpc":
+		return c.transport().ListenRaw(c.Listen, "h2")
+	default:
+		return c.transport().ListenRaw(c.Listen, "http/1.1")
+	}
+}
+
+// reachesItself catches the slip that would open connections without end.
+func reachesItself(l net.Listener, backend string) bool {
+	own := l.Addr().(*net.TCPAddr)
+	host, port, _ := net.SplitHostPort(backend)
+	ip := net.ParseIP(strings.Replace(host, "localhost", "127.0.0.1", 1))
+	return port == fmt.Sprint(own.Port) && (ip.Equal(own.IP) || ip.IsLoopback() && own.IP.IsUnspecified())
+}
+
+// frontRoutes are ready until ctx ends. Baseline needs no lease, so readiness does not wait for one.
+func frontRoutes(ctx context.Context, client *ebb.Client) http.Handler {
+	mux := newMux(func() bool { return ctx.Err() == nil }, ebbprom.Client(client))
+	for path, off := range map[string]bool{"/off": true, "/on": false} {
+		mux.Handle("POST "+path, localCall(func() { client.SetOff(off) }, transport.Client))
+	}
+	return mux
+}

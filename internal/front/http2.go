@@ -1,0 +1,325 @@
+package front
+
+import (
+	"io"
+	"math"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+const (
+	// backendWindow bounds the answers' data that one connection holds.
+	backendWindow = 32 << 20
+	// creditBatch is how much of that window is given back at a time.
+	creditBatch = 1 << 20
+	// pingEcho is how long after a delayed frame the caller's pings are answered here.
+	pingEcho = time.Second
+)
+
+// http2Pair joins two HTTP/2 connections frame by frame, with the same stream numbers on both.
+//
+// Settings, resets, GOAWAY and each stream's window go end to end. Headers are changed, and answers held
+// and replaced, so two things that all streams share cannot: the front compresses headers anew, and
+// keeps the connection's window for answers itself, on each side.
+type http2Pair struct {
+	*pair
+	mu                  sync.Mutex
+	toCaller, toBackend *frameWriter
+
+	streams map[uint32]*stream
+	starved map[*stream]struct{} // have data that waits for window
+	emptied sync.Cond            // a stream has gone, or the caller
+	// newest is the caller's last stream, and served the last that the backend will serve.
+	newest, served uint32
+
+	window       int64 // what the caller will take
+	streamWindow int64 // a new stream's
+	credit       int   // owed to the backend
+	// unacked are the caller's settings, which bind from the backend's acknowledgement on.
+	unacked [][]http2.Setting
+	delayed time.Time // when the caller was last sent a frame that had waited
+
+	// whole are the calls whose races start once baseline has been sent. Only the caller's relay touches it.
+	whole []*stream
+
+	callerGreeted, backendGreeted, callerGone bool
+}
+
+func (p *pair) serveHTTP2(fromCaller io.Reader) {
+	h := &http2Pair{
+		pair: p, streams: map[uint32]*stream{}, starved: map[*stream]struct{}{},
+		served: math.MaxInt32, window: initialWindow, streamWindow: initialWindow,
+	}
+	h.toCaller, h.toBackend = newFrameWriter(p.caller, &h.mu), newFrameWriter(p.backend, &h.mu)
+	h.emptied.L = &h.mu
+	if _, err := io.CopyN(h.toBackend, fromCaller, int64(len(http2.ClientPreface))); err != nil {
+		return
+	}
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() {
+		err := h.relay(p.backend, h.toCaller, h.toBackend, h.fromBackend, func() {})
+		close(p.silent)
+		h.finish()
+		p.caller.pass(err)
+	})
+	running.Go(func() {
+		select {
+		case <-p.leave:
+			h.act(h.sendAway)
+		case <-p.silent:
+		}
+	})
+	err := h.relay(fromCaller, h.toBackend, h.toCaller, h.fromCaller, h.startRaces)
+	h.act(func() { h.callerGone = true; h.emptied.Signal() })
+	p.backend.pass(err)
+}
+
+// relay gives each frame to handle until the connection ends. It waits for onward's peer to take
+// what that causes, which holds the sender back, and for back's only if that peer has caused much.
+func (h *http2Pair) relay(from io.Reader, onward, back *frameWriter, handle func(frame any, raw []byte), sent func()) error {
+	var owed int // bytes that these frames have put in back since the last wait
+	r := newFrameReader(from, func() {
+		onward.flush()
+		sent()
+		if owed > 0 {
+			owed = 0
+			back.flushSoon()
+		}
+	})
+	defer sent()
+	defer onward.flush()
+	for {
+		frame, err := r.next()
+		if err != nil {
+			return err
+		}
+		h.mu.Lock()
+		before := back.pending.Len()
+		handle(frame, r.raw.Bytes())
+		after := back.pending.Len()
+		h.mu.Unlock()
+		if owed += after - before; after > before && after > 2*backendWindow {
+			back.flush()
+		}
+	}
+}
+
+// act changes the connection from outside its two relays.
+func (h *http2Pair) act(change func()) {
+	h.mu.Lock()
+	change()
+	credited := h.toBackend.pending.Len() > 0
+	h.mu.Unlock()
+	if credited {
+		h.toBackend.flushSoon()
+	}
+	h.toCaller.flush()
+}
+
+func (h *http2Pair) fromCaller(frame any, raw []byte) {
+	switch f := frame.(type) {
+	case *headerBlock:
+		if f.StreamID > h.newest {
+			h.open(f)
+		} else if s := h.streams[f.StreamID]; s != nil {
+			h.collect(s, nil, f.ended())
+		}
+		h.toBackend.writeHeaders(http2.HeadersFrameParam{StreamID: f.StreamID, EndStream: f.ended(), Priority: f.priority}, withoutEbbFields(f.fields))
+		return
+	case *http2.DataFrame:
+		if s := h.streams[f.StreamID]; s != nil {
+			h.collect(s, f.Data(), f.StreamEnded())
+		}
+	case *http2.RSTStreamFrame:
+		if s := h.streams[f.StreamID]; s != nil {
+			h.forget(s)
+		}
+	case *http2.WindowUpdateFrame:
+		if f.StreamID == 0 {
+			h.window += int64(f.Increment)
+			h.feedStarved()
+			return
+		}
+		if s := h.streams[f.StreamID]; s != nil {
+			s.window += int64(f.Increment)
+			h.pumpLate(s)
+		}
+	case *http2.SettingsFrame:
+		if !f.IsAck() {
+			h.passSettings(f)
+			return
+		}
+	case *http2.PingFrame:
+		// A gRPC caller pings when data arrives, and a gRPC server hangs up on
+		// pings that come when it has sent none lately.
+		if !f.IsAck() && time.Since(h.delayed) < pingEcho {
+			_ = h.toCaller.WritePing(true, f.Data)
+			return
+		}
+	}
+	_, _ = h.toBackend.Write(raw)
+}
+
+// passSettings turns pushes off, which would be streams that the caller did not open.
+func (h *http2Pair) passSettings(f *http2.SettingsFrame) {
+	var settings []http2.Setting
+	for i := range f.NumSettings() {
+		if s := f.Setting(i); s.ID != http2.SettingEnablePush {
+			settings = append(settings, s)
+		}
+	}
+	h.unacked = append(h.unacked, settings)
+	_ = h.toBackend.WriteSettings(append(settings, http2.Setting{ID: http2.SettingEnablePush})...)
+	if !h.callerGreeted {
+		h.callerGreeted = true
+		_ = h.toBackend.WriteWindowUpdate(0, backendWindow-initialWindow)
+	}
+}
+
+func (h *http2Pair) open(b *headerBlock) {
+	if h.newest = b.StreamID; b.StreamID > h.served {
+		return
+	}
+	s := &stream{id: b.StreamID, window: h.streamWindow}
+	h.streams[s.id] = s
+	h.inHand.add(1)
+	target, err := url.ParseRequestURI(field(b.fields, ":path"))
+	if err != nil {
+		return
+	}
+	if s.call = h.newCall(field(b.fields, ":method"), field(b.fields, ":authority"), target); s.call == nil {
+		return
+	}
+	s.state, s.call.header = collecting, make(http.Header, len(b.fields))
+	for _, f := range b.fields {
+		if !f.IsPseudo() {
+			s.call.header.Add(f.Name, f.Value)
+		}
+	}
+	if cookies := s.call.header["Cookie"]; len(cookies) > 1 { // A plan's server may speak HTTP/1.
+		s.call.header.Set("Cookie", strings.Join(cookies, "; "))
+	}
+	h.collect(s, nil, b.ended())
+}
+
+// collect keeps a copy of a call's body, and readies it for the race at its end.
+func (h *http2Pair) collect(s *stream, data []byte, end bool) {
+	c := s.call
+	switch {
+	case s.state != collecting:
+	case len(c.body)+len(data) > maxBody:
+		s.pass(errTooLarge)
+	case end:
+		c.body, s.state, s.begun = append(c.body, data...), racing, make(chan bool, 1)
+		h.whole = append(h.whole, s)
+	default:
+		c.body = append(c.body, data...)
+	}
+}
+
+func (h *http2Pair) startRaces() {
+	for _, s := range h.whole {
+		go func() {
+			v := h.race(s.call, func() bool { return <-s.begun })
+			h.act(func() { h.settle(s, v) })
+		}()
+	}
+	h.whole = nil
+}
+
+func (h *http2Pair) fromBackend(frame any, raw []byte) {
+	switch f := frame.(type) {
+	case *headerBlock:
+		h.take(f.StreamID, piece{kind: http2.FrameHeaders, fields: f.fields, end: f.ended()})
+		return
+	case *http2.DataFrame:
+		if padding := int(f.Length) - len(f.Data()); padding > 0 {
+			h.refund(f.StreamID, padding)
+		}
+		h.take(f.StreamID, piece{kind: http2.FrameData, data: f.Data(), owed: true, end: f.StreamEnded()})
+		return
+	case *http2.RSTStreamFrame:
+		if h.streams[f.StreamID] != nil {
+			h.take(f.StreamID, piece{kind: http2.FrameRSTStream, code: f.ErrCode})
+			return
+		}
+	case *http2.GoAwayFrame:
+		h.served = min(h.served, f.LastStreamID)
+		for _, s := range h.streams {
+			if s.id > h.served {
+				h.forget(s)
+			}
+		}
+	case *http2.SettingsFrame:
+		h.backendGreeted = true
+		if size, ok := f.Value(http2.SettingHeaderTableSize); ok {
+			h.toBackend.encoder.SetMaxDynamicTableSize(size)
+		}
+		if f.IsAck() && len(h.unacked) > 0 {
+			_, _ = h.toCaller.Write(raw)
+			h.adopt(h.unacked[0])
+			h.unacked = h.unacked[1:]
+			return
+		}
+	}
+	_, _ = h.toCaller.Write(raw)
+}
+
+func (h *http2Pair) adopt(settings []http2.Setting) {
+	for _, setting := range settings {
+		switch setting.ID {
+		case http2.SettingHeaderTableSize:
+			h.toCaller.encoder.SetMaxDynamicTableSize(setting.Val)
+		case http2.SettingInitialWindowSize:
+			change := int64(setting.Val) - h.streamWindow
+			h.streamWindow += change
+			for _, s := range h.streams {
+				s.window += change
+			}
+		default:
+		}
+	}
+	h.feedStarved()
+}
+
+// sendAway asks the caller to open no more streams here. Those on their way are still served.
+func (h *http2Pair) sendAway() {
+	if h.backendGreeted && h.served == math.MaxInt32 {
+		_ = h.toCaller.WriteGoAway(h.served, http2.ErrCodeNo, nil)
+	}
+}
+
+// finish delivers the answers that were whole when the backend's connection ended.
+func (h *http2Pair) finish() {
+	h.act(func() {
+		for _, s := range h.streams {
+			if !s.over() {
+				h.forget(s)
+			}
+		}
+		// Or the caller would send more calls into a connection that it should have seen end.
+		if len(h.streams) > 0 && h.served > h.newest {
+			h.served = h.newest
+			_ = h.toCaller.WriteGoAway(h.served, http2.ErrCodeNo, nil)
+		}
+	})
+	h.act(func() {
+		for len(h.streams) > 0 && !h.callerGone {
+			h.emptied.Wait()
+		}
+	})
+	h.inHand.close()
+}
+
+func statusOf(fields []hpack.HeaderField) int {
+	status, _ := strconv.Atoi(field(fields, ":status"))
+	return status
+}

@@ -1,0 +1,73 @@
+package front
+
+import (
+	"log/slog"
+	"net"
+	"net/http"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb"
+)
+
+func TestRoutes(t *testing.T) {
+	got := must(ParseRoutes([]string{" /m/light:predict\tplan=a  pool=x path=/m/heavy:predict endpoint=home", "post /m/light%3Apredict Plan=b pool=y", "GET /q plan=a pool=x"}))
+	want := Routes{
+		{"POST", "/m/light:predict"}: {"home", []plan{{"a", "x", "/m/heavy:predict"}, {"b", "y", ""}}},
+		{"GET", "/q"}:                {"/q", []plan{{"a", "x", ""}}},
+	}
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("the routes are %v", got)
+	}
+	for lines, why := range map[string]string{
+		"":                                  "want [METHOD]",
+		"predict plan=a pool=x":             "not one whole path",
+		"/v1/* plan=a pool=x":               "not one whole path",
+		"/p plan=a":                         "needs plan= and pool=",
+		"/p plan=a pool=x pol=y":            `"pol=y" is unknown`,
+		"/p plan=a plan=b pool=x":           "repeated",
+		"/p plan=a pool=x path=heavy":       "not one whole path",
+		"HEAD /p plan=a pool=x":             "no answer",
+		"/p plan=a pool=x;/p plan=a pool=y": "earlier route",
+		"/p plan=a pool=x;/p plan=b pool=y endpoint=e":    "earlier route",
+		"/" + strings.Repeat("p", 200) + " plan=a pool=x": "set endpoint=",
+	} {
+		if _, err := ParseRoutes(strings.Split(lines, ";")); err == nil || !strings.Contains(err.Error(), why) {
+			t.Errorf("%q: %v, want %q", lines, err, why)
+		}
+	}
+}
+
+// from is a plain connection from an address.
+type from struct {
+	net.Conn
+	ip string
+}
+
+func (f from) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(f.ip)} }
+
+func TestHeadersCountOnlyFromLoopbackOrAClient(t *testing.T) {
+	c := &call{route: &route{endpoint: "home"}, header: http.Header{
+		"Ebb-User": {"u", "u"}, "Ebb-Segment": {"s"}, "Ebb-Shard": {"3"}, "Ebb-Size": {"1.5"}, "Ebb-Hints": {"a=1, b = -2e-1,", "c=0"},
+		"Ebb-Exclude": {"True"}, "Ebb-Timeout": {"20 MS"}, "Grpc-Timeout": {"1S"},
+	}}
+	full := ebb.Request{Endpoint: "home", User: "u", Segment: "s", Shard: "3", Size: 1.5, Exclude: true, Hints: []ebb.Hint{{Plan: "a", Value: 1}, {Plan: "b", Value: -0.2}, {Plan: "c"}}}
+	for ip, want := range map[string]struct {
+		req     ebb.Request
+		timeout time.Duration
+	}{"127.0.0.1": {full, 20 * time.Millisecond}, "::1": {full, 20 * time.Millisecond}, "192.0.2.1": {ebb.Request{Endpoint: "home"}, time.Second}} {
+		caller := from{ip: ip}
+		p := &pair{Front: New(Config{Logger: slog.New(slog.DiscardHandler)}), caller: &end{Conn: caller}, trusted: isTrusted(caller)}
+		if req, timeout, err := p.describe(c); err != nil || timeout != want.timeout || !reflect.DeepEqual(req, want.req) {
+			t.Errorf("from %s: %+v, %v, %v", ip, req, timeout, err)
+		}
+	}
+	for name, values := range map[string][]string{"Ebb-User": {"a", "b"}, "Ebb-Size": {"-1"}, "Ebb-Hints": {"a=NaN"}, "Ebb-Exclude": {"maybe"}, "Ebb-Timeout": {"20"}} {
+		c.header = http.Header{name: values}
+		if _, _, err := (&pair{trusted: true}).describe(c); err == nil || !strings.Contains(err.Error(), name) {
+			t.Errorf("%s: %v gives %v", name, values, err)
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package front
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"math"
+)
+
+// maxHead is the longest HTTP/1 head that is read. After a longer one the connection is only copied.
+const maxHead = 1 << 20
+
+var errLongHead = errors.New("the head is too long to read along with")
+
+// tap lets a parser read along with bytes that go from one connection to another. Whatever the
+// parser makes of them, they go on unchanged, and before it waits for more.
+type tap struct {
+	*bufio.Reader
+	from io.Reader
+	to   io.Writer
+	// unsent ends with what the Reader has buffered.
+	unsent []byte
+	mode   tapMode
+	budget int   // bytes that may still be read
+	err    error // of from, sticky
+}
+
+type tapMode int
+
+const (
+	forward tapMode = iota
+	hold
+	discard
+)
+
+func newTap(from io.Reader, to io.Writer) *tap {
+	t := &tap{from: from, to: to, budget: math.MaxInt}
+	t.Reader = buffered(t.fill)
+	return t
+}
+
+func (t *tap) fill(p []byte) (int, error) {
+	if t.mode != hold {
+		t.send(len(t.unsent))
+	}
+	if t.err != nil {
+		return 0, t.err
+	}
+	if t.budget <= 0 {
+		return 0, errLongHead
+	}
+	var n int
+	n, t.err = t.from.Read(p[:min(len(p), 4*bufferSize)])
+	t.unsent, t.budget = append(t.unsent, p[:n]...), t.budget-n
+	return n, t.err
+}
+
+// head runs a parser of heads, with a bound on its memory.
+func (t *tap) head(parse func(*bufio.Reader) error) error {
+	t.budget = maxHead
+	defer func() { t.budget = math.MaxInt }()
+	return parse(t.Reader)
+}
+
+// parsed is how much of unsent the parser has taken.
+func (t *tap) parsed() int { return max(0, len(t.unsent)-t.Buffered()) }
+
+// flush sends or discards what the parser has taken.
+func (t *tap) flush() { t.send(t.parsed()) }
+
+// send needs no error. A connection that cannot be written to ends for its reader too, who first
+// reads what is left, such as a backend's refusal of a body that it has not waited for.
+func (t *tap) send(n int) {
+	if n > 0 && t.mode != discard {
+		if _, err := t.to.Write(t.unsent[:n]); err != nil && t.err == nil {
+			t.err = io.EOF
+		}
+	}
+	t.unsent = t.unsent[:copy(t.unsent, t.unsent[n:])]
+}
+
+// copyRest stops reading along. It returns the error that ended from.
+func (t *tap) copyRest() error {
+	t.mode = forward
+	for buffer := make([]byte, bufferSize); t.err == nil || len(t.unsent) > 0; {
+		_, _ = t.fill(buffer)
+	}
+	return t.err
+}
