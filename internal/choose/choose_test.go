@@ -360,6 +360,8 @@ func TestAFewQuickBaselinesShortenTheCutoffAtOnce(t *testing.T) {
 	terms := testTerms()
 	e := terms.Endpoints[0]
 	e.SafeCutoffUs, e.MedianUs = e.CutoffUs, e.CutoffUs/2
+	// A fifth of baselines hit a cache.
+	e.PaceMargin = PaceMargin(func(q float64) time.Duration { return map[bool]time.Duration{true: ms, false: 100 * ms}[q < 0.2] })
 	full, usual := time.Duration(e.CutoffUs)*time.Microsecond, time.Duration(e.MedianUs)*time.Microsecond
 	c, in := leased(terms), request(9, 0, 0)
 	cutoffAfter := func(n int, took time.Duration) (cutoff time.Duration) {
@@ -372,11 +374,12 @@ func TestAFewQuickBaselinesShortenTheCutoffAtOnce(t *testing.T) {
 		}
 		return cutoff
 	}
+	cutoffAfter(10, usual)
 	if got := cutoffAfter(1, usual/100); got < full*9/10 {
 		t.Errorf("one cache hit cut the cutoff to %v of %v", got, full)
 	}
-	if got := cutoffAfter(5, usual/3); got == 0 || got > full/2 {
-		t.Errorf("after five baselines at a third of the usual time, the cutoff is %v of %v", got, full)
+	if got := cutoffAfter(5, usual/4); got == 0 || got > full/2 {
+		t.Errorf("after five baselines at a quarter of the usual time, the cutoff is %v of %v", got, full)
 	}
 	if got := cutoffAfter(5, usual); got != full {
 		t.Errorf("after five usual ones, it is %v of %v", got, full)

@@ -54,7 +54,7 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, first, d *Decisio
 	if e := r.bid.endpoint; e != nil {
 		d.SafeCutoff, d.tail = time.Duration(e.SafeCutoffUs)*time.Microsecond, v.tail
 		d.inTail = v.tail.requests.Load() < countsPerRenewal
-		d.usual = time.Duration(e.MedianUs) * time.Microsecond
+		d.median, d.paceMargin = time.Duration(e.MedianUs)*time.Microsecond, e.PaceMargin
 	}
 	share := v.share(now)
 	var quiet bool

@@ -88,8 +88,9 @@ type Decision struct {
 
 	tail *ownTail
 	// inTail is settled before baseline runs: the first to finish would all be quick ones.
-	inTail bool
-	usual  time.Duration
+	inTail     bool
+	median     time.Duration
+	paceMargin float64
 }
 
 // Plan is one whole enhanced computation. It is shared and must not be changed.

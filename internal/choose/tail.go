@@ -46,23 +46,39 @@ type ownTail struct {
 	pace   *pace
 }
 
-// pace follows how quick one client's last few baselines were, as the mean
-// logarithm of their times over the usual one. When a slow spell ends, the leader
-// takes over a second to lower the cutoff, and replies held to the old one would
-// break the promise. A tail takes hundreds of requests to measure, but a sharp fall
-// in the median shows in four.
+// pace follows how quick one client's last few baselines were. When baseline gets faster,
+// the leader takes over half a second to lower the cutoff, and replies held to the old one
+// would break the promise. A tail takes hundreds of requests to measure, but a sharp fall
+// in the median shows in two or three.
 type pace struct {
+	// mean is of paceSample plus the margin, so it is negative only if baseline is clearly quick.
 	mean atomic.Uint64 // the bits of a float64; a lost update does no harm
-	_    [56]byte      // Every decision reads cut, which changes far less often.
+	_    [56]byte      // Every decision reads cut, which changes less often.
 	cut  atomic.Uint64 // likewise: the share to take off the safe cutoff
 }
 
-func (p *pace) observe(took, usual time.Duration) {
-	sample := min(max(math.Log(float64(took)/float64(usual)), paceLeast), paceMost)
+func paceSample(took, median time.Duration) float64 {
+	return min(max(math.Log(float64(took)/float64(median)), paceLeast), paceMost)
+}
+
+// PaceMargin is the margin for a baseline with the given quantiles: the wider it is
+// spread, the further a few requests stray by chance.
+func PaceMargin(quantile func(q float64) time.Duration) float64 {
+	const points = 20
+	var mean, squares float64
+	median := quantile(0.5)
+	for i := range points {
+		x := paceSample(quantile((float64(i)+0.5)/points), median)
+		mean, squares = mean+x/points, squares+x*x/points
+	}
+	return paceSpreads*math.Sqrt(max(squares-mean*mean, 0)) - mean
+}
+
+func (p *pace) observe(sample float64) {
 	mean := math.Float64frombits(p.mean.Load())
 	mean += (sample - mean) * paceGain
 	p.mean.Store(math.Float64bits(mean))
-	if cut := math.Float64bits(max(0, 1-math.Exp(paceSlope*(mean+paceMargin)))); cut != p.cut.Load() {
+	if cut := math.Float64bits(max(0, 1-math.Exp(paceSlope*mean))); cut != p.cut.Load() {
 		p.cut.Store(cut)
 	}
 }
@@ -96,8 +112,8 @@ func (d *Decision) BaselineTook(took time.Duration) (over [len(TailMarks)]bool, 
 		d.tail.requests.Add(1)
 	}
 	// A busy client goes on with a sample, picked by the last digits of the time.
-	if d.tail != nil && d.usual > 0 && (own || took%busyPaceSample == 0) {
-		d.tail.pace.observe(took, d.usual)
+	if d.tail != nil && d.median > 0 && (own || took%busyPaceSample == 0) {
+		d.tail.pace.observe(paceSample(took, d.median) + d.paceMargin)
 	}
 	for i, mark := range TailMarks {
 		if over[i] = float64(took) > mark*float64(d.SafeCutoff); over[i] && own {

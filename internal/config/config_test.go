@@ -138,7 +138,7 @@ func TestFaultsNameTheirLine(t *testing.T) {
 		{"20M/s", "20M", `line 15: caps.candidates: want a rate`},
 		{"{kind: reserved}", "{}", `line 4: pools.serving.kind: want one of reserved, opportunistic`},
 		{"serving: {kind", "features: {kind", `line 4: mapping key "features" already defined`},
-		{", allow_slower_p99: true", "", `line 6: endpoints.検索.cutoff: a cutoff over 90%`},
+		{", allow_slower_p99: true", "", `line 6: endpoints.検索.cutoff: a cutoff over 100%`},
 		{"minors", strings.Repeat("m", 129), `the name is 129 bytes`},
 		{"18: {}", "Minors: {}", `line 16: segments.minors: "Minors" is there too`},
 		{"  serving:", "\tserving:", `line 4: the line is indented with a tab`},

@@ -67,6 +67,7 @@ type Brain struct {
 	market   *market // the latest; nil until there is a sample
 	handover *handover
 	out      Output
+	held     heldCutoffs
 
 	learnedAt, pricedAt, savedAt, tickAt mono.Time
 	// stale asks for new terms as soon as may be, and urgent for them to be pushed.
@@ -156,7 +157,10 @@ func (b *Brain) command(now mono.Time, cut bool) {
 }
 
 // Report takes a merged report, which the caller must not change afterwards.
-func (b *Brain) Report(_ mono.Time, r *pb.Report) { b.inbox.Add(r) }
+func (b *Brain) Report(now mono.Time, r *pb.Report) {
+	b.inbox.Add(r)
+	b.learnTails(now, r.GetClients())
+}
 
 // Gates takes the whole list of live gates. It keeps the slice.
 func (b *Brain) Gates(now mono.Time, gates []Gate) {
@@ -202,7 +206,6 @@ func (b *Brain) Advance(now mono.Time) Output {
 func (b *Brain) learn(now mono.Time, elapsed time.Duration) {
 	r := b.inbox.Drain()
 	b.traffic.learn(now, elapsed, r.GetClients())
-	b.learnTails(now, r.GetClients())
 	for _, p := range b.pools {
 		if harmed := p.learn(now, elapsed, r); harmed {
 			b.urgent = true
@@ -239,7 +242,8 @@ func (b *Brain) publish(now mono.Time) {
 	old := b.out.Terms
 	if terms != old {
 		terms.Serial = old.GetSerial() + 1
-		b.out.Terms, b.out.Cut = terms, b.urgent || cutoffFell(old, terms)
+		b.out.Terms, b.out.Cut = terms, b.urgent || b.held.farAbove(terms.Endpoints)
+		b.held.add(terms.Endpoints, b.out.Cut)
 	}
 	b.out.Pools, b.out.Caps = map[string]Budget{}, map[string]float64{}
 	for _, p := range b.pools {

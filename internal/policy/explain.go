@@ -65,10 +65,10 @@ func (b *Brain) blanketCause(p int) (cause, bool) {
 		return cause{"mode", plan.Name, "The mode of %s is off."}, true
 	case b.market != nil:
 		return cause{}, false
-	case len(b.out.Terms.GetEndpoints()) == 0 && slices.ContainsFunc(slices.Collect(maps.Values(b.endpoints)), func(t *tail) bool { return t.low() > 0 }):
+	case len(b.out.Terms.GetEndpoints()) == 0 && slices.ContainsFunc(slices.Collect(maps.Values(b.endpoints)), func(t *tail) bool { return t.low.p99 > 0 }):
 		return cause{"cutoff", "", "Baseline's p99 is too short to leave any time. Set a cutoff with allow_slower_p99 to wait longer."}, true
 	}
-	return cause{"traffic", "", fmt.Sprintf("This leader has not seen enough requests yet: a cutoff needs %d from one endpoint.", minTailSamples)}, true
+	return cause{"traffic", "", fmt.Sprintf("This leader has not seen enough requests yet: a cutoff needs %d from one endpoint.", windowSamples)}, true
 }
 
 func (b *Brain) sampleCauses(p int, shares map[cause]float64) {

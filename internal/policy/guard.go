@@ -82,8 +82,9 @@ type guard struct {
 	awaited  []*spell
 	findings []finding // under the present limit, oldest first
 	owed     int       // spells that are due whatever they cost
-	// rested is the time since the last spell, and credit what signs may spend on spells.
-	rested, credit time.Duration
+	// rested is the time since the last spell, and credit how many spells signs may ask for.
+	rested time.Duration
+	credit float64
 	// medians has each endpoint's as of the last spell, following it down and never up.
 	medians map[string]time.Duration
 	usual   float64 // extra work's recent CPU
@@ -95,7 +96,7 @@ type guard struct {
 
 // newGuard starts with a round, since nothing is known of what extra work does here.
 func newGuard() guard {
-	return guard{limit: 1, owed: guardRound, credit: signBurst * spellShortest, medians: map[string]time.Duration{}}
+	return guard{limit: 1, owed: guardRound, credit: signBurst, medians: map[string]time.Duration{}}
 }
 
 // SetClock gives the clock that leases carry, which spells are timed by. There are none without it.
@@ -112,7 +113,7 @@ func (b *Brain) watch(now mono.Time, elapsed time.Duration, r *pb.ClientReport) 
 		g.owed = guardRound
 	}
 	g.rested += elapsed
-	g.credit = min(g.credit+time.Duration(signDuty*float64(elapsed)), signBurst*length)
+	g.credit = min(g.credit+signDuty*elapsed.Seconds()/length.Seconds(), signBurst)
 	switch {
 	case len(g.awaited) > 0 || b.market == nil || b.allowed() == 0 || g.unixMs == 0:
 	case b.traffic.rate()*length.Seconds()*choose.QuietSpan >= spellLeastSamples:
@@ -128,11 +129,11 @@ func (g *guard) notice(elapsed time.Duration, endpoints map[string]*tail) (lengt
 	maps.DeleteFunc(g.medians, func(name string, _ time.Duration) bool { return endpoints[name] == nil })
 	length = spellShortest
 	for name, t := range endpoints {
-		if t.p50 > 0 && t.wait.Count() > 0 {
-			length = max(length, min(spellP99s*t.low(), spellLongest))
-			was := cmp.Or(g.medians[name], t.p50)
-			g.medians[name] = min(was, t.p50+time.Duration(float64(was-t.p50)*fade(elapsed, signMemory)))
-			slower = slower || float64(t.p50) > signRatio*float64(was)
+		if t.present.p50 > 0 && t.wait.Count() > 0 {
+			length = max(length, min(spellP99s*t.low.p99, spellLongest))
+			was := cmp.Or(g.medians[name], t.present.p50)
+			g.medians[name] = min(was, t.present.p50+time.Duration(float64(was-t.present.p50)*fade(elapsed, signMemory)))
+			slower = slower || float64(t.present.p50) > signRatio*float64(was)
 		}
 	}
 	return length, slower
@@ -210,8 +211,8 @@ func (g *guard) wanted(length time.Duration, slower bool) (spells int) {
 		return guardRound - 1
 	case g.limit < 1:
 		return 1
-	case g.credit >= length && (slower || routineDuty*float64(g.rested) >= float64(length)):
-		g.credit -= length
+	case g.credit >= 1 && (slower || routineDuty*float64(g.rested) >= float64(length)):
+		g.credit--
 		return 1
 	}
 	return 0

@@ -26,12 +26,12 @@ func TestTheGuardCutsHarmAndLetsWorkBack(t *testing.T) {
 	harm := 0.0
 	w := guarded(t, func(_ *world, busy float64) float64 { return 1 + harm*busy })
 	w.run(15 * second)
-	free, cutoff := w.run(5 * second)["attempts"], w.out.Terms.Endpoints[0].CutoffUs
+	free, cutoff := w.run(5 * second)["attempts"], w.out.Terms.Endpoints[0].SafeCutoffUs
 
 	harm = 1
 	w.run(20 * second)
 	w.within("attempts under harm", w.run(5 * second)["attempts"]/free, 0.02, 0.4)
-	w.within("the cutoff under harm", float64(w.out.Terms.Endpoints[0].CutoffUs)/float64(cutoff), 0.9, 1.05)
+	w.within("the cutoff under harm", float64(w.out.Terms.Endpoints[0].SafeCutoffUs)/float64(cutoff), 0.9, 1.05)
 	w.blames("big", "guard", "", 0.3)
 
 	limit := w.brain.Status(w.now).GuardLimit

@@ -34,27 +34,12 @@ func (b *Brain) InForce(now mono.Time, serial uint64) {
 		return
 	}
 	h.recent = true
-	for _, low := range slices.Backward(h.saved.Tails) {
-		t := b.endpoints[low.Endpoint]
-		if t == nil {
-			continue
-		}
-		t.first = 0
-		if p99 := time.Duration(low.P99Us) * time.Microsecond; len(t.lows) == 0 || p99 < t.lows[0].p99 {
-			t.lows = slices.Insert(t.lows, 0, lowP99{p99, h.began.Add(-time.Duration(low.AgeMs) * time.Millisecond)})
+	for _, e := range h.saved.Terms.Endpoints {
+		if t := b.endpoints[e.Name]; t != nil && t.low.p99 == 0 && len(t.past) > 0 {
+			t.low, t.paceMargin = t.past[0].shape, e.PaceMargin
 		}
 	}
 	b.command(now, false)
-}
-
-// cutoffs returns the terms of each endpoint that has a cutoff.
-func (b *Brain) cutoffs() (endpoints []*pb.EndpointTerms) {
-	for _, name := range slices.Sorted(maps.Keys(b.endpoints)) {
-		if e := b.endpoints[name].terms(name, b.cfg.Endpoint(name)); e != nil {
-			endpoints = append(endpoints, e)
-		}
-	}
-	return endpoints
 }
 
 func (b *Brain) save(now mono.Time) *pb.PolicyState {
@@ -67,13 +52,8 @@ func (b *Brain) save(now mono.Time) *pb.PolicyState {
 		s.Pools = append(s.Pools, &pb.SavedPool{Name: p.Name, Share: p.share})
 	}
 	for _, name := range slices.Sorted(maps.Keys(b.endpoints)) {
-		t := b.endpoints[name]
-		lows := t.lows
-		if len(lows) == 0 && t.lately > 0 {
-			lows = []lowP99{{t.lately, now}}
-		}
-		for _, low := range lows {
-			s.Tails = append(s.Tails, &pb.SavedTail{Endpoint: name, P99Us: low.p99.Microseconds(), AgeMs: now.Sub(low.at).Milliseconds()})
+		if saved := b.endpoints[name].save(now, name); saved != nil {
+			s.Tails = append(s.Tails, saved)
 		}
 	}
 	for _, p := range b.plans {
@@ -101,10 +81,10 @@ func (b *Brain) restore(now mono.Time, s *pb.PolicyState) {
 			p.share = min(max(saved.Share, minShare), 1)
 		}
 	}
-	for _, low := range s.Tails {
-		if b.endpoints[low.Endpoint] == nil { // The least comes first.
-			median := named(s.Terms.Endpoints, low.Endpoint).GetMedianUs()
-			b.endpoints[low.Endpoint] = &tail{seen: now, p50: time.Duration(median) * time.Microsecond, former: time.Duration(low.P99Us) * time.Microsecond}
+	for _, saved := range s.Tails {
+		if b.endpoints[saved.Endpoint] == nil { // Of several, the least comes first.
+			median := time.Duration(named(s.Terms.Endpoints, saved.Endpoint).GetMedianUs()) * time.Microsecond
+			b.endpoints[saved.Endpoint] = restoreTail(now, saved, median)
 		}
 	}
 	for _, p := range b.plans {

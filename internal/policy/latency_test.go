@@ -24,7 +24,7 @@ func (w *world) feed(t *tail, perSecond int, p99, d time.Duration) (ratios []flo
 		}
 		w.now = w.now.Add(step)
 		t.learn(w.now, &pb.EndpointReport{Baseline: s.Proto()})
-		ratios = append(ratios, float64(t.terms("", config.Endpoint{}).GetCutoffUs())*1e3/float64(p99))
+		ratios = append(ratios, float64(t.terms("", config.Endpoint{}, 0).GetCutoffUs())*1e3/float64(p99))
 	}
 	return ratios
 }
@@ -35,60 +35,152 @@ func TestCutoffStaysJustUnderTheP99(t *testing.T) {
 		w, tail := newWorld(t, ""), &tail{}
 		ratios := w.feed(tail, perSecond, 60*ms, 70*second)
 		for _, r := range ratios {
-			if r > 1.05 {
+			if r > 1 {
 				t.Errorf("at %d/s the cutoff reached %.2f of p99", perSecond, r)
 			}
 		}
 		if perSecond == 20 && ratios[10] != 0 {
 			t.Error("there was a cutoff after about a hundred requests")
 		}
-		w.within("the settled cutoff", ratios[len(ratios)-1], 0.75, 0.92)
+		// Few requests give windows whose p99s are far apart, and the cutoff is under them all.
+		least := map[int]float64{20: 0.6, 1500: 0.85, 20000: 0.9}[perSecond]
+		w.within("the settled cutoff", ratios[len(ratios)-1], least, 1)
 	}
 }
 
-func TestCutoffFollowsAFallAndIgnoresASpell(t *testing.T) {
+// cutoff is the longest that the terms allow.
+func (w *world) cutoff() time.Duration {
+	return time.Duration(named(w.out.Terms.GetEndpoints(), "home").GetCutoffUs()) * time.Microsecond
+}
+
+// The promise's windows reach 5 s ahead, so a cutoff that only keeps up with a fall is too late.
+func TestCutoffStaysAheadOfASteadyFall(t *testing.T) {
 	t.Parallel()
-	w, tail := newWorld(t, ""), &tail{}
-	w.feed(tail, 1500, 200*ms, 20*second)
-	for _, r := range w.feed(tail, 1500, 60*ms, 10*second)[1:] {
-		if r > 1.1 {
-			t.Errorf("a second after overload ended, the cutoff was %.2f of p99", r)
+	w := newWorld(t, twoLevers)
+	p99 := func(at mono.Time) time.Duration {
+		fallen := min(max(at.Sub(mono.Time(25*second)).Seconds()/5, 0), 1)
+		return time.Duration(80 * math.Pow(0.4, fallen) * float64(ms))
+	}
+	w.baseline = func(string) time.Duration { return w.lognormal(p99(w.now)) }
+	w.run(26500 * ms) // Clients cover the start of a fall by themselves.
+	for range 8 * second / worldStep {
+		if w.run(worldStep); w.cutoff() > p99(w.now.Add(step))*11/10 {
+			t.Fatalf("at %v the cutoff is %v, and half a second later p99 is %v", w.now.Sub(0), w.cutoff(), p99(w.now.Add(step)))
 		}
 	}
-	spell := w.feed(tail, 1500, 120*ms, 70*second)
-	w.within("45 s into a slow spell", spell[90]*2, 0.75, 0.92)
-	w.within("once it is the new normal", spell[139], 0.75, 0.92)
+	w.run(6 * second)
+	w.within("the cutoff once the fall is over", float64(w.cutoff())/float64(p99(w.now)), 0.75, 1)
 }
 
-func TestABurstInTheFirstWindowDoesNotSetTheCutoff(t *testing.T) {
+func TestCutoffFollowsALastingRiseAndItsEnd(t *testing.T) {
 	t.Parallel()
-	w, tail := newWorld(t, ""), &tail{}
-	w.feed(tail, 1500, 60*ms, second)
-	burst := w.feed(tail, 1500, 120*ms, 4*second)
-	w.within("the cutoff over the usual p99, after a burst", burst[len(burst)-1]*2, 0.5, 0.92)
+	w, delay := newWorld(t, twoLevers), time.Duration(0)
+	w.baseline = func(string) time.Duration { return delay + w.lognormal(35*ms) }
+	w.run(22 * second)
+	delay = 45 * ms
+	w.run(2 * second)
+	w.within("2 s into a rise", millis(w.cutoff()), 25, 38)
+	w.run(7 * second)
+	w.within("9 s into it", millis(w.cutoff()), 65, 80)
+	delay = 0
+	w.run(second)
+	w.within("a second after its end", millis(w.cutoff()), 0, 38)
+	w.run(6 * second)
+	w.within("7 s after", millis(w.cutoff()), 27, 35)
 }
 
-func TestAnOpeningSpellDoesNotSetTheCutoff(t *testing.T) {
+// Clients could not see the end of such a rise, and the leader takes a second to.
+func TestARiseOfTheTailAloneIsFollowedOnlyAfterAMinute(t *testing.T) {
+	t.Parallel()
+	w, slow := newWorld(t, twoLevers), 0.0
+	w.baseline = func(string) time.Duration {
+		if w.random.Float64() < slow {
+			return w.lognormal(400 * ms)
+		}
+		return w.lognormal(60 * ms)
+	}
+	w.rate = 600
+	w.run(22 * second)
+	slow = 0.04
+	w.run(50 * second)
+	w.within("after 50 s", millis(w.cutoff()), 42, 60)
+	w.run(20 * second)
+	w.within("after 70 s", millis(w.cutoff()), 110, 200)
+	slow = 0
+	w.run(2 * second)
+	w.within("2 s after its end", millis(w.cutoff()), 42, 90)
+}
+
+// A window of thin traffic often has a p99 far under the true one.
+func TestCutoffIsUnderNearlyEveryWindowOfThinTraffic(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, twoLevers)
+	var times []time.Duration
+	w.rate, w.baseline = 100, func(string) time.Duration {
+		times = append(times, time.Duration(7*math.Exp(w.random.NormFloat64())*float64(ms)))
+		return times[len(times)-1]
+	}
+	const windows = 300
+	var over, cutoffs float64
+	for range windows {
+		times = nil
+		w.run(windowSpan)
+		if slices.Sort(times); w.cutoff() > times[len(times)*99/100]*11/10 {
+			over++
+		}
+		cutoffs += millis(w.cutoff())
+	}
+	w.within("the share of windows that the cutoff would break", over/windows, 0, 0.02)
+	w.within("the mean cutoff over p99", cutoffs/windows/(7*math.Exp(2.326)), 0.5, 1)
+}
+
+func TestASlowStartDoesNotSetTheCutoff(t *testing.T) {
 	t.Parallel()
 	w, tail := newWorld(t, ""), &tail{}
-	spell := w.feed(tail, 1500, 80*ms, 2*second)
-	w.within("the cutoff over the spell's p99", slices.Max(spell), 0.3, 0.7)
+	w.within("the cutoff over the first seconds' p99", slices.Max(w.feed(tail, 1500, 80*ms, 2*second)), 0.3, 0.7)
+}
+
+func TestABaselineWithTwoSpeedsKeepsItsCutoff(t *testing.T) {
+	t.Parallel()
+	for _, hits := range []float64{0.3, 0.5, 0.7} {
+		w := newWorld(t, twoLevers)
+		w.baseline = func(string) time.Duration {
+			if w.random.Float64() < hits {
+				return ms
+			}
+			return w.lognormal(60 * ms)
+		}
+		w.run(22 * second)
+		var mean float64
+		for range 20 {
+			w.run(step)
+			mean += millis(w.cutoff()) / 20
+		}
+		w.within("the mean cutoff", mean, 38, 58)
+	}
+}
+
+func TestABusyPoolShortensTheCutoff(t *testing.T) {
+	w, known := newWorld(t, ""), &tail{known: 1, low: shape{p99: 101 * ms}}
+	for busy, want := range map[float64]float64{0: 100, 0.5: 97, 0.8: 88, 1: 75} {
+		w.within("the cutoff", float64(known.terms("", config.Endpoint{}, busy).CutoffUs)/1e3, want-0.5, want+0.5)
+	}
 }
 
 func TestOperatorsWait(t *testing.T) {
-	known := &tail{lately: 100 * ms}
+	known := &tail{known: 1, low: shape{p99: 100 * ms}}
 	for _, c := range []struct {
 		config.Endpoint
 		want int64
 	}{
-		{config.Endpoint{}, 89_000},
+		{config.Endpoint{}, 99_000},
 		{config.Endpoint{CutoffShare: 0.5}, 49_000},
 		{config.Endpoint{Cutoff: 30 * ms}, 30_000},
-		{config.Endpoint{Cutoff: 300 * ms}, 89_000},
+		{config.Endpoint{Cutoff: 300 * ms}, 99_000},
 		{config.Endpoint{Cutoff: 300 * ms, AllowSlowerP99: true}, 300_000},
 		{config.Endpoint{CutoffShare: 1.5, AllowSlowerP99: true}, 149_000},
 	} {
-		if got := known.terms("", c.Endpoint).GetCutoffUs(); got != c.want {
+		if got := known.terms("", c.Endpoint, 0).GetCutoffUs(); got != c.want {
 			t.Errorf("%+v: the cutoff is %d us, want %d", c.Endpoint, got, c.want)
 		}
 	}
@@ -104,7 +196,7 @@ func TestFastShardGetsAShorterCutoff(t *testing.T) {
 		return w.lognormal(60 * ms)
 	}
 	w.run(15 * second)
-	cutoff := float64(w.out.Terms.Endpoints[0].CutoffUs) / 1e3
+	cutoff := float64(w.out.Terms.Endpoints[0].SafeCutoffUs) / 1e3
 	shards := named(w.out.Terms.Pools, "store").Shards
 	w.within("the fast shard's cutoff", cutoff*float64(1-shards[0].CutoffTrim), 25, 37)
 	w.within("another's trim", float64(shards[1].CutoffTrim), 0, 0)

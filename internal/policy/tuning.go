@@ -119,35 +119,30 @@ const (
 const (
 	// timerSlack is how late a Go timer fires in an idle process.
 	timerSlack = time.Millisecond
-	// The low recent p99 is the least over tailMemory of windows that have at least
-	// longSamples and last longSpan. With fewer samples noise alone would drag the
-	// least of them far down.
-	tailMemory  = time.Minute
-	longSamples = 4500
-	longSpan    = 2 * time.Second
-	longSigmas  = 2
-	// Windows within calmBand of the least are taken to differ from it by chance. If they
-	// are a slow spell after all, the cutoff is still no longer than the least p99.
-	calmBand = 1.11
-	// Shorter windows catch a p99 that is falling now. They count at shortSigmas
-	// above their estimate, and are not remembered.
-	shortSamples = 400
-	shortSigmas  = 1.5
-	// Before there is a long window, the estimate counts at firstSigmas below itself.
-	firstSigmas = 2.5
-	// Up to a predecessor's p99, it counts at agreedSigmas below itself.
-	agreedSigmas = 1
-	// The first seconds may all be one spell of queueing, so the estimate counts for
-	// only firstTrust at first, and in full after firstRamp.
-	firstTrust = 0.7
-	firstRamp  = 5 * time.Second
-	// A fall in the body of the distribution shows sooner still. A window of bodySamples
-	// bounds p99 at bodyMargin times what its bodyQuantile implies, if the shape has held.
-	bodySamples  = 150
-	bodyQuantile = 0.85
-	bodyMargin   = 1.15
-	// minTailSamples is the fewest that a cutoff is made from.
-	minTailSamples = 200
+	// A window is as long as those that the promise is judged in, or has windowSamples if
+	// that takes longer. It is made of batches, and remembered for rememberedWindows lengths.
+	windowSpan, windowSamples = 5 * time.Second, 200
+	batchSpan, batchSamples   = 50 * time.Millisecond, 20
+	rememberedWindows         = 12
+	// An endpoint's p99 counts for firstTrust at first, and in full after firstWindows lengths.
+	firstTrust, firstWindows = 0.6, 4
+	// A window's p99 is taken as if it had spareSlow fewer slow requests, which matters in thin traffic.
+	spareSlow = 3
+	// In heavy traffic all windows are alike, so the least is held to presentShare of the present one.
+	presentShare = 0.95
+	// A rise is followed once every window that ended within lastingRise has it.
+	lastingRise = 2500 * time.Millisecond
+	// The latest requests are those of latestSpan, and at least latestSamples. Their body
+	// counts at bodySigmas and fallBand over its estimate, since chance alone moves it that far.
+	// The cutoff falls with it to fallPower: the news is half a second old, and the fall goes on.
+	latestSpan, latestSamples       = 240 * time.Millisecond, 100
+	bodySigmas, fallBand, fallPower = 1, 1.02, 2
+	// Any run of recent requests also bounds p99, at p99Sigmas over its own.
+	p99Sigmas = 2
+	// unseenFall is how far load can fall before any of that shows. A queue then shrinks by
+	// busy/(1-busy) times as much, and the cutoff leaves room for that, up to mostUnseen.
+	// It trades harvest for how steep a fall the promise survives: see journal/falling-tail.md.
+	unseenFall, mostUnseen = 0.03, 0.25
 
 	// shardTailMemory is for finding shards whose own p99 is under the cutoff.
 	shardTailMemory = 10 * time.Second

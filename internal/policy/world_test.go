@@ -132,8 +132,8 @@ func (w *world) setCores(pool string, cores int) {
 func (w *world) run(d time.Duration) map[string]float64 {
 	w.sums = map[string]float64{}
 	for range d / worldStep {
-		for range int(w.rate * worldStep.Seconds()) {
-			w.request()
+		for i, n := 0, int(w.rate*worldStep.Seconds()); i < n; i++ {
+			w.request(w.now.Add(worldStep * time.Duration(i) / time.Duration(n)))
 		}
 		w.now = w.now.Add(worldStep)
 		w.exchange()
@@ -144,7 +144,7 @@ func (w *world) run(d time.Duration) map[string]float64 {
 	return w.sums
 }
 
-func (w *world) request() {
+func (w *world) request(now mono.Time) {
 	c := w.clients[w.random.IntN(len(w.clients))]
 	in := &choose.Input{
 		Endpoint: "home", Segment: w.segment(), Shard: w.shard(), User: fmt.Sprint(w.random.Uint32()),
@@ -155,7 +155,7 @@ func (w *world) request() {
 			in.Hints = append(in.Hints, choose.Hint{Plan: p.Name, Value: w.hints[in.Segment][p.Name] * math.Exp(0.6*w.random.NormFloat64())})
 		}
 	}
-	d := c.Decide(w.now, in, w.random.Uint64())
+	d := c.Decide(now, in, w.random.Uint64())
 	if w.decided != nil {
 		w.decided(d)
 	}

@@ -939,7 +939,7 @@ type PolicyState struct {
 	Clients      float64      `protobuf:"fixed64,5,opt,name=clients,proto3" json:"clients,omitempty"`
 	NextTickS    float64      `protobuf:"fixed64,6,opt,name=next_tick_s,json=nextTickS,proto3" json:"next_tick_s,omitempty"`
 	Pools        []*SavedPool `protobuf:"bytes,7,rep,name=pools,proto3" json:"pools,omitempty"`
-	// Low recent p99s, by endpoint.
+	// Each endpoint's calmest recent window.
 	Tails      []*SavedTail `protobuf:"bytes,8,rep,name=tails,proto3" json:"tails,omitempty"`
 	Plans      []*SavedPlan `protobuf:"bytes,9,rep,name=plans,proto3" json:"plans,omitempty"`
 	GuardLimit float64      `protobuf:"fixed64,10,opt,name=guard_limit,json=guardLimit,proto3" json:"guard_limit,omitempty"`
@@ -1188,10 +1188,14 @@ func (x *SavedPool) GetShare() float64 {
 }
 
 type SavedTail struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Endpoint      string                 `protobuf:"bytes,1,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
-	P99Us         int64                  `protobuf:"varint,2,opt,name=p99_us,json=p99Us,proto3" json:"p99_us,omitempty"`
-	AgeMs         int64                  `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Endpoint string                 `protobuf:"bytes,1,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	P99Us    int64                  `protobuf:"varint,2,opt,name=p99_us,json=p99Us,proto3" json:"p99_us,omitempty"`
+	AgeMs    int64                  `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	P50Us    int64                  `protobuf:"varint,4,opt,name=p50_us,json=p50Us,proto3" json:"p50_us,omitempty"`
+	BodyUs   int64                  `protobuf:"varint,5,opt,name=body_us,json=bodyUs,proto3" json:"body_us,omitempty"`
+	// From 1 for an endpoint that is new, down to 0.
+	Unknown       float64 `protobuf:"fixed64,6,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1243,6 +1247,27 @@ func (x *SavedTail) GetP99Us() int64 {
 func (x *SavedTail) GetAgeMs() int64 {
 	if x != nil {
 		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *SavedTail) GetP50Us() int64 {
+	if x != nil {
+		return x.P50Us
+	}
+	return 0
+}
+
+func (x *SavedTail) GetBodyUs() int64 {
+	if x != nil {
+		return x.BodyUs
+	}
+	return 0
+}
+
+func (x *SavedTail) GetUnknown() float64 {
+	if x != nil {
+		return x.Unknown
 	}
 	return 0
 }
@@ -1443,11 +1468,14 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\"5\n" +
 	"\tSavedPool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05share\x18\x02 \x01(\x01R\x05share\"U\n" +
+	"\x05share\x18\x02 \x01(\x01R\x05share\"\x9f\x01\n" +
 	"\tSavedTail\x12\x1a\n" +
 	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12\x15\n" +
 	"\x06p99_us\x18\x02 \x01(\x03R\x05p99Us\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\"\x9b\x01\n" +
+	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\x12\x15\n" +
+	"\x06p50_us\x18\x04 \x01(\x03R\x05p50Us\x12\x17\n" +
+	"\abody_us\x18\x05 \x01(\x03R\x06bodyUs\x12\x18\n" +
+	"\aunknown\x18\x06 \x01(\x01R\aunknown\"\x9b\x01\n" +
 	"\tSavedPlan\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1f\n" +

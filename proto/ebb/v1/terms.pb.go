@@ -752,7 +752,10 @@ type EndpointTerms struct {
 	MedianUs int64 `protobuf:"varint,4,opt,name=median_us,json=medianUs,proto3" json:"median_us,omitempty"`
 	// The longest cutoff that keeps the latency promise, which shards' tails are
 	// counted against and trimmed from. 0 if the operator has given the promise up.
-	SafeCutoffUs  int64 `protobuf:"varint,5,opt,name=safe_cutoff_us,json=safeCutoffUs,proto3" json:"safe_cutoff_us,omitempty"`
+	SafeCutoffUs int64 `protobuf:"varint,5,opt,name=safe_cutoff_us,json=safeCutoffUs,proto3" json:"safe_cutoff_us,omitempty"`
+	// How far under the median a client's latest baselines must be, in logarithms,
+	// before it shortens the cutoff by itself.
+	PaceMargin    float64 `protobuf:"fixed64,6,opt,name=pace_margin,json=paceMargin,proto3" json:"pace_margin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -818,6 +821,13 @@ func (x *EndpointTerms) GetMedianUs() int64 {
 func (x *EndpointTerms) GetSafeCutoffUs() int64 {
 	if x != nil {
 		return x.SafeCutoffUs
+	}
+	return 0
+}
+
+func (x *EndpointTerms) GetPaceMargin() float64 {
+	if x != nil {
+		return x.PaceMargin
 	}
 	return 0
 }
@@ -1069,13 +1079,15 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\x05draws\x18\x05 \x03(\v2\x11.ebb.v1.DrawTermsR\x05draws\"8\n" +
 	"\tDrawTerms\x12\x10\n" +
 	"\x03cap\x18\x01 \x01(\tR\x03cap\x12\x19\n" +
-	"\bper_size\x18\x02 \x01(\x01R\aperSize\"\xae\x01\n" +
+	"\bper_size\x18\x02 \x01(\x01R\aperSize\"\xcf\x01\n" +
 	"\rEndpointTerms\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tcutoff_us\x18\x02 \x01(\x03R\bcutoffUs\x12)\n" +
 	"\x11max_added_wait_us\x18\x03 \x01(\x03R\x0emaxAddedWaitUs\x12\x1b\n" +
 	"\tmedian_us\x18\x04 \x01(\x03R\bmedianUs\x12$\n" +
-	"\x0esafe_cutoff_us\x18\x05 \x01(\x03R\fsafeCutoffUs\"r\n" +
+	"\x0esafe_cutoff_us\x18\x05 \x01(\x03R\fsafeCutoffUs\x12\x1f\n" +
+	"\vpace_margin\x18\x06 \x01(\x01R\n" +
+	"paceMargin\"r\n" +
 	"\fSegmentTerms\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04skip\x18\x02 \x01(\x01R\x04skip\x12\x10\n" +
