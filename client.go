@@ -89,6 +89,9 @@ func (c *Client) SetOff(off bool) {
 // record on disk, and keeps trying until then or until ctx ends, so call it off
 // the request path. After an error it is safe to call again: an outcome counts
 // once. An empty token is a reply that was not sampled, and needs no record.
+//
+// While calls overlap, one may wait up to 0.6 s to share a write with others, and
+// never over a tenth of the time that ctx leaves it.
 func (c *Client) Record(ctx context.Context, token string, outcome float64) error {
 	switch {
 	case token == "":

@@ -71,6 +71,25 @@ func (c *Conn) SendFunc(kind byte, appendBody func([]byte) ([]byte, error)) erro
 	return err
 }
 
+// Frame is a message that is yet to be sent.
+type Frame struct {
+	Kind byte
+	Body proto.Message
+}
+
+// SendAll sends frames in one write, or none of them.
+func (c *Conn) SendAll(all ...Frame) error {
+	buf := emptyFrames()
+	defer frames.Put(buf)
+	for _, f := range all {
+		if err := c.appendFrame(buf, f.Kind, marshal(f.Body)); err != nil {
+			return err
+		}
+	}
+	_, err := c.conn.Write(*buf)
+	return err
+}
+
 func emptyFrames() *[]byte {
 	buf := frames.Get().(*[]byte)
 	*buf = (*buf)[:0]

@@ -161,8 +161,9 @@ func (c *Client) detach() { c.outbox.detach() }
 
 func (c *Client) results(r *ebbv1.RecordResults) { c.outbox.results(r) }
 
+func (c *Client) riders() []link.Frame { return c.outbox.takeAll().frames() }
+
 func (c *Client) renewal(now mono.Time) *ebbv1.Renewal {
-	c.outbox.flush()
 	r := &ebbv1.Renewal{Request: c.lease.Ask(now)}
 	if span := now.Sub(c.reported); span >= clientReportEvery {
 		r.ClientReport, c.reported = c.cfg.Meter.Drain(span), now

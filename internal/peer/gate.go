@@ -126,6 +126,8 @@ func (g *GateSession) detach() {
 	g.setBeatingLocked(false)
 }
 
+func (*GateSession) riders() []link.Frame { return nil }
+
 func (g *GateSession) renewal(now mono.Time) *ebbv1.Renewal {
 	var report *ebbv1.GateReport
 	if span := now.Sub(g.reported); span >= gateReportEvery && g.cfg.Report != nil {

@@ -5,30 +5,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
+
 	"github.com/lanternfeed/ebb/internal/ledgerclient"
 	"github.com/lanternfeed/ebb/internal/link"
-	"github.com/lanternfeed/ebb/internal/peerwire"
 	"github.com/lanternfeed/ebb/internal/token"
 	"github.com/lanternfeed/ebb/internal/wait"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
-	"github.com/lanternfeed/ebb/transport"
 )
 
-const (
-	// MaxPending is the most calls of Record that may wait at once on one client.
-	MaxPending = 16384
-
-	// answerWithin is longer than a relay looks for the ledger's leader.
-	answerWithin = 5 * time.Second
-	firstRetry   = 100 * time.Millisecond
-	maxRetry     = 4 * time.Second
-)
+// MaxPending is the most calls of Record that may wait at once on one client.
+const MaxPending = 16384
 
 // The ways in which Record fails by itself.
 var (
@@ -68,21 +58,26 @@ type outbox struct {
 	lastID  uint64
 	pending map[uint64]*call
 	dropped uint64
-	pace    pace
-	due     []*call // have news, and await their turn to hear it; a timer runs while there are any
+
+	gather          gather
+	held            []*call // have not been sent yet
+	release, resend alarm
+
+	pace pace
+	due  []*call // have their answer, and await their turn to hear it; a timer runs while there are any
 }
 
 // call is one call of Record.
 type call struct {
-	id     uint64
-	entry  *ebbv1.LedgerEntry
-	made   time.Time
-	wake   wait.Signal
-	resend *time.Timer
+	id    uint64
+	entry *ebbv1.LedgerEntry
+	wake  wait.Signal
 
 	// Guarded by the outbox's mu.
-	news news
-	due  bool
+	made    time.Time
+	again   time.Time // when it is next sent; zero while it is held
+	retries backoff.ExponentialBackOff
+	news    news
 }
 
 // news is the last word on a record, or why there is none yet.
@@ -91,123 +86,77 @@ type news struct {
 	final bool
 }
 
-func (o *outbox) init() { o.pending = map[uint64]*call{} }
-
-// attach sends the pending records on a new connection, without waking their
-// callers. Those that could overflow it are resent by their callers, a chunk at a time.
-func (o *outbox) attach(conn *link.Conn) {
-	o.mu.Lock()
-	o.conn = conn
-	calls := slices.Collect(maps.Values(o.pending))
-	o.mu.Unlock()
-	room := transport.MaxBacklog / 4 // The assignments follow, and may need most of it.
-	var later time.Duration
-	for chunk := range slices.Chunk(calls, peerwire.MaxBatch) {
-		for _, c := range chunk {
-			room -= len(c.entry.GetToken())
-		}
-		if room >= 0 {
-			send(conn, chunk...)
-			continue
-		}
-		later += firstRetry
-		for _, c := range chunk {
-			c.resend.Reset(later)
-		}
-	}
-}
-
-func (o *outbox) detach() {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.conn = nil
-}
-
-// send needs no error: where it fails no answer comes, and each call sends again.
-func send(conn *link.Conn, calls ...*call) {
-	batch := &ebbv1.RecordBatch{}
-	for _, c := range calls {
-		batch.Entries, batch.Ids = append(batch.Entries, c.entry), append(batch.Ids, c.id)
-	}
-	_ = conn.SendProto(peerwire.Records, batch)
+func (o *outbox) init() {
+	o.pending = map[uint64]*call{}
+	o.release = newAlarm(func() { o.releaseHeld().send() })
+	o.resend = newAlarm(func() { o.overdue(resendBytes).send() })
 }
 
 func (o *outbox) close(why error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.closed = why
+	o.release.clear()
+	o.resend.clear()
 	for _, c := range o.pending {
 		c.wake.Raise()
 	}
 }
 
 func (o *outbox) record(ctx context.Context, entry *ebbv1.LedgerEntry) error {
-	c, err := o.add(entry)
+	c := &call{entry: entry, wake: wait.NewSignal(), retries: retries}
+	leaving, err := o.add(ctx, c)
 	if err != nil {
 		return err
 	}
-	defer o.remove(c)
-	defer c.resend.Stop()
-	cause := errNoAnswer
-	for backoff, unsent := firstRetry, true; ; {
-		// Whatever woke the caller, it takes its news without waiting for its turn.
-		n, conn, closed := o.take(c)
-		cause = cmp.Or(n.err, cause)
-		switch {
-		case n.final:
-			return n.err
-		case closed != nil:
-			return closed
-		case ctx.Err() != nil:
-			if conn == nil {
-				cause = errNoRelay
-			}
-			return fmt.Errorf("record is not acknowledged: %w: %w", cause, ctx.Err())
-		case unsent:
-			if conn != nil {
-				send(conn, c)
-			}
-			c.resend.Reset(answerWithin)
-		case n.err != nil:
-			c.resend.Reset(backoff/2 + rand.N(backoff/2))
-			backoff = min(2*backoff, maxRetry)
-		}
-		unsent = false
-		select {
-		case <-c.resend.C:
-			unsent = true
-		case <-c.wake:
-		case <-ctx.Done():
-		}
+	leaving.send()
+	select {
+	case <-c.wake:
+	case <-ctx.Done():
 	}
+	return o.leave(ctx, c)
 }
 
-func (o *outbox) add(entry *ebbv1.LedgerEntry) (*call, error) {
+func (o *outbox) add(ctx context.Context, c *call) (leaving parcel, err error) {
+	deadline, _ := ctx.Deadline()
+	ended := ctx.Err() != nil
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if len(o.pending) >= MaxPending {
-		return nil, ErrBacklog
+	switch {
+	case o.closed != nil:
+		return parcel{}, o.closed
+	case len(o.pending) >= MaxPending:
+		return parcel{}, ErrBacklog
+	case ended:
+		return parcel{}, o.gaveUpLocked(ctx, c)
 	}
 	o.lastID++
-	c := &call{id: o.lastID, entry: entry, made: time.Now(), wake: wait.NewSignal(), resend: time.NewTimer(answerWithin)}
+	c.id, c.made = o.lastID, time.Now()
 	o.pending[c.id] = c
-	return c, nil
+	return o.holdLocked(c, deadline), nil
 }
 
-func (o *outbox) take(c *call) (n news, conn *link.Conn, closed error) {
+// leave ends a call. Whatever woke the caller, it takes its answer without waiting for its turn.
+func (o *outbox) leave(ctx context.Context, c *call) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	n, c.news = c.news, news{}
-	return n, o.conn, o.closed
-}
-
-func (o *outbox) remove(c *call) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if o.pending[c.id] != nil {
-		delete(o.pending, c.id)
-		o.pace.waited(time.Now(), c.made)
+	if c.news.final {
+		return c.news.err
 	}
+	delete(o.pending, c.id)
+	o.pace.waited(time.Now(), c.made)
+	if o.closed != nil {
+		return o.closed
+	}
+	return o.gaveUpLocked(ctx, c)
+}
+
+func (o *outbox) gaveUpLocked(ctx context.Context, c *call) error {
+	cause := cmp.Or(c.news.err, errNoAnswer)
+	if o.conn == nil {
+		cause = errNoRelay
+	}
+	return fmt.Errorf("record is not acknowledged: %w: %w", cause, ctx.Err())
 }
 
 func (o *outbox) results(r *ebbv1.RecordResults) {
@@ -223,31 +172,30 @@ func (o *outbox) results(r *ebbv1.RecordResults) {
 		if c == nil {
 			continue // The caller has left, or has its answer.
 		}
-		n := news{err: failure, final: r.GetFinal()}
+		c.news = news{err: failure, final: r.GetFinal()}
 		if failure == nil {
-			n = news{err: ledgerclient.Refusal(r.GetStatuses()[i]), final: true}
+			c.news = news{err: ledgerclient.Refusal(r.GetStatuses()[i]), final: true}
 		}
-		if n.final {
+		if o.pace.waited(now, c.made); c.news.final {
 			delete(o.pending, id)
-			c.resend.Stop()
+			o.wakeLocked(c, now)
+		} else {
+			c.again = now.Add(c.retries.NextBackOff())
+			o.resend.set(c.again)
 		}
-		o.tellLocked(c, n, now)
 	}
 }
 
-// tellLocked leaves news for a caller, and wakes it now or in its turn.
-func (o *outbox) tellLocked(c *call, n news, now time.Time) {
-	c.news = n
-	o.pace.waited(now, c.made)
-	switch {
-	case o.pace.free(now):
+// wakeLocked wakes a caller now or in its turn.
+func (o *outbox) wakeLocked(c *call, now time.Time) {
+	if o.pace.free(now) {
 		c.wake.Raise()
-	case !c.due:
-		if len(o.due) == 0 {
-			time.AfterFunc(paceEvery, o.wakeDue)
-		}
-		c.due, o.due = true, append(o.due, c)
+		return
 	}
+	if len(o.due) == 0 {
+		time.AfterFunc(paceEvery, o.wakeDue)
+	}
+	o.due = append(o.due, c)
 }
 
 // wakeDue wakes one turn's worth of callers.
@@ -256,29 +204,11 @@ func (o *outbox) wakeDue() {
 	defer o.mu.Unlock()
 	turn := o.due[:o.pace.turn(time.Now(), len(o.due))]
 	for _, c := range turn {
-		c.due = false
 		c.wake.Raise()
 	}
 	clear(turn)
 	if o.due = o.due[len(turn):]; len(o.due) > 0 {
 		time.AfterFunc(paceEvery, o.wakeDue)
-	}
-}
-
-// flush sends the assignments, if there is a connection.
-func (o *outbox) flush() {
-	o.mu.Lock()
-	conn := o.conn
-	o.mu.Unlock()
-	if conn == nil {
-		return
-	}
-	for chunk := range slices.Chunk(o.assigned.take(), peerwire.MaxBatch) {
-		batch := &ebbv1.RecordBatch{Entries: make([]*ebbv1.LedgerEntry, len(chunk))}
-		for i, tok := range chunk {
-			batch.Entries[i] = &ebbv1.LedgerEntry{Token: tok}
-		}
-		_ = conn.SendProto(peerwire.Records, batch) // Best effort.
 	}
 }
 

@@ -68,6 +68,7 @@ type idleRole struct{ role }
 func (idleRole) attach(*link.Conn) error          { return nil }
 func (idleRole) detach()                          {}
 func (idleRole) caughtUp(mono.Time)               {}
+func (idleRole) riders() []link.Frame             { return nil }
 func (idleRole) renewal(mono.Time) *ebbv1.Renewal { return new(ebbv1.Renewal) }
 
 func TestAPeerTriesEveryAddressOfANameAndFollowsIt(t *testing.T) {

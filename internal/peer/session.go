@@ -33,6 +33,8 @@ type role interface {
 	// attach greets the relay on a new connection, and detach ends that connection.
 	attach(conn *link.Conn) error
 	detach()
+	// riders leave in the same write as a renewal.
+	riders() []link.Frame
 	renewal(now mono.Time) *ebbv1.Renewal
 	// granted returns what is left of the lease, and whether to renew at once.
 	granted(now mono.Time, g *ebbv1.PeerGrant) (left time.Duration, urgent bool)
@@ -242,7 +244,7 @@ func (s *session) stepLocked() {
 	}
 	switch s.route.Step(now) {
 	case renew.Ask:
-		_ = s.conn.SendProto(peerwire.Renewal, s.role.renewal(now))
+		_ = s.conn.SendAll(append(s.role.riders(), link.Frame{Kind: peerwire.Renewal, Body: s.role.renewal(now)})...)
 	case renew.Move:
 		_ = s.conn.Send(peerwire.Moving)
 		s.conn.Close()
