@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -83,7 +84,9 @@ func (l *leaderConn) next(tried []string) (string, *grpc.ClientConn) {
 // Invoke implements grpc.ClientConnInterface.
 func (l *leaderConn) Invoke(ctx context.Context, method string, in, out any, opts ...grpc.CallOption) error {
 	why := map[string]error{}
-	for patience := firstPatience; ; patience = min(2*patience, maxPatience) {
+	rounds := backoff.ExponentialBackOff{InitialInterval: firstPatience, Multiplier: 2, MaxInterval: maxPatience}
+	for {
+		patience := rounds.NextBackOff()
 		var tried []string
 		for addr, conn := l.next(nil); conn != nil && ctx.Err() == nil; addr, conn = l.next(tried) {
 			tried = append(tried, addr)

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -144,7 +145,8 @@ func whileLeading(ctx context.Context, node ebbv1.LedgerClient, patience time.Du
 func onLeader[In, Out any](ctx context.Context, c *Client, call method[In, Out], in In) (out Out, err error) {
 	var cause error
 	began := time.Now()
-	for patience := firstPatience; ; {
+	limits := backoff.ExponentialBackOff{InitialInterval: firstPatience, Multiplier: 2, MaxInterval: maxPatience}
+	for patience := limits.NextBackOff(); ; {
 		addr := c.guess()
 		node, err := c.node(addr)
 		if err != nil {
@@ -160,7 +162,7 @@ func onLeader[In, Out any](ctx context.Context, c *Client, call method[In, Out],
 		case codes.OK:
 			return out, nil
 		case codes.DeadlineExceeded:
-			patience = min(2*patience, maxPatience)
+			patience = limits.NextBackOff()
 		case codes.Unavailable, codes.Canceled:
 		case codes.Unimplemented: // A server without the ledger's role.
 			if len(c.cfg.Addrs) == 1 && addr == c.cfg.Addrs[0] {
