@@ -23,6 +23,9 @@ changes, but here it was the terms' limit of 128 segments: the rest were decided
 Giving such segments no extra work would have been safe, and would have given up 57% of that traffic. Instead the token says that its segment was unlisted, and the
 running estimate counts it under "". Reports keep the real name. The estimator now evicts, replaced versions first, where it used to refuse new cells.
 
+A third cause showed only when timed: 5,000 cells with a week of evidence took 3.1 s to estimate on a busy machine, and the controller waited 2 s, so it would never have had an answer.
+It now waits 30 s, and replaced versions are not estimated.
+
 ## One wild hint
 
 The price search took its resolution from the mean gain, so one hint of 1e12 left 10% of the attempts (`TestWildRequestsShutNobodyOut`). The same request set the bid of explored work,
@@ -44,4 +47,16 @@ is the most precise. By calculation, with a share r refused, not asking multipli
 
 ## Harvest
 
-`ebb lab sim`, 3 pairs, before and after all of this: `steady` 0.598 and 0.597, `tight-cap` 0.744 and 0.747, `value-drift` 0.565 and 0.595. The last is noise: a few commits earlier, without these changes, it was 0.598.
+`ebb lab sim`, 3 pairs from each of three seeds (the scenario's, 101 and 201), before and after:
+
+| Scenario | Before | After |
+|---|---|---|
+| `steady` | 0.598, 0.592, 0.596 | 0.597, 0.588, 0.475 |
+| `value-drift` | 0.565, 0.586, 0.589 | 0.595, 0.605, 0.587 |
+| `tight-cap` | 0.744, 0.749, 0.754 | 0.747, 0.751, 0.754 |
+
+The 0.475 holds one pair at 0.229, with many quiet spells and every pool held to about a fifth of its capacity: the mark of a cut by the guard. Over seeds 200 to 239, `steady` fell under 0.4 in that way
+in 2 runs before and 3 after, two of them with the same seeds. The other runs averaged 0.596 on both sides.
+
+In `bench/estimators`, with 32 seeds, the time to stop harm rose from 23 s to 32 s in 9 runs of 10. Over 300 other seeds the harm served was equal: 5.90 seconds of the segment's traffic on both sides,
+and 14.3 against 14.6 (± 0.2) where a missing outcome is zero.

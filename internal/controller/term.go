@@ -23,7 +23,9 @@ const (
 	saveEvery      = 500 * time.Millisecond
 	estimatesEvery = time.Second
 	callTimeout    = 2 * time.Second
-	retryEvery     = 100 * time.Millisecond
+	// estimatesTimeout allows for a full table with a week of evidence, which takes the ledger some seconds.
+	estimatesTimeout = 30 * time.Second
+	retryEvery       = 100 * time.Millisecond
 
 	keySize = 32
 )
@@ -176,7 +178,7 @@ func (c *Controller) save(ctx context.Context, t *term) {
 func (c *Controller) estimate(ctx context.Context) {
 	var missingIsZero bool
 	c.decide(func(_ mono.Time, t *term) { missingIsZero = t.settings.Config.Measure.MissingIsZero })
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, estimatesTimeout)
 	defer cancel()
 	if estimates, err := c.cfg.Ledger.Estimates(ctx, missingIsZero); err == nil {
 		c.decide(func(now mono.Time, t *term) {

@@ -102,14 +102,16 @@ func (e *Estimator) observeDraw(r *Record, counts bool, predicted, delaySeconds 
 	entry(e.cells, cell).at(e.now).observe(r, counts, predicted, delaySeconds)
 }
 
-// Estimates returns the present estimate for each cell that has had records.
+// Estimates returns the present estimate for each cell that has had records, except for retired versions.
 func (e *Estimator) Estimates() *ebbv1.Estimates {
+	replaced := e.replaced()
+	cells := slices.DeleteFunc(slices.SortedFunc(maps.Keys(e.cells), Cell.compare), func(c Cell) bool { return replaced(c) > retiredAfter })
 	var largestHint float64
-	for _, h := range e.cells {
-		largestHint = max(largestHint, h.suffixes()[0].meanSquaredHint())
+	for _, cell := range cells {
+		largestHint = max(largestHint, e.cells[cell].suffixes()[0].meanSquaredHint())
 	}
 	out := &ebbv1.Estimates{}
-	for _, cell := range slices.SortedFunc(maps.Keys(e.cells), Cell.compare) {
+	for _, cell := range cells {
 		// A caller's segment may be any bytes. Protobuf would refuse the whole message for one that is not text.
 		if !utf8.ValidString(cell.Segment) {
 			continue

@@ -14,6 +14,9 @@ const (
 	// dropped is how many entries go at a time from a table that is full.
 	dropped    = MaxCells / 10
 	sweepEvery = time.Hour
+	// A version that has been replaced for retiredAfter gets no estimates, which take up to 0.6 ms
+	// each. Its evidence stays, and one record brings it back.
+	retiredAfter = 10 * time.Minute
 )
 
 // sweep forgets the cells whose evidence has all aged out.
@@ -31,19 +34,23 @@ func (e *Estimator) forget(cell Cell) {
 	delete(e.hints, cell)
 }
 
-// dropCells makes room. Versions that another has replaced go first, and then the longest idle.
-func (e *Estimator) dropCells() {
-	used := func(c Cell) time.Duration { return (*e.cells[c])[len(*e.cells[c])-1].To }
+func (e *Estimator) used(c Cell) time.Duration { return (*e.cells[c])[len(*e.cells[c])-1].To }
+
+// replaced returns a function that says for how long a cell's plan has been used only in other versions.
+func (e *Estimator) replaced() func(Cell) time.Duration {
 	versions, plans := map[Cell]time.Duration{}, map[string]time.Duration{}
 	for c := range e.cells {
 		version := Cell{Plan: c.Plan, Version: c.Version}
-		versions[version], plans[c.Plan] = max(versions[version], used(c)), max(plans[c.Plan], used(c))
+		versions[version], plans[c.Plan] = max(versions[version], e.used(c)), max(plans[c.Plan], e.used(c))
 	}
-	current := func(c Cell) float64 {
-		return indicator(versions[Cell{Plan: c.Plan, Version: c.Version}] == plans[c.Plan])
-	}
+	return func(c Cell) time.Duration { return plans[c.Plan] - versions[Cell{Plan: c.Plan, Version: c.Version}] }
+}
+
+// dropCells makes room. Versions that another has replaced go first, and then the longest idle.
+func (e *Estimator) dropCells() {
+	replaced := e.replaced()
 	for _, c := range slices.SortedFunc(maps.Keys(e.cells), func(a, b Cell) int {
-		return cmp.Or(cmp.Compare(current(a), current(b)), cmp.Compare(used(a), used(b)), a.compare(b))
+		return cmp.Or(cmp.Compare(replaced(b), replaced(a)), cmp.Compare(e.used(a), e.used(b)), a.compare(b))
 	})[:dropped] {
 		e.forget(c)
 	}

@@ -128,6 +128,22 @@ func TestHarmIsSeenHoweverManyCellsCameBefore(t *testing.T) {
 	}
 }
 
+func TestARetiredVersionCostsNoEstimateUntilItReturns(t *testing.T) {
+	random, e := rand.New(rand.NewPCG(1, 1)), uplift.New(false)
+	for hour, c := range []struct {
+		version       string
+		records, want int
+	}{{"v1", 500, 500}, {"v2", 300, 300}, {"v1", 5, 505}} {
+		trial(c.records, token.Assignment{Plan: "p", Version: c.version, Probability: 0.5}, random,
+			func(float64) (float64, bool) { return random.NormFloat64(), true },
+			func(r *uplift.Record) { e.Observe(time.Duration(hour)*time.Hour, r) })
+		got := e.Estimates().Estimates
+		if len(got) != 1 || got[0].Version != c.version || int(got[0].Treated+got[0].Untreated) < c.want*3/4 {
+			t.Errorf("in hour %d: %v", hour, got)
+		}
+	}
+}
+
 func TestAReportHoldsManySegmentsAndPlans(t *testing.T) {
 	tally := uplift.NewTally(false)
 	const segments, plans = 1280, 16
