@@ -18,13 +18,13 @@ const sweepEvery = 5 * time.Millisecond
 type cell struct {
 	*loop
 	*shared
+	// name is what its processes call it, or "" if Ebb forms the cells.
 	name string
 	spec *scenario.Cell
 	// witness is set for the one cell whose records appear in the raw files.
-	witness     bool
-	hostsByName map[string]*hostNode
-	desks       map[string]*deskNode // by the relay's name
-	terms       termsCache
+	witness bool
+	desks   map[string]*deskNode // by the relay's name
+	terms   termsCache
 
 	stream *trace.Stream
 	nextID uint64
@@ -42,23 +42,27 @@ type cell struct {
 
 // shared is what all cells read. It changes only between epochs.
 type shared struct {
-	fleet    *scenario.Fleet
-	timeline scenario.Timeline
-	trace    *trace.Trace
-	costs    lanternfeed.Costs
-	stages   [scenario.NumPlans][]lanternfeed.Stage
-	off      bool
-	control  *control
-	hosts    []*hostNode
-	clients  []*clientNode
+	fleet       *scenario.Fleet
+	timeline    scenario.Timeline
+	trace       *trace.Trace
+	costs       lanternfeed.Costs
+	stages      [scenario.NumPlans][]lanternfeed.Stage
+	off         bool
+	control     *control
+	hosts       []*hostNode
+	clients     []*clientNode
+	cells       []*cell
+	hostsByName map[string]*hostNode
 }
 
 func (w *world) newCell(index int) *cell {
 	t := &w.tables
 	c := &cell{
-		loop: w.newLoop(), shared: &w.shared, name: fmt.Sprint("cell-", index), spec: &w.fleet.Cells[index], witness: index == 0,
-		hostsByName: map[string]*hostNode{},
-		requests:    t.requests.source(), works: t.works.source(), gateChanges: t.gateChanges.source(), records: t.records.source(),
+		loop: w.newLoop(), shared: &w.shared, spec: &w.fleet.Cells[index], witness: index == 0,
+		requests: t.requests.source(), works: t.works.source(), gateChanges: t.gateChanges.source(), records: t.records.source(),
+	}
+	if !w.FormCells {
+		c.name = fmt.Sprint("cell-", index)
 	}
 	c.terms.noSpells = w.NoSpells
 	c.stream = w.trace.Stream(c.spec.Clients)

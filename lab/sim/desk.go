@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/cells"
 	"github.com/lanternfeed/ebb/internal/dispatch"
 	"github.com/lanternfeed/ebb/internal/mono"
 	"github.com/lanternfeed/ebb/lab/raw"
@@ -26,8 +27,18 @@ func (w *world) addDesks(c *cell) {
 	for _, r := range w.control.relays {
 		d := &deskNode{cell: c, relay: r}
 		d.node = w.net.add(c.loop, r.name, func(*process) { d.dispatchers = map[string]*dispatcher{} })
+		d.dispatches = true
 		c.desks[r.name], r.desks = d, append(r.desks, d)
 	}
+}
+
+// deskFor returns where a relay dispatches for the cell that a client is in. A formed
+// cell has clients on every loop, and they must all meet at one.
+func (c *cell) deskFor(relay, name string) *deskNode {
+	if c.name == "" {
+		c = c.cells[int(cells.Number(name))%len(c.cells)]
+	}
+	return c.desks[relay]
 }
 
 // busiestRelay names the relay that most of the cell's clients use.

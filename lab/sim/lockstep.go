@@ -24,6 +24,9 @@ const (
 
 // epoch returns the length of the next epoch. It depends on the scenario alone, not on the machine.
 func (w *world) epoch() time.Duration {
+	if w.FormCells && !w.off && len(w.cells) > 1 {
+		return w.net.lookahead()
+	}
 	now := w.now.Sub(origin)
 	if len(w.cells) == 1 || now%longEpoch != 0 {
 		return shortEpoch
@@ -37,6 +40,16 @@ func (w *world) epoch() time.Duration {
 		}
 	}
 	return longEpoch
+}
+
+// lookahead is an epoch so short that no message arrives within the one that it is sent in.
+// Extra work can then cross between loops, as it does in formed cells, and be on time.
+func (w *network) lookahead() time.Duration {
+	epoch := min(hopLeast+w.delay, shortEpoch).Truncate(time.Microsecond)
+	for scenario.WatchStep%epoch != 0 {
+		epoch -= time.Microsecond
+	}
+	return epoch
 }
 
 // lockstep returns a function that runs one epoch, on as many cores as pay. The

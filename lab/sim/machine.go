@@ -25,16 +25,30 @@ func (c *cell) shareMachines(perMessage time.Duration) {
 	}
 }
 
-// queueing is how long a message sent now spends in the machine at either end. The
-// control plane's are left out: they are few, and its loop may not touch a cell's machines.
+// take returns how long a message that reaches the machine now spends in it.
+func (m *machine) take(now mono.Time) time.Duration {
+	m.free = max(m.free, now).Add(m.perMessage)
+	return m.free.Sub(now)
+}
+
+// queueing is how long a message sent now spends in the machine at either end. The control
+// plane's are left out, as they are few. So is a machine of another loop: see arrival.
 func (n *node) queueing(to *node) time.Duration {
-	m := n.machine
-	if m == nil {
-		m = to.machine
+	switch {
+	case n.machine != nil && (n.loop == to.loop || to.dispatches):
+		return n.machine.take(n.now)
+	case to.machine != nil && n.loop == to.loop:
+		return to.machine.take(n.now)
 	}
-	if m == nil || n.loop != to.loop {
-		return 0
+	return 0
+}
+
+// arrival makes a dispatcher's message to a client of another loop wait for that client's machine.
+func (n *node) arrival(to *node, e event) event {
+	if !n.dispatches || to.machine == nil || n.loop == to.loop {
+		return e
 	}
-	m.free = max(m.free, n.now).Add(m.perMessage)
-	return m.free.Sub(n.now)
+	return event{at: e.at, do: func() {
+		to.push(event{at: to.now.Add(to.machine.take(to.now)), to: e.to, do: e.do})
+	}}
 }

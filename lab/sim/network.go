@@ -149,7 +149,7 @@ func (s *socket) transmit(to *port, do func()) {
 		}
 	default:
 		s.last = max(s.last, at)
-		s.local.pushTo(s.remote.loop, event{at: s.last, to: to, do: do})
+		s.local.pushTo(s.remote.loop, s.local.arrival(s.remote, event{at: s.last, to: to, do: do}))
 	}
 }
 

@@ -25,6 +25,8 @@ type node struct {
 	avoided bool
 	// machine is nil unless the node is a client that shares one.
 	machine *machine
+	// dispatches is set for a desk.
+	dispatches bool
 	// messages counts those sent and received, of which sampled are in the raw files.
 	messages, sampled int
 }

@@ -60,7 +60,7 @@ func (l *clientConn) hear(m *pb.ToClient) {
 // The methods below are place.Effects.
 
 func (c *client) Dial(line *place.Line, cell string) {
-	l, to := &clientConn{client: c, line: line}, c.cell.desks[line.Addr]
+	l, to := &clientConn{client: c, line: line}, c.cell.deskFor(line.Addr, cell)
 	line.Link = l
 	l.dial(c.process, to.node, func() { to.dispatcher(cell).accept(l) }, func() {
 		c.route.Broken(c.now, line, "the connection closed")

@@ -49,6 +49,8 @@ type Options struct {
 	RoundTrip scenario.RoundTrip
 	// NoSpells makes clients ignore quiet spells, which blinds the guard.
 	NoSpells bool
+	// FormCells has no process name its cell, so that Ebb forms them. Baseline keeps to the fleet's.
+	FormCells bool
 	// Progress, if set, is told the share of the pairs in hand that is simulated, a
 	// hundredth at a time. Calls may overlap.
 	Progress func(share float64)
@@ -149,6 +151,9 @@ func (o *Options) notes(f *scenario.Fleet) []string {
 	}
 	if o.ClientMessageCost != nil {
 		notes = append(notes, fmt.Sprintf("Clients share machines, %d to each, on which a message takes %v.", clientsPerMachine, *o.ClientMessageCost))
+	}
+	if o.FormCells {
+		notes = append(notes, "No process names its cell, so Ebb forms them.")
 	}
 	if o.NoSpells {
 		notes = append(notes, "Clients ignore quiet spells.")

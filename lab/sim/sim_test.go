@@ -295,3 +295,14 @@ func TestEachStageOfBaselinePaysTheRoundTrip(t *testing.T) {
 		t.Errorf("three round trips of 2 to 2.4 ms added %.2f ms", added)
 	}
 }
+
+func TestFormedCellsHarvestAsMuchAsSetOnes(t *testing.T) {
+	t.Parallel()
+	s := parse(t, "duration_s: 9\nwarmup_s: 6\ntraffic: {load: 0.3, client_sigma: 1}")
+	o := Options{Scenario: s, Shape: scenario.Shape{Hosts: 125}, RoundTrip: scenario.RoundTrip(2 * time.Millisecond), ExactPairs: true}
+	set := mustRun(t, o)
+	o.FormCells = true
+	if formed := mustRun(t, o); !(formed.Harvest >= 0.95*set.Harvest && set.Harvest > 0.1) {
+		t.Errorf("harvest is %v in formed cells and %v in set ones", formed.Harvest, set.Harvest)
+	}
+}

@@ -26,7 +26,6 @@ type world struct {
 	now      mono.Time
 	net      network
 	loops    []*loop
-	cells    []*cell
 	tables   tables
 	faults   faults
 	costRows costRows
@@ -52,7 +51,7 @@ func newWorld(o *Options, pair int, arm raw.Arm, triggered scenario.Triggered) (
 	if arm == raw.Treated && o.Scenario.HasTriggers() {
 		w.watch, w.run.Triggered = new(scenario.Watch), scenario.Triggered{}
 	}
-	w.shared = shared{fleet: fleet, costs: labnode.Costs(o.Scenario), off: o.Null || arm == raw.Control}
+	w.shared = shared{fleet: fleet, costs: labnode.Costs(o.Scenario), off: o.Null || arm == raw.Control, hostsByName: map[string]*hostNode{}}
 	for plan := range ranking.NumPlans {
 		w.stages[plan] = w.costs.Stages(plan)
 	}
@@ -89,7 +88,7 @@ func (w *world) populate(cfg *config.Config) {
 		spec := &w.fleet.Hosts[i]
 		n := &hostNode{cell: w.cells[spec.Cell], spec: spec}
 		n.node = w.net.add(n.cell.loop, spec.Name, n.bootHost)
-		w.hosts, n.cell.hostsByName[spec.Name] = append(w.hosts, n), n
+		w.hosts, w.hostsByName[spec.Name] = append(w.hosts, n), n
 	}
 	for i := range w.fleet.Clients + w.fleet.IdleClients {
 		n := &clientNode{cell: w.cells[w.fleet.ClientCell(i)], number: i}
