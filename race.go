@@ -58,12 +58,8 @@ func (r *race[T]) pursueLocked() {
 func (r *race[T]) follow(a *attempt, goOn bool) *attempt {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	instead := func() choose.Decision {
-		d := r.client.chooser.Instead(mono.Now(), &r.in, rand.Uint64(), &r.decision)
-		place.Vet(&d, r.client.route.current.Load())
-		return d
-	}
-	if a != nil && a == r.attempt && !r.over && a.place.Next(&r.decision, instead) {
+	if a != nil && a == r.attempt && !r.over && a.place.Follow(mono.Now(), r.client.chooser, &r.in, rand.Uint64(), &r.decision) {
+		place.Vet(&r.decision, r.client.route.current.Load())
 		r.pursueLocked()
 	}
 	r.over = r.over || !goOn && a == r.attempt

@@ -17,6 +17,16 @@ func (c *Chooser) Decide(now mono.Time, in *Input, rnd uint64) (d Decision) {
 	return d
 }
 
+// Switch is Instead for a plan that was admitted, and then dropped. Its held-out requests
+// never learn that they would have been, so the token names both draws.
+func (c *Chooser) Switch(now mono.Time, in *Input, rnd uint64, first *Decision) Decision {
+	d := c.Instead(now, in, rnd, first)
+	if d.Assignment = d.Assignment.After(&first.Assignment); d.Reason == ShardBusy {
+		d.Reason = Late
+	}
+	return d
+}
+
 // Instead decides for a request whose first plan could not be booked. It may turn
 // only to plans that run wholly on replicas, so this never moves load onto
 // reserved hosts. No work has started, and the coin is tossed afresh.
@@ -243,7 +253,7 @@ func (r *round) toss(d *Decision, plan int, reason Reason) {
 	case candidate == plan:
 		r.attempt(d, candidate, o.Value)
 		if p.booked {
-			d.Book, d.Floor = d.Plan, r.floor(candidate)
+			d.Book, d.Stake = d.Plan, r.stake(candidate, a)
 		}
 		if !a.Treated {
 			d.Plan, d.Reason = nil, Holdout
@@ -290,15 +300,18 @@ func (r *round) candidate(winner int, reason Reason) (plan int, chance float64) 
 	return winner, 1 - worth[winner].Holdout
 }
 
-// floor is what a booked plan must be expected to deliver: part of its price, and the
-// net gain of the plan that would replace it.
-func (r *round) floor(plan int) float64 {
-	floor := floorCharge*r.bid.Size*r.charges[plan] + r.bid.segment.Bar
-	if second, _ := r.terms.Booked(plan, &r.bid, &r.charges, r.bid.segment.Bar); second >= 0 {
+func (r *round) stake(plan int, first *token.Assignment) Stake {
+	bar, rest := r.bid.segment.Bar, r.bid
+	s := Stake{Charge: r.bid.Size*r.charges[plan] + bar}
+	rest.Plans &= r.terms.secondChoices(first)
+	if second := r.terms.Best(&rest, &r.charges, bar); second >= 0 {
 		o := &r.bid.Options[second]
-		floor += floorSecond * (o.Gain - r.bid.Size*r.charges[second] - r.bid.segment.Bar) * o.Served
+		s.Second = (o.Gain - r.bid.Size*r.charges[second] - bar) * o.Served
+		for _, st := range r.terms.plans[second].Stages {
+			s.SecondCost += time.Duration(float64(st.Cost) * r.bid.Size)
+		}
 	}
-	return floor
+	return s
 }
 
 func (r *round) attempt(d *Decision, plan int, value float64) {

@@ -67,8 +67,8 @@ type Decision struct {
 	About string
 	// Value is what the result is worth, for the dispatcher's queue. It is positive.
 	Value float64
-	// Floor is set with Book: what Value times the chance of finishing must exceed.
-	Floor float64
+	// Stake is set with Book.
+	Stake Stake
 	// Expires is when the lease ends.
 	Expires mono.Time
 	// Cutoff is counted from the request's start, with deadline and margins applied.
@@ -91,6 +91,15 @@ type Decision struct {
 	inTail     bool
 	median     time.Duration
 	paceMargin float64
+}
+
+// Stake is what a request gives up for a plan, in units of value.
+type Stake struct {
+	// Charge is the price of the plan's resources.
+	Charge float64
+	// Second is the net gain of the request's second choice, or 0, and SecondCost its CPU time.
+	Second     float64
+	SecondCost time.Duration
 }
 
 // Plan is one whole enhanced computation. It is shared and must not be changed.

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/spelling"
@@ -14,7 +15,6 @@ import (
 // through the work booked there, is above the order's floor.
 func (c *Cell) admit(o *order) pb.Verdict {
 	o.stages = make([]stage, len(o.Stages))
-	supplies := make([]supply, len(o.Stages))
 	var total, fixed, divided time.Duration
 	for i := len(o.Stages) - 1; i >= 0; i-- {
 		m, st := o.Stages[i], &o.stages[i]
@@ -36,43 +36,66 @@ func (c *Cell) admit(o *order) pb.Verdict {
 		case sum.intake != pb.Intake_INTAKE_ALL && !o.begun:
 			return pb.Verdict_VERDICT_BUSY
 		}
-		supplies[i], st.fixedAfter, st.dividedAfter = sum, fixed, divided
+		st.usual, st.fixedAfter, st.dividedAfter = sum.trip+scale(st.cost, sum.pace*usualShare*beforeStretch), fixed, divided
 		total, fixed, divided = total+st.cost, fixed+sum.trip, divided+scale(st.cost, sum.pace)
 	}
 	o.priority = min(o.Value/max(total.Seconds()*1e3, 1e-3), maxPriority)
-	o.rank = o.cutoff.Add(-scale(o.cutoff.Sub(c.now), lean*c.odds.edge(o)))
+	o.window = o.cutoff.Sub(c.now)
+	o.rank = o.cutoff.Add(-scale(o.window, lean*c.odds.edge(o)))
 	if o.begun {
 		return pb.Verdict_VERDICT_ADMITTED
 	}
 
-	score, before := math.Inf(1), time.Duration(0)
-	for i, sum := range supplies {
-		if st := &o.stages[i]; o.Stages[i].Sharded {
-			score = min(score, c.score(o, st, sum, before))
-		}
-		before += sum.trip + scale(o.stages[i].cost, sum.pace*usualShare*beforeStretch)
+	if o.Second > 0 && switching > 0 {
+		o.switchAt = o.cutoff.Add(-scale(window(o.SecondCostNs), usualShare*switchRoom) - 2*o.trip - switchMargin)
 	}
+	score := c.score(o)
 	if math.IsInf(score, 1) {
 		return pb.Verdict_VERDICT_ADMITTED
 	}
-	bet := c.odds.bet(c.now, o.Plan, score)
-	if bet.chance < leastChance || o.Value*bet.chance < o.Floor {
+	// If the plan fails, the second choice is likely to be had all the same.
+	o.bet = c.odds.bet(c.now, o.Plan, score)
+	gain := o.bet.chance*o.Value - o.Second
+	if o.switchAt != Never {
+		gain += (1 - o.bet.chance) * o.Second * secondOdds
+	}
+	if o.bet.chance < leastChance || gain < o.Charge*chargeShare {
 		return pb.Verdict_VERDICT_BUSY
 	}
-	o.bet = bet
 	return pb.Verdict_VERDICT_ADMITTED
 }
 
-// score is by how many standard deviations a shard's spare time should exceed what an
-// order needs of it. Work booked ahead can use that time from now, and the order itself
-// only once the stages before it are done.
-func (c *Cell) score(o *order, st *stage, sum supply, before time.Duration) float64 {
+// score is by how many standard deviations the spare time of an order's shard should
+// exceed what the order still needs of it. Work booked ahead can use that time from now,
+// and the order itself only once the stages before it are done. With no shard it is infinite.
+func (c *Cell) score(o *order) float64 {
+	score, before := math.Inf(1), time.Duration(0)
+	for i := range o.stages {
+		st := &o.stages[i]
+		if st.done > whole {
+			continue
+		}
+		if o.Stages[i].Sharded {
+			score = min(score, c.shardScore(o, st, before))
+		}
+		before += st.usual
+	}
+	return score
+}
+
+func (c *Cell) shardScore(o *order, st *stage, before time.Duration) float64 {
+	sum := st.own.supply(c.now)
+	if sum.hosts == 0 {
+		return math.Inf(-1)
+	}
 	window := o.cutoff.Sub(c.now) - sum.trip - st.fixedAfter - scale(st.dividedAfter, usualShare)
 	var ahead time.Duration
 	for _, b := range st.own.booked {
-		if b.order.rank <= o.rank {
+		switch {
+		case b.order == o:
+		case b.order.rank <= o.rank:
 			ahead += b.left
-		} else {
+		case !o.begun:
 			ahead += scale(b.left, behindWeight)
 		}
 	}
@@ -80,6 +103,18 @@ func (c *Cell) score(o *order, st *stage, sum supply, before time.Duration) floa
 		t := max(span, 0).Seconds()
 		return (sum.spare*t - need.Seconds()) / math.Sqrt(sum.variance*t+math.Pow(leastDoubt*st.cost.Seconds(), 2)+1e-12)
 	}
-	own := scale(st.cost, sum.pace)
+	own := scale(st.cost, sum.pace*(1-st.done))
 	return min(margin(window, sum.blocked+scale(ahead, sum.pace)+own), margin(window-before, own))
 }
+
+// cull drops the order booked on a shard that has become hopeless, if there is one. What it would have taken goes to the others.
+func (c *Cell) cull(s *site) {
+	for _, b := range slices.Backward(s.booked) {
+		if chanceOf(c.score(b.order)) < hopeless {
+			c.drop(b.order)
+			return
+		}
+	}
+}
+
+func chanceOf(score float64) float64 { return math.Erfc(-score/math.Sqrt2) / 2 }

@@ -89,7 +89,7 @@ func (c *Cell) Lost(now mono.Time, h *Host) {
 	for len(h.jobs) > 0 {
 		j := h.jobs[0]
 		if j.unbind(); len(j.part.copies) == 0 {
-			c.drop(j.part.order)
+			c.lose(j.part.order)
 		}
 	}
 	c.checkService()
@@ -113,6 +113,7 @@ func (c *Cell) FromGate(now mono.Time, h *Host, m *pb.FromGate) bool {
 		c.checkService()
 	}
 	c.feed(h.site)
+	c.cull(h.site)
 	return true
 }
 

@@ -21,13 +21,13 @@ func (c *Cell) bind(p *part, h *Host) {
 	p.sent++
 	h.add(c.now, j)
 
-	finishBy, rank := p.finishBy, o.rank
+	finishBy, rank := p.finishBy, p.rank
 	if st.booking != nil {
 		// The order's other parts need this shard too, and after this one.
 		finishBy = finishBy.Add(-scale(o.unsent(step.Stage), siblingRoom*h.pace/float64(h.Cores*len(h.site.hosts))))
 	}
 	if p.rescued {
-		rank = c.now
+		rank = min(rank, c.now)
 	}
 	m := &pb.Job{
 		Id: j.id, Pool: h.Pool, Shard: h.Shard, Plan: o.Plan, Stage: described.Name,

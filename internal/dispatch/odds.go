@@ -43,8 +43,7 @@ func (d odds) bet(now mono.Time, plan string, score float64) bet {
 	k := &d.of(plan).classes[int(within(scoreClasses/2+score/scoreStep, 0, scoreClasses-1))]
 	keep := math.Exp(-now.Sub(k.at).Seconds() / oddsMemory.Seconds())
 	k.finished, k.ended, k.at = k.finished*keep, k.ended*keep, now
-	prior := math.Erfc(-score/math.Sqrt2) / 2
-	return bet{(k.finished + prior*oddsPrior) / (k.ended + oddsPrior), k}
+	return bet{(k.finished + chanceOf(score)*oddsPrior) / (k.ended + oddsPrior), k}
 }
 
 // settle counts how an order ended, once.

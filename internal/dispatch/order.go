@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"container/heap"
-	"math"
 	"slices"
 	"time"
 
@@ -17,13 +16,16 @@ type order struct {
 	id     uint64
 	trip   time.Duration // to the client and back
 	cutoff mono.Time
+	window time.Duration // from its arrival to the cutoff
 	stages []stage
 
 	priority float64   // value per millisecond of CPU
 	rank     mono.Time // its jobs' place in a gate's queue
 	// begun is set once a part has gone to a host, or a shard has been booked.
 	begun, over bool
-	bet         bet
+	// At switchAt the request must turn to its second choice, if it is to.
+	switchAt mono.Time
+	bet      bet
 
 	parts  []*part // unanswered
 	taken  int
@@ -39,7 +41,9 @@ type stage struct {
 	// idle: fixed however it is split, and divided among its parts.
 	fixedAfter, dividedAfter time.Duration
 	booking                  *booking
-	done                     float64 // the share that has been answered
+	// usual is how long the stage should take, if it has hosts to choose from.
+	usual time.Duration
+	done  float64 // the share that has been answered
 }
 
 func sound(m *pb.Order) bool {
@@ -49,14 +53,14 @@ func sound(m *pb.Order) bool {
 			return false
 		}
 	}
-	return len(m.Stages) > 0 && len(m.Stages) <= maxStages && m.Size > 0 && m.Size < most && m.Value >= 0 && !math.IsNaN(m.Floor)
+	return len(m.Stages) > 0 && len(m.Stages) <= maxStages && m.Size > 0 && m.Size < most && m.Value >= 0 && m.Charge >= 0 && m.Second >= 0
 }
 
 // take admits an order, or refuses it.
 func (c *Cell) take(client *Client, id uint64, m *pb.Order) {
 	client.trip.Hear(c.now, mono.Time(m.Sent))
 	o := &order{
-		Order: m, client: client, id: id, begun: m.Begun,
+		Order: m, client: client, id: id, begun: m.Begun, switchAt: Never,
 		trip: time.Duration(client.trip), cutoff: min(mono.Time(m.Cutoff), c.expires, c.now.Add(maxWindow)),
 	}
 	verdict := pb.Verdict_VERDICT_NO_HOST
@@ -73,7 +77,7 @@ func (c *Cell) take(client *Client, id uint64, m *pb.Order) {
 			st.own.booked = append(st.own.booked, st.booking)
 		}
 	}
-	o.wakeAt, client.orders[id] = o.cutoff, o
+	o.wakeAt, client.orders[id] = min(o.cutoff, o.switchAt), o
 	heap.Push(&c.orders, o)
 }
 
@@ -83,7 +87,13 @@ func (c *Cell) wake(o *order) {
 		c.end(o) // Its client keeps the same time.
 		return
 	}
-	o.wakeAt = o.cutoff
+	if c.now >= o.switchAt {
+		if o.switchAt = Never; o.Value*chanceOf(c.score(o)-switchDoubt) < o.Second*secondOdds+o.Charge*switchCharge {
+			c.dismiss(o, pb.Verdict_VERDICT_SWITCH)
+			return
+		}
+	}
+	o.wakeAt = min(o.cutoff, o.switchAt)
 	heap.Fix(&c.orders, o.index)
 	for _, p := range slices.Clone(o.parts) {
 		if !o.over {
@@ -106,17 +116,32 @@ func (o *order) begin() {
 	}
 }
 
-// drop gives an order up, and tells its client.
+// drop gives up an order that has no time left, or too little chance.
 func (c *Cell) drop(o *order) {
-	if o.over {
-		return
+	switch {
+	case !o.begun:
+		c.dismiss(o, pb.Verdict_VERDICT_BUSY)
+	case o.switchAt != Never:
+		c.dismiss(o, pb.Verdict_VERDICT_SWITCH)
+	default:
+		c.dismiss(o, pb.Verdict_VERDICT_DROPPED)
 	}
-	verdict := pb.Verdict_VERDICT_BUSY
+}
+
+// lose gives up an order whose host has gone. Lost capacity is no reason to try another plan.
+func (c *Cell) lose(o *order) {
 	if o.begun {
-		verdict = pb.Verdict_VERDICT_DROPPED
+		c.dismiss(o, pb.Verdict_VERDICT_DROPPED)
+	} else {
+		c.dismiss(o, pb.Verdict_VERDICT_NO_HOST)
 	}
-	c.tell(o.client, &pb.ToClient{Id: o.id, Verdict: verdict})
-	c.end(o)
+}
+
+func (c *Cell) dismiss(o *order, verdict pb.Verdict) {
+	if !o.over {
+		c.tell(o.client, &pb.ToClient{Id: o.id, Verdict: verdict})
+		c.end(o)
+	}
 }
 
 func (c *Cell) end(o *order) {
@@ -134,7 +159,6 @@ func (c *Cell) end(o *order) {
 
 // answered counts a share of a stage as done.
 func (c *Cell) answered(o *order, stage int, share float64) {
-	const whole = 0.999
 	st := &o.stages[stage]
 	if st.done += share; st.done > whole {
 		st.unbook()

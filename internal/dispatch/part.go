@@ -20,6 +20,7 @@ type part struct {
 	cost time.Duration
 	// Its answer must be here by finishBy. A plan that has not begun is refused at startBy.
 	finishBy, startBy mono.Time
+	rank              mono.Time
 	// At rescueAt it goes to its stage's other pool, where no baseline can delay it.
 	rescueAt mono.Time
 	rescued  bool
@@ -106,6 +107,7 @@ func (c *Cell) startStep(p *part) {
 	trips := max(0, len(o.stages)-1-n-(len(p.Steps)-1-len(p.replies)))
 	p.finishBy = o.cutoff.Add(-st.fixedAfter - scale(st.dividedAfter, p.Share) - time.Duration(trips)*o.trip)
 
+	p.rank = o.rank.Add(-scale(o.window, stageLead*float64(len(o.stages)-1-n)/float64(len(o.stages))))
 	to, own, or := st.own, st.own.supply(c.now), st.or.supply(c.now)
 	switch {
 	case or.hosts == 0:
@@ -155,15 +157,9 @@ func (c *Cell) attend(p *part) {
 	}
 }
 
-// strand is for a part whose site has no host left. Lost capacity is no reason to try another pool.
+// strand is for a part whose site has no host left.
 func (c *Cell) strand(p *part) {
-	switch o := p.order; {
-	case len(p.copies) > 0:
-		p.dequeue()
-	case o.begun:
-		c.drop(o)
-	default:
-		c.tell(o.client, &pb.ToClient{Id: o.id, Verdict: pb.Verdict_VERDICT_NO_HOST})
-		c.end(o)
+	if p.dequeue(); len(p.copies) == 0 {
+		c.lose(p.order)
 	}
 }

@@ -82,7 +82,13 @@ func (s *site) supply(now mono.Time) (sum supply) {
 func byTurn(a, b *part) int {
 	switch {
 	case a.order.begun && b.order.begun:
-		return cmp.Compare(a.order.rank, b.order.rank)
+		if x, y := len(a.copies) > 0 && !a.rescued, len(b.copies) > 0 && !b.rescued; x != y && firstsFirst > 0.5 {
+			if x {
+				return 1
+			}
+			return -1
+		}
+		return cmp.Compare(a.rank, b.rank)
 	case a.order.begun:
 		return -1
 	case b.order.begun:
@@ -146,7 +152,11 @@ func (c *Cell) pick(s *site, p *part) (best *Host, again mono.Time) {
 		wait, run := h.wait(c.now), scale(p.cost, h.paceAt(c.now))
 		// With no other host to wait for, the gate's own queue is the better place. A
 		// rescue is more urgent than what a replica has, and takes its core.
-		if ahead := wait - feedAhead; ahead > 0 && !p.rescued && (len(s.hosts) > 1 || !p.order.begun) {
+		lead := feedAhead
+		if !h.Opportunistic && len(p.copies) < int(aheadCopies) {
+			lead = max(lead, scale(min(p.finishBy, p.rescueAt).Sub(c.now), slackAhead))
+		}
+		if ahead := wait - lead; ahead > 0 && !p.rescued && (len(s.hosts) > 1 || !p.order.begun) {
 			if h.blocked == 0 {
 				again = min(again, c.now.Add(ahead))
 			}

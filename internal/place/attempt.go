@@ -13,11 +13,11 @@ import (
 
 // Order is one request's plan.
 type Order struct {
-	Plan *choose.Plan
-	// Value is what the result is worth, and Floor what that times the chance of finishing must exceed.
-	Value, Floor float64
-	Size         float64
-	Shard        string
+	Plan  *choose.Plan
+	Value float64
+	Stake choose.Stake
+	Size  float64
+	Shard string
 	// Cutoff is also no later than the end of the client's lease.
 	Cutoff mono.Time
 	// Begun is set for work that an earlier tier has started.
@@ -28,7 +28,7 @@ type Order struct {
 
 // OrderFor returns the order that a decision calls for, which has a Plan or a Book.
 func OrderFor(d *choose.Decision, in *choose.Input, start mono.Time) Order {
-	o := Order{Plan: d.Plan, Value: d.Value, Floor: d.Floor, Size: in.Units(), Shard: in.Shard, Cutoff: start.Add(d.Cutoff)}
+	o := Order{Plan: d.Plan, Value: d.Value, Stake: d.Stake, Size: in.Units(), Shard: in.Shard, Cutoff: start.Add(d.Cutoff)}
 	if d.Expires != 0 {
 		o.Cutoff = min(o.Cutoff, d.Expires)
 	}
@@ -66,7 +66,8 @@ func (a *Attempt) Open(now mono.Time) *pb.FromClient {
 	}
 	a.opened = true
 	m.Order = &pb.Order{
-		Plan: a.Plan.Name, Stages: make([]*pb.OrderStage, len(a.Plan.Stages)), Value: a.Value, Floor: a.Floor, Size: a.Size,
+		Plan: a.Plan.Name, Stages: make([]*pb.OrderStage, len(a.Plan.Stages)), Value: a.Value, Size: a.Size,
+		Charge: a.Stake.Charge, Second: a.Stake.Second, SecondCostNs: int64(a.Stake.SecondCost),
 		Sent: int64(a.Line.clock.Least(now)), Cutoff: int64(a.Line.clock.Least(a.Cutoff)), Begun: a.Begun, AskOnly: a.AskOnly,
 	}
 	for i, st := range a.Plan.Stages {
@@ -102,15 +103,12 @@ func (a *Attempt) Hear(m *pb.ToClient) (answer bool) {
 	return true
 }
 
-// Busy reports whether the plan was refused for work of more value, which is the one reason to try a second choice.
-func (a *Attempt) Busy() bool { return a.Verdict == pb.Verdict_VERDICT_BUSY }
-
 // Missed is how the attempt ended, given that it did not finish.
 func (a *Attempt) Missed() choose.Reason {
 	switch {
 	case a.Verdict == pb.Verdict_VERDICT_NO_HOST:
 		return choose.NoCapacity
-	case a.Busy() || !a.opened:
+	case a.Verdict == pb.Verdict_VERDICT_BUSY || !a.opened:
 		return choose.Refused
 	}
 	return choose.Late
@@ -135,12 +133,13 @@ func Vet(d *choose.Decision, line *Line) {
 	}
 }
 
-// Next returns what a request does once its attempt has a Verdict or has run out of
-// time, if that changes its decision. instead makes the decision for a second choice.
-func (a *Attempt) Next(d *choose.Decision, instead func() choose.Decision) (changed bool) {
+// Follow changes a request's decision, if the end of its attempt calls for that, and reports whether it did.
+func (a *Attempt) Follow(now mono.Time, c *choose.Chooser, in *choose.Input, rnd uint64, d *choose.Decision) (changed bool) {
 	switch {
-	case a.Busy() && d.Book != nil:
-		*d = instead()
+	case a.Verdict == pb.Verdict_VERDICT_BUSY && d.Book != nil:
+		*d = c.Instead(now, in, rnd, d)
+	case a.Verdict == pb.Verdict_VERDICT_SWITCH && d.Book != nil:
+		*d = c.Switch(now, in, rnd, d)
 	case a.AskOnly:
 		d.Book = nil
 	case a.Verdict == pb.Verdict_VERDICT_NO_HOST:

@@ -67,7 +67,7 @@ func (p *pair) charge(w *raw.Work, i int, watched []watchedGroup) {
 	} else {
 		f := &p.facts[i]
 		f.worked, f.attempted, f.cpu = true, cmp.Or(f.attempted, w.Plan), f.cpu+float32(w.CPU.Seconds())
-		if delivered = f.delivered != scenario.Baseline; delivered && mayRun(host, w, int(f.shard)) {
+		if delivered = f.delivered == w.Plan; delivered && mayRun(host, w, int(f.shard)) {
 			p.paid += done
 		}
 		for _, g := range watched {

@@ -61,7 +61,7 @@ func (r *request) pursue() {
 // ended follows the end of an attempt.
 func (r *request) ended(a *attempt) {
 	c := r.client
-	if a.place.Next(&r.decision, func() choose.Decision { return c.chooser.Instead(c.now, &r.input, c.rand.Uint64(), &r.decision) }) {
+	if a.place.Follow(c.now, c.chooser, &r.input, c.rand.Uint64(), &r.decision) {
 		r.attempt = nil
 		place.Vet(&r.decision, c.line())
 		r.pursue()

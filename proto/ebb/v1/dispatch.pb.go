@@ -33,6 +33,8 @@ const (
 	Verdict_VERDICT_NO_HOST Verdict = 3
 	// Work had begun, and cannot be finished.
 	Verdict_VERDICT_DROPPED Verdict = 4
+	// Work had begun, and the second choice is now the better bet.
+	Verdict_VERDICT_SWITCH Verdict = 5
 )
 
 // Enum value maps for Verdict.
@@ -43,6 +45,7 @@ var (
 		2: "VERDICT_BUSY",
 		3: "VERDICT_NO_HOST",
 		4: "VERDICT_DROPPED",
+		5: "VERDICT_SWITCH",
 	}
 	Verdict_value = map[string]int32{
 		"VERDICT_UNSPECIFIED": 0,
@@ -50,6 +53,7 @@ var (
 		"VERDICT_BUSY":        2,
 		"VERDICT_NO_HOST":     3,
 		"VERDICT_DROPPED":     4,
+		"VERDICT_SWITCH":      5,
 	}
 )
 
@@ -324,17 +328,20 @@ type Order struct {
 	Plan   string                 `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
 	Stages []*OrderStage          `protobuf:"bytes,2,rep,name=stages,proto3" json:"stages,omitempty"`
 	Shard  string                 `protobuf:"bytes,3,opt,name=shard,proto3" json:"shard,omitempty"`
-	// What the result is worth, and what that times the chance of finishing must exceed.
-	Value float64 `protobuf:"fixed64,4,opt,name=value,proto3" json:"value,omitempty"`
-	Floor float64 `protobuf:"fixed64,5,opt,name=floor,proto3" json:"floor,omitempty"`
-	Size  float64 `protobuf:"fixed64,6,opt,name=size,proto3" json:"size,omitempty"`
-	Sent  int64   `protobuf:"varint,7,opt,name=sent,proto3" json:"sent,omitempty"`
+	// What the result is worth, and what the resources that it takes are.
+	Value  float64 `protobuf:"fixed64,4,opt,name=value,proto3" json:"value,omitempty"`
+	Charge float64 `protobuf:"fixed64,5,opt,name=charge,proto3" json:"charge,omitempty"`
+	Size   float64 `protobuf:"fixed64,6,opt,name=size,proto3" json:"size,omitempty"`
+	Sent   int64   `protobuf:"varint,7,opt,name=sent,proto3" json:"sent,omitempty"`
 	// The last instant at which an answer may leave: the cutoff, or the end of the client's lease.
 	Cutoff int64 `protobuf:"varint,8,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
 	// Some of the plan's work has been done, on an earlier tier.
 	Begun bool `protobuf:"varint,9,opt,name=begun,proto3" json:"begun,omitempty"`
 	// The request is held out, and only asks whether it would be admitted.
-	AskOnly       bool `protobuf:"varint,10,opt,name=ask_only,json=askOnly,proto3" json:"ask_only,omitempty"`
+	AskOnly bool `protobuf:"varint,10,opt,name=ask_only,json=askOnly,proto3" json:"ask_only,omitempty"`
+	// The net worth of the request's second choice, if it has one, and the CPU time that that takes.
+	Second        float64 `protobuf:"fixed64,11,opt,name=second,proto3" json:"second,omitempty"`
+	SecondCostNs  int64   `protobuf:"varint,12,opt,name=second_cost_ns,json=secondCostNs,proto3" json:"second_cost_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,9 +404,9 @@ func (x *Order) GetValue() float64 {
 	return 0
 }
 
-func (x *Order) GetFloor() float64 {
+func (x *Order) GetCharge() float64 {
 	if x != nil {
-		return x.Floor
+		return x.Charge
 	}
 	return 0
 }
@@ -437,6 +444,20 @@ func (x *Order) GetAskOnly() bool {
 		return x.AskOnly
 	}
 	return false
+}
+
+func (x *Order) GetSecond() float64 {
+	if x != nil {
+		return x.Second
+	}
+	return 0
+}
+
+func (x *Order) GetSecondCostNs() int64 {
+	if x != nil {
+		return x.SecondCostNs
+	}
+	return 0
 }
 
 type OrderStage struct {
@@ -1315,19 +1336,21 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x04part\x18\x03 \x01(\v2\f.ebb.v1.PartR\x04part\x12\x14\n" +
 	"\x05blame\x18\x04 \x01(\x06R\x05blame\x12\x1a\n" +
 	"\bwithdraw\x18\x05 \x01(\bR\bwithdraw\x12\x12\n" +
-	"\x04ping\x18\x06 \x01(\bR\x04ping\"\xfa\x01\n" +
+	"\x04ping\x18\x06 \x01(\bR\x04ping\"\xba\x02\n" +
 	"\x05Order\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12*\n" +
 	"\x06stages\x18\x02 \x03(\v2\x12.ebb.v1.OrderStageR\x06stages\x12\x14\n" +
 	"\x05shard\x18\x03 \x01(\tR\x05shard\x12\x14\n" +
-	"\x05value\x18\x04 \x01(\x01R\x05value\x12\x14\n" +
-	"\x05floor\x18\x05 \x01(\x01R\x05floor\x12\x12\n" +
+	"\x05value\x18\x04 \x01(\x01R\x05value\x12\x16\n" +
+	"\x06charge\x18\x05 \x01(\x01R\x06charge\x12\x12\n" +
 	"\x04size\x18\x06 \x01(\x01R\x04size\x12\x12\n" +
 	"\x04sent\x18\a \x01(\x03R\x04sent\x12\x16\n" +
 	"\x06cutoff\x18\b \x01(\x03R\x06cutoff\x12\x14\n" +
 	"\x05begun\x18\t \x01(\bR\x05begun\x12\x19\n" +
 	"\bask_only\x18\n" +
-	" \x01(\bR\aaskOnly\"\xd7\x01\n" +
+	" \x01(\bR\aaskOnly\x12\x16\n" +
+	"\x06second\x18\v \x01(\x01R\x06second\x12$\n" +
+	"\x0esecond_cost_ns\x18\f \x01(\x03R\fsecondCostNs\"\xd7\x01\n" +
 	"\n" +
 	"OrderStage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1404,13 +1427,14 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x04news\x18\f \x01(\x0e2\x0f.ebb.v1.JobNewsR\x04news\x12\x14\n" +
 	"\x05reply\x18\r \x01(\fR\x05reply\x12\x16\n" +
 	"\x06failed\x18\x0e \x01(\bR\x06failed\x12\x15\n" +
-	"\x06ran_ns\x18\x0f \x01(\x03R\x05ranNs*t\n" +
+	"\x06ran_ns\x18\x0f \x01(\x03R\x05ranNs*\x88\x01\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10VERDICT_ADMITTED\x10\x01\x12\x10\n" +
 	"\fVERDICT_BUSY\x10\x02\x12\x13\n" +
 	"\x0fVERDICT_NO_HOST\x10\x03\x12\x13\n" +
-	"\x0fVERDICT_DROPPED\x10\x04*;\n" +
+	"\x0fVERDICT_DROPPED\x10\x04\x12\x12\n" +
+	"\x0eVERDICT_SWITCH\x10\x05*;\n" +
 	"\x06Intake\x12\x0f\n" +
 	"\vINTAKE_NONE\x10\x00\x12\x10\n" +
 	"\fINTAKE_BEGUN\x10\x01\x12\x0e\n" +
