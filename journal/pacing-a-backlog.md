@@ -30,7 +30,7 @@ It measured a little better in the lab, whose clients have at most 64 calls wait
 
 The harm is in the waking, so that is what is now paced. A caller whose context ends takes the answer that is waiting for it, so the pace cannot turn an acknowledgement into a timeout. The same probes then had none.
 Resends after a reconnection at first waited for their caller's turn too, and 845 calls timed out in one probe. The outbox now resends them itself, and that probe has none.
-Callers that give up within a second and retry are still never paced. The price is that records are not batched. The paced sender is in the history, at commit 7250504.
+Callers that give up within a second and retry are still never paced. Records were [batched later](batching-records.md). The paced sender is in the history, at commit 7250504.
 
 After ten minutes, the unpaced build's 1.5 to 1.7 became 1.12 in the worst window, on one pair at c356533, which is inconclusive.
 

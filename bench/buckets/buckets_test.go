@@ -78,7 +78,7 @@ func BenchmarkAdmit(b *testing.B) {
 	}
 }
 
-// Callers read the clock before they take the gate's lock, so their times are a little out of order.
+// Callers that read the clock before they take a lock give times that are a little out of order.
 func TestOnlyAWrappedLimiterKeepsTheCap(t *testing.T) {
 	const slice, length = 1000, 100 * time.Second
 	start := mono.Time(time.Hour)

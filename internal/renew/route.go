@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
+
 	"github.com/lanternfeed/ebb/internal/mono"
 	"github.com/lanternfeed/ebb/internal/peerwire"
 )
@@ -72,7 +74,7 @@ type Route struct {
 	started, homing bool
 	connected       mono.Time
 	answered        bool
-	failures        int
+	redials         backoff.ExponentialBackOff
 
 	nextAsk         mono.Time
 	waiting         bool
@@ -87,20 +89,28 @@ type Route struct {
 	strikes int
 	struck  mono.Time
 
-	wander    time.Duration
-	wandered  mono.Time
+	wanders   backoff.ExponentialBackOff
+	stayUntil mono.Time // zero while leases are healthy
 	leaveAt   mono.Time // when to go home
 	unhealthy bool
 
-	recordWait time.Duration
-	recordBy   mono.Time // zero while records get through
-	unrecorded bool
+	recordWaits backoff.ExponentialBackOff
+	recordBy    mono.Time // zero while records get through
+	unrecorded  bool
 }
 
 // NewRoute returns a route over at least one relay.
 func NewRoute(relays int, seed uint64) *Route {
 	rnd := rand.New(rand.NewPCG(seed, 0x72656c6179))
-	return &Route{rnd: rnd, order: rnd.Perm(relays)}
+	return &Route{
+		rnd: rnd, order: rnd.Perm(relays),
+		redials: doubling(firstBackoff, maxBackoff), wanders: doubling(firstWander, maxWander), recordWaits: doubling(firstRecordWait, maxWander),
+	}
+}
+
+// doubling has no jitter, since the library's cannot be seeded.
+func doubling(first, most time.Duration) backoff.ExponentialBackOff {
+	return backoff.ExponentialBackOff{InitialInterval: first, Multiplier: 2, MaxInterval: most}
 }
 
 // Relist replaces the relays with a new list of at least one. current is the place in it of the relay
@@ -115,19 +125,18 @@ func (r *Route) Relist(now mono.Time, relays, current int) {
 func (r *Route) Next(now mono.Time) (relay int, wait time.Duration) {
 	if !r.started {
 		r.started = true
+		r.redials.NextBackOff() // The shortest is for after a connection that worked.
 		return r.order[0], 0
 	}
 	if r.answered && now.Sub(r.connected) >= settled {
-		r.failures = 0
-	} else {
-		r.failures = min(r.failures+1, 16)
+		r.redials.Reset()
 	}
 	r.answered = false
 	r.at = (r.at + 1) % len(r.order)
 	if r.homing {
 		r.at, r.homing = 0, false
 	}
-	return r.order[r.at], r.upTo(min(firstBackoff<<r.failures, maxBackoff))
+	return r.order[r.at], r.upTo(r.redials.NextBackOff())
 }
 
 // DialTimeout is how long the next dial may take.
@@ -158,7 +167,8 @@ func (r *Route) Heard(now mono.Time, left time.Duration) {
 	// A slow answer shortens the lease too, and no other relay would mend that.
 	r.unhealthy = left+r.slow < starved && now.Sub(r.connected) >= settled
 	if left >= starved {
-		r.wander = 0
+		r.wanders.Reset()
+		r.stayUntil = 0
 	}
 }
 
@@ -166,10 +176,11 @@ func (r *Route) Heard(now mono.Time, left time.Duration) {
 func (r *Route) Recorded(now mono.Time, answered bool) {
 	switch {
 	case answered:
-		r.recordWait, r.recordBy, r.unrecorded = 0, 0, false
+		r.recordWaits.Reset()
+		r.recordBy, r.unrecorded = 0, false
 	case r.recordBy == 0:
-		r.recordWait = min(max(2*r.recordWait, firstRecordWait), maxWander)
-		r.recordBy = now.Add(r.recordWait + r.upTo(r.recordWait))
+		wait := r.recordWaits.NextBackOff()
+		r.recordBy = now.Add(wait + r.upTo(wait))
 	default:
 		r.unrecorded = now >= r.recordBy
 	}
@@ -231,8 +242,8 @@ func (r *Route) Step(now mono.Time) Action {
 		return Move
 	case r.waiting:
 		return Wait
-	case r.unhealthy && len(r.order) > 1 && (r.wander == 0 || now.Sub(r.wandered) >= r.wander):
-		r.wandered, r.wander = now, min(max(2*r.wander, firstWander), maxWander)
+	case r.unhealthy && len(r.order) > 1 && now >= r.stayUntil:
+		r.stayUntil = now.Add(r.wanders.NextBackOff())
 		return Move
 	case r.unrecorded && len(r.order) > 1:
 		return Move
