@@ -78,7 +78,7 @@ func (c *cores) complete() {
 // charge pays for one message. With no core idle, it holds up a task, whichever kind.
 func (c *cores) charge() {
 	if len(c.running) >= c.count {
-		c.running[0].doneAt = c.running[0].doneAt.Add(messageCost)
+		c.running[0].doneAt = c.running[0].doneAt.Add(c.proc.net.messageCost())
 	}
 }
 

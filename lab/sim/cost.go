@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lanternfeed/ebb/lab/raw"
@@ -37,9 +38,15 @@ func (w *world) sampleCosts() {
 		first := w.clients[c.spec.Clients[0]]
 		w.costRows.roundTrips.add(raw.RoundTrip{At: at, Took: first.hop() + first.hop()})
 	}
-	for _, n := range w.net.nodes {
-		if n.loop == w.control.loop {
-			sample(n.name, time.Duration(n.messages)*serverMessageCost)
+	server := func(n *node, messages int) { sample(n.name, time.Duration(n.messages+messages)*serverMessageCost) }
+	for _, m := range slices.Concat(w.control.raft.members, w.control.ledger.members) {
+		server(m.node, 0)
+	}
+	for _, r := range w.control.relays {
+		dispatched := 0
+		for _, d := range r.desks {
+			dispatched += d.messages
 		}
+		server(r.node, dispatched)
 	}
 }

@@ -22,7 +22,8 @@ const (
 // Hosts.
 const (
 	// messageCost is the CPU that a host spends on each message in or out, at baseline's priority.
-	messageCost = 8 * time.Microsecond
+	// farMessageCost is that at a distance, where each message that arrives also interrupts the host.
+	messageCost, farMessageCost = 16 * time.Microsecond, 32 * time.Microsecond
 	// callCost is what waking for, decoding and answering one call adds to its burn.
 	callCost = 160 * time.Microsecond
 	// interruptCost is the share of a busy core's time that goes to the kernel and the hypervisor.
@@ -44,13 +45,13 @@ const (
 // Front ends.
 const (
 	// clientMessageCost is how long each message in or out holds the core that some clients share.
-	clientMessageCost = 30 * time.Microsecond
+	clientMessageCost = 26 * time.Microsecond
 	// clientRequestCost is the rest of the CPU that a request takes there.
-	clientRequestCost = 200 * time.Microsecond
+	clientRequestCost = 240 * time.Microsecond
 )
 
 // serverMessageCost is the CPU that a server spends on each message in or out. It delays nothing.
-const serverMessageCost = 30 * time.Microsecond
+const serverMessageCost = clientMessageCost
 
 // The two Raft groups.
 const (

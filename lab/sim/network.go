@@ -58,6 +58,13 @@ func (n *node) cutUntil(to *node) (end mono.Time) {
 	return end
 }
 
+func (w *network) messageCost() time.Duration {
+	if w.delay > 0 {
+		return farMessageCost
+	}
+	return messageCost
+}
+
 // hop draws how long a sound link takes, one way.
 func (n *node) hop() time.Duration {
 	return hopLeast + time.Duration(n.rand.ExpFloat64()*float64(hopExtra)) + n.net.delay + n.upTo(n.net.jitter)
