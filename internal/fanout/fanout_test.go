@@ -2,8 +2,11 @@ package fanout
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/lease"
 	"github.com/lanternfeed/ebb/internal/mono"
@@ -49,7 +52,7 @@ func TestRepeatedStallsAreFoundAsSoonAsTheFirst(t *testing.T) {
 }
 
 // relayWith returns a leased relay with that many clients, and its time.
-func relayWith(t *testing.T, clients int) (*Relay, mono.Time) {
+func relayWith(t testing.TB, clients int) (*Relay, mono.Time) {
 	t.Helper()
 	now := mono.Time(time.Hour)
 	r := New(now, Config{})
@@ -153,5 +156,31 @@ func TestOutdatedClientGetsNoWorkAndIsToldWhyOnceItServes(t *testing.T) {
 	}
 	if renew(5) == nil {
 		t.Error("it is not told again, though it may not have logged the first refusal")
+	}
+}
+
+// BenchmarkPush times one push to 2,000 clients of a cell that has lost a replica, short of the writes.
+func BenchmarkPush(b *testing.B) {
+	r, now := relayWith(b, 2000)
+	hear := func(id, revision uint64, usable bool) {
+		record := &ebbv1.GateRecord{Id: id + 1, Revision: revision, Addr: fmt.Sprint("10.0.0.", id, ":7420"), Pool: "serving", Cores: 1, Usable: usable}
+		if id < 20 {
+			record.Pool = "replica"
+		} else if id < 36 {
+			record.Pool, record.Shard = "feature", fmt.Sprint(id%4)
+		}
+		r.Hear([]*ebbv1.GateRecord{record})
+	}
+	for id := range uint64(100) {
+		hear(id, 0, true)
+	}
+	for revision := uint64(1); b.Loop(); revision++ {
+		hear(0, revision, revision%2 == 0)
+		r.pushed = 0
+		for _, p := range r.Due(now) {
+			if _, err := proto.Marshal(r.Grant(now, p)); err != nil {
+				b.Fatal(err)
+			}
+		}
 	}
 }
