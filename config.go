@@ -23,7 +23,7 @@ type Config struct {
 	Logger *slog.Logger
 	// OnGate, if set, is told when one of the gates that the client hears of becomes usable or unusable. It must not block.
 	OnGate func(addr string, usable bool)
-	// Seed picks the client's relay and its subset of each pool. Zero draws one.
+	// Seed picks the client's relay and its first cell, where Ebb forms them. Zero draws one.
 	Seed uint64
 
 	// Script is set by package ebbtest.

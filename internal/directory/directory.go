@@ -1,5 +1,5 @@
 // Package directory is the list of gates that every relay and controller keeps,
-// and each client's subset of it. It does no I/O and reads no clock.
+// and what clients and dispatchers are told of it. It does no I/O and reads no clock.
 //
 // A gate's record is written only by the relay that it is connected to, which
 // repeats it every RefreshEvery. Records may arrive late, twice or in any order.
@@ -27,8 +27,8 @@ const (
 	RefreshEvery = time.Second
 	// lapse is longer than a lease, so that a gate is listed while it may work.
 	lapse = 6 * time.Second
-	// hold is how long an unusable gate keeps its place in the subsets. Refilling
-	// them at once would send clients to dial gates that are about to go too.
+	// hold is how long an unusable gate stays a member of its cells, so that one
+	// which only stalled is back in use without a new handshake.
 	hold = 6 * time.Second
 	// forget is how long an empty group is kept, for clients to hear that it is empty.
 	forget = time.Minute
@@ -90,10 +90,9 @@ type entry struct {
 	record  *ebbv1.GateRecord
 	address *ebbv1.GateAddress
 	place   uint64
-	groups  []*group // the rings that it is on, one in each of its cells
+	groups  []*group // one in each of its cells
 	heard   time.Duration
 	lost    time.Duration // when it became unusable
-	changed uint64
 }
 
 type pool struct {
@@ -111,7 +110,7 @@ func New(now mono.Time) *Directory {
 	return &Directory{last: now, gates: map[uint64]*entry{}, cells: map[string]*cell{}}
 }
 
-// Version rises with every change to the usable gates or to the subsets.
+// Version rises with every change to the usable gates or to the cells.
 func (d *Directory) Version() uint64 { return d.version }
 
 // Full reports whether there is no room for the gate.
@@ -158,7 +157,6 @@ func (d *Directory) replace(e *entry, r *ebbv1.GateRecord) {
 		e.address = &ebbv1.GateAddress{Id: r.GetId(), Addr: r.GetAddr(), Opportunistic: r.GetOpportunistic(), Cores: r.GetCores()}
 		d.seat(e, d.cellsOf(r))
 	}
-	e.changed = d.version
 	for _, g := range e.groups {
 		d.touch(g)
 	}

@@ -25,7 +25,7 @@ func fleet(n int) *Directory {
 	return d
 }
 
-func subset(d *Directory, r Reader) (ids []uint64) {
+func sampleOf(d *Directory, r Reader) (ids []uint64) {
 	for _, g := range d.View(&r).GetGroups() {
 		for _, gate := range g.GetGates() {
 			ids = append(ids, gate.GetId())
@@ -45,34 +45,6 @@ func pass(d *Directory, span time.Duration, repeat bool) {
 	}
 }
 
-func TestSubsetsAreBoundedEvenAndStable(t *testing.T) {
-	const gates, clients = 600, 10_000
-	d, grown := fleet(gates), fleet(gates+1)
-	rnd := rand.New(rand.NewPCG(1, 1))
-	load := map[uint64]int{}
-	for range clients {
-		r := Reader{Place: rnd.Uint64()}
-		before, after := subset(d, r), subset(grown, r)
-		if len(before) != PoolSubset {
-			t.Fatalf("a subset has %d gates", len(before))
-		}
-		moved := 0
-		for _, id := range before {
-			if load[id]++; !slices.Contains(after, id) {
-				moved++
-			}
-		}
-		if wraps := r.Place/(1<<63/gates*2) >= gates-PoolSubset; moved > 2 || moved > 1 && !wraps {
-			t.Fatalf("one new gate displaced %d", moved)
-		}
-	}
-	for id := range uint64(gates) {
-		if got, mean := float64(load[id+1]), float64(clients*PoolSubset)/gates; got < 0.8*mean || got > 1.2*mean {
-			t.Errorf("gate %d has %v clients, against a mean of %v", id+1, got, mean)
-		}
-	}
-}
-
 func TestClientSeesEveryShardOfItsOwnCellOnly(t *testing.T) {
 	d := New(0)
 	for id := range uint64(120) {
@@ -80,9 +52,9 @@ func TestClientSeesEveryShardOfItsOwnCellOnly(t *testing.T) {
 		r.Cell, r.Shard = fmt.Sprint(id%2), fmt.Sprint(id%3)
 		d.Hear(r)
 	}
-	got := subset(d, Reader{Place: 7, Cell: "1"})
-	if len(got) != 3*ShardSubset || slices.ContainsFunc(got, func(id uint64) bool { return (id-1)%2 != 1 }) {
-		t.Errorf("the subset is %v", got)
+	got := sampleOf(d, Reader{Cell: "1"})
+	if len(got) != 3*ShardSample || slices.ContainsFunc(got, func(id uint64) bool { return (id-1)%2 != 1 }) {
+		t.Errorf("the sample is %v", got)
 	}
 }
 
@@ -100,42 +72,55 @@ func TestOrderOfArrivalDoesNotMatter(t *testing.T) {
 	}
 }
 
-func TestLostGateIsPushedToItsClientsAndReplacedLater(t *testing.T) {
+func TestLossIsPushedIfTheClientKnewTheGateOrThePoolShrankMuch(t *testing.T) {
 	d := fleet(600)
-	own, other := Reader{Place: 0}, Reader{Place: 1 << 63}
-	lost := subset(d, own)[0]
-	d.View(&own)
-	d.View(&other)
-	d.Hear(record(lost, 1, 2, false))
-	if !d.Urgent(&own, false) || d.Urgent(&other, false) {
-		t.Errorf("urgent for its client: %v; for another: %v", d.Urgent(&own, false), d.Urgent(&other, false))
-	}
-	if got := len(subset(d, Reader{})); got != PoolSubset-1 {
-		t.Errorf("%d gates at once", got)
-	}
-	pass(d, hold+time.Second, true)
-	if got := len(subset(d, Reader{})); got != PoolSubset {
-		t.Errorf("%d gates after the hold", got)
-	}
-	kept := subset(d, Reader{Place: other.Place})
-	for id := range uint64(60) {
-		if !slices.Contains(kept, id+1) {
-			d.Hear(record(id+1, 1, 2, false))
+	var r Reader
+	known := sampleOf(d, r)
+	d.View(&r)
+	var lost int
+	loseUnknown := func(count int) {
+		for id := uint64(1); lost < count; id++ {
+			if !slices.Contains(known, id) && d.gates[id].address != nil {
+				d.Hear(record(id, 1, 2, false))
+				lost++
+			}
 		}
 	}
-	if !d.Urgent(&other, false) {
-		t.Error("the loss of a tenth of the pool is not urgent for all")
+	if loseUnknown(1); d.Urgent(&r, true) {
+		t.Error("the loss of one gate that it was not told of is urgent")
+	}
+	if loseUnknown(60); !d.Urgent(&r, false) {
+		t.Error("the loss of a tenth of the pool is not urgent")
+	}
+	d.View(&r)
+	if d.Hear(record(known[0], 1, 2, false)); !d.Urgent(&r, false) {
+		t.Error("the loss of a gate that it was told of is not urgent")
+	}
+	d.View(&r)
+	if d.Hear(record(known[0], 1, 3, true)); d.Urgent(&r, false) || !d.Urgent(&r, true) {
+		t.Error("its return is not a gain")
 	}
 }
 
-func TestRestartedGateKeepsItsClients(t *testing.T) {
+func TestClientIsToldOfGatesWhileItsCellHasAny(t *testing.T) {
+	d := fleet(50)
+	for left := 50; left > 0; left-- {
+		known := sampleOf(d, Reader{})
+		if len(known) != min(left, PoolSample) {
+			t.Fatalf("it is told of %d gates of %d", len(known), left)
+		}
+		d.Hear(record(known[0], 1, 2, false))
+	}
+}
+
+func TestRestartedGateKeepsItsPlace(t *testing.T) {
 	d := fleet(100)
-	before := subset(d, Reader{})
+	before := sampleOf(d, Reader{})
 	d.Hear(record(before[3], 1, 2, false))
 	reborn := record(before[3], 1, 1, true)
 	reborn.Id, before[3] = 1000, 1000
 	d.Hear(reborn)
-	if after := subset(d, Reader{}); !slices.Equal(after, before) {
+	if after := sampleOf(d, Reader{}); !slices.Equal(after, before) {
 		t.Errorf("got %v, want %v", after, before)
 	}
 }
@@ -143,11 +128,11 @@ func TestRestartedGateKeepsItsClients(t *testing.T) {
 func TestRecordsLapseButNotForAPause(t *testing.T) {
 	d := fleet(3)
 	d.Advance(mono.Time(time.Hour))
-	if got := subset(d, Reader{}); len(got) != 3 {
+	if got := sampleOf(d, Reader{}); len(got) != 3 {
 		t.Errorf("after a pause: %v", got)
 	}
 	pass(d, lapse, false)
-	if got := subset(d, Reader{}); len(got) != 0 {
+	if got := sampleOf(d, Reader{}); len(got) != 0 {
 		t.Errorf("unrepeated: %v", got)
 	}
 	pass(d, forget+time.Second, false)
@@ -176,7 +161,7 @@ func TestBadRecordsAreIgnored(t *testing.T) {
 
 func TestChangesAddUpToTheWholeView(t *testing.T) {
 	rnd, d := rand.New(rand.NewPCG(1, 1)), New(0)
-	r, have := Reader{Place: rnd.Uint64()}, []uint64(nil)
+	r, have := Reader{}, []uint64(nil)
 	for revision := range uint64(5000) {
 		next := record(1+rnd.Uint64N(80), 1, revision, rnd.IntN(3) > 0)
 		next.Addr = fmt.Sprint("host:", next.GetId()%60)
@@ -188,9 +173,9 @@ func TestChangesAddUpToTheWholeView(t *testing.T) {
 		}
 		told := r
 		if len(d.View(&r).GetGroups()) > 0 {
-			have = subset(d, told)
+			have = sampleOf(d, told)
 		}
-		if want := subset(d, Reader{Place: r.Place}); !slices.Equal(have, want) {
+		if want := sampleOf(d, Reader{}); !slices.Equal(have, want) {
 			t.Fatalf("at step %d the client has %v, want %v", revision, have, want)
 		}
 	}

@@ -20,7 +20,7 @@ func (d *Directory) Members(cell string) (members []Member) {
 		return nil
 	}
 	for _, g := range c.groups {
-		for _, e := range g.ring {
+		for _, e := range g.gates {
 			r := e.record
 			members = append(members, Member{
 				ID: r.GetId(), Addr: r.GetAddr(), Pool: r.GetPool(), Shard: r.GetShard(),

@@ -29,12 +29,12 @@ var (
 // that it will log. Such a client gets a lease with no terms and no gates, which allows
 // no extra work. Its reports are dropped, as its requests are no demand that can be met.
 func (r *Relay) warnOutdated(p *Peer, report *ebbv1.ClientReport) error {
-	w, warned := r.warnings[p.reader.Place]
+	w, warned := r.warnings[p.place]
 	if report.GetRequests() == 0 || r.awake < w.next || !warned && len(r.warnings) >= r.cfg.MaxPeers {
 		return nil
 	}
 	gap := min(max(2*w.gap, firstWarningGap), longestWarningGap)
-	r.warnings[p.reader.Place] = warning{next: r.awake + gap, gap: gap}
+	r.warnings[p.place] = warning{next: r.awake + gap, gap: gap}
 	return errOutdatedClient
 }
 

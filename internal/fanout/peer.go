@@ -30,7 +30,8 @@ const (
 type Peer struct {
 	index    int // in Relay.clients or Relay.gates; -1 after Leave
 	heard    time.Duration
-	outdated bool // its protocol is older than the relay's
+	place    uint64 // from its hello
+	outdated bool   // its protocol is older than the relay's
 	request  uint64
 	received mono.Time // when that request arrived
 
@@ -76,7 +77,10 @@ func (r *Relay) Join(hello *ebbv1.PeerHello) (*Peer, error) {
 	if len(r.clients)+len(r.gates) >= r.cfg.MaxPeers {
 		return nil, fmt.Errorf("this relay has its limit of %d peers", r.cfg.MaxPeers)
 	}
-	p := &Peer{heard: r.awake, outdated: hello.GetProtocol() < peerwire.Protocol, reader: directory.Reader{Place: hello.GetPlace(), Cell: spelling.Key(hello.GetCell())}}
+	p := &Peer{
+		heard: r.awake, place: hello.GetPlace(), outdated: hello.GetProtocol() < peerwire.Protocol,
+		reader: directory.Reader{Cell: spelling.Key(hello.GetCell())},
+	}
 	if record := hello.GetGate(); record != nil {
 		if p.outdated {
 			return nil, errOutdatedGate
@@ -92,7 +96,7 @@ func (r *Relay) Join(hello *ebbv1.PeerHello) (*Peer, error) {
 	} else if err := directory.CheckCell(p.reader.Cell); err != nil {
 		return nil, err
 	} else if p.reader.Cell == "" && !p.outdated {
-		p.placed = cells.NewClient(hello.GetPlace(), hello.FormerCell)
+		p.placed = cells.NewClient(p.place, hello.FormerCell)
 		r.place(p)
 	}
 	peers := r.listOf(p)

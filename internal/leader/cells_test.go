@@ -48,7 +48,7 @@ func TestCellsFormAndOutliveLeadersAndRelays(t *testing.T) {
 	var demand [count]float64
 	for i, p := range clients {
 		demand[cells.Number(homes[i])] += float64(p.report.GetRequests())
-		gates, pools := p.client.Supply(nil)
+		gates, pools := p.client.Supply()
 		if len(pools) != 3 || len(pools[0].LostShards) > 0 || len(gates) != len(members[cells.Number(homes[i])]) {
 			t.Fatalf("a client of cell %q has %d gates and the pools %v", homes[i], len(gates), pools)
 		}

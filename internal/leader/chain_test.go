@@ -157,7 +157,7 @@ func TestStallIsKnownWithin100msAndUndoneAtOnce(t *testing.T) {
 		f.peers[4].frozen, f.peers[5].frozen = f.now+2*time.Second, f.now+2*time.Second
 		f.run(100*time.Millisecond, nil)
 		for _, p := range f.clients() {
-			if gates, pools := p.client.Supply(nil); len(gates) != 4 || pools[0].Pool != "ranker" || pools[0].Cores != 0 {
+			if gates, pools := p.client.Supply(); len(gates) != 4 || pools[0].Pool != "ranker" || pools[0].Cores != 0 {
 				fail("a client has %v and %v", gates, pools)
 			}
 		}

@@ -345,7 +345,7 @@ func (f *fleet) slices() (sum float64) {
 func (f *fleet) fewestGates() int {
 	fewest := len(f.gates())
 	for _, p := range f.clients() {
-		gates, _ := p.client.Supply(nil)
+		gates, _ := p.client.Supply()
 		fewest = min(fewest, len(gates))
 	}
 	return fewest

@@ -4,7 +4,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,7 +21,7 @@ import (
 // clientReportEvery puts a report on every second renewal.
 const clientReportEvery = 800 * time.Millisecond
 
-// Gate is one gate that a client may send extra work to.
+// Gate is one gate of a client's cell.
 type Gate = renew.Gate
 
 // ClientConfig describes a client to the control plane.
@@ -35,13 +34,13 @@ type ClientConfig struct {
 	Chooser *choose.Chooser
 	// Meter is drained into the renewals.
 	Meter *meter.Client
-	// OnGates is called at once on any change, with all the usable gates of the
-	// client's subset, which it must not modify. Calls never overlap. It must not
+	// OnGates is called at once on any change, with all the usable gates that the
+	// client has been told of, which it must not modify. Calls never overlap. It must not
 	// block or call Close.
 	OnGates func([]Gate)
 	// OnCell, if set, is called likewise with the client's cell and the relays' addresses.
 	OnCell func(cell string, relays []string)
-	// Seed picks the relay and the subset. Zero draws one.
+	// Seed picks the relay and the first formed cell. Zero draws one.
 	Seed   uint64
 	Logger *slog.Logger
 }
@@ -67,9 +66,6 @@ type Client struct {
 	closed      bool
 	unpublished bool // the lease has news of gates
 	joining     bool // the connection has yet to renew the lease
-
-	lostMu sync.Mutex // taken after session.mu
-	lost   map[uint64]bool
 }
 
 // StartClient starts a client, without waiting for the network.
@@ -88,33 +84,6 @@ func StartClient(cfg ClientConfig) *Client {
 
 // Signer signs tokens. It is nil before the first lease.
 func (c *Client) Signer() *token.Signer { return c.signer.Load() }
-
-// Lost takes a gate out of use, because the caller saw a reset or a notice
-// itself. That lasts until Found, or until the relay too has withdrawn the gate.
-// OnGates follows on another goroutine.
-func (c *Client) Lost(gate uint64) { c.setLost(gate, true) }
-
-// Found undoes Lost.
-func (c *Client) Found(gate uint64) { c.setLost(gate, false) }
-
-func (c *Client) setLost(gate uint64, lost bool) {
-	c.lostMu.Lock()
-	defer c.lostMu.Unlock()
-	if c.lost[gate] == lost {
-		return
-	}
-	if c.lost == nil {
-		c.lost = map[uint64]bool{}
-	}
-	if c.lost[gate] = true; !lost {
-		delete(c.lost, gate)
-	}
-	go func() {
-		c.session.mu.Lock()
-		defer c.session.mu.Unlock()
-		c.publishLocked(mono.Now())
-	}()
-}
 
 // ClientStats describes a client's lease and records.
 type ClientStats struct {
@@ -223,9 +192,7 @@ func (c *Client) publishLocked(now mono.Time) {
 	if c.closed {
 		return
 	}
-	c.lostMu.Lock()
-	gates, pools := c.lease.Supply(c.lost)
-	c.lostMu.Unlock()
+	gates, pools := c.lease.Supply()
 	for _, p := range pools {
 		if !slices.ContainsFunc(c.pools, p.Equal) {
 			c.cfg.Chooser.Capacity(now, p.Pool, p.Cores, p.LostShards...)

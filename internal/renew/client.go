@@ -10,7 +10,7 @@ import (
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// Gate is one gate that a client may send extra work to.
+// Gate is one gate of a client's cell.
 type Gate struct {
 	// ID is new with each process, even at the same address.
 	ID                uint64
@@ -19,7 +19,7 @@ type Gate struct {
 	Cores             int
 }
 
-// Client is a client's lease and its subset of the gates. The zero value has neither.
+// Client is a client's lease and its news of gates. The zero value has neither.
 type Client struct {
 	lease.Holder
 	sequence uint64
@@ -98,8 +98,7 @@ func (c *Client) see(view *ebbv1.GateView) {
 // Capacity is what is left of one pool, as far as a client can tell.
 type Capacity struct {
 	Pool string
-	// Cores is the whole pool's, scaled down by the part of its subset that the
-	// client has lost by itself. It is zero if the client can reach no gate.
+	// Cores is the whole pool's, or zero if the client's cell has none of them.
 	Cores      float64
 	LostShards []string
 }
@@ -109,41 +108,19 @@ func (c Capacity) Equal(d Capacity) bool {
 	return c.Pool == d.Pool && c.Cores == d.Cores && slices.Equal(c.LostShards, d.LostShards)
 }
 
-// Supply lists the usable gates of the subset, by pool and shard, and sums up
-// each pool. Gates in lost, which may be nil, are left out. Those that the relay
-// no longer lists are deleted from it, so they count again if they come back.
-func (c *Client) Supply(lost map[uint64]bool) (gates []Gate, pools []Capacity) {
-	count := 0
-	for _, group := range c.groups {
-		count += len(group.gates)
-	}
-	gates = make([]Gate, 0, count)
-	var stillLost []uint64
-	isLost := func(g Gate) bool {
-		if lost[g.ID] {
-			stillLost = append(stillLost, g.ID)
-		}
-		return lost[g.ID]
-	}
-	var listed, poolStart int
+// Supply lists the usable gates that the client has been told of, by pool and shard,
+// and sums up each pool.
+func (c *Client) Supply() (gates []Gate, pools []Capacity) {
 	for i, group := range c.groups {
-		name, shard := group.pool, group.shard
-		if i == 0 || name != c.groups[i-1].pool {
-			pools, listed, poolStart = append(pools, Capacity{Pool: name}), 0, len(gates)
+		if i == 0 || group.pool != c.groups[i-1].pool {
+			pools = append(pools, Capacity{Pool: group.pool})
 		}
-		pool, groupStart := &pools[len(pools)-1], len(gates)
-		if gates = append(gates, group.gates...); len(lost) > 0 {
-			gates = gates[:groupStart+len(slices.DeleteFunc(gates[groupStart:], isLost))]
+		pool := &pools[len(pools)-1]
+		if gates = append(gates, group.gates...); len(group.gates) > 0 {
+			pool.Cores = float64(c.cores[group.pool])
+		} else if group.shard != "" {
+			pool.LostShards = append(pool.LostShards, group.shard)
 		}
-		if shard != "" && len(gates) == groupStart {
-			pool.LostShards = append(pool.LostShards, shard)
-		}
-		listed += len(group.gates)
-		pool.Cores = float64(c.cores[name]) * float64(len(gates)-poolStart) / float64(max(listed, 1))
-	}
-	clear(lost)
-	for _, id := range stillLost {
-		lost[id] = true
 	}
 	return gates, pools
 }

@@ -162,21 +162,19 @@ func TestSupply(t *testing.T) {
 		return g
 	}
 	var c Client
-	lost := map[uint64]bool{2: true, 3: true}
 	expect := func(view *ebbv1.GateView, gates int, want ...Capacity) {
 		t.Helper()
 		c.Apply(0, &ebbv1.PeerGrant{Sequence: c.sequence + 1, View: view})
-		if listed, got := c.Supply(lost); len(listed) != gates || !reflect.DeepEqual(got, want) {
+		if listed, got := c.Supply(); len(listed) != gates || !reflect.DeepEqual(got, want) {
 			t.Errorf("got %v and %v, want %d gates and %v", listed, got, gates, want)
 		}
 	}
 	expect(&ebbv1.GateView{
 		Groups: []*ebbv1.GateGroup{group("f", "a", 1), group("f", "b", 2), group("r", "", 3, 4, 5, 6)},
 		Pools:  []*ebbv1.PoolCores{{Pool: "f", Cores: 2}, {Pool: "r", Cores: 100}},
-	}, 4, Capacity{"f", 1, []string{"b"}}, Capacity{"r", 75, nil})
-	// The relay withdraws gate 2 too, so it counts again when it is listed again.
-	expect(&ebbv1.GateView{Groups: []*ebbv1.GateGroup{group("f", "b")}}, 4, Capacity{"f", 2, []string{"b"}}, Capacity{"r", 75, nil})
-	expect(&ebbv1.GateView{Groups: []*ebbv1.GateGroup{group("f", "b", 2)}}, 5, Capacity{"f", 2, nil}, Capacity{"r", 75, nil})
+	}, 6, Capacity{"f", 2, nil}, Capacity{"r", 100, nil})
+	expect(&ebbv1.GateView{Groups: []*ebbv1.GateGroup{group("f", "b")}}, 5, Capacity{"f", 2, []string{"b"}}, Capacity{"r", 100, nil})
+	expect(&ebbv1.GateView{Groups: []*ebbv1.GateGroup{group("f", "b", 2)}}, 6, Capacity{"f", 2, nil}, Capacity{"r", 100, nil})
 	expect(&ebbv1.GateView{Complete: true}, 0, Capacity{"f", 0, []string{"a", "b"}}, Capacity{"r", 0, nil})
 }
 

@@ -46,8 +46,6 @@ func TestGateComesAndGoes(t *testing.T) {
 	}{
 		{"a notice", func() { g.Notice(true) }, false},
 		{"its withdrawal", func() { g.Notice(false) }, true},
-		{"the client's own loss", func() { c.Lost(g.ID()) }, false},
-		{"its withdrawal", func() { c.Found(g.ID()) }, true},
 		{"a closed connection", g.Close, false},
 	} {
 		step.do()

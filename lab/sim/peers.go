@@ -65,7 +65,7 @@ func (s *clientSession) granted(g *pb.PeerGrant) (time.Duration, bool) {
 }
 
 func (s *clientSession) publish() {
-	_, pools := s.lease.Supply(nil)
+	_, pools := s.lease.Supply()
 	for _, p := range pools {
 		if !slices.ContainsFunc(s.pools, p.Equal) {
 			s.client.chooser.Capacity(s.now, p.Pool, p.Cores, p.LostShards...)

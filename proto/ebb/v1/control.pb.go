@@ -108,7 +108,7 @@ func (PeerFrame) EnumDescriptor() ([]byte, []int) {
 
 type PeerHello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A client's place on every ring of gates, which picks its subsets.
+	// Random, and fixed for a client's life. It picks its first formed cell.
 	Place uint64 `protobuf:"fixed64,1,opt,name=place,proto3" json:"place,omitempty"`
 	// The cell that a client names, if any.
 	Cell string `protobuf:"bytes,2,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -905,7 +905,7 @@ func (x *GateView) GetCell() string {
 	return ""
 }
 
-// GateGroup is the usable gates in a client's subset of one pool or shard.
+// GateGroup is some of the usable gates of one pool or shard in a client's cell, or none if there are none.
 type GateGroup struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pool          string                 `protobuf:"bytes,1,opt,name=pool,proto3" json:"pool,omitempty"`

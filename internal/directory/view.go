@@ -1,0 +1,113 @@
+package directory
+
+import (
+	"slices"
+
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// How many of its cell's usable gates a client is told of, in an unsharded pool and in
+// each shard. It dials none of them: it needs to know only that some are left.
+const (
+	PoolSample  = 20
+	ShardSample = 4
+)
+
+// sample is the first usable gates of a group, which all the cell's clients are told of.
+type sample struct {
+	// news is replaced and never changed, because views refer to it.
+	news *ebbv1.GateGroup
+	// The versions of the group that it was taken from, in which it last changed, and in
+	// which one of its gates last stopped being usable there.
+	taken, changed, lost uint64
+}
+
+// sampled returns the group's sample, brought up to date.
+func (g *group) sampled() *sample {
+	s := &g.sample
+	if s.taken == g.changed {
+		return s
+	}
+	size := PoolSample
+	if g.shard != "" {
+		size = ShardSample
+	}
+	var gates []*ebbv1.GateAddress
+	for i := 0; i < len(g.gates) && len(gates) < size; i++ {
+		if address := g.gates[i].address; address != nil {
+			gates = append(gates, address)
+		}
+	}
+	if s.taken = g.changed; s.news != nil && slices.Equal(gates, s.news.GetGates()) {
+		return s
+	}
+	gone := func(a *ebbv1.GateAddress) bool {
+		return !slices.ContainsFunc(g.gates, func(e *entry) bool { return e.address.GetId() == a.GetId() })
+	}
+	if slices.ContainsFunc(s.news.GetGates(), gone) {
+		s.lost = g.changed
+	}
+	s.news, s.changed = &ebbv1.GateGroup{Pool: g.pool, Shard: g.shard, Gates: gates}, g.changed
+	return s
+}
+
+// Reader is one client's cell, and what it has been told.
+type Reader struct {
+	Cell string
+	seen uint64
+	told bool
+}
+
+// Enter moves the client to a cell, and reports whether it had been told of another.
+// Its next view is then complete.
+func (r *Reader) Enter(cell string) (moved bool) {
+	if cell == r.Cell {
+		return false
+	}
+	moved, *r = r.told, Reader{Cell: cell}
+	return moved
+}
+
+// Urgent reports whether the client should hear the news before its next
+// renewal: much of a pool has gone, or a gate that it was told of has. With
+// gains, so does any change to those gates.
+func (d *Directory) Urgent(r *Reader, gains bool) bool {
+	if r.seen == d.version {
+		return false
+	}
+	if slices.ContainsFunc(d.pools, func(p *pool) bool { return p.alarm > r.seen }) {
+		return true
+	}
+	return slices.ContainsFunc(d.groupsFor(r), func(g *group) bool {
+		s := g.sampled()
+		return s.lost > r.seen || gains && s.changed > r.seen
+	})
+}
+
+// View returns what has changed for the client since the last call, or nil.
+func (d *Directory) View(r *Reader) *ebbv1.GateView {
+	if r.told && r.seen == d.version {
+		return nil
+	}
+	view := &ebbv1.GateView{Complete: !r.told, Cell: r.Cell}
+	for _, g := range d.groupsFor(r) {
+		if s := g.sampled(); s.changed > r.seen {
+			view.Groups = append(view.Groups, s.news)
+		}
+	}
+	for _, p := range d.pools {
+		if p.changed > r.seen {
+			view.Pools = append(view.Pools, &ebbv1.PoolCores{Pool: p.name, Cores: p.cores})
+		}
+	}
+	r.seen, r.told = d.version, true
+	return view
+}
+
+// groupsFor returns the groups of the client's cell, unless none has changed.
+func (d *Directory) groupsFor(r *Reader) []*group {
+	if c := d.cells[r.Cell]; c != nil && c.changed > r.seen {
+		return c.groups
+	}
+	return nil
+}
