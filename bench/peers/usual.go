@@ -19,7 +19,6 @@ type usual struct {
 }
 
 func replaceAndRetry(s Setting, env node.Env) (lanternfeed.Strategy, error) {
-	s.Shards, s.Serving = 0, 0
 	c, err := newCaller(s, env)
 	return usual{c, knowledgeOf(s, env)}, err
 }
