@@ -33,7 +33,10 @@ func TestManifestsUseRealFlags(t *testing.T) {
 			var object struct {
 				Spec struct {
 					Template struct {
-						Spec struct{ Containers []container }
+						Spec struct {
+							Containers []container
+							Sidecars   []container `yaml:"initContainers"`
+						}
 					}
 				}
 			}
@@ -42,7 +45,7 @@ func TestManifestsUseRealFlags(t *testing.T) {
 			} else if err != nil {
 				t.Fatalf("%s: %v", file, err)
 			}
-			for _, c := range object.Spec.Template.Spec.Containers {
+			for _, c := range append(object.Spec.Template.Spec.Containers, object.Spec.Template.Spec.Sidecars...) {
 				if c.Name != "ebb" {
 					continue
 				}
@@ -53,8 +56,8 @@ func TestManifestsUseRealFlags(t *testing.T) {
 			}
 		}
 	}
-	if checked != 5 {
-		t.Errorf("found %d containers, want the three roles, the bootstrap and the proxy", checked)
+	if checked != 6 {
+		t.Errorf("found %d containers, want the three roles, the bootstrap, the proxy and the front", checked)
 	}
 }
 
@@ -81,12 +84,12 @@ func TestKubernetesAcceptsTheManifests(t *testing.T) {
 		return p.stdout.String() + p.stderr.String(), ok
 	}
 	eventually(t, "the API server", func() bool { _, ok := run("get", "--raw", "/readyz"); return ok })
-	for _, args := range [][]string{{"-k", manifests}, {"-k", manifests}, {"-f", manifests + "/model-example.yaml"}} {
+	for _, args := range [][]string{{"-k", manifests}, {"-k", manifests}, {"-f", manifests + "/model-example.yaml"}, {"-f", manifests + "/front-example.yaml"}} {
 		if said, ok := run(append([]string{"apply", "--validate=strict"}, args...)...); !ok {
 			t.Fatalf("kubectl apply %v:\n%s", args, said)
 		}
 	}
-	if said, _ := run("get", "statefulsets,poddisruptionbudgets,jobs,deployments", "-n", "ebb", "-o", "name"); len(strings.Fields(said)) != 8 {
+	if said, _ := run("get", "statefulsets,poddisruptionbudgets,jobs,deployments", "-n", "ebb", "-o", "name"); len(strings.Fields(said)) != 9 {
 		t.Errorf("the server holds:\n%s", said)
 	}
 }
