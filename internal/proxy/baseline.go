@@ -5,19 +5,26 @@ import (
 	"net"
 	"time"
 
+	"github.com/lanternfeed/ebb/gate"
 	"github.com/lanternfeed/ebb/internal/busy"
 	"github.com/lanternfeed/ebb/internal/conduit"
+	"github.com/lanternfeed/ebb/internal/wait"
 )
 
 // stragglers is how long baseline must have stayed away before the proxy believes that it has
 // stopped. Load balancers go on routing to a replica for a moment after it is told to leave.
 const stragglers = 3 * time.Second
 
+// shortestRest keeps a busy backend from flooding the relays with withdrawals.
+const shortestRest = 500 * time.Millisecond
+
 // baseline is the port on which baseline passes through to the backend, counted against the slots.
 type baseline struct {
 	*conduit.Conduit
 	listener net.Listener
 	calls    *busy.Counter
+	crowding crowding
+	waited   wait.Signal // raised for a call that extra work has kept waiting
 }
 
 func (p *Proxy) passBaseline(backend string) (*baseline, error) {
@@ -25,10 +32,46 @@ func (p *Proxy) passBaseline(backend string) (*baseline, error) {
 	if err != nil {
 		return nil, err
 	}
-	calls := busy.NewCounter(func() busy.Slot { return p.gate.Baseline() }, p.cfg.Timeout)
-	b := &baseline{conduit.New(backend, calls, p.watcher.suspect), l, calls}
+	b := &baseline{listener: l, waited: wait.NewSignal()}
+	b.calls = busy.NewCounter(func() busy.Slot {
+		extra := int(p.extra.Load())
+		return slot{p.gate.Baseline(), b, extra > 0 && b.calls.Working()+extra > p.cfg.Gate.Slots}
+	}, p.cfg.Timeout)
+	b.Conduit = conduit.New(backend, b.calls, p.watcher.suspect)
 	go b.Serve(l)
 	return b, nil
+}
+
+// slot is a baseline call in the backend. Only a whole call, which End ends, counts toward crowding:
+// a stream that goes idle was not waiting for a worker.
+type slot struct {
+	gate.Call
+	of     *baseline
+	waited bool
+}
+
+func (s slot) End() {
+	s.Call.End()
+	if s.of.crowding.ended(time.Now(), s.waited); s.waited {
+		s.of.waited.Raise()
+	}
+}
+
+// ration tells set whether extra work has kept too much of baseline waiting, until ctx ends.
+func (b *baseline) ration(ctx context.Context, set func(crowded bool)) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-b.waited:
+		}
+		for b.crowding.excessive(time.Now()) {
+			if set(true); !wait.Sleep(ctx, shortestRest) {
+				return
+			}
+		}
+		set(false)
+	}
 }
 
 // BaselineAddr is the address on which baseline is passed through, or "".

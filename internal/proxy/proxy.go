@@ -108,6 +108,9 @@ func newBackend(cfg Config) (b backend, addr string, err error) {
 // Run offers the backend's slots whenever it is healthy and warm. The end of ctx is a reclaim
 // notice: Run then finishes the work that fits in it, and returns once baseline has stopped coming.
 func (p *Proxy) Run(ctx context.Context) {
+	if p.baseline != nil {
+		go p.baseline.ration(ctx, func(crowded bool) { p.watcher.setCrowded(crowded, p.cfg.Timeout) })
+	}
 	p.watcher.run(ctx)
 	p.Reclaim()
 	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), p.cfg.Notice)

@@ -125,3 +125,29 @@ func TestBaselineOutlivesTheNotice(t *testing.T) {
 	}
 	<-s.stopped
 }
+
+func TestExtraWorkRestsOnceItHasKeptBaselineWaiting(t *testing.T) {
+	t.Parallel()
+	answer := make(chan struct{})
+	s := startShared(t, Warmup{}, func(_ http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/burst" {
+			<-answer
+		}
+	})
+	s.extra.Store(4)
+	for i := range 5 {
+		go func() { _ = s.get("/burst") }()
+		eventually(t, "baseline", func() bool { return s.baseline.calls.Working() == i+1 })
+	}
+	close(answer)
+	eventually(t, "a withdrawal", func() bool { return s.Gate().Stats().Reclaiming })
+	if !s.Ready() {
+		t.Error("the rest keeps baseline away too")
+	}
+	for range callsPerWait {
+		if err := s.get("/calm"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	eventually(t, "the return", func() bool { return !s.Gate().Stats().Reclaiming })
+}

@@ -24,7 +24,8 @@ type valve interface {
 	Resume()
 }
 
-// watcher keeps the valve open exactly while the backend is warm and no reclaim is announced.
+// watcher keeps the valve open exactly while the backend is warm, no reclaim is announced and
+// baseline is not crowded.
 //
 // A failed call only brings the next probe forward. If it closed the valve, one request that the
 // backend chokes on would take the replica away from everybody.
@@ -38,8 +39,10 @@ type watcher struct {
 	alive     bool       // the last probe passed
 	healthy   bool
 	reclaimed bool
-	announced bool   // the valve has been opened at least once
-	complaint string // the last failure logged
+	crowded   bool      // extra work has kept too much of baseline waiting
+	announced bool      // the valve has been opened at least once
+	warned    time.Time // of crowding
+	complaint string    // the last failure logged
 }
 
 func newWatcher(v valve, probe, warm func(context.Context) error, log *slog.Logger) *watcher {
@@ -97,6 +100,16 @@ func (w *watcher) setReclaimed(reclaimed bool, notice time.Duration) {
 	w.change(notice, func() { w.reclaimed = reclaimed })
 }
 
+func (w *watcher) setCrowded(crowded bool, notice time.Duration) {
+	w.change(notice, func() {
+		if crowded && !w.crowded && time.Since(w.warned) > time.Minute {
+			w.warned = time.Now()
+			w.log.Warn("baseline's bursts have waited for extra work, which must rest: keep more slots free")
+		}
+		w.crowded = crowded
+	})
+}
+
 // change applies update, and turns the valve if that changed what is offered.
 func (w *watcher) change(notice time.Duration, update func()) {
 	w.mu.Lock()
@@ -115,7 +128,7 @@ func (w *watcher) change(notice time.Duration, update func()) {
 	}
 }
 
-func (w *watcher) offeringLocked() bool { return w.healthy && !w.reclaimed }
+func (w *watcher) offeringLocked() bool { return w.healthy && !w.reclaimed && !w.crowded }
 
 func (w *watcher) offering() bool {
 	w.mu.Lock()
