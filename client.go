@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lanternfeed/ebb/internal/choose"
+	"github.com/lanternfeed/ebb/internal/lanewire"
 	"github.com/lanternfeed/ebb/internal/meter"
 	"github.com/lanternfeed/ebb/internal/peer"
 	"github.com/lanternfeed/ebb/internal/script"
@@ -26,6 +27,7 @@ type Client struct {
 	meter   *meter.Client
 	session *peer.Client
 	route   *route
+	caller  *lanewire.Caller
 	tally   tally
 	off     atomic.Bool
 }
@@ -47,6 +49,7 @@ func New(cfg Config) (*Client, error) {
 		chooser: choose.NewChooser(seed), meter: meter.NewClient(seed),
 	}
 	c.off.Store(cfg.Off)
+	c.caller = lanewire.NewCaller(lanewire.ExtraTarget, cfg.Transport.CertDir != "", lanewire.Hooks{Interceptors: cfg.Interceptors, Stats: cfg.StatsHandlers})
 	c.route = newRoute(c, cfg.Transport, seed)
 	c.session = peer.StartClient(peer.ClientConfig{
 		Relays: cfg.Relays, Transport: cfg.Transport, Cell: cfg.Cell, Seed: seed, Logger: c.log,
@@ -108,6 +111,7 @@ func (c *Client) Close() error {
 		c.off.Store(true)
 		c.route.close()
 		c.session.Close()
+		c.caller.Close()
 	}
 	return nil
 }

@@ -5,6 +5,9 @@ import (
 	"os"
 	"strings"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/stats"
+
 	"github.com/lanternfeed/ebb/internal/script"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -18,6 +21,11 @@ type Config struct {
 	Cell string
 	// Off starts the client with its local switch off; see Client.SetOff.
 	Off bool
+
+	// Interceptors, outermost first, and StatsHandlers apply to the gRPC calls of Stage, Chain and
+	// Forward, as those of a grpc.ClientConn would. OpenTelemetry's otelgrpc is a stats handler.
+	Interceptors  []grpc.UnaryClientInterceptor
+	StatsHandlers []stats.Handler
 
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger

@@ -36,7 +36,7 @@ type forwardConn struct {
 	hop    Hop
 }
 
-func (f forwardConn) Invoke(ctx context.Context, method string, in, out any, _ ...grpc.CallOption) error {
+func (f forwardConn) Invoke(ctx context.Context, method string, in, out any, opts ...grpc.CallOption) error {
 	mark, ok := extra.From(ctx)
 	if !ok {
 		return errOutsidePlan
@@ -47,5 +47,5 @@ func (f forwardConn) Invoke(ctx context.Context, method string, in, out any, _ .
 		Value: mark.Priority * f.hop.Cost.Seconds() * 1e3, Cutoff: mark.FinishBy, Begun: true,
 	}, false, nil)
 	defer a.end() //nolint:errcheck // The call has returned the error.
-	return stageConn{&scope{attempt: a, share: 1}, stage.Name}.Invoke(ctx, method, in, out)
+	return stageConn{&scope{attempt: a, share: 1}, stage.Name}.Invoke(ctx, method, in, out, opts...)
 }

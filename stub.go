@@ -40,7 +40,7 @@ func (a *attempt) invokeStub(ctx context.Context, s *script.Stub, calls []call) 
 			}
 			c.in = in
 		}
-		err := s.Conn.Invoke(ctx, c.method, c.in, c.out)
+		err := s.Conn.Invoke(ctx, c.method, c.in, c.out, c.opts...)
 		if err == nil && c.check != nil {
 			err = c.check()
 		}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/lanewire"
 )
 
 // ServerOptions counts all of a server's calls as baseline, unary and streaming. Put it before any
@@ -24,16 +25,19 @@ func ServerOptions(g *gate.Gate) []grpc.ServerOption {
 // no header from a caller can change how a call is treated.
 func Server(g *gate.Gate) grpc.UnaryServerInterceptor {
 	return func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-		defer g.Baseline().End()
+		if !gate.IsExtra(ctx) { // One list of interceptors may serve the server and the gate.
+			defer g.Baseline().End()
+		}
 		return handler(ctx, req)
 	}
 }
 
 // Client guards a baseline connection. It refuses calls made by extra work,
 // which would reach the next server as baseline and compete with the real thing.
+// In ebb.Config's interceptors it does nothing, so one list may serve both.
 func Client() grpc.UnaryClientInterceptor {
 	return func(ctx context.Context, method string, req, reply any, cc *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
-		if err := refuseExtra(ctx, method); err != nil {
+		if err := refuseExtra(ctx, method); err != nil && (cc == nil || cc.Target() != lanewire.ExtraTarget) {
 			return err
 		}
 		return invoke(ctx, method, req, reply, cc, opts...)

@@ -3,9 +3,13 @@ package ebbhttp
 import (
 	"bytes"
 	"cmp"
+	"compress/gzip"
+	"context"
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
+	"strings"
 
 	"github.com/lanternfeed/ebb"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -13,40 +17,81 @@ import (
 
 // Stage is an http.RoundTripper that sends each request to a gate of the named stage. The request
 // must carry the context that ebb.Do gave the plan. Ebb picks the replica, so the URL's host is
-// only the Host header. A refusal, and an answer of 429 or 5xx, come back as errors.
+// only the Host header. A refusal, and an answer of 429 or 5xx, come back as errors. Like
+// http.Transport, it asks for gzip and undoes it, unless the request has an Accept-Encoding.
 //
 //	var model = &http.Client{Transport: ebbhttp.Stage("model")}
 type Stage string
 
 // RoundTrip implements http.RoundTripper.
 func (s Stage) RoundTrip(r *http.Request) (*http.Response, error) {
+	ctx := r.Context()
+	in, askedForGzip, err := packRequest(r)
+	if err != nil {
+		return nil, failPlan(ctx, err)
+	}
+	out, err := pb.NewTunnelClient(ebb.Stage(ctx, string(s))).RoundTrip(ctx, in)
+	if err != nil {
+		return nil, err
+	}
+	resp, err := unpackResponse(out, r, askedForGzip)
+	if err != nil {
+		return nil, failPlan(ctx, err)
+	}
+	return resp, nil
+}
+
+// failPlan makes err count as that of a call does, which a plan cannot ignore.
+func failPlan(ctx context.Context, err error) error {
+	_, _ = ebb.Split(ctx, 1, func(context.Context, int, int) (struct{}, error) { return struct{}{}, err })
+	return err
+}
+
+func packRequest(r *http.Request) (in *pb.TunnelRequest, askedForGzip bool, err error) {
 	body, err := readBody(r.Body)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	ctx := r.Context()
-	out, err := pb.NewTunnelClient(ebb.Stage(ctx, string(s))).RoundTrip(ctx, &pb.TunnelRequest{
-		Method:  r.Method,
-		Target:  r.URL.RequestURI(),
-		Host:    cmp.Or(r.Host, r.URL.Host),
-		Headers: packHeader(r.Header),
-		Body:    body,
-	})
-	if err != nil {
-		return nil, err
+	if r.ContentLength > 0 && r.ContentLength != int64(len(body)) {
+		return nil, false, fmt.Errorf("ebbhttp: ContentLength is %d, and the body has %d bytes", r.ContentLength, len(body))
 	}
-	code := int(out.GetStatus())
-	return &http.Response{
-		Status:        fmt.Sprintf("%d %s", code, http.StatusText(code)),
-		StatusCode:    code,
-		Proto:         "HTTP/1.1",
-		ProtoMajor:    1,
-		ProtoMinor:    1,
-		Header:        unpackHeader(out.GetHeaders()),
-		Body:          io.NopCloser(bytes.NewReader(out.GetBody())),
-		ContentLength: int64(len(out.GetBody())),
-		Request:       r,
-	}, nil
+	in = &pb.TunnelRequest{
+		Method: r.Method, Target: r.URL.RequestURI(), Host: cmp.Or(r.Host, r.URL.Host),
+		Headers: packHeader(r.Header), Body: body, Trailers: packHeader(r.Trailer),
+	}
+	if _, set := r.Header["User-Agent"]; !set {
+		in.Headers = append(in.Headers, &pb.TunnelHeader{Name: "User-Agent", Value: []byte("Go-http-client/1.1")})
+	}
+	if askedForGzip = r.Header.Get("Accept-Encoding") == "" && r.Header.Get("Range") == "" && r.Method != http.MethodHead; askedForGzip {
+		in.Headers = append(in.Headers, &pb.TunnelHeader{Name: "Accept-Encoding", Value: []byte("gzip")})
+	}
+	return in, askedForGzip, nil
+}
+
+func unpackResponse(out *pb.TunnelResponse, r *http.Request, askedForGzip bool) (*http.Response, error) {
+	code, body := int(out.GetStatus()), out.GetBody()
+	resp := &http.Response{
+		Status: fmt.Sprintf("%d %s", code, http.StatusText(code)), StatusCode: code,
+		Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
+		Header: unpackHeader(out.GetHeaders()), Trailer: unpackTrailer(out.GetTrailers()), ContentLength: int64(len(body)), Request: r,
+	}
+	if length, err := strconv.ParseInt(resp.Header.Get("Content-Length"), 10, 64); err == nil && r.Method == http.MethodHead {
+		resp.ContentLength = length
+	}
+	if askedForGzip && len(body) > 0 && strings.EqualFold(resp.Header.Get("Content-Encoding"), "gzip") {
+		plain, err := gzip.NewReader(bytes.NewReader(body))
+		if err == nil {
+			body, err = readBody(plain)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("the answer in gzip: %w", err)
+		}
+		resp.Header.Del("Content-Encoding")
+		resp.Header.Del("Content-Length")
+		resp.ContentLength, resp.Uncompressed = -1, true
+	}
+	resp.Body = io.NopCloser(bytes.NewReader(body))
+	return resp, nil
 }
 
 // readBody closes body, as a RoundTripper must.

@@ -22,6 +22,21 @@ var model = &http.Client{Transport: Stage("model")}
 
 // callAsPlan posts body to handler from inside a plan. It returns the reply, and the plan's error.
 func callAsPlan(t *testing.T, handler http.HandlerFunc, body string) (ebb.Result[string], error) {
+	return runAsPlan(t, handler, func(ctx context.Context) (string, error) {
+		r, _ := http.NewRequestWithContext(ctx, http.MethodPost, "http://model/a%2Fb?q=1", strings.NewReader(body))
+		r.Header["X-Many"] = []string{"one", "tw\xf6"}
+		resp, err := model.Do(r)
+		if err != nil {
+			return "", err
+		}
+		defer resp.Body.Close()
+		answer, err := io.ReadAll(resp.Body)
+		return fmt.Sprint(resp.Status, " ", resp.Header.Get("X-Model"), " ", string(answer)), err
+	})
+}
+
+// runAsPlan runs plan with handler behind its stage.
+func runAsPlan(t *testing.T, handler http.HandlerFunc, plan func(context.Context) (string, error)) (ebb.Result[string], error) {
 	l, err := transport.Config{}.Listen("")
 	if err != nil {
 		t.Fatal(err)
@@ -33,22 +48,11 @@ func callAsPlan(t *testing.T, handler http.HandlerFunc, body string) (ebb.Result
 	conn := lane.Dial(transport.Config{}, l.Addr().String())
 	defer conn.Close()
 
-	post := func(ctx context.Context) (string, error) {
-		r, _ := http.NewRequestWithContext(ctx, http.MethodPost, "http://model/a%2Fb?q=1", strings.NewReader(body))
-		r.Header["X-Many"] = []string{"one", "tw\xf6"}
-		resp, err := model.Do(r)
-		if err != nil {
-			return "", err
-		}
-		defer resp.Body.Close()
-		answer, err := io.ReadAll(resp.Body)
-		return fmt.Sprint(resp.Status, " ", resp.Header.Get("X-Model"), " ", string(answer)), err
-	}
 	planErr := make(chan error, 1)
 	res, _ := ebb.Do(t.Context(), ebbtest.Enhanced(t, "plan", conn), ebb.Request{},
 		func(context.Context) (string, error) { return "baseline", nil },
 		ebb.Plans[string]{"plan": func(ctx context.Context) (string, error) {
-			answer, err := post(ctx)
+			answer, err := plan(ctx)
 			planErr <- err
 			return answer, err
 		}})

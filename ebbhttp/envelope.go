@@ -30,3 +30,11 @@ func unpackHeader(packed []*pb.TunnelHeader) http.Header {
 	}
 	return header
 }
+
+// unpackTrailer is nil for none, as in net/http.
+func unpackTrailer(packed []*pb.TunnelHeader) http.Header {
+	if len(packed) == 0 {
+		return nil
+	}
+	return unpackHeader(packed)
+}

@@ -7,13 +7,15 @@ package ebbhttp
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"github.com/lanternfeed/ebb/gate"
@@ -63,62 +65,65 @@ func Register(g *gate.Gate, handler http.Handler) {
 	pb.RegisterTunnelServer(g, tunnel{handler: handler})
 }
 
+// noServer stands for the server in a request's context. Middleware takes it to be there, and
+// httputil.ReverseProxy reports a broken answer only if it is.
+var noServer = new(http.Server)
+
 type tunnel struct {
 	pb.UnimplementedTunnelServer
 	handler http.Handler
 }
 
-func (t tunnel) RoundTrip(ctx context.Context, in *pb.TunnelRequest) (*pb.TunnelResponse, error) {
+func (t tunnel) RoundTrip(ctx context.Context, in *pb.TunnelRequest) (_ *pb.TunnelResponse, err error) {
+	ctx, cancel := context.WithCancel(context.WithValue(ctx, http.ServerContextKey, noServer))
+	defer cancel()
 	r, err := unpackRequest(ctx, in)
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	r.Header.Set(ExtraHeader, "1")
-	w := recorder{header: http.Header{}}
-	t.handler.ServeHTTP(&w, r)
-	code := cmp.Or(w.status, http.StatusOK)
-	switch {
-	case w.overflowed:
-		return nil, status.Error(codes.ResourceExhausted, ErrBodyTooLarge.Error())
-	case code == http.StatusTooManyRequests || code >= http.StatusInternalServerError:
-		return nil, status.Errorf(codes.Unavailable, "%d %s: %.200q", code, http.StatusText(code), w.body.Bytes())
-	}
-	return &pb.TunnelResponse{Status: int32(code), Headers: packHeader(w.header), Body: w.body.Bytes()}, nil
+	defer func() {
+		if r.MultipartForm != nil {
+			_ = r.MultipartForm.RemoveAll()
+		}
+		if p := recover(); p == http.ErrAbortHandler { //nolint:errorlint // as net/http tests it
+			err = status.Error(codes.Aborted, "the handler aborted its answer")
+		} else if p != nil {
+			panic(p)
+		}
+	}()
+	w := &recorder{request: r, header: http.Header{}}
+	t.handler.ServeHTTP(w, r)
+	return w.response()
 }
 
+// unpackRequest makes the request that net/http's server would, over the connection that the call came by.
 func unpackRequest(ctx context.Context, in *pb.TunnelRequest) (*http.Request, error) {
 	target, err := url.ParseRequestURI(in.GetTarget())
 	if err != nil {
 		return nil, err
 	}
+	from, connected := peer.FromContext(ctx)
+	if connected {
+		ctx = context.WithValue(ctx, http.LocalAddrContextKey, from.LocalAddr)
+	}
 	r, err := http.NewRequestWithContext(ctx, in.GetMethod(), "/", bytes.NewReader(in.GetBody()))
 	if err != nil {
 		return nil, err
 	}
-	r.URL, r.RequestURI, r.Host, r.Header = target, in.GetTarget(), in.GetHost(), unpackHeader(in.GetHeaders())
+	r.URL, r.RequestURI, r.Host = target, in.GetTarget(), in.GetHost()
+	r.Header, r.Trailer = unpackHeader(in.GetHeaders()), unpackTrailer(in.GetTrailers())
+	r.Header.Set(ExtraHeader, "1")
+	switch {
+	case r.Trailer != nil:
+		r.ContentLength, r.TransferEncoding = -1, []string{"chunked"}
+	case r.ContentLength > 0 || r.Method == http.MethodPost || r.Method == http.MethodPut || r.Method == http.MethodPatch:
+		r.Header.Set("Content-Length", strconv.Itoa(len(in.GetBody())))
+	}
+	if connected {
+		r.RemoteAddr = from.Addr.String()
+		if secure, ok := from.AuthInfo.(credentials.TLSInfo); ok {
+			r.TLS = &secure.State
+		}
+	}
 	return r, nil
-}
-
-// recorder is a ResponseWriter that keeps the whole response, up to MaxBody.
-type recorder struct {
-	header     http.Header
-	status     int
-	body       bytes.Buffer
-	overflowed bool
-}
-
-func (w *recorder) Header() http.Header { return w.header }
-
-func (w *recorder) WriteHeader(code int) {
-	if w.status == 0 && code >= http.StatusOK {
-		w.status = code
-	}
-}
-
-func (w *recorder) Write(p []byte) (int, error) {
-	w.WriteHeader(http.StatusOK)
-	if w.overflowed = w.overflowed || w.body.Len()+len(p) > MaxBody; w.overflowed {
-		return 0, ErrBodyTooLarge
-	}
-	return w.body.Write(p)
 }

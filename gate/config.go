@@ -7,6 +7,9 @@ import (
 	"log/slog"
 	"net"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/stats"
+
 	"github.com/lanternfeed/ebb/internal/directory"
 	"github.com/lanternfeed/ebb/internal/sched"
 	"github.com/lanternfeed/ebb/transport"
@@ -42,6 +45,11 @@ type Config struct {
 	Slots int
 	// KeepFree is how many of the Slots are kept for baseline.
 	KeepFree int
+
+	// Interceptors, outermost first, and StatsHandlers apply to the gRPC calls of extra work, as those
+	// of a grpc.Server would. OpenTelemetry's otelgrpc is a stats handler.
+	Interceptors  []grpc.UnaryServerInterceptor
+	StatsHandlers []stats.Handler
 
 	// Standby keeps the gate unannounced until Ready, for a server that must warm up.
 	Standby bool

@@ -26,7 +26,6 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/lanewire"
 	"github.com/lanternfeed/ebb/internal/lease"
-	"github.com/lanternfeed/ebb/internal/link"
 	"github.com/lanternfeed/ebb/internal/meter"
 	"github.com/lanternfeed/ebb/internal/mono"
 	"github.com/lanternfeed/ebb/internal/peer"
@@ -62,7 +61,7 @@ type Gate struct {
 	mu       sync.Mutex // guards the rest; sends on lanes never block, so they are made under it
 	sched    *sched.Scheduler
 	timer    *time.Timer
-	lanes    map[uint64]*link.Queue
+	lanes    map[uint64]*dispatcher
 	lastLane uint64
 	jobs     map[sched.Key]*job
 	expires  mono.Time
@@ -90,9 +89,10 @@ func New(cfg Config) (*Gate, error) {
 		cfg: cfg, host: cfg.host(rand.Uint64(), procs, quota), procs: procs,
 		addr: cmp.Or(cfg.Advertise, listener.Addr().String()), meter: meter.NewGate(),
 		wake: wait.NewSignal(), closed: make(chan struct{}), timer: time.NewTimer(0),
-		lanes: map[uint64]*link.Queue{}, jobs: map[sched.Key]*job{},
+		lanes: map[uint64]*dispatcher{}, jobs: map[sched.Key]*job{},
 	}
 	g.host.ID, g.host.Pool, g.host.Shard = rand.Uint64()|1, cfg.Pool, cfg.Shard
+	g.services.Interceptors, g.services.Stats = cfg.Interceptors, cfg.StatsHandlers
 	g.sched = sched.New(mono.Now(), g.host, effects{g}, g.meter)
 	g.load = g.sched.Load()
 	g.census = newCensus(g.load, g.nudge)

@@ -4,8 +4,10 @@ import (
 	"context"
 	"runtime/debug"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"github.com/lanternfeed/ebb/internal/extra"
@@ -20,6 +22,7 @@ type job struct {
 	g   *Gate
 	key sched.Key
 	*pb.Job
+	from *peer.Peer
 
 	cancel     context.CancelFunc // set, under the gate's lock, when it starts
 	turn       atomic.Pointer[turn]
@@ -59,28 +62,36 @@ func (j *job) runLocked() {
 
 // serve runs the handler. A panic in it costs this call only.
 func (j *job) serve(ctx context.Context) {
-	var out []byte
-	err := status.Error(codes.Internal, "the handler of extra work panicked")
+	var reply *pb.LaneReply
 	defer func() {
-		if p := recover(); p != nil {
+		if p := recover(); reply == nil { // It may also have called runtime.Goexit.
 			j.g.cfg.Logger.Error("ebb gate: extra work panicked", "plan", j.Plan, "stage", j.Stage, "panic", p, "stack", string(debug.Stack()))
+			reply = lanewire.Failure(status.Error(codes.Internal, "the handler of extra work panicked"))
 		}
-		j.finish(out, err)
+		j.finish(reply)
 	}()
 	if stop := j.awaitCore(ctx); stop != nil {
-		err = stop
+		reply = lanewire.Failure(stop)
 		return
 	}
 	call, bad := lanewire.CallOf(j.Job)
 	if bad != nil {
-		err = status.Error(codes.InvalidArgument, bad.Error())
+		reply = lanewire.Failure(status.Error(codes.InvalidArgument, bad.Error()))
 		return
 	}
-	out, err = j.g.services.Invoke(lanewire.WithMetadata(ctx, call), call.Method, call.Payload, nil)
+	reply = j.g.services.Serve(due{peer.NewContext(ctx, j.from), time.Now().Add(mono.Time(j.FinishBy).Sub(mono.Now()))}, call)
 }
 
-func (j *job) finish(out []byte, err error) {
-	reply, ok := lanewire.EncodeReply(out, err)
+// due shows a handler its deadline. It needs no timer, since the scheduler cancels a job that is late.
+type due struct {
+	context.Context
+	at time.Time
+}
+
+func (d due) Deadline() (time.Time, bool) { return d.at, true }
+
+func (j *job) finish(answer *pb.LaneReply) {
+	reply, ok := lanewire.EncodeReply(answer)
 	slice := j.endSlice(mono.Now())
 	j.cancel()
 	j.g.step(func(now mono.Time) {

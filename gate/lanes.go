@@ -5,6 +5,8 @@ import (
 	"errors"
 	"net"
 
+	"google.golang.org/grpc/peer"
+
 	"github.com/lanternfeed/ebb/internal/lanewire"
 	"github.com/lanternfeed/ebb/internal/link"
 	"github.com/lanternfeed/ebb/internal/mono"
@@ -18,13 +20,19 @@ const MaxClients = 256
 
 var errNoDispatcher = errors.New("the peer speaks the protocol of lanes or relays")
 
+// dispatcher is the connection to one.
+type dispatcher struct {
+	*link.Queue
+	peer *peer.Peer
+}
+
 // serve reads one dispatcher's connection.
 func (g *Gate) serve(conn net.Conn) {
 	if err := transport.Check(conn, transport.Server); err != nil {
 		g.cfg.Logger.Debug("ebb gate: refused a connection", "from", conn.RemoteAddr(), "error", err)
 		return
 	}
-	out := link.NewQueue()
+	out := &dispatcher{link.NewQueue(), lanewire.PeerOf(conn)}
 	var lane uint64
 	g.step(func(now mono.Time) {
 		if len(g.lanes) < MaxClients {
@@ -40,7 +48,7 @@ func (g *Gate) serve(conn net.Conn) {
 		g.sched.Hangup(now, lane)
 		delete(g.lanes, lane)
 	})
-	_ = link.Converse(context.Background(), link.New(conn, lanewire.MaxDispatchFrame), out, func() {}, lanewire.ToGate, func(m *pb.ToGate) error {
+	_ = link.Converse(context.Background(), link.New(conn, lanewire.MaxDispatchFrame), out.Queue, func() {}, lanewire.ToGate, func(m *pb.ToGate) error {
 		g.step(func(now mono.Time) { g.sched.Hear(now, lane, m) })
 		return nil
 	}, func(kind byte, _ []byte) error {
@@ -62,7 +70,7 @@ func (e effects) Tell(lane uint64, m *pb.FromGate) {
 
 func (e effects) Run(k sched.Key, m *pb.Job) {
 	if e.g.jobs[k] == nil {
-		e.g.jobs[k] = &job{g: e.g, key: k, Job: m}
+		e.g.jobs[k] = &job{g: e.g, key: k, Job: m, from: e.g.lanes[k.Lane].peer}
 	}
 	e.g.jobs[k].runLocked()
 }

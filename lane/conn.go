@@ -1,6 +1,6 @@
 // Package lane makes unary gRPC calls cheaply. It takes the same generated
-// stubs, status codes, deadlines and request metadata as grpc-go, but sends each
-// call as one frame, written from the caller's own goroutine.
+// stubs, statuses, deadlines, metadata, interceptors and call options as grpc-go,
+// but sends each call as one frame, written from the caller's own goroutine.
 //
 // Extra work always travels this way, and the SDK and the gate see to that. This
 // package offers the same saving to baseline calls, on connections of their own.
@@ -16,16 +16,22 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/stats"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/lanewire"
 	"github.com/lanternfeed/ebb/internal/link"
+	"github.com/lanternfeed/ebb/internal/wait"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
 
-const dialTimeout = 5 * time.Second
+const (
+	dialTimeout = 5 * time.Second
+	// redialAfter is how often a call with grpc.WaitForReady tries to connect.
+	redialAfter = 50 * time.Millisecond
+)
 
 // Conn is a client of one Server. It connects at once, in the background, and
 // again on the first call after a break. Calls in flight at a break fail with
@@ -33,6 +39,7 @@ const dialTimeout = 5 * time.Second
 type Conn struct {
 	cfg    transport.Config
 	addr   string
+	caller *lanewire.Caller
 	ctx    context.Context
 	cancel context.CancelFunc
 
@@ -53,9 +60,26 @@ type session struct {
 	err     error
 }
 
+// Option changes how a Conn makes its calls.
+type Option func(*lanewire.Hooks)
+
+// WithInterceptors is grpc.WithChainUnaryInterceptor for a Conn.
+func WithInterceptors(interceptors ...grpc.UnaryClientInterceptor) Option {
+	return func(h *lanewire.Hooks) { h.Interceptors = append(h.Interceptors, interceptors...) }
+}
+
+// WithStatsHandler is grpc.WithStatsHandler for a Conn.
+func WithStatsHandler(handler stats.Handler) Option {
+	return func(h *lanewire.Hooks) { h.Stats = append(h.Stats, handler) }
+}
+
 // Dial returns a client for the Server at addr. It does not wait.
-func Dial(cfg transport.Config, addr string) *Conn {
-	c := &Conn{cfg: cfg, addr: addr}
+func Dial(cfg transport.Config, addr string, options ...Option) *Conn {
+	var hooks lanewire.Hooks
+	for _, apply := range options {
+		apply(&hooks)
+	}
+	c := &Conn{cfg: cfg, addr: addr, caller: lanewire.NewCaller(addr, cfg.CertDir != "", hooks)}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.session()
 	return c
@@ -64,42 +88,58 @@ func Dial(cfg transport.Config, addr string) *Conn {
 // Close fails the calls in flight and all later ones.
 func (c *Conn) Close() error {
 	c.cancel()
+	c.caller.Close()
 	return nil
 }
 
-// Invoke makes one call. Call options are ignored.
-func (c *Conn) Invoke(ctx context.Context, method string, in, out any, _ ...grpc.CallOption) error {
-	call, err := lanewire.NewCall(ctx, method, in)
-	if err != nil {
-		return err
+// Invoke makes one call.
+func (c *Conn) Invoke(ctx context.Context, method string, in, out any, opts ...grpc.CallOption) error {
+	return c.caller.Invoke(ctx, lanewire.Request{Authority: c.addr, Method: method, In: in, Out: out, Options: opts}, c.exchange)
+}
+
+// connected returns a session whose dial has ended. If patient, it tries until one succeeds.
+func (c *Conn) connected(ctx context.Context, patient bool) (*session, error) {
+	for {
+		s := c.session()
+		select {
+		case <-s.dialed:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		if !patient || !s.broken() || c.ctx.Err() != nil {
+			return s, nil
+		}
+		if !wait.Sleep(ctx, redialAfter) {
+			return nil, ctx.Err()
+		}
 	}
-	defer lanewire.Recycle(call)
-	s := c.session()
-	select {
-	case <-s.dialed:
-	case <-ctx.Done():
-		return status.FromContextError(ctx.Err()).Err()
+}
+
+func (c *Conn) exchange(ctx context.Context, call *pb.LaneCall, waitForReady bool) (*pb.LaneReply, error) {
+	s, err := c.connected(ctx, waitForReady)
+	if err != nil {
+		return nil, status.FromContextError(err).Err()
 	}
 	select {
 	case s.room <- struct{}{}:
 	case <-ctx.Done():
-		return status.FromContextError(ctx.Err()).Err()
+		return nil, status.FromContextError(ctx.Err()).Err()
 	}
 	answer := make(chan *pb.LaneReply, 1)
 	if call.Id, err = s.expect(answer); err != nil {
 		<-s.room
-		return status.Errorf(codes.Unavailable, "%s: %v", c.addr, err)
+		return nil, status.Errorf(codes.Unavailable, "%s: %v", c.addr, err)
 	}
 	if err := s.send(ctx, call); err != nil {
 		s.take(call.Id)
-		return err
+		return nil, err
 	}
 	select {
 	case reply := <-answer:
-		return lanewire.ReadReply(reply, out)
+		return reply, nil
 	case <-ctx.Done():
 		lanewire.Signal(s.out.link, lanewire.Cancel, call.Id)
-		return status.FromContextError(ctx.Err()).Err()
+		return nil, status.FromContextError(ctx.Err()).Err()
 	}
 }
 

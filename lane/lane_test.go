@@ -188,3 +188,21 @@ func BenchmarkCall(b *testing.B) {
 		run(b, health.NewHealthClient(conn))
 	})
 }
+
+func TestWaitForReadyOutlastsAServerThatIsDown(t *testing.T) {
+	l := listen(t, "")
+	_ = l.Close()
+	c, done := dial(t, l), make(chan error)
+	if err := check(t.Context(), c, ""); status.Code(err) != codes.Unavailable {
+		t.Errorf("without it: %v", err)
+	}
+	go func() {
+		_, err := c.Check(t.Context(), new(health.HealthCheckRequest), grpc.WaitForReady(true))
+		done <- err
+	}()
+	time.Sleep(100 * time.Millisecond)
+	serve(t, listen(t, l.Addr().String()), fine)
+	if err := <-done; err != nil {
+		t.Error(err)
+	}
+}

@@ -8,6 +8,8 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/stats"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -22,14 +24,18 @@ const MaxCalls = 4096
 
 // Server serves generated gRPC services to Conns.
 type Server struct {
-	services  lanewire.Services
-	intercept grpc.UnaryServerInterceptor
-	acceptor  lanewire.Acceptor
+	services lanewire.Services
+	acceptor lanewire.Acceptor
 }
 
-// NewServer returns a server that passes each call through intercept, which may be nil.
-func NewServer(intercept grpc.UnaryServerInterceptor) *Server {
-	return &Server{intercept: intercept}
+// NewServer returns a server that passes each call through intercept, which may be nil, and tells
+// the stats handlers of it.
+func NewServer(intercept grpc.UnaryServerInterceptor, observers ...stats.Handler) *Server {
+	s := &Server{services: lanewire.Services{Stats: observers}}
+	if intercept != nil {
+		s.services.Interceptors = append(s.services.Interceptors, intercept)
+	}
+	return s
 }
 
 // RegisterService implements grpc.ServiceRegistrar, for unary methods.
@@ -61,7 +67,7 @@ func (s *Server) serve(conn net.Conn) {
 	if transport.Check(conn, transport.Client, transport.Gate) != nil {
 		return
 	}
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(peer.NewContext(context.Background(), lanewire.PeerOf(conn)))
 	defer cancel()
 	c := &caller{sender: newSender(conn), cancels: map[uint64]context.CancelFunc{}}
 	for {
@@ -89,25 +95,24 @@ func (s *Server) start(ctx context.Context, c *caller, call *pb.LaneCall) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(c.cancels) >= MaxCalls || c.cancels[call.Id] != nil {
-		lanewire.SendReply(c.link, call.Id, nil, status.Errorf(codes.ResourceExhausted, "a connection carries at most %d calls, each with its own id", MaxCalls))
+		lanewire.SendReply(c.link, call.Id, lanewire.Failure(status.Errorf(codes.ResourceExhausted, "a connection carries at most %d calls, each with its own id", MaxCalls)))
 		return
 	}
 	open := ctx
 	ctx, c.cancels[call.Id] = callContext(ctx, call)
 	go func() {
-		out, err := s.services.Invoke(ctx, call.Method, call.Payload, s.intercept)
+		reply := s.services.Serve(ctx, call)
 		closed := c.lock(open)
 		c.cancel(call.Id, true) // Before the reply, which tells the client that it may call again.
 		if closed != nil {
 			return
 		}
 		defer c.unlock()
-		lanewire.SendReply(c.link, call.Id, out, err)
+		lanewire.SendReply(c.link, call.Id, reply)
 	}()
 }
 
 func callContext(ctx context.Context, call *pb.LaneCall) (context.Context, context.CancelFunc) {
-	ctx = lanewire.WithMetadata(ctx, call)
 	if call.TimeoutNs == 0 {
 		return context.WithCancel(ctx)
 	}

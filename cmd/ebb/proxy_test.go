@@ -89,6 +89,7 @@ func TestProxyInFrontOfGRPCUnderTLS(t *testing.T) {
 		if md, _ := metadata.FromIncomingContext(ctx); len(md.Get(ebbhttp.ExtraHeader)) == 1 && len(md.Get("trace")) == 1 {
 			marked.Add(1)
 		}
+		_, _ = grpc.SetHeader(ctx, metadata.Pairs("version", "7")), grpc.SetTrailer(ctx, metadata.Pairs("cost", "1"))
 		return next(ctx, in)
 	}))
 	healthpb.RegisterHealthServer(backend, model)
@@ -97,9 +98,10 @@ func TestProxyInFrontOfGRPCUnderTLS(t *testing.T) {
 	t.Cleanup(backend.Stop)
 	ask := func(ctx context.Context, conn grpc.ClientConnInterface, service string) error {
 		ctx = metadata.AppendToOutgoingContext(ctx, "trace", "7")
-		reply, err := healthpb.NewHealthClient(conn).Check(ctx, &healthpb.HealthCheckRequest{Service: service})
-		if err == nil && reply.GetStatus() != healthpb.HealthCheckResponse_NOT_SERVING {
-			t.Errorf("the answer changed on its way: %v", reply)
+		var header, trailer metadata.MD
+		reply, err := healthpb.NewHealthClient(conn).Check(ctx, &healthpb.HealthCheckRequest{Service: service}, grpc.Header(&header), grpc.Trailer(&trailer), grpc.UseCompressor("gzip"))
+		if err == nil && (reply.GetStatus() != healthpb.HealthCheckResponse_NOT_SERVING || len(header["version"]) != 1 || len(trailer["cost"]) != 1) {
+			t.Errorf("the answer changed on its way: %v, %v, %v", header, reply, trailer)
 		}
 		return err
 	}

@@ -44,7 +44,14 @@ func CallOf(job *pb.Job) (*pb.LaneCall, error) {
 		if int(c.Step) >= len(job.Replies) || proto.Unmarshal(job.Replies[c.Step], &reply) != nil {
 			return nil, fmt.Errorf("step %d has no reply to carry a field from", c.Step)
 		}
-		for rest := reply.Payload; len(rest) > 0; {
+		rest, err := decompress(reply.Payload, reply.Compressor, MaxFrame)
+		if err == nil {
+			call.Payload, err = decompress(call.Payload, call.Compressor, MaxFrame)
+		}
+		if err != nil {
+			return nil, err
+		}
+		for call.Compressor = ""; len(rest) > 0; {
 			number, kind, length := protowire.ConsumeField(rest)
 			if length < 0 {
 				return nil, fmt.Errorf("the reply to step %d: %w", c.Step, protowire.ParseError(length))

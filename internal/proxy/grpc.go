@@ -6,12 +6,15 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	_ "google.golang.org/grpc/encoding/gzip" // for callers and backends that compress
+	"google.golang.org/grpc/encoding/proto"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/lanternfeed/ebb/ebbhttp"
 	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/lanewire"
 	"github.com/lanternfeed/ebb/transport"
 )
 
@@ -34,9 +37,12 @@ func (b *grpcBackend) attach(g *gate.Gate, guard guard) {
 		incoming, _ := metadata.FromIncomingContext(ctx)
 		md := metadata.Join(incoming)
 		md.Set(ebbhttp.ExtraHeader, "1")
+		codec := rawCodec{lanewire.CodecOf(incoming)}
+		var header, trailer metadata.MD
 		err = guard(metadata.NewOutgoingContext(ctx, md), func(ctx context.Context) error {
-			return b.extra.Invoke(ctx, method, &in, &out, grpc.ForceCodec(rawCodec{}))
+			return b.extra.Invoke(ctx, method, &in, &out, grpc.ForceCodec(codec), grpc.Header(&header), grpc.Trailer(&trailer))
 		})
+		_, _ = grpc.SetHeader(ctx, header), grpc.SetTrailer(ctx, trailer) // They fail only once headers have been sent.
 		return out, err
 	})
 }
@@ -54,7 +60,7 @@ func (b *grpcBackend) probe(ctx context.Context) error {
 }
 
 func (b *grpcBackend) warm(ctx context.Context, w Warmup) error {
-	return b.extra.Invoke(ctx, w.Target, &w.Body, new([]byte), grpc.ForceCodec(rawCodec{}))
+	return b.extra.Invoke(ctx, w.Target, &w.Body, new([]byte), grpc.ForceCodec(rawCodec{proto.Name}))
 }
 
 func (*grpcBackend) protocols() []string { return []string{"h2", "http/1.1"} }
@@ -62,9 +68,9 @@ func (*grpcBackend) protocols() []string { return []string{"h2", "http/1.1"} }
 func (b *grpcBackend) close() { _ = b.extra.Close() }
 
 // rawCodec passes encoded messages, as *[]byte, through unread.
-type rawCodec struct{}
+type rawCodec struct{ name string }
 
-func (rawCodec) Name() string { return "proto" }
+func (c rawCodec) Name() string { return c.name }
 
 func (rawCodec) Marshal(v any) ([]byte, error) { return *v.(*[]byte), nil }
 

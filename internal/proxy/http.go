@@ -39,17 +39,21 @@ func (b *httpBackend) attach(g *gate.Gate, guard guard) {
 			http.Error(w, err.Error(), http.StatusBadGateway)
 			return
 		}
+		w.Header()["Content-Type"] = nil // The backend has guessed one, if it wanted to.
 		maps.Copy(w.Header(), got.header)
 		w.WriteHeader(got.status)
 		_, _ = w.Write(got.body) // the gate turns a body over the limit into the call's error
+		for name, values := range got.trailer {
+			w.Header()[http.TrailerPrefix+name] = values
+		}
 	}))
 }
 
 // answer is a response that has been read.
 type answer struct {
-	status int
-	header http.Header
-	body   []byte
+	status          int
+	header, trailer http.Header
+	body            []byte
 }
 
 // exchange sends r to the backend and reads the answer to its end, or to just past the limit.
@@ -61,7 +65,7 @@ func (b *httpBackend) exchange(r *http.Request) (answer, error) {
 	}
 	defer resp.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(resp.Body, ebbhttp.MaxBody+1))
-	return answer{resp.StatusCode, resp.Header, body}, err
+	return answer{resp.StatusCode, resp.Header, resp.Trailer, body}, err
 }
 
 func (b *httpBackend) probe(ctx context.Context) error {

@@ -9,6 +9,7 @@ package ebbv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	anypb "google.golang.org/protobuf/types/known/anypb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -30,7 +31,12 @@ type LaneCall struct {
 	// Zero means no deadline. A gate goes by the Job instead.
 	TimeoutNs int64 `protobuf:"varint,4,opt,name=timeout_ns,json=timeoutNs,proto3" json:"timeout_ns,omitempty"`
 	// Keys and values, alternating.
-	Metadata      [][]byte `protobuf:"bytes,5,rep,name=metadata,proto3" json:"metadata,omitempty"`
+	Metadata [][]byte `protobuf:"bytes,5,rep,name=metadata,proto3" json:"metadata,omitempty"`
+	// The names of the payload's codec, if that is not protobuf, and of its compressor, if it has one.
+	Codec      string `protobuf:"bytes,7,opt,name=codec,proto3" json:"codec,omitempty"`
+	Compressor string `protobuf:"bytes,8,opt,name=compressor,proto3" json:"compressor,omitempty"`
+	// The name under which the caller knows the server.
+	Authority     string `protobuf:"bytes,9,opt,name=authority,proto3" json:"authority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,14 +106,41 @@ func (x *LaneCall) GetMetadata() [][]byte {
 	return nil
 }
 
+func (x *LaneCall) GetCodec() string {
+	if x != nil {
+		return x.Codec
+	}
+	return ""
+}
+
+func (x *LaneCall) GetCompressor() string {
+	if x != nil {
+		return x.Compressor
+	}
+	return ""
+}
+
+func (x *LaneCall) GetAuthority() string {
+	if x != nil {
+		return x.Authority
+	}
+	return ""
+}
+
 // LaneReply ends a call.
 type LaneReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// A gRPC status code.
-	Code          uint32 `protobuf:"varint,2,opt,name=code,proto3" json:"code,omitempty"`
-	Message       string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
-	Payload       []byte `protobuf:"bytes,4,opt,name=payload,proto3" json:"payload,omitempty"`
+	Code       uint32 `protobuf:"varint,2,opt,name=code,proto3" json:"code,omitempty"`
+	Message    string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	Payload    []byte `protobuf:"bytes,4,opt,name=payload,proto3" json:"payload,omitempty"`
+	Compressor string `protobuf:"bytes,5,opt,name=compressor,proto3" json:"compressor,omitempty"`
+	// Keys and values, alternating.
+	Header  [][]byte `protobuf:"bytes,6,rep,name=header,proto3" json:"header,omitempty"`
+	Trailer [][]byte `protobuf:"bytes,7,rep,name=trailer,proto3" json:"trailer,omitempty"`
+	// The status's details.
+	Details       []*anypb.Any `protobuf:"bytes,8,rep,name=details,proto3" json:"details,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +203,34 @@ func (x *LaneReply) GetPayload() []byte {
 	return nil
 }
 
+func (x *LaneReply) GetCompressor() string {
+	if x != nil {
+		return x.Compressor
+	}
+	return ""
+}
+
+func (x *LaneReply) GetHeader() [][]byte {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *LaneReply) GetTrailer() [][]byte {
+	if x != nil {
+		return x.Trailer
+	}
+	return nil
+}
+
+func (x *LaneReply) GetDetails() []*anypb.Any {
+	if x != nil {
+		return x.Details
+	}
+	return nil
+}
+
 // LaneSignal cancels a call.
 type LaneSignal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -219,19 +280,30 @@ var File_ebb_v1_lane_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_lane_proto_rawDesc = "" +
 	"\n" +
-	"\x11ebb/v1/lane.proto\x12\x06ebb.v1\"\x8d\x01\n" +
+	"\x11ebb/v1/lane.proto\x12\x06ebb.v1\x1a\x19google/protobuf/any.proto\"\xe1\x01\n" +
 	"\bLaneCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06method\x18\x02 \x01(\tR\x06method\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12\x1d\n" +
 	"\n" +
 	"timeout_ns\x18\x04 \x01(\x03R\ttimeoutNs\x12\x1a\n" +
-	"\bmetadata\x18\x05 \x03(\fR\bmetadataJ\x04\b\x06\x10\a\"c\n" +
+	"\bmetadata\x18\x05 \x03(\fR\bmetadata\x12\x14\n" +
+	"\x05codec\x18\a \x01(\tR\x05codec\x12\x1e\n" +
+	"\n" +
+	"compressor\x18\b \x01(\tR\n" +
+	"compressor\x12\x1c\n" +
+	"\tauthority\x18\t \x01(\tR\tauthorityJ\x04\b\x06\x10\a\"\xe5\x01\n" +
 	"\tLaneReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x18\n" +
-	"\apayload\x18\x04 \x01(\fR\apayload\"\"\n" +
+	"\apayload\x18\x04 \x01(\fR\apayload\x12\x1e\n" +
+	"\n" +
+	"compressor\x18\x05 \x01(\tR\n" +
+	"compressor\x12\x16\n" +
+	"\x06header\x18\x06 \x03(\fR\x06header\x12\x18\n" +
+	"\atrailer\x18\a \x03(\fR\atrailer\x12.\n" +
+	"\adetails\x18\b \x03(\v2\x14.google.protobuf.AnyR\adetails\"\"\n" +
 	"\n" +
 	"LaneSignal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02idJ\x04\b\x02\x10\x05B/Z-github.com/lanternfeed/ebb/proto/ebb/v1;ebbv1b\x06proto3"
@@ -253,13 +325,15 @@ var file_ebb_v1_lane_proto_goTypes = []any{
 	(*LaneCall)(nil),   // 0: ebb.v1.LaneCall
 	(*LaneReply)(nil),  // 1: ebb.v1.LaneReply
 	(*LaneSignal)(nil), // 2: ebb.v1.LaneSignal
+	(*anypb.Any)(nil),  // 3: google.protobuf.Any
 }
 var file_ebb_v1_lane_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	3, // 0: ebb.v1.LaneReply.details:type_name -> google.protobuf.Any
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_lane_proto_init() }

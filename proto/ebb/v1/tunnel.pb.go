@@ -29,6 +29,7 @@ type TunnelRequest struct {
 	Host          string          `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
 	Headers       []*TunnelHeader `protobuf:"bytes,4,rep,name=headers,proto3" json:"headers,omitempty"`
 	Body          []byte          `protobuf:"bytes,5,opt,name=body,proto3" json:"body,omitempty"`
+	Trailers      []*TunnelHeader `protobuf:"bytes,6,rep,name=trailers,proto3" json:"trailers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -98,11 +99,19 @@ func (x *TunnelRequest) GetBody() []byte {
 	return nil
 }
 
+func (x *TunnelRequest) GetTrailers() []*TunnelHeader {
+	if x != nil {
+		return x.Trailers
+	}
+	return nil
+}
+
 type TunnelResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Status        int32                  `protobuf:"varint,1,opt,name=status,proto3" json:"status,omitempty"`
 	Headers       []*TunnelHeader        `protobuf:"bytes,2,rep,name=headers,proto3" json:"headers,omitempty"`
 	Body          []byte                 `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
+	Trailers      []*TunnelHeader        `protobuf:"bytes,4,rep,name=trailers,proto3" json:"trailers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +163,13 @@ func (x *TunnelResponse) GetHeaders() []*TunnelHeader {
 func (x *TunnelResponse) GetBody() []byte {
 	if x != nil {
 		return x.Body
+	}
+	return nil
+}
+
+func (x *TunnelResponse) GetTrailers() []*TunnelHeader {
+	if x != nil {
+		return x.Trailers
 	}
 	return nil
 }
@@ -215,17 +231,19 @@ var File_ebb_v1_tunnel_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_tunnel_proto_rawDesc = "" +
 	"\n" +
-	"\x13ebb/v1/tunnel.proto\x12\x06ebb.v1\"\x97\x01\n" +
+	"\x13ebb/v1/tunnel.proto\x12\x06ebb.v1\"\xc9\x01\n" +
 	"\rTunnelRequest\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12\x12\n" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x12.\n" +
 	"\aheaders\x18\x04 \x03(\v2\x14.ebb.v1.TunnelHeaderR\aheaders\x12\x12\n" +
-	"\x04body\x18\x05 \x01(\fR\x04body\"l\n" +
+	"\x04body\x18\x05 \x01(\fR\x04body\x120\n" +
+	"\btrailers\x18\x06 \x03(\v2\x14.ebb.v1.TunnelHeaderR\btrailers\"\x9e\x01\n" +
 	"\x0eTunnelResponse\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\x05R\x06status\x12.\n" +
 	"\aheaders\x18\x02 \x03(\v2\x14.ebb.v1.TunnelHeaderR\aheaders\x12\x12\n" +
-	"\x04body\x18\x03 \x01(\fR\x04body\"8\n" +
+	"\x04body\x18\x03 \x01(\fR\x04body\x120\n" +
+	"\btrailers\x18\x04 \x03(\v2\x14.ebb.v1.TunnelHeaderR\btrailers\"8\n" +
 	"\fTunnelHeader\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value2D\n" +
@@ -252,14 +270,16 @@ var file_ebb_v1_tunnel_proto_goTypes = []any{
 }
 var file_ebb_v1_tunnel_proto_depIdxs = []int32{
 	2, // 0: ebb.v1.TunnelRequest.headers:type_name -> ebb.v1.TunnelHeader
-	2, // 1: ebb.v1.TunnelResponse.headers:type_name -> ebb.v1.TunnelHeader
-	0, // 2: ebb.v1.Tunnel.RoundTrip:input_type -> ebb.v1.TunnelRequest
-	1, // 3: ebb.v1.Tunnel.RoundTrip:output_type -> ebb.v1.TunnelResponse
-	3, // [3:4] is the sub-list for method output_type
-	2, // [2:3] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 1: ebb.v1.TunnelRequest.trailers:type_name -> ebb.v1.TunnelHeader
+	2, // 2: ebb.v1.TunnelResponse.headers:type_name -> ebb.v1.TunnelHeader
+	2, // 3: ebb.v1.TunnelResponse.trailers:type_name -> ebb.v1.TunnelHeader
+	0, // 4: ebb.v1.Tunnel.RoundTrip:input_type -> ebb.v1.TunnelRequest
+	1, // 5: ebb.v1.Tunnel.RoundTrip:output_type -> ebb.v1.TunnelResponse
+	5, // [5:6] is the sub-list for method output_type
+	4, // [4:5] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_tunnel_proto_init() }

@@ -1,0 +1,138 @@
+package ebbhttp
+
+import (
+	"compress/gzip"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+)
+
+// handlers each use something that net/http gives them.
+var handlers = map[string]http.HandlerFunc{
+	"the request": func(w http.ResponseWriter, r *http.Request) {
+		host, _, err := net.SplitHostPort(r.RemoteAddr)
+		body, _ := io.ReadAll(r.Body)
+		r.Header.Del(ExtraHeader)
+		_, local := r.Context().Value(http.LocalAddrContextKey).(net.Addr)
+		_, server := r.Context().Value(http.ServerContextKey).(*http.Server)
+		w.Header().Set("Saw", fmt.Sprintln(host, err, r.Method, r.Proto, r.Host, r.RequestURI, r.Header, r.ContentLength, r.TransferEncoding, string(body), r.Trailer, local, server))
+	},
+	"control": func(w http.ResponseWriter, _ *http.Request) {
+		c, later := http.NewResponseController(w), time.Now().Add(time.Hour)
+		_, notifies := w.(interface{ CloseNotify() <-chan bool })
+		w.Header().Set("Saw", fmt.Sprint(c.SetReadDeadline(later), c.SetWriteDeadline(later), c.EnableFullDuplex(), notifies))
+		w.(http.Flusher).Flush()
+		w.Header().Set("Late", "1")
+		w.WriteHeader(http.StatusTeapot)
+	},
+	"a guessed type": func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "<html>") },
+	"no type": func(w http.ResponseWriter, _ *http.Request) {
+		w.Header()["Content-Type"] = nil
+		fmt.Fprint(w, "<html>")
+	},
+	"no content": func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusNoContent)
+		fmt.Fprint(w, "ignored")
+	},
+	"trailers": func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodHead {
+			w.Header().Set("Trailer", "sum")
+			fmt.Fprint(w, "body")
+			w.Header().Set("Sum", "1")
+			w.Header().Set(http.TrailerPrefix+"Cost", "2")
+		}
+	},
+	"gzip": func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Accept-Encoding") == "gzip" {
+			w.Header().Set("Content-Encoding", "gzip")
+			z := gzip.NewWriter(w)
+			fmt.Fprint(z, "squeezed")
+			_ = z.Close()
+		}
+	},
+	"a redirect with a cookie": func(w http.ResponseWriter, r *http.Request) {
+		if http.SetCookie(w, &http.Cookie{Name: "a", Value: r.Method}); r.URL.Path != "/there" {
+			http.Redirect(w, r, "/there", http.StatusSeeOther)
+		}
+	},
+	"a body cut short": func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Length", "10")
+		fmt.Fprint(w, "half")
+	},
+	"an abort": func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, "half")
+		panic(http.ErrAbortHandler)
+	},
+}
+
+var requests = map[string]func(*http.Request){
+	"GET":  func(*http.Request) {},
+	"HEAD": func(r *http.Request) { r.Method = http.MethodHead },
+	"POST": func(r *http.Request) {
+		r.Method, r.Body, r.ContentLength = http.MethodPost, io.NopCloser(strings.NewReader("body")), 4
+		r.Header = http.Header{"Accept-Encoding": {"gzip"}, "User-Agent": {"own"}, "Traceparent": {"00-1"}}
+	},
+	"PUT with trailers": func(r *http.Request) {
+		r.Method, r.Body, r.Trailer = http.MethodPut, io.NopCloser(strings.NewReader("body")), http.Header{"Sum": {"3"}}
+	},
+}
+
+// observe tells all that a caller can see, but for the date and for whether the answer came in chunks.
+func observe(ctx context.Context, client *http.Client, url string, shape func(*http.Request)) string {
+	r, _ := http.NewRequestWithContext(ctx, http.MethodGet, url+"/here?q=1", nil)
+	shape(r)
+	resp, err := client.Do(r)
+	if err != nil {
+		return "failed"
+	}
+	defer resp.Body.Close()
+	body, err := io.ReadAll(resp.Body)
+	if err != nil {
+		return "failed"
+	}
+	_, undated := http.ParseTime(resp.Header.Get("Date"))
+	resp.Header.Del("Date")
+	resp.Header.Del("Content-Length")
+	if saw := resp.Header.Get("Saw"); saw != "" {
+		resp.Header.Set("Saw", strings.TrimSpace(saw))
+	}
+	return fmt.Sprintf("%s %v %v %q %v %t", resp.Status, undated, resp.Header, body, resp.Trailer, resp.Uncompressed)
+}
+
+func TestHandlersAndClientsActAsUnderNetHTTP(t *testing.T) {
+	for name, handler := range handlers {
+		plain := httptest.NewServer(handler)
+		for method, shape := range requests {
+			want := observe(t.Context(), plain.Client(), plain.URL, shape)
+			res, _ := runAsPlan(t, handler, func(ctx context.Context) (string, error) { return observe(ctx, model, plain.URL, shape), nil })
+			if want == "failed" {
+				want = "baseline"
+			}
+			if res.Value != want {
+				t.Errorf("%s, to %s:\n got %s\nwant %s", name, method, res.Value, want)
+			}
+		}
+		plain.Close()
+	}
+}
+
+func TestAPlanCannotIgnoreABodyThatWasNotCarried(t *testing.T) {
+	notGzip := func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Encoding", "gzip")
+		fmt.Fprint(w, "plain")
+	}
+	for _, size := range []int{1, MaxBody + 1} {
+		res, _ := runAsPlan(t, notGzip, func(ctx context.Context) (string, error) {
+			return observe(ctx, model, "http://model", func(r *http.Request) { r.Body = io.NopCloser(strings.NewReader(strings.Repeat("x", size))) }), nil
+		})
+		if res.Value != "baseline" {
+			t.Errorf("a request of %d bytes: the reply is %q", size, res.Value)
+		}
+	}
+}

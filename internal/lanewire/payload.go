@@ -1,0 +1,115 @@
+package lanewire
+
+import (
+	"bytes"
+	"cmp"
+	"io"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/encoding"
+	protocodec "google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+// codec encodes messages as grpc-go would. The zero value is protobuf.
+type codec struct {
+	name string
+	v1   encoding.Codec
+	v2   encoding.CodecV2
+}
+
+// codecNamed reports whether a codec of that name is registered, and is protobuf if none is.
+func codecNamed(name string) (c codec, known bool) {
+	if name == "" || name == protocodec.Name {
+		return codec{name: name}, true
+	}
+	c = codec{name, encoding.GetCodec(name), encoding.GetCodecV2(name)}
+	return c, c.v1 != nil || c.v2 != nil
+}
+
+// isPlain reports whether v can skip grpc-go's codec, and the copy that it costs.
+func (c codec) isPlain(v any) (proto.Message, bool) {
+	m, ok := v.(proto.Message)
+	return m, ok && c.v1 == nil && c.v2 == nil
+}
+
+// marshal may use the memory of spare.
+func (c codec) marshal(spare []byte, v any) (b []byte, err error) {
+	if m, ok := c.isPlain(v); ok {
+		b, err = proto.MarshalOptions{}.MarshalAppend(spare[:0], m)
+	} else if c.v1 != nil {
+		b, err = c.v1.Marshal(v)
+		b = append(spare[:0], b...) // The codec may keep its own.
+	} else {
+		var parts mem.BufferSlice
+		parts, err = cmp.Or(c.v2, encoding.GetCodecV2(protocodec.Name)).Marshal(v)
+		b = parts.Materialize()
+		parts.Free()
+	}
+	if err != nil {
+		return nil, status.Errorf(codes.Internal, "encoding %T: %v", v, err)
+	}
+	return b, nil
+}
+
+func (c codec) unmarshal(b []byte, v any) (err error) {
+	if m, ok := c.isPlain(v); ok {
+		err = proto.Unmarshal(b, m)
+	} else if c.v1 != nil {
+		err = c.v1.Unmarshal(b, v)
+	} else {
+		err = cmp.Or(c.v2, encoding.GetCodecV2(protocodec.Name)).Unmarshal(mem.BufferSlice{mem.SliceBuffer(b)}, v)
+	}
+	if err != nil {
+		return status.Errorf(codes.Internal, "decoding %T: %v", v, err)
+	}
+	return nil
+}
+
+// compress returns b as it is for a compressor of "".
+func compress(b []byte, compressor string) ([]byte, error) {
+	if compressor == "" {
+		return b, nil
+	}
+	c := encoding.GetCompressor(compressor)
+	if c == nil {
+		return nil, status.Errorf(codes.Internal, "no compressor named %.40q is registered", compressor)
+	}
+	var packed bytes.Buffer
+	w, err := c.Compress(&packed)
+	if err == nil {
+		_, err = w.Write(b)
+		err = cmp.Or(err, w.Close())
+	}
+	if err != nil {
+		return nil, status.Errorf(codes.Internal, "compressing with %s: %v", compressor, err)
+	}
+	return packed.Bytes(), nil
+}
+
+// decompress fails for a message that is, or would grow, over limit.
+func decompress(b []byte, compressor string, limit int) ([]byte, error) {
+	if compressor != "" {
+		c := encoding.GetCompressor(compressor)
+		if c == nil {
+			return nil, status.Errorf(codes.Unimplemented, "no decompressor named %.40q is registered", compressor)
+		}
+		r, err := c.Decompress(bytes.NewReader(b))
+		if err == nil {
+			b, err = io.ReadAll(io.LimitReader(r, int64(limit)+1))
+		}
+		if err != nil {
+			return nil, status.Errorf(codes.Internal, "decompressing with %s: %v", compressor, err)
+		}
+	}
+	return b, within(b, limit)
+}
+
+func within(b []byte, limit int) error {
+	if len(b) > limit {
+		return status.Errorf(codes.ResourceExhausted, "the message is over the limit of %d bytes", limit)
+	}
+	return nil
+}
