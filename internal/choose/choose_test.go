@@ -338,6 +338,20 @@ func TestCeilingBindsWhenHintsOutrunThePrices(t *testing.T) {
 	}
 }
 
+func TestACeilingIsAShareOfAllRequestsAndNotOfThoseInTheRollOut(t *testing.T) {
+	terms := testTerms()
+	terms.Plans, terms.Plans[0].Users, terms.Segments[1].Plans[0].Ceiling = terms.Plans[:1], 0.05, 0.125
+	c, in := leased(terms), request(50, 0, 0)
+	in.User = ""
+	for range 10 {
+		shares(c, begin, in)
+		c.Renew(begin, Compile(terms), 10*begin)
+	}
+	if got := shares(c, begin, in); got["ramping"] > 0 || math.Abs(got["spot"]-0.05) > 0.01 {
+		t.Errorf("got %v", got)
+	}
+}
+
 func TestAFastClientShortensItsOwnCutoff(t *testing.T) {
 	for p99, want := range map[time.Duration]time.Duration{58 * ms: 50 * ms, 38 * ms: 35 * ms} {
 		tailOnly := testTerms()

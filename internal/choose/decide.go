@@ -77,6 +77,7 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, first, d *Decisio
 		return
 	case reason != Chosen:
 		d.Reason = reason
+		v.ceilings.admit(r.bid.Segment, -1) // A ceiling is a share of all of a segment's requests.
 	case quiet:
 		d.Reason = Quiet
 	case !r.dice.roll(share):
