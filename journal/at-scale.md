@@ -22,7 +22,7 @@ What all the slow runs share is that extra work doubles the use of something tha
 and timed hosts share real cores. With 15 timed hosts on a machine, and not 25, the figure was 1.03. Which of those matters most was not separated.
 
 The lesson for the design stands either way. The harm test compares a gate with its own quiet spells, so it cannot see harm that is done elsewhere, and the cutoff then follows the inflated p99 upwards.
-That led to [quiet spells for the whole fleet](quiet-spells.md).
+That led to [quiet spells for the whole fleet](quiet-periods.md).
 
 ## The layout
 

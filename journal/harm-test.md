@@ -19,4 +19,4 @@ Quiet calls are few (2.5% of the time) and come 200 ms at a stretch from one que
 
 The last. It takes about 15 s to see a doubling on 16 hosts, so at that size it cannot guard a 10% promise; the gates' own scheduling does. On hundreds of hosts it finds 30% within about 6 s.
 For the same reason there is one test and one share per pool, not per shard: a shard alone has a quiet spell every 8 s.
-Harm that is done outside the gates needs [another reference](quiet-spells.md).
+Harm that is done outside the gates needs [another reference](quiet-periods.md).

@@ -39,7 +39,7 @@ type labSimCmd struct {
 
 	Null              bool           `group:"Variants" help:"Run control against control."`
 	NoDetection       bool           `group:"Variants" help:"Switch off the detection of dead and stalled gates."`
-	NoSpells          bool           `group:"Variants" help:"Have clients ignore quiet spells, so that harm outside the gates goes unseen."`
+	NoQuietPeriods    bool           `group:"Variants" aliases:"no-spells" help:"Have clients ignore quiet periods, so that harm outside the gates goes unseen."`
 	FormCells         bool           `group:"Variants" help:"Have no process name its cell, so that Ebb forms them."`
 	ClientMessageCost *time.Duration `group:"Variants" placeholder:"100us" help:"How long each message holds the core that clients share (default: as on the standard rig)."`
 	RandomFaults      int            `group:"Variants" placeholder:"N" help:"In place of the scenario's events, try N random schedules of faults, 40 s each."`
@@ -93,7 +93,7 @@ func (c *labSimCmd) options(name string) (o sim.Options, err error) {
 	o = sim.Options{
 		Shape: c.shape(),
 		Out:   c.Out, Pairs: c.Pairs, ExactPairs: c.NoMore, Null: c.Null, NoDetection: c.NoDetection,
-		NoSpells: c.NoSpells, FormCells: c.FormCells, ClientMessageCost: c.ClientMessageCost, RoundTrip: scenario.RoundTrip(c.RoundTrip),
+		NoQuietPeriods: c.NoQuietPeriods, FormCells: c.FormCells, ClientMessageCost: c.ClientMessageCost, RoundTrip: scenario.RoundTrip(c.RoundTrip),
 	}
 	if err := o.RoundTrip.Validate(); err != nil {
 		return o, err

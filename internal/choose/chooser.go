@@ -95,7 +95,7 @@ func (c *Chooser) Capacity(now mono.Time, pool string, cores float64, lostShards
 	c.publish(now, old, &v)
 }
 
-// SetClock gives the lease's clock, in Unix milliseconds, which stamps assignments and times quiet spells.
+// SetClock gives the lease's clock, in Unix milliseconds, which stamps assignments and times quiet periods.
 func (c *Chooser) SetClock(now mono.Time, unixMs int64) {
 	v := *c.view.Load()
 	v.unixMs, v.unixAt = unixMs, now

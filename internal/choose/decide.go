@@ -68,7 +68,7 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, first, d *Decisio
 	}
 	share := v.share(now)
 	var quiet bool
-	d.Spell, quiet = v.spellAt(now)
+	d.QuietPeriod, quiet = v.quietPeriodAt(now)
 	switch {
 	case v.terms.terms.Stopped:
 		d.Reason = Stopped

@@ -83,8 +83,8 @@ type Decision struct {
 	// Class is the tightness class of the attempt.
 	Class int
 	// SafeCutoff is what baseline's tail is counted against, or 0.
-	SafeCutoff time.Duration
-	Spell      Spell
+	SafeCutoff  time.Duration
+	QuietPeriod QuietPeriod
 
 	tail *ownTail
 	// inTail is settled before baseline runs: the first to finish would all be quick ones.

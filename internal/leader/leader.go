@@ -163,7 +163,7 @@ func (l *Leader) advance(now mono.Time) {
 
 // Renew answers a relay's request, received at now, or returns nil if the
 // leader's own lease has run out. The policy is advanced on the way, so one that
-// is stuck renews nothing. unixMs is the wall clock that stamps tokens and times quiet spells.
+// is stuck renews nothing. unixMs is the wall clock that stamps tokens and times quiet periods.
 func (l *Leader) Renew(now mono.Time, req *ebbv1.RelayRequest, unixMs int64) *ebbv1.RelayGrant {
 	if req.GetReport() != nil {
 		l.brain.Report(now, req.GetReport())

@@ -42,7 +42,7 @@ func (c *Client) Observe(in *choose.Input, d choose.Decision, baselineTook time.
 	}
 	e := entry(&t.endpoints, in.Endpoint, MaxEndpoints)
 	e.baseline.Add(baselineTook)
-	e.spells.add(d.Spell, baselineTook)
+	e.periods.add(d.QuietPeriod, baselineTook)
 	if d.Plan != nil {
 		e.addedWait.Add(addedWait)
 		outcome := ending

@@ -23,7 +23,7 @@ type clientTally struct {
 type (
 	endpointTally struct {
 		baseline, addedWait Sketch
-		spells              spellTallies
+		periods             quietTallies
 	}
 	endingKey struct {
 		segment, plan string
@@ -67,7 +67,7 @@ func (t *clientTally) merge(r *pb.ClientReport) {
 		into := entry(&t.endpoints, e.Name, MaxEndpoints)
 		into.baseline.MergeProto(e.Baseline)
 		into.addedWait.MergeProto(e.AddedWait)
-		into.spells.merge(e.Spells)
+		into.periods.merge(e.QuietPeriods)
 	}
 	for _, e := range r.Endings {
 		if e.Reason < uint32(choose.Reasons) && e.Count <= r.Requests && len(e.Segment) <= MaxName && len(e.Plan) <= MaxName {
@@ -114,7 +114,7 @@ func (t *clientTally) report() *pb.ClientReport {
 		Requests:       t.requests,
 		Offers:         t.offers.kept,
 		Endpoints: list(&t.endpoints, func(name string, e *endpointTally) *pb.EndpointReport {
-			return &pb.EndpointReport{Name: name, Baseline: e.baseline.Proto(), AddedWait: e.addedWait.Proto(), Spells: e.spells.report()}
+			return &pb.EndpointReport{Name: name, Baseline: e.baseline.Proto(), AddedWait: e.addedWait.Proto(), QuietPeriods: e.periods.report()}
 		}),
 		Endings: list(&t.endings, func(k endingKey, e *endingTally) *pb.EndingCount {
 			return &pb.EndingCount{Segment: k.segment, Plan: k.plan, Reason: uint32(k.reason), Count: e.count, Size: e.size}

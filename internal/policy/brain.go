@@ -57,8 +57,8 @@ type Brain struct {
 	traffic   traffic
 	endpoints map[string]*tail
 	values    values
-	guard     guard
-	stolen    stolen
+	frontEnds frontEndTest
+	stolen    stolenTest
 	// In the order of the configuration.
 	pools []*pool
 	caps  []*capState
@@ -84,8 +84,7 @@ func New(cfg *config.Config, saved *pb.PolicyState, now mono.Time, seed uint64) 
 		traffic:   newTraffic(random.Uint64()),
 		endpoints: map[string]*tail{},
 		values:    values{adopted: map[valueKey]value{}},
-		guard:     newGuard(),
-		stolen:    stolen{limit: 1},
+		frontEnds: newFrontEndTest(),
 		learnedAt: now, savedAt: now,
 		tickAt: now.Add(time.Duration(random.Int64N(int64(tick)))),
 	}
@@ -109,7 +108,7 @@ func (b *Brain) SetConfig(now mono.Time, cfg *config.Config) {
 	b.cfg, b.market = cfg, nil
 	b.traffic.configure(cfg.Segments)
 	b.values.missingAtRandom = cfg.Measure.MissingAtRandom
-	b.pools = reconfigure(b.pools, cfg.Pools, (*pool).adopt, newPool)
+	b.pools = reconfigure(b.pools, cfg.Pools, (*pool).adopt, func(c config.Pool) *pool { return newPool(now, c) })
 	b.caps = reconfigure(b.caps, cfg.Caps, (*capState).adopt, newCap)
 	b.plans = reconfigure(b.plans, cfg.Plans, (*plan).adopt, newPlan)
 	b.Gates(now, b.gates)
@@ -187,9 +186,6 @@ func (b *Brain) Advance(now mono.Time) Output {
 	}
 	if now >= b.tickAt {
 		b.values.adopt()
-		for _, p := range b.pools {
-			p.raiseShare(now)
-		}
 		b.tickAt = now.Add(tick)
 	}
 	b.out.Cut, b.out.Save = false, nil
@@ -207,12 +203,9 @@ func (b *Brain) learn(now mono.Time, elapsed time.Duration) {
 	r := b.inbox.Drain()
 	b.traffic.learn(now, elapsed, r.GetClients())
 	for _, p := range b.pools {
-		if harmed := p.learn(now, elapsed, r); harmed {
-			b.urgent = true
-		}
+		p.learn(elapsed, named(r.GetPools(), p.Name))
 	}
-	b.watch(now, elapsed, r.GetClients())
-	b.watchStolen(now, elapsed, r)
+	b.limitHarm(now, elapsed, r)
 	for _, c := range b.caps {
 		c.learn(elapsed, r)
 	}

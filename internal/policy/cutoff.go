@@ -60,9 +60,15 @@ func (t *tail) terms(name string, e config.Endpoint, busy float64) *pb.EndpointT
 	if low == 0 || cutoff <= 0 {
 		return nil
 	}
+	// A delay that every request meets, such as a slow network's, can vanish in an instant. A bound
+	// on the wait takes it off the very first reply, and costs little while it lasts.
+	wait := e.MaxAddedWait
+	if most := cutoff - t.low.p50; safe > 0 && most > 0 && t.quickest > scale(cutoff, floorShare) {
+		wait = min(cmp.Or(wait, most), most)
+	}
 	return &pb.EndpointTerms{
 		Name: name, CutoffUs: cutoff.Microseconds(), SafeCutoffUs: safe.Microseconds(),
-		MaxAddedWaitUs: e.MaxAddedWait.Microseconds(), MedianUs: t.low.p50.Microseconds(), PaceMargin: t.paceMargin,
+		MaxAddedWaitUs: wait.Microseconds(), MedianUs: t.low.p50.Microseconds(), PaceMargin: t.paceMargin,
 	}
 }
 

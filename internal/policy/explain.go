@@ -174,15 +174,15 @@ func (b *Brain) dearest(m *market, p, tier int, prices *choose.Prices) cause {
 		return cause{"shard", pool.Name, "These requests' shards of %s have no live gate." + b.strayGate()}
 	case closed:
 		return cause{"pool", pool.Name, "Pool %s has no live gate, or no spare capacity." + b.strayGate()}
-	case b.stolen.limit < min(b.limit, b.guard.limit, pool.booking(1)):
-		return cause{"stolen", "", fmt.Sprintf("Hypervisors took more than usual of reserved hosts' CPU, so extra work is limited to %.0f%% of spare capacity.", b.stolen.limit*100)}
-	case b.guard.limit < b.limit:
-		return cause{"guard", "", fmt.Sprintf("Extra work slowed baseline at the clients, so it is limited to %.0f%% of spare capacity.", b.guard.limit*100)}
+	case pool.share < b.limit && pool.cutBy == pb.HarmTest_HARM_TEST_STOLEN_TIME:
+		return cause{"stolen", "", "Hypervisors took more than usual of reserved hosts' CPU, so every pool's share was cut."}
+	case pool.share < b.limit && pool.cutBy == pb.HarmTest_HARM_TEST_FRONT_ENDS:
+		return cause{"guard", "", "Extra work slowed baseline at the clients, so every pool's share was cut."}
 	case pool.booking(b.limit) < pool.booking(1):
 		return cause{"limit", pool.Name, fmt.Sprintf("An operator has limited extra work to %.0f%% of the spare capacity of %%s.", b.limit*100)}
 	case tiers != nil && prices.Pools[worst] > 1.25*cheapest(tiers):
 		return cause{"shard", pool.Name + "/" + tiers[tier].shard, "Shard %s is fuller than the others."}
-	case b.pricedAt < pool.harmEnds:
+	case pool.cutBy == pb.HarmTest_HARM_TEST_GATES:
 		return cause{"pool", pool.Name, "The budget of pool %s was cut, because extra work slowed baseline there."}
 	}
 	return cause{"pool", pool.Name, "Pool %s is full of more valuable work."}

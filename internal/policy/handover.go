@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -45,11 +44,10 @@ func (b *Brain) InForce(now mono.Time, serial uint64) {
 func (b *Brain) save(now mono.Time) *pb.PolicyState {
 	s := &pb.PolicyState{
 		Format: stateFormat, Terms: b.out.Terms, ConfigDigest: b.cfg.Digest, Limit: b.limit,
-		StolenLimit: b.stolen.limit, UsualStolen: b.stolen.usual,
-		GuardLimit: b.guard.limit, Clients: b.traffic.clients, NextTickS: b.tickAt.Sub(now).Seconds(),
+		UsualStolen: b.stolen.usual, Clients: b.traffic.clients, NextTickS: b.tickAt.Sub(now).Seconds(),
 	}
 	for _, p := range b.pools {
-		s.Pools = append(s.Pools, &pb.SavedPool{Name: p.Name, Share: p.share})
+		s.Pools = append(s.Pools, &pb.SavedPool{Name: p.Name, Share: p.share, CutBy: p.cutBy})
 	}
 	for _, name := range slices.Sorted(maps.Keys(b.endpoints)) {
 		if saved := b.endpoints[name].save(now, name); saved != nil {
@@ -70,15 +68,20 @@ func (b *Brain) restore(now mono.Time, s *pb.PolicyState) {
 	}
 	b.handover = &handover{saved: s, began: now}
 	b.tickAt = now.Add(min(max(time.Duration(s.NextTickS*float64(time.Second)), minHandover), tick))
-	b.guard.restore(s.GuardLimit)
-	b.stolen = stolen{limit: cmp.Or(s.StolenLimit, 1), usual: s.UsualStolen}
+	b.frontEnds.owed, b.stolen = 0, stolenTest{usual: s.UsualStolen, known: true}
 	if s.Clients > 0 {
 		// Enough to outvote the steps in which relays are still reconnecting.
 		b.traffic.counts = slices.Repeat([]float64{s.Clients}, int(maxHandover/step))
 	}
 	for _, p := range b.pools {
 		if saved := named(s.Pools, p.Name); saved != nil {
-			p.share = min(max(saved.Share, minShare), 1)
+			p.share, p.cutBy = min(max(saved.Share, minShare), 1), saved.CutBy
+		}
+		// A state may also hold limits for the whole fleet, where zero is none.
+		for by, limit := range [...]float64{pb.HarmTest_HARM_TEST_FRONT_ENDS: s.GuardLimit, pb.HarmTest_HARM_TEST_STOLEN_TIME: s.StolenLimit} {
+			if limit > 0 && limit < p.share {
+				p.share, p.cutBy = max(limit, minShare), pb.HarmTest(by)
+			}
 		}
 	}
 	for _, saved := range s.Tails {

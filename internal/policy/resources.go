@@ -45,10 +45,10 @@ type pool struct {
 	shards     map[string]*resource // the live ones
 	shardNames []string             // sorted
 
-	share float64 // of spare capacity, as tail latency has moved it
-	harm  harmTest
-	// The share is not raised before harmEnds, and attempts teach nothing before outageEnds.
-	harmEnds, outageEnds mono.Time
+	limiter
+	gateTest gateTest
+	// Attempts teach nothing before outageEnds.
+	outageEnds mono.Time
 
 	booked choose.Ramp // share x overbooking x cores
 	// The cores that the terms are for. After a loss they stand until graceEnds.
@@ -60,8 +60,8 @@ type pool struct {
 	curveSupply float64
 }
 
-func newPool(c config.Pool) *pool {
-	return &pool{Pool: c, share: firstShare(c), harmEnds: math.MinInt64, outageEnds: math.MinInt64, graceEnds: math.MinInt64}
+func newPool(now mono.Time, c config.Pool) *pool {
+	return &pool{Pool: c, limiter: limiter{share: firstShare(c), moved: now}, gateTest: gateTest{doubtEnds: now}, outageEnds: math.MinInt64, graceEnds: math.MinInt64}
 }
 
 func firstShare(c config.Pool) float64 {
@@ -123,31 +123,21 @@ func (p *pool) coresToPrice(now mono.Time) float64 {
 	return p.cores
 }
 
-// learn takes a step's reports, and says whether they made it cut the share.
-func (p *pool) learn(now mono.Time, elapsed time.Duration, r *pb.Report) (harmed bool) {
-	own := named(r.GetPools(), p.Name)
-	if own != nil {
-		keep := fade(elapsed, spareMemory)
-		p.fade(keep)
-		p.add(own.Gates.GetUse())
-		for _, s := range p.shards {
-			s.fade(keep)
-		}
-		for _, use := range own.Shards {
-			if s := p.shards[use.Name]; s != nil {
-				s.add(use.Use)
-			}
-		}
+// learn takes a step's report of the pool, which may be nil.
+func (p *pool) learn(elapsed time.Duration, r *pb.PoolReport) {
+	if r == nil {
+		return
 	}
-	if harmed = p.harm.add(elapsed, own.GetGates()); harmed {
-		p.share, p.harmEnds = max(p.share*shareCut, minShare), now.Add(tick)
+	keep := fade(elapsed, spareMemory)
+	p.fade(keep)
+	p.add(r.Gates.GetUse())
+	for _, s := range p.shards {
+		s.fade(keep)
 	}
-	return harmed
-}
-
-func (p *pool) raiseShare(now mono.Time) {
-	if now >= p.harmEnds {
-		p.share = min(p.share+max(shareStep, (firstShare(p.Pool)-p.share)/2), 1)
+	for _, use := range r.Shards {
+		if s := p.shards[use.Name]; s != nil {
+			s.add(use.Use)
+		}
 	}
 }
 

@@ -15,8 +15,8 @@ import (
 func (b *Brain) Status(now mono.Time) *pb.PolicyStatus {
 	recent := b.traffic.recent()
 	s := &pb.PolicyStatus{
-		Stopped: b.stopped, Limit: b.limit, GuardLimit: b.guard.limit, Slowdown: b.guard.slowdown(),
-		Stolen: b.stolen.level, StolenLimit: b.stolen.limit,
+		Stopped: b.stopped, Limit: b.limit, GuardLimit: b.leastShareCutBy(pb.HarmTest_HARM_TEST_FRONT_ENDS), Slowdown: b.frontEnds.slowdown(),
+		Stolen: b.stolen.level, StolenLimit: b.leastShareCutBy(pb.HarmTest_HARM_TEST_STOLEN_TIME),
 		NextTickS: max(b.tickAt.Sub(now).Seconds(), 0), Reasons: map[string]float64{}, Notes: b.notes(),
 	}
 	// Prices keep absent clients in mind, but an operator needs to see that they are gone.
@@ -63,10 +63,10 @@ func (b *Brain) poolStatus(now mono.Time, p *pool) []*pb.ResourceStatus {
 		return &pb.ResourceStatus{
 			Pool: p.Name, Opportunistic: p.Opportunistic, Gates: uint32(r.gates), Cores: r.cores,
 			BaselineUse: ratio(r.baseline, r.total), ExtraUse: ratio(r.extra, r.total), SpareCores: r.cores * p.spare(r),
-			Share: min(p.share, b.allowed()), Harmed: now < p.harmEnds, Closed: true,
+			Share: min(p.share, b.allowed()), Harmed: now < p.gateTest.doubtEnds, Closed: true,
 		}
 	}
-	whole, latency := describe(&p.resource), pooled(p.harm.batches)
+	whole, latency := describe(&p.resource), pooled(p.gateTest.batches)
 	whole.ActiveP99Ms, whole.QuietP99Ms = millis(latency.active.Quantile(0.99)), millis(latency.quiet.Quantile(0.99))
 	terms := named(b.out.Terms.GetPools(), p.Name)
 	whole.Price, whole.Closed = terms.GetPrice(), terms == nil || terms.Closed || p.cores == 0

@@ -1,11 +1,15 @@
 package policy
 
 import (
-	"maps"
-	"slices"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
+
+func (w *world) stolenLimit() float64 { return w.brain.Status(w.now).StolenLimit }
 
 func TestExtraWorkThatGetsTimeStolenIsKeptLow(t *testing.T) {
 	t.Parallel()
@@ -13,108 +17,133 @@ func TestExtraWorkThatGetsTimeStolenIsKeptLow(t *testing.T) {
 	free := w.run(5 * second)["spot"]
 	var reports, harmed float64
 	w.stolen = func(string) float64 {
-		if reports++; w.brain.extraUse() < 0.6 {
+		if reports++; w.brain.pools[0].extra < 0.8*w.brain.pools[0].usable {
 			return 0.0003
 		}
 		harmed++
-		return 0.01
+		return 0.05
 	}
 	w.run(3 * second)
-	w.within("work just after the loss begins", w.run(2 * second)["spot"]/free, 0.05, 0.3)
-	w.blames("big", "stolen", "", 0.3)
+	w.within("work just after the loss begins", w.run(2 * second)["spot"]/free, 0.3, 0.6)
+	w.blames("big", "stolen", "", 0.2)
 
-	w.run(60 * second)
 	reports, harmed = 0, 0
-	w.within("work while the host stays short", w.run(60 * second)["spot"]/free, 0.2, 0.6)
+	w.within("work while the host stays short", w.run(120 * second)["spot"]/free, 0.2, 0.75)
 	w.within("the share of that time with a loss", harmed/reports, 0, 0.3)
 
 	w.stolen = nil
-	w.run(20 * second)
+	w.run(25 * second)
 	w.within("work once it has room", w.run(5 * second)["spot"]/free, 0.9, 1.1)
 }
 
-func TestALossThatACutDoesNotEndIsLeftAlone(t *testing.T) {
+func TestStolenTimeThatIsNotExtraWorksDoingCostsLittle(t *testing.T) {
 	t.Parallel()
-	w := settled(t, twoLevers)
-	free := w.run(5 * second)["spot"]
-	loss := 0.02
-	w.stolen = func(string) float64 { return loss * (0.5 + w.random.Float64()) }
-	w.run(40 * second)
-	w.within("work under a steady loss", w.run(60 * second)["spot"]/free, 0.9, 1.1)
-	w.within("the loss in the status", w.brain.Status(w.now).Stolen, 0.015, 0.025)
-
-	loss = 0
-	w.run(60 * second)
-	loss = 0.01
-	w.run(4 * second)
-	w.within("the limit when a smaller loss comes much later", w.brain.Status(w.now).StolenLimit, 0.2, 0.2)
+	bursts := func(every, lasting time.Duration, loss float64) func(time.Duration) float64 {
+		return func(at time.Duration) float64 {
+			if at > 10*second && at%every < lasting {
+				return loss
+			}
+			return 0.001
+		}
+	}
+	for name, c := range map[string]struct {
+		loss  func(at time.Duration) float64
+		least float64 // of the mean share
+	}{
+		"always":          {func(time.Duration) float64 { return 0.05 }, 1},
+		"pauses":          {bursts(5*second, second, 0.3), 1},
+		"small bursts":    {bursts(40*second, 10*second, 0.01), 1},
+		"large bursts":    {bursts(40*second, 4*second, 0.05), 0.9},
+		"a lasting burst": {bursts(time.Hour, time.Hour, 0.05), 0.95},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, l, test := newWorld(t, ""), limiter{share: 1}, stolenTest{}
+			const steps = 360
+			var sum float64
+			for range steps {
+				w.now = w.now.Add(step)
+				switch v := test.judge(w.now, step, c.loss(w.now.Sub(0))*(0.5+w.random.Float64())); v {
+				case harmful:
+					l.cut(w.now, pb.HarmTest_HARM_TEST_STOLEN_TIME, v, 1)
+				case harmless:
+					l.raise(w.now)
+				}
+				sum += l.share
+			}
+			w.within("the mean share", sum/steps, c.least, 1)
+		})
+	}
 }
 
-func TestPausesAndReplicasLossesCutNothing(t *testing.T) {
+func TestReplicasHaveNoBaselineToStealFrom(t *testing.T) {
 	t.Parallel()
-	w := settled(t, twoLevers)
-	w.stolen = func(pool string) float64 {
-		if pool == "spot" || time.Duration(w.now)%(5*second) < second {
-			return 0.3
-		}
-		return 0.001
-	}
-	for range 60 {
-		if w.run(500 * ms); w.brain.Status(w.now).StolenLimit < 1 {
-			t.Fatalf("a cut at %v", time.Duration(w.now))
-		}
-	}
+	w := settled(t, noLevers)
+	w.stolen = func(pool string) float64 { return map[string]float64{"spot": 0.3}[pool] }
+	w.run(5 * second)
+	w.within("the limit", w.stolenLimit(), 1, 1)
 }
 
 func TestACutAndTheUsualLossOutlastALeaderAndAnOutage(t *testing.T) {
 	t.Parallel()
-	w := settled(t, twoLevers)
-	free := w.run(5 * second)["spot"]
-	w.stolen = func(string) float64 { return 0.02 }
-	hearOnly := func(some ...Gate) {
+	hearOnly := func(w *world, some ...Gate) {
 		all := w.gates
 		w.gates = some
 		w.run(12 * second)
 		w.gates = all
 	}
-	upsets := map[string]func(){
-		"a new leader": func() {
+	for name, upset := range map[string]func(*world){
+		"a new leader": func(w *world) {
 			w.brain = New(w.cfg, w.saved, w.now, 2)
 			w.setGates(w.gates...)
 		},
-		"no reports":             func() { hearOnly() },
-		"only replicas' reports": func() { hearOnly(Gate{"spot", "", 5}) },
-	}
-	for _, name := range slices.Sorted(maps.Keys(upsets)) {
-		upset := upsets[name]
-		w.brain.stolen = stolen{limit: 1}
-		w.run(5 * second)
-		upset()
-		w.within("work under a cut, after "+name, w.run(4 * second)["spot"]/free, 0.05, 0.3)
+		"no reports":             func(w *world) { hearOnly(w) },
+		"only replicas' reports": func(w *world) { hearOnly(w, Gate{"spot", "", 5}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := settled(t, twoLevers)
+			w.rate = 300
+			w.stolen = func(string) float64 { return 0.05 }
+			w.run(4 * second)
+			upset(w)
+			w.run(second)
+			w.within("the limit under a cut", w.stolenLimit(), 0.05, 0.5)
 
-		w.run(35 * second)
-		upset()
-		w.run(5 * second)
-		w.within("the limit under the usual loss, after "+name, w.brain.Status(w.now).StolenLimit, 1, 1)
+			w.run(60 * second)
+			upset(w)
+			w.run(5 * second)
+			w.within("the limit under the usual loss", w.stolenLimit(), 1, 1)
+			w.within("the loss in the status", w.brain.Status(w.now).Stolen, 0.049, 0.051)
+		})
 	}
 }
 
 func TestACutEndsWhenNoReservedGateIsLeft(t *testing.T) {
 	t.Parallel()
 	w := settled(t, twoLevers)
-	w.stolen = func(string) float64 { return 0.02 }
-	w.run(5 * second)
-	w.within("the limit", w.brain.Status(w.now).StolenLimit, 0.2, 0.2)
-	all := w.gates
+	w.stolen = func(string) float64 { return 0.05 }
+	w.run(4 * second)
+	w.within("the replicas' share", w.out.Pools["spot"].Share, 0.5, 0.5)
 	w.setGates(Gate{"spot", "", 5})
 	w.run(15 * second)
-	w.within("the limit with replicas alone", w.brain.Status(w.now).StolenLimit, 1, 1)
+	w.within("their share when they are alone", w.out.Pools["spot"].Share, 1, 1)
+}
 
-	w.setGates(all...)
-	w.run(40 * second)
-	w.setGates(Gate{"spot", "", 5})
-	w.run(15 * second)
-	w.setGates(all...)
-	w.run(5 * second)
-	w.within("the limit when they return to their usual loss", w.brain.Status(w.now).StolenLimit, 1, 1)
+// The first release saved a limit for each test, and several p99s with nothing else of their windows.
+func TestASuccessorOpensTheFirstReleasesState(t *testing.T) {
+	t.Parallel()
+	w := settled(t, twoLevers)
+	saved := proto.CloneOf(w.saved)
+	saved.GuardLimit, saved.StolenLimit = 0.3, 1
+	saved.Tails = []*pb.SavedTail{{Endpoint: "home", P99Us: 40_000, AgeMs: 9000}, {Endpoint: "home", P99Us: 58_000}}
+	w.brain = New(w.cfg, saved, w.now, 2)
+	w.brain.InForce(w.now, saved.Terms.Serial)
+	w.setGates(w.gates...)
+	for range 5 {
+		w.run(second)
+		w.within("the cutoff", millis(w.cutoff()), 35, 42)
+		w.within("the replicas' share", w.out.Pools["spot"].Share, 0.3, 0.3)
+	}
+	w.blames("big", "guard", "", 0.2)
 }

@@ -35,6 +35,7 @@ type tail struct {
 	// low is what the cutoff comes from, or zero if there is nothing yet.
 	low        shape
 	paceMargin float64
+	quickest   time.Duration // of the present window, at quickestShare
 }
 
 type tailBatch struct {
@@ -92,7 +93,7 @@ func (t *tail) measure(now mono.Time, elapsed time.Duration) {
 		p50: min(scale(calm.p50, fall), newest.p50), body: scale(calm.body, fall),
 		p99: min(scale(calm.p99, math.Pow(fall, fallPower)), latest.p99),
 	}
-	t.paceMargin = choose.PaceMargin(window.Quantile)
+	t.paceMargin, t.quickest = choose.PaceMargin(window.Quantile), window.Quantile(quickestShare)
 }
 
 // widen merges batches back from now until they make a whole window, and drops the rest.

@@ -36,7 +36,7 @@ func (b *Brain) price(now mono.Time) *pb.Terms {
 
 // draft returns terms with everything but prices.
 func (b *Brain) draft(now mono.Time) *pb.Terms {
-	t := &pb.Terms{Stopped: b.stopped, UserHoldout: b.cfg.Measure.UserHoldout, Spells: b.guard.spells()}
+	t := &pb.Terms{Stopped: b.stopped, UserHoldout: b.cfg.Measure.UserHoldout, QuietPeriods: b.frontEnds.periods()}
 	rate := max(b.traffic.rate(), 1e-9)
 	t.SampleRate = min(b.cfg.Measure.MaxTokensPerSecond/rate, 1)
 	t.SurveyRate = min(surveysPerSecond/rate, 1)
@@ -71,7 +71,7 @@ func (b *Brain) draft(now mono.Time) *pb.Terms {
 // A successor's ramps start where its predecessor's terms stood: at the top.
 func (b *Brain) supply(now mono.Time, t *pb.Terms, ready bool) *supply {
 	s := &supply{shards: make([][]shardSupply, len(b.pools))}
-	limit, inherited := min(b.allowed(), b.guard.limit, b.stolen.limit), b.handover != nil
+	limit, inherited := b.allowed(), b.handover != nil
 	if !ready {
 		limit = 0
 	}

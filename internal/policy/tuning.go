@@ -7,7 +7,7 @@ import "time"
 
 // Pace.
 const (
-	// tick is how often values and budget raises are decided.
+	// tick is how often values are decided.
 	tick = 30 * time.Second
 	// step is how often the policy is restated as prices. Clients renew about once
 	// a second, so more often would reach few of them.
@@ -47,12 +47,12 @@ const (
 
 	firstShareOpportunistic = 1.0
 	firstShareReserved      = 0.8
-	// Harm multiplies a share by shareCut. A tick without harm adds shareStep, or
-	// half the way back to the first share if that is more.
+	// Harm multiplies what a pool uses by shareCut. While no test finds harm or is in doubt, its share
+	// is multiplied by shareRaise every raiseEvery: the time that a raise takes to arrive and be tested.
 	// minShare leaves enough extra work to tell when the harm has passed.
-	shareCut  = 0.5
-	shareStep = 0.1
-	minShare  = 0.05
+	shareCut, shareRaise = 0.5, 1.5
+	raiseEvery           = 7 * time.Second
+	minShare             = 0.03
 
 	// capUse leaves room under a cap for uneven slices and bursts.
 	capUse = 0.97
@@ -142,13 +142,16 @@ const (
 	// unseenFall is how far load can fall before any of that shows. A queue then shrinks by
 	// busy/(1-busy) times as much, and the cutoff leaves room for that, up to mostUnseen.
 	// It trades harvest for how steep a fall the promise survives: see journal/falling-tail.md.
-	unseenFall, mostUnseen = 0.03, 0.25
+	unseenFall, mostUnseen = 0.015, 0.25
+	// Where all but quickestShare of baselines take over floorShare of the cutoff, a reply waits
+	// no longer than the median one would.
+	quickestShare, floorShare = 0.02, 0.4
 
 	// shardTailMemory is for finding shards whose own p99 is under the cutoff.
 	shardTailMemory = 10 * time.Second
 )
 
-// The test for harm to baseline.
+// The test for harm at a pool's gates.
 const (
 	// Harm is a tail that is longer with extra work than without by more than
 	// harmRatio and harmFloor together, at harmSigmas.
@@ -164,6 +167,60 @@ const (
 	harmLong  = 30
 )
 
+// The test for harm at the front ends. Excesses are logarithms of ratios.
+const (
+	// A period lasts periodP99s times the longest p99, within periodShortest and periodLongest.
+	periodP99s     = 4
+	periodShortest = 200 * time.Millisecond
+	periodLongest  = 2 * time.Second
+	// An endpoint counts in a period from periodLeastSamples. A fleet that could not
+	// expect as many has no periods.
+	periodLeastSamples = 25
+	// periodNotice is how long terms take to reach every client, and periodReports
+	// how long their reports take to come back.
+	periodNotice  = 2 * time.Second
+	periodReports = 1500 * time.Millisecond
+	// A period with lullShare fewer requests than the time beside it shows nothing.
+	lullShare = 0.05
+	// One period counts for at most excessMost, so that gross harm is not read as noise.
+	excessMost = 0.6
+	// However many requests a period has, load that wanders leaves it this uncertain.
+	leastError = 0.04
+
+	// With no sign of harm, periods take routineDuty of the time. A median that has risen
+	// by signRatio since the last one asks for another, up to signDuty in all. If extra work
+	// has just grown too, by growthRatio over its mean of signMemory, it gets a whole round.
+	growthRatio = 1.2
+	signMemory  = 10 * time.Second
+	routineDuty = 0.002
+	signDuty    = 0.004
+	signBurst   = 2
+	signRatio   = 1.1
+
+	// Harm is an excess over harmExcess, at cutSigmas, in the latest roundPeriods findings
+	// or more, or over grossExcess in just two. At doubtSigmas it only asks for more periods.
+	grossExcess  = 0.2
+	harmExcess   = 0.07
+	cutSigmas    = 2.5
+	doubtSigmas  = 1.5
+	roundPeriods = 4
+	keptFindings = 32
+	// After a cut, a round of findings under calmExcess allows a raise. If harm is
+	// proportional to use, it is then still under harmExcess.
+	calmExcess = 0.04
+)
+
+// periodBands are the parts of baseline's distribution that are compared: its body and
+// its tail. noise is a band's variance, in units of that of a mean of independent requests.
+// It is large because a few more arrivals slow every request that shares their queues.
+var periodBands = [...]struct {
+	quantiles []float64
+	noise     float64
+}{
+	{[]float64{0.3, 0.4, 0.5, 0.6, 0.7}, 12},
+	{[]float64{0.85, 0.9, 0.95}, 18},
+}
+
 // Time that hypervisors steal, as a share of reserved cores' time.
 const (
 	// The level is the median of stolenSteps steps. One pause is over before anything
@@ -171,16 +228,13 @@ const (
 	stolenSteps = 7
 	// A level is high if it is over stolenRatio times the usual one, plus stolenSlack. Only a
 	// running core can be stolen from, and extra work can double the time that cores run.
-	// A host with room takes a tenth of stolenSlack, and three times it adds 5% to p99.
-	stolenRatio = 2
-	stolenSlack = 0.003
-	// A cut lasts until the level is within stolenSlack of the usual one, which follows it
-	// with usualStolenMemory. So a neighbor's short burst is waited out, and a long one is not.
-	usualStolenMemory = 10 * time.Second
-	// A cut is to stolenCut of spare capacity, which keeps the most valuable work. The limit
-	// takes stolenRamp to rise by 1, so that the next cut can come before it is all back.
-	stolenCut  = 0.2
-	stolenRamp = 12 * time.Second
+	// Each 1% adds about 5% to p99, so less than stolenSlack cannot break the promise.
+	stolenRatio, stolenSlack = 2, 0.02
+	// A loss is a neighbor's if a cut leaves over stolenEased of it, or if it is not back within
+	// stolenTrial, by when the cut is undone. It then counts as usual, fading with usualStolenMemory.
+	stolenEased       = 0.7
+	stolenTrial       = 30 * time.Second
+	usualStolenMemory = 5 * time.Minute
 )
 
 // Measuring value.

@@ -15,12 +15,15 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-const twoLevers = `
+// noLevers spares a long test the work of pricing.
+const noLevers = `
 pools:
   web: {kind: reserved}
   store: {kind: reserved, sharded: true}
   spot: {kind: opportunistic, cost_per_hour: 2}
-caps: {rows: 1M/s}
+`
+
+const twoLevers = noLevers + `caps: {rows: 1M/s}
 plans:
   big: {uses: {spot: 12ms}, mode: live}
   wide:
@@ -49,7 +52,7 @@ type world struct {
 	// Knobs.
 	rate     float64
 	cutOff   bool
-	clock    bool                          // leases carry one, so there are quiet spells
+	clock    bool                          // leases carry one, so there are quiet periods
 	hints    map[string]map[string]float64 // by segment and plan; nil for none
 	shard    func() string
 	segment  func() string

@@ -64,7 +64,7 @@ func (w *world) newCell(index int) *cell {
 	if !w.FormCells {
 		c.name = fmt.Sprint("cell-", index)
 	}
-	c.terms.noSpells = w.NoSpells
+	c.terms.noQuietPeriods = w.NoQuietPeriods
 	c.stream = w.trace.Stream(c.spec.Clients)
 	c.schedule()
 	c.at(origin, c.sweep)

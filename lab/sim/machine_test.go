@@ -9,16 +9,16 @@ import (
 	"github.com/lanternfeed/ebb/lab/scenario"
 )
 
-// Extra work's messages crowd the clients' machines, which no gate can see. The guard
+// Extra work's messages crowd the clients' machines, which no gate can see. The limiter
 // needs some seconds to find that out, so only the requests after the warm-up are judged.
-func TestTheGuardKeepsP99WhenClientsAreTheBottleneck(t *testing.T) {
+func TestTheLimiterKeepsP99WhenClientsAreTheBottleneck(t *testing.T) {
 	t.Parallel()
 	s := parse(t, "duration_s: 30\nwarmup_s: 15")
 	perMessage := 220 * time.Microsecond
 	run := func(arm raw.Arm, blind bool) (p99 time.Duration, enhanced int) {
 		w, err := newWorld(&Options{
 			Scenario: s, Shape: scenario.Shape{Hosts: scenario.StandardHosts}, Seed: s.Seed,
-			ClientMessageCost: &perMessage, NoSpells: blind, progress: &progress{},
+			ClientMessageCost: &perMessage, NoQuietPeriods: blind, progress: &progress{},
 		}, 0, arm, nil)
 		if err != nil {
 			t.Fatal(err)
@@ -43,9 +43,9 @@ func TestTheGuardKeepsP99WhenClientsAreTheBottleneck(t *testing.T) {
 	control, _ := run(raw.Control, false)
 	limit := control * 11 / 10
 	if blind, _ := run(raw.Treated, true); blind <= limit {
-		t.Errorf("without spells p99 is %v, within 10%% of %v, so this shows nothing", blind, control)
+		t.Errorf("without quiet periods p99 is %v, within 10%% of %v, so this shows nothing", blind, control)
 	}
 	if guarded, enhanced := run(raw.Treated, false); guarded > limit || enhanced == 0 {
-		t.Errorf("with the guard p99 is %v against %v, and %d replies were enhanced", guarded, control, enhanced)
+		t.Errorf("with them p99 is %v against %v, and %d replies were enhanced", guarded, control, enhanced)
 	}
 }

@@ -82,8 +82,8 @@ type termsCache struct {
 		encoded  []byte
 		compiled *choose.Compiled
 	}
-	next     int
-	noSpells bool
+	next           int
+	noQuietPeriods bool
 }
 
 func (c *termsCache) compile(encoded []byte) *choose.Compiled {
@@ -96,8 +96,8 @@ func (c *termsCache) compile(encoded []byte) *choose.Compiled {
 	if err := proto.Unmarshal(encoded, terms); err != nil {
 		panic("sim: the leader's terms cannot be read: " + err.Error())
 	}
-	if c.noSpells {
-		terms.Spells = nil
+	if c.noQuietPeriods {
+		terms.QuietPeriods = nil
 	}
 	c.next = (c.next + 1) % len(c.recent)
 	slot := &c.recent[c.next]

@@ -47,8 +47,8 @@ type Options struct {
 	ClientMessageCost *time.Duration
 	// RoundTrip is added to every link between two nodes.
 	RoundTrip scenario.RoundTrip
-	// NoSpells makes clients ignore quiet spells, which blinds the guard.
-	NoSpells bool
+	// NoQuietPeriods makes clients ignore quiet periods, so that the limiter hears nothing from front ends.
+	NoQuietPeriods bool
 	// FormCells has no process name its cell, so that Ebb forms them. Baseline keeps to the fleet's.
 	FormCells bool
 	// Progress, if set, is told the share of the pairs in hand that is simulated, a
@@ -155,8 +155,8 @@ func (o *Options) notes(f *scenario.Fleet) []string {
 	if o.FormCells {
 		notes = append(notes, "No process names its cell, so Ebb forms them.")
 	}
-	if o.NoSpells {
-		notes = append(notes, "Clients ignore quiet spells.")
+	if o.NoQuietPeriods {
+		notes = append(notes, "Clients ignore quiet periods.")
 	}
 	return notes
 }

@@ -187,7 +187,7 @@ type EndpointReport struct {
 	Baseline *Sketch `protobuf:"bytes,2,opt,name=baseline,proto3" json:"baseline,omitempty"`
 	// How long replies of requests that attempted a plan were held.
 	AddedWait     *Sketch        `protobuf:"bytes,3,opt,name=added_wait,json=addedWait,proto3" json:"added_wait,omitempty"`
-	Spells        []*SpellReport `protobuf:"bytes,4,rep,name=spells,proto3" json:"spells,omitempty"`
+	QuietPeriods  []*QuietReport `protobuf:"bytes,4,rep,name=quiet_periods,json=quietPeriods,proto3" json:"quiet_periods,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,15 +243,15 @@ func (x *EndpointReport) GetAddedWait() *Sketch {
 	return nil
 }
 
-func (x *EndpointReport) GetSpells() []*SpellReport {
+func (x *EndpointReport) GetQuietPeriods() []*QuietReport {
 	if x != nil {
-		return x.Spells
+		return x.QuietPeriods
 	}
 	return nil
 }
 
-// SpellReport is baseline's completion times in one QuietSpell, and just before and after it.
-type SpellReport struct {
+// QuietReport is baseline's completion times in one QuietPeriod, and just before and after it.
+type QuietReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StartMs       int64                  `protobuf:"varint,1,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
 	Quiet         *Sketch                `protobuf:"bytes,2,opt,name=quiet,proto3" json:"quiet,omitempty"`
@@ -260,20 +260,20 @@ type SpellReport struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SpellReport) Reset() {
-	*x = SpellReport{}
+func (x *QuietReport) Reset() {
+	*x = QuietReport{}
 	mi := &file_ebb_v1_report_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SpellReport) String() string {
+func (x *QuietReport) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SpellReport) ProtoMessage() {}
+func (*QuietReport) ProtoMessage() {}
 
-func (x *SpellReport) ProtoReflect() protoreflect.Message {
+func (x *QuietReport) ProtoReflect() protoreflect.Message {
 	mi := &file_ebb_v1_report_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -285,26 +285,26 @@ func (x *SpellReport) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SpellReport.ProtoReflect.Descriptor instead.
-func (*SpellReport) Descriptor() ([]byte, []int) {
+// Deprecated: Use QuietReport.ProtoReflect.Descriptor instead.
+func (*QuietReport) Descriptor() ([]byte, []int) {
 	return file_ebb_v1_report_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *SpellReport) GetStartMs() int64 {
+func (x *QuietReport) GetStartMs() int64 {
 	if x != nil {
 		return x.StartMs
 	}
 	return 0
 }
 
-func (x *SpellReport) GetQuiet() *Sketch {
+func (x *QuietReport) GetQuiet() *Sketch {
 	if x != nil {
 		return x.Quiet
 	}
 	return nil
 }
 
-func (x *SpellReport) GetActive() *Sketch {
+func (x *QuietReport) GetActive() *Sketch {
 	if x != nil {
 		return x.Active
 	}
@@ -1165,14 +1165,14 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\aendings\x18\x05 \x03(\v2\x13.ebb.v1.EndingCountR\aendings\x120\n" +
 	"\battempts\x18\x06 \x03(\v2\x14.ebb.v1.AttemptCountR\battempts\x12*\n" +
 	"\x06shards\x18\a \x03(\v2\x12.ebb.v1.ShardCountR\x06shards\x12'\n" +
-	"\x0fbacklog_seconds\x18\b \x01(\x01R\x0ebacklogSeconds\"\xac\x01\n" +
+	"\x0fbacklog_seconds\x18\b \x01(\x01R\x0ebacklogSeconds\"\xb9\x01\n" +
 	"\x0eEndpointReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\bbaseline\x18\x02 \x01(\v2\x0e.ebb.v1.SketchR\bbaseline\x12-\n" +
 	"\n" +
-	"added_wait\x18\x03 \x01(\v2\x0e.ebb.v1.SketchR\taddedWait\x12+\n" +
-	"\x06spells\x18\x04 \x03(\v2\x13.ebb.v1.SpellReportR\x06spells\"v\n" +
-	"\vSpellReport\x12\x19\n" +
+	"added_wait\x18\x03 \x01(\v2\x0e.ebb.v1.SketchR\taddedWait\x128\n" +
+	"\rquiet_periods\x18\x04 \x03(\v2\x13.ebb.v1.QuietReportR\fquietPeriods\"v\n" +
+	"\vQuietReport\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12$\n" +
 	"\x05quiet\x18\x02 \x01(\v2\x0e.ebb.v1.SketchR\x05quiet\x12&\n" +
 	"\x06active\x18\x03 \x01(\v2\x0e.ebb.v1.SketchR\x06active\"\xcd\x01\n" +
@@ -1258,7 +1258,7 @@ var file_ebb_v1_report_proto_goTypes = []any{
 	(*Sketch)(nil),         // 0: ebb.v1.Sketch
 	(*ClientReport)(nil),   // 1: ebb.v1.ClientReport
 	(*EndpointReport)(nil), // 2: ebb.v1.EndpointReport
-	(*SpellReport)(nil),    // 3: ebb.v1.SpellReport
+	(*QuietReport)(nil),    // 3: ebb.v1.QuietReport
 	(*Offer)(nil),          // 4: ebb.v1.Offer
 	(*OfferedPlan)(nil),    // 5: ebb.v1.OfferedPlan
 	(*EndingCount)(nil),    // 6: ebb.v1.EndingCount
@@ -1280,9 +1280,9 @@ var file_ebb_v1_report_proto_depIdxs = []int32{
 	8,  // 4: ebb.v1.ClientReport.shards:type_name -> ebb.v1.ShardCount
 	0,  // 5: ebb.v1.EndpointReport.baseline:type_name -> ebb.v1.Sketch
 	0,  // 6: ebb.v1.EndpointReport.added_wait:type_name -> ebb.v1.Sketch
-	3,  // 7: ebb.v1.EndpointReport.spells:type_name -> ebb.v1.SpellReport
-	0,  // 8: ebb.v1.SpellReport.quiet:type_name -> ebb.v1.Sketch
-	0,  // 9: ebb.v1.SpellReport.active:type_name -> ebb.v1.Sketch
+	3,  // 7: ebb.v1.EndpointReport.quiet_periods:type_name -> ebb.v1.QuietReport
+	0,  // 8: ebb.v1.QuietReport.quiet:type_name -> ebb.v1.Sketch
+	0,  // 9: ebb.v1.QuietReport.active:type_name -> ebb.v1.Sketch
 	5,  // 10: ebb.v1.Offer.plans:type_name -> ebb.v1.OfferedPlan
 	9,  // 11: ebb.v1.GateReport.use:type_name -> ebb.v1.GateUse
 	0,  // 12: ebb.v1.GateReport.quiet:type_name -> ebb.v1.Sketch

@@ -21,6 +21,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// HarmTest is what told the limiter of harm to baseline.
+type HarmTest int32
+
+const (
+	HarmTest_HARM_TEST_NONE        HarmTest = 0
+	HarmTest_HARM_TEST_GATES       HarmTest = 1
+	HarmTest_HARM_TEST_FRONT_ENDS  HarmTest = 2
+	HarmTest_HARM_TEST_STOLEN_TIME HarmTest = 3
+)
+
+// Enum value maps for HarmTest.
+var (
+	HarmTest_name = map[int32]string{
+		0: "HARM_TEST_NONE",
+		1: "HARM_TEST_GATES",
+		2: "HARM_TEST_FRONT_ENDS",
+		3: "HARM_TEST_STOLEN_TIME",
+	}
+	HarmTest_value = map[string]int32{
+		"HARM_TEST_NONE":        0,
+		"HARM_TEST_GATES":       1,
+		"HARM_TEST_FRONT_ENDS":  2,
+		"HARM_TEST_STOLEN_TIME": 3,
+	}
+)
+
+func (x HarmTest) Enum() *HarmTest {
+	p := new(HarmTest)
+	*p = x
+	return p
+}
+
+func (x HarmTest) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (HarmTest) Descriptor() protoreflect.EnumDescriptor {
+	return file_ebb_v1_status_proto_enumTypes[0].Descriptor()
+}
+
+func (HarmTest) Type() protoreflect.EnumType {
+	return &file_ebb_v1_status_proto_enumTypes[0]
+}
+
+func (x HarmTest) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use HarmTest.Descriptor instead.
+func (HarmTest) EnumDescriptor() ([]byte, []int) {
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{0}
+}
+
 // PolicyStatus is the leader's view of the last few seconds. Shares run from 0 to 1.
 type PolicyStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -41,13 +94,13 @@ type PolicyStatus struct {
 	Plans     []*PlanStatus     `protobuf:"bytes,11,rep,name=plans,proto3" json:"plans,omitempty"`
 	// The share of requests that ended for each reason.
 	Reasons map[string]float64 `protobuf:"bytes,12,rep,name=reasons,proto3" json:"reasons,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	// The limit that harm to baseline, as clients see it, has brought about; 1 if there is none.
+	// The least share of the pools that were cut for harm to baseline, as clients see it; 1 if none was.
 	GuardLimit float64 `protobuf:"fixed64,13,opt,name=guard_limit,json=guardLimit,proto3" json:"guard_limit,omitempty"`
-	// Baseline's time at clients with extra work over its time in quiet spells; 0 if not known.
+	// Baseline's time at clients with extra work over its time in quiet periods; 0 if not known.
 	Slowdown float64 `protobuf:"fixed64,14,opt,name=slowdown,proto3" json:"slowdown,omitempty"`
 	// The share of reserved cores' time that hypervisors have lately taken.
 	Stolen float64 `protobuf:"fixed64,15,opt,name=stolen,proto3" json:"stolen,omitempty"`
-	// The limit that a rise in it has brought about; 1 if there is none.
+	// The least share of the pools that were cut for a rise in it; 1 if none was.
 	StolenLimit float64 `protobuf:"fixed64,16,opt,name=stolen_limit,json=stolenLimit,proto3" json:"stolen_limit,omitempty"`
 	// Sentences on names that match nothing, and on values that cannot be measured.
 	Notes         []string `protobuf:"bytes,20,rep,name=notes,proto3" json:"notes,omitempty"`
@@ -940,11 +993,12 @@ type PolicyState struct {
 	NextTickS    float64      `protobuf:"fixed64,6,opt,name=next_tick_s,json=nextTickS,proto3" json:"next_tick_s,omitempty"`
 	Pools        []*SavedPool `protobuf:"bytes,7,rep,name=pools,proto3" json:"pools,omitempty"`
 	// Each endpoint's calmest recent window.
-	Tails      []*SavedTail `protobuf:"bytes,8,rep,name=tails,proto3" json:"tails,omitempty"`
-	Plans      []*SavedPlan `protobuf:"bytes,9,rep,name=plans,proto3" json:"plans,omitempty"`
-	GuardLimit float64      `protobuf:"fixed64,10,opt,name=guard_limit,json=guardLimit,proto3" json:"guard_limit,omitempty"`
-	// The limit for stolen time, or 0 if there is none, and the loss that is taken as usual.
+	Tails []*SavedTail `protobuf:"bytes,8,rep,name=tails,proto3" json:"tails,omitempty"`
+	Plans []*SavedPlan `protobuf:"bytes,9,rep,name=plans,proto3" json:"plans,omitempty"`
+	// Limits on every pool's share, or 0. They are read, and no longer written.
+	GuardLimit  float64 `protobuf:"fixed64,10,opt,name=guard_limit,json=guardLimit,proto3" json:"guard_limit,omitempty"`
 	StolenLimit float64 `protobuf:"fixed64,11,opt,name=stolen_limit,json=stolenLimit,proto3" json:"stolen_limit,omitempty"`
+	// The share of stolen time that is taken as usual.
 	UsualStolen float64 `protobuf:"fixed64,12,opt,name=usual_stolen,json=usualStolen,proto3" json:"usual_stolen,omitempty"`
 	// The epoch of the leader that made all the above.
 	Epoch uint64 `protobuf:"varint,20,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1139,6 +1193,7 @@ type SavedPool struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Share         float64                `protobuf:"fixed64,2,opt,name=share,proto3" json:"share,omitempty"`
+	CutBy         HarmTest               `protobuf:"varint,3,opt,name=cut_by,json=cutBy,proto3,enum=ebb.v1.HarmTest" json:"cut_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1185,6 +1240,13 @@ func (x *SavedPool) GetShare() float64 {
 		return x.Share
 	}
 	return 0
+}
+
+func (x *SavedPool) GetCutBy() HarmTest {
+	if x != nil {
+		return x.CutBy
+	}
+	return HarmTest_HARM_TEST_NONE
 }
 
 type SavedTail struct {
@@ -1465,10 +1527,11 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\ahorizon\x18\x15 \x01(\v2\x14.ebb.v1.GrantVersionR\ahorizon\"<\n" +
 	"\fGrantVersion\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"5\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"^\n" +
 	"\tSavedPool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05share\x18\x02 \x01(\x01R\x05share\"\x9f\x01\n" +
+	"\x05share\x18\x02 \x01(\x01R\x05share\x12'\n" +
+	"\x06cut_by\x18\x03 \x01(\x0e2\x10.ebb.v1.HarmTestR\x05cutBy\"\x9f\x01\n" +
 	"\tSavedTail\x12\x1a\n" +
 	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12\x15\n" +
 	"\x06p99_us\x18\x02 \x01(\x03R\x05p99Us\x12\x15\n" +
@@ -1482,7 +1545,12 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\vcpu_seconds\x18\x03 \x01(\x01R\n" +
 	"cpuSeconds\x12+\n" +
 	"\x11delivered_seconds\x18\x04 \x01(\x01R\x10deliveredSeconds\x12\x12\n" +
-	"\x04cost\x18\x05 \x01(\x01R\x04costB/Z-github.com/lanternfeed/ebb/proto/ebb/v1;ebbv1b\x06proto3"
+	"\x04cost\x18\x05 \x01(\x01R\x04cost*h\n" +
+	"\bHarmTest\x12\x12\n" +
+	"\x0eHARM_TEST_NONE\x10\x00\x12\x13\n" +
+	"\x0fHARM_TEST_GATES\x10\x01\x12\x18\n" +
+	"\x14HARM_TEST_FRONT_ENDS\x10\x02\x12\x19\n" +
+	"\x15HARM_TEST_STOLEN_TIME\x10\x03B/Z-github.com/lanternfeed/ebb/proto/ebb/v1;ebbv1b\x06proto3"
 
 var (
 	file_ebb_v1_status_proto_rawDescOnce sync.Once
@@ -1496,48 +1564,51 @@ func file_ebb_v1_status_proto_rawDescGZIP() []byte {
 	return file_ebb_v1_status_proto_rawDescData
 }
 
+var file_ebb_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_ebb_v1_status_proto_goTypes = []any{
-	(*PolicyStatus)(nil),   // 0: ebb.v1.PolicyStatus
-	(*EndpointStatus)(nil), // 1: ebb.v1.EndpointStatus
-	(*ResourceStatus)(nil), // 2: ebb.v1.ResourceStatus
-	(*CapStatus)(nil),      // 3: ebb.v1.CapStatus
-	(*PlanStatus)(nil),     // 4: ebb.v1.PlanStatus
-	(*StageStatus)(nil),    // 5: ebb.v1.StageStatus
-	(*SegmentStatus)(nil),  // 6: ebb.v1.SegmentStatus
-	(*Explanation)(nil),    // 7: ebb.v1.Explanation
-	(*Constraint)(nil),     // 8: ebb.v1.Constraint
-	(*PolicyState)(nil),    // 9: ebb.v1.PolicyState
-	(*GrantVersion)(nil),   // 10: ebb.v1.GrantVersion
-	(*SavedPool)(nil),      // 11: ebb.v1.SavedPool
-	(*SavedTail)(nil),      // 12: ebb.v1.SavedTail
-	(*SavedPlan)(nil),      // 13: ebb.v1.SavedPlan
-	nil,                    // 14: ebb.v1.PolicyStatus.ReasonsEntry
-	(PlanMode)(0),          // 15: ebb.v1.PlanMode
-	(*ValueTerms)(nil),     // 16: ebb.v1.ValueTerms
-	(*Terms)(nil),          // 17: ebb.v1.Terms
+	(HarmTest)(0),          // 0: ebb.v1.HarmTest
+	(*PolicyStatus)(nil),   // 1: ebb.v1.PolicyStatus
+	(*EndpointStatus)(nil), // 2: ebb.v1.EndpointStatus
+	(*ResourceStatus)(nil), // 3: ebb.v1.ResourceStatus
+	(*CapStatus)(nil),      // 4: ebb.v1.CapStatus
+	(*PlanStatus)(nil),     // 5: ebb.v1.PlanStatus
+	(*StageStatus)(nil),    // 6: ebb.v1.StageStatus
+	(*SegmentStatus)(nil),  // 7: ebb.v1.SegmentStatus
+	(*Explanation)(nil),    // 8: ebb.v1.Explanation
+	(*Constraint)(nil),     // 9: ebb.v1.Constraint
+	(*PolicyState)(nil),    // 10: ebb.v1.PolicyState
+	(*GrantVersion)(nil),   // 11: ebb.v1.GrantVersion
+	(*SavedPool)(nil),      // 12: ebb.v1.SavedPool
+	(*SavedTail)(nil),      // 13: ebb.v1.SavedTail
+	(*SavedPlan)(nil),      // 14: ebb.v1.SavedPlan
+	nil,                    // 15: ebb.v1.PolicyStatus.ReasonsEntry
+	(PlanMode)(0),          // 16: ebb.v1.PlanMode
+	(*ValueTerms)(nil),     // 17: ebb.v1.ValueTerms
+	(*Terms)(nil),          // 18: ebb.v1.Terms
 }
 var file_ebb_v1_status_proto_depIdxs = []int32{
-	1,  // 0: ebb.v1.PolicyStatus.endpoints:type_name -> ebb.v1.EndpointStatus
-	2,  // 1: ebb.v1.PolicyStatus.resources:type_name -> ebb.v1.ResourceStatus
-	3,  // 2: ebb.v1.PolicyStatus.caps:type_name -> ebb.v1.CapStatus
-	4,  // 3: ebb.v1.PolicyStatus.plans:type_name -> ebb.v1.PlanStatus
-	14, // 4: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
-	15, // 5: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
-	5,  // 6: ebb.v1.PlanStatus.stages:type_name -> ebb.v1.StageStatus
-	6,  // 7: ebb.v1.PlanStatus.segments:type_name -> ebb.v1.SegmentStatus
-	16, // 8: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
-	8,  // 9: ebb.v1.Explanation.constraints:type_name -> ebb.v1.Constraint
-	17, // 10: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
-	11, // 11: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
-	12, // 12: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
-	13, // 13: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
-	10, // 14: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	2,  // 0: ebb.v1.PolicyStatus.endpoints:type_name -> ebb.v1.EndpointStatus
+	3,  // 1: ebb.v1.PolicyStatus.resources:type_name -> ebb.v1.ResourceStatus
+	4,  // 2: ebb.v1.PolicyStatus.caps:type_name -> ebb.v1.CapStatus
+	5,  // 3: ebb.v1.PolicyStatus.plans:type_name -> ebb.v1.PlanStatus
+	15, // 4: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
+	16, // 5: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
+	6,  // 6: ebb.v1.PlanStatus.stages:type_name -> ebb.v1.StageStatus
+	7,  // 7: ebb.v1.PlanStatus.segments:type_name -> ebb.v1.SegmentStatus
+	17, // 8: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
+	9,  // 9: ebb.v1.Explanation.constraints:type_name -> ebb.v1.Constraint
+	18, // 10: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
+	12, // 11: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
+	13, // 12: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
+	14, // 13: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
+	11, // 14: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
+	0,  // 15: ebb.v1.SavedPool.cut_by:type_name -> ebb.v1.HarmTest
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_status_proto_init() }
@@ -1551,13 +1622,14 @@ func file_ebb_v1_status_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_status_proto_rawDesc), len(file_ebb_v1_status_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_ebb_v1_status_proto_goTypes,
 		DependencyIndexes: file_ebb_v1_status_proto_depIdxs,
+		EnumInfos:         file_ebb_v1_status_proto_enumTypes,
 		MessageInfos:      file_ebb_v1_status_proto_msgTypes,
 	}.Build()
 	File_ebb_v1_status_proto = out.File

@@ -98,7 +98,7 @@ type Terms struct {
 	// The share of requests that clients describe in their reports.
 	SurveyRate float64 `protobuf:"fixed64,10,opt,name=survey_rate,json=surveyRate,proto3" json:"survey_rate,omitempty"`
 	// The coming times in which no client starts extra work.
-	Spells        []*QuietSpell `protobuf:"bytes,11,rep,name=spells,proto3" json:"spells,omitempty"`
+	QuietPeriods  []*QuietPeriod `protobuf:"bytes,11,rep,name=quiet_periods,json=quietPeriods,proto3" json:"quiet_periods,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,15 +203,15 @@ func (x *Terms) GetSurveyRate() float64 {
 	return 0
 }
 
-func (x *Terms) GetSpells() []*QuietSpell {
+func (x *Terms) GetQuietPeriods() []*QuietPeriod {
 	if x != nil {
-		return x.Spells
+		return x.QuietPeriods
 	}
 	return nil
 }
 
-// QuietSpell is timed by the clock that leases carry, in Unix milliseconds.
-type QuietSpell struct {
+// QuietPeriod is timed by the clock that leases carry, in Unix milliseconds.
+type QuietPeriod struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StartMs       int64                  `protobuf:"varint,1,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
 	LengthMs      int64                  `protobuf:"varint,2,opt,name=length_ms,json=lengthMs,proto3" json:"length_ms,omitempty"`
@@ -219,20 +219,20 @@ type QuietSpell struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *QuietSpell) Reset() {
-	*x = QuietSpell{}
+func (x *QuietPeriod) Reset() {
+	*x = QuietPeriod{}
 	mi := &file_ebb_v1_terms_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *QuietSpell) String() string {
+func (x *QuietPeriod) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*QuietSpell) ProtoMessage() {}
+func (*QuietPeriod) ProtoMessage() {}
 
-func (x *QuietSpell) ProtoReflect() protoreflect.Message {
+func (x *QuietPeriod) ProtoReflect() protoreflect.Message {
 	mi := &file_ebb_v1_terms_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -244,19 +244,19 @@ func (x *QuietSpell) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use QuietSpell.ProtoReflect.Descriptor instead.
-func (*QuietSpell) Descriptor() ([]byte, []int) {
+// Deprecated: Use QuietPeriod.ProtoReflect.Descriptor instead.
+func (*QuietPeriod) Descriptor() ([]byte, []int) {
 	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *QuietSpell) GetStartMs() int64 {
+func (x *QuietPeriod) GetStartMs() int64 {
 	if x != nil {
 		return x.StartMs
 	}
 	return 0
 }
 
-func (x *QuietSpell) GetLengthMs() int64 {
+func (x *QuietPeriod) GetLengthMs() int64 {
 	if x != nil {
 		return x.LengthMs
 	}
@@ -1019,7 +1019,7 @@ var File_ebb_v1_terms_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\n" +
-	"\x12ebb/v1/terms.proto\x12\x06ebb.v1\"\xa9\x03\n" +
+	"\x12ebb/v1/terms.proto\x12\x06ebb.v1\"\xb7\x03\n" +
 	"\x05Terms\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\astopped\x18\x02 \x01(\bR\astopped\x12'\n" +
@@ -1033,10 +1033,9 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"sampleRate\x12\x1f\n" +
 	"\vsurvey_rate\x18\n" +
 	" \x01(\x01R\n" +
-	"surveyRate\x12*\n" +
-	"\x06spells\x18\v \x03(\v2\x12.ebb.v1.QuietSpellR\x06spells\"D\n" +
-	"\n" +
-	"QuietSpell\x12\x19\n" +
+	"surveyRate\x128\n" +
+	"\rquiet_periods\x18\v \x03(\v2\x13.ebb.v1.QuietPeriodR\fquietPeriods\"E\n" +
+	"\vQuietPeriod\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12\x1b\n" +
 	"\tlength_ms\x18\x02 \x01(\x03R\blengthMs\"\xef\x01\n" +
 	"\tPoolTerms\x12\x12\n" +
@@ -1127,7 +1126,7 @@ var file_ebb_v1_terms_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_ebb_v1_terms_proto_goTypes = []any{
 	(PlanMode)(0),         // 0: ebb.v1.PlanMode
 	(*Terms)(nil),         // 1: ebb.v1.Terms
-	(*QuietSpell)(nil),    // 2: ebb.v1.QuietSpell
+	(*QuietPeriod)(nil),   // 2: ebb.v1.QuietPeriod
 	(*PoolTerms)(nil),     // 3: ebb.v1.PoolTerms
 	(*ShardTerms)(nil),    // 4: ebb.v1.ShardTerms
 	(*CapTerms)(nil),      // 5: ebb.v1.CapTerms
@@ -1144,7 +1143,7 @@ var file_ebb_v1_terms_proto_depIdxs = []int32{
 	6,  // 2: ebb.v1.Terms.plans:type_name -> ebb.v1.PlanTerms
 	9,  // 3: ebb.v1.Terms.endpoints:type_name -> ebb.v1.EndpointTerms
 	10, // 4: ebb.v1.Terms.segments:type_name -> ebb.v1.SegmentTerms
-	2,  // 5: ebb.v1.Terms.spells:type_name -> ebb.v1.QuietSpell
+	2,  // 5: ebb.v1.Terms.quiet_periods:type_name -> ebb.v1.QuietPeriod
 	4,  // 6: ebb.v1.PoolTerms.shards:type_name -> ebb.v1.ShardTerms
 	0,  // 7: ebb.v1.PlanTerms.mode:type_name -> ebb.v1.PlanMode
 	7,  // 8: ebb.v1.PlanTerms.stages:type_name -> ebb.v1.StageTerms

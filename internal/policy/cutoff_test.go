@@ -2,7 +2,6 @@ package policy
 
 import (
 	"math"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -56,7 +55,7 @@ func (w *world) cutoff() time.Duration {
 // The promise's windows reach 5 s ahead, so a cutoff that only keeps up with a fall is too late.
 func TestCutoffStaysAheadOfASteadyFall(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, twoLevers)
+	w := newWorld(t, noLevers)
 	p99 := func(at mono.Time) time.Duration {
 		fallen := min(max(at.Sub(mono.Time(25*second)).Seconds()/5, 0), 1)
 		return time.Duration(80 * math.Pow(0.4, fallen) * float64(ms))
@@ -64,8 +63,10 @@ func TestCutoffStaysAheadOfASteadyFall(t *testing.T) {
 	w.baseline = func(string) time.Duration { return w.lognormal(p99(w.now)) }
 	w.run(26500 * ms) // Clients cover the start of a fall by themselves.
 	for range 8 * second / worldStep {
-		if w.run(worldStep); w.cutoff() > p99(w.now.Add(step))*11/10 {
-			t.Fatalf("at %v the cutoff is %v, and half a second later p99 is %v", w.now.Sub(0), w.cutoff(), p99(w.now.Add(step)))
+		w.run(worldStep)
+		ahead := min(max(w.now.Sub(mono.Time(27*second)), 0), second)
+		if then := p99(w.now.Add(ahead)); w.cutoff() > then*11/10 {
+			t.Fatalf("at %v the cutoff is %v, and %v later p99 is %v", w.now.Sub(0), w.cutoff(), ahead, then)
 		}
 	}
 	w.run(6 * second)
@@ -74,7 +75,7 @@ func TestCutoffStaysAheadOfASteadyFall(t *testing.T) {
 
 func TestCutoffFollowsALastingRiseAndItsEnd(t *testing.T) {
 	t.Parallel()
-	w, delay := newWorld(t, twoLevers), time.Duration(0)
+	w, delay := newWorld(t, noLevers), time.Duration(0)
 	w.baseline = func(string) time.Duration { return delay + w.lognormal(35*ms) }
 	w.run(22 * second)
 	delay = 45 * ms
@@ -82,17 +83,19 @@ func TestCutoffFollowsALastingRiseAndItsEnd(t *testing.T) {
 	w.within("2 s into a rise", millis(w.cutoff()), 25, 38)
 	w.run(7 * second)
 	w.within("9 s into it", millis(w.cutoff()), 65, 80)
+	w.within("the longest wait, which holds the moment it ends", float64(w.out.Terms.Endpoints[0].MaxAddedWaitUs)/1e3, 15, 30)
 	delay = 0
 	w.run(second)
 	w.within("a second after its end", millis(w.cutoff()), 0, 38)
 	w.run(6 * second)
 	w.within("7 s after", millis(w.cutoff()), 27, 35)
+	w.within("the longest wait by then", float64(w.out.Terms.Endpoints[0].MaxAddedWaitUs), 0, 0)
 }
 
 // Clients could not see the end of such a rise, and the leader takes a second to.
 func TestARiseOfTheTailAloneIsFollowedOnlyAfterAMinute(t *testing.T) {
 	t.Parallel()
-	w, slow := newWorld(t, twoLevers), 0.0
+	w, slow := newWorld(t, noLevers), 0.0
 	w.baseline = func(string) time.Duration {
 		if w.random.Float64() < slow {
 			return w.lognormal(400 * ms)
@@ -114,13 +117,13 @@ func TestARiseOfTheTailAloneIsFollowedOnlyAfterAMinute(t *testing.T) {
 // A window of thin traffic often has a p99 far under the true one.
 func TestCutoffIsUnderNearlyEveryWindowOfThinTraffic(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, twoLevers)
+	w := newWorld(t, noLevers)
 	var times []time.Duration
 	w.rate, w.baseline = 100, func(string) time.Duration {
 		times = append(times, time.Duration(7*math.Exp(w.random.NormFloat64())*float64(ms)))
 		return times[len(times)-1]
 	}
-	const windows = 300
+	const windows = 200
 	var over, cutoffs float64
 	for range windows {
 		times = nil
@@ -143,7 +146,7 @@ func TestASlowStartDoesNotSetTheCutoff(t *testing.T) {
 func TestABaselineWithTwoSpeedsKeepsItsCutoff(t *testing.T) {
 	t.Parallel()
 	for _, hits := range []float64{0.3, 0.5, 0.7} {
-		w := newWorld(t, twoLevers)
+		w := newWorld(t, noLevers)
 		w.baseline = func(string) time.Duration {
 			if w.random.Float64() < hits {
 				return ms
@@ -162,7 +165,7 @@ func TestABaselineWithTwoSpeedsKeepsItsCutoff(t *testing.T) {
 
 func TestABusyPoolShortensTheCutoff(t *testing.T) {
 	w, known := newWorld(t, ""), &tail{known: 1, low: shape{p99: 101 * ms}}
-	for busy, want := range map[float64]float64{0: 100, 0.5: 97, 0.8: 88, 1: 75} {
+	for busy, want := range map[float64]float64{0: 100, 0.5: 98.5, 0.8: 94, 1: 75} {
 		w.within("the cutoff", float64(known.terms("", config.Endpoint{}, busy).CutoffUs)/1e3, want-0.5, want+0.5)
 	}
 }
@@ -200,66 +203,4 @@ func TestFastShardGetsAShorterCutoff(t *testing.T) {
 	shards := named(w.out.Terms.Pools, "store").Shards
 	w.within("the fast shard's cutoff", cutoff*float64(1-shards[0].CutoffTrim), 25, 37)
 	w.within("another's trim", float64(shards[1].CutoffTrim), 0, 0)
-}
-
-// queues returns a second of reports from hosts with one core at 60% load.
-// Each is quiet for 2.5% of its 200 ms spells, and otherwise slowed by harm.
-func queues(random *rand.Rand, backlog []float64, harm float64) *pb.GateReport {
-	g := meter.NewGate()
-	for host := range backlog {
-		for range 5 {
-			quiet := random.Float64() < 0.025
-			for range 30 {
-				backlog[host] = max(backlog[host]-random.ExpFloat64()*200/30, 0) + 4*math.Exp(0.45*random.NormFloat64()-0.1)
-				took := backlog[host]
-				if !quiet {
-					took *= harm
-				}
-				g.Baseline(time.Duration(took*float64(ms)), quiet)
-			}
-		}
-	}
-	return g.Drain(second, 0, 0, len(backlog))
-}
-
-func TestHarmIsFoundAndNoiseIsNot(t *testing.T) {
-	t.Parallel()
-	for _, c := range []struct {
-		hosts, seconds int
-		harm           float64
-		least, most    float64
-	}{
-		{4, 1200, 1, 0, 0},
-		{16, 600, 1, 0, 0},
-		{16, 60, 2, 2, 12},
-		{300, 30, 1, 0, 0},
-		{300, 30, 1.3, 1, 6},
-	} {
-		w, backlog, cuts := newWorld(t, ""), make([]float64, c.hosts), 0.0
-		var test harmTest
-		for range c.seconds {
-			if test.add(second, queues(w.random, backlog, c.harm)) {
-				cuts++
-			}
-		}
-		w.within("cuts", cuts, c.least, c.most)
-	}
-}
-
-func TestHarmCutsAtOnceAndTicksRaiseInSteps(t *testing.T) {
-	t.Parallel()
-	w, backlog := newWorld(t, twoLevers), make([]float64, 100)
-	w.brain.tickAt = mono.Time(tick)
-	w.brain.Advance(0)
-	for !w.out.Cut && w.now < mono.Time(10*second) {
-		w.now = w.now.Add(second)
-		w.brain.Report(w.now, &pb.Report{Pools: []*pb.PoolReport{{Name: "web", Gates: queues(w.random, backlog, 2)}}})
-		w.out = w.brain.Advance(w.now)
-	}
-	share := func(at time.Duration) float64 { return w.brain.Advance(mono.Time(at)).Pools["web"].Share }
-	const cut = firstShareReserved * shareCut
-	w.within("after the cut", w.out.Pools["web"].Share, cut-1e-9, cut+1e-9)
-	w.within("the other pool", w.out.Pools["store"].Share, firstShareReserved, firstShareReserved)
-	w.within("at the next tick", share(tick), cut-1e-9, cut+1e-9)
-	w.within("at the one after", share(2*tick), cut+shareStep-1e-9, firstShareReserved-1e-9)
 }

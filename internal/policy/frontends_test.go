@@ -5,9 +5,11 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// guarded is a world with spells, whose baseline takes slow(busy) times as long, where
+// guarded is a world with periods, whose baseline takes slow(busy) times as long, where
 // busy is the share of the last few dozen requests that attempted a plan.
 func guarded(t *testing.T, slow func(w *world, busy float64) float64) *world {
 	w := newWorld(t, twoLevers)
@@ -21,17 +23,17 @@ func guarded(t *testing.T, slow func(w *world, busy float64) float64) *world {
 	return w
 }
 
-func TestTheGuardCutsHarmAndLetsWorkBack(t *testing.T) {
+func TestHarmAtFrontEndsIsCutAndWorkComesBack(t *testing.T) {
 	t.Parallel()
 	harm := 0.0
 	w := guarded(t, func(_ *world, busy float64) float64 { return 1 + harm*busy })
 	w.run(15 * second)
-	free, cutoff := w.run(5 * second)["attempts"], w.out.Terms.Endpoints[0].SafeCutoffUs
+	free := w.run(5 * second)["attempts"]
 
 	harm = 1
 	w.run(20 * second)
 	w.within("attempts under harm", w.run(5 * second)["attempts"]/free, 0.02, 0.4)
-	w.within("the cutoff under harm", float64(w.out.Terms.Endpoints[0].SafeCutoffUs)/float64(cutoff), 0.9, 1.05)
+	w.within("the cutoff under harm, over the p99 with none", millis(w.cutoff())/60, 0.8, 1)
 	w.blames("big", "guard", "", 0.3)
 
 	limit := w.brain.Status(w.now).GuardLimit
@@ -44,7 +46,7 @@ func TestTheGuardCutsHarmAndLetsWorkBack(t *testing.T) {
 	w.within("attempts once it has passed", w.run(5 * second)["attempts"]/free, 0.85, 1.3)
 }
 
-func TestTheGuardIsCheapAndCalmWhenLoadMoves(t *testing.T) {
+func TestQuietPeriodsAreCheapAndCalmWhenLoadMoves(t *testing.T) {
 	t.Parallel()
 	for name, slow := range map[string]func(seconds float64) float64{
 		"steady": func(float64) float64 { return 1 },
@@ -58,28 +60,28 @@ func TestTheGuardIsCheapAndCalmWhenLoadMoves(t *testing.T) {
 			var quiet float64
 			for range 24 {
 				quiet += w.run(5 * second)["quiet"] / w.rate / 24
-				if limit := w.brain.guard.limit; limit < 1 {
+				if limit := w.brain.Status(w.now).GuardLimit; limit < 1 {
 					t.Fatalf("a false alarm at %v", time.Duration(w.now))
 				}
 			}
-			w.within("the share of requests in spells", quiet, 0.001, 0.02)
+			w.within("the share of requests in quiet periods", quiet, 0.001, 0.02)
 		})
 	}
 }
 
-func TestAFleetTooQuietToJudgeHasNoSpellsAndIsNotLeftCut(t *testing.T) {
+func TestAFleetTooQuietToJudgeHasNoQuietPeriodsAndIsNotLeftCut(t *testing.T) {
 	t.Parallel()
 	w := guarded(t, func(*world, float64) float64 { return 1 })
 	w.rate = 100
-	w.brain.guard.move(0.5)
-	if quiet := w.run(70 * second)["quiet"]; quiet > 0 || w.brain.guard.limit != 1 {
-		t.Errorf("%v requests a second were quiet, and the limit is %v", quiet, w.brain.guard.limit)
+	w.brain.pools[0].cut(w.now, pb.HarmTest_HARM_TEST_FRONT_ENDS, harmful, 0.5)
+	if quiet := w.run(70 * second)["quiet"]; quiet > 0 || w.brain.Status(w.now).GuardLimit != 1 {
+		t.Errorf("%v requests a second were quiet, and the limit is %v", quiet, w.brain.Status(w.now).GuardLimit)
 	}
 }
 
-// A cache that mostly hits gives such a baseline. A spell's few requests put a quantile
+// A cache that mostly hits gives such a baseline. A period's few requests put a quantile
 // near the step on either side of it, by chance.
-func TestTheGuardJudgesABaselineWithTwoSpeeds(t *testing.T) {
+func TestQuietPeriodsJudgeABaselineWithTwoSpeeds(t *testing.T) {
 	t.Parallel()
 	for _, slowShare := range []float64{0.0625, 0.11, 0.14, 0.5} {
 		for _, rate := range []float64{300, 800} {
@@ -95,8 +97,8 @@ func TestTheGuardJudgesABaselineWithTwoSpeeds(t *testing.T) {
 					return 5 * ms
 				}
 				for range 24 {
-					w.brain.guard.owed = guardRound
-					if w.run(5 * second); w.brain.guard.limit < 1 {
+					w.brain.frontEnds.owed = roundPeriods
+					if w.run(5 * second); w.brain.Status(w.now).GuardLimit < 1 {
 						t.Fatalf("a false alarm at %v", time.Duration(w.now))
 					}
 				}
@@ -105,7 +107,7 @@ func TestTheGuardJudgesABaselineWithTwoSpeeds(t *testing.T) {
 				}
 				harm = 1
 				w.run(30 * second)
-				w.within("the limit under harm", w.brain.guard.limit, 0, 0.6)
+				w.within("the limit under harm", w.brain.Status(w.now).GuardLimit, 0, 0.6)
 			})
 		}
 	}

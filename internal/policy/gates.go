@@ -5,35 +5,38 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/meter"
+	"github.com/lanternfeed/ebb/internal/mono"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// harmTest compares baseline's latency at a pool's gates with its latency while
+// gateTest compares baseline's latency at a pool's gates with its latency while
 // they are quiet. The reference is live, so it cannot drift to a bad value.
-type harmTest struct {
+type gateTest struct {
 	open    harmSample
 	openFor time.Duration
 	batches []harmSample // oldest first
+	// It may take until doubtEnds to see that harm is still there.
+	doubtEnds mono.Time
 }
 
 type harmSample struct{ quiet, active meter.Sketch }
 
-// add takes a step's reports, and says whether they complete the case for harm.
-// The evidence is then spent, so that one spell cannot cause two cuts.
-func (h *harmTest) add(elapsed time.Duration, r *pb.GateReport) bool {
+// judge takes a step's reports. Evidence of harm is spent, so that it cannot cause two cuts.
+func (h *gateTest) judge(now mono.Time, elapsed time.Duration, r *pb.GateReport) verdict {
 	h.open.quiet.MergeProto(r.GetQuiet())
 	h.open.active.MergeProto(r.GetActive())
-	if h.openFor += elapsed; h.openFor < harmBatch {
-		return false
+	if h.openFor += elapsed; h.openFor >= harmBatch {
+		h.batches = keepLast(append(h.batches, h.open), harmLong)
+		h.open, h.openFor = harmSample{}, 0
+		if n := len(h.batches); n >= harmShort && (shows(h.batches[n-harmShort:]) || n > harmShort && shows(h.batches)) {
+			h.batches, h.doubtEnds = nil, now.Add(harmLong*harmBatch)
+			return harmful
+		}
 	}
-	h.batches = keepLast(append(h.batches, h.open), harmLong)
-	h.open, h.openFor = harmSample{}, 0
-	n := len(h.batches)
-	if n >= harmShort && (shows(h.batches[n-harmShort:]) || n > harmShort && shows(h.batches)) {
-		h.batches = nil
-		return true
+	if now < h.doubtEnds {
+		return doubtful
 	}
-	return false
+	return harmless
 }
 
 func pooled(batches []harmSample) (all harmSample) {

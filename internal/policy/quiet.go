@@ -11,20 +11,20 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// spell is a time in which no client starts extra work, and what they have reported of it.
-type spell struct {
-	terms     *pb.QuietSpell
+// period is a time in which no client starts extra work, and what they have reported of it.
+type period struct {
+	terms     *pb.QuietPeriod
 	reported  mono.Time // when nearly all reports are in
 	endpoints map[string]*harmSample
 }
 
-// finding is what one spell showed, in each of spellBands.
-type finding [len(spellBands)]excess
+// finding is what one period showed, in each of periodBands.
+type finding [len(periodBands)]excess
 
 // excess is the logarithm of baseline's time with extra work over its time without.
 type excess struct{ mean, variance float64 }
 
-func (s *spell) add(endpoint string, r *pb.SpellReport) {
+func (s *period) add(endpoint string, r *pb.QuietReport) {
 	if s.endpoints[endpoint] == nil {
 		if len(s.endpoints) >= meter.MaxEndpoints {
 			return
@@ -36,18 +36,18 @@ func (s *spell) add(endpoint string, r *pb.SpellReport) {
 }
 
 // finding averages over endpoints, by their traffic. There is none if too few requests
-// began in the spell, or if it fell in a lull, which is quicker for a reason of its own.
-func (s *spell) finding() (f finding, ok bool) {
+// began in the period, or if it fell in a lull, which is quicker for a reason of its own.
+func (s *period) finding() (f finding, ok bool) {
 	var quiet, active float64
 	for _, name := range slices.Sorted(maps.Keys(s.endpoints)) {
 		e := s.endpoints[name]
 		n := e.quiet.Count()
-		if min(n, e.active.Count()) < spellLeastSamples {
+		if min(n, e.active.Count()) < periodLeastSamples {
 			continue
 		}
 		quiet, active = quiet+n, active+e.active.Count()
 		spread := math.Log(float64(e.active.Quantile(0.84))/float64(e.active.Quantile(0.16))) / 2
-		for i, band := range spellBands {
+		for i, band := range periodBands {
 			var scatter float64
 			for _, q := range band.quantiles {
 				mean, deviation := logQuantile(&e.active, q, n)
@@ -82,11 +82,11 @@ func logQuantile(s *meter.Sketch, q, n float64) (mean, deviation float64) {
 }
 
 // bound is the excess that some findings agree on, less a number of its standard errors,
-// in the band where that is greatest. Requests in one spell share their queues, so the
-// variance is that between spells if that is more than their counts imply.
+// in the band where that is greatest. Requests in one period share their queues, so the
+// variance is that between periods if that is more than their counts imply.
 func bound(findings []finding, sigmas float64) float64 {
 	n, most := float64(len(findings)), math.Inf(-1)
-	for band := range spellBands {
+	for band := range periodBands {
 		var sum, squares, implied float64
 		for _, f := range findings {
 			e := f[band]
