@@ -33,6 +33,9 @@ func (c *ceilings) row(segment int) []ceilingCell {
 // admit counts a request that wants plan, or none if it is negative, and
 // returns the chance that it may have it.
 func (c *ceilings) admit(segment, plan int) float64 {
+	if len(c.cells) == 0 { // Terms with no segments allow nothing.
+		return 0
+	}
 	row := c.row(segment)
 	if offered := &row[len(row)-1].count; offered.Load() < countsPerRenewal {
 		offered.Add(1)
