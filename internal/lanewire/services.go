@@ -62,6 +62,7 @@ func (s *Services) HandleOpaque(f Opaque) {
 
 // Serve decodes a call, runs its handler and encodes the answer.
 func (s *Services) Serve(ctx context.Context, call *pb.LaneCall) *pb.LaneReply {
+	growStack(0)
 	md, side := s.metadataOf(call), &sideband{method: call.Method}
 	o, ctx := observe(metadata.NewIncomingContext(ctx, md), s.Stats, call.Method, false)
 	o.tell(func() stats.RPCStats {
@@ -87,6 +88,15 @@ func (s *Services) Serve(ctx context.Context, call *pb.LaneCall) *pb.LaneReply {
 	o.tell(func() stats.RPCStats { return &stats.OutTrailer{Trailer: unpack(reply.Trailer)} })
 	ended = ErrorOf(reply)
 	return reply
+}
+
+// growStack has a call's new goroutine grow its stack while there is little to move. Left to grow deep
+// inside protobuf's decoder, that took a tenth of the time of lane's BenchmarkCall.
+//
+//go:noinline
+func growStack(i int) byte {
+	var room [4 << 10]byte
+	return room[i]
 }
 
 // metadataOf shares one map among like calls that bring no metadata. Handlers only get copies of it.
