@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/lanternfeed/ebb/internal/lanewire"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -32,6 +33,9 @@ func Chain(ctx context.Context, steps ...Step) error {
 		return errOutsidePlan
 	}
 	return s.track(ctx, func() error {
+		if len(steps) > lanewire.MaxSteps {
+			return fmt.Errorf("ebb: the chain has %d steps, and the limit is %d", len(steps), lanewire.MaxSteps)
+		}
 		calls := make([]call, len(steps))
 		for i, step := range steps {
 			calls[i] = call{stage: step.Stage, method: step.Method, in: step.In, out: step.Out, check: step.Check}

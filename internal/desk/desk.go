@@ -55,7 +55,8 @@ type Desk struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	running sync.WaitGroup
-	held    atomic.Int64
+	// The bytes in the cells, and those that wait for each kind of peer to read them.
+	held, toClients, toGates atomic.Int64
 
 	mu      sync.Mutex // taken before any cell's
 	cells   map[string]*cell
@@ -79,7 +80,7 @@ func (d *Desk) Close() {
 func (d *Desk) Stats() (cells, clients int, held int64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return len(d.cells), d.clients, d.held.Load()
+	return len(d.cells), d.clients, d.held.Load() + d.toClients.Load() + d.toGates.Load()
 }
 
 // Serve dispatches for a client that has said hello, until its connection ends. It closes conn, unless it refuses it.
@@ -90,7 +91,7 @@ func (d *Desk) Serve(conn *link.Conn, hello *pb.DispatchHello) error {
 	}
 	defer d.leave(c)
 	conn.SetMax(lanewire.MaxDispatchFrame)
-	out := link.NewQueue()
+	out := link.NewSharedQueue(&d.toClients)
 	var client *dispatch.Client
 	c.step(func(now mono.Time) { client = c.core.Join(now, out) })
 	defer c.step(func(now mono.Time) { c.core.Leave(now, client) })
@@ -108,6 +109,8 @@ func (d *Desk) enter(name string) (*cell, error) {
 		return nil, fmt.Errorf("the client's cell must be at most %d bytes long", directory.MaxName)
 	case d.clients >= MaxClients:
 		return nil, fmt.Errorf("this relay dispatches for its limit of %d clients", MaxClients)
+	case d.cells[name] == nil && len(d.cells) >= MaxClients:
+		return nil, fmt.Errorf("this relay dispatches for its limit of %d cells", MaxClients)
 	}
 	c := d.cells[name]
 	if c == nil {

@@ -56,7 +56,7 @@ func (g *gate) converse(ctx context.Context) (heard bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	out := link.NewQueue()
+	out := link.NewSharedQueue(&c.desk.toGates)
 	c.step(func(mono.Time) { g.out = out })
 	err = link.Converse(ctx, link.New(conn, lanewire.MaxDispatchFrame), out, gather, lanewire.FromGate, func(m *pb.FromGate) (err error) {
 		c.step(func(now mono.Time) {

@@ -16,6 +16,7 @@ import (
 func (c *Cell) admit(o *order) pb.Verdict {
 	o.stages = make([]stage, len(o.Stages))
 	var total, fixed, divided time.Duration
+	closed := false
 	for i := len(o.Stages) - 1; i >= 0; i-- {
 		m, st := o.Stages[i], &o.stages[i]
 		name := siteName{pool: spelling.Key(m.Pool)}
@@ -23,21 +24,23 @@ func (c *Cell) admit(o *order) pb.Verdict {
 			name.shard = o.Shard
 		}
 		st.own, st.cost = c.sites[name], scale(window(m.CostNs), o.Size)
-		sum := st.own.supply(c.now)
 		if m.Or != "" {
 			st.or = c.sites[siteName{pool: spelling.Key(m.Or)}]
-			if or := st.or.supply(c.now); or.intake > sum.intake {
-				sum = or
-			}
+			st.confine(m.OrIsCheaper)
 		}
-		switch {
-		case sum.hosts == 0:
+		sum := st.own.supply(c.now)
+		if or := st.or.supply(c.now); or.intake > sum.intake {
+			sum = or
+		}
+		if sum.hosts == 0 {
 			return pb.Verdict_VERDICT_NO_HOST
-		case sum.intake != pb.Intake_INTAKE_ALL && !o.begun:
-			return pb.Verdict_VERDICT_BUSY
 		}
+		closed = closed || sum.intake != pb.Intake_INTAKE_ALL
 		st.usual, st.fixedAfter, st.dividedAfter = sum.trip+scale(st.cost, sum.pace*usualShare*beforeStretch), fixed, divided
 		total, fixed, divided = total+st.cost, fixed+sum.trip, divided+scale(st.cost, sum.pace)
+	}
+	if closed && !o.begun {
+		return pb.Verdict_VERDICT_BUSY
 	}
 	o.priority = min(o.Value/max(total.Seconds()*1e3, 1e-3), maxPriority)
 	o.window = o.cutoff.Sub(c.now)

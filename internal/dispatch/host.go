@@ -39,6 +39,7 @@ type Host struct {
 
 	jobs    []*job
 	lastJob uint64
+	seen    uint64 // the last job that the gate has seen
 	sentAt  mono.Time
 }
 
@@ -102,8 +103,12 @@ func (c *Cell) FromGate(now mono.Time, h *Host, m *pb.FromGate) bool {
 		return false
 	}
 	c.now = now
-	revived := !h.open || h.silent
-	h.open, h.silent, h.heardAt, h.pingedAt = true, false, now, 0
+	// Only a frame that shows that the gate can hear is a sign of life.
+	alive := !h.open || m.Pong || m.Seen > h.seen
+	revived := !h.open || h.silent && alive
+	if h.seen = m.Seen; alive {
+		h.open, h.silent, h.heardAt, h.pingedAt = true, false, now, 0
+	}
 	h.hear(now, m)
 	c.review(h)
 	if i := slices.IndexFunc(h.jobs, func(j *job) bool { return j.id == m.Job }); i >= 0 {

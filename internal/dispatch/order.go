@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternfeed/ebb/internal/mono"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -29,6 +31,7 @@ type order struct {
 
 	parts  []*part // unanswered
 	taken  int
+	weight int // bytes, apart from its parts
 	wakeAt mono.Time
 	index  int // in the agenda
 }
@@ -44,6 +47,30 @@ type stage struct {
 	// usual is how long the stage should take, if it has hosts to choose from.
 	usual time.Duration
 	done  float64 // the share that has been answered
+}
+
+// confine keeps a stage that was priced on replicas off reserved hosts, so that losing the one cannot flood the other.
+func (st *stage) confine(orIsCheaper bool) {
+	priced, other := st.own, st.or
+	if orIsCheaper {
+		priced, other = other, priced
+	}
+	if priced.hasReplicas() && !other.hasReplicas() {
+		st.own, st.or = priced, nil
+	}
+}
+
+func (s *site) hasReplicas() bool {
+	return s != nil && slices.ContainsFunc(s.hosts, func(h *Host) bool { return h.Opportunistic })
+}
+
+// weigh returns about how much memory an order takes, and whether a job can repeat its names and still fit in a frame.
+func weigh(m *pb.Order) (bytes int, fits bool) {
+	size, records := proto.Size(m), 1+len(m.Stages)
+	for _, st := range m.Stages {
+		records += len(st.Draws)
+	}
+	return size + records*stepOverhead, size <= maxOrderSize
 }
 
 func sound(m *pb.Order) bool {
@@ -64,10 +91,12 @@ func (c *Cell) take(client *Client, id uint64, m *pb.Order) {
 		trip: time.Duration(client.trip), cutoff: min(mono.Time(m.Cutoff), c.expires, c.now.Add(maxWindow)),
 	}
 	verdict := pb.Verdict_VERDICT_NO_HOST
-	if sound(m) && c.now < o.cutoff && len(c.orders) < MaxOrders && len(client.orders) < MaxClientOrders {
+	weight, fits := weigh(m)
+	if c.charge(client, weight) && fits && sound(m) && c.now < o.cutoff && len(c.orders) < MaxOrders && len(client.orders) < MaxClientOrders {
 		verdict = c.admit(o)
 	}
 	if verdict != pb.Verdict_VERDICT_ADMITTED || m.AskOnly {
+		c.charge(client, -weight)
 		c.tell(client, &pb.ToClient{Id: id, Verdict: verdict})
 		return
 	}
@@ -77,7 +106,7 @@ func (c *Cell) take(client *Client, id uint64, m *pb.Order) {
 			st.own.booked = append(st.own.booked, st.booking)
 		}
 	}
-	o.wakeAt, client.orders[id] = min(o.cutoff, o.switchAt), o
+	o.wakeAt, o.weight, client.orders[id] = min(o.cutoff, o.switchAt), weight, o
 	heap.Push(&c.orders, o)
 }
 
@@ -89,7 +118,7 @@ func (c *Cell) wake(o *order) {
 	}
 	if c.now >= o.switchAt {
 		if o.switchAt = Never; o.Value*chanceOf(c.score(o)-switchDoubt) < o.Second*secondOdds+o.Charge*switchCharge {
-			c.dismiss(o, pb.Verdict_VERDICT_SWITCH)
+			c.turnAway(o, pb.Verdict_VERDICT_SWITCH)
 			return
 		}
 	}
@@ -120,11 +149,22 @@ func (o *order) begin() {
 func (c *Cell) drop(o *order) {
 	switch {
 	case !o.begun:
-		c.dismiss(o, pb.Verdict_VERDICT_BUSY)
+		c.turnAway(o, pb.Verdict_VERDICT_BUSY)
 	case o.switchAt != Never:
-		c.dismiss(o, pb.Verdict_VERDICT_SWITCH)
+		c.turnAway(o, pb.Verdict_VERDICT_SWITCH)
 	default:
 		c.dismiss(o, pb.Verdict_VERDICT_DROPPED)
+	}
+}
+
+// turnAway sends an order to its second choice, unless what stops it is that a stage has lost its hosts.
+func (c *Cell) turnAway(o *order, verdict pb.Verdict) {
+	if slices.ContainsFunc(o.stages, func(st stage) bool {
+		return st.done <= whole && st.own.supply(c.now).hosts+st.or.supply(c.now).hosts == 0
+	}) {
+		c.lose(o)
+	} else {
+		c.dismiss(o, verdict)
 	}
 }
 
@@ -153,6 +193,7 @@ func (c *Cell) end(o *order) {
 		o.stages[i].unbook()
 	}
 	c.settle(o, false)
+	c.charge(o.client, -o.weight)
 	delete(o.client.orders, o.id)
 	heap.Remove(&c.orders, o.index)
 }

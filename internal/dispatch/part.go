@@ -4,6 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternfeed/ebb/internal/lanewire"
 	"github.com/lanternfeed/ebb/internal/mono"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -59,11 +62,13 @@ func (p *part) tried(h *Host) bool {
 }
 
 func (c *Cell) takePart(o *order, m *pb.Part) {
-	size, ok := 0, len(m.Steps) > 0 && len(m.Steps) <= maxStages && m.Share > 0 && m.Share <= 1
+	size, ok := proto.Size(m), len(m.Steps) > 0 && len(m.Steps) <= lanewire.MaxSteps && m.Share > 0 && m.Share <= 1
+	besideCalls := size
 	for _, step := range m.Steps {
-		size, ok = size+len(step.Call)+stepOverhead, ok && int(step.Stage) < len(o.stages)
+		size, ok = size+(1+len(step.Carries))*stepOverhead, ok && int(step.Stage) < len(o.stages)
+		besideCalls -= len(step.Call)
 	}
-	if !ok || len(o.parts) >= MaxParts {
+	if !ok || besideCalls > maxBesideCalls || len(o.parts) >= MaxParts {
 		c.drop(o)
 		return
 	}
@@ -78,8 +83,12 @@ func (c *Cell) takePart(o *order, m *pb.Part) {
 
 // hold counts bytes that a part keeps in memory, and reports whether they are within the limits.
 func (c *Cell) hold(p *part, bytes int) bool {
-	client := p.order.client
-	p.held, client.held = p.held+bytes, client.held+bytes
+	p.held += bytes
+	return c.charge(p.order.client, bytes)
+}
+
+func (c *Cell) charge(client *Client, bytes int) bool {
+	client.held += bytes
 	return c.cfg.Held.Add(int64(bytes)) <= MaxHeld && client.held <= MaxClientHeld
 }
 

@@ -9,11 +9,12 @@ import (
 const (
 	MaxOrders       = 1 << 16
 	MaxClientOrders = 1 << 14
-	MaxParts        = 256
+	MaxParts        = 1024
 	MaxHeld         = 256 << 20
 	MaxClientHeld   = 64 << 20
 
 	maxStages, maxDraws, maxPlans = 16, 8, 256
+	maxOrderSize, maxBesideCalls  = 32 << 10, 16 << 10
 	stepOverhead                  = 256
 	FirstRedial, LastRedial       = 20 * time.Millisecond, 500 * time.Millisecond
 	maxJob                        = 4<<20 + 32<<10
@@ -75,4 +76,5 @@ var (
 	tripPatience  = knob.F("tripPatience", 1.5)
 	leastPatience = knob.D("leastPatience", 1)
 )
+
 const whole = 0.999

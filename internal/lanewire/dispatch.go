@@ -23,6 +23,8 @@ const (
 	MaxEncoded = MaxFrame + 32<<10
 	// MaxDispatchFrame leaves room for the rest of a frame.
 	MaxDispatchFrame = MaxEncoded + 64<<10
+	// MaxSteps limits the calls of one part.
+	MaxSteps = 16
 )
 
 // Size adds up the lengths of some encoded messages.

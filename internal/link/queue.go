@@ -3,6 +3,7 @@ package link
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -13,6 +14,9 @@ import (
 const (
 	// MaxQueued is how many bytes a Queue holds for a peer that is not reading. Past it, the Conn is closed.
 	MaxQueued = 64 << 20
+	// MaxShared is how many bytes the Queues that share a count hold between them. Past it,
+	// a Conn is closed when its Queue has over fairShare.
+	MaxShared, fairShare = 256 << 20, 64 << 10
 	// writeSize is about the most that is gathered into one write.
 	writeSize = 64 << 10
 	// frameWeight is the memory of a queued frame, beyond its payload.
@@ -22,13 +26,15 @@ const (
 // Queue sends frames in order, and never makes its caller wait for the peer or for a
 // large frame to be encoded. Any goroutine may use it. A frame that cannot be sent closes the Conn.
 type Queue struct {
-	wake wait.Signal
+	wake   wait.Signal
+	shared *atomic.Int64
 
 	mu      sync.Mutex
 	conn    *Conn // nil until Run
 	frames  []queued
 	bytes   int
 	writing bool
+	over    bool // set once a frame has been dropped, or Converse has ended
 }
 
 type queued struct {
@@ -38,7 +44,12 @@ type queued struct {
 }
 
 // NewQueue returns a Queue that holds its frames until Run.
-func NewQueue() *Queue { return &Queue{wake: wait.NewSignal()} }
+func NewQueue() *Queue { return NewSharedQueue(new(atomic.Int64)) }
+
+// NewSharedQueue returns a Queue that counts its bytes in shared too, until Converse ends.
+func NewSharedQueue(shared *atomic.Int64) *Queue {
+	return &Queue{wake: wait.NewSignal(), shared: shared}
+}
 
 // Put queues a frame, which must not be changed afterwards and has about size bytes of
 // payload. Frames that are put before the writer next runs leave in one write.
@@ -49,14 +60,28 @@ func (q *Queue) Put(kind byte, m proto.Message, size int) {
 }
 
 func (q *Queue) putLocked(kind byte, m proto.Message, size int) {
-	if q.bytes > MaxQueued {
+	if q.over = q.over || q.bytes > MaxQueued || q.bytes > fairShare && q.shared.Load() > MaxShared; q.over {
 		if q.conn != nil {
 			_ = q.conn.Close()
 		}
 		return
 	}
-	q.frames, q.bytes = append(q.frames, queued{kind, m, size + frameWeight}), q.bytes+size+frameWeight
+	q.frames = append(q.frames, queued{kind, m, size + frameWeight})
+	q.countLocked(size + frameWeight)
 	q.wake.Raise()
+}
+
+func (q *Queue) countLocked(bytes int) {
+	q.bytes += bytes
+	q.shared.Add(int64(bytes))
+}
+
+// discard drops what is queued, and whatever is put later.
+func (q *Queue) discard() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.countLocked(-q.bytes)
+	q.frames, q.over = nil, true
 }
 
 var ended = func() context.Context {
@@ -82,11 +107,13 @@ func (q *Queue) Run(ctx context.Context, c *Conn, gather func()) {
 	for {
 		q.mu.Lock()
 		for _, f := range batch {
-			q.bytes -= f.weight
+			q.countLocked(-f.weight)
 		}
 		clear(batch)
 		batch, q.frames = q.frames, batch[:0]
-		q.conn, q.writing = c, len(batch) > 0
+		if q.conn, q.writing = c, len(batch) > 0; q.over {
+			_ = c.Close()
+		}
 		q.mu.Unlock()
 		if len(batch) > 0 {
 			if c.writeAll(ctx, batch) != nil {
@@ -135,6 +162,7 @@ func Converse[M any, P interface {
 	defer writer.Wait()
 	defer cancel()
 	writer.Go(func() {
+		defer q.discard()
 		defer c.Close()
 		q.Run(ctx, c, gather)
 	})

@@ -44,7 +44,7 @@ type Trip time.Duration
 // Hear takes a frame that has just arrived, and that its sender stamped with Remote.Least.
 // A rise counts only so far, since one hiccup is not distance.
 func (t *Trip) Hear(now, sent Time) {
-	const gain, rise = 8, time.Millisecond
+	const gain, rise, most = 8, time.Millisecond, time.Minute
 	old := time.Duration(*t)
-	*t = Trip(old + (min(max(now.Sub(sent), 0), 2*old+rise)-old)/gain)
+	*t = Trip(old + (min(max(now.Sub(sent), 0), 2*old+rise, most)-old)/gain)
 }

@@ -13,6 +13,8 @@ type lane struct {
 	seen uint64 // its last job
 	trip mono.Trip
 	told stance
+
+	seenAtPing uint64
 }
 
 // Connect greets a dispatcher. Its lane is a number that has not been used before.
@@ -45,6 +47,11 @@ func (s *Scheduler) Hear(now mono.Time, id uint64, m *pb.ToGate) {
 		s.take(now, l, m.Job)
 	}
 	if s.Advance(now); m.Ping {
-		s.tell(now, l, &pb.FromGate{})
+		// A trip that is too long for any job would otherwise never be measured again.
+		if l.seen == l.seenAtPing {
+			l.trip /= 2
+		}
+		l.seenAtPing = l.seen
+		s.tell(now, l, &pb.FromGate{Pong: true})
 	}
 }

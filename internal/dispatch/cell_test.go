@@ -1,0 +1,260 @@
+package dispatch
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternfeed/ebb/internal/directory"
+	"github.com/lanternfeed/ebb/internal/mono"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+func TestAPartGoesFromStepToStepAndIsAnsweredOnce(t *testing.T) {
+	r := newRig(t)
+	part := through(0, 1)
+	part.Number, part.Steps[1].Carries = 7, []*pb.Carry{{From: 1, To: 2}}
+	r.send(1, r.order(on("store"), on("model")), part)
+	r.expectNoJobs(shardB, replica1, replica2)
+	r.report(answer("first"), shardA)
+	if j := r.report(answer("second"), replica1, replica2); len(j.Replies) != 1 || string(j.Replies[0]) != "first" {
+		t.Errorf("the second step's job was %v", j)
+	}
+	if m := r.about(1); m.GetPart() != 7 || len(m.Replies) != 2 || string(m.Replies[1]) != "second" || m.Gates[0] != shardA {
+		t.Errorf("the client was told %v", m)
+	}
+	told := len(r.told)
+	r.say(shardA, &pb.FromGate{Job: 1, News: pb.JobNews_JOB_NEWS_ANSWERED})
+	if r.wait(time.Second); len(r.told) != told {
+		t.Errorf("then it was told %v", r.told[told:])
+	}
+	r.expectEmpty()
+}
+
+func TestAStepThatFailsEndsItsPart(t *testing.T) {
+	r := newRig(t)
+	r.send(1, r.order(on("store"), on("model")), through(0, 1))
+	failure := answer("no")
+	failure.Failed = true
+	r.report(failure, shardA)
+	if m := r.about(1); len(m.GetReplies()) != 1 {
+		t.Errorf("the client was told %v", m)
+	}
+	r.expectNoJobs(replica1, replica2)
+}
+
+func TestCallsThatComeLateNeverStart(t *testing.T) {
+	for name, delay := range map[string]func(*rig){
+		"an order held by a cut": func(r *rig) {
+			o := r.order(on("model"))
+			r.wait(101 * ms)
+			r.send(1, o, through(0))
+		},
+		"a part that a paused dispatcher reads before its timer runs": func(r *rig) {
+			r.send(1, r.order(on("store")), nil)
+			r.time = r.time.Add(101 * ms)
+			r.send(1, nil, through(0))
+		},
+		"a step whose turn comes after a pause": func(r *rig) {
+			r.send(1, r.order(on("store"), on("model")), through(0, 1))
+			r.time = r.time.Add(101 * ms)
+			r.report(answer("first"), shardA)
+		},
+		"an order after the dispatcher's lease": func(r *rig) {
+			r.Renew(r.time, r.time.Add(ms))
+			r.time = r.time.Add(2 * ms)
+			r.send(1, r.order(on("model")), through(0))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			delay(r)
+			r.wait(time.Second)
+			r.expectNoJobs(replica1, replica2, shardA)
+			r.expectEmpty()
+		})
+	}
+}
+
+func TestAStrangerAtAGatesAddressGetsNoWork(t *testing.T) {
+	r := newRig(t)
+	r.Lost(r.time, r.gates[shardA].Host)
+	if r.say(shardA, &pb.FromGate{Gate: shardB}) || r.say(shardA, &pb.FromGate{}) {
+		t.Error("the stranger was taken for the gate")
+	}
+	r.send(1, r.order(on("store")), through(0))
+	if got := r.about(1).GetVerdict(); got != pb.Verdict_VERDICT_NO_HOST {
+		t.Errorf("the verdict was %v", got)
+	}
+	r.expectNoJobs(shardA, shardB)
+}
+
+// losses are the ways in which a cell learns that gates are gone.
+var losses = map[string]func(r *rig, gates ...uint64){
+	"reset": func(r *rig, gates ...uint64) {
+		for _, id := range gates {
+			r.Lost(r.time, r.gates[id].Host)
+		}
+	},
+	"notice": func(r *rig, gates ...uint64) {
+		for _, id := range gates {
+			g := r.gates[id]
+			g.intake = pb.Intake_INTAKE_NONE
+			for r.say(id, &pb.FromGate{}); len(g.jobs) > 0; {
+				r.report(refusal(), id)
+			}
+		}
+	},
+	"directory": func(r *rig, gates ...uint64) {
+		members := slices.Clone(fleet)
+		for i, m := range members {
+			members[i] = directory.Member{ID: m.ID, Opportunistic: m.Opportunistic, Usable: !slices.Contains(gates, m.ID)}
+		}
+		r.SetGates(r.time, members)
+	},
+}
+
+func TestWorkPricedOnReplicasNeverGoesToAReservedHost(t *testing.T) {
+	for how, lose := range losses {
+		for name, stage := range map[string]*pb.OrderStage{
+			"its own pool":   {Pool: "model", Or: "serving", CostNs: int64(ms)},
+			"its other pool": {Pool: "serving", Or: "model", OrIsCheaper: true, CostNs: int64(ms)},
+		} {
+			t.Run(how+" of "+name, func(t *testing.T) {
+				r := newRig(t)
+				r.send(1, r.order(stage), through(0))
+				r.send(2, r.order(on("store"), stage), through(0, 1))
+				lose(r, replica1, replica2)
+				r.report(answer("first"), shardA)
+				r.send(3, r.order(stage), through(0))
+				r.wait(time.Second)
+				r.expectNoJobs(reserved1, reserved2)
+				r.expectEmpty()
+			})
+		}
+	}
+}
+
+func TestLostCapacityLeadsToNoSecondChoice(t *testing.T) {
+	for how, lose := range losses {
+		for name, gates := range map[string][]uint64{"the shard": {shardA}, "a later stage's pool": {reserved1, reserved2}} {
+			t.Run(how+" of "+name, func(t *testing.T) {
+				r := newRig(t)
+				send := func(id uint64, p *pb.Part) {
+					o := r.order(on("store"), on("serving"))
+					o.Second, o.SecondCostNs = 10, int64(ms)
+					r.send(id, o, p)
+				}
+				send(1, through(0, 1))
+				send(2, nil)
+				lose(r, gates...)
+				send(3, through(0, 1))
+				r.wait(time.Second)
+				for _, m := range r.told {
+					if m.Verdict == pb.Verdict_VERDICT_SWITCH || m.Verdict == pb.Verdict_VERDICT_BUSY {
+						t.Errorf("the client was told %v", m)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestAJobOnALostConnectionIsNotSentAgain(t *testing.T) {
+	r := newRig(t)
+	jobs := 0
+	var first *Host
+	r.onJob = func(h *Host, _ *pb.Job) { jobs, first = jobs+1, h }
+	r.send(1, r.order(on("model")), through(0))
+	r.Lost(r.time, first)
+	if r.wait(time.Second); jobs != 1 || r.about(1).GetVerdict() != pb.Verdict_VERDICT_DROPPED {
+		t.Errorf("%d jobs were sent, and the client was told %v", jobs, r.about(1))
+	}
+}
+
+func TestClientsAreSentElsewhereWhileGatesTalkButCannotHear(t *testing.T) {
+	r := newRig(t)
+	hear := func(deaf bool) string {
+		for range 1000 {
+			for _, m := range fleet {
+				g := r.gates[m.ID]
+				g.pinged, g.deaf = g.deaf && !deaf, deaf // The cut held a ping.
+				r.say(m.ID, &pb.FromGate{})
+			}
+			r.wait(ms)
+		}
+		return r.about(0).Closed
+	}
+	if closed := hear(true); closed != noGates {
+		t.Errorf("a second into the cut, clients have been told %q", closed)
+	}
+	if closed := hear(false); closed != "" {
+		t.Errorf("a second after it, clients have been told %q", closed)
+	}
+}
+
+func TestClientsAreSentElsewhereBeforeTheLeaseEnds(t *testing.T) {
+	r := newRig(t)
+	r.Renew(r.time, r.time.Add(4*time.Second))
+	if r.wait(3900 * ms); r.about(0).Closed != noLease {
+		t.Errorf("clients have been told %v", r.about(0))
+	}
+}
+
+func TestAFloodIsHeldWithinTheLimitWhateverFieldCarriesIt(t *testing.T) {
+	for name, fill := range map[string]func(*pb.Order, *pb.Part, string){
+		"a call":  func(_ *pb.Order, p *pb.Part, s string) { p.Steps[0].Call = []byte(s) },
+		"a plan":  func(o *pb.Order, _ *pb.Part, s string) { o.Plan = s },
+		"a stage": func(o *pb.Order, _ *pb.Part, s string) { o.Stages[0].Name = s },
+		"carries": func(_ *pb.Order, p *pb.Part, s string) {
+			p.Steps[0].Carries = slices.Repeat([]*pb.Carry{{}}, len(s)/64)
+		},
+		"a later kind": func(_ *pb.Order, p *pb.Part, s string) { p.ProtoReflect().SetUnknown([]byte(s)) },
+	} {
+		for _, size := range []int{16 << 10, 1 << 20} {
+			r := newRig(t)
+			o, p := r.order(on("model")), through(0)
+			o.Begun, o.Cutoff = true, math.MaxInt64
+			fill(o, p, strings.Repeat("x", size))
+			r.onJob = func(_ *Host, j *pb.Job) {
+				if rest := proto.Size(j) - len(j.Call); rest > 64<<10 {
+					t.Fatalf("%s: a job has %d bytes beside its call, so its frame may not fit", name, rest)
+				}
+			}
+			for id := range uint64(2 * MaxClientHeld / size) {
+				r.FromClient(r.time, r.client, &pb.FromClient{Id: id + 1, Order: o, Part: p})
+			}
+			if kept := len(r.orders) * size; kept > MaxClientHeld {
+				t.Errorf("%s of %d bytes: %d MB are kept for one client", name, size, kept>>20)
+			}
+			r.Leave(r.time, r.client)
+			r.expectEmpty()
+		}
+	}
+}
+
+func TestAPlanMayHaveAllItsCallsOutAtOnce(t *testing.T) {
+	const calls = 1024 // as docs/sdk.md says
+	r := newRig(t)
+	o := r.order(on("store"))
+	o.Stages[0].CostNs, o.Cutoff = 1000, int64(r.time.Add(time.Second))
+	for range calls {
+		r.send(1, o, through(0))
+	}
+	for range calls {
+		r.report(answer(""), shardA)
+	}
+}
+
+func TestNoOrderOutlivesTheLongestWindow(t *testing.T) {
+	r := newRig(t)
+	o := r.order(on("store"))
+	o.Cutoff = int64(mono.Time(math.MaxInt64))
+	r.send(1, o, through(0))
+	r.wait(maxWindow)
+	r.expectEmpty()
+}
