@@ -56,7 +56,6 @@ func (h *host) flip(path string, at int, bits byte) {
 }
 
 func TestALoneNodeMendsAFlippedBitInItsLog(t *testing.T) {
-	t.Parallel()
 	var log lines
 	c := startCluster(t, 1, log.collect)
 	h := c.hosts[0]
@@ -73,7 +72,6 @@ func TestALoneNodeMendsAFlippedBitInItsLog(t *testing.T) {
 }
 
 func TestALoneNodeDoesNotStartWithoutWhatItAcknowledged(t *testing.T) {
-	t.Parallel()
 	for name, damage := range map[string]func(h *host, segment string){
 		"a byte is spoiled": func(h *host, segment string) { h.flip(segment, -100, 0xff) },
 		"the file is cut short": func(h *host, segment string) {
@@ -103,7 +101,6 @@ func TestALoneNodeDoesNotStartWithoutWhatItAcknowledged(t *testing.T) {
 }
 
 func TestADamagedLastWriteCostsNothingIfItIsHeldElsewhere(t *testing.T) {
-	t.Parallel()
 	test := func(size int, before func(*host)) func(*testing.T) {
 		return func(t *testing.T) {
 			var log lines
@@ -119,7 +116,7 @@ func TestADamagedLastWriteCostsNothingIfItIsHeldElsewhere(t *testing.T) {
 			}
 		}
 	}
-	together(t, map[string]func(*testing.T){"by the database": test(1, (*host).flush), "by other nodes": test(3, func(*host) {})})
+	inTurn(t, map[string]func(*testing.T){"by the database": test(1, (*host).flush), "by other nodes": test(3, func(*host) {})})
 }
 
 func (h *host) flush() {
@@ -155,7 +152,6 @@ var spoilers = map[string]func(*host){
 }
 
 func TestDamageOnTheLeaderDoesNotBlockAFollowersRepair(t *testing.T) {
-	t.Parallel()
 	tests := map[string]func(*testing.T){}
 	for name, spoil := range spoilers {
 		tests[name] = func(t *testing.T) {
@@ -170,11 +166,10 @@ func TestDamageOnTheLeaderDoesNotBlockAFollowersRepair(t *testing.T) {
 			c.verify()
 		}
 	}
-	together(t, tests)
+	inTurn(t, tests)
 }
 
 func TestDamagedDatabasesAreCopiedAgainFromTheOneThatIsSound(t *testing.T) {
-	t.Parallel()
 	tests := map[string]func(*testing.T){}
 	for name, spoil := range spoilers {
 		tests[name] = func(t *testing.T) {
@@ -189,5 +184,5 @@ func TestDamagedDatabasesAreCopiedAgainFromTheOneThatIsSound(t *testing.T) {
 			}
 		}
 	}
-	together(t, tests)
+	inTurn(t, tests)
 }

@@ -43,6 +43,13 @@ func together(t *testing.T, tests map[string]func(*testing.T)) {
 	running.Wait()
 }
 
+// inTurn runs subtests one by one. Under -race, many more groups at once starve each other into endless elections.
+func inTurn(t *testing.T, tests map[string]func(*testing.T)) {
+	for name, test := range tests {
+		t.Run(name, test)
+	}
+}
+
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)

@@ -19,7 +19,6 @@ func (c *cluster) refusedAsThin(oldAddr, newAddr string) {
 }
 
 func TestNoRunOfChangesLeavesWritesOnTooFewDisks(t *testing.T) {
-	t.Parallel()
 	const x, y = "127.0.0.1:1", "127.0.0.1:2" // Nothing runs there.
 	test := func(size int, changes func(c *cluster, b, d string)) func(*testing.T) {
 		return func(t *testing.T) {
@@ -31,7 +30,7 @@ func TestNoRunOfChangesLeavesWritesOnTooFewDisks(t *testing.T) {
 		}
 	}
 	twice := func(c *cluster, b, d string) { c.replace(b, x); c.refusedAsThin(d, y) }
-	together(t, map[string]func(*testing.T){
+	inTurn(t, map[string]func(*testing.T){
 		"replace twice":         test(3, twice),
 		"replace twice in five": test(5, twice),
 		"replace and remove":    test(3, func(c *cluster, b, d string) { c.replace(b, x); c.refusedAsThin(d, "") }),
@@ -46,7 +45,6 @@ func TestNoRunOfChangesLeavesWritesOnTooFewDisks(t *testing.T) {
 }
 
 func TestAWipedNodeWaitsForItsSeatWhileAnotherIsVacant(t *testing.T) {
-	t.Parallel()
 	c := startCluster(t, 5)
 	gone, wiped := c.hosts[0], c.hosts[1]
 	fresh := c.addHost()
@@ -67,7 +65,6 @@ func TestAWipedNodeWaitsForItsSeatWhileAnotherIsVacant(t *testing.T) {
 
 // The old node may be wiped as soon as the command returns.
 func TestReplaceWaitsUntilTheRemainingVotersHoldEverything(t *testing.T) {
-	t.Parallel()
 	c := startCluster(t, 3)
 	followers := c.except(c.leader())
 	old, slow := followers[0], followers[1]
