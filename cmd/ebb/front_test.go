@@ -70,10 +70,12 @@ var modelWires = map[string]modelWire{
 		serve: func(t testing.TB, model func(string) string) string {
 			l, server := must(net.Listen("tcp", "127.0.0.1:0")), grpc.NewServer()
 			server.RegisterService(&grpc.ServiceDesc{ServiceName: "test.Model", Methods: []grpc.MethodDesc{{MethodName: "Score",
-				Handler: func(_ any, _ context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+				Handler: func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 					var in wrapperspb.StringValue
 					err := decode(&in)
-					return wrapperspb.String(model(in.GetValue())), err
+					text := model(in.GetValue())
+					_ = grpc.SetTrailer(ctx, metadata.Pairs("text-bin", text))
+					return wrapperspb.String(text), err
 				}}}}, nil)
 			go func() { _ = server.Serve(l) }()
 			t.Cleanup(server.Stop)
@@ -86,8 +88,11 @@ var modelWires = map[string]modelWire{
 				ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(context.Background(), "ebb-user", user), patience)
 				defer cancel()
 				var out wrapperspb.StringValue
-				var header metadata.MD
-				err := conn.Invoke(ctx, scorePath, wrapperspb.String(request), &out, grpc.Header(&header))
+				var header, trailer metadata.MD
+				err := conn.Invoke(ctx, scorePath, wrapperspb.String(request), &out, grpc.Header(&header), grpc.Trailer(&trailer))
+				if err == nil && strings.Join(trailer["text-bin"], ",") != out.GetValue() {
+					err = fmt.Errorf("the trailer is another answer's: %v", trailer)
+				}
 				return scored{out.GetValue(), strings.Join(header["ebb-label"], ","), strings.Join(header["ebb-token"], ",")}, err
 			}
 		},

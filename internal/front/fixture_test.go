@@ -1,6 +1,7 @@
 package front
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"log/slog"
@@ -49,7 +50,14 @@ func startFront(t testing.TB, backend string, client *ebb.Client) (*Front, strin
 type stage func(ctx context.Context, method string, in, out proto.Message) error
 
 func (s stage) Invoke(ctx context.Context, method string, in, out any, _ ...grpc.CallOption) error {
-	return s(ctx, method, in.(proto.Message), out.(proto.Message))
+	raw, ok := in.(*[]byte)
+	if !ok {
+		return s(ctx, method, in.(proto.Message), out.(proto.Message))
+	}
+	var request, reply message
+	err := cmp.Or(proto.Unmarshal(*raw, &request), s(ctx, method, &request, &reply))
+	*out.(*[]byte) = must(proto.Marshal(&reply))
+	return err
 }
 
 func (stage) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {
@@ -62,11 +70,8 @@ var heavy stage = func(_ context.Context, _ string, in, out proto.Message) error
 		proto.Merge(out, &pb.TunnelResponse{Status: http.StatusOK, Body: append([]byte("heavy:"), r.GetBody()...), Headers: []*pb.TunnelHeader{{Name: "Model", Value: []byte("heavy")}}})
 		return nil
 	}
-	var request message
-	if err := proto.Unmarshal(must(proto.Marshal(in)), &request); err != nil {
-		return err
-	}
-	return proto.Unmarshal(must(proto.Marshal(&message{Value: append([]byte("heavy:"), request.Value...)})), out)
+	out.(*message).Value = append([]byte("heavy:"), in.(*message).GetValue()...)
+	return nil
 }
 
 // endings are the ways for a plan to end. Only the first is served.

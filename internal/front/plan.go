@@ -16,10 +16,10 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbhttp"
+	"github.com/lanternfeed/ebb/internal/lanewire"
 )
 
 // grpcPrefix is the length of a gRPC message's flag of compression and its size.
@@ -56,17 +56,15 @@ func (p plan) runGRPC(ctx context.Context, c *call, method string) (*answer, err
 	if err != nil {
 		return nil, err
 	}
-	// To Empty every field is unknown, and protobuf carries unknown fields as they are.
-	var in, out emptypb.Empty
-	in.ProtoReflect().SetUnknown(message)
+	var reply []byte
+	codec := lanewire.RawCodec(lanewire.CodecOf(metadata.MD{"content-type": c.header["Content-Type"]}))
 	var header, trailer metadata.MD
 	ctx = metadata.NewOutgoingContext(ctx, toMetadata(c.header))
-	if err := ebb.Stage(ctx, p.pool).Invoke(ctx, method, &in, &out, grpc.Header(&header), grpc.Trailer(&trailer)); err != nil {
+	if err := ebb.Stage(ctx, p.pool).Invoke(ctx, method, &message, &reply, grpc.ForceCodec(codec), grpc.Header(&header), grpc.Trailer(&trailer)); err != nil {
 		return nil, err
 	}
-	message = out.ProtoReflect().GetUnknown()
 	a := &answer{status: http.StatusOK, header: fromMetadata(header), trailer: fromMetadata(trailer)}
-	a.body = append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...)
+	a.body = append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(reply))), reply...)
 	a.header.Set("Content-Type", c.header.Get("Content-Type"))
 	a.trailer.Set("Grpc-Status", "0")
 	return a, nil

@@ -37,7 +37,7 @@ func (b *grpcBackend) attach(g *gate.Gate, guard guard) {
 		incoming, _ := metadata.FromIncomingContext(ctx)
 		md := metadata.Join(incoming)
 		md.Set(ebbhttp.ExtraHeader, "1")
-		codec := rawCodec{lanewire.CodecOf(incoming)}
+		codec := lanewire.RawCodec(lanewire.CodecOf(incoming))
 		var header, trailer metadata.MD
 		err = guard(metadata.NewOutgoingContext(ctx, md), func(ctx context.Context) error {
 			return b.extra.Invoke(ctx, method, &in, &out, grpc.ForceCodec(codec), grpc.Header(&header), grpc.Trailer(&trailer))
@@ -60,21 +60,9 @@ func (b *grpcBackend) probe(ctx context.Context) error {
 }
 
 func (b *grpcBackend) warm(ctx context.Context, w Warmup) error {
-	return b.extra.Invoke(ctx, w.Target, &w.Body, new([]byte), grpc.ForceCodec(rawCodec{proto.Name}))
+	return b.extra.Invoke(ctx, w.Target, &w.Body, new([]byte), grpc.ForceCodec(lanewire.RawCodec(proto.Name)))
 }
 
 func (*grpcBackend) protocols() []string { return []string{"h2", "http/1.1"} }
 
 func (b *grpcBackend) close() { _ = b.extra.Close() }
-
-// rawCodec passes encoded messages, as *[]byte, through unread.
-type rawCodec struct{ name string }
-
-func (c rawCodec) Name() string { return c.name }
-
-func (rawCodec) Marshal(v any) ([]byte, error) { return *v.(*[]byte), nil }
-
-func (rawCodec) Unmarshal(data []byte, v any) error {
-	*v.(*[]byte) = data
-	return nil
-}
