@@ -16,9 +16,10 @@ const (
 	// Cores is the most cores that a cell should have, and twice the fewest. They make
 	// about a quarter of the calls that a dispatcher can pass on one core.
 	Cores = 100
-	// fullCores is as large as cells grow to spare a small shard more dispatchers.
-	fullCores = 3 * Cores
-	// fewDispatchers is how many cells may share a gate, unless cells would pass fullCores.
+	// Cells grow up to fullCores rather than have fewer than leastGates gates, among which
+	// pools split badly, or have more than fewDispatchers of them share a gate.
+	fullCores      = 3 * Cores
+	leastGates     = 25
 	fewDispatchers = 4
 
 	// MaxDispatchers is the most cells that ever share a gate. Further cells go without.
@@ -48,9 +49,9 @@ func Number(name string) uint32 {
 }
 
 // bounds returns the fewest and the most cells for a fleet, whose smallest pool or
-// shard has that many gates. Between them there is no reason to change the number.
-func bounds(cores, smallest int) (fewest, most int) {
-	limit := min(max(fewDispatchers*smallest, ceilDiv(cores, fullCores)), Max)
+// shard has smallest of its gates. Between them there is no reason to change the number.
+func bounds(cores, gates, smallest int) (fewest, most int) {
+	limit := min(max(min(fewDispatchers*smallest, gates/leastGates), ceilDiv(cores, fullCores)), Max)
 	fewest = min(ceilDiv(cores, Cores), limit)
 	return fewest, min(max(cores/(Cores/2), fewest), limit)
 }

@@ -187,14 +187,14 @@ func (gr *group) succeed(now mono.Time) {
 
 // resize opens cells as soon as they are needed, and closes them only after shrinkAfter.
 func (f *Former) resize(now mono.Time, groups []*group) {
-	cores, smallest := 0, math.MaxInt
+	cores, gates, smallest := 0, 0, math.MaxInt
 	for _, gr := range groups {
-		smallest = min(smallest, len(gr.counted))
+		gates, smallest = gates+len(gr.counted), min(smallest, len(gr.counted))
 		for _, g := range gr.counted {
 			cores += g.cores
 		}
 	}
-	fewest, most := bounds(cores, smallest)
+	fewest, most := bounds(cores, gates, smallest)
 	if f.count < fewest {
 		f.count, f.wary = fewest, now
 	}

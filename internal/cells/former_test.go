@@ -102,10 +102,10 @@ func (f *fleet) check(t *testing.T) {
 		}
 		mostDispatchers = max(mostDispatchers, slices.Max(dispatchers))
 	}
-	if mostDispatchers > fewDispatchers && n > ceilDiv(total, fullCores) {
-		t.Fatalf("a gate has %d dispatchers, though %d cells have only %d cores", mostDispatchers, n, total)
+	if (mostDispatchers > fewDispatchers || len(f.records) < n*leastGates) && n > ceilDiv(total, fullCores) {
+		t.Fatalf("%d gates have up to %d dispatchers, though %d cells have only %d cores", len(f.records), mostDispatchers, n, total)
 	}
-	if n > 1 && total/n < Cores/2 || total/n > fullCores || total/n > Cores && mostDispatchers < fewDispatchers {
+	if n > 1 && total/n < Cores/2 || total/n > fullCores || total/n > Cores && mostDispatchers < fewDispatchers && len(f.records) >= (n+1)*leastGates {
 		t.Fatalf("%d cores are in %d cells", total, n)
 	}
 }

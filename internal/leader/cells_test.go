@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/cells"
 	"github.com/lanternfeed/ebb/internal/directory"
+	"github.com/lanternfeed/ebb/internal/renew"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -18,8 +19,8 @@ func TestCellsFormAndOutliveLeadersAndRelays(t *testing.T) {
 	const count = 4
 	f := newFleet(t, 1, true)
 	f.directory = directory.New(f.clock(&f.board))
-	for i := range uint64(42) {
-		gate := &ebbv1.GateRecord{Id: 100 + i, Addr: fmt.Sprint("host:", i), Pool: "serving", Cores: 8}
+	for i := range uint64(102) {
+		gate := &ebbv1.GateRecord{Id: 100 + i, Addr: fmt.Sprint("host:", i), Pool: "serving", Cores: 3}
 		if i < 6 {
 			gate.Pool, gate.Shard = "feature", fmt.Sprint(i%2)
 		}
@@ -49,8 +50,10 @@ func TestCellsFormAndOutliveLeadersAndRelays(t *testing.T) {
 	for i, p := range clients {
 		demand[cells.Number(homes[i])] += float64(p.report.GetRequests())
 		gates, pools := p.client.Supply()
-		if len(pools) != 3 || len(pools[0].LostShards) > 0 || len(gates) != len(members[cells.Number(homes[i])]) {
-			t.Fatalf("a client of cell %q has %d gates and the pools %v", homes[i], len(gates), pools)
+		if len(pools) != 3 || len(pools[0].LostShards) > 0 || slices.ContainsFunc(gates, func(g renew.Gate) bool {
+			return !slices.ContainsFunc(members[cells.Number(homes[i])], func(m directory.Member) bool { return m.ID == g.ID })
+		}) {
+			t.Fatalf("a client of cell %q has the gates %v and the pools %v", homes[i], gates, pools)
 		}
 	}
 	if slices.Max(demand[:]) > 1.25*slices.Min(demand[:]) {
