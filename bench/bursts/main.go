@@ -124,7 +124,11 @@ func baseline(url string, next func(*rand.Rand) (int, time.Duration), d time.Dur
 		for range n {
 			calls.Go(func() {
 				began := time.Now()
-				_ = must(client.Get(url)).Body.Close()
+				resp, err := client.Get(url)
+				if err != nil {
+					log.Fatal(err)
+				}
+				_ = resp.Body.Close()
 				mu.Lock()
 				defer mu.Unlock()
 				took = append(took, time.Since(began))
