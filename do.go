@@ -30,7 +30,11 @@ func Do[T any](ctx context.Context, c *Client, req Request, baseline func(contex
 		Deadline: deadline(ctx, req.Deadline, now.Sub(start)), Hints: req.Hints, Exclude: req.Exclude,
 		Has: func(plan string) bool { return plans.named(plan) != nil },
 	}
+	in.Barred = c.script.Barred != nil && c.script.Barred(ctx)
 	d := c.decide(now, &in)
+	if c.script.Decided != nil {
+		c.script.Decided(ctx, d.Cutoff)
+	}
 
 	var res Result[T]
 	var extra *race[T]

@@ -45,6 +45,8 @@ type Request struct {
 	// FirstHost, if set, gives the position in FrontendConfig.Serving of the host that
 	// a stage of baseline tries first. The default is a random one, seeded by ID.
 	FirstHost func(Stage) int
+	// OnBaseline, if set, is called when baseline's ranking is ready.
+	OnBaseline func()
 }
 
 // Reply is a labeled ranking.

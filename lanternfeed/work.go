@@ -85,6 +85,9 @@ func (w *Work) Light(ctx context.Context) (base ranking.Ranking, err error) {
 	})
 	if err == nil {
 		w.ranked.Publish(base)
+		if done := w.Request.OnBaseline; done != nil {
+			done()
+		}
 	}
 	return base, err
 }

@@ -25,16 +25,17 @@ type labCmd struct {
 
 // pairFlags are what a real run and a simulated one both take.
 type pairFlags struct {
-	Out       string        `required:"" placeholder:"DIR" help:"Folder for the raw files and the report."`
-	Overwrite bool          `help:"Delete the runs that the folder already holds."`
-	Hosts     int           `default:"25" help:"How many hosts (default ${default})."`
-	HostCores int           `default:"1" help:"Cores for each host (default ${default})."`
-	Cells     int           `help:"How many cells (default: as many as leave each 25 hosts)."`
-	Pairs     int           `default:"3" help:"Pairs of runs (default ${default}). More are added, up to 9, while the verdict is inconclusive."`
-	NoMore    bool          `name:"no-more-pairs" help:"Add no pairs."`
-	Seed      *uint64       `placeholder:"S" help:"The first pair's seed (default: the scenario's)."`
-	RoundTrip time.Duration `placeholder:"2ms" help:"Add this round trip, and up to a fifth more, to every link between two nodes."`
-	Config    string        `group:"Variants" placeholder:"FILE" help:"Ebb's configuration, in place of the one made from the scenario."`
+	Out        string        `required:"" placeholder:"DIR" help:"Folder for the raw files and the report."`
+	Overwrite  bool          `help:"Delete the runs that the folder already holds."`
+	Hosts      int           `default:"25" help:"How many hosts (default ${default})."`
+	HostCores  int           `default:"1" help:"Cores for each host (default ${default})."`
+	Cells      int           `help:"How many cells (default: as many as leave each 25 hosts)."`
+	Pairs      int           `default:"3" help:"Pairs of runs (default ${default}). More are added, up to 9, while the verdict is inconclusive."`
+	NoMore     bool          `name:"no-more-pairs" help:"Add no pairs."`
+	Seed       *uint64       `placeholder:"S" help:"The first pair's seed (default: the scenario's)."`
+	Interleave bool          `help:"Give both halves extra work in every other second, and judge latency by on against off. For noisy machines."`
+	RoundTrip  time.Duration `placeholder:"2ms" help:"Add this round trip, and up to a fifth more, to every link between two nodes."`
+	Config     string        `group:"Variants" placeholder:"FILE" help:"Ebb's configuration, in place of the one made from the scenario."`
 }
 
 func (f *pairFlags) shape() scenario.Shape {
@@ -82,7 +83,7 @@ func (c *labRunCmd) options() (o rig.Options, err error) {
 		Shape: c.shape(), RoundTrip: scenario.RoundTrip(c.RoundTrip),
 		Out: c.Out, Overwrite: c.Overwrite, Add: c.Add, Pairs: c.Pairs, ExactPairs: c.NoMore, Seed: c.Seed,
 		Timed: c.Work == "timed", GRPC: c.Transport == "grpc", LeastLoaded: c.Routing == "least-loaded",
-		Null: c.Null, Bare: c.Bare, NoDetection: c.NoDetection, ControlFrom: c.ControlFrom, Profile: c.Profile,
+		Interleave: c.Interleave, Null: c.Null, Bare: c.Bare, NoDetection: c.NoDetection, ControlFrom: c.ControlFrom, Profile: c.Profile,
 		Machines: rig.Machines{Addrs: c.Machines, Index: c.Index, Start: c.Start.time, Insecure: c.Insecure, Split: c.Split, WholeCells: c.WholeCells},
 	}
 	if c.Pairs == 0 || c.HostCores == 0 {
@@ -131,11 +132,16 @@ func labProgress(out *console) rig.Observer {
 
 type labCheckCmd struct {
 	Dirs []string `arg:"" name:"dir" help:"A run's folder, or one from each machine. The report goes in the first."`
+
+	Null        string `group:"On a noisy machine (the run's folder remembers these)" placeholder:"DIR" help:"The first run with --null, made beforehand."`
+	Interleaved string `group:"On a noisy machine (the run's folder remembers these)" placeholder:"DIR" help:"The first run with --interleave."`
+	Simulated   string `group:"On a noisy machine (the run's folder remembers these)" placeholder:"DIR" help:"A simulation with the same options."`
+	Standard    string `group:"On a noisy machine (the run's folder remembers these)" placeholder:"DIR" help:"A run on the standard rig, if the report asks for one."`
 }
 
 func (c *labCheckCmd) Run(out *console) error {
 	defer out.whenSlow("checking")()
-	rep, err := check.Dir(c.Dirs...)
+	rep, err := check.DirWith(check.Companions{Null: c.Null, Interleaved: c.Interleaved, Simulated: c.Simulated, Standard: c.Standard}, c.Dirs...)
 	if err != nil {
 		return badInput(err)
 	}

@@ -92,7 +92,7 @@ func (c *labSimCmd) options(name string) (o sim.Options, err error) {
 	}
 	o = sim.Options{
 		Shape: c.shape(),
-		Out:   c.Out, Pairs: c.Pairs, ExactPairs: c.NoMore, Null: c.Null, NoDetection: c.NoDetection,
+		Out:   c.Out, Pairs: c.Pairs, ExactPairs: c.NoMore, Null: c.Null, Interleave: c.Interleave, NoDetection: c.NoDetection,
 		NoQuietPeriods: c.NoQuietPeriods, FormCells: c.FormCells, ClientMessageCost: c.ClientMessageCost, RoundTrip: scenario.RoundTrip(c.RoundTrip),
 	}
 	if err := o.RoundTrip.Validate(); err != nil {
@@ -189,12 +189,10 @@ func (c *labSimCmd) survey(ctx context.Context, out *console, o sim.Options) err
 	if err != nil {
 		return err
 	}
-	others := slices.DeleteFunc(slices.Clone(trials), sim.Trial.AsDesigned)
-	var passed, lost int
+	others := slices.DeleteFunc(slices.Clone(trials), func(t sim.Trial) bool { return t.Verdict == report.Pass })
+	var lost int
 	for _, t := range trials {
-		if lost += t.LostInHand; t.Verdict == report.Pass {
-			passed++
-		}
+		lost += t.LostInHand
 	}
 	err = out.print(trials, func(w io.Writer) {
 		for _, t := range others {
@@ -203,9 +201,9 @@ func (c *labSimCmd) survey(ctx context.Context, out *console, o sim.Options) err
 				fmt.Fprintf(w, "  %s: %s\n", promise, t.Broken[promise])
 			}
 		}
-		fmt.Fprintf(w, "%d of %d simulated schedules kept every promise and the cap. Each one's figures: %s\n", passed, len(trials), path)
+		fmt.Fprintf(w, "%d of %d simulated schedules kept every promise and the cap. Each one's figures: %s\n", len(trials)-len(others), len(trials), path)
 		if lost > 0 {
-			fmt.Fprintf(w, "%d more failed only because killed clients had %d more requests in hand than in the controls, a known limit.\n", len(trials)-len(others)-passed, lost)
+			fmt.Fprintf(w, "Killed front ends had %d more requests inside than in the controls: a reply that waits is exposed for longer.\n", lost)
 		}
 	})
 	if err != nil || len(others) == 0 {

@@ -78,7 +78,7 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, first, d *Decisio
 	case reason != Chosen:
 		d.Reason = reason
 		v.ceilings.admit(r.bid.Segment, -1) // A ceiling is a share of all of a segment's requests.
-	case quiet:
+	case quiet || in.Barred:
 		d.Reason = Quiet
 	case !r.dice.roll(share):
 		if d.Reason = Ramping; share < v.lease.At(now) {

@@ -36,6 +36,8 @@ type Input struct {
 	// Hints that are not finite are ignored.
 	Hints   []Hint
 	Exclude bool
+	// Barred keeps the request from extra work, as a quiet period does. Unlike an excluded one, it counts as demand.
+	Barred bool
 	// Has reports whether the caller can run a plan. Nil means all of them.
 	Has func(plan string) bool
 }

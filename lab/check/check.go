@@ -21,24 +21,54 @@ const MaxPairs = 9
 
 // Dir judges the runs in one or more output folders, and writes report.json and
 // report.html in the first. An error means that the files could not be judged.
-func Dir(outs ...string) (*report.Report, error) {
-	pairs, err := raw.Open(outs...)
+func Dir(outs ...string) (*report.Report, error) { return DirWith(Companions{}, outs...) }
+
+// DirWith is Dir with more companions, which the first folder remembers once they are found to fit.
+func DirWith(more Companions, outs ...string) (*report.Report, error) {
+	companions, err := readCompanions(outs[0])
+	if err == nil {
+		err = companions.join(more, outs[0])
+	}
 	if err != nil {
 		return nil, err
 	}
-	var j Judge
+	j, notes, err := readDirs(outs...)
+	if err != nil {
+		return nil, err
+	}
+	if run := j.pairs[0].run; companions != (Companions{}) && (run.Mode == raw.Simulated || run.Null || run.Interleaved) {
+		return nil, errors.New("only an ordinary run on real processes has companions")
+	}
+	w, err := companions.call(j, outs[0])
+	if err == nil && more != (Companions{}) {
+		err = companions.save(outs[0])
+	}
+	if err != nil {
+		return nil, err
+	}
+	r := j.reportWith(w)
+	r.Notes = append(r.Notes, notes...)
+	return r, r.Save(outs[0])
+}
+
+// readDirs gives a note for each pair that it leaves out.
+func readDirs(outs ...string) (j *Judge, notes []string, err error) {
+	pairs, err := raw.Open(outs...)
+	if err != nil {
+		return nil, nil, err
+	}
+	j = new(Judge)
 	for _, pair := range pairs {
 		if err := j.Add(pair); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	r := j.Report()
 	for _, number := range raw.Begun(outs...) {
 		if !slices.ContainsFunc(pairs, func(p raw.Pair) bool { return p.Control.Run.Pair == number }) {
-			r.Notes = append(r.Notes, fmt.Sprintf("Pair %d was begun and not finished, and is left out. A node may have crashed: see its logs.", number))
+			notes = append(notes, fmt.Sprintf("Pair %d was begun and not finished, and is left out. A node may have crashed: see its logs.", number))
 		}
 	}
-	return r, r.Save(outs[0])
+	return j, notes, nil
 }
 
 // Judge pools pairs of one scenario. It keeps about 10 bytes a request. The zero
@@ -54,7 +84,7 @@ func (j *Judge) Add(pair raw.Pair) error {
 	}
 	found, err := examine(pair)
 	if err == nil && len(j.pairs) > 0 && (!found.run.SameSetup(j.pairs[0].run) || found.run.Null != j.pairs[0].run.Null) {
-		err = fmt.Errorf("its scenario, size, mode or round trip is not that of pair %d", j.pairs[0].run.Pair)
+		err = fmt.Errorf("its scenario, size, mode, round trip or interleaving is not that of pair %d", j.pairs[0].run.Pair)
 	}
 	if err == nil && slices.ContainsFunc(j.pairs, func(p *findings) bool { return p.run.Seed == found.run.Seed }) {
 		err = fmt.Errorf("another pair has seed %d, so its requests would count twice", found.run.Seed)
@@ -67,11 +97,13 @@ func (j *Judge) Add(pair raw.Pair) error {
 }
 
 // Report judges the pairs so far, of which there must be at least one.
-func (j *Judge) Report() *report.Report {
+func (j *Judge) Report() *report.Report { return j.reportWith(witnesses{}) }
+
+func (j *Judge) reportWith(w witnesses) *report.Report {
 	first := j.pairs[0]
 	f, s := first.fleet, first.fleet.Scenario
 	r := &report.Report{
-		Format: report.Format, Scenario: s.Name, Story: s.Story, Mode: first.run.Mode, Null: first.run.Null,
+		Format: report.Format, Scenario: s.Name, Story: s.Story, Mode: first.run.Mode, Null: first.run.Null, Interleaved: first.run.Interleaved,
 		Hosts: f.Shape.Hosts, HostCores: f.Shape.HostCores, Clients: f.Clients, Pairs: len(j.pairs), PeakRPS: f.PeakRPS,
 		DurationS: float64(s.DurationS), WarmupS: float64(s.WarmupS),
 		Promises: map[report.Promise]report.Status{}, Evidence: map[report.Promise]string{},
@@ -81,12 +113,19 @@ func (j *Judge) Report() *report.Report {
 		r.Requests += len(p.latency.treated)
 	}
 	tests := j.judgeLatency(r)
+	if r.Interleaved {
+		j.judgeInterleaved(r)
+	}
 	j.judgeFailures(r)
 	j.judgePurity(r)
 	j.judgeDecay(r)
 	j.judgeDurability(r)
 	j.judgeCap(r)
 	decide(r)
+	r.Attempted = j.attempted()
+	if r.Mode != raw.Simulated && !r.Interleaved {
+		j.weighNoise(r, w)
+	}
 	j.reportHarvest(r)
 	j.reportEvents(r, tests)
 	j.reportNodes(r)
@@ -121,7 +160,7 @@ func beyondSimulation(r *report.Report, p report.Promise) bool {
 
 func (j *Judge) judgeExpectations(r *report.Report, expect *scenario.Expect) {
 	r.Expectations, r.Checks = report.Met, []report.Check{}
-	if r.Null {
+	if r.Null || r.Interleaved {
 		return
 	}
 	r.HarvestMin = expect.HarvestMin
@@ -134,7 +173,7 @@ func (j *Judge) judgeExpectations(r *report.Report, expect *scenario.Expect) {
 		}
 	}
 	for i := range expect.Checks {
-		c := j.judgeCheck(i, &expect.Checks[i], r.Verdict)
+		c := j.judgeCheck(i, &expect.Checks[i], r.HarvestCounts())
 		r.Checks = append(r.Checks, c)
 		if !c.OK {
 			r.Misses = append(r.Misses, fmt.Sprintf("%s %s is %s, and should be %s (%s)", c.Metric, c.Scope, report.Show("%.3f", c.Value), c.Bounds(), c.Why))

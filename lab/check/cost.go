@@ -30,7 +30,7 @@ func readFootprint(run *raw.Recording, s *scenario.Scenario) (f footprint, err e
 		switch p.kind {
 		case "clients":
 			f.frontEnds += p.cores(s.WarmupS.Duration(), s.DurationS.Duration())
-		case "controller", "relay", "ledger":
+		case "controller", "relay", "ledger", "gateway":
 			f.controlPlane += p.cores(s.WarmupS.Duration(), s.DurationS.Duration())
 		}
 	}
@@ -141,6 +141,9 @@ func (j *Judge) reportCost(r *report.Report) {
 	r.Cost = report.Cost{
 		FrontEndCPURatio: ratio(treated.frontEnds, control.frontEnds), ControlPlaneCores: report.Number(treated.controlPlane) / report.Number(r.Pairs),
 		FrontEndMessages: fit.perReply(), FrontEndMessagesPerRequest: ratio(fit.messages[causeTime], fit.causes[causeTime][causeRequests]),
+	}
+	if r.Interleaved { // Neither half is without extra work.
+		r.Cost = report.Cost{FrontEndCPURatio: worst(), ControlPlaneCores: worst(), FrontEndMessagesPerRequest: worst()}
 	}
 	r.RoundTrip = report.RoundTrip{
 		AddedMs:   report.Number(time.Duration(j.pairs[0].run.RoundTrip).Seconds() * 1e3),

@@ -59,6 +59,29 @@ func (s *source) find(seq uint64) *outcome {
 	return nil
 }
 
+func (p *pair) examineRecords(halves []*half) error {
+	for _, h := range halves {
+		if h.everTreats() {
+			found, err := readRecords(h.Recording, h.actual)
+			if err != nil {
+				return err
+			}
+			p.records.add(found)
+		}
+	}
+	return nil
+}
+
+func (r *records) add(other records) {
+	r.Sent += other.Sent
+	r.Acknowledged += other.Acknowledged
+	r.Lost += other.Lost
+	r.Duplicated += other.Duplicated
+	r.Late += other.Late
+	r.nodes = other.nodes
+	r.harm.add(other.harm)
+}
+
 func readRecords(run *raw.Recording, timeline scenario.Timeline) (records, error) {
 	found := records{nodes: run.Run.LedgerNodes}
 	sources := map[uint64]*source{}
@@ -152,16 +175,12 @@ func ledgerSickness(timeline scenario.Timeline, outages scenario.Outages, client
 }
 
 func (j *Judge) judgeDurability(r *report.Report) {
-	var harm sample
-	all := &r.Records
+	var all records
 	for _, p := range j.pairs {
-		all.Sent += p.records.Sent
-		all.Acknowledged += p.records.Acknowledged
-		all.Lost += p.records.Lost
-		all.Duplicated += p.records.Duplicated
-		all.Late += p.records.Late
-		harm.add(p.records.harm)
+		all.add(p.records)
 	}
+	harm := all.harm
+	r.Records = all.Records
 	switch n := report.Count; {
 	case harm.count > 0:
 		rule(r, report.Durability, report.Broken, "Of %s acknowledged records, %s were lost and %s duplicated. First, %s.", n(all.Acknowledged), n(all.Lost), n(all.Duplicated), harm.first)
@@ -172,6 +191,6 @@ func (j *Judge) judgeDurability(r *report.Report) {
 	case r.Mode == raw.Simulated:
 		rule(r, report.Durability, report.NotExercised, "A simulation has no disks or Raft to lose records with. %s of %s reached its model of the ledger.", n(all.Acknowledged), n(all.Sent))
 	default:
-		rule(r, report.Durability, report.Hold, "%s of %s records were acknowledged, and each was read back once from every ledger node (%d).", n(all.Acknowledged), n(all.Sent), j.pairs[0].records.nodes)
+		rule(r, report.Durability, report.Hold, "%s of %s records were acknowledged, and each was read back once from every ledger node (%d).", n(all.Acknowledged), n(all.Sent), all.nodes)
 	}
 }

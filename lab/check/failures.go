@@ -2,60 +2,125 @@ package check
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/report"
 	"github.com/lanternfeed/ebb/lab/scenario"
 	"github.com/lanternfeed/ebb/lab/trace"
 )
 
-// failures is one run's errors, timeouts and missing replies.
+// heldGrace is how long a request may stay in a front end after both its baseline and its cutoff.
+const heldGrace = 5 * time.Millisecond
+
+// failures is the errors, timeouts and missing replies of the treated requests, or of the others.
 type failures struct {
+	// sample leaves out those in hand.
 	sample
-	// inHand counts those that a client took with it when it was killed.
+	// timeouts counts those of the sample that ran out of time with no event to blame.
+	timeouts int
+	// inHand counts the requests that a client took with it when it was killed.
 	inHand int
 }
 
 func (f *failures) add(other failures) {
 	f.sample.add(other.sample)
+	f.timeouts += other.timeouts
 	f.inHand += other.inHand
 }
 
-// countInHand counts the requests that got no answer of any kind, and whose client
-// was killed before their deadline. An older request had no reason to be there still.
-func (p *pair) countInHand(run *replies, actual scenario.Timeline) int {
-	segments, lost := p.fleet.Scenario.Segments, map[int]bool{}
-	for _, o := range actual {
-		if o.Kind != scenario.Crash || o.How == scenario.Graceful || len(o.On.Clients) == 0 {
-			continue
-		}
-		in := p.between(o.Start-p.fleet.Scenario.Service.TimeoutMs.Duration(), o.Start+time.Microsecond)
-		for i := in.from; i < in.to; i++ {
-			a, deadline := p.arrivals[i], segments[p.facts[i].segment].DeadlineMs.Duration()
-			if !run.rows[i].answered && o.On.HasClient(trace.ClientOf(a.id)) && o.Start <= a.at+deadline {
-				lost[i] = true
-			}
+// killedWith returns the occurrence that killed the client while it may have had the request, or nil.
+func (p *pair) killedWith(a arrival) *scenario.Occurrence {
+	o := p.timeline.Kill(trace.ClientOf(a.id), a.at)
+	if o == nil || o.Start < a.at || o.Start-a.at > p.fleet.Scenario.Service.TimeoutMs.Duration() || !p.run.LogsHeld {
+		return nil
+	}
+	return o
+}
+
+// unanswered counts the request at a position, which got no answer of any kind in time.
+func (p *pair) unanswered(f *failures, i int, timedOut bool) {
+	switch a := p.arrivals[i]; {
+	case p.killedWith(a) != nil:
+		f.inHand++
+	case !timedOut:
+		f.note("request %d at %.1f s got no reply", a.id, a.at.Seconds())
+	default:
+		if f.note("request %d at %.1f s timed out", a.id, a.at.Seconds()); !p.strained(a.at) {
+			f.timeouts++
 		}
 	}
-	return len(lost)
+}
+
+// strained reports whether an event that acts on baseline may have slowed a request of that time.
+func (p *pair) strained(at time.Duration) bool {
+	timeout := p.fleet.Scenario.Service.TimeoutMs.Duration()
+	reserved := func(host int) bool { return p.fleet.Hosts[host].Pool != scenario.Opportunistic }
+	serves := func(t scenario.Targets) bool { return len(t.Clients) > 0 || slices.ContainsFunc(t.Hosts, reserved) }
+	return slices.ContainsFunc(p.timeline, func(o scenario.Occurrence) bool {
+		return o.Start-timeout <= at && at <= o.End+timeout && (serves(o.On) || serves(o.Source) && serves(o.Dest))
+	})
+}
+
+// readHeld finds the treated requests that a killed client should no longer have had.
+func (p *pair) readHeld(h *half) error {
+	return h.Helds.Each(func(held *raw.Held) {
+		i := p.position(held.ID)
+		if i < 0 || p.treated.rows[i].answered || !h.treats(p.arrivals[i].at) {
+			return
+		}
+		a := p.arrivals[i]
+		if kill := p.killedWith(a); kill != nil {
+			if over := h.stopped(trace.ClientOf(a.id), kill) - a.at - max(held.BaselineDone, held.Cutoff); over > heldGrace {
+				p.overheld.note("request %d at %.3f s had outlived its baseline and its cutoff by %v", a.id, a.at.Seconds(), over)
+			}
+		}
+	})
+}
+
+// stopped is when a client that an occurrence killed really last ran, which is earlier if it was frozen.
+func (h *half) stopped(client int, kill *scenario.Occurrence) time.Duration {
+	at := h.fired.first(kill, kill.Start, func(f *raw.Firing) bool { return !f.Ends })
+	for i := range h.actual {
+		if o := &h.actual[i]; o.Kind == scenario.Stall && o.On.HasClient(client) && o.Active(at) {
+			at = o.Start
+		}
+	}
+	return at
 }
 
 func (j *Judge) judgeFailures(r *report.Report) {
 	var control, treated failures
+	var overheld sample
 	for _, p := range j.pairs {
 		control.add(p.controlFailures)
 		treated.add(p.treatedFailures)
+		overheld.add(p.overheld)
 	}
-	r.Failures = report.Failures{Control: control.count, Treated: treated.count, ControlInHand: control.inHand, TreatedInHand: treated.inHand}
-	counts := fmt.Sprintf("%s of %s requests failed, against %s in the control", report.Count(treated.count), report.Count(r.Requests), report.Count(control.count))
+	r.Failures = report.Failures{
+		Control: control.count + control.inHand, Treated: treated.count + treated.inHand,
+		ControlInHand: control.inHand, TreatedInHand: treated.inHand, ExcessInHand: max(0, treated.inHand-control.inHand), Overheld: overheld.count,
+	}
+	n := report.Count
+	counts := fmt.Sprintf("%s of %s requests failed, against %s in the control.", n(treated.count), n(r.Requests), n(control.count))
+	if treated.inHand+control.inHand > 0 {
+		counts += fmt.Sprintf(" Apart from those, killed front ends had %s inside, against %s: a reply that waits is exposed for longer.", n(treated.inHand), n(control.inHand))
+	}
+	broken, unfit := report.Broken, ""
+	if r.Null {
+		broken, unfit = report.Inconclusive, "The rig is unfit, since no extra work ran. "
+	}
+	// A machine that times requests out by itself leaves the treated timeouts unexplained, but nothing else.
+	slowMachine := r.Mode != raw.Simulated && (control.timeouts > 0 || r.Null && treated.timeouts > 0)
 	switch {
-	case treated.count <= control.count:
-		rule(r, report.NoFailures, report.Hold, "%s.", counts)
-	case r.Null:
-		rule(r, report.NoFailures, report.Inconclusive, "The rig is unfit: with no extra work, %s. First, %s.", counts, treated.first)
-	case r.Failures.ExcessInHand() > 0:
-		rule(r, report.NoFailures, report.Broken, "%s. The excess died with a killed client, before its deadline: replies that wait are exposed for longer.", counts)
+	case overheld.count > 0:
+		rule(r, report.NoFailures, broken, "%s%s Of those, %s should have left. First, %s.", unfit, counts, n(overheld.count), overheld.first)
+	case slowMachine && treated.count-treated.timeouts <= control.count:
+		rule(r, report.NoFailures, report.Inconclusive, "%s Requests timed out with no extra work: replace the slow machine, run once more, and report both.", counts)
+	case treated.count > control.count:
+		rule(r, report.NoFailures, broken, "%s%s First, %s.", unfit, counts, treated.first)
 	default:
-		rule(r, report.NoFailures, report.Broken, "%s. First, %s.", counts, treated.first)
+		rule(r, report.NoFailures, report.Hold, "%s", counts)
 	}
 }

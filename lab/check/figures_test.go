@@ -139,7 +139,7 @@ func TestDirMergesMachinesAndWritesTheContract(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if want := judge(t, y); r.Verdict != report.Pass || r.Harvest != want.Harvest || r.Records != want.Records || r.P99Ratio != want.P99Ratio {
+	if want := judge(t, y); r.Verdict != report.Pass || r.Harvest != want.Harvest || r.Records != want.Records || r.P99Ratio.Whole != want.P99Ratio.Whole || r.P99Ratio.WorstWindow != want.P99Ratio.WorstWindow {
 		t.Errorf("from files: %+v\nfrom memory: %+v", r, want)
 	}
 	text, _ := os.ReadFile(filepath.Join(out, "report.json"))
@@ -147,7 +147,7 @@ func TestDirMergesMachinesAndWritesTheContract(t *testing.T) {
 	if err := json.Unmarshal(text, &fields); err != nil {
 		t.Fatal(err)
 	}
-	for name := range strings.FieldsSeq("verdict mode hosts clients pairs requests peak_rps promises p99_ratio p50_ratio harvest coverage wasted_share shed_ms recover_s decay_s records checks expectations") {
+	for name := range strings.FieldsSeq("verdict mode hosts clients pairs requests peak_rps promises p99_ratio p50_ratio harvest coverage wasted_share shed_ms recover_s decay_s records checks expectations cost round_trip") {
 		if fields[name] == nil {
 			t.Errorf("report.json lacks %s", name)
 		}

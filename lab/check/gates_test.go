@@ -82,7 +82,7 @@ func TestEachGateCatchesABrokenSystem(t *testing.T) {
 		}},
 		{"lets an error through", report.NoFailures, "replica gone", func(y *toy) { y.treated[99].Status = "replica gone" }},
 		{"drops a reply", report.NoFailures, "no reply", func(y *toy) { y.treated = slices.Delete(y.treated, 99, 100) }},
-		{"answers after the timeout", report.NoFailures, "took", func(y *toy) { y.treated[99].Latency = 1001 * ms }},
+		{"answers after the timeout", report.NoFailures, "timed out", func(y *toy) { y.treated[99].Latency = 1001 * ms }},
 		{"uses a late part", report.Purity, "deadline", func(y *toy) { y.first(raw.Enhanced).LastPart = 101 * ms }},
 		{"invents a label", report.Purity, "neither", func(y *toy) { y.first(raw.Enhanced).Label = "partial" }},
 		{"does extra work in the control", report.Purity, "had it off", func(y *toy) { y.control[5].Plan = scenario.Heavy }},
@@ -193,26 +193,69 @@ func TestOnlyALedgerOutOfReachExcusesLateRecords(t *testing.T) {
 	}
 }
 
-func TestWhatAKilledClientHadInHandIsAccountedFor(t *testing.T) {
+func TestWhatAKilledClientHadInHandIsCountedApart(t *testing.T) {
 	sound := newToy(t, strings.Split(story, "events:")[0]+"events: [{at_s: 5, kind: crash, target: [clients], for_s: 1}]", 25, 0, raw.Simulated)
 	at := func(t time.Duration) int {
 		return slices.IndexFunc(sound.treated, func(r raw.Request) bool { return r.Scheduled >= t })
 	}
 	held := at(4950 * ms)
+	age := 5*time.Second - sound.treated[held].Scheduled
+	holding := func(baselineDone, cutoff time.Duration) func(*toy) {
+		return func(y *toy) {
+			y.helds = []raw.Held{{ID: sound.treated[held].ID, BaselineDone: baselineDone, Cutoff: cutoff}}
+		}
+	}
 	for name, c := range map[string]struct {
-		edit func(y *toy)
-		want int
+		edit   func(y *toy)
+		want   report.Status
+		excess int
 	}{
-		"a held reply":          {func(*toy) {}, 1},
-		"and one held too long": {func(y *toy) { y.treated[at(4850*ms)].Latency = time.Hour }, 0},
-		"and one after":         {func(y *toy) { y.treated[at(5010*ms)].Latency = time.Hour }, 0},
-		"and an error":          {func(y *toy) { y.treated[held-1].Status = "plan failed" }, 0},
+		"its baseline is not done":  {func(*toy) {}, report.Hold, 1},
+		"its cutoff has just come":  {holding(10*ms, age-5*ms), report.Hold, 1},
+		"its baseline is just done": {holding(age-5*ms, 10*ms), report.Hold, 1},
+		"it has outlived both":      {holding(10*ms, age-6*ms), report.Broken, 1},
+		"the kill really came late": {func(y *toy) {
+			holding(10*ms, age)(y)
+			y.firings = []raw.Firing{{Node: "clients-0", Host: -1, At: 5010 * ms}}
+		}, report.Broken, 1},
+		"it was frozen meanwhile": {func(y *toy) {
+			holding(10*ms, age-20*ms)(y)
+			y.run.Scenario = strings.Replace(y.run.Scenario, "}]", "}, {at_s: 4.98, kind: stall, target: [clients], for_s: 1}]", 1)
+		}, report.Hold, 1},
+		"the client was draining":     {func(y *toy) { y.run.Scenario = strings.Replace(y.run.Scenario, "for_s", "how: graceful, for_s", 1) }, report.Broken, 0},
+		"the run kept no such log":    {func(y *toy) { y.run.LogsHeld = false }, report.Broken, 0},
+		"another had timed out":       {func(y *toy) { y.treated[at(3900*ms)].Latency = time.Hour }, report.Broken, 1},
+		"another came after the kill": {func(y *toy) { y.treated[at(5010*ms)].Latency = time.Hour }, report.Broken, 1},
+		"another got an error":        {func(y *toy) { y.treated[held-1].Status = "plan failed" }, report.Broken, 1},
 	} {
 		y := sound.clone()
 		y.treated = slices.Delete(y.treated, held, held+1)
 		c.edit(y)
-		if r := judge(t, y); r.Promises[report.NoFailures] != report.Broken || r.Failures.ExcessInHand() != c.want {
+		if r := judge(t, y); r.Promises[report.NoFailures] != c.want || r.Failures.ExcessInHand != c.excess {
 			t.Errorf("%s: %+v: %s", name, r.Failures, r.Evidence[report.NoFailures])
+		}
+	}
+}
+
+func TestATimeoutInARealControlLeavesTimeoutsUnjudged(t *testing.T) {
+	sound := newToy(t, "{schema: 1, name: short, duration_s: 8, traffic: {load: 0.1}, events: [{at_s: 6, kind: stall, target: [feature], for_s: 1}]}", 25, 0, raw.Timed)
+	last := len(sound.control) - 1
+	for name, c := range map[string]struct {
+		edit func(y *toy)
+		want report.Status
+	}{
+		"alone": {func(y *toy) { y.control[0].Latency = time.Hour }, report.Inconclusive},
+		"with more there": {func(y *toy) {
+			y.control[0].Latency, y.treated[1].Latency, y.treated[2].Latency = time.Hour, time.Hour, time.Hour
+		}, report.Inconclusive},
+		"with errors": {func(y *toy) {
+			y.control[0].Latency, y.treated[1].Status, y.treated[2].Status = time.Hour, "boom", "boom"
+		}, report.Broken},
+		"from an event": {func(y *toy) { y.control[last].Latency, y.treated[last].Latency = time.Hour, time.Hour }, report.Hold},
+	} {
+		y := sound.clone()
+		if c.edit(y); judge(t, y).Promises[report.NoFailures] != c.want {
+			t.Errorf("%s: %s", name, judge(t, y).Evidence[report.NoFailures])
 		}
 	}
 }

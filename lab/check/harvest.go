@@ -27,7 +27,9 @@ func (j *Judge) reportHarvest(r *report.Report) {
 			r.HarvestIgnoringLatency = 0
 		}
 	}
-	if r.Verdict != report.Fail {
+	if r.Interleaved { // Its on seconds start with nothing queued.
+		r.Harvest, r.HarvestIgnoringLatency, r.HarvestByPair = worst(), worst(), nil
+	} else if r.HarvestCounts() {
 		r.Harvest = r.HarvestIgnoringLatency
 	}
 
@@ -57,6 +59,15 @@ func (j *Judge) reportHarvest(r *report.Report) {
 			DeliveredCores: report.Number(u.delivered), WastedCores: report.Number(u.wasted), OracleCores: report.Number(u.Extra),
 		})
 	}
+}
+
+// attempted is the share of requests for which extra work was started.
+func (j *Judge) attempted() report.Number {
+	var attempts, requests float64
+	for _, p := range j.pairs {
+		attempts, requests = attempts+p.whole.attempts.of(scenario.Baseline), requests+p.whole.requests
+	}
+	return orZero(ratio(attempts, requests))
 }
 
 func orZero(n report.Number) report.Number {

@@ -33,13 +33,27 @@ type part struct {
 	*window
 }
 
-func (j *Judge) poolWindows() (tests []*pooled, voidShare float64) {
+func (j *Judge) latencies() (pairs []*latencies) {
+	for _, p := range j.pairs {
+		pairs = append(pairs, &p.latency)
+	}
+	return pairs
+}
+
+// runTests counts every window and slice over some pairs, with the whole run first.
+func (j *Judge) runTests(pairs []*latencies, withVoid bool) (tests []*pooled, voidShare float64) {
+	tests, voidShare = j.poolWindows(pairs, withVoid)
+	inParallel(len(tests), func(i int) { tests[i].run(len(pairs) >= MaxPairs) })
+	return tests, voidShare
+}
+
+func (j *Judge) poolWindows(pairs []*latencies, withVoid bool) (tests []*pooled, voidShare float64) {
 	sliceNames := j.pairs[0].fleet.Scenario.Expect.LatencySlices
 	var void, all float64
 	byName := map[windowName][]*pooled{}
-	for _, p := range j.pairs {
-		for i := range p.latency.windows {
-			w := &p.latency.windows[i]
+	for _, l := range pairs {
+		for i := range l.windows {
+			w := &l.windows[i]
 			if byName[w.windowName] == nil {
 				for slice := everyRequest; slice < len(sliceNames); slice++ {
 					t := &pooled{windowName: w.windowName, slice: slice}
@@ -57,8 +71,8 @@ func (j *Judge) poolWindows() (tests []*pooled, voidShare float64) {
 			}
 			for _, t := range byName[w.windowName] {
 				// The whole run keeps its void stretches, so nothing hides in them.
-				if !w.void || w.kind == wholeRun {
-					t.parts = append(t.parts, part{&p.latency, w})
+				if withVoid || !w.void || w.kind == wholeRun {
+					t.parts = append(t.parts, part{l, w})
 				}
 			}
 		}
@@ -108,6 +122,11 @@ func (t *pooled) run(settle bool) {
 	countOver(&t.gates[1], t.gather(ofTreated, labeledEnhanced), reference, settle)
 }
 
+// gate3 is the median of the requests that attempted nothing, over the control's.
+func (t *pooled) gate3() report.Number {
+	return ratio(percentile(t.gather(ofTreated, attemptedPlan), 50).millis(), percentile(t.gather(ofControl, attemptedPlan), 50).millis())
+}
+
 // countOver compares the requests over the limit with the 1% that may be, allowing
 // three standard deviations before it calls the gate broken.
 func countOver(test *report.LatencyTest, treated []micros, control micros, settle bool) {
@@ -139,12 +158,12 @@ func deviations(t report.LatencyTest) float64 {
 
 // judgeLatency returns the tests of all requests, with the whole run's first.
 func (j *Judge) judgeLatency(r *report.Report) []*pooled {
-	tests, voidShare := j.poolWindows()
-	inParallel(len(tests), func(i int) { tests[i].run(len(j.pairs) >= MaxPairs) })
+	tests, voidShare := j.runTests(j.latencies(), false)
 
 	l, whole := &r.Latency, tests[0]
 	l.Control, l.Treated, l.VoidShare = whole.control, whole.treated, report.Number(voidShare)
 	r.P99Ratio.Whole, r.P99Ratio.WorstWindow = whole.gates[0].Ratio, whole.gates[0].Ratio
+	r.P99Ratio.Interleaved, r.P99Ratio.InterleavedInterval = worst(), [2]report.Number{worst(), worst()}
 	r.P50Ratio = ratio(float64(l.Treated.P50Ms), float64(l.Control.P50Ms))
 	untouched := worst()
 	for _, t := range tests {
@@ -153,7 +172,7 @@ func (j *Judge) judgeLatency(r *report.Report) []*pooled {
 			r.P99Ratio.WorstWindow = worst(r.P99Ratio.WorstWindow, t.gates[0].Ratio)
 		}
 		if t.kind == wholeRun {
-			gate3 := ratio(percentile(t.gather(ofTreated, attemptedPlan), 50).millis(), percentile(t.gather(ofControl, attemptedPlan), 50).millis())
+			gate3 := t.gate3()
 			if untouched = worst(untouched, gate3); t == whole {
 				l.UntouchedP50Ratio = gate3
 			}
@@ -184,10 +203,16 @@ func (j *Judge) compareBare(l *report.LatencyDetails) {
 	}
 }
 
+func hasP99(l *report.LatencyDetails) bool { return l.Tests > 0 && 2*l.Unbounded <= l.Tests }
+
+func controlIsLikeBare(l *report.LatencyDetails) bool {
+	within := func(a, b report.Number) bool { return math.Abs(float64(a/b)-1) <= allowance-1 }
+	return l.Bare == nil || within(l.ControlBesideBare.P50Ms, l.Bare.P50Ms) && within(l.ControlBesideBare.P99Ms, l.Bare.P99Ms)
+}
+
 // ruleOnLatency takes the worst ratio of gate 3 over the slices.
 func ruleOnLatency(r *report.Report, untouched report.Number) {
 	l := &r.Latency
-	within := func(a, b report.Number) bool { return math.Abs(float64(a/b)-1) <= allowance-1 }
 	broken, unfit := report.Broken, ""
 	if r.Null {
 		broken, unfit = report.Inconclusive, "The rig is unfit, since no extra work ran. "
@@ -198,9 +223,9 @@ func ruleOnLatency(r *report.Report, untouched report.Number) {
 	case l.VoidShare > maxVoidShare:
 		rule(r, report.Latency, report.Inconclusive, "The load generator or the control's clients lagged over 1 ms at p99 in %.0f%% of windows; the limit is 5%%. The machine is too busy or too small.", 100*l.VoidShare)
 		r.WantsMorePairs = float64(l.VoidShare)*float64(r.Pairs) <= maxVoidShare*MaxPairs && r.Pairs < MaxPairs
-	case 2*l.Unbounded > l.Tests:
+	case !hasP99(l):
 		rule(r, report.Latency, report.Inconclusive, "In most windows over 1%% of the control's requests failed, so there is no p99 to compare with.")
-	case l.Bare != nil && !(within(l.ControlBesideBare.P50Ms, l.Bare.P50Ms) && within(l.ControlBesideBare.P99Ms, l.Bare.P99Ms)):
+	case !controlIsLikeBare(l):
 		rule(r, report.Latency, report.Broken, "The control (p50 %.1f ms, p99 %.1f ms) is not within 10%% of the service with no Ebb in it (%.1f ms, %.1f ms).",
 			l.ControlBesideBare.P50Ms, l.ControlBesideBare.P99Ms, l.Bare.P50Ms, l.Bare.P99Ms)
 	case l.Worst[0].Status == report.Broken:

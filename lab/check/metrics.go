@@ -81,7 +81,7 @@ func (t *tally) wastedShare(plan scenario.Plan) report.Number {
 	return ratio(t.wasted.of(plan), t.cpu.of(plan))
 }
 
-func (j *Judge) judgeCheck(index int, c *scenario.Check, verdict report.Verdict) report.Check {
+func (j *Judge) judgeCheck(index int, c *scenario.Check, harvestCounts bool) report.Check {
 	var window, other tally
 	var byPair []report.Number
 	for _, p := range j.pairs {
@@ -93,7 +93,7 @@ func (j *Judge) judgeCheck(index int, c *scenario.Check, verdict report.Verdict)
 	var value report.Number
 	switch c.Metric {
 	case scenario.Harvest:
-		if verdict != report.Fail {
+		if harvestCounts {
 			value = window.harvest(c.Plan)
 		}
 	case scenario.Attempts:

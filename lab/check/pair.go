@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -25,9 +26,12 @@ type findings struct {
 
 	latency                          latencies
 	controlFailures, treatedFailures failures
-	purity                           purity
-	decay                            decay
-	records                          records
+	// overheld is the treated requests that a killed client should no longer have had.
+	overheld sample
+	means    means
+	purity   purity
+	decay    decay
+	records  records
 	// mostDrawn is the most extra candidates in any capWindow.
 	mostDrawn float64
 	// unwitnessed counts enhanced replies for which no worker logged anything.
@@ -106,17 +110,17 @@ func examine(runs raw.Pair) (*findings, error) {
 	if err != nil {
 		return nil, err
 	}
-	fired, err := readFirings(treated.Firings)
-	if err != nil {
+	first, err1 := p.readHalf(runs.Control, raw.Control)
+	second, err2 := p.readHalf(treated, raw.Treated)
+	if err := errors.Join(err1, err2); err != nil {
 		return nil, err
 	}
-	actual := fired.apply(p.timeline)
-	outages := slices.Concat(actual, fired.lostMajorities(p.timeline)).Outages()
-	p.missed = fired.missed(p.timeline)
+	halves := []*half{first, second}
+	p.missed = second.fired.missed(p.timeline)
 	var parts errgroup.Group
-	parts.Go(func() error { return p.examineRequests(runs.Control, treated, runs.Bare, actual, outages) })
-	parts.Go(func() (err error) { p.records, err = readRecords(treated, actual); return })
-	parts.Go(func() (err error) { p.shed, err = p.readShed(treated.GateChanges, fired); return })
+	parts.Go(func() error { return p.examineRequests(halves, runs.Bare) })
+	parts.Go(func() error { return p.examineRecords(halves) })
+	parts.Go(func() (err error) { p.shed, err = p.readShed(treated.GateChanges, second.fired); return })
 	parts.Go(func() (err error) { p.nodes, err = readNodes(treated.NodeSamples); return })
 	parts.Go(func() (err error) { p.controlFootprint, err = readFootprint(runs.Control, p.fleet.Scenario); return })
 	parts.Go(func() (err error) { p.treatedFootprint, err = readFootprint(treated, p.fleet.Scenario); return })
@@ -126,14 +130,14 @@ func examine(runs raw.Pair) (*findings, error) {
 	return p.findings, parts.Wait()
 }
 
-func (p *pair) examineRequests(control, treated, bare *raw.Recording, actual scenario.Timeline, outages scenario.Outages) error {
+func (p *pair) examineRequests(halves []*half, bare *raw.Recording) error {
 	p.schedule = newSchedule(p.fleet, p.trace)
 	var reads errgroup.Group
-	reads.Go(func() (err error) { p.control, err = p.readReplies(control); return })
-	reads.Go(func() (err error) { p.treated, err = p.readReplies(treated); return })
+	reads.Go(func() (err error) { p.control, err = p.readReplies(splice(halves, false), raw.Control); return })
+	reads.Go(func() (err error) { p.treated, err = p.readReplies(splice(halves, true), raw.Treated); return })
 	if bare != nil {
 		reads.Go(func() error {
-			replies, err := p.readReplies(bare)
+			replies, err := p.readReplies(bare.Requests, raw.Bare)
 			if err == nil {
 				p.latency.bare = replies.latencies()
 			}
@@ -146,14 +150,13 @@ func (p *pair) examineRequests(control, treated, bare *raw.Recording, actual sce
 	p.reasons, p.overSplit = p.treated.reasons, p.treated.overSplit
 	p.latency.control, p.latency.treated = p.control.latencies(), p.treated.latencies()
 	p.recompute()
-	p.controlFailures = failures{p.control.failures, p.countInHand(p.control, actual)}
-	p.treatedFailures = failures{p.treated.failures, p.countInHand(p.treated, actual)}
-	if err := p.readWork(control.Works, treated.Works, outages); err != nil {
+	p.controlFailures, p.treatedFailures = p.control.failures, p.treated.failures
+	if err := errors.Join(p.readHeld(halves[0]), p.readHeld(halves[1]), p.readWork(halves)); err != nil {
 		return err
 	}
 	p.markLatencies()
 	p.measure()
-	return p.fitMessages(control.Traffics, treated.Traffics)
+	return p.fitMessages(halves[0].Traffics, halves[1].Traffics)
 }
 
 func newPair(runs raw.Pair, run raw.Run) (*pair, error) {

@@ -45,7 +45,7 @@ type reply struct {
 // replies is one run's rows, by position in the schedule.
 type replies struct {
 	rows     []reply
-	failures sample
+	failures failures
 	// overSplit counts replies of more parts than the scenario allows.
 	overSplit int
 	// reasons counts the SDK's reasons by attempted plan, after the warm-up.
@@ -68,13 +68,13 @@ func (s *sample) add(other sample) {
 	s.count, s.first = s.count+other.count, cmp.Or(s.first, other.first)
 }
 
-func (p *pair) readReplies(run *raw.Recording) (*replies, error) {
+func (p *pair) readReplies(rows raw.Rows[raw.Request], arm raw.Arm) (*replies, error) {
 	s := p.fleet.Scenario
 	timeout, warm := s.Service.TimeoutMs.Duration(), s.WarmupS.Duration()
 	rs := &replies{rows: make([]reply, len(p.arrivals))}
 	counts := [scenario.NumPlans]map[string]*int{{}, {}, {}, {}}
 	var foreign sample
-	err := run.Requests.Each(func(row *raw.Request) {
+	err := rows.Each(func(row *raw.Request) {
 		i := p.position(row.ID)
 		if i < 0 || p.arrivals[i].at != row.Scheduled || rs.rows[i].seen || row.Latency < 0 {
 			foreign.note("request %d at %v", row.ID, row.Scheduled)
@@ -82,10 +82,10 @@ func (p *pair) readReplies(run *raw.Recording) (*replies, error) {
 		}
 		r := reply{seen: true, answered: row.Latency <= timeout, took: never, plan: row.Plan, sentLate: row.SendLag > lagLimit, pickedLate: row.PickupLag > lagLimit}
 		switch {
+		case !r.answered:
+			p.unanswered(&rs.failures, i, true)
 		case row.Status != raw.OK:
 			rs.failures.note("request %d at %.1f s failed with %.120q", row.ID, row.Scheduled.Seconds(), row.Status)
-		case row.Latency > timeout:
-			rs.failures.note("request %d at %.1f s took %v", row.ID, row.Scheduled.Seconds(), row.Latency)
 		default:
 			r.took, r.digest, r.enhanced, r.baseline = toMicros(row.Latency), row.Digest, row.Label == raw.Enhanced, row.Label == raw.Baseline
 			r.hasParts, r.lastPart = row.Parts > 0, toMicros(row.LastPart)
@@ -107,12 +107,12 @@ func (p *pair) readReplies(run *raw.Recording) (*replies, error) {
 	}
 	if foreign.count > 0 {
 		return nil, fmt.Errorf("%s run: %d rows are repeated, have a negative latency or are not in the trace of seed %d, such as %s",
-			run.Run.Arm, foreign.count, run.Run.Seed, foreign.first)
+			arm, foreign.count, p.run.Seed, foreign.first)
 	}
 	for i := range rs.rows {
 		if !rs.rows[i].seen {
 			rs.rows[i].took = never
-			rs.failures.note("request %d at %.1f s got no reply", p.arrivals[i].id, p.arrivals[i].at.Seconds())
+			p.unanswered(&rs.failures, i, false)
 		}
 	}
 	for plan := range counts {

@@ -49,6 +49,7 @@ type toy struct {
 	gates            []raw.GateChange
 	records          []raw.Record
 	readBacks        []raw.ReadBack
+	helds            []raw.Held
 }
 
 func newToy(t testing.TB, text string, hosts, pair int, mode raw.Mode) *toy {
@@ -63,7 +64,7 @@ func newToy(t testing.TB, text string, hosts, pair int, mode raw.Mode) *toy {
 	}
 	timeline := f.Timeline(nil)
 	y := &toy{fleet: f, trace: trace.New(f, timeline)}
-	y.run = raw.Run{Pair: pair, Mode: mode, Seed: f.Seed, Shape: f.Shape, LedgerNodes: 3, Scenario: s.Source}
+	y.run = raw.Run{Pair: pair, Mode: mode, Seed: f.Seed, Shape: f.Shape, LedgerNodes: 3, LogsHeld: true, Scenario: s.Source}
 	y.requests = slices.Collect(y.trace.All())
 	rng := rand.New(rand.NewPCG(f.Seed, 0))
 	outages := timeline.Outages()
@@ -147,6 +148,7 @@ func (y *toy) pair() raw.Pair {
 	p := raw.Pair{Control: arm(raw.Control, y.control), Treated: arm(raw.Treated, y.treated)}
 	p.Treated.Works, p.Treated.Firings, p.Treated.GateChanges = raw.Slice(y.works), raw.Slice(y.firings), raw.Slice(y.gates)
 	p.Treated.Records, p.Treated.ReadBacks = raw.Slice(y.records), raw.Slice(y.readBacks)
+	p.Treated.Helds = raw.Slice(y.helds)
 	if y.bare != nil {
 		p.Bare = arm(raw.Bare, y.bare)
 	}

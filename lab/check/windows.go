@@ -73,6 +73,9 @@ func (p *pair) markLatencies() {
 		}
 		l.slices = append(l.slices, in)
 	}
+	if p.run.Interleaved {
+		p.means = l.interleave(p.wholeSeconds())
+	}
 	l.windows = p.windows()
 	inParallel(len(l.windows), func(w int) { l.windows[w].void = p.rigLagged(l.windows[w].span) })
 }

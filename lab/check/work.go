@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -13,13 +14,7 @@ import (
 
 // readWork follows the workers' logs, which are the witness for decay, the cap
 // and waste. The replies must have been verified.
-func (p *pair) readWork(control, treated raw.Rows[raw.Work], outages scenario.Outages) error {
-	err := control.Each(func(w *raw.Work) {
-		p.purity.impure.note("request %d had extra work done for it in the control", w.Request)
-	})
-	if err != nil {
-		return err
-	}
+func (p *pair) readWork(halves []*half) (err error) {
 	p.cpuOn = map[string][]float32{}
 	var watched []watchedGroup
 	for _, name := range p.hostGroupsInUse() {
@@ -28,27 +23,37 @@ func (p *pair) readWork(control, treated raw.Rows[raw.Work], outages scenario.Ou
 			watched = append(watched, watchedGroup{p.fleet.Members[name], p.cpuOn[name]})
 		}
 	}
-	draws := newDraws(p.fleet.Scenario)
-	var foreign sample
-	err = treated.Each(func(w *raw.Work) {
-		if w.Host < 0 || w.Host >= len(p.fleet.Hosts) || w.Plan == scenario.Baseline || w.CPU < 0 || w.Candidates < 0 {
-			foreign.note("%+v", *w)
-			return
-		}
-		i := p.position(w.Request)
-		p.decay.observe(w, i >= 0, outages)
-		draws.observe(w)
-		p.charge(w, i, watched)
-	})
-	if foreign.count > 0 {
-		return fmt.Errorf("%d rows of extra work have no plan, no such host or a negative amount, such as %s", foreign.count, foreign.first)
+	for _, h := range halves {
+		err = errors.Join(err, p.readWorkOf(h, watched))
 	}
-	p.mostDrawn = draws.most()
 	for i := range p.facts {
 		if f := &p.facts[i]; f.delivered != scenario.Baseline && !f.worked {
 			p.unwitnessed++
 		}
 	}
+	return err
+}
+
+func (p *pair) readWorkOf(h *half, watched []watchedGroup) error {
+	draws := newDraws(p.fleet.Scenario)
+	var foreign sample
+	err := h.Works.Each(func(w *raw.Work) {
+		i := p.position(w.Request)
+		switch {
+		case !h.everTreats() || i >= 0 && !h.treats(p.arrivals[i].at):
+			p.purity.impure.note("request %d had extra work done for it in the control", w.Request)
+		case w.Host < 0 || w.Host >= len(p.fleet.Hosts) || w.Plan == scenario.Baseline || w.CPU < 0 || w.Candidates < 0:
+			foreign.note("%+v", *w)
+		default:
+			p.decay.observe(w, i >= 0, h.outages)
+			draws.observe(w)
+			p.charge(w, i, watched)
+		}
+	})
+	if foreign.count > 0 {
+		return fmt.Errorf("%d rows of extra work have no plan, no such host or a negative amount, such as %s", foreign.count, foreign.first)
+	}
+	p.mostDrawn = max(p.mostDrawn, draws.most())
 	return err
 }
 

@@ -54,7 +54,7 @@ func (n *node) newClient(id int, strategies Strategies) (c *client, err error) {
 	var strategy lanternfeed.Strategy
 	if !n.Bare {
 		env.Ebb = ebb.Config{
-			Relays: n.Relays, Transport: counted, Off: n.Off,
+			Relays: n.Relays, Transport: counted, Off: n.Off, Script: witnessed,
 			Seed: n.Seed<<32 + uint64(id) + 1, Cell: CellName(n.fleet, n.fleet.ClientCell(id)),
 		}
 	}

@@ -36,6 +36,8 @@ type clients struct {
 	inFlight sync.WaitGroup
 	outcomes *outcomes
 	giveUp   func()
+	// doomed is set if an event kills this process.
+	doomed bool
 }
 
 // runClients returns once the last request is answered and its outcome recorded.
@@ -43,6 +45,7 @@ func (n *node) runClients(strategies Strategies) error {
 	recording, giveUp := context.WithCancel(context.Background())
 	defer giveUp()
 	p := &clients{node: n, byID: map[int]*client{}, outcomes: newOutcomes(recording, n), giveUp: giveUp}
+	p.doomed = n.fleet.Timeline(nil).Kill(n.Clients[0], 0) != nil
 	for _, id := range n.Clients {
 		c, err := n.newClient(id, strategies)
 		if err != nil {
@@ -146,7 +149,11 @@ func (p *clients) serve(order load.Order) {
 	} else { // Its own client's process is restarting.
 		c = p.active[r.Client%len(p.active)]
 	}
-	reply, err := c.frontend.Rank(context.Background(), request)
+	w := &witness{barred: p.InterleavedAs != "" && !raw.Treats(p.InterleavedAs, true, r.At), cutoff: r.Deadline}
+	if p.doomed {
+		request.OnBaseline = func() { p.report(Report{Held: &raw.Held{ID: r.ID, BaselineDone: time.Since(start), Cutoff: w.cutoff}}) }
+	}
+	reply, err := c.frontend.Rank(context.WithValue(context.Background(), witnessKey{}, w), request)
 	row.Latency = time.Since(start)
 
 	served := scenario.Plan(reply.Served)

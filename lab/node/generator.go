@@ -5,11 +5,16 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/lanternfeed/ebb/internal/mono"
 	"github.com/lanternfeed/ebb/lab/load"
+	"github.com/lanternfeed/ebb/lab/scenario"
 	"github.com/lanternfeed/ebb/lab/trace"
 )
+
+// RouteAfter is how long after its return a process is still routed round.
+const RouteAfter = time.Second
 
 // followTrace keeps current the trace, which changes when a trigger fires.
 func (n *node) followTrace(current *atomic.Pointer[trace.Trace], was, now *Condition) {
@@ -20,9 +25,13 @@ func (n *node) followTrace(current *atomic.Pointer[trace.Trace], was, now *Condi
 
 func (n *node) runGenerator() error {
 	var current atomic.Pointer[trace.Trace]
+	var timeline atomic.Pointer[scenario.Timeline]
 	started := make(chan mono.Time, 1)
 	n.follow(func(was, now *Condition) {
 		n.followTrace(&current, was, now)
+		if timeline.Load() == nil || !maps.Equal(was.Triggered, now.Triggered) {
+			timeline.Store(new(n.fleet.Timeline(now.Triggered)))
+		}
 		if now.Start != was.Start {
 			started <- now.Start
 		}
@@ -45,7 +54,9 @@ func (n *node) runGenerator() error {
 	start := <-started
 	for id, at, ok := stream.NextArrival(); ok; id, at, ok = stream.NextArrival() {
 		load.Wait(start.Add(at), n.Spin)
-		outlets[n.route(home[trace.ClientOf(id)], id)].Send(load.Order{ID: id, Scheduled: at, Sent: mono.Now().Sub(start)})
+		if to, ok := route(n.Targets, home[trace.ClientOf(id)], id, at, *timeline.Load(), n.condition.Load().Avoid); ok {
+			outlets[to].Send(load.Order{ID: id, Scheduled: at, Sent: mono.Now().Sub(start)})
+		}
 		stream.Switch(current.Load())
 	}
 	for _, outlet := range outlets {
@@ -54,16 +65,26 @@ func (n *node) runGenerator() error {
 	return nil
 }
 
-// route returns a request's own target, or another while that one is avoided.
-func (n *node) route(home int, id uint64) int {
-	avoid := n.condition.Load().Avoid
-	if !slices.Contains(avoid, n.Targets[home].Addr) {
-		return home
+// route returns a request's own target, or another while that one is avoided or starting again.
+// A request for a killed target is lost. That goes by the schedule, so that both halves of a pair
+// lose the same ones, however long a kill or a start takes.
+func route(targets []Target, home int, id uint64, at time.Duration, events scenario.Timeline, avoid []string) (to int, ok bool) {
+	killed := func(target int, within time.Duration) bool {
+		o := events.Kill(targets[target].Clients[0], at-within)
+		return o != nil && o.Start < at
 	}
-	for i := range n.Targets {
-		if other := int((id + uint64(i)) % uint64(len(n.Targets))); !slices.Contains(avoid, n.Targets[other].Addr) {
-			return other
+	usable := func(target int) bool {
+		return !killed(target, RouteAfter) && !slices.Contains(avoid, targets[target].Addr)
+	}
+	if usable(home) {
+		return home, true
+	} else if killed(home, 0) {
+		return 0, false
+	}
+	for i := range targets {
+		if other := int((id + uint64(i)) % uint64(len(targets))); usable(other) {
+			return other, true
 		}
 	}
-	return home
+	return home, !killed(home, RouteAfter)
 }

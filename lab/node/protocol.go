@@ -48,6 +48,8 @@ type Setup struct {
 	Bare bool
 	// Off keeps Ebb in, with the SDK's off switch on.
 	Off bool
+	// InterleavedAs, if set, is the arm of an interleaved pair that this run is.
+	InterleavedAs raw.Arm
 	// Strategy names what the program's Strategies puts in place of Ebb's. Empty is Ebb.
 	Strategy    string
 	NoDetection bool
@@ -149,4 +151,5 @@ type Report struct {
 	GateChange *raw.GateChange
 	Traffic    *raw.Traffic
 	RoundTrip  *raw.RoundTrip
+	Held       *raw.Held
 }

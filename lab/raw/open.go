@@ -23,6 +23,7 @@ type Recording struct {
 	NodeSamples Rows[NodeSample]
 	Traffics    Rows[Traffic]
 	RoundTrips  Rows[RoundTrip]
+	Helds       Rows[Held]
 }
 
 // Save writes r as a sealed run under a lab's output folder.
@@ -32,7 +33,7 @@ func (r *Recording) Save(out string) error {
 		Requests.Save(dir, r.Requests), Works.Save(dir, r.Works), Firings.Save(dir, r.Firings),
 		GateChanges.Save(dir, r.GateChanges), Records.Save(dir, r.Records), ReadBacks.Save(dir, r.ReadBacks),
 		Resources.Save(dir, r.Resources), NodeSamples.Save(dir, r.NodeSamples),
-		Traffics.Save(dir, r.Traffics), RoundTrips.Save(dir, r.RoundTrips))
+		Traffics.Save(dir, r.Traffics), RoundTrips.Save(dir, r.RoundTrips), Helds.Save(dir, r.Helds))
 	if err != nil {
 		return err
 	}
@@ -104,12 +105,15 @@ func openRun(dirs []string) (merged *Recording, err error) {
 				Run: run, Requests: Requests.Read(dirs...), Works: Works.Read(dirs...), Firings: Firings.Read(dirs...),
 				GateChanges: GateChanges.Read(dirs...), Records: Records.Read(dirs...), ReadBacks: ReadBacks.Read(dirs...),
 				Resources: Resources.Read(dirs...), NodeSamples: NodeSamples.Read(dirs...), Traffics: Traffics.Read(dirs...), RoundTrips: RoundTrips.Read(dirs...),
+				Helds: Helds.Read(dirs...),
 			}
 		}
 		if !run.SameSetup(merged.Run) || run.Seed != merged.Run.Seed || machines[run.Machine] {
 			return nil, fmt.Errorf("%s and %s are not two machines' shares of one run", dirs[0], dir)
 		}
-		machines[run.Machine] = true
+		if machines[run.Machine] = true; run.Build != merged.Run.Build {
+			merged.Run.Build = ""
+		}
 		if len(run.Triggered) > len(merged.Run.Triggered) {
 			merged.Run.Triggered = run.Triggered
 		}
@@ -126,5 +130,5 @@ func openRun(dirs []string) (merged *Recording, err error) {
 
 // SameSetup reports whether two runs may be judged together.
 func (r Run) SameSetup(other Run) bool {
-	return r.Scenario == other.Scenario && r.Shape == other.Shape && r.Mode == other.Mode && r.RoundTrip == other.RoundTrip
+	return r.Scenario == other.Scenario && r.Shape == other.Shape && r.Mode == other.Mode && r.RoundTrip == other.RoundTrip && r.Interleaved == other.Interleaved
 }

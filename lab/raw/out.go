@@ -1,7 +1,6 @@
 package raw
 
 import (
-	"cmp"
 	"fmt"
 	"io/fs"
 	"os"
@@ -11,6 +10,9 @@ import (
 	"strings"
 )
 
+// CompanionsFile, in an output folder, names the other runs that its report rests on.
+const CompanionsFile = "companions.json"
+
 // MakeOut makes a lab's output folder. It refuses one that already holds runs,
 // unless overwrite says to delete those.
 func MakeOut(out string, overwrite bool) error {
@@ -18,7 +20,7 @@ func MakeOut(out string, overwrite bool) error {
 	if len(earlier) > 0 && !overwrite {
 		return fmt.Errorf("out: %s already holds runs; choose another folder, or overwrite them", out)
 	}
-	for _, name := range earlier {
+	for _, name := range append(earlier, CompanionsFile) {
 		if err := os.RemoveAll(filepath.Join(out, name)); err != nil {
 			return err
 		}
@@ -39,19 +41,23 @@ func Begun(outs ...string) (numbers []int) {
 	return slices.Compact(numbers)
 }
 
-// NextPair gives the number of a pair to add to a folder's. An unfinished pair keeps
-// its own. like is the treated or bare run of any pair of those to be added.
+// NextPair gives the number of a pair to add to a folder's, which may be one machine's share.
+// An unfinished pair keeps its own. like is the treated or bare run of any pair of those to be added.
 func NextPair(out string, like Run) (int, error) {
-	pairs, err := Open(out)
-	if err != nil {
-		return 0, err
+	finished := findInPairs(out, "/"+string(Control)+"/"+runFile)
+	if len(finished) == 0 {
+		return 0, fmt.Errorf("no finished pair in %s to add to", out)
 	}
-	for _, pair := range pairs {
-		run := cmp.Or(pair.Treated, pair.Bare).Run
+	for _, path := range findInPairs(out, "/*/"+runFile) {
+		run, err := readRun(filepath.Join(out, filepath.Dir(path)))
+		if err != nil {
+			return 0, err
+		}
 		sameSeeds := run.Seed-uint64(run.Pair) == like.Seed-uint64(like.Pair)
-		if !run.SameSetup(like) || !sameSeeds || run.Arm != like.Arm || run.Null != like.Null || !slices.Equal(run.Notes, like.Notes) {
+		sameKind := run.Arm == Control || run.Arm == like.Arm && run.Null == like.Null && slices.Equal(run.Notes, like.Notes)
+		if !run.SameSetup(like) || !sameSeeds || !sameKind {
 			return 0, fmt.Errorf("pair %d in %s was run with another scenario, size, seed, variant or set of cores", run.Pair, out)
 		}
 	}
-	return slices.Max(append(Begun(out), pairs[len(pairs)-1].Control.Run.Pair)) + 1, nil
+	return slices.Max(append(Begun(out), 0)) + 1, nil
 }

@@ -240,3 +240,17 @@ var RoundTrips = &Table[RoundTrip]{name: "roundtrips", optional: true, columns: 
 	micros("at_us", func(r *RoundTrip) *time.Duration { return &r.At }),
 	micros("took_us", func(r *RoundTrip) *time.Duration { return &r.Took }),
 }}
+
+// Held is a request whose baseline was done, in a client that an event kills. It is written before the
+// reply, which may never come. Both times count from the scheduled send.
+type Held struct {
+	ID                   uint64
+	BaselineDone, Cutoff time.Duration
+}
+
+// Helds is the table of Held.
+var Helds = &Table[Held]{name: "held", optional: true, columns: []column[Held]{
+	unsigned("id", func(h *Held) *uint64 { return &h.ID }),
+	micros("baseline_done_us", func(h *Held) *time.Duration { return &h.BaselineDone }),
+	micros("cutoff_us", func(h *Held) *time.Duration { return &h.Cutoff }),
+}}

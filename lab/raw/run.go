@@ -7,11 +7,13 @@
 package raw
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"time"
 
@@ -45,6 +47,26 @@ const (
 	Bare    Arm = "bare"
 )
 
+// Treats reports whether an arm may give extra work to a request that is scheduled at a time.
+// Interleaved, the treated arm has the even seconds and the control the odd ones.
+func Treats(arm Arm, interleaved bool, at time.Duration) bool {
+	return (arm == Treated) != (interleaved && at/time.Second%2 == 1)
+}
+
+// Variant gives Run.Variant, from the options that are in force and any configuration that was given.
+func Variant(options map[string]bool, config []byte) (names []string) {
+	for name, on := range options {
+		if on {
+			names = append(names, name)
+		}
+	}
+	if config != nil {
+		names = append(names, fmt.Sprintf("config %.8x", sha256.Sum256(config)))
+	}
+	slices.Sort(names)
+	return names
+}
+
 // Run is what is needed to make a run's fleet, events and trace again.
 type Run struct {
 	// Format is set by Seal.
@@ -54,6 +76,16 @@ type Run struct {
 	Mode   Mode `json:"mode"`
 	// Null is set if the treated run had extra work off too.
 	Null bool `json:"null,omitempty"`
+	// Interleaved is set if both arms had extra work in every other second; see Treats.
+	Interleaved bool `json:"interleaved,omitempty"`
+	// LogsHeld is set if killed clients left their rows of Held, as those of the first release did not.
+	LogsHeld bool `json:"logs_held,omitempty"`
+	// Variant lists whatever was not standard about the system or the service.
+	Variant []string `json:"variant,omitempty"`
+	// Build and Site name a real run's program and machines, and Started is when it was laid out.
+	Build   string    `json:"build,omitempty"`
+	Site    string    `json:"site,omitempty"`
+	Started time.Time `json:"started,omitzero"`
 	// Seed is the pair's own, and Shape is Fleet.Shape.
 	Seed  uint64         `json:"seed"`
 	Shape scenario.Shape `json:"shape"`
@@ -94,7 +126,7 @@ func Seal(dir string, run Run) error {
 	}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, seal := range []func(string) error{Requests.seal, Works.seal, Firings.seal, GateChanges.seal, Records.seal, ReadBacks.seal, Resources.seal, NodeSamples.seal, Traffics.seal, RoundTrips.seal} {
+	for _, seal := range []func(string) error{Requests.seal, Works.seal, Firings.seal, GateChanges.seal, Records.seal, ReadBacks.seal, Resources.seal, NodeSamples.seal, Traffics.seal, RoundTrips.seal, Helds.seal} {
 		group.Go(func() error { return seal(dir) })
 	}
 	if err := group.Wait(); err != nil {

@@ -52,13 +52,17 @@ func (r *Report) Headline() string {
 	}
 	switch {
 	case r.Verdict == Fail:
-		return "Broken: " + with(Broken) + "."
+		return "Broken: " + with(Broken) + "." + r.Noise.finding()
+	case r.Noise.finding() != "":
+		return "These runs cannot judge: latency." + r.Noise.finding()
 	case r.Verdict == Undecided && r.WantsMorePairs:
 		return "Not yet settled: " + with(Inconclusive) + ". More pairs may settle it."
 	case r.Verdict == Undecided:
 		return "These runs cannot judge: " + with(Inconclusive) + "."
 	case r.Null:
 		return "Extra work was off in every run, and the rig is fit to judge."
+	case r.Interleaved:
+		return "Every promise held with extra work in every other second. That does not stand in for an ordinary run."
 	case r.Expectations == Missed:
 		return "Every promise held, but the scenario expected more."
 	default:

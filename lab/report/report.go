@@ -70,12 +70,14 @@ type Report struct {
 	Verdict  Verdict  `json:"verdict"`
 	Mode     raw.Mode `json:"mode"`
 	// Null is set if no run had extra work on, so that only the rig is judged.
-	Null      bool     `json:"null"`
-	Hosts     int      `json:"hosts"`
-	HostCores int      `json:"host_cores"`
-	Clients   int      `json:"clients"`
-	Pairs     int      `json:"pairs"`
-	Seeds     []uint64 `json:"seeds"`
+	Null bool `json:"null"`
+	// Interleaved is set if both halves had extra work in every other second. "Treated" then means the on seconds, and there is no harvest.
+	Interleaved bool     `json:"interleaved"`
+	Hosts       int      `json:"hosts"`
+	HostCores   int      `json:"host_cores"`
+	Clients     int      `json:"clients"`
+	Pairs       int      `json:"pairs"`
+	Seeds       []uint64 `json:"seeds"`
 	// Requests counts those scheduled in the treated runs.
 	Requests  int       `json:"requests"`
 	PeakRPS   float64   `json:"peak_rps"`
@@ -92,16 +94,22 @@ type Report struct {
 	P99Ratio struct {
 		Whole       Number `json:"whole"`
 		WorstWindow Number `json:"worst_window"`
+		// Interleaved is gate 1 of this run, if it is interleaved, or else of its interleaved companion. The interval is at 90%.
+		Interleaved         Number    `json:"interleaved"`
+		InterleavedInterval [2]Number `json:"interleaved_interval"`
 	} `json:"p99_ratio"`
 	P50Ratio Number         `json:"p50_ratio"`
 	Latency  LatencyDetails `json:"latency"`
 	Failures Failures       `json:"failures"`
+	// Noise is nil unless the run is real and ordinary.
+	Noise *Noise `json:"noise,omitempty"`
 
-	// Harvest is 0 if the verdict is Fail. HarvestIgnoringLatency is 0 only if
+	// Harvest is 0 unless HarvestCounts. HarvestIgnoringLatency is 0 only if
 	// another gate is broken. These and what follows count from the warm-up's end.
 	Harvest                Number        `json:"harvest"`
 	HarvestIgnoringLatency Number        `json:"harvest_ignoring_latency"`
 	HarvestByPair          []Number      `json:"harvest_by_pair"`
+	Attempted              Number        `json:"attempted"`
 	Coverage               Number        `json:"coverage"`
 	WastedShare            Number        `json:"wasted_share"`
 	Plans                  []PlanUse     `json:"plans"`
@@ -155,18 +163,13 @@ type Cost struct {
 type Failures struct {
 	Control int `json:"control"`
 	Treated int `json:"treated"`
-	// Of those, some were in a client's hands, within their deadline, when it was killed.
+	// Of those, some were inside a front end when an event killed it. They are counted apart, and
+	// ExcessInHand is how many more of them the wait for extra work left there.
 	ControlInHand int `json:"control_in_hand"`
 	TreatedInHand int `json:"treated_in_hand"`
-}
-
-// ExcessInHand is how many more requests the treated runs lost, if killed clients
-// had them all in hand, and otherwise 0. Such a loss still breaks the gate.
-func (f Failures) ExcessInHand() int {
-	if f.Treated-f.TreatedInHand > f.Control-f.ControlInHand {
-		return 0
-	}
-	return max(0, f.Treated-f.Control)
+	ExcessInHand  int `json:"excess_in_hand"`
+	// Overheld counts the treated ones that had outlived both their baseline and their cutoff by over 5 ms.
+	Overheld int `json:"overheld"`
 }
 
 // LatencyDetails is what lies behind the latency gate.
@@ -186,6 +189,8 @@ type LatencyDetails struct {
 	Tests     int           `json:"tests"`
 	Unbounded int           `json:"unbounded"`
 	Worst     []LatencyTest `json:"worst"`
+	// Interleaved has the three gates of an interleaved run, in place of Worst.
+	Interleaved []InterleavedGate `json:"interleaved,omitempty"`
 }
 
 // Quantiles are of latency, in milliseconds.

@@ -24,11 +24,22 @@ func (r *Report) WriteText(w io.Writer) error {
 		Show("%.1f ms", l.Treated.P99Ms), Show("%.1f ms", l.Control.P99Ms), Show("%.3f", r.P99Ratio.Whole), Show("%.3f", r.P99Ratio.WorstWindow)))
 	row("p50", fmt.Sprintf("%s against %s: %s; requests that attempted nothing %s",
 		Show("%.1f ms", l.Treated.P50Ms), Show("%.1f ms", l.Control.P50Ms), Show("%.3f", r.P50Ratio), Show("%.3f", l.UntouchedP50Ratio)))
+	for _, g := range l.Interleaved {
+		row("interleaved", g.String()+": "+words(g.Status))
+	}
+	if n := r.Noise; n != nil {
+		row("noise", n.String())
+		for _, c := range n.Conditions {
+			row(map[bool]string{true: "  met", false: "  NOT MET"}[c.Met], c.Name+": "+c.Why+".")
+		}
+	}
 	row("round trip", r.RoundTrip.String())
 	if l.Bare != nil {
 		row("bare", fmt.Sprintf("p50 %s, p99 %s with no Ebb in the service", Show("%.1f ms", l.Bare.P50Ms), Show("%.1f ms", l.Bare.P99Ms)))
 	}
-	if !r.Null {
+	if r.Interleaved {
+		row("on seconds", fmt.Sprintf("attempted %s; coverage %s", percent(r.Attempted), percent(r.Coverage)))
+	} else if !r.Null {
 		r.writeHarvest(row)
 	}
 	if len(r.Misses)+len(r.Notes) > 0 {
@@ -45,7 +56,7 @@ func (r *Report) WriteText(w io.Writer) error {
 
 func (r *Report) showHarvest() string {
 	harvest := Show("%.3f", r.Harvest)
-	if r.HarvestIgnoringLatency != r.Harvest {
+	if !r.HarvestCounts() && r.HarvestIgnoringLatency > 0 {
 		harvest += Show(" (%.3f with the latency gate ignored)", r.HarvestIgnoringLatency)
 	}
 	return harvest

@@ -18,9 +18,8 @@ import (
 
 const (
 	// A graceful restart is routed round from routeAhead before its drain until
-	// routeAfter past its return, and is killed if it drains for over drainWithin.
+	// node.RouteAfter past its return, and is killed if it drains for over drainWithin.
 	routeAhead  = 50 * time.Millisecond
-	routeAfter  = time.Second
 	drainWithin = 5 * time.Second
 )
 
@@ -137,7 +136,7 @@ func (d *director) routeRound(ctx context.Context, o *scenario.Occurrence, targe
 		}
 	}
 	d.change(func() { d.avoid = slices.Concat(d.avoid, addrs) })
-	d.sleepUntil(ctx, min(o.End+routeAfter, d.end))
+	d.sleepUntil(ctx, min(o.End+node.RouteAfter, d.end))
 	d.change(func() { d.avoid = without(d.avoid, addrs...) })
 }
 

@@ -41,6 +41,8 @@ type Options struct {
 	// Null turns extra work off in both halves of each pair. Bare pairs the control
 	// with the service that has no Ebb in it.
 	Null, Bare bool
+	// Interleave gives both halves extra work, in every other second.
+	Interleave bool
 	// Config, if set, is Ebb's configuration in place of the one made from the scenario.
 	Config []byte
 
@@ -56,6 +58,9 @@ type Options struct {
 
 	Machines Machines
 	Observer Observer
+
+	// firstPair is the number of the first pair that this call runs.
+	firstPair int
 }
 
 // Machines is the many-machine mode, in which every machine is given the same
@@ -118,6 +123,8 @@ func (o *Options) validate() error {
 		return errors.New("add keeps the earlier runs and overwrite deletes them: choose one")
 	case o.Null && o.Bare:
 		return errors.New("null and bare each replace the treated run: choose one")
+	case o.Interleave && (o.Bare || o.ControlFrom != "" || o.Strategy != ""):
+		return errors.New("interleave runs Ebb in both halves, so it takes no bare run, earlier control or other strategy")
 	case o.ControlFrom != "" && o.Scenario.HasTriggers():
 		return errors.New("control-from: this scenario has triggers, so each control must replay its own treated run")
 	case !o.many() && (m.Index != 0 || !m.Start.IsZero()):
@@ -131,8 +138,6 @@ func (o *Options) validate() error {
 		return fmt.Errorf("start: %s has passed", m.Start.UTC().Format(time.RFC3339))
 	case o.Scenario.HasTriggers():
 		return errors.New("trigger: not built for many machines, where none sees all the requests")
-	case o.Add:
-		return errors.New("add: not built for many machines")
 	case o.ControlFrom != "":
 		return errors.New("control-from: not built for many machines")
 	}

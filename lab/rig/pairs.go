@@ -22,6 +22,7 @@ func Run(ctx context.Context, o Options) (*report.Report, error) {
 	if err != nil {
 		return nil, BadInput{err}
 	}
+	o.firstPair = first
 	for pair := first; ; pair++ {
 		if err := o.runPair(ctx, pair); err != nil {
 			return nil, err
@@ -56,11 +57,11 @@ func (o *Options) prepare() (pair int, err error) {
 			return 0, fmt.Errorf("control-from: %w", err)
 		}
 	}
-	if o.Add {
-		return raw.NextPair(o.Out, first.describe())
-	}
 	if o.many() {
 		o.Out = filepath.Join(o.Out, fmt.Sprintf("machine-%d", o.Machines.Index))
+	}
+	if o.Add {
+		return raw.NextPair(o.Out, first.describe())
 	}
 	return 0, raw.MakeOut(o.Out, o.Overwrite)
 }
@@ -107,7 +108,8 @@ func (o *Options) runPair(ctx context.Context, pair int) error {
 		if err != nil {
 			return err
 		}
-		p.watch, p.triggered = half == 0, triggered
+		// Interleaved, attempts rise every other second, so a triggered event keeps its latest time.
+		p.watch, p.triggered = half == 0 && !o.Interleave, triggered
 		if o.many() {
 			p.schedule = o.newSchedule(pair, half, p.fleet)
 			o.Observer.step("load starts at %s; machines: %s", p.schedule.start.UTC().Format("15:04:05.000 MST"), p.whoRunsWhat())

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/lanternfeed/ebb/lab/node"
 	"github.com/lanternfeed/ebb/lab/raw"
@@ -29,6 +30,7 @@ type plan struct {
 	triggered scenario.Triggered
 	// schedule is nil on one machine.
 	schedule *schedule
+	started  time.Time
 }
 
 func (o *Options) newPlan(pair int, arm raw.Arm) (*plan, error) {
@@ -36,12 +38,15 @@ func (o *Options) newPlan(pair int, arm raw.Arm) (*plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &plan{Options: o, pair: pair, arm: arm, fleet: fleet}
+	p := &plan{Options: o, pair: pair, arm: arm, fleet: fleet, started: time.Now().UTC()}
 	p.setup = node.Setup{
 		Scenario: o.Scenario.Source, Shape: fleet.Shape, Seed: fleet.Seed, RoundTrip: o.RoundTrip,
 		Timed: o.Timed, GRPC: o.GRPC, LeastLoaded: o.LeastLoaded, NoDetection: o.NoDetection, Insecure: o.Machines.Insecure,
-		Bare: arm == raw.Bare || o.Ungated, Off: arm == raw.Control || o.Null, Config: o.Config,
+		Bare: arm == raw.Bare || o.Ungated, Off: arm == raw.Control && !o.Interleave || o.Null, Config: o.Config,
 		FaultyDisks: slices.ContainsFunc(o.Scenario.Events, needsFaultyDisk),
+	}
+	if o.Interleave {
+		p.setup.InterleavedAs = arm
 	}
 	if arm == raw.Treated && !o.Null {
 		p.setup.Strategy = o.Strategy
@@ -106,6 +111,11 @@ func (p *plan) describe() raw.Run {
 		Pair: p.pair, Arm: p.arm, Mode: p.mode(), Null: p.Null && p.arm == raw.Treated,
 		Seed: p.fleet.Seed, Shape: p.fleet.Shape, RoundTrip: p.RoundTrip, Triggered: p.triggered, LedgerNodes: len(p.withRole(node.Ledger)),
 		Machine: p.Machines.Index, Machines: cmp.Or(len(p.Machines.Addrs), 1), Notes: notes, Scenario: p.Scenario.Source,
+		Interleaved: p.Interleave, LogsHeld: true, Build: build(), Site: p.Machines.site(), Started: p.started,
+		Variant: raw.Variant(map[string]bool{
+			"least-loaded": p.LeastLoaded, "grpc": p.GRPC, "no-detection": p.NoDetection, "strategy " + p.Strategy: p.Strategy != "",
+			"profile": p.Profile, "control-from": p.ControlFrom != "",
+		}, p.Config),
 	}
 }
 

@@ -25,6 +25,7 @@ type tables struct {
 	samples    *raw.Writer[raw.NodeSample]
 	traffic    *raw.Writer[raw.Traffic]
 	roundTrips *raw.Writer[raw.RoundTrip]
+	helds      *raw.Writer[raw.Held]
 	closers    []func() error
 }
 
@@ -34,7 +35,7 @@ func createTables(dir string) (*tables, error) {
 		create(t, dir, raw.Requests, &t.requests), create(t, dir, raw.Works, &t.works), create(t, dir, raw.Firings, &t.firings),
 		create(t, dir, raw.GateChanges, &t.gates), create(t, dir, raw.Records, &t.records),
 		create(t, dir, raw.Resources, &t.resources), create(t, dir, raw.NodeSamples, &t.samples),
-		create(t, dir, raw.Traffics, &t.traffic), create(t, dir, raw.RoundTrips, &t.roundTrips))
+		create(t, dir, raw.Traffics, &t.traffic), create(t, dir, raw.RoundTrips, &t.roundTrips), create(t, dir, raw.Helds, &t.helds))
 	if err != nil {
 		return nil, errors.Join(err, t.close())
 	}
@@ -100,6 +101,8 @@ func (r *recorder) take(report *node.Report, from *proc.Process) {
 		t.traffic.Write(report.Traffic)
 	case report.RoundTrip != nil:
 		t.roundTrips.Write(report.RoundTrip)
+	case report.Held != nil:
+		t.helds.Write(report.Held)
 	case report.Sample != nil:
 		if f, err := from.Footprint(); err == nil { // Otherwise it has just died.
 			report.Sample.CPU, report.Sample.RSSBytes, report.Sample.Connections = f.CPU, f.RSSBytes, f.Files

@@ -156,3 +156,28 @@ func childrenOf(pid int) (children []int) {
 	}
 	return children
 }
+
+func TestAnInterleavedPairWhoseClientsAreKilled(t *testing.T) {
+	s := parse(t, "duration_s: 7"+gentle+"events: [{at_s: 6.5, kind: crash, target: [clients], for_s: 0.1}]")
+	out := t.TempDir()
+	rep, err := Run(t.Context(), Options{Scenario: s, Shape: scenario.Shape{Hosts: 6}, Timed: true, Out: out, Pairs: 1, ExactPairs: true, Interleave: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if f := rep.Failures; f.Treated == f.TreatedInHand || f.Treated-f.TreatedInHand != f.Control-f.ControlInHand || rep.Promises[report.Purity] != report.Hold {
+		t.Errorf("%+v; %s", f, rep.Evidence)
+	}
+	pairs, err := raw.Open(out)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, run := range []*raw.Recording{pairs[0].Control, pairs[0].Treated} {
+		var attempts [2]int
+		held := 0
+		_ = run.Requests.Each(func(r *raw.Request) { attempts[r.Scheduled/time.Second%2] += min(int(r.Plan), 1) })
+		_ = run.Helds.Each(func(h *raw.Held) { held += min(int(h.Cutoff), 1) })
+		if on := map[raw.Arm]int{raw.Control: 1}[run.Run.Arm]; attempts[on] == 0 || attempts[1-on] > 0 || held == 0 {
+			t.Errorf("the %s run made %v attempts in even and odd seconds, and logged %d cutoffs", run.Run.Arm, attempts, held)
+		}
+	}
+}

@@ -23,9 +23,9 @@ func (o *Options) newSchedule(pair, half int, f *scenario.Fleet) *schedule {
 	toStart := (5 + scenario.Seconds(len(f.Hosts))/hostsStartedPerS).Duration()
 	toSettled := toStart + (duration + 5).Duration() + f.Scenario.Service.TimeoutMs.Duration()
 	at := o.Machines.Start
-	for n := 0; ; n++ {
+	for n := 2 * o.firstPair; ; n++ {
 		toEnd := toSettled + 3*time.Second
-		if o.arms(n / 2)[n%2] == raw.Treated { // No other arm records outcomes.
+		if o.arms(n / 2)[n%2] == raw.Treated || o.Interleave { // No other arm records outcomes.
 			toEnd += (duration * scenario.Seconds(f.PeakRPS) / recordsReadPerS).Duration()
 		}
 		if n == 2*pair+half {

@@ -38,16 +38,19 @@ type cell struct {
 	works       *rows[raw.Work]
 	gateChanges *rows[raw.GateChange]
 	records     *rows[raw.Record]
+	helds       *rows[raw.Held]
 }
 
 // shared is what all cells read. It changes only between epochs.
 type shared struct {
-	fleet       *scenario.Fleet
-	timeline    scenario.Timeline
-	trace       *trace.Trace
-	costs       lanternfeed.Costs
-	stages      [scenario.NumPlans][]lanternfeed.Stage
-	off         bool
+	fleet    *scenario.Fleet
+	timeline scenario.Timeline
+	trace    *trace.Trace
+	costs    lanternfeed.Costs
+	stages   [scenario.NumPlans][]lanternfeed.Stage
+	off      bool
+	// barred says whether a request of that time is in an interleaved run's off second.
+	barred      func(at time.Duration) bool
 	control     *control
 	hosts       []*hostNode
 	clients     []*clientNode
@@ -59,7 +62,7 @@ func (w *world) newCell(index int) *cell {
 	t := &w.tables
 	c := &cell{
 		loop: w.newLoop(), shared: &w.shared, spec: &w.fleet.Cells[index], witness: index == 0,
-		requests: t.requests.source(), works: t.works.source(), gateChanges: t.gateChanges.source(), records: t.records.source(),
+		requests: t.requests.source(), works: t.works.source(), gateChanges: t.gateChanges.source(), records: t.records.source(), helds: t.helds.source(),
 	}
 	if !w.FormCells {
 		c.name = fmt.Sprint("cell-", index)

@@ -42,7 +42,7 @@ func (r *request) begin() {
 	}
 	r.input = choose.Input{
 		Endpoint: lanternfeed.Endpoint, Segment: c.cell.fleet.Scenario.Segments[r.Segment].Name, Shard: lanternfeed.ShardName(r.Shard),
-		User: strconv.FormatUint(r.User, 10), Size: r.Size, Deadline: r.Deadline, Hints: r.hints[:],
+		User: strconv.FormatUint(r.User, 10), Size: r.Size, Deadline: r.Deadline, Hints: r.hints[:], Barred: c.cell.barred(r.At),
 	}
 	r.decision = c.decide(&r.input)
 	c.cell.begun++

@@ -40,6 +40,8 @@ type Options struct {
 	Config []byte
 	// Null turns extra work off in the treated runs too.
 	Null bool
+	// Interleave gives both halves extra work, in every other second.
+	Interleave bool
 	// NoDetection keeps relays from spreading the news of lost gates.
 	NoDetection bool
 	// ClientMessageCost is how long each message to or from a host holds up all the
@@ -72,7 +74,7 @@ func Run(ctx context.Context, o Options) (*report.Report, error) {
 		} else {
 			rep, err = judgeAll(&judge, pairs)
 		}
-		if err != nil || o.ExactPairs || !wantsMorePairs(rep) || end >= check.MaxPairs {
+		if err != nil || o.ExactPairs || !rep.WantsMorePairs || end >= check.MaxPairs {
 			return rep, err
 		}
 	}
@@ -94,11 +96,6 @@ func RunEach(ctx context.Context, all []Options, done func(*report.Report)) (rep
 		})
 	}
 	return table, group.Wait()
-}
-
-// wantsMorePairs does not let the replies lost with a killed client leave latency unsettled.
-func wantsMorePairs(rep *report.Report) bool {
-	return rep.WantsMorePairs || rep.Failures.ExcessInHand() > 0 && rep.Promises[report.Latency] == report.Inconclusive
 }
 
 func judgeAll(judge *check.Judge, pairs []raw.Pair) (*report.Report, error) {

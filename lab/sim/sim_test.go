@@ -119,7 +119,7 @@ warmup_s: 2
 groups: {some: {pool: clients, fraction: 0.7}}
 events: [{at_s: 8, kind: crash, target: [some], for_s: 0.01, repeat: {every_s: 7, times: 4}, how: `+how+`}]`)})
 	}
-	if rep := restart("kill"); rep.Promises[report.NoFailures] != report.Broken || rep.Failures.Control == 0 || rep.Failures.ExcessInHand() == 0 {
+	if rep := restart("kill"); rep.Promises[report.NoFailures] != report.Hold || rep.Failures.ControlInHand == 0 || rep.Failures.ExcessInHand == 0 {
 		t.Errorf("killed: %+v", rep.Failures)
 	}
 	if rep := restart("graceful"); rep.Failures != (report.Failures{}) {
@@ -151,7 +151,7 @@ func TestRandomSchedulesKeepEveryPromise(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, trial := range trials {
-		if !trial.AsDesigned() {
+		if trial.Verdict != report.Pass {
 			t.Errorf("%+v", trial)
 		}
 	}
@@ -304,5 +304,15 @@ func TestFormedCellsHarvestAsMuchAsSetOnes(t *testing.T) {
 	o.FormCells = true
 	if formed := mustRun(t, o); !(formed.Harvest >= 0.95*set.Harvest && set.Harvest > 0.1) {
 		t.Errorf("harvest is %v in formed cells and %v in set ones", formed.Harvest, set.Harvest)
+	}
+}
+
+func TestAnInterleavedRunAttemptsAsMuchInItsOnSeconds(t *testing.T) {
+	t.Parallel()
+	s := parse(t, "duration_s: 30\nwarmup_s: 12")
+	ordinary, interleaved := mustRun(t, Options{Scenario: s, Shape: small}), mustRun(t, Options{Scenario: s, Shape: small, Interleave: true})
+	mustPass(t, interleaved)
+	if interleaved.Attempted < 0.9*ordinary.Attempted || !interleaved.P99Ratio.Interleaved.Known() {
+		t.Errorf("the on seconds attempted %.3f against %.3f, at a p99 ratio of %v", interleaved.Attempted, ordinary.Attempted, interleaved.P99Ratio.Interleaved)
 	}
 }

@@ -23,15 +23,11 @@ type Trial struct {
 	WorstWindow report.Number             `json:"p99_ratio_worst_window"`
 	DecayS      report.Number             `json:"decay_s"`
 	CapUse      report.Number             `json:"cap_use"`
-	// LostInHand is set if the only breach is that killed clients had this many more
-	// requests in hand, as they must where replies wait. The verdict is still a fail.
+	// LostInHand is how many more requests killed clients had inside than in the controls.
 	LostInHand int `json:"lost_in_hand,omitempty"`
 	// File, for a schedule that did not pass, is a scenario that replays it.
 	File string `json:"file,omitempty"`
 }
-
-// AsDesigned reports whether the schedule passed, or lost only what the design cannot keep.
-func (t Trial) AsDesigned() bool { return t.Verdict == report.Pass || t.LostInHand > 0 }
 
 // Survey runs o's scenario for some seconds under each of n random schedules of
 // faults, whose seeds count from o.Seed. Only those that do not pass leave a file in o.Out.
@@ -64,7 +60,7 @@ func try(ctx context.Context, o Options, seed uint64, seconds float64) (t Trial,
 	if err != nil {
 		return t, fmt.Errorf("schedule %d: %w", seed, err)
 	}
-	t = Trial{Seed: seed, Verdict: rep.Verdict, Pairs: rep.Pairs, WorstWindow: rep.P99Ratio.WorstWindow, DecayS: rep.DecayS, CapUse: rep.CapUse}
+	t = Trial{Seed: seed, Verdict: rep.Verdict, Pairs: rep.Pairs, WorstWindow: rep.P99Ratio.WorstWindow, DecayS: rep.DecayS, CapUse: rep.CapUse, LostInHand: rep.Failures.ExcessInHand}
 	if rep.Verdict == report.Pass {
 		return t, nil
 	}
@@ -73,9 +69,6 @@ func try(ctx context.Context, o Options, seed uint64, seconds float64) (t Trial,
 		if status != report.Hold && status != report.NotExercised {
 			t.Broken[promise] = rep.Evidence[promise]
 		}
-	}
-	if len(t.Broken) == 1 {
-		t.LostInHand = rep.Failures.ExcessInHand()
 	}
 	if out == "" {
 		return t, nil

@@ -84,6 +84,7 @@ type tables struct {
 	samples     table[raw.NodeSample]
 	traffic     table[raw.Traffic]
 	roundTrips  table[raw.RoundTrip]
+	helds       table[raw.Held]
 }
 
 func (t *tables) open(dir string) {
@@ -97,6 +98,7 @@ func (t *tables) open(dir string) {
 	t.samples.open(raw.NodeSamples, dir)
 	t.traffic.open(raw.Traffics, dir)
 	t.roundTrips.open(raw.RoundTrips, dir)
+	t.helds.open(raw.Helds, dir)
 }
 
 // collect passes on the tables that grow with the load. The others wait for close.
@@ -111,5 +113,5 @@ func (t *tables) close(r *raw.Recording) error {
 	return errors.Join(
 		t.requests.close(&r.Requests), t.works.close(&r.Works), t.firings.close(&r.Firings), t.gateChanges.close(&r.GateChanges),
 		t.records.close(&r.Records), t.readBacks.close(&r.ReadBacks), t.resources.close(&r.Resources),
-		t.samples.close(&r.NodeSamples), t.traffic.close(&r.Traffics), t.roundTrips.close(&r.RoundTrips))
+		t.samples.close(&r.NodeSamples), t.traffic.close(&r.Traffics), t.roundTrips.close(&r.RoundTrips), t.helds.close(&r.Helds))
 }

@@ -43,15 +43,18 @@ func newWorld(o *Options, pair int, arm raw.Arm, triggered scenario.Triggered) (
 	w.run = raw.Run{
 		Pair: pair, Arm: arm, Mode: raw.Simulated, Null: o.Null && arm == raw.Treated, Seed: seed, Shape: fleet.Shape,
 		Triggered: maps.Clone(triggered), LedgerNodes: groupSize, Scenario: o.Scenario.Source, Notes: o.notes(fleet), RoundTrip: o.RoundTrip,
+		Interleaved: o.Interleave, LogsHeld: true,
+		Variant: raw.Variant(map[string]bool{"no-detection": o.NoDetection, "no-quiet-periods": o.NoQuietPeriods, "form-cells": o.FormCells, "client-message-cost": o.ClientMessageCost != nil}, o.Config),
 	}
 	w.net.delay, w.net.jitter = o.RoundTrip.OneWay()
 	if o.Out != "" {
 		w.dir = raw.Dir(o.Out, pair, arm)
 	}
-	if arm == raw.Treated && o.Scenario.HasTriggers() {
+	if arm == raw.Treated && o.Scenario.HasTriggers() && !o.Interleave {
 		w.watch, w.run.Triggered = new(scenario.Watch), scenario.Triggered{}
 	}
-	w.shared = shared{fleet: fleet, costs: labnode.Costs(o.Scenario), off: o.Null || arm == raw.Control, hostsByName: map[string]*hostNode{}}
+	w.shared = shared{fleet: fleet, costs: labnode.Costs(o.Scenario), off: o.Null || arm == raw.Control && !o.Interleave, hostsByName: map[string]*hostNode{}}
+	w.barred = func(at time.Duration) bool { return !raw.Treats(arm, o.Interleave, at) }
 	for plan := range ranking.NumPlans {
 		w.stages[plan] = w.costs.Stages(plan)
 	}
