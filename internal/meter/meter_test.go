@@ -47,6 +47,17 @@ func TestSketchQuantilesAreWithinABucket(t *testing.T) {
 	}
 }
 
+// Reports from every release are merged, so a bucket's number keeps its meaning.
+func TestBucketsAreTheTopBitsOfAFloat(t *testing.T) {
+	for d := 1001 * time.Nanosecond; d < time.Hour; d += d/50 + 1 {
+		var s Sketch
+		s.Add(d)
+		if got, want := s.Proto().Buckets[0], uint32(math.Float64bits(float64(d)/1e3)>>47)-1023<<5; got != want {
+			t.Fatalf("%v is in bucket %d, want %d", d, got, want)
+		}
+	}
+}
+
 func TestClientLosesNothingUnderContention(t *testing.T) {
 	const callers, each = 16, 2000
 	c, merged, d := NewClient(1), NewMerger(1), attempt(1)

@@ -2,98 +2,114 @@ package meter
 
 import (
 	"math"
-	"slices"
 	"time"
+
+	"github.com/DataDog/sketches-go/ddsketch/mapping"
+	"github.com/DataDog/sketches-go/ddsketch/store"
 
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// A bucket is the exponent and top five mantissa bits of a number of
-// microseconds, so it is 1.6 to 3.1% wide. The last one starts at 2^32 µs.
+// A bucket is one of 32 equal parts of an octave of microseconds, so it is 1.6 to 3.1%
+// wide. The last one starts at 2^32 µs. The numbers travel in reports.
 const (
-	bucketShift = 52 - 5
-	firstBucket = 1023 << 5
-	lastBucket  = 32 << 5
+	octave     = 32
+	lastBucket = 32 * octave
 )
 
-// Sketch is a mergeable histogram of durations, stored sparsely because most
-// clients put a few samples in it between reports. The zero value is empty.
+var buckets, _ = mapping.NewLinearlyInterpolatedMappingWithGamma(math.Exp2(1.0/octave), 0) // which is over 1
+
+// Sketch is a mergeable histogram of durations, on DDSketch's buckets and store. Unlike
+// a DDSketch it interpolates within a bucket, and bounds what a peer can make it hold.
+// The zero value is empty. Not even reading it is safe for concurrent use.
 type Sketch struct {
-	buckets []uint32 // ascending
-	counts  []uint64
-	total   uint64
+	counts *store.BufferedPaginatedStore
+	total  float64
 }
 
-func bucketOf(d time.Duration) uint32 {
-	us := float64(max(d, time.Microsecond)) / 1e3
-	return min(uint32(math.Float64bits(us)>>bucketShift)-firstBucket, lastBucket)
-}
-
-func bucketStart(b uint32) float64 {
-	return math.Float64frombits(uint64(b+firstBucket)<<bucketShift) * 1e3
+func (s *Sketch) store() *store.BufferedPaginatedStore {
+	if s.counts == nil {
+		s.counts = store.NewBufferedPaginatedStore()
+	}
+	return s.counts
 }
 
 // Add counts one duration.
-func (s *Sketch) Add(d time.Duration) { s.add(bucketOf(d), 1) }
-
-func (s *Sketch) add(bucket uint32, n uint64) {
-	i, found := slices.BinarySearch(s.buckets, bucket)
-	if !found {
-		s.buckets, s.counts = slices.Insert(s.buckets, i, bucket), slices.Insert(s.counts, i, 0)
-	}
-	s.counts[i] += n
-	s.total += n
+func (s *Sketch) Add(d time.Duration) {
+	s.store().Add(int(bucketOf(d)))
+	s.total++
 }
 
 // Merge adds all of o.
-func (s *Sketch) Merge(o *Sketch) { s.merge(o.buckets, o.counts) }
+func (s *Sketch) Merge(o *Sketch) {
+	if o.total > 0 {
+		s.store().MergeWith(o.counts)
+		s.total += o.total
+	}
+}
 
 // MergeProto adds all of p, which may be nil or malformed.
-func (s *Sketch) MergeProto(p *pb.Sketch) { s.merge(p.GetBuckets(), p.GetCounts()) }
-
-func (s *Sketch) merge(buckets []uint32, counts []uint64) {
-	for i := range min(len(buckets), len(counts)) {
-		if n := counts[i]; n > 0 && n <= maxCount {
-			s.add(min(buckets[i], lastBucket), n)
+func (s *Sketch) MergeProto(p *pb.Sketch) {
+	for i := range min(len(p.GetBuckets()), len(p.GetCounts())) {
+		if n := p.Counts[i]; n > 0 && n <= maxCount {
+			s.store().AddWithCount(int(min(p.Buckets[i], lastBucket)), float64(n))
+			s.total += float64(n)
 		}
 	}
 }
 
-// Proto returns s for the wire, or nil if it is empty. It shares s's memory.
+// Proto returns s for the wire, or nil if it is empty.
 func (s *Sketch) Proto() *pb.Sketch {
 	if s.total == 0 {
 		return nil
 	}
-	return &pb.Sketch{Buckets: s.buckets, Counts: s.counts}
+	room := int(min(s.total, 4*octave))
+	p := &pb.Sketch{Buckets: make([]uint32, 0, room), Counts: make([]uint64, 0, room)}
+	s.counts.ForEach(func(bucket int, n float64) bool {
+		p.Buckets, p.Counts = append(p.Buckets, uint32(bucket)), append(p.Counts, uint64(n))
+		return false
+	})
+	return p
 }
 
 // Count returns the number of samples.
-func (s *Sketch) Count() float64 { return float64(s.total) }
+func (s *Sketch) Count() float64 { return s.total }
 
 // Quantile returns the duration that a share q of the samples are under, or 0
 // if there are none.
 func (s *Sketch) Quantile(q float64) time.Duration {
-	above := (1 - min(max(q, 0), 1)) * s.Count()
-	for i, b := range slices.Backward(s.buckets) {
-		n := float64(s.counts[i])
-		if above <= n || i == 0 {
-			low, high := bucketStart(b), bucketStart(b+1)
-			return time.Duration(high - (high-low)*above/n)
-		}
-		above -= n
+	if s.total == 0 {
+		return 0
 	}
-	return 0
+	rank := min(max(q, 0), 1) * s.total
+	var last int
+	var within float64
+	s.counts.ForEach(func(bucket int, n float64) bool {
+		last, within, rank = bucket, rank/n, rank-n
+		return rank <= 0
+	})
+	low, high := bounds(last)
+	return time.Duration(low + (high-low)*min(within, 1))
 }
 
 // Over returns the number of samples longer than d.
-func (s *Sketch) Over(d time.Duration) float64 {
-	over := 0.0
-	for i, b := range slices.Backward(s.buckets) {
-		low, high := bucketStart(b), bucketStart(b+1)
-		if high <= float64(d) {
-			break
-		}
-		over += float64(s.counts[i]) * min(1, (high-float64(d))/(high-low))
+func (s *Sketch) Over(d time.Duration) (over float64) {
+	if s.total == 0 {
+		return 0
 	}
+	s.counts.ForEach(func(bucket int, n float64) bool {
+		low, high := bounds(bucket)
+		over += n * min(max((high-float64(d))/(high-low), 0), 1)
+		return false
+	})
 	return over
+}
+
+func bucketOf(d time.Duration) uint32 {
+	return uint32(min(buckets.Index(float64(max(d, time.Microsecond))/1e3), lastBucket))
+}
+
+// bounds are in nanoseconds.
+func bounds(bucket int) (low, high float64) {
+	return buckets.LowerBound(bucket) * 1e3, buckets.LowerBound(bucket+1) * 1e3
 }
