@@ -7,7 +7,7 @@ import (
 )
 
 // This file is every number that the simulator assumes about machines.
-// docs/simulator.md compares the result with real processes.
+// journal/before-dispatch.md compares the result with real processes.
 
 // The network.
 const (
