@@ -17,10 +17,12 @@ Three runs of 30 s with extra work and 30 s without, on a 32-core AMD EPYC VM wi
 | Only keep slots free | steady | 1.08, 1.10, 1.13 | 74, 72, 75 |
 | Also ration the waits | steady | 1.11, 1.14, 1.14 | 70, 55, 62 |
 
+Three later runs with rationing gave 1.03 to 1.11 under bursts, and 1.08 to 1.10 with 68 to 84 replies a second under steady traffic.
+
 ## Choice
 
 Ration. The proxy knows exactly when a baseline call finds the slots taken by extra work. It allows that for one call in 200, and withdraws until enough calls have passed.
-That costs a sixth of the harvest under steady traffic, and nearly all of it under bursts that fill the backend, where the harvest was taken from baseline.
+That costs up to a sixth of the harvest under steady traffic, and nearly all of it under bursts that fill the backend, where the harvest was taken from baseline.
 
 ## What is not settled
 
