@@ -197,16 +197,6 @@ func TestABusyClientCountsItsSlowBaselinesToo(t *testing.T) {
 	}
 }
 
-func TestFirstCutoffIsPhasedIn(t *testing.T) {
-	c, in, waiting := NewChooser(1), request(2, 0, 0), testTerms()
-	waiting.Endpoints = nil
-	c.Renew(0, Compile(waiting), mono.Time(4000*ms))
-	c.Renew(mono.Time(3000*ms), Compile(testTerms()), mono.Time(7000*ms))
-	if first, later := shares(c, mono.Time(3000*ms), in)["spot"], shares(c, mono.Time(4500*ms), in)["spot"]; first > 0.3 || later < 1 {
-		t.Errorf("%.2f of requests attempt at once, and %.2f later", first, later)
-	}
-}
-
 func TestLossOnlyRemovesWorkAtFirst(t *testing.T) {
 	closed := testTerms()
 	closed.Pools[0].Closed, closed.Pools[0].Price, closed.Pools[0].Cores = true, 0, 0
@@ -256,8 +246,8 @@ func TestPartialLossDropsTheLowestValue(t *testing.T) {
 	}
 	back := begin.Add(10 * time.Second)
 	c.Capacity(back, "spot", 8)
-	if early, late := shares(c, back, low), shares(c, back.Add(capacityRamp), low); early["spot"] != 0 || late["spot"] != 1 {
-		t.Errorf("with all of it back: %v, then %v", early, late)
+	if got := shares(c, back, low); got["spot"] != 1 {
+		t.Errorf("with all of it back: %v", got)
 	}
 	c.Capacity(back, "store", 1, "a")
 	if got := shares(c, back, request(2, 9, 0)); got["no_capacity"] != 1 {

@@ -25,11 +25,11 @@ type view struct {
 	lease   Ramp       // the share of requests that may be considered
 	pools   []poolNews // in the order of the terms
 	settled mono.Time  // the latest of the pools'
-	// Unless some pool is rising, believed holds until further news. If whole, it is the terms' own, and no shard is lost.
-	believed      Prices
-	rising, whole bool
-	ceilings      *ceilings
-	tail          *ownTail
+	// believed holds until further news. If whole, it is the terms' own, and no shard is lost.
+	believed Prices
+	whole    bool
+	ceilings *ceilings
+	tail     *ownTail
 	// The lease's clock read unixMs at unixAt.
 	unixMs int64
 	unixAt mono.Time
@@ -38,7 +38,7 @@ type view struct {
 // poolNews is what a client knows of a pool beyond its terms.
 type poolNews struct {
 	told       bool // cores and lostShards are set
-	cores      Ramp
+	cores      float64
 	lostShards []string // sorted
 
 	// Until settled, requests choose as though the pool still cost formerPrice.
@@ -58,7 +58,7 @@ func NewChooser(seed uint64) *Chooser {
 
 // Renew installs terms that hold until expires. The leader ramps its own raises
 // and clients renew at their own phases, so terms apply as they stand. A lease
-// that had faded, lapsed or had no cutoff is phased in again.
+// that had faded or lapsed is phased in again.
 func (c *Chooser) Renew(now mono.Time, terms *Compiled, expires mono.Time) {
 	old := c.view.Load()
 	v := *old
@@ -71,26 +71,17 @@ func (c *Chooser) Renew(now mono.Time, terms *Compiled, expires mono.Time) {
 		v.lease.Jump(share)
 		v.lease.Set(start, 1, leaseRamp)
 	}
-	if old.terms != nil && len(old.terms.terms.Endpoints) == 0 && v.lease.At(now) > headStart {
-		v.lease.Jump(headStart)
-		v.lease.Set(now, 1, leaseRamp)
-	}
 	v.ceilings, v.tail = old.ceilings.renew(terms), old.tail.renew()
 	c.publish(now, old, &v)
 }
 
 // Capacity is news of a pool: its live cores in all, or 0 if this client can
-// reach none, and the shards that have no live gate. A loss applies at once.
+// reach none, and the shards that have no live gate. It applies at once.
 // Nothing here ever allows more than the terms do.
 func (c *Chooser) Capacity(now mono.Time, pool string, cores float64, lostShards ...string) {
 	old := c.view.Load()
 	n := c.newsOf(pool)
-	if !n.told {
-		n.cores.Jump(cores)
-	} else if cores != n.cores.to {
-		n.cores.Set(now, cores, capacityRamp)
-	}
-	n.told, n.lostShards = true, slices.Sorted(slices.Values(lostShards))
+	n.told, n.cores, n.lostShards = true, cores, slices.Sorted(slices.Values(lostShards))
 	v := *old
 	c.publish(now, old, &v)
 }
@@ -112,7 +103,7 @@ func (c *Chooser) newsOf(pool string) *poolNews {
 func (c *Chooser) publish(now mono.Time, old, v *view) {
 	if v.terms != nil {
 		v.pools = make([]poolNews, len(v.terms.pools))
-		v.believed, v.rising, v.whole = v.terms.prices, false, true
+		v.believed, v.whole = v.terms.prices, true
 		for i, p := range v.terms.pools {
 			n := c.newsOf(p.Name)
 			if old.terms != nil {
@@ -121,8 +112,8 @@ func (c *Chooser) publish(now mono.Time, old, v *view) {
 				}
 			}
 			v.pools[i], v.settled = *n, max(v.settled, n.settled)
-			v.believed.Pools[i], v.rising = n.price(now, p), v.rising || n.cores.At(now) < n.cores.to
-			v.whole = v.whole && !v.rising && v.believed.Pools[i] == v.terms.prices.Pools[i] && len(n.lostShards) == 0
+			v.believed.Pools[i] = n.price(p)
+			v.whole = v.whole && v.believed.Pools[i] == v.terms.prices.Pools[i] && len(n.lostShards) == 0
 		}
 	}
 	c.view.Store(v)
@@ -138,7 +129,7 @@ func (n *poolNews) noteLoss(now mono.Time, p, was pool, knew *poolNews) {
 	}
 	switch {
 	case now >= n.settled:
-		n.formerPrice, n.wholeCores = knew.price(now, was), before
+		n.formerPrice, n.wholeCores = knew.price(was), before
 	case cores > n.formerCores/2:
 		return
 	}
@@ -150,7 +141,7 @@ func (n *poolNews) live(p pool) float64 {
 	case p.Closed:
 		return 0
 	case n.told:
-		return min(n.cores.to, p.Cores)
+		return min(n.cores, p.Cores)
 	}
 	return p.Cores
 }
@@ -164,15 +155,14 @@ func (n *poolNews) hasLost(shard string) bool {
 }
 
 // price is the pool's price for the cores that this client believes in.
-func (n *poolNews) price(now mono.Time, p pool) float64 {
+func (n *poolNews) price(p pool) float64 {
 	if !n.told {
 		return p.priceAt(1)
 	}
-	cores := n.cores.At(now)
-	if cores <= 0 {
+	if n.cores <= 0 {
 		return math.Inf(1)
 	}
-	return p.priceAt(cores / p.Cores)
+	return p.priceAt(n.cores / p.Cores)
 }
 
 // share is the part of requests that the lease allows extra work for.

@@ -140,11 +140,7 @@ func (r *round) price(name string) (trim float64) {
 		copy(r.charges[:], shard.charges)
 		return shard.trim
 	}
-	if r.prices = r.believed; r.rising {
-		for i, p := range r.terms.pools {
-			r.prices.Pools[i] = r.pools[i].price(r.now, p)
-		}
-	}
+	r.prices = r.believed
 	trim = r.terms.priceShard(shard, &r.prices)
 	for _, i := range r.terms.sharded {
 		if r.pools[i].hasLost(name) {
@@ -285,9 +281,6 @@ func (r *round) candidate(winner int, reason Reason) (plan int, chance float64) 
 		}
 		plan = bits.TrailingZeros16(others)
 		explore := worth[plan].Explore * float64(n)
-		if odds := &r.terms.plans[plan].chances[r.bid.Options[plan].Class]; odds.finish*odds.served < hopeless {
-			explore = 0
-		}
 		if winner < 0 && explore > 0 {
 			return plan, min(explore, 0.5)
 		}

@@ -22,7 +22,7 @@ func TestCompiledChargesDecideAsPricingEachRequestDoes(t *testing.T) {
 		c := leased(terms)
 		quick := c.view.Load()
 		slow := *quick
-		if slow.whole, slow.rising = false, true; !quick.whole {
+		if slow.whole = false; !quick.whole {
 			t.Fatal("a client with no news prices each request")
 		}
 		in, rnd := request(5*random.Float64(), 5*random.Float64(), 5*random.Float64()), random.Uint64()

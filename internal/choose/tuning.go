@@ -27,11 +27,6 @@ const (
 	// rampPhase. By then the client's demand is in the prices.
 	leaseRamp = 1600 * time.Millisecond
 	rampPhase = 500 * time.Millisecond
-	// headStart is how much of that ramp may pass while the terms have no cutoff yet.
-	headStart = 0.25
-
-	// capacityRamp is how long a whole pool takes to come back into use.
-	capacityRamp = 1500 * time.Millisecond
 
 	// After a loss, requests do not turn to another plan for substituteAfter.
 	// They then do so gradually, over substituteRamp.
@@ -43,10 +38,6 @@ const (
 
 	// lossShare is the smallest drop in a pool's cores that holds substitution back.
 	lossShare = 0.05
-
-	// hopeless is the chance of delivery under which a plan is not explored. The
-	// chance returns to its prior by itself, and exploration with it.
-	hopeless = 0.05
 
 	// countsPerRenewal is how many requests a client counts between renewals, for
 	// its tail and for each segment's ceilings. Counting all would make a busy

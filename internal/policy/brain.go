@@ -227,7 +227,7 @@ func (b *Brain) inOutage(now mono.Time, p *plan) bool {
 
 func (b *Brain) publish(now mono.Time) {
 	terms := b.inherited(now)
-	// Clients phase a first cutoff in by themselves, so it need not wait for their renewals.
+	// A first cutoff need not wait for clients' renewals: prices bring the work in gradually.
 	b.urgent = b.urgent || len(terms.GetEndpoints()) > 0 && b.out.Terms != nil && len(b.out.Terms.Endpoints) == 0 && !b.handover.recent
 	if terms == nil {
 		terms = b.price(now)
