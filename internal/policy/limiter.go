@@ -51,11 +51,20 @@ func (b *Brain) limitHarm(now mono.Time, elapsed time.Duration, r *pb.Report) {
 		pb.HarmTest_HARM_TEST_FRONT_ENDS:  b.testFrontEnds(now, r.GetClients()),
 		pb.HarmTest_HARM_TEST_STOLEN_TIME: b.testStolen(now, elapsed, r),
 	}
+	// A cut of all pools starts from the fullest, or an idle one would be left with nothing.
+	var mostUsed float64
+	for _, p := range b.pools {
+		mostUsed = max(mostUsed, min(b.used(p), p.share))
+	}
 	for _, p := range b.pools {
 		verdicts[pb.HarmTest_HARM_TEST_GATES] = p.gateTest.judge(now, elapsed, named(r.GetPools(), p.Name).GetGates())
 		worst, before := slices.Max(verdicts[:]), p.limiter
 		if worst >= harmful {
-			p.cut(now, pb.HarmTest(slices.Index(verdicts[:], worst)), worst, b.used(p))
+			by, used := pb.HarmTest(slices.Index(verdicts[:], worst)), mostUsed
+			if by == pb.HarmTest_HARM_TEST_GATES {
+				used = b.used(p)
+			}
+			p.cut(now, by, worst, used)
 			b.urgent, b.savedAt = true, now.Add(-saveEvery)
 		} else if worst == harmless {
 			p.raise(now)
