@@ -17,18 +17,24 @@ type fields = map[string]any
 // Schedule returns base's fleet, service and traffic for some seconds, under faults
 // drawn from the seed. They overlap freely. The result's Source replays it.
 func Schedule(base *scenario.Scenario, seed uint64, seconds float64) (*scenario.Scenario, error) {
+	return scheduleOf(base, seed, seconds, append(anyFaults(seed, seconds), dispatcherFaults(seed, seconds)...))
+}
+
+func anyFaults(seed uint64, seconds float64) []fields {
+	d := dice{rand.New(rand.NewPCG(seed, 0x6661756c7473))}
+	return d.timed(2+d.IntN(1+int(seconds/4)), seconds, d.event)
+}
+
+// dispatcherFaults has dice of its own, so a seed's other faults do not depend on it.
+func dispatcherFaults(seed uint64, seconds float64) []fields {
+	d := dice{rand.New(rand.NewPCG(seed, 0x6465736b73))}
+	return d.timed(1+d.IntN(3), seconds, d.dispatcherEvent)
+}
+
+func scheduleOf(base *scenario.Scenario, seed uint64, seconds float64, events []fields) (*scenario.Scenario, error) {
 	var file fields
 	if err := yaml.Unmarshal([]byte(base.Source), &file); err != nil {
 		return nil, err
-	}
-	d := dice{rand.New(rand.NewPCG(seed, 0x6661756c7473))}
-	events := make([]fields, 2+d.IntN(1+int(seconds/4)))
-	for i := range events {
-		events[i] = d.event()
-		events[i]["at_s"] = d.between(0, seconds-1)
-		if events[i]["for_s"] == nil {
-			events[i]["for_s"] = d.between(0.1, 10)
-		}
 	}
 	delete(file, "expect")
 	file["name"], file["story"] = fmt.Sprint("random-", seed), "Random faults on "+base.Name+"."
@@ -74,6 +80,46 @@ func (d dice) server() []string {
 		"value_store", "value_store_leader", "value_store_follower")
 }
 
+// timed draws n events, and when each starts and ends.
+func (d dice) timed(n int, seconds float64, draw func() fields) []fields {
+	events := make([]fields, n)
+	for i := range events {
+		events[i] = draw()
+		events[i]["at_s"] = d.between(0, seconds-1)
+		if events[i]["for_s"] == nil {
+			events[i]["for_s"] = d.between(0.1, 10)
+		}
+	}
+	return events
+}
+
+// cut draws a partition between two ends, either way round.
+func (d dice) cut(ends ...[]string) fields {
+	from := d.IntN(2)
+	return fields{"kind": scenario.Partition, "from": ends[from], "to": ends[1-from], "both_ways": d.IntN(2) == 0, "on_heal": d.pick("drop", "deliver_late")}
+}
+
+// dispatcherEvent draws a fault of a dispatcher that is in use, or of them all. A cut
+// from some of the clients leaves a cell with two. Some faults are too brief to be detected.
+func (d dice) dispatcherEvent() (event fields) {
+	target := d.target("one_dispatcher", "one_dispatcher", "one_dispatcher", "dispatcher")
+	switch d.IntN(8) {
+	case 0:
+		event = fields{"kind": scenario.Crash, "target": target, "how": d.pick("kill", "graceful")}
+	case 1, 2:
+		event = fields{"kind": scenario.Stall, "target": target}
+	case 3:
+		event = fields{"kind": scenario.Network, "target": target, "delay_ms": d.between(1, 80), "jitter_ms": d.between(0, 40), "loss": d.between(0, 0.1)}
+	default:
+		ends := [][]string{{"clients"}, {"some"}, {"some"}, {"serving", "feature", "opportunistic"}, {"opportunistic"}, {"half"}, {"shard"}, {"controller_leader"}}
+		event = d.cut(target, ends[d.IntN(len(ends))])
+	}
+	if d.IntN(3) == 0 {
+		event["for_s"] = d.between(0.02, 0.4)
+	}
+	return event
+}
+
 // event draws one fault. Those on reserved hosts leave baseline able to keep up,
 // since a control whose queues grow without bound is no measure of anything.
 func (d dice) event() fields {
@@ -94,12 +140,10 @@ func (d dice) event() fields {
 	case 10:
 		return fields{"kind": scenario.Crash, "target": d.target("few", "half", "some"), "how": d.pick("kill", "graceful")}
 	case 11, 12, 13:
-		ends := [2][]string{
+		return d.cut(
 			d.target("controller", "controller", "controller_leader", "one_relay"),
 			d.target("clients", "some", "serving", "few", "shard", "opportunistic", "half", "controller", "relay"),
-		}
-		from := d.IntN(2)
-		return fields{"kind": scenario.Partition, "from": ends[from], "to": ends[1-from], "both_ways": d.IntN(2) == 0, "on_heal": d.pick("drop", "deliver_late")}
+		)
 	case 14:
 		return fields{
 			"kind": scenario.Network, "target": d.target("opportunistic", "half", "relay", "one_relay", "controller", "controller_leader"),

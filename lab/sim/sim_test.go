@@ -160,7 +160,7 @@ func TestRandomSchedulesKeepEveryPromise(t *testing.T) {
 // A relay that was frozen lists a restarted host's old process beside its new one for some seconds.
 func TestAGateListedTwiceIsNotDialedInALoop(t *testing.T) {
 	t.Parallel()
-	s, err := Schedule(parse(t, "duration_s: 20\nwarmup_s: 2"), 1055, 40)
+	s, err := scheduleOf(parse(t, "duration_s: 20\nwarmup_s: 2"), 1055, 40, anyFaults(1055, 40))
 	if err != nil {
 		t.Fatal(err)
 	}
