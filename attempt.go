@@ -84,7 +84,10 @@ func (a *attempt) track(by int) {
 	r := a.client.route
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	a.unfinished += by
+	// A goroutine of the plan's may not run until the plan has returned without it.
+	if a.unfinished += by; a.unfinished > 0 && a.ending == choose.Enhanced {
+		a.ending, a.err = choose.Failed, errUnfinished
+	}
 }
 
 // succeed notes that the plan has returned a result. It counts only if all that the

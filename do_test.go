@@ -222,3 +222,20 @@ func TestFromEnv(t *testing.T) {
 		t.Error("a relay with no port was accepted")
 	}
 }
+
+func TestACallMadeAfterThePlanHasReturnedFailsThePlan(t *testing.T) {
+	called := make(chan struct{})
+	res, err := ebb.Do(t.Context(), ebbtest.Enhanced(t, "better", slowStages{}), ebb.Request{},
+		func(context.Context) (string, error) { <-called; return "base", nil },
+		ebb.Plans[string]{"better": func(ctx context.Context) (string, error) {
+			context.AfterFunc(ctx, func() {
+				defer close(called)
+				_ = ebb.Stage(ctx, "model").Invoke(ctx, "quick", nil, nil)
+			})
+			return "without it", nil
+		}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	expectFailure(t, res, "still in progress")
+}

@@ -258,3 +258,16 @@ func TestNoOrderOutlivesTheLongestWindow(t *testing.T) {
 	r.wait(maxWindow)
 	r.expectEmpty()
 }
+
+func TestAGateIsNotSilentWhileALargeJobIsOnItsWay(t *testing.T) {
+	r := newRig(t)
+	g, o, p := r.gates[shardA], r.order(on("store")), through(0)
+	g.deaf, o.Cutoff, p.Steps[0].Call = true, int64(r.time.Add(time.Minute)), make([]byte, 4<<20)
+	r.send(1, o, p)
+	if r.wait(200 * ms); !g.using {
+		t.Error("it was given up after 200 ms")
+	}
+	if r.wait(time.Second); g.using {
+		t.Error("it is still used after a second")
+	}
+}

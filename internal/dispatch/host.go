@@ -205,7 +205,7 @@ func (c *Cell) checkHosts() {
 		case h.pingedAt == 0:
 		case paused:
 			h.pingedAt = c.now
-		case c.now.Sub(h.pingedAt) > answerWithin+2*h.trip && !c.cfg.NoDetection:
+		case c.now.Sub(h.pingedAt) > answerWithin+2*h.trip+h.bulk() && !c.cfg.NoDetection:
 			h.silent = true
 			c.review(h)
 		}
@@ -213,6 +213,15 @@ func (c *Cell) checkHosts() {
 			c.checkAt = c.now.Add(busyCheck)
 		}
 	}
+}
+
+// bulk is how long a ping may wait behind the host's jobs.
+func (h *Host) bulk() (d time.Duration) {
+	const perByte = 100 * time.Nanosecond
+	for _, j := range h.jobs {
+		d += time.Duration(j.size) * perByte
+	}
+	return d
 }
 
 func window(ns int64) time.Duration { return min(max(time.Duration(ns), 0), maxWindow) }

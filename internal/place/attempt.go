@@ -90,6 +90,7 @@ func (a *Attempt) Call(now mono.Time, share float64, steps []*pb.Step) *pb.FromC
 	a.open++
 	for _, step := range steps {
 		a.called[step.Stage] += share
+		a.Line.carry(now, len(step.Call))
 	}
 	return m
 }

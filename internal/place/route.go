@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/lanewire"
 	"github.com/lanternfeed/ebb/internal/mono"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -21,6 +22,9 @@ const (
 	askAfter    = 100 * time.Millisecond
 	idleAfter   = time.Second
 	silentAfter = 200 * time.Millisecond
+	// A ping and its answer wait behind large frames. Each over bulky bytes is allowed
+	// perByte, and all of them together mostBulk.
+	bulky, perByte, mostBulk = 128 << 10, 100 * time.Nanosecond, 1500 * time.Millisecond
 	// A new connection has greetWithin to be greeted. The next relay is tried meanwhile, after headStart.
 	greetWithin = 3 * time.Second
 	headStart   = 250 * time.Millisecond
@@ -54,11 +58,20 @@ type Line struct {
 	// Each is zero if there is none: since when an answer has been awaited, and the ping that asked for one.
 	awaited, pinged mono.Time
 	dialed, heard   mono.Time
+	// clearAt is when the large frames on the line should have got through.
+	clearAt mono.Time
 	// spareUntil is set once the line is no longer needed.
 	spareUntil mono.Time
 }
 
 func (l *Line) await(now mono.Time) { l.awaited = cmp.Or(l.awaited, now) }
+
+// carry notes a frame's payload, whichever way it goes.
+func (l *Line) carry(now mono.Time, bytes int) {
+	if bytes > bulky {
+		l.clearAt = min(max(l.clearAt, now).Add(time.Duration(bytes)*perByte), now.Add(mostBulk))
+	}
+}
 
 // Route keeps a client connected to its cell's dispatcher. Every relay can dispatch. All the
 // clients of a cell rank the relays alike, and use the first that serves. So they agree
@@ -127,6 +140,7 @@ func (r *Route) Next() mono.Time {
 // Hear takes any frame from a line.
 func (r *Route) Hear(now mono.Time, l *Line, m *pb.ToClient) {
 	l.clock.Hear(now, mono.Time(m.Clock))
+	l.carry(now, lanewire.Size(m.Replies))
 	l.trip, l.heard, l.awaited, l.pinged = min(time.Duration(m.TripNs), greetWithin), now, 0, 0
 	if !l.greeted || l.closed != m.Closed {
 		l.greeted, l.closed, r.why = true, m.Closed, cmp.Or(m.Closed, r.why)
@@ -198,7 +212,7 @@ func (r *Route) watch(now mono.Time, l *Line, paused bool) {
 		l.pinged = now
 		r.fx.Send(l, &pb.FromClient{Ping: true})
 	}
-	if l.pinged != 0 && r.passed(now, l.pinged.Add(silentAfter+2*l.trip)) {
+	if l.pinged != 0 && r.passed(now, min(max(l.pinged, l.clearAt), l.pinged.Add(mostBulk)).Add(silentAfter+2*l.trip)) {
 		r.fail(now, l, "the dispatcher at "+l.Addr+" has fallen silent")
 	}
 }

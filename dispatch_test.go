@@ -1,0 +1,271 @@
+package ebb_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/anypb"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/lanternfeed/ebb"
+	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/choose"
+	"github.com/lanternfeed/ebb/internal/script"
+)
+
+const tiersConfig = `
+pools:
+  model: {kind: opportunistic}
+  store: {kind: reserved, sharded: true}
+  rank: {kind: opportunistic}
+plans:
+  better: {uses: {model: 1ms}, mode: live, users: 100%}
+  deeper: {uses: {store: 1ms, rank: 1ms}, mode: live, users: 100%}
+`
+
+// tiers is a cluster with two shards and a second pool of replicas. Its own client
+// always tries the plan, and waits long for it, so that a slow machine changes no ending.
+type tiers struct {
+	*cluster
+	patient *ebb.Client
+	gates   map[string]*gate.Gate
+	calls   sync.Map // the gate's name and the request, for each call
+}
+
+func startTiers(t *testing.T) *tiers {
+	c, _ := startClusterOf(t, tiersConfig)
+	plan := &choose.Plan{Name: "deeper", Stages: []choose.Stage{
+		{Name: "store", Pool: "store", Sharded: true, Cost: time.Millisecond}, {Name: "rank", Pool: "rank", Cost: time.Millisecond},
+	}}
+	patient, err := ebb.New(ebb.Config{Relays: []string{c.server.RelayAddr()}, Logger: silent, Script: script.Script{
+		Decide: func(*choose.Input) choose.Decision {
+			return choose.Decision{Plan: plan, About: plan.Name, Reason: choose.Chosen, Value: 1, Cutoff: 20 * time.Second}
+		},
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = patient.Close() })
+	s := &tiers{cluster: c, patient: patient, gates: map[string]*gate.Gate{}}
+	for name, cfg := range map[string]gate.Config{"a": {Pool: "store", Shard: "a"}, "b": {Pool: "store", Shard: "b"}, "r": {Pool: "rank"}} {
+		cfg.Slots, cfg.Relays, cfg.Logger = 32, []string{c.server.RelayAddr()}, silent
+		g, err := gate.New(cfg)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = g.Close() })
+		g.HandleOpaque(func(ctx context.Context, method string, in []byte) ([]byte, error) {
+			return s.serve(ctx, name, method, in)
+		})
+		s.gates[name] = g
+	}
+	return s
+}
+
+// serve takes an Any, whose value is field 2, and answers with a BytesValue, whose value is field 1.
+func (s *tiers) serve(ctx context.Context, name, method string, in []byte) ([]byte, error) {
+	var call anypb.Any
+	if err := proto.Unmarshal(in, &call); err != nil {
+		return nil, err
+	}
+	s.calls.Store(name+call.TypeUrl, true)
+	switch method {
+	case "/t/Fail":
+		return nil, status.Error(codes.NotFound, "no such item")
+	case "/t/Hang":
+		<-ctx.Done()
+	case "/t/Forward":
+		var err error
+		if call.Value, err = invoke(ctx, s.patient.Forward(ebb.Hop{Pool: "store", Shard: "b", Cost: time.Millisecond}).Invoke, "/t/Sign", call.Value); err != nil {
+			return nil, status.Error(codes.Unavailable, errTransient.Error())
+		}
+	}
+	return proto.Marshal(wrapperspb.Bytes(append(call.Value, name...)))
+}
+
+var errTransient = errors.New("the next tier is not ready")
+
+func invoke[O any](ctx context.Context, f func(context.Context, string, any, any, ...O) error, method string, in []byte) ([]byte, error) {
+	var out wrapperspb.BytesValue
+	err := f(ctx, method, &anypb.Any{Value: in}, &out)
+	return out.Value, err
+}
+
+// run tries a plan until it has been served or has failed.
+func (s *tiers) run(t *testing.T, shard string, plan planFunc) ebb.Result[string] {
+	for end := time.Now().Add(time.Minute); ; time.Sleep(5 * time.Millisecond) {
+		res, _ := ebb.Do(t.Context(), s.patient, ebb.Request{Shard: shard}, answer("base"), ebb.Plans[string]{"deeper": plan})
+		if res.Label != ebb.Enhanced && res.Value != "base" {
+			t.Errorf("a fallback is %+v", res)
+		}
+		if res.Reason == "enhanced" || res.Reason == "failed" && !strings.Contains(res.Err.Error(), errTransient.Error()) || time.Now().After(end) {
+			return res
+		}
+	}
+}
+
+// chain signs "x" in the store, and carries that to the ranker. The tag marks both calls.
+func chain(tag string, change func(store, rank *ebb.Step)) planFunc {
+	return func(ctx context.Context) (string, error) {
+		var stored, ranked wrapperspb.BytesValue
+		store := ebb.Step{Stage: "store", Method: "/t/Sign", In: &anypb.Any{TypeUrl: tag, Value: []byte("x")}, Out: &stored}
+		rank := ebb.Step{Stage: "rank", Method: "/t/Sign", In: &anypb.Any{TypeUrl: tag}, Out: &ranked, Carry: []string{"value"}}
+		change(&store, &rank)
+		_ = ebb.Chain(ctx, store, rank) // Only the SDK stands between an error and the user.
+		return fmt.Sprintf("%s %s", stored.Value, ranked.Value), nil
+	}
+}
+
+func TestExtraWorkThroughADispatcher(t *testing.T) {
+	t.Parallel()
+	s := startTiers(t)
+	expect := func(t *testing.T, res ebb.Result[string], want string) {
+		t.Helper()
+		if res.Label != ebb.Enhanced || res.Value != want {
+			t.Errorf("got %.80q, %s (%v), want %q", res.Value, res.Reason, res.Err, want)
+		}
+	}
+	expectError := func(t *testing.T, res ebb.Result[string], cause string) {
+		t.Helper()
+		if res.Reason != "failed" || !strings.Contains(res.Err.Error(), cause) {
+			t.Errorf("got %+v, want a failure that names %q", res, cause)
+		}
+	}
+
+	t.Run("a chain carries a field from the request's own shard", func(t *testing.T) {
+		expect(t, s.run(t, "a", chain("", func(_, _ *ebb.Step) {})), "xa xar")
+		expect(t, s.run(t, "b", chain("", func(_, _ *ebb.Step) {})), "xb xbr")
+	})
+
+	t.Run("a step that fails fails the plan, and ends the chain", func(t *testing.T) {
+		res := s.run(t, "a", chain("doomed", func(store, _ *ebb.Step) { store.Method = "/t/Fail" }))
+		expectError(t, res, "no such item")
+		if _, ran := s.calls.Load("rdoomed"); ran || status.Code(res.Err) != codes.NotFound {
+			t.Errorf("the error is %v, and whether the next step ran is %v", res.Err, ran)
+		}
+	})
+
+	t.Run("a chain that makes no sense says why", func(t *testing.T) {
+		for cause, change := range map[string]func(store, rank *ebb.Step){
+			`no unset field "nothing"`: func(_, rank *ebb.Step) { rank.Carry = []string{"nothing"} },
+			`no unset field "value"`:   func(_, rank *ebb.Step) { rank.In = &anypb.Any{Value: []byte("set")} },
+			"no step before":           func(_, rank *ebb.Step) { rank.Carry = []string{"type_url"} },
+			"differ in type":           func(_, rank *ebb.Step) { rank.In = new(wrapperspb.StringValue) },
+			`no stage "other"`:         func(_, rank *ebb.Step) { rank.Stage = "other" },
+		} {
+			expectError(t, s.run(t, "a", chain("", change)), cause)
+		}
+		expectError(t, s.run(t, "a", func(ctx context.Context) (string, error) { return "", ebb.Chain(ctx, make([]ebb.Step, 17)...) }), "17 steps")
+	})
+
+	t.Run("a handler forwards to the next tier's shard", func(t *testing.T) {
+		expect(t, s.run(t, "a", chain("", func(_, rank *ebb.Step) { rank.Method = "/t/Forward" })), "xa xabr")
+	})
+
+	t.Run("a plan that ignores a call that timed out is not served", func(t *testing.T) {
+		// Baseline outlasts the calls. A goroutine that has not run by the time of the reply is invisible to the SDK.
+		fanOut := func(last string, timeout time.Duration) ebb.Result[string] {
+			returned := make(chan struct{}, 4)
+			baseline := func(ctx context.Context) (string, error) {
+				ctx, cancel := context.WithTimeout(ctx, 20*time.Second) // in case no plan was started
+				defer cancel()
+				for range 4 {
+					select {
+					case <-returned:
+					case <-ctx.Done():
+					}
+				}
+				return "base", nil
+			}
+			res, _ := ebb.Do(t.Context(), s.patient, ebb.Request{Shard: "a"}, baseline, ebb.Plans[string]{"deeper": func(ctx context.Context) (string, error) {
+				ctx, cancel := context.WithTimeout(ctx, timeout)
+				defer cancel()
+				answers, all := make(chan []byte, 4), ""
+				for _, method := range []string{"/t/Sign", "/t/Sign", "/t/Sign", last} {
+					go func() {
+						out, _ := invoke(ctx, ebb.Stage(ctx, "rank").Invoke, method, nil)
+						answers <- out
+						returned <- struct{}{}
+					}()
+				}
+				for range 4 {
+					select {
+					case out := <-answers:
+						all += string(out)
+					case <-ctx.Done():
+					}
+				}
+				return all, nil
+			}})
+			return res
+		}
+		for end := time.Now().Add(time.Minute); fanOut("/t/Sign", 10*time.Second).Value != "rrrr"; {
+			if time.Now().After(end) {
+				t.Fatal("the plan is not served even with ample time")
+			}
+		}
+		if res := fanOut("/t/Hang", 20*time.Millisecond); res.Label != ebb.Baseline || res.Value != "base" {
+			t.Errorf("got %+v", res)
+		}
+		// Timeouts that fall around the moment of the last answer.
+		for timeout := time.Duration(0); timeout < 4*time.Millisecond; timeout += 10 * time.Microsecond {
+			if res := fanOut("/t/Sign", timeout); res.Label == ebb.Enhanced && res.Value != "rrrr" {
+				t.Errorf("with a timeout of %v, %q was served", timeout, res.Value)
+			}
+		}
+	})
+
+	t.Run("calls and replies of 4 MB pass several at once, beside leases and records", func(t *testing.T) {
+		token := ""
+		for token == "" {
+			token = s.await("enhanced").Token
+		}
+		var served atomic.Int32
+		var callers sync.WaitGroup
+		for i := range byte(4) {
+			in := bytes.Repeat([]byte{i}, 4<<20-16)
+			callers.Go(func() {
+				for range 2 {
+					expect(t, s.run(t, "a", func(ctx context.Context) (string, error) {
+						out, err := invoke(ctx, ebb.Stage(ctx, "rank").Invoke, "/t/Sign", in)
+						return string(bytes.TrimPrefix(out, in)), err
+					}), "r")
+					served.Add(1)
+				}
+			})
+		}
+		for served.Load() < 8 {
+			if err := s.patient.Record(t.Context(), token, 1); err != nil || s.patient.Stats().LeaseLeft <= 0 || s.gates["r"].Stats().LeaseLeft <= 0 {
+				t.Errorf("a record got %v, and the leases have %v and %v left", err, s.patient.Stats().LeaseLeft, s.gates["r"].Stats().LeaseLeft)
+				break
+			}
+		}
+		callers.Wait()
+		expectError(t, s.run(t, "a", chain("", func(store, _ *ebb.Step) { store.In = &anypb.Any{Value: make([]byte, 5<<20)} })), "limit")
+	})
+
+	t.Run("an answer that fails its check counts against its own gate only", func(t *testing.T) {
+		do := func(shard string, plan planFunc) ebb.Reason {
+			res, _ := ebb.Do(t.Context(), s.patient, ebb.Request{Shard: shard}, answer("base"), ebb.Plans[string]{"deeper": plan})
+			return res.Reason
+		}
+		wrong := chain("", func(store, _ *ebb.Step) { store.Check = func() error { return errors.New("half the items") } })
+		expectError(t, s.run(t, "a", wrong), "half the items")
+		// Shard a is seen to rest while the ranker, which it shares with shard b, works.
+		for end := time.Now().Add(time.Minute); do("a", wrong) != "no_capacity" || do("b", chain("", func(_, _ *ebb.Step) {})) != "enhanced" || do("a", wrong) != "no_capacity"; {
+			if time.Now().After(end) {
+				t.Fatal("the shard never rested alone")
+			}
+		}
+	})
+}
