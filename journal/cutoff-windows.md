@@ -1,5 +1,7 @@
 # Which p99 the cutoff comes from
 
+This was the first design. [The present one](falling-tail.md) keeps only its treatment of groups.
+
 ## The problem
 
 The cutoff must be under baseline's *present* p99, and every millisecond further under it loses plans. The least p99 over the last minute is safe against a slow spell. But the least of many noisy

@@ -1,12 +1,76 @@
-# The promise broke when baseline suddenly got faster
+# A cutoff for a tail that moves
 
 ## The problem
+
+At e6f8121 the cutoff was 0.9 of the least of four bounds, each added for one failure. Two new scenarios broke it with no noise to blame.
+In `moving-tail`, load falls for 5 s and 1.52% of a window was over the limit. After a later rise of p99 there was no coverage for a minute. In `thin-traffic`, 5.98% of a window was over.
+
+The gate leaves little room. About 0.6% of a control is over the limit by itself. If a tenth of replies are held past the limit, the cutoff may be too long for only 0.2 s.
+And a window reaches 5 s ahead of the request, so a cutoff that merely keeps up with a fall is late.
+
+## Options
+
+Controls of 12 scenarios were [replayed](../bench/patches/cutoff-race.patch) under about 1,000 settings of each design, with the real delays of reports and terms.
+The model holds 3% of replies to the cutoff and 15% to its upper half, which is about twice what the simulator then did. Each row is a design's best setting that keeps falls of load near or under 1%.
+Cutoffs are means, in ms, where p99 is 55 in `steady` and about 38 in `deep-rich`.
+
+| Design | `steady` | `deep-rich` | Worst window of `moving-tail` |
+|---|---|---|---|
+| e6f8121 | 44.7 | 32.5 | 2.27% |
+| The calmest window, moved by the latest requests, times 0.9 | 41.3 | 29.6 | 0.93% |
+| The same, with a pace for the whole cell kept in the dispatcher | 43.7 | 31.2 | 0.99% |
+| The same, with each request's own baseline counted in its client's pace | 41.5 | 29.9 | 0.98% |
+| **The same, with a margin that grows with how busy hosts are, in place of 0.9** | 42.7 | 31.8 | 0.92% |
+
+The dispatcher's pace gained 5% of the cutoff, about 0.01 of harvest, and needs a field in every call. It was not built.
+
+## How near p99
+
+Then in the simulator, with the dispatcher: `ebb lab sim SCENARIO --no-more-pairs`, with the falls from `bench/scenarios`. Harvest varies by about 0.005 between builds that should not differ.
+The last three columns are the share over the limit in the worst window, where over 1% is not a pass.
+
+| Cutoff | Harvest, `steady` | `deep-rich` | `quick-fall` | `light-fall` | `delay-ends` |
+|---|---|---|---|---|---|
+| e6f8121's rule | 0.631 | 0.508 | 0.78% | **1.17%** | holds, at two thirds of the harvest |
+| `unseenFall` 3% | 0.625 | 0.506 | 0.65% | 0.66% | **1.09%** |
+| **1.5%** | 0.621 | 0.506 | 0.64% | 0.67% | 0.94% |
+| None | 0.624 | 0.509 | 0.92% | 0.94% | 0.95% |
+| 1.5%, and 4% longer | 0.632 | 0.514 | 0.80% | **1.03%** | 0.97% |
+| None, and 8% longer | 0.638 | 0.524 | **1.20%** | **1.73%** | **1.46%** |
+
+`moving-tail` held in every new row. So a cutoff at the p99 itself gains about 0.015, and breaks the promise whenever load falls quickly. The choice is the longest that left room in all three.
+
+Following a rise made `delay-ends` marginal: a delay that all requests share ends in an instant, and no count is quick enough. A bound on the wait needs no count.
+
+| The wait is at most the cutoff less | `delay-ends` | `thin-fall` |
+|---|---|---|
+| Nothing | 0.94% | not run |
+| The quickest baseline | 0.69% | **1.40%** |
+| **The median** | 0.61% | holds |
+
+## Thin traffic
+
+The least of twelve windows passed 20 seeds of 21. Taking each window's p99 as if it had three fewer slow requests passed 41 of 41, for 0.015 of harvest there and nothing in heavy traffic.
+At 200 hosts all windows are alike, so their least had no margin, and `quick-fall` broke (1.33%, one pair, with tickets). The cutoff is now also held under 95% of the present window's p99.
+
+## What still breaks
+
+`light-speedup`, in which hosts get a quarter faster in an instant, has 1.05% in one window (1.66% at e6f8121). Twenty percent is too small a fall for a client to see in a few requests, and the leader takes half a second.
+
+## Wrong guesses
+
+- That quicker news would allow a much longer cutoff. A lull by chance and the start of a fall look the same for some tenths of a second, whoever counts, so the margin does most of the work.
+- That any rise should be followed. One of the tail alone, as from two slow hosts, ends unseen by clients, and costs no coverage while it is ignored.
+
+## The first attempt, for falls in an instant
+
+### The problem
 
 No shipped scenario lets the cutoff settle on a slow system and then speeds that system up. We wrote two that do, in `bench/scenarios`:
 `overload-ends` and `sudden-lull`. Both broke the latency gate. For 1.75 s after the change, replies were still held towards the old cutoff,
 and the gate allows only about 0.4% of a 5 s window beyond what the control itself has.
 
-## Options
+### Options
 
 Simulated, three pairs. The figure is the share of requests over the limit in the worst window; over 1% is not a pass. Each row adds to the one before.
 
@@ -20,7 +84,7 @@ Simulated, three pairs. The figure is the share of requests over the limit in th
 
 The price is under 0.01 of harvest. The margin is thin: a sharper fall from a worse overload could still break a window.
 
-## Wrong guesses
+### Wrong guesses
 
 - That heavy tickets, waiting out a long cutoff, were the cause. They were a third of it. The rest was deep plans, which take what time they are given.
 - That a client's 18 requests a second are useless. They are for a p99, but a fall of the median by half shows in four.

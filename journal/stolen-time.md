@@ -1,5 +1,7 @@
 # Cutting extra work when time is stolen
 
+This was the first design. Stolen time is now one of the tests of [one limiter](one-limiter.md).
+
 ## The problem
 
 At ffa266c, halves with extra work lost more CPU to the hypervisor than their controls in 29 of 33 pairs, and p99 rose with the loss. Two scenarios broke the latency promise that way.

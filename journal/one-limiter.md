@@ -1,0 +1,69 @@
+# One limiter, and which restraints are needed
+
+## The problem
+
+At e6f8121 the test at gates, the guard at front ends and the cut for stolen time each kept a limit of its own, with three ways down, five ways up and three saved states.
+The cut for stolen time took `steady` from 0.63 to 0.54 on a busy VM, and [never saved a run](stolen-time.md). On shared VMs, time is stolen all the time, mostly by neighbors.
+
+## The limiter
+
+The three are now tests, which say *harmless*, *doubtful* or *harmful* at each step. One limiter for each pool halves its share on harm, and raises it by half every 7 s while all say harmless.
+What was particular to each way up is now how long its test stays in doubt.
+
+| Tried | Result |
+|---|---|
+| Always halve | With clients as the bottleneck, p99 was still 1.17 times the control's from 15 to 30 s (`TestTheLimiterKeepsP99WhenClientsAreTheBottleneck`). Gross harm now counts twice, and the test passes. |
+| Cut each pool from its own use | One false alarm in `overload-ends` left an idle pool at 3%. A cut of all pools now starts from the fullest. |
+
+### Stolen time
+
+The mean share over 3 minutes, in a model with no harm of Ebb's own (`go test -v ./internal/policy -run NotExtraWorksDoing`, and e6f8121's rule on the same losses):
+
+| A neighbor takes | e6f8121 | Now |
+|---|---|---|
+| 5%, always | 0.92 | 1.00 |
+| 30%, for 1 s in 5 | 1.00 | 1.00 |
+| 1%, for 10 s in 40 | 0.75 | 1.00 |
+| 5%, for 4 s in 40 | 0.85 | 0.97 |
+| 5%, from the tenth second on | 0.84 | 0.97 |
+
+Where extra work itself draws a loss of 5%, the loss is there for 17% of the time. The price is that a loss under 2%, or one that is there from the first seconds, is no longer cut at all.
+None of this was run on a real busy VM, and the simulator steals no time.
+
+## Each restraint, switched off alone
+
+`ebb lab sim SCENARIO --no-more-pairs`, with the dispatcher. Differences in harvest under about 0.005 are chance.
+
+| Restraint | Scenario | Harvest with, without | Without it | Kept |
+|---|---|---|---|---|
+| The client's ramp on returning capacity | `mass-reclaim`, `mass-stall` | 0.536, 0.539; 0.546, 0.549 | Nothing changes | No |
+| The head start of a first cutoff | `controller-loss` | 0.576, 0.585 | Nothing changes | No |
+| No exploring of hopeless plans | `bottleneck-shift` | 0.468, 0.470 | Nothing changes | No |
+| The hold on substitution | `mass-reclaim` | 0.536, 0.545 | Deep attempts double after the reclaim, and two checks miss | Yes |
+| Thinning booked plans meanwhile | `mass-reclaim` | 0.536, 0.542 | They rise 1.5 times, and the same checks miss | Yes |
+| The client's pace | `steady` | 0.630, 0.636 | `overload-ends` and `thin-fall` break the promise | Yes |
+| Discounting refused plans | `steady` | 0.630, 0.620 | Harvest falls | Yes |
+| Discounting gates that fail | `gray-failures` | 0.577, 0.567 | Harvest falls, and a window is inconclusive | Yes |
+| Quiet periods | `steady` | 0.630, 0.629 | [Harm at front ends](quiet-periods.md) goes unseen | Yes |
+| A shorter cutoff after a missed renewal | `controller-loss` | 0.576, 0.581 | Nothing here; [a random schedule](random-fault-schedules.md) broke | Yes |
+| A shorter cutoff for a quick client, or shard | `steady`, `bottleneck-shift` | the same | Nothing here; a quick group's own p99 rises in their tests | Yes |
+| Coverage ceilings | `steady` | the same | Nothing here; inflated hints overrun prices in their test | Yes |
+| The leader's ramp on a raise | `synchronized-raise` | 0.587, 0.585 | Overshoot is 1.10, not 1.06 | Yes |
+| The ramp on a regained lease | `synchronized-raise` | 0.587, 0.594 | Nothing here | Yes, for outages so long that prices have forgotten the clients |
+| Waiting 1 s to price a loss | `mass-stall` | 0.546, 0.544 | Nothing here; [it gained 0.02](holding-substitution-back.md) with tickets | Yes, as it cuts nothing |
+| Leaving outages out of chances | `mass-reclaim`, `mass-stall` | 0.536, 0.538; 0.546, 0.544 | Nothing here | Yes, as it cuts nothing |
+| A first share of 80% | `steady` | 0.630, 0.631 | Nothing here | Yes; it now lasts only 7 s |
+
+## Counts
+
+| In `policy` and `choose` | e6f8121 | Now |
+|---|---|---|
+| Limits that harm moves | 3 | 1 |
+| Restraints: those limits, the cutoff, and the rows above but quiet periods and the two that cut nothing | 18 | 13 |
+| Named constants | 162 | 165 |
+
+The constants did not fall. The limiter and the client lost some, the cutoff gained about as many, and the sample gained four for other reasons. Twenty-one belong to the test at front ends, and a recorded failure stands behind each of its parts.
+
+## What is left
+
+Under overload, baseline is so noisy that the test at front ends stays in doubt. Quiet periods then took up to a third of requests in `overload-ends`, and one pair of three had a false cut.
