@@ -2,8 +2,8 @@
 
 ## The problem
 
-At e6f8121 the test at gates, the guard at front ends and the cut for stolen time each kept a limit of its own, with three ways down, five ways up and three saved states.
-The cut for stolen time took `steady` from 0.63 to 0.54 on a busy VM, and [never saved a run](stolen-time.md). On shared VMs, time is stolen all the time, mostly by neighbors.
+At e6f8121 the test at gates, the guard at front ends and the cut for stolen time each kept a limit of its own, with three ways down, four ways up and three saved states.
+The cut for stolen time took `steady` from 0.63 to 0.54 on a busy VM, and [was never shown to save a run](stolen-time.md). On shared VMs, time is stolen all the time, mostly by neighbors.
 
 ## The limiter
 
@@ -62,7 +62,7 @@ None of this was run on a real busy VM, and the simulator steals no time.
 | Restraints: those limits, the cutoff, and the rows above but quiet periods and the two that cut nothing | 18 | 13 |
 | Named constants | 162 | 165 |
 
-The constants did not fall. The limiter and the client lost some, the cutoff gained about as many, and the sample gained four for other reasons. Twenty-one belong to the test at front ends, and a recorded failure stands behind each of its parts.
+The constants did not fall. The limiter and the client lost some, the cutoff gained about as many, and the sample gained four for other reasons. Twenty-two belong to the test at front ends, whose parts were not switched off one by one: [most answer a recorded failure](quiet-periods.md#what-we-got-wrong).
 
 ## What is left
 
