@@ -26,6 +26,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/lanewire"
 	"github.com/lanternfeed/ebb/internal/lease"
+	"github.com/lanternfeed/ebb/internal/link"
 	"github.com/lanternfeed/ebb/internal/meter"
 	"github.com/lanternfeed/ebb/internal/mono"
 	"github.com/lanternfeed/ebb/internal/peer"
@@ -54,11 +55,12 @@ type Gate struct {
 	held   atomic.Int32 // jobs
 	shared atomic.Bool  // with baseline
 
+	out    link.Outbox
 	wake   wait.Signal
 	closed chan struct{}
 	loops  sync.WaitGroup
 
-	mu       sync.Mutex // guards the rest; sends on lanes never block, so they are made under it
+	mu       sync.Mutex // guards the rest; frames are only queued under it
 	sched    *sched.Scheduler
 	timer    *time.Timer
 	lanes    map[uint64]*dispatcher
@@ -188,8 +190,9 @@ func (g *Gate) Close() error {
 	return nil
 }
 
-// step runs f on the scheduler.
+// step runs f on the scheduler, and sends what it has to tell.
 func (g *Gate) step(f func(now mono.Time)) {
+	defer g.out.Flush()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.stepLocked(f)

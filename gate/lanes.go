@@ -64,7 +64,7 @@ type effects struct{ g *Gate }
 
 func (e effects) Tell(lane uint64, m *pb.FromGate) {
 	if out := e.g.lanes[lane]; out != nil {
-		out.Send(lanewire.FromGate, m, len(m.Reply))
+		e.g.out.Put(out.Queue, lanewire.FromGate, m, len(m.Reply))
 	}
 }
 

@@ -2,7 +2,9 @@ package desk
 
 import (
 	"context"
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/dispatch"
@@ -11,6 +13,9 @@ import (
 	"github.com/lanternfeed/ebb/internal/mono"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
+
+// restless is about how long it takes to read and decide on a frame that was already waiting.
+const restless = 15 * time.Microsecond
 
 // cell is the I/O around one cell's scheduler.
 type cell struct {
@@ -21,6 +26,9 @@ type cell struct {
 	// Guarded by the desk's lock.
 	clients int
 	left    mono.Time
+
+	out     link.Outbox
+	wroteAt atomic.Int64 // a mono.Time
 
 	mu    sync.Mutex // guards the rest; frames are only queued under it
 	core  *dispatch.Cell
@@ -41,8 +49,32 @@ func (d *Desk) newCell(name string) *cell {
 	return c
 }
 
-// step runs f on the scheduler, and then whatever is due. A busy cell thus hardly needs its timer.
+// step runs f on the scheduler, and sends what it has decided.
 func (c *cell) step(f func(now mono.Time)) {
+	c.decide(f)
+	c.flush()
+}
+
+// hear is step for a frame. What it decides waits for the frames that came in the same read.
+func (c *cell) hear(from *link.Conn, kind byte, f func(now mono.Time)) {
+	if c.decide(f); !from.Holds(kind) {
+		c.flush()
+	}
+}
+
+// flush first lets the other connections' readers run if the cell has had no rest
+// since it last wrote. So the busier it is, the more frames share a write.
+func (c *cell) flush() {
+	if mono.Now().Sub(mono.Time(c.wroteAt.Load())) < restless {
+		runtime.Gosched()
+	}
+	if c.out.Flush() {
+		c.wroteAt.Store(int64(mono.Now()))
+	}
+}
+
+// decide runs f on the scheduler, and then whatever is due. A busy cell thus hardly needs its timer.
+func (c *cell) decide(f func(now mono.Time)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := mono.Now()
@@ -77,11 +109,11 @@ func (c *cell) close() {
 // The methods below are dispatch.Effects, and are called with mu held.
 
 func (c *cell) ToClient(to *dispatch.Client, m *pb.ToClient) {
-	to.Link.(*link.Queue).Put(lanewire.ToClient, m, lanewire.Size(m.Replies))
+	c.out.Put(to.Link.(*link.Queue), lanewire.ToClient, m, lanewire.Size(m.Replies))
 }
 
 func (c *cell) ToGate(h *dispatch.Host, m *pb.ToGate) {
-	h.Link.(*gate).out.Put(lanewire.ToGate, m, len(m.Job.GetCall())+lanewire.Size(m.Job.GetReplies()))
+	c.out.Put(h.Link.(*gate).out, lanewire.ToGate, m, len(m.Job.GetCall())+lanewire.Size(m.Job.GetReplies()))
 }
 
 func (c *cell) Dial(h *dispatch.Host) {

@@ -96,7 +96,7 @@ func (d *Desk) Serve(conn *link.Conn, hello *pb.DispatchHello) error {
 	c.step(func(now mono.Time) { client = c.core.Join(now, out) })
 	defer c.step(func(now mono.Time) { c.core.Leave(now, client) })
 	return link.Converse(d.ctx, conn, out, gather, lanewire.FromClient, func(m *pb.FromClient) error {
-		c.step(func(now mono.Time) { c.core.FromClient(now, client, m) })
+		c.hear(conn, lanewire.FromClient, func(now mono.Time) { c.core.FromClient(now, client, m) })
 		return nil
 	}, nil)
 }
@@ -149,5 +149,5 @@ func (d *Desk) retire(c *cell) bool {
 	return unused
 }
 
-// gather does nothing: a writer runs only once the reader that woke it has taken all that it had.
+// gather does nothing: a writer is woken only for what a flush has left.
 func gather() {}

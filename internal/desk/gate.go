@@ -56,10 +56,10 @@ func (g *gate) converse(ctx context.Context) (heard bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	out := link.NewSharedQueue(&c.desk.toGates)
+	in, out := link.New(conn, lanewire.MaxDispatchFrame), link.NewSharedQueue(&c.desk.toGates)
 	c.step(func(mono.Time) { g.out = out })
-	err = link.Converse(ctx, link.New(conn, lanewire.MaxDispatchFrame), out, gather, lanewire.FromGate, func(m *pb.FromGate) (err error) {
-		c.step(func(now mono.Time) {
+	err = link.Converse(ctx, in, out, gather, lanewire.FromGate, func(m *pb.FromGate) (err error) {
+		c.hear(in, lanewire.FromGate, func(now mono.Time) {
 			if err = ctx.Err(); err == nil && !c.core.FromGate(now, g.host, m) {
 				err = errStranger
 			}

@@ -21,6 +21,8 @@ const (
 	// readBuffer is small because a relay holds thousands of idle links. Larger
 	// bodies are read straight into a pooled buffer.
 	readBuffer = 4096
+	// wideBuffer is for a link that has filled its readBuffer, so that a burst takes one read.
+	wideBuffer = 32 << 10
 )
 
 // ErrTooLarge means that a frame is over the link's limit. Sending one leaves
@@ -124,7 +126,7 @@ func (c *Conn) Receive() (kind byte, body []byte, err error) {
 		return 0, nil, c.tooLarge(size)
 	}
 	_, _ = c.in.Discard(headerSize) // Peek has shown that it is there.
-	if size > readBuffer {
+	if size > uint64(c.in.Size()) {
 		body, err = c.lent.read(c.in, int(size))
 	} else if body, err = c.in.Peek(int(size)); err == nil {
 		_, _ = c.in.Discard(len(body))
@@ -133,6 +135,19 @@ func (c *Conn) Receive() (kind byte, body []byte, err error) {
 		return 0, nil, err
 	}
 	return kind, slices.Clip(body), nil
+}
+
+// widen gives the link a wideBuffer if the frame just received, and what came with it, filled the present one.
+func (c *Conn) widen(body int) {
+	if c.in.Size() < wideBuffer && headerSize+body+c.in.Buffered() >= readBuffer {
+		c.in = bufio.NewReaderSize(c.in, wideBuffer) // Once the old one is empty, reads pass it by.
+	}
+}
+
+// Holds reports whether the next Receive will return a frame of this kind without waiting. Only the receiver may call it.
+func (c *Conn) Holds(kind byte) bool {
+	next, _ := c.in.Peek(c.in.Buffered())
+	return len(next) >= headerSize && next[4] == kind && uint64(binary.LittleEndian.Uint32(next)) <= uint64(len(next)-headerSize)
 }
 
 // Buffered reports whether more has already been read. Only the receiver may call it.

@@ -53,7 +53,9 @@ func TestFramesThatArePutTogetherLeaveInOneWriteAndInOrder(t *testing.T) {
 		q.Put(kind, wrapperspb.UInt32(uint32(kind)), 0)
 	}
 	q.Run(ended, conn, func() {})
-	q.Send(6, wrapperspb.UInt32(6), 0)
+	var out Outbox
+	out.Put(q, 6, wrapperspb.UInt32(6), 0)
+	out.Flush()
 	for want := range byte(7) {
 		var m wrapperspb.UInt32Value
 		kind, body, err := conn.Receive()

@@ -19,6 +19,8 @@ const (
 	MaxShared, fairShare = 256 << 20, 64 << 10
 	// writeSize is about the most that is gathered into one write.
 	writeSize = 64 << 10
+	// flushSize is the most that a caller writes itself, which takes it about 50 µs.
+	flushSize = 128 << 10
 	// frameWeight is the memory of a queued frame, beyond its payload.
 	frameWeight = 256
 )
@@ -32,8 +34,9 @@ type Queue struct {
 	mu      sync.Mutex
 	conn    *Conn // nil until Run
 	frames  []queued
+	spare   []queued // the last batch's memory
 	bytes   int
-	writing bool
+	writing bool // Whoever sets it sees to the frames that are put meanwhile.
 	over    bool // set once a frame has been dropped, or Converse has ended
 }
 
@@ -54,21 +57,24 @@ func NewSharedQueue(shared *atomic.Int64) *Queue {
 // Put queues a frame, which must not be changed afterwards and has about size bytes of
 // payload. Frames that are put before the writer next runs leave in one write.
 func (q *Queue) Put(kind byte, m proto.Message, size int) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.putLocked(kind, m, size)
+	if q.add(kind, m, size) {
+		q.wake.Raise()
+	}
 }
 
-func (q *Queue) putLocked(kind byte, m proto.Message, size int) {
+// add reports whether the frame is the first in the queue, so that its caller must have it written.
+func (q *Queue) add(kind byte, m proto.Message, size int) (first bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
 	if q.over = q.over || q.bytes > MaxQueued || q.bytes > fairShare && q.shared.Load() > MaxShared; q.over {
 		if q.conn != nil {
 			_ = q.conn.Close()
 		}
-		return
+		return false
 	}
 	q.frames = append(q.frames, queued{kind, m, size + frameWeight})
 	q.countLocked(size + frameWeight)
-	q.wake.Raise()
+	return len(q.frames) == 1
 }
 
 func (q *Queue) countLocked(bytes int) {
@@ -80,8 +86,17 @@ func (q *Queue) countLocked(bytes int) {
 func (q *Queue) discard() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.countLocked(-q.bytes)
+	q.forgetLocked(q.frames)
 	q.frames, q.over = nil, true
+}
+
+func (q *Queue) forgetLocked(frames []queued) {
+	bytes := 0
+	for _, f := range frames {
+		bytes += f.weight
+	}
+	q.countLocked(-bytes)
+	clear(frames)
 }
 
 var ended = func() context.Context {
@@ -90,37 +105,33 @@ var ended = func() context.Context {
 	return ctx
 }()
 
-// Send is Put, but writes a small frame at once if nothing is ahead of it.
-func (q *Queue) Send(kind byte, m proto.Message, size int) {
+// flush writes what is queued, or leaves it to Run if it is large or the peer is behind.
+func (q *Queue) flush() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.conn == nil || q.writing || len(q.frames) > 0 || size > writeSize || transport.Flushed(ended, q.conn.conn) != nil {
-		q.putLocked(kind, m, size)
-	} else if q.conn.SendProto(kind, m) != nil {
-		_ = q.conn.Close()
+	if q.writing || len(q.frames) == 0 {
+		return
+	}
+	if q.conn != nil && q.bytes <= flushSize && transport.Flushed(ended, q.conn.conn) == nil {
+		q.writeLocked(func() error { return nil })
+	}
+	if len(q.frames) > 0 {
+		q.wake.Raise()
 	}
 }
 
 // Run writes to c until ctx ends. It calls gather before it takes what has been put.
 func (q *Queue) Run(ctx context.Context, c *Conn, gather func()) {
-	var batch []queued
+	flushed := func() error { return transport.Flushed(ctx, c.conn) }
 	for {
 		q.mu.Lock()
-		for _, f := range batch {
-			q.countLocked(-f.weight)
-		}
-		clear(batch)
-		batch, q.frames = q.frames, batch[:0]
-		if q.conn, q.writing = c, len(batch) > 0; q.over {
+		if q.conn = c; q.over {
 			_ = c.Close()
 		}
-		q.mu.Unlock()
-		if len(batch) > 0 {
-			if c.writeAll(ctx, batch) != nil {
-				_ = c.Close()
-			}
-			continue
+		for !q.writing && len(q.frames) > 0 {
+			q.writeLocked(flushed)
 		}
+		q.mu.Unlock()
 		select {
 		case <-q.wake:
 			gather()
@@ -130,7 +141,20 @@ func (q *Queue) Run(ctx context.Context, c *Conn, gather func()) {
 	}
 }
 
-func (c *Conn) writeAll(ctx context.Context, batch []queued) error {
+// writeLocked writes what is queued, and lets go of the lock meanwhile.
+func (q *Queue) writeLocked(beforeWrite func() error) {
+	c, batch := q.conn, q.frames
+	q.frames, q.spare, q.writing = q.spare, nil, true
+	q.mu.Unlock()
+	if c.writeAll(batch, beforeWrite) != nil {
+		_ = c.Close()
+	}
+	q.mu.Lock()
+	q.forgetLocked(batch)
+	q.spare, q.writing = batch[:0], false
+}
+
+func (c *Conn) writeAll(batch []queued, beforeWrite func() error) error {
 	buf := emptyFrames()
 	defer frames.Put(buf)
 	for i, f := range batch {
@@ -140,7 +164,7 @@ func (c *Conn) writeAll(ctx context.Context, batch []queued) error {
 		if len(*buf) < writeSize && i < len(batch)-1 {
 			continue
 		}
-		if err := transport.Flushed(ctx, c.conn); err != nil {
+		if err := beforeWrite(); err != nil {
 			return err
 		}
 		if _, err := c.conn.Write(*buf); err != nil {
@@ -168,6 +192,7 @@ func Converse[M any, P interface {
 	})
 	for {
 		got, body, err := c.Receive()
+		c.widen(len(body))
 		switch {
 		case err != nil:
 		case got == kind:
