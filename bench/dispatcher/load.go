@@ -1,0 +1,134 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"log"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/lanternfeed/ebb"
+	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/extra"
+	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/lane"
+	"github.com/lanternfeed/ebb/transport"
+)
+
+const (
+	// A call begins with a random number, which its answer has inverted. The rest comes back as it went.
+	serialBytes = 8
+	cutoff      = 100 * time.Millisecond
+)
+
+var quiet = slog.New(slog.DiscardHandler)
+
+var echo = grpc.ServiceDesc{ServiceName: "bench.Echo", HandlerType: (*any)(nil), Methods: []grpc.MethodDesc{{
+	MethodName: "Echo",
+	Handler: func(_ any, _ context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+		var m wrapperspb.BytesValue
+		check(decode(&m))
+		binary.LittleEndian.PutUint64(m.Value, ^binary.LittleEndian.Uint64(m.Value))
+		return &m, nil
+	},
+}}}
+
+// runHosts serves each host's calls both as extra work and on a lane.
+func runHosts() {
+	join(func(s setup) (lanes []string) {
+		for range s.Count {
+			must(gate.New(gate.Config{Pool: "echo", Slots: 32, Relays: []string{s.Relay}, Logger: quiet})).RegisterService(&echo, echo)
+			server, l := lane.NewServer(nil), must(transport.Config{}.Listen(""))
+			server.RegisterService(&echo, echo)
+			go func() { check(server.Serve(l)) }()
+			lanes = append(lanes, l.Addr().String())
+		}
+		return lanes
+	})
+	select {}
+}
+
+// order is a phase for one process of clients.
+type order phase
+
+// tally holds, for each call that was answered, the time since it was due to be made.
+type tally struct {
+	Took   []time.Duration
+	Failed int
+}
+
+func runClients() {
+	conns := map[string][]grpc.ClientConnInterface{}
+	in, out := join(func(s setup) []string {
+		for range s.Count {
+			client := must(ebb.New(ebb.Config{Relays: []string{s.Relay}, Logger: quiet}))
+			conns[viaDispatcher] = append(conns[viaDispatcher], client.Forward(ebb.Hop{Pool: "echo", Cost: 20 * time.Microsecond}))
+			for way, addresses := range s.Lanes {
+				for _, addr := range addresses {
+					conns[way] = append(conns[way], lane.Dial(transport.Config{}, addr))
+				}
+			}
+		}
+		return nil
+	})
+	for {
+		var o order
+		check(in.Decode(&o))
+		check(out.Encode(offer(o, conns[o.Way])))
+	}
+}
+
+// offer makes calls at random times, whatever becomes of the earlier ones.
+func offer(o order, conns []grpc.ClientConnInterface) (t tally) {
+	filler := make([]byte, o.Bytes)
+	must(rand.NewChaCha8([32]byte{}).Read(filler))
+	var (
+		mu     sync.Mutex
+		calls  sync.WaitGroup
+		failed atomic.Int64
+	)
+	t.Took = make([]time.Duration, 0, 2*o.Rate*int(o.Length.Seconds()+1))
+	start := mono.Now()
+	for next := start; next.Sub(start) < o.Length; next = next.Add(time.Duration(rand.ExpFloat64() * 1e9 / float64(o.Rate))) {
+		due := next
+		for early := due.Sub(mono.Now()); early > 0; early = due.Sub(mono.Now()) {
+			_ = syscall.Nanosleep(new(syscall.NsecToTimespec(int64(early))), nil) // Go's timers are a millisecond coarse.
+		}
+		calls.Go(func() {
+			if !call(conns[rand.N(len(conns))], filler, due) {
+				failed.Add(1)
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			t.Took = append(t.Took, mono.Now().Sub(due))
+		})
+	}
+	calls.Wait()
+	t.Failed = int(failed.Load())
+	return t
+}
+
+// call reports whether an answer came in time. A wrong one ends the run.
+func call(conn grpc.ClientConnInterface, filler []byte, due mono.Time) bool {
+	serial, in, out := rand.Uint64(), wrapperspb.Bytes(bytes.Clone(filler)), new(wrapperspb.BytesValue)
+	binary.LittleEndian.PutUint64(in.Value, serial)
+	ctx := extra.With(context.Background(), extra.Mark{Plan: "echo", Priority: 1, FinishBy: due.Add(cutoff)})
+	if conn.Invoke(ctx, "/bench.Echo/Echo", in, out) != nil || mono.Now().Sub(due) > cutoff {
+		return false
+	}
+	if len(out.Value) != len(filler) || binary.LittleEndian.Uint64(out.Value) != ^serial || !bytes.Equal(out.Value[serialBytes:], filler[serialBytes:]) {
+		log.Panic("a wrong answer")
+	}
+	return true
+}
