@@ -45,6 +45,7 @@ func TestEachSendersFramesArriveInOrderWhateverTheirSize(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	done := converse(ctx, near, q)
 	var sending sync.WaitGroup
+	var out Outbox
 	for sender := range byte(senders) {
 		sending.Go(func() {
 			for n := range byte(frames) {
@@ -55,7 +56,8 @@ func TestEachSendersFramesArriveInOrderWhateverTheirSize(t *testing.T) {
 				if n%3 == 0 {
 					q.Put(sender, m, len(m.Value))
 				} else {
-					q.Send(sender, m, len(m.Value))
+					out.Put(q, sender, m, len(m.Value))
+					out.Flush()
 				}
 			}
 		})
