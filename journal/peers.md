@@ -1,54 +1,84 @@
-# Finding the peers' best settings
+# Making the peers strong
 
 ## The problem
 
-A comparison is only fair if each peer is as well tuned as Ebb. Each has a timeout, a share of requests for each plan, and a number of parts, and the best values depend on the scenario.
-A trial takes as long as a scenario, and the standard rig runs one at a time.
+The first comparison gave Ebb 1.35 to 1.5 times the best peers, and was unfair. They could not use `deep_heavy` or run light parts on replicas, chose by one noisy hint, and had nothing on the servers.
+Their shares and timeouts were searched on `steady` alone. The fixed timeout that suited the peak gave a worst window of 1.43 off it, and `failsafe-go`'s best short trial went on to fail three whole pairs at 1.138.
 
-## What the peers get
+## What they have now
 
-Baseline beside the extra call, so that they cannot fail a request. Their own connections, a least-in-flight balancer and ejection of dead hosts. And a threshold on hint per unit of size, which none of the
-libraries offers and which turned out to do most of their work.
+[The manual](../docs/harvest.md#peers) describes each. Three choices lean their way:
+
+- The clients of a process share thresholds, chances and baseline's p99, which one real client could not learn alone. They are told the fleet's size and its starting load.
+- No number in a setting depends on the load or on the unit of value, so one setting can suit every scenario.
+- Hints are pooled with the weight that is right for the lab's default noise.
+
+They cannot take a core back from a running call, see which reserved host is idle, or admit a plan as a whole. Those are Ebb.
+The gateway stands only before the replicas. Before reserved hosts it would add a round trip to each stage without knowing their baseline; that was reasoned, not measured.
+
+## The machines
+
+Every figure here is real burn on shared AMD EPYC VMs. A standard rig spanned seven: 6 cores for the clients, five of 6 cores with five hosts each, and 2 or 3 cores for the gateway or the control plane.
+Eight to twelve rigs ran at once. No delay was added. The lab's probe took 1.6 to 2.0 ms in controls with gates, and 2.9 to 4.3 ms in those without, probably because it waits there for the call on the core.
+The control's p99 in `steady` was about 75 ms, against about 50 on one machine, so every design may wait longer here. Do not set these figures beside loopback ones.
 
 ## The search
 
-`go run -C bench . search SCENARIO --name NAME --work timed` climbs one setting at a time. It ran as 24 searches at once, two to an 8-core VM, for 12 minutes. There were 150 trials.
+62 trials, in `bench/search.jsonl`. Each is one pair of all four scenarios, cut to 22 s with their events compressed. They ran in four rounds of one change at a time, each round starting from what the last had shown.
+`go run -C bench . search --name NAME --round-trip 2ms --out DIR` makes such steps on one machine; it did not make these.
 
-| Harvest in the search | `steady` | `off-peak` | `mass-reclaim` | `bottleneck-shift` |
-|---|---|---|---|---|
-| Best peer with no window over the limit | 0.481 | 0.403 | 0.361 | 0.169 |
-| Best peer, latency ignored | 0.530 | 0.475 | 0.371 | 0.169 |
-| Best ablation, latency ignored | 0.556 | 0.559 | 0.378 | 0.155 |
+| Change to `host-priority` (H) or `priority-gateway` (G) | Mean harvest, latency ignored | Kept |
+|---|---|---|
+| G: wait 0.85 to 1.0 of p99 | 0.386 to 0.437 | 0.88: worst windows were 1.11 to 1.41 at 1.0, and a wait at p99 leaves no room for a calm one |
+| G: wait 0.88 to 0.78 | 0.412 to 0.374 | |
+| G: replicas offered 0.9, then 1.2 or 0.7 | 0.386, 0.310, 0.366 | 0.85 |
+| H: time set aside for a hop, 2.5 to 5 ms | 0.365 to 0.401 | 5.5 ms; G 4 ms |
+| H: deep parts of 4 to 14 ms (`steady` left out) | 0.323 to 0.355 | 14 ms |
+| G: heavy parts of 12 to 6 ms | 0.412 to 0.429 | 6 ms |
+| H: serving hosts offered 0.3 to 0.15 | 0.430 to 0.421 | 0.15: the p50 ratio of untouched requests fell from 1.11 to 1.04 |
+| Aging, the lean to value, the gateway's depth | Within the noise, which is about 0.02 | 6 ms, 15 ms, 3 |
 
-## What failed
+The four library peers each tried that setting and one with more offered, and the ablations four each. `bench/peers/tuned.go` has the result:
 
-The search is weak, and should be run again with real burn on a quiet machine.
-
-- Those VMs were too noisy for the latency gate. The control's p99 for `steady` ranged from 46 to 61 ms between them, and most trials were inconclusive.
-- The search took "inconclusive" for "passes", so it climbed to timeouts that are plainly too long. That rule is fixed, and `passes` in the file is worked out again from each trial's worst window.
-- It was stopped after five to eight trials each, before most had tried deep work. That understates the ablations above all, since their gates make deep work safe.
-
-Even so, it shows that twice the best peer is out of reach wherever heavy is worth much: a threshold on hints and a short timeout already collect most of what the replicas can give.
-
-## The search again, with real burn
-
-`go run -C bench . search steady --name NAME --duration 40`, one entry after another on the standard rig: 49 minutes. These trials replaced those above in `bench/search.jsonl`.
-
-| Entry | Best passing trial | Heavy, deep, timeout, parts | Best with latency ignored |
+| Entry | Replicas, shards, serving | Wait | Heavy part, deep part, age, lean, hop (ms) |
 |---|---|---|---|
-| `failsafe-go` | 0.493 | 0.28, 0.03, 45 ms, 2 | 0.520 |
-| `quality-factor` | 0.472 | 0.35, 0.03, 38 ms, 4 | 0.515 |
-| `concurrency-limits` | 0.437 | 0.35, 0.03, 51 ms, 2 | 0.525 |
-| `aegis-bbr` | 0.418 | 0.28, 0, 29 ms, 4 | 0.450 |
-| `no-controller` | 0.578 | 0.64, 0.15, 48 ms | 0.578 |
-| `fixed-coverage` | 0.369 | 0.35, 0.60, 36 ms | 0.385 |
+| `priority-gateway` | 0.85, 0.4, 0.15 | 0.88 | 6, 14, 6, 15, 4, at depth 3 |
+| `host-priority`, `concurrency-limits`, `aegis-bbr`, `quality-factor` | 0.85, 0.4, 0.15 | 0.88 | 6, 14, 6, 15, 5.5 |
+| `failsafe-go` | 1.1, 0.6, 0.22 | 0.88 | The same |
+| `no-controller` | 1, 0.6, 0.5 | 0.88 | |
+| `fixed-coverage` | 1.8, 1.5, 1.5 | | |
 
-Climbing alone left each peer's richest setting just over the gate, since it never gives up timeout for a better share. A last step that does so raised `failsafe-go` from 0.433, and was added before any comparison ran.
+## At those settings
 
-What is still wrong with it:
+Three pairs of each whole scenario, each pair on a rig of its own, at c433353. The peers share their controls. A cell is harvest **with the latency gate ignored**, the verdict (`?` is inconclusive), and the whole run's p99 ratio.
 
-- 20 measured seconds of one pair are too few. `failsafe-go`'s best trial passed, and then failed three whole pairs at 1.138.
-- Only `steady` was searched. The other three scenarios ran with its settings, which failed or were inconclusive in all of them. That favours Ebb with the gate applied, so [the comparison](../docs/harvest.md#peers) gives no ratio for that.
+| Entry | `steady` | `deep-rich` | `mass-reclaim` | `bottleneck-shift` | Mean | Mean, a failure counting 0 |
+|---|---|---|---|---|---|---|
+| `concurrency-limits` | 0.567 ? 1.17 | 0.432 ? 0.99 | 0.419 ? 1.18 | 0.394 ? 1.13 | 0.453 | 0.453 |
+| `priority-gateway` | 0.574 ? 1.20 | 0.406 ? 2.20 | 0.447 fail 1.24 | 0.371 ? 1.21 | 0.450 | 0.338 |
+| `host-priority` | 0.544 ? 1.25 | 0.419 ? 1.09 | 0.436 fail 1.12 | 0.395 fail 1.12 | 0.449 | 0.241 |
+| `aegis-bbr` | 0.549 ? 1.18 | 0.421 ? 0.99 | 0.426 ? 1.15 | 0.377 fail 1.11 | 0.443 | 0.349 |
+| `failsafe-go` | 0.509 fail 5.95 | 0.419 ? 1.06 | 0.405 fail 1.26 | 0.408 ? 1.22 | 0.435 | 0.207 |
+| `quality-factor` | 0.539 ? 1.20 | 0.335 ? 0.95 | 0.365 fail 1.12 | 0.258 ? 1.05 | 0.374 | 0.283 |
+| No extra work in either half | ? 1.29 | ? 0.93 | not run | not run | | |
 
-The wrong guess was that the central loop earns harvest. With the gate ignored it earns 5% over a fixed threshold on hints, and less than none in `off-peak`.
-What it earns is needing no setting: the fixed timeout that suits the peak gave a worst window of 1.43 off it, and a median ratio of 1.4 to 1.6 against Ebb's 1.15 to 1.4.
+**No peer passed, and these machines cannot say whether one would.** Up to 38% of windows were void, which makes a run inconclusive, so the last column mostly shows who was lucky.
+`failsafe-go` timed out 161 requests in `steady`, for which the lab gives 0; its cell is the mean of its pairs.
+
+The ablations ran on the dispatcher at 9449c75, on the same rigs, as did that early build of Ebb against controls of its own:
+
+| Entry | `steady` | `deep-rich` |
+|---|---|---|
+| `no-controller` | 0.542 fail 1.28 | 0.381 fail 1.09 |
+| `fixed-coverage` | 0.199 fail 1.21 | 0.139 pass 1.03 |
+| Ebb | 0.316 ? 0.85 | 0.174 ? 1.12 |
+
+Half of the windows in Ebb's runs were void. Its pairs of `steady` gave 0.24 and 0.20 where the control plane had 2 cores, and 0.51 where it had 3. In both scenarios, over half of its heavy attempts were refused or late, against a sixth of `no-controller`'s.
+
+## What is weak, and wrong guesses
+
+- The settings were chosen where latency could hardly be judged. On a quiet machine a peer may need a shorter wait, less deep work or a shorter hop: search again there before giving a ratio with the gate applied.
+- The ablations' settings were searched on the ticket protocol, and they have no figures for `mass-reclaim` or `bottleneck-shift`.
+- Two trials of the first round broke purity, because a late timer let in a part past the deadline. A peer now reads the clock before it serves.
+- The guess was that a central queue would be well ahead. It gains 0.01 to 0.03 on `host-priority` where replicas matter, and loses 0.01 to 0.02 where deep work does. Limiters in clients add nothing to a queue on each host.
+- An earlier guess was that Ebb's central loop earns harvest. On tickets it earned 5% over a fixed threshold on hints. What it earns is needing no setting.
