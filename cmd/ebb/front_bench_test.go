@@ -5,9 +5,11 @@ package main
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"net"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -27,7 +29,7 @@ func quantileOf(times []time.Duration, q float64) time.Duration {
 }
 
 // BenchmarkFrontOverhead is what a front with a lease adds to the median of a 1 KiB request that
-// attempts nothing. Requests go one at a time, directly and through the front in turn.
+// attempts nothing. Requests go one at a time, directly and through the front in random order.
 func BenchmarkFrontOverhead(b *testing.B) {
 	at := startPilot(b, writeFile(b, "ebb.yaml", strings.Replace(modelConfig, "mode: live", "mode: shadow", 1)), transport.Config{})
 	for scheme, wire := range modelWires {
@@ -43,10 +45,12 @@ func BenchmarkFrontOverhead(b *testing.B) {
 				ways["rival"] = wire.dial(b, addr)
 			}
 			request, times := strings.Repeat("x", 1024), map[string][]time.Duration{}
+			order := slices.Collect(maps.Keys(ways))
 			for b.Loop() {
-				for name, score := range ways {
+				rand.Shuffle(len(order), reflect.Swapper(order))
+				for _, name := range order {
 					start := time.Now()
-					must(score(request, "user"))
+					must(ways[name](request, "user"))
 					times[name] = append(times[name], time.Since(start))
 				}
 			}
