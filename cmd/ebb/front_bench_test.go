@@ -22,7 +22,7 @@ import (
 	"github.com/lanternfeed/ebb/transport"
 )
 
-var frontRival = flag.String("front-rival", "", "the built bench/reverseproxy, to measure beside ebb front")
+var frontRival = flag.String("front-rival", "", "the built bench/reverseproxy or bench/bytecopy, to measure beside ebb front")
 
 func quantileOf(times []time.Duration, q float64) time.Duration {
 	return slices.Sorted(slices.Values(times))[int(q*float64(len(times)-1))]

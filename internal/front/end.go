@@ -14,13 +14,14 @@ import (
 // end is one of a pair's connections.
 type end struct {
 	net.Conn
-	other net.Conn
+	socket io.ReadWriter // Conn's Read and Write
+	other  net.Conn
 	// wasReset is set by a Write that met a reset. The kernel reports one only once.
 	wasReset atomic.Bool
 }
 
 func (e *end) Write(p []byte) (int, error) {
-	n, err := e.Conn.Write(p)
+	n, err := e.socket.Write(p)
 	if err != nil {
 		e.wasReset.CompareAndSwap(false, errors.Is(err, syscall.ECONNRESET))
 		_ = e.other.SetWriteDeadline(time.Now().Add(conduit.LastWords))
@@ -29,7 +30,7 @@ func (e *end) Write(p []byte) (int, error) {
 }
 
 func (e *end) Read(p []byte) (int, error) {
-	n, err := e.Conn.Read(p)
+	n, err := e.socket.Read(p)
 	if err != nil && e.wasReset.Load() {
 		err = syscall.ECONNRESET
 	}

@@ -98,7 +98,7 @@ func (f *Front) serve(caller net.Conn) {
 	if transport.Check(caller) != nil {
 		return
 	}
-	p := &pair{Front: f, caller: &end{Conn: caller}, trusted: isTrusted(caller), silent: make(chan struct{})}
+	p := &pair{Front: f, caller: &end{Conn: caller, socket: quickly(caller)}, trusted: isTrusted(caller), silent: make(chan struct{})}
 	p.wanted, p.hangUp = context.WithCancel(context.Background())
 	defer p.hangUp()
 	p.inHand.of = &f.load
@@ -120,7 +120,7 @@ func (f *Front) serve(caller net.Conn) {
 		return
 	}
 	defer backend.Close()
-	p.backend = &end{Conn: backend, other: caller}
+	p.backend = &end{Conn: backend, socket: quickly(backend), other: caller}
 	p.caller.other = backend
 	defer context.AfterFunc(f.ctx, func() { p.caller.pass(f.ctx.Err()); p.backend.pass(f.ctx.Err()) })()
 	fromCaller := io.MultiReader(strings.NewReader(string(start[:n])), p.caller)
