@@ -39,6 +39,7 @@ type tiers struct {
 	*cluster
 	patient *ebb.Client
 	gates   map[string]*gate.Gate
+	usable  sync.Map // by address, as the client was last told
 	calls   sync.Map // the gate's name and the request, for each call
 }
 
@@ -47,7 +48,9 @@ func startTiers(t *testing.T) *tiers {
 	plan := &choose.Plan{Name: "deeper", Stages: []choose.Stage{
 		{Name: "store", Pool: "store", Sharded: true, Cost: time.Millisecond}, {Name: "rank", Pool: "rank", Cost: time.Millisecond},
 	}}
-	patient, err := ebb.New(ebb.Config{Relays: []string{c.server.RelayAddr()}, Logger: silent, Script: script.Script{
+	s := &tiers{cluster: c, gates: map[string]*gate.Gate{}}
+	onGate := func(addr string, usable bool) { s.usable.Store(addr, usable) }
+	patient, err := ebb.New(ebb.Config{Relays: []string{c.server.RelayAddr()}, Logger: silent, OnGate: onGate, Script: script.Script{
 		Decide: func(*choose.Input) choose.Decision {
 			return choose.Decision{Plan: plan, About: plan.Name, Reason: choose.Chosen, Value: 1, Cutoff: 20 * time.Second}
 		},
@@ -56,7 +59,7 @@ func startTiers(t *testing.T) *tiers {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = patient.Close() })
-	s := &tiers{cluster: c, patient: patient, gates: map[string]*gate.Gate{}}
+	s.patient = patient
 	for name, cfg := range map[string]gate.Config{"a": {Pool: "store", Shard: "a"}, "b": {Pool: "store", Shard: "b"}, "r": {Pool: "rank"}} {
 		cfg.Slots, cfg.Relays, cfg.Logger = 32, []string{c.server.RelayAddr()}, silent
 		g, err := gate.New(cfg)
@@ -142,6 +145,18 @@ func TestExtraWorkThroughADispatcher(t *testing.T) {
 		}
 	}
 
+	t.Run("the client is told of each gate", func(t *testing.T) {
+		for name, g := range s.gates {
+			for end := time.Now().Add(time.Minute); ; time.Sleep(5 * time.Millisecond) {
+				if usable, _ := s.usable.Load(g.Addr()); usable == true {
+					break
+				} else if s.run(t, "a", answer("")); time.Now().After(end) {
+					t.Fatal("not of gate", name)
+				}
+			}
+		}
+	})
+
 	t.Run("a chain carries a field from the request's own shard", func(t *testing.T) {
 		expect(t, s.run(t, "a", chain("", func(_, _ *ebb.Step) {})), "xa xar")
 		expect(t, s.run(t, "b", chain("", func(_, _ *ebb.Step) {})), "xb xbr")
@@ -173,15 +188,19 @@ func TestExtraWorkThroughADispatcher(t *testing.T) {
 	})
 
 	t.Run("a plan that ignores a call that timed out is not served", func(t *testing.T) {
-		// Baseline outlasts the calls. A goroutine that has not run by the time of the reply is invisible to the SDK.
-		fanOut := func(last string, timeout time.Duration) ebb.Result[string] {
-			returned := make(chan struct{}, 4)
+		// A hasty plan returns at its timeout, and so may drop answers that it was given.
+		// Baseline outlasts the calls, since the SDK cannot see one that has yet to be made.
+		fanOut := func(last string, timeout time.Duration, hasty bool) ebb.Result[string] {
+			returned, unanswered := make(chan error, 4), 4
 			baseline := func(ctx context.Context) (string, error) {
 				ctx, cancel := context.WithTimeout(ctx, 20*time.Second) // in case no plan was started
 				defer cancel()
 				for range 4 {
 					select {
-					case <-returned:
+					case err := <-returned:
+						if err == nil {
+							unanswered--
+						}
 					case <-ctx.Done():
 					}
 				}
@@ -190,37 +209,40 @@ func TestExtraWorkThroughADispatcher(t *testing.T) {
 			res, _ := ebb.Do(t.Context(), s.patient, ebb.Request{Shard: "a"}, baseline, ebb.Plans[string]{"deeper": func(ctx context.Context) (string, error) {
 				ctx, cancel := context.WithTimeout(ctx, timeout)
 				defer cancel()
-				answers, all := make(chan []byte, 4), ""
+				answers, all, giveUp := make(chan []byte, 4), "", map[bool]<-chan struct{}{true: ctx.Done()}[hasty]
 				for _, method := range []string{"/t/Sign", "/t/Sign", "/t/Sign", last} {
 					go func() {
-						out, _ := invoke(ctx, ebb.Stage(ctx, "rank").Invoke, method, nil)
+						out, err := invoke(ctx, ebb.Stage(ctx, "rank").Invoke, method, nil)
 						answers <- out
-						returned <- struct{}{}
+						returned <- err
 					}()
 				}
 				for range 4 {
 					select {
 					case out := <-answers:
 						all += string(out)
-					case <-ctx.Done():
+					case <-giveUp:
 					}
 				}
 				return all, nil
 			}})
+			if res.Label == ebb.Enhanced && (unanswered > 0 || !hasty && res.Value != "rrrr") {
+				t.Errorf("with a timeout of %v and %d calls unanswered, %q was served", timeout, unanswered, res.Value)
+			}
 			return res
 		}
-		for end := time.Now().Add(time.Minute); fanOut("/t/Sign", 10*time.Second).Value != "rrrr"; {
-			if time.Now().After(end) {
-				t.Fatal("the plan is not served even with ample time")
+		for _, hasty := range []bool{false, true} {
+			for end := time.Now().Add(time.Minute); fanOut("/t/Sign", 10*time.Second, hasty).Value != "rrrr"; {
+				if time.Now().After(end) {
+					t.Fatal("the plan is not served even with ample time")
+				}
 			}
-		}
-		if res := fanOut("/t/Hang", 20*time.Millisecond); res.Label != ebb.Baseline || res.Value != "base" {
-			t.Errorf("got %+v", res)
-		}
-		// Timeouts that fall around the moment of the last answer.
-		for timeout := time.Duration(0); timeout < 4*time.Millisecond; timeout += 10 * time.Microsecond {
-			if res := fanOut("/t/Sign", timeout); res.Label == ebb.Enhanced && res.Value != "rrrr" {
-				t.Errorf("with a timeout of %v, %q was served", timeout, res.Value)
+			if res := fanOut("/t/Hang", 20*time.Millisecond, hasty); res.Label != ebb.Baseline || res.Value != "base" {
+				t.Errorf("got %+v", res)
+			}
+			// Timeouts that fall around the moment of the last answer.
+			for timeout := time.Duration(0); timeout < 4*time.Millisecond; timeout += 10 * time.Microsecond {
+				fanOut("/t/Sign", timeout, hasty)
 			}
 		}
 	})

@@ -271,3 +271,22 @@ func TestAGateIsNotSilentWhileALargeJobIsOnItsWay(t *testing.T) {
 		t.Error("it is still used after a second")
 	}
 }
+
+func TestBegunPlansGoFirstAndThenTheMostValuable(t *testing.T) {
+	r := newRig(t)
+	r.Lost(r.time, r.gates[replica2].Host)
+	g := r.gates[replica1]
+	// The one replica is about to have a core, so parts queue without being refused.
+	g.slots, g.unseen = 1, maxUnseen
+	for id, plan := range []string{"cheap", "dear", "begun"} {
+		o := r.order(on("model"))
+		o.Plan, o.Value, o.Begun = plan, []float64{10, 90, 1}[id], plan == "begun"
+		r.send(uint64(id+1), o, through(0))
+	}
+	r.say(replica1, &pb.FromGate{})
+	for _, want := range []string{"begun", "dear", "cheap"} {
+		if got := r.report(answer(""), replica1).Plan; got != want {
+			t.Errorf("%s went where %s should have", got, want)
+		}
+	}
+}
