@@ -2,16 +2,14 @@ package ebb
 
 import (
 	"context"
-	"errors"
 
 	"github.com/lanternfeed/ebb/internal/choose"
 	"github.com/lanternfeed/ebb/internal/extra"
+	"github.com/lanternfeed/ebb/internal/failure"
 	"github.com/lanternfeed/ebb/internal/mono"
 	"github.com/lanternfeed/ebb/internal/place"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
-
-var errUnfinished = errors.New("ebb: the plan returned while one of its calls or parts was still in progress")
 
 // attempt is one plan in progress.
 type attempt struct {
@@ -86,7 +84,7 @@ func (a *attempt) track(by int) {
 	defer r.mu.Unlock()
 	// A goroutine of the plan's may not run until the plan has returned without it.
 	if a.unfinished += by; a.unfinished > 0 && a.ending == choose.Enhanced {
-		a.ending, a.err = choose.Failed, errUnfinished
+		a.ending, a.err = choose.Failed, failure.ErrUnfinished
 	}
 }
 
@@ -98,7 +96,7 @@ func (a *attempt) succeed() {
 		case now > a.place.Cutoff || a.ctx.Err() != nil:
 			a.missLocked(now)
 		case a.unfinished > 0:
-			a.err = errUnfinished
+			a.err = failure.ErrUnfinished
 			a.endLocked(now, choose.Failed)
 		default:
 			a.endLocked(now, choose.Enhanced)

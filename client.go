@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lanternfeed/ebb/internal/choose"
+	"github.com/lanternfeed/ebb/internal/failure"
 	"github.com/lanternfeed/ebb/internal/lanewire"
 	"github.com/lanternfeed/ebb/internal/meter"
 	"github.com/lanternfeed/ebb/internal/peer"
@@ -29,7 +30,9 @@ type Client struct {
 	route   *route
 	caller  *lanewire.Caller
 	tally   tally
-	off     atomic.Bool
+	// failures counts plans that failed. panics rations the log, and includes plans that were already given up.
+	failures, panics failure.Tally
+	off              atomic.Bool
 }
 
 // New returns a client at once; it connects in the background. It fails only on

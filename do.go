@@ -58,6 +58,7 @@ func Do[T any](ctx context.Context, c *Client, req Request, baseline func(contex
 
 	res.Label, res.Reason = labelOf(ending), Reason(ending.String())
 	c.tally.add(d.About, ending, replied.Sub(baselineDone))
+	c.noteTrouble(d.About, ending, res.Err)
 	if err == nil { // A failure's time says nothing of baseline's tail, and it has no outcome.
 		c.meter.Observe(&in, d, baselineDone.Sub(start), ending, replied.Sub(baselineDone))
 		res.Token = c.issue(&d, req.User, ending)

@@ -30,6 +30,7 @@ type route struct {
 
 	wanted  atomic.Bool // a client that never sees a request dials nothing
 	current atomic.Pointer[place.Line]
+	trouble atomic.Pointer[string] // as place.Route.Trouble
 
 	mu       sync.Mutex // guards the rest, and every attempt; frames are only queued under it
 	core     *place.Route
@@ -72,6 +73,9 @@ func (r *route) step(f func(now mono.Time)) {
 	f(now)
 	if l, _ := r.core.Current(); l != r.current.Load() {
 		r.current.Store(l)
+	}
+	if old, why := r.trouble.Load(), r.core.Trouble(); old == nil || *old != why {
+		r.trouble.Store(new(why))
 	}
 	if next := r.core.Next(); next < r.due && r.ctx.Err() == nil {
 		r.due = next

@@ -12,13 +12,11 @@ import (
 
 	"google.golang.org/grpc/status"
 
+	"github.com/lanternfeed/ebb/internal/failure"
 	"github.com/lanternfeed/ebb/internal/mono"
 )
 
-var (
-	errOutsidePlan = errors.New("ebb: called outside a plan")
-	errPanicked    = errors.New("ebb: the plan panicked")
-)
+var errOutsidePlan = errors.New("ebb: called outside a plan")
 
 // scope is a plan, or one part of it. It travels in the context.
 type scope struct {
@@ -36,11 +34,15 @@ func scopeOf(ctx context.Context) *scope {
 
 // run calls f in the scope. An error or a panic fails the whole plan.
 func (s *scope) run(ctx context.Context, f func(context.Context) error) (err error) {
-	err = errPanicked
+	err = failure.ErrPanicked
 	defer func() {
 		if p := recover(); p != nil {
-			err = fmt.Errorf("%w: %v", errPanicked, p)
-			s.attempt.client.log.Error("ebb: a plan panicked", "plan", s.attempt.place.Plan.Name, "panic", p, "stack", string(debug.Stack()))
+			err = fmt.Errorf("%w: %v", failure.ErrPanicked, p)
+			c, plan := s.attempt.client, s.attempt.place.Plan.Name
+			if n := c.panics.Add(mono.Now(), plan, failure.Panic); n > 0 {
+				// It is written once the plan has failed, so that a slow log holds no reply.
+				defer c.log.Error("ebb: a plan panicked", "plan", plan, "panic", p, "times", n, "stack", string(debug.Stack()))
+			}
 		}
 		if err != nil {
 			s.fail(err)

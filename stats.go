@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/choose"
+	"github.com/lanternfeed/ebb/internal/failure"
 	"github.com/lanternfeed/ebb/internal/mono"
 	"github.com/lanternfeed/ebb/internal/stripe"
 )
@@ -13,6 +14,8 @@ import (
 // Stats is a client's state, and its counts since it started.
 type Stats struct {
 	Requests []Count
+	// Failures divides the requests whose reason is "failed" by their cause.
+	Failures []Failure
 	// AddedWait is the total time for which finished baselines were held for a plan.
 	AddedWait time.Duration
 	// LeaseAge is the time since the lease was renewed, and LeaseLeft the time that
@@ -34,6 +37,10 @@ type Count struct {
 	N      uint64
 }
 
+// Failure is a struct with the fields Plan, Cause and N: how many times a plan failed for
+// one cause. Causes are a fixed set of strings, which docs/metrics.md lists.
+type Failure = failure.Count
+
 // Stats reads the client's state.
 func (c *Client) Stats() Stats {
 	if c == nil {
@@ -44,6 +51,7 @@ func (c *Client) Stats() Stats {
 	if session.Renewed != 0 {
 		s.LeaseAge, s.LeaseLeft = now.Sub(session.Renewed), max(0, session.Expires.Sub(now))
 	}
+	s.Failures = c.failures.Counts()
 	s.Requests, s.AddedWait = c.tally.read()
 	return s
 }

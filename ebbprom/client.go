@@ -21,6 +21,9 @@ func Client(c *ebb.Client) prometheus.Collector {
 			s.With("plan", count.Plan).With("label", string(count.Label)).With("reason", string(count.Reason)).
 				Counter("ebb_client_requests_total", "Calls of Do, by how they ended.", float64(count.N))
 		}
+		for _, f := range promsink.Rows(s, stats.Failures) {
+			s.With("plan", f.Plan).With("cause", string(f.Cause)).Counter("ebb_client_failures_total", "Plans that failed, by cause.", float64(f.N))
+		}
 		s.Counter("ebb_client_added_wait_seconds_total", "Time for which finished baselines were held for a plan.", stats.AddedWait.Seconds())
 		s.Gauge("ebb_client_lease_age_seconds", "Time since the lease was renewed; 0 before the first.", stats.LeaseAge.Seconds())
 		s.Gauge("ebb_client_lease_left_seconds", "What is left of the lease; 0 without one.", stats.LeaseLeft.Seconds())

@@ -17,6 +17,9 @@ func Gate(g *gate.Gate) prometheus.Collector {
 		for ending, calls := range map[string]int64{"finished": stats.Finished, "abandoned": stats.Abandoned, "refused": stats.Refused} {
 			s.With("ending", ending).Counter("ebb_gate_extra_calls_total", "Calls of extra work, by how they ended.", float64(calls))
 		}
+		for _, f := range promsink.Rows(s, g.Failures()) {
+			s.With("plan", f.Plan).With("cause", string(f.Cause)).Counter("ebb_gate_failures_total", "Calls of extra work whose handler failed, by cause.", float64(f.N))
+		}
 		s.Counter("ebb_gate_extra_cpu_seconds_total", "Core-time of extra work.", stats.ExtraCPU.Seconds())
 		s.Counter("ebb_gate_wasted_cpu_seconds_total", "Core-time of extra work that was abandoned.", stats.WastedCPU.Seconds())
 		s.Gauge("ebb_gate_budget_ratio", "The share of spare capacity that extra work may use now.", stats.Share)

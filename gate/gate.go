@@ -24,6 +24,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/lanternfeed/ebb/internal/failure"
 	"github.com/lanternfeed/ebb/internal/lanewire"
 	"github.com/lanternfeed/ebb/internal/lease"
 	"github.com/lanternfeed/ebb/internal/link"
@@ -38,6 +39,7 @@ import (
 
 // Gate admits and schedules one server's extra work. It is safe for concurrent use.
 type Gate struct {
+	failures failure.Tally
 	cfg      Config
 	host     sched.Config
 	procs    int

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lanternfeed/ebb/internal/extra"
+	"github.com/lanternfeed/ebb/internal/failure"
 	"github.com/lanternfeed/ebb/internal/lanewire"
 	"github.com/lanternfeed/ebb/internal/mono"
 	"github.com/lanternfeed/ebb/internal/sched"
@@ -65,10 +66,16 @@ func (j *job) serve(ctx context.Context) {
 	var reply *pb.LaneReply
 	defer func() {
 		if p := recover(); reply == nil { // It may also have called runtime.Goexit.
-			j.g.cfg.Logger.Error("ebb gate: extra work panicked", "plan", j.Plan, "stage", j.Stage, "panic", p, "stack", string(debug.Stack()))
-			reply = lanewire.Failure(status.Error(codes.Internal, "the handler of extra work panicked"))
+			j.finish(lanewire.Failure(status.Error(codes.Internal, "the handler of extra work panicked")))
+			if n := j.g.failures.Add(mono.Now(), j.Plan, failure.Panic); n > 0 {
+				j.g.cfg.Logger.Error("ebb gate: extra work panicked", "plan", j.Plan, "stage", j.Stage, "panic", p, "times", n, "stack", string(debug.Stack()))
+			}
+			return
 		}
-		j.finish(reply)
+		wanted := ctx.Err() == nil && mono.Now() < mono.Time(j.FinishBy)
+		if j.finish(reply); wanted {
+			j.noteFailure(lanewire.ErrorOf(reply))
+		}
 	}()
 	if stop := j.awaitCore(ctx); stop != nil {
 		reply = lanewire.Failure(stop)
@@ -80,6 +87,17 @@ func (j *job) serve(ctx context.Context) {
 		return
 	}
 	reply = j.g.services.Serve(due{peer.NewContext(ctx, j.from), time.Now().Add(mono.Time(j.FinishBy).Sub(mono.Now()))}, call)
+}
+
+// noteFailure counts a handler's error, if there is one, and logs it now and then.
+func (j *job) noteFailure(err error) {
+	if err == nil {
+		return
+	}
+	cause, text := failure.Describe(err)
+	if n := j.g.failures.Add(mono.Now(), j.Plan, cause); n > 0 {
+		j.g.cfg.Logger.Warn("ebb gate: extra work failed", "plan", j.Plan, "stage", j.Stage, "cause", cause, "error", text, "times", n)
+	}
 }
 
 // due shows a handler its deadline. It needs no timer, since the scheduler cancels a job that is late.

@@ -3,6 +3,7 @@ package gate
 import (
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/failure"
 	"github.com/lanternfeed/ebb/internal/mono"
 )
 
@@ -27,6 +28,13 @@ type Stats struct {
 	LeaseLeft       time.Duration
 	Reclaiming, Off bool
 }
+
+// Failure is a struct with the fields Plan, Cause and N: how many calls of a plan failed for
+// one cause. Causes are a fixed set of strings, which docs/metrics.md lists.
+type Failure = failure.Count
+
+// Failures counts the calls of extra work whose handler panicked, or returned an error while its answer was still wanted.
+func (g *Gate) Failures() []Failure { return g.failures.Counts() }
 
 // Stats reads the gate's state.
 func (g *Gate) Stats() (s Stats) {

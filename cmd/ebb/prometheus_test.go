@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -47,7 +48,12 @@ func TestPrometheusScrapesEveryRole(t *testing.T) {
 	program, issue := needProgram(t, "prometheus"), catest.New(t)
 	viewer, server := issue(transport.Viewer), issue(transport.Server)
 	controller, ledger, relay := freeAddr(), freeAddr(), freeAddr()
-	backend := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	var calls atomic.Int64
+	backend := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/predict" && calls.Add(1)%50 == 1 {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	}))
 	t.Cleanup(backend.Close)
 	asServer := []string{"server", "--certs", server.CertDir, "--controllers", controller, "--ledgers", ledger, "--data", t.TempDir(), "--bootstrap"}
 	var targets []string
@@ -85,7 +91,8 @@ scrape_configs:
 		return code == http.StatusOK && json.Unmarshal([]byte(body), &answer) == nil, len(answer.Data.Result)
 	}
 	for _, expr := range []string{"sum(up) == 5", "ebb_coverage_ratio > 0", "rate(ebb_gate_extra_cpu_seconds_total[1m]) > 0", "ebb_relay_clients == 1",
-		"ebb_ledger_assignments > 0", "ebb_cap_used_per_second > 0", `ebb_client_requests_total{label="enhanced",plan="better"} > 0`} {
+		"ebb_ledger_assignments > 0", "ebb_cap_used_per_second > 0", `ebb_client_requests_total{label="enhanced",plan="better"} > 0`,
+		`ebb_client_failures_total{cause="unavailable",plan="better"} > 0`, `ebb_gate_failures_total{cause="unavailable",plan="better"} > 0`, "ebb_dispatcher_orders_total > 0"} {
 		eventually(t, expr, func() bool { _, series := query(expr); return series > 0 })
 	}
 

@@ -75,3 +75,15 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Over a tenth of the clients hold no lease, and run baseline only.
+      - alert: EbbClientsWithoutDispatcher
+        expr: sum(rate(ebb_client_requests_total{reason="no_dispatcher"}[5m])) > 0.1 * sum(rate(ebb_client_requests_total[5m]))
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Over a tenth of requests run no plan, because their client reaches no dispatcher.
+      - alert: EbbPlanFailing
+        expr: max by (plan) (ebb_plan_failing_ratio) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Over a tenth of the attempts of {{ $labels.plan }} fail.

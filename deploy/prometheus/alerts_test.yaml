@@ -139,3 +139,18 @@ tests:
         eval_time: 25h
         exp_samples: [{labels: '{group="ledger"}', value: 1}]
       - {expr: 'ALERTS{alertname="EbbGroupDown"}', eval_time: 25h10m, exp_samples: []}
+
+  - name: lasting failures and a lasting want of dispatchers file tickets, and brief ones do not
+    interval: 1m
+    input_series:
+      - {series: 'ebb_plan_failing_ratio{plan="deep"}', values: 0x4 1x2 0x22 1x20}
+      - {series: 'ebb_plan_failing_ratio{plan="heavy"}', values: 0.01x50}
+      - {series: 'ebb_client_requests_total{reason="enhanced"}', values: 0+1000x50}
+      - {series: 'ebb_client_requests_total{reason="no_dispatcher"}', values: 0x4 900x24 900+1000x20}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[29m])', eval_time: 29m, exp_samples: []}
+      - expr: count by (alertname, plan) (ALERTS{alertstate="firing",severity="ticket"})
+        eval_time: 48m
+        exp_samples:
+          - {labels: '{alertname="EbbPlanFailing",plan="deep"}', value: 1}
+          - {labels: '{alertname="EbbClientsWithoutDispatcher"}', value: 1}

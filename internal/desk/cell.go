@@ -109,6 +109,9 @@ func (c *cell) close() {
 // The methods below are dispatch.Effects, and are called with mu held.
 
 func (c *cell) ToClient(to *dispatch.Client, m *pb.ToClient) {
+	if m.Verdict != pb.Verdict_VERDICT_UNSPECIFIED {
+		c.desk.verdicts[m.Verdict].Add(1)
+	}
 	c.out.Put(to.Link.(*link.Queue), lanewire.ToClient, m, lanewire.Size(m.Replies))
 }
 

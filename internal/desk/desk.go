@@ -57,6 +57,8 @@ type Desk struct {
 	running sync.WaitGroup
 	// The bytes in the cells, and those that wait for each kind of peer to read them.
 	held, toClients, toGates atomic.Int64
+	orders                   atomic.Uint64
+	verdicts                 map[pb.Verdict]*atomic.Uint64 // Its keys never change.
 
 	mu      sync.Mutex // taken before any cell's
 	cells   map[string]*cell
@@ -65,7 +67,12 @@ type Desk struct {
 
 // New returns a desk with no cells.
 func New(cfg Config) *Desk {
-	d := &Desk{cfg: cfg, cells: map[string]*cell{}}
+	d := &Desk{cfg: cfg, cells: map[string]*cell{}, verdicts: map[pb.Verdict]*atomic.Uint64{}}
+	for number := range pb.Verdict_name {
+		if v := pb.Verdict(number); v != pb.Verdict_VERDICT_UNSPECIFIED {
+			d.verdicts[v] = new(atomic.Uint64)
+		}
+	}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	return d
 }
@@ -83,6 +90,15 @@ func (d *Desk) Stats() (cells, clients int, held int64) {
 	return len(d.cells), d.clients, d.held.Load() + d.toClients.Load() + d.toGates.Load()
 }
 
+// Orders counts the orders that clients have sent, and those that were ended with each verdict.
+func (d *Desk) Orders() (all uint64, byVerdict map[pb.Verdict]uint64) {
+	byVerdict = map[pb.Verdict]uint64{}
+	for v, n := range d.verdicts {
+		byVerdict[v] = n.Load()
+	}
+	return d.orders.Load(), byVerdict
+}
+
 // Serve dispatches for a client that has said hello, until its connection ends. It closes conn, unless it refuses it.
 func (d *Desk) Serve(conn *link.Conn, hello *pb.DispatchHello) error {
 	c, err := d.enter(hello.GetCell())
@@ -96,6 +112,9 @@ func (d *Desk) Serve(conn *link.Conn, hello *pb.DispatchHello) error {
 	c.step(func(now mono.Time) { client = c.core.Join(now, out) })
 	defer c.step(func(now mono.Time) { c.core.Leave(now, client) })
 	return link.Converse(d.ctx, conn, out, gather, lanewire.FromClient, func(m *pb.FromClient) error {
+		if m.Order != nil {
+			d.orders.Add(1)
+		}
 		c.hear(conn, lanewire.FromClient, func(now mono.Time) { c.core.FromClient(now, client, m) })
 		return nil
 	}, nil)

@@ -47,7 +47,7 @@ func (c *Client) Observe(in *choose.Input, d choose.Decision, baselineTook time.
 		e.addedWait.Add(addedWait)
 		outcome := ending
 		if d.Book != nil && ending == choose.Refused {
-			outcome = choose.Late // It had its booking, so there is no second choice: the value is lost.
+			outcome = choose.Late // It was admitted, so there is no second choice: the value is lost.
 		}
 		t.attempts.at(attemptKey{d.Plan.Name, uint32(d.Class)}, maxEntries).count(outcome)
 	}
@@ -83,7 +83,7 @@ func (c *Client) Drain(span time.Duration) *pb.ClientReport {
 	for t := range c.tallies.Drain() {
 		if all == nil {
 			all = t
-		} else if t.requests > 0 {
+		} else if t.requests > 0 || len(t.troubles.keys) > 0 {
 			all.merge(t.report())
 		}
 	}

@@ -18,6 +18,7 @@ type clientTally struct {
 	attempts  table[attemptKey, attemptTally]
 	shards    table[string, shardTally]
 	offers    offerSample
+	troubles  troubles
 }
 
 type (
@@ -93,6 +94,7 @@ func (t *clientTally) merge(r *pb.ClientReport) {
 			}
 		}
 	}
+	t.troubles.merge(r.Troubles)
 	for _, o := range r.Offers {
 		if soundOffer(o) {
 			t.offers.add(o)
@@ -112,6 +114,7 @@ func (t *clientTally) report() *pb.ClientReport {
 		ClientSeconds:  t.seconds,
 		BacklogSeconds: t.backlog,
 		Requests:       t.requests,
+		Troubles:       t.troubles.report(),
 		Offers:         t.offers.kept,
 		Endpoints: list(&t.endpoints, func(name string, e *endpointTally) *pb.EndpointReport {
 			return &pb.EndpointReport{Name: name, Baseline: e.baseline.Proto(), AddedWait: e.addedWait.Proto(), QuietPeriods: e.periods.report()}

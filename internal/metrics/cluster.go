@@ -74,6 +74,11 @@ func plan(s promsink.Sink, p *pb.PlanStatus) {
 	s.Gauge("ebb_plan_target_ratio", "The share of requests planned for.", p.GetTarget())
 	s.Gauge("ebb_plan_attempted_ratio", "The share of requests that attempted the plan.", p.GetAttempted())
 	s.Gauge("ebb_plan_coverage_ratio", "The share of requests that the plan enhanced.", p.GetCoverage())
+	var failing float64
+	for _, t := range p.GetTroubles() {
+		failing += t.GetOfAttempts()
+	}
+	s.Gauge("ebb_plan_failing_ratio", "The share of the plan's attempts that failed, of those that were not refused.", min(failing, 1))
 	// Gauges, because a new leader resumes them from a save that is a few seconds old.
 	s.Gauge("ebb_plan_cpu_seconds", "CPU used since the plan's version was configured.", p.GetCpuHours()*secondsPerHour)
 	s.Gauge("ebb_plan_wasted_cpu_seconds", "The part of that CPU that reached no enhanced reply.", p.GetWastedCpuHours()*secondsPerHour)

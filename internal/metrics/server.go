@@ -4,6 +4,7 @@ package metrics
 import (
 	"context"
 	"log/slog"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -83,6 +84,16 @@ func relayStats(s promsink.Sink, r *relay.Stats) {
 	s.Gauge("ebb_relay_lease_left_seconds", "What is left of the relay's lease; 0 without one.", r.LeaseLeft.Seconds())
 	s.Gauge("ebb_relay_records_queued", "Records that await a batch.", float64(r.QueuedRecords))
 	s.Counter("ebb_relay_records_shed_total", "Records turned away unacknowledged. Clients send outcomes again.", float64(r.ShedRecords))
+
+	d := r.Dispatcher
+	s.Gauge("ebb_dispatcher_cells", "Cells that this relay dispatches for.", float64(d.Cells))
+	s.Gauge("ebb_dispatcher_clients", "Clients that it dispatches for.", float64(d.Clients))
+	s.Gauge("ebb_dispatcher_held_bytes", "Calls and answers that it holds.", float64(d.HeldBytes))
+	s.Counter("ebb_dispatcher_orders_total", "Orders that clients have sent.", float64(d.Orders))
+	for verdict, n := range d.Verdicts {
+		s.With("verdict", strings.ToLower(strings.TrimPrefix(verdict.String(), "VERDICT_"))).
+			Counter("ebb_dispatcher_verdicts_total", "Orders that the dispatcher ended, by its verdict.", float64(n))
+	}
 }
 
 func ledger(s promsink.Sink, l *pb.LedgerInfo) {

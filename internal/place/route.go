@@ -129,6 +129,14 @@ func (r *Route) Aim(now mono.Time, cell string, addrs []string) {
 // Current is the line for new attempts. If there is none, why says what was last wrong.
 func (r *Route) Current() (l *Line, why string) { return r.current, r.why }
 
+// Trouble says why the client has no dispatcher that serves it, or is "".
+func (r *Route) Trouble() string {
+	if r.current != nil {
+		return r.current.closed
+	}
+	return r.why
+}
+
 // Next is when Advance is due if nothing else happens. That includes an attempt's frame.
 func (r *Route) Next() mono.Time {
 	if l := r.current; l != nil && l.awaited != 0 && l.pinged == 0 {

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/lanternfeed/ebb/internal/choose"
+	"github.com/lanternfeed/ebb/internal/failure"
 	"github.com/lanternfeed/ebb/internal/mono"
 	"github.com/lanternfeed/ebb/internal/spelling"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -17,6 +18,32 @@ import (
 // A cause is what keeps one request from a plan. Its text is a sentence in
 // which %s, if present, stands for the name.
 type cause struct{ kind, name, text string }
+
+func (c cause) sentence() string {
+	if c.kind == "failure" || c.kind == "dispatcher" { // These quote an error, which may hold anything.
+		return c.text
+	}
+	return strings.Replace(c.text, "%s", c.name, 1)
+}
+
+// leastShown is the smallest share that is worth a line.
+const leastShown = 0.001
+
+// A plan that fails is refused by gates that rest, and priced as one that does not finish. So these causes may follow from failures.
+const (
+	refusedText  = "The dispatcher turned %s away: its hosts had more valuable work, or it could not have finished."
+	restingText  = "The dispatcher turned %s away: its hosts were resting after another plan failed on them, or had more valuable work."
+	shardText    = "The dispatcher turned %s away: it was unlikely to get through the work on its shard in time."
+	noHostText   = "No host in the clients' cells was taking %s: they had left, were silent, or were resting after failures."
+	unlikelyText = "On endpoint %s these are unlikely to finish by the cutoff."
+	fullText     = "Pool %s is full of more valuable work."
+	outbidText   = "These are better off with %s."
+	rampingText  = "Some clients want %s far more often than the prices foresaw, and hold back until those catch up."
+)
+
+const noLiveGate = "no live gate"
+
+var followsFailures = []string{refusedText, restingText, noHostText, shardText, unlikelyText, fullText, outbidText, rampingText}
 
 // Explain says what keeps requests from a plan, by asking of each request in
 // the sample why it does not get it. It changes nothing.
@@ -36,21 +63,90 @@ func (b *Brain) Explain(_ mono.Time, name string) (*pb.Explanation, error) {
 		shares[c] = 1
 	} else {
 		b.sampleCauses(p, shares)
-		shares[cause{"ramping", name, "Some clients want %s far more often than the prices foresaw, and hold back until those catch up."}] = recent.share(name, choose.Ramping)
-		shares[cause{"gates", name, "Gates did not take %s up: they had more valuable work, or it could not have finished."}] = recent.share(name, choose.Refused)
-		shares[cause{"cutoff", name, "Attempts of %s began, and were not complete by the cutoff."}] = recent.share(name, choose.Late)
-		shares[cause{"gates", name, "Attempts of %s failed with an error."}] = recent.share(name, choose.Failed)
+		b.endingCauses(b.plans[p], recent, shares)
 	}
 	e := &pb.Explanation{Plan: name, Coverage: recent.share(name, choose.Enhanced)}
 	for c, share := range shares {
-		if share >= 0.001 {
-			e.Constraints = append(e.Constraints, &pb.Constraint{Kind: c.kind, Name: c.name, Share: share, Detail: strings.Replace(c.text, "%s", c.name, 1)})
+		if share >= leastShown {
+			e.Constraints = append(e.Constraints, &pb.Constraint{Kind: c.kind, Name: c.name, Share: share, Detail: c.sentence()})
 		}
 	}
 	slices.SortFunc(e.Constraints, func(a, b *pb.Constraint) int {
 		return cmp.Or(cmp.Compare(b.Share, a.Share), cmp.Compare(a.Detail, b.Detail))
 	})
 	return e, nil
+}
+
+// endingCauses adds what befell the requests that prices did give the plan.
+func (b *Brain) endingCauses(p *plan, recent *recentEndings, shares map[cause]float64) {
+	name, refused := p.Name, refusedText
+	if slices.ContainsFunc(b.plans, func(other *plan) bool { return other != p && b.failing(other.Name) > restsGates && sharePool(p, other) }) {
+		refused = restingText
+	}
+	shares[cause{"ramping", name, rampingText}] = recent.share(name, choose.Ramping)
+	shares[cause{"gates", name, refused}] = recent.share(name, choose.Refused)
+	shares[cause{"shard", name, shardText}] = recent.share(name, choose.ShardBusy)
+	shares[cause{"cutoff", name, "Attempts of %s began, and were not complete by the cutoff."}] = recent.share(name, choose.Late)
+	troubles := b.traffic.troubles.of(name, recent.requests)
+
+	// Requests that found no host, beyond those that a closed pool or a dispatcher accounts for.
+	noHost := recent.share(name, choose.NoCapacity) + recent.share(name, choose.NoDispatcher)
+	for _, t := range troubles {
+		if t.Cause == string(failure.NoDispatcher) {
+			shares[cause{"dispatcher", "", fmt.Sprintf("Clients have no dispatcher that serves their cell: %q.", t.Text)}] = t.Share
+			noHost -= t.Share
+		}
+	}
+	for c, share := range shares {
+		if strings.Contains(c.text, noLiveGate) {
+			noHost -= share
+		}
+	}
+	shares[cause{"gates", name, noHostText}] = max(noHost, 0)
+
+	// As many of the requests that were kept out would have failed as of those that were let in.
+	var followed float64
+	failing := b.failing(name)
+	for c, share := range shares {
+		if slices.Contains(followsFailures, c.text) {
+			followed, shares[c] = followed+share, share*(1-failing)
+		}
+	}
+	failed := recent.share(name, choose.Failed)
+	for _, t := range troubles {
+		if t.Cause == string(failure.NoDispatcher) {
+			continue
+		}
+		failed -= t.Share
+		text := fmt.Sprintf("%.3g%% of the attempts that ran failed: %q.", 100*t.OfAttempts, t.Text)
+		if t.OfAttempts > restsGates {
+			text += " Gates rest after failures, so more are refused or never tried."
+		}
+		shares[cause{"failure", t.Cause, text}] = t.Share + followed*t.OfAttempts
+	}
+	shares[cause{"failure", "", "Attempts failed with errors that the clients' logs give."}] = failed
+}
+
+// restsGates is about the share of failures at which a gate begins to rest.
+const restsGates = 0.25
+
+// failing is the share of a plan's attempts that have lately failed, of those that were not refused.
+func (b *Brain) failing(plan string) (share float64) {
+	for _, t := range b.traffic.troubles.of(plan, 0) {
+		share += t.OfAttempts
+	}
+	return min(share, 1)
+}
+
+func sharePool(one, other *plan) bool {
+	for _, stage := range other.Stages {
+		for _, own := range one.Stages {
+			if own.Pool == stage.Pool {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // blanketCause returns a cause that holds for every request, if there is one.
@@ -132,10 +228,10 @@ func (b *Brain) causeFor(m *market, bid *bid, p, tier int) (cause, float64) {
 	case o.Gain == 0 && b.plans[p].Mode == pb.PlanMode_PLAN_MODE_SHADOW:
 		return cause{"cutoff", bid.offer.Endpoint, "In one piece the plan takes longer than endpoint %s allows. If it splits its work, dark mode will show whether it finishes."}, 1
 	case best >= 0 && o.Gain > cost+segment.Bar:
-		return cause{"plan", b.plans[best].Name, "These are better off with %s."}, 1
+		return cause{"plan", b.plans[best].Name, outbidText}, 1
 	case o.Value > cost+segment.Bar && o.Gain < o.Value/2:
-		return cause{"cutoff", bid.offer.Endpoint, "On endpoint %s these are unlikely to finish by the cutoff."}, 1
-	case segment.Bar >= cost:
+		return cause{"cutoff", bid.offer.Endpoint, unlikelyText}, 1
+	case segment.Bar > 0 && segment.Bar >= cost:
 		return maxCoverage(segment), 1
 	}
 	return b.dearest(m, p, tier, &prices), 1
@@ -171,9 +267,9 @@ func (b *Brain) dearest(m *market, p, tier int, prices *choose.Prices) cause {
 	pool, tiers := b.pools[worst], m.tiers[worst]
 	switch closed := math.IsInf(byPool[worst], 1); {
 	case closed && tiers != nil:
-		return cause{"shard", pool.Name, "These requests' shards of %s have no live gate." + b.strayGate()}
+		return cause{"shard", pool.Name, "These requests' shards of %s have " + noLiveGate + "." + b.strayGate()}
 	case closed:
-		return cause{"pool", pool.Name, "Pool %s has no live gate, or no spare capacity." + b.strayGate()}
+		return cause{"pool", pool.Name, "Pool %s has " + noLiveGate + ", or no spare capacity." + b.strayGate()}
 	case pool.share < b.limit && pool.cutBy == pb.HarmTest_HARM_TEST_STOLEN_TIME:
 		return cause{"stolen", "", "Hypervisors took more than usual of reserved hosts' CPU, so every pool's share was cut."}
 	case pool.share < b.limit && pool.cutBy == pb.HarmTest_HARM_TEST_FRONT_ENDS:
@@ -185,7 +281,7 @@ func (b *Brain) dearest(m *market, p, tier int, prices *choose.Prices) cause {
 	case pool.cutBy == pb.HarmTest_HARM_TEST_GATES:
 		return cause{"pool", pool.Name, "The budget of pool %s was cut, because extra work slowed baseline there."}
 	}
-	return cause{"pool", pool.Name, "Pool %s is full of more valuable work."}
+	return cause{"pool", pool.Name, fullText}
 }
 
 // cheapest is a low price among a pool's shards: the one that a quarter of its traffic pays at most.

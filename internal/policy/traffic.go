@@ -31,6 +31,7 @@ type traffic struct {
 	configured map[string]bool            // likewise
 	shards     map[string]*shardTraffic
 	endings    map[ending]float64 // recent counts
+	troubles   troubles
 }
 
 type offer struct {
@@ -66,6 +67,7 @@ func newTraffic(seed uint64) traffic {
 		segments: map[string]*segmentTraffic{},
 		shards:   map[string]*shardTraffic{},
 		endings:  map[ending]float64{},
+		troubles: troubles{causes: map[troubleKey]*trouble{}, ran: map[string]float64{}},
 	}
 }
 
@@ -75,6 +77,7 @@ func (t *traffic) rate() float64 { return ratio(t.requests, t.clientSeconds) * t
 func (t *traffic) learn(now mono.Time, elapsed time.Duration, r *pb.ClientReport) {
 	t.countClients(elapsed, r.GetClientSeconds()-r.GetBacklogSeconds())
 	t.learnEndings(elapsed, r)
+	t.troubles.learn(elapsed, r)
 	if r.GetClientSeconds() == 0 {
 		return
 	}
@@ -213,12 +216,7 @@ func (t *traffic) cutoffTrim(shard string) float64 {
 
 func (t *traffic) learnEndings(elapsed time.Duration, r *pb.ClientReport) {
 	const maxEndings = 1 << 14
-	keep := fade(elapsed, statusMemory)
-	for e := range t.endings {
-		if t.endings[e] *= keep; t.endings[e] < 0.01 {
-			delete(t.endings, e)
-		}
-	}
+	fadeCounts(t.endings, fade(elapsed, statusMemory))
 	for _, e := range r.GetEndings() {
 		if key := (ending{spelling.Key(e.Segment), e.Plan, choose.Reason(e.Reason)}); len(t.endings) < maxEndings || t.endings[key] > 0 {
 			t.endings[key] += float64(e.Count)

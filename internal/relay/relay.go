@@ -113,15 +113,27 @@ type Stats struct {
 	// queue was full or the ledger did not answer; clients send outcomes again.
 	QueuedRecords int
 	ShedRecords   uint64
+	Dispatcher    DispatcherStats
+}
+
+// DispatcherStats is the figures of desk.Desk's Stats and Orders.
+type DispatcherStats struct {
+	Cells, Clients int
+	HeldBytes      int64
+	Orders         uint64
+	Verdicts       map[ebbv1.Verdict]uint64
 }
 
 // Stats describes the relay now.
 func (r *Relay) Stats() Stats {
 	queued, shed := r.records.stats()
+	var d DispatcherStats // The desk takes the relay's lock under its own.
+	d.Cells, d.Clients, d.HeldBytes = r.desk.Stats()
+	d.Orders, d.Verdicts = r.desk.Orders()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s := r.core.Stats(mono.Now())
-	return Stats{Clients: s.Clients, Gates: s.Gates, LeaseLeft: s.LeaseLeft, QueuedRecords: queued, ShedRecords: shed}
+	return Stats{Clients: s.Clients, Gates: s.Gates, LeaseLeft: s.LeaseLeft, QueuedRecords: queued, ShedRecords: shed, Dispatcher: d}
 }
 
 // Close drops every peer, which moves to another relay. Its gates stay listed.

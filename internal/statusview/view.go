@@ -3,9 +3,11 @@
 package statusview
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/failure"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -87,11 +89,39 @@ func warnings(s *pb.ClusterStatus) (notes []Note) {
 			notes = append(notes, Note{Bad, fmt.Sprintf("Extra work slowed baseline on %s, so its share was cut to %s.", resourceName(r), Percent(r.GetShare()))})
 		}
 	}
+	notes = append(notes, troubles(s.GetPolicy())...)
 	for _, text := range s.GetPolicy().GetNotes() {
 		notes = append(notes, Note{Idle, Printable(text)})
 	}
 	if age := s.GetEstimatesAgeS(); age > staleEstimatesS {
 		notes = append(notes, Note{Bad, fmt.Sprintf("The ledger has not answered for %.0f s, so values are stale. See `ebb members`.", age)})
+	}
+	return notes
+}
+
+// notableTrouble is the share of a plan's attempts, or of all requests, that earns a note. `ebb explain` shows rarer ones.
+const notableTrouble = 0.01
+
+// troubles names each plan's commonest failure, and why clients have no dispatcher.
+func troubles(p *pb.PolicyStatus) (notes []Note) {
+	var unsent pb.TroubleStatus
+	for _, plan := range p.GetPlans() {
+		var failing float64
+		var commonest *pb.TroubleStatus
+		for _, t := range plan.GetTroubles() {
+			if t.GetCause() == string(failure.NoDispatcher) {
+				unsent.Share, unsent.Text = unsent.Share+t.GetShare(), t.GetText()
+			} else {
+				failing, commonest = failing+t.GetOfAttempts(), cmp.Or(commonest, t)
+			}
+		}
+		if failing >= notableTrouble {
+			notes = append(notes, Note{Bad, fmt.Sprintf("The plan %s fails in %s of the attempts that run. The commonest error is %q.",
+				Printable(plan.GetName()), Percent(min(failing, 1)), commonest.GetText())})
+		}
+	}
+	if unsent.Share >= notableTrouble {
+		notes = append(notes, Note{Bad, fmt.Sprintf("%s of requests run no plan, because no dispatcher serves their client: %q.", Percent(min(unsent.Share, 1)), unsent.Text)})
 	}
 	return notes
 }

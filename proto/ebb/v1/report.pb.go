@@ -89,7 +89,8 @@ type ClientReport struct {
 	Attempts  []*AttemptCount   `protobuf:"bytes,6,rep,name=attempts,proto3" json:"attempts,omitempty"`
 	Shards    []*ShardCount     `protobuf:"bytes,7,rep,name=shards,proto3" json:"shards,omitempty"`
 	// The part of client_seconds that is reported late, by clients that were cut off.
-	BacklogSeconds float64 `protobuf:"fixed64,8,opt,name=backlog_seconds,json=backlogSeconds,proto3" json:"backlog_seconds,omitempty"`
+	BacklogSeconds float64    `protobuf:"fixed64,8,opt,name=backlog_seconds,json=backlogSeconds,proto3" json:"backlog_seconds,omitempty"`
+	Troubles       []*Trouble `protobuf:"bytes,9,rep,name=troubles,proto3" json:"troubles,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -180,6 +181,136 @@ func (x *ClientReport) GetBacklogSeconds() float64 {
 	return 0
 }
 
+func (x *ClientReport) GetTroubles() []*Trouble {
+	if x != nil {
+		return x.Troubles
+	}
+	return nil
+}
+
+// Trouble counts the requests whose plan failed, or could not be sent, for one cause.
+type Trouble struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Plan  string                 `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	// A failure.Cause.
+	Cause string `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
+	Count uint64 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	// A few of the errors' texts.
+	Texts         []*TroubleText `protobuf:"bytes,4,rep,name=texts,proto3" json:"texts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trouble) Reset() {
+	*x = Trouble{}
+	mi := &file_ebb_v1_report_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trouble) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trouble) ProtoMessage() {}
+
+func (x *Trouble) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_report_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
+func (*Trouble) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Trouble) GetPlan() string {
+	if x != nil {
+		return x.Plan
+	}
+	return ""
+}
+
+func (x *Trouble) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *Trouble) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Trouble) GetTexts() []*TroubleText {
+	if x != nil {
+		return x.Texts
+	}
+	return nil
+}
+
+type TroubleText struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Text          string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	Count         uint64                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TroubleText) Reset() {
+	*x = TroubleText{}
+	mi := &file_ebb_v1_report_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TroubleText) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TroubleText) ProtoMessage() {}
+
+func (x *TroubleText) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_report_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TroubleText.ProtoReflect.Descriptor instead.
+func (*TroubleText) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TroubleText) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *TroubleText) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 type EndpointReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -194,7 +325,7 @@ type EndpointReport struct {
 
 func (x *EndpointReport) Reset() {
 	*x = EndpointReport{}
-	mi := &file_ebb_v1_report_proto_msgTypes[2]
+	mi := &file_ebb_v1_report_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -206,7 +337,7 @@ func (x *EndpointReport) String() string {
 func (*EndpointReport) ProtoMessage() {}
 
 func (x *EndpointReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[2]
+	mi := &file_ebb_v1_report_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -219,7 +350,7 @@ func (x *EndpointReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndpointReport.ProtoReflect.Descriptor instead.
 func (*EndpointReport) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{2}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EndpointReport) GetName() string {
@@ -262,7 +393,7 @@ type QuietReport struct {
 
 func (x *QuietReport) Reset() {
 	*x = QuietReport{}
-	mi := &file_ebb_v1_report_proto_msgTypes[3]
+	mi := &file_ebb_v1_report_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +405,7 @@ func (x *QuietReport) String() string {
 func (*QuietReport) ProtoMessage() {}
 
 func (x *QuietReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[3]
+	mi := &file_ebb_v1_report_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +418,7 @@ func (x *QuietReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuietReport.ProtoReflect.Descriptor instead.
 func (*QuietReport) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{3}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *QuietReport) GetStartMs() int64 {
@@ -330,7 +461,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_ebb_v1_report_proto_msgTypes[4]
+	mi := &file_ebb_v1_report_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +473,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[4]
+	mi := &file_ebb_v1_report_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +486,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{4}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Offer) GetWeight() float32 {
@@ -418,7 +549,7 @@ type OfferedPlan struct {
 
 func (x *OfferedPlan) Reset() {
 	*x = OfferedPlan{}
-	mi := &file_ebb_v1_report_proto_msgTypes[5]
+	mi := &file_ebb_v1_report_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +561,7 @@ func (x *OfferedPlan) String() string {
 func (*OfferedPlan) ProtoMessage() {}
 
 func (x *OfferedPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[5]
+	mi := &file_ebb_v1_report_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -443,7 +574,7 @@ func (x *OfferedPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferedPlan.ProtoReflect.Descriptor instead.
 func (*OfferedPlan) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{5}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OfferedPlan) GetName() string {
@@ -483,7 +614,7 @@ type EndingCount struct {
 
 func (x *EndingCount) Reset() {
 	*x = EndingCount{}
-	mi := &file_ebb_v1_report_proto_msgTypes[6]
+	mi := &file_ebb_v1_report_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +626,7 @@ func (x *EndingCount) String() string {
 func (*EndingCount) ProtoMessage() {}
 
 func (x *EndingCount) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[6]
+	mi := &file_ebb_v1_report_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +639,7 @@ func (x *EndingCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndingCount.ProtoReflect.Descriptor instead.
 func (*EndingCount) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{6}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EndingCount) GetSegment() string {
@@ -560,7 +691,7 @@ type AttemptCount struct {
 
 func (x *AttemptCount) Reset() {
 	*x = AttemptCount{}
-	mi := &file_ebb_v1_report_proto_msgTypes[7]
+	mi := &file_ebb_v1_report_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +703,7 @@ func (x *AttemptCount) String() string {
 func (*AttemptCount) ProtoMessage() {}
 
 func (x *AttemptCount) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[7]
+	mi := &file_ebb_v1_report_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +716,7 @@ func (x *AttemptCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptCount.ProtoReflect.Descriptor instead.
 func (*AttemptCount) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{7}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AttemptCount) GetPlan() string {
@@ -636,7 +767,7 @@ type ShardCount struct {
 
 func (x *ShardCount) Reset() {
 	*x = ShardCount{}
-	mi := &file_ebb_v1_report_proto_msgTypes[8]
+	mi := &file_ebb_v1_report_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +779,7 @@ func (x *ShardCount) String() string {
 func (*ShardCount) ProtoMessage() {}
 
 func (x *ShardCount) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[8]
+	mi := &file_ebb_v1_report_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +792,7 @@ func (x *ShardCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCount.ProtoReflect.Descriptor instead.
 func (*ShardCount) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{8}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardCount) GetName() string {
@@ -702,7 +833,7 @@ type GateUse struct {
 
 func (x *GateUse) Reset() {
 	*x = GateUse{}
-	mi := &file_ebb_v1_report_proto_msgTypes[9]
+	mi := &file_ebb_v1_report_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +845,7 @@ func (x *GateUse) String() string {
 func (*GateUse) ProtoMessage() {}
 
 func (x *GateUse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[9]
+	mi := &file_ebb_v1_report_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +858,7 @@ func (x *GateUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateUse.ProtoReflect.Descriptor instead.
 func (*GateUse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{9}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GateUse) GetTotal() float64 {
@@ -780,7 +911,7 @@ type GateReport struct {
 
 func (x *GateReport) Reset() {
 	*x = GateReport{}
-	mi := &file_ebb_v1_report_proto_msgTypes[10]
+	mi := &file_ebb_v1_report_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +923,7 @@ func (x *GateReport) String() string {
 func (*GateReport) ProtoMessage() {}
 
 func (x *GateReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[10]
+	mi := &file_ebb_v1_report_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +936,7 @@ func (x *GateReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateReport.ProtoReflect.Descriptor instead.
 func (*GateReport) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{10}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GateReport) GetUse() *GateUse {
@@ -858,7 +989,7 @@ type StageWork struct {
 
 func (x *StageWork) Reset() {
 	*x = StageWork{}
-	mi := &file_ebb_v1_report_proto_msgTypes[11]
+	mi := &file_ebb_v1_report_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +1001,7 @@ func (x *StageWork) String() string {
 func (*StageWork) ProtoMessage() {}
 
 func (x *StageWork) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[11]
+	mi := &file_ebb_v1_report_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +1014,7 @@ func (x *StageWork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageWork.ProtoReflect.Descriptor instead.
 func (*StageWork) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{11}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StageWork) GetPlan() string {
@@ -933,7 +1064,7 @@ type CapDraw struct {
 
 func (x *CapDraw) Reset() {
 	*x = CapDraw{}
-	mi := &file_ebb_v1_report_proto_msgTypes[12]
+	mi := &file_ebb_v1_report_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1076,7 @@ func (x *CapDraw) String() string {
 func (*CapDraw) ProtoMessage() {}
 
 func (x *CapDraw) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[12]
+	mi := &file_ebb_v1_report_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1089,7 @@ func (x *CapDraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapDraw.ProtoReflect.Descriptor instead.
 func (*CapDraw) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{12}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CapDraw) GetCap() string {
@@ -993,7 +1124,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_ebb_v1_report_proto_msgTypes[13]
+	mi := &file_ebb_v1_report_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1136,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[13]
+	mi := &file_ebb_v1_report_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1149,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{13}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Report) GetClients() *ClientReport {
@@ -1048,7 +1179,7 @@ type PoolReport struct {
 
 func (x *PoolReport) Reset() {
 	*x = PoolReport{}
-	mi := &file_ebb_v1_report_proto_msgTypes[14]
+	mi := &file_ebb_v1_report_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1191,7 @@ func (x *PoolReport) String() string {
 func (*PoolReport) ProtoMessage() {}
 
 func (x *PoolReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[14]
+	mi := &file_ebb_v1_report_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1204,7 @@ func (x *PoolReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolReport.ProtoReflect.Descriptor instead.
 func (*PoolReport) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{14}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PoolReport) GetName() string {
@@ -1107,7 +1238,7 @@ type ShardUse struct {
 
 func (x *ShardUse) Reset() {
 	*x = ShardUse{}
-	mi := &file_ebb_v1_report_proto_msgTypes[15]
+	mi := &file_ebb_v1_report_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1250,7 @@ func (x *ShardUse) String() string {
 func (*ShardUse) ProtoMessage() {}
 
 func (x *ShardUse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[15]
+	mi := &file_ebb_v1_report_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1263,7 @@ func (x *ShardUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUse.ProtoReflect.Descriptor instead.
 func (*ShardUse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{15}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardUse) GetName() string {
@@ -1156,7 +1287,7 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\x13ebb/v1/report.proto\x12\x06ebb.v1\":\n" +
 	"\x06Sketch\x12\x18\n" +
 	"\abuckets\x18\x01 \x03(\rR\abuckets\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xe4\x02\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\x91\x03\n" +
 	"\fClientReport\x12%\n" +
 	"\x0eclient_seconds\x18\x01 \x01(\x01R\rclientSeconds\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\x04R\brequests\x124\n" +
@@ -1165,7 +1296,16 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\aendings\x18\x05 \x03(\v2\x13.ebb.v1.EndingCountR\aendings\x120\n" +
 	"\battempts\x18\x06 \x03(\v2\x14.ebb.v1.AttemptCountR\battempts\x12*\n" +
 	"\x06shards\x18\a \x03(\v2\x12.ebb.v1.ShardCountR\x06shards\x12'\n" +
-	"\x0fbacklog_seconds\x18\b \x01(\x01R\x0ebacklogSeconds\"\xb9\x01\n" +
+	"\x0fbacklog_seconds\x18\b \x01(\x01R\x0ebacklogSeconds\x12+\n" +
+	"\btroubles\x18\t \x03(\v2\x0f.ebb.v1.TroubleR\btroubles\"t\n" +
+	"\aTrouble\x12\x12\n" +
+	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x14\n" +
+	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\x04R\x05count\x12)\n" +
+	"\x05texts\x18\x04 \x03(\v2\x13.ebb.v1.TroubleTextR\x05texts\"7\n" +
+	"\vTroubleText\x12\x12\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xb9\x01\n" +
 	"\x0eEndpointReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\bbaseline\x18\x02 \x01(\v2\x0e.ebb.v1.SketchR\bbaseline\x12-\n" +
@@ -1253,52 +1393,56 @@ func file_ebb_v1_report_proto_rawDescGZIP() []byte {
 	return file_ebb_v1_report_proto_rawDescData
 }
 
-var file_ebb_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_ebb_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_ebb_v1_report_proto_goTypes = []any{
 	(*Sketch)(nil),         // 0: ebb.v1.Sketch
 	(*ClientReport)(nil),   // 1: ebb.v1.ClientReport
-	(*EndpointReport)(nil), // 2: ebb.v1.EndpointReport
-	(*QuietReport)(nil),    // 3: ebb.v1.QuietReport
-	(*Offer)(nil),          // 4: ebb.v1.Offer
-	(*OfferedPlan)(nil),    // 5: ebb.v1.OfferedPlan
-	(*EndingCount)(nil),    // 6: ebb.v1.EndingCount
-	(*AttemptCount)(nil),   // 7: ebb.v1.AttemptCount
-	(*ShardCount)(nil),     // 8: ebb.v1.ShardCount
-	(*GateUse)(nil),        // 9: ebb.v1.GateUse
-	(*GateReport)(nil),     // 10: ebb.v1.GateReport
-	(*StageWork)(nil),      // 11: ebb.v1.StageWork
-	(*CapDraw)(nil),        // 12: ebb.v1.CapDraw
-	(*Report)(nil),         // 13: ebb.v1.Report
-	(*PoolReport)(nil),     // 14: ebb.v1.PoolReport
-	(*ShardUse)(nil),       // 15: ebb.v1.ShardUse
+	(*Trouble)(nil),        // 2: ebb.v1.Trouble
+	(*TroubleText)(nil),    // 3: ebb.v1.TroubleText
+	(*EndpointReport)(nil), // 4: ebb.v1.EndpointReport
+	(*QuietReport)(nil),    // 5: ebb.v1.QuietReport
+	(*Offer)(nil),          // 6: ebb.v1.Offer
+	(*OfferedPlan)(nil),    // 7: ebb.v1.OfferedPlan
+	(*EndingCount)(nil),    // 8: ebb.v1.EndingCount
+	(*AttemptCount)(nil),   // 9: ebb.v1.AttemptCount
+	(*ShardCount)(nil),     // 10: ebb.v1.ShardCount
+	(*GateUse)(nil),        // 11: ebb.v1.GateUse
+	(*GateReport)(nil),     // 12: ebb.v1.GateReport
+	(*StageWork)(nil),      // 13: ebb.v1.StageWork
+	(*CapDraw)(nil),        // 14: ebb.v1.CapDraw
+	(*Report)(nil),         // 15: ebb.v1.Report
+	(*PoolReport)(nil),     // 16: ebb.v1.PoolReport
+	(*ShardUse)(nil),       // 17: ebb.v1.ShardUse
 }
 var file_ebb_v1_report_proto_depIdxs = []int32{
-	2,  // 0: ebb.v1.ClientReport.endpoints:type_name -> ebb.v1.EndpointReport
-	4,  // 1: ebb.v1.ClientReport.offers:type_name -> ebb.v1.Offer
-	6,  // 2: ebb.v1.ClientReport.endings:type_name -> ebb.v1.EndingCount
-	7,  // 3: ebb.v1.ClientReport.attempts:type_name -> ebb.v1.AttemptCount
-	8,  // 4: ebb.v1.ClientReport.shards:type_name -> ebb.v1.ShardCount
-	0,  // 5: ebb.v1.EndpointReport.baseline:type_name -> ebb.v1.Sketch
-	0,  // 6: ebb.v1.EndpointReport.added_wait:type_name -> ebb.v1.Sketch
-	3,  // 7: ebb.v1.EndpointReport.quiet_periods:type_name -> ebb.v1.QuietReport
-	0,  // 8: ebb.v1.QuietReport.quiet:type_name -> ebb.v1.Sketch
-	0,  // 9: ebb.v1.QuietReport.active:type_name -> ebb.v1.Sketch
-	5,  // 10: ebb.v1.Offer.plans:type_name -> ebb.v1.OfferedPlan
-	9,  // 11: ebb.v1.GateReport.use:type_name -> ebb.v1.GateUse
-	0,  // 12: ebb.v1.GateReport.quiet:type_name -> ebb.v1.Sketch
-	0,  // 13: ebb.v1.GateReport.active:type_name -> ebb.v1.Sketch
-	11, // 14: ebb.v1.GateReport.stages:type_name -> ebb.v1.StageWork
-	12, // 15: ebb.v1.GateReport.draws:type_name -> ebb.v1.CapDraw
-	1,  // 16: ebb.v1.Report.clients:type_name -> ebb.v1.ClientReport
-	14, // 17: ebb.v1.Report.pools:type_name -> ebb.v1.PoolReport
-	10, // 18: ebb.v1.PoolReport.gates:type_name -> ebb.v1.GateReport
-	15, // 19: ebb.v1.PoolReport.shards:type_name -> ebb.v1.ShardUse
-	9,  // 20: ebb.v1.ShardUse.use:type_name -> ebb.v1.GateUse
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	4,  // 0: ebb.v1.ClientReport.endpoints:type_name -> ebb.v1.EndpointReport
+	6,  // 1: ebb.v1.ClientReport.offers:type_name -> ebb.v1.Offer
+	8,  // 2: ebb.v1.ClientReport.endings:type_name -> ebb.v1.EndingCount
+	9,  // 3: ebb.v1.ClientReport.attempts:type_name -> ebb.v1.AttemptCount
+	10, // 4: ebb.v1.ClientReport.shards:type_name -> ebb.v1.ShardCount
+	2,  // 5: ebb.v1.ClientReport.troubles:type_name -> ebb.v1.Trouble
+	3,  // 6: ebb.v1.Trouble.texts:type_name -> ebb.v1.TroubleText
+	0,  // 7: ebb.v1.EndpointReport.baseline:type_name -> ebb.v1.Sketch
+	0,  // 8: ebb.v1.EndpointReport.added_wait:type_name -> ebb.v1.Sketch
+	5,  // 9: ebb.v1.EndpointReport.quiet_periods:type_name -> ebb.v1.QuietReport
+	0,  // 10: ebb.v1.QuietReport.quiet:type_name -> ebb.v1.Sketch
+	0,  // 11: ebb.v1.QuietReport.active:type_name -> ebb.v1.Sketch
+	7,  // 12: ebb.v1.Offer.plans:type_name -> ebb.v1.OfferedPlan
+	11, // 13: ebb.v1.GateReport.use:type_name -> ebb.v1.GateUse
+	0,  // 14: ebb.v1.GateReport.quiet:type_name -> ebb.v1.Sketch
+	0,  // 15: ebb.v1.GateReport.active:type_name -> ebb.v1.Sketch
+	13, // 16: ebb.v1.GateReport.stages:type_name -> ebb.v1.StageWork
+	14, // 17: ebb.v1.GateReport.draws:type_name -> ebb.v1.CapDraw
+	1,  // 18: ebb.v1.Report.clients:type_name -> ebb.v1.ClientReport
+	16, // 19: ebb.v1.Report.pools:type_name -> ebb.v1.PoolReport
+	12, // 20: ebb.v1.PoolReport.gates:type_name -> ebb.v1.GateReport
+	17, // 21: ebb.v1.PoolReport.shards:type_name -> ebb.v1.ShardUse
+	11, // 22: ebb.v1.ShardUse.use:type_name -> ebb.v1.GateUse
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_report_proto_init() }
@@ -1312,7 +1456,7 @@ func file_ebb_v1_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_report_proto_rawDesc), len(file_ebb_v1_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -588,9 +588,11 @@ type PlanStatus struct {
 	CpuHours       float64 `protobuf:"fixed64,8,opt,name=cpu_hours,json=cpuHours,proto3" json:"cpu_hours,omitempty"`
 	WastedCpuHours float64 `protobuf:"fixed64,9,opt,name=wasted_cpu_hours,json=wastedCpuHours,proto3" json:"wasted_cpu_hours,omitempty"`
 	// cpu_hours at each pool's cost_per_hour.
-	Cost          float64          `protobuf:"fixed64,10,opt,name=cost,proto3" json:"cost,omitempty"`
-	Stages        []*StageStatus   `protobuf:"bytes,11,rep,name=stages,proto3" json:"stages,omitempty"`
-	Segments      []*SegmentStatus `protobuf:"bytes,12,rep,name=segments,proto3" json:"segments,omitempty"`
+	Cost     float64          `protobuf:"fixed64,10,opt,name=cost,proto3" json:"cost,omitempty"`
+	Stages   []*StageStatus   `protobuf:"bytes,11,rep,name=stages,proto3" json:"stages,omitempty"`
+	Segments []*SegmentStatus `protobuf:"bytes,12,rep,name=segments,proto3" json:"segments,omitempty"`
+	// The commonest failure first.
+	Troubles      []*TroubleStatus `protobuf:"bytes,13,rep,name=troubles,proto3" json:"troubles,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -709,6 +711,86 @@ func (x *PlanStatus) GetSegments() []*SegmentStatus {
 	return nil
 }
 
+func (x *PlanStatus) GetTroubles() []*TroubleStatus {
+	if x != nil {
+		return x.Troubles
+	}
+	return nil
+}
+
+// TroubleStatus is one cause for which a plan has lately failed, or not been sent.
+type TroubleStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A failure.Cause.
+	Cause string `protobuf:"bytes,1,opt,name=cause,proto3" json:"cause,omitempty"`
+	// The commonest text. A plan or its servers wrote it.
+	Text string `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	// The share of all requests.
+	Share float64 `protobuf:"fixed64,3,opt,name=share,proto3" json:"share,omitempty"`
+	// The share of the plan's attempts that were not refused; 0 for no_dispatcher.
+	OfAttempts    float64 `protobuf:"fixed64,4,opt,name=of_attempts,json=ofAttempts,proto3" json:"of_attempts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TroubleStatus) Reset() {
+	*x = TroubleStatus{}
+	mi := &file_ebb_v1_status_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TroubleStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TroubleStatus) ProtoMessage() {}
+
+func (x *TroubleStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_status_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TroubleStatus.ProtoReflect.Descriptor instead.
+func (*TroubleStatus) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TroubleStatus) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *TroubleStatus) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *TroubleStatus) GetShare() float64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *TroubleStatus) GetOfAttempts() float64 {
+	if x != nil {
+		return x.OfAttempts
+	}
+	return 0
+}
+
 type StageStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -721,7 +803,7 @@ type StageStatus struct {
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_ebb_v1_status_proto_msgTypes[5]
+	mi := &file_ebb_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +815,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[5]
+	mi := &file_ebb_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +828,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StageStatus) GetName() string {
@@ -790,7 +872,7 @@ type SegmentStatus struct {
 
 func (x *SegmentStatus) Reset() {
 	*x = SegmentStatus{}
-	mi := &file_ebb_v1_status_proto_msgTypes[6]
+	mi := &file_ebb_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +884,7 @@ func (x *SegmentStatus) String() string {
 func (*SegmentStatus) ProtoMessage() {}
 
 func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[6]
+	mi := &file_ebb_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +897,7 @@ func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentStatus.ProtoReflect.Descriptor instead.
 func (*SegmentStatus) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SegmentStatus) GetName() string {
@@ -859,7 +941,7 @@ type Explanation struct {
 
 func (x *Explanation) Reset() {
 	*x = Explanation{}
-	mi := &file_ebb_v1_status_proto_msgTypes[7]
+	mi := &file_ebb_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +953,7 @@ func (x *Explanation) String() string {
 func (*Explanation) ProtoMessage() {}
 
 func (x *Explanation) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[7]
+	mi := &file_ebb_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +966,7 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Explanation) GetPlan() string {
@@ -911,9 +993,9 @@ func (x *Explanation) GetConstraints() []*Constraint {
 type Constraint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One of: stop, mode, users, caller, holdout, segment, cutoff, value, pool,
-	// shard, cap, limit, plan, gates, traffic.
+	// shard, cap, limit, plan, gates, traffic, ramping, guard, stolen, failure, dispatcher.
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
-	// The pool, pool/shard, cap, segment, endpoint or plan that binds.
+	// The pool, pool/shard, cap, segment, endpoint or plan that binds, or a failure's cause.
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// The share of requests that it keeps from the plan.
 	Share float64 `protobuf:"fixed64,3,opt,name=share,proto3" json:"share,omitempty"`
@@ -925,7 +1007,7 @@ type Constraint struct {
 
 func (x *Constraint) Reset() {
 	*x = Constraint{}
-	mi := &file_ebb_v1_status_proto_msgTypes[8]
+	mi := &file_ebb_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1019,7 @@ func (x *Constraint) String() string {
 func (*Constraint) ProtoMessage() {}
 
 func (x *Constraint) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[8]
+	mi := &file_ebb_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1032,7 @@ func (x *Constraint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Constraint.ProtoReflect.Descriptor instead.
 func (*Constraint) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Constraint) GetKind() string {
@@ -1010,7 +1092,7 @@ type PolicyState struct {
 
 func (x *PolicyState) Reset() {
 	*x = PolicyState{}
-	mi := &file_ebb_v1_status_proto_msgTypes[9]
+	mi := &file_ebb_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1104,7 @@ func (x *PolicyState) String() string {
 func (*PolicyState) ProtoMessage() {}
 
 func (x *PolicyState) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[9]
+	mi := &file_ebb_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1117,7 @@ func (x *PolicyState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyState.ProtoReflect.Descriptor instead.
 func (*PolicyState) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PolicyState) GetFormat() uint32 {
@@ -1147,7 +1229,7 @@ type GrantVersion struct {
 
 func (x *GrantVersion) Reset() {
 	*x = GrantVersion{}
-	mi := &file_ebb_v1_status_proto_msgTypes[10]
+	mi := &file_ebb_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1241,7 @@ func (x *GrantVersion) String() string {
 func (*GrantVersion) ProtoMessage() {}
 
 func (x *GrantVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[10]
+	mi := &file_ebb_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1254,7 @@ func (x *GrantVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantVersion.ProtoReflect.Descriptor instead.
 func (*GrantVersion) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GrantVersion) GetEpoch() uint64 {
@@ -1200,7 +1282,7 @@ type SavedPool struct {
 
 func (x *SavedPool) Reset() {
 	*x = SavedPool{}
-	mi := &file_ebb_v1_status_proto_msgTypes[11]
+	mi := &file_ebb_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1294,7 @@ func (x *SavedPool) String() string {
 func (*SavedPool) ProtoMessage() {}
 
 func (x *SavedPool) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[11]
+	mi := &file_ebb_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1307,7 @@ func (x *SavedPool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedPool.ProtoReflect.Descriptor instead.
 func (*SavedPool) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SavedPool) GetName() string {
@@ -1264,7 +1346,7 @@ type SavedTail struct {
 
 func (x *SavedTail) Reset() {
 	*x = SavedTail{}
-	mi := &file_ebb_v1_status_proto_msgTypes[12]
+	mi := &file_ebb_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1358,7 @@ func (x *SavedTail) String() string {
 func (*SavedTail) ProtoMessage() {}
 
 func (x *SavedTail) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[12]
+	mi := &file_ebb_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1371,7 @@ func (x *SavedTail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedTail.ProtoReflect.Descriptor instead.
 func (*SavedTail) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SavedTail) GetEndpoint() string {
@@ -1347,7 +1429,7 @@ type SavedPlan struct {
 
 func (x *SavedPlan) Reset() {
 	*x = SavedPlan{}
-	mi := &file_ebb_v1_status_proto_msgTypes[13]
+	mi := &file_ebb_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1441,7 @@ func (x *SavedPlan) String() string {
 func (*SavedPlan) ProtoMessage() {}
 
 func (x *SavedPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[13]
+	mi := &file_ebb_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1454,7 @@ func (x *SavedPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedPlan.ProtoReflect.Descriptor instead.
 func (*SavedPlan) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SavedPlan) GetName() string {
@@ -1470,7 +1552,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"used_per_s\x18\x03 \x01(\x01R\busedPerS\x12 \n" +
 	"\fwanted_per_s\x18\x04 \x01(\x01R\n" +
 	"wantedPerS\x12\x14\n" +
-	"\x05price\x18\x05 \x01(\x01R\x05price\"\x83\x03\n" +
+	"\x05price\x18\x05 \x01(\x01R\x05price\"\xb6\x03\n" +
 	"\n" +
 	"PlanStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -1485,7 +1567,14 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x04cost\x18\n" +
 	" \x01(\x01R\x04cost\x12+\n" +
 	"\x06stages\x18\v \x03(\v2\x13.ebb.v1.StageStatusR\x06stages\x121\n" +
-	"\bsegments\x18\f \x03(\v2\x15.ebb.v1.SegmentStatusR\bsegments\"u\n" +
+	"\bsegments\x18\f \x03(\v2\x15.ebb.v1.SegmentStatusR\bsegments\x121\n" +
+	"\btroubles\x18\r \x03(\v2\x15.ebb.v1.TroubleStatusR\btroubles\"p\n" +
+	"\rTroubleStatus\x12\x14\n" +
+	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\x12\x14\n" +
+	"\x05share\x18\x03 \x01(\x01R\x05share\x12\x1f\n" +
+	"\vof_attempts\x18\x04 \x01(\x01R\n" +
+	"ofAttempts\"u\n" +
 	"\vStageStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x1f\n" +
@@ -1565,7 +1654,7 @@ func file_ebb_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_ebb_v1_status_proto_goTypes = []any{
 	(HarmTest)(0),          // 0: ebb.v1.HarmTest
 	(*PolicyStatus)(nil),   // 1: ebb.v1.PolicyStatus
@@ -1573,42 +1662,44 @@ var file_ebb_v1_status_proto_goTypes = []any{
 	(*ResourceStatus)(nil), // 3: ebb.v1.ResourceStatus
 	(*CapStatus)(nil),      // 4: ebb.v1.CapStatus
 	(*PlanStatus)(nil),     // 5: ebb.v1.PlanStatus
-	(*StageStatus)(nil),    // 6: ebb.v1.StageStatus
-	(*SegmentStatus)(nil),  // 7: ebb.v1.SegmentStatus
-	(*Explanation)(nil),    // 8: ebb.v1.Explanation
-	(*Constraint)(nil),     // 9: ebb.v1.Constraint
-	(*PolicyState)(nil),    // 10: ebb.v1.PolicyState
-	(*GrantVersion)(nil),   // 11: ebb.v1.GrantVersion
-	(*SavedPool)(nil),      // 12: ebb.v1.SavedPool
-	(*SavedTail)(nil),      // 13: ebb.v1.SavedTail
-	(*SavedPlan)(nil),      // 14: ebb.v1.SavedPlan
-	nil,                    // 15: ebb.v1.PolicyStatus.ReasonsEntry
-	(PlanMode)(0),          // 16: ebb.v1.PlanMode
-	(*ValueTerms)(nil),     // 17: ebb.v1.ValueTerms
-	(*Terms)(nil),          // 18: ebb.v1.Terms
+	(*TroubleStatus)(nil),  // 6: ebb.v1.TroubleStatus
+	(*StageStatus)(nil),    // 7: ebb.v1.StageStatus
+	(*SegmentStatus)(nil),  // 8: ebb.v1.SegmentStatus
+	(*Explanation)(nil),    // 9: ebb.v1.Explanation
+	(*Constraint)(nil),     // 10: ebb.v1.Constraint
+	(*PolicyState)(nil),    // 11: ebb.v1.PolicyState
+	(*GrantVersion)(nil),   // 12: ebb.v1.GrantVersion
+	(*SavedPool)(nil),      // 13: ebb.v1.SavedPool
+	(*SavedTail)(nil),      // 14: ebb.v1.SavedTail
+	(*SavedPlan)(nil),      // 15: ebb.v1.SavedPlan
+	nil,                    // 16: ebb.v1.PolicyStatus.ReasonsEntry
+	(PlanMode)(0),          // 17: ebb.v1.PlanMode
+	(*ValueTerms)(nil),     // 18: ebb.v1.ValueTerms
+	(*Terms)(nil),          // 19: ebb.v1.Terms
 }
 var file_ebb_v1_status_proto_depIdxs = []int32{
 	2,  // 0: ebb.v1.PolicyStatus.endpoints:type_name -> ebb.v1.EndpointStatus
 	3,  // 1: ebb.v1.PolicyStatus.resources:type_name -> ebb.v1.ResourceStatus
 	4,  // 2: ebb.v1.PolicyStatus.caps:type_name -> ebb.v1.CapStatus
 	5,  // 3: ebb.v1.PolicyStatus.plans:type_name -> ebb.v1.PlanStatus
-	15, // 4: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
-	16, // 5: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
-	6,  // 6: ebb.v1.PlanStatus.stages:type_name -> ebb.v1.StageStatus
-	7,  // 7: ebb.v1.PlanStatus.segments:type_name -> ebb.v1.SegmentStatus
-	17, // 8: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
-	9,  // 9: ebb.v1.Explanation.constraints:type_name -> ebb.v1.Constraint
-	18, // 10: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
-	12, // 11: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
-	13, // 12: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
-	14, // 13: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
-	11, // 14: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
-	0,  // 15: ebb.v1.SavedPool.cut_by:type_name -> ebb.v1.HarmTest
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 4: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
+	17, // 5: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
+	7,  // 6: ebb.v1.PlanStatus.stages:type_name -> ebb.v1.StageStatus
+	8,  // 7: ebb.v1.PlanStatus.segments:type_name -> ebb.v1.SegmentStatus
+	6,  // 8: ebb.v1.PlanStatus.troubles:type_name -> ebb.v1.TroubleStatus
+	18, // 9: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
+	10, // 10: ebb.v1.Explanation.constraints:type_name -> ebb.v1.Constraint
+	19, // 11: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
+	13, // 12: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
+	14, // 13: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
+	15, // 14: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
+	12, // 15: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
+	0,  // 16: ebb.v1.SavedPool.cut_by:type_name -> ebb.v1.HarmTest
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_status_proto_init() }
@@ -1623,7 +1714,7 @@ func file_ebb_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_status_proto_rawDesc), len(file_ebb_v1_status_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,129 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/lanternfeed/ebb"
+	"github.com/lanternfeed/ebb/ebbhttp"
+	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/admin"
+	"github.com/lanternfeed/ebb/internal/lanewire"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+	"github.com/lanternfeed/ebb/transport"
+)
+
+// awaitCause waits until one kind of constraint keeps most requests from the plan, and quotes the words.
+func awaitCause(t *testing.T, server, kind, words string) {
+	t.Helper()
+	cluster := must(admin.Dial(transport.Config{}, []string{server}))
+	defer cluster.Close()
+	eventually(t, "explain to give "+words, func() bool {
+		why, _ := cluster.Explain(t.Context(), "better")
+		first := why.GetConstraints()
+		return len(first) > 0 && first[0].Kind == kind && first[0].Share > 0.5 && strings.Contains(first[0].Detail, words)
+	})
+	t.Log(expect(t, 0, words, "explain", "--plan", "better", "--server", server))
+	t.Log(expect(t, 0, words, "status", "--server", server))
+}
+
+func TestAModelThatAnswers404ReadsAsThat(t *testing.T) {
+	t.Parallel()
+	var mended atomic.Bool
+	backend := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/predict" && !mended.Load() {
+			http.Error(w, "no model 100%s\x1b[2J\xff", http.StatusNotFound)
+		}
+	}))
+	t.Cleanup(backend.Close)
+	var plain transport.Config
+	pilot := startPilot(t, writeFile(t, "ebb.yaml", modelConfig), plain)
+	spawnEbb(t, "proxy", "--pool", "model", "--backend", backend.URL, "--slots", "8", "--relay", pilot.Relay, "--http", freeAddr())
+	front := startService(t, plain, func(ctx context.Context) error {
+		resp, err := ebbhttp.Stage("model").RoundTrip(must(http.NewRequestWithContext(ctx, http.MethodPost, "http://model/predict", nil)))
+		if err != nil {
+			return err
+		}
+		defer resp.Body.Close()
+		if resp.StatusCode != http.StatusOK {
+			return errors.New(resp.Status + ": " + string(must(io.ReadAll(resp.Body))))
+		}
+		return nil
+	}, pilot.Relay)
+
+	awaitCause(t, pilot.Server, "failure", `404 Not Found: no model 100%s\x1b[2J?`)
+	if out := expect(t, 0, "404", "explain", "--plan", "better", "--server", pilot.Server); strings.Contains(out, "more valuable") {
+		t.Errorf("explain blames other work, and there is none:\n%s", out)
+	}
+	if got := front.Stats().Failures; len(got) != 1 || got[0].Cause != "error" {
+		t.Errorf("the client counted %+v", got)
+	}
+	_, page := fetch(http.DefaultClient, http.MethodGet, pilot.HTTP+"/metrics", nil)
+	for _, line := range []string{"ebb_dispatcher_cells 1\n", "ebb_dispatcher_clients 1\n", `ebb_dispatcher_verdicts_total{verdict="no_host"} `, `ebb_plan_failing_ratio{plan="better"} `} {
+		if !strings.Contains(page, line) || strings.Contains(page, line+"0\n") {
+			t.Errorf("the metrics lack %q, or give it as 0", line)
+		}
+	}
+
+	mended.Store(true)
+	awaitStatus(t, plain, []string{pilot.Server}, "the failures to fade", func(s *pb.ClusterStatus) bool {
+		troubles := s.GetPolicy().GetPlans()[0].GetTroubles()
+		return len(troubles) == 0 || troubles[0].OfAttempts < 0.1
+	})
+}
+
+func TestAGateThatNoDispatcherReachesIsExplained(t *testing.T) {
+	t.Parallel()
+	pilot := startPilot(t, writeFile(t, "ebb.yaml", modelConfig), transport.Config{})
+	g := must(gate.New(gate.Config{Pool: "model", Slots: 4, Advertise: freeAddr(), Relays: []string{pilot.Relay}, Logger: quiet}))
+	defer g.Close()
+	startService(t, transport.Config{}, callOverHTTP, pilot.Relay)
+	awaitCause(t, pilot.Server, "dispatcher", "reaches none of the cell's gates")
+}
+
+func TestAClientWithNoDispatcherIsExplained(t *testing.T) {
+	t.Parallel()
+	pilot := startPilot(t, writeFile(t, "ebb.yaml", modelConfig), transport.Config{})
+	startReplica(t, transport.Config{}, pilot.Relay)
+	// The connection for the lease is the only one that does not open with a dispatcher's hello.
+	front := startService(t, transport.Config{Wrap: func(conn net.Conn, _ string) net.Conn { return &noDispatch{Conn: conn} }}, callOverHTTP, pilot.Relay)
+	awaitCause(t, pilot.Server, "dispatcher", "a firewall")
+	var reasons []ebb.Reason
+	for _, count := range front.Stats().Requests {
+		reasons = append(reasons, count.Reason)
+	}
+	if !slices.Contains(reasons, "no_dispatcher") {
+		t.Errorf("the client's reasons are %v", reasons)
+	}
+}
+
+type noDispatch struct {
+	net.Conn
+	passed, barred atomic.Bool
+}
+
+func (c *noDispatch) Write(p []byte) (int, error) {
+	if !c.passed.Swap(true) && p[4] == lanewire.DispatchHello {
+		c.barred.Store(true)
+		return 0, c.Close()
+	}
+	return c.Conn.Write(p)
+}
+
+func (c *noDispatch) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if c.barred.Load() {
+		return 0, errors.New("a firewall")
+	}
+	return n, err
+}
