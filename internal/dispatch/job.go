@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/mono"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -33,7 +34,7 @@ func (c *Cell) bind(p *part, h *Host) {
 		Id: j.id, Pool: h.Pool, Shard: h.Shard, Plan: o.Plan, Stage: described.Name,
 		Priority: o.priority, Units: o.Size * p.Share, CostNs: int64(p.cost), Begun: o.begun,
 		Sent: int64(h.clock.Least(c.now)), FinishBy: int64(h.clock.Least(finishBy)), Rank: int64(h.clock.Least(rank)),
-		Call: step.Call, Carries: step.Carries,
+		Call: step.Call, Carries: step.Carries, Sole: len(h.site.hosts) == 1 && st.booking != nil,
 	}
 	if len(step.Carries) > 0 {
 		m.Replies = p.replies
@@ -47,6 +48,9 @@ func (c *Cell) bind(p *part, h *Host) {
 	c.fx.ToGate(h, &pb.ToGate{Job: m})
 	c.checkAt = min(c.checkAt, c.now.Add(busyCheck))
 	o.begin()
+	if h.site.hedges(c.now, p, h) {
+		h.site.insert(p)
+	}
 }
 
 // unsent is the cost of the share of a stage that is neither done nor on a host.
@@ -127,4 +131,18 @@ func (c *Cell) stepDone(p *part, from *Host, m *pb.FromGate) {
 	default:
 		c.drop(o)
 	}
+}
+
+// hedges reports whether a step that has just gone to h should go to a second host too.
+func (s *site) hedges(now mono.Time, p *part, h *Host) bool {
+	if p.rescueAt != Never || h.Opportunistic || len(s.hosts) == 1 || p.sent >= int(maxSends) || p.order.Stages[p.step().Stage].Scarce {
+		return false
+	}
+	live := 0
+	for _, j := range p.copies {
+		if !j.stuck {
+			live++
+		}
+	}
+	return live < 2 && p.finishBy.Sub(now) < scale(p.cost+h.trip, hedgeRoom)
 }

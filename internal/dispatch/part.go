@@ -125,7 +125,7 @@ func (c *Cell) startStep(p *part) {
 	case or.opportunistic && !own.opportunistic && rescue > 0:
 		p.rescueAt = p.finishBy.Add(-scale(p.cost, or.pace*rescueRoom) - or.trip - rescueMargin)
 		// A try that could not be over by then is not worth making.
-		if c.now.Add(scale(p.cost, own.pace*tryRoom)+own.trip) > p.rescueAt {
+		if c.now.Add(scale(p.cost, own.pace*tryRoom)+own.trip) > p.rescueAt || st.or.wanting(c.now) {
 			to, own, p.rescued, p.rescueAt = st.or, or, true, Never
 		}
 	}

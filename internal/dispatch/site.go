@@ -77,6 +77,11 @@ func (s *site) supply(now mono.Time) (sum supply) {
 	return sum
 }
 
+// wanting reports whether a site is about to have a core with nothing to do.
+func (s *site) wanting(now mono.Time) bool {
+	return len(s.queue) < int(wantingQueue) && slices.ContainsFunc(s.hosts, func(h *Host) bool { return h.using && h.wait(now) <= wantingWait })
+}
+
 // byTurn orders a queue. Plans that have begun go before all others, so that work
 // begun is work finished. The rest compete on value.
 func byTurn(a, b *part) int {

@@ -10,7 +10,7 @@ import (
 
 // take queues a job, or refuses it.
 func (s *Scheduler) take(now mono.Time, l *lane, m *pb.Job) {
-	s.news.interest = now.Add(interestFor)
+	s.news.interest, s.news.sole = now.Add(interestFor), m.Sole
 	j := &item{Job: m, key: Key{l.id, m.Id}, lane: l, finishBy: min(max(mono.Time(m.FinishBy), 0), now.Add(maxWindow))}
 	intake := s.intake(now)
 	if m.Pool != s.cfg.Pool || m.Shard != s.cfg.Shard || !wellFormed(m) ||

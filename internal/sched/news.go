@@ -15,6 +15,7 @@ type news struct {
 	credit, rate float64 // in frames, and a second
 	// Until interest, dispatchers hear of baseline's comings and goings.
 	interest mono.Time
+	sole bool
 	// watching is set while the next of those would be told at once.
 	watching bool
 	// pending holds news of jobs, which goes out with the state that results from it.
@@ -43,6 +44,8 @@ func (s *Scheduler) stance(now mono.Time) stance {
 	switch {
 	case intake == pb.Intake_INTAKE_NONE:
 		return stance{}
+	case s.news.sole && soleStep > 0:
+		return stance{intake, -bits.Len(uint(max(-free, 0) / int(soleStep)))}
 	case free > 0:
 		return stance{intake, min(free, mostOpen+len(s.jobs))}
 	}

@@ -5,10 +5,10 @@ import (
 	"time"
 )
 
-var newsShare = knob.F("newsShare", 0.015)
+var newsShare = knob.F("newsShare", 0.01)
 var handShare = knob.F("handShare", 1)
 var preempt = knob.F("preempt", 1)
-var newsLevels = knob.F("newsLevels", 1)
+var newsLevels = knob.F("newsLevels", 0)
 
 // MaxHeld limits the jobs that a gate holds for each core. Past it, the one of least value goes.
 const MaxHeld = 256
@@ -79,3 +79,4 @@ const (
 	collectingMemory = time.Minute
 	garbageMemory    = 500 * time.Millisecond
 )
+var soleStep = knob.F("soleStep", 2)

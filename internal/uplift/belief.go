@@ -34,8 +34,11 @@ func (s scales) spread(variance float64) matrix {
 	if s.hint == 0 {
 		return diagonal(0, variance, 0)
 	}
-	return diagonal(variance/s.hint, variance, max(variance/s.hint, 1)/4)
+	return diagonal(variance/s.hint, variance, max(variance/s.hint, 1)*openLean)
 }
+
+// openLean is the least variance of a lean before any evidence.
+const openLean = 0.25
 
 // around returns a belief centered on mean: the truth is about there, or off by the size of this
 // cell's effect, or by half the largest effect hinted anywhere, or by the outcome's noise.

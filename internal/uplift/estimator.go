@@ -110,13 +110,18 @@ func (e *Estimator) Estimates() *ebbv1.Estimates {
 	for _, cell := range cells {
 		largestHint = max(largestHint, e.cells[cell].suffixes()[0].meanSquaredHint())
 	}
+	readings := make([]reading, len(cells))
+	for i, cell := range cells {
+		readings[i] = e.cells[cell].read(largestHint)
+	}
+	if commonLean > 0 {shareLean(readings)}
 	out := &ebbv1.Estimates{}
-	for _, cell := range cells {
+	for i, cell := range cells {
 		// A caller's segment may be any bytes. Protobuf would refuse the whole message for one that is not text.
 		if !utf8.ValidString(cell.Segment) {
 			continue
 		}
-		reading := e.cells[cell].read(largestHint)
+		reading := readings[i]
 		if estimate := estimate(cell, reading); estimate != nil {
 			if c := e.curves[cell.Segment]; c != nil && !e.missingIsZero {
 				estimate.Bias = c.Answers.bias(reading.uneven)

@@ -1002,9 +1002,11 @@ type Job struct {
 	// Say so if baseline will keep the job waiting this long. Zero is never.
 	PatienceNs int64 `protobuf:"varint,14,opt,name=patience_ns,json=patienceNs,proto3" json:"patience_ns,omitempty"`
 	// An encoded LaneCall, and what to add to it from the encoded replies to earlier steps.
-	Call          []byte   `protobuf:"bytes,15,opt,name=call,proto3" json:"call,omitempty"`
-	Carries       []*Carry `protobuf:"bytes,16,rep,name=carries,proto3" json:"carries,omitempty"`
-	Replies       [][]byte `protobuf:"bytes,17,rep,name=replies,proto3" json:"replies,omitempty"`
+	Call    []byte   `protobuf:"bytes,15,opt,name=call,proto3" json:"call,omitempty"`
+	Carries []*Carry `protobuf:"bytes,16,rep,name=carries,proto3" json:"carries,omitempty"`
+	Replies [][]byte `protobuf:"bytes,17,rep,name=replies,proto3" json:"replies,omitempty"`
+	// The dispatcher has no other host to choose, so it cares only about long queues.
+	Sole          bool `protobuf:"varint,18,opt,name=sole,proto3" json:"sole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1156,6 +1158,13 @@ func (x *Job) GetReplies() [][]byte {
 		return x.Replies
 	}
 	return nil
+}
+
+func (x *Job) GetSole() bool {
+	if x != nil {
+		return x.Sole
+	}
+	return false
 }
 
 // FromGate is a gate's state, and perhaps news of one job.
@@ -1398,7 +1407,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\v2\v.ebb.v1.JobR\x03job\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\x04R\x06cancel\x12\x14\n" +
 	"\x05blame\x18\x03 \x01(\bR\x05blame\x12\x12\n" +
-	"\x04ping\x18\x04 \x01(\bR\x04ping\"\xab\x03\n" +
+	"\x04ping\x18\x04 \x01(\bR\x04ping\"\xbf\x03\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x14\n" +
@@ -1418,7 +1427,8 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"patienceNs\x12\x12\n" +
 	"\x04call\x18\x0f \x01(\fR\x04call\x12'\n" +
 	"\acarries\x18\x10 \x03(\v2\r.ebb.v1.CarryR\acarries\x12\x18\n" +
-	"\areplies\x18\x11 \x03(\fR\areplies\"\x97\x03\n" +
+	"\areplies\x18\x11 \x03(\fR\areplies\x12\x12\n" +
+	"\x04sole\x18\x12 \x01(\bR\x04sole\"\x97\x03\n" +
 	"\bFromGate\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x12\n" +
 	"\x04gate\x18\x02 \x01(\x06R\x04gate\x12&\n" +
