@@ -97,3 +97,12 @@ func TestHarmFromTheFirstSecondIsNeverTakenForNormal(t *testing.T) {
 		}
 	}
 }
+
+func TestOneAlarmLeavesAnIdlePoolHalfItsShare(t *testing.T) {
+	t.Parallel()
+	w, backlog := settled(t, noLevers), make([]float64, 100)
+	for i := 0; i < 20 && w.out.Pools["web"].Share == firstShareReserved; i++ {
+		w.runHarmed(second, backlog, 2)
+	}
+	w.within("the share", w.out.Pools["web"].Share, firstShareReserved*shareCut, firstShareReserved*shareCut)
+}

@@ -51,18 +51,14 @@ func (b *Brain) limitHarm(now mono.Time, elapsed time.Duration, r *pb.Report) {
 		pb.HarmTest_HARM_TEST_FRONT_ENDS:  b.testFrontEnds(now, r.GetClients()),
 		pb.HarmTest_HARM_TEST_STOLEN_TIME: b.testStolen(now, elapsed, r),
 	}
-	// A cut of all pools starts from the fullest, or an idle one would be left with nothing.
-	var mostUsed float64
-	for _, p := range b.pools {
-		mostUsed = max(mostUsed, min(b.used(p), p.share))
-	}
+	mostUsed := b.mostUsed()
 	for _, p := range b.pools {
 		verdicts[pb.HarmTest_HARM_TEST_GATES] = p.gateTest.judge(now, elapsed, named(r.GetPools(), p.Name).GetGates())
 		worst, before := slices.Max(verdicts[:]), p.limiter
 		if worst >= harmful {
 			by, used := pb.HarmTest(slices.Index(verdicts[:], worst)), mostUsed
 			if by == pb.HarmTest_HARM_TEST_GATES {
-				used = b.used(p)
+				used = p.share // An idle pool would be left with nothing by one false alarm.
 			}
 			p.cut(now, by, worst, used)
 			b.urgent, b.savedAt = true, now.Add(-saveEvery)
@@ -76,13 +72,17 @@ func (b *Brain) limitHarm(now mono.Time, elapsed time.Duration, r *pb.Report) {
 	b.planQuietPeriods(now, elapsed)
 }
 
-// used is the share at which prices would ask as much of a pool as they do now. A pool
-// with a price is asked for all that is allowed.
-func (b *Brain) used(p *pool) float64 {
-	if named(b.out.Terms.GetPools(), p.Name).GetPrice() > 0 {
-		return b.allowed()
+// mostUsed is the largest share of any pool that extra work is asking for. A cut of all pools
+// starts from there, since halving shares that do not bind would do nothing.
+func (b *Brain) mostUsed() (most float64) {
+	for _, p := range b.pools {
+		used := ratio(p.extra, p.usable)
+		if named(b.out.Terms.GetPools(), p.Name).GetPrice() > 0 { // It is asked for all that is allowed.
+			used = min(p.share, b.allowed())
+		}
+		most = max(most, used)
 	}
-	return ratio(p.extra, p.usable)
+	return most
 }
 
 // leastShareCutBy is 1 if that test has no pool under a cut.
