@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/net/http/httpguts"
+
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbhttp"
 )
@@ -66,6 +68,18 @@ type answer struct {
 	body            []byte
 }
 
+// check keeps back headers for which a caller would fail the request.
+func (a *answer) check() error {
+	for _, header := range []http.Header{a.header, a.trailer} {
+		for name, values := range header {
+			if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(strings.Join(values, "")) {
+				return fmt.Errorf("the answer's header %.64q is not valid HTTP", name)
+			}
+		}
+	}
+	return nil
+}
+
 // verdict is what a call's caller gets.
 type verdict struct {
 	labels   []label
@@ -93,7 +107,13 @@ func (p *pair) race(c *call, baseline func() (replaceable bool)) verdict {
 	}
 	plans := make(ebb.Plans[*answer], len(c.route.plans))
 	for _, plan := range c.route.plans {
-		plans[plan.name] = func(ctx context.Context) (*answer, error) { return plan.run(ctx, c) }
+		plans[plan.name] = func(ctx context.Context) (*answer, error) {
+			a, err := plan.run(ctx, c)
+			if err != nil {
+				return nil, err
+			}
+			return a, a.check()
+		}
 	}
 	res, _ := ebb.Do(ctx, p.Client, req, func(context.Context) (*answer, error) {
 		if !baseline() {

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -44,6 +45,7 @@ type Front struct {
 	draining context.Context
 	drain    context.CancelFunc
 	load     load
+	pairs    sync.Map // those that are connected, as keys
 	acceptor lanewire.Acceptor
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -66,6 +68,14 @@ func (f *Front) Serve(l net.Listener) { f.acceptor.Serve(l, f.serve) }
 // Close closes the listeners, and breaks off the connections that are left. See Drain.
 func (f *Front) Close() {
 	f.cancel()
+	for key := range f.pairs.Range {
+		p := key.(*pair)
+		if p.inHand.any() { // A close could pass for the end of an answer.
+			p.caller.pass(net.ErrClosed)
+		}
+		p.caller.Close()
+		p.backend.Close()
+	}
 	f.acceptor.Close()
 }
 
@@ -122,7 +132,8 @@ func (f *Front) serve(caller net.Conn) {
 	defer backend.Close()
 	p.backend = &end{Conn: backend, socket: quickly(backend), other: caller}
 	p.caller.other = backend
-	defer context.AfterFunc(f.ctx, func() { p.caller.pass(f.ctx.Err()); p.backend.pass(f.ctx.Err()) })()
+	f.pairs.Store(p, nil)
+	defer f.pairs.Delete(p)
 	fromCaller := io.MultiReader(strings.NewReader(string(start[:n])), p.caller)
 	if string(start) == h2Start {
 		p.serveHTTP2(fromCaller)

@@ -108,6 +108,9 @@ func TestWhatMustStayBaseline(t *testing.T) {
 			if strings.HasSuffix(in.(*pb.TunnelRequest).GetTarget(), "lost") {
 				out.(*pb.TunnelResponse).Status = http.StatusNotFound
 			}
+			if strings.HasSuffix(in.(*pb.TunnelRequest).GetTarget(), "garbled") {
+				out.(*pb.TunnelResponse).Headers[0].Value = []byte("a\x00")
+			}
 			return err
 		})))
 		for _, c := range []struct {
@@ -120,6 +123,7 @@ func TestWhatMustStayBaseline(t *testing.T) {
 			{target: "/other"},
 			{target: "/predict?denied", label: "baseline", reason: "failed"},
 			{target: "/predict?events", label: "baseline", reason: "failed"},
+			{target: "/predict?garbled", label: "baseline", reason: "failed"},
 			{target: "/predict?lost", label: "baseline", reason: "failed"},
 			{target: "/predict", size: 3 * maxBody, label: "baseline", reason: "excluded", why: "is over"},
 			{target: "/predict", header: []string{"Ebb-Exclude", "True"}, label: "baseline", reason: "excluded"},

@@ -40,6 +40,12 @@ func (s *share) add(n int64) {
 	}
 }
 
+func (s *share) any() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.n > 0
+}
+
 func (s *share) close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()

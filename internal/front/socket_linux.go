@@ -51,8 +51,10 @@ func (s socket) Read(p []byte) (int, error) {
 }
 
 func (s socket) Write(p []byte) (sent int, err error) {
-	for n := 0; sent < len(p) && err == nil; sent += n {
+	for sent < len(p) && err == nil {
+		var n int
 		n, err = transfer(s.raw.Write, syscall.SYS_WRITE, p[sent:])
+		sent += n
 	}
 	return sent, err
 }
