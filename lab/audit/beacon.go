@@ -57,7 +57,7 @@ type link struct {
 	Beacons []string `required:"" help:"The addresses of the relays' beacons."`
 }
 
-// witness runs work, and meanwhile records this process's contacts and stalls.
+// witness runs work, and meanwhile records this process's contacts, lost relays and stalls.
 func (l link) witness(d diary, work func(*recorder) error) error {
 	out, err := d.open()
 	if err != nil {
@@ -69,7 +69,15 @@ func (l link) witness(d diary, work func(*recorder) error) error {
 	watching.Go(func() { out.noteStalls(ctx) })
 	watching.Go(func() {
 		var latest instant
-		pingErr = ping(ctx, l.Beacons, func(_ int, e echo) {
+		heard := make([]instant, len(l.Beacons))
+		pingErr = ping(ctx, l.Beacons, func(peer int, e echo) {
+			heard[peer] = now()
+			for other, at := range heard {
+				if at != 0 && e.Asked.sub(at) > lostAfter {
+					heard[other] = 0
+					out.write(event{Lost: at})
+				}
+			}
 			if e.Contact > latest {
 				latest = e.Contact
 				out.write(event{Contact: latest})

@@ -54,7 +54,7 @@ func (f *finding) verdict() string {
 func (l limits) check(h history) []finding {
 	return []finding{
 		l.noFailures(h), purity(h), decay(h), l.underCap(h), stopHolds(h),
-		durability(h), freshReads(h), oneLeader(h), recovery(h),
+		durability(h), freshReads(h), oneLeader(h), recovery(h), l.takeover(h),
 	}
 }
 
@@ -127,13 +127,15 @@ func purity(h history) finding {
 			finished[stageOf{r.ID, r.Stage}] |= 1<<r.High - 1<<r.Low
 		}
 	}
-	dropped := 0
+	dropped, plans := 0, map[string]int{}
 	for _, r := range h.replies() {
 		want := wholeStage(r.ID, "baseline")
 		switch stages := stagesOf[r.Plan]; {
 		case r.Label == "enhanced" && stages != nil:
 			f.trials++
+			plans[r.Plan]++
 			for _, stage := range stages {
+				stage = onShard(stage, shardOf(r.ID))
 				if want += wholeStage(r.ID, stage); finished[stageOf{r.ID, stage}] != 1<<items-1 {
 					f.breach("request %d is enhanced, but no gates finished its %s stage", r.ID, stage)
 				}
@@ -147,7 +149,7 @@ func purity(h history) finding {
 			f.breach("request %d is labeled %s, but is %d and not %d", r.ID, r.Label, r.Value, want)
 		}
 	}
-	f.evidence = fmt.Sprintf("%d enhanced replies; %d other attempts were dropped", f.trials, dropped)
+	f.evidence = fmt.Sprintf("%d enhanced replies, %d of them chained; %d other attempts were dropped", f.trials, plans[chainedPlan], dropped)
 	return f
 }
 

@@ -14,7 +14,7 @@ var testLimits = limits{capFlag{Cap: 10 * items}, 250 * time.Millisecond}
 func second(s float64) instant { return instant((1e9 + s) * 1e6) }
 
 // story is a sound history of 40 s with ten requests a second, every other one
-// enhanced. Contact is lost from 10 to 20 s, and a stop holds from 25 to 28 s.
+// enhanced. Contact is lost from 10 to 20 s, and a stop holds from 25 to 28 s. A relay is lost at 3 s.
 type story struct{ client, worker, operator *process }
 
 func newStory() story {
@@ -42,6 +42,7 @@ func newStory() story {
 		rows = append(rows, row{second(at).String(), enhanced, outcomeOf(id, 1)})
 	}
 	s.client.sent, s.worker.contacts = []sent{{1, 400}}, slices.Clone(s.client.contacts)
+	s.client.losses = []instant{second(3)}
 	s.operator.stops = []span{{second(25), second(28)}}
 	s.operator.counts = []count{{"a", second(30), 299}}
 	s.operator.leaders = []leader{{"ledger", "a", 1, second(1)}, {"ledger", "b", 2, second(21)}, {"controller", "a", 2, second(21)}}
@@ -54,6 +55,23 @@ func (s story) nodeB() *readback       { return &s.operator.readbacks[1] }
 
 func (s story) work(p part, at float64) {
 	s.worker.runs = append(s.worker.runs, run{p, span{second(at), second(at + 0.001)}, true})
+}
+
+// chain makes an enhanced request's plan the chained one, answered by a shard.
+func (s story) chain(id uint64, shard string) {
+	lookup := onShard(shardedStage, shard)
+	s.reply(id).Plan = chainedPlan
+	s.reply(id).Value += wholeStage(id, lookup) - wholeStage(id, cappedStage)
+	s.work(part{id, lookup, 0, items}, float64(id)/10)
+}
+
+// unenhance gives the requests in a span of seconds only their baseline.
+func (s story) unenhance(from, to float64) {
+	for id := uint64(from * 10); id < uint64(to*10); id++ {
+		r := s.reply(id)
+		r.Label, r.Value = "baseline", wholeStage(id, "baseline")
+		s.operator.readbacks[0].Rows[id-1].Delivered, s.nodeB().Rows[id-1].Delivered = false, false
+	}
 }
 
 func (s story) burst(requests int, from, gap float64) {
@@ -92,6 +110,16 @@ func TestEachDoctoredHistoryIsCaughtByItsOwnCheck(t *testing.T) {
 		{"deep served as heavy", "BROKEN purity", func(s story) { s.reply(8).Plan = "heavy" }},
 		{"a third label", "BROKEN purity", func(s story) { s.reply(7).Label = "partial" }},
 		{"a part that no gate finished", "BROKEN purity", func(s story) { s.worker.runs[0].Finished = false }},
+		{"a chain through the request's shard", "", func(s story) { s.chain(8, shardOf(8)) }},
+		{"a chain through the other shard", "BROKEN purity", func(s story) { s.chain(8, shardOf(4)) }},
+		{"a sum that was not carried", "BROKEN purity", func(s story) {
+			s.chain(8, shardOf(8))
+			s.reply(8).Value -= wholeStage(8, onShard(shardedStage, shardOf(8)))
+		}},
+
+		{"a takeover in 1.8 s", "", func(s story) { s.unenhance(3, 4.8) }},
+		{"one in 2.6 s", "BROKEN takeover", func(s story) { s.unenhance(3, 5.6) }},
+		{"a relay lost just before all contact", "UNTESTED takeover", func(s story) { s.client.losses[0] = second(9); s.unenhance(9, 12) }},
 
 		{"work 4.9 s after contact", "", func(s story) { s.work(score, 14.9) }},
 		{"work 5.1 s after contact", "BROKEN decay", func(s story) { s.work(score, 15.1) }},

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"math/rand/v2"
 	"strconv"
@@ -86,13 +85,18 @@ func request(client *ebb.Client, out *recorder, id uint64) {
 		r.BaselineDone = now()
 		return sum, nil
 	}
+	// A third of the requests have the chained plan, and may turn to heavy if their shard is busy.
+	rich := "deep"
+	if id%3 == 0 {
+		rich = chainedPlan
+	}
 	plans := ebb.Plans[uint32]{}
-	for name, stages := range stagesOf {
-		plans[name] = func(ctx context.Context) (uint32, error) { return enhance(ctx, id, &base, stages) }
+	for _, name := range []string{"heavy", rich} {
+		plans[name] = func(ctx context.Context) (uint32, error) { return enhance(ctx, id, &base, name) }
 	}
 	res, err := ebb.Do(context.Background(), client, ebb.Request{
-		User: strconv.FormatUint(id%5000, 10), Deadline: deadline,
-		Hints: []ebb.Hint{{Plan: "heavy", Value: 0.5 + rand.Float64()}, {Plan: "deep", Value: 1.5 + rand.Float64()}},
+		User: strconv.FormatUint(id%5000, 10), Shard: shardOf(id), Deadline: deadline,
+		Hints: []ebb.Hint{{Plan: "heavy", Value: 0.5 + rand.Float64()}, {Plan: rich, Value: 1.5 + rand.Float64()}},
 	}, baseline, plans)
 	r.End, r.Value, r.Label, r.Plan, r.Reason, r.Error = now(), res.Value, string(res.Label), res.Plan, string(res.Reason), text(err)
 	out.write(event{Reply: &r})
@@ -102,23 +106,45 @@ func request(client *ebb.Client, out *recorder, id uint64) {
 }
 
 // enhance ignores the errors of its calls, so that only the SDK stands between a partial sum and the user.
-func enhance(ctx context.Context, id uint64, base *ebb.Shared[uint32], stages []string) (uint32, error) {
+func enhance(ctx context.Context, id uint64, base *ebb.Shared[uint32], plan string) (uint32, error) {
 	total, err := base.Wait(ctx)
 	if err != nil {
 		return 0, err
 	}
-	for _, stage := range stages {
+	split := func(sum func(ctx context.Context, p part) uint32) {
 		sums, _ := ebb.Split(ctx, maxParts, func(ctx context.Context, n, of int) (uint32, error) {
-			call, _ := json.Marshal(part{id, stage, items * n / of, items * (n + 1) / of})
-			var sum wrapperspb.UInt32Value
-			_ = ebb.Stage(ctx, stage).Invoke(ctx, "/audit/Sum", wrapperspb.Bytes(call), &sum)
-			return sum.Value, nil
+			return sum(ctx, part{ID: id, Low: items * n / of, High: items * (n + 1) / of}), nil
 		})
 		for _, sum := range sums {
 			total += sum
 		}
 	}
+	if plan == chainedPlan {
+		split(chain)
+		return total, nil
+	}
+	for _, stage := range stagesOf[plan] {
+		split(func(ctx context.Context, p part) uint32 {
+			var sum wrapperspb.BytesValue
+			p.Stage = stage
+			_ = ebb.Stage(ctx, stage).Invoke(ctx, method, p.call(), &sum)
+			return sumIn(sum.Value)
+		})
+	}
 	return total, nil
+}
+
+// chain reads only the last answer, which is right only if each earlier one was carried into it.
+func chain(ctx context.Context, p part) uint32 {
+	var steps []ebb.Step
+	var last *wrapperspb.BytesValue
+	var carry []string
+	for _, p.Stage = range stagesOf[chainedPlan] {
+		last = new(wrapperspb.BytesValue)
+		steps, carry = append(steps, ebb.Step{Stage: p.Stage, Method: method, In: p.call(), Out: last, Carry: carry}), []string{carried}
+	}
+	_ = ebb.Chain(ctx, steps...)
+	return sumIn(last.Value)
 }
 
 // report records a reply's outcome. Some callers give up after one try, and

@@ -32,7 +32,9 @@ func (t instant) String() string              { return time.UnixMicro(int64(t)).
 type event struct {
 	Format int `json:",omitzero"`
 	// Contact is a moment at which a controller had a majority and could reach this process.
-	Contact  instant   `json:",omitzero"`
+	Contact instant `json:",omitzero"`
+	// Lost is the last answer of a relay's beacon that has fallen silent while another answers.
+	Lost     instant   `json:",omitzero"`
 	Stall    *span     `json:",omitzero"`
 	Reply    *reply    `json:",omitzero"`
 	Record   *record   `json:",omitzero"`
@@ -165,6 +167,7 @@ func sleep(ctx context.Context, d time.Duration) bool {
 type process struct {
 	name      string
 	contacts  []instant
+	losses    []instant
 	stalls    []span
 	replies   []reply
 	records   []record
@@ -219,6 +222,9 @@ func loadProcess(path string) (*process, error) {
 		}
 		if e.Contact != 0 {
 			p.contacts = append(p.contacts, e.Contact)
+		}
+		if e.Lost != 0 {
+			p.losses = append(p.losses, e.Lost)
 		}
 		keep(&p.stalls, e.Stall)
 		keep(&p.replies, e.Reply)

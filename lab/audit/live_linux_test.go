@@ -99,8 +99,10 @@ func (s *site) awaitService() {
 		if err != nil { // A line is half written.
 			continue
 		}
-		deep := slices.DeleteFunc(client.replies, func(r reply) bool { return r.Start < since || r.Label != "enhanced" || r.Plan != "deep" })
-		if len(deep) >= 10 && slices.ContainsFunc(client.records, func(r record) bool { return r.ID == deep[5].ID && r.Error == "" }) {
+		enhanced := slices.DeleteFunc(client.replies, func(r reply) bool { return r.Start < since || r.Label != "enhanced" })
+		chained := slices.ContainsFunc(enhanced, func(r reply) bool { return r.Plan == chainedPlan })
+		deep := slices.DeleteFunc(enhanced, func(r reply) bool { return r.Plan != "deep" })
+		if chained && len(deep) >= 10 && slices.ContainsFunc(client.records, func(r record) bool { return r.ID == deep[5].ID && r.Error == "" }) {
 			return
 		}
 	}
@@ -115,6 +117,8 @@ func TestRealServersKeepEveryPromiseThroughKillsAndALostDisk(t *testing.T) {
 	reach := link{s.addrs("7410"), s.addrs("7600")}
 	endStore := s.run((&workerCmd{diary: s.diary("store"), link: reach, Pool: "store"}).Run)
 	endModel := s.run((&workerCmd{diary: s.diary("model"), link: reach, Pool: "model"}).Run)
+	endShardA := s.run((&workerCmd{diary: s.diary("a"), link: reach, Pool: "index", Shard: "a"}).Run)
+	endShardB := s.run((&workerCmd{diary: s.diary("b"), link: reach, Pool: "index", Shard: "b"}).Run)
 	endClient := s.run((&clientCmd{diary: s.diary("client"), link: reach, Rate: 150, For: 10 * time.Minute}).Run)
 	operator := console{s.diary("operator"), s.ebb, s.addrs("7400"), s.addrs("7400")}
 	notes, err := operator.open()
@@ -127,6 +131,15 @@ func TestRealServersKeepEveryPromiseThroughKillsAndALostDisk(t *testing.T) {
 	s.awaitService()
 	s.start(0)
 	must(t, operator.countOutcomes(t.Context(), notes, operator.Ledgers[0]))
+
+	t.Log("each of the others is killed in turn, so the dispatcher in use has been lost")
+	for _, node := range []int{1, 2} {
+		must(t, operator.countOutcomes(t.Context(), notes, operator.Ledgers[node-1]))
+		s.kill[node]()
+		s.awaitService()
+		s.start(node)
+	}
+	must(t, operator.countOutcomes(t.Context(), notes, operator.Ledgers[2]))
 
 	t.Log("every node is killed for longer than a lease")
 	s.awaitService()
@@ -147,6 +160,8 @@ func TestRealServersKeepEveryPromiseThroughKillsAndALostDisk(t *testing.T) {
 	endClient()
 	endStore()
 	endModel()
+	endShardA()
+	endShardB()
 	must(t, notes.close())
 	must(t, (&readbackCmd{operator}).Run(t.Context()))
 	h, err := load(s.dir)
@@ -154,7 +169,7 @@ func TestRealServersKeepEveryPromiseThroughKillsAndALostDisk(t *testing.T) {
 	findings := liveLimits.check(h)
 	_ = summarize(t.Output(), findings) // Whether work was under way at each fault depends on timing, so only breaches count.
 	for _, f := range findings {
-		if f.verdict() == "BROKEN" || f.trials == 0 && f.promise != "stop" && f.promise != "decay" {
+		if f.verdict() == "BROKEN" || f.trials == 0 && f.promise != "stop" && f.promise != "decay" && f.promise != "takeover" {
 			t.Errorf("%s: %s", f.promise, f.verdict())
 		}
 	}

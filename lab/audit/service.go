@@ -1,9 +1,13 @@
 package main
 
 import (
+	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"hash/crc32"
 	"time"
+
+	"google.golang.org/protobuf/types/known/anypb"
 )
 
 // The audited service sums a hash over a request's items. Each plan adds further
@@ -16,9 +20,23 @@ const (
 	deadline = 100 * time.Millisecond
 	// cappedStage draws one unit of the cap for each item.
 	cappedStage = "fetch"
+	// shardedStage gives another sum on each shard.
+	shardedStage = "lookup"
+	// chainedPlan hands each stage's sum to the next with ebb.Chain.
+	chainedPlan = "chained"
 )
 
-var stagesOf = map[string][]string{"heavy": {"score"}, "deep": {cappedStage, "score"}}
+var stagesOf = map[string][]string{"heavy": {"score"}, "deep": {cappedStage, "score"}, chainedPlan: {shardedStage, "score"}}
+
+func shardOf(id uint64) string { return []string{"a", "b"}[id/4%2] }
+
+// onShard is what a stage is called once a shard has run it.
+func onShard(stage, shard string) string {
+	if stage != shardedStage {
+		return stage
+	}
+	return stage + "@" + shard
+}
 
 type capFlag struct {
 	Cap float64 `default:"1200" help:"The cap, in items a second."`
@@ -27,6 +45,7 @@ type capFlag struct {
 func (f capFlag) config() string {
 	return fmt.Sprintf(`pools:
   store: {kind: reserved}
+  index: {kind: reserved, sharded: true}
   model: {kind: opportunistic}
 plans:
   heavy:
@@ -37,6 +56,11 @@ plans:
     mode: live
     stages:
       - {name: fetch, pool: store, cost: %[1]v, draws: {items: %[2]d}}
+      - {name: score, pool: model, cost: %[1]v}
+  chained:
+    mode: live
+    stages:
+      - {name: lookup, pool: index, cost: %[1]v}
       - {name: score, pool: model, cost: %[1]v}
 caps: {items: %[3]v/s}
 `, items*itemCost, items, f.Cap)
@@ -55,6 +79,21 @@ func (p part) sum() (total uint32) {
 		total += h * (h>>15 | 1)
 	}
 	return total
+}
+
+// A call is an Any with its part as the name. Its value, and that of the BytesValue
+// that answers it, is the sum so far, which a chain carries from the one to the other.
+const method, carried = "/audit/Sum", "value"
+
+func (p part) call() *anypb.Any {
+	name, _ := json.Marshal(p)
+	return &anypb.Any{TypeUrl: string(name)}
+}
+
+// sumIn takes a missing value for zero.
+func sumIn(value []byte) (sum uint32) {
+	_, _ = binary.Decode(value, binary.BigEndian, &sum)
+	return sum
 }
 
 func wholeStage(id uint64, stage string) uint32 { return part{id, stage, 0, items}.sum() }

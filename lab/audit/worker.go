@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"log/slog"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/anypb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/lanternfeed/ebb/gate"
@@ -18,23 +20,31 @@ import (
 type workerCmd struct {
 	diary
 	link
-	Pool      string `required:"" enum:"store,model" help:"store is reserved, and has baseline calls of its own. model is opportunistic."`
+	Pool      string `required:"" enum:"store,index,model" help:"store and index are reserved, and have baseline calls of their own. model is opportunistic."`
+	Shard     string `help:"a or b, in the pool index."`
 	Listen    string `help:"The gate's address (default: a free port on loopback)."`
-	Advertise string `help:"The address that clients dial, if not that one."`
+	Advertise string `help:"The address that relays dial, if not that one."`
+}
+
+func (c *workerCmd) Validate() error {
+	if (c.Pool == "index") != (c.Shard == "a" || c.Shard == "b") {
+		return errors.New("--shard must be a or b in the pool index, and is for no other pool")
+	}
+	return nil
 }
 
 func (c *workerCmd) Run(ctx context.Context) error {
 	return c.witness(c.diary, func(out *recorder) error {
 		g, err := gate.New(gate.Config{
-			Pool: c.Pool, Listen: c.Listen, Advertise: c.Advertise, Relays: c.Relays,
+			Pool: c.Pool, Shard: c.Shard, Listen: c.Listen, Advertise: c.Advertise, Relays: c.Relays,
 			Transport: transport.FromEnv(), Cores: 1, Logger: slog.Default(),
 		})
 		if err != nil {
 			return err
 		}
-		g.HandleOpaque(func(ctx context.Context, _ string, in []byte) ([]byte, error) { return serve(ctx, out, in) })
+		g.HandleOpaque(func(ctx context.Context, _ string, in []byte) ([]byte, error) { return c.serve(ctx, out, in) })
 		for sleep(ctx, rand.N(20*time.Millisecond)) {
-			if c.Pool == "store" {
+			if c.Pool != "model" {
 				call := g.Baseline()
 				time.Sleep(time.Millisecond)
 				call.End()
@@ -45,12 +55,13 @@ func (c *workerCmd) Run(ctx context.Context) error {
 }
 
 // serve computes one part. A few parts fail, panic or never finish, as real ones do.
-func serve(ctx context.Context, out *recorder, in []byte) ([]byte, error) {
-	var call wrapperspb.BytesValue
+func (c *workerCmd) serve(ctx context.Context, out *recorder, in []byte) ([]byte, error) {
+	var call anypb.Any
 	var r run
-	if err := errors.Join(proto.Unmarshal(in, &call), json.Unmarshal(call.Value, &r.part)); err != nil {
+	if err := errors.Join(proto.Unmarshal(in, &call), json.Unmarshal([]byte(call.TypeUrl), &r.part)); err != nil {
 		return nil, err
 	}
+	r.Stage = onShard(r.Stage, c.Shard)
 	defer func() {
 		if r.From != 0 {
 			out.write(event{Run: &r})
@@ -78,5 +89,5 @@ func serve(ctx context.Context, out *recorder, in []byte) ([]byte, error) {
 		return nil, errors.New("a failure in extra work")
 	}
 	r.Finished = true
-	return proto.Marshal(wrapperspb.UInt32(r.sum()))
+	return proto.Marshal(wrapperspb.Bytes(binary.BigEndian.AppendUint32(nil, sumIn(call.Value)+r.sum())))
 }
