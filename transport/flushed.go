@@ -12,16 +12,24 @@ type wrapped struct {
 	under net.Conn
 }
 
+// beneath returns the socket of a connection from Dial or Listen, and nil for any other.
+func beneath(conn net.Conn) *nonblocking {
+	switch c := conn.(type) {
+	case *tls.Conn:
+		return beneath(c.NetConn())
+	case wrapped:
+		return beneath(c.under)
+	case *nonblocking:
+		return c
+	}
+	return nil
+}
+
 // Flushed waits until the kernel has taken everything written to a connection from Dial or Listen,
 // or the connection has failed. A writer that would rather wait than meet ErrBacklog calls it before
 // each Write. The only error is ctx's.
 func Flushed(ctx context.Context, conn net.Conn) error {
-	switch c := conn.(type) {
-	case *tls.Conn:
-		return Flushed(ctx, c.NetConn())
-	case wrapped:
-		return Flushed(ctx, c.under)
-	case *nonblocking:
+	if c := beneath(conn); c != nil {
 		c.mu.Lock()
 		running, flushed := c.flushing >= 0, c.flushed
 		c.mu.Unlock()

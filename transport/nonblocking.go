@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -27,6 +28,11 @@ type nonblocking struct {
 	raw syscall.RawConn
 	try func(fd uintptr) bool // writeOnce, bound once so that Write does not allocate
 
+	unwatched atomic.Bool
+	tryRead   func(fd uintptr) bool // readOnce
+	readMu    sync.Mutex
+	reading   reading
+
 	mu       sync.Mutex
 	unsent   []byte        // what writeOnce has left of the current Write
 	backlog  []byte        // accepted, and not yet handed to flush
@@ -41,7 +47,7 @@ func newNonblocking(c *net.TCPConn) (net.Conn, error) {
 		return nil, errors.Join(err, c.Close())
 	}
 	n := &nonblocking{Conn: c, raw: raw, flushing: -1}
-	n.try = n.writeOnce
+	n.try, n.tryRead = n.writeOnce, n.readOnce
 	return n, nil
 }
 
@@ -71,7 +77,11 @@ func (c *nonblocking) Write(p []byte) (int, error) {
 
 // writeOnce leaves errors to flush, which meets them again and names them.
 func (c *nonblocking) writeOnce(fd uintptr) bool {
-	c.unsent = c.unsent[writeNow(fd, c.unsent):]
+	if c.unwatched.Load() && len(c.unsent) <= maxUnwatched {
+		c.unsent = c.unsent[rawWrite(fd, c.unsent):]
+	} else {
+		c.unsent = c.unsent[writeNow(fd, c.unsent):]
+	}
 	return true
 }
 

@@ -1,22 +1,13 @@
 package transport
 
-import (
-	"crypto/tls"
-	"net"
-)
+import "net"
 
 // Unread reports whether the kernel holds bytes from the peer that have not been
 // read, which shows that a silence is the reader's own. It never blocks, and is
 // false for a connection that it cannot see into.
 func Unread(conn net.Conn) (unread bool) {
-	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn()
-	}
-	if w, ok := conn.(wrapped); ok {
-		conn = w.under
-	}
-	c, ok := conn.(*nonblocking)
-	if !ok {
+	c := beneath(conn)
+	if c == nil {
 		return false
 	}
 	_ = c.raw.Control(func(fd uintptr) { // It fails only on a closed connection.

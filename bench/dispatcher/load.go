@@ -35,21 +35,40 @@ var quiet = slog.New(slog.DiscardHandler)
 
 var echo = grpc.ServiceDesc{ServiceName: "bench.Echo", HandlerType: (*any)(nil), Methods: []grpc.MethodDesc{{
 	MethodName: "Echo",
-	Handler: func(_ any, _ context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+	Handler: func(burn any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 		var m wrapperspb.BytesValue
 		check(decode(&m))
 		binary.LittleEndian.PutUint64(m.Value, ^binary.LittleEndian.Uint64(m.Value))
-		return &m, nil
+		return &m, compute(ctx, burn.(time.Duration))
 	},
 }}}
+
+// compute spins for so long in all, apart from its calls of Yield and any time off the core.
+func compute(ctx context.Context, left time.Duration) error {
+	const slice, interrupted = 50 * time.Microsecond, 2 * time.Microsecond
+	for left > 0 {
+		if err := gate.Yield(ctx); err != nil {
+			return err
+		}
+		for until, last := max(0, left-slice), mono.Now(); left > until; {
+			now := mono.Now()
+			left, last = left-min(now.Sub(last), interrupted), now
+		}
+	}
+	return nil
+}
 
 // runHosts serves each host's calls both as extra work and on a lane.
 func runHosts() {
 	join(func(s setup) (lanes []string) {
 		for range s.Count {
-			must(gate.New(gate.Config{Pool: "echo", Slots: 32, Relays: []string{s.Relay}, Logger: quiet})).RegisterService(&echo, echo)
+			cfg := gate.Config{Pool: "echo", Relays: []string{s.Relay}, Logger: quiet}
+			if s.Burn == 0 {
+				cfg.Slots = 32
+			}
+			must(gate.New(cfg)).RegisterService(&echo, s.Burn)
 			server, l := lane.NewServer(nil), must(transport.Config{}.Listen(""))
-			server.RegisterService(&echo, echo)
+			server.RegisterService(&echo, s.Burn)
 			go func() { check(server.Serve(l)) }()
 			lanes = append(lanes, l.Addr().String())
 		}
@@ -72,7 +91,7 @@ func runClients() {
 	in, out := join(func(s setup) []string {
 		for range s.Count {
 			client := must(ebb.New(ebb.Config{Relays: []string{s.Relay}, Logger: quiet}))
-			conns[viaDispatcher] = append(conns[viaDispatcher], client.Forward(ebb.Hop{Pool: "echo", Cost: 20 * time.Microsecond}))
+			conns[viaDispatcher] = append(conns[viaDispatcher], client.Forward(ebb.Hop{Pool: "echo", Cost: s.Burn + 20*time.Microsecond}))
 			for way, addresses := range s.Lanes {
 				for _, addr := range addresses {
 					conns[way] = append(conns[way], lane.Dial(transport.Config{}, addr))

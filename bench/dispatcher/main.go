@@ -46,6 +46,7 @@ type options struct {
 	OtherCores  string        `default:"0" help:"The cores of the controller and the ledger."`
 	Clients     int           `default:"32"`
 	Gates       int           `default:"24"`
+	Burn        time.Duration `help:"Have each call compute for so long, on a gate that slices it."`
 	Awake       []int         `help:"Cores to keep from halting, since a virtual machine is slow to wake one."`
 }
 
@@ -58,7 +59,7 @@ func main() {
 	kong.Parse(&o)
 	r := startRig(&o)
 	defer r.close()
-	for r.run(phase{viaDispatcher, 1000, 2048, time.Second}).failed > 0 {
+	for r.run(phase{viaDispatcher, 100, 2048, time.Second}).failed > 0 {
 		if time.Since(r.began) > time.Minute {
 			log.Panic("calls still fail after a minute")
 		}

@@ -26,6 +26,7 @@ const config = "pools:\n  echo: {kind: opportunistic}\nplans:\n  echo: {uses: {e
 type setup struct {
 	Count int
 	Relay string
+	Burn  time.Duration
 	Lanes map[string][]string // addresses, by way
 }
 
@@ -58,7 +59,7 @@ func startRig(o *options) *rig {
 	server(o.OtherCores, "--role controller,ledger --bootstrap --config ebb.yaml", &control)
 	dispatcher := server(o.RelayCores, "--role relay --controllers "+control.Server+" --ledgers "+control.Server, &relay)
 
-	s := setup{Relay: relay.Relay, Count: o.Gates / len(o.HostCores), Lanes: map[string][]string{}}
+	s := setup{Relay: relay.Relay, Burn: o.Burn, Count: o.Gates / len(o.HostCores), Lanes: map[string][]string{}}
 	for _, cores := range o.HostCores {
 		p, lanes := r.startRole(cores, "hosts", s)
 		r.hosts, s.Lanes[direct] = append(r.hosts, p), append(s.Lanes[direct], lanes...)

@@ -56,6 +56,7 @@ func (g *gate) converse(ctx context.Context) (heard bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	transport.Unwatch(conn)
 	in, out := link.New(conn, lanewire.MaxDispatchFrame), link.NewSharedQueue(&c.desk.toGates)
 	c.step(func(mono.Time) { g.out = out })
 	err = link.Converse(ctx, in, out, gather, lanewire.FromGate, func(m *pb.FromGate) (err error) {

@@ -72,6 +72,7 @@ func (r *Relay) serve(ctx context.Context, raw net.Conn) {
 	if transport.Check(raw, transport.Client, transport.Gate) != nil {
 		return
 	}
+	transport.Unwatch(raw)
 	p := &peer{conn: link.New(raw, peerwire.MaxFrame)}
 	err := r.greet(raw, p)
 	if err == nil {

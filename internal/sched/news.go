@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"math"
 	"math/bits"
 	"time"
 
@@ -39,6 +40,9 @@ type stance struct {
 	level int
 }
 
+// plenty is the level of a host with mostOpen idle cores or more, which a job's coming or going does not change.
+const plenty = math.MaxInt
+
 func (s *Scheduler) stance(now mono.Time) stance {
 	intake, free := s.intake(now), s.freeToTell(now)
 	switch {
@@ -46,8 +50,10 @@ func (s *Scheduler) stance(now mono.Time) stance {
 		return stance{}
 	case s.news.sole && soleStep > 0:
 		return stance{intake, -bits.Len(uint(max(-free, 0) / int(soleStep)))}
+	case free-len(s.jobs) >= mostOpen:
+		return stance{intake, plenty}
 	case free > 0:
-		return stance{intake, min(free, mostOpen+len(s.jobs))}
+		return stance{intake, free}
 	}
 	return stance{intake, -bits.Len(uint(-free/2)) * int(newsLevels)}
 }

@@ -1,0 +1,54 @@
+package transport
+
+import (
+	"io"
+	"net"
+	"os"
+	"syscall"
+)
+
+// maxUnwatched is the most that one unwatched system call moves, since the garbage collector must wait for it.
+const maxUnwatched = 256 << 10
+
+// Unwatch keeps the reads and writes of a connection from Dial or Listen from Go's runtime. They never
+// block, so it need not know of them. Each one that it does know of wakes its monitor thread, if the
+// process has been idle, and that costs more than the call. In return, a goroutine that the connection
+// wakes in an idle process cannot be preempted until the process's next timer is due.
+func Unwatch(conn net.Conn) {
+	if c := beneath(conn); c != nil {
+		c.unwatched.Store(canUnwatch)
+	}
+}
+
+// reading is a Read in progress.
+type reading struct {
+	p     []byte
+	n     int
+	errno syscall.Errno
+}
+
+func (c *nonblocking) Read(p []byte) (int, error) {
+	if !c.unwatched.Load() || len(p) == 0 {
+		return c.Conn.Read(p)
+	}
+	c.readMu.Lock()
+	defer c.readMu.Unlock()
+	c.reading.p = p[:min(len(p), maxUnwatched)]
+	err := c.raw.Read(c.tryRead)
+	r := c.reading
+	switch c.reading = (reading{}); {
+	case err != nil:
+		return 0, err
+	case r.errno != 0:
+		return 0, os.NewSyscallError("read", r.errno)
+	case r.n == 0:
+		return 0, io.EOF
+	}
+	return r.n, nil
+}
+
+func (c *nonblocking) readOnce(fd uintptr) (done bool) {
+	r := &c.reading
+	r.n, r.errno = rawRead(fd, r.p)
+	return r.errno != syscall.EAGAIN
+}

@@ -1,0 +1,11 @@
+//go:build !linux
+
+package transport
+
+import "syscall"
+
+const canUnwatch = false
+
+func rawRead(uintptr, []byte) (int, syscall.Errno) { return 0, syscall.EINVAL }
+
+func rawWrite(uintptr, []byte) int { return 0 }
