@@ -54,3 +54,10 @@ func BenchmarkWakeBehindWork(b *testing.B) {
 		})
 	}
 }
+
+func BenchmarkPoll(b *testing.B) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	for b.Loop() {
+		pollNetwork(poller.last, 0)
+	}
+}

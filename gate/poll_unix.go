@@ -3,10 +3,8 @@
 package gate
 
 import (
-	"os"
 	"runtime"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/mono"
@@ -15,15 +13,13 @@ import (
 // Go reads the network only when a P has nothing to run, or every 10 ms. So
 // while work fills every P, a baseline call lies unread, and runtime.Gosched does
 // not help: the scheduler finds the yielding goroutine before it polls. Waiting
-// on a pipe that is already readable makes the scheduler poll at once, with no
+// on a file that is already readable makes the scheduler poll at once, with no
 // thread switch.
 var poller struct {
 	sync.Mutex
 	last mono.Time
-	r    syscall.RawConn
-	w    *os.File
+	bell *bell
 	rung bool
-	buf  [1]byte
 }
 
 // pollNetwork lets every goroutine whose socket or timer is ready run, unless
@@ -38,7 +34,7 @@ func pollNetwork(now mono.Time, interval time.Duration) {
 	due := now.Sub(p.last) >= interval && openPoller()
 	if due {
 		p.last, p.rung = now, false
-		_ = p.r.Read(ringThenRead)
+		_ = p.bell.Read(ringThenHear)
 	}
 	p.Unlock()
 	if due {
@@ -46,27 +42,20 @@ func pollNetwork(now mono.Time, interval time.Duration) {
 	}
 }
 
-func ringThenRead(fd uintptr) (done bool) {
+func ringThenHear(fd uintptr) (done bool) {
 	p := &poller
 	if !p.rung {
 		p.rung = true
-		_, err := p.w.Write(p.buf[:])
-		return err != nil
+		return !p.bell.ring(fd)
 	}
-	_, _ = syscall.Read(int(fd), p.buf[:])
+	p.bell.silence(fd)
 	return true
 }
 
 // openPoller fails only while the process is out of files.
 func openPoller() bool {
-	p := &poller
-	if p.r != nil {
-		return true
+	if poller.bell == nil {
+		poller.bell = newBell()
 	}
-	r, w, err := os.Pipe()
-	if err == nil {
-		p.w = w
-		p.r, err = r.SyscallConn()
-	}
-	return err == nil
+	return poller.bell != nil
 }
