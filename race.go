@@ -8,6 +8,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/choose"
 	"github.com/lanternfeed/ebb/internal/mono"
 	"github.com/lanternfeed/ebb/internal/place"
+	"github.com/lanternfeed/ebb/internal/stack"
 )
 
 // race is the extra work of one request: its plan, and its second choice if that is refused.
@@ -47,6 +48,7 @@ func (r *race[T]) pursueLocked() {
 	plan, value := r.plans.named(d.Plan.Name), new(T)
 	r.value = value
 	go (&scope{attempt: a, share: 1}).run(a.ctx, func(ctx context.Context) (err error) { //nolint:errcheck // The attempt has the error.
+		stack.Grow()
 		if *value, err = plan(ctx); err == nil {
 			a.succeed()
 		}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/failure"
 	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/stack"
 )
 
 var errOutsidePlan = errors.New("ebb: called outside a plan")
@@ -99,7 +100,10 @@ func Split[P any](ctx context.Context, most int, part func(ctx context.Context, 
 	err := whole.track(ctx, func() error {
 		var others sync.WaitGroup
 		for i := 1; i < parts; i++ {
-			others.Go(func() { runPart(i) })
+			others.Go(func() {
+				stack.Grow()
+				runPart(i)
+			})
 		}
 		runPart(0)
 		others.Wait()
