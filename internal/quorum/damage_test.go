@@ -128,7 +128,10 @@ func (h *host) flush() {
 
 // settled returns a group whose logs no longer reach back to its start, and whose tables are at rest.
 func settled(t *testing.T, log *lines) *cluster {
-	c := startCluster(t, 3, func(cfg *Config) { cfg.RetainBytes = 2 << 10 }, log.collect)
+	c := startCluster(t, 3, smallLog, log.collect)
+	stop := c.load() // Writes that overlap share their syncs, which a busy machine makes slow.
+	c.eventually("300 writes are acknowledged", func() bool { return c.history.acknowledged() >= 300 })
+	stop()
 	for _, h := range c.hosts {
 		c.eventually("the log is cut", func() bool {
 			c.write(5)
