@@ -72,7 +72,9 @@ func (p *pair) readHeld(h *half) error {
 		}
 		a := p.arrivals[i]
 		if kill := p.killedWith(a); kill != nil {
-			if over := h.stopped(trace.ClientOf(a.id), kill) - a.at - max(held.BaselineDone, held.Cutoff); over > heldGrace {
+			// The client states its own cutoff, which cannot rightly be past the request's deadline.
+			cutoff := min(held.Cutoff, p.fleet.Scenario.Segments[p.facts[i].segment].DeadlineMs.Duration())
+			if over := h.stopped(trace.ClientOf(a.id), kill) - a.at - max(held.BaselineDone, cutoff); over > heldGrace {
 				p.overheld.note("request %d at %.3f s had outlived its baseline and its cutoff by %v", a.id, a.at.Seconds(), over)
 			}
 		}

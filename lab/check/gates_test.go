@@ -214,6 +214,10 @@ func TestWhatAKilledClientHadInHandIsCountedApart(t *testing.T) {
 		"its cutoff has just come":  {holding(10*ms, age-5*ms), report.Hold, 1},
 		"its baseline is just done": {holding(age-5*ms, 10*ms), report.Hold, 1},
 		"it has outlived both":      {holding(10*ms, age-6*ms), report.Broken, 1},
+		"it claims a cutoff past its deadline": {func(y *toy) {
+			holding(10*ms, time.Hour)(y)
+			y.firings = []raw.Firing{{Node: "clients-0", Host: -1, At: 5500 * ms}}
+		}, report.Broken, 1},
 		"the kill really came late": {func(y *toy) {
 			holding(10*ms, age)(y)
 			y.firings = []raw.Firing{{Node: "clients-0", Host: -1, At: 5010 * ms}}

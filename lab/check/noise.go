@@ -31,6 +31,8 @@ type pattern struct {
 	excess []float64
 	// repeat says what shows in two pairs or in the whole run, and gate3 that the median does. Either may be empty.
 	repeat, gate3 string
+	// chance is set if repeat is only a count of the whole run that more pairs may settle.
+	chance bool
 }
 
 // pattern looks at the pairs as they are or, if swapped, with each treated run as the control.
@@ -48,8 +50,8 @@ func (j *Judge) pattern(swapped bool) (found pattern) {
 			if g.Status == report.Broken || g.Status == report.Inconclusive && found.pooled == report.Hold {
 				found.pooled = g.Status
 			}
-			if t.kind == wholeRun && g.Status != report.Hold {
-				found.repeat = g.String()
+			if t.kind == wholeRun && g.Status != report.Hold && (found.repeat == "" || found.chance) {
+				found.repeat, found.chance = g.String(), g.Status == report.Inconclusive
 			}
 		}
 		if t.kind == wholeRun && t.gate3() > allowance {
@@ -74,7 +76,7 @@ func (j *Judge) pattern(swapped bool) (found pattern) {
 			}
 			if g := slices.IndexFunc(t.gates[:], func(g report.LatencyTest) bool { return g.Status == report.Broken }); g >= 0 {
 				if brokenBefore[place{t.windowName, t.slice}] {
-					found.repeat = "in two pairs, " + t.gates[g].String()
+					found.repeat, found.chance = "in two pairs, "+t.gates[g].String(), false
 				}
 				brokenBefore[place{t.windowName, t.slice}] = true
 			}
@@ -84,7 +86,8 @@ func (j *Judge) pattern(swapped bool) (found pattern) {
 	return found
 }
 
-func (p *pattern) repeats() bool { return p.repeat != "" || p.gate3 != "" }
+// repeats reports whether a null run fails the condition beyond chance, and so waives it.
+func (p *pattern) repeats() bool { return p.repeat != "" && !p.chance || p.gate3 != "" }
 
 // excessOf sums the first pairs' excess.
 func (p *pattern) excessOf(pairs int) (sum report.Number) {

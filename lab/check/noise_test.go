@@ -58,6 +58,26 @@ func TestNoiseAloneCanBePutDownToTheMachine(t *testing.T) {
 	}
 }
 
+func TestANullRunWithinChanceWaivesNothing(t *testing.T) {
+	for every, want := range map[int]bool{98: false, 50: true} {
+		j := new(Judge)
+		for range leastPairs {
+			p := weather{}.pair(steadily(1), false, rand.New(rand.NewPCG(1, 1)))
+			l := &p.latency
+			l.windows = l.windows[:1]
+			for i := range l.control {
+				if l.control[i], l.treated[i] = 10_000, 10_000; i%every == 0 {
+					l.treated[i] = 20_000
+				}
+			}
+			j.pairs = append(j.pairs, p)
+		}
+		if found := j.pattern(false); found.repeat == "" || found.repeats() != want {
+			t.Errorf("with one request in %d slow: %+v", every, found)
+		}
+	}
+}
+
 // noisyRig holds toy runs of one build on one machine.
 type noisyRig struct {
 	*testing.T
