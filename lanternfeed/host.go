@@ -40,6 +40,7 @@ type ExtraWork struct {
 	Request    uint64
 	Plan       ranking.Plan
 	Stage      Stage
+	Part       int // from 1
 	Start      time.Time
 	CPU        time.Duration // time on the core, whatever the host's speed
 	Candidates int           // extra candidates generated, so zero outside Upstream

@@ -117,7 +117,7 @@ func (s service) serve(ctx context.Context, job *pb.Job, stage Stage, candidates
 		err = task.burn(ctx)
 	}
 	if plan != ranking.Baseline && h.cfg.OnExtra != nil {
-		work := ExtraWork{Request: job.GetRequest(), Plan: plan, Stage: stage, Start: start, CPU: task.cpu, Finished: err == nil}
+		work := ExtraWork{Request: job.GetRequest(), Plan: plan, Stage: stage, Part: int(job.GetPart()), Start: start, CPU: task.cpu, Finished: err == nil}
 		if stage == Upstream {
 			work.Candidates = candidates
 		}

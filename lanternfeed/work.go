@@ -116,6 +116,7 @@ func (w *Work) Plan(ctx context.Context, plan ranking.Plan, placer Placer) (whol
 func (w *Work) part(ctx context.Context, plan ranking.Plan, placer Placer, part, parts int) (scored ranking.Ranking, err error) {
 	var l list
 	job := w.job(plan, parts)
+	job.Part = uint32(part + 1)
 	stages := w.frontend.stages[plan]
 	if chainer, ok := placer.(Chainer); ok && plan.IsDeep() {
 		if stages, err = l.chain(ctx, chainer, job, w.Request.Extra(plan).Part(part, parts), stages, &scored); err != nil {

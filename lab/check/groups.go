@@ -53,7 +53,7 @@ func (p *pair) inSlice(group string) func(i int) bool {
 		return owns
 	}
 	if cpu := p.cpuOn[group]; p.poolOf(group) == scenario.Opportunistic {
-		return func(i int) bool { return cpu[i] > 0 }
+		return func(i int) bool { return cpu[i] != spent{} }
 	}
 	members := p.fleet.Members[group]
 	return func(i int) bool {

@@ -72,23 +72,24 @@ type pair struct {
 	control, treated *replies
 	facts            []fact
 	// cpuOn holds each request's extra CPU on the hosts of some groups, by name.
-	cpuOn map[string][]float32
+	cpuOn map[string][]spent
 	// strays is extra work for no scheduled request, such as probes.
 	strays []raw.Work
 }
 
 // fact is what the checker has worked out about one request.
 type fact struct {
-	values [scenario.NumPlans]float32
-	oracle oracle.Shares
-	// cpu is in seconds.
-	cpu     float32
+	values  [scenario.NumPlans]float32
+	oracle  oracle.Shares
+	cpu     spent
 	shard   uint16
 	segment uint8
 	// attempted is the plan that the client or any worker names, and delivered is
 	// Baseline unless an enhanced reply has been verified.
 	attempted, delivered scenario.Plan
 	worked               bool
+	// answered has a bit for each part of each stage that has had its one useful run.
+	answered [scenario.NumStages]uint64
 }
 
 // second is one second's use of CPU, in core-seconds at speed 1.

@@ -70,16 +70,17 @@ func (p *pair) tally(from, to time.Duration, only filter) (t tally) {
 		}
 		cpu := f.cpu
 		if cpuOn != nil {
-			if cpu = cpuOn[i]; cpu == 0 {
+			if cpu = cpuOn[i]; cpu == (spent{}) {
 				continue
 			}
 		}
 		t.attempts[f.attempted]++
 		t.delivered[f.delivered]++
 		t.value[f.delivered] += float64(f.values[f.delivered])
-		t.cpu[f.attempted] += float64(cpu)
-		if f.delivered == scenario.Baseline {
-			t.wasted[f.attempted] += float64(cpu)
+		t.cpu[f.delivered] += float64(cpu.useful)
+		for plan, wasted := range cpu.wasted {
+			t.cpu[plan] += float64(wasted)
+			t.wasted[plan] += float64(wasted)
 		}
 	}
 	if only == (filter{}) {

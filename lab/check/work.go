@@ -15,11 +15,11 @@ import (
 // readWork follows the workers' logs, which are the witness for decay, the cap
 // and waste. The replies must have been verified.
 func (p *pair) readWork(halves []*half) (err error) {
-	p.cpuOn = map[string][]float32{}
+	p.cpuOn = map[string][]spent{}
 	var watched []watchedGroup
 	for _, name := range p.hostGroupsInUse() {
 		if p.cpuOn[name] == nil {
-			p.cpuOn[name] = make([]float32, len(p.facts))
+			p.cpuOn[name] = make([]spent, len(p.facts))
 			watched = append(watched, watchedGroup{p.fleet.Members[name], p.cpuOn[name]})
 		}
 	}
@@ -59,7 +59,36 @@ func (p *pair) readWorkOf(h *half, watched []watchedGroup) error {
 
 type watchedGroup struct {
 	scenario.Members
-	cpu []float32
+	cpu []spent
+}
+
+// spent is one request's extra CPU, in seconds.
+type spent struct {
+	useful float32
+	wasted [scenario.NumPlans]float32
+}
+
+func (s *spent) add(w *raw.Work, useful bool) {
+	cpu := max(float32(w.CPU.Seconds()), math.SmallestNonzeroFloat32) // so that any work shows
+	if useful {
+		s.useful += cpu
+	} else {
+		s.wasted[w.Plan] += cpu
+	}
+}
+
+// use reports whether a piece of work reached the request's reply. Of the copies of one step, only one that finished did.
+func (f *fact) use(w *raw.Work) bool {
+	if f.delivered != w.Plan || w.Aborted {
+		return false
+	}
+	var bit uint64
+	if w.Part > 0 {
+		bit = 1 << (w.Part - 1)
+	}
+	first := f.answered[w.Stage]&bit == 0
+	f.answered[w.Stage] |= bit
+	return first
 }
 
 // charge books a piece of work to its request, at position i if it has one, and
@@ -71,13 +100,13 @@ func (p *pair) charge(w *raw.Work, i int, watched []watchedGroup) {
 		p.strays = append(p.strays, *w)
 	} else {
 		f := &p.facts[i]
-		f.worked, f.attempted, f.cpu = true, cmp.Or(f.attempted, w.Plan), f.cpu+float32(w.CPU.Seconds())
-		if delivered = f.delivered == w.Plan; delivered && mayRun(host, w, int(f.shard)) {
+		f.worked, f.attempted, delivered = true, cmp.Or(f.attempted, w.Plan), f.use(w)
+		if f.cpu.add(w, delivered); delivered && mayRun(host, w, int(f.shard)) {
 			p.paid += done
 		}
 		for _, g := range watched {
 			if g.HasHost(w.Host) {
-				g.cpu[i] += max(float32(w.CPU.Seconds()), math.SmallestNonzeroFloat32) // so that any work shows
+				g.cpu[i].add(w, delivered)
 			}
 		}
 	}

@@ -90,6 +90,6 @@ func applyToHost(host *lanternfeed.Host, was, now *Condition) {
 func (n *node) reportWork(w lanternfeed.ExtraWork) {
 	n.report(Report{Work: &raw.Work{
 		Request: w.Request, Host: n.Host, Plan: scenario.Plan(w.Plan), Stage: scenario.Stage(w.Stage),
-		Start: n.now() - time.Since(w.Start), CPU: w.CPU, Candidates: w.Candidates,
+		Start: n.now() - time.Since(w.Start), CPU: w.CPU, Candidates: w.Candidates, Part: w.Part, Aborted: !w.Finished,
 	}})
 }

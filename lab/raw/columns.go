@@ -12,6 +12,13 @@ type column[T any] struct {
 	name   string
 	format func(line []byte, row *T) []byte
 	parse  func(field string, row *T) error
+	// An optional column is missing from the runs of the first release.
+	optional bool
+}
+
+func optional[T any](c column[T]) column[T] {
+	c.optional = true
+	return c
 }
 
 func newColumn[T, V any](name string, at func(*T) *V, format func([]byte, V) []byte, parse func(string) (V, error)) column[T] {

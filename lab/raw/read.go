@@ -115,7 +115,7 @@ func (t *Table[T]) readHeader(lines *bufio.Reader) (positions []int, width int, 
 	}
 	for _, c := range t.columns {
 		i := slices.Index(header, c.name)
-		if i < 0 {
+		if i < 0 && !c.optional {
 			return nil, 0, fmt.Errorf("line 1: no column %q", c.name)
 		}
 		positions = append(positions, i)
@@ -158,6 +158,9 @@ func (t *Table[T]) parseChunk(chunk []byte, firstLine int, positions []int, widt
 			return parsed[T]{err: fmt.Errorf("line %d: %w", firstLine+bad.Line-1, bad.Err)}
 		}
 		for i := range t.columns {
+			if positions[i] < 0 {
+				continue
+			}
 			if err := t.columns[i].parse(fields[positions[i]], &rows[n]); err != nil {
 				line, _ := reader.FieldPos(0)
 				return parsed[T]{err: fmt.Errorf("line %d: %s: %w", firstLine+line-1, t.columns[i].name, err)}

@@ -82,6 +82,10 @@ type Work struct {
 	// Candidates is how many extra candidates it generated. Only those of
 	// StageUpstream count against the cap.
 	Candidates int
+	// Part counts from 1, and is 0 if it is not known. Rows of one request, plan, stage and part are copies.
+	Part int
+	// Aborted is set if it was stopped before its end.
+	Aborted bool
 }
 
 // Works is the table of Work.
@@ -93,6 +97,8 @@ var Works = &Table[Work]{name: "work", columns: []column[Work]{
 	micros("start_us", func(w *Work) *time.Duration { return &w.Start }),
 	micros("cpu_us", func(w *Work) *time.Duration { return &w.CPU }),
 	integer("candidates", func(w *Work) *int { return &w.Candidates }),
+	optional(integer("part", func(w *Work) *int { return &w.Part })),
+	optional(flag("aborted", func(w *Work) *bool { return &w.Aborted })),
 }}
 
 // Firing is the moment at which an occurrence really began or ended on one node.

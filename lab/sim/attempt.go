@@ -89,7 +89,7 @@ func (a *attempt) advance(i int) {
 	default:
 		var steps []*pb.Step
 		for n := p.next; n == p.next || chain > 0 && n < len(a.stages) && !a.needsBaseline(n); n++ {
-			call := payload{request: r.ID, plan: a.plan, stage: scenario.Stage(a.stages[n]), size: r.Size / float64(len(a.parts))}
+			call := payload{request: r.ID, plan: a.plan, stage: scenario.Stage(a.stages[n]), part: i + 1, size: r.Size / float64(len(a.parts))}
 			if call.stage == scenario.StageUpstream {
 				call.candidates = ranking.Request{Size: r.Size}.Extra(ranking.Plan(a.plan)).Part(i, len(a.parts)).Len()
 			}

@@ -113,7 +113,7 @@ func (g *gate) end(j *job, aborted bool) {
 	if j.misreply != scenario.InstantError {
 		g.cell.works.add(raw.Work{
 			Request: j.request, Host: g.spec.Index, Plan: j.plan, Stage: j.stage,
-			Start: j.start.Sub(origin), CPU: max(0, j.cpu-callCost), Candidates: j.candidates,
+			Start: j.start.Sub(origin), CPU: max(0, j.cpu-callCost), Candidates: j.candidates, Part: j.part, Aborted: aborted,
 		})
 	}
 	delete(g.jobs, j.key)

@@ -29,7 +29,9 @@ type Job struct {
 	// A ranking.Plan.
 	Plan uint32 `protobuf:"varint,3,opt,name=plan,proto3" json:"plan,omitempty"`
 	// The request's size over the number of parts.
-	Size          float64 `protobuf:"fixed64,4,opt,name=size,proto3" json:"size,omitempty"`
+	Size float64 `protobuf:"fixed64,4,opt,name=size,proto3" json:"size,omitempty"`
+	// Which part of an extra plan, from 1. It is only for the host's log.
+	Part          uint32 `protobuf:"varint,5,opt,name=part,proto3" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -88,6 +90,13 @@ func (x *Job) GetPlan() uint32 {
 func (x *Job) GetSize() float64 {
 	if x != nil {
 		return x.Size
+	}
+	return 0
+}
+
+func (x *Job) GetPart() uint32 {
+	if x != nil {
+		return x.Part
 	}
 	return 0
 }
@@ -506,12 +515,13 @@ var File_lanternfeed_v1_feed_proto protoreflect.FileDescriptor
 
 const file_lanternfeed_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x19lanternfeed/v1/feed.proto\x12\x0elanternfeed.v1\"[\n" +
+	"\x19lanternfeed/v1/feed.proto\x12\x0elanternfeed.v1\"o\n" +
 	"\x03Job\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x06R\arequest\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\x06R\x04user\x12\x12\n" +
 	"\x04plan\x18\x03 \x01(\rR\x04plan\x12\x12\n" +
-	"\x04size\x18\x04 \x01(\x01R\x04size\"^\n" +
+	"\x04size\x18\x04 \x01(\x01R\x04size\x12\x12\n" +
+	"\x04part\x18\x05 \x01(\rR\x04part\"^\n" +
 	"\x11CandidatesRequest\x12%\n" +
 	"\x03job\x18\x01 \x01(\v2\x13.lanternfeed.v1.JobR\x03job\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
