@@ -82,7 +82,7 @@ func (s *storm) gateSpeaks(g *peer) {
 	if len(g.jobs) > 0 {
 		i := s.IntN(len(g.jobs))
 		m.Job, m.Reply, m.News = g.jobs[i].Id, g.jobs[i].Call, oneOf[pb.JobNews](s, 1, 1, 1, 2, 3, 3, 9)
-		if m.News < pb.JobNews_JOB_NEWS_STUCK && !(s.garbled && s.IntN(4) == 0) {
+		if m.News < pb.JobNews_JOB_NEWS_STUCK && (!s.garbled || s.IntN(4) > 0) {
 			g.jobs = slices.Delete(g.jobs, i, i+1)
 		}
 	}

@@ -31,9 +31,9 @@ func sockets(t *testing.T) (near, far *Conn) {
 	return New(ends[0], 8<<20), New(ends[1], 8<<20)
 }
 
-func converse(ctx context.Context, c *Conn, q *Queue) <-chan error {
-	done := make(chan error, 1)
-	go func() { done <- Converse(ctx, c, q, func() {}, 1, func(*message) error { return nil }, nil) }()
+func converse(ctx context.Context, c *Conn, q *Queue) <-chan struct{} {
+	done := make(chan struct{})
+	go func() { _ = Converse(ctx, c, q, func() {}, 1, func(*message) error { return nil }, nil); close(done) }()
 	return done
 }
 
