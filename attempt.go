@@ -6,10 +6,14 @@ import (
 	"github.com/lanternfeed/ebb/internal/choose"
 	"github.com/lanternfeed/ebb/internal/extra"
 	"github.com/lanternfeed/ebb/internal/failure"
+	"github.com/lanternfeed/ebb/internal/lanewire"
 	"github.com/lanternfeed/ebb/internal/mono"
 	"github.com/lanternfeed/ebb/internal/place"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
+
+// mostBacklog is how many bytes may await a dispatcher that reads slowly before new plans are refused.
+const mostBacklog = lanewire.MaxFrame
 
 // attempt is one plan in progress.
 type attempt struct {
@@ -56,6 +60,10 @@ func (a *attempt) step(f func(now mono.Time)) { a.client.route.step(f) }
 func (a *attempt) call(share float64, steps []*pb.Step) <-chan *pb.ToClient {
 	answer := make(chan *pb.ToClient, 1)
 	a.step(func(now mono.Time) {
+		// A plan that began behind a backlog would add to it, and its calls would outlive it there.
+		if a.ending == choose.Chosen && len(a.answers) == 0 && a.place.Line.Link.(*line).out.Bytes() > mostBacklog {
+			a.missLocked(now)
+		}
 		if a.ending == choose.Chosen {
 			a.answers = append(a.answers, answer)
 			a.client.route.Send(a.place.Line, a.place.Call(now, share, steps))

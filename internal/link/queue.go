@@ -77,6 +77,13 @@ func (q *Queue) add(kind byte, m proto.Message, size int) (first bool) {
 	return len(q.frames) == 1
 }
 
+// Bytes is the weight of the frames that have yet to be written.
+func (q *Queue) Bytes() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.bytes
+}
+
 func (q *Queue) countLocked(bytes int) {
 	q.bytes += bytes
 	q.shared.Add(int64(bytes))
