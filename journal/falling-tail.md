@@ -55,7 +55,10 @@ At 200 hosts all windows are alike, so their least had no margin, and `quick-fal
 
 ## What still breaks
 
-`light-speedup`, in which hosts get a quarter faster in an instant, has 1.05% in one window (1.66% at e6f8121). Twenty percent is too small a fall for a client to see in a few requests, and the leader takes half a second.
+`light-speedup`, in which hosts get a quarter faster in an instant, has 1.53% in one window (1.66% at e6f8121). Twenty percent is too small a fall for a client to see in a few requests, and the leader takes half a second.
+
+So does one random schedule of 300 (`--random-faults 300 --seed 5001 --pairs 1`, seed 5169). A third of the clients die 25 ms after the dispatcher is cut off, so p99 falls by a third just as every attempt is held to the cutoff: 1.47%.
+[Shortening a client's cutoff after a late plan](../bench/patches/late-plan-shortens-cutoff.patch) left 1.12% over nine pairs, and cost `deep-rich --round-trip 2ms` 0.009, so it was not taken. Noticing the silent dispatcher sooner is the next thing to try.
 
 ## Wrong guesses
 

@@ -14,6 +14,7 @@ What was particular to each way up is now how long its test stays in doubt.
 |---|---|
 | Always halve | With clients as the bottleneck, p99 was still 1.17 times the control's from 15 to 30 s (`TestTheLimiterKeepsP99WhenClientsAreTheBottleneck`). Gross harm now counts twice, and the test passes. |
 | Cut each pool from its own use | One false alarm in `overload-ends` left an idle pool at 3%, and the gates' false alarms under overload cost `moving-tail` up to 0.03. A cut of all pools now starts from the fullest, and that of one pool from its share. |
+| Raise only when all findings since a cut are calm | Findings from an overload that had ended held one false cut in place (`moving-tail --seed 1112`: 0.452). Only the latest eight now count (0.491, with one other change). |
 
 ### Stolen time
 

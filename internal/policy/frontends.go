@@ -45,7 +45,7 @@ func (b *Brain) SetClock(now mono.Time, unixMs int64) {
 }
 
 // testFrontEnds takes a step's reports. After a cut of its own it stays in doubt until it has
-// seen room for a raise, unless traffic is too thin for anything to show.
+// seen room for a raise, in its latest two rounds, unless traffic is too thin for anything to show.
 func (b *Brain) testFrontEnds(now mono.Time, r *pb.ClientReport) verdict {
 	t := &b.frontEnds
 	if t.collect(now, r) {
@@ -56,7 +56,7 @@ func (b *Brain) testFrontEnds(now mono.Time, r *pb.ClientReport) verdict {
 	switch {
 	case t.blind || b.leastShareCutBy(pb.HarmTest_HARM_TEST_FRONT_ENDS) == 1 && !t.inDoubt():
 		return harmless
-	case len(t.findings) >= roundPeriods && bound(t.findings, 0) < calmExcess:
+	case len(t.findings) >= roundPeriods && bound(t.findings[max(len(t.findings)-2*roundPeriods, 0):], 0) < calmExcess:
 		return harmless
 	}
 	return doubtful
