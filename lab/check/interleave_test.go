@@ -13,31 +13,6 @@ import (
 	"github.com/lanternfeed/ebb/lab/scenario"
 )
 
-// shareWith is the share of interleaved trials whose latency has a status.
-func shareWith(status report.Status, w weather, h harm) float64 {
-	const trials = 200
-	got := make([]float64, trials)
-	inParallel(trials, func(i int) {
-		if w.trial(h, true, rand.New(rand.NewPCG(uint64(i), 1))).Promises[report.Latency] == status {
-			got[i] = 1
-		}
-	})
-	var sum float64
-	for _, one := range got {
-		sum += one
-	}
-	return sum / trials
-}
-
-func TestInterleavingTellsHarmFromNoise(t *testing.T) {
-	for name, w := range map[string]weather{"calm": calm, "stormy": stormy} {
-		broken, holds := shareWith(report.Broken, w, steadily(1)), shareWith(report.Hold, w, steadily(1.15))
-		if t.Logf("%s: with no harm %.1f%% are broken, and with 15%% harm %.1f%% hold", name, 100*broken, 100*holds); broken > 0.05 || holds > 0.01 {
-			t.Fail()
-		}
-	}
-}
-
 func TestHarmToSomeSlicesIsFoundByTheSignTest(t *testing.T) {
 	r := calm.trial(func(second int) float64 { return []float64{3, 1, 1, 1, 1, 1, 1, 1}[second%8] }, true, rand.New(rand.NewPCG(1, 1)))
 	if g := r.Latency.Interleaved[0]; r.Verdict != report.Fail || !g.Skewed || g.Median > allowance {

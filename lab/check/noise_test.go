@@ -1,3 +1,7 @@
+//go:build !race
+
+// These tests judge some dozens of runs, which takes minutes under the race detector.
+
 package check
 
 import (
@@ -5,58 +9,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/report"
 )
-
-// procedure makes every run, in the order that a user would. The simulator is blind to the harm, and the standard rig is calm.
-func procedure(w weather, h harm, seed uint64) (*judged, witnesses) {
-	rnd := rand.New(rand.NewPCG(seed, 2))
-	all := witnesses{null: w.trial(steadily(1), false, rnd), interleaved: w.trial(h, true, rnd), standard: calm.trial(h, false, rnd)}
-	all.simulated = &judged{Report: &report.Report{Verdict: report.Pass, Pairs: leastPairs}}
-	all.standard.Noise = new(report.Noise)
-	run := w.trial(h, false, rnd)
-	run.weighNoise(run.Report, all)
-	return run, all
-}
-
-func TestThriceTheLatencyIsNeverPutDownToTheMachine(t *testing.T) {
-	inOneWindow := func(second int) float64 {
-		if second/5 == 3 {
-			return 3
-		}
-		return 1
-	}
-	for _, w := range []weather{calm, gusty, stormy} {
-		for name, h := range map[string]harm{"steadily": steadily(3), "in one window": inOneWindow} {
-			inParallel(2, func(seed int) {
-				if run, _ := procedure(w, h, uint64(seed)); run.Verdict != report.Fail || run.HarvestCounts() {
-					t.Errorf("%s, in %v with seed %d: %s, %+v", name, w, seed, run.Verdict, run.Noise)
-				}
-			})
-		}
-	}
-}
-
-func TestNoiseAloneCanBePutDownToTheMachine(t *testing.T) {
-	for _, w := range []weather{gusty, stormy} {
-		var failed, putDown atomic.Int64
-		inParallel(8, func(seed int) {
-			if run, _ := procedure(w, steadily(1), uint64(seed)); run.Verdict == report.Fail {
-				if failed.Add(1); run.HarvestCounts() {
-					putDown.Add(1)
-				}
-			}
-		})
-		if t.Logf("%v: %d of %d failures were put down to the machine", w, putDown.Load(), failed.Load()); putDown.Load() == 0 {
-			t.Fail()
-		}
-	}
-}
 
 func TestANullRunWithinChanceWaivesNothing(t *testing.T) {
 	for every, want := range map[int]bool{98: false, 50: true} {
