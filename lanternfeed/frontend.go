@@ -147,7 +147,7 @@ func (f *Frontend) Rank(ctx context.Context, r Request) (Reply, error) {
 	}
 	reply, err := f.cfg.Strategy.Serve(ctx, w)
 	if reply.Served != ranking.Baseline {
-		reply.Parts, reply.LastPart = w.arrivals.read()
+		reply.Parts, reply.LastPart = w.arrivals[reply.Served].read()
 	}
 	return reply, err
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // Work is one request's computations, for a [Strategy] to run. Baseline runs at most
-// once, and one plan may run beside it. The plan may outlive the reply.
+// once, and plans may run beside it. They may outlive the reply.
 type Work struct {
 	Request Request
 	// BaselineTook is how long after the request's start Baseline returned.
@@ -23,7 +23,7 @@ type Work struct {
 	frontend *Frontend
 	fetched  ebb.Shared[list]
 	ranked   ebb.Shared[ranking.Ranking]
-	arrivals arrivals
+	arrivals [ranking.NumPlans]arrivals
 }
 
 // PartFunc computes one of a plan's parts.
@@ -146,7 +146,7 @@ func (w *Work) part(ctx context.Context, plan ranking.Plan, placer Placer, part,
 			return scored, fmt.Errorf("%s, part %d of %d: %w", stage, part+1, parts, err)
 		}
 	}
-	w.arrivals.note()
+	w.arrivals[plan].note()
 	return scored, nil
 }
 

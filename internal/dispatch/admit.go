@@ -12,7 +12,8 @@ import (
 // admit decides on a whole plan. Every stage must have a host. A shard's stage has
 // nowhere else to go, and would otherwise fail only after the stages before it had been
 // paid for. So a plan with one is admitted only if its value, times its chance of getting
-// through the work booked there, is above the order's floor.
+// through the work booked there, is worth its price and what
+// the request would get otherwise.
 func (c *Cell) admit(o *order) pb.Verdict {
 	o.stages = make([]stage, len(o.Stages))
 	var total, fixed, divided time.Duration
@@ -32,7 +33,7 @@ func (c *Cell) admit(o *order) pb.Verdict {
 		if or := st.or.supply(c.now); or.intake > sum.intake {
 			sum = or
 		}
-		if sum.hosts == 0 {
+		if sum.hosts == 0 && !st.own.crowded() {
 			return pb.Verdict_VERDICT_NO_HOST
 		}
 		closed = closed || sum.intake != pb.Intake_INTAKE_ALL
@@ -43,13 +44,12 @@ func (c *Cell) admit(o *order) pb.Verdict {
 		return pb.Verdict_VERDICT_BUSY
 	}
 	o.priority = min(o.Value/max(total.Seconds()*1e3, 1e-3), maxPriority)
-	o.window = o.cutoff.Sub(c.now)
-	o.rank = o.cutoff.Add(-scale(o.window, lean*c.odds.edge(o)))
+	o.rank = o.cutoff.Add(-scale(o.cutoff.Sub(c.now), lean*c.odds.edge(o)))
 	if o.begun {
 		return pb.Verdict_VERDICT_ADMITTED
 	}
 
-	if o.Second > 0 && switching > 0 {
+	if o.Second > 0 {
 		o.switchAt = o.cutoff.Add(-scale(window(o.SecondCostNs), usualShare*switchRoom) - 2*o.trip - switchMargin)
 	}
 	score := c.score(o)

@@ -164,7 +164,7 @@ const (
 func (c *Cell) checkService() {
 	var listed, reached bool
 	for _, h := range c.hosts {
-		listed, reached = listed || h.Usable, reached || h.Usable && h.open && !h.silent
+		listed, reached = listed || h.Usable, reached || h.reached()
 	}
 	closed := ""
 	switch {

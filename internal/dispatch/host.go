@@ -27,6 +27,7 @@ type Host struct {
 
 	// The gate's last word, with the jobs sent since added to it.
 	intake          pb.Intake
+	crowded         bool
 	slots           int
 	blocked, owed   time.Duration
 	at              mono.Time // when owed was true
@@ -124,7 +125,7 @@ func (c *Cell) FromGate(now mono.Time, h *Host, m *pb.FromGate) bool {
 
 func (h *Host) hear(now mono.Time, m *pb.FromGate) {
 	h.clock.Hear(now, mono.Time(m.Clock))
-	h.trip, h.intake = window(m.TripNs), m.Intake
+	h.trip, h.intake, h.crowded = window(m.TripNs), m.Intake, m.Crowded
 	h.spare, h.variance = within(float64(m.Spare), leastSpare, float64(h.Cores)), within(float64(m.Variance), 0, maxVariance)
 	h.slots, h.blocked, h.owed, h.at, h.unseen = int(m.Open), window(m.BlockedNs), window(m.OwedNs), now.Add(-h.trip), 0
 	for _, j := range h.jobs {
@@ -173,12 +174,11 @@ func (h *Host) learnPace(now mono.Time, ran, cost time.Duration) {
 	h.pace = within(h.pace, 1/maxPace, maxPace)
 }
 
-// stretch is how many times its cost work takes here on average, with baseline cutting in.
-func (h *Host) stretch() float64 { return 1 / min(h.spare, 1) }
+func (h *Host) reached() bool { return h.Usable && h.open && !h.silent }
 
 // review follows any change to whether a host can be used.
 func (c *Cell) review(h *Host) {
-	using := h.Usable && h.open && !h.silent && h.intake != pb.Intake_INTAKE_NONE
+	using := h.reached() && h.intake != pb.Intake_INTAKE_NONE
 	if using != h.using {
 		h.using = using
 		c.fx.Using(h, using)

@@ -2,9 +2,7 @@ package dispatch
 
 import (
 	"slices"
-	"time"
 
-	"github.com/lanternfeed/ebb/internal/mono"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -13,27 +11,23 @@ func (c *Cell) bind(p *part, h *Host) {
 	o, step, st := p.order, p.step(), p.stage()
 	described := o.Stages[step.Stage]
 	p.dequeue()
-	if len(p.copies) >= int(maxCopies) {
-		c.cancel(p.copies[0])
-	}
 	h.lastJob++
 	j := &job{id: h.lastJob, part: p, host: h, cost: p.cost, size: p.size(), sentAt: c.now}
 	p.copies, h.jobs, h.sentAt = append(p.copies, j), append(h.jobs, j), c.now
 	p.sent++
 	h.add(c.now, j)
 
-	finishBy, rank := p.finishBy, p.rank
-	if st.booking != nil {
-		// The order's other parts need this shard too, and after this one.
-		finishBy = finishBy.Add(-scale(o.unsent(step.Stage), siblingRoom*h.pace/float64(h.Cores*len(h.site.hosts))))
-	}
+	// A replica runs its jobs as they come, which keeps the quick requests quick, but a rescue first.
+	rank := o.rank
 	if p.rescued {
 		rank = min(rank, c.now)
+	} else if h.Opportunistic {
+		rank = c.now.Add(maxWindow)
 	}
 	m := &pb.Job{
 		Id: j.id, Pool: h.Pool, Shard: h.Shard, Plan: o.Plan, Stage: described.Name,
 		Priority: o.priority, Units: o.Size * p.Share, CostNs: int64(p.cost), Begun: o.begun,
-		Sent: int64(h.clock.Least(c.now)), FinishBy: int64(h.clock.Least(finishBy)), Rank: int64(h.clock.Least(rank)),
+		Sent: int64(h.clock.Least(c.now)), FinishBy: int64(h.clock.Least(p.finishBy)), Rank: int64(h.clock.Least(rank)),
 		Call: step.Call, Carries: step.Carries, Sole: len(h.site.hosts) == 1 && st.booking != nil,
 	}
 	if len(step.Carries) > 0 {
@@ -42,27 +36,12 @@ func (c *Cell) bind(p *part, h *Host) {
 	for _, d := range described.Draws {
 		m.Draws = append(m.Draws, &pb.Draw{Cap: d.Cap, Amount: d.Amount * m.Units})
 	}
-	if len(h.site.hosts) > 1 && p.sent < int(maxSends) && !described.Scarce {
+	if len(h.site.hosts) > 1 && p.sent < maxSends && !described.Scarce {
 		m.PatienceNs = int64(scale(h.trip, tripPatience) + leastPatience)
 	}
 	c.fx.ToGate(h, &pb.ToGate{Job: m})
 	c.checkAt = min(c.checkAt, c.now.Add(busyCheck))
 	o.begin()
-	if h.site.hedges(c.now, p, h) {
-		h.site.insert(p)
-	}
-}
-
-// unsent is the cost of the share of a stage that is neither done nor on a host.
-func (o *order) unsent(stage uint32) time.Duration {
-	st := &o.stages[stage]
-	share := 1 - st.done
-	for _, p := range o.parts {
-		if p.step().Stage == stage && len(p.copies) > 0 {
-			share -= p.Share
-		}
-	}
-	return scale(st.cost, max(share, 0))
 }
 
 func (j *job) unbind() {
@@ -100,7 +79,7 @@ func (c *Cell) placeAgain(p *part, s *site) {
 	if p.queuedAt != nil || slices.ContainsFunc(p.copies, func(j *job) bool { return !j.stuck }) {
 		return
 	}
-	if p.sent < int(maxSends) && len(p.refusers) < maxRefusals && slices.ContainsFunc(s.hosts, func(h *Host) bool { return h.using && !p.tried(h) }) {
+	if p.sent < maxSends && len(p.refusers) < maxRefusals && slices.ContainsFunc(s.hosts, func(h *Host) bool { return h.using && !p.tried(h) }) {
 		s.insert(p)
 	} else if len(p.copies) == 0 {
 		if p.rescueAt == Never {
@@ -131,18 +110,4 @@ func (c *Cell) stepDone(p *part, from *Host, m *pb.FromGate) {
 	default:
 		c.drop(o)
 	}
-}
-
-// hedges reports whether a step that has just gone to h should go to a second host too.
-func (s *site) hedges(now mono.Time, p *part, h *Host) bool {
-	if p.rescueAt != Never || h.Opportunistic || len(s.hosts) == 1 || p.sent >= int(maxSends) || p.order.Stages[p.step().Stage].Scarce {
-		return false
-	}
-	live := 0
-	for _, j := range p.copies {
-		if !j.stuck {
-			live++
-		}
-	}
-	return live < 2 && p.finishBy.Sub(now) < scale(p.cost+h.trip, hedgeRoom)
 }

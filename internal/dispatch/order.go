@@ -18,7 +18,6 @@ type order struct {
 	id     uint64
 	trip   time.Duration // to the client and back
 	cutoff mono.Time
-	window time.Duration // from its arrival to the cutoff
 	stages []stage
 
 	priority float64   // value per millisecond of CPU
@@ -117,7 +116,7 @@ func (c *Cell) wake(o *order) {
 		return
 	}
 	if c.now >= o.switchAt {
-		if o.switchAt = Never; o.Value*chanceOf(c.score(o)-switchDoubt) < o.Second*secondOdds+o.Charge*switchCharge {
+		if o.switchAt = Never; o.Value*chanceOf(c.score(o)) < o.Second*secondOdds+o.Charge*switchCharge {
 			c.turnAway(o, pb.Verdict_VERDICT_SWITCH)
 			return
 		}

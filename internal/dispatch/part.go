@@ -23,7 +23,6 @@ type part struct {
 	cost time.Duration
 	// Its answer must be here by finishBy. A plan that has not begun is refused at startBy.
 	finishBy, startBy mono.Time
-	rank              mono.Time
 	// At rescueAt it goes to its stage's other pool, where no baseline can delay it.
 	rescueAt mono.Time
 	rescued  bool
@@ -55,6 +54,14 @@ func (p *part) size() int {
 		size += len(reply)
 	}
 	return size
+}
+
+// spares is 1 if the present step waits only for a second host to try, and otherwise 0.
+func (p *part) spares() int {
+	if p.rescued {
+		return 0
+	}
+	return min(len(p.copies), 1)
 }
 
 func (p *part) tried(h *Host) bool {
@@ -116,24 +123,23 @@ func (c *Cell) startStep(p *part) {
 	trips := max(0, len(o.stages)-1-n-(len(p.Steps)-1-len(p.replies)))
 	p.finishBy = o.cutoff.Add(-st.fixedAfter - scale(st.dividedAfter, p.Share) - time.Duration(trips)*o.trip)
 
-	p.rank = o.rank.Add(-scale(o.window, stageLead*float64(len(o.stages)-1-n)/float64(len(o.stages))))
 	to, own, or := st.own, st.own.supply(c.now), st.or.supply(c.now)
 	switch {
 	case or.hosts == 0:
-	case own.hosts == 0 || o.Stages[n].OrIsCheaper && useCheaper > 0 || own.intake != pb.Intake_INTAKE_ALL && !o.begun:
+	case own.hosts == 0 || o.Stages[n].OrIsCheaper || own.intake != pb.Intake_INTAKE_ALL && !o.begun:
 		to, own = st.or, or
-	case or.opportunistic && !own.opportunistic && rescue > 0:
-		p.rescueAt = p.finishBy.Add(-scale(p.cost, or.pace*rescueRoom) - or.trip - rescueMargin)
+	case or.opportunistic && !own.opportunistic:
+		p.rescueAt = p.finishBy.Add(-scale(p.cost, or.pace) - or.trip - rescueMargin)
 		// A try that could not be over by then is not worth making.
-		if c.now.Add(scale(p.cost, own.pace*tryRoom)+own.trip) > p.rescueAt || st.or.wanting(c.now) {
+		if c.now.Add(scale(p.cost, own.pace)+own.trip) > p.rescueAt {
 			to, own, p.rescued, p.rescueAt = st.or, or, true, Never
 		}
 	}
 	if own.hosts == 0 {
-		c.strand(p)
+		c.strand(p, to)
 		return
 	}
-	p.startBy = min(p.finishBy.Add(-scale(p.cost, own.pace*startRoom)-own.trip-startMargin), c.now.Add(max(scale(window(o.Stages[n].CostNs), leadWait), leastLeadWait)))
+	p.startBy = min(p.finishBy.Add(-scale(p.cost, own.pace)-own.trip-startMargin), c.now.Add(max(scale(window(o.Stages[n].CostNs), leadWait), leastLeadWait)))
 	to.insert(p)
 	c.feed(to)
 	if c.shed(to); !o.over {
@@ -166,9 +172,13 @@ func (c *Cell) attend(p *part) {
 	}
 }
 
-// strand is for a part whose site has no host left.
-func (c *Cell) strand(p *part) {
-	if p.dequeue(); len(p.copies) == 0 {
+// strand is for a part whose site has no host left that takes work.
+func (c *Cell) strand(p *part, s *site) {
+	switch p.dequeue(); {
+	case len(p.copies) > 0:
+	case s.crowded():
+		c.drop(p.order)
+	default:
 		c.lose(p.order)
 	}
 }

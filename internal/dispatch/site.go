@@ -77,23 +77,17 @@ func (s *site) supply(now mono.Time) (sum supply) {
 	return sum
 }
 
-// wanting reports whether a site is about to have a core with nothing to do.
-func (s *site) wanting(now mono.Time) bool {
-	return len(s.queue) < int(wantingQueue) && slices.ContainsFunc(s.hosts, func(h *Host) bool { return h.using && h.wait(now) <= wantingWait })
+// crowded reports whether a site has a host that baseline has closed for now, which is no loss of capacity.
+func (s *site) crowded() bool {
+	return s != nil && slices.ContainsFunc(s.hosts, func(h *Host) bool { return h.reached() && h.crowded })
 }
 
 // byTurn orders a queue. Plans that have begun go before all others, so that work
-// begun is work finished. The rest compete on value.
+// begun is work finished, and of those, steps that are on no host yet. The rest compete on value.
 func byTurn(a, b *part) int {
 	switch {
 	case a.order.begun && b.order.begun:
-		if x, y := len(a.copies) > 0 && !a.rescued, len(b.copies) > 0 && !b.rescued; x != y && firstsFirst > 0.5 {
-			if x {
-				return 1
-			}
-			return -1
-		}
-		return cmp.Compare(a.rank, b.rank)
+		return cmp.Or(cmp.Compare(a.spares(), b.spares()), cmp.Compare(a.order.rank, b.order.rank))
 	case a.order.begun:
 		return -1
 	case b.order.begun:
@@ -136,7 +130,7 @@ func (c *Cell) feed(s *site) {
 			c.bind(p, h)
 			i = 0
 		case again == Never && s.supply(c.now).hosts == 0:
-			c.strand(p)
+			c.strand(p, s)
 			i = 0
 		default:
 			c.starve(s, again)
@@ -157,11 +151,7 @@ func (c *Cell) pick(s *site, p *part) (best *Host, again mono.Time) {
 		wait, run := h.wait(c.now), scale(p.cost, h.paceAt(c.now))
 		// With no other host to wait for, the gate's own queue is the better place. A
 		// rescue is more urgent than what a replica has, and takes its core.
-		lead := feedAhead
-		if !h.Opportunistic && len(p.copies) < int(aheadCopies) {
-			lead = max(lead, scale(min(p.finishBy, p.rescueAt).Sub(c.now), slackAhead))
-		}
-		if ahead := wait - lead; ahead > 0 && !p.rescued && (len(s.hosts) > 1 || !p.order.begun) {
+		if ahead := wait - feedAhead; ahead > 0 && !p.rescued && (len(s.hosts) > 1 || !p.order.begun) {
 			if h.blocked == 0 {
 				again = min(again, c.now.Add(ahead))
 			}
@@ -171,7 +161,7 @@ func (c *Cell) pick(s *site, p *part) (best *Host, again mono.Time) {
 			continue
 		}
 		// Among equals, the host that has gone longest without a job.
-		if takes := wait + scale(run, 1+(h.stretch()-1)*exposure) + h.trip - scale(min(c.now.Sub(h.sentAt), turnAge), turnWeight); best == nil || takes < least {
+		if takes := wait + run + h.trip - scale(min(c.now.Sub(h.sentAt), turnAge), turnWeight); best == nil || takes < least {
 			best, least = h, takes
 		}
 	}
@@ -187,16 +177,16 @@ func (c *Cell) shed(s *site) {
 	if sum.hosts == 0 {
 		return
 	}
-	var hopeless []*order
+	var late []*order
 	ahead := sum.blocked + sum.owed
 	for _, p := range s.queue {
 		if !p.order.begun && c.now.Add(scale(ahead, shedShare/sum.spare)) > p.startBy {
-			hopeless = append(hopeless, p.order)
+			late = append(late, p.order)
 			continue
 		}
 		ahead += scale(p.cost, sum.pace)
 	}
-	for _, o := range hopeless {
+	for _, o := range late {
 		c.drop(o)
 	}
 }

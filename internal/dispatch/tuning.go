@@ -3,81 +3,84 @@ package dispatch
 import (
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/knob"
+	"github.com/lanternfeed/ebb/internal/lanewire"
 )
 
+// Limits. Work that would pass one is refused at once.
 const (
-	MaxOrders       = 1 << 16
-	MaxClientOrders = 1 << 14
-	MaxParts        = 1024
-	MaxHeld         = 256 << 20
-	MaxClientHeld   = 64 << 20
+	// MaxOrders and MaxClientOrders limit the orders of a cell and of one client, and MaxParts an order's unanswered parts.
+	MaxOrders, MaxClientOrders, MaxParts = 1 << 16, 1 << 14, 1024
+	// MaxHeld and MaxClientHeld limit the bytes of orders, calls and replies that are kept.
+	MaxHeld, MaxClientHeld = 256 << 20, 64 << 20
 
 	maxStages, maxDraws, maxPlans = 16, 8, 256
 	maxOrderSize, maxBesideCalls  = 32 << 10, 16 << 10
-	stepOverhead                  = 256
-	FirstRedial, LastRedial       = 20 * time.Millisecond, 500 * time.Millisecond
-	maxJob                        = 4<<20 + 32<<10
-	maxUnseen                     = 2 << 20
-	maxWindow                     = time.Minute
-	maxPriority                   = 1e12
-	maxPace                       = 100.0
-	leastSpare, maxVariance       = 0.01, 1e3
-	leastLease                    = 700 * time.Millisecond
+	maxJob                        = lanewire.MaxEncoded
+	// stepOverhead is the memory of a step, beyond its bytes.
+	stepOverhead = 256
+	// maxUnseen is the bytes that may be on their way to a gate, beyond one job.
+	maxUnseen = 2 << 20
 
-	busyCheck, idleCheck    = 5 * time.Millisecond, 100 * time.Millisecond
-	busyQuiet, idleQuiet    = 25 * time.Millisecond, 250 * time.Millisecond
-	answerWithin            = 20 * time.Millisecond
-	paceGain, paceMemory    = 0.15, 2 * time.Second
-	feedDepth               = 4
-	maxRefusals             = 3
-	turnAge                 = 20 * time.Millisecond
-	usualShare              = 0.25
+	// Whatever a peer says is held within these.
+	maxWindow               = time.Minute
+	maxPriority, maxPace    = 1e12, 100.0
+	leastSpare, maxVariance = 0.01, 1e3
+)
+
+// Watching gates.
+const (
+	// FirstRedial and LastRedial bound the pause before a gate is dialed again.
+	FirstRedial, LastRedial = 20 * time.Millisecond, 500 * time.Millisecond
+	// With less than leastLease left, clients are sent elsewhere. Their own attempts fade from about then.
+	leastLease = 700 * time.Millisecond
+	// A gate is asked for a sign of life after busyQuiet if it has jobs, and otherwise after
+	// idleQuiet. It has answerWithin to give one. Each is beyond its round trips.
+	busyQuiet, idleQuiet = 25 * time.Millisecond, 250 * time.Millisecond
+	answerWithin         = 20 * time.Millisecond
+	busyCheck, idleCheck = 5 * time.Millisecond, 100 * time.Millisecond
+	// A host's pace rests on its last few jobs, and is forgotten over paceMemory.
+	paceGain, paceMemory = 0.15, 2 * time.Second
+)
+
+// Admission. Harvest is flat around all of these, and journal/dispatcher.md has what each rule gains.
+const (
+	// whole is a share that counts as all of a stage, and usualShare a part's before the plan has said.
+	whole, usualShare = 0.999, 0.25
+	// A stage with hosts to choose from takes about beforeStretch times its parts' cost.
+	beforeStretch = 2.5
+	// Work that an order would go ahead of counts for behindWeight, since it is delayed in turn.
+	behindWeight = 0.7
+	// A stage's cost is uncertain by leastDoubt of itself.
+	leastDoubt = 0.3
+	// An order needs leastChance to be admitted, and is dropped under hopeless.
+	leastChance, hopeless = 0.3, 0.08
+	// A plan that fails uses only some of what it is charged for: chargeShare from its
+	// start, and switchCharge from the last moment for a second choice.
+	chargeShare, switchCharge = 0.6, 0.25
+	// A second choice made at that moment is had secondOdds as often as a first. It needs
+	// switchRoom times its cost, and switchMargin for its wait.
+	secondOdds, switchRoom, switchMargin = 0.75, 1.2, 4500 * time.Microsecond
+	// Chances are learned in classes of the score, from oddsMemory of orders and a prior worth oddsPrior.
 	scoreClasses, scoreStep = 16, 0.33
-	oddsMemory              = 4 * time.Second
-	usualGain               = 1.0 / 32
-	leastDoubt              = 0.3
-	leastLeadWait           = 10 * time.Millisecond
+	oddsMemory, oddsPrior   = 4 * time.Second, 10
+	// An order of e times the usual priority ranks as if its cutoff were sooner by lean of its time.
+	lean, usualGain = 0.35, 1.0 / 32
 )
 
-var (
-	wantingQueue = knob.F("wantingQueue", 1)
- wantingWait = knob.D("wantingWait", 1.5)
-	switching     = knob.F("switching", 1)
-	switchDoubt   = knob.F("switchDoubt", 0)
-	secondOdds    = knob.F("secondOdds", 0.75)
-	switchCharge  = knob.F("switchCharge", 0.25)
-	switchRoom    = knob.F("switchRoom", 1.2)
-	chargeShare   = knob.F("chargeShare", 0.6)
-	hopeless      = knob.F("hopeless", 0.08)
-	firstsFirst   = knob.F("firstsFirst", 1)
-	switchMargin  = knob.D("switchMargin", 4.5)
-	stageLead     = knob.F("stageLead", 0)
-	slackAhead    = knob.F("slackAhead", 0.2)
-	aheadCopies   = knob.F("aheadCopies", 1)
-	feedAhead     = knob.D("feedAhead", 1)
-	exposure      = knob.F("exposure", 0.5)
-	turnWeight    = knob.F("turnWeight", 0.02)
-	shedShare     = knob.F("shedShare", 0.6)
-	lean          = knob.F("lean", 0.35)
-	beforeStretch = knob.F("beforeStretch", 2.5)
-	behindWeight  = knob.F("behindWeight", 0.7)
-	leastChance   = knob.F("leastChance", 0.3)
-	oddsPrior     = knob.F("oddsPrior", 10)
-	useCheaper    = knob.F("useCheaper", 1)
-	rescue        = knob.F("rescue", 1)
-	rescueRoom    = knob.F("rescueRoom", 1.05)
-	rescueMargin  = knob.D("rescueMargin", 1.4)
-	tryRoom       = knob.F("tryRoom", 1)
-	startRoom     = knob.F("startRoom", 1)
-	startMargin   = knob.D("startMargin", 1)
-	leadWait      = knob.F("leadWait", 1.7)
-	maxCopies     = knob.F("maxCopies", 4)
-	maxSends      = knob.F("maxSends", 4)
-	siblingRoom   = knob.F("siblingRoom", 0.6)
-	tripPatience  = knob.F("tripPatience", 1.7)
-	leastPatience = knob.D("leastPatience", 1)
+// Binding.
+const (
+	// A job is sent to arrive feedAhead before its core is free. That covers a late timer.
+	feedAhead = time.Millisecond
+	// feedDepth is how many parts that no host will take are passed over.
+	feedDepth = 4
+	// A host counts as nearer by turnWeight of the time since its last job, up to turnAge.
+	turnAge, turnWeight = 20 * time.Millisecond, 0.02
+	// However far off the cutoff is, a plan waits for its first core only leadWait times
+	// that stage's usual cost. It is refused at once if shedShare of the work ahead would take longer.
+	leadWait, leastLeadWait, shedShare = 1.7, 10 * time.Millisecond, 0.6
+	// startMargin and rescueMargin are for the wait on the host, and for the jitter of the trip.
+	startMargin, rescueMargin = time.Millisecond, 1500 * time.Microsecond
+	// A step goes to another host once baseline should keep it waiting for tripPatience round trips and leastPatience.
+	tripPatience, leastPatience = 1.7, time.Millisecond
+	maxSends, maxRefusals       = 4, 3
 )
-
-const whole = 0.999
-var hedgeRoom = knob.F("hedgeRoom", 0)

@@ -4,17 +4,16 @@ import (
 	"math"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/knob"
 	"github.com/lanternfeed/ebb/internal/mono"
 )
 
-var (
+const (
 	// partShare is how much of the time left the longest part should take. A part
 	// that meets no baseline varies less, and may take lonePartShare.
-	partShare, lonePartShare = knob.F("partShare", 0.07), knob.F("lonePartShare", 0.22)
+	partShare, lonePartShare = 0.07, 0.22
 	// However far off the cutoff is, a plan paces itself to end within dawdle times its usual cost.
 	// One that dawdles holds its reply for longer, and gains nothing.
-	dawdle, leastDawdle = knob.F("dawdle", 1.5), knob.D("leastDawdle", 30)
+	dawdle, leastDawdle = 1.5, 30 * time.Millisecond
 )
 
 // leastPart is about ten times what a part's frames cost.

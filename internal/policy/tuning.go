@@ -40,10 +40,10 @@ const (
 
 // Budgets. Prices aim attempted cost at overbooking x share x spare capacity.
 const (
-	// Gates auction their cores and an attempt that loses burns nothing, so asking
-	// for more than there is keeps replicas busy between arrivals. On reserved hosts
-	// even a losing ticket takes CPU from baseline, but a refused booking is one short
-	// exchange, and lets a shard choose. Limits and caps are never overbooked.
+	// The dispatcher refuses what it has no room for, which burns nothing. So asking for more
+	// than there is keeps replicas busy between arrivals, and lets a shard choose. Limits and
+	// caps are never overbooked.
+	overbookOpportunistic, overbookReserved, overbookSharded = 1.15, 1.0, 1.2
 
 	firstShareOpportunistic = 1.0
 	firstShareReserved      = 0.8

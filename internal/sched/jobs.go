@@ -20,7 +20,7 @@ func (s *Scheduler) take(now mono.Time, l *lane, m *pb.Job) {
 	}
 	j.cost = s.costs.expect(now, m)
 	at := len(s.jobs)
-	for at > 0 && s.jobs[at-1].Rank > m.Rank && (preempt > 0 || !s.jobs[at-1].started) {
+	for at > 0 && s.jobs[at-1].Rank > m.Rank {
 		at--
 	}
 	if s.jobs = slices.Insert(s.jobs, at, j); len(s.jobs) <= MaxHeld*s.cfg.Cores {
@@ -109,7 +109,7 @@ func (s *Scheduler) runJobs(now mono.Time, free int) {
 		if !s.pinned(j) {
 			free--
 		}
-		if patience := window(j.PatienceNs); !hasCore && !j.stuck && patience > 0 && s.ServesBaseline() && s.blockedFor(-free) > patience+time.Duration(handShare*float64(j.ran)) {
+		if patience := window(j.PatienceNs); !hasCore && !j.stuck && patience > 0 && s.ServesBaseline() && s.blockedFor(-free) > patience {
 			j.stuck = true
 			s.mention(j, &pb.FromGate{News: pb.JobNews_JOB_NEWS_STUCK})
 		}

@@ -16,6 +16,7 @@ type news struct {
 	credit, rate float64 // in frames, and a second
 	// Until interest, dispatchers hear of baseline's comings and goings.
 	interest mono.Time
+	// sole is as in the last job.
 	sole bool
 	// watching is set while the next of those would be told at once.
 	watching bool
@@ -36,7 +37,7 @@ func (n *news) settle(dt time.Duration, idleCores float64) {
 // stance is the host's state, as coarsely as is worth a frame.
 type stance struct {
 	intake pb.Intake
-	// level is the cores that baseline leaves, or below zero the order of magnitude of its queue.
+	// level is the cores that baseline leaves, or for a sole host the order of magnitude of its queue.
 	level int
 }
 
@@ -48,14 +49,12 @@ func (s *Scheduler) stance(now mono.Time) stance {
 	switch {
 	case intake == pb.Intake_INTAKE_NONE:
 		return stance{}
-	case s.news.sole && soleStep > 0:
-		return stance{intake, -bits.Len(uint(max(-free, 0) / int(soleStep)))}
+	case s.news.sole:
+		return stance{intake, bits.Len(uint(max(-free, 0) / 2))}
 	case free-len(s.jobs) >= mostOpen:
 		return stance{intake, plenty}
-	case free > 0:
-		return stance{intake, free}
 	}
-	return stance{intake, -bits.Len(uint(-free/2)) * int(newsLevels)}
+	return stance{intake, max(free, 0)}
 }
 
 // freeToTell is the cores that baseline leaves. Once nobody will be told of a change, it is never none.
@@ -107,6 +106,7 @@ func (s *Scheduler) tell(now mono.Time, l *lane, m *pb.FromGate) {
 	l.told = s.stance(now)
 	free, busy := s.freeToTell(now), 1-s.usage.idleShare(s.cfg.Cores)
 	m.Clock, m.Intake, m.Seen, m.TripNs = int64(now), l.told.intake, l.seen, int64(l.trip)
+	m.Crowded = s.crowded && s.leaveAt == 0
 	m.Spare = float32(s.usage.spareCores())
 	m.Variance = float32(spread * busy * float64(s.cfg.Cores) * s.usage.callTime().Seconds())
 	if m.Open = uint32(max(0, free-len(s.jobs))); m.Open == 0 {

@@ -1,14 +1,6 @@
 package sched
 
-import (
-	"github.com/lanternfeed/ebb/internal/knob"
-	"time"
-)
-
-var newsShare = knob.F("newsShare", 0.01)
-var handShare = knob.F("handShare", 1)
-var preempt = knob.F("preempt", 1)
-var newsLevels = knob.F("newsLevels", 0)
+import "time"
 
 // MaxHeld limits the jobs that a gate holds for each core. Past it, the one of least value goes.
 const MaxHeld = 256
@@ -34,7 +26,8 @@ const (
 	// closedPoll is how often a host that is turning work away looks whether it need not.
 	closedPoll = 10 * time.Millisecond
 
-	// A frame costs about newsCost.
+	// Frames that only say how the host is may take newsShare of its idle time, at about newsCost each.
+	newsShare = 0.01
 	newsCost  = 15 * time.Microsecond
 	newsBurst = 8
 	// Dispatchers are told of free cores up to mostOpen, and only within interestFor of a job.
@@ -79,4 +72,3 @@ const (
 	collectingMemory = time.Minute
 	garbageMemory    = 500 * time.Millisecond
 )
-var soleStep = knob.F("soleStep", 2)

@@ -114,7 +114,7 @@ func (e *Estimator) Estimates() *ebbv1.Estimates {
 	for i, cell := range cells {
 		readings[i] = e.cells[cell].read(largestHint)
 	}
-	if commonLean > 0 {shareLean(readings)}
+	shareLean(readings)
 	out := &ebbv1.Estimates{}
 	for i, cell := range cells {
 		// A caller's segment may be any bytes. Protobuf would refuse the whole message for one that is not text.

@@ -1,19 +1,20 @@
 package uplift
 
-import "github.com/lanternfeed/ebb/internal/knob"
-
 // One caller makes all the hints, so how far a plan's own hint deserves trust over the
 // peer hint is much the same in every cell. Alone, a cell takes minutes to learn that.
 // So each cell's lean is taken to be a common one, with a variance of commonLean, plus ownLean of its own.
-var commonLean, ownLean = knob.F("commonLean", 0.5), knob.F("ownLean", 0.05)
+const commonLean, ownLean = 0.5, 0.05
 
 // leanEvidence is what records say of a lean, with no prior in it: a precision, and that times the estimate.
 type leanEvidence struct{ precision, weighted float64 }
 
+// sharesLean is false for a cell whose hints are missing or wrong, where a lean means something else.
+func (r *reading) sharesLean() bool { return r.hintsHold > 0.5 && r.cov[2][2] > 0 }
+
 // leanEvidence divides the cell's own prior out of its reading.
 func (r *reading) leanEvidence() leanEvidence {
 	precision := 1/r.cov[2][2] - 1/openLean
-	if !(precision > 0) {
+	if !r.sharesLean() || !(precision > 0) {
 		return leanEvidence{}
 	}
 	return leanEvidence{precision, r.mean[2] / r.cov[2][2]}
@@ -34,14 +35,13 @@ func shareLean(readings []reading) {
 	}
 	for i := range readings {
 		r := &readings[i]
-		if !(r.cov[2][2] > 0 && r.cov[2][2] <= openLean) {
-			continue // It has no hints, or they are far from holding.
+		if !r.sharesLean() {
+			continue
 		}
 		own := r.leanEvidence()
 		others := all.precision - own.ofCommon().precision
 		prior, precision := (all.weighted-own.ofCommon().weighted)/others, 1/(1/others+ownLean)
 		lean := (prior*precision + own.weighted) / (precision + own.precision)
-		lean = min(max(lean, min(r.mean[2], -1)), max(r.mean[2], 1))
-		r.mean = r.mean.plus(vector{r.cov[0][2], r.cov[1][2], r.cov[2][2]}.times((lean - r.mean[2]) / r.cov[2][2]))
+		r.mean[2] = min(max(lean, min(r.mean[2], -1)), max(r.mean[2], 1))
 	}
 }

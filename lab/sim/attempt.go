@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/lanternfeed/ebb/internal/choose"
-	"github.com/lanternfeed/ebb/internal/knob"
 	"github.com/lanternfeed/ebb/internal/mono"
 	"github.com/lanternfeed/ebb/internal/place"
 	"github.com/lanternfeed/ebb/lab/scenario"
@@ -12,8 +11,6 @@ import (
 	"github.com/lanternfeed/ebb/lanternfeed/ranking"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
-
-var chain = knob.F("chain", 1)
 
 // attempt makes the calls of one Lanternfeed plan through the shipped client code.
 type attempt struct {
@@ -88,7 +85,7 @@ func (a *attempt) advance(i int) {
 		p.waiting = true
 	default:
 		var steps []*pb.Step
-		for n := p.next; n == p.next || chain > 0 && n < len(a.stages) && !a.needsBaseline(n); n++ {
+		for n := p.next; n == p.next || n < len(a.stages) && !a.needsBaseline(n); n++ {
 			call := payload{request: r.ID, plan: a.plan, stage: scenario.Stage(a.stages[n]), part: i + 1, size: r.Size / float64(len(a.parts))}
 			if call.stage == scenario.StageUpstream {
 				call.candidates = ranking.Request{Size: r.Size}.Extra(ranking.Plan(a.plan)).Part(i, len(a.parts)).Len()

@@ -1192,6 +1192,8 @@ type FromGate struct {
 	Reply  []byte `protobuf:"bytes,13,opt,name=reply,proto3" json:"reply,omitempty"`
 	Failed bool   `protobuf:"varint,14,opt,name=failed,proto3" json:"failed,omitempty"`
 	RanNs  int64  `protobuf:"varint,15,opt,name=ran_ns,json=ranNs,proto3" json:"ran_ns,omitempty"`
+	// It takes no work only because baseline nearly fills it.
+	Crowded bool `protobuf:"varint,18,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	// Answers a ping. A gate that talks may still hear nothing.
 	Pong          bool `protobuf:"varint,16,opt,name=pong,proto3" json:"pong,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1333,6 +1335,13 @@ func (x *FromGate) GetRanNs() int64 {
 	return 0
 }
 
+func (x *FromGate) GetCrowded() bool {
+	if x != nil {
+		return x.Crowded
+	}
+	return false
+}
+
 func (x *FromGate) GetPong() bool {
 	if x != nil {
 		return x.Pong
@@ -1428,7 +1437,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x04call\x18\x0f \x01(\fR\x04call\x12'\n" +
 	"\acarries\x18\x10 \x03(\v2\r.ebb.v1.CarryR\acarries\x12\x18\n" +
 	"\areplies\x18\x11 \x03(\fR\areplies\x12\x12\n" +
-	"\x04sole\x18\x12 \x01(\bR\x04sole\"\x97\x03\n" +
+	"\x04sole\x18\x12 \x01(\bR\x04sole\"\xb1\x03\n" +
 	"\bFromGate\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x12\n" +
 	"\x04gate\x18\x02 \x01(\x06R\x04gate\x12&\n" +
@@ -1446,7 +1455,8 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x04news\x18\f \x01(\x0e2\x0f.ebb.v1.JobNewsR\x04news\x12\x14\n" +
 	"\x05reply\x18\r \x01(\fR\x05reply\x12\x16\n" +
 	"\x06failed\x18\x0e \x01(\bR\x06failed\x12\x15\n" +
-	"\x06ran_ns\x18\x0f \x01(\x03R\x05ranNs\x12\x12\n" +
+	"\x06ran_ns\x18\x0f \x01(\x03R\x05ranNs\x12\x18\n" +
+	"\acrowded\x18\x12 \x01(\bR\acrowded\x12\x12\n" +
 	"\x04pong\x18\x10 \x01(\bR\x04pong*\x88\x01\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x14\n" +
