@@ -2,9 +2,7 @@ package desk
 
 import (
 	"context"
-	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/dispatch"
@@ -13,9 +11,6 @@ import (
 	"github.com/lanternfeed/ebb/internal/mono"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
-
-// restless is about how long it takes to read and decide on a frame that was already waiting.
-const restless = 15 * time.Microsecond
 
 // cell is the I/O around one cell's scheduler.
 type cell struct {
@@ -27,8 +22,7 @@ type cell struct {
 	clients int
 	left    mono.Time
 
-	out     link.Outbox
-	wroteAt atomic.Int64 // a mono.Time
+	out link.Outbox
 
 	mu    sync.Mutex // guards the rest; frames are only queued under it
 	core  *dispatch.Cell
@@ -52,24 +46,13 @@ func (d *Desk) newCell(name string) *cell {
 // step runs f on the scheduler, and sends what it has decided.
 func (c *cell) step(f func(now mono.Time)) {
 	c.decide(f)
-	c.flush()
+	c.out.Flush()
 }
 
 // hear is step for a frame. What it decides waits for the frames that came in the same read.
 func (c *cell) hear(from *link.Conn, kind byte, f func(now mono.Time)) {
 	if c.decide(f); !from.Holds(kind) {
-		c.flush()
-	}
-}
-
-// flush first lets the other connections' readers run if the cell has had no rest
-// since it last wrote. So the busier it is, the more frames share a write.
-func (c *cell) flush() {
-	if mono.Now().Sub(mono.Time(c.wroteAt.Load())) < restless {
-		runtime.Gosched()
-	}
-	if c.out.Flush() {
-		c.wroteAt.Store(int64(mono.Now()))
+		c.out.Flush()
 	}
 }
 

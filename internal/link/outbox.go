@@ -25,12 +25,10 @@ func (o *Outbox) Put(q *Queue, kind byte, m proto.Message, size int) {
 }
 
 // Flush sends all that has been put, in one write for each Queue. It never waits for a peer.
-func (o *Outbox) Flush() (sent bool) {
+func (o *Outbox) Flush() {
 	for q := o.take(); q != nil; q = o.take() {
 		q.flush()
-		sent = true
 	}
-	return sent
 }
 
 func (o *Outbox) take() (q *Queue) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb"
+	"github.com/lanternfeed/ebb/internal/stack"
 	"github.com/lanternfeed/ebb/internal/token"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/trace"
@@ -52,6 +53,7 @@ func (o *outcomes) expect(sdk *ebb.Client, request uint64, tok string, outcome t
 		o.pending.Add(1)
 		var timer *time.Timer
 		timer = time.AfterFunc(outcome.Delay+i*duplicateAfter, func() {
+			stack.Grow()
 			o.mu.Lock()
 			defer o.mu.Unlock()
 			delete(o.delayed, timer)
