@@ -32,7 +32,7 @@ func (t racer) RoundTrip(r *http.Request) (*http.Response, error) {
 		r.Body = io.NopCloser(bytes.NewReader(body))
 	}
 	res, err := ebb.Do(r.Context(), t.client, ebb.Request{Endpoint: "home", User: r.Header.Get("Ebb-User")},
-		func(context.Context) (*http.Response, error) { return t.baseline.RoundTrip(r) }, nil) //nolint:bodyclose // the reverse proxy does
+		func(context.Context) (*http.Response, error) { return t.baseline.RoundTrip(r) }, nil)
 	if err == nil {
 		res.Value.Header.Set("Ebb-Label", string(res.Label))
 	}
