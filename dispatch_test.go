@@ -226,7 +226,7 @@ func TestExtraWorkThroughADispatcher(t *testing.T) {
 				}
 				return all, nil
 			}})
-			if res.Label == ebb.Enhanced && (unanswered > 0 || !hasty && res.Value != "rrrr") {
+			if res.Label == ebb.Enhanced && (unanswered > 0 || res.Value != "rrrr") {
 				t.Errorf("with a timeout of %v and %d calls unanswered, %q was served", timeout, unanswered, res.Value)
 			}
 			return res

@@ -47,9 +47,13 @@ func (r *race[T]) pursueLocked() {
 	}
 	plan, value := r.plans.named(d.Plan.Name), new(T)
 	r.value = value
-	go (&scope{attempt: a, share: 1}).run(a.ctx, func(ctx context.Context) (err error) { //nolint:errcheck // The attempt has the error.
+	whole := &scope{attempt: a, share: 1}
+	go whole.run(a.ctx, func(ctx context.Context) (err error) { //nolint:errcheck // The attempt has the error.
 		stack.Grow()
 		if *value, err = plan(ctx); err == nil {
+			err = whole.moveOn(0)
+		}
+		if err == nil {
 			a.succeed()
 		}
 		return err

@@ -1,7 +1,6 @@
 package ebb
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +23,13 @@ type scope struct {
 	attempt *attempt
 	share   float64
 	last    atomic.Uint64 // the gate that answered last
+
+	mu sync.Mutex // guards the rest
+	// open counts the scope's own calls in progress. Once it has passed one, the scope has fanned out.
+	open   int
+	fanned bool
+	// timeout is a context with a deadline of the plan's own, under which calls fanned out.
+	timeout context.Context
 }
 
 type scopeKey struct{}
@@ -49,30 +55,63 @@ func (s *scope) run(ctx context.Context, f func(context.Context) error) (err err
 			s.fail(err)
 		}
 	}()
-	return f(context.WithValue(ctx, scopeKey{}, s))
+	if err = f(context.WithValue(ctx, scopeKey{}, s)); err != nil {
+		return err
+	}
+	return s.moveOn(0)
 }
 
 func (s *scope) fail(err error) { s.attempt.fail(err, s.last.Swap(0)) }
-
-// closeCall is how long before its own deadline a call must end. A plan that is watching
-// the same deadline might not see a later answer, and go on without it.
-const closeCall = time.Millisecond
 
 // track runs a call or a split, which the plan must not return without.
 func (s *scope) track(ctx context.Context, f func() error) error {
 	a := s.attempt
 	a.track(1)
-	err := f()
-	own, _ := ctx.Deadline()
-	if cutoff, _ := a.ctx.Deadline(); err == nil && (ctx.Err() != nil || !own.IsZero() && own.Before(cutoff) && time.Until(own) < closeCall) {
+	err := s.moveOn(1)
+	if err == nil {
+		err = f()
+	}
+	if err == nil && ctx.Err() != nil {
 		s.last.Store(0)
-		err = status.FromContextError(cmp.Or(ctx.Err(), context.DeadlineExceeded)).Err()
+		err = status.FromContextError(ctx.Err()).Err()
 	}
 	if err != nil {
 		s.fail(err)
 		return err
 	}
+	s.ended(ctx)
 	a.track(-1)
+	return nil
+}
+
+// ended notes a call that ended well.
+func (s *scope) ended(ctx context.Context) {
+	own, limited := ctx.Deadline()
+	cutoff, _ := s.attempt.ctx.Deadline()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.open--; limited && own.Before(cutoff) && (s.fanned || time.Until(own) < closeCall) {
+		s.timeout = ctx
+	}
+}
+
+// closeCall is how near its own deadline an answer may go unseen, even with no other call beside it.
+const closeCall = time.Millisecond
+
+// moveOn notes that the scope begins so many calls, waits for baseline or returns. It fails if
+// the timeout of a fan-out passed first: the plan may have taken that for its cue, with answers unread.
+func (s *scope) moveOn(calls int) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.timeout != nil && errors.Is(s.timeout.Err(), context.DeadlineExceeded) {
+		s.last.Store(0)
+		return status.FromContextError(context.DeadlineExceeded).Err()
+	}
+	if s.open == 0 {
+		s.timeout = nil
+	}
+	s.open += calls
+	s.fanned = s.fanned || s.open > 1
 	return nil
 }
 

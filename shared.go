@@ -30,6 +30,9 @@ func (s *Shared[T]) Publish(value T) {
 
 // Wait returns the value once it is published, or ctx's error.
 func (s *Shared[T]) Wait(ctx context.Context) (T, error) {
+	if plan := scopeOf(ctx); plan != nil {
+		_ = plan.moveOn(0) // It fails again when the plan returns.
+	}
 	s.mu.Lock()
 	if s.published {
 		defer s.mu.Unlock()
