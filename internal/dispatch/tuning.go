@@ -81,6 +81,6 @@ const (
 	// startMargin and rescueMargin are for the wait on the host, and for the jitter of the trip.
 	startMargin, rescueMargin = time.Millisecond, 1500 * time.Microsecond
 	// A step goes to another host once baseline should keep it waiting for tripPatience round trips and leastPatience.
-	tripPatience, leastPatience = 1.7, time.Millisecond
-	maxSends, maxRefusals       = 4, 3
+	tripPatience, leastPatience = 2, 2 * time.Millisecond
+	maxSends, maxRefusals       = 3, 3
 )
