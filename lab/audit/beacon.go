@@ -69,9 +69,11 @@ func (l link) witness(d diary, work func(*recorder) error) error {
 	watching.Go(func() { out.noteStalls(ctx) })
 	watching.Go(func() {
 		var latest instant
-		heard := make([]instant, len(l.Beacons))
+		heard, told := make([]instant, len(l.Beacons)), make([]instant, len(l.Beacons))
 		pingErr = ping(ctx, l.Beacons, func(peer int, e echo) {
-			heard[peer] = now()
+			if e.Contact > told[peer] {
+				heard[peer], told[peer] = now(), e.Contact
+			}
 			for other, at := range heard {
 				if at != 0 && e.Asked.sub(at) > lostAfter {
 					heard[other] = 0

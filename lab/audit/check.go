@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -54,7 +55,7 @@ func (f *finding) verdict() string {
 func (l limits) check(h history) []finding {
 	return []finding{
 		l.noFailures(h), purity(h), decay(h), l.underCap(h), stopHolds(h),
-		durability(h), freshReads(h), oneLeader(h), recovery(h), l.takeover(h),
+		durability(h), freshReads(h), oneLeader(h), recovery(h), l.takeover(h), l.noLateWork(h),
 	}
 }
 
@@ -114,7 +115,7 @@ func (l limits) noFailures(h history) finding {
 	return f
 }
 
-// purity: each reply is exactly what its label says, and gates finished all of an enhanced one.
+// purity: each reply is exactly what its label says, gates finished all of an enhanced one, and no shard ran another's part.
 func purity(h history) finding {
 	f := finding{promise: "purity"}
 	type stageOf struct {
@@ -123,6 +124,9 @@ func purity(h history) finding {
 	}
 	finished := map[stageOf]uint{} // A bit for each item.
 	for _, r := range h.runs() {
+		if strings.HasPrefix(r.Stage, shardedStage) && r.Stage != onShard(shardedStage, shardOf(r.ID)) {
+			f.breach("request %d is of shard %s, but ran %s", r.ID, shardOf(r.ID), r.Stage)
+		}
 		if r.Finished {
 			finished[stageOf{r.ID, r.Stage}] |= 1<<r.High - 1<<r.Low
 		}

@@ -112,6 +112,7 @@ func TestEachDoctoredHistoryIsCaughtByItsOwnCheck(t *testing.T) {
 		{"a part that no gate finished", "BROKEN purity", func(s story) { s.worker.runs[0].Finished = false }},
 		{"a chain through the request's shard", "", func(s story) { s.chain(8, shardOf(8)) }},
 		{"a chain through the other shard", "BROKEN purity", func(s story) { s.chain(8, shardOf(4)) }},
+		{"an unused part on the other shard", "BROKEN purity", func(s story) { s.work(part{7, onShard(shardedStage, shardOf(8)), 0, items}, 0.7) }},
 		{"a sum that was not carried", "BROKEN purity", func(s story) {
 			s.chain(8, shardOf(8))
 			s.reply(8).Value -= wholeStage(8, onShard(shardedStage, shardOf(8)))
@@ -119,7 +120,15 @@ func TestEachDoctoredHistoryIsCaughtByItsOwnCheck(t *testing.T) {
 
 		{"a takeover in 1.8 s", "", func(s story) { s.unenhance(3, 4.8) }},
 		{"one in 2.6 s", "BROKEN takeover", func(s story) { s.unenhance(3, 5.6) }},
+		{"the same for a relay that only a gate lost", "BROKEN takeover", func(s story) {
+			s.client.losses, s.worker.losses = nil, s.client.losses
+			s.unenhance(3, 5.6)
+		}},
+		{"a gap that begins as the lost relay's lease ends", "BROKEN takeover", func(s story) { s.unenhance(7, 9.6) }},
 		{"a relay lost just before all contact", "UNTESTED takeover", func(s story) { s.client.losses[0] = second(9); s.unenhance(9, 12) }},
+
+		{"a call that a dispatcher held for 0.2 s", "", func(s story) { s.work(part{7, "score", 0, items}, 0.9) }},
+		{"one that it held for a second", "BROKEN late work", func(s story) { s.work(part{7, "score", 0, items}, 1.7) }},
 
 		{"work 4.9 s after contact", "", func(s story) { s.work(score, 14.9) }},
 		{"work 5.1 s after contact", "BROKEN decay", func(s story) { s.work(score, 15.1) }},

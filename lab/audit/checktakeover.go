@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 )
@@ -9,7 +10,7 @@ import (
 const (
 	takeoverLimit = 2 * time.Second
 	// A process counts as in contact while no gap between its contacts is longer than lostAfter.
-	// A relay is lost once its beacon has been silent for as long.
+	// A relay is lost once its beacon has brought no new contact for as long.
 	lostAfter = 500 * time.Millisecond
 )
 
@@ -27,11 +28,14 @@ func (p *process) inContact(s span) bool {
 
 func (s span) overlaps(other span) bool { return s.From < other.To && other.From < s.To }
 
-// takeover: a client that loses a relay, and so perhaps its dispatcher, is enhanced again within 2 s.
+// takeover: once a client or a gate has lost a relay, and so perhaps its dispatcher, no client goes 2 s with no enhanced reply.
 // That is owed only while it and a replica can reach the controllers another way, and there is no stop.
+// A relay that has lost only the controllers works on until its lease ends, so each loss is watched for that long.
 func (l limits) takeover(h history) finding {
 	f := finding{promise: "takeover"}
 	stops := all(h, func(p *process) []span { return p.stops })
+	losses := slices.Sorted(slices.Values(all(h, func(p *process) []instant { return p.losses })))
+	losses = slices.CompactFunc(losses, func(a, b instant) bool { return a.sub(b).Abs() < lostAfter })
 	replicas := slices.DeleteFunc(slices.Clone(h), func(p *process) bool {
 		return !slices.ContainsFunc(p.runs, func(r run) bool { return r.Stage == "score" })
 	})
@@ -44,22 +48,31 @@ func (l limits) takeover(h history) finding {
 			}
 		}
 		slices.Sort(enhanced)
-		for _, lost := range p.losses {
-			owed := span{lost, lost.add(takeoverLimit)}
+		owedFrom := func(t instant) bool {
+			owed := span{t, t.add(takeoverLimit)}
 			// A stop is noted only once it is confirmed, and work ends before that.
-			stopped := slices.ContainsFunc(stops, span{lost, owed.To.add(decayLimit)}.overlaps)
-			if !busyBefore(enhanced, lost) || stopped || !p.inContact(owed) || !slices.ContainsFunc(replicas, func(r *process) bool { return r.inContact(owed) }) {
+			stopped := slices.ContainsFunc(stops, span{t, owed.To.add(decayLimit)}.overlaps)
+			return !stopped && p.inContact(owed) && slices.ContainsFunc(replicas, func(r *process) bool { return r.inContact(owed) })
+		}
+		for _, lost := range losses {
+			if !busyBefore(enhanced, lost) || !owedFrom(lost) {
 				continue
 			}
 			f.trials++
-			// The relay may have lived until the next ping.
-			if again := between(enhanced, span{lost.add(2 * pingEvery), owed.To.add(l.Grace)}); len(again) > 0 {
-				slowest = max(slowest, again[0].sub(lost))
-			} else {
-				f.breach("%s lost a relay at %v, and had no enhanced reply in the next %v", p.name, lost, takeoverLimit)
+			last := lost
+			for _, next := range append(slices.Clip(between(enhanced, span{lost, math.MaxInt64})), math.MaxInt64) {
+				if last.sub(lost) > decayLimit {
+					break
+				}
+				if gap := min(next, last.add(time.Hour)).sub(last); gap > min(slowest, takeoverLimit) && owedFrom(last) {
+					if slowest = max(slowest, gap); gap > takeoverLimit+l.Grace {
+						f.breach("a relay was lost at %v, and %s had no enhanced reply for %v after %v", lost, p.name, gap, last)
+					}
+				}
+				last = next
 			}
 		}
 	}
-	f.evidence = fmt.Sprintf("a busy client lost a relay, and had another, %d times; it was enhanced again within %.2f s", f.trials, slowest.Seconds())
+	f.evidence = fmt.Sprintf("a relay was lost while a busy client had another %d times; the longest gap in enhanced replies was %.2f s", f.trials, slowest.Seconds())
 	return f
 }

@@ -121,3 +121,28 @@ func stopHolds(h history) finding {
 	f.evidence = fmt.Sprintf("%d stops were confirmed, %d of them with work under way", len(stops), f.trials)
 	return f
 }
+
+// noLateWork: however long a call was held on its way, no gate lets it compute past its request's deadline.
+func (l limits) noLateWork(h history) finding {
+	f := finding{promise: "late work"}
+	started := map[uint64]instant{}
+	for _, r := range h.replies() {
+		started[r.ID] = r.Start
+	}
+	var oldest time.Duration
+	for _, p := range h {
+		for _, r := range p.runs {
+			start, known := started[r.ID]
+			if !known {
+				continue
+			}
+			f.trials++
+			age := r.To.sub(start)
+			if oldest = max(oldest, age); age > deadline+l.Grace {
+				f.breach("%s computed for request %d at %v, %v after its start", p.name, r.ID, r.To, age)
+			}
+		}
+	}
+	f.evidence = fmt.Sprintf("%d parts; none computed over %v after its request's start", f.trials, oldest.Round(time.Millisecond))
+	return f
+}

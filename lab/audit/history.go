@@ -33,7 +33,7 @@ type event struct {
 	Format int `json:",omitzero"`
 	// Contact is a moment at which a controller had a majority and could reach this process.
 	Contact instant `json:",omitzero"`
-	// Lost is the last answer of a relay's beacon that has fallen silent while another answers.
+	// Lost is when a relay's beacon last brought a new contact, before it fell silent or lost the controllers.
 	Lost     instant   `json:",omitzero"`
 	Stall    *span     `json:",omitzero"`
 	Reply    *reply    `json:",omitzero"`
