@@ -91,7 +91,9 @@ func (c *Cell) take(client *Client, id uint64, m *pb.Order) {
 	}
 	verdict := pb.Verdict_VERDICT_NO_HOST
 	weight, fits := weigh(m)
-	if c.charge(client, weight) && fits && sound(m) && c.now < o.cutoff && len(c.orders) < MaxOrders && len(client.orders) < MaxClientOrders {
+	// An overloaded dispatcher reads late, and the order's other frames would wait as long as this one did.
+	timely := o.cutoff.Sub(c.now) > scale(window(int64(c.now)-m.Sent), laterTrips)
+	if c.charge(client, weight) && fits && sound(m) && timely && len(c.orders) < MaxOrders && len(client.orders) < MaxClientOrders {
 		verdict = c.admit(o)
 	}
 	if verdict != pb.Verdict_VERDICT_ADMITTED || m.AskOnly {

@@ -44,6 +44,8 @@ const (
 
 // Admission. Harvest is flat around all of these, and journal/dispatcher.md has what each rule gains.
 const (
+	// An order needs laterTrips times as long left as it took to arrive.
+	laterTrips = 1.5
 	// whole is a share that counts as all of a stage, and usualShare a part's before the plan has said.
 	whole, usualShare = 0.999, 0.25
 	// A stage with hosts to choose from takes about beforeStretch times its parts' cost.
