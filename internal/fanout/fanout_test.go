@@ -184,3 +184,33 @@ func BenchmarkPush(b *testing.B) {
 		}
 	}
 }
+
+func TestClientThatComesBackGetsNoLeaseUntilTheLeaderAnswersAgain(t *testing.T) {
+	for name, c := range map[string]struct {
+		reconnects bool
+		request    uint64
+	}{"on its old connection": {false, 2}, "on a new one": {true, 2}, "for the first time": {true, 1}} {
+		r, now := relayWith(t, 1)
+		p := r.clients[0]
+		r.Grant(now, p)
+		now = now.Add(time.Second)
+		late := r.Request(now).GetRequest()
+		answer := func(request uint64) {
+			r.Granted(now, &ebbv1.RelayGrant{Terms: []byte{1}, Offer: lease.Offer{Request: request, Life: lease.Max}.Proto()})
+		}
+		if c.reconnects {
+			r.Leave(p, false)
+			p, _ = r.Join(&ebbv1.PeerHello{Protocol: peerwire.Protocol})
+		}
+		now = now.Add(time.Second)
+		if err := r.Renew(now, p, &ebbv1.Renewal{Request: c.request}); err != nil {
+			t.Fatal(err)
+		}
+		if answer(late); r.Grant(now, p).GetOffer() != nil || len(r.Due(now)) > 0 {
+			t.Errorf("%s: it was given a lease from before its return", name)
+		}
+		if answer(r.Request(now).GetRequest()); len(r.Due(now)) != 1 || r.Grant(now, p).GetOffer() == nil {
+			t.Errorf("%s: it was not given the next lease at once", name)
+		}
+	}
+}

@@ -67,7 +67,7 @@ func (r *Relay) Grant(now mono.Time, p *Peer) *ebbv1.PeerGrant {
 		p.moved = false
 		grant.View = r.directory.View(&p.reader)
 	}
-	if r.lease.Left(now) == 0 || p.offered == p.request && p.cuts == r.cuts {
+	if p.waiting = r.answered < p.needs; p.waiting || r.lease.Left(now) == 0 || p.offered == p.request && p.cuts == r.cuts {
 		return grant // News alone is kept small, since all clients get it at once.
 	}
 	p.offered = p.request
@@ -113,7 +113,7 @@ func (r *Relay) Due(now mono.Time) (due []*Peer) {
 	r.checked = r.directory.Version()
 	leased, gains := r.lease.Left(now) > 0, r.pushed < gainBurst*r.pushBase()
 	for _, p := range r.clients {
-		if p.request != 0 && !p.outdated && (p.moved || leased && p.cuts != r.cuts || r.directory.Urgent(&p.reader, gains)) {
+		if p.request != 0 && !p.outdated && (p.moved || leased && r.answered >= p.needs && (p.waiting || p.cuts != r.cuts) || r.directory.Urgent(&p.reader, gains)) {
 			due = append(due, p)
 			r.pushed++
 		}

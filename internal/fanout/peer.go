@@ -20,6 +20,8 @@ import (
 const (
 	// goneAfter is when any silent peer loses its connection.
 	goneAfter = 10 * time.Second
+	// awayAfter is a gap that shows a missed renewal. It is doubled for a client that renews half as often.
+	awayAfter = 900 * time.Millisecond
 	// claimFor is how long a gate's claim is repeated to the leader.
 	claimFor = 1500 * time.Millisecond
 	// maxClaimed bounds a claim. No configuration has more caps.
@@ -34,6 +36,9 @@ type Peer struct {
 	outdated bool   // its protocol is older than the relay's
 	request  uint64
 	received mono.Time // when that request arrived
+	// needs is the first of the relay's own requests whose lease a client may share. See noteReturn.
+	needs   uint64
+	waiting bool // it has been refused a lease for that reason
 
 	// What a client has been told.
 	sequence uint64
@@ -129,8 +134,11 @@ func (r *Relay) Leave(p *Peer, moving bool) {
 
 // Renew takes in a renewal. Answer it with Grant.
 func (r *Relay) Renew(now mono.Time, p *Peer, m *ebbv1.Renewal) error {
-	p.request, p.received = m.GetRequest(), now
 	g := p.gate
+	if g == nil {
+		r.noteReturn(now, p, m.GetRequest())
+	}
+	p.request, p.received = m.GetRequest(), now
 	if g == nil {
 		p.heard = r.awake
 		if p.outdated {
@@ -156,6 +164,22 @@ func (r *Relay) Renew(now mono.Time, p *Peer, m *ebbv1.Renewal) error {
 	r.Heartbeat(p)
 	r.announce(p)
 	return nil
+}
+
+// noteReturn makes a client that has been out of touch wait until the leader has answered
+// once more. The leader may have been lost before the client came back, and what is left of
+// the relay's lease would then let it work long after it last had a way to a controller.
+// A gate needs no such rule, since its allowance answers its own claim.
+func (r *Relay) noteReturn(now mono.Time, p *Peer, request uint64) {
+	away := awayAfter
+	if p.relaxed {
+		away *= 2
+	}
+	returned := p.request == 0 || now.Sub(p.received) > away
+	// A process that has just started may share a lease that is being renewed.
+	if returned && (request > 1 || r.lease.Left(now) < lease.Max-awayAfter) {
+		p.needs, r.hurry = r.asked+1, true
+	}
 }
 
 // Heartbeat notes that a gate is running. A silent one is back in use at once.

@@ -55,6 +55,8 @@ type Relay struct {
 	lease     lease.Holder
 	hurry     bool
 	awaited   uint64 // the last request, until it is answered
+	asked     uint64 // the last request
+	answered  uint64 // the latest request that got a lease
 	informed  bool   // a controller's directory has arrived
 	terms     termsID
 	encoded   []byte
@@ -157,7 +159,8 @@ func (r *Relay) Request(now mono.Time) *ebbv1.RelayRequest {
 		return nil
 	}
 	r.sent, r.hurry = now, false
-	r.awaited = r.lease.Ask(now)
+	r.asked = r.lease.Ask(now)
+	r.awaited = r.asked
 	req := &ebbv1.RelayRequest{
 		Request: r.awaited, Report: r.merger.Drain(), Clients: uint32(len(r.clients)),
 		TermsEpoch: r.terms.epoch, TermsNumber: r.terms.number, Leased: r.lease.Left(now) > 0,
@@ -183,6 +186,7 @@ func (r *Relay) Granted(now mono.Time, g *ebbv1.RelayGrant) {
 	if g.Terms == nil && terms != r.terms || !r.lease.Accept(now, offer) {
 		return
 	}
+	r.answered = max(r.answered, offer.Request)
 	if offer.Request == r.awaited {
 		r.awaited = 0
 	}
