@@ -390,6 +390,43 @@ func TestAFewQuickBaselinesShortenTheCutoffAtOnce(t *testing.T) {
 	}
 }
 
+func TestPlansThatHoldRepliesInVainShortenTheCutoff(t *testing.T) {
+	c, in := leased(testTerms()), request(9, 0, 0)
+	cutoffAfter := func(n int, ending Reason, held time.Duration) time.Duration {
+		for range n {
+			d := c.Decide(begin, &in, 1)
+			d.Ended(ending, held)
+		}
+		return c.Decide(begin, &in, 1).Cutoff
+	}
+	if got := cutoffAfter(9, Late, 5*ms); got != 50*ms {
+		t.Errorf("after plans that were late beside slow baselines, the cutoff is %v", got)
+	}
+	if one, many := cutoffAfter(1, Late, 30*ms), cutoffAfter(9, Late, 30*ms); one > 41*ms || many >= one || many == 0 {
+		t.Errorf("the cutoff is %v after one long wait, and %v after many", one, many)
+	}
+	if got := cutoffAfter(1, Enhanced, 0); got != 50*ms {
+		t.Errorf("after a plan was served, it is %v", got)
+	}
+	cutoffAfter(99, Late, 30*ms)
+	for range mostMisses {
+		c.Renew(begin, Compile(testTerms()), 10*begin)
+	}
+	if got := cutoffAfter(0, Late, 0); got != 50*ms {
+		t.Errorf("after some seconds with no plan, it is %v", got)
+	}
+}
+
+func TestTheCutoffStaysShortForAWhileAfterAMissedRenewal(t *testing.T) {
+	c, in := NewChooser(1), request(9, 0, 0)
+	c.Renew(0, Compile(testTerms()), begin.Add(2*time.Second))
+	c.Renew(begin, Compile(testTerms()), 10*begin)
+	soon, later := c.Decide(begin.Add(time.Second), &in, 1), c.Decide(begin.Add(2*time.Second), &in, 1)
+	if soon.Cutoff == 0 || soon.Cutoff > 40*ms || later.Cutoff != 50*ms {
+		t.Errorf("the cutoff is %v after one second, and %v after two", soon.Cutoff, later.Cutoff)
+	}
+}
+
 func FuzzAnyTermsAreSafe(f *testing.F) {
 	seed, _ := proto.Marshal(testTerms())
 	f.Add(seed, 1.0, 4.0)

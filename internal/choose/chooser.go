@@ -25,6 +25,8 @@ type view struct {
 	lease   Ramp       // the share of requests that may be considered
 	pools   []poolNews // in the order of the terms
 	settled mono.Time  // the latest of the pools'
+	// staleUntil is when the terms are trusted again after a missed renewal, or zero.
+	staleUntil mono.Time
 	// believed holds until further news. If whole, it is the terms' own, and no shard is lost.
 	believed Prices
 	whole    bool
@@ -63,6 +65,9 @@ func (c *Chooser) Renew(now mono.Time, terms *Compiled, expires mono.Time) {
 	old := c.view.Load()
 	v := *old
 	v.terms, v.expires = terms, expires
+	if old.terms != nil && old.expires.Sub(now) < staleLeft {
+		v.staleUntil = now.Add(staleAfter)
+	}
 	if share := old.share(now); share < 1 && (share < old.lease.At(now) || old.lease.to == 0) {
 		start := now
 		if share == 0 {

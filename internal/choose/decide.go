@@ -57,7 +57,7 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, first, d *Decisio
 		r.bid.Options = make([]Option, MaxPlans)
 	}
 	trim := max(r.price(in.Shard), v.tail.cut())
-	if v.expires.Sub(now) < staleLeft {
+	if v.expires.Sub(now) < staleLeft || now < v.staleUntil {
 		trim = max(trim, staleTrim)
 	}
 	reason := v.terms.weigh(in, in.Cohort(r.dice.next()), trim, r.dice.next(), &r.bid)

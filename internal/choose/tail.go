@@ -44,6 +44,32 @@ type ownTail struct {
 	recent Tail
 	trim   float64
 	pace   *pace
+	misses *misses
+}
+
+// misses counts one client's latest plans that held a reply in vain, since the last that was served.
+// While every plan is late, every reply is held to the very cutoff, and gains nothing by it.
+// A fall in p99 that the client has yet to see would then slow them all, and not a few.
+type misses struct{ run atomic.Int32 } // a lost update does no harm
+
+func (m *misses) add(n int32) {
+	was := m.run.Load()
+	if run := min(max(was+n, 0), mostMisses); run != was {
+		m.run.Store(run)
+	}
+}
+
+func (m *misses) trim() float64 { return missTrims[m.run.Load()] }
+
+// Ended tells the client that made d how its request ended, and how long its baseline was held.
+func (d *Decision) Ended(ending Reason, held time.Duration) {
+	switch {
+	case d.tail == nil || d.Plan == nil:
+	case ending == Late && float64(held) > missHeld*float64(d.Cutoff):
+		d.tail.misses.add(1)
+	case ending == Enhanced || ending == Dark:
+		d.tail.misses.add(-mostMisses)
+	}
 }
 
 // pace follows how quick one client's last few baselines were. When baseline gets faster,
@@ -84,13 +110,16 @@ func (p *pace) observe(sample float64) {
 }
 
 // cut is the share that this client takes off the safe cutoff.
-func (o *ownTail) cut() float64 { return max(o.trim, math.Float64frombits(o.pace.cut.Load())) }
+func (o *ownTail) cut() float64 {
+	return max(o.trim, o.misses.trim(), math.Float64frombits(o.pace.cut.Load()))
+}
 
 // renew returns the successor of o, which may be nil.
 func (o *ownTail) renew() *ownTail {
-	next := &ownTail{pace: &pace{}}
+	next := &ownTail{pace: &pace{}, misses: &misses{}}
 	if o != nil {
-		next.recent, next.pace = o.recent, o.pace
+		next.recent, next.pace, next.misses = o.recent, o.pace, o.misses
+		next.misses.add(-1)
 		next.recent.Fade(tailMemory)
 		next.recent.Requests += float64(o.requests.Load())
 		for i := range o.over {

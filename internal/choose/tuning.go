@@ -20,8 +20,10 @@ const (
 
 	// A lease with under staleLeft to run has missed a renewal, even on a large relay.
 	// Its client may not have been told that p99 fell, so it takes staleTrim off the cutoff.
-	staleLeft = 2800 * time.Millisecond
-	staleTrim = 0.25
+	// It goes on doing so for staleAfter, since the leader may not have heard of the fall either.
+	staleLeft  = 2800 * time.Millisecond
+	staleAfter = 1500 * time.Millisecond
+	staleTrim  = 0.25
 
 	// A regained lease is phased in over leaseRamp, after a random wait of up to
 	// rampPhase. By then the client's demand is in the prices.
@@ -59,5 +61,15 @@ const (
 	paceLeast, paceMost = -1.5, 0.5
 	busyPaceSample      = 61
 
+	// mostMisses is the longest run of late plans that a client counts. Each renewal
+	// forgets one, in case no plan fits the shorter cutoff.
+	mostMisses = 6
+	// A late plan counts if it held the reply for missHeld of the cutoff. One that was
+	// late beside a slow baseline only met the same queue.
+	missHeld = 0.3
+
 	minSize, maxSize = 1e-6, 1e9
 )
+
+// missTrims is what a client takes off the cutoff, by how many plans in a row were late.
+var missTrims = [mostMisses + 1]float64{0, 0.2, 0.3, 0.4, 0.4, 0.4, 0.4}

@@ -60,6 +60,7 @@ func (c *Client) Observe(in *choose.Input, d choose.Decision, baselineTook time.
 	}
 	n.count++
 	n.size += in.Units()
+	d.Ended(ending, addedWait)
 	if over, counted := d.BaselineTook(baselineTook); counted && in.Shard != "" {
 		shard := entry(&t.shards, in.Shard, MaxShards)
 		shard.requests++
