@@ -1,38 +1,27 @@
 package ebb
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
-	"math/rand/v2"
 	"net"
-	"slices"
-	"sync/atomic"
 
-	"github.com/lanternfeed/ebb/internal/choose"
-	"github.com/lanternfeed/ebb/internal/failure"
+	"github.com/lanternfeed/ebb/internal/client"
 	"github.com/lanternfeed/ebb/internal/lanewire"
-	"github.com/lanternfeed/ebb/internal/meter"
-	"github.com/lanternfeed/ebb/internal/peer"
-	"github.com/lanternfeed/ebb/internal/script"
 )
 
 // Client holds a lease and the connections that extra work uses. A process needs
 // one. It is safe for concurrent use, and a nil Client runs baseline only.
 type Client struct {
-	log     *slog.Logger
-	script  script.Script
-	chooser *choose.Chooser
-	meter   *meter.Client
-	session *peer.Client
-	route   *route
-	caller  *lanewire.Caller
-	tally   tally
-	// failures counts plans that failed. panics rations the log, and includes plans that were already given up.
-	failures, panics failure.Tally
-	off              atomic.Bool
+	core *client.Client
+}
+
+// inner returns the machinery, of which a nil Client has none.
+func (c *Client) inner() *client.Client {
+	if c == nil {
+		return nil
+	}
+	return c.core
 }
 
 // New returns a client at once; it connects in the background. It fails only on
@@ -46,47 +35,18 @@ func New(cfg Config) (*Client, error) {
 			return nil, fmt.Errorf("ebb: Relays: %w", err)
 		}
 	}
-	seed := cmp.Or(cfg.Seed, rand.Uint64())
-	c := &Client{
-		log: cmp.Or(cfg.Logger, slog.Default()), script: cfg.Script,
-		chooser: choose.NewChooser(seed), meter: meter.NewClient(seed),
-	}
-	c.off.Store(cfg.Off)
-	c.caller = lanewire.NewCaller(lanewire.ExtraTarget, cfg.Transport.CertDir != "", lanewire.Hooks{Interceptors: cfg.Interceptors, Stats: cfg.StatsHandlers})
-	c.route = newRoute(c, cfg.Transport, seed)
-	c.session = peer.StartClient(peer.ClientConfig{
-		Relays: cfg.Relays, Transport: cfg.Transport, Cell: cfg.Cell, Seed: seed, Logger: c.log,
-		Chooser: c.chooser, Meter: c.meter, OnGates: gateChanges(cfg.OnGate), OnCell: c.route.aim,
-	})
-	return c, nil
-}
-
-// gateChanges turns lists of usable gates into calls of Config.OnGate.
-func gateChanges(onGate func(addr string, usable bool)) func([]peer.Gate) {
-	if onGate == nil {
-		return nil
-	}
-	var before []peer.Gate
-	return func(gates []peer.Gate) {
-		for _, g := range before {
-			if !slices.Contains(gates, g) {
-				onGate(g.Addr, false)
-			}
-		}
-		for _, g := range gates {
-			if !slices.Contains(before, g) {
-				onGate(g.Addr, true)
-			}
-		}
-		before = gates
-	}
+	return &Client{client.Start(client.Config{
+		Relays: cfg.Relays, Transport: cfg.Transport, Cell: cfg.Cell, Off: cfg.Off,
+		Hooks:  lanewire.Hooks{Interceptors: cfg.Interceptors, Stats: cfg.StatsHandlers},
+		Logger: cfg.Logger, OnGate: cfg.OnGate, Seed: cfg.Seed, Script: cfg.Script,
+	})}, nil
 }
 
 // SetOff is the local switch, which needs no controller. While it is off, Do
 // runs baseline only.
 func (c *Client) SetOff(off bool) {
 	if c != nil {
-		c.off.Store(off)
+		c.core.SetOff(off)
 	}
 }
 
@@ -105,16 +65,13 @@ func (c *Client) Record(ctx context.Context, token string, outcome float64) erro
 	case c == nil:
 		return errors.New("ebb: Record on a nil client")
 	}
-	return c.session.Record(ctx, token, outcome)
+	return c.core.Session().Record(ctx, token, outcome)
 }
 
 // Close stops extra work and releases the client's connections. Do still runs baseline.
 func (c *Client) Close() error {
 	if c != nil {
-		c.off.Store(true)
-		c.route.close()
-		c.session.Close()
-		c.caller.Close()
+		c.core.Close()
 	}
 	return nil
 }

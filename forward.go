@@ -1,14 +1,11 @@
 package ebb
 
 import (
-	"context"
 	"time"
 
 	"google.golang.org/grpc"
 
-	"github.com/lanternfeed/ebb/internal/choose"
-	"github.com/lanternfeed/ebb/internal/extra"
-	"github.com/lanternfeed/ebb/internal/place"
+	"github.com/lanternfeed/ebb/internal/client"
 )
 
 // Hop is a call that extra work on one server makes to the next tier.
@@ -23,29 +20,5 @@ type Hop struct {
 // still as extra work, with the value and the deadline that it arrived with.
 // Calls from anything but extra work fail, as do all through a nil Client.
 func (c *Client) Forward(hop Hop) grpc.ClientConnInterface {
-	if c == nil {
-		return stageConn{}
-	}
-	c.route.want()
-	return forwardConn{client: c, hop: hop}
-}
-
-type forwardConn struct {
-	stageConn
-	client *Client
-	hop    Hop
-}
-
-func (f forwardConn) Invoke(ctx context.Context, method string, in, out any, opts ...grpc.CallOption) error {
-	mark, ok := extra.From(ctx)
-	if !ok {
-		return errOutsidePlan
-	}
-	stage := choose.Stage{Name: f.hop.Pool, Pool: f.hop.Pool, Sharded: f.hop.Shard != "", Cost: f.hop.Cost}
-	a := f.client.newAttempt(ctx, place.Order{
-		Plan: &choose.Plan{Name: mark.Plan, Stages: []choose.Stage{stage}}, Size: 1, Shard: f.hop.Shard,
-		Value: mark.Priority * f.hop.Cost.Seconds() * 1e3, Cutoff: mark.FinishBy, Begun: true,
-	}, false, nil)
-	defer a.end() //nolint:errcheck // The call has returned the error.
-	return stageConn{&scope{attempt: a, share: 1}, stage.Name}.Invoke(ctx, method, in, out, opts...)
+	return c.inner().Forward(client.Hop(hop))
 }

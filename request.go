@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/choose"
-	"github.com/lanternfeed/ebb/internal/spelling"
 )
 
 // Request is what Ebb knows of a request when it decides. Every field is optional.
@@ -42,12 +41,6 @@ type Hint = choose.Hint
 // that the caller reuses, or have side effects that matter. Its context ends when
 // its result is no longer wanted.
 type Plans[T any] map[string]func(context.Context) (T, error)
-
-// named returns the plan that has a name, in any letter case, or nil.
-func (p Plans[T]) named(name string) func(context.Context) (T, error) {
-	_, plan, _ := spelling.Find(p, name)
-	return plan
-}
 
 // Result is a reply, and how it came about.
 type Result[T any] struct {

@@ -3,6 +3,8 @@ package ebb
 import (
 	"context"
 	"sync"
+
+	"github.com/lanternfeed/ebb/internal/client"
 )
 
 // Shared passes one of baseline's intermediate results to a plan, so that the
@@ -30,9 +32,7 @@ func (s *Shared[T]) Publish(value T) {
 
 // Wait returns the value once it is published, or ctx's error.
 func (s *Shared[T]) Wait(ctx context.Context) (T, error) {
-	if plan := scopeOf(ctx); plan != nil {
-		_ = plan.moveOn(0) // It fails again when the plan returns.
-	}
+	client.Waiting(ctx)
 	s.mu.Lock()
 	if s.published {
 		defer s.mu.Unlock()

@@ -5,8 +5,7 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/lanternfeed/ebb/internal/lanewire"
-	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+	"github.com/lanternfeed/ebb/internal/client"
 )
 
 // Stage returns, inside a plan, a connection for one of the plan's stages, to use
@@ -14,46 +13,5 @@ import (
 // each pool, of the same name. Ebb picks the server for each call. Calls are
 // unary, and pass through Config.Interceptors. A call that fails fails the plan.
 func Stage(ctx context.Context, name string) grpc.ClientConnInterface {
-	return stageConn{scopeOf(ctx), name}
-}
-
-type stageConn struct {
-	scope *scope
-	name  string
-}
-
-func (stageConn) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {
-	return nil, lanewire.ErrNoStreams
-}
-
-func (c stageConn) Invoke(ctx context.Context, method string, in, out any, opts ...grpc.CallOption) error {
-	if c.scope == nil {
-		return errOutsidePlan
-	}
-	return c.scope.track(ctx, func() error {
-		return c.scope.invoke(ctx, []call{{stage: c.name, method: method, in: in, out: out, opts: opts}})
-	})
-}
-
-// call is a call to a stage, alone or as a step of a chain.
-type call struct {
-	stage, method string
-	in, out       any
-	opts          []grpc.CallOption
-	carries       []*pb.Carry
-	check         func() error // or nil
-}
-
-// invoke sends calls as one part, and waits for their answers.
-func (s *scope) invoke(ctx context.Context, calls []call) error {
-	a := s.attempt
-	if s.last.Store(0); len(calls) == 0 {
-		return nil
-	}
-	if stub := a.client.script.Stub; stub != nil {
-		return a.invokeStub(ctx, stub, calls)
-	}
-	p := &part{scope: s, calls: calls, steps: make([]*pb.Step, len(calls)), states: make([]callState, len(calls))}
-	p.run(ctx, 0)
-	return p.result()
+	return client.Stage(ctx, name)
 }

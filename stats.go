@@ -1,14 +1,11 @@
 package ebb
 
 import (
-	"maps"
-	"slices"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/choose"
+	"github.com/lanternfeed/ebb/internal/client"
 	"github.com/lanternfeed/ebb/internal/failure"
 	"github.com/lanternfeed/ebb/internal/mono"
-	"github.com/lanternfeed/ebb/internal/stripe"
 )
 
 // Stats is a client's state, and its counts since it started.
@@ -46,61 +43,16 @@ func (c *Client) Stats() Stats {
 	if c == nil {
 		return Stats{Off: true}
 	}
-	now, session := mono.Now(), c.session.Stats()
-	s := Stats{PendingRecords: session.Pending, DroppedRecords: session.Dropped, Off: c.off.Load()}
+	now, session := mono.Now(), c.core.Session().Stats()
+	s := Stats{PendingRecords: session.Pending, DroppedRecords: session.Dropped, Off: c.core.Off()}
 	if session.Renewed != 0 {
 		s.LeaseAge, s.LeaseLeft = now.Sub(session.Renewed), max(0, session.Expires.Sub(now))
 	}
-	s.Failures = c.failures.Counts()
-	s.Requests, s.AddedWait = c.tally.read()
+	s.Failures = c.core.Failures()
+	var counts []client.Count
+	counts, s.AddedWait = c.core.Endings()
+	for _, n := range counts {
+		s.Requests = append(s.Requests, Count{n.Plan, labelOf(n.Reason), Reason(n.Reason.String()), n.N})
+	}
 	return s
-}
-
-// tally counts endings, by the plan that they concern.
-type tally struct {
-	stripes stripe.Set[endings]
-}
-
-type endings struct {
-	byPlan map[string]*[choose.Reasons]uint64
-	waited time.Duration
-}
-
-func (e *endings) of(plan string) *[choose.Reasons]uint64 {
-	counts := e.byPlan[plan]
-	if counts == nil {
-		if e.byPlan == nil {
-			e.byPlan = map[string]*[choose.Reasons]uint64{}
-		}
-		counts = new([choose.Reasons]uint64)
-		e.byPlan[plan] = counts
-	}
-	return counts
-}
-
-func (t *tally) add(plan string, reason choose.Reason, waited time.Duration) {
-	s := t.stripes.Lock()
-	defer s.Unlock()
-	s.Value.of(plan)[reason]++
-	s.Value.waited += waited
-}
-
-func (t *tally) read() (counts []Count, waited time.Duration) {
-	var sum endings
-	for s := range t.stripes.All() {
-		for plan, byReason := range s.byPlan {
-			for reason, n := range byReason {
-				sum.of(plan)[reason] += n
-			}
-		}
-		waited += s.waited
-	}
-	for _, plan := range slices.Sorted(maps.Keys(sum.byPlan)) {
-		for reason := range choose.Reasons {
-			if n := sum.byPlan[plan][reason]; n > 0 {
-				counts = append(counts, Count{plan, labelOf(reason), Reason(reason.String()), n})
-			}
-		}
-	}
-	return counts, waited
 }

@@ -1,4 +1,4 @@
-package ebb
+package client
 
 import (
 	"context"
@@ -13,7 +13,6 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/failure"
 	"github.com/lanternfeed/ebb/internal/mono"
-	"github.com/lanternfeed/ebb/internal/stack"
 )
 
 var errOutsidePlan = errors.New("ebb: called outside a plan")
@@ -115,41 +114,9 @@ func (s *scope) moveOn(calls int) error {
 	return nil
 }
 
-// Split runs a plan's work as parts at once, and returns their results in order.
-// Ebb picks the number of parts, from 1 to most, to fit the time left. A call to
-// a Stage from a part counts as that part's share of the stage. If any part
-// fails, so does the plan.
-func Split[P any](ctx context.Context, most int, part func(ctx context.Context, part, parts int) (P, error)) ([]P, error) {
-	whole := scopeOf(ctx)
-	if whole == nil {
-		return nil, errOutsidePlan
+// Waiting notes that the plan whose context this is, if any, waits for baseline.
+func Waiting(ctx context.Context) {
+	if plan := scopeOf(ctx); plan != nil {
+		_ = plan.moveOn(0) // It fails again when the plan returns.
 	}
-	a := whole.attempt
-	parts := a.place.Parts(mono.Now(), most)
-	if a.client.script.Stub != nil {
-		parts = max(most, 1)
-	}
-	results, errs := make([]P, parts), make([]error, parts)
-	runPart := func(i int) {
-		errs[i] = (&scope{attempt: a, share: whole.share / float64(parts)}).run(ctx, func(ctx context.Context) (err error) {
-			results[i], err = part(ctx, i, parts)
-			return err
-		})
-	}
-	err := whole.track(ctx, func() error {
-		var others sync.WaitGroup
-		for i := 1; i < parts; i++ {
-			others.Go(func() {
-				stack.Grow()
-				runPart(i)
-			})
-		}
-		runPart(0)
-		others.Wait()
-		return errors.Join(errs...)
-	})
-	if err != nil {
-		return nil, err
-	}
-	return results, nil
 }

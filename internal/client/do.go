@@ -1,0 +1,99 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/choose"
+	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/place"
+)
+
+// Result is a reply, and how its request ended. ebb.Result documents the other fields.
+type Result[T any] struct {
+	Value  T
+	Ending choose.Reason
+	Plan   string
+	Err    error
+	Token  string
+}
+
+// Do decides, runs baseline beside the chosen plan, and accounts for the ending. The input
+// holds what the caller stated of the request, which arrived at the given time, or now if that is zero.
+func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Time, baseline func(context.Context) (T, error), plans Plans[T]) (Result[T], error) {
+	now := mono.Now()
+	start := now
+	if !arrived.IsZero() {
+		start = now.Add(-max(0, time.Since(arrived)))
+	}
+	in.Deadline = deadline(ctx, in.Deadline, now.Sub(start))
+	in.Has = func(plan string) bool { return plans.named(plan) != nil }
+	in.Barred = c.script.Barred != nil && c.script.Barred(ctx)
+	d := c.decide(now, &in)
+	if c.script.Decided != nil {
+		c.script.Decided(ctx, d.Cutoff)
+	}
+
+	var res Result[T]
+	var extra *race[T]
+	if d.Plan != nil || d.Book != nil {
+		extra = startRace(ctx, c, &in, &d, start, plans)
+		defer extra.end()
+	}
+
+	var err error
+	res.Value, err = baseline(ctx)
+	baselineDone := mono.Quick()
+	replied, ending := baselineDone, d.Reason
+	if extra != nil {
+		if ending, res.Err = extra.await(err); ending == choose.Enhanced {
+			res.Value = *extra.value
+		}
+		if replied, d = mono.Quick(), extra.decision; d.Plan != nil {
+			res.Plan = d.Plan.Name
+		}
+	}
+
+	res.Ending = ending
+	c.tally.add(d.About, ending, replied.Sub(baselineDone))
+	c.noteTrouble(d.About, ending, res.Err)
+	if err == nil { // A failure's time says nothing of baseline's tail, and it has no outcome.
+		c.meter.Observe(&in, d, baselineDone.Sub(start), ending, replied.Sub(baselineDone))
+		res.Token = c.issue(&d, in.User, ending)
+	}
+	return res, err
+}
+
+func (c *Client) decide(now mono.Time, in *choose.Input) (d choose.Decision) {
+	if c.off.Load() {
+		return choose.Decision{Reason: choose.Off}
+	}
+	c.route.want()
+	if c.script.Decide != nil {
+		d = c.script.Decide(new(*in)) // A copy, or every request's would be on the heap.
+	} else {
+		d = c.chooser.Decide(now, in, rand.Uint64())
+	}
+	if c.script.Stub == nil {
+		place.Vet(&d, c.route.current.Load())
+	}
+	return d
+}
+
+// issue returns the reply's token, and tells the ledger that it exists.
+func (c *Client) issue(d *choose.Decision, user string, ending choose.Reason) string {
+	if d.Assignment.SampleRate == 0 {
+		return ""
+	}
+	signer := c.session.Signer()
+	if signer == nil {
+		return ""
+	}
+	d.Assignment.Delivered = ending == choose.Enhanced
+	// With no notice, only the tokens that get an outcome would be counted, and value would be inflated.
+	if token := signer.Issue(d.Assignment, user); token != "" && c.session.Assigned(token) {
+		return token
+	}
+	return ""
+}

@@ -1,0 +1,15 @@
+package ebb
+
+import (
+	"context"
+
+	"github.com/lanternfeed/ebb/internal/client"
+)
+
+// Split runs a plan's work as parts at once, and returns their results in order.
+// Ebb picks the number of parts, from 1 to most, to fit the time left. A call to
+// a Stage from a part counts as that part's share of the stage. If any part
+// fails, so does the plan.
+func Split[P any](ctx context.Context, most int, part func(ctx context.Context, part, parts int) (P, error)) ([]P, error) {
+	return client.Split(ctx, most, part)
+}
