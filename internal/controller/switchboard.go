@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/directory"
+	"github.com/lanternfeed/ebb/internal/leader"
 	"github.com/lanternfeed/ebb/internal/mono"
 	"github.com/lanternfeed/ebb/internal/wait"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -22,9 +23,6 @@ const (
 	// relayQueue is how many messages a relay may fall behind before it is dropped.
 	relayQueue = 1024
 
-	standingEvery = 250 * time.Millisecond
-	// newsGap batches the news of a mass reclaim. The first of it goes at once.
-	newsGap = 2 * time.Millisecond
 	// newsBytes is the size at which a batch is sent regardless.
 	newsBytes = 1 << 20
 	// relayGone is when a silent relay is dropped, and relayRecent how lately one
@@ -66,7 +64,7 @@ type switchboard struct {
 }
 
 func (b *switchboard) run(ctx context.Context) {
-	tick := time.NewTicker(standingEvery)
+	tick := time.NewTicker(leader.StandingEvery)
 	defer tick.Stop()
 	for {
 		select {
@@ -74,7 +72,7 @@ func (b *switchboard) run(ctx context.Context) {
 			b.mu.Lock()
 			b.flushLocked()
 			b.mu.Unlock()
-			time.Sleep(newsGap)
+			time.Sleep(leader.NewsGap)
 		case <-tick.C:
 			b.tick(mono.Now())
 		case <-ctx.Done():

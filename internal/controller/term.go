@@ -18,11 +18,7 @@ import (
 )
 
 const (
-	confirmEvery   = 200 * time.Millisecond
-	gatesEvery     = 100 * time.Millisecond
-	saveEvery      = 500 * time.Millisecond
-	estimatesEvery = time.Second
-	callTimeout    = 2 * time.Second
+	callTimeout = 2 * time.Second
 	// estimatesTimeout allows for a full table with a week of evidence, which takes the ledger some seconds.
 	estimatesTimeout = 30 * time.Second
 	retryEvery       = 100 * time.Millisecond
@@ -62,11 +58,11 @@ func (c *Controller) lead(ctx context.Context, epoch uint64) {
 	}
 
 	var duties sync.WaitGroup
-	duties.Go(func() { every(ctx, confirmEvery, func() { c.confirm(ctx, epoch) }) })
-	duties.Go(func() { every(ctx, gatesEvery, func() { c.decide(c.countGates) }) })
-	duties.Go(func() { every(ctx, saveEvery, func() { c.save(ctx, t) }) })
+	duties.Go(func() { every(ctx, leader.ConfirmEvery, func() { c.confirm(ctx, epoch) }) })
+	duties.Go(func() { every(ctx, leader.GatesEvery, func() { c.decide(c.countGates) }) })
+	duties.Go(func() { every(ctx, leader.SaveEvery, func() { c.save(ctx, t) }) })
 	if c.cfg.Ledger != nil {
-		duties.Go(func() { every(ctx, estimatesEvery, func() { c.estimate(ctx) }) })
+		duties.Go(func() { every(ctx, leader.EstimatesEvery, func() { c.estimate(ctx) }) })
 	}
 	duties.Wait()
 }

@@ -32,18 +32,19 @@ type gate struct {
 }
 
 func (g *gate) run(ctx context.Context) {
-	lost, warned := time.Now(), false
-	for pause := dispatch.FirstRedial; ctx.Err() == nil; pause = min(2*pause, dispatch.LastRedial) {
+	pauses, lost, warned := dispatch.Redials(), time.Now(), false
+	for ctx.Err() == nil {
 		heard, err := g.converse(ctx)
 		g.cell.step(func(now mono.Time) { g.cell.core.Lost(now, g.host) })
 		switch {
 		case heard:
-			pause, lost, warned = dispatch.FirstRedial, time.Now(), false
+			pauses.Reset()
+			lost, warned = time.Now(), false
 		case !warned && time.Since(lost) > warnAfter && ctx.Err() == nil:
 			warned = true
 			g.cell.desk.cfg.Logger.Warn("cannot reach a gate, so it gets no extra work", "addr", g.addr, "error", err)
 		}
-		wait.Sleep(ctx, pause)
+		wait.Sleep(ctx, pauses.NextBackOff())
 	}
 }
 

@@ -29,8 +29,8 @@ const (
 
 // Watching gates.
 const (
-	// FirstRedial and LastRedial bound the pause before a gate is dialed again.
-	FirstRedial, LastRedial = 20 * time.Millisecond, 500 * time.Millisecond
+	// firstRedial and lastRedial bound the pause before a gate is dialed again.
+	firstRedial, lastRedial = 20 * time.Millisecond, 500 * time.Millisecond
 	// With less than leastLease left, clients are sent elsewhere. Their own attempts fade from about then.
 	leastLease = 700 * time.Millisecond
 	// A gate is asked for a sign of life after busyQuiet if it has jobs, and otherwise after

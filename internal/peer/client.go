@@ -18,9 +18,6 @@ import (
 	"github.com/lanternfeed/ebb/transport"
 )
 
-// clientReportEvery puts a report on every second renewal.
-const clientReportEvery = 800 * time.Millisecond
-
 // Gate is one gate of a client's cell.
 type Gate = renew.Gate
 
@@ -134,7 +131,7 @@ func (c *Client) riders() []link.Frame { return c.outbox.takeAll().frames() }
 
 func (c *Client) renewal(now mono.Time) *ebbv1.Renewal {
 	r := &ebbv1.Renewal{Request: c.lease.Ask(now)}
-	if span := now.Sub(c.reported); span >= clientReportEvery {
+	if span := now.Sub(c.reported); span >= renew.ClientReportEvery {
 		r.ClientReport, c.reported = c.cfg.Meter.Drain(span), now
 	}
 	return r

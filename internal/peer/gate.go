@@ -17,9 +17,6 @@ import (
 	"github.com/lanternfeed/ebb/transport"
 )
 
-// gateReportEvery lets every regular renewal carry a report, but not a hurried one.
-const gateReportEvery = 400 * time.Millisecond
-
 // idleCheckEvery is how often a stopped gate looks whether its last handler has returned.
 const idleCheckEvery = 10 * time.Millisecond
 
@@ -130,7 +127,7 @@ func (*GateSession) riders() []link.Frame { return nil }
 
 func (g *GateSession) renewal(now mono.Time) *ebbv1.Renewal {
 	var report *ebbv1.GateReport
-	if span := now.Sub(g.reported); span >= gateReportEvery && g.cfg.Report != nil {
+	if span := now.Sub(g.reported); span >= renew.GateReportEvery && g.cfg.Report != nil {
 		report, g.reported = g.cfg.Report(), now
 		g.lease.Observe(span, report)
 	}

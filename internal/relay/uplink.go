@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/fanout"
 	"github.com/lanternfeed/ebb/internal/mono"
 	"github.com/lanternfeed/ebb/internal/wait"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -16,12 +17,8 @@ import (
 )
 
 const (
-	// controllerSilence is six of a controller's standings. The connection is then
-	// made afresh, as TCP takes minutes to notice that a machine has gone.
-	controllerSilence = 1500 * time.Millisecond
-	reattachAfter     = 100 * time.Millisecond
-	keepAliveEvery    = time.Second
-	uplinkQueue       = 1024
+	keepAliveEvery = time.Second
+	uplinkQueue    = 1024
 )
 
 // uplink is the stream to one controller. The relay keeps one to each, and every
@@ -74,7 +71,7 @@ func (r *Relay) keepAttached(ctx context.Context, u *uplink) {
 			complained = true
 			r.cfg.Logger.Warn("no stream to a controller; trying again", "controller", u.addr, "error", err)
 		}
-		if !wait.Sleep(ctx, reattachAfter) {
+		if !wait.Sleep(ctx, fanout.ReattachAfter) {
 			return
 		}
 	}
@@ -93,7 +90,7 @@ func (r *Relay) attach(ctx context.Context, u *uplink) (heard bool, err error) {
 	defer sender.Wait()
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	watchdog := time.AfterFunc(controllerSilence, func() { end(errSilent) })
+	watchdog := time.AfterFunc(fanout.ControllerSilence, func() { end(errSilent) })
 	defer watchdog.Stop()
 
 	stream, err := ebbv1.NewControlClient(conn).Attach(ctx)
@@ -112,7 +109,7 @@ func (r *Relay) attach(ctx context.Context, u *uplink) (heard bool, err error) {
 		if err != nil {
 			return heard, errors.Join(context.Cause(ctx), err)
 		}
-		watchdog.Reset(controllerSilence)
+		watchdog.Reset(fanout.ControllerSilence)
 		var news ebbv1.GateNews
 		if err := proto.Unmarshal(m.GetNews(), &news); err != nil {
 			return heard, fmt.Errorf("news: %w", err)

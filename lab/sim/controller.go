@@ -11,16 +11,6 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// As in package controller.
-const (
-	confirmEvery   = 200 * time.Millisecond
-	gatesEvery     = 100 * time.Millisecond
-	saveEvery      = 500 * time.Millisecond
-	estimatesEvery = time.Second
-	standingEvery  = 250 * time.Millisecond
-	newsGap        = 2 * time.Millisecond
-)
-
 // controllerNode is a controller through all its lives.
 type controllerNode struct {
 	*member
@@ -55,14 +45,14 @@ func (n *controllerNode) bootController(p *process) {
 	n.controller = c
 	c.flush = p.newAlarm(c.flushNews)
 	p.every(groupTick, c.follow)
-	p.every(standingEvery, func() {
+	p.every(leader.StandingEvery, func() {
 		c.directory.Advance(c.now)
 		c.broadcastStanding()
 	})
-	p.every(confirmEvery, c.inOffice(c.confirm))
-	p.every(gatesEvery, c.inOffice(func() { c.leader.Gates(c.now, c.directory) }))
-	p.every(saveEvery, c.inOffice(c.save))
-	p.every(estimatesEvery, c.inOffice(c.estimate))
+	p.every(leader.ConfirmEvery, c.inOffice(c.confirm))
+	p.every(leader.GatesEvery, c.inOffice(func() { c.leader.Gates(c.now, c.directory) }))
+	p.every(leader.SaveEvery, c.inOffice(c.save))
+	p.every(leader.EstimatesEvery, c.inOffice(c.estimate))
 	p.every(time.Second, c.inOffice(c.sample))
 }
 
@@ -179,7 +169,7 @@ func (c *controller) hear(news []*pb.GateRecord) {
 		c.directory.Hear(record)
 	}
 	c.news = append(c.news, news...)
-	c.flush.set(max(c.now, c.flushed.Add(newsGap)))
+	c.flush.set(max(c.now, c.flushed.Add(leader.NewsGap)))
 }
 
 func (c *controller) flushNews() {

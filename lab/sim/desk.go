@@ -2,7 +2,8 @@ package sim
 
 import (
 	"slices"
-	"time"
+
+	"github.com/cenkalti/backoff/v5"
 
 	"github.com/lanternfeed/ebb/internal/cells"
 	"github.com/lanternfeed/ebb/internal/dispatch"
@@ -140,15 +141,15 @@ func (l *gateConn) hear(m *pb.FromGate) {
 	d.rearm()
 }
 
-func (d *dispatcher) dial(h *dispatch.Host, pause time.Duration) {
+func (d *dispatcher) dial(h *dispatch.Host, pauses backoff.BackOff) {
 	l, to := &gateConn{dispatcher: d, host: h}, d.cell.hostsByName[h.Addr]
 	h.Link = l
 	l.dial(d.process, to.node, func() { to.host.gate.accept(l) }, func() {
 		d.core.Lost(d.now, h)
 		d.rearm()
-		d.after(pause, func() {
+		d.after(pauses.NextBackOff(), func() {
 			if h.Link == l {
-				d.dial(h, min(2*pause, dispatch.LastRedial))
+				d.dial(h, pauses)
 			}
 		})
 	})
@@ -169,7 +170,7 @@ func (d *dispatcher) ToGate(h *dispatch.Host, m *pb.ToGate) {
 	})
 }
 
-func (d *dispatcher) Dial(h *dispatch.Host) { d.dial(h, dispatch.FirstRedial) }
+func (d *dispatcher) Dial(h *dispatch.Host) { d.dial(h, dispatch.Redials()) }
 
 func (d *dispatcher) Forget(h *dispatch.Host) {
 	h.Link.(*gateConn).near.close()

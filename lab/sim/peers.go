@@ -15,12 +15,6 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// How often package peer puts a report on a renewal.
-const (
-	clientReportEvery = 800 * time.Millisecond
-	gateReportEvery   = 400 * time.Millisecond
-)
-
 // clientSession hands a client's leases and gates to its chooser.
 type clientSession struct {
 	session
@@ -44,7 +38,7 @@ func (s *clientSession) hello() *pb.PeerHello {
 func (s *clientSession) renewal() *pb.Renewal {
 	s.client.outbox.flush()
 	r := &pb.Renewal{Request: s.lease.Ask(s.now)}
-	if span := s.now.Sub(s.reported); span >= clientReportEvery {
+	if span := s.now.Sub(s.reported); span >= renew.ClientReportEvery {
 		r.ClientReport, s.reported = s.client.meter.Drain(span), s.now
 	}
 	return r
@@ -134,7 +128,7 @@ func (s *gateSession) hello() *pb.PeerHello {
 
 func (s *gateSession) renewal() *pb.Renewal {
 	var report *pb.GateReport
-	if span := s.now.Sub(s.reported); span >= gateReportEvery {
+	if span := s.now.Sub(s.reported); span >= renew.GateReportEvery {
 		report, s.reported = s.gate.sched.Report(s.now), s.now
 		s.gate.rearm()
 		s.lease.Observe(span, report)

@@ -1,17 +1,9 @@
 package sim
 
 import (
-	"time"
-
 	"github.com/lanternfeed/ebb/internal/fanout"
 	"github.com/lanternfeed/ebb/internal/mono"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
-)
-
-const (
-	// As in package relay.
-	controllerSilence = 1500 * time.Millisecond
-	reattachAfter     = 100 * time.Millisecond
 )
 
 // relayNode is a relay through all its lives.
@@ -81,7 +73,7 @@ func (r *relay) tick() {
 	news, request := r.core.News(), r.core.Request(r.now)
 	var leader *uplink
 	for _, u := range r.uplinks {
-		if r.now.Sub(u.heard) > controllerSilence {
+		if r.now.Sub(u.heard) > fanout.ControllerSilence {
 			u.near.hangUp()
 		}
 		if len(news) > 0 {
@@ -139,7 +131,7 @@ func (r *relay) attach(i int) {
 	r.uplinks[i] = u
 	u.dial(r.process, to.node, func() { to.controller.accept(u) }, func() {
 		u.epoch = 0
-		r.after(reattachAfter, func() { r.attach(i) })
+		r.after(fanout.ReattachAfter, func() { r.attach(i) })
 	})
 	r.core.Repeat()
 }
