@@ -79,8 +79,8 @@ func request(client *ebb.Client, out *recorder, id uint64) {
 	baseline := func(context.Context) (uint32, error) {
 		sum := wholeStage(id, "baseline")
 		base.Publish(sum)
-		if time.Sleep(5 * time.Millisecond); id%16 == 0 {
-			time.Sleep(40 * time.Millisecond) // The tail, which leaves plans their time.
+		if time.Sleep(5 * time.Millisecond); id%17 == 0 {
+			time.Sleep(40 * time.Millisecond) // The tail, which leaves plans their time. Each shard needs its share of it.
 		}
 		r.BaselineDone = now()
 		return sum, nil
