@@ -56,6 +56,23 @@ func TestSlowLinkIsSettledFor(t *testing.T) {
 	}
 }
 
+func TestRelaysThatHangInTurnAreEachLeftWithinASecond(t *testing.T) {
+	r, now := NewRoute(3, 1), mono.Time(time.Hour)
+	for round := range 6 {
+		r.Next(now)
+		hung, moved := converse(r, now, time.Millisecond, 6*time.Second)
+		if moved {
+			t.Fatalf("round %d: left a relay that answers", round)
+		}
+		for now = hung; r.Step(now) != Move; {
+			now = max(now, r.Wake())
+		}
+		if took := now.Sub(hung); took >= time.Second {
+			t.Errorf("round %d: left after %v", round, took)
+		}
+	}
+}
+
 func TestPausedPeerDoesNotBlameItsRelay(t *testing.T) {
 	r := NewRoute(2, 1)
 	r.Next(0)

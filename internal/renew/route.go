@@ -25,6 +25,8 @@ const (
 	// overloaded relay does not set off a storm of reconnections.
 	maxPatience  = 4 * time.Second
 	strikeMemory = 10 * time.Second
+	// A relay that answered for this long and then fell silent has a fault of its own, which adds no patience.
+	proven = 4 * time.Second
 	// A relay that is slow is not silent: patience is also this many times the
 	// recent worst round trip, which fades by slowFade with each answer.
 	slowMargin = 3
@@ -238,6 +240,9 @@ func (r *Route) Step(now mono.Time) Action {
 		r.Excuse(now)
 		return r.Step(now)
 	case now >= overdue:
+		if r.answered && r.asked.Sub(r.connected) >= proven {
+			r.strikes = max(r.strikes-1, 0)
+		}
 		r.TimedOut(now)
 		return Move
 	case r.waiting:
