@@ -92,3 +92,18 @@ The price is under 0.01 of harvest. The margin is thin: a sharper fall from a wo
 - That heavy tickets, waiting out a long cutoff, were the cause. They were a third of it. The rest was deep plans, which take what time they are given.
 - That a client's 18 requests a second are useless. They are for a p99, but a fall of the median by half shows in four.
 - That the median tracks the tail. With a few hosts overloaded, p99 can fall by far more than the median does.
+
+## A fall while every plan is late
+
+Three of 1,000 random schedules (seeds 930494, 930606 and 930909) broke the promise when 30% of clients died. In each a slow dispatcher was making nearly every plan late, so
+a third of all replies sat at the cutoff when p99 fell under it. In one, stalled relays also kept the news from the leader, and clients trusted its old terms as soon as they were renewed.
+
+| A client trims its cutoff | Of the three, hold | Harvest, `steady` and `deep-rich` |
+|---|---|---|
+| Never for this | 0 | 0.632, 0.487; with `--seed 500` 0.614, 0.484 |
+| By a quarter after three late plans in a row | 0 | 0.632, 0.487 |
+| By a quarter after two | 1 | 0.620, 0.483 |
+| By steps from the first | 2 | 0.625, 0.479 |
+| **By steps from the first that held a reply for long, and for 1.5 s after a missed renewal** | 3 | 0.623, 0.482; with `--seed 500` 0.625, 0.484 |
+
+Harvest is from `ebb lab sim steady deep-rich --round-trip 2ms`, and moves by about 0.01 with the seed. The rule was chosen on these three schedules, and a client must still be late once to learn of it.

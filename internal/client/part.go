@@ -72,6 +72,9 @@ func (p *part) add(i int, call *pb.LaneCall) error {
 	if stage < 0 {
 		return fmt.Errorf("ebb: plan %q has no stage %q in the configuration", plan.Name, c.stage)
 	}
+	if err := p.scope.attempt.ctx.Err(); err != nil {
+		return status.FromContextError(err).Err()
+	}
 	encoded, err := proto.Marshal(call)
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
 
 	"github.com/lanternfeed/ebb/internal/lanewire"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -49,6 +50,9 @@ func (s *scope) invoke(ctx context.Context, calls []call) error {
 	}
 	if stub := a.client.script.Stub; stub != nil {
 		return a.invokeStub(ctx, stub, calls)
+	}
+	if err := a.ctx.Err(); err != nil { // Nothing is encoded for a plan that has ended.
+		return status.FromContextError(err).Err()
 	}
 	p := &part{scope: s, calls: calls, steps: make([]*pb.Step, len(calls)), states: make([]callState, len(calls))}
 	p.run(ctx, 0)

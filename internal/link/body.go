@@ -3,6 +3,7 @@ package link
 import (
 	"io"
 	"sync"
+	"sync/atomic"
 )
 
 // A large body is read into buffers of firstTier bytes, then four times that, and so on.
@@ -15,6 +16,22 @@ const (
 // barely begun could be handed the largest buffer ever used.
 var tiers [10]sync.Pool
 
+// spares keeps one buffer of each size up to 1 MiB ahead of tiers. A sync.Pool keeps one for each
+// processor, so a single reader that moves among them would leave a set behind on each.
+var spares [4]atomic.Pointer[[]byte]
+
+func takeBuffer(tier int) *[]byte {
+	if tier < len(spares) {
+		if buf := spares[tier].Swap(nil); buf != nil {
+			return buf
+		}
+	}
+	if buf, ok := tiers[tier].Get().(*[]byte); ok {
+		return buf
+	}
+	return new(make([]byte, firstTier<<(tierShift*tier)))
+}
+
 // largeBody is a body too large for the read buffer. Its memory grows with the bytes that have
 // arrived, never with what the header claims, so a peer that stalls holds little.
 type largeBody struct {
@@ -25,10 +42,7 @@ type largeBody struct {
 func (b *largeBody) read(r io.Reader, size int) ([]byte, error) {
 	var got []byte
 	for tier := 0; len(got) < size; tier++ {
-		next, _ := tiers[tier].Get().(*[]byte)
-		if next == nil {
-			next = new(make([]byte, firstTier<<(tierShift*tier)))
-		}
+		next := takeBuffer(tier)
 		have := copy(*next, got)
 		b.release()
 		b.buf, b.tier = next, tier
@@ -43,7 +57,9 @@ func (b *largeBody) read(r io.Reader, size int) ([]byte, error) {
 
 func (b *largeBody) release() {
 	if b.buf != nil {
-		tiers[b.tier].Put(b.buf)
+		if b.tier >= len(spares) || !spares[b.tier].CompareAndSwap(nil, b.buf) {
+			tiers[b.tier].Put(b.buf)
+		}
 		b.buf = nil
 	}
 }
