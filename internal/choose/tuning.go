@@ -36,7 +36,7 @@ const (
 	substituteRamp  = 1500 * time.Millisecond
 
 	// lossRelief is how much of reserved hosts' extra work is held back meanwhile, if all replicas are lost.
-	lossRelief = 0.55
+	lossRelief = 0.38
 
 	// lossShare is the smallest drop in a pool's cores that holds substitution back.
 	lossShare = 0.05

@@ -247,7 +247,7 @@ const (
 	exploreSure   = 0.01
 	exploreUnsure = 0.05
 	exploreBudget = 0.03
-	// exploreBid is explored work's value in the gates' auction, as a multiple of the
+	// exploreBid is explored work's value in the dispatcher's queue, as a multiple of the
 	// mean of the work that the plan normally gets.
 	exploreBid = 1.5
 	// priorUnhinted is what a request with no hint is worth until it is measured.
