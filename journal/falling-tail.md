@@ -107,3 +107,4 @@ a third of all replies sat at the cutoff when p99 fell under it. In one, stalled
 | **By steps from the first that held a reply for long, and for 1.5 s after a missed renewal** | 3 | 0.623, 0.482; with `--seed 500` 0.625, 0.484 |
 
 Harvest is from `ebb lab sim steady deep-rich --round-trip 2ms`, and moves by about 0.01 with the seed. The rule was chosen on these three schedules, and a client must still be late once to learn of it.
+The margin is too thin: with other changes of the same hour, seeds 930000 to 930999 gave 999 passes, and 930494 failed again. From 17 to 22 s, 1.70% of its baseline replies were over the limit, against 3.90% in its worst window before.
