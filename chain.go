@@ -6,7 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/client"
-	"github.com/lanternfeed/ebb/internal/lanewire"
+	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 )
 
 // Step is one call of a Chain.

@@ -7,7 +7,7 @@ import (
 	"net"
 
 	"github.com/lanternfeed/ebb/internal/client"
-	"github.com/lanternfeed/ebb/internal/lanewire"
+	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 )
 
 // Client holds a lease and the connections that extra work uses. A process needs

@@ -12,7 +12,7 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/gate"
-	"github.com/lanternfeed/ebb/internal/server"
+	"github.com/lanternfeed/ebb/internal/ops/server"
 )
 
 const clusterConfig = `

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/stats"
 
-	"github.com/lanternfeed/ebb/internal/script"
+	"github.com/lanternfeed/ebb/internal/client/script"
 	"github.com/lanternfeed/ebb/transport"
 )
 

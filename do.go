@@ -3,8 +3,8 @@ package ebb
 import (
 	"context"
 
-	"github.com/lanternfeed/ebb/internal/choose"
 	"github.com/lanternfeed/ebb/internal/client"
+	"github.com/lanternfeed/ebb/internal/client/choose"
 )
 
 // Do runs baseline on the caller's goroutine, and at most one plan beside it.

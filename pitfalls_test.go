@@ -18,7 +18,7 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/gate"
-	"github.com/lanternfeed/ebb/internal/server"
+	"github.com/lanternfeed/ebb/internal/ops/server"
 )
 
 // These tests repeat ways in which other systems have failed their users. docs/guarantees.md lists them.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/choose"
+	"github.com/lanternfeed/ebb/internal/client/choose"
 )
 
 // Request is what Ebb knows of a request when it decides. Every field is optional.

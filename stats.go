@@ -3,9 +3,9 @@ package ebb
 import (
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/failure"
+	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/client"
-	"github.com/lanternfeed/ebb/internal/failure"
-	"github.com/lanternfeed/ebb/internal/mono"
 )
 
 // Stats is a client's state, and its counts since it started.

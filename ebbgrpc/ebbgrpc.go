@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lanternfeed/ebb/gate"
-	"github.com/lanternfeed/ebb/internal/lanewire"
+	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 )
 
 // ServerOptions counts all of a server's calls as baseline, unary and streaming. Put it before any

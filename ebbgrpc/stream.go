@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/lanternfeed/ebb/gate"
-	"github.com/lanternfeed/ebb/internal/busy"
+	"github.com/lanternfeed/ebb/internal/host/busy"
 )
 
 // patience is how long a stream may owe an answer before it is taken to have nothing to report.

@@ -14,7 +14,7 @@ import (
 
 	"github.com/lanternfeed/ebb/ebbgrpc"
 	"github.com/lanternfeed/ebb/gate"
-	"github.com/lanternfeed/ebb/internal/extra"
+	"github.com/lanternfeed/ebb/internal/base/extra"
 )
 
 func must[T any](v T, err error) T {

@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lanternfeed/ebb"
-	"github.com/lanternfeed/ebb/internal/promsink"
+	"github.com/lanternfeed/ebb/internal/ops/promsink"
 )
 
 // Client collects the metrics of c.

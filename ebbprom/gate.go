@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lanternfeed/ebb/gate"
-	"github.com/lanternfeed/ebb/internal/promsink"
+	"github.com/lanternfeed/ebb/internal/ops/promsink"
 )
 
 // Gate collects the metrics of g.

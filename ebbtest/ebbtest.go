@@ -12,8 +12,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/lanternfeed/ebb"
-	"github.com/lanternfeed/ebb/internal/choose"
-	"github.com/lanternfeed/ebb/internal/script"
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/client/script"
 )
 
 // Baseline returns a client that attempts nothing, as one with no lease does.

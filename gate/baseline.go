@@ -3,8 +3,8 @@ package gate
 import (
 	"context"
 
-	"github.com/lanternfeed/ebb/internal/busy"
-	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/host/busy"
 )
 
 // Call is a baseline call in progress.

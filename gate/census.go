@@ -4,9 +4,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/mono"
-	"github.com/lanternfeed/ebb/internal/sched"
-	"github.com/lanternfeed/ebb/internal/stripe"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/stripe"
+	"github.com/lanternfeed/ebb/internal/host/sched"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/meter"
-	"github.com/lanternfeed/ebb/internal/mono"
-	"github.com/lanternfeed/ebb/internal/sched"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/control/meter"
+	"github.com/lanternfeed/ebb/internal/host/sched"
 )
 
 func TestARushKeepsItsCoreUntilItIsOver(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/stats"
 
-	"github.com/lanternfeed/ebb/internal/directory"
-	"github.com/lanternfeed/ebb/internal/sched"
+	"github.com/lanternfeed/ebb/internal/control/directory"
+	"github.com/lanternfeed/ebb/internal/host/sched"
 	"github.com/lanternfeed/ebb/transport"
 )
 

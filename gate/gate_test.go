@@ -13,11 +13,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternfeed/ebb/internal/extra"
-	"github.com/lanternfeed/ebb/internal/lanewire"
-	"github.com/lanternfeed/ebb/internal/lease"
-	"github.com/lanternfeed/ebb/internal/link"
-	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/base/extra"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/control/lease"
+	"github.com/lanternfeed/ebb/internal/wire/lanewire"
+	"github.com/lanternfeed/ebb/internal/wire/link"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )

@@ -4,8 +4,8 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/mono"
-	"github.com/lanternfeed/ebb/internal/sched"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/host/sched"
 )
 
 // watchHeap tells the scheduler what the process allocates, and what collecting it costs.

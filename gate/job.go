@@ -10,11 +10,11 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
-	"github.com/lanternfeed/ebb/internal/extra"
-	"github.com/lanternfeed/ebb/internal/failure"
-	"github.com/lanternfeed/ebb/internal/lanewire"
-	"github.com/lanternfeed/ebb/internal/mono"
-	"github.com/lanternfeed/ebb/internal/sched"
+	"github.com/lanternfeed/ebb/internal/base/extra"
+	"github.com/lanternfeed/ebb/internal/base/failure"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/host/sched"
+	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 

@@ -7,10 +7,10 @@ import (
 
 	"google.golang.org/grpc/peer"
 
-	"github.com/lanternfeed/ebb/internal/lanewire"
-	"github.com/lanternfeed/ebb/internal/link"
-	"github.com/lanternfeed/ebb/internal/mono"
-	"github.com/lanternfeed/ebb/internal/sched"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/host/sched"
+	"github.com/lanternfeed/ebb/internal/wire/lanewire"
+	"github.com/lanternfeed/ebb/internal/wire/link"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )

@@ -6,7 +6,7 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/base/mono"
 )
 
 // pollNetwork can only give way to goroutines that are already runnable, since pipes are not polled here.

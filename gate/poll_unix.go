@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/base/mono"
 )
 
 // Go reads the network only when a P has nothing to run, or every 10 ms. So

@@ -4,9 +4,9 @@ import (
 	"log/slog"
 	"testing"
 
-	"github.com/lanternfeed/ebb/internal/lanewire"
-	"github.com/lanternfeed/ebb/internal/link"
-	"github.com/lanternfeed/ebb/internal/trialca/catest"
+	"github.com/lanternfeed/ebb/internal/ops/trialca/catest"
+	"github.com/lanternfeed/ebb/internal/wire/lanewire"
+	"github.com/lanternfeed/ebb/internal/wire/link"
 	"github.com/lanternfeed/ebb/transport"
 )
 

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/base/mono"
 )
 
 // The kernel often wakes a thread on a busy core while another core is idle, and

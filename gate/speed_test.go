@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/meter"
+	"github.com/lanternfeed/ebb/internal/control/meter"
 )
 
 // BenchmarkBaseline is what the gate adds to a baseline call, when callers make calls

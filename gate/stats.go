@@ -3,8 +3,8 @@ package gate
 import (
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/failure"
-	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/base/failure"
+	"github.com/lanternfeed/ebb/internal/base/mono"
 )
 
 // Stats is a gate's state, and its counts since it started.

@@ -64,7 +64,7 @@ Hosts that share a machine need their cores kept from its networking.
 A relay may push 8 times to each client. At 2,500 hosts the first client heard of a frozen replica within 131 ms at p99, and 95% of the others within 134 ms more, but the last few waited for a renewal.
 The likely cause: the machines' clocks spread the loss over more than 100 ms, and passes 6 ms apart used up the budget before it ended.
 
-| Gap between passes | 200 gates lost over 200 ms (`go test -run DragsOn ./internal/fanout`) |
+| Gap between passes | 200 gates lost over 200 ms (`go test -run DragsOn ./internal/control/fanout`) |
 |---|---|
 | 12 µs a peer | The last of it waits for renewals, on relays of 500 and 1,250 clients |
 | **The same, doubling with each push past the fourth, up to 100 ms** | All of it is pushed, on relays of 500, 1,250 and 8,000 clients |

@@ -7,7 +7,7 @@ when a gRPC backend limited its streams or retired a connection, and 250 cancell
 
 ## Options
 
-All four are in `bench/passthrough`. `internal/conduit/difftest` has 34 cases over HTTP/1, HTTP/2, gRPC and raw sockets, each played directly and through the design.
+All four are in `bench/passthrough`. `internal/host/conduit/difftest` has 34 cases over HTTP/1, HTTP/2, gRPC and raw sockets, each played directly and through the design.
 Times are three runs of one 1 KiB request at a time, with caller, proxy and backend on one core of a busy 32-core AMD EPYC VM. Direct took 41 to 48 µs in HTTP/1, and 61 to 70 in HTTP/2.
 
 ```sh

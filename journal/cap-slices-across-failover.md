@@ -15,7 +15,7 @@ Granting the cap afresh can double it. Waiting for the old leases to end stops c
 
 ## The rules, and how we know that each is needed
 
-`go test ./internal/lease` runs 300 seeded schedules in which claims and grants are delayed, repeated and reordered, and deposed leaders keep answering. It adds up the slices in force after every step.
+`go test ./internal/control/lease` runs 300 seeded schedules in which claims and grants are delayed, repeated and reordered, and deposed leaders keep answering. It adds up the slices in force after every step.
 With any of the first three rules removed, it finds the cap exceeded.
 
 1. A successor only extends what a gate presents, until the old leases are over.

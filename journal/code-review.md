@@ -44,7 +44,7 @@ In the design, a work log that nothing wrote is gone, and the many copies of a c
 
 ## Raft and pebble, from their source
 
-A second reader, who also wrote none of the code, read `internal/quorum` and `internal/ledger` beside Raft 3.7.0 (`raft.go`, `rawnode.go`, `log.go`, `log_unstable.go`, `read_only.go`, `tracker/progress.go`)
+A second reader, who also wrote none of the code, read `internal/quorum` and `internal/value/ledger` beside Raft 3.7.0 (`raft.go`, `rawnode.go`, `log.go`, `log_unstable.go`, `read_only.go`, `tracker/progress.go`)
 and pebble 2.1.7 (opening, committing, flushing, checkpoints, manual compaction and closing). Pebble's table format and its choice of compactions were not read.
 
 | The source says | Ebb | Result |

@@ -9,7 +9,7 @@ estimates is biased low, and a window long enough to be precise is slow to see a
 
 ## Options
 
-`go test -v ./internal/policy -run Cutoff`: independent lognormal times at 1,500 requests/s, one seed. Figures are the cutoff over the true p99; with no noise it would be 0.88.
+`go test -v ./internal/control/policy -run Cutoff`: independent lognormal times at 1,500 requests/s, one seed. Figures are the cutoff over the true p99; with no noise it would be 0.88.
 
 | Option | Settled | After p99 falls from 200 to 60 ms |
 |---|---|---|

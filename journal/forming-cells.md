@@ -16,7 +16,7 @@ Only the last was built. The others were weighed by arithmetic.
 | The leader sends a table | The whole table goes to each relay, and has to be stored for the next leader |
 | **The leader sends each gate's cells with its lease, and its relay writes them in its record** | A new gate in a large fleet waits up to 350 ms. The directory already spreads, merges and outlives the leader, so nothing new is stored |
 
-A pass takes the leader 0.4 ms at 3,000 gates and 19 ms at 50,000, or 51 ms from nothing (`go test ./internal/cells -bench Form`, on a busy AMD EPYC VM).
+A pass takes the leader 0.4 ms at 3,000 gates and 19 ms at 50,000, or 51 ms from nothing (`go test ./internal/control/cells -bench Form`, on a busy AMD EPYC VM).
 
 ## Harvest
 
@@ -54,7 +54,7 @@ At 400 hosts and commit af2aa59. `--cells` also changes the number of shards, so
 ## Spreading clients
 
 Relays balance their own clients against the leader's sums, one relay at a time. A relay that balanced only its own could do nothing with fewer clients than cells.
-`go test ./internal/cells -run Demand -v` has 30 cells, two of them 30% off the usual size, and gives the worst cell's distance from its due over three seeds:
+`go test ./internal/control/cells -run Demand -v` has 30 cells, two of them 30% off the usual size, and gives the worst cell's distance from its due over three seeds:
 
 | Clients, relays, sigma | By hash alone | After 30 s | Clients moved |
 |---|---|---|---|
@@ -67,7 +67,7 @@ The lab has 333 clients in a cell, and a hash spreads so many well enough. It is
 
 ## What clients are told
 
-Clients no longer dial gates, so each one's own subset gave way to one list for the cell. `go test ./internal/fanout -bench Push` fell from 9.4 to 11.9 ms to 8.0 to 9.0 ms, three runs each in turn.
+Clients no longer dial gates, so each one's own subset gave way to one list for the cell. `go test ./internal/control/fanout -bench Push` fell from 9.4 to 11.9 ms to 8.0 to 9.0 ms, three runs each in turn.
 That is little beside the write to each client, which stays as long as a loss is pushed. The reason to keep it is that a client can no longer believe a shard lost because its own four gates of it are.
 
 ## What failed

@@ -7,7 +7,7 @@ Quiet calls are few (2.5% of the time) and come 200 ms at a stretch from one que
 
 ## Options
 
-`go test -v ./internal/policy -run HarmIsFound`: one-core queues at 60% load, one seed. The figures are numbers of cuts.
+`go test -v ./internal/control/policy -run HarmIsFound`: one-core queues at 60% load, one seed. The figures are numbers of cuts.
 
 | Test | No harm: 4 hosts, 20 min | 16 hosts, 10 min | 300 hosts, 30 s | Twice as slow: 16 hosts, 60 s | 1.3 times: 300 hosts, 30 s |
 |---|---|---|---|---|---|

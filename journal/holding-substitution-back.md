@@ -12,7 +12,7 @@ pick at the present price. The client starts this hold itself, whether it hears 
 
 ## Measured
 
-`go test -v ./internal/policy -run 'MassReclaim|Reconnect'`, a closed loop with no network delay and gates that never queue, one seed, while the leader still repriced a loss at once.
+`go test -v ./internal/control/policy -run 'MassReclaim|Reconnect'`, a closed loop with no network delay and gates that never queue, one seed, while the leader still repriced a loss at once.
 
 | | Attempts on reserved hosts in the second after all replicas go, over those before |
 |---|---|

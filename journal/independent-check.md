@@ -131,7 +131,7 @@ After the outage of 24 s, at most 1,853 calls were acknowledged within 60 ms, ag
 
 ## The paced outbox
 
-At 7250504 the SDK paced the sending of records. At 0d7625a it paces the waking of their callers (`internal/peer/outbox.go` and `pace.go`).
+At 7250504 the SDK paced the sending of records. At 0d7625a it paces the waking of their callers (`internal/control/peer/outbox.go` and `pace.go`).
 Both were read, and run on virtual time against a mock relay, for 30 s a case. No way was found to acknowledge a record falsely, to lose an acknowledged one, or to hold a call for ever.
 With answers randomly lost, late or refused, and the connection dropped, all 150,000 calls of the new design were acknowledged, half of them under the race detector.
 

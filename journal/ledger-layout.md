@@ -10,7 +10,7 @@ sorted store for each one, and the id alone takes 16 bytes. This was ruled out b
 **An id is a random source and a counter.** The set of ids seen is then a bitmap, with one page for 256 ids of a source, and is exact.
 A time in the id would not have helped: pages are dropped only by a prune, which also refuses tokens that old, so no clock can cause a record to count twice.
 
-**Rows are sealed into blocks of 65,536**, sorted by id, split into byte planes and compressed (`go test -v -run Under28 ./internal/ledger/block`, 10,000 clients):
+**Rows are sealed into blocks of 65,536**, sorted by id, split into byte planes and compressed (`go test -v -run Under28 ./internal/value/ledger/block`, 10,000 clients):
 
 | Encoding | Bytes a row |
 |---|---|
@@ -27,7 +27,7 @@ A scan loads its own copy from a snapshot in the same way, so it takes no lock, 
 
 ## What it costs
 
-Applying is one thread, at 1.0 µs a row (`go test -run NONE -bench Apply ./internal/ledger`, on a busy machine): a third in the bitmap, a quarter in sealing, a fifth in the estimators. That sets the peak of 1.07 million a second.
+Applying is one thread, at 1.0 µs a row (`go test -run NONE -bench Apply ./internal/value/ledger`, on a busy machine): a third in the bitmap, a quarter in sealing, a fifth in the estimators. That sets the peak of 1.07 million a second.
 A seal holds the log up for about 20 ms, which is most of the p99 of 28 ms at 200,000 a second. Sealing beside the log would remove both, at the price of blocks whose place in the log is no longer the same on every node. It was not needed for the targets.
 
 ## What the fault test found

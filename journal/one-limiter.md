@@ -18,7 +18,7 @@ What was particular to each way up is now how long its test stays in doubt.
 
 ### Stolen time
 
-The mean share over 3 minutes, in a model with no harm of Ebb's own (`go test -v ./internal/policy -run NotExtraWorksDoing`, and e6f8121's rule on the same losses):
+The mean share over 3 minutes, in a model with no harm of Ebb's own (`go test -v ./internal/control/policy -run NotExtraWorksDoing`, and e6f8121's rule on the same losses):
 
 | A neighbor takes | e6f8121 | Now |
 |---|---|---|

@@ -16,7 +16,7 @@ levels of headroom are solved. This is wrong for a shard whose requests are wort
 
 ## Measured
 
-All figures are from the closed loop in `internal/policy` (`go test -v ./internal/policy`): real choosers and meters, 20 clients, 1,500 requests/s, gates that never queue, one seed.
+All figures are from the closed loop in `internal/control/policy` (`go test -v ./internal/control/policy`): real choosers and meters, 20 clients, 1,500 requests/s, gates that never queue, one seed.
 They show what prices ask for, not harvest. Each alternative is the named constant or line changed, and the same test run again.
 
 | Question | Option | Result |

@@ -17,7 +17,7 @@ Baseline's times travel as mergeable histograms. The first one was written by ha
 | The same, sparse | 61 ns | 2.2 µs, 614 B, 20 B | 400 B | 570 ns |
 | HdrHistogram, two digits | 12 ns | 230 µs, 842 KB, 87 B | 611 B | 47 µs |
 
-Metering a whole request went from 158 to 71 ns, and a gate's baseline call from 46 to 27 (`go test ./internal/meter -run '^$' -bench . -cpu 1`, least of 10, as noisy).
+Metering a whole request went from 158 to 71 ns, and a gate's baseline call from 46 to 27 (`go test ./internal/control/meter -run '^$' -bench . -cpu 1`, least of 10, as noisy).
 
 ## The choice
 

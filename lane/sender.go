@@ -4,8 +4,8 @@ import (
 	"context"
 	"net"
 
-	"github.com/lanternfeed/ebb/internal/lanewire"
-	"github.com/lanternfeed/ebb/internal/link"
+	"github.com/lanternfeed/ebb/internal/wire/lanewire"
+	"github.com/lanternfeed/ebb/internal/wire/link"
 	"github.com/lanternfeed/ebb/transport"
 )
 

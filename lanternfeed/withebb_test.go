@@ -6,7 +6,7 @@ import (
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbtest"
 	"github.com/lanternfeed/ebb/gate"
-	"github.com/lanternfeed/ebb/internal/config"
+	"github.com/lanternfeed/ebb/internal/ops/config"
 	"github.com/lanternfeed/ebb/lanternfeed/ranking"
 )
 

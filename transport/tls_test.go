@@ -19,8 +19,8 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
-	"github.com/lanternfeed/ebb/internal/trialca"
-	"github.com/lanternfeed/ebb/internal/trialca/catest"
+	"github.com/lanternfeed/ebb/internal/ops/trialca"
+	"github.com/lanternfeed/ebb/internal/ops/trialca/catest"
 	"github.com/lanternfeed/ebb/transport"
 )
 

@@ -14,8 +14,8 @@ import (
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbhttp"
 	"github.com/lanternfeed/ebb/gate"
-	"github.com/lanternfeed/ebb/internal/admin"
-	"github.com/lanternfeed/ebb/internal/wait"
+	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/internal/ops/admin"
 	"github.com/lanternfeed/ebb/transport"
 )
 

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/lanternfeed/ebb/internal/stripe"
+	"github.com/lanternfeed/ebb/internal/base/stripe"
 )
 
 // race reports the time that each caller pays for f.

@@ -19,8 +19,8 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/gate"
-	"github.com/lanternfeed/ebb/internal/extra"
-	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/base/extra"
+	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/lane"
 	"github.com/lanternfeed/ebb/transport"
 )

@@ -12,8 +12,8 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/uplift"
-	"github.com/lanternfeed/ebb/internal/uplift/upliftest"
+	"github.com/lanternfeed/ebb/internal/value/uplift"
+	"github.com/lanternfeed/ebb/internal/value/uplift/upliftest"
 )
 
 const (

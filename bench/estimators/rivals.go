@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/uplift"
+	"github.com/lanternfeed/ebb/internal/value/uplift"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 

@@ -13,8 +13,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/busy"
-	"github.com/lanternfeed/ebb/internal/conduit"
+	"github.com/lanternfeed/ebb/internal/host/busy"
+	"github.com/lanternfeed/ebb/internal/host/conduit"
 )
 
 // design passes l's connections to a backend until stop is called.

@@ -12,7 +12,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lanternfeed/ebb/internal/conduit/difftest"
+	"github.com/lanternfeed/ebb/internal/host/conduit/difftest"
 )
 
 var differ = flag.Bool("differ", false, "play the differential cases, which the rivals fail")

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/lanternfeed/ebb"
-	"github.com/lanternfeed/ebb/internal/choose"
+	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/lab/node"
 	"github.com/lanternfeed/ebb/lanternfeed"
 	"github.com/lanternfeed/ebb/lanternfeed/ranking"

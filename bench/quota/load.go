@@ -17,8 +17,8 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbhttp"
-	"github.com/lanternfeed/ebb/internal/server"
-	"github.com/lanternfeed/ebb/internal/wait"
+	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/internal/ops/server"
 )
 
 // The cutoff is long, so that nothing but the gate and the controller holds extra work back.

@@ -22,11 +22,11 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/lanternfeed/ebb/internal/choose"
-	"github.com/lanternfeed/ebb/internal/meter"
-	"github.com/lanternfeed/ebb/internal/peer"
-	"github.com/lanternfeed/ebb/internal/token"
-	"github.com/lanternfeed/ebb/internal/wait"
+	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/control/meter"
+	"github.com/lanternfeed/ebb/internal/control/peer"
+	"github.com/lanternfeed/ebb/internal/value/token"
 )
 
 var (

@@ -17,7 +17,7 @@ import (
 	hdr "github.com/HdrHistogram/hdrhistogram-go"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternfeed/ebb/internal/meter"
+	"github.com/lanternfeed/ebb/internal/control/meter"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 

@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/wait"
+	"github.com/lanternfeed/ebb/internal/base/wait"
 )
 
 const (

@@ -22,7 +22,7 @@ import (
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbhttp"
 	"github.com/lanternfeed/ebb/gate"
-	"github.com/lanternfeed/ebb/internal/server"
+	"github.com/lanternfeed/ebb/internal/ops/server"
 )
 
 const config = `

@@ -9,8 +9,8 @@ import (
 	"os/user"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/admin"
-	"github.com/lanternfeed/ebb/internal/statusview"
+	"github.com/lanternfeed/ebb/internal/ops/admin"
+	"github.com/lanternfeed/ebb/internal/ops/statusview"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 

@@ -6,7 +6,7 @@ import (
 	"io"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/trialca"
+	"github.com/lanternfeed/ebb/internal/ops/trialca"
 	"github.com/lanternfeed/ebb/transport"
 )
 

@@ -9,9 +9,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/lanternfeed/ebb/internal/admin"
-	"github.com/lanternfeed/ebb/internal/config"
-	"github.com/lanternfeed/ebb/internal/statusview"
+	"github.com/lanternfeed/ebb/internal/ops/admin"
+	"github.com/lanternfeed/ebb/internal/ops/config"
+	"github.com/lanternfeed/ebb/internal/ops/statusview"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 

@@ -20,7 +20,7 @@ import (
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbhttp"
 	"github.com/lanternfeed/ebb/gate"
-	"github.com/lanternfeed/ebb/internal/admin"
+	"github.com/lanternfeed/ebb/internal/ops/admin"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )

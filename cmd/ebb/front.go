@@ -15,7 +15,7 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbprom"
-	"github.com/lanternfeed/ebb/internal/front"
+	"github.com/lanternfeed/ebb/internal/client/front"
 	"github.com/lanternfeed/ebb/transport"
 )
 

@@ -11,10 +11,10 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/lanternfeed/ebb/internal/admin"
-	"github.com/lanternfeed/ebb/internal/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/ops/admin"
+	"github.com/lanternfeed/ebb/internal/ops/statusview"
 	"github.com/lanternfeed/ebb/internal/quorum"
-	"github.com/lanternfeed/ebb/internal/statusview"
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 

@@ -11,11 +11,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/ledgerclient"
-	"github.com/lanternfeed/ebb/internal/server"
-	"github.com/lanternfeed/ebb/internal/token"
-	"github.com/lanternfeed/ebb/internal/uplift"
-	"github.com/lanternfeed/ebb/internal/uplift/upliftest"
+	"github.com/lanternfeed/ebb/internal/ops/server"
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/value/token"
+	"github.com/lanternfeed/ebb/internal/value/uplift"
+	"github.com/lanternfeed/ebb/internal/value/uplift/upliftest"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 

@@ -10,8 +10,8 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/lanternfeed/ebb/internal/ledger/export"
-	"github.com/lanternfeed/ebb/internal/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/value/ledger/export"
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 )
 
 // outputFlags name a file that a command makes.

@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lanternfeed/ebb/internal/admin"
+	"github.com/lanternfeed/ebb/internal/ops/admin"
+	"github.com/lanternfeed/ebb/internal/ops/statusview"
 	"github.com/lanternfeed/ebb/internal/quorum"
-	"github.com/lanternfeed/ebb/internal/statusview"
 )
 
 type membersCmd struct {

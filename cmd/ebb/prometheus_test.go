@@ -20,7 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 
 	"github.com/lanternfeed/ebb/ebbprom"
-	"github.com/lanternfeed/ebb/internal/trialca/catest"
+	"github.com/lanternfeed/ebb/internal/ops/trialca/catest"
 	"github.com/lanternfeed/ebb/transport"
 )
 

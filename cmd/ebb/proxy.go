@@ -16,7 +16,7 @@ import (
 
 	"github.com/lanternfeed/ebb/ebbprom"
 	"github.com/lanternfeed/ebb/gate"
-	"github.com/lanternfeed/ebb/internal/proxy"
+	"github.com/lanternfeed/ebb/internal/host/proxy"
 	"github.com/lanternfeed/ebb/transport"
 )
 

@@ -21,7 +21,7 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbhttp"
-	"github.com/lanternfeed/ebb/internal/trialca/catest"
+	"github.com/lanternfeed/ebb/internal/ops/trialca/catest"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )

@@ -17,10 +17,10 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
-	"github.com/lanternfeed/ebb/internal/admin"
-	"github.com/lanternfeed/ebb/internal/ledgerclient"
-	"github.com/lanternfeed/ebb/internal/server"
-	"github.com/lanternfeed/ebb/internal/token"
+	"github.com/lanternfeed/ebb/internal/ops/admin"
+	"github.com/lanternfeed/ebb/internal/ops/server"
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/value/token"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )

@@ -24,7 +24,7 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/lanternfeed/ebb"
-	"github.com/lanternfeed/ebb/internal/trialca/catest"
+	"github.com/lanternfeed/ebb/internal/ops/trialca/catest"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )

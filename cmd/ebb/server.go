@@ -14,9 +14,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lanternfeed/ebb/internal/admin"
-	"github.com/lanternfeed/ebb/internal/server"
-	"github.com/lanternfeed/ebb/internal/wait"
+	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/internal/ops/admin"
+	"github.com/lanternfeed/ebb/internal/ops/server"
 	"github.com/lanternfeed/ebb/transport"
 )
 

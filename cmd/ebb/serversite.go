@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"net/http"
 
-	"github.com/lanternfeed/ebb/internal/admin"
-	"github.com/lanternfeed/ebb/internal/ledgerclient"
-	"github.com/lanternfeed/ebb/internal/metrics"
-	"github.com/lanternfeed/ebb/internal/server"
-	"github.com/lanternfeed/ebb/internal/statuspage"
+	"github.com/lanternfeed/ebb/internal/ops/admin"
+	"github.com/lanternfeed/ebb/internal/ops/metrics"
+	"github.com/lanternfeed/ebb/internal/ops/server"
+	"github.com/lanternfeed/ebb/internal/ops/statuspage"
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	"github.com/lanternfeed/ebb/transport"
 )
 

@@ -6,8 +6,8 @@ import (
 	"io"
 	"strings"
 
-	"github.com/lanternfeed/ebb/internal/admin"
-	"github.com/lanternfeed/ebb/internal/statusview"
+	"github.com/lanternfeed/ebb/internal/ops/admin"
+	"github.com/lanternfeed/ebb/internal/ops/statusview"
 )
 
 type statusCmd struct{ adminFlags }

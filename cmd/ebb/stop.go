@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/admin"
+	"github.com/lanternfeed/ebb/internal/ops/admin"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 

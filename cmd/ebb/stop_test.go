@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/ebbhttp"
-	"github.com/lanternfeed/ebb/internal/trialca/catest"
+	"github.com/lanternfeed/ebb/internal/ops/trialca/catest"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )

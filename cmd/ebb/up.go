@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lanternfeed/ebb/internal/admin"
-	"github.com/lanternfeed/ebb/internal/ledgerclient"
-	"github.com/lanternfeed/ebb/internal/statuspage"
+	"github.com/lanternfeed/ebb/internal/ops/admin"
+	"github.com/lanternfeed/ebb/internal/ops/statuspage"
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	"github.com/lanternfeed/ebb/lab/rig"
 	"github.com/lanternfeed/ebb/lab/scenario"
 	"github.com/lanternfeed/ebb/transport"

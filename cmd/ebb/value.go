@@ -8,11 +8,11 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/lanternfeed/ebb/internal/admin"
-	"github.com/lanternfeed/ebb/internal/config"
-	"github.com/lanternfeed/ebb/internal/ledgerclient"
-	"github.com/lanternfeed/ebb/internal/statusview"
-	"github.com/lanternfeed/ebb/internal/uplift"
+	"github.com/lanternfeed/ebb/internal/ops/admin"
+	"github.com/lanternfeed/ebb/internal/ops/config"
+	"github.com/lanternfeed/ebb/internal/ops/statusview"
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/value/uplift"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 

@@ -3,12 +3,12 @@ package client
 import (
 	"context"
 
-	"github.com/lanternfeed/ebb/internal/choose"
-	"github.com/lanternfeed/ebb/internal/extra"
-	"github.com/lanternfeed/ebb/internal/failure"
-	"github.com/lanternfeed/ebb/internal/lanewire"
-	"github.com/lanternfeed/ebb/internal/mono"
-	"github.com/lanternfeed/ebb/internal/place"
+	"github.com/lanternfeed/ebb/internal/base/extra"
+	"github.com/lanternfeed/ebb/internal/base/failure"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/client/place"
+	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 

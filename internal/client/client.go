@@ -9,12 +9,12 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/lanternfeed/ebb/internal/choose"
-	"github.com/lanternfeed/ebb/internal/failure"
-	"github.com/lanternfeed/ebb/internal/lanewire"
-	"github.com/lanternfeed/ebb/internal/meter"
-	"github.com/lanternfeed/ebb/internal/peer"
-	"github.com/lanternfeed/ebb/internal/script"
+	"github.com/lanternfeed/ebb/internal/base/failure"
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/client/script"
+	"github.com/lanternfeed/ebb/internal/control/meter"
+	"github.com/lanternfeed/ebb/internal/control/peer"
+	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	"github.com/lanternfeed/ebb/transport"
 )
 

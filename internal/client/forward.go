@@ -6,9 +6,9 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/lanternfeed/ebb/internal/choose"
-	"github.com/lanternfeed/ebb/internal/extra"
-	"github.com/lanternfeed/ebb/internal/place"
+	"github.com/lanternfeed/ebb/internal/base/extra"
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/client/place"
 )
 
 // Hop is ebb.Hop, which documents the fields.

@@ -11,9 +11,9 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternfeed/ebb/internal/choose"
-	"github.com/lanternfeed/ebb/internal/lanewire"
-	"github.com/lanternfeed/ebb/internal/spelling"
+	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 

@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"github.com/lanternfeed/ebb/internal/spelling"
+	"github.com/lanternfeed/ebb/internal/base/spelling"
 )
 
 // Plans holds a request's enhanced computations, by name.

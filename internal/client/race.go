@@ -5,10 +5,10 @@ import (
 	"math/rand/v2"
 	"sync"
 
-	"github.com/lanternfeed/ebb/internal/choose"
-	"github.com/lanternfeed/ebb/internal/mono"
-	"github.com/lanternfeed/ebb/internal/place"
-	"github.com/lanternfeed/ebb/internal/stack"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/stack"
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/client/place"
 )
 
 // race is the extra work of one request: its plan, and its second choice if that is refused.

@@ -11,8 +11,8 @@ import (
 
 	"google.golang.org/grpc/status"
 
-	"github.com/lanternfeed/ebb/internal/failure"
-	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/base/failure"
+	"github.com/lanternfeed/ebb/internal/base/mono"
 )
 
 var errOutsidePlan = errors.New("ebb: called outside a plan")

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/lanternfeed/ebb/internal/mono"
-	"github.com/lanternfeed/ebb/internal/stack"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/stack"
 )
 
 // Split runs each part in a scope of its own, with an equal share of the whole.

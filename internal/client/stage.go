@@ -6,7 +6,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 
-	"github.com/lanternfeed/ebb/internal/lanewire"
+	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 

@@ -7,9 +7,9 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/lanternfeed/ebb/internal/choose"
-	"github.com/lanternfeed/ebb/internal/mono"
-	"github.com/lanternfeed/ebb/internal/script"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/client/script"
 )
 
 // This file is what a client from package ebbtest does in place of the network.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/choose"
-	"github.com/lanternfeed/ebb/internal/failure"
-	"github.com/lanternfeed/ebb/internal/stripe"
+	"github.com/lanternfeed/ebb/internal/base/failure"
+	"github.com/lanternfeed/ebb/internal/base/stripe"
+	"github.com/lanternfeed/ebb/internal/client/choose"
 )
 
 // Count is how many requests that concern a plan ended for one reason.

@@ -1,9 +1,9 @@
 package client
 
 import (
-	"github.com/lanternfeed/ebb/internal/choose"
-	"github.com/lanternfeed/ebb/internal/failure"
-	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/base/failure"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/client/choose"
 )
 
 // noteTrouble counts, reports and logs why a request did not get its plan, if something is wrong.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/spelling"
+	"github.com/lanternfeed/ebb/internal/base/spelling"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 

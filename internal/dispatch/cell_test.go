@@ -9,8 +9,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternfeed/ebb/internal/directory"
-	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/control/directory"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 

@@ -3,7 +3,7 @@ package dispatch
 import (
 	"math"
 
-	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/base/mono"
 )
 
 // odds is what the cell has learned of each plan.

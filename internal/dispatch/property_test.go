@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/directory"
-	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/control/directory"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 

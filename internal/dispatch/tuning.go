@@ -3,7 +3,7 @@ package dispatch
 import (
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/lanewire"
+	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 )
 
 // Limits. Work that would pass one is refused at once.

@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
-	"github.com/lanternfeed/ebb/internal/wait"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync"
 
-	"github.com/lanternfeed/ebb/internal/wait"
+	"github.com/lanternfeed/ebb/internal/base/wait"
 )
 
 // queue hands work from the loop to one worker without ever blocking the loop.

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/lanternfeed/ebb/internal/chart"
+	"github.com/lanternfeed/ebb/internal/ops/chart"
 	"github.com/lanternfeed/ebb/lab/report"
 )
 

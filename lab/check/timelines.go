@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/chart"
+	"github.com/lanternfeed/ebb/internal/ops/chart"
 	"github.com/lanternfeed/ebb/lab/oracle"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/report"

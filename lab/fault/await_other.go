@@ -5,7 +5,7 @@ package fault
 import (
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/base/mono"
 )
 
 func awaitPoll(at mono.Time) { time.Sleep(at.Sub(mono.Now())) }

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/transport"
 )
 

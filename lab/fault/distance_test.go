@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/transport"
 )
 

@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lanternfeed/ebb/internal/ledgerclient"
-	"github.com/lanternfeed/ebb/internal/token"
-	"github.com/lanternfeed/ebb/internal/uplift/upliftest"
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/value/token"
+	"github.com/lanternfeed/ebb/internal/value/uplift/upliftest"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 

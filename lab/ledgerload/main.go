@@ -15,7 +15,7 @@ import (
 	"github.com/alecthomas/kong"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lanternfeed/ebb/internal/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 )
 
 type options struct {

@@ -15,10 +15,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/admin"
-	"github.com/lanternfeed/ebb/internal/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/ops/admin"
+	"github.com/lanternfeed/ebb/internal/ops/server"
 	"github.com/lanternfeed/ebb/internal/quorum"
-	"github.com/lanternfeed/ebb/internal/server"
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	"github.com/lanternfeed/ebb/transport"
 )
 

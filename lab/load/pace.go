@@ -5,7 +5,7 @@ package load
 import (
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/base/mono"
 )
 
 // spinFor is how long before its time a wait on a core of its own stops sleeping.

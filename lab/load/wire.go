@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/link"
+	"github.com/lanternfeed/ebb/internal/wire/link"
 	"github.com/lanternfeed/ebb/transport"
 )
 

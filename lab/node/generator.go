@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/lab/load"
 	"github.com/lanternfeed/ebb/lab/scenario"
 	"github.com/lanternfeed/ebb/lab/trace"

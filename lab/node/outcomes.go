@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb"
-	"github.com/lanternfeed/ebb/internal/stack"
-	"github.com/lanternfeed/ebb/internal/token"
+	"github.com/lanternfeed/ebb/internal/base/stack"
+	"github.com/lanternfeed/ebb/internal/value/token"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/trace"
 )

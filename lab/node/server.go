@@ -5,7 +5,7 @@ import (
 	"os"
 	"slices"
 
-	"github.com/lanternfeed/ebb/internal/server"
+	"github.com/lanternfeed/ebb/internal/ops/server"
 	"github.com/lanternfeed/ebb/lab/fault/disk"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/scenario"

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/link"
+	"github.com/lanternfeed/ebb/internal/wire/link"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lanternfeed"
 	pb "github.com/lanternfeed/ebb/lanternfeed/proto/lanternfeed/v1"

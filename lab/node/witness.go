@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/script"
+	"github.com/lanternfeed/ebb/internal/client/script"
 )
 
 // witness is what passes between the lab and the SDK about one request, in its context.

@@ -5,7 +5,7 @@ import (
 	"html/template"
 	"io"
 
-	"github.com/lanternfeed/ebb/internal/chart"
+	"github.com/lanternfeed/ebb/internal/ops/chart"
 )
 
 // Timelines are the page's charts. WriteHTML adds the events to each.

@@ -9,7 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/lanternfeed/ebb/internal/chart"
+	"github.com/lanternfeed/ebb/internal/ops/chart"
 	"github.com/lanternfeed/ebb/lab/raw"
 )
 

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lanternfeed/ebb/internal/chart"
+	"github.com/lanternfeed/ebb/internal/ops/chart"
 )
 
 const hostile = "</script><img src=x onerror=\"document.title='run'\">\x1b[2J常連"

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/mono"
-	"github.com/lanternfeed/ebb/internal/wait"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/lab/node"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/rig/proc"

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/mono"
-	"github.com/lanternfeed/ebb/internal/wait"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/lab/fault"
 	"github.com/lanternfeed/ebb/lab/scenario"
 )

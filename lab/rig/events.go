@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/wait"
+	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/lab/fault/disk"
 	"github.com/lanternfeed/ebb/lab/node"
 	"github.com/lanternfeed/ebb/lab/raw"

@@ -9,7 +9,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/config"
+	"github.com/lanternfeed/ebb/internal/ops/config"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/scenario"
 )

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/lanternfeed/ebb/internal/place"
+	"github.com/lanternfeed/ebb/internal/client/place"
 	"github.com/lanternfeed/ebb/lab/fault"
 	"github.com/lanternfeed/ebb/lab/node"
 	"github.com/lanternfeed/ebb/lab/scenario"

@@ -7,7 +7,7 @@ import (
 	"os"
 	"slices"
 
-	"github.com/lanternfeed/ebb/internal/server"
+	"github.com/lanternfeed/ebb/internal/ops/server"
 	"github.com/lanternfeed/ebb/lab/node"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/rig/proc"

@@ -3,9 +3,9 @@ package sim
 import (
 	"slices"
 
-	"github.com/lanternfeed/ebb/internal/choose"
-	"github.com/lanternfeed/ebb/internal/meter"
-	"github.com/lanternfeed/ebb/internal/place"
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/client/place"
+	"github.com/lanternfeed/ebb/internal/control/meter"
 )
 
 // clientNode is a client through all its lives.

@@ -3,10 +3,10 @@ package sim
 import (
 	"fmt"
 
-	"github.com/lanternfeed/ebb/internal/config"
-	"github.com/lanternfeed/ebb/internal/leader"
-	"github.com/lanternfeed/ebb/internal/mono"
-	"github.com/lanternfeed/ebb/internal/uplift"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/control/leader"
+	"github.com/lanternfeed/ebb/internal/ops/config"
+	"github.com/lanternfeed/ebb/internal/value/uplift"
 	"github.com/lanternfeed/ebb/lab/raw"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/directory"
-	"github.com/lanternfeed/ebb/internal/leader"
-	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/control/directory"
+	"github.com/lanternfeed/ebb/internal/control/leader"
 	"github.com/lanternfeed/ebb/lab/raw"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/base/mono"
 )
 
 // cores is a host's processor. Whoever starts a task has decided that it may run.

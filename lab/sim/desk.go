@@ -5,9 +5,9 @@ import (
 
 	"github.com/cenkalti/backoff/v5"
 
-	"github.com/lanternfeed/ebb/internal/cells"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/control/cells"
 	"github.com/lanternfeed/ebb/internal/dispatch"
-	"github.com/lanternfeed/ebb/internal/mono"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/scenario"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/mono"
-	"github.com/lanternfeed/ebb/internal/token"
-	"github.com/lanternfeed/ebb/internal/uplift"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/value/token"
+	"github.com/lanternfeed/ebb/internal/value/uplift"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/trace"
 	"github.com/lanternfeed/ebb/lanternfeed/ranking"

@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/base/mono"
 )
 
 // clientsPerMachine is as on the standard rig, where a core carries 500 requests/s of peak.

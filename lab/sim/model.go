@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/base/mono"
 )
 
 // This file is every number that the simulator assumes about machines.

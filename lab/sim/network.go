@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/base/mono"
 )
 
 // network is the links and their faults. It changes only between epochs.

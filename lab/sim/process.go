@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/base/mono"
 )
 
 // node is a place where one process after another runs.

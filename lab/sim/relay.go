@@ -1,8 +1,8 @@
 package sim
 
 import (
-	"github.com/lanternfeed/ebb/internal/fanout"
-	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/control/fanout"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/lanternfeed/ebb/internal/choose"
-	"github.com/lanternfeed/ebb/internal/mono"
-	"github.com/lanternfeed/ebb/internal/place"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/client/place"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/scenario"
 	"github.com/lanternfeed/ebb/lab/trace"

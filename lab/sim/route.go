@@ -3,8 +3,8 @@ package sim
 import (
 	"slices"
 
+	"github.com/lanternfeed/ebb/internal/client/place"
 	"github.com/lanternfeed/ebb/internal/dispatch"
-	"github.com/lanternfeed/ebb/internal/place"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 

@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/fanout"
-	"github.com/lanternfeed/ebb/internal/renew"
+	"github.com/lanternfeed/ebb/internal/control/fanout"
+	"github.com/lanternfeed/ebb/internal/control/renew"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 

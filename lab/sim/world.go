@@ -7,8 +7,8 @@ import (
 	"maps"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/config"
-	"github.com/lanternfeed/ebb/internal/mono"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/ops/config"
 	labnode "github.com/lanternfeed/ebb/lab/node"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/scenario"

@@ -12,11 +12,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/choose"
-	"github.com/lanternfeed/ebb/internal/meter"
-	"github.com/lanternfeed/ebb/internal/mono"
-	"github.com/lanternfeed/ebb/internal/peer"
-	"github.com/lanternfeed/ebb/internal/token"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/control/meter"
+	"github.com/lanternfeed/ebb/internal/control/peer"
+	"github.com/lanternfeed/ebb/internal/value/token"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 

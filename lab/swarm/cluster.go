@@ -11,9 +11,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/meter"
-	"github.com/lanternfeed/ebb/internal/mono"
-	"github.com/lanternfeed/ebb/internal/wait"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/lab/rig/proc"
 )
 

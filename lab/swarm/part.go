@@ -8,10 +8,10 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/meter"
-	"github.com/lanternfeed/ebb/internal/mono"
-	"github.com/lanternfeed/ebb/internal/peer"
-	"github.com/lanternfeed/ebb/internal/server"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/control/meter"
+	"github.com/lanternfeed/ebb/internal/control/peer"
+	"github.com/lanternfeed/ebb/internal/ops/server"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 

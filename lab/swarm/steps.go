@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/lease"
-	"github.com/lanternfeed/ebb/internal/mono"
-	"github.com/lanternfeed/ebb/internal/server"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/control/lease"
+	"github.com/lanternfeed/ebb/internal/ops/server"
 	"github.com/lanternfeed/ebb/transport"
 )
 

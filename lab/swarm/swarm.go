@@ -12,8 +12,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/admin"
-	"github.com/lanternfeed/ebb/internal/fanout"
+	"github.com/lanternfeed/ebb/internal/control/fanout"
+	"github.com/lanternfeed/ebb/internal/ops/admin"
 	"github.com/lanternfeed/ebb/lab/rig/proc"
 	"github.com/lanternfeed/ebb/transport"
 )

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/choose"
+	"github.com/lanternfeed/ebb/internal/client/choose"
 )
 
 // The swarm's imagined service has the shape of Lanternfeed's, so that terms and

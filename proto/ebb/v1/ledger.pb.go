@@ -749,7 +749,7 @@ type ScanPart_Head struct {
 }
 
 type ScanPart_Block struct {
-	// Rows, in the format of internal/ledger/block.
+	// Rows, in the format of internal/value/ledger/block.
 	Block []byte `protobuf:"bytes,2,opt,name=block,proto3,oneof"`
 }
 

@@ -16,12 +16,12 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
-	"github.com/lanternfeed/ebb/internal/choose"
-	"github.com/lanternfeed/ebb/internal/ledgerclient"
-	"github.com/lanternfeed/ebb/internal/meter"
-	"github.com/lanternfeed/ebb/internal/peer"
-	"github.com/lanternfeed/ebb/internal/token"
-	"github.com/lanternfeed/ebb/internal/uplift/upliftest"
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/control/meter"
+	"github.com/lanternfeed/ebb/internal/control/peer"
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/value/token"
+	"github.com/lanternfeed/ebb/internal/value/uplift/upliftest"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 

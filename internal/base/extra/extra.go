@@ -1,0 +1,28 @@
+// Package extra marks a context as extra work, so that the mark follows the
+// work from a plan to a gate and on to the next tier.
+package extra
+
+import (
+	"context"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+)
+
+// Mark is what the next tier needs to know about the work.
+type Mark struct {
+	Plan string
+	// Priority is the plan's value per millisecond of CPU.
+	Priority float64
+	FinishBy mono.Time
+}
+
+type key struct{}
+
+// With returns ctx marked as extra work.
+func With(ctx context.Context, m Mark) context.Context { return context.WithValue(ctx, key{}, m) }
+
+// From returns ctx's mark, if it has one.
+func From(ctx context.Context) (Mark, bool) {
+	m, ok := ctx.Value(key{}).(Mark)
+	return m, ok
+}

@@ -1,0 +1,316 @@
+package choose
+
+import (
+	"math"
+	"math/bits"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/value/token"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// Decide picks at most one plan for a request. It takes no lock, allocates
+// nothing, and depends only on its arguments and the latest snapshot.
+func (c *Chooser) Decide(now mono.Time, in *Input, rnd uint64) (d Decision) {
+	c.decide(now, in, rnd, nil, &d)
+	return d
+}
+
+// Switch is Instead for a plan that was admitted, and then dropped. Its held-out requests
+// never learn that they would have been, so the token names both draws.
+func (c *Chooser) Switch(now mono.Time, in *Input, rnd uint64, first *Decision) Decision {
+	d := c.Instead(now, in, rnd, first)
+	if d.Assignment = d.Assignment.After(&first.Assignment); d.Reason == ShardBusy {
+		d.Reason = Late
+	}
+	return d
+}
+
+// Instead decides for a request whose first plan could not be booked. It may turn
+// only to plans that run wholly on replicas, so this never moves load onto
+// reserved hosts. No work has started, and the coin is tossed afresh.
+func (c *Chooser) Instead(now mono.Time, in *Input, rnd uint64, first *Decision) (d Decision) {
+	c.decide(now, in, rnd, first, &d)
+	if first.Plan != nil {
+		d.Passed, d.PassedClass = first.Plan, first.Class
+	}
+	if d.Plan == nil && d.Reason != Holdout {
+		d.Reason, d.About = ShardBusy, first.Book.Name
+	}
+	return d
+}
+
+// fewPlans is enough for most configurations, which are spared clearing room for MaxPlans.
+const fewPlans = 4
+
+func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, first, d *Decision) {
+	v := c.view.Load()
+	if d.Terms = v.terms; v.terms == nil {
+		return
+	}
+	var r round
+	r.view, r.now, r.dice = v, now, dice(rnd)
+	if len(v.terms.plans) <= fewPlans {
+		r.bid.Options = make([]Option, fewPlans)
+	} else {
+		r.bid.Options = make([]Option, MaxPlans)
+	}
+	trim := max(r.price(in.Shard), v.tail.cut())
+	if v.expires.Sub(now) < staleLeft || now < v.staleUntil {
+		trim = max(trim, staleTrim)
+	}
+	reason := v.terms.weigh(in, in.Cohort(r.dice.next()), trim, r.dice.next(), &r.bid)
+	if e := r.bid.endpoint; e != nil {
+		d.SafeCutoff, d.tail = time.Duration(e.SafeCutoffUs)*time.Microsecond, v.tail
+		d.inTail = v.tail.requests.Load() < countsPerRenewal
+		d.median, d.paceMargin = time.Duration(e.MedianUs)*time.Microsecond, e.PaceMargin
+	}
+	share := v.share(now)
+	var quiet bool
+	d.QuietPeriod, quiet = v.quietPeriodAt(now)
+	switch {
+	case v.terms.terms.Stopped:
+		d.Reason = Stopped
+		return
+	case now >= v.expires:
+		return
+	case reason != Chosen:
+		d.Reason = reason
+		v.ceilings.admit(r.bid.Segment, -1) // A ceiling is a share of all of a segment's requests.
+	case quiet || in.Barred:
+		d.Reason = Quiet
+	case !r.dice.roll(share):
+		if d.Reason = Ramping; share < v.lease.At(now) {
+			d.Reason = NoLease
+		}
+	case r.dice.roll(r.bid.segment.Skip):
+		d.Reason = Ceiling
+	default:
+		if first != nil {
+			r.bid.Plans &= v.terms.secondChoices(&first.Assignment)
+		}
+		r.assign(d)
+	}
+	sampled := r.dice.roll(v.terms.terms.SampleRate)
+	if first != nil { // A request is sampled once, however many choices it makes.
+		sampled = first.Assignment.SampleRate > 0
+	}
+	if d.Reason == Excluded || !sampled {
+		d.Assignment = token.Assignment{}
+		return
+	}
+	var level token.Leveler
+	for _, h := range in.Hints {
+		level.Add(h.Value)
+	}
+	a := &d.Assignment
+	a.Segment, a.Sticky, a.Level = r.bid.segment.Name, d.Reason == UserHoldout, level.Level()
+	if a.Unlisted = r.bid.segment == v.terms.others && in.Segment != ""; a.Unlisted && len(in.Segment) <= token.MaxName {
+		a.Segment = in.Segment
+	}
+	a.SampleRate, a.Issued = min(v.terms.terms.SampleRate, 1), v.clockMs(now)/1000
+}
+
+// secondChoices is the set of plans that may follow first. One token must be able to name both.
+func (c *Compiled) secondChoices(first *token.Assignment) uint16 {
+	plans := c.elsewhere
+	for set := plans; set != 0; set &= set - 1 {
+		if i := bits.TrailingZeros16(set); !first.HasRoomFor(c.plans[i].Name, c.plans[i].Version) {
+			plans &^= 1 << i
+		}
+	}
+	return plans
+}
+
+// round is one decision in the making.
+type round struct {
+	*view
+	now     mono.Time
+	dice    dice
+	bid     Bid
+	prices  Prices // set only where they may differ from the terms'
+	charges Charges
+}
+
+// price sets what each pool costs this request, and returns its shard's trim of the cutoff.
+func (r *round) price(name string) (trim float64) {
+	shard := r.terms.shard(name)
+	if r.whole && r.now >= r.settled {
+		copy(r.charges[:], shard.charges)
+		return shard.trim
+	}
+	r.prices = r.believed
+	trim = r.terms.priceShard(shard, &r.prices)
+	for _, i := range r.terms.sharded {
+		if r.pools[i].hasLost(name) {
+			r.prices.Pools[i] = math.Inf(1)
+		}
+	}
+	r.terms.Charge(&r.prices, &r.charges)
+	return trim
+}
+
+// winner returns the plan that prices give the request, or -1 and the reason.
+// Soon after a loss the request picks as if nothing had been lost, and runs
+// baseline if it can no longer afford that pick.
+func (r *round) winner() (int, Reason) {
+	bar := r.bid.segment.Bar
+	if r.now < r.settled {
+		if pick := r.formerPick(bar); pick >= 0 {
+			affords := r.bid.Options[pick].Gain > r.bid.Size*r.charges[pick]+bar
+			if affords && (!r.terms.plans[pick].elastic || !r.dice.roll(r.relief())) {
+				return pick, Chosen
+			}
+			return -1, NoCapacity
+		}
+	}
+	if best := r.terms.Best(&r.bid, &r.charges, bar); best >= 0 {
+		return best, Chosen
+	}
+	if r.open(r.bid.Plans) == 0 {
+		return -1, NoCapacity
+	}
+	return -1, LowValue
+}
+
+// relief is the share of elastic plans to leave out just after replicas are lost. The
+// same requests would bring reserved hosts more calls than before: stages that could
+// run on either pool all land there, and fewer bookings are refused.
+func (r *round) relief() (share float64) {
+	for i, p := range r.terms.pools {
+		if n := &r.pools[i]; !p.Reserved && r.now < n.settled && n.wholeCores > 0 {
+			fade := min(float64(n.settled.Sub(r.now))/float64(substituteRamp), 1)
+			share = max(share, lossRelief*fade*(1-n.live(p)/n.wholeCores))
+		}
+	}
+	return share
+}
+
+// formerPick is the best plan at the prices before any recent loss. As a loss
+// settles, more and more requests see the present price instead.
+func (r *round) formerPick(bar float64) int {
+	prices := r.prices
+	lag := time.Duration(unit(r.dice.next()) * float64(substituteRamp))
+	for i := range r.pools {
+		if n := &r.pools[i]; r.now.Add(lag) < n.settled && (!r.terms.pools[i].Sharded || math.IsInf(prices.Pools[i], 1)) {
+			prices.Pools[i] = min(prices.Pools[i], n.formerPrice)
+		}
+	}
+	var charges Charges
+	r.terms.Charge(&prices, &charges)
+	return r.terms.Best(&r.bid, &charges, bar)
+}
+
+// open returns those of a set of plans whose resources all have capacity.
+func (r *round) open(plans uint16) uint16 {
+	for set := plans; set != 0; set &= set - 1 {
+		if i := bits.TrailingZeros16(set); math.IsInf(r.charges[i], 1) {
+			plans &^= 1 << i
+		}
+	}
+	return plans
+}
+
+// assign runs the experiment among live plans. A dark plan gets the requests that it leaves
+// with baseline, so that it runs however many the live plans want, and takes none from them.
+func (r *round) assign(d *Decision) {
+	plan, reason := r.winner()
+	if !r.dice.roll(r.ceilings.admit(r.bid.Segment, plan)) {
+		d.Reason, d.About = Ramping, r.terms.plans[plan].Name
+		return
+	}
+	dark := -1
+	if plan >= 0 {
+		switch p := &r.terms.plans[plan]; p.terms.Mode {
+		case pb.PlanMode_PLAN_MODE_SHADOW:
+			plan, reason, d.About = -1, Shadow, p.Name
+		case pb.PlanMode_PLAN_MODE_DARK:
+			plan, dark = -1, plan
+		default:
+			reason, dark = Holdout, r.terms.Dark(&r.bid, &r.charges, r.bid.segment.Bar)
+		}
+	}
+	if r.toss(d, plan, reason); dark >= 0 && d.Plan == nil && d.Book == nil {
+		r.attempt(d, dark, r.bid.Options[dark].Value)
+		d.Dark = true
+	}
+}
+
+// toss picks a candidate plan and then tosses a coin for it, so that both
+// arms of the experiment are drawn from the same requests.
+func (r *round) toss(d *Decision, plan int, reason Reason) {
+	candidate, chance := r.candidate(plan, reason)
+	if d.Reason = reason; candidate < 0 {
+		return
+	}
+	p, o, a := &r.terms.plans[candidate], &r.bid.Options[candidate], &d.Assignment
+	a.Plan, a.Version, a.Probability, a.Hint, a.Shift = p.Name, p.Version, chance, o.hint, o.shift
+	switch a.Treated = r.dice.roll(chance); {
+	case candidate == plan:
+		r.attempt(d, candidate, o.Value)
+		if p.booked {
+			d.Book, d.Stake = d.Plan, r.stake(candidate, a)
+		}
+		if !a.Treated {
+			d.Plan, d.Reason = nil, Holdout
+		}
+	case a.Treated:
+		r.attempt(d, candidate, max(o.Value, p.terms.ExploreBid*r.bid.Size, math.SmallestNonzeroFloat32))
+	case plan >= 0:
+		d.About = r.terms.plans[plan].Name
+	}
+}
+
+// candidate returns the plan to toss the coin for, and the coin's chance. Each
+// live plan but the winner is explored with its own small probability. Where
+// there is no winner, the requests left alone are a free control arm; where there
+// is one, the control arm has to be taken from it too, so half as many are treated.
+func (r *round) candidate(winner int, reason Reason) (plan int, chance float64) {
+	worth := r.bid.segment.Plans
+	var others uint16
+	if reason != NoCapacity {
+		others = r.open(r.bid.Plans & r.terms.live)
+	}
+	if winner >= 0 {
+		others &^= 1 << winner
+	}
+	if n := bits.OnesCount16(others); n > 0 {
+		for range uint64(uint32(r.dice.next())) * uint64(n) >> 32 {
+			others &= others - 1
+		}
+		plan = bits.TrailingZeros16(others)
+		explore := worth[plan].Explore * float64(n)
+		if winner < 0 && explore > 0 {
+			return plan, min(explore, 0.5)
+		}
+		if r.dice.roll(explore) {
+			return plan, 0.5
+		}
+	}
+	if winner < 0 {
+		return -1, 0
+	}
+	return winner, 1 - worth[winner].Holdout
+}
+
+func (r *round) stake(plan int, first *token.Assignment) Stake {
+	bar, rest := r.bid.segment.Bar, r.bid
+	s := Stake{Charge: r.bid.Size*r.charges[plan] + bar}
+	rest.Plans &= r.terms.secondChoices(first)
+	if second := r.terms.Best(&rest, &r.charges, bar); second >= 0 {
+		o := &r.bid.Options[second]
+		s.Second = (o.Gain - r.bid.Size*r.charges[second] - bar) * o.Served
+		for _, st := range r.terms.plans[second].Stages {
+			s.SecondCost += time.Duration(float64(st.Cost) * r.bid.Size)
+		}
+	}
+	return s
+}
+
+func (r *round) attempt(d *Decision, plan int, value float64) {
+	p := &r.terms.plans[plan]
+	d.Plan, d.Reason, d.About, d.Value = &p.Plan, Chosen, p.Name, value
+	d.Class, d.Cutoff, d.Expires = r.bid.Options[plan].Class, r.bid.cutoff, r.expires
+	d.MaxWait = time.Duration(r.bid.endpoint.MaxAddedWaitUs) * time.Microsecond
+}

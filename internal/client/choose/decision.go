@@ -1,0 +1,136 @@
+// Package choose decides, for one request, which plan to attempt.
+//
+// The leader's [pb.Terms] are compiled once. A client's [Chooser] adds what only
+// that client knows: when its lease ends, and news of lost capacity. The leader
+// prices resources by running the same scoring, [Compiled.Weigh] and [Compiled.Best],
+// over a sample of offered requests. Time and randomness are passed in.
+package choose
+
+import (
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/value/token"
+)
+
+// Limits on a configuration. They let Decide work on the stack.
+const (
+	MaxPlans = 16
+	MaxPools = 16
+	MaxCaps  = 8
+)
+
+// Hint is the caller's guess at what a plan is worth to one request.
+type Hint struct {
+	Plan  string
+	Value float64
+}
+
+// Input describes a request.
+type Input struct {
+	Endpoint, Segment, Shard, User string
+	// Size scales costs and draws. Anything but a positive number counts as 1.
+	Size float64
+	// Deadline is counted from the request's start. Zero means none.
+	Deadline time.Duration
+	// Hints that are not finite are ignored.
+	Hints   []Hint
+	Exclude bool
+	// Barred keeps the request from extra work, as a quiet period does. Unlike an excluded one, it counts as demand.
+	Barred bool
+	// Has reports whether the caller can run a plan. Nil means all of them.
+	Has func(plan string) bool
+}
+
+// Units is the size that the request is charged for.
+func (in *Input) Units() float64 {
+	if in.Size > 0 {
+		return min(max(in.Size, minSize), maxSize)
+	}
+	return 1
+}
+
+// Decision is what to do beside baseline.
+type Decision struct {
+	// Plan is nil if only baseline runs.
+	Plan *Plan
+	// Book, if set, must be booked on its shards before the decision stands. If that
+	// fails, Instead decides again. It is set for a held-out request too, whose Plan is
+	// nil, so that both arms of the experiment are requests that could be booked.
+	Book *Plan
+	// Passed is the plan that could not be booked, and PassedClass its class.
+	Passed      *Plan
+	PassedClass int
+	// Dark says to compute the plan and discard its result.
+	Dark bool
+	// Reason is Chosen if Plan is set, and otherwise why it is not.
+	Reason Reason
+	// About names the plan that Reason concerns, if there is one.
+	About string
+	// Value is what the result is worth, for the dispatcher's queue. It is positive.
+	Value float64
+	// Stake is set with Book.
+	Stake Stake
+	// Expires is when the lease ends.
+	Expires mono.Time
+	// Cutoff is counted from the request's start, with deadline and margins applied.
+	Cutoff time.Duration
+	// MaxWait, if not zero, also limits how long a finished baseline is held.
+	MaxWait time.Duration
+	// Assignment is for the reply's token. If its SampleRate is zero there is none.
+	Assignment token.Assignment
+
+	// Terms are the latest known, expired or not; nil before the first lease.
+	Terms *Compiled
+	// Class is the tightness class of the attempt.
+	Class int
+	// SafeCutoff is what baseline's tail is counted against, or 0.
+	SafeCutoff  time.Duration
+	QuietPeriod QuietPeriod
+
+	tail *ownTail
+	// inTail is settled before baseline runs: the first to finish would all be quick ones.
+	inTail     bool
+	median     time.Duration
+	paceMargin float64
+}
+
+// Stake is what a request gives up for a plan, in units of value.
+type Stake struct {
+	// Charge is the price of the plan's resources.
+	Charge float64
+	// Second is the net gain of the request's second choice, or 0, and SecondCost its CPU time.
+	Second     float64
+	SecondCost time.Duration
+}
+
+// Plan is one whole enhanced computation. It is shared and must not be changed.
+type Plan struct {
+	Name, Version string
+	// Stages are in the order that they run.
+	Stages []Stage
+}
+
+// Stage is the part of a plan that runs on one pool.
+type Stage struct {
+	Name, Pool string
+	// Or is another pool that can run the stage, or "".
+	Or string
+	// Sharded and Reserved describe Pool.
+	Sharded, Reserved bool
+	// Cost is the learned CPU time per unit of size.
+	Cost  time.Duration
+	Draws []Draw
+	// Price and OrPrice are per CPU-millisecond, and infinite for a pool with no capacity.
+	Price, OrPrice float64
+	// Busy is baseline's use of Pool, from 0 to 1.
+	Busy float64
+}
+
+// Draw is a stage's use of a global cap.
+type Draw struct {
+	Cap     string
+	PerSize float64
+	// Priced is set while demand for the cap exceeds it.
+	Priced bool
+}

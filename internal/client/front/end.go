@@ -1,0 +1,43 @@
+package front
+
+import (
+	"errors"
+	"io"
+	"net"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/host/conduit"
+)
+
+// end is one of a pair's connections.
+type end struct {
+	net.Conn
+	socket io.ReadWriter // Conn's Read and Write
+	other  net.Conn
+	// wasReset is set by a Write that met a reset. The kernel reports one only once.
+	wasReset atomic.Bool
+}
+
+func (e *end) Write(p []byte) (int, error) {
+	n, err := e.socket.Write(p)
+	if err != nil {
+		e.wasReset.CompareAndSwap(false, errors.Is(err, syscall.ECONNRESET))
+		_ = e.other.SetWriteDeadline(time.Now().Add(conduit.LastWords))
+	}
+	return n, err
+}
+
+func (e *end) Read(p []byte) (int, error) {
+	n, err := e.socket.Read(p)
+	if err != nil && e.wasReset.Load() {
+		err = syscall.ECONNRESET
+	}
+	return n, err
+}
+
+// pass ends the stream to e as err ended the other's: with a close of one direction, or a reset.
+func (e *end) pass(err error) {
+	conduit.PassEnd(e.Conn, errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF))
+}

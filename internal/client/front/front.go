@@ -1,0 +1,158 @@
+// Package front is the SDK as a sidecar, for a front end that is not written in Go.
+//
+// Each caller's connection is paired with one to baseline's backend, and what either sends goes on
+// to the other as it comes. So the two settle connection limits, retries, cancellation and closing
+// between themselves, as they did before. The front only reads along. A request on a route is also
+// given to ebb.Do, and the start of baseline's answer waits for Do's verdict.
+package front
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"io"
+	"log/slog"
+	"net"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lanternfeed/ebb"
+	"github.com/lanternfeed/ebb/internal/wire/lanewire"
+	"github.com/lanternfeed/ebb/transport"
+)
+
+const (
+	bufferSize    = 16 << 10
+	complainEvery = 10 * time.Second
+)
+
+// Config describes one front.
+type Config struct {
+	// Backend is baseline's HOST:PORT.
+	Backend string
+	Routes  Routes
+	Client  *ebb.Client
+	Logger  *slog.Logger
+}
+
+// Front serves callers' connections.
+type Front struct {
+	Config
+	// draining ends when callers should take their connections elsewhere.
+	draining context.Context
+	drain    context.CancelFunc
+	load     load
+	pairs    sync.Map // those that are connected, as keys
+	acceptor lanewire.Acceptor
+	ctx      context.Context
+	cancel   context.CancelFunc
+
+	unreachable, untrusted, badHeader rate.Sometimes
+}
+
+// New returns a Front that is yet to Serve.
+func New(cfg Config) *Front {
+	f := &Front{Config: cfg}
+	f.ctx, f.cancel = context.WithCancel(context.Background())
+	f.draining, f.drain = context.WithCancel(context.Background())
+	f.unreachable.Interval, f.untrusted.Interval, f.badHeader.Interval = complainEvery, complainEvery, complainEvery
+	return f
+}
+
+// Serve takes connections until l or the Front is closed.
+func (f *Front) Serve(l net.Listener) { f.acceptor.Serve(l, f.serve) }
+
+// Close closes the listeners, and breaks off the connections that are left. See Drain.
+func (f *Front) Close() {
+	f.cancel()
+	for key := range f.pairs.Range {
+		p := key.(*pair)
+		if p.inHand.any() { // A close could pass for the end of an answer.
+			p.caller.pass(net.ErrClosed)
+		}
+		p.caller.Close()
+		p.backend.Close()
+	}
+	f.acceptor.Close()
+}
+
+// Drain stops extra work, asks the callers that are connected to reconnect once they have their
+// answers, and returns when no request has been in hand for quiet, or when ctx ends. New connections
+// are still served, since a load balancer learns late, and the service beside a sidecar is draining too.
+func (f *Front) Drain(ctx context.Context, quiet time.Duration) {
+	f.Client.SetOff(true)
+	f.drain()
+	f.load.awaitQuiet(ctx, quiet)
+}
+
+// pair is a caller's connection, and the one to the backend that belongs to it.
+type pair struct {
+	*Front
+	caller, backend *end
+	// trusted says whether the caller's Ebb headers count.
+	trusted bool
+	// leave is closed when the caller should reconnect. It is nil for one that came during the drain.
+	leave <-chan struct{}
+	// silent is closed when the backend will say no more.
+	silent chan struct{}
+	inHand share
+	// wanted ends with the caller's side of the connection, and its plans with it.
+	wanted context.Context
+	hangUp context.CancelFunc
+}
+
+func (f *Front) serve(caller net.Conn) {
+	if transport.Check(caller) != nil {
+		return
+	}
+	p := &pair{Front: f, caller: &end{Conn: caller, socket: quickly(caller)}, trusted: isTrusted(caller), silent: make(chan struct{})}
+	p.wanted, p.hangUp = context.WithCancel(context.Background())
+	defer p.hangUp()
+	p.inHand.of = &f.load
+	defer p.inHand.close()
+	if f.draining.Err() == nil {
+		p.leave = f.draining.Done()
+	}
+	// Until the caller has spoken, a connection would only tie up one of the backend's workers.
+	const h2Start = "PRI "
+	start := make([]byte, len(h2Start))
+	n, _ := io.ReadFull(caller, start)
+	if n == 0 {
+		return
+	}
+	backend, err := new(net.Dialer).DialContext(f.ctx, "tcp", f.Backend)
+	if err != nil {
+		f.unreachable.Do(func() { f.Logger.Warn("baseline's backend cannot be reached", "error", err) })
+		p.caller.pass(err)
+		return
+	}
+	defer backend.Close()
+	p.backend = &end{Conn: backend, socket: quickly(backend), other: caller}
+	p.caller.other = backend
+	f.pairs.Store(p, nil)
+	defer f.pairs.Delete(p)
+	fromCaller := io.MultiReader(strings.NewReader(string(start[:n])), p.caller)
+	if string(start) == h2Start {
+		p.serveHTTP2(fromCaller)
+	} else {
+		p.serveHTTP1(fromCaller)
+	}
+}
+
+func isTrusted(caller net.Conn) bool {
+	if addr, ok := caller.RemoteAddr().(*net.TCPAddr); ok && addr.IP.IsLoopback() {
+		return true
+	}
+	_, secure := caller.(*tls.Conn)
+	return secure && transport.Check(caller, transport.Client) == nil
+}
+
+// readerFunc is a Read method.
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+
+func buffered(read readerFunc) *bufio.Reader { return bufio.NewReaderSize(read, bufferSize) }

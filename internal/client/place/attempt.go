@@ -1,0 +1,152 @@
+// Package place is a client's side of dispatching: which dispatcher it uses, how a plan
+// is split, and what it sends for a plan. It does no I/O and reads no clock.
+package place
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// Order is one request's plan.
+type Order struct {
+	Plan  *choose.Plan
+	Value float64
+	Stake choose.Stake
+	Size  float64
+	Shard string
+	// Cutoff is also no later than the end of the client's lease.
+	Cutoff mono.Time
+	// Begun is set for work that an earlier tier has started.
+	Begun bool
+	// AskOnly only asks whether the plan would be admitted.
+	AskOnly bool
+}
+
+// OrderFor returns the order that a decision calls for, which has a Plan or a Book.
+func OrderFor(d *choose.Decision, in *choose.Input, start mono.Time) Order {
+	o := Order{Plan: d.Plan, Value: d.Value, Stake: d.Stake, Size: in.Units(), Shard: in.Shard, Cutoff: start.Add(d.Cutoff)}
+	if d.Expires != 0 {
+		o.Cutoff = min(o.Cutoff, d.Expires)
+	}
+	if d.Plan == nil {
+		o.Plan, o.AskOnly = d.Book, true
+	}
+	return o
+}
+
+// Attempt is an order in progress. Its methods return the frames to send on its Line, or nil.
+type Attempt struct {
+	Order
+	ID   uint64
+	Line *Line
+
+	// Verdict is the dispatcher's last word, if it has said one.
+	Verdict pb.Verdict
+
+	opened bool
+	parts  uint32
+	open   int       // parts with no answer
+	called []float64 // the share of each stage
+}
+
+// NewAttempt begins an order. The id must be new, and not zero.
+func NewAttempt(o Order, id uint64, line *Line) *Attempt {
+	return &Attempt{Order: o, ID: id, Line: line, called: make([]float64, len(o.Plan.Stages))}
+}
+
+// Open sends the order by itself. Otherwise it goes with the first part.
+func (a *Attempt) Open(now mono.Time) *pb.FromClient {
+	m := &pb.FromClient{Id: a.ID}
+	if a.Line.await(now); a.opened {
+		return m
+	}
+	a.opened = true
+	m.Order = &pb.Order{
+		Plan: a.Plan.Name, Stages: make([]*pb.OrderStage, len(a.Plan.Stages)), Value: a.Value, Size: a.Size,
+		Charge: a.Stake.Charge, Second: a.Stake.Second, SecondCostNs: int64(a.Stake.SecondCost),
+		Sent: int64(a.Line.clock.Least(now)), Cutoff: int64(a.Line.clock.Least(a.Cutoff)), Begun: a.Begun, AskOnly: a.AskOnly,
+	}
+	for i, st := range a.Plan.Stages {
+		to := &pb.OrderStage{Name: st.Name, Pool: st.Pool, Sharded: st.Sharded, Or: st.Or, OrIsCheaper: st.OrPrice < st.Price, CostNs: int64(st.Cost)}
+		for _, d := range st.Draws {
+			to.Draws, to.Scarce = append(to.Draws, &pb.Draw{Cap: d.Cap, Amount: d.PerSize}), to.Scarce || d.Priced
+		}
+		if m.Order.Stages[i] = to; st.Sharded {
+			m.Order.Shard = a.Shard
+		}
+	}
+	return m
+}
+
+// Call sends a part. Parts are numbered from zero.
+func (a *Attempt) Call(now mono.Time, share float64, steps []*pb.Step) *pb.FromClient {
+	m := a.Open(now)
+	m.Part = &pb.Part{Number: a.parts, Share: share, Steps: steps}
+	a.parts++
+	a.open++
+	for _, step := range steps {
+		a.called[step.Stage] += share
+		a.Line.carry(now, len(step.Call))
+	}
+	return m
+}
+
+// Hear takes a frame with the attempt's id, and reports whether it answers a part. Any other is the Verdict.
+func (a *Attempt) Hear(m *pb.ToClient) (answer bool) {
+	if a.Verdict = m.Verdict; a.Verdict != pb.Verdict_VERDICT_UNSPECIFIED {
+		return false
+	}
+	a.open--
+	return true
+}
+
+// Missed is how the attempt ended, given that it did not finish.
+func (a *Attempt) Missed() choose.Reason {
+	switch {
+	case a.Verdict == pb.Verdict_VERDICT_NO_HOST:
+		return choose.NoCapacity
+	case a.Verdict == pb.Verdict_VERDICT_BUSY || !a.opened:
+		return choose.Refused
+	}
+	return choose.Late
+}
+
+// End withdraws the order, unless the dispatcher has nothing left to do or keep for it.
+func (a *Attempt) End(now mono.Time) *pb.FromClient {
+	const whole = 0.999
+	short := a.open > 0 || slices.ContainsFunc(a.called, func(share float64) bool { return share < whole })
+	if !a.opened || !short || a.Verdict != pb.Verdict_VERDICT_UNSPECIFIED || now >= a.Cutoff {
+		return nil
+	}
+	return &pb.FromClient{Id: a.ID, Withdraw: true}
+}
+
+func scale(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }
+
+// Vet withdraws a decision's plan if there is no line to send it on.
+func Vet(d *choose.Decision, line *Line) {
+	if line == nil && (d.Plan != nil || d.Book != nil) {
+		d.Plan, d.Book, d.Reason = nil, nil, choose.NoDispatcher
+	}
+}
+
+// Follow changes a request's decision, if the end of its attempt calls for that, and reports whether it did.
+func (a *Attempt) Follow(now mono.Time, c *choose.Chooser, in *choose.Input, rnd uint64, d *choose.Decision) (changed bool) {
+	switch {
+	case a.Verdict == pb.Verdict_VERDICT_BUSY && d.Book != nil:
+		*d = c.Instead(now, in, rnd, d)
+	case a.Verdict == pb.Verdict_VERDICT_SWITCH && d.Book != nil:
+		*d = c.Switch(now, in, rnd, d)
+	case a.AskOnly:
+		d.Book = nil
+	case a.Verdict == pb.Verdict_VERDICT_NO_HOST:
+		d.Plan, d.Book, d.Reason = nil, nil, choose.NoCapacity
+	default:
+		return false
+	}
+	return true
+}

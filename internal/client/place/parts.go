@@ -1,0 +1,39 @@
+package place
+
+import (
+	"math"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+)
+
+const (
+	// partShare is how much of the time left the longest part should take. A part
+	// that meets no baseline varies less, and may take lonePartShare.
+	partShare, lonePartShare = 0.07, 0.22
+	// However far off the cutoff is, a plan paces itself to end within dawdle times its usual cost.
+	// One that dawdles holds its reply for longer, and gains nothing.
+	dawdle, leastDawdle = 1.5, 30 * time.Millisecond
+)
+
+// leastPart is about ten times what a part's frames cost.
+const leastPart = time.Millisecond
+
+// Parts is how many parts, up to most, the request's work is best split into. More
+// parts finish sooner and lose less when baseline cuts in, but each one costs frames.
+// All the parts of a sharded stage go to one host, so splitting it gains nothing.
+func (o *Order) Parts(now mono.Time, most int) int {
+	var longest, usual time.Duration
+	share := lonePartShare
+	for _, st := range o.Plan.Stages {
+		if usual += st.Cost; !st.Sharded {
+			longest = max(longest, scale(st.Cost, o.Size))
+		}
+		if st.Reserved {
+			share = partShare
+		}
+	}
+	left := min(o.Cutoff.Sub(now), max(scale(usual, dawdle), leastDawdle))
+	want := math.Ceil(float64(longest) / (share * float64(max(left, 1))))
+	return int(max(1, min(want, float64(most), float64(longest/leastPart))))
+}

@@ -1,0 +1,259 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"unicode"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/ops/config"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+	"github.com/lanternfeed/ebb/transport"
+)
+
+const (
+	maxWho      = 256
+	maxWhy      = 1024
+	historyPage = 1000
+)
+
+// adminService serves operators.
+type adminService struct {
+	ebbv1.UnimplementedAdminServer
+	c *Controller
+}
+
+// redirect is the answer of a controller that does not lead.
+func (s adminService) redirect(why string) error {
+	st := status.New(codes.Unavailable, why)
+	if detailed, err := st.WithDetails(s.c.cfg.Locate()); err == nil {
+		st = detailed
+	}
+	return st.Err()
+}
+
+// MayRead fails unless the caller of a gRPC method may read the cluster's state.
+// Servers may, for the status page that they serve.
+func MayRead(ctx context.Context) error {
+	return transport.CheckContext(ctx, transport.Viewer, transport.Operator, transport.Server)
+}
+
+// asLeader runs f in the decision loop, once a quorum has confirmed that this
+// controller still leads. A deposed leader thus never gives a stale answer.
+func (s adminService) asLeader(ctx context.Context, f func(now mono.Time, t *term)) error {
+	if err := MayRead(ctx); err != nil {
+		return err
+	}
+	epoch, err := s.c.node.ConfirmLeader(ctx)
+	if err != nil {
+		return s.redirect(err.Error())
+	}
+	inOffice := false
+	s.c.decide(func(now mono.Time, t *term) {
+		if inOffice = t.Standing().GetEpoch() == epoch; inOffice {
+			f(now, t)
+		}
+	})
+	if !inOffice {
+		return s.redirect("this controller is still taking office")
+	}
+	return nil
+}
+
+func (s adminService) Locate(ctx context.Context, _ *ebbv1.LocateRequest) (*ebbv1.Location, error) {
+	if err := MayRead(ctx); err != nil {
+		return nil, err
+	}
+	return s.c.cfg.Locate(), nil
+}
+
+func (s adminService) Status(ctx context.Context, _ *ebbv1.ClusterStatusRequest) (resp *ebbv1.ClusterStatus, err error) {
+	err = s.asLeader(ctx, func(now mono.Time, t *term) {
+		resp = t.Status(now)
+		resp.Leader, resp.Controls = s.c.cfg.Quorum.Addr, t.controls
+		resp.Relays, resp.Clients = s.c.board.count(now)
+		if t.estimated != 0 {
+			resp.EstimatesAgeS = new(now.Sub(t.estimated).Seconds())
+		}
+	})
+	return resp, err
+}
+
+func (s adminService) Explain(ctx context.Context, req *ebbv1.ExplainRequest) (resp *ebbv1.Explanation, err error) {
+	var unknown error
+	err = s.asLeader(ctx, func(now mono.Time, t *term) { resp, unknown = t.Explain(now, req.GetPlan()) })
+	if unknown != nil {
+		return nil, status.Error(codes.NotFound, unknown.Error())
+	}
+	return resp, err
+}
+
+func (s adminService) Confirm(ctx context.Context, _ *ebbv1.ConfirmRequest) (resp *ebbv1.Confirmation, err error) {
+	err = s.asLeader(ctx, func(now mono.Time, t *term) { resp = t.Confirmation(now) })
+	return resp, err
+}
+
+func (s adminService) GetConfig(ctx context.Context, req *ebbv1.GetConfigRequest) (*ebbv1.LoggedChange, error) {
+	number := req.GetNumber()
+	err := s.asLeader(ctx, func(_ mono.Time, t *term) {
+		if number == 0 {
+			number = t.controls.GetConfigChange()
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	if number == 0 {
+		return nil, status.Error(codes.NotFound, "no configuration has been applied yet")
+	}
+	change, found := &ebbv1.LoggedChange{}, false
+	if err := s.view(ctx, func(db pebble.Reader) (err error) {
+		found, err = get(db, numbered(configPrefix, number), change)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	if !found {
+		return nil, status.Errorf(codes.NotFound, "change %d did not set a configuration", number)
+	}
+	return change, nil
+}
+
+func (s adminService) History(ctx context.Context, req *ebbv1.HistoryRequest) (*ebbv1.HistoryResponse, error) {
+	if err := s.asLeader(ctx, func(mono.Time, *term) {}); err != nil {
+		return nil, err
+	}
+	before, limit := req.GetBefore(), min(int(req.GetLimit()), historyPage)
+	if before == 0 {
+		before = math.MaxUint64
+	}
+	if limit == 0 {
+		limit = historyPage
+	}
+	resp := &ebbv1.HistoryResponse{}
+	return resp, s.view(ctx, func(db pebble.Reader) (err error) {
+		resp.Changes, err = history(db, before, limit)
+		return err
+	})
+}
+
+// view reads the database once it holds every change that is in force.
+func (s adminService) view(ctx context.Context, read func(pebble.Reader) error) error {
+	err := s.c.node.CatchUp(ctx)
+	if err == nil {
+		err = s.c.node.View(ctx, func(_ context.Context, db pebble.Reader) error { return read(db) })
+	}
+	if err != nil {
+		return s.redirect(err.Error())
+	}
+	return nil
+}
+
+func (s adminService) Change(ctx context.Context, req *ebbv1.ChangeRequest) (*ebbv1.ChangeResponse, error) {
+	if err := transport.CheckContext(ctx, transport.Operator); err != nil {
+		return nil, err
+	}
+	if name := transport.Name(ctx); name != "" {
+		req.Who = name
+	}
+	if req.GetKind() == ebbv1.ChangeKind_CHANGE_KIND_ROLLBACK {
+		if err := s.resolveRollback(ctx, req); err != nil {
+			return nil, err
+		}
+	}
+	if err := checkChange(req); err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	if err := s.asLeader(ctx, func(mono.Time, *term) {}); err != nil {
+		return nil, err
+	}
+	result, err := s.c.propose(ctx, &ebbv1.ControllerCommand{Command: &ebbv1.ControllerCommand_Change{Change: req}})
+	if err != nil {
+		return nil, s.redirect(err.Error())
+	}
+	s.c.decide(func(mono.Time, *term) {})
+	resp := &ebbv1.ChangeResponse{}
+	if err := proto.Unmarshal(result, resp); err != nil {
+		return nil, status.Error(codes.Internal, err.Error())
+	}
+	s.c.cfg.Logger.Info("change", "number", resp.GetChange().GetNumber(), "kind", req.GetKind(), "who", req.GetWho(), "why", req.GetWhy())
+	return resp, s.describe(ctx, resp)
+}
+
+// describe fills in what a new configuration changed. If it fails, the caller sends the change
+// again, which is harmless.
+func (s adminService) describe(ctx context.Context, resp *ebbv1.ChangeResponse) error {
+	change := resp.GetChange()
+	if kind := change.GetKind(); kind != ebbv1.ChangeKind_CHANGE_KIND_CONFIG && kind != ebbv1.ChangeKind_CHANGE_KIND_ROLLBACK {
+		return nil
+	}
+	var before, after ebbv1.LoggedChange
+	err := s.view(ctx, func(db pebble.Reader) error {
+		_, errBefore := get(db, numbered(configPrefix, change.GetReplaced()), &before)
+		_, errAfter := get(db, numbered(configPrefix, change.GetNumber()), &after)
+		return errors.Join(errBefore, errAfter)
+	})
+	resp.Differences = config.Changes(before.GetConfig(), after.GetConfig())
+	return err
+}
+
+// resolveRollback fills in the change to restore, and its configuration.
+func (s adminService) resolveRollback(ctx context.Context, req *ebbv1.ChangeRequest) error {
+	named, err := s.GetConfig(ctx, &ebbv1.GetConfigRequest{Number: req.GetRestore()})
+	if err != nil {
+		return err
+	}
+	if req.GetRestore() == 0 {
+		var repeated bool
+		var before *ebbv1.LoggedChange
+		if err := s.view(ctx, func(db pebble.Reader) (err error) {
+			if repeated, err = get(db, numbered(requestPrefix, req.GetId()), &ebbv1.ChangeResponse{}); err == nil {
+				before, err = configBefore(db, named)
+			}
+			return err
+		}); err != nil {
+			return err
+		}
+		// A request that is sent again gets its first answer from the log, whatever it holds now.
+		if before == nil && !repeated {
+			return status.Error(codes.NotFound, "the configuration in force is the earliest, so there is none to go back to; `ebb config rollback N` restores that of any change")
+		}
+		named = cmp.Or(before, named)
+	}
+	req.Restore, req.Config = named.GetNumber(), named.GetConfig()
+	return nil
+}
+
+func checkChange(req *ebbv1.ChangeRequest) error {
+	switch {
+	case req.GetId() == 0:
+		return errors.New("id: a change needs a random id")
+	case len(req.GetWho()) > maxWho || strings.ContainsFunc(req.GetWho(), unicode.IsControl):
+		return fmt.Errorf("who: must be one line of at most %d bytes", maxWho)
+	case len(req.GetWhy()) > maxWhy:
+		return fmt.Errorf("why: must be at most %d bytes long", maxWhy)
+	}
+	switch req.GetKind() {
+	case ebbv1.ChangeKind_CHANGE_KIND_CONFIG, ebbv1.ChangeKind_CHANGE_KIND_ROLLBACK:
+		_, err := config.Parse(req.GetConfig())
+		return err
+	case ebbv1.ChangeKind_CHANGE_KIND_LIMIT:
+		if limit := req.GetLimit(); math.IsNaN(limit) || limit < 0 || limit > 1 {
+			return fmt.Errorf("limit: must be a share from 0 to 1, not %g", limit)
+		}
+	case ebbv1.ChangeKind_CHANGE_KIND_STOP, ebbv1.ChangeKind_CHANGE_KIND_RESUME:
+	default:
+		return fmt.Errorf("kind: %v is not a change that this server knows", req.GetKind())
+	}
+	req.Config = nil
+	return nil
+}

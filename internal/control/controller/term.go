@@ -1,0 +1,185 @@
+package controller
+
+import (
+	"bytes"
+	"context"
+	cryptorand "crypto/rand"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/internal/control/leader"
+	"github.com/lanternfeed/ebb/internal/ops/config"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+const (
+	callTimeout = 2 * time.Second
+	// estimatesTimeout allows for a full table with a week of evidence, which takes the ledger some seconds.
+	estimatesTimeout = 30 * time.Second
+	retryEvery       = 100 * time.Millisecond
+
+	keySize = 32
+)
+
+// term is one term of office. It is guarded by Controller.mu.
+type term struct {
+	*leader.Leader
+	controls  *ebbv1.Controls // as put in force
+	settings  leader.Settings
+	estimated mono.Time // zero is never
+}
+
+// lead serves until ctx ends. Each duty has its own goroutine, so that neither a
+// slow disk nor a dead ledger delays the confirmations that leases hang on.
+func (c *Controller) lead(ctx context.Context, epoch uint64) {
+	for err := c.inaugurate(ctx); err != nil; err = c.inaugurate(ctx) {
+		if !wait.Sleep(ctx, retryEvery) {
+			c.cfg.Logger.Info("lost the lead before taking office", "epoch", epoch, "error", err)
+			return
+		}
+	}
+	s := c.store.snapshot()
+	t := &term{controls: s.state.GetControls(), settings: c.settings(s, nil)}
+	t.Leader = leader.New(mono.Now(), leader.Office{
+		Epoch: epoch, First: s.state.GetLeaders() == 1, Settings: t.settings,
+		Saved: s.saved, Key: s.state.GetKey(), Seed: rand.Uint64(),
+	})
+	c.setTerm(t)
+	defer c.setTerm(nil)
+	c.cfg.Logger.Info("leading", "epoch", epoch)
+	defer c.cfg.Logger.Info("no longer leading", "epoch", epoch)
+	if len(c.cfg.InitialConfig) > 0 && !bytes.Equal(c.cfg.InitialConfig, s.config) {
+		c.cfg.Logger.Warn("the configuration file is not the one in force, and is used only for a new cluster; `ebb config apply` changes it")
+	}
+
+	var duties sync.WaitGroup
+	duties.Go(func() { every(ctx, leader.ConfirmEvery, func() { c.confirm(ctx, epoch) }) })
+	duties.Go(func() { every(ctx, leader.GatesEvery, func() { c.decide(c.countGates) }) })
+	duties.Go(func() { every(ctx, leader.SaveEvery, func() { c.save(ctx, t) }) })
+	if c.cfg.Ledger != nil {
+		duties.Go(func() { every(ctx, leader.EstimatesEvery, func() { c.estimate(ctx) }) })
+	}
+	duties.Wait()
+}
+
+// inaugurate records that there has been a leader before it grants anything,
+// and gives a new cluster its key and its first configuration.
+func (c *Controller) inaugurate(ctx context.Context) error {
+	key := make([]byte, keySize)
+	_, _ = cryptorand.Read(key) // It never fails.
+	if _, err := c.propose(ctx, &ebbv1.ControllerCommand{Command: &ebbv1.ControllerCommand_Inaugurate{Inaugurate: key}}); err != nil {
+		return err
+	}
+	if len(c.cfg.InitialConfig) == 0 || c.store.snapshot().state.GetControls().GetConfigChange() != 0 {
+		return nil
+	}
+	_, err := c.propose(ctx, &ebbv1.ControllerCommand{Command: &ebbv1.ControllerCommand_Change{Change: &ebbv1.ChangeRequest{
+		Id: rand.Uint64(), Kind: ebbv1.ChangeKind_CHANGE_KIND_CONFIG, Config: c.cfg.InitialConfig,
+		Who: "server " + c.cfg.Quorum.Addr, Why: "first configuration",
+	}}})
+	return err
+}
+
+func (c *Controller) propose(ctx context.Context, cmd *ebbv1.ControllerCommand) ([]byte, error) {
+	cmd.Format, cmd.UnixMs = format, c.cfg.WallClock().UnixMilli()
+	data, err := proto.Marshal(cmd)
+	if err != nil {
+		return nil, err
+	}
+	return c.node.Propose(ctx, data)
+}
+
+func (c *Controller) setTerm(t *term) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.term = t; t == nil {
+		c.board.announce(&ebbv1.Standing{})
+	}
+}
+
+// settings reads the operators' decisions. parsed is the configuration, if known.
+func (c *Controller) settings(s snapshot, parsed *config.Config) leader.Settings {
+	if parsed == nil {
+		var err error
+		if parsed, err = config.Parse(s.config); err != nil {
+			c.cfg.Logger.Error("this version cannot read the stored configuration, so there is no extra work until another is applied", "error", err)
+			parsed = &config.Config{}
+		}
+	}
+	controls := s.state.GetControls()
+	return leader.Settings{Config: parsed, Stopped: controls.GetStop() != nil, Limit: controls.GetLimit()}
+}
+
+// decide runs f in the decision loop, with every committed change in force, and
+// reports whether this controller leads.
+func (c *Controller) decide(f func(now mono.Time, t *term)) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	t, now := c.term, mono.Now()
+	if t == nil {
+		return false
+	}
+	if s := c.store.snapshot(); s.state.GetControls().GetLastChange() > t.controls.GetLastChange() {
+		parsed := t.settings.Config
+		if s.state.GetControls().GetConfigChange() != t.controls.GetConfigChange() {
+			parsed = nil
+		}
+		t.controls, t.settings = s.state.GetControls(), c.settings(s, parsed)
+		t.Set(now, t.settings)
+	}
+	f(now, t)
+	c.board.announce(t.Standing())
+	return true
+}
+
+func (c *Controller) confirm(ctx context.Context, epoch uint64) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	started := mono.Now()
+	if confirmed, err := c.node.ConfirmLeader(ctx); err == nil && confirmed == epoch {
+		c.decide(func(now mono.Time, t *term) {
+			c.countGates(now, t)
+			t.Confirm(now, started)
+		})
+	}
+}
+
+func (c *Controller) countGates(now mono.Time, t *term) {
+	c.board.mu.Lock()
+	defer c.board.mu.Unlock()
+	t.Gates(now, c.board.directory)
+}
+
+func (c *Controller) save(ctx context.Context, t *term) {
+	var state *ebbv1.PolicyState
+	c.decide(func(mono.Time, *term) { state = t.TakeSave() })
+	if state == nil {
+		return
+	}
+	_, err := c.propose(ctx, &ebbv1.ControllerCommand{Command: &ebbv1.ControllerCommand_Save{Save: state}})
+	if err == nil {
+		c.decide(func(now mono.Time, _ *term) { t.Saved(now, state) })
+	} else if ctx.Err() == nil {
+		c.cfg.Logger.Warn("cannot save the policy, so a successor would start from an older one", "error", err)
+	}
+}
+
+// estimate leaves the last estimates in force if the ledger does not answer.
+// Status shows their age.
+func (c *Controller) estimate(ctx context.Context) {
+	var missingIsZero bool
+	c.decide(func(_ mono.Time, t *term) { missingIsZero = t.settings.Config.Measure.MissingIsZero })
+	ctx, cancel := context.WithTimeout(ctx, estimatesTimeout)
+	defer cancel()
+	if estimates, err := c.cfg.Ledger.Estimates(ctx, missingIsZero); err == nil {
+		c.decide(func(now mono.Time, t *term) {
+			t.Estimates(now, estimates)
+			t.estimated = now
+		})
+	}
+}

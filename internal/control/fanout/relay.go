@@ -1,0 +1,246 @@
+// Package fanout is a relay without the I/O. It turns one lease from the leader
+// into many, merges its peers' reports, watches its gates, and works out who
+// must be told what. Time is passed in.
+package fanout
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/control/cells"
+	"github.com/lanternfeed/ebb/internal/control/directory"
+	"github.com/lanternfeed/ebb/internal/control/lease"
+	"github.com/lanternfeed/ebb/internal/control/meter"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+const (
+	// TickEvery is how often Tick must be called.
+	TickEvery = 10 * time.Millisecond
+
+	// roundEvery is how often the relay renews its own lease, and hurriedRound
+	// how soon it may for a gate that has none or after a cut.
+	roundEvery   = 250 * time.Millisecond
+	hurriedRound = 20 * time.Millisecond
+	sweepEvery   = 250 * time.Millisecond
+
+	// DefaultMaxPeers leaves room under a limit of 20,000 open files.
+	DefaultMaxPeers = 16_000
+)
+
+// Config sets a relay's limits.
+type Config struct {
+	// MaxPeers is the most clients and gates together. Zero means DefaultMaxPeers.
+	MaxPeers int
+	// NoDetection leaves gates listed when they go silent, give notice or
+	// disconnect. It exists to show that no promise rests on detection.
+	NoDetection bool
+	// Seed must differ between relays, which the leader tells apart by it.
+	Seed uint64
+}
+
+// Relay is one relay's state. It is not safe for concurrent use.
+type Relay struct {
+	cfg       Config
+	directory *directory.Directory
+	merger    *meter.Merger
+
+	// awake is the time for which the relay has been running and on time.
+	// Silence is measured on it, so a paused or starved relay blames nobody.
+	awake                  time.Duration
+	ticked                 mono.Time
+	swept, refreshed, sent mono.Time
+
+	lease     lease.Holder
+	hurry     bool
+	awaited   uint64 // the last request, until it is answered
+	asked     uint64 // the last request
+	answered  uint64 // the latest request that got a lease
+	informed  bool   // a controller's directory has arrived
+	terms     termsID
+	encoded   []byte
+	cuts      cutID
+	key       []byte
+	keys      uint64 // counts the keys
+	unixMs    int64  // the leader's clock at grantedAt
+	grantedAt mono.Time
+	formed    int // the number of formed cells
+
+	clients, gates []*Peer
+	warnings       map[uint64]warning // by the client's place
+	news           []*ebbv1.GateRecord
+	checked        uint64 // the directory's version when Due last looked
+	recheck        bool
+	pushed         float64 // recent pushes to clients, which wear off
+}
+
+type termsID struct{ epoch, number uint64 }
+
+type cutID struct{ epoch, count uint64 }
+
+// New returns a relay with no lease and no peers.
+func New(now mono.Time, cfg Config) *Relay {
+	if cfg.MaxPeers <= 0 {
+		cfg.MaxPeers = DefaultMaxPeers
+	}
+	return &Relay{
+		cfg: cfg, directory: directory.New(now), merger: meter.NewMerger(cfg.Seed), warnings: map[uint64]warning{},
+		ticked: now, swept: now, refreshed: now, sent: now.Add(-roundEvery),
+	}
+}
+
+// Tick runs the timers, and returns the peers that have been silent for so long
+// that their connections should be closed.
+func (r *Relay) Tick(now mono.Time) (gone []*Peer) {
+	step := min(max(now.Sub(r.ticked), 0), 2*TickEvery)
+	r.awake, r.ticked = r.awake+step, now
+	r.pushed = max(r.pushed-step.Seconds()*pushesPerSecond*r.pushBase(), 0)
+	for _, p := range r.gates {
+		if p.gate.opportunistic && p.gate.fallsSilent(r.awake, r.awake-p.heard) {
+			r.announce(p)
+		}
+	}
+	if now.Sub(r.refreshed) >= directory.RefreshEvery {
+		r.refreshed = now
+		r.Repeat()
+	}
+	if now.Sub(r.swept) < sweepEvery {
+		return nil
+	}
+	r.swept = now
+	r.directory.Advance(now)
+	r.forgetWarnings()
+	for _, peers := range [][]*Peer{r.clients, r.gates} {
+		for _, p := range peers {
+			if r.awake-p.heard > goneAfter {
+				gone = append(gone, p)
+			}
+		}
+	}
+	return gone
+}
+
+// Repeat puts the records of all this relay's gates in the news.
+func (r *Relay) Repeat() {
+	for _, p := range r.gates {
+		if record := p.gate.record; record != nil {
+			r.publish(record)
+		}
+	}
+}
+
+func (r *Relay) publish(record *ebbv1.GateRecord) {
+	r.directory.Hear(record)
+	r.news = append(r.news, record)
+}
+
+// News returns the records to send to every controller, and forgets them.
+func (r *Relay) News() []*ebbv1.GateRecord {
+	news := r.news
+	r.news = nil
+	return news
+}
+
+// Hear takes in a controller's news. The first from each is its whole directory.
+func (r *Relay) Hear(news []*ebbv1.GateRecord) {
+	for _, record := range news {
+		r.directory.Hear(record)
+	}
+}
+
+// Hurry brings the next request forward: there is a new leader, or a cut.
+func (r *Relay) Hurry() { r.hurry = true }
+
+// Request returns the request to send to the leader now, or nil. Call it even
+// when there is no leader, and drop the result: old reports would only mislead.
+func (r *Relay) Request(now mono.Time) *ebbv1.RelayRequest {
+	if since := now.Sub(r.sent); since < hurriedRound || since < roundEvery && !r.hurry {
+		return nil
+	}
+	r.sent, r.hurry = now, false
+	r.asked = r.lease.Ask(now)
+	r.awaited = r.asked
+	req := &ebbv1.RelayRequest{
+		Request: r.awaited, Report: r.merger.Drain(), Clients: uint32(len(r.clients)),
+		TermsEpoch: r.terms.epoch, TermsNumber: r.terms.number, Leased: r.lease.Left(now) > 0,
+		Relay: r.cfg.Seed, Demand: cells.Demand(r.placedClients(), r.formed),
+	}
+	for _, p := range r.gates {
+		if p.claiming(now) {
+			req.Claims = append(req.Claims, p.gate.claim)
+		}
+	}
+	return req
+}
+
+// claiming reports whether a gate belongs in the next request.
+func (p *Peer) claiming(now mono.Time) bool {
+	return p.gate.claim != nil && now.Sub(p.received) < claimFor
+}
+
+// Granted takes in the leader's answer.
+func (r *Relay) Granted(now mono.Time, g *ebbv1.RelayGrant) {
+	offer := lease.OfferFrom(g.GetOffer())
+	terms := termsID{offer.Version.Epoch, g.GetTermsNumber()}
+	if g.Terms == nil && terms != r.terms || !r.lease.Accept(now, offer) {
+		return
+	}
+	r.answered = max(r.answered, offer.Request)
+	if offer.Request == r.awaited {
+		r.awaited = 0
+	}
+	if g.Terms != nil {
+		r.terms, r.encoded = terms, g.GetTerms()
+	}
+	if !slices.Equal(r.key, g.GetKey()) {
+		r.key = g.GetKey()
+		r.keys++
+	}
+	// A new leader counts its cuts from zero, and its first terms are no cut.
+	if g.GetCuts() > 0 {
+		r.cuts = cutID{offer.Version.Epoch, g.GetCuts()}
+	}
+	r.unixMs, r.grantedAt, r.informed, r.recheck = g.GetUnixMs(), now, true, true
+
+	r.spread(now, g.GetCellPlan())
+
+	allowances := make(map[uint64]*ebbv1.GateAllowance, len(g.GetAllowances()))
+	for _, a := range g.GetAllowances() {
+		allowances[a.GetGate()] = a
+	}
+	for _, p := range r.gates {
+		if a := allowances[p.gate.hello.GetId()]; a != nil {
+			p.gate.allowance, p.gate.version, p.gate.expires = a, offer.Version, r.lease.Expires()
+			if len(a.GetCells()) > 0 {
+				p.gate.cells = a.GetCells()
+				r.announce(p)
+			}
+		} else if r.awaited == 0 && p.claiming(now) {
+			r.hurry = true // It renewed while the request was under way.
+		}
+	}
+}
+
+// Members returns the gates of a cell, as directory.Directory does.
+func (r *Relay) Members(cell string) []directory.Member { return r.directory.Members(cell) }
+
+// CellVersion changes whenever Members would.
+func (r *Relay) CellVersion(cell string) uint64 { return r.directory.CellVersion(cell) }
+
+// Key is the key that tokens are signed with, or nil before the first lease.
+func (r *Relay) Key() []byte { return r.key }
+
+// Stats describes a relay.
+type Stats struct {
+	Clients, Gates int
+	LeaseLeft      time.Duration
+}
+
+// Stats describes the relay now.
+func (r *Relay) Stats(now mono.Time) Stats {
+	return Stats{Clients: len(r.clients), Gates: len(r.gates), LeaseLeft: r.lease.Left(now)}
+}
+
+// Expires is when the relay's own lease ends.
+func (r *Relay) Expires() mono.Time { return r.lease.Expires() }

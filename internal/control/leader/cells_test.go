@@ -1,0 +1,78 @@
+package leader_test
+
+import (
+	"fmt"
+	"math"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/control/cells"
+	"github.com/lanternfeed/ebb/internal/control/directory"
+	"github.com/lanternfeed/ebb/internal/control/renew"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+func TestCellsFormAndOutliveLeadersAndRelays(t *testing.T) {
+	t.Parallel()
+	const count = 4
+	f := newFleet(t, 1, true)
+	f.directory = directory.New(f.clock(&f.board))
+	for i := range uint64(102) {
+		gate := &ebbv1.GateRecord{Id: 100 + i, Addr: fmt.Sprint("host:", i), Pool: "serving", Cores: 3}
+		if i < 6 {
+			gate.Pool, gate.Shard = "feature", fmt.Sprint(i%2)
+		}
+		f.addPeer(gate)
+	}
+	f.addPeer(&ebbv1.GateRecord{Id: 99, Addr: "east:1", Pool: "serving", Cores: 8, Cell: "east"})
+	eastern := f.addPeer(nil)
+	eastern.hello.Cell = "east"
+	var clients []*peer
+	for range 80 {
+		clients = append(clients, f.addPeer(nil))
+		clients[len(clients)-1].report = &ebbv1.ClientReport{ClientSeconds: 0.5, Requests: uint64(100 * math.Exp(f.rnd.NormFloat64()))}
+	}
+	layout := func(r *relay) (members [count][]directory.Member, homes []string) {
+		for cell := range uint32(count) {
+			members[cell] = r.Members(cells.Name(cell))
+		}
+		for _, p := range clients {
+			homes = append(homes, p.client.Cell())
+		}
+		return members, homes
+	}
+
+	f.run(15*time.Second, nil)
+	members, homes := layout(f.relays[0])
+	var demand [count]float64
+	for i, p := range clients {
+		demand[cells.Number(homes[i])] += float64(p.report.GetRequests())
+		gates, pools := p.client.Supply()
+		if len(pools) != 3 || len(pools[0].LostShards) > 0 || slices.ContainsFunc(gates, func(g renew.Gate) bool {
+			return !slices.ContainsFunc(members[cells.Number(homes[i])], func(m directory.Member) bool { return m.ID == g.ID })
+		}) {
+			t.Fatalf("a client of cell %q has the gates %v and the pools %v", homes[i], gates, pools)
+		}
+	}
+	if slices.Max(demand[:]) > 1.25*slices.Min(demand[:]) {
+		t.Errorf("the cells' demand is %v", demand)
+	}
+	if east := f.relays[1].Members("east"); len(east) != 1 || eastern.client.Cell() != "east" {
+		t.Errorf("the named cell has %v, and its client is in %q", east, eastern.client.Cell())
+	}
+
+	f.elect()
+	f.relays[0].frozen = f.now + 3*time.Second
+	f.run(12*time.Second, func() {
+		if f.now%(50*time.Millisecond) == 0 {
+			if now, nowHomes := layout(f.relays[1]); !reflect.DeepEqual(now, members) || !slices.Equal(nowHomes, homes) {
+				t.Fatalf("at %v the cells are %v with the clients %q, and were %v with %q", f.now, now, nowHomes, members, homes)
+			}
+		}
+	})
+	if woken, _ := layout(f.relays[0]); !reflect.DeepEqual(woken, members) {
+		t.Errorf("the relay that was frozen has the cells %v, and the other %v", woken, members)
+	}
+}

@@ -1,0 +1,205 @@
+package leader_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternfeed/ebb/internal/control/lease"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// seeds runs a test on fleets that have settled, each at another phase.
+func seeds(t *testing.T, n uint64, test func(f *fleet, fail func(format string, args ...any))) {
+	t.Parallel()
+	for seed := range n {
+		f := newFleet(t, seed, true)
+		f.run(3*time.Second+time.Duration(f.rnd.Int64N(int64(time.Second))), nil)
+		test(f, func(format string, args ...any) {
+			t.Helper()
+			t.Fatalf("seed %d at %v: "+format, append([]any{seed, f.now}, args...)...)
+		})
+	}
+}
+
+// unharmed fails if any lease nears its end, or a gate or slice goes out of use.
+func (f *fleet) unharmed(fail func(string, ...any)) func() {
+	var checked time.Duration
+	return func() {
+		if f.now-checked < 5*time.Millisecond {
+			return
+		}
+		checked = f.now
+		for i, p := range f.peers {
+			if f.left(p) < time.Second {
+				fail("peer %d has %v of its lease left", i, f.left(p))
+			}
+		}
+		if f.fewestGates() != len(f.gates()) || f.slices() < 0.7*capPerSecond {
+			fail("a client lists %d gates, and slices add up to %v", f.fewestGates(), f.slices())
+		}
+	}
+}
+
+func TestRandomFaultsStretchNoLeaseAndBreakNoCap(t *testing.T) {
+	seeds(t, 12, func(f *fleet, fail func(string, ...any)) {
+		f.replay = true
+		safe := func() {
+			for i, p := range f.peers {
+				if left := f.left(p); left > 0 && f.now+left > f.confirmed+lease.Max {
+					fail("peer %d holds a lease until %v, on a confirmation at %v", i, f.now+left, f.confirmed)
+				}
+			}
+			if sum := f.slices(); sum > capPerSecond*(1+1e-9) {
+				fail("slices add up to %v", sum)
+			}
+		}
+		for range 25 {
+			victims := []*process{&f.relays[f.rnd.IntN(2)].process, &f.peers[f.rnd.IntN(len(f.peers))].process}
+			if f.leader != nil {
+				victims = append(victims, &f.leader.process)
+			}
+			p, until := victims[f.rnd.IntN(len(victims))], f.now+time.Duration(f.rnd.Int64N(int64(6*time.Second)))
+			switch f.rnd.IntN(7) {
+			case 0:
+				p.frozen = until
+			case 1:
+				p.mute = until
+			case 2:
+				p.deaf = until
+			case 3:
+				f.leader = nil
+			case 4, 5:
+				f.elect()
+			default:
+				f.maxDelay = time.Millisecond << f.rnd.IntN(10)
+			}
+			f.run(time.Duration(f.rnd.Int64N(int64(2*time.Second))), safe)
+		}
+		f.replay, f.maxDelay = false, time.Millisecond
+		f.elect()
+		f.run(16*time.Second, safe)
+		f.run(time.Second, f.unharmed(fail))
+	})
+}
+
+func TestLeasesEndAfterEveryKindOfCut(t *testing.T) {
+	for name, cut := range map[string]func(*fleet){
+		"the quorum is lost":  func(f *fleet) { f.leader = nil },
+		"the leader hangs":    func(f *fleet) { f.leader.frozen = forever },
+		"the leader is mute":  func(f *fleet) { f.leader.mute = forever },
+		"the leader is deaf":  func(f *fleet) { f.leader.deaf = forever },
+		"the relays are mute": func(f *fleet) { f.relays[0].mute, f.relays[1].mute = forever, forever },
+		"the relays are deaf": func(f *fleet) { f.relays[0].deaf, f.relays[1].deaf = forever, forever },
+		"peers hear pushes but cannot ask": func(f *fleet) {
+			for _, p := range f.peers {
+				p.mute = forever
+			}
+			f.every(&f.board, 100*time.Millisecond, func() {
+				f.leader.Set(f.clock(&f.leader.process), f.settings)
+				f.announce(f.leader)
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			seeds(t, 3, func(f *fleet, fail func(string, ...any)) {
+				cut(f)
+				f.run(lease.Max, nil)
+				f.run(3*time.Second, func() {
+					if i := slices.IndexFunc(f.peers, func(p *peer) bool { return f.left(p) > 0 }); i >= 0 {
+						fail("peer %d still holds a lease", i)
+					}
+				})
+			})
+		})
+	}
+}
+
+func TestFailoverCostsNothing(t *testing.T) {
+	seeds(t, 10, func(f *fleet, fail func(string, ...any)) {
+		f.leader.frozen, f.leader = forever, nil
+		f.run(1500*time.Millisecond, f.unharmed(fail))
+		f.elect()
+		f.run(7*time.Second, f.unharmed(fail))
+	})
+}
+
+func TestHungRelayIsLeftWithinASecondAndBlamesNobody(t *testing.T) {
+	seeds(t, 10, func(f *fleet, fail func(string, ...any)) {
+		hung := f.relays[0]
+		hung.frozen = f.now + 8*time.Second
+		f.run(time.Second, f.unharmed(fail))
+		if stats := f.relays[1].Stats(0); stats.Clients+stats.Gates != len(f.peers) {
+			fail("the other relay has only %+v", stats)
+		}
+		f.run(9*time.Second, f.unharmed(fail))
+	})
+}
+
+func TestBrieflyPausedRelayBlamesNobody(t *testing.T) {
+	seeds(t, 10, func(f *fleet, fail func(string, ...any)) {
+		f.relays[0].frozen = f.now + 200*time.Millisecond
+		f.run(time.Second, f.unharmed(fail))
+	})
+}
+
+func TestPeersLeaveARelayThatCannotHearTheLeader(t *testing.T) {
+	seeds(t, 10, func(f *fleet, fail func(string, ...any)) {
+		f.relays[0].leader = nil
+		f.run(8*time.Second, f.unharmed(fail))
+	})
+}
+
+func TestStallIsKnownWithin100msAndUndoneAtOnce(t *testing.T) {
+	seeds(t, 10, func(f *fleet, fail func(string, ...any)) {
+		f.peers[4].frozen, f.peers[5].frozen = f.now+2*time.Second, f.now+2*time.Second
+		f.run(100*time.Millisecond, nil)
+		for _, p := range f.clients() {
+			if gates, pools := p.client.Supply(); len(gates) != 4 || pools[0].Pool != "ranker" || pools[0].Cores != 0 {
+				fail("a client has %v and %v", gates, pools)
+			}
+		}
+		f.run(1930*time.Millisecond, nil)
+		f.run(time.Second, f.unharmed(fail))
+	})
+}
+
+func TestNoDetectionLeavesStalledGatesListed(t *testing.T) {
+	f := newFleet(t, 1, false)
+	f.run(3*time.Second, nil)
+	f.peers[5].frozen = forever
+	if f.run(3*time.Second, nil); f.fewestGates() != len(f.gates()) {
+		t.Errorf("a client lists %d gates", f.fewestGates())
+	}
+}
+
+func TestStopIsPushedAndConfirmed(t *testing.T) {
+	seeds(t, 5, func(f *fleet, fail func(string, ...any)) {
+		confirmed := func() bool { return f.leader.Confirmation(f.clock(&f.leader.process)).GetConfirmed() }
+		if f.gates()[0].gate.Grant().Share == 0 {
+			fail("there is no work to stop")
+		}
+		f.settings.Stopped = true
+		f.leader.Set(f.clock(&f.leader.process), f.settings)
+		if f.announce(f.leader); confirmed() {
+			fail("confirmed before any gate was told")
+		}
+		stopped := func() {
+			for i, p := range f.peers {
+				var terms ebbv1.Terms
+				if err := proto.Unmarshal(p.client.Terms(), &terms); err != nil || p.gate.Grant().Share > 0 || p.hello.Gate == nil && !terms.GetStopped() {
+					fail("peer %d has not stopped", i)
+				}
+			}
+		}
+		f.run(100*time.Millisecond, nil)
+		stopped()
+		if f.run(400*time.Millisecond, nil); !confirmed() {
+			fail("not confirmed")
+		}
+		f.elect()
+		f.run(time.Second, stopped)
+	})
+}

@@ -1,0 +1,270 @@
+// Package leader is the controller's leader without the I/O: one term of office.
+// It feeds the policy, and turns its decisions into leases for relays and
+// allowances for gates. Time is passed in.
+package leader
+
+import (
+	"cmp"
+	"math"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/control/cells"
+	"github.com/lanternfeed/ebb/internal/control/directory"
+	"github.com/lanternfeed/ebb/internal/control/lease"
+	"github.com/lanternfeed/ebb/internal/control/policy"
+	"github.com/lanternfeed/ebb/internal/ops/config"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// Settings is what operators have decided.
+type Settings struct {
+	Config  *config.Config
+	Stopped bool
+	// Limit is the share of spare capacity allowed. 1 is no limit.
+	Limit float64
+}
+
+// Office is what a leader starts from.
+type Office struct {
+	// Epoch is the Raft term.
+	Epoch uint64
+	// First says that there has been no leader before, whose leases might still run.
+	First    bool
+	Settings Settings
+	// Saved is the last policy that a predecessor saved, or nil.
+	Saved *ebbv1.PolicyState
+	Key   []byte
+	Seed  uint64
+}
+
+// Leader is not safe for concurrent use.
+type Leader struct {
+	epoch     uint64
+	key       []byte
+	settings  Settings
+	brain     *policy.Brain
+	book      *lease.Book
+	confirmed mono.Time
+	leased    bool
+
+	serial      uint64
+	cuts        uint64
+	out         policy.Output
+	termsNumber uint64
+	encoded     []byte
+	drawn       map[string][]string // the caps that each pool draws on
+	save        *ebbv1.PolicyState  // the latest, which is at first the predecessor's
+	unsaved     bool
+
+	gatesVersion uint64
+	gates        int
+	former       cells.Former
+	formed       mono.Time
+	turns        cells.Turns
+}
+
+// New takes office at now, which must be no earlier than the election. The
+// leader grants nothing before Confirm.
+func New(now mono.Time, o Office) *Leader {
+	l := &Leader{
+		epoch: o.Epoch, key: o.Key, settings: o.Settings, drawn: capsByPool(o.Settings.Config),
+		brain: policy.New(o.Settings.Config, o.Saved, now, o.Seed), book: lease.NewBook(now, o.Epoch, o.First, lease.VersionFrom(o.Saved.GetHorizon())),
+		save: o.Saved,
+	}
+	l.brain.SetLimit(now, o.Settings.Limit)
+	l.brain.Stop(now, o.Settings.Stopped)
+	return l
+}
+
+func capsByPool(cfg *config.Config) map[string][]string {
+	drawn := map[string][]string{}
+	for _, plan := range cfg.Plans {
+		for _, stage := range plan.Stages {
+			for _, draw := range stage.Draws {
+				drawn[stage.Pool] = append(drawn[stage.Pool], draw.Cap)
+				if stage.Or != "" {
+					drawn[stage.Or] = append(drawn[stage.Or], draw.Cap)
+				}
+			}
+		}
+	}
+	return drawn
+}
+
+// Confirm renews the leader's own lease, after a quorum round begun at started.
+func (l *Leader) Confirm(now, started mono.Time) {
+	l.advance(now)
+	l.confirmed, l.leased = started, true
+	l.book.Confirm(started, l.out.Caps)
+}
+
+// Set puts an operator's change in force, and counts it as a cut so that it is
+// pushed. Pass the same Config pointer if that has not changed.
+func (l *Leader) Set(now mono.Time, s Settings) {
+	if s.Config != l.settings.Config {
+		l.brain.SetConfig(now, s.Config)
+		l.drawn = capsByPool(s.Config)
+	}
+	if s.Limit != l.settings.Limit {
+		l.brain.SetLimit(now, s.Limit)
+	}
+	if s.Stopped != l.settings.Stopped {
+		l.brain.Stop(now, s.Stopped)
+	}
+	l.settings = s
+	l.cuts++
+	l.advance(now)
+	if l.leased {
+		l.book.Confirm(l.confirmed, l.out.Caps)
+	}
+}
+
+// Gates forms the cells, and tells the policy of the usable gates if they have changed.
+func (l *Leader) Gates(now mono.Time, d *directory.Directory) {
+	if d.Version() != l.gatesVersion || now.Sub(l.formed) >= cells.FormEvery {
+		l.formed = now
+		l.former.Form(now, d.Records())
+	}
+	if d.Version() == l.gatesVersion {
+		return
+	}
+	var gates []policy.Gate
+	for r := range d.Records() {
+		if r.GetUsable() {
+			gates = append(gates, policy.Gate{Pool: r.GetPool(), Shard: r.GetShard(), Cores: int(r.GetCores())})
+		}
+	}
+	l.gatesVersion, l.gates = d.Version(), len(gates)
+	l.brain.Gates(now, gates)
+}
+
+// Estimates passes the ledger's estimates to the policy.
+func (l *Leader) Estimates(now mono.Time, e *ebbv1.Estimates) { l.brain.Estimates(now, e) }
+
+func (l *Leader) advance(now mono.Time) {
+	out := l.brain.Advance(now)
+	if out.Terms != l.out.Terms {
+		// Names have passed protobuf's or the configuration's check for UTF-8, so this
+		// cannot fail. If it did, empty terms would allow nothing.
+		l.encoded, _ = proto.Marshal(out.Terms)
+		l.termsNumber++
+	}
+	if out.Cut {
+		l.cuts++
+	}
+	if out.Save != nil {
+		l.save, l.unsaved = out.Save, true
+		l.save.Epoch = l.epoch
+	}
+	l.out = out
+}
+
+// Renew answers a relay's request, received at now, or returns nil if the
+// leader's own lease has run out. The policy is advanced on the way, so one that
+// is stuck renews nothing. unixMs is the wall clock that stamps tokens and times quiet periods.
+func (l *Leader) Renew(now mono.Time, req *ebbv1.RelayRequest, unixMs int64) *ebbv1.RelayGrant {
+	if req.GetReport() != nil {
+		l.brain.Report(now, req.GetReport())
+	}
+	if req.GetLeased() && req.GetTermsEpoch() == l.save.GetEpoch() {
+		l.brain.InForce(now, req.GetTermsNumber())
+	}
+	if !l.leased || l.book.Expires() <= now {
+		return nil
+	}
+	l.brain.SetClock(now, unixMs)
+	l.advance(now)
+	l.serial++
+	offer := lease.Offer{
+		Version: lease.Version{Epoch: l.epoch, Serial: l.serial},
+		Request: req.GetRequest(), Life: lease.Life(l.book.Expires(), now),
+	}
+	grant := &ebbv1.RelayGrant{Offer: offer.Proto(), TermsNumber: l.termsNumber, Cuts: l.cuts, Key: l.key, UnixMs: unixMs}
+	grant.CellPlan = l.turns.Plan(now, req, l.former.Capacity())
+	if req.GetTermsEpoch() != l.epoch || req.GetTermsNumber() != l.termsNumber {
+		grant.Terms = append([]byte{}, l.encoded...)
+	}
+	for _, claim := range req.GetClaims() {
+		grant.Allowances = append(grant.Allowances, l.allow(now, claim))
+	}
+	return grant
+}
+
+// allow gives a gate of a pool that is not configured a lease with no share.
+func (l *Leader) allow(now mono.Time, c *ebbv1.GateClaim) *ebbv1.GateAllowance {
+	budget := l.out.Pools[c.GetPool()]
+	a := &ebbv1.GateAllowance{Gate: c.GetGate(), Share: budget.Share, Opportunistic: budget.Opportunistic, Cells: l.former.Cells(c.GetGate())}
+	if l.settings.Stopped {
+		a.Share = 0
+	}
+	claim := lease.Claim{Gate: c.GetGate(), Applied: lease.Version{Epoch: c.GetAppliedEpoch(), Serial: c.GetAppliedSerial()}, Running: c.GetRunning()}
+	if caps := l.drawn[c.GetPool()]; len(caps) > 0 {
+		claim.Held, claim.Wants = map[string]float64{}, map[string]float64{}
+		for _, name := range caps {
+			claim.Held[name], claim.Wants[name] = rate(c.GetHeld()[name]), rate(c.GetWants()[name])
+		}
+	}
+	granted := l.book.Grant(now, l.serial, claim, a.Share > 0)
+	a.Slices, a.ExtendOnly, a.Horizon = granted.Slices, granted.ExtendOnly, granted.Horizon.Proto()
+	return a
+}
+
+// maxRate keeps sums of gates' figures finite.
+const maxRate = 1e18
+
+func rate(x float64) float64 {
+	if math.IsNaN(x) {
+		return 0
+	}
+	return min(max(x, 0), maxRate)
+}
+
+// Standing is what relays should hear. A rise in its cuts must reach them at once.
+func (l *Leader) Standing() *ebbv1.Standing {
+	if !l.leased {
+		return &ebbv1.Standing{}
+	}
+	return &ebbv1.Standing{Epoch: l.epoch, Cuts: l.cuts}
+}
+
+// TakeSave returns the state to replicate for a successor, or nil if there is
+// nothing new. Call Saved once it has been.
+func (l *Leader) TakeSave() *ebbv1.PolicyState {
+	horizon, unrecorded := l.book.Horizon()
+	if !l.unsaved && !unrecorded {
+		return nil
+	}
+	save := proto.CloneOf(cmp.Or(l.save, &ebbv1.PolicyState{}))
+	save.Horizon, l.unsaved = horizon.Proto(), false
+	return save
+}
+
+// Saved notes that the group holds a state from TakeSave.
+func (l *Leader) Saved(now mono.Time, s *ebbv1.PolicyState) {
+	l.book.Recorded(now, lease.VersionFrom(s.GetHorizon()))
+}
+
+// Confirmation says how far a stop has reached.
+func (l *Leader) Confirmation(now mono.Time) *ebbv1.Confirmation {
+	working, known, complete := l.book.Working(now)
+	return &ebbv1.Confirmation{
+		Confirmed: l.settings.Stopped && working == 0 && complete, Stopped: l.settings.Stopped,
+		Gates: uint32(known), Working: uint32(working), AwaitsOldLeases: !complete,
+	}
+}
+
+// Status fills in the parts of the cluster's status that the leader knows.
+func (l *Leader) Status(now mono.Time) *ebbv1.ClusterStatus {
+	s := &ebbv1.ClusterStatus{Epoch: l.epoch, Policy: l.brain.Status(now), Gates: uint32(l.gates), Granted: map[string]float64{}}
+	for name := range l.out.Caps {
+		s.Granted[name] = l.book.Counted(name)
+	}
+	return s
+}
+
+// Explain says what keeps a plan's coverage from being higher.
+func (l *Leader) Explain(now mono.Time, plan string) (*ebbv1.Explanation, error) {
+	return l.brain.Explain(now, plan)
+}

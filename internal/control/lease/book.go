@@ -1,0 +1,228 @@
+package lease
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+)
+
+const (
+	// evenPart of a cap is split equally among the gates that may draw on it, so
+	// that one with no recent demand can start. The rest follows demand.
+	evenPart = 0.2
+	// claimLife is how long a gate that has stopped claiming keeps its weight.
+	claimLife = time.Second
+)
+
+// Claim is what a gate presents when it renews.
+type Claim struct {
+	Gate uint64
+	// Applied is the newest grant in force at the gate, which will accept no
+	// older one.
+	Applied Version
+	// Held is the slices of that grant, which may have lapsed.
+	Held map[string]float64
+	// Wants is its recent demand per second, with an entry for every cap that
+	// it may draw on.
+	Wants map[string]float64
+	// Running says that extra work from an earlier grant has yet to end.
+	Running bool
+}
+
+// Book is one leader's account of what every gate may be using. It counts each
+// grant until the gate has applied a later one or the grant has run out, so the
+// slices in force never add up to more than a cap. Gates are known by id, not
+// by relay, so the death of a relay changes nothing here.
+//
+// Slices that have lapsed are kept for their gate until the group has recorded a
+// horizon past their grant. So a successor may revive every grant from the recorded
+// horizon on, and an outage of the controllers is not followed by a wait for old leases.
+type Book struct {
+	epoch     uint64
+	first     bool
+	settled   mono.Time // when every predecessor's lease has run out
+	confirmed mono.Time
+	accounts  map[uint64]*account
+	caps      map[string]*tally
+
+	lapsed uint64 // one more than the last serial whose slices have lapsed
+	// horizon is known to every successor. recorded will be, once a quorum round
+	// begun after recordedAt shows that none had taken office by then.
+	horizon, recorded Version
+	recordedAt        mono.Time
+}
+
+type account struct {
+	claim   Claim
+	claimed mono.Time
+	open    []entry // grants that may be in force, oldest first
+}
+
+type entry struct {
+	serial  uint64
+	expires mono.Time
+	working bool
+	slices  map[string]float64
+}
+
+// tally is one cap. Sums over gates are adjusted as accounts change.
+type tally struct {
+	total   float64
+	counted float64 // the most that gates may be using
+	wanted  float64
+	gates   float64 // how many may draw on it
+}
+
+// NewBook opens the book of a leader elected at or before now. It allows no
+// increase until its predecessors' leases have run out, unless it is the first.
+// horizon is the last that they recorded, or zero.
+func NewBook(now mono.Time, epoch uint64, first bool, horizon Version) *Book {
+	b := &Book{epoch: epoch, first: first, settled: math.MinInt64, accounts: map[uint64]*account{}, horizon: horizon, recorded: horizon}
+	if !first {
+		b.settled = now.Add(Max)
+	}
+	return b
+}
+
+// Horizon returns the horizon that the group should hold, and whether it has yet to
+// be told. Call Recorded once it does.
+func (b *Book) Horizon() (horizon Version, unrecorded bool) {
+	horizon = Version{b.epoch, b.lapsed}
+	return horizon, b.recorded != horizon
+}
+
+// Recorded notes that the group holds a horizon that Horizon returned.
+func (b *Book) Recorded(now mono.Time, horizon Version) {
+	if b.recorded.Before(horizon) {
+		b.recorded, b.recordedAt = horizon, now
+	}
+}
+
+// Confirm records that a quorum confirmed this leader in a round begun at
+// started, sets the caps (per second), and frees the grants that had run out by
+// then. One that ran out later stays counted: a successor may have extended it.
+func (b *Book) Confirm(started mono.Time, caps map[string]float64) {
+	if b.confirmed = max(b.confirmed, started); started >= b.recordedAt {
+		b.horizon = b.recorded
+	}
+	b.caps = make(map[string]*tally, len(caps))
+	for name, total := range caps {
+		b.caps[name] = &tally{total: total}
+	}
+	// In order, so that the sums round the same way in every simulated run.
+	for _, id := range slices.Sorted(maps.Keys(b.accounts)) {
+		a := b.accounts[id]
+		for _, e := range a.open {
+			if e.expires <= b.confirmed && len(e.slices) > 0 {
+				b.lapsed = max(b.lapsed, e.serial+1)
+			}
+		}
+		a.open = slices.DeleteFunc(a.open, func(e entry) bool {
+			return e.expires <= b.confirmed && (len(e.slices) == 0 || Version{b.epoch, e.serial}.Before(b.horizon))
+		})
+		if b.confirmed.Sub(a.claimed) > claimLife {
+			a.claim.Wants = nil
+			if len(a.open) == 0 {
+				delete(b.accounts, id)
+				continue
+			}
+		}
+		b.count(a, +1)
+	}
+}
+
+// Expires is the end of the leader's own lease. Confirm must have been called.
+func (b *Book) Expires() mono.Time { return b.confirmed.Add(Max) }
+
+// Grant answers a claim with the gate's slices, and counts them as the grant
+// numbered serial, which lasts until Expires. Serials must not decrease. working
+// says whether the grant lets the gate do any extra work, which is for the caller
+// to fill in.
+func (b *Book) Grant(now mono.Time, serial uint64, c Claim, working bool) (granted Allowance) {
+	a := b.accounts[c.Gate]
+	if a == nil {
+		a = &account{}
+		b.accounts[c.Gate] = a
+	}
+	b.count(a, -1)
+	if c.Applied.Epoch == b.epoch {
+		a.open = slices.DeleteFunc(a.open, func(e entry) bool { return e.serial < c.Applied.Serial })
+	}
+	a.claim, a.claimed = c, now
+
+	// By the confirmation and not by now: a leader deposed before that point cannot
+	// know that its successor has not extended those leases. Nor may it give away
+	// what a successor could still revive of its predecessors' grants.
+	if b.confirmed < b.settled || !b.first && b.horizon.Epoch != b.epoch {
+		granted.ExtendOnly, granted.Horizon = true, b.horizon
+	}
+	for name, t := range b.caps {
+		want, draws := c.Wants[name]
+		if !draws {
+			continue
+		}
+		// The tally leaves this gate out at present, so room is all that it may have.
+		slice := max(t.total-t.counted, 0)
+		if granted.ExtendOnly {
+			slice = min(slice, c.Held[name])
+		} else {
+			slice = min(slice, t.fair(want))
+		}
+		if granted.Slices == nil {
+			granted.Slices = map[string]float64{}
+		}
+		granted.Slices[name] = slice
+	}
+	a.open = append(a.open, entry{serial: serial, expires: b.Expires(), working: working, slices: granted.Slices})
+	b.count(a, +1)
+	return granted
+}
+
+// fair is the slice due to a gate that is not in the tally.
+func (t *tally) fair(want float64) float64 {
+	even := 1 / (t.gates + 1)
+	wanted := max(t.wanted, 0) + want
+	if wanted <= t.total*1e-9 {
+		return t.total * even
+	}
+	return t.total * (evenPart*even + (1-evenPart)*want/wanted)
+}
+
+// count adds an account to the tallies, or takes it out.
+func (b *Book) count(a *account, sign float64) {
+	for name, t := range b.caps {
+		most := 0.0
+		for _, e := range a.open {
+			most = max(most, e.slices[name])
+		}
+		t.counted += sign * most
+		if want, draws := a.claim.Wants[name]; draws {
+			t.wanted += sign * want
+			t.gates += sign
+		}
+	}
+}
+
+// Counted is the most that the gates may be drawing on a cap, per second, under
+// this leader's grants.
+func (b *Book) Counted(name string) float64 {
+	if t := b.caps[name]; t != nil {
+		return max(t.counted, 0)
+	}
+	return 0
+}
+
+// Working counts the gates that may still hold a grant to do extra work, or say
+// that they still run some, out of all that are known. The count is complete unless
+// a predecessor's leases, which this book never saw, may still run.
+func (b *Book) Working(now mono.Time) (working, known int, complete bool) {
+	for _, a := range b.accounts {
+		if slices.ContainsFunc(a.open, func(e entry) bool { return (e.working || a.claim.Running) && e.expires > now }) {
+			working++
+		}
+	}
+	return working, len(b.accounts), b.confirmed >= b.settled
+}

@@ -1,0 +1,219 @@
+package lease
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+)
+
+const testCap = 1000.0
+
+var testCaps = map[string]float64{"c": testCap}
+
+// world is gates and successive leaders, with a network that delays, repeats,
+// reorders and loses. Deposed leaders go on answering for as long as they can.
+type world struct {
+	rnd     *rand.Rand
+	disk    *rand.Rand // when horizons are recorded
+	now     mono.Time
+	gates   []Holding
+	wants   []float64
+	leaders []*Book
+	serial  uint64
+	horizon Version // as the group holds it
+	claims  []claimSent
+	grants  []grantSent
+	// Ways to break the protocol, to show that the check can fail.
+	forgetPredecessor, gateTrustsLeader, freeByOwnClock, freeUnrecorded, reviveAny bool
+}
+
+type claimSent struct {
+	Claim
+	request uint64
+}
+
+type grantSent struct {
+	gate  uint64
+	offer Offer
+	Allowance
+}
+
+func newWorld(seed uint64, gates int) *world {
+	w := &world{rnd: rand.New(rand.NewPCG(seed, 1)), disk: rand.New(rand.NewPCG(seed, 2)), now: at(0), gates: make([]Holding, gates), wants: make([]float64, gates)}
+	w.elect()
+	return w
+}
+
+func (w *world) elect() {
+	b := NewBook(w.now, uint64(len(w.leaders)+1), len(w.leaders) == 0 || w.forgetPredecessor, w.horizon)
+	b.Confirm(w.now, testCaps)
+	w.leaders = append(w.leaders, b)
+}
+
+// record has the group store a leader's horizon. A deposed leader's may get in too.
+func (w *world) record(b *Book) {
+	horizon, _ := b.Horizon()
+	if w.horizon.Before(horizon) && (!w.freeUnrecorded || horizon.Serial == 0) {
+		w.horizon = horizon
+	}
+	b.Recorded(w.now+1, horizon)
+}
+
+func (w *world) claim(gate int) claimSent {
+	g := &w.gates[gate]
+	return claimSent{Claim{Gate: uint64(gate), Applied: g.Version(), Held: g.Grant().Slices, Wants: map[string]float64{"c": w.wants[gate]}}, g.Ask(w.now)}
+}
+
+func (w *world) answer(b *Book, c claimSent) grantSent {
+	if w.freeByOwnClock {
+		confirmed := b.confirmed
+		w.record(b)
+		b.Confirm(w.now+1, testCaps)
+		b.confirmed = confirmed
+	}
+	w.serial++
+	a := b.Grant(w.now, w.serial, c.Claim, true)
+	if a.Share, a.ExtendOnly = 1, a.ExtendOnly && !w.gateTrustsLeader; w.reviveAny {
+		a.Horizon = Version{Epoch: 1}
+	}
+	offer := Offer{Version{b.epoch, w.serial}, c.request, Life(b.Expires(), w.now)}
+	return grantSent{c.Gate, offer, a}
+}
+
+func (w *world) deliver(g grantSent) { w.gates[g.gate].Accept(w.now, g.offer, g.Allowance) }
+
+func (w *world) inForce() (sum float64) {
+	for i := range w.gates {
+		sum += w.gates[i].Held(w.now)["c"]
+	}
+	return sum
+}
+
+// recent picks an index below n, mostly the last.
+func (w *world) recent(n int) int { return max(n-1-int(w.rnd.ExpFloat64()*w.rnd.ExpFloat64()*2), 0) }
+
+// chaos returns the most that was ever in force.
+func (w *world) chaos(steps int) (most float64) {
+	for range steps {
+		switch r := w.rnd.IntN(100); {
+		case r < 12:
+			w.now = w.now.Add(time.Duration(w.rnd.ExpFloat64() * float64(300*time.Millisecond)))
+		case r < 17:
+			w.leaders[len(w.leaders)-1].Confirm(w.now, testCaps)
+		case r < 18 && w.rnd.IntN(2) == 0:
+			w.elect()
+		case r < 25:
+			w.wants[w.rnd.IntN(len(w.gates))] = math.Pow(10, 4*w.rnd.Float64())
+		case r < 45:
+			w.claims = append(w.claims, w.claim(w.rnd.IntN(len(w.gates))))
+		case r < 70 && len(w.claims) > 0:
+			b := w.leaders[max(len(w.leaders)-1-w.rnd.IntN(4)/2-w.rnd.IntN(8)/7, 0)]
+			w.grants = append(w.grants, w.answer(b, w.claims[w.recent(len(w.claims))]))
+		case len(w.grants) > 0:
+			w.deliver(w.grants[w.recent(len(w.grants))])
+		}
+		if w.disk.IntN(8) == 0 {
+			w.record(w.leaders[max(len(w.leaders)-1-w.disk.IntN(4)/3, 0)])
+		}
+		most = max(most, w.inForce())
+	}
+	return most
+}
+
+// calm runs prompt renewals with the latest leader, and returns the least in force.
+func (w *world) calm(d time.Duration) (least float64) {
+	least = math.Inf(1)
+	for end := w.now.Add(d); w.now < end; w.now = w.now.Add(250 * time.Millisecond) {
+		b := w.leaders[len(w.leaders)-1]
+		b.Confirm(w.now, testCaps)
+		w.record(b)
+		for i := range w.gates {
+			w.deliver(w.answer(b, w.claim(i)))
+		}
+		least = min(least, w.inForce())
+	}
+	return least
+}
+
+const chaosSeeds, chaosSteps = 300, 2000
+
+func TestSlicesNeverExceedTheCap(t *testing.T) {
+	for seed := range uint64(chaosSeeds) {
+		w := newWorld(seed, 2+int(seed%3))
+		if most := w.chaos(chaosSteps); most > testCap*(1+1e-9) {
+			t.Fatalf("seed %d: %v in force, over the cap of %v", seed, most, testCap)
+		}
+		w.calm(2 * Max)
+		if got := w.inForce(); got < 0.99*testCap {
+			t.Fatalf("seed %d: only %v in force after the faults ended", seed, got)
+		}
+	}
+}
+
+func TestEachRuleOfTheHandoverIsNeeded(t *testing.T) {
+	for name, spoil := range map[string]func(*world){
+		"a successor that grants the cap again":        func(w *world) { w.forgetPredecessor = true },
+		"a gate that takes what it once presented":     func(w *world) { w.gateTrustsLeader = true },
+		"a deposed leader that frees by its own clock": func(w *world) { w.freeByOwnClock = true },
+		"a leader that frees without recording it":     func(w *world) { w.freeUnrecorded = true },
+		"a gate that revives whatever it last held":    func(w *world) { w.reviveAny = true },
+	} {
+		broken := false
+		for seed := uint64(0); seed < chaosSeeds && !broken; seed++ {
+			w := newWorld(seed, 2+int(seed%3))
+			spoil(w)
+			broken = w.chaos(chaosSteps) > testCap*(1+1e-9)
+		}
+		if !broken {
+			t.Errorf("%s went unnoticed", name)
+		}
+	}
+}
+
+func TestSlicesFollowDemandAndSurviveFailover(t *testing.T) {
+	w := newWorld(1, 4)
+	copy(w.wants, []float64{300, 100, 0, 0})
+	w.calm(2 * time.Second)
+	for i, want := range []float64{650, 250, 50, 50} {
+		if got := w.gates[i].Held(w.now)["c"]; math.Abs(got-want) > 1 {
+			t.Errorf("gate %d holds %v, want %v", i, got, want)
+		}
+	}
+	w.now = w.now.Add(1500 * time.Millisecond)
+	w.elect()
+	if least := w.calm(2 * Max); least < 0.999*testCap {
+		t.Errorf("a failover took the slices down to %v", least)
+	}
+}
+
+func TestSlicesAreBackAtOnceAfterAnOutage(t *testing.T) {
+	w := newWorld(1, 4)
+	w.calm(2 * time.Second)
+	w.now = w.now.Add(time.Minute)
+	w.elect()
+	if least := w.calm(2 * Max); least < 0.999*testCap {
+		t.Errorf("only %v in force after an outage", least)
+	}
+}
+
+func TestStopIsConfirmedByAcknowledgementOrExpiry(t *testing.T) {
+	b := NewBook(at(0), 2, false, Version{})
+	b.Confirm(at(0), nil)
+	b.Grant(at(0), 1, Claim{Gate: 1}, true)
+	b.Grant(at(0), 1, Claim{Gate: 2}, true)
+	expect := func(now time.Duration, want int, wantComplete bool) {
+		t.Helper()
+		if got, _, complete := b.Working(at(now)); got != want || complete != wantComplete {
+			t.Errorf("at %v: %d working, complete %v; want %d, %v", now, got, complete, want, wantComplete)
+		}
+	}
+	b.Grant(at(0), 2, Claim{Gate: 1, Applied: Version{2, 1}}, false)
+	expect(0, 2, false)
+	b.Grant(at(0), 3, Claim{Gate: 1, Applied: Version{2, 2}}, false)
+	expect(Max-1, 1, false)
+	b.Confirm(at(Max), nil)
+	expect(Max, 0, true)
+}

@@ -1,0 +1,73 @@
+package lease
+
+import "github.com/lanternfeed/ebb/internal/base/mono"
+
+// Grant is a gate's lease. The zero value allows nothing.
+type Grant struct {
+	Expires mono.Time
+	// Share is how much of the spare CPU extra work may use. Zero stops it.
+	Share float64
+	// Opportunistic says that the configuration marks the gate's pool so.
+	Opportunistic bool
+	// Slices is the gate's part of each global cap, per second. It is never
+	// changed once granted.
+	Slices map[string]float64
+}
+
+// Buckets spends a gate's slices. Each bucket starts empty, holds at most one
+// second of its slice, and is emptied when the lease ends. A cap with no slice
+// allows nothing. The zero value is ready; the caller does the locking.
+type Buckets struct {
+	expires mono.Time
+	byCap   map[string]*bucket
+}
+
+type bucket struct {
+	rate, tokens float64
+	at           mono.Time
+}
+
+func (k *bucket) fill(now mono.Time) {
+	if now > k.at {
+		k.tokens = min(k.tokens+k.rate*now.Sub(k.at).Seconds(), k.rate)
+		k.at = now
+	}
+}
+
+// Set replaces the slices with those of g.
+func (b *Buckets) Set(now mono.Time, g Grant) {
+	next := make(map[string]*bucket, len(g.Slices))
+	for name, rate := range g.Slices {
+		k := &bucket{rate: rate, at: now}
+		if old := b.filled(now, name); old != nil {
+			k.tokens = min(old.tokens, rate)
+		}
+		next[name] = k
+	}
+	b.expires, b.byCap = g.Expires, next
+}
+
+// Has reports whether Take would succeed.
+func (b *Buckets) Has(now mono.Time, name string, n float64) bool {
+	k := b.filled(now, name)
+	return k != nil && k.tokens >= n
+}
+
+// Take draws n from the named cap, all or nothing.
+func (b *Buckets) Take(now mono.Time, name string, n float64) bool {
+	if !b.Has(now, name, n) {
+		return false
+	}
+	b.byCap[name].tokens -= max(n, 0)
+	return true
+}
+
+// filled returns the bucket as it stands at now, or nil if nothing may be drawn.
+func (b *Buckets) filled(now mono.Time, name string) *bucket {
+	k := b.byCap[name]
+	if k == nil || now >= b.expires {
+		return nil
+	}
+	k.fill(now)
+	return k
+}

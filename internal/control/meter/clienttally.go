@@ -1,0 +1,178 @@
+package meter
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// clientTally is a client report in the making, in a client or in a relay.
+type clientTally struct {
+	seconds   float64
+	backlog   float64
+	requests  uint64
+	endpoints table[string, endpointTally]
+	endings   table[endingKey, endingTally]
+	attempts  table[attemptKey, attemptTally]
+	shards    table[string, shardTally]
+	offers    offerSample
+	troubles  troubles
+}
+
+type (
+	endpointTally struct {
+		baseline, addedWait Sketch
+		periods             quietTallies
+	}
+	endingKey struct {
+		segment, plan string
+		reason        choose.Reason
+	}
+	endingTally struct {
+		count uint64
+		size  float64
+	}
+	attemptKey struct {
+		plan  string
+		class uint32
+	}
+	attemptTally struct{ finished, late, refused uint64 }
+	shardTally   struct {
+		requests uint64
+		over     [len(choose.TailMarks)]uint64
+	}
+)
+
+func (a *attemptTally) count(ending choose.Reason) {
+	switch ending {
+	case choose.Enhanced, choose.Dark:
+		a.finished++
+	case choose.Late, choose.Failed:
+		a.late++
+	case choose.Refused:
+		a.refused++
+	}
+}
+
+// merge adds r, leaving out whatever in it no honest client could have sent.
+func (t *clientTally) merge(r *pb.ClientReport) {
+	if r == nil || r.Requests > maxCount {
+		return
+	}
+	t.seconds += amount(r.ClientSeconds)
+	t.backlog += min(amount(r.BacklogSeconds), amount(r.ClientSeconds))
+	t.requests += r.Requests
+	for _, e := range r.Endpoints {
+		into := entry(&t.endpoints, e.Name, MaxEndpoints)
+		into.baseline.MergeProto(e.Baseline)
+		into.addedWait.MergeProto(e.AddedWait)
+		into.periods.merge(e.QuietPeriods)
+	}
+	for _, e := range r.Endings {
+		if e.Reason < uint32(choose.Reasons) && e.Count <= r.Requests && len(e.Segment) <= MaxName && len(e.Plan) <= MaxName {
+			into := t.endings.at(endingKey{e.Segment, e.Plan, choose.Reason(e.Reason)}, maxEndings)
+			into.count += e.Count
+			into.size += amount(e.Size)
+		}
+	}
+	for _, a := range r.Attempts {
+		if a.Class < choose.Classes && max(a.Finished, a.Late, a.Refused) <= r.Requests && len(a.Plan) <= MaxName {
+			into := t.attempts.at(attemptKey{a.Plan, a.Class}, maxEntries)
+			into.finished += a.Finished
+			into.late += a.Late
+			into.refused += a.Refused
+		}
+	}
+	for _, s := range r.Shards {
+		if s.Requests <= r.Requests {
+			into := entry(&t.shards, s.Name, MaxShards)
+			into.requests += s.Requests
+			for i := range min(len(s.Over), len(into.over)) {
+				into.over[i] += min(s.Over[i], s.Requests)
+			}
+		}
+	}
+	t.troubles.merge(r.Troubles)
+	for _, o := range r.Offers {
+		if soundOffer(o) {
+			t.offers.add(o)
+		}
+	}
+}
+
+func soundOffer(o *pb.Offer) bool {
+	return amount(float64(o.Weight)) > 0 && finite(o.Size) && len(o.Endpoint) <= MaxName && len(o.Segment) <= MaxName &&
+		len(o.Plans) <= choose.MaxPlans &&
+		!slices.ContainsFunc(o.Plans, func(p *pb.OfferedPlan) bool { return len(p.Name) > MaxName || !finite(p.Hint) })
+}
+
+// report hands over t's memory, so t must not be used again.
+func (t *clientTally) report() *pb.ClientReport {
+	return &pb.ClientReport{
+		ClientSeconds:  t.seconds,
+		BacklogSeconds: t.backlog,
+		Requests:       t.requests,
+		Troubles:       t.troubles.report(),
+		Offers:         t.offers.kept,
+		Endpoints: list(&t.endpoints, func(name string, e *endpointTally) *pb.EndpointReport {
+			return &pb.EndpointReport{Name: name, Baseline: e.baseline.Proto(), AddedWait: e.addedWait.Proto(), QuietPeriods: e.periods.report()}
+		}),
+		Endings: list(&t.endings, func(k endingKey, e *endingTally) *pb.EndingCount {
+			return &pb.EndingCount{Segment: k.segment, Plan: k.plan, Reason: uint32(k.reason), Count: e.count, Size: e.size}
+		}),
+		Attempts: list(&t.attempts, func(k attemptKey, a *attemptTally) *pb.AttemptCount {
+			return &pb.AttemptCount{Plan: k.plan, Class: k.class, Finished: a.finished, Late: a.late, Refused: a.refused}
+		}),
+		Shards: list(&t.shards, func(name string, s *shardTally) *pb.ShardCount {
+			return &pb.ShardCount{Name: name, Requests: s.requests, Over: s.over[:]}
+		}),
+	}
+}
+
+// offerSample is a bounded, weighted sample. When it fills, it keeps a random
+// half at twice the weight, and takes later offers at half the rate.
+type offerSample struct {
+	random   rand.PCG
+	halvings uint
+	kept     []*pb.Offer
+}
+
+// draw decides whether to keep an offer that is surveyed at the given rate. It
+// returns the offer's weight, or 0 to pass it over.
+func (s *offerSample) draw(rate float64) float64 {
+	rate = min(rate, 1) / float64(uint64(1)<<s.halvings)
+	if float64(s.random.Uint64()>>11) < rate*(1<<53) {
+		return 1 / rate
+	}
+	return 0
+}
+
+// add considers an offer from another sample, which it does not change.
+func (s *offerSample) add(o *pb.Offer) {
+	if factor := s.draw(1); factor > 0 {
+		s.keep(reweigh(o, float32(factor)))
+	}
+}
+
+func (s *offerSample) keep(o *pb.Offer) {
+	if s.kept = append(s.kept, o); len(s.kept) < maxOffers {
+		return
+	}
+	for i := range maxOffers / 2 {
+		s.kept[i] = reweigh(s.kept[2*i+int(s.random.Uint64()&1)], 2)
+	}
+	s.kept = s.kept[:maxOffers/2]
+	s.halvings++
+}
+
+func reweigh(o *pb.Offer, factor float32) *pb.Offer {
+	if factor == 1 {
+		return o
+	}
+	return &pb.Offer{
+		Weight: o.Weight * factor, Endpoint: o.Endpoint, Segment: o.Segment,
+		Size: o.Size, DeadlineUs: o.DeadlineUs, Cohort: o.Cohort, Plans: o.Plans,
+	}
+}

@@ -1,0 +1,153 @@
+package meter
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/stripe"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+const (
+	// healthyFinish is the share of its parts that a sound gate finishes, even when
+	// overbooked. Below it, the gate's capacity counts in proportion.
+	healthyFinish = 0.7
+	// healthMemory is how long a gate's record lasts, and healthPrior is how many
+	// finished parts it starts with, so that an idle gate is trusted again.
+	healthMemory = time.Second
+	healthPrior  = 4
+)
+
+// Gate meters one gate. It is safe for concurrent use, and its zero value is ready.
+type Gate struct {
+	latency stripe.Set[latencyTally]
+
+	mu              sync.Mutex
+	work            gateTally
+	parts, finished float64 // recent, decayed at each Drain
+}
+
+// NewGate returns an empty meter.
+func NewGate() *Gate { return &Gate{} }
+
+// Baseline counts one baseline call. quiet says that the gate was doing no extra work on purpose.
+func (g *Gate) Baseline(took time.Duration, quiet bool) {
+	s := g.latency.Lock()
+	if quiet {
+		s.Value.quiet.Add(took)
+	} else {
+		s.Value.active.Add(took)
+	}
+	s.Unlock()
+}
+
+// Extra counts one part that the gate began: its share of a request of size 1,
+// and the CPU time that it took. finished is false if it failed or was dropped.
+func (g *Gate) Extra(plan, stage string, units float64, cpu time.Duration, finished bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.parts++
+	if finished {
+		g.finished++
+		g.work.addStage(ownName(plan), ownName(stage), stageTally{units: units, seconds: cpu.Seconds()})
+	} else {
+		g.work.addStage(ownName(plan), ownName(stage), stageTally{lost: cpu.Seconds()})
+	}
+	g.work.use.extra += cpu.Seconds()
+}
+
+// Drawn counts a draw on a cap, granted or not.
+func (g *Gate) Drawn(capName string, wanted, got float64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.work.addDraw(capName, wanted, got)
+}
+
+// Drain returns what was seen over the span since the last call, and forgets it.
+// baselineBusy is the core time that baseline used, and usable is the core time
+// that extra work could have used, whatever its share.
+func (g *Gate) Drain(span, baselineBusy, usable time.Duration, cores int) *pb.GateReport {
+	g.mu.Lock()
+	t := g.work
+	g.work = gateTally{}
+	health := min(1, (g.finished+healthPrior)/(g.parts+healthPrior)/healthyFinish)
+	fade := math.Exp(-span.Seconds() / healthMemory.Seconds())
+	g.parts, g.finished = g.parts*fade, g.finished*fade
+	g.mu.Unlock()
+
+	for l := range g.latency.Drain() {
+		t.quiet.Merge(&l.quiet)
+		t.active.Merge(&l.active)
+	}
+	t.use.total = span.Seconds() * float64(cores)
+	t.use.baseline, t.use.usable = baselineBusy.Seconds(), usable.Seconds()*health
+	return t.report()
+}
+
+// gateTally is a gate report in the making, in a gate or in a relay.
+type gateTally struct {
+	latencyTally
+	use    useTally
+	stages table[[2]string, stageTally]
+	draws  table[string, drawTally]
+}
+
+type (
+	latencyTally struct{ quiet, active Sketch }
+	useTally     struct{ total, baseline, usable, extra, stolen float64 }
+	stageTally   struct{ units, seconds, lost float64 }
+	drawTally    struct{ wanted, got float64 }
+)
+
+func (t *gateTally) addStage(plan, stage string, s stageTally) {
+	into := t.stages.at([2]string{plan, stage}, maxEntries)
+	into.units += amount(s.units)
+	into.seconds += amount(s.seconds)
+	into.lost += amount(s.lost)
+}
+
+func (t *gateTally) addDraw(capName string, wanted, got float64) {
+	into := entry(&t.draws, capName, maxEntries)
+	into.wanted += amount(wanted)
+	into.got += amount(got)
+}
+
+func (t *gateTally) merge(r *pb.GateReport) {
+	t.use.merge(r.GetUse())
+	t.quiet.MergeProto(r.GetQuiet())
+	t.active.MergeProto(r.GetActive())
+	for _, s := range r.GetStages() {
+		if len(s.Plan) <= MaxName && len(s.Stage) <= MaxName {
+			t.addStage(s.Plan, s.Stage, stageTally{s.Units, s.Seconds, s.LostSeconds})
+		}
+	}
+	for _, d := range r.GetDraws() {
+		t.addDraw(d.Cap, d.Wanted, d.Got)
+	}
+}
+
+func (t *gateTally) report() *pb.GateReport {
+	return &pb.GateReport{
+		Use: t.use.report(), Quiet: t.quiet.Proto(), Active: t.active.Proto(),
+		Stages: list(&t.stages, func(k [2]string, s *stageTally) *pb.StageWork {
+			return &pb.StageWork{Plan: k[0], Stage: k[1], Units: s.units, Seconds: s.seconds, LostSeconds: s.lost}
+		}),
+		Draws: list(&t.draws, func(name string, d *drawTally) *pb.CapDraw {
+			return &pb.CapDraw{Cap: name, Wanted: d.wanted, Got: d.got}
+		}),
+	}
+}
+
+func (u *useTally) merge(r *pb.GateUse) {
+	total := amount(r.GetTotal())
+	u.total += total
+	u.baseline += min(amount(r.GetBaseline()), total)
+	u.usable += min(amount(r.GetUsable()), total)
+	u.extra += amount(r.GetExtra())
+	u.stolen += min(amount(r.GetStolen()), total)
+}
+
+func (u *useTally) report() *pb.GateUse {
+	return &pb.GateUse{Total: u.total, Baseline: u.baseline, Usable: u.usable, Extra: u.extra, Stolen: u.stolen}
+}

@@ -1,0 +1,64 @@
+package peer
+
+import (
+	"sync/atomic"
+
+	"github.com/lanternfeed/ebb/internal/base/stripe"
+)
+
+// maxAssigned is the most assignments kept from one renewal to the next.
+const maxAssigned = 8192
+
+// Assigned tells the ledger, with the next renewal, that a token was issued. It
+// does no I/O, and the notice may be lost. It reports false if there is no room for the notice.
+func (c *Client) Assigned(tok string) bool { return c.outbox.assigned.add(tok) }
+
+// assignments holds the tokens that the ledger has yet to hear of. Every request
+// may add one, so the cores write to one word at most maxAssigned times a renewal.
+type assignments struct {
+	held    atomic.Int64
+	stripes stripe.Set[struct {
+		tokens  []string
+		dropped uint64
+	}]
+}
+
+func (a *assignments) add(tok string) (room bool) {
+	room = a.reserve()
+	s := a.stripes.Lock()
+	defer s.Unlock()
+	if room {
+		s.Value.tokens = append(s.Value.tokens, tok)
+	} else {
+		s.Value.dropped++
+	}
+	return room
+}
+
+func (a *assignments) reserve() bool {
+	if a.held.Load() >= maxAssigned {
+		return false
+	}
+	if a.held.Add(1) > maxAssigned {
+		a.held.Add(-1)
+		return false
+	}
+	return true
+}
+
+// take removes the tokens, and returns them.
+func (a *assignments) take() (tokens []string) {
+	for s := range a.stripes.All() {
+		tokens, s.tokens = append(tokens, s.tokens...), nil
+	}
+	a.held.Add(-int64(len(tokens)))
+	return tokens
+}
+
+// dropped is how many tokens have found no room.
+func (a *assignments) dropped() (n uint64) {
+	for s := range a.stripes.All() {
+		n += s.dropped
+	}
+	return n
+}

@@ -1,0 +1,101 @@
+package policy
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/control/meter"
+	"github.com/lanternfeed/ebb/internal/ops/config"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// learnTails takes a report as it arrives, since a falling cutoff cannot wait for the next step.
+func (b *Brain) learnTails(now mono.Time, r *pb.ClientReport) {
+	maps.DeleteFunc(b.endpoints, func(_ string, t *tail) bool { return now.Sub(t.seen) > forgetAfter })
+	measured := false
+	for _, e := range r.GetEndpoints() {
+		if b.endpoints[e.Name] == nil {
+			if len(b.endpoints) >= meter.MaxEndpoints || e.Name == meter.BadName {
+				continue
+			}
+			b.endpoints[e.Name] = &tail{}
+		}
+		measured = b.endpoints[e.Name].learn(now, e) || measured
+	}
+	b.stale = b.stale || measured && b.held.farAbove(b.cutoffs())
+}
+
+// cutoffs returns the terms of each endpoint that has a cutoff.
+func (b *Brain) cutoffs() (endpoints []*pb.EndpointTerms) {
+	var busy float64
+	for _, p := range b.pools {
+		if !p.Opportunistic {
+			busy = max(busy, ratio(p.baseline, p.total))
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(b.endpoints)) {
+		if e := b.endpoints[name].terms(name, b.cfg.Endpoint(name), busy); e != nil {
+			endpoints = append(endpoints, e)
+		}
+	}
+	return endpoints
+}
+
+// terms returns nil if the endpoint has no cutoff, and so gets no extra work. busy is
+// baseline's use of its busiest pool: the fuller a queue, the more it shrinks when load falls.
+func (t *tail) terms(name string, e config.Endpoint, busy float64) *pb.EndpointTerms {
+	low := scale(t.low.p99, 1-min(unseenFall*busy/(1-min(busy, 1)), mostUnseen))
+	// The least of a few windows may still be a slow one. Groups count their tails against
+	// the safe cutoff, so that is left to stand still while the trust rises.
+	trusted := scale(low, firstTrust+(1-firstTrust)*t.known)
+	safe, longest := scale(low, config.SafeCutoffShare)-timerSlack, scale(trusted, config.SafeCutoffShare)-timerSlack
+	cutoff := cmp.Or(e.Cutoff, scale(trusted, cmp.Or(e.CutoffShare, config.SafeCutoffShare))-timerSlack)
+	if e.AllowSlowerP99 && cutoff > longest {
+		safe = 0
+	} else {
+		cutoff = min(cutoff, longest)
+	}
+	if low == 0 || cutoff <= 0 {
+		return nil
+	}
+	// A delay that every request meets, such as a slow network's, can vanish in an instant. A bound
+	// on the wait takes it off the very first reply, and costs little while it lasts.
+	wait := e.MaxAddedWait
+	if most := cutoff - t.low.p50; safe > 0 && most > 0 && t.quickest > scale(cutoff, floorShare) {
+		wait = min(cmp.Or(wait, most), most)
+	}
+	return &pb.EndpointTerms{
+		Name: name, CutoffUs: cutoff.Microseconds(), SafeCutoffUs: safe.Microseconds(),
+		MaxAddedWaitUs: wait.Microseconds(), MedianUs: t.low.p50.Microseconds(), PaceMargin: t.paceMargin,
+	}
+}
+
+// heldCutoffs are those that clients may still hold: the last few terms', back to the last that was pushed.
+type heldCutoffs [][]*pb.EndpointTerms
+
+// heldTerms is how many terms are made between the times that a client is sent them.
+const heldTerms = 3
+
+// farAbove reports whether some client should be told of these cutoffs at once.
+func (h heldCutoffs) farAbove(endpoints []*pb.EndpointTerms) bool {
+	return slices.ContainsFunc(slices.Concat(h...), func(was *pb.EndpointTerms) bool {
+		return float64(named(endpoints, was.Name).GetCutoffUs()) < float64(was.CutoffUs)*(1-urgentCut)
+	})
+}
+
+func (h *heldCutoffs) add(endpoints []*pb.EndpointTerms, pushed bool) {
+	if pushed {
+		*h = nil
+	}
+	*h = keepLast(append(*h, endpoints), heldTerms)
+}
+
+// named returns the message with the given name, or nil.
+func named[M interface{ GetName() string }](list []M, name string) (found M) {
+	if i := slices.IndexFunc(list, func(m M) bool { return m.GetName() == name }); i >= 0 {
+		return list[i]
+	}
+	return found
+}

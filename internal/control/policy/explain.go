@@ -1,0 +1,291 @@
+package policy
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/lanternfeed/ebb/internal/base/failure"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// A cause is what keeps one request from a plan. Its text is a sentence in
+// which %s, if present, stands for the name.
+type cause struct{ kind, name, text string }
+
+func (c cause) sentence() string {
+	if c.kind == "failure" || c.kind == "dispatcher" { // These quote an error, which may hold anything.
+		return c.text
+	}
+	return strings.Replace(c.text, "%s", c.name, 1)
+}
+
+// leastShown is the smallest share that is worth a line.
+const leastShown = 0.001
+
+// A plan that fails is refused by gates that rest, and priced as one that does not finish. So these causes may follow from failures.
+const (
+	refusedText  = "The dispatcher turned %s away: its hosts had more valuable work, or it could not have finished."
+	restingText  = "The dispatcher turned %s away: its hosts were resting after another plan failed on them, or had more valuable work."
+	shardText    = "The dispatcher turned %s away: it was unlikely to get through the work on its shard in time."
+	noHostText   = "No host in the clients' cells was taking %s: they had left, were silent, or were resting after failures."
+	unlikelyText = "On endpoint %s these are unlikely to finish by the cutoff."
+	fullText     = "Pool %s is full of more valuable work."
+	outbidText   = "These are better off with %s."
+	rampingText  = "Some clients want %s far more often than the prices foresaw, and hold back until those catch up."
+)
+
+const noLiveGate = "no live gate"
+
+var followsFailures = []string{refusedText, restingText, noHostText, shardText, unlikelyText, fullText, outbidText, rampingText}
+
+// Explain says what keeps requests from a plan, by asking of each request in
+// the sample why it does not get it. It changes nothing.
+func (b *Brain) Explain(_ mono.Time, name string) (*pb.Explanation, error) {
+	p := slices.IndexFunc(b.plans, func(p *plan) bool { return spelling.Same(p.Name, name) })
+	if p < 0 {
+		var known []string
+		for _, p := range b.plans {
+			known = append(known, p.Name)
+		}
+		return nil, fmt.Errorf("there is no plan %q; the configuration has %s", name, cmp.Or(strings.Join(known, ", "), "none"))
+	}
+	name = b.plans[p].Name
+	recent := b.traffic.recent()
+	shares := map[cause]float64{}
+	if c, ok := b.blanketCause(p); ok {
+		shares[c] = 1
+	} else {
+		b.sampleCauses(p, shares)
+		b.endingCauses(b.plans[p], recent, shares)
+	}
+	e := &pb.Explanation{Plan: name, Coverage: recent.share(name, choose.Enhanced)}
+	for c, share := range shares {
+		if share >= leastShown {
+			e.Constraints = append(e.Constraints, &pb.Constraint{Kind: c.kind, Name: c.name, Share: share, Detail: c.sentence()})
+		}
+	}
+	slices.SortFunc(e.Constraints, func(a, b *pb.Constraint) int {
+		return cmp.Or(cmp.Compare(b.Share, a.Share), cmp.Compare(a.Detail, b.Detail))
+	})
+	return e, nil
+}
+
+// endingCauses adds what befell the requests that prices did give the plan.
+func (b *Brain) endingCauses(p *plan, recent *recentEndings, shares map[cause]float64) {
+	name, refused := p.Name, refusedText
+	if slices.ContainsFunc(b.plans, func(other *plan) bool { return other != p && b.failing(other.Name) > restsGates && sharePool(p, other) }) {
+		refused = restingText
+	}
+	shares[cause{"ramping", name, rampingText}] = recent.share(name, choose.Ramping)
+	shares[cause{"gates", name, refused}] = recent.share(name, choose.Refused)
+	shares[cause{"shard", name, shardText}] = recent.share(name, choose.ShardBusy)
+	shares[cause{"cutoff", name, "Attempts of %s began, and were not complete by the cutoff."}] = recent.share(name, choose.Late)
+	troubles := b.traffic.troubles.of(name, recent.requests)
+
+	// Requests that found no host, beyond those that a closed pool or a dispatcher accounts for.
+	noHost := recent.share(name, choose.NoCapacity) + recent.share(name, choose.NoDispatcher)
+	for _, t := range troubles {
+		if t.Cause == string(failure.NoDispatcher) {
+			shares[cause{"dispatcher", "", fmt.Sprintf("Clients have no dispatcher that serves their cell: %q.", t.Text)}] = t.Share
+			noHost -= t.Share
+		}
+	}
+	for c, share := range shares {
+		if strings.Contains(c.text, noLiveGate) {
+			noHost -= share
+		}
+	}
+	shares[cause{"gates", name, noHostText}] = max(noHost, 0)
+
+	// As many of the requests that were kept out would have failed as of those that were let in.
+	var followed float64
+	failing := b.failing(name)
+	for c, share := range shares {
+		if slices.Contains(followsFailures, c.text) {
+			followed, shares[c] = followed+share, share*(1-failing)
+		}
+	}
+	failed := recent.share(name, choose.Failed)
+	for _, t := range troubles {
+		if t.Cause == string(failure.NoDispatcher) {
+			continue
+		}
+		failed -= t.Share
+		text := fmt.Sprintf("%.3g%% of the attempts that ran failed: %q.", 100*t.OfAttempts, t.Text)
+		if t.OfAttempts > restsGates {
+			text += " Gates rest after failures, so more are refused or never tried."
+		}
+		shares[cause{"failure", t.Cause, text}] = t.Share + followed*t.OfAttempts
+	}
+	shares[cause{"failure", "", "Attempts failed with errors that the clients' logs give."}] = failed
+}
+
+// restsGates is about the share of failures at which a gate begins to rest.
+const restsGates = 0.25
+
+// failing is the share of a plan's attempts that have lately failed, of those that were not refused.
+func (b *Brain) failing(plan string) (share float64) {
+	for _, t := range b.traffic.troubles.of(plan, 0) {
+		share += t.OfAttempts
+	}
+	return min(share, 1)
+}
+
+func sharePool(one, other *plan) bool {
+	for _, stage := range other.Stages {
+		for _, own := range one.Stages {
+			if own.Pool == stage.Pool {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// blanketCause returns a cause that holds for every request, if there is one.
+func (b *Brain) blanketCause(p int) (cause, bool) {
+	plan := b.plans[p]
+	switch {
+	case b.stopped:
+		return cause{"stop", "", "An operator has stopped all extra work. `ebb resume` lifts that."}, true
+	case b.limit == 0:
+		return cause{"limit", "", "An operator has limited extra work to 0%. `ebb limit 100%` lifts that."}, true
+	case plan.Mode == pb.PlanMode_PLAN_MODE_OFF:
+		return cause{"mode", plan.Name, "The mode of %s is off."}, true
+	case b.market != nil:
+		return cause{}, false
+	case len(b.out.Terms.GetEndpoints()) == 0 && slices.ContainsFunc(slices.Collect(maps.Values(b.endpoints)), func(t *tail) bool { return t.low.p99 > 0 }):
+		return cause{"cutoff", "", "Baseline's p99 is too short to leave any time. Set a cutoff with allow_slower_p99 to wait longer."}, true
+	}
+	return cause{"traffic", "", fmt.Sprintf("This leader has not seen enough requests yet: a cutoff needs %d from one endpoint.", windowSamples)}, true
+}
+
+func (b *Brain) sampleCauses(p int, shares map[cause]float64) {
+	m, plan := b.marketFor(p), b.plans[p]
+	var total float64
+	for i := range m.bids {
+		total += m.bids[i].rate
+	}
+	for i := range m.bids {
+		bid := &m.bids[i]
+		share, segment := ratio(bid.rate, total), m.terms.Segments[bid.Segment]
+		c, kept := b.causeFor(m, bid, p, i%shardTiers)
+		shares[c] += share * kept
+		share *= 1 - kept
+		shares[maxCoverage(segment)] += share * segment.Skip
+		share *= 1 - segment.Skip
+		switch plan.Mode {
+		case pb.PlanMode_PLAN_MODE_SHADOW:
+			shares[cause{"mode", plan.Name, "These would get %s, but its mode is shadow."}] += share
+		case pb.PlanMode_PLAN_MODE_DARK:
+			shares[cause{"mode", plan.Name, "These compute %s and discard it, because its mode is dark."}] += share
+		default:
+			shares[cause{"holdout", "", "These are held out, to measure the plan's value."}] += share * segment.Plans[p].Holdout
+		}
+	}
+}
+
+func maxCoverage(segment *pb.SegmentTerms) cause {
+	return cause{"segment", segment.Name, "Segment %s is at its max_coverage."}
+}
+
+// causeFor returns what keeps a request from plan p, and the chance that it does.
+func (b *Brain) causeFor(m *market, bid *bid, p, tier int) (cause, float64) {
+	name := b.plans[p].Name
+	segment, o := m.terms.Segments[bid.Segment], bid.Options[p]
+	switch {
+	case bid.reason == choose.UserHoldout:
+		return cause{"holdout", "", "These users are in the sticky holdout."}, 1
+	case bid.reason == choose.Ceiling:
+		return maxCoverage(segment), 1
+	case bid.reason == choose.NoCutoff:
+		return cause{"cutoff", bid.offer.Endpoint, "Endpoint %s has no cutoff yet, or these requests' deadlines leave no time."}, 1
+	case !bid.offer.Has(name):
+		return cause{"caller", name, "Callers exclude these requests, or do not offer %s for them."}, 1
+	case bid.Plans&(1<<p) == 0:
+		return cause{"users", name, "These users are outside the share that %s is on for."}, 1
+	case segment.Plans[p].Ceiling == 0:
+		return cause{"value", segment.Name, "The plan was measured to do harm in segment %s, and is withdrawn there."}, 1
+	case o.Value <= 0:
+		return cause{"value", segment.Name, "The plan is worth nothing to these requests of segment %s."}, 1
+	}
+	var charges choose.Charges
+	prices := m.pricesAt(tier)
+	m.compiled.Charge(&prices, &charges)
+	cost := bid.Size * charges[p]
+	switch best := m.compiled.Best(&bid.Bid, &charges, segment.Bar); {
+	case best == p:
+		return cause{}, 0
+	case best >= 0 && m.compiled.Dark(&bid.Bid, &charges, segment.Bar) == p:
+		return cause{"plan", b.plans[best].Name, "These get %s, which is live. A dark plan runs only on those that are held out from it."}, 1 - segment.Plans[best].Holdout
+	case o.Gain == 0 && b.plans[p].Mode == pb.PlanMode_PLAN_MODE_SHADOW:
+		return cause{"cutoff", bid.offer.Endpoint, "In one piece the plan takes longer than endpoint %s allows. If it splits its work, dark mode will show whether it finishes."}, 1
+	case best >= 0 && o.Gain > cost+segment.Bar:
+		return cause{"plan", b.plans[best].Name, outbidText}, 1
+	case o.Value > cost+segment.Bar && o.Gain < o.Value/2:
+		return cause{"cutoff", bid.offer.Endpoint, unlikelyText}, 1
+	case segment.Bar > 0 && segment.Bar >= cost:
+		return maxCoverage(segment), 1
+	}
+	return b.dearest(m, p, tier, &prices), 1
+}
+
+// strayGate is a sentence to add to a cause, or nothing.
+func (b *Brain) strayGate() string {
+	if notes := b.strayPools(); len(notes) > 0 {
+		return " " + notes[0]
+	}
+	return ""
+}
+
+// dearest returns the resource that makes up most of a plan's price.
+func (b *Brain) dearest(m *market, p, tier int, prices *choose.Prices) cause {
+	var byPool [choose.MaxPools]float64
+	uses, draws := m.compiled.Uses(p)
+	worst := uses[0].Pool
+	for _, u := range uses {
+		on := u.Pool
+		if prices.Pools[u.Or] < prices.Pools[on] {
+			on = u.Or
+		}
+		if byPool[on] += u.CostMs * prices.Pools[on]; byPool[on] > byPool[worst] {
+			worst = on
+		}
+	}
+	for _, d := range draws {
+		if d.PerSize*prices.Caps[d.Cap] > byPool[worst] {
+			return cause{"cap", b.caps[d.Cap].Name, "Cap %s is used up by more valuable requests."}
+		}
+	}
+	pool, tiers := b.pools[worst], m.tiers[worst]
+	switch closed := math.IsInf(byPool[worst], 1); {
+	case closed && tiers != nil:
+		return cause{"shard", pool.Name, "These requests' shards of %s have " + noLiveGate + "." + b.strayGate()}
+	case closed:
+		return cause{"pool", pool.Name, "Pool %s has " + noLiveGate + ", or no spare capacity." + b.strayGate()}
+	case pool.share < b.limit && pool.cutBy == pb.HarmTest_HARM_TEST_STOLEN_TIME:
+		return cause{"stolen", "", "Hypervisors took more than usual of reserved hosts' CPU, so every pool's share was cut."}
+	case pool.share < b.limit && pool.cutBy == pb.HarmTest_HARM_TEST_FRONT_ENDS:
+		return cause{"guard", "", "Extra work slowed baseline at the clients, so every pool's share was cut."}
+	case pool.booking(b.limit) < pool.booking(1):
+		return cause{"limit", pool.Name, fmt.Sprintf("An operator has limited extra work to %.0f%% of the spare capacity of %%s.", b.limit*100)}
+	case tiers != nil && prices.Pools[worst] > 1.25*cheapest(tiers):
+		return cause{"shard", pool.Name + "/" + tiers[tier].shard, "Shard %s is fuller than the others."}
+	case pool.cutBy == pb.HarmTest_HARM_TEST_GATES:
+		return cause{"pool", pool.Name, "The budget of pool %s was cut, because extra work slowed baseline there."}
+	}
+	return cause{"pool", pool.Name, fullText}
+}
+
+// cheapest is a low price among a pool's shards: the one that a quarter of its traffic pays at most.
+func cheapest(tiers *[shardTiers]tier) float64 {
+	sorted := slices.SortedFunc(slices.Values(tiers[:]), func(a, b tier) int { return cmp.Compare(a.price, b.price) })
+	return sorted[shardTiers/4].price
+}

@@ -1,0 +1,147 @@
+package policy
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// stateFormat is the version of PolicyState. A state of any other is ignored,
+// which costs a cold start and nothing more.
+const stateFormat = 1
+
+// handover is the predecessor's state, whose terms stand until this leader has heard
+// enough to make its own.
+type handover struct {
+	saved  *pb.PolicyState
+	began  mono.Time
+	recent bool // see InForce
+}
+
+// InForce says that a relay still holds a lease under the terms with that serial,
+// from the leader that saved the state. No clock can tell a successor how old that
+// state is, and p99 may have fallen since. So its p99s count only after this, and
+// otherwise each endpoint waits for a fresh one.
+func (b *Brain) InForce(now mono.Time, serial uint64) {
+	h := b.handover
+	if h == nil || h.recent || serial > h.saved.Terms.Serial+maxUnsavedTerms {
+		return
+	}
+	h.recent = true
+	for _, e := range h.saved.Terms.Endpoints {
+		if t := b.endpoints[e.Name]; t != nil && t.low.p99 == 0 && len(t.past) > 0 {
+			t.low, t.paceMargin = t.past[0].shape, e.PaceMargin
+		}
+	}
+	b.command(now, false)
+}
+
+func (b *Brain) save(now mono.Time) *pb.PolicyState {
+	s := &pb.PolicyState{
+		Format: stateFormat, Terms: b.out.Terms, ConfigDigest: b.cfg.Digest, Limit: b.limit,
+		UsualStolen: b.stolen.usual, Clients: b.traffic.clients, NextTickS: b.tickAt.Sub(now).Seconds(),
+	}
+	for _, p := range b.pools {
+		s.Pools = append(s.Pools, &pb.SavedPool{Name: p.Name, Share: p.share, CutBy: p.cutBy})
+	}
+	for _, name := range slices.Sorted(maps.Keys(b.endpoints)) {
+		if saved := b.endpoints[name].save(now, name); saved != nil {
+			s.Tails = append(s.Tails, saved)
+		}
+	}
+	for _, p := range b.plans {
+		s.Plans = append(s.Plans, &pb.SavedPlan{
+			Name: p.Name, Version: p.Version, CpuSeconds: p.total.used, DeliveredSeconds: p.total.delivered, Cost: p.money,
+		})
+	}
+	return s
+}
+
+func (b *Brain) restore(now mono.Time, s *pb.PolicyState) {
+	if s.GetFormat() != stateFormat || s.Terms == nil {
+		return
+	}
+	b.handover = &handover{saved: s, began: now}
+	b.tickAt = now.Add(min(max(time.Duration(s.NextTickS*float64(time.Second)), minHandover), tick))
+	b.frontEnds.owed, b.stolen = 0, stolenTest{usual: s.UsualStolen, known: true}
+	if s.Clients > 0 {
+		// Enough to outvote the steps in which relays are still reconnecting.
+		b.traffic.counts = slices.Repeat([]float64{s.Clients}, int(maxHandover/step))
+	}
+	for _, p := range b.pools {
+		if saved := named(s.Pools, p.Name); saved != nil {
+			p.share, p.cutBy = min(max(saved.Share, minShare), 1), saved.CutBy
+		}
+		// A state may also hold limits for the whole fleet, where zero is none.
+		for by, limit := range [...]float64{pb.HarmTest_HARM_TEST_FRONT_ENDS: s.GuardLimit, pb.HarmTest_HARM_TEST_STOLEN_TIME: s.StolenLimit} {
+			if limit > 0 && limit < p.share {
+				p.share, p.cutBy = max(limit, minShare), pb.HarmTest(by)
+			}
+		}
+	}
+	for _, saved := range s.Tails {
+		if b.endpoints[saved.Endpoint] == nil { // Of several, the least comes first.
+			median := time.Duration(named(s.Terms.Endpoints, saved.Endpoint).GetMedianUs()) * time.Microsecond
+			b.endpoints[saved.Endpoint] = restoreTail(now, saved, median)
+		}
+	}
+	for _, p := range b.plans {
+		if saved := named(s.Plans, p.Name); saved != nil && saved.Version == p.Version {
+			p.total, p.money = spending{saved.CpuSeconds, saved.DeliveredSeconds}, saved.Cost
+			p.restore(named(s.Terms.Plans, p.Name))
+		}
+	}
+	for _, segment := range s.Terms.Segments {
+		for i, p := range s.Terms.Plans[:min(len(s.Terms.Plans), len(segment.Plans))] {
+			b.values.restore(valueKey{segment.Name, p.Name, p.Version}, segment.Plans[i])
+		}
+	}
+}
+
+// restore takes learned costs and chances from terms, as a modest amount of evidence.
+func (p *plan) restore(t *pb.PlanTerms) {
+	for i, stage := range p.Stages {
+		if saved := named(t.GetStages(), stage.Name); saved.GetCostMs() > 0 {
+			p.costs[i] = stageCost{costUnits, costUnits * saved.CostMs / 1e3}
+		}
+	}
+	if t.GetMode() == pb.PlanMode_PLAN_MODE_SHADOW {
+		return // Its chances were assumed.
+	}
+	const evidence = 4 * chancePrior
+	for i := range min(len(t.GetFinish()), len(t.GetServed()), len(p.classes)) {
+		begun, finish := evidence*float64(t.Served[i]), float64(t.Finish[i])
+		p.classes[i] = attempts{begun * finish, begun * (1 - finish), evidence - begun}
+	}
+}
+
+// inherited returns the predecessor's terms while they still stand, and otherwise nil.
+// Their cutoffs fall with what this leader has measured.
+func (b *Brain) inherited(now mono.Time) *pb.Terms {
+	h := b.handover
+	if h == nil {
+		return nil
+	}
+	if b.stopped || h.saved.Terms.Stopped || h.saved.ConfigDigest != b.cfg.Digest || h.saved.Limit != b.limit || len(h.saved.Terms.Endpoints) == 0 {
+		b.handover = nil
+		return nil
+	}
+	waited := now.Sub(h.began)
+	if waited >= maxHandover || waited >= minHandover && len(b.traffic.sample) >= 2*minSample {
+		return nil
+	}
+	terms := proto.CloneOf(h.saved.Terms)
+	terms.Endpoints = nil
+	for _, e := range b.cutoffs() {
+		if was := named(h.saved.Terms.Endpoints, e.Name); was != nil && was.CutoffUs < e.CutoffUs {
+			e = was
+		}
+		terms.Endpoints = append(terms.Endpoints, e)
+	}
+	return terms
+}

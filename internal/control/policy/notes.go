@@ -1,0 +1,73 @@
+package policy
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/ops/config"
+)
+
+// maxNotes bounds the notes of each kind.
+const maxNotes = 5
+
+// notes points out what would otherwise go wrong without a word.
+func (b *Brain) notes() (all []string) {
+	for _, kind := range [][]string{b.values.biases(b.plans), b.strayPools(), b.strayShards(), b.unusedNames()} {
+		all = append(all, kind[:min(len(kind), maxNotes)]...)
+		if more := len(kind) - maxNotes; more > 0 {
+			all = append(all, fmt.Sprintf("There are %d more like that.", more))
+		}
+	}
+	if len(b.traffic.segments) >= config.MaxSegments {
+		all = append(all, fmt.Sprintf("Requests name %d segments or more. Further ones are measured and decided together, unless the configuration lists them.", config.MaxSegments))
+	}
+	return all
+}
+
+// strayPools points out gates whose pool is not configured, since one of the two names may be misspelt.
+func (b *Brain) strayPools() (notes []string) {
+	for _, g := range b.gates {
+		if !slices.ContainsFunc(b.pools, func(p *pool) bool { return p.Name == g.Pool }) {
+			notes = append(notes, fmt.Sprintf("A gate gives its pool as %q, which the configuration does not have.", g.Pool))
+		}
+	}
+	slices.Sort(notes)
+	return slices.Compact(notes)
+}
+
+// strayShards points out shards that have gates only under another spelling.
+func (b *Brain) strayShards() (notes []string) {
+	for _, p := range b.pools {
+		live := map[string]string{}
+		for _, name := range p.shardNames {
+			live[spelling.Key(name)] = name
+		}
+		for name := range b.traffic.shards {
+			if other, ok := live[spelling.Key(name)]; ok && p.shards[name] == nil {
+				notes = append(notes, fmt.Sprintf("Requests name the shard %q, and gates of %s give %q. Shards must match exactly.", name, p.Name, other))
+			}
+		}
+	}
+	slices.Sort(notes)
+	return notes
+}
+
+// unusedNames points out settings that no request has met.
+func (b *Brain) unusedNames() (notes []string) {
+	if b.market == nil {
+		return nil
+	}
+	const unused = "The configuration lists the %s %q, which no recent request names."
+	for _, s := range b.cfg.Segments {
+		if b.traffic.segments[spelling.Key(s.Name)] == nil {
+			notes = append(notes, fmt.Sprintf(unused, "segment", s.Name))
+		}
+	}
+	for _, e := range b.cfg.Endpoints {
+		if _, _, seen := spelling.Find(b.endpoints, e.Name); !seen {
+			notes = append(notes, fmt.Sprintf(unused, "endpoint", e.Name))
+		}
+	}
+	return notes
+}

@@ -1,0 +1,148 @@
+package policy
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/ops/config"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// plan is what the leader has learned about one version of a plan: what its
+// stages cost, and its chances of being served and of finishing.
+type plan struct {
+	config.Plan
+	users   choose.Ramp
+	costs   []stageCost // by stage
+	classes [choose.Classes]attempts
+
+	total, recent spending
+	money         float64
+}
+
+type stageCost struct{ units, seconds float64 }
+
+type attempts struct{ finished, late, refused float64 }
+
+// spending is CPU seconds: all that a plan used, and the part that reached a reply.
+type spending struct{ used, delivered float64 }
+
+func (s spending) wasted() float64 { return max(s.used-s.delivered, 0) }
+
+func newPlan(c config.Plan) *plan {
+	p := &plan{Plan: c, costs: make([]stageCost, len(c.Stages))}
+	for i, s := range c.Stages {
+		p.costs[i] = stageCost{1, s.Cost.Seconds()}
+	}
+	return p
+}
+
+func (p *plan) adopt(c config.Plan) bool {
+	if c.Name != p.Name || c.Version != p.Version {
+		return false
+	}
+	if !reflect.DeepEqual(c.Stages, p.Stages) {
+		p.costs = newPlan(c).costs
+	}
+	if c.Mode > p.Mode {
+		p.users.Jump(0)
+	}
+	p.Plan = c
+	return true
+}
+
+func (p *plan) runsOn(pool string) bool {
+	return slices.ContainsFunc(p.Stages, func(s config.Stage) bool { return s.Pool == pool || s.Or == pool })
+}
+
+// costMs is a stage's CPU time per unit of size.
+func (p *plan) costMs(stage int) float64 {
+	const least = 1e-3
+	return max(1e3*p.costs[stage].seconds/p.costs[stage].units, least)
+}
+
+func (p *plan) learnCosts(elapsed time.Duration, r *pb.Report, cfg *config.Config) {
+	for i := range p.costs {
+		c := &p.costs[i]
+		keep := min(max(fade(elapsed, costMemory), costUnits/c.units), 1)
+		c.units, c.seconds = c.units*keep, c.seconds*keep
+	}
+	var spent spending
+	for _, pool := range r.GetPools() {
+		on, _ := cfg.Pool(pool.Name)
+		for _, w := range pool.Gates.GetStages() {
+			i := slices.IndexFunc(p.Stages, func(s config.Stage) bool { return s.Name == w.Stage })
+			if w.Plan != p.Name || i < 0 {
+				continue
+			}
+			if w.Units > 0 {
+				p.costs[i].units += w.Units
+				p.costs[i].seconds += w.Seconds
+			}
+			spent.used += w.Seconds + w.LostSeconds
+			p.money += (w.Seconds + w.LostSeconds) / 3600 * on.CostPerHour
+		}
+	}
+	for _, e := range r.GetClients().GetEndings() {
+		if e.Plan == p.Name && choose.Reason(e.Reason) == choose.Enhanced {
+			for i := range p.costs {
+				spent.delivered += e.Size * p.costMs(i) / 1e3
+			}
+		}
+	}
+	keep := fade(elapsed, statusMemory)
+	p.recent = spending{p.recent.used*keep + spent.used, p.recent.delivered*keep + spent.delivered}
+	p.total = spending{p.total.used + spent.used, p.total.delivered + spent.delivered}
+}
+
+// learnChances leaves out attempts that an outage may have killed: those say
+// nothing about the plan once capacity is back.
+func (p *plan) learnChances(elapsed time.Duration, r *pb.ClientReport, outage bool) {
+	for _, a := range r.GetAttempts() {
+		if a.Plan == p.Name && !outage {
+			c := &p.classes[a.Class]
+			*c = attempts{c.finished + float64(a.Finished), c.late + float64(a.Late), c.refused + float64(a.Refused)}
+		}
+	}
+	for i, c := range p.classes {
+		keep := min(fade(elapsed, chanceMemory), chanceAttempts/(c.finished+c.late+c.refused))
+		p.classes[i] = attempts{c.finished * keep, c.late * keep, c.refused * keep}
+	}
+}
+
+// chances returns the tables for the terms. A class with few attempts leans on
+// a prior from its tightness, and is taken to do no better than the looser one before it.
+func (p *plan) chances() (finish, served []float32) {
+	lastFinish, lastUptake := 1.0, 1.0
+	for i, c := range p.classes {
+		x := choose.Tightness(i) / evenTightness
+		prior := min(max(1/(1+x*x), minPriorChance), lastFinish)
+		begun := c.finished + c.late
+		lastFinish = (c.finished + prior*chancePrior) / (begun + chancePrior)
+		lastUptake = (begun + lastUptake*chancePrior) / (begun + c.refused + chancePrior)
+		finish = append(finish, float32(lastFinish))
+		served = append(served, float32(min(max(lastUptake, minServed), 1)))
+	}
+	return finish, served
+}
+
+func (p *plan) terms(users float64) *pb.PlanTerms {
+	t := &pb.PlanTerms{Name: p.Name, Version: p.Version, Mode: p.Mode, Users: users}
+	t.Finish, t.Served = p.chances()
+	// Only running a plan shows whether it splits its work, so a forecast must not count on that.
+	for i := range t.Finish {
+		if p.Mode == pb.PlanMode_PLAN_MODE_SHADOW && choose.Tightness(i) >= 1 {
+			t.Finish[i] = 0
+		}
+	}
+	for i, s := range p.Stages {
+		stage := &pb.StageTerms{Name: s.Name, Pool: s.Pool, Or: s.Or, CostMs: p.costMs(i)}
+		for _, d := range s.Draws {
+			stage.Draws = append(stage.Draws, &pb.DrawTerms{Cap: d.Cap, PerSize: d.PerSize})
+		}
+		t.Stages = append(t.Stages, stage)
+	}
+	return t
+}

@@ -1,0 +1,207 @@
+package policy
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/control/meter"
+	"github.com/lanternfeed/ebb/internal/ops/config"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// resource is a pool or a shard: its live gates, and their recent use of core time.
+type resource struct {
+	gates int
+	cores float64
+
+	total, baseline, usable, extra float64
+}
+
+func (r *resource) fade(keep float64) {
+	r.total, r.baseline, r.usable, r.extra = r.total*keep, r.baseline*keep, r.usable*keep, r.extra*keep
+}
+
+func (r *resource) add(u *pb.GateUse) {
+	r.total += u.GetTotal()
+	r.baseline += u.GetBaseline()
+	r.usable += u.GetUsable()
+	r.extra += u.GetExtra()
+}
+
+// spareShare is the part of a core that extra work can use.
+func (r *resource) spareShare(prior float64) float64 {
+	const priorSeconds = 0.02
+	return (r.usable + prior*priorSeconds) / (r.total + priorSeconds)
+}
+
+// pool is what the leader knows of one configured pool.
+type pool struct {
+	config.Pool
+	resource
+	shards     map[string]*resource // the live ones
+	shardNames []string             // sorted
+
+	limiter
+	gateTest gateTest
+	// Attempts teach nothing before outageEnds.
+	outageEnds mono.Time
+
+	booked choose.Ramp // share x overbooking x cores
+	// The cores that the terms are for. After a loss they stand until graceEnds.
+	pricedCores float64
+	graceEnds   mono.Time
+	// The demand curve, and when and for what supply it was drawn.
+	curve       []float64
+	curveAt     mono.Time
+	curveSupply float64
+}
+
+func newPool(now mono.Time, c config.Pool) *pool {
+	return &pool{Pool: c, limiter: limiter{share: firstShare(c), moved: now}, gateTest: gateTest{doubtEnds: now}, outageEnds: math.MinInt64, graceEnds: math.MinInt64}
+}
+
+func firstShare(c config.Pool) float64 {
+	if c.Opportunistic {
+		return firstShareOpportunistic
+	}
+	return firstShareReserved
+}
+
+func (p *pool) adopt(c config.Pool) bool {
+	same := c.Name == p.Name && c.Opportunistic == p.Opportunistic
+	if same {
+		p.Pool = c
+	}
+	return same
+}
+
+// count finds the pool's gates among all that are live. It reports whether
+// prices should follow at once.
+func (p *pool) count(now mono.Time, gates []Gate) (changed bool) {
+	before, shards := p.cores, make(map[string]*resource, len(p.shards))
+	p.gates, p.cores = 0, 0
+	for _, g := range gates {
+		if g.Pool != p.Name || g.Cores <= 0 {
+			continue
+		}
+		p.gates++
+		p.cores += float64(g.Cores)
+		if !p.Sharded || shards[g.Shard] == nil && len(shards) >= meter.MaxShards {
+			continue
+		}
+		if shards[g.Shard] == nil {
+			s := &resource{}
+			if old := p.shards[g.Shard]; old != nil {
+				*s = *old
+				s.gates, s.cores = 0, 0
+			}
+			shards[g.Shard] = s
+		}
+		shards[g.Shard].gates++
+		shards[g.Shard].cores += float64(g.Cores)
+	}
+	changed = len(shards) != len(p.shards) || p.cores > p.pricedCores*(1+capacityChange)
+	if least := p.pricedCores * (1 - capacityChange); p.cores < before && p.cores < least {
+		if p.outageEnds = now.Add(outageShadow); before >= least && !p.Sharded {
+			p.graceEnds = now.Add(lossGrace)
+		}
+	}
+	p.shards, p.shardNames = shards, slices.Sorted(maps.Keys(shards))
+	return changed
+}
+
+// coresToPrice is the live cores, except just after a loss. Clients have had the
+// news by then, and have raised the price themselves.
+func (p *pool) coresToPrice(now mono.Time) float64 {
+	if now < p.graceEnds {
+		return max(p.cores, p.pricedCores)
+	}
+	return p.cores
+}
+
+// learn takes a step's report of the pool, which may be nil.
+func (p *pool) learn(elapsed time.Duration, r *pb.PoolReport) {
+	if r == nil {
+		return
+	}
+	keep := fade(elapsed, spareMemory)
+	p.fade(keep)
+	p.add(r.Gates.GetUse())
+	for _, s := range p.shards {
+		s.fade(keep)
+	}
+	for _, use := range r.Shards {
+		if s := p.shards[use.Name]; s != nil {
+			s.add(use.Use)
+		}
+	}
+}
+
+// spare returns the spare share of a core of the pool, or of one of its shards.
+func (p *pool) spare(r *resource) float64 {
+	prior := priorSpareReserved
+	if p.Opportunistic {
+		prior = priorSpareOpportunistic
+	}
+	if r != &p.resource {
+		prior = p.spareShare(prior)
+	}
+	return r.spareShare(prior)
+}
+
+// booking is the multiple of spare capacity that prices aim at once any ramp is over.
+func (p *pool) booking(limit float64) float64 {
+	booking := p.share * overbookReserved
+	switch {
+	case p.Opportunistic:
+		booking = p.share * overbookOpportunistic
+	case p.Sharded:
+		booking = p.share * overbookSharded
+	}
+	if limit < 1 {
+		return min(booking, limit)
+	}
+	return booking
+}
+
+// ramp heads r for target, and returns where it will be midway to the next step.
+func ramp(r *choose.Ramp, now mono.Time, target float64, over time.Duration, jump bool) float64 {
+	if jump {
+		r.Jump(target)
+	}
+	r.Set(now, target, over)
+	return r.At(now.Add(step / 2))
+}
+
+// capState is what the leader knows of one cap.
+type capState struct {
+	config.Cap
+	booked               choose.Ramp
+	seconds, wanted, got float64 // recent
+}
+
+func newCap(c config.Cap) *capState { return &capState{Cap: c} }
+
+func (c *capState) adopt(next config.Cap) bool {
+	if next.Name == c.Name {
+		c.Cap = next
+	}
+	return next.Name == c.Name
+}
+
+func (c *capState) learn(elapsed time.Duration, r *pb.Report) {
+	keep := fade(elapsed, statusMemory)
+	c.seconds, c.wanted, c.got = c.seconds*keep+elapsed.Seconds(), c.wanted*keep, c.got*keep
+	for _, p := range r.GetPools() {
+		for _, d := range p.Gates.GetDraws() {
+			if d.Cap == c.Name {
+				c.wanted += d.Wanted
+				c.got += d.Got
+			}
+		}
+	}
+}

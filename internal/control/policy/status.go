@@ -1,0 +1,145 @@
+package policy
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// Status describes the policy and the last few seconds. It changes nothing.
+func (b *Brain) Status(now mono.Time) *pb.PolicyStatus {
+	recent := b.traffic.recent()
+	s := &pb.PolicyStatus{
+		Stopped: b.stopped, Limit: b.limit, GuardLimit: b.leastShareCutBy(pb.HarmTest_HARM_TEST_FRONT_ENDS), Slowdown: b.frontEnds.slowdown(),
+		Stolen: b.stolen.level, StolenLimit: b.leastShareCutBy(pb.HarmTest_HARM_TEST_STOLEN_TIME),
+		NextTickS: max(b.tickAt.Sub(now).Seconds(), 0), Reasons: map[string]float64{}, Notes: b.notes(),
+	}
+	// Prices keep absent clients in mind, but an operator needs to see that they are gone.
+	if slices.ContainsFunc(b.traffic.arrivals, func(a arrival) bool { return a.clientSeconds > 0 }) {
+		s.Clients, s.RequestsPerS = b.traffic.clients, b.traffic.rate()
+	}
+	for reason, n := range recent.reasons {
+		if n > 0 {
+			s.Reasons[choose.Reason(reason).String()] = n / recent.requests
+		}
+	}
+	s.Coverage = ratio(recent.reasons[choose.Enhanced], recent.requests)
+	for _, name := range slices.Sorted(maps.Keys(b.endpoints)) {
+		t := b.endpoints[name]
+		s.Endpoints = append(s.Endpoints, &pb.EndpointStatus{
+			Name: name, BaselineP50Ms: millis(t.present.p50), BaselineP99Ms: millis(t.present.p99),
+			CutoffMs:       float64(named(b.out.Terms.GetEndpoints(), name).GetCutoffUs()) / 1e3,
+			AddedWaitP50Ms: millis(t.wait.Quantile(0.5)), AddedWaitP99Ms: millis(t.wait.Quantile(0.99)),
+		})
+	}
+	for _, p := range b.pools {
+		s.Resources = append(s.Resources, b.poolStatus(now, p)...)
+	}
+	for _, c := range b.caps {
+		s.Caps = append(s.Caps, &pb.CapStatus{
+			Name: c.Name, LimitPerS: c.PerSecond, UsedPerS: ratio(c.got, c.seconds), WantedPerS: ratio(c.wanted, c.seconds),
+			Price: named(b.out.Terms.GetCaps(), c.Name).GetPrice(),
+		})
+	}
+	var used, wasted float64
+	for i, p := range b.plans {
+		s.Plans = append(s.Plans, b.planStatus(i, recent))
+		used, wasted = used+p.recent.used, wasted+p.recent.wasted()
+	}
+	s.WastedShare = ratio(wasted, used)
+	return s
+}
+
+func (b *Brain) poolStatus(now mono.Time, p *pool) []*pb.ResourceStatus {
+	describe := func(r *resource) *pb.ResourceStatus {
+		if r.cores == 0 {
+			r = &resource{}
+		}
+		return &pb.ResourceStatus{
+			Pool: p.Name, Opportunistic: p.Opportunistic, Gates: uint32(r.gates), Cores: r.cores,
+			BaselineUse: ratio(r.baseline, r.total), ExtraUse: ratio(r.extra, r.total), SpareCores: r.cores * p.spare(r),
+			Share: min(p.share, b.allowed()), Harmed: now < p.gateTest.doubtEnds, Closed: true,
+		}
+	}
+	whole, latency := describe(&p.resource), pooled(p.gateTest.batches)
+	whole.ActiveP99Ms, whole.QuietP99Ms = millis(latency.active.Quantile(0.99)), millis(latency.quiet.Quantile(0.99))
+	terms := named(b.out.Terms.GetPools(), p.Name)
+	whole.Price, whole.Closed = terms.GetPrice(), terms == nil || terms.Closed || p.cores == 0
+	list := []*pb.ResourceStatus{whole}
+	for _, name := range p.shardNames {
+		shard := describe(p.shards[name])
+		shard.Shard = name
+		if i, ok := slices.BinarySearchFunc(terms.GetShards(), name, func(s *pb.ShardTerms, name string) int { return cmp.Compare(s.Name, name) }); ok {
+			shard.Price, shard.Closed = float64(terms.Shards[i].Price), terms.Shards[i].Closed
+		}
+		list = append(list, shard)
+	}
+	return list
+}
+
+func (b *Brain) planStatus(i int, recent *recentEndings) *pb.PlanStatus {
+	p := b.plans[i]
+	s := &pb.PlanStatus{
+		Name: p.Name, Version: p.Version, Mode: p.Mode, Users: p.Users,
+		CpuHours: p.total.used / 3600, WastedCpuHours: p.total.wasted() / 3600, Cost: p.money,
+		Troubles: b.traffic.troubles.of(p.Name, recent.requests),
+	}
+	for reason := range choose.Reasons {
+		if reason.Attempted() {
+			s.Attempted += recent.share(p.Name, reason)
+		}
+	}
+	s.Coverage = recent.share(p.Name, choose.Enhanced)
+	for j, stage := range p.Stages {
+		s.Stages = append(s.Stages, &pb.StageStatus{Name: stage.Name, Pool: stage.Pool, DeclaredMs: millis(stage.Cost), LearnedMs: p.costMs(j)})
+	}
+	m := b.marketFor(i)
+	if m == nil {
+		return s
+	}
+	var rate float64
+	for j, segment := range m.terms.Segments {
+		if d := &m.segments[j]; d.samples > 0 {
+			wins, key := d.wins[i]*(1-segment.Skip), spelling.Key(segment.Name)
+			s.Segments = append(s.Segments, &pb.SegmentStatus{
+				Name: segment.Name, Target: ratio(wins, d.rate), Value: segment.Plans[i],
+				Coverage: ratio(b.traffic.endings[ending{key, p.Name, choose.Enhanced}], recent.segments[key]),
+			})
+			s.Target, rate = s.Target+wins, rate+d.rate
+		}
+	}
+	s.Target = ratio(s.Target, rate)
+	return s
+}
+
+// recentEndings is the recent requests, added up in several ways.
+type recentEndings struct {
+	requests float64
+	reasons  [choose.Reasons]float64
+	segments map[string]float64
+	plans    map[ending]float64 // with no segment
+}
+
+func (t *traffic) recent() *recentEndings {
+	r := &recentEndings{segments: map[string]float64{}, plans: map[ending]float64{}}
+	// A fixed order gives the same sums, to the last bit, in every simulation.
+	for _, e := range slices.SortedFunc(maps.Keys(t.endings), func(a, b ending) int {
+		return cmp.Or(cmp.Compare(a.segment, b.segment), cmp.Compare(a.plan, b.plan), cmp.Compare(a.reason, b.reason))
+	}) {
+		n := t.endings[e]
+		r.requests += n
+		r.reasons[e.reason] += n
+		r.segments[e.segment] += n
+		r.plans[ending{plan: e.plan, reason: e.reason}] += n
+	}
+	return r
+}
+
+func (r *recentEndings) share(plan string, reason choose.Reason) float64 {
+	return ratio(r.plans[ending{plan: plan, reason: reason}], r.requests)
+}

@@ -1,0 +1,225 @@
+package policy
+
+import (
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/control/meter"
+	"github.com/lanternfeed/ebb/internal/ops/config"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// traffic is what clients are being asked for, whatever they then do about it.
+type traffic struct {
+	random *rand.PCG
+	sample []offer // the latest, oldest first
+
+	// The rate is requests per client-second times clients, so that reports which
+	// are late or lost do not read as a fall in demand.
+	requests, clientSeconds float64
+	clients                 float64
+	arrivals                []arrival
+	counts                  []float64 // of clients, one for each recent step
+
+	segments   map[string]*segmentTraffic // by spelling.Key
+	configured map[string]bool            // likewise
+	shards     map[string]*shardTraffic
+	endings    map[ending]float64 // recent counts
+	troubles   troubles
+}
+
+type offer struct {
+	choose.Input
+	at     mono.Time
+	weight float64
+	cohort uint16
+	rnd    uint64
+}
+
+type arrival struct{ wall, clientSeconds float64 }
+
+type segmentTraffic struct {
+	name   string // as requests first spelt it
+	seen   mono.Time
+	hinted bool
+	hints  hintPool
+}
+
+type shardTraffic struct {
+	recent float64     // requests, over rateMemory
+	tail   choose.Tail // over shardTailMemory
+}
+
+type ending struct {
+	segment, plan string // The segment is a spelling.Key.
+	reason        choose.Reason
+}
+
+func newTraffic(seed uint64) traffic {
+	return traffic{
+		random:   rand.NewPCG(seed, 0),
+		segments: map[string]*segmentTraffic{},
+		shards:   map[string]*shardTraffic{},
+		endings:  map[ending]float64{},
+		troubles: troubles{causes: map[troubleKey]*trouble{}, ran: map[string]float64{}},
+	}
+}
+
+// rate is the offered requests per second.
+func (t *traffic) rate() float64 { return ratio(t.requests, t.clientSeconds) * t.clients }
+
+func (t *traffic) learn(now mono.Time, elapsed time.Duration, r *pb.ClientReport) {
+	t.countClients(elapsed, r.GetClientSeconds()-r.GetBacklogSeconds())
+	t.learnEndings(elapsed, r)
+	t.troubles.learn(elapsed, r)
+	if r.GetClientSeconds() == 0 {
+		return
+	}
+	keep := fade(elapsed, rateMemory)
+	t.requests = t.requests*keep + float64(r.Requests)
+	t.clientSeconds = t.clientSeconds*keep + r.ClientSeconds
+	maps.DeleteFunc(t.segments, func(_ string, s *segmentTraffic) bool { return now.Sub(s.seen) > forgetAfter })
+	for _, o := range r.Offers {
+		t.addOffer(now, o)
+	}
+	t.learnShards(elapsed, r.Shards)
+}
+
+func (t *traffic) countClients(elapsed time.Duration, clientSeconds float64) {
+	if clientSeconds == 0 && len(t.arrivals) == 0 {
+		return
+	}
+	t.arrivals = keepLast(append(t.arrivals, arrival{elapsed.Seconds(), clientSeconds}), int(clientWindow/step))
+	if clientSeconds == 0 {
+		return
+	}
+	var sum arrival
+	for _, a := range t.arrivals {
+		sum.wall += a.wall
+		sum.clientSeconds += a.clientSeconds
+	}
+	lately := sum.clientSeconds / max(sum.wall, 1)
+	t.counts = keepLast(append(t.counts, lately), int(clientMemory/step))
+	// Reports arrive in lumps, which the square root allows for.
+	t.clients = max(median(t.counts), lately-math.Sqrt(lately)/2)
+}
+
+func keepLast[T any](list []T, n int) []T { return slices.Delete(list, 0, max(len(list)-n, 0)) }
+
+func (t *traffic) addOffer(now mono.Time, o *pb.Offer) {
+	in := choose.Input{
+		Endpoint: o.Endpoint, Segment: o.Segment, Size: float64(o.Size),
+		Deadline: time.Duration(o.DeadlineUs) * time.Microsecond,
+		Has: func(plan string) bool {
+			return slices.ContainsFunc(o.Plans, func(p *pb.OfferedPlan) bool { return p.Name == plan })
+		},
+	}
+	for _, p := range o.Plans {
+		if p.Hinted {
+			in.Hints = append(in.Hints, choose.Hint{Plan: p.Name, Value: float64(p.Hint)})
+		}
+	}
+	if s := t.segment(now, o.Segment); len(in.Hints) > 0 {
+		s.hinted = true
+		s.hints.learn(in.Hints)
+	}
+	// Offers leave in whole rounds, so that the others keep their tiers and their places on the curve.
+	const round = shardTiers * curveStride
+	for len(t.sample) >= sampleSize || len(t.sample) >= thinSample+round && now.Sub(t.sample[round].at) > sampleAge {
+		t.sample = t.sample[round:]
+	}
+	t.sample = append(t.sample, offer{in, now, float64(o.Weight), uint16(o.Cohort), t.random.Uint64()})
+}
+
+// segment notes that a segment is in use. Past the limit it counts as the segment "", unless it is
+// configured.
+func (t *traffic) segment(now mono.Time, name string) *segmentTraffic {
+	key := spelling.Key(name)
+	if key == "" || name == meter.BadName || t.segments[key] == nil && len(t.segments) >= config.MaxSegments && !t.configured[key] {
+		key, name = "", ""
+	}
+	if t.segments[key] == nil {
+		t.segments[key] = &segmentTraffic{name: name}
+	}
+	t.segments[key].seen = now
+	return t.segments[key]
+}
+
+// configure notes which segments the configuration lists.
+func (t *traffic) configure(segments []config.Segment) {
+	t.configured = map[string]bool{}
+	for _, s := range segments {
+		t.configured[spelling.Key(s.Name)] = true
+	}
+}
+
+// segmentNames lists the segments that get terms of their own, each once. Requests' spelling comes
+// before the configuration's, since records are kept under it.
+func (t *traffic) segmentNames(configured []config.Segment) []string {
+	names := map[string]string{"": ""}
+	for _, s := range configured {
+		names[spelling.Key(s.Name)] = s.Name
+	}
+	for key, s := range t.segments {
+		names[key] = s.name
+	}
+	return slices.Sorted(maps.Values(names))
+}
+
+func (t *traffic) learnShards(elapsed time.Duration, counts []*pb.ShardCount) {
+	fast, slow := fade(elapsed, rateMemory), fade(elapsed, shardTailMemory)
+	for name, s := range t.shards {
+		s.recent *= fast
+		if s.tail.Fade(slow); s.tail.Requests < 0.01 {
+			delete(t.shards, name)
+		}
+	}
+	for _, c := range counts {
+		s := t.shards[c.Name]
+		if s == nil {
+			if len(t.shards) >= meter.MaxShards {
+				continue
+			}
+			s = &shardTraffic{}
+			t.shards[c.Name] = s
+		}
+		s.recent += float64(c.Requests)
+		s.tail.Requests += float64(c.Requests)
+		for i, n := range c.Over {
+			s.tail.Over[i] += float64(n)
+		}
+	}
+}
+
+// shardWeight is proportional to a shard's share of requests. Shards with few
+// requests count as equal.
+func (t *traffic) shardWeight(name string) float64 {
+	const prior = 5
+	if s := t.shards[name]; s != nil {
+		return s.recent + prior
+	}
+	return prior
+}
+
+func (t *traffic) cutoffTrim(shard string) float64 {
+	if s := t.shards[shard]; s != nil {
+		return s.tail.Trim()
+	}
+	return 0
+}
+
+func (t *traffic) learnEndings(elapsed time.Duration, r *pb.ClientReport) {
+	const maxEndings = 1 << 14
+	fadeCounts(t.endings, fade(elapsed, statusMemory))
+	for _, e := range r.GetEndings() {
+		if key := (ending{spelling.Key(e.Segment), e.Plan, choose.Reason(e.Reason)}); len(t.endings) < maxEndings || t.endings[key] > 0 {
+			t.endings[key] += float64(e.Count)
+		}
+	}
+}

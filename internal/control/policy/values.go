@@ -1,0 +1,122 @@
+package policy
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/lanternfeed/ebb/internal/value/uplift"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// values holds what each plan is worth in each segment, as the ledger measured it.
+type values struct {
+	latest  *pb.Estimates
+	adopted map[valueKey]value
+	// missingAtRandom is the configuration's.
+	missingAtRandom bool
+}
+
+type valueKey struct{ segment, plan, version string }
+
+type value struct {
+	slope, peerSlope, offset, unhinted float64
+	// doubt runs from 0 to 1, and buys holdout and exploration.
+	doubt     float64
+	withdrawn bool
+}
+
+// offer takes e at once, and reports whether it withdrew a plan. A plan that is withdrawn stays so
+// until the next tick, so that an estimate near zero cannot make it flicker.
+func (v *values) offer(e *pb.Estimates) (withdrew bool) {
+	if e == nil {
+		return false
+	}
+	v.latest = e
+	for _, estimate := range e.Estimates {
+		switch next, ok := valueOf(estimate); {
+		case v.adopted[keyOf(estimate)].withdrawn:
+		case v.biased(estimate):
+			delete(v.adopted, keyOf(estimate))
+		case ok:
+			v.adopted[keyOf(estimate)], withdrew = next, withdrew || next.withdrawn
+		}
+	}
+	return withdrew
+}
+
+// adopt switches to the latest estimates. While the ledger is down they stay as they were.
+func (v *values) adopt() {
+	if v.latest == nil {
+		return
+	}
+	clear(v.adopted)
+	for _, estimate := range v.latest.Estimates {
+		if next, ok := valueOf(estimate); ok && !v.biased(estimate) {
+			v.adopted[keyOf(estimate)] = next
+		}
+	}
+}
+
+// biased reports whether missing outcomes may have bent an estimate. The plan then goes by its hints.
+func (v *values) biased(e *pb.Estimate) bool {
+	return uplift.BiasOf(e, v.missingAtRandom) != pb.Bias_BIAS_NONE
+}
+
+// biases words the estimates that are left unused, among those of the plans' present versions.
+func (v *values) biases(plans []*plan) (notes []string) {
+	for _, e := range v.latest.GetEstimates() {
+		if v.biased(e) && slices.ContainsFunc(plans, func(p *plan) bool { return p.Name == e.Plan && p.Version == e.Version }) {
+			notes = append(notes, fmt.Sprintf("The value of %s in segment %q is not measured, so hints alone decide. %s", e.Plan, e.Segment, uplift.Cause(e.Bias)))
+		}
+	}
+	return notes
+}
+
+func keyOf(e *pb.Estimate) valueKey { return valueKey{e.Segment, e.Plan, e.Version} }
+
+func valueOf(e *pb.Estimate) (v value, ok bool) {
+	if sum := e.A + e.B + e.C + e.Uplift + e.Low + e.High + e.HintsHold; math.IsNaN(sum) || math.IsInf(sum, 0) {
+		return v, false
+	}
+	margin := max(e.High-e.Low, 0) / 2
+	v = value{slope: e.A, peerSlope: e.C, offset: e.B, unhinted: e.Uplift, withdrawn: e.High < 0}
+	if margin > 0 {
+		v.doubt = min(margin/math.Abs(e.Uplift), 1)
+	}
+	if e.MeanHint != 0 {
+		// Hints that more likely hold than not need little measuring, however noisy the outcomes.
+		v.doubt *= min(max(1-2*e.HintsHold, 0), 1)
+	} else {
+		// With nothing else to go on, a plan has the benefit of the doubt. Otherwise
+		// an unlucky start would leave it with only exploration to recover by.
+		v.unhinted = max(e.Uplift+margin/2, e.High/4)
+	}
+	return v, true
+}
+
+// terms returns a plan's worth in a segment. Explore and Ceiling are upper bounds, for the market to lower.
+func (v *values) terms(key valueKey, hinted bool, typicalHint float64) *pb.ValueTerms {
+	worth, ok := v.adopted[key]
+	if !ok {
+		if worth = (value{slope: 0.5, peerSlope: 0.5, unhinted: priorUnhinted}); !hinted {
+			worth.doubt = 1
+		}
+	}
+	t := &pb.ValueTerms{
+		Slope: worth.slope, PeerSlope: worth.peerSlope, TypicalHint: typicalHint,
+		Offset: worth.offset, Unhinted: worth.unhinted, Ceiling: 1,
+		Holdout: holdoutSure + (holdoutUnsure-holdoutSure)*worth.doubt,
+		Explore: exploreSure + (exploreUnsure-exploreSure)*worth.doubt,
+	}
+	if worth.withdrawn {
+		t.Ceiling = 0
+	}
+	return t
+}
+
+// restore is the inverse of terms.
+func (v *values) restore(key valueKey, t *pb.ValueTerms) {
+	doubt := min(max((t.Holdout-holdoutSure)/(holdoutUnsure-holdoutSure), 0), 1)
+	v.adopted[key] = value{t.Slope, t.PeerSlope, t.Offset, t.Unhinted, doubt, t.Ceiling == 0}
+}

@@ -1,0 +1,150 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/internal/control/fanout"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+	"github.com/lanternfeed/ebb/transport"
+)
+
+const (
+	keepAliveEvery = time.Second
+	uplinkQueue    = 1024
+)
+
+// uplink is the stream to one controller. The relay keeps one to each, and every
+// controller says whether it leads, so a failover costs no search and no dial.
+type uplink struct {
+	addr string
+
+	mu    sync.Mutex
+	out   chan *ebbv1.FromRelay // nil while there is no stream
+	epoch uint64                // zero unless the controller says that it leads
+}
+
+// send never blocks. Whatever is dropped is repeated: news every second, and
+// requests several times as often.
+func (u *uplink) send(m *ebbv1.FromRelay) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	select {
+	case u.out <- m:
+	default:
+	}
+}
+
+func (u *uplink) set(out chan *ebbv1.FromRelay, epoch uint64) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.out, u.epoch = out, epoch
+}
+
+// ask sends a request to the controller that claims the latest epoch, if any.
+func (r *Relay) ask(request *ebbv1.RelayRequest) {
+	var leader *uplink
+	var latest uint64
+	for _, u := range r.uplinks {
+		u.mu.Lock()
+		if u.epoch > latest {
+			leader, latest = u, u.epoch
+		}
+		u.mu.Unlock()
+	}
+	if leader != nil {
+		leader.send(&ebbv1.FromRelay{Request: request})
+	}
+}
+
+func (r *Relay) keepAttached(ctx context.Context, u *uplink) {
+	for complained := false; ; {
+		heard, err := r.attach(ctx, u)
+		if ctx.Err() == nil && (heard || !complained) {
+			complained = true
+			r.cfg.Logger.Warn("no stream to a controller; trying again", "controller", u.addr, "error", err)
+		}
+		if !wait.Sleep(ctx, fanout.ReattachAfter) {
+			return
+		}
+	}
+}
+
+var errSilent = errors.New("the controller is silent")
+
+// attach serves one stream to its end, and reports whether it ever worked.
+func (r *Relay) attach(ctx context.Context, u *uplink) (heard bool, err error) {
+	conn, err := r.cfg.Transport.GRPCClient(u.addr, transport.Server)
+	if err != nil {
+		return false, err
+	}
+	defer conn.Close()
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	watchdog := time.AfterFunc(fanout.ControllerSilence, func() { end(errSilent) })
+	defer watchdog.Stop()
+
+	stream, err := ebbv1.NewControlClient(conn).Attach(ctx)
+	if err != nil {
+		return false, errors.Join(context.Cause(ctx), err)
+	}
+	out := make(chan *ebbv1.FromRelay, uplinkQueue)
+	u.set(out, 0)
+	defer u.set(nil, 0)
+	sender.Go(func() { sendAll(ctx, stream, out) })
+	r.update(func(mono.Time) { r.core.Repeat() })
+
+	var standing *ebbv1.Standing
+	for ; ; heard = true {
+		m, err := stream.Recv()
+		if err != nil {
+			return heard, errors.Join(context.Cause(ctx), err)
+		}
+		watchdog.Reset(fanout.ControllerSilence)
+		var news ebbv1.GateNews
+		if err := proto.Unmarshal(m.GetNews(), &news); err != nil {
+			return heard, fmt.Errorf("news: %w", err)
+		}
+		changed := m.GetStanding() != nil && !proto.Equal(m.GetStanding(), standing)
+		if changed {
+			standing = m.GetStanding()
+			u.set(out, standing.GetEpoch())
+		}
+		r.update(func(now mono.Time) {
+			r.core.Hear(news.GetGates())
+			if changed {
+				r.core.Hurry()
+			}
+			if m.GetGrant() != nil {
+				r.core.Granted(now, m.GetGrant())
+			}
+		})
+	}
+}
+
+// sendAll stops at the first error, which Recv then reports.
+func sendAll(ctx context.Context, stream ebbv1.Control_AttachClient, out <-chan *ebbv1.FromRelay) {
+	keepAlive := time.NewTicker(keepAliveEvery)
+	defer keepAlive.Stop()
+	for {
+		m := &ebbv1.FromRelay{}
+		select {
+		case m = <-out:
+		case <-keepAlive.C:
+		case <-ctx.Done():
+			return
+		}
+		if stream.Send(m) != nil {
+			return
+		}
+	}
+}

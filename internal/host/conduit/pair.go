@@ -1,0 +1,95 @@
+package conduit
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/host/busy"
+)
+
+// LastWords is how long an end that has gone may take to have what it sent delivered, such as a
+// refusal of the upload that is still being written to it.
+const LastWords = 5 * time.Second
+
+// pair is a caller's connection and its connection to the backend.
+type pair struct {
+	caller, backend end
+	calls           calls
+}
+
+type end struct {
+	net.Conn
+	// wasReset is set by a Write that met a reset. The kernel reports one only once, so Read then sees a clean end.
+	wasReset atomic.Bool
+}
+
+func newPair(caller, backend net.Conn, counter *busy.Counter) *pair {
+	return &pair{caller: end{Conn: caller}, backend: end{Conn: backend}, calls: calls{counter: counter}}
+}
+
+func (p *pair) run() {
+	var requests sync.WaitGroup
+	requests.Go(func() { carry(&p.caller, &p.backend, p.calls.readRequests) })
+	carry(&p.backend, &p.caller, p.calls.readResponses)
+	p.calls.close()
+	requests.Wait()
+}
+
+// closeIfIdle ends the connections by failing their next reads, so that what has been read is still delivered.
+func (p *pair) closeIfIdle() {
+	if !p.calls.working() {
+		_ = p.caller.SetReadDeadline(time.Now())
+		_ = p.backend.SetReadDeadline(time.Now())
+	}
+}
+
+// carry copies one direction to its end, and then ends the far connection as the near one ended.
+func carry(from, to *end, read func(*tap) error) {
+	t := newTap(from, to)
+	err := t.finish(read(t))
+	switch {
+	case t.writeErr != nil: // The other direction reads from that end, and will pass its fate on.
+		to.wasReset.Store(errors.Is(t.writeErr, syscall.ECONNRESET))
+		_ = from.SetWriteDeadline(time.Now().Add(LastWords))
+	case errors.Is(err, io.EOF) && !from.wasReset.Load(), errors.Is(err, os.ErrDeadlineExceeded):
+		closeWrite(to.Conn)
+	default:
+		reset(to.Conn)
+	}
+}
+
+func closeWrite(c net.Conn) {
+	if secure, ok := c.(*tls.Conn); ok {
+		_ = secure.CloseWrite()
+	}
+	_ = socket(c).CloseWrite()
+}
+
+// reset breaks a connection off, so that its peer cannot take what it has for all there was.
+func reset(c net.Conn) {
+	_ = socket(c).SetLinger(0)
+	_ = socket(c).Close()
+}
+
+func socket(c net.Conn) *net.TCPConn {
+	if secure, ok := c.(*tls.Conn); ok {
+		c = secure.NetConn()
+	}
+	return c.(*net.TCPConn)
+}
+
+// PassEnd ends the stream to a connection as another's ended: cleanly, or with a reset.
+func PassEnd(to net.Conn, clean bool) {
+	if clean {
+		closeWrite(to)
+	} else {
+		reset(to)
+	}
+}

@@ -1,0 +1,47 @@
+package sched
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// item is a job that the host has taken.
+type item struct {
+	*pb.Job
+	key      Key
+	lane     *lane
+	cost     time.Duration // as this host expects it
+	finishBy mono.Time
+
+	ran                              time.Duration
+	started, running, stuck, aborted bool
+}
+
+func window(ns int64) time.Duration { return min(max(time.Duration(ns), 0), maxWindow) }
+
+// wellFormed rejects numbers that would poison the sums that they go into.
+func wellFormed(j *pb.Job) bool {
+	const most = 1e15
+	for _, d := range j.Draws {
+		if !(d.Amount >= 0 && d.Amount < most) {
+			return false
+		}
+	}
+	return j.Units > 0 && j.Units < most && j.Priority >= 0 && j.Priority < most
+}
+
+func (it *item) left() time.Duration { return max(0, it.cost-it.ran) }
+
+func find(items []*item, k Key) *item {
+	for _, it := range items {
+		if it.key == k {
+			return it
+		}
+	}
+	return nil
+}
+
+func byValue(a, b *item) int { return cmp.Compare(b.Priority, a.Priority) }

@@ -1,0 +1,163 @@
+package sched
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// take queues a job, or refuses it.
+func (s *Scheduler) take(now mono.Time, l *lane, m *pb.Job) {
+	s.news.interest, s.news.sole = now.Add(interestFor), m.Sole
+	j := &item{Job: m, key: Key{l.id, m.Id}, lane: l, finishBy: min(max(mono.Time(m.FinishBy), 0), now.Add(maxWindow))}
+	intake := s.intake(now)
+	if m.Pool != s.cfg.Pool || m.Shard != s.cfg.Shard || !wellFormed(m) ||
+		intake == pb.Intake_INTAKE_NONE || intake == pb.Intake_INTAKE_BEGUN && !m.Begun || !s.canDraw(now, j) {
+		s.refuse(j)
+		return
+	}
+	j.cost = s.costs.expect(now, m)
+	at := len(s.jobs)
+	for at > 0 && s.jobs[at-1].Rank > m.Rank {
+		at--
+	}
+	if s.jobs = slices.Insert(s.jobs, at, j); len(s.jobs) <= MaxHeld*s.cfg.Cores {
+		return
+	}
+	for _, other := range s.jobs {
+		if !other.started && other.Priority < j.Priority {
+			j = other
+		}
+	}
+	s.refuse(j)
+	s.jobs = slices.DeleteFunc(s.jobs, func(other *item) bool { return other == j })
+}
+
+func (s *Scheduler) refuse(j *item) {
+	s.totals.Refused++
+	s.mention(j, &pb.FromGate{News: pb.JobNews_JOB_NEWS_REFUSED})
+}
+
+// Done is the end of a job that was Run, whether it succeeded, failed or was aborted.
+// reply is an encoded LaneReply.
+func (s *Scheduler) Done(now mono.Time, k Key, reply []byte, succeeded bool) {
+	s.account(now)
+	j := find(s.jobs, k)
+	if j == nil {
+		return
+	}
+	s.jobs = slices.DeleteFunc(s.jobs, func(it *item) bool { return it == j })
+	if succeeded || j.ran > j.cost {
+		s.costs.learn(now, j)
+	}
+	if succeeded {
+		s.health.served()
+	}
+	if !j.aborted {
+		s.mention(j, &pb.FromGate{News: pb.JobNews_JOB_NEWS_ANSWERED, Reply: reply, Failed: !succeeded, RanNs: int64(j.ran)})
+	}
+	finished := succeeded && !j.aborted
+	s.meter.Extra(j.Plan, j.Stage, j.Units, j.ran, finished)
+	s.totals.ExtraCPU += j.ran
+	if finished {
+		s.totals.Finished++
+	} else {
+		s.totals.Abandoned++
+		s.totals.WastedCPU += j.ran
+	}
+	s.Advance(now)
+}
+
+// abort ends a job, and reports whether it can be forgotten at once.
+func (s *Scheduler) abort(j *item) bool {
+	if j.started && !j.aborted {
+		s.fx.Abort(j.key)
+	}
+	j.aborted = true
+	return !j.started
+}
+
+// runJobs gives the free cores to the first jobs, and takes them from the rest. It
+// refuses the jobs that cannot finish, and reports those that baseline is likely to
+// keep waiting for longer than it would take to run them elsewhere.
+func (s *Scheduler) runJobs(now mono.Time, free int) {
+	licensed := s.Share(now) > 0
+	for _, j := range s.jobs {
+		if s.pinned(j) {
+			free--
+		}
+	}
+	s.jobs = slices.DeleteFunc(s.jobs, func(j *item) bool {
+		if j.aborted {
+			return false
+		}
+		hasCore := s.pinned(j) || free > 0
+		giveUp := j.finishBy
+		if !j.running || !hasCore || s.leaveAt != 0 {
+			giveUp = giveUp.Add(-j.left())
+		}
+		if !hasCore {
+			giveUp = giveUp.Add(-s.backlog())
+		}
+		if !licensed || now >= giveUp || hasCore && !j.started && !s.draw(now, j) {
+			s.refuse(j)
+			return s.abort(j)
+		}
+		s.due(giveUp)
+		if !s.pinned(j) {
+			free--
+		}
+		if patience := window(j.PatienceNs); !hasCore && !j.stuck && patience > 0 && s.ServesBaseline() && s.blockedFor(-free) > patience {
+			j.stuck = true
+			s.mention(j, &pb.FromGate{News: pb.JobNews_JOB_NEWS_STUCK})
+		}
+		s.setRunning(j, hasCore)
+		return false
+	})
+}
+
+// backlog is how long the baseline calls already waiting will keep every shared core, if no more come.
+func (s *Scheduler) backlog() time.Duration {
+	return time.Duration(max(0, -s.free())) * s.usage.callTime() / time.Duration(s.cfg.Cores)
+}
+
+func (s *Scheduler) setRunning(j *item, run bool) {
+	switch {
+	case run && !j.running:
+		j.started, j.running = true, true
+		s.fx.Run(j.key, j.Job)
+	case !run && j.running:
+		j.running = false
+		s.fx.Pause(j.key)
+	}
+}
+
+// draw takes what a job needs from the caps. That happens as it starts, so the
+// caps bound what workers see and not only what was admitted.
+func (s *Scheduler) draw(now mono.Time, j *item) bool {
+	if !s.canDraw(now, j) {
+		return false
+	}
+	for _, d := range j.Draws {
+		s.buckets.Take(now, d.Cap, d.Amount)
+		s.meter.Drawn(d.Cap, d.Amount, d.Amount)
+	}
+	return true
+}
+
+// pinned reports whether a job is on a core that it cannot be taken off.
+func (s *Scheduler) pinned(j *item) bool { return j.running && (s.cfg.Unsliced || j.aborted) }
+
+// canDraw reports whether the caps have room for a job. If not, the demand is
+// noted, so that this gate's slice can grow.
+func (s *Scheduler) canDraw(now mono.Time, it *item) bool {
+	for _, d := range it.Draws {
+		if !s.buckets.Has(now, d.Cap, d.Amount) {
+			s.meter.Drawn(d.Cap, d.Amount, 0)
+			return false
+		}
+	}
+	return true
+}

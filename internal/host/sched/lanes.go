@@ -1,0 +1,57 @@
+package sched
+
+import (
+	"slices"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// lane is one dispatcher's connection.
+type lane struct {
+	id   uint64
+	seen uint64 // its last job
+	trip mono.Trip
+	told stance
+
+	seenAtPing uint64
+}
+
+// Connect greets a dispatcher. Its lane is a number that has not been used before.
+func (s *Scheduler) Connect(now mono.Time, id uint64) {
+	s.Advance(now)
+	l := &lane{id: id}
+	s.lanes = append(s.lanes, l)
+	s.tell(now, l, &pb.FromGate{Gate: s.cfg.ID})
+}
+
+// Hangup drops everything that came over one connection.
+func (s *Scheduler) Hangup(now mono.Time, id uint64) {
+	s.account(now)
+	s.lanes = slices.DeleteFunc(s.lanes, func(l *lane) bool { return l.id == id })
+	s.jobs = slices.DeleteFunc(s.jobs, func(j *item) bool { return j.key.Lane == id && s.abort(j) })
+	s.Advance(now)
+}
+
+// Hear takes a dispatcher's frame, which must not be changed afterwards.
+func (s *Scheduler) Hear(now mono.Time, id uint64, m *pb.ToGate) {
+	s.account(now)
+	l := s.lanes[slices.IndexFunc(s.lanes, func(l *lane) bool { return l.id == id })]
+	if m.Blame {
+		s.health.blame(now)
+	}
+	s.jobs = slices.DeleteFunc(s.jobs, func(j *item) bool { return j.key == Key{id, m.Cancel} && s.abort(j) })
+	if m.Job != nil && m.Job.Id > l.seen {
+		l.seen = m.Job.Id
+		l.trip.Hear(now, mono.Time(m.Job.Sent))
+		s.take(now, l, m.Job)
+	}
+	if s.Advance(now); m.Ping {
+		// A trip that is too long for any job would otherwise never be measured again.
+		if l.seen == l.seenAtPing {
+			l.trip /= 2
+		}
+		l.seenAtPing = l.seen
+		s.tell(now, l, &pb.FromGate{Pong: true})
+	}
+}

@@ -1,0 +1,93 @@
+package sched
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+)
+
+// This file and garbage.go hold the reasons for which a gate leaves a free core unused.
+
+// budget holds extra work to a share of the spare CPU.
+type budget struct {
+	balance, burst time.Duration
+	unlimited      bool
+}
+
+func (b *budget) settle(share float64, spare, used time.Duration, cores int) {
+	b.unlimited = share >= 1
+	b.burst = time.Duration(share * float64(cores) * float64(budgetBurst))
+	b.balance = min(b.balance+time.Duration(share*float64(spare))-used, b.burst)
+	if b.unlimited {
+		b.balance = 0
+	}
+}
+
+// allows lets plans that have begun run into debt, which new plans then wait out.
+func (b *budget) allows(committed bool) bool {
+	return b.unlimited || b.balance > 0 || committed && b.balance > -b.burst
+}
+
+// quiet is the random schedule of spells with no extra work.
+type quiet struct {
+	on    bool
+	until mono.Time
+}
+
+func (q *quiet) plan(now mono.Time, r *rand.Rand) {
+	q.on, q.until = false, now.Add(time.Duration(r.ExpFloat64()*float64(quietSpell)/quietShare))
+}
+
+// advance returns the time of the next change.
+func (q *quiet) advance(now mono.Time, servesBaseline bool, r *rand.Rand) mono.Time {
+	switch {
+	case now < q.until:
+	case q.on || !servesBaseline:
+		q.plan(now, r)
+	default:
+		q.on, q.until = true, now.Add(quietSpell)
+	}
+	return q.until
+}
+
+// health pools all clients' complaints. One client sees too few calls to judge a gate.
+type health struct {
+	blamed    float64
+	restUntil mono.Time
+}
+
+func (h *health) served() { h.blamed *= blameDecay }
+
+func (h *health) blame(now mono.Time) {
+	if h.blamed += (1 - h.blamed) * blameGain; h.blamed > blameLimit {
+		h.restUntil = now.Add(blameRest)
+	}
+}
+
+func (h *health) resting(now mono.Time) bool { return now < h.restUntil }
+
+// guard backs off, with no controller's help, while extra work is slow to give way.
+type guard struct {
+	share   float64
+	stalled time.Duration
+	until   mono.Time
+}
+
+func (g *guard) observe(slice time.Duration) {
+	if LongSlice(slice) {
+		g.stalled += slice
+	}
+}
+
+func (g *guard) advance(now mono.Time) {
+	if now < g.until {
+		return
+	}
+	if float64(g.stalled) > stallShare*g.share*float64(guardWindow) {
+		g.share = max(g.share/2, guardFloor)
+	} else {
+		g.share = min(g.share+min(g.share/4, guardRaise), 1)
+	}
+	g.stalled, g.until = 0, now.Add(guardWindow)
+}

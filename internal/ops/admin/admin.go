@@ -1,0 +1,142 @@
+// Package admin is the operator's client of the controller. It finds the leader
+// by itself, and keeps trying until the call's context ends.
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/wait"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+	"github.com/lanternfeed/ebb/transport"
+)
+
+// The names of the two Raft groups, for quorum.Admin.
+const (
+	ControllerGroup = "controller"
+	LedgerGroup     = "ledger"
+)
+
+const confirmEvery = 20 * time.Millisecond
+
+// Client talks to one cluster. It is safe for concurrent use. A refusal comes
+// back as a gRPC status: InvalidArgument, NotFound or PermissionDenied.
+type Client struct {
+	conn *leaderConn
+	rpc  ebbv1.AdminClient
+}
+
+// Dial returns a client of the cluster that has servers at addrs. One address
+// is enough while that server is up. It does not wait for the network.
+func Dial(t transport.Config, addrs []string) (*Client, error) {
+	if len(addrs) == 0 {
+		return nil, errors.New("no server address was given")
+	}
+	conn, err := newLeaderConn(t, addrs)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{conn: conn, rpc: ebbv1.NewAdminClient(conn)}, nil
+}
+
+// Close closes the connections.
+func (c *Client) Close() error { return c.conn.close() }
+
+// Locate returns the groups' addresses, from the first server that answers. It
+// needs no leader.
+func (c *Client) Locate(ctx context.Context) (*ebbv1.Location, error) {
+	return c.rpc.Locate(ctx, &ebbv1.LocateRequest{})
+}
+
+// Status is the leader's view of the cluster.
+func (c *Client) Status(ctx context.Context) (*ebbv1.ClusterStatus, error) {
+	return c.rpc.Status(ctx, &ebbv1.ClusterStatusRequest{})
+}
+
+// Explain says what keeps a plan's coverage from being higher.
+func (c *Client) Explain(ctx context.Context, plan string) (*ebbv1.Explanation, error) {
+	return c.rpc.Explain(ctx, &ebbv1.ExplainRequest{Plan: plan})
+}
+
+// Config returns the change with that number, with its configuration text.
+// Zero is the configuration in force.
+func (c *Client) Config(ctx context.Context, number uint64) (*ebbv1.LoggedChange, error) {
+	return c.rpc.GetConfig(ctx, &ebbv1.GetConfigRequest{Number: number})
+}
+
+// History lists up to limit changes numbered below before, newest first. Zero
+// means the latest, and a full page of 1000.
+func (c *Client) History(ctx context.Context, before uint64, limit uint32) ([]*ebbv1.LoggedChange, error) {
+	resp, err := c.rpc.History(ctx, &ebbv1.HistoryRequest{Before: before, Limit: limit})
+	return resp.GetChanges(), err
+}
+
+// Author is who makes a change and why. Under TLS, the name on the caller's
+// certificate is logged in place of Who.
+type Author struct{ Who, Why string }
+
+// Apply replaces the configuration. A stop and a limit stay.
+func (c *Client) Apply(ctx context.Context, by Author, config []byte) (*ebbv1.ChangeResponse, error) {
+	return c.change(ctx, by, &ebbv1.ChangeRequest{Kind: ebbv1.ChangeKind_CHANGE_KIND_CONFIG, Config: config})
+}
+
+// Rollback restores the configuration set by the numbered change. Zero is the
+// one before the present one, and each such call goes further back.
+func (c *Client) Rollback(ctx context.Context, by Author, number uint64) (*ebbv1.ChangeResponse, error) {
+	return c.change(ctx, by, &ebbv1.ChangeRequest{Kind: ebbv1.ChangeKind_CHANGE_KIND_ROLLBACK, Restore: number})
+}
+
+// Stop ends all extra work until Resume. AwaitStop confirms it at the gates.
+func (c *Client) Stop(ctx context.Context, by Author) (*ebbv1.ChangeResponse, error) {
+	return c.change(ctx, by, &ebbv1.ChangeRequest{Kind: ebbv1.ChangeKind_CHANGE_KIND_STOP})
+}
+
+// Resume ends a stop. A limit stays.
+func (c *Client) Resume(ctx context.Context, by Author) (*ebbv1.ChangeResponse, error) {
+	return c.change(ctx, by, &ebbv1.ChangeRequest{Kind: ebbv1.ChangeKind_CHANGE_KIND_RESUME})
+}
+
+// Limit holds extra work to a share, from 0 to 1, of each resource's spare
+// capacity. A limit of 1 is none.
+func (c *Client) Limit(ctx context.Context, by Author, share float64) (*ebbv1.ChangeResponse, error) {
+	return c.change(ctx, by, &ebbv1.ChangeRequest{Kind: ebbv1.ChangeKind_CHANGE_KIND_LIMIT, Limit: share})
+}
+
+func (c *Client) change(ctx context.Context, by Author, req *ebbv1.ChangeRequest) (*ebbv1.ChangeResponse, error) {
+	req.Id, req.Who, req.Why = rand.Uint64()|1, by.Who, by.Why
+	return c.rpc.Change(ctx, req)
+}
+
+// AwaitStop returns once every gate has ended its extra work or lost its lease.
+// progress, which may be nil, is called with each answer before that.
+func (c *Client) AwaitStop(ctx context.Context, progress func(*ebbv1.Confirmation)) (*ebbv1.Confirmation, error) {
+	var last *ebbv1.Confirmation
+	for {
+		got, err := c.rpc.Confirm(ctx, &ebbv1.ConfirmRequest{})
+		switch {
+		case err != nil && last != nil && ctx.Err() != nil:
+			return last, fmt.Errorf("at the leader's last answer, %s", Awaited(last))
+		case err != nil:
+			return nil, err
+		case got.GetConfirmed():
+			return got, nil
+		case !got.GetStopped():
+			return got, errors.New("extra work is not stopped: somebody has resumed it")
+		case progress != nil:
+			progress(got)
+		}
+		last = got
+		wait.Sleep(ctx, confirmEvery)
+	}
+}
+
+// Awaited says what keeps a stop from being confirmed.
+func Awaited(c *ebbv1.Confirmation) string {
+	if c.GetWorking() == 0 && c.GetAwaitsOldLeases() {
+		return "the leader is new, and its predecessor's leases may run for up to 5 s"
+	}
+	return fmt.Sprintf("%d of %d gates still run extra work, or have yet to answer", c.GetWorking(), c.GetGates())
+}

@@ -1,0 +1,141 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/lanternfeed/ebb/internal/value/ledger/block"
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/value/token"
+	"github.com/lanternfeed/ebb/internal/value/uplift"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+	"github.com/lanternfeed/ebb/transport"
+)
+
+const (
+	// maxInFlight bounds the entries that wait for the disks, and so the memory that a stall can take.
+	maxInFlight = 250_000
+	maxKeyBytes = 64
+)
+
+// inFlightLimit also keeps what is under way when the disk becomes full within half of the reserve, if that is known.
+func inFlightLimit(reserve uint64) int64 {
+	const entryBytes = 128 // In the log, the journal and a block at once.
+	if reserve == 0 {
+		return maxInFlight
+	}
+	return int64(min(max(reserve/2/entryBytes, ledgerclient.MaxBatch), maxInFlight))
+}
+
+var statusOf = [...]ebbv1.EntryStatus{
+	verdictAdded:     ebbv1.EntryStatus_ENTRY_STATUS_RECORDED,
+	verdictDuplicate: ebbv1.EntryStatus_ENTRY_STATUS_DUPLICATE,
+	verdictPruned:    ebbv1.EntryStatus_ENTRY_STATUS_PAST_HORIZON,
+}
+
+// Append acknowledges an entry only with a verdict from the replicated log. That goes for a
+// duplicate too, since the first copy may not be on a majority yet.
+func (s service) Append(ctx context.Context, request *ebbv1.AppendRequest) (*ebbv1.AppendResponse, error) {
+	entries := request.Entries
+	if err := transport.CheckContext(ctx, transport.Server, transport.Recorder); err != nil {
+		return nil, err
+	}
+	if len(entries) > ledgerclient.MaxBatch {
+		return nil, status.Errorf(codes.InvalidArgument, "a batch of %d entries is over the limit of %d", len(entries), ledgerclient.MaxBatch)
+	}
+	if err := s.writable(); err != nil {
+		return nil, err
+	}
+	if !s.inFlight.TryAcquire(int64(len(entries))) {
+		return nil, s.unavailable(errors.New("too many records are waiting for the disks"))
+	}
+	defer s.inFlight.Release(int64(len(entries)))
+	if err := s.learnKey(ctx, request.Key); err != nil {
+		return nil, err
+	}
+
+	now := s.now()
+	door := door{signers: *s.machine.signers.Load(), oldest: now.Add(-s.cfg.Horizon).Unix()}
+	statuses, rows, err := door.check(entries)
+	if err != nil {
+		return nil, s.unavailable(err)
+	}
+	if len(rows.Rows) > 0 {
+		verdicts, err := s.propose(ctx, rows.AppendTo(commandAppend.with(uint64(now.UnixNano()), nil)))
+		if err != nil {
+			return nil, err
+		}
+		for i := range statuses {
+			if statuses[i] == admitted {
+				statuses[i], verdicts = statusOf[verdicts[0]], verdicts[1:]
+			}
+		}
+	}
+	return &ebbv1.AppendResponse{Statuses: statuses}, nil
+}
+
+func (s service) learnKey(ctx context.Context, key []byte) error {
+	if len(key) == 0 || slices.ContainsFunc(*s.machine.signers.Load(), func(s *token.Signer) bool { return s.HasKey(key) }) {
+		return nil
+	}
+	if err := transport.CheckContext(ctx, transport.Server); err != nil {
+		return err
+	}
+	if len(key) > maxKeyBytes {
+		return status.Errorf(codes.InvalidArgument, "key is over %d bytes", maxKeyBytes)
+	}
+	_, err := s.propose(ctx, commandKey.with(0, key))
+	return err
+}
+
+// admitted marks an entry whose status will come from the log.
+const admitted = ebbv1.EntryStatus_ENTRY_STATUS_UNSPECIFIED
+
+var errNoKey = errors.New("the ledger has not been given the signing key yet: it comes with a relay's first batch")
+
+// A door does the checks that need no replicated state, in parallel for concurrent batches.
+type door struct {
+	signers []*token.Signer
+	oldest  int64 // The earliest issue time within the horizon.
+}
+
+func (d door) check(entries []*ebbv1.LedgerEntry) ([]ebbv1.EntryStatus, *block.Block, error) {
+	statuses := make([]ebbv1.EntryStatus, len(entries))
+	rows := &block.Block{Rows: make([]block.Row, 0, len(entries))}
+	for i, e := range entries {
+		switch a, err := d.verify(e.GetToken()); {
+		case errors.Is(err, token.ErrMalformed):
+			statuses[i] = ebbv1.EntryStatus_ENTRY_STATUS_MALFORMED
+		case errors.Is(err, token.ErrForged):
+			statuses[i] = ebbv1.EntryStatus_ENTRY_STATUS_FORGED
+		case err != nil:
+			return nil, nil, err
+		case a.Issued < d.oldest:
+			statuses[i] = ebbv1.EntryStatus_ENTRY_STATUS_PAST_HORIZON
+		case !(math.Abs(e.GetOutcome()) <= ledgerclient.MaxOutcome):
+			statuses[i] = ebbv1.EntryStatus_ENTRY_STATUS_BAD_OUTCOME
+		default:
+			rows.Add(&uplift.Record{Assignment: a, HasOutcome: e.Outcome != nil, Outcome: e.GetOutcome()})
+		}
+	}
+	return statuses, rows, nil
+}
+
+func (d door) verify(s string) (a token.Assignment, err error) {
+	if len(d.signers) == 0 {
+		if _, err = token.Parse(s); err == nil {
+			err = errNoKey
+		}
+	}
+	for _, signer := range d.signers {
+		if a, err = signer.Verify(s); !errors.Is(err, token.ErrForged) {
+			break
+		}
+	}
+	return a, err
+}

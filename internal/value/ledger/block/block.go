@@ -1,0 +1,178 @@
+// Package block is the ledger's columnar format for rows, on the wire, on disk and in backups.
+package block
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternfeed/ebb/internal/value/token"
+	"github.com/lanternfeed/ebb/internal/value/uplift"
+)
+
+// MaxRows is the most that one block may hold.
+const MaxRows = 1 << 17
+
+const (
+	flagTreated = 1 << iota
+	flagDelivered
+	flagSticky
+	flagFirst
+	flagOutcome
+	flagUnlisted
+	flagRefused
+)
+
+// A Row is an [uplift.Record] with no pointers, at the precision that a token has.
+type Row struct {
+	ID     token.ID
+	Issued uint32
+
+	cell                          uint32
+	user                          uint64
+	outcome                       float64
+	hint, probability, sampleRate float32
+	level, shift                  uint16
+	flags                         uint8
+	refused                       refusedDraw // Zero without flagRefused.
+}
+
+// refusedDraw is a [token.Refused].
+type refusedDraw struct {
+	cell              uint32
+	probability, hint float32
+	shift             uint16
+}
+
+// First reports whether this row was the ledger's first news of its assignment.
+func (r *Row) First() bool { return r.flags&flagFirst != 0 }
+
+// HasOutcome reports whether the row is an outcome, as opposed to a notice of an assignment.
+func (r *Row) HasOutcome() bool { return r.flags&flagOutcome != 0 }
+
+// SetFirst sets what First reports.
+func (r *Row) SetFirst(first bool) { r.flags = r.flags&^flagFirst | flag(first, flagFirst) }
+
+func flag(set bool, bit uint8) uint8 {
+	if set {
+		return bit
+	}
+	return 0
+}
+
+// A Block is a list of rows and the names that they use. The zero value is empty.
+type Block struct {
+	Rows  []Row
+	cells []uplift.Cell
+	index map[uplift.Cell]uint32
+}
+
+// Reset empties b and keeps its memory.
+func (b *Block) Reset() {
+	b.Rows, b.cells = b.Rows[:0], b.cells[:0]
+	clear(b.index)
+}
+
+// Cells is how many combinations of segment, plan and version b names.
+func (b *Block) Cells() int { return len(b.cells) }
+
+func (b *Block) intern(cell uplift.Cell) uint32 {
+	i, ok := b.index[cell]
+	if !ok {
+		if b.index == nil {
+			b.index = map[uplift.Cell]uint32{}
+		}
+		i = uint32(len(b.cells))
+		b.index[cell], b.cells = i, append(b.cells, cell)
+	}
+	return i
+}
+
+// Add appends a record.
+func (b *Block) Add(r *uplift.Record) {
+	b.Rows = append(b.Rows, Row{
+		ID: r.ID, Issued: uint32(r.Issued), cell: b.intern(r.Cell()), user: r.User, outcome: r.Outcome,
+		hint: float32(r.Hint), probability: float32(r.Probability), sampleRate: float32(r.SampleRate),
+		level: token.Short(r.Level), shift: token.Short(r.Shift),
+		flags: flag(r.Treated, flagTreated) | flag(r.Delivered, flagDelivered) | flag(r.Sticky, flagSticky) |
+			flag(r.First, flagFirst) | flag(r.HasOutcome, flagOutcome) | flag(r.Unlisted, flagUnlisted),
+	})
+	if first, row := &r.Refused, &b.Rows[len(b.Rows)-1]; first.Plan != "" {
+		cell := b.intern(uplift.Cell{Segment: r.Segment, Plan: first.Plan, Version: first.Version})
+		row.refused = refusedDraw{cell, float32(first.Probability), float32(first.Hint), token.Short(first.Shift)}
+		row.flags |= flagRefused
+	}
+}
+
+// Extend appends all of other's rows.
+func (b *Block) Extend(other *Block) {
+	cells := make([]uint32, len(other.cells))
+	for i, cell := range other.cells {
+		cells[i] = b.intern(cell)
+	}
+	for _, row := range other.Rows {
+		if row.cell = cells[row.cell]; row.flags&flagRefused != 0 {
+			row.refused.cell = cells[row.refused.cell]
+		}
+		b.Rows = append(b.Rows, row)
+	}
+}
+
+// Slice returns a read-only view of some of b's rows.
+func (b *Block) Slice(from, to int) *Block { return &Block{Rows: b.Rows[from:to], cells: b.cells} }
+
+// Each calls visit with every row in order, until it fails. The record is reused between calls.
+func (b *Block) Each(visit func(*uplift.Record) error) error {
+	var r uplift.Record
+	for i := range b.Rows {
+		row := &b.Rows[i]
+		cell := &b.cells[row.cell]
+		r.ID, r.Issued, r.User = row.ID, int64(row.Issued), row.user
+		r.Segment, r.Plan, r.Version = cell.Segment, cell.Plan, cell.Version
+		r.Treated, r.Delivered, r.Sticky = row.flags&flagTreated != 0, row.flags&flagDelivered != 0, row.flags&flagSticky != 0
+		r.Probability, r.SampleRate = float64(row.probability), float64(row.sampleRate)
+		r.Hint, r.Level, r.Shift = float64(row.hint), token.Long(row.level), token.Long(row.shift)
+		r.First, r.HasOutcome, r.Outcome = row.First(), row.HasOutcome(), row.outcome
+		r.Unlisted, r.Refused = row.flags&flagUnlisted != 0, token.Refused{}
+		if first := &row.refused; row.flags&flagRefused != 0 {
+			r.Refused = token.Refused{
+				Plan: b.cells[first.cell].Plan, Version: b.cells[first.cell].Version,
+				Probability: float64(first.probability), Hint: float64(first.hint), Shift: token.Long(first.shift),
+			}
+		}
+		if err := visit(&r); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Sort orders rows by ID, which is what makes a block small. A notice stays before its outcome.
+//
+// A comparison sort of whole rows would hold up the ledger's log for tens of milliseconds, so rows
+// are first dealt into piles by the top bits of their source, which are random.
+func (b *Block) Sort() {
+	const pileBits = 14
+	pile := func(r *Row) uint64 { return r.ID.Source >> (64 - pileBits) }
+	next := make([]int32, 1<<pileBits+1)
+	for i := range b.Rows {
+		next[pile(&b.Rows[i])+1]++
+	}
+	for i := 1; i < len(next); i++ {
+		next[i] += next[i-1]
+	}
+	sorted := make([]Row, len(b.Rows), cap(b.Rows))
+	for i := range b.Rows {
+		p := pile(&b.Rows[i])
+		sorted[next[p]] = b.Rows[i]
+		next[p]++
+	}
+	from := int32(0)
+	for _, to := range next[:1<<pileBits] {
+		slices.SortFunc(sorted[from:to], func(x, y Row) int {
+			return cmp.Or(cmp.Compare(x.ID.Source, y.ID.Source), cmp.Compare(x.ID.Seq, y.ID.Seq),
+				cmp.Compare(x.flags&flagOutcome, y.flags&flagOutcome))
+		})
+		from = to
+	}
+	b.Rows = sorted
+}

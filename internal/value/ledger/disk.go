@@ -1,0 +1,120 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+)
+
+const (
+	diskInterval = 250 * time.Millisecond
+	peerInterval = time.Second
+	// folderEvery is how many looks at the free space pass between sums of the folder's files.
+	folderEvery = 20
+	// growthMemory smooths the rate behind "days left".
+	growthMemory = time.Hour
+	// rowBytes is a little over what a row takes in the end. Counting rows keeps the forecast
+	// clear of the swings of the log and of compaction.
+	rowBytes = 28
+)
+
+type diskState struct {
+	used, free, reserve uint64
+	full                bool
+	growth              float64 // Bytes a second.
+}
+
+// diskWatch says when to refuse records: well before a write would fail, so that the group is
+// still healthy enough to be backed up and pruned.
+type diskWatch struct {
+	node  *Node
+	peers *ledgerclient.Client
+	own   atomic.Pointer[diskState]
+	// peersFull is set on a leader when the voters with room are not a majority.
+	peersFull atomic.Bool
+}
+
+func newDiskWatch(n *Node, peers *ledgerclient.Client) *diskWatch {
+	w := &diskWatch{node: n, peers: peers}
+	w.own.Store(new(w.measure()))
+	w.tendBallast(*w.own.Load())
+	return w
+}
+
+// usualReserve is a tenth of the disk up to 1 GiB. Sealing and compacting take some megabytes on the smallest.
+func usualReserve(total uint64) uint64 { return min(1<<30, max(total/10, min(16<<20, total/3))) }
+
+// measure takes a file system that cannot say how full it is to have room.
+func (w *diskWatch) measure() diskState {
+	q := &w.node.cfg.Quorum
+	usage, err := q.FS.GetDiskUsage(q.Dir)
+	if err != nil {
+		return diskState{}
+	}
+	reserve := cmp.Or(w.node.cfg.ReserveBytes, usualReserve(usage.TotalBytes))
+	return diskState{free: usage.AvailBytes, reserve: reserve, full: usage.AvailBytes <= reserve}
+}
+
+func (w *diskWatch) watchOwn(ctx context.Context) {
+	q := &w.node.cfg.Quorum
+	var used uint64
+	var rows int64
+	var grown, elapsed float64
+	for look := 0; wait.Sleep(ctx, diskInterval); look++ {
+		state := w.measure()
+		w.tendBallast(state)
+		if look%folderEvery == 0 {
+			used = folderBytes(q.FS, q.Dir)
+		}
+		const keep = 1 - float64(diskInterval)/float64(growthMemory)
+		had := rows
+		// A jump from nothing is a load or a snapshot, not growth.
+		if rows = w.node.machine.meta.Load().Counts.Rows; had > 0 {
+			grown = keep*grown + rowBytes*float64(max(rows-had, 0))
+			elapsed = keep*elapsed + diskInterval.Seconds()
+			if state.reserve > 0 {
+				state.growth = grown / elapsed
+			}
+		}
+		state.used = used
+		if was := w.own.Swap(&state); state.full && !was.full {
+			q.Logger.Error("the ledger's disk is nearly full", "free_bytes", state.free, "reserve_bytes", state.reserve)
+		} else if was.full && !state.full {
+			q.Logger.Info("the ledger's disk has room again", "free_bytes", state.free)
+		}
+	}
+}
+
+func (w *diskWatch) watchPeers(ctx context.Context) {
+	for wait.Sleep(ctx, peerInterval) {
+		voters, full := w.node.group.Voters(), 0
+		if len(voters) > 1 && w.node.leadership().IsSelf {
+			for _, node := range w.peers.DescribeAll(ctx, voters, peerInterval).Nodes {
+				if node.Info.GetFull() {
+					full++
+				}
+			}
+		}
+		w.peersFull.Store(full > 0 && len(voters)-full <= len(voters)/2)
+	}
+}
+
+// folderBytes passes over files that vanish while it counts.
+func folderBytes(fs vfs.FS, dir string) (total uint64) {
+	names, _ := fs.List(dir)
+	for _, name := range names {
+		path := fs.PathJoin(dir, name)
+		if info, err := fs.Stat(path); err == nil && info.IsDir() {
+			total += folderBytes(fs, path)
+		} else if err == nil {
+			total += uint64(info.Size())
+		}
+	}
+	return total
+}

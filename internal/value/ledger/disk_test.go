@@ -1,0 +1,118 @@
+package ledger
+
+import (
+	"errors"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+)
+
+// smallDisk holds only so many bytes, of which others may take some.
+type smallDisk struct {
+	*vfs.MemFS
+	size   uint64
+	others atomic.Uint64
+}
+
+func (d *smallDisk) free() uint64 {
+	return d.size - min(d.size, folderBytes(d, "ledger")+d.others.Load())
+}
+
+func (d *smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: d.size, AvailBytes: d.free()}, nil
+}
+
+func (d *smallDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := d.MemFS.Create(name, category)
+	return smallFile{file, d}, err
+}
+
+type smallFile struct {
+	vfs.File
+	disk *smallDisk
+}
+
+func (f smallFile) Write(p []byte) (int, error) {
+	if uint64(len(p)) > f.disk.free() {
+		return 0, syscall.ENOSPC
+	}
+	return f.File.Write(p)
+}
+
+func (f smallFile) Preallocate(_, length int64) error {
+	_, err := f.Write(make([]byte, length))
+	return err
+}
+
+// onDisk returns a ledger of one node with the shipped settings.
+func onDisk(t *testing.T, disk vfs.FS) *cluster {
+	return newCluster(t, 1, func(cfg *Config) { cfg.Quorum.FS, cfg.Quorum.RetainBytes, cfg.layout = disk, 0, layout{} })
+}
+
+// fill sends records of that age from several clients, as fast as it can, until they are refused.
+func (c *cluster) fill(seed uint64, age time.Duration) {
+	c.t.Helper()
+	var clients errgroup.Group
+	for i := range uint64(4) {
+		clients.Go(func() error {
+			for s := newSource(4*seed + i); ; clear(s.want) {
+				if _, err := c.client.Append(patient(c.t), s.entries(1000, time.Now().Add(-age))); errors.Is(err, ledgerclient.ErrFull) {
+					return nil
+				} else if err != nil {
+					return err
+				}
+			}
+		})
+	}
+	if err := clients.Wait(); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// pruneForRoom checks that records are taken again after a prune, and that they are all that is left.
+func (c *cluster) pruneForRoom(age time.Duration) {
+	c.t.Helper()
+	must(c.client.Prune(patient(c.t), time.Now().Add(-age), func(uint64) {}))
+	fresh := newSource(1000 + uint64(age/time.Hour))
+	entries := fresh.entries(10, time.Now().Add(-age+time.Minute))
+	eventually(c.t, "records are taken again", func() bool { return send(patient(c.t), c.client, entries) == nil })
+	c.requireEverywhere(fresh.want)
+}
+
+func TestPruneMakesRoomOnASmallDiskAgainAndAgain(t *testing.T) {
+	t.Parallel()
+	disk := &smallDisk{MemFS: vfs.NewMem(), size: 8 << 20}
+	c := onDisk(t, disk)
+	for round := range uint64(2) {
+		age := time.Duration(10-2*round) * time.Hour
+		c.fill(round, age)
+		c.pruneForRoom(age - time.Hour)
+		eventually(t, "most of the disk is free", func() bool { return disk.free() > disk.size*3/4 })
+	}
+}
+
+func TestPruneMakesRoomOnADiskThatOthersHaveFilled(t *testing.T) {
+	t.Parallel()
+	disk := &smallDisk{MemFS: vfs.NewMem(), size: 8 << 20}
+	c := onDisk(t, disk)
+	c.fill(0, 2*time.Hour)
+	disk.others.Store(disk.free())
+	c.pruneForRoom(time.Hour)
+}
+
+// Here all that the ledger holds is in its log and its memory.
+func TestPruneFreesTheLog(t *testing.T) {
+	t.Parallel()
+	disk := &smallDisk{MemFS: vfs.NewMem(), size: 100 << 30}
+	c := onDisk(t, disk)
+	c.send(newSource(1).entries(10_000, time.Now().Add(-2*time.Hour)))
+	before := folderBytes(disk, "ledger/log")
+	c.pruneForRoom(time.Hour)
+	eventually(t, "the log is cut", func() bool { return folderBytes(disk, "ledger/log") < before/10 })
+}

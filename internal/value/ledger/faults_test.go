@@ -1,0 +1,177 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/internal/quorum"
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+)
+
+// requireEverywhere checks each node's records and counts, and that all nodes estimate alike.
+func (c *cluster) requireEverywhere(want recordSet) {
+	c.t.Helper()
+	var outcomes uint64
+	for _, r := range want {
+		if r.HasOutcome {
+			outcomes++
+		}
+	}
+	for i, h := range c.hosts {
+		if got := c.read(i); !maps.Equal(got, want) {
+			c.t.Errorf("node %d has %d records, which are not the %d that were acknowledged", i, len(got), len(want))
+		}
+		if info := h.node.Info(); info.Assignments != uint64(len(want)) || info.Outcomes != outcomes {
+			c.t.Errorf("node %d counts %v, want %d assignments and %d outcomes", i, info, len(want), outcomes)
+		}
+		for _, zero := range []bool{false, true} {
+			if !proto.Equal(h.node.machine.estimator(zero).Estimates(), c.hosts[0].node.machine.estimator(zero).Estimates()) {
+				c.t.Errorf("nodes %d and 0 estimate differently", i)
+			}
+		}
+	}
+}
+
+func TestAcknowledgedRecordsSurviveFaultsUnderLoadAndCountOnce(t *testing.T) {
+	t.Parallel()
+	c, ctx := newCluster(t, 3), patient(t)
+	sources := []*source{newSource(1), newSource(2), newSource(3)}
+	var batches atomic.Int64
+	var stop atomic.Bool
+	var load errgroup.Group
+	for _, s := range sources {
+		load.Go(func() error {
+			for !stop.Load() && wait.Sleep(ctx, 10*time.Millisecond) {
+				if err := send(ctx, c.client, s.entries(40, time.Now())); err != nil {
+					return err
+				}
+				batches.Add(1)
+			}
+			return nil
+		})
+	}
+	defer stop.Store(true)
+	progress := func() {
+		target := batches.Load() + 30
+		eventually(t, "more records are acknowledged", func() bool { return batches.Load() >= target })
+	}
+
+	for _, follower := range []int{0, 1} {
+		for _, disk := range []string{"synced", "empty", "old"} {
+			victim := (c.leader() + follower) % 3
+			old := c.hosts[victim].disk.CrashClone(vfs.CrashCloneCfg{})
+			progress()
+			c.powerOff(victim)
+			switch disk {
+			case "empty":
+				c.hosts[victim].disk = vfs.NewCrashableMem()
+			case "old":
+				c.hosts[victim].disk = old
+			}
+			progress()
+			c.start(victim)
+			c.awaitVoters()
+		}
+		c.powerOff(c.all()...)
+		c.start(c.all()...)
+		progress()
+		c.awaitVoters()
+	}
+
+	if stop.Store(true); load.Wait() != nil {
+		t.Fatal(load.Wait())
+	}
+	want := recordSet{}
+	for _, s := range sources {
+		maps.Copy(want, s.want)
+	}
+	c.requireEverywhere(want)
+}
+
+func TestANodeThatIsBehindCatchesUpBeforeItAnswers(t *testing.T) {
+	t.Parallel()
+	c, s := newCluster(t, 3), newSource(1)
+	c.awaitVoters()
+	behind := (c.leader() + 1) % 3
+	c.powerOff(behind)
+	c.send(s.entries(2000, time.Now()))
+	c.start(behind)
+	if got := c.read(behind); !maps.Equal(got, s.want) {
+		t.Errorf("it answered with %d records of %d", len(got), len(s.want))
+	}
+}
+
+func TestAMinorityAcknowledgesNothing(t *testing.T) {
+	t.Parallel()
+	c, s := newCluster(t, 3), newSource(1)
+	stored := s.entries(5, time.Now())
+	c.send(stored)
+	leader := c.leader()
+	c.powerOff((leader+1)%3, (leader+2)%3)
+	ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
+	defer cancel()
+	if statuses, err := c.client.Append(ctx, s.entries(5, time.Now())); err == nil {
+		t.Errorf("one node of three answered %v", statuses)
+	}
+}
+
+func TestANearlyFullLedgerRefusesAndRecovers(t *testing.T) {
+	t.Parallel()
+	c, s, ctx := newCluster(t, 3), newSource(1), patient(t)
+	old := s.entries(500, time.Now().Add(-time.Hour))
+	c.send(old)
+	for _, fullOnes := range [][]int{{0}, {1, 2}} { // The leader, then both followers.
+		leader := c.leader()
+		for _, i := range fullOnes {
+			c.hosts[(leader+i)%3].full.Store(true)
+		}
+		var refusal error
+		eventually(t, "records are refused", func() bool {
+			_, refusal = c.client.Append(ctx, old[:1])
+			return refusal != nil
+		})
+		if !errors.Is(refusal, ledgerclient.ErrFull) || !strings.Contains(refusal.Error(), "ebb ledger prune") {
+			t.Fatalf("refused with %v", refusal)
+		}
+		// What an operator needs to make room still works.
+		c.requireEverywhere(s.want)
+		must(c.client.Prune(ctx, time.Now().Add(-2*time.Hour), func(uint64) {}))
+
+		for _, h := range c.hosts {
+			h.full.Store(false)
+		}
+		fresh := s.entries(10, time.Now())
+		eventually(t, "records are taken again", func() bool { return send(ctx, c.client, fresh) == nil })
+	}
+	c.requireEverywhere(s.want)
+}
+
+func TestFullNodesAreCountedByTheRosterAndNotByTheFlags(t *testing.T) {
+	t.Parallel()
+	c, ctx := newCluster(t, 3), patient(t)
+	c.awaitVoters()
+	gone, stays := (c.leader()+1)%3, (c.leader()+2)%3
+	c.addHost()
+	c.start(3)
+	if err := (quorum.Admin{Group: "ledger", Addrs: c.addrs}).Replace(ctx, c.addrs[gone], c.addrs[3]); err != nil {
+		t.Fatal(err)
+	}
+	c.powerOff(gone)
+	c.hosts[stays].full.Store(true)
+	c.hosts[3].full.Store(true)
+	entry := newSource(1).entries(1, time.Now())
+	eventually(t, "records are refused", func() bool {
+		_, err := c.client.Append(ctx, entry)
+		return errors.Is(err, ledgerclient.ErrFull)
+	})
+}

@@ -1,0 +1,229 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternfeed/ebb/internal/ops/trialca/catest"
+	"github.com/lanternfeed/ebb/internal/quorum"
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/value/token"
+	"github.com/lanternfeed/ebb/internal/value/uplift"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+	"github.com/lanternfeed/ebb/transport"
+)
+
+func issue(key []byte, age time.Duration) string {
+	return token.NewSigner(key).Issue(token.Assignment{Issued: time.Now().Add(-age).Unix(), SampleRate: 1}, "user")
+}
+
+func TestEachEntryGetsItsOwnAnswer(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	good, late := issue(testKey, 0), issue(testKey, DefaultHorizon-time.Hour)
+	cases := []struct {
+		token   string
+		outcome *float64
+		want    string
+	}{
+		{good, nil, "RECORDED"},
+		{issue([]byte("another key"), 0), new(1.0), "FORGED"},
+		{good, new(math.NaN()), "BAD_OUTCOME"},
+		{good, new(1.5), "RECORDED"},
+		{"", new(1.0), "MALFORMED"},
+		{"\xff", new(1.0), "MALFORMED"},
+		{strings.Repeat("A", 5<<20), new(1.0), "MALFORMED"},
+		{good, new(99.0), "DUPLICATE"},
+		{issue(testKey, DefaultHorizon+time.Hour), new(1.0), "PAST_HORIZON"},
+		{late, new(0.0), "RECORDED"},
+		{late, nil, "DUPLICATE"},
+	}
+	var entries []*ebbv1.LedgerEntry
+	for _, e := range cases {
+		entries = append(entries, &ebbv1.LedgerEntry{Token: e.token, Outcome: e.outcome})
+	}
+	for i, got := range must(c.client.Append(patient(t), entries)) {
+		if got.String() != "ENTRY_STATUS_"+cases[i].want {
+			t.Errorf("entry %d: %v, want %s", i, got, cases[i].want)
+		}
+	}
+	if got := c.read(0); len(got) != 2 || got[must(token.Parse(good)).ID].Outcome != 1.5 {
+		t.Errorf("the first outcome must stand: %+v", got)
+	}
+}
+
+func TestTheKeyOutlivesARestart(t *testing.T) {
+	t.Parallel()
+	c, s := newCluster(t, 1), newSource(1)
+	c.send(s.entries(1, time.Now()))
+	c.powerOff(0)
+	c.start(0)
+	keyless := must(ledgerclient.New(ledgerclient.Config{Addrs: c.addrs}))
+	defer keyless.Close()
+	if err := send(patient(t), keyless, s.entries(1, time.Now())); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestABackupRestoresToTheSameRecordsAndEstimates(t *testing.T) {
+	t.Parallel()
+	from, to, s, ctx := newCluster(t, 1), newCluster(t, 3), newSource(1), patient(t)
+	pruned := newSource(2).entries(500, time.Now().Add(-2*time.Hour))
+	from.send(pruned)
+	entries := s.entries(4000, time.Now())
+	from.send(entries[:4000])
+	must(from.client.Prune(ctx, time.Now().Add(-time.Hour), func(uint64) {}))
+	from.send(entries[4000:])
+	var backup bytes.Buffer
+	rows := must(from.client.Backup(ctx, ledgerclient.Query{}, &backup)).Rows
+	data := backup.Bytes()
+	if bytes.Contains(data, testKey) {
+		t.Error("the backup holds the signing key")
+	}
+
+	flipped := func(at int) []byte { return slices.Concat(data[:at], []byte{data[at] ^ 1}, data[at+1:]) }
+	for i, bad := range [][]byte{nil, data[:len(data)/2], data[:len(data)-1], flipped(len(data) / 2), flipped(len(data) - 100), slices.Concat(data, data)} {
+		if ledgerclient.CheckBackup(ctx, bytes.NewReader(bad), nil) == nil {
+			t.Errorf("damaged backup %d passed the check", i)
+		}
+	}
+
+	// An interrupted restore, and then a whole one.
+	part, err := to.client.Restore(ctx, bytes.NewReader(data[:len(data)/2]), nil)
+	rest := must(to.client.Restore(ctx, bytes.NewReader(data), nil))
+	if err == nil || part.Added == 0 || rest.Added+rest.AlreadyPresent != rows || !rest.EstimatesRestored {
+		t.Errorf("of %d rows, restored %v (%v) and then %v", rows, part, err, rest)
+	}
+	to.powerOff(to.all()...)
+	to.start(to.all()...)
+	to.requireEverywhere(s.want)
+	for _, zero := range []bool{false, true} {
+		got, want := must(to.client.Estimates(ctx, zero)), must(from.client.Estimates(ctx, zero))
+		if !proto.Equal(got, want) || len(want.Estimates) != 9 {
+			t.Errorf("estimates %v, want %v", got, want)
+		}
+	}
+
+	to.send(entries)
+	to.requireEverywhere(s.want)
+	if err := send(ctx, to.client, pruned); !errors.Is(err, ledgerclient.ErrPastHorizon) {
+		t.Errorf("tokens that the original had pruned: %v", err)
+	}
+	if must(to.client.Restore(ctx, bytes.NewReader(data), nil)).EstimatesRestored {
+		t.Error("a backup's estimates replaced those of a ledger in use")
+	}
+}
+
+func TestPruneDeletesExactlyWhatWasAsked(t *testing.T) {
+	t.Parallel()
+	c, ctx := newCluster(t, 3), patient(t)
+	cut := time.Now().Add(-time.Hour)
+	old, kept := newSource(1), newSource(2)
+	gone, stay := old.entries(1500, cut.Add(-time.Second)), kept.entries(1000, cut)
+	// Blocks that are all old, all new and mixed, and old rows that are in no block yet.
+	c.send(slices.Concat(gone[:1500], stay[:800], gone[1500:1550], stay[800:], gone[1550:]))
+
+	var between int
+	if err := c.client.Scan(ctx, ledgerclient.Query{Until: cut, Merged: true}, func(*uplift.Record) error {
+		between++
+		return nil
+	}); err != nil || between != len(old.want) {
+		t.Errorf("%d records before the cut, %v; want %d", between, err, len(old.want))
+	}
+	if _, err := c.client.Prune(ctx, time.Now().Add(time.Hour), func(uint64) {}); status.Code(err) != codes.InvalidArgument {
+		t.Errorf("pruning the future: %v", err)
+	}
+	must(c.client.Prune(ctx, cut, func(uint64) {}))
+	c.requireEverywhere(kept.want)
+
+	c.powerOff(c.all()...)
+	c.start(c.all()...)
+	if err := send(ctx, c.client, gone); !errors.Is(err, ledgerclient.ErrPastHorizon) {
+		t.Errorf("a pruned token: %v", err)
+	}
+	c.send(stay)
+	c.requireEverywhere(kept.want)
+}
+
+func TestAScanIsOneMomentWhileRecordsArrive(t *testing.T) {
+	t.Parallel()
+	c, s := newCluster(t, 1), newSource(1)
+	entries := s.entries(2000, time.Now())
+	c.send(entries[:2000])
+	want, got := c.read(0), recordSet{}
+	if err := c.client.Records(patient(t), c.addrs[0], func(r *uplift.Record) error {
+		if len(got) == 0 {
+			c.send(entries[2000:])
+		}
+		got[r.ID] = *r
+		return nil
+	}); err != nil || !maps.Equal(got, want) {
+		t.Errorf("%d records, %v; want %d", len(got), err, len(want))
+	}
+}
+
+func TestRolesLimitWhoMayDoWhat(t *testing.T) {
+	t.Parallel()
+	certify, ctx := catest.New(t), patient(t)
+	own := certify(transport.Server, transport.Operator)
+	server, listener, err := own.GRPCServer("")
+	if err != nil {
+		t.Fatal(err)
+	}
+	addrs := []string{listener.Addr().String()}
+	node := must(Open(Config{Quorum: quorum.Config{Dir: "ledger", FS: vfs.NewMem(), Addr: addrs[0], Transport: own, Logger: slog.New(slog.DiscardHandler)}}))
+	defer node.Close()
+	node.Register(server)
+	quorum.Register(server, node.Group())
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+	must(quorum.Admin{Group: "ledger", Addrs: addrs, Transport: own}.Bootstrap(ctx))
+
+	var backup bytes.Buffer
+	for _, c := range []struct {
+		role transport.Role
+		key  []byte
+		want string
+	}{
+		{transport.Server, testKey, "append read"},
+		{transport.Recorder, nil, "append"},
+		{transport.Recorder, []byte("a key of its own"), ""},
+		{transport.Viewer, nil, "read"},
+		{transport.Operator, nil, "read restore prune"},
+		{transport.Gate, nil, ""},
+	} {
+		client := must(ledgerclient.New(ledgerclient.Config{Addrs: addrs, Transport: certify(c.role), Key: func() []byte { return c.key }}))
+		var allowed []string
+		try := func(what string, err error) {
+			if err == nil {
+				allowed = append(allowed, what)
+			} else if status.Code(err) != codes.PermissionDenied {
+				t.Errorf("%s, %s: %v", c.role, what, err)
+			}
+		}
+		try("append", send(ctx, client, []*ebbv1.LedgerEntry{{Token: issue(testKey, 0)}}))
+		try("read", client.Records(ctx, addrs[0], func(*uplift.Record) error { return nil }))
+		if backup.Len() == 0 {
+			must(client.Backup(ctx, ledgerclient.Query{}, &backup))
+		}
+		_, err := client.Restore(ctx, bytes.NewReader(backup.Bytes()), nil)
+		try("restore", err)
+		_, err = client.Prune(ctx, time.Unix(1, 0), func(uint64) {})
+		try("prune", err)
+		if client.Close(); strings.Join(allowed, " ") != c.want {
+			t.Errorf("%s may %v, want %q", c.role, allowed, c.want)
+		}
+	}
+}

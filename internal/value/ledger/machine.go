@@ -1,0 +1,180 @@
+package ledger
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/internal/value/ledger/block"
+	"github.com/lanternfeed/ebb/internal/value/token"
+	"github.com/lanternfeed/ebb/internal/value/uplift"
+)
+
+// A proposal is a command byte, a 64-bit number and a body. Each is safe to apply twice.
+type command byte
+
+const (
+	commandAppend  command = iota + 1 // the leader's clock, and a block; gives a verdict per row
+	commandRestore                    // nothing, and a block; gives a verdict per row
+	commandKey                        // nothing, and a signing key
+	commandPrune                      // the time to prune before, and a cursor; gives a count and a cursor
+	commandUpload                     // an offset, and a piece of saved estimators
+	commandAdoptV1                    // as commandAdopt, but it also prunes; found only in logs that e6f8121 wrote
+	commandAdopt                      // the backup's prune time, and the upload's SHA-256; gives 1 if adopted
+
+	proposalHead = 9
+)
+
+func (c command) with(number uint64, body []byte) []byte {
+	return append(be.AppendUint64([]byte{byte(c)}, number), body...)
+}
+
+// maxKeys is how many signing keys are honored. A new one appears only when the controller group is made anew.
+const maxKeys = 4
+
+// machine is the replicated state machine: it applies proposals to a store, and publishes what
+// the node's other goroutines read.
+type machine struct {
+	layout layout
+
+	mu    sync.Mutex // Held for a whole Apply, so appends must not need it.
+	store *store
+	rows  block.Block // Scratch.
+
+	signers atomic.Pointer[[]*token.Signer]
+	meta    atomic.Pointer[meta]
+	pruned  wait.Signal // Raised by each step of a prune.
+}
+
+func newMachine(l layout) *machine {
+	m := &machine{layout: l, store: &store{estimators: newEstimators()}, pruned: wait.NewSignal()}
+	m.publishKeys()
+	m.meta.Store(&meta{})
+	return m
+}
+
+// Load implements quorum.StateMachine.
+func (m *machine) Load(db pebble.Reader) error {
+	s, err := loadStore(db, m.layout)
+	if err != nil {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.store = s
+	m.publishKeys()
+	m.meta.Store(new(s.meta))
+	return nil
+}
+
+// Apply implements quorum.StateMachine.
+func (m *machine) Apply(db pebble.Reader, batch *pebble.Batch, data []byte) ([]byte, error) {
+	if len(data) < proposalHead {
+		return nil, errors.New("a proposal in the log is cut short")
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	result, err := m.run(db, batch, command(data[0]), be.Uint64(data[1:]), data[proposalHead:])
+	if err != nil {
+		return nil, err
+	}
+	m.meta.Store(new(m.store.meta))
+	return result, batch.Set(tableMeta.key(), encode(&m.store.meta), nil)
+}
+
+// run fails on what it cannot read, which stops this node: skipping it would lose records that
+// another node has acknowledged. The leader checks every body before it proposes it.
+func (m *machine) run(db pebble.Reader, batch *pebble.Batch, c command, number uint64, body []byte) ([]byte, error) {
+	s := m.store
+	switch c {
+	case commandAppend, commandRestore:
+		if err := m.rows.Decode(body); err != nil {
+			return nil, err
+		}
+		var at time.Duration
+		if c == commandAppend {
+			at = s.tick(time.Duration(number))
+		}
+		return s.add(db, batch, at, &m.rows)
+	case commandKey:
+		defer m.publishKeys()
+		return nil, s.addKey(batch, body)
+	case commandPrune:
+		defer m.pruned.Raise()
+		rows, cursor, err := s.prune(db, batch, int64(number), body)
+		return append(be.AppendUint64(nil, uint64(rows)), cursor...), err
+	case commandUpload:
+		if number == 0 {
+			if err := tableUpload.clear(batch); err != nil {
+				return nil, err
+			}
+		}
+		return nil, batch.Set(tableUpload.key(number), body, nil)
+	case commandAdoptV1: // Other nodes may have applied it already, so its meaning cannot change.
+		s.meta.PrunedBefore = max(s.meta.PrunedBefore, int64(number))
+		return s.adopt(db, batch, body, 0, 0)
+	case commandAdopt:
+		return s.adopt(db, batch, body, s.meta.Clock, int64(number))
+	default:
+		return nil, fmt.Errorf("command %d in the log is from a newer Ebb: upgrade this node", c)
+	}
+}
+
+func (m *machine) publishKeys() {
+	var signers []*token.Signer
+	for _, key := range m.store.keys {
+		signers = append(signers, token.NewSigner(key))
+	}
+	m.signers.Store(&signers)
+}
+
+func (m *machine) estimator(missingIsZero bool) *uplift.Estimator {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if missingIsZero {
+		return m.store.estimators.zero.Clone()
+	}
+	return m.store.estimators.unknown.Clone()
+}
+
+func (s *store) addKey(batch *pebble.Batch, key []byte) (err error) {
+	if slices.ContainsFunc(s.keys, func(k []byte) bool { return bytes.Equal(k, key) }) {
+		return nil
+	}
+	s.keys = slices.Insert(s.keys[:min(len(s.keys), maxKeys-1)], 0, slices.Clone(key))
+	for i, k := range s.keys {
+		err = errors.Join(err, batch.Set(tableKeys.key(uint64(i)), k, nil))
+	}
+	return err
+}
+
+// adopt takes the uploaded estimators, unless their clock is before notBefore or this ledger has
+// learned from live records, which are newer. They have counted what their own ledger pruned.
+func (s *store) adopt(db pebble.Reader, batch *pebble.Batch, sum []byte, notBefore time.Duration, prunedBefore int64) (adopted []byte, err error) {
+	var saved []byte
+	err = tableUpload.each(db, tableUpload.key(), func(_, piece []byte) error {
+		saved = append(saved, piece...)
+		return nil
+	})
+	if err = errors.Join(err, tableUpload.clear(batch)); err != nil {
+		return nil, err
+	}
+	restored := newEstimators()
+	if got := sha256.Sum256(saved); s.meta.Stamp != 0 || !bytes.Equal(got[:], sum) || restored.decode(saved) != nil {
+		return nil, nil
+	}
+	clock := max(restored.unknown.Now(), restored.zero.Now())
+	if clock < notBefore {
+		return nil, nil
+	}
+	s.estimators, s.meta.Clock, s.countedBefore = restored, clock, prunedBefore
+	return []byte{1}, errors.Join(batch.Set(tableCounted.key(), encode(&prunedBefore), nil), s.checkpoint(batch))
+}

@@ -1,0 +1,60 @@
+package ledger
+
+import (
+	"bytes"
+	"maps"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+func (c *cluster) backup() []byte {
+	var file bytes.Buffer
+	must(c.client.Backup(patient(c.t), ledgerclient.Query{}, &file))
+	return file.Bytes()
+}
+
+func (c *cluster) restore(backup []byte) *ebbv1.RestoreResponse {
+	return must(c.client.Restore(patient(c.t), bytes.NewReader(backup), nil))
+}
+
+func TestBackupsRestoreAlikeInEitherOrder(t *testing.T) {
+	t.Parallel()
+	from, early, late, ctx := newCluster(t, 1), newSource(1), newSource(2), patient(t)
+	entries := early.entries(500, time.Now().Add(-2*time.Hour))
+	from.send(entries)
+	older := from.backup()
+	must(from.client.Prune(ctx, time.Now().Add(-time.Hour), func(uint64) {}))
+	from.send(late.entries(500, time.Now()))
+	newer := from.backup()
+	maps.Copy(late.want, early.want)
+
+	for _, order := range [][][]byte{{older, newer}, {newer, older}} {
+		to := newCluster(t, 1)
+		for _, backup := range order {
+			if done := to.restore(backup); done.Pruned > 0 {
+				t.Errorf("%d rows were left out of a ledger that was never pruned", done.Pruned)
+			}
+		}
+		to.requireEverywhere(late.want)
+		if !proto.Equal(must(to.client.Estimates(ctx, false)), must(from.client.Estimates(ctx, false))) {
+			t.Error("the estimates are not the newer backup's")
+		}
+		to.send(entries) // Duplicates, now that it holds them.
+	}
+}
+
+func TestARestoreRefusesNoneOfALiveLedgersOutcomes(t *testing.T) {
+	t.Parallel()
+	from, live, s := newCluster(t, 1), newCluster(t, 1), newSource(1)
+	must(from.client.Prune(patient(t), time.Now().Add(-time.Hour), func(uint64) {}))
+	entries := s.entries(200, time.Now().Add(-2*time.Hour))
+	live.send(entries[:100])
+	live.restore(from.backup())
+	live.send(entries[100:])
+	live.requireEverywhere(s.want)
+}

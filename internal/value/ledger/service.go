@@ -1,0 +1,195 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/lanternfeed/ebb/internal/quorum"
+	"github.com/lanternfeed/ebb/internal/value/ledger/block"
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/value/uplift"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+	"github.com/lanternfeed/ebb/transport"
+)
+
+// service is a Node's gRPC face.
+type service struct {
+	ebbv1.UnimplementedLedgerServer
+	*Node
+}
+
+var readers = []transport.Role{transport.Server, transport.Viewer, transport.Operator}
+
+// unavailable tells the caller to try again, and where.
+func (s service) unavailable(cause error) error {
+	st := status.New(codes.Unavailable, cause.Error())
+	if redirected, err := st.WithDetails(&ebbv1.LedgerRedirect{Leader: s.leadership().Leader}); err == nil {
+		st = redirected
+	}
+	return st.Err()
+}
+
+// writable measures afresh, since a small disk fills between two of the watch's looks. It fails
+// unless this node leads and the group has room. A full node that knows no leader says that it is full,
+// which is the likely reason.
+func (s service) writable() error {
+	const advice = "no new record is taken until there is room: grow the disk, or run `ebb ledger backup` and `ebb ledger prune`"
+	switch l, disk := s.leadership(), s.disk.measure(); {
+	case disk.full && (l.IsSelf || l.Leader == ""):
+		return status.Errorf(codes.ResourceExhausted, "%v, with %d MiB free and %d MiB kept in reserve; %s",
+			ledgerclient.ErrFull, disk.free>>20, disk.reserve>>20, advice)
+	case !l.IsSelf:
+		return s.unavailable(quorum.ErrNotLeader)
+	case s.disk.peersFull.Load():
+		return status.Errorf(codes.ResourceExhausted, "%v on a majority of its nodes; %s", ledgerclient.ErrFull, advice)
+	}
+	return nil
+}
+
+func (s service) propose(ctx context.Context, proposal []byte) ([]byte, error) {
+	result, err := s.group.Propose(ctx, proposal)
+	if errors.Is(err, quorum.ErrTooLarge) {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	} else if err != nil {
+		return nil, s.unavailable(err)
+	}
+	return result, nil
+}
+
+func (s service) Estimate(ctx context.Context, request *ebbv1.EstimateRequest) (*ebbv1.Estimates, error) {
+	if err := transport.CheckContext(ctx, readers...); err != nil {
+		return nil, err
+	}
+	if _, err := s.group.ConfirmLeader(ctx); err != nil {
+		return nil, s.unavailable(err)
+	}
+	return s.machine.estimator(request.MissingIsZero).Estimates(), nil
+}
+
+func (s service) Describe(ctx context.Context, _ *ebbv1.DescribeLedgerRequest) (*ebbv1.LedgerInfo, error) {
+	if err := transport.CheckContext(ctx, readers...); err != nil {
+		return nil, err
+	}
+	return s.Info(), nil
+}
+
+func (s service) Scan(request *ebbv1.ScanRequest, stream grpc.ServerStreamingServer[ebbv1.ScanPart]) error {
+	ctx := stream.Context()
+	if err := transport.CheckContext(ctx, readers...); err != nil {
+		return err
+	}
+	if err := s.group.CatchUp(ctx); err != nil {
+		return s.unavailable(err)
+	}
+	// A send can block for as long as the reader likes, but the node must be able to end a view at
+	// any time. So the view hands its parts over, and never sends.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	parts := make(chan *ebbv1.ScanPart, 1)
+	var viewErr error
+	go func() {
+		defer close(parts)
+		viewErr = s.group.View(ctx, func(ctx context.Context, db pebble.Reader) error { return s.scan(ctx, db, request, parts) })
+	}()
+	for part := range parts {
+		if err := stream.Send(part); err != nil {
+			return err
+		}
+	}
+	if viewErr != nil {
+		return s.unavailable(viewErr)
+	}
+	return nil
+}
+
+func (s service) scan(ctx context.Context, db pebble.Reader, request *ebbv1.ScanRequest, parts chan<- *ebbv1.ScanPart) error {
+	store, err := loadStore(db, s.cfg.layout)
+	if err != nil {
+		return err
+	}
+	send := func(part *ebbv1.ScanPart) error {
+		select {
+		case parts <- part:
+			return nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	if err := send(&ebbv1.ScanPart{Part: &ebbv1.ScanPart_Head{Head: s.info(&store.meta)}}); err != nil {
+		return err
+	}
+	return (&scanner{db: db, store: store, request: request, send: send}).run(ctx)
+}
+
+func (s service) Prune(ctx context.Context, request *ebbv1.PruneRequest) (*ebbv1.PruneResponse, error) {
+	if err := transport.CheckContext(ctx, transport.Operator); err != nil {
+		return nil, err
+	}
+	if err := s.checkPruneTime(request.Before); err != nil {
+		return nil, err
+	}
+	result, err := s.propose(ctx, commandPrune.with(uint64(request.Before), request.Cursor))
+	if err != nil {
+		return nil, err
+	}
+	return &ebbv1.PruneResponse{Rows: be.Uint64(result), Cursor: result[8:]}, nil
+}
+
+func (s service) checkPruneTime(before int64) error {
+	if before > s.now().Unix() {
+		return status.Errorf(codes.InvalidArgument, "cannot prune before %s: that is in the future, so new records would be refused until then",
+			time.Unix(before, 0).UTC().Format(time.RFC3339))
+	}
+	return nil
+}
+
+func (s service) Restore(ctx context.Context, part *ebbv1.ScanPart) (*ebbv1.RestoreResponse, error) {
+	if err := transport.CheckContext(ctx, transport.Operator); err != nil {
+		return nil, err
+	}
+	if err := s.writable(); err != nil {
+		return nil, err
+	}
+	switch p := part.Part.(type) {
+	case *ebbv1.ScanPart_Block:
+		return s.restoreRows(ctx, p.Block)
+	case *ebbv1.ScanPart_Estimators:
+		_, err := s.propose(ctx, commandUpload.with(p.Estimators.GetOffset(), p.Estimators.GetData()))
+		return &ebbv1.RestoreResponse{}, err
+	case *ebbv1.ScanPart_End:
+		if err := s.checkPruneTime(p.End.GetPrunedBefore()); err != nil {
+			return nil, err
+		}
+		adopted, err := s.propose(ctx, commandAdopt.with(uint64(p.End.GetPrunedBefore()), p.End.GetEstimatorsSha256()))
+		return &ebbv1.RestoreResponse{EstimatesRestored: len(adopted) > 0}, err
+	default:
+		return &ebbv1.RestoreResponse{}, nil
+	}
+}
+
+func (s service) restoreRows(ctx context.Context, data []byte) (*ebbv1.RestoreResponse, error) {
+	var rows block.Block
+	err := errors.Join(rows.Decode(data), rows.Each(func(r *uplift.Record) error {
+		if !(math.Abs(r.Outcome) <= ledgerclient.MaxOutcome) {
+			return ledgerclient.ErrBadOutcome
+		}
+		return r.Check()
+	}))
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	// The plain encoding, so that the limit on a proposal's size also limits its rows.
+	verdicts, err := s.propose(ctx, rows.AppendTo(commandRestore.with(0, nil)))
+	var n [len(statusOf)]uint64
+	for _, v := range verdicts {
+		n[v]++
+	}
+	return &ebbv1.RestoreResponse{Added: n[verdictAdded], AlreadyPresent: n[verdictDuplicate], Pruned: n[verdictPruned]}, err
+}

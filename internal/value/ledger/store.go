@@ -1,0 +1,255 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lanternfeed/ebb/internal/value/ledger/block"
+	"github.com/lanternfeed/ebb/internal/value/uplift"
+)
+
+// layout says when rows move from the journal into blocks. It must be the same on every node.
+type layout struct {
+	blockRows           int    // A block is sealed once it has this many rows,
+	blockCells          int    // or names this many cells.
+	blocksPerCheckpoint uint64 // A checkpoint comes after this many blocks,
+	journalEntries      uint64 // or batches.
+}
+
+var standardLayout = layout{blockRows: 1 << 16, blockCells: 1024, blocksPerCheckpoint: 8, journalEntries: 8192}
+
+type counts struct{ Rows, Assignments, Outcomes int64 }
+
+func (c *counts) add(sign int64, d counts) {
+	c.Rows += sign * d.Rows
+	c.Assignments += sign * d.Assignments
+	c.Outcomes += sign * d.Outcomes
+}
+
+// A summary lets a scan or a prune pass over a block without reading it.
+type summary struct {
+	Counts         counts
+	Oldest, Newest int64
+}
+
+func summarize(b *block.Block) summary {
+	s := summary{Counts: counts{Rows: int64(len(b.Rows))}, Oldest: math.MaxInt64}
+	for i := range b.Rows {
+		row := &b.Rows[i]
+		s.Oldest, s.Newest = min(s.Oldest, int64(row.Issued)), max(s.Newest, int64(row.Issued))
+		if row.First() {
+			s.Counts.Assignments++
+		}
+		if row.HasOutcome() {
+			s.Counts.Outcomes++
+		}
+	}
+	return s
+}
+
+// meta is written with every proposal.
+type meta struct {
+	Format       uint32
+	Counts       counts
+	PrunedBefore int64
+	// Clock is the estimators' time, and Stamp the leader's reading when it last moved.
+	Clock, Stamp time.Duration
+	// Blocks and Entries are the next numbers to use. Journal entries from OpenEntry on are in no block yet.
+	Blocks, Entries, OpenEntry          uint64
+	CheckpointBlocks, CheckpointEntries uint64
+}
+
+// A store is the ledger's contents: what is in the database, and what is derived from it in memory.
+//
+// Each batch of new rows is written once to a journal. Rows collect in an open block, which is sorted,
+// compressed and written when it is large. The seen set and the estimators change with every row,
+// so they are written only at a checkpoint, which also empties the journal. Loading replays it.
+type store struct {
+	layout     layout
+	meta       meta
+	keys       [][]byte
+	open       block.Block
+	seen       seenSet
+	estimators estimators
+	// The estimators came from a backup, and may have counted assignments from before this time that it no longer held.
+	countedBefore int64
+}
+
+func loadStore(db pebble.Reader, l layout) (*store, error) {
+	s := &store{layout: l, meta: meta{Format: storeFormat}, seen: seenSet{}, estimators: newEstimators()}
+	err := getIfPresent(db, tableMeta.key(), decode(&s.meta))
+	if s.meta.Format != storeFormat {
+		return nil, fmt.Errorf("the ledger's data has format %d, and this build reads %d", s.meta.Format, storeFormat)
+	}
+	err = errors.Join(err, getIfPresent(db, tableCounted.key(), decode(&s.countedBefore)))
+	if err = errors.Join(err, getIfPresent(db, tableEstimators.key(), s.estimators.decode)); err != nil {
+		return nil, err
+	}
+	var rows block.Block
+	return s, errors.Join(
+		tableKeys.each(db, tableKeys.key(), func(_, key []byte) error {
+			s.keys = append(s.keys, slices.Clone(key))
+			return nil
+		}),
+		tableJournal.each(db, tableJournal.key(), func(key, entry []byte) error {
+			if err := rows.Decode(entry[8:]); err != nil {
+				return err
+			}
+			for _, row := range rows.Rows {
+				if _, err := s.seen.add(db, &row); err != nil {
+					return err
+				}
+			}
+			s.estimators.observe(time.Duration(be.Uint64(entry)), &rows)
+			if be.Uint64(key[1:]) >= s.meta.OpenEntry {
+				s.open.Extend(&rows)
+			}
+			return nil
+		}))
+}
+
+// tick moves the estimators' clock by how far the leader's has moved. Leaders' clocks differ, so
+// a step forward counts for at most a minute, and a step back for nothing.
+func (s *store) tick(stamp time.Duration) time.Duration {
+	const reordering = time.Second
+	if step := stamp - s.meta.Stamp; step > 0 || step < -reordering {
+		s.meta.Clock += min(max(step, 0), time.Minute)
+		s.meta.Stamp = stamp
+	}
+	return s.meta.Clock
+}
+
+// A verdict is what became of one row.
+type verdict = byte
+
+const (
+	verdictAdded verdict = iota
+	verdictDuplicate
+	verdictPruned
+)
+
+// add stores those of rows that are news, and leaves only them in rows. They reach the estimators
+// at the given time, unless that is zero.
+func (s *store) add(db pebble.Reader, batch *pebble.Batch, at time.Duration, rows *block.Block) ([]verdict, error) {
+	verdicts, kept := make([]verdict, len(rows.Rows)), rows.Rows[:0]
+	for i, row := range rows.Rows {
+		if pruned, err := s.pruned(db, &row, at != 0); err != nil {
+			return nil, err
+		} else if pruned {
+			verdicts[i] = verdictPruned
+			continue
+		}
+		switch news, err := s.seen.add(db, &row); {
+		case err != nil:
+			return nil, err
+		case news:
+			kept = append(kept, row)
+		default:
+			verdicts[i] = verdictDuplicate
+		}
+	}
+	if rows.Rows = kept; len(kept) == 0 {
+		s.trim()
+		return verdicts, nil
+	}
+	if err := batch.Set(tableJournal.key(s.meta.Entries), rows.AppendTo(be.AppendUint64(nil, uint64(at))), nil); err != nil {
+		return nil, err
+	}
+	s.meta.Entries++
+	s.meta.Counts.add(1, summarize(rows).Counts)
+	s.estimators.observe(at, rows)
+	s.open.Extend(rows)
+
+	switch {
+	case s.meta.Blocks-s.meta.CheckpointBlocks >= s.layout.blocksPerCheckpoint:
+		// A batch after the last seal, so that no batch waits for both.
+		return verdicts, s.checkpoint(batch)
+	case s.meta.Entries-s.meta.CheckpointEntries >= s.layout.journalEntries:
+		return verdicts, s.checkpoint(batch)
+	case len(s.open.Rows) >= s.layout.blockRows || s.open.Cells() >= s.layout.blockCells:
+		return verdicts, s.seal(batch)
+	}
+	return verdicts, nil
+}
+
+// pruned says whether a row may have been counted and then forgotten, so that it would count twice.
+func (s *store) pruned(db pebble.Reader, row *block.Row, live bool) (bool, error) {
+	switch issued := int64(row.Issued); {
+	case issued < s.meta.PrunedBefore:
+		return true, nil
+	case live && issued < s.countedBefore:
+		known, err := s.seen.known(db, row.ID)
+		return !known, err
+	}
+	return false, nil
+}
+
+// trim bounds the seen set where no checkpoint does: in a scan, or a long run of duplicates.
+func (s *store) trim() {
+	const maxPages = 1 << 20
+	if len(s.seen) > maxPages {
+		s.seen.evict()
+	}
+}
+
+func (s *store) seal(batch *pebble.Batch) error {
+	if len(s.open.Rows) == 0 {
+		return nil
+	}
+	s.open.Sort()
+	err := writeBlock(batch, s.meta.Blocks, &s.open)
+	s.open.Reset()
+	s.meta.Blocks++
+	s.meta.OpenEntry = s.meta.Entries
+	return err
+}
+
+func writeBlock(batch *pebble.Batch, number uint64, b *block.Block) error {
+	return errors.Join(
+		batch.Set(tableBlocks.key(number), b.Compressed(), nil),
+		batch.Set(tableSummaries.key(number), encode(new(summarize(b))), nil))
+}
+
+func (s *store) checkpoint(batch *pebble.Batch) error {
+	saved, err := s.estimators.encode()
+	err = errors.Join(err, s.seal(batch), s.seen.save(batch),
+		batch.Set(tableEstimators.key(), saved, nil), tableJournal.clear(batch))
+	s.meta.CheckpointBlocks, s.meta.CheckpointEntries = s.meta.Blocks, s.meta.Entries
+	return err
+}
+
+// estimators follow both meanings of a missing outcome, so that the configuration can change its
+// mind without losing what was learned.
+type estimators struct{ unknown, zero *uplift.Estimator }
+
+func newEstimators() estimators { return estimators{uplift.New(false), uplift.New(true)} }
+
+func (e estimators) observe(at time.Duration, rows *block.Block) {
+	if at == 0 {
+		return
+	}
+	_ = rows.Each(func(r *uplift.Record) error {
+		e.unknown.Observe(at, r)
+		e.zero.Observe(at, r)
+		return nil
+	})
+}
+
+func (e estimators) encode() ([]byte, error) {
+	unknown, err1 := e.unknown.MarshalBinary()
+	zero, err2 := e.zero.MarshalBinary()
+	return slices.Concat(be.AppendUint64(nil, uint64(len(unknown))), unknown, zero), errors.Join(err1, err2)
+}
+
+func (e estimators) decode(data []byte) error {
+	if len(data) < 8 || be.Uint64(data) > uint64(len(data)-8) {
+		return errors.New("the saved estimators are cut short")
+	}
+	split := 8 + be.Uint64(data)
+	return errors.Join(e.unknown.UnmarshalBinary(data[8:split]), e.zero.UnmarshalBinary(data[split:]))
+}

@@ -1,0 +1,89 @@
+package ledgerclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"unicode/utf8"
+
+	"github.com/lanternfeed/ebb/internal/value/token"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+const (
+	// MaxBatch is the most entries that one Append takes.
+	MaxBatch = 10000
+	// MaxOutcome bounds an outcome's size, so that sums of squares stay finite.
+	MaxOutcome = 1e15
+	// maxRequestBytes keeps a request of long tokens within what the ledger can replicate at once.
+	maxRequestBytes = 2 << 20
+)
+
+var (
+	// ErrFull means that the ledger is refusing records until it has more disk space.
+	ErrFull = errors.New("the ledger is nearly full")
+	// ErrPastHorizon means that a token is too old to be recorded.
+	ErrPastHorizon = errors.New("the token is past the ledger's horizon")
+	// ErrBadOutcome means that an outcome is not a number within MaxOutcome of zero.
+	ErrBadOutcome = fmt.Errorf("the outcome must be a number between -%g and %[1]g", MaxOutcome)
+)
+
+// Refusal returns nil if an entry was acknowledged, and otherwise why it never will be.
+func Refusal(s ebbv1.EntryStatus) error {
+	switch s {
+	case ebbv1.EntryStatus_ENTRY_STATUS_RECORDED, ebbv1.EntryStatus_ENTRY_STATUS_DUPLICATE:
+		return nil
+	case ebbv1.EntryStatus_ENTRY_STATUS_MALFORMED:
+		return token.ErrMalformed
+	case ebbv1.EntryStatus_ENTRY_STATUS_FORGED:
+		return token.ErrForged
+	case ebbv1.EntryStatus_ENTRY_STATUS_PAST_HORIZON:
+		return ErrPastHorizon
+	case ebbv1.EntryStatus_ENTRY_STATUS_BAD_OUTCOME:
+		return ErrBadOutcome
+	default:
+		return fmt.Errorf("the ledger refused the record: %v", s)
+	}
+}
+
+// Append returns a status for each entry once a majority of the ledger has synced them. It retries
+// until ctx ends, but gives ErrFull at once. After any error the entries may or may not be stored,
+// and sending them again is safe.
+func (c *Client) Append(ctx context.Context, entries []*ebbv1.LedgerEntry) ([]ebbv1.EntryStatus, error) {
+	if len(entries) > MaxBatch {
+		return nil, fmt.Errorf("a batch of %d entries is over the limit of %d", len(entries), MaxBatch)
+	}
+	statuses := make([]ebbv1.EntryStatus, 0, len(entries))
+	for len(entries) > 0 {
+		request := &ebbv1.AppendRequest{Entries: sendable(entries)}
+		if c.cfg.Key != nil {
+			request.Key = c.cfg.Key()
+		}
+		response, err := onLeader(ctx, c, ebbv1.LedgerClient.Append, request)
+		if err != nil {
+			return nil, err
+		}
+		if len(response.Statuses) != len(request.Entries) {
+			return nil, fmt.Errorf("the ledger answered %d of %d entries", len(response.Statuses), len(request.Entries))
+		}
+		statuses, entries = append(statuses, response.Statuses...), entries[len(request.Entries):]
+	}
+	return statuses, nil
+}
+
+// sendable returns as many of the first entries as fit in a request. One that cannot be sent as a
+// token is blanked, so that it is refused by itself instead of sinking its batch.
+func sendable(entries []*ebbv1.LedgerEntry) []*ebbv1.LedgerEntry {
+	const framing = 16
+	out, size := make([]*ebbv1.LedgerEntry, 0, len(entries)), 0
+	for _, e := range entries {
+		if len(e.GetToken()) > token.MaxLen || !utf8.ValidString(e.GetToken()) {
+			e = &ebbv1.LedgerEntry{}
+		}
+		if size += len(e.GetToken()) + framing; size > maxRequestBytes {
+			break
+		}
+		out = append(out, e)
+	}
+	return out
+}

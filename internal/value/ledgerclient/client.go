@@ -1,0 +1,265 @@
+// Package ledgerclient talks to the ledger. It imports no storage.
+package ledgerclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/lanternfeed/ebb/internal/base/wait"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+	"github.com/lanternfeed/ebb/transport"
+)
+
+const (
+	// A node that is cut off answers nothing, so a try ends after this much silence. It doubles
+	// when it is hit, for slow links.
+	firstPatience = time.Second
+	maxPatience   = 16 * time.Second
+	retryPause    = 25 * time.Millisecond
+	// maxAnswer leaves room for the largest block.
+	maxAnswer = 16 << 20
+)
+
+// Config says where the ledger is.
+type Config struct {
+	// Addrs are some of the ledger's nodes. Others are learned from redirects.
+	Addrs     []string
+	Transport transport.Config
+	// Key, if set, gives the key that tokens are signed with, or nil while that is unknown. It
+	// rides on each Append, which is how the ledger learns it. It needs the role "server".
+	Key func() []byte
+	// RetryFor, if set, is how long a call looks for a leader. A leader that is merely slow is
+	// waited for until the call's context ends.
+	RetryFor time.Duration
+}
+
+// A Client finds the ledger's leader and follows it. It is safe for concurrent use.
+type Client struct {
+	cfg Config
+
+	mu     sync.Mutex
+	addrs  []string
+	leader string                      // The best guess.
+	conns  map[string]*grpc.ClientConn // Nil once closed.
+}
+
+// New returns a client without touching the network.
+func New(cfg Config) (*Client, error) {
+	if len(cfg.Addrs) == 0 {
+		return nil, errors.New("no address was given for the ledger")
+	}
+	if err := cfg.Transport.Validate(); err != nil {
+		return nil, err
+	}
+	return &Client{cfg: cfg, addrs: slices.Clone(cfg.Addrs), leader: cfg.Addrs[0], conns: map[string]*grpc.ClientConn{}}, nil
+}
+
+// Close ends all calls.
+func (c *Client) Close() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var err error
+	for _, conn := range c.conns {
+		err = errors.Join(err, conn.Close())
+	}
+	c.conns = nil
+	return err
+}
+
+func (c *Client) node(addr string) (ebbv1.LedgerClient, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.conns == nil {
+		return nil, errors.New("the ledger client is closed")
+	}
+	if c.conns[addr] == nil {
+		conn, err := c.cfg.Transport.GRPCClient(addr, transport.Server)
+		if err != nil {
+			return nil, err
+		}
+		c.conns[addr] = conn
+	}
+	return ebbv1.NewLedgerClient(c.conns[addr]), nil
+}
+
+func (c *Client) guess() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.leader
+}
+
+// moveOn picks the next node to try after failed answered err, unless another call already has.
+func (c *Client) moveOn(failed string, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.leader != failed {
+		return
+	}
+	c.leader = c.addrs[(slices.Index(c.addrs, failed)+1)%len(c.addrs)]
+	for _, detail := range status.Convert(err).Details() {
+		if redirect, ok := detail.(*ebbv1.LedgerRedirect); ok && redirect.Leader != "" {
+			if c.leader = redirect.Leader; !slices.Contains(c.addrs, c.leader) {
+				c.addrs = append(c.addrs, c.leader)
+			}
+		}
+	}
+}
+
+// method is a unary call of the ledger's service, as a method expression.
+type method[In, Out any] func(ebbv1.LedgerClient, context.Context, In, ...grpc.CallOption) (Out, error)
+
+var errSilent = status.Error(codes.DeadlineExceeded, "it neither answers nor says that it leads")
+
+// whileLeading returns a context that ends with errSilent once node has not said for patience that
+// it leads. A plain time limit cannot tell a slow disk from a dead node, and would give a ledger
+// that is slower than the limit the same records for ever.
+func whileLeading(ctx context.Context, node ebbv1.LedgerClient, patience time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	watch := time.AfterFunc(patience/2, func() {
+		for leads := true; leads; {
+			check, done := context.WithTimeout(ctx, patience/2)
+			info, _ := node.Describe(check, &ebbv1.DescribeLedgerRequest{})
+			<-check.Done()
+			done()
+			leads = info.GetLeader()
+		}
+		cancel(errSilent)
+	})
+	return ctx, func() {
+		watch.Stop()
+		cancel(nil)
+	}
+}
+
+// onLeader repeats a call until the leader answers it, ctx ends or RetryFor has passed.
+func onLeader[In, Out any](ctx context.Context, c *Client, call method[In, Out], in In) (out Out, err error) {
+	var cause error
+	began := time.Now()
+	limits := backoff.ExponentialBackOff{InitialInterval: firstPatience, Multiplier: 2, MaxInterval: maxPatience}
+	for patience := limits.NextBackOff(); ; {
+		addr := c.guess()
+		node, err := c.node(addr)
+		if err != nil {
+			return out, err
+		}
+		try, cancel := whileLeading(ctx, node, patience)
+		out, err = call(node, try, in, grpc.MaxCallRecvMsgSize(maxAnswer))
+		if status.Code(err) == codes.Canceled && errors.Is(context.Cause(try), errSilent) {
+			err = errSilent
+		}
+		cancel()
+		switch status.Code(err) {
+		case codes.OK:
+			return out, nil
+		case codes.DeadlineExceeded:
+			patience = limits.NextBackOff()
+		case codes.Unavailable, codes.Canceled:
+		case codes.Unimplemented: // A server without the ledger's role.
+			if len(c.cfg.Addrs) == 1 && addr == c.cfg.Addrs[0] {
+				return out, fmt.Errorf("%s is not a ledger node", addr)
+			}
+		default:
+			return out, named(addr, err)
+		}
+		if cause == nil || ctx.Err() == nil {
+			cause = named(addr, err)
+		}
+		c.moveOn(addr, err)
+		if !wait.Sleep(ctx, retryPause) || c.cfg.RetryFor > 0 && time.Since(began) >= c.cfg.RetryFor {
+			return out, fmt.Errorf("no answer from the ledger's leader (%w); last: %w", cmp.Or(ctx.Err(), context.DeadlineExceeded), cause)
+		}
+	}
+}
+
+// nodeError is a node's refusal in plain words, which keeps its gRPC status.
+type nodeError struct {
+	addr   string
+	status *status.Status
+}
+
+func named(addr string, err error) error { return nodeError{addr, status.Convert(err)} }
+
+func (e nodeError) Error() string              { return "ledger node " + e.addr + ": " + e.status.Message() }
+func (e nodeError) GRPCStatus() *status.Status { return e.status }
+
+func (e nodeError) Is(target error) bool {
+	return target == ErrFull && e.status.Code() == codes.ResourceExhausted
+}
+
+// Estimates returns the leader's present estimates of uplift.
+func (c *Client) Estimates(ctx context.Context, missingIsZero bool) (*ebbv1.Estimates, error) {
+	return onLeader(ctx, c, ebbv1.LedgerClient.Estimate, &ebbv1.EstimateRequest{MissingIsZero: missingIsZero})
+}
+
+// Describe asks one node about its own copy.
+func (c *Client) Describe(ctx context.Context, addr string, opts ...grpc.CallOption) (*ebbv1.LedgerInfo, error) {
+	node, err := c.node(addr)
+	if err != nil {
+		return nil, err
+	}
+	info, err := node.Describe(ctx, &ebbv1.DescribeLedgerRequest{}, opts...)
+	if err != nil {
+		return nil, named(addr, err)
+	}
+	return info, nil
+}
+
+// DescribeAll asks several nodes at once, and waits for none longer than patience.
+func (c *Client) DescribeAll(ctx context.Context, addrs []string, patience time.Duration) *ebbv1.LedgerNodes {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	nodes := make([]*ebbv1.LedgerNode, len(addrs))
+	var asking sync.WaitGroup
+	for i, addr := range addrs {
+		asking.Go(func() {
+			info, err := c.Describe(ctx, addr)
+			if nodes[i] = (&ebbv1.LedgerNode{Addr: addr, Info: info}); err != nil {
+				nodes[i].Error = err.Error()
+			}
+		})
+	}
+	asking.Wait()
+	return &ebbv1.LedgerNodes{Nodes: nodes}
+}
+
+// Leader waits for the ledger to have a leader, and returns its address.
+func (c *Client) Leader(ctx context.Context) (string, error) {
+	_, err := c.Estimates(ctx, false)
+	return c.guess(), err
+}
+
+// Prune deletes every record issued before a time, and reports the count so far after each step.
+// From its first step on, the ledger refuses tokens that old. It is safe to interrupt and run again.
+func (c *Client) Prune(ctx context.Context, before time.Time, progress func(rows uint64)) (rows uint64, err error) {
+	request := &ebbv1.PruneRequest{Before: before.Unix()}
+	for {
+		step, err := onStep(ctx, c, ebbv1.LedgerClient.Prune, request)
+		if err != nil {
+			return rows, err
+		}
+		rows += step.Rows
+		progress(rows)
+		if request.Cursor = step.Cursor; len(step.Cursor) == 0 {
+			return rows, nil
+		}
+	}
+}
+
+// stepTimeout is how long one step of a long job waits for a ledger that does not answer.
+const stepTimeout = time.Minute
+
+func onStep[In, Out any](ctx context.Context, c *Client, call method[In, Out], in In) (Out, error) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	return onLeader(ctx, c, call, in)
+}

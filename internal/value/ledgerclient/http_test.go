@@ -1,0 +1,78 @@
+package ledgerclient_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// scripted answers each entry with the status that its token names.
+type scripted struct{}
+
+func (scripted) Append(_ context.Context, entries []*ebbv1.LedgerEntry) (statuses []ebbv1.EntryStatus, _ error) {
+	for _, e := range entries {
+		switch e.Token {
+		case "full":
+			return nil, ledgerclient.ErrFull
+		case "down":
+			return nil, errors.New("no leader")
+		}
+		statuses = append(statuses, ebbv1.EntryStatus(ebbv1.EntryStatus_value["ENTRY_STATUS_"+e.Token]))
+	}
+	return statuses, nil
+}
+
+func send(method, body string) *httptest.ResponseRecorder {
+	w := httptest.NewRecorder()
+	ledgerclient.OutcomeHandler(scripted{}).ServeHTTP(w, httptest.NewRequest(method, "/v1/outcomes", strings.NewReader(body)))
+	return w
+}
+
+func batch(tokens ...string) string {
+	return `{"outcomes": [{"outcome": 0, "token": "` + strings.Join(tokens, `"},{"outcome": 1, "token": "`) + `"}]}`
+}
+
+func TestOutcomesOverHTTP(t *testing.T) {
+	for name, c := range map[string]struct {
+		body string
+		code int
+		want string
+	}{
+		"mixed": {batch("RECORDED", "DUPLICATE", "PAST_HORIZON"), 200,
+			`{"recorded":1,"duplicates":1,"refused":[{"index":2,"reason":"past_horizon","error":"the token is past the ledger's horizon"}]}`},
+		"saved on Windows": {"\ufeff" + batch("RECORDED") + "\r\n", 200, `"recorded":1`},
+		"empty":            {`{"outcomes": []}`, 200, `"recorded":0`},
+		"no list":          {`{"records": []}`, 400, `is missing`},
+		"no outcome":       {`{"outcomes": [{"token": "RECORDED"}]}`, 400, `outcomes[0].outcome is missing`},
+		"text for number":  {`{"outcomes": [{"token": "RECORDED", "outcome": "1"}]}`, 400, `outcomes.outcome`},
+		"cut short":        {batch("RECORDED")[:30], 400, `unexpected end`},
+		"too many":         {batch(make([]string, ledgerclient.MaxBatch+1)...), 413, `at most 10000`},
+		"too many empty":   {`{"outcomes": [` + strings.Repeat("{},", 1<<20) + `{}]}`, 413, `at most 10000`},
+		"too large":        {batch(strings.Repeat("x", 5<<20)), 413, `4 MiB`},
+		"full":             {batch("full"), 507, `nearly full`},
+		"down":             {batch("down"), 503, `no leader`},
+	} {
+		if w := send(http.MethodPost, c.body); w.Code != c.code || !strings.Contains(w.Body.String(), c.want) {
+			t.Errorf("%s: %d %s", name, w.Code, w.Body)
+		}
+	}
+	if w := send(http.MethodGet, ""); w.Code != http.StatusMethodNotAllowed {
+		t.Errorf("GET: %d", w.Code)
+	}
+}
+
+func FuzzOutcomes(f *testing.F) {
+	f.Add(batch("RECORDED", "FORGED"))
+	f.Fuzz(func(t *testing.T, body string) {
+		if w := send(http.MethodPost, body); !json.Valid(w.Body.Bytes()) {
+			t.Errorf("%d %q", w.Code, w.Body)
+		}
+	})
+}

@@ -1,0 +1,108 @@
+package token
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"hash"
+	"slices"
+	"sync/atomic"
+
+	"github.com/lanternfeed/ebb/internal/base/stripe"
+)
+
+// userDomain starts the message behind a user's hash. No token starts with it, so a hash
+// can never stand in for a signature.
+const userDomain = 0
+
+// seqBlock is how many IDs a core takes at a time. A block is never thrown away, so IDs stay dense.
+const seqBlock = 64
+
+// A Signer issues and verifies tokens under one key. It is safe for concurrent use.
+//
+// Keep one for as long as the key lasts: each new Signer is a new [ID.Source] for the ledger to remember.
+type Signer struct {
+	key     []byte
+	source  uint64
+	scratch stripe.Set[scratch]
+	seq     atomic.Uint64 // the end of the last block taken
+}
+
+// scratch keeps the keyed hash's set-up and all buffers off the request path.
+type scratch struct {
+	mac  hash.Hash
+	seq  uint64 // the last one issued here
+	raw  [maxRaw]byte
+	sum  [sha256.Size]byte
+	text [MaxLen]byte
+}
+
+func (w *scratch) sign(message []byte) []byte {
+	w.mac.Reset()
+	w.mac.Write(message)
+	return w.mac.Sum(w.sum[:0])[:macSize]
+}
+
+// NewSigner returns a Signer for a secret key, which should be 32 random bytes.
+func NewSigner(key []byte) *Signer {
+	var source [8]byte
+	_, _ = rand.Read(source[:]) // Never fails.
+	return &Signer{key: slices.Clone(key), source: le.Uint64(source[:])}
+}
+
+// lock returns scratch space, which the caller must unlock.
+func (s *Signer) lock() *stripe.Stripe[scratch] {
+	held := s.scratch.Lock()
+	if held.Value.mac == nil {
+		held.Value.mac = hmac.New(sha256.New, s.key)
+	}
+	return held
+}
+
+// HasKey reports whether s signs with key.
+func (s *Signer) HasKey(key []byte) bool { return hmac.Equal(s.key, key) }
+
+// Issue gives a an unused ID and the keyed hash of user, and signs it.
+func (s *Signer) Issue(a Assignment, user string) string {
+	held := s.lock()
+	defer held.Unlock()
+	w := &held.Value
+	if w.seq%seqBlock == 0 {
+		w.seq = s.seq.Add(seqBlock) - seqBlock
+	}
+	w.seq++
+	a.ID = ID{Source: s.source, Seq: w.seq}
+	a.User = le.Uint64(w.sign(append(append(w.raw[:0], userDomain), user...)))
+	return w.token(&a)
+}
+
+// Sign returns the token for a exactly as given, or "" if a fails [Assignment.Check].
+func (s *Signer) Sign(a Assignment) string {
+	held := s.lock()
+	defer held.Unlock()
+	w := &held.Value
+	return w.token(&a)
+}
+
+func (w *scratch) token(a *Assignment) string {
+	if a.Check() != nil {
+		return ""
+	}
+	body := appendBody(w.raw[:0], a)
+	return string(text.AppendEncode(w.text[:0], append(body, w.sign(body)...)))
+}
+
+// Verify reads a token. Its error is [ErrMalformed] or [ErrForged].
+func (s *Signer) Verify(token string) (Assignment, error) {
+	held := s.lock()
+	defer held.Unlock()
+	w := &held.Value
+	body, mac, err := split(w.raw[:], token)
+	if err != nil {
+		return Assignment{}, err
+	}
+	if !hmac.Equal(mac, w.sign(body)) {
+		return Assignment{}, ErrForged
+	}
+	return parseBody(body)
+}

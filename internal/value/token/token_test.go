@@ -1,0 +1,159 @@
+package token_test
+
+import (
+	"errors"
+	"math"
+	"net/url"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/lanternfeed/ebb/internal/value/token"
+)
+
+var (
+	key     = []byte("0123456789abcdef0123456789abcdef")
+	typical = token.Assignment{
+		ID: token.ID{Source: 1 << 63, Seq: 70000}, Issued: 1_800_000_000, User: 1<<48 - 1,
+		Segment: "occasional", Plan: "heavy", Version: "v7", Treated: true, Delivered: true,
+		Probability: 0.9375, SampleRate: 1, Hint: -1.25, Level: 2.5, Shift: -0.75,
+	}
+)
+
+func TestTokensAreShortURLSafeAndExact(t *testing.T) {
+	long := strings.Repeat("日", token.MaxName/3) + "ab"
+	largest := token.Assignment{ID: token.ID{Seq: math.MaxUint64}, Segment: long, Plan: long, Version: long, Sticky: true, SampleRate: 0.25}
+	second := typical.After(&token.Assignment{Segment: "s", Unlisted: true, Plan: "deep", Version: "v1", Probability: 0.75, SampleRate: 0.5, Hint: 3, Shift: 0.5})
+	if second.Plan != typical.Plan || second.Refused.Plan != "deep" || second.SampleRate != 0.5 {
+		t.Errorf("a second choice is %+v", second)
+	}
+	for limit, want := range map[int]token.Assignment{96: typical, 112: second, token.MaxLen: largest} {
+		s := token.NewSigner(key).Sign(want)
+		if got, err := token.NewSigner(key).Verify(s); err != nil || got != want {
+			t.Errorf("got %+v, %v; want %+v", got, err, want)
+		}
+		if len(s) > limit || url.QueryEscape(s) != s {
+			t.Errorf("%q is over %d characters, or not URL-safe", s, limit)
+		}
+	}
+}
+
+func TestAnyChangeIsRefused(t *testing.T) {
+	signer := token.NewSigner(key)
+	s := signer.Sign(typical)
+	for i := range s {
+		for _, c := range "AB_" {
+			if changed := s[:i] + string(c) + s[i+1:]; changed != s {
+				if _, err := signer.Verify(changed); err == nil {
+					t.Fatalf("accepted a change at %d", i)
+				}
+			}
+		}
+		if _, err := signer.Verify(s[:i]); err == nil {
+			t.Fatalf("accepted the first %d characters", i)
+		}
+	}
+	if _, err := token.NewSigner([]byte("another key")).Verify(s); !errors.Is(err, token.ErrForged) {
+		t.Errorf("under another key: %v", err)
+	}
+}
+
+func TestIssueNumbersAssignmentsAndHidesTheUser(t *testing.T) {
+	issue := func(s *token.Signer, user string) token.Assignment {
+		a, err := token.Parse(s.Issue(typical, user))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return a
+	}
+	signer := token.NewSigner(key)
+	first, second := issue(signer, "ann"), issue(signer, strings.Repeat("bob", 1000))
+	elsewhere, foreign := issue(token.NewSigner(key), "ann"), issue(token.NewSigner([]byte("another key")), "ann")
+	if second.ID != (token.ID{Source: first.ID.Source, Seq: first.ID.Seq + 1}) || elsewhere.ID.Source == first.ID.Source {
+		t.Errorf("IDs %v, %v and, from another signer, %v", first.ID, second.ID, elsewhere.ID)
+	}
+	if first.User != elsewhere.User || first.User == second.User || first.User == foreign.User {
+		t.Errorf("the hash must depend on the user and the key alone: %x %x %x %x", first.User, elsewhere.User, second.User, foreign.User)
+	}
+}
+
+func TestAnImpossibleAssignmentGetsNoToken(t *testing.T) {
+	for name, spoil := range map[string]func(*token.Assignment){
+		"hint":        func(a *token.Assignment) { a.Hint = math.NaN() },
+		"probability": func(a *token.Assignment) { a.Probability = 1.5 },
+		"sample rate": func(a *token.Assignment) { a.SampleRate = 0 },
+		"name":        func(a *token.Assignment) { a.Segment = strings.Repeat("x", token.MaxName+1) },
+		"delivery":    func(a *token.Assignment) { a.Treated = false },
+	} {
+		a := typical
+		if spoil(&a); token.NewSigner(key).Sign(a) != "" {
+			t.Errorf("signed a bad %s", name)
+		}
+	}
+}
+
+func TestLevelIsNearTheGeometricMean(t *testing.T) {
+	var l token.Leveler
+	for _, hint := range []float64{0, 0.3, -5, 18, math.NaN(), math.Inf(1)} {
+		l.Add(hint)
+	}
+	if got := l.Level(); math.Abs(got/3-1) > 0.07 {
+		t.Errorf("level %v, want about 3", got)
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	signer := token.NewSigner(key)
+	f.Add(signer.Sign(typical))
+	f.Add(strings.Repeat("A", token.MaxLen))
+	f.Fuzz(func(t *testing.T, s string) {
+		a, err := token.Parse(s)
+		if err != nil {
+			return
+		}
+		if again, err := signer.Verify(signer.Sign(a)); err != nil || again != a {
+			t.Errorf("%+v came back as %+v, %v", a, again, err)
+		}
+	})
+}
+
+func BenchmarkIssue(b *testing.B) {
+	signer := token.NewSigner(key)
+	b.RunParallel(func(pb *testing.PB) {
+		for pb.Next() {
+			signer.Issue(typical, "user-12345678")
+		}
+	})
+}
+
+func BenchmarkVerify(b *testing.B) {
+	signer := token.NewSigner(key)
+	s := signer.Sign(typical)
+	for b.Loop() {
+		if _, err := signer.Verify(s); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
+
+func TestIDsFromManyGoroutinesAreDistinctAndDense(t *testing.T) {
+	const callers, each = 8, 2000
+	signer, seqs := token.NewSigner(key), make([]uint64, callers*each)
+	var running sync.WaitGroup
+	for mine := range slices.Chunk(seqs, each) {
+		running.Go(func() {
+			for i := range mine {
+				a, _ := token.Parse(signer.Issue(typical, "ann"))
+				mine[i] = a.ID.Seq
+			}
+		})
+	}
+	running.Wait()
+	slices.Sort(seqs)
+	unused := int(seqs[len(seqs)-1]) - len(seqs)
+	if distinct := len(slices.Compact(seqs)); distinct != callers*each || unused > 64*(2*runtime.GOMAXPROCS(0)+1) {
+		t.Errorf("%d distinct IDs of %d, and %d unused", distinct, callers*each, unused)
+	}
+}

@@ -1,0 +1,76 @@
+// Package uplift measures what extra work is worth, from a running randomized experiment.
+//
+// Both estimators here contrast the two sides of a coin whose probability is known, and divide by
+// how often a treated request was really served enhanced. They never compare by label, because
+// which requests get through is not random. A curve fitted to all untreated requests removes most
+// of the noise first. It is subtracted from both arms alike, so a wrong curve costs precision and
+// never adds bias.
+//
+// [Estimator] follows the present, for the controller. [Tally] sums up a period, for people.
+// Nothing here does I/O or reads a clock, and nothing is safe for concurrent use.
+package uplift
+
+import (
+	"cmp"
+
+	"github.com/lanternfeed/ebb/internal/value/token"
+)
+
+// A Record is news of one assignment: that it was made, its outcome, or both. Each assignment is
+// given once with First, and at most once with HasOutcome.
+type Record struct {
+	token.Assignment
+	First      bool
+	HasOutcome bool
+	Outcome    float64
+
+	// thinned is the share of such records that a second choice took away.
+	thinned float64
+}
+
+// refused returns what r says of the plan that its request was refused, if it says anything.
+//
+// That plan's treated arm needs its refused requests as they would have been with baseline. The
+// second coin held a random few of them out, and those stand for all.
+func (r *Record) refused() (first Record, ok bool) {
+	if r.Refused.Plan == "" || r.Treated || r.Probability == 1 {
+		return first, false
+	}
+	first = *r
+	first.Plan, first.Version, first.Treated = r.Refused.Plan, r.Refused.Version, true
+	first.Probability, first.Hint, first.Shift = r.Refused.Probability, r.Refused.Hint, r.Refused.Shift
+	first.thinned, first.SampleRate = r.Probability, r.SampleRate*(1-r.Probability)
+	return first, true
+}
+
+// A Cell is what uplift is estimated for.
+type Cell struct{ Segment, Plan, Version string }
+
+// Cell is the record's cell.
+func (r *Record) Cell() Cell { return Cell{r.Segment, r.Plan, r.Version} }
+
+func (c Cell) compare(d Cell) int {
+	return cmp.Or(cmp.Compare(c.Segment, d.Segment), cmp.Compare(c.Plan, d.Plan), cmp.Compare(c.Version, d.Version))
+}
+
+// randomized reports whether a coin really decided this assignment.
+func (r *Record) randomized() bool {
+	return r.Plan != "" && !r.Sticky && r.Probability > 0 && r.Probability < 1
+}
+
+// counts reports whether r adds one to the number of requests. When a missing outcome is zero,
+// requests are counted as they are assigned and outcomes are summed as they come. All statistics
+// are sums, so the two never need to be joined.
+func (r *Record) counts(missingIsZero bool) bool {
+	if missingIsZero {
+		return r.First
+	}
+	return r.HasOutcome
+}
+
+func indicator(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}
