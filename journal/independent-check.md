@@ -513,11 +513,55 @@ That loss stayed usual through a failover and 12 s without relays. No new leader
 That cluster kills the leader three times, not four as said above: the kill during its stop hits the former leader, by then a follower. The two schedules cover a stop through a failover.
 As before, the loss was made up, and loopback gives no power loss and no partition.
 
+## The dispatcher, on separate machines
+
+Two runs on 16 VMs of 2 or 4 cores, in plain text: three controllers, three ledger nodes, three relays, eight gates on four machines, two clients and an operator.
+All were in one cell, at 600 requests/s between bursts. The first run was of 40ec2da. The second was of 6d23c03 with the two fixes below, 1edc311 and b8d6eca.
+Each had the same 5.3 minutes of faults, and a stop about every 30 s. There was no other run.
+
+| From, in s | Fault |
+|---|---|
+| 2, 26, 53 | Each relay in turn loses power; is paused for 6 s; is cut off from everything for 6 s. One of each three is the dispatcher in use. |
+| 80 | One-way cuts of 7 s: each relay from the gates; the controllers from two relays; the clients from all relays; all relays from the gates |
+| 138 | All controllers lose power, then all ledger nodes, and then all controllers are paused for 7 s |
+| 167 | A node of each group is cut off; the next cannot send to its group; the third cannot hear its group |
+| 185 | In the ledger, C loses power, A and B go on for 5 s and lose power, and C starts with a rolled-back B, 6 s before A |
+| 208 | Half of the replicas lose power; all gates are paused for 3 s; a client is paused for 6 s; all relays lose power |
+| 241 | A controller loses power and its disk. A ledger node and then another controller are replaced by new machines at the same addresses. |
+
+| `audit check` found no breach of | First run | Second run |
+|---|---|---|
+| No failures | 281,388 requests; the longest hold was 40 ms | 263,690; 44 ms |
+| Purity, and each part on its own shard | 104,059 enhanced replies, 32,894 of them chained; 2,108 dropped attempts | 173,958, 57,684 and 9,680 |
+| Decay | 30 cases, within 4.23 s | 43, within 4.27 s |
+| The cap | 14,427 parts, at worst 0.98 s ahead | 20,695, at worst 0.98 s. The busiest second drew 197%, and the busiest ten 101%. |
+| Stop | 10 confirmed, 8 with work under way | 9 and 7 |
+| Durability | 238,753 acknowledged outcomes, each once on all three nodes. 22,767 of 285,267 calls ended unacknowledged. | 226,210. 15,900 of 264,572 ended so. |
+| Fresh reads | 211 reads of single nodes | 192 |
+| One leader | 6 terms of the controller and 5 of the ledger | 5 and 7 |
+| Recovery | Both clients | Both |
+| Takeover | 21 cases; the longest gap in enhanced replies was **1.17 s** | 17; 0.33 s |
+| Late work | 152,704 parts; none computed over 53 ms after its request began | 255,241; 64 ms |
+
+The checks of late work and of shards are new. That of takeover now also counts a relay that only a gate lost, or that lost the controllers, and watches until its lease is over.
+The first run's recorder did not yet note the last kind. After 245 s of the second run, `ebb value` gave 0.97 to 1.03, 1.89 to 2.12 and 1.94 to 2.06 for true uplifts of 1, 2 and 2.
+
+The checker passed the first run, but its share of enhanced replies, second by second, showed more:
+
+| Finding | Cause | State |
+|---|---|---|
+| **Both clients' leases ran out when one relay was cut off**, with two sound relays at hand. That is the gap of 1.17 s, where the aim is under one. | A peer's patience doubled with each timeout within 10 s of the last, however well each relay had answered in between. Faults 9 s apart took it to 4 s. | Fixed in b8d6eca. `TestRelaysThatHangInTurnAreEachLeftWithinASecond` fails without it, and no lease lapsed in those rounds of the second run. |
+| **Half of the requests had no cutoff.** | The audit's own fault: its slow requests were all of shard a, so Ebb rightly held nothing for shard b. | Fixed in 1edc311: every 17th request is slow, not every 16th. No limit changed. |
+| With two relays of three cut from the controllers, both clients' leases lapsed for up to 1.2 s. | By the code, a peer whose next relay is no better waits 2 s before it moves again. | Open. It costs only harvest. A stop overlapped this round in both runs, so the takeover check did not judge it. |
+| Once in each run, prices rose and over half of the enhanced replies went, for 20 and 37 s. | Probably [stolen time](stolen-time.md). After the second run its limit stood at 45%, and the replicas' machines had lost 1 to 2% of all their time. Status was not read during either. | Not traced further |
+
+These runs did not cover latency, TLS, several cells, `Forward`, large calls, or `ebb members replace`.
+
 ## Can it fail?
 
 | Broken on purpose | Result |
 |---|---|
-| 33 doctored histories, four of them just inside a promise | Each gets its expected verdict, from one check only (`go test ./lab/audit -run Doctored`). |
+| 44 doctored histories, some of them just inside a promise | Each gets its expected verdict, from one check only (`go test ./lab/audit -run Doctored`). |
 | No sync of the Raft log; all three machines lose power | Durability is broken, with 25,416 breaches among 20,498 outcomes on three nodes. The same build passes when it is only killed, so the power loss is real. |
 | Leases of 6.5 s, on loopback | Decay is broken, at 5.81 s. |
 | Buckets that never empty, on loopback | **Not caught.** In that short test, prices alone kept demand under the cap. The long run above did reach the bound. |
@@ -548,4 +592,4 @@ Commit edd1686 makes the lab's nodes read their conditions through the network p
 
 ## Not covered
 
-Latency, the refusals of TLS roles, groups of five, the proxy, sharded pools, clock steps and the death of a client are left to the lab and the packages' own tests.
+Latency, the refusals of TLS roles, groups of five, the proxy, clock steps and the death of a client are left to the lab and the packages' own tests.
