@@ -10,14 +10,14 @@ import (
 // Windows has the least in common with Linux. A cold build for each system is slow, so .ci/run does macOS.
 func TestTheSDKCompilesOnWindows(t *testing.T) {
 	build := exec.Command("go", "build", ".", "./gate", "./lane", "./ebbgrpc", "./ebbhttp", "./ebbprom", "./ebbtest")
-	build.Dir, build.Env = "../..", append(os.Environ(), "GOOS=windows", "CGO_ENABLED=0")
+	build.Dir, build.Env = "../../..", append(os.Environ(), "GOOS=windows", "CGO_ENABLED=0")
 	if out, err := build.CombinedOutput(); err != nil {
 		t.Errorf("%v\n%s", err, out)
 	}
 }
 
 func TestAnyPatchReleaseOfGoWillDo(t *testing.T) {
-	text, err := os.ReadFile("../../go.mod")
+	text, err := os.ReadFile("../../../go.mod")
 	if err != nil {
 		t.Fatal(err)
 	}
