@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/extra"
 	"github.com/lanternfeed/ebb/internal/base/failure"
@@ -78,11 +79,30 @@ func (a *attempt) hearLocked(now mono.Time, m *pb.ToClient) bool {
 		a.missLocked(now)
 		return false
 	}
-	if n := int(m.Part); n < len(a.answers) && a.answers[n] != nil {
+	if n := int(m.Part); !m.Vouch && n < len(a.answers) && a.answers[n] != nil {
 		a.answers[n] <- m
 		a.answers[n] = nil
 	}
 	return true
+}
+
+// await returns when the attempt has ended or is doubtful, or giveUp is closed.
+func (a *attempt) await(giveUp <-chan struct{}) {
+	if a.ctx.Err() != nil {
+		return
+	}
+	doubt := time.NewTimer(a.place.Doubt.Sub(mono.Now()))
+	defer doubt.Stop()
+	for doubtful := false; !doubtful; {
+		select {
+		case <-doubt.C:
+			a.step(func(now mono.Time) { doubtful = a.place.Doubtful(max(now, a.place.Doubt)) })
+		case <-a.ctx.Done():
+			return
+		case <-giveUp:
+			return
+		}
+	}
 }
 
 // track counts a call or a split as begun (1), or as ended well (-1).

@@ -89,10 +89,7 @@ func (r *race[T]) await(baselineErr error) (choose.Reason, error) {
 		waited = ctx.Done()
 	}
 	for a != nil {
-		select {
-		case <-a.ctx.Done():
-		case <-waited:
-		}
+		a.await(waited)
 		ending, err := a.end()
 		if next := r.follow(a, false); next != a {
 			a = next

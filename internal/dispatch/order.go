@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"container/heap"
 	"slices"
 	"time"
@@ -26,7 +27,9 @@ type order struct {
 	begun, over bool
 	// At switchAt the request must turn to its second choice, if it is to.
 	switchAt mono.Time
-	bet      bet
+	// At vouchAt its client is told that it is still under way.
+	vouchAt mono.Time
+	bet     bet
 
 	parts  []*part // unanswered
 	taken  int
@@ -86,7 +89,7 @@ func sound(m *pb.Order) bool {
 func (c *Cell) take(client *Client, id uint64, m *pb.Order) {
 	client.trip.Hear(c.now, mono.Time(m.Sent))
 	o := &order{
-		Order: m, client: client, id: id, begun: m.Begun, switchAt: Never,
+		Order: m, client: client, id: id, begun: m.Begun, switchAt: Never, vouchAt: cmp.Or(mono.Time(m.VouchAt), Never),
 		trip: time.Duration(client.trip), cutoff: min(mono.Time(m.Cutoff), c.expires, c.now.Add(maxWindow)),
 	}
 	verdict := pb.Verdict_VERDICT_NO_HOST
@@ -107,7 +110,7 @@ func (c *Cell) take(client *Client, id uint64, m *pb.Order) {
 			st.own.booked = append(st.own.booked, st.booking)
 		}
 	}
-	o.wakeAt, o.weight, client.orders[id] = min(o.cutoff, o.switchAt), weight, o
+	o.wakeAt, o.weight, client.orders[id] = min(o.cutoff, o.switchAt, o.vouchAt), weight, o
 	heap.Push(&c.orders, o)
 }
 
@@ -123,7 +126,12 @@ func (c *Cell) wake(o *order) {
 			return
 		}
 	}
-	o.wakeAt = min(o.cutoff, o.switchAt)
+	if c.now >= o.vouchAt {
+		if o.vouchAt = Never; len(o.parts) > 0 || o.stages[len(o.stages)-1].done <= whole {
+			c.tell(o.client, &pb.ToClient{Id: o.id, Vouch: true})
+		}
+	}
+	o.wakeAt = min(o.cutoff, o.switchAt, o.vouchAt)
 	heap.Fix(&c.orders, o.index)
 	for _, p := range slices.Clone(o.parts) {
 		if !o.over {

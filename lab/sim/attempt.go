@@ -52,6 +52,7 @@ func (a *attempt) start() {
 	if a.request.decision.Book != nil {
 		a.send(a.place.Open(c.now))
 	}
+	a.hold()
 	if a.due.setLate(a.place.Cutoff, clientTimerLate); a.place.AskOnly {
 		return
 	}
@@ -104,15 +105,32 @@ func (a *attempt) baselineAdvanced() {
 			a.advance(i)
 		}
 	}
-	if r := a.request; r.baselineDone != 0 && r.decision.MaxWait > 0 {
+	a.hold()
+	a.conclude()
+}
+
+// hold sets the limits on how long a finished baseline waits.
+func (a *attempt) hold() {
+	r, c := a.request, a.client
+	if r.baselineDone == 0 {
+		return
+	}
+	if r.decision.MaxWait > 0 {
 		a.due.setLate(r.baselineDone.Add(r.decision.MaxWait), clientTimerLate)
 	}
-	a.conclude()
+	c.after(max(a.place.Doubt.Sub(c.now), 0)+clientTimerLate, func() {
+		if a.place.Doubtful(c.now) {
+			a.miss()
+		}
+	})
 }
 
 func (a *attempt) hear(m *pb.ToClient) {
 	if !a.place.Hear(m) {
 		a.miss()
+		return
+	}
+	if m.Vouch {
 		return
 	}
 	if bad := slices.IndexFunc(m.Replies, func(reply []byte) bool { return len(reply) == 0 }); bad >= 0 {

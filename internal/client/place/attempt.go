@@ -20,11 +20,18 @@ type Order struct {
 	Shard string
 	// Cutoff is also no later than the end of the client's lease.
 	Cutoff mono.Time
+	// Past Doubt, a reply is held only for a plan that its dispatcher has vouched for. It may be zero.
+	Doubt mono.Time
 	// Begun is set for work that an earlier tier has started.
 	Begun bool
 	// AskOnly only asks whether the plan would be admitted.
 	AskOnly bool
 }
+
+// When a dispatcher dies or slows, every plan is late at once, and every reply would be held to the
+// very cutoff. If p99 then fell, they would all be over it. So the last doubtShare of the wait needs
+// the dispatcher's word, which leaves vouchMargin early for timers and jitter.
+const doubtShare, vouchMargin = 0.2, 4 * time.Millisecond
 
 // OrderFor returns the order that a decision calls for, which has a Plan or a Book.
 func OrderFor(d *choose.Decision, in *choose.Input, start mono.Time) Order {
@@ -32,6 +39,7 @@ func OrderFor(d *choose.Decision, in *choose.Input, start mono.Time) Order {
 	if d.Expires != 0 {
 		o.Cutoff = min(o.Cutoff, d.Expires)
 	}
+	o.Doubt = o.Cutoff.Add(-scale(d.Cutoff, doubtShare))
 	if d.Plan == nil {
 		o.Plan, o.AskOnly = d.Book, true
 	}
@@ -47,10 +55,10 @@ type Attempt struct {
 	// Verdict is the dispatcher's last word, if it has said one.
 	Verdict pb.Verdict
 
-	opened bool
-	parts  uint32
-	open   int       // parts with no answer
-	called []float64 // the share of each stage
+	opened, vouched bool
+	parts           uint32
+	open            int       // parts with no answer
+	called          []float64 // the share of each stage
 }
 
 // NewAttempt begins an order. The id must be new, and not zero.
@@ -69,6 +77,10 @@ func (a *Attempt) Open(now mono.Time) *pb.FromClient {
 		Plan: a.Plan.Name, Stages: make([]*pb.OrderStage, len(a.Plan.Stages)), Value: a.Value, Size: a.Size,
 		Charge: a.Stake.Charge, Second: a.Stake.Second, SecondCostNs: int64(a.Stake.SecondCost),
 		Sent: int64(a.Line.clock.Least(now)), Cutoff: int64(a.Line.clock.Least(a.Cutoff)), Begun: a.Begun, AskOnly: a.AskOnly,
+	}
+	// An order that begins too late for that word goes without.
+	if a.vouched = a.Doubt.Sub(now) < vouchMargin+a.Line.trip; !a.vouched {
+		m.Order.VouchAt = int64(a.Line.clock.Least(a.Doubt.Add(-vouchMargin)))
 	}
 	for i, st := range a.Plan.Stages {
 		to := &pb.OrderStage{Name: st.Name, Pool: st.Pool, Sharded: st.Sharded, Or: st.Or, OrIsCheaper: st.OrPrice < st.Price, CostNs: int64(st.Cost)}
@@ -95,13 +107,23 @@ func (a *Attempt) Call(now mono.Time, share float64, steps []*pb.Step) *pb.FromC
 	return m
 }
 
-// Hear takes a frame with the attempt's id, and reports whether it answers a part. Any other is the Verdict.
-func (a *Attempt) Hear(m *pb.ToClient) (answer bool) {
-	if a.Verdict = m.Verdict; a.Verdict != pb.Verdict_VERDICT_UNSPECIFIED {
+// Hear takes a frame with the attempt's id, and reports whether the attempt goes on.
+// It then answers a part, unless it only vouches. Otherwise it is the Verdict.
+func (a *Attempt) Hear(m *pb.ToClient) (goesOn bool) {
+	switch a.Verdict = m.Verdict; {
+	case a.Verdict != pb.Verdict_VERDICT_UNSPECIFIED:
 		return false
+	case m.Vouch:
+		a.vouched = true
+	default:
+		a.open--
 	}
-	a.open--
 	return true
+}
+
+// Doubtful reports whether a finished baseline should be held no longer.
+func (a *Attempt) Doubtful(now mono.Time) bool {
+	return now >= a.Doubt && a.opened && !a.vouched && (a.open > 0 || a.AskOnly)
 }
 
 // Missed is how the attempt ended, given that it did not finish.

@@ -340,8 +340,10 @@ type Order struct {
 	// The request is held out, and only asks whether it would be admitted.
 	AskOnly bool `protobuf:"varint,10,opt,name=ask_only,json=askOnly,proto3" json:"ask_only,omitempty"`
 	// The net worth of the request's second choice, if it has one, and the CPU time that that takes.
-	Second        float64 `protobuf:"fixed64,11,opt,name=second,proto3" json:"second,omitempty"`
-	SecondCostNs  int64   `protobuf:"varint,12,opt,name=second_cost_ns,json=secondCostNs,proto3" json:"second_cost_ns,omitempty"`
+	Second       float64 `protobuf:"fixed64,11,opt,name=second,proto3" json:"second,omitempty"`
+	SecondCostNs int64   `protobuf:"varint,12,opt,name=second_cost_ns,json=secondCostNs,proto3" json:"second_cost_ns,omitempty"`
+	// When to say that the plan is still under way, if it is. Zero is never.
+	VouchAt       int64 `protobuf:"varint,13,opt,name=vouch_at,json=vouchAt,proto3" json:"vouch_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,6 +458,13 @@ func (x *Order) GetSecond() float64 {
 func (x *Order) GetSecondCostNs() int64 {
 	if x != nil {
 		return x.SecondCostNs
+	}
+	return 0
+}
+
+func (x *Order) GetVouchAt() int64 {
+	if x != nil {
+		return x.VouchAt
 	}
 	return 0
 }
@@ -815,7 +824,9 @@ type ToClient struct {
 	Replies [][]byte `protobuf:"bytes,6,rep,name=replies,proto3" json:"replies,omitempty"`
 	Gates   []uint64 `protobuf:"fixed64,7,rep,packed,name=gates,proto3" json:"gates,omitempty"`
 	// The round trip to this client.
-	TripNs        int64 `protobuf:"varint,8,opt,name=trip_ns,json=tripNs,proto3" json:"trip_ns,omitempty"`
+	TripNs int64 `protobuf:"varint,8,opt,name=trip_ns,json=tripNs,proto3" json:"trip_ns,omitempty"`
+	// The order is still under way.
+	Vouch         bool `protobuf:"varint,9,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -904,6 +915,13 @@ func (x *ToClient) GetTripNs() int64 {
 		return x.TripNs
 	}
 	return 0
+}
+
+func (x *ToClient) GetVouch() bool {
+	if x != nil {
+		return x.Vouch
+	}
+	return false
 }
 
 // ToGate holds any of its fields.
@@ -1363,7 +1381,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x04part\x18\x03 \x01(\v2\f.ebb.v1.PartR\x04part\x12\x14\n" +
 	"\x05blame\x18\x04 \x01(\x06R\x05blame\x12\x1a\n" +
 	"\bwithdraw\x18\x05 \x01(\bR\bwithdraw\x12\x12\n" +
-	"\x04ping\x18\x06 \x01(\bR\x04ping\"\xba\x02\n" +
+	"\x04ping\x18\x06 \x01(\bR\x04ping\"\xd5\x02\n" +
 	"\x05Order\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12*\n" +
 	"\x06stages\x18\x02 \x03(\v2\x12.ebb.v1.OrderStageR\x06stages\x12\x14\n" +
@@ -1377,7 +1395,8 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\bask_only\x18\n" +
 	" \x01(\bR\aaskOnly\x12\x16\n" +
 	"\x06second\x18\v \x01(\x01R\x06second\x12$\n" +
-	"\x0esecond_cost_ns\x18\f \x01(\x03R\fsecondCostNs\"\xd7\x01\n" +
+	"\x0esecond_cost_ns\x18\f \x01(\x03R\fsecondCostNs\x12\x19\n" +
+	"\bvouch_at\x18\r \x01(\x03R\avouchAt\"\xd7\x01\n" +
 	"\n" +
 	"OrderStage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1402,7 +1421,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x05Carry\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\rR\x04step\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x05R\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\x05R\x02to\"\xd0\x01\n" +
+	"\x02to\x18\x03 \x01(\x05R\x02to\"\xe6\x01\n" +
 	"\bToClient\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\tR\x06closed\x12\x0e\n" +
@@ -1411,7 +1430,8 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x04part\x18\x05 \x01(\rR\x04part\x12\x18\n" +
 	"\areplies\x18\x06 \x03(\fR\areplies\x12\x14\n" +
 	"\x05gates\x18\a \x03(\x06R\x05gates\x12\x17\n" +
-	"\atrip_ns\x18\b \x01(\x03R\x06tripNs\"i\n" +
+	"\atrip_ns\x18\b \x01(\x03R\x06tripNs\x12\x14\n" +
+	"\x05vouch\x18\t \x01(\bR\x05vouch\"i\n" +
 	"\x06ToGate\x12\x1d\n" +
 	"\x03job\x18\x01 \x01(\v2\v.ebb.v1.JobR\x03job\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\x04R\x06cancel\x12\x14\n" +
