@@ -28,3 +28,19 @@ Both changes were [later replaced](reviewing-the-lab.md) by stricter ones.
 ## In the simulator
 
 Calls that a host had not yet read when it died were never reset (1135). A process that restarted during a stall was not frozen, so leases were rightly renewed in what the checker took for an outage (1604, 1684, 1933).
+
+## With dispatchers' faults
+
+`ebb lab sim steady --random-faults 1000 --seed 930000 --pairs 1 --out DIR` took about 20 minutes on 16 cores of an AMD EPYC VM that had much other work. These figures are from commit df46782.
+
+| Figure | Result |
+|---|---|
+| Schedules that kept every promise | 996 of 1,000. In 36 of them killed clients had more requests in hand than in the controls: 74 in all. |
+| Latency broken | 3 (930494, 930606, 930909). Each kills 30% of the clients while their dispatcher is slow or paused; the last two fail without that too. In the worst window, 4 to 7% of the others' baseline replies were over the limit, where 1% may be. |
+| Decay broken | 1 (930856). A client's cut heals 3.8 s after the relays lost the controllers, and it used the rest of a relay's lease. |
+| Schedules that needed more than one pair | 23 |
+| Worst window's p99, over the control's | 1.097 |
+| Slowest decay, of the 303 other schedules that measured one | 4.31 s |
+| Highest use of the cap | 0.49, so these schedules do not test the cap |
+
+48f09a0 gave a returning client no lease from before its return. [The cutoff's entry](falling-tail.md) has what was done about the other three.

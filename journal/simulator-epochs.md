@@ -26,3 +26,14 @@ The epoch depends on the scenario alone, so the result does not depend on the nu
 The first model guessed 30 µs a call. Its control had a p99 of 44 ms where real processes had 55, and `steady` harvested 0.55 against 0.52 to 0.55.
 Real hosts were 0.667 busy at a nominal 0.60, and parts took 1.12 times their burn on replicas and 1.2 on serving hosts, where they are shorter. A fixed 160 µs a call and 5% of all time fit those three.
 The control's p99 then came out at 55.3 ms, its median at 19.2 against 21, and harvest at 0.515.
+
+## Speed before the dispatcher
+
+On a 32-core AMD EPYC VM that had other work on it, with the memory limit at 10 GiB. The raw files of `mass-reclaim --hosts 3000` took 3 GB.
+
+| Command | Requests in treated runs | Wall time | CPU | Memory |
+|---|---|---|---|---|
+| `steady` | 0.34 million | 8.5 s | 30 s | not measured |
+| `mass-reclaim --hosts 3000` | 57 million | 167 s | 3,500 s | 10.5 GB |
+| `synchronized-raise --hosts 3000 --pairs 1` (50,000 clients) | 18 million | 120 s | 1,400 s | 10.2 GB |
+| `steady --random-faults 250 --pairs 1` | 15 million | 40 to 49 s | 1,000 s | 8.8 GB |

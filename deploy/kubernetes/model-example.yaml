@@ -35,6 +35,7 @@ spec:
             - --backend=http://127.0.0.1:8000
             - --slots=8
             - --health=/healthz
+            # Relays dial this port with extra work. Clients never do.
             - --listen=:7420
             - --advertise=[$(POD_IP)]:7420
             - --http=:7481

@@ -5,7 +5,7 @@ metadata:
   labels: {app.kubernetes.io/name: ebb, app.kubernetes.io/component: relay}
 spec:
   clusterIP: None
-  # Clients and gates choose among the relays by themselves.
+  # Clients and gates choose among the relays by themselves, so they need each pod's own address.
   publishNotReadyAddresses: true
   selector: {app.kubernetes.io/name: ebb, app.kubernetes.io/component: relay}
   ports:
@@ -21,6 +21,7 @@ spec:
   selector:
     matchLabels: {app.kubernetes.io/name: ebb, app.kubernetes.io/component: relay}
 ---
+# Relays carry all extra work, and dial every gate's advertised address: a network policy must allow that.
 # A relay has no disk. The StatefulSet gives each a name, for services that list them one by one.
 apiVersion: apps/v1
 kind: StatefulSet
@@ -69,7 +70,7 @@ spec:
           livenessProbe:
             httpGet: {scheme: HTTPS, port: web, path: /healthz}
           resources:
-            requests: {cpu: "1", memory: 1Gi}
+            requests: {cpu: "2", memory: 1Gi}
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
