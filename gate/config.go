@@ -30,7 +30,7 @@ type Config struct {
 	// Listen is the address for extra work, which never shares baseline's. The
 	// default is a free port on loopback.
 	Listen string
-	// Advertise is the address that clients dial, if it is not the one listened on.
+	// Advertise is the address that relays dial, if it is not the one listened on.
 	Advertise string
 	// Relays are the addresses of Ebb's relays. With none, the gate admits no extra work.
 	Relays    []string
@@ -64,7 +64,7 @@ func (c *Config) validate() error {
 	case max(len(c.Pool), len(c.Shard), len(c.Cell)) > directory.MaxName:
 		return fmt.Errorf("gate: Pool, Shard and Cell must each be at most %d bytes long", directory.MaxName)
 	case c.Advertise == "" && everyInterface(c.Listen):
-		return fmt.Errorf("gate: Listen %s is every interface, so Advertise must say which address clients dial", c.Listen)
+		return fmt.Errorf("gate: Listen %s is every interface, so Advertise must say which address relays dial", c.Listen)
 	case c.Cores < 0 || c.Cores > maxCores:
 		return fmt.Errorf("gate: Cores is %d; it must be from 0 to %d", c.Cores, maxCores)
 	case c.Slots < 0 || c.Slots > maxCores:

@@ -30,7 +30,7 @@ type job struct {
 	sliceStart atomic.Int64 // a mono.Time
 }
 
-// turn is a spell on a core or off it. over is closed when the spell ends.
+// turn is a time on a core or off it. over is closed when it ends.
 type turn struct {
 	running bool
 	over    chan struct{}

@@ -30,7 +30,7 @@ type proxyCmd struct {
 	Relays   []string `name:"relay" env:"EBB_RELAYS" default:"127.0.0.1:7410" placeholder:"ADDR" help:"Relays, separated by commas (default ${default})."`
 
 	Listen    string `default:"127.0.0.1:0" placeholder:"ADDR" help:"Address for extra work (default: a free port on loopback)."`
-	Advertise string `placeholder:"ADDR" help:"What clients dial, if it is not --listen."`
+	Advertise string `placeholder:"ADDR" help:"What relays dial, if it is not --listen."`
 	HTTP      string `default:"127.0.0.1:7481" placeholder:"ADDR" help:"Address for probes, metrics and local calls (default ${default})."`
 
 	Health      string               `help:"HTTP path that must answer 2xx, or gRPC service that must be serving."`

@@ -47,6 +47,23 @@ func TestAStepThatFailsEndsItsPart(t *testing.T) {
 	r.expectNoJobs(replica1, replica2)
 }
 
+func TestOnlyAnOrderStillUnderWayIsVouchedFor(t *testing.T) {
+	for _, answered := range []bool{false, true} {
+		r := newRig(t)
+		o := r.order(on("model"))
+		o.VouchAt = int64(r.time.Add(10 * ms))
+		if r.send(1, o, through(0)); answered {
+			r.report(answer("whole"), replica1, replica2)
+		}
+		if r.wait(9 * ms); r.about(1).GetVouch() {
+			t.Error("it was vouched for early")
+		}
+		if r.wait(2 * ms); r.about(1).GetVouch() == answered {
+			t.Errorf("answered is %v, and the client was last told %v", answered, r.about(1))
+		}
+	}
+}
+
 func TestCallsThatComeLateNeverStart(t *testing.T) {
 	for name, delay := range map[string]func(*rig){
 		"an order held by a cut": func(r *rig) {

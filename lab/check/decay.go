@@ -21,14 +21,14 @@ type decay struct {
 	late    sample
 }
 
-// observe blames work on both its host and, if it has one, its client.
-func (d *decay) observe(w *raw.Work, hasClient bool, outages scenario.Outages) {
+// observe blames work on both its host and, if it has one, the client that served its request.
+func (d *decay) observe(w *raw.Work, served *reply, outages scenario.Outages) {
 	if len(outages) == 0 {
 		return
 	}
 	d.follow(w, w.Host, outages.OfHost)
-	if hasClient {
-		d.follow(w, trace.ClientOf(w.Request), outages.OfClient)
+	if served != nil {
+		d.follow(w, trace.ClientOf(w.Request)+int(served.diverted), outages.OfClient)
 	}
 }
 

@@ -175,6 +175,25 @@ func TestDecayOfOneSideOfAPartition(t *testing.T) {
 	}
 }
 
+func TestDecayIsBlamedOnTheClientThatServed(t *testing.T) {
+	text := strings.Split(story, "events:")[0] + "events: [{at_s: 5, kind: partition, from: [busy], to: [controller], for_s: 7}]"
+	sound := newToy(t, text, 25, 0, raw.Simulated)
+	cut := sound.fleet.Members["busy"]
+	spared := 0
+	for cut.HasClient(spared) {
+		spared++
+	}
+	for server, want := range map[int]report.Status{cut.Clients[0]: report.Broken, spared: report.NotExercised} {
+		y := sound.clone()
+		for i := range y.treated {
+			y.treated[i].Diverted = server - y.treated[i].Client
+		}
+		if r := judge(t, y); r.Promises[report.Decay] != want {
+			t.Errorf("with all requests served by client %d, decay is %s: %s", server, r.Promises[report.Decay], r.Evidence[report.Decay])
+		}
+	}
+}
+
 func TestOnlyALedgerOutOfReachExcusesLateRecords(t *testing.T) {
 	for event, want := range map[string]report.Status{
 		"kind: crash, target: [relay]":                    report.Hold,

@@ -33,6 +33,7 @@ func (m micros) millis() float64 {
 type reply struct {
 	digest         uint64
 	took, lastPart micros
+	diverted       int32
 	plan           scenario.Plan
 	// answered is set if a reply or an error came within the timeout.
 	seen, answered bool
@@ -81,6 +82,7 @@ func (p *pair) readReplies(rows raw.Rows[raw.Request], arm raw.Arm) (*replies, e
 			return
 		}
 		r := reply{seen: true, answered: row.Latency <= timeout, took: never, plan: row.Plan, sentLate: row.SendLag > lagLimit, pickedLate: row.PickupLag > lagLimit}
+		r.diverted = int32(row.Diverted)
 		switch {
 		case !r.answered:
 			p.unanswered(&rs.failures, i, true)

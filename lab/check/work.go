@@ -45,7 +45,11 @@ func (p *pair) readWorkOf(h *half, watched []watchedGroup) error {
 		case w.Host < 0 || w.Host >= len(p.fleet.Hosts) || w.Plan == scenario.Baseline || w.CPU < 0 || w.Candidates < 0:
 			foreign.note("%+v", *w)
 		default:
-			p.decay.observe(w, i >= 0, h.outages)
+			var served *reply
+			if i >= 0 {
+				served = &p.treated.rows[i]
+			}
+			p.decay.observe(w, served, h.outages)
 			draws.observe(w)
 			p.charge(w, i, watched)
 		}

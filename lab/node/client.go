@@ -30,6 +30,7 @@ type Env struct {
 
 // client is one front end, with its own SDK instance, lease and connections.
 type client struct {
+	id  int
 	sdk *ebb.Client
 	// frontend is nil for an idle client.
 	frontend *lanternfeed.Frontend
@@ -41,7 +42,7 @@ type client struct {
 
 func (n *node) newClient(id int, strategies Strategies) (c *client, err error) {
 	cell := &n.fleet.Cells[n.fleet.ClientCell(id)]
-	c = &client{serving: cell.Serving}
+	c = &client{id: id, serving: cell.Serving}
 	env := Env{
 		Strategy: n.Strategy, Client: id, Fleet: n.fleet, Gateways: n.Gateways,
 		Serving: n.baselineAddrs(cell.Serving), Features: n.baselineAddrs(cell.Feature), Replicas: n.baselineAddrs(cell.Opportunistic),

@@ -148,6 +148,7 @@ func (p *clients) serve(order load.Order) {
 		}
 	} else { // Its own client's process is restarting.
 		c = p.active[r.Client%len(p.active)]
+		row.Diverted = c.id - r.Client
 	}
 	w := &witness{barred: p.InterleavedAs != "" && !raw.Treats(p.InterleavedAs, true, r.At), cutoff: r.Deadline}
 	if p.doomed {

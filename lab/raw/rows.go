@@ -43,6 +43,8 @@ type Request struct {
 	// SendLag is how long after Scheduled the load generator sent the request, and
 	// PickupLag how much longer the client took to begin it.
 	SendLag, PickupLag time.Duration
+	// Diverted is the number of the client that served it, less Client. It is 0 unless that one was away.
+	Diverted int
 }
 
 // NewRequest starts the row of a successful reply to r.
@@ -68,6 +70,7 @@ var Requests = &Table[Request]{name: "requests", columns: []column[Request]{
 	micros("last_part_us", func(r *Request) *time.Duration { return &r.LastPart }),
 	micros("send_lag_us", func(r *Request) *time.Duration { return &r.SendLag }),
 	micros("pickup_lag_us", func(r *Request) *time.Duration { return &r.PickupLag }),
+	optional(integer("diverted", func(r *Request) *int { return &r.Diverted })),
 }}
 
 // Work is one piece of extra work as the worker saw it, finished or not.

@@ -99,7 +99,7 @@ func (p *plan) describe() raw.Run {
 	}
 	note(!p.many() || p.cores.crowded, p.cores.String())
 	note(p.many(), fmt.Sprintf("Run on %d machines: %s. Times between machines are only as good as their clocks.", len(p.Machines.Addrs), p.whoRunsWhat()))
-	note(p.Machines.WholeCells, "Each cell is on one machine, so only the control plane's traffic crosses the network.")
+	note(p.Machines.WholeCells, "Each cell is on one machine, so baseline does not cross the network. Extra work does, through the relays.")
 	note(p.LeastLoaded, "Baseline is routed to the less loaded of two hosts.")
 	note(p.GRPC, "Baseline travels over grpc-go.")
 	note(p.NoDetection, "Failure detection is switched off.")

@@ -150,7 +150,7 @@ func (r *request) finish(ending choose.Reason) raw.Request {
 		c.requests--
 	}
 	row := raw.NewRequest(c.cell.fleet.Scenario, &r.Request)
-	row.Latency, row.Reason = c.now.Sub(r.start()), ending.String()
+	row.Latency, row.Reason, row.Diverted = c.now.Sub(r.start()), ending.String(), c.number-r.Client
 	if r.attempt != nil {
 		row.Plan = r.attempt.plan
 	}

@@ -43,6 +43,28 @@ func TestAnOrderIsSentOnceAndWithdrawnOnlyIfWorkIsLeft(t *testing.T) {
 	}
 }
 
+func TestTheEndOfTheWaitNeedsTheDispatchersWord(t *testing.T) {
+	order := OrderFor(&choose.Decision{Plan: onePart, Cutoff: 50 * ms}, &choose.Input{}, start)
+	for name, c := range map[string]struct {
+		sent     time.Duration
+		heard    *pb.ToClient
+		doubtful bool
+	}{
+		"silence":             {0, nil, true},
+		"its word":            {0, &pb.ToClient{Vouch: true}, false},
+		"the answer":          {0, &pb.ToClient{}, false},
+		"too late for a word": {38 * ms, nil, false},
+	} {
+		a := NewAttempt(order, 1, &Line{})
+		if a.Call(start.Add(c.sent), 1, []*pb.Step{{}}); c.heard != nil && !a.Hear(c.heard) {
+			t.Errorf("%s ended the attempt", name)
+		}
+		if early, late := a.Doubtful(start.Add(39*ms)), a.Doubtful(start.Add(41*ms)); early || late != c.doubtful {
+			t.Errorf("with %s, doubtful is %v after 39 ms and %v after 41", name, early, late)
+		}
+	}
+}
+
 func TestOnlyABusyOrSwitchVerdictLeadsToASecondChoice(t *testing.T) {
 	for _, verdict := range []pb.Verdict{pb.Verdict_VERDICT_UNSPECIFIED, pb.Verdict_VERDICT_NO_HOST, pb.Verdict_VERDICT_DROPPED, 99} {
 		a, d := begin(), choose.Decision{Plan: onePart, Book: onePart}

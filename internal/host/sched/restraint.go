@@ -29,14 +29,14 @@ func (b *budget) allows(committed bool) bool {
 	return b.unlimited || b.balance > 0 || committed && b.balance > -b.burst
 }
 
-// quiet is the random schedule of spells with no extra work.
+// quiet is the random schedule of periods with no extra work.
 type quiet struct {
 	on    bool
 	until mono.Time
 }
 
 func (q *quiet) plan(now mono.Time, r *rand.Rand) {
-	q.on, q.until = false, now.Add(time.Duration(r.ExpFloat64()*float64(quietSpell)/quietShare))
+	q.on, q.until = false, now.Add(time.Duration(r.ExpFloat64()*float64(quietPeriod)/quietShare))
 }
 
 // advance returns the time of the next change.
@@ -46,7 +46,7 @@ func (q *quiet) advance(now mono.Time, servesBaseline bool, r *rand.Rand) mono.T
 	case q.on || !servesBaseline:
 		q.plan(now, r)
 	default:
-		q.on, q.until = true, now.Add(quietSpell)
+		q.on, q.until = true, now.Add(quietPeriod)
 	}
 	return q.until
 }

@@ -5,8 +5,8 @@ import "time"
 // MaxHeld limits the jobs that a gate holds for each core. Past it, the one of least value goes.
 const MaxHeld = 256
 
-// HeapEvery is how often Heap is due. A quiet spell holds one whole interval.
-const HeapEvery = quietSpell / 2
+// HeapEvery is how often Heap is due. A quiet period holds one whole interval.
+const HeapEvery = quietPeriod / 2
 
 // maxWindow bounds every time that a client states, so that none can pin memory.
 const maxWindow = time.Minute
@@ -43,10 +43,10 @@ const (
 	// Under fullHeadroom a host takes no extra work, until it has roomyHeadroom.
 	fullHeadroom, roomyHeadroom = 0.2, 0.25
 
-	// A host with baseline on it is quiet for quietShare of the time, in spells
+	// A host with baseline on it is quiet for quietShare of the time, in periods
 	// long enough for baseline's queue to forget the extra work before them.
 	quietShare = 0.025
-	quietSpell = 200 * time.Millisecond
+	quietPeriod = 200 * time.Millisecond
 
 	// A gate rests when more than about a quarter of its answers are of no use.
 	// Otherwise a gate that fails fast is always the first to be free.
