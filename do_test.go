@@ -207,6 +207,10 @@ func TestANilClientIsOff(t *testing.T) {
 	if !c.Stats().Off {
 		t.Error("Stats says that it is on")
 	}
+	sound := ebbtest.Enhanced(t, "better", slowStages{})
+	expectFailure(t, do(t, sound, func(ctx context.Context) (string, error) {
+		return "more", sound.Forward(ebb.Hop{Pool: "next", Shard: "\xff"}).Invoke(ctx, "/a/b", nil, nil)
+	}), "UTF-8")
 	if err := c.Forward(ebb.Hop{Pool: "next"}).Invoke(t.Context(), "/a/b", nil, nil); err == nil {
 		t.Error("a call was forwarded")
 	}

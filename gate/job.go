@@ -108,6 +108,14 @@ type due struct {
 
 func (d due) Deadline() (time.Time, bool) { return d.at, true }
 
+func (d due) Err() error {
+	err := d.Context.Err()
+	if err != nil && !time.Now().Before(d.at) {
+		return context.DeadlineExceeded
+	}
+	return err
+}
+
 func (j *job) finish(answer *pb.LaneReply) {
 	reply, ok := lanewire.EncodeReply(answer)
 	slice := j.endSlice(mono.Now())

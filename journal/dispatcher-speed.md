@@ -64,3 +64,5 @@ their writes 4% and their reads 3%. The lab's recording of outcomes takes 7%, a 
 Direct calls win at every size, but these have no scheduler. To be bound late, one would first ask the dispatcher for a host, which is a whole round trip of small frames:
 0.4 ms or more on loopback, and the network's besides. So passing the payload wins at 2 KB, is about even at 64 KB on loopback, and loses at 1 MB unless the round trip is over 2 ms.
 That is an estimate from these figures, since no such protocol was built. Payloads go through the dispatcher.
+
+The SDK's own connection is watched again. With unwatched reads, a plan that computes after its answer could keep baseline's answer unread until the next timer.

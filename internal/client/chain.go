@@ -54,6 +54,9 @@ func carryOf(earlier []Step, step Step, name string) (*pb.Carry, error) {
 	if to == nil || step.In.ProtoReflect().Has(to) {
 		return nil, fmt.Errorf("ebb: the request to %s has no unset field %q to carry into", step.Method, name)
 	}
+	if to.Kind() == protoreflect.GroupKind {
+		return nil, fmt.Errorf("ebb: %s is encoded as a group, which cannot be carried", to.FullName())
+	}
 	for i, e := range slices.Backward(earlier) {
 		if from := fieldsOf(e.Out).ByName(to.Name()); from == nil {
 			continue
@@ -70,5 +73,6 @@ func sameType(a, b protoreflect.FieldDescriptor) bool {
 	if a.IsMap() && b.IsMap() {
 		return sameType(a.MapKey(), b.MapKey()) && sameType(a.MapValue(), b.MapValue())
 	}
-	return a.Kind() == b.Kind() && a.IsList() == b.IsList() && a.Message() == b.Message() && a.Enum() == b.Enum()
+	return a.Kind() == b.Kind() && a.IsList() == b.IsList() &&
+		(a.Message() == nil || a.Message().FullName() == b.Message().FullName()) && (a.Enum() == nil || a.Enum().FullName() == b.Enum().FullName())
 }

@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"time"
+	"unicode/utf8"
 
 	"google.golang.org/grpc"
 
@@ -36,6 +38,9 @@ func (f forwardConn) Invoke(ctx context.Context, method string, in, out any, opt
 	mark, ok := extra.From(ctx)
 	if !ok {
 		return errOutsidePlan
+	}
+	if !utf8.ValidString(f.hop.Pool) || !utf8.ValidString(f.hop.Shard) { // It could not be encoded, which would cost the whole connection.
+		return fmt.Errorf("ebb: a Hop's Pool and Shard must be UTF-8, not %.40q and %.40q", f.hop.Pool, f.hop.Shard)
 	}
 	stage := choose.Stage{Name: f.hop.Pool, Pool: f.hop.Pool, Sharded: f.hop.Shard != "", Cost: f.hop.Cost}
 	a := f.client.newAttempt(ctx, place.Order{

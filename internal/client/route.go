@@ -129,7 +129,6 @@ func (r *route) converse(ctx context.Context, l *place.Line, out *link.Queue) er
 	if err != nil {
 		return err
 	}
-	transport.Unwatch(conn) // An attempt has a timer, and so can be preempted by its cutoff.
 	// The writer lets every goroutine that can run go first: baseline's call leaves sooner, and a plan's parts leave together.
 	return link.Converse(ctx, link.New(conn, lanewire.MaxDispatchFrame), out, runtime.Gosched, lanewire.ToClient, func(m *pb.ToClient) error {
 		var judged *attempt

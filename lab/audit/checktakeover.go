@@ -35,7 +35,6 @@ func (l limits) takeover(h history) finding {
 	f := finding{promise: "takeover"}
 	stops := all(h, func(p *process) []span { return p.stops })
 	losses := slices.Sorted(slices.Values(all(h, func(p *process) []instant { return p.losses })))
-	losses = slices.CompactFunc(losses, func(a, b instant) bool { return a.sub(b).Abs() < lostAfter })
 	replicas := slices.DeleteFunc(slices.Clone(h), func(p *process) bool {
 		return !slices.ContainsFunc(p.runs, func(r run) bool { return r.Stage == "score" })
 	})

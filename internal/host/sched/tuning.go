@@ -45,7 +45,7 @@ const (
 
 	// A host with baseline on it is quiet for quietShare of the time, in periods
 	// long enough for baseline's queue to forget the extra work before them.
-	quietShare = 0.025
+	quietShare  = 0.025
 	quietPeriod = 200 * time.Millisecond
 
 	// A gate rests when more than about a quarter of its answers are of no use.

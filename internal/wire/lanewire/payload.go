@@ -98,6 +98,9 @@ func decompress(b []byte, compressor string, limit int) ([]byte, error) {
 		}
 		r, err := c.Decompress(bytes.NewReader(b))
 		if err == nil {
+			if closer, ok := r.(io.Closer); ok {
+				defer closer.Close()
+			}
 			b, err = io.ReadAll(io.LimitReader(r, int64(limit)+1))
 		}
 		if err != nil {
