@@ -1,8 +1,52 @@
 # Running on many machines
 
-The figures of each run are in [sizing](../docs/sizing.md). This is how the runs were laid out, and what they did and did not explain.
+[Sizing](../docs/sizing.md) has today's figures. This is how the runs were laid out, and what they did and did not explain: first with the dispatcher, at 08067bd, and then with the tickets before it.
 
-## The problem
+## With the dispatcher
+
+### A stall every 2 s
+
+To save time, four experiments shared one network of 249 VMs. That was a mistake. On the rigs of 2-core machines, mean latency nearly doubled for 0.1 to 0.3 s in every 2 s, in controls too.
+It came at the same instant of the wall clock in two rigs that shared no machine, whenever their runs began, so it is not Ebb's or the lab's. The likeliest cause is the tunnels checking every peer. STALL
+
+The interleaved run of `steady` was to follow on the same machines. A period of 2 s falls in the same slices throughout a half, so that run was called off before it began.
+It ran on 27 new machines in a network of their own. So it cannot be the ordinary run's companion, and that run's failure stands. Of the other conditions, two were met, and "it does not repeat" was waived because the null run repeats too.
+The null run also timed out 8 requests on one serving host, whose core was full for 4 s. That machine was not replaced, because the ordinary run had begun by then. It timed out none.
+
+Machines were chosen beforehand by the stalls that each showed in 5 s of spinning: the best 25 of 189 for `steady`, and the last 8 unused.
+
+### Timed hosts need room
+
+Each row is `lab/soak/full-size.yaml` with one relay killed, on 8-core VMs. Unless it says otherwise, it is one pair of the first 26 s. Harvest is with the latency gate ignored.
+
+| Layout | Hosts on a machine | p99 ratio | p50 ratio, nothing attempted | Harvest | Latency |
+|---|---|---|---|---|---|
+| `--hosts 100 --whole-cells`, all 62 s | 25, on 3 cores, beside their clients | 1.50 | 1.19 | 0.08 | broken |
+| `--hosts 25 --whole-cells`, moved to other cores in four ways | 25, on 4 to 7 cores | 1.22 to 1.33 | 1.24 to 1.26 | 0.26 to 0.33 | inconclusive |
+| `--hosts 75 --cells 4 --whole-cells` | 19, on 3 cores | 1.21 | 1.20 | 0.36 | broken |
+| The same on 4 cores, kept awake | 19 | 1.20 | 1.19 | 0.26 | inconclusive |
+| `--hosts 50 --cells 4 --whole-cells` | 12 or 13, on 4 cores | 1.10 | 1.10 | 0.45 | broken |
+| `--hosts 50 --split 1,1,2,1` | 20, with no clients | 1.18 | 1.28 | 0.38 | inconclusive |
+| `--hosts 25 --split 2,1,1,1` | 20, with no clients | 1.19 | 1.27 | 0.52 | broken |
+| `--hosts 25 --split 1,1,2,1` | 10, with no clients | 1.03 | 1.00 | 0.45 | inconclusive |
+| The same, two pairs of all 62 s | 10 | 1.06 | 1.07 | 0.47 | inconclusive |
+
+One more, `--hosts 25 --whole-cells`, was stopped in its first pair, when attempts had fallen to 2% as in the first row. In the last row, deep attempts rose 1.29 times after the notice, and calls to reserved hosts 0.92 and 1.41 times.
+
+We guessed that the hosts had too few cores, but giving them seven changed nothing. The harm follows the number of hosts on a VM, and we did not find what they share. Ebb sees it and cuts extra work, as it should.
+At 10 hosts a VM, 3,000 take about 3,700 cores with their clients and relays, and we could have 2,048. So the choice was under half the size, or the full size on a layout known to break the latency promise. We ran the full size.
+
+### The hot shard again
+
+`bottleneck-shift` at 150 hosts, each on a machine of its own, timed out nothing in three pairs. While the shard was hot, its six hosts used 86 to 93% of their cores in both halves, and extra work had at most 0.4% of one and under 0.05% of the rest.
+The cores had 1.5 to 11% idle. The longest queues, of 205 and 155 goroutines against about 100, were on cores with under 3% idle, from which the hypervisor took 1.2 to 1.7%. A control's worst was 139, on such a core too.
+
+That fits [the earlier guess](#the-failure-in-bottleneck-shift): this scenario leaves a few percent of a core, and whatever takes it makes a queue. It is still not proof of what happened at 200 hosts, and there is no test for it.
+The treated half's p99 was the worse in two of the three pairs, by up to 290 ms against 110 in a 5 s bin, so the neighbours' extra work may still take some of that margin.
+
+## With tickets
+
+### The problem
 
 The first run across machines, at only 25 hosts, had a p99 of 1.18 times the control's, where one machine gives about 1.01. Requests that attempted nothing were slower too.
 The VMs are joined by tunnels that run on their own cores, at about 30 µs a packet, and other tenants take up to 20% of some of them.
@@ -24,7 +68,7 @@ and timed hosts share real cores. With 15 timed hosts on a machine, and not 25, 
 The lesson for the design stands either way. The harm test compares a gate with its own quiet spells, so it cannot see harm that is done elsewhere, and the cutoff then follows the inflated p99 upwards.
 That led to [quiet spells for the whole fleet](quiet-periods.md).
 
-## The layout
+### The layout
 
 | Option | For 3,000 hosts | |
 |---|---|---|
@@ -34,7 +78,7 @@ That led to [quiet spells for the whole fleet](quiet-periods.md).
 The second keeps what is new at that size, which is one control plane and one ledger under every client. It gives up real distance between clients and hosts.
 The default layout counts only CPU, so `--split` was added to give clients more machines.
 
-## The failure in `bottleneck-shift`
+### The failure in `bottleneck-shift`
 
 At 200 hosts, 1,558 requests timed out while one shard was hot, against none in the control. The scenario puts that shard at 76% of a core, and calls cost enough more on these VMs to make it 83 to 90%.
 Ebb had left those hosts: extra work took at most 0.2% of each. The two that fell behind were 84% busy with 600 calls waiting, so something else had the rest of their cores, and their VMs reported almost no stolen time.
@@ -59,7 +103,7 @@ So the guess holds up: a neighbour's extra traffic took the last few percent of 
 The guard did not help. Only two hosts' requests were hurt, and a queue of 300 ms does not drain in a spell of 200. It even raised its limit meanwhile.
 Hosts that share a machine need their cores kept from its networking.
 
-## News that outlasts its budget
+### News that outlasts its budget
 
 A relay may push 8 times to each client. At 2,500 hosts the first client heard of a frozen replica within 131 ms at p99, and 95% of the others within 134 ms more, but the last few waited for a renewal.
 The likely cause: the machines' clocks spread the loss over more than 100 ms, and passes 6 ms apart used up the budget before it ended.
@@ -71,7 +115,7 @@ The likely cause: the machines' clocks spread the loss over more than 100 ms, an
 
 The simulator had shown the same, as 451 ms to shed in `mass-reclaim` at 3,000 hosts, for a different reason: its own copy of the gap was 5 µs a peer. It now calls the relay's, and gave 83 ms before the doubling was added.
 
-## Calls to reserved hosts when the replicas go
+### Calls to reserved hosts when the replicas go
 
 They rose by 22 to 38% at 2,500 hosts, although no request changed its plan. The simulator's logs of work gave three causes, for the second after a loss:
 
@@ -84,10 +128,107 @@ They rose by 22 to 38% at 2,500 hosts, although no request changed its plan. The
 Clients held their asking flat, but not how much of it was served. They now leave some of those plans out for as long as substitution is held back.
 At 150 hosts the calls were then 0.70, 0.91 and 1.01 times as many, but the guard had cut extra work too, so the two are not separated.
 
-## The runs with quiet spells
+### The runs with quiet spells
 
 We meant to repeat all four scenarios at 200 hosts. Only 29 of 40 machines started, so three ran at 150, and `synchronized-raise` did not run.
 A run at 25 hosts without spells was stopped unfinished, since the one with them had cut nothing and so already showed that case.
 
 We expected the guard to keep the promise once it had acted. It brought a steady excess of 20 to 40% down to between 3 and 13%, but no run passed.
 The first 10 s count, a hot shard is beyond it, and on these VMs two runs a few minutes apart differ by about as much as the promise allows.
+
+## The figures with tickets
+
+At 2,500 hosts, 8,333 clients and 148,000 outcomes/s, 16 relays used 9.1 cores, the controllers 0.7 and the ledger 4.7. Front ends used 161 cores, against 72 without extra work.
+
+### Many machines
+
+The machines were 8-core AMD EPYC VMs, 2 to 4 ms apart by round trip, joined by tunnels that use the VMs' own cores. Some lost over 10% of their CPU time to other tenants,
+and their clocks differ by tens of milliseconds, which blurs the time to shed. The control's own p99 moves by 20% or more within a run.
+Purity, durability and the cap held in every run. Each is `ebb lab run SCENARIO --pairs 1` in the [many-machine mode](../docs/rig.md#many-machines).
+
+#### With quiet periods
+
+No request failed in these. A broken promise scores a harvest of 0, so harvest is given with that gate ignored. Ratios are to the control.
+
+| Scenario | Size and layout | Latency | p99: whole run, worst window | p99 after the first 10 s | p50, nothing attempted | Harvest |
+|---|---|---|---|---|---|---|
+| `steady --duration 50` | `--hosts 25 --split 1,1,3,1`, burn | **broken** | 1.10, 2.73 | 0.83 to 1.31 in 5 s bins | 1.13 | 0.51 |
+| the same | `--hosts 50 --work timed --split 1,1,3,1` | inconclusive, for lag | 1.27 | 0.86 to 1.13 in 5 s bins | 1.04 | 0.19 |
+| the same, built without quiet periods | the same | inconclusive, for lag | 1.35 | 1.21 to 1.41 in 5 s bins | 1.33 | 0.48 |
+| `bottleneck-shift` | `--hosts 150 --split 1,5,18,5`, burn | **broken** | 2.20, 5.43 | 1.04 until the shard is hot | 1.04 | 0.15 |
+| `mass-stall` | the same | **broken** | 1.05, 1.23 | 1.03 | 1.07 | 0.18 |
+| `mass-reclaim` | the same | **broken** | 1.16, 1.36 | 1.13 | 1.12 | 0.20 |
+
+- At 50 and 150 hosts, extra work was cut within the first 10 s, from about 40% of requests to about 10%. At 25 hosts the harm was too slight to find, and nothing was cut.
+- In `mass-reclaim`, requests were about as slow with extra work on 2% of them as on 11%, so the machines may have drifted between the two runs. One pair cannot tell.
+- In `bottleneck-shift`, Ebb left the hot shard, but its cores were 87 to 99% busy in both runs, and shared with the VMs' networking. See [above](#the-failure-in-bottleneck-shift).
+- In the second after all replicas went, extra calls to reserved hosts were 0.70, 0.91 and 1.01 times those of the 5 s before. Clients shed the replicas in 101 and 107 ms.
+- Every check but those on harvest was met. `synchronized-raise` was not run.
+
+#### Larger, without quiet periods
+
+These are from an older build, which also did not hold reserved plans back after a loss. In every run the control itself lagged, so the latency verdict is **inconclusive**.
+
+| Scenario | Size and layout | Failed requests | p99, ms: treated, control | Harvest | Shed, ms |
+|---|---|---|---|---|---|
+| `mass-stall` | `--hosts 200 --split 1,5,23,6`, burn | 0 of 0.90 million | 128, 92 | 0.29 | 143 |
+| `mass-reclaim` | `--hosts 200 --split 3,12,26,6`, burn | 0 of 1.26 million | 125, 88 | 0.35 | 141 |
+| `bottleneck-shift` | the same | **1,558 of 0.88 million: a fail** | 930, 63 | 0 | |
+| `synchronized-raise` | `--hosts 200 --split 2,12,26,6`, burn | 0 of 1.22 million | 68, 61 | 0.40 | |
+| `steady --duration 34`, with the replicas' 6 machines cut off by the network for 8 s | the same | 0 of 0.41 million | 129, 82 | 0.29 | |
+| `mass-reclaim --duration 70` | `--hosts 625 --work timed --whole-cells`, 35 machines | 0 of 2.6 million | 143, 51 | 0.39 | 116 |
+| `lab/soak/vanish-and-stall.yaml` | `--hosts 2500 --work timed --whole-cells`, 122 machines (21 of the control plane's had 4 cores) | 0 of 10.5 million | 103, 50 | 0.40 | 473 |
+
+- In `bottleneck-shift`, requests timed out on the hot shard. Its hosts were 83 to 90% busy in both arms, and extra work took at most 0.2% of any of them. The cause is not proven; see [above](#the-failure-in-bottleneck-shift).
+- In `synchronized-raise`, with 3,335 clients, overshoot was 1.05 and 1.03, and decay 4.3 s.
+- During the real cut, p99 in 2 s bins stayed between 104 and 119 ms, against 112 to 133 ms in the 6 s before it.
+- `mass-reclaim` at 200 hosts also missed two checks: 5 attempts came after the notice, and deep attempts rose 1.30 times in the second after it.
+- **Calls to reserved hosts rise when the replicas go.** At 2,500 hosts, the extra calls that they ran rose by 22% in the second after the kill, and by 37 to 38% after the stall and the silent loss.
+  That is 3 to 6% of all their calls. Deep attempts rose 1.08, 1.26 and 1.29 times. In the simulator at 25 hosts, those extra calls rise by 13% in `mass-stall`.
+- At 2,500 hosts, news reached half the clients in 50 ms after the kill and 99% in 123 ms. After a stall it was 123 and 406 ms. Pushes have been [paced further](../docs/protocol.md#news-of-gates) since, and that has not been measured on real machines.
+- No run had 1 ms between zones, since these machines are further apart than that.
+- 3,000 hosts need 120 machines for the cells alone, and only 101 of 8 cores could be had.
+
+### Simulated
+
+`ebb lab sim SCENARIO --hosts 3000 --pairs 1 --no-more-pairs` on one 8-core AMD EPYC VM, beside three pairs at 25 hosts from the same build. All pass.
+That build is older than the latest tuning, so read the harvests against each other.
+
+| Scenario | Time, s | Memory, GB | Worst window's p99 ratio | Harvest at 3,000 | At 25 |
+|---|---|---|---|---|---|
+| `steady` | 170 | 9.1 | 1.019 | 0.636 | 0.599 |
+| `off-peak` | 192 | 7.0 | 1.019 | 0.578 | 0.562 |
+| `mass-reclaim` | 225 | 12.2 | 1.023 | 0.540 | 0.505 |
+| `mass-stall` | 155 | 9.1 | 1.019 | 0.525 | 0.508 |
+| `bottleneck-shift` | 215 | 9.1 | 1.020 | 0.440 | 0.416 |
+| `synchronized-raise` | 208 | 12.0 | 1.017 | 0.608 | 0.576 |
+| `controller-loss` | 224 | 12.0 | 1.022 | 0.531 | 0.517 |
+| `gray-failures` | 222 | 10.9 | 1.031 | 0.535 | 0.487 |
+| `ledger-faults` | 292 | 11.1 | 1.019 | 0.641 | 0.609 |
+| `tight-cap` | 138 | 6.1 | 1.006 | 0.781 | 0.758 |
+| `value-drift` | 337 | 12.8 | 1.020 | 0.685 | 0.619 |
+
+The first five miss their `harvest_min` at both sizes, and `gray-failures` at 25. For `steady` at 25 hosts, the simulator gives a harvest of 0.599 and a p99 of 55.9 ms,
+and the real rig with a slightly later build 0.643 and 52.2 ms. Its clients had unlimited CPU, so these runs cannot show a shortage of it.
+
+### Ten minutes of a fault
+
+`ebb lab run lab/soak/FILE --pairs 1 --no-more-pairs`. The first ran with `--hosts 15 --work timed` on one 8-core VM, and the second on the standard rig at c356533. Figures are the most that any process of the kind had in `nodes.csv.gz`,
+in the fault's first minute and then its last.
+
+| Fault | Process | Heap, MiB | Goroutines | Open files |
+|---|---|---|---|---|
+| `replicas-stopped.yaml` | 25 clients | 6, 6 | 786, 656 | 634, 634 |
+| | Serving host | 1, 1 | 115, 113 | 114, 114 |
+| | Relay | 1, 2 | 79, 80 | 50, 51 |
+| | Controller | 10, 8 | 67, 67 | 27, 27 |
+| `ledger-down.yaml` | 28 clients | 14, 14 | 3,129, 3,139 | 1,300, 1,300 |
+| | Serving host | 2, 2 | 184, 181 | 180, 180 |
+| | Relay | 5, 4 | 108, 108 | 76, 76 |
+| | Controller | 10, 9 | 71, 71 | 27, 27 |
+
+No request failed in either run. With the replicas stopped, p99 was 1.03 times the control's, with a worst window of 1.25, and the verdict on latency inconclusive for lag.
+
+With the ledger down, all 999,918 outcomes were acknowledged, none over 30 s after its return. p99 was 0.96 times the control's.
+While [the backlog](../docs/value.md#recording-outcomes) cleared, one window reached 1.12, with 1.4% of baseline replies over the limit. That is **inconclusive** on one pair.
+After an outage of one minute (`lab/soak/ledger-returns.yaml --pairs 2`, at cb248c1) the promise holds, with a worst window of 1.06.

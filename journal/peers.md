@@ -75,10 +75,37 @@ The ablations ran on the dispatcher at 9449c75, on the same rigs, as did that ea
 
 Half of the windows in Ebb's runs were void. Its pairs of `steady` gave 0.24 and 0.20 where the control plane had 2 cores, and 0.51 where it had 3. In both scenarios, over half of its heavy attempts were refused or late, against a sixth of `no-controller`'s.
 
+## Against the finished dispatcher
+
+At 08067bd, on six such rigs, with 8 cores each for the clients and for the control plane or the gateway. All four entries ran each pair on the same machines, and Ebb shared its controls with the ablation.
+They were part of a network that [stalled every 2 s](at-scale.md#a-stall-every-2-s), though that was not looked for on these machines. The cells are as above, from three pairs.
+
+| Entry | `steady` | `deep-rich` | `mass-reclaim` | `bottleneck-shift` | Mean | Mean, a failure counting 0 |
+|---|---|---|---|---|---|---|
+| Ebb | 0.508 fail 1.23 | 0.422 ? 1.12 | 0.342 ? 1.23 | 0.431 ? 1.72 | 0.426 | 0.299 |
+| `no-controller` | 0.577 fail 1.14 | 0.452 ? 1.01 | 0.504 ? 1.10 | 0.427 ? 1.06 | 0.490 | 0.346 |
+| `priority-gateway` | 0.583 fail 1.12 | 0.409 ? 1.11 | 0.450 ? 1.15 | 0.389 ? 1.20 | 0.458 | 0.312 |
+| `concurrency-limits` | 0.556 fail 1.13 | 0.423 ? 1.09 | 0.432 fail 1.13 | 0.385 ? 1.21 | 0.449 | 0.202 |
+
+`concurrency-limits` failed 5 requests in `mass-reclaim`; its cell is the mean of its pairs. Every other failure is on latency, and no entry passed anything.
+
+**Ebb has 0.93 times the best peer's harvest and 0.87 times the ablation's, or 0.96 and 0.86 with failures counting 0. The aims were 2 and 1.25.**
+
+| Pairs | Ebb | `no-controller` |
+|---|---|---|
+| `steady` | 0.611, 0.283, 0.630 | 0.573, 0.572, 0.584 |
+| `deep-rich` | 0.493, 0.494, 0.280 | 0.482, 0.448, 0.428 |
+| `mass-reclaim` | 0.372, 0.288, 0.367 | 0.505, 0.504, 0.504 |
+| `bottleneck-shift` | 0.482, 0.430, 0.382 | 0.454, 0.410, 0.416 |
+
+In six pairs Ebb is 2 to 10% ahead of the ablation. In the other six its attempts fell during the run, to as little as 7% of requests where the ablation kept 31 to 44%. That is how its limiter cuts for harm, and no other entry has one.
+The cuts bought no better latency: requests that attempted nothing were 1.05 to 1.19 times the control's under Ebb, 0.95 to 1.02 under the ablation, and 1.11 to 1.19 under the peers.
+Only Ebb records outcomes, and its front ends used 1.4 to 1.8 times the control's CPU, against 1.2 to 1.4 for the ablation. Whether that is the harm that it found was not tested, and is the next thing to try.
+
 ## What is weak, and wrong guesses
 
 - The settings were chosen where latency could hardly be judged. On a quiet machine a peer may need a shorter wait, less deep work or a shorter hop: search again there before giving a ratio with the gate applied.
-- The ablations' settings were searched on the ticket protocol, and they have no figures for `mass-reclaim` or `bottleneck-shift`.
+- The ablations' settings were searched on the ticket protocol, and `fixed-coverage` has no figures for `mass-reclaim` or `bottleneck-shift`.
 - Two trials of the first round broke purity, because a late timer let in a part past the deadline. A peer now reads the clock before it serves.
 - The guess was that a central queue would be well ahead. It gains 0.01 to 0.03 on `host-priority` where replicas matter, and loses 0.01 to 0.02 where deep work does. Limiters in clients add nothing to a queue on each host.
 - An earlier guess was that Ebb's central loop earns harvest. On tickets it earned 5% over a fixed threshold on hints. What it earns is needing no setting.

@@ -45,7 +45,7 @@ The same lifting (from 2%, two seeds) is then cut after 8 and 13 s.
 | No spells | 3.11 | 1.75 | 1.24 to 1.43 | 0.26 |
 | Guard | 3.11 | 1.63 | 1.01 to 1.06 | 0.05 |
 
-The first bin includes every client dialing its lanes through the same machines. [Sizing](../docs/sizing.md#many-machines) has the real runs.
+The first bin includes every client dialing its lanes through the same machines. [The real runs](at-scale.md#many-machines) are kept apart.
 
 ## What it does not do
 
