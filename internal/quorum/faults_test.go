@@ -263,11 +263,17 @@ type stallingConn struct {
 	limit   int
 	turn    *atomic.Bool
 	stalled *atomic.Bool
-	begun   bool
+	// transfers counts the connections that have begun a snapshot. Each transfer has its own.
+	transfers *atomic.Int32
+	begun     bool
 }
 
 func (c *stallingConn) Write(p []byte) (int, error) {
-	if c.begun = c.begun || bytes.Contains(p, []byte(".sst")); c.begun {
+	if !c.begun && bytes.Contains(p, []byte(".sst")) {
+		c.begun = true
+		c.transfers.Add(1)
+	}
+	if c.begun {
 		c.limit -= len(p)
 	}
 	if c.limit < 0 && c.turn.CompareAndSwap(true, false) {
@@ -280,6 +286,7 @@ func TestASlowSnapshotHoldsUpNoProbeAndDoesNotStartOver(t *testing.T) {
 	t.Parallel()
 	var target atomic.Pointer[string]
 	var turn, slow atomic.Bool
+	var transfers atomic.Int32
 	c := startCluster(t, 3, smallLog, func(cfg *Config) {
 		wrap := cfg.Transport.Wrap
 		cfg.Transport.Wrap = func(conn net.Conn, addr string) net.Conn {
@@ -287,7 +294,7 @@ func TestASlowSnapshotHoldsUpNoProbeAndDoesNotStartOver(t *testing.T) {
 				return conn
 			}
 			stalled := new(atomic.Bool)
-			return &stallingConn{&heldConn{Conn: conn, held: func() bool { return stalled.Load() && slow.Load() }}, 1 << 20, &turn, stalled, false}
+			return &stallingConn{&heldConn{Conn: conn, held: func() bool { return stalled.Load() && slow.Load() }}, 1 << 20, &turn, stalled, &transfers, false}
 		}
 	})
 	laggard := c.except(c.leader())[0]
@@ -305,14 +312,14 @@ func TestASlowSnapshotHoldsUpNoProbeAndDoesNotStartOver(t *testing.T) {
 	target.Store(&laggard.addr)
 	turn.Store(true)
 	slow.Store(true)
+	term := c.leader().node().Status().Term
 	start(laggard)
 	c.eventually("the snapshot is under way", func() bool { return !turn.Load() })
-	// Only the first transfer stalls, so the laggard catches up only if that one is given up, as
-	// it rightly is when a busy machine causes an election.
-	term := c.leader().node().Status().Term
+	// A transfer is rightly given up when a busy machine causes an election. The laggard's
+	// progress shows nothing, since entries that were still queued for it may arrive.
 	time.Sleep(probeTimeout + 2*quiet)
-	if applied := laggard.node().Status().Applied; applied > before && c.leader().node().Status().Term == term {
-		t.Errorf("the snapshot started over: the laggard is at entry %d", applied)
+	if n := transfers.Load(); n != 1 && c.leader().node().Status().Term == term {
+		t.Errorf("the snapshot started over: %d transfers began", n)
 	}
 	slow.Store(false)
 	c.heal()
