@@ -42,3 +42,15 @@ The guess that hosts' messages were nearly free mattered most: it hid four fifth
 A request also waits longer for its front end's core than the model's one queue says: 85 to 125 µs more than in the control, against 40 to 60.
 
 On loopback, simulated `deep-rich` is steep in the front end's cost: 0.48 at none, 0.47 at 20 µs and 0.34 at 30 µs (three pairs). More bookings are refused as it rises. Why was not found, since tickets were about to go.
+
+## Against the dispatcher
+
+`ebb lab run steady --round-trip 2ms`, real burn, one pair at a time in turn, this commit first:
+
+| | Harvest of each pair | Latency | p99 ratio | Median ratio | Front ends' CPU | Frames for a deep reply |
+|---|---|---|---|---|---|---|
+| `before-dispatch` | 0.282, 0.453, 0.522 | inconclusive | 1.078 | 1.21 | 2.23 | 127 |
+| 08067bd | 0.617, 0.646, 0.629 | holds | 0.985 | 1.13 | 1.47 | 8 |
+
+The hypervisor took 30 s from the first pair of `before-dispatch`. A second run of its `steady` with no distance, with nothing stolen, gave 0.622, where the simulator has 0.594.
+With the dispatcher, real and simulated harvest are 0.678 and 0.658 in `steady`, 0.631 and 0.624 at 2 ms, 0.580 (one pair) and 0.534 in `deep-rich`, and 0.504 and 0.479 at 2 ms.

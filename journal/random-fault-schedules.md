@@ -44,3 +44,12 @@ Calls that a host had not yet read when it died were never reset (1135). A proce
 | Highest use of the cap | 0.49, so these schedules do not test the cap |
 
 48f09a0 gave a returning client no lease from before its return. [The cutoff's entry](falling-tail.md) has what was done about the other three.
+
+## With faults of dispatchers
+
+| Seeds | Failed | Cause, and what was done |
+|---|---|---|
+| 930000 to 930999 | 4 | One client was given the rest of a relay's lease after its cut healed. In three, a slow dispatcher put every reply at the cutoff just as load fell. Trimming the cutoff after late plans mended two. |
+| The same, again | 1 | Each client's first late plan was still held to the cutoff. The last fifth of the wait now needs the dispatcher's word. That cost about 0.005 of harvest, which is within the noise. |
+| 1770000 to 1770999 | 1 | The checker was wrong: it blamed a drained client for work that its stand-in asked for. |
+| 2880000 to 2880999 | 0 | |

@@ -42,7 +42,7 @@ That is two cases. It fits a host that takes a minute or two to make room for a 
 **The cut did not save `ledger-faults`.** The worst second of loss and the broken window were both at about 20 s. Harvest in that pair was 0.572, which implies a cut of only about 25 s in the whole run.
 So either the loss went on under the cut, or it became usual and the cut was lifted. The raw files were not kept, and the lab records neither the loss nor the limit over time.
 
-On one long-lived VM, the other eight scenarios had [no failure](../docs/harvest.md#real-processes), where ffa266c had three. Those runs were not alternated, so they are weak evidence.
+On one long-lived VM, the other eight scenarios had [no failure](ticket-results.md#real-processes), where ffa266c had three. Those runs were not alternated, so they are weak evidence.
 The cost is plain, though. With 10 s lost in each of two halves, `steady` fell from 0.63 to 0.54 and missed its check on coverage swing. With under 1 s lost in each half, harvest was 0.632.
 
 ## What is left
