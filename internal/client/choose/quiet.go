@@ -17,17 +17,18 @@ const (
 	periodMargin       = 0.25
 	QuietFlank         = 1.5
 
-	// QuietSpan and ActiveSpan are how long each kind of request is counted for.
-	QuietSpan  = quietTo - quietFrom
-	ActiveSpan = 2 * (QuietFlank - periodMargin)
+	// Requests are counted in Spans spans, each QuietSpan long: one in the period, and the rest
+	// on its flanks. With no harm, noise of any kind then looks the same in all of them.
+	QuietSpan = quietTo - quietFrom
+	Spans     = 1 + 2*(QuietFlank-periodMargin)/QuietSpan
 )
 
 // QuietPeriod is the quiet period that a request's baseline is evidence for. The zero value is none.
 type QuietPeriod struct {
 	// StartMs names the period.
 	StartMs int64
-	// Quiet says that the request began in the period, not beside it.
-	Quiet bool
+	// Span is 0 if the request began in the period, and otherwise counts the spans beside it from 1.
+	Span uint8
 }
 
 // clockMs reads the lease's clock, in Unix milliseconds.
@@ -40,11 +41,14 @@ func (v *view) quietPeriodAt(now mono.Time) (s QuietPeriod, barred bool) {
 	for _, period := range v.terms.terms.QuietPeriods {
 		switch at := float64(v.clockMs(now)-period.StartMs) / float64(period.LengthMs); {
 		case at >= quietFrom && at < quietTo:
-			return QuietPeriod{period.StartMs, true}, true
+			return QuietPeriod{period.StartMs, 0}, true
 		case at >= -periodMargin && at < 1+periodMargin:
 			return QuietPeriod{}, at >= 0 && at < 1
 		case at >= -QuietFlank && at < 1+QuietFlank:
-			return QuietPeriod{period.StartMs, false}, false
+			if at > 0 {
+				at -= 1 + 2*periodMargin
+			}
+			return QuietPeriod{period.StartMs, uint8(min(1+(at+QuietFlank)/QuietSpan, Spans-1))}, false
 		}
 	}
 	return QuietPeriod{}, false

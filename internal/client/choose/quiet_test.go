@@ -18,13 +18,15 @@ func TestAQuietPeriodIsTimedByTheLease(t *testing.T) {
 		period QuietPeriod
 	}{
 		-301 * ms: {Chosen, QuietPeriod{}},
-		-300 * ms: {Chosen, QuietPeriod{start, false}},
+		-300 * ms: {Chosen, QuietPeriod{start, 1}},
+		-175 * ms: {Chosen, QuietPeriod{start, 2}},
 		-1 * ms:   {Chosen, QuietPeriod{}},
 		0:         {Quiet, QuietPeriod{}},
-		100 * ms:  {Quiet, QuietPeriod{start, true}},
+		100 * ms:  {Quiet, QuietPeriod{start, 0}},
 		199 * ms:  {Quiet, QuietPeriod{}},
 		200 * ms:  {Chosen, QuietPeriod{}},
-		499 * ms:  {Chosen, QuietPeriod{start, false}},
+		374 * ms:  {Chosen, QuietPeriod{start, 3}},
+		499 * ms:  {Chosen, QuietPeriod{start, 4}},
 		500 * ms:  {Chosen, QuietPeriod{}},
 	} {
 		d := c.Decide(begin.Add(time.Second+at), &in, 1)

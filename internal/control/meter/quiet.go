@@ -1,6 +1,7 @@
 package meter
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/client/choose"
@@ -11,30 +12,36 @@ import (
 const maxPeriods = 8
 
 // quietTallies holds one endpoint's baseline times in and beside each quiet period.
-type quietTallies struct{ table[int64, quietTally] }
+type quietTallies struct{ table[int64, Spans] }
 
-type quietTally struct{ quiet, active Sketch }
+// Spans is baseline's times in each span of one quiet period, by choose.QuietPeriod.Span.
+type Spans [choose.Spans]Sketch
+
+// MergeProto adds a report's times.
+func (s *Spans) MergeProto(r *pb.QuietReport) {
+	for i, times := range r.Spans[:min(len(r.Spans), len(s))] {
+		s[i].MergeProto(times)
+	}
+}
 
 func (t *quietTallies) add(s choose.QuietPeriod, took time.Duration) {
-	switch {
-	case s.StartMs == 0:
-	case s.Quiet:
-		t.at(s.StartMs, maxPeriods).quiet.Add(took)
-	default:
-		t.at(s.StartMs, maxPeriods).active.Add(took)
+	if s.StartMs != 0 {
+		t.at(s.StartMs, maxPeriods)[s.Span].Add(took)
 	}
 }
 
 func (t *quietTallies) merge(reports []*pb.QuietReport) {
 	for _, r := range reports {
-		into := t.at(r.StartMs, maxPeriods)
-		into.quiet.MergeProto(r.Quiet)
-		into.active.MergeProto(r.Active)
+		t.at(r.StartMs, maxPeriods).MergeProto(r)
 	}
 }
 
 func (t *quietTallies) report() []*pb.QuietReport {
-	return list(&t.table, func(startMs int64, s *quietTally) *pb.QuietReport {
-		return &pb.QuietReport{StartMs: startMs, Quiet: s.quiet.Proto(), Active: s.active.Proto()}
+	return list(&t.table, func(startMs int64, s *Spans) *pb.QuietReport {
+		r := &pb.QuietReport{StartMs: startMs}
+		for i := range s {
+			r.Spans = append(r.Spans, cmp.Or(s[i].Proto(), &pb.Sketch{}))
+		}
+		return r
 	})
 }

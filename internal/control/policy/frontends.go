@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/control/meter"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -175,7 +176,7 @@ func (t *frontEndTest) announce(now mono.Time, periods int, length time.Duration
 	for range periods {
 		t.awaited = append(t.awaited, &period{
 			terms:    &pb.QuietPeriod{StartMs: t.unixMs + start.Sub(t.unixAt).Milliseconds(), LengthMs: length.Milliseconds()},
-			reported: start.Add(length + flank + periodReports), endpoints: map[string]*harmSample{},
+			reported: start.Add(length + flank + periodReports), endpoints: map[string]*meter.Spans{},
 		})
 		start, t.rested = start.Add(length+2*flank), 0
 		clear(t.medians)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/mono"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -110,5 +111,35 @@ func TestQuietPeriodsJudgeABaselineWithTwoSpeeds(t *testing.T) {
 				w.within("the limit under harm", w.brain.Status(w.now).GuardLimit, 0, 0.6)
 			})
 		}
+	}
+}
+
+// Shared machines stall now and then, whatever they run. A stall is likelier to fall beside a period than in it.
+func TestStallsThatAreNotExtraWorksDoingBringNoCut(t *testing.T) {
+	t.Parallel()
+	for _, every := range []time.Duration{700 * ms, 1300 * ms} {
+		t.Run(every.String(), func(t *testing.T) {
+			t.Parallel()
+			harm := 0.0
+			var stallAt mono.Time
+			w := guarded(t, func(w *world, busy float64) float64 {
+				if w.now > stallAt.Add(150*ms) {
+					stallAt = w.now.Add(time.Duration(float64(every) * (0.5 + w.random.Float64())))
+				}
+				if w.now >= stallAt {
+					return 4 * (1 + harm*busy)
+				}
+				return 1 + harm*busy
+			})
+			for range 24 {
+				w.brain.frontEnds.owed = roundPeriods
+				if w.run(5 * second); w.brain.Status(w.now).GuardLimit < 1 {
+					t.Fatalf("a false alarm at %v", time.Duration(w.now))
+				}
+			}
+			harm = 1
+			w.run(40 * second)
+			w.within("the limit under harm", w.brain.Status(w.now).GuardLimit, 0, 0.6)
+		})
 	}
 }

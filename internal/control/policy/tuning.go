@@ -211,12 +211,8 @@ const (
 )
 
 // periodBands are the parts of baseline's distribution that are compared: its body and
-// its tail. noise is a band's variance, in units of that of a mean of independent requests.
-// It is large because a few more arrivals slow every request that shares their queues.
-var periodBands = [...]struct {
-	quantiles []float64
-	noise     float64
-}{
+// its tail. Their noise is large because a few more arrivals slow every request that shares their queues.
+var periodBands = [...]band{
 	{[]float64{0.3, 0.4, 0.5, 0.6, 0.7}, 12},
 	{[]float64{0.85, 0.9, 0.95}, 18},
 }

@@ -383,10 +383,10 @@ func (x *EndpointReport) GetQuietPeriods() []*QuietReport {
 
 // QuietReport is baseline's completion times in one QuietPeriod, and just before and after it.
 type QuietReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StartMs       int64                  `protobuf:"varint,1,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
-	Quiet         *Sketch                `protobuf:"bytes,2,opt,name=quiet,proto3" json:"quiet,omitempty"`
-	Active        *Sketch                `protobuf:"bytes,3,opt,name=active,proto3" json:"active,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StartMs int64                  `protobuf:"varint,1,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
+	// Equally long spans: the one in the period, and then those beside it in order of time.
+	Spans         []*Sketch `protobuf:"bytes,4,rep,name=spans,proto3" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -428,16 +428,9 @@ func (x *QuietReport) GetStartMs() int64 {
 	return 0
 }
 
-func (x *QuietReport) GetQuiet() *Sketch {
+func (x *QuietReport) GetSpans() []*Sketch {
 	if x != nil {
-		return x.Quiet
-	}
-	return nil
-}
-
-func (x *QuietReport) GetActive() *Sketch {
-	if x != nil {
-		return x.Active
+		return x.Spans
 	}
 	return nil
 }
@@ -1311,11 +1304,10 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\bbaseline\x18\x02 \x01(\v2\x0e.ebb.v1.SketchR\bbaseline\x12-\n" +
 	"\n" +
 	"added_wait\x18\x03 \x01(\v2\x0e.ebb.v1.SketchR\taddedWait\x128\n" +
-	"\rquiet_periods\x18\x04 \x03(\v2\x13.ebb.v1.QuietReportR\fquietPeriods\"v\n" +
+	"\rquiet_periods\x18\x04 \x03(\v2\x13.ebb.v1.QuietReportR\fquietPeriods\"Z\n" +
 	"\vQuietReport\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12$\n" +
-	"\x05quiet\x18\x02 \x01(\v2\x0e.ebb.v1.SketchR\x05quiet\x12&\n" +
-	"\x06active\x18\x03 \x01(\v2\x0e.ebb.v1.SketchR\x06active\"\xcd\x01\n" +
+	"\x05spans\x18\x04 \x03(\v2\x0e.ebb.v1.SketchR\x05spansJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xcd\x01\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x02R\x06weight\x12\x1a\n" +
 	"\bendpoint\x18\x02 \x01(\tR\bendpoint\x12\x18\n" +
@@ -1425,24 +1417,23 @@ var file_ebb_v1_report_proto_depIdxs = []int32{
 	0,  // 7: ebb.v1.EndpointReport.baseline:type_name -> ebb.v1.Sketch
 	0,  // 8: ebb.v1.EndpointReport.added_wait:type_name -> ebb.v1.Sketch
 	5,  // 9: ebb.v1.EndpointReport.quiet_periods:type_name -> ebb.v1.QuietReport
-	0,  // 10: ebb.v1.QuietReport.quiet:type_name -> ebb.v1.Sketch
-	0,  // 11: ebb.v1.QuietReport.active:type_name -> ebb.v1.Sketch
-	7,  // 12: ebb.v1.Offer.plans:type_name -> ebb.v1.OfferedPlan
-	11, // 13: ebb.v1.GateReport.use:type_name -> ebb.v1.GateUse
-	0,  // 14: ebb.v1.GateReport.quiet:type_name -> ebb.v1.Sketch
-	0,  // 15: ebb.v1.GateReport.active:type_name -> ebb.v1.Sketch
-	13, // 16: ebb.v1.GateReport.stages:type_name -> ebb.v1.StageWork
-	14, // 17: ebb.v1.GateReport.draws:type_name -> ebb.v1.CapDraw
-	1,  // 18: ebb.v1.Report.clients:type_name -> ebb.v1.ClientReport
-	16, // 19: ebb.v1.Report.pools:type_name -> ebb.v1.PoolReport
-	12, // 20: ebb.v1.PoolReport.gates:type_name -> ebb.v1.GateReport
-	17, // 21: ebb.v1.PoolReport.shards:type_name -> ebb.v1.ShardUse
-	11, // 22: ebb.v1.ShardUse.use:type_name -> ebb.v1.GateUse
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	0,  // 10: ebb.v1.QuietReport.spans:type_name -> ebb.v1.Sketch
+	7,  // 11: ebb.v1.Offer.plans:type_name -> ebb.v1.OfferedPlan
+	11, // 12: ebb.v1.GateReport.use:type_name -> ebb.v1.GateUse
+	0,  // 13: ebb.v1.GateReport.quiet:type_name -> ebb.v1.Sketch
+	0,  // 14: ebb.v1.GateReport.active:type_name -> ebb.v1.Sketch
+	13, // 15: ebb.v1.GateReport.stages:type_name -> ebb.v1.StageWork
+	14, // 16: ebb.v1.GateReport.draws:type_name -> ebb.v1.CapDraw
+	1,  // 17: ebb.v1.Report.clients:type_name -> ebb.v1.ClientReport
+	16, // 18: ebb.v1.Report.pools:type_name -> ebb.v1.PoolReport
+	12, // 19: ebb.v1.PoolReport.gates:type_name -> ebb.v1.GateReport
+	17, // 20: ebb.v1.PoolReport.shards:type_name -> ebb.v1.ShardUse
+	11, // 21: ebb.v1.ShardUse.use:type_name -> ebb.v1.GateUse
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_report_proto_init() }
