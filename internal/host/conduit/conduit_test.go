@@ -1,6 +1,7 @@
 package conduit
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -165,4 +166,25 @@ func TestACallerOfADeadBackendIsReset(t *testing.T) {
 	if !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("got %v", err)
 	}
+}
+
+// HTTP/2 callers send window updates and pings as they read. HTTP/1's may send their next request.
+func TestDrainingDeliversAnAnswerToACallerThatGoesOnSending(t *testing.T) {
+	const size = 256 << 10 // More than the caller's socket takes, and less than the conduit's.
+	c, l, _ := web(t, false, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, size)) })
+	conn := must(net.Dial("tcp", l.Addr().String()))
+	defer conn.Close()
+	fmt.Fprint(conn, "GET / HTTP/1.1\r\nHost: model\r\n\r\n")
+	eventually(t, "the answer to leave the backend", func() bool { return c.calls.Begun() == 1 && c.calls.Open() == 0 })
+	_ = l.Close()
+	drained := make(chan struct{})
+	go func() { c.Drain(context.Background()); c.Close(); close(drained) }()
+	time.Sleep(20 * drainPoll)
+	fmt.Fprint(conn, "GET")
+	resp := must(http.ReadResponse(bufio.NewReader(conn), nil))
+	defer resp.Body.Close()
+	if body, err := io.ReadAll(resp.Body); err != nil || len(body) != size {
+		t.Errorf("got %d of %d bytes: %v", len(body), size, err)
+	}
+	<-drained
 }

@@ -22,6 +22,8 @@ const LastWords = 5 * time.Second
 type pair struct {
 	caller, backend end
 	calls           calls
+	// drained is set once the conduit has stopped reading of its own accord.
+	drained atomic.Bool
 }
 
 type end struct {
@@ -40,11 +42,23 @@ func (p *pair) run() {
 	carry(&p.backend, &p.caller, p.calls.readResponses)
 	p.calls.close()
 	requests.Wait()
+	if p.drained.Load() {
+		awaitDelivery(socket(p.caller.Conn))
+	}
+}
+
+// awaitDelivery puts off a close. A closed socket answers any more data, such as a window update,
+// with a reset, and drops what it has yet to deliver.
+func awaitDelivery(c *net.TCPConn) {
+	for start := time.Now(); undelivered(c) && time.Since(start) < LastWords; {
+		time.Sleep(drainPoll)
+	}
 }
 
 // closeIfIdle ends the connections by failing their next reads, so that what has been read is still delivered.
 func (p *pair) closeIfIdle() {
 	if !p.calls.working() {
+		p.drained.Store(true)
 		_ = p.caller.SetReadDeadline(time.Now())
 		_ = p.backend.SetReadDeadline(time.Now())
 	}

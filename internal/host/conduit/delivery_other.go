@@ -1,0 +1,7 @@
+//go:build !linux
+
+package conduit
+
+import "net"
+
+func undelivered(*net.TCPConn) bool { return false }
