@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"testing"
 
@@ -146,4 +147,34 @@ func FuzzTunnel(f *testing.F) {
 			t.Errorf("handler called: %v, with error %v", called, err)
 		}
 	})
+}
+
+func TestARequestThatLosesAHeaderKeepsItsTrailersAndLeavesNoFiles(t *testing.T) {
+	g, err := gate.New(gate.Config{Pool: "web"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer g.Close()
+	uploads := t.TempDir()
+	t.Setenv("TMPDIR", uploads)
+	server := httptest.NewServer(Middleware(g, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		err := r.ParseMultipartForm(0)
+		_, _ = io.Copy(io.Discard, r.Body)
+		fmt.Fprint(w, err, r.Trailer)
+	})))
+	const form = "--b\r\nContent-Disposition: form-data; name=f; filename=f\r\n\r\nupload\r\n--b--\r\n"
+	r, _ := http.NewRequest(http.MethodPost, server.URL, io.NopCloser(strings.NewReader(form)))
+	r.Header, r.Trailer = http.Header{ExtraHeader: {"1"}, "Content-Type": {"multipart/form-data; boundary=b"}}, http.Header{"Sum": {"3"}}
+	resp, err := server.Client().Do(r)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer resp.Body.Close()
+	if seen, _ := io.ReadAll(resp.Body); string(seen) != "<nil> map[Sum:[3]]" {
+		t.Errorf("the handler saw %s", seen)
+	}
+	server.Close()
+	if left, _ := os.ReadDir(uploads); len(left) > 0 {
+		t.Errorf("%v is left behind", left)
+	}
 }

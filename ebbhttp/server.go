@@ -40,17 +40,29 @@ func Middleware(g *gate.Gate, next http.Handler) http.Handler {
 		}
 		call := g.Baseline()
 		defer call.End()
-		next.ServeHTTP(w, withoutEbbHeaders(r))
+		clean := withoutEbbHeaders(r)
+		if clean != r && r.MultipartForm == nil {
+			defer removeUploads(clean)
+		}
+		next.ServeHTTP(w, clean)
 	})
 }
 
-// withoutEbbHeaders copies r only if it has to change.
+// removeUploads does what net/http does only for the request that it made itself.
+func removeUploads(r *http.Request) {
+	if r.MultipartForm != nil {
+		_ = r.MultipartForm.RemoveAll()
+	}
+}
+
+// withoutEbbHeaders copies r only if it has to change. The copy shares r's Trailer, which reading the body fills.
 func withoutEbbHeaders(r *http.Request) *http.Request {
 	clean := r
 	for name := range r.Header {
 		if strings.HasPrefix(name, headerPrefix) {
 			if clean == r {
-				clean = r.Clone(r.Context())
+				clean = r.WithContext(r.Context())
+				clean.Header = r.Header.Clone()
 			}
 			delete(clean.Header, name)
 		}
@@ -82,9 +94,7 @@ func (t tunnel) RoundTrip(ctx context.Context, in *pb.TunnelRequest) (_ *pb.Tunn
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	defer func() {
-		if r.MultipartForm != nil {
-			_ = r.MultipartForm.RemoveAll()
-		}
+		removeUploads(r)
 		if p := recover(); p == http.ErrAbortHandler { //nolint:errorlint // as net/http tests it
 			err = status.Error(codes.Aborted, "the handler aborted its answer")
 		} else if p != nil {
