@@ -23,6 +23,7 @@ type recorder struct {
 	status     int
 	sent       http.Header // header, as it was at WriteHeader
 	body       bytes.Buffer
+	written    int // with what was refused, so that no write succeeds after a gap
 	overflowed bool
 }
 
@@ -36,9 +37,11 @@ func (w *recorder) WriteHeader(code int) {
 
 func (w *recorder) Write(p []byte) (int, error) {
 	w.WriteHeader(http.StatusOK)
-	if length, stated := w.statedLength(); len(p) > 0 && !w.mayHaveBody() {
+	if len(p) > 0 && !w.mayHaveBody() {
 		return 0, http.ErrBodyNotAllowed
-	} else if stated && w.body.Len()+len(p) > length {
+	}
+	w.written += len(p)
+	if length, stated := w.statedLength(); stated && w.written > length {
 		return 0, http.ErrContentLength
 	}
 	if w.overflowed = w.overflowed || w.body.Len()+len(p) > MaxBody; w.overflowed {

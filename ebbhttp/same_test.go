@@ -65,6 +65,12 @@ var handlers = map[string]http.HandlerFunc{
 		w.Header().Set("Content-Length", "10")
 		fmt.Fprint(w, "half")
 	},
+	"a write past the length": func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Length", "4")
+		for _, piece := range []string{"ab", "too long", "cd"} {
+			fmt.Fprint(w, piece)
+		}
+	},
 	"an abort": func(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprint(w, "half")
 		panic(http.ErrAbortHandler)
