@@ -72,6 +72,26 @@ and pebble 2.1.7 (opening, committing, flushing, checkpoints, manual compaction 
 
 The tests for 10, 12, 14 and 15 were seen to fail on the old code. The first reading had left 12 to 15 open.
 
+## The conduit, the HTTP adapter and the repair of storage
+
+Another model, which wrote none of the code, read `internal/host/conduit` and `ebbhttp`, and what had changed since e6f8121 in `internal/quorum`, `internal/value/ledger` and `internal/client/choose`.
+It opened net/http's writing of responses and copying of requests, x/net's HPACK, grpc-go's closing of connections, Raft's updates of `Match`, and pebble's span policy, manual compaction, manifest loading and `vfs`.
+The kernel, `crypto/tls`, protobuf and Parquet were checked from memory only. No fault was found in the storage or in `choose`.
+
+| | Fault | Fix |
+|---|---|---|
+| 16 | A draining proxy closed a connection whose answer was still in its socket. Linux answers the caller's next bytes, such as a window update, with a reset, so a baseline answer was cut short. | The close waits up to 5 s for the caller's acknowledgement. Reading until the caller closes would have let any idle pool delay the exit. |
+| 17 | `Middleware` cloned a request to drop an `Ebb-*` header. net/http fills in the trailers, and deletes the uploads, of the original only. So baseline lost its trailers and left files behind. | The copy shares the trailers, and its uploads are deleted. |
+| 18 | After a write past `Content-Length`, a shorter one succeeded, so a body with a gap could be served as enhanced. net/http refuses every later write. | Refused bytes count too. |
+
+Each has a test that was seen to fail on the old code. These were read, and neither tested nor changed:
+
+- x/net's HPACK decoder refuses a second change of table size at the start of a block unless the table is empty. The conduit takes that for a block that it cannot read.
+- A draining proxy may take a call for idle when its caller has read nothing for 500 ms. It then ends the connection cleanly, so a body with no stated length looks whole.
+- A database that is being lent can outlast its `Store`, and the next `Store` reuses its folder's name. That could fail a transfer, or have a sound database copied again.
+- Where `fallocate` is not supported, the ballast is an empty file, and only the debug log says so.
+- `ebbhttp` ignores a status of 101 or under 100. net/http sends the first and panics on the second.
+
 ## What was left
 
 None of these gives a wrong answer.
