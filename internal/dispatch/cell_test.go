@@ -307,3 +307,37 @@ func TestBegunPlansGoFirstAndThenTheMostValuable(t *testing.T) {
 		}
 	}
 }
+
+func TestAnswersOfTheLastStageLeaveTogether(t *testing.T) {
+	failure := answer("no")
+	failure.Failed = true
+	for name, c := range map[string]struct {
+		stages []*pb.OrderStage
+		first  *pb.FromGate
+		waits  bool
+	}{
+		"the last stage":   {[]*pb.OrderStage{on("model")}, answer("first"), true},
+		"an earlier stage": {[]*pb.OrderStage{on("model"), on("serving")}, answer("first"), false},
+		"a large answer":   {[]*pb.OrderStage{on("model")}, answer(strings.Repeat("x", maxGathered)), false},
+		"a failure":        {[]*pb.OrderStage{on("model")}, failure, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			for i, o := range []*pb.Order{r.order(c.stages...), nil} {
+				half := through(0)
+				half.Number, half.Share = uint32(i), 0.5
+				r.send(1, o, half)
+			}
+			before := len(r.told)
+			if r.report(c.first, replica1, replica2); (len(r.told) == before) != c.waits {
+				t.Errorf("after the first answer, the client was told %d things", len(r.told)-before)
+			}
+			r.report(answer("second"), replica1, replica2)
+			if told := r.told[before:]; len(told) != 2 || told[0].Part == told[1].Part || string(told[1].Replies[0]) != "second" {
+				t.Errorf("after both, it was told %d things", len(told))
+			}
+			r.wait(time.Second)
+			r.expectEmpty()
+		})
+	}
+}

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"slices"
 
+	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -103,11 +104,28 @@ func (c *Cell) stepDone(p *part, from *Host, m *pb.FromGate) {
 	case tooLarge:
 		c.drop(o)
 	case m.Failed || len(p.replies) == len(p.Steps):
-		c.tell(o.client, &pb.ToClient{Id: o.id, Part: p.Number, Replies: p.replies, Gates: p.gates})
 		c.release(p)
+		c.answer(p, m.Failed)
 	case c.hold(p, len(m.Reply)) && p.size() <= maxJob:
 		c.startStep(p)
 	default:
 		c.drop(o)
 	}
+}
+
+// answer sends a part's replies to its client. Small ones of the last stage wait for their
+// siblings: the plan needs them all, and one write wakes its front end once.
+func (c *Cell) answer(p *part, failed bool) {
+	o, size := p.order, lanewire.Size(p.replies)+stepOverhead
+	o.answers = append(o.answers, &pb.ToClient{Id: o.id, Part: p.Number, Replies: p.replies, Gates: p.gates})
+	last := len(o.stages) - 1
+	if !failed && size <= maxGathered && len(o.parts) > 0 && int(p.Steps[len(p.Steps)-1].Stage) == last && o.stages[last].done <= whole {
+		if o.weight += size; c.charge(o.client, size) {
+			return
+		}
+	}
+	for _, m := range o.answers {
+		c.tell(o.client, m)
+	}
+	o.answers = nil
 }

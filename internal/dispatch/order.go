@@ -31,11 +31,13 @@ type order struct {
 	vouchAt mono.Time
 	bet     bet
 
-	parts  []*part // unanswered
-	taken  int
-	weight int // bytes, apart from its parts
-	wakeAt mono.Time
-	index  int // in the agenda
+	parts []*part // unanswered
+	// answers are those of its parts that wait to leave together.
+	answers []*pb.ToClient
+	taken   int
+	weight  int // bytes, apart from its parts
+	wakeAt  mono.Time
+	index   int // in the agenda
 }
 
 // stage is where one of a plan's stages can run.

@@ -18,6 +18,8 @@ const (
 	maxJob                        = lanewire.MaxEncoded
 	// stepOverhead is the memory of a step, beyond its bytes.
 	stepOverhead = 256
+	// An answer over maxGathered takes long enough to send and decode that it does not wait for others.
+	maxGathered = 32 << 10
 	// maxUnseen is the bytes that may be on their way to a gate, beyond one job.
 	maxUnseen = 2 << 20
 
