@@ -50,7 +50,7 @@ type pool struct {
 	// Attempts teach nothing before outageEnds.
 	outageEnds mono.Time
 
-	booked choose.Ramp // share x overbooking x cores
+	booked choose.Ramp // share x overbooking, and x cores if they are reserved
 	// The cores that the terms are for. After a loss they stand until graceEnds.
 	pricedCores float64
 	graceEnds   mono.Time

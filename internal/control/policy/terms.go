@@ -77,7 +77,11 @@ func (b *Brain) supply(now mono.Time, t *pb.Terms, ready bool) *supply {
 	}
 	for i, p := range b.pools {
 		p.pricedCores = t.Pools[i].Cores
-		booking := ratio(ramp(&p.booked, now, p.booking(limit)*p.pricedCores, raiseRamp, inherited), p.pricedCores)
+		ramped := p.pricedCores
+		if p.Opportunistic {
+			ramped = 1 // Replicas that return are used as fast as clients renew. What they cannot take is refused unburnt.
+		}
+		booking := ratio(ramp(&p.booked, now, p.booking(limit)*ramped, raiseRamp, inherited), ramped)
 		spare := p.pricedCores * p.spare(&p.resource)
 		if p.Sharded {
 			s.shards[i], spare = b.shardSupply(p)
