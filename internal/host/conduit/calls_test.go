@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 
 	"github.com/lanternfeed/ebb/internal/host/busy"
 )
@@ -174,5 +175,34 @@ func FuzzBytesPassUnchanged(f *testing.F) {
 				t.Errorf("passed on as %q and %q, with %d calls open", up.got.Bytes(), down.got.Bytes(), c.counter.Open())
 			}
 		})
+	})
+}
+
+// A caller sends two if the backend lowered the size and raised it again between two of its blocks.
+func TestABlockMayOpenWithTwoChangesOfTheTablesSize(t *testing.T) {
+	var block strings.Builder
+	encoder := hpack.NewEncoder(&block)
+	text := http2Preface + settings
+	for stream := uint32(1); stream <= 5; stream += 2 {
+		_ = encoder.WriteField(hpack.HeaderField{Name: "kept", Value: "1"})
+		_ = encoder.WriteField(hpack.HeaderField{Name: "ebb-extra", Value: "1"})
+		text += frame(http2.FrameHeaders, 0, stream, block.String()[:2]) + frame(http2.FrameContinuation, oneOff, stream, block.String()[2:])
+		block.Reset()
+		encoder.SetMaxDynamicTableSize(1000)
+		encoder.SetMaxDynamicTableSize(initialTableSize)
+	}
+	converse(t, func(_ *calls, up, _ *direction) {
+		up.say([]byte(text), 1<<10)
+		in := http2.NewFramer(nil, strings.NewReader(strings.TrimPrefix(up.got.String(), http2Preface+settings)))
+		in.ReadMetaHeaders = hpack.NewDecoder(initialTableSize, nil)
+		for i := range 3 {
+			f, err := in.ReadFrame()
+			if err != nil {
+				t.Fatalf("block %d: %v", i, err)
+			}
+			if fields := f.(*http2.MetaHeadersFrame).Fields; len(fields) != 1 || fields[0].Name != "kept" {
+				t.Errorf("block %d holds %v", i, fields)
+			}
+		}
 	})
 }
