@@ -341,3 +341,24 @@ func TestAnswersOfTheLastStageLeaveTogether(t *testing.T) {
 		})
 	}
 }
+
+func TestAStepIsRescuedSoonerFromABusyPool(t *testing.T) {
+	rescuedAfter := func(spare float64) time.Duration {
+		r := newRig(t)
+		r.gates[reserved1].spare, r.gates[reserved2].spare = spare, spare
+		stage := on("serving")
+		stage.Or = "model"
+		o, start := r.order(stage), r.time
+		o.Cutoff = int64(start.Add(20 * ms))
+		r.send(1, o, through(0))
+		for len(r.gates[replica1].jobs)+len(r.gates[replica2].jobs) == 0 {
+			if r.wait(ms / 10); r.about(1) != nil {
+				t.Fatalf("no replica got the step, and the client was told %v", r.about(1))
+			}
+		}
+		return r.time.Sub(start)
+	}
+	if busy, calm := rescuedAfter(0.3), rescuedAfter(0.7); busy > calm-ms {
+		t.Errorf("it went to a replica after %v on busy hosts, and %v on calm ones", busy, calm)
+	}
+}

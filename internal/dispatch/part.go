@@ -129,7 +129,7 @@ func (c *Cell) startStep(p *part) {
 	case own.hosts == 0 || o.Stages[n].OrIsCheaper || own.intake != pb.Intake_INTAKE_ALL && !o.begun:
 		to, own = st.or, or
 	case or.opportunistic && !own.opportunistic:
-		p.rescueAt = p.finishBy.Add(-scale(p.cost, or.pace) - or.trip - rescueMargin)
+		p.rescueAt = p.finishBy.Add(-scale(p.cost, or.pace) - or.trip - scale(rescueMargin, max(own.busy-calmBusy, 0)))
 		// A try that could not be over by then is not worth making.
 		if c.now.Add(scale(p.cost, own.pace)+own.trip) > p.rescueAt {
 			to, own, p.rescued, p.rescueAt = st.or, or, true, Never

@@ -47,6 +47,7 @@ type supply struct {
 	intake          pb.Intake // the most that any takes
 	opportunistic   bool
 	spare, variance float64
+	busy            float64       // the mean share of the cores that is not spare
 	pace            float64       // the mean
 	trip            time.Duration // the mean
 	// blocked and owed are the spare time that baseline's backlog and the jobs on the hosts will take.
@@ -65,6 +66,7 @@ func (s *site) supply(now mono.Time) (sum supply) {
 		sum.hosts++
 		sum.intake, sum.opportunistic = max(sum.intake, h.intake), h.Opportunistic
 		sum.spare += h.spare
+		sum.busy += 1 - h.spare/float64(max(h.Cores, 1))
 		sum.variance += h.variance
 		sum.pace += h.paceAt(now)
 		sum.trip += h.trip
@@ -72,7 +74,7 @@ func (s *site) supply(now mono.Time) (sum supply) {
 		sum.owed += scale(h.owedAt(now), max(h.spare, 1))
 	}
 	if sum.hosts > 0 {
-		sum.pace, sum.trip = sum.pace/float64(sum.hosts), sum.trip/time.Duration(sum.hosts)
+		sum.busy, sum.pace, sum.trip = sum.busy/float64(sum.hosts), sum.pace/float64(sum.hosts), sum.trip/time.Duration(sum.hosts)
 	}
 	return sum
 }

@@ -57,13 +57,13 @@ const (
 	// A stage's cost is uncertain by leastDoubt of itself.
 	leastDoubt = 0.3
 	// An order needs leastChance to be admitted, and is dropped under hopeless.
-	leastChance, hopeless = 0.3, 0.08
+	leastChance, hopeless = 0.3, 0.11
 	// A plan that fails uses only some of what it is charged for: chargeShare from its
 	// start, and switchCharge from the last moment for a second choice.
 	chargeShare, switchCharge = 0.6, 0.25
 	// A second choice made at that moment is had secondOdds as often as a first. It needs
 	// switchRoom times its cost, and switchMargin for its wait.
-	secondOdds, switchRoom, switchMargin = 0.75, 1.2, 4500 * time.Microsecond
+	secondOdds, switchRoom, switchMargin = 0.75, 1.2, 6 * time.Millisecond
 	// Chances are learned in classes of the score, from oddsMemory of orders and a prior worth oddsPrior.
 	scoreClasses, scoreStep = 16, 0.33
 	oddsMemory, oddsPrior   = 4 * time.Second, 10
@@ -82,8 +82,11 @@ const (
 	// However far off the cutoff is, a plan waits for its first core only leadWait times
 	// that stage's usual cost. It is refused at once if shedShare of the work ahead would take longer.
 	leadWait, leastLeadWait, shedShare = 1.7, 10 * time.Millisecond, 0.6
-	// startMargin and rescueMargin are for the wait on the host, and for the jitter of the trip.
-	startMargin, rescueMargin = time.Millisecond, 1500 * time.Microsecond
+	// startMargin is for the wait on the host, and for the jitter of the trip.
+	startMargin = time.Millisecond
+	// A rescue takes a replica from another plan, and is needless if baseline leaves the first copy alone.
+	// So it comes early only as far as the first pool is busy: by rescueMargin times its share over calmBusy.
+	rescueMargin, calmBusy = 3750 * time.Microsecond, 0.27
 	// A step goes to another host once baseline should keep it waiting for tripPatience round trips and leastPatience.
 	tripPatience, leastPatience = 2, 2 * time.Millisecond
 	maxSends, maxRefusals       = 3, 3

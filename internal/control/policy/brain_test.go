@@ -105,8 +105,11 @@ func TestMassReclaim(t *testing.T) {
 	w.blames("big", "pool", "spot", 0.9)
 
 	w.setCores("spot", 5)
-	for range 4 {
-		w.within("use on the way back", w.use(w.run(second)), 0, 1.15)
+	for i := range 4 {
+		back := w.run(second)
+		if w.within("use on the way back", w.use(back), 0, 1.15); i == 1 {
+			w.within("spot in its second second", back["spot"]/w.booked("spot", 5), 0.85, 1.15)
+		}
 	}
 	w.within("use after 4 s", w.use(w.run(2*second)), 0.87, 1.15)
 
