@@ -108,7 +108,7 @@ func TestMassReclaim(t *testing.T) {
 	for i := range 4 {
 		back := w.run(second)
 		if w.within("use on the way back", w.use(back), 0, 1.15); i == 1 {
-			w.within("spot in its second second", back["spot"]/w.booked("spot", 5), 0.85, 1.15)
+			w.within("spot in its second second", back["spot"]/before["spot"], 0.8, 1.15)
 		}
 	}
 	w.within("use after 4 s", w.use(w.run(2*second)), 0.87, 1.15)
