@@ -64,3 +64,22 @@ A larger variance alone would have left the bias. The spell is now compared with
 In `TestTheGuardJudgesABaselineWithTwoSpeeds`, false cuts went from six of eight cases to none. All eleven simulated scenarios gave the same figures as before.
 
 With half of 300 requests/s slow, neither version saw baseline slowed by up to double within 30 s. The test asserts only the absence of false cuts there.
+
+## A machine that stalls looked like harm
+
+On shared VMs Ebb [cut its own extra work in half of the pairs](peers.md#against-the-finished-dispatcher), to as little as 7% of requests, and gained no latency by it. That put it behind the peers.
+
+The first guess was the test for stolen time. With the limiter's state logged on seven VMs, that test cut once in two runs of `steady`, by half and for 14 s. It could not explain repeated cuts.
+The cause was in the comparison. The time beside a period was four times as long as the period, so it held a stall four times as often, and its p85 to p95 were then far up. A stall inside the period counted the other way, but was clipped. More periods only made the test surer, and a cut could not clear it.
+We found that by reading, and showed it in a model. The runs that lost harvest had kept no log, and those seven VMs did not stall so.
+
+The model has no harm. About every 0.7, 1.3 or 2 s, a stall of 150 ms makes requests two or four times as slow. Each of those six cases had 2 minutes of rounds without a break, at one seed.
+
+| A period is compared with | Cases with a false cut | The worst case's mean share |
+|---|---|---|
+| All the time beside it | 4 | 0.28 |
+| Each of four equal spans, and the mean is taken | 3 | 0.78 |
+| The same, and the median | 1 | 0.78 |
+| **The mean, with the spread among those spans as the least variance** | 0 | 1 |
+
+Real harm is still cut within 40 s under those stalls (`TestStallsThatAreNotExtraWorksDoingBringNoCut`). Of the 15 simulated scenarios, only `moving-tail` moved by over 0.002: from 0.529 to 0.555 (`--pairs 4 --seed 300`).
