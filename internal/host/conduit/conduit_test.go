@@ -181,7 +181,7 @@ func TestDrainingDeliversAnAnswerToACallerThatGoesOnSending(t *testing.T) {
 	go func() { c.Drain(context.Background()); c.Close(); close(drained) }()
 	time.Sleep(20 * drainPoll)
 	fmt.Fprint(conn, "GET")
-	resp := must(http.ReadResponse(bufio.NewReader(conn), nil))
+	resp := must(http.ReadResponse(bufio.NewReader(conn), nil)) //nolint:bodyclose // below
 	defer resp.Body.Close()
 	if body, err := io.ReadAll(resp.Body); err != nil || len(body) != size {
 		t.Errorf("got %d of %d bytes: %v", len(body), size, err)
