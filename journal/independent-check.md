@@ -557,6 +557,41 @@ The checker passed the first run, but its share of enhanced replies, second by s
 
 These runs did not cover latency, TLS, several cells, `Forward`, large calls, or `ebb members replace`.
 
+## The dispatcher again, after the last fixes
+
+Two runs of 2145e9a, each on 16 VMs of 1 to 4 cores in the roles above. There was no other run. **No promise was broken.**
+
+- **The repeat** had the same load and every fault above, in 8.4 minutes. It added the loss and return of all replicas, twice; a replica machine paused, and one cut off; power loss of a shard's only host;
+  of each relay on a lossy network; of the ledger on slow disks; and of all nine servers at once. Each pair of relays was cut from the controllers. Both leaders and the dispatcher in use were destroyed and replaced.
+- **Split plans.** The repeat split no plan, so it never had the dispatcher gather answers. A second run therefore used a worker whose `itemCost` was patched from 40 to 600 µs, which gave every plan two to four parts.
+  It had 240 requests/s between bursts, and 2.4 minutes of power losses, pauses and cuts, most of them at relays and gates.
+
+| `audit check` found no breach of | The repeat | Split plans |
+|---|---|---|
+| No failures | 467,081 requests; the longest hold was 45 ms | 54,686; 40 ms |
+| Purity, and each part on its own shard | 346,874 enhanced replies, 112,756 of them chained; 18,173 dropped attempts | 29,219, 9,355 and 6,810 |
+| Decay | 46 cases, within 4.23 s | 12, within 4.13 s |
+| The cap | 36,498 parts, at worst 0.92 s ahead | 38,018, at worst 0.99 s |
+| Stop | 16 confirmed, 12 with work under way | 4 and 2 |
+| Durability | 408,083 acknowledged outcomes, each once on all three nodes. 37,220 of 485,928 calls ended unacknowledged. | 44,565. 4,989 of 53,986 ended so. |
+| Fresh reads | 524 reads of single nodes | 210 |
+| One leader | 6 terms of the controller and 8 of the ledger | 2 and 2 |
+| Recovery | Both clients | Both |
+| Takeover | 340 cases; the longest gap was 0.76 s | 126; 0.39 s |
+| Late work | 502,269 parts; none computed over 48 ms after its request began | 180,789; about 45 ms, corrected for the clocks |
+
+Takeover now counts a loss once for each process that saw it, so its cases cannot be compared with those above. After the repeat, `ebb value` gave 0.99 to 1.03, 1.92 to 2.07 and 2.002 to 2.052 for true uplifts of 1, 2 and 2, so the last interval just misses.
+When all replicas came back after 8 s, 96% of replies were enhanced again within about a second. Status was read every second, and quiet periods brought no cut in its 684 answers.
+
+| Finding | Evidence |
+|---|---|
+| **The audit as committed splits no plan.** | All 502,269 parts of the repeat were whole stages. A stage costs about 1 ms, and `Split` makes no part under 1 ms. The two runs above had the same workload. |
+| **The checker does not notice clocks that are too far apart.** | In the second run the gates' clocks were 50 to 85 ms behind the clients', where it needs 50 at most, and it put the latest work at "0s". Decay and late work had far more room than that. That run's stops and fresh reads are weaker evidence. In the repeat, gates and clients agreed within about 6 ms. |
+| Stolen time cut the limit to 4.2%, and it was under 100% for 62 s. It costs only harvest. | One reserved machine lost 3 to 6% of its time, and went on losing 4% with no extra work. For 10 s, 30 to 60% of replies were enhanced. It was the only cut of either run. |
+| Leases can still lapse when two relays of three are cut from the controllers. | In one of four such rounds. That is the gap of 0.76 s, and it costs only harvest. |
+
+Like the two above, these runs did not cover latency, TLS, several cells, `Forward`, large calls, or `ebb members replace`.
+
 ## Can it fail?
 
 | Broken on purpose | Result |
