@@ -15,6 +15,18 @@ The null run also timed out 8 requests on one serving host, whose core was full 
 
 Machines were chosen beforehand by the stalls that each showed in 5 s of spinning: the best 25 of 189 for `steady`, and the last 8 unused.
 
+### Each host on its own machine
+
+`steady` with `--split 1,1,20,5` and three pairs. The last two sets are of 2145e9a, in networks of 27 and 34, with the null run first and the interleaved run last.
+
+| Set | Null run | Ordinary run: latency, p99 ratio, harvest | Interleaved | Put down to the machine |
+|---|---|---|---|---|
+| 08067bd, above | 8 timeouts | broken, 1.04, 0.571 | 0.964, on other machines | No |
+| First | 558 timeouts, behind one shard's host | broken (1.56% from 53 to 58 s), 1.00, 0.627 | 0.975, with 9 timeouts on two serving hosts | No: timeouts make the interleaved run inconclusive |
+| With those three machines replaced | No timeouts | inconclusive (33% void), 0.87, 0.588 | 0.985 | Yes |
+
+We should have replaced the shard's machine as soon as the null run timed out. In the last set the controls were the noisier halves, so its p99 ratio flatters Ebb. Its pairs gave 0.584, 0.620 and 0.559.
+
 ### Timed hosts need room
 
 Each row is `lab/soak/full-size.yaml` with one relay killed, on 8-core VMs. Unless it says otherwise, it is one pair of the first 26 s. Harvest is with the latency gate ignored.

@@ -51,6 +51,19 @@ The monitor thread was the surprise. Any ordinary system call in a process that 
 The first version gave 1.54 (profile 1.39) in one run of 15 s, with a quarter fewer attempts. That is too noisy to show a gain. Of the treated front end's CPU, plans take 9%,
 their writes 4% and their reads 3%. The lab's recording of outcomes takes 7%, a third of it in growing a new goroutine's stack, and has a timer's wake-up for each outcome besides.
 
+On the standard rig, a treated front end used 27 s more CPU than its control's 34 s (`steady --profile`, one pair). No part of that is large, and nearly all of it runs on a cold cache:
+
+| Part | Seconds |
+|---|---|
+| Plans: Lanternfeed's own lists, encoding, and a goroutine for each part | 7.7 |
+| Reading from the dispatcher; writing to it | 3.5; 2.6 |
+| Go's scheduler, mostly waking | 3.3 |
+| Outcomes: the lab's timer and log for each, and `Record` (1.2) | 3.0 |
+| Deciding; metering; the token | 1.9; 1.0; 0.6 |
+
+The last stage's answers now leave the dispatcher in one write. `steady` gave 1.63 afterwards, over three pairs. Earlier runs gave 1.54 to 1.85, so the gain is within the noise, and 1.4 is missed.
+Reusing goroutines would save about 3% of the whole, by that profile, and was not built.
+
 ## Payloads through the dispatcher, or direct
 
 `direct` in the benchmark sends the same calls over package `lane`, straight to the host.

@@ -109,3 +109,16 @@ Only Ebb records outcomes, and its front ends used 1.4 to 1.8 times the control'
 - Two trials of the first round broke purity, because a late timer let in a part past the deadline. A peer now reads the clock before it serves.
 - The guess was that a central queue would be well ahead. It gains 0.01 to 0.03 on `host-priority` where replicas matter, and loses 0.01 to 0.02 where deep work does. Limiters in clients add nothing to a queue on each host.
 - An earlier guess was that Ebb's central loop earns harvest. On tickets it earned 5% over a fixed threshold on hints. What it earns is needing no setting.
+
+## After the false cuts were fixed
+
+The cuts above were probably [a fault of the test at front ends](quiet-periods.md#a-machine-that-stalls-looked-like-harm). This is 2145e9a on one such rig, in a network of 34: one pair, with Ebb, the control, the gateway and the ablation in that order. All share the control.
+
+| Entry | `steady` | `deep-rich` | `mass-reclaim` | `bottleneck-shift` | Mean | Mean, a failure counting 0 |
+|---|---|---|---|---|---|---|
+| Ebb | 0.628 fail 1.42 | 0.512 fail 1.03 | 0.516 ? 1.26 | 0.394 fail 1.22 | 0.513 | 0.129 |
+| `no-controller` | 0.537 fail 1.18 | 0.426 fail 1.02 | 0.452 ? 1.30 | 0.410 ? 1.01 | 0.456 | 0.216 |
+| `priority-gateway` | 0.580 fail 1.18 | 0.391 fail 1.10 | 0.425 ? 1.12 | 0.368 fail 1.15 | 0.441 | 0.106 |
+
+Ebb's p99 was the worst of the three in `steady` and `bottleneck-shift`. The controls' own p99 went from 74 to 49 ms between two scenarios of different load, and halves ran minutes apart, so one pair cannot say whether that is Ebb or the machines.
+The network and the machines also differ from the run above, so the gain is not shown to come from the fix. The comparison on one quiet machine, with `--round-trip 2ms`, has yet to be run.
