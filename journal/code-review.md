@@ -84,9 +84,10 @@ The kernel, `crypto/tls`, protobuf and Parquet were checked from memory only. No
 | 17 | `Middleware` cloned a request to drop an `Ebb-*` header. net/http fills in the trailers, and deletes the uploads, of the original only. So baseline lost its trailers and left files behind. | The copy shares the trailers, and its uploads are deleted. |
 | 18 | After a write past `Content-Length`, a shorter one succeeded, so a body with a gap could be served as enhanced. net/http refuses every later write. | Refused bytes count too. |
 
-Each has a test that was seen to fail on the old code. These were read, and neither tested nor changed:
+Each has a test that was seen to fail on the old code. So has a fourth, which the reader only suspected: x/net's HPACK decoder refuses a second change of table size at the start of a block, and the conduit lost step. Each change now goes to the decoder as a block of its own.
 
-- x/net's HPACK decoder refuses a second change of table size at the start of a block unless the table is empty. The conduit takes that for a block that it cannot read.
+These were read, and neither tested nor changed:
+
 - A draining proxy may take a call for idle when its caller has read nothing for 500 ms. It then ends the connection cleanly, so a body with no stated length looks whole.
 - A database that is being lent can outlast its `Store`, and the next `Store` reuses its folder's name. That could fail a transfer, or have a sound database copied again.
 - Where `fallocate` is not supported, the ballast is an empty file, and only the debug log says so.

@@ -36,6 +36,7 @@ Simulated, with a round trip of 1 ms, on `bench/scenarios/tuning-*.yaml` and fou
 | That margin, and second choices are made 1.5 ms sooner | 0.642 | 0.509 | 0.638 | 0.304 | Yes |
 
 A dozen other constants were moved, and none gained over 0.001 in the mean. On nine scenarios that were not tuned on (`held-*` and four `unseen-*`, at 2 ms), the three kept changes took the mean from 0.595 to 0.599. The best gained 0.020, and the worst lost 0.003.
+Where deep is worth most, all of this entry's changes together may lose a little: with six pairs at 2 ms, `deep-rich` went from 0.480 to 0.473 and `bottleneck-shift` from 0.450 to 0.445, while `steady` went from 0.620 to 0.630.
 
 **Returning replicas are no longer ramped in.** The ramp predates the dispatcher, which refuses what they cannot take. With eight pairs at 2 ms, `mass-reclaim` went from 0.523 to 0.533 and `mass-stall` from 0.525 to 0.537. Recovery went from 3.5 s to 2.1 and 1.2 s.
 

@@ -35,4 +35,4 @@ That build also ran one pair of `dispatcher-faults` beside a compiler, which put
   A loss that is there in the first seconds [counts as usual](one-limiter.md#stolen-time), and these were. A loss of over a few percent should probably hold extra work down, whoever began it. That would cost harvest on every noisy VM, and was not tried.
 - **`moving-tail` broke from 12 to 17 s**, with 2.21% of requests over the limit, during its overload and not at its fall. The slow requests had mostly attempted nothing.
   Hosts are then about 80% busy, which is just where a gate closes. So the frames of extra work may cost baseline more than the simulator charges. The hypervisor also took 20 ms from a shard just before. The cause is not proved; closing at 75% is the first thing to try.
-- **`dispatcher-faults`** was within chance after three pairs, and broken in another second after five. Most of the excess is one quarter of a second in one pair, in which a process of clients picked requests up 28 ms late. Controls had such pauses too, of up to 16 ms in those seconds. Their cause is not proved.
+- **`dispatcher-faults`** was within chance after three pairs, and broken in another second after five. Most of the excess is one quarter of a second in one pair, in which a process of clients picked requests up 28 ms late. Controls had such pauses too, of up to 16 ms in those seconds. Their cause is not proved. The first interleaved run then held, at 0.974, so the lab put the break down to the machine. No null run was made.
