@@ -3,6 +3,7 @@ package check
 import (
 	"encoding/json"
 	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -183,6 +184,23 @@ func TestPercentileMatchesSorting(t *testing.T) {
 		want := slices.Sorted(slices.Values(values))[int(math.Ceil(float64(len(values)*percent)/100))-1]
 		if got := percentile(values, percent); got != want {
 			t.Fatalf("got %d, want %d", got, want)
+		}
+	})
+}
+
+func TestPercentileOfManyValuesMatchesSorting(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		rnd := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		values := make([]micros, rapid.IntRange(400, 5000).Draw(t, "count"))
+		distinct := rapid.Uint32Min(1).Draw(t, "distinct")
+		for i := range values {
+			values[i] = never - micros(rnd.Uint32N(distinct))
+		}
+		sorted := slices.Sorted(slices.Values(values))
+		for _, percent := range []int{1, 50, 99, 100} {
+			if got, want := percentile(values, percent), sorted[(len(values)*percent+99)/100-1]; got != want {
+				t.Fatalf("p%d is %d, want %d", percent, got, want)
+			}
 		}
 	})
 }

@@ -87,16 +87,26 @@ func (t *pooled) gather(run func(part) ([]micros, span), without mark) []micros 
 		_, in := run(p)
 		size += in.to - in.from
 	}
-	values := make([]micros, 0, size)
+	values, n := make([]micros, size), 0
 	for _, p := range t.parts {
 		took, in := run(p)
-		for i := in.from; i < in.to; i++ {
-			if p.marks[i]&without == 0 && (t.slice == everyRequest || p.slices[t.slice][i]) {
-				values = append(values, took[i])
+		took = took[in.from:in.to]
+		switch marks := p.marks[in.from:in.to]; {
+		case t.slice != everyRequest:
+			for i, member := range p.slices[t.slice][in.from:in.to] {
+				values[n] = took[i]
+				n += oneIf(member) & oneIf(marks[i]&without == 0)
 			}
+		case without != 0:
+			for i, m := range marks {
+				values[n] = took[i]
+				n += oneIf(m&without == 0)
+			}
+		default:
+			n += copy(values[n:], took)
 		}
 	}
-	return values
+	return values[:n]
 }
 
 func ofControl(p part) ([]micros, span)     { return p.control, p.span }

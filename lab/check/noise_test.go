@@ -9,11 +9,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/report"
+	"github.com/lanternfeed/ebb/lanternfeed/ranking"
 )
 
 func TestANullRunWithinChanceWaivesNothing(t *testing.T) {
@@ -76,7 +78,29 @@ func (n *noisyRig) save(name string, edit func(pair int, y *toy)) string {
 
 func withoutExtraWork(y *toy) { y.treated, y.works, y.run.Null = slices.Clone(y.control), nil, true }
 
+// rankOnce has the checker compute each ranking once until the test ends. The test must not be parallel.
+func rankOnce(t *testing.T) {
+	type key struct {
+		ranking.Request
+		ranking.Plan
+	}
+	var mu sync.Mutex
+	compute, digests := rank, map[key]uint64{}
+	t.Cleanup(func() { rank = compute })
+	rank = func(r ranking.Request, plan ranking.Plan) uint64 {
+		mu.Lock()
+		defer mu.Unlock()
+		sum, known := digests[key{r, plan}]
+		if !known {
+			sum = compute(r, plan)
+			digests[key{r, plan}] = sum
+		}
+		return sum
+	}
+}
+
 func TestEachConditionIsNeededToPutARunDownToTheMachine(t *testing.T) {
+	rankOnce(t)
 	n := &noisyRig{T: t, dir: t.TempDir(), clock: time.Unix(1e9, 0)}
 	for pair := range leastPairs {
 		n.toys = append(n.toys, newToy(t, "{schema: 1, name: toy, duration_s: 60, warmup_s: 1, traffic: {load: 0.1}}", 25, pair, raw.Burn))

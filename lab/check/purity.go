@@ -65,8 +65,11 @@ func (p *purity) verify(r *trace.Request, control, treated *reply, run raw.Run) 
 
 func digest(r *trace.Request, plan scenario.Plan) uint64 {
 	same, _ := ranking.ParsePlan(plan.String()) // both have the same plans
-	return ranking.Rank(ranking.Request{ID: r.ID, User: r.User, Size: r.Size}, same).Digest()
+	return rank(ranking.Request{ID: r.ID, User: r.User, Size: r.Size}, same)
 }
+
+// rank is a variable so that a test that judges one trace many times can remember its results.
+var rank = func(r ranking.Request, plan ranking.Plan) uint64 { return ranking.Rank(r, plan).Digest() }
 
 func (j *Judge) judgePurity(r *report.Report) {
 	var all purity

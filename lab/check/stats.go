@@ -1,7 +1,6 @@
 package check
 
 import (
-	"cmp"
 	"math"
 	"runtime"
 	"slices"
@@ -26,36 +25,57 @@ func inParallel(n int, do func(i int)) {
 	workers.Wait()
 }
 
+// integer is a type of number with no NaN.
+type integer interface{ ~int | ~int64 | ~uint32 }
+
 // percentile is by nearest rank: the least value that at least that percentage
 // of values do not exceed. It reorders values, and is zero if there are none.
-func percentile[T cmp.Ordered](values []T, percent int) (found T) {
+func percentile[T integer](values []T, percent int) (found T) {
 	rank := max(1, (len(values)*percent+99)/100) - 1
 	for len(values) > 0 {
-		found = values[len(values)/2]
-		below, above := 0, len(values)
-		for i := 0; i < above; {
-			switch v := values[i]; {
-			case v < found:
-				values[i], values[below] = values[below], v
-				below++
-				i++
-			case v > found:
-				above--
-				values[i], values[above] = values[above], v
-			default:
-				i++
-			}
+		found = guessRank(values, rank)
+		below := 0
+		for i, v := range values {
+			values[i], values[below] = values[below], v
+			below += oneIf(v < found)
 		}
-		switch {
-		case rank < below:
+		if rank < below {
 			values = values[:below]
-		case rank >= above:
-			values, rank = values[above:], rank-above
-		default:
-			return found
+			continue
 		}
+		values, rank = values[below:], rank-below
+		equal := 0
+		for i, v := range values {
+			values[i], values[equal] = values[equal], v
+			equal += oneIf(v == found)
+		}
+		if rank < equal {
+			break
+		}
+		values, rank = values[equal:], rank-equal
 	}
 	return found
+}
+
+// guessRank picks one of the values that is likely to be near a rank.
+func guessRank[T integer](values []T, rank int) T {
+	var sample [31]T
+	if len(values) < 16*len(sample) {
+		return values[len(values)/2]
+	}
+	for i := range sample {
+		sample[i] = values[i*(len(values)/len(sample))]
+	}
+	slices.Sort(sample[:])
+	return sample[rank*len(sample)/len(values)]
+}
+
+// oneIf compiles to no branch, so a loop can count what the CPU cannot predict.
+func oneIf(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
 }
 
 // ratio has no value when there is nothing to divide by.
