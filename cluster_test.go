@@ -110,6 +110,7 @@ func (c *cluster) await(reason ebb.Reason) ebb.Result[string] {
 }
 
 func TestAClusterFromFirstLeaseToLast(t *testing.T) {
+	t.Parallel()
 	c, replica := startCluster(t)
 
 	res := c.await("enhanced")

@@ -5,6 +5,7 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -32,6 +34,8 @@ func TestMain(m *testing.M) {
 	if os.Getenv(asEbb) != "" {
 		main()
 	}
+	// The tests mostly wait, so even two cores have room for four. A -parallel flag is parsed later, and wins.
+	must(0, flag.Set("test.parallel", fmt.Sprint(max(4, runtime.GOMAXPROCS(0)))))
 	os.Exit(m.Run())
 }
 
