@@ -115,6 +115,8 @@ func TestHandlersAndClientsActAsUnderNetHTTP(t *testing.T) {
 	for name, handler := range handlers {
 		plain := httptest.NewServer(handler)
 		for method, shape := range requests {
+			// net/http may drop a connection after a full-duplex handler has left its body unread.
+			plain.Client().CloseIdleConnections()
 			want := observe(t.Context(), plain.Client(), plain.URL, shape)
 			res, _ := runAsPlan(t, handler, func(ctx context.Context) (string, error) { return observe(ctx, model, plain.URL, shape), nil })
 			if want == "failed" {
