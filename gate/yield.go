@@ -36,8 +36,10 @@ func Yield(ctx context.Context) error {
 	}
 	if g.procs > 1 && g.shared.Load() {
 		leaveSharedCore(now, true)
-		yieldCore()
 	}
+	// The kernel may leave a woken thread waiting for milliseconds behind a running one, and
+	// that thread may carry the whole machine's packets: see journal/the-kernels-own-threads.md.
+	yieldCore()
 	if g.load.InFlight()+int(g.held.Load()) >= g.procs {
 		every := baselinePoll
 		if g.shared.Load() {
