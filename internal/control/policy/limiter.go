@@ -32,7 +32,11 @@ type limiter struct {
 
 // cut halves what is used, which can be far less than the share.
 func (l *limiter) cut(now mono.Time, by pb.HarmTest, v verdict, used float64) {
-	*l = limiter{max(min(l.share, used)*math.Pow(shareCut, float64(v-doubtful)), minShare), by, now}
+	least := minShare
+	if by == pb.HarmTest_HARM_TEST_STOLEN_TIME {
+		least = min(l.share, stolenLeastShare)
+	}
+	*l = limiter{max(min(l.share, used)*math.Pow(shareCut, float64(v-doubtful)), least), by, now}
 }
 
 // raise takes one step up, unless the last move's effect cannot have been seen yet.

@@ -12,7 +12,7 @@ import (
 //
 // Most stolen time is a neighbor's doing, and no cut would help. So a loss is blamed on
 // extra work only while it follows the limiter: it must ease under a cut, and come back
-// with the raises. One that does not becomes the usual loss.
+// with the raises. One that does not becomes the usual loss. A heavy loss is never excused.
 type stolenTest struct {
 	recent []float64 // each step's share since the last cut, oldest first
 	level  float64   // their median
@@ -51,10 +51,10 @@ func (s *stolenTest) judge(now mono.Time, elapsed time.Duration, share float64) 
 	if !s.known {
 		s.usual, s.known = s.level, true
 	}
-	high := s.level > stolenRatio*s.usual+stolenSlack
+	high := s.level > min(stolenRatio*s.usual+stolenSlack, stolenMost)
 	stayed := high && !s.eased && s.level > stolenEased*s.blamed
 	switch {
-	case s.blamed > 0 && (stayed || now.Sub(s.blamedAt) > stolenTrial):
+	case s.level <= stolenMost && s.blamed > 0 && (stayed || now.Sub(s.blamedAt) > stolenTrial):
 		s.usual, s.blamed = max(s.usual, s.blamed), 0
 	case high:
 		s.blamed, s.blamedAt, s.eased, s.recent = s.level, now, false, nil

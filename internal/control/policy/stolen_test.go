@@ -50,11 +50,11 @@ func TestStolenTimeThatIsNotExtraWorksDoingCostsLittle(t *testing.T) {
 		loss  func(at time.Duration) float64
 		least float64 // of the mean share
 	}{
-		"always":          {func(time.Duration) float64 { return 0.05 }, 1},
+		"always":          {func(time.Duration) float64 { return 0.025 }, 1},
 		"pauses":          {bursts(5*second, second, 0.3), 1},
 		"small bursts":    {bursts(40*second, 10*second, 0.01), 1},
-		"large bursts":    {bursts(40*second, 4*second, 0.05), 0.9},
-		"a lasting burst": {bursts(time.Hour, time.Hour, 0.05), 0.95},
+		"larger bursts":   {bursts(40*second, 4*second, 0.025), 0.9},
+		"a lasting burst": {bursts(time.Hour, time.Hour, 0.025), 0.95},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -73,6 +73,29 @@ func TestStolenTimeThatIsNotExtraWorksDoingCostsLittle(t *testing.T) {
 			}
 			w.within("the mean share", sum/steps, c.least, 1)
 		})
+	}
+}
+
+// On a host that is short of CPU, controls lost 2 to 9% of their time, and extra work added up to as much again.
+func TestAHeavyLossHoldsExtraWorkDownWhoeverBeganIt(t *testing.T) {
+	t.Parallel()
+	for _, without := range []float64{0.03, 0.06, 0.09} {
+		w := newWorld(t, "")
+		l, test := limiter{share: 1}, stolenTest{}
+		const steps = 360
+		var added float64
+		for range steps {
+			w.now = w.now.Add(step)
+			switch v := test.judge(w.now, step, without*(1+l.share)*(0.5+w.random.Float64())); v {
+			case harmful:
+				l.cut(w.now, pb.HarmTest_HARM_TEST_STOLEN_TIME, v, 1)
+			case harmless:
+				l.raise(w.now)
+			}
+			added += without * l.share / steps
+		}
+		w.within("the mean loss that extra work adds", added, 0, stolenSlack)
+		w.within("the share at the end", l.share, stolenLeastShare, 0.7)
 	}
 }
 
@@ -104,7 +127,7 @@ func TestACutAndTheUsualLossOutlastALeaderAndAnOutage(t *testing.T) {
 			t.Parallel()
 			w := settled(t, twoLevers)
 			w.rate = 300
-			w.stolen = func(string) float64 { return 0.05 }
+			w.stolen = func(string) float64 { return 0.035 }
 			w.run(4 * second)
 			upset(w)
 			w.run(second)
@@ -114,7 +137,7 @@ func TestACutAndTheUsualLossOutlastALeaderAndAnOutage(t *testing.T) {
 			upset(w)
 			w.run(5 * second)
 			w.within("the limit under the usual loss", w.stolenLimit(), 1, 1)
-			w.within("the loss in the status", w.brain.Status(w.now).Stolen, 0.049, 0.051)
+			w.within("the loss in the status", w.brain.Status(w.now).Stolen, 0.034, 0.036)
 		})
 	}
 }

@@ -226,6 +226,10 @@ const (
 	// running core can be stolen from, and extra work can double the time that cores run.
 	// Each 1% adds about 5% to p99, so less than stolenSlack cannot break the promise.
 	stolenRatio, stolenSlack = 2, 0.02
+	// Over stolenMost, the part that extra work adds can break it, whoever began the loss.
+	stolenMost = stolenRatio * stolenSlack
+	// Cuts stop at stolenLeastShare, which adds under stolenSlack to a loss of 16%.
+	stolenLeastShare = 0.125
 	// A loss is a neighbor's if a cut leaves over stolenEased of it, or if it is not back within
 	// stolenTrial, by when the cut is undone. It then counts as usual, fading with usualStolenMemory.
 	stolenEased       = 0.7
