@@ -49,20 +49,21 @@ func assignCores(seats []*seat, cores []int, hostCores int, timed bool) (coreMap
 	}
 	m.clients = len(slots)
 	drivers, hostsShare := m.clients+m.generators, false
-	switch spare := len(cores) - drivers; {
+	spare := len(cores) - drivers
+	switch shared := spare - max(1, spare/8); {
 	case spare > m.hosts:
 	case !timed && len(cores) > m.hosts:
 		m.crowded = true
 	case !timed:
 		return m, fmt.Errorf("hosts: burning takes %d cores here and the rest of the rig %d, but there are %d; use fewer hosts, or timed work",
 			m.hosts, drivers+1, len(cores))
-	case spare >= 2:
-		hostsShare, m.hosts = true, spare-max(1, spare/8)
-	default:
+	case spare >= 2 && (drivers == 0 || float64(shared) >= timedHostLoad*float64(m.hosts)):
+		hostsShare, m.hosts = true, shared
+	default: // Cores kept for the clients would leave the hosts queueing for real ones.
 		m.crowded, hostsShare, m.hosts = true, true, 0
 	}
 
-	// The first cores, which take most interrupts, go to the control plane.
+	// The first cores take most interrupts, so they go to the control plane and the lab.
 	rest, forHosts := cores[:len(cores)-m.hosts], cores[len(cores)-m.hosts:]
 	if m.lab = rest; !m.crowded {
 		m.lab = rest[:len(rest)-drivers]

@@ -80,6 +80,16 @@ func TestBurningOnTooFewCoresIsRefused(t *testing.T) {
 	}
 }
 
+func TestTimedHostsAreNotSqueezedOntoTooFewCores(t *testing.T) {
+	for cores, crowded := range map[int]bool{8: true, 10: false} {
+		p := laidOut(t, load(t, "steady"), scenario.Shape{Hosts: 25}, true, 1)
+		m, err := assignCores(p.seats, coresUpTo(cores), 1, true)
+		if got := len(p.seats[0].cores); err != nil || m.crowded != crowded || got < 5 {
+			t.Errorf("%d cores: 25 hosts share %d: %v, %v", cores, got, m, err)
+		}
+	}
+}
+
 func TestFittedFleetRunsOnAnyMachine(t *testing.T) {
 	for cores := 1; cores <= 64; cores++ {
 		hosts, timed := fit(cores)

@@ -69,6 +69,9 @@ func (o *Options) newPlan(pair int, arm raw.Arm) (*plan, error) {
 		}
 	}
 	cores, err := proc.Cores()
+	if o.many() { // On one machine, no device carries the packets.
+		cores = mostInterruptedFirst(cores, interruptTable())
+	}
 	if err == nil {
 		p.cores, err = assignCores(p.local, cores, fleet.Shape.HostCores, o.Timed)
 	}
