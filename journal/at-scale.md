@@ -45,7 +45,7 @@ Each row is `lab/soak/full-size.yaml` with one relay killed, on 8-core VMs. Unle
 
 One more, `--hosts 25 --whole-cells`, was stopped in its first pair, when attempts had fallen to 2% as in the first row. In the last row, deep attempts rose 1.29 times after the notice, and calls to reserved hosts 0.92 and 1.41 times.
 
-We guessed that the hosts had too few cores, but giving them seven changed nothing. The harm follows the number of hosts on a VM, and we did not find what they share. Ebb sees it and cuts extra work, as it should.
+We guessed that the hosts had too few cores, but giving them seven changed nothing. The harm follows the number of hosts on a VM, and we found what they share only [later](the-kernels-own-threads.md). Ebb sees it and cuts extra work, as it should.
 At 10 hosts a VM, 3,000 take about 3,700 cores with their clients and relays, and we could have 2,048. So the choice was under half the size, or the full size on a layout known to break the latency promise. We ran the full size.
 
 There, 91 of 565 replicas were dropped late after their notice, and 39 of 585 after their silence. Two of the 36 relays had a third of each, so slow machines are part of it; the rest is unexplained.
@@ -55,7 +55,7 @@ There, 91 of 565 replicas were dropped late after their notice, and 39 of 585 af
 `bottleneck-shift` at 150 hosts, each on a machine of its own, timed out nothing in three pairs. While the shard was hot, its six hosts used 86 to 93% of their cores in both halves, and extra work had at most 0.4% of one and under 0.05% of the rest.
 The cores had 1.5 to 11% idle. The longest queues, of 205 and 155 goroutines against about 100, were on cores with under 3% idle, from which the hypervisor took 1.2 to 1.7%. A control's worst was 139, on such a core too.
 
-That fits [the earlier guess](#the-failure-in-bottleneck-shift): this scenario leaves a few percent of a core, and whatever takes it makes a queue. It is still not proof of what happened at 200 hosts, and there is no test for it.
+That fits [the earlier guess](#the-failure-in-bottleneck-shift): this scenario leaves a few percent of a core, and whatever takes it makes a queue. [Moving the hot host to another core](the-kernels-own-threads.md#2-a-worker-takes-a-hot-hosts-last-few-percent) later proved it.
 The treated half's p99 was the worse in two of the three pairs, by up to 290 ms against 110 in a 5 s bin, so the neighbours' extra work may still take some of that margin.
 
 ## With tickets

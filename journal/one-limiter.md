@@ -31,6 +31,20 @@ The mean share over 3 minutes, in a model with no harm of Ebb's own (`go test -v
 Where extra work itself draws a loss of 5%, the loss is there for 17% of the time. The price is that a loss under 2%, or one that is there from the first seconds, is no longer cut at all.
 None of this was run on a real busy VM, and the simulator steals no time.
 
+### A heavy loss is never excused
+
+That price was too high. On a host that was short of CPU, [seven scenarios in a row](every-scenario-once.md) had a p99 of 1.11 to 1.52 times the control's. The ratio followed what the treated half lost *beyond* its control, at about 6% for each 1%.
+
+| Option | Why, or why not |
+|---|---|
+| Learn the usual loss under a deep cut, and allow 2% more | A loss of 6% swings by more than 2% by itself, so this would cut all the time anyway, by a longer road. Not built. |
+| Each gate judges its own machine | It would spare the healthy VMs of a fleet. But in three runs on shared VMs, most starved ones lost as much in the control, and replicas on the same VM would carry on. Not built. |
+| **Over 4%, always cut** | Extra work at most doubles a core's running time, so under 4% its part is under 2%. |
+
+In a model where extra work doubles a loss of 3, 6 or 9%, it now adds under 2% on average (`TestAHeavyLossHoldsExtraWorkDownWhoeverBeganIt`). The neighbors' losses in the test above went from 5% to 2.5%, since 5% is now cut on purpose.
+The first version cut down to 3%. A test on real processes then got no enhanced reply while a parallel build had 3 to 7% stolen, probably because a cut starts from what is in use, and nothing was yet. These cuts now stop at an eighth.
+A starved host cannot be made to order, so **the benefit is shown only in the model**. The cost is certain: most of the harvest, wherever over 4% is stolen.
+
 ## Each restraint, switched off alone
 
 `ebb lab sim SCENARIO --no-more-pairs`, with the dispatcher. Differences in harvest under about 0.005 are chance.
