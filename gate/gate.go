@@ -146,10 +146,14 @@ func (g *Gate) Ready() {
 }
 
 func (g *Gate) report() (r *pb.GateReport) {
-	g.step(func(now mono.Time) { r = g.sched.Report(now) })
 	before := g.ticks
 	g.ticks = readTicks(os.DirFS("/"))
-	r.Use.Stolen = r.Use.Total * g.ticks.stolenSince(before)
+	stolen := g.ticks.stolenSince(before)
+	g.step(func(now mono.Time) {
+		g.sched.Stolen(now, stolen)
+		r = g.sched.Report(now)
+	})
+	r.Use.Stolen = r.Use.Total * stolen
 	return r
 }
 

@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -90,4 +91,20 @@ func (g *guard) advance(now mono.Time) {
 		g.share = min(g.share+min(g.share/4, guardRaise), 1)
 	}
 	g.stalled, g.until = 0, now.Add(guardWindow)
+}
+
+// starvation follows the share of its machine's time that a hypervisor takes. The fleet's
+// limiter sees only the mean, in which a few starved machines are lost.
+type starvation struct {
+	loss float64
+	at   mono.Time
+}
+
+func (s *starvation) observe(now mono.Time, loss float64) {
+	keep := math.Exp(-now.Sub(s.at).Seconds() / starvedMemory.Seconds())
+	s.loss, s.at = keep*s.loss+(1-keep)*min(loss, starvedPause), now
+}
+
+func (s *starvation) share() float64 {
+	return min(max((starvedFully-s.loss)/(starvedFully-starvedFrom), starvedShare), 1)
 }

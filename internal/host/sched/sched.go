@@ -69,6 +69,7 @@ type Scheduler struct {
 	health  health
 	guard   guard
 	garbage garbage
+	starved starvation
 	costs   costs
 	crowded bool
 	news    news
@@ -98,7 +99,7 @@ func (s *Scheduler) Totals() Totals { return s.totals }
 func New(now mono.Time, cfg Config, fx Effects, m *meter.Gate) *Scheduler {
 	s := &Scheduler{cfg: cfg, fx: fx, meter: m, rand: rand.New(rand.NewPCG(cfg.Seed, 0)), next: Never}
 	s.load.cores, s.load.shared = int64(cfg.Cores), int64(cfg.Cores-cfg.KeepFree)
-	s.usage.at, s.report.since = now, now
+	s.usage.at, s.report.since, s.starved.at = now, now, now
 	s.guard.share, s.garbage.share = 1, 1
 	s.quiet.plan(now, s.rand)
 	return s
@@ -152,7 +153,7 @@ func (s *Scheduler) Share(now mono.Time) float64 {
 // ownShare is the part of the spare CPU that the host itself finds safe.
 func (s *Scheduler) ownShare() float64 {
 	if s.usage.servesBaseline() {
-		return min(s.guard.share, s.garbage.share)
+		return min(s.guard.share, s.garbage.share, s.starved.share())
 	}
 	return s.guard.share
 }
@@ -186,6 +187,9 @@ func (s *Scheduler) Resume(now mono.Time) {
 	s.leaveAt = 0
 	s.Advance(now)
 }
+
+// Stolen reports the share of the machine's time that a hypervisor has taken since the last call.
+func (s *Scheduler) Stolen(now mono.Time, loss float64) { s.starved.observe(now, loss) }
 
 // Slice reports how long a job ran between two chances to give way.
 func (s *Scheduler) Slice(took time.Duration) {

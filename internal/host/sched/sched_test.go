@@ -323,6 +323,37 @@ func TestWorkThatDoesNotYieldIsThrottledAndForgiven(t *testing.T) {
 	}
 }
 
+func TestAStarvedMachineHoldsExtraWorkDownIfItHasBaseline(t *testing.T) {
+	h := leased(t, Config{Cores: 1})
+	for _, c := range []struct {
+		name        string
+		reports     int
+		loss        float64
+		baseline    bool
+		least, most float64
+	}{
+		{"a replica", 20, 0.3, false, 1, 1},
+		{"a small loss", 40, 0.015, true, 1, 1},
+		{"no loss", 40, 0, true, 1, 1},
+		{"one pause", 1, 0.5, true, 1, 1},
+		{"a middling loss", 20, 0.03, true, 0.4, 0.6},
+		{"a heavy loss, after a second", 3, 0.08, true, 0.1, 0.15},
+		{"three seconds after it", 8, 0, true, 1, 1},
+	} {
+		for range c.reports {
+			if h.lease(1); c.baseline {
+				h.arrive()
+				h.leave()
+			}
+			h.wait(400 * ms)
+			h.Stolen(h.now, c.loss)
+		}
+		if share := h.Share(h.now); share < c.least || share > c.most {
+			t.Errorf("%s: the share is %.2f", c.name, share)
+		}
+	}
+}
+
 func TestAHostWithBaselineIsSometimesQuiet(t *testing.T) {
 	h, quiet := newHost(t, Config{Cores: 1, Seed: 1}), 0
 	const calls = 200000

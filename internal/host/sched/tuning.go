@@ -64,6 +64,13 @@ const (
 	guardRaise  = 0.05
 	guardFloor  = 1.0 / 256
 
+	// Each 1% of a machine's time that is stolen adds about 5% to p99, and extra work can double
+	// the loss. So the gate's share falls from all at starvedFrom to starvedShare near starvedFully.
+	// One reading counts as starvedPause at most, since a single pause is over already.
+	starvedFrom, starvedFully, starvedPause = 0.02, 0.04, 0.1
+	starvedShare                            = 0.125
+	starvedMemory                           = 2 * time.Second
+
 	// Extra work may keep the garbage collector busy for collectingShare of the
 	// host's time, which is too little to reach the p99, plus collectingRaise of
 	// what baseline causes itself. A byte's cost is taken over many collections.
