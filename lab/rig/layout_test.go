@@ -157,6 +157,18 @@ events: [{at_s: 1, kind: stall, target: [some], for_s: 1}]`), scenario.Shape{Hos
 	}
 }
 
+func TestACutReachesARelayThatIsDialedByItsResolvedAddress(t *testing.T) {
+	p := laidOut(t, load(t, "synchronized-raise"), scenario.Shape{Hosts: 25}, false, 1)
+	p.Machines.Addrs = []string{"localhost"}
+	if err := p.addressMachines(); err != nil {
+		t.Fatal(err)
+	}
+	named, cutOff := p.withRole(node.Relay)[0].Addr, p.possibleRules()[0].To.Names
+	if !slices.Contains(cutOff, named) || !slices.Contains(cutOff, strings.Replace(named, "localhost", loopback, 1)) {
+		t.Errorf("the cut covers %v, which should have %s in both forms", cutOff, named)
+	}
+}
+
 func TestRolesNameTheRightServers(t *testing.T) {
 	p := laidOut(t, load(t, "steady"), scenario.Shape{Hosts: 25}, false, 1)
 	for _, s := range p.seats {

@@ -2,6 +2,7 @@ package rig
 
 import (
 	"context"
+	"net"
 	"slices"
 
 	"github.com/lanternfeed/ebb/internal/client/place"
@@ -100,9 +101,22 @@ func (p *plan) endsOf(o *scenario.Occurrence, t scenario.Targets, lead leaders) 
 	}
 	t.Clients = nil
 	for _, s := range p.seatsOf(o, t, lead) {
-		names = append(names, s.listens()...)
+		for _, addr := range s.listens() {
+			names = append(names, aliases(addr)...)
+		}
 	}
 	return fault.Named(names...)
+}
+
+// aliases lists addr and what it resolves to here. Peers dial a relay by the latter.
+func aliases(addr string) []string {
+	host, port, _ := net.SplitHostPort(addr)
+	ips, _ := net.LookupHost(host) // A name that does not resolve cannot be dialed either.
+	all := []string{addr}
+	for _, ip := range ips {
+		all = append(all, net.JoinHostPort(ip, port))
+	}
+	return slices.Compact(all)
 }
 
 func (p *plan) ruleOf(o *scenario.Occurrence, lead leaders) fault.Rule {

@@ -7,7 +7,15 @@ warmup_s: 20
 events:
   - {at_s: 26.2, kind: reclaim, target: [opportunistic], notice_ms: 200, spread_ms: 50, how: reset, for_s: 5}
   - {at_s: 40.7, kind: reclaim, target: [opportunistic], notice_ms: 0, spread_ms: 50, how: silent, for_s: 5}
-  # Each of these takes the next relay, so together they take a third of 36. Keep one for each three relays.
+  # Each of these takes the next relay, so together they take a third of 60. Keep one for each three relays.
+  - {at_s: 54.4, kind: crash, target: [one_relay], how: kill, for_s: 5}
+  - {at_s: 54.4, kind: crash, target: [one_relay], how: kill, for_s: 5}
+  - {at_s: 54.4, kind: crash, target: [one_relay], how: kill, for_s: 5}
+  - {at_s: 54.4, kind: crash, target: [one_relay], how: kill, for_s: 5}
+  - {at_s: 54.4, kind: crash, target: [one_relay], how: kill, for_s: 5}
+  - {at_s: 54.4, kind: crash, target: [one_relay], how: kill, for_s: 5}
+  - {at_s: 54.4, kind: crash, target: [one_relay], how: kill, for_s: 5}
+  - {at_s: 54.4, kind: crash, target: [one_relay], how: kill, for_s: 5}
   - {at_s: 54.4, kind: crash, target: [one_relay], how: kill, for_s: 5}
   - {at_s: 54.4, kind: crash, target: [one_relay], how: kill, for_s: 5}
   - {at_s: 54.4, kind: crash, target: [one_relay], how: kill, for_s: 5}
