@@ -1,8 +1,45 @@
 # Running on many machines
 
-[Sizing](../docs/sizing.md) has today's figures. This is how the runs were laid out, and what they did and did not explain: first with the dispatcher, at 08067bd, and then with the tickets before it.
+[Sizing](../docs/sizing.md) has today's figures. This is how the runs were laid out, and what they did and did not explain: first with the dispatcher, and then with the tickets before it.
 
-## With the dispatcher
+## 150 hosts, with the packets' cores left free
+
+Once [the kernel's own threads](the-kernels-own-threads.md) were dealt with, five hosts fitted on each 8-core VM. That made the network 50 machines, and we saw no stall every 2 s. These are all the runs, in order. Harvest is with the latency gate ignored.
+
+| Run | Commit | Result |
+|---|---|---|
+| `steady --duration 36`, one pair | Just before 3b3d039 | Within chance; p99 1.05, harvest 0.64 |
+| `mass-stall --null`, one pair | The same | p99 1.15, worst window 1.27. Two starved machines were replaced. |
+| `mass-reclaim` | 3b3d039 | Pass; 0.53 |
+| `bottleneck-shift` | 3b3d039 | **Broken**; p99 1.09, harvest 0.43 |
+| `mass-stall` | 3b3d039 | **Broken**; p99 1.08, worst window 1.66, harvest 0.50. Two client machines were then replaced. |
+| `bottleneck-shift` | 20574c2 | The provider took three VMs away in the second pair. In the first, no client VM's p99 was over 1.04 times its control's. |
+| `bottleneck-shift` | 20574c2 | It took another in the second pair. The first, checked without that VM's files, is **broken**: 1.11, harvest 0.38. Over three pairs the five whole cells had 0.99, and 1.63 from 25 to 30 s. |
+| `synchronized-raise` | 20574c2 | **Decay broken**, by the lab's own fault: see below. p99 0.93, worst window 1.04. |
+| `mass-stall` | 20574c2 | Latency holds; 0.55. Inconclusive, since a control timed out on a VM that lost 21% of its time. We also disturbed that control's last 20 s, by copying files and starting the next run too soon. |
+| `synchronized-raise --duration 90`, one pair | 19923f2 | A first start met busy ports. Decay holds, at 0.21 s. Latency is **broken** from 82 to 87 s; harvest 0.52. |
+
+### One starved VM breaks a window
+
+In each broken half of `bottleneck-shift`, nearly all the slow requests were of one cell, and mostly had attempted nothing. That cell's client VM lost 8.4, 7.2 and 3.8% of its time, against 0.8, 0.2 and 0.5% in the controls.
+In `mass-stall`, one host VM lost 9.9% against none. Over those three runs of three pairs, host VMs lost 1.1% with extra work and 0.6% without. The fleet's mean is far under anything that the limiter acts on.
+
+So 20574c2 has each gate answer for its own machine: its share falls from all at a loss of 2% to an eighth at 4%. That can also relieve a front end on the same physical host.
+Afterwards, `mass-stall`'s worst window was 1.09 where it had been 1.66, but its controls were noisier too. **It did not save `bottleneck-shift`**, where a client VM again lost 9%.
+Client VMs spin either way, so their loss is probably drawn by our other VMs on the same hosts, or by strangers. We cannot see which. Replicas do not hold back, since they would then harvest nothing on most cheap VMs.
+
+### A cut that cut nothing
+
+Attempts went on unchanged through the partition, at every client. Peers dial a relay by its resolved address, and the lab's rule knew only its name. On one machine the two are the same. 19923f2 adds the addresses to the rule.
+
+With the cut working, 328 requests were slow in the second from 86 s, against 84 in the control. Both halves reconnect 2,500 clients then, but only the treated one also sends 8 s of records and reopens its dispatchers. That is a guess, from one pair.
+
+### Full size again
+
+At 08067bd, with 25 hosts on 3 cores of each VM and 36 relays, p99 was 1.48 times the control's, harvest 0.14, and the slowest 1% of replicas were dropped 66 ms after a notice and 117 ms after silence.
+With 19 hosts on each VM, nothing pinned and 60 relays, those are 1.10, 0.28, 22 and 108. The changes went in together. At 150 hosts, that older build had harvested 0.34 in `bottleneck-shift` and 0.36 in `mass-reclaim`, with latency inconclusive.
+
+## The dispatcher's first runs, at 08067bd
 
 ### A stall every 2 s
 

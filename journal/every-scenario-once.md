@@ -36,3 +36,13 @@ That build also ran one pair of `dispatcher-faults` beside a compiler, which put
 - **`moving-tail` broke from 12 to 17 s**, with 2.21% of requests over the limit, during its overload and not at its fall. The slow requests had mostly attempted nothing.
   Hosts are then about 80% busy, which is just where a gate closes. So the frames of extra work may cost baseline more than the simulator charges. The hypervisor also took 20 ms from a shard just before. The cause is not proved; closing at 75% is the first thing to try.
 - **`dispatcher-faults`** was within chance after three pairs, and broken in another second after five. Most of the excess is one quarter of a second in one pair, in which a process of clients picked requests up 28 ms late. Controls had such pauses too, of up to 16 ms in those seconds. Their cause is not proved. The first interleaved run then held, at 0.974, so the lab put the break down to the machine. No null run was made.
+
+## Three pairs each
+
+Nine scenarios then had three pairs, at 3b3d039 or 20574c2, and [the manual](../docs/harvest.md) has them. Five held. The other four had 7 to 19% void windows, and there was no time for more pairs or interleaved runs.
+
+- **`moving-tail` is not the gates' threshold.** Its five worst windows had ratios of 1.16 to 1.28, and in four of them reserved hosts ran no extra work at all. Others ran down to 0.89. The worst pair lost 80 s to the hypervisor against 40. So closing at 75% would change nothing, and was not tried. One window is broken in two pairs, so it cannot be put down to the machine.
+- **`steady` gave 0.633, against 0.685 at 2145e9a.** Its halves lost up to 34 s, and the control's p99 was 6% higher. `sched_yield` costs about 0.5 µs a slice, or 1%. The builds were not alternated, so what the new restraints cost is not known. A first run, at 3b3d039, timed out 430 requests in a control and gave 0.602.
+- **`controller-loss` gave 0.342** while its treated halves lost 65 and 140 s. That is probably the price of [never excusing a heavy loss](one-limiter.md#a-heavy-loss-is-never-excused). Its p99 ratio was 1.04, where it had been 1.17 on a host that was shorter still.
+
+Two starts were stopped in their first pair, with no result: `off-peak` for a new build, and `value-drift` for time.

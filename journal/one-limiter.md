@@ -38,7 +38,7 @@ That price was too high. On a host that was short of CPU, [seven scenarios in a 
 | Option | Why, or why not |
 |---|---|
 | Learn the usual loss under a deep cut, and allow 2% more | A loss of 6% swings by more than 2% by itself, so this would cut all the time anyway, by a longer road. Not built. |
-| Each gate judges its own machine | It would spare the healthy VMs of a fleet. But in three runs on shared VMs, most starved ones lost as much in the control, and replicas on the same VM would carry on. Not built. |
+| Each gate judges its own machine | Replicas on the same VM would carry on, so it cannot stand alone. We first thought it needless too, and [added it](at-scale.md#one-starved-vm-breaks-a-window) after two runs broke. |
 | **Over 4%, always cut** | Extra work at most doubles a core's running time, so under 4% its part is under 2%. |
 
 In a model where extra work doubles a loss of 3, 6 or 9%, it now adds under 2% on average (`TestAHeavyLossHoldsExtraWorkDownWhoeverBeganIt`). The neighbors' losses in the test above went from 5% to 2.5%, since 5% is now cut on purpose.
