@@ -592,6 +592,68 @@ When all replicas came back after 8 s, 96% of replies were enhanced again within
 
 Like the two above, these runs did not cover latency, TLS, several cells, `Forward`, large calls, or `ebb members replace`.
 
+## After the changes for busy machines
+
+One run of 20574c2, on 16 VMs of 2 or 4 cores in the roles above, with the same load and 4.9 minutes of faults. There was no other run, and no VM was lost unplanned.
+Clocks were set together first, and were within 14 ms of each other at the end. **No promise was broken in it.** Reading the code found a defect in latency, which the audit does not check.
+
+| From, in s | Fault |
+|---|---|
+| 3, 30, 57 | Each relay in turn loses power; is paused; is cut off from everything |
+| 84 | One-way cuts of 7 s: the controllers from two relays; the clients from all relays; all relays from the gates |
+| 120 | All controllers lose power, then all ledger nodes, and then all controllers are paused for 7 s |
+| 151 | A node of each group is cut off; the next cannot send to its group; the third cannot hear its group |
+| 171 | In the ledger, C loses power, A and B go on for 5 s and lose power, and C starts with a rolled-back B, 6 s before A |
+| 188 | All replicas lose power; all gates are paused; a client is paused; a shard's only host loses power; all nine servers lose power at once |
+| 239 | Each group's leader loses power and its disk. Another ledger node is destroyed, and replaced by a new machine at its address. |
+
+| `audit check` found no breach of | Evidence |
+|---|---|
+| No failures | 270,918 requests; the longest hold was 46 ms |
+| Purity, and each part on its own shard | 180,400 enhanced replies, 58,293 of them chained; 10,569 dropped attempts |
+| Decay | 44 cases, within 4.12 s |
+| The cap | 19,342 parts, at worst 0.98 s ahead. The busiest second drew 190%, and the busiest ten 104%. |
+| Stop | 10 confirmed, 6 with work under way. One took about 7 s to return, across a second failover. |
+| Durability | 224,904 acknowledged outcomes, each once on all three nodes. 34,744 of 281,908 calls ended unacknowledged. |
+| Fresh reads | 241 reads of single nodes |
+| One leader | 7 terms of the controller and 7 of the ledger |
+| Recovery | Both clients |
+| Takeover | 160 cases; the longest gap was **1.06 s**, against 0.76. It came at one client, with two relays cut from the controllers, as before. The aim is under 1 s and the limit 2. |
+| Late work | 261,221 parts; none computed over 47 ms after its request began |
+
+`ebb value` gave 0.98 to 1.04, 1.90 to 2.07 and 1.95 to 2.04 for true uplifts of 1, 2 and 2.
+The gates' machines lost at most 0.3% of their time, so the run did not test the new rules for stolen time. Nor did it cover latency, split plans, TLS, several cells, `Forward`, large calls, or `ebb members replace`.
+
+### Defects in the changes since 2145e9a
+
+**On a one-core host that shares its core with a busy process, the new `sched_yield` slows baseline, and the gate does not see it.** The call is raw, so it keeps Go's only processor while the neighbor runs, and baseline waits.
+It also falls between two slices, so the guard against long slices, which used to back off here, never does.
+
+A probe bound a gate and a spinning process to one core, with about 150 baseline calls a second of 0.2 ms and 100 jobs of 2 ms. Each figure is over 5 s, on a shared machine, with no controller.
+
+| Build | Runs | Baseline's p50, ms | Its p99, ms | The gate's own share |
+|---|---|---|---|---|
+| No extra work | 4 | 0.39 to 0.65 | 5.4 to 5.7 | |
+| `Yield` as in 2145e9a | 4 | 0.44 to 0.71 | 6.3 to 6.7 | 5 to 13% |
+| **20574c2** | 4 | **2.5 to 2.7** | **9.0 to 10.5** | **100%** |
+| A trial that counts a long `sched_yield` as a slice | 2 | 0.57, 0.60 | 5.5, 6.8 | 2% |
+
+An earlier probe, with one endless job that no share restrains, gave a p99 of 8.3 ms on both builds against 5.1, and a p50 of 3.1 ms against 0.5. With no neighbor, it found no harm on either build.
+The added wait is a few milliseconds, so it matters where baseline is short. The controller's tests may still catch it.
+
+| Smaller, and costing only harvest | Evidence |
+|---|---|
+| The two cuts for stolen time multiply | A gate's share is its grant times its own share, and each stops at an eighth. A fleet that loses over 4% can get 1/64 of its spare CPU. This is from reading the code. |
+| The test that a neighbor's loss costs little covers only the controller | It finds no cost for a steady 2.5%, or for a pause in every fifth second. Given those losses, a gate's own rule keeps 76% and 77% on average. |
+
+### Changed tests
+
+| Change | Judgement |
+|---|---|
+| 19923f2: the lab's cuts also cover a relay's resolved addresses | **The old rig was wrong, and the new one is stricter.** Peers dial what a name resolves to, and a link that no rule names is left alone. The new test fails on the old code. Earlier runs on machines named by host name show nothing about cuts from peers to relays. The same commit kills 20 relays in `full-size`, not 12, to keep a third of 60. |
+| a044550: each reference request gets its own connection | **The old test was wrong, and the new one is as strict.** The old one failed 6 times in 200, each time because the reference request failed. net/http panics on a connection after a full-duplex handler leaves its body unread. The new one passed 200 of 200, and no comparison changed. |
+| c060c6b: neighbors' losses in `stolen_test.go` go from 5% to 2.5 and 3.5% | **Not as strict, and the old test was not wrong.** The rule changed on purpose: a loss of over 4% is now always cut for, and a new test checks that. No promise rests on the old one. |
+
 ## Can it fail?
 
 | Broken on purpose | Result |
