@@ -102,7 +102,11 @@ func (s *site) awaitService() {
 		enhanced := slices.DeleteFunc(client.replies, func(r reply) bool { return r.Start < since || r.Label != "enhanced" })
 		chained := slices.ContainsFunc(enhanced, func(r reply) bool { return r.Plan == chainedPlan })
 		deep := slices.DeleteFunc(enhanced, func(r reply) bool { return r.Plan != "deep" })
-		if chained && len(deep) >= 10 && slices.ContainsFunc(client.records, func(r record) bool { return r.ID == deep[5].ID && r.Error == "" }) {
+		// No one outcome can be waited for, since some callers give up after a try.
+		acknowledged := func(d reply) bool {
+			return slices.ContainsFunc(client.records, func(r record) bool { return r.ID == d.ID && r.Error == "" })
+		}
+		if chained && len(deep) >= 10 && slices.ContainsFunc(deep[5:], acknowledged) {
 			return
 		}
 	}
