@@ -40,6 +40,10 @@ func Yield(ctx context.Context) error {
 	// The kernel may leave a woken thread waiting for milliseconds behind a running one, and
 	// that thread may carry the whole machine's packets: see journal/the-kernels-own-threads.md.
 	yieldCore()
+	// With one P, baseline waited as long as the other thread ran.
+	if away := mono.Now().Sub(now); g.procs == 1 && sched.LongSlice(away) {
+		g.step(func(mono.Time) { g.sched.Slice(away) })
+	}
 	if g.load.InFlight()+int(g.held.Load()) >= g.procs {
 		every := baselinePoll
 		if g.shared.Load() {

@@ -25,7 +25,10 @@ One pair each of `steady --split 1,1,5,2`, four or fewer hosts on each 8-core VM
 Either change removes the steady harm. Single pairs on these machines cannot rank them: in the last row the control was the noisier half, and the relay's VM lost 15% of its time while harvest was counted.
 We keep both. The first is the product's, and needs nothing of an operator. The second also answers the next section.
 
-The price is that extra work now yields to *any* thread on its core. A host that shares a core with a busy process harvests next to nothing there, where it had half.
+The price is that extra work now yields to *any* thread on its core. A host that shares a core with a busy process harvests next to nothing there.
+
+**The first version also slowed baseline on such a host**, which [a reviewer](independent-check.md) found. The call keeps Go's only P while the neighbor runs, and fell between slices, so the guard never saw it.
+Baseline's p99 in the reviewer's probe was 9.0 to 10.5 ms, against 5.4 to 5.7 with no extra work. With the wait counted as a slice, it is 5.5 to 6.8. The lab's runs are from before that fix; their hosts had no such neighbor.
 
 ## 2. A worker takes a hot host's last few percent
 
