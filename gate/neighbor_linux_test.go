@@ -5,13 +5,13 @@ import (
 	"runtime"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// The kernel's threads that carry packets are such neighbors.
-func TestExtraWorkOnOneCoreLetsAWaitingThreadRun(t *testing.T) {
-	const yields = 200
+// besideNeighbor starts one job on a one-core gate. A thread on the same core calls turn until the test ends.
+func besideNeighbor(t *testing.T, turn func(), job func(context.Context) error) (*Gate, caller) {
 	var core unix.CPUSet
 	here, _ := whereRunning()
 	core.Set(here)
@@ -19,12 +19,34 @@ func TestExtraWorkOnOneCoreLetsAWaitingThreadRun(t *testing.T) {
 		runtime.LockOSThread()
 		return unix.SchedSetaffinity(0, &core)
 	}
-
-	var turns, given atomic.Int64
 	procs := runtime.GOMAXPROCS(1)
-	defer runtime.GOMAXPROCS(procs)
+	t.Cleanup(func() { runtime.GOMAXPROCS(procs) })
 	g := leasedGate(t, func(ctx context.Context) error {
-		err := pin()
+		if err := pin(); err != nil {
+			return err
+		}
+		return job(ctx)
+	})
+	runtime.GOMAXPROCS(4) // The gate still takes there to be one, and the neighbor need not wait for a P.
+	pinned := make(chan error)
+	go func() {
+		for pinned <- pin(); t.Context().Err() == nil; {
+			turn()
+		}
+	}()
+	if err := <-pinned; err != nil {
+		t.Fatal(err)
+	}
+	c := connect(t, g)
+	c.start(1)
+	return g, c
+}
+
+// The kernel's threads that carry packets are such neighbors.
+func TestExtraWorkOnOneCoreLetsAWaitingThreadRun(t *testing.T) {
+	const yields = 200
+	var turns, given atomic.Int64
+	_, c := besideNeighbor(t, func() { turns.Add(1); yieldCore() }, func(ctx context.Context) (err error) {
 		for i := 0; i < yields && err == nil; i++ {
 			before := turns.Load()
 			if err = Yield(ctx); turns.Load() > before {
@@ -33,19 +55,23 @@ func TestExtraWorkOnOneCoreLetsAWaitingThreadRun(t *testing.T) {
 		}
 		return err
 	})
-	runtime.GOMAXPROCS(4) // The gate still takes there to be one, and the neighbor need not wait for a P.
-	pinned := make(chan error)
-	go func() {
-		for pinned <- pin(); t.Context().Err() == nil; yieldCore() {
-			turns.Add(1)
-		}
-	}()
-	if err := <-pinned; err != nil {
-		t.Fatal(err)
-	}
-	c := connect(t, g)
-	c.start(1)
 	if r := c.reply(); string(r.Payload) != "work" || given.Load() < yields/4 {
 		t.Errorf("the neighbor ran during %d of %d calls of Yield (%v)", given.Load(), yields, r)
 	}
+}
+
+func TestAOneCoreGateBacksOffFromABusyNeighbor(t *testing.T) {
+	g, _ := besideNeighbor(t, func() {}, func(ctx context.Context) (err error) {
+		for err == nil && t.Context().Err() == nil {
+			err = Yield(ctx)
+		}
+		return err
+	})
+	for start := time.Now(); time.Since(start) < 20*time.Second; time.Sleep(10 * time.Millisecond) {
+		g.Baseline().End()
+		if share := g.Stats().Share; share > 0 && share < 1 {
+			return
+		}
+	}
+	t.Error("the gate kept its whole share")
 }

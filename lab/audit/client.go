@@ -166,7 +166,7 @@ func report(client *ebb.Client, out *recorder, r *reply, token string) {
 		gain += float64(len(stagesOf[r.Plan]))
 	}
 	for tries := 1; !try(gain); tries++ {
-		if tries == recordTries || r.ID%10 == 1 {
+		if tries == recordTries || givesUp(r.ID) {
 			return
 		}
 	}
@@ -175,6 +175,9 @@ func report(client *ebb.Client, out *recorder, r *reply, token string) {
 		try(gain + 0.5)
 	}
 }
+
+// givesUp reports whether a request's caller tries only once to record its outcome.
+func givesUp(id uint64) bool { return id%10 == 1 }
 
 func text(err error) string {
 	if err == nil {

@@ -93,7 +93,7 @@ func (s *site) start(node int) {
 // awaitService returns once the client has had new enhanced replies and acknowledgements.
 func (s *site) awaitService() {
 	s.t.Helper()
-	since := now()
+	since, seen := now(), ""
 	for sleep(s.t.Context(), 200*time.Millisecond) && now().sub(since) < time.Minute {
 		client, err := loadProcess(s.diary("client").History)
 		if err != nil { // A line is half written.
@@ -102,15 +102,16 @@ func (s *site) awaitService() {
 		enhanced := slices.DeleteFunc(client.replies, func(r reply) bool { return r.Start < since || r.Label != "enhanced" })
 		chained := slices.ContainsFunc(enhanced, func(r reply) bool { return r.Plan == chainedPlan })
 		deep := slices.DeleteFunc(enhanced, func(r reply) bool { return r.Plan != "deep" })
-		// No one outcome can be waited for, since some callers give up after a try.
-		acknowledged := func(d reply) bool {
-			return slices.ContainsFunc(client.records, func(r record) bool { return r.ID == d.ID && r.Error == "" })
+		if seen = fmt.Sprintf("%d deep replies, chained %v", len(deep), chained); !chained || len(deep) < 10 {
+			continue
 		}
-		if chained && len(deep) >= 10 && slices.ContainsFunc(deep[5:], acknowledged) {
+		i := slices.IndexFunc(deep[5:], func(r reply) bool { return !givesUp(r.ID) })
+		if i >= 0 && slices.ContainsFunc(client.records, func(r record) bool { return r.ID == deep[5+i].ID && r.Error == "" }) {
 			return
 		}
 	}
-	s.t.Fatal("service did not return")
+	members, _ := console{s.diary("operator"), s.ebb, s.addrs("7400"), s.addrs("7400")}.ebb(s.t.Context(), "members")
+	s.t.Fatalf("service did not return: %s\n%s", seen, members)
 }
 
 // The grace is long, since a test shares its machine.
