@@ -46,3 +46,4 @@ Nine scenarios then had three pairs, at 3b3d039 or 20574c2, and [the manual](../
 - **`controller-loss` gave 0.342** while its treated halves lost 65 and 140 s. That is probably the price of [never excusing a heavy loss](one-limiter.md#a-heavy-loss-is-never-excused). Its p99 ratio was 1.04, where it had been 1.17 on a host that was shorter still.
 
 Two starts were stopped in their first pair, with no result: `off-peak` for a new build, and `value-drift` for time.
+One pair of `steady` at 4424a47, the last change to the product, gave 0.623. Its p99 ratio was 0.87, with one window within chance.
