@@ -654,6 +654,28 @@ The added wait is a few milliseconds, so it matters where baseline is short. The
 | a044550: each reference request gets its own connection | **The old test was wrong, and the new one is as strict.** The old one failed 6 times in 200, each time because the reference request failed. net/http panics on a connection after a full-duplex handler leaves its body unread. The new one passed 200 of 200, and no comparison changed. |
 | c060c6b: neighbors' losses in `stolen_test.go` go from 5% to 2.5 and 3.5% | **Not as strict, and the old test was not wrong.** The rule changed on purpose: a loss of over 4% is now always cut for, and a new test checks that. No promise rests on the old one. |
 
+### After the fix for `sched_yield`
+
+One run of 4424a47, on 16 VMs of 2 or 4 cores, with the same load and 5 minutes of faults. There was no other run. **No promise was broken in it.** Clocks ended within 15 ms of each other.
+The faults were rebuilt from the table above, so their lengths and targets may differ. The two leaders that lost their disks were killed, and did not lose power.
+
+| `audit check` found no breach of | Evidence |
+|---|---|
+| No failures | 313,154 requests; the longest hold was 40 ms |
+| Purity | 226,852 enhanced replies, 73,787 of them chained; 10,108 dropped attempts |
+| Decay | 40 cases, within 4.13 s |
+| The cap | 25,388 parts, at worst 0.97 s ahead. The busiest second drew 195%, and the busiest ten 104%. |
+| Stop | 9 confirmed, all with work under way |
+| Durability | 273,287 acknowledged outcomes, sought on all three nodes. 21,080 of 321,569 calls ended unacknowledged. |
+| Fresh reads | 273 reads of single nodes |
+| One leader | 7 terms of the controller and 8 of the ledger |
+| Recovery | Both clients |
+| Takeover | 120 cases; the longest gap was 0.33 s |
+| Late work | 329,952 parts; none computed over 44 ms after its request began |
+
+`ebb value` gave 0.94 to 1.004, 1.94 to 2.02 and 1.95 to 2.12 for true uplifts of 1, 2 and 2.
+The run has the same gaps as the last. It does not check latency, so it does not show that the fix cures the defect above.
+
 ## Can it fail?
 
 | Broken on purpose | Result |
