@@ -11,6 +11,24 @@ import (
 
 func (w *world) stolenLimit() float64 { return w.brain.Status(w.now).StolenLimit }
 
+// sharesUnder puts a limiter through three minutes of a noisy loss, which may depend on its share.
+func (w *world) sharesUnder(loss func(share float64) float64) (mean, last float64) {
+	const steps = 360
+	l, test := limiter{share: 1}, stolenTest{}
+	var sum float64
+	for range steps {
+		w.now = w.now.Add(step)
+		switch v := test.judge(w.now, step, loss(l.share)*(0.5+w.random.Float64())); v {
+		case harmful:
+			l.cut(w.now, pb.HarmTest_HARM_TEST_STOLEN_TIME, v, 1)
+		case harmless:
+			l.raise(w.now)
+		}
+		sum += l.share
+	}
+	return sum / steps, l.share
+}
+
 func TestExtraWorkThatGetsTimeStolenIsKeptLow(t *testing.T) {
 	t.Parallel()
 	w := settled(t, twoLevers)
@@ -58,20 +76,9 @@ func TestStolenTimeThatIsNotExtraWorksDoingCostsLittle(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w, l, test := newWorld(t, ""), limiter{share: 1}, stolenTest{}
-			const steps = 360
-			var sum float64
-			for range steps {
-				w.now = w.now.Add(step)
-				switch v := test.judge(w.now, step, c.loss(w.now.Sub(0))*(0.5+w.random.Float64())); v {
-				case harmful:
-					l.cut(w.now, pb.HarmTest_HARM_TEST_STOLEN_TIME, v, 1)
-				case harmless:
-					l.raise(w.now)
-				}
-				sum += l.share
-			}
-			w.within("the mean share", sum/steps, c.least, 1)
+			w := newWorld(t, "")
+			mean, _ := w.sharesUnder(func(float64) float64 { return c.loss(w.now.Sub(0)) })
+			w.within("the mean share", mean, c.least, 1)
 		})
 	}
 }
@@ -81,21 +88,9 @@ func TestAHeavyLossHoldsExtraWorkDownWhoeverBeganIt(t *testing.T) {
 	t.Parallel()
 	for _, without := range []float64{0.03, 0.06, 0.09} {
 		w := newWorld(t, "")
-		l, test := limiter{share: 1}, stolenTest{}
-		const steps = 360
-		var added float64
-		for range steps {
-			w.now = w.now.Add(step)
-			switch v := test.judge(w.now, step, without*(1+l.share)*(0.5+w.random.Float64())); v {
-			case harmful:
-				l.cut(w.now, pb.HarmTest_HARM_TEST_STOLEN_TIME, v, 1)
-			case harmless:
-				l.raise(w.now)
-			}
-			added += without * l.share / steps
-		}
-		w.within("the mean loss that extra work adds", added, 0, stolenSlack)
-		w.within("the share at the end", l.share, stolenLeastShare, 0.7)
+		mean, last := w.sharesUnder(func(share float64) float64 { return without * (1 + share) })
+		w.within("the mean loss that extra work adds", without*mean, 0, stolenSlack)
+		w.within("the share at the end", last, stolenLeastShare, 0.7)
 	}
 }
 

@@ -1,13 +1,9 @@
 package uplift_test
 
 import (
-	"runtime/debug"
 	"testing"
+
+	"github.com/lanternfeed/ebb/internal/base/gctest"
 )
 
-// These tests make much garbage and keep little, so they trade memory for fewer collections.
-func TestMain(m *testing.M) {
-	debug.SetGCPercent(800)
-	debug.SetMemoryLimit(1 << 30)
-	m.Run()
-}
+func TestMain(m *testing.M) { gctest.Main(m) }
