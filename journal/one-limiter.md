@@ -41,7 +41,7 @@ That price was too high. On a host that was short of CPU, [seven scenarios in a 
 | Each gate judges its own machine | Replicas on the same VM would carry on, so it cannot stand alone. We first thought it needless too, and [added it](at-scale.md#one-starved-vm-breaks-a-window) after two runs broke. |
 | **Over 4%, always cut** | Extra work at most doubles a core's running time, so under 4% its part is under 2%. |
 
-In a model where extra work doubles a loss of 3, 6 or 9%, it now adds under 2% on average (`TestAHeavyLossHoldsExtraWorkDownWhoeverBeganIt`). The neighbors' losses in the test above went from 5% to 2.5%, since 5% is now cut on purpose.
+In a model where extra work doubles a loss of 3, 6 or 9%, it now adds under 2% on average (`TestAHeavyLossHoldsExtraWorkDownWhoeverBeganIt`). The neighbors' losses in the test above went from 5% to 2.5%, since 5% is now cut on purpose. That makes it a weaker test: its old case of 5% for 4 s in 40 now gives a mean share of 0.85, where it asked for 0.9.
 The first version cut down to 3%. A test on real processes then got no enhanced reply while a parallel build had 3 to 7% stolen, probably because a cut starts from what is in use, and nothing was yet. These cuts now stop at an eighth.
 A starved host cannot be made to order, so **the benefit is shown only in the model**. The cost is certain: most of the harvest, wherever over 4% is stolen.
 
