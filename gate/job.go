@@ -23,7 +23,8 @@ type job struct {
 	g   *Gate
 	key sched.Key
 	*pb.Job
-	from *peer.Peer
+	from  *peer.Peer
+	calls extra.Calls // those that its handler makes
 
 	cancel     context.CancelFunc // set, under the gate's lock, when it starts
 	turn       atomic.Pointer[turn]
@@ -56,7 +57,7 @@ func (j *job) runLocked() {
 	if j.cancel != nil {
 		return
 	}
-	ctx := extra.With(context.Background(), extra.Mark{Plan: j.Plan, Priority: j.Priority, FinishBy: mono.Time(j.FinishBy)})
+	ctx := extra.With(context.Background(), extra.Mark{Plan: j.Plan, Priority: j.Priority, Units: j.Units, FinishBy: mono.Time(j.FinishBy), Work: &j.calls})
 	ctx, j.cancel = context.WithCancel(context.WithValue(ctx, jobKey{}, j))
 	go j.serve(ctx)
 }
@@ -87,6 +88,9 @@ func (j *job) serve(ctx context.Context) {
 		return
 	}
 	reply = j.g.services.Serve(due{peer.NewContext(ctx, j.from), time.Now().Add(mono.Time(j.FinishBy).Sub(mono.Now()))}, call)
+	if err := j.calls.Err(); err != nil && lanewire.ErrorOf(reply) == nil {
+		reply = lanewire.Failure(err)
+	}
 }
 
 // noteFailure counts a handler's error, if there is one, and logs it now and then.

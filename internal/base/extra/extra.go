@@ -13,7 +13,11 @@ type Mark struct {
 	Plan string
 	// Priority is the plan's value per millisecond of CPU.
 	Priority float64
+	// Units is the request's size, times the share of it that this work is.
+	Units    float64
 	FinishBy mono.Time
+	// Work hears of the calls that are made with the context. It may be nil.
+	Work Work
 }
 
 type key struct{}

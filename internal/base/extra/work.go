@@ -1,0 +1,61 @@
+package extra
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+)
+
+// Work is a plan, a part of one, or a gate's job. Its result counts only if all of its calls have ended well.
+type Work interface {
+	// Track runs a call, which has the given context, and returns its error.
+	Track(ctx context.Context, call func() error) error
+}
+
+// Track runs a call for the work that ctx belongs to, if any.
+func Track(ctx context.Context, call func() error) error {
+	if m, _ := From(ctx); m.Work != nil {
+		return m.Work.Track(ctx, call)
+	}
+	return call()
+}
+
+// Refuse returns err as the end of a call that was not made, which fails the work that ctx belongs to.
+func Refuse(ctx context.Context, err error) error {
+	_ = Track(ctx, func() error { return err })
+	return err
+}
+
+var errUnfinished = errors.New("ebb: the handler returned while one of its calls was still in progress")
+
+// Calls is the Work of a gate's job. The zero value is ready.
+type Calls struct {
+	mu   sync.Mutex
+	open int
+	err  error // the first
+}
+
+// Track implements Work. A call that panics stays in progress.
+func (c *Calls) Track(_ context.Context, call func() error) error {
+	c.note(1, nil)
+	err := call()
+	c.note(-1, err)
+	return err
+}
+
+func (c *Calls) note(opened int, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.open, c.err = c.open+opened, cmp.Or(c.err, err)
+}
+
+// Err is nil if every call so far has ended well.
+func (c *Calls) Err() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.err == nil && c.open > 0 {
+		return errUnfinished
+	}
+	return c.err
+}
