@@ -118,7 +118,7 @@ func (c *valueCmd) askController(ctx context.Context, out *console, report *valu
 			}
 			text = change.GetConfig()
 		}
-		cfg, err := config.Parse(text)
+		cfg, err := config.Load(text)
 		if err != nil {
 			return err
 		}

@@ -243,8 +243,11 @@ func checkChange(req *ebbv1.ChangeRequest) error {
 		return fmt.Errorf("why: must be at most %d bytes long", maxWhy)
 	}
 	switch req.GetKind() {
-	case ebbv1.ChangeKind_CHANGE_KIND_CONFIG, ebbv1.ChangeKind_CHANGE_KIND_ROLLBACK:
+	case ebbv1.ChangeKind_CHANGE_KIND_CONFIG:
 		_, err := config.Parse(req.GetConfig())
+		return err
+	case ebbv1.ChangeKind_CHANGE_KIND_ROLLBACK:
+		_, err := config.Load(req.GetConfig())
 		return err
 	case ebbv1.ChangeKind_CHANGE_KIND_LIMIT:
 		if limit := req.GetLimit(); math.IsNaN(limit) || limit < 0 || limit > 1 {

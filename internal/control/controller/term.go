@@ -106,7 +106,7 @@ func (c *Controller) setTerm(t *term) {
 func (c *Controller) settings(s snapshot, parsed *config.Config) leader.Settings {
 	if parsed == nil {
 		var err error
-		if parsed, err = config.Parse(s.config); err != nil {
+		if parsed, err = config.Load(s.config); err != nil {
 			c.cfg.Logger.Error("this version cannot read the stored configuration, so there is no extra work until another is applied", "error", err)
 			parsed = &config.Config{}
 		}

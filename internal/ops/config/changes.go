@@ -31,7 +31,7 @@ func Changes(before, after []byte) []string {
 
 // settings gives each setting's value by its path. One that is not set is missing or empty.
 func settings(text []byte) map[string]string {
-	c, err := Parse(text)
+	c, err := Load(text)
 	if err != nil {
 		c, _ = Parse(nil)
 	}

@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/fnv"
@@ -99,14 +100,34 @@ func (e *Error) Error() string {
 
 // Parse reads a configuration. An empty one is valid. Each fault found is an
 // [*Error], and several are joined.
-func Parse(data []byte) (*Config, error) {
+func Parse(data []byte) (*Config, error) { return parse(data, strictly) }
+
+// Load reads a configuration that a controller has stored. It takes all that any release has accepted.
+func Load(data []byte) (*Config, error) {
+	cfg, err := parse(data, leniently)
+	if err != nil {
+		return parse(data, byNumber)
+	}
+	return cfg, nil
+}
+
+// A reading is how much a text is forgiven.
+type reading int
+
+const (
+	strictly  reading = iota
+	leniently         // A key with no value is an empty map, and the text ends at an empty document.
+	byNumber          // Also, a name that looks like a number is that number, so 01 and 1 are one pool.
+)
+
+func parse(data []byte, how reading) (*Config, error) {
 	if len(data) > MaxBytes {
 		return nil, &Error{Line: 1, Problem: fmt.Sprintf("the configuration is %d bytes, and the limit is %d", len(data), MaxBytes)}
 	}
 	data = bytes.ReplaceAll(bytes.TrimPrefix(data, []byte("\uFEFF")), []byte("\r\n"), []byte("\n"))
 	data = bytes.ReplaceAll(data, []byte("\u00a0"), []byte(" ")) // Text copied from a web page has no-break spaces.
 	var f file
-	root, err := decode(data, &f)
+	root, err := decode(data, how, &f)
 	if err != nil {
 		return nil, blameTab(data, err)
 	}
@@ -121,7 +142,7 @@ func Parse(data []byte) (*Config, error) {
 	return cfg, nil
 }
 
-func decode(data []byte, f *file) (root ast.Node, err error) {
+func decode(data []byte, how reading, f *file) (root ast.Node, err error) {
 	// The YAML library panics on some malformed input, and this runs in the leader.
 	defer func() {
 		if p := recover(); p != nil {
@@ -137,15 +158,21 @@ func decode(data []byte, f *file) (root ast.Node, err error) {
 	if err := checkShape(tokens); err != nil {
 		return nil, err
 	}
+	if how != byNumber {
+		keepSpelling(tokens)
+	}
 	parsed, err := parser.Parse(tokens, 0)
 	if err != nil {
 		return nil, located(err)
 	}
 	for _, doc := range parsed.Docs {
-		if doc.Body != nil && root != nil {
-			return nil, &Error{Line: doc.Body.GetToken().Position.Line, Problem: "a configuration is one YAML document"}
-		} else if doc.Body != nil {
+		if root == nil {
 			root = doc.Body
+		}
+	}
+	if how == strictly {
+		if err := cmp.Or(secondDocument(tokens), missingValue(nil, root)); err != nil {
+			return nil, err
 		}
 	}
 	if root != nil {

@@ -35,8 +35,8 @@ func (c *checker) fail(at path, format string, args ...any) {
 	}
 }
 
-// given reports whether an optional value is there. A key with no value is
-// refused, because taking the default for "users:" would mean everybody.
+// given reports whether an optional value is there. An empty one is refused,
+// because taking the default for users would mean everybody.
 func (c *checker) given(at path, t text) bool {
 	if t.value == "" {
 		if _, written := at.line(c.root); written {

@@ -1,0 +1,62 @@
+package config
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func TestNamesStayAsWritten(t *testing.T) {
+	for _, name := range []string{"4.10", "2.0", "01", "02134", "+44", "13_17", "0x1F", "1e3", "1.0e+3", "True", "null", "~", ".inf", ".NaN", "0b11", "2027-01-31"} {
+		text := strings.ReplaceAll(`
+pools:
+  N: {kind: reserved}
+caps: {N: 1/s}
+endpoints:
+  N: {max_added_wait: 1ms}
+segments:
+  N: {max_coverage: 0%}
+plans:
+  N: {uses: {N: 1ms}, draws: {N: 1}}
+`, "N", name)
+		for _, read := range []func([]byte) (*Config, error){Parse, Load} {
+			cfg, err := read([]byte(text))
+			if err != nil {
+				t.Fatalf("%s: %v", name, err)
+			}
+			plan, _ := cfg.Plan(name)
+			if _, pool := cfg.Pool(name); !pool || cfg.MaxCoverage(name) != 0 || cfg.Endpoint(name).MaxAddedWait == 0 || plan.Name != name || plan.Stages[0].Draws[0].Cap != name {
+				t.Errorf("%s became %+v", name, cfg)
+			}
+		}
+	}
+}
+
+func TestSlipsAreRefusedUnlessStored(t *testing.T) {
+	const start = "pools: {a: {kind: reserved}}\n"
+	for text, want := range map[string]string{
+		start + "plans:\n  x:\n    uses: {a: 1ms}\n    draws:\n":      "line 5: plans.x.draws: the value is missing",
+		start + "segments:\n  minors:\n  teens: {max_coverage: 0%}\n": "line 3: segments.minors: the value is missing",
+		start + "segments: {minors, teens: {max_coverage: 0%}}\n":     "line 2: segments.minors: the value is missing",
+		start + "measure: null\n":                                     "line 2: measure: the value is missing",
+		start + "endpoints:\n  home: ~\n":                             "line 3: endpoints.home: the value is missing",
+		start + "---\n# joined\n---\nsegments: {}\n":                  "line 5: a configuration is one YAML document",
+		"---\n---\n" + start:                                          "line 3: a configuration is one YAML document",
+		"pools: {01: {kind: reserved}}\nplans: {x: {uses: {1: 1ms}}}": `line 2: plans.x.uses.1: there is no pool "1"`,
+	} {
+		if _, err := Parse([]byte(text)); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%q: got %v, want %s", text, err, want)
+		}
+		if _, err := Load([]byte(text)); err != nil {
+			t.Errorf("%q, once stored: %v", text, err)
+		}
+	}
+}
+
+func TestOneDocumentMayHaveItsMarkers(t *testing.T) {
+	for _, text := range []string{"# about\n---\n" + example, example + "---\n", "---\n" + example + "...\n# end\n"} {
+		if cfg, err := Parse([]byte(text)); err != nil || len(cfg.Segments) != 2 {
+			t.Errorf("%q: %v, %v", text, cfg, err)
+		}
+	}
+}
