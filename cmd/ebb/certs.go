@@ -14,7 +14,7 @@ type certsCmd struct {
 	Dir   string           `arg:"" help:"Folder of the CA, made if need be. Each certificate gets a folder inside it."`
 	Name  string           `and:"one" help:"Issue one certificate with this name, instead of the usual six."`
 	Roles []transport.Role `and:"one" name:"role" enum:"client,gate,recorder,viewer,operator,server" help:"Its roles, from: ${enum}."`
-	Hosts []string         `name:"host" default:"localhost,127.0.0.1" help:"Names and addresses under which HTTP clients reach the holder (default ${default})."`
+	Hosts addrList         `name:"host" default:"localhost,127.0.0.1" help:"Names and addresses under which HTTP clients reach the holder (default ${default})."`
 	Days  uint16           `default:"90" help:"How long the certificates last."`
 }
 

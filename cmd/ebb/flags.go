@@ -1,6 +1,10 @@
 package main
 
-import "github.com/lanternfeed/ebb/transport"
+import (
+	"strings"
+
+	"github.com/lanternfeed/ebb/transport"
+)
 
 // securityFlags say how a command proves who it is. Embed them with `embed:""`.
 type securityFlags struct {
@@ -14,6 +18,14 @@ func (f securityFlags) transport() transport.Config {
 
 // clusterFlags say how a command reaches a running cluster. Embed them with `embed:""`.
 type clusterFlags struct {
-	Servers []string `name:"server" env:"EBB_SERVERS" default:"127.0.0.1:7400" placeholder:"ADDR" help:"Servers to try, separated by commas (default ${default})."`
+	Servers addrList `name:"server" env:"EBB_SERVERS" default:"127.0.0.1:7400" placeholder:"ADDR" help:"Servers to try, separated by commas (default ${default})."`
 	securityFlags
+}
+
+// addrList is a flag's addresses, without the space around them or any empty one.
+type addrList []string
+
+func (l *addrList) UnmarshalText(text []byte) error {
+	*l = append(*l, strings.Fields(strings.ReplaceAll(string(text), ",", " "))...)
+	return nil
 }

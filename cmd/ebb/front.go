@@ -25,7 +25,7 @@ const frontQuiet = 3 * time.Second
 type frontCmd struct {
 	Backend string   `required:"" placeholder:"URL" help:"Baseline's model server: http://HOST:PORT or grpc://HOST:PORT."`
 	Routes  []string `name:"route" required:"" sep:"none" placeholder:"ROUTE" help:"A unary request that may get a plan: '[METHOD] PATH plan=NAME pool=POOL [path=PATH] [endpoint=NAME]'. Repeat it for more."`
-	Relays  []string `name:"relay" env:"EBB_RELAYS" default:"127.0.0.1:7410" placeholder:"ADDR" help:"Relays, separated by commas (default ${default})."`
+	Relays  addrList `name:"relay" env:"EBB_RELAYS" default:"127.0.0.1:7410" placeholder:"ADDR" help:"Relays, separated by commas (default ${default})."`
 
 	Listen string        `default:"127.0.0.1:7430" placeholder:"ADDR" help:"Address for the model client. It is plain text on loopback, with --certs too (default ${default})."`
 	HTTP   string        `default:"127.0.0.1:7482" placeholder:"ADDR" help:"Address for probes, metrics and local calls (default ${default})."`

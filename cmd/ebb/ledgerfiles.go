@@ -42,9 +42,9 @@ func (f outputFlags) write(out *console, fill func(io.Writer, *writtenFile) erro
 	if info, err := os.Stat(f.File); err == nil && !info.Mode().IsRegular() {
 		return badInput(fmt.Errorf("%s is not a regular file: use - to write to a pipe", f.File))
 	} else if err == nil && !f.Force {
-		return badInput(fmt.Errorf("%s exists: choose another name, or add --force", f.File))
+		return f.exists()
 	}
-	if err := replaceFile(f.File, buffered); err != nil {
+	if err := f.create(buffered); err != nil {
 		return err
 	}
 	return out.print(written, func(w io.Writer) {
@@ -52,13 +52,17 @@ func (f outputFlags) write(out *console, fill func(io.Writer, *writtenFile) erro
 	})
 }
 
-func replaceFile(path string, fill func(io.Writer) error) error {
-	dir, err := os.Open(filepath.Dir(path))
+func (f outputFlags) exists() error {
+	return badInput(fmt.Errorf("%s exists: choose another name, or add --force", f.File))
+}
+
+func (f outputFlags) create(fill func(io.Writer) error) error {
+	dir, err := os.Open(filepath.Dir(f.File))
 	if err != nil {
 		return badInput(err)
 	}
 	defer dir.Close()
-	temp, err := os.CreateTemp(dir.Name(), filepath.Base(path)+".partial-*")
+	temp, err := os.CreateTemp(dir.Name(), filepath.Base(f.File)+".partial-*")
 	if err != nil {
 		return badInput(err)
 	}
@@ -66,7 +70,11 @@ func replaceFile(path string, fill func(io.Writer) error) error {
 	if err := errors.Join(fill(temp), temp.Sync(), temp.Close()); err != nil {
 		return err
 	}
-	return errors.Join(os.Rename(temp.Name(), path), dir.Sync())
+	// A link takes the name only if it is free, and leaves the rename nothing to do. It finds the name taken even where links cannot be made.
+	if !f.Force && errors.Is(os.Link(temp.Name(), f.File), os.ErrExist) {
+		return f.exists()
+	}
+	return errors.Join(os.Rename(temp.Name(), f.File), dir.Sync())
 }
 
 type ledgerExportCmd struct {

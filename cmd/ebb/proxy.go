@@ -27,7 +27,7 @@ type proxyCmd struct {
 	Slots    int      `required:"" help:"How many calls keep the backend at its full rate: its workers, or twice its batch size."`
 	Baseline string   `placeholder:"ADDR" help:"Pass baseline traffic on this address through to the backend."`
 	KeepFree *int     `help:"Slots kept for baseline (default: half with --baseline, else none)."`
-	Relays   []string `name:"relay" env:"EBB_RELAYS" default:"127.0.0.1:7410" placeholder:"ADDR" help:"Relays, separated by commas (default ${default})."`
+	Relays   addrList `name:"relay" env:"EBB_RELAYS" default:"127.0.0.1:7410" placeholder:"ADDR" help:"Relays, separated by commas (default ${default})."`
 
 	Listen    string `default:"127.0.0.1:0" placeholder:"ADDR" help:"Address for extra work (default: a free port on loopback)."`
 	Advertise string `placeholder:"ADDR" help:"What relays dial, if it is not --listen."`

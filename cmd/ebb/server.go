@@ -22,8 +22,8 @@ import (
 
 // groupAddrs names every node of the two Raft groups.
 type groupAddrs struct {
-	Controllers []string `env:"EBB_CONTROLLERS" placeholder:"ADDR" help:"Every controller's address, separated by commas."`
-	Ledgers     []string `env:"EBB_LEDGERS" placeholder:"ADDR" help:"Every ledger node's address, separated by commas."`
+	Controllers addrList `env:"EBB_CONTROLLERS" placeholder:"ADDR" help:"Every controller's address, separated by commas."`
+	Ledgers     addrList `env:"EBB_LEDGERS" placeholder:"ADDR" help:"Every ledger node's address, separated by commas."`
 }
 
 type serverCmd struct {
