@@ -778,8 +778,10 @@ type Confirmation struct {
 	Working uint32 `protobuf:"varint,4,opt,name=working,proto3" json:"working,omitempty"`
 	// The leader is new, and leases that it never saw may run for a few seconds more.
 	AwaitsOldLeases bool `protobuf:"varint,5,opt,name=awaits_old_leases,json=awaitsOldLeases,proto3" json:"awaits_old_leases,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Of the gates, those whose lease ran out before they said that their extra work had ended.
+	Unheard       uint32 `protobuf:"varint,6,opt,name=unheard,proto3" json:"unheard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Confirmation) Reset() {
@@ -845,6 +847,13 @@ func (x *Confirmation) GetAwaitsOldLeases() bool {
 		return x.AwaitsOldLeases
 	}
 	return false
+}
+
+func (x *Confirmation) GetUnheard() uint32 {
+	if x != nil {
+		return x.Unheard
+	}
+	return 0
 }
 
 type GetConfigRequest struct {
@@ -1235,13 +1244,14 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\brestored\x18\a \x01(\x04R\brestored\x12\x14\n" +
 	"\x05limit\x18\b \x01(\x01R\x05limit\x12\x1a\n" +
 	"\breplaced\x18\t \x01(\x04R\breplaced\"\x10\n" +
-	"\x0eConfirmRequest\"\xa2\x01\n" +
+	"\x0eConfirmRequest\"\xbc\x01\n" +
 	"\fConfirmation\x12\x1c\n" +
 	"\tconfirmed\x18\x01 \x01(\bR\tconfirmed\x12\x18\n" +
 	"\astopped\x18\x02 \x01(\bR\astopped\x12\x14\n" +
 	"\x05gates\x18\x03 \x01(\rR\x05gates\x12\x18\n" +
 	"\aworking\x18\x04 \x01(\rR\aworking\x12*\n" +
-	"\x11awaits_old_leases\x18\x05 \x01(\bR\x0fawaitsOldLeases\"*\n" +
+	"\x11awaits_old_leases\x18\x05 \x01(\bR\x0fawaitsOldLeases\x12\x18\n" +
+	"\aunheard\x18\x06 \x01(\rR\aunheard\"*\n" +
 	"\x10GetConfigRequest\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\">\n" +
 	"\x0eHistoryRequest\x12\x16\n" +

@@ -1211,6 +1211,86 @@ func (x *RecordResults) GetFinal() bool {
 	return false
 }
 
+type SigningKeyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SigningKeyRequest) Reset() {
+	*x = SigningKeyRequest{}
+	mi := &file_ebb_v1_control_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SigningKeyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SigningKeyRequest) ProtoMessage() {}
+
+func (x *SigningKeyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_control_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SigningKeyRequest.ProtoReflect.Descriptor instead.
+func (*SigningKeyRequest) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{14}
+}
+
+type SigningKeyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SigningKeyResponse) Reset() {
+	*x = SigningKeyResponse{}
+	mi := &file_ebb_v1_control_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SigningKeyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SigningKeyResponse) ProtoMessage() {}
+
+func (x *SigningKeyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_control_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SigningKeyResponse.ProtoReflect.Descriptor instead.
+func (*SigningKeyResponse) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SigningKeyResponse) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
 type FromRelay struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Request *RelayRequest          `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
@@ -1222,7 +1302,7 @@ type FromRelay struct {
 
 func (x *FromRelay) Reset() {
 	*x = FromRelay{}
-	mi := &file_ebb_v1_control_proto_msgTypes[14]
+	mi := &file_ebb_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1314,7 @@ func (x *FromRelay) String() string {
 func (*FromRelay) ProtoMessage() {}
 
 func (x *FromRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[14]
+	mi := &file_ebb_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1327,7 @@ func (x *FromRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromRelay.ProtoReflect.Descriptor instead.
 func (*FromRelay) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FromRelay) GetRequest() *RelayRequest {
@@ -1269,14 +1349,16 @@ type FromController struct {
 	Standing *Standing              `protobuf:"bytes,1,opt,name=standing,proto3" json:"standing,omitempty"`
 	Grant    *RelayGrant            `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"`
 	// An encoded GateNews.
-	News          []byte `protobuf:"bytes,3,opt,name=news,proto3" json:"news,omitempty"`
+	News []byte `protobuf:"bytes,3,opt,name=news,proto3" json:"news,omitempty"`
+	// The group's voters, as far as this controller knows. Sent at intervals.
+	Controllers   []string `protobuf:"bytes,4,rep,name=controllers,proto3" json:"controllers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FromController) Reset() {
 	*x = FromController{}
-	mi := &file_ebb_v1_control_proto_msgTypes[15]
+	mi := &file_ebb_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1370,7 @@ func (x *FromController) String() string {
 func (*FromController) ProtoMessage() {}
 
 func (x *FromController) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[15]
+	mi := &file_ebb_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1383,7 @@ func (x *FromController) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromController.ProtoReflect.Descriptor instead.
 func (*FromController) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FromController) GetStanding() *Standing {
@@ -1325,6 +1407,13 @@ func (x *FromController) GetNews() []byte {
 	return nil
 }
 
+func (x *FromController) GetControllers() []string {
+	if x != nil {
+		return x.Controllers
+	}
+	return nil
+}
+
 // Standing is sent at intervals as a sign of life, and at once when it changes.
 type Standing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1338,7 +1427,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_ebb_v1_control_proto_msgTypes[16]
+	mi := &file_ebb_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1439,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[16]
+	mi := &file_ebb_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1452,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Standing) GetEpoch() uint64 {
@@ -1401,7 +1490,7 @@ type RelayRequest struct {
 
 func (x *RelayRequest) Reset() {
 	*x = RelayRequest{}
-	mi := &file_ebb_v1_control_proto_msgTypes[17]
+	mi := &file_ebb_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1502,7 @@ func (x *RelayRequest) String() string {
 func (*RelayRequest) ProtoMessage() {}
 
 func (x *RelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[17]
+	mi := &file_ebb_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1515,7 @@ func (x *RelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
 func (*RelayRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RelayRequest) GetRequest() uint64 {
@@ -1510,7 +1599,7 @@ type RelayGrant struct {
 
 func (x *RelayGrant) Reset() {
 	*x = RelayGrant{}
-	mi := &file_ebb_v1_control_proto_msgTypes[18]
+	mi := &file_ebb_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1611,7 @@ func (x *RelayGrant) String() string {
 func (*RelayGrant) ProtoMessage() {}
 
 func (x *RelayGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[18]
+	mi := &file_ebb_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1624,7 @@ func (x *RelayGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayGrant.ProtoReflect.Descriptor instead.
 func (*RelayGrant) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RelayGrant) GetOffer() *LeaseOffer {
@@ -1607,7 +1696,7 @@ type CellPlan struct {
 
 func (x *CellPlan) Reset() {
 	*x = CellPlan{}
-	mi := &file_ebb_v1_control_proto_msgTypes[19]
+	mi := &file_ebb_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1708,7 @@ func (x *CellPlan) String() string {
 func (*CellPlan) ProtoMessage() {}
 
 func (x *CellPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[19]
+	mi := &file_ebb_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1721,7 @@ func (x *CellPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellPlan.ProtoReflect.Descriptor instead.
 func (*CellPlan) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CellPlan) GetCapacity() []float32 {
@@ -1754,14 +1843,18 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12/\n" +
 	"\bstatuses\x18\x02 \x03(\x0e2\x13.ebb.v1.EntryStatusR\bstatuses\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12\x14\n" +
-	"\x05final\x18\x04 \x01(\bR\x05final\"O\n" +
+	"\x05final\x18\x04 \x01(\bR\x05final\"\x13\n" +
+	"\x11SigningKeyRequest\"&\n" +
+	"\x12SigningKeyResponse\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\"O\n" +
 	"\tFromRelay\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.ebb.v1.RelayRequestR\arequest\x12\x12\n" +
-	"\x04news\x18\x02 \x01(\fR\x04news\"|\n" +
+	"\x04news\x18\x02 \x01(\fR\x04news\"\x9e\x01\n" +
 	"\x0eFromController\x12,\n" +
 	"\bstanding\x18\x01 \x01(\v2\x10.ebb.v1.StandingR\bstanding\x12(\n" +
 	"\x05grant\x18\x02 \x01(\v2\x12.ebb.v1.RelayGrantR\x05grant\x12\x12\n" +
-	"\x04news\x18\x03 \x01(\fR\x04news\"4\n" +
+	"\x04news\x18\x03 \x01(\fR\x04news\x12 \n" +
+	"\vcontrollers\x18\x04 \x03(\tR\vcontrollers\"4\n" +
 	"\bStanding\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04cuts\x18\x02 \x01(\x04R\x04cuts\"\x9f\x02\n" +
@@ -1804,9 +1897,11 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x10PEER_FRAME_GRANT\x10\b\x12\x16\n" +
 	"\x12PEER_FRAME_RESULTS\x10\t\x12\x16\n" +
 	"\x12PEER_FRAME_REFUSAL\x10\n" +
-	"2B\n" +
+	"2\x87\x01\n" +
 	"\aControl\x127\n" +
-	"\x06Attach\x12\x11.ebb.v1.FromRelay\x1a\x16.ebb.v1.FromController(\x010\x01B/Z-github.com/lanternfeed/ebb/proto/ebb/v1;ebbv1b\x06proto3"
+	"\x06Attach\x12\x11.ebb.v1.FromRelay\x1a\x16.ebb.v1.FromController(\x010\x01\x12C\n" +
+	"\n" +
+	"SigningKey\x12\x19.ebb.v1.SigningKeyRequest\x1a\x1a.ebb.v1.SigningKeyResponseB/Z-github.com/lanternfeed/ebb/proto/ebb/v1;ebbv1b\x06proto3"
 
 var (
 	file_ebb_v1_control_proto_rawDescOnce sync.Once
@@ -1821,69 +1916,73 @@ func file_ebb_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_ebb_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_ebb_v1_control_proto_goTypes = []any{
-	(PeerFrame)(0),         // 0: ebb.v1.PeerFrame
-	(*PeerHello)(nil),      // 1: ebb.v1.PeerHello
-	(*Renewal)(nil),        // 2: ebb.v1.Renewal
-	(*LeaseOffer)(nil),     // 3: ebb.v1.LeaseOffer
-	(*PeerGrant)(nil),      // 4: ebb.v1.PeerGrant
-	(*GateClaim)(nil),      // 5: ebb.v1.GateClaim
-	(*GateAllowance)(nil),  // 6: ebb.v1.GateAllowance
-	(*GateRecord)(nil),     // 7: ebb.v1.GateRecord
-	(*GateNews)(nil),       // 8: ebb.v1.GateNews
-	(*GateView)(nil),       // 9: ebb.v1.GateView
-	(*GateGroup)(nil),      // 10: ebb.v1.GateGroup
-	(*GateAddress)(nil),    // 11: ebb.v1.GateAddress
-	(*PoolCores)(nil),      // 12: ebb.v1.PoolCores
-	(*RecordBatch)(nil),    // 13: ebb.v1.RecordBatch
-	(*RecordResults)(nil),  // 14: ebb.v1.RecordResults
-	(*FromRelay)(nil),      // 15: ebb.v1.FromRelay
-	(*FromController)(nil), // 16: ebb.v1.FromController
-	(*Standing)(nil),       // 17: ebb.v1.Standing
-	(*RelayRequest)(nil),   // 18: ebb.v1.RelayRequest
-	(*RelayGrant)(nil),     // 19: ebb.v1.RelayGrant
-	(*CellPlan)(nil),       // 20: ebb.v1.CellPlan
-	nil,                    // 21: ebb.v1.GateClaim.HeldEntry
-	nil,                    // 22: ebb.v1.GateClaim.WantsEntry
-	nil,                    // 23: ebb.v1.GateAllowance.SlicesEntry
-	(*ClientReport)(nil),   // 24: ebb.v1.ClientReport
-	(*GateReport)(nil),     // 25: ebb.v1.GateReport
-	(*GrantVersion)(nil),   // 26: ebb.v1.GrantVersion
-	(*LedgerEntry)(nil),    // 27: ebb.v1.LedgerEntry
-	(EntryStatus)(0),       // 28: ebb.v1.EntryStatus
-	(*Report)(nil),         // 29: ebb.v1.Report
+	(PeerFrame)(0),             // 0: ebb.v1.PeerFrame
+	(*PeerHello)(nil),          // 1: ebb.v1.PeerHello
+	(*Renewal)(nil),            // 2: ebb.v1.Renewal
+	(*LeaseOffer)(nil),         // 3: ebb.v1.LeaseOffer
+	(*PeerGrant)(nil),          // 4: ebb.v1.PeerGrant
+	(*GateClaim)(nil),          // 5: ebb.v1.GateClaim
+	(*GateAllowance)(nil),      // 6: ebb.v1.GateAllowance
+	(*GateRecord)(nil),         // 7: ebb.v1.GateRecord
+	(*GateNews)(nil),           // 8: ebb.v1.GateNews
+	(*GateView)(nil),           // 9: ebb.v1.GateView
+	(*GateGroup)(nil),          // 10: ebb.v1.GateGroup
+	(*GateAddress)(nil),        // 11: ebb.v1.GateAddress
+	(*PoolCores)(nil),          // 12: ebb.v1.PoolCores
+	(*RecordBatch)(nil),        // 13: ebb.v1.RecordBatch
+	(*RecordResults)(nil),      // 14: ebb.v1.RecordResults
+	(*SigningKeyRequest)(nil),  // 15: ebb.v1.SigningKeyRequest
+	(*SigningKeyResponse)(nil), // 16: ebb.v1.SigningKeyResponse
+	(*FromRelay)(nil),          // 17: ebb.v1.FromRelay
+	(*FromController)(nil),     // 18: ebb.v1.FromController
+	(*Standing)(nil),           // 19: ebb.v1.Standing
+	(*RelayRequest)(nil),       // 20: ebb.v1.RelayRequest
+	(*RelayGrant)(nil),         // 21: ebb.v1.RelayGrant
+	(*CellPlan)(nil),           // 22: ebb.v1.CellPlan
+	nil,                        // 23: ebb.v1.GateClaim.HeldEntry
+	nil,                        // 24: ebb.v1.GateClaim.WantsEntry
+	nil,                        // 25: ebb.v1.GateAllowance.SlicesEntry
+	(*ClientReport)(nil),       // 26: ebb.v1.ClientReport
+	(*GateReport)(nil),         // 27: ebb.v1.GateReport
+	(*GrantVersion)(nil),       // 28: ebb.v1.GrantVersion
+	(*LedgerEntry)(nil),        // 29: ebb.v1.LedgerEntry
+	(EntryStatus)(0),           // 30: ebb.v1.EntryStatus
+	(*Report)(nil),             // 31: ebb.v1.Report
 }
 var file_ebb_v1_control_proto_depIdxs = []int32{
 	7,  // 0: ebb.v1.PeerHello.gate:type_name -> ebb.v1.GateRecord
-	24, // 1: ebb.v1.Renewal.client_report:type_name -> ebb.v1.ClientReport
-	25, // 2: ebb.v1.Renewal.gate_report:type_name -> ebb.v1.GateReport
+	26, // 1: ebb.v1.Renewal.client_report:type_name -> ebb.v1.ClientReport
+	27, // 2: ebb.v1.Renewal.gate_report:type_name -> ebb.v1.GateReport
 	5,  // 3: ebb.v1.Renewal.claim:type_name -> ebb.v1.GateClaim
 	3,  // 4: ebb.v1.PeerGrant.offer:type_name -> ebb.v1.LeaseOffer
 	9,  // 5: ebb.v1.PeerGrant.view:type_name -> ebb.v1.GateView
 	6,  // 6: ebb.v1.PeerGrant.allowance:type_name -> ebb.v1.GateAllowance
-	21, // 7: ebb.v1.GateClaim.held:type_name -> ebb.v1.GateClaim.HeldEntry
-	22, // 8: ebb.v1.GateClaim.wants:type_name -> ebb.v1.GateClaim.WantsEntry
-	23, // 9: ebb.v1.GateAllowance.slices:type_name -> ebb.v1.GateAllowance.SlicesEntry
-	26, // 10: ebb.v1.GateAllowance.horizon:type_name -> ebb.v1.GrantVersion
+	23, // 7: ebb.v1.GateClaim.held:type_name -> ebb.v1.GateClaim.HeldEntry
+	24, // 8: ebb.v1.GateClaim.wants:type_name -> ebb.v1.GateClaim.WantsEntry
+	25, // 9: ebb.v1.GateAllowance.slices:type_name -> ebb.v1.GateAllowance.SlicesEntry
+	28, // 10: ebb.v1.GateAllowance.horizon:type_name -> ebb.v1.GrantVersion
 	7,  // 11: ebb.v1.GateNews.gates:type_name -> ebb.v1.GateRecord
 	10, // 12: ebb.v1.GateView.groups:type_name -> ebb.v1.GateGroup
 	12, // 13: ebb.v1.GateView.pools:type_name -> ebb.v1.PoolCores
 	11, // 14: ebb.v1.GateGroup.gates:type_name -> ebb.v1.GateAddress
-	27, // 15: ebb.v1.RecordBatch.entries:type_name -> ebb.v1.LedgerEntry
-	28, // 16: ebb.v1.RecordResults.statuses:type_name -> ebb.v1.EntryStatus
-	18, // 17: ebb.v1.FromRelay.request:type_name -> ebb.v1.RelayRequest
-	17, // 18: ebb.v1.FromController.standing:type_name -> ebb.v1.Standing
-	19, // 19: ebb.v1.FromController.grant:type_name -> ebb.v1.RelayGrant
-	29, // 20: ebb.v1.RelayRequest.report:type_name -> ebb.v1.Report
+	29, // 15: ebb.v1.RecordBatch.entries:type_name -> ebb.v1.LedgerEntry
+	30, // 16: ebb.v1.RecordResults.statuses:type_name -> ebb.v1.EntryStatus
+	20, // 17: ebb.v1.FromRelay.request:type_name -> ebb.v1.RelayRequest
+	19, // 18: ebb.v1.FromController.standing:type_name -> ebb.v1.Standing
+	21, // 19: ebb.v1.FromController.grant:type_name -> ebb.v1.RelayGrant
+	31, // 20: ebb.v1.RelayRequest.report:type_name -> ebb.v1.Report
 	5,  // 21: ebb.v1.RelayRequest.claims:type_name -> ebb.v1.GateClaim
 	3,  // 22: ebb.v1.RelayGrant.offer:type_name -> ebb.v1.LeaseOffer
 	6,  // 23: ebb.v1.RelayGrant.allowances:type_name -> ebb.v1.GateAllowance
-	20, // 24: ebb.v1.RelayGrant.cell_plan:type_name -> ebb.v1.CellPlan
-	15, // 25: ebb.v1.Control.Attach:input_type -> ebb.v1.FromRelay
-	16, // 26: ebb.v1.Control.Attach:output_type -> ebb.v1.FromController
-	26, // [26:27] is the sub-list for method output_type
-	25, // [25:26] is the sub-list for method input_type
+	22, // 24: ebb.v1.RelayGrant.cell_plan:type_name -> ebb.v1.CellPlan
+	17, // 25: ebb.v1.Control.Attach:input_type -> ebb.v1.FromRelay
+	15, // 26: ebb.v1.Control.SigningKey:input_type -> ebb.v1.SigningKeyRequest
+	18, // 27: ebb.v1.Control.Attach:output_type -> ebb.v1.FromController
+	16, // 28: ebb.v1.Control.SigningKey:output_type -> ebb.v1.SigningKeyResponse
+	27, // [27:29] is the sub-list for method output_type
+	25, // [25:27] is the sub-list for method input_type
 	25, // [25:25] is the sub-list for extension type_name
 	25, // [25:25] is the sub-list for extension extendee
 	0,  // [0:25] is the sub-list for field type_name
@@ -1898,14 +1997,14 @@ func file_ebb_v1_control_proto_init() {
 	file_ebb_v1_report_proto_init()
 	file_ebb_v1_status_proto_init()
 	file_ebb_v1_control_proto_msgTypes[0].OneofWrappers = []any{}
-	file_ebb_v1_control_proto_msgTypes[18].OneofWrappers = []any{}
+	file_ebb_v1_control_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_control_proto_rawDesc), len(file_ebb_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,7 +19,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Control_Attach_FullMethodName = "/ebb.v1.Control/Attach"
+	Control_Attach_FullMethodName     = "/ebb.v1.Control/Attach"
+	Control_SigningKey_FullMethodName = "/ebb.v1.Control/SigningKey"
 )
 
 // ControlClient is the client API for Control service.
@@ -31,6 +32,8 @@ type ControlClient interface {
 	// Attach is a relay's one stream to a controller. Every controller passes news
 	// on, so news needs no leader. Only the leader grants.
 	Attach(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[FromRelay, FromController], error)
+	// SigningKey is for a server that must tell a forged token from one whose key the ledger has yet to learn.
+	SigningKey(ctx context.Context, in *SigningKeyRequest, opts ...grpc.CallOption) (*SigningKeyResponse, error)
 }
 
 type controlClient struct {
@@ -54,6 +57,16 @@ func (c *controlClient) Attach(ctx context.Context, opts ...grpc.CallOption) (gr
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Control_AttachClient = grpc.BidiStreamingClient[FromRelay, FromController]
 
+func (c *controlClient) SigningKey(ctx context.Context, in *SigningKeyRequest, opts ...grpc.CallOption) (*SigningKeyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SigningKeyResponse)
+	err := c.cc.Invoke(ctx, Control_SigningKey_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ControlServer is the server API for Control service.
 // All implementations must embed UnimplementedControlServer
 // for forward compatibility.
@@ -63,6 +76,8 @@ type ControlServer interface {
 	// Attach is a relay's one stream to a controller. Every controller passes news
 	// on, so news needs no leader. Only the leader grants.
 	Attach(grpc.BidiStreamingServer[FromRelay, FromController]) error
+	// SigningKey is for a server that must tell a forged token from one whose key the ledger has yet to learn.
+	SigningKey(context.Context, *SigningKeyRequest) (*SigningKeyResponse, error)
 	mustEmbedUnimplementedControlServer()
 }
 
@@ -75,6 +90,9 @@ type UnimplementedControlServer struct{}
 
 func (UnimplementedControlServer) Attach(grpc.BidiStreamingServer[FromRelay, FromController]) error {
 	return status.Error(codes.Unimplemented, "method Attach not implemented")
+}
+func (UnimplementedControlServer) SigningKey(context.Context, *SigningKeyRequest) (*SigningKeyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SigningKey not implemented")
 }
 func (UnimplementedControlServer) mustEmbedUnimplementedControlServer() {}
 func (UnimplementedControlServer) testEmbeddedByValue()                 {}
@@ -104,13 +122,36 @@ func _Control_Attach_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Control_AttachServer = grpc.BidiStreamingServer[FromRelay, FromController]
 
+func _Control_SigningKey_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SigningKeyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).SigningKey(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_SigningKey_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).SigningKey(ctx, req.(*SigningKeyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Control_ServiceDesc is the grpc.ServiceDesc for Control service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Control_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "ebb.v1.Control",
 	HandlerType: (*ControlServer)(nil),
-	Methods:     []grpc.MethodDesc{},
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "SigningKey",
+			Handler:    _Control_SigningKey_Handler,
+		},
+	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "Attach",

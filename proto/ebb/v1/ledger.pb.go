@@ -827,8 +827,12 @@ type ScanEnd struct {
 	PrunedBefore int64                  `protobuf:"varint,2,opt,name=pruned_before,json=prunedBefore,proto3" json:"pruned_before,omitempty"`
 	// Of all the pieces together.
 	EstimatorsSha256 []byte `protobuf:"bytes,3,opt,name=estimators_sha256,json=estimatorsSha256,proto3" json:"estimators_sha256,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In a backup: the CRC-32C of pruned_before. Older files have none.
+	PrunedBeforeCrc *uint32 `protobuf:"fixed32,4,opt,name=pruned_before_crc,json=prunedBeforeCrc,proto3,oneof" json:"pruned_before_crc,omitempty"`
+	// In a restore: when the backup's newest assignment was issued, which orders backups of different ledgers.
+	Newest        int64 `protobuf:"varint,5,opt,name=newest,proto3" json:"newest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanEnd) Reset() {
@@ -880,6 +884,20 @@ func (x *ScanEnd) GetEstimatorsSha256() []byte {
 		return x.EstimatorsSha256
 	}
 	return nil
+}
+
+func (x *ScanEnd) GetPrunedBeforeCrc() uint32 {
+	if x != nil && x.PrunedBeforeCrc != nil {
+		return *x.PrunedBeforeCrc
+	}
+	return 0
+}
+
+func (x *ScanEnd) GetNewest() int64 {
+	if x != nil {
+		return x.Newest
+	}
+	return 0
 }
 
 type RestoreResponse struct {
@@ -1107,8 +1125,10 @@ type LedgerInfo struct {
 	DaysLeft       *float64 `protobuf:"fixed64,8,opt,name=days_left,json=daysLeft,proto3,oneof" json:"days_left,omitempty"`
 	Leader         bool     `protobuf:"varint,9,opt,name=leader,proto3" json:"leader,omitempty"`
 	HorizonSeconds int64    `protobuf:"varint,10,opt,name=horizon_seconds,json=horizonSeconds,proto3" json:"horizon_seconds,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The group's voters, as far as this node knows.
+	Voters        []string `protobuf:"bytes,11,rep,name=voters,proto3" json:"voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerInfo) Reset() {
@@ -1209,6 +1229,13 @@ func (x *LedgerInfo) GetHorizonSeconds() int64 {
 		return x.HorizonSeconds
 	}
 	return 0
+}
+
+func (x *LedgerInfo) GetVoters() []string {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
 }
 
 type LedgerNodes struct {
@@ -1370,11 +1397,14 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\x04part\"=\n" +
 	"\x0fEstimatorsPiece\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"o\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xce\x01\n" +
 	"\aScanEnd\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12#\n" +
 	"\rpruned_before\x18\x02 \x01(\x03R\fprunedBefore\x12+\n" +
-	"\x11estimators_sha256\x18\x03 \x01(\fR\x10estimatorsSha256\"\x97\x01\n" +
+	"\x11estimators_sha256\x18\x03 \x01(\fR\x10estimatorsSha256\x12/\n" +
+	"\x11pruned_before_crc\x18\x04 \x01(\aH\x00R\x0fprunedBeforeCrc\x88\x01\x01\x12\x16\n" +
+	"\x06newest\x18\x05 \x01(\x03R\x06newestB\x14\n" +
+	"\x12_pruned_before_crc\"\x97\x01\n" +
 	"\x0fRestoreResponse\x12\x14\n" +
 	"\x05added\x18\x01 \x01(\x04R\x05added\x12'\n" +
 	"\x0falready_present\x18\x02 \x01(\x04R\x0ealreadyPresent\x12\x16\n" +
@@ -1386,7 +1416,7 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\rPruneResponse\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\x17\n" +
-	"\x15DescribeLedgerRequest\"\xd8\x02\n" +
+	"\x15DescribeLedgerRequest\"\xf0\x02\n" +
 	"\n" +
 	"LedgerInfo\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12 \n" +
@@ -1399,7 +1429,8 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\tdays_left\x18\b \x01(\x01H\x00R\bdaysLeft\x88\x01\x01\x12\x16\n" +
 	"\x06leader\x18\t \x01(\bR\x06leader\x12'\n" +
 	"\x0fhorizon_seconds\x18\n" +
-	" \x01(\x03R\x0ehorizonSecondsB\f\n" +
+	" \x01(\x03R\x0ehorizonSeconds\x12\x16\n" +
+	"\x06voters\x18\v \x03(\tR\x06votersB\f\n" +
 	"\n" +
 	"_days_left\"7\n" +
 	"\vLedgerNodes\x12(\n" +
@@ -1506,6 +1537,7 @@ func file_ebb_v1_ledger_proto_init() {
 		(*ScanPart_End)(nil),
 		(*ScanPart_Estimators)(nil),
 	}
+	file_ebb_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{}
 	file_ebb_v1_ledger_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
