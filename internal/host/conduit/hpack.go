@@ -23,12 +23,10 @@ var errOutOfStep = errors.New("a block of headers could not be rewritten")
 // such a header. From then on the backend's compression table no longer matches the caller's, so
 // every block is written anew, with no table.
 type headerFilter struct {
-	decoder *hpack.Decoder
+	decoder BlockDecoder
 	kept    []hpack.HeaderField // of the current block
 	size    int
 	dropped bool
-	// opening is set until a block's first field begins, and resizing within a change of the table's size.
-	opening, resizing bool
 
 	encoder *hpack.Encoder // nil while blocks pass as they are
 	block   bytes.Buffer
@@ -36,7 +34,7 @@ type headerFilter struct {
 
 func newHeaderFilter() *headerFilter {
 	h := new(headerFilter)
-	h.decoder = hpack.NewDecoder(initialTableSize, func(f hpack.HeaderField) {
+	h.decoder.Decoder = hpack.NewDecoder(initialTableSize, func(f hpack.HeaderField) {
 		switch h.size += int(f.Size()); {
 		case strings.HasPrefix(f.Name, ownPrefix):
 			h.dropped = true
@@ -68,14 +66,14 @@ func (h *headerFilter) pass(t *tap, first http2.FrameHeader) error {
 
 // decode reads a block into kept, and returns the length of its frames.
 func (h *headerFilter) decode(t *tap, f http2.FrameHeader) (length int, err error) {
-	h.kept, h.size, h.opening = h.kept[:0], 0, true
+	h.kept, h.size = h.kept[:0], 0
 	for {
 		frames, err := t.peek(length + frameHeaderSize + int(f.Length))
 		if err != nil {
 			return 0, err
 		}
 		fragment, ok := fragmentOf(f, frames[length+frameHeaderSize:])
-		if err := h.feed(fragment); err != nil || !ok || h.size > maxUnit {
+		if _, err := h.decoder.Write(fragment); err != nil || !ok || h.size > maxUnit {
 			return 0, errUnreadable
 		}
 		if length = len(frames); f.Flags.Has(http2.FlagHeadersEndHeaders) {
@@ -92,28 +90,6 @@ func (h *headerFilter) decode(t *tap, f http2.FrameHeader) (length int, err erro
 		return 0, errUnreadable
 	}
 	return length, nil
-}
-
-// feed decodes a piece of a block. A block may open with two changes of the table's size, and
-// the decoder takes only one. So each is given to it as a block of its own.
-func (h *headerFilter) feed(fragment []byte) error {
-	const kindMask, resize, longSize, more = 0xe0, 0x20, 0x3f, 0x80
-	for ; h.opening && len(fragment) > 0; fragment = fragment[1:] {
-		b := fragment[0]
-		if h.opening = h.resizing || b&kindMask == resize; !h.opening {
-			break
-		}
-		h.resizing = !h.resizing && b == longSize || h.resizing && b&more != 0
-		_, err := h.decoder.Write(fragment[:1])
-		if err == nil && !h.resizing {
-			err = h.decoder.Close()
-		}
-		if err != nil {
-			return err
-		}
-	}
-	_, err := h.decoder.Write(fragment)
-	return err
 }
 
 // fragmentOf strips a frame's payload of padding and priority.

@@ -43,14 +43,14 @@ func (p *pair) run() {
 	p.calls.close()
 	requests.Wait()
 	if p.drained.Load() {
-		awaitDelivery(socket(p.caller.Conn))
+		AwaitDelivery(p.caller.Conn)
 	}
 }
 
-// awaitDelivery puts off a close. A closed socket answers any more data, such as a window update,
+// AwaitDelivery puts off a close. A closed socket answers any more data, such as a window update,
 // with a reset, and drops what it has yet to deliver.
-func awaitDelivery(c *net.TCPConn) {
-	for start := time.Now(); undelivered(c) && time.Since(start) < LastWords; {
+func AwaitDelivery(c net.Conn) {
+	for start := time.Now(); undelivered(socket(c)) && time.Since(start) < LastWords; {
 		time.Sleep(drainPoll)
 	}
 }
