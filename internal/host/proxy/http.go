@@ -3,38 +3,46 @@ package proxy
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"net"
 	"net/http"
-	"time"
+	"strings"
 
 	"github.com/lanternfeed/ebb/ebbhttp"
 	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/host/conduit"
 )
 
-// idleTimeout is under the 2 s and 5 s after which gunicorn and uvicorn close an idle
-// connection. A POST that races with such a close cannot be retried.
-const idleTimeout = 1500 * time.Millisecond
+var errSwitched = errors.New("the backend switched protocols, and extra work is one request and one answer")
 
 type httpBackend struct {
 	addr, health string
 	extra        *http.Transport
 }
 
-func newHTTPBackend(addr, health string, slots int) *httpBackend {
-	pool := &http.Transport{MaxIdleConnsPerHost: slots + 1, IdleConnTimeout: idleTimeout, DisableCompression: true}
-	return &httpBackend{addr: addr, health: health, extra: pool}
+// newHTTPBackend keeps no idle connection, since many servers leave a worker with each. It closes them
+// itself: asked for "Connection: close", some servers would not say where their answers end.
+func newHTTPBackend(addr, health string) *httpBackend {
+	return &httpBackend{addr: addr, health: health, extra: &http.Transport{MaxIdleConnsPerHost: -1, DisableCompression: true}}
 }
 
 func (b *httpBackend) attach(g *gate.Gate, guard guard) {
-	ebbhttp.Register(g, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	ebbhttp.Register(g, b.handler(guard))
+}
+
+func (b *httpBackend) handler(guard guard) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
 		var got answer
 		err := guard(r.Context(), func(ctx context.Context) (err error) {
-			got, err = b.exchange(r.WithContext(ctx))
+			got, err = b.exchange(r.Clone(ctx))
 			return err
 		})
+		if err == nil && got.status < http.StatusInternalServerError { // The backend's own error says more.
+			err = got.doubt
+		}
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusBadGateway)
 			return
@@ -46,7 +54,7 @@ func (b *httpBackend) attach(g *gate.Gate, guard guard) {
 		for name, values := range got.trailer {
 			w.Header()[http.TrailerPrefix+name] = values
 		}
-	}))
+	}
 }
 
 // answer is a response that has been read.
@@ -54,18 +62,38 @@ type answer struct {
 	status          int
 	header, trailer http.Header
 	body            []byte
+	// doubt is why the body may not be whole. The status and the header always are.
+	doubt error
 }
 
-// exchange sends r to the backend and reads the answer to its end, or to just past the limit.
+// exchange sends r to the backend and reads the answer to its end, since the backend is at work
+// until then. It keeps the body only to just past the limit.
 func (b *httpBackend) exchange(r *http.Request) (answer, error) {
 	r.URL.Scheme, r.URL.Host, r.RequestURI = "http", b.addr, ""
+	dropHopHeaders(r.Header)
 	resp, err := b.extra.RoundTrip(r)
 	if err != nil {
 		return answer{}, err
 	}
 	defer resp.Body.Close()
+	if resp.StatusCode == http.StatusSwitchingProtocols { // Its body would not end with the context.
+		return answer{}, errSwitched
+	}
 	body, err := io.ReadAll(io.LimitReader(resp.Body, ebbhttp.MaxBody+1))
-	return answer{resp.StatusCode, resp.Header, resp.Trailer, body}, err
+	if err == nil {
+		_, err = io.Copy(io.Discard, resp.Body)
+	}
+	dropHopHeaders(resp.Header)
+	return answer{resp.StatusCode, resp.Header, resp.Trailer, body, conduit.CheckEnd(resp)}, err
+}
+
+// dropHopHeaders takes out the headers that speak of one connection: RFC 9110, section 7.6.1.
+func dropHopHeaders(h http.Header) {
+	for name := range strings.SplitSeq(strings.Join(h["Connection"], ",")+",Connection,Keep-Alive,Proxy-Connection,Upgrade", ",") {
+		if name = http.CanonicalHeaderKey(strings.TrimSpace(name)); name != ebbhttp.ExtraHeader {
+			delete(h, name)
+		}
+	}
 }
 
 func (b *httpBackend) probe(ctx context.Context) error {
@@ -83,6 +111,7 @@ func (b *httpBackend) warm(ctx context.Context, w Warmup) error {
 	return b.expectOK(ctx, http.MethodPost, w)
 }
 
+// expectOK goes by the status alone, since nobody is served the body.
 func (b *httpBackend) expectOK(ctx context.Context, method string, call Warmup) error {
 	r, err := http.NewRequestWithContext(ctx, method, call.Target, bytes.NewReader(call.Body))
 	if err != nil {
@@ -100,4 +129,4 @@ func (b *httpBackend) expectOK(ctx context.Context, method string, call Warmup) 
 
 func (*httpBackend) protocols() []string { return []string{"http/1.1", "h2"} }
 
-func (b *httpBackend) close() { b.extra.CloseIdleConnections() }
+func (*httpBackend) close() {}

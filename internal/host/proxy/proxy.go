@@ -96,7 +96,7 @@ func newBackend(cfg Config) (b backend, addr string, err error) {
 	if err == nil && u.Port() != "" && (u.Path == "" || u.Path == "/") {
 		switch u.Scheme {
 		case "http":
-			return newHTTPBackend(u.Host, cfg.Health, cfg.Gate.Slots), u.Host, nil
+			return newHTTPBackend(u.Host, cfg.Health), u.Host, nil
 		case "grpc":
 			b, err = newGRPCBackend(u.Host, cfg.Health)
 			return b, u.Host, err

@@ -1,0 +1,121 @@
+package proxy
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/lanternfeed/ebb/ebbhttp"
+)
+
+// rawBackend hands each request, and its connection, to serve.
+func rawBackend(t *testing.T, serve func(*http.Request, net.Conn)) *httpBackend {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = l.Close() })
+	go func() {
+		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+			if r, err := http.ReadRequest(bufio.NewReader(conn)); err == nil {
+				serve(r, conn)
+			}
+			_ = conn.Close()
+		}
+	}()
+	return newHTTPBackend(l.Addr().String(), "/health")
+}
+
+func callExtra(b *httpBackend, method string, header http.Header) *httptest.ResponseRecorder {
+	w, r := httptest.NewRecorder(), httptest.NewRequest(method, "/predict", nil)
+	r.Header = header
+	b.handler(func(ctx context.Context, call func(context.Context) error) error { return call(ctx) })(w, r)
+	return w
+}
+
+func TestOnlyAnAnswerThatShowsItsEndIsPassedOn(t *testing.T) {
+	const chunked = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n5\r\nitems\r\n"
+	for _, c := range []struct {
+		method, says string
+		status       int
+		body         string
+	}{
+		{"GET", "HTTP/1.0 200 OK\r\nContent-Length: 5\r\n\r\nitems", 200, "items"},
+		{"GET", chunked + "0\r\n\r\n", 200, "items"},
+		{"GET", "HTTP/1.0 204 No Content\r\n\r\n", 204, ""},
+		{"HEAD", "HTTP/1.0 200 OK\r\n\r\n", 200, ""},
+		{"GET", "HTTP/1.0 500 Oops\r\n\r\nout of memory", 500, "out of memory"},
+		{"GET", "HTTP/1.0 200 OK\r\n\r\nite", 502, "no Content-Length"},
+		{"GET", "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n", 502, "no Content-Length"},
+		{"GET", "HTTP/1.0 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n5\r\nite", 502, "no Content-Length"},
+		{"GET", "HTTP/1.0 200 OK\r\nContent-Length: 5\r\n\r\nite", 502, "EOF"},
+		{"GET", chunked, 502, "EOF"},
+		{"GET", "HTTP/1.0 200 OK\r\n", 502, "EOF"},
+	} {
+		b := rawBackend(t, func(_ *http.Request, conn net.Conn) { fmt.Fprint(conn, c.says) })
+		if w := callExtra(b, c.method, http.Header{}); w.Code != c.status || !strings.Contains(w.Body.String(), c.body) {
+			t.Errorf("%q became %d %q, want %d and %q", c.says, w.Code, w.Body, c.status, c.body)
+		}
+	}
+}
+
+func TestAProbeGoesByTheStatus(t *testing.T) {
+	b := rawBackend(t, func(_ *http.Request, conn net.Conn) { fmt.Fprint(conn, "HTTP/1.0 200 OK\r\n\r\nfine") })
+	if err := b.probe(t.Context()); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestExtraWorkCannotSwitchProtocols(t *testing.T) {
+	b := rawBackend(t, func(r *http.Request, conn net.Conn) {
+		if h := r.Header; h["Upgrade"] != nil || h["Connection"] != nil || h["Hop"] != nil || h["Kept"] == nil || h[ebbhttp.ExtraHeader] == nil {
+			t.Errorf("the backend got %v", h)
+		}
+		fmt.Fprint(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n")
+		_, _ = io.Copy(io.Discard, conn)
+	})
+	w := callExtra(b, "GET", http.Header{"Connection": {"upgrade, hop", "ebb-extra"}, "Upgrade": {"websocket"}, "Hop": {"1"}, "Kept": {"1"}, ebbhttp.ExtraHeader: {"1"}})
+	if w.Code != http.StatusBadGateway {
+		t.Errorf("got %d %q", w.Code, w.Body)
+	}
+}
+
+// The backend has one worker, which stays with a connection until that closes.
+func TestNoIdleConnectionHoldsAWorker(t *testing.T) {
+	b := rawBackend(t, func(_ *http.Request, conn net.Conn) {
+		fmt.Fprint(conn, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+		if n, _ := conn.Read(make([]byte, 1)); n > 0 {
+			t.Error("a connection was kept for another call")
+		}
+	})
+	for range 2 {
+		if err := b.probe(t.Context()); err != nil {
+			t.Error(err)
+		}
+		if w := callExtra(b, "GET", http.Header{}); w.Code != http.StatusOK {
+			t.Errorf("got %d %q", w.Code, w.Body)
+		}
+	}
+}
+
+func TestAnAnswerOverTheLimitKeepsItsSlotToItsEnd(t *testing.T) {
+	const size = 32 * ebbhttp.MaxBody // more than sockets hold
+	wrote := make(chan error, 1)
+	b := rawBackend(t, func(_ *http.Request, conn net.Conn) {
+		fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n", size)
+		_, err := conn.Write(make([]byte, size))
+		wrote <- err
+	})
+	if w := callExtra(b, "GET", http.Header{}); w.Body.Len() != ebbhttp.MaxBody+1 {
+		t.Errorf("%d bytes were kept", w.Body.Len())
+	}
+	if err := <-wrote; err != nil {
+		t.Errorf("the proxy hung up on a backend at work: %v", err)
+	}
+}
