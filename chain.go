@@ -24,6 +24,9 @@ type Step struct {
 // Chain makes calls one after another, where each needs only fields of the answers
 // before it. The answers go from host to host through the dispatcher, and all come back at
 // the end, which saves a round trip for each step after the first. If any fails, so does the plan.
+//
+// The calls take a round trip each if the client has Interceptors, if an In is or
+// holds an earlier Out, or if a carried field is required.
 func Chain(ctx context.Context, steps ...Step) error {
 	chain := make([]client.Step, 0, lanewire.MaxSteps) // A constant size stays off the heap.
 	for _, step := range steps {

@@ -41,25 +41,33 @@ type tiers struct {
 	gates   map[string]*gate.Gate
 	usable  sync.Map // by address, as the client was last told
 	calls   sync.Map // the gate's name and the request, for each call
+	// handlers holds those that a test has added, by method.
+	handlers sync.Map
+}
+
+type handler = func(ctx context.Context, in []byte) ([]byte, error)
+
+// newPatient returns a client that always tries the plan "deeper".
+func (s *tiers) newPatient(cfg ebb.Config) *ebb.Client {
+	plan := &choose.Plan{Name: "deeper", Stages: []choose.Stage{
+		{Name: "store", Pool: "store", Sharded: true, Cost: time.Millisecond}, {Name: "rank", Pool: "rank", Cost: time.Millisecond},
+	}}
+	cfg.Relays, cfg.Logger = []string{s.server.RelayAddr()}, silent
+	cfg.Script = script.Script{Decide: func(*choose.Input) choose.Decision {
+		return choose.Decision{Plan: plan, About: plan.Name, Reason: choose.Chosen, Value: 1, Cutoff: 20 * time.Second}
+	}}
+	patient, err := ebb.New(cfg)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	s.t.Cleanup(func() { _ = patient.Close() })
+	return patient
 }
 
 func startTiers(t *testing.T) *tiers {
 	c, _ := startClusterOf(t, tiersConfig)
-	plan := &choose.Plan{Name: "deeper", Stages: []choose.Stage{
-		{Name: "store", Pool: "store", Sharded: true, Cost: time.Millisecond}, {Name: "rank", Pool: "rank", Cost: time.Millisecond},
-	}}
 	s := &tiers{cluster: c, gates: map[string]*gate.Gate{}}
-	onGate := func(addr string, usable bool) { s.usable.Store(addr, usable) }
-	patient, err := ebb.New(ebb.Config{Relays: []string{c.server.RelayAddr()}, Logger: silent, OnGate: onGate, Script: script.Script{
-		Decide: func(*choose.Input) choose.Decision {
-			return choose.Decision{Plan: plan, About: plan.Name, Reason: choose.Chosen, Value: 1, Cutoff: 20 * time.Second}
-		},
-	}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = patient.Close() })
-	s.patient = patient
+	s.patient = s.newPatient(ebb.Config{OnGate: func(addr string, usable bool) { s.usable.Store(addr, usable) }})
 	for name, cfg := range map[string]gate.Config{"a": {Pool: "store", Shard: "a"}, "b": {Pool: "store", Shard: "b"}, "r": {Pool: "rank"}} {
 		cfg.Slots, cfg.Relays, cfg.Logger = 32, []string{c.server.RelayAddr()}, silent
 		g, err := gate.New(cfg)
@@ -77,6 +85,9 @@ func startTiers(t *testing.T) *tiers {
 
 // serve takes an Any, whose value is field 2, and answers with a BytesValue, whose value is field 1.
 func (s *tiers) serve(ctx context.Context, name, method string, in []byte) ([]byte, error) {
+	if handle, ok := s.handlers.Load(method); ok {
+		return handle.(handler)(ctx, in)
+	}
 	var call anypb.Any
 	if err := proto.Unmarshal(in, &call); err != nil {
 		return nil, err
@@ -106,8 +117,12 @@ func invoke[O any](ctx context.Context, f func(context.Context, string, any, any
 
 // run tries a plan until it has been served or has failed.
 func (s *tiers) run(t *testing.T, shard string, plan planFunc) ebb.Result[string] {
+	return runOn(t, s.patient, shard, plan)
+}
+
+func runOn(t *testing.T, c *ebb.Client, shard string, plan planFunc) ebb.Result[string] {
 	for end := time.Now().Add(time.Minute); ; time.Sleep(5 * time.Millisecond) {
-		res, _ := ebb.Do(t.Context(), s.patient, ebb.Request{Shard: shard}, answer("base"), ebb.Plans[string]{"deeper": plan})
+		res, _ := ebb.Do(t.Context(), c, ebb.Request{Shard: shard}, answer("base"), ebb.Plans[string]{"deeper": plan})
 		if res.Label != ebb.Enhanced && res.Value != "base" {
 			t.Errorf("a fallback is %+v", res)
 		}
@@ -138,12 +153,6 @@ func TestExtraWorkThroughADispatcher(t *testing.T) {
 			t.Errorf("got %.80q, %s (%v), want %q", res.Value, res.Reason, res.Err, want)
 		}
 	}
-	expectError := func(t *testing.T, res ebb.Result[string], cause string) {
-		t.Helper()
-		if res.Reason != "failed" || !strings.Contains(res.Err.Error(), cause) {
-			t.Errorf("got %+v, want a failure that names %q", res, cause)
-		}
-	}
 
 	t.Run("the client is told of each gate", func(t *testing.T) {
 		for name, g := range s.gates {
@@ -164,7 +173,7 @@ func TestExtraWorkThroughADispatcher(t *testing.T) {
 
 	t.Run("a step that fails fails the plan, and ends the chain", func(t *testing.T) {
 		res := s.run(t, "a", chain("doomed", func(store, _ *ebb.Step) { store.Method = "/t/Fail" }))
-		expectError(t, res, "no such item")
+		expectCause(t, res, "no such item")
 		if _, ran := s.calls.Load("rdoomed"); ran || status.Code(res.Err) != codes.NotFound {
 			t.Errorf("the error is %v, and whether the next step ran is %v", res.Err, ran)
 		}
@@ -178,14 +187,20 @@ func TestExtraWorkThroughADispatcher(t *testing.T) {
 			"differ in type":           func(_, rank *ebb.Step) { rank.In = new(wrapperspb.StringValue) },
 			`no stage "other"`:         func(_, rank *ebb.Step) { rank.Stage = "other" },
 		} {
-			expectError(t, s.run(t, "a", chain("", change)), cause)
+			expectCause(t, s.run(t, "a", chain("", change)), cause)
 		}
-		expectError(t, s.run(t, "a", func(ctx context.Context) (string, error) { return "", ebb.Chain(ctx, make([]ebb.Step, 17)...) }), "17 steps")
+		expectCause(t, s.run(t, "a", func(ctx context.Context) (string, error) { return "", ebb.Chain(ctx, make([]ebb.Step, 17)...) }), "17 steps")
 	})
 
 	t.Run("a handler forwards to the next tier's shard", func(t *testing.T) {
 		expect(t, s.run(t, "a", chain("", func(_, rank *ebb.Step) { rank.Method = "/t/Forward" })), "xa xabr")
 	})
+
+	t.Run("a chain gives the same on every kind of client", s.testChains)
+	t.Run("an interceptor holds one step of a chain at a time", s.testChainsDoNotNest)
+	t.Run("an interceptor cannot pass off a call that was not answered", s.testInterceptorsHideNothing)
+	t.Run("a handler cannot pass off a call that failed", s.testHandlersHideNothing)
+	t.Run("a client that is off forwards nothing", s.testForwardObeysTheSwitch)
 
 	t.Run("a plan that ignores a call that timed out is not served", func(t *testing.T) {
 		// A hasty plan returns at its timeout, and so may drop answers that it was given.
@@ -273,7 +288,7 @@ func TestExtraWorkThroughADispatcher(t *testing.T) {
 			}
 		}
 		callers.Wait()
-		expectError(t, s.run(t, "a", chain("", func(store, _ *ebb.Step) { store.In = &anypb.Any{Value: make([]byte, 5<<20)} })), "limit")
+		expectCause(t, s.run(t, "a", chain("", func(store, _ *ebb.Step) { store.In = &anypb.Any{Value: make([]byte, 5<<20)} })), "limit")
 	})
 
 	t.Run("an answer that fails its check counts against its own gate only", func(t *testing.T) {
@@ -282,7 +297,7 @@ func TestExtraWorkThroughADispatcher(t *testing.T) {
 			return res.Reason
 		}
 		wrong := chain("", func(store, _ *ebb.Step) { store.Check = func() error { return errors.New("half the items") } })
-		expectError(t, s.run(t, "a", wrong), "half the items")
+		expectCause(t, s.run(t, "a", wrong), "half the items")
 		// Shard a is seen to rest while the ranker, which it shares with shard b, works.
 		for end := time.Now().Add(time.Minute); do("a", wrong) != "no_capacity" || do("b", chain("", func(_, _ *ebb.Step) {})) != "enhanced" || do("a", wrong) != "no_capacity"; {
 			if time.Now().After(end) {

@@ -5,7 +5,7 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/lanternfeed/ebb/internal/client"
+	"github.com/lanternfeed/ebb/internal/client/place"
 )
 
 // Hop is a call that extra work on one server makes to the next tier.
@@ -17,8 +17,10 @@ type Hop struct {
 }
 
 // Forward returns a connection on which a gate's handler can call the next tier,
-// still as extra work, with the value and the deadline that it arrived with.
-// Calls from anything but extra work fail, as do all through a nil Client.
+// still as extra work, with the value and the deadline that it arrived with. Each call
+// draws on the caps of the plan's stage on that pool. One that fails, or is in progress when
+// the handler returns, fails the handler's job, and so the plan. Calls from anything
+// but extra work fail, as do all through a Client that is nil, off or without a lease.
 func (c *Client) Forward(hop Hop) grpc.ClientConnInterface {
-	return c.inner().Forward(client.Hop(hop))
+	return c.inner().Forward(place.Hop(hop))
 }

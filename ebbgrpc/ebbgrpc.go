@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/base/extra"
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 )
 
@@ -34,19 +35,17 @@ func Server(g *gate.Gate) grpc.UnaryServerInterceptor {
 
 // Client guards a baseline connection. It refuses calls made by extra work,
 // which would reach the next server as baseline and compete with the real thing.
+// A refusal fails the plan or the job that made the call.
 // In ebb.Config's interceptors it does nothing, so one list may serve both.
 func Client() grpc.UnaryClientInterceptor {
 	return func(ctx context.Context, method string, req, reply any, cc *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
-		if err := refuseExtra(ctx, method); err != nil && (cc == nil || cc.Target() != lanewire.ExtraTarget) {
-			return err
+		if gate.IsExtra(ctx) && (cc == nil || cc.Target() != lanewire.ExtraTarget) {
+			return refuse(ctx, method)
 		}
 		return invoke(ctx, method, req, reply, cc, opts...)
 	}
 }
 
-func refuseExtra(ctx context.Context, method string) error {
-	if gate.IsExtra(ctx) {
-		return status.Errorf(codes.FailedPrecondition, "extra work called %s on a baseline connection; use ebb.Stage or Client.Forward", method)
-	}
-	return nil
+func refuse(ctx context.Context, method string) error {
+	return extra.Refuse(ctx, status.Errorf(codes.FailedPrecondition, "extra work called %s on a baseline connection; use ebb.Stage or Client.Forward", method))
 }

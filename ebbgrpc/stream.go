@@ -53,8 +53,8 @@ func (s countedStream) SendMsg(m any) error {
 // StreamClient is Client for streams.
 func StreamClient() grpc.StreamClientInterceptor {
 	return func(ctx context.Context, desc *grpc.StreamDesc, cc *grpc.ClientConn, method string, open grpc.Streamer, opts ...grpc.CallOption) (grpc.ClientStream, error) {
-		if err := refuseExtra(ctx, method); err != nil {
-			return nil, err
+		if gate.IsExtra(ctx) {
+			return nil, refuse(ctx, method)
 		}
 		return open(ctx, desc, cc, method, opts...)
 	}

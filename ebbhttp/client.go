@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"compress/gzip"
-	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/lanternfeed/ebb"
+	"github.com/lanternfeed/ebb/internal/base/extra"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -28,7 +28,7 @@ func (s Stage) RoundTrip(r *http.Request) (*http.Response, error) {
 	ctx := r.Context()
 	in, askedForGzip, err := packRequest(r)
 	if err != nil {
-		return nil, failPlan(ctx, err)
+		return nil, extra.Refuse(ctx, err)
 	}
 	out, err := pb.NewTunnelClient(ebb.Stage(ctx, string(s))).RoundTrip(ctx, in)
 	if err != nil {
@@ -36,15 +36,9 @@ func (s Stage) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	resp, err := unpackResponse(out, r, askedForGzip)
 	if err != nil {
-		return nil, failPlan(ctx, err)
+		return nil, extra.Refuse(ctx, err)
 	}
 	return resp, nil
-}
-
-// failPlan makes err count as that of a call does, which a plan cannot ignore.
-func failPlan(ctx context.Context, err error) error {
-	_, _ = ebb.Split(ctx, 1, func(context.Context, int, int) (struct{}, error) { return struct{}{}, err })
-	return err
 }
 
 func packRequest(r *http.Request) (in *pb.TunnelRequest, askedForGzip bool, err error) {
@@ -70,6 +64,9 @@ func packRequest(r *http.Request) (in *pb.TunnelRequest, askedForGzip bool, err 
 
 func unpackResponse(out *pb.TunnelResponse, r *http.Request, askedForGzip bool) (*http.Response, error) {
 	code, body := int(out.GetStatus()), out.GetBody()
+	if code < http.StatusOK {
+		return nil, fmt.Errorf("ebbhttp: the answer has the status %d", code)
+	}
 	resp := &http.Response{
 		Status: fmt.Sprintf("%d %s", code, http.StatusText(code)), StatusCode: code,
 		Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,

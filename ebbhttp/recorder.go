@@ -21,7 +21,7 @@ type recorder struct {
 	header  http.Header
 
 	status     int
-	sent       http.Header // header, as it was at WriteHeader
+	sent       http.Header // header, as it was at WriteHeader, and nil until then
 	body       bytes.Buffer
 	written    int // with what was refused, so that no write succeeds after a gap
 	overflowed bool
@@ -29,8 +29,9 @@ type recorder struct {
 
 func (w *recorder) Header() http.Header { return w.header }
 
+// WriteHeader passes over an interim status. Any other is final, even one that HTTP does not have.
 func (w *recorder) WriteHeader(code int) {
-	if w.status == 0 && code >= http.StatusOK {
+	if interim := code/100 == 1 && code != http.StatusSwitchingProtocols; w.sent == nil && !interim {
 		w.status, w.sent = code, w.header.Clone()
 	}
 }
@@ -87,7 +88,7 @@ func (w *recorder) response() (*pb.TunnelResponse, error) {
 	switch length, stated := w.statedLength(); {
 	case w.overflowed:
 		return nil, status.Error(codes.ResourceExhausted, ErrBodyTooLarge.Error())
-	case w.status == http.StatusTooManyRequests || w.status >= http.StatusInternalServerError:
+	case w.status < http.StatusOK || w.status == http.StatusTooManyRequests || w.status >= http.StatusInternalServerError:
 		return nil, status.Errorf(codes.Unavailable, "%d %s: %.200q", w.status, http.StatusText(w.status), body)
 	case stated && length != len(body) && w.mayHaveBody() && !head:
 		return nil, status.Errorf(codes.Internal, "the handler wrote %d bytes, with a Content-Length of %d", len(body), length)

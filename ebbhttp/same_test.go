@@ -144,3 +144,12 @@ func TestAPlanCannotIgnoreABodyThatWasNotCarried(t *testing.T) {
 		}
 	}
 }
+
+func TestAStatusUnder200IsNoAnswer(t *testing.T) {
+	for _, code := range []int{-1, 0, 99, http.StatusSwitchingProtocols} {
+		res, err := callAsPlan(t, func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "the model failed", code) }, "")
+		if res.Value != "baseline" || err == nil || !strings.Contains(err.Error(), "the model failed") {
+			t.Errorf("status %d: got %q, %v", code, res.Value, err)
+		}
+	}
+}

@@ -72,7 +72,7 @@ func withoutEbbHeaders(r *http.Request) *http.Request {
 
 // Register serves handler as extra work on g. A handler that computes must call gate.Yield with
 // the request's context between slices. An answer of 429 or 5xx fails the call, so that a server
-// which errs quickly is not taken for a fast one.
+// which errs quickly is not taken for a fast one. So does 101, or a status under 100.
 func Register(g *gate.Gate, handler http.Handler) {
 	pb.RegisterTunnelServer(g, tunnel{handler: handler})
 }

@@ -4,7 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/base/extra"
+	"google.golang.org/grpc/status"
+
 	"github.com/lanternfeed/ebb/internal/base/failure"
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/client/choose"
@@ -37,15 +38,15 @@ type attempt struct {
 // newAttempt begins an order. With open, the dispatcher hears of it before its first call.
 func (c *Client) newAttempt(ctx context.Context, o place.Order, open bool, onVerdict func(*attempt)) *attempt {
 	a, r := &attempt{client: c, ending: choose.Chosen, onVerdict: onVerdict}, c.route
-	ctx = extra.With(ctx, extra.Mark{Plan: o.Plan.Name, FinishBy: o.Cutoff})
 	a.ctx, a.cancel = context.WithTimeout(ctx, o.Cutoff.Sub(mono.Now()))
 	r.step(func(now mono.Time) {
 		line, _ := r.core.Current()
 		r.serial++
 		a.place, r.attempts[r.serial] = place.NewAttempt(o, r.serial, line), a
-		switch {
-		case c.script.Stub != nil:
-			a.followLocked(now, c.script.Stub)
+		switch stub := c.script.Stub; {
+		case stub != nil && stub.Ending != choose.Enhanced && stub.Ending != choose.Dark:
+			a.endLocked(now, stub.Ending) // Its plan still runs, with a context that has ended, as an abandoned plan may.
+		case stub != nil:
 		case line == nil:
 			a.missLocked(now)
 		case open:
@@ -56,6 +57,9 @@ func (c *Client) newAttempt(ctx context.Context, o place.Order, open bool, onVer
 }
 
 func (a *attempt) step(f func(now mono.Time)) { a.client.route.step(f) }
+
+// over is nil while the attempt goes on, and then the error for its calls.
+func (a *attempt) over() error { return status.FromContextError(a.ctx.Err()).Err() }
 
 // call sends a part, and returns where its answer will arrive.
 func (a *attempt) call(share float64, steps []*pb.Step) <-chan *pb.ToClient {
@@ -137,7 +141,7 @@ func (a *attempt) succeed() {
 // tell bad luck from a bad host. An error that follows from the end of the context is nobody's fault.
 func (a *attempt) fail(err error, gate uint64) {
 	a.step(func(now mono.Time) {
-		if a.ctx.Err() != nil {
+		if now >= a.place.Cutoff || a.ctx.Err() != nil {
 			a.missLocked(now)
 			return
 		}
@@ -168,6 +172,7 @@ func (a *attempt) endLocked(now mono.Time, ending choose.Reason) {
 	a.cancel()
 	delete(a.client.route.attempts, a.place.ID)
 	if m := a.place.End(now); m != nil {
+		m.Finished = ending == choose.Enhanced
 		a.client.route.Send(a.place.Line, m)
 	}
 }

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/lanternfeed/ebb/internal/base/extra"
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -20,59 +20,121 @@ type Step struct {
 	Check         func() error
 }
 
-// Chain sends steps as one part.
+// chainStep is a Step, and what it needs from the steps before it.
+type chainStep struct {
+	Step
+	carries []*pb.Carry
+	// holdsOut is set if In is an earlier step's Out, or has one inside.
+	holdsOut bool
+}
+
+func (st *chainStep) request() lanewire.Request {
+	return lanewire.Request{Authority: st.Stage, Method: st.Method, In: st.In, Out: st.Out}
+}
+
+func (st *chainStep) check() error {
+	if st.Check == nil {
+		return nil
+	}
+	return st.Check()
+}
+
+// waits reports whether the request cannot be encoded before the earlier answers are here.
+func (st chainStep) waits() bool {
+	return st.holdsOut || slices.ContainsFunc(st.carries, func(c *pb.Carry) bool { return isRequired(st.In, c) })
+}
+
+// Chain makes calls one after another, as one part if it can.
 func Chain(ctx context.Context, steps []Step) error {
 	s := scopeOf(ctx)
 	if s == nil {
-		return errOutsidePlan
+		return extra.Refuse(ctx, errOutsidePlan)
 	}
-	return s.track(ctx, func() error {
-		if len(steps) > lanewire.MaxSteps {
-			return fmt.Errorf("ebb: the chain has %d steps, and the limit is %d", len(steps), lanewire.MaxSteps)
+	return s.Track(ctx, func() error {
+		chain, err := chainOf(steps)
+		if err != nil || len(chain) == 0 {
+			return err
 		}
-		calls := make([]call, len(steps))
-		for i, step := range steps {
-			calls[i] = call{stage: step.Stage, method: step.Method, in: step.In, out: step.Out, check: step.Check}
-			for _, name := range step.Carry {
-				carry, err := carryOf(steps[:i], step, name)
-				if err != nil {
-					return err
-				}
-				calls[i].carries = append(calls[i].carries, carry)
-			}
+		// An interceptor wraps a call from its request to its answer, and may hold something meanwhile.
+		if c := s.attempt.client; c.script.Stub != nil || c.caller.Intercepts() || slices.ContainsFunc(chain, chainStep.waits) {
+			return s.oneByOne(ctx, chain)
 		}
-		return s.invoke(ctx, calls)
+		return s.together(ctx, chain)
 	})
 }
 
-func fieldsOf(m any) protoreflect.FieldDescriptors {
-	return m.(proto.Message).ProtoReflect().Descriptor().Fields()
+func chainOf(steps []Step) ([]chainStep, error) {
+	if len(steps) > lanewire.MaxSteps {
+		return nil, fmt.Errorf("ebb: the chain has %d steps, and the limit is %d", len(steps), lanewire.MaxSteps)
+	}
+	chain := make([]chainStep, len(steps))
+	for i, step := range steps {
+		if step.In == nil || step.Out == nil {
+			return nil, fmt.Errorf("ebb: step %d of the chain needs an In and an Out", i+1)
+		}
+		carries, err := carriesOf(steps[:i], step)
+		if err != nil {
+			return nil, err
+		}
+		chain[i] = chainStep{step, carries, i > 0 && holdsOut(step.In.ProtoReflect(), steps[:i])}
+	}
+	return chain, nil
 }
 
-func carryOf(earlier []Step, step Step, name string) (*pb.Carry, error) {
-	to := fieldsOf(step.In).ByName(protoreflect.Name(name))
-	if to == nil || step.In.ProtoReflect().Has(to) {
-		return nil, fmt.Errorf("ebb: the request to %s has no unset field %q to carry into", step.Method, name)
-	}
-	if to.Kind() == protoreflect.GroupKind {
-		return nil, fmt.Errorf("ebb: %s is encoded as a group, which cannot be carried", to.FullName())
-	}
-	for i, e := range slices.Backward(earlier) {
-		if from := fieldsOf(e.Out).ByName(to.Name()); from == nil {
-			continue
-		} else if !sameType(from, to) {
-			return nil, fmt.Errorf("ebb: %s and %s differ in type", from.FullName(), to.FullName())
-		} else {
-			return &pb.Carry{Step: uint32(i), From: int32(from.Number()), To: int32(to.Number())}, nil
+// together sends the steps as one part, and ends them in order.
+func (s *scope) together(ctx context.Context, chain []chainStep) error {
+	p, calls := part{scope: s}, make([]lanewire.Outgoing, 0, len(chain))
+	err := s.attempt.over()
+	for i := 0; i < len(chain) && err == nil; i++ {
+		var call lanewire.Outgoing
+		call, err = s.attempt.client.caller.Begin(ctx, chain[i].request())
+		if calls = append(calls, call); err == nil {
+			err = p.add(chain[i].Stage, call.Encoded, chain[i].carries)
 		}
 	}
-	return nil, fmt.Errorf("ebb: no step before %s answers with a field %q", step.Method, name)
+	if err == nil {
+		err = p.send(ctx)
+	}
+	for i := range calls {
+		if err != nil {
+			_ = calls[i].End(nil, err)
+		} else if err = calls[i].End(p.reply(i)); err == nil {
+			err = chain[i].check()
+		}
+	}
+	return err
 }
 
-func sameType(a, b protoreflect.FieldDescriptor) bool {
-	if a.IsMap() && b.IsMap() {
-		return sameType(a.MapKey(), b.MapKey()) && sameType(a.MapValue(), b.MapValue())
+// oneByOne makes the steps as ordinary calls. They send what together would, whatever a Check changes.
+func (s *scope) oneByOne(ctx context.Context, chain []chainStep) error {
+	for i := range chain {
+		if st := &chain[i]; i > 0 && !st.holdsOut {
+			st.In = proto.Clone(st.In)
+		}
 	}
-	return a.Kind() == b.Kind() && a.IsList() == b.IsList() &&
-		(a.Message() == nil || a.Message().FullName() == b.Message().FullName()) && (a.Enum() == nil || a.Enum().FullName() == b.Enum().FullName())
+	answers := make([][]byte, len(chain))
+	for i, st := range chain {
+		var err error
+		if st.In, err = withCarried(st.In, st.carries, answers); err != nil {
+			return err
+		}
+		if err := s.invoke(ctx, st.request()); err != nil {
+			return err
+		}
+		if carriedFrom(chain, i) {
+			if answers[i], err = proto.Marshal(st.Out); err != nil {
+				return err
+			}
+		}
+		if err := st.check(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func carriedFrom(chain []chainStep, step int) bool {
+	return slices.ContainsFunc(chain, func(st chainStep) bool {
+		return slices.ContainsFunc(st.carries, func(c *pb.Carry) bool { return int(c.Step) == step })
+	})
 }

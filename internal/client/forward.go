@@ -3,35 +3,31 @@ package client
 import (
 	"context"
 	"fmt"
-	"time"
 	"unicode/utf8"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/lanternfeed/ebb/internal/base/extra"
+	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/client/place"
+	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 )
 
-// Hop is ebb.Hop, which documents the fields.
-type Hop struct {
-	Pool, Shard string
-	Cost        time.Duration
-}
-
 // Forward returns a connection on which each call is an attempt of its own. The client may be nil.
-func (c *Client) Forward(hop Hop) grpc.ClientConnInterface {
-	if c == nil {
-		return stageConn{}
+func (c *Client) Forward(hop place.Hop) grpc.ClientConnInterface {
+	if c != nil {
+		c.route.want()
 	}
-	c.route.want()
 	return forwardConn{client: c, hop: hop}
 }
 
 type forwardConn struct {
-	stageConn
-	client *Client
-	hop    Hop
+	stageConn // for NewStream
+	client    *Client
+	hop       place.Hop
 }
 
 func (f forwardConn) Invoke(ctx context.Context, method string, in, out any, opts ...grpc.CallOption) error {
@@ -39,14 +35,46 @@ func (f forwardConn) Invoke(ctx context.Context, method string, in, out any, opt
 	if !ok {
 		return errOutsidePlan
 	}
-	if !utf8.ValidString(f.hop.Pool) || !utf8.ValidString(f.hop.Shard) { // It could not be encoded, which would cost the whole connection.
-		return fmt.Errorf("ebb: a Hop's Pool and Shard must be UTF-8, not %.40q and %.40q", f.hop.Pool, f.hop.Shard)
+	return extra.Track(ctx, func() error {
+		if !utf8.ValidString(f.hop.Pool) || !utf8.ValidString(f.hop.Shard) { // It could not be encoded, which would cost the whole connection.
+			return fmt.Errorf("ebb: a Hop's Pool and Shard must be UTF-8, not %.40q and %.40q", f.hop.Pool, f.hop.Shard)
+		}
+		order, why := f.order(mark)
+		if why != choose.Chosen {
+			return f.missed(why)
+		}
+		a := f.client.newAttempt(ctx, order, false, nil)
+		s := &scope{attempt: a, share: 1}
+		err := s.Track(ctx, func() error {
+			return s.invoke(ctx, lanewire.Request{Authority: order.Plan.Stages[0].Name, Method: method, In: in, Out: out, Options: opts})
+		})
+		// An attempt that the dispatcher ends is only cancelled, which tells nobody why.
+		if ending, _ := a.end(); status.Code(err) == codes.Canceled && ending != choose.Failed && ctx.Err() == nil {
+			return f.missed(ending)
+		}
+		return err
+	})
+}
+
+// order returns the order for a call, or why the client may not make one. Only its lease knows what the call draws from caps.
+func (f forwardConn) order(mark extra.Mark) (place.Order, choose.Reason) {
+	c := f.client
+	switch {
+	case c == nil || c.Off():
+		return place.Order{}, choose.Off
+	case c.script.Stub != nil:
+		return f.hop.Order(mark, nil), choose.Chosen
+	case c.route.current.Load() == nil:
+		return place.Order{}, choose.NoDispatcher
 	}
-	stage := choose.Stage{Name: f.hop.Pool, Pool: f.hop.Pool, Sharded: f.hop.Shard != "", Cost: f.hop.Cost}
-	a := f.client.newAttempt(ctx, place.Order{
-		Plan: &choose.Plan{Name: mark.Plan, Stages: []choose.Stage{stage}}, Size: 1, Shard: f.hop.Shard,
-		Value: mark.Priority * f.hop.Cost.Seconds() * 1e3, Cutoff: mark.FinishBy, Begun: true,
-	}, false, nil)
-	defer a.end() //nolint:errcheck // The call has returned the error.
-	return stageConn{&scope{attempt: a, share: 1}, stage.Name}.Invoke(ctx, method, in, out, opts...)
+	plan, expires, why := c.chooser.Leased(mono.Now(), mark.Plan)
+	if plan == nil {
+		return place.Order{}, why
+	}
+	mark.FinishBy = min(mark.FinishBy, expires)
+	return f.hop.Order(mark, plan.Stages), choose.Chosen
+}
+
+func (f forwardConn) missed(why choose.Reason) error {
+	return status.Errorf(codes.Unavailable, "ebb: the call forwarded to pool %q ended as %s", f.hop.Pool, why)
 }

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/grpc/status"
 
+	"github.com/lanternfeed/ebb/internal/base/extra"
 	"github.com/lanternfeed/ebb/internal/base/failure"
 	"github.com/lanternfeed/ebb/internal/base/mono"
 )
@@ -31,15 +32,26 @@ type scope struct {
 	timeout context.Context
 }
 
-type scopeKey struct{}
-
 func scopeOf(ctx context.Context) *scope {
-	s, _ := ctx.Value(scopeKey{}).(*scope)
+	mark, _ := extra.From(ctx)
+	s, _ := mark.Work.(*scope)
 	return s
 }
 
-// run calls f in the scope. An error or a panic fails the whole plan.
-func (s *scope) run(ctx context.Context, f func(context.Context) error) (err error) {
+// run calls f in the scope.
+func (s *scope) run(ctx context.Context, f func(context.Context) error) error {
+	o := &s.attempt.place.Order
+	ctx = extra.With(ctx, extra.Mark{Plan: o.Plan.Name, Priority: o.Priority(), Units: o.Size * s.share, FinishBy: o.Cutoff, Work: s})
+	return s.guard(func() error {
+		if err := f(ctx); err != nil {
+			return err
+		}
+		return s.moveOn(0)
+	})
+}
+
+// guard calls f. An error or a panic fails the whole plan.
+func (s *scope) guard(f func() error) (err error) {
 	err = failure.ErrPanicked
 	defer func() {
 		if p := recover(); p != nil {
@@ -51,36 +63,31 @@ func (s *scope) run(ctx context.Context, f func(context.Context) error) (err err
 			}
 		}
 		if err != nil {
-			s.fail(err)
+			s.attempt.fail(err, s.last.Swap(0))
 		}
 	}()
-	if err = f(context.WithValue(ctx, scopeKey{}, s)); err != nil {
-		return err
-	}
-	return s.moveOn(0)
+	return f()
 }
 
-func (s *scope) fail(err error) { s.attempt.fail(err, s.last.Swap(0)) }
-
-// track runs a call or a split, which the plan must not return without.
-func (s *scope) track(ctx context.Context, f func() error) error {
-	a := s.attempt
-	a.track(1)
-	err := s.moveOn(1)
-	if err == nil {
-		err = f()
-	}
-	if err == nil && ctx.Err() != nil {
+// Track runs a call or a split, which the plan must not return without. It implements extra.Work.
+func (s *scope) Track(ctx context.Context, f func() error) error {
+	s.attempt.track(1)
+	return s.guard(func() error {
 		s.last.Store(0)
-		err = status.FromContextError(ctx.Err()).Err()
-	}
-	if err != nil {
-		s.fail(err)
-		return err
-	}
-	s.ended(ctx)
-	a.track(-1)
-	return nil
+		if err := s.moveOn(1); err != nil {
+			return err
+		}
+		if err := f(); err != nil {
+			return err
+		}
+		if err := ctx.Err(); err != nil {
+			s.last.Store(0)
+			return status.FromContextError(err).Err()
+		}
+		s.ended(ctx)
+		s.attempt.track(-1)
+		return nil
+	})
 }
 
 // ended notes a call that ended well.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/lanternfeed/ebb/internal/base/extra"
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/stack"
 )
@@ -13,7 +14,7 @@ import (
 func Split[P any](ctx context.Context, most int, part func(ctx context.Context, part, parts int) (P, error)) ([]P, error) {
 	whole := scopeOf(ctx)
 	if whole == nil {
-		return nil, errOutsidePlan
+		return nil, extra.Refuse(ctx, errOutsidePlan)
 	}
 	a := whole.attempt
 	parts := a.place.Parts(mono.Now(), most)
@@ -27,7 +28,7 @@ func Split[P any](ctx context.Context, most int, part func(ctx context.Context, 
 			return err
 		})
 	}
-	err := whole.track(ctx, func() error {
+	err := whole.Track(ctx, func() error {
 		var others sync.WaitGroup
 		for i := 1; i < parts; i++ {
 			others.Go(func() {

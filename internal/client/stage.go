@@ -2,12 +2,18 @@ package client
 
 import (
 	"context"
+	"errors"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/status"
 
+	"github.com/lanternfeed/ebb/internal/base/extra"
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+var (
+	errOtherPlan   = errors.New("ebb: the Stage was made with another context than that of the plan which called it")
+	errNoStubStage = errors.New("ebbtest: the plan called a stage, and the client was given no connection")
 )
 
 // Stage returns a connection for a stage of the plan whose context this is.
@@ -16,45 +22,53 @@ func Stage(ctx context.Context, name string) grpc.ClientConnInterface {
 }
 
 type stageConn struct {
-	scope *scope
+	scope *scope // or nil
 	name  string
 }
 
-func (stageConn) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {
-	return nil, lanewire.ErrNoStreams
+func (c stageConn) NewStream(ctx context.Context, _ *grpc.StreamDesc, _ string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
+	return nil, c.refuse(ctx, lanewire.ErrNoStreams)
 }
 
 func (c stageConn) Invoke(ctx context.Context, method string, in, out any, opts ...grpc.CallOption) error {
-	if c.scope == nil {
-		return errOutsidePlan
+	switch caller := scopeOf(ctx); {
+	case caller != nil && (c.scope == nil || c.scope.attempt != caller.attempt):
+		return c.refuse(ctx, errOtherPlan)
+	case c.scope == nil:
+		return c.refuse(ctx, errOutsidePlan)
 	}
-	return c.scope.track(ctx, func() error {
-		return c.scope.invoke(ctx, []call{{stage: c.name, method: method, in: in, out: out, opts: opts}})
+	return c.scope.Track(ctx, func() error {
+		return c.scope.invoke(ctx, lanewire.Request{Authority: c.name, Method: method, In: in, Out: out, Options: opts})
 	})
 }
 
-// call is a call to a stage, alone or as a step of a chain.
-type call struct {
-	stage, method string
-	in, out       any
-	opts          []grpc.CallOption
-	carries       []*pb.Carry
-	check         func() error // or nil
+// refuse fails the plan that the connection was made for, and the work that called it.
+func (c stageConn) refuse(ctx context.Context, err error) error {
+	if c.scope != nil {
+		_ = c.scope.Track(ctx, func() error { return err })
+	}
+	return extra.Refuse(ctx, err)
 }
 
-// invoke sends calls as one part, and waits for their answers.
-func (s *scope) invoke(ctx context.Context, calls []call) error {
-	a := s.attempt
-	if s.last.Store(0); len(calls) == 0 {
-		return nil
+// invoke makes one call, as a part of its own, to the stage that is the request's Authority.
+func (s *scope) invoke(ctx context.Context, r lanewire.Request) error {
+	if err := s.attempt.over(); err != nil { // Nothing is encoded for a plan that has ended.
+		return err
 	}
-	if stub := a.client.script.Stub; stub != nil {
-		return a.invokeStub(ctx, stub, calls)
+	if stub := s.attempt.client.script.Stub; stub != nil {
+		if stub.Conn == nil {
+			return errNoStubStage
+		}
+		return stub.Conn.Invoke(ctx, r.Method, r.In, r.Out, r.Options...)
 	}
-	if err := a.ctx.Err(); err != nil { // Nothing is encoded for a plan that has ended.
-		return status.FromContextError(err).Err()
-	}
-	p := &part{scope: s, calls: calls, steps: make([]*pb.Step, len(calls)), states: make([]callState, len(calls))}
-	p.run(ctx, 0)
-	return p.result()
+	return s.attempt.client.caller.InvokeOnce(ctx, r, func(ctx context.Context, call *pb.LaneCall, _ bool) (*pb.LaneReply, error) {
+		p := part{scope: s}
+		if err := p.add(r.Authority, call, nil); err != nil {
+			return nil, err
+		}
+		if err := p.send(ctx); err != nil {
+			return nil, err
+		}
+		return p.reply(0)
+	})
 }

@@ -142,6 +142,7 @@ func (c *Cell) FromClient(now mono.Time, client *Client, m *pb.FromClient) {
 		c.fx.ToGate(h, &pb.ToGate{Blame: true})
 	}
 	if o := client.orders[m.Id]; o != nil && m.Withdraw {
+		c.settle(o, m.Finished)
 		c.end(o)
 	}
 	if m.Ping {

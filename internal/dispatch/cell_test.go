@@ -362,3 +362,14 @@ func TestAStepIsRescuedSoonerFromABusyPool(t *testing.T) {
 		t.Errorf("it went to a replica after %v on busy hosts, and %v on calm ones", busy, calm)
 	}
 }
+
+func TestAShardedStageThatAGateCallsIsNotTakenForOneThatNeverFinishes(t *testing.T) {
+	r := newRig(t)
+	for id := range uint64(100) {
+		o := r.order(on("model"), on("store"))
+		r.send(id+1, o, through(0))
+		r.report(answer(""), replica1, replica2) // It fails once the plan is turned away.
+		r.FromClient(r.time, r.client, &pb.FromClient{Id: id + 1, Withdraw: true, Finished: true})
+	}
+	r.expectEmpty()
+}

@@ -28,6 +28,15 @@ type Order struct {
 	AskOnly bool
 }
 
+// Priority is the order's value per millisecond of CPU.
+func (o *Order) Priority() float64 {
+	var cost time.Duration
+	for _, st := range o.Plan.Stages {
+		cost += st.Cost
+	}
+	return o.Value / max(o.Size*cost.Seconds()*1e3, 1e-3)
+}
+
 // When a dispatcher dies or slows, every plan is late at once, and every reply would be held to the
 // very cutoff. If p99 then fell, they would all be over it. So the last doubtShare of the wait needs
 // the dispatcher's word, which leaves vouchMargin early for timers and jitter.

@@ -5,12 +5,13 @@ import (
 	"errors"
 	"net"
 	"slices"
-	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/stats"
+	"google.golang.org/grpc/status"
 
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -62,13 +63,53 @@ type Request struct {
 // Exchange carries a call and returns its reply. It must not keep the call.
 type Exchange func(ctx context.Context, call *pb.LaneCall, waitForReady bool) (*pb.LaneReply, error)
 
+// Intercepts reports whether calls pass through any interceptor.
+func (c *Caller) Intercepts() bool { return len(c.hooks.Interceptors) > 0 }
+
 // Invoke runs the interceptors, which may run exchange any number of times.
 func (c *Caller) Invoke(ctx context.Context, r Request, exchange Exchange) error {
-	if len(c.hooks.Interceptors) == 0 || !hooked(r.Method) {
+	if !c.Intercepts() || !hooked(r.Method) {
 		return c.invoke(ctx, r, exchange)
 	}
+	return c.intercept(ctx, r, func(ctx context.Context, r Request) error { return c.invoke(ctx, r, exchange) })
+}
+
+// InvokeOnce is Invoke for extra work. Whatever the interceptors return, it succeeds only
+// if they have made the call exactly once, and its whole reply has been decoded.
+func (c *Caller) InvokeOnce(ctx context.Context, r Request, exchange Exchange) error {
+	if !c.Intercepts() || !hooked(r.Method) {
+		return c.invoke(ctx, r, exchange)
+	}
+	var (
+		made  atomic.Int32
+		ended atomic.Pointer[error] // An interceptor may leave the call to a goroutine.
+	)
+	repeated := func() error {
+		return status.Errorf(codes.FailedPrecondition, "ebb: extra work is never retried, and an interceptor repeated %s", r.Method)
+	}
+	err := c.intercept(ctx, r, func(ctx context.Context, r Request) error {
+		if made.Add(1) > 1 {
+			return repeated()
+		}
+		err := c.invoke(ctx, r, exchange)
+		ended.Store(&err)
+		return err
+	})
+	switch end := ended.Load(); {
+	case err != nil:
+		return err
+	case made.Load() > 1:
+		return repeated()
+	case end == nil:
+		return status.Errorf(codes.FailedPrecondition, "ebb: an interceptor returned no error, though %s had not been answered", r.Method)
+	default:
+		return *end
+	}
+}
+
+func (c *Caller) intercept(ctx context.Context, r Request, call func(context.Context, Request) error) error {
 	invoke := func(ctx context.Context, method string, in, out any, _ *grpc.ClientConn, opts ...grpc.CallOption) error {
-		return c.invoke(ctx, Request{r.Authority, method, in, out, opts}, exchange)
+		return call(ctx, Request{r.Authority, method, in, out, opts})
 	}
 	for _, intercept := range slices.Backward(c.hooks.Interceptors) {
 		next := invoke
@@ -79,66 +120,10 @@ func (c *Caller) Invoke(ctx context.Context, r Request, exchange Exchange) error
 	return invoke(ctx, r.Method, r.In, r.Out, c.shown, r.Options...)
 }
 
-// spent holds used calls for their payloads' memory, which would otherwise be a quarter of a client's garbage.
-var spent = sync.Pool{New: func() any { return new(pb.LaneCall) }}
-
-func recycle(call *pb.LaneCall) {
-	const most = 64 << 10 // Or small calls in flight could each hold the memory of the largest.
-	if cap(call.Payload) <= most {
-		spent.Put(call)
-	}
-}
-
-func (c *Caller) invoke(ctx context.Context, r Request, exchange Exchange) (err error) {
-	o, ctx := observe(ctx, c.hooks.Stats, r.Method, true)
-	o.begin()
-	var reply *pb.LaneReply
-	opts, err := readOptions(r)
-	defer func() { o.end(err); finish(r, reply, err) }()
+func (c *Caller) invoke(ctx context.Context, r Request, exchange Exchange) error {
+	call, err := c.Begin(ctx, r)
 	if err != nil {
-		return err
+		return call.End(nil, err)
 	}
-	md, _ := metadata.FromOutgoingContext(ctx)
-	if md, err = opts.withCredentials(ctx, md, r.Method, c.secure); err != nil {
-		return err
-	}
-	call := spent.Get().(*pb.LaneCall)
-	defer recycle(call)
-	plain, err := opts.codec.marshal(call.Payload, r.In)
-	if err != nil {
-		return err
-	}
-	*call = pb.LaneCall{Method: r.Method, Metadata: pack(md), Codec: opts.codec.name, Compressor: opts.compressor, Authority: opts.authority}
-	if call.Payload, err = compress(plain, opts.compressor); err != nil {
-		return err
-	}
-	if err := within(call.Payload, opts.maxSend); err != nil {
-		return err
-	}
-	o.tell(func() stats.RPCStats {
-		return &stats.OutHeader{Client: true, FullMethod: r.Method, Header: md, Compression: opts.compressor, RemoteAddr: name(r.Authority), LocalAddr: name("")}
-	})
-	o.sent(r.In, plain, call.Payload)
-	if reply, err = exchange(ctx, call, opts.waitForReady); err != nil {
-		return err
-	}
-	return read(reply, r.Out, opts, o)
-}
-
-func read(reply *pb.LaneReply, out any, opts options, o observers) error {
-	o.tell(func() stats.RPCStats {
-		return &stats.InHeader{Client: true, Header: unpack(reply.Header), Compression: reply.Compressor}
-	})
-	o.tell(func() stats.RPCStats { return &stats.InTrailer{Client: true, Trailer: unpack(reply.Trailer)} })
-	if err := ErrorOf(reply); err != nil {
-		return err
-	}
-	plain, err := decompress(reply.Payload, reply.Compressor, opts.maxReceive)
-	if err == nil {
-		err = opts.codec.unmarshal(plain, out)
-	}
-	if err == nil {
-		o.received(out, plain, reply.Payload)
-	}
-	return err
+	return call.End(exchange(call.ctx, call.Encoded, call.opts.waitForReady))
 }

@@ -46,26 +46,35 @@ func CallOf(job *pb.Job) (*pb.LaneCall, error) {
 		if int(c.Step) >= len(job.Replies) || proto.Unmarshal(job.Replies[c.Step], &reply) != nil {
 			return nil, fmt.Errorf("step %d has no reply to carry a field from", c.Step)
 		}
-		rest, err := decompress(reply.Payload, reply.Compressor, MaxFrame)
+		answer, err := decompress(reply.Payload, reply.Compressor, MaxFrame)
 		if err == nil {
 			call.Payload, err = decompress(call.Payload, call.Compressor, MaxFrame)
 		}
 		if err != nil {
 			return nil, err
 		}
-		for call.Compressor = ""; len(rest) > 0; {
-			number, kind, length := protowire.ConsumeField(rest)
-			if length < 0 {
-				return nil, fmt.Errorf("the reply to step %d: %w", c.Step, protowire.ParseError(length))
-			}
-			if _, _, tag := protowire.ConsumeTag(rest); number == protowire.Number(c.From) {
-				call.Payload = append(protowire.AppendTag(call.Payload, protowire.Number(c.To), kind), rest[tag:length]...)
-			}
-			rest = rest[length:]
+		call.Compressor = ""
+		if call.Payload, err = AppendCarried(call.Payload, answer, c); err != nil {
+			return nil, err
 		}
 		if len(call.Payload) > MaxEncoded {
 			return nil, fmt.Errorf("with the fields that it carries, the request is over the limit of %d bytes", MaxFrame)
 		}
 	}
 	return call, nil
+}
+
+// AppendCarried adds a field of an encoded answer to an encoded request.
+func AppendCarried(request, answer []byte, c *pb.Carry) ([]byte, error) {
+	for len(answer) > 0 {
+		number, kind, length := protowire.ConsumeField(answer)
+		if length < 0 {
+			return nil, fmt.Errorf("the reply to step %d: %w", c.Step, protowire.ParseError(length))
+		}
+		if _, _, tag := protowire.ConsumeTag(answer); number == protowire.Number(c.From) {
+			request = append(protowire.AppendTag(request, protowire.Number(c.To), kind), answer[tag:length]...)
+		}
+		answer = answer[length:]
+	}
+	return request, nil
 }

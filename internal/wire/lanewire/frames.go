@@ -49,11 +49,14 @@ func EncodeReply(reply *pb.LaneReply) (encoded []byte, ok bool) {
 	return encoded, reply.Code == uint32(codes.OK)
 }
 
-// Failure is the reply that carries an error.
+// Failure is the reply that carries an error. Its code is never OK, which would read as an empty answer.
 func Failure(err error) *pb.LaneReply {
 	s, ok := status.FromError(err)
 	if !ok {
 		s = status.FromContextError(err)
+	}
+	if s.Code() == codes.OK {
+		s = status.Newf(codes.Internal, "the handler returned an error whose code is OK: %v", err)
 	}
 	return &pb.LaneReply{Code: uint32(s.Code()), Message: strings.ToValidUTF8(s.Message(), "?"), Details: s.Proto().GetDetails()}
 }

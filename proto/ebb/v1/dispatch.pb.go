@@ -245,7 +245,9 @@ type FromClient struct {
 	// The plan is over, short of some of its work.
 	Withdraw bool `protobuf:"varint,5,opt,name=withdraw,proto3" json:"withdraw,omitempty"`
 	// Asks for an answer at once.
-	Ping          bool `protobuf:"varint,6,opt,name=ping,proto3" json:"ping,omitempty"`
+	Ping bool `protobuf:"varint,6,opt,name=ping,proto3" json:"ping,omitempty"`
+	// With withdraw: the plan has its result. It left a stage out, or a gate called that stage for it.
+	Finished      bool `protobuf:"varint,7,opt,name=finished,proto3" json:"finished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -318,6 +320,13 @@ func (x *FromClient) GetWithdraw() bool {
 func (x *FromClient) GetPing() bool {
 	if x != nil {
 		return x.Ping
+	}
+	return false
+}
+
+func (x *FromClient) GetFinished() bool {
+	if x != nil {
+		return x.Finished
 	}
 	return false
 }
@@ -1373,7 +1382,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\n" +
 	"\x15ebb/v1/dispatch.proto\x12\x06ebb.v1\"#\n" +
 	"\rDispatchHello\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\tR\x04cell\"\xa9\x01\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\"\xc5\x01\n" +
 	"\n" +
 	"FromClient\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
@@ -1381,7 +1390,8 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x04part\x18\x03 \x01(\v2\f.ebb.v1.PartR\x04part\x12\x14\n" +
 	"\x05blame\x18\x04 \x01(\x06R\x05blame\x12\x1a\n" +
 	"\bwithdraw\x18\x05 \x01(\bR\bwithdraw\x12\x12\n" +
-	"\x04ping\x18\x06 \x01(\bR\x04ping\"\xd5\x02\n" +
+	"\x04ping\x18\x06 \x01(\bR\x04ping\x12\x1a\n" +
+	"\bfinished\x18\a \x01(\bR\bfinished\"\xd5\x02\n" +
 	"\x05Order\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12*\n" +
 	"\x06stages\x18\x02 \x03(\v2\x12.ebb.v1.OrderStageR\x06stages\x12\x14\n" +
