@@ -56,9 +56,10 @@ func TestAPanicInsideACallIsContainedOnAnyGoroutine(t *testing.T) {
 	c := ebbtest.Enhanced(t, "better", slowStages{})
 	c.SetLogger(silent)
 	expectFailure(t, do(t, c, func(ctx context.Context) (string, error) {
-		ended := make(chan error)
+		ended := make(chan struct{})
 		go func() {
-			ended <- ebb.Chain(ctx, ebb.Step{In: new(anypb.Any), Out: new(anypb.Any), Check: func() error { panic("in a Check") }})
+			defer close(ended)
+			_ = ebb.Chain(ctx, ebb.Step{In: new(anypb.Any), Out: new(anypb.Any), Check: func() error { panic("in a Check") }})
 		}()
 		<-ended
 		return "partial", nil

@@ -1,6 +1,7 @@
 package ebbhttp
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -176,5 +177,16 @@ func TestARequestThatLosesAHeaderKeepsItsTrailersAndLeavesNoFiles(t *testing.T) 
 	server.Close()
 	if left, _ := os.ReadDir(uploads); len(left) > 0 {
 		t.Errorf("%v is left behind", left)
+	}
+}
+
+func TestARequestThatLosesAHeaderKeepsUndeclaredTrailers(t *testing.T) {
+	r, err := http.ReadRequest(bufio.NewReader(strings.NewReader("POST / HTTP/1.1\r\nEbb-User: 1\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nx\r\n0\r\nSum: 3\r\n\r\n")))
+	if err != nil {
+		t.Fatal(err)
+	}
+	clean := withoutEbbHeaders(r)
+	if _, err := io.ReadAll(clean.Body); err != nil || clean.Trailer.Get("Sum") != "3" || len(clean.Header) > 0 {
+		t.Errorf("the handler sees the header %v and the trailer %v (%v)", clean.Header, clean.Trailer, err)
 	}
 }

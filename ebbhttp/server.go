@@ -61,6 +61,9 @@ func withoutEbbHeaders(r *http.Request) *http.Request {
 	for name := range r.Header {
 		if strings.HasPrefix(name, headerPrefix) {
 			if clean == r {
+				if r.Trailer == nil && len(r.TransferEncoding) > 0 {
+					r.Trailer = http.Header{} // Or net/http would make one for r alone, if trailers come undeclared.
+				}
 				clean = r.WithContext(r.Context())
 				clean.Header = r.Header.Clone()
 			}

@@ -116,6 +116,9 @@ func (c *Conn) connected(ctx context.Context, patient bool) (*session, error) {
 }
 
 func (c *Conn) exchange(ctx context.Context, call *pb.LaneCall, waitForReady bool) (*pb.LaneReply, error) {
+	if err := ended(ctx); err != nil {
+		return nil, err
+	}
 	s, err := c.connected(ctx, waitForReady)
 	if err != nil {
 		return nil, status.FromContextError(err).Err()
@@ -141,6 +144,15 @@ func (c *Conn) exchange(ctx context.Context, call *pb.LaneCall, waitForReady boo
 		lanewire.Signal(s.out.link, lanewire.Cancel, call.Id)
 		return nil, status.FromContextError(ctx.Err()).Err()
 	}
+}
+
+// ended is the error for a call that is no longer wanted, or nil. A context learns of its deadline a little late.
+func ended(ctx context.Context) error {
+	err := ctx.Err()
+	if deadline, ok := ctx.Deadline(); ok && err == nil && time.Until(deadline) <= 0 {
+		err = context.DeadlineExceeded
+	}
+	return status.FromContextError(err).Err()
 }
 
 // NewStream fails: a lane carries unary calls only.
@@ -175,7 +187,7 @@ func (c *Conn) run(s *session) {
 func (c *Conn) dial() (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, dialTimeout)
 	defer cancel()
-	return c.cfg.Dial(ctx, c.addr, transport.Gate)
+	return c.cfg.DialPatiently(ctx, c.addr, transport.Gate)
 }
 
 // send fails only the call. A broken connection fails the session, which answers the call.
@@ -184,6 +196,9 @@ func (s *session) send(ctx context.Context, call *pb.LaneCall) error {
 		return status.FromContextError(err).Err()
 	}
 	defer s.out.unlock()
+	if err := ended(ctx); err != nil { // It may have ended while the call waited its turn.
+		return err
+	}
 	call.TimeoutNs = lanewire.Timeout(ctx)
 	if err := s.out.link.SendProto(lanewire.Call, call); errors.Is(err, link.ErrTooLarge) {
 		return status.Error(codes.ResourceExhausted, err.Error())

@@ -206,3 +206,28 @@ func TestWaitForReadyOutlastsAServerThatIsDown(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestACallWhoseContextHasEndedIsNotSent(t *testing.T) {
+	l := listen(t, "")
+	serve(t, l, func(_ context.Context, text string) error {
+		if text != "" {
+			t.Errorf("a call that was %s ran", text)
+		}
+		return nil
+	})
+	c := dial(t, l)
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	expired, cancel := context.WithTimeout(t.Context(), -time.Second)
+	defer cancel()
+	for range 100 {
+		for want, ctx := range map[codes.Code]context.Context{codes.Canceled: cancelled, codes.DeadlineExceeded: expired} {
+			if err := check(ctx, c, want.String()); status.Code(err) != want {
+				t.Fatalf("got %v, want %v", err, want)
+			}
+		}
+		if err := check(t.Context(), c, ""); err != nil {
+			t.Fatal(err)
+		}
+	}
+}

@@ -101,7 +101,7 @@ func (s *Server) start(ctx context.Context, c *caller, call *pb.LaneCall) {
 	open := ctx
 	ctx, c.cancels[call.Id] = callContext(ctx, call)
 	go func() {
-		reply := s.services.Serve(ctx, call)
+		reply := s.answer(ctx, call)
 		closed := c.lock(open)
 		c.cancel(call.Id, true) // Before the reply, which tells the client that it may call again.
 		if closed != nil {
@@ -110,6 +110,13 @@ func (s *Server) start(ctx context.Context, c *caller, call *pb.LaneCall) {
 		defer c.unlock()
 		lanewire.SendReply(c.link, call.Id, reply)
 	}()
+}
+
+func (s *Server) answer(ctx context.Context, call *pb.LaneCall) *pb.LaneReply {
+	if err := ended(ctx); err != nil {
+		return lanewire.Failure(err)
+	}
+	return s.services.Serve(ctx, call)
 }
 
 func callContext(ctx context.Context, call *pb.LaneCall) (context.Context, context.CancelFunc) {

@@ -38,6 +38,8 @@ type Config struct {
 	Wrap func(c net.Conn, addr string) net.Conn
 	// WrapAccepted is Wrap for the connections that Listen and GRPCServer accept.
 	WrapAccepted func(net.Conn) net.Conn
+
+	patient bool // as for DialPatiently
 }
 
 // FromEnv reads EBB_CERTS and EBB_INSECURE. Anything but a true value leaves Insecure off.
@@ -78,6 +80,13 @@ func (c Config) Dial(ctx context.Context, addr string, want ...Role) (net.Conn, 
 		return nil, fmt.Errorf("TLS with %s: %w", addr, err)
 	}
 	return client, nil
+}
+
+// DialPatiently is Dial for baseline calls. Dial's connections break once what was written has
+// not been taken for 10 s, even by a peer that is only paused. This one waits for as long as TCP does.
+func (c Config) DialPatiently(ctx context.Context, addr string, want ...Role) (net.Conn, error) {
+	c.patient = true
+	return c.Dial(ctx, addr, want...)
 }
 
 // Listen accepts connections whose Write never blocks once Check has passed or a Read has returned.
@@ -154,7 +163,10 @@ func (c Config) dialTCP(ctx context.Context, addr string) (*net.TCPConn, error) 
 		if err != nil {
 			return err
 		}
-		return errors.Join(c.permit(to.Addr()), limitSilence(socket))
+		if err := c.permit(to.Addr()); err != nil || c.patient {
+			return err
+		}
+		return limitSilence(socket)
 	}}
 	conn, err := dialer.DialContext(ctx, "tcp", addr)
 	if err != nil {

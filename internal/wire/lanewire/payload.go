@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"io"
+	"reflect"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/encoding"
@@ -13,26 +14,28 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// codec encodes messages as grpc-go would. The zero value is protobuf.
+// codec encodes messages as grpc-go would. It has one of the two interfaces.
 type codec struct {
 	name string
 	v1   encoding.Codec
 	v2   encoding.CodecV2
 }
 
-// codecNamed reports whether a codec of that name is registered, and is protobuf if none is.
+// codecNamed reports whether a codec of that name is registered. If none is, or the name
+// is empty, it returns whichever is registered for protobuf.
 func codecNamed(name string) (c codec, known bool) {
-	if name == "" || name == protocodec.Name {
-		return codec{name: name}, true
+	registered := cmp.Or(name, protocodec.Name)
+	if c = (codec{name, encoding.GetCodec(registered), encoding.GetCodecV2(registered)}); c.v1 != nil || c.v2 != nil {
+		return c, true
 	}
-	c = codec{name, encoding.GetCodec(name), encoding.GetCodecV2(name)}
-	return c, c.v1 != nil || c.v2 != nil
+	return codec{name, encoding.GetCodec(protocodec.Name), encoding.GetCodecV2(protocodec.Name)}, false
 }
 
-// isPlain reports whether v can skip grpc-go's codec, and the copy that it costs.
+// isPlain reports whether v can skip the codec, and the copy that it costs. That holds only for grpc-go's own.
 func (c codec) isPlain(v any) (proto.Message, bool) {
 	m, ok := v.(proto.Message)
-	return m, ok && c.v1 == nil && c.v2 == nil
+	t := reflect.TypeOf(c.v2)
+	return m, ok && c.v1 == nil && t.Kind() == reflect.Pointer && t.Elem().PkgPath() == "google.golang.org/grpc/encoding/proto"
 }
 
 // marshal may use the memory of spare.
@@ -44,7 +47,7 @@ func (c codec) marshal(spare []byte, v any) (b []byte, err error) {
 		b = append(spare[:0], b...) // The codec may keep its own.
 	} else {
 		var parts mem.BufferSlice
-		parts, err = cmp.Or(c.v2, encoding.GetCodecV2(protocodec.Name)).Marshal(v)
+		parts, err = c.v2.Marshal(v)
 		b = parts.Materialize()
 		parts.Free()
 	}
@@ -60,7 +63,7 @@ func (c codec) unmarshal(b []byte, v any) (err error) {
 	} else if c.v1 != nil {
 		err = c.v1.Unmarshal(b, v)
 	} else {
-		err = cmp.Or(c.v2, encoding.GetCodecV2(protocodec.Name)).Unmarshal(mem.BufferSlice{mem.SliceBuffer(b)}, v)
+		err = c.v2.Unmarshal(mem.BufferSlice{mem.SliceBuffer(b)}, v)
 	}
 	if err != nil {
 		return status.Errorf(codes.Internal, "decoding %T: %v", v, err)
