@@ -50,10 +50,13 @@ func (p *pair) run() {
 // AwaitDelivery puts off a close. A closed socket answers any more data, such as a window update,
 // with a reset, and drops what it has yet to deliver.
 func AwaitDelivery(c net.Conn) {
-	for start := time.Now(); undelivered(socket(c)) && time.Since(start) < LastWords; {
+	for start := time.Now(); Undelivered(c) && time.Since(start) < LastWords; {
 		time.Sleep(drainPoll)
 	}
 }
+
+// Undelivered reports whether c's peer has yet to acknowledge something, where the system tells.
+func Undelivered(c net.Conn) bool { return undelivered(socket(c)) }
 
 // closeIfIdle ends the connections by failing their next reads, so that what has been read is still delivered.
 func (p *pair) closeIfIdle() {
