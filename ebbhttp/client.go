@@ -18,7 +18,7 @@ import (
 // Stage is an http.RoundTripper that sends each request to a gate of the named stage. The request
 // must carry the context that ebb.Do gave the plan. Ebb picks the replica, so the URL's host is
 // only the Host header. A refusal, and an answer of 429 or 5xx, come back as errors. Like
-// http.Transport, it asks for gzip and undoes it, unless the request has an Accept-Encoding.
+// http.Transport, it asks for gzip and undoes it, unless the request has an Accept-Encoding, even a nil one.
 //
 //	var model = &http.Client{Transport: ebbhttp.Stage("model")}
 type Stage string
@@ -56,7 +56,8 @@ func packRequest(r *http.Request) (in *pb.TunnelRequest, askedForGzip bool, err 
 	if _, set := r.Header["User-Agent"]; !set {
 		in.Headers = append(in.Headers, &pb.TunnelHeader{Name: "User-Agent", Value: []byte("Go-http-client/1.1")})
 	}
-	if askedForGzip = r.Header.Get("Accept-Encoding") == "" && r.Header.Get("Range") == "" && r.Method != http.MethodHead; askedForGzip {
+	_, chosen := r.Header["Accept-Encoding"]
+	if askedForGzip = !chosen && r.Header.Get("Range") == "" && r.Method != http.MethodHead; askedForGzip {
 		in.Headers = append(in.Headers, &pb.TunnelHeader{Name: "Accept-Encoding", Value: []byte("gzip")})
 	}
 	return in, askedForGzip, nil

@@ -7,37 +7,45 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
-	"strings"
 	"time"
-
-	"golang.org/x/net/http/httpguts"
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbhttp"
+	"github.com/lanternfeed/ebb/internal/client"
 )
 
-// maxBody is the largest request that may get a plan. Larger ones pass through uncopied.
-const maxBody = ebbhttp.MaxBody
+const (
+	// maxBody is the largest request that may get a plan. Larger ones pass through uncopied.
+	maxBody = ebbhttp.MaxBody
+	// maxHeld is the largest answer of baseline's that may be replaced.
+	maxHeld = 8 << 20
+	// endWait is how long an answer that has begun is given to end before it counts as a success,
+	// with or without a plan. A gRPC server may send a message and then refuse the call.
+	endWait = 5 * time.Millisecond
+)
 
 // Why a request on a route was not given to Do.
 var (
-	errTooLarge  = fmt.Errorf("the request is over %d bytes", maxBody)
-	errNotUnary  = errors.New("the request is a stream, or baseline answered before its end")
-	errPipelined = errors.New("the request was sent before the previous answer")
+	errTooLarge     = fmt.Errorf("the request is over %d bytes", maxBody)
+	errNotUnary     = errors.New("the request is a stream, or baseline answered before its end")
+	errPipelined    = errors.New("the request was sent before the previous answer")
+	errHiddenStatus = errors.New("the request is gRPC-Web or a Connect stream, whose errors look like successes")
+	errCrossSite    = errors.New("a browser sent the request for another site's page")
 )
 
-// errKeep is baseline's error in Do when its answer must be the one served: a refusal, a failure or a stream.
+// errKeep is baseline's error in Do when its answer has failed.
 var errKeep = errors.New("baseline did not answer with one success")
 
 // call is a request on a route.
 type call struct {
-	route  *route
-	start  time.Time
-	method string
-	host   string
-	url    *url.URL
-	header http.Header
-	body   []byte
+	route           *route
+	start           time.Time
+	method          string
+	host            string
+	url             *url.URL
+	header, trailer http.Header
+	body            []byte
+	fieldBytes      int // the most that the caller takes of a head or a trailer
 }
 
 // newCall returns nil for a request that is on no route.
@@ -46,36 +54,29 @@ func (p *pair) newCall(method, host string, target *url.URL) *call {
 	if r == nil {
 		return nil
 	}
-	return &call{route: r, start: time.Now(), method: method, host: host, url: target}
+	return &call{route: r, start: time.Now(), method: method, host: host, url: target, fieldBytes: maxFieldBytes}
 }
 
 func (c *call) isGRPC() bool { return isGRPC(c.header.Get("Content-Type")) }
 
-func isGRPC(contentType string) bool {
-	rest, ok := strings.CutPrefix(contentType, "application/grpc")
-	return ok && (rest == "" || rest[0] == '+' || rest[0] == ';')
-}
-
-// isReplaceable reports whether an answer that starts so is one success.
-func isReplaceable(status int, contentType string) bool {
-	return status/100 == 2 && !strings.HasPrefix(contentType, "text/event-stream")
-}
-
-// answer is a plan's whole answer.
-type answer struct {
-	status          int
-	header, trailer http.Header
-	body            []byte
-}
-
-// check keeps back headers for which a caller would fail the request.
-func (a *answer) check() error {
-	for _, header := range []http.Header{a.header, a.trailer} {
-		for name, values := range header {
-			if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(strings.Join(values, "")) {
-				return fmt.Errorf("the answer's header %.64q is not valid HTTP", name)
-			}
+// setTrailer counts Ebb's fields in it as headers, since to ignore one could lift a safeguard.
+func (c *call) setTrailer(trailer http.Header) {
+	c.trailer = trailer
+	for name, values := range trailer {
+		if isEbbHeader(name) {
+			c.header[name] = append(c.header[name], values...)
 		}
+	}
+}
+
+// unfit returns why a whole request can have no plan.
+func (c *call) unfit() error {
+	switch {
+	case hidesStatus(c.header.Get("Content-Type")):
+		return errHiddenStatus
+	// Whatever the method, a plan spends the pool's time and a token adds to what is measured.
+	case new(http.CrossOriginProtection).Check(&http.Request{Method: http.MethodPost, Host: c.host, URL: c.url, Header: c.header}) != nil:
+		return errCrossSite
 	}
 	return nil
 }
@@ -84,6 +85,7 @@ func (a *answer) check() error {
 type verdict struct {
 	labels   []label
 	enhanced *answer // nil for baseline's own answer
+	planned  bool    // baseline's answer may have waited for a plan
 }
 
 // passed is the verdict on a call that is not given to Do.
@@ -91,15 +93,19 @@ func passed(why error) verdict {
 	return verdict{labels: append(labelsOf(ebb.Result[*answer]{Label: ebb.Baseline, Reason: "excluded"}), label{errorHeader, why.Error()})}
 }
 
-// race runs a whole call's plan beside baseline, which is already on its way. baseline waits for
-// its answer to begin, and reports whether a plan's may take its place.
-func (p *pair) race(c *call, baseline func() (replaceable bool)) verdict {
+// watch waits for baseline's answer to begin, and then for its end, for patience at most.
+type watch func(patience time.Duration) progress
+
+// race runs a whole call's plan beside baseline, which is already on its way. The end of ctx ends the hold.
+func (p *pair) race(ctx context.Context, c *call, baseline watch) verdict {
+	if err := c.unfit(); err != nil {
+		return passed(err)
+	}
 	req, timeout, err := p.describe(c)
 	if err != nil {
 		p.badHeader.Do(func() { p.Logger.Warn("a request got no plan", "path", c.url.Path, "error", err) })
 		return passed(err)
 	}
-	ctx := p.wanted
 	if timeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, c.start.Add(timeout))
@@ -112,33 +118,48 @@ func (p *pair) race(c *call, baseline func() (replaceable bool)) verdict {
 			if err != nil {
 				return nil, err
 			}
-			return a, a.check()
+			return a, c.check(a)
 		}
 	}
+	ctx = client.WithVeto(ctx, func(within time.Duration) bool { return baseline(within) != whole })
 	res, _ := ebb.Do(ctx, p.Client, req, func(context.Context) (*answer, error) {
-		if !baseline() {
+		baseline(0)
+		patience := endWait
+		if timeout > 0 { // As in Do, the second half is for the way back.
+			patience = min(patience, time.Until(c.start.Add(timeout/2)))
+		}
+		if baseline(patience) == failed {
 			return nil, errKeep
 		}
 		return nil, nil
 	}, plans) // Baseline's error is in the answer that is being held.
-	return verdict{labels: labelsOf(res), enhanced: res.Value}
+	return verdict{labels: labelsOf(res), enhanced: res.Value, planned: res.Plan != ""}
 }
 
-// judge finishes a race, given what baseline reports. It must be called once.
-type judge func(replaceable bool) verdict
+// judge takes a race on, given how far baseline's answer has come. If that has only begun, it may ask
+// for patience, and must then be called again when the answer or the patience has ended.
+type judge func(progress) (v verdict, patience time.Duration)
+
+// decided is the judge of a call that has no race.
+func decided(v verdict) judge { return func(progress) (verdict, time.Duration) { return v, 0 } }
 
 // startRace runs a race until it waits for baseline. As a coroutine it wakes no other thread on
 // the answer's way, which would cost more than all the rest.
 func (p *pair) startRace(c *call) judge {
 	var v verdict
-	var reported bool
-	start, finish := iter.Pull(func(pause func(struct{}) bool) {
-		v = p.race(c, func() bool { pause(struct{}{}); return reported })
+	var heard progress
+	resume, _ := iter.Pull(func(pause func(time.Duration) bool) {
+		v = p.race(p.wanted, c, func(patience time.Duration) progress {
+			if heard == unheard || heard == begun && patience > 0 {
+				pause(patience)
+			}
+			return heard
+		})
 	})
-	start()
-	return func(replaceable bool) verdict {
-		reported = replaceable
-		finish()
-		return v
+	resume()
+	return func(now progress) (verdict, time.Duration) {
+		heard = now
+		patience, _ := resume()
+		return v, patience
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"testing"
+	"time"
 
 	"go.uber.org/goleak"
 	"google.golang.org/grpc"
@@ -17,6 +18,8 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbtest"
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	scripted "github.com/lanternfeed/ebb/internal/client/script"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -85,6 +88,21 @@ func endings(t testing.TB) map[string]*ebb.Client {
 		"failed":   ebbtest.Enhanced(t, "heavy", stage(func(context.Context, string, proto.Message, proto.Message) error { panic("broken") })),
 	}
 }
+
+// holding serves the pool's answers, and holds baseline's for the cutoff at most.
+func holding(t testing.TB, cutoff time.Duration, pool stage) *ebb.Client {
+	client := must(ebb.New(ebb.Config{Script: scripted.Script{
+		Stub: &scripted.Stub{Ending: choose.Enhanced, Conn: pool},
+		Decide: func(*choose.Input) choose.Decision {
+			return choose.Decision{Plan: &choose.Plan{Name: "heavy"}, About: "heavy", Reason: choose.Chosen, Cutoff: cutoff}
+		},
+	}}))
+	t.Cleanup(func() { _ = client.Close() })
+	return client
+}
+
+// stuck is a pool that never answers.
+var stuck stage = func(ctx context.Context, _ string, _, _ proto.Message) error { <-ctx.Done(); return ctx.Err() }
 
 // light is baseline over HTTP.
 func light(w http.ResponseWriter, r *http.Request) {

@@ -11,6 +11,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/lanternfeed/ebb/internal/host/conduit"
 )
 
 // HTTP/2's defaults.
@@ -47,7 +49,7 @@ func field(fields []hpack.HeaderField, name string) string {
 // frameReader reads frames, and keeps the bytes of the last one.
 type frameReader struct {
 	framer  *http2.Framer
-	decoder *hpack.Decoder
+	decoder conduit.BlockDecoder
 	raw     bytes.Buffer
 	// fields and size are of the block that is being decoded.
 	fields []hpack.HeaderField
@@ -60,7 +62,7 @@ func newFrameReader(from io.Reader, idle func()) *frameReader {
 	in := buffered(func(p []byte) (int, error) { idle(); return from.Read(p) })
 	r.framer = http2.NewFramer(nil, io.TeeReader(in, &r.raw))
 	r.framer.SetReuseFrames()
-	r.decoder = hpack.NewDecoder(initialTableSize, func(f hpack.HeaderField) {
+	r.decoder.Decoder = hpack.NewDecoder(initialTableSize, func(f hpack.HeaderField) {
 		if r.size += int(f.Size()); r.size <= maxHeaderBlock {
 			r.fields = append(r.fields, f)
 		}

@@ -3,7 +3,7 @@
 // Each caller's connection is paired with one to baseline's backend, and what either sends goes on
 // to the other as it comes. So the two settle connection limits, retries, cancellation and closing
 // between themselves, as they did before. The front only reads along. A request on a route is also
-// given to ebb.Do, and the start of baseline's answer waits for Do's verdict.
+// given to ebb.Do, and baseline's answer waits for Do's verdict.
 package front
 
 import (
@@ -20,6 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lanternfeed/ebb"
+	"github.com/lanternfeed/ebb/internal/host/conduit"
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -86,6 +87,19 @@ func (f *Front) Drain(ctx context.Context, quiet time.Duration) {
 	f.Client.SetOff(true)
 	f.drain()
 	f.load.awaitQuiet(ctx, quiet)
+	for ctx.Err() == nil && f.delivering() {
+		f.load.awaitQuiet(ctx, quiet)
+	}
+}
+
+// delivering reports whether an answer has yet to reach a slow caller.
+func (f *Front) delivering() bool {
+	for key := range f.pairs.Range {
+		if conduit.Undelivered(key.(*pair).caller.Conn) {
+			return true
+		}
+	}
+	return false
 }
 
 // pair is a caller's connection, and the one to the backend that belongs to it.
@@ -130,7 +144,7 @@ func (f *Front) serve(caller net.Conn) {
 		return
 	}
 	defer backend.Close()
-	p.backend = &end{Conn: backend, socket: quickly(backend), other: caller}
+	p.backend = &end{Conn: backend, socket: quickly(backend)}
 	p.caller.other = backend
 	f.pairs.Store(p, nil)
 	defer f.pairs.Delete(p)
@@ -138,6 +152,7 @@ func (f *Front) serve(caller net.Conn) {
 	if string(start) == h2Start {
 		p.serveHTTP2(fromCaller)
 	} else {
+		p.backend.other = caller // It may read nothing until its upload has been taken.
 		p.serveHTTP1(fromCaller)
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/lanternfeed/ebb"
 )
@@ -67,6 +69,10 @@ func (p *pair) describe(c *call) (req ebb.Request, timeout time.Duration, err er
 		if value == "" {
 			continue
 		}
+		// In another encoding a name would match none that is configured, and so escape its limits.
+		if !utf8.ValidString(value) || strings.ContainsFunc(value, isControl) {
+			return req, 0, fmt.Errorf("%+.64q is %+.64q: want UTF-8 with no control characters", name, value)
+		}
 		switch name[len(headerPrefix):] {
 		case "User":
 			req.User, err = only(values)
@@ -99,6 +105,8 @@ func (p *pair) describe(c *call) (req ebb.Request, timeout time.Duration, err er
 	}
 	return req, timeout, nil
 }
+
+func isControl(r rune) bool { return r != '\t' && unicode.IsControl(r) }
 
 func only(values []string) (string, error) {
 	if slices.Min(values) != slices.Max(values) {

@@ -3,10 +3,12 @@ package front
 import (
 	"bufio"
 	"bytes"
-	"fmt"
+	"errors"
 	"io"
+	"maps"
 	"net/http"
-	"slices"
+	"net/http/httputil"
+	"net/textproto"
 	"sync"
 	"sync/atomic"
 
@@ -16,6 +18,8 @@ import (
 // maxPipelined is how many requests may await their answers on one connection. Further ones wait their turn.
 const maxPipelined = 64
 
+var errNotHTTP = errors.New("the line does not start an HTTP/1 request")
+
 // http1 reads along with an HTTP/1 connection, with a goroutine for each direction. Once
 // either meets what it cannot read, such as a WebSocket, the rest is copied with no plan.
 type http1 struct {
@@ -24,6 +28,7 @@ type http1 struct {
 	exchanges         chan *exchange
 	// unjudged counts the requests whose answers have not begun to leave.
 	unjudged atomic.Int32
+	held     *heldAnswer // only for the reader of answers
 }
 
 // exchange is a request that awaits its answer.
@@ -37,17 +42,15 @@ type exchange struct {
 }
 
 func (p *pair) serveHTTP1(fromCaller io.Reader) {
-	h := &http1{
-		pair: p, requests: newTap(fromCaller, p.backend), answers: newTap(p.backend, p.caller),
-		exchanges: make(chan *exchange, maxPipelined),
-	}
+	h := &http1{pair: p, requests: newTap(fromCaller, p.backend), exchanges: make(chan *exchange, maxPipelined)}
+	h.answers = newTap(readerFunc(h.readBackend), p.caller)
 	var down sync.WaitGroup
 	down.Go(func() {
 		for h.passAnswer() {
 		}
 		close(p.silent)
 		h.inHand.add(1)
-		p.caller.pass(h.answers.copyRest())
+		p.caller.passLast(h.answers.copyRest())
 		h.inHand.close()
 	})
 	for h.passRequest() {
@@ -56,13 +59,12 @@ func (p *pair) serveHTTP1(fromCaller io.Reader) {
 	p.hangUp()
 	down.Wait()
 	for range len(h.exchanges) {
-		(<-h.exchanges).verdict(false)
+		(<-h.exchanges).claim()(failed)
 	}
 }
 
 // passRequest reads along with one request, and reports whether it can with the next.
 func (h *http1) passRequest() bool {
-	var r *http.Request
 	h.requests.mode = hold
 	// Old clients end a body with a line break that is no part of it.
 	for first, _ := h.requests.Peek(1); len(first) == 1 && (first[0] == '\r' || first[0] == '\n'); first, _ = h.requests.Peek(1) {
@@ -73,19 +75,10 @@ func (h *http1) passRequest() bool {
 	if first, err := h.requests.Peek(1); err != nil || !httpguts.IsTokenRune(rune(first[0])) {
 		return false
 	}
-	if h.requests.head(func(in *bufio.Reader) (err error) { r, err = http.ReadRequest(in); return err }) != nil {
+	r, err := h.readHead()
+	if err != nil || isClosed(h.silent) {
 		return false
 	}
-	if isClosed(h.silent) {
-		return false
-	}
-	for name := range r.Header {
-		if isEbbHeader(name) {
-			h.requests.relabel(nil, false)
-			break
-		}
-	}
-	h.requests.mode = forward
 	x := &exchange{request: r, call: h.newCall(r.Method, r.Host, r.URL)}
 	if x.call != nil {
 		x.call.header, x.judge = r.Header, make(chan judge, 1)
@@ -98,8 +91,13 @@ func (h *http1) passRequest() bool {
 		return false
 	}
 
+	var rest io.Reader = r.Body
+	chunked := len(r.TransferEncoding) > 0
+	if chunked { // r.Body would pass the trailer on as it came.
+		rest = httputil.NewChunkedReader(h.requests.Reader)
+	}
 	var body bytes.Buffer
-	var err, unfit error
+	var unfit error
 	switch {
 	case x.call == nil:
 	case pipelined:
@@ -108,135 +106,93 @@ func (h *http1) passRequest() bool {
 		unfit = errTooLarge
 	default:
 		body.Grow(int(min(max(r.ContentLength, 0), 4*bufferSize)) + bytes.MinRead)
-		if _, err = body.ReadFrom(io.LimitReader(r.Body, maxBody+1)); body.Len() > maxBody {
+		if _, err = body.ReadFrom(io.LimitReader(rest, maxBody+1)); body.Len() > maxBody {
 			unfit = errTooLarge
 		}
 	}
 	if unfit != nil && !x.claimed.Swap(true) {
-		x.judge <- func(bool) verdict { return passed(unfit) }
+		x.judge <- decided(passed(unfit))
 	}
 	if err == nil {
-		_, err = io.Copy(io.Discard, r.Body)
+		_, err = io.Copy(io.Discard, rest)
+	}
+	var trailer http.Header
+	if err == nil && chunked {
+		trailer, err = h.readTrailer()
 	}
 	x.whole.Store(err == nil)
 	racing := err == nil && x.call != nil && !x.claimed.Swap(true)
 	h.requests.flush() // Baseline leaves first.
 	if racing {
 		x.call.body = body.Bytes()
+		x.call.setTrailer(trailer)
 		x.judge <- h.startRace(x.call)
 	}
 	return err == nil
 }
 
-// passAnswer reads along with one answer, and reports whether it can with the next.
-func (h *http1) passAnswer() bool {
-	var x *exchange
-	h.answers.mode = hold
-	if _, err := h.answers.Peek(1); err != nil {
-		return false
-	}
-	select {
-	case x = <-h.exchanges:
-	default:
-		return false
-	}
-	defer h.inHand.add(-1)
-	resp, ok := h.finalHead(x.request) //nolint:bodyclose // It only reads the tap.
-	v := x.verdict(ok && isReplaceable(resp.StatusCode, resp.Header.Get("Content-Type")))
-	if !ok {
-		return false
-	}
-	closing := h.unjudged.Add(-1) == 0 && !resp.Close && isClosed(h.leave) && x.whole.Load()
-	if v.enhanced != nil {
-		return h.replace(resp, v, closing)
-	}
-	if closing {
-		v.labels = append(v.labels, label{"Connection", "close"})
-	}
-	if len(v.labels) > 0 {
-		h.answers.relabel(v.labels, closing)
-	}
-	h.answers.mode = forward
-	_, err := io.Copy(io.Discard, resp.Body)
-	h.answers.flush()
-	return err == nil
+// readHead parses a request's head. Ebb's lines are taken out first, so that no bad one can fail it.
+func (h *http1) readHead() (r *http.Request, err error) {
+	err = h.requests.head(func(in *bufio.Reader) error {
+		// Another protocol may never send an empty line.
+		if first, _ := h.requests.line(); !bytes.Contains(first, []byte(" HTTP/1.")) {
+			return errNotHTTP
+		}
+		own, err := h.takeEbbLines(0)
+		if err != nil {
+			return err
+		}
+		if r, err = http.ReadRequest(in); err == nil {
+			maps.Copy(r.Header, own)
+		}
+		return err
+	})
+	return r, err
 }
 
-// finalHead passes on informational answers, and holds the head after them. It fails where HTTP ends.
-func (h *http1) finalHead(r *http.Request) (resp *http.Response, ok bool) {
-	for {
-		err := h.answers.head(func(in *bufio.Reader) (err error) { resp, err = http.ReadResponse(in, r); return err }) //nolint:bodyclose // It only reads the tap.
-		if err != nil || resp.StatusCode == http.StatusSwitchingProtocols || r.Method == http.MethodConnect {
-			return nil, false
+// readTrailer is readHead for what follows a body's last chunk.
+func (h *http1) readTrailer() (trailer http.Header, err error) {
+	err = h.requests.head(func(in *bufio.Reader) error {
+		own, err := h.takeEbbLines(h.requests.parsed())
+		if err != nil {
+			return err
 		}
-		if resp.StatusCode >= http.StatusOK {
-			return resp, true
+		fields, err := textproto.NewReader(in).ReadMIMEHeader()
+		if trailer = http.Header(fields); err == nil {
+			maps.Copy(trailer, own)
 		}
-		h.answers.flush()
-	}
+		return err
+	})
+	return trailer, err
 }
 
-// verdict must be called once.
-func (x *exchange) verdict(replaceable bool) verdict {
+// takeEbbLines reads to an empty line, takes Ebb's out of those from start on, and puts the parser back there.
+func (h *http1) takeEbbLines(start int) (http.Header, error) {
+	t := h.requests
+	t.mode = hold
+	for blank := false; !blank; {
+		line, err := t.line()
+		if err != nil {
+			return nil, err
+		}
+		blank = isBlank(line)
+	}
+	kept, own := without(t.unsent[start:t.parsed()], isEbbHeader)
+	t.replace(start, t.parsed(), kept)
+	t.rewind(start)
+	t.mode = forward
+	return own, nil
+}
+
+// claim must be called once, and its judge heard out.
+func (x *exchange) claim() judge {
 	switch {
 	case x.call == nil:
-		return verdict{}
+		return decided(verdict{})
 	case !x.claimed.Swap(true):
-		return passed(errNotUnary)
+		return decided(passed(errNotUnary))
 	}
-	return (<-x.judge)(replaceable)
-}
-
-// replace sends the enhanced answer once baseline's is over, so that the next request does not wait behind it.
-func (h *http1) replace(baseline *http.Response, v verdict, closing bool) bool {
-	h.answers.mode = discard
-	_, err := io.Copy(io.Discard, baseline.Body)
-	if h.answers.flush(); err != nil {
-		h.answers.unsent, h.answers.err = nil, io.EOF
-	}
-	a := v.enhanced
-	for _, l := range v.labels {
-		a.header.Set(l.name, l.value)
-	}
-	// The connection is baseline's, and so is what is said of it.
-	resp := &http.Response{
-		StatusCode: a.status, ProtoMajor: 1, ProtoMinor: baseline.ProtoMinor, Header: a.header,
-		ContentLength: int64(len(a.body)), Body: io.NopCloser(bytes.NewReader(a.body)),
-		Close: baseline.Close || closing || err != nil,
-	}
-	if !resp.Close {
-		a.header["Connection"], a.header["Keep-Alive"] = baseline.Header["Connection"], baseline.Header["Keep-Alive"]
-	}
-	if len(a.trailer) > 0 && baseline.ProtoMinor > 0 && baseline.Request.ProtoMinor > 0 {
-		resp.TransferEncoding, resp.Trailer = []string{"chunked"}, a.trailer
-	}
-	var whole bytes.Buffer
-	_ = resp.Write(&whole) // from memory to memory
-	_, failed := h.caller.Write(whole.Bytes())
-	return err == nil && failed == nil
-}
-
-// relabel puts labels in the place of any Ebb headers in the head that is being held.
-func (t *tap) relabel(labels []label, closing bool) {
-	head := t.unsent[:t.parsed()]
-	out := make([]byte, 0, len(head)+256)
-	dropped := false
-	for line := range bytes.Lines(head) {
-		switch {
-		case len(bytes.TrimRight(line, "\r\n")) == 0:
-			for _, l := range labels {
-				out = fmt.Appendf(out, "%s: %s\r\n", l.name, l.value)
-			}
-			dropped = false
-		case line[0] != ' ' && line[0] != '\t': // A folded line goes with the one before.
-			name, _, _ := bytes.Cut(line, []byte(":"))
-			dropped = isEbbHeader(string(name)) || closing && bytes.EqualFold(name, []byte("Connection"))
-		}
-		if !dropped {
-			out = append(out, line...)
-		}
-	}
-	t.unsent = slices.Replace(t.unsent, 0, len(head), out...)
+	return <-x.judge
 }
 
 func isClosed(c <-chan struct{}) bool {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -35,7 +36,7 @@ type http2Pair struct {
 
 	streams map[uint32]*stream
 	starved map[*stream]struct{} // have data that waits for window
-	emptied sync.Cond            // a stream has gone, or the caller
+	changed sync.Cond            // a stream has been settled or has gone, or the caller has
 	// newest is the caller's last stream, and served the last that the backend will serve.
 	newest, served uint32
 
@@ -44,21 +45,25 @@ type http2Pair struct {
 	credit       int   // owed to the backend
 	// unacked are the caller's settings, which bind from the backend's acknowledgement on.
 	unacked [][]http2.Setting
-	delayed time.Time // when the caller was last sent a frame that had waited
+	// backendUnacked are the backend's, which bind from the caller's.
+	backendUnacked [][]http2.Setting
+	streamLimit    int64     // the backend's
+	fieldBytes     int       // the most that the caller takes of a block of headers
+	delayed        time.Time // when the caller was last sent a frame that had waited
 
-	// whole are the calls whose races start once baseline has been sent. Only the caller's relay touches it.
-	whole []*stream
+	// ready are the races that start once baseline has been sent.
+	ready []func()
 
-	callerGreeted, backendGreeted, callerGone bool
+	callerGreeted, backendGreeted, callerGone, backendGone bool
 }
 
 func (p *pair) serveHTTP2(fromCaller io.Reader) {
 	h := &http2Pair{
 		pair: p, streams: map[uint32]*stream{}, starved: map[*stream]struct{}{},
-		served: math.MaxInt32, window: initialWindow, streamWindow: initialWindow,
+		served: math.MaxInt32, window: initialWindow, streamWindow: initialWindow, streamLimit: math.MaxInt64, fieldBytes: maxFieldBytes,
 	}
 	h.toCaller, h.toBackend = newFrameWriter(p.caller, &h.mu), newFrameWriter(p.backend, &h.mu)
-	h.emptied.L = &h.mu
+	h.changed.L = &h.mu
 	if _, err := io.CopyN(h.toBackend, fromCaller, int64(len(http2.ClientPreface))); err != nil {
 		return
 	}
@@ -68,7 +73,7 @@ func (p *pair) serveHTTP2(fromCaller io.Reader) {
 		err := h.relay(p.backend, h.toCaller, h.toBackend, h.fromBackend, func() {})
 		close(p.silent)
 		h.finish()
-		p.caller.pass(err)
+		p.caller.passLast(err)
 	})
 	running.Go(func() {
 		select {
@@ -77,8 +82,12 @@ func (p *pair) serveHTTP2(fromCaller io.Reader) {
 		case <-p.silent:
 		}
 	})
-	err := h.relay(fromCaller, h.toBackend, h.toCaller, h.fromCaller, h.startRaces)
-	h.act(func() { h.callerGone = true; h.emptied.Signal() })
+	err := h.relay(fromCaller, h.toBackend, h.toCaller, h.fromCaller, func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.startRaces()
+	})
+	h.act(func() { h.callerGone = true; h.changed.Broadcast() })
 	p.backend.pass(err)
 }
 
@@ -129,7 +138,8 @@ func (h *http2Pair) fromCaller(frame any, raw []byte) {
 	case *headerBlock:
 		if f.StreamID > h.newest {
 			h.open(f)
-		} else if s := h.streams[f.StreamID]; s != nil {
+		} else if s := h.streams[f.StreamID]; s != nil && s.state == collecting {
+			s.call.setTrailer(headerOf(f.fields))
 			h.collect(s, nil, f.ended())
 		}
 		h.toBackend.writeHeaders(http2.HeadersFrameParam{StreamID: f.StreamID, EndStream: f.ended(), Priority: f.priority}, withoutEbbFields(f.fields))
@@ -151,16 +161,21 @@ func (h *http2Pair) fromCaller(frame any, raw []byte) {
 		if s := h.streams[f.StreamID]; s != nil {
 			s.window += int64(f.Increment)
 			h.pumpLate(s)
+			if s.advanced > 0 {
+				h.repay(s, int64(f.Increment))
+				return
+			}
 		}
 	case *http2.SettingsFrame:
 		if !f.IsAck() {
 			h.passSettings(f)
 			return
 		}
+		h.adoptBackends()
 	case *http2.PingFrame:
 		// A gRPC caller pings when data arrives, and a gRPC server hangs up on
 		// pings that come when it has sent none lately.
-		if !f.IsAck() && time.Since(h.delayed) < pingEcho {
+		if !f.IsAck() && (h.backendGone || time.Since(h.delayed) < pingEcho) {
 			_ = h.toCaller.WritePing(true, f.Data)
 			return
 		}
@@ -170,18 +185,31 @@ func (h *http2Pair) fromCaller(frame any, raw []byte) {
 
 // passSettings turns pushes off, which would be streams that the caller did not open.
 func (h *http2Pair) passSettings(f *http2.SettingsFrame) {
-	var settings []http2.Setting
-	for i := range f.NumSettings() {
-		if s := f.Setting(i); s.ID != http2.SettingEnablePush {
-			settings = append(settings, s)
-		}
+	settings := slices.DeleteFunc(settingsOf(f), func(s http2.Setting) bool { return s.ID == http2.SettingEnablePush })
+	if limit, ok := f.Value(http2.SettingMaxHeaderListSize); ok {
+		h.fieldBytes = int(min(limit, maxFieldBytes))
 	}
-	h.unacked = append(h.unacked, settings)
+	if h.unacked = append(h.unacked, settings); h.backendGone {
+		h.acknowledge()
+	}
 	_ = h.toBackend.WriteSettings(append(settings, http2.Setting{ID: http2.SettingEnablePush})...)
 	if !h.callerGreeted {
 		h.callerGreeted = true
 		_ = h.toBackend.WriteWindowUpdate(0, backendWindow-initialWindow)
 	}
+}
+
+// adoptBackends is for the caller's acknowledgement. No block ahead of it may name the new size of the table.
+func (h *http2Pair) adoptBackends() {
+	if len(h.backendUnacked) == 0 {
+		return
+	}
+	for _, setting := range h.backendUnacked[0] {
+		if setting.ID == http2.SettingHeaderTableSize {
+			h.toBackend.encoder.SetMaxDynamicTableSize(setting.Val)
+		}
+	}
+	h.backendUnacked = h.backendUnacked[1:]
 }
 
 func (h *http2Pair) open(b *headerBlock) {
@@ -191,6 +219,7 @@ func (h *http2Pair) open(b *headerBlock) {
 	s := &stream{id: b.StreamID, window: h.streamWindow}
 	h.streams[s.id] = s
 	h.inHand.add(1)
+	h.makeRoom()
 	target, err := url.ParseRequestURI(field(b.fields, ":path"))
 	if err != nil {
 		return
@@ -198,12 +227,7 @@ func (h *http2Pair) open(b *headerBlock) {
 	if s.call = h.newCall(field(b.fields, ":method"), field(b.fields, ":authority"), target); s.call == nil {
 		return
 	}
-	s.state, s.call.header = collecting, make(http.Header, len(b.fields))
-	for _, f := range b.fields {
-		if !f.IsPseudo() {
-			s.call.header.Add(f.Name, f.Value)
-		}
-	}
+	s.state, s.call.header, s.call.fieldBytes = collecting, headerOf(b.fields), h.fieldBytes
 	if cookies := s.call.header["Cookie"]; len(cookies) > 1 { // A plan's server may speak HTTP/1.
 		s.call.header.Set("Cookie", strings.Join(cookies, "; "))
 	}
@@ -218,21 +242,11 @@ func (h *http2Pair) collect(s *stream, data []byte, end bool) {
 	case len(c.body)+len(data) > maxBody:
 		s.pass(errTooLarge)
 	case end:
-		c.body, s.state, s.begun = append(c.body, data...), racing, make(chan bool, 1)
-		h.whole = append(h.whole, s)
+		c.body = append(c.body, data...)
+		h.readyRace(s)
 	default:
 		c.body = append(c.body, data...)
 	}
-}
-
-func (h *http2Pair) startRaces() {
-	for _, s := range h.whole {
-		go func() {
-			v := h.race(s.call, func() bool { return <-s.begun })
-			h.act(func() { h.settle(s, v) })
-		}()
-	}
-	h.whole = nil
 }
 
 func (h *http2Pair) fromBackend(frame any, raw []byte) {
@@ -244,7 +258,9 @@ func (h *http2Pair) fromBackend(frame any, raw []byte) {
 		if padding := int(f.Length) - len(f.Data()); padding > 0 {
 			h.refund(f.StreamID, padding)
 		}
-		h.take(f.StreamID, piece{kind: http2.FrameData, data: f.Data(), owed: true, end: f.StreamEnded()})
+		if len(f.Data()) > 0 || f.StreamEnded() { // Callers count empty frames as a flood.
+			h.take(f.StreamID, piece{kind: http2.FrameData, data: f.Data(), owed: true, end: f.StreamEnded()})
+		}
 		return
 	case *http2.RSTStreamFrame:
 		if h.streams[f.StreamID] != nil {
@@ -252,6 +268,7 @@ func (h *http2Pair) fromBackend(frame any, raw []byte) {
 			return
 		}
 	case *http2.GoAwayFrame:
+		h.releaseHeld() // Some callers read nothing after a GOAWAY.
 		h.served = min(h.served, f.LastStreamID)
 		for _, s := range h.streams {
 			if s.id > h.served {
@@ -260,20 +277,24 @@ func (h *http2Pair) fromBackend(frame any, raw []byte) {
 		}
 	case *http2.SettingsFrame:
 		h.backendGreeted = true
-		if size, ok := f.Value(http2.SettingHeaderTableSize); ok {
-			h.toBackend.encoder.SetMaxDynamicTableSize(size)
-		}
-		if f.IsAck() && len(h.unacked) > 0 {
-			_, _ = h.toCaller.Write(raw)
-			h.adopt(h.unacked[0])
-			h.unacked = h.unacked[1:]
+		if !f.IsAck() {
+			h.backendUnacked = append(h.backendUnacked, settingsOf(f))
+			if limit, ok := f.Value(http2.SettingMaxConcurrentStreams); ok {
+				h.streamLimit = int64(limit)
+			}
+		} else if len(h.unacked) > 0 {
+			h.acknowledge()
 			return
 		}
 	}
 	_, _ = h.toCaller.Write(raw)
 }
 
-func (h *http2Pair) adopt(settings []http2.Setting) {
+// acknowledge tells the caller that its oldest settings bind, and adopts them.
+func (h *http2Pair) acknowledge() {
+	settings := h.unacked[0]
+	h.unacked = h.unacked[1:]
+	_ = h.toCaller.WriteSettingsAck()
 	for _, setting := range settings {
 		switch setting.ID {
 		case http2.SettingHeaderTableSize:
@@ -297,26 +318,57 @@ func (h *http2Pair) sendAway() {
 	}
 }
 
-// finish delivers the answers that were whole when the backend's connection ended.
+// finish delivers the answers that were whole when the backend's connection ended. From here on the
+// caller can open no stream, and the front answers for the connection.
 func (h *http2Pair) finish() {
 	h.act(func() {
+		warned := h.served <= h.newest
+		h.served, h.backendGone = min(h.served, h.newest), true
+		for len(h.unacked) > 0 {
+			h.acknowledge()
+		}
+		h.releaseHeld()
+		var unfinished []uint32
 		for _, s := range h.streams {
 			if !s.over() {
+				unfinished = append(unfinished, s.id)
 				h.forget(s)
 			}
 		}
-		// Or the caller would send more calls into a connection that it should have seen end.
-		if len(h.streams) > 0 && h.served > h.newest {
-			h.served = h.newest
+		if len(h.streams) == 0 {
+			return // The connection's end tells the caller, as the backend's would have.
+		}
+		if !warned {
 			_ = h.toCaller.WriteGoAway(h.served, http2.ErrCodeNo, nil)
+		}
+		for _, id := range unfinished {
+			_ = h.toCaller.WriteRSTStream(id, http2.ErrCodeInternal)
 		}
 	})
 	h.act(func() {
 		for len(h.streams) > 0 && !h.callerGone {
-			h.emptied.Wait()
+			h.changed.Wait()
 		}
 	})
 	h.inHand.close()
+}
+
+func settingsOf(f *http2.SettingsFrame) []http2.Setting {
+	settings := make([]http2.Setting, f.NumSettings())
+	for i := range settings {
+		settings[i] = f.Setting(i)
+	}
+	return settings
+}
+
+func headerOf(fields []hpack.HeaderField) http.Header {
+	header := make(http.Header, len(fields))
+	for _, f := range fields {
+		if !f.IsPseudo() {
+			header.Add(f.Name, f.Value)
+		}
+	}
+	return header
 }
 
 func statusOf(fields []hpack.HeaderField) int {

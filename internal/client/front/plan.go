@@ -35,7 +35,13 @@ func (p plan) run(ctx context.Context, c *call) (*answer, error) {
 	if c.isGRPC() {
 		return p.runGRPC(ctx, c, target.Path)
 	}
-	r := &http.Request{Method: c.method, URL: &target, Header: endToEnd(c.header), Body: io.NopCloser(bytes.NewReader(c.body)), ContentLength: int64(len(c.body))}
+	r := &http.Request{
+		Method: c.method, URL: &target, Header: endToEnd(c.header), Trailer: endToEnd(c.trailer),
+		Body: io.NopCloser(bytes.NewReader(c.body)), ContentLength: int64(len(c.body)),
+	}
+	for _, name := range []string{"User-Agent", "Accept-Encoding"} {
+		r.Header[name] = r.Header.Values(name) // Even if nil, or Stage would add its own.
+	}
 	resp, err := ebbhttp.Stage(p.pool).RoundTrip(r.WithContext(ctx))
 	if err != nil {
 		return nil, err
@@ -44,9 +50,6 @@ func (p plan) run(ctx context.Context, c *call) (*answer, error) {
 	body, err := io.ReadAll(resp.Body)
 	if err != nil {
 		return nil, err
-	}
-	if resp.StatusCode/100 != 2 {
-		return nil, fmt.Errorf("%s %s: %s: %.200q", c.method, target.Path, resp.Status, body)
 	}
 	return &answer{status: resp.StatusCode, header: endToEnd(resp.Header), trailer: endToEnd(resp.Trailer), body: body}, nil
 }
@@ -100,7 +103,12 @@ func unframe(body []byte, encoding string) ([]byte, error) {
 
 // isMetadata tells an application's metadata from gRPC's own headers.
 func isMetadata(key string) bool {
-	return key == "grpc-trace-bin" || !strings.HasPrefix(key, "grpc-") && key != "content-type" && key != "user-agent"
+	switch key {
+	case "content-type", "user-agent", "grpc-timeout", "grpc-encoding", "grpc-accept-encoding", "grpc-message-type",
+		"grpc-status", "grpc-message", "grpc-status-details-bin":
+		return false
+	}
+	return true
 }
 
 func toMetadata(header http.Header) metadata.MD {

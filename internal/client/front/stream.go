@@ -2,6 +2,7 @@ package front
 
 import (
 	"bytes"
+	"context"
 	"net/http"
 	"slices"
 	"strconv"
@@ -22,9 +23,14 @@ type stream struct {
 	answered bool
 
 	call *call
-	// begun takes the first word on baseline's answer: whether it is replaceable.
-	begun   chan bool
-	verdict verdict // its labels are cleared once they are sent
+	// heard is how far baseline's answer has come in a race, and news takes each change of it.
+	heard progress
+	news  chan progress
+	// release ends the race's hold.
+	release context.CancelFunc
+	// held is the data that has come in the race, and advanced the window that the backend has had ahead of the caller's.
+	held, advanced int64
+	verdict        verdict // its labels are cleared once they are sent
 }
 
 type streamState int
@@ -33,7 +39,6 @@ const (
 	passing    streamState = iota // the queue leaves as the caller has room
 	collecting                    // a call's request is arriving
 	racing                        // the queue is held for the verdict
-	replacing                     // baseline's answer is discarded to its end, and the plan's follows
 	gone
 )
 
@@ -60,18 +65,13 @@ func (h *http2Pair) take(id uint32, p piece) {
 	}
 	s.answered = s.answered || p.end
 	switch {
-	case s.state == replacing:
-		if h.discard(s, p); p.end || p.kind == http2.FrameRSTStream {
-			h.enhance(s)
-		}
-		return
 	case p.informational():
 		h.toCaller.writeHeaders(http2.HeadersFrameParam{StreamID: s.id, EndStream: p.end}, p.fields)
 		return
 	case s.state == collecting:
 		s.pass(errNotUnary)
 	case s.state == racing:
-		s.hear(p)
+		h.hold(s, &p)
 	}
 	if p.kind == http2.FrameRSTStream && !s.answered && s.state == passing {
 		h.drop(s) // What is queued lacks window, and the reset must not wait for any.
@@ -83,32 +83,11 @@ func (h *http2Pair) take(id uint32, p piece) {
 	}
 }
 
-// hear tells the race of baseline's answer. A gRPC server may send its headers before it has begun
-// to work, so there the message counts, and an end without one is a failure.
-func (s *stream) hear(p piece) {
-	switch contentType := field(p.fields, "content-type"); {
-	case p.kind == http2.FrameRSTStream:
-		s.report(false)
-	case !s.call.isGRPC():
-		s.report(isReplaceable(statusOf(p.fields), contentType))
-	case p.kind == http2.FrameData:
-		s.report(len(p.data) > 0)
-	case p.end || statusOf(p.fields) != http.StatusOK || !isGRPC(contentType):
-		s.report(false)
-	}
-}
-
-func (s *stream) report(replaceable bool) {
-	select {
-	case s.begun <- replaceable:
-	default:
-	}
-}
-
 func (h *http2Pair) settle(s *stream, v verdict) {
 	if s.state == gone {
 		return
 	}
+	h.changed.Broadcast()
 	if s.verdict = v; v.enhanced == nil {
 		s.state = passing
 		if i := slices.IndexFunc(s.queue, isReset); i >= 0 && !s.answered {
@@ -119,28 +98,13 @@ func (h *http2Pair) settle(s *stream, v verdict) {
 		h.pumpLate(s)
 		return
 	}
-	over := s.over()
-	for _, p := range s.queue {
-		h.discard(s, p)
-	}
-	if s.state, s.queue = replacing, nil; over {
-		h.enhance(s)
-	}
+	h.enhance(s)
 }
 
 // over reports whether the backend has ended the stream, well or badly.
 func (s *stream) over() bool { return s.answered || slices.ContainsFunc(s.queue, isReset) }
 
 func isReset(p piece) bool { return p.kind == http2.FrameRSTStream }
-
-// discard gives the backend the room that the caller would have.
-func (h *http2Pair) discard(s *stream, p piece) {
-	if s.answered {
-		h.refund(0, len(p.data))
-	} else {
-		h.refund(s.id, len(p.data))
-	}
-}
 
 func (h *http2Pair) enhance(s *stream) {
 	a := s.verdict.enhanced
@@ -155,7 +119,7 @@ func (h *http2Pair) enhance(s *stream) {
 	if len(a.trailer) > 0 {
 		s.queue = append(s.queue, piece{kind: http2.FrameHeaders, fields: appendFields(nil, a.trailer)})
 	}
-	s.queue[len(s.queue)-1].end, s.answered, s.state = true, true, passing
+	s.queue[len(s.queue)-1].end, s.state = true, passing
 	h.pumpLate(s)
 }
 
@@ -266,12 +230,13 @@ func (h *http2Pair) drop(s *stream) {
 // forget ends a stream, however far it had come.
 func (h *http2Pair) forget(s *stream) {
 	if s.state == racing {
-		s.report(false)
+		s.report(failed)
+		s.release()
 	}
 	h.drop(s)
 	s.state = gone
 	delete(h.streams, s.id)
 	delete(h.starved, s)
 	h.inHand.add(-1)
-	h.emptied.Signal()
+	h.changed.Broadcast()
 }

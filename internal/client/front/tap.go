@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"slices"
 )
 
 // maxHead is the longest HTTP/1 head that is read. After a longer one the connection is only copied.
@@ -18,8 +19,9 @@ type tap struct {
 	*bufio.Reader
 	from io.Reader
 	to   io.Writer
-	// unsent ends with what the Reader has buffered.
+	// unsent ends with what the Reader has buffered, and then with the bytes that it is to get again.
 	unsent []byte
+	again  int
 	mode   tapMode
 	budget int   // bytes that may still be read
 	err    error // of from, sticky
@@ -30,7 +32,6 @@ type tapMode int
 const (
 	forward tapMode = iota
 	hold
-	discard
 )
 
 func newTap(from io.Reader, to io.Writer) *tap {
@@ -40,6 +41,11 @@ func newTap(from io.Reader, to io.Writer) *tap {
 }
 
 func (t *tap) fill(p []byte) (int, error) {
+	if t.again > 0 {
+		n := copy(p, t.unsent[len(t.unsent)-t.again:])
+		t.again -= n
+		return n, nil
+	}
 	if t.mode != hold {
 		t.send(len(t.unsent))
 	}
@@ -63,20 +69,43 @@ func (t *tap) head(parse func(*bufio.Reader) error) error {
 }
 
 // parsed is how much of unsent the parser has taken.
-func (t *tap) parsed() int { return max(0, len(t.unsent)-t.Buffered()) }
+func (t *tap) parsed() int { return max(0, len(t.unsent)-t.again-t.Buffered()) }
 
-// flush sends or discards what the parser has taken.
+// line reads a line of any length. The tap must be holding.
+func (t *tap) line() ([]byte, error) {
+	for start := t.parsed(); ; {
+		if _, err := t.ReadSlice('\n'); !errors.Is(err, bufio.ErrBufferFull) {
+			return t.unsent[start:t.parsed()], err
+		}
+	}
+}
+
+// replace changes bytes that have been parsed and not sent.
+func (t *tap) replace(from, to int, with []byte) {
+	t.unsent = slices.Replace(t.unsent, from, to, with...)
+}
+
+// rewind has the parser go on from a place in unsent.
+func (t *tap) rewind(to int) {
+	t.again = len(t.unsent) - to
+	t.Reset(readerFunc(t.fill))
+}
+
+// flush sends what the parser has taken.
 func (t *tap) flush() { t.send(t.parsed()) }
 
 // send needs no error. A connection that cannot be written to ends for its reader too, who first
 // reads what is left, such as a backend's refusal of a body that it has not waited for.
 func (t *tap) send(n int) {
-	if n > 0 && t.mode != discard {
+	if n > 0 {
 		if _, err := t.to.Write(t.unsent[:n]); err != nil && t.err == nil {
 			t.err = io.EOF
 		}
 	}
 	t.unsent = t.unsent[:copy(t.unsent, t.unsent[n:])]
+	if cap(t.unsent) > 16*bufferSize && n > 0 && len(t.unsent) < bufferSize { // A held answer has left.
+		t.unsent = slices.Clone(t.unsent)
+	}
 }
 
 // copyRest stops reading along. It returns the error that ended from.

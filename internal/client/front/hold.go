@@ -1,0 +1,130 @@
+package front
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/net/http2"
+)
+
+// This is how an HTTP/2 answer is held for its race. Everything but watch needs the pair's lock.
+
+func (h *http2Pair) readyRace(s *stream) {
+	ctx, release := context.WithCancel(h.wanted)
+	s.state, s.news, s.release = racing, make(chan progress, 2), release // begun, and one ending
+	h.ready = append(h.ready, func() {
+		defer release()
+		v := h.race(ctx, s.call, watchNews(ctx, s.news))
+		h.act(func() { h.settle(s, v) })
+	})
+}
+
+func (h *http2Pair) startRaces() {
+	for _, race := range h.ready {
+		go race()
+	}
+	h.ready = nil
+}
+
+func watchNews(ctx context.Context, news <-chan progress) watch {
+	var heard progress
+	return func(patience time.Duration) progress {
+		for heard == unheard || len(news) > 0 {
+			heard = <-news
+		}
+		if heard == begun && patience > 0 {
+			select {
+			case heard = <-news:
+			case <-time.After(patience):
+			case <-ctx.Done():
+			}
+		}
+		return heard
+	}
+}
+
+// hold tells the race of a piece of baseline's answer, and gives the backend the room to send the rest.
+// A held answer takes none of the window that the other streams need.
+func (h *http2Pair) hold(s *stream, p *piece) {
+	if s.held += int64(len(p.data)); s.held > maxHeld {
+		s.report(failed)
+	}
+	before := s.heard
+	if s.hear(*p); before == unheard {
+		h.makeRoom()
+	}
+	if s.heard == failed {
+		return
+	}
+	h.refund(0, len(p.data))
+	p.owed = false
+	if used := s.held - s.advanced; s.heard == begun && used > max(0, s.window/2) {
+		_ = h.toBackend.WriteWindowUpdate(s.id, uint32(used))
+		s.advanced += used
+	}
+}
+
+// repay passes on what the backend has not had already of a window that the caller gives.
+func (h *http2Pair) repay(s *stream, n int64) {
+	if n > s.advanced {
+		_ = h.toBackend.WriteWindowUpdate(s.id, uint32(n-s.advanced))
+	}
+	s.advanced = max(0, s.advanced-n)
+}
+
+// hear judges a piece. A gRPC server may send its headers before it has begun to work, so there the
+// message is the beginning, and an end without one is a failure.
+func (s *stream) hear(p piece) {
+	grpcStatus := field(p.fields, "grpc-status")
+	switch {
+	case p.kind == http2.FrameRSTStream:
+		s.report(failed)
+	case len(s.queue) == 0:
+		if opening := s.call.opening(statusOf(p.fields), field(p.fields, "content-type"), grpcStatus); opening == failed || !s.call.isGRPC() {
+			s.report(opening)
+		}
+	case len(p.data) > 0:
+		s.report(begun)
+	}
+	if p.end && s.heard == begun {
+		s.report(s.call.ending(grpcStatus))
+	} else if p.end {
+		s.report(failed)
+	}
+}
+
+// report ignores what is no news, and whatever follows an ending.
+func (s *stream) report(now progress) {
+	if s.heard < whole && now > s.heard {
+		s.heard = now
+		s.news <- now
+	}
+}
+
+func (s *stream) isHeld() bool { return s.state == racing && s.heard != unheard }
+
+// endHolds has each answer that is being held settled soon, and reports whether there is one.
+func (h *http2Pair) endHolds() (some bool) {
+	for _, s := range h.streams {
+		if s.isHeld() {
+			s.release()
+			some = true
+		}
+	}
+	return some
+}
+
+// makeRoom ends the holds when the caller may open no more streams. Its next call would wait for them.
+func (h *http2Pair) makeRoom() {
+	if int64(len(h.streams)) >= h.streamLimit {
+		h.endHolds()
+	}
+}
+
+// releaseHeld returns once no answer is held, so that what the backend said later does not overtake one.
+func (h *http2Pair) releaseHeld() {
+	h.startRaces()
+	for h.endHolds() {
+		h.changed.Wait()
+	}
+}

@@ -1,0 +1,140 @@
+package front
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"time"
+)
+
+// longHold is a hold after which the caller should not use the connection again. To the backend it
+// has been idle all that time, so the backend may close it sooner than the caller has reason to expect.
+const longHold = 100 * time.Millisecond
+
+// heldAnswer is baseline's answer while it awaits its verdict.
+type heldAnswer struct {
+	*exchange
+	response *http.Response
+	headSize int
+	judge    judge
+	// The answer began at since, and the judge wants a word on it by until.
+	since, until time.Time
+}
+
+// passAnswer reads along with one answer, and reports whether it can with the next.
+func (h *http1) passAnswer() bool {
+	var x *exchange
+	h.answers.mode = hold
+	if _, err := h.answers.Peek(1); err != nil {
+		return false
+	}
+	select {
+	case x = <-h.exchanges:
+	default:
+		return false
+	}
+	defer h.inHand.add(-1)
+	resp, ok := h.finalHead(x.request) //nolint:bodyclose // It only reads the tap.
+	if !ok {
+		x.claim()(failed)
+		return false
+	}
+	h.held = &heldAnswer{exchange: x, response: resp, headSize: h.answers.parsed(), judge: x.claim(), since: time.Now()}
+	if x.call == nil {
+		h.hear(failed)
+	} else {
+		h.hear(x.call.opening(resp.StatusCode, resp.Header.Get("Content-Type"), resp.Header.Get("Grpc-Status")))
+	}
+	_, err := io.Copy(io.Discard, resp.Body)
+	switch {
+	case h.held == nil:
+	case err != nil:
+		h.hear(failed)
+	default:
+		h.hear(x.call.ending(resp.Trailer.Get("Grpc-Status")))
+	}
+	h.answers.flush()
+	return err == nil
+}
+
+// finalHead passes on informational answers, and holds the head after them. It fails where HTTP ends.
+func (h *http1) finalHead(r *http.Request) (resp *http.Response, ok bool) {
+	for {
+		err := h.answers.head(func(in *bufio.Reader) (err error) { resp, err = http.ReadResponse(in, r); return err }) //nolint:bodyclose // It only reads the tap.
+		if err != nil || resp.StatusCode == http.StatusSwitchingProtocols || r.Method == http.MethodConnect {
+			return nil, false
+		}
+		if resp.StatusCode >= http.StatusOK {
+			return resp, true
+		}
+		h.answers.flush()
+	}
+}
+
+// readBackend feeds the parser of answers, and lets a held one go when its judge will wait no longer.
+func (h *http1) readBackend(p []byte) (int, error) {
+	for h.held != nil {
+		now := failed
+		if len(h.answers.unsent) <= maxHeld {
+			_ = h.backend.SetReadDeadline(h.held.until)
+			n, err := h.backend.Read(p)
+			_ = h.backend.SetReadDeadline(time.Time{})
+			if !errors.Is(err, os.ErrDeadlineExceeded) {
+				return n, err
+			}
+			now = begun
+		}
+		if h.hear(now); h.held == nil {
+			h.answers.send(len(h.answers.unsent))
+		}
+	}
+	return h.backend.Read(p)
+}
+
+// hear tells the judge of the held answer, and acts on its verdict if it gives one.
+func (h *http1) hear(now progress) {
+	a := h.held
+	v, patience := a.judge(now)
+	if patience > 0 {
+		a.until = time.Now().Add(patience)
+		return
+	}
+	h.held, h.answers.mode = nil, forward
+	closing := h.unjudged.Add(-1) == 0 && !a.response.Close && a.whole.Load() &&
+		(isClosed(h.leave) || v.planned && (time.Since(a.since) > longHold || mayHaveClosed(h.backend.Conn)))
+	if closing {
+		v.labels = append(v.labels, label{"Connection", "close"})
+	}
+	switch {
+	case v.enhanced != nil:
+		h.answers.replace(0, h.answers.parsed(), inPlaceOf(a.response, v, closing))
+	case len(v.labels) > 0:
+		h.answers.replace(0, a.headSize, relabelled(h.answers.unsent[:a.headSize], v.labels, closing))
+	}
+}
+
+// inPlaceOf returns the enhanced answer's bytes.
+func inPlaceOf(baseline *http.Response, v verdict, closing bool) []byte {
+	a := v.enhanced
+	for _, l := range v.labels {
+		a.header.Set(l.name, l.value)
+	}
+	// The connection is baseline's, and so is what is said of it.
+	resp := &http.Response{
+		StatusCode: a.status, ProtoMajor: 1, ProtoMinor: baseline.ProtoMinor, Header: a.header,
+		ContentLength: int64(len(a.body)), Body: io.NopCloser(bytes.NewReader(a.body)),
+		Close: baseline.Close || closing,
+	}
+	if !resp.Close {
+		a.header["Connection"], a.header["Keep-Alive"] = baseline.Header["Connection"], baseline.Header["Keep-Alive"]
+	}
+	if len(a.trailer) > 0 && baseline.ProtoMinor > 0 && baseline.Request.ProtoMinor > 0 {
+		resp.TransferEncoding, resp.Trailer = []string{"chunked"}, a.trailer
+	}
+	var text bytes.Buffer
+	_ = resp.Write(&text) // from memory to memory
+	return text.Bytes()
+}

@@ -1,0 +1,262 @@
+package front
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternfeed/ebb"
+	"github.com/lanternfeed/ebb/ebbtest"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// side is one end of an HTTP/2 connection, played frame by frame.
+type side struct {
+	t *testing.T
+	*frameWriter
+	in *frameReader
+}
+
+func connectHTTP2(t *testing.T, client *ebb.Client, settings ...http2.Setting) (w wire, caller, server side) {
+	w = connect(t, client, http2.ClientPreface)
+	newSide := func(conn net.Conn) side {
+		out := newFrameWriter(conn, new(sync.Mutex))
+		return side{t, out, newFrameReader(conn, func() {})}
+	}
+	caller, server = newSide(w.caller), newSide(w.server)
+	_ = caller.WriteSettings(settings...)
+	caller.flush()
+	w.expect(t, http2.ClientPreface)
+	server.until("SETTINGS 0")
+	_ = server.WriteSettings()
+	_ = server.WriteSettingsAck()
+	server.flush()
+	caller.until("SETTINGS 0 end")
+	_ = caller.WriteSettingsAck()
+	caller.flush()
+	server.until("SETTINGS 0 end")
+	return w, caller, server
+}
+
+// until returns the frames up to the wanted one, each as "TYPE STREAM [end]". The connection's end is "closed".
+func (s side) until(want string) (seen []string) {
+	s.t.Helper()
+	for !slices.Contains(seen, want) {
+		frame, err := s.in.next()
+		if timeout, ok := err.(net.Error); ok && timeout.Timeout() || slices.Contains(seen, "closed") { //nolint:errorlint // It is not wrapped.
+			s.t.Fatalf("no %s after %q: %v", want, seen, err)
+		}
+		text := "closed"
+		if err == nil {
+			h := frame.(interface{ Header() http2.FrameHeader }).Header()
+			if text = fmt.Sprint(h.Type, " ", h.StreamID); h.Flags.Has(http2.FlagDataEndStream) { // or the flag of an acknowledgement
+				text += " end"
+			}
+		}
+		seen = append(seen, text)
+	}
+	return seen
+}
+
+func (s side) headers(id uint32, end bool, pairs ...string) {
+	var fields []hpack.HeaderField
+	for pair := range slices.Chunk(pairs, 2) {
+		fields = append(fields, hpack.HeaderField{Name: pair[0], Value: pair[1]})
+	}
+	s.writeHeaders(http2.HeadersFrameParam{StreamID: id, EndStream: end}, fields)
+	s.flush()
+}
+
+// ask sends a request, and returns when the server has it.
+func (s side) ask(server side, id uint32, path string) {
+	s.t.Helper()
+	s.headers(id, true, ":method", http.MethodPost, ":path", path, ":authority", "a")
+	server.until(fmt.Sprint("HEADERS ", id, " end"))
+}
+
+// settle returns the frames that other gets before a ping that s sends.
+func (s side) settle(other side) []string {
+	s.t.Helper()
+	_ = s.WritePing(true, [8]byte{})
+	s.flush()
+	return other.until("PING 0 end")
+}
+
+// large answers with more than a stream's window.
+var large stage = func(ctx context.Context, method string, in, out proto.Message) error {
+	err := heavy(ctx, method, in, out)
+	out.(*pb.TunnelResponse).Body = make([]byte, 2*initialWindow)
+	return err
+}
+
+func TestTheBackendsEndReachesACallerThatKeepsOpeningStreams(t *testing.T) {
+	for range 100 {
+		w, caller, server := connectHTTP2(t, nil)
+		var calling sync.WaitGroup
+		calling.Go(func() {
+			for id := uint32(1); !caller.broken; id += 2 {
+				caller.headers(id, true, ":method", http.MethodGet, ":path", "/")
+			}
+		})
+		server.until("HEADERS 21 end")
+		_ = w.server.(*net.TCPConn).CloseWrite()
+		calling.Go(func() { _, _ = io.Copy(io.Discard, w.server) })
+		caller.until("closed")
+		w.caller.Close()
+		calling.Wait()
+	}
+}
+
+func TestAfterTheBackendsEndOpenCallsFailAndWholeAnswersGoOn(t *testing.T) {
+	w, caller, server := connectHTTP2(t, ebbtest.Enhanced(t, "heavy", large))
+	caller.ask(server, 1, "/slow")
+	caller.ask(server, 3, "/predict")
+	server.headers(3, true, ":status", "200")
+	caller.until("DATA 3")
+	w.server.Close()
+	caller.until("RST_STREAM 1")
+
+	// What is left of the caller's time must not depend on a write to the backend.
+	for key := range w.front.pairs.Range {
+		if key.(*pair).backend.other != nil {
+			t.Error("a failed write to the backend would put a time limit on the caller")
+		}
+	}
+	_ = caller.WritePing(false, [8]byte{})
+	_ = caller.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 2 * initialWindow})
+	caller.flush()
+	caller.until("SETTINGS 0 end")
+	_ = caller.WriteWindowUpdate(0, initialWindow)
+	caller.flush()
+	caller.until("DATA 3 end")
+	caller.until("closed")
+}
+
+func TestAHoldEndsBeforeItWouldCostTheCallerAnything(t *testing.T) {
+	for name, c := range map[string]struct {
+		event func(w wire, caller, server side)
+		after string
+	}{
+		"a GOAWAY": {func(_ wire, _, server side) { _ = server.WriteGoAway(1, http2.ErrCodeNo, nil); server.flush() }, "GOAWAY 0"},
+		"a close":  {func(w wire, _, _ side) { w.server.Close() }, "closed"},
+		"the last free stream": {func(_ wire, caller, server side) {
+			_ = server.WriteSettings(http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: 2})
+			server.settle(caller)
+			caller.ask(server, 3, "/other")
+		}, "HEADERS 1 end"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, caller, server := connectHTTP2(t, holding(t, time.Hour, stuck))
+			caller.ask(server, 1, "/predict")
+			server.headers(1, true, ":status", "200")
+			c.event(w, caller, server)
+			if seen := caller.until(c.after); !slices.Contains(seen, "HEADERS 1 end") {
+				t.Errorf("the caller got %q", seen)
+			}
+		})
+	}
+}
+
+func TestAHeldAnswerTakesNoWindowFromOthersAndGivesTheBackendNoneTwice(t *testing.T) {
+	fail := make(chan struct{})
+	_, caller, server := connectHTTP2(t, holding(t, time.Hour, func(context.Context, string, proto.Message, proto.Message) error { <-fail; return io.EOF }))
+	caller.ask(server, 1, "/predict")
+	server.headers(1, false, ":status", "200")
+	for range creditBatch / maxFrame {
+		_ = server.WriteData(1, false, make([]byte, maxFrame))
+	}
+	server.settle(caller)
+	if seen := caller.settle(server); !slices.Contains(seen, "WINDOW_UPDATE 0") || !slices.Contains(seen, "WINDOW_UPDATE 1") {
+		t.Errorf("the backend got %q", seen)
+	}
+	close(fail)
+	caller.until("DATA 1")
+	_ = caller.WriteWindowUpdate(1, initialWindow)
+	if seen := caller.settle(server); slices.Contains(seen, "WINDOW_UPDATE 1") {
+		t.Errorf("the backend then got %q", seen)
+	}
+}
+
+func TestAPlansHeadersKeepToTheCallersStatedLimit(t *testing.T) {
+	_, caller, server := connectHTTP2(t, ebbtest.Enhanced(t, "heavy", stage(func(ctx context.Context, method string, in, out proto.Message) error {
+		err := heavy(ctx, method, in, out)
+		out.(*pb.TunnelResponse).Headers[0].Value = []byte(strings.Repeat("x", 3000))
+		return err
+	})), http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: 2000})
+	caller.ask(server, 1, "/predict")
+	server.headers(1, true, ":status", "200")
+	if caller.until("HEADERS 1 end"); field(caller.in.fields, "ebb-reason") != "failed" {
+		t.Errorf("the caller got %.40q", caller.in.fields)
+	}
+}
+
+func TestPaddingAloneIsNotPassedOn(t *testing.T) {
+	_, caller, server := connectHTTP2(t, nil)
+	caller.ask(server, 1, "/other")
+	server.headers(1, false, ":status", "200")
+	_ = server.WriteDataPadded(1, false, nil, make([]byte, 7))
+	if seen := server.settle(caller); slices.Contains(seen, "DATA 1") {
+		t.Errorf("the caller got %q", seen)
+	}
+}
+
+func TestEitherEndMayResizeItsTableOfHeaders(t *testing.T) {
+	_, caller, server := connectHTTP2(t, nil)
+	caller.ask(server, 1, "/other")
+	caller.encoder.SetMaxDynamicTableSize(1024)
+	caller.encoder.SetMaxDynamicTableSize(initialTableSize)
+	caller.ask(server, 3, "/other")
+
+	resize := func(size uint32) {
+		_ = server.WriteSettings(http2.Setting{ID: http2.SettingHeaderTableSize, Val: size})
+		server.settle(caller)
+	}
+	resize(1024)
+	_ = caller.WriteSettingsAck()
+	caller.ask(server, 5, "/other")
+	server.in.decoder.SetAllowedMaxDynamicTableSize(1024) // until the next acknowledgement
+	resize(initialTableSize)
+	caller.ask(server, 7, "/other")
+}
+
+func TestASlowCallerGetsAllOfAnAnswerBeforeAResetOrTheEndOfADrain(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells what is undelivered")
+	}
+	const size = 300_000
+	for _, drain := range []bool{false, true} {
+		w := connect(t, nil, "GET / HTTP/1.1\r\n\r\n")
+		w.expect(t, "GET / HTTP/1.1\r\n\r\n")
+		for key := range w.front.pairs.Range {
+			_ = key.(*pair).caller.Conn.(*net.TCPConn).SetWriteBuffer(4 * size)
+		}
+		_, _ = fmt.Fprintf(w.server, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%*s", size, size, "")
+		w.front.load.awaitQuiet(t.Context(), 0)
+		if drain {
+			limit, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+			if w.front.Drain(limit, 0); limit.Err() == nil {
+				t.Error("the drain ended with an answer undelivered")
+			}
+			cancel()
+		} else {
+			_ = w.server.(*net.TCPConn).SetLinger(0)
+			w.server.Close()
+			time.Sleep(20 * time.Millisecond)
+		}
+		if _, _, body := w.answer(t); len(body) != size {
+			t.Errorf("the caller got %d bytes", len(body))
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package front
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+
+	"golang.org/x/net/http/httpguts"
+	"golang.org/x/net/http2/hpack"
+)
+
+// progress is how far an answer has come. Only a whole success is replaced, or served in another's place.
+type progress int
+
+const (
+	unheard progress = iota
+	begun            // it may yet end as a success
+	whole            // it has
+	failed           // a refusal, a failure, a stream of events, or more than is held
+)
+
+// opening judges an answer by its head.
+func (c *call) opening(status int, contentType, grpcStatus string) progress {
+	switch {
+	case status/100 != 2, grpcStatus != "" && grpcStatus != "0",
+		hasType(contentType, "text/event-stream"), hidesStatus(contentType),
+		c.isGRPC() && (status != http.StatusOK || !isGRPC(contentType)):
+		return failed
+	}
+	return begun
+}
+
+// ending judges an answer that has begun, by its end.
+func (c *call) ending(grpcStatus string) progress {
+	if grpcStatus == "0" || grpcStatus == "" && !c.isGRPC() {
+		return whole
+	}
+	return failed
+}
+
+func hasType(contentType, prefix string) bool {
+	return len(contentType) >= len(prefix) && strings.EqualFold(contentType[:len(prefix)], prefix)
+}
+
+func isGRPC(contentType string) bool {
+	rest, ok := strings.CutPrefix(contentType, "application/grpc")
+	return ok && (rest == "" || rest[0] == '+' || rest[0] == ';')
+}
+
+// hidesStatus is true of gRPC-Web and of Connect's streams, whose errors are inside a body with the status 200.
+func hidesStatus(contentType string) bool {
+	return hasType(contentType, "application/grpc-web") || hasType(contentType, "application/connect+")
+}
+
+// What common callers take of a head or a trailer: gRPC's libraries by size, and Python's http.client by number.
+const (
+	maxFieldBytes, maxFields = 8 << 10, 100
+	// The front's own labels and framing need some of each.
+	labelBytes, labelFields = 1 << 10, 10
+)
+
+// answer is a plan's whole answer.
+type answer struct {
+	status          int
+	header, trailer http.Header
+	body            []byte
+}
+
+// check keeps back an answer that is no success, or for whose headers the caller would fail the request.
+func (c *call) check(a *answer) error {
+	if c.opening(a.status, a.header.Get("Content-Type"), a.header.Get("Grpc-Status")) == failed || c.ending(a.trailer.Get("Grpc-Status")) == failed {
+		return fmt.Errorf("the answer is not one success: %d %s, %.64q: %.200q", a.status, http.StatusText(a.status), a.header.Get("Content-Type"), a.body)
+	}
+	for _, header := range []http.Header{a.header, a.trailer} {
+		var size, count int
+		for name, values := range header {
+			for _, value := range values {
+				if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
+					return fmt.Errorf("the answer's header %.64q is not valid HTTP", name)
+				}
+				size, count = size+int(hpack.HeaderField{Name: name, Value: value}.Size()), count+1
+			}
+		}
+		if size > c.fieldBytes-labelBytes || count > maxFields-labelFields {
+			return fmt.Errorf("the answer has %d headers of %d bytes, and the caller has room for %d of %d", count, size, maxFields-labelFields, c.fieldBytes-labelBytes)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,8 @@
+# After the backend died, the front kept a gRPC connection open for ever
+
+- **Found by:** a tester, which is a model.
+- **How it showed:** Under load, at about one restart of the backend in 15, one of 12 channels stayed `READY` and none of its calls was answered again.
+- **Cause:** `finish` took the lock twice, and refused new streams only if some were left. A stream that opened between the two was waited for, and so was each later one.
+- **Fix:** The first thing that `finish` does is to refuse new streams, always. It then ends the holds, so that the connection closes as soon as the backend's did.
+- **Test:** `TestTheBackendsEndReachesACallerThatKeepsOpeningStreams` in `internal/client/front`.
+- **Cost:** none.

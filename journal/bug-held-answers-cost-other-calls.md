@@ -1,0 +1,14 @@
+# Holding an answer could cost the caller a call
+
+- **Found by:** a tester, which is a model, by reading. It had no time to run these. Each then failed in a test.
+- **Tests:** `TestAHoldEndsBeforeItWouldCostTheCallerAnything`, `TestAHeldAnswerTakesNoWindowFromOthersAndGivesTheBackendNoneTwice` and `TestASlowCallerGetsAllOfAnAnswerBeforeAResetOrTheEndOfADrain` in `internal/client/front`.
+
+| How it showed, and why | Fix |
+|---|---|
+| A GOAWAY overtook a held answer, and some callers read nothing after one. | It ends the holds, and waits for their answers. |
+| Held answers count against the backend's limit on streams, so the next call waited. | The holds end when the caller has no stream left to open. |
+| Held answers used up the connection's window. | Their share is given back at once. Each may hold 8 MiB. |
+| The backend's reset dropped what the caller's socket had yet to deliver. | The reset waits for delivery, for 5 s at most. |
+| A drain ended while a slow caller was still reading. | It waits for delivery, up to `--drain`. |
+
+**Cost:** a caller that runs at the backend's limit on streams gets a plan's answer only when that comes first.
