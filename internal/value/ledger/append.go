@@ -59,14 +59,13 @@ func (s service) Append(ctx context.Context, request *ebbv1.AppendRequest) (*ebb
 		return nil, err
 	}
 
-	now := s.now()
-	door := door{signers: *s.machine.signers.Load(), oldest: now.Add(-s.cfg.Horizon).Unix()}
+	door := door{signers: *s.machine.signers.Load(), oldest: s.oldest()}
 	statuses, rows, err := door.check(entries)
 	if err != nil {
 		return nil, s.unavailable(err)
 	}
 	if len(rows.Rows) > 0 {
-		verdicts, err := s.propose(ctx, rows.AppendTo(commandAppend.with(uint64(now.UnixNano()), nil)))
+		verdicts, err := s.propose(ctx, rows.AppendTo(commandAppend.with(uint64(s.steady().UnixNano()), nil)))
 		if err != nil {
 			return nil, err
 		}

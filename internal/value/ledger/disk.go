@@ -42,22 +42,20 @@ type diskWatch struct {
 
 func newDiskWatch(n *Node, peers *ledgerclient.Client) *diskWatch {
 	w := &diskWatch{node: n, peers: peers}
-	w.own.Store(new(w.measure()))
-	w.tendBallast(*w.own.Load())
+	w.own.Store(new(n.cfg.measureDisk()))
 	return w
 }
 
 // usualReserve is a tenth of the disk up to 1 GiB. Sealing and compacting take some megabytes on the smallest.
 func usualReserve(total uint64) uint64 { return min(1<<30, max(total/10, min(16<<20, total/3))) }
 
-// measure takes a file system that cannot say how full it is to have room.
-func (w *diskWatch) measure() diskState {
-	q := &w.node.cfg.Quorum
-	usage, err := q.FS.GetDiskUsage(q.Dir)
+// measureDisk takes a file system that cannot say how full it is to have room.
+func (c *Config) measureDisk() diskState {
+	usage, err := c.Quorum.FS.GetDiskUsage(c.Quorum.Dir)
 	if err != nil {
 		return diskState{}
 	}
-	reserve := cmp.Or(w.node.cfg.ReserveBytes, usualReserve(usage.TotalBytes))
+	reserve := cmp.Or(c.ReserveBytes, usualReserve(usage.TotalBytes))
 	return diskState{free: usage.AvailBytes, reserve: reserve, full: usage.AvailBytes <= reserve}
 }
 
@@ -67,8 +65,7 @@ func (w *diskWatch) watchOwn(ctx context.Context) {
 	var rows int64
 	var grown, elapsed float64
 	for look := 0; wait.Sleep(ctx, diskInterval); look++ {
-		state := w.measure()
-		w.tendBallast(state)
+		state := w.node.cfg.measureDisk()
 		if look%folderEvery == 0 {
 			used = folderBytes(q.FS, q.Dir)
 		}

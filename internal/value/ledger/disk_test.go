@@ -116,3 +116,42 @@ func TestPruneFreesTheLog(t *testing.T) {
 	c.pruneForRoom(time.Hour)
 	eventually(t, "the log is cut", func() bool { return folderBytes(disk, "ledger/log") < before/10 })
 }
+
+// A late outcome in each block makes a prune write every block again.
+func TestAPruneThatRewritesEveryBlockNeedsLittleRoom(t *testing.T) {
+	t.Parallel()
+	disk := &smallDisk{MemFS: vfs.NewMem(), size: 16 << 20}
+	c := newCluster(t, 1, func(cfg *Config) { cfg.Quorum.FS, cfg.layout.blockRows, cfg.ReserveBytes = disk, 2000, 1<<10 })
+	late, fresh, ctx := newSource(1), newSource(2), patient(t)
+	for range 20 {
+		must(c.client.Append(ctx, append(late.entries(100, time.Now().Add(-2*time.Hour)), fresh.entries(1500, time.Now())...)))
+	}
+	c.pruneAndSettle(3 * time.Hour)
+	held := folderBytes(disk, "ledger")
+	disk.others.Store(disk.free() - held/2)
+	c.pruneAndSettle(time.Hour)
+	if state, now := c.hosts[0].node.Group().Status().State, folderBytes(disk, "ledger"); state != "leader" || now >= held {
+		t.Fatalf("the node is %s, and its %d bytes became %d", state, held, now)
+	}
+	c.requireEverywhere(fresh.want)
+}
+
+func (c *cluster) pruneAndSettle(age time.Duration) {
+	must(c.client.Prune(patient(c.t), time.Now().Add(-age), func(uint64) {}))
+	if err := c.hosts[0].node.machine.sweeper.Load().free(); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func TestABallastThatHoldsNothingIsWrittenAgain(t *testing.T) {
+	t.Parallel()
+	disk := &smallDisk{MemFS: vfs.NewMem(), size: 8 << 20}
+	if err := errors.Join(disk.MkdirAll("ledger", 0o700), must(disk.Create("ledger/"+ballastFile, "")).Close()); err != nil {
+		t.Fatal(err)
+	}
+	onDisk(t, disk)
+	eventually(t, "the ballast holds room", func() bool {
+		info, err := disk.Stat("ledger/" + ballastFile)
+		return err == nil && uint64(info.Size()) == usualReserve(disk.size)/4
+	})
+}

@@ -2,12 +2,14 @@ package ledger
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"log/slog"
 	"maps"
 	"math"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -225,5 +227,43 @@ func TestRolesLimitWhoMayDoWhat(t *testing.T) {
 		if client.Close(); strings.Join(allowed, " ") != c.want {
 			t.Errorf("%s may %v, want %q", c.role, allowed, c.want)
 		}
+	}
+}
+
+func TestAWrongClockExpiresNothingOnceItIsRightOrIfItWasRight(t *testing.T) {
+	t.Parallel()
+	const month = 30 * 24 * time.Hour
+	for _, errs := range [][2]time.Duration{{month, 0}, {0, month}, {-month, 0}} {
+		var ahead atomic.Int64
+		ahead.Store(int64(errs[0]))
+		c := newCluster(t, 1, func(cfg *Config) {
+			cfg.WallClock = func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }
+		})
+		ahead.Store(int64(errs[1]))
+		c.send(newSource(1).entries(5, time.Now()))
+		must(c.client.Prune(patient(t), time.Now().Add(-time.Hour), func(uint64) {}))
+	}
+}
+
+func TestATokenIsForgedOnlyIfTheControllersKeyIsNotItsKey(t *testing.T) {
+	t.Parallel()
+	c, ctx, newKey := newCluster(t, 1), patient(t), []byte("a new controller's key")
+	old, renewed, forger := newSource(1), newSource(2), newSource(3)
+	renewed.signer, forger.signer = token.NewSigner(newKey), token.NewSigner([]byte("nobody's"))
+	c.send(old.entries(1, time.Now()))
+	var entries []*ebbv1.LedgerEntry
+	for _, s := range []*source{forger, old, renewed} {
+		entries = append(entries, s.entries(1, time.Now())[0])
+	}
+	unreachable := errors.New("no controller answers")
+	keyless := must(ledgerclient.New(ledgerclient.Config{Addrs: c.addrs, AskKey: func(context.Context) ([]byte, error) { return newKey, unreachable }}))
+	defer keyless.Close()
+	if _, err := keyless.Append(ctx, entries[2:]); !errors.Is(err, unreachable) {
+		t.Errorf("with nobody to ask: %v", err)
+	}
+	unreachable = nil
+	want := []ebbv1.EntryStatus{ebbv1.EntryStatus_ENTRY_STATUS_FORGED, ebbv1.EntryStatus_ENTRY_STATUS_RECORDED, ebbv1.EntryStatus_ENTRY_STATUS_RECORDED}
+	if got := must(keyless.Append(ctx, entries)); !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
 	}
 }

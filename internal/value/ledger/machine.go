@@ -12,7 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
 	"github.com/lanternfeed/ebb/internal/value/token"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
@@ -51,11 +50,12 @@ type machine struct {
 
 	signers atomic.Pointer[[]*token.Signer]
 	meta    atomic.Pointer[meta]
-	pruned  wait.Signal // Raised by each step of a prune.
+	// sweeper is told of each step of a prune. It is nil until the node is open.
+	sweeper atomic.Pointer[sweeper]
 }
 
 func newMachine(l layout) *machine {
-	m := &machine{layout: l, store: &store{estimators: newEstimators()}, pruned: wait.NewSignal()}
+	m := &machine{layout: l, store: &store{estimators: newEstimators()}}
 	m.publishKeys()
 	m.meta.Store(&meta{})
 	return m
@@ -79,6 +79,9 @@ func (m *machine) Load(db pebble.Reader) error {
 func (m *machine) Apply(db pebble.Reader, batch *pebble.Batch, data []byte) ([]byte, error) {
 	if len(data) < proposalHead {
 		return nil, errors.New("a proposal in the log is cut short")
+	}
+	if sweeper := m.sweeper.Load(); sweeper != nil && command(data[0]) == commandPrune {
+		sweeper.makeRoom()
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -108,8 +111,11 @@ func (m *machine) run(db pebble.Reader, batch *pebble.Batch, c command, number u
 		defer m.publishKeys()
 		return nil, s.addKey(batch, body)
 	case commandPrune:
-		defer m.pruned.Raise()
+		s.debris = nil
 		rows, cursor, err := s.prune(db, batch, int64(number), body)
+		if sweeper := m.sweeper.Load(); sweeper != nil {
+			sweeper.note(s.debris)
+		}
 		return append(be.AppendUint64(nil, uint64(rows)), cursor...), err
 	case commandUpload:
 		if number == 0 {

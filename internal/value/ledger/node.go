@@ -11,6 +11,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -37,7 +38,7 @@ type Config struct {
 	// ReserveBytes is the free space under which records are refused, so that the node can still
 	// compact, replicate and prune. Zero picks it by the size of the disk.
 	ReserveBytes uint64
-	// WallClock defaults to time.Now. It is read once: a later step of the clock refuses no token.
+	// WallClock defaults to time.Now. Neither a wrong step nor a wrong start, once it is put right, expires a token.
 	WallClock func() time.Time
 
 	layout layout
@@ -50,6 +51,7 @@ type Node struct {
 	machine  *machine
 	disk     *diskWatch
 	inFlight *semaphore.Weighted // Entries between arrival and answer.
+	scans    atomic.Int64        // In progress.
 
 	startWall time.Time
 	startMono mono.Time
@@ -66,7 +68,7 @@ func Open(cfg Config) (*Node, error) {
 	}
 	m, q := newMachine(cfg.layout), &cfg.Quorum
 	q.Group, q.Logger, q.FS = cmp.Or(q.Group, "ledger"), cmp.Or(q.Logger, slog.Default()), cmp.Or(q.FS, vfs.Default)
-	q.StateMachine, q.Tune = m, tune
+	q.StateMachine, q.Tune = m, func(o *pebble.Options) { tune(o, cfg.measureDisk().blocksPerFile()) }
 
 	peers, err := ledgerclient.New(ledgerclient.Config{Addrs: []string{q.Addr}, Transport: q.Transport})
 	if err != nil {
@@ -83,18 +85,24 @@ func Open(cfg Config) (*Node, error) {
 	}
 	n.disk = newDiskWatch(n, peers)
 	n.inFlight = semaphore.NewWeighted(inFlightLimit(n.disk.own.Load().reserve))
-	n.watching.Go(func() { n.reclaim(ctx) })
+	sweeper := newSweeper(ctx, n)
+	m.sweeper.Store(sweeper)
+	n.watching.Go(sweeper.run)
+	n.watching.Go(func() { n.keepBallast(ctx) })
 	n.watching.Go(func() { n.disk.watchOwn(ctx) })
 	n.watching.Go(func() { n.disk.watchPeers(ctx) })
 	return n, nil
 }
 
-func tune(o *pebble.Options) {
+func tune(o *pebble.Options, blocksPerFile uint64) {
 	o.MemTableSize = 64 << 20
 	o.CacheSize = 160 << 20 // Memtables are charged to the cache.
 	// No file holds keys of two tables. So sealed blocks are not rewritten with what changes
 	// beside them, which would take as much room again, and deleted ones are dropped as whole files.
 	o.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
+		if table(start[0]) == tableBlocks && len(start) >= len(tableBlocks.key(0)) {
+			return pebble.SpanPolicy{}, tableBlocks.key((be.Uint64(start[1:])/blocksPerFile + 1) * blocksPerFile), nil
+		}
 		return pebble.SpanPolicy{}, table(start[0]).end(), nil
 	}
 	// Gives back the space of a prune, even if nothing else is being written.
@@ -117,7 +125,7 @@ func (n *Node) info(m *meta) *ebbv1.LedgerInfo {
 	info := &ebbv1.LedgerInfo{
 		Rows: uint64(m.Counts.Rows), Assignments: uint64(m.Counts.Assignments), Outcomes: uint64(m.Counts.Outcomes),
 		PrunedBefore: m.PrunedBefore, HorizonSeconds: int64(n.cfg.Horizon / time.Second), Leader: n.leadership().IsSelf,
-		DiskUsedBytes: disk.used, DiskFreeBytes: disk.free, Full: disk.full,
+		DiskUsedBytes: disk.used, DiskFreeBytes: disk.free, Full: disk.full, Voters: n.group.Voters(),
 	}
 	if disk.growth > 0 {
 		info.DaysLeft = new(float64(disk.free-min(disk.free, disk.reserve)) / disk.growth / (24 * time.Hour).Seconds())
@@ -130,7 +138,13 @@ func (n *Node) leadership() quorum.Leadership {
 	return l
 }
 
-func (n *Node) now() time.Time { return n.startWall.Add(mono.Now().Sub(n.startMono)) }
+// steady is the time by the wall clock at the start, which no step moves.
+func (n *Node) steady() time.Time { return n.startWall.Add(mono.Now().Sub(n.startMono)) }
+
+// oldest is the earliest issue time within the horizon. A refusal is final and either clock may be wrong, so it takes both.
+func (n *Node) oldest() int64 {
+	return min(n.steady().Unix(), n.cfg.WallClock().Unix()) - int64(n.cfg.Horizon/time.Second)
+}
 
 // Close stops the node. All that it acknowledged is already on disk.
 func (n *Node) Close() error {

@@ -17,6 +17,12 @@ const (
 	pruneStepPages  = 16384
 )
 
+// debris is the blocks in [from, to), whose old contents stay on disk until they are compacted.
+type debris struct {
+	from, to uint64
+	copied   bool // It is one block, and what is kept of it has been written again.
+}
+
 // prune does one step of deleting all that was issued before a time, and returns where to go on.
 // The first step refuses such tokens from then on, since the seen set is about to forget them.
 func (s *store) prune(db pebble.Reader, batch *pebble.Batch, before int64, cursor []byte) (rows int64, next []byte, err error) {
@@ -42,6 +48,7 @@ func (s *store) pruneBlocks(db pebble.Reader, batch *pebble.Batch, before int64,
 			return nil
 		}
 		defer func() { from = to }()
+		s.debris = append(s.debris, debris{from: from, to: to})
 		return errors.Join(batch.DeleteRange(tableBlocks.key(from), tableBlocks.key(to), nil),
 			batch.DeleteRange(tableSummaries.key(from), tableSummaries.key(to), nil))
 	}
@@ -82,6 +89,7 @@ func (s *store) rewriteBlock(db pebble.Reader, batch *pebble.Batch, number uint6
 	}
 	b.Rows = slices.DeleteFunc(b.Rows, func(r block.Row) bool { return int64(r.Issued) < before })
 	s.meta.Counts.add(1, summarize(&b).Counts)
+	s.debris = append(s.debris, debris{from: number, to: number + 1, copied: true})
 	return writeBlock(batch, number, &b)
 }
 

@@ -41,7 +41,7 @@ func (s service) unavailable(cause error) error {
 // which is the likely reason.
 func (s service) writable() error {
 	const advice = "no new record is taken until there is room: grow the disk, or run `ebb ledger backup` and `ebb ledger prune`"
-	switch l, disk := s.leadership(), s.disk.measure(); {
+	switch l, disk := s.leadership(), s.cfg.measureDisk(); {
 	case disk.full && (l.IsSelf || l.Leader == ""):
 		return status.Errorf(codes.ResourceExhausted, "%v, with %d MiB free and %d MiB kept in reserve; %s",
 			ledgerclient.ErrFull, disk.free>>20, disk.reserve>>20, advice)
@@ -96,6 +96,8 @@ func (s service) Scan(request *ebbv1.ScanRequest, stream grpc.ServerStreamingSer
 	var viewErr error
 	go func() {
 		defer close(parts)
+		s.scans.Add(1)
+		defer s.scans.Add(-1)
 		viewErr = s.group.View(ctx, func(ctx context.Context, db pebble.Reader) error { return s.scan(ctx, db, request, parts) })
 	}()
 	for part := range parts {
@@ -143,7 +145,7 @@ func (s service) Prune(ctx context.Context, request *ebbv1.PruneRequest) (*ebbv1
 }
 
 func (s service) checkPruneTime(before int64) error {
-	if before > s.now().Unix() {
+	if before > s.cfg.WallClock().Unix() {
 		return status.Errorf(codes.InvalidArgument, "cannot prune before %s: that is in the future, so new records would be refused until then",
 			time.Unix(before, 0).UTC().Format(time.RFC3339))
 	}

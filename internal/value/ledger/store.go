@@ -78,6 +78,8 @@ type store struct {
 	estimators estimators
 	// The estimators came from a backup, and may have counted assignments from before this time that it no longer held.
 	countedBefore int64
+	// debris is what the last step of a prune left.
+	debris []debris
 }
 
 func loadStore(db pebble.Reader, l layout) (*store, error) {

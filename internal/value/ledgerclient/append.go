@@ -1,9 +1,11 @@
 package ledgerclient
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/lanternfeed/ebb/internal/value/token"
@@ -53,12 +55,45 @@ func (c *Client) Append(ctx context.Context, entries []*ebbv1.LedgerEntry) ([]eb
 	if len(entries) > MaxBatch {
 		return nil, fmt.Errorf("a batch of %d entries is over the limit of %d", len(entries), MaxBatch)
 	}
+	var key []byte
+	if c.cfg.Key != nil {
+		key = c.cfg.Key()
+	}
+	statuses, err := c.append(ctx, key, entries)
+	if err != nil || c.cfg.AskKey == nil || !slices.Contains(statuses, forged) {
+		return statuses, err
+	}
+	current, err := c.cfg.AskKey(ctx)
+	switch {
+	case err != nil && key == nil:
+		return nil, fmt.Errorf("a token has a key that the ledger does not know, and whether that is the cluster's cannot be told: %w", err)
+	case err != nil || bytes.Equal(current, key):
+		return statuses, nil
+	}
+	var doubted []*ebbv1.LedgerEntry
+	for i, s := range statuses {
+		if s == forged {
+			doubted = append(doubted, entries[i])
+		}
+	}
+	again, err := c.append(ctx, current, doubted)
+	if err != nil {
+		return nil, err
+	}
+	for i, s := range statuses {
+		if s == forged {
+			statuses[i], again = again[0], again[1:]
+		}
+	}
+	return statuses, nil
+}
+
+const forged = ebbv1.EntryStatus_ENTRY_STATUS_FORGED
+
+func (c *Client) append(ctx context.Context, key []byte, entries []*ebbv1.LedgerEntry) ([]ebbv1.EntryStatus, error) {
 	statuses := make([]ebbv1.EntryStatus, 0, len(entries))
 	for len(entries) > 0 {
-		request := &ebbv1.AppendRequest{Entries: sendable(entries)}
-		if c.cfg.Key != nil {
-			request.Key = c.cfg.Key()
-		}
+		request := &ebbv1.AppendRequest{Entries: sendable(entries), Key: key}
 		response, err := onLeader(ctx, c, ebbv1.LedgerClient.Append, request)
 		if err != nil {
 			return nil, err

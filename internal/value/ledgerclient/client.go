@@ -26,18 +26,23 @@ const (
 	firstPatience = time.Second
 	maxPatience   = 16 * time.Second
 	retryPause    = 25 * time.Millisecond
+	// rosterEvery is how often a client that is in use asks who is in the group.
+	rosterEvery = 5 * time.Second
 	// maxAnswer leaves room for the largest block.
 	maxAnswer = 16 << 20
 )
 
 // Config says where the ledger is.
 type Config struct {
-	// Addrs are some of the ledger's nodes. Others are learned from redirects.
+	// Addrs are some of the ledger's nodes. Others are learned from them.
 	Addrs     []string
 	Transport transport.Config
 	// Key, if set, gives the key that tokens are signed with, or nil while that is unknown. It
 	// rides on each Append, which is how the ledger learns it. It needs the role "server".
 	Key func() []byte
+	// AskKey, if set, gets that key from the controllers. It is called before a token is said to be
+	// forged, since one under a key that the ledger has yet to learn looks the same.
+	AskKey func(context.Context) ([]byte, error)
 	// RetryFor, if set, is how long a call looks for a leader. A leader that is merely slow is
 	// waited for until the call's context ends.
 	RetryFor time.Duration
@@ -49,6 +54,8 @@ type Client struct {
 
 	mu     sync.Mutex
 	addrs  []string
+	voters []string                    // As last heard, and until then all of addrs.
+	asked  time.Time                   // When the voters were last asked for.
 	leader string                      // The best guess.
 	conns  map[string]*grpc.ClientConn // Nil once closed.
 }
@@ -61,7 +68,7 @@ func New(cfg Config) (*Client, error) {
 	if err := cfg.Transport.Validate(); err != nil {
 		return nil, err
 	}
-	return &Client{cfg: cfg, addrs: slices.Clone(cfg.Addrs), leader: cfg.Addrs[0], conns: map[string]*grpc.ClientConn{}}, nil
+	return &Client{cfg: cfg, addrs: slices.Clone(cfg.Addrs), voters: cfg.Addrs, leader: cfg.Addrs[0], conns: map[string]*grpc.ClientConn{}}, nil
 }
 
 // Close ends all calls.
@@ -115,6 +122,48 @@ func (c *Client) moveOn(failed string, err error) {
 	}
 }
 
+// Addrs returns the nodes that the client was given, and those that it has learned of.
+func (c *Client) Addrs() []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.addrs)
+}
+
+// describe asks a node whether it leads, and learns the group from it.
+func (c *Client) describe(ctx context.Context, node ebbv1.LedgerClient) (leads bool) {
+	ctx, cancel := context.WithTimeout(ctx, firstPatience)
+	defer cancel()
+	info, _ := node.Describe(ctx, &ebbv1.DescribeLedgerRequest{})
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if info.GetLeader() && len(info.GetVoters()) > 0 {
+		c.addrs = slices.Clone(c.cfg.Addrs) // Nodes that have left the group are forgotten.
+	}
+	for _, addr := range info.GetVoters() {
+		if c.voters = info.GetVoters(); !slices.Contains(c.addrs, addr) {
+			c.addrs = append(c.addrs, addr)
+		}
+	}
+	return info.GetLeader()
+}
+
+func (c *Client) rosterDue() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	due := time.Since(c.asked) >= rosterEvery
+	if due {
+		c.asked = time.Now()
+	}
+	return due
+}
+
+// outvoted reports whether so many nodes have refused a call that the rest are no majority.
+func (c *Client) outvoted(refused map[string]bool) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.voters)-len(refused) <= len(c.voters)/2
+}
+
 // method is a unary call of the ledger's service, as a method expression.
 type method[In, Out any] func(ebbv1.LedgerClient, context.Context, In, ...grpc.CallOption) (Out, error)
 
@@ -141,10 +190,11 @@ func whileLeading(ctx context.Context, node ebbv1.LedgerClient, patience time.Du
 	}
 }
 
-// onLeader repeats a call until the leader answers it, ctx ends or RetryFor has passed.
+// onLeader repeats a call until the leader answers it, ctx ends or RetryFor has passed. A refusal
+// is final only from the leader, or from so many nodes that no leader could do without them.
 func onLeader[In, Out any](ctx context.Context, c *Client, call method[In, Out], in In) (out Out, err error) {
 	var cause error
-	began := time.Now()
+	began, refused := time.Now(), map[string]bool{}
 	limits := backoff.ExponentialBackOff{InitialInterval: firstPatience, Multiplier: 2, MaxInterval: maxPatience}
 	for patience := limits.NextBackOff(); ; {
 		addr := c.guess()
@@ -160,6 +210,9 @@ func onLeader[In, Out any](ctx context.Context, c *Client, call method[In, Out],
 		cancel()
 		switch status.Code(err) {
 		case codes.OK:
+			if c.rosterDue() {
+				c.describe(ctx, node)
+			}
 			return out, nil
 		case codes.DeadlineExceeded:
 			patience = limits.NextBackOff()
@@ -169,7 +222,9 @@ func onLeader[In, Out any](ctx context.Context, c *Client, call method[In, Out],
 				return out, fmt.Errorf("%s is not a ledger node", addr)
 			}
 		default:
-			return out, named(addr, err)
+			if refused[addr] = true; c.describe(ctx, node) || c.outvoted(refused) {
+				return out, named(addr, err)
+			}
 		}
 		if cause == nil || ctx.Err() == nil {
 			cause = named(addr, err)

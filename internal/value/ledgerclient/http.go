@@ -7,7 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
+	"regexp"
+	"strconv"
 	"strings"
 	"time"
 
@@ -95,6 +98,20 @@ func serveOutcomes(ledger Appender, w http.ResponseWriter, r *http.Request) {
 
 var errTooMany = fmt.Errorf("a batch holds at most %d outcomes and %d MiB", MaxBatch, maxBodyBytes>>20)
 
+// pythonNonNumbers is what Python's json writes where JavaScript's writes null.
+var pythonNonNumbers = regexp.MustCompile(`:\s*(NaN|-?Infinity)`)
+
+// An outcome that is null or beyond a float's range is NaN, which the ledger refuses by itself.
+type outcome struct{ value *float64 }
+
+func (o *outcome) UnmarshalJSON(text []byte) error {
+	o.value = new(math.NaN())
+	if _, err := strconv.ParseFloat(string(text), 64); errors.Is(err, strconv.ErrRange) {
+		return nil
+	}
+	return json.Unmarshal(text, o.value) // It leaves the value alone for null.
+}
+
 func parseOutcomes(body io.Reader) ([]*ebbv1.LedgerEntry, error) {
 	data, err := io.ReadAll(body)
 	if err != nil {
@@ -106,12 +123,13 @@ func parseOutcomes(body io.Reader) ([]*ebbv1.LedgerEntry, error) {
 	}
 	var batch struct {
 		Outcomes []struct {
-			Token   string   `json:"token"`
-			Outcome *float64 `json:"outcome"`
+			Token   string  `json:"token"`
+			Outcome outcome `json:"outcome"`
 		} `json:"outcomes"`
 	}
 	const shape = `want {"outcomes": [{"token": "...", "outcome": 1.5}]}`
-	if err := json.Unmarshal(bytes.TrimPrefix(data, []byte("\ufeff")), &batch); err != nil {
+	data = pythonNonNumbers.ReplaceAll(bytes.TrimPrefix(data, []byte("\ufeff")), []byte(":null"))
+	if err := json.Unmarshal(data, &batch); err != nil {
 		return nil, fmt.Errorf("%s: %w", shape, err)
 	}
 	if batch.Outcomes == nil {
@@ -122,10 +140,10 @@ func parseOutcomes(body io.Reader) ([]*ebbv1.LedgerEntry, error) {
 	}
 	entries := make([]*ebbv1.LedgerEntry, len(batch.Outcomes))
 	for i, o := range batch.Outcomes {
-		if o.Outcome == nil {
+		if o.Outcome.value == nil {
 			return nil, fmt.Errorf("outcomes[%d].outcome is missing", i)
 		}
-		entries[i] = &ebbv1.LedgerEntry{Token: o.Token, Outcome: o.Outcome}
+		entries[i] = &ebbv1.LedgerEntry{Token: o.Token, Outcome: o.Outcome.value}
 	}
 	return entries, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -18,6 +19,9 @@ type scripted struct{}
 
 func (scripted) Append(_ context.Context, entries []*ebbv1.LedgerEntry) (statuses []ebbv1.EntryStatus, _ error) {
 	for _, e := range entries {
+		if math.IsNaN(e.GetOutcome()) {
+			e.Token = "BAD_OUTCOME"
+		}
 		switch e.Token {
 		case "full":
 			return nil, ledgerclient.ErrFull
@@ -52,12 +56,14 @@ func TestOutcomesOverHTTP(t *testing.T) {
 		"no list":          {`{"records": []}`, 400, `is missing`},
 		"no outcome":       {`{"outcomes": [{"token": "RECORDED"}]}`, 400, `outcomes[0].outcome is missing`},
 		"text for number":  {`{"outcomes": [{"token": "RECORDED", "outcome": "1"}]}`, 400, `outcomes.outcome`},
-		"cut short":        {batch("RECORDED")[:30], 400, `unexpected end`},
-		"too many":         {batch(make([]string, ledgerclient.MaxBatch+1)...), 413, `at most 10000`},
-		"too many empty":   {`{"outcomes": [` + strings.Repeat("{},", 1<<20) + `{}]}`, 413, `at most 10000`},
-		"too large":        {batch(strings.Repeat("x", 5<<20)), 413, `4 MiB`},
-		"full":             {batch("full"), 507, `nearly full`},
-		"down":             {batch("down"), 503, `no leader`},
+		"no numbers": {`{"outcomes": [{"token": "RECORDED", "outcome": 1}, {"outcome": 1e309}, {"outcome": null}, {"outcome": NaN}, {"outcome":-Infinity}]}`, 200,
+			`{"recorded":1,"duplicates":0,"refused":[{"index":1,"reason":"bad_outcome"`},
+		"cut short":      {batch("RECORDED")[:30], 400, `unexpected end`},
+		"too many":       {batch(make([]string, ledgerclient.MaxBatch+1)...), 413, `at most 10000`},
+		"too many empty": {`{"outcomes": [` + strings.Repeat("{},", 1<<20) + `{}]}`, 413, `at most 10000`},
+		"too large":      {batch(strings.Repeat("x", 5<<20)), 413, `4 MiB`},
+		"full":           {batch("full"), 507, `nearly full`},
+		"down":           {batch("down"), 503, `no leader`},
 	} {
 		if w := send(http.MethodPost, c.body); w.Code != c.code || !strings.Contains(w.Body.String(), c.want) {
 			t.Errorf("%s: %d %s", name, w.Code, w.Body)

@@ -1,0 +1,117 @@
+package ledger
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/lanternfeed/ebb/internal/base/wait"
+)
+
+// blockBytes is a little over what a full block takes.
+const blockBytes = 2 << 20
+
+// blocksPerFile keeps a file of blocks, and so the room that compacting it needs, to an eighth of the reserve.
+func (d diskState) blocksPerFile() uint64 {
+	if d.reserve == 0 {
+		return 64
+	}
+	return max(d.reserve/8/blockBytes, 1)
+}
+
+// A sweeper gives back the room of pruned records, which pebble and the log would do only as more is written.
+//
+// A prune writes what it keeps of a block before the old copy can go. The sweeper lets only so many
+// such copies build up, by holding back this node's next step. What a step does never depends on the disk.
+type sweeper struct {
+	ctx  context.Context // The node's life.
+	node *Node
+	due  wait.Signal
+
+	sweeping sync.Mutex
+
+	mu     sync.Mutex
+	debris []debris // In the order of the steps.
+}
+
+func newSweeper(ctx context.Context, n *Node) *sweeper {
+	return &sweeper{ctx: ctx, node: n, due: wait.NewSignal()}
+}
+
+// note takes what a step has left.
+func (s *sweeper) note(left []debris) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.debris = append(s.debris, left...)
+	s.due.Raise()
+}
+
+func (s *sweeper) pending() []debris {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.debris)
+}
+
+// makeRoom returns when the node can afford another step.
+func (s *sweeper) makeRoom() {
+	var copied uint64
+	for _, d := range s.pending() {
+		if d.copied {
+			copied += blockBytes
+		}
+	}
+	if disk := s.node.cfg.measureDisk(); disk.reserve > 0 && copied > disk.free/8 {
+		_ = s.sweep() // A failing disk stops the node, and run tries again.
+	}
+	// A scan holds on to the files that it began with, so nothing comes back until it ends.
+	for warned := false; s.node.scans.Load() > 0 && s.node.cfg.measureDisk().full && wait.Sleep(s.ctx, diskInterval); warned = true {
+		if !warned {
+			s.node.cfg.Quorum.Logger.Warn("the prune waits for a backup, export or report to end, since the disk is nearly full")
+		}
+	}
+}
+
+func (s *sweeper) run() {
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-s.due:
+		}
+		// The pause lets a prune's steps share one flush.
+		for wait.Sleep(s.ctx, diskInterval) && s.free() != nil {
+		}
+	}
+}
+
+func (s *sweeper) free() error {
+	if err := s.node.group.ShedLog(s.ctx); err != nil {
+		return err
+	}
+	if err := s.node.group.Compact(s.ctx, tableJournal.key(), tableKeys.key()); err != nil {
+		return err
+	}
+	return s.sweep()
+}
+
+// sweep compacts all that is pending, a file's worth of blocks at a time.
+func (s *sweeper) sweep() error {
+	s.sweeping.Lock()
+	defer s.sweeping.Unlock()
+	pending, perFile := s.pending(), s.node.cfg.measureDisk().blocksPerFile()
+	var firsts []uint64
+	for _, d := range pending {
+		for first := d.from / perFile * perFile; first < d.to; first += perFile {
+			firsts = append(firsts, first)
+		}
+	}
+	for _, first := range slices.Compact(firsts) {
+		if err := s.node.group.Compact(s.ctx, tableBlocks.key(first), append(tableBlocks.key(first+perFile-1), 0)); err != nil {
+			return err
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.debris = s.debris[len(pending):]
+	return nil
+}

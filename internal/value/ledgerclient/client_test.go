@@ -1,0 +1,70 @@
+package ledgerclient_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+	"github.com/lanternfeed/ebb/transport"
+)
+
+// playedNode refuses every call with its code, unless that is OK.
+type playedNode struct {
+	ebbv1.UnimplementedLedgerServer
+	code   codes.Code
+	leads  bool
+	voters []string
+}
+
+func (n *playedNode) Describe(context.Context, *ebbv1.DescribeLedgerRequest) (*ebbv1.LedgerInfo, error) {
+	return &ebbv1.LedgerInfo{Leader: n.leads, Voters: n.voters}, nil
+}
+
+func (n *playedNode) Append(_ context.Context, r *ebbv1.AppendRequest) (*ebbv1.AppendResponse, error) {
+	return &ebbv1.AppendResponse{Statuses: make([]ebbv1.EntryStatus, len(r.Entries))}, status.Error(n.code, "no")
+}
+
+// appendThrough sends one entry by a client that is given only the first node.
+func appendThrough(t *testing.T, nodes []playedNode) error {
+	addrs := make([]string, len(nodes))
+	for i := range nodes {
+		server, listener, err := transport.Config{}.GRPCServer("127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		addrs[i], nodes[i].voters = listener.Addr().String(), addrs
+		ebbv1.RegisterLedgerServer(server, &nodes[i])
+		defer server.Stop()
+		go func() { _ = server.Serve(listener) }()
+	}
+	c, err := ledgerclient.New(ledgerclient.Config{Addrs: addrs[:1]})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	_, err = c.Append(t.Context(), []*ebbv1.LedgerEntry{{}})
+	return err
+}
+
+func TestOnlyTheLeaderOrAMajorityRefusesForGood(t *testing.T) {
+	const full, waiting = codes.ResourceExhausted, codes.Unavailable
+	for name, c := range map[string]struct {
+		nodes []playedNode
+		want  error
+	}{
+		"a full follower":   {[]playedNode{{code: full}, {code: waiting}, {leads: true}}, nil},
+		"a broken follower": {[]playedNode{{code: codes.Internal}, {leads: true}, {code: waiting}}, nil},
+		"a full leader":     {[]playedNode{{code: full, leads: true}, {code: waiting}, {code: waiting}}, ledgerclient.ErrFull},
+		"a full majority":   {[]playedNode{{code: full}, {code: waiting}, {code: full}}, ledgerclient.ErrFull},
+		"a full pilot":      {[]playedNode{{code: full}}, ledgerclient.ErrFull},
+	} {
+		if err := appendThrough(t, c.nodes); !errors.Is(err, c.want) {
+			t.Errorf("%s: got %v, want %v", name, err, c.want)
+		}
+	}
+}
