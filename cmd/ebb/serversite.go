@@ -21,7 +21,7 @@ type serverSite struct {
 }
 
 func newServerSite(cfg server.Config, node *server.Server) (site *serverSite, err error) {
-	site = &serverSite{metrics: metrics.Server{
+	site = &serverSite{ledger: node.Ledger(), metrics: metrics.Server{
 		Stats: node.Stats,
 		Seats: map[string]int{admin.ControllerGroup: len(cfg.Controllers), admin.LedgerGroup: len(cfg.Ledgers)},
 	}}
@@ -31,16 +31,6 @@ func newServerSite(cfg server.Config, node *server.Server) (site *serverSite, er
 			return nil, err
 		}
 		site.metrics.Status, site.page = site.cluster.Status, statuspage.New(site.cluster.Status)
-	}
-	ledgers := cfg.Ledgers
-	if cfg.Ledger && len(ledgers) == 0 {
-		ledgers = self
-	}
-	if len(ledgers) > 0 {
-		if site.ledger, err = ledgerclient.New(ledgerclient.Config{Addrs: ledgers, Transport: cfg.Transport}); err != nil {
-			site.close()
-			return nil, err
-		}
 	}
 	return site, nil
 }
@@ -59,8 +49,5 @@ func (s *serverSite) routes() http.Handler {
 func (s *serverSite) close() {
 	if s.cluster != nil {
 		_ = s.cluster.Close()
-	}
-	if s.ledger != nil {
-		_ = s.ledger.Close()
 	}
 }

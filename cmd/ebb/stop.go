@@ -21,6 +21,7 @@ type stopResult struct {
 	Change    uint64  `json:"change"`
 	Confirmed bool    `json:"confirmed"`
 	Gates     uint32  `json:"gates"`
+	Unheard   uint32  `json:"unheard"`
 	TookMs    float64 `json:"took_ms"`
 }
 
@@ -39,10 +40,13 @@ func (c *stopCmd) Run(ctx context.Context, out *console) error {
 			}
 		}
 		took := time.Since(began)
-		result := stopResult{number, reached.GetConfirmed(), reached.GetGates(), took.Seconds() * 1000}
+		result := stopResult{number, reached.GetConfirmed(), reached.GetGates(), reached.GetUnheard(), took.Seconds() * 1000}
 		return out.print(result, func(w io.Writer) {
 			fmt.Fprintf(w, "Change %d: extra work is stopped until `ebb resume`.\n", number)
-			if result.Confirmed {
+			if result.Unheard > 0 {
+				fmt.Fprintf(w, "Confirmed at %d of %d gates after %v. The rest are gone or cannot be heard: their leases have ended, so they start nothing, "+
+					"but a handler that ignores cancellation may still run there.\n", result.Gates-result.Unheard, result.Gates, took.Round(time.Millisecond))
+			} else if result.Confirmed {
 				fmt.Fprintf(w, "Confirmed at every gate (%d) after %v.\n", result.Gates, took.Round(time.Millisecond))
 			}
 		})

@@ -27,7 +27,6 @@ type control struct {
 	// What the controllers have committed.
 	settings leader.Settings
 	saved    *pb.PolicyState
-	leaders  int
 	// wantedLimit is what the operator is asking for.
 	wantedLimit float64
 }

@@ -102,9 +102,8 @@ func (c *controller) takeOffice(epoch uint64) {
 		return
 	}
 	control := c.control
-	control.leaders++
 	c.leader = leader.New(c.now, leader.Office{
-		Epoch: epoch, First: control.leaders == 1, Settings: control.settings, Saved: control.saved,
+		Epoch: epoch, Settings: control.settings, Saved: control.saved,
 		Key: []byte("nothing is signed here"), Seed: c.rand.Uint64(),
 	})
 	c.confirm()

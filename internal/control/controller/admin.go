@@ -165,6 +165,14 @@ func (s adminService) Change(ctx context.Context, req *ebbv1.ChangeRequest) (*eb
 	if name := transport.Name(ctx); name != "" {
 		req.Who = name
 	}
+	commit := ctx
+	if configures(req.GetKind()) {
+		if err := s.c.configuring.Acquire(ctx, 1); err != nil {
+			return nil, status.FromContextError(err).Err()
+		}
+		defer s.c.configuring.Release(1)
+		commit = context.WithoutCancel(ctx) // It may commit after its caller has gone, so the next must wait to see.
+	}
 	if req.GetKind() == ebbv1.ChangeKind_CHANGE_KIND_ROLLBACK {
 		if err := s.resolveRollback(ctx, req); err != nil {
 			return nil, err
@@ -176,7 +184,7 @@ func (s adminService) Change(ctx context.Context, req *ebbv1.ChangeRequest) (*eb
 	if err := s.asLeader(ctx, func(mono.Time, *term) {}); err != nil {
 		return nil, err
 	}
-	result, err := s.c.propose(ctx, &ebbv1.ControllerCommand{Command: &ebbv1.ControllerCommand_Change{Change: req}})
+	result, err := s.c.propose(commit, &ebbv1.ControllerCommand{Command: &ebbv1.ControllerCommand_Change{Change: req}})
 	if err != nil {
 		return nil, s.redirect(err.Error())
 	}
@@ -189,11 +197,15 @@ func (s adminService) Change(ctx context.Context, req *ebbv1.ChangeRequest) (*eb
 	return resp, s.describe(ctx, resp)
 }
 
+func configures(kind ebbv1.ChangeKind) bool {
+	return kind == ebbv1.ChangeKind_CHANGE_KIND_CONFIG || kind == ebbv1.ChangeKind_CHANGE_KIND_ROLLBACK
+}
+
 // describe fills in what a new configuration changed. If it fails, the caller sends the change
 // again, which is harmless.
 func (s adminService) describe(ctx context.Context, resp *ebbv1.ChangeResponse) error {
 	change := resp.GetChange()
-	if kind := change.GetKind(); kind != ebbv1.ChangeKind_CHANGE_KIND_CONFIG && kind != ebbv1.ChangeKind_CHANGE_KIND_ROLLBACK {
+	if !configures(change.GetKind()) {
 		return nil
 	}
 	var before, after ebbv1.LoggedChange

@@ -63,9 +63,19 @@ func (s controlService) receive(stream ebbv1.Control_AttachServer, r *relay) err
 			continue
 		}
 		s.c.decide(func(now mono.Time, t *term) {
-			if grant := t.Renew(now, m.GetRequest(), s.c.born.Add(now.Sub(s.c.bornAt)).UnixMilli()); grant != nil {
+			if grant := t.Renew(now, m.GetRequest(), s.c.tokenTime(now).UnixMilli()); grant != nil {
 				r.send(&ebbv1.FromController{Grant: grant})
 			}
 		})
 	}
+}
+
+func (s controlService) SigningKey(ctx context.Context, _ *ebbv1.SigningKeyRequest) (*ebbv1.SigningKeyResponse, error) {
+	if err := transport.CheckContext(ctx, transport.Server); err != nil {
+		return nil, err
+	}
+	if err := (adminService{c: s.c}).asLeader(ctx, func(mono.Time, *term) {}); err != nil {
+		return nil, err
+	}
+	return &ebbv1.SigningKeyResponse{Key: s.c.store.snapshot().state.GetKey()}, nil
 }

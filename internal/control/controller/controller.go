@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
@@ -49,9 +50,9 @@ type Controller struct {
 	cancel context.CancelFunc
 	wg     sync.WaitGroup
 
-	// Tokens are stamped with the time since born, so that a clock step cannot expire them.
-	born   time.Time
-	bornAt mono.Time
+	clock tokenClock
+	// configuring is held while a configuration is worked out and committed, since a rollback depends on the one in force.
+	configuring *semaphore.Weighted
 
 	// mu is the decision loop: every renewal, report and change passes through it.
 	// It is taken before switchboard.mu, and never held over I/O.
@@ -64,7 +65,7 @@ func Open(cfg Config) (*Controller, error) {
 	if _, err := config.Parse(cfg.InitialConfig); err != nil {
 		return nil, fmt.Errorf("configuration: %w", err)
 	}
-	c := &Controller{cfg: cfg, born: cfg.WallClock(), bornAt: mono.Now()}
+	c := &Controller{cfg: cfg, clock: tokenClock{born: cfg.WallClock().Round(0), bornAt: mono.Now()}, configuring: semaphore.NewWeighted(1)}
 	c.board = switchboard{
 		directory: directory.New(mono.Now()), relays: map[*relay]struct{}{},
 		standing: &ebbv1.Standing{}, wake: wait.NewSignal(),
@@ -77,7 +78,7 @@ func Open(cfg Config) (*Controller, error) {
 	var ctx context.Context
 	ctx, c.cancel = context.WithCancel(context.Background())
 	c.wg.Go(func() { c.follow(ctx) })
-	c.wg.Go(func() { c.board.run(ctx) })
+	c.wg.Go(func() { c.board.run(ctx, c.node.Voters) })
 	return c, nil
 }
 

@@ -63,7 +63,7 @@ type switchboard struct {
 	news      []byte // encoded GateNews messages, which joined together are one
 }
 
-func (b *switchboard) run(ctx context.Context) {
+func (b *switchboard) run(ctx context.Context, voters func() []string) {
 	tick := time.NewTicker(leader.StandingEvery)
 	defer tick.Stop()
 	for {
@@ -74,18 +74,18 @@ func (b *switchboard) run(ctx context.Context) {
 			b.mu.Unlock()
 			time.Sleep(leader.NewsGap)
 		case <-tick.C:
-			b.tick(mono.Now())
+			b.tick(mono.Now(), voters())
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-func (b *switchboard) tick(now mono.Time) {
+func (b *switchboard) tick(now mono.Time, voters []string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.directory.Advance(now)
-	b.broadcastLocked(&ebbv1.FromController{Standing: b.standing})
+	b.broadcastLocked(&ebbv1.FromController{Standing: b.standing, Controllers: voters})
 	for r := range b.relays {
 		if now.Sub(r.heard) > relayGone {
 			r.drop()

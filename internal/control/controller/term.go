@@ -46,7 +46,7 @@ func (c *Controller) lead(ctx context.Context, epoch uint64) {
 	s := c.store.snapshot()
 	t := &term{controls: s.state.GetControls(), settings: c.settings(s, nil)}
 	t.Leader = leader.New(mono.Now(), leader.Office{
-		Epoch: epoch, First: s.state.GetLeaders() == 1, Settings: t.settings,
+		Epoch: epoch, Settings: t.settings,
 		Saved: s.saved, Key: s.state.GetKey(), Seed: rand.Uint64(),
 	})
 	c.setTerm(t)
@@ -67,7 +67,7 @@ func (c *Controller) lead(ctx context.Context, epoch uint64) {
 	duties.Wait()
 }
 
-// inaugurate records that there has been a leader before it grants anything,
+// inaugurate brings the store up to date before anything is granted,
 // and gives a new cluster its key and its first configuration.
 func (c *Controller) inaugurate(ctx context.Context) error {
 	key := make([]byte, keySize)

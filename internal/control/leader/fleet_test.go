@@ -13,6 +13,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/control/directory"
 	"github.com/lanternfeed/ebb/internal/control/fanout"
 	"github.com/lanternfeed/ebb/internal/control/leader"
+	"github.com/lanternfeed/ebb/internal/control/lease"
 	"github.com/lanternfeed/ebb/internal/control/renew"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -196,7 +197,11 @@ func (f *fleet) run(d time.Duration, check func()) {
 func (f *fleet) elect() {
 	f.epoch++
 	c := &controller{process: f.process()}
-	c.Leader = leader.New(f.clock(&c.process), leader.Office{Epoch: f.epoch, First: f.epoch == 1, Settings: f.settings, Saved: f.saved, Key: []byte("key")})
+	elected := f.clock(&c.process)
+	if f.epoch == 1 { // The controllers were up before the fleet.
+		elected = elected.Add(-lease.Max)
+	}
+	c.Leader = leader.New(elected, leader.Office{Epoch: f.epoch, Settings: f.settings, Saved: f.saved, Key: []byte("key")})
 	f.leader = c
 	confirm := func() {
 		if f.leader == c {

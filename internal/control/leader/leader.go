@@ -29,9 +29,7 @@ type Settings struct {
 // Office is what a leader starts from.
 type Office struct {
 	// Epoch is the Raft term.
-	Epoch uint64
-	// First says that there has been no leader before, whose leases might still run.
-	First    bool
+	Epoch    uint64
 	Settings Settings
 	// Saved is the last policy that a predecessor saved, or nil.
 	Saved *ebbv1.PolicyState
@@ -70,7 +68,7 @@ type Leader struct {
 func New(now mono.Time, o Office) *Leader {
 	l := &Leader{
 		epoch: o.Epoch, key: o.Key, settings: o.Settings, drawn: capsByPool(o.Settings.Config),
-		brain: policy.New(o.Settings.Config, o.Saved, now, o.Seed), book: lease.NewBook(now, o.Epoch, o.First, lease.VersionFrom(o.Saved.GetHorizon())),
+		brain: policy.New(o.Settings.Config, o.Saved, now, o.Seed), book: lease.NewBook(now, o.Epoch, lease.VersionFrom(o.Saved.GetHorizon())),
 		save: o.Saved,
 	}
 	l.brain.SetLimit(now, o.Settings.Limit)
@@ -132,7 +130,7 @@ func (l *Leader) Gates(now mono.Time, d *directory.Directory) {
 	}
 	var gates []policy.Gate
 	for r := range d.Records() {
-		if r.GetUsable() {
+		if l.book.Expect(now, r.GetId()); r.GetUsable() {
 			gates = append(gates, policy.Gate{Pool: r.GetPool(), Shard: r.GetShard(), Cores: int(r.GetCores())})
 		}
 	}
@@ -248,10 +246,10 @@ func (l *Leader) Saved(now mono.Time, s *ebbv1.PolicyState) {
 
 // Confirmation says how far a stop has reached.
 func (l *Leader) Confirmation(now mono.Time) *ebbv1.Confirmation {
-	working, known, complete := l.book.Working(now)
+	p := l.book.Progress(now)
 	return &ebbv1.Confirmation{
-		Confirmed: l.settings.Stopped && working == 0 && complete, Stopped: l.settings.Stopped,
-		Gates: uint32(known), Working: uint32(working), AwaitsOldLeases: !complete,
+		Confirmed: l.settings.Stopped && p.Working == 0 && p.Complete, Stopped: l.settings.Stopped,
+		Gates: uint32(p.Gates), Working: uint32(p.Working), Unheard: uint32(p.Unheard), AwaitsOldLeases: !p.Complete,
 	}
 }
 

@@ -2,7 +2,6 @@ package lease
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -15,6 +14,10 @@ const (
 	evenPart = 0.2
 	// claimLife is how long a gate that has stopped claiming keeps its weight.
 	claimLife = time.Second
+	// doubtLife is how long a gate that fell silent with extra work in hand is remembered.
+	doubtLife = 2 * Max
+	// horizonLead is how long before it may raise slices a leader moves the horizon, which takes a save and a quorum round.
+	horizonLead = time.Second
 )
 
 // Claim is what a gate presents when it renews.
@@ -42,13 +45,13 @@ type Claim struct {
 // horizon on, and an outage of the controllers is not followed by a wait for old leases.
 type Book struct {
 	epoch     uint64
-	first     bool
 	settled   mono.Time // when every predecessor's lease has run out
 	confirmed mono.Time
 	accounts  map[uint64]*account
 	caps      map[string]*tally
 
-	lapsed uint64 // one more than the last serial whose slices have lapsed
+	inherited Version // the horizon at the start of the term
+	lapsed    uint64  // one more than the last serial whose slices have lapsed
 	// horizon is known to every successor. recorded will be, once a quorum round
 	// begun after recordedAt shows that none had taken office by then.
 	horizon, recorded Version
@@ -59,6 +62,8 @@ type account struct {
 	claim   Claim
 	claimed mono.Time
 	open    []entry // grants that may be in force, oldest first
+	worked  uint64  // the last serial that let it do extra work
+	idle    bool    // it has said that it runs no extra work, and has been allowed none since
 }
 
 type entry struct {
@@ -76,21 +81,19 @@ type tally struct {
 	gates   float64 // how many may draw on it
 }
 
-// NewBook opens the book of a leader elected at or before now. It allows no
-// increase until its predecessors' leases have run out, unless it is the first.
-// horizon is the last that they recorded, or zero.
-func NewBook(now mono.Time, epoch uint64, first bool, horizon Version) *Book {
-	b := &Book{epoch: epoch, first: first, settled: math.MinInt64, accounts: map[uint64]*account{}, horizon: horizon, recorded: horizon}
-	if !first {
-		b.settled = now.Add(Max)
-	}
-	return b
+// NewBook opens the book of a leader elected at or before now. It allows no increase until earlier
+// leases have run out. Even a group's first leader waits, since the group may have been made anew.
+// horizon is the last that its predecessors recorded, or zero.
+func NewBook(now mono.Time, epoch uint64, horizon Version) *Book {
+	return &Book{epoch: epoch, settled: now.Add(Max), accounts: map[uint64]*account{}, inherited: horizon, horizon: horizon, recorded: horizon}
 }
 
 // Horizon returns the horizon that the group should hold, and whether it has yet to
 // be told. Call Recorded once it does.
 func (b *Book) Horizon() (horizon Version, unrecorded bool) {
-	horizon = Version{b.epoch, b.lapsed}
+	if horizon = b.inherited; b.confirmed.Add(horizonLead) >= b.settled {
+		horizon = Version{b.epoch, b.lapsed}
+	}
 	return horizon, b.recorded != horizon
 }
 
@@ -125,7 +128,7 @@ func (b *Book) Confirm(started mono.Time, caps map[string]float64) {
 		})
 		if b.confirmed.Sub(a.claimed) > claimLife {
 			a.claim.Wants = nil
-			if len(a.open) == 0 {
+			if len(a.open) == 0 && (a.idle || b.confirmed.Sub(a.claimed) > doubtLife) {
 				delete(b.accounts, id)
 				continue
 			}
@@ -148,16 +151,24 @@ func (b *Book) Grant(now mono.Time, serial uint64, c Claim, working bool) (grant
 		b.accounts[c.Gate] = a
 	}
 	b.count(a, -1)
-	if c.Applied.Epoch == b.epoch {
-		a.open = slices.DeleteFunc(a.open, func(e entry) bool { return e.serial < c.Applied.Serial })
+	// A relay repeats a gate's last claim for a while after the gate has left it.
+	if ours := (Version{b.epoch, serial}); a.claim.Applied.precedes(ours) && (c.Applied.Epoch != b.epoch || c.Applied.Before(a.claim.Applied)) {
+		c = a.claim
+	} else {
+		a.claim, a.claimed = c, now
+		a.idle = !c.Running && (c.Applied == Version{} || c.Applied.precedes(ours) && c.Applied.Serial > a.worked)
+		a.open = slices.DeleteFunc(a.open, func(e entry) bool { return c.Applied.precedes(ours) && e.serial < c.Applied.Serial })
 	}
-	a.claim, a.claimed = c, now
+	if working {
+		a.worked = serial
+	}
+	a.idle = a.idle && !working && (a.worked == 0 || c.Applied != Version{})
 
 	// By the confirmation and not by now: a leader deposed before that point cannot
 	// know that its successor has not extended those leases. Nor may it give away
 	// what a successor could still revive of its predecessors' grants.
-	if b.confirmed < b.settled || !b.first && b.horizon.Epoch != b.epoch {
-		granted.ExtendOnly, granted.Horizon = true, b.horizon
+	if b.confirmed < b.settled || b.horizon.Epoch != b.epoch {
+		granted.ExtendOnly, granted.Horizon = true, b.inherited
 	}
 	for name, t := range b.caps {
 		want, draws := c.Wants[name]
@@ -215,14 +226,32 @@ func (b *Book) Counted(name string) float64 {
 	return 0
 }
 
-// Working counts the gates that may still hold a grant to do extra work, or say
-// that they still run some, out of all that are known. The count is complete unless
-// a predecessor's leases, which this book never saw, may still run.
-func (b *Book) Working(now mono.Time) (working, known int, complete bool) {
+// Expect notes a gate that may hold an earlier leader's lease, and may never claim from this one.
+func (b *Book) Expect(now mono.Time, gate uint64) {
+	if b.accounts[gate] == nil && now < b.settled {
+		b.accounts[gate] = &account{claimed: now}
+	}
+}
+
+// Progress is how far the gates are from doing no extra work.
+type Progress struct {
+	Gates int
+	// Working may still hold a grant to do extra work, or say that they still run some.
+	// Unheard hold none, but have not said that their work has ended.
+	Working, Unheard int
+	// Complete is false while earlier leases, which this book never saw, may still run.
+	Complete bool
+}
+
+// Progress counts the gates.
+func (b *Book) Progress(now mono.Time) Progress {
+	p := Progress{Gates: len(b.accounts), Complete: b.confirmed >= b.settled}
 	for _, a := range b.accounts {
 		if slices.ContainsFunc(a.open, func(e entry) bool { return (e.working || a.claim.Running) && e.expires > now }) {
-			working++
+			p.Working++
+		} else if !a.idle {
+			p.Unheard++
 		}
 	}
-	return working, len(b.accounts), b.confirmed >= b.settled
+	return p
 }

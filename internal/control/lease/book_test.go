@@ -48,7 +48,10 @@ func newWorld(seed uint64, gates int) *world {
 }
 
 func (w *world) elect() {
-	b := NewBook(w.now, uint64(len(w.leaders)+1), len(w.leaders) == 0 || w.forgetPredecessor, w.horizon)
+	b := NewBook(w.now, uint64(len(w.leaders)+1), w.horizon)
+	if len(w.leaders) == 0 || w.forgetPredecessor { // It knows of no earlier lease, rightly or not.
+		b.settled, b.horizon, b.recorded = w.now, Version{Epoch: b.epoch}, Version{Epoch: b.epoch}
+	}
 	b.Confirm(w.now, testCaps)
 	w.leaders = append(w.leaders, b)
 }
@@ -200,14 +203,14 @@ func TestSlicesAreBackAtOnceAfterAnOutage(t *testing.T) {
 }
 
 func TestStopIsConfirmedByAcknowledgementOrExpiry(t *testing.T) {
-	b := NewBook(at(0), 2, false, Version{})
+	b := NewBook(at(0), 2, Version{})
 	b.Confirm(at(0), nil)
 	b.Grant(at(0), 1, Claim{Gate: 1}, true)
 	b.Grant(at(0), 1, Claim{Gate: 2}, true)
 	expect := func(now time.Duration, want int, wantComplete bool) {
 		t.Helper()
-		if got, _, complete := b.Working(at(now)); got != want || complete != wantComplete {
-			t.Errorf("at %v: %d working, complete %v; want %d, %v", now, got, complete, want, wantComplete)
+		if got := b.Progress(at(now)); got.Working != want || got.Complete != wantComplete {
+			t.Errorf("at %v: %+v; want %d working, complete %v", now, got, want, wantComplete)
 		}
 	}
 	b.Grant(at(0), 2, Claim{Gate: 1, Applied: Version{2, 1}}, false)
@@ -216,4 +219,63 @@ func TestStopIsConfirmedByAcknowledgementOrExpiry(t *testing.T) {
 	expect(Max-1, 1, false)
 	b.Confirm(at(Max), nil)
 	expect(Max, 0, true)
+}
+
+func TestAClaimThatAnotherRelayRepeatsConfirmsNothing(t *testing.T) {
+	b := NewBook(at(0), 2, Version{})
+	b.Confirm(at(Max), nil)
+	before := Claim{Gate: 1, Applied: Version{2, 1}}
+	b.Grant(at(Max), 1, Claim{Gate: 1}, true)
+	b.Grant(at(Max), 2, before, false)
+	b.Grant(at(Max), 3, Claim{Gate: 1, Applied: Version{2, 2}, Running: true}, false)
+	b.Grant(at(Max), 4, before, false)
+	if got := b.Progress(at(Max)); got.Working != 1 {
+		t.Errorf("while the gate says that it runs extra work: %+v", got)
+	}
+	b.Grant(at(Max), 5, Claim{Gate: 1, Applied: Version{2, 3}}, false)
+	b.Grant(at(Max), 6, before, false)
+	if got := b.Progress(at(Max)); got != (Progress{Gates: 1, Complete: true}) {
+		t.Errorf("once it has ended: %+v", got)
+	}
+}
+
+func TestOnlyAGateThatSaysSoCountsAsStopped(t *testing.T) {
+	b := NewBook(at(0), 2, Version{})
+	b.Confirm(at(0), nil)
+	b.Expect(at(0), 1)
+	b.Grant(at(0), 1, Claim{Gate: 2}, true)
+	// A gate of the group that this one replaces, in the same term.
+	b.Grant(at(0), 2, Claim{Gate: 3, Applied: Version{2, 5000}}, false)
+	if got := b.Progress(at(0)); got.Complete {
+		t.Errorf("while earlier leases may run: %+v", got)
+	}
+	b.Confirm(at(Max), nil)
+	if got := b.Progress(at(Max)); got != (Progress{Gates: 3, Unheard: 3, Complete: true}) {
+		t.Errorf("once every lease has ended: %+v", got)
+	}
+	b.Grant(at(Max), 3, Claim{Gate: 3, Applied: Version{2, 2}}, false)
+	if got := b.Progress(at(Max)); got.Unheard != 2 {
+		t.Errorf("once one has answered: %+v", got)
+	}
+	b.Confirm(at(doubtLife+1), nil)
+	if got := b.Progress(at(doubtLife + 1)); got != (Progress{Complete: true}) {
+		t.Errorf("long after: %+v", got)
+	}
+}
+
+func TestSlicesAreBackAtOnceForGatesThatClaimLate(t *testing.T) {
+	for late := 250 * time.Millisecond; late < Max; late += 250 * time.Millisecond {
+		w := newWorld(1, 4)
+		w.calm(2 * time.Second)
+		gates := w.gates
+		w.now, w.gates = w.now.Add(time.Minute), nil
+		w.elect()
+		w.calm(time.Second)
+		w.elect()
+		w.calm(late)
+		w.gates = gates
+		if w.calm(1); w.inForce() < 0.999*testCap {
+			t.Errorf("only %v in force for gates that came %v after the election", w.inForce(), late)
+		}
+	}
 }

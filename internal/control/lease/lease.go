@@ -27,6 +27,9 @@ func (v Version) Before(w Version) bool {
 	return v.Epoch < w.Epoch || v.Epoch == w.Epoch && v.Serial < w.Serial
 }
 
+// precedes reports whether v is w, or an earlier grant of w's leader.
+func (v Version) precedes(w Version) bool { return v.Epoch == w.Epoch && v.Serial <= w.Serial }
+
 // Life is what a granter whose own lease ends at expires may promise in answer
 // to a request that it received at received. The answer may be sent, or sent
 // again, at any later time.

@@ -12,6 +12,8 @@ const (
 	// Holding starts with firstCredit, earns up to maxCredit, and once that is spent rests for restFor.
 	firstCredit, maxCredit = 2, 4
 	restFor                = 20 * time.Second
+	// Holding also ends once this many records in a row have left alone.
+	maxAlone = 5
 )
 
 // gather decides whether a record waits for others. At a few records a second, a write and its
@@ -22,6 +24,7 @@ const (
 // idle. So holding is tried when calls overlap, and goes on only while they keep coming.
 type gather struct {
 	credit    int
+	alone     int // how many held records in a row have waited for nobody
 	restUntil time.Time
 	sentAt    time.Time // when records last left
 	calledAt  time.Time
@@ -42,10 +45,15 @@ func (g *gather) hold(now, deadline time.Time, others int) time.Duration {
 }
 
 // sent notes that the held records have left.
-func (g *gather) sent(now time.Time) {
+func (g *gather) sent(now time.Time, records int) {
 	idle, span := now.Sub(g.calledAt), now.Sub(g.sentAt)
+	if g.alone++; records > 1 || g.credit == 0 {
+		g.alone = 0
+	}
 	switch g.sentAt = now; {
 	case g.credit == 0:
+	case g.alone >= maxAlone:
+		g.credit = 0
 	case idle <= span/2:
 		g.credit = min(g.credit+1, maxCredit)
 	default:

@@ -139,3 +139,21 @@ func TestFailedRecordsAreResentTogetherUntilTheyAreKept(t *testing.T) {
 		}
 	})
 }
+
+func TestASingleCallerIsNotHeldForLongAfterAnOverlap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := playRelay(t.Context())
+		var callers sync.WaitGroup
+		for range 3 {
+			callers.Go(func() { _ = r.outbox.record(t.Context(), &ebbv1.LedgerEntry{}) })
+		}
+		callers.Wait()
+		for i := range 20 {
+			time.Sleep(1100 * time.Millisecond)
+			called := time.Now()
+			if _ = r.outbox.record(t.Context(), &ebbv1.LedgerEntry{}); i >= maxAlone && time.Since(called) > ledgerTakes {
+				t.Fatalf("call %d took %v", i, time.Since(called))
+			}
+		}
+	})
+}

@@ -101,7 +101,7 @@ func (o *outbox) releaseLocked(now time.Time) parcel {
 	calls := o.held
 	o.held = nil
 	o.release.clear()
-	o.gather.sent(now)
+	o.gather.sent(now, len(calls))
 	for _, c := range calls {
 		c.made, c.again = now, now.Add(answerWithin) // The hold was none of the ledger's doing.
 	}

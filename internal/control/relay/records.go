@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/internal/control/fanout"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	"github.com/lanternfeed/ebb/internal/value/token"
 	"github.com/lanternfeed/ebb/internal/wire/link"
@@ -30,13 +30,13 @@ const (
 	findLeaderWithin = 3 * time.Second
 	// appendWithin is for a leader that is alive and slow. A client takes an answer however late.
 	appendWithin = time.Minute
-	teachEvery   = 250 * time.Millisecond
+	teachEvery   = time.Second
 )
 
 var errQueueFull = fmt.Errorf("%d records already await the ledger", MaxQueued)
 
 func (r *Relay) dialLedger() (*ledgerclient.Client, error) {
-	return ledgerclient.New(ledgerclient.Config{Addrs: r.cfg.Ledgers, Transport: r.cfg.Transport, Key: r.key, RetryFor: findLeaderWithin})
+	return ledgerclient.New(ledgerclient.Config{Addrs: r.cfg.Ledgers, Transport: r.cfg.Transport, Key: r.key, AskKey: r.cfg.AskKey, RetryFor: findLeaderWithin})
 }
 
 type noLedger struct{}
@@ -176,20 +176,15 @@ func (b *batcher) stats() (queued int, shed uint64) {
 	return b.entries, b.shed
 }
 
-// teachKey gives the ledger the signing key with one blank entry, which it refuses,
-// so that it can check outcomes sent over HTTP before any has come through a relay.
+// teachKey gives the ledger the signing key with one blank entry, which it refuses, so that it can check
+// outcomes sent over HTTP before any has come through a relay. It goes on, since the ledger may be made anew.
 func (r *Relay) teachKey(ctx context.Context) {
-	var taught []byte
-	for r.ledger != nil {
-		if key := r.key(); !bytes.Equal(key, taught) {
+	for pause := fanout.TickEvery; r.ledger != nil && wait.Sleep(ctx, pause); {
+		if r.key() != nil {
 			call, cancel := context.WithTimeout(ctx, appendWithin)
-			if _, err := r.ledger.Append(call, []*ebbv1.LedgerEntry{{}}); err == nil {
-				taught = key
-			}
+			_, _ = r.ledger.Append(call, []*ebbv1.LedgerEntry{{}})
 			cancel()
-		}
-		if !wait.Sleep(ctx, teachEvery) {
-			return
+			pause = teachEvery
 		}
 	}
 }

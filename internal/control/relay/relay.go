@@ -32,6 +32,8 @@ type Config struct {
 	Controllers []string
 	// Ledgers may be empty, and records are then never acknowledged.
 	Ledgers []string
+	// AskKey is as in ledgerclient.Config.
+	AskKey func(context.Context) ([]byte, error)
 	// MaxPeers and NoDetection are as in fanout.Config.
 	MaxPeers    int
 	NoDetection bool
@@ -47,7 +49,7 @@ type Relay struct {
 	ledger   *ledgerclient.Client // nil if there is none
 	records  *batcher
 	desk     *desk.Desk
-	uplinks  []*uplink
+	uplinks  uplinks
 	cancel   context.CancelFunc
 	wg       sync.WaitGroup
 
@@ -80,16 +82,17 @@ func Start(cfg Config) (*Relay, error) {
 		}
 		r.records = newBatcher(r.ledger)
 	}
-	for _, addr := range cfg.Controllers {
-		r.uplinks = append(r.uplinks, &uplink{addr: addr})
-	}
 
 	r.desk = desk.New(desk.Config{Transport: cfg.Transport, Brief: r.brief, NoDetection: cfg.NoDetection, OnGate: cfg.OnGate, Logger: cfg.Logger})
 	var ctx context.Context
 	ctx, r.cancel = context.WithCancel(context.Background())
-	for _, u := range r.uplinks {
+	r.uplinks.open = func(addr string) *uplink {
+		ctx, cancel := context.WithCancel(ctx)
+		u := &uplink{addr: addr, close: cancel}
 		r.wg.Go(func() { r.keepAttached(ctx, u) })
+		return u
 	}
+	r.uplinks.add(cfg.Controllers)
 	for range appenders {
 		r.wg.Go(func() { r.records.run(ctx) })
 	}
@@ -202,7 +205,7 @@ func (r *Relay) pump(ctx context.Context) {
 			r.cfg.Logger.Error("cannot encode the news of gates", "error", err)
 		}
 		for _, part := range parts {
-			for _, u := range r.uplinks {
+			for _, u := range r.uplinks.all() {
 				u.send(&ebbv1.FromRelay{News: part})
 			}
 		}

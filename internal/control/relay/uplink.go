@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,7 +25,8 @@ const (
 // uplink is the stream to one controller. The relay keeps one to each, and every
 // controller says whether it leads, so a failover costs no search and no dial.
 type uplink struct {
-	addr string
+	addr  string
+	close context.CancelFunc
 
 	mu    sync.Mutex
 	out   chan *ebbv1.FromRelay // nil while there is no stream
@@ -48,11 +50,47 @@ func (u *uplink) set(out chan *ebbv1.FromRelay, epoch uint64) {
 	u.out, u.epoch = out, epoch
 }
 
+// uplinks follows the controllers' group as its seats are added and moved.
+type uplinks struct {
+	open func(addr string) *uplink
+
+	mu   sync.Mutex
+	list []*uplink
+}
+
+func (s *uplinks) all() []*uplink {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.list)
+}
+
+func (s *uplinks) add(addrs []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, addr := range addrs {
+		if !slices.ContainsFunc(s.list, func(u *uplink) bool { return u.addr == addr }) {
+			s.list = append(s.list, s.open(addr))
+		}
+	}
+}
+
+func (s *uplinks) keepOnly(addrs []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.list = slices.DeleteFunc(s.list, func(u *uplink) bool {
+		gone := !slices.Contains(addrs, u.addr)
+		if gone {
+			u.close()
+		}
+		return gone
+	})
+}
+
 // ask sends a request to the controller that claims the latest epoch, if any.
 func (r *Relay) ask(request *ebbv1.RelayRequest) {
 	var leader *uplink
 	var latest uint64
-	for _, u := range r.uplinks {
+	for _, u := range r.uplinks.all() {
 		u.mu.Lock()
 		if u.epoch > latest {
 			leader, latest = u, u.epoch
@@ -118,6 +156,9 @@ func (r *Relay) attach(ctx context.Context, u *uplink) (heard bool, err error) {
 		if changed {
 			standing = m.GetStanding()
 			u.set(out, standing.GetEpoch())
+		}
+		if r.uplinks.add(m.GetControllers()); len(m.GetControllers()) > 0 && standing.GetEpoch() != 0 {
+			r.uplinks.keepOnly(slices.Concat(r.cfg.Controllers, m.GetControllers()))
 		}
 		r.update(func(now mono.Time) {
 			r.core.Hear(news.GetGates())

@@ -214,3 +214,33 @@ func TestPeersSpreadOverANewListWithinAMinute(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayThatIsNotListedIsLeftWithinAMinute(t *testing.T) {
+	for seed := range uint64(20) {
+		r := NewRoute(1, seed)
+		r.Next(0)
+		r.Connected(0)
+		r.Relist(0, 1+int(seed%3), -1)
+		if r.Step(mono.Time(awayFor)) != Move {
+			t.Fatalf("seed %d: it stayed", seed)
+		}
+	}
+}
+
+func TestAPeerKeepsLookingForALeaseThroughALongOutage(t *testing.T) {
+	r, now := NewRoute(3, 1), mono.Time(time.Hour)
+	for range 30 {
+		r.Next(now)
+		r.Connected(now)
+		came := now
+		for action := r.Step(now); action != Move; action = r.Step(now) {
+			if action == Ask {
+				r.Heard(now, 0)
+			}
+			now = now.Add(50 * time.Millisecond)
+		}
+		if stayed := now.Sub(came); stayed < settled || stayed > 7*time.Second {
+			t.Fatalf("stayed %v on a relay with no lease", stayed)
+		}
+	}
+}

@@ -45,11 +45,12 @@ const (
 	// A relay that answers but leaves the lease this short may be cut off from
 	// the leader. No ordinary failover takes a lease so low.
 	starved = 2200 * time.Millisecond
-	// When the controllers are down no relay is better, so such moves get rarer.
-	firstWander = 2 * time.Second
-	maxWander   = time.Minute
+	// When the controllers are down no relay is better, so a peer stays this long at each, or up to three times that.
+	// It must keep looking, since a relay that is cut off from a new leader looks the same.
+	wanderEvery = 2 * time.Second
 	// A relay that fails every record for this long, or up to twice that, may be cut off
-	// from the ledger. It outlasts an election, and grows like the wandering above.
+	// from the ledger. It outlasts an election, and doubles with each such move.
+	maxRecordWait   = time.Minute
 	firstRecordWait = 5 * time.Second
 
 	// awayFor is the least time before a peer goes back to its first relay,
@@ -71,7 +72,7 @@ const (
 type Route struct {
 	rnd   *rand.Rand
 	order []int // the relays in this peer's order; the first is home
-	at    int
+	at    int   // -1 while the relay in use is not among them
 
 	started, homing bool
 	connected       mono.Time
@@ -91,7 +92,6 @@ type Route struct {
 	strikes int
 	struck  mono.Time
 
-	wanders   backoff.ExponentialBackOff
 	stayUntil mono.Time // zero while leases are healthy
 	leaveAt   mono.Time // when to go home
 	unhealthy bool
@@ -106,7 +106,7 @@ func NewRoute(relays int, seed uint64) *Route {
 	rnd := rand.New(rand.NewPCG(seed, 0x72656c6179))
 	return &Route{
 		rnd: rnd, order: rnd.Perm(relays),
-		redials: doubling(firstBackoff, maxBackoff), wanders: doubling(firstWander, maxWander), recordWaits: doubling(firstRecordWait, maxWander),
+		redials: doubling(firstBackoff, maxBackoff), recordWaits: doubling(firstRecordWait, maxRecordWait),
 	}
 }
 
@@ -119,14 +119,14 @@ func doubling(first, most time.Duration) backoff.ExponentialBackOff {
 // in use, or -1. The peer draws a new home and goes there in its own time, so a new relay gets its share.
 func (r *Route) Relist(now mono.Time, relays, current int) {
 	r.order = r.rnd.Perm(relays)
-	r.at, r.leaveAt = max(0, slices.Index(r.order, current)), now.Add(r.upTo(awayFor))
+	r.at, r.leaveAt = slices.Index(r.order, current), now.Add(r.upTo(awayFor))
 }
 
 // Next is called at the start, and after a dial fails or a connection ends. It
 // returns the relay to dial and how long to wait first.
 func (r *Route) Next(now mono.Time) (relay int, wait time.Duration) {
 	if !r.started {
-		r.started = true
+		r.started, r.at = true, 0
 		r.redials.NextBackOff() // The shortest is for after a connection that worked.
 		return r.order[0], 0
 	}
@@ -169,7 +169,6 @@ func (r *Route) Heard(now mono.Time, left time.Duration) {
 	// A slow answer shortens the lease too, and no other relay would mend that.
 	r.unhealthy = left+r.slow < starved && now.Sub(r.connected) >= settled
 	if left >= starved {
-		r.wanders.Reset()
 		r.stayUntil = 0
 	}
 }
@@ -247,10 +246,10 @@ func (r *Route) Step(now mono.Time) Action {
 		return Move
 	case r.waiting:
 		return Wait
-	case r.unhealthy && len(r.order) > 1 && now >= r.stayUntil:
-		r.stayUntil = now.Add(r.wanders.NextBackOff())
+	case r.unhealthy && r.hasAnother() && now >= r.stayUntil:
+		r.stayUntil = now.Add(wanderEvery + r.upTo(2*wanderEvery))
 		return Move
-	case r.unrecorded && len(r.order) > 1:
+	case r.unrecorded && r.hasAnother():
 		return Move
 	case now < r.nextAsk:
 		return Wait
@@ -268,6 +267,8 @@ func (r *Route) Step(now mono.Time) Action {
 	r.waiting, r.excused, r.asked, r.deadline, r.nextAsk = true, false, now, now.Add(patience), now.Add(interval)
 	return Ask
 }
+
+func (r *Route) hasAnother() bool { return len(r.order) > 1 || r.at < 0 }
 
 // Wake is when Step next has something to do.
 func (r *Route) Wake() mono.Time {

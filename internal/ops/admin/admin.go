@@ -9,6 +9,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
@@ -49,6 +52,15 @@ func (c *Client) Close() error { return c.conn.close() }
 // needs no leader.
 func (c *Client) Locate(ctx context.Context) (*ebbv1.Location, error) {
 	return c.rpc.Locate(ctx, &ebbv1.LocateRequest{})
+}
+
+// SigningKey returns the key of the cluster's tokens, to the role server. A controller too old to say gives nil.
+func (c *Client) SigningKey(ctx context.Context) ([]byte, error) {
+	got, err := ebbv1.NewControlClient(c.conn).SigningKey(ctx, &ebbv1.SigningKeyRequest{})
+	if status.Code(err) == codes.Unimplemented {
+		return nil, nil
+	}
+	return got.GetKey(), err
 }
 
 // Status is the leader's view of the cluster.

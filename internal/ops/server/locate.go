@@ -2,19 +2,26 @@ package server
 
 import (
 	"context"
+	"slices"
 
 	"github.com/lanternfeed/ebb/internal/control/controller"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
+// locate names the nodes in the flags, and those that have joined the groups since.
 func (s *Server) locate() *ebbv1.Location {
-	where := &ebbv1.Location{Controllers: s.cfg.Controllers, Ledgers: s.cfg.Ledgers}
+	where := &ebbv1.Location{Controllers: s.cfg.Controllers}
+	if s.ledgers != nil {
+		where.Ledgers = s.ledgers.Addrs()
+	}
 	if s.controller != nil {
+		where.Controllers = joined(where.Controllers, s.controller.Group().Voters())
 		view, _ := s.controller.Group().Leadership()
 		where.Roles, where.ControllerLeader = append(where.Roles, admin.ControllerGroup), view.Leader
 	}
 	if s.ledger != nil {
+		where.Ledgers = joined(where.Ledgers, s.ledger.Group().Voters())
 		view, _ := s.ledger.Group().Leadership()
 		where.Roles, where.LedgerLeader = append(where.Roles, admin.LedgerGroup), view.Leader
 	}
@@ -22,6 +29,10 @@ func (s *Server) locate() *ebbv1.Location {
 		where.Roles = append(where.Roles, "relay")
 	}
 	return where
+}
+
+func joined(addrs, more []string) []string {
+	return slices.Concat(addrs, slices.DeleteFunc(more, func(addr string) bool { return slices.Contains(addrs, addr) }))
 }
 
 // signpost is the Admin service of a server that is no controller. It answers

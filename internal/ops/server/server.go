@@ -31,6 +31,9 @@ type Server struct {
 	controller *controller.Controller
 	ledger     *ledger.Node
 	relay      *relay.Relay
+	// These reach the two groups, wherever their addresses are known.
+	controllers *admin.Client
+	ledgers     *ledgerclient.Client
 
 	failed  chan error
 	closers []func() error // run last to first
@@ -55,13 +58,16 @@ func Start(cfg Config) (_ *Server, err error) {
 		}
 	}()
 	if cfg.stores() {
-		if err := s.startGroups(); err != nil {
-			return nil, err
-		}
+		err = s.startGroups()
+	} else {
+		err = s.dialGroups()
+	}
+	if err != nil {
+		return nil, err
 	}
 	if cfg.Relay {
 		if s.relay, err = relay.Start(relay.Config{
-			Listen: cfg.RelayListen, Transport: cfg.Transport, Controllers: s.cfg.Controllers, Ledgers: s.cfg.Ledgers,
+			Listen: cfg.RelayListen, Transport: cfg.Transport, Controllers: s.cfg.Controllers, Ledgers: s.cfg.Ledgers, AskKey: s.askKey,
 			MaxPeers: cfg.MaxPeers, NoDetection: cfg.NoDetection, OnGate: cfg.OnGate, Logger: cfg.Logger.With("role", "relay"),
 		}); err != nil {
 			return nil, fmt.Errorf("relay: %w", err)
@@ -92,6 +98,9 @@ func (s *Server) startGroups() error {
 	if err := s.cfg.seat(listener.Addr()); err != nil {
 		return err
 	}
+	if err := s.dialGroups(); err != nil {
+		return err
+	}
 	var nodes []*quorum.Node
 	if s.cfg.Ledger {
 		if s.ledger, err = ledger.Open(ledger.Config{Quorum: s.group(admin.LedgerGroup, s.cfg.Ledgers), WallClock: s.cfg.WallClock}); err != nil {
@@ -119,18 +128,45 @@ func (s *Server) startGroups() error {
 	return nil
 }
 
+func (s *Server) dialGroups() (err error) {
+	if len(s.cfg.Controllers) > 0 {
+		if s.controllers, err = admin.Dial(s.cfg.Transport, s.cfg.Controllers); err != nil {
+			return err
+		}
+		s.closers = append(s.closers, s.controllers.Close)
+	}
+	if len(s.cfg.Ledgers) > 0 {
+		if s.ledgers, err = ledgerclient.New(ledgerclient.Config{Addrs: s.cfg.Ledgers, Transport: s.cfg.Transport, AskKey: s.askKey}); err != nil {
+			return err
+		}
+		s.closers = append(s.closers, s.ledgers.Close)
+	}
+	return nil
+}
+
+// askKeyWithin outlasts an election.
+const askKeyWithin = 2 * time.Second
+
+func (s *Server) askKey(ctx context.Context) ([]byte, error) {
+	if s.controllers == nil {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, askKeyWithin)
+	defer cancel()
+	return s.controllers.SigningKey(ctx)
+}
+
+// Ledger returns this server's client of the ledger, or nil if it knows none.
+func (s *Server) Ledger() *ledgerclient.Client { return s.ledgers }
+
 func (s *Server) openController() error {
 	cfg := controller.Config{
 		Quorum: s.group(admin.ControllerGroup, s.cfg.Controllers), InitialConfig: s.cfg.InitialConfig,
 		WallClock: s.cfg.WallClock, Locate: s.locate,
 	}
 	cfg.Logger = cfg.Quorum.Logger
-	if len(s.cfg.Ledgers) > 0 {
-		estimates, err := ledgerclient.New(ledgerclient.Config{Addrs: s.cfg.Ledgers, Transport: s.cfg.Transport})
-		if err != nil {
-			return err
-		}
-		cfg.Ledger, s.closers = estimates, append(s.closers, estimates.Close)
+	if s.ledgers != nil {
+		cfg.Ledger = s.ledgers
 	}
 	opened, err := controller.Open(cfg)
 	if err != nil {

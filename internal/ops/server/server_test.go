@@ -11,13 +11,16 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/lease"
+	"github.com/lanternfeed/ebb/internal/ops/admin"
 	"github.com/lanternfeed/ebb/internal/ops/server"
+	"github.com/lanternfeed/ebb/internal/quorum"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	"github.com/lanternfeed/ebb/internal/value/token"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -304,5 +307,40 @@ func TestBadConfigStartsNothing(t *testing.T) {
 		if _, err := server.Start(cfg); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want an error with %q", err, want)
 		}
+	}
+}
+
+func TestRelaysFollowAControllerThatTheyWereNotGiven(t *testing.T) {
+	t.Parallel()
+	ctx, addr := within(t), freeAddrs(t, 1)[0]
+	old := start(t, server.Config{Controller: true, Bootstrap: true, InitialConfig: []byte(testConfig)})
+	r := start(t, server.Config{Relay: true, Controllers: []string{old.Addr()}})
+	g := startGate(t, plain, "ranker", r.RelayAddr())
+	await(t, "the gate works", g.working)
+	addrs := []string{old.Addr(), addr}
+	start(t, server.Config{Controller: true, Listen: addr, Controllers: addrs})
+	group := quorum.Admin{Group: admin.ControllerGroup, Addrs: addrs}
+	if err := group.Replace(ctx, "", addr); err != nil {
+		t.Fatal(err)
+	}
+	await(t, "the new node has the only seat", func() bool { return group.Replace(ctx, old.Addr(), "") == nil })
+	must(dial(t, plain, addr).Limit(ctx, by, 0.01))(t)
+	await(t, "the gate hears from the new node", func() bool { return g.working() && g.held().Share <= 0.01 })
+}
+
+func TestRollbacksAtOnceEachGoAStepBack(t *testing.T) {
+	t.Parallel()
+	const steps = 8
+	ctx, s := within(t), pilot(t, plain)
+	op := dial(t, plain, s.Addr())
+	for i := range steps {
+		must(op.Apply(ctx, by, fmt.Appendf(nil, "caps: {c: %d/s}", i)))(t)
+	}
+	var operators errgroup.Group
+	for range steps {
+		operators.Go(func() error { _, err := op.Rollback(ctx, by, 0); return err })
+	}
+	if err, got := operators.Wait(), must(op.Config(ctx, 0))(t); err != nil || string(got.GetConfig()) != testConfig {
+		t.Errorf("ended at %v: %v", got, err)
 	}
 }

@@ -1,0 +1,13 @@
+# A clock that was wrong at the start got outcomes refused for good
+
+**Found by:** A tester, which is a model, at 48a21cb.
+
+**How it showed:** A controller that started 30 days behind, or a ledger node that started 30 days ahead, had every outcome refused as `past_horizon` after NTP had set it.
+
+**Cause:** Both read the wall clock once, and then added monotonic time.
+
+**Fix:** One process cannot tell a wrong step from the step that corrects a wrong start, so each errs to the side that loses nothing. The ledger refuses a token only if both of its clocks call it too old. The controller dates tokens by the wall clock, unless that is over a day behind its first reckoning.
+
+**Test:** `TestAWrongClockExpiresNothingOnceItIsRightOrIfItWasRight` in internal/value/ledger, and `TestTokensFollowAClockThatIsPutRightAndNoStepFarBack` in internal/control/controller.
+
+**Left:** a controller that starts over a day ahead goes on dating tokens ahead, and logs an error. Their outcomes are recorded. Tokens issued while a clock is still a week behind are refused.
