@@ -29,13 +29,23 @@ type job struct {
 	cancel     context.CancelFunc // set, under the gate's lock, when it starts
 	turn       atomic.Pointer[turn]
 	sliceStart atomic.Int64 // a mono.Time
+	returned   atomic.Bool  // its handler has
 }
 
-// turn is a time on a core or off it. over is closed when it ends.
+// turn is a time in one state. over is closed when it ends.
 type turn struct {
-	running bool
-	over    chan struct{}
+	state state
+	over  chan struct{}
 }
+
+type state int
+
+const (
+	running state = iota
+	paused
+	// ended is for good. Goroutines that keep the job's values may outlive it.
+	ended
+)
 
 type jobKey struct{}
 
@@ -44,16 +54,20 @@ func jobOf(ctx context.Context) *job {
 	return j
 }
 
-func (j *job) newTurn(running bool) {
-	if old := j.turn.Swap(&turn{running, make(chan struct{})}); old != nil {
+func (j *job) newTurn(s state) {
+	if old := j.turn.Swap(&turn{s, make(chan struct{})}); old != nil {
 		close(old.over)
 	}
 }
 
-func (j *job) pauseLocked() { j.newTurn(false) }
+// endLocked cancels first, so that a handler which it wakes finds its error.
+func (j *job) endLocked() {
+	j.cancel()
+	j.newTurn(ended)
+}
 
 func (j *job) runLocked() {
-	j.newTurn(true)
+	j.newTurn(running)
 	if j.cancel != nil {
 		return
 	}
@@ -122,9 +136,11 @@ func (d due) Err() error {
 
 func (j *job) finish(answer *pb.LaneReply) {
 	reply, ok := lanewire.EncodeReply(answer)
+	j.returned.Store(true)
 	slice := j.endSlice(mono.Now())
 	j.cancel()
 	j.g.step(func(now mono.Time) {
+		j.newTurn(ended)
 		delete(j.g.jobs, j.key)
 		j.g.sched.Slice(slice)
 		j.g.sched.Done(now, j.key, reply, ok)

@@ -75,6 +75,6 @@ func (e effects) Run(k sched.Key, m *pb.Job) {
 	e.g.jobs[k].runLocked()
 }
 
-func (e effects) Pause(k sched.Key) { e.g.jobs[k].pauseLocked() }
+func (e effects) Pause(k sched.Key) { e.g.jobs[k].newTurn(paused) }
 
-func (e effects) Abort(k sched.Key) { e.g.jobs[k].cancel() }
+func (e effects) Abort(k sched.Key) { e.g.jobs[k].endLocked() }

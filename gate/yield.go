@@ -19,12 +19,18 @@ const (
 
 // Yield is where extra work gives way. Call it about every 50 to 100
 // microseconds of computing, and stop if it returns an error. It blocks for as
-// long as baseline needs the core. In a baseline call it never waits for extra
-// work and returns nil, so the same code can serve both.
+// long as baseline needs the core, and never past the end of the job. In a baseline
+// call it never waits for extra work and returns nil, so the same code can serve both.
+//
+// Its only error is ctx's. So work that was detached with context.WithoutCancel,
+// which baseline may be waiting for too, runs on once its job has ended.
 func Yield(ctx context.Context) error {
 	j := jobOf(ctx)
 	if j == nil {
 		inBaseline.yield()
+		if err := ctx.Err(); err != nil && IsExtra(ctx) { // in a plan
+			return err
+		}
 		return nil
 	}
 	g, now := j.g, mono.Now()
@@ -44,7 +50,7 @@ func Yield(ctx context.Context) error {
 	if away := mono.Now().Sub(now); g.procs == 1 && sched.LongSlice(away) {
 		g.step(func(mono.Time) { g.sched.Slice(away) })
 	}
-	if g.load.InFlight()+int(g.held.Load()) >= g.procs {
+	if g.load.InFlight()+max(int(g.held.Load()), 1) >= g.procs {
 		every := baselinePoll
 		if g.shared.Load() {
 			every = extraPoll
@@ -69,10 +75,13 @@ func Preempted(ctx context.Context) <-chan struct{} {
 		return nil
 	}
 	j.sliceStart.Store(0)
-	if t := j.turn.Load(); t.running {
+	switch t := j.turn.Load(); t.state {
+	case running:
 		return t.over
+	case paused:
+		return closedChannel
 	}
-	return closedChannel
+	return ctx.Done()
 }
 
 var closedChannel = func() chan struct{} {
@@ -81,15 +90,15 @@ var closedChannel = func() chan struct{} {
 	return c
 }()
 
-// awaitCore returns once the job may run, and begins a slice.
+// awaitCore returns once the job may run or has ended, and begins a slice.
 func (j *job) awaitCore(ctx context.Context) error {
-	for t := j.turn.Load(); !t.running && ctx.Err() == nil; t = j.turn.Load() {
+	for t := j.turn.Load(); t.state == paused && ctx.Err() == nil; t = j.turn.Load() {
 		select {
 		case <-t.over:
 		case <-ctx.Done():
 		}
 	}
-	if !j.g.host.Unsliced {
+	if !j.g.host.Unsliced && !j.returned.Load() {
 		j.sliceStart.Store(int64(mono.Now()))
 	}
 	return ctx.Err()

@@ -35,6 +35,8 @@ func wellFormed(j *pb.Job) bool {
 
 func (it *item) left() time.Duration { return max(0, it.cost-it.ran) }
 
+func (it *item) paused() bool { return it.started && !it.running && !it.aborted }
+
 func find(items []*item, k Key) *item {
 	for _, it := range items {
 		if it.key == k {

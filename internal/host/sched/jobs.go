@@ -73,6 +73,9 @@ func (s *Scheduler) Done(now mono.Time, k Key, reply []byte, succeeded bool) {
 // abort ends a job, and reports whether it can be forgotten at once.
 func (s *Scheduler) abort(j *item) bool {
 	if j.started && !j.aborted {
+		if !j.running {
+			s.pauses.gaveUp(s.load.InFlight())
+		}
 		s.fx.Abort(j.key)
 	}
 	j.aborted = true
@@ -83,7 +86,7 @@ func (s *Scheduler) abort(j *item) bool {
 // refuses the jobs that cannot finish, and reports those that baseline is likely to
 // keep waiting for longer than it would take to run them elsewhere.
 func (s *Scheduler) runJobs(now mono.Time, free int) {
-	licensed := s.Share(now) > 0
+	licensed, mayPause := s.Share(now) > 0, s.pauses.allowed(now, s.load.InFlight())
 	for _, j := range s.jobs {
 		if s.pinned(j) {
 			free--
@@ -101,7 +104,7 @@ func (s *Scheduler) runJobs(now mono.Time, free int) {
 		if !hasCore {
 			giveUp = giveUp.Add(-s.backlog())
 		}
-		if !licensed || now >= giveUp || hasCore && !j.started && !s.draw(now, j) {
+		if !licensed || now >= giveUp || !hasCore && j.started && !mayPause || hasCore && !j.started && !s.draw(now, j) {
 			s.refuse(j)
 			return s.abort(j)
 		}
@@ -116,6 +119,10 @@ func (s *Scheduler) runJobs(now mono.Time, free int) {
 		s.setRunning(j, hasCore)
 		return false
 	})
+	s.due(s.pauses.watch(now, slices.ContainsFunc(s.jobs, (*item).paused)))
+	if slices.ContainsFunc(s.jobs, func(j *item) bool { return j.running }) {
+		s.due(now.Add(pulse))
+	}
 }
 
 // backlog is how long the baseline calls already waiting will keep every shared core, if no more come.

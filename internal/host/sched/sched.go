@@ -48,6 +48,8 @@ type Config struct {
 	// Unsliced work cannot be paused once it has started.
 	Unsliced bool
 	Seed     uint64
+	// CPU reads the core-time that the process has used. It is nil where baseline cannot wait for extra work.
+	CPU func() time.Duration
 }
 
 // Scheduler is not safe for concurrent use, but for its Load. After any call,
@@ -71,6 +73,7 @@ type Scheduler struct {
 	garbage garbage
 	starved starvation
 	costs   costs
+	pauses  pauses
 	crowded bool
 	news    news
 
@@ -101,6 +104,7 @@ func New(now mono.Time, cfg Config, fx Effects, m *meter.Gate) *Scheduler {
 	s.load.cores, s.load.shared = int64(cfg.Cores), int64(cfg.Cores-cfg.KeepFree)
 	s.usage.at, s.report.since, s.starved.at = now, now, now
 	s.guard.share, s.garbage.share = 1, 1
+	s.pauses = newPauses(cfg)
 	s.quiet.plan(now, s.rand)
 	return s
 }
@@ -243,6 +247,11 @@ func (s *Scheduler) account(now mono.Time) {
 	if dt <= 0 {
 		return
 	}
+	// Advance is due often while a job runs, so any time long past that is time in which the process stood still.
+	if s.next < now {
+		dt = min(dt, max(0, s.next.Sub(s.usage.at))+mostLate)
+	}
+	calls := s.usage.lastCalls
 	busy, free := s.usage.update(now, &s.load, s.unkept())
 	s.totals.BaselineBusy += busy
 	s.report.busy += busy
@@ -257,6 +266,7 @@ func (s *Scheduler) account(now mono.Time) {
 		}
 	}
 	s.garbage.ran += ran
+	s.pauses.note(busy, ran, s.usage.lastCalls-calls)
 	s.news.settle(dt, s.IdleShare()*float64(s.cfg.Cores))
 	s.budget.settle(s.Share(now), free, ran, s.cfg.Cores)
 }

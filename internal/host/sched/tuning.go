@@ -26,6 +26,17 @@ const (
 	// closedPoll is how often a host that is turning work away looks whether it need not.
 	closedPoll = 10 * time.Millisecond
 
+	// While a job runs, Advance is due within pulse. A busy process may be up to mostLate with it.
+	pulse, mostLate = 100 * time.Millisecond, 100 * time.Millisecond
+
+	// Stalls behind paused jobs may meet one baseline call in callsPerStall, which keeps them beyond p99.
+	callsPerStall, stallsSaved = 200, 4
+	// The kernel counts a running thread's time up to cpuLag late. A pause that ends with its job is judged from leastStall.
+	cpuLag, leastStall, stallCheck = 4 * time.Millisecond, time.Millisecond, 2 * time.Millisecond
+	// Baseline that is idle by itself must be so for stallSpread times as long as usual, going by about idleMemory calls.
+	stallSpread, idleMemory = 6, 200.0
+	idleEvery               = 100 * time.Millisecond
+
 	// Frames that only say how the host is may take newsShare of its idle time, at about newsCost each.
 	newsShare = 0.01
 	newsCost  = 15 * time.Microsecond
