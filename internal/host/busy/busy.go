@@ -24,6 +24,10 @@ type Slot interface {
 
 // Counter holds a Slot for each of one server's calls that is being worked on. It is safe for concurrent use.
 type Counter struct {
+	// OnQuestion, if set before the first call, is told each time that a call comes to be owed an answer.
+	// What it returns is called once, when the answer begins or is given up.
+	OnQuestion func() (settled func())
+
 	take     func() Slot
 	patience time.Duration
 
@@ -57,7 +61,8 @@ type Call struct {
 	slot     Slot      // nil while it is idle
 	until    time.Time // when it gives the slot back
 	timer    *time.Timer
-	owed     bool // the caller has sent something since the last answer
+	owed     bool   // the caller has sent something since the last answer
+	settled  func() // from OnQuestion
 	answered bool
 	rested   bool // it has been idle, so its length says nothing of the server's speed
 }
@@ -133,10 +138,21 @@ func (c *Call) note(change func()) {
 	if !c.open {
 		return
 	}
-	if change(); c.owed {
-		c.holdLocked(c.n.patience)
-	} else {
+	if change(); !c.owed {
+		c.settleLocked()
 		c.holdLocked(Lull)
+		return
+	}
+	c.holdLocked(c.n.patience)
+	if c.settled == nil && c.n.OnQuestion != nil {
+		c.settled = c.n.OnQuestion()
+	}
+}
+
+func (c *Call) settleLocked() {
+	if c.settled != nil {
+		c.settled()
+		c.settled = nil
 	}
 }
 
@@ -145,6 +161,7 @@ func (c *Call) close(then func()) {
 	defer c.mu.Unlock()
 	if c.open {
 		c.open = false
+		c.settleLocked()
 		then()
 		c.n.open.Add(-1)
 	}
@@ -177,6 +194,7 @@ func (c *Call) expire() {
 
 func (c *Call) restLocked() {
 	c.rested = true
+	c.settleLocked()
 	c.releaseLocked()
 }
 

@@ -2,10 +2,11 @@ package proxy
 
 import (
 	"context"
+	"log/slog"
 	"net"
+	"sync/atomic"
 	"time"
 
-	"github.com/lanternfeed/ebb/gate"
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/host/busy"
 	"github.com/lanternfeed/ebb/internal/host/conduit"
@@ -23,8 +24,10 @@ type baseline struct {
 	*conduit.Conduit
 	listener net.Listener
 	calls    *busy.Counter
+	pace     pace
 	crowding crowding
 	waited   wait.Signal // raised for a call that extra work has kept waiting
+	harmed   atomic.Bool // the last such call was judged on good evidence
 }
 
 func (p *Proxy) passBaseline(backend string) (*baseline, error) {
@@ -33,32 +36,33 @@ func (p *Proxy) passBaseline(backend string) (*baseline, error) {
 		return nil, err
 	}
 	b := &baseline{listener: l, waited: wait.NewSignal()}
-	b.calls = busy.NewCounter(func() busy.Slot {
-		extra := int(p.extra.Load())
-		return slot{p.gate.Baseline(), b, extra > 0 && b.calls.Working()+extra > p.cfg.Gate.Slots}
-	}, p.cfg.Timeout)
+	b.calls = busy.NewCounter(func() busy.Slot { return p.gate.Baseline() }, p.cfg.Timeout)
+	b.calls.OnQuestion = func() func() {
+		extra, began := int(p.extra.Load()), time.Now()
+		// A call that would have found no slot anyway is judged by its time alone.
+		over := b.calls.Working() + int(p.hung.Load()) + extra - p.cfg.Gate.Slots
+		return func() { b.answered(time.Since(began), extra > 0, over > 0 && over <= extra) }
+	}
 	b.Conduit = conduit.New(backend, b.calls, p.watcher.suspect)
 	go b.Serve(l)
 	return b, nil
 }
 
-// slot is a baseline call in the backend. Only a whole call, which End ends, counts toward crowding:
-// a stream that goes idle was not waiting for a worker.
-type slot struct {
-	gate.Call
-	of     *baseline
-	waited bool
-}
-
-func (s slot) End() {
-	s.Call.End()
-	if s.of.crowding.ended(time.Now(), s.waited); s.waited {
-		s.of.waited.Raise()
+// answered notes how long a call took, whether extra work was in the backend when it came, and whether that had its slot.
+func (b *baseline) answered(took time.Duration, beside, displaced bool) {
+	cost := b.pace.judge(took, beside)
+	if displaced {
+		cost = callsPerWait
+	}
+	if b.crowding.ended(time.Now(), cost); cost > 0 {
+		b.harmed.Store(cost >= callsPerWait/2)
+		b.waited.Raise()
 	}
 }
 
 // ration tells set whether extra work has kept too much of baseline waiting, until ctx ends.
-func (b *baseline) ration(ctx context.Context, set func(crowded bool)) {
+func (b *baseline) ration(ctx context.Context, log *slog.Logger, set func(crowded bool)) {
+	var warned time.Time
 	for {
 		select {
 		case <-ctx.Done():
@@ -66,6 +70,10 @@ func (b *baseline) ration(ctx context.Context, set func(crowded bool)) {
 		case <-b.waited:
 		}
 		for b.crowding.excessive(time.Now()) {
+			if b.harmed.Swap(false) && time.Since(warned) > time.Minute {
+				warned = time.Now()
+				log.Warn("baseline has been slower beside extra work, which must rest: keep more slots free, and see that the backend's workers share one queue")
+			}
 			if set(true); !wait.Sleep(ctx, shortestRest) {
 				return
 			}

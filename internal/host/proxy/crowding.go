@@ -11,26 +11,40 @@ const (
 	callsPerWait = 200
 	// mostSaved is how many waits a calm time can pay for in advance.
 	mostSaved = 4
+	// firstRest is the most calls that one spell of waits must rest for at first. A backend that
+	// stalls looks like one that extra work blocks, but does not do so again at once.
+	firstRest, restGrowth = 2 * callsPerWait, 4
 	// forgetAfter is how long baseline must stay away for there to be none left to protect.
 	forgetAfter = time.Minute
 )
 
-// crowding rations how often baseline finds the backend's slots taken by extra work. Slots kept free
-// absorb the usual bursts. A larger one must wait, since the backend cannot be interrupted, so all
-// that can be done is to keep that rare. It is safe for concurrent use.
+// crowding rations how often baseline waits for extra work. Slots kept free absorb the usual bursts.
+// A larger one must wait, since the backend cannot be interrupted, so all that can be done is to keep
+// that rare. It is safe for concurrent use.
 type crowding struct {
 	mu     sync.Mutex
-	credit int // in baseline calls
-	last   time.Time
+	credit float64 // in baseline calls
+	// putOff is debt that no rest was asked for. Until calm times have paid it, each such spell lengthens the next rest.
+	putOff, longer float64
+	cutShort       bool // the present rest has been
+	last           time.Time
 }
 
-// ended notes a baseline call, and whether extra work kept it waiting.
-func (c *crowding) ended(now time.Time, waited bool) {
+// ended notes a baseline call, and how many calls must pass to make up for its wait.
+func (c *crowding) ended(now time.Time, cost float64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.credit, c.last = min(c.credit+1, mostSaved*callsPerWait), now
-	if waited {
-		c.credit -= callsPerWait
+	c.credit, c.last = c.credit+1-cost, now
+	switch longest := firstRest + c.longer; {
+	case c.credit < -longest:
+		c.putOff, c.credit, c.cutShort = c.putOff-longest-c.credit, -longest, true
+	case c.credit > mostSaved*callsPerWait:
+		c.putOff, c.credit = max(c.putOff-(c.credit-mostSaved*callsPerWait), 0), mostSaved*callsPerWait
+		if c.putOff == 0 {
+			c.longer = 0
+		}
+	case c.credit >= 0 && c.cutShort:
+		c.longer, c.cutShort = restGrowth*longest-firstRest, false
 	}
 }
 

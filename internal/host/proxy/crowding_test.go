@@ -14,9 +14,11 @@ func TestWaitsStayBeyondP99HoweverBurstyBaselineIs(t *testing.T) {
 		for range calls {
 			admitting := !c.excessive(now)
 			waited := admitting && r.Float64() < chance
-			if c.ended(now, waited); waited {
-				waits++
+			cost := 0.0
+			if waited {
+				waits, cost = waits+1, callsPerWait
 			}
+			c.ended(now, cost)
 			if admitting {
 				open++
 			}
@@ -30,7 +32,35 @@ func TestWaitsStayBeyondP99HoweverBurstyBaselineIs(t *testing.T) {
 func TestCrowdingIsForgottenOnceBaselineHasGone(t *testing.T) {
 	var c crowding
 	now := time.Now()
-	if c.ended(now, true); !c.excessive(now.Add(forgetAfter-1)) || c.excessive(now.Add(forgetAfter)) {
-		t.Errorf("credit is %d", c.credit)
+	if c.ended(now, callsPerWait); !c.excessive(now.Add(forgetAfter-1)) || c.excessive(now.Add(forgetAfter)) {
+		t.Errorf("credit is %v", c.credit)
+	}
+}
+
+// rest has so many calls wait at once, and returns how many must then pass.
+func (c *crowding) rest(waits int) (calls int) {
+	now := time.Now()
+	for range waits {
+		c.ended(now, callsPerWait)
+	}
+	for ; c.excessive(now); calls++ {
+		c.ended(now, 0)
+	}
+	return calls
+}
+
+func TestOneStallRestsBrieflyAndRepeatedOnesPayInFull(t *testing.T) {
+	var c crowding
+	const waits = 150
+	for _, want := range []int{firstRest, 1600, 6400, 25600, waits * (callsPerWait - 1), waits * (callsPerWait - 1)} {
+		if got := c.rest(waits); got != want {
+			t.Errorf("a rest of %d calls, want %d", got, want)
+		}
+	}
+	for range 4 * waits * callsPerWait {
+		c.ended(time.Now(), 0)
+	}
+	if got := c.rest(waits); got != firstRest {
+		t.Errorf("after a long calm, a rest of %d calls", got)
 	}
 }

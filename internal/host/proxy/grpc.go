@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"google.golang.org/grpc"
@@ -33,15 +34,19 @@ func newGRPCBackend(addr, health string) (backend, error) {
 }
 
 func (b *grpcBackend) attach(g *gate.Gate, guard guard) {
-	g.HandleOpaque(func(ctx context.Context, method string, in []byte) (out []byte, err error) {
+	g.HandleOpaque(func(ctx context.Context, method string, in []byte) ([]byte, error) {
 		incoming, _ := metadata.FromIncomingContext(ctx)
 		md := metadata.Join(incoming)
 		md.Set(ebbhttp.ExtraHeader, "1")
 		codec := lanewire.RawCodec(lanewire.CodecOf(incoming))
 		var header, trailer metadata.MD
-		err = guard(metadata.NewOutgoingContext(ctx, md), func(ctx context.Context) error {
+		var out []byte
+		err := guard(metadata.NewOutgoingContext(ctx, md), func(ctx context.Context) error {
 			return b.extra.Invoke(ctx, method, &in, &out, grpc.ForceCodec(codec), grpc.Header(&header), grpc.Trailer(&trailer))
 		})
+		if errors.Is(err, errHung) {
+			return nil, status.Error(codes.DeadlineExceeded, err.Error())
+		}
 		_, _ = grpc.SetHeader(ctx, header), grpc.SetTrailer(ctx, trailer) // They fail only once headers have been sent.
 		return out, err
 	})

@@ -71,6 +71,9 @@ type answer struct {
 func (b *httpBackend) exchange(r *http.Request) (answer, error) {
 	r.URL.Scheme, r.URL.Host, r.RequestURI = "http", b.addr, ""
 	dropHopHeaders(r.Header)
+	if _, set := r.Header["User-Agent"]; !set {
+		r.Header["User-Agent"] = nil // so that the transport adds none
+	}
 	resp, err := b.extra.RoundTrip(r)
 	if err != nil {
 		return answer{}, err

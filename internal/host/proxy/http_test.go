@@ -74,7 +74,7 @@ func TestAProbeGoesByTheStatus(t *testing.T) {
 
 func TestExtraWorkCannotSwitchProtocols(t *testing.T) {
 	b := rawBackend(t, func(r *http.Request, conn net.Conn) {
-		if h := r.Header; h["Upgrade"] != nil || h["Connection"] != nil || h["Hop"] != nil || h["Kept"] == nil || h[ebbhttp.ExtraHeader] == nil {
+		if h := r.Header; h["Upgrade"] != nil || h["Connection"] != nil || h["Hop"] != nil || h["User-Agent"] != nil || h["Kept"] == nil || h[ebbhttp.ExtraHeader] == nil {
 			t.Errorf("the backend got %v", h)
 		}
 		fmt.Fprint(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n")

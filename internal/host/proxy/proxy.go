@@ -53,7 +53,8 @@ type backend interface {
 	close()
 }
 
-// guard runs one call to the backend with a context that outlives the caller's.
+// guard runs one call to the backend with a context that outlives the caller's. After errHung,
+// what the call writes must not be read.
 type guard func(ctx context.Context, call func(ctx context.Context) error) error
 
 // Proxy is a running sidecar.
@@ -64,8 +65,11 @@ type Proxy struct {
 	watcher  *watcher
 	baseline *baseline // nil without Config.Baseline
 
-	extra  atomic.Int64 // calls in the backend
-	warmed int          // calls of the warm-up in progress
+	// The calls of extra work and of warm-ups that are in the backend: those within the timeout, and those past it.
+	extra, hung atomic.Int64
+
+	open  context.Context // until Close
+	close context.CancelFunc
 }
 
 // New opens the gate, on standby until Run.
@@ -81,6 +85,7 @@ func New(cfg Config) (*Proxy, error) {
 		return nil, err
 	}
 	p := &Proxy{cfg: cfg, gate: g, backend: b}
+	p.open, p.close = context.WithCancel(context.Background())
 	p.watcher = newWatcher(g, b.probe, p.warmUp, cfg.Gate.Logger)
 	b.attach(g, p.guard)
 	if cfg.Baseline != "" {
@@ -109,10 +114,10 @@ func newBackend(cfg Config) (b backend, addr string, err error) {
 // notice: Run then finishes the work that fits in it, and returns once baseline has stopped coming.
 func (p *Proxy) Run(ctx context.Context) {
 	if p.baseline != nil {
-		go p.baseline.ration(ctx, func(crowded bool) { p.watcher.setCrowded(crowded, p.cfg.Timeout) })
+		go p.baseline.ration(ctx, p.cfg.Gate.Logger, func(crowded bool) { p.watcher.setCrowded(crowded, p.cfg.Timeout) })
 	}
 	p.watcher.run(ctx)
-	p.Reclaim()
+	p.watcher.leave(p.cfg.Notice)
 	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), p.cfg.Notice)
 	defer cancel()
 	p.gate.Drain(grace)
@@ -125,6 +130,7 @@ func (p *Proxy) Run(ctx context.Context) {
 // Close drops whatever work is left.
 func (p *Proxy) Close() error {
 	defer p.backend.close()
+	p.close()
 	if p.baseline != nil {
 		p.baseline.Close()
 	}
@@ -147,21 +153,5 @@ func (p *Proxy) Ready() bool {
 // Reclaim gives notice that this replica is about to go.
 func (p *Proxy) Reclaim() { p.watcher.setReclaimed(true, p.cfg.Notice) }
 
-// Resume withdraws a notice.
+// Resume withdraws a notice, unless that was the end of Run's context.
 func (p *Proxy) Resume() { p.watcher.setReclaimed(false, 0) }
-
-func (p *Proxy) guard(ctx context.Context, call func(ctx context.Context) error) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), p.cfg.Timeout)
-	defer cancel()
-	p.extra.Add(1)
-	defer p.extra.Add(-1)
-	err := call(ctx)
-	switch {
-	case err == nil:
-	case ctx.Err() != nil:
-		p.watcher.condemn(fmt.Errorf("a call had no answer in %v", p.cfg.Timeout))
-	default:
-		p.watcher.suspect()
-	}
-	return err
-}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/host/busy"
 )
 
 func eventually(t *testing.T, what string, done func() bool) {
@@ -141,6 +142,7 @@ func TestExtraWorkRestsOnceItHasKeptBaselineWaiting(t *testing.T) {
 	}
 	close(answer)
 	eventually(t, "a withdrawal", func() bool { return s.Gate().Stats().Reclaiming })
+	s.extra.Store(0)
 	if !s.Ready() {
 		t.Error("the rest keeps baseline away too")
 	}
@@ -150,4 +152,40 @@ func TestExtraWorkRestsOnceItHasKeptBaselineWaiting(t *testing.T) {
 		}
 	}
 	eventually(t, "the return", func() bool { return !s.Gate().Stats().Reclaiming })
+}
+
+func TestAWaitOnAStreamIsRationed(t *testing.T) {
+	t.Parallel()
+	s := startShared(t, Warmup{}, func(http.ResponseWriter, *http.Request) {})
+	s.extra.Store(4)
+	var streams []*busy.Call
+	for range 5 {
+		stream := s.baseline.calls.Begin()
+		stream.Pause(func() {}) // It has been idle.
+		stream.Asked()
+		streams = append(streams, stream)
+	}
+	for _, stream := range streams {
+		stream.Answered()
+	}
+	eventually(t, "a withdrawal", func() bool { return s.Gate().Stats().Reclaiming })
+	for _, stream := range streams {
+		stream.End()
+	}
+	if s.extra.Store(0); s.room() > 0 {
+		t.Error("a warm-up may run during the rest")
+	}
+}
+
+func TestBaselineThatIsSlowerBesideExtraWorkBringsARest(t *testing.T) {
+	t.Parallel()
+	s := startShared(t, Warmup{}, func(http.ResponseWriter, *http.Request) {})
+	for range mostKnown {
+		s.baseline.pace.judge(time.Nanosecond, false)
+	}
+	s.extra.Store(1)
+	if err := s.get("/"); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "a withdrawal", func() bool { return s.Gate().Stats().Reclaiming })
 }

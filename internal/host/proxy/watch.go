@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -39,10 +38,12 @@ type watcher struct {
 	alive     bool       // the last probe passed
 	healthy   bool
 	reclaimed bool
-	crowded   bool      // extra work has kept too much of baseline waiting
-	announced bool      // the valve has been opened at least once
-	warned    time.Time // of crowding
-	complaint string    // the last failure logged
+	leaving   bool   // the notice is for good
+	crowded   bool   // extra work has kept too much of baseline waiting
+	announced bool   // the valve has been opened at least once
+	complaint string // the last failure logged
+	// spoil is set during a warm-up, and keeps it from counting.
+	spoil context.CancelFunc
 }
 
 func newWatcher(v valve, probe, warm func(context.Context) error, log *slog.Logger) *watcher {
@@ -68,46 +69,71 @@ func (w *watcher) examine(ctx context.Context) {
 	probing, cancel := context.WithTimeout(ctx, probeTimeout)
 	err := w.probe(probing)
 	cancel()
-	w.change(0, func() { w.alive = err == nil })
-	cold := err == nil && !w.isHealthy()
-	if cold {
-		err = w.warm(ctx)
+	if ctx.Err() != nil {
+		return
 	}
-	switch {
-	case ctx.Err() != nil, errors.Is(err, errNoRoom):
-	case err != nil:
-		w.condemn(err)
-	case cold:
-		w.log.Info("the backend is ready")
-		w.change(0, func() { w.healthy, w.complaint = true, "" })
-	}
+	w.change(0, func() {
+		switch w.alive = err == nil; {
+		case err != nil:
+			w.condemnLocked(err)
+		case !w.healthy && w.spoil == nil:
+			var warming context.Context
+			warming, w.spoil = context.WithCancel(ctx)
+			go w.warmUp(warming)
+		}
+	})
+}
+
+// warmUp runs beside the probes, which baseline's readiness goes by.
+func (w *watcher) warmUp(ctx context.Context) {
+	err := w.warm(ctx)
+	w.change(0, func() {
+		switch {
+		case ctx.Err() != nil:
+		case err != nil:
+			w.condemnLocked(err)
+		default:
+			w.log.Info("the backend is ready")
+			w.healthy, w.complaint = true, ""
+		}
+		w.spoil()
+		w.spoil = nil
+	})
 }
 
 // suspect asks for a probe now.
 func (w *watcher) suspect() { w.wake.Raise() }
 
 // condemn withdraws the backend until it has passed a probe and warmed up again.
-func (w *watcher) condemn(cause error) {
-	w.change(0, func() {
-		if cause.Error() != w.complaint {
-			w.log.Warn("the backend is not ready, so it gets no extra work", "error", cause)
-		}
-		w.healthy, w.complaint = false, cause.Error()
-	})
+func (w *watcher) condemn(cause error) { w.change(0, func() { w.condemnLocked(cause) }) }
+
+func (w *watcher) condemnLocked(cause error) {
+	if cause.Error() != w.complaint {
+		w.log.Warn("the backend is not ready, so it gets no extra work", "error", cause)
+	}
+	w.healthy, w.complaint = false, cause.Error()
+	if w.spoil != nil {
+		w.spoil()
+	}
 }
 
 func (w *watcher) setReclaimed(reclaimed bool, notice time.Duration) {
-	w.change(notice, func() { w.reclaimed = reclaimed })
+	w.change(notice, func() {
+		if reclaimed && !w.reclaimed && w.healthy && w.crowded {
+			w.valve.Reclaim(notice) // A rest has closed it already, but with a longer notice.
+		}
+		w.reclaimed = reclaimed || w.leaving
+	})
+}
+
+// leave gives a notice that cannot be withdrawn.
+func (w *watcher) leave(notice time.Duration) {
+	w.change(notice, func() { w.leaving = true })
+	w.setReclaimed(true, notice)
 }
 
 func (w *watcher) setCrowded(crowded bool, notice time.Duration) {
-	w.change(notice, func() {
-		if crowded && !w.crowded && time.Since(w.warned) > time.Minute {
-			w.warned = time.Now()
-			w.log.Warn("baseline's bursts have waited for extra work, which must rest: keep more slots free")
-		}
-		w.crowded = crowded
-	})
+	w.change(notice, func() { w.crowded = crowded })
 }
 
 // change applies update, and turns the valve if that changed what is offered.
@@ -143,8 +169,8 @@ func (w *watcher) serving() bool {
 	return w.alive && w.announced && !w.reclaimed
 }
 
-func (w *watcher) isHealthy() bool {
+func (w *watcher) isCrowded() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.healthy
+	return w.crowded
 }

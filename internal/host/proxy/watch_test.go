@@ -130,3 +130,42 @@ func TestResumeDoesNotOfferADeadBackend(t *testing.T) {
 		s.comeUp()
 	})
 }
+
+func TestProbesGoOnDuringAWarmUpAndAFailedOneSpoilsIt(t *testing.T) {
+	tell(t, func(s *story) {
+		s.comeUp()
+		warmed := make(chan error)
+		s.change(0, func() { s.warm = func(context.Context) error { return <-warmed } })
+		s.condemn(errors.New("hung"))
+		s.after(time.Second, "reclaim 0s")
+		s.setBackend(errDown, nil)
+		if s.after(time.Second); s.serving() {
+			t.Error("a dead backend is fit for baseline")
+		}
+		s.setBackend(nil, nil)
+		warmed <- nil
+		s.after(time.Second)
+		warmed <- nil
+		s.after(0, "resume")
+	})
+}
+
+func TestResumeDoesNotUndoTheLastNotice(t *testing.T) {
+	tell(t, func(s *story) {
+		s.comeUp()
+		s.leave(time.Second)
+		s.setReclaimed(false, 0)
+		if s.after(time.Second, "reclaim 1s"); s.serving() {
+			t.Error("a proxy that is stopping is fit for baseline")
+		}
+	})
+}
+
+func TestANoticeCutsARestShort(t *testing.T) {
+	tell(t, func(s *story) {
+		s.comeUp()
+		s.setCrowded(true, time.Minute)
+		s.setReclaimed(true, time.Second)
+		s.after(0, "reclaim 1m0s", "reclaim 1s")
+	})
+}

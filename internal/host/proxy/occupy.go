@@ -1,0 +1,59 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// errHung is a call that has outlasted the timeout. It may still be running.
+var errHung = errors.New("a call had no answer")
+
+// guard runs a call of extra work, and tells the watcher if it fails.
+func (p *Proxy) guard(ctx context.Context, call func(ctx context.Context) error) error {
+	err := p.occupy(ctx, call)
+	if errors.Is(err, errHung) {
+		p.watcher.condemn(err)
+	} else if err != nil {
+		p.watcher.suspect()
+	}
+	return err
+}
+
+// occupy counts a call that baseline could do without, and gives it a context that outlives the caller's.
+func (p *Proxy) occupy(ctx context.Context, call func(ctx context.Context) error) error {
+	p.extra.Add(1)
+	defer p.extra.Add(-1)
+	ctx, hangUp := context.WithCancel(context.WithoutCancel(ctx))
+	done := make(chan error, 1)
+	go func() {
+		defer hangUp()
+		defer context.AfterFunc(p.open, hangUp)()
+		done <- call(ctx)
+	}()
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(p.cfg.Timeout):
+	}
+	if p.cfg.Baseline == "" && p.cfg.Gate.KeepFree == 0 {
+		hangUp()
+	} else {
+		p.writeOff(done)
+	}
+	return fmt.Errorf("%w in %v", errHung, p.cfg.Timeout)
+}
+
+// writeOff keeps a hung call's slot taken until the backend is done with it. Hanging up would not
+// free its worker, and the next call would take one of baseline's. To the gate, the slot is not spare.
+func (p *Proxy) writeOff(done <-chan error) {
+	slot := p.gate.Baseline()
+	p.cfg.Gate.Logger.Warn("a hung call keeps its slot until the backend answers it or closes its connection", "hung", p.hung.Add(1))
+	go func() {
+		err := <-done
+		p.hung.Add(-1)
+		slot.Discard()
+		p.cfg.Gate.Logger.Info("a hung call has ended", "error", err)
+	}()
+}

@@ -1,0 +1,64 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/gate"
+)
+
+// hanging is a backend whose warm-up calls end only when it answers them. It tells of their contexts.
+type hanging struct {
+	backend
+	calls  chan context.Context
+	answer chan struct{}
+}
+
+func (h hanging) warm(ctx context.Context, _ Warmup) error {
+	h.calls <- ctx
+	<-h.answer
+	return nil
+}
+
+func hangingProxy(t *testing.T, keepFree int) (*Proxy, hanging) {
+	p, err := New(Config{
+		Gate:    gate.Config{Pool: "model", Slots: 4, KeepFree: keepFree, Logger: slog.New(slog.DiscardHandler)},
+		Backend: "http://127.0.0.1:1", Warmup: Warmup{Count: 1}, Timeout: time.Millisecond,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = p.Close() })
+	h := hanging{p.backend, make(chan context.Context, 1), make(chan struct{})}
+	p.backend = h
+	return p, h
+}
+
+func TestAHungCallKeepsItsSlotWhileBaselineSharesTheBackend(t *testing.T) {
+	p, h := hangingProxy(t, 2)
+	for i, call := range []func() error{
+		func() error {
+			return p.guard(t.Context(), func(ctx context.Context) error { return h.warm(ctx, Warmup{}) })
+		},
+		func() error { return p.warmUp(t.Context()) },
+	} {
+		if err := call(); !errors.Is(err, errHung) || (<-h.calls).Err() != nil || p.room() != 1-i {
+			t.Fatalf("hung call %d: %v, with room for %d", i, err, p.room())
+		}
+	}
+	busy := p.gate.Stats().BaselineBusy
+	eventually(t, "the gate to count the slots as taken", func() bool { return p.gate.Stats().BaselineBusy > busy })
+	close(h.answer)
+	eventually(t, "the slots", func() bool { return p.room() == 2 })
+}
+
+func TestAHungCallIsHungUpOnWhereThereIsNoBaseline(t *testing.T) {
+	p, h := hangingProxy(t, 0)
+	defer close(h.answer)
+	if err := p.warmUp(t.Context()); !errors.Is(err, errHung) || (<-h.calls).Err() == nil || p.room() != 4 {
+		t.Errorf("%v, with room for %d", err, p.room())
+	}
+}
