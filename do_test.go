@@ -243,3 +243,14 @@ func TestACallMadeAfterThePlanHasReturnedFailsThePlan(t *testing.T) {
 	}
 	expectFailure(t, res, "still in progress")
 }
+
+func TestDoInsideExtraWorkRunsBaselineAndMeasuresNothing(t *testing.T) {
+	inner := ebbtest.Enhanced(t, "better", nil)
+	got := do(t, ebbtest.Enhanced(t, "better", nil), func(ctx context.Context) (string, error) {
+		res, err := ebb.Do(ctx, inner, ebb.Request{}, answer("inner base"), ebb.Plans[string]{"better": answer("inner more")})
+		return res.Value + ", " + res.Reason.String(), err
+	})
+	if counted := inner.Stats().Requests; got.Value != "inner base, excluded" || len(counted) > 0 {
+		t.Errorf("got %+v, and the inner client counted %+v", got, counted)
+	}
+}

@@ -67,7 +67,7 @@ func (a *attempt) call(share float64, steps []*pb.Step) <-chan *pb.ToClient {
 	a.step(func(now mono.Time) {
 		// A plan that began behind a backlog would add to it, and its calls would outlive it there.
 		if a.ending == choose.Chosen && len(a.answers) == 0 && a.place.Line.Link.(*line).out.Bytes() > mostBacklog {
-			a.missLocked(now)
+			a.endLocked(now, choose.Refused)
 		}
 		if a.ending == choose.Chosen {
 			a.answers = append(a.answers, answer)

@@ -31,6 +31,7 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 	in.Has = func(plan string) bool { return plans.named(plan) != nil }
 	in.Barred = c.script.Barred != nil && c.script.Barred(ctx)
 	d := c.decide(now, &in)
+	place.VetTime(&d, now.Sub(start))
 	if c.script.Decided != nil {
 		c.script.Decided(ctx, d.Cutoff)
 	}
@@ -52,9 +53,8 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 		} else if ending == choose.Enhanced {
 			res.Value = *extra.value
 		}
-		if replied, d = mono.Quick(), extra.decision; d.Plan != nil {
-			res.Plan = d.Plan.Name
-		}
+		replied = mono.Quick()
+		d, ending, res.Plan = extra.account(ending)
 	}
 
 	res.Ending = ending
@@ -77,10 +77,17 @@ func (c *Client) decide(now mono.Time, in *choose.Input) (d choose.Decision) {
 	} else {
 		d = c.chooser.Decide(now, in, rand.Uint64())
 	}
-	if c.script.Stub == nil {
-		place.Vet(&d, c.route.current.Load())
-	}
+	c.vet(&d)
 	return d
+}
+
+// vet withdraws a decision's plan if the client may not send it, or cannot.
+func (c *Client) vet(d *choose.Decision) {
+	if c.Off() {
+		d.Plan, d.Book, d.Reason = nil, nil, choose.Off
+	} else if c.script.Stub == nil {
+		place.Vet(d, c.route.current.Load())
+	}
 }
 
 // issue returns the reply's token, and tells the ledger that it exists.

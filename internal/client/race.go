@@ -9,6 +9,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/stack"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/client/place"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // race is the extra work of one request: its plan, and its second choice if that is refused.
@@ -23,6 +24,8 @@ type race[T any] struct {
 	decision choose.Decision
 	attempt  *attempt // nil if no plan runs after all
 	value    *T       // valid once the attempt has ended as Enhanced
+	// dropped is the first choice, if work on it had begun when it gave way.
+	dropped *choose.Plan
 	// Once over, the decision is final, and nothing of the caller's request is read.
 	over bool
 }
@@ -65,7 +68,10 @@ func (r *race[T]) follow(a *attempt, goOn bool) *attempt {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if a != nil && a == r.attempt && !r.over && a.place.Follow(mono.Now(), r.client.chooser, &r.in, rand.Uint64(), &r.decision) {
-		place.Vet(&r.decision, r.client.route.current.Load())
+		if a.place.Verdict == pb.Verdict_VERDICT_SWITCH {
+			r.dropped = a.place.Plan
+		}
+		r.client.vet(&r.decision)
 		r.pursueLocked()
 	}
 	r.over = r.over || !goOn && a == r.attempt
@@ -100,6 +106,22 @@ func (r *race[T]) await(baselineErr error) (choose.Reason, error) {
 		}
 	}
 	return r.decision.Reason, nil
+}
+
+// account returns the decision that stood, the ending to report, and the plan that was attempted, if any. Work
+// was done for a first choice that was dropped, so unless the second had its turn, the first is what was late.
+func (r *race[T]) account(ending choose.Reason) (_ choose.Decision, _ choose.Reason, plan string) {
+	d := r.decision
+	switch {
+	case r.dropped != nil && (d.Plan == nil || ending == choose.Refused):
+		if d.About = r.dropped.Name; ending != choose.Failed {
+			ending = choose.Late
+		}
+		return d, ending, d.About
+	case d.Plan != nil:
+		return d, ending, d.Plan.Name
+	}
+	return d, ending, ""
 }
 
 // end abandons whatever is still going on.

@@ -140,7 +140,7 @@ func (a *Attempt) Missed() choose.Reason {
 	switch {
 	case a.Verdict == pb.Verdict_VERDICT_NO_HOST:
 		return choose.NoCapacity
-	case a.Verdict == pb.Verdict_VERDICT_BUSY || !a.opened:
+	case a.Verdict == pb.Verdict_VERDICT_BUSY:
 		return choose.Refused
 	}
 	return choose.Late
@@ -165,8 +165,16 @@ func Vet(d *choose.Decision, line *Line) {
 	}
 }
 
+// VetTime withdraws a decision's plan if its cutoff has passed already.
+func VetTime(d *choose.Decision, elapsed time.Duration) {
+	if elapsed >= d.Cutoff && (d.Plan != nil || d.Book != nil) {
+		d.Plan, d.Book, d.Reason = nil, nil, choose.NoCutoff
+	}
+}
+
 // Follow changes a request's decision, if the end of its attempt calls for that, and reports whether it did.
 func (a *Attempt) Follow(now mono.Time, c *choose.Chooser, in *choose.Input, rnd uint64, d *choose.Decision) (changed bool) {
+	cutoff := d.Cutoff
 	switch {
 	case a.Verdict == pb.Verdict_VERDICT_BUSY && d.Book != nil:
 		*d = c.Instead(now, in, rnd, d)
@@ -179,5 +187,6 @@ func (a *Attempt) Follow(now mono.Time, c *choose.Chooser, in *choose.Input, rnd
 	default:
 		return false
 	}
+	d.Cutoff = min(d.Cutoff, cutoff)
 	return true
 }

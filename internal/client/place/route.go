@@ -33,7 +33,8 @@ const (
 	// linger is how long a connection is kept for its attempts once a better one serves.
 	linger = 5 * time.Second
 	// mostClosed is how many dispatchers that send it elsewhere a client stays connected to.
-	// If that many do, the fault is not theirs, and it uses the first.
+	// If that many do, it uses the first. The fault is then seldom theirs, so it tries the
+	// others only while its orders are turned down, and does not stay with one that is closed too.
 	mostClosed = 3
 )
 
@@ -87,6 +88,8 @@ type Route struct {
 	current *Line
 	why     string
 	next    mono.Time
+	// searchUntil is shortly after a closed dispatcher last turned an order down.
+	searchUntil mono.Time
 }
 
 type relay struct {
@@ -150,7 +153,11 @@ func (r *Route) Hear(now mono.Time, l *Line, m *pb.ToClient) {
 	l.clock.Hear(now, mono.Time(m.Clock))
 	l.carry(now, lanewire.Size(m.Replies))
 	l.trip, l.heard, l.awaited, l.pinged = min(time.Duration(m.TripNs), greetWithin), now, 0, 0
-	if !l.greeted || l.closed != m.Closed {
+	spurned := m.Closed != "" && m.Verdict == pb.Verdict_VERDICT_NO_HOST
+	if spurned {
+		r.searchUntil = now.Add(rest)
+	}
+	if !l.greeted || l.closed != m.Closed || spurned {
 		l.greeted, l.closed, r.why = true, m.Closed, cmp.Or(m.Closed, r.why)
 		r.Advance(now)
 	}
@@ -231,7 +238,7 @@ func (r *Route) choose(now mono.Time) (needed []*Line) {
 	var lastResort *Line
 	closed, waiting := 0, false
 	for _, y := range r.relays {
-		if y.line == nil && !waiting && closed < mostClosed && r.passed(now, y.restUntil) {
+		if y.line == nil && !waiting && (closed < mostClosed || now < r.searchUntil) && r.passed(now, y.restUntil) {
 			y.line = &Line{Addr: y.addr, dialed: now}
 			r.lines = append(r.lines, y.line)
 			r.passed(now, now.Add(greetWithin))
@@ -241,7 +248,11 @@ func (r *Route) choose(now mono.Time) (needed []*Line) {
 		if l == nil {
 			continue
 		}
-		needed = append(needed, l)
+		if closed >= mostClosed && l.closed != "" {
+			y.restUntil = now.Add(scale(linger, 1+r.rand.Float64()))
+		} else {
+			needed = append(needed, l)
+		}
 		if l.greeted && l.closed == "" {
 			r.current, y.failed = l, false
 			break

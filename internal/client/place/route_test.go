@@ -33,6 +33,8 @@ type world struct {
 	open   []*Line
 	owed   map[*Line]bool
 	dials  int
+	// spurning has closed relays turn orders down.
+	spurning bool
 }
 
 func newWorld(t *testing.T, seed uint64, relays int) *world {
@@ -71,7 +73,11 @@ func (w *world) wait(d time.Duration) {
 				w.Broken(w.now, l, "refused")
 			case c != frozen && w.owed[l] && slices.Contains(w.open, l):
 				delete(w.owed, l)
-				w.Hear(w.now, l, &pb.ToClient{Clock: int64(w.now), Closed: map[condition]string{closed: "no lease"}[c]})
+				m := &pb.ToClient{Clock: int64(w.now), Closed: map[condition]string{closed: "no lease"}[c]}
+				if c == closed && w.spurning && l == w.current {
+					m.Verdict = pb.Verdict_VERDICT_NO_HOST
+				}
+				w.Hear(w.now, l, m)
 			}
 		}
 		if l, _ := w.Current(); l != nil {
@@ -172,4 +178,21 @@ func TestLargeCallsBuyADispatcherTimeButNotTwoSeconds(t *testing.T) {
 		w.wait(100 * ms)
 	}
 	w.expect(w.ranked[1])
+}
+
+func TestAClientLooksPastThreeClosedRelaysOnlyForOrdersThatTheyTurnDown(t *testing.T) {
+	w := newWorld(t, 1, 6)
+	for _, addr := range w.ranked[:5] {
+		w.relay[addr] = closed
+	}
+	if w.wait(3 * time.Second); w.dials != mostClosed {
+		t.Errorf("%d dials with no order turned down", w.dials)
+	}
+	w.spurning = true
+	w.wait(time.Second)
+	w.expect(w.ranked[5])
+	if w.wait(20 * time.Second); len(w.open) != mostClosed+1 || w.dials != 6 {
+		t.Errorf("%d lines are open, after %d dials", len(w.open), w.dials)
+	}
+	w.expect(w.ranked[5])
 }
