@@ -373,3 +373,12 @@ func TestAShardedStageThatAGateCallsIsNotTakenForOneThatNeverFinishes(t *testing
 	}
 	r.expectEmpty()
 }
+
+func TestAnUntimelyOrderIsNotSaidToLackHosts(t *testing.T) {
+	r := newRig(t)
+	o := r.order(on("model"))
+	o.Cutoff = int64(r.time)
+	if r.send(1, o, through(0)); r.about(1).GetVerdict() != pb.Verdict_VERDICT_DROPPED {
+		t.Errorf("the client was told %v", r.about(1))
+	}
+}

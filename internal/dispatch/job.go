@@ -3,6 +3,9 @@ package dispatch
 import (
 	"slices"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -13,7 +16,7 @@ func (c *Cell) bind(p *part, h *Host) {
 	described := o.Stages[step.Stage]
 	p.dequeue()
 	h.lastJob++
-	j := &job{id: h.lastJob, part: p, host: h, cost: p.cost, size: p.size(), sentAt: c.now}
+	j := &job{id: h.lastJob, part: p, host: h, cost: p.cost, size: p.request.size(), sentAt: c.now}
 	p.copies, h.jobs, h.sentAt = append(p.copies, j), append(h.jobs, j), c.now
 	p.sent++
 	h.add(c.now, j)
@@ -29,15 +32,12 @@ func (c *Cell) bind(p *part, h *Host) {
 		Id: j.id, Pool: h.Pool, Shard: h.Shard, Plan: o.Plan, Stage: described.Name,
 		Priority: o.priority, Units: o.Size * p.Share, CostNs: int64(p.cost), Begun: o.begun,
 		Sent: int64(h.clock.Least(c.now)), FinishBy: int64(h.clock.Least(p.finishBy)), Rank: int64(h.clock.Least(rank)),
-		Call: step.Call, Carries: step.Carries, Sole: len(h.site.hosts) == 1 && st.booking != nil,
-	}
-	if len(step.Carries) > 0 {
-		m.Replies = p.replies
+		Call: p.request.call, Carries: p.request.carries, Replies: p.request.replies, Sole: len(h.site.hosts) == 1 && st.booking != nil,
 	}
 	for _, d := range described.Draws {
 		m.Draws = append(m.Draws, &pb.Draw{Cap: d.Cap, Amount: d.Amount * m.Units})
 	}
-	if len(h.site.hosts) > 1 && p.sent < maxSends && !described.Scarce {
+	if len(h.site.hosts) > 1 && p.maySend() && p.mayCopy() {
 		m.PatienceNs = int64(scale(h.trip, tripPatience) + leastPatience)
 	}
 	c.fx.ToGate(h, &pb.ToGate{Job: m})
@@ -80,7 +80,7 @@ func (c *Cell) placeAgain(p *part, s *site) {
 	if p.queuedAt != nil || slices.ContainsFunc(p.copies, func(j *job) bool { return !j.stuck }) {
 		return
 	}
-	if p.sent < maxSends && len(p.refusers) < maxRefusals && slices.ContainsFunc(s.hosts, func(h *Host) bool { return h.using && !p.tried(h) }) {
+	if p.maySend() && len(p.refusers) < maxRefusals && slices.ContainsFunc(s.hosts, func(h *Host) bool { return h.using && !p.tried(h) }) {
 		s.insert(p)
 	} else if len(p.copies) == 0 {
 		if p.rescueAt == Never {
@@ -98,19 +98,25 @@ func (c *Cell) stepDone(p *part, from *Host, m *pb.FromGate) {
 	if !m.Failed {
 		c.answered(o, int(p.step().Stage), p.Share)
 	}
-	tooLarge := p.size()-len(p.step().Call)+len(m.Reply) > maxJob
+	if size := lanewire.Size(p.replies) + len(m.Reply); size > maxJob {
+		c.failStep(p, status.Errorf(codes.ResourceExhausted, "the answers are %d bytes together, and the limit is %d", size, lanewire.MaxFrame))
+		return
+	}
 	p.replies, p.gates = append(p.replies, m.Reply), append(p.gates, from.ID)
-	switch {
-	case tooLarge:
-		c.drop(o)
-	case m.Failed || len(p.replies) == len(p.Steps):
+	if m.Failed || len(p.replies) == len(p.Steps) {
 		c.release(p)
 		c.answer(p, m.Failed)
-	case c.hold(p, len(m.Reply)) && p.size() <= maxJob:
-		c.startStep(p)
-	default:
-		c.drop(o)
+	} else {
+		c.nextStep(p, len(m.Reply))
 	}
+}
+
+// failStep ends a part with an error for its present step, which is no gate's fault.
+func (c *Cell) failStep(p *part, err error) {
+	reply, _ := lanewire.EncodeReply(lanewire.Failure(err))
+	p.replies, p.gates = append(p.replies, reply), append(p.gates, 0)
+	c.release(p)
+	c.answer(p, true)
 }
 
 // answer sends a part's replies to its client. Small ones of the last stage wait for their

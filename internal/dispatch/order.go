@@ -94,7 +94,10 @@ func (c *Cell) take(client *Client, id uint64, m *pb.Order) {
 		Order: m, client: client, id: id, begun: m.Begun, switchAt: Never, vouchAt: cmp.Or(mono.Time(m.VouchAt), Never),
 		trip: time.Duration(client.trip), cutoff: min(mono.Time(m.Cutoff), c.expires, c.now.Add(maxWindow)),
 	}
-	verdict := pb.Verdict_VERDICT_NO_HOST
+	verdict := pb.Verdict_VERDICT_DROPPED // for one that is untimely, or past a limit
+	if c.closed != "" {
+		verdict = pb.Verdict_VERDICT_NO_HOST
+	}
 	weight, fits := weigh(m)
 	// An overloaded dispatcher reads late, and the order's other frames would wait as long as this one did.
 	timely := o.cutoff.Sub(c.now) > scale(window(int64(c.now)-m.Sent), laterTrips)

@@ -20,7 +20,8 @@ type part struct {
 	held    int // bytes
 
 	// Of the present step:
-	cost time.Duration
+	request request
+	cost    time.Duration
 	// Its answer must be here by finishBy. A plan that has not begun is refused at startBy.
 	finishBy, startBy mono.Time
 	// At rescueAt it goes to its stage's other pool, where no baseline can delay it.
@@ -47,14 +48,16 @@ func (p *part) step() *pb.Step { return p.Steps[len(p.replies)] }
 
 func (p *part) stage() *stage { return &p.order.stages[p.step().Stage] }
 
-// size is about how many bytes the present step's job has.
-func (p *part) size() int {
-	size := len(p.step().Call)
-	for _, reply := range p.replies {
-		size += len(reply)
+// maySend reports whether the present step may go to one more host of its pool, and still be rescued if it is to be.
+func (p *part) maySend() bool {
+	if p.rescueAt != Never {
+		return p.sent+1 < maxSends
 	}
-	return size
+	return p.sent < maxSends
 }
+
+// mayCopy reports whether the present step may be on two hosts at once.
+func (p *part) mayCopy() bool { return !p.order.Stages[p.step().Stage].Scarce }
 
 // spares is 1 if the present step waits only for a second host to try, and otherwise 0.
 func (p *part) spares() int {
@@ -81,10 +84,18 @@ func (c *Cell) takePart(o *order, m *pb.Part) {
 	}
 	p := &part{Part: m, order: o}
 	o.parts, o.taken = append(o.parts, p), o.taken+1
-	if c.hold(p, size) && p.size() <= maxJob {
+	c.nextStep(p, size)
+}
+
+// nextStep goes on with a part, which has grown by so many bytes.
+func (c *Cell) nextStep(p *part, grown int) {
+	var err error
+	if p.request, err = requestOf(p.step(), p.replies); err != nil {
+		c.failStep(p, err)
+	} else if c.hold(p, grown+max(0, len(p.request.call)-len(p.step().Call))) {
 		c.startStep(p)
 	} else {
-		c.drop(o)
+		c.drop(p.order)
 	}
 }
 
@@ -129,7 +140,7 @@ func (c *Cell) startStep(p *part) {
 	case own.hosts == 0 || o.Stages[n].OrIsCheaper || own.intake != pb.Intake_INTAKE_ALL && !o.begun:
 		to, own = st.or, or
 	case or.opportunistic && !own.opportunistic:
-		p.rescueAt = p.finishBy.Add(-scale(p.cost, or.pace) - or.trip - scale(rescueMargin, max(own.busy-calmBusy, 0)))
+		p.rescueAt = p.finishBy.Add(-scale(p.cost, or.pace) - or.trip - scale(rescueMargin, max(own.busy-calmBusy, 0)) - rescueSlack)
 		// A try that could not be over by then is not worth making.
 		if c.now.Add(scale(p.cost, own.pace)+own.trip) > p.rescueAt {
 			to, own, p.rescued, p.rescueAt = st.or, or, true, Never
@@ -151,7 +162,7 @@ func (c *Cell) startStep(p *part) {
 func (c *Cell) attend(p *part) {
 	o := p.order
 	if c.now >= p.rescueAt {
-		if p.rescueAt = Never; p.stage().or.supply(c.now).hosts > 0 {
+		if p.rescueAt = Never; p.stage().or.supply(c.now).hosts > 0 && (len(p.copies) == 0 || p.mayCopy()) {
 			p.dequeue()
 			p.rescued = true
 			p.stage().or.insert(p)

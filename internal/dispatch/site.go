@@ -147,7 +147,7 @@ func (c *Cell) pick(s *site, p *part) (best *Host, again mono.Time) {
 	again = Never
 	var least time.Duration
 	for _, h := range s.hosts {
-		if !h.using || h.intake == pb.Intake_INTAKE_BEGUN && !p.order.begun || h.unseen > 0 && h.unseen+p.size() > maxUnseen || p.tried(h) {
+		if !h.using || h.intake == pb.Intake_INTAKE_BEGUN && !p.order.begun || h.unseen > 0 && h.unseen+p.request.size() > maxUnseen || p.tried(h) {
 			continue
 		}
 		wait, run := h.wait(c.now), scale(p.cost, h.paceAt(c.now))

@@ -31,7 +31,7 @@ const (
 	Verdict_VERDICT_BUSY Verdict = 2
 	// No work was done. A stage has no host.
 	Verdict_VERDICT_NO_HOST Verdict = 3
-	// Work had begun, and cannot be finished.
+	// The plan cannot be finished: it has too little time, or is past a limit. Work may have begun.
 	Verdict_VERDICT_DROPPED Verdict = 4
 	// Work had begun, and the second choice is now the better bet.
 	Verdict_VERDICT_SWITCH Verdict = 5

@@ -1,0 +1,58 @@
+package dispatch
+
+import (
+	"testing"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// sendRescuable sends a step to the reserved hosts that a replica may rescue, within 20 ms.
+func (r *rig) sendRescuable(scarce bool) {
+	stage := on("serving")
+	stage.Or, stage.Scarce = "model", scarce
+	o := r.order(stage)
+	o.Cutoff = int64(r.time.Add(20 * ms))
+	r.send(1, o, through(0))
+}
+
+func TestWorkOnAPricedCapIsRescuedOnlyIfNoHostHasIt(t *testing.T) {
+	r := newRig(t)
+	r.sendRescuable(true)
+	r.wait(20 * ms)
+	r.expectNoJobs(replica1, replica2)
+
+	r = newRig(t)
+	r.sendRescuable(true)
+	r.report(refusal(), reserved1, reserved2)
+	r.report(refusal(), reserved1, reserved2)
+	r.report(answer(""), replica1, replica2)
+}
+
+func TestARescueIsOneOfAStepsThreeHosts(t *testing.T) {
+	r := newRig(t)
+	third := fleet[reserved2-1]
+	third.ID = shardB + 1
+	r.SetGates(r.time, append(fleet[:len(fleet):len(fleet)], third))
+	r.say(third.ID, &pb.FromGate{Gate: third.ID})
+	var pools []string
+	r.onJob = func(h *Host, _ *pb.Job) { pools = append(pools, h.Pool) }
+	r.sendRescuable(false)
+	for stuck := 0; stuck < len(pools); stuck++ {
+		r.report(&pb.FromGate{News: pb.JobNews_JOB_NEWS_STUCK}, reserved1, reserved2, third.ID)
+	}
+	if r.wait(20 * ms); len(pools) != maxSends || pools[maxSends-1] != "model" {
+		t.Errorf("the step went to %v", pools)
+	}
+}
+
+func TestARescueSurvivesALateTimer(t *testing.T) {
+	r := newRig(t)
+	r.sendRescuable(false)
+	for len(r.orders) > 0 {
+		r.time = r.Next().Add(ms)
+		r.Advance(r.time)
+	}
+	if len(r.gates[replica1].jobs)+len(r.gates[replica2].jobs) == 0 {
+		t.Error("no replica got the step")
+	}
+}
