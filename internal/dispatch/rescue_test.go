@@ -37,7 +37,8 @@ func TestARescueIsOneOfAStepsThreeHosts(t *testing.T) {
 	var pools []string
 	r.onJob = func(h *Host, _ *pb.Job) { pools = append(pools, h.Pool) }
 	r.sendRescuable(false)
-	for stuck := 0; stuck < len(pools); stuck++ {
+	for stuck := 0; stuck < len(pools); { // Each report may add one.
+		stuck++
 		r.report(&pb.FromGate{News: pb.JobNews_JOB_NEWS_STUCK}, reserved1, reserved2, third.ID)
 	}
 	if r.wait(20 * ms); len(pools) != maxSends || pools[maxSends-1] != "model" {

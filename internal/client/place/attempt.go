@@ -137,13 +137,14 @@ func (a *Attempt) Doubtful(now mono.Time) bool {
 
 // Missed is how the attempt ended, given that it did not finish.
 func (a *Attempt) Missed() choose.Reason {
-	switch {
-	case a.Verdict == pb.Verdict_VERDICT_NO_HOST:
+	switch a.Verdict {
+	case pb.Verdict_VERDICT_NO_HOST:
 		return choose.NoCapacity
-	case a.Verdict == pb.Verdict_VERDICT_BUSY:
+	case pb.Verdict_VERDICT_BUSY:
 		return choose.Refused
+	default:
+		return choose.Late
 	}
-	return choose.Late
 }
 
 // End withdraws the order, unless the dispatcher has nothing left to do or keep for it.
