@@ -17,6 +17,7 @@ type table byte
 const (
 	tableBlocks     table = 'b' // block number: a sealed, compressed block
 	tableCounted    table = 'c' // the prune time of the backup whose estimators were adopted
+	tableDate       table = 'd' // the date of that backup
 	tableEstimators table = 'e' // the estimators at the last checkpoint
 	tableSummaries  table = 'i' // block number: its summary
 	tableJournal    table = 'j' // entry number: a batch of rows since the last checkpoint

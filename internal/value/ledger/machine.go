@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,8 +25,9 @@ const (
 	commandKey                        // nothing, and a signing key
 	commandPrune                      // the time to prune before, and a cursor; gives a count and a cursor
 	commandUpload                     // an offset, and a piece of saved estimators
-	commandAdoptV1                    // as commandAdopt, but it also prunes; found only in logs that e6f8121 wrote
-	commandAdopt                      // the backup's prune time, and the upload's SHA-256; gives 1 if adopted
+	commandAdoptV1                    // as commandAdoptV2, but it also prunes; found only in logs that e6f8121 wrote
+	commandAdoptV2                    // as commandAdopt, with no date; found only in logs that 48a21cb wrote
+	commandAdopt                      // the backup's prune time, and its date and the upload's SHA-256; gives an adoption
 
 	proposalHead = 9
 )
@@ -127,8 +127,10 @@ func (m *machine) run(db pebble.Reader, batch *pebble.Batch, c command, number u
 	case commandAdoptV1: // Other nodes may have applied it already, so its meaning cannot change.
 		s.meta.PrunedBefore = max(s.meta.PrunedBefore, int64(number))
 		return s.adopt(db, batch, body, 0, 0)
-	case commandAdopt:
+	case commandAdoptV2:
 		return s.adopt(db, batch, body, s.meta.Clock, int64(number))
+	case commandAdopt:
+		return s.adoptIfNewer(db, batch, body[8:], int64(be.Uint64(body)), int64(number))
 	default:
 		return nil, fmt.Errorf("command %d in the log is from a newer Ebb: upgrade this node", c)
 	}
@@ -160,27 +162,4 @@ func (s *store) addKey(batch *pebble.Batch, key []byte) (err error) {
 		err = errors.Join(err, batch.Set(tableKeys.key(uint64(i)), k, nil))
 	}
 	return err
-}
-
-// adopt takes the uploaded estimators, unless their clock is before notBefore or this ledger has
-// learned from live records, which are newer. They have counted what their own ledger pruned.
-func (s *store) adopt(db pebble.Reader, batch *pebble.Batch, sum []byte, notBefore time.Duration, prunedBefore int64) (adopted []byte, err error) {
-	var saved []byte
-	err = tableUpload.each(db, tableUpload.key(), func(_, piece []byte) error {
-		saved = append(saved, piece...)
-		return nil
-	})
-	if err = errors.Join(err, tableUpload.clear(batch)); err != nil {
-		return nil, err
-	}
-	restored := newEstimators()
-	if got := sha256.Sum256(saved); s.meta.Stamp != 0 || !bytes.Equal(got[:], sum) || restored.decode(saved) != nil {
-		return nil, nil
-	}
-	clock := max(restored.unknown.Now(), restored.zero.Now())
-	if clock < notBefore {
-		return nil, nil
-	}
-	s.estimators, s.meta.Clock, s.countedBefore = restored, clock, prunedBefore
-	return []byte{1}, errors.Join(batch.Set(tableCounted.key(), encode(&prunedBefore), nil), s.checkpoint(batch))
 }

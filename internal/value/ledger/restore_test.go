@@ -3,9 +3,12 @@ package ledger
 import (
 	"bytes"
 	"maps"
+	"sync"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
@@ -57,4 +60,54 @@ func TestARestoreRefusesNoneOfALiveLedgersOutcomes(t *testing.T) {
 	live.restore(from.backup())
 	live.send(entries[100:])
 	live.requireEverywhere(s.want)
+}
+
+func TestTheNewerOfTwoLedgersBackupsStandsHoweverTheyAreRestored(t *testing.T) {
+	t.Parallel()
+	lost, next := newCluster(t, 1), newCluster(t, 1)
+	next.send(newSource(2).entries(40, time.Now()))
+	newer := next.backup()
+	for i := range uint64(20) { // The lost ledger ran for longer.
+		lost.send(newSource(3+i).entries(40, time.Now().Add(-time.Hour)))
+	}
+	older := lost.backup()
+	for _, order := range [][][]byte{{older, newer}, {newer, older}, nil, nil, nil} {
+		to := newCluster(t, 1)
+		for _, backup := range order {
+			to.restore(backup)
+		}
+		if order == nil {
+			var both sync.WaitGroup
+			both.Go(func() { to.restore(newer) })
+			both.Go(func() { to.restore(older) })
+			both.Wait()
+		}
+		if !proto.Equal(must(to.client.Estimates(patient(t), false)), must(next.client.Estimates(patient(t), false))) {
+			t.Error("the estimates are not the newer backup's")
+		}
+	}
+}
+
+func TestARestoreSendsItsEstimatesAgainIfAnothersCrossThem(t *testing.T) {
+	t.Parallel()
+	c, ctx := newCluster(t, 1), patient(t)
+	must(c.client.Leader(ctx))
+	s := service{Node: c.hosts[0].node}
+	must(s.propose(ctx, commandUpload.with(0, []byte("another's"))))
+	if _, err := s.restoreEnd(ctx, &ebbv1.ScanEnd{EstimatorsSha256: make([]byte, 32)}); status.Code(err) != codes.Aborted {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestEveryBitOfABackupsEndIsChecked(t *testing.T) {
+	t.Parallel()
+	c, ctx := newCluster(t, 1), patient(t)
+	must(c.client.Prune(ctx, time.Now().Add(-time.Hour), func(uint64) {}))
+	backup := c.backup()
+	for bit := 8 * (len(backup) - 48); bit < 8*len(backup); bit++ {
+		bad := bytes.Clone(backup)
+		if bad[bit/8] ^= 1 << (bit % 8); ledgerclient.CheckBackup(ctx, bytes.NewReader(bad), nil) == nil {
+			t.Errorf("bit %d of %d went unnoticed", bit, 8*len(backup))
+		}
+	}
 }

@@ -166,14 +166,30 @@ func (s service) Restore(ctx context.Context, part *ebbv1.ScanPart) (*ebbv1.Rest
 		_, err := s.propose(ctx, commandUpload.with(p.Estimators.GetOffset(), p.Estimators.GetData()))
 		return &ebbv1.RestoreResponse{}, err
 	case *ebbv1.ScanPart_End:
-		if err := s.checkPruneTime(p.End.GetPrunedBefore()); err != nil {
-			return nil, err
-		}
-		adopted, err := s.propose(ctx, commandAdopt.with(uint64(p.End.GetPrunedBefore()), p.End.GetEstimatorsSha256()))
-		return &ebbv1.RestoreResponse{EstimatesRestored: len(adopted) > 0}, err
+		return s.restoreEnd(ctx, p.End)
 	default:
 		return &ebbv1.RestoreResponse{}, nil
 	}
+}
+
+func (s service) restoreEnd(ctx context.Context, end *ebbv1.ScanEnd) (*ebbv1.RestoreResponse, error) {
+	if err := s.checkPruneTime(end.GetPrunedBefore()); err != nil {
+		return nil, err
+	}
+	// A node that is too old to name the voters would stop at this command.
+	for _, node := range s.disk.peers.DescribeAll(ctx, s.group.Voters(), peerInterval).Nodes {
+		if node.Info != nil && len(node.Info.GetVoters()) == 0 {
+			return nil, status.Errorf(codes.FailedPrecondition, "the records are restored, but the estimates cannot be until %s is upgraded", node.Addr)
+		}
+	}
+	date := be.AppendUint64(nil, uint64(max(end.GetNewest(), end.GetPrunedBefore())))
+	adoption, err := s.propose(ctx, commandAdopt.with(uint64(end.GetPrunedBefore()), append(date, end.GetEstimatorsSha256()...)))
+	if err != nil {
+		return nil, err
+	} else if adoption[0] == adoptionCrossed {
+		return nil, status.Error(codes.Aborted, "another restore is sending its estimates")
+	}
+	return &ebbv1.RestoreResponse{EstimatesRestored: adoption[0] == adoptionDone}, nil
 }
 
 func (s service) restoreRows(ctx context.Context, data []byte) (*ebbv1.RestoreResponse, error) {

@@ -3,10 +3,16 @@ package ledgerclient
 import (
 	"bufio"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
+	"time"
 
+	"github.com/cenkalti/backoff/v5"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
@@ -28,11 +34,28 @@ func (c *Client) Backup(ctx context.Context, q Query, w io.Writer) (info *ebbv1.
 	err = c.parts(ctx, Query{Node: q.Node, Progress: q.Progress}, func(part *ebbv1.ScanPart, _ *block.Block) error {
 		if head := part.GetHead(); head != nil {
 			info = head
+		} else if end := part.GetEnd(); end != nil {
+			end.PrunedBeforeCrc = new(pruneTimeCRC(end))
 		}
 		_, err := protodelim.MarshalTo(w, part)
 		return err
 	})
 	return info, err
+}
+
+func pruneTimeCRC(end *ebbv1.ScanEnd) uint32 {
+	return crc32.Checksum(binary.BigEndian.AppendUint64(nil, uint64(end.GetPrunedBefore())), crc32.MakeTable(crc32.Castagnoli))
+}
+
+// checkEnd covers what no other checksum does. In an older file, only a time that cannot be right is noticed.
+func checkEnd(end *ebbv1.ScanEnd) error {
+	switch {
+	case len(end.ProtoReflect().GetUnknown()) > 0 || end.GetNewest() != 0,
+		end.PrunedBeforeCrc != nil && end.GetPrunedBeforeCrc() != pruneTimeCRC(end),
+		end.PrunedBeforeCrc == nil && end.GetPrunedBefore() > time.Now().Unix():
+		return errors.New("the end of the backup is damaged")
+	}
+	return nil
 }
 
 func readBackup(r io.Reader, progress func(done, total uint64), visit partVisitor) error {
@@ -43,7 +66,11 @@ func readBackup(r io.Reader, progress func(done, total uint64), visit partVisito
 	_, _ = in.Discard(len(backupHeader)) // They were just peeked.
 	err := walk(func() (*ebbv1.ScanPart, error) {
 		part := &ebbv1.ScanPart{}
-		return part, protodelim.UnmarshalOptions{MaxSize: maxAnswer}.UnmarshalFrom(in, part)
+		err := protodelim.UnmarshalOptions{MaxSize: maxAnswer}.UnmarshalFrom(in, part)
+		if end := part.GetEnd(); err == nil && end != nil {
+			err = checkEnd(end)
+		}
+		return part, err
 	}, progress, visit)
 	if _, more := in.Peek(1); err == nil && more == nil {
 		return errors.New("there is more after the end of the backup")
@@ -69,9 +96,18 @@ func (c *Client) Restore(ctx context.Context, r io.Reader, progress func(done, t
 		total.EstimatesRestored = step.GetEstimatesRestored()
 		return err
 	}
+	var estimates []*ebbv1.ScanPart
+	var newest int64
 	return total, readBackup(r, progress, func(part *ebbv1.ScanPart, rows *block.Block) error {
-		if part.GetBlock() == nil {
-			return send(part)
+		switch p := part.Part.(type) {
+		case *ebbv1.ScanPart_Estimators:
+			estimates = append(estimates, part)
+		case *ebbv1.ScanPart_End:
+			p.End.Newest = newest
+			return sendUncrossed(ctx, append(estimates, part), send)
+		}
+		for i := range rows.Rows {
+			newest = max(newest, int64(rows.Rows[i].Issued))
 		}
 		// One at a time: a notice that arrived after its own outcome would be dropped.
 		for from := 0; from < len(rows.Rows); from += restoreRows {
@@ -82,4 +118,19 @@ func (c *Client) Restore(ctx context.Context, r io.Reader, progress func(done, t
 		}
 		return nil
 	})
+}
+
+// sendUncrossed sends the parts in order, and starts again if another restore's came between them.
+func sendUncrossed(ctx context.Context, parts []*ebbv1.ScanPart, send func(*ebbv1.ScanPart) error) error {
+	_, err := backoff.Retry(ctx, func() (none struct{}, _ error) {
+		for _, part := range parts {
+			if err := send(part); status.Code(err) == codes.Aborted {
+				return none, err
+			} else if err != nil {
+				return none, backoff.Permanent(err)
+			}
+		}
+		return none, nil
+	}, backoff.WithMaxElapsedTime(stepTimeout))
+	return err
 }

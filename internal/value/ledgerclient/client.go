@@ -28,6 +28,7 @@ const (
 	retryPause    = 25 * time.Millisecond
 	// rosterEvery is how often a client that is in use asks who is in the group.
 	rosterEvery = 5 * time.Second
+	redialAfter = 3 * time.Second
 	// maxAnswer leaves room for the largest block.
 	maxAnswer = 16 << 20
 )
@@ -54,10 +55,15 @@ type Client struct {
 
 	mu     sync.Mutex
 	addrs  []string
-	voters []string                    // As last heard, and until then all of addrs.
-	asked  time.Time                   // When the voters were last asked for.
-	leader string                      // The best guess.
-	conns  map[string]*grpc.ClientConn // Nil once closed.
+	voters []string              // As last heard, and until then all of addrs.
+	asked  time.Time             // When the voters were last asked for.
+	leader string                // The best guess.
+	conns  map[string]connection // Nil once closed.
+}
+
+type connection struct {
+	*grpc.ClientConn
+	made time.Time
 }
 
 // New returns a client without touching the network.
@@ -68,7 +74,7 @@ func New(cfg Config) (*Client, error) {
 	if err := cfg.Transport.Validate(); err != nil {
 		return nil, err
 	}
-	return &Client{cfg: cfg, addrs: slices.Clone(cfg.Addrs), voters: cfg.Addrs, leader: cfg.Addrs[0], conns: map[string]*grpc.ClientConn{}}, nil
+	return &Client{cfg: cfg, addrs: slices.Clone(cfg.Addrs), voters: cfg.Addrs, leader: cfg.Addrs[0], conns: map[string]connection{}}, nil
 }
 
 // Close ends all calls.
@@ -89,14 +95,30 @@ func (c *Client) node(addr string) (ebbv1.LedgerClient, error) {
 	if c.conns == nil {
 		return nil, errors.New("the ledger client is closed")
 	}
-	if c.conns[addr] == nil {
+	if _, ok := c.conns[addr]; !ok {
 		conn, err := c.cfg.Transport.GRPCClient(addr, transport.Server)
 		if err != nil {
 			return nil, err
 		}
-		c.conns[addr] = conn
+		c.conns[addr] = connection{conn, time.Now()}
 	}
 	return ebbv1.NewLedgerClient(c.conns[addr]), nil
+}
+
+// redial drops the connection to a node that is of no use, unless it is new. Its name may stand for another host by now.
+func (c *Client) redial(addr string, leads func() bool) {
+	c.mu.Lock()
+	conn, ok := c.conns[addr]
+	c.mu.Unlock()
+	if !ok || time.Since(conn.made) < redialAfter || leads() {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.conns[addr] == conn {
+		delete(c.conns, addr)
+		_ = conn.Close() // Its calls are tried again.
+	}
 }
 
 func (c *Client) guess() string {
@@ -230,6 +252,7 @@ func onLeader[In, Out any](ctx context.Context, c *Client, call method[In, Out],
 			cause = named(addr, err)
 		}
 		c.moveOn(addr, err)
+		c.redial(addr, func() bool { return ctx.Err() != nil || !errors.Is(err, errSilent) && c.describe(ctx, node) })
 		if !wait.Sleep(ctx, retryPause) || c.cfg.RetryFor > 0 && time.Since(began) >= c.cfg.RetryFor {
 			return out, fmt.Errorf("no answer from the ledger's leader (%w); last: %w", cmp.Or(ctx.Err(), context.DeadlineExceeded), cause)
 		}

@@ -3,7 +3,10 @@ package ledgerclient_test
 import (
 	"context"
 	"errors"
+	"net"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -29,8 +32,7 @@ func (n *playedNode) Append(_ context.Context, r *ebbv1.AppendRequest) (*ebbv1.A
 	return &ebbv1.AppendResponse{Statuses: make([]ebbv1.EntryStatus, len(r.Entries))}, status.Error(n.code, "no")
 }
 
-// appendThrough sends one entry by a client that is given only the first node.
-func appendThrough(t *testing.T, nodes []playedNode) error {
+func playNodes(t *testing.T, nodes []playedNode) []string {
 	addrs := make([]string, len(nodes))
 	for i := range nodes {
 		server, listener, err := transport.Config{}.GRPCServer("127.0.0.1:0")
@@ -39,10 +41,14 @@ func appendThrough(t *testing.T, nodes []playedNode) error {
 		}
 		addrs[i], nodes[i].voters = listener.Addr().String(), addrs
 		ebbv1.RegisterLedgerServer(server, &nodes[i])
-		defer server.Stop()
+		t.Cleanup(server.Stop)
 		go func() { _ = server.Serve(listener) }()
 	}
-	c, err := ledgerclient.New(ledgerclient.Config{Addrs: addrs[:1]})
+	return addrs
+}
+
+func appendThrough(t *testing.T, cfg ledgerclient.Config) error {
+	c, err := ledgerclient.New(cfg)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -63,8 +69,25 @@ func TestOnlyTheLeaderOrAMajorityRefusesForGood(t *testing.T) {
 		"a full majority":   {[]playedNode{{code: full}, {code: waiting}, {code: full}}, ledgerclient.ErrFull},
 		"a full pilot":      {[]playedNode{{code: full}}, ledgerclient.ErrFull},
 	} {
-		if err := appendThrough(t, c.nodes); !errors.Is(err, c.want) {
+		if err := appendThrough(t, ledgerclient.Config{Addrs: playNodes(t, c.nodes)[:1]}); !errors.Is(err, c.want) {
 			t.Errorf("%s: got %v, want %v", name, err, c.want)
 		}
+	}
+}
+
+func TestANameThatMovesToAnotherHostIsFollowed(t *testing.T) {
+	t.Parallel()
+	old := append(playNodes(t, []playedNode{{code: codes.Unavailable}}), playNodes(t, []playedNode{{leads: true}})...)
+	var dials atomic.Int32
+	moved := transport.Config{Wrap: func(conn net.Conn, _ string) net.Conn {
+		if dials.Add(1) == 1 {
+			return conn
+		}
+		_ = conn.Close()
+		conn, _ = net.Dial("tcp", old[1])
+		return conn
+	}}
+	if err := appendThrough(t, ledgerclient.Config{Addrs: old[:1], Transport: moved, RetryFor: time.Minute}); err != nil {
+		t.Error(err)
 	}
 }
