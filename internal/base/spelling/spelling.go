@@ -1,5 +1,5 @@
 // Package spelling says when two names that people typed are the same name: they may differ in
-// letter case, in the space around them, and in how an accent is encoded.
+// letter case, in the space around them, in whether a space may break, and in how an accent is encoded.
 //
 // That holds for pools, cells, plans, stages, caps, segments and endpoints. It does not for shards,
 // which are keys to data: "aB" and "Ab" may well be two.
@@ -15,7 +15,7 @@ import (
 // Key is equal for all spellings of a name. It allocates nothing for lower-case ASCII.
 func Key(name string) string {
 	if name = strings.TrimSpace(name); !ascii(name) {
-		name = norm.NFC.String(strings.ToUpper(name)) // Some capitals have two small forms.
+		name = norm.NFC.String(strings.ToUpper(strings.ReplaceAll(name, "\u00a0", " "))) // Some capitals have two small forms.
 	}
 	return strings.ToLower(name)
 }

@@ -3,7 +3,7 @@ package spelling
 import "testing"
 
 func TestSpellingsOfOneName(t *testing.T) {
-	names := [][]string{{"minors", "Minors", " MINORS\t"}, {"minor"}, {"café", "CAFÉ", "cafe\u0301", "café\u00a0"}, {"cafe"}, {"οδος", "ΟΔΟΣ"}, {"重い"}}
+	names := [][]string{{"minors", "Minors", " MINORS\t"}, {"minor"}, {"café", "CAFÉ", "cafe\u0301", "café\u00a0"}, {"cafe"}, {"18 ans", "18\u00a0ans"}, {"οδος", "ΟΔΟΣ"}, {"重い"}}
 	for i, own := range names {
 		for j, other := range names {
 			for _, a := range own {

@@ -81,7 +81,7 @@ func (s adminService) Status(ctx context.Context, _ *ebbv1.ClusterStatusRequest)
 		resp = t.Status(now)
 		resp.Leader, resp.Controls = s.c.cfg.Quorum.Addr, t.controls
 		resp.Relays, resp.Clients = s.c.board.count(now)
-		if t.estimated != 0 {
+		if s.c.cfg.Ledger != nil {
 			resp.EstimatesAgeS = new(now.Sub(t.estimated).Seconds())
 		}
 	})

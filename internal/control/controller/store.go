@@ -1,8 +1,8 @@
 package controller
 
 import (
-	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -160,22 +160,28 @@ func (s *snapshot) change(db pebble.Reader, batch *pebble.Batch, req *ebbv1.Chan
 	return proto.Marshal(resp)
 }
 
-// configBefore returns the different configuration that came before current, or nil. A rollback
-// stands where the change that it restored stood, so what was rolled back does not return.
+// configBefore returns the different configuration that came before current, or nil. A rollback stands where
+// the change that it restored stood, and a text that has been rolled back since it was applied does not return.
 func configBefore(db pebble.Reader, current *ebbv1.LoggedChange) (*ebbv1.LoggedChange, error) {
-	for at := current; ; {
-		number := cmp.Or(at.GetRestored(), at.GetReplaced())
-		if number == 0 || number >= at.GetNumber() {
-			return nil, nil
-		}
-		at = &ebbv1.LoggedChange{}
-		if found, err := get(db, numbered(configPrefix, number), at); !found || err != nil {
+	unwanted := map[[sha256.Size]byte]bool{sha256.Sum256(current.GetConfig()): true}
+	candidate := cmp.Or(current.GetRestored(), current.GetReplaced())
+	for later := current; later.GetReplaced() != 0; {
+		at := &ebbv1.LoggedChange{}
+		if found, err := get(db, numbered(configPrefix, later.GetReplaced()), at); !found || err != nil {
 			return nil, err
 		}
-		if !bytes.Equal(at.GetConfig(), current.GetConfig()) {
+		text := sha256.Sum256(at.GetConfig())
+		if later.GetRestored() != 0 {
+			unwanted[text] = true
+		}
+		if later = at; at.GetNumber() != candidate {
+			continue
+		} else if !unwanted[text] {
 			return at, nil
 		}
+		candidate = cmp.Or(at.GetRestored(), at.GetReplaced())
 	}
+	return nil, nil
 }
 
 // history lists up to limit changes numbered below before, newest first.

@@ -54,6 +54,7 @@ func (r *relay) send(m *ebbv1.FromController) {
 // every controller, so news keeps flowing through an election, and a new leader
 // already knows the gates.
 type switchboard struct {
+	self string
 	wake wait.Signal
 
 	mu        sync.Mutex
@@ -85,7 +86,7 @@ func (b *switchboard) tick(now mono.Time, voters []string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.directory.Advance(now)
-	b.broadcastLocked(&ebbv1.FromController{Standing: b.standing, Controllers: voters})
+	b.broadcastLocked(&ebbv1.FromController{Standing: b.standing, Controllers: voters, Self: b.self})
 	for r := range b.relays {
 		if now.Sub(r.heard) > relayGone {
 			r.drop()

@@ -31,7 +31,7 @@ type term struct {
 	*leader.Leader
 	controls  *ebbv1.Controls // as put in force
 	settings  leader.Settings
-	estimated mono.Time // zero is never
+	estimated mono.Time // or else when the term began
 }
 
 // lead serves until ctx ends. Each duty has its own goroutine, so that neither a
@@ -44,7 +44,7 @@ func (c *Controller) lead(ctx context.Context, epoch uint64) {
 		}
 	}
 	s := c.store.snapshot()
-	t := &term{controls: s.state.GetControls(), settings: c.settings(s, nil)}
+	t := &term{controls: s.state.GetControls(), settings: c.settings(s, nil), estimated: mono.Now()}
 	t.Leader = leader.New(mono.Now(), leader.Office{
 		Epoch: epoch, Settings: t.settings,
 		Saved: s.saved, Key: s.state.GetKey(), Seed: rand.Uint64(),

@@ -8,8 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/cells"
+	"github.com/lanternfeed/ebb/internal/wire/peerwire"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -216,5 +219,27 @@ func TestGateIsInTheFormedCellsOfItsRecord(t *testing.T) {
 		if cores := d.View(&Reader{}).GetPools()[0].GetCores(); cores != 2*(cells.Cores+1) {
 			t.Errorf("with the cells %v, the pool has %d cores", formed, cores)
 		}
+	}
+}
+
+func TestAViewOfManyShardsComesInFramesThatFit(t *testing.T) {
+	const shards = 4096
+	d := New(0)
+	for id := range uint64(shards) {
+		r := record(id+1, 1, 1, true)
+		r.Pool, r.Shard, r.Cell = strings.Repeat("p", MaxName), fmt.Sprintf("%0*d", MaxName, id), "c"
+		d.Hear(r)
+	}
+	r, told := Reader{Cell: "c"}, map[string]bool{}
+	for view := d.View(&r); view != nil; view = d.View(&r) {
+		if size := proto.Size(view); size > peerwire.MaxFrame/2 {
+			t.Fatalf("a view of %d bytes", size)
+		}
+		for _, g := range view.GetGroups() {
+			told[g.GetShard()] = true
+		}
+	}
+	if len(told) != shards {
+		t.Errorf("told of %d shards", len(told))
 	}
 }

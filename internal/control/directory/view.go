@@ -3,6 +3,8 @@ package directory
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -56,6 +58,7 @@ type Reader struct {
 	Cell string
 	seen uint64
 	told bool
+	owed []*group // changed, but too many for the last view
 }
 
 // Enter moves the client to a cell, and reports whether it had been told of another.
@@ -84,16 +87,26 @@ func (d *Directory) Urgent(r *Reader, gains bool) bool {
 	})
 }
 
-// View returns what has changed for the client since the last call, or nil.
+// viewBytes leaves most of a frame to the terms.
+const viewBytes = 256 << 10
+
+// View returns what has changed for the client since the last call, or nil. Much news is spread over several calls.
 func (d *Directory) View(r *Reader) *ebbv1.GateView {
-	if r.told && r.seen == d.version {
+	if r.told && r.seen == d.version && len(r.owed) == 0 {
 		return nil
 	}
 	view := &ebbv1.GateView{Complete: !r.told, Cell: r.Cell}
 	for _, g := range d.groupsFor(r) {
-		if s := g.sampled(); s.changed > r.seen {
-			view.Groups = append(view.Groups, s.news)
+		if g.sampled().changed > r.seen {
+			r.owed = append(r.owed, g)
 		}
+	}
+	for size := 0; len(r.owed) > 0 && size < viewBytes; r.owed = r.owed[1:] {
+		news := r.owed[0].sampled().news
+		view.Groups, size = append(view.Groups, news), size+proto.Size(news)
+	}
+	if len(r.owed) == 0 {
+		r.owed = nil
 	}
 	for _, p := range d.pools {
 		if p.changed > r.seen {

@@ -148,6 +148,9 @@ func (r *Relay) attach(ctx context.Context, u *uplink) (heard bool, err error) {
 			return heard, errors.Join(context.Cause(ctx), err)
 		}
 		watchdog.Reset(fanout.ControllerSilence)
+		if m.GetSelf() != u.addr && slices.Contains(m.GetControllers(), u.addr) {
+			return false, fmt.Errorf("the controller that answers there is %s", m.GetSelf())
+		}
 		var news ebbv1.GateNews
 		if err := proto.Unmarshal(m.GetNews(), &news); err != nil {
 			return heard, fmt.Errorf("news: %w", err)

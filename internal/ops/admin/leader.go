@@ -24,6 +24,8 @@ const (
 	firstPatience = 400 * time.Millisecond
 	maxPatience   = 5 * time.Second
 	betweenRounds = 50 * time.Millisecond
+	// redialAfter is longer than any call waits, so that one on a slow link can end.
+	redialAfter = 2 * maxPatience
 )
 
 // leaderConn sends each call to one server after another until the leader
@@ -31,13 +33,15 @@ const (
 type leaderConn struct {
 	transport transport.Config
 
-	mu    sync.Mutex
-	addrs []string // the likeliest leader first
-	conns map[string]*grpc.ClientConn
+	mu     sync.Mutex
+	addrs  []string // the likeliest leader first
+	conns  map[string]*grpc.ClientConn
+	dialed time.Time
+	closed bool
 }
 
 func newLeaderConn(t transport.Config, addrs []string) (*leaderConn, error) {
-	l := &leaderConn{transport: t, conns: map[string]*grpc.ClientConn{}}
+	l := &leaderConn{transport: t, conns: map[string]*grpc.ClientConn{}, dialed: time.Now()}
 	for _, addr := range addrs {
 		if err := l.learn(addr); err != nil {
 			return nil, errors.Join(err, l.close())
@@ -58,6 +62,22 @@ func (l *leaderConn) learn(addr string) error {
 	}
 	l.addrs, l.conns[addr] = append(l.addrs, addr), conn
 	return nil
+}
+
+// redial replaces connections of which none has led to a leader, since their names may stand for other hosts by now.
+func (l *leaderConn) redial() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed || time.Since(l.dialed) < redialAfter {
+		return
+	}
+	l.dialed = time.Now()
+	for addr, old := range l.conns {
+		if conn, err := l.transport.GRPCClient(addr, transport.Server); err == nil {
+			l.conns[addr] = conn
+			_ = old.Close() // Its calls are tried again.
+		}
+	}
 }
 
 // prefer moves a known address to the front.
@@ -107,6 +127,7 @@ func (l *leaderConn) Invoke(ctx context.Context, method string, in, out any, opt
 		if !wait.Sleep(ctx, betweenRounds) {
 			return l.gaveUp(ctx, why)
 		}
+		l.redial()
 	}
 }
 
@@ -166,6 +187,7 @@ func (l *leaderConn) close() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	var errs []error
+	l.closed = true
 	for _, conn := range l.conns {
 		errs = append(errs, conn.Close())
 	}

@@ -100,7 +100,7 @@ func (c *checker) plan(at path, name string, whole *file) Plan {
 		p.Users = c.percent(at, f.Users, 1)
 	}
 	switch {
-	case (len(f.Uses) == 0) == (len(f.Stages) == 0):
+	case (len(f.Uses.costs) == 0) == (len(f.Stages) == 0):
 		c.fail(at, "a plan needs either uses or stages")
 	case len(f.Stages) > MaxStages:
 		c.fail(at.to("stages"), "there are %d, and the limit is %d", len(f.Stages), MaxStages)
@@ -112,11 +112,11 @@ func (c *checker) plan(at path, name string, whole *file) Plan {
 			p.Stages = append(p.Stages, c.stage(at.to("stages", strconv.Itoa(i)), s, p.Stages, whole))
 		}
 	default:
-		pools := names(c, at.to("uses"), f.Uses, MaxStages)
-		slices.SortStableFunc(pools, func(a, b string) int { return cmp.Compare(f.Uses[a].offset, f.Uses[b].offset) })
+		pools := names(c, at.to("uses"), f.Uses.costs, MaxStages)
+		slices.SortStableFunc(pools, func(a, b string) int { return cmp.Compare(f.Uses.place(a), f.Uses.place(b)) })
 		for _, pool := range pools {
 			at := at.to("uses", pool)
-			p.Stages = append(p.Stages, Stage{Name: spelling.Key(pool), Pool: c.poolName(at, pool, whole), Cost: c.duration(at, f.Uses[pool])})
+			p.Stages = append(p.Stages, Stage{Name: spelling.Key(pool), Pool: c.poolName(at, pool, whole), Cost: c.duration(at, f.Uses.costs[pool])})
 		}
 		if len(p.Stages) > 0 {
 			p.Stages[0].Draws = c.draws(at.to("draws"), f.Draws, whole)

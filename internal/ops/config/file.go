@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/fnv"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -42,9 +43,24 @@ type planFile struct {
 	Version text            `yaml:"version"`
 	Mode    text            `yaml:"mode"`
 	Users   text            `yaml:"users"`
-	Uses    map[string]text `yaml:"uses"`
+	Uses    usesFile        `yaml:"uses"`
 	Draws   map[string]text `yaml:"draws"`
 	Stages  []stageFile     `yaml:"stages"`
+}
+
+// usesFile is a map whose order counts.
+type usesFile struct {
+	costs map[string]text
+	order yaml.MapSlice
+}
+
+// UnmarshalYAML implements [yaml.InterfaceUnmarshaler].
+func (u *usesFile) UnmarshalYAML(decode func(any) error) error {
+	return cmp.Or(decode(&u.costs), decode(&u.order))
+}
+
+func (u *usesFile) place(pool string) int {
+	return slices.IndexFunc(u.order, func(item yaml.MapItem) bool { return fmt.Sprint(item.Key) == pool })
 }
 
 type stageFile struct {
@@ -66,10 +82,7 @@ type measureFile struct {
 }
 
 // text is a scalar exactly as written, so that version 1.10 is not version 1.1.
-type text struct {
-	value  string
-	offset int // in the file; orders the keys of a map
-}
+type text struct{ value string }
 
 // UnmarshalYAML implements [yaml.NodeUnmarshaler].
 func (t *text) UnmarshalYAML(node ast.Node) error {
@@ -77,7 +90,7 @@ func (t *text) UnmarshalYAML(node ast.Node) error {
 	case *ast.AnchorNode:
 		return t.UnmarshalYAML(n.Value)
 	case *ast.StringNode, *ast.IntegerNode, *ast.FloatNode, *ast.BoolNode, *ast.InfinityNode, *ast.NanNode:
-		*t = text{n.GetToken().Value, n.GetToken().Position.Offset}
+		*t = text{n.GetToken().Value}
 		return nil
 	}
 	return &Error{Line: node.GetToken().Position.Line, Problem: "want a single plain value"}

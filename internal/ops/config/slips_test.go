@@ -60,3 +60,10 @@ func TestOneDocumentMayHaveItsMarkers(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAliasKeepsTheOrderOfUses(t *testing.T) {
+	cfg, err := Parse([]byte("pools: {a: &r {kind: reserved}, b: *r}\nplans: {x: {uses: {a: &c 2ms}}, y: {uses: &u {b: 1ms, a: *c}}, z: {uses: *u}}"))
+	if err != nil || cfg.Plans[1].Stages[0].Pool != "b" || cfg.Plans[2].Stages[0].Pool != "b" {
+		t.Fatalf("got %+v, %v", cfg, err)
+	}
+}

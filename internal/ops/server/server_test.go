@@ -344,3 +344,26 @@ func TestRollbacksAtOnceEachGoAStepBack(t *testing.T) {
 		t.Errorf("ended at %v: %v", got, err)
 	}
 }
+
+func TestARollbackNeverReturnsToWhatWasRolledBack(t *testing.T) {
+	t.Parallel()
+	ctx, s := within(t), pilot(t, plain)
+	op := dial(t, plain, s.Addr())
+	for _, text := range []string{"# bad", "# fixed", "# bad"} {
+		must(op.Apply(ctx, by, []byte(text)))(t)
+	}
+	for _, want := range []string{"# fixed", testConfig} {
+		must(op.Rollback(ctx, by, 0))(t)
+		if got := must(op.Config(ctx, 0))(t).GetConfig(); string(got) != want {
+			t.Errorf("went back to %q, want %q", got, want)
+		}
+	}
+}
+
+func TestStatusCountsTheSilenceOfALedgerThatNeverAnswered(t *testing.T) {
+	t.Parallel()
+	s := start(t, server.Config{Controller: true, Bootstrap: true, Ledgers: freeAddrs(t, 1)})
+	if got := must(dial(t, plain, s.Addr()).Status(within(t)))(t); got.GetEstimatesAgeS() <= 0 {
+		t.Errorf("status is %v", got)
+	}
+}
