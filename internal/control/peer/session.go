@@ -202,6 +202,7 @@ func (s *session) receive(conn *link.Conn) error {
 		left, urgent := s.role.granted(now, &g)
 		s.route.Heard(now, left)
 		s.route.Relax(g.GetRelax())
+		s.route.NoLedger(g.GetNoLedger())
 		if urgent {
 			s.route.Hurry(now)
 		}

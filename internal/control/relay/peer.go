@@ -177,6 +177,7 @@ func (r *Relay) tell(p *peer, renewal *ebbv1.Renewal) (err error) {
 	if err != nil {
 		return err
 	}
+	grant.NoLedger = !p.gate && r.noLedger.Load()
 	if err = p.conn.SendProto(peerwire.Grant, grant); err != nil {
 		p.conn.Close() // The core now believes that the peer has what this held.
 	}

@@ -182,7 +182,8 @@ func (r *Relay) teachKey(ctx context.Context) {
 	for pause := fanout.TickEvery; r.ledger != nil && wait.Sleep(ctx, pause); {
 		if r.key() != nil {
 			call, cancel := context.WithTimeout(ctx, appendWithin)
-			_, _ = r.ledger.Append(call, []*ebbv1.LedgerEntry{{}})
+			_, err := r.ledger.Append(call, []*ebbv1.LedgerEntry{{}})
+			r.noLedger.Store(err != nil)
 			cancel()
 			pause = teachEvery
 		}

@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
@@ -47,6 +48,7 @@ type Relay struct {
 	cfg      Config
 	listener net.Listener
 	ledger   *ledgerclient.Client // nil if there is none
+	noLedger atomic.Bool          // teachKey failed when it last tried
 	records  *batcher
 	desk     *desk.Desk
 	uplinks  uplinks

@@ -244,3 +244,19 @@ func TestAPeerKeepsLookingForALeaseThroughALongOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeerTurnsBackAtOnceFromAHomeWithNoLedger(t *testing.T) {
+	r := NewRoute(3, 1)
+	r.Next(0)
+	r.Next(0)
+	now, _ := converse(r, 0, 0, 3*awayFor)
+	for _, want := range []Action{Move, Wait} { // At home, and then where nothing better is known.
+		r.Next(now)
+		r.Connected(now)
+		r.Step(now)
+		r.Heard(now, 4*time.Second)
+		if r.NoLedger(true); r.Step(now) != want {
+			t.Errorf("it did not choose %v", want)
+		}
+	}
+}

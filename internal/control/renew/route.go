@@ -75,6 +75,7 @@ type Route struct {
 	at    int   // -1 while the relay in use is not among them
 
 	started, homing bool
+	visiting        bool // It has left a relay that worked, and has yet to hear from its home.
 	connected       mono.Time
 	answered        bool
 	redials         backoff.ExponentialBackOff
@@ -135,7 +136,7 @@ func (r *Route) Next(now mono.Time) (relay int, wait time.Duration) {
 	}
 	r.answered = false
 	r.at = (r.at + 1) % len(r.order)
-	if r.homing {
+	if r.visiting = r.homing; r.homing {
 		r.at, r.homing = 0, false
 	}
 	return r.order[r.at], r.upTo(r.redials.NextBackOff())
@@ -185,6 +186,11 @@ func (r *Route) Recorded(now mono.Time, answered bool) {
 	default:
 		r.unrecorded = now >= r.recordBy
 	}
+}
+
+// NoLedger takes what a grant says of the relay's own calls of the ledger. A peer that has only come home turns back at once.
+func (r *Route) NoLedger(failing bool) {
+	r.unrecorded, r.visiting = r.unrecorded || failing && r.visiting, false
 }
 
 // Beat notes a heartbeat. It answers no renewal, which the relay may not be hearing.

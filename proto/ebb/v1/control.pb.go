@@ -369,7 +369,9 @@ type PeerGrant struct {
 	// Changes are applied once, in order.
 	Sequence uint64 `protobuf:"varint,7,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The relay has many clients, and asks them to renew once a second and not twice.
-	Relax         bool `protobuf:"varint,8,opt,name=relax,proto3" json:"relax,omitempty"`
+	Relax bool `protobuf:"varint,8,opt,name=relax,proto3" json:"relax,omitempty"`
+	// To a client: the relay's last call of the ledger failed.
+	NoLedger      bool `protobuf:"varint,9,opt,name=no_ledger,json=noLedger,proto3" json:"no_ledger,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,6 +458,13 @@ func (x *PeerGrant) GetSequence() uint64 {
 func (x *PeerGrant) GetRelax() bool {
 	if x != nil {
 		return x.Relax
+	}
+	return false
+}
+
+func (x *PeerGrant) GetNoLedger() bool {
+	if x != nil {
+		return x.NoLedger
 	}
 	return false
 }
@@ -1774,7 +1783,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x18\n" +
 	"\arequest\x18\x03 \x01(\x04R\arequest\x12\x17\n" +
-	"\alife_ns\x18\x04 \x01(\x03R\x06lifeNs\"\x83\x02\n" +
+	"\alife_ns\x18\x04 \x01(\x03R\x06lifeNs\"\xa0\x02\n" +
 	"\tPeerGrant\x12(\n" +
 	"\x05offer\x18\x01 \x01(\v2\x12.ebb.v1.LeaseOfferR\x05offer\x12\x14\n" +
 	"\x05terms\x18\x02 \x01(\fR\x05terms\x12\x10\n" +
@@ -1783,7 +1792,8 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\tallowance\x18\x05 \x01(\v2\x15.ebb.v1.GateAllowanceR\tallowance\x12\x17\n" +
 	"\aunix_ms\x18\x06 \x01(\x03R\x06unixMs\x12\x1a\n" +
 	"\bsequence\x18\a \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05relax\x18\b \x01(\bR\x05relax\"\x87\x03\n" +
+	"\x05relax\x18\b \x01(\bR\x05relax\x12\x1b\n" +
+	"\tno_ledger\x18\t \x01(\bR\bnoLedger\"\x87\x03\n" +
 	"\tGateClaim\x12\x12\n" +
 	"\x04gate\x18\x01 \x01(\x06R\x04gate\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x14\n" +
