@@ -7,34 +7,43 @@ groups:
         expr: |
           max by (pool) (avg_over_time(ebb_pool_p99_seconds[2m]))
             > 1.10 * (max by (pool) (avg_over_time(ebb_pool_quiet_p99_seconds[2m])) > 0)
-          and on (pool) max by (pool) (max_over_time(ebb_resource_extra_utilization_ratio[2m])) > 0
+          and on (pool) max by (pool) (max_over_time(ebb_resource_extra_utilization_ratio[2m])) > 0.001
         for: 10m
         labels: {severity: page}
         annotations:
           summary: Baseline p99 on {{ $labels.pool }} has been over 10% above its quiet reference for 10 minutes.
       - alert: EbbExtraWorkAfterStop
-        # The gates' own counters catch one that the controller cannot hear.
+        # The gates' own counters catch one that the controller cannot hear. It takes their last two scrapes.
         expr: |
           max(ebb_stopped) == 1
-          and (sum(rate(ebb_gate_extra_cpu_seconds_total[1m])) > 0 or max(ebb_resource_extra_utilization_ratio) > 0.001)
-        for: 2m
+          and (sum(irate(ebb_gate_extra_cpu_seconds_total[5m]) and ebb_gate_extra_cpu_seconds_total) > 0
+            or max(ebb_resource_extra_utilization_ratio) > 0.001)
+        for: 2m30s
         labels: {severity: page}
         annotations:
           summary: Extra work is still running although it was stopped.
       - alert: EbbCapBroken
-        expr: max by (cap) (ebb_cap_used_per_second) > 1.05 * max by (cap) (ebb_cap_limit_per_second)
+        # Use is a fading mean, which never quite reaches zero.
+        expr: max by (cap) (ebb_cap_used_per_second) > 1.05 * max by (cap) (ebb_cap_limit_per_second) + 0.001
         for: 2m
         labels: {severity: page}
         annotations:
           summary: Gates are drawing more than the cap {{ $labels.cap }} allows.
       - alert: EbbRecordsLost
-        expr: sum(increase(ebb_client_records_dropped_total[5m])) > 0
-        for: 10m
+        # Many at once, or some in each of three spans.
+        expr: |
+          sum(increase(ebb_client_records_dropped_total[5m])) > 100
+          or sum(increase(ebb_client_records_dropped_total[5m])) > 0
+            and sum(increase(ebb_client_records_dropped_total[5m] offset 5m)) > 0
+            and sum(increase(ebb_client_records_dropped_total[5m] offset 10m)) > 0
         labels: {severity: page}
         annotations:
           summary: Clients have been dropping records that the ledger never acknowledged.
       - alert: EbbLedgerFull
-        expr: max(ebb_ledger_full) == 1
+        # One full follower refuses nothing.
+        expr: |
+          max(ebb_ledger_full and on (instance) ebb_member_leader{group="ledger"} == 1) == 1
+          or avg(ebb_ledger_full) >= 0.5
         for: 2m
         labels: {severity: page}
         annotations:
@@ -64,7 +73,7 @@ groups:
         annotations:
           summary: A node of the {{ $labels.group }} group has not voted for 30 minutes.
       - alert: EbbLedgerFilling
-        expr: min(ebb_ledger_disk_left_seconds) < 7 * 86400
+        expr: min(ebb_ledger_disk_left_seconds) < 7 * 86400 or max(ebb_ledger_full) == 1
         for: 1h
         labels: {severity: ticket}
         annotations:

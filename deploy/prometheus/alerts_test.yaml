@@ -154,3 +154,31 @@ tests:
         exp_samples:
           - {labels: '{alertname="EbbPlanFailing",plan="deep"}', value: 1}
           - {labels: '{alertname="EbbClientsWithoutDispatcher"}', value: 1}
+
+  - name: a large loss pages however short, and a closed cap or one full follower does not
+    interval: 1m
+    input_series:
+      - {series: ebb_client_records_dropped_total, values: 0x3 3000+3000x2 9000x10}
+      - {series: 'ebb_cap_limit_per_second{cap="closed"}', values: 0x16}
+      - {series: 'ebb_cap_used_per_second{cap="closed"}', values: 2e-17x16}
+      - {series: 'ebb_ledger_full{instance="a"}', values: 1x16}
+      - {series: 'ebb_ledger_full{instance="b"}', values: 0x16}
+      - {series: 'ebb_ledger_full{instance="c"}', values: 0x16}
+      - {series: 'ebb_member_leader{group="ledger",instance="b"}', values: 1x16}
+    promql_expr_test:
+      - expr: count by (alertname) (count_over_time(ALERTS{alertstate="firing",severity="page"}[16m]))
+        eval_time: 16m
+        exp_samples: [{labels: '{alertname="EbbRecordsLost"}', value: 1}]
+
+  - name: with a scrape a minute, work after a stop pages, and a gate that stopped or has gone does not
+    interval: 1m
+    input_series:
+      - {series: ebb_stopped, values: 0x4 1x25}
+      - {series: 'ebb_gate_extra_cpu_seconds_total{instance="stopped"}', values: 0+60x6 360x23}
+      - {series: 'ebb_gate_extra_cpu_seconds_total{instance="gone"}', values: 0+60x5 stale}
+      - {series: 'ebb_gate_extra_cpu_seconds_total{instance="stray"}', values: 0x19 60+60x10}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[19m])', eval_time: 19m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{labels: '{alertname="EbbExtraWorkAfterStop"}', value: 1}]
