@@ -1,6 +1,6 @@
 # Holding an answer could cost the caller a call
 
-- **Found by:** a tester, which is a model, by reading. It had no time to run these. Each then failed in a test.
+- **Found by:** testers, which are models: one by reading, and another on the real system, as `front-goaway-overtakes-held-answer`, `front-holds-use-up-streams`, `front-reset-discards-held-answer` and `front-drain-cuts-slow-http2-caller`.
 - **Tests:** `TestAHoldEndsBeforeItWouldCostTheCallerAnything`, `TestAHeldAnswerTakesNoWindowFromOthersAndGivesTheBackendNoneTwice` and `TestASlowCallerGetsAllOfAnAnswerBeforeAResetOrTheEndOfADrain` in `internal/client/front`.
 
 | How it showed, and why | Fix |

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"runtime"
@@ -26,14 +27,15 @@ import (
 type side struct {
 	t *testing.T
 	*frameWriter
-	in *frameReader
+	in         *frameReader
+	lastStream *uint32 // of the last GOAWAY
 }
 
 func connectHTTP2(t *testing.T, client *ebb.Client, settings ...http2.Setting) (w wire, caller, server side) {
 	w = connect(t, client, http2.ClientPreface)
 	newSide := func(conn net.Conn) side {
 		out := newFrameWriter(conn, new(sync.Mutex))
-		return side{t, out, newFrameReader(conn, func() {})}
+		return side{t, out, newFrameReader(conn, func() {}), new(uint32)}
 	}
 	caller, server = newSide(w.caller), newSide(w.server)
 	_ = caller.WriteSettings(settings...)
@@ -57,6 +59,9 @@ func (s side) until(want string) (seen []string) {
 		frame, err := s.in.next()
 		if timeout, ok := err.(net.Error); ok && timeout.Timeout() || slices.Contains(seen, "closed") { //nolint:errorlint // It is not wrapped.
 			s.t.Fatalf("no %s after %q: %v", want, seen, err)
+		}
+		if away, ok := frame.(*http2.GoAwayFrame); ok {
+			*s.lastStream = away.LastStreamID
 		}
 		text := "closed"
 		if err == nil {
@@ -258,5 +263,36 @@ func TestASlowCallerGetsAllOfAnAnswerBeforeAResetOrTheEndOfADrain(t *testing.T) 
 		if _, _, body := w.answer(t); len(body) != size {
 			t.Errorf("the caller got %d bytes", len(body))
 		}
+	}
+}
+
+func TestADrainSendsACallerAwayWithoutLosingItsCalls(t *testing.T) {
+	drain := func() (caller, server side) {
+		w, caller, server := connectHTTP2(t, nil)
+		caller.ask(server, 1, "/other")
+		w.front.drain()
+		time.Sleep(10 * time.Millisecond) // Either order is fair, but only this one can fail.
+		return caller, server
+	}
+
+	caller, server := drain()
+	server.headers(1, true, ":status", "200")
+	if seen := caller.until("GOAWAY 0"); !slices.Contains(seen, "HEADERS 1 end") || *caller.lastStream != 1 {
+		t.Errorf("a caller with one call got %q, with the last stream %d", seen, *caller.lastStream)
+	}
+	caller.headers(3, true, ":method", http.MethodGet, ":path", "/")
+	if seen := caller.settle(server); slices.Contains(seen, "HEADERS 3 end") {
+		t.Error("the backend got a call that the caller will repeat")
+	}
+
+	caller, server = drain()
+	var seen []string
+	for id := uint32(3); !slices.Contains(seen, "GOAWAY 0"); id += 2 {
+		caller.ask(server, id, "/other")
+		seen = server.settle(caller)
+	}
+	server.headers(1, true, ":status", "200")
+	if seen := caller.until("HEADERS 1 end"); slices.Contains(seen, "GOAWAY 0") || *caller.lastStream != math.MaxInt32 {
+		t.Errorf("a busy caller's last stream is %d", *caller.lastStream)
 	}
 }

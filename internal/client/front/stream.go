@@ -238,5 +238,6 @@ func (h *http2Pair) forget(s *stream) {
 	delete(h.streams, s.id)
 	delete(h.starved, s)
 	h.inHand.add(-1)
+	h.sendAway()
 	h.changed.Broadcast()
 }
