@@ -27,7 +27,7 @@ func (c *Client) inner() *client.Client {
 // New returns a client at once; it connects in the background. It fails only on
 // a Config that could never work.
 func New(cfg Config) (*Client, error) {
-	if err := cfg.Transport.Validate(); err != nil {
+	if err := cfg.Transport.Load(); err != nil {
 		return nil, fmt.Errorf("ebb: %w", err)
 	}
 	for _, addr := range cfg.Relays {

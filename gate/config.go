@@ -75,7 +75,7 @@ func (c *Config) validate() error {
 	if err := directory.CheckCell(c.Cell); err != nil {
 		return fmt.Errorf("gate: Cell: %w", err)
 	}
-	return c.Transport.Validate()
+	return c.Transport.Load()
 }
 
 func everyInterface(addr string) bool {

@@ -67,6 +67,7 @@ func (s *Server) serve(conn net.Conn) {
 	if transport.Check(conn, transport.Client, transport.Gate) != nil {
 		return
 	}
+	transport.CarriesBaseline(conn)
 	ctx, cancel := context.WithCancel(peer.NewContext(context.Background(), lanewire.PeerOf(conn)))
 	defer cancel()
 	c := &caller{sender: newSender(conn), cancels: map[uint64]context.CancelFunc{}}

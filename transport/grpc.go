@@ -20,7 +20,7 @@ func (c Config) GRPCClient(addr string, want ...Role) (*grpc.ClientConn, error) 
 		return nil, err
 	}
 	return grpc.NewClient("passthrough:///"+addr,
-		grpc.WithTransportCredentials(grpcCredentials(secure)),
+		grpc.WithTransportCredentials(c.grpcCredentials(secure)),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 250 * time.Millisecond},
 			MinConnectTimeout: 2 * time.Second,
@@ -45,27 +45,52 @@ func (c Config) GRPCServer(addr string, opts ...grpc.ServerOption) (*grpc.Server
 	if err != nil {
 		return nil, nil, err
 	}
-	own := []grpc.ServerOption{grpc.Creds(grpcCredentials(secure)), grpc.ConnectionTimeout(handshakeTimeout)}
-	return grpc.NewServer(append(own, opts...)...), blockingListener{l, &c}, nil
+	own := []grpc.ServerOption{grpc.Creds(c.grpcCredentials(secure)), grpc.ConnectionTimeout(handshakeTimeout), grpc.MaxHeaderListSize(maxHeaderBytes)}
+	return grpc.NewServer(append(own, opts...)...), wrapping{newCrowd(l), c.acceptedForGRPC}, nil
 }
 
-// blockingListener accepts connections whose writes block.
-type blockingListener struct {
-	net.Listener
-	config *Config
-}
-
-func (l blockingListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
+// acceptedForGRPC gives a guest the limit on silence that gRPC sets only on a bare *net.TCPConn.
+func (c Config) acceptedForGRPC(conn net.Conn) net.Conn {
+	if socket, err := conn.(*guest).SyscallConn(); err == nil {
+		_ = limitSilence(socket, 2*silenceLimit) // It fails only on a connection that has.
 	}
-	return l.config.wrapAccepted(conn), nil
+	return c.wrapAccepted(conn)
 }
 
-func grpcCredentials(secure *tls.Config) credentials.TransportCredentials {
+// guardedCredentials gives gRPC's connections the guards that the others have.
+type guardedCredentials struct {
+	credentials.TransportCredentials
+	config Config
+	secure *tls.Config // nil for plain TCP
+}
+
+func (c Config) grpcCredentials(secure *tls.Config) credentials.TransportCredentials {
 	if secure == nil {
-		return insecure.NewCredentials()
+		return guardedCredentials{insecure.NewCredentials(), c, nil}
 	}
-	return credentials.NewTLS(secure)
+	return guardedCredentials{credentials.NewTLS(secure), c, secure}
+}
+
+func (g guardedCredentials) Clone() credentials.TransportCredentials { return g }
+
+func (g guardedCredentials) over(conn net.Conn) (net.Conn, credentials.TransportCredentials) {
+	if g.secure == nil {
+		return conn, g.TransportCredentials
+	}
+	conn, own := g.config.underTLS(conn, g.secure)
+	return conn, credentials.NewTLS(own)
+}
+
+func (g guardedCredentials) ClientHandshake(ctx context.Context, authority string, conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	conn, inner := g.over(conn)
+	return inner.ClientHandshake(ctx, authority, conn)
+}
+
+func (g guardedCredentials) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	conn, inner := g.over(conn)
+	conn, info, err := inner.ServerHandshake(conn)
+	if err != nil {
+		return nil, nil, err
+	}
+	return g.config.timeHeaders(conn), info, nil
 }

@@ -1,13 +1,16 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
 	"net/url"
 	"slices"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
@@ -57,13 +60,19 @@ func CheckContext(ctx context.Context, roles ...Role) error {
 	return nil
 }
 
-// Name is the common name in the certificate of a gRPC method's caller, or "" without TLS.
+// Name is the name on the certificate of a gRPC method's caller. It is "" only without TLS.
 func Name(ctx context.Context) string {
 	state, _ := callerState(ctx)
 	if len(state.PeerCertificates) == 0 {
 		return ""
 	}
-	return state.PeerCertificates[0].Subject.CommonName
+	return nameOn(state.PeerCertificates[0])
+}
+
+// nameOn is the common name, which many CAs leave out, or the next best.
+func nameOn(cert *x509.Certificate) string {
+	names := slices.Concat([]string{strings.TrimSpace(cert.Subject.CommonName)}, cert.EmailAddresses, cert.DNSNames)
+	return cmp.Or(append(names, fmt.Sprintf("serial %X", cert.SerialNumber))...)
 }
 
 func callerState(ctx context.Context) (tls.ConnectionState, bool) {
@@ -88,5 +97,5 @@ func checkRoles(state tls.ConnectionState, roles []Role) error {
 	if len(roles) == 0 || slices.ContainsFunc(roles, held) {
 		return nil
 	}
-	return fmt.Errorf("certificate %q has none of the roles %v", leaf.Subject.CommonName, roles)
+	return fmt.Errorf("certificate %q has none of the roles %v", nameOn(leaf), roles)
 }

@@ -2,7 +2,10 @@
 
 package transport
 
-import "syscall"
+import (
+	"syscall"
+	"time"
+)
 
 // limitSilence leaves the system's own limit in force.
-func limitSilence(syscall.RawConn) error { return nil }
+func limitSilence(syscall.RawConn, time.Duration) error { return nil }

@@ -7,3 +7,5 @@ package transport
 func writeNow(uintptr, []byte) int { return 0 }
 
 func readable(uintptr) bool { return false }
+
+func openFiles() uint64 { return 4 * maxCrowd }

@@ -14,3 +14,10 @@ func readable(fd uintptr) bool {
 	n, _, _ := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK)
 	return n > 0
 }
+
+// openFiles is the process's limit.
+func openFiles() uint64 {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for an unknown resource.
+	return uint64(limit.Cur)                             //nolint:unconvert // It is signed on some systems.
+}

@@ -30,7 +30,8 @@ var ErrOffLoopback = errors.New("not a loopback address: give certificates (--ce
 // Config says how to connect. The zero value is plain TCP on loopback.
 type Config struct {
 	// CertDir turns on mutual TLS. It holds CAFile, CertFile and KeyFile, which may be replaced at
-	// any time: connections made a second later use the new ones.
+	// any time: connections made a second later use the new ones. One whose peer's certificate has
+	// lapsed is closed, unless it carries baseline.
 	CertDir string
 	// Insecure allows plain TCP off loopback. It has no effect beside CertDir.
 	Insecure bool
@@ -39,7 +40,9 @@ type Config struct {
 	// WrapAccepted is Wrap for the connections that Listen and GRPCServer accept.
 	WrapAccepted func(net.Conn) net.Conn
 
-	patient bool // as for DialPatiently
+	patient bool          // as for DialPatiently
+	backend bool          // as for DialBackend
+	haste   time.Duration // if set, by tests, it stands for the limit on headers and for recheckEvery
 }
 
 // FromEnv reads EBB_CERTS and EBB_INSECURE. Anything but a true value leaves Insecure off.
@@ -50,6 +53,23 @@ func FromEnv() Config {
 
 // Validate reports certificates that cannot be used, without touching the network.
 func (c Config) Validate() error {
+	if c.CertDir == "" {
+		return nil
+	}
+	folder, now := folderAt(c.CertDir), time.Now()
+	id, err := folder.current(now)
+	if err != nil {
+		return err
+	}
+	if err := id.flaw(now); err != nil {
+		return folder.explain(err)
+	}
+	return nil
+}
+
+// Load is Validate for a process that also serves baseline, and so must start. Certificates that can be read
+// pass with a warning in the log, even if peers will refuse them until they are replaced.
+func (c Config) Load() error {
 	_, err := c.tlsConfig(nil)
 	return err
 }
@@ -75,7 +95,7 @@ func (c Config) Dial(ctx context.Context, addr string, want ...Role) (net.Conn, 
 	if secure == nil {
 		return conn, nil
 	}
-	client := tls.Client(conn, secure)
+	client := tls.Client(c.underTLS(conn, secure))
 	if err := handshake(ctx, client); err != nil {
 		return nil, fmt.Errorf("TLS with %s: %w", addr, err)
 	}
@@ -83,7 +103,8 @@ func (c Config) Dial(ctx context.Context, addr string, want ...Role) (net.Conn, 
 }
 
 // DialPatiently is Dial for baseline calls. Dial's connections break once what was written has
-// not been taken for 10 s, even by a peer that is only paused. This one waits for as long as TCP does.
+// not been taken for 10 s, even by a peer that is only paused. This one waits for as long as TCP does,
+// and outlives its peer's certificate.
 func (c Config) DialPatiently(ctx context.Context, addr string, want ...Role) (net.Conn, error) {
 	c.patient = true
 	return c.Dial(ctx, addr, want...)
@@ -139,7 +160,7 @@ func (l listener) Accept() (net.Conn, error) {
 	if conn = l.config.wrapAccepted(conn); l.secure == nil {
 		return conn, nil
 	}
-	server := tls.Server(conn, l.secure)
+	server := tls.Server(l.config.underTLS(conn, l.secure))
 	// Beside Accept, so that a silent peer holds up nobody. Check and Read return its error.
 	go func() { _ = handshake(context.Background(), server) }()
 	return server, nil
@@ -166,7 +187,7 @@ func (c Config) dialTCP(ctx context.Context, addr string) (*net.TCPConn, error) 
 		if err := c.permit(to.Addr()); err != nil || c.patient {
 			return err
 		}
-		return limitSilence(socket)
+		return limitSilence(socket, silenceLimit)
 	}}
 	conn, err := dialer.DialContext(ctx, "tcp", addr)
 	if err != nil {
@@ -189,8 +210,11 @@ func (c Config) listenTCP(addr string) (*net.TCPListener, error) {
 	return net.ListenTCP("tcp", resolved)
 }
 
+func (c Config) onlyLoopback() bool { return c.CertDir == "" && !c.Insecure }
+
 func (c Config) permit(ip netip.Addr) error {
-	if c.CertDir != "" || c.Insecure || ip.IsLoopback() {
+	// Model servers print 0.0.0.0 as their address, and to dial that leads to this machine.
+	if !c.onlyLoopback() || ip.IsLoopback() || c.backend && ip.Unmap().IsUnspecified() {
 		return nil
 	}
 	return ErrOffLoopback

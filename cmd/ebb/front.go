@@ -43,6 +43,9 @@ func (c *frontCmd) Run(ctx context.Context, out *console) error {
 	if err != nil || backend.Scheme != "http" && backend.Scheme != "grpc" || backend.Port() == "" || strings.Trim(backend.RequestURI(), "/") != "" || backend.User != nil {
 		return badInput(fmt.Errorf("--backend %q: want http://HOST:PORT or grpc://HOST:PORT", c.Backend))
 	}
+	if err := c.transport().CheckBackend(backend.Hostname()); err != nil {
+		return badInput(fmt.Errorf("--backend %s: %w", c.Backend, err))
+	}
 	routes, err := front.ParseRoutes(c.Routes)
 	if err != nil {
 		return badInput(fmt.Errorf("--route %w", err))
@@ -68,7 +71,7 @@ func (c *frontCmd) Run(ctx context.Context, out *console) error {
 	}
 	defer webListener.Close()
 
-	f := front.New(front.Config{Backend: backend.Host, Routes: routes, Client: client, Logger: slog.Default()})
+	f := front.New(front.Config{Backend: backend.Host, Transport: c.transport(), Routes: routes, Client: client, Logger: slog.Default()})
 	defer f.Close()
 	go f.Serve(l)
 	running, ctx := errgroup.WithContext(ctx)

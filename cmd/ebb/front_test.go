@@ -284,3 +284,12 @@ func TestFrontRefusesBadFlags(t *testing.T) {
 		expect(t, exitBadInput, words, append([]string{"front", "--backend", "http://127.0.0.1:1", "--route", "/p plan=a pool=b"}, flags...)...)
 	}
 }
+
+func TestSidecarsRefuseABackendOffLoopback(t *testing.T) {
+	t.Parallel()
+	const far = "http://192.0.2.1:1"
+	for _, command := range [][]string{{"front", "--route", "/p plan=a pool=b"}, {"proxy", "--pool", "b", "--slots", "1", "--relay", freeAddr()}} {
+		// With that --http neither could go on to dial it.
+		expect(t, exitBadInput, far+": not a loopback address", append(command, "--backend", far, "--listen", freeAddr(), "--http", "no address")...)
+	}
+}

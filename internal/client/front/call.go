@@ -30,6 +30,7 @@ var (
 	errNotUnary     = errors.New("the request is a stream, or baseline answered before its end")
 	errPipelined    = errors.New("the request was sent before the previous answer")
 	errHiddenStatus = errors.New("the request is gRPC-Web or a Connect stream, whose errors look like successes")
+	errExpired      = errors.New("the certificate that this connection was opened with has expired")
 	errCrossSite    = errors.New("a browser sent the request for another site's page")
 )
 
@@ -70,8 +71,10 @@ func (c *call) setTrailer(trailer http.Header) {
 }
 
 // unfit returns why a whole request can have no plan.
-func (c *call) unfit() error {
+func (p *pair) unfit(c *call) error {
 	switch {
+	case p.certified.Err() != nil:
+		return errExpired
 	case hidesStatus(c.header.Get("Content-Type")):
 		return errHiddenStatus
 	// Whatever the method, a plan spends the pool's time and a token adds to what is measured.
@@ -98,7 +101,7 @@ type watch func(patience time.Duration) progress
 
 // race runs a whole call's plan beside baseline, which is already on its way. The end of ctx ends the hold.
 func (p *pair) race(ctx context.Context, c *call, baseline watch) verdict {
-	if err := c.unfit(); err != nil {
+	if err := p.unfit(c); err != nil {
 		return passed(err)
 	}
 	req, timeout, err := p.describe(c)

@@ -34,9 +34,11 @@ const (
 type Config struct {
 	// Backend is baseline's HOST:PORT.
 	Backend string
-	Routes  Routes
-	Client  *ebb.Client
-	Logger  *slog.Logger
+	// Transport says whether the backend may be off loopback.
+	Transport transport.Config
+	Routes    Routes
+	Client    *ebb.Client
+	Logger    *slog.Logger
 }
 
 // Front serves callers' connections.
@@ -108,7 +110,9 @@ type pair struct {
 	caller, backend *end
 	// trusted says whether the caller's Ebb headers count.
 	trusted bool
-	// leave is closed when the caller should reconnect. It is nil for one that came during the drain.
+	// certified ends when the caller's certificate, if it has one, expires.
+	certified context.Context
+	// leave is closed when the caller should reconnect: then, or at a drain that began after it came.
 	leave <-chan struct{}
 	// silent is closed when the backend will say no more.
 	silent chan struct{}
@@ -127,8 +131,16 @@ func (f *Front) serve(caller net.Conn) {
 	defer p.hangUp()
 	p.inHand.of = &f.load
 	defer p.inHand.close()
-	if f.draining.Err() == nil {
-		p.leave = f.draining.Done()
+	p.certified = context.Background()
+	if secure, ok := caller.(*tls.Conn); ok {
+		var cancel context.CancelFunc
+		p.certified, cancel = context.WithDeadline(p.certified, secure.ConnectionState().PeerCertificates[0].NotAfter)
+		defer cancel()
+	}
+	leaving, sendAway := context.WithCancel(p.certified)
+	defer sendAway()
+	if p.leave = leaving.Done(); f.draining.Err() == nil {
+		defer context.AfterFunc(f.draining, sendAway)()
 	}
 	// Until the caller has spoken, a connection would only tie up one of the backend's workers.
 	const h2Start = "PRI "
@@ -137,7 +149,7 @@ func (f *Front) serve(caller net.Conn) {
 	if n == 0 {
 		return
 	}
-	backend, err := new(net.Dialer).DialContext(f.ctx, "tcp", f.Backend)
+	backend, err := f.Transport.DialBackend(f.ctx, "tcp", f.Backend)
 	if err != nil {
 		f.unreachable.Do(func() { f.Logger.Warn("baseline's backend cannot be reached", "error", err) })
 		p.caller.pass(err)

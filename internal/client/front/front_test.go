@@ -14,6 +14,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"github.com/lanternfeed/ebb/ebbtest"
+	"github.com/lanternfeed/ebb/internal/ops/trialca"
 	"github.com/lanternfeed/ebb/internal/ops/trialca/catest"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -115,4 +116,22 @@ func FuzzAnyBytesEndCleanly(f *testing.F) {
 		_, _ = io.ReadAll(server)
 		front.load.awaitQuiet(t.Context(), 0)
 	})
+}
+
+func TestACallerWhoseCertificateHasExpiredGetsBaselineAndIsSentAway(t *testing.T) {
+	dir := must(must(trialca.Open(t.TempDir())).Issue(trialca.Holder{Name: "caller", Roles: []transport.Role{transport.Client}, Life: -time.Second}))
+	// This handshake takes it, as one did before it expired.
+	lax := &tls.Config{
+		InsecureSkipVerify: true, ClientAuth: tls.RequireAnyClientCert,
+		Certificates: []tls.Certificate{must(tls.LoadX509KeyPair(dir+"/"+transport.CertFile, dir+"/"+transport.KeyFile))},
+	}
+	f, _ := startFront(t, serveHTTP(t, light), ebbtest.Enhanced(t, "heavy", heavy))
+	l := tls.NewListener(listen(), lax)
+	go f.Serve(l)
+	w := wire{caller: must(tls.Dial("tcp", l.Addr().String(), lax))}
+	defer w.caller.Close()
+	_, _ = io.WriteString(w.caller, emptyPost)
+	if closing, h, body := w.answer(t); body != "light:" || !closing || !strings.Contains(h.Get(errorHeader), "expired") {
+		t.Errorf("%v %q, and it says close: %v", h, body, closing)
+	}
 }

@@ -22,6 +22,9 @@ const drainPoll = 10 * time.Millisecond
 
 // Conduit passes connections through to one backend.
 type Conduit struct {
+	// Transport says whether the backend may be off loopback. Set it before Serve.
+	Transport transport.Config
+
 	backend     string
 	calls       *busy.Counter
 	unreachable func()
@@ -48,7 +51,7 @@ func (c *Conduit) serve(caller net.Conn) {
 	if transport.Check(caller, transport.Client) != nil {
 		return
 	}
-	backend, err := new(net.Dialer).DialContext(c.ctx, "tcp", c.backend)
+	backend, err := c.Transport.DialBackend(c.ctx, "tcp", c.backend)
 	if err != nil {
 		c.unreachable()
 		reset(caller)

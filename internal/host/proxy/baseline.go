@@ -44,6 +44,7 @@ func (p *Proxy) passBaseline(backend string) (*baseline, error) {
 		return func() { b.answered(time.Since(began), extra > 0, over > 0 && over <= extra) }
 	}
 	b.Conduit = conduit.New(backend, b.calls, p.watcher.suspect)
+	b.Transport = p.cfg.Gate.Transport
 	go b.Serve(l)
 	return b, nil
 }

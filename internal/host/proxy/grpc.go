@@ -24,9 +24,8 @@ type grpcBackend struct {
 	extra  *grpc.ClientConn
 }
 
-func newGRPCBackend(addr, health string) (backend, error) {
-	// The backend knows nothing of Ebb's certificates, and its operator named it explicitly.
-	conn, err := transport.Config{Insecure: true}.GRPCClient(addr)
+func newGRPCBackend(via transport.Config, addr, health string) (backend, error) {
+	conn, err := via.BackendGRPCClient(addr)
 	if err != nil {
 		return nil, err
 	}

@@ -7,13 +7,13 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net"
 	"net/http"
 	"strings"
 
 	"github.com/lanternfeed/ebb/ebbhttp"
 	"github.com/lanternfeed/ebb/gate"
 	"github.com/lanternfeed/ebb/internal/host/conduit"
+	"github.com/lanternfeed/ebb/transport"
 )
 
 var errSwitched = errors.New("the backend switched protocols, and extra work is one request and one answer")
@@ -25,8 +25,8 @@ type httpBackend struct {
 
 // newHTTPBackend keeps no idle connection, since many servers leave a worker with each. It closes them
 // itself: asked for "Connection: close", some servers would not say where their answers end.
-func newHTTPBackend(addr, health string) *httpBackend {
-	return &httpBackend{addr: addr, health: health, extra: &http.Transport{MaxIdleConnsPerHost: -1, DisableCompression: true}}
+func newHTTPBackend(via transport.Config, addr, health string) *httpBackend {
+	return &httpBackend{addr: addr, health: health, extra: &http.Transport{DialContext: via.DialBackend, MaxIdleConnsPerHost: -1, DisableCompression: true}}
 }
 
 func (b *httpBackend) attach(g *gate.Gate, guard guard) {
@@ -103,7 +103,7 @@ func (b *httpBackend) probe(ctx context.Context) error {
 	if b.health != "" {
 		return b.expectOK(ctx, http.MethodGet, Warmup{Target: b.health})
 	}
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", b.addr)
+	conn, err := b.extra.DialContext(ctx, "tcp", b.addr)
 	if err != nil {
 		return err
 	}

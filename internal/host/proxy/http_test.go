@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/lanternfeed/ebb/ebbhttp"
+	"github.com/lanternfeed/ebb/transport"
 )
 
 // rawBackend hands each request, and its connection, to serve.
@@ -29,7 +30,7 @@ func rawBackend(t *testing.T, serve func(*http.Request, net.Conn)) *httpBackend 
 			_ = conn.Close()
 		}
 	}()
-	return newHTTPBackend(l.Addr().String(), "/health")
+	return newHTTPBackend(transport.Config{}, l.Addr().String(), "/health")
 }
 
 func callExtra(b *httpBackend, method string, header http.Header) *httptest.ResponseRecorder {

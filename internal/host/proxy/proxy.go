@@ -99,11 +99,15 @@ func New(cfg Config) (*Proxy, error) {
 func newBackend(cfg Config) (b backend, addr string, err error) {
 	u, err := url.Parse(cfg.Backend)
 	if err == nil && u.Port() != "" && (u.Path == "" || u.Path == "/") {
+		via := cfg.Gate.Transport
+		if err := via.CheckBackend(u.Hostname()); err != nil {
+			return nil, "", fmt.Errorf("backend %s: %w", cfg.Backend, err)
+		}
 		switch u.Scheme {
 		case "http":
-			return newHTTPBackend(u.Host, cfg.Health), u.Host, nil
+			return newHTTPBackend(via, u.Host, cfg.Health), u.Host, nil
 		case "grpc":
-			b, err = newGRPCBackend(u.Host, cfg.Health)
+			b, err = newGRPCBackend(via, u.Host, cfg.Health)
 			return b, u.Host, err
 		}
 	}

@@ -1,0 +1,47 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+)
+
+// lookupTimeout bounds what CheckBackend adds to a start.
+const lookupTimeout = 2 * time.Second
+
+// DialBackend connects to a model server. That knows nothing of Ebb's certificates, so the connection is a
+// *net.TCPConn whatever the Config. The zero Config stays on this machine. Like DialPatiently, it may carry baseline.
+func (c Config) DialBackend(ctx context.Context, _, addr string) (net.Conn, error) {
+	plain := c.toBackend()
+	plain.patient = true
+	conn, err := plain.dialTCP(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	return conn, nil
+}
+
+// BackendGRPCClient is GRPCClient for a model server.
+func (c Config) BackendGRPCClient(addr string) (*grpc.ClientConn, error) {
+	return c.toBackend().GRPCClient(addr)
+}
+
+func (c Config) toBackend() Config { return Config{Insecure: !c.onlyLoopback(), backend: true} }
+
+// CheckBackend returns ErrOffLoopback if DialBackend would refuse every address of host. A name that cannot be looked up yet passes.
+func (c Config) CheckBackend(host string) error {
+	if !c.onlyLoopback() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
+	defer cancel()
+	permitted := func(ip netip.Addr) bool { return c.toBackend().permit(ip) == nil }
+	if ips, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host); len(ips) > 0 && !slices.ContainsFunc(ips, permitted) {
+		return ErrOffLoopback
+	}
+	return nil
+}
