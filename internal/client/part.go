@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -38,7 +37,7 @@ func (p *part) add(stageName string, call *pb.LaneCall, carries []*pb.Carry) err
 	}
 	p.steps = append(p.steps, &pb.Step{Stage: uint32(stage), Carries: carries, Call: encoded})
 	if p.size += len(encoded); p.size > lanewire.MaxEncoded {
-		return status.Errorf(codes.ResourceExhausted, "ebb: the request to %s is %d bytes, and the limit is %d", call.Method, p.size, lanewire.MaxFrame)
+		return lanewire.TooLarge("ebb: the request to "+call.Method+" is", p.size)
 	}
 	return nil
 }

@@ -3,9 +3,6 @@ package dispatch
 import (
 	"slices"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -99,7 +96,7 @@ func (c *Cell) stepDone(p *part, from *Host, m *pb.FromGate) {
 		c.answered(o, int(p.step().Stage), p.Share)
 	}
 	if size := lanewire.Size(p.replies) + len(m.Reply); size > maxJob {
-		c.failStep(p, status.Errorf(codes.ResourceExhausted, "the answers are %d bytes together, and the limit is %d", size, lanewire.MaxFrame))
+		c.failStep(p, lanewire.TooLarge("the answers are", size))
 		return
 	}
 	p.replies, p.gates = append(p.replies, m.Reply), append(p.gates, from.ID)

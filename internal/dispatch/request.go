@@ -1,8 +1,6 @@
 package dispatch
 
 import (
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
@@ -34,11 +32,11 @@ func requestOf(step *pb.Step, replies [][]byte) (request, error) {
 	}
 	call, err := lanewire.CallOf(&pb.Job{Call: r.call, Carries: r.carries, Replies: r.replies})
 	if err != nil {
-		return request{}, status.Error(codes.InvalidArgument, err.Error())
+		return request{}, err
 	}
 	filled, err := proto.Marshal(call)
 	if len(filled) > maxJob {
-		return request{}, status.Errorf(codes.ResourceExhausted, "the request is %d bytes, and the limit is %d", len(filled), lanewire.MaxFrame)
+		return request{}, lanewire.TooLarge("the request is", len(filled))
 	}
 	return request{call: filled}, err
 }

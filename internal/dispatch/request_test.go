@@ -31,7 +31,7 @@ func TestAChainsCallsAndRepliesAreLimitedApart(t *testing.T) {
 		"nothing carried":       {nil, &anypb.Any{Value: half}, "", ""},
 		"a small field carried": {[]*pb.Carry{{From: 1, To: 1}}, &anypb.Any{TypeUrl: "small", Value: half}, "", ""},
 		"a large field carried": {[]*pb.Carry{{From: 2, To: 3}}, nil, "", "request is over the limit"},
-		"two large replies":     {nil, &anypb.Any{Value: half}, large, "bytes together"},
+		"two large replies":     {nil, &anypb.Any{Value: half}, large, "the answers are"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, p := newRig(t), through(0, 0)
