@@ -289,6 +289,10 @@ func TestExtraWorkThroughADispatcher(t *testing.T) {
 		}
 		callers.Wait()
 		expectCause(t, s.run(t, "a", chain("", func(store, _ *ebb.Step) { store.In = &anypb.Any{Value: make([]byte, 5<<20)} })), "limit")
+		s.handlers.Store("/t/JustOver", func(context.Context, []byte) ([]byte, error) {
+			return proto.Marshal(wrapperspb.Bytes(make([]byte, 4<<20)))
+		})
+		expectCause(t, s.run(t, "a", chain("", func(_, rank *ebb.Step) { rank.Method = "/t/JustOver" })), "limit")
 	})
 
 	t.Run("an answer that fails its check counts against its own gate only", func(t *testing.T) {

@@ -21,7 +21,7 @@ func BenchmarkDo(b *testing.B) {
 			time.Sleep(2 * time.Second) // for the lease to be phased in
 			// A shadow plan is weighed and priced like any other, and never attempted.
 			b.Run("no-attempt", func(b *testing.B) { timeDo(b, c.client, ebb.Hint{Plan: "trial", Value: 1}) })
-			// A live plan is explored now and then, however worthless. The attempt is too late to start.
+			// A live plan is explored now and then, however worthless. Its cutoff has passed, so it is not attempted.
 			b.Run("explored", func(b *testing.B) { timeDo(b, c.client, ebb.Hint{Plan: "better", Value: -1}) })
 		})
 	}

@@ -38,13 +38,18 @@ func (t *Tail) Trim() float64 {
 
 // ownTail is the Tail of one client. Requests count, and each renewal sums up.
 type ownTail struct {
-	requests atomic.Uint32
-	over     [len(TailMarks)]atomic.Uint32
-
+	*tailCounts
 	recent Tail
 	trim   float64
 	pace   *pace
 	misses *misses
+}
+
+// tailCounts is of the baselines that have ended since the last renewal. Every
+// ownTail of a client has the same one, since the slowest outlast several.
+type tailCounts struct {
+	requests atomic.Uint32
+	over     [len(TailMarks)]atomic.Uint32
 }
 
 // misses counts one client's latest plans that held a reply in vain, since the last that was served.
@@ -116,14 +121,14 @@ func (o *ownTail) cut() float64 {
 
 // renew returns the successor of o, which may be nil.
 func (o *ownTail) renew() *ownTail {
-	next := &ownTail{pace: &pace{}, misses: &misses{}}
+	next := &ownTail{tailCounts: &tailCounts{}, pace: &pace{}, misses: &misses{}}
 	if o != nil {
-		next.recent, next.pace, next.misses = o.recent, o.pace, o.misses
+		next.tailCounts, next.recent, next.pace, next.misses = o.tailCounts, o.recent, o.pace, o.misses
 		next.misses.add(-1)
 		next.recent.Fade(tailMemory)
-		next.recent.Requests += float64(o.requests.Load())
+		next.recent.Requests += float64(o.requests.Swap(0))
 		for i := range o.over {
-			next.recent.Over[i] += float64(o.over[i].Load())
+			next.recent.Over[i] += float64(o.over[i].Swap(0))
 		}
 		next.trim = next.recent.Trim()
 	}

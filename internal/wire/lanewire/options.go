@@ -28,7 +28,7 @@ type options struct {
 }
 
 func readOptions(r Request) (options, error) {
-	o := options{authority: r.Authority, maxSend: MaxEncoded, maxReceive: MaxEncoded}
+	o := options{authority: r.Authority, maxSend: MaxEncoded, maxReceive: MaxFrame}
 	var subtype string
 	for _, option := range r.Options {
 		switch option := option.(type) {
