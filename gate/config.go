@@ -24,7 +24,7 @@ type Config struct {
 	Pool string
 	// Shard is the shard that it holds, in a sharded pool.
 	Shard string
-	// Cell, if set, serves only clients of the same cell. Otherwise Ebb forms the cells.
+	// Cell, if set, serves only clients of the same cell. The default is $EBB_CELL, and without that Ebb forms the cells.
 	Cell string
 
 	// Listen is the address for extra work, which never shares baseline's. The

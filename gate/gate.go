@@ -79,6 +79,7 @@ type Gate struct {
 
 // New starts a gate. It does not wait for the network, and admits nothing until it holds a lease.
 func New(cfg Config) (*Gate, error) {
+	cfg.Cell = cmp.Or(cfg.Cell, os.Getenv("EBB_CELL"))
 	if err := cfg.validate(); err != nil {
 		return nil, err
 	}

@@ -281,3 +281,16 @@ func TestABadConfigNamesItsField(t *testing.T) {
 		}
 	}
 }
+
+func TestTheEnvironmentNamesTheCellUnlessTheConfigDoes(t *testing.T) {
+	t.Setenv("EBB_CELL", "east")
+	for set, want := range map[string]string{"": "east", "west": "west"} {
+		g, err := New(Config{Pool: "p", Cell: set})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _ = g.Close(); g.cfg.Cell != want {
+			t.Errorf("with Cell %q, it is in %q", set, g.cfg.Cell)
+		}
+	}
+}
