@@ -29,3 +29,5 @@ The wrong guess was that one wait in 200 always stays beyond p99. On a long tail
 `TestExtraWorkRestsOnceItHasKeptBaselineWaiting` left its four pretended calls in the backend for ever, which hides baseline's own pace; they end at the withdrawal.
 
 **Cost.** Nearly all harvest where workers have their own queues. Where extra work does no harm, nothing in the model with even calls, and over a third with the long tail (`go test ./internal/host/proxy -run P99IsKept -v`).
+On real sockets, `go run -C bench ./bursts steady` gave 31, 71 and 71 enhanced replies a second, with p99 at 1.03, 1.01 and 1.03 times its own. Before, it gave 75, 78 and 60, at 1.05, 1.00 and 1.04.
+`bursty` gave 1.22, 1.01 and 1.02, against 1.14, 1.01 and 1.10, with 1 or 2 replies a second in all. Four runs shared four cores of a busy VM. These figures include a new connection for each call.

@@ -24,4 +24,4 @@ Ending jobs whenever the process idles would end them on every server that waits
 
 **Tests.** `TestAPausedJobLetsGoOfALockThatBaselineWants` in `gate`; `TestStallsBehindPausedJobsStayBeyondP99` and `TestJobsOutliveBaselineThatIsNotStuck` in `internal/host/sched`.
 
-**Cost.** One `getrusage` when a pause begins, and one every 2 ms of it. The simulator's baseline always computes, so it does not show jobs that are ended because a neighbor took the core.
+**Cost.** One `getrusage` when a pause begins, and one every 2 ms of it. The simulator's baseline always computes, so it does not show jobs that are ended because a neighbor took the core. On real processes, the tester's case without its mutex ended none of 3,807 jobs.

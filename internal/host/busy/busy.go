@@ -85,13 +85,6 @@ func (c *Call) AskedAll() { c.note(func() { c.owed = c.owed || !c.answered }) }
 // Answered notes an answer, or a part of one. Headers are not one: servers send them before they compute.
 func (c *Call) Answered() { c.note(func() { c.owed, c.answered = false, true }) }
 
-// Working reports whether the call holds a Slot.
-func (c *Call) Working() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.slot != nil
-}
-
 // End notes that the server has finished with the call.
 func (c *Call) End() {
 	c.close(func() {

@@ -131,13 +131,9 @@ func (c *calls) removeLocked(from uint32, end func(*busy.Call)) {
 	})
 }
 
-func (c *calls) working() bool {
+// none reports whether no call is open. One that is silent may still be in mid-answer.
+func (c *calls) none() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, k := range c.open {
-		if k.Working() {
-			return true
-		}
-	}
-	return false
+	return len(c.open) == 0
 }

@@ -206,3 +206,12 @@ func TestABlockMayOpenWithTwoChangesOfTheTablesSize(t *testing.T) {
 		}
 	})
 }
+
+func TestEbbsHeadersGoFromAHeadWithALengthThatCannotBeRead(t *testing.T) {
+	converse(t, func(_ *calls, up, _ *direction) {
+		const start = "POST / HTTP/1.1\r\nContent-Length: 1, 1\r\n"
+		if up.say([]byte(start+"Ebb-Extra: 1\r\n\r\n."), 1<<10); up.got.String() != start+"\r\n." {
+			t.Errorf("passed on as %q", up.got.String())
+		}
+	})
+}

@@ -51,16 +51,17 @@ func (c *Conduit) serve(caller net.Conn) {
 	if transport.Check(caller, transport.Client) != nil {
 		return
 	}
-	backend, err := c.Transport.DialBackend(c.ctx, "tcp", c.backend)
+	backend, err := c.dialFor(caller)
 	if err != nil {
-		c.unreachable()
 		reset(caller)
 		return
 	}
-	defer backend.Close()
-	defer context.AfterFunc(c.ctx, func() { reset(caller); reset(backend) })()
 	p := newPair(caller, backend, c.calls)
-	c.withPairs(func() { c.pairs[p] = struct{}{} })
+	c.withPairs(func() {
+		if c.pairs[p] = struct{}{}; c.ctx.Err() != nil {
+			p.close()
+		}
+	})
 	defer c.withPairs(func() { delete(c.pairs, p) })
 	p.run()
 }
@@ -81,7 +82,7 @@ func (c *Conduit) AwaitQuiet(ctx context.Context, span time.Duration) {
 	}
 }
 
-// Drain closes each connection once the backend is working on none of its calls. It returns when
+// Drain closes each connection once none of its calls is open. It returns when
 // none is left, or ctx has ended. Close the listeners first.
 func (c *Conduit) Drain(ctx context.Context) {
 	for {
@@ -101,5 +102,10 @@ func (c *Conduit) Drain(ctx context.Context) {
 // Close closes the listeners, and breaks off the connections that are left.
 func (c *Conduit) Close() {
 	c.cancel()
+	c.withPairs(func() {
+		for p := range c.pairs {
+			p.close()
+		}
+	})
 	c.acceptor.Close()
 }

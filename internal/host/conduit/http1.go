@@ -2,6 +2,7 @@ package conduit
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"net/http"
 	"strconv"
@@ -146,6 +147,7 @@ func mayBeOwn(start []byte) bool {
 // readHead reads headers or trailers, and the empty line after them.
 func readHead(t *tap, dropOwn bool) (h head, err error) {
 	defer func() { t.hold = nil }()
+	var malformed error // It is put off, so that the rest of this head loses Ebb's headers too.
 	for dropping := false; ; {
 		// A line that starts with a blank continues the header before it.
 		drops := func(line []byte) bool {
@@ -163,11 +165,9 @@ func readHead(t *tap, dropOwn bool) (h head, err error) {
 			continue
 		}
 		if line, _ = t.line(); len(line) == 0 {
-			return h, nil
+			return h, malformed
 		}
-		if err := h.note(line); err != nil {
-			return h, err
-		}
+		malformed = cmp.Or(malformed, h.note(line))
 	}
 }
 

@@ -33,13 +33,16 @@ type end struct {
 }
 
 func newPair(caller, backend net.Conn, counter *busy.Counter) *pair {
+	ResetUnlessEnded(caller)
+	ResetUnlessEnded(backend)
 	return &pair{caller: end{Conn: caller}, backend: end{Conn: backend}, calls: calls{counter: counter}}
 }
 
 func (p *pair) run() {
+	defer p.close()
 	var requests sync.WaitGroup
-	requests.Go(func() { carry(&p.caller, &p.backend, p.calls.readRequests) })
-	carry(&p.backend, &p.caller, p.calls.readResponses)
+	requests.Go(func() { p.carry(&p.caller, &p.backend, p.calls.readRequests) })
+	p.carry(&p.backend, &p.caller, p.calls.readResponses)
 	p.calls.close()
 	requests.Wait()
 	if p.drained.Load() {
@@ -58,9 +61,16 @@ func AwaitDelivery(c net.Conn) {
 // Undelivered reports whether c's peer has yet to acknowledge something, where the system tells.
 func Undelivered(c net.Conn) bool { return undelivered(socket(c)) }
 
-// closeIfIdle ends the connections by failing their next reads, so that what has been read is still delivered.
+// close closes the sockets. Closing a tls.Conn would tell its peer that all has been sent.
+func (p *pair) close() {
+	_ = socket(p.caller.Conn).Close()
+	_ = socket(p.backend.Conn).Close()
+}
+
+// closeIfIdle ends connections that have no call open, by failing their next reads, so that what has
+// been read is still delivered. A call that slips in is reset.
 func (p *pair) closeIfIdle() {
-	if !p.calls.working() {
+	if p.calls.none() {
 		p.drained.Store(true)
 		_ = p.caller.SetReadDeadline(time.Now())
 		_ = p.backend.SetReadDeadline(time.Now())
@@ -68,21 +78,25 @@ func (p *pair) closeIfIdle() {
 }
 
 // carry copies one direction to its end, and then ends the far connection as the near one ended.
-func carry(from, to *end, read func(*tap) error) {
+func (p *pair) carry(from, to *end, read func(*tap) error) {
 	t := newTap(from, to)
 	err := t.finish(read(t))
 	switch {
 	case t.writeErr != nil: // The other direction reads from that end, and will pass its fate on.
 		to.wasReset.Store(errors.Is(t.writeErr, syscall.ECONNRESET))
 		_ = from.SetWriteDeadline(time.Now().Add(LastWords))
-	case errors.Is(err, io.EOF) && !from.wasReset.Load(), errors.Is(err, os.ErrDeadlineExceeded):
+	case errors.Is(err, io.EOF) && !from.wasReset.Load(), errors.Is(err, os.ErrDeadlineExceeded) && p.calls.none():
 		closeWrite(to.Conn)
 	default:
 		reset(to.Conn)
 	}
 }
 
+// ResetUnlessEnded makes every close of c a reset, the kernel's for a killed process included, until PassEnd has ended it cleanly.
+func ResetUnlessEnded(c net.Conn) { _ = socket(c).SetLinger(0) }
+
 func closeWrite(c net.Conn) {
+	_ = socket(c).SetLinger(-1)
 	if secure, ok := c.(*tls.Conn); ok {
 		_ = secure.CloseWrite()
 	}
@@ -91,7 +105,7 @@ func closeWrite(c net.Conn) {
 
 // reset breaks a connection off, so that its peer cannot take what it has for all there was.
 func reset(c net.Conn) {
-	_ = socket(c).SetLinger(0)
+	ResetUnlessEnded(c)
 	_ = socket(c).Close()
 }
 

@@ -5,3 +5,5 @@ package conduit
 import "net"
 
 func undelivered(*net.TCPConn) bool { return false }
+
+func hasLeft(*net.TCPConn) bool { return false }

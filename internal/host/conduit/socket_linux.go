@@ -1,0 +1,28 @@
+package conduit
+
+import (
+	"net"
+
+	"golang.org/x/sys/unix"
+)
+
+// undelivered reports whether c's peer has yet to acknowledge something, and still may.
+func undelivered(c *net.TCPConn) bool {
+	info := infoOf(c)
+	return info.State != unix.BPF_TCP_CLOSE && (info.Unacked > 0 || info.Notsent_bytes > 0)
+}
+
+// hasLeft reports whether c's peer has closed or reset it, even behind bytes that are yet to be read.
+func hasLeft(c *net.TCPConn) bool { return infoOf(c).State != unix.BPF_TCP_ESTABLISHED }
+
+func infoOf(c *net.TCPConn) unix.TCPInfo {
+	info := unix.TCPInfo{State: unix.BPF_TCP_CLOSE}
+	if raw, err := c.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			if got, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				info = *got
+			}
+		})
+	}
+	return info
+}
