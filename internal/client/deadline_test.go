@@ -59,3 +59,14 @@ func TestADeadlineLeavesWhatTimeItCan(t *testing.T) {
 		})
 	}
 }
+
+// This test is expected to fail. It shows a limit that docs/guarantees.md states.
+func TestAHeldReplyReachesACallerWhoIsOverHalfItsTimeoutAway(t *testing.T) {
+	const timeout, roundTrip = time.Minute, 40 * time.Second
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	if deadline(ctx, 0, 0)+roundTrip > timeout {
+		t.Skip("expected to fail: nothing in a request shows how far away its caller is")
+	}
+	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+}

@@ -1,0 +1,32 @@
+# Three limits of the SDK
+
+**Found by:** Models, in earlier rounds. docs/guarantees.md and docs/sdk.md state them. Each part that stands has a test that is expected to fail.
+
+## A partial result that Ebb cannot see
+
+A plan returns before a goroutine of its own has made its call, or drops an answer, and is served.
+
+**Fixed:** Every call that Ebb makes or refuses counts, in a gate's handler too: see [Forward](bug-forward-error-ignored.md), [refusals](bug-refused-call-does-not-fail-plan.md) and [interceptors](bug-interceptor-hides-error.md).
+
+**Why the rest cannot be:** Take a plan that hands a task to a pool of workers and returns, and one that has no such task. Until the task calls, they have made the same calls and started no goroutine.
+The second must be served, and the call may come after any wait. Likewise, a plan that drops an answer by mistake makes the same calls as one that drops it by design.
+
+| Idea | Why not |
+|---|---|
+| Require a call to every configured stage | One missing call of several to a stage passes. Plans that skip a stage, or forward to it, would fail. |
+| Look for goroutines that the plan started, by their profiler labels | It misses a pool of workers. It would fail plans whose goroutine has signalled and not yet ended, and it stops the world for each reply. |
+
+Neither was built. `Split` has no such gap. **Test:** `TestAPlanThatReturnsBeforeItsGoroutineHasCalledIsNotServed`.
+
+## A plan that ends the process
+
+**Fixed:** A panic in an interceptor, a codec or a `Check` ended the process if the call was made on a goroutine of the plan's own. Each call contains it and fails the plan. `TestAPanicInsideACallIsContainedOnAnyGoroutine` shows that.
+
+**Why the rest cannot be:** Go recovers a panic only on the goroutine that raised it, and Ebb has no frame on one that the plan starts. Running out of memory is fatal, with no limit by goroutine.
+Only another process would contain those, and a plan is a closure over the request. `ebb front` runs no code of the user's. **Test:** `TestAPanicOnAPlansOwnGoroutineIsContained`.
+
+## A caller that times out on a held reply
+
+**Why it cannot be fixed:** A request shows neither a timeout that its caller did not send, nor how far away the caller is. The socket's round trip is only that of the last hop.
+For any hold there is a caller whose baseline reply would have arrived with less than that to spare. Only never holding a reply is safe for all, and that ends nearly all extra work.
+A service that knows more says so in `Request.Deadline` or `max_added_wait`. **Test:** `TestAHeldReplyReachesACallerWhoIsOverHalfItsTimeoutAway` in internal/client.
