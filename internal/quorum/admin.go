@@ -1,12 +1,9 @@
 package quorum
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -22,95 +19,13 @@ import (
 // adminRetry separates an Admin's rounds over the group.
 const adminRetry = 50 * time.Millisecond
 
-// Member describes one node, for people.
-type Member struct {
-	Addr string `json:"addr"`
-	ID   string `json:"id,omitempty"`
-	// State is leader, follower, learner, starting, joining, empty, removed, disk_failed, foreign or unreachable.
-	State   string `json:"state"`
-	Term    uint64 `json:"term"`
-	Last    uint64 `json:"last_index"`
-	Applied uint64 `json:"applied_index"`
-	// Awaits lists the nodes that it needs to hear from, while it is starting or has no leader.
-	Awaits []string `json:"awaits,omitempty"`
-	// Detail says what is wrong, if anything.
-	Detail string `json:"detail,omitempty"`
-}
-
-func stateName(s pb.QuorumState) string {
-	return strings.ToLower(strings.TrimPrefix(s.String(), "QUORUM_STATE_"))
-}
-
-func memberOf(s *pb.QuorumStatus) Member {
-	return Member{
-		Addr: s.Addr, ID: fmt.Sprintf("%016x", s.Id), State: stateName(s.State),
-		Term: s.Term, Last: s.LastIndex, Applied: s.AppliedIndex, Awaits: s.Awaits, Detail: s.Detail,
-	}
-}
-
 // Admin operates on a group from outside. Members needs the role viewer, operator
 // or server, Bootstrap operator or server, and the rest operator.
 type Admin struct {
 	Group string
-	// Addrs are nodes of the group. One that answers is enough.
+	// Addrs are nodes of the group. One that answers is enough, except to create it.
 	Addrs     []string
 	Transport transport.Config
-}
-
-// Bootstrap creates the group from the nodes' configured Peers unless it exists,
-// retrying until ctx ends. It creates one only if all of them answer and are
-// empty, so it is safe to repeat, to run in parallel, and beside a wiped node.
-func (a Admin) Bootstrap(ctx context.Context) (created bool, err error) {
-	err = retry(ctx, func() []string { return a.Addrs }, func(addr string) (err error) {
-		created, err = a.bootstrapAt(ctx, addr)
-		return err
-	})
-	return created, err
-}
-
-func (a Admin) bootstrapAt(ctx context.Context, addr string) (bool, error) {
-	reply, err := invoke(ctx, a, addr, func(ctx context.Context, conn *grpc.ClientConn) (*pb.QuorumBootstrapReply, error) {
-		return pb.NewQuorumClient(conn).Bootstrap(ctx, &pb.QuorumRequest{Group: a.Group})
-	})
-	return reply.GetCreated(), err
-}
-
-// Members asks every node of the group about itself. It needs no leader.
-func (a Admin) Members(ctx context.Context) ([]Member, error) {
-	answers := a.ask(ctx, a.Addrs)
-	var best *pb.QuorumStatus // a node with a leader knows the real group; among equals, the newest roster does
-	problem := fmt.Errorf("no node of the group %q answers", a.Group)
-	for _, answer := range answers {
-		s := answer.status
-		if s == nil {
-			problem = errors.Join(problem, fmt.Errorf("%s: %w", answer.addr, answer.err))
-		} else if best == nil || cmp.Or(
-			cmp.Compare(min(len(s.Leader), 1), min(len(best.Leader), 1)),
-			cmp.Compare(s.Roster.GetVersion(), best.Roster.GetVersion())) > 0 {
-			best = s
-		}
-	}
-	if best == nil {
-		return nil, problem
-	}
-	unasked := slices.DeleteFunc(addrsOf(best.Roster), func(addr string) bool {
-		return slices.ContainsFunc(answers, func(x answer) bool { return x.addr == addr || x.status.GetAddr() == addr })
-	})
-	var members []Member
-	for _, answer := range append(answers, a.ask(ctx, unasked)...) {
-		switch s := answer.status; {
-		case s != nil && s.Cluster != 0 && s.Cluster != best.Cluster:
-			m := memberOf(s)
-			m.State, m.Detail = "foreign", "its folder belongs to another cluster; empty it to let the node join this one"
-			members = append(members, m)
-		case s != nil:
-			members = append(members, memberOf(s))
-		case best.Roster == nil || seatAt(best.Roster, answer.addr) != nil:
-			members = append(members, Member{Addr: answer.addr, State: "unreachable", Detail: status.Convert(answer.err).Message()})
-		}
-	}
-	slices.SortFunc(members, func(x, y Member) int { return cmp.Compare(x.Addr, y.Addr) })
-	return members, nil
 }
 
 // Replace gives oldAddr's seat to newAddr, retrying until ctx ends. An empty
@@ -139,7 +54,8 @@ func (a Admin) Replace(ctx context.Context, oldAddr, newAddr string) error {
 }
 
 // Override tells the node at addr to stop waiting for the nodes that it cannot
-// hear. It loses nothing unless that node's disk is stale.
+// hear. It loses nothing unless that node's disk is stale. A node that returns
+// with more than the others then held is foreign.
 func (a Admin) Override(ctx context.Context, addr string) error {
 	_, err := invoke(ctx, a, addr, func(ctx context.Context, conn *grpc.ClientConn) (*pb.QuorumReply, error) {
 		return pb.NewQuorumClient(conn).Override(ctx, &pb.QuorumRequest{Group: a.Group})
@@ -169,7 +85,7 @@ func (a Admin) ask(ctx context.Context, addrs []string) []answer {
 	for i, addr := range addrs {
 		asking.Go(func() {
 			s, err := invoke(ctx, a, addr, func(ctx context.Context, conn *grpc.ClientConn) (*pb.QuorumStatus, error) {
-				return probe(ctx, conn, a.Group)
+				return probe(ctx, conn, &pb.QuorumRequest{Group: a.Group})
 			})
 			answers[i] = answer{addr, s, err}
 		})

@@ -190,3 +190,29 @@ func TestEachCallNeedsItsRole(t *testing.T) {
 		t.Errorf("an operator cannot bootstrap: %v", err)
 	}
 }
+
+func TestBootstrapRefusesNodesThatWouldNotFormOneGroup(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	first := c.hosts[:1]
+	c.restart(first, first...)
+	start(c.hosts[1:]...)
+	_, err := c.admin().Bootstrap(c.ctx())
+	wantError(t, err, "which lacks")
+	if !must(Admin{Group: "test", Addrs: addrs(first...)}.Bootstrap(c.ctx())) {
+		t.Error("the refusal created a group")
+	}
+	c.leader()
+	_, err = c.admin().Bootstrap(c.ctx())
+	wantError(t, err, "has no seat for")
+}
+
+func TestAnAddJustAfterAPromotionIsNotRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, func(cfg *Config) { cfg.tick = defaultTick })
+	c.replace("", c.joinNewHost().addr)
+	c.eventually("the second node votes", func() bool { return len(c.hosts[0].node().Voters()) == 2 })
+	if err := c.admin().Replace(c.ctx(), "", "127.0.0.1:1"); err != nil {
+		t.Error(err)
+	}
+}

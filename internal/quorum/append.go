@@ -39,6 +39,7 @@ func (r *replica) save(m *raftpb.Message) {
 		for _, response := range m.Responses {
 			r.send(response)
 		}
+		r.noteFlushed(snapshotPosition(m.Snapshot).Index)
 	}})
 }
 
@@ -64,7 +65,7 @@ func (r *replica) appendLoop() error {
 		if err := log.Append(hard, entries); err != nil {
 			return err
 		}
-		if err := r.folder.receipts.add(log.Last().Index); err != nil {
+		if err := r.folder.addReceipt(); err != nil {
 			return err
 		}
 		r.post(func() {
@@ -73,7 +74,7 @@ func (r *replica) appendLoop() error {
 			}
 		})
 		flushed, needed := r.flushed.Load(), r.needed.Load()
-		if r.node.damage.Load() != nil {
+		if r.node.damage.Load() != nil && !r.folder.onlyVoter() {
 			needed = 0 // The log must reach back to the copy that is on its way.
 		}
 		if retain == 0 {

@@ -35,7 +35,7 @@ func (r *replica) applyLoop() error {
 			var outcomes []outcome
 			before := r.folder.store.Applied()
 			for _, entry := range m.Entries {
-				if err := r.apply(entry, &outcomes); err != nil {
+				if err := r.folder.apply(entry, &outcomes); err != nil {
 					r.end(err) // before waiting for the flush
 					return err
 				}
@@ -68,15 +68,17 @@ func (r *replica) applyLoop() error {
 // it can be cut. Before a campaign Raft reads all the others, and panics if one is gone.
 func (r *replica) flush(index uint64) {
 	if err := r.folder.store.Flush(r.ctx); err == nil {
-		r.post(func() { r.flushed.Store(index) })
+		r.post(func() { r.noteFlushed(index) })
 	} else if !errors.Is(err, store.ErrReplaced) {
 		r.end(err)
 	}
 }
 
-func (r *replica) apply(entry *raftpb.Entry, outcomes *[]outcome) error {
-	return r.folder.store.Apply(entry.GetIndex(), func(db pebble.Reader, batch *pebble.Batch) (*pb.QuorumApplied, error) {
-		at := &pb.QuorumApplied{Index: entry.GetIndex(), Term: entry.GetTerm(), Roster: r.folder.store.Applied().Roster}
+func (r *replica) noteFlushed(index uint64) { r.flushed.Store(max(index, r.flushed.Load())) }
+
+func (f *folder) apply(entry *raftpb.Entry, outcomes *[]outcome) error {
+	return f.store.Apply(entry.GetIndex(), func(db pebble.Reader, batch *pebble.Batch) (*pb.QuorumApplied, error) {
+		at := &pb.QuorumApplied{Index: entry.GetIndex(), Term: entry.GetTerm(), Roster: f.store.Applied().Roster}
 		switch {
 		case entry.GetType() == raftpb.EntryConfChangeV2:
 			change, err := rosterChangeOf(entry)
@@ -84,10 +86,10 @@ func (r *replica) apply(entry *raftpb.Entry, outcomes *[]outcome) error {
 				return nil, err
 			}
 			if change.BaseVersion == 0 || change.BaseVersion == at.Roster.GetVersion() {
-				at.Roster = &pb.QuorumRoster{Version: at.Index, Seats: change.Seats}
+				at.Roster = changed(at.Roster, change, at.Index)
 			}
 		case len(entry.Data) >= idSize:
-			result, err := r.cfg.StateMachine.Apply(db, batch, entry.Data[idSize:])
+			result, err := f.cfg.StateMachine.Apply(db, batch, entry.Data[idSize:])
 			if err != nil {
 				return nil, fmt.Errorf("apply entry %d: %w", at.Index, err)
 			}
@@ -100,7 +102,7 @@ func (r *replica) apply(entry *raftpb.Entry, outcomes *[]outcome) error {
 // noteApplied brings the loop, and Raft's configuration, up to the database.
 func (r *replica) noteApplied(at *pb.QuorumApplied) {
 	if at.Index > r.applied.Index {
-		r.applied = at
+		r.applied, r.copying = at, ""
 	}
 	if at.Roster.GetVersion() > r.roster.GetVersion() {
 		for _, change := range confChanges(r.roster, at.Roster) {

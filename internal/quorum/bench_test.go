@@ -58,6 +58,13 @@ func (c *cluster) fill(count, callers int) []time.Duration {
 	return times
 }
 
+func BenchmarkAlone(b *testing.B) {
+	c := startCluster(b, 1, shippedTiming, onDisk(b.TempDir()))
+	b.ResetTimer()
+	reportTimes(b, c.fill(b.N, 1))
+	b.StopTimer()
+}
+
 func BenchmarkPropose(b *testing.B) {
 	for name, callers := range map[string]int{"1 caller": 1, "64 callers": 64} {
 		b.Run(name, func(b *testing.B) {

@@ -137,12 +137,35 @@ func (n *Node) CatchUp(ctx context.Context) error {
 // not caught up since it started returns ErrNotReady. read must return soon after
 // its context ends, since the database cannot close or be replaced before.
 func (n *Node) View(ctx context.Context, read func(context.Context, pebble.Reader) error) error {
-	return n.useStore(func(s *store.Store) error { return s.View(ctx, read) })
+	r, _, err := n.running()
+	if err != nil {
+		return err
+	}
+	if !r.caughtUp.Load() {
+		return ErrNotReady
+	}
+	if err = r.folder.store.View(ctx, read); errors.Is(err, store.ErrReplaced) {
+		return fmt.Errorf("%w: %w", ErrNotReady, err)
+	}
+	return err
 }
 
 // Compact frees the space of this node's deleted keys from start to end now, rather than in time.
+// The state machine may call it from Apply, even while the node catches up.
 func (n *Node) Compact(ctx context.Context, start, end []byte) error {
-	return n.useStore(func(s *store.Store) error { return s.Compact(ctx, start, end) })
+	f := n.latest().folder
+	if f == nil {
+		return ErrNotReady
+	}
+	return f.store.Compact(ctx, start, end)
+}
+
+// HandOver offers leadership to the follower among addrs that has the longest log, if this node leads.
+// It does not wait for the outcome.
+func (n *Node) HandOver(addrs []string) {
+	if r, _, err := n.running(); err == nil {
+		r.post(func() { r.offerOffice(r.heirAmong(addrs)) })
+	}
 }
 
 // ShedLog has this node cut the log that its database now covers, and that no node is known to need.
@@ -157,22 +180,8 @@ func (n *Node) ShedLog(ctx context.Context) error {
 		return err
 	}
 	_, err = call(ctx, r, ErrNotReady, func(finish func(struct{}, error)) {
-		r.flushed.Store(max(applied, r.flushed.Load()))
+		r.noteFlushed(applied)
 		r.appends.push(appendJob{hard: r.hard, shed: true, then: func() { finish(struct{}{}, nil) }})
 	})
-	return err
-}
-
-func (n *Node) useStore(use func(*store.Store) error) error {
-	r, _, err := n.running()
-	if err != nil {
-		return err
-	}
-	if !r.caughtUp.Load() {
-		return ErrNotReady
-	}
-	if err = use(r.folder.store); errors.Is(err, store.ErrReplaced) {
-		return fmt.Errorf("%w: %w", ErrNotReady, err)
-	}
 	return err
 }

@@ -19,8 +19,9 @@ import (
 )
 
 var (
-	seeds     = flag.Int("seeds", 2, "random fault schedules to run")
-	firstSeed = flag.Int("first-seed", 1, "seed of the first schedule")
+	seeds      = flag.Int("seeds", 2, "random fault schedules to run")
+	hastySeeds = flag.Int("hasty-seeds", 1, "schedules to run that also lose a disk as soon as the group is shown as whole")
+	firstSeed  = flag.Int("first-seed", 1, "seed of the first schedule")
 )
 
 func TestPowerLossOfEveryNode(t *testing.T) {
@@ -179,6 +180,7 @@ type schedule struct {
 	rng    *rand.Rand
 	images map[*host][]*vfs.MemFS
 	lost   map[*host]bool
+	hasty  bool // after each lost disk, lose another the moment that Members shows a whole group
 }
 
 func (s *schedule) mend() {
@@ -221,26 +223,59 @@ func (s *schedule) strike() {
 			s.heal()
 			clear(s.lost)
 		}
-		s.lost[h] = true
-		kill(h)
-		if h.disk = image.CrashClone(vfs.CrashCloneCfg{}); kind == 8 {
-			h.wipe()
+		if s.lose(h, image, kind == 8); s.hasty {
+			s.loseAnother(h)
 		}
-		h.failing.Store(false)
-		start(h)
 	default:
 		s.mend()
 	}
 }
 
+func (s *schedule) lose(h *host, image *vfs.MemFS, wiped bool) {
+	s.lost[h] = true
+	kill(h)
+	if h.disk = image.CrashClone(vfs.CrashCloneCfg{}); wiped {
+		h.wipe()
+	}
+	h.failing.Store(false)
+	start(h)
+}
+
+// loseAnother takes the report at its word, and loses as many other disks as the promise allows.
+func (s *schedule) loseAnother(first *host) {
+	s.mend()
+	s.eventually("the group is shown as whole", s.reportedWhole)
+	clear(s.lost)
+	others := s.except(first)
+	s.rng.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	for _, h := range others[:len(s.hosts)/2] {
+		s.Logf("another lost disk at %s", h.addr)
+		s.lose(h, s.images[h][s.rng.IntN(len(s.images[h]))], s.rng.IntN(2) == 0)
+	}
+}
+
 func TestRandomFaultsUnderLoad(t *testing.T) {
 	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	runSchedules(t, *seeds, false)
+}
+
+func TestRandomFaultsWithADiskLostAsSoonAsTheGroupLooksWhole(t *testing.T) {
+	t.Parallel()
+	runSchedules(t, *hastySeeds, true)
+}
+
+func runSchedules(t *testing.T, count int, hasty bool) {
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			s := &schedule{
 				cluster: startCluster(t, 3+seed%2*2, smallLog), rng: rand.New(rand.NewPCG(uint64(seed), 0)),
-				images: map[*host][]*vfs.MemFS{}, lost: map[*host]bool{},
+				images: map[*host][]*vfs.MemFS{}, lost: map[*host]bool{}, hasty: hasty,
+			}
+			if hasty {
+				for _, h := range s.hosts {
+					s.images[h] = append(s.images[h], h.image())
+				}
 			}
 			stop := s.load()
 			for range 25 {

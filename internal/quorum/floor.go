@@ -23,11 +23,7 @@ type floor struct {
 
 // raise returns the least floor that covers both.
 func (f floor) raise(g floor) floor {
-	if g.log.Compare(f.log) > 0 {
-		f.log = g.log
-	}
-	f.term = max(f.term, g.term)
-	return f
+	return floor{max(f.term, g.term), later(f.log, g.log)}
 }
 
 // admits says whether the node may consider a request for its vote.
@@ -38,6 +34,29 @@ func (f floor) admits(request *raftpb.Message) bool {
 
 func lastOf(s *pb.QuorumStatus) raftlog.Position {
 	return raftlog.Position{Term: s.LastTerm, Index: s.LastIndex}
+}
+
+func positionOf(p *pb.QuorumPosition) raftlog.Position {
+	return raftlog.Position{Term: p.GetTerm(), Index: p.GetIndex()}
+}
+
+func wirePosition(p raftlog.Position) *pb.QuorumPosition {
+	return &pb.QuorumPosition{Term: p.Term, Index: p.Index}
+}
+
+// entryAt names the entry at index, or returns nil if log does not know it.
+func entryAt(log *raftlog.Terms, index uint64) *pb.QuorumPosition {
+	if term, ok := log.At(index); ok {
+		return &pb.QuorumPosition{Term: term, Index: index}
+	}
+	return nil
+}
+
+func later(a, b raftlog.Position) raftlog.Position {
+	if b.Compare(a) > 0 {
+		return b
+	}
+	return a
 }
 
 // floorOf returns what a node adds to another's floor. The log of one that cannot
@@ -63,6 +82,31 @@ func (heard statuses) newestRoster(cluster uint64, own *pb.QuorumRoster) *pb.Quo
 	return own
 }
 
+// committed returns the last entry that is committed, by known or by any of the cluster's nodes.
+func (heard statuses) committed(cluster uint64, known raftlog.Position) raftlog.Position {
+	for _, s := range heard {
+		// A later term at an earlier index belongs to another history.
+		if at := positionOf(s.Committed); s.Cluster == cluster && at.Index > known.Index {
+			known = later(known, at)
+		}
+	}
+	return known
+}
+
+// leads says whether a node of the cluster answers as its leader.
+func (heard statuses) leads(cluster uint64) bool {
+	for _, s := range heard {
+		if s.Cluster == cluster && s.State == pb.QuorumState_QUORUM_STATE_LEADER {
+			return true
+		}
+	}
+	return false
+}
+
+// unseenTerms is more than a lost disk can have seen beyond the others. Skipping them
+// keeps its entries distinct from later ones, should it be found again.
+const unseenTerms = 1000
+
 // survey is what a node can conclude from the answers that it has.
 type survey struct {
 	floor  floor
@@ -80,7 +124,7 @@ type survey struct {
 // must answer. In a group of five three will do, if they are proven.
 func (heard statuses) survey(self string, cluster uint64, roster *pb.QuorumRoster) survey {
 	var result survey
-	unproven := 0
+	unproven, skip := 0, uint64(0)
 	for _, seat := range roster.GetSeats() {
 		s := heard[seat.Addr]
 		switch {
@@ -92,8 +136,12 @@ func (heard statuses) survey(self string, cluster uint64, roster *pb.QuorumRoste
 			if !s.Proven {
 				unproven++
 			}
+			if seat.Voter && s.Cluster == 0 && s.Id != seat.Id && !heard.leads(cluster) {
+				skip = unseenTerms
+			}
 		}
 	}
+	result.floor.term += skip
 	slices.Sort(result.awaits)
 	otherLostDisks := max((len(roster.GetSeats())-1)/2-1, 0)
 	blind := 1 + len(result.awaits) + min(unproven, otherLostDisks)
@@ -109,4 +157,11 @@ func holds(log *raftlog.Terms, committed uint64, belief *pb.QuorumEnvelope) bool
 	}
 	term, ok := log.At(belief.MatchIndex)
 	return ok && (term == belief.MatchTerm || belief.MatchTerm == 0)
+}
+
+// contradicts says whether a leader's log lacks an entry that another node has committed.
+// That node's data are then of a history that was lost.
+func contradicts(log *raftlog.Terms, committed *pb.QuorumPosition) bool {
+	term, known := log.At(committed.GetIndex())
+	return committed.GetIndex() > log.Last().Index || known && term != committed.GetTerm()
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
 	"github.com/lanternfeed/ebb/internal/quorum/store"
@@ -23,6 +24,7 @@ const format = 1
 const (
 	lockFile     = "LOCK"
 	identityFile = "IDENTITY"
+	droppedFile  = "DROPPED"
 	scratchFile  = "scratch"
 	syncedFile   = "SYNCED"
 	spareDir     = "spare"
@@ -56,6 +58,9 @@ func newFolder(cfg *Config) *folder {
 // openLog opens all but the database. If it or openStore fails, the folder must be closed.
 func (f *folder) openLog() (err error) {
 	cfg := f.cfg
+	if err := f.finishEmptying(); err != nil {
+		return err
+	}
 	// A cheap trial first: a disk that keeps failing is tried again and again.
 	if err := raftlog.WriteFile(cfg.FS, cfg.path(scratchFile), []byte("trial")); err != nil {
 		return err
@@ -103,7 +108,7 @@ func (f *folder) loadIdentity() error {
 		if _, err := f.cfg.FS.Stat(f.cfg.path(logDir)); err == nil {
 			return fmt.Errorf("%w: %s is missing", raftlog.ErrCorrupt, path)
 		}
-		return f.setIdentity(0, randomID(), nil)
+		return f.setIdentity(func(i *pb.QuorumIdentity) { i.Id = randomID() })
 	} else if err != nil {
 		return err
 	}
@@ -119,9 +124,11 @@ func (f *folder) loadIdentity() error {
 	return raftlog.SyncDir(f.cfg.FS, f.cfg.Dir) // a killed process may have left the rename unsynced
 }
 
-// setIdentity replaces the identity, atomically and durably.
-func (f *folder) setIdentity(cluster, id uint64, admittedBy *pb.QuorumRoster) error {
-	identity := &pb.QuorumIdentity{Format: format, Group: f.cfg.Group, Cluster: cluster, Id: id, AdmittedBy: admittedBy}
+// setIdentity changes the identity, atomically and durably.
+func (f *folder) setIdentity(change func(*pb.QuorumIdentity)) error {
+	identity := &pb.QuorumIdentity{Format: format, Group: f.cfg.Group}
+	proto.Merge(identity, f.identity.Load())
+	change(identity)
 	data, err := raftlog.AppendFrame(nil, identity)
 	if err != nil {
 		return err
@@ -134,11 +141,24 @@ func (f *folder) setIdentity(cluster, id uint64, admittedBy *pb.QuorumRoster) er
 }
 
 // found makes the node a founder of a group.
-func (f *folder) found(cluster uint64, founders *pb.QuorumRoster) error {
-	if err := f.setIdentity(cluster, f.identity.Load().Id, founders); err != nil {
+func (f *folder) found(cluster uint64, forks []*pb.QuorumFork, founders *pb.QuorumRoster) error {
+	if err := f.setIdentity(func(i *pb.QuorumIdentity) { i.Cluster, i.Forks, i.AdmittedBy = cluster, forks, founders }); err != nil {
 		return err
 	}
 	return f.align()
+}
+
+// fork moves the node to a cluster that continues its own.
+func (f *folder) fork(cluster uint64, forks []*pb.QuorumFork) error {
+	return f.setIdentity(func(i *pb.QuorumIdentity) { i.Cluster, i.Forks, i.Owed = cluster, forks, origin(forks) })
+}
+
+// owe saves that an entry is committed, if the log lacks it. So a restart does not hide the loss of its other copies.
+func (f *folder) owe(committed raftlog.Position) error {
+	if committed.Compare(later(f.log.Last(), positionOf(f.identity.Load().Owed))) <= 0 {
+		return nil
+	}
+	return f.setIdentity(func(i *pb.QuorumIdentity) { i.Owed = wirePosition(committed) })
 }
 
 // align makes the log continue from the database, finishing a founding or the
@@ -179,11 +199,12 @@ func (f *folder) roster() *pb.QuorumRoster {
 
 // status describes the node as far as its disk can.
 func (f *folder) status(state pb.QuorumState) *pb.QuorumStatus {
-	last := f.log.Last()
+	last, terms := f.log.Last(), f.log.Terms()
 	return &pb.QuorumStatus{
 		Addr: f.cfg.Addr, Cluster: f.identity.Load().Cluster, Id: f.identity.Load().Id, State: state,
 		Term: f.log.HardState().Term, LastTerm: last.Term, LastIndex: last.Index, AppliedIndex: f.store.Applied().Index,
-		Roster: f.roster(), AdmittedBy: f.identity.Load().AdmittedBy,
+		Roster: f.roster(), AdmittedBy: f.identity.Load().AdmittedBy, Forks: f.identity.Load().Forks,
+		Committed: entryAt(&terms, f.hardState(0).Commit), Peers: f.cfg.Peers,
 	}
 }
 

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/quorum/store"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -15,9 +17,15 @@ import (
 
 // damage is what is wrong with a node's database, and what a replacement must fit.
 type damage struct {
-	cause   error
-	cluster uint64
-	base    uint64 // of the log
+	cause error
+	own   *pb.QuorumIdentity
+	base  *pb.QuorumPosition // of the log
+}
+
+// repair is what to do to the folder when it is next opened.
+type repair struct {
+	spare *spare
+	empty bool
 }
 
 // spare is a peer's database in spareDir, waiting for the folder to be opened again.
@@ -31,10 +39,27 @@ func (n *Node) noteDamage(f *folder, err error) {
 	if f.log == nil || !errors.Is(err, store.ErrDamaged) {
 		return
 	}
-	if n.damage.Swap(&damage{err, f.identity.Load().Cluster, f.log.Base()}) == nil {
+	if n.damage.Swap(&damage{err, f.identity.Load(), entryAt(new(f.log.Terms()), f.log.Base())}) == nil {
 		n.cfg.Logger.Error("the database is damaged: copying it again once another node has a sound one", "error", err)
 	}
 	n.damaged.Raise()
+}
+
+// scanLoop looks for damage in tables that nothing else reads, before it has reached every copy.
+// With its rests it takes about a hundredth of a core and of the disk.
+func (r *replica) scanLoop() error {
+	suspected := r.node.damage.Load() // A read may have failed only for a while.
+	for {
+		began := time.Now()
+		err := r.folder.store.Scan(r.ctx)
+		if err == nil && suspected != nil && r.node.damage.CompareAndSwap(suspected, nil) {
+			r.cfg.Logger.Info("the database is sound after all")
+		}
+		r.node.noteDamage(r.folder, err)
+		if !wait.Sleep(r.ctx, max(scanTicks*r.cfg.tick, 10*time.Since(began))) {
+			return nil
+		}
+	}
 }
 
 func (n *Node) mendLoop() {
@@ -52,7 +77,8 @@ func (n *Node) mendLoop() {
 // mend tries each node that can help, and says whether one did.
 func (n *Node) mend() bool {
 	for addr, peer := range n.peers.heard() {
-		if d := n.damage.Load(); peer.Cluster != d.cluster || peer.AppliedIndex == 0 || peer.AppliedIndex < d.base {
+		d := n.damage.Load()
+		if d == nil || peer.Cluster != d.own.Cluster || peer.AppliedIndex == 0 || peer.AppliedIndex < d.base.GetIndex() {
 			continue
 		}
 		at, err := n.fetch(addr, peer.Cluster)
@@ -62,6 +88,7 @@ func (n *Node) mend() bool {
 		if err = errors.Join(err, n.cfg.FS.RemoveAll(n.cfg.path(spareDir))); n.closing.Err() == nil {
 			n.cfg.Logger.Warn("copying a database failed", "from", addr, "error", err)
 		}
+		n.makeRoom(d.own, err)
 	}
 	return false
 }
@@ -81,15 +108,22 @@ func (n *Node) fetch(addr string, cluster uint64) (*pb.QuorumApplied, error) {
 	return n.cfg.storeConfig(nil).Receive(ctx, n.cfg.path(spareDir), stream.Recv)
 }
 
-// reopenWith ends the session, and says whether the next one took s.
-func (n *Node) reopenWith(s *spare) (taken bool) {
+// reopen ends the session, and has the next one begin with a repair.
+func (n *Node) reopen(next repair) {
 	if r, _, err := n.running(); err == nil {
 		r.resign()
 	}
 	n.mu.Lock()
-	n.spare = s
+	defer n.mu.Unlock()
+	if n.repair.spare == nil { // A copy in hand needs no room.
+		n.repair = next
+	}
 	n.session.end(errReopen)
-	n.mu.Unlock()
+}
+
+// reopenWith says whether the next session took s.
+func (n *Node) reopenWith(s *spare) (taken bool) {
+	n.reopen(repair{spare: s})
 	select {
 	case taken = <-s.taken:
 	case <-n.closing.Done():
@@ -99,9 +133,8 @@ func (n *Node) reopenWith(s *spare) (taken bool) {
 
 // lend sends this node's database to one whose own is damaged.
 func (n *Node) lend(ctx context.Context, cluster uint64, send func(*pb.QuorumChunk) error) error {
-	n.mu.Lock()
-	f := n.session.folder
-	n.mu.Unlock()
+	s := n.latest()
+	f := s.folder
 	switch d := n.damage.Load(); {
 	case d != nil:
 		return d.cause
@@ -111,6 +144,32 @@ func (n *Node) lend(ctx context.Context, cluster uint64, send func(*pb.QuorumChu
 		return fmt.Errorf("%w: this node belongs to another cluster", errRefused)
 	}
 	err := f.store.Send(ctx, send)
-	n.noteDamage(f, err)
+	if s.ctx.Err() == nil { // Otherwise the database may have been replaced.
+		n.noteDamage(f, err)
+	}
 	return err
+}
+
+// replayFor brings the database, during start-up, to where a damaged node's log begins.
+// That node waits for a copy that reaches so far, and start-up may be waiting for that node.
+func (f *folder) replayFor(heard statuses) error {
+	for _, s := range heard {
+		goal := positionOf(s.Committed)
+		if term, err := f.log.Term(goal.Index); err != nil || term != goal.Term ||
+			s.State != pb.QuorumState_QUORUM_STATE_DISK_FAILED || s.Cluster != f.identity.Load().Cluster {
+			continue
+		}
+		for f.store.Applied().Index < goal.Index {
+			entries, err := f.log.Entries(f.store.Applied().Index+1, goal.Index+1, batchBytes)
+			if err != nil {
+				return err
+			}
+			for _, entry := range entries {
+				if err := f.apply(entry, new([]outcome)); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
 }

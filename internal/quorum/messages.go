@@ -36,14 +36,18 @@ func (r *replica) unseal(envelope *pb.QuorumEnvelope) (letter, bool) {
 
 // receive steps a peer's message.
 func (r *replica) receive(l letter) {
-	if r.ctx.Err() != nil {
+	// A node that takes itself to be alone must learn of its group by probing, before their logs can mix.
+	if r.ctx.Err() != nil || alone(r.node.roster) {
 		return
 	}
 	m := l.message
 	r.addrs[m.GetFrom()] = l.envelope.FromAddr
 	switch m.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		if !r.floor.admits(m) {
+		if !r.floor.raise(floor{log: r.node.committed}).admits(m) {
+			if m.GetTerm() <= r.floor.term { // The candidate may have no other way to learn of this term.
+				r.send(&raftpb.Message{Type: raftpb.MsgPreVoteResp.Enum(), From: &r.id, To: m.From, Term: new(r.floor.term), Reject: new(true)})
+			}
 			return
 		}
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
@@ -66,11 +70,11 @@ func (r *replica) send(m *raftpb.Message) {
 	own := m.GetTo() == r.id
 	switch m.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		if !r.proven {
+		if !r.mayLead() {
 			return
 		}
 	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
-		if own && !r.proven {
+		if own && !r.mayLead() {
 			return
 		}
 	}

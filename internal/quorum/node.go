@@ -6,19 +6,22 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
+	"github.com/lanternfeed/ebb/internal/quorum/store"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // Why a session ends, other than the disk or Close.
 var (
-	errBehind = errors.New("this node lacks what its group believes it has")
-	errReopen = errors.New("reopening the folder")
+	errBehind  = errors.New("this node lacks what its group believes it has")
+	errReopen  = errors.New("reopening the folder")
+	errStrayed = fmt.Errorf("%w: this node has led alone beside its group", errReopen)
 )
 
 // Node is one member of a group. Its methods are safe for concurrent use.
@@ -27,7 +30,6 @@ var (
 // and then runs a replica until the disk fails or the node proves to be behind.
 type Node struct {
 	cfg   Config
-	lock  io.Closer
 	peers *peers
 
 	closing context.Context
@@ -39,13 +41,19 @@ type Node struct {
 	damaged wait.Signal
 
 	// These belong to the goroutine that runs the sessions.
-	floor   *floor // nil until enough others have answered
-	joinAs  uint64 // the id under which the node asks to rejoin; never saved before it is granted
-	carried *order // taken by a replica, for the next start-up to carry out
+	lock    io.Closer // nil while the disk is failing
+	cluster uint64    // which the next three are about
+	floor   *floor    // nil until enough others have answered
+	// committed is the last entry that any node was heard to have committed. Unlike the floor it is never
+	// lowered: if no voter holds it any more, the group stays down until an operator accepts the loss.
+	committed raftlog.Position
+	roster    *pb.QuorumRoster // the newest heard of
+	joinAs    uint64           // the id under which the node asks to rejoin; never saved before it is granted
+	carried   *order           // taken by a replica, for the next start-up to carry out
 
 	mu      sync.Mutex
 	session session          // the latest
-	spare   *spare           // for the next session
+	repair  repair           // for the next session
 	status  *pb.QuorumStatus // immutable
 	replica *replica         // nil between sessions and during start-up
 	fault   error            // why the disk is failing
@@ -62,37 +70,67 @@ func Open(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := raftlog.MakeDir(cfg.FS, cfg.Dir); err != nil {
-		return nil, fmt.Errorf("%s: %w", cfg.Group, err)
-	}
-	cfg.RetainBytes = cmp.Or(cfg.RetainBytes, cfg.usualRetention())
-	lock, err := cfg.FS.Lock(cfg.FS.PathJoin(cfg.Dir, lockFile))
-	if err != nil {
-		return nil, fmt.Errorf("%s: cannot lock %s, which another process may be using: %w", cfg.Group, cfg.Dir, err)
-	}
 	n := &Node{
-		cfg: cfg, lock: lock, damaged: wait.NewSignal(), orders: make(chan order),
+		cfg: cfg, damaged: wait.NewSignal(), orders: make(chan order),
 		status: &pb.QuorumStatus{Addr: cfg.Addr}, changed: make(chan struct{}), started: make(chan struct{}),
 	}
+	if err := n.claim(); err != nil {
+		return nil, fmt.Errorf("%s: %w", cfg.Group, err)
+	}
+	n.cfg.RetainBytes = cmp.Or(cfg.RetainBytes, cfg.usualRetention())
 	n.closing, n.close = context.WithCancelCause(context.Background())
 	n.peers = newPeers(n.closing, &n.cfg)
 	_ = cfg.FS.RemoveAll(cfg.path(spareDir)) // It only takes room.
 	first := n.open()
-	mendable := n.damage.Load() != nil && len(cfg.Peers) > 1
-	if err := context.Cause(first.ctx); errors.Is(err, raftlog.ErrCorrupt) && !mendable || errors.Is(err, errWrongFolder) {
-		n.close(ErrClosed)
-		return nil, errors.Join(fmt.Errorf("%s: %w", cfg.Group, cfg.explain(err)), lock.Close())
-	}
-	if mendable {
-		n.peers.keep(cfg.Peers)
+	if err := context.Cause(first.ctx); cfg.hopeless(err) {
+		if n.close(ErrClosed); first.folder != nil {
+			first.folder.close()
+		}
+		return nil, errors.Join(fmt.Errorf("%s: %w", cfg.Group, cfg.explain(err)), n.release())
 	}
 	n.loops.Go(func() { n.run(first) })
 	n.loops.Go(n.mendLoop)
 	return n, nil
 }
 
+// hopeless says whether err, from opening the folder, is one that neither waiting nor a peer can mend.
+func (c *Config) hopeless(err error) bool {
+	if errors.Is(err, store.ErrDamaged) {
+		return len(c.Peers) == 1 && !store.Unreadable(err)
+	}
+	return errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, errWrongFolder)
+}
+
+// claim makes the folder and locks it, unless it is locked.
+func (n *Node) claim() error {
+	if n.lock != nil {
+		return nil
+	}
+	// A group of one has nowhere to copy from, so it waits for its own folder to come back.
+	if !alone(n.probe().Roster) {
+		if err := raftlog.MakeDir(n.cfg.FS, n.cfg.Dir); err != nil {
+			return err
+		}
+	}
+	lock, err := n.cfg.FS.Lock(n.cfg.path(lockFile))
+	if err != nil {
+		return fmt.Errorf("cannot lock %s, which another process may be using: %w", n.cfg.Dir, err)
+	}
+	n.lock = lock
+	return nil
+}
+
+func (n *Node) release() error {
+	if n.lock == nil {
+		return nil
+	}
+	lock := n.lock
+	n.lock = nil
+	return lock.Close()
+}
+
 func (c *Config) explain(err error) error {
-	if errors.Is(err, raftlog.ErrCorrupt) && len(c.Peers) > 1 {
+	if errors.Is(err, raftlog.ErrCorrupt) && !errors.Is(err, store.ErrDamaged) && len(c.Peers) > 1 {
 		return fmt.Errorf("%w; if the rest of the group is healthy, empty %s and the node will copy it again", err, c.Dir)
 	}
 	return err
@@ -108,11 +146,11 @@ type session struct {
 func (n *Node) open() session {
 	ctx, end := context.WithCancelCause(n.closing)
 	n.mu.Lock()
-	spare := n.spare
-	n.session, n.spare = session{ctx, end, nil}, nil
+	first := n.repair
+	n.session, n.repair = session{ctx, end, nil}, repair{}
 	n.mu.Unlock()
 	f := newFolder(&n.cfg)
-	if err := n.openFolder(f, spare, end); err != nil {
+	if err := n.openFolder(f, first, end); err != nil {
 		n.noteDamage(f, err)
 		f.close()
 		end(err)
@@ -129,13 +167,21 @@ func (n *Node) open() session {
 	return n.session
 }
 
-func (n *Node) openFolder(f *folder, s *spare, failed func(error)) (err error) {
-	var taken bool
+func (n *Node) openFolder(f *folder, first repair, failed func(error)) (err error) {
+	s, taken := first.spare, false
 	if s != nil {
 		defer func() { s.taken <- taken }()
 	}
+	if err := n.claim(); err != nil {
+		return err
+	}
 	if err := f.openLog(); err != nil {
 		return err
+	}
+	if first.empty {
+		if err := n.emptyIfCovered(f); err != nil {
+			return err
+		}
 	}
 	if taken, err = f.takeSpare(s); err != nil {
 		return err
@@ -161,6 +207,9 @@ func (n *Node) run(s session) {
 		case errors.Is(cause, errReopen):
 		default:
 			n.diskFailed(cause)
+			// Another disk may take its place. And a damaged database needs peers before start-up has dialed them.
+			_ = n.release() // The lock ends with its file either way.
+			n.peers.keep(slices.Concat(n.cfg.Peers, addrsOf(n.probe().Roster), n.peers.callers()))
 			if !n.sleep(n.closing, retryTicks) {
 				return
 			}
@@ -179,6 +228,9 @@ func (n *Node) serve(s session) {
 	n.setReplica(r)
 	r.run()
 	n.setReplica(nil)
+	if errors.Is(context.Cause(s.ctx), errStrayed) {
+		_ = s.folder.markSolo() // If the disk fails, the mark from its start is nearly always there.
+	}
 	// What this process has promised is known without asking anyone.
 	*n.floor = r.floor.raise(floor{r.hard.Term, s.folder.log.Last()})
 	if n.closing.Err() != nil {
@@ -202,9 +254,18 @@ func (n *Node) diskFailed(cause error) {
 	}
 	n.fault = fmt.Errorf("%w: %w", ErrDisk, cause)
 	n.status = &pb.QuorumStatus{
-		Addr: n.cfg.Addr, Cluster: n.status.Cluster, Id: n.status.Id, Roster: n.status.Roster,
+		Addr: n.cfg.Addr, Cluster: n.status.Cluster, Id: n.status.Id, Roster: n.status.Roster, Peers: n.cfg.Peers,
 		State: pb.QuorumState_QUORUM_STATE_DISK_FAILED, Detail: cause.Error(),
 	}
+	if d := n.damage.Load(); d != nil {
+		n.status.Cluster, n.status.Committed = d.own.Cluster, d.base
+	}
+}
+
+func (n *Node) latest() session {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.session
 }
 
 func (n *Node) setReplica(r *replica) {
@@ -241,7 +302,7 @@ func (n *Node) publish(status *pb.QuorumStatus, leading Leadership) {
 		status.Detail = "waits for a sound copy from another node: " + d.cause.Error()
 	}
 	n.status = status
-	n.peers.hurry(leading.Leader == "")
+	n.peers.own.Store(status)
 	if leading != n.leading {
 		n.leading = leading
 		close(n.changed)
@@ -285,5 +346,5 @@ func (n *Node) Close() error {
 	n.close(ErrClosed)
 	n.loops.Wait()
 	n.peers.wait()
-	return n.lock.Close()
+	return n.release()
 }

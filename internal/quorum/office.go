@@ -7,8 +7,6 @@ import (
 	"math"
 	"strings"
 
-	"go.etcd.io/raft/v3"
-
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -20,7 +18,10 @@ type office struct {
 
 	nextChange  int             // the tick before which no roster change is proposed
 	changeIndex uint64          // the entry of the latest roster change
+	changeAddr  string          // the seat that it is about
 	goals       map[uint64]goal // by learner
+	nextHeir    int             // the tick before which leadership is not offered again
+	refused     string          // why a node that asks for its seat is not given it
 }
 
 // goal is a commit index for a learner to reach, and the tick at which it was set.
@@ -46,15 +47,9 @@ func (r *replica) govern() {
 	if r.office == nil {
 		return
 	}
-	if r.ticks-r.savedAt > stallTicks {
-		r.savedAt = r.ticks
-		// Followers can commit without the leader's disk, but it can answer nobody.
-		if heir := r.heir(); r.progress(heir).Match > r.folder.log.Last().Index {
-			r.cfg.Logger.Warn("the disk is stalled: handing leadership over")
-			r.raft.TransferLeader(heir)
-		}
-	}
+	r.handOver()
 	needed := uint64(math.MaxUint64)
+	r.office.refused = ""
 	for _, seat := range r.roster.Seats {
 		switch status := r.heard[seat.Addr]; {
 		case seat.Id == r.id && seat.Addr != r.cfg.Addr: // a group of one has moved
@@ -66,7 +61,10 @@ func (r *replica) govern() {
 			if !seat.Voter && r.whole(status) {
 				r.changeRoster(seat.Addr, &pb.QuorumSeat{Addr: seat.Addr, Id: seat.Id, Voter: true})
 			}
-		case status.State == pb.QuorumState_QUORUM_STATE_JOINING && (status.Cluster == 0 || status.Cluster == r.cluster):
+		case status.State != pb.QuorumState_QUORUM_STATE_JOINING || status.Cluster != 0 && status.Cluster != r.cluster:
+		case contradicts(&r.terms, status.Committed):
+			r.office.refused = seat.Addr + " holds writes that the group has lost; empty its folder to let it join"
+		default:
 			r.changeRoster(seat.Addr, &pb.QuorumSeat{Addr: seat.Addr, Id: status.Id})
 		}
 	}
@@ -96,12 +94,29 @@ func (r *replica) changeRoster(addr string, seat *pb.QuorumSeat) {
 	if thins(r.roster, change) {
 		return
 	}
+	if alone(r.roster) {
+		change.Solos = r.folder.identity.Load().Solos
+	}
 	r.office.nextChange = r.ticks + retryTicks
+	r.office.changeAddr = addr
 	entry, err := rosterEntry(change)
 	if err == nil {
 		err = propose(r.raft, entry)
 	}
 	r.cfg.Logger.Info("changing the roster", "at", addr, "to", seat, "error", err)
+}
+
+// reseating returns the addresses whose holders may be about to lose their seats, unknown to them.
+// A node may have asked for a new seat, and then restarted under its old id.
+func (r *replica) reseating() (addrs []string) {
+	for _, seat := range r.roster.Seats {
+		underWay := r.applied.Index < r.office.changeIndex && seat.Addr == r.office.changeAddr
+		asked := r.heard[seat.Addr].GetState() == pb.QuorumState_QUORUM_STATE_JOINING
+		if underWay || asked || !r.leading.IsSelf { // A new leader's log may hold its predecessor's change.
+			addrs = append(addrs, seat.Addr)
+		}
+	}
+	return addrs
 }
 
 // active says whether the seat's holder is a voter that answers and takes part.
@@ -110,44 +125,32 @@ func (r *replica) active(seat *pb.QuorumSeat) bool {
 	return seat.Voter && (seat.Id == r.id || s.GetId() == seat.Id && s.State == pb.QuorumState_QUORUM_STATE_FOLLOWER)
 }
 
-// heir returns the other active voter with the longest log, or raft.None.
-func (r *replica) heir() uint64 {
-	heir := raft.None
-	for _, seat := range r.roster.Seats {
-		if seat.Id != r.id && r.active(seat) && r.progress(seat.Id).Match >= r.progress(heir).Match {
-			heir = seat.Id
-		}
-	}
-	return heir
-}
-
-// resign hands leadership over, and waits at most one election timeout for that.
-func (r *replica) resign() {
-	ctx, cancel := context.WithTimeout(r.ctx, electionTicks*r.cfg.tick)
-	defer cancel()
-	_, _ = call(ctx, r, ErrClosed, func(finish func(struct{}, error)) {
-		done := func() { finish(struct{}{}, nil) }
-		if r.office == nil || r.heir() == raft.None {
-			done()
-			return
-		}
-		r.raft.TransferLeader(r.heir())
-		context.AfterFunc(r.office.ctx, done)
-	})
-}
-
 // errRefused marks an operator's request that repeating cannot help.
 var errRefused = errors.New("refused")
 
-// spread says whether a majority of the voters hold all that was committed under earlier rosters.
+// spread says whether a majority of the voters hold all that was committed under earlier rosters,
+// and have this one in their databases, where start-up looks for it.
 func (r *replica) spread() bool {
 	voters, holding := confState(r.roster).Voters, 0
 	for _, id := range voters {
-		if r.progress(id).Match >= r.roster.Version {
+		held := r.progress(id).Match
+		if s := r.heard[seatOf(r.roster, id).Addr]; id == r.id {
+			held = r.flushed.Load()
+		} else if s.GetId() != id || !takesPart(s) {
+			continue
+		} else if s.FlushedIndex != nil {
+			held = *s.FlushedIndex
+		}
+		if held >= r.roster.Version {
 			holding++
 		}
 	}
 	return holding >= majority(len(voters))
+}
+
+// takesPart says whether a node that does not lead is running Raft.
+func takesPart(s *pb.QuorumStatus) bool {
+	return s.GetState() == pb.QuorumState_QUORUM_STATE_FOLLOWER || s.GetState() == pb.QuorumState_QUORUM_STATE_LEARNER
 }
 
 // replace takes one step toward giving oldAddr's seat to newAddr, and says whether that is done.
@@ -156,13 +159,15 @@ func (r *replica) replace(oldAddr, newAddr string, begun bool) (done bool, err e
 		return false, ErrNotLeader
 	}
 	old, taken := seatAt(r.roster, oldAddr), seatAt(r.roster, newAddr) != nil
-	voters, active := 0, 0
+	voters, active, catchingUp := 0, 0, 0
 	for _, seat := range r.roster.Seats {
 		if seat != old && seat.Voter {
 			voters++
 		}
 		if seat != old && r.active(seat) {
 			active++
+		} else if seat != old && seat.Voter && takesPart(r.heard[seat.Addr]) {
+			catchingUp++
 		}
 	}
 	var seat *pb.QuorumSeat
@@ -178,8 +183,8 @@ func (r *replica) replace(oldAddr, newAddr string, begun bool) (done bool, err e
 		return false, fmt.Errorf("%w: %s already has a seat (a node with an empty disk takes its own back by itself)", errRefused, newAddr)
 	case old == nil && len(r.roster.Seats) >= maxSeats:
 		return false, fmt.Errorf("%w: a group has at most %d seats", errRefused, maxSeats)
-	case active < majority(voters):
-		return false, fmt.Errorf("%w: that would leave %d voters with %d answering, which is no majority", errRefused, voters, active)
+	case active+catchingUp < majority(voters):
+		return false, fmt.Errorf("%w: that would leave %d voters with %d answering, which is no majority", errRefused, voters, active+catchingUp)
 	case thins(r.roster, change):
 		have, need := copies(change.Seats)
 		advice := "add the new node first, and remove the old one once that votes"
@@ -187,6 +192,8 @@ func (r *replica) replace(oldAddr, newAddr string, begun bool) (done bool, err e
 			advice = "wait until " + strings.Join(waiting, " and ") + " votes, or remove its seat"
 		}
 		return false, fmt.Errorf("%w: each write would be on %d of the %d disks that keep it safe; %s", errRefused, have, need, advice)
+	case active < majority(voters):
+		return false, errors.New("a voter that the change would rely on is still catching up")
 	case old.GetId() == r.id:
 		r.raft.TransferLeader(r.heir())
 	default:

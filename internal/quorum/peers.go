@@ -33,13 +33,14 @@ const (
 type peers struct {
 	ctx     context.Context
 	cfg     *Config
-	news    wait.Signal // raised when answers changes
-	hurried atomic.Bool
+	news    wait.Signal                     // raised when answers changes
+	own     atomic.Pointer[pb.QuorumStatus] // this node's, as last published
 	running sync.WaitGroup
 
 	mu      sync.Mutex
 	links   map[string]*link
 	answers statuses // replaced, never changed
+	calling []string // replaced, never changed
 }
 
 type link struct {
@@ -60,7 +61,22 @@ func (p *peers) heard() statuses {
 	return p.answers
 }
 
-func (p *peers) hurry(on bool) { p.hurried.Store(on) }
+// called notes a node whose group has a seat for this one, which its configuration may not name.
+func (p *peers) called(addr string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !slices.Contains(p.calling, addr) {
+		p.calling = append([]string{addr}, p.calling[:min(len(p.calling), maxSeats-1)]...)
+		p.news.Raise()
+	}
+}
+
+// callers returns the latest nodes that have called.
+func (p *peers) callers() []string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.calling
+}
 
 // wait returns once the context has ended and every connection is closed.
 func (p *peers) wait() { p.running.Wait() }
@@ -136,6 +152,10 @@ func (p *peers) forget(l *link) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.forgetLocked(l)
+	if i := slices.Index(p.calling, l.addr); i >= 0 { // until it calls again
+		p.calling = slices.Delete(slices.Clone(p.calling), i, i+1)
+		p.news.Raise()
+	}
 }
 
 func (p *peers) forgetLocked(l *link) {
@@ -172,7 +192,11 @@ func (p *peers) connect(ctx context.Context, l *link) error {
 	tasks.Go(func() error { return p.deliver(ctx, pb.NewQuorumClient(conn), l.outbox) })
 	tasks.Go(func() error {
 		for {
-			status, err := probe(ctx, conn, p.cfg.Group)
+			request := &pb.QuorumRequest{Group: p.cfg.Group}
+			if seatAt(p.own.Load().GetRoster(), l.addr) != nil {
+				request.FromAddr = p.cfg.Addr
+			}
+			status, err := probe(ctx, conn, request)
 			if err != nil {
 				return err
 			}
@@ -182,7 +206,7 @@ func (p *peers) connect(ctx context.Context, l *link) error {
 			}
 			p.record(ctx, l, status)
 			pause := idleTicks * p.cfg.tick
-			if p.hurried.Load() || status.Leader == "" || status.State == pb.QuorumState_QUORUM_STATE_LEARNER {
+			if p.own.Load().GetLeader() == "" || status.Leader == "" || status.State == pb.QuorumState_QUORUM_STATE_LEARNER {
 				pause = eagerTicks * p.cfg.tick
 			}
 			if !wait.Sleep(ctx, pause) {
@@ -194,11 +218,11 @@ func (p *peers) connect(ctx context.Context, l *link) error {
 }
 
 // probe closes conn if the peer is silent.
-func probe(ctx context.Context, conn *grpc.ClientConn, group string) (*pb.QuorumStatus, error) {
+func probe(ctx context.Context, conn *grpc.ClientConn, request *pb.QuorumRequest) (*pb.QuorumStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	defer closeWith(ctx, conn)()
-	status, err := pb.NewQuorumClient(conn).Probe(ctx, &pb.QuorumRequest{Group: group})
+	status, err := pb.NewQuorumClient(conn).Probe(ctx, request)
 	if err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("no answer: %w", ctx.Err())
 	}

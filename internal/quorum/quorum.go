@@ -32,8 +32,14 @@ const (
 	electionTicks  = 15
 	// retryTicks separates attempts at a read, a roster change, a snapshot or a failed disk.
 	retryTicks = 10
+	// listenTicks is how long a node that restarts alone waits to be called by a group that has grown.
+	listenTicks = 25
 	// stallTicks is how long a leader waits for its own disk before it hands over.
 	stallTicks = 100
+	// hungTicks is how long a follower's sync may take before it ceases to count as one.
+	hungTicks = 500
+	// scanTicks is the least time between two scans of the database for damage.
+	scanTicks = 3000
 )
 
 // Config describes one node.

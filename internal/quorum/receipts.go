@@ -12,8 +12,8 @@ import (
 )
 
 // The log alone cannot tell a last write that a crash cut short, which nobody was told of, from
-// one that was damaged later. So after each sync a receipt is added to a file beside it. Receipts
-// are not synced: each is true if it is there, and only a power loss takes the newest.
+// one that was damaged later. So after each sync a receipt is added to a file beside it. Each is
+// true if it is there. Only a group's only voter relies on them, and so only it syncs them.
 
 // receiptsPerFile bounds the file, of which only the last receipt counts.
 const receiptsPerFile = 4096
@@ -23,6 +23,9 @@ type receipts struct {
 	path  string
 	file  vfs.File
 	count int
+
+	durable  uint64 // the last receipt that was synced
+	unlisted bool   // the file's name is not synced yet
 }
 
 // last returns the furthest entry that is known to have been synced.
@@ -49,13 +52,26 @@ func (r *receipts) add(index uint64) (err error) {
 		if err != nil {
 			return err
 		}
-		r.file = file
+		r.file, r.durable, r.unlisted = file, 0, true
 	}
 	r.count++
 	data, err := raftlog.AppendFrame(nil, &pb.QuorumApplied{Index: index})
 	if err == nil {
 		_, err = r.file.Write(data)
 	}
+	return err
+}
+
+// sync makes the last receipt, which is for index, durable.
+func (r *receipts) sync(index uint64) error {
+	if index == r.durable {
+		return nil
+	}
+	err := r.file.SyncData()
+	if r.unlisted {
+		err = errors.Join(err, raftlog.SyncDir(r.fs, r.fs.PathDir(r.path)))
+	}
+	r.durable, r.unlisted = index, false
 	return err
 }
 
@@ -68,10 +84,21 @@ func (r *receipts) close() error {
 	return file.Close()
 }
 
+func (f *folder) onlyVoter() bool { return len(confState(f.roster()).Voters) == 1 }
+
+// addReceipt notes how far the log has been synced.
+func (f *folder) addReceipt() error {
+	index := f.log.Last().Index
+	if err := f.receipts.add(index); err != nil || !f.onlyVoter() {
+		return err
+	}
+	return f.receipts.sync(index)
+}
+
 // checkReceipts fails if the only voter has lost what it acknowledged. In a larger group that is an old disk like any other.
 func (f *folder) checkReceipts() error {
 	synced, err := f.receipts.last()
-	if held := f.log.Last().Index; synced > held && len(confState(f.roster()).Voters) == 1 {
+	if held := f.log.Last().Index; synced > held && f.onlyVoter() {
 		return fmt.Errorf("%w: the log ends at entry %d, and entries up to %d were acknowledged; restore a backup into an empty folder, or delete %s to start without them",
 			raftlog.ErrCorrupt, held, synced, f.receipts.path)
 	}

@@ -18,6 +18,9 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
+// fadeTicks is how many ticks it takes to forget one tick of a slow sync.
+const fadeTicks = 4
+
 // replica runs Raft for one session. Its loop never waits for a sync: one
 // goroutine appends to the log and another applies, and both report back through
 // post. So heartbeats and leases go on while the disk is slow.
@@ -47,14 +50,17 @@ type replica struct {
 	roster  *pb.QuorumRoster  // what Raft's configuration follows
 	addrs   map[uint64]string
 	floor   floor
-	proven  bool // the log has reached the floor
+	proven  bool   // the log has reached the floor
+	copying string // what keeps the node waiting for a snapshot, if it is
 	heard   statuses
 	leading Leadership
 	ticks   int
+	ledAt   int // the last tick at which a leader was known
 
 	unsavedVotes int // term or vote changes that are not synced yet
 	unsaved      int // all writes that are not synced yet
 	savedAt      int // the tick at which the disk last kept up
+	slowness     int // the ticks that recent syncs took; it fades
 
 	requests requests
 	office   *office // nil unless Raft says that this node leads
@@ -66,7 +72,7 @@ func newReplica(n *Node, s session) *replica {
 		session: s, node: n, cfg: &n.cfg, id: f.identity.Load().Id, cluster: f.identity.Load().Cluster,
 		tasks: make(chan func(), 256), appends: newQueue[appendJob](), applies: newQueue[*raftpb.Message](),
 		hard: f.hardState(n.floor.term), terms: f.log.Terms(), applied: f.store.Applied(),
-		addrs: map[uint64]string{}, floor: *n.floor, requests: newRequests(), room: semaphore.NewWeighted(maxPendingBytes),
+		addrs: map[uint64]string{}, floor: n.floor.raise(floor{log: n.committed}), requests: newRequests(), room: semaphore.NewWeighted(maxPendingBytes),
 	}
 	r.roster = r.applied.Roster
 	r.flushed.Store(r.applied.Index)
@@ -78,6 +84,7 @@ func newReplica(n *Node, s session) *replica {
 func (r *replica) run() {
 	r.spawn(r.appendLoop)
 	r.spawn(r.applyLoop)
+	r.spawn(r.scanLoop)
 	r.end(r.loop())
 	status := proto.CloneOf(r.node.probe())
 	status.State, status.Leader = pb.QuorumState_QUORUM_STATE_STARTING, ""
@@ -148,6 +155,10 @@ func (r *replica) tick() {
 	if r.unsaved == 0 {
 		r.savedAt = r.ticks
 	}
+	if r.ticks%fadeTicks == 0 {
+		r.slowness--
+	}
+	r.slowness = max(r.slowness, r.ticks-r.savedAt)
 	// An election's clock starts once the vote is on disk. Otherwise a sync longer
 	// than the timeout would make every election time out.
 	if r.unsavedVotes == 0 || r.office != nil {

@@ -58,6 +58,20 @@ func reseat(r *pb.QuorumRoster, addr string, seat *pb.QuorumSeat) *pb.QuorumRost
 	return &pb.QuorumRosterChange{BaseVersion: r.Version, Seats: seats}
 }
 
+// changed returns the roster that the entry at index makes of r.
+func changed(r *pb.QuorumRoster, change *pb.QuorumRosterChange, index uint64) *pb.QuorumRoster {
+	next := &pb.QuorumRoster{Version: index, Seats: change.Seats, Solos: r.GetSolos()}
+	if change.Solos != nil {
+		next.Solos = change.Solos
+	}
+	seated := func(addr string) bool { return seatAt(next, addr) != nil }
+	next.Former = lastFew(slices.DeleteFunc(slices.Concat(r.GetFormer(), addrsOf(r)), seated))
+	return next
+}
+
+// lastFew bounds the lists that tell a returning disk what it has missed.
+func lastFew[T any](list []T) []T { return list[max(len(list)-32, 0):] }
+
 func confState(r *pb.QuorumRoster) *raftpb.ConfState {
 	state := new(raftpb.ConfState)
 	for _, seat := range r.GetSeats() {

@@ -59,6 +59,9 @@ func (s *service) Probe(ctx context.Context, req *pb.QuorumRequest) (*pb.QuorumS
 	if err != nil {
 		return nil, err
 	}
+	if req.FromAddr != "" && transport.CheckContext(ctx, transport.Server) == nil {
+		n.peers.called(req.FromAddr)
+	}
 	return n.probe(), nil
 }
 

@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -85,6 +86,7 @@ func (r *replica) receiveSnapshot(ctx context.Context, l letter, next func() (*p
 		(*older)()
 	}
 	_, err := call(ctx, r, ErrNotReady, func(finish func(struct{}, error)) {
+		r.copying = cmp.Or(r.copying, "is copying the leader's database")
 		r.spawn(func() error {
 			r.intake.turn.Lock()
 			defer r.intake.turn.Unlock()
@@ -97,10 +99,18 @@ func (r *replica) receiveSnapshot(ctx context.Context, l letter, next func() (*p
 			if r.ctx.Err() == nil { // otherwise Install may be running, and the next Open tidies up
 				err = errors.Join(err, r.folder.store.Discard())
 			}
+			r.post(func() {
+				if err == nil {
+					r.copying = ""
+				} else if r.copying != "" {
+					r.copying = "cannot copy the leader's database: " + err.Error()
+				}
+			})
 			finish(struct{}{}, err)
 			return nil
 		})
 	})
+	r.node.makeRoom(r.folder.identity.Load(), err)
 	return err
 }
 

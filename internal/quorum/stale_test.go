@@ -73,7 +73,7 @@ func TestFloorOutlivesTheNodeThatSetIt(t *testing.T) {
 	// A answers probes, but its clock is too slow for it to campaign.
 	c.adjust = func(cfg *Config) { cfg.tick = patience }
 	start(a)
-	c.eventually("B and C take part", func() bool { return b.state() == "follower" && stopped.state() == "follower" })
+	c.eventually("B and C take part", func() bool { return b.state() == "learner" && stopped.state() == "learner" })
 	kill(a)
 	c.staysDown("neither node's log reaches its floor")
 	c.adjust = func(*Config) {}

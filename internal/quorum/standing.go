@@ -1,8 +1,11 @@
 package quorum
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -15,17 +18,28 @@ import (
 
 // hear acts on the peers' latest answers to probes.
 func (r *replica) hear() {
-	r.heard = r.node.peers.heard()
-	roster := r.newestRoster()
-	if seatOf(roster, r.id) == nil {
+	r.heard = r.node.learn(r.node.peers.heard(), newer(r.folder.identity.Load().AdmittedBy, r.roster))
+	roster := r.node.roster
+	switch {
+	case r.outgrown():
+		r.end(errStrayed)
+		return
+	case seatOf(roster, r.id) == nil:
 		r.end(fmt.Errorf("%w: its id has been removed", errBehind))
 		return
+	case r.heard.successor(r.status()) != nil:
+		r.end(errReopen)
+		return
 	}
-	var others []string
+	others := slices.Clone(r.node.peers.callers())
 	for _, seat := range roster.Seats {
 		if seat.Id != r.id {
 			r.addrs[seat.Id], others = seat.Addr, append(others, seat.Addr)
 		}
+	}
+	electorate := r.node.electorate(r.folder, r.heard)
+	if !r.proven {
+		others = append(others, addrsOf(electorate)...)
 	}
 	r.node.peers.keep(others)
 	// A learner has no election timer to tell it that its leader is gone.
@@ -33,21 +47,20 @@ func (r *replica) hear() {
 		_ = r.raft.ForgetLeader() // cannot fail
 	}
 	// The floor may be an unsynced entry that has since been lost everywhere. Any
-	// later survey is as safe as the first, so take the lower.
+	// later survey is as safe as the first, so take the lower, but give up nothing committed.
 	if !r.proven {
-		if again := r.heard.survey(r.cfg.Addr, r.cluster, r.node.electorate(roster)); again.enough && again.floor.log.Compare(r.floor.log) < 0 {
-			r.floor.log = again.floor.log
+		again := r.heard.survey(r.cfg.Addr, r.cluster, electorate)
+		if lower := later(again.floor.log, r.node.committed); again.enough && lower.Compare(r.floor.log) < 0 {
+			r.floor.log = lower
 		}
 	}
 }
 
+// mayLead says whether the log holds all that is known, or feared, to be committed.
+func (r *replica) mayLead() bool { return r.proven && r.terms.Last().Compare(r.node.committed) >= 0 }
+
 // votes says whether this node is a voter in the roster that it has applied.
 func (r *replica) votes() bool { return seatOf(r.roster, r.id).GetVoter() }
-
-// newestRoster includes the one that admitted this node, so older ones never count.
-func (r *replica) newestRoster() *pb.QuorumRoster {
-	return r.heard.newestRoster(r.cluster, newer(r.folder.identity.Load().AdmittedBy, r.roster))
-}
 
 func (r *replica) publish() {
 	basic := r.raft.BasicStatus()
@@ -62,6 +75,9 @@ func (r *replica) publish() {
 	case r.id:
 		leading.Leader, leading.IsSelf = r.cfg.Addr, r.applied.Term == leading.Term
 	}
+	if leading.Leader != "" {
+		r.ledAt = r.ticks
+	}
 	if leading != r.leading {
 		r.leading = leading
 		if leading.IsSelf {
@@ -73,25 +89,53 @@ func (r *replica) publish() {
 }
 
 func (r *replica) status() *pb.QuorumStatus {
-	last := r.terms.Last()
+	last, commit, own := r.terms.Last(), r.raft.BasicStatus().GetCommit(), r.folder.identity.Load()
 	s := &pb.QuorumStatus{
-		Addr: r.cfg.Addr, Cluster: r.cluster, Id: r.id, State: pb.QuorumState_QUORUM_STATE_FOLLOWER,
+		Addr: r.cfg.Addr, Cluster: r.cluster, Id: r.id, State: pb.QuorumState_QUORUM_STATE_LEARNER,
 		Term: max(r.hard.Term, r.leading.Term), LastTerm: last.Term, LastIndex: last.Index, AppliedIndex: r.applied.Index,
-		Proven: r.proven, Leader: r.leading.Leader, Roster: r.newestRoster(), AdmittedBy: r.folder.identity.Load().AdmittedBy,
-		NeverCounted: !r.votes() && r.applied.Index >= r.raft.BasicStatus().GetCommit(),
+		Proven: r.proven, Leader: r.leading.Leader, Roster: r.node.roster, AdmittedBy: own.AdmittedBy, Forks: own.Forks,
+		NeverCounted: !r.votes() && r.applied.Index >= commit, Committed: entryAt(&r.terms, commit), Peers: r.cfg.Peers,
+		FlushedIndex: new(r.flushed.Load()), SyncMs: uint64((time.Duration(r.slowness) * r.cfg.tick).Milliseconds()),
 	}
-	if r.office != nil {
-		s.State, s.Detail = pb.QuorumState_QUORUM_STATE_LEADER, shortfall(r.roster)
-	} else if !seatOf(s.Roster, r.id).GetVoter() {
-		s.State = pb.QuorumState_QUORUM_STATE_LEARNER
+	// A follower's disk can stand in for any other's that is lost. Operators and rolling updates go by that.
+	switch {
+	case r.office != nil:
+		s.State, s.Detail = pb.QuorumState_QUORUM_STATE_LEADER, cmp.Or(r.office.refused, shortfall(r.roster))
+		s.Reseating = r.reseating()
+	case r.copying != "":
+		s.Detail = r.copying
+	case !r.proven:
+		s.Detail = fmt.Sprintf("may lack what it once acknowledged until it has entry %d", r.floor.log.Index)
+	case r.ticks-r.savedAt > hungTicks:
+		s.Detail = "acknowledges nothing: its disk does not finish a sync"
+	case seatOf(s.Roster, r.id).GetVoter() && r.node.damage.Load() == nil:
+		s.State = pb.QuorumState_QUORUM_STATE_FOLLOWER
 	}
 	if s.Leader == "" {
 		s.Awaits, s.Detail = r.heard.survey(s.Addr, r.cluster, s.Roster).awaits, "has no leader"
-		if !r.proven {
-			s.Detail = fmt.Sprintf("votes only for a log that reaches entry %d of term %d", r.floor.log.Index, r.floor.log.Term)
+		if need := later(r.floor.log, r.node.committed); !r.mayLead() {
+			s.Detail = fmt.Sprintf("votes only for a log that reaches entry %d of term %d; if no disk has that any more, rebuild", need.Index, need.Term)
+		}
+		if r.ticks-r.ledAt > stallTicks && r.cutOff() {
+			s.State = pb.QuorumState_QUORUM_STATE_STARTING
 		}
 	}
 	return s
+}
+
+// cutOff says whether a node that has no leader cannot reach a majority, or the leader that others have.
+func (r *replica) cutOff() bool {
+	answering := 0
+	for _, seat := range r.node.roster.Seats {
+		s := r.heard[seat.Addr]
+		if s.GetCluster() == r.cluster && s.Leader != "" {
+			return true
+		}
+		if seat.Voter && (seat.Id == r.id || s != nil) {
+			answering++
+		}
+	}
+	return answering < majority(len(confState(r.node.roster).Voters))
 }
 
 // shortfall says what a group that is not whole is waiting for, or nothing.

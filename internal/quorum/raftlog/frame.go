@@ -28,10 +28,21 @@ func AppendFrame(buf []byte, m proto.Message) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if _, ofLog := m.(*pb.QuorumFrame); ofLog {
+		buf = append(buf, trailerOf(buf[start+headerSize:])...)
+	}
 	body := buf[start+headerSize:]
 	binary.LittleEndian.PutUint32(buf[start:], uint32(len(body)))
 	binary.LittleEndian.PutUint32(buf[start+4:], checksum(body))
 	return buf, nil
+}
+
+const trailerSize = 5
+
+// trailerOf returns the encoded SecondChecksum that follows a QuorumFrame's other fields.
+func trailerOf(fields []byte) []byte {
+	const secondChecksumField = 8
+	return protowire.AppendFixed32(protowire.AppendTag(nil, secondChecksumField, protowire.Fixed32Type), crc32.ChecksumIEEE(fields))
 }
 
 // checksum is inverted so that a run of zeros is not a valid empty frame.

@@ -11,6 +11,9 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // Mend repairs each frame in dir that has one flipped bit, which its checksum pins down, and
@@ -64,35 +67,45 @@ func mendBit(data []byte) bool {
 	if len(data) < headerSize {
 		return false
 	}
-	const lengthBits = 32
-	for bit := range lengthBits {
+	for _, bit := range suspects(data) {
 		data[bit/8] ^= 1 << (bit % 8)
-		if _, whole := frameBody(data); whole {
+		if body, whole := frameBody(data); whole && confirmed(body) {
 			return true
 		}
 		data[bit/8] ^= 1 << (bit % 8)
 	}
-	// A sector that was never written looks like one flipped bit once in 2^32 times for each bit of
-	// the frame. That is too often for a large one, so a frame with such a gap is left alone.
-	const sector = 512
-	body, _ := frameBody(data)
-	if len(body) == 0 || bytes.Contains(body, make([]byte, sector)) {
-		return false
-	}
-	difference := checksum(body) ^ binary.LittleEndian.Uint32(data[4:])
+	return false
+}
+
+// suspects returns the bits of a frame whose flipping could explain its bad checksum.
+func suspects(frame []byte) (found []int) {
+	const lengthBits = 32
+	body, _ := frameBody(frame)
+	difference := checksum(body) ^ binary.LittleEndian.Uint32(frame[4:])
 	if bits.OnesCount32(difference) == 1 {
-		binary.LittleEndian.PutUint32(data[4:], checksum(body))
-		return true
+		found = append(found, lengthBits+bits.TrailingZeros32(difference))
 	}
 	// A CRC is linear: what a bit changes in it depends only on how many bits follow.
 	for bit, change := 8*len(body)-1, uint32(crc32.Castagnoli); bit >= 0; bit-- {
 		if change == difference {
-			body[bit/8] ^= 1 << (bit % 8)
-			return true
+			found = append(found, 8*headerSize+bit)
 		}
 		change = change>>1 ^ crc32.Castagnoli*(change&1)
 	}
-	return false
+	for bit := range lengthBits {
+		found = append(found, bit)
+	}
+	return found
+}
+
+// confirmed says whether a mended body is as it was written. A torn write, or worse damage, passes
+// for one flipped bit once in 2^32 times for each bit of the frame, which is too often for a large one.
+func confirmed(body []byte) bool {
+	frame := new(pb.QuorumFrame)
+	if proto.Unmarshal(body, frame) != nil {
+		return false
+	}
+	return frame.SecondChecksum == nil || bytes.HasSuffix(body, trailerOf(body[:len(body)-trailerSize]))
 }
 
 // scratchFile lies beside the log's folder while a mended segment is written.

@@ -60,6 +60,7 @@ func Open(fs vfs.FS, dir string, segmentSize int64) (*Log, error) {
 	// The last frame may be only in the page cache: its sync was cut short, or
 	// failed, and Linux then marks the pages clean, so syncing again proves
 	// nothing. Writing it again changes no entry and makes it durable.
+	last.SecondChecksum = nil // write adds it
 	if err = l.write(last, true); err == nil && alone {
 		err = l.dropRewritten()
 	}
@@ -135,4 +136,18 @@ func MakeDir(fs vfs.FS, dir string) error {
 		return err
 	}
 	return SyncDir(fs, parent)
+}
+
+// FolderBytes returns the size of all that is under dir. It passes over files that vanish while it counts.
+func FolderBytes(fs vfs.FS, dir string) (total uint64) {
+	names, _ := fs.List(dir)
+	for _, name := range names {
+		path := fs.PathJoin(dir, name)
+		if info, err := fs.Stat(path); err == nil && info.IsDir() {
+			total += FolderBytes(fs, path)
+		} else if err == nil {
+			total += uint64(info.Size())
+		}
+	}
+	return total
 }

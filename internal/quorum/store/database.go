@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/record"
@@ -25,10 +26,24 @@ var ErrDamaged = fmt.Errorf("the database's %w", raftlog.ErrCorrupt)
 
 // markDamage adds ErrDamaged to an error from reading a database, if it is one.
 func markDamage(err error) error {
-	if !errors.Is(err, ErrDamaged) && (pebble.IsCorruptionError(err) || record.IsInvalidRecord(err) || errors.Is(err, fs.ErrNotExist)) {
+	if !errors.Is(err, ErrDamaged) && (pebble.IsCorruptionError(err) || record.IsInvalidRecord(err) || errors.Is(err, fs.ErrNotExist) || Unreadable(err)) {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return err
+}
+
+// Unreadable says whether the disk failed to read a file, which may or may not last.
+func Unreadable(err error) bool {
+	var failed *fs.PathError
+	return errors.As(err, &failed) && failed.Op == "read"
+}
+
+// blameFiles is markDamage for opening a database or a table, which only the system or the files can make fail.
+func blameFiles(err error) error {
+	if err == nil || errors.As(err, new(syscall.Errno)) || errors.Is(err, context.Canceled) {
+		return markDamage(err)
+	}
+	return fmt.Errorf("%w: %w", ErrDamaged, err)
 }
 
 var appliedKey = []byte("\x00applied")
@@ -61,7 +76,7 @@ func (c Config) openDatabase(dir string) (*database, error) {
 	d.guard.protect(options)
 	var err error
 	if d.DB, err = pebble.Open(dir, options); err != nil {
-		return nil, fmt.Errorf("%s: %w", dir, d.guard.explain(err))
+		return nil, fmt.Errorf("%s: %w", dir, d.guard.explain(blameFiles(err)))
 	}
 	if err := d.guard.err(); err != nil {
 		return nil, errors.Join(err, d.Close())

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -9,7 +10,6 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
@@ -27,7 +27,8 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // It returns ErrDamaged if they cannot be read. Only the receiver checks their contents.
 func (s *Store) Send(ctx context.Context, send func(*pb.QuorumChunk) error) (err error) {
 	fs, db := s.cfg.FS, s.live.Load()
-	dir := fs.PathJoin(s.cfg.Dir, fmt.Sprint("outgoing-", s.outgoing.Add(1)))
+	// A transfer may outlast its Store, and must not meet the next one's.
+	dir := fs.PathJoin(s.cfg.Dir, "outgoing-"+rand.Text())
 	defer func() { err = errors.Join(err, fs.RemoveAll(dir)) }()
 	err = db.use(ctx, func(ctx context.Context) error {
 		if err := db.flush(ctx); err != nil {
@@ -43,13 +44,14 @@ func (s *Store) Send(ctx context.Context, send func(*pb.QuorumChunk) error) (err
 		return err
 	}
 	var sum uint32
+	total := raftlog.FolderBytes(fs, dir)
 	for _, name := range names {
 		if strings.HasPrefix(name, "OPTIONS-") { // It has no checksum, and the receiver writes its own.
 			continue
 		}
 		err := readChunks(fs, fs.PathJoin(dir, name), func(data []byte) error {
 			sum = crc32.Update(sum, castagnoli, data)
-			return send(&pb.QuorumChunk{File: name, Data: data, Checksum: sum})
+			return send(&pb.QuorumChunk{File: name, Data: data, Checksum: sum, TotalBytes: total})
 		})
 		if err != nil {
 			return err
@@ -107,13 +109,16 @@ func (c Config) Receive(ctx context.Context, dir string, next func() (*pb.Quorum
 		return chunk, nil
 	}
 	chunk, err := checked()
+	if err == nil {
+		err = c.checkRoom(dir, chunk.TotalBytes)
+	}
 	for err == nil && !chunk.End {
 		if !filepath.IsLocal(chunk.File) || chunk.File != filepath.Base(chunk.File) {
 			return nil, fmt.Errorf("snapshot: %q is not a plain file name", chunk.File)
 		}
 		path := c.FS.PathJoin(dir, chunk.File)
 		if chunk, err = c.receiveFile(path, chunk, checked); err == nil && strings.HasSuffix(path, tableSuffix) {
-			err = markDamage(c.checkTable(ctx, path))
+			err = markDamage(c.checkTable(ctx, path)) // so that damage on the sender's disk does not spread
 		}
 	}
 	if err != nil {
@@ -131,6 +136,23 @@ func (c Config) Receive(ctx context.Context, dir string, next func() (*pb.Quorum
 	return applied, db.guard.explain(errors.Join(err, db.shut()))
 }
 
+// NoRoomError says that a copy was not begun, since it would fill the disk.
+type NoRoomError struct{ Need, Free uint64 }
+
+func (e *NoRoomError) Error() string {
+	return fmt.Sprintf("the copy needs %d MiB of the disk, and %d MiB are free", e.Need>>20+1, e.Free>>20)
+}
+
+// checkRoom takes a file system that cannot say how full it is to have room.
+func (c Config) checkRoom(dir string, size uint64) error {
+	const mostSlack = 256 << 20 // for whatever else writes meanwhile
+	need := size + min(size/16, mostSlack)
+	if usage, err := c.FS.GetDiskUsage(dir); err == nil && usage.AvailBytes < need {
+		return &NoRoomError{need, usage.AvailBytes}
+	}
+	return nil
+}
+
 // receiveFile writes chunk and the rest of its file, and returns the chunk after them.
 func (c Config) receiveFile(path string, chunk *pb.QuorumChunk, next func() (*pb.QuorumChunk, error)) (*pb.QuorumChunk, error) {
 	raw, err := c.FS.Create(path, vfs.WriteCategoryUnspecified)
@@ -145,29 +167,6 @@ func (c Config) receiveFile(path string, chunk *pb.QuorumChunk, next func() (*pb
 		}
 	}
 	return chunk, errors.Join(err, file.Sync(), file.Close())
-}
-
-// checkTable verifies the checksums that were made when the table was written,
-// so that damage on the sender's disk does not spread.
-func (c Config) checkTable(ctx context.Context, path string) error {
-	file, err := c.FS.Open(path)
-	if err != nil {
-		return err
-	}
-	readable, err := sstable.NewSimpleReadable(file)
-	if err != nil {
-		return errors.Join(err, file.Close())
-	}
-	options := c.options()
-	options.EnsureDefaults()
-	table, err := sstable.NewReader(ctx, readable, options.MakeReaderOptions())
-	if err != nil {
-		return fmt.Errorf("snapshot: %s: %w", path, errors.Join(err, readable.Close()))
-	}
-	if err := errors.Join(table.ValidateBlockChecksums(), table.Close()); err != nil {
-		return fmt.Errorf("snapshot: %s: %w", path, err)
-	}
-	return nil
 }
 
 // Install makes the received snapshot, which ends at index, the live database.

@@ -46,10 +46,9 @@ type Config struct {
 
 // Store is safe for concurrent use, but nothing may overlap Close except reads.
 type Store struct {
-	cfg      Config
-	live     atomic.Pointer[database]
-	applied  atomic.Pointer[pb.QuorumApplied]
-	outgoing atomic.Uint64 // numbers the checkpoints
+	cfg     Config
+	live    atomic.Pointer[database]
+	applied atomic.Pointer[pb.QuorumApplied]
 
 	writing sync.Mutex // orders Apply and Install
 }
@@ -164,7 +163,8 @@ func (s *Store) Flush(ctx context.Context) error {
 func (s *Store) View(ctx context.Context, read func(context.Context, pebble.Reader) error) error {
 	db := s.live.Load()
 	return db.use(ctx, func(ctx context.Context) error {
-		snapshot := db.NewSnapshot()
+		// This kind holds on to files. A plain one would have old values copied into new files, where they outlast it.
+		snapshot := db.NewEventuallyFileOnlySnapshot([]pebble.KeyRange{{Start: []byte{0}, End: []byte{0xff}}})
 		defer snapshot.Close()
 		return read(ctx, snapshot)
 	})

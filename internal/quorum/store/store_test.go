@@ -244,3 +244,28 @@ func TestWhatIsReadBackAfterAFailedSyncSurvivesPowerLoss(t *testing.T) {
 		must(0, s.Close())
 	}
 }
+
+func TestATransferThatOutlastsItsStoreLeavesTheNextOnesAlone(t *testing.T) {
+	fs := vfs.NewMem()
+	first := must(open(fs))
+	must(0, grow(first))
+	// transfer returns once it has sent a chunk, and goes on when finish is called.
+	transfer := func(s *Store) (finish func() error) {
+		begun, resume, result := make(chan struct{}), make(chan struct{}), make(chan error)
+		pause := sync.OnceValue(func() error { close(begun); <-resume; return nil })
+		go func() { result <- s.Send(t.Context(), func(*pb.QuorumChunk) error { return pause() }) }()
+		<-begun
+		return func() error { close(resume); return <-result }
+	}
+	finishOld := transfer(first)
+	must(0, first.Close())
+	second := must(open(fs))
+	defer second.Close()
+	finishNew := transfer(second)
+	if err := finishOld(); errors.Is(err, ErrDamaged) {
+		t.Errorf("a sound database is blamed: %v", err)
+	}
+	if err := finishNew(); err != nil {
+		t.Error(err)
+	}
+}

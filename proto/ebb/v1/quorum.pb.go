@@ -32,7 +32,8 @@ const (
 	// Asks the leader for its seat under a new id.
 	QuorumState_QUORUM_STATE_JOINING QuorumState = 3
 	// The roster has no seat at its address.
-	QuorumState_QUORUM_STATE_REMOVED     QuorumState = 4
+	QuorumState_QUORUM_STATE_REMOVED QuorumState = 4
+	// Takes part in Raft, but has no vote yet, or may lack something that it has acknowledged.
 	QuorumState_QUORUM_STATE_LEARNER     QuorumState = 5
 	QuorumState_QUORUM_STATE_FOLLOWER    QuorumState = 6
 	QuorumState_QUORUM_STATE_LEADER      QuorumState = 7
@@ -93,8 +94,10 @@ func (QuorumState) EnumDescriptor() ([]byte, []int) {
 }
 
 type QuorumRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	// In a probe: the address of the prober, if its group has a seat for the receiver.
+	FromAddr      string `protobuf:"bytes,2,opt,name=from_addr,json=fromAddr,proto3" json:"from_addr,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -132,6 +135,13 @@ func (*QuorumRequest) Descriptor() ([]byte, []int) {
 func (x *QuorumRequest) GetGroup() string {
 	if x != nil {
 		return x.Group
+	}
+	return ""
+}
+
+func (x *QuorumRequest) GetFromAddr() string {
+	if x != nil {
+		return x.FromAddr
 	}
 	return ""
 }
@@ -393,8 +403,12 @@ func (x *QuorumSeat) GetVoter() bool {
 type QuorumRoster struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The index of the log entry that made this roster. The founders' is 1.
-	Version       uint64        `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Seats         []*QuorumSeat `protobuf:"bytes,2,rep,name=seats,proto3" json:"seats,omitempty"`
+	Version uint64        `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Seats   []*QuorumSeat `protobuf:"bytes,2,rep,name=seats,proto3" json:"seats,omitempty"`
+	// The latest addresses that have lost their seats. 48a21cb keeps neither this nor solos.
+	Former []string `protobuf:"bytes,3,rep,name=former,proto3" json:"former,omitempty"`
+	// The solos of the node from which the group grew, as of then.
+	Solos         []uint64 `protobuf:"fixed64,4,rep,packed,name=solos,proto3" json:"solos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -443,6 +457,20 @@ func (x *QuorumRoster) GetSeats() []*QuorumSeat {
 	return nil
 }
 
+func (x *QuorumRoster) GetFormer() []string {
+	if x != nil {
+		return x.Former
+	}
+	return nil
+}
+
+func (x *QuorumRoster) GetSolos() []uint64 {
+	if x != nil {
+		return x.Solos
+	}
+	return nil
+}
+
 type QuorumStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Addr  string                 `protobuf:"bytes,1,opt,name=addr,proto3" json:"addr,omitempty"`
@@ -465,7 +493,18 @@ type QuorumStatus struct {
 	Awaits     []string      `protobuf:"bytes,13,rep,name=awaits,proto3" json:"awaits,omitempty"`
 	Detail     string        `protobuf:"bytes,14,opt,name=detail,proto3" json:"detail,omitempty"`
 	// The node is no voter as of all that it knows to be committed, so no commit has relied on it.
-	NeverCounted  bool `protobuf:"varint,15,opt,name=never_counted,json=neverCounted,proto3" json:"never_counted,omitempty"`
+	NeverCounted bool `protobuf:"varint,15,opt,name=never_counted,json=neverCounted,proto3" json:"never_counted,omitempty"`
+	// The last entry of the node's log that it knows to be committed.
+	Committed *QuorumPosition `protobuf:"bytes,16,opt,name=committed,proto3" json:"committed,omitempty"`
+	Forks     []*QuorumFork   `protobuf:"bytes,17,rep,name=forks,proto3" json:"forks,omitempty"`
+	// The nodes that its configuration names.
+	Peers []string `protobuf:"bytes,18,rep,name=peers,proto3" json:"peers,omitempty"`
+	// The database is durable up to here. 48a21cb does not say.
+	FlushedIndex *uint64 `protobuf:"varint,19,opt,name=flushed_index,json=flushedIndex,proto3,oneof" json:"flushed_index,omitempty"`
+	// About how long its recent syncs of the log took.
+	SyncMs uint64 `protobuf:"varint,20,opt,name=sync_ms,json=syncMs,proto3" json:"sync_ms,omitempty"`
+	// From a leader: the addresses whose seats it is changing, or may be.
+	Reseating     []string `protobuf:"bytes,21,rep,name=reseating,proto3" json:"reseating,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -605,6 +644,154 @@ func (x *QuorumStatus) GetNeverCounted() bool {
 	return false
 }
 
+func (x *QuorumStatus) GetCommitted() *QuorumPosition {
+	if x != nil {
+		return x.Committed
+	}
+	return nil
+}
+
+func (x *QuorumStatus) GetForks() []*QuorumFork {
+	if x != nil {
+		return x.Forks
+	}
+	return nil
+}
+
+func (x *QuorumStatus) GetPeers() []string {
+	if x != nil {
+		return x.Peers
+	}
+	return nil
+}
+
+func (x *QuorumStatus) GetFlushedIndex() uint64 {
+	if x != nil && x.FlushedIndex != nil {
+		return *x.FlushedIndex
+	}
+	return 0
+}
+
+func (x *QuorumStatus) GetSyncMs() uint64 {
+	if x != nil {
+		return x.SyncMs
+	}
+	return 0
+}
+
+func (x *QuorumStatus) GetReseating() []string {
+	if x != nil {
+		return x.Reseating
+	}
+	return nil
+}
+
+// QuorumPosition names a log entry.
+type QuorumPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuorumPosition) Reset() {
+	*x = QuorumPosition{}
+	mi := &file_ebb_v1_quorum_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuorumPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuorumPosition) ProtoMessage() {}
+
+func (x *QuorumPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_quorum_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuorumPosition.ProtoReflect.Descriptor instead.
+func (*QuorumPosition) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *QuorumPosition) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *QuorumPosition) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+// QuorumFork says that a cluster continues another, whose entries after `end` it gave up.
+type QuorumFork struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Parent        uint64                 `protobuf:"fixed64,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	End           *QuorumPosition        `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuorumFork) Reset() {
+	*x = QuorumFork{}
+	mi := &file_ebb_v1_quorum_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuorumFork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuorumFork) ProtoMessage() {}
+
+func (x *QuorumFork) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_quorum_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuorumFork.ProtoReflect.Descriptor instead.
+func (*QuorumFork) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *QuorumFork) GetParent() uint64 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *QuorumFork) GetEnd() *QuorumPosition {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
 type QuorumEnvelope struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Cluster  uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -621,7 +808,7 @@ type QuorumEnvelope struct {
 
 func (x *QuorumEnvelope) Reset() {
 	*x = QuorumEnvelope{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[8]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +820,7 @@ func (x *QuorumEnvelope) String() string {
 func (*QuorumEnvelope) ProtoMessage() {}
 
 func (x *QuorumEnvelope) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[8]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +833,7 @@ func (x *QuorumEnvelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumEnvelope.ProtoReflect.Descriptor instead.
 func (*QuorumEnvelope) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{8}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *QuorumEnvelope) GetCluster() uint64 {
@@ -694,7 +881,7 @@ type QuorumBatch struct {
 
 func (x *QuorumBatch) Reset() {
 	*x = QuorumBatch{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[9]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +893,7 @@ func (x *QuorumBatch) String() string {
 func (*QuorumBatch) ProtoMessage() {}
 
 func (x *QuorumBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[9]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +906,7 @@ func (x *QuorumBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumBatch.ProtoReflect.Descriptor instead.
 func (*QuorumBatch) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{9}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *QuorumBatch) GetGroup() string {
@@ -745,15 +932,17 @@ type QuorumChunk struct {
 	File   string                 `protobuf:"bytes,3,opt,name=file,proto3" json:"file,omitempty"`
 	Data   []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
 	// CRC-32C of the data of this chunk and of all before it.
-	Checksum      uint32 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	End           bool   `protobuf:"varint,6,opt,name=end,proto3" json:"end,omitempty"`
+	Checksum uint32 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	End      bool   `protobuf:"varint,6,opt,name=end,proto3" json:"end,omitempty"`
+	// The size of all the files. 48a21cb does not say.
+	TotalBytes    uint64 `protobuf:"varint,7,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QuorumChunk) Reset() {
 	*x = QuorumChunk{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[10]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +954,7 @@ func (x *QuorumChunk) String() string {
 func (*QuorumChunk) ProtoMessage() {}
 
 func (x *QuorumChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[10]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +967,7 @@ func (x *QuorumChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumChunk.ProtoReflect.Descriptor instead.
 func (*QuorumChunk) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{10}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *QuorumChunk) GetGroup() string {
@@ -823,21 +1012,34 @@ func (x *QuorumChunk) GetEnd() bool {
 	return false
 }
 
+func (x *QuorumChunk) GetTotalBytes() uint64 {
+	if x != nil {
+		return x.TotalBytes
+	}
+	return 0
+}
+
 type QuorumIdentity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The format of the whole folder.
-	Format        uint32        `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
-	Group         string        `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
-	Cluster       uint64        `protobuf:"fixed64,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Id            uint64        `protobuf:"fixed64,4,opt,name=id,proto3" json:"id,omitempty"`
-	AdmittedBy    *QuorumRoster `protobuf:"bytes,5,opt,name=admitted_by,json=admittedBy,proto3" json:"admitted_by,omitempty"`
+	Format     uint32        `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	Group      string        `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	Cluster    uint64        `protobuf:"fixed64,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Id         uint64        `protobuf:"fixed64,4,opt,name=id,proto3" json:"id,omitempty"`
+	AdmittedBy *QuorumRoster `protobuf:"bytes,5,opt,name=admitted_by,json=admittedBy,proto3" json:"admitted_by,omitempty"`
+	// The clusters that this one continues, oldest first.
+	Forks []*QuorumFork `protobuf:"bytes,6,rep,name=forks,proto3" json:"forks,omitempty"`
+	// No log that ends before this may lead the cluster.
+	Owed *QuorumPosition `protobuf:"bytes,7,opt,name=owed,proto3" json:"owed,omitempty"`
+	// A random mark for each of the latest times that the node has started as a group of one.
+	Solos         []uint64 `protobuf:"fixed64,8,rep,packed,name=solos,proto3" json:"solos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QuorumIdentity) Reset() {
 	*x = QuorumIdentity{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[11]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +1051,7 @@ func (x *QuorumIdentity) String() string {
 func (*QuorumIdentity) ProtoMessage() {}
 
 func (x *QuorumIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[11]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +1064,7 @@ func (x *QuorumIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumIdentity.ProtoReflect.Descriptor instead.
 func (*QuorumIdentity) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{11}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *QuorumIdentity) GetFormat() uint32 {
@@ -900,6 +1102,27 @@ func (x *QuorumIdentity) GetAdmittedBy() *QuorumRoster {
 	return nil
 }
 
+func (x *QuorumIdentity) GetForks() []*QuorumFork {
+	if x != nil {
+		return x.Forks
+	}
+	return nil
+}
+
+func (x *QuorumIdentity) GetOwed() *QuorumPosition {
+	if x != nil {
+		return x.Owed
+	}
+	return nil
+}
+
+func (x *QuorumIdentity) GetSolos() []uint64 {
+	if x != nil {
+		return x.Solos
+	}
+	return nil
+}
+
 // QuorumFrame is one synced write to the log. Its entries replace whatever
 // followed prev_index.
 type QuorumFrame struct {
@@ -910,15 +1133,18 @@ type QuorumFrame struct {
 	PrevIndex uint64                 `protobuf:"varint,4,opt,name=prev_index,json=prevIndex,proto3" json:"prev_index,omitempty"`
 	PrevTerm  uint64                 `protobuf:"varint,5,opt,name=prev_term,json=prevTerm,proto3" json:"prev_term,omitempty"`
 	// The log starts afresh at prev_index, which a snapshot covers.
-	Restart       bool           `protobuf:"varint,6,opt,name=restart,proto3" json:"restart,omitempty"`
-	Entries       []*QuorumEntry `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Restart bool           `protobuf:"varint,6,opt,name=restart,proto3" json:"restart,omitempty"`
+	Entries []*QuorumEntry `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
+	// CRC-32 (IEEE) of all that comes before this field, which is the last. It confirms a
+	// repair. 48a21cb does not write it.
+	SecondChecksum *uint32 `protobuf:"fixed32,8,opt,name=second_checksum,json=secondChecksum,proto3,oneof" json:"second_checksum,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *QuorumFrame) Reset() {
 	*x = QuorumFrame{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[12]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1156,7 @@ func (x *QuorumFrame) String() string {
 func (*QuorumFrame) ProtoMessage() {}
 
 func (x *QuorumFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[12]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1169,7 @@ func (x *QuorumFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumFrame.ProtoReflect.Descriptor instead.
 func (*QuorumFrame) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{12}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *QuorumFrame) GetTerm() uint64 {
@@ -995,6 +1221,13 @@ func (x *QuorumFrame) GetEntries() []*QuorumEntry {
 	return nil
 }
 
+func (x *QuorumFrame) GetSecondChecksum() uint32 {
+	if x != nil && x.SecondChecksum != nil {
+		return *x.SecondChecksum
+	}
+	return 0
+}
+
 type QuorumEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -1007,7 +1240,7 @@ type QuorumEntry struct {
 
 func (x *QuorumEntry) Reset() {
 	*x = QuorumEntry{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[13]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1252,7 @@ func (x *QuorumEntry) String() string {
 func (*QuorumEntry) ProtoMessage() {}
 
 func (x *QuorumEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[13]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1265,7 @@ func (x *QuorumEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumEntry.ProtoReflect.Descriptor instead.
 func (*QuorumEntry) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{13}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *QuorumEntry) GetTerm() uint64 {
@@ -1068,7 +1301,7 @@ type QuorumApplied struct {
 
 func (x *QuorumApplied) Reset() {
 	*x = QuorumApplied{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[14]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1313,7 @@ func (x *QuorumApplied) String() string {
 func (*QuorumApplied) ProtoMessage() {}
 
 func (x *QuorumApplied) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[14]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1326,7 @@ func (x *QuorumApplied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumApplied.ProtoReflect.Descriptor instead.
 func (*QuorumApplied) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{14}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *QuorumApplied) GetIndex() uint64 {
@@ -1121,15 +1354,17 @@ func (x *QuorumApplied) GetRoster() *QuorumRoster {
 type QuorumRosterChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero matches any roster.
-	BaseVersion   uint64        `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
-	Seats         []*QuorumSeat `protobuf:"bytes,2,rep,name=seats,proto3" json:"seats,omitempty"`
+	BaseVersion uint64        `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	Seats       []*QuorumSeat `protobuf:"bytes,2,rep,name=seats,proto3" json:"seats,omitempty"`
+	// Set when a group of one grows.
+	Solos         []uint64 `protobuf:"fixed64,3,rep,packed,name=solos,proto3" json:"solos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QuorumRosterChange) Reset() {
 	*x = QuorumRosterChange{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[15]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1376,7 @@ func (x *QuorumRosterChange) String() string {
 func (*QuorumRosterChange) ProtoMessage() {}
 
 func (x *QuorumRosterChange) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[15]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1389,7 @@ func (x *QuorumRosterChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumRosterChange.ProtoReflect.Descriptor instead.
 func (*QuorumRosterChange) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{15}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *QuorumRosterChange) GetBaseVersion() uint64 {
@@ -1171,13 +1406,21 @@ func (x *QuorumRosterChange) GetSeats() []*QuorumSeat {
 	return nil
 }
 
+func (x *QuorumRosterChange) GetSolos() []uint64 {
+	if x != nil {
+		return x.Solos
+	}
+	return nil
+}
+
 var File_ebb_v1_quorum_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_quorum_proto_rawDesc = "" +
 	"\n" +
-	"\x13ebb/v1/quorum.proto\x12\x06ebb.v1\"%\n" +
+	"\x13ebb/v1/quorum.proto\x12\x06ebb.v1\"B\n" +
 	"\rQuorumRequest\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\tR\x05group\"\r\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1b\n" +
+	"\tfrom_addr\x18\x02 \x01(\tR\bfromAddr\"\r\n" +
 	"\vQuorumReply\"C\n" +
 	"\x11QuorumCopyRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
@@ -1192,10 +1435,12 @@ const file_ebb_v1_quorum_proto_rawDesc = "" +
 	"QuorumSeat\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05voter\x18\x03 \x01(\bR\x05voter\"R\n" +
+	"\x05voter\x18\x03 \x01(\bR\x05voter\"\x80\x01\n" +
 	"\fQuorumRoster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
-	"\x05seats\x18\x02 \x03(\v2\x12.ebb.v1.QuorumSeatR\x05seats\"\xd6\x03\n" +
+	"\x05seats\x18\x02 \x03(\v2\x12.ebb.v1.QuorumSeatR\x05seats\x12\x16\n" +
+	"\x06former\x18\x03 \x03(\tR\x06former\x12\x14\n" +
+	"\x05solos\x18\x04 \x03(\x06R\x05solos\"\xbf\x05\n" +
 	"\fQuorumStatus\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x0e\n" +
@@ -1214,7 +1459,21 @@ const file_ebb_v1_quorum_proto_rawDesc = "" +
 	"admittedBy\x12\x16\n" +
 	"\x06awaits\x18\r \x03(\tR\x06awaits\x12\x16\n" +
 	"\x06detail\x18\x0e \x01(\tR\x06detail\x12#\n" +
-	"\rnever_counted\x18\x0f \x01(\bR\fneverCounted\"\xa1\x01\n" +
+	"\rnever_counted\x18\x0f \x01(\bR\fneverCounted\x124\n" +
+	"\tcommitted\x18\x10 \x01(\v2\x16.ebb.v1.QuorumPositionR\tcommitted\x12(\n" +
+	"\x05forks\x18\x11 \x03(\v2\x12.ebb.v1.QuorumForkR\x05forks\x12\x14\n" +
+	"\x05peers\x18\x12 \x03(\tR\x05peers\x12(\n" +
+	"\rflushed_index\x18\x13 \x01(\x04H\x00R\fflushedIndex\x88\x01\x01\x12\x17\n" +
+	"\async_ms\x18\x14 \x01(\x04R\x06syncMs\x12\x1c\n" +
+	"\treseating\x18\x15 \x03(\tR\treseatingB\x10\n" +
+	"\x0e_flushed_index\":\n" +
+	"\x0eQuorumPosition\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"N\n" +
+	"\n" +
+	"QuorumFork\x12\x16\n" +
+	"\x06parent\x18\x01 \x01(\x06R\x06parent\x12(\n" +
+	"\x03end\x18\x02 \x01(\v2\x16.ebb.v1.QuorumPositionR\x03end\"\xa1\x01\n" +
 	"\x0eQuorumEnvelope\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1b\n" +
 	"\tfrom_addr\x18\x02 \x01(\tR\bfromAddr\x12\x18\n" +
@@ -1225,21 +1484,26 @@ const file_ebb_v1_quorum_proto_rawDesc = "" +
 	"match_term\x18\x05 \x01(\x04R\tmatchTerm\"Y\n" +
 	"\vQuorumBatch\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x124\n" +
-	"\tenvelopes\x18\x02 \x03(\v2\x16.ebb.v1.QuorumEnvelopeR\tenvelopes\"\xa9\x01\n" +
+	"\tenvelopes\x18\x02 \x03(\v2\x16.ebb.v1.QuorumEnvelopeR\tenvelopes\"\xca\x01\n" +
 	"\vQuorumChunk\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12.\n" +
 	"\x06header\x18\x02 \x01(\v2\x16.ebb.v1.QuorumEnvelopeR\x06header\x12\x12\n" +
 	"\x04file\x18\x03 \x01(\tR\x04file\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x1a\n" +
 	"\bchecksum\x18\x05 \x01(\aR\bchecksum\x12\x10\n" +
-	"\x03end\x18\x06 \x01(\bR\x03end\"\x9f\x01\n" +
+	"\x03end\x18\x06 \x01(\bR\x03end\x12\x1f\n" +
+	"\vtotal_bytes\x18\a \x01(\x04R\n" +
+	"totalBytes\"\x8b\x02\n" +
 	"\x0eQuorumIdentity\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x18\n" +
 	"\acluster\x18\x03 \x01(\x06R\acluster\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\x06R\x02id\x125\n" +
 	"\vadmitted_by\x18\x05 \x01(\v2\x14.ebb.v1.QuorumRosterR\n" +
-	"admittedBy\"\xd2\x01\n" +
+	"admittedBy\x12(\n" +
+	"\x05forks\x18\x06 \x03(\v2\x12.ebb.v1.QuorumForkR\x05forks\x12*\n" +
+	"\x04owed\x18\a \x01(\v2\x16.ebb.v1.QuorumPositionR\x04owed\x12\x14\n" +
+	"\x05solos\x18\b \x03(\x06R\x05solos\"\x94\x02\n" +
 	"\vQuorumFrame\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x06R\x04vote\x12\x16\n" +
@@ -1248,7 +1512,9 @@ const file_ebb_v1_quorum_proto_rawDesc = "" +
 	"prev_index\x18\x04 \x01(\x04R\tprevIndex\x12\x1b\n" +
 	"\tprev_term\x18\x05 \x01(\x04R\bprevTerm\x12\x18\n" +
 	"\arestart\x18\x06 \x01(\bR\arestart\x12-\n" +
-	"\aentries\x18\a \x03(\v2\x13.ebb.v1.QuorumEntryR\aentries\"I\n" +
+	"\aentries\x18\a \x03(\v2\x13.ebb.v1.QuorumEntryR\aentries\x12,\n" +
+	"\x0fsecond_checksum\x18\b \x01(\aH\x00R\x0esecondChecksum\x88\x01\x01B\x12\n" +
+	"\x10_second_checksum\"I\n" +
 	"\vQuorumEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -1256,10 +1522,11 @@ const file_ebb_v1_quorum_proto_rawDesc = "" +
 	"\rQuorumApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12,\n" +
-	"\x06roster\x18\x03 \x01(\v2\x14.ebb.v1.QuorumRosterR\x06roster\"a\n" +
+	"\x06roster\x18\x03 \x01(\v2\x14.ebb.v1.QuorumRosterR\x06roster\"w\n" +
 	"\x12QuorumRosterChange\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12(\n" +
-	"\x05seats\x18\x02 \x03(\v2\x12.ebb.v1.QuorumSeatR\x05seats*\xfe\x01\n" +
+	"\x05seats\x18\x02 \x03(\v2\x12.ebb.v1.QuorumSeatR\x05seats\x12\x14\n" +
+	"\x05solos\x18\x03 \x03(\x06R\x05solos*\xfe\x01\n" +
 	"\vQuorumState\x12\x1c\n" +
 	"\x18QUORUM_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12QUORUM_STATE_EMPTY\x10\x01\x12\x19\n" +
@@ -1293,7 +1560,7 @@ func file_ebb_v1_quorum_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_quorum_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_ebb_v1_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_ebb_v1_quorum_proto_goTypes = []any{
 	(QuorumState)(0),             // 0: ebb.v1.QuorumState
 	(*QuorumRequest)(nil),        // 1: ebb.v1.QuorumRequest
@@ -1304,47 +1571,54 @@ var file_ebb_v1_quorum_proto_goTypes = []any{
 	(*QuorumSeat)(nil),           // 6: ebb.v1.QuorumSeat
 	(*QuorumRoster)(nil),         // 7: ebb.v1.QuorumRoster
 	(*QuorumStatus)(nil),         // 8: ebb.v1.QuorumStatus
-	(*QuorumEnvelope)(nil),       // 9: ebb.v1.QuorumEnvelope
-	(*QuorumBatch)(nil),          // 10: ebb.v1.QuorumBatch
-	(*QuorumChunk)(nil),          // 11: ebb.v1.QuorumChunk
-	(*QuorumIdentity)(nil),       // 12: ebb.v1.QuorumIdentity
-	(*QuorumFrame)(nil),          // 13: ebb.v1.QuorumFrame
-	(*QuorumEntry)(nil),          // 14: ebb.v1.QuorumEntry
-	(*QuorumApplied)(nil),        // 15: ebb.v1.QuorumApplied
-	(*QuorumRosterChange)(nil),   // 16: ebb.v1.QuorumRosterChange
+	(*QuorumPosition)(nil),       // 9: ebb.v1.QuorumPosition
+	(*QuorumFork)(nil),           // 10: ebb.v1.QuorumFork
+	(*QuorumEnvelope)(nil),       // 11: ebb.v1.QuorumEnvelope
+	(*QuorumBatch)(nil),          // 12: ebb.v1.QuorumBatch
+	(*QuorumChunk)(nil),          // 13: ebb.v1.QuorumChunk
+	(*QuorumIdentity)(nil),       // 14: ebb.v1.QuorumIdentity
+	(*QuorumFrame)(nil),          // 15: ebb.v1.QuorumFrame
+	(*QuorumEntry)(nil),          // 16: ebb.v1.QuorumEntry
+	(*QuorumApplied)(nil),        // 17: ebb.v1.QuorumApplied
+	(*QuorumRosterChange)(nil),   // 18: ebb.v1.QuorumRosterChange
 }
 var file_ebb_v1_quorum_proto_depIdxs = []int32{
 	6,  // 0: ebb.v1.QuorumRoster.seats:type_name -> ebb.v1.QuorumSeat
 	0,  // 1: ebb.v1.QuorumStatus.state:type_name -> ebb.v1.QuorumState
 	7,  // 2: ebb.v1.QuorumStatus.roster:type_name -> ebb.v1.QuorumRoster
 	7,  // 3: ebb.v1.QuorumStatus.admitted_by:type_name -> ebb.v1.QuorumRoster
-	9,  // 4: ebb.v1.QuorumBatch.envelopes:type_name -> ebb.v1.QuorumEnvelope
-	9,  // 5: ebb.v1.QuorumChunk.header:type_name -> ebb.v1.QuorumEnvelope
-	7,  // 6: ebb.v1.QuorumIdentity.admitted_by:type_name -> ebb.v1.QuorumRoster
-	14, // 7: ebb.v1.QuorumFrame.entries:type_name -> ebb.v1.QuorumEntry
-	7,  // 8: ebb.v1.QuorumApplied.roster:type_name -> ebb.v1.QuorumRoster
-	6,  // 9: ebb.v1.QuorumRosterChange.seats:type_name -> ebb.v1.QuorumSeat
-	1,  // 10: ebb.v1.Quorum.Probe:input_type -> ebb.v1.QuorumRequest
-	10, // 11: ebb.v1.Quorum.Deliver:input_type -> ebb.v1.QuorumBatch
-	11, // 12: ebb.v1.Quorum.Snapshot:input_type -> ebb.v1.QuorumChunk
-	3,  // 13: ebb.v1.Quorum.Copy:input_type -> ebb.v1.QuorumCopyRequest
-	1,  // 14: ebb.v1.Quorum.Bootstrap:input_type -> ebb.v1.QuorumRequest
-	5,  // 15: ebb.v1.Quorum.Replace:input_type -> ebb.v1.QuorumReplaceRequest
-	1,  // 16: ebb.v1.Quorum.Override:input_type -> ebb.v1.QuorumRequest
-	1,  // 17: ebb.v1.Quorum.Rebuild:input_type -> ebb.v1.QuorumRequest
-	8,  // 18: ebb.v1.Quorum.Probe:output_type -> ebb.v1.QuorumStatus
-	2,  // 19: ebb.v1.Quorum.Deliver:output_type -> ebb.v1.QuorumReply
-	2,  // 20: ebb.v1.Quorum.Snapshot:output_type -> ebb.v1.QuorumReply
-	11, // 21: ebb.v1.Quorum.Copy:output_type -> ebb.v1.QuorumChunk
-	4,  // 22: ebb.v1.Quorum.Bootstrap:output_type -> ebb.v1.QuorumBootstrapReply
-	2,  // 23: ebb.v1.Quorum.Replace:output_type -> ebb.v1.QuorumReply
-	2,  // 24: ebb.v1.Quorum.Override:output_type -> ebb.v1.QuorumReply
-	2,  // 25: ebb.v1.Quorum.Rebuild:output_type -> ebb.v1.QuorumReply
-	18, // [18:26] is the sub-list for method output_type
-	10, // [10:18] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 4: ebb.v1.QuorumStatus.committed:type_name -> ebb.v1.QuorumPosition
+	10, // 5: ebb.v1.QuorumStatus.forks:type_name -> ebb.v1.QuorumFork
+	9,  // 6: ebb.v1.QuorumFork.end:type_name -> ebb.v1.QuorumPosition
+	11, // 7: ebb.v1.QuorumBatch.envelopes:type_name -> ebb.v1.QuorumEnvelope
+	11, // 8: ebb.v1.QuorumChunk.header:type_name -> ebb.v1.QuorumEnvelope
+	7,  // 9: ebb.v1.QuorumIdentity.admitted_by:type_name -> ebb.v1.QuorumRoster
+	10, // 10: ebb.v1.QuorumIdentity.forks:type_name -> ebb.v1.QuorumFork
+	9,  // 11: ebb.v1.QuorumIdentity.owed:type_name -> ebb.v1.QuorumPosition
+	16, // 12: ebb.v1.QuorumFrame.entries:type_name -> ebb.v1.QuorumEntry
+	7,  // 13: ebb.v1.QuorumApplied.roster:type_name -> ebb.v1.QuorumRoster
+	6,  // 14: ebb.v1.QuorumRosterChange.seats:type_name -> ebb.v1.QuorumSeat
+	1,  // 15: ebb.v1.Quorum.Probe:input_type -> ebb.v1.QuorumRequest
+	12, // 16: ebb.v1.Quorum.Deliver:input_type -> ebb.v1.QuorumBatch
+	13, // 17: ebb.v1.Quorum.Snapshot:input_type -> ebb.v1.QuorumChunk
+	3,  // 18: ebb.v1.Quorum.Copy:input_type -> ebb.v1.QuorumCopyRequest
+	1,  // 19: ebb.v1.Quorum.Bootstrap:input_type -> ebb.v1.QuorumRequest
+	5,  // 20: ebb.v1.Quorum.Replace:input_type -> ebb.v1.QuorumReplaceRequest
+	1,  // 21: ebb.v1.Quorum.Override:input_type -> ebb.v1.QuorumRequest
+	1,  // 22: ebb.v1.Quorum.Rebuild:input_type -> ebb.v1.QuorumRequest
+	8,  // 23: ebb.v1.Quorum.Probe:output_type -> ebb.v1.QuorumStatus
+	2,  // 24: ebb.v1.Quorum.Deliver:output_type -> ebb.v1.QuorumReply
+	2,  // 25: ebb.v1.Quorum.Snapshot:output_type -> ebb.v1.QuorumReply
+	13, // 26: ebb.v1.Quorum.Copy:output_type -> ebb.v1.QuorumChunk
+	4,  // 27: ebb.v1.Quorum.Bootstrap:output_type -> ebb.v1.QuorumBootstrapReply
+	2,  // 28: ebb.v1.Quorum.Replace:output_type -> ebb.v1.QuorumReply
+	2,  // 29: ebb.v1.Quorum.Override:output_type -> ebb.v1.QuorumReply
+	2,  // 30: ebb.v1.Quorum.Rebuild:output_type -> ebb.v1.QuorumReply
+	23, // [23:31] is the sub-list for method output_type
+	15, // [15:23] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_quorum_proto_init() }
@@ -1352,13 +1626,15 @@ func file_ebb_v1_quorum_proto_init() {
 	if File_ebb_v1_quorum_proto != nil {
 		return
 	}
+	file_ebb_v1_quorum_proto_msgTypes[7].OneofWrappers = []any{}
+	file_ebb_v1_quorum_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_quorum_proto_rawDesc), len(file_ebb_v1_quorum_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

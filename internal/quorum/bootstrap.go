@@ -1,0 +1,118 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// Bootstrap creates the group from the nodes' configured Peers unless it exists, retrying until
+// ctx ends. It creates one only if all of them, and all of Addrs, answer and are empty, so it is safe
+// to repeat, to run in parallel, and beside a wiped node. It fails if Addrs are not of one group.
+func (a Admin) Bootstrap(ctx context.Context) (created bool, err error) {
+	err = retry(ctx, func() []string { return a.Addrs }, func(addr string) error {
+		exists, err := oneGroup(a.ask(ctx, a.Addrs))
+		if !exists && err == nil {
+			created, err = a.bootstrapAt(ctx, addr)
+		}
+		return err
+	})
+	return created, err
+}
+
+// oneGroup says whether the nodes that were asked have a group. It fails unless
+// they all belong in that one, or would belong in the one that any of them founded.
+func oneGroup(answers []answer) (exists bool, err error) {
+	var newest *pb.QuorumStatus
+	var silent error
+	var named []*pb.QuorumStatus
+	for _, answer := range answers {
+		switch s, code := answer.status, status.Code(answer.err); {
+		case s != nil:
+			if named = append(named, s); s.Roster.GetVersion() > newest.GetRoster().GetVersion() {
+				newest = s
+			}
+		case code == codes.Unknown: // It timed out.
+			silent = status.Errorf(codes.Unavailable, "cannot tell whether %s is empty: %v", answer.addr, answer.err)
+		default:
+			silent = status.Errorf(code, "cannot tell whether %s is empty: %s", answer.addr, status.Convert(answer.err).Message())
+		}
+	}
+	for _, s := range named {
+		switch {
+		case newest == nil:
+			if i := slices.IndexFunc(named, func(o *pb.QuorumStatus) bool { return !slices.Contains(s.Peers, o.Addr) }); i >= 0 && s.Peers != nil {
+				return false, fmt.Errorf("%w: %s was started with the list %v, which lacks %s", errRefused, s.Addr, s.Peers, named[i].Addr)
+			}
+		case s.Cluster != 0 && s.Cluster != newest.Cluster:
+			return true, fmt.Errorf("%w: %s and %s belong to different clusters", errRefused, s.Addr, newest.Addr)
+		case seatAt(newest.Roster, s.Addr) == nil && len(named) > 1:
+			return true, fmt.Errorf("%w: %s already belongs to a group of %v, which has no seat for %s", errRefused, newest.Addr, addrsOf(newest.Roster), s.Addr)
+		}
+	}
+	if newest != nil {
+		return true, nil
+	}
+	return false, silent
+}
+
+func (a Admin) bootstrapAt(ctx context.Context, addr string) (bool, error) {
+	reply, err := invoke(ctx, a, addr, func(ctx context.Context, conn *grpc.ClientConn) (*pb.QuorumBootstrapReply, error) {
+		return pb.NewQuorumClient(conn).Bootstrap(ctx, &pb.QuorumRequest{Group: a.Group})
+	})
+	return reply.GetCreated(), err
+}
+
+// bootstrap founds the group if every peer, asked now, is empty. Only the first
+// peer may do so, which makes parallel calls safe. The others find themselves in
+// its roster by their random ids, which a wiped node no longer has.
+func (n *Node) bootstrap(ctx context.Context) (created bool, err error) {
+	if n.probe().Roster != nil {
+		return false, nil
+	}
+	admin := Admin{Group: n.cfg.Group, Transport: n.cfg.Transport}
+	founders := &pb.QuorumRoster{Version: founding}
+	var problem error
+	for _, answer := range n.askPeers(ctx, admin) {
+		switch s := answer.status; {
+		case answer.err != nil:
+			problem = errors.Join(problem, fmt.Errorf("cannot tell whether %s is empty: %w", answer.addr, answer.err))
+		case s.Roster != nil:
+			return false, nil
+		case s.Addr != answer.addr:
+			problem = errors.Join(problem, fmt.Errorf("%w: the node at %s calls itself %s", errRefused, answer.addr, s.Addr))
+		case s.State != pb.QuorumState_QUORUM_STATE_EMPTY:
+			problem = errors.Join(problem, fmt.Errorf("%s is %s: %s", s.Addr, stateName(s.State), s.Detail))
+		default:
+			founders.Seats = append(founders.Seats, &pb.QuorumSeat{Addr: s.Addr, Id: s.Id, Voter: true})
+		}
+	}
+	switch first := n.cfg.Peers[0]; {
+	case len(n.cfg.Peers)%2 == 0:
+		return false, fmt.Errorf("%w: a group is founded with 1, 3 or 5 nodes, not %d", errRefused, len(n.cfg.Peers))
+	case problem != nil:
+		return false, problem
+	case first != n.cfg.Addr:
+		return admin.bootstrapAt(ctx, first)
+	}
+	return n.give(ctx, order{kind: orderFound, founders: founders})
+}
+
+// askPeers probes the configured peers afresh. This node answers for itself, so a group of one needs no network.
+func (n *Node) askPeers(ctx context.Context, admin Admin) []answer {
+	var others []string
+	for _, addr := range n.cfg.Peers {
+		if addr != n.cfg.Addr {
+			others = append(others, addr)
+		}
+	}
+	own := answer{addr: n.cfg.Addr, status: n.probe()}
+	return append([]answer{own}, admin.ask(ctx, others)...)
+}

@@ -1,0 +1,64 @@
+package quorum
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// An override may give up committed entries, and two histories must never share a cluster id. So it
+// forks: the node takes a new id, and says where the old history ends. Each node whose log ends no
+// later follows it by itself. Any other holds something that was given up, and stays foreign.
+
+// forkAt returns the forks of a cluster that continues own's from end.
+func forkAt(own *pb.QuorumIdentity, end raftlog.Position) (forks []*pb.QuorumFork) {
+	for _, earlier := range lastFew(own.Forks) {
+		if positionOf(earlier.End).Compare(end) > 0 {
+			earlier = &pb.QuorumFork{Parent: earlier.Parent, End: wirePosition(end)}
+		}
+		forks = append(forks, earlier)
+	}
+	return append(forks, &pb.QuorumFork{Parent: own.Cluster, End: wirePosition(end)})
+}
+
+// origin returns where the cluster that has these forks began.
+func origin(forks []*pb.QuorumFork) *pb.QuorumPosition { return forks[len(forks)-1].End }
+
+func forkFrom(s *pb.QuorumStatus, parent uint64) *pb.QuorumFork {
+	if i := slices.IndexFunc(s.Forks, func(f *pb.QuorumFork) bool { return f.Parent == parent }); i >= 0 {
+		return s.Forks[i]
+	}
+	return nil
+}
+
+// endsBy says whether a node holds nothing from after end.
+func endsBy(s *pb.QuorumStatus, end *pb.QuorumPosition) bool {
+	return end != nil && lastOf(s).Compare(positionOf(end)) <= 0 && s.AdmittedBy.GetVersion() <= end.Index
+}
+
+// follows says whether a node belongs in the other's cluster rather than its own.
+func follows(own, other *pb.QuorumStatus) bool {
+	if fork := forkFrom(other, own.Cluster); fork != nil {
+		return endsBy(own, fork.End)
+	}
+	if len(own.Forks) == 0 || len(other.Forks) == 0 || forkFrom(own, other.Cluster) != nil {
+		return false
+	}
+	// Two overrides were made unaware of each other. Until its own has added an entry, a node prefers the one that keeps more.
+	return cmp.Or(positionOf(origin(other.Forks)).Compare(positionOf(origin(own.Forks))), cmp.Compare(other.Cluster, own.Cluster)) > 0 &&
+		slices.ContainsFunc(own.Forks, func(f *pb.QuorumFork) bool {
+			return endsBy(own, f.End) && endsBy(own, forkFrom(other, f.Parent).GetEnd())
+		})
+}
+
+// successor returns a node whose cluster own should follow, or nil.
+func (heard statuses) successor(own *pb.QuorumStatus) *pb.QuorumStatus {
+	for _, s := range heard {
+		if s.Cluster != own.Cluster && follows(own, s) {
+			return s
+		}
+	}
+	return nil
+}

@@ -1,0 +1,83 @@
+package quorum
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+func (c *cluster) override(hosts ...*host) {
+	var all sync.WaitGroup
+	for _, h := range hosts {
+		all.Go(func() { must(0, c.admin().Override(c.ctx(), h.addr)) })
+	}
+	all.Wait()
+}
+
+func TestANodeThatHoldsWhatAnOverrideGaveUpStaysOut(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	a, b, stopped := stopC(c, false, false)
+	c.history = history{lastValue: c.history.lastValue}
+	c.override(b, stopped)
+	c.write(5)
+	start(a)
+	c.eventually("it is shown as foreign", func() bool {
+		return must(c.admin().Members(c.ctx()))[slices.Index(c.hosts, a)].State == "foreign"
+	})
+	if err := a.node().View(t.Context(), nil); !errors.Is(err, ErrNotReady) {
+		t.Errorf("it answers a read with %v", err)
+	}
+	kill(a)
+	a.wipe()
+	start(a)
+	c.verify()
+}
+
+func TestANodeThatLostNothingToAnOverrideFollowsIt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	away := c.except(c.leader())[0]
+	kill(away)
+	c.write(5)
+	rest := c.except(away)
+	c.restart(c.hosts, rest...)
+	c.override(rest[0])
+	c.override(rest[1])
+	c.write(5)
+	start(away)
+	c.verify()
+}
+
+func TestFollows(t *testing.T) {
+	node := func(cluster, last uint64, forks ...[2]uint64) *pb.QuorumStatus {
+		s := &pb.QuorumStatus{Cluster: cluster, LastTerm: 2, LastIndex: last}
+		for _, f := range forks {
+			s.Forks = append(s.Forks, &pb.QuorumFork{Parent: f[0], End: &pb.QuorumPosition{Term: 2, Index: f[1]}})
+		}
+		return s
+	}
+	type at = [2]uint64
+	for name, c := range map[string]struct {
+		own, other *pb.QuorumStatus
+		want       bool
+	}{
+		"ends at the fork":           {node(1, 9), node(2, 9, at{1, 9}), true},
+		"ends after it":              {node(1, 10), node(2, 9, at{1, 9}), false},
+		"missed two":                 {node(1, 9), node(3, 20, at{1, 9}, at{2, 20}), true},
+		"no way back":                {node(2, 9, at{1, 9}), node(1, 30), false},
+		"a stranger":                 {node(5, 1), node(2, 9, at{1, 9}), false},
+		"a sibling that keeps more":  {node(3, 7, at{1, 7}), node(2, 9, at{1, 9}), true},
+		"a sibling that keeps less":  {node(2, 7, at{1, 9}), node(3, 7, at{1, 7}), false},
+		"its own fork has gone on":   {node(3, 8, at{1, 7}), node(2, 9, at{1, 9}), false},
+		"equal siblings, lower id":   {node(2, 9, at{1, 9}), node(3, 9, at{1, 9}), true},
+		"equal siblings, greater id": {node(3, 9, at{1, 9}), node(2, 9, at{1, 9}), false},
+	} {
+		if follows(c.own, c.other) != c.want {
+			t.Errorf("%s: follows is not %v", name, c.want)
+		}
+	}
+}

@@ -1,0 +1,114 @@
+package quorum
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc/status"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// Member describes one node, for people.
+type Member struct {
+	Addr string `json:"addr"`
+	ID   string `json:"id,omitempty"`
+	// State is leader, follower, learner, starting, joining, empty, removed, disk_failed, foreign or unreachable.
+	State   string `json:"state"`
+	Term    uint64 `json:"term"`
+	Last    uint64 `json:"last_index"`
+	Applied uint64 `json:"applied_index"`
+	// Awaits lists the nodes that it needs to hear from, while it is starting or has no leader.
+	Awaits []string `json:"awaits,omitempty"`
+	// Detail says what is wrong, if anything.
+	Detail string `json:"detail,omitempty"`
+}
+
+func stateName(s pb.QuorumState) string {
+	return strings.ToLower(strings.TrimPrefix(s.String(), "QUORUM_STATE_"))
+}
+
+func memberOf(s *pb.QuorumStatus) Member {
+	return Member{
+		Addr: s.Addr, ID: fmt.Sprintf("%016x", s.Id), State: stateName(s.State),
+		Term: s.Term, Last: s.LastIndex, Applied: s.AppliedIndex, Awaits: s.Awaits, Detail: s.Detail,
+	}
+}
+
+// Members asks every node of the group about itself. It needs no leader.
+func (a Admin) Members(ctx context.Context) ([]Member, error) {
+	answers := a.ask(ctx, a.Addrs)
+	best := spokesman(answers)
+	if best == nil {
+		problem := fmt.Errorf("no node of the group %q answers", a.Group)
+		for _, answer := range answers {
+			problem = errors.Join(problem, fmt.Errorf("%s: %w", answer.addr, answer.err))
+		}
+		return nil, problem
+	}
+	unasked := slices.DeleteFunc(addrsOf(best.Roster), func(addr string) bool {
+		return slices.ContainsFunc(answers, func(x answer) bool { return x.addr == addr || x.status.GetAddr() == addr })
+	})
+	var members []Member
+	answers = append(answers, a.ask(ctx, unasked)...)
+	for _, answer := range answers {
+		switch s := answer.status; {
+		case s != nil && s.Cluster != 0 && s.Cluster != best.Cluster:
+			m := memberOf(s)
+			m.State, m.Detail = "foreign", "its folder belongs to another cluster; empty it to let the node join this one"
+			if best.Leader == "" {
+				m.Detail = "its folder and that of " + best.Addr + " belong to different clusters; make sure which is right before you empty either"
+			}
+			members = append(members, m)
+		case s.GetState() == pb.QuorumState_QUORUM_STATE_FOLLOWER && !seatedForGood(s, answers):
+			m := memberOf(s)
+			m.State, m.Detail = stateName(pb.QuorumState_QUORUM_STATE_LEARNER), "the leader has not confirmed its seat yet"
+			members = append(members, m)
+		case s != nil:
+			members = append(members, memberOf(s))
+		case best.Roster == nil || seatAt(best.Roster, answer.addr) != nil:
+			members = append(members, Member{Addr: answer.addr, State: "unreachable", Detail: status.Convert(answer.err).Message()})
+		}
+	}
+	slices.SortFunc(members, func(x, y Member) int { return cmp.Compare(x.Addr, y.Addr) })
+	return members, nil
+}
+
+// seatedForGood says whether no other node knows that a follower has lost its seat, or is about to.
+func seatedForGood(follower *pb.QuorumStatus, answers []answer) bool {
+	return !slices.ContainsFunc(answers, func(other answer) bool {
+		s := other.status
+		return s.GetCluster() == follower.Cluster && (slices.Contains(s.Reseating, follower.Addr) ||
+			s.Roster.GetVersion() > follower.Roster.GetVersion() && !seatOf(s.Roster, follower.Id).GetVoter())
+	})
+}
+
+// spokesman returns the answer that best describes the group, or nil if there is none. The group's
+// cluster is the one with seats for most of the nodes that answer, then with a leader, then with most nodes.
+func spokesman(answers []answer) (best *pb.QuorumStatus) {
+	rank := func(s *pb.QuorumStatus) []uint64 {
+		var roster *pb.QuorumRoster
+		var seated, nodes uint64
+		for _, other := range answers {
+			if o := other.status; s.Cluster != 0 && o.GetCluster() == s.Cluster {
+				roster, nodes = newer(roster, o.Roster), nodes+1
+			}
+		}
+		for _, other := range answers {
+			if seatAt(roster, other.status.GetAddr()) != nil {
+				seated++
+			}
+		}
+		return []uint64{seated, uint64(min(len(s.Leader), 1)), nodes, s.Roster.GetVersion()}
+	}
+	for _, answer := range answers {
+		if s := answer.status; s != nil && (best == nil || slices.Compare(rank(s), rank(best)) > 0) {
+			best = s
+		}
+	}
+	return best
+}

@@ -1,0 +1,126 @@
+package quorum
+
+import (
+	"context"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// order is an operator's, or Bootstrap's. Start-up carries it out.
+type order struct {
+	kind     orderKind
+	founders *pb.QuorumRoster // for orderFound
+	done     chan<- bool      // buffered; told whether anything changed
+}
+
+type orderKind int
+
+const (
+	orderFound orderKind = iota
+	orderOverride
+	orderRebuild
+)
+
+// give returns once the order has been carried out, and says whether it changed anything.
+func (n *Node) give(ctx context.Context, o order) (changed bool, err error) {
+	done := make(chan bool, 1)
+	o.done = done
+	for orders := n.orders; ; orders = nil {
+		select {
+		case orders <- o:
+		case changed, ok := <-done:
+			if !ok {
+				return false, ErrDisk
+			}
+			return changed, nil
+		case <-ctx.Done():
+			return false, context.Cause(ctx)
+		case <-n.closing.Done():
+			return false, ErrClosed
+		}
+	}
+}
+
+// obey returns only disk errors.
+func (n *Node) obey(f *folder, o order) error {
+	defer close(o.done)
+	own := f.identity.Load()
+	switch {
+	case o.kind == orderFound && own.Cluster == 0 && n.joinAs == 0 && seatOf(o.founders, own.Id) != nil:
+		if err := f.found(randomID(), nil, o.founders); err != nil {
+			return err
+		}
+		n.enter(f, nil)
+		n.cfg.Logger.Info("founded the group", "nodes", addrsOf(o.founders))
+	case o.kind == orderOverride && own.Cluster != 0:
+		if done, err := n.stopWaiting(f); !done {
+			if err == nil {
+				o.done <- false
+			}
+			return err
+		}
+	case o.kind == orderRebuild && f.store.Applied().Index > 0:
+		if err := rebuild(f); err != nil {
+			return err
+		}
+		n.enter(f, new(floor))
+		n.joinAs = 0
+		n.cfg.Logger.Warn("an operator rebuilt the group from this node alone")
+	default:
+		o.done <- false
+		return nil
+	}
+	o.done <- true
+	return nil
+}
+
+// stopWaiting sets the floor from the nodes that answer. It does nothing if this node holds more
+// than they could go on from, which only a node without a vote can.
+func (n *Node) stopWaiting(f *folder) (done bool, err error) {
+	if err := n.follow(f, n.peers.heard()); err != nil {
+		return false, err
+	}
+	own, heard := f.status(pb.QuorumState_QUORUM_STATE_STARTING), n.learn(n.peers.heard(), f.roster())
+	found := heard.survey(n.cfg.Addr, own.Cluster, n.electorate(f, heard))
+	if !heard.leads(own.Cluster) { // A leader has all that was committed.
+		if seatOf(n.roster, own.Id).GetVoter() {
+			found.floor.log = later(found.floor.log, lastOf(own))
+		}
+		if !endsBy(own, wirePosition(found.floor.log)) {
+			return false, nil
+		}
+		if err := f.fork(randomID(), forkAt(f.identity.Load(), found.floor.log)); err != nil {
+			return false, err
+		}
+	}
+	n.enter(f, &found.floor)
+	n.joinAs = 0
+	n.cfg.Logger.Warn("an operator overrode the wait: what only these nodes hold may be lost", "nodes", found.awaits)
+	return true, nil
+}
+
+// rebuild commits the whole log and a roster in which every other seat is vacant.
+// The cluster id changes first, so that no survivor's log can ever mix with this one.
+func rebuild(f *folder) error {
+	seats := []*pb.QuorumSeat{{Addr: f.cfg.Addr, Id: f.identity.Load().Id, Voter: true}}
+	for _, seat := range f.roster().Seats {
+		if seat.Addr != f.cfg.Addr && seat.Id != f.identity.Load().Id {
+			seats = append(seats, &pb.QuorumSeat{Addr: seat.Addr})
+		}
+	}
+	entry, err := rosterEntry(&pb.QuorumRosterChange{Seats: seats})
+	if err != nil {
+		return err
+	}
+	hard := raftlog.HardState{Term: f.log.HardState().Term + 1, Commit: f.log.Last().Index + 1}
+	entry.Term, entry.Index = &hard.Term, &hard.Commit
+	if err := f.setIdentity(func(i *pb.QuorumIdentity) {
+		i.Cluster, i.AdmittedBy, i.Forks, i.Owed = randomID(), &pb.QuorumRoster{Version: hard.Commit, Seats: seats}, nil, nil
+	}); err != nil {
+		return err
+	}
+	return f.log.Append(hard, []*raftpb.Entry{entry})
+}

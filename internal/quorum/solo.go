@@ -1,0 +1,46 @@
+package quorum
+
+import (
+	"slices"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// A group's first node may come back with a disk and a configuration from when it was alone. If the others
+// do not reach it at once, it leads alone until they do, and must then stay out: its log differs from theirs,
+// perhaps under the same terms. So it marks each start as a group of one, and the group keeps the marks
+// that were there when it grew.
+
+func alone(r *pb.QuorumRoster) bool { return len(r.GetSeats()) == 1 }
+
+// markSolo must return before the node leads alone.
+func (f *folder) markSolo() error {
+	return f.setIdentity(func(i *pb.QuorumIdentity) { i.Solos = lastFew(append(i.Solos, randomID())) })
+}
+
+// strayed says whether the node has led alone on a disk from before its group grew to roster.
+func (f *folder) strayed(roster *pb.QuorumRoster) bool {
+	solos := f.identity.Load().Solos
+	return alone(f.roster()) && len(confState(roster).Voters) > 1 && len(solos) > 0 && !slices.Contains(roster.Solos, solos[len(solos)-1])
+}
+
+// outgrown says whether the node runs as a group of one that, by others' word, has grown without it.
+// Marks do not show that if the process itself was brought back from a snapshot.
+func (r *replica) outgrown() bool {
+	return r.folder.strayed(r.node.roster) ||
+		alone(r.roster) && r.leading.IsSelf && r.node.roster.Version > max(r.roster.Version, r.office.changeIndex)
+}
+
+// ofGroup leaves out the nodes that take themselves to be alone in a cluster that has this larger roster.
+func (heard statuses) ofGroup(cluster uint64, roster *pb.QuorumRoster) statuses {
+	if len(roster.GetSeats()) <= 1 {
+		return heard
+	}
+	kept := statuses{}
+	for addr, s := range heard {
+		if s.Cluster != cluster || !alone(s.Roster) {
+			kept[addr] = s
+		}
+	}
+	return kept
+}
