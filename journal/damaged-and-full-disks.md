@@ -1,5 +1,7 @@
 # Damaged files, full disks and thin rosters
 
+Later fixes changed how [a flipped bit](bug-flipped-bit-not-mended.md), [the last write](bug-k9-last-write-dropped.md) and [unread damage](bug-k14-latent-damage.md) are handled.
+
 ## The problem
 
 Four ways to lose records or the ledger were found at e6f8121, and each now has a test that failed there.
