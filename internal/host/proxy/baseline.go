@@ -93,12 +93,12 @@ func (p *Proxy) BaselineAddr() string {
 
 // drain serves on until baseline stops coming, for at most timeout. It then takes no more
 // connections, and gives the calls in progress as long again.
-func (b *baseline) drain(timeout time.Duration) {
-	serving, cancel := context.WithTimeout(context.Background(), timeout)
+func (b *baseline) drain(ctx context.Context, timeout time.Duration) {
+	serving, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	b.AwaitQuiet(serving, stragglers)
 	_ = b.listener.Close()
-	finishing, cancel := context.WithTimeout(context.Background(), timeout)
+	finishing, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	b.Drain(finishing)
 }

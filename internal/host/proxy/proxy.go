@@ -127,7 +127,7 @@ func (p *Proxy) Run(ctx context.Context) {
 	p.gate.Drain(grace)
 	if p.baseline != nil {
 		p.cfg.Gate.Logger.Info("passing baseline through until it stops coming")
-		p.baseline.drain(p.cfg.Timeout)
+		p.baseline.drain(p.open, p.cfg.Timeout)
 	}
 }
 
