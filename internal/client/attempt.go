@@ -146,7 +146,7 @@ func (a *attempt) fail(err error, gate uint64) {
 			return
 		}
 		if gate != 0 {
-			a.client.route.Send(a.place.Line, &pb.FromClient{Blame: gate})
+			a.client.route.Send(a.place.Line, &pb.FromClient{Blame: gate, BlamePlan: a.place.Plan.Name})
 		}
 		a.err = err
 		a.endLocked(now, choose.Failed)

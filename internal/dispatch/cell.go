@@ -139,7 +139,7 @@ func (c *Cell) FromClient(now mono.Time, client *Client, m *pb.FromClient) {
 		c.takePart(o, m.Part)
 	}
 	if h := c.host(m.Blame); h != nil && h.open {
-		c.fx.ToGate(h, &pb.ToGate{Blame: true})
+		c.fx.ToGate(h, &pb.ToGate{Blame: true, BlamePlan: m.BlamePlan})
 	}
 	if o := client.orders[m.Id]; o != nil && m.Withdraw {
 		c.settle(o, m.Finished)

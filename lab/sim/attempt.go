@@ -134,7 +134,7 @@ func (a *attempt) hear(m *pb.ToClient) {
 		return
 	}
 	if bad := slices.IndexFunc(m.Replies, func(reply []byte) bool { return len(reply) == 0 }); bad >= 0 {
-		a.send(&pb.FromClient{Blame: m.Gates[bad]})
+		a.send(&pb.FromClient{Blame: m.Gates[bad], BlamePlan: a.place.Plan.Name})
 		a.end(choose.Failed)
 		return
 	}

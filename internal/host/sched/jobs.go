@@ -13,7 +13,7 @@ func (s *Scheduler) take(now mono.Time, l *lane, m *pb.Job) {
 	s.news.interest, s.news.sole = now.Add(interestFor), m.Sole
 	j := &item{Job: m, key: Key{l.id, m.Id}, lane: l, finishBy: min(max(mono.Time(m.FinishBy), 0), now.Add(maxWindow))}
 	intake := s.intake(now)
-	if m.Pool != s.cfg.Pool || m.Shard != s.cfg.Shard || !wellFormed(m) ||
+	if m.Pool != s.cfg.Pool || m.Shard != s.cfg.Shard || !wellFormed(m) || s.health.shuns(now, m.Plan) ||
 		intake == pb.Intake_INTAKE_NONE || intake == pb.Intake_INTAKE_BEGUN && !m.Begun || !s.canDraw(now, j) {
 		s.refuse(j)
 		return
@@ -53,7 +53,7 @@ func (s *Scheduler) Done(now mono.Time, k Key, reply []byte, succeeded bool) {
 		s.costs.learn(now, j)
 	}
 	if succeeded {
-		s.health.served()
+		s.health.served(now, j.Plan)
 	}
 	if !j.aborted {
 		s.mention(j, &pb.FromGate{News: pb.JobNews_JOB_NEWS_ANSWERED, Reply: reply, Failed: !succeeded, RanNs: int64(j.ran)})

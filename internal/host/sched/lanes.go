@@ -38,7 +38,7 @@ func (s *Scheduler) Hear(now mono.Time, id uint64, m *pb.ToGate) {
 	s.account(now)
 	l := s.lanes[slices.IndexFunc(s.lanes, func(l *lane) bool { return l.id == id })]
 	if m.Blame {
-		s.health.blame(now)
+		s.health.blame(now, m.BlamePlan)
 	}
 	s.jobs = slices.DeleteFunc(s.jobs, func(j *item) bool { return j.key == Key{id, m.Cancel} && s.abort(j) })
 	if m.Job != nil && m.Job.Id > l.seen {

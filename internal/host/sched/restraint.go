@@ -8,7 +8,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 )
 
-// This file and garbage.go hold the reasons for which a gate leaves a free core unused.
+// This file, health.go and garbage.go hold the reasons for which a gate leaves a free core unused.
 
 // budget holds extra work to a share of the spare CPU.
 type budget struct {
@@ -51,22 +51,6 @@ func (q *quiet) advance(now mono.Time, servesBaseline bool, r *rand.Rand) mono.T
 	}
 	return q.until
 }
-
-// health pools all clients' complaints. One client sees too few calls to judge a gate.
-type health struct {
-	blamed    float64
-	restUntil mono.Time
-}
-
-func (h *health) served() { h.blamed *= blameDecay }
-
-func (h *health) blame(now mono.Time) {
-	if h.blamed += (1 - h.blamed) * blameGain; h.blamed > blameLimit {
-		h.restUntil = now.Add(blameRest)
-	}
-}
-
-func (h *health) resting(now mono.Time) bool { return now < h.restUntil }
 
 // guard backs off, with no controller's help, while extra work is slow to give way.
 type guard struct {

@@ -65,6 +65,8 @@ const (
 	blameDecay = 0.9
 	blameLimit = 0.4
 	blameRest  = 400 * time.Millisecond
+	// A plan that was served within soundFor, and has not complained lately, shows that the gate is sound.
+	soundFor = 10 * time.Second
 
 	// A slice longer than longSlice may have held baseline up: the work does not
 	// yield, helps the garbage collector, or was throttled by a CPU quota. If such

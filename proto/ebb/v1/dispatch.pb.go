@@ -247,7 +247,9 @@ type FromClient struct {
 	// Asks for an answer at once.
 	Ping bool `protobuf:"varint,6,opt,name=ping,proto3" json:"ping,omitempty"`
 	// With withdraw: the plan has its result. It left a stage out, or a gate called that stage for it.
-	Finished      bool `protobuf:"varint,7,opt,name=finished,proto3" json:"finished,omitempty"`
+	Finished bool `protobuf:"varint,7,opt,name=finished,proto3" json:"finished,omitempty"`
+	// With blame: the plan that complains.
+	BlamePlan     string `protobuf:"bytes,8,opt,name=blame_plan,json=blamePlan,proto3" json:"blame_plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +331,13 @@ func (x *FromClient) GetFinished() bool {
 		return x.Finished
 	}
 	return false
+}
+
+func (x *FromClient) GetBlamePlan() string {
+	if x != nil {
+		return x.BlamePlan
+	}
+	return ""
 }
 
 // Order is one request's plan.
@@ -942,7 +951,9 @@ type ToGate struct {
 	// One of the gate's answers was of no use.
 	Blame bool `protobuf:"varint,3,opt,name=blame,proto3" json:"blame,omitempty"`
 	// Asks for an answer at once.
-	Ping          bool `protobuf:"varint,4,opt,name=ping,proto3" json:"ping,omitempty"`
+	Ping bool `protobuf:"varint,4,opt,name=ping,proto3" json:"ping,omitempty"`
+	// With blame: the plan that complains. Without it, the complaint counts against the whole gate.
+	BlamePlan     string `protobuf:"bytes,5,opt,name=blame_plan,json=blamePlan,proto3" json:"blame_plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1003,6 +1014,13 @@ func (x *ToGate) GetPing() bool {
 		return x.Ping
 	}
 	return false
+}
+
+func (x *ToGate) GetBlamePlan() string {
+	if x != nil {
+		return x.BlamePlan
+	}
+	return ""
 }
 
 // Job is one step, bound to a gate.
@@ -1382,7 +1400,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\n" +
 	"\x15ebb/v1/dispatch.proto\x12\x06ebb.v1\"#\n" +
 	"\rDispatchHello\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\tR\x04cell\"\xc5\x01\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\"\xe4\x01\n" +
 	"\n" +
 	"FromClient\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
@@ -1391,7 +1409,9 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x05blame\x18\x04 \x01(\x06R\x05blame\x12\x1a\n" +
 	"\bwithdraw\x18\x05 \x01(\bR\bwithdraw\x12\x12\n" +
 	"\x04ping\x18\x06 \x01(\bR\x04ping\x12\x1a\n" +
-	"\bfinished\x18\a \x01(\bR\bfinished\"\xd5\x02\n" +
+	"\bfinished\x18\a \x01(\bR\bfinished\x12\x1d\n" +
+	"\n" +
+	"blame_plan\x18\b \x01(\tR\tblamePlan\"\xd5\x02\n" +
 	"\x05Order\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12*\n" +
 	"\x06stages\x18\x02 \x03(\v2\x12.ebb.v1.OrderStageR\x06stages\x12\x14\n" +
@@ -1441,12 +1461,14 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\areplies\x18\x06 \x03(\fR\areplies\x12\x14\n" +
 	"\x05gates\x18\a \x03(\x06R\x05gates\x12\x17\n" +
 	"\atrip_ns\x18\b \x01(\x03R\x06tripNs\x12\x14\n" +
-	"\x05vouch\x18\t \x01(\bR\x05vouch\"i\n" +
+	"\x05vouch\x18\t \x01(\bR\x05vouch\"\x88\x01\n" +
 	"\x06ToGate\x12\x1d\n" +
 	"\x03job\x18\x01 \x01(\v2\v.ebb.v1.JobR\x03job\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\x04R\x06cancel\x12\x14\n" +
 	"\x05blame\x18\x03 \x01(\bR\x05blame\x12\x12\n" +
-	"\x04ping\x18\x04 \x01(\bR\x04ping\"\xbf\x03\n" +
+	"\x04ping\x18\x04 \x01(\bR\x04ping\x12\x1d\n" +
+	"\n" +
+	"blame_plan\x18\x05 \x01(\tR\tblamePlan\"\xbf\x03\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x14\n" +

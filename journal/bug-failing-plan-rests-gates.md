@@ -1,0 +1,19 @@
+# One failing plan kept every gate of its pool resting
+
+Also found as `failing-dark-plan-rests-gates`.
+
+**Found by** two testers, which are models.
+
+**How it showed.** A dark plan called a method that the replicas did not have yet. The live plan beside it fell to 2% of its enhanced replies, for as long as that lasted.
+
+**Cause.** A complaint named no plan, and a gate kept one score for all.
+
+**Fix.** A complaint names its plan, and the score is kept by plan. A plan over the limit is refused for 400 ms, and its work goes to other gates. The whole gate rests only if no other plan has done well on it in the last 10 s.
+In both cases the live plan keeps all of its coverage. A complaint from an older client, or through an older relay, names no plan and counts as before.
+
+**Left.** One client with a bad release still rests a plan for that plan's other clients: complaints name no client. A plan that every gate refuses in this way mostly reads `late`, though the text of its failures is still reported.
+Failed jobs still lower the capacity that a gate reports for all plans, but a refused plan runs only a few a second.
+
+**Test.** `TestAFailingPlanRestsAloneWhileAnotherDoesWell` in `internal/host/sched`.
+
+**Cost.** Two new fields in the protocol. `ebb lab sim gray-failures --pairs 1 --no-more-pairs` harvests 0.625 against 0.633, with 185 failed attempts against 145, since each plan finds a bad gate out by itself. Nothing else was tried.
