@@ -6,9 +6,12 @@
 | How it showed, and why | Fix |
 |---|---|
 | A GOAWAY overtook a held answer, and some callers read nothing after one. | It ends the holds, and waits for their answers. |
-| Held answers count against the backend's limit on streams, so the next call waited. | The holds end when the caller has no stream left to open. |
+| Held answers count against the backend's limit on streams, so the next call waited. | The newest hold ends when the caller has no stream left to open. |
 | Held answers used up the connection's window. | Their share is given back at once. Each may hold 8 MiB. |
 | The backend's reset dropped what the caller's socket had yet to deliver. | The reset waits for delivery, for 5 s at most. |
 | A drain ended while a slow caller was still reading. | It waits for delivery, up to `--drain`. |
 
-**Cost:** a caller that runs at the backend's limit on streams gets a plan's answer only when that comes first.
+**Tried first:** ending every hold at the limit on streams. At 300 calls a second against a limit of 100, with a plan of 400 ms, no call failed either way.
+That enhanced 1,815 of 15,000, and ending only the newest 10,110 (one run each).
+
+**Cost:** a caller that runs at the backend's limit on streams gets fewer plans' answers.

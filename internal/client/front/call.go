@@ -7,6 +7,7 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternfeed/ebb"
@@ -46,7 +47,8 @@ type call struct {
 	url             *url.URL
 	header, trailer http.Header
 	body            []byte
-	fieldBytes      int // the most that the caller takes of a head or a trailer
+	fieldBytes      int         // the most that the caller takes of a head or a trailer
+	planned         atomic.Bool // a plan has started
 }
 
 // newCall returns nil for a request that is on no route.
@@ -117,6 +119,7 @@ func (p *pair) race(ctx context.Context, c *call, baseline watch) verdict {
 	plans := make(ebb.Plans[*answer], len(c.route.plans))
 	for _, plan := range c.route.plans {
 		plans[plan.name] = func(ctx context.Context) (*answer, error) {
+			c.planned.Store(true)
 			a, err := plan.run(ctx, c)
 			if err != nil {
 				return nil, err

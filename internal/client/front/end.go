@@ -51,4 +51,11 @@ func (e *end) passLast(err error) {
 	e.pass(err)
 }
 
+// abandon closes a connection that has nothing on its way. The peer reads a clean end. The reset behind
+// that spares this machine's port a minute of TIME_WAIT, or a few hundred closes a second would use them all.
+func (e *end) abandon() {
+	conduit.PassEnd(e.Conn, true)
+	conduit.PassEnd(e.Conn, false)
+}
+
 func isClean(err error) bool { return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) }

@@ -10,10 +10,10 @@ import (
 // This is how an HTTP/2 answer is held for its race. Everything but watch needs the pair's lock.
 
 func (h *http2Pair) readyRace(s *stream) {
-	ctx, release := context.WithCancel(h.wanted)
-	s.state, s.news, s.release = racing, make(chan progress, 2), release // begun, and one ending
+	ctx, cancel := context.WithCancel(h.wanted)
+	s.state, s.news, s.cancel = racing, make(chan progress, 2), cancel // begun, and one ending
 	h.ready = append(h.ready, func() {
-		defer release()
+		defer cancel()
 		v := h.race(ctx, s.call, watchNews(ctx, s.news))
 		h.act(func() { h.settle(s, v) })
 	})
@@ -103,28 +103,43 @@ func (s *stream) report(now progress) {
 
 func (s *stream) isHeld() bool { return s.state == racing && s.heard != unheard }
 
-// endHolds has each answer that is being held settled soon, and reports whether there is one.
-func (h *http2Pair) endHolds() (some bool) {
+// makeRoom ends a hold when the caller may open no more streams, since its next call would wait for one.
+// It takes the newest, whose plan has used least.
+func (h *http2Pair) makeRoom() {
+	if int64(len(h.streams)) < h.streamLimit {
+		return
+	}
+	var newest *stream
 	for _, s := range h.streams {
-		if s.isHeld() {
-			s.release()
-			some = true
+		if s.isHeld() && s.released {
+			return
+		} else if s.isHeld() && (newest == nil || s.id > newest.id) {
+			newest = s
 		}
 	}
-	return some
-}
-
-// makeRoom ends the holds when the caller may open no more streams. Its next call would wait for them.
-func (h *http2Pair) makeRoom() {
-	if int64(len(h.streams)) >= h.streamLimit {
-		h.endHolds()
+	if newest != nil {
+		newest.release()
 	}
 }
 
 // releaseHeld returns once no answer is held, so that what the backend said later does not overtake one.
 func (h *http2Pair) releaseHeld() {
-	h.startRaces()
-	for h.endHolds() {
-		h.changed.Wait()
+	for h.startRaces(); ; h.changed.Wait() {
+		some := false
+		for _, s := range h.streams {
+			if s.isHeld() {
+				s.release()
+				some = true
+			}
+		}
+		if !some {
+			return
+		}
 	}
+}
+
+// release has the stream settled as soon as baseline's answer has begun.
+func (s *stream) release() {
+	s.released = true
+	s.cancel()
 }

@@ -3,10 +3,12 @@ package front
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -136,11 +138,16 @@ func TestAHeldAnswerDoesNotOfferAConnectionThatTheBackendMayHaveClosed(t *testin
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
 				done := make(chan struct{})
+				const other = "GET / HTTP/1.1\r\n\r\n"
 				w := connect(t, holding(t, time.Hour, func(ctx context.Context, method string, in, out proto.Message) error {
 					<-done
 					_ = heavy(ctx, method, in, out)
 					return planErr
-				}), emptyPost)
+				}), other)
+				w.expect(t, other)
+				_, _ = io.WriteString(w.server, lightAnswer)
+				w.answer(t)
+				_, _ = io.WriteString(w.caller, emptyPost)
 				w.expect(t, emptyPost)
 				// The first head shows that the front has the second.
 				_, _ = io.WriteString(w.server, "HTTP/1.1 100 Continue\r\n\r\n"+lightAnswer)
@@ -195,5 +202,39 @@ func TestAPlanGetsOnlyWhatTheCallerSent(t *testing.T) {
 	_, _ = io.WriteString(w.server, lightAnswer)
 	if _, h, body := w.answer(t); body != "heavy:x" || h.Get("Content-Encoding") != "gzip" {
 		t.Errorf("%v %q", h, body)
+	}
+}
+
+func TestALongHoldFreesTheBackendsWorker(t *testing.T) {
+	started, done := make(chan struct{}), make(chan struct{})
+	w := connect(t, holding(t, time.Hour, func(ctx context.Context, method string, in, out proto.Message) error {
+		close(started)
+		<-done
+		return heavy(ctx, method, in, out)
+	}), emptyPost)
+	w.expect(t, emptyPost)
+	<-started
+	_, _ = io.WriteString(w.server, lightAnswer)
+	if _, err := w.server.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the backend's connection stayed open")
+	}
+	close(done)
+	if closing, h, body := w.answer(t); !closing || body != "heavy:" {
+		t.Errorf("%v %q, and it says close: %v", h, body, closing)
+	}
+	if rest, err := io.ReadAll(w.caller); len(rest) > 0 || err != nil {
+		t.Errorf("the caller's connection ended with %q and %v", rest, err)
+	}
+}
+
+func TestAPlansMessageKeepsToWhatGRPCCallersTakeByDefault(t *testing.T) {
+	_, backend := serveGRPC(t, unary)
+	_, addr := startFront(t, backend, ebbtest.Enhanced(t, "heavy", stage(func(_ context.Context, _ string, _, out proto.Message) error {
+		out.(*message).Value = make([]byte, maxMessage)
+		return nil
+	})))
+	var out message
+	if err := dial(t, addr).Invoke(t.Context(), predict, new(message), &out, grpc.MaxCallRecvMsgSize(4<<20)); string(out.Value) != "light:" {
+		t.Errorf("the answer has %d bytes: %v", len(out.Value), err)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"net/textproto"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/net/http/httpguts"
 )
@@ -28,7 +29,11 @@ type http1 struct {
 	exchanges         chan *exchange
 	// unjudged counts the requests whose answers have not begun to leave.
 	unjudged atomic.Int32
-	held     *heldAnswer // only for the reader of answers
+
+	// The rest is for the reader of answers.
+	held      *heldAnswer
+	holdLimit time.Duration // past which a hold ends the connection
+	spent     bool          // the answer in hand is the connection's last
 }
 
 // exchange is a request that awaits its answer.
@@ -42,7 +47,7 @@ type exchange struct {
 }
 
 func (p *pair) serveHTTP1(fromCaller io.Reader) {
-	h := &http1{pair: p, requests: newTap(fromCaller, p.backend), exchanges: make(chan *exchange, maxPipelined)}
+	h := &http1{pair: p, requests: newTap(fromCaller, p.backend), exchanges: make(chan *exchange, maxPipelined), holdLimit: longFirstHold}
 	h.answers = newTap(readerFunc(h.readBackend), p.caller)
 	var down sync.WaitGroup
 	down.Go(func() {

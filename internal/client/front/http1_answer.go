@@ -10,9 +10,13 @@ import (
 	"time"
 )
 
-// longHold is a hold after which the caller should not use the connection again. To the backend it
-// has been idle all that time, so the backend may close it sooner than the caller has reason to expect.
-const longHold = 100 * time.Millisecond
+// During a hold the backend takes its connection for idle. It may close it sooner than the caller has
+// reason to expect, and may keep a worker for it that the caller would have freed. So a long hold ends the connection.
+const (
+	longHold = 100 * time.Millisecond
+	// longFirstHold is for a connection's first answer, after which many callers would have closed it.
+	longFirstHold = 10 * time.Millisecond
+)
 
 // heldAnswer is baseline's answer while it awaits its verdict.
 type heldAnswer struct {
@@ -57,6 +61,11 @@ func (h *http1) passAnswer() bool {
 		h.hear(x.call.ending(resp.Trailer.Get("Grpc-Status")))
 	}
 	h.answers.flush()
+	if h.holdLimit = longHold; h.spent && err == nil {
+		h.backend.abandon()
+		h.answers.err = io.EOF
+		return false
+	}
 	return err == nil
 }
 
@@ -97,14 +106,20 @@ func (h *http1) readBackend(p []byte) (int, error) {
 // hear tells the judge of the held answer, and acts on its verdict if it gives one.
 func (h *http1) hear(now progress) {
 	a := h.held
+	keep := func() bool { return true }
+	if now == whole && a.call.planned.Load() {
+		keep = h.leaveBackendIn(h.holdLimit - time.Since(a.since))
+	}
 	v, patience := a.judge(now)
 	if patience > 0 {
 		a.until = time.Now().Add(patience)
 		return
 	}
 	h.held, h.answers.mode = nil, forward
-	closing := h.unjudged.Add(-1) == 0 && !a.response.Close && a.whole.Load() &&
-		(isClosed(h.leave) || v.planned && (time.Since(a.since) > longHold || mayHaveClosed(h.backend.Conn)))
+	kept := keep()
+	last := h.unjudged.Add(-1) == 0 && a.whole.Load()
+	h.spent = !kept || last && v.planned && (time.Since(a.since) > h.holdLimit || mayHaveClosed(h.backend.Conn))
+	closing := !a.response.Close && (h.spent || last && isClosed(h.leave))
 	if closing {
 		v.labels = append(v.labels, label{"Connection", "close"})
 	}
@@ -114,6 +129,20 @@ func (h *http1) hear(now progress) {
 	case len(v.labels) > 0:
 		h.answers.replace(0, a.headSize, relabelled(h.answers.unsent[:a.headSize], v.labels, closing))
 	}
+}
+
+// leaveBackendIn closes the backend's connection after a while, unless another request is on it by then.
+// keep calls that off, and reports whether the connection is still there.
+func (h *http1) leaveBackendIn(while time.Duration) (keep func() bool) {
+	kept := make(chan bool, 1)
+	timer := time.AfterFunc(while, func() {
+		needed := h.unjudged.Load() > 1
+		if !needed {
+			h.backend.abandon()
+		}
+		kept <- needed
+	})
+	return func() bool { return timer.Stop() || <-kept }
 }
 
 // inPlaceOf returns the enhanced answer's bytes.

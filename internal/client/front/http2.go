@@ -94,6 +94,7 @@ func (p *pair) serveHTTP2(fromCaller io.Reader) {
 	})
 	h.act(func() { h.callerGone = true; h.changed.Broadcast() })
 	p.backend.pass(err)
+	p.hangUp()
 }
 
 // relay gives each frame to handle until the connection ends. It waits for onward's peer to take

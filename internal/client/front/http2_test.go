@@ -296,3 +296,27 @@ func TestADrainSendsACallerAwayWithoutLosingItsCalls(t *testing.T) {
 		t.Errorf("a busy caller's last stream is %d", *caller.lastStream)
 	}
 }
+
+func TestACallerThatLeavesDuringAHoldEndsItsPlan(t *testing.T) {
+	for name, leave := range map[string]func(w wire, caller side){
+		"a reset": func(_ wire, caller side) { _ = caller.WriteRSTStream(1, http2.ErrCodeCancel); caller.flush() },
+		"a close": func(w wire, _ side) { w.caller.Close() },
+	} {
+		started, ended := make(chan struct{}), make(chan struct{})
+		w, caller, server := connectHTTP2(t, holding(t, time.Hour, func(ctx context.Context, method string, in, out proto.Message) error {
+			close(started)
+			defer close(ended)
+			return stuck(ctx, method, in, out)
+		}))
+		caller.ask(server, 1, "/predict")
+		<-started
+		server.headers(1, true, ":status", "200")
+		server.settle(caller)
+		leave(w, caller)
+		select {
+		case <-ended:
+		case <-time.After(patience):
+			t.Errorf("the plan outlived %s", name)
+		}
+	}
+}

@@ -26,8 +26,9 @@ type stream struct {
 	// heard is how far baseline's answer has come in a race, and news takes each change of it.
 	heard progress
 	news  chan progress
-	// release ends the race's hold.
-	release context.CancelFunc
+	// cancel ends the race's plan and its hold.
+	cancel   context.CancelFunc
+	released bool
 	// held is the data that has come in the race, and advanced the window that the backend has had ahead of the caller's.
 	held, advanced int64
 	verdict        verdict // its labels are cleared once they are sent
