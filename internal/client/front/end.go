@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"runtime"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -50,6 +51,8 @@ func (e *end) passLast(err error) {
 	}
 	e.pass(err)
 }
+
+func (e *end) mayHaveClosed() bool { return runtime.GOOS != "linux" || conduit.HasLeft(e.Conn) }
 
 // abandon closes a connection that has nothing on its way. The peer reads a clean end. The reset behind
 // that spares this machine's port a minute of TIME_WAIT, or a few hundred closes a second would use them all.

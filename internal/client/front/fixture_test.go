@@ -40,10 +40,14 @@ func listen() net.Listener { return must(net.Listen("tcp", "127.0.0.1:0")) }
 const predict = "/test.Model/Predict"
 
 // startFront has a route over HTTP, one over gRPC, and two for difftest's calls.
-func startFront(t testing.TB, backend string, client *ebb.Client) (*Front, string) {
+func startFront(t testing.TB, backend string, client *ebb.Client, changes ...func(*Front)) (*Front, string) {
 	routes := must(ParseRoutes([]string{"/predict plan=heavy pool=model path=/heavy", predict + " plan=heavy pool=model",
 		"/m/Echo plan=heavy pool=model", "/m/Watch plan=heavy pool=model"}))
 	f, l := New(Config{Backend: backend, Routes: routes, Client: client, Logger: slog.New(slog.DiscardHandler)}), listen()
+	f.firstHold, f.laterHold = time.Hour, time.Hour // so that a busy machine ends no connection
+	for _, change := range changes {
+		change(f)
+	}
 	go f.Serve(l)
 	t.Cleanup(f.Close)
 	return f, l.Addr().String()

@@ -48,17 +48,19 @@ type Front struct {
 	draining context.Context
 	drain    context.CancelFunc
 	load     load
-	pairs    sync.Map // those that are connected, as keys
-	acceptor lanewire.Acceptor
-	ctx      context.Context
-	cancel   context.CancelFunc
+	// A hold past these ends its HTTP/1 connection: that of its first answer, or of a later one.
+	firstHold, laterHold time.Duration
+	pairs                sync.Map // those that are connected, as keys
+	acceptor             lanewire.Acceptor
+	ctx                  context.Context
+	cancel               context.CancelFunc
 
 	unreachable, untrusted, badHeader rate.Sometimes
 }
 
 // New returns a Front that is yet to Serve.
 func New(cfg Config) *Front {
-	f := &Front{Config: cfg}
+	f := &Front{Config: cfg, firstHold: longFirstHold, laterHold: longHold}
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	f.draining, f.drain = context.WithCancel(context.Background())
 	f.unreachable.Interval, f.untrusted.Interval, f.badHeader.Interval = complainEvery, complainEvery, complainEvery
@@ -73,9 +75,12 @@ func (f *Front) Close() {
 	f.cancel()
 	for key := range f.pairs.Range {
 		p := key.(*pair)
+		ending := io.EOF
 		if p.inHand.any() { // A close could pass for the end of an answer.
-			p.caller.pass(net.ErrClosed)
+			ending = net.ErrClosed
 		}
+		p.caller.pass(ending)
+		p.backend.pass(ending)
 		p.caller.Close()
 		p.backend.Close()
 	}
@@ -149,13 +154,18 @@ func (f *Front) serve(caller net.Conn) {
 	if n == 0 {
 		return
 	}
-	backend, err := f.Transport.DialBackend(f.ctx, "tcp", f.Backend)
+	backend, err := conduit.DialFor(f.ctx, f.Transport, f.Backend, caller, func() func() {
+		p.inHand.add(1)
+		return func() { p.inHand.add(-1) }
+	})
 	if err != nil {
 		f.unreachable.Do(func() { f.Logger.Warn("baseline's backend cannot be reached", "error", err) })
 		p.caller.pass(err)
 		return
 	}
 	defer backend.Close()
+	conduit.ResetUnlessEnded(caller)
+	conduit.ResetUnlessEnded(backend)
 	p.backend = &end{Conn: backend, socket: quickly(backend)}
 	p.caller.other = backend
 	f.pairs.Store(p, nil)

@@ -135,3 +135,17 @@ func TestACallerWhoseCertificateHasExpiredGetsBaselineAndIsSentAway(t *testing.T
 		t.Errorf("%v %q, and it says close: %v", h, body, closing)
 	}
 }
+
+func TestAKilledFrontDoesNotPassForTheEndOfAnAnswer(t *testing.T) {
+	const request = "GET / HTTP/1.0\r\n\r\n"
+	w := connect(t, nil, request)
+	w.expect(t, request)
+	_, _ = io.WriteString(w.server, "HTTP/1.0 200 OK\r\n\r\nhalf")
+	must(w.caller.Read(make([]byte, 1)))
+	for key := range w.front.pairs.Range {
+		key.(*pair).caller.Close() // as the kernel does
+	}
+	if _, err := io.ReadAll(w.caller); err == nil {
+		t.Error("the answer seemed whole")
+	}
+}

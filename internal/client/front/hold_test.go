@@ -91,10 +91,10 @@ type wire struct {
 	caller, server net.Conn
 }
 
-func connect(t *testing.T, client *ebb.Client, first string) wire {
+func connect(t *testing.T, client *ebb.Client, first string, changes ...func(*Front)) wire {
 	backend := listen()
 	defer backend.Close()
-	f, addr := startFront(t, backend.Addr().String(), client)
+	f, addr := startFront(t, backend.Addr().String(), client, changes...)
 	w := wire{front: f, caller: must(net.Dial("tcp", addr))}
 	_, _ = io.WriteString(w.caller, first)
 	w.server = must(backend.Accept())
@@ -137,26 +137,34 @@ func TestAHeldAnswerDoesNotOfferAConnectionThatTheBackendMayHaveClosed(t *testin
 		for want, planErr := range map[string]error{"heavy:": nil, "light": io.EOF} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
-				done := make(chan struct{})
+				started, done := make(chan struct{}), make(chan struct{})
 				const other = "GET / HTTP/1.1\r\n\r\n"
 				w := connect(t, holding(t, time.Hour, func(ctx context.Context, method string, in, out proto.Message) error {
+					close(started)
 					<-done
 					_ = heavy(ctx, method, in, out)
 					return planErr
-				}), other)
+				}), other, func(f *Front) {
+					if !closes {
+						f.laterHold = longHold
+					}
+				})
 				w.expect(t, other)
 				_, _ = io.WriteString(w.server, lightAnswer)
 				w.answer(t)
 				_, _ = io.WriteString(w.caller, emptyPost)
 				w.expect(t, emptyPost)
-				// The first head shows that the front has the second.
-				_, _ = io.WriteString(w.server, "HTTP/1.1 100 Continue\r\n\r\n"+lightAnswer)
-				must(io.ReadFull(w.caller, make([]byte, len("HTTP/1.1 100 Continue\r\n\r\n"))))
+				<-started
+				_, _ = io.WriteString(w.server, lightAnswer)
 				if closes {
 					w.server.Close()
-					time.Sleep(longHold / 5)
+					for key := range w.front.pairs.Range {
+						for !key.(*pair).backend.mayHaveClosed() {
+							time.Sleep(time.Millisecond)
+						}
+					}
 				} else {
-					time.Sleep(4 * longHold)
+					_, _ = w.server.Read(make([]byte, 1)) // until the front closes it
 				}
 				close(done)
 				if closing, h, body := w.answer(t); !closing || body != want {
@@ -211,7 +219,7 @@ func TestALongHoldFreesTheBackendsWorker(t *testing.T) {
 		close(started)
 		<-done
 		return heavy(ctx, method, in, out)
-	}), emptyPost)
+	}), emptyPost, func(f *Front) { f.firstHold = longFirstHold })
 	w.expect(t, emptyPost)
 	<-started
 	_, _ = io.WriteString(w.server, lightAnswer)
@@ -224,17 +232,5 @@ func TestALongHoldFreesTheBackendsWorker(t *testing.T) {
 	}
 	if rest, err := io.ReadAll(w.caller); len(rest) > 0 || err != nil {
 		t.Errorf("the caller's connection ended with %q and %v", rest, err)
-	}
-}
-
-func TestAPlansMessageKeepsToWhatGRPCCallersTakeByDefault(t *testing.T) {
-	_, backend := serveGRPC(t, unary)
-	_, addr := startFront(t, backend, ebbtest.Enhanced(t, "heavy", stage(func(_ context.Context, _ string, _, out proto.Message) error {
-		out.(*message).Value = make([]byte, maxMessage)
-		return nil
-	})))
-	var out message
-	if err := dial(t, addr).Invoke(t.Context(), predict, new(message), &out, grpc.MaxCallRecvMsgSize(4<<20)); string(out.Value) != "light:" {
-		t.Errorf("the answer has %d bytes: %v", len(out.Value), err)
 	}
 }

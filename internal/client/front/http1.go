@@ -47,7 +47,7 @@ type exchange struct {
 }
 
 func (p *pair) serveHTTP1(fromCaller io.Reader) {
-	h := &http1{pair: p, requests: newTap(fromCaller, p.backend), exchanges: make(chan *exchange, maxPipelined), holdLimit: longFirstHold}
+	h := &http1{pair: p, requests: newTap(fromCaller, p.backend), exchanges: make(chan *exchange, maxPipelined), holdLimit: p.firstHold}
 	h.answers = newTap(readerFunc(h.readBackend), p.caller)
 	var down sync.WaitGroup
 	down.Go(func() {

@@ -61,7 +61,7 @@ func (h *http1) passAnswer() bool {
 		h.hear(x.call.ending(resp.Trailer.Get("Grpc-Status")))
 	}
 	h.answers.flush()
-	if h.holdLimit = longHold; h.spent && err == nil {
+	if h.holdLimit = h.laterHold; h.spent && err == nil {
 		h.backend.abandon()
 		h.answers.err = io.EOF
 		return false
@@ -118,8 +118,8 @@ func (h *http1) hear(now progress) {
 	h.held, h.answers.mode = nil, forward
 	kept := keep()
 	last := h.unjudged.Add(-1) == 0 && a.whole.Load()
-	h.spent = !kept || last && v.planned && (time.Since(a.since) > h.holdLimit || mayHaveClosed(h.backend.Conn))
-	closing := !a.response.Close && (h.spent || last && isClosed(h.leave))
+	h.spent = !kept || last && v.planned && time.Since(a.since) > h.holdLimit
+	closing := !a.response.Close && (h.spent || last && (isClosed(h.leave) || v.planned && h.backend.mayHaveClosed()))
 	if closing {
 		v.labels = append(v.labels, label{"Connection", "close"})
 	}

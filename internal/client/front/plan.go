@@ -25,9 +25,6 @@ import (
 // grpcPrefix is the length of a gRPC message's flag of compression and its size.
 const grpcPrefix = 5
 
-// maxMessage is the largest that a gRPC caller takes by default.
-const maxMessage = 4 << 20
-
 // run sends a copy of the call to the plan's pool. It may outlive the call, and only reads it.
 func (p plan) run(ctx context.Context, c *call) (*answer, error) {
 	target := url.URL{Scheme: "http", Host: c.host, Path: c.url.Path, RawPath: c.url.RawPath, RawQuery: c.url.RawQuery}
@@ -68,9 +65,6 @@ func (p plan) runGRPC(ctx context.Context, c *call, method string) (*answer, err
 	ctx = metadata.NewOutgoingContext(ctx, toMetadata(c.header))
 	if err := ebb.Stage(ctx, p.pool).Invoke(ctx, method, &message, &reply, grpc.ForceCodec(codec), grpc.Header(&header), grpc.Trailer(&trailer)); err != nil {
 		return nil, err
-	}
-	if len(reply) > maxMessage {
-		return nil, fmt.Errorf("the answer is over %d bytes, which gRPC callers refuse by default", maxMessage)
 	}
 	a := &answer{status: http.StatusOK, header: fromMetadata(header), trailer: fromMetadata(trailer)}
 	a.body = append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(reply))), reply...)

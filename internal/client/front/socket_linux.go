@@ -6,8 +6,6 @@ import (
 	"os"
 	"syscall"
 	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
 // socket reads and writes without telling the scheduler of a system call, which is safe since
@@ -24,17 +22,6 @@ func quickly(conn net.Conn) io.ReadWriter {
 		}
 	}
 	return conn
-}
-
-// mayHaveClosed reports whether the peer has closed or reset conn, even behind data that is unread.
-func mayHaveClosed(conn net.Conn) bool {
-	raw, err := conn.(*net.TCPConn).SyscallConn()
-	if err != nil {
-		return true
-	}
-	ready := 1
-	_ = raw.Control(func(fd uintptr) { ready, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0) })
-	return ready != 0
 }
 
 func transfer(when func(func(uintptr) bool) error, call uintptr, p []byte) (int, error) {

@@ -8,6 +8,3 @@ import (
 )
 
 func quickly(conn net.Conn) io.ReadWriter { return conn }
-
-// mayHaveClosed cannot tell here.
-func mayHaveClosed(net.Conn) bool { return true }

@@ -2,33 +2,45 @@ package conduit
 
 import (
 	"context"
+	"errors"
 	"net"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/transport"
 )
 
 // stalledDial is how long a dial may take before the backend's listen queue is taken to be full.
 const stalledDial = 50 * time.Millisecond
 
-// dialFor connects to the backend for as long as the caller waits. Directly, a caller that gave up on a
-// full listen queue would have sent nothing, so its request must not be run later.
+// dialFor counts a stalled dial as a call.
 func (c *Conduit) dialFor(caller net.Conn) (net.Conn, error) {
-	ctx, cancel := context.WithCancel(c.ctx)
-	defer cancel()
-	defer time.AfterFunc(stalledDial, func() {
+	backend, err := DialFor(c.ctx, c.Transport, c.backend, caller, func() func() {
 		call := c.calls.Begin()
-		defer call.Drop()
 		call.Asked()
-		for waiting := true; waiting; waiting = wait.Sleep(ctx, stalledDial) {
-			if hasLeft(socket(caller)) {
-				cancel()
-			}
-		}
-	}).Stop()
-	backend, err := c.Transport.DialBackend(ctx, "tcp", c.backend)
-	if err != nil && ctx.Err() == nil {
+		return call.Drop
+	})
+	if err != nil && !errors.Is(err, context.Canceled) {
 		c.unreachable()
 	}
 	return backend, err
 }
+
+// DialFor connects to a backend for as long as the caller waits. Directly, a caller that gave up on a full
+// listen queue would have sent nothing, so its request must not be run later. stalled is told of such a wait.
+func DialFor(ctx context.Context, via transport.Config, backend string, caller net.Conn, stalled func() (over func())) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(stalledDial, func() {
+		defer stalled()()
+		for waiting := true; waiting; waiting = wait.Sleep(ctx, stalledDial) {
+			if HasLeft(caller) {
+				cancel()
+			}
+		}
+	}).Stop()
+	return via.DialBackend(ctx, "tcp", backend)
+}
+
+// HasLeft reports whether c's peer has closed or reset it, even behind unread bytes. Only Linux tells.
+func HasLeft(c net.Conn) bool { return hasLeft(socket(c)) }
