@@ -445,6 +445,10 @@ type Estimate struct {
 	Delivered     uint64  `protobuf:"varint,16,opt,name=delivered,proto3" json:"delivered,omitempty"`
 	Untreated     uint64  `protobuf:"varint,17,opt,name=untreated,proto3" json:"untreated,omitempty"`
 	Bias          Bias    `protobuf:"varint,18,opt,name=bias,proto3,enum=ebb.v1.Bias" json:"bias,omitempty"`
+	// The arms differ a little in how many outcomes they get, so a bias may yet show.
+	Suspect bool `protobuf:"varint,19,opt,name=suspect,proto3" json:"suspect,omitempty"`
+	// The records alone, with no prior, do not show a gain.
+	Unproven      bool `protobuf:"varint,20,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -589,6 +593,20 @@ func (x *Estimate) GetBias() Bias {
 		return x.Bias
 	}
 	return Bias_BIAS_NONE
+}
+
+func (x *Estimate) GetSuspect() bool {
+	if x != nil {
+		return x.Suspect
+	}
+	return false
+}
+
+func (x *Estimate) GetUnproven() bool {
+	if x != nil {
+		return x.Unproven
+	}
+	return false
 }
 
 type ScanRequest struct {
@@ -1363,7 +1381,7 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\x0fEstimateRequest\x12&\n" +
 	"\x0fmissing_is_zero\x18\x01 \x01(\bR\rmissingIsZero\";\n" +
 	"\tEstimates\x12.\n" +
-	"\testimates\x18\x01 \x03(\v2\x10.ebb.v1.EstimateR\testimates\"\xa1\x03\n" +
+	"\testimates\x18\x01 \x03(\v2\x10.ebb.v1.EstimateR\testimates\"\xd7\x03\n" +
 	"\bEstimate\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\tR\asegment\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\tR\x04plan\x12\x18\n" +
@@ -1382,7 +1400,9 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\atreated\x18\x0f \x01(\x04R\atreated\x12\x1c\n" +
 	"\tdelivered\x18\x10 \x01(\x04R\tdelivered\x12\x1c\n" +
 	"\tuntreated\x18\x11 \x01(\x04R\tuntreated\x12 \n" +
-	"\x04bias\x18\x12 \x01(\x0e2\f.ebb.v1.BiasR\x04biasJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"Q\n" +
+	"\x04bias\x18\x12 \x01(\x0e2\f.ebb.v1.BiasR\x04bias\x12\x18\n" +
+	"\asuspect\x18\x13 \x01(\bR\asuspect\x12\x1a\n" +
+	"\bunproven\x18\x14 \x01(\bR\bunprovenJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"Q\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06merged\x18\x01 \x01(\bR\x06merged\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x14\n" +

@@ -584,7 +584,7 @@ type PlanStatus struct {
 	Target    float64 `protobuf:"fixed64,5,opt,name=target,proto3" json:"target,omitempty"`
 	Attempted float64 `protobuf:"fixed64,6,opt,name=attempted,proto3" json:"attempted,omitempty"`
 	Coverage  float64 `protobuf:"fixed64,7,opt,name=coverage,proto3" json:"coverage,omitempty"`
-	// Totals since the version was configured.
+	// Totals over all the times that the version has been configured.
 	CpuHours       float64 `protobuf:"fixed64,8,opt,name=cpu_hours,json=cpuHours,proto3" json:"cpu_hours,omitempty"`
 	WastedCpuHours float64 `protobuf:"fixed64,9,opt,name=wasted_cpu_hours,json=wastedCpuHours,proto3" json:"wasted_cpu_hours,omitempty"`
 	// cpu_hours at each pool's cost_per_hour.
@@ -592,9 +592,11 @@ type PlanStatus struct {
 	Stages   []*StageStatus   `protobuf:"bytes,11,rep,name=stages,proto3" json:"stages,omitempty"`
 	Segments []*SegmentStatus `protobuf:"bytes,12,rep,name=segments,proto3" json:"segments,omitempty"`
 	// The commonest failure first.
-	Troubles      []*TroubleStatus `protobuf:"bytes,13,rep,name=troubles,proto3" json:"troubles,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Troubles []*TroubleStatus `protobuf:"bytes,13,rep,name=troubles,proto3" json:"troubles,omitempty"`
+	// The enhanced replies of the time that cost covers. Absent if some of that time's were not counted.
+	EnhancedReplies *uint64 `protobuf:"varint,14,opt,name=enhanced_replies,json=enhancedReplies,proto3,oneof" json:"enhanced_replies,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PlanStatus) Reset() {
@@ -716,6 +718,13 @@ func (x *PlanStatus) GetTroubles() []*TroubleStatus {
 		return x.Troubles
 	}
 	return nil
+}
+
+func (x *PlanStatus) GetEnhancedReplies() uint64 {
+	if x != nil && x.EnhancedReplies != nil {
+		return *x.EnhancedReplies
+	}
+	return 0
 }
 
 // TroubleStatus is one cause for which a plan has lately failed, or not been sent.
@@ -1076,12 +1085,14 @@ type PolicyState struct {
 	Pools        []*SavedPool `protobuf:"bytes,7,rep,name=pools,proto3" json:"pools,omitempty"`
 	// Each endpoint's calmest recent window.
 	Tails []*SavedTail `protobuf:"bytes,8,rep,name=tails,proto3" json:"tails,omitempty"`
+	// The configured versions, and then earlier ones, the latest first.
 	Plans []*SavedPlan `protobuf:"bytes,9,rep,name=plans,proto3" json:"plans,omitempty"`
 	// Limits on every pool's share, or 0. They are read, and no longer written.
 	GuardLimit  float64 `protobuf:"fixed64,10,opt,name=guard_limit,json=guardLimit,proto3" json:"guard_limit,omitempty"`
 	StolenLimit float64 `protobuf:"fixed64,11,opt,name=stolen_limit,json=stolenLimit,proto3" json:"stolen_limit,omitempty"`
 	// The share of stolen time that is taken as usual.
-	UsualStolen float64 `protobuf:"fixed64,12,opt,name=usual_stolen,json=usualStolen,proto3" json:"usual_stolen,omitempty"`
+	UsualStolen float64            `protobuf:"fixed64,12,opt,name=usual_stolen,json=usualStolen,proto3" json:"usual_stolen,omitempty"`
+	Withdrawals []*SavedWithdrawal `protobuf:"bytes,13,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
 	// The epoch of the leader that made all the above.
 	Epoch uint64 `protobuf:"varint,20,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Lapsed slices of caps have gone to other gates only if granted before this.
@@ -1202,6 +1213,13 @@ func (x *PolicyState) GetUsualStolen() float64 {
 		return x.UsualStolen
 	}
 	return 0
+}
+
+func (x *PolicyState) GetWithdrawals() []*SavedWithdrawal {
+	if x != nil {
+		return x.Withdrawals
+	}
+	return nil
 }
 
 func (x *PolicyState) GetEpoch() uint64 {
@@ -1423,6 +1441,7 @@ type SavedPlan struct {
 	CpuSeconds       float64                `protobuf:"fixed64,3,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
 	DeliveredSeconds float64                `protobuf:"fixed64,4,opt,name=delivered_seconds,json=deliveredSeconds,proto3" json:"delivered_seconds,omitempty"`
 	Cost             float64                `protobuf:"fixed64,5,opt,name=cost,proto3" json:"cost,omitempty"`
+	EnhancedReplies  *uint64                `protobuf:"varint,6,opt,name=enhanced_replies,json=enhancedReplies,proto3,oneof" json:"enhanced_replies,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1492,6 +1511,83 @@ func (x *SavedPlan) GetCost() float64 {
 	return 0
 }
 
+func (x *SavedPlan) GetEnhancedReplies() uint64 {
+	if x != nil && x.EnhancedReplies != nil {
+		return *x.EnhancedReplies
+	}
+	return 0
+}
+
+// SavedWithdrawal says that a version of a plan was measured to do harm in a segment.
+type SavedWithdrawal struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Segment string                 `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
+	Plan    string                 `protobuf:"bytes,2,opt,name=plan,proto3" json:"plan,omitempty"`
+	Version string                 `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
+	// Every estimate that showed the harm was suspect.
+	Provisional   bool `protobuf:"varint,4,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedWithdrawal) Reset() {
+	*x = SavedWithdrawal{}
+	mi := &file_ebb_v1_status_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedWithdrawal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedWithdrawal) ProtoMessage() {}
+
+func (x *SavedWithdrawal) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_status_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedWithdrawal.ProtoReflect.Descriptor instead.
+func (*SavedWithdrawal) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SavedWithdrawal) GetSegment() string {
+	if x != nil {
+		return x.Segment
+	}
+	return ""
+}
+
+func (x *SavedWithdrawal) GetPlan() string {
+	if x != nil {
+		return x.Plan
+	}
+	return ""
+}
+
+func (x *SavedWithdrawal) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *SavedWithdrawal) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
+}
+
 var File_ebb_v1_status_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_status_proto_rawDesc = "" +
@@ -1552,7 +1648,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"used_per_s\x18\x03 \x01(\x01R\busedPerS\x12 \n" +
 	"\fwanted_per_s\x18\x04 \x01(\x01R\n" +
 	"wantedPerS\x12\x14\n" +
-	"\x05price\x18\x05 \x01(\x01R\x05price\"\xb6\x03\n" +
+	"\x05price\x18\x05 \x01(\x01R\x05price\"\xfb\x03\n" +
 	"\n" +
 	"PlanStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -1568,7 +1664,9 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	" \x01(\x01R\x04cost\x12+\n" +
 	"\x06stages\x18\v \x03(\v2\x13.ebb.v1.StageStatusR\x06stages\x121\n" +
 	"\bsegments\x18\f \x03(\v2\x15.ebb.v1.SegmentStatusR\bsegments\x121\n" +
-	"\btroubles\x18\r \x03(\v2\x15.ebb.v1.TroubleStatusR\btroubles\"p\n" +
+	"\btroubles\x18\r \x03(\v2\x15.ebb.v1.TroubleStatusR\btroubles\x12.\n" +
+	"\x10enhanced_replies\x18\x0e \x01(\x04H\x00R\x0fenhancedReplies\x88\x01\x01B\x13\n" +
+	"\x11_enhanced_replies\"p\n" +
 	"\rTroubleStatus\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x14\n" +
@@ -1596,7 +1694,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\x01R\x05share\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xe7\x03\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xa2\x04\n" +
 	"\vPolicyState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12#\n" +
 	"\x05terms\x18\x02 \x01(\v2\r.ebb.v1.TermsR\x05terms\x12#\n" +
@@ -1611,7 +1709,8 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	" \x01(\x01R\n" +
 	"guardLimit\x12!\n" +
 	"\fstolen_limit\x18\v \x01(\x01R\vstolenLimit\x12!\n" +
-	"\fusual_stolen\x18\f \x01(\x01R\vusualStolen\x12\x14\n" +
+	"\fusual_stolen\x18\f \x01(\x01R\vusualStolen\x129\n" +
+	"\vwithdrawals\x18\r \x03(\v2\x17.ebb.v1.SavedWithdrawalR\vwithdrawals\x12\x14\n" +
 	"\x05epoch\x18\x14 \x01(\x04R\x05epoch\x12.\n" +
 	"\ahorizon\x18\x15 \x01(\v2\x14.ebb.v1.GrantVersionR\ahorizon\"<\n" +
 	"\fGrantVersion\x12\x14\n" +
@@ -1627,14 +1726,21 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\x12\x15\n" +
 	"\x06p50_us\x18\x04 \x01(\x03R\x05p50Us\x12\x17\n" +
 	"\abody_us\x18\x05 \x01(\x03R\x06bodyUs\x12\x18\n" +
-	"\aunknown\x18\x06 \x01(\x01R\aunknown\"\x9b\x01\n" +
+	"\aunknown\x18\x06 \x01(\x01R\aunknown\"\xe0\x01\n" +
 	"\tSavedPlan\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1f\n" +
 	"\vcpu_seconds\x18\x03 \x01(\x01R\n" +
 	"cpuSeconds\x12+\n" +
 	"\x11delivered_seconds\x18\x04 \x01(\x01R\x10deliveredSeconds\x12\x12\n" +
-	"\x04cost\x18\x05 \x01(\x01R\x04cost*h\n" +
+	"\x04cost\x18\x05 \x01(\x01R\x04cost\x12.\n" +
+	"\x10enhanced_replies\x18\x06 \x01(\x04H\x00R\x0fenhancedReplies\x88\x01\x01B\x13\n" +
+	"\x11_enhanced_replies\"{\n" +
+	"\x0fSavedWithdrawal\x12\x18\n" +
+	"\asegment\x18\x01 \x01(\tR\asegment\x12\x12\n" +
+	"\x04plan\x18\x02 \x01(\tR\x04plan\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\tR\aversion\x12 \n" +
+	"\vprovisional\x18\x04 \x01(\bR\vprovisional*h\n" +
 	"\bHarmTest\x12\x12\n" +
 	"\x0eHARM_TEST_NONE\x10\x00\x12\x13\n" +
 	"\x0fHARM_TEST_GATES\x10\x01\x12\x18\n" +
@@ -1654,52 +1760,54 @@ func file_ebb_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_ebb_v1_status_proto_goTypes = []any{
-	(HarmTest)(0),          // 0: ebb.v1.HarmTest
-	(*PolicyStatus)(nil),   // 1: ebb.v1.PolicyStatus
-	(*EndpointStatus)(nil), // 2: ebb.v1.EndpointStatus
-	(*ResourceStatus)(nil), // 3: ebb.v1.ResourceStatus
-	(*CapStatus)(nil),      // 4: ebb.v1.CapStatus
-	(*PlanStatus)(nil),     // 5: ebb.v1.PlanStatus
-	(*TroubleStatus)(nil),  // 6: ebb.v1.TroubleStatus
-	(*StageStatus)(nil),    // 7: ebb.v1.StageStatus
-	(*SegmentStatus)(nil),  // 8: ebb.v1.SegmentStatus
-	(*Explanation)(nil),    // 9: ebb.v1.Explanation
-	(*Constraint)(nil),     // 10: ebb.v1.Constraint
-	(*PolicyState)(nil),    // 11: ebb.v1.PolicyState
-	(*GrantVersion)(nil),   // 12: ebb.v1.GrantVersion
-	(*SavedPool)(nil),      // 13: ebb.v1.SavedPool
-	(*SavedTail)(nil),      // 14: ebb.v1.SavedTail
-	(*SavedPlan)(nil),      // 15: ebb.v1.SavedPlan
-	nil,                    // 16: ebb.v1.PolicyStatus.ReasonsEntry
-	(PlanMode)(0),          // 17: ebb.v1.PlanMode
-	(*ValueTerms)(nil),     // 18: ebb.v1.ValueTerms
-	(*Terms)(nil),          // 19: ebb.v1.Terms
+	(HarmTest)(0),           // 0: ebb.v1.HarmTest
+	(*PolicyStatus)(nil),    // 1: ebb.v1.PolicyStatus
+	(*EndpointStatus)(nil),  // 2: ebb.v1.EndpointStatus
+	(*ResourceStatus)(nil),  // 3: ebb.v1.ResourceStatus
+	(*CapStatus)(nil),       // 4: ebb.v1.CapStatus
+	(*PlanStatus)(nil),      // 5: ebb.v1.PlanStatus
+	(*TroubleStatus)(nil),   // 6: ebb.v1.TroubleStatus
+	(*StageStatus)(nil),     // 7: ebb.v1.StageStatus
+	(*SegmentStatus)(nil),   // 8: ebb.v1.SegmentStatus
+	(*Explanation)(nil),     // 9: ebb.v1.Explanation
+	(*Constraint)(nil),      // 10: ebb.v1.Constraint
+	(*PolicyState)(nil),     // 11: ebb.v1.PolicyState
+	(*GrantVersion)(nil),    // 12: ebb.v1.GrantVersion
+	(*SavedPool)(nil),       // 13: ebb.v1.SavedPool
+	(*SavedTail)(nil),       // 14: ebb.v1.SavedTail
+	(*SavedPlan)(nil),       // 15: ebb.v1.SavedPlan
+	(*SavedWithdrawal)(nil), // 16: ebb.v1.SavedWithdrawal
+	nil,                     // 17: ebb.v1.PolicyStatus.ReasonsEntry
+	(PlanMode)(0),           // 18: ebb.v1.PlanMode
+	(*ValueTerms)(nil),      // 19: ebb.v1.ValueTerms
+	(*Terms)(nil),           // 20: ebb.v1.Terms
 }
 var file_ebb_v1_status_proto_depIdxs = []int32{
 	2,  // 0: ebb.v1.PolicyStatus.endpoints:type_name -> ebb.v1.EndpointStatus
 	3,  // 1: ebb.v1.PolicyStatus.resources:type_name -> ebb.v1.ResourceStatus
 	4,  // 2: ebb.v1.PolicyStatus.caps:type_name -> ebb.v1.CapStatus
 	5,  // 3: ebb.v1.PolicyStatus.plans:type_name -> ebb.v1.PlanStatus
-	16, // 4: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
-	17, // 5: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
+	17, // 4: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
+	18, // 5: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
 	7,  // 6: ebb.v1.PlanStatus.stages:type_name -> ebb.v1.StageStatus
 	8,  // 7: ebb.v1.PlanStatus.segments:type_name -> ebb.v1.SegmentStatus
 	6,  // 8: ebb.v1.PlanStatus.troubles:type_name -> ebb.v1.TroubleStatus
-	18, // 9: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
+	19, // 9: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
 	10, // 10: ebb.v1.Explanation.constraints:type_name -> ebb.v1.Constraint
-	19, // 11: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
+	20, // 11: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
 	13, // 12: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
 	14, // 13: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
 	15, // 14: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
-	12, // 15: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
-	0,  // 16: ebb.v1.SavedPool.cut_by:type_name -> ebb.v1.HarmTest
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	16, // 15: ebb.v1.PolicyState.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	12, // 16: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
+	0,  // 17: ebb.v1.SavedPool.cut_by:type_name -> ebb.v1.HarmTest
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_status_proto_init() }
@@ -1708,13 +1816,15 @@ func file_ebb_v1_status_proto_init() {
 		return
 	}
 	file_ebb_v1_terms_proto_init()
+	file_ebb_v1_status_proto_msgTypes[4].OneofWrappers = []any{}
+	file_ebb_v1_status_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_status_proto_rawDesc), len(file_ebb_v1_status_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
