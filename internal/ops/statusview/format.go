@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 )
 
 // unknown stands for a figure that has not been measured yet.
@@ -24,7 +25,7 @@ func Percent(share float64) string {
 
 // Printable quotes text that could break a table or steer a terminal, and leaves the rest alone.
 func Printable(text string) string {
-	if strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsGraphic(r) }) {
+	if !utf8.ValidString(text) || strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsGraphic(r) }) {
 		return strconv.QuoteToGraphic(text)
 	}
 	return text
