@@ -65,9 +65,11 @@ func TestValueExportBackupRestoreAndPrune(t *testing.T) {
 	report := valueOf(t, first)
 	heavy := report.Uplift[slices.IndexFunc(report.Uplift, func(v uplift.PlanValue) bool { return v.Plan == "heavy" })]
 	// A tenth of the outcomes are missing, and count as zero.
-	if report.MissingOutcome != "zero" || math.Abs(heavy.Uplift.Estimate-1.8) > 0.5 || len(report.Sticky) != 1 || report.Plans[0].Net == nil {
+	if report.MissingOutcome != "zero" || math.Abs(heavy.Uplift.Estimate-1.8) > 0.5 || len(report.Sticky) != 1 || report.Plans[0].Value == nil {
 		t.Errorf("report %+v, uplift %+v", report, heavy.Uplift)
 	}
+	// This controller has seen none of the cost of those replies, as after a restore.
+	expect(t, 0, "There is no net value for heavy", "value", "--server", first)
 	if recent := valueOf(t, first, "--since", "1d"); len(recent.Uplift) != 0 {
 		t.Errorf("the last day has %+v", recent.Uplift)
 	}
@@ -106,7 +108,7 @@ func TestValueWithholdsWhatOnlyClicksCannotShow(t *testing.T) {
 	var entries []*pb.LedgerEntry
 	for i := range 4000 {
 		treated := i%2 == 0
-		a := token.Assignment{ID: token.ID{Seq: uint64(i)}, Issued: time.Now().Unix(), Plan: "heavy", Treated: treated, Delivered: treated, Probability: 0.5, SampleRate: 1}
+		a := token.Assignment{ID: token.ID{Seq: uint64(i + 1)}, Issued: time.Now().Unix(), Plan: "heavy", Treated: treated, Delivered: treated, Probability: 0.5, SampleRate: 1}
 		entry := &pb.LedgerEntry{Token: token.NewSigner(key).Sign(a)}
 		if percentile := i / 2 % 100; percentile < 20 || treated && percentile < 35 {
 			entry.Outcome = new(1.0)
@@ -153,6 +155,23 @@ func TestNetValueIsForTheConfiguredVersion(t *testing.T) {
 	}, 2, true)
 	if want := (uplift.Interval{Estimate: 150, Low: 50, High: 250}); *got.Net != want || got.Unmeasured != 7 {
 		t.Errorf("net %+v with %v unmeasured, want %+v with 7", got.Net, got.Unmeasured, want)
+	}
+}
+
+func TestNetValueNeedsCostAndValueOfTheSameReplies(t *testing.T) {
+	for costed, want := range map[uint64]*uplift.Interval{
+		100: {Estimate: 150, Low: 50, High: 250},
+		80:  {Estimate: 150, Low: 37.5, High: 250},
+		125: {Estimate: 150, Low: 50, High: 325},
+		0:   nil, // After a restore into a new cluster,
+		200: nil, // and after a prune.
+	} {
+		got := account(&pb.PlanStatus{Name: "p", Cost: 50, EnhancedReplies: &costed}, []uplift.PlanValue{
+			{Plan: "P", Replies: 100, Uplift: &uplift.Interval{Estimate: 2, Low: 1, High: 3}},
+		}, 1, true)
+		if !reflect.DeepEqual(got.Net, want) || (got.note == "") != (want != nil) {
+			t.Errorf("with the cost of %d replies: %+v and %q, want %+v", costed, got.Net, got.note, want)
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	"github.com/lanternfeed/ebb/internal/ops/statusview"
@@ -45,7 +46,16 @@ type planAccount struct {
 	Net            *uplift.Interval `json:"net"`
 	// Unmeasured counts enhanced replies in segments with no estimate, which Value leaves out.
 	Unmeasured float64 `json:"unmeasured_replies"`
+
+	note string // Why there is a value and no net value.
 }
+
+const (
+	// A net value is given if the replies behind the value and behind the cost are within this factor of each other.
+	repliesWithin = 1.25
+	// A smaller share of outcomes than this may simply be ahead of their notices.
+	notableUnnoticed = 0.02
+)
 
 func (c *valueCmd) Run(ctx context.Context, out *console) error {
 	if !(c.Worth > 0) || math.IsInf(c.Worth, 0) {
@@ -77,8 +87,15 @@ func (c *valueCmd) Run(ctx context.Context, out *console) error {
 	if tally.Merged() {
 		report.Notes = append(report.Notes, "There are too many segments to list. Those that came last are counted under the one with no name.")
 	}
+	if share := tally.Unnoticed(); share > notableUnnoticed {
+		report.Notes = append(report.Notes, fmt.Sprintf("%.0f%% of outcomes are from times whose notices have not reached the ledger. "+
+			"The estimates leave those times out, and the counts of enhanced replies are short.", 100*share))
+	}
 	for _, plan := range costs {
-		report.Plans = append(report.Plans, account(plan, report.Uplift, c.Worth, whole))
+		a := account(plan, report.Uplift, c.Worth, whole)
+		if report.Plans = append(report.Plans, a); a.note != "" {
+			report.Notes = append(report.Notes, a.note)
+		}
 	}
 	if !whole && len(costs) > 0 {
 		report.Notes = append(report.Notes, "CPU and cost are for the whole life of each version, so there is no net value for a shorter period.")
@@ -132,19 +149,41 @@ func (c *valueCmd) askController(ctx context.Context, out *console, report *valu
 
 func account(plan *pb.PlanStatus, all []uplift.PlanValue, worth float64, whole bool) planAccount {
 	a := planAccount{Plan: plan.Name, Version: plan.Version, CPUHours: plan.CpuHours, WastedCPUHours: plan.WastedCpuHours, Cost: plan.Cost}
-	own := slices.DeleteFunc(slices.Clone(all), func(v uplift.PlanValue) bool { return v.Plan != a.Plan || v.Version != a.Version })
-	total := uplift.Total(own)
-	less := func(cost float64) *uplift.Interval {
-		return &uplift.Interval{Estimate: worth*total.Estimate - cost, Low: worth*total.Low - cost, High: worth*total.High - cost}
-	}
+	own := slices.DeleteFunc(slices.Clone(all), func(v uplift.PlanValue) bool { return !spelling.Same(v.Plan, a.Plan) || v.Version != a.Version })
+	total, measured := uplift.Total(own), 0.0
 	for _, v := range own {
 		if v.Uplift == nil {
 			a.Unmeasured += v.Replies
-		} else if a.Value = less(0); whole {
-			a.Net = less(a.Cost)
+		} else {
+			a.Value = &uplift.Interval{Estimate: worth * total.Estimate, Low: worth * total.Low, High: worth * total.High}
+			measured += v.Replies
 		}
 	}
+	if a.Value == nil || !whole {
+		return a
+	}
+	costed := measured
+	if plan.EnhancedReplies != nil {
+		costed = float64(*plan.EnhancedReplies)
+	}
+	if a.Net = netValue(*a.Value, a.Cost, measured/costed); a.Net == nil {
+		a.note = fmt.Sprintf("There is no net value for %s: its value is that of %.0f enhanced replies, and its cost that of %.0f.", a.Plan, measured, costed)
+	}
 	return a
+}
+
+// netValue sets a value against a cost, given the ratio of the replies that they cover. The interval
+// allows for the replies that either lacks. It is nil if those are many.
+func netValue(value uplift.Interval, cost, ratio float64) *uplift.Interval {
+	if !(ratio <= repliesWithin && ratio >= 1/repliesWithin) {
+		return nil
+	}
+	lacking := max(1/ratio, 1)
+	return &uplift.Interval{
+		Estimate: value.Estimate - cost,
+		Low:      min(value.Low, value.Low*lacking) - cost*max(ratio, 1),
+		High:     max(value.High, value.High*lacking) - cost,
+	}
 }
 
 // intervalCells is two cells of a table.

@@ -1,6 +1,7 @@
 package token
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
@@ -15,8 +16,20 @@ import (
 // can never stand in for a signature.
 const userDomain = 0
 
-// seqBlock is how many IDs a core takes at a time. A block is never thrown away, so IDs stay dense.
-const seqBlock = 64
+// IDsInBlock is how many IDs a core takes at a time. It issues them in order, and never throws a block
+// away, so IDs stay dense and a gap in a block is a token that was lost.
+const IDsInBlock = 64
+
+// Block returns the first ID of id's block, and id's place in it.
+func (id ID) Block() (first ID, place uint64) {
+	place = (id.Seq - 1) % IDsInBlock
+	return ID{id.Source, id.Seq - place}, place
+}
+
+// Compare orders IDs.
+func (id ID) Compare(other ID) int {
+	return cmp.Or(cmp.Compare(id.Source, other.Source), cmp.Compare(id.Seq, other.Seq))
+}
 
 // A Signer issues and verifies tokens under one key. It is safe for concurrent use.
 //
@@ -67,8 +80,8 @@ func (s *Signer) Issue(a Assignment, user string) string {
 	held := s.lock()
 	defer held.Unlock()
 	w := &held.Value
-	if w.seq%seqBlock == 0 {
-		w.seq = s.seq.Add(seqBlock) - seqBlock
+	if w.seq%IDsInBlock == 0 {
+		w.seq = s.seq.Add(IDsInBlock) - IDsInBlock
 	}
 	w.seq++
 	a.ID = ID{Source: s.source, Seq: w.seq}

@@ -1,6 +1,9 @@
 package uplift
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // A curve predicts a segment's outcome without extra work, as a straight line in the hints' level.
 type curve struct {
@@ -9,6 +12,8 @@ type curve struct {
 	Used            time.Duration // and last had a record for it.
 	Levels          bound
 	Answers         answers // Of all the segment's requests, treated or not.
+	// An Estimator also keeps the usual ranges of those requests' outcomes and levels.
+	OutcomeSpan, LevelSpan span
 }
 
 // add takes an untreated record, for which n says whether it counts as a request.
@@ -32,7 +37,29 @@ func (c *curve) admit(r *Record) Record {
 
 func (c *curve) scale(k float64) {
 	c.N, c.L, c.LL, c.Y, c.LY = c.N*k, c.L*k, c.LL*k, c.Y*k, c.LY*k
-	c.Answers.scale(k)
+}
+
+// tame brings a record's level and outcome near their usual ranges. A curve that lies outside those
+// was made from wild numbers or in other units, and starts again.
+func (c *curve) tame(now time.Duration, r *Record, missingIsZero bool) {
+	c.LevelSpan.learn(now, 0)
+	c.LevelSpan.learn(now, r.Level)
+	r.Level = c.LevelSpan.clip(r.Level)
+	if missingIsZero {
+		c.OutcomeSpan.learn(now, 0)
+	}
+	if r.HasOutcome {
+		c.OutcomeSpan.learn(now, r.Outcome)
+		r.Outcome = c.OutcomeSpan.clip(r.Outcome)
+	}
+	if c.N < curveWarmup {
+		return
+	}
+	usual, levels := c.OutcomeSpan.usual(), (1+spanSlack)*c.LevelSpan.usual().size()
+	mean := c.Y / c.N
+	if within := min(max(mean, usual.Low), usual.High); math.Abs(mean-within) > usual.width() || c.LL > c.N*levels*levels {
+		c.N, c.L, c.LL, c.Y, c.LY = curveWarmup, 0, 0, curveWarmup*within, 0
+	}
 }
 
 // line shrinks the slope as if by a few more points, so that the first records cannot tilt it wildly.

@@ -1,6 +1,7 @@
 package uplift
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -25,14 +26,19 @@ type Estimator struct {
 	missingIsZero bool
 	now, swept    time.Duration
 	issued        int64 // When the latest assignment was issued, to tell how late an outcome is.
-	curves        map[string]*curve
-	cells         map[Cell]*history
-	hints         map[Cell]*bound
+	// Names are in the form of their keys.
+	curves  map[string]*curve
+	cells   map[Cell]*history
+	hints   map[Cell]*bound
+	watches map[Cell]*watch
 }
 
 // New returns an Estimator that counts an assignment with no outcome as zero, or leaves it out.
 func New(missingIsZero bool) *Estimator {
-	return &Estimator{missingIsZero: missingIsZero, curves: map[string]*curve{}, cells: map[Cell]*history{}, hints: map[Cell]*bound{}}
+	return &Estimator{
+		missingIsZero: missingIsZero, curves: map[string]*curve{},
+		cells: map[Cell]*history{}, hints: map[Cell]*bound{}, watches: map[Cell]*watch{},
+	}
 }
 
 // Observe adds a record that arrived at now, on any steady clock. It is as old as its arrival,
@@ -52,33 +58,43 @@ func (e *Estimator) Observe(now time.Duration, record *Record) {
 	if record.Unlisted {
 		segment = ""
 	}
-	if len(e.curves) >= MaxCells && e.curves[segment] == nil {
+	key := nameKey(segment)
+	if len(e.curves) >= MaxCells && e.curves[key] == nil {
 		e.dropCurves()
 	}
-	c := entry(e.curves, segment)
+	c := entry(e.curves, key)
 	if c.Used = e.now; c.N == 0 {
 		c.Born = e.now
 	}
+	c.Answers.follow(e.now, record)
 	r := c.admit(record)
 	r.Segment = segment
+	c.tame(e.now, &r, e.missingIsZero)
 	counts := r.counts(e.missingIsZero)
-	if !counts && !r.HasOutcome {
-		return
+	// The prediction is made before the curve sees r, so it is independent of r's coin.
+	intercept, slope := c.line()
+	usual := c.OutcomeSpan.usual()
+	predicted, delay := min(max(intercept+slope*r.Level, usual.Low), usual.High), float64(max(e.issued-r.Issued, 0))
+	if !counts {
+		// Here it stands for the prediction made at the assignment. A young curve was lower
+		// then, for want of the outcomes still on their way.
+		predicted *= max(1-delay/(e.now-c.Born+time.Second).Seconds(), 0)
 	}
-	if c.N >= curveWarmup {
-		// The prediction is made before the curve sees r, so it is independent of r's coin.
-		intercept, slope := c.line()
-		predicted, delay := intercept+slope*r.Level, float64(max(e.issued-r.Issued, 0))
-		if !counts {
-			// Here it stands for the prediction made at the assignment. A young curve was lower
-			// then, for want of the outcomes still on their way.
-			predicted *= max(1-delay/(e.now-c.Born+time.Second).Seconds(), 0)
+	observe := func(r *Record) {
+		if !r.randomized() {
+			return
 		}
-		if first, ok := r.refused(); ok {
-			e.observeDraw(&first, counts, predicted, delay)
+		cell := Cell{key, nameKey(r.Plan), r.Version}
+		w := e.watch(cell, r)
+		if c.N >= curveWarmup && (counts || r.HasOutcome) {
+			e.tameHints(cell, w, r)
+			entry(e.cells, cell).at(e.now, r.HasOutcome).observe(r, counts, predicted, delay)
 		}
-		e.observeDraw(&r, counts, predicted, delay)
 	}
+	if first, ok := r.refused(); ok {
+		observe(&first)
+	}
+	observe(&r)
 	if !r.Treated {
 		c.add(&r, indicator(counts))
 		if c.N > curveMemory {
@@ -87,50 +103,70 @@ func (e *Estimator) Observe(now time.Duration, record *Record) {
 	}
 }
 
-// observeDraw adds r to its cell, once it has brought r's hints within bounds.
-func (e *Estimator) observeDraw(r *Record, counts bool, predicted, delaySeconds float64) {
-	if !r.randomized() {
-		return
+// watch notes a randomized record of a cell, whether or not it is evidence.
+func (e *Estimator) watch(cell Cell, r *Record) *watch {
+	w := e.watches[cell]
+	if w == nil {
+		if len(e.watches) >= MaxCells {
+			e.dropCells()
+		}
+		w = &watch{Gaps: gaps{Since: e.issued}}
+		e.watches[cell] = w
 	}
-	cell := r.Cell()
-	if len(e.cells) >= MaxCells && e.cells[cell] == nil {
-		e.dropCells()
+	w.Name, w.Used = r.Cell(), e.now
+	if !e.missingIsZero {
+		w.Gaps.add(r, e.issued)
 	}
-	hints := entry(e.hints, cell)
-	hints.learn(r.Hint)
-	r.Hint, r.Shift = hints.clip(r.Hint), hints.clip(r.Hint+r.Shift)-hints.clip(r.Hint)
-	entry(e.cells, cell).at(e.now).observe(r, counts, predicted, delaySeconds)
+	return w
 }
 
-// Estimates returns the present estimate for each cell that has had records, except for retired versions.
+// tameHints brings r's hints within bounds. The first stops rare wild hints, and the second a burst of them.
+func (e *Estimator) tameHints(cell Cell, w *watch, r *Record) {
+	b := entry(e.hints, cell)
+	b.learn(r.Hint)
+	hint, peer := b.clip(r.Hint), b.clip(r.Hint+r.Shift)
+	w.Hints.learn(e.now, 0)
+	w.Hints.learn(e.now, hint)
+	r.Hint, r.Shift = w.Hints.clip(hint), w.Hints.clip(peer)-w.Hints.clip(hint)
+}
+
+// Estimates returns the present estimate for each cell that has evidence, except for retired versions.
 func (e *Estimator) Estimates() *ebbv1.Estimates {
 	replaced := e.replaced()
-	cells := slices.DeleteFunc(slices.SortedFunc(maps.Keys(e.cells), Cell.compare), func(c Cell) bool { return replaced(c) > retiredAfter })
+	var cells []Cell
+	var histories []history
 	var largestHint float64
-	for _, cell := range cells {
-		largestHint = max(largestHint, e.cells[cell].suffixes()[0].meanSquaredHint())
+	for _, cell := range slices.SortedFunc(maps.Keys(e.cells), Cell.compare) {
+		if replaced(cell) > retiredAfter {
+			continue
+		}
+		if h := e.cells[cell].usable(e.curveOf(cell).OutcomeSpan.usual(), e.watches[cell].Hints.usual()); len(h) > 0 {
+			cells, histories = append(cells, cell), append(histories, h)
+			largestHint = max(largestHint, h.suffixes()[0].meanSquaredHint())
+		}
 	}
 	readings := make([]reading, len(cells))
-	for i, cell := range cells {
-		readings[i] = e.cells[cell].read(largestHint)
+	for i, h := range histories {
+		readings[i] = h.read(largestHint)
 	}
 	shareLean(readings)
 	out := &ebbv1.Estimates{}
 	for i, cell := range cells {
+		w := e.watches[cell]
 		// A caller's segment may be any bytes. Protobuf would refuse the whole message for one that is not text.
-		if !utf8.ValidString(cell.Segment) {
-			continue
-		}
-		reading := readings[i]
-		if estimate := estimate(cell, reading); estimate != nil {
-			if c := e.curves[cell.Segment]; c != nil && !e.missingIsZero {
-				estimate.Bias = c.Answers.bias(reading.uneven)
+		if estimate := estimate(w.Name, readings[i]); estimate != nil && utf8.ValidString(cell.Segment) {
+			if !e.missingIsZero {
+				estimate.Bias = e.curveOf(cell).Answers.bias(readings[i].uneven || w.Gaps.beyond(runningUnevenSigmas))
+				estimate.Suspect = w.Gaps.beyond(suspectSigmas)
 			}
 			out.Estimates = append(out.Estimates, estimate)
 		}
 	}
 	return out
 }
+
+// curveOf returns a blank curve for a segment whose own has been dropped.
+func (e *Estimator) curveOf(cell Cell) *curve { return cmp.Or(e.curves[cell.Segment], &curve{}) }
 
 // estimate returns nil, which means the prior, rather than a number that is not finite.
 func estimate(cell Cell, r reading) *ebbv1.Estimate {
@@ -146,6 +182,6 @@ func estimate(cell Cell, r reading) *ebbv1.Estimate {
 		A: (mean[0] + mean[2]) / 2, B: mean[1], C: (mean[0] - mean[2]) / 2,
 		Uplift: uplift, Low: uplift - margin, High: uplift + margin, MeanHint: typical[0],
 		HintsHold: r.hintsHold, WindowSeconds: (used.To - used.From).Seconds(),
-		Treated: used.Treated, Delivered: used.Delivered, Untreated: used.Untreated,
+		Treated: used.Treated, Delivered: used.Delivered, Untreated: used.Untreated, Unproven: !r.helps,
 	}
 }

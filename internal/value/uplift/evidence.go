@@ -27,17 +27,18 @@ type evidence struct {
 	Weight, Hint, HintSquared float64 // Σ z² times 1, mid and mid².
 	Tilt                      float64 // Σ z over the requests that count. Its mean is zero unless the coin has a say in which do.
 
+	Late float64 // Σ z² over the outcomes that came apart from their requests.
+
 	Treated, Delivered, Untreated uint64
+
+	// Awaiting says that requests have been counted as zero, and that no outcome has come since.
+	Awaiting bool
 }
 
 // observe adds a randomized record, given the curve's prediction for it and how late it is.
 func (e *evidence) observe(r *Record, counts bool, predicted, delaySeconds float64) {
 	n, y := indicator(counts), r.Outcome*indicator(r.HasOutcome)
-	p := r.Probability
-	z := (indicator(r.Treated) - p) / r.SampleRate
-	// Half of z² is replaced by its expectation. That steadies the noise of a stretch with few
-	// records on the rare arm, and the other half keeps one outlier from looking like proof.
-	zz := (z*z*(1+r.thinned) + p*(1-p)/r.SampleRate) / 2
+	z, zz := r.contrast()
 	x := vector{r.Hint + r.Shift/2, 1, -r.Shift / 2}
 
 	residual := y - n*predicted
@@ -47,6 +48,7 @@ func (e *evidence) observe(r *Record, counts bool, predicted, delaySeconds float
 		overlap := 2 * zz * y * predicted
 		e.Overlap.addSquare(overlap, &x)
 		e.OverlapDelay += overlap * delaySeconds
+		e.Late += zz
 		return
 	}
 	e.Weight += zz
@@ -70,7 +72,7 @@ func (e evidence) then(f *evidence) evidence {
 		From: e.From, To: f.To,
 		Effect: e.Effect.plus(f.Effect), Reach: e.Reach.plus(f.Reach), Noise: e.Noise.plus(f.Noise),
 		Overlap: e.Overlap.plus(f.Overlap), OverlapDelay: e.OverlapDelay + f.OverlapDelay,
-		Weight: e.Weight + f.Weight, Hint: e.Hint + f.Hint, HintSquared: e.HintSquared + f.HintSquared, Tilt: e.Tilt + f.Tilt,
+		Weight: e.Weight + f.Weight, Hint: e.Hint + f.Hint, HintSquared: e.HintSquared + f.HintSquared, Tilt: e.Tilt + f.Tilt, Late: e.Late + f.Late,
 		Treated: e.Treated + f.Treated, Delivered: e.Delivered + f.Delivered, Untreated: e.Untreated + f.Untreated,
 	}
 }
@@ -92,6 +94,17 @@ func (e *evidence) noise() matrix {
 
 // uneven reports whether one arm is clearly short of requests that count.
 func (e *evidence) uneven() bool { return math.Abs(e.Tilt) > runningUnevenSigmas*math.Sqrt(e.Weight) }
+
+// helps reports whether the records alone, with no prior, show a gain. usual is as for [belief.update].
+func (e *evidence) helps(usual float64) bool {
+	return e.readable() && e.Effect[1] > z95*math.Sqrt(max(e.variance(), usual)*e.Weight)
+}
+
+// wild reports whether e's outcomes or hints went beyond all that these usual ranges let through.
+func (e *evidence) wild(outcomes, hints extremes) bool {
+	width, size := (1+spanSlack)*outcomes.width(), (1+spanSlack)*hints.size()
+	return e.noise()[1][1] > width*width*(e.Weight+e.Late) || e.meanSquaredHint() > size*size
+}
 
 // variance is that of one record's R.
 func (e *evidence) variance() float64 {

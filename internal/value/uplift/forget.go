@@ -22,8 +22,11 @@ const (
 // sweep forgets the cells whose evidence has all aged out.
 func (e *Estimator) sweep() {
 	e.swept = e.now
-	for cell, h := range e.cells {
-		if h.age(e.now); len(*h) == 0 {
+	for _, h := range e.cells {
+		h.age(e.now)
+	}
+	for cell, w := range e.watches {
+		if e.now-w.Used > memory {
 			e.forget(cell)
 		}
 	}
@@ -32,14 +35,15 @@ func (e *Estimator) sweep() {
 func (e *Estimator) forget(cell Cell) {
 	delete(e.cells, cell)
 	delete(e.hints, cell)
+	delete(e.watches, cell)
 }
 
-func (e *Estimator) used(c Cell) time.Duration { return (*e.cells[c])[len(*e.cells[c])-1].To }
+func (e *Estimator) used(c Cell) time.Duration { return e.watches[c].Used }
 
 // replaced returns a function that says for how long a cell's plan has been used only in other versions.
 func (e *Estimator) replaced() func(Cell) time.Duration {
 	versions, plans := map[Cell]time.Duration{}, map[string]time.Duration{}
-	for c := range e.cells {
+	for c := range e.watches {
 		version := Cell{Plan: c.Plan, Version: c.Version}
 		versions[version], plans[c.Plan] = max(versions[version], e.used(c)), max(plans[c.Plan], e.used(c))
 	}
@@ -49,7 +53,7 @@ func (e *Estimator) replaced() func(Cell) time.Duration {
 // dropCells makes room. Versions that another has replaced go first, and then the longest idle.
 func (e *Estimator) dropCells() {
 	replaced := e.replaced()
-	for _, c := range slices.SortedFunc(maps.Keys(e.cells), func(a, b Cell) int {
+	for _, c := range slices.SortedFunc(maps.Keys(e.watches), func(a, b Cell) int {
 		return cmp.Or(cmp.Compare(replaced(b), replaced(a)), cmp.Compare(e.used(a), e.used(b)), a.compare(b))
 	})[:dropped] {
 		e.forget(c)

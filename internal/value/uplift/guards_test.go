@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -69,7 +70,9 @@ func TestEstimatesThatMissingOutcomesCanBiasAreWithheld(t *testing.T) {
 				want = ebbv1.Bias_BIAS_NONE
 			}
 			plan, sticky, cause := tally.Plans()[0], tally.Sticky()[0], uplift.Cause(want)
-			if plan.Withheld != cause || sticky.Withheld != cause || (plan.Uplift == nil) != (cause != "") || (sticky.Difference == nil) != (cause != "") {
+			// Clicks alone, with the silences left out, are all equal and show nothing.
+			none := cause != "" || missing == "unknown" && strings.Contains(name, "click")
+			if plan.Withheld != cause || sticky.Withheld != cause || (plan.Uplift == nil) != none || (sticky.Difference == nil) != none {
 				t.Errorf("%s, missing %s: %+v and %+v, want %v", name, missing, plan, sticky, want)
 			}
 			if got := uplift.BiasOf(find(t, e, "s", "p"), tally.MissingAtRandom); got != want {

@@ -22,13 +22,27 @@ const (
 // third of their age, so that a week takes under 70 of them.
 type history []evidence
 
-// at returns the stretch that records go into at now.
-func (h *history) at(now time.Duration) *evidence {
-	if n := len(*h); n == 0 || now >= (*h)[n-1].To {
+// at returns the stretch that a record goes into at now.
+//
+// Where a missing outcome is zero, a stretch stays open until it has had an outcome. Otherwise the
+// wait for a batch of them would read as a time in which the plan had no effect.
+func (h *history) at(now time.Duration, hasOutcome bool) *evidence {
+	if n := len(*h); n == 0 || now >= (*h)[n-1].To && !(*h)[n-1].Awaiting {
 		h.age(now)
-		*h = append(*h, evidence{From: now, To: now + stretch})
+		*h = append(*h, evidence{From: now, To: now + stretch, Awaiting: true})
 	}
-	return &(*h)[len(*h)-1]
+	e := &(*h)[len(*h)-1]
+	if e.Awaiting && now >= e.From+stretch {
+		e.To = now + stretch
+	}
+	e.Awaiting = e.Awaiting && !hasOutcome
+	return e
+}
+
+// usable leaves out the stretch that awaits its outcomes, and those from times when outcomes or
+// hints were wild. Their squares would drown all the others.
+func (h history) usable(outcomes, hints extremes) history {
+	return slices.DeleteFunc(slices.Clone(h), func(e evidence) bool { return e.Awaiting || e.wild(outcomes, hints) })
 }
 
 func (h *history) age(now time.Duration) {
@@ -62,6 +76,7 @@ type reading struct {
 	since     evidence
 	hintsHold float64
 	uneven    bool // In all of the history, or since that change.
+	helps     bool // By the records since that change alone.
 }
 
 // read forgets by looking for changes. A steady cell keeps a week of evidence and a changed one
@@ -101,7 +116,7 @@ func (h history) read(largestHint float64) reading {
 		first = best
 	}
 
-	r := reading{since: since[best], uneven: since[0].uneven() || since[best].uneven()}
+	r := reading{since: since[best], uneven: since[0].uneven() || since[best].uneven(), helps: since[best].helps(s.outcome)}
 	total := floats.LogSumExp(logOdds[first:])
 	for i := first; i < len(h); i++ {
 		end := ends[i]

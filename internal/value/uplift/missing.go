@@ -2,6 +2,7 @@ package uplift
 
 import (
 	"math"
+	"time"
 
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -15,6 +16,9 @@ const (
 	// Outcomes look like events if under rareShare of them are zero or less, and either they are
 	// all equal or over silentShare of the requests have none.
 	rareShare, silentShare = 0.001, 1.0 / 3
+	// suspectSigmas is a difference between the arms that may yet turn out to be real.
+	suspectSigmas   = 1
+	answersHalfLife = 10 * time.Minute
 )
 
 // Cause words a bias for people. It is empty for none.
@@ -48,6 +52,9 @@ type answers struct {
 	Requests, Outcomes, NotPositive float64
 	Last                            float64
 	Vary                            bool
+	// An Estimator also keeps how many requests have come since the last outcome, and when it last faded the rest.
+	Awaited float64
+	Faded   time.Duration
 }
 
 func (a *answers) add(r *Record) {
@@ -58,17 +65,27 @@ func (a *answers) add(r *Record) {
 	}
 }
 
-func (a *answers) scale(k float64) {
-	a.Requests, a.Outcomes, a.NotPositive = a.Requests*k, a.Outcomes*k, a.NotPositive*k
+// follow comes before add where records are in order of arrival. Requests since the last outcome
+// are not taken for missing, since the next batch may answer them all.
+func (a *answers) follow(now time.Duration, r *Record) {
+	if !r.HasOutcome {
+		a.Awaited += indicator(r.First)
+		return
+	}
+	if now-a.Faded > answersHalfLife && a.Outcomes > curveMemory {
+		a.Requests, a.Outcomes, a.NotPositive, a.Faded = (a.Requests+a.Awaited)/2, a.Outcomes/2, a.NotPositive/2, now
+	}
+	a.Awaited = 0
 }
 
 // bias gives the stronger of the two signs, given whether the arms are uneven.
 func (a *answers) bias(uneven bool) ebbv1.Bias {
-	missing := a.Requests - a.Outcomes
+	requests := a.Requests - a.Awaited
+	missing := requests - a.Outcomes
 	switch {
 	case uneven:
 		return ebbv1.Bias_BIAS_UNEVEN
-	case a.NotPositive < rareShare*a.Outcomes && (missing > silentShare*a.Requests || missing > 0 && !a.Vary):
+	case a.NotPositive < rareShare*a.Outcomes && (missing > silentShare*requests || missing > 0 && !a.Vary):
 		return ebbv1.Bias_BIAS_EVENTS_ONLY
 	}
 	return ebbv1.Bias_BIAS_NONE

@@ -12,7 +12,9 @@ package uplift
 
 import (
 	"cmp"
+	"unicode/utf8"
 
+	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/value/token"
 )
 
@@ -49,6 +51,17 @@ type Cell struct{ Segment, Plan, Version string }
 // Cell is the record's cell.
 func (r *Record) Cell() Cell { return Cell{r.Segment, r.Plan, r.Version} }
 
+// key is equal for all spellings of a cell.
+func (c Cell) key() Cell { return Cell{nameKey(c.Segment), nameKey(c.Plan), c.Version} }
+
+// nameKey leaves bytes that are not text as they are, since they have no other spelling.
+func nameKey(name string) string {
+	if !utf8.ValidString(name) {
+		return name
+	}
+	return spelling.Key(name)
+}
+
 func (c Cell) compare(d Cell) int {
 	return cmp.Or(cmp.Compare(c.Segment, d.Segment), cmp.Compare(c.Plan, d.Plan), cmp.Compare(c.Version, d.Version))
 }
@@ -56,6 +69,16 @@ func (c Cell) compare(d Cell) int {
 // randomized reports whether a coin really decided this assignment.
 func (r *Record) randomized() bool {
 	return r.Plan != "" && !r.Sticky && r.Probability > 0 && r.Probability < 1
+}
+
+// contrast returns z, the coin's result less its chance and scaled up for sampling, and a stand-in for z².
+//
+// Half of z² is replaced by its expectation. That steadies the noise of a stretch with few
+// records on the rare arm, and the other half keeps one outlier from looking like proof.
+func (r *Record) contrast() (z, zz float64) {
+	p := r.Probability
+	z = (indicator(r.Treated) - p) / r.SampleRate
+	return z, (z*z*(1+r.thinned) + p*(1-p)*(1-r.thinned)/(r.SampleRate*r.SampleRate)) / 2
 }
 
 // counts reports whether r adds one to the number of requests. When a missing outcome is zero,

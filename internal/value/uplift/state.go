@@ -2,6 +2,7 @@ package uplift
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/gob"
 	"fmt"
 	"maps"
@@ -20,12 +21,13 @@ type state struct {
 	Curves        map[string]*curve
 	Cells         map[Cell]*history
 	Hints         map[Cell]*bound
+	Watches       map[Cell]*watch
 }
 
 // MarshalBinary saves all that e knows.
 func (e *Estimator) MarshalBinary() ([]byte, error) {
 	var b bytes.Buffer
-	err := gob.NewEncoder(&b).Encode(state{stateFormat, e.missingIsZero, e.now, e.swept, e.issued, e.curves, e.cells, e.hints})
+	err := gob.NewEncoder(&b).Encode(state{stateFormat, e.missingIsZero, e.now, e.swept, e.issued, e.curves, e.cells, e.hints, e.watches})
 	return b.Bytes(), err
 }
 
@@ -40,10 +42,27 @@ func (e *Estimator) UnmarshalBinary(data []byte) error {
 	}
 	*e = *New(s.MissingIsZero)
 	e.now, e.swept, e.issued = s.Now, s.Swept, s.Issued
-	maps.Copy(e.curves, s.Curves)
-	maps.Copy(e.cells, s.Cells)
-	maps.Copy(e.hints, s.Hints)
-	maps.DeleteFunc(e.cells, func(_ Cell, h *history) bool { return len(*h) == 0 })
+	maps.Copy(e.watches, s.Watches)
+	// A state with no watches has names as they were spelt. Of two spellings, the one used last stands.
+	for _, segment := range slices.Sorted(maps.Keys(s.Curves)) {
+		if c, key := s.Curves[segment], nameKey(segment); e.curves[key] == nil || e.curves[key].Used < c.Used {
+			e.curves[key] = c
+		}
+	}
+	for _, cell := range slices.SortedFunc(maps.Keys(s.Cells), Cell.compare) {
+		h, key := *s.Cells[cell], cell.key()
+		if len(h) == 0 {
+			continue
+		}
+		if s.Watches[key] == nil {
+			used := h[len(h)-1].To
+			if w := e.watches[key]; w != nil && w.Used >= used {
+				continue
+			}
+			e.watches[key] = &watch{Name: cell, Used: used, Gaps: gaps{Since: s.Issued + noticeLag}}
+		}
+		e.cells[key], e.hints[key] = &h, cmp.Or(s.Hints[cell], &bound{})
+	}
 	return nil
 }
 
@@ -59,6 +78,9 @@ func (e *Estimator) Clone() *Estimator {
 	}
 	for cell, b := range e.hints {
 		c.hints[cell] = new(*b)
+	}
+	for cell, w := range e.watches {
+		c.watches[cell] = new(*w)
 	}
 	return c
 }

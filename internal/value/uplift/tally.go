@@ -5,68 +5,13 @@ import (
 	"maps"
 	"math"
 	"slices"
+
+	"github.com/lanternfeed/ebb/internal/value/token"
 )
 
-// Intervals come from the jackknife: records fall into random groups, and the estimate is made again
-// without each group in turn. That needs only sums, in any order, and no model of the noise.
-const (
-	groupBits = 6
-	groups    = 1 << groupBits
-	t95       = 1.9983 // Student's t with groups-1 degrees of freedom.
-	// minArm is the fewest requests on each arm for which an interval is given.
-	minArm = 20
-	// Once a Tally has fullTally cells or segments, at a few kB each, further segments count as "".
-	// Only versions can then add cells, up to maxTally.
-	fullTally, maxTally = 100_000, 200_000
-)
-
-func group(key uint64) uint64 {
-	key = (key ^ key>>32) * 0x9e3779b97f4a7c15
-	return (key ^ key>>29) * 0xbf58476d1ce4e5b9 >> (64 - groupBits)
-}
-
-// An Interval is an estimate with its 95% confidence interval.
-type Interval struct {
-	Estimate float64 `json:"estimate"`
-	Low      float64 `json:"low"`
-	High     float64 `json:"high"`
-}
-
-// sums are four totals whose meaning is up to their user, kept by group.
-type (
-	sums    [4]float64
-	grouped [groups]sums
-)
-
-func (s *sums) add(k float64, t sums) {
-	for i := range s {
-		s[i] += k * t[i]
-	}
-}
-
-func (g *grouped) total() (all sums) {
-	for _, s := range g {
-		all.add(1, s)
-	}
-	return all
-}
-
-// jackknife returns nil if the statistic is undefined without some group.
-func (g *grouped) jackknife(statistic func(sums) float64) *Interval {
-	all := g.total()
-	estimate, squares := statistic(all), 0.0
-	for _, s := range g {
-		rest := all
-		rest.add(-1, s)
-		d := statistic(rest) - estimate
-		squares += d * d
-	}
-	margin := t95 * math.Sqrt(squares*(groups-1)/groups)
-	if math.IsNaN(margin) || math.IsInf(margin, 0) {
-		return nil
-	}
-	return &Interval{estimate, estimate - margin, estimate + margin}
-}
+// Once a Tally has fullTally cells or segments, at a few kB each, further segments count as "".
+// Only versions can then add cells, up to maxTally.
+const fullTally, maxTally = 100_000, 200_000
 
 // A Tally sums up a period's records, in any order and in bounded memory. It uses no prior.
 type Tally struct {
@@ -75,32 +20,39 @@ type Tally struct {
 
 	merged        bool
 	missingIsZero bool
-	segments      map[string]*segmentTally
-	cells         map[Cell]*cellTally
+	// Names are in the form of their keys.
+	segments map[string]*segmentTally
+	cells    map[Cell]*cellTally
+
+	notices             notices
+	outcomes, unnoticed int
+
+	moments    int
+	momentBits int // A moment lasts for 2 to this power seconds.
 }
 
 type segmentTally struct {
-	curve curve
-	// byUser has requests and outcomes of the sticky holdout, then of everyone else. That holdout
-	// is drawn by user, so its groups are too.
-	byUser        grouped
-	sticky, other uint64
-	// turnoutByUser is laid out alike, with requests and how many had an outcome.
-	turnoutByUser grouped
-	turnout       turnout
+	name   string // as first spelt
+	curve  curve
+	sticky stickyTally
 }
 
 type cellTally struct {
 	// byRequest has Σ z times outcome, 1, level and delivered, where z weighs the untreated up to
 	// stand for the treated. Each request has a coin of its own, however hot its user.
 	byRequest grouped
+	arms      arms // Untreated, then treated.
 	turnout   turnout
-	PlanValue
+	plan      string // as first spelt
+	replies   float64
 }
 
 // NewTally returns a Tally that counts an assignment with no outcome as zero, or leaves it out.
 func NewTally(missingIsZero bool) *Tally {
-	return &Tally{missingIsZero: missingIsZero, segments: map[string]*segmentTally{}, cells: map[Cell]*cellTally{}}
+	return &Tally{
+		missingIsZero: missingIsZero, segments: map[string]*segmentTally{}, cells: map[Cell]*cellTally{},
+		notices: notices{blocks: map[token.ID]*idBlock{}},
+	}
 }
 
 var errTooManyCells = fmt.Errorf("over %d combinations of segment, plan and version: choose a shorter period", maxTally)
@@ -109,33 +61,12 @@ var errTooManyCells = fmt.Errorf("over %d combinations of segment, plan and vers
 func (t *Tally) Merged() bool { return t.merged }
 
 // Add counts a record. It fails only if there are very many versions.
-func (t *Tally) Add(record *Record) error {
-	segment := record.Segment
-	if max(len(t.cells), len(t.segments)) >= fullTally && t.segments[segment] == nil {
-		segment, t.merged = "", true
-	}
-	s := entry(t.segments, segment)
-	r := s.curve.admit(record)
-	r.Segment = segment
-	n, y, w := indicator(r.counts(t.missingIsZero)), r.Outcome*indicator(r.HasOutcome), 1/r.SampleRate
-	first, answered := indicator(r.First), indicator(r.HasOutcome)
-	if s.turnout.add(&r, r.Sticky, w); r.Sticky {
-		s.sticky += uint64(n)
-		s.byUser[group(r.User)].add(w, sums{n, y, 0, 0})
-		s.turnoutByUser[group(r.User)].add(w, sums{first, answered, 0, 0})
-		return nil
-	}
-	s.other += uint64(n)
-	s.byUser[group(r.User)].add(w, sums{0, 0, n, y})
-	s.turnoutByUser[group(r.User)].add(w, sums{0, 0, first, answered})
-	if !r.Treated {
-		s.curve.add(&r, n)
-	}
-	if refused, ok := r.refused(); ok {
-		entry(t.cells, refused.Cell()).add(&refused, n, y)
-	}
-	if r.Plan != "" {
-		entry(t.cells, r.Cell()).add(&r, n, y)
+func (t *Tally) Add(r *Record) error {
+	t.outcomes += int(indicator(r.HasOutcome))
+	if t.missingIsZero && r.First {
+		t.notices.add(r, t.count)
+	} else {
+		t.count(r, true)
 	}
 	if len(t.cells) > maxTally {
 		return errTooManyCells
@@ -143,23 +74,99 @@ func (t *Tally) Add(record *Record) error {
 	return nil
 }
 
+// count takes a record into the estimates only if it is fair.
+func (t *Tally) count(record *Record, fair bool) {
+	key, s := t.segment(record.Segment)
+	cell := func(r *Record) *cellTally {
+		c := entry(t.cells, Cell{key, nameKey(r.Plan), r.Version})
+		if c.plan == "" {
+			c.plan = r.Plan
+		}
+		return c
+	}
+	var own *cellTally
+	if record.Plan != "" && !record.Sticky {
+		own = cell(record)
+		own.replies += indicator(record.First && record.Delivered) / record.SampleRate
+	}
+	if !fair {
+		t.unnoticed++
+		return
+	}
+	r := s.curve.admit(record)
+	n, y := indicator(r.counts(t.missingIsZero)), r.Outcome*indicator(r.HasOutcome)
+	t.moments -= len(s.sticky.moments)
+	s.sticky.add(&r, n, y, r.Issued>>t.momentBits)
+	for t.moments += len(s.sticky.moments); t.moments > maxMoments; {
+		t.coarsen()
+	}
+	if r.Sticky {
+		return
+	}
+	if !r.Treated {
+		s.curve.add(&r, n)
+	}
+	if refused, ok := r.refused(); ok {
+		cell(&refused).add(&refused, n, y)
+	}
+	if own != nil {
+		own.add(&r, n, y)
+	}
+}
+
+func (t *Tally) segment(name string) (key string, s *segmentTally) {
+	if key = nameKey(name); max(len(t.cells), len(t.segments)) >= fullTally && t.segments[key] == nil {
+		key, name, t.merged = "", "", true
+	}
+	if s = t.segments[key]; s == nil {
+		s = &segmentTally{name: name, sticky: stickyTally{moments: map[int64]*moment{}}}
+		t.segments[key] = s
+	}
+	return key, s
+}
+
+func (t *Tally) coarsen() {
+	t.moments, t.momentBits = 0, t.momentBits+1
+	for _, s := range t.segments {
+		s.sticky.coarsen()
+		t.moments += len(s.sticky.moments)
+	}
+}
+
 // add takes a record that counts as n requests, with the outcome y.
 func (c *cellTally) add(r *Record, n, y float64) {
-	w := 1 / r.SampleRate
-	if r.First && r.Delivered {
-		c.Replies += w
-	}
 	if !r.randomized() {
 		return
 	}
-	if r.Treated {
-		c.Treated += uint64(n)
-	} else {
-		c.Untreated += uint64(n)
-		w *= -r.Probability / (1 - r.Probability)
+	w, odds := 1/r.SampleRate, r.Probability/(1-r.Probability)
+	z := w
+	if !r.Treated {
+		z = -w * odds
 	}
-	c.turnout.add(r, r.Treated, math.Abs(w))
-	c.byRequest[group(r.ID.Source+r.ID.Seq)].add(w, sums{y, n, n * r.Level, n * indicator(r.Delivered)})
+	c.turnout.add(r, r.Treated, math.Abs(z))
+	c.arms[int(indicator(r.Treated))].add(r, n, y, math.Abs(z), w*w*odds*(1-r.thinned))
+	c.byRequest[group(r.ID.Source+r.ID.Seq)].add(z, sums{y, n, n * r.Level, n * indicator(r.Delivered)})
+}
+
+// uplift returns nil if there is too little data.
+//
+// The curve's slope rests on the few untreated requests, and may be noise that large hints magnify.
+// It is used only if it leaves the arms quieter than no slope does.
+func (c *cellTally) uplift(baseline *curve) *Interval {
+	if !c.arms.enough() {
+		return nil
+	}
+	under := func(intercept, slope float64) (i *Interval, noise float64) {
+		estimate, variance := c.byRequest.jackknife(func(s sums) float64 { return (s[0] - intercept*s[1] - slope*s[2]) / s[3] })
+		shown, lacking, luck := c.arms.noise(sums{1, -intercept, -slope, -estimate})
+		delivered := c.byRequest.total()[3]
+		return interval(estimate, variance+luck/(delivered*delivered)), shown + lacking
+	}
+	flat, flatNoise := under(baseline.Y/baseline.N, 0)
+	if sloped, noise := under(baseline.line()); noise < flatNoise {
+		return sloped
+	}
+	return flat
 }
 
 // withheld says why a segment's outcomes allow no estimate, if they do not.
@@ -201,15 +208,16 @@ type StickyValue struct {
 
 // Plans returns the value of each cell, sorted.
 func (t *Tally) Plans() []PlanValue {
+	t.notices.settleAll(t.count)
 	values := []PlanValue{}
 	for _, cell := range slices.SortedFunc(maps.Keys(t.cells), Cell.compare) {
-		c := t.cells[cell]
-		v := c.PlanValue
-		v.Segment, v.Plan, v.Version = cell.Segment, cell.Plan, cell.Version
-		s := t.segments[cell.Segment]
-		if v.Withheld = t.withheld(s, c.turnout.uneven()); v.Withheld == "" && min(v.Treated, v.Untreated) >= minArm {
-			intercept, slope := s.curve.line()
-			v.Uplift = c.byRequest.jackknife(func(s sums) float64 { return (s[0] - intercept*s[1] - slope*s[2]) / s[3] })
+		c, s := t.cells[cell], t.segments[cell.Segment]
+		v := PlanValue{
+			Segment: s.name, Plan: c.plan, Version: cell.Version, Replies: c.replies,
+			Treated: uint64(c.arms[1].requests), Untreated: uint64(c.arms[0].requests),
+		}
+		if v.Withheld = t.withheld(s, c.turnout.uneven()); v.Withheld == "" {
+			v.Uplift = c.uplift(&s.curve)
 		}
 		values = append(values, v)
 	}
@@ -218,23 +226,26 @@ func (t *Tally) Plans() []PlanValue {
 
 // Sticky returns the comparison for each segment that has a sticky holdout, sorted.
 func (t *Tally) Sticky() []StickyValue {
+	t.notices.settleAll(t.count)
 	values := []StickyValue{}
 	for _, segment := range slices.Sorted(maps.Keys(t.segments)) {
 		s := t.segments[segment]
-		if s.sticky == 0 {
+		v := StickyValue{Segment: s.name, Holdout: uint64(s.sticky.arms[1].requests), Others: uint64(s.sticky.arms[0].requests)}
+		if v.Holdout == 0 {
 			continue
 		}
-		v := StickyValue{Segment: segment, Holdout: s.sticky, Others: s.other}
-		difference := func(s sums) float64 { return s[3]/s[2] - s[1]/s[0] }
-		// A hot user who seldom answers can tilt an arm alone, so the gap must also stand out among users.
-		gap := s.turnoutByUser.jackknife(difference)
-		uneven := s.turnout.uneven() && gap != nil && math.Abs(gap.Estimate) > (gap.High-gap.Estimate)*unevenSigmas/t95
-		if v.Withheld = t.withheld(s, uneven); v.Withheld == "" && min(s.sticky, s.other) >= minArm {
-			v.Difference = s.byUser.jackknife(difference)
+		if v.Withheld = t.withheld(s, s.sticky.uneven()); v.Withheld == "" {
+			v.Difference = s.sticky.difference()
 		}
 		values = append(values, v)
 	}
 	return values
+}
+
+// Unnoticed returns the share of outcomes that no estimate rests on, because the notices of their time were lost.
+func (t *Tally) Unnoticed() float64 {
+	t.notices.settleAll(t.count)
+	return float64(t.unnoticed) / float64(max(t.outcomes, 1))
 }
 
 // Total adds up the gain of all enhanced replies in the cells that have an estimate.

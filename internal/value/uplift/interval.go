@@ -1,0 +1,64 @@
+package uplift
+
+import "math"
+
+// Intervals come from the jackknife: records fall into random groups, and the estimate is made again
+// without each group in turn. That needs only sums, in any order, and no model of the noise.
+const (
+	groupBits = 6
+	groups    = 1 << groupBits
+	t95       = 1.9983 // Student's t with groups-1 degrees of freedom.
+)
+
+func group(key uint64) uint64 {
+	key = (key ^ key>>32) * 0x9e3779b97f4a7c15
+	return (key ^ key>>29) * 0xbf58476d1ce4e5b9 >> (64 - groupBits)
+}
+
+// An Interval is an estimate with its 95% confidence interval.
+type Interval struct {
+	Estimate float64 `json:"estimate"`
+	Low      float64 `json:"low"`
+	High     float64 `json:"high"`
+}
+
+// interval returns nil if the variance is not finite.
+func interval(estimate, variance float64) *Interval {
+	margin := t95 * math.Sqrt(variance)
+	if math.IsNaN(estimate+margin) || math.IsInf(estimate+margin, 0) {
+		return nil
+	}
+	return &Interval{estimate, estimate - margin, estimate + margin}
+}
+
+// sums are four totals whose meaning is up to their user, kept by group.
+type (
+	sums    [4]float64
+	grouped [groups]sums
+)
+
+func (s *sums) add(k float64, t sums) {
+	s[0], s[1], s[2], s[3] = s[0]+k*t[0], s[1]+k*t[1], s[2]+k*t[2], s[3]+k*t[3]
+}
+
+func (s *sums) dot(t sums) float64 { return s[0]*t[0] + s[1]*t[1] + s[2]*t[2] + s[3]*t[3] }
+
+func (g *grouped) total() (all sums) {
+	for _, s := range g {
+		all.add(1, s)
+	}
+	return all
+}
+
+// jackknife gives a variance that is not finite if the statistic is undefined without some group.
+func (g *grouped) jackknife(statistic func(sums) float64) (estimate, variance float64) {
+	all := g.total()
+	estimate = statistic(all)
+	for _, s := range g {
+		rest := all
+		rest.add(-1, s)
+		d := statistic(rest) - estimate
+		variance += d * d
+	}
+	return estimate, variance * (groups - 1) / groups
+}

@@ -1,0 +1,107 @@
+package uplift
+
+import (
+	"maps"
+	"math"
+	"slices"
+)
+
+const (
+	// minUserGroups is how many groups each side's users must fall into. That takes about as many users.
+	minUserGroups = 10
+	// periodRequests is how many requests of other users make a period.
+	periodRequests = 100
+	// maxMoments bounds the moments of all segments together, at about 80 bytes each.
+	maxMoments = 1 << 20
+)
+
+// stickyTally compares one segment's sticky holdout with its other users.
+//
+// The holdout's share may have changed, and tokens do not say what it was. So the two sides are
+// compared within short periods, and drift in everyone's outcomes cancels out.
+type stickyTally struct {
+	// byUser has requests and outcomes of the sticky holdout, then of everyone else. That holdout
+	// is drawn by user, so its groups are too.
+	byUser grouped
+	// turnoutByUser is laid out alike, with requests and how many had an outcome.
+	turnoutByUser grouped
+	turnout       turnout
+	arms          arms // The others, then the holdout.
+	// moments is laid out as byUser, by the time of issue.
+	moments map[int64]*moment
+}
+
+type moment struct {
+	sums
+	others float64 // How many requests, with no weights.
+}
+
+// add takes a record that counts as n requests, with the outcome y, and the number of its moment.
+func (s *stickyTally) add(r *Record, n, y float64, at int64) {
+	w := 1 / r.SampleRate
+	sided := func(a, b float64) sums {
+		if r.Sticky {
+			return sums{a, b, 0, 0}
+		}
+		return sums{0, 0, a, b}
+	}
+	s.turnout.add(r, r.Sticky, w)
+	s.turnoutByUser[group(r.User)].add(w, sided(indicator(r.First), indicator(r.HasOutcome)))
+	s.byUser[group(r.User)].add(w, sided(n, y))
+	s.arms[int(indicator(r.Sticky))].add(r, n, y, w, 0)
+	m := entry(s.moments, at)
+	m.add(w, sided(n, y))
+	m.others += n * indicator(!r.Sticky)
+}
+
+// coarsen joins the moments in pairs.
+func (s *stickyTally) coarsen() {
+	joined := map[int64]*moment{}
+	for at, m := range s.moments {
+		both := entry(joined, at>>1)
+		both.add(1, m.sums)
+		both.others += m.others
+	}
+	s.moments = joined
+}
+
+func othersLessHoldout(s sums) float64 { return s[3]/s[2] - s[1]/s[0] }
+
+// precision is that of othersLessHoldout, for outcomes of unit variance.
+func precision(s sums) float64 { return s[0] * s[2] / (s[0] + s[2]) }
+
+// uneven asks that the gap also stand out among users, since a hot one who seldom answers can tilt an arm alone.
+func (s *stickyTally) uneven() bool {
+	gap, variance := s.turnoutByUser.jackknife(othersLessHoldout)
+	return s.turnout.uneven() && math.Abs(gap) > unevenSigmas*math.Sqrt(variance)
+}
+
+// difference returns nil if there is too little data.
+func (s *stickyTally) difference() *Interval {
+	var holdoutGroups, otherGroups float64
+	for _, g := range s.byUser {
+		holdoutGroups, otherGroups = holdoutGroups+indicator(g[0] > 0), otherGroups+indicator(g[2] > 0)
+	}
+	if !s.arms.enough() || min(holdoutGroups, otherGroups) < minUserGroups {
+		return nil
+	}
+	var sum, weight float64
+	var period moment
+	left := s.arms[0].requests
+	for _, at := range slices.Sorted(maps.Keys(s.moments)) {
+		m := s.moments[at]
+		period.add(1, m.sums)
+		period.others, left = period.others+m.others, left-m.others
+		if m.others > 0 && (left == 0 || min(period.others, left) >= periodRequests) {
+			if w := precision(period.sums); w > 0 {
+				sum, weight = sum+w*othersLessHoldout(period.sums), weight+w
+			}
+			period = moment{}
+		}
+	}
+	_, variance := s.byUser.jackknife(othersLessHoldout)
+	// The smaller side's requests are taken to be no quieter than the other's.
+	smaller, larger := s.arms.bySize()
+	variance += max(larger.variance()*smaller.louder(larger)-smaller.variance(), 0) / smaller.effective()
+	return interval(sum/weight, variance*precision(s.byUser.total())/weight)
+}

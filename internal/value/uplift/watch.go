@@ -1,0 +1,57 @@
+package uplift
+
+import (
+	"math"
+	"time"
+)
+
+// A watch is what an Estimator keeps of a cell beside its evidence. Every cell has one.
+type watch struct {
+	Name  Cell // as last spelt
+	Used  time.Duration
+	Hints span
+	Gaps  gaps
+}
+
+// gaps tests whether the coin has a say in which of a cell's requests get an outcome.
+type gaps struct {
+	// Since is the issue time of the first assignments that count. An earlier one's outcome may
+	// come without its notice.
+	Since              int64
+	Assigned, Answered tilt
+	Heaviest           float64
+}
+
+// A tilt is a sum of requests' z, and its variance.
+type tilt struct{ Sum, Variance float64 }
+
+// noticeLag is how many seconds a notice may be behind the latest.
+const noticeLag = 5
+
+// add takes a randomized record. latest is the issue time of the latest notice.
+func (g *gaps) add(r *Record, latest int64) {
+	if float64(latest-g.Since) > memory.Seconds() {
+		*g = gaps{Since: latest + noticeLag}
+	}
+	if r.Issued < g.Since {
+		return
+	}
+	z, zz := r.contrast()
+	g.Heaviest = max(g.Heaviest, math.Abs(z))
+	if r.First {
+		g.Assigned = tilt{g.Assigned.Sum + z, g.Assigned.Variance + zz}
+	}
+	if r.HasOutcome {
+		g.Answered = tilt{g.Answered.Sum + z, g.Answered.Variance + zz}
+	}
+}
+
+// beyond reports whether the requests with no outcome lean to one arm by more than so many standard
+// errors. A few requests are forgiven, since a few are far from normally distributed.
+func (g *gaps) beyond(sigmas float64) bool {
+	missing := tilt{g.Assigned.Sum - g.Answered.Sum, math.Abs(g.Assigned.Variance - g.Answered.Variance)}
+	share := missing.Variance / (missing.Variance + g.Answered.Variance)
+	lean := (1-share)*missing.Sum - share*g.Answered.Sum
+	variance := (1-share)*(1-share)*missing.Variance + share*share*g.Answered.Variance
+	return math.Abs(lean) > sigmas*math.Sqrt(variance)+sigmas*sigmas/5*g.Heaviest
+}
