@@ -64,6 +64,8 @@ type Brain struct {
 	caps  []*capState
 	plans []*plan
 
+	accounts accounts
+
 	market   *market // the latest; nil until there is a sample
 	handover *handover
 	out      Output
@@ -83,10 +85,13 @@ func New(cfg *config.Config, saved *pb.PolicyState, now mono.Time, seed uint64) 
 		inbox:     meter.NewMerger(random.Uint64()),
 		traffic:   newTraffic(random.Uint64()),
 		endpoints: map[string]*tail{},
-		values:    values{adopted: map[valueKey]value{}},
+		values:    values{adopted: map[valueKey]value{}, withdrawn: withdrawals{}},
 		frontEnds: newFrontEndTest(),
 		learnedAt: now, savedAt: now,
 		tickAt: now.Add(time.Duration(random.Int64N(int64(tick)))),
+	}
+	if saved.GetFormat() == stateFormat {
+		b.accounts = restoreAccounts(saved.Plans)
 	}
 	b.SetConfig(now, cfg)
 	for _, p := range b.plans {
@@ -111,6 +116,10 @@ func (b *Brain) SetConfig(now mono.Time, cfg *config.Config) {
 	b.pools = reconfigure(b.pools, cfg.Pools, (*pool).adopt, func(c config.Pool) *pool { return newPool(now, c) })
 	b.caps = reconfigure(b.caps, cfg.Caps, (*capState).adopt, newCap)
 	b.plans = reconfigure(b.plans, cfg.Plans, (*plan).adopt, newPlan)
+	for _, p := range b.plans {
+		p.account = b.accounts.open(p.Plan)
+		p.Name = p.name
+	}
 	b.Gates(now, b.gates)
 	b.command(now, true)
 }

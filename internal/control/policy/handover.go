@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/spelling"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -45,6 +46,7 @@ func (b *Brain) save(now mono.Time) *pb.PolicyState {
 	s := &pb.PolicyState{
 		Format: stateFormat, Terms: b.out.Terms, ConfigDigest: b.cfg.Digest, Limit: b.limit,
 		UsualStolen: b.stolen.usual, Clients: b.traffic.clients, NextTickS: b.tickAt.Sub(now).Seconds(),
+		Plans: b.accounts.save(), Withdrawals: b.values.withdrawn.save(b.plans),
 	}
 	for _, p := range b.pools {
 		s.Pools = append(s.Pools, &pb.SavedPool{Name: p.Name, Share: p.share, CutBy: p.cutBy})
@@ -53,11 +55,6 @@ func (b *Brain) save(now mono.Time) *pb.PolicyState {
 		if saved := b.endpoints[name].save(now, name); saved != nil {
 			s.Tails = append(s.Tails, saved)
 		}
-	}
-	for _, p := range b.plans {
-		s.Plans = append(s.Plans, &pb.SavedPlan{
-			Name: p.Name, Version: p.Version, CpuSeconds: p.total.used, DeliveredSeconds: p.total.delivered, Cost: p.money,
-		})
 	}
 	return s
 }
@@ -91,14 +88,20 @@ func (b *Brain) restore(now mono.Time, s *pb.PolicyState) {
 		}
 	}
 	for _, p := range b.plans {
-		if saved := named(s.Plans, p.Name); saved != nil && saved.Version == p.Version {
-			p.total, p.money = spending{saved.CpuSeconds, saved.DeliveredSeconds}, saved.Cost
-			p.restore(named(s.Terms.Plans, p.Name))
+		if saved := named(s.Terms.Plans, p.Name); saved != nil && saved.Version == p.Version {
+			p.restore(saved)
 		}
 	}
+	for _, w := range s.Withdrawals {
+		b.values.withdrawn[keyOf(w)] = w
+	}
 	for _, segment := range s.Terms.Segments {
+		// Segments keep their places, and so the use of their own estimates.
+		if key := spelling.Key(segment.Name); key != "" && !b.traffic.configured[key] {
+			b.traffic.segment(now, segment.Name)
+		}
 		for i, p := range s.Terms.Plans[:min(len(s.Terms.Plans), len(segment.Plans))] {
-			b.values.restore(valueKey{segment.Name, p.Name, p.Version}, segment.Plans[i])
+			b.values.restore(segment.Name, p, segment.Plans[i])
 		}
 	}
 }

@@ -22,6 +22,8 @@ type market struct {
 	// tiers holds a sharded pool's prices, at evenly spaced quantiles of its
 	// traffic. Bid i pays tier i mod shardTiers. It is nil for other pools.
 	tiers [choose.MaxPools]*[shardTiers]tier
+	// cheapest is the least price of any of a sharded pool's shards.
+	cheapest [choose.MaxPools]float64
 	// levels are shards' prices by headroom, where the next market starts its search.
 	levels [choose.MaxPools][shardLevels]float64
 

@@ -18,8 +18,8 @@ type plan struct {
 	costs   []stageCost // by stage
 	classes [choose.Classes]attempts
 
-	total, recent spending
-	money         float64
+	*account
+	recent spending
 }
 
 type stageCost struct{ units, seconds float64 }
@@ -40,7 +40,7 @@ func newPlan(c config.Plan) *plan {
 }
 
 func (p *plan) adopt(c config.Plan) bool {
-	if c.Name != p.Name || c.Version != p.Version {
+	if !p.is(c.Name, c.Version) {
 		return false
 	}
 	if !reflect.DeepEqual(c.Stages, p.Stages) {
@@ -74,10 +74,10 @@ func (p *plan) learnCosts(elapsed time.Duration, r *pb.Report, cfg *config.Confi
 		on, _ := cfg.Pool(pool.Name)
 		for _, w := range pool.Gates.GetStages() {
 			i := slices.IndexFunc(p.Stages, func(s config.Stage) bool { return s.Name == w.Stage })
-			if w.Plan != p.Name || i < 0 {
+			if w.Plan != p.Name {
 				continue
 			}
-			if w.Units > 0 {
+			if i >= 0 && w.Units > 0 {
 				p.costs[i].units += w.Units
 				p.costs[i].seconds += w.Seconds
 			}
@@ -87,6 +87,7 @@ func (p *plan) learnCosts(elapsed time.Duration, r *pb.Report, cfg *config.Confi
 	}
 	for _, e := range r.GetClients().GetEndings() {
 		if e.Plan == p.Name && choose.Reason(e.Reason) == choose.Enhanced {
+			p.replies += e.Count
 			for i := range p.costs {
 				spent.delivered += e.Size * p.costMs(i) / 1e3
 			}

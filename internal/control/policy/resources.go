@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/ops/config"
@@ -187,10 +188,11 @@ type capState struct {
 func newCap(c config.Cap) *capState { return &capState{Cap: c} }
 
 func (c *capState) adopt(next config.Cap) bool {
-	if next.Name == c.Name {
+	same := spelling.Same(next.Name, c.Name)
+	if same {
 		c.Cap = next
 	}
-	return next.Name == c.Name
+	return same
 }
 
 func (c *capState) learn(elapsed time.Duration, r *pb.Report) {

@@ -2,6 +2,7 @@ package policy
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -28,4 +29,52 @@ func TestAHarmfulPlanIsWithdrawnFromMoreSegmentsThanTheTermsList(t *testing.T) {
 	}
 	w.within("the share that still gets it", w.run(2 * time.Second)["big"]/w.rate, 0, 0.07)
 	w.notes("128 segments")
+}
+
+func TestSegmentsKeepTheirPlacesThroughAFailover(t *testing.T) {
+	w := withModels(t, twoModels)
+	names := func() (all []string) {
+		for _, s := range w.out.Terms.Segments {
+			all = append(all, s.Name)
+		}
+		return all
+	}
+	w.hints, w.segment = nil, func() string { return fmt.Sprint(w.random.IntN(300)) }
+	w.run(4 * time.Second)
+	before := names()
+	w.failOver()
+	if w.run(4 * time.Second); len(before) < 128 || !slices.Equal(names(), before) {
+		t.Errorf("%q became %q", before, names())
+	}
+}
+
+func TestTermsSpellASegmentAsTheConfigurationDoes(t *testing.T) {
+	w := withModels(t, twoModels+"segments: {minors: {max_coverage: 0%}}")
+	w.rate, w.segment = 300, func() string { return "Minors" }
+	if w.run(3 * time.Second); named(w.out.Terms.Segments, "minors").GetSkip() != 1 {
+		t.Errorf("an SDK that matches exactly is not bound by %v", w.out.Terms.Segments)
+	}
+}
+
+func TestMaxCoverageHoldsOnAShardWithRoom(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, `
+pools: {store: {kind: opportunistic, sharded: true}}
+plans: {big: {uses: {store: 8ms}, mode: live}}
+segments: {poor: {max_coverage: 10%}}`)
+	w.setGates(Gate{"store", "0", 32}, Gate{"store", "1", 1}, Gate{"store", "2", 1}, Gate{"store", "3", 1})
+	w.hints["poor"]["big"] = 1
+	var segment string
+	w.segment = func() string {
+		segment = []string{"poor", "rich", "rich", "rich", "rich"}[w.random.IntN(5)]
+		return segment
+	}
+	w.shard = func() string {
+		if segment == "poor" {
+			return "0"
+		}
+		return fmt.Sprint(w.random.IntN(4))
+	}
+	w.run(10 * time.Second)
+	w.within("coverage", w.run(6 * time.Second)["poor"]/300, 0.06, 0.12)
 }

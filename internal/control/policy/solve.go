@@ -53,7 +53,7 @@ func (m *market) solve(s *supply) {
 	}
 	for i, most := range s.coverage {
 		if segment := m.terms.Segments[i]; most < 1 && segment.Skip == 0 {
-			load := func() float64 { m.demand(1); return m.segments[i].attempts() }
+			load := func() float64 { return m.mostAttempts(i) }
 			constraints = append(constraints, constraint{&segment.Bar, load, most * m.segments[i].rate, m.scale(ratio(1, m.meanSize))})
 		}
 	}
@@ -102,7 +102,18 @@ func (m *market) poolConstraint(pool int, target float64, stride int) constraint
 	return constraint{&m.prices.Pools[pool], load, target, m.scale(max(m.poolLoad(&oneOfEach, pool), 1e-3))}
 }
 
-func (s *segmentDemand) attempts() (rate float64) {
+// mostAttempts is a segment's attempts per second if all its requests go to the cheapest shard.
+// Offers name no shard, and a country or a tenant may well live on one.
+func (m *market) mostAttempts(segment int) (rate float64) {
+	prices, tiers := m.prices, m.tiers
+	for pool := range tiers {
+		if tiers[pool] != nil {
+			m.prices.Pools[pool], m.tiers[pool] = m.cheapest[pool], nil
+		}
+	}
+	m.demand(1)
+	m.prices.Pools, m.tiers = prices.Pools, tiers
+	s := &m.segments[segment]
 	for p, wins := range s.wins {
 		rate += wins * s.attempted[p]
 	}
@@ -201,7 +212,7 @@ func (m *market) clearShards(pool int, supply float64, shards []shardSupply, rai
 	for ; filled < shardTiers; filled++ {
 		tiers[filled].price = math.Inf(1)
 	}
-	m.tiers[pool], m.prices.Pools[pool] = tiers, mean/traffic
+	m.tiers[pool], m.prices.Pools[pool], m.cheapest[pool] = tiers, mean/traffic, slices.Min(prices)
 	return moved
 }
 

@@ -86,7 +86,7 @@ func (b *Brain) planStatus(i int, recent *recentEndings) *pb.PlanStatus {
 	p := b.plans[i]
 	s := &pb.PlanStatus{
 		Name: p.Name, Version: p.Version, Mode: p.Mode, Users: p.Users,
-		CpuHours: p.total.used / 3600, WastedCpuHours: p.total.wasted() / 3600, Cost: p.money,
+		CpuHours: p.total.used / 3600, WastedCpuHours: p.total.wasted() / 3600, Cost: p.money, EnhancedReplies: p.enhancedReplies(),
 		Troubles: b.traffic.troubles.of(p.Name, recent.requests),
 	}
 	for reason := range choose.Reasons {

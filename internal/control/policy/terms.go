@@ -53,14 +53,14 @@ func (b *Brain) draft(now mono.Time) *pb.Terms {
 		t.Plans = append(t.Plans, p.terms(ramp(&p.users, now, p.Users, rolloutRamp, false)))
 	}
 	t.Endpoints = b.cutoffs()
-	for _, name := range b.traffic.segmentNames(b.cfg.Segments) {
+	for _, name := range b.traffic.segmentNames(b.cfg.Segments, b.values.withdrawn.segments(b.plans)) {
 		s := &pb.SegmentTerms{Name: name, Bar: named(b.out.Terms.GetSegments(), name).GetBar()}
 		if b.cfg.MaxCoverage(name) == 0 {
 			s.Skip = 1
 		}
 		seen := b.traffic.segments[spelling.Key(name)]
 		for _, p := range b.plans {
-			s.Plans = append(s.Plans, b.values.terms(valueKey{name, p.Name, p.Version}, seen != nil && seen.hinted, seen.typicalHint(p.Name)))
+			s.Plans = append(s.Plans, b.values.terms(keyFor(name, p.Name, p.Version), seen != nil && seen.hinted, seen.typicalHint(p.Name)))
 		}
 		t.Segments = append(t.Segments, s)
 	}

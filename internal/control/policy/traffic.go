@@ -159,15 +159,21 @@ func (t *traffic) configure(segments []config.Segment) {
 	}
 }
 
-// segmentNames lists the segments that get terms of their own, each once. Requests' spelling comes
-// before the configuration's, since records are kept under it.
-func (t *traffic) segmentNames(configured []config.Segment) []string {
+// segmentNames lists the segments that get terms of their own, each once. The configuration's
+// spelling comes first, since an SDK that matches exactly is bound only by that.
+func (t *traffic) segmentNames(configured []config.Segment, withdrawn []string) []string {
 	names := map[string]string{"": ""}
+	for key, s := range t.segments {
+		names[key] = s.name
+	}
 	for _, s := range configured {
 		names[spelling.Key(s.Name)] = s.Name
 	}
-	for key, s := range t.segments {
-		names[key] = s.name
+	most := len(names) + maxWithdrawnSegments
+	for _, name := range withdrawn {
+		if key := spelling.Key(name); names[key] == "" && len(names) < most {
+			names[key] = name
+		}
 	}
 	return slices.Sorted(maps.Values(names))
 }

@@ -118,7 +118,7 @@ segments: {Poor: {max_coverage: 0%}, "RICH ": {max_coverage: 50%}, minor: {max_c
 	w.within("attempts in a segment with no coverage, from the start", w.run(12 * time.Second)["poor"], 0, 0)
 	w.within("coverage of one with half", w.run(5 * time.Second)["rich"]/(w.rate/2), 0.4, 0.55)
 	w.within("the cutoff in microseconds", float64(w.out.Terms.Endpoints[0].CutoffUs), 1, 20_000)
-	w.blames("BIG", "segment", "poor", 0.4)
+	w.blames("BIG", "segment", "Poor", 0.4)
 	for _, words := range []string{`segment "minor"`, `endpoint "hmoe"`, `pool as "small"`} {
 		w.notes(words)
 	}

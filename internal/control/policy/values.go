@@ -5,29 +5,42 @@ import (
 	"math"
 	"slices"
 
+	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // values holds what each plan is worth in each segment, as the ledger measured it.
 type values struct {
-	latest  *pb.Estimates
-	adopted map[valueKey]value
+	latest    *pb.Estimates
+	adopted   map[valueKey]value
+	withdrawn withdrawals
 	// missingAtRandom is the configuration's.
 	missingAtRandom bool
 }
 
+// A valueKey is equal for all spellings of its names.
 type valueKey struct{ segment, plan, version string }
+
+func keyFor(segment, plan, version string) valueKey {
+	return valueKey{spelling.Key(segment), spelling.Key(plan), version}
+}
+
+func keyOf(m interface {
+	GetSegment() string
+	GetPlan() string
+	GetVersion() string
+}) valueKey {
+	return keyFor(m.GetSegment(), m.GetPlan(), m.GetVersion())
+}
 
 type value struct {
 	slope, peerSlope, offset, unhinted float64
 	// doubt runs from 0 to 1, and buys holdout and exploration.
-	doubt     float64
-	withdrawn bool
+	doubt float64
 }
 
-// offer takes e at once, and reports whether it withdrew a plan. A plan that is withdrawn stays so
-// until the next tick, so that an estimate near zero cannot make it flicker.
+// offer takes e at once, and reports whether it withdrew a plan.
 func (v *values) offer(e *pb.Estimates) (withdrew bool) {
 	if e == nil {
 		return false
@@ -35,27 +48,27 @@ func (v *values) offer(e *pb.Estimates) (withdrew bool) {
 	v.latest = e
 	for _, estimate := range e.Estimates {
 		switch next, ok := valueOf(estimate); {
-		case v.adopted[keyOf(estimate)].withdrawn:
 		case v.biased(estimate):
 			delete(v.adopted, keyOf(estimate))
 		case ok:
-			v.adopted[keyOf(estimate)], withdrew = next, withdrew || next.withdrawn
+			v.adopted[keyOf(estimate)] = next
+			withdrew = v.withdrawn.enter(estimate) || withdrew
 		}
 	}
 	return withdrew
 }
 
-// adopt switches to the latest estimates. While the ledger is down they stay as they were.
+// adopt drops the values that the latest estimates lack, and lets withdrawn plans return. While the
+// ledger is down all stays as it was.
 func (v *values) adopt() {
 	if v.latest == nil {
 		return
 	}
-	clear(v.adopted)
 	for _, estimate := range v.latest.Estimates {
-		if next, ok := valueOf(estimate); ok && !v.biased(estimate) {
-			v.adopted[keyOf(estimate)] = next
-		}
+		v.withdrawn.review(estimate, uplift.BiasOf(estimate, v.missingAtRandom))
 	}
+	clear(v.adopted)
+	v.offer(v.latest)
 }
 
 // biased reports whether missing outcomes may have bent an estimate. The plan then goes by its hints.
@@ -66,21 +79,23 @@ func (v *values) biased(e *pb.Estimate) bool {
 // biases words the estimates that are left unused, among those of the plans' present versions.
 func (v *values) biases(plans []*plan) (notes []string) {
 	for _, e := range v.latest.GetEstimates() {
-		if v.biased(e) && slices.ContainsFunc(plans, func(p *plan) bool { return p.Name == e.Plan && p.Version == e.Version }) {
-			notes = append(notes, fmt.Sprintf("The value of %s in segment %q is not measured, so hints alone decide. %s", e.Plan, e.Segment, uplift.Cause(e.Bias)))
+		if v.biased(e) && slices.ContainsFunc(plans, func(p *plan) bool { return p.is(e.Plan, e.Version) }) {
+			result := "hints alone decide"
+			if v.withdrawn[keyOf(e)] != nil {
+				result = "it stays withdrawn"
+			}
+			notes = append(notes, fmt.Sprintf("The value of %s in segment %q is not measured, so %s. %s", e.Plan, e.Segment, result, uplift.Cause(e.Bias)))
 		}
 	}
 	return notes
 }
-
-func keyOf(e *pb.Estimate) valueKey { return valueKey{e.Segment, e.Plan, e.Version} }
 
 func valueOf(e *pb.Estimate) (v value, ok bool) {
 	if sum := e.A + e.B + e.C + e.Uplift + e.Low + e.High + e.HintsHold; math.IsNaN(sum) || math.IsInf(sum, 0) {
 		return v, false
 	}
 	margin := max(e.High-e.Low, 0) / 2
-	v = value{slope: e.A, peerSlope: e.C, offset: e.B, unhinted: e.Uplift, withdrawn: e.High < 0}
+	v = value{slope: e.A, peerSlope: e.C, offset: e.B, unhinted: e.Uplift}
 	if margin > 0 {
 		v.doubt = min(margin/math.Abs(e.Uplift), 1)
 	}
@@ -109,14 +124,18 @@ func (v *values) terms(key valueKey, hinted bool, typicalHint float64) *pb.Value
 		Holdout: holdoutSure + (holdoutUnsure-holdoutSure)*worth.doubt,
 		Explore: exploreSure + (exploreUnsure-exploreSure)*worth.doubt,
 	}
-	if worth.withdrawn {
+	if v.withdrawn[key] != nil {
 		t.Ceiling = 0
 	}
 	return t
 }
 
 // restore is the inverse of terms.
-func (v *values) restore(key valueKey, t *pb.ValueTerms) {
+func (v *values) restore(segment string, p *pb.PlanTerms, t *pb.ValueTerms) {
+	key := keyFor(segment, p.Name, p.Version)
 	doubt := min(max((t.Holdout-holdoutSure)/(holdoutUnsure-holdoutSure), 0), 1)
-	v.adopted[key] = value{t.Slope, t.PeerSlope, t.Offset, t.Unhinted, doubt, t.Ceiling == 0}
+	v.adopted[key] = value{t.Slope, t.PeerSlope, t.Offset, t.Unhinted, doubt}
+	if t.Ceiling == 0 && v.withdrawn[key] == nil {
+		v.withdrawn[key] = &pb.SavedWithdrawal{Segment: segment, Plan: p.Name, Version: p.Version}
+	}
 }

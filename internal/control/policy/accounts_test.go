@@ -1,0 +1,57 @@
+package policy
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/client/choose"
+)
+
+func TestAVersionsCostOutlastsItsPlaceInTheConfiguration(t *testing.T) {
+	w := withModels(t, twoModels)
+	w.rate = 300
+	w.run(6 * time.Second)
+	w.pass(saveEvery)
+	before := w.status("big")
+	w.apply(strings.Replace(twoModels, "mode:", "version: v2, mode:", 1))
+	if got := w.status("big"); got.CpuHours != 0 {
+		t.Errorf("a new version has used %v CPU-hours", got.CpuHours)
+	}
+	w.apply("pools: {spot: {kind: opportunistic}}")
+	w.failOver()
+	w.apply(twoModels)
+	if got := w.status("big"); before.CpuHours == 0 || got.CpuHours != before.CpuHours || got.GetEnhancedReplies() == 0 || got.GetEnhancedReplies() != before.GetEnhancedReplies() {
+		t.Errorf("%v became %v", before, got)
+	}
+}
+
+func TestCPUOfAStageThatThePlanDoesNotNameIsItsCostToo(t *testing.T) {
+	w := withModels(t, twoModels)
+	w.rate = 0
+	w.meter(Gate{Pool: "spot"}).Extra("big", "forwarded", 1, time.Hour, true)
+	w.run(time.Second)
+	w.within("CPU-hours", w.status("big").CpuHours, 1, 1)
+}
+
+func TestARespeltPlanKeepsItsUsers(t *testing.T) {
+	text := strings.Replace(twoModels, "mode:", "users: 20%, mode:", 1) + "endpoints: {home: {cutoff: 20ms}}"
+	w := withModels(t, text)
+	w.rate = 300
+	users := func() (served []uint16) {
+		w.run(5 * time.Second)
+		for cohort := uint16(0); cohort < 60_000; cohort += 300 {
+			if w.terms.Weigh(&choose.Input{Endpoint: "home"}, cohort, 0, &choose.Bid{Options: make([]choose.Option, 1)}) == choose.Chosen {
+				served = append(served, cohort)
+			}
+		}
+		return served
+	}
+	before := users()
+	w.apply(strings.Replace(text, "big: {", "Big: {version: v2, ", 1))
+	w.failOver()
+	if after := users(); len(before) == 0 || !slices.Equal(after, before) {
+		t.Errorf("the cohorts %v became %v", before, after)
+	}
+}

@@ -1,0 +1,72 @@
+package policy
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/ops/config"
+	"github.com/lanternfeed/ebb/internal/value/uplift"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// withdrawals are the plans that were measured to do harm. One ends only on evidence: an estimate
+// that is missing, wide or withheld changes nothing. The entries are never changed, since saves share them.
+type withdrawals map[valueKey]*pb.SavedWithdrawal
+
+// enter takes an estimate that is not withheld, and reports whether it withdrew a plan.
+func (w withdrawals) enter(e *pb.Estimate) (withdrew bool) {
+	was := w[keyOf(e)]
+	if !(e.High < 0) || was != nil && (!was.Provisional || e.Suspect) {
+		return false
+	}
+	w[keyOf(e)] = &pb.SavedWithdrawal{Segment: e.Segment, Plan: e.Plan, Version: e.Version, Provisional: e.Suspect}
+	return was == nil
+}
+
+// review ends a withdrawal if the plan is shown to help, or if the harm was never seen but through
+// outcomes that have turned out to be lopsided.
+func (w withdrawals) review(e *pb.Estimate, bias pb.Bias) {
+	helps := bias == pb.Bias_BIAS_NONE && e.Low > 0 && !e.Unproven
+	if helps || bias == pb.Bias_BIAS_UNEVEN && w[keyOf(e)].GetProvisional() {
+		delete(w, keyOf(e))
+	}
+}
+
+// list gives the withdrawals in a fixed order, those of the configured versions first.
+func (w withdrawals) list(plans []*plan) (configured, others []*pb.SavedWithdrawal) {
+	for _, key := range slices.SortedFunc(maps.Keys(w), func(a, b valueKey) int {
+		return cmp.Or(cmp.Compare(a.segment, b.segment), cmp.Compare(a.plan, b.plan), cmp.Compare(a.version, b.version))
+	}) {
+		if slices.ContainsFunc(plans, func(p *plan) bool { return p.is(key.plan, key.version) }) {
+			configured = append(configured, w[key])
+		} else {
+			others = append(others, w[key])
+		}
+	}
+	return configured, others
+}
+
+// segments names those that must have terms of their own, with traffic or without. Under the terms
+// of the segment "", their requests would get the plan.
+func (w withdrawals) segments(plans []*plan) (names []string) {
+	configured, _ := w.list(plans)
+	for _, s := range configured {
+		names = append(names, s.Segment)
+	}
+	return slices.CompactFunc(names, spelling.Same)
+}
+
+// maxWithdrawnSegments bounds the segments that have terms only because a plan is withdrawn there.
+const maxWithdrawnSegments = 2 * config.MaxSegments
+
+// save also forgets what is past the bound on memory.
+func (w withdrawals) save(plans []*plan) []*pb.SavedWithdrawal {
+	all := slices.Concat(w.list(plans))
+	kept := min(len(all), uplift.MaxCells)
+	for _, s := range all[kept:] {
+		delete(w, keyOf(s))
+	}
+	return all[:kept]
+}

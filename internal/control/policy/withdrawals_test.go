@@ -1,0 +1,113 @@
+package policy
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+func bigIn(segment string, low, high float64) *pb.Estimate {
+	return &pb.Estimate{Segment: segment, Plan: "big", B: (low + high) / 2, Uplift: (low + high) / 2, Low: low, High: high}
+}
+
+// hear gives the brain estimates, and lets a tick pass with no traffic.
+func (w *world) hear(estimates ...*pb.Estimate) {
+	w.brain.Estimates(w.now, &pb.Estimates{Estimates: estimates})
+	for range 2 {
+		w.pass(tick)
+	}
+}
+
+func (w *world) pass(d time.Duration) {
+	w.now = w.now.Add(d)
+	if w.out = w.brain.Advance(w.now); w.out.Save != nil {
+		w.saved = proto.CloneOf(w.out.Save)
+	}
+}
+
+// failOver replaces the leader, and lets the terms that it inherits run out.
+func (w *world) failOver() {
+	w.pass(saveEvery)
+	w.brain = New(w.cfg, w.saved, w.now, 2)
+	w.brain.Gates(w.now, w.gates)
+	w.pass(maxHandover)
+}
+
+func (w *world) apply(text string) {
+	w.cfg = w.parse(text)
+	w.brain.SetConfig(w.now, w.cfg)
+	w.pass(saveEvery)
+}
+
+func (w *world) withdrawn(segment string) bool {
+	i := slices.IndexFunc(w.out.Terms.Segments, func(s *pb.SegmentTerms) bool { return strings.EqualFold(s.Name, segment) })
+	return i >= 0 && w.out.Terms.Segments[i].Plans[0].Ceiling == 0
+}
+
+func TestOnlyEvidenceOfAGainEndsAWithdrawal(t *testing.T) {
+	with := func(e *pb.Estimate, change func(*pb.Estimate)) *pb.Estimate {
+		change(e)
+		return e
+	}
+	for name, event := range map[string]func(w *world){
+		"a wide estimate":     func(w *world) { w.hear(bigIn("rich", -100, 300)) },
+		"no effect":           func(w *world) { w.hear(bigIn("rich", 0, 0)) },
+		"a new ledger":        func(w *world) { w.hear() },
+		"a gain by the prior": func(w *world) { w.hear(with(bigIn("rich", 1, 2), func(e *pb.Estimate) { e.Unproven = true })) },
+		"only events": func(w *world) {
+			w.hear(with(bigIn("rich", 1, 2), func(e *pb.Estimate) { e.Bias = pb.Bias_BIAS_EVENTS_ONLY }))
+		},
+		"lopsided outcomes": func(w *world) {
+			w.hear(with(bigIn("rich", 1, 2), func(e *pb.Estimate) { e.Bias = pb.Bias_BIAS_UNEVEN }))
+		},
+		"a long lull":      func(w *world) { w.pass(2 * forgetAfter); w.run(time.Second) },
+		"a failover":       func(w *world) { w.failOver(); w.hear() },
+		"another spelling": func(w *world) { w.apply(strings.Replace(twoModels, "big", "Big", 1)); w.failOver(); w.hear() },
+		"a state of 48a21cb": func(w *world) {
+			w.saved.Withdrawals = nil
+			w.brain = New(w.cfg, w.saved, w.now, 2)
+			w.hear()
+		},
+		"a rollback": func(w *world) {
+			w.apply(strings.Replace(twoModels, "mode:", "version: v2, mode:", 1))
+			if w.hear(); w.withdrawn("rich") {
+				t.Error("a new version does not start afresh")
+			}
+			w.failOver()
+			w.apply(twoModels)
+		},
+	} {
+		w := withModels(t, twoModels)
+		w.rate, w.segment = 100, func() string { return "poor" }
+		w.hear(bigIn("RICH", -2, -1))
+		if event(w); !w.withdrawn("rich") {
+			t.Errorf("%s brings the plan back", name)
+		}
+		if w.hear(bigIn("Rich", 1, 2)); w.withdrawn("rich") {
+			t.Errorf("after %s, a plan that recovers does not return", name)
+		}
+	}
+}
+
+func TestHarmThatOnlyLopsidedOutcomesShowedIsForgiven(t *testing.T) {
+	for _, confirmed := range []bool{false, true} {
+		w, e := withModels(t, twoModels), bigIn("rich", -2, -1)
+		e.Suspect = true
+		if w.hear(e); !w.withdrawn("rich") {
+			t.Error("the plan is not withdrawn")
+		}
+		if confirmed {
+			w.hear(bigIn("rich", -2, -1))
+		}
+		w.failOver()
+		e.Bias = pb.Bias_BIAS_UNEVEN
+		if w.hear(e); w.withdrawn("rich") != confirmed {
+			t.Errorf("confirmed by whole data %v: withdrawn %v", confirmed, !confirmed)
+		}
+	}
+}
