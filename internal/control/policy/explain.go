@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/failure"
 	"github.com/lanternfeed/ebb/internal/base/mono"
@@ -159,6 +160,8 @@ func (b *Brain) blanketCause(p int) (cause, bool) {
 		return cause{"limit", "", "An operator has limited extra work to 0%. `ebb limit 100%` lifts that."}, true
 	case plan.Mode == pb.PlanMode_PLAN_MODE_OFF:
 		return cause{"mode", plan.Name, "The mode of %s is off."}, true
+	case b.traffic.idle():
+		return cause{"traffic", "", fmt.Sprintf("This leader has heard of no request for %v.", b.traffic.sinceRequest.Round(time.Second))}, true
 	case b.market != nil:
 		return cause{}, false
 	case len(b.out.Terms.GetEndpoints()) == 0 && slices.ContainsFunc(slices.Collect(maps.Values(b.endpoints)), func(t *tail) bool { return t.low.p99 > 0 }):

@@ -20,13 +20,21 @@ type resource struct {
 	cores float64
 
 	total, baseline, usable, extra float64
+	// unreported is for how long no gate has told of its use.
+	unreported time.Duration
 }
+
+// useKnown is true for gates that take no extra work too, as long as they report.
+func (r *resource) useKnown() bool { return r.total > 0 && r.unreported < clientWindow }
 
 func (r *resource) fade(keep float64) {
 	r.total, r.baseline, r.usable, r.extra = r.total*keep, r.baseline*keep, r.usable*keep, r.extra*keep
 }
 
 func (r *resource) add(u *pb.GateUse) {
+	if u.GetTotal() > 0 {
+		r.unreported = 0
+	}
 	r.total += u.GetTotal()
 	r.baseline += u.GetBaseline()
 	r.usable += u.GetUsable()
@@ -126,6 +134,10 @@ func (p *pool) coresToPrice(now mono.Time) float64 {
 
 // learn takes a step's report of the pool, which may be nil.
 func (p *pool) learn(elapsed time.Duration, r *pb.PoolReport) {
+	p.unreported += elapsed
+	for _, s := range p.shards {
+		s.unreported += elapsed
+	}
 	if r == nil {
 		return
 	}

@@ -11,6 +11,9 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
+// minQuietCalls is how many quiet calls a pool's p99s are shown from.
+const minQuietCalls = 300
+
 // Status describes the policy and the last few seconds. It changes nothing.
 func (b *Brain) Status(now mono.Time) *pb.PolicyStatus {
 	recent := b.traffic.recent()
@@ -20,7 +23,7 @@ func (b *Brain) Status(now mono.Time) *pb.PolicyStatus {
 		NextTickS: max(b.tickAt.Sub(now).Seconds(), 0), Reasons: map[string]float64{}, Notes: b.notes(),
 	}
 	// Prices keep absent clients in mind, but an operator needs to see that they are gone.
-	if slices.ContainsFunc(b.traffic.arrivals, func(a arrival) bool { return a.clientSeconds > 0 }) {
+	if b.traffic.present() {
 		s.Clients, s.RequestsPerS = b.traffic.clients, b.traffic.rate()
 	}
 	for reason, n := range recent.reasons {
@@ -57,17 +60,21 @@ func (b *Brain) Status(now mono.Time) *pb.PolicyStatus {
 
 func (b *Brain) poolStatus(now mono.Time, p *pool) []*pb.ResourceStatus {
 	describe := func(r *resource) *pb.ResourceStatus {
-		if r.cores == 0 {
-			r = &resource{}
-		}
-		return &pb.ResourceStatus{
+		s := &pb.ResourceStatus{
 			Pool: p.Name, Opportunistic: p.Opportunistic, Gates: uint32(r.gates), Cores: r.cores,
-			BaselineUse: ratio(r.baseline, r.total), ExtraUse: ratio(r.extra, r.total), SpareCores: r.cores * p.spare(r),
+			UseUnknown: !r.useKnown(), SpareCores: r.cores * p.spare(r),
 			Share: min(p.share, b.allowed()), Harmed: now < p.gateTest.doubtEnds, Closed: true,
 		}
+		if r.useKnown() {
+			s.BaselineUse, s.ExtraUse = ratio(r.baseline, r.total), ratio(r.extra, r.total)
+		}
+		return s
 	}
 	whole, latency := describe(&p.resource), pooled(p.gateTest.batches)
-	whole.ActiveP99Ms, whole.QuietP99Ms = millis(latency.active.Quantile(0.99)), millis(latency.quiet.Quantile(0.99))
+	// The p99 of a few calls is only their slowest, and would make any pool look harmed.
+	if latency.quiet.Count() >= minQuietCalls || whole.Harmed {
+		whole.ActiveP99Ms, whole.QuietP99Ms = millis(latency.active.Quantile(0.99)), millis(latency.quiet.Quantile(0.99))
+	}
 	terms := named(b.out.Terms.GetPools(), p.Name)
 	whole.Price, whole.Closed = terms.GetPrice(), terms == nil || terms.Closed || p.cores == 0
 	list := []*pb.ResourceStatus{whole}
@@ -127,6 +134,9 @@ type recentEndings struct {
 
 func (t *traffic) recent() *recentEndings {
 	r := &recentEndings{segments: map[string]float64{}, plans: map[ending]float64{}}
+	if t.idle() { // Counts that fade alike would keep their shares for long.
+		return r
+	}
 	// A fixed order gives the same sums, to the last bit, in every simulation.
 	for _, e := range slices.SortedFunc(maps.Keys(t.endings), func(a, b ending) int {
 		return cmp.Or(cmp.Compare(a.segment, b.segment), cmp.Compare(a.plan, b.plan), cmp.Compare(a.reason, b.reason))

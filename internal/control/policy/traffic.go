@@ -26,6 +26,7 @@ type traffic struct {
 	clients                 float64
 	arrivals                []arrival
 	counts                  []float64 // of clients, one for each recent step
+	sinceRequest            time.Duration
 
 	segments   map[string]*segmentTraffic // by spelling.Key
 	configured map[string]bool            // likewise
@@ -74,7 +75,18 @@ func newTraffic(seed uint64) traffic {
 // rate is the offered requests per second.
 func (t *traffic) rate() float64 { return ratio(t.requests, t.clientSeconds) * t.clients }
 
+// present reports whether any client has been heard from lately.
+func (t *traffic) present() bool {
+	return slices.ContainsFunc(t.arrivals, func(a arrival) bool { return a.clientSeconds > 0 })
+}
+
+// idle reports whether requests have stopped coming.
+func (t *traffic) idle() bool { return t.sinceRequest >= idleAfter }
+
 func (t *traffic) learn(now mono.Time, elapsed time.Duration, r *pb.ClientReport) {
+	if t.sinceRequest += elapsed; r.GetRequests() > 0 {
+		t.sinceRequest = 0
+	}
 	t.countClients(elapsed, r.GetClientSeconds()-r.GetBacklogSeconds())
 	t.learnEndings(elapsed, r)
 	t.troubles.learn(elapsed, r)

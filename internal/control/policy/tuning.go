@@ -84,6 +84,8 @@ const (
 	// prices, and do not overshoot when they return.
 	clientWindow = 3 * time.Second
 	clientMemory = 30 * time.Second
+	// idleAfter is how long after the last request status and explain say that there is no traffic.
+	idleAfter = 10 * time.Second
 	// forgetAfter drops an endpoint or a segment that has had no traffic.
 	forgetAfter = 10 * time.Minute
 

@@ -51,8 +51,10 @@ func endpoint(s promsink.Sink, e *pb.EndpointStatus) {
 func resource(s promsink.Sink, r *pb.ResourceStatus) {
 	s.Gauge("ebb_resource_gates", "Usable gates.", float64(r.GetGates()))
 	s.Gauge("ebb_resource_cores", "Cores, or slots, behind usable gates.", r.GetCores())
-	s.Gauge("ebb_resource_baseline_utilization_ratio", "The share of the cores that baseline alone uses. Autoscale on this.", r.GetBaselineUse())
-	s.Gauge("ebb_resource_extra_utilization_ratio", "The share of the cores that extra work uses.", r.GetExtraUse())
+	if !r.GetUseUnknown() { // An autoscaler would take 0 for idle hosts.
+		s.Gauge("ebb_resource_baseline_utilization_ratio", "The share of the cores that baseline alone uses. Autoscale on this.", r.GetBaselineUse())
+		s.Gauge("ebb_resource_extra_utilization_ratio", "The share of the cores that extra work uses.", r.GetExtraUse())
+	}
 	s.Gauge("ebb_resource_budget_ratio", "The share of spare capacity that extra work may use.", r.GetShare())
 	s.Gauge("ebb_resource_price", "Value per CPU-millisecond.", r.GetPrice())
 	if r.GetShard() != "" {

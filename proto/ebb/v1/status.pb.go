@@ -360,11 +360,13 @@ type ResourceStatus struct {
 	// Value per CPU-millisecond.
 	Price  float64 `protobuf:"fixed64,10,opt,name=price,proto3" json:"price,omitempty"`
 	Closed bool    `protobuf:"varint,11,opt,name=closed,proto3" json:"closed,omitempty"`
-	// Baseline's p99 at the pool's gates with and without extra work. Pools only.
+	// Baseline's p99 at the pool's gates with and without extra work. Pools only, and 0 until known.
 	ActiveP99Ms float64 `protobuf:"fixed64,12,opt,name=active_p99_ms,json=activeP99Ms,proto3" json:"active_p99_ms,omitempty"`
 	QuietP99Ms  float64 `protobuf:"fixed64,13,opt,name=quiet_p99_ms,json=quietP99Ms,proto3" json:"quiet_p99_ms,omitempty"`
 	// The share was cut for harm to baseline within the last tick.
-	Harmed        bool `protobuf:"varint,14,opt,name=harmed,proto3" json:"harmed,omitempty"`
+	Harmed bool `protobuf:"varint,14,opt,name=harmed,proto3" json:"harmed,omitempty"`
+	// No gate has reported lately, so baseline_use and extra_use mean nothing.
+	UseUnknown    bool `protobuf:"varint,15,opt,name=use_unknown,json=useUnknown,proto3" json:"use_unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -493,6 +495,13 @@ func (x *ResourceStatus) GetQuietP99Ms() float64 {
 func (x *ResourceStatus) GetHarmed() bool {
 	if x != nil {
 		return x.Harmed
+	}
+	return false
+}
+
+func (x *ResourceStatus) GetUseUnknown() bool {
+	if x != nil {
+		return x.UseUnknown
 	}
 	return false
 }
@@ -1622,7 +1631,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x0fbaseline_p99_ms\x18\x03 \x01(\x01R\rbaselineP99Ms\x12\x1b\n" +
 	"\tcutoff_ms\x18\x04 \x01(\x01R\bcutoffMs\x12)\n" +
 	"\x11added_wait_p50_ms\x18\x05 \x01(\x01R\x0eaddedWaitP50Ms\x12)\n" +
-	"\x11added_wait_p99_ms\x18\x06 \x01(\x01R\x0eaddedWaitP99Ms\"\x8f\x03\n" +
+	"\x11added_wait_p99_ms\x18\x06 \x01(\x01R\x0eaddedWaitP99Ms\"\xb0\x03\n" +
 	"\x0eResourceStatus\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12$\n" +
@@ -1640,7 +1649,9 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\ractive_p99_ms\x18\f \x01(\x01R\vactiveP99Ms\x12 \n" +
 	"\fquiet_p99_ms\x18\r \x01(\x01R\n" +
 	"quietP99Ms\x12\x16\n" +
-	"\x06harmed\x18\x0e \x01(\bR\x06harmed\"\x95\x01\n" +
+	"\x06harmed\x18\x0e \x01(\bR\x06harmed\x12\x1f\n" +
+	"\vuse_unknown\x18\x0f \x01(\bR\n" +
+	"useUnknown\"\x95\x01\n" +
 	"\tCapStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\vlimit_per_s\x18\x02 \x01(\x01R\tlimitPerS\x12\x1c\n" +

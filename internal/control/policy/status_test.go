@@ -1,0 +1,59 @@
+package policy
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/control/meter"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+func TestBaselineUseIsTrueOrUnknown(t *testing.T) {
+	w := newWorld(t, noLevers)
+	w.rate = 0
+	web := func() *pb.ResourceStatus {
+		all := w.brain.Status(w.now).Resources
+		return all[slices.IndexFunc(all, func(r *pb.ResourceStatus) bool { return r.Pool == "web" })]
+	}
+	if !web().UseUnknown {
+		t.Errorf("before any report: %v", web())
+	}
+	w.brain.Gates(w.now, nil) // They take no extra work, and still report.
+	w.run(2 * time.Second)
+	w.within("baseline's use", web().BaselineUse, 0.59, 0.61)
+	w.gates = nil
+	if w.run(5 * time.Second); !web().UseUnknown {
+		t.Errorf("with no reports: %v", web())
+	}
+}
+
+func TestAFewQuietCallsGiveNoP99(t *testing.T) {
+	for calls, known := range map[int]bool{4: false, 400: true} {
+		w := newWorld(t, noLevers)
+		var quiet, active meter.Sketch
+		for i := range 40 * calls {
+			if active.Add(w.usual()); i < calls {
+				quiet.Add(w.usual())
+			}
+		}
+		w.brain.pools[0].gateTest.batches = []harmSample{{quiet, active}}
+		if got := w.brain.Status(w.now).Resources[0]; (got.QuietP99Ms > 0) != known || (got.ActiveP99Ms > 0) != known {
+			t.Errorf("from %d quiet calls: %v", calls, got)
+		}
+	}
+}
+
+func TestLostTrafficIsExplained(t *testing.T) {
+	for name, lose := range map[string]func(*world){"clients leave": func(w *world) { w.cutOff = true }, "requests end": func(*world) {}} {
+		w := withModels(t, twoModels)
+		w.rate = 300
+		w.run(6 * time.Second)
+		w.within(name+": coverage before", w.explain("big").Coverage, 0.1, 1)
+		w.rate = 0
+		lose(w)
+		w.run(12 * time.Second)
+		w.blames("big", "traffic", "", 1)
+		w.within(name+": coverage after", w.explain("big").Coverage+w.brain.Status(w.now).Coverage, 0, 0)
+	}
+}
