@@ -12,4 +12,6 @@
 
 **Left:** two databases that are damaged in different places within one scan's time cannot mend each other.
 
+**Slow to report:** pebble searches a bad block for the flipped bit before it says so, which took 15 s of a core for a block of 400 KiB. The test uses a small one.
+
 **Cost:** by its rests, a tenth of a core during a scan and at most a hundredth over time.

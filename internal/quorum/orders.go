@@ -111,14 +111,15 @@ func rebuild(f *folder) error {
 			seats = append(seats, &pb.QuorumSeat{Addr: seat.Addr})
 		}
 	}
-	entry, err := rosterEntry(&pb.QuorumRosterChange{Seats: seats})
+	change := &pb.QuorumRosterChange{Seats: seats}
+	entry, err := rosterEntry(change)
 	if err != nil {
 		return err
 	}
 	hard := raftlog.HardState{Term: f.log.HardState().Term + 1, Commit: f.log.Last().Index + 1}
 	entry.Term, entry.Index = &hard.Term, &hard.Commit
 	if err := f.setIdentity(func(i *pb.QuorumIdentity) {
-		i.Cluster, i.AdmittedBy, i.Forks, i.Owed = randomID(), &pb.QuorumRoster{Version: hard.Commit, Seats: seats}, nil, nil
+		i.Cluster, i.AdmittedBy, i.Forks, i.Owed = randomID(), changed(f.roster(), change, hard.Commit), nil, nil
 	}); err != nil {
 		return err
 	}

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -15,6 +14,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
 	"github.com/lanternfeed/ebb/internal/quorum/store"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // shed flushes the database and cuts all of the log that it covers.
@@ -25,10 +25,10 @@ func (h *host) shed() {
 	})
 }
 
-// writeLarge adds a value of 400 KiB that does not compress.
+// writeLarge adds a value of 8 KiB that does not compress.
 func (c *cluster) writeLarge() {
 	c.eventually("a large value is acknowledged", func() bool {
-		noise := make([]byte, 400<<10)
+		noise := make([]byte, 8<<10)
 		must(rand.NewChaCha8([32]byte{}).Read(noise))
 		c.history.locked(func() { c.history.lastValue++; binary.BigEndian.PutUint64(noise, c.history.lastValue) })
 		_, err := c.leader().node().Propose(c.ctx(), noise)
@@ -39,9 +39,9 @@ func (c *cluster) writeLarge() {
 // stoppedWithTable returns a stopped follower whose one table holds writes that its log does not, and that table.
 func stoppedWithTable(t *testing.T, log *lines) (c *cluster, h *host, table string) {
 	c = startCluster(t, 3, log.collect)
-	c.write(25)
-	c.writeLarge()
-	c.write(1)
+	c.write(20)
+	c.writeLarge() // in a block that opening the database does not read
+	c.write(20)
 	c.heal()
 	h = c.except(c.leader())[0]
 	h.shed()
@@ -55,7 +55,7 @@ func TestDamageIsMendedThoughNothingReadsIt(t *testing.T) {
 	tests := map[string]func(*testing.T){}
 	for name, spoil := range map[string]func(h *host, table string){
 		"a bit that only a scan reads": func(h *host, table string) {
-			h.flip(table, 200<<10, 1)
+			h.flip(table, 4<<10, 1)
 			start(h)
 		},
 		"a table that is cut short": func(h *host, table string) {
@@ -127,48 +127,76 @@ func TestAnEmptyDiskInPlaceOfAFailedOneNeedsNoRestart(t *testing.T) {
 	}
 }
 
-// smallDisk reports as free what its files leave of size, unless that is zero.
-type smallDisk struct {
+// crampedDisk has little room beside the node's data, and so plenty once that is dropped.
+type crampedDisk struct {
 	vfs.FS
-	size *atomic.Uint64
+	log *lines
 }
 
-func (d smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	size := d.size.Load()
-	if size == 0 {
+func (d crampedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if d.log.has("dropping this one") {
 		return vfs.DiskUsage{}, vfs.ErrUnsupported
 	}
-	return vfs.DiskUsage{TotalBytes: size, AvailBytes: size - min(size, raftlog.FolderBytes(d.FS, "/node"))}, nil
+	return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 7 << 10}, nil
 }
 
-func TestANodeWithoutRoomForASecondCopyDropsItsOwnOnlyIfAMajorityHoldsIt(t *testing.T) {
+// queuedFor returns how many messages wait to be sent from h to another.
+func (h *host) queuedFor(to *host) int {
+	p := h.node().peers
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.links[to.addr].outbox)
+}
+
+func TestANodeWithoutRoomForASecondCopyDropsItsOwn(t *testing.T) {
 	t.Parallel()
-	var log lines
-	var size atomic.Uint64
-	c := startCluster(t, 3, log.collect, func(cfg *Config) { cfg.FS = smallDisk{cfg.FS, &size} })
-	c.writeLarge()
-	c.heal()
-	late := c.except(c.leader())[0]
-	late.shed()
-	late.cut.Store(true)
-	c.write(5)
-	for _, h := range c.except(late) {
-		c.eventually("the log is cut beyond the late node's", func() bool {
-			h.shed()
-			r, _, err := h.node().running()
-			return err == nil && r.folder.log.Base() > late.node().Status().Last
-		})
+	test := func(needCopy func(c *cluster, h *host, table string)) func(*testing.T) {
+		return func(t *testing.T) {
+			var log lines
+			c, h, table := stoppedWithTable(t, &log)
+			needCopy(c, h, table)
+			c.adjust = func(cfg *Config) {
+				log.collect(cfg)
+				cfg.FS = crampedDisk{cfg.FS, &log}
+			}
+			start(h)
+			c.eventually("it drops its own", func() bool { return log.has("dropping this one") })
+			c.verify()
+		}
 	}
-	size.Store(600 << 10)
-	third := c.except(c.leader(), late)[0]
-	kill(third)
-	late.cut.Store(false)
-	c.eventually("the node says why it is behind", func() bool { return late.state() == "learner" && late.says("MiB are free") })
-	if log.has("dropping this one") {
-		t.Error("a copy was dropped while only one other was known")
+	inTurn(t, map[string]func(*testing.T){
+		"damaged": test(func(_ *cluster, h *host, table string) { h.flip(table, -2, 1) }),
+		"behind": test(func(c *cluster, late *host, _ string) {
+			c.write(5)
+			written := c.leader().node().Status().Applied
+			for _, h := range c.except(late) {
+				c.eventually("the log is cut, and none of it is on its way", func() bool {
+					h.shed()
+					r, _, err := h.node().running()
+					return err == nil && r.folder.log.Base() >= written-1 && h.queuedFor(late) == 0
+				})
+			}
+		}),
+	})
+}
+
+func TestDataMayBeDroppedOnlyIfAMajorityOfOthersHoldsIt(t *testing.T) {
+	own := &pb.QuorumIdentity{Cluster: 1, Id: 1, AdmittedBy: &pb.QuorumRoster{Version: 1, Seats: []*pb.QuorumSeat{
+		{Addr: "a", Id: 1, Voter: true}, {Addr: "b", Id: 2, Voter: true}, {Addr: "c", Id: 3, Voter: true},
+	}}}
+	const follower, learner = pb.QuorumState_QUORUM_STATE_FOLLOWER, pb.QuorumState_QUORUM_STATE_LEARNER
+	leader := &pb.QuorumStatus{Cluster: 1, Id: 2, State: pb.QuorumState_QUORUM_STATE_LEADER, AppliedIndex: 20}
+	for name, third := range map[string]*pb.QuorumStatus{
+		"sound":   {Cluster: 1, Id: 3, State: follower, AppliedIndex: 10},
+		"behind":  {Cluster: 1, Id: 3, State: follower, AppliedIndex: 9},
+		"damaged": {Cluster: 1, Id: 3, State: learner, AppliedIndex: 20},
+		"foreign": {Cluster: 2, Id: 3, State: follower, AppliedIndex: 20},
+		"silent":  {},
+	} {
+		if got := (statuses{"b": leader, "c": third}).covers(own, 10); got != (name == "sound") {
+			t.Errorf("the third node is %s: %v", name, got)
+		}
 	}
-	start(third)
-	c.verify()
 }
 
 func TestAPowerLossDoesNotHideDamageToALoneNodesLastWrite(t *testing.T) {
