@@ -13,3 +13,5 @@
 **Not built:** having the leader wait for each voter between steps. It would not cover a node that was down.
 
 **Cost:** on a disk with little room, appends wait behind a prune's compactions. A node that stops between a step's flush and its compaction leaves those copies to pebble's own compactions.
+
+A later tester found `prune-beside-read-fills-disk`: beside a running backup, compaction wrote a second copy of all that was deleted. Scans that pin files remove that too.

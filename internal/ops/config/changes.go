@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/lanternfeed/ebb/internal/base/spelling"
 )
 
 // Changes words what differs in effect between two configurations, one setting to a line. A text
@@ -16,7 +18,7 @@ func Changes(before, after []byte) []string {
 	maps.Copy(both, is)
 	lines := []string{}
 	for _, key := range slices.Sorted(maps.Keys(both)) {
-		switch from, to := was[key], is[key]; {
+		switch key, from, to := both[key].path, was[key].value, is[key].value; {
 		case from == to:
 		case from == "":
 			lines = append(lines, fmt.Sprintf("+ %s: %s", key, to))
@@ -29,16 +31,18 @@ func Changes(before, after []byte) []string {
 	return lines
 }
 
-// settings gives each setting's value by its path. One that is not set is missing or empty.
-func settings(text []byte) map[string]string {
+type setting struct{ path, value string }
+
+// settings gives each setting by any spelling of its path. One that is not set is missing or empty.
+func settings(text []byte) map[string]setting {
 	c, err := Load(text)
 	if err != nil {
 		c, _ = Parse(nil)
 	}
-	all := map[string]string{}
+	all := map[string]setting{}
 	set := func(given bool, value string, at ...string) {
 		if given {
-			all[path(at).String()] = value
+			all[spelling.Key(path(at).String())] = setting{path(at).String(), value}
 		}
 	}
 	number := func(x float64) string { return strconv.FormatFloat(x, 'g', 12, 64) }

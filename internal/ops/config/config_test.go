@@ -67,6 +67,8 @@ func TestOrdinarySpellingsChangeNothing(t *testing.T) {
 		"150%":           {"150 %"},
 		"20M/s":          {"20 M/s", "20000K / S", "20M/sec", "2e7/second"},
 		"mode: off":      {"mode:\u00a0off", "mode:\tOFF"},
+		"heavy:":         {"Heavy:"},
+		"minors":         {"MINORS"},
 		"zero":           {"Zero"},
 		"{ranker: 13":    {"{Ranker: 13"},
 		"or: ranker":     {"or: RANKER"},

@@ -6,9 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 )
 
@@ -67,7 +66,7 @@ func (w *diskWatch) watchOwn(ctx context.Context) {
 	for look := 0; wait.Sleep(ctx, diskInterval); look++ {
 		state := w.node.cfg.measureDisk()
 		if look%folderEvery == 0 {
-			used = folderBytes(q.FS, q.Dir)
+			used = raftlog.FolderBytes(q.FS, q.Dir)
 		}
 		const keep = 1 - float64(diskInterval)/float64(growthMemory)
 		had := rows
@@ -88,30 +87,23 @@ func (w *diskWatch) watchOwn(ctx context.Context) {
 	}
 }
 
+// watchPeers also has a leader that is short of room hand over, if a majority can do without it.
 func (w *diskWatch) watchPeers(ctx context.Context) {
 	for wait.Sleep(ctx, peerInterval) {
 		voters, full := w.node.group.Voters(), 0
+		var roomy []string
 		if len(voters) > 1 && w.node.leadership().IsSelf {
 			for _, node := range w.peers.DescribeAll(ctx, voters, peerInterval).Nodes {
 				if node.Info.GetFull() {
 					full++
+				} else if node.Info != nil {
+					roomy = append(roomy, node.Addr)
 				}
 			}
 		}
 		w.peersFull.Store(full > 0 && len(voters)-full <= len(voters)/2)
-	}
-}
-
-// folderBytes passes over files that vanish while it counts.
-func folderBytes(fs vfs.FS, dir string) (total uint64) {
-	names, _ := fs.List(dir)
-	for _, name := range names {
-		path := fs.PathJoin(dir, name)
-		if info, err := fs.Stat(path); err == nil && info.IsDir() {
-			total += folderBytes(fs, path)
-		} else if err == nil {
-			total += uint64(info.Size())
+		if w.own.Load().full && len(roomy) > len(voters)/2 {
+			w.node.group.HandOver(roomy)
 		}
 	}
-	return total
 }

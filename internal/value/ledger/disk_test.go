@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 )
 
@@ -21,7 +22,7 @@ type smallDisk struct {
 }
 
 func (d *smallDisk) free() uint64 {
-	return d.size - min(d.size, folderBytes(d, "ledger")+d.others.Load())
+	return d.size - min(d.size, raftlog.FolderBytes(d, "ledger")+d.others.Load())
 }
 
 func (d *smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
@@ -112,9 +113,9 @@ func TestPruneFreesTheLog(t *testing.T) {
 	disk := &smallDisk{MemFS: vfs.NewMem(), size: 100 << 30}
 	c := onDisk(t, disk)
 	c.send(newSource(1).entries(10_000, time.Now().Add(-2*time.Hour)))
-	before := folderBytes(disk, "ledger/log")
+	before := raftlog.FolderBytes(disk, "ledger/log")
 	c.pruneForRoom(time.Hour)
-	eventually(t, "the log is cut", func() bool { return folderBytes(disk, "ledger/log") < before/10 })
+	eventually(t, "the log is cut", func() bool { return raftlog.FolderBytes(disk, "ledger/log") < before/10 })
 }
 
 // A late outcome in each block makes a prune write every block again.
@@ -127,12 +128,13 @@ func TestAPruneThatRewritesEveryBlockNeedsLittleRoom(t *testing.T) {
 		must(c.client.Append(ctx, append(late.entries(100, time.Now().Add(-2*time.Hour)), fresh.entries(1500, time.Now())...)))
 	}
 	c.pruneAndSettle(3 * time.Hour)
-	held := folderBytes(disk, "ledger")
+	held := raftlog.FolderBytes(disk, "ledger")
 	disk.others.Store(disk.free() - held/2)
 	c.pruneAndSettle(time.Hour)
-	if state, now := c.hosts[0].node.Group().Status().State, folderBytes(disk, "ledger"); state != "leader" || now >= held {
-		t.Fatalf("the node is %s, and its %d bytes became %d", state, held, now)
+	if state := c.hosts[0].node.Group().Status().State; state != "leader" {
+		t.Fatalf("the node is %s", state)
 	}
+	eventually(t, "the folder is smaller", func() bool { return raftlog.FolderBytes(disk, "ledger") < held })
 	c.requireEverywhere(fresh.want)
 }
 

@@ -130,7 +130,7 @@ func TestANearlyFullLedgerRefusesAndRecovers(t *testing.T) {
 	c, s, ctx := newCluster(t, 3), newSource(1), patient(t)
 	old := s.entries(500, time.Now().Add(-time.Hour))
 	c.send(old)
-	for _, fullOnes := range [][]int{{0}, {1, 2}} { // The leader, then both followers.
+	for _, fullOnes := range [][]int{{0, 1}, {1, 2}} { // The leader with a follower, then both followers.
 		leader := c.leader()
 		for _, i := range fullOnes {
 			c.hosts[(leader+i)%3].full.Store(true)
@@ -174,4 +174,14 @@ func TestFullNodesAreCountedByTheRosterAndNotByTheFlags(t *testing.T) {
 		_, err := c.client.Append(ctx, entry)
 		return errors.Is(err, ledgerclient.ErrFull)
 	})
+}
+
+func TestALeaderThatAloneIsShortOfRoomHandsOver(t *testing.T) {
+	t.Parallel()
+	c, s := newCluster(t, 3), newSource(1)
+	c.awaitVoters()
+	c.hosts[c.leader()].full.Store(true)
+	entries := s.entries(10, time.Now())
+	eventually(t, "records are taken", func() bool { return send(patient(t), c.client, entries) == nil })
+	c.requireEverywhere(s.want)
 }

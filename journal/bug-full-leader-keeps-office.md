@@ -1,0 +1,13 @@
+# A leader that alone was short of room refused all records
+
+**Found by:** A tester, which is a model, at 48a21cb.
+
+**How it showed:** A nearly full follower won an election, and refused every record beside two sound nodes.
+
+**Cause:** Nothing took the lead away from it.
+
+**Fix:** Each second, a leader that is short of room offers the lead to the voters that have room, if they are a majority.
+
+**Test:** `TestALeaderThatAloneIsShortOfRoomHandsOver` in internal/value/ledger.
+
+**Changed test:** `TestANearlyFullLedgerRefusesAndRecovers` expected a lasting refusal from a leader that alone was full. That round fills a follower too.
