@@ -13,4 +13,4 @@ A review, also by a model, found another way to free a slot too soon: past 1 MiB
 
 **Tests.** `TestNoIdleConnectionHoldsAWorker` and `TestAnAnswerOverTheLimitKeepsItsSlotToItsEnd` in `internal/host/proxy`.
 
-**Cost.** One connection on loopback for each call of extra work.
+**Cost.** One connection on loopback for each call of extra work. `go run -C bench ./slots hold` gave 162 and 164 enhanced replies a second, against 170 and 170.

@@ -25,3 +25,5 @@ Ending jobs whenever the process idles would end them on every server that waits
 **Tests.** `TestAPausedJobLetsGoOfALockThatBaselineWants` in `gate`; `TestStallsBehindPausedJobsStayBeyondP99` and `TestJobsOutliveBaselineThatIsNotStuck` in `internal/host/sched`.
 
 **Cost.** One `getrusage` when a pause begins, and one every 2 ms of it. The simulator's baseline always computes, so it does not show jobs that are ended because a neighbor took the core. On real processes, the tester's case without its mutex ended none of 3,807 jobs.
+`ebb lab run steady --hosts 10 --work timed --pairs 1 --no-more-pairs --duration 45`, on four cores of a VM that was losing time to its hypervisor, harvested 0.217 and 0.585 with the check, 0.456 with it switched off,
+and 0.509 at 48a21cb. In the worst run the replicas, which never pause for baseline, lost most of their work too. Those runs are too noisy to give the cost.
