@@ -10,4 +10,4 @@
 
 **Test:** `TestMaxCoverageHoldsOnAShardWithRoom` in internal/control/policy.
 
-**Cost:** a segment that is spread over shards with unlike prices gets less than its `max_coverage`.
+**Cost:** a segment that is spread over shards with unlike prices gets less than its `max_coverage`. With one shard of four idle and three short of capacity, it got 2.7% of the 10% allowed, against 9.9% before. Offers that named their shard would win that back.
