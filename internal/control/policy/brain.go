@@ -218,8 +218,9 @@ func (b *Brain) learn(now mono.Time, elapsed time.Duration) {
 	for _, c := range b.caps {
 		c.learn(elapsed, r)
 	}
-	for _, p := range b.plans {
-		p.learnCosts(elapsed, r, b.cfg)
+	for i, p := range b.plans {
+		b.learnCosts(i, elapsed, r)
+		p.spend(elapsed, r, b.cfg)
 		p.learnChances(elapsed, r.GetClients(), b.inOutage(now, p))
 	}
 }

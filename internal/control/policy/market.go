@@ -126,6 +126,22 @@ func (m *market) findBounds() {
 
 func (m *market) size(b *bid) float64 { return min(b.Size, m.mostSize) }
 
+// mostlyOver reports whether most of the requests that could get a plan are over a size. m may be nil.
+func (m *market) mostlyOver(plan int, size float64) bool {
+	if m == nil {
+		return false
+	}
+	var over, all float64
+	for i := range m.bids {
+		if b := &m.bids[i]; b.Plans&(1<<plan) != 0 {
+			if all += b.rate; b.Size > size {
+				over += b.rate
+			}
+		}
+	}
+	return over > all/2
+}
+
 // open fixes the share of each plan's winners that will attempt it. The terms'
 // holdouts and skips must be final.
 func (m *market) open() {

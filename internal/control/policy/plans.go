@@ -17,12 +17,14 @@ type plan struct {
 	users   choose.Ramp
 	costs   []stageCost // by stage
 	classes [choose.Classes]attempts
+	// tooTight says that most of the latest attempts had too little time for their cost.
+	tooTight bool
+	// onlyTiny says that the latest to finish were far smaller than most requests.
+	onlyTiny bool
 
 	*account
 	recent spending
 }
-
-type stageCost struct{ units, seconds float64 }
 
 type attempts struct{ finished, late, refused float64 }
 
@@ -34,7 +36,7 @@ func (s spending) wasted() float64 { return max(s.used-s.delivered, 0) }
 func newPlan(c config.Plan) *plan {
 	p := &plan{Plan: c, costs: make([]stageCost, len(c.Stages))}
 	for i, s := range c.Stages {
-		p.costs[i] = stageCost{1, s.Cost.Seconds()}
+		p.costs[i] = stageCost{units: 1, seconds: s.Cost.Seconds()}
 	}
 	return p
 }
@@ -57,29 +59,14 @@ func (p *plan) runsOn(pool string) bool {
 	return slices.ContainsFunc(p.Stages, func(s config.Stage) bool { return s.Pool == pool || s.Or == pool })
 }
 
-// costMs is a stage's CPU time per unit of size.
-func (p *plan) costMs(stage int) float64 {
-	const least = 1e-3
-	return max(1e3*p.costs[stage].seconds/p.costs[stage].units, least)
-}
-
-func (p *plan) learnCosts(elapsed time.Duration, r *pb.Report, cfg *config.Config) {
-	for i := range p.costs {
-		c := &p.costs[i]
-		keep := min(max(fade(elapsed, costMemory), costUnits/c.units), 1)
-		c.units, c.seconds = c.units*keep, c.seconds*keep
-	}
+// spend counts what the plan cost in a step.
+func (p *plan) spend(elapsed time.Duration, r *pb.Report, cfg *config.Config) {
 	var spent spending
 	for _, pool := range r.GetPools() {
 		on, _ := cfg.Pool(pool.Name)
 		for _, w := range pool.Gates.GetStages() {
-			i := slices.IndexFunc(p.Stages, func(s config.Stage) bool { return s.Name == w.Stage })
 			if w.Plan != p.Name {
 				continue
-			}
-			if i >= 0 && w.Units > 0 {
-				p.costs[i].units += w.Units
-				p.costs[i].seconds += w.Seconds
 			}
 			spent.used += w.Seconds + w.LostSeconds
 			p.money += (w.Seconds + w.LostSeconds) / 3600 * on.CostPerHour

@@ -97,6 +97,15 @@ const (
 	// that goes further back.
 	costMemory = time.Second
 	costUnits  = 20
+	// A stage that could run and has not for costTrusted sees its cost fade, with the memory costDoubt, to the
+	// declared one. It fades further while attempts are as tight as refusedTightness, where dispatchers begin to refuse.
+	costTrusted, costDoubt = 3 * time.Second, 1500 * time.Millisecond
+	// A cut for harm starves plans on purpose, and a lower cost would let more attempts past it.
+	costTrustedInCut = 30 * time.Second
+	refusedTightness = 0.7
+	mostCostDoubt    = 1 - 1e-9
+	// Work teaches no cost if most requests are wildSmall times as large as its mean.
+	wildSmall = 20
 
 	// A chance rests on at most chanceAttempts recent attempts, plus its prior with
 	// the weight of chancePrior attempts.

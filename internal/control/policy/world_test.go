@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -182,7 +183,7 @@ func (w *world) work(in *choose.Input, d choose.Decision) {
 	declared, _ := w.cfg.Plan(d.Plan.Name)
 	for i, s := range d.Plan.Stages {
 		on := Gate{Pool: s.Pool}
-		cost := time.Duration(float64(declared.Stages[i].Cost) * in.Units() * max(w.factor[s.Name], 1))
+		cost := time.Duration(float64(declared.Stages[i].Cost) * in.Units() * cmp.Or(w.factor[s.Name], 1))
 		if s.Sharded {
 			on.Shard = in.Shard
 			w.sums[s.Pool+"/"+in.Shard] += millis(cost)
