@@ -15,3 +15,5 @@
 **Not done:** never lowering the floor. It may be an entry that was never committed, and whose only disk is then lost within the limit.
 
 **Cost:** a restarted node is not ready until it has caught up, and one that lags syncs its identity once more at start.
+
+**Runs:** after that fix, `go test ./internal/quorum -run LooksWhole -hasty-seeds 600 -first-seed 7001` passed all 600, and `-run UnderLoad -seeds 200 -first-seed 9001` all 200. A seed does not fix the threads' timing, so five passes of 5102 show little.
