@@ -15,6 +15,7 @@ import (
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbgrpc"
 	"github.com/lanternfeed/ebb/ebbtest"
+	"github.com/lanternfeed/ebb/gate"
 )
 
 // These tests ignore errors, so only Ebb stands between a partial result and the user.
@@ -131,4 +132,22 @@ func (s *tiers) testForwardObeysTheSwitch(t *testing.T) {
 		_, err := invoke(ctx, middle.Forward(ebb.Hop{Pool: "store", Shard: "b", Cost: time.Millisecond}).Invoke, "/t/Sign", nil)
 		return err
 	}), "ended as off")
+}
+
+func TestYieldEndsALostPlanOnlyOnceBaselineCannotShareItsError(t *testing.T) {
+	early, late, returned := make(chan error), make(chan error), make(chan struct{})
+	plan := func(ctx context.Context) (string, error) {
+		callOnBaseline(ctx) // It loses the plan.
+		<-ctx.Done()
+		early <- gate.Yield(ctx)
+		<-returned
+		late <- gate.Yield(ctx)
+		return "", nil
+	}
+	_, err := ebb.Do(t.Context(), ebbtest.Enhanced(t, "better", slowStages{}), ebb.Request{},
+		func(context.Context) (string, error) { return "", <-early }, ebb.Plans[string]{"better": plan})
+	close(returned)
+	if after := <-late; err != nil || after == nil {
+		t.Errorf("baseline got %v, and the plan then got %v", err, after)
+	}
 }

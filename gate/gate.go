@@ -40,6 +40,7 @@ import (
 // Gate admits and schedules one server's extra work. It is safe for concurrent use.
 type Gate struct {
 	failures failure.Tally
+	strays   atomic.Int64 // as in extra.Mark
 	cfg      Config
 	host     sched.Config
 	procs    int
@@ -163,7 +164,7 @@ func (g *Gate) report() (r *pb.GateReport) {
 func (g *Gate) running() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return len(g.jobs) > 0
+	return len(g.jobs) > 0 || g.strays.Load() > 0
 }
 
 func (g *Gate) granted(grant lease.Grant) {

@@ -71,7 +71,7 @@ func (j *job) runLocked() {
 	if j.cancel != nil {
 		return
 	}
-	ctx := extra.With(context.Background(), extra.Mark{Plan: j.Plan, Priority: j.Priority, Units: j.Units, FinishBy: mono.Time(j.FinishBy), Work: &j.calls})
+	ctx := extra.With(context.Background(), extra.Mark{Plan: j.Plan, Priority: j.Priority, Units: j.Units, FinishBy: mono.Time(j.FinishBy), Work: &j.calls, Strays: &j.g.strays})
 	ctx, j.cancel = context.WithCancel(context.WithValue(ctx, jobKey{}, j))
 	go j.serve(ctx)
 }

@@ -28,8 +28,10 @@ func Yield(ctx context.Context) error {
 	j := jobOf(ctx)
 	if j == nil {
 		inBaseline.yield()
-		if err := ctx.Err(); err != nil && IsExtra(ctx) { // in a plan
-			return err
+		if err := ctx.Err(); err != nil {
+			if mark, inPlan := extra.From(ctx); inPlan && (mark.Shared == nil || !mark.Shared.Load()) {
+				return err
+			}
 		}
 		return nil
 	}

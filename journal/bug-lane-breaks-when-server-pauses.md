@@ -10,4 +10,4 @@
 
 **Test:** `TestALaneSetsNoLimitOnAServersPause` in lane. It reads the socket's option, since the pause itself takes over 10 s.
 
-**Cost:** After a silent cut, a lane's calls end by their own deadlines, and the connection returns as late as TCP's backoff has it.
+**It caused** [another bug](bug-lane-stays-dead-after-cut.md).

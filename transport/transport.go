@@ -5,6 +5,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -103,7 +104,7 @@ func (c Config) Dial(ctx context.Context, addr string, want ...Role) (net.Conn, 
 }
 
 // DialPatiently is Dial for baseline calls. Dial's connections break once what was written has
-// not been taken for 10 s, even by a peer that is only paused. This one waits for as long as TCP does,
+// not been taken for 10 s, even by a peer that is only paused. This one breaks only if the peer's host is silent too,
 // and outlives its peer's certificate.
 func (c Config) DialPatiently(ctx context.Context, addr string, want ...Role) (net.Conn, error) {
 	c.patient = true
@@ -193,7 +194,11 @@ func (c Config) dialTCP(ctx context.Context, addr string) (*net.TCPConn, error) 
 	if err != nil {
 		return nil, err
 	}
-	return conn.(*net.TCPConn), nil
+	tcp := conn.(*net.TCPConn)
+	if c.patient && !c.backend {
+		closeIfGone(tcp, cmp.Or(c.haste, silenceLimit))
+	}
+	return tcp, nil
 }
 
 func (c Config) listenTCP(addr string) (*net.TCPListener, error) {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/status"
@@ -25,6 +26,7 @@ type attempt struct {
 	cancel context.CancelFunc
 	// onVerdict, if set, is called once the dispatcher has ended the attempt.
 	onVerdict func(*attempt)
+	shared    *atomic.Bool // as in extra.Mark
 
 	// The rest is guarded by the route's lock.
 	place   *place.Attempt

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/stack"
@@ -17,6 +18,7 @@ type race[T any] struct {
 	client *Client
 	ctx    context.Context
 	start  mono.Time
+	shared atomic.Bool // as in extra.Mark
 
 	mu       sync.Mutex // guards the rest; taken before the route's
 	in       choose.Input
@@ -32,6 +34,7 @@ type race[T any] struct {
 
 func startRace[T any](ctx context.Context, c *Client, in *choose.Input, d *choose.Decision, start mono.Time, plans Plans[T]) *race[T] {
 	r := &race[T]{client: c, ctx: ctx, in: *in, plans: plans, start: start, decision: *d}
+	r.shared.Store(true)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.pursueLocked()
@@ -49,7 +52,7 @@ func (r *race[T]) pursueLocked() {
 		return
 	}
 	plan, value := r.plans.named(d.Plan.Name), new(T)
-	r.value = value
+	r.value, a.shared = value, &r.shared
 	whole := &scope{attempt: a, share: 1}
 	go whole.run(a.ctx, func(ctx context.Context) (err error) { //nolint:errcheck // The attempt has the error.
 		stack.Grow()
@@ -81,7 +84,7 @@ func (r *race[T]) follow(a *attempt, goOn bool) *attempt {
 // await holds a finished baseline for as long as the decision allows, and returns how
 // the request ended, and why if it Failed. The race is then over.
 func (r *race[T]) await(baselineErr error) (choose.Reason, error) {
-	if baselineErr != nil {
+	if r.shared.Store(false); baselineErr != nil {
 		r.end()
 		return choose.Failed, nil
 	}
@@ -126,6 +129,7 @@ func (r *race[T]) account(ending choose.Reason) (_ choose.Decision, _ choose.Rea
 
 // end abandons whatever is still going on.
 func (r *race[T]) end() {
+	r.shared.Store(false)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.over && r.attempt != nil {

@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
-	"sync"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/grpc/status"
 
@@ -23,13 +21,7 @@ type scope struct {
 	attempt *attempt
 	share   float64
 	last    atomic.Uint64 // the gate that answered last
-
-	mu sync.Mutex // guards the rest
-	// open counts the scope's own calls in progress. Once it has passed one, the scope has fanned out.
-	open   int
-	fanned bool
-	// timeout is a context with a deadline of the plan's own, under which calls fanned out.
-	timeout context.Context
+	fanout  extra.Fanout
 }
 
 func scopeOf(ctx context.Context) *scope {
@@ -41,7 +33,7 @@ func scopeOf(ctx context.Context) *scope {
 // run calls f in the scope.
 func (s *scope) run(ctx context.Context, f func(context.Context) error) error {
 	o := &s.attempt.place.Order
-	ctx = extra.With(ctx, extra.Mark{Plan: o.Plan.Name, Priority: o.Priority(), Units: o.Size * s.share, FinishBy: o.Cutoff, Work: s})
+	ctx = extra.With(ctx, extra.Mark{Plan: o.Plan.Name, Priority: o.Priority(), Units: o.Size * s.share, FinishBy: o.Cutoff, Work: s, Shared: s.attempt.shared})
 	return s.guard(func() error {
 		if err := f(ctx); err != nil {
 			return err
@@ -84,41 +76,20 @@ func (s *scope) Track(ctx context.Context, f func() error) error {
 			s.last.Store(0)
 			return status.FromContextError(err).Err()
 		}
-		s.ended(ctx)
+		cutoff, _ := s.attempt.ctx.Deadline()
+		s.fanout.Ended(ctx, cutoff)
 		s.attempt.track(-1)
 		return nil
 	})
 }
 
-// ended notes a call that ended well.
-func (s *scope) ended(ctx context.Context) {
-	own, limited := ctx.Deadline()
-	cutoff, _ := s.attempt.ctx.Deadline()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.open--; limited && own.Before(cutoff) && (s.fanned || time.Until(own) < closeCall) {
-		s.timeout = ctx
-	}
-}
-
-// closeCall is how near its own deadline an answer may go unseen, even with no other call beside it.
-const closeCall = time.Millisecond
-
-// moveOn notes that the scope begins so many calls, waits for baseline or returns. It fails if
-// the timeout of a fan-out passed first: the plan may have taken that for its cue, with answers unread.
+// moveOn is Fanout.MoveOn. No gate is to blame for its error.
 func (s *scope) moveOn(calls int) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.timeout != nil && errors.Is(s.timeout.Err(), context.DeadlineExceeded) {
+	err := s.fanout.MoveOn(calls)
+	if err != nil {
 		s.last.Store(0)
-		return status.FromContextError(context.DeadlineExceeded).Err()
 	}
-	if s.open == 0 {
-		s.timeout = nil
-	}
-	s.open += calls
-	s.fanned = s.fanned || s.open > 1
-	return nil
+	return status.FromContextError(err).Err()
 }
 
 // Waiting notes that the plan whose context this is, if any, waits for baseline.

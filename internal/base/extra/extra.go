@@ -4,6 +4,7 @@ package extra
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 )
@@ -18,6 +19,10 @@ type Mark struct {
 	FinishBy mono.Time
 	// Work hears of the calls that are made with the context. It may be nil.
 	Work Work
+	// Shared, in a plan, is true until the request's baseline has returned, which may be waiting for the same computation.
+	Shared *atomic.Bool
+	// Strays, in a gate's job, counts work that outlives the job's handler. A stop waits for it too.
+	Strays *atomic.Int64
 }
 
 type key struct{}

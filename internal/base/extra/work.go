@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 )
 
 // Work is a plan, a part of one, or a gate's job. Its result counts only if all of its calls have ended well.
@@ -31,16 +32,19 @@ var errUnfinished = errors.New("ebb: the handler returned while one of its calls
 
 // Calls is the Work of a gate's job. The zero value is ready.
 type Calls struct {
+	fanout Fanout
+
 	mu   sync.Mutex
 	open int
 	err  error // the first
 }
 
 // Track implements Work. A call that panics stays in progress.
-func (c *Calls) Track(_ context.Context, call func() error) error {
-	c.note(1, nil)
+func (c *Calls) Track(ctx context.Context, call func() error) error {
+	c.note(1, c.fanout.MoveOn(1))
 	err := call()
-	c.note(-1, err)
+	c.fanout.Ended(ctx, time.Time{})
+	c.note(-1, cmp.Or(err, ctx.Err()))
 	return err
 }
 
@@ -57,5 +61,5 @@ func (c *Calls) Err() error {
 	if c.err == nil && c.open > 0 {
 		return errUnfinished
 	}
-	return c.err
+	return cmp.Or(c.err, c.fanout.MoveOn(0))
 }

@@ -1,10 +1,14 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/extra"
 )
 
 // errHung is a call that has outlasted the timeout. It may still be running.
@@ -40,18 +44,22 @@ func (p *Proxy) occupy(ctx context.Context, call func(ctx context.Context) error
 	if p.cfg.Baseline == "" && p.cfg.Gate.KeepFree == 0 {
 		hangUp()
 	} else {
-		p.writeOff(done)
+		p.writeOff(ctx, done)
 	}
 	return fmt.Errorf("%w in %v", errHung, p.cfg.Timeout)
 }
 
 // writeOff keeps a hung call's slot taken until the backend is done with it. Hanging up would not
 // free its worker, and the next call would take one of baseline's. To the gate, the slot is not spare.
-func (p *Proxy) writeOff(done <-chan error) {
+func (p *Proxy) writeOff(ctx context.Context, done <-chan error) {
+	mark, _ := extra.From(ctx)
+	strays := cmp.Or(mark.Strays, new(atomic.Int64)) // A warm-up is no job.
+	strays.Add(1)
 	slot := p.gate.Baseline()
 	p.cfg.Gate.Logger.Warn("a hung call keeps its slot until the backend answers it or closes its connection", "hung", p.hung.Add(1))
 	go func() {
 		err := <-done
+		strays.Add(-1)
 		p.hung.Add(-1)
 		slot.Discard()
 		p.cfg.Gate.Logger.Info("a hung call has ended", "error", err)

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/base/extra"
 )
 
 // hanging is a backend whose warm-up calls end only when it answers them. It tells of their contexts.
@@ -61,4 +63,15 @@ func TestAHungCallIsHungUpOnWhereThereIsNoBaseline(t *testing.T) {
 	if err := p.warmUp(t.Context()); !errors.Is(err, errHung) || (<-h.calls).Err() == nil || p.room() != 4 {
 		t.Errorf("%v, with room for %d", err, p.room())
 	}
+}
+
+func TestAHungCallCountsAgainstAStopUntilItEnds(t *testing.T) {
+	p, h := hangingProxy(t, 2)
+	var strays atomic.Int64
+	job := extra.With(t.Context(), extra.Mark{Strays: &strays})
+	if err := p.guard(job, func(ctx context.Context) error { return h.warm(ctx, Warmup{}) }); !errors.Is(err, errHung) || strays.Load() != 1 {
+		t.Errorf("%v, with %d counted", err, strays.Load())
+	}
+	close(h.answer)
+	eventually(t, "the count to fall", func() bool { return strays.Load() == 0 })
 }
