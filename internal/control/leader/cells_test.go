@@ -76,3 +76,19 @@ func TestCellsFormAndOutliveLeadersAndRelays(t *testing.T) {
 		t.Errorf("the relay that was frozen has the cells %v, and the other %v", woken, members)
 	}
 }
+
+func TestGatesThatCanTakeNoWorkOpenNoCells(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, true)
+	f.directory = directory.New(f.clock(&f.board))
+	const replicas = 8
+	for i := range uint64(replicas) {
+		f.addPeer(&ebbv1.GateRecord{Id: 100 + i, Addr: fmt.Sprint("host:", i), Pool: "serving", Cores: 1})
+	}
+	f.addPeer(&ebbv1.GateRecord{Id: 98, Addr: "stray:1", Pool: "unlisted", Cores: 2048})
+	f.addPeer(&ebbv1.GateRecord{Id: 99, Addr: "stray:2", Pool: "ranker", Shard: "a", Cores: 2048})
+	f.run(5*time.Second, nil)
+	if members := f.relays[0].Members(cells.Name(1)); len(members) > 0 {
+		t.Errorf("a second cell has %v", members)
+	}
+}

@@ -28,6 +28,7 @@ const fleetConfig = `
 pools:
   serving: {kind: reserved}
   ranker: {kind: opportunistic}
+  feature: {kind: reserved, sharded: true}
 plans:
   deep: {uses: {serving: 5ms}, draws: {candidates: 10}, mode: live}
   heavy: {uses: {ranker: 10ms}, mode: live}

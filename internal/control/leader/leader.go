@@ -119,11 +119,17 @@ func (l *Leader) Set(now mono.Time, s Settings) {
 	}
 }
 
-// Gates forms the cells, and tells the policy of the usable gates if they have changed.
+// Gates forms the cells from the gates that fit the configuration, and tells the policy of the usable gates if they have changed.
 func (l *Leader) Gates(now mono.Time, d *directory.Directory) {
 	if d.Version() != l.gatesVersion || now.Sub(l.formed) >= cells.FormEvery {
 		l.formed = now
-		l.former.Form(now, d.Records())
+		l.former.Form(now, func(yield func(*ebbv1.GateRecord) bool) {
+			for r := range d.Records() {
+				if gateOf(r).Fits(l.settings.Config) && !yield(r) {
+					return
+				}
+			}
+		})
 	}
 	if d.Version() == l.gatesVersion {
 		return
@@ -131,11 +137,15 @@ func (l *Leader) Gates(now mono.Time, d *directory.Directory) {
 	var gates []policy.Gate
 	for r := range d.Records() {
 		if l.book.Expect(now, r.GetId()); r.GetUsable() {
-			gates = append(gates, policy.Gate{Pool: r.GetPool(), Shard: r.GetShard(), Cores: int(r.GetCores())})
+			gates = append(gates, gateOf(r))
 		}
 	}
 	l.gatesVersion, l.gates = d.Version(), len(gates)
 	l.brain.Gates(now, gates)
+}
+
+func gateOf(r *ebbv1.GateRecord) policy.Gate {
+	return policy.Gate{Pool: r.GetPool(), Shard: r.GetShard(), Cores: int(r.GetCores())}
 }
 
 // Estimates passes the ledger's estimates to the policy.

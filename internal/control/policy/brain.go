@@ -24,6 +24,14 @@ type Gate struct {
 	Cores       int
 }
 
+// Fits reports whether the gate can be given work under a configuration. Dispatchers look
+// for an unsharded pool's gates among those that give no shard.
+func (g Gate) Fits(cfg *config.Config) bool {
+	return slices.ContainsFunc(cfg.Pools, func(p config.Pool) bool { return g.serves(&p) })
+}
+
+func (g Gate) serves(p *config.Pool) bool { return g.Pool == p.Name && (p.Sharded || g.Shard == "") }
+
 // Budget is what a pool's gates may do.
 type Budget struct {
 	// Share is of spare CPU, the operator's limit included. Zero means stop.

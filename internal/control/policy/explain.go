@@ -242,7 +242,7 @@ func (b *Brain) causeFor(m *market, bid *bid, p, tier int) (cause, float64) {
 
 // strayGate is a sentence to add to a cause, or nothing.
 func (b *Brain) strayGate() string {
-	if notes := b.strayPools(); len(notes) > 0 {
+	if notes := b.strayGates(); len(notes) > 0 {
 		return " " + notes[0]
 	}
 	return ""

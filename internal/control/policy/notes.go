@@ -13,7 +13,7 @@ const maxNotes = 5
 
 // notes points out what would otherwise go wrong without a word.
 func (b *Brain) notes() (all []string) {
-	for _, kind := range [][]string{b.values.biases(b.plans), b.strayPools(), b.strayShards(), b.unusedNames()} {
+	for _, kind := range [][]string{b.values.biases(b.plans), b.strayGates(), b.strayShards(), b.unusedNames()} {
 		all = append(all, kind[:min(len(kind), maxNotes)]...)
 		if more := len(kind) - maxNotes; more > 0 {
 			all = append(all, fmt.Sprintf("There are %d more like that.", more))
@@ -25,11 +25,16 @@ func (b *Brain) notes() (all []string) {
 	return all
 }
 
-// strayPools points out gates whose pool is not configured, since one of the two names may be misspelt.
-func (b *Brain) strayPools() (notes []string) {
+// strayGates points out gates whose pool or shard is at odds with the configuration. Either may be the one that is wrong.
+func (b *Brain) strayGates() (notes []string) {
 	for _, g := range b.gates {
-		if !slices.ContainsFunc(b.pools, func(p *pool) bool { return p.Name == g.Pool }) {
+		switch i := slices.IndexFunc(b.pools, func(p *pool) bool { return p.Name == g.Pool }); {
+		case i < 0:
 			notes = append(notes, fmt.Sprintf("A gate gives its pool as %q, which the configuration does not have.", g.Pool))
+		case !g.serves(&b.pools[i].Pool):
+			notes = append(notes, fmt.Sprintf("A gate of %s gives a shard, and gets no extra work, because that pool is not sharded.", g.Pool))
+		case b.pools[i].Sharded && g.Shard == "":
+			notes = append(notes, fmt.Sprintf("A gate of the sharded pool %s gives no shard, so only requests with no shard can use it.", g.Pool))
 		}
 	}
 	slices.Sort(notes)

@@ -94,7 +94,7 @@ func (p *pool) count(now mono.Time, gates []Gate) (changed bool) {
 	before, shards := p.cores, make(map[string]*resource, len(p.shards))
 	p.gates, p.cores = 0, 0
 	for _, g := range gates {
-		if g.Pool != p.Name || g.Cores <= 0 {
+		if !g.serves(&p.Pool) || g.Cores <= 0 {
 			continue
 		}
 		p.gates++

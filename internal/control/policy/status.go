@@ -79,6 +79,9 @@ func (b *Brain) poolStatus(now mono.Time, p *pool) []*pb.ResourceStatus {
 	whole.Price, whole.Closed = terms.GetPrice(), terms == nil || terms.Closed || p.cores == 0
 	list := []*pb.ResourceStatus{whole}
 	for _, name := range p.shardNames {
+		if name == "" { // That names the whole pool, which has these gates too.
+			continue
+		}
 		shard := describe(p.shards[name])
 		shard.Shard = name
 		if i, ok := slices.BinarySearchFunc(terms.GetShards(), name, func(s *pb.ShardTerms, name string) int { return cmp.Compare(s.Name, name) }); ok {
