@@ -4,17 +4,22 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/mono"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // ceilings keeps a client's coverage of each segment and plan under the terms'
 // ceilings. Prices normally do that. Ceilings bind when a client's requests are
 // unlike those that the prices were made from: after a release that inflates
-// hints, say. Requests only count, and each renewal turns the counts into the
+// hints, say. They bind only for as long as prices need to catch up: a client that
+// stays over its ceiling is by then in the sample, and is just unlike the others.
+// Requests only count, and each renewal turns the counts into the
 // share of choices to keep.
 type ceilings struct {
-	terms *pb.Terms
+	terms   *pb.Terms
+	renewed mono.Time
 	// A row for each segment: a cell for each plan, then one for all requests.
 	cells []ceilingCell
 }
@@ -23,6 +28,8 @@ type ceilingCell struct {
 	count           atomic.Uint32 // since the last renewal
 	wanted, allowed float32       // recently
 	keep            float32
+	// over is for how long the ceiling has been passed.
+	over time.Duration
 }
 
 func (c *ceilings) row(segment int) []ceilingCell {
@@ -50,9 +57,9 @@ func (c *ceilings) admit(segment, plan int) float64 {
 }
 
 // renew returns the successor of c, which may be nil, under new terms.
-func (c *ceilings) renew(terms *Compiled) *ceilings {
+func (c *ceilings) renew(now mono.Time, terms *Compiled) *ceilings {
 	t := terms.terms
-	next := &ceilings{terms: t, cells: make([]ceilingCell, len(t.Segments)*(len(t.Plans)+1))}
+	next := &ceilings{terms: t, renewed: now, cells: make([]ceilingCell, len(t.Segments)*(len(t.Plans)+1))}
 	if c != nil && c.sameShape(t) {
 		next.carry(c)
 	}
@@ -60,7 +67,8 @@ func (c *ceilings) renew(terms *Compiled) *ceilings {
 		cell := &next.cells[i]
 		// A client sees few requests, so only a clear excess counts.
 		if cell.keep = 1; cell.wanted > cell.allowed+3*float32(math.Sqrt(float64(cell.allowed+1))) {
-			cell.keep = cell.allowed / cell.wanted
+			lifted := min(max(float32(cell.over-ceilingHolds)/float32(ceilingLifts), 0), 1)
+			cell.keep = lifted + (1-lifted)*cell.allowed/cell.wanted
 		}
 	}
 	return next
@@ -79,6 +87,10 @@ func (c *ceilings) carry(old *ceilings) {
 		for p := range min(len(segment.Plans), len(from)-1) {
 			to[p].wanted = from[p].wanted*ceilingMemory + float32(from[p].count.Load())
 			to[p].allowed = from[p].allowed*ceilingMemory + float32(segment.Plans[p].Ceiling*float64(offered))
+			if to[p].wanted > to[p].allowed {
+				// Time without renewals is time in which the leader heard nothing either.
+				to[p].over = from[p].over + min(c.renewed.Sub(old.renewed), staleAfter)
+			}
 		}
 	}
 }

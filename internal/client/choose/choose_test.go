@@ -328,6 +328,20 @@ func TestCeilingBindsWhenHintsOutrunThePrices(t *testing.T) {
 	}
 }
 
+func TestAClientThatStaysUnlikeTheFleetIsNotHeldDownForGood(t *testing.T) {
+	terms := testTerms()
+	terms.Segments[1].Plans[0].Ceiling = 0.3
+	c, now := leased(terms), begin
+	for range 14 {
+		shares(c, now, request(50, 0, 0))
+		now = now.Add(time.Second)
+		c.Renew(now, Compile(terms), 10*begin)
+	}
+	if got := shares(c, now, request(50, 0, 0)); got["ramping"] > 0 {
+		t.Errorf("got %v", got)
+	}
+}
+
 func TestACeilingIsAShareOfAllRequestsAndNotOfThoseInTheRollOut(t *testing.T) {
 	terms := testTerms()
 	terms.Plans, terms.Plans[0].Users, terms.Segments[1].Plans[0].Ceiling = terms.Plans[:1], 0.05, 0.125

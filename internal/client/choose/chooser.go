@@ -76,7 +76,7 @@ func (c *Chooser) Renew(now mono.Time, terms *Compiled, expires mono.Time) {
 		v.lease.Jump(share)
 		v.lease.Set(start, 1, leaseRamp)
 	}
-	v.ceilings, v.tail = old.ceilings.renew(terms), old.tail.renew()
+	v.ceilings, v.tail = old.ceilings.renew(now, terms), old.tail.renew()
 	c.publish(now, old, &v)
 }
 

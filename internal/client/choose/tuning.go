@@ -47,6 +47,8 @@ const (
 	countsPerRenewal = 256
 	// ceilingMemory is the share of those counts that survives a renewal.
 	ceilingMemory = 0.9
+	// A ceiling binds for ceilingHolds, by when the leader's sample is wholly new, and is then lifted over ceilingLifts.
+	ceilingHolds, ceilingLifts = 8 * time.Second, 4 * time.Second
 
 	// A group's cutoff is trimmed while its baselines pass it less often than 1 in
 	// 100, by tailSigmas. tailMemory is the share of a client's counts that survives

@@ -51,6 +51,8 @@ type tier struct {
 type segmentDemand struct {
 	samples int
 	rate    float64
+	// eligible is the requests per second that could get each plan.
+	eligible [choose.MaxPlans]float64
 	// attempted is the share of a plan's winners that attempt it.
 	attempted [choose.MaxPlans]float64
 	wins      [choose.MaxPlans]float64 // requests per second, at the latest prices
@@ -95,6 +97,7 @@ func newMarket(terms *pb.Terms, t *traffic, old *market) *market {
 		for set := b.Plans; set != 0; set &= set - 1 {
 			p := bits.TrailingZeros16(set)
 			m.offered[b.Segment][p] += b.rate * m.size(b)
+			m.segments[b.Segment].eligible[p] += b.rate
 			m.meanGain += min(max(b.Options[p].Gain, 0), m.mostValue)
 			m.meanSize += m.size(b)
 			options++

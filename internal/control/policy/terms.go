@@ -227,7 +227,9 @@ func (m *market) writeCoverage() {
 	for i, segment := range m.terms.Segments {
 		if demand := &m.segments[i]; demand.samples >= minSegmentSample {
 			for p, worth := range segment.Plans {
-				worth.Ceiling = min(worth.Ceiling, ceilingRatio*ratio(demand.wins[p], demand.rate)+ceilingSlack)
+				// Requests that cannot have the plan may all be another service's.
+				planned := m.terms.Plans[p].Users * ratio(demand.wins[p], demand.eligible[p])
+				worth.Ceiling = min(worth.Ceiling, ceilingRatio*planned+ceilingSlack)
 			}
 		}
 	}

@@ -155,3 +155,13 @@ func TestABiasedEstimateSteersNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestAnotherServicesRequestsDoNotLowerAPlansCeiling(t *testing.T) {
+	w := withModels(t, twoModels)
+	w.rate = 200
+	w.run(4 * time.Second)
+	other := slices.Repeat([]*pb.Offer{{Weight: 10, Size: 1, Endpoint: "home", Segment: "rich"}}, 400)
+	w.brain.Report(w.now, &pb.Report{Clients: &pb.ClientReport{Offers: other}})
+	w.run(time.Second)
+	w.within("the ceiling", named(w.out.Terms.Segments, "rich").Plans[0].Ceiling, 1, 1)
+}
