@@ -1,6 +1,7 @@
 package meter
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 
@@ -65,6 +66,7 @@ func (t *clientTally) merge(r *pb.ClientReport) {
 	t.backlog += min(amount(r.BacklogSeconds), amount(r.ClientSeconds))
 	t.requests += r.Requests
 	for _, e := range r.Endpoints {
+		t.makeRoomFor(e)
 		into := entry(&t.endpoints, e.Name, MaxEndpoints)
 		into.baseline.MergeProto(e.Baseline)
 		into.addedWait.MergeProto(e.AddedWait)
@@ -99,6 +101,20 @@ func (t *clientTally) merge(r *pb.ClientReport) {
 		if soundOffer(o) {
 			t.offers.add(o)
 		}
+	}
+}
+
+// makeRoomFor drops the endpoint with the fewest requests from a full table, if e has more.
+// So one client's stray names cannot crowd out another's real ones.
+func (t *clientTally) makeRoomFor(e *pb.EndpointReport) {
+	if len(t.endpoints.keys) < MaxEndpoints || t.endpoints.find(e.Name) != nil {
+		return
+	}
+	var newcomer Sketch
+	newcomer.MergeProto(e.Baseline)
+	least := slices.MinFunc(t.endpoints.values, func(a, b *endpointTally) int { return cmp.Compare(a.baseline.Count(), b.baseline.Count()) })
+	if least.baseline.Count() < newcomer.Count() {
+		t.endpoints.remove(least)
 	}
 }
 

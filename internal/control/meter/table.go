@@ -1,6 +1,9 @@
 package meter
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // Limits on one report, merged or not. Entries past a limit are dropped, which
 // leaves the endpoint, shard or plan concerned with less extra work or none.
@@ -58,6 +61,13 @@ func (t *table[K, V]) at(key K, limit int) *V {
 		}
 	}
 	return v
+}
+
+// remove drops the entry with a value that the table holds.
+func (t *table[K, V]) remove(v *V) {
+	i := slices.Index(t.values, v)
+	delete(t.index, t.keys[i])
+	t.keys, t.values = slices.Delete(t.keys, i, i+1), slices.Delete(t.values, i, i+1)
 }
 
 // list converts every entry, in order.

@@ -17,7 +17,7 @@ func (b *Brain) learnTails(now mono.Time, r *pb.ClientReport) {
 	measured := false
 	for _, e := range r.GetEndpoints() {
 		if b.endpoints[e.Name] == nil {
-			if len(b.endpoints) >= meter.MaxEndpoints || e.Name == meter.BadName {
+			if e.Name == meter.BadName || len(b.endpoints) >= meter.MaxEndpoints && !b.evictFor(now, e.Name) {
 				continue
 			}
 			b.endpoints[e.Name] = &tail{}
@@ -25,6 +25,35 @@ func (b *Brain) learnTails(now mono.Time, r *pb.ClientReport) {
 		measured = b.endpoints[e.Name].learn(now, e) || measured
 	}
 	b.stale = b.stale || measured && b.held.farAbove(b.cutoffs())
+}
+
+// evictFor frees the place of an endpoint that is not listed, and reports whether it did. An unlisted
+// newcomer may only replace one that has no cutoff, or no traffic. The least measured goes first.
+func (b *Brain) evictFor(now mono.Time, newcomer string) bool {
+	listed := func(name string) bool { return b.cfg.Endpoint(name).Name != "" }
+	privileged := listed(newcomer)
+	claims := map[string]float64{}
+	for name, t := range b.endpoints {
+		if (privileged || t.low.p99 == 0 || now.Sub(t.seen) > endpointIdle) && !listed(name) {
+			claims[name] = t.claim(now)
+		}
+	}
+	if len(claims) == 0 {
+		return false
+	}
+	delete(b.endpoints, slices.MinFunc(slices.Collect(maps.Keys(claims)), func(x, y string) int {
+		return cmp.Or(cmp.Compare(claims[x], claims[y]), cmp.Compare(x, y))
+	}))
+	return true
+}
+
+// claim is the requests that an endpoint is known by, faded by the time since its last.
+func (t *tail) claim(now mono.Time) float64 {
+	n := t.open.baseline.Count()
+	for i := range t.batches {
+		n += t.batches[i].baseline.Count()
+	}
+	return n * fade(now.Sub(t.seen), endpointIdle)
 }
 
 // cutoffs returns the terms of each endpoint that has a cutoff.

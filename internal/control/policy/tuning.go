@@ -88,6 +88,8 @@ const (
 	idleAfter = 10 * time.Second
 	// forgetAfter drops an endpoint or a segment that has had no traffic.
 	forgetAfter = 10 * time.Minute
+	// endpointIdle is when an endpoint with no traffic may lose its place to another.
+	endpointIdle = time.Minute
 
 	// The spare share of a core, until its gate has reported.
 	priorSpareReserved      = 0.3

@@ -1,0 +1,53 @@
+package policy
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/control/meter"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// strays is a report of as many endpoints as there are places, each with some requests.
+func (w *world) strays(requests int) *pb.ClientReport {
+	r := &pb.ClientReport{}
+	for range meter.MaxEndpoints {
+		var s meter.Sketch
+		for range requests {
+			s.Add(w.usual())
+		}
+		r.Endpoints = append(r.Endpoints, &pb.EndpointReport{Name: fmt.Sprint("/user/", w.random.Uint32()), Baseline: s.Proto()})
+	}
+	return r
+}
+
+func TestStrayEndpointsLeaveRoomForRealOnes(t *testing.T) {
+	for name, c := range map[string]struct {
+		config   string
+		requests int
+	}{
+		"a listed one, beside busy ones":       {noLevers + "endpoints: {home: {max_added_wait: 15ms}}", 300},
+		"an unlisted one, beside passing ones": {noLevers, 1},
+	} {
+		w := newWorld(t, c.config)
+		for range 4 {
+			w.brain.Report(w.now, &pb.Report{Clients: w.strays(c.requests)})
+			w.run(time.Second)
+		}
+		if named(w.out.Terms.Endpoints, "home") == nil || len(w.brain.endpoints) > meter.MaxEndpoints {
+			t.Errorf("%s has no cutoff among %d endpoints", name, len(w.brain.endpoints))
+		}
+	}
+}
+
+func TestARelayKeepsTheBusiestEndpoints(t *testing.T) {
+	w, relay := newWorld(t, noLevers), meter.NewMerger(1)
+	busy := w.strays(5).Endpoints[:1]
+	relay.AddClient(w.strays(1))
+	relay.AddClient(&pb.ClientReport{Endpoints: busy})
+	relay.AddClient(w.strays(1))
+	if kept := relay.Drain().Clients.Endpoints; len(kept) != meter.MaxEndpoints || named(kept, busy[0].Name) == nil {
+		t.Errorf("the busy endpoint is not among the %d that were kept", len(kept))
+	}
+}
