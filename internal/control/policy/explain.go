@@ -38,6 +38,7 @@ const (
 	noHostText   = "No host in the clients' cells was taking %s: they had left, were silent, or were resting after failures."
 	unlikelyText = "On endpoint %s these are unlikely to finish by the cutoff."
 	fullText     = "Pool %s is full of more valuable work."
+	heldOutText  = "These are held out, to measure the plan's value."
 	outbidText   = "These are better off with %s."
 	rampingText  = "Some clients want %s far more often than the prices foresaw, and hold back until those catch up."
 )
@@ -64,6 +65,7 @@ func (b *Brain) Explain(_ mono.Time, name string) (*pb.Explanation, error) {
 		shares[c] = 1
 	} else {
 		b.sampleCauses(p, shares)
+		unchosenCauses(name, recent, shares)
 		b.endingCauses(b.plans[p], recent, shares)
 	}
 	e := &pb.Explanation{Plan: name, Coverage: recent.share(name, choose.Enhanced)}
@@ -76,6 +78,44 @@ func (b *Brain) Explain(_ mono.Time, name string) (*pb.Explanation, error) {
 		return cmp.Or(cmp.Compare(b.Share, a.Share), cmp.Compare(a.Detail, b.Detail))
 	})
 	return e, nil
+}
+
+// closedShare is the share of requests for which the leader knows of no live gate.
+func closedShare(shares map[cause]float64) (closed float64) {
+	for c, share := range shares {
+		if strings.Contains(c.text, noLiveGate) {
+			closed += share
+		}
+	}
+	return closed
+}
+
+// unchosenCauses adds the requests for which clients chose no plan, on grounds that the leader's prices
+// do not show. They are taken to be like the rest, so they count as far as prices give requests the plan.
+func unchosenCauses(plan string, recent *recentEndings, shares map[cause]float64) {
+	closed := closedShare(shares)
+	unchosen := map[cause]float64{
+		{"gates", plan, noHostText}: ratio(max(recent.share("", choose.NoCapacity)-closed, 0), 1-closed),
+		{"lease", "", "These clients hold no lease, or one that is about to end."}:    recent.share("", choose.NoLease),
+		{"caller", "", "These clients have extra work switched off."}:                 recent.share("", choose.Off),
+		{"ramping", "", "These clients are phasing extra work in under a new lease."}: recent.share("", choose.Ramping),
+		{"quiet", "", "These began in a quiet period, which tests for harm."}:         recent.share("", choose.Quiet),
+	}
+	var all float64
+	for _, share := range unchosen {
+		all += share
+	}
+	given := 1.0
+	for c, share := range shares {
+		if c.text == heldOutText {
+			shares[c] *= max(1-all, 0)
+		} else {
+			given -= share
+		}
+	}
+	for c, share := range unchosen {
+		shares[c] = share * max(given, 0)
+	}
 }
 
 // endingCauses adds what befell the requests that prices did give the plan.
@@ -98,12 +138,7 @@ func (b *Brain) endingCauses(p *plan, recent *recentEndings, shares map[cause]fl
 			noHost -= t.Share
 		}
 	}
-	for c, share := range shares {
-		if strings.Contains(c.text, noLiveGate) {
-			noHost -= share
-		}
-	}
-	shares[cause{"gates", name, noHostText}] = max(noHost, 0)
+	shares[cause{"gates", name, noHostText}] += max(noHost-closedShare(shares), 0)
 
 	// As many of the requests that were kept out would have failed as of those that were let in.
 	var followed float64
@@ -190,7 +225,7 @@ func (b *Brain) sampleCauses(p int, shares map[cause]float64) {
 		case pb.PlanMode_PLAN_MODE_DARK:
 			shares[cause{"mode", plan.Name, "These compute %s and discard it, because its mode is dark."}] += share
 		default:
-			shares[cause{"holdout", "", "These are held out, to measure the plan's value."}] += share * segment.Plans[p].Holdout
+			shares[cause{"holdout", "", heldOutText}] += share * segment.Plans[p].Holdout
 		}
 	}
 }

@@ -57,3 +57,20 @@ func TestLostTrafficIsExplained(t *testing.T) {
 		w.within(name+": coverage after", w.explain("big").Coverage+w.brain.Status(w.now).Coverage, 0, 0)
 	}
 }
+
+func TestRequestsOfACellWithNoGateAreExplained(t *testing.T) {
+	w := withModels(t, twoModels)
+	w.rate = 300
+	w.run(4 * time.Second)
+	for _, c := range w.clients[:len(w.clients)*3/4] {
+		c.Capacity(w.now, "spot", 0)
+	}
+	w.run(10 * time.Second)
+	w.blames("big", "gates", "big", 0.65)
+	e := w.explain("big")
+	total := e.Coverage
+	for _, c := range e.Constraints {
+		total += c.Share
+	}
+	w.within("coverage and its causes", total, 0.97, 1.03)
+}
