@@ -14,4 +14,6 @@
 **Tried first:** ending every hold at the limit on streams. At 300 calls a second against a limit of 100, with a plan of 400 ms, no call failed either way.
 That enhanced 1,815 of 15,000, and ending only the newest 10,110 (one run each).
 
+**Not shown:** the script for the GOAWAY was not run again with its httpx, 0.28.1. httpx 0.23.3 still failed 33 and 35 of 40, since it drops an answer that it reads together with a GOAWAY.
+
 **Cost:** a caller that runs at the backend's limit on streams gets fewer plans' answers.
