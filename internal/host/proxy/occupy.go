@@ -41,7 +41,8 @@ func (p *Proxy) occupy(ctx context.Context, call func(ctx context.Context) error
 		return err
 	case <-time.After(p.cfg.Timeout):
 	}
-	if p.cfg.Baseline == "" && p.cfg.Gate.KeepFree == 0 {
+	// Baseline is routed here only once a warm-up has ended, and hung calls that kept their slots would leave that none.
+	if p.cfg.Baseline == "" && p.cfg.Gate.KeepFree == 0 || p.baseline != nil && !p.watcher.wasReady() {
 		hangUp()
 	} else {
 		p.writeOff(ctx, done)

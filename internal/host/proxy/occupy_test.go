@@ -25,11 +25,15 @@ func (h hanging) warm(ctx context.Context, _ Warmup) error {
 	return nil
 }
 
-func hangingProxy(t *testing.T, keepFree int) (*Proxy, hanging) {
-	p, err := New(Config{
+func hangingProxy(t *testing.T, keepFree int, adjust ...func(*Config)) (*Proxy, hanging) {
+	cfg := Config{
 		Gate:    gate.Config{Pool: "model", Slots: 4, KeepFree: keepFree, Logger: slog.New(slog.DiscardHandler)},
 		Backend: "http://127.0.0.1:1", Warmup: Warmup{Count: 1}, Timeout: time.Millisecond,
-	})
+	}
+	for _, f := range adjust {
+		f(&cfg)
+	}
+	p, err := New(cfg)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -74,4 +78,12 @@ func TestAHungCallCountsAgainstAStopUntilItEnds(t *testing.T) {
 	}
 	close(h.answer)
 	eventually(t, "the count to fall", func() bool { return strays.Load() == 0 })
+}
+
+func TestAFirstWarmUpThatHangsCanBeTriedAgain(t *testing.T) {
+	p, h := hangingProxy(t, 3, func(cfg *Config) { cfg.Baseline = "127.0.0.1:0" })
+	defer close(h.answer)
+	if err := p.warmUp(t.Context()); !errors.Is(err, errHung) || p.room() != 1 {
+		t.Errorf("%v, with room for %d", err, p.room())
+	}
 }

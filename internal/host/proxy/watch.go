@@ -169,6 +169,12 @@ func (w *watcher) serving() bool {
 	return w.alive && w.announced && !w.reclaimed
 }
 
+func (w *watcher) wasReady() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.announced
+}
+
 func (w *watcher) isCrowded() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
