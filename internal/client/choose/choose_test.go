@@ -287,6 +287,23 @@ func TestStatedProbabilitiesAreTrue(t *testing.T) {
 	}
 }
 
+func TestAllControlArmsTogetherKeepToTheHoldout(t *testing.T) {
+	for _, plans := range []int{1, 2, 8, MaxPlans} {
+		terms := testTerms()
+		one := terms.Plans[0]
+		terms.Plans, terms.Segments = nil, []*pb.SegmentTerms{{}}
+		for i := range plans {
+			p := proto.CloneOf(one)
+			p.Name = fmt.Sprint("plan", i)
+			terms.Plans = append(terms.Plans, p)
+			terms.Segments[0].Plans = append(terms.Segments[0].Plans, &pb.ValueTerms{Unhinted: 5, Ceiling: 1, Holdout: MostHeldOut, Explore: 0.05})
+		}
+		if got := shares(leased(terms), begin, Input{Endpoint: "home"}); math.Abs(got["holdout"]-MostHeldOut) > 0.012 {
+			t.Errorf("with %d plans, %v are held out", plans, got["holdout"])
+		}
+	}
+}
+
 func TestSharesOfUsersAreSticky(t *testing.T) {
 	small, large := testTerms(), testTerms()
 	small.Plans[0].Users, small.UserHoldout = 0.1, 0.2

@@ -266,6 +266,7 @@ func (r *round) toss(d *Decision, plan int, reason Reason) {
 // live plan but the winner is explored with its own small probability. Where
 // there is no winner, the requests left alone are a free control arm; where there
 // is one, the control arm has to be taken from it too, so half as many are treated.
+// All those control arms together get at most half of MostHeldOut, and the winner's the rest.
 func (r *round) candidate(winner int, reason Reason) (plan int, chance float64) {
 	worth := r.bid.segment.Plans
 	var others uint16
@@ -274,6 +275,10 @@ func (r *round) candidate(winner int, reason Reason) (plan int, chance float64) 
 	}
 	if winner >= 0 {
 		others &^= 1 << winner
+	}
+	var diverted float64
+	for set := others; set != 0; set &= set - 1 {
+		diverted += worth[bits.TrailingZeros16(set)].Explore
 	}
 	if n := bits.OnesCount16(others); n > 0 {
 		for range uint64(uint32(r.dice.next())) * uint64(n) >> 32 {
@@ -284,6 +289,9 @@ func (r *round) candidate(winner int, reason Reason) (plan int, chance float64) 
 		if winner < 0 && explore > 0 {
 			return plan, min(explore, 0.5)
 		}
+		if diverted > MostHeldOut {
+			explore, diverted = explore*MostHeldOut/diverted, MostHeldOut
+		}
 		if r.dice.roll(explore) {
 			return plan, 0.5
 		}
@@ -291,7 +299,8 @@ func (r *round) candidate(winner int, reason Reason) (plan int, chance float64) 
 	if winner < 0 {
 		return -1, 0
 	}
-	return winner, 1 - worth[winner].Holdout
+	held := worth[winner].Holdout
+	return winner, 1 - min(held, (max(held, MostHeldOut)-diverted/2)/(1-diverted))
 }
 
 func (r *round) stake(plan int, first *token.Assignment) Stake {

@@ -8,6 +8,9 @@ const (
 	// about a millisecond late, and the reply still has to leave.
 	deadlineMargin = 2 * time.Millisecond
 
+	// MostHeldOut is the most that measuring keeps back, of the requests that would get a plan.
+	MostHeldOut = 0.15
+
 	// dither is how far each value is scaled up or down at random. Without it,
 	// callers with no hints would all cross a price together, and no price could
 	// admit just some of them.

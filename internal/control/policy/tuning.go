@@ -1,6 +1,10 @@
 package policy
 
-import "time"
+import (
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/client/choose"
+)
 
 // Every constant of the leader's policy, with its reason. The client's are in
 // package choose. A "memory" is the time in which old evidence fades to 1/e.
@@ -254,7 +258,7 @@ const (
 const (
 	// The holdout grows from sure to unsure with the doubt about a plan's value.
 	holdoutSure   = 0.02
-	holdoutUnsure = 0.15
+	holdoutUnsure = choose.MostHeldOut
 	// So does exploration, of each plan, as a share of requests. Explored work is
 	// worth little, so all of it may take at most exploreBudget of any resource.
 	exploreSure   = 0.01
