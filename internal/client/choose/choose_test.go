@@ -304,6 +304,22 @@ func TestAllControlArmsTogetherKeepToTheHoldout(t *testing.T) {
 	}
 }
 
+func TestARequestHeldOutFromABookedPlanGoesOnToTheDarkOne(t *testing.T) {
+	terms := testTerms()
+	terms.Plans[0].Mode, terms.Segments[1].Plans[1].Holdout = pb.PlanMode_PLAN_MODE_DARK, 1
+	in := request(5, 9, 0)
+	for _, answered := range []bool{false, true} {
+		d := leased(terms).Decide(begin, &in, 1)
+		if d.Plan != nil || d.Book == nil {
+			t.Fatalf("a held-out request must first ask: %+v", d)
+		}
+		d.Unbook(answered)
+		if ran := d.Dark && d.Plan.Name == "spot" && d.Value == 5; ran != answered || d.Book != nil || d.Assignment.Plan != "web" || d.Assignment.Treated {
+			t.Errorf("answered %v: %+v", answered, d)
+		}
+	}
+}
+
 func TestSharesOfUsersAreSticky(t *testing.T) {
 	small, large := testTerms(), testTerms()
 	small.Plans[0].Users, small.UserHoldout = 0.1, 0.2

@@ -231,8 +231,13 @@ func (r *round) assign(d *Decision) {
 			reason, dark = Holdout, r.terms.Dark(&r.bid, &r.charges, r.bid.segment.Bar)
 		}
 	}
-	if r.toss(d, plan, reason); dark >= 0 && d.Plan == nil && d.Book == nil {
-		r.attempt(d, dark, r.bid.Options[dark].Value)
+	if r.toss(d, plan, reason); dark < 0 || d.Plan != nil {
+		return
+	}
+	if o := &r.bid.Options[dark]; d.Book != nil {
+		d.afterBook = darkPlan{&r.terms.plans[dark].Plan, o.Value, o.Class}
+	} else {
+		r.attempt(d, dark, o.Value)
 		d.Dark = true
 	}
 }

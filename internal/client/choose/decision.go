@@ -88,11 +88,29 @@ type Decision struct {
 	SafeCutoff  time.Duration
 	QuietPeriod QuietPeriod
 
+	// afterBook waits for a held-out request's booking to be answered.
+	afterBook darkPlan
+
 	tail *ownTail
 	// inTail is settled before baseline runs: the first to finish would all be quick ones.
 	inTail     bool
 	median     time.Duration
 	paceMargin float64
+}
+
+type darkPlan struct {
+	plan  *Plan
+	value float64
+	class int
+}
+
+// Unbook ends a held-out request's booking. If that was answered, it goes on to its dark plan, if it has one.
+func (d *Decision) Unbook(answered bool) {
+	d.Book = nil
+	if next := d.afterBook; answered && next.plan != nil {
+		d.Plan, d.Dark, d.Reason, d.About = next.plan, true, Chosen, next.plan.Name
+		d.Value, d.Class, d.Stake = next.value, next.class, Stake{}
+	}
 }
 
 // Stake is what a request gives up for a plan, in units of value.

@@ -182,7 +182,7 @@ func (a *Attempt) Follow(now mono.Time, c *choose.Chooser, in *choose.Input, rnd
 	case a.Verdict == pb.Verdict_VERDICT_SWITCH && d.Book != nil:
 		*d = c.Switch(now, in, rnd, d)
 	case a.AskOnly:
-		d.Book = nil
+		d.Unbook(a.Verdict != pb.Verdict_VERDICT_UNSPECIFIED)
 	case a.Verdict == pb.Verdict_VERDICT_NO_HOST:
 		d.Plan, d.Book, d.Reason = nil, nil, choose.NoCapacity
 	default:
