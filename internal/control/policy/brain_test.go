@@ -32,6 +32,12 @@ func (w *world) use(sums map[string]float64) float64 {
 	return (sums["web"] + sums["spot"]) / (w.booked("web", 16) + w.booked("spot", 5))
 }
 
+// onSpot is the load that spot would get from a dispatcher. The world runs a stage with two
+// pools on the cheaper, however full that is, where a dispatcher rescues on replicas what web has no room for.
+func (w *world) onSpot(sums map[string]float64) float64 {
+	return sums["spot"] + max(sums["web"]-w.booked("web", 16), 0)
+}
+
 func TestColdStartFillsEveryPoolAndStaysFlat(t *testing.T) {
 	t.Parallel()
 	w := settled(t, twoLevers)
@@ -109,6 +115,7 @@ func TestMassReclaim(t *testing.T) {
 		back := w.run(second)
 		if w.within("use on the way back", w.use(back), 0, 1.15); i == 1 {
 			w.within("spot in its second second", back["spot"]/before["spot"], 0.8, 1.15)
+			w.within("spot over what it is booked for", w.onSpot(back)/w.booked("spot", 5), 0.85, 1.15)
 		}
 	}
 	w.within("use after 4 s", w.use(w.run(2*second)), 0.87, 1.15)
