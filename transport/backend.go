@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -18,7 +19,7 @@ const lookupTimeout = 2 * time.Second
 func (c Config) DialBackend(ctx context.Context, _, addr string) (net.Conn, error) {
 	plain := c.toBackend()
 	plain.patient = true
-	conn, err := plain.dialTCP(ctx, addr)
+	conn, err := plain.dialTCP(ctx, withHost(addr))
 	if err != nil {
 		return nil, err
 	}
@@ -27,7 +28,15 @@ func (c Config) DialBackend(ctx context.Context, _, addr string) (net.Conn, erro
 
 // BackendGRPCClient is GRPCClient for a model server.
 func (c Config) BackendGRPCClient(addr string) (*grpc.ClientConn, error) {
-	return c.toBackend().GRPCClient(addr)
+	return c.toBackend().GRPCClient(withHost(addr))
+}
+
+// withHost takes a port alone to be on this machine.
+func withHost(addr string) string {
+	if strings.HasPrefix(addr, ":") {
+		return "127.0.0.1" + addr
+	}
+	return addr
 }
 
 func (c Config) toBackend() Config { return Config{Insecure: !c.onlyLoopback(), backend: true} }

@@ -205,8 +205,27 @@ func TestAConnectionEndsWhenItsPeersCAIsTakenOut(t *testing.T) {
 		t.Fatal(err)
 	}
 	conn := greetHTTP2(t, old, serveGRPC(t, own.Hasty(20*time.Millisecond)))
+	raw, lapsed := must(own.ListenRaw("")), make(chan struct{})
+	defer raw.Close()
+	cert := must(tls.LoadX509KeyPair(filepath.Join(old.CertDir, transport.CertFile), filepath.Join(old.CertDir, transport.KeyFile)))
+	caller := tls.Client(must(net.Dial("tcp", raw.Addr().String())), &tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{cert}})
+	defer caller.Close()
+	go func() { _ = caller.Handshake() }()
+	baseline := must(raw.Accept())
+	defer baseline.Close()
+	if err := transport.Check(baseline); err != nil {
+		t.Fatal(err)
+	}
+	defer own.Hasty(20*time.Millisecond).OnLapse(baseline, func() { close(lapsed) })()
+
 	if err := os.WriteFile(path, ownCA, 0o600); err != nil || !ends(conn) {
 		t.Errorf("the connection stayed (%v)", err)
+	}
+	select {
+	case <-lapsed:
+		must(io.WriteString(baseline, "still open"))
+	case <-time.After(patience):
+		t.Error("a baseline port was not told")
 	}
 }
 
@@ -222,7 +241,7 @@ func TestABackendIsOnThisMachineUnlessAllowedElsewhere(t *testing.T) {
 		}
 	}
 	_, port, _ := net.SplitHostPort(greeter(t, plain, transport.Gate))
-	for _, host := range []string{"127.0.0.1", "0.0.0.0"} {
+	for _, host := range []string{"127.0.0.1", "0.0.0.0", ""} {
 		conn, err := plain.DialBackend(t.Context(), "tcp", host+":"+port)
 		if err = errors.Join(err, plain.CheckBackend(host)); err != nil {
 			t.Fatalf("%s: %v", host, err)

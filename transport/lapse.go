@@ -19,6 +19,7 @@ type lapsing struct {
 	net.Conn
 	folder *certFolder
 	every  time.Duration
+	lapse  func() // in place of a close, if set
 
 	mu    sync.Mutex
 	timer *time.Timer
@@ -56,6 +57,10 @@ func (l *lapsing) watch(chain []*x509.Certificate, checked *identity, until time
 			l.watch(chain, id, until)
 			return
 		}
+		if l.lapse != nil {
+			l.lapse()
+			return
+		}
 		slog.Warn("closing a connection whose certificate has lapsed", "peer", l.RemoteAddr(), "name", nameOn(chain[0]), "error", err)
 		_ = l.Close()
 	})
@@ -72,6 +77,18 @@ func (l *lapsing) stop() {
 func (l *lapsing) Close() error {
 	l.stop()
 	return l.Conn.Close()
+}
+
+// OnLapse calls lapse once the certificate of a connection from ListenRaw, which has passed Check, would be refused.
+// It does nothing without TLS. stop must be called when the connection ends.
+func (c Config) OnLapse(conn net.Conn, lapse func()) (stop func()) {
+	secure, ok := conn.(*tls.Conn)
+	if !ok || c.CertDir == "" {
+		return func() {}
+	}
+	l := &lapsing{Conn: conn, folder: folderAt(c.CertDir), every: cmp.Or(c.haste, recheckEvery), lapse: lapse}
+	l.watch(secure.ConnectionState().PeerCertificates, nil, time.Time{})
+	return l.stop
 }
 
 // CarriesBaseline lets a connection from Listen outlive its peer's certificate, since a close would fail the calls on it.

@@ -31,7 +31,7 @@ var (
 	errNotUnary     = errors.New("the request is a stream, or baseline answered before its end")
 	errPipelined    = errors.New("the request was sent before the previous answer")
 	errHiddenStatus = errors.New("the request is gRPC-Web or a Connect stream, whose errors look like successes")
-	errExpired      = errors.New("the certificate that this connection was opened with has expired")
+	errExpired      = errors.New("the certificate that this connection was opened with has expired, or its CA has been taken out")
 	errCrossSite    = errors.New("a browser sent the request for another site's page")
 )
 

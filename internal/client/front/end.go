@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"runtime"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -50,15 +49,6 @@ func (e *end) passLast(err error) {
 		conduit.AwaitDelivery(e.Conn)
 	}
 	e.pass(err)
-}
-
-func (e *end) mayHaveClosed() bool { return runtime.GOOS != "linux" || conduit.HasLeft(e.Conn) }
-
-// abandon closes a connection that has nothing on its way. The peer reads a clean end. The reset behind
-// that spares this machine's port a minute of TIME_WAIT, or a few hundred closes a second would use them all.
-func (e *end) abandon() {
-	conduit.PassEnd(e.Conn, true)
-	conduit.PassEnd(e.Conn, false)
 }
 
 func isClean(err error) bool { return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) }

@@ -34,7 +34,7 @@ const (
 type Config struct {
 	// Backend is baseline's HOST:PORT.
 	Backend string
-	// Transport says whether the backend may be off loopback.
+	// Transport says whether the backend may be off loopback, and whose certificates still count.
 	Transport transport.Config
 	Routes    Routes
 	Client    *ebb.Client
@@ -115,7 +115,7 @@ type pair struct {
 	caller, backend *end
 	// trusted says whether the caller's Ebb headers count.
 	trusted bool
-	// certified ends when the caller's certificate, if it has one, expires.
+	// certified ends when the caller's certificate, if it has one, expires or loses its CA.
 	certified context.Context
 	// leave is closed when the caller should reconnect: then, or at a drain that began after it came.
 	leave <-chan struct{}
@@ -141,6 +141,7 @@ func (f *Front) serve(caller net.Conn) {
 		var cancel context.CancelFunc
 		p.certified, cancel = context.WithDeadline(p.certified, secure.ConnectionState().PeerCertificates[0].NotAfter)
 		defer cancel()
+		defer f.Transport.OnLapse(caller, cancel)()
 	}
 	leaving, sendAway := context.WithCancel(p.certified)
 	defer sendAway()

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbtest"
+	"github.com/lanternfeed/ebb/internal/host/conduit"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -136,7 +138,9 @@ func TestAHeldAnswerDoesNotOfferAConnectionThatTheBackendMayHaveClosed(t *testin
 	for name, closes := range map[string]bool{"closed": true, "long idle": false} {
 		for want, planErr := range map[string]error{"heavy:": nil, "light": io.EOF} {
 			t.Run(name, func(t *testing.T) {
-				t.Parallel()
+				if t.Parallel(); closes && runtime.GOOS != "linux" {
+					t.Skip("only Linux tells of a close that is unread")
+				}
 				started, done := make(chan struct{}), make(chan struct{})
 				const other = "GET / HTTP/1.1\r\n\r\n"
 				w := connect(t, holding(t, time.Hour, func(ctx context.Context, method string, in, out proto.Message) error {
@@ -159,7 +163,7 @@ func TestAHeldAnswerDoesNotOfferAConnectionThatTheBackendMayHaveClosed(t *testin
 				if closes {
 					w.server.Close()
 					for key := range w.front.pairs.Range {
-						for !key.(*pair).backend.mayHaveClosed() {
+						for !conduit.HasLeft(key.(*pair).backend.Conn) {
 							time.Sleep(time.Millisecond)
 						}
 					}

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"os"
 	"time"
+
+	"github.com/lanternfeed/ebb/internal/host/conduit"
 )
 
 // During a hold the backend takes its connection for idle. It may close it sooner than the caller has
@@ -62,7 +64,7 @@ func (h *http1) passAnswer() bool {
 	}
 	h.answers.flush()
 	if h.holdLimit = h.laterHold; h.spent && err == nil {
-		h.backend.abandon()
+		_ = conduit.Release(h.backend.Conn)
 		h.answers.err = io.EOF
 		return false
 	}
@@ -119,7 +121,7 @@ func (h *http1) hear(now progress) {
 	kept := keep()
 	last := h.unjudged.Add(-1) == 0 && a.whole.Load()
 	h.spent = !kept || last && v.planned && time.Since(a.since) > h.holdLimit
-	closing := !a.response.Close && (h.spent || last && (isClosed(h.leave) || v.planned && h.backend.mayHaveClosed()))
+	closing := !a.response.Close && (h.spent || last && (isClosed(h.leave) || v.planned && conduit.HasLeft(h.backend.Conn)))
 	if closing {
 		v.labels = append(v.labels, label{"Connection", "close"})
 	}
@@ -138,7 +140,7 @@ func (h *http1) leaveBackendIn(while time.Duration) (keep func() bool) {
 	timer := time.AfterFunc(while, func() {
 		needed := h.unjudged.Load() > 1
 		if !needed {
-			h.backend.abandon()
+			_ = conduit.Release(h.backend.Conn)
 		}
 		kept <- needed
 	})

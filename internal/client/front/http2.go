@@ -22,8 +22,8 @@ const (
 	creditBatch = 1 << 20
 	// pingEcho is how long after a delayed frame the caller's pings are answered here.
 	pingEcho = time.Second
-	// busyFor is how long a caller counts as busy after it has opened a stream beside another.
-	busyFor = 100 * time.Millisecond
+	// leaveWithin is how long a caller has to hear a first GOAWAY, before one that is final.
+	leaveWithin = 250 * time.Millisecond
 )
 
 // http2Pair joins two HTTP/2 connections frame by frame, with the same stream numbers on both.
@@ -51,15 +51,14 @@ type http2Pair struct {
 	backendUnacked [][]http2.Setting
 	streamLimit    int64     // the backend's
 	fieldBytes     int       // the most that the caller takes of a block of headers
-	overlapped     time.Time // when the caller last opened a stream beside another
 	delayed        time.Time // when the caller was last sent a frame that had waited
 
 	// ready are the races that start once baseline has been sent.
 	ready []func()
 
 	callerGreeted, backendGreeted, callerGone, backendGone bool
-	// leaving is set while the caller is yet to be sent away, and dismissed once it has had a final GOAWAY from the front.
-	leaving, dismissed bool
+	// dismissed is set once the caller has had a final GOAWAY from the front.
+	dismissed, carriesGRPC bool
 }
 
 func (p *pair) serveHTTP2(fromCaller io.Reader) {
@@ -83,7 +82,13 @@ func (p *pair) serveHTTP2(fromCaller io.Reader) {
 	running.Go(func() {
 		select {
 		case <-p.leave:
-			h.act(func() { h.leaving = true; h.sendAway() })
+			h.act(h.sendAway)
+		case <-p.silent:
+			return
+		}
+		select {
+		case <-time.After(leaveWithin):
+			h.act(h.dismiss)
 		case <-p.silent:
 		}
 	})
@@ -228,10 +233,7 @@ func (h *http2Pair) open(b *headerBlock) {
 	s := &stream{id: b.StreamID, window: h.streamWindow}
 	h.streams[s.id] = s
 	h.inHand.add(1)
-	if len(h.streams) > 1 {
-		h.overlapped = time.Now()
-		h.sendAway()
-	}
+	h.carriesGRPC = h.carriesGRPC || isGRPC(field(b.fields, "content-type"))
 	h.makeRoom()
 	target, err := url.ParseRequestURI(field(b.fields, ":path"))
 	if err != nil {
@@ -284,7 +286,6 @@ func (h *http2Pair) fromBackend(frame any, raw []byte) {
 		if h.dismissed {
 			return // A later one may not name a higher stream.
 		}
-		h.leaving = false
 		h.releaseHeld() // Some callers read nothing after a GOAWAY.
 		h.served = min(h.served, f.LastStreamID)
 		for _, s := range h.streams {
@@ -301,7 +302,6 @@ func (h *http2Pair) fromBackend(frame any, raw []byte) {
 			}
 		} else if len(h.unacked) > 0 {
 			h.acknowledge()
-			h.sendAway() // The caller may have been due to leave since before the backend's greeting.
 			return
 		}
 	}
@@ -329,23 +329,21 @@ func (h *http2Pair) acknowledge() {
 	h.feedStarved()
 }
 
-// sendAway asks the caller to open no more streams here, if it should leave and the moment is right.
-//
-// Some callers fail every call that is open at a GOAWAY, and the next one too unless it names the last
-// stream. So a caller that is idle, or asks one thing at a time, gets a final one when it has none open.
-// A busy one may never have none, and may have streams on their way, so its GOAWAY leaves room for them.
+// sendAway asks the caller to open no more streams here. Those on their way are still served.
 func (h *http2Pair) sendAway() {
-	if !h.leaving || !h.backendGreeted || h.served < math.MaxInt32 {
-		return
+	if h.backendGreeted && h.served == math.MaxInt32 {
+		_ = h.toCaller.WriteGoAway(h.served, http2.ErrCodeNo, nil)
 	}
-	switch {
-	case len(h.streams) == 0 && time.Since(h.overlapped) > busyFor:
+}
+
+// dismiss names the last stream to an idle caller that has stayed after sendAway. Some read nothing
+// while idle, and repeat their next call elsewhere only if they then find its stream over the last.
+// gRPC leaves by itself, and could not repeat a large call.
+func (h *http2Pair) dismiss() {
+	if h.backendGreeted && h.served == math.MaxInt32 && len(h.streams) == 0 && !h.carriesGRPC {
 		h.served, h.dismissed = h.newest, true
-	case time.Since(h.overlapped) > busyFor:
-		return
+		_ = h.toCaller.WriteGoAway(h.served, http2.ErrCodeNo, nil)
 	}
-	h.leaving = false
-	_ = h.toCaller.WriteGoAway(h.served, http2.ErrCodeNo, nil)
 }
 
 // finish delivers the answers that were whole when the backend's connection ended. From here on the
@@ -353,7 +351,7 @@ func (h *http2Pair) sendAway() {
 func (h *http2Pair) finish() {
 	h.act(func() {
 		warned := h.served <= h.newest
-		h.served, h.backendGone, h.leaving = min(h.served, h.newest), true, false
+		h.served, h.backendGone = min(h.served, h.newest), true
 		for len(h.unacked) > 0 {
 			h.acknowledge()
 		}

@@ -266,34 +266,22 @@ func TestASlowCallerGetsAllOfAnAnswerBeforeAResetOrTheEndOfADrain(t *testing.T) 
 	}
 }
 
-func TestADrainSendsACallerAwayWithoutLosingItsCalls(t *testing.T) {
-	drain := func() (caller, server side) {
-		w, caller, server := connectHTTP2(t, nil)
-		caller.ask(server, 1, "/other")
-		w.front.drain()
-		time.Sleep(10 * time.Millisecond) // Either order is fair, but only this one can fail.
-		return caller, server
-	}
-
-	caller, server := drain()
+func TestADrainWarnsACallerBeforeItNamesTheLastStream(t *testing.T) {
+	t.Parallel()
+	w, caller, server := connectHTTP2(t, nil)
+	caller.ask(server, 1, "/other")
 	server.headers(1, true, ":status", "200")
-	if seen := caller.until("GOAWAY 0"); !slices.Contains(seen, "HEADERS 1 end") || *caller.lastStream != 1 {
-		t.Errorf("a caller with one call got %q, with the last stream %d", seen, *caller.lastStream)
+	caller.until("HEADERS 1 end")
+	w.front.drain()
+	if caller.until("GOAWAY 0"); *caller.lastStream != math.MaxInt32 {
+		t.Errorf("the first GOAWAY refuses the calls on their way after stream %d", *caller.lastStream)
+	}
+	if caller.until("GOAWAY 0"); *caller.lastStream != 1 {
+		t.Errorf("the last stream is %d", *caller.lastStream)
 	}
 	caller.headers(3, true, ":method", http.MethodGet, ":path", "/")
 	if seen := caller.settle(server); slices.Contains(seen, "HEADERS 3 end") {
 		t.Error("the backend got a call that the caller will repeat")
-	}
-
-	caller, server = drain()
-	var seen []string
-	for id := uint32(3); !slices.Contains(seen, "GOAWAY 0"); id += 2 {
-		caller.ask(server, id, "/other")
-		seen = server.settle(caller)
-	}
-	server.headers(1, true, ":status", "200")
-	if seen := caller.until("HEADERS 1 end"); slices.Contains(seen, "GOAWAY 0") || *caller.lastStream != math.MaxInt32 {
-		t.Errorf("a busy caller's last stream is %d", *caller.lastStream)
 	}
 }
 

@@ -239,6 +239,5 @@ func (h *http2Pair) forget(s *stream) {
 	delete(h.streams, s.id)
 	delete(h.starved, s)
 	h.inHand.add(-1)
-	h.sendAway()
 	h.changed.Broadcast()
 }
