@@ -15,3 +15,5 @@
 **Cost:** on a disk with little room, appends wait behind a prune's compactions. A node that stops between a step's flush and its compaction leaves those copies to pebble's own compactions.
 
 A later tester found `prune-beside-read-fills-disk`: beside a running backup, compaction wrote a second copy of all that was deleted. Scans that pin files remove that too.
+
+**A wrong guess:** the test failed now and then with one block too many on disk, which I first put down to files being deleted late. The sweeper could compact a block before its step had been committed, and then forget it. It catches up first.

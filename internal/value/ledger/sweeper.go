@@ -32,6 +32,7 @@ type sweeper struct {
 
 	mu     sync.Mutex
 	debris []debris // In the order of the steps.
+	swept  int      // How much came before it.
 }
 
 func newSweeper(ctx context.Context, n *Node) *sweeper {
@@ -46,22 +47,24 @@ func (s *sweeper) note(left []debris) {
 	s.due.Raise()
 }
 
-func (s *sweeper) pending() []debris {
+// pending returns the debris, and how much there has been in all.
+func (s *sweeper) pending() (left []debris, noted int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.Clone(s.debris)
+	return slices.Clone(s.debris), s.swept + len(s.debris)
 }
 
 // makeRoom returns when the node can afford another step.
 func (s *sweeper) makeRoom() {
 	var copied uint64
-	for _, d := range s.pending() {
+	pending, noted := s.pending()
+	for _, d := range pending {
 		if d.copied {
 			copied += blockBytes
 		}
 	}
 	if disk := s.node.cfg.measureDisk(); disk.reserve > 0 && copied > disk.free/8 {
-		_ = s.sweep() // A failing disk stops the node, and run tries again.
+		_ = s.sweep(noted) // A failing disk stops the node, and run tries again.
 	}
 	// A scan holds on to the files that it began with, so nothing comes back until it ends.
 	for warned := false; s.node.scans.Load() > 0 && s.node.cfg.measureDisk().full && wait.Sleep(s.ctx, diskInterval); warned = true {
@@ -85,20 +88,27 @@ func (s *sweeper) run() {
 }
 
 func (s *sweeper) free() error {
+	// A step is noted before it is in the database.
+	_, noted := s.pending()
+	if err := s.node.group.CatchUp(s.ctx); err != nil {
+		return err
+	}
 	if err := s.node.group.ShedLog(s.ctx); err != nil {
 		return err
 	}
 	if err := s.node.group.Compact(s.ctx, tableJournal.key(), tableKeys.key()); err != nil {
 		return err
 	}
-	return s.sweep()
+	return s.sweep(noted)
 }
 
-// sweep compacts all that is pending, a file's worth of blocks at a time.
-func (s *sweeper) sweep() error {
+// sweep compacts what is pending of the first so much debris, a file's worth of blocks at a time.
+func (s *sweeper) sweep(upTo int) error {
 	s.sweeping.Lock()
 	defer s.sweeping.Unlock()
-	pending, perFile := s.pending(), s.node.cfg.measureDisk().blocksPerFile()
+	pending, noted := s.pending()
+	pending = pending[:max(len(pending)-(noted-upTo), 0)]
+	perFile := s.node.cfg.measureDisk().blocksPerFile()
 	var firsts []uint64
 	for _, d := range pending {
 		for first := d.from / perFile * perFile; first < d.to; first += perFile {
@@ -112,6 +122,6 @@ func (s *sweeper) sweep() error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.debris = s.debris[len(pending):]
+	s.debris, s.swept = s.debris[len(pending):], s.swept+len(pending)
 	return nil
 }
