@@ -6,6 +6,6 @@
 
 **Cause:** Only scalars were asked whether they had a value. The parser returns no document after an empty one.
 
-**Fix:** `missingValue` refuses a null anywhere in the tree, and `secondDocument` reads the tokens and not the parser's documents. Both apply to `check`, `apply` and `--config`. Stored configurations and rollbacks go through `config.Load`, which applies neither.
+**Fix:** `missingValue` refuses a null anywhere in the tree, and `secondDocument` reads the tokens and not the parser's documents. Both apply to `check`, `apply` and a first configuration. Stored configurations and rollbacks go through `config.Load`, which applies neither.
 
 **Test:** `TestSlipsAreRefusedUnlessStored` in internal/ops/config.

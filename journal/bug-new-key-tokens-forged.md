@@ -6,7 +6,7 @@
 
 **Cause:** The ledger learned a key only from a relay, once, and a token does not name its key.
 
-**Fix:** Before it passes `forged` on, a server asks the leading controller for the key, and sends those entries again with it. With no key of its own and no controller, it answers with an error to retry. Relays teach the key every second.
+**Fix:** Before it passes `forged` on, the HTTP port asks the leading controller for the key, and sends those entries again with it. With no controller, it answers with an error to retry. A relay that has no key yet leaves those entries unanswered. Relays teach the key every second.
 
 **Test:** `TestATokenIsForgedOnlyIfTheControllersKeyIsNotItsKey` in internal/value/ledger.
 

@@ -104,7 +104,7 @@ func timeGood(t *table, s *site) {
 	command(repeats, "ledger backup --force backup", "")
 	command(repeats, "ledger restore backup", "")
 	s.run("ledger", 0, fmt.Sprintf(" %d ", len(tokens)))
-	command(1, "ledger prune --before 1ms --yes", "Deleted")
+	command(1, "ledger prune --before 1s --yes", "Deleted")
 	command(repeats, "certs certs", "")
 }
 

@@ -25,6 +25,10 @@ type configCmd struct {
 
 // readConfig returns a configuration file that parses, as written and as parsed.
 func readConfig(path string) ([]byte, *config.Config, error) {
+	return readConfigWith(path, config.Parse)
+}
+
+func readConfigWith(path string, parse func([]byte) (*config.Config, error)) ([]byte, *config.Config, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, nil, badInput(err)
@@ -37,7 +41,7 @@ func readConfig(path string) ([]byte, *config.Config, error) {
 	if len(text) > config.MaxBytes {
 		return nil, nil, badInput(fmt.Errorf("%s is over the limit of %d bytes", path, config.MaxBytes))
 	}
-	parsed, err := config.Parse(text)
+	parsed, err := parse(text)
 	if err != nil {
 		return nil, nil, badInput(fmt.Errorf("%s: %w", path, err))
 	}

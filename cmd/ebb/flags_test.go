@@ -10,7 +10,7 @@ import (
 )
 
 func TestAPeriodThatCouldMeanTwoThingsIsRefused(t *testing.T) {
-	for _, text := range []string{"6m", "1.5m", "+3m", "0", "0d", "0s"} {
+	for _, text := range []string{"6m", "1.5m", "+3m", "0", "0d", "0s", "30mins", "6ms"} {
 		if m := new(moment); m.UnmarshalText([]byte(text)) == nil {
 			t.Errorf("%s was taken for %v ago", text, time.Since(m.Time))
 		}

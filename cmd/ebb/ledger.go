@@ -92,14 +92,17 @@ func (m *moment) UnmarshalText(text []byte) error {
 	if number, ok := strings.CutSuffix(s, "m"); ok && strings.Trim(number, "+.0123456789") == "" {
 		return fmt.Errorf("%q could be months or minutes: give days (180d) or minutes (6min)", s)
 	}
-	ago, err := time.ParseDuration(strings.Replace(s, "min", "m", 1))
+	ago, err := time.ParseDuration(s)
+	if number, ok := strings.CutSuffix(s, "min"); ok {
+		ago, err = time.ParseDuration(number + "m")
+	}
 	if number, ok := strings.CutSuffix(s, "d"); ok {
 		var days uint64
 		days, err = strconv.ParseUint(number, 10, 14)
 		ago = time.Duration(days) * 24 * time.Hour
 	}
-	if err != nil || ago <= 0 {
-		return fmt.Errorf("%q is not a time: give how long ago (30d, 12h, 5min, and more than zero), a UTC date (2027-01-31) or 2027-01-31T12:00:00Z", s)
+	if err != nil || ago < time.Second {
+		return fmt.Errorf("%q is not a time: give how long ago (30d, 12h, 5min, and at least 1s), a UTC date (2027-01-31) or 2027-01-31T12:00:00Z", s)
 	}
 	m.Time = time.Now().Add(-ago)
 	return nil

@@ -16,6 +16,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
+	"github.com/lanternfeed/ebb/internal/ops/config"
 	"github.com/lanternfeed/ebb/internal/ops/server"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -54,7 +55,7 @@ func (c *serverCmd) config() (cfg server.Config, err error) {
 		if !cfg.Controller {
 			return cfg, errors.New("--config is for a controller")
 		}
-		if cfg.InitialConfig, _, err = readConfig(c.Config); err != nil {
+		if cfg.InitialConfig, _, err = readConfigWith(c.Config, config.Load); err != nil {
 			return cfg, err
 		}
 	}

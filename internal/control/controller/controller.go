@@ -62,7 +62,7 @@ type Controller struct {
 
 // Open starts a controller, and returns without waiting for its group.
 func Open(cfg Config) (*Controller, error) {
-	if _, err := config.Parse(cfg.InitialConfig); err != nil {
+	if _, err := config.Load(cfg.InitialConfig); err != nil {
 		return nil, fmt.Errorf("configuration: %w", err)
 	}
 	c := &Controller{cfg: cfg, clock: tokenClock{born: cfg.WallClock().Round(0), bornAt: mono.Now()}, configuring: semaphore.NewWeighted(1)}

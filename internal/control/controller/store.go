@@ -171,7 +171,7 @@ func configBefore(db pebble.Reader, current *ebbv1.LoggedChange) (*ebbv1.LoggedC
 			return nil, err
 		}
 		text := sha256.Sum256(at.GetConfig())
-		if later.GetRestored() != 0 {
+		if to := later.GetRestored(); to != 0 && to < cmp.Or(at.GetRestored(), at.GetNumber()) { // One can also go forward again.
 			unwanted[text] = true
 		}
 		if later = at; at.GetNumber() != candidate {

@@ -78,6 +78,11 @@ func (c *Controller) inaugurate(ctx context.Context) error {
 	if len(c.cfg.InitialConfig) == 0 || c.store.snapshot().state.GetControls().GetConfigChange() != 0 {
 		return nil
 	}
+	// It is checked strictly only here, since a cluster that has a configuration does not need the file.
+	if _, err := config.Parse(c.cfg.InitialConfig); err != nil {
+		c.cfg.Logger.Error("the first configuration is refused, so there is no extra work until one is applied", "error", err)
+		return nil
+	}
 	_, err := c.propose(ctx, &ebbv1.ControllerCommand{Command: &ebbv1.ControllerCommand_Change{Change: &ebbv1.ChangeRequest{
 		Id: rand.Uint64(), Kind: ebbv1.ChangeKind_CHANGE_KIND_CONFIG, Config: c.cfg.InitialConfig,
 		Who: "server " + c.cfg.Quorum.Addr, Why: "first configuration",

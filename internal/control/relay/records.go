@@ -36,7 +36,27 @@ const (
 var errQueueFull = fmt.Errorf("%d records already await the ledger", MaxQueued)
 
 func (r *Relay) dialLedger() (*ledgerclient.Client, error) {
-	return ledgerclient.New(ledgerclient.Config{Addrs: r.cfg.Ledgers, Transport: r.cfg.Transport, Key: r.key, AskKey: r.cfg.AskKey, RetryFor: findLeaderWithin})
+	return ledgerclient.New(ledgerclient.Config{Addrs: r.cfg.Ledgers, Transport: r.cfg.Transport, Key: r.key, RetryFor: findLeaderWithin})
+}
+
+// unsettled is the status of an entry that gets no answer, so that its client sends it again.
+const unsettled = ebbv1.EntryStatus_ENTRY_STATUS_UNSPECIFIED
+
+// keyed calls no token forged until the relay has the key, which the ledger may have yet to learn.
+type keyed struct {
+	ledgerclient.Appender
+	key func() []byte
+}
+
+func (k keyed) Append(ctx context.Context, entries []*ebbv1.LedgerEntry) ([]ebbv1.EntryStatus, error) {
+	keyless := k.key() == nil
+	statuses, err := k.Appender.Append(ctx, entries)
+	for i, s := range statuses {
+		if keyless && s == ebbv1.EntryStatus_ENTRY_STATUS_FORGED {
+			statuses[i] = unsettled
+		}
+	}
+	return statuses, err
 }
 
 type noLedger struct{}
@@ -152,10 +172,12 @@ func (b *batcher) answer(batch []queued, statuses []ebbv1.EntryStatus, failure e
 				r = &ebbv1.RecordResults{}
 				results[q.from] = r
 			}
-			if r.Ids = append(r.Ids, q.GetIds()...); failure == nil {
-				r.Statuses = append(r.Statuses, statuses[at:at+len(q.GetIds())]...)
-			} else {
-				r.Error = failure.Error()
+			for i, id := range q.GetIds() {
+				if failure != nil {
+					r.Ids, r.Error = append(r.Ids, id), failure.Error()
+				} else if s := statuses[at+i]; s != unsettled {
+					r.Ids, r.Statuses = append(r.Ids, id), append(r.Statuses, s)
+				}
 			}
 		}
 		at += len(q.GetEntries())

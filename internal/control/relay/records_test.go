@@ -175,3 +175,13 @@ func TestClientsAreToldWhenNoLedgerNodeAnswers(t *testing.T) {
 		t.Errorf("got %v", r)
 	}
 }
+
+func TestARelayWithNoKeyAnswersAllButTheTokensInDoubt(t *testing.T) {
+	b := newBatcher(keyed{byName{}, func() []byte { return nil }})
+	conn, got := newInbox()
+	add(t, b, conn, batchOf(true, "FORGED", "RECORDED"))
+	run(t, b)
+	if r, want := <-got, (&ebbv1.RecordResults{Ids: []uint64{1}, Statuses: []ebbv1.EntryStatus{ebbv1.EntryStatus_ENTRY_STATUS_RECORDED}}); !proto.Equal(r, want) {
+		t.Errorf("got %v", r)
+	}
+}

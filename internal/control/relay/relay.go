@@ -33,8 +33,6 @@ type Config struct {
 	Controllers []string
 	// Ledgers may be empty, and records are then never acknowledged.
 	Ledgers []string
-	// AskKey is as in ledgerclient.Config.
-	AskKey func(context.Context) ([]byte, error)
 	// MaxPeers and NoDetection are as in fanout.Config.
 	MaxPeers    int
 	NoDetection bool
@@ -82,7 +80,7 @@ func Start(cfg Config) (*Relay, error) {
 			r.listener.Close()
 			return nil, err
 		}
-		r.records = newBatcher(r.ledger)
+		r.records = newBatcher(keyed{r.ledger, r.key})
 	}
 
 	r.desk = desk.New(desk.Config{Transport: cfg.Transport, Brief: r.brief, NoDetection: cfg.NoDetection, OnGate: cfg.OnGate, Logger: cfg.Logger})

@@ -189,6 +189,9 @@ func decode(data []byte, how reading, f *file) (root ast.Node, err error) {
 		}
 	}
 	if root != nil {
+		if how != byNumber {
+			ast.Walk(mergesFirst{}, root)
+		}
 		if err := yaml.NodeToValue(root, f, yaml.Strict()); err != nil {
 			return nil, located(err)
 		}

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"slices"
 	"strconv"
 
 	"github.com/goccy/go-yaml/ast"
@@ -69,4 +70,21 @@ func missingValue(at path, node ast.Node) error {
 		}
 	}
 	return nil
+}
+
+// mergesFirst moves each map's merges before its written keys, which must win. The library lets the last win.
+type mergesFirst struct{}
+
+func (v mergesFirst) Visit(node ast.Node) ast.Visitor {
+	if n, ok := node.(*ast.MappingNode); ok {
+		slices.SortStableFunc(n.Values, func(a, b *ast.MappingValueNode) int { return written(a) - written(b) })
+	}
+	return v
+}
+
+func written(entry *ast.MappingValueNode) int {
+	if entry.Key.IsMergeKey() {
+		return 0
+	}
+	return 1
 }

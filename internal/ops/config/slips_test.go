@@ -67,3 +67,10 @@ func TestAnAliasKeepsTheOrderOfUses(t *testing.T) {
 		t.Fatalf("got %+v, %v", cfg, err)
 	}
 }
+
+func TestAWrittenKeyWinsOverAMergedOne(t *testing.T) {
+	cfg, err := Parse([]byte("segments:\n  minors: {max_coverage: 0%}\n  <<: {minors: {max_coverage: 90%}, teens: {max_coverage: 50%}}\n"))
+	if err != nil || cfg.MaxCoverage("minors") != 0 || cfg.MaxCoverage("teens") != 0.5 {
+		t.Errorf("got %+v, %v", cfg, err)
+	}
+}

@@ -73,7 +73,7 @@ func (c *Config) Validate() error {
 	case c.MaxPeers < 0:
 		return fmt.Errorf("the limit on peers cannot be %d", c.MaxPeers)
 	}
-	if _, err := config.Parse(c.InitialConfig); err != nil {
+	if _, err := config.Load(c.InitialConfig); err != nil {
 		return fmt.Errorf("configuration: %w", err)
 	}
 	return errors.Join(checkAddrs("controllers", c.Controllers), checkAddrs("ledgers", c.Ledgers), c.Transport.Validate())

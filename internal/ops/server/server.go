@@ -67,7 +67,7 @@ func Start(cfg Config) (_ *Server, err error) {
 	}
 	if cfg.Relay {
 		if s.relay, err = relay.Start(relay.Config{
-			Listen: cfg.RelayListen, Transport: cfg.Transport, Controllers: s.cfg.Controllers, Ledgers: s.cfg.Ledgers, AskKey: s.askKey,
+			Listen: cfg.RelayListen, Transport: cfg.Transport, Controllers: s.cfg.Controllers, Ledgers: s.cfg.Ledgers,
 			MaxPeers: cfg.MaxPeers, NoDetection: cfg.NoDetection, OnGate: cfg.OnGate, Logger: cfg.Logger.With("role", "relay"),
 		}); err != nil {
 			return nil, fmt.Errorf("relay: %w", err)

@@ -367,3 +367,25 @@ func TestStatusCountsTheSilenceOfALedgerThatNeverAnswered(t *testing.T) {
 		t.Errorf("status is %v", got)
 	}
 }
+
+func TestGoingForwardAgainRollsNothingBack(t *testing.T) {
+	t.Parallel()
+	ctx, s := within(t), pilot(t, plain)
+	op := dial(t, plain, s.Addr())
+	must(op.Apply(ctx, by, []byte("# good")))(t)
+	must(op.Apply(ctx, by, []byte("# new")))(t)
+	for _, to := range []uint64{0, 3, 0} {
+		must(op.Rollback(ctx, by, to))(t)
+	}
+	if got := must(op.Config(ctx, 0))(t).GetConfig(); string(got) != "# good" {
+		t.Errorf("went back to %q", got)
+	}
+}
+
+func TestAFirstConfigurationWithASlipIsNotAppliedAndStopsNoServer(t *testing.T) {
+	t.Parallel()
+	s := start(t, server.Config{Controller: true, Bootstrap: true, InitialConfig: []byte(testConfig + "segments:\n")})
+	if _, err := dial(t, plain, s.Addr()).Config(within(t), 0); status.Code(err) != codes.NotFound {
+		t.Errorf("got %v", err)
+	}
+}

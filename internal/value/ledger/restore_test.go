@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -110,4 +111,20 @@ func TestEveryBitOfABackupsEndIsChecked(t *testing.T) {
 			t.Errorf("bit %d of %d went unnoticed", bit, 8*len(backup))
 		}
 	}
+}
+
+func TestANodeThatKnowsNoGroupIsNotTakenForAnOldOne(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.awaitVoters()
+	backup, wiped := c.backup(), (c.leader()+1)%3
+	c.powerOff(wiped)
+	c.hosts[wiped].disk = vfs.NewCrashableMem()
+	c.adjust = append(c.adjust, func(cfg *Config) { cfg.Quorum.Group, cfg.Quorum.Peers = "another", nil })
+	c.start(wiped)
+	eventually(t, "it answers", func() bool {
+		_, err := c.hosts[c.leader()].node.disk.peers.Describe(patient(t), c.addrs[wiped])
+		return err == nil
+	})
+	c.restore(backup)
 }

@@ -176,9 +176,9 @@ func (s service) restoreEnd(ctx context.Context, end *ebbv1.ScanEnd) (*ebbv1.Res
 	if err := s.checkPruneTime(end.GetPrunedBefore()); err != nil {
 		return nil, err
 	}
-	// A node that is too old to name the voters would stop at this command.
+	// An older node would stop at this command.
 	for _, node := range s.disk.peers.DescribeAll(ctx, s.group.Voters(), peerInterval).Nodes {
-		if node.Info != nil && len(node.Info.GetVoters()) == 0 {
+		if node.Info != nil && command(node.Info.GetLastCommand()) < commandAdopt {
 			return nil, status.Errorf(codes.FailedPrecondition, "the records are restored, but the estimates cannot be until %s is upgraded", node.Addr)
 		}
 	}

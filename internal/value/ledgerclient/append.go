@@ -1,7 +1,6 @@
 package ledgerclient
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -64,11 +63,8 @@ func (c *Client) Append(ctx context.Context, entries []*ebbv1.LedgerEntry) ([]eb
 		return statuses, err
 	}
 	current, err := c.cfg.AskKey(ctx)
-	switch {
-	case err != nil && key == nil:
+	if err != nil {
 		return nil, fmt.Errorf("a token has a key that the ledger does not know, and whether that is the cluster's cannot be told: %w", err)
-	case err != nil || bytes.Equal(current, key):
-		return statuses, nil
 	}
 	var doubted []*ebbv1.LedgerEntry
 	for i, s := range statuses {

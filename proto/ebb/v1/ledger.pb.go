@@ -1144,7 +1144,9 @@ type LedgerInfo struct {
 	Leader         bool     `protobuf:"varint,9,opt,name=leader,proto3" json:"leader,omitempty"`
 	HorizonSeconds int64    `protobuf:"varint,10,opt,name=horizon_seconds,json=horizonSeconds,proto3" json:"horizon_seconds,omitempty"`
 	// The group's voters, as far as this node knows.
-	Voters        []string `protobuf:"bytes,11,rep,name=voters,proto3" json:"voters,omitempty"`
+	Voters []string `protobuf:"bytes,11,rep,name=voters,proto3" json:"voters,omitempty"`
+	// The last command of the log that this node can apply. The release 48a21cb and earlier give none.
+	LastCommand   uint32 `protobuf:"varint,12,opt,name=last_command,json=lastCommand,proto3" json:"last_command,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1254,6 +1256,13 @@ func (x *LedgerInfo) GetVoters() []string {
 		return x.Voters
 	}
 	return nil
+}
+
+func (x *LedgerInfo) GetLastCommand() uint32 {
+	if x != nil {
+		return x.LastCommand
+	}
+	return 0
 }
 
 type LedgerNodes struct {
@@ -1436,7 +1445,7 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\rPruneResponse\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\x17\n" +
-	"\x15DescribeLedgerRequest\"\xf0\x02\n" +
+	"\x15DescribeLedgerRequest\"\x93\x03\n" +
 	"\n" +
 	"LedgerInfo\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12 \n" +
@@ -1450,7 +1459,8 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\x06leader\x18\t \x01(\bR\x06leader\x12'\n" +
 	"\x0fhorizon_seconds\x18\n" +
 	" \x01(\x03R\x0ehorizonSeconds\x12\x16\n" +
-	"\x06voters\x18\v \x03(\tR\x06votersB\f\n" +
+	"\x06voters\x18\v \x03(\tR\x06voters\x12!\n" +
+	"\flast_command\x18\f \x01(\rR\vlastCommandB\f\n" +
 	"\n" +
 	"_days_left\"7\n" +
 	"\vLedgerNodes\x12(\n" +
