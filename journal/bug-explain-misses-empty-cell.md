@@ -6,10 +6,11 @@
 
 **Cause.** It read only endings that name a plan, and a client that knows its pool to be empty chooses none.
 
-**Fix.** Endings that name no plan count too: `no_capacity`, `no_lease`, `off`, `ramping` and `quiet`. Each counts as far as prices give requests the plan, and the holdout is a share of the rest.
+**Fix.** Endings that name no plan count too: `no_capacity`, `no_lease`, `off`, `ramping` and `quiet`. They count as far as the plan misses requests that prices give it, and the holdout is a share of the rest.
+Under `ebb limit`, the line for refusals names the limit, which may bind in one cell alone.
 
-**Left.** The leader does not know which plans those requests offered. With several services, one's empty cell shows in the other's explanation too. A limit that binds in one cell alone still reads `gates`.
+**What failed.** Sharing those endings among all plans. One service's empty cell then showed in another's explanation.
 
-**Test.** `TestRequestsOfACellWithNoGateAreExplained` in `internal/control/policy`.
+**Test.** `TestRequestsOfACellWithNoGateAreExplained`, `TestAnotherServicesEmptyCellIsNoCause` and `TestRefusalsUnderALimitNameIt` in `internal/control/policy`.
 
-**Cost.** None. Nothing else was tried.
+**Cost.** None.

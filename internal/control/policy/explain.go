@@ -33,6 +33,7 @@ const leastShown = 0.001
 // A plan that fails is refused by gates that rest, and priced as one that does not finish. So these causes may follow from failures.
 const (
 	refusedText  = "The dispatcher turned %s away: its hosts had more valuable work, or it could not have finished."
+	limitedText  = "The dispatcher turned %s away: its hosts were at the operator's `ebb limit`, or had more valuable work."
 	restingText  = "The dispatcher turned %s away: its hosts were resting after another plan failed on them, or had more valuable work."
 	shardText    = "The dispatcher turned %s away: it was unlikely to get through the work on its shard in time."
 	noHostText   = "No host in the clients' cells was taking %s: they had left, were silent, or were resting after failures."
@@ -45,7 +46,7 @@ const (
 
 const noLiveGate = "no live gate"
 
-var followsFailures = []string{refusedText, restingText, noHostText, shardText, unlikelyText, fullText, outbidText, rampingText}
+var followsFailures = []string{refusedText, limitedText, restingText, noHostText, shardText, unlikelyText, fullText, outbidText, rampingText}
 
 // Explain says what keeps requests from a plan, by asking of each request in
 // the sample why it does not get it. It changes nothing.
@@ -91,11 +92,10 @@ func closedShare(shares map[cause]float64) (closed float64) {
 }
 
 // unchosenCauses adds the requests for which clients chose no plan, on grounds that the leader's prices
-// do not show. They are taken to be like the rest, so they count as far as prices give requests the plan.
+// do not show. They may be another service's, so they count only as far as this plan misses requests that prices give it.
 func unchosenCauses(plan string, recent *recentEndings, shares map[cause]float64) {
-	closed := closedShare(shares)
 	unchosen := map[cause]float64{
-		{"gates", plan, noHostText}: ratio(max(recent.share("", choose.NoCapacity)-closed, 0), 1-closed),
+		{"gates", plan, noHostText}: max(recent.share("", choose.NoCapacity)-closedShare(shares), 0),
 		{"lease", "", "These clients hold no lease, or one that is about to end."}:    recent.share("", choose.NoLease),
 		{"caller", "", "These clients have extra work switched off."}:                 recent.share("", choose.Off),
 		{"ramping", "", "These clients are phasing extra work in under a new lease."}: recent.share("", choose.Ramping),
@@ -107,20 +107,27 @@ func unchosenCauses(plan string, recent *recentEndings, shares map[cause]float64
 	}
 	given := 1.0
 	for c, share := range shares {
-		if c.text == heldOutText {
-			shares[c] *= max(1-all, 0)
-		} else {
+		if c.text != heldOutText {
 			given -= share
 		}
 	}
+	missing := given
+	for reason := range choose.Reasons {
+		missing -= recent.share(plan, reason)
+	}
+	missing = min(max(missing, 0), all)
+	shares[cause{"holdout", "", heldOutText}] *= 1 - ratio(missing, given)
 	for c, share := range unchosen {
-		shares[c] = share * max(given, 0)
+		shares[c] = missing * ratio(share, all)
 	}
 }
 
 // endingCauses adds what befell the requests that prices did give the plan.
 func (b *Brain) endingCauses(p *plan, recent *recentEndings, shares map[cause]float64) {
 	name, refused := p.Name, refusedText
+	if b.limit < 1 { // Each gate keeps to it, so it may bind in a busy cell though prices show room.
+		refused = limitedText
+	}
 	if slices.ContainsFunc(b.plans, func(other *plan) bool { return other != p && b.failing(other.Name) > restsGates && sharePool(p, other) }) {
 		refused = restingText
 	}

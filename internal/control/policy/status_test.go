@@ -2,9 +2,11 @@ package policy
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -73,4 +75,32 @@ func TestRequestsOfACellWithNoGateAreExplained(t *testing.T) {
 		total += c.Share
 	}
 	w.within("coverage and its causes", total, 0.97, 1.03)
+}
+
+func TestAnotherServicesEmptyCellIsNoCause(t *testing.T) {
+	w := withModels(t, twoModels)
+	w.rate = 300
+	w.run(4 * time.Second)
+	for range 10 {
+		w.brain.Report(w.now, &pb.Report{Clients: &pb.ClientReport{
+			Requests: 300, Endings: []*pb.EndingCount{{Reason: uint32(choose.NoCapacity), Count: 300}},
+			Offers: slices.Repeat([]*pb.Offer{{Weight: 10, Size: 1, Endpoint: "home"}}, 42),
+		}})
+		w.run(time.Second)
+	}
+	for _, c := range w.explain("big").Constraints {
+		if c.Kind == "gates" && c.Share > 0.05 {
+			t.Errorf("explain blames %v", c)
+		}
+	}
+}
+
+func TestRefusalsUnderALimitNameIt(t *testing.T) {
+	w := withModels(t, twoModels)
+	w.rate, w.ending = 300, func(*choose.Input, choose.Decision) choose.Reason { return choose.Refused }
+	w.brain.SetLimit(w.now, 0.2)
+	w.run(5 * time.Second)
+	if first := w.explain("big").Constraints[0]; !strings.Contains(first.Detail, "ebb limit") {
+		t.Errorf("the first cause is %v", first)
+	}
 }
