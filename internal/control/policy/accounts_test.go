@@ -35,6 +35,19 @@ func TestCPUOfAStageThatThePlanDoesNotNameIsItsCostToo(t *testing.T) {
 	w.within("CPU-hours", w.status("big").CpuHours, 1, 1)
 }
 
+func TestForwardedCPUThatReachesAReplyIsNotWasted(t *testing.T) {
+	w := withModels(t, twoModels)
+	w.rate = 300
+	w.decided = func(d choose.Decision) {
+		if d.Plan != nil {
+			w.meter(Gate{Pool: "small"}).Extra("big", "small", 1, 5*time.Millisecond, true)
+		}
+	}
+	w.run(12 * time.Second)
+	s := w.status("big")
+	w.within("the share that is wasted", s.WastedCpuHours/s.CpuHours, 0, 0.15)
+}
+
 func TestARespeltPlanKeepsItsUsers(t *testing.T) {
 	text := strings.Replace(twoModels, "mode:", "users: 20%, mode:", 1) + "endpoints: {home: {cutoff: 20ms}}"
 	w := withModels(t, text)

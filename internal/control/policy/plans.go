@@ -24,6 +24,8 @@ type plan struct {
 
 	*account
 	recent spending
+	// Recent CPU of finished work: in the plan's own stages, and in calls that those forwarded elsewhere.
+	staged, forwarded float64
 }
 
 type attempts struct{ finished, late, refused float64 }
@@ -62,11 +64,18 @@ func (p *plan) runsOn(pool string) bool {
 // spend counts what the plan cost in a step.
 func (p *plan) spend(elapsed time.Duration, r *pb.Report, cfg *config.Config) {
 	var spent spending
+	keep := fade(elapsed, statusMemory)
+	p.staged, p.forwarded = p.staged*keep, p.forwarded*keep
 	for _, pool := range r.GetPools() {
 		on, _ := cfg.Pool(pool.Name)
 		for _, w := range pool.Gates.GetStages() {
 			if w.Plan != p.Name {
 				continue
+			}
+			if slices.ContainsFunc(p.Stages, func(s config.Stage) bool { return s.Name == w.Stage }) {
+				p.staged += w.Seconds
+			} else {
+				p.forwarded += w.Seconds
 			}
 			spent.used += w.Seconds + w.LostSeconds
 			p.money += (w.Seconds + w.LostSeconds) / 3600 * on.CostPerHour
@@ -76,11 +85,10 @@ func (p *plan) spend(elapsed time.Duration, r *pb.Report, cfg *config.Config) {
 		if e.Plan == p.Name && choose.Reason(e.Reason) == choose.Enhanced {
 			p.replies += e.Count
 			for i := range p.costs {
-				spent.delivered += e.Size * p.costMs(i) / 1e3
+				spent.delivered += e.Size * p.costMs(i) / 1e3 * (1 + ratio(p.forwarded, p.staged))
 			}
 		}
 	}
-	keep := fade(elapsed, statusMemory)
 	p.recent = spending{p.recent.used*keep + spent.used, p.recent.delivered*keep + spent.delivered}
 	p.total = spending{p.total.used + spent.used, p.total.delivered + spent.delivered}
 }
