@@ -35,6 +35,7 @@ func TestStrayEndpointsLeaveRoomForRealOnes(t *testing.T) {
 			w.brain.Report(w.now, &pb.Report{Clients: w.strays(c.requests)})
 			w.run(time.Second)
 		}
+		w.notes("64 endpoints or more")
 		if named(w.out.Terms.Endpoints, "home") == nil || len(w.brain.endpoints) > meter.MaxEndpoints {
 			t.Errorf("%s has no cutoff among %d endpoints", name, len(w.brain.endpoints))
 		}

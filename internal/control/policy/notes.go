@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 )
 
@@ -21,6 +22,9 @@ func (b *Brain) notes() (all []string) {
 	}
 	if len(b.traffic.segments) >= config.MaxSegments {
 		all = append(all, fmt.Sprintf("Requests name %d segments or more. Further ones are measured and decided together, unless the configuration lists them.", config.MaxSegments))
+	}
+	if len(b.endpoints) >= meter.MaxEndpoints {
+		all = append(all, fmt.Sprintf("Requests name %d endpoints or more. Further ones may get no extra work, unless the configuration lists them.", meter.MaxEndpoints))
 	}
 	return all
 }
