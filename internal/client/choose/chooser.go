@@ -31,7 +31,7 @@ type view struct {
 	believed Prices
 	whole    bool
 	ceilings *ceilings
-	tail     *ownTail
+	tails    ownTails
 	// The lease's clock read unixMs at unixAt.
 	unixMs int64
 	unixAt mono.Time
@@ -76,7 +76,7 @@ func (c *Chooser) Renew(now mono.Time, terms *Compiled, expires mono.Time) {
 		v.lease.Jump(share)
 		v.lease.Set(start, 1, leaseRamp)
 	}
-	v.ceilings, v.tail = old.ceilings.renew(now, terms), old.tail.renew()
+	v.ceilings, v.tails = old.ceilings.renew(now, terms), old.tails.renew(terms)
 	c.publish(now, old, &v)
 }
 

@@ -56,15 +56,16 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, first, d *Decisio
 	} else {
 		r.bid.Options = make([]Option, MaxPlans)
 	}
-	trim := max(r.price(in.Shard), v.tail.cut())
+	var stale float64
 	if v.expires.Sub(now) < staleLeft || now < v.staleUntil {
-		trim = max(trim, staleTrim)
+		stale = staleTrim
 	}
+	tail := v.tails.find(in.Endpoint)
+	trim := max(r.price(in.Shard), tail.cut(stale))
 	reason := v.terms.weigh(in, in.Cohort(r.dice.next()), trim, r.dice.next(), &r.bid)
 	if e := r.bid.endpoint; e != nil {
-		d.SafeCutoff, d.tail = time.Duration(e.SafeCutoffUs)*time.Microsecond, v.tail
-		d.inTail = v.tail.requests.Load() < countsPerRenewal
-		d.median, d.paceMargin = time.Duration(e.MedianUs)*time.Microsecond, e.PaceMargin
+		d.SafeCutoff, d.tail = time.Duration(e.SafeCutoffUs)*time.Microsecond, tail
+		d.inTail = tail.times.freshCount.Load() < countsPerRenewal
 	}
 	share := v.share(now)
 	var quiet bool

@@ -93,9 +93,7 @@ type Decision struct {
 
 	tail *ownTail
 	// inTail is settled before baseline runs: the first to finish would all be quick ones.
-	inTail     bool
-	median     time.Duration
-	paceMargin float64
+	inTail bool
 }
 
 type darkPlan struct {

@@ -4,14 +4,16 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// TailMarks are the shares of the safe cutoff at which a group's tail is counted.
+// TailMarks are the shares of the safe cutoff at which a shard's tail is counted.
 var TailMarks = [...]float64{1, 0.85, 0.7, 0.55, 0.4}
 
-// Tail counts how often a group's baselines pass each of TailMarks. The cutoff
-// comes from all requests together, so it can be above the p99 of one shard or
-// one client that is faster than the rest.
+// Tail counts how often a shard's baselines pass each of TailMarks. The cutoff
+// comes from all requests together, so it can be above the p99 of a shard that
+// is faster than the rest.
 type Tail struct {
 	Requests float64
 	Over     [len(TailMarks)]float64
@@ -25,31 +27,45 @@ func (t *Tail) Fade(keep float64) {
 	}
 }
 
-// Trim is the share to take off the safe cutoff so that it is not clearly above the group's p99.
+// Trim is the share to take off the safe cutoff so that it is not clearly above the shard's p99.
 func (t *Tail) Trim() float64 {
-	expected := t.Requests / 100
 	for i, mark := range TailMarks {
-		if t.Over[i] >= expected-tailSigmas*math.Sqrt(expected) {
+		if t.Over[i] >= fewestOverP99(t.Requests) {
 			return 1 - mark
 		}
 	}
 	return 1
 }
 
-// ownTail is the Tail of one client. Requests count, and each renewal sums up.
-type ownTail struct {
-	*tailCounts
-	recent Tail
-	trim   float64
-	pace   *pace
-	misses *misses
+// fewestOverP99 is how few of so many requests may pass their p99 by chance.
+func fewestOverP99(requests float64) float64 {
+	return requests/100 - tailSigmas*math.Sqrt(requests/100)
 }
 
-// tailCounts is of the baselines that have ended since the last renewal. Every
-// ownTail of a client has the same one, since the slowest outlast several.
-type tailCounts struct {
-	requests atomic.Uint32
-	over     [len(TailMarks)]atomic.Uint32
+// ownTail is what one client makes of its own baselines for one endpoint, until the next renewal.
+// The terms come from all clients together, so a slow one can put them far above this one's p99.
+type ownTail struct {
+	*tailHistory
+	// trim brings the safe cutoff under the client's own p99, if it is clearly above.
+	// While there is one, its pace is measured against its own baselines too.
+	trim       float64
+	median     time.Duration
+	paceMargin float64
+}
+
+// tailHistory outlasts renewals, as the slowest baselines do.
+type tailHistory struct {
+	times  ownTimes
+	pace   pace
+	misses misses
+	// unlisted is for how many renewals the terms have left the endpoint out.
+	unlisted int
+}
+
+// ownTails has an ownTail for each endpoint of the terms.
+type ownTails struct {
+	index[ownTail]
+	histories map[string]*tailHistory // for renew alone
 }
 
 // misses counts one client's latest plans that held a reply in vain, since the last that was served.
@@ -114,25 +130,57 @@ func (p *pace) observe(sample float64) {
 	}
 }
 
-// cut is the share that this client takes off the safe cutoff.
-func (o *ownTail) cut() float64 {
-	return max(o.trim, o.misses.trim(), math.Float64frombits(o.pace.cut.Load()))
+// cut is the share that this client takes off the safe cutoff. It takes at least a
+// share of least off what its own p99 leaves. o is nil for an endpoint with no cutoff.
+func (o *ownTail) cut(least float64) float64 {
+	if o == nil {
+		return 0
+	}
+	return o.trim + (1-o.trim)*max(least, o.misses.trim(), math.Float64frombits(o.pace.cut.Load()))
 }
 
-// renew returns the successor of o, which may be nil.
-func (o *ownTail) renew() *ownTail {
-	next := &ownTail{tailCounts: &tailCounts{}, pace: &pace{}, misses: &misses{}}
-	if o != nil {
-		next.tailCounts, next.recent, next.pace, next.misses = o.tailCounts, o.recent, o.pace, o.misses
-		next.misses.add(-1)
-		next.recent.Fade(tailMemory)
-		next.recent.Requests += float64(o.requests.Swap(0))
-		for i := range o.over {
-			next.recent.Over[i] += float64(o.over[i].Swap(0))
+// renew returns the successor of t under new terms. A new leader may list no
+// endpoints at first, so a history is kept for a while without its endpoint.
+func (t ownTails) renew(terms *Compiled) ownTails {
+	next := ownTails{histories: t.histories}
+	if next.histories == nil {
+		next.histories = map[string]*tailHistory{}
+	}
+	for name, h := range next.histories {
+		if h.unlisted++; h.unlisted > unlistedRenewals {
+			delete(next.histories, name)
 		}
-		next.trim = next.recent.Trim()
+	}
+	for _, e := range terms.terms.Endpoints {
+		if next.histories[e.Name] == nil {
+			next.histories[e.Name] = &tailHistory{}
+		}
+		next.add(e.Name, next.histories[e.Name].renew(e))
 	}
 	return next
+}
+
+func (h *tailHistory) renew(e *pb.EndpointTerms) *ownTail {
+	h.unlisted = 0
+	h.misses.add(-1)
+	h.times.sumUp()
+	o := &ownTail{tailHistory: h, median: time.Duration(e.MedianUs) * time.Microsecond, paceMargin: e.PaceMargin}
+	safe := time.Duration(e.SafeCutoffUs) * time.Microsecond
+	if most, known := h.times.mostP99(); known && most < safe {
+		o.trim = 1 - stepUnder(float64(min(most, h.times.quantile(0.99)))/float64(safe))
+		o.median, o.paceMargin = min(o.median, h.times.quantile(0.5)), PaceMargin(h.times.quantile)
+	}
+	return o
+}
+
+// stepUnder is the highest of TailMarks that is under a share of the safe cutoff, or ownShare of a smaller one.
+func stepUnder(share float64) float64 {
+	for _, mark := range TailMarks {
+		if mark < share {
+			return mark
+		}
+	}
+	return ownShare * share
 }
 
 // BaselineTook tells the client that made d how long baseline took. It returns
@@ -141,18 +189,15 @@ func (d *Decision) BaselineTook(took time.Duration) (over [len(TailMarks)]bool, 
 	if d.SafeCutoff <= 0 {
 		return over, false
 	}
-	own := d.inTail
-	if own {
-		d.tail.requests.Add(1)
+	if d.inTail {
+		d.tail.times.add(took)
 	}
 	// A busy client goes on with a sample, picked by the last digits of the time.
-	if d.tail != nil && d.median > 0 && (own || took%busyPaceSample == 0) {
-		d.tail.pace.observe(paceSample(took, d.median) + d.paceMargin)
+	if o := d.tail; o != nil && o.median > 0 && (d.inTail || took%busyPaceSample == 0) {
+		o.pace.observe(paceSample(took, o.median) + o.paceMargin)
 	}
 	for i, mark := range TailMarks {
-		if over[i] = float64(took) > mark*float64(d.SafeCutoff); over[i] && own {
-			d.tail.over[i].Add(1)
-		}
+		over[i] = float64(took) > mark*float64(d.SafeCutoff)
 	}
 	return over, true
 }

@@ -45,7 +45,7 @@ const (
 	lossShare = 0.05
 
 	// countsPerRenewal is how many requests a client counts between renewals, for
-	// its tail and for each segment's ceilings. Counting all would make a busy
+	// each endpoint's tail and each segment's ceilings. Counting all would make a busy
 	// process's cores fight over the counters.
 	countsPerRenewal = 256
 	// ceilingMemory is the share of those counts that survives a renewal.
@@ -55,9 +55,17 @@ const (
 
 	// A group's cutoff is trimmed while its baselines pass it less often than 1 in
 	// 100, by tailSigmas. tailMemory is the share of a client's counts that survives
-	// a renewal: it needs some hundreds of requests to tell.
-	tailSigmas = 1.5
-	tailMemory = 0.98
+	// a renewal, but a thin client remembers leastRemembered requests, however long they take.
+	tailSigmas      = 1.5
+	tailMemory      = 0.98
+	leastRemembered = 300
+	// Until it has that many, it goes by its slowest baseline, which counts until it has faded
+	// to slowestWeight. Its p99 may be longer, by unseenSlack over the number of its requests.
+	slowestWeight, unseenSlack = 0.4, 10
+	// A client whose p99 is under the last of TailMarks takes ownShare of it as its cutoff.
+	ownShare = 0.85
+	// It forgets an endpoint that the terms have left out for unlistedRenewals.
+	unlistedRenewals = 120
 
 	// A client's pace rests on about four baselines. Once their mean logarithm is paceSpreads
 	// of one baseline's deviation under the usual, the cutoff falls with them, and faster, as tails do.
