@@ -5,4 +5,4 @@
 - **Cause:** the kernel closes a dead process's sockets cleanly, and the dial did not watch its caller.
 - **Fix:** the front uses the proxy's `conduit.ResetUnlessEnded` and `conduit.DialFor`.
 - **Tests:** `TestAKilledFrontDoesNotPassForTheEndOfAnAnswer` and `TestACallerThatLeavesAFullListenQueueIsDropped` in `internal/client/front`.
-- **Cost:** a caller that closes its sending half and waits is dropped too, if the dial takes over 50 ms.
+- **Cost:** a caller that closes its sending half and waits is dropped too, if the backend [leaves the dial unanswered](bug-slow-dial-drops-half-closed-caller.md) for 100 ms.

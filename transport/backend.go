@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
@@ -17,8 +18,13 @@ const lookupTimeout = 2 * time.Second
 // DialBackend connects to a model server. That knows nothing of Ebb's certificates, so the connection is a
 // *net.TCPConn whatever the Config. The zero Config stays on this machine. Like DialPatiently, it may carry baseline.
 func (c Config) DialBackend(ctx context.Context, _, addr string) (net.Conn, error) {
+	return c.DialBackendShowing(ctx, addr, nil)
+}
+
+// DialBackendShowing is DialBackend that gives show each socket before it connects.
+func (c Config) DialBackendShowing(ctx context.Context, addr string, show func(syscall.RawConn)) (net.Conn, error) {
 	plain := c.toBackend()
-	plain.patient = true
+	plain.patient, plain.show = true, show
 	conn, err := plain.dialTCP(ctx, withHost(addr))
 	if err != nil {
 		return nil, err

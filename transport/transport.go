@@ -41,9 +41,10 @@ type Config struct {
 	// WrapAccepted is Wrap for the connections that Listen and GRPCServer accept.
 	WrapAccepted func(net.Conn) net.Conn
 
-	patient bool          // as for DialPatiently
-	backend bool          // as for DialBackend
-	haste   time.Duration // if set, by tests, it stands for the limit on headers and for recheckEvery
+	patient bool                  // as for DialPatiently
+	backend bool                  // as for DialBackend
+	show    func(syscall.RawConn) // as for DialBackendShowing
+	haste   time.Duration         // if set, by tests, it stands for the limit on headers and for recheckEvery
 }
 
 // FromEnv reads EBB_CERTS and EBB_INSECURE. Anything but a true value leaves Insecure off.
@@ -181,6 +182,9 @@ func handshake(ctx context.Context, conn *tls.Conn) error {
 func (c Config) dialTCP(ctx context.Context, addr string) (*net.TCPConn, error) {
 	// Control sees the resolved address before any packet leaves for it.
 	dialer := net.Dialer{Control: func(_, resolved string, socket syscall.RawConn) error {
+		if c.show != nil {
+			c.show(socket)
+		}
 		to, err := netip.ParseAddrPort(resolved)
 		if err != nil {
 			return err

@@ -238,3 +238,20 @@ func TestALongHoldFreesTheBackendsWorker(t *testing.T) {
 		t.Errorf("the caller's connection ended with %q and %v", rest, err)
 	}
 }
+
+func TestABaselineThatIsCutShortIsNotReplaced(t *testing.T) {
+	for _, cut := range []string{"Content-Length: 9\r\n\r\ncut", "Transfer-Encoding: chunked\r\n\r\n3\r\ncut\r\n"} {
+		w := connect(t, ebbtest.Enhanced(t, "heavy", heavy), emptyPost)
+		w.expect(t, emptyPost)
+		_, _ = io.WriteString(w.server, "HTTP/1.1 200 OK\r\n"+cut)
+		w.server.Close()
+		resp, err := http.ReadResponse(bufio.NewReader(w.caller), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if body, err := io.ReadAll(resp.Body); string(body) != "cut" || err == nil || resp.Header.Get(labelHeader) != "baseline" {
+			t.Errorf("%v %q: %v", resp.Header, body, err)
+		}
+		resp.Body.Close()
+	}
+}

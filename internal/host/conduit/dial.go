@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/wait"
@@ -31,15 +33,19 @@ func (c *Conduit) dialFor(caller net.Conn) (net.Conn, error) {
 func DialFor(ctx context.Context, via transport.Config, backend string, caller net.Conn, stalled func() (over func())) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	var dialing atomic.Pointer[syscall.RawConn]
 	defer time.AfterFunc(stalledDial, func() {
 		defer stalled()()
-		for waiting := true; waiting; waiting = wait.Sleep(ctx, stalledDial) {
-			if HasLeft(caller) {
+		// A caller that has closed only its sending half looks the same as one that has left. So the time
+		// that a busy machine takes over a dial must not count, but only a wait that the kernel shows.
+		for waiting, queued := true, false; waiting; waiting = wait.Sleep(ctx, stalledDial) {
+			before, socket := queued, dialing.Load()
+			if queued = socket != nil && isUnanswered(*socket); before && queued && HasLeft(caller) {
 				cancel()
 			}
 		}
 	}).Stop()
-	return via.DialBackend(ctx, "tcp", backend)
+	return via.DialBackendShowing(ctx, backend, func(socket syscall.RawConn) { dialing.Store(&socket) })
 }
 
 // HasLeft reports whether c's peer has closed or reset it, even behind unread bytes. Only Linux tells.

@@ -2,6 +2,7 @@ package conduit
 
 import (
 	"net"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,14 +16,25 @@ func undelivered(c *net.TCPConn) bool {
 // hasLeft reports whether c's peer has closed or reset it, even behind bytes that are yet to be read.
 func hasLeft(c *net.TCPConn) bool { return infoOf(c).State != unix.BPF_TCP_ESTABLISHED }
 
+// isUnanswered reports whether a socket has asked for a connection and heard nothing.
+func isUnanswered(socket syscall.RawConn) bool {
+	return rawInfoOf(socket).State == unix.BPF_TCP_SYN_SENT
+}
+
 func infoOf(c *net.TCPConn) unix.TCPInfo {
-	info := unix.TCPInfo{State: unix.BPF_TCP_CLOSE}
-	if raw, err := c.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) {
-			if got, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				info = *got
-			}
-		})
+	raw, err := c.SyscallConn()
+	if err != nil {
+		return unix.TCPInfo{State: unix.BPF_TCP_CLOSE}
 	}
+	return rawInfoOf(raw)
+}
+
+func rawInfoOf(socket syscall.RawConn) unix.TCPInfo {
+	info := unix.TCPInfo{State: unix.BPF_TCP_CLOSE}
+	_ = socket.Control(func(fd uintptr) {
+		if got, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = *got
+		}
+	})
 	return info
 }

@@ -2,8 +2,13 @@
 
 package conduit
 
-import "net"
+import (
+	"net"
+	"syscall"
+)
 
 func undelivered(*net.TCPConn) bool { return false }
+
+func isUnanswered(syscall.RawConn) bool { return false }
 
 func hasLeft(*net.TCPConn) bool { return false }
