@@ -54,16 +54,17 @@ func TestExtraWorkThatGetsTimeStolenIsKeptLow(t *testing.T) {
 	w.within("work once it has room", w.run(5 * second)["spot"]/free, 0.9, 1.1)
 }
 
+func bursts(every, lasting time.Duration, loss float64) func(time.Duration) float64 {
+	return func(at time.Duration) float64 {
+		if at > 10*second && at%every < lasting {
+			return loss
+		}
+		return 0.001
+	}
+}
+
 func TestStolenTimeThatIsNotExtraWorksDoingCostsLittle(t *testing.T) {
 	t.Parallel()
-	bursts := func(every, lasting time.Duration, loss float64) func(time.Duration) float64 {
-		return func(at time.Duration) float64 {
-			if at > 10*second && at%every < lasting {
-				return loss
-			}
-			return 0.001
-		}
-	}
 	for name, c := range map[string]struct {
 		loss  func(at time.Duration) float64
 		least float64 // of the mean share
@@ -83,10 +84,33 @@ func TestStolenTimeThatIsNotExtraWorksDoingCostsLittle(t *testing.T) {
 	}
 }
 
+// This test is expected to fail. It shows a cost in harvest that docs/policy.md states. Until
+// a cut is tried, a neighbor's 5% reads the same as 2.5% that extra work has doubled.
+func TestANeighborsHeavyLossCostsLittle(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		loss  func(at time.Duration) float64
+		least float64 // of the mean share
+	}{
+		"always":          {func(time.Duration) float64 { return 0.05 }, 1},
+		"large bursts":    {bursts(40*second, 4*second, 0.05), 0.9},
+		"a lasting burst": {bursts(time.Hour, time.Hour, 0.05), 0.95},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, "")
+			if mean, _ := w.sharesUnder(func(float64) float64 { return c.loss(w.now.Sub(0)) }); mean < c.least {
+				t.Skipf("expected to fail: the mean share is %.2f, want %v", mean, c.least)
+			}
+			t.Error("the cost is gone: make this an ordinary test, and change the documents")
+		})
+	}
+}
+
 // On a host that is short of CPU, controls lost 2 to 9% of their time, and extra work added up to as much again.
 func TestAHeavyLossHoldsExtraWorkDownWhoeverBeganIt(t *testing.T) {
 	t.Parallel()
-	for _, without := range []float64{0.03, 0.06, 0.09} {
+	for _, without := range []float64{0.025, 0.03, 0.06, 0.09} {
 		w := newWorld(t, "")
 		mean, last := w.sharesUnder(func(share float64) float64 { return without * (1 + share) })
 		w.within("the mean loss that extra work adds", without*mean, 0, stolenSlack)
