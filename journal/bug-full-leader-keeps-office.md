@@ -6,7 +6,7 @@
 
 **Cause:** Nothing took the lead away from it.
 
-**Fix:** Each second, a leader that is short of room offers the lead to the voters that have room, if they are a majority.
+**Fix:** Each second, a leader that is short of room offers the lead to the voters that have room, unless a majority is short. It first asked for a majority with room, and a tester showed (`short-leader-stays-with-node-down`) that with one node down it then never handed over.
 
 **Test:** `TestALeaderThatAloneIsShortOfRoomHandsOver` in internal/value/ledger.
 

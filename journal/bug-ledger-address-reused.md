@@ -9,3 +9,5 @@
 **Fix:** The ledger's client drops a connection over 3 s old when its node fails a call and does not lead. The operator's client dials afresh when no server has led for a whole round, at most every 10 s. A controller names itself to relays, which leave one that is not the voter that they dialed.
 
 **Test:** `TestANameThatMovesToAnotherHostIsFollowed` in internal/value/ledgerclient.
+
+Dropping a connection also cut a scan that shared it, which `TestAScanIsOneMomentWhileRecordsArrive` showed on a starved machine. A scan has a connection of its own.

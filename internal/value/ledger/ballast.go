@@ -29,7 +29,7 @@ func (n *Node) keepBallast(ctx context.Context) {
 
 func (n *Node) tendBallast(disk diskState) error {
 	q := &n.cfg.Quorum
-	path, size := q.FS.PathJoin(q.Dir, ballastFile), min(disk.reserve/4, 64<<20)
+	path, size := q.FS.PathJoin(q.Dir, ballastFile), min(disk.reserve/4, n.cfg.maxBallast)
 	switch held, missing := q.FS.Stat(path); {
 	case missing == nil && disk.free < size:
 		q.Logger.Error("the ledger's disk is full: giving up its ballast, so that it can be backed up and pruned", "bytes", size)

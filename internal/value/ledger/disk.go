@@ -37,6 +37,8 @@ type diskWatch struct {
 	own   atomic.Pointer[diskState]
 	// peersFull is set on a leader when the voters with room are not a majority.
 	peersFull atomic.Bool
+	// peerPinned is set on a leader when another voter is both short of room and being read.
+	peerPinned atomic.Bool
 }
 
 func newDiskWatch(n *Node, peers *ledgerclient.Client) *diskWatch {
@@ -87,22 +89,25 @@ func (w *diskWatch) watchOwn(ctx context.Context) {
 	}
 }
 
-// watchPeers also has a leader that is short of room hand over, if a majority can do without it.
+// watchPeers also has a leader that is short of room hand over, if another could take records.
 func (w *diskWatch) watchPeers(ctx context.Context) {
 	for wait.Sleep(ctx, peerInterval) {
 		voters, full := w.node.group.Voters(), 0
 		var roomy []string
+		var pinned bool
 		if len(voters) > 1 && w.node.leadership().IsSelf {
 			for _, node := range w.peers.DescribeAll(ctx, voters, peerInterval).Nodes {
 				if node.Info.GetFull() {
 					full++
+					pinned = pinned || node.Info.GetBeingRead() && !node.Info.GetLeader()
 				} else if node.Info != nil {
 					roomy = append(roomy, node.Addr)
 				}
 			}
 		}
 		w.peersFull.Store(full > 0 && len(voters)-full <= len(voters)/2)
-		if w.own.Load().full && len(roomy) > len(voters)/2 {
+		w.peerPinned.Store(pinned)
+		if w.own.Load().full && len(roomy) > 0 && !w.peersFull.Load() {
 			w.node.group.HandOver(roomy)
 		}
 	}

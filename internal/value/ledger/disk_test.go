@@ -118,14 +118,14 @@ func TestPruneFreesTheLog(t *testing.T) {
 	eventually(t, "the log is cut", func() bool { return raftlog.FolderBytes(disk, "ledger/log") < before/10 })
 }
 
-// A late outcome in each block makes a prune write every block again.
+// Late outcomes in each block make a prune write every block again.
 func TestAPruneThatRewritesEveryBlockNeedsLittleRoom(t *testing.T) {
 	t.Parallel()
 	disk := &smallDisk{MemFS: vfs.NewMem(), size: 16 << 20}
 	c := newCluster(t, 1, func(cfg *Config) { cfg.Quorum.FS, cfg.layout.blockRows, cfg.ReserveBytes = disk, 2000, 1<<10 })
 	late, fresh, ctx := newSource(1), newSource(2), patient(t)
 	for range 20 {
-		must(c.client.Append(ctx, append(late.entries(100, time.Now().Add(-2*time.Hour)), fresh.entries(1500, time.Now())...)))
+		must(c.client.Append(ctx, append(late.entries(400, time.Now().Add(-2*time.Hour)), fresh.entries(1200, time.Now())...)))
 	}
 	c.pruneAndSettle(3 * time.Hour)
 	held := raftlog.FolderBytes(disk, "ledger")
@@ -134,7 +134,7 @@ func TestAPruneThatRewritesEveryBlockNeedsLittleRoom(t *testing.T) {
 	if state := c.hosts[0].node.Group().Status().State; state != "leader" {
 		t.Fatalf("the node is %s", state)
 	}
-	eventually(t, "the folder is smaller", func() bool { return raftlog.FolderBytes(disk, "ledger") < held })
+	eventually(t, "the folder is smaller", func() bool { return raftlog.FolderBytes(disk, "ledger") < held*9/10 })
 	c.requireEverywhere(fresh.want)
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/quorum"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // requireEverywhere checks each node's records and counts, and that all nodes estimate alike.
@@ -180,8 +181,23 @@ func TestALeaderThatAloneIsShortOfRoomHandsOver(t *testing.T) {
 	t.Parallel()
 	c, s := newCluster(t, 3), newSource(1)
 	c.awaitVoters()
+	c.powerOff((c.leader() + 1) % 3)
 	c.hosts[c.leader()].full.Store(true)
 	entries := s.entries(10, time.Now())
 	eventually(t, "records are taken", func() bool { return send(patient(t), c.client, entries) == nil })
+}
+
+func TestAPruneWaitsForAReaderOfAFullDiskAndOtherReadsDoNot(t *testing.T) {
+	t.Parallel()
+	c, s, ctx := newCluster(t, 1), newSource(1), patient(t)
+	c.send(s.entries(10, time.Now()))
+	node := service{Node: c.hosts[0].node}
+	c.hosts[0].full.Store(true)
+	node.scans.Add(1)
+	if _, err := node.Prune(ctx, &ebbv1.PruneRequest{Before: 1}); err == nil || !strings.Contains(err.Error(), "is reading it") {
+		t.Errorf("beside a reader: %v", err)
+	}
 	c.requireEverywhere(s.want)
+	node.scans.Add(-1)
+	must(c.client.Prune(ctx, time.Unix(1, 0), func(uint64) {}))
 }

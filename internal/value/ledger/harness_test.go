@@ -144,7 +144,7 @@ func (c *cluster) start(indexes ...int) {
 	for _, i := range indexes {
 		h, cut := c.hosts[i], new(atomic.Bool)
 		h.cut, h.server, h.served = cut, grpc.NewServer(), make(chan struct{})
-		cfg := Config{layout: smallLayout, Quorum: quorum.Config{
+		cfg := Config{layout: smallLayout, maxBallast: 1 << 20, Quorum: quorum.Config{
 			Dir: "ledger", FS: fillableDisk{h.disk, &h.full}, Addr: c.addrs[i], Peers: c.addrs, RetainBytes: 64 << 10,
 			Transport: transport.Config{Wrap: func(conn net.Conn, _ string) net.Conn { return cuttableConn{conn, cut} }},
 			Logger:    slog.New(slog.DiscardHandler),

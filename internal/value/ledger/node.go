@@ -41,7 +41,8 @@ type Config struct {
 	// WallClock defaults to time.Now. Neither a wrong step nor a wrong start, once it is put right, expires a token.
 	WallClock func() time.Time
 
-	layout layout
+	layout     layout
+	maxBallast uint64
 }
 
 // A Node is a running member of the ledger. It is safe for concurrent use.
@@ -62,7 +63,7 @@ type Node struct {
 // Open starts a node without waiting for its group. Serve it with [Node.Register] and quorum.Register.
 func Open(cfg Config) (*Node, error) {
 	cfg.Horizon = cmp.Or(cfg.Horizon, DefaultHorizon)
-	cfg.layout = cmp.Or(cfg.layout, standardLayout)
+	cfg.layout, cfg.maxBallast = cmp.Or(cfg.layout, standardLayout), cmp.Or(cfg.maxBallast, 64<<20)
 	if cfg.WallClock == nil {
 		cfg.WallClock = time.Now
 	}
@@ -126,6 +127,7 @@ func (n *Node) info(m *meta) *ebbv1.LedgerInfo {
 		Rows: uint64(m.Counts.Rows), Assignments: uint64(m.Counts.Assignments), Outcomes: uint64(m.Counts.Outcomes),
 		PrunedBefore: m.PrunedBefore, HorizonSeconds: int64(n.cfg.Horizon / time.Second), Leader: n.leadership().IsSelf,
 		DiskUsedBytes: disk.used, DiskFreeBytes: disk.free, Full: disk.full, Voters: n.group.Voters(), LastCommand: uint32(commandAdopt),
+		BeingRead: n.scans.Load() > 0,
 	}
 	if disk.growth > 0 {
 		info.DaysLeft = new(float64(disk.free-min(disk.free, disk.reserve)) / disk.growth / (24 * time.Hour).Seconds())

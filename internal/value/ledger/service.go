@@ -137,6 +137,10 @@ func (s service) Prune(ctx context.Context, request *ebbv1.PruneRequest) (*ebbv1
 	if err := s.checkPruneTime(request.Before); err != nil {
 		return nil, err
 	}
+	// A step may write, and nothing that a scan holds on to comes back before it ends.
+	if s.scans.Load() > 0 && s.cfg.measureDisk().full || s.disk.peerPinned.Load() {
+		return nil, s.unavailable(errors.New("a node is nearly full, and a backup, export or report is reading it: prune once that has ended"))
+	}
 	result, err := s.propose(ctx, commandPrune.with(uint64(request.Before), request.Cursor))
 	if err != nil {
 		return nil, err

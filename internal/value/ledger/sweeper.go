@@ -66,12 +66,6 @@ func (s *sweeper) makeRoom() {
 	if disk := s.node.cfg.measureDisk(); disk.reserve > 0 && copied > disk.free/8 {
 		_ = s.sweep(noted) // A failing disk stops the node, and run tries again.
 	}
-	// A scan holds on to the files that it began with, so nothing comes back until it ends.
-	for warned := false; s.node.scans.Load() > 0 && s.node.cfg.measureDisk().full && wait.Sleep(s.ctx, diskInterval); warned = true {
-		if !warned {
-			s.node.cfg.Quorum.Logger.Warn("the prune waits for a backup, export or report to end, since the disk is nearly full")
-		}
-	}
 }
 
 func (s *sweeper) run() {

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+	"github.com/lanternfeed/ebb/transport"
 )
 
 // Record is one row of the ledger.
@@ -75,10 +76,13 @@ func (c *Client) parts(ctx context.Context, q Query, visit partVisitor) (err err
 			return err
 		}
 	}
-	node, err := c.node(q.Node)
+	// A connection of its own, since the client drops others that it has no more use for.
+	conn, err := c.cfg.Transport.GRPCClient(q.Node, transport.Server)
 	if err != nil {
 		return err
 	}
+	defer conn.Close()
+	node := ebbv1.NewLedgerClient(conn)
 	request := &ebbv1.ScanRequest{Merged: q.Merged, Since: unix(q.Since), Until: unix(q.Until)}
 	stream, err := node.Scan(ctx, request, grpc.MaxCallRecvMsgSize(maxAnswer), grpc.WaitForReady(true))
 	if err != nil {

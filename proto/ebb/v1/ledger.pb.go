@@ -1146,7 +1146,9 @@ type LedgerInfo struct {
 	// The group's voters, as far as this node knows.
 	Voters []string `protobuf:"bytes,11,rep,name=voters,proto3" json:"voters,omitempty"`
 	// The last command of the log that this node can apply. The release 48a21cb and earlier give none.
-	LastCommand   uint32 `protobuf:"varint,12,opt,name=last_command,json=lastCommand,proto3" json:"last_command,omitempty"`
+	LastCommand uint32 `protobuf:"varint,12,opt,name=last_command,json=lastCommand,proto3" json:"last_command,omitempty"`
+	// A scan is in progress, and holds on to the files that it began with.
+	BeingRead     bool `protobuf:"varint,13,opt,name=being_read,json=beingRead,proto3" json:"being_read,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1263,6 +1265,13 @@ func (x *LedgerInfo) GetLastCommand() uint32 {
 		return x.LastCommand
 	}
 	return 0
+}
+
+func (x *LedgerInfo) GetBeingRead() bool {
+	if x != nil {
+		return x.BeingRead
+	}
+	return false
 }
 
 type LedgerNodes struct {
@@ -1445,7 +1454,7 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\rPruneResponse\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\x17\n" +
-	"\x15DescribeLedgerRequest\"\x93\x03\n" +
+	"\x15DescribeLedgerRequest\"\xb2\x03\n" +
 	"\n" +
 	"LedgerInfo\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12 \n" +
@@ -1460,7 +1469,9 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\x0fhorizon_seconds\x18\n" +
 	" \x01(\x03R\x0ehorizonSeconds\x12\x16\n" +
 	"\x06voters\x18\v \x03(\tR\x06voters\x12!\n" +
-	"\flast_command\x18\f \x01(\rR\vlastCommandB\f\n" +
+	"\flast_command\x18\f \x01(\rR\vlastCommand\x12\x1d\n" +
+	"\n" +
+	"being_read\x18\r \x01(\bR\tbeingReadB\f\n" +
 	"\n" +
 	"_days_left\"7\n" +
 	"\vLedgerNodes\x12(\n" +
