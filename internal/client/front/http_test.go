@@ -74,6 +74,7 @@ func TestAnHTTPAnswerIsWhollyOneModelsAndSaysWhich(t *testing.T) {
 func TestAPlanGetsTheRequestAndNeitherServerGetsEbbsHeaders(t *testing.T) {
 	eachHTTP(t, func(t *testing.T, client *http.Client) {
 		backend := serveHTTP(t, func(_ http.ResponseWriter, r *http.Request) {
+			_, _ = io.Copy(io.Discard, r.Body) // An answer that comes before the request is whole gets no plan.
 			if r.Header.Get("Ebb-User") != "" || r.Header.Get("Authorization") != "secret" {
 				t.Errorf("baseline got %v", r.Header)
 			}
