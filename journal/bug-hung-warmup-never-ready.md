@@ -6,6 +6,6 @@
 
 **Cause:** The fix for `hung-extra-calls-take-every-worker` kept their slots, so no warm-up could follow.
 
-**Fix:** With `--baseline`, a proxy that has never been ready hangs up on such calls. No baseline is routed to it yet.
+**Fix:** With `--baseline`, a proxy that has never been ready, and has had no baseline call, hangs up on such calls. The first version left out the second condition, and a tester showed (`proxy-restart-warmups-take-workers`) that warm-ups then took every worker from callers that ignore `/readyz`.
 
-**Test:** `TestAFirstWarmUpThatHangsCanBeTriedAgain` in internal/host/proxy.
+**Test:** `TestAFirstWarmUpThatHangsCanBeTriedAgain` and `TestAFirstWarmUpThatHangsKeepsItsSlotOnceBaselineHasCome` in internal/host/proxy.

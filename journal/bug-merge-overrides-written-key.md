@@ -9,3 +9,5 @@
 **Fix:** Merges are moved first.
 
 **Test:** `TestAWrittenKeyWinsOverAMergedOne` in internal/ops/config.
+
+A tester then showed (`merge-loses-earlier-anchor`) that a merge which uses an anchor above it no longer parsed. Such a map is left as it is (`TestAMergeMayUseAnAnchorAboveIt`), so there a merged key still wins.

@@ -6,6 +6,10 @@
 
 **Cause:** The fix for `hung-extra-calls-take-every-worker` never hung up, and took such calls off the gate's count.
 
-**Fix:** A call that is written off still counts as running for a stop. An HTTP answer that is still arriving after `--timeout` is hung up on, since a backend that writes will notice.
+**Fix:** A call that is written off still counts as running for a stop.
 
-**Test:** `TestAHungCallCountsAgainstAStopUntilItEnds` and `TestAnAnswerThatRunsOnPastTheTimeoutIsHungUpOn` in internal/host/proxy.
+**Test:** `TestAHungCallCountsAgainstAStopUntilItEnds` in internal/host/proxy.
+
+**Undone:** hanging up on an answer that was still arriving after `--timeout`. A tester showed (`kept-alive-hung-calls-take-workers`) that a server can write while its worker is blocked, so baseline lost every worker again.
+
+**Left:** a call that runs away keeps its slot, and holds up `stop --wait`, until the backend or the proxy is restarted.

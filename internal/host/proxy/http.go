@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"time"
 
 	"github.com/lanternfeed/ebb/ebbhttp"
 	"github.com/lanternfeed/ebb/gate"
@@ -22,13 +21,12 @@ var errSwitched = errors.New("the backend switched protocols, and extra work is 
 
 type httpBackend struct {
 	addr, health string
-	timeout      time.Duration
 	extra        *http.Transport
 }
 
 // newHTTPBackend keeps no idle connection, since many servers leave a worker with each. It closes them
 // itself: asked for "Connection: close", some servers would not say where their answers end.
-func newHTTPBackend(via transport.Config, addr, health string, timeout time.Duration) *httpBackend {
+func newHTTPBackend(via transport.Config, addr, health string) *httpBackend {
 	dial := func(ctx context.Context, network, addr string) (net.Conn, error) {
 		conn, err := via.DialBackend(ctx, network, addr)
 		if err != nil {
@@ -36,28 +34,13 @@ func newHTTPBackend(via transport.Config, addr, health string, timeout time.Dura
 		}
 		return brief{conn}, nil
 	}
-	return &httpBackend{addr: addr, health: health, timeout: timeout, extra: &http.Transport{DialContext: dial, MaxIdleConnsPerHost: -1, DisableCompression: true}}
+	return &httpBackend{addr: addr, health: health, extra: &http.Transport{DialContext: dial, MaxIdleConnsPerHost: -1, DisableCompression: true}}
 }
 
 // brief is a connection for one call.
 type brief struct{ net.Conn }
 
 func (c brief) Close() error { return conduit.Release(c.Conn) }
-
-// runaway fails an answer that is still arriving at its deadline. Unlike a backend that is
-// blocked, one that writes will notice that it has been hung up on.
-type runaway struct {
-	io.Reader
-	deadline time.Time
-}
-
-func (r runaway) Read(p []byte) (int, error) {
-	n, err := r.Reader.Read(p)
-	if err == nil && time.Now().After(r.deadline) {
-		err = errHung
-	}
-	return n, err
-}
 
 func (b *httpBackend) attach(g *gate.Gate, guard guard) {
 	ebbhttp.Register(g, b.handler(guard))
@@ -104,7 +87,6 @@ func (b *httpBackend) exchange(r *http.Request) (answer, error) {
 	if _, set := r.Header["User-Agent"]; !set {
 		r.Header["User-Agent"] = nil // so that the transport adds none
 	}
-	deadline := time.Now().Add(b.timeout)
 	resp, err := b.extra.RoundTrip(r)
 	if err != nil {
 		return answer{}, err
@@ -113,10 +95,9 @@ func (b *httpBackend) exchange(r *http.Request) (answer, error) {
 	if resp.StatusCode == http.StatusSwitchingProtocols { // Its body would not end with the context.
 		return answer{}, errSwitched
 	}
-	arriving := runaway{resp.Body, deadline}
-	body, err := io.ReadAll(io.LimitReader(arriving, ebbhttp.MaxBody+1))
+	body, err := io.ReadAll(io.LimitReader(resp.Body, ebbhttp.MaxBody+1))
 	if err == nil {
-		_, err = io.Copy(io.Discard, arriving)
+		_, err = io.Copy(io.Discard, resp.Body)
 	}
 	dropHopHeaders(resp.Header)
 	return answer{resp.StatusCode, resp.Header, resp.Trailer, body, conduit.CheckEnd(resp)}, err

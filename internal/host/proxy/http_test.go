@@ -3,7 +3,6 @@ package proxy
 import (
 	"bufio"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -11,7 +10,6 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/lanternfeed/ebb/ebbhttp"
 	"github.com/lanternfeed/ebb/transport"
@@ -32,7 +30,7 @@ func rawBackend(t *testing.T, serve func(*http.Request, net.Conn)) *httpBackend 
 			_ = conn.Close()
 		}
 	}()
-	return newHTTPBackend(transport.Config{}, l.Addr().String(), "/health", time.Minute)
+	return newHTTPBackend(transport.Config{}, l.Addr().String(), "/health")
 }
 
 func callExtra(b *httpBackend, method string, header http.Header) *httptest.ResponseRecorder {
@@ -120,18 +118,5 @@ func TestAnAnswerOverTheLimitKeepsItsSlotToItsEnd(t *testing.T) {
 	}
 	if err := <-wrote; err != nil {
 		t.Errorf("the proxy hung up on a backend at work: %v", err)
-	}
-}
-
-func TestAnAnswerThatRunsOnPastTheTimeoutIsHungUpOn(t *testing.T) {
-	b := rawBackend(t, func(_ *http.Request, conn net.Conn) {
-		_, err := io.WriteString(conn, "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n")
-		for err == nil {
-			_, err = io.WriteString(conn, "1\r\nx\r\n")
-		}
-	})
-	b.timeout = time.Millisecond
-	if err := b.probe(t.Context()); !errors.Is(err, errHung) {
-		t.Errorf("got %v", err)
 	}
 }

@@ -41,13 +41,21 @@ func (p *Proxy) occupy(ctx context.Context, call func(ctx context.Context) error
 		return err
 	case <-time.After(p.cfg.Timeout):
 	}
-	// Baseline is routed here only once a warm-up has ended, and hung calls that kept their slots would leave that none.
-	if p.cfg.Baseline == "" && p.cfg.Gate.KeepFree == 0 || p.baseline != nil && !p.watcher.wasReady() {
+	if p.hasNoBaseline() {
 		hangUp()
 	} else {
 		p.writeOff(ctx, done)
 	}
 	return fmt.Errorf("%w in %v", errHung, p.cfg.Timeout)
+}
+
+// hasNoBaseline reports whether hung calls could take no worker from baseline. That goes for a proxy that
+// awaits its first baseline call too, whose hung warm-up would otherwise leave it no slot to become ready with.
+func (p *Proxy) hasNoBaseline() bool {
+	if p.baseline == nil {
+		return p.cfg.Gate.KeepFree == 0
+	}
+	return !p.watcher.wasReady() && p.baseline.calls.Working() == 0 && p.gate.Stats().BaselineCalls == 0
 }
 
 // writeOff keeps a hung call's slot taken until the backend is done with it. Hanging up would not

@@ -87,3 +87,12 @@ func TestAFirstWarmUpThatHangsCanBeTriedAgain(t *testing.T) {
 		t.Errorf("%v, with room for %d", err, p.room())
 	}
 }
+
+func TestAFirstWarmUpThatHangsKeepsItsSlotOnceBaselineHasCome(t *testing.T) {
+	p, h := hangingProxy(t, 3, func(cfg *Config) { cfg.Baseline = "127.0.0.1:0" })
+	defer close(h.answer)
+	p.gate.Baseline().End()
+	if err := p.warmUp(t.Context()); !errors.Is(err, errHung) || p.room() != 0 {
+		t.Errorf("%v, with room for %d", err, p.room())
+	}
+}

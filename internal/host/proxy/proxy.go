@@ -105,7 +105,7 @@ func newBackend(cfg Config) (b backend, addr string, err error) {
 		}
 		switch u.Scheme {
 		case "http":
-			return newHTTPBackend(via, u.Host, cfg.Health, cfg.Timeout), u.Host, nil
+			return newHTTPBackend(via, u.Host, cfg.Health), u.Host, nil
 		case "grpc":
 			b, err = newGRPCBackend(via, u.Host, cfg.Health)
 			return b, u.Host, err

@@ -74,3 +74,10 @@ func TestAWrittenKeyWinsOverAMergedOne(t *testing.T) {
 		t.Errorf("got %+v, %v", cfg, err)
 	}
 }
+
+func TestAMergeMayUseAnAnchorAboveIt(t *testing.T) {
+	cfg, err := Parse([]byte("segments:\n  minors: &none {max_coverage: 0%}\n  <<: {teens: *none}\n"))
+	if err != nil || cfg.MaxCoverage("teens") != 0 {
+		t.Errorf("got %+v, %v", cfg, err)
+	}
+}
