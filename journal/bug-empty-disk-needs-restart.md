@@ -8,4 +8,6 @@
 
 **Fix:** Each attempt after a failure does both. A group of one makes no new folder: it has nowhere to copy from, and its own may come back.
 
+That caused [a worse bug](bug-unmounted-disk-becomes-empty-node.md).
+
 **Test:** `TestAnEmptyDiskInPlaceOfAFailedOneNeedsNoRestart`.

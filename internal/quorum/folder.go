@@ -23,6 +23,7 @@ const format = 1
 // What a node's folder holds.
 const (
 	lockFile     = "LOCK"
+	markPrefix   = "OPENED-"
 	identityFile = "IDENTITY"
 	droppedFile  = "DROPPED"
 	scratchFile  = "scratch"

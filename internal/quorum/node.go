@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,8 +28,9 @@ var (
 // Its life is a series of sessions. Each opens the folder, goes through start-up,
 // and then runs a replica until the disk fails or the node proves to be behind.
 type Node struct {
-	cfg   Config
-	peers *peers
+	cfg    Config
+	anchor *anchor
+	peers  *peers
 
 	closing context.Context
 	close   context.CancelCauseFunc
@@ -41,9 +41,8 @@ type Node struct {
 	damaged wait.Signal
 
 	// These belong to the goroutine that runs the sessions.
-	lock    io.Closer // nil while the disk is failing
-	cluster uint64    // which the next three are about
-	floor   *floor    // nil until enough others have answered
+	cluster uint64 // which the next three are about
+	floor   *floor // nil until enough others have answered
 	// committed is the last entry that any node was heard to have committed. Unlike the floor it is never
 	// lowered: if no voter holds it any more, the group stays down until an operator accepts the loss.
 	committed raftlog.Position
@@ -71,10 +70,11 @@ func Open(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		cfg: cfg, damaged: wait.NewSignal(), orders: make(chan order),
+		cfg: cfg, anchor: &anchor{fs: cfg.FS, dir: cfg.Dir}, damaged: wait.NewSignal(), orders: make(chan order),
 		status: &pb.QuorumStatus{Addr: cfg.Addr}, changed: make(chan struct{}), started: make(chan struct{}),
 	}
-	if err := n.claim(); err != nil {
+	n.cfg.FS = n.anchor.guarded()
+	if err := n.anchor.claim(true); err != nil {
 		return nil, fmt.Errorf("%s: %w", cfg.Group, err)
 	}
 	n.cfg.RetainBytes = cmp.Or(cfg.RetainBytes, cfg.usualRetention())
@@ -86,10 +86,11 @@ func Open(cfg Config) (*Node, error) {
 		if n.close(ErrClosed); first.folder != nil {
 			first.folder.close()
 		}
-		return nil, errors.Join(fmt.Errorf("%s: %w", cfg.Group, cfg.explain(err)), n.release())
+		return nil, errors.Join(fmt.Errorf("%s: %w", cfg.Group, cfg.explain(err)), n.anchor.release())
 	}
 	n.loops.Go(func() { n.run(first) })
 	n.loops.Go(n.mendLoop)
+	n.loops.Go(n.watchLoop)
 	return n, nil
 }
 
@@ -99,34 +100,6 @@ func (c *Config) hopeless(err error) bool {
 		return len(c.Peers) == 1 && !store.Unreadable(err)
 	}
 	return errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, errWrongFolder)
-}
-
-// claim makes the folder and locks it, unless it is locked.
-func (n *Node) claim() error {
-	if n.lock != nil {
-		return nil
-	}
-	// A group of one has nowhere to copy from, so it waits for its own folder to come back.
-	if !alone(n.probe().Roster) {
-		if err := raftlog.MakeDir(n.cfg.FS, n.cfg.Dir); err != nil {
-			return err
-		}
-	}
-	lock, err := n.cfg.FS.Lock(n.cfg.path(lockFile))
-	if err != nil {
-		return fmt.Errorf("cannot lock %s, which another process may be using: %w", n.cfg.Dir, err)
-	}
-	n.lock = lock
-	return nil
-}
-
-func (n *Node) release() error {
-	if n.lock == nil {
-		return nil
-	}
-	lock := n.lock
-	n.lock = nil
-	return lock.Close()
 }
 
 func (c *Config) explain(err error) error {
@@ -172,8 +145,14 @@ func (n *Node) openFolder(f *folder, first repair, failed func(error)) (err erro
 	if s != nil {
 		defer func() { s.taken <- taken }()
 	}
-	if err := n.claim(); err != nil {
+	// A group of one has nowhere to copy from, so it waits for its own folder to come back.
+	if err := n.anchor.claim(!alone(n.probe().Roster)); err != nil {
 		return err
+	}
+	if another, err := n.anchor.settle(); err != nil {
+		return err
+	} else if another {
+		n.joinAs = 0 // This one may have a seat.
 	}
 	if err := f.openLog(); err != nil {
 		return err
@@ -208,7 +187,7 @@ func (n *Node) run(s session) {
 		default:
 			n.diskFailed(cause)
 			// Another disk may take its place. And a damaged database needs peers before start-up has dialed them.
-			_ = n.release() // The lock ends with its file either way.
+			_ = n.anchor.release() // The lock ends with its file either way.
 			n.peers.keep(slices.Concat(n.cfg.Peers, addrsOf(n.probe().Roster), n.peers.callers()))
 			if !n.sleep(n.closing, retryTicks) {
 				return
@@ -346,5 +325,5 @@ func (n *Node) Close() error {
 	n.close(ErrClosed)
 	n.loops.Wait()
 	n.peers.wait()
-	return n.release()
+	return n.anchor.release()
 }

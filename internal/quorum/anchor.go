@@ -1,0 +1,148 @@
+package quorum
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strings"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
+)
+
+// The log and the database reach their files by path, and mounting or unmounting a disk changes where a
+// path leads. So a node leaves a mark in the folder that it has locked, and uses no path without seeing it.
+
+// errMoved is an error of the system, so that it is not taken for damage.
+var errMoved = fmt.Errorf("the path no longer leads to the folder that was opened: %w", syscall.ESTALE)
+
+// anchor ties a node to one folder at a time. Only check may be called concurrently.
+type anchor struct {
+	fs  vfs.FS
+	dir string
+
+	lock  io.Closer              // nil while the disk is failing
+	mount string                 // where the folder's disk was mounted, if not at the root
+	mark  atomic.Pointer[string] // the path of a file that only that folder has
+}
+
+// guarded returns the file system that refuses paths while they lead to another folder.
+func (a *anchor) guarded() vfs.FS {
+	return errorfs.Wrap(a.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		switch op.Kind {
+		case errorfs.OpCreate, errorfs.OpLink, errorfs.OpOpen, errorfs.OpOpenDir, errorfs.OpRemove,
+			errorfs.OpRemoveAll, errorfs.OpRename, errorfs.OpReuseForWrite, errorfs.OpMkdirAll, errorfs.OpList:
+			return a.check()
+		default:
+			return nil
+		}
+	}))
+}
+
+// check leaves the disk's other errors to whatever uses it.
+func (a *anchor) check() error {
+	if mark := a.mark.Load(); mark != nil {
+		if _, err := a.fs.Stat(*mark); errors.Is(err, fs.ErrNotExist) {
+			return errMoved
+		}
+	}
+	return nil
+}
+
+// claim locks the folder that the path leads to, and makes it first if it may.
+func (a *anchor) claim(mayMake bool) error {
+	if a.lock != nil && a.check() == nil {
+		return nil
+	}
+	_ = a.release() // The lock ends with its file either way.
+	// A bare mount point is no new disk.
+	if a.mount != "" && !isMountPoint(a.fs, a.mount) {
+		return fmt.Errorf("no disk is mounted at %s; mount one, or restart the node to do without", a.mount)
+	}
+	if mayMake {
+		if err := raftlog.MakeDir(a.fs, a.dir); err != nil {
+			return err
+		}
+	}
+	lock, err := a.fs.Lock(a.fs.PathJoin(a.dir, lockFile))
+	if err != nil {
+		return fmt.Errorf("cannot lock %s, which another process may be using: %w", a.dir, err)
+	}
+	a.lock, a.mount = lock, mountPoint(a.fs, a.dir)
+	return nil
+}
+
+// settle marks the claimed folder, and says whether it is another than the last one.
+func (a *anchor) settle() (another bool, err error) {
+	if a.mark.Load() != nil && a.check() == nil {
+		return false, nil
+	}
+	mark := a.fs.PathJoin(a.dir, fmt.Sprintf("%s%016x", markPrefix, randomID()))
+	if err := a.leave(mark); err != nil {
+		return false, err
+	}
+	a.mark.Store(&mark)
+	return true, nil
+}
+
+// leave renames the folder's earlier mark if it has one, which takes no room.
+func (a *anchor) leave(mark string) error {
+	names, err := a.fs.List(a.dir)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if strings.HasPrefix(name, markPrefix) {
+			return a.fs.Rename(a.fs.PathJoin(a.dir, name), mark)
+		}
+	}
+	file, err := a.fs.Create(mark, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+func (a *anchor) release() error {
+	if a.lock == nil {
+		return nil
+	}
+	lock := a.lock
+	a.lock = nil
+	return lock.Close()
+}
+
+// mountPoint returns the nearest one at or above dir, or "".
+func mountPoint(disk vfs.FS, dir string) string {
+	for ; dir != disk.PathDir(dir); dir = disk.PathDir(dir) {
+		if isMountPoint(disk, dir) {
+			return dir
+		}
+	}
+	return ""
+}
+
+func isMountPoint(disk vfs.FS, dir string) bool {
+	here, err := disk.Stat(dir)
+	if err != nil {
+		return false
+	}
+	above, err := disk.Stat(disk.PathDir(dir))
+	return err == nil && here.DeviceID() != above.DeviceID()
+}
+
+// watchLoop ends a session whose folder has been hidden or taken away, though it may open no file for a long time.
+func (n *Node) watchLoop() {
+	for n.sleep(n.closing, retryTicks) {
+		if s := n.latest(); s.folder != nil {
+			if err := n.anchor.check(); err != nil {
+				s.end(err)
+			}
+		}
+	}
+}
