@@ -48,7 +48,7 @@ func (v *values) offer(e *pb.Estimates) (withdrew bool) {
 	v.latest = e
 	for _, estimate := range e.Estimates {
 		switch next, ok := valueOf(estimate); {
-		case v.biased(estimate):
+		case v.biased(estimate) || uplift.TooEarly(estimate):
 			delete(v.adopted, keyOf(estimate))
 		case ok:
 			v.adopted[keyOf(estimate)] = next

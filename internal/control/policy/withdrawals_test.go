@@ -111,3 +111,18 @@ func TestHarmThatOnlyLopsidedOutcomesShowedIsForgiven(t *testing.T) {
 		}
 	}
 }
+
+func TestHarmOnAFewSecondsOfFewRepliesWithdrawsNothing(t *testing.T) {
+	for _, c := range []struct {
+		delivered uint64
+		seconds   float64
+		want      bool
+	}{{300, 4, false}, {3000, 4, true}, {300, 16, true}} {
+		w, e := newWorld(t, twoModels), bigIn("rich", -2, -1)
+		w.run(time.Second)
+		e.Delivered, e.WindowSeconds = c.delivered, c.seconds
+		if w.hear(e); w.withdrawn("rich") != c.want {
+			t.Errorf("%d replies in %v s: withdrawn is %v", c.delivered, c.seconds, !c.want)
+		}
+	}
+}

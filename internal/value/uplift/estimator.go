@@ -88,7 +88,11 @@ func (e *Estimator) Observe(now time.Duration, record *Record) {
 		w := e.watch(cell, r)
 		if c.N >= curveWarmup && (counts || r.HasOutcome) {
 			e.tameHints(cell, w, r)
-			entry(e.cells, cell).at(e.now, r.HasOutcome).observe(r, counts, predicted, delay)
+			tamed := *r
+			if r.HasOutcome {
+				tamed.Outcome = w.tameOutcome(r, record.Outcome, predicted, usual)
+			}
+			entry(e.cells, cell).at(e.now, r.HasOutcome).observe(&tamed, counts, predicted, delay)
 		}
 	}
 	if first, ok := r.refused(); ok {
@@ -140,7 +144,8 @@ func (e *Estimator) Estimates() *ebbv1.Estimates {
 		if replaced(cell) > retiredAfter {
 			continue
 		}
-		if h := e.cells[cell].usable(e.curveOf(cell).OutcomeSpan.usual(), e.watches[cell].Hints.usual()); len(h) > 0 {
+		w := e.watches[cell]
+		if h := e.cells[cell].usable(w.outcomes(e.curveOf(cell).OutcomeSpan.usual()), w.Hints.usual()); len(h) > 0 {
 			cells, histories = append(cells, cell), append(histories, h)
 			largestHint = max(largestHint, h.suffixes()[0].meanSquaredHint())
 		}

@@ -71,8 +71,9 @@ func (s *span) usual() extremes {
 }
 
 // clip keeps the order of numbers, and so the sign of an effect on all of them.
-func (s *span) clip(x float64) float64 {
-	usual := s.usual()
-	slack := spanSlack * usual.width()
-	return min(max(x, usual.Low-slack), usual.High+slack)
+func (e extremes) clip(x float64) float64 {
+	slack := spanSlack * e.width()
+	return min(max(x, e.Low-slack), e.High+slack)
 }
+
+func (s *span) clip(x float64) float64 { return s.usual().clip(x) }

@@ -11,6 +11,8 @@ type watch struct {
 	Used  time.Duration
 	Hints span
 	Gaps  gaps
+	// The outcomes of the replies that the plan enhanced, and of the others.
+	Enhanced, Plain repeats
 }
 
 // gaps tests whether the coin has a say in which of a cell's requests get an outcome.
