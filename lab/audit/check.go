@@ -18,7 +18,8 @@ type checkCmd struct {
 
 type limits struct {
 	capFlag
-	Grace time.Duration `default:"250ms" help:"How long a busy machine may take to release a reply at its deadline."`
+	Grace     time.Duration `default:"250ms" help:"How much longer a takeover, or a gate's work on a request, may take on a busy machine."`
+	HoldGrace time.Duration `default:"25ms" help:"How long a reply may leave after a timer that was set for its deadline."`
 }
 
 func (c *checkCmd) Run() error {
@@ -54,7 +55,7 @@ func (f *finding) verdict() string {
 
 func (l limits) check(h history) []finding {
 	return []finding{
-		l.noFailures(h), purity(h), decay(h), l.underCap(h), stopHolds(h),
+		l.noFailures(h), purity(h), splitPlans(h), decay(h), l.underCap(h), stopHolds(h),
 		durability(h), freshReads(h), oneLeader(h), recovery(h), l.takeover(h), l.noLateWork(h),
 	}
 }
@@ -81,6 +82,15 @@ func summarize(w io.Writer, findings []finding) error {
 func (h history) replies() []reply { return all(h, func(p *process) []reply { return p.replies }) }
 func (h history) runs() []run      { return all(h, func(p *process) []run { return p.runs }) }
 
+// ran is the length of a span, less the process's stalls in it.
+func (p *process) ran(in span) time.Duration {
+	length := in.To.sub(in.From)
+	for _, s := range p.stalls {
+		length -= max(0, min(s.To, in.To).sub(max(s.From, in.From)))
+	}
+	return length
+}
+
 // noFailures: each request got one reply, with no error, and was not held past its deadline.
 func (l limits) noFailures(h history) finding {
 	f := finding{promise: "no failures"}
@@ -92,11 +102,8 @@ func (l limits) noFailures(h history) finding {
 			if r.Error != "" {
 				f.breach("request %d failed: %s", r.ID, r.Error)
 			}
-			if slices.ContainsFunc(p.stalls, func(s span) bool { return s.From < r.End && r.Start < s.To }) {
-				continue
-			}
-			longest = max(longest, r.End.sub(r.BaselineDone))
-			if over := r.End.sub(max(r.BaselineDone, r.Start.add(deadline))); over > l.Grace {
+			longest = max(longest, p.ran(span{r.BaselineDone, r.End}))
+			if over := p.ran(span{max(r.BaselineDone, r.Start.add(deadline), r.Woke), r.End}); over > l.HoldGrace {
 				f.breach("request %d was held %v past its deadline", r.ID, over)
 			}
 		}
@@ -154,6 +161,22 @@ func purity(h history) finding {
 		}
 	}
 	f.evidence = fmt.Sprintf("%d enhanced replies, %d of them chained; %d other attempts were dropped", f.trials, plans[chainedPlan], dropped)
+	return f
+}
+
+// splitPlans: purity was put to the test on plans that ran in several parts.
+func splitPlans(h history) finding {
+	f := finding{promise: "split plans"}
+	split := map[uint64]bool{}
+	for _, r := range h.runs() {
+		split[r.ID] = split[r.ID] || r.High-r.Low < items
+	}
+	for _, r := range h.replies() {
+		if r.Label == "enhanced" && split[r.ID] {
+			f.trials++
+		}
+	}
+	f.evidence = fmt.Sprintf("%d of the enhanced replies ran in several parts", f.trials)
 	return f
 }
 

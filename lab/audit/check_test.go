@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-var testLimits = limits{capFlag{Cap: 10 * items}, 250 * time.Millisecond}
+var testLimits = limits{capFlag{Cap: 10 * items}, 250 * time.Millisecond, 25 * time.Millisecond}
 
 func second(s float64) instant { return instant((1e9 + s) * 1e6) }
 
@@ -102,6 +102,9 @@ func TestEachDoctoredHistoryIsCaughtByItsOwnCheck(t *testing.T) {
 		{"a missing reply", "BROKEN no failures", func(s story) { s.client.replies = s.client.replies[1:] }},
 		{"a reply held for a second", "BROKEN no failures", func(s story) { s.reply(7).End += 1e6 }},
 		{"the same in a paused client", "", func(s story) { s.reply(7).End += 1e6; s.client.stalls = []span{{second(0.71), second(1.7)}} }},
+		{"the same with a short pause", "BROKEN no failures", func(s story) { s.reply(7).End += 1e6; s.client.stalls = []span{{second(0.71), second(0.9)}} }},
+		{"a reply held 50 ms past its deadline", "BROKEN no failures", func(s story) { s.reply(7).End = second(0.85) }},
+		{"the same while timers were as late", "", func(s story) { s.reply(7).End, s.reply(7).Woke = second(0.85), second(0.84) }},
 		{"a client that crashed", "BROKEN no failures", func(s story) { s.client.sent = nil }},
 
 		{"a part left out", "BROKEN purity", func(s story) { s.reply(8).Value -= part{8, "score", 0, 1}.sum() }},
@@ -116,6 +119,13 @@ func TestEachDoctoredHistoryIsCaughtByItsOwnCheck(t *testing.T) {
 		{"a sum that was not carried", "BROKEN purity", func(s story) {
 			s.chain(8, shardOf(8))
 			s.reply(8).Value -= wholeStage(8, onShard(shardedStage, shardOf(8)))
+		}},
+
+		{"no plan was split", "UNTESTED split plans", func(s story) {
+			s.worker.runs = slices.DeleteFunc(s.worker.runs, func(r run) bool { return r.Low > 0 })
+			for i := range s.worker.runs {
+				s.worker.runs[i].High = items
+			}
 		}},
 
 		{"a takeover in 1.8 s", "", func(s story) { s.unenhance(3, 4.8) }},

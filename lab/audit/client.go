@@ -94,11 +94,16 @@ func request(client *ebb.Client, out *recorder, id uint64) {
 	for _, name := range []string{"heavy", rich} {
 		plans[name] = func(ctx context.Context) (uint32, error) { return enhance(ctx, id, &base, name) }
 	}
+	size, woke := float64(sizeOf(id)), make(chan instant, 1)
+	witness := time.AfterFunc(deadline, func() { woke <- now() })
 	res, err := ebb.Do(context.Background(), client, ebb.Request{
-		User: strconv.FormatUint(id%5000, 10), Shard: shardOf(id), Deadline: deadline,
-		Hints: []ebb.Hint{{Plan: "heavy", Value: 0.5 + rand.Float64()}, {Plan: rich, Value: 1.5 + rand.Float64()}},
+		User: strconv.FormatUint(id%5000, 10), Shard: shardOf(id), Deadline: deadline, Size: size,
+		Hints: []ebb.Hint{{Plan: "heavy", Value: size * (0.5 + rand.Float64())}, {Plan: rich, Value: size * (1.5 + rand.Float64())}},
 	}, baseline, plans)
 	r.End, r.Value, r.Label, r.Plan, r.Reason, r.Error = now(), res.Value, string(res.Label), res.Plan, string(res.Reason), text(err)
+	if r.Woke = r.End; !witness.Stop() {
+		r.Woke = <-woke
+	}
 	out.write(event{Reply: &r})
 	if res.Token != "" {
 		report(client, out, &r, res.Token)

@@ -52,9 +52,11 @@ type span struct{ From, To instant }
 type reply struct {
 	ID                       uint64
 	Start, BaselineDone, End instant
-	Value                    uint32
-	Label, Reason            string
-	Plan, Error              string `json:",omitzero"`
+	// Woke is when a timer set for the deadline ran, or End if it had not. It shows how late the machine was.
+	Woke          instant
+	Value         uint32
+	Label, Reason string
+	Plan, Error   string `json:",omitzero"`
 }
 
 // record is one call of Client.Record. It was acknowledged if it has no error.

@@ -114,8 +114,19 @@ func (s *site) awaitService() {
 	s.t.Fatalf("service did not return: %s\n%s", seen, members)
 }
 
+// awaitSplit returns once a plan that ran in several parts has been served.
+func (s *site) awaitSplit() {
+	s.t.Helper()
+	for since := now(); sleep(s.t.Context(), 200*time.Millisecond) && now().sub(since) < time.Minute; {
+		if h, err := load(s.dir); err == nil && splitPlans(h).trials > 0 {
+			return
+		}
+	}
+	s.t.Fatal("no split plan was served")
+}
+
 // The grace is long, since a test shares its machine.
-var liveLimits = limits{capFlag{Cap: 100 * items}, time.Minute}
+var liveLimits = limits{capFlag{Cap: 100 * items}, time.Minute, time.Second}
 
 func TestRealServersKeepEveryPromiseThroughKillsAndALostDisk(t *testing.T) {
 	s := newSite(t)
@@ -161,6 +172,8 @@ func TestRealServersKeepEveryPromiseThroughKillsAndALostDisk(t *testing.T) {
 	t.Log("a stop")
 	must(t, operator.stopAndResume(t.Context(), notes, time.Second))
 	s.awaitService()
+
+	s.awaitSplit()
 
 	endClient()
 	endStore()

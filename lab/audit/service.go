@@ -28,6 +28,14 @@ const (
 
 var stagesOf = map[string][]string{"heavy": {"score"}, "deep": {cappedStage, "score"}, chainedPlan: {shardedStage, "score"}}
 
+// sizeOf makes some requests large enough to be split. None of them has the capped stage.
+func sizeOf(id uint64) int {
+	if id%21 == 0 {
+		return 16
+	}
+	return 1
+}
+
 func shardOf(id uint64) string { return []string{"a", "b"}[id/4%2] }
 
 // onShard is what a stage is called once a shard has run it.

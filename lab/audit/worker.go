@@ -78,7 +78,7 @@ func (c *workerCmd) serve(ctx context.Context, out *recorder, in []byte) ([]byte
 		if r.To = asked; r.From == 0 {
 			r.From = asked
 		}
-		for began := time.Now(); time.Since(began) < itemCost; {
+		for began := time.Now(); time.Since(began) < itemCost*time.Duration(sizeOf(r.ID)); {
 			_ = r.sum()
 		}
 	}
