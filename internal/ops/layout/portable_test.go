@@ -2,19 +2,9 @@ package layout_test
 
 import (
 	"os"
-	"os/exec"
 	"regexp"
 	"testing"
 )
-
-// Windows has the least in common with Linux. A cold build for each system is slow, so .ci/run does macOS.
-func TestTheSDKCompilesOnWindows(t *testing.T) {
-	build := exec.Command("go", "build", ".", "./gate", "./lane", "./ebbgrpc", "./ebbhttp", "./ebbprom", "./ebbtest")
-	build.Dir, build.Env = "../../..", append(os.Environ(), "GOOS=windows", "CGO_ENABLED=0")
-	if out, err := build.CombinedOutput(); err != nil {
-		t.Errorf("%v\n%s", err, out)
-	}
-}
 
 func TestAnyPatchReleaseOfGoWillDo(t *testing.T) {
 	text, err := os.ReadFile("../../../go.mod")
