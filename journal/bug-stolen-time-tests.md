@@ -19,7 +19,7 @@ That adds 2.5%, over the 2% that latency can bear. Only a cut tells them apart, 
 
 Latency comes before harvest, so the rule stays at 4%.
 
-**Not tried.** Excusing a heavy loss after a longer trial under a deep cut, which might restore the lasting burst but not the steady case. Each gate's own cut would blur that trial. The two cuts still multiply.
+**Not tried.** Excusing a heavy loss after a longer trial under a deep cut, which might restore the lasting burst but not the steady case. Each gate's own cut would blur that trial.
 
 **Tests.** `TestANeighborsHeavyLossCostsLittle` has the old losses and limits, and is marked as expected to fail. `TestAHeavyLossHoldsExtraWorkDownWhoeverBeganIt` also covers the host that loses 2.5%.
 `TestACutAndTheUsualLossOutlastALeaderAndAnOutage` stays at 3.5%.

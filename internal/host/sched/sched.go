@@ -7,6 +7,7 @@
 package sched
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -154,10 +155,11 @@ func (s *Scheduler) Share(now mono.Time) float64 {
 	return s.grant.Share * s.ownShare()
 }
 
-// ownShare is the part of the spare CPU that the host itself finds safe.
+// ownShare is the part of its grant that the host itself finds safe. The grant may
+// be cut for stolen time already, so starvation takes only what is over its own limit.
 func (s *Scheduler) ownShare() float64 {
 	if s.usage.servesBaseline() {
-		return min(s.guard.share, s.garbage.share, s.starved.share())
+		return min(s.guard.share, s.garbage.share, s.starved.share()/cmp.Or(s.grant.Share, 1))
 	}
 	return s.guard.share
 }
