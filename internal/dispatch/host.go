@@ -33,6 +33,7 @@ type Host struct {
 	at              mono.Time // when owed was true
 	spare, variance float64
 	unseen          int // bytes
+	buckets         []bucket
 
 	// pace is how long jobs took lately, over what they were said to cost.
 	pace    float64
@@ -128,6 +129,7 @@ func (h *Host) hear(now mono.Time, m *pb.FromGate) {
 	h.trip, h.intake, h.crowded = window(m.TripNs), m.Intake, m.Crowded
 	h.spare, h.variance = within(float64(m.Spare), leastSpare, float64(h.Cores)), within(float64(m.Variance), 0, maxVariance)
 	h.slots, h.blocked, h.owed, h.at, h.unseen = int(m.Open), window(m.BlockedNs), window(m.OwedNs), now.Add(-h.trip), 0
+	h.hearSlices(m.Slices)
 	for _, j := range h.jobs {
 		if j.id > m.Seen {
 			h.add(max(j.sentAt, h.at), j)
@@ -139,6 +141,7 @@ func (h *Host) hear(now mono.Time, m *pb.FromGate) {
 func (h *Host) add(now mono.Time, j *job) {
 	h.owed, h.at = h.owedAt(now), now
 	h.unseen += j.size
+	h.draw(now, j.part)
 	if h.slots = max(h.slots-1, 0); h.slots == 0 {
 		h.owed += scale(j.cost, h.pace/max(h.spare, 1))
 	}

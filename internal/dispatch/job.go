@@ -32,7 +32,7 @@ func (c *Cell) bind(p *part, h *Host) {
 		Call: p.request.call, Carries: p.request.carries, Replies: p.request.replies, Sole: len(h.site.hosts) == 1 && st.booking != nil,
 	}
 	for _, d := range described.Draws {
-		m.Draws = append(m.Draws, &pb.Draw{Cap: d.Cap, Amount: d.Amount * m.Units})
+		m.Draws = append(m.Draws, &pb.Draw{Cap: d.Cap, Amount: p.amount(d)})
 	}
 	if len(h.site.hosts) > 1 && p.maySend() && p.mayCopy() {
 		m.PatienceNs = int64(scale(h.trip, tripPatience) + leastPatience)

@@ -209,9 +209,9 @@ func (l *Leader) allow(now mono.Time, c *ebbv1.GateClaim) *ebbv1.GateAllowance {
 	}
 	claim := lease.Claim{Gate: c.GetGate(), Applied: lease.Version{Epoch: c.GetAppliedEpoch(), Serial: c.GetAppliedSerial()}, Running: c.GetRunning()}
 	if caps := l.drawn[c.GetPool()]; len(caps) > 0 {
-		claim.Held, claim.Wants = map[string]float64{}, map[string]float64{}
+		claim.Held, claim.Wants, claim.Draws = map[string]float64{}, map[string]float64{}, map[string]float64{}
 		for _, name := range caps {
-			claim.Held[name], claim.Wants[name] = rate(c.GetHeld()[name]), rate(c.GetWants()[name])
+			claim.Held[name], claim.Wants[name], claim.Draws[name] = rate(c.GetHeld()[name]), rate(c.GetWants()[name]), rate(c.GetDraws()[name])
 		}
 	}
 	granted := l.book.Grant(now, l.serial, claim, a.Share > 0)

@@ -31,6 +31,8 @@ type Claim struct {
 	// Wants is its recent demand per second, with an entry for every cap that
 	// it may draw on.
 	Wants map[string]float64
+	// Draws is the usual size of one draw on each, or zero if that is not known.
+	Draws map[string]float64
 	// Running says that extra work from an earlier grant has yet to end.
 	Running bool
 }
@@ -64,6 +66,8 @@ type account struct {
 	open    []entry // grants that may be in force, oldest first
 	worked  uint64  // the last serial that let it do extra work
 	idle    bool    // it has said that it runs no extra work, and has been allowed none since
+	// turnAt is when its last turn at each cap began.
+	turnAt map[string]mono.Time
 }
 
 type entry struct {
@@ -79,6 +83,8 @@ type tally struct {
 	counted float64 // the most that gates may be using
 	wanted  float64
 	gates   float64 // how many may draw on it
+	// pooled is the slices of the gates that take turns, which is zero for those that wait.
+	pooled map[uint64]float64
 }
 
 // NewBook opens the book of a leader elected at or before now. It allows no increase until earlier
@@ -116,6 +122,7 @@ func (b *Book) Confirm(started mono.Time, caps map[string]float64) {
 		b.caps[name] = &tally{total: total}
 	}
 	// In order, so that the sums round the same way in every simulated run.
+	var live []*account
 	for _, id := range slices.Sorted(maps.Keys(b.accounts)) {
 		a := b.accounts[id]
 		for _, e := range a.open {
@@ -134,6 +141,10 @@ func (b *Book) Confirm(started mono.Time, caps map[string]float64) {
 			}
 		}
 		b.count(a, +1)
+		live = append(live, a)
+	}
+	for name, t := range b.caps {
+		t.pool(b.confirmed, name, live)
 	}
 }
 
@@ -179,8 +190,10 @@ func (b *Book) Grant(now mono.Time, serial uint64, c Claim, working bool) (grant
 		slice := max(t.total-t.counted, 0)
 		if granted.ExtendOnly {
 			slice = min(slice, c.Held[name])
+		} else if turn, takesTurns := t.pooled[c.Gate]; takesTurns {
+			slice = min(slice, turn)
 		} else {
-			slice = min(slice, t.fair(want))
+			slice = min(slice, t.fair(want, t.gates+1, max(t.wanted, 0)+want))
 		}
 		if granted.Slices == nil {
 			granted.Slices = map[string]float64{}
@@ -192,10 +205,9 @@ func (b *Book) Grant(now mono.Time, serial uint64, c Claim, working bool) (grant
 	return granted
 }
 
-// fair is the slice due to a gate that is not in the tally.
-func (t *tally) fair(want float64) float64 {
-	even := 1 / (t.gates + 1)
-	wanted := max(t.wanted, 0) + want
+// fair is the slice due to one of so many gates, which want so much together.
+func (t *tally) fair(want, gates, wanted float64) float64 {
+	even := 1 / gates
 	if wanted <= t.total*1e-9 {
 		return t.total * even
 	}

@@ -53,6 +53,14 @@ func (b *Buckets) Has(now mono.Time, name string, n float64) bool {
 	return k != nil && k.tokens >= n
 }
 
+// Left is what may be drawn on the named cap at once.
+func (b *Buckets) Left(now mono.Time, name string) float64 {
+	if k := b.filled(now, name); k != nil {
+		return k.tokens
+	}
+	return 0
+}
+
 // Take draws n from the named cap, all or nothing.
 func (b *Buckets) Take(now mono.Time, name string, n float64) bool {
 	if !b.Has(now, name, n) {

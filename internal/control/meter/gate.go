@@ -61,7 +61,7 @@ func (g *Gate) Extra(plan, stage string, units float64, cpu time.Duration, finis
 func (g *Gate) Drawn(capName string, wanted, got float64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.work.addDraw(capName, wanted, got)
+	g.work.addDraw(capName, drawTally{wanted, got, wanted * wanted})
 }
 
 // Drain returns what was seen over the span since the last call, and forgets it.
@@ -97,7 +97,7 @@ type (
 	latencyTally struct{ quiet, active Sketch }
 	useTally     struct{ total, baseline, usable, extra, stolen float64 }
 	stageTally   struct{ units, seconds, lost float64 }
-	drawTally    struct{ wanted, got float64 }
+	drawTally    struct{ wanted, got, squares float64 }
 )
 
 func (t *gateTally) addStage(plan, stage string, s stageTally) {
@@ -107,10 +107,11 @@ func (t *gateTally) addStage(plan, stage string, s stageTally) {
 	into.lost += amount(s.lost)
 }
 
-func (t *gateTally) addDraw(capName string, wanted, got float64) {
+func (t *gateTally) addDraw(capName string, d drawTally) {
 	into := entry(&t.draws, capName, maxEntries)
-	into.wanted += amount(wanted)
-	into.got += amount(got)
+	into.wanted += amount(d.wanted)
+	into.got += amount(d.got)
+	into.squares += d.squares
 }
 
 func (t *gateTally) merge(r *pb.GateReport) {
@@ -123,7 +124,7 @@ func (t *gateTally) merge(r *pb.GateReport) {
 		}
 	}
 	for _, d := range r.GetDraws() {
-		t.addDraw(d.Cap, d.Wanted, d.Got)
+		t.addDraw(d.Cap, drawTally{wanted: d.Wanted, got: d.Got})
 	}
 }
 
@@ -134,7 +135,7 @@ func (t *gateTally) report() *pb.GateReport {
 			return &pb.StageWork{Plan: k[0], Stage: k[1], Units: s.units, Seconds: s.seconds, LostSeconds: s.lost}
 		}),
 		Draws: list(&t.draws, func(name string, d *drawTally) *pb.CapDraw {
-			return &pb.CapDraw{Cap: name, Wanted: d.wanted, Got: d.got}
+			return &pb.CapDraw{Cap: name, Wanted: d.wanted, Got: d.got, Squares: d.squares}
 		}),
 	}
 }

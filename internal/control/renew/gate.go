@@ -22,6 +22,7 @@ const demandMemory = 4 * time.Second
 type GateLease struct {
 	lease.Holding
 	wants map[string]float64
+	draws map[string]float64 // the usual size of one
 }
 
 // GateHello greets a relay. notice says that the gate is being reclaimed.
@@ -39,11 +40,18 @@ func (g *GateLease) Observe(span time.Duration, report *ebbv1.GateReport) {
 	for name, rate := range g.wants {
 		wants[name] = rate * keep
 	}
+	draws := make(map[string]float64, len(wants))
+	maps.Copy(draws, g.draws)
 	for _, draw := range report.GetDraws() {
-		wants[draw.GetCap()] += (1 - keep) * draw.GetWanted() / span.Seconds()
+		name, weight := draw.GetCap(), (1-keep)/span.Seconds()
+		squares := draws[name]*wants[name] + weight*draw.GetSquares()
+		if wants[name] += weight * draw.GetWanted(); wants[name] > 0 {
+			draws[name] = squares / wants[name]
+		}
 	}
 	maps.DeleteFunc(wants, func(_ string, rate float64) bool { return rate < 1e-6 })
-	g.wants = wants
+	maps.DeleteFunc(draws, func(name string, _ float64) bool { return wants[name] == 0 })
+	g.wants, g.draws = wants, draws
 }
 
 // Renewal returns the next renewal, which is about to be sent. Every grant that
@@ -56,7 +64,7 @@ func (g *GateLease) Renewal(now mono.Time) *ebbv1.Renewal {
 		Opportunistic: g.Grant().Opportunistic,
 		Claim: &ebbv1.GateClaim{
 			AppliedEpoch: applied.Epoch, AppliedSerial: applied.Serial,
-			Held: g.Grant().Slices, Wants: g.wants,
+			Held: g.Grant().Slices, Wants: g.wants, Draws: g.draws,
 		},
 	}
 }

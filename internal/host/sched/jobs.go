@@ -157,14 +157,14 @@ func (s *Scheduler) draw(now mono.Time, j *item) bool {
 // pinned reports whether a job is on a core that it cannot be taken off.
 func (s *Scheduler) pinned(j *item) bool { return j.running && (s.cfg.Unsliced || j.aborted) }
 
-// canDraw reports whether the caps have room for a job. If not, the demand is
-// noted, so that this gate's slice can grow.
+// canDraw reports whether the caps have room for a job. If not, the demand on each
+// is noted, so that this gate's slices can grow together.
 func (s *Scheduler) canDraw(now mono.Time, it *item) bool {
-	for _, d := range it.Draws {
-		if !s.buckets.Has(now, d.Cap, d.Amount) {
-			s.meter.Drawn(d.Cap, d.Amount, 0)
-			return false
-		}
+	if !slices.ContainsFunc(it.Draws, func(d *pb.Draw) bool { return !s.buckets.Has(now, d.Cap, d.Amount) }) {
+		return true
 	}
-	return true
+	for _, d := range it.Draws {
+		s.meter.Drawn(d.Cap, d.Amount, 0)
+	}
+	return false
 }

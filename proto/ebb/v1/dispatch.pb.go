@@ -1240,7 +1240,8 @@ type FromGate struct {
 	// It takes no work only because baseline nearly fills it.
 	Crowded bool `protobuf:"varint,18,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	// Answers a ping. A gate that talks may still hear nothing.
-	Pong          bool `protobuf:"varint,16,opt,name=pong,proto3" json:"pong,omitempty"`
+	Pong          bool     `protobuf:"varint,16,opt,name=pong,proto3" json:"pong,omitempty"`
+	Slices        []*Slice `protobuf:"bytes,19,rep,name=slices,proto3" json:"slices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1394,6 +1395,74 @@ func (x *FromGate) GetPong() bool {
 	return false
 }
 
+func (x *FromGate) GetSlices() []*Slice {
+	if x != nil {
+		return x.Slices
+	}
+	return nil
+}
+
+// Slice is a gate's part of a cap, per second, and what may be drawn at once. That refills at the rate, up to one second of it.
+type Slice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cap           string                 `protobuf:"bytes,1,opt,name=cap,proto3" json:"cap,omitempty"`
+	Rate          float64                `protobuf:"fixed64,2,opt,name=rate,proto3" json:"rate,omitempty"`
+	Left          float64                `protobuf:"fixed64,3,opt,name=left,proto3" json:"left,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Slice) Reset() {
+	*x = Slice{}
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Slice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Slice) ProtoMessage() {}
+
+func (x *Slice) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Slice.ProtoReflect.Descriptor instead.
+func (*Slice) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Slice) GetCap() string {
+	if x != nil {
+		return x.Cap
+	}
+	return ""
+}
+
+func (x *Slice) GetRate() float64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+func (x *Slice) GetLeft() float64 {
+	if x != nil {
+		return x.Left
+	}
+	return 0
+}
+
 var File_ebb_v1_dispatch_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_dispatch_proto_rawDesc = "" +
@@ -1489,7 +1558,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x04call\x18\x0f \x01(\fR\x04call\x12'\n" +
 	"\acarries\x18\x10 \x03(\v2\r.ebb.v1.CarryR\acarries\x12\x18\n" +
 	"\areplies\x18\x11 \x03(\fR\areplies\x12\x12\n" +
-	"\x04sole\x18\x12 \x01(\bR\x04sole\"\xb1\x03\n" +
+	"\x04sole\x18\x12 \x01(\bR\x04sole\"\xd8\x03\n" +
 	"\bFromGate\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x12\n" +
 	"\x04gate\x18\x02 \x01(\x06R\x04gate\x12&\n" +
@@ -1509,7 +1578,12 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x06failed\x18\x0e \x01(\bR\x06failed\x12\x15\n" +
 	"\x06ran_ns\x18\x0f \x01(\x03R\x05ranNs\x12\x18\n" +
 	"\acrowded\x18\x12 \x01(\bR\acrowded\x12\x12\n" +
-	"\x04pong\x18\x10 \x01(\bR\x04pong*\x88\x01\n" +
+	"\x04pong\x18\x10 \x01(\bR\x04pong\x12%\n" +
+	"\x06slices\x18\x13 \x03(\v2\r.ebb.v1.SliceR\x06slices\"A\n" +
+	"\x05Slice\x12\x10\n" +
+	"\x03cap\x18\x01 \x01(\tR\x03cap\x12\x12\n" +
+	"\x04rate\x18\x02 \x01(\x01R\x04rate\x12\x12\n" +
+	"\x04left\x18\x03 \x01(\x01R\x04left*\x88\x01\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10VERDICT_ADMITTED\x10\x01\x12\x10\n" +
@@ -1541,7 +1615,7 @@ func file_ebb_v1_dispatch_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_dispatch_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ebb_v1_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_ebb_v1_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_ebb_v1_dispatch_proto_goTypes = []any{
 	(Verdict)(0),          // 0: ebb.v1.Verdict
 	(Intake)(0),           // 1: ebb.v1.Intake
@@ -1558,6 +1632,7 @@ var file_ebb_v1_dispatch_proto_goTypes = []any{
 	(*ToGate)(nil),        // 12: ebb.v1.ToGate
 	(*Job)(nil),           // 13: ebb.v1.Job
 	(*FromGate)(nil),      // 14: ebb.v1.FromGate
+	(*Slice)(nil),         // 15: ebb.v1.Slice
 }
 var file_ebb_v1_dispatch_proto_depIdxs = []int32{
 	5,  // 0: ebb.v1.FromClient.order:type_name -> ebb.v1.Order
@@ -1572,11 +1647,12 @@ var file_ebb_v1_dispatch_proto_depIdxs = []int32{
 	10, // 9: ebb.v1.Job.carries:type_name -> ebb.v1.Carry
 	1,  // 10: ebb.v1.FromGate.intake:type_name -> ebb.v1.Intake
 	2,  // 11: ebb.v1.FromGate.news:type_name -> ebb.v1.JobNews
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	15, // 12: ebb.v1.FromGate.slices:type_name -> ebb.v1.Slice
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_dispatch_proto_init() }
@@ -1590,7 +1666,7 @@ func file_ebb_v1_dispatch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_dispatch_proto_rawDesc), len(file_ebb_v1_dispatch_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

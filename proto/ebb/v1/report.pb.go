@@ -1047,10 +1047,12 @@ func (x *StageWork) GetLostSeconds() float64 {
 
 // CapDraw is in units of the cap, over the time that the report covers.
 type CapDraw struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cap           string                 `protobuf:"bytes,1,opt,name=cap,proto3" json:"cap,omitempty"`
-	Wanted        float64                `protobuf:"fixed64,2,opt,name=wanted,proto3" json:"wanted,omitempty"`
-	Got           float64                `protobuf:"fixed64,3,opt,name=got,proto3" json:"got,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Cap    string                 `protobuf:"bytes,1,opt,name=cap,proto3" json:"cap,omitempty"`
+	Wanted float64                `protobuf:"fixed64,2,opt,name=wanted,proto3" json:"wanted,omitempty"`
+	Got    float64                `protobuf:"fixed64,3,opt,name=got,proto3" json:"got,omitempty"`
+	// The sum of the squares of the draws wanted. Only a gate's own report has it.
+	Squares       float64 `protobuf:"fixed64,4,opt,name=squares,proto3" json:"squares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1102,6 +1104,13 @@ func (x *CapDraw) GetWanted() float64 {
 func (x *CapDraw) GetGot() float64 {
 	if x != nil {
 		return x.Got
+	}
+	return 0
+}
+
+func (x *CapDraw) GetSquares() float64 {
+	if x != nil {
+		return x.Squares
 	}
 	return 0
 }
@@ -1356,11 +1365,12 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\x12\x14\n" +
 	"\x05units\x18\x03 \x01(\x01R\x05units\x12\x18\n" +
 	"\aseconds\x18\x04 \x01(\x01R\aseconds\x12!\n" +
-	"\flost_seconds\x18\x05 \x01(\x01R\vlostSeconds\"E\n" +
+	"\flost_seconds\x18\x05 \x01(\x01R\vlostSeconds\"_\n" +
 	"\aCapDraw\x12\x10\n" +
 	"\x03cap\x18\x01 \x01(\tR\x03cap\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\x01R\x06wanted\x12\x10\n" +
-	"\x03got\x18\x03 \x01(\x01R\x03got\"b\n" +
+	"\x03got\x18\x03 \x01(\x01R\x03got\x12\x18\n" +
+	"\asquares\x18\x04 \x01(\x01R\asquares\"b\n" +
 	"\x06Report\x12.\n" +
 	"\aclients\x18\x01 \x01(\v2\x14.ebb.v1.ClientReportR\aclients\x12(\n" +
 	"\x05pools\x18\x02 \x03(\v2\x12.ebb.v1.PoolReportR\x05pools\"t\n" +

@@ -1,0 +1,89 @@
+package lease
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+)
+
+const (
+	// turnFor is long beside the second or two in which a slice changes hands and its bucket fills.
+	turnFor = 10 * time.Second
+	// turnDraws is how many of its usual draws a gate's bucket should hold in its turn.
+	turnDraws = 2
+)
+
+// pool joins the slices that are too small for one draw, and so would admit nothing. Their gates
+// take turns at holding the sum, in the order of their demand times how long they have waited.
+func (t *tally) pool(now mono.Time, name string, accounts []*account) {
+	var usual float64
+	for _, a := range accounts {
+		if want := a.claim.Wants[name]; want > 0 {
+			usual += a.claim.Draws[name] * want / t.wanted
+		}
+	}
+	var queue []turn
+	var sum float64
+	for _, a := range accounts {
+		want, draws := a.claim.Wants[name]
+		draw, due := cmp.Or(a.claim.Draws[name], usual), t.fair(want, t.gates, t.wanted)
+		if draws && due < draw {
+			queue, sum = append(queue, a.turn(now, name, draw)), sum+due
+		}
+	}
+	if !slices.ContainsFunc(queue, func(q turn) bool { return q.claim.Wants[name] > 0 }) {
+		return
+	}
+	slices.SortStableFunc(queue, byTurn)
+	t.pooled = make(map[uint64]float64, len(queue))
+	var taken float64
+	for i, q := range queue {
+		// The first has its turn even if the sum is short of what it needs.
+		if i > 0 && (q.claim.Wants[name] == 0 || taken+q.needs > sum) {
+			queue[i].needs = 0
+			continue
+		}
+		if taken += q.needs; !q.running {
+			q.beginTurn(now, name)
+		}
+	}
+	for _, q := range queue {
+		t.pooled[q.claim.Gate] = sum * q.needs / taken
+	}
+}
+
+// turn is a gate's place in the queue for one cap.
+type turn struct {
+	*account
+	needs   float64
+	running bool
+	owed    float64
+}
+
+func (a *account) turn(now mono.Time, name string, draw float64) turn {
+	if _, known := a.turnAt[name]; !known {
+		a.beginTurn(now.Add(-turnFor), name) // It waits as if its turn had just ended.
+	}
+	waited := now.Sub(a.turnAt[name])
+	return turn{a, turnDraws * draw, waited < turnFor, a.claim.Wants[name] * waited.Seconds()}
+}
+
+func (a *account) beginTurn(now mono.Time, name string) {
+	if a.turnAt == nil {
+		a.turnAt = map[string]mono.Time{}
+	}
+	a.turnAt[name] = now
+}
+
+// byTurn puts first the turns that are under way.
+func byTurn(a, b turn) int {
+	switch {
+	case a.running == b.running:
+		return cmp.Compare(b.owed, a.owed)
+	case a.running:
+		return -1
+	}
+	return 1
+}

@@ -1,0 +1,46 @@
+package lease
+
+import (
+	"testing"
+	"time"
+)
+
+// spend renews every gate for a while. Each with demand tries one draw at each renewal.
+func spend(t *testing.T, draw float64, wants []float64, span time.Duration) (calls []int) {
+	t.Helper()
+	w, buckets, calls := newWorld(1, len(wants)), make([]Buckets, len(wants)), make([]int, len(wants))
+	copy(w.wants, wants)
+	for b, end := w.leaders[0], w.now.Add(span); w.now < end; w.now = w.now.Add(250 * time.Millisecond) {
+		b.Confirm(w.now, testCaps)
+		for i, want := range wants {
+			c := w.claim(i)
+			if want > 0 {
+				c.Draws = map[string]float64{"c": draw}
+			}
+			w.deliver(w.answer(b, c))
+			if buckets[i].Set(w.now, w.gates[i].Grant()); want > 0 && buckets[i].Take(w.now, "c", draw) {
+				calls[i]++
+			}
+			if w.inForce() > testCap*(1+1e-9) {
+				t.Fatalf("%v in force, over the cap of %v", w.inForce(), testCap)
+			}
+		}
+	}
+	return calls
+}
+
+func TestGatesTakeTurnsAtACapThatIsTooSmallToShare(t *testing.T) {
+	const seconds = 300
+	wants := []float64{100, 100, 100, 100, 100, 100, 100, 100, 50, 50, 0, 0, 0, 0, 0, 0}
+	for _, draw := range []float64{200, 450, 950} {
+		total := 0
+		for i, n := range spend(t, draw, wants, seconds*time.Second) {
+			if total += n; n == 0 && wants[i] > 0 {
+				t.Errorf("with draws of %v, gate %d never had a turn", draw, i)
+			}
+		}
+		if used := float64(total) * draw / (seconds * testCap); used < 0.7 || used > 1 {
+			t.Errorf("with draws of %v, %.2f of the cap was used", draw, used)
+		}
+	}
+}
