@@ -6,8 +6,9 @@
 
 **Cause:** The library lets the last entry of a map win.
 
-**Fix:** Merges are moved first.
+**Fix:** Aliases and merges are written out before the library decodes, in the order of the text: a written key wins, and then the earlier merge.
 
-**Test:** `TestAWrittenKeyWinsOverAMergedOne` in internal/ops/config.
+**Tests:** `TestAWrittenKeyWinsOverAMergedOne`, `TestAMergeMayUseAnAnchorAboveIt`, `TestMergesFollowTheRulesOfYAML` and `TestBadAliasesAreRefused` in internal/ops/config.
 
-A tester then showed (`merge-loses-earlier-anchor`) that a merge which uses an anchor above it no longer parsed. Such a map is left as it is (`TestAMergeMayUseAnAnchorAboveIt`), so there a merged key still wins.
+**Tried first:** moving merges to the front of their map. A tester showed (`merge-loses-earlier-anchor`) that a merge which uses an anchor above it then no longer parsed.
+Leaving such maps alone kept the bug in them, and a moved merge could also redefine an anchor too early.

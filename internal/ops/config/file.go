@@ -190,7 +190,9 @@ func decode(data []byte, how reading, f *file) (root ast.Node, err error) {
 	}
 	if root != nil {
 		if how != byNumber {
-			ast.Walk(mergesFirst{}, root)
+			if root, err = (&expander{anchors: map[string]anchored{}}).expand(root); err != nil {
+				return nil, err
+			}
 		}
 		if err := yaml.NodeToValue(root, f, yaml.Strict()); err != nil {
 			return nil, located(err)

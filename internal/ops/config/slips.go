@@ -1,7 +1,6 @@
 package config
 
 import (
-	"slices"
 	"strconv"
 
 	"github.com/goccy/go-yaml/ast"
@@ -70,38 +69,4 @@ func missingValue(at path, node ast.Node) error {
 		}
 	}
 	return nil
-}
-
-// mergesFirst moves each map's merges before its written keys, which must win. The library lets the last win.
-// It resolves aliases in order too, so a map stays as it is if a merge needs one of its anchors.
-type mergesFirst struct{}
-
-func (v mergesFirst) Visit(node ast.Node) ast.Visitor {
-	if n, ok := node.(*ast.MappingNode); ok && !mergesOwnAnchor(n) {
-		slices.SortStableFunc(n.Values, func(a, b *ast.MappingValueNode) int { return written(a) - written(b) })
-	}
-	return v
-}
-
-func written(entry *ast.MappingValueNode) int {
-	if entry.Key.IsMergeKey() {
-		return 0
-	}
-	return 1
-}
-
-func mergesOwnAnchor(n *ast.MappingNode) bool {
-	anchors := map[string]bool{}
-	for _, entry := range n.Values {
-		if entry.Key.IsMergeKey() {
-			if slices.ContainsFunc(ast.Filter(ast.AliasType, entry), func(a ast.Node) bool { return anchors[a.(*ast.AliasNode).Value.GetToken().Value] }) {
-				return true
-			}
-			continue
-		}
-		for _, a := range ast.Filter(ast.AnchorType, entry) {
-			anchors[a.(*ast.AnchorNode).Name.GetToken().Value] = true
-		}
-	}
-	return false
 }

@@ -81,3 +81,37 @@ func TestAMergeMayUseAnAnchorAboveIt(t *testing.T) {
 		t.Errorf("got %+v, %v", cfg, err)
 	}
 }
+
+func TestMergesFollowTheRulesOfYAML(t *testing.T) {
+	for name, segments := range map[string]string{
+		"a merge that uses an anchor of its own map": "minors: &none {max_coverage: 0%}\n  <<: {teens: *none, minors: {max_coverage: 90%}}",
+		"a merge that has an anchor":                 "minors: {max_coverage: 0%}\n  <<: &all {minors: {max_coverage: 90%}}",
+		"a merge within a value":                     "teens: &lax {max_coverage: 90%}\n  minors: {max_coverage: 0%, <<: *lax}",
+		"a list of merges":                           "<<: [{minors: {max_coverage: 0%}}, {minors: {max_coverage: 90%}}]",
+		"a merge of a merge":                         "<<: {minors: {max_coverage: 0%}, <<: {minors: {max_coverage: 90%}}}",
+		"an anchor that a later merge defines again": "a: &x {max_coverage: 0%}\n  minors: *x\n  <<: {b: &x {max_coverage: 90%}}",
+	} {
+		for _, read := range []func([]byte) (*Config, error){Parse, Load} {
+			if cfg, err := read([]byte("segments:\n  " + segments + "\n")); err != nil || cfg.MaxCoverage("minors") != 0 {
+				t.Errorf("%s: got %+v, %v", name, cfg, err)
+			}
+		}
+	}
+}
+
+func TestBadAliasesAreRefused(t *testing.T) {
+	doubling := "segments:\n  s0: &a0 {max_coverage: 0%}\n"
+	for i := range 60 {
+		doubling += fmt.Sprintf("  s%d: &a%[1]d [*a%d, *a%[2]d]\n", i+1, i)
+	}
+	for text, want := range map[string]string{
+		doubling:                        "with its aliases written out",
+		"segments: &s {a: *s}":          `line 1: there is no anchor "s" above`,
+		"caps: {a: &r 1/s, <<: *r}":     "line 1: only maps can be merged",
+		"caps: &c {}\npools:\n  *c : 1": "want a single plain key",
+	} {
+		if _, err := Parse([]byte(text)); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%.40q: got %v, want %s", text, err, want)
+		}
+	}
+}
