@@ -10,4 +10,7 @@
 
 **Test:** `TestAWrongClockExpiresNothingOnceItIsRightOrIfItWasRight` in internal/value/ledger, and `TestTokensFollowAClockThatIsPutRightAndNoStepFarBack` in internal/control/controller.
 
-**Left:** a controller that starts over a day ahead goes on dating tokens ahead, and logs an error. Their outcomes are recorded. Tokens issued while a clock is still a week behind are refused.
+**A start over a day ahead** at first went on dating tokens ahead. Relays now send their own first reckoning, which no step moves, and the leader follows its wall clock after 3 s in which most of them agree with it (`TestAStepFarBackIsFollowedOnlyIfMostRelaysBearItOut`).
+
+**No fix is possible** where half of the relays or more started with the same wrong clock, as on one machine. Every input is then the same as after a wrong step back, and following that would lose outcomes. Tokens stay dated ahead until a restart, and their outcomes are recorded.
+Tokens issued while a clock is still a week behind are refused.

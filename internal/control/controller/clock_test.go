@@ -17,3 +17,28 @@ func TestTokensFollowAClockThatIsPutRightAndNoStepFarBack(t *testing.T) {
 		}
 	}
 }
+
+func TestAStepFarBackIsFollowedOnlyIfMostRelaysBearItOut(t *testing.T) {
+	const month = 30 * 24 * time.Hour
+	right := time.Date(2027, 1, 31, 0, 0, 0, 0, time.UTC)
+	for name, c := range map[string]struct {
+		atStart, now time.Duration
+		relays       []time.Duration
+	}{
+		"a start that was ahead, beside its own relay": {month, 0, []time.Duration{month, 0, time.Second}},
+		"a wrong step of every clock":                  {0, -month, []time.Duration{0, 0, 0}},
+		"the same, and a relay restarts":               {0, -month, []time.Duration{0, -month, 0}},
+	} {
+		clock := tokenClock{born: right.Add(c.atStart)}
+		var off time.Duration
+		for i := range 60 {
+			since := time.Minute + time.Duration(i)*100*time.Millisecond
+			wall := right.Add(since + c.now)
+			clock.hear(mono.Time(since), wall, right.Add(since+c.relays[i%3]))
+			off = clock.read(mono.Time(since), wall).Sub(right.Add(since))
+		}
+		if off != 0 {
+			t.Errorf("%s: tokens are off by %v", name, off)
+		}
+	}
+}

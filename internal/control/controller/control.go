@@ -63,7 +63,7 @@ func (s controlService) receive(stream ebbv1.Control_AttachServer, r *relay) err
 			continue
 		}
 		s.c.decide(func(now mono.Time, t *term) {
-			if grant := t.Renew(now, m.GetRequest(), s.c.tokenTime(now).UnixMilli()); grant != nil {
+			if grant := t.Renew(now, m.GetRequest(), s.c.tokenTime(now, m.GetRequest()).UnixMilli()); grant != nil {
 				r.send(&ebbv1.FromController{Grant: grant})
 			}
 		})

@@ -44,6 +44,8 @@ type Config struct {
 // Relay is safe for concurrent use.
 type Relay struct {
 	cfg      Config
+	born     time.Time // by the wall clock
+	bornAt   mono.Time
 	listener net.Listener
 	ledger   *ledgerclient.Client // nil if there is none
 	noLedger atomic.Bool          // teachKey failed when it last tried
@@ -67,7 +69,7 @@ func Start(cfg Config) (*Relay, error) {
 		cfg.MaxPeers = fanout.DefaultMaxPeers
 	}
 	r := &Relay{
-		cfg: cfg, pumpNow: wait.NewSignal(), pushNow: wait.NewSignal(), peers: map[*fanout.Peer]*peer{},
+		cfg: cfg, born: time.Now(), bornAt: mono.Now(), pumpNow: wait.NewSignal(), pushNow: wait.NewSignal(), peers: map[*fanout.Peer]*peer{},
 		core: fanout.New(mono.Now(), fanout.Config{MaxPeers: cfg.MaxPeers, NoDetection: cfg.NoDetection, Seed: rand.Uint64()}),
 	}
 	var err error

@@ -98,6 +98,7 @@ func (r *Relay) ask(request *ebbv1.RelayRequest) {
 		u.mu.Unlock()
 	}
 	if leader != nil {
+		request.SteadyUnixMs = r.born.Add(mono.Now().Sub(r.bornAt)).UnixMilli()
 		leader.send(&ebbv1.FromRelay{Request: request})
 	}
 }

@@ -1510,7 +1510,9 @@ type RelayRequest struct {
 	// Random, and new with each process.
 	Relay uint64 `protobuf:"fixed64,8,opt,name=relay,proto3" json:"relay,omitempty"`
 	// The requests a second of its clients, by formed cell.
-	Demand        []float32 `protobuf:"fixed32,9,rep,packed,name=demand,proto3" json:"demand,omitempty"`
+	Demand []float32 `protobuf:"fixed32,9,rep,packed,name=demand,proto3" json:"demand,omitempty"`
+	// Its wall clock at its start, plus the time since, so that no later step moves it.
+	SteadyUnixMs  int64 `protobuf:"varint,10,opt,name=steady_unix_ms,json=steadyUnixMs,proto3" json:"steady_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1606,6 +1608,13 @@ func (x *RelayRequest) GetDemand() []float32 {
 		return x.Demand
 	}
 	return nil
+}
+
+func (x *RelayRequest) GetSteadyUnixMs() int64 {
+	if x != nil {
+		return x.SteadyUnixMs
+	}
+	return 0
 }
 
 type RelayGrant struct {
@@ -1891,7 +1900,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x04self\x18\x05 \x01(\tR\x04self\"4\n" +
 	"\bStanding\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04cuts\x18\x02 \x01(\x04R\x04cuts\"\x9f\x02\n" +
+	"\x04cuts\x18\x02 \x01(\x04R\x04cuts\"\xc5\x02\n" +
 	"\fRelayRequest\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x04R\arequest\x12&\n" +
 	"\x06report\x18\x02 \x01(\v2\x0e.ebb.v1.ReportR\x06report\x12)\n" +
@@ -1902,7 +1911,9 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\aclients\x18\x06 \x01(\rR\aclients\x12\x16\n" +
 	"\x06leased\x18\a \x01(\bR\x06leased\x12\x14\n" +
 	"\x05relay\x18\b \x01(\x06R\x05relay\x12\x16\n" +
-	"\x06demand\x18\t \x03(\x02R\x06demand\"\xa3\x02\n" +
+	"\x06demand\x18\t \x03(\x02R\x06demand\x12$\n" +
+	"\x0esteady_unix_ms\x18\n" +
+	" \x01(\x03R\fsteadyUnixMs\"\xa3\x02\n" +
 	"\n" +
 	"RelayGrant\x12(\n" +
 	"\x05offer\x18\x01 \x01(\v2\x12.ebb.v1.LeaseOfferR\x05offer\x12!\n" +
