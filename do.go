@@ -8,7 +8,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/client/choose"
 )
 
-// Do runs baseline on the caller's goroutine, and at most one plan beside it.
+// Do runs baseline on the caller's goroutine, and at most one plan at a time beside it.
 //
 // It returns when baseline is done and the plan has finished, failed or reached
 // the cutoff, which is under baseline's own p99. The error is only ever

@@ -35,17 +35,18 @@ func Server(g *gate.Gate) grpc.UnaryServerInterceptor {
 
 // Client guards a baseline connection. It refuses calls made by extra work,
 // which would reach the next server as baseline and compete with the real thing.
-// A refusal fails the plan or the job that made the call.
+// Such a call fails and ends its plan or job. It is still made if its context was detached
+// with context.WithoutCancel, since baseline may be waiting for it too.
 // In ebb.Config's interceptors it does nothing, so one list may serve both.
 func Client() grpc.UnaryClientInterceptor {
 	return func(ctx context.Context, method string, req, reply any, cc *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
 		if gate.IsExtra(ctx) && (cc == nil || cc.Target() != lanewire.ExtraTarget) {
-			return refuse(ctx, method)
+			return trespass(ctx, method, func() error { return invoke(ctx, method, req, reply, cc, opts...) })
 		}
 		return invoke(ctx, method, req, reply, cc, opts...)
 	}
 }
 
-func refuse(ctx context.Context, method string) error {
-	return extra.Refuse(ctx, status.Errorf(codes.FailedPrecondition, "extra work called %s on a baseline connection; use ebb.Stage or Client.Forward", method))
+func trespass(ctx context.Context, method string, call func() error) error {
+	return extra.Trespass(ctx, status.Errorf(codes.FailedPrecondition, "extra work called %s on a baseline connection; use ebb.Stage or Client.Forward", method), call)
 }

@@ -52,10 +52,14 @@ func (s countedStream) SendMsg(m any) error {
 
 // StreamClient is Client for streams.
 func StreamClient() grpc.StreamClientInterceptor {
-	return func(ctx context.Context, desc *grpc.StreamDesc, cc *grpc.ClientConn, method string, open grpc.Streamer, opts ...grpc.CallOption) (grpc.ClientStream, error) {
-		if gate.IsExtra(ctx) {
-			return nil, refuse(ctx, method)
+	return func(ctx context.Context, desc *grpc.StreamDesc, cc *grpc.ClientConn, method string, open grpc.Streamer, opts ...grpc.CallOption) (stream grpc.ClientStream, err error) {
+		if !gate.IsExtra(ctx) {
+			return open(ctx, desc, cc, method, opts...)
 		}
-		return open(ctx, desc, cc, method, opts...)
+		err = trespass(ctx, method, func() (err error) {
+			stream, err = open(ctx, desc, cc, method, opts...)
+			return err
+		})
+		return stream, err
 	}
 }

@@ -24,6 +24,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/lanternfeed/ebb/internal/base/extra"
 	"github.com/lanternfeed/ebb/internal/base/failure"
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/spelling"
@@ -41,6 +42,7 @@ import (
 type Gate struct {
 	failures failure.Tally
 	strays   atomic.Int64 // as in extra.Mark
+	escapes  extra.Escapes
 	cfg      Config
 	host     sched.Config
 	procs    int

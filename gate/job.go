@@ -2,6 +2,7 @@ package gate
 
 import (
 	"context"
+	"errors"
 	"runtime/debug"
 	"sync/atomic"
 	"time"
@@ -23,10 +24,11 @@ type job struct {
 	g   *Gate
 	key sched.Key
 	*pb.Job
-	from  *peer.Peer
-	calls extra.Calls // those that its handler makes
+	from   *peer.Peer
+	calls  extra.Calls // those that its handler makes
+	tether extra.Tether
 
-	cancel     context.CancelFunc // set, under the gate's lock, when it starts
+	cancel     context.CancelCauseFunc // set, under the gate's lock, when it starts
 	turn       atomic.Pointer[turn]
 	sliceStart atomic.Int64 // a mono.Time
 	returned   atomic.Bool  // its handler has
@@ -62,7 +64,7 @@ func (j *job) newTurn(s state) {
 
 // endLocked cancels first, so that a handler which it wakes finds its error.
 func (j *job) endLocked() {
-	j.cancel()
+	j.cancel(nil)
 	j.newTurn(ended)
 }
 
@@ -71,8 +73,9 @@ func (j *job) runLocked() {
 	if j.cancel != nil {
 		return
 	}
-	ctx := extra.With(context.Background(), extra.Mark{Plan: j.Plan, Priority: j.Priority, Units: j.Units, FinishBy: mono.Time(j.FinishBy), Work: &j.calls, Strays: &j.g.strays})
-	ctx, j.cancel = context.WithCancel(context.WithValue(ctx, jobKey{}, j))
+	ctx := extra.With(context.Background(), extra.Mark{Plan: j.Plan, Priority: j.Priority, Units: j.Units, FinishBy: mono.Time(j.FinishBy), Work: &j.calls, Strays: &j.g.strays, Tether: &j.tether})
+	ctx, j.cancel = context.WithCancelCause(context.WithValue(ctx, jobKey{}, j))
+	j.tether.Escapes, j.tether.Cut = &j.g.escapes, j.cancel
 	go j.serve(ctx)
 }
 
@@ -87,7 +90,7 @@ func (j *job) serve(ctx context.Context) {
 			}
 			return
 		}
-		wanted := ctx.Err() == nil && mono.Now() < mono.Time(j.FinishBy)
+		wanted := (ctx.Err() == nil || trespassed(ctx)) && mono.Now() < mono.Time(j.FinishBy)
 		if j.finish(reply); wanted {
 			j.noteFailure(lanewire.ErrorOf(reply))
 		}
@@ -96,15 +99,26 @@ func (j *job) serve(ctx context.Context) {
 		reply = lanewire.Failure(stop)
 		return
 	}
+	if resting := j.g.escapes.Admit(j.Plan); resting != nil {
+		reply = lanewire.Failure(resting)
+		return
+	}
 	call, bad := lanewire.CallOf(j.Job)
 	if bad != nil {
 		reply = lanewire.Failure(status.Error(codes.InvalidArgument, bad.Error()))
 		return
 	}
 	reply = j.g.services.Serve(due{peer.NewContext(ctx, j.from), time.Now().Add(mono.Time(j.FinishBy).Sub(mono.Now()))}, call)
-	if err := j.calls.Err(); err != nil && lanewire.ErrorOf(reply) == nil {
+	if trespassed(ctx) {
+		reply = lanewire.Failure(context.Cause(ctx))
+	} else if err := j.calls.Err(); err != nil && lanewire.ErrorOf(reply) == nil {
 		reply = lanewire.Failure(err)
 	}
+}
+
+// trespassed reports whether a job was ended by its own call on a baseline connection, which is then the context's cause.
+func trespassed(ctx context.Context) bool {
+	return ctx.Err() != nil && !errors.Is(context.Cause(ctx), context.Canceled)
 }
 
 // noteFailure counts a handler's error, if there is one, and logs it now and then.
@@ -138,7 +152,7 @@ func (j *job) finish(answer *pb.LaneReply) {
 	reply, ok := lanewire.EncodeReply(answer)
 	j.returned.Store(true)
 	slice := j.endSlice(mono.Now())
-	j.cancel()
+	j.cancel(nil)
 	j.g.step(func(now mono.Time) {
 		j.newTurn(ended)
 		delete(j.g.jobs, j.key)

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc/status"
 
+	"github.com/lanternfeed/ebb/internal/base/extra"
 	"github.com/lanternfeed/ebb/internal/base/failure"
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/client/choose"
@@ -27,6 +28,7 @@ type attempt struct {
 	// onVerdict, if set, is called once the dispatcher has ended the attempt.
 	onVerdict func(*attempt)
 	shared    *atomic.Bool // as in extra.Mark
+	tether    extra.Tether
 
 	// The rest is guarded by the route's lock.
 	place   *place.Attempt
@@ -39,7 +41,7 @@ type attempt struct {
 
 // newAttempt begins an order. With open, the dispatcher hears of it before its first call.
 func (c *Client) newAttempt(ctx context.Context, o place.Order, open bool, onVerdict func(*attempt)) *attempt {
-	a, r := &attempt{client: c, ending: choose.Chosen, onVerdict: onVerdict}, c.route
+	a, r := &attempt{client: c, ending: choose.Chosen, onVerdict: onVerdict, tether: extra.Tether{Escapes: &c.escapes}}, c.route
 	a.ctx, a.cancel = context.WithTimeout(ctx, o.Cutoff.Sub(mono.Now()))
 	r.step(func(now mono.Time) {
 		line, _ := r.core.Current()

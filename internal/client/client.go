@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/lanternfeed/ebb/internal/base/extra"
 	"github.com/lanternfeed/ebb/internal/base/failure"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/client/script"
@@ -41,6 +42,7 @@ type Client struct {
 	route   *route
 	caller  *lanewire.Caller
 	tally   tally
+	escapes extra.Escapes
 	// failures counts plans that failed. panics rations the log, and includes plans that were already given up.
 	failures, panics failure.Tally
 	off              atomic.Bool

@@ -56,6 +56,9 @@ func (r *race[T]) pursueLocked() {
 	whole := &scope{attempt: a, share: 1}
 	go whole.run(a.ctx, func(ctx context.Context) (err error) { //nolint:errcheck // The attempt has the error.
 		stack.Grow()
+		if err := r.client.escapes.Admit(a.place.Plan.Name); err != nil {
+			return err
+		}
 		if *value, err = plan(ctx); err == nil {
 			err = whole.moveOn(0)
 		}

@@ -23,6 +23,8 @@ type Mark struct {
 	Shared *atomic.Bool
 	// Strays, in a gate's job, counts work that outlives the job's handler. A stop waits for it too.
 	Strays *atomic.Int64
+	// Tether is for Trespass. Without one, every call on a baseline connection is refused.
+	Tether *Tether
 }
 
 type key struct{}

@@ -1,0 +1,51 @@
+package gate
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/lanternfeed/ebb/internal/base/extra"
+	"github.com/lanternfeed/ebb/internal/wire/lanewire"
+)
+
+var errTrespass = errors.New("on a baseline connection")
+
+func TestADetachedCallEndsItsJobAndHoldsUpAStop(t *testing.T) {
+	calling, answer, filled := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	g := leasedGate(t, func(ctx context.Context) error {
+		go func() {
+			filled <- extra.Trespass(context.WithoutCancel(ctx), errTrespass, func() error { close(calling); <-answer; return nil })
+		}()
+		<-ctx.Done()
+		return ctx.Err()
+	})
+	c := connect(t, g)
+	c.start(1)
+	await(t, "the call", calling)
+	if err := lanewire.ErrorOf(c.reply()); err == nil || !strings.Contains(err.Error(), errTrespass.Error()) || !g.running() {
+		t.Errorf("the job ended with %v, and a stop would wait: %v", err, g.running())
+	}
+	if close(answer); await(t, "the fill", filled) != nil || g.running() {
+		t.Error("the fill failed, or holds up a stop after its end")
+	}
+}
+
+func TestJobsThatKeepDetachingCallsAreRationed(t *testing.T) {
+	const jobs = 100
+	made := make(chan string, 2*jobs)
+	g := leasedGate(t, func(ctx context.Context) error {
+		_ = extra.Trespass(ctx, errTrespass, func() error { made <- "attached"; return nil })
+		return extra.Trespass(context.WithoutCancel(ctx), errTrespass, func() error { made <- "detached"; return nil })
+	})
+	c := connect(t, g)
+	for id := range uint64(jobs) {
+		if c.start(id + 1); lanewire.ErrorOf(c.reply()) == nil {
+			t.Fatal("a job succeeded")
+		}
+	}
+	if n := len(made); n != 5 || <-made != "detached" {
+		t.Errorf("%d jobs made %d calls", jobs, n)
+	}
+}
