@@ -10,4 +10,4 @@
 
 **Test:** `TestAPeerTurnsBackAtOnceFromAHomeWithNoLedger` in internal/control/renew.
 
-**Left:** the first loss of the ledger at a relay still takes 8 to 14 s to leave, since it looks like an election. The rest of K33, which is the pacing of long tokens and of large backlogs, is not begun.
+**Left:** the first loss of the ledger at a relay still takes 8 to 14 s to leave, since it looks like an election. The rest of K33 is in [its own entry](bug-backlog-late-or-unpaced.md).

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"time"
 
@@ -62,6 +63,7 @@ type outbox struct {
 	gather          gather
 	held            []*call // have not been sent yet
 	release, resend alarm
+	behind          bool // some records that were due to be sent again found no room
 
 	pace pace
 	due  []*call // have their answer, and await their turn to hear it; a timer runs while there are any
@@ -87,7 +89,7 @@ type news struct {
 }
 
 func (o *outbox) init() {
-	o.pending = map[uint64]*call{}
+	o.pending, o.pace.cores = map[uint64]*call{}, runtime.GOMAXPROCS(0)
 	o.release = newAlarm(func() { o.releaseHeld().send() })
 	o.resend = newAlarm(func() { o.overdue(resendBytes).send() })
 }
@@ -144,7 +146,7 @@ func (o *outbox) leave(ctx context.Context, c *call) error {
 		return c.news.err
 	}
 	delete(o.pending, c.id)
-	o.pace.waited(time.Now(), c.made)
+	o.pace.gaveUp(c.made)
 	if o.closed != nil {
 		return o.closed
 	}
@@ -159,7 +161,15 @@ func (o *outbox) gaveUpLocked(ctx context.Context, c *call) error {
 	return fmt.Errorf("record is not acknowledged: %w: %w", cause, ctx.Err())
 }
 
+// results takes a relay's answer. What that has taken off the connection is room for records that lacked it.
 func (o *outbox) results(r *ebbv1.RecordResults) {
+	if room, behind := o.settle(r); behind && room > 0 {
+		o.overdue(room).send()
+	}
+}
+
+// settle returns the bytes of the tokens that have their last answer.
+func (o *outbox) settle(r *ebbv1.RecordResults) (room int, behind bool) {
 	var failure error
 	if r.GetError() != "" || len(r.GetStatuses()) != len(r.GetIds()) {
 		failure = fmt.Errorf("the relay says: %s", r.GetError())
@@ -176,14 +186,17 @@ func (o *outbox) results(r *ebbv1.RecordResults) {
 		if failure == nil {
 			c.news = news{err: ledgerclient.Refusal(r.GetStatuses()[i]), final: true}
 		}
-		if o.pace.waited(now, c.made); c.news.final {
+		if c.news.final {
+			room += len(c.entry.GetToken())
 			delete(o.pending, id)
+			o.pace.waited(now, c.made)
 			o.wakeLocked(c, now)
 		} else {
 			c.again = now.Add(c.retries.NextBackOff())
 			o.resend.set(c.again)
 		}
 	}
+	return room, o.behind
 }
 
 // wakeLocked wakes a caller now or in its turn.

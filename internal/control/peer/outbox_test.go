@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"bytes"
 	"context"
 	"net"
 	"strings"
@@ -9,6 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/value/token"
 	"github.com/lanternfeed/ebb/internal/wire/link"
@@ -135,5 +138,89 @@ func TestAFullOutboxOfLongTokensFitsANewConnection(t *testing.T) {
 		if records := sent.Load() - maxAssigned; records != MaxPending {
 			t.Errorf("%d of %d records were sent in 1.5 s", records, MaxPending)
 		}
+	})
+}
+
+// answeringConn plays a healthy ledger, which answers each batch after 30 ms.
+type answeringConn struct {
+	net.Conn
+	outbox *outbox
+}
+
+func (c answeringConn) Write(frames []byte) (int, error) {
+	r := &ebbv1.RecordResults{}
+	for in := link.New(readOnly{r: bytes.NewReader(frames)}, peerwire.MaxFrame); ; {
+		_, body, err := in.Receive()
+		if err != nil {
+			time.AfterFunc(30*time.Millisecond, func() { c.outbox.results(r) })
+			return len(frames), nil
+		}
+		var batch ebbv1.RecordBatch
+		if err := proto.Unmarshal(body, &batch); err != nil {
+			return 0, err
+		}
+		for _, id := range batch.GetIds() {
+			r.Ids, r.Statuses = append(r.Ids, id), append(r.Statuses, ebbv1.EntryStatus_ENTRY_STATUS_RECORDED)
+		}
+	}
+}
+
+type readOnly struct {
+	net.Conn
+	r *bytes.Reader
+}
+
+func (c readOnly) Read(p []byte) (int, error) { return c.r.Read(p) }
+
+func TestLongTokensAreResentAsFastAsTheLedgerAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := &outbox{}
+		o.init()
+		defer o.close(ErrClosed)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		long := strings.Repeat(".", token.MaxLen)
+		var callers sync.WaitGroup
+		var failed atomic.Int64
+		for range MaxPending {
+			callers.Go(func() {
+				if o.record(ctx, &ebbv1.LedgerEntry{Token: long}) != nil {
+					failed.Add(1)
+				}
+			})
+		}
+		time.Sleep(800 * time.Millisecond)
+		o.attach(link.New(answeringConn{outbox: o}, peerwire.MaxFrame))
+		if callers.Wait(); failed.Load() > 0 {
+			t.Errorf("%d calls failed, with 0.2 s of a healthy ledger left", failed.Load())
+		}
+	})
+}
+
+func TestCallersThatGiveUpQuicklyAndRetryWakeInTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const calls = 2000
+		o := &outbox{}
+		o.init()
+		var woken atomic.Int64
+		var callers sync.WaitGroup
+		for range calls {
+			callers.Go(func() {
+				for err := errNoAnswer; err != nil; {
+					ctx, cancel := context.WithTimeout(t.Context(), 700*time.Millisecond)
+					err = o.record(ctx, &ebbv1.LedgerEntry{})
+					cancel()
+				}
+				woken.Add(1)
+			})
+		}
+		time.Sleep(1500 * time.Millisecond)
+		acknowledgeAll(o)
+		time.Sleep(paceEvery + time.Millisecond)
+		if n := woken.Load(); n > calls/45 {
+			t.Errorf("%d callers woke in the first turn", n)
+		}
+		callers.Wait()
+		time.Sleep(caughtUpAfter) // for the turns of those who have left
 	})
 }

@@ -15,9 +15,12 @@ const (
 	leastPace     = 400
 	paceOverUsual = 4
 	// After a long outage it goes faster, to clear the likely backlog in clearIn. But
-	// baseline comes first, so that asks for at most clearingPace, a tenth of a core.
+	// baseline comes first, so that asks for at most clearingPace for each core, a tenth of it.
 	clearIn      = 25 * time.Second
 	clearingPace = 5000
+	// A backlog that lasts for lateAfter was larger than likely, and that of a client with no
+	// usual number may be any size. The pace then doubles every hurryEvery, up to the same bound.
+	lateAfter, hurryEvery = 22 * time.Second, 500 * time.Millisecond
 	// paceDoublesIn frees a client whose usual rate was no guide.
 	paceDoublesIn = 30 * time.Second
 	usualOver     = 10 * time.Second
@@ -28,20 +31,31 @@ const (
 // pace decides how fast the callers of Record are woken once the ledger has been
 // away. It answers a backlog at once, and they would all run ahead of baseline.
 type pace struct {
+	cores    int
 	recent   float64 // callers woken unpaced, each fading over usualOver
 	recentAt time.Time
-	awayFrom time.Time
-	awayAt   time.Time
-	until    time.Time
+	// unanswered is when the oldest call was made that has given up since the ledger last answered.
+	unanswered time.Time
+	awayFrom   time.Time
+	awayAt     time.Time
+	until      time.Time
 }
 
-// waited notes that a call has gone unacknowledged since it was made. Such calls
-// are one outage while they follow one another, since callers give up and try again.
+// gaveUp notes a call that has left with no answer. Its caller may try again, however late.
+func (p *pace) gaveUp(made time.Time) {
+	if p.unanswered.IsZero() || made.Before(p.unanswered) {
+		p.unanswered = made
+	}
+}
+
+// waited notes the ledger's answer to a call. Slow answers are one outage while they follow one another.
 func (p *pace) waited(now, made time.Time) {
+	p.gaveUp(made)
+	made, p.unanswered = p.unanswered, time.Time{}
 	if now.Sub(made) < awayAfter {
 		return
 	}
-	if made.After(p.until) {
+	if made.After(p.until) || made.Before(p.awayFrom) {
 		p.awayFrom = made
 	}
 	p.awayAt, p.until = now, now.Add(caughtUpAfter)
@@ -60,7 +74,12 @@ func (p *pace) free(now time.Time) bool {
 // turn is how many of the waiting callers may be woken now.
 func (p *pace) turn(now time.Time, waiting int) int {
 	usual, outage := p.recent/usualOver.Seconds(), p.awayAt.Sub(p.awayFrom)
-	clearing := min(usual*outage.Seconds()/clearIn.Seconds(), clearingPace)
+	late := now.Sub(p.awayAt)
+	if p.recent > 0 {
+		late -= lateAfter
+	}
+	hurry := leastPace * math.Exp2(late.Seconds()/hurryEvery.Seconds())
+	clearing := min(max(usual*outage.Seconds()/clearIn.Seconds(), hurry), clearingPace*float64(max(p.cores, 1)))
 	rate := max(leastPace, paceOverUsual*usual, float64(waiting), clearing)
 	most := rate * math.Exp2(now.Sub(p.awayAt).Seconds()/paceDoublesIn.Seconds()) * paceEvery.Seconds()
 	if float64(waiting) <= most {

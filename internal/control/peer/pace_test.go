@@ -114,3 +114,31 @@ func TestARecorderThatStartedInAnOutageKeepsUp(t *testing.T) {
 		t.Errorf("after three minutes, 500 callers share turns of %d", n)
 	}
 }
+
+func TestEveryBacklogThatATenthOfTheCoresCanClearTakesUnder30Seconds(t *testing.T) {
+	const outage = 10 * time.Minute
+	for name, c := range map[string]struct {
+		usual, cores, backlog int
+		pause                 time.Duration
+	}{
+		"a busy client":                       {1000, 8, 600_000, time.Second},
+		"callers that pause between tries":    {200, 1, 120_000, 10 * time.Second},
+		"a client that started in the outage": {0, 1, 120_000, time.Second},
+		"a client whose rate rose meanwhile":  {18, 1, 40_000, time.Second},
+	} {
+		p, now := running(t, c.usual)
+		p.cores = c.cores
+		for range outage / c.pause {
+			now = now.Add(c.pause)
+			p.gaveUp(now.Add(-200 * time.Millisecond))
+		}
+		now = now.Add(c.pause)
+		if p.waited(now, now.Add(-20*time.Millisecond)); p.free(now) {
+			t.Errorf("%s: the backlog is not paced", name)
+		}
+		// The pace doubles in that time, which is how a client with too few cores ever catches up.
+		if took, largest := drain(p, now, c.backlog, 2000/max(9-c.cores, 1)); took > 30*time.Second || largest > 200*c.cores {
+			t.Errorf("%s: the backlog took %v, in turns of up to %d", name, took, largest)
+		}
+	}
+}

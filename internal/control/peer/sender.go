@@ -122,6 +122,7 @@ func (o *outbox) overdue(room int) parcel {
 	o.resend.clear()
 	now, p := time.Now(), parcel{to: o.conn}
 	var next time.Time
+	o.behind = false
 	for _, c := range o.pending {
 		if c.again.IsZero() {
 			continue
@@ -130,7 +131,7 @@ func (o *outbox) overdue(room int) parcel {
 			room -= len(c.entry.GetToken())
 			c.again, p.calls = now.Add(answerWithin), append(p.calls, c)
 		}
-		if next.IsZero() || c.again.Before(next) {
+		if o.behind = o.behind || !c.again.After(now); next.IsZero() || c.again.Before(next) {
 			next = c.again
 		}
 	}

@@ -1,0 +1,17 @@
+# A backlog of records was resent late, cleared late, or not paced (K33, K32)
+
+**Found by:** Earlier checks by models that did not write the code. The docs had been changed to allow each.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| After a reconnection, calls with tokens over 128 characters failed beside a healthy ledger: 11,086 of 16,384 in the test | Past the first 2 MiB, resends followed a timer | Each answer makes room for as many bytes more |
+| Callers that gave up within 1 s and retried all woke at once | Only a single slow call counted as an outage | An outage runs from the oldest call that has gone unanswered until the ledger answers |
+| Callers that paused over 5 s between tries took over 30 s | Each pause ended the outage, so the backlog was underestimated | The same |
+| A client that started in the outage, or whose rate rose in it, took over 30 s | Its usual rate was no guide | The pace doubles every 0.5 s: at once with no usual rate, and otherwise after 22 s |
+| A backlog over 150,000 took over 30 s | The bound was a tenth of one core | It is a tenth of the process's cores |
+
+**Tests:** `TestLongTokensAreResentAsFastAsTheLedgerAnswers`, `TestCallersThatGiveUpQuicklyAndRetryWakeInTurns` and `TestEveryBacklogThatATenthOfTheCoresCanClearTakesUnder30Seconds` in internal/control/peer.
+
+**Cost:** After a call gives up and a second passes with no answer, calls return up to 20 ms later for 5 s. None of this was measured on the rig.
+
+**No fix is possible** for a backlog of over about 150,000 for each core. Clearing it in 30 s takes more than a tenth of the CPU, and baseline comes first. No single call waits long for its turn even then.
