@@ -10,4 +10,4 @@
 
 **Test:** `TestBootstrapRefusesNodesThatWouldNotFormOneGroup` and `TestAGrownPilotWhoseConfigurationNamesNobodyElse`.
 
-**Left:** `ebb server --bootstrap` on an empty disk founds a group at once, before it can be called. The docs say to leave that flag off after the first start.
+**Later:** [the flag `--bootstrap`](bug-bootstrap-flag-on-wiped-node.md).

@@ -10,4 +10,4 @@
 
 **Test:** `TestOldDisksWaitForConfiguredNodesThatTheyHaveNotHeardOf`.
 
-**Left:** if the flags are as old as the disks, and the new nodes do not call in time, nothing on those three machines knows of the growth.
+**Later:** [flags as old as the disks](bug-old-flags-forget-growth.md).

@@ -121,7 +121,7 @@ type survey struct {
 // majority can be made of this node, the nodes not heard, and nodes that were heard
 // but have lost it too. A proven node has not lost it, and at most a minority of
 // disks, this one included, are lost at once. So in a group of three both others
-// must answer. In a group of five three will do, if they are proven.
+// must answer. In a group of five three will do, if they are proven. Four seats may have become five.
 func (heard statuses) survey(self string, cluster uint64, roster *pb.QuorumRoster) survey {
 	var result survey
 	unproven, skip := 0, uint64(0)
@@ -143,7 +143,7 @@ func (heard statuses) survey(self string, cluster uint64, roster *pb.QuorumRoste
 	}
 	result.floor.term += skip
 	slices.Sort(result.awaits)
-	otherLostDisks := max((len(roster.GetSeats())-1)/2-1, 0)
+	otherLostDisks := max(minority(len(roster.GetSeats())+1)-1, 0)
 	blind := 1 + len(result.awaits) + min(unproven, otherLostDisks)
 	result.enough = len(result.awaits) == 0 || blind < majority(len(confState(roster).Voters))
 	return result

@@ -48,15 +48,21 @@ func (n *Node) noteDamage(f *folder, err error) {
 // scanLoop looks for damage in tables that nothing else reads, before it has reached every copy.
 // With its rests it takes about a hundredth of a core and of the disk.
 func (r *replica) scanLoop() error {
-	suspected := r.node.damage.Load() // A read may have failed only for a while.
+	beforeOpening := r.node.damage.Load()
 	for {
-		began := time.Now()
+		began, suspected := time.Now(), r.node.damage.Load()
 		err := r.folder.store.Scan(r.ctx)
-		if err == nil && suspected != nil && r.node.damage.CompareAndSwap(suspected, nil) {
+		// A scan reads only tables. Opening the database has read the rest.
+		refuted := err == nil && suspected != nil && (suspected == beforeOpening || store.Unreadable(suspected.cause))
+		if refuted && r.node.damage.CompareAndSwap(suspected, nil) {
 			r.cfg.Logger.Info("the database is sound after all")
 		}
 		r.node.noteDamage(r.folder, err)
-		if !wait.Sleep(r.ctx, max(scanTicks*r.cfg.tick, 10*time.Since(began))) {
+		rest := scanTicks * r.cfg.tick
+		if store.Unreadable(err) { // That may pass.
+			rest = stallTicks * r.cfg.tick
+		}
+		if !wait.Sleep(r.ctx, max(rest, 10*time.Since(began))) {
 			return nil
 		}
 	}
@@ -155,7 +161,7 @@ func (n *Node) lend(ctx context.Context, cluster uint64, send func(*pb.QuorumChu
 func (f *folder) replayFor(heard statuses) error {
 	for _, s := range heard {
 		goal := positionOf(s.Committed)
-		if term, err := f.log.Term(goal.Index); err != nil || term != goal.Term ||
+		if term, err := f.log.Term(goal.Index); err != nil || term != goal.Term || f.store.Applied().Index >= goal.Index ||
 			s.State != pb.QuorumState_QUORUM_STATE_DISK_FAILED || s.Cluster != f.identity.Load().Cluster {
 			continue
 		}
@@ -169,6 +175,10 @@ func (f *folder) replayFor(heard statuses) error {
 					return err
 				}
 			}
+		}
+		// A replica takes the database that it starts with to be durable, and cuts the log by it.
+		if err := f.store.Flush(context.Background()); err != nil {
+			return err
 		}
 	}
 	return nil

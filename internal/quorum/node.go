@@ -41,12 +41,13 @@ type Node struct {
 	damaged wait.Signal
 
 	// These belong to the goroutine that runs the sessions.
-	cluster uint64 // which the next three are about
+	cluster uint64 // which the next four are about
 	floor   *floor // nil until enough others have answered
 	// committed is the last entry that any node was heard to have committed. Unlike the floor it is never
 	// lowered: if no voter holds it any more, the group stays down until an operator accepts the loss.
 	committed raftlog.Position
 	roster    *pb.QuorumRoster // the newest heard of
+	rival     string           // a node of the group beside which this one was founded
 	joinAs    uint64           // the id under which the node asks to rejoin; never saved before it is granted
 	carried   *order           // taken by a replica, for the next start-up to carry out
 

@@ -145,11 +145,7 @@ func TestSurvey(t *testing.T) {
 		"five, one of three not":    {"abcde", statuses{"b": node(5, true), "c": node(6, true), "d": node(4, false)}, 0},
 		"five, two proven":          {"abcde", statuses{"b": node(5, true), "c": node(6, true)}, 0},
 	} {
-		roster := new(pb.QuorumRoster)
-		for _, addr := range c.seats {
-			roster.Seats = append(roster.Seats, &pb.QuorumSeat{Addr: string(addr), Id: uint64(addr), Voter: true})
-		}
-		if got := c.heard.survey("a", 1, roster); got.enough != (c.floor > 0) || got.enough && got.floor.log.Index != c.floor {
+		if got := c.heard.survey("a", 1, rosterOf(c.seats)); got.enough != (c.floor > 0) || got.enough && got.floor.log.Index != c.floor {
 			t.Errorf("%s: %+v", name, got)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -58,7 +59,7 @@ func (r *replica) govern() {
 		case status.Id == seat.Id && status.State != pb.QuorumState_QUORUM_STATE_DISK_FAILED:
 			progress := r.progress(seat.Id)
 			needed = min(needed, max(progress.Match, progress.PendingSnapshot))
-			if !seat.Voter && r.whole(status) {
+			if !seat.Voter && r.whole(status) && r.mayVote(seat) {
 				r.changeRoster(seat.Addr, &pb.QuorumSeat{Addr: seat.Addr, Id: seat.Id, Voter: true})
 			}
 		case status.State != pb.QuorumState_QUORUM_STATE_JOINING || status.Cluster != 0 && status.Cluster != r.cluster:
@@ -128,26 +129,6 @@ func (r *replica) active(seat *pb.QuorumSeat) bool {
 // errRefused marks an operator's request that repeating cannot help.
 var errRefused = errors.New("refused")
 
-// spread says whether a majority of the voters hold all that was committed under earlier rosters,
-// and have this one in their databases, where start-up looks for it.
-func (r *replica) spread() bool {
-	voters, holding := confState(r.roster).Voters, 0
-	for _, id := range voters {
-		held := r.progress(id).Match
-		if s := r.heard[seatOf(r.roster, id).Addr]; id == r.id {
-			held = r.flushed.Load()
-		} else if s.GetId() != id || !takesPart(s) {
-			continue
-		} else if s.FlushedIndex != nil {
-			held = *s.FlushedIndex
-		}
-		if held >= r.roster.Version {
-			holding++
-		}
-	}
-	return holding >= majority(len(voters))
-}
-
 // takesPart says whether a node that does not lead is running Raft.
 func takesPart(s *pb.QuorumStatus) bool {
 	return s.GetState() == pb.QuorumState_QUORUM_STATE_FOLLOWER || s.GetState() == pb.QuorumState_QUORUM_STATE_LEARNER
@@ -174,9 +155,12 @@ func (r *replica) replace(oldAddr, newAddr string, begun bool) (done bool, err e
 	if newAddr != "" {
 		seat = &pb.QuorumSeat{Addr: newAddr}
 	}
+	fifth := old == nil && len(r.roster.Seats) == maxSeats-1
 	switch change := reseat(r.roster, oldAddr, seat); {
-	case old == nil && (taken || begun && newAddr == ""):
-		return oldAddr == "" || r.spread(), nil
+	case oldAddr == "" && taken:
+		return true, nil
+	case old == nil && oldAddr != "" && (begun || slices.Contains(r.roster.Former, oldAddr)) && (taken || begun && newAddr == ""):
+		return r.spread(), nil
 	case old == nil && oldAddr != "":
 		return false, fmt.Errorf("%w: no seat is at %s; the seats are %v", errRefused, oldAddr, addrsOf(r.roster))
 	case taken:
@@ -194,6 +178,9 @@ func (r *replica) replace(oldAddr, newAddr string, begun bool) (done bool, err e
 		return false, fmt.Errorf("%w: each write would be on %d of the %d disks that keep it safe; %s", errRefused, have, need, advice)
 	case active < majority(voters):
 		return false, errors.New("a voter that the change would rely on is still catching up")
+	case fifth && active+catchingUp < voters:
+		return false, fmt.Errorf("%w: a group grows to five only while every voter takes part; start those that do not, or replace them", errRefused)
+	case fifth && r.aware() < voters: // It takes a flush and a probe.
 	case old.GetId() == r.id:
 		r.raft.TransferLeader(r.heir())
 	default:

@@ -6,8 +6,10 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -94,6 +96,31 @@ func TestDamageIsMendedThoughNothingReadsIt(t *testing.T) {
 	inTurn(t, tests)
 }
 
+func TestAPassingReadErrorLeavesNoMarkOnALoneNode(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	h := c.hosts[0]
+	c.writeLarge()
+	c.write(20)
+	h.shed()
+	var unreadable atomic.Bool
+	c.adjust = func(cfg *Config) {
+		cfg.tick = time.Millisecond / 4
+		cfg.FS = errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") && unreadable.Load() {
+				return &fs.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
+			}
+			return nil
+		}))
+	}
+	c.restart(c.hosts, h)
+	c.verify()
+	unreadable.Store(true)
+	c.eventually("a scan fails", func() bool { return h.says("waits for a sound copy") })
+	unreadable.Store(false)
+	c.eventually("the mark is gone", func() bool { return h.state() == "leader" && h.node().damage.Load() == nil })
+}
+
 // Pebble reports some damage from the background, at any moment of Open.
 func TestOpenGivesUpOnDamageOnlyIfNobodyCanMendIt(t *testing.T) {
 	group, pilot := Config{Peers: []string{"a", "b", "c"}}, Config{Peers: []string{"a"}}
@@ -110,6 +137,29 @@ func TestADamagedNodeIsMendedByPeersThatHaveFlushedLess(t *testing.T) {
 	must(0, h.disk.Remove(table))
 	start(c.hosts...)
 	c.verify()
+}
+
+func TestWhatIsReplayedForADamagedNodeIsDurable(t *testing.T) {
+	c := startCluster(t, 1)
+	h := c.hosts[0]
+	c.write(5)
+	open := func() *folder {
+		powerOff(nil, 0, h)
+		f := newFolder(new(must(h.config(new(process)).withDefaults())))
+		f.cfg.RetainBytes = 1 << 20
+		must(0, f.openLog())
+		must(0, f.openStore(func(error) {}))
+		return f
+	}
+	f := open()
+	last := f.log.Last()
+	must(0, f.replayFor(statuses{"b": {Cluster: f.identity.Load().Cluster, State: pb.QuorumState_QUORUM_STATE_DISK_FAILED, Committed: wirePosition(last)}}))
+	f.close()
+	f = open()
+	defer f.close()
+	if got := f.store.Applied().Index; got != last.Index {
+		t.Errorf("the log may be cut to entry %d, and the database ends at %d", last.Index, got)
+	}
 }
 
 func TestAnEmptyDiskInPlaceOfAFailedOneNeedsNoRestart(t *testing.T) {

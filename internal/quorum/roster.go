@@ -86,6 +86,9 @@ func confState(r *pb.QuorumRoster) *raftpb.ConfState {
 
 func majority(voters int) int { return voters/2 + 1 }
 
+// minority is how many disks a group of that many seats may lose at once.
+func minority(seats int) int { return (seats - 1) / 2 }
+
 // copies returns on how many disks a write lies when it is acknowledged, and on how many it
 // must lie to outlive the loss of a minority of the seats, and of one disk at least.
 func copies(seats []*pb.QuorumSeat) (have, need int) {

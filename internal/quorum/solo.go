@@ -44,3 +44,17 @@ func (heard statuses) ofGroup(cluster uint64, roster *pb.QuorumRoster) statuses 
 	}
 	return kept
 }
+
+// rival returns a node of another cluster that has a seat at the address of this one, which was founded alone, or "".
+// This one has then lost its disk, and was bootstrapped again out of its group's reach.
+func (f *folder) rival(heard statuses) string {
+	if own := f.roster(); !alone(own) || own.Version != founding {
+		return ""
+	}
+	for addr, s := range heard {
+		if s.Cluster != f.identity.Load().Cluster && seatAt(s.Roster, f.cfg.Addr) != nil {
+			return addr
+		}
+	}
+	return ""
+}

@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -60,7 +61,7 @@ func (n *Node) startUp(ctx context.Context, f *folder) error {
 // enter sets the floor, which may be nil, for the folder's cluster, and forgets what was known of any other.
 func (n *Node) enter(f *folder, at *floor) {
 	if own := f.identity.Load(); own.Cluster != n.cluster {
-		n.cluster, n.committed, n.roster = own.Cluster, positionOf(own.Owed), nil
+		n.cluster, n.committed, n.roster, n.rival = own.Cluster, positionOf(own.Owed), nil, ""
 	}
 	n.floor = at
 }
@@ -136,6 +137,11 @@ func (n *Node) assess(f *folder, heard statuses, listening bool) (status *pb.Quo
 		status.Detail = "has led alone on a disk from before the group grew, and the group lacks what it took then; empty its folder to let it join"
 		return status, false
 	}
+	if n.rival = cmp.Or(n.rival, f.rival(heard)); n.rival != "" {
+		status.State = pb.QuorumState_QUORUM_STATE_REMOVED
+		status.Detail = "was founded anew, though the group of " + n.rival + " has a seat for it; move its folder away to let it join, or remove that seat and restart it"
+		return status, false
+	}
 	if n.joinAs == 0 && n.ownSeat(roster, status.Id) == nil {
 		n.joinAs = randomID()
 	}
@@ -154,6 +160,9 @@ func (n *Node) assess(f *folder, heard statuses, listening bool) (status *pb.Quo
 		found := heard.survey(n.cfg.Addr, status.Cluster, n.electorate(f, heard))
 		if !found.enough && !n.cfg.withoutRule {
 			status.Awaits, status.Detail = found.awaits, "cannot rule out a stale disk until it hears from more nodes"
+			if slices.ContainsFunc(found.awaits, func(addr string) bool { return seatAt(roster, addr) == nil }) {
+				status.Detail += "; if one has left the group, take it out of this node's list"
+			}
 			return status, false
 		}
 		n.floor = &found.floor
@@ -174,13 +183,20 @@ func (n *Node) ownSeat(roster *pb.QuorumRoster, id uint64) *pb.QuorumSeat {
 }
 
 // electorate is the roster to survey. A node that the configuration names, and of which the
-// group is not known to have heard, may have joined since this disk was written.
+// group is not known to have heard, may have joined since this disk was written. That matters only if the
+// configuration names a group that may lose more disks than this roster's: otherwise its own survey finds the change.
 func (n *Node) electorate(f *folder, heard statuses) *pb.QuorumRoster {
-	if heard.leads(n.cluster) {
+	mayHaveGrown := alone(n.roster) || minority(len(n.cfg.Peers)) > minority(len(n.roster.Seats))
+	if heard.leads(n.cluster) || !mayHaveGrown {
 		return n.roster
 	}
 	all := &pb.QuorumRoster{Seats: slices.Clone(n.roster.Seats)}
 	known := slices.Concat(n.roster.Former, addrsOf(f.identity.Load().AdmittedBy))
+	for _, s := range heard { // 48a21cb kept no list of former members.
+		if s.Cluster == n.cluster {
+			known = append(known, addrsOf(s.AdmittedBy)...)
+		}
+	}
 	if alone(n.roster) { // Its own seat may be at an address that it has left.
 		all.Seats, known = nil, nil
 	}

@@ -154,13 +154,12 @@ func TestOldDisksWaitForConfiguredNodesThatTheyHaveNotHeardOf(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	old := slices.Clone(c.hosts)
-	kill(old[2])
-	images := []*vfs.MemFS{old[0].image(), old[1].image()}
+	images := []*vfs.MemFS{old[0].image(), old[1].image(), old[2].image()} // 48a21cb let the third miss the growth.
 	c.replace("", c.joinNewHost().addr)
 	c.replace("", c.joinNewHost().addr)
 	c.verify()
 	kill(c.hosts...)
-	old[0].disk, old[1].disk = images[0], images[1]
+	old[0].disk, old[1].disk, old[2].disk = images[0], images[1], images[2]
 	start(old...)
 	c.staysDown("two of the five configured nodes have not answered")
 	start(c.except(old...)...)

@@ -44,6 +44,9 @@ type Config struct {
 	// Bootstrap creates this process's groups if they do not exist. It is for a
 	// group of one; give a larger group its own call to Bootstrap.
 	Bootstrap bool
+	// NewAddress says that no group can have a seat at this address, so that Bootstrap
+	// need not wait to be called by one. It is implied if the system picks the port.
+	NewAddress bool
 	// InitialConfig is applied if the cluster has never had a configuration.
 	InitialConfig []byte
 
@@ -93,6 +96,9 @@ func checkAddrs(group string, addrs []string) error {
 
 // seat settles this process's place in its groups, once it listens on bound.
 func (c *Config) seat(bound net.Addr) error {
+	if _, port, _ := net.SplitHostPort(c.Listen); port == "" || port == "0" {
+		c.NewAddress = true
+	}
 	if c.Advertise == "" {
 		c.Advertise = bound.String()
 	}

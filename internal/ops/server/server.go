@@ -14,6 +14,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/control/controller"
 	"github.com/lanternfeed/ebb/internal/control/relay"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
@@ -183,6 +184,10 @@ func (s *Server) group(name string, peers []string) quorum.Config {
 	}
 }
 
+// listenFirst is how long a server waits to be called before it founds a group, since it may be a member that
+// has lost its disk. It outlasts the second after which a caller's kernel tries a connection again.
+const listenFirst = 1250 * time.Millisecond
+
 func (s *Server) bootstrap() {
 	var controllers, ledgers []string
 	if s.cfg.Controller {
@@ -194,6 +199,9 @@ func (s *Server) bootstrap() {
 	ctx, cancel := context.WithCancel(context.Background())
 	var done sync.WaitGroup
 	done.Go(func() {
+		if !s.cfg.NewAddress && !wait.Sleep(ctx, listenFirst) {
+			return
+		}
 		if err := Bootstrap(ctx, s.cfg.Transport, controllers, ledgers); err != nil && ctx.Err() == nil {
 			s.failed <- err
 		}

@@ -1,0 +1,109 @@
+package quorum
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// rosterOf seats a voter at each letter.
+func rosterOf(letters string) *pb.QuorumRoster {
+	roster := new(pb.QuorumRoster)
+	for _, addr := range letters {
+		roster.Seats = append(roster.Seats, &pb.QuorumSeat{Addr: string(addr), Id: uint64(addr), Voter: true})
+	}
+	return roster
+}
+
+// The rosters are as 48a21cb wrote them, with no former members.
+func TestWhichConfiguredNodesAreAwaited(t *testing.T) {
+	for name, c := range map[string]struct{ seats, flags, admittedAnother, want string }{
+		"one was replaced":               {"abd", "abcd", "abd", "abd"},
+		"the flags were never changed":   {"abd", "abc", "abd", "abd"},
+		"one of five was replaced":       {"abcdf", "abcde", "abcdf", "abcdf"},
+		"another node knew the two gone": {"abe", "abcde", "bcd", "abe"},
+		"three may have become five":     {"abc", "abcde", "abc", "abcde"},
+		"four may have become five":      {"abcd", "abcde", "abc", "abcde"},
+		"one may have become two":        {"a", "ab", "a", "ab"},
+	} {
+		n, f := &Node{cfg: Config{Peers: strings.Split(c.flags, "")}, cluster: 1, roster: rosterOf(c.seats)}, new(folder)
+		f.identity.Store(&pb.QuorumIdentity{AdmittedBy: n.roster})
+		heard := statuses{"b": {Cluster: 1, AdmittedBy: rosterOf(c.admittedAnother)}}
+		if got := strings.Join(addrsOf(n.electorate(f, heard)), ""); got != c.want {
+			t.Errorf("%s: it surveys %s", name, got)
+		}
+	}
+}
+
+func TestFourSeatsAreSurveyedAsIfTheyMightBeFive(t *testing.T) {
+	restarted := &pb.QuorumStatus{Cluster: 1}
+	if (statuses{"b": restarted, "c": restarted}).survey("a", 1, rosterOf("abcd")).enough {
+		t.Error("two old disks and a node that has not heard of the fifth are enough")
+	}
+}
+
+func TestTwoOldDisksWithOldFlagsDoNotFormTheGroupOfThreeAgain(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	old := slices.Clone(c.hosts)
+	kill(old[2])
+	first, second := old[0].image(), old[1].image()
+	c.replace("", c.joinNewHost().addr)
+	fifth := c.joinNewHost()
+	c.eventually("the fifth seat is refused", func() bool {
+		err := c.admin().Replace(c.ctx(), "", fifth.addr)
+		if err == nil {
+			t.Fatal("the group grew to five, and one of the first three does not know that it grew at all")
+		}
+		return strings.Contains(err.Error(), "grows to five")
+	})
+	start(old[2])
+	c.replace("", fifth.addr)
+	c.verify()
+	powerOff(nil, 0, c.hosts...)
+	old[0].disk, old[1].disk = first, second
+	c.restart(old, old...)
+	c.staysDown("the newcomers have not answered")
+	start(c.except(old...)...)
+	c.verify()
+}
+
+func TestAMemberThatWasBootstrappedAgainGivesWayToItsGroup(t *testing.T) {
+	t.Parallel()
+	c, first, _ := grownPilot(t)
+	kill(first)
+	first.wipe()
+	first.cut.Store(true)
+	c.restart([]*host{first}, first)
+	must(Admin{Group: "test", Addrs: addrs(first)}.Bootstrap(c.ctx()))
+	c.eventually("it leads", func() bool { return first.state() == "leader" })
+	first.cut.Store(false)
+	c.eventually("it gives way", func() bool { return first.says("was founded anew") })
+	kill(c.except(first)...)
+	c.eventually("it hears nobody", func() bool { return len(first.node().peers.heard()) == 0 })
+	if _, err := first.node().Propose(c.ctx(), nil); err == nil || first.state() != "removed" {
+		t.Errorf("it is %s, and a write gets %v", first.state(), err)
+	}
+}
+
+// This test is expected to fail. It shows a limit that docs/replication.md states.
+func TestAPilotsOldDiskOutOfItsGroupsReachTakesNoWrite(t *testing.T) {
+	t.Parallel()
+	c, first, alone := grownPilot(t)
+	kill(c.hosts...)
+	first.disk = alone
+	c.restart([]*host{first}, first)
+	c.eventually("it leads or waits", func() bool { return c.leaderNow() != nil || first.node().Status().Awaits != nil })
+	if c.leaderNow() != nil {
+		t.Skip("expected to fail: its disk, its flags and its silent network are those of a pilot that never grew")
+	}
+	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+}
+
+func TestReplaceRefusesAnOldNodeThatNeverHadASeat(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	wantError(t, c.admin().Replace(c.ctx(), "127.0.0.1:1", c.hosts[0].addr), "no seat is at 127.0.0.1:1")
+}
