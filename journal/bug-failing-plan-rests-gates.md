@@ -12,7 +12,8 @@ Also found as `failing-dark-plan-rests-gates`.
 In both cases the live plan keeps all of its coverage. A complaint from an older client, or through an older relay, names no plan and counts as before.
 
 **Left.** One client with a bad release still rests a plan for that plan's other clients: complaints name no client. A plan that every gate refuses in this way mostly reads `late`, though the text of its failures is still reported.
-Failed jobs still lower the capacity that a gate reports for all plans, but a refused plan runs only a few a second.
+
+Failed jobs also lowered the capacity that a gate reports for all plans. A gate is now judged by the plan that has finished most on it (`TestOnePlansFailuresLeaveAGatesCapacityToTheOthers` in `internal/control/meter`).
 
 **Test.** `TestAFailingPlanRestsAloneWhileAnotherDoesWell` in `internal/host/sched`.
 

@@ -6,6 +6,6 @@
 
 **Cause:** The first grant held the whole cell, and could not be sent.
 
-**Fix:** A view holds about 256 KiB of groups at most, and the rest follow with the next grants.
+**Fix:** A view holds about 64 KiB of groups at most, and the rest follow with the next grants.
 
 **Test:** `TestAViewOfManyShardsComesInFramesThatFit` in internal/control/directory.

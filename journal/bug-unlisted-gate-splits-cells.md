@@ -8,7 +8,8 @@
 
 **Fix.** Cells are formed only from gates that fit the configuration. A gate gets its cells within a second of its pool being listed.
 
-**Left.** A listed pool's slots still count as cores, and cells are opened however few clients there are.
+A listed pool's slots did the same, as would as many real cores: cells were opened however few clients there were, and the gates of a cell with none lay idle.
+No cell is now opened past the number of clients (`TestManySlotsOpenNoMoreCellsThanThereAreClients`). A slot still counts as a core. Both run one call at a time, and calls are what loads a dispatcher.
 
 **Test.** `TestGatesThatCanTakeNoWorkOpenNoCells` in `internal/control/leader`. The fleet of that package's tests had gates of a pool that it did not list, and lists it.
 

@@ -34,6 +34,7 @@ func (c *Cell) admit(o *order) pb.Verdict {
 			sum = or
 		}
 		if sum.hosts == 0 && !st.own.crowded() {
+			c.miss(st.own)
 			return pb.Verdict_VERDICT_NO_HOST
 		}
 		closed = closed || sum.intake != pb.Intake_INTAKE_ALL

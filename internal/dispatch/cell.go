@@ -48,7 +48,10 @@ type Cell struct {
 	fx      Effects
 	now     mono.Time
 	expires mono.Time // the lease
-	closed  string    // what clients were last told
+	// closed and lacking are what clients were last told.
+	closed, lacking string
+	// missed is since when orders have found no host in a pool that the directory lists.
+	missed map[string]mono.Time
 
 	clients []*Client
 	hosts   []*Host
@@ -72,7 +75,7 @@ type Client struct {
 // New returns a cell with no lease and no gates.
 func New(cfg Config, fx Effects) *Cell {
 	cfg.Held = cmp.Or(cfg.Held, new(atomic.Int64))
-	return &Cell{cfg: cfg, fx: fx, sites: map[siteName]*site{}, odds: odds{}, closed: noLease, feedAt: Never}
+	return &Cell{cfg: cfg, fx: fx, sites: map[siteName]*site{}, odds: odds{}, missed: map[string]mono.Time{}, closed: noLease, feedAt: Never}
 }
 
 // Next is when Advance is due if nothing else happens.
@@ -151,35 +154,8 @@ func (c *Cell) FromClient(now mono.Time, client *Client, m *pb.FromClient) {
 }
 
 func (c *Cell) tell(client *Client, m *pb.ToClient) {
-	m.Clock, m.Closed, m.TripNs = int64(c.now), c.closed, int64(client.trip)
+	m.Clock, m.Closed, m.Lacking, m.TripNs = int64(c.now), c.closed, c.lacking, int64(client.trip)
 	c.fx.ToClient(client, m)
-}
-
-// Why a cell sends its clients elsewhere.
-const (
-	noLease = "the dispatcher has no lease"
-	noGates = "the dispatcher reaches none of the cell's gates"
-)
-
-// checkService sends clients elsewhere while another dispatcher might do better.
-func (c *Cell) checkService() {
-	var listed, reached bool
-	for _, h := range c.hosts {
-		listed, reached = listed || h.Usable, reached || h.reached()
-	}
-	closed := ""
-	switch {
-	case c.expires.Sub(c.now) < leastLease:
-		closed = noLease
-	case listed && !reached:
-		closed = noGates
-	}
-	if closed != c.closed {
-		c.closed = closed
-		for _, client := range c.clients {
-			c.tell(client, &pb.ToClient{})
-		}
-	}
 }
 
 // agenda is a heap of all orders, by when each must next be looked at.

@@ -35,6 +35,8 @@ const (
 	firstRedial, lastRedial = 20 * time.Millisecond, 500 * time.Millisecond
 	// With less than leastLease left, clients are sent elsewhere. Their own attempts fade from about then.
 	leastLease = 700 * time.Millisecond
+	// So they are once orders have lacked a listed pool for missedFor, which is longer than a redial or the news of a loss takes.
+	missedFor = time.Second
 	// A gate is asked for a sign of life after busyQuiet if it has jobs, and otherwise after
 	// idleQuiet. It has answerWithin to give one. Each is beyond its round trips.
 	busyQuiet, idleQuiet = 25 * time.Millisecond, 250 * time.Millisecond

@@ -56,6 +56,7 @@ type Line struct {
 	trip    time.Duration
 	greeted bool
 	closed  string // why it sends its clients elsewhere
+	partly  bool   // it serves some plans all the same
 	// Each is zero if there is none: since when an answer has been awaited, and the ping that asked for one.
 	awaited, pinged mono.Time
 	dialed, heard   mono.Time
@@ -134,10 +135,13 @@ func (r *Route) Current() (l *Line, why string) { return r.current, r.why }
 
 // Trouble says why the client has no dispatcher that serves it, or is "".
 func (r *Route) Trouble() string {
-	if r.current != nil {
-		return r.current.closed
+	switch {
+	case r.current == nil:
+		return r.why
+	case r.current.partly:
+		return ""
 	}
-	return r.why
+	return r.current.closed
 }
 
 // Next is when Advance is due if nothing else happens. That includes an attempt's frame.
@@ -157,8 +161,8 @@ func (r *Route) Hear(now mono.Time, l *Line, m *pb.ToClient) {
 	if spurned {
 		r.searchUntil = now.Add(rest)
 	}
-	if !l.greeted || l.closed != m.Closed || spurned {
-		l.greeted, l.closed, r.why = true, m.Closed, cmp.Or(m.Closed, r.why)
+	if closed := cmp.Or(m.Closed, m.Lacking); !l.greeted || l.closed != closed || spurned {
+		l.greeted, l.closed, l.partly, r.why = true, closed, closed != m.Closed, cmp.Or(closed, r.why)
 		r.Advance(now)
 	}
 }
@@ -248,7 +252,9 @@ func (r *Route) choose(now mono.Time) (needed []*Line) {
 		if l == nil {
 			continue
 		}
-		if closed >= mostClosed && l.closed != "" {
+		// The first that serves in part is kept, however many before it serve nothing.
+		better := l.partly && (lastResort == nil || !lastResort.partly)
+		if closed >= mostClosed && l.closed != "" && !better {
 			y.restUntil = now.Add(scale(linger, 1+r.rand.Float64()))
 		} else {
 			needed = append(needed, l)
@@ -260,8 +266,9 @@ func (r *Route) choose(now mono.Time) (needed []*Line) {
 		// A dispatcher that has just been given the cell needs a moment to reach its gates.
 		waiting = waiting || !y.failed && !r.passed(now, l.dialed.Add(headStart))
 		if l.greeted {
-			closed++
-			lastResort = cmp.Or(lastResort, l)
+			if closed++; lastResort == nil || better {
+				lastResort = l
+			}
 		}
 	}
 	r.current = cmp.Or(r.current, lastResort)

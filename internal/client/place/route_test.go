@@ -35,6 +35,7 @@ type world struct {
 	dials  int
 	// spurning has closed relays turn orders down.
 	spurning bool
+	lacking  map[string]string
 }
 
 func newWorld(t *testing.T, seed uint64, relays int) *world {
@@ -73,7 +74,7 @@ func (w *world) wait(d time.Duration) {
 				w.Broken(w.now, l, "refused")
 			case c != frozen && w.owed[l] && slices.Contains(w.open, l):
 				delete(w.owed, l)
-				m := &pb.ToClient{Clock: int64(w.now), Closed: map[condition]string{closed: "no lease"}[c]}
+				m := &pb.ToClient{Clock: int64(w.now), Closed: map[condition]string{closed: "no lease"}[c], Lacking: w.lacking[l.Addr]}
 				if c == closed && w.spurning && l == w.current {
 					m.Verdict = pb.Verdict_VERDICT_NO_HOST
 				}
@@ -195,4 +196,22 @@ func TestAClientLooksPastThreeClosedRelaysOnlyForOrdersThatTheyTurnDown(t *testi
 		t.Errorf("%d lines are open, after %d dials", len(w.open), w.dials)
 	}
 	w.expect(w.ranked[5])
+}
+
+func TestAClientLeavesADispatcherThatLacksAPoolOnlyForABetterOne(t *testing.T) {
+	w := newWorld(t, 1, 8)
+	w.lacking = map[string]string{w.ranked[0]: "no pool"}
+	w.wait(2 * time.Second)
+	w.expect(w.ranked[1])
+
+	for _, addr := range w.ranked {
+		w.lacking[addr] = "no pool"
+	}
+	w.relay[w.ranked[0]] = closed
+	w.wait(10 * time.Second)
+	dials := w.dials
+	w.wait(10 * time.Second)
+	if w.expect(w.ranked[1]); w.dials > dials || len(w.open) > mostClosed {
+		t.Errorf("with every dispatcher lacking the pool, it dialed %d more and has %d lines", w.dials-dials, len(w.open))
+	}
 }

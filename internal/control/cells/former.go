@@ -56,6 +56,9 @@ type group struct {
 // Former decides which cells each gate is in. The zero value has none, and takes
 // over those that it finds in the records. It is not safe for concurrent use.
 type Former struct {
+	// Most, unless it is zero, is a number of cells past which none is opened.
+	Most int
+
 	gates  map[uint64]*gate
 	groups map[groupKey]*group
 	count  int
@@ -195,7 +198,7 @@ func (f *Former) resize(now mono.Time, groups []*group) {
 		}
 	}
 	fewest, most := bounds(cores, gates, smallest)
-	if f.count < fewest {
+	if fewest = min(fewest, cmp.Or(f.Most, Max)); f.count < fewest {
 		f.count, f.wary = fewest, now
 	}
 	if f.count <= most {

@@ -17,9 +17,10 @@ const (
 )
 
 type relay struct {
-	id     uint64
-	heard  mono.Time
-	demand []float32
+	id      uint64
+	heard   mono.Time
+	demand  []float32
+	clients int
 }
 
 // Turns sums the relays' demand by cell, and lets one relay at a time act on it. If all
@@ -57,6 +58,14 @@ func (t *Turns) Plan(now mono.Time, req *ebbv1.RelayRequest, capacity []float32)
 	return plan
 }
 
+// Clients is how many the relays have between them.
+func (t *Turns) Clients() (n int) {
+	for _, r := range t.queue {
+		n += r.clients
+	}
+	return n
+}
+
 func (t *Turns) hear(now mono.Time, req *ebbv1.RelayRequest) *relay {
 	gone := func(r *relay) bool { return now.Sub(r.heard) > relayGone }
 	if slices.ContainsFunc(t.queue, gone) {
@@ -67,6 +76,6 @@ func (t *Turns) hear(now mono.Time, req *ebbv1.RelayRequest) *relay {
 		i, t.queue, t.settled = len(t.queue), append(t.queue, &relay{id: req.GetRelay()}), now.Add(settleFor)
 	}
 	r := t.queue[i]
-	r.heard, r.demand = now, req.GetDemand()
+	r.heard, r.demand, r.clients = now, req.GetDemand(), int(req.GetClients())
 	return r
 }

@@ -87,8 +87,8 @@ func (d *Directory) Urgent(r *Reader, gains bool) bool {
 	})
 }
 
-// viewBytes leaves most of a frame to the terms.
-const viewBytes = 256 << 10
+// ViewBytes is where a view's groups end, which leaves most of a frame to the terms.
+const ViewBytes = 64 << 10
 
 // View returns what has changed for the client since the last call, or nil. Much news is spread over several calls.
 func (d *Directory) View(r *Reader) *ebbv1.GateView {
@@ -101,7 +101,7 @@ func (d *Directory) View(r *Reader) *ebbv1.GateView {
 			r.owed = append(r.owed, g)
 		}
 	}
-	for size := 0; len(r.owed) > 0 && size < viewBytes; r.owed = r.owed[1:] {
+	for size := 0; len(r.owed) > 0 && size < ViewBytes; r.owed = r.owed[1:] {
 		news := r.owed[0].sampled().news
 		view.Groups, size = append(view.Groups, news), size+proto.Size(news)
 	}

@@ -92,3 +92,17 @@ func TestGatesThatCanTakeNoWorkOpenNoCells(t *testing.T) {
 		t.Errorf("a second cell has %v", members)
 	}
 }
+
+func TestManySlotsOpenNoMoreCellsThanThereAreClients(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, true)
+	f.directory = directory.New(f.clock(&f.board))
+	for i := range uint64(8) {
+		f.addPeer(&ebbv1.GateRecord{Id: 100 + i, Addr: fmt.Sprint("proxy:", i), Pool: "ranker", Cores: 512})
+	}
+	const clients = 6
+	f.run(5*time.Second, nil)
+	if last, beyond := f.relays[0].Members(cells.Name(clients-1)), f.relays[0].Members(cells.Name(clients)); len(last) == 0 || len(beyond) > 0 {
+		t.Errorf("the last client's cell has %v, and one beyond it %v", last, beyond)
+	}
+}

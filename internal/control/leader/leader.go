@@ -5,6 +5,7 @@ package leader
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 
 	"google.golang.org/protobuf/proto"
@@ -47,14 +48,15 @@ type Leader struct {
 	confirmed mono.Time
 	leased    bool
 
-	serial      uint64
-	cuts        uint64
-	out         policy.Output
-	termsNumber uint64
-	encoded     []byte
-	drawn       map[string][]string // the caps that each pool draws on
-	save        *ebbv1.PolicyState  // the latest, which is at first the predecessor's
-	unsaved     bool
+	serial       uint64
+	cuts         uint64
+	out          policy.Output
+	termsNumber  uint64
+	encoded      []byte
+	unsentShards int                 // those that the terms have no room for
+	drawn        map[string][]string // the caps that each pool draws on
+	save         *ebbv1.PolicyState  // the latest, which is at first the predecessor's
+	unsaved      bool
 
 	gatesVersion uint64
 	gates        int
@@ -122,7 +124,8 @@ func (l *Leader) Set(now mono.Time, s Settings) {
 // Gates forms the cells from the gates that fit the configuration, and tells the policy of the usable gates if they have changed.
 func (l *Leader) Gates(now mono.Time, d *directory.Directory) {
 	if d.Version() != l.gatesVersion || now.Sub(l.formed) >= cells.FormEvery {
-		l.formed = now
+		// A client is never split, so a cell beyond their number would only keep its gates idle.
+		l.formed, l.former.Most = now, max(l.turns.Clients(), 1)
 		l.former.Form(now, func(yield func(*ebbv1.GateRecord) bool) {
 			for r := range d.Records() {
 				if gateOf(r).Fits(l.settings.Config) && !yield(r) {
@@ -156,7 +159,9 @@ func (l *Leader) advance(now mono.Time) {
 	if out.Terms != l.out.Terms {
 		// Names have passed protobuf's or the configuration's check for UTF-8, so this
 		// cannot fail. If it did, empty terms would allow nothing.
-		l.encoded, _ = proto.Marshal(out.Terms)
+		var terms *ebbv1.Terms
+		terms, l.unsentShards = fit(out.Terms)
+		l.encoded, _ = proto.Marshal(terms)
 		l.termsNumber++
 	}
 	if out.Cut {
@@ -266,6 +271,9 @@ func (l *Leader) Confirmation(now mono.Time) *ebbv1.Confirmation {
 // Status fills in the parts of the cluster's status that the leader knows.
 func (l *Leader) Status(now mono.Time) *ebbv1.ClusterStatus {
 	s := &ebbv1.ClusterStatus{Epoch: l.epoch, Policy: l.brain.Status(now), Gates: uint32(l.gates), Granted: map[string]float64{}}
+	if l.unsentShards > 0 {
+		s.Policy.Notes = append(s.Policy.Notes, fmt.Sprintf("%d shards get no extra work, because a lease has no room for their names. Shorten the names.", l.unsentShards))
+	}
 	for name := range l.out.Caps {
 		s.Granted[name] = l.book.Counted(name)
 	}

@@ -1,7 +1,6 @@
 package meter
 
 import (
-	"math"
 	"sync"
 	"time"
 
@@ -9,23 +8,13 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-const (
-	// healthyFinish is the share of its parts that a sound gate finishes, even when
-	// overbooked. Below it, the gate's capacity counts in proportion.
-	healthyFinish = 0.7
-	// healthMemory is how long a gate's record lasts, and healthPrior is how many
-	// finished parts it starts with, so that an idle gate is trusted again.
-	healthMemory = time.Second
-	healthPrior  = 4
-)
-
 // Gate meters one gate. It is safe for concurrent use, and its zero value is ready.
 type Gate struct {
 	latency stripe.Set[latencyTally]
 
-	mu              sync.Mutex
-	work            gateTally
-	parts, finished float64 // recent, decayed at each Drain
+	mu     sync.Mutex
+	work   gateTally
+	health health
 }
 
 // NewGate returns an empty meter.
@@ -47,9 +36,7 @@ func (g *Gate) Baseline(took time.Duration, quiet bool) {
 func (g *Gate) Extra(plan, stage string, units float64, cpu time.Duration, finished bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.parts++
-	if finished {
-		g.finished++
+	if g.health.count(ownName(plan), finished); finished {
 		g.work.addStage(ownName(plan), ownName(stage), stageTally{units: units, seconds: cpu.Seconds()})
 	} else {
 		g.work.addStage(ownName(plan), ownName(stage), stageTally{lost: cpu.Seconds()})
@@ -71,9 +58,8 @@ func (g *Gate) Drain(span, baselineBusy, usable time.Duration, cores int) *pb.Ga
 	g.mu.Lock()
 	t := g.work
 	g.work = gateTally{}
-	health := min(1, (g.finished+healthPrior)/(g.parts+healthPrior)/healthyFinish)
-	fade := math.Exp(-span.Seconds() / healthMemory.Seconds())
-	g.parts, g.finished = g.parts*fade, g.finished*fade
+	health := g.health.share()
+	g.health.fade(span)
 	g.mu.Unlock()
 
 	for l := range g.latency.Drain() {

@@ -3,6 +3,7 @@ package renew
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/lease"
@@ -33,7 +34,11 @@ type Client struct {
 type group struct {
 	pool, shard string
 	gates       []Gate
+	emptied     mono.Time
 }
+
+// forgetAfter is how long a pool or shard with no gates is reported as lost. A relay tells a new client of it for as long.
+const forgetAfter = time.Minute
 
 // Apply takes in a grant. It reports whether the lease was renewed, in which
 // case Terms holds until Expires, and whether the gates may have changed.
@@ -49,7 +54,7 @@ func (c *Client) Apply(now mono.Time, g *ebbv1.PeerGrant) (renewed, gatesChanged
 		c.terms = g.GetTerms()
 	}
 	if view := g.GetView(); view != nil {
-		c.see(view)
+		c.see(now, view)
 	}
 	return c.Accept(now, lease.OfferFrom(g.GetOffer())), g.GetView() != nil
 }
@@ -67,14 +72,18 @@ func (c *Client) Hello(place uint64, cell string) *ebbv1.PeerHello {
 }
 
 // see keeps what a complete view leaves out as empty, so that its loss is reported.
-func (c *Client) see(view *ebbv1.GateView) {
+func (c *Client) see(now mono.Time, view *ebbv1.GateView) {
 	c.cell = new(view.GetCell())
 	if c.cores == nil {
 		c.cores = map[string]uint32{}
 	}
+	c.groups = slices.DeleteFunc(c.groups, func(g group) bool { return len(g.gates) == 0 && now.Sub(g.emptied) > forgetAfter })
 	if view.GetComplete() {
-		for i := range c.groups {
-			c.groups[i].gates = nil
+		clear(c.cores)
+		for i, g := range c.groups {
+			if len(g.gates) > 0 {
+				c.groups[i].gates, c.groups[i].emptied = nil, now
+			}
 		}
 	}
 	for _, m := range view.GetGroups() {
@@ -85,13 +94,15 @@ func (c *Client) see(view *ebbv1.GateView) {
 			c.groups = slices.Insert(c.groups, i, group{pool: m.GetPool(), shard: m.GetShard()})
 		}
 		g := &c.groups[i]
-		g.gates = make([]Gate, len(m.GetGates()))
+		g.gates, g.emptied = make([]Gate, len(m.GetGates())), now
 		for j, a := range m.GetGates() {
 			g.gates[j] = Gate{ID: a.GetId(), Addr: a.GetAddr(), Pool: g.pool, Shard: g.shard, Opportunistic: a.GetOpportunistic(), Cores: int(a.GetCores())}
 		}
 	}
 	for _, pool := range view.GetPools() {
-		c.cores[pool.GetPool()] = pool.GetCores()
+		if c.cores[pool.GetPool()] = pool.GetCores(); pool.GetCores() == 0 {
+			delete(c.cores, pool.GetPool())
+		}
 	}
 }
 

@@ -844,7 +844,9 @@ type ToClient struct {
 	// The round trip to this client.
 	TripNs int64 `protobuf:"varint,8,opt,name=trip_ns,json=tripNs,proto3" json:"trip_ns,omitempty"`
 	// The order is still under way.
-	Vouch         bool `protobuf:"varint,9,opt,name=vouch,proto3" json:"vouch,omitempty"`
+	Vouch bool `protobuf:"varint,9,opt,name=vouch,proto3" json:"vouch,omitempty"`
+	// Why another dispatcher may do better, though this one serves.
+	Lacking       string `protobuf:"bytes,10,opt,name=lacking,proto3" json:"lacking,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -940,6 +942,13 @@ func (x *ToClient) GetVouch() bool {
 		return x.Vouch
 	}
 	return false
+}
+
+func (x *ToClient) GetLacking() string {
+	if x != nil {
+		return x.Lacking
+	}
+	return ""
 }
 
 // ToGate holds any of its fields.
@@ -1520,7 +1529,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x05Carry\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\rR\x04step\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x05R\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\x05R\x02to\"\xe6\x01\n" +
+	"\x02to\x18\x03 \x01(\x05R\x02to\"\x80\x02\n" +
 	"\bToClient\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\tR\x06closed\x12\x0e\n" +
@@ -1530,7 +1539,9 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\areplies\x18\x06 \x03(\fR\areplies\x12\x14\n" +
 	"\x05gates\x18\a \x03(\x06R\x05gates\x12\x17\n" +
 	"\atrip_ns\x18\b \x01(\x03R\x06tripNs\x12\x14\n" +
-	"\x05vouch\x18\t \x01(\bR\x05vouch\"\x88\x01\n" +
+	"\x05vouch\x18\t \x01(\bR\x05vouch\x12\x18\n" +
+	"\alacking\x18\n" +
+	" \x01(\tR\alacking\"\x88\x01\n" +
 	"\x06ToGate\x12\x1d\n" +
 	"\x03job\x18\x01 \x01(\v2\v.ebb.v1.JobR\x03job\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\x04R\x06cancel\x12\x14\n" +
