@@ -43,7 +43,7 @@ func together(t *testing.T, tests map[string]func(*testing.T)) {
 	running.Wait()
 }
 
-// inTurn runs subtests one by one. Under -race, many more groups at once starve each other into endless elections.
+// inTurn runs subtests one by one. Under -race, many more groups at once starve each other.
 func inTurn(t *testing.T, tests map[string]func(*testing.T)) {
 	for name, test := range tests {
 		t.Run(name, test)

@@ -49,6 +49,7 @@ type link struct {
 	stop   context.CancelFunc
 	// answering ends when the peer falls silent, and is then nil. It is guarded by peers.mu.
 	answering context.Context
+	trip      atomic.Int64 // a slow round trip of late, as a time.Duration
 }
 
 func newPeers(ctx context.Context, cfg *Config) *peers {
@@ -76,6 +77,16 @@ func (p *peers) callers() []string {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.calling
+}
+
+// trips returns a slow round trip of each peer that answers.
+func (p *peers) trips() (trips []time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for addr := range p.answers {
+		trips = append(trips, time.Duration(p.links[addr].trip.Load()))
+	}
+	return trips
 }
 
 // wait returns once the context has ended and every connection is closed.
@@ -196,6 +207,7 @@ func (p *peers) connect(ctx context.Context, l *link) error {
 			if seatAt(p.own.Load().GetRoster(), l.addr) != nil {
 				request.FromAddr = p.cfg.Addr
 			}
+			asked := time.Now()
 			status, err := probe(ctx, conn, request)
 			if err != nil {
 				return err
@@ -204,12 +216,14 @@ func (p *peers) connect(ctx context.Context, l *link) error {
 			if status.Addr != l.addr {
 				return fmt.Errorf("the node at %s calls itself %s", l.addr, status.Addr)
 			}
+			trip := slowTrip(time.Duration(l.trip.Load()), time.Since(asked), p.cfg.tick)
+			l.trip.Store(int64(trip))
 			p.record(ctx, l, status)
 			pause := idleTicks * p.cfg.tick
 			if p.own.Load().GetLeader() == "" || status.Leader == "" || status.State == pb.QuorumState_QUORUM_STATE_LEARNER {
 				pause = eagerTicks * p.cfg.tick
 			}
-			if !wait.Sleep(ctx, pause) {
+			if !wait.Sleep(ctx, max(pause, trip)) {
 				return ctx.Err()
 			}
 		}

@@ -162,7 +162,7 @@ func (r *replica) tick() {
 	// An election's clock starts once the vote is on disk. Otherwise a sync longer
 	// than the timeout would make every election time out.
 	if r.unsavedVotes == 0 || r.office != nil {
-		r.raft.Tick()
+		r.tickRaft()
 	}
 	if r.ticks%retryTicks == 0 {
 		r.requests.retry()
