@@ -1451,6 +1451,8 @@ type SavedPlan struct {
 	DeliveredSeconds float64                `protobuf:"fixed64,4,opt,name=delivered_seconds,json=deliveredSeconds,proto3" json:"delivered_seconds,omitempty"`
 	Cost             float64                `protobuf:"fixed64,5,opt,name=cost,proto3" json:"cost,omitempty"`
 	EnhancedReplies  *uint64                `protobuf:"varint,6,opt,name=enhanced_replies,json=enhancedReplies,proto3,oneof" json:"enhanced_replies,omitempty"`
+	// How many attempts a second have been shown not to slow baseline.
+	HarmlessAttempts *float64 `protobuf:"fixed64,15,opt,name=harmless_attempts,json=harmlessAttempts,proto3,oneof" json:"harmless_attempts,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1523,6 +1525,13 @@ func (x *SavedPlan) GetCost() float64 {
 func (x *SavedPlan) GetEnhancedReplies() uint64 {
 	if x != nil && x.EnhancedReplies != nil {
 		return *x.EnhancedReplies
+	}
+	return 0
+}
+
+func (x *SavedPlan) GetHarmlessAttempts() float64 {
+	if x != nil && x.HarmlessAttempts != nil {
+		return *x.HarmlessAttempts
 	}
 	return 0
 }
@@ -1737,7 +1746,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\x12\x15\n" +
 	"\x06p50_us\x18\x04 \x01(\x03R\x05p50Us\x12\x17\n" +
 	"\abody_us\x18\x05 \x01(\x03R\x06bodyUs\x12\x18\n" +
-	"\aunknown\x18\x06 \x01(\x01R\aunknown\"\xe0\x01\n" +
+	"\aunknown\x18\x06 \x01(\x01R\aunknown\"\xa8\x02\n" +
 	"\tSavedPlan\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1f\n" +
@@ -1745,8 +1754,10 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"cpuSeconds\x12+\n" +
 	"\x11delivered_seconds\x18\x04 \x01(\x01R\x10deliveredSeconds\x12\x12\n" +
 	"\x04cost\x18\x05 \x01(\x01R\x04cost\x12.\n" +
-	"\x10enhanced_replies\x18\x06 \x01(\x04H\x00R\x0fenhancedReplies\x88\x01\x01B\x13\n" +
-	"\x11_enhanced_replies\"{\n" +
+	"\x10enhanced_replies\x18\x06 \x01(\x04H\x00R\x0fenhancedReplies\x88\x01\x01\x120\n" +
+	"\x11harmless_attempts\x18\x0f \x01(\x01H\x01R\x10harmlessAttempts\x88\x01\x01B\x13\n" +
+	"\x11_enhanced_repliesB\x14\n" +
+	"\x12_harmless_attempts\"{\n" +
 	"\x0fSavedWithdrawal\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\tR\asegment\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\tR\x04plan\x12\x18\n" +

@@ -520,7 +520,9 @@ type PlanTerms struct {
 	// By tightness class: 1, or less where gates refuse most attempts outright.
 	Served []float32 `protobuf:"fixed32,7,rep,packed,name=served,proto3" json:"served,omitempty"`
 	// The value per unit of size that explored work declares, so that gates serve it.
-	ExploreBid    float64 `protobuf:"fixed64,8,opt,name=explore_bid,json=exploreBid,proto3" json:"explore_bid,omitempty"`
+	ExploreBid float64 `protobuf:"fixed64,8,opt,name=explore_bid,json=exploreBid,proto3" json:"explore_bid,omitempty"`
+	// A price per unit of size, which keeps the plan to what has been shown harmless.
+	Toll          float64 `protobuf:"fixed64,9,opt,name=toll,proto3" json:"toll,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -607,6 +609,13 @@ func (x *PlanTerms) GetServed() []float32 {
 func (x *PlanTerms) GetExploreBid() float64 {
 	if x != nil {
 		return x.ExploreBid
+	}
+	return 0
+}
+
+func (x *PlanTerms) GetToll() float64 {
+	if x != nil {
+		return x.Toll
 	}
 	return 0
 }
@@ -1058,7 +1067,7 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\bCapTerms\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x12\x14\n" +
-	"\x05price\x18\x03 \x01(\x01R\x05price\"\xf2\x01\n" +
+	"\x05price\x18\x03 \x01(\x01R\x05price\"\x86\x02\n" +
 	"\tPlanTerms\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12$\n" +
@@ -1068,7 +1077,8 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\x06finish\x18\x06 \x03(\x02R\x06finish\x12\x16\n" +
 	"\x06served\x18\a \x03(\x02R\x06served\x12\x1f\n" +
 	"\vexplore_bid\x18\b \x01(\x01R\n" +
-	"exploreBid\"\x86\x01\n" +
+	"exploreBid\x12\x12\n" +
+	"\x04toll\x18\t \x01(\x01R\x04toll\"\x86\x01\n" +
 	"\n" +
 	"StageTerms\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
