@@ -300,13 +300,23 @@ func (n *Node) probe() *pb.QuorumStatus {
 func (n *Node) Status() Member { return memberOf(n.probe()) }
 
 // Voters returns the addresses of the group's voters, by the newest roster that this node has heard of.
-func (n *Node) Voters() (addrs []string) {
-	for _, seat := range n.probe().Roster.GetSeats() {
-		if seat.Voter {
-			addrs = append(addrs, seat.Addr)
+func (n *Node) Voters() []string {
+	_, addrs := n.Roster()
+	return addrs
+}
+
+// Roster returns the group's id with its voters. A node with no seat there speaks for no group, since its folder may be another cluster's.
+func (n *Node) Roster() (group uint64, voters []string) {
+	status, seated := n.probe(), false
+	for _, seat := range status.Roster.GetSeats() {
+		if seated = seated || seat.Addr == n.cfg.Addr; seat.Voter {
+			voters = append(voters, seat.Addr)
 		}
 	}
-	return addrs
+	if !seated {
+		return 0, nil
+	}
+	return status.Cluster, voters
 }
 
 // Leadership returns the present view, and a channel that is closed when it changes.

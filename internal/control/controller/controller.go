@@ -77,8 +77,9 @@ func Open(cfg Config) (*Controller, error) {
 	}
 	var ctx context.Context
 	ctx, c.cancel = context.WithCancel(context.Background())
+	c.board.roster = c.node.Roster
 	c.wg.Go(func() { c.follow(ctx) })
-	c.wg.Go(func() { c.board.run(ctx, c.node.Voters) })
+	c.wg.Go(func() { c.board.run(ctx) })
 	return c, nil
 }
 

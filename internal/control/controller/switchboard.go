@@ -54,8 +54,9 @@ func (r *relay) send(m *ebbv1.FromController) {
 // every controller, so news keeps flowing through an election, and a new leader
 // already knows the gates.
 type switchboard struct {
-	self string
-	wake wait.Signal
+	self   string
+	roster func() (group uint64, voters []string)
+	wake   wait.Signal
 
 	mu        sync.Mutex
 	directory *directory.Directory
@@ -64,7 +65,7 @@ type switchboard struct {
 	news      []byte // encoded GateNews messages, which joined together are one
 }
 
-func (b *switchboard) run(ctx context.Context, voters func() []string) {
+func (b *switchboard) run(ctx context.Context) {
 	tick := time.NewTicker(leader.StandingEvery)
 	defer tick.Stop()
 	for {
@@ -75,23 +76,29 @@ func (b *switchboard) run(ctx context.Context, voters func() []string) {
 			b.mu.Unlock()
 			time.Sleep(leader.NewsGap)
 		case <-tick.C:
-			b.tick(mono.Now(), voters())
+			b.tick(mono.Now())
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-func (b *switchboard) tick(now mono.Time, voters []string) {
+func (b *switchboard) tick(now mono.Time) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.directory.Advance(now)
-	b.broadcastLocked(&ebbv1.FromController{Standing: b.standing, Controllers: voters, Self: b.self})
+	b.broadcastLocked(b.signOfLifeLocked())
 	for r := range b.relays {
 		if now.Sub(r.heard) > relayGone {
 			r.drop()
 		}
 	}
+}
+
+func (b *switchboard) signOfLifeLocked() *ebbv1.FromController {
+	m := &ebbv1.FromController{Standing: b.standing, Self: b.self}
+	m.Group, m.Controllers = b.roster()
+	return m
 }
 
 func (b *switchboard) broadcastLocked(m *ebbv1.FromController) {
@@ -113,12 +120,12 @@ func (b *switchboard) announce(s *ebbv1.Standing) {
 	defer b.mu.Unlock()
 	if s.GetEpoch() != b.standing.GetEpoch() || s.GetCuts() != b.standing.GetCuts() {
 		b.standing = s
-		b.broadcastLocked(&ebbv1.FromController{Standing: s})
+		b.broadcastLocked(b.signOfLifeLocked())
 	}
 }
 
-// attach sends the whole directory first, so that a relay knows the gates before
-// it has a lease to give.
+// attach names the group, and sends the whole directory before the standing, so that
+// a relay knows the gates before it has a lease to give.
 func (b *switchboard) attach(r *relay) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -129,10 +136,13 @@ func (b *switchboard) attach(r *relay) error {
 	if err != nil {
 		return err
 	}
+	greeting := b.signOfLifeLocked()
+	greeting.Standing = nil
+	r.send(greeting)
 	for _, part := range parts {
 		r.send(&ebbv1.FromController{News: part})
 	}
-	r.send(&ebbv1.FromController{Standing: b.standing})
+	r.send(b.signOfLifeLocked())
 	r.heard, b.relays[r] = mono.Now(), struct{}{}
 	return nil
 }

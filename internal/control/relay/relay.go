@@ -94,6 +94,7 @@ func Start(cfg Config) (*Relay, error) {
 		r.wg.Go(func() { r.keepAttached(ctx, u) })
 		return u
 	}
+	r.uplinks.group.Given = cfg.Controllers
 	r.uplinks.add(cfg.Controllers)
 	for range appenders {
 		r.wg.Go(func() { r.records.run(ctx) })

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/control/fanout"
+	"github.com/lanternfeed/ebb/internal/wire/roster"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -52,7 +53,8 @@ func (u *uplink) set(out chan *ebbv1.FromRelay, epoch uint64) {
 
 // uplinks follows the controllers' group as its seats are added and moved.
 type uplinks struct {
-	open func(addr string) *uplink
+	open  func(addr string) *uplink
+	group roster.Roster
 
 	mu   sync.Mutex
 	list []*uplink
@@ -137,10 +139,7 @@ func (r *Relay) attach(ctx context.Context, u *uplink) (heard bool, err error) {
 		return false, errors.Join(context.Cause(ctx), err)
 	}
 	out := make(chan *ebbv1.FromRelay, uplinkQueue)
-	u.set(out, 0)
 	defer u.set(nil, 0)
-	sender.Go(func() { sendAll(ctx, stream, out) })
-	r.update(func(mono.Time) { r.core.Repeat() })
 
 	var standing *ebbv1.Standing
 	for ; ; heard = true {
@@ -151,6 +150,15 @@ func (r *Relay) attach(ctx context.Context, u *uplink) (heard bool, err error) {
 		watchdog.Reset(fanout.ControllerSilence)
 		if m.GetSelf() != u.addr && slices.Contains(m.GetControllers(), u.addr) {
 			return false, fmt.Errorf("the controller that answers there is %s", m.GetSelf())
+		}
+		word := roster.Word{Group: m.GetGroup(), Voters: m.GetControllers(), Leads: m.GetStanding().GetEpoch() != 0}
+		if err := r.uplinks.group.Hear(u.addr, word); err != nil {
+			return false, err
+		}
+		if !heard { // A stranger is told of no gate.
+			u.set(out, 0)
+			sender.Go(func() { sendAll(ctx, stream, out) })
+			r.update(func(mono.Time) { r.core.Repeat() })
 		}
 		var news ebbv1.GateNews
 		if err := proto.Unmarshal(m.GetNews(), &news); err != nil {

@@ -54,6 +54,19 @@ func (c *Client) Locate(ctx context.Context) (*ebbv1.Location, error) {
 	return c.rpc.Locate(ctx, &ebbv1.LocateRequest{})
 }
 
+// Learn brings an idle client's list of controllers up to date.
+func (c *Client) Learn(ctx context.Context) {
+	var tried []string
+	for addr, conn := c.conn.next(nil); conn != nil; addr, conn = c.conn.next(tried) {
+		tried = append(tried, addr)
+		attempt, cancel := context.WithTimeout(ctx, maxPatience)
+		where, _ := c.conn.locate(attempt, addr, conn)
+		if cancel(); where.GetControllerLeader() == addr {
+			return
+		}
+	}
+}
+
 // SigningKey returns the key of the cluster's tokens, to the role server. A controller too old to say gives nil.
 func (c *Client) SigningKey(ctx context.Context) ([]byte, error) {
 	got, err := ebbv1.NewControlClient(c.conn).SigningKey(ctx, &ebbv1.SigningKeyRequest{})

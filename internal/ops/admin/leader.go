@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/internal/wire/roster"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -32,6 +33,7 @@ const (
 // answers. Every Admin call is safe to repeat.
 type leaderConn struct {
 	transport transport.Config
+	group     roster.Roster
 
 	mu     sync.Mutex
 	addrs  []string // the likeliest leader first
@@ -41,7 +43,7 @@ type leaderConn struct {
 }
 
 func newLeaderConn(t transport.Config, addrs []string) (*leaderConn, error) {
-	l := &leaderConn{transport: t, conns: map[string]*grpc.ClientConn{}, dialed: time.Now()}
+	l := &leaderConn{transport: t, group: roster.Roster{Given: addrs}, conns: map[string]*grpc.ClientConn{}, dialed: time.Now()}
 	for _, addr := range addrs {
 		if err := l.learn(addr); err != nil {
 			return nil, errors.Join(err, l.close())
@@ -111,9 +113,15 @@ func (l *leaderConn) Invoke(ctx context.Context, method string, in, out any, opt
 		for addr, conn := l.next(nil); conn != nil && ctx.Err() == nil; addr, conn = l.next(tried) {
 			tried = append(tried, addr)
 			attempt, cancel := context.WithTimeout(ctx, patience)
-			err := conn.Invoke(attempt, method, in, out, opts...)
+			var err error
+			if !l.group.Seated(addr) {
+				_, err = l.locate(attempt, addr, conn)
+			}
+			if err == nil || status.Code(err) == codes.PermissionDenied { // The call says which role it needs.
+				err = conn.Invoke(attempt, method, in, out, opts...)
+			}
 			if status.Code(err) == codes.Unimplemented {
-				err = l.askTheWay(attempt, conn, err)
+				err = l.askTheWay(attempt, addr, conn, err)
 			}
 			cancel()
 			if !l.retryable(err) {
@@ -131,17 +139,30 @@ func (l *leaderConn) Invoke(ctx context.Context, method string, in, out any, opt
 	}
 }
 
+// locate learns the controllers from a server, and fails if that is of another cluster.
+func (l *leaderConn) locate(ctx context.Context, addr string, conn *grpc.ClientConn) (*ebbv1.Location, error) {
+	where, err := ebbv1.NewAdminClient(conn).Locate(ctx, &ebbv1.LocateRequest{})
+	if err != nil {
+		return nil, err
+	}
+	word := roster.Word{Group: where.GetControllerGroup(), Voters: where.GetControllerVoters(), Leads: where.GetControllerLeader() == addr}
+	if err := l.group.Hear(addr, word); err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	l.follow(where)
+	return where, nil
+}
+
 // askTheWay learns the controllers from a server that is not one. For a
 // controller, which is then too old for the call, it returns unimplemented.
-func (l *leaderConn) askTheWay(ctx context.Context, conn *grpc.ClientConn, unimplemented error) error {
-	where, err := ebbv1.NewAdminClient(conn).Locate(ctx, &ebbv1.LocateRequest{})
+func (l *leaderConn) askTheWay(ctx context.Context, addr string, conn *grpc.ClientConn, unimplemented error) error {
+	where, err := l.locate(ctx, addr, conn)
 	if err != nil {
 		return err
 	}
 	if slices.Contains(where.GetRoles(), ControllerGroup) {
 		return unimplemented
 	}
-	l.follow(where)
 	return status.Error(codes.Unavailable, "this server is not a controller")
 }
 

@@ -3,25 +3,55 @@ package server
 import (
 	"context"
 	"slices"
+	"sync"
+	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/control/controller"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// locate names the nodes in the flags, and those that have joined the groups since.
+// learnEvery is how often a server asks who is in the groups, so that it still finds them when the nodes in its flags are gone.
+const learnEvery = 5 * time.Second
+
+func (s *Server) followGroups() {
+	ctx, cancel := context.WithCancel(context.Background())
+	var done sync.WaitGroup
+	follow := func(learn func(context.Context)) {
+		done.Go(func() {
+			for ok := true; ok; ok = wait.Sleep(ctx, learnEvery) {
+				learn(ctx)
+			}
+		})
+	}
+	if s.ledgers != nil {
+		follow(s.ledgers.Learn)
+	}
+	if s.controllers != nil {
+		follow(s.controllers.Learn)
+	}
+	s.closers = append(s.closers, func() error {
+		cancel()
+		done.Wait()
+		return nil
+	})
+}
+
+// locate names the groups' voters, and after them the other nodes in the flags.
 func (s *Server) locate() *ebbv1.Location {
 	where := &ebbv1.Location{Controllers: s.cfg.Controllers}
 	if s.ledgers != nil {
 		where.Ledgers = s.ledgers.Addrs()
 	}
 	if s.controller != nil {
-		where.Controllers = joined(where.Controllers, s.controller.Group().Voters())
+		where.ControllerGroup, where.ControllerVoters = s.controller.Group().Roster()
+		where.Controllers = joined(where.ControllerVoters, where.Controllers)
 		view, _ := s.controller.Group().Leadership()
 		where.Roles, where.ControllerLeader = append(where.Roles, admin.ControllerGroup), view.Leader
 	}
 	if s.ledger != nil {
-		where.Ledgers = joined(where.Ledgers, s.ledger.Group().Voters())
+		where.Ledgers = joined(s.ledger.Group().Voters(), where.Ledgers)
 		view, _ := s.ledger.Group().Leadership()
 		where.Roles, where.LedgerLeader = append(where.Roles, admin.LedgerGroup), view.Leader
 	}
@@ -32,7 +62,7 @@ func (s *Server) locate() *ebbv1.Location {
 }
 
 func joined(addrs, more []string) []string {
-	return slices.Concat(addrs, slices.DeleteFunc(more, func(addr string) bool { return slices.Contains(addrs, addr) }))
+	return slices.Concat(addrs, slices.DeleteFunc(slices.Clone(more), func(addr string) bool { return slices.Contains(addrs, addr) }))
 }
 
 // signpost is the Admin service of a server that is no controller. It answers

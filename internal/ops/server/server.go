@@ -75,7 +75,7 @@ func Start(cfg Config) (_ *Server, err error) {
 		}
 		s.closers = append(s.closers, s.relay.Close)
 	}
-	if cfg.Bootstrap {
+	if s.followGroups(); cfg.Bootstrap {
 		s.bootstrap()
 	}
 	return s, nil

@@ -126,9 +126,10 @@ func (n *Node) info(m *meta) *ebbv1.LedgerInfo {
 	info := &ebbv1.LedgerInfo{
 		Rows: uint64(m.Counts.Rows), Assignments: uint64(m.Counts.Assignments), Outcomes: uint64(m.Counts.Outcomes),
 		PrunedBefore: m.PrunedBefore, HorizonSeconds: int64(n.cfg.Horizon / time.Second), Leader: n.leadership().IsSelf,
-		DiskUsedBytes: disk.used, DiskFreeBytes: disk.free, Full: disk.full, Voters: n.group.Voters(), LastCommand: uint32(commandAdopt),
+		DiskUsedBytes: disk.used, DiskFreeBytes: disk.free, Full: disk.full, LastCommand: uint32(commandAdopt),
 		BeingRead: n.scans.Load() > 0,
 	}
+	info.Group, info.Voters = n.group.Roster()
 	if disk.growth > 0 {
 		info.DaysLeft = new(float64(disk.free-min(disk.free, disk.reserve)) / disk.growth / (24 * time.Hour).Seconds())
 	}

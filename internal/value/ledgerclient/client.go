@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/internal/wire/roster"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -51,7 +52,8 @@ type Config struct {
 
 // A Client finds the ledger's leader and follows it. It is safe for concurrent use.
 type Client struct {
-	cfg Config
+	cfg   Config
+	group roster.Roster
 
 	mu     sync.Mutex
 	addrs  []string
@@ -74,7 +76,7 @@ func New(cfg Config) (*Client, error) {
 	if err := cfg.Transport.Validate(); err != nil {
 		return nil, err
 	}
-	return &Client{cfg: cfg, addrs: slices.Clone(cfg.Addrs), voters: cfg.Addrs, leader: cfg.Addrs[0], conns: map[string]connection{}}, nil
+	return &Client{cfg: cfg, group: roster.Roster{Given: cfg.Addrs}, addrs: slices.Clone(cfg.Addrs), voters: cfg.Addrs, leader: cfg.Addrs[0], conns: map[string]connection{}}, nil
 }
 
 // Close ends all calls.
@@ -151,11 +153,23 @@ func (c *Client) Addrs() []string {
 	return slices.Clone(c.addrs)
 }
 
-// describe asks a node whether it leads, and learns the group from it.
-func (c *Client) describe(ctx context.Context, node ebbv1.LedgerClient) (leads bool) {
-	ctx, cancel := context.WithTimeout(ctx, firstPatience)
+// describe asks a node whether it leads, and learns the group from it. It fails for a node of another cluster.
+func (c *Client) describe(ctx context.Context, addr string, patience time.Duration) (leads bool, err error) {
+	node, err := c.node(addr)
+	if err != nil {
+		return false, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	info, _ := node.Describe(ctx, &ebbv1.DescribeLedgerRequest{})
+	info, err := node.Describe(ctx, &ebbv1.DescribeLedgerRequest{})
+	if status.Code(err) == codes.DeadlineExceeded {
+		return false, errSilent
+	} else if err != nil {
+		return false, err
+	}
+	if err := c.group.Hear(addr, roster.Word{Group: info.GetGroup(), Voters: info.GetVoters(), Leads: info.GetLeader()}); err != nil {
+		return false, status.Error(codes.Unavailable, err.Error())
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if info.GetLeader() && len(info.GetVoters()) > 0 {
@@ -166,7 +180,21 @@ func (c *Client) describe(ctx context.Context, node ebbv1.LedgerClient) (leads b
 			c.addrs = append(c.addrs, addr)
 		}
 	}
-	return info.GetLeader()
+	return info.GetLeader(), nil
+}
+
+func (c *Client) leads(ctx context.Context, addr string) bool {
+	leads, _ := c.describe(ctx, addr, firstPatience)
+	return leads
+}
+
+// Learn brings an idle client's list of nodes up to date, as calls do for one that is in use.
+func (c *Client) Learn(ctx context.Context) {
+	for _, addr := range c.Addrs() {
+		if c.leads(ctx, addr) {
+			return
+		}
+	}
 }
 
 func (c *Client) rosterDue() bool {
@@ -224,16 +252,21 @@ func onLeader[In, Out any](ctx context.Context, c *Client, call method[In, Out],
 		if err != nil {
 			return out, err
 		}
-		try, cancel := whileLeading(ctx, node, patience)
-		out, err = call(node, try, in, grpc.MaxCallRecvMsgSize(maxAnswer))
-		if status.Code(err) == codes.Canceled && errors.Is(context.Cause(try), errSilent) {
-			err = errSilent
+		if !c.group.Seated(addr) {
+			_, err = c.describe(ctx, addr, patience)
 		}
-		cancel()
+		if err == nil || status.Code(err) == codes.PermissionDenied { // The call may need another role.
+			try, cancel := whileLeading(ctx, node, patience)
+			out, err = call(node, try, in, grpc.MaxCallRecvMsgSize(maxAnswer))
+			if status.Code(err) == codes.Canceled && errors.Is(context.Cause(try), errSilent) {
+				err = errSilent
+			}
+			cancel()
+		}
 		switch status.Code(err) {
 		case codes.OK:
 			if c.rosterDue() {
-				c.describe(ctx, node)
+				c.leads(ctx, addr)
 			}
 			return out, nil
 		case codes.DeadlineExceeded:
@@ -244,7 +277,7 @@ func onLeader[In, Out any](ctx context.Context, c *Client, call method[In, Out],
 				return out, fmt.Errorf("%s is not a ledger node", addr)
 			}
 		default:
-			if refused[addr] = true; c.describe(ctx, node) || c.outvoted(refused) {
+			if refused[addr] = true; c.leads(ctx, addr) || c.outvoted(refused) {
 				return out, named(addr, err)
 			}
 		}
@@ -252,7 +285,7 @@ func onLeader[In, Out any](ctx context.Context, c *Client, call method[In, Out],
 			cause = named(addr, err)
 		}
 		c.moveOn(addr, err)
-		c.redial(addr, func() bool { return ctx.Err() != nil || !errors.Is(err, errSilent) && c.describe(ctx, node) })
+		c.redial(addr, func() bool { return ctx.Err() != nil || !errors.Is(err, errSilent) && c.leads(ctx, addr) })
 		if !wait.Sleep(ctx, retryPause) || c.cfg.RetryFor > 0 && time.Since(began) >= c.cfg.RetryFor {
 			return out, fmt.Errorf("no answer from the ledger's leader (%w); last: %w", cmp.Or(ctx.Err(), context.DeadlineExceeded), cause)
 		}

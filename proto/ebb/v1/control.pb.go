@@ -1371,7 +1371,9 @@ type FromController struct {
 	// The group's voters, as far as this controller knows. Sent at intervals.
 	Controllers []string `protobuf:"bytes,4,rep,name=controllers,proto3" json:"controllers,omitempty"`
 	// With those: this controller's own address.
-	Self          string `protobuf:"bytes,5,opt,name=self,proto3" json:"self,omitempty"`
+	Self string `protobuf:"bytes,5,opt,name=self,proto3" json:"self,omitempty"`
+	// With those: the group's id.
+	Group         uint64 `protobuf:"fixed64,6,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1439,6 +1441,13 @@ func (x *FromController) GetSelf() string {
 		return x.Self
 	}
 	return ""
+}
+
+func (x *FromController) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
 }
 
 // Standing is sent at intervals as a sign of life, and at once when it changes.
@@ -1891,13 +1900,14 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"O\n" +
 	"\tFromRelay\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.ebb.v1.RelayRequestR\arequest\x12\x12\n" +
-	"\x04news\x18\x02 \x01(\fR\x04news\"\xb2\x01\n" +
+	"\x04news\x18\x02 \x01(\fR\x04news\"\xc8\x01\n" +
 	"\x0eFromController\x12,\n" +
 	"\bstanding\x18\x01 \x01(\v2\x10.ebb.v1.StandingR\bstanding\x12(\n" +
 	"\x05grant\x18\x02 \x01(\v2\x12.ebb.v1.RelayGrantR\x05grant\x12\x12\n" +
 	"\x04news\x18\x03 \x01(\fR\x04news\x12 \n" +
 	"\vcontrollers\x18\x04 \x03(\tR\vcontrollers\x12\x12\n" +
-	"\x04self\x18\x05 \x01(\tR\x04self\"4\n" +
+	"\x04self\x18\x05 \x01(\tR\x04self\x12\x14\n" +
+	"\x05group\x18\x06 \x01(\x06R\x05group\"4\n" +
 	"\bStanding\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04cuts\x18\x02 \x01(\x04R\x04cuts\"\xc5\x02\n" +

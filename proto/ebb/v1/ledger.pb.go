@@ -1148,7 +1148,9 @@ type LedgerInfo struct {
 	// The last command of the log that this node can apply. The release 48a21cb and earlier give none.
 	LastCommand uint32 `protobuf:"varint,12,opt,name=last_command,json=lastCommand,proto3" json:"last_command,omitempty"`
 	// A scan is in progress, and holds on to the files that it began with.
-	BeingRead     bool `protobuf:"varint,13,opt,name=being_read,json=beingRead,proto3" json:"being_read,omitempty"`
+	BeingRead bool `protobuf:"varint,13,opt,name=being_read,json=beingRead,proto3" json:"being_read,omitempty"`
+	// The group's id, given with its voters.
+	Group         uint64 `protobuf:"fixed64,14,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1272,6 +1274,13 @@ func (x *LedgerInfo) GetBeingRead() bool {
 		return x.BeingRead
 	}
 	return false
+}
+
+func (x *LedgerInfo) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
 }
 
 type LedgerNodes struct {
@@ -1454,7 +1463,7 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\rPruneResponse\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\x17\n" +
-	"\x15DescribeLedgerRequest\"\xb2\x03\n" +
+	"\x15DescribeLedgerRequest\"\xc8\x03\n" +
 	"\n" +
 	"LedgerInfo\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12 \n" +
@@ -1471,7 +1480,8 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\x06voters\x18\v \x03(\tR\x06voters\x12!\n" +
 	"\flast_command\x18\f \x01(\rR\vlastCommand\x12\x1d\n" +
 	"\n" +
-	"being_read\x18\r \x01(\bR\tbeingReadB\f\n" +
+	"being_read\x18\r \x01(\bR\tbeingRead\x12\x14\n" +
+	"\x05group\x18\x0e \x01(\x06R\x05groupB\f\n" +
 	"\n" +
 	"_days_left\"7\n" +
 	"\vLedgerNodes\x12(\n" +

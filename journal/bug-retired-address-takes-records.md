@@ -1,0 +1,22 @@
+# Callers took another cluster's node for their own
+
+Also found as `foreign-folder-joins-clusters`.
+
+**Found by** a tester, which is a model.
+
+**How it showed.** After `members replace`, the old machine was used for another cluster. At the next failover the relays sent it every outcome, and `Record` returned nil for 222 to 364 that never reached their own ledger.
+And one node with another cluster's folder led the relays to that cluster's controllers, so gates ran 3,650 to 4,219 jobs after a confirmed stop. That came with [an earlier fix](bug-replaced-leader-unknown-to-relays.md).
+
+**Cause.** Only Raft's messages named their group. Callers believed whoever answered at an address in their flags, or at one that any node had named.
+
+**Fix.** Nodes give their group's id with its voters, and only if they have a seat in it. Relays, the ledger's clients and the operator's client share one rule (`internal/wire/roster`).
+They hear a node that has their group's id, or one of its seats, or whose group seats most of the addresses that they were given. They ask any other address who it is before they send it anything.
+
+**Rejected on paper.** Dropping an address from the flags once a leader leaves it out: it may be another name for a member. Going by the id alone: a group that is overridden or made anew would need every relay restarted.
+Going by voters in common: a pilot that moves between two looks has none.
+
+**Tests.** `TestAnotherClusterAtAnAddressInTheFlagsGetsNoRecordStopOrGate` and `TestANodeWithAnotherClustersFolderNamesNoneOfItsNodes` in `internal/ops/server`. `TestOnlyAnotherClustersNodeIsAStranger` in `internal/wire/roster`.
+
+**Left.** A process that starts with the stranger in its flags follows it if it answers first, until a node of its own group is heard. It has nothing else to go by. A stranger of the release 48a21cb gives no id, and is believed.
+
+**Cost.** One more round trip for a command, and for a caller's first call.
