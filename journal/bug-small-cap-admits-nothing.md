@@ -7,13 +7,15 @@
 **Cause:** A bucket holds one second of its gate's slice. Refusals spread demand over the gates, so every slice stayed under one call's draw.
 
 **Fix:** A gate's claim names its usual draw. The leader pools the slices that are smaller than that, and their gates take turns of 10 s at holding the sum.
-A gate tells its dispatchers its buckets with each frame, and they prefer a host with room. The book still limits every grant to what is not counted elsewhere, and buckets are as deep as before, so the bound on the cap is untouched.
+A gate tells its dispatchers its buckets with each frame, and they prefer a host with room. The book still limits every grant to what is not counted elsewhere, so the bound on the cap is untouched.
 
 | Simulated, one pair, load 0.55: the busiest 5 s | Before | After | Allowed |
 |---|---|---|---|
 | 45 hosts, `deep_cap: 0.001` | 8,664 | 19,238 | 24,300 |
 | 45 hosts, `deep_cap: 0.0005` | 272 | 10,562 | 12,150 |
 | 100 hosts in four cells, `deep_cap: 0.0005` | 644 | 22,061 | 27,000 |
+
+Those figures are from before [the cap held in every second](bug-twice-the-cap-in-a-second.md).
 
 **Tests:** `TestGatesTakeTurnsAtACapThatIsTooSmallToShare` in internal/control/lease, `TestWorkGoesToTheGateWhoseSliceCoversIt` in internal/dispatch, and `TestAGateClaimsTheDrawThatMostOfItsDemandComesIn` in internal/control/renew.
 

@@ -1,4 +1,4 @@
-// Package buckets compares the shipped token bucket with one built on golang.org/x/time/rate.
+// Package buckets compares the shipped limiter with a token bucket, and with one built on golang.org/x/time/rate.
 package buckets
 
 import (
@@ -65,7 +65,7 @@ func grant(now mono.Time, slice float64) lease.Grant {
 
 // BenchmarkAdmit is what a gate does for each call that draws on a cap.
 func BenchmarkAdmit(b *testing.B) {
-	for name, k := range map[string]buckets{"shipped": new(lease.Buckets), "library": new(library)} {
+	for name, k := range map[string]buckets{"shipped": new(lease.Buckets), "tokens": new(tokenBuckets), "library": new(library)} {
 		b.Run(name, func(b *testing.B) {
 			now := mono.Time(time.Hour)
 			k.Set(now, grant(now, 1e9))
@@ -91,7 +91,7 @@ func TestOnlyAWrappedLimiterKeepsTheCap(t *testing.T) {
 		}
 		return share
 	}
-	for name, k := range map[string]buckets{"shipped": new(lease.Buckets), "library": new(library)} {
+	for name, k := range map[string]buckets{"tokens": new(tokenBuckets), "library": new(library)} {
 		k.Set(start, grant(start, slice))
 		if share := drawn(func(now mono.Time) bool { return k.Take(now, "cap", 1) }); share > 1 || share < 0.999 {
 			t.Errorf("%s gave %.4f of the cap", name, share)

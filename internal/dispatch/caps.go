@@ -7,7 +7,8 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// bucket is a host's slice of a cap. It only guides the choice of a host, since the gate enforces it.
+// bucket is a host's slice of a cap. It only guides the choice of a host, since
+// the gate enforces it. So what was drawn is taken to come back evenly.
 type bucket struct {
 	cap        string
 	rate, left float64

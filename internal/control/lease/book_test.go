@@ -3,6 +3,7 @@ package lease
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -277,5 +278,39 @@ func TestSlicesAreBackAtOnceForGatesThatClaimLate(t *testing.T) {
 		if w.calm(1); w.inForce() < 0.999*testCap {
 			t.Errorf("only %v in force for gates that came %v after the election", w.inForce(), late)
 		}
+	}
+}
+
+func TestNoSecondSeesMoreThanTheCap(t *testing.T) {
+	type draw struct {
+		at     mono.Time
+		amount float64
+	}
+	var busiest float64
+	for seed := range uint64(40) {
+		w := newWorld(seed, 2+int(seed%3))
+		buckets, rnd := make([]Buckets, len(w.gates)), rand.New(rand.NewPCG(seed, 3))
+		var draws []draw
+		for range chaosSteps {
+			w.chaos(1)
+			for i := range buckets {
+				buckets[i].Set(w.now, w.gates[i].Grant())
+			}
+			// Mostly it saves up, for the worst burst.
+			if b := &buckets[rnd.IntN(len(buckets))]; rnd.IntN(4) == 0 {
+				if all := b.Left(w.now, "c"); b.Take(w.now, "c", all) {
+					draws = append(draws, draw{w.now, all})
+				}
+			}
+			draws = slices.DeleteFunc(draws, func(d draw) bool { return w.now.Sub(d.at) >= time.Second })
+			var sum float64
+			for _, d := range draws {
+				sum += d.amount
+			}
+			busiest = max(busiest, sum)
+		}
+	}
+	if busiest > testCap*(1+1e-9) || busiest < 0.99*testCap {
+		t.Errorf("the busiest second drew %v, of a cap of %v", busiest, testCap)
 	}
 }

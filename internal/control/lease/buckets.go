@@ -1,6 +1,11 @@
 package lease
 
-import "github.com/lanternfeed/ebb/internal/base/mono"
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+)
 
 // Grant is a gate's lease. The zero value allows nothing.
 type Grant struct {
@@ -14,49 +19,67 @@ type Grant struct {
 	Slices map[string]float64
 }
 
-// Buckets spends a gate's slices. Each bucket starts empty, holds at most one
-// second of its slice, and is emptied when the lease ends. A cap with no slice
-// allows nothing. The zero value is ready; the caller does the locking.
+// Buckets spends a gate's slices. What it has drawn in the last second stays within the
+// least slice that it held in that second. So in any second, all gates together draw no more
+// than the slices in force at its start. The zero value is ready; the caller does the locking.
 type Buckets struct {
 	expires mono.Time
 	byCap   map[string]*bucket
 }
 
 type bucket struct {
-	rate, tokens float64
-	at           mono.Time
+	slice float64
+	// Both are of the last second, oldest first.
+	draws, smallerSlices []dated
+	drawn                float64
 }
 
-func (k *bucket) fill(now mono.Time) {
-	if now > k.at {
-		k.tokens = min(k.tokens+k.rate*now.Sub(k.at).Seconds(), k.rate)
-		k.at = now
+type dated struct {
+	amount float64
+	until  mono.Time
+}
+
+func (k *bucket) left(now mono.Time) float64 {
+	for ; len(k.draws) > 0 && k.draws[0].until <= now; k.draws = k.draws[1:] {
+		k.drawn -= k.draws[0].amount
 	}
+	if len(k.draws) == 0 {
+		k.drawn = 0 // and not what rounding has left
+	}
+	k.smallerSlices = slices.DeleteFunc(k.smallerSlices, func(s dated) bool { return s.until <= now })
+	least := k.slice
+	for _, s := range k.smallerSlices {
+		least = min(least, s.amount)
+	}
+	return max(least-k.drawn, 0)
 }
 
 // Set replaces the slices with those of g.
 func (b *Buckets) Set(now mono.Time, g Grant) {
 	next := make(map[string]*bucket, len(g.Slices))
-	for name, rate := range g.Slices {
-		k := &bucket{rate: rate, at: now}
-		if old := b.filled(now, name); old != nil {
-			k.tokens = min(old.tokens, rate)
+	for name, slice := range g.Slices {
+		k := b.inForce(now, name)
+		if k == nil {
+			k = &bucket{}
 		}
-		next[name] = k
+		if k.left(now); k.slice < slice {
+			k.smallerSlices = append(k.smallerSlices, dated{k.slice, now.Add(time.Second)})
+		}
+		k.slice, next[name] = slice, k
 	}
 	b.expires, b.byCap = g.Expires, next
 }
 
 // Has reports whether Take would succeed.
 func (b *Buckets) Has(now mono.Time, name string, n float64) bool {
-	k := b.filled(now, name)
-	return k != nil && k.tokens >= n
+	k := b.inForce(now, name)
+	return k != nil && k.left(now) >= n
 }
 
 // Left is what may be drawn on the named cap at once.
 func (b *Buckets) Left(now mono.Time, name string) float64 {
-	if k := b.filled(now, name); k != nil {
-		return k.tokens
+	if k := b.inForce(now, name); k != nil {
+		return k.left(now)
 	}
 	return 0
 }
@@ -66,16 +89,16 @@ func (b *Buckets) Take(now mono.Time, name string, n float64) bool {
 	if !b.Has(now, name, n) {
 		return false
 	}
-	b.byCap[name].tokens -= max(n, 0)
+	if k := b.byCap[name]; n > 0 {
+		k.draws, k.drawn = append(k.draws, dated{n, now.Add(time.Second)}), k.drawn+n
+	}
 	return true
 }
 
-// filled returns the bucket as it stands at now, or nil if nothing may be drawn.
-func (b *Buckets) filled(now mono.Time, name string) *bucket {
-	k := b.byCap[name]
-	if k == nil || now >= b.expires {
+// inForce returns nil if nothing may be drawn.
+func (b *Buckets) inForce(now mono.Time, name string) *bucket {
+	if now >= b.expires {
 		return nil
 	}
-	k.fill(now)
-	return k
+	return b.byCap[name]
 }

@@ -70,7 +70,8 @@ func TestBuckets(t *testing.T) {
 	}
 	grant(0, 4*time.Second, 100)
 	holds("at the start", 0, 0)
-	holds("after half a second", 500*time.Millisecond, 50)
+	holds("within the first second", time.Second-1, 0)
+	holds("after it", time.Second, 100)
 	holds("when idle", 3*time.Second, 100)
 	if !b.Take(at(3*time.Second), "c", 30) || b.Take(at(3*time.Second), "c", 71) || b.Take(at(3*time.Second), "other", 1) {
 		t.Error("Take is not all or nothing, by cap")
@@ -78,7 +79,8 @@ func TestBuckets(t *testing.T) {
 	grant(3*time.Second, 5*time.Second, 200)
 	holds("after a raise", 3*time.Second, 70)
 	grant(3*time.Second, 5*time.Second, 20)
-	holds("after a cut", 3*time.Second, 20)
+	holds("after a cut to less than was just drawn", 3*time.Second, 0)
+	holds("a second after that draw", 4*time.Second, 20)
 	if b.Take(at(5*time.Second), "c", 1) {
 		t.Error("drew after the lease")
 	}

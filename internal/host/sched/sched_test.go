@@ -297,7 +297,10 @@ func TestTheShareBoundsCPU(t *testing.T) {
 }
 
 func TestTheSliceBoundsDraws(t *testing.T) {
-	if ran := newHost(t, Config{Cores: 1}).saturate(10*time.Second, 1, &pb.Draw{Cap: "items", Amount: 10}); ran < 95 || ran > 100 {
+	h := newHost(t, Config{Cores: 1})
+	h.lease(1)
+	h.wait(time.Second) // A slice counts once it has been held for so long.
+	if ran := h.saturate(10*time.Second, 1, &pb.Draw{Cap: "items", Amount: 10}); ran < 95 || ran > 100 {
 		t.Errorf("%d draws of 10 in 10 s from a slice of 100/s, want just under 100", ran)
 	}
 }

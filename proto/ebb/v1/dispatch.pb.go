@@ -1411,7 +1411,7 @@ func (x *FromGate) GetSlices() []*Slice {
 	return nil
 }
 
-// Slice is a gate's part of a cap, per second, and what may be drawn at once. That refills at the rate, up to one second of it.
+// Slice is a gate's part of a cap, per second, and what may be drawn at once. What is drawn comes back a second later.
 type Slice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cap           string                 `protobuf:"bytes,1,opt,name=cap,proto3" json:"cap,omitempty"`
