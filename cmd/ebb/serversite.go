@@ -15,16 +15,20 @@ import (
 // serverSite is what `ebb server` serves over HTTP.
 type serverSite struct {
 	metrics metrics.Server
-	cluster *admin.Client        // on a controller
-	page    *statuspage.Page     // on a controller
-	ledger  *ledgerclient.Client // wherever the ledger's addresses are known
+	cluster *admin.Client       // on a controller
+	page    *statuspage.Page    // on a controller
+	ledger  *ledgerclient.Tally // wherever the ledger's addresses are known
 }
 
 func newServerSite(cfg server.Config, node *server.Server) (site *serverSite, err error) {
-	site = &serverSite{ledger: node.Ledger(), metrics: metrics.Server{
+	site = &serverSite{metrics: metrics.Server{
 		Stats: node.Stats,
 		Seats: map[string]int{admin.ControllerGroup: len(cfg.Controllers), admin.LedgerGroup: len(cfg.Ledgers)},
 	}}
+	if ledger := node.Ledger(); ledger != nil {
+		site.ledger = ledgerclient.NewTally(ledger)
+		site.metrics.Outcomes = site.ledger.Counts
+	}
 	self := []string{cmp.Or(cfg.Advertise, node.Addr())}
 	if cfg.Controller {
 		if site.cluster, err = admin.Dial(cfg.Transport, self); err != nil {

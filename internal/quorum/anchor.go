@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -16,7 +17,8 @@ import (
 )
 
 // The log and the database reach their files by path, and mounting or unmounting a disk changes where a
-// path leads. So a node leaves a mark in the folder that it has locked, and uses no path without seeing it.
+// path leads. So a node leaves a mark in the folder that it has locked, and uses no path without seeing
+// that very file: a copy of the folder has its name too.
 
 // errMoved is an error of the system, so that it is not taken for damage.
 var errMoved = fmt.Errorf("the path no longer leads to the folder that was opened: %w", syscall.ESTALE)
@@ -26,9 +28,17 @@ type anchor struct {
 	fs  vfs.FS
 	dir string
 
-	lock  io.Closer              // nil while the disk is failing
-	mount string                 // where the folder's disk was mounted, if not at the root
-	mark  atomic.Pointer[string] // the path of a file that only that folder has
+	lock  io.Closer // nil while the disk is failing
+	mount string    // where the folder's disk was mounted, if not at the root
+	mark  atomic.Pointer[mark]
+}
+
+// mark is a file that only one folder has.
+type mark struct {
+	path string
+	info vfs.FileInfo
+	// missed stays set if the folder comes back, since whatever failed meanwhile says nothing about its files.
+	missed atomic.Bool
 }
 
 // guarded returns the file system that refuses paths while they lead to another folder.
@@ -36,7 +46,7 @@ func (a *anchor) guarded() vfs.FS {
 	return errorfs.Wrap(a.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		switch op.Kind {
 		case errorfs.OpCreate, errorfs.OpLink, errorfs.OpOpen, errorfs.OpOpenDir, errorfs.OpRemove,
-			errorfs.OpRemoveAll, errorfs.OpRename, errorfs.OpReuseForWrite, errorfs.OpMkdirAll, errorfs.OpList:
+			errorfs.OpRemoveAll, errorfs.OpRename, errorfs.OpReuseForWrite, errorfs.OpMkdirAll, errorfs.OpList, errorfs.OpStat:
 			return a.check()
 		default:
 			return nil
@@ -46,10 +56,16 @@ func (a *anchor) guarded() vfs.FS {
 
 // check leaves the disk's other errors to whatever uses it.
 func (a *anchor) check() error {
-	if mark := a.mark.Load(); mark != nil {
-		if _, err := a.fs.Stat(*mark); errors.Is(err, fs.ErrNotExist) {
-			return errMoved
-		}
+	m := a.mark.Load()
+	if m == nil {
+		return nil
+	}
+	info, err := a.fs.Stat(m.path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && (info.DeviceID() != m.info.DeviceID() || inode(info) != inode(m.info)) {
+		m.missed.Store(true)
+	}
+	if m.missed.Load() {
+		return errMoved
 	}
 	return nil
 }
@@ -77,16 +93,19 @@ func (a *anchor) claim(mayMake bool) error {
 	return nil
 }
 
-// settle marks the claimed folder, and says whether it is another than the last one.
+// settle marks the claimed folder, and says whether it may be another than the last one.
 func (a *anchor) settle() (another bool, err error) {
 	if a.mark.Load() != nil && a.check() == nil {
 		return false, nil
 	}
-	mark := a.fs.PathJoin(a.dir, fmt.Sprintf("%s%016x", markPrefix, randomID()))
-	if err := a.leave(mark); err != nil {
+	m := &mark{path: a.fs.PathJoin(a.dir, fmt.Sprintf("%s%016x", markPrefix, randomID()))}
+	if err := a.leave(m.path); err != nil {
 		return false, err
 	}
-	a.mark.Store(&mark)
+	if m.info, err = a.fs.Stat(m.path); err != nil {
+		return false, err
+	}
+	a.mark.Store(m)
 	return true, nil
 }
 
@@ -119,6 +138,9 @@ func (a *anchor) release() error {
 
 // mountPoint returns the nearest one at or above dir, or "".
 func mountPoint(disk vfs.FS, dir string) string {
+	if target, err := filepath.EvalSymlinks(dir); err == nil { // It fails on a disk in memory.
+		dir = target
+	}
 	for ; dir != disk.PathDir(dir); dir = disk.PathDir(dir) {
 		if isMountPoint(disk, dir) {
 			return dir
@@ -135,6 +157,9 @@ func isMountPoint(disk vfs.FS, dir string) bool {
 	above, err := disk.Stat(disk.PathDir(dir))
 	return err == nil && here.DeviceID() != above.DeviceID()
 }
+
+// FS returns the node's file system, which refuses every path while Dir leads to another folder than the node's.
+func (n *Node) FS() vfs.FS { return n.cfg.FS }
 
 // watchLoop ends a session whose folder has been hidden or taken away, though it may open no file for a long time.
 func (n *Node) watchLoop() {

@@ -2,6 +2,8 @@ package quorum
 
 import (
 	"errors"
+	"log/slog"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -9,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
+	"github.com/lanternfeed/ebb/internal/quorum/store"
 )
 
 // mountedDisk shows /node on a device of its own while it is mounted.
@@ -82,5 +85,58 @@ func TestNoPathIsUsedInAnotherFolder(t *testing.T) {
 	}
 	if names := strings.Join(must(disk.List("/")), " "); names != "hidden" {
 		t.Errorf("the disk has %s", names)
+	}
+}
+
+func TestACopyOfTheFolderIsAnotherFolder(t *testing.T) {
+	root := t.TempDir()
+	a := &anchor{fs: vfs.Default, dir: root + "/node"}
+	must(0, a.claim(true))
+	defer func() { must(0, a.release()) }()
+	if must(a.settle()); inode(a.mark.Load().info) == 0 {
+		t.Skip("this system does not number files")
+	}
+	must(0, os.CopyFS(root+"/copy", os.DirFS(a.dir)))
+	must(0, errors.Join(a.check(), os.Rename(a.dir, root+"/hidden"), os.Rename(root+"/copy", a.dir)))
+	if err := a.check(); !errors.Is(err, errMoved) {
+		t.Errorf("the check says %v", err)
+	}
+}
+
+func TestALoneNodeDoesNotGoOnFromAnOlderCopyOfItsFolder(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	h := c.hosts[0]
+	c.write(5)
+	must(vfs.Clone(h.image(), h.disk, "/node", "/copy", vfs.CloneSkip(func(path string) bool { return strings.Contains(path, markPrefix) })))
+	c.write(5)
+	must(0, errors.Join(h.disk.Rename("/node", "/hidden"), h.disk.Rename("/copy", "/node")))
+	c.eventually("it says what it lacks", func() bool { return h.says("votes only for") })
+	must(0, errors.Join(h.disk.Rename("/node", "/copy"), h.disk.Rename("/hidden", "/node")))
+	c.verify()
+}
+
+func TestWhatFailsWhileTheFolderIsAwayIsNoDamage(t *testing.T) {
+	disk := vfs.NewMem()
+	n := &Node{anchor: &anchor{fs: disk, dir: "/node"}, cfg: Config{Logger: slog.New(slog.DiscardHandler)}}
+	must(0, n.anchor.claim(true))
+	must(n.anchor.settle())
+	f := &folder{log: must(raftlog.Open(disk, "/node/log", 1<<10))}
+	must(0, disk.Rename("/node", "/away"))
+	_, err := n.anchor.guarded().Stat("/node/state")
+	must(0, disk.Rename("/away", "/node"))
+	if n.noteDamage(f, errors.Join(store.ErrDamaged, err)); n.damage.Load() != nil {
+		t.Error("the database is taken for damaged")
+	}
+}
+
+func TestAMountPointIsFoundThroughASymlink(t *testing.T) {
+	link := t.TempDir() + "/data"
+	if !isMountPoint(vfs.Default, "/proc") {
+		t.Skip("this system has no /proc")
+	}
+	must(0, os.Symlink("/proc", link))
+	if got := mountPoint(vfs.Default, link); got != "/proc" {
+		t.Errorf("got %q", got)
 	}
 }

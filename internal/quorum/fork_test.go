@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -80,4 +81,11 @@ func TestFollows(t *testing.T) {
 			t.Errorf("%s: follows is not %v", name, c.want)
 		}
 	}
+}
+
+func TestAnOverrideIsRefusedBesideANodeThatCannotFollowIt(t *testing.T) {
+	n := &Node{status: &pb.QuorumStatus{Cluster: 1}, peers: &peers{answers: statuses{"old": {Cluster: 1}}}, closing: t.Context()}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel() // Nobody would take the order.
+	wantError(t, n.override(ctx), "old runs a release")
 }

@@ -37,6 +37,28 @@ func TestWhichConfiguredNodesAreAwaited(t *testing.T) {
 	}
 }
 
+// awaitedOnceShrunk returns whom a node surveys that has seen all the others in its flags removed.
+func awaitedOnceShrunk(flags ...string) []string {
+	n, f := &Node{cfg: Config{Peers: flags}, roster: rosterOf(flags[0])}, new(folder)
+	n.roster.Former = flags[1:]
+	f.identity.Store(new(pb.QuorumIdentity))
+	return statuses{}.survey(flags[0], 0, n.electorate(f, nil)).awaits
+}
+
+func TestAPilotThatWasMovedDoesNotAwaitItsOldMachine(t *testing.T) {
+	if awaits := awaitedOnceShrunk("b", "a"); awaits != nil {
+		t.Errorf("it awaits %v", awaits)
+	}
+}
+
+// This test is expected to fail. It shows a limit that docs/replication.md states.
+func TestAGroupShrunkToOneStartsWithItsOldFlags(t *testing.T) {
+	if awaitedOnceShrunk("a", "b", "c") != nil {
+		t.Skip("expected to fail: its disk may be from before the group grew again, and to lead would lose records")
+	}
+	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+}
+
 func TestFourSeatsAreSurveyedAsIfTheyMightBeFive(t *testing.T) {
 	restarted := &pb.QuorumStatus{Cluster: 1}
 	if (statuses{"b": restarted, "c": restarted}).survey("a", 1, rosterOf("abcd")).enough {

@@ -36,7 +36,7 @@ type spare struct {
 
 // noteDamage has the database replaced, if err says that it is damaged.
 func (n *Node) noteDamage(f *folder, err error) {
-	if f.log == nil || !errors.Is(err, store.ErrDamaged) {
+	if f.log == nil || !errors.Is(err, store.ErrDamaged) || n.anchor.check() != nil {
 		return
 	}
 	if n.damage.Swap(&damage{err, f.identity.Load(), entryAt(new(f.log.Terms()), f.log.Base())}) == nil {

@@ -213,6 +213,7 @@ func (n *Node) serve(s session) {
 	}
 	// What this process has promised is known without asking anyone.
 	*n.floor = r.floor.raise(floor{r.hard.Term, s.folder.log.Last()})
+	n.committed = later(n.committed, raftlog.Position{Term: r.applied.Term, Index: r.applied.Index})
 	if n.closing.Err() != nil {
 		// Spares the next start the replay. If it fails, the log has everything.
 		ctx, cancel := context.WithTimeout(context.Background(), stallTicks*n.cfg.tick)

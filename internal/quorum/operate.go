@@ -31,6 +31,13 @@ func (n *Node) override(ctx context.Context) error {
 	case own.Cluster == 0 || own.State == pb.QuorumState_QUORUM_STATE_DISK_FAILED:
 		return fmt.Errorf("%w: %s is %s, and has no data to go on with", errRefused, own.Addr, stateName(own.State))
 	}
+	if heard, cluster := n.peers.heard(), n.probe().Cluster; !heard.leads(cluster) {
+		for addr, s := range heard {
+			if s.Cluster == cluster && s.Peers == nil { // 48a21cb names none.
+				return fmt.Errorf("%w: %s runs a release that cannot follow an override; upgrade it first, and then override both", errRefused, addr)
+			}
+		}
+	}
 	done, err := n.give(ctx, order{kind: orderOverride})
 	if err == nil && !done {
 		return fmt.Errorf("%w: %s has no vote, and no voter that answers has caught up with it; override a voter, or rebuild", errRefused, n.cfg.Addr)

@@ -197,8 +197,11 @@ func (n *Node) electorate(f *folder, heard statuses) *pb.QuorumRoster {
 			known = append(known, addrsOf(s.AdmittedBy)...)
 		}
 	}
-	if alone(n.roster) { // Its own seat may be at an address that it has left.
-		all.Seats, known = nil, nil
+	if alone(n.roster) {
+		all.Seats, known = nil, n.roster.Former // Its own seat may be at an address that it has left.
+		if minority(len(n.cfg.Peers)) > 0 {
+			known = nil // They may have joined again, and nobody else would know.
+		}
 	}
 	for _, addr := range n.cfg.Peers {
 		if seatAt(all, addr) == nil && !slices.Contains(known, addr) {

@@ -28,6 +28,8 @@ type Server struct {
 	Status func(context.Context) (*pb.ClusterStatus, error)
 	// Seats is how many nodes each group is configured with.
 	Seats map[string]int
+	// Outcomes, if set, counts those that were posted over HTTP, by their answer.
+	Outcomes func() map[string]uint64
 }
 
 // Collector reads everything afresh at each scrape.
@@ -47,6 +49,11 @@ func (m Server) Collector() prometheus.Collector {
 		}
 		if stats.Ledger != nil {
 			ledger(s, stats.Ledger)
+		}
+		if m.Outcomes != nil {
+			for answer, n := range m.Outcomes() {
+				s.With("answer", answer).Counter("ebb_http_outcomes_total", "Outcomes that were posted to this server, by their answer.", float64(n))
+			}
 		}
 		if stats.Leader {
 			m.leader(s)

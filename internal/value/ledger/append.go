@@ -17,20 +17,7 @@ import (
 	"github.com/lanternfeed/ebb/transport"
 )
 
-const (
-	// maxInFlight bounds the entries that wait for the disks, and so the memory that a stall can take.
-	maxInFlight = 250_000
-	maxKeyBytes = 64
-)
-
-// inFlightLimit also keeps what is under way when the disk becomes full within half of the reserve, if that is known.
-func inFlightLimit(reserve uint64) int64 {
-	const entryBytes = 128 // In the log, the journal and a block at once.
-	if reserve == 0 {
-		return maxInFlight
-	}
-	return int64(min(max(reserve/2/entryBytes, ledgerclient.MaxBatch), maxInFlight))
-}
+const maxKeyBytes = 64
 
 var statusOf = [...]ebbv1.EntryStatus{
 	verdictAdded:     ebbv1.EntryStatus_ENTRY_STATUS_RECORDED,
@@ -38,29 +25,22 @@ var statusOf = [...]ebbv1.EntryStatus{
 	verdictPruned:    ebbv1.EntryStatus_ENTRY_STATUS_PAST_HORIZON,
 }
 
-// Append acknowledges an entry only with a verdict from the replicated log. That goes for a
+// append acknowledges an entry only with a verdict from the replicated log. That goes for a
 // duplicate too, since the first copy may not be on a majority yet.
-func (s service) Append(ctx context.Context, request *ebbv1.AppendRequest) (*ebbv1.AppendResponse, error) {
-	entries := request.Entries
-	if err := transport.CheckContext(ctx, transport.Server, transport.Recorder); err != nil {
-		return nil, err
-	}
-	if len(entries) > ledgerclient.MaxBatch {
-		return nil, status.Errorf(codes.InvalidArgument, "a batch of %d entries is over the limit of %d", len(entries), ledgerclient.MaxBatch)
-	}
-	if err := s.writable(); err != nil {
-		return nil, err
-	}
-	if !s.inFlight.TryAcquire(int64(len(entries))) {
-		return nil, s.unavailable(errors.New("too many records are waiting for the disks"))
-	}
-	defer s.inFlight.Release(int64(len(entries)))
+func (s service) append(ctx context.Context, request *ebbv1.AppendRequest) (*ebbv1.AppendResponse, error) {
 	if err := s.learnKey(ctx, request.Key); err != nil {
 		return nil, err
 	}
+	if len(request.Key) > 0 {
+		s.taught.Add(1)
+	} else if request.AwaitKey {
+		if err := s.awaitTeaching(ctx); err != nil {
+			return nil, err
+		}
+	}
 
 	door := door{signers: *s.machine.signers.Load(), oldest: s.oldest()}
-	statuses, rows, err := door.check(entries)
+	statuses, rows, err := door.check(request.Entries)
 	if err != nil {
 		return nil, s.unavailable(err)
 	}

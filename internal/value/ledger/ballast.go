@@ -28,14 +28,14 @@ func (n *Node) keepBallast(ctx context.Context) {
 }
 
 func (n *Node) tendBallast(disk diskState) error {
-	q := &n.cfg.Quorum
-	path, size := q.FS.PathJoin(q.Dir, ballastFile), min(disk.reserve/4, n.cfg.maxBallast)
-	switch held, missing := q.FS.Stat(path); {
+	q, fs := &n.cfg.Quorum, n.group.FS()
+	path, size := fs.PathJoin(q.Dir, ballastFile), disk.ballast
+	switch held, missing := fs.Stat(path); {
 	case missing == nil && disk.free < size:
 		q.Logger.Error("the ledger's disk is full: giving up its ballast, so that it can be backed up and pruned", "bytes", size)
-		return q.FS.Remove(path)
+		return fs.Remove(path)
 	case size > 0 && disk.free > disk.reserve+2*size && (missing != nil || uint64(held.Size()) < size):
-		file, err := q.FS.Create(path, vfs.WriteCategoryUnspecified)
+		file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
 		}

@@ -25,6 +25,7 @@ const (
 
 type diskState struct {
 	used, free, reserve uint64
+	ballast             uint64 // Its size, whether or not it is there.
 	full                bool
 	growth              float64 // Bytes a second.
 }
@@ -35,7 +36,7 @@ type diskWatch struct {
 	node  *Node
 	peers *ledgerclient.Client
 	own   atomic.Pointer[diskState]
-	// peersFull is set on a leader when the voters with room are not a majority.
+	// peersFull is set on a leader when a majority is short of room, or no majority answers without a voter whose reserve is spent.
 	peersFull atomic.Bool
 	// peerPinned is set on a leader when another voter is both short of room and being read.
 	peerPinned atomic.Bool
@@ -50,15 +51,20 @@ func newDiskWatch(n *Node, peers *ledgerclient.Client) *diskWatch {
 // usualReserve is a tenth of the disk up to 1 GiB. Sealing and compacting take some megabytes on the smallest.
 func usualReserve(total uint64) uint64 { return min(1<<30, max(total/10, min(16<<20, total/3))) }
 
-// measureDisk takes a file system that cannot say how full it is to have room.
-func (c *Config) measureDisk() diskState {
+func (c *Config) measureDisk() diskState { return c.gauge.read(c.askDisk) }
+
+// askDisk takes a file system that cannot say how full it is to have room.
+func (c *Config) askDisk() diskState {
 	usage, err := c.Quorum.FS.GetDiskUsage(c.Quorum.Dir)
 	if err != nil {
 		return diskState{}
 	}
 	reserve := cmp.Or(c.ReserveBytes, usualReserve(usage.TotalBytes))
-	return diskState{free: usage.AvailBytes, reserve: reserve, full: usage.AvailBytes <= reserve}
+	return diskState{free: usage.AvailBytes, reserve: reserve, ballast: min(reserve/4, c.maxBallast), full: usage.AvailBytes <= reserve}
 }
+
+// spent says that the rest of the reserve is needed for a backup and a prune.
+func (d diskState) spent() bool { return d.free < 3*d.ballast }
 
 func (w *diskWatch) watchOwn(ctx context.Context) {
 	q := &w.node.cfg.Quorum
@@ -92,11 +98,16 @@ func (w *diskWatch) watchOwn(ctx context.Context) {
 // watchPeers also has a leader that is short of room hand over, if another could take records.
 func (w *diskWatch) watchPeers(ctx context.Context) {
 	for wait.Sleep(ctx, peerInterval) {
-		voters, full := w.node.group.Voters(), 0
+		voters, full, spent, able := w.node.group.Voters(), 0, 0, 0
 		var roomy []string
 		var pinned bool
 		if len(voters) > 1 && w.node.leadership().IsSelf {
 			for _, node := range w.peers.DescribeAll(ctx, voters, peerInterval).Nodes {
+				if node.Info.GetReserveSpent() {
+					spent++
+				} else if node.Info != nil {
+					able++
+				}
 				if node.Info.GetFull() {
 					full++
 					pinned = pinned || node.Info.GetBeingRead() && !node.Info.GetLeader()
@@ -105,7 +116,7 @@ func (w *diskWatch) watchPeers(ctx context.Context) {
 				}
 			}
 		}
-		w.peersFull.Store(full > 0 && len(voters)-full <= len(voters)/2)
+		w.peersFull.Store(full > 0 && len(voters)-full <= len(voters)/2 || spent > 0 && able <= len(voters)/2)
 		w.peerPinned.Store(pinned)
 		if w.own.Load().full && len(roomy) > 0 && !w.peersFull.Load() {
 			w.node.group.HandOver(roomy)

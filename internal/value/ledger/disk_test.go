@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -156,4 +157,27 @@ func TestABallastThatHoldsNothingIsWrittenAgain(t *testing.T) {
 		info, err := disk.Stat("ledger/" + ballastFile)
 		return err == nil && uint64(info.Size()) == usualReserve(disk.size)/4
 	})
+}
+
+// hangingDisk does not say how full it is while hung is locked.
+type hangingDisk struct {
+	vfs.FS
+	hung *sync.RWMutex
+}
+
+func (d hangingDisk) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
+	d.hung.RLock()
+	defer d.hung.RUnlock()
+	return d.FS.GetDiskUsage(dir)
+}
+
+// If its writes hang too, the leader then hands over.
+func TestARecordReachesTheLogThoughTheDiskCannotBeMeasured(t *testing.T) {
+	t.Parallel()
+	var hung sync.RWMutex
+	c := newCluster(t, 1, func(cfg *Config) { cfg.Quorum.FS = hangingDisk{cfg.Quorum.FS, &hung} })
+	c.leader()
+	hung.Lock()
+	defer hung.Unlock()
+	c.send(newSource(1).entries(100, time.Now()))
 }

@@ -187,6 +187,20 @@ func TestALeaderThatAloneIsShortOfRoomHandsOver(t *testing.T) {
 	eventually(t, "records are taken", func() bool { return send(patient(t), c.client, entries) == nil })
 }
 
+func TestRecordsDoNotUseUpTheReserveOfANodeThatTheMajorityNeeds(t *testing.T) {
+	t.Parallel()
+	c, ctx := newCluster(t, 3, func(cfg *Config) { cfg.maxBallast, cfg.ReserveBytes = 100<<20, 50<<30-1 }), patient(t)
+	c.awaitVoters()
+	c.powerOff((c.leader() + 1) % 3)
+	c.hosts[(c.leader()+2)%3].full.Store(true)
+	entry := newSource(1).entries(1, time.Now())
+	eventually(t, "records are refused", func() bool {
+		_, err := c.client.Append(ctx, entry)
+		return errors.Is(err, ledgerclient.ErrFull)
+	})
+	must(c.client.Prune(ctx, time.Unix(1, 0), func(uint64) {}))
+}
+
 func TestAPruneWaitsForAReaderOfAFullDiskAndOtherReadsDoNot(t *testing.T) {
 	t.Parallel()
 	c, s, ctx := newCluster(t, 1), newSource(1), patient(t)

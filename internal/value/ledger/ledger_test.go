@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -265,5 +266,39 @@ func TestATokenIsForgedOnlyIfTheControllersKeyIsNotItsKey(t *testing.T) {
 	want := []ebbv1.EntryStatus{ebbv1.EntryStatus_ENTRY_STATUS_FORGED, ebbv1.EntryStatus_ENTRY_STATUS_RECORDED, ebbv1.EntryStatus_ENTRY_STATUS_RECORDED}
 	if got := must(keyless.Append(ctx, entries)); !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestWithNoControllerToAskATokenIsForgedOnlyOnceRelaysHaveSentTheirKey(t *testing.T) {
+	t.Parallel()
+	c, ctx, newKey := newCluster(t, 1), patient(t), []byte("a new controller's key")
+	c.send(newSource(1).entries(1, time.Now()))
+	renewed, forger := newSource(2), newSource(3)
+	renewed.signer, forger.signer = token.NewSigner(newKey), token.NewSigner([]byte("nobody's"))
+	entries := []*ebbv1.LedgerEntry{renewed.entries(1, time.Now())[0], forger.entries(1, time.Now())[0]}
+	doubting, stop := make(chan struct{}), make(chan struct{})
+	keyless := must(ledgerclient.New(ledgerclient.Config{Addrs: c.addrs, AskKey: func(context.Context) ([]byte, error) {
+		close(doubting)
+		return nil, nil
+	}}))
+	defer keyless.Close()
+	relay := must(ledgerclient.New(ledgerclient.Config{Addrs: c.addrs, Key: func() []byte { return newKey }}))
+	defer relay.Close()
+	var teaching sync.WaitGroup
+	teaching.Go(func() {
+		for <-doubting; ; {
+			select {
+			case <-stop:
+				return
+			case <-time.After(teachingRound / 4):
+				must(relay.Append(ctx, []*ebbv1.LedgerEntry{{}}))
+			}
+		}
+	})
+	got := must(keyless.Append(ctx, entries))
+	close(stop)
+	teaching.Wait()
+	if !slices.Equal(got, []ebbv1.EntryStatus{ebbv1.EntryStatus_ENTRY_STATUS_RECORDED, ebbv1.EntryStatus_ENTRY_STATUS_FORGED}) {
+		t.Errorf("got %v", got)
 	}
 }

@@ -43,6 +43,7 @@ type Config struct {
 
 	layout     layout
 	maxBallast uint64
+	gauge      *gauge
 }
 
 // A Node is a running member of the ledger. It is safe for concurrent use.
@@ -51,8 +52,10 @@ type Node struct {
 	group    *quorum.Node
 	machine  *machine
 	disk     *diskWatch
+	reading  *semaphore.Weighted // Batches that are arriving.
 	inFlight *semaphore.Weighted // Entries between arrival and answer.
 	scans    atomic.Int64        // In progress.
+	taught   atomic.Uint64       // How many batches have come with a key.
 
 	startWall time.Time
 	startMono mono.Time
@@ -62,7 +65,7 @@ type Node struct {
 
 // Open starts a node without waiting for its group. Serve it with [Node.Register] and quorum.Register.
 func Open(cfg Config) (*Node, error) {
-	cfg.Horizon = cmp.Or(cfg.Horizon, DefaultHorizon)
+	cfg.Horizon, cfg.gauge = cmp.Or(cfg.Horizon, DefaultHorizon), new(gauge)
 	cfg.layout, cfg.maxBallast = cmp.Or(cfg.layout, standardLayout), cmp.Or(cfg.maxBallast, 64<<20)
 	if cfg.WallClock == nil {
 		cfg.WallClock = time.Now
@@ -81,7 +84,7 @@ func Open(cfg Config) (*Node, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	n := &Node{
-		cfg: cfg, group: group, machine: m,
+		cfg: cfg, group: group, machine: m, reading: semaphore.NewWeighted(maxReading),
 		startWall: cfg.WallClock(), startMono: mono.Now(), stop: stop,
 	}
 	n.disk = newDiskWatch(n, peers)
@@ -113,7 +116,7 @@ func tune(o *pebble.Options, blocksPerFile uint64) {
 }
 
 // Register serves the ledger's own calls on s.
-func (n *Node) Register(s grpc.ServiceRegistrar) { ebbv1.RegisterLedgerServer(s, service{Node: n}) }
+func (n *Node) Register(s grpc.ServiceRegistrar) { s.RegisterService(serviceDesc(), service{Node: n}) }
 
 // Group is the node's member of the Raft group.
 func (n *Node) Group() *quorum.Node { return n.group }
@@ -127,7 +130,7 @@ func (n *Node) info(m *meta) *ebbv1.LedgerInfo {
 		Rows: uint64(m.Counts.Rows), Assignments: uint64(m.Counts.Assignments), Outcomes: uint64(m.Counts.Outcomes),
 		PrunedBefore: m.PrunedBefore, HorizonSeconds: int64(n.cfg.Horizon / time.Second), Leader: n.leadership().IsSelf,
 		DiskUsedBytes: disk.used, DiskFreeBytes: disk.free, Full: disk.full, LastCommand: uint32(commandAdopt),
-		BeingRead: n.scans.Load() > 0,
+		BeingRead: n.scans.Load() > 0, ReserveSpent: disk.spent(),
 	}
 	info.Group, info.Voters = n.group.Roster()
 	if disk.growth > 0 {

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
@@ -87,6 +88,40 @@ func TestTheNewerOfTwoLedgersBackupsStandsHoweverTheyAreRestored(t *testing.T) {
 			t.Error("the estimates are not the newer backup's")
 		}
 	}
+}
+
+func TestTokensDatedInTheFutureDoNotMakeABackupTheNewer(t *testing.T) {
+	t.Parallel()
+	lost, next := newCluster(t, 1), newCluster(t, 1)
+	lost.send(newSource(1).entries(40, time.Now().Add(-time.Hour)))
+	lost.send(newSource(2).entries(1, time.Now().Add(24*time.Hour)))
+	older, made := lost.backup(), time.Now().Unix()
+	next.send(newSource(3).entries(40, time.Unix(made+1, 0)))
+	time.Sleep(time.Until(time.Unix(made+1, 0))) // Dates are in seconds.
+	newer := next.backup()
+	for _, order := range [][][]byte{{older, newer}, {newer, older}, {undated(older), newer}, {newer, undated(older)}} {
+		to := newCluster(t, 1)
+		to.restore(order[0])
+		to.restore(order[1])
+		if !proto.Equal(must(to.client.Estimates(patient(t), false)), must(next.client.Estimates(patient(t), false))) {
+			t.Error("the estimates are not the newer backup's")
+		}
+	}
+}
+
+// undated returns a backup as 48a21cb would have written it.
+func undated(backup []byte) []byte {
+	in := bytes.NewBuffer(backup)
+	out := bytes.NewBufferString(must(in.ReadString('\n')))
+	for in.Len() > 0 {
+		part := new(ebbv1.ScanPart)
+		must(0, protodelim.UnmarshalFrom(in, part))
+		if end := part.GetEnd(); end != nil {
+			end.Newest, end.PrunedBeforeCrc = 0, nil
+		}
+		must(protodelim.MarshalTo(out, part))
+	}
+	return out.Bytes()
 }
 
 func TestARestoreSendsItsEstimatesAgainIfAnothersCrossThem(t *testing.T) {

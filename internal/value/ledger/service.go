@@ -48,7 +48,7 @@ func (s service) writable() error {
 	case !l.IsSelf:
 		return s.unavailable(quorum.ErrNotLeader)
 	case s.disk.peersFull.Load():
-		return status.Errorf(codes.ResourceExhausted, "%v on a majority of its nodes; %s", ledgerclient.ErrFull, advice)
+		return status.Errorf(codes.ResourceExhausted, "%v on nodes that no majority can do without; %s", ledgerclient.ErrFull, advice)
 	}
 	return nil
 }

@@ -58,7 +58,7 @@ func (c *Client) Append(ctx context.Context, entries []*ebbv1.LedgerEntry) ([]eb
 	if c.cfg.Key != nil {
 		key = c.cfg.Key()
 	}
-	statuses, err := c.append(ctx, key, entries)
+	statuses, err := c.append(ctx, key, false, entries)
 	if err != nil || c.cfg.AskKey == nil || !slices.Contains(statuses, forged) {
 		return statuses, err
 	}
@@ -72,7 +72,7 @@ func (c *Client) Append(ctx context.Context, entries []*ebbv1.LedgerEntry) ([]eb
 			doubted = append(doubted, entries[i])
 		}
 	}
-	again, err := c.append(ctx, current, doubted)
+	again, err := c.append(ctx, current, current == nil, doubted)
 	if err != nil {
 		return nil, err
 	}
@@ -86,10 +86,10 @@ func (c *Client) Append(ctx context.Context, entries []*ebbv1.LedgerEntry) ([]eb
 
 const forged = ebbv1.EntryStatus_ENTRY_STATUS_FORGED
 
-func (c *Client) append(ctx context.Context, key []byte, entries []*ebbv1.LedgerEntry) ([]ebbv1.EntryStatus, error) {
+func (c *Client) append(ctx context.Context, key []byte, awaitKey bool, entries []*ebbv1.LedgerEntry) ([]ebbv1.EntryStatus, error) {
 	statuses := make([]ebbv1.EntryStatus, 0, len(entries))
 	for len(entries) > 0 {
-		request := &ebbv1.AppendRequest{Entries: sendable(entries), Key: key}
+		request := &ebbv1.AppendRequest{Entries: sendable(entries), Key: key, AwaitKey: awaitKey}
 		response, err := onLeader(ctx, c, ebbv1.LedgerClient.Append, request)
 		if err != nil {
 			return nil, err

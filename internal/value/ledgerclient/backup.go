@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -31,11 +32,14 @@ func (c *Client) Backup(ctx context.Context, q Query, w io.Writer) (info *ebbv1.
 	if _, err := io.WriteString(w, backupHeader); err != nil {
 		return nil, err
 	}
-	err = c.parts(ctx, Query{Node: q.Node, Progress: q.Progress}, func(part *ebbv1.ScanPart, _ *block.Block) error {
+	var newest int64
+	err = c.parts(ctx, Query{Node: q.Node, Progress: q.Progress}, func(part *ebbv1.ScanPart, rows *block.Block) error {
+		newest = max(newest, newestUpTo(rows, math.MaxInt64))
 		if head := part.GetHead(); head != nil {
 			info = head
 		} else if end := part.GetEnd(); end != nil {
-			end.PrunedBeforeCrc = new(pruneTimeCRC(end))
+			end.Newest = min(newest, time.Now().Unix()) // A token's date is wrong if its controller's clock was.
+			end.PrunedBeforeCrc = new(timesCRC(end))
 		}
 		_, err := protodelim.MarshalTo(w, part)
 		return err
@@ -43,16 +47,30 @@ func (c *Client) Backup(ctx context.Context, q Query, w io.Writer) (info *ebbv1.
 	return info, err
 }
 
-func pruneTimeCRC(end *ebbv1.ScanEnd) uint32 {
-	return crc32.Checksum(binary.BigEndian.AppendUint64(nil, uint64(end.GetPrunedBefore())), crc32.MakeTable(crc32.Castagnoli))
+// newestUpTo returns the latest time of issue that is not after limit, or zero.
+func newestUpTo(rows *block.Block, limit int64) (newest int64) {
+	for i := range rows.Rows {
+		if issued := int64(rows.Rows[i].Issued); issued <= limit {
+			newest = max(newest, issued)
+		}
+	}
+	return newest
+}
+
+func timesCRC(end *ebbv1.ScanEnd) uint32 {
+	times := binary.BigEndian.AppendUint64(nil, uint64(end.GetPrunedBefore()))
+	if end.GetNewest() != 0 {
+		times = binary.BigEndian.AppendUint64(times, uint64(end.GetNewest()))
+	}
+	return crc32.Checksum(times, crc32.MakeTable(crc32.Castagnoli))
 }
 
 // checkEnd covers what no other checksum does. In an older file, only a time that cannot be right is noticed.
 func checkEnd(end *ebbv1.ScanEnd) error {
 	switch {
-	case len(end.ProtoReflect().GetUnknown()) > 0 || end.GetNewest() != 0,
-		end.PrunedBeforeCrc != nil && end.GetPrunedBeforeCrc() != pruneTimeCRC(end),
-		end.PrunedBeforeCrc == nil && end.GetPrunedBefore() > time.Now().Unix():
+	case len(end.ProtoReflect().GetUnknown()) > 0,
+		end.PrunedBeforeCrc != nil && end.GetPrunedBeforeCrc() != timesCRC(end),
+		end.PrunedBeforeCrc == nil && (end.GetNewest() != 0 || end.GetPrunedBefore() > time.Now().Unix()):
 		return errors.New("the end of the backup is damaged")
 	}
 	return nil
@@ -98,17 +116,18 @@ func (c *Client) Restore(ctx context.Context, r io.Reader, progress func(done, t
 	}
 	var estimates []*ebbv1.ScanPart
 	var newest int64
+	now := time.Now().Unix()
 	return total, readBackup(r, progress, func(part *ebbv1.ScanPart, rows *block.Block) error {
 		switch p := part.Part.(type) {
 		case *ebbv1.ScanPart_Estimators:
 			estimates = append(estimates, part)
 		case *ebbv1.ScanPart_End:
-			p.End.Newest = newest
+			if p.End.Newest == 0 || p.End.Newest > now { // The file is of 48a21cb, or was made under a wrong clock.
+				p.End.Newest = newest
+			}
 			return sendUncrossed(ctx, append(estimates, part), send)
 		}
-		for i := range rows.Rows {
-			newest = max(newest, int64(rows.Rows[i].Issued))
-		}
+		newest = max(newest, newestUpTo(rows, now))
 		// One at a time: a notice that arrived after its own outcome would be dropped.
 		for from := 0; from < len(rows.Rows); from += restoreRows {
 			some := rows.Slice(from, min(from+restoreRows, len(rows.Rows)))

@@ -43,7 +43,8 @@ type Config struct {
 	// rides on each Append, which is how the ledger learns it. It needs the role "server".
 	Key func() []byte
 	// AskKey, if set, gets that key from the controllers. It is called before a token is said to be
-	// forged, since one under a key that the ledger has yet to learn looks the same.
+	// forged, since one under a key that the ledger has yet to learn looks the same. If it
+	// gives nil, the ledger waits to hear from the relays instead.
 	AskKey func(context.Context) ([]byte, error)
 	// RetryFor, if set, is how long a call looks for a leader. A leader that is merely slow is
 	// waited for until the call's context ends.

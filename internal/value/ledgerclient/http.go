@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"regexp"
 	"strconv"
-	"strings"
 	"time"
 
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -85,8 +84,7 @@ func serveOutcomes(ledger Appender, w http.ResponseWriter, r *http.Request) {
 	for i, s := range statuses {
 		switch err := Refusal(s); {
 		case err != nil:
-			reason := strings.ToLower(strings.TrimPrefix(s.String(), "ENTRY_STATUS_"))
-			reply.Refused = append(reply.Refused, refusedOutcome{i, reason, err.Error()})
+			reply.Refused = append(reply.Refused, refusedOutcome{i, statusName(s), err.Error()})
 		case s == ebbv1.EntryStatus_ENTRY_STATUS_DUPLICATE:
 			reply.Duplicates++
 		default:

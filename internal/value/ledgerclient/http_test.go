@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
 	"math"
 	"net/http"
 	"net/http/httptest"
@@ -81,4 +82,15 @@ func FuzzOutcomes(f *testing.F) {
 			t.Errorf("%d %q", w.Code, w.Body)
 		}
 	})
+}
+
+func TestEveryAnswerIsCounted(t *testing.T) {
+	tally := ledgerclient.NewTally(scripted{})
+	for _, body := range []string{batch("RECORDED", "FORGED", "FORGED", "PAST_HORIZON"), batch("RECORDED", "down")} {
+		ledgerclient.OutcomeHandler(tally).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", strings.NewReader(body)))
+	}
+	want := map[string]uint64{"recorded": 1, "duplicate": 0, "forged": 2, "past_horizon": 1, "malformed": 0, "bad_outcome": 0, "unanswered": 2}
+	if got := tally.Counts(); !maps.Equal(got, want) {
+		t.Errorf("got %v", got)
+	}
 }

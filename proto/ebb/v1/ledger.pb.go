@@ -238,7 +238,9 @@ type AppendRequest struct {
 	Entries []*LedgerEntry         `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The key that tokens are signed with. Relays send it, and the ledger keeps it.
 	// Only the role "server" may set it.
-	Key           []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Key []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// From a caller that cannot get the key: judge the entries only after relays have sent theirs.
+	AwaitKey      bool `protobuf:"varint,3,opt,name=await_key,json=awaitKey,proto3" json:"await_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,6 +287,13 @@ func (x *AppendRequest) GetKey() []byte {
 		return x.Key
 	}
 	return nil
+}
+
+func (x *AppendRequest) GetAwaitKey() bool {
+	if x != nil {
+		return x.AwaitKey
+	}
+	return false
 }
 
 type AppendResponse struct {
@@ -845,9 +854,10 @@ type ScanEnd struct {
 	PrunedBefore int64                  `protobuf:"varint,2,opt,name=pruned_before,json=prunedBefore,proto3" json:"pruned_before,omitempty"`
 	// Of all the pieces together.
 	EstimatorsSha256 []byte `protobuf:"bytes,3,opt,name=estimators_sha256,json=estimatorsSha256,proto3" json:"estimators_sha256,omitempty"`
-	// In a backup: the CRC-32C of pruned_before. Older files have none.
+	// In a backup: the CRC-32C of pruned_before, and of newest unless that is zero. Older files have none.
 	PrunedBeforeCrc *uint32 `protobuf:"fixed32,4,opt,name=pruned_before_crc,json=prunedBeforeCrc,proto3,oneof" json:"pruned_before_crc,omitempty"`
-	// In a restore: when the backup's newest assignment was issued, which orders backups of different ledgers.
+	// When the backup's newest assignment was issued, or the backup made if that is earlier. It orders
+	// backups of different ledgers. Older files have none, and a restore works it out.
 	Newest        int64 `protobuf:"varint,5,opt,name=newest,proto3" json:"newest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1150,7 +1160,9 @@ type LedgerInfo struct {
 	// A scan is in progress, and holds on to the files that it began with.
 	BeingRead bool `protobuf:"varint,13,opt,name=being_read,json=beingRead,proto3" json:"being_read,omitempty"`
 	// The group's id, given with its voters.
-	Group         uint64 `protobuf:"fixed64,14,opt,name=group,proto3" json:"group,omitempty"`
+	Group uint64 `protobuf:"fixed64,14,opt,name=group,proto3" json:"group,omitempty"`
+	// What is free is needed for a backup and a prune.
+	ReserveSpent  bool `protobuf:"varint,15,opt,name=reserve_spent,json=reserveSpent,proto3" json:"reserve_spent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1283,6 +1295,13 @@ func (x *LedgerInfo) GetGroup() uint64 {
 	return 0
 }
 
+func (x *LedgerInfo) GetReserveSpent() bool {
+	if x != nil {
+		return x.ReserveSpent
+	}
+	return false
+}
+
 type LedgerNodes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nodes         []*LedgerNode          `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
@@ -1399,10 +1418,11 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1d\n" +
 	"\aoutcome\x18\x02 \x01(\x01H\x00R\aoutcome\x88\x01\x01B\n" +
 	"\n" +
-	"\b_outcome\"P\n" +
+	"\b_outcome\"m\n" +
 	"\rAppendRequest\x12-\n" +
 	"\aentries\x18\x01 \x03(\v2\x13.ebb.v1.LedgerEntryR\aentries\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\"A\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1b\n" +
+	"\tawait_key\x18\x03 \x01(\bR\bawaitKey\"A\n" +
 	"\x0eAppendResponse\x12/\n" +
 	"\bstatuses\x18\x01 \x03(\x0e2\x13.ebb.v1.EntryStatusR\bstatuses\"9\n" +
 	"\x0fEstimateRequest\x12&\n" +
@@ -1463,7 +1483,7 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\rPruneResponse\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\x17\n" +
-	"\x15DescribeLedgerRequest\"\xc8\x03\n" +
+	"\x15DescribeLedgerRequest\"\xed\x03\n" +
 	"\n" +
 	"LedgerInfo\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12 \n" +
@@ -1481,7 +1501,8 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\flast_command\x18\f \x01(\rR\vlastCommand\x12\x1d\n" +
 	"\n" +
 	"being_read\x18\r \x01(\bR\tbeingRead\x12\x14\n" +
-	"\x05group\x18\x0e \x01(\x06R\x05groupB\f\n" +
+	"\x05group\x18\x0e \x01(\x06R\x05group\x12#\n" +
+	"\rreserve_spent\x18\x0f \x01(\bR\freserveSpentB\f\n" +
 	"\n" +
 	"_days_left\"7\n" +
 	"\vLedgerNodes\x12(\n" +
