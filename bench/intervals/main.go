@@ -25,6 +25,9 @@ func main() {
 		{"normal", upliftest.Normal(), 0.02, []int{1500, 20_000}},
 		{"lognormal 1.5", upliftest.Lognormal(1.5), 0.02, []int{1500, 5000, 50_000}},
 		{"lognormal 2.5", upliftest.Lognormal(2.5), 0.02, []int{1500, 50_000}},
+		{"lognormal 3", upliftest.Lognormal(3), 0.02, []int{1500, 50_000}},
+		{"purchases 2%", upliftest.Purchases(0.02), 0.02, []int{50_000}},
+		{"windfalls 0.2%", upliftest.Windfalls(0.002), 0.02, []int{1500, 50_000}},
 		{"clicks 2%", upliftest.Clicks(0.02), 0.02, []int{1500, 25_000, 50_000}},
 		{"clicks 0.1%", upliftest.Clicks(0.001), 0.15, []int{5000, 120_000}},
 	} {

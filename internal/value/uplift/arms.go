@@ -22,6 +22,8 @@ type arm struct {
 	// How many outcomes are not zero, and the extremes among those.
 	nonzero         float64
 	lowest, highest mode
+	// The sums of the logarithms of those outcomes' sizes, and of their squares.
+	logs, squaredLogs float64
 	// own weighs the arm's records as the estimate's variance does. lent weighs them to stand for the other arm's.
 	own, lent products
 }
@@ -59,7 +61,8 @@ func (a *arm) add(r *Record, n, y, w, lent float64) {
 	a.requests, a.weight, a.squaredWeight = a.requests+n, a.weight+n*w, a.squaredWeight+n*w*w
 	if y != 0 {
 		a.powers.add(w*y, sums{1, y, y * y, y * y * y})
-		a.nonzero++
+		log := math.Log(math.Abs(y))
+		a.nonzero, a.logs, a.squaredLogs = a.nonzero+1, a.logs+log, a.squaredLogs+log*log
 		a.lowest.add(y, y < a.lowest.value)
 		a.highest.add(y, y > a.highest.value)
 	}

@@ -10,6 +10,9 @@ const (
 	t95       = 1.9983 // Student's t with groups-1 degrees of freedom.
 )
 
+// studentT is within 1% of t for the 95% interval of n numbers, from 10 on.
+func studentT(n float64) float64 { return z95 + 2.4/(n-2) }
+
 func group(key uint64) uint64 {
 	key = (key ^ key>>32) * 0x9e3779b97f4a7c15
 	return (key ^ key>>29) * 0xbf58476d1ce4e5b9 >> (64 - groupBits)
@@ -22,9 +25,9 @@ type Interval struct {
 	High     float64 `json:"high"`
 }
 
-// interval returns nil if the variance is not finite.
-func interval(estimate, variance float64) *Interval {
-	margin := t95 * math.Sqrt(variance)
+// interval returns nil if the variance is not finite. It reaches at least leastMargin to each side.
+func interval(estimate, variance, leastMargin float64) *Interval {
+	margin := max(t95*math.Sqrt(variance), leastMargin)
 	if math.IsNaN(estimate+margin) || math.IsInf(estimate+margin, 0) {
 		return nil
 	}

@@ -100,8 +100,35 @@ func (s *stickyTally) difference() *Interval {
 		}
 	}
 	_, variance := s.byUser.jackknife(othersLessHoldout)
+	variance *= math.Pow(studentT(min(holdoutGroups, otherGroups))/studentT(groups), 2)
 	// The smaller side's requests are taken to be no quieter than the other's.
 	smaller, larger := s.arms.bySize()
 	variance += max(larger.variance()*smaller.louder(larger)-smaller.variance(), 0) / smaller.effective()
-	return interval(sum/weight, variance*precision(s.byUser.total())/weight)
+	lost := precision(s.byUser.total()) / weight
+	return interval(sum/weight, variance*lost, max(s.arms.unseen(), s.unseenUsers())*math.Sqrt(lost))
+}
+
+// unseenUsers is as [arms.unseen], for a side with few users, which may lack those whose outcomes are all large.
+func (s *stickyTally) unseenUsers() float64 {
+	var sides arms
+	for _, g := range s.byUser {
+		for side := range sides {
+			if requests := g[2*side]; requests > 0 {
+				sides[side].add(&Record{}, 1, g[2*side+1]/requests, 1, 0)
+			}
+		}
+	}
+	all, smaller, larger := s.byUser.total(), &sides[0], &sides[1]
+	if all[0] > all[2] {
+		smaller, larger = larger, smaller
+	}
+	if smaller.requests == groups { // Groups then stand for no single users.
+		return 0
+	}
+	// The larger side's groups hold more users each, which hides as much of its tail.
+	lent := larger.jump() * max(all[0]/all[2], all[2]/all[0]) / larger.requests
+	if larger.lowest.value > 0 {
+		lent *= max(smaller.mean()/larger.mean(), 1)
+	}
+	return room(smaller.spread(), smaller.jump()/smaller.requests, lent)
 }

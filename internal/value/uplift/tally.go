@@ -160,7 +160,7 @@ func (c *cellTally) uplift(baseline *curve) *Interval {
 		estimate, variance := c.byRequest.jackknife(func(s sums) float64 { return (s[0] - intercept*s[1] - slope*s[2]) / s[3] })
 		shown, lacking, luck := c.arms.noise(sums{1, -intercept, -slope, -estimate})
 		delivered := c.byRequest.total()[3]
-		return interval(estimate, variance+luck/(delivered*delivered)), shown + lacking
+		return interval(estimate, variance+luck/(delivered*delivered), c.arms.unseen()*c.arms[1].weight/delivered), shown + lacking
 	}
 	flat, flatNoise := under(baseline.Y/baseline.N, 0)
 	if sloped, noise := under(baseline.line()); noise < flatNoise {

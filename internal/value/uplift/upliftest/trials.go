@@ -35,6 +35,23 @@ func Lognormal(sigma float64) Outcome {
 	return Outcome{"lognormal", 1, func(r *rand.Rand, mean float64) float64 { return mean * lognormal(r, sigma) }}
 }
 
+// Purchases are 0 but for a share of requests, which have skewed amounts. A plan changes how many buy.
+func Purchases(share float64) Outcome {
+	return Outcome{"purchases", 1, func(r *rand.Rand, mean float64) float64 {
+		if r.Float64() < share*mean {
+			return lognormal(r, 1.5) / share
+		}
+		return 0
+	}}
+}
+
+// Windfalls are bell-shaped, but for a share of large ones that make up the mean. A plan changes how many those are.
+func Windfalls(share float64) Outcome {
+	return Outcome{"windfalls", 1, func(r *rand.Rand, mean float64) float64 {
+		return r.NormFloat64() + Clicks(share).Draw(r, share*mean)/share
+	}}
+}
+
 // A Trial is an experiment on one plan, which multiplies the mean outcome by Factor.
 type Trial struct {
 	Outcome  Outcome

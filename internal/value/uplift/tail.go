@@ -1,0 +1,46 @@
+package uplift
+
+import "math"
+
+// An arm that happens to lack its large outcomes has too low a mean, and looks quiet as well. No
+// variance shows that, so an interval also leaves room for some more outcomes like the largest seen.
+// journal/bug-skewed-outcomes-miss.md has the trials that these numbers come from.
+const (
+	// The room is for roomPerSpread outcomes for each unit of variance in the outcomes' logarithms.
+	roomPerSpread       = 4
+	leastRoom, mostRoom = 6, 40
+)
+
+// jump is the size of the outcomes that make the arm's tail: the third moment over the variance. It is
+// about 1 for rare clicks, the amount for rare purchases, and 0 for bell-shaped outcomes.
+func (a *arm) jump() float64 {
+	m, m2, m3 := a.mean(), a.powers[1]/a.weight, a.powers[2]/a.weight
+	variance := m2 - m*m
+	if !(variance > 1e-6*m2) { // The sums would cancel.
+		return 0
+	}
+	return math.Abs(m3-3*m*m2+2*m*m*m) / variance
+}
+
+// spread is the variance of the logarithms of the outcomes that are not zero. Unlike the moments, it
+// shows how heavy a tail is in a sample that has missed that tail.
+func (a *arm) spread() float64 {
+	n := max(a.nonzero, 1)
+	return a.squaredLogs/n - a.logs*a.logs/(n*n)
+}
+
+// room turns what one large outcome does to a mean into a margin. It is an arm's own, or lent by a
+// larger arm. That has seen further into the tail, so fewer of its outcomes make up the same room.
+func room(spread, own, lent float64) float64 {
+	outcomes := min(max(roomPerSpread*spread, leastRoom), mostRoom)
+	return max(outcomes*own, math.Sqrt(outcomes)*lent)
+}
+
+// unseen is how far the difference between the arms' means may be off, for large outcomes that have
+// not come yet. It shrinks faster than the standard error does, so with enough data it has no say.
+func (a *arms) unseen() float64 {
+	smaller, larger := a.bySize()
+	own := max(smaller.jump()/smaller.effective(), larger.jump()/larger.effective())
+	lent := larger.jump() * math.Sqrt(smaller.louder(larger)) / smaller.effective()
+	return room(max(smaller.spread(), larger.spread()), own, lent)
+}
