@@ -8,7 +8,7 @@
 
 **Fix.** Each reply is also credited with forwarded CPU, in the recent proportion.
 
-**Left.** Prices still leave that CPU out. A plan must list a pool to be priced for it.
+Prices then still left that CPU out: [see there](bug-forwarded-cpu-has-no-price.md).
 
 **Test.** `TestForwardedCPUThatReachesAReplyIsNotWasted` in `internal/control/policy`.
 

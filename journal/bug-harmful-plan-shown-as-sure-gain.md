@@ -18,4 +18,4 @@
 
 **Cost:** clicks at 2% need 500 held-out requests for a row, and more if the plan removes most of them. Lognormal intervals are wide: 97 to 100% hold. Outcomes that are all equal give no interval, so one existing test expects none there (`go run -C bench ./intervals`).
 
-**Still open:** lognormal outcomes with sigma 2.5, 30 held-out requests and a plan that takes nine tenths: 79% hold. Neither arm has then seen the tail.
+**[Fixed later](bug-skewed-outcomes-miss.md):** lognormal outcomes with sigma 2.5, 30 held-out requests and a plan that takes nine tenths: 79% hold. Neither arm has then seen the tail.

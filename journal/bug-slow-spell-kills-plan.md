@@ -15,7 +15,7 @@ A host's pace at the dispatcher, and a gate's own costs, already fade with time.
 **What failed.** Doubting after 3 s under a cut for harm too. The cut starves plans on purpose, and their costs then fell: `TestTheLimiterKeepsP99WhenClientsAreTheBottleneck` had a p99 of 66.7 ms against 59.0.
 Costs are trusted for 30 s there. That test is marginal, so some of the difference may be chance.
 
-**Left.** While it runs, a client that understates its sizes still outbids the others, as one with high hints does.
+**Since replaced.** This fix [forgot costs](bug-closed-cap-forgets-cost.md) and [ignored small requests](bug-small-requests-teach-no-cost.md).
 
 **Test.** `costs_test.go` in `internal/control/policy`.
 

@@ -165,6 +165,11 @@ func (c *Compiled) compilePlan(t *pb.PlanTerms) plan {
 		p.uses = append(p.uses, use)
 		pathMs += s.CostMs
 	}
+	for _, f := range t.Forwarded {
+		if on := c.poolIndex(f.Pool); on >= 0 && f.CostMs > 0 && len(p.Stages) > 0 {
+			p.uses = append(p.uses, Use{on, on, f.CostMs})
+		}
+	}
 	p.usable = t.Mode >= pb.PlanMode_PLAN_MODE_SHADOW && t.Mode <= pb.PlanMode_PLAN_MODE_LIVE &&
 		len(p.uses) > 0 && len(t.Finish) >= Classes && len(t.Served) >= Classes
 	if p.usable {

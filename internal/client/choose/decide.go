@@ -159,7 +159,7 @@ func (r *round) winner() (int, Reason) {
 	bar := r.bid.segment.Bar
 	if r.now < r.settled {
 		if pick := r.formerPick(bar); pick >= 0 {
-			affords := r.bid.Options[pick].Gain > r.bid.Size*r.charges[pick]+bar
+			affords := r.bid.Options[pick].Gain > r.bid.Charged(pick)*r.charges[pick]+bar
 			if affords && (!r.terms.plans[pick].elastic || !r.dice.roll(r.relief())) {
 				return pick, Chosen
 			}
@@ -236,9 +236,9 @@ func (r *round) assign(d *Decision) {
 		return
 	}
 	if o := &r.bid.Options[dark]; d.Book != nil {
-		d.afterBook = darkPlan{&r.terms.plans[dark].Plan, o.Value, o.Class}
+		d.afterBook = darkPlan{&r.terms.plans[dark].Plan, o.queued(), o.Class}
 	} else {
-		r.attempt(d, dark, o.Value)
+		r.attempt(d, dark, o.queued())
 		d.Dark = true
 	}
 }
@@ -254,7 +254,7 @@ func (r *round) toss(d *Decision, plan int, reason Reason) {
 	a.Plan, a.Version, a.Probability, a.Hint, a.Shift = p.Name, p.Version, chance, o.hint, o.shift
 	switch a.Treated = r.dice.roll(chance); {
 	case candidate == plan:
-		r.attempt(d, candidate, o.Value)
+		r.attempt(d, candidate, o.queued())
 		if p.booked {
 			d.Book, d.Stake = d.Plan, r.stake(candidate, a)
 		}
@@ -262,7 +262,7 @@ func (r *round) toss(d *Decision, plan int, reason Reason) {
 			d.Plan, d.Reason = nil, Holdout
 		}
 	case a.Treated:
-		r.attempt(d, candidate, max(o.Value, p.terms.ExploreBid*r.bid.Size, math.SmallestNonzeroFloat32))
+		r.attempt(d, candidate, max(o.queued(), p.terms.ExploreBid*r.bid.Size, math.SmallestNonzeroFloat32))
 	case plan >= 0:
 		d.About = r.terms.plans[plan].Name
 	}
@@ -315,7 +315,7 @@ func (r *round) stake(plan int, first *token.Assignment) Stake {
 	rest.Plans &= r.terms.secondChoices(first)
 	if second := r.terms.Best(&rest, &r.charges, bar); second >= 0 {
 		o := &r.bid.Options[second]
-		s.Second = (o.Gain - r.bid.Size*r.charges[second] - bar) * o.Served
+		s.Second = (o.Gain - r.bid.Charged(second)*r.charges[second] - bar) * o.Served
 		for _, st := range r.terms.plans[second].Stages {
 			s.SecondCost += time.Duration(float64(st.Cost) * r.bid.Size)
 		}

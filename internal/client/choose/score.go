@@ -80,6 +80,8 @@ type Option struct {
 	// never makes a plan a loss.
 	Served float64
 	Class  int
+
+	surcharge float64
 }
 
 // Bid is a request with everything worked out that does not depend on prices.
@@ -148,6 +150,7 @@ func (c *Compiled) weigh(in *Input, cohort uint16, trim float64, rnd uint64, b *
 		odds, along := &p.chances[class], x-float64(class)
 		o := &b.Options[i]
 		o.Value, o.Gain, o.Served, o.Class = value, 0, odds.served+odds.servedStep*along, int(x+0.5)
+		o.surcharge = p.surcharge(b.Size)
 		if o.hint, o.shift = hints.hints[i], shift; worth.Ceiling > 0 {
 			rnd = rnd*6364136223846793005 + 1442695040888963407
 			o.Gain = value * (odds.finish + odds.finishStep*along) * (1 + dither*(2*unit(rnd)-1))
@@ -188,7 +191,7 @@ func (c *Compiled) Best(b *Bid, charges *Charges, bar float64) int {
 		for set := b.Plans & mode; set != 0; set &= set - 1 {
 			i := bits.TrailingZeros16(set) % MaxPlans
 			o := &b.Options[i]
-			net := o.Gain - b.Size*charges[i] - bar
+			net := o.Gain - b.Charged(i)*charges[i] - bar
 			if !c.plans[i].booked { // A refused booking loses nothing: the request turns to another plan.
 				net *= o.Served
 			}

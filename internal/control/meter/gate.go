@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/stripe"
+	"github.com/lanternfeed/ebb/internal/client/choose"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -37,7 +38,8 @@ func (g *Gate) Extra(plan, stage string, units float64, cpu time.Duration, finis
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.health.count(ownName(plan), finished); finished {
-		g.work.addStage(ownName(plan), ownName(stage), stageTally{units: units, seconds: cpu.Seconds()})
+		g.work.addStage(ownName(plan), ownName(stage), stageTally{units: units, seconds: cpu.Seconds()}).
+			addSize(uint32(choose.SizeClass(units)), units, cpu.Seconds())
 	} else {
 		g.work.addStage(ownName(plan), ownName(stage), stageTally{lost: cpu.Seconds()})
 	}
@@ -82,15 +84,28 @@ type gateTally struct {
 type (
 	latencyTally struct{ quiet, active Sketch }
 	useTally     struct{ total, baseline, usable, extra, stolen float64 }
-	stageTally   struct{ units, seconds, lost float64 }
-	drawTally    struct{ wanted, got, squares float64 }
+	stageTally   struct {
+		units, seconds, lost float64
+		sizes                table[uint32, sizeTally]
+	}
+	sizeTally struct{ units, seconds float64 }
+	drawTally struct{ wanted, got, squares float64 }
 )
 
-func (t *gateTally) addStage(plan, stage string, s stageTally) {
+func (t *gateTally) addStage(plan, stage string, s stageTally) *stageTally {
 	into := t.stages.at([2]string{plan, stage}, maxEntries)
 	into.units += amount(s.units)
 	into.seconds += amount(s.seconds)
 	into.lost += amount(s.lost)
+	return into
+}
+
+func (t *stageTally) addSize(class uint32, units, seconds float64) {
+	if class < choose.SizeClasses {
+		into := t.sizes.at(class, choose.SizeClasses)
+		into.units += amount(units)
+		into.seconds += amount(seconds)
+	}
 }
 
 func (t *gateTally) addDraw(capName string, d drawTally) {
@@ -106,7 +121,10 @@ func (t *gateTally) merge(r *pb.GateReport) {
 	t.active.MergeProto(r.GetActive())
 	for _, s := range r.GetStages() {
 		if len(s.Plan) <= MaxName && len(s.Stage) <= MaxName {
-			t.addStage(s.Plan, s.Stage, stageTally{s.Units, s.Seconds, s.LostSeconds})
+			into := t.addStage(s.Plan, s.Stage, stageTally{units: s.Units, seconds: s.Seconds, lost: s.LostSeconds})
+			for _, size := range s.Sizes {
+				into.addSize(size.SizeClass, size.Units, size.Seconds)
+			}
 		}
 	}
 	for _, d := range r.GetDraws() {
@@ -118,7 +136,10 @@ func (t *gateTally) report() *pb.GateReport {
 	return &pb.GateReport{
 		Use: t.use.report(), Quiet: t.quiet.Proto(), Active: t.active.Proto(),
 		Stages: list(&t.stages, func(k [2]string, s *stageTally) *pb.StageWork {
-			return &pb.StageWork{Plan: k[0], Stage: k[1], Units: s.units, Seconds: s.seconds, LostSeconds: s.lost}
+			sizes := list(&s.sizes, func(class uint32, w *sizeTally) *pb.SizeWork {
+				return &pb.SizeWork{SizeClass: class, Units: w.units, Seconds: w.seconds}
+			})
+			return &pb.StageWork{Plan: k[0], Stage: k[1], Units: s.units, Seconds: s.seconds, LostSeconds: s.lost, Sizes: sizes}
 		}),
 		Draws: list(&t.draws, func(name string, d *drawTally) *pb.CapDraw {
 			return &pb.CapDraw{Cap: name, Wanted: d.wanted, Got: d.got, Squares: d.squares}

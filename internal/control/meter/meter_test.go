@@ -135,8 +135,11 @@ func TestGatesMergeByPoolAndShard(t *testing.T) {
 		Name: "store",
 		Gates: &pb.GateReport{
 			Use: use(3), Active: &pb.Sketch{Buckets: []uint32{bucketOf(4 * ms)}, Counts: []uint64{3}},
-			Stages: []*pb.StageWork{{Plan: "deep", Stage: "fetch", Units: 1.5, Seconds: 0.75, LostSeconds: 0.375}},
-			Draws:  []*pb.CapDraw{{Cap: "rows", Wanted: 30, Got: 12}},
+			Stages: []*pb.StageWork{{
+				Plan: "deep", Stage: "fetch", Units: 1.5, Seconds: 0.75, LostSeconds: 0.375,
+				Sizes: []*pb.SizeWork{{SizeClass: uint32(choose.SizeClass(0.5)), Units: 1.5, Seconds: 0.75}},
+			}},
+			Draws: []*pb.CapDraw{{Cap: "rows", Wanted: 30, Got: 12}},
 		},
 		Shards: []*pb.ShardUse{{Name: "a", Use: use(2)}, {Name: "b", Use: use(1)}},
 	}

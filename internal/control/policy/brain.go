@@ -227,8 +227,7 @@ func (b *Brain) learn(now mono.Time, elapsed time.Duration) {
 		c.learn(elapsed, r)
 	}
 	for i, p := range b.plans {
-		b.learnCosts(i, elapsed, r)
-		p.spend(elapsed, r, b.cfg)
+		p.spend(elapsed, r, b.cfg, b.learnCosts(i, elapsed, r))
 		p.learnChances(elapsed, r.GetClients(), b.inOutage(now, p))
 	}
 }

@@ -5,14 +5,13 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/client/choose"
-	"github.com/lanternfeed/ebb/internal/ops/config"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // stageCost is a stage's CPU time per unit of size.
 //
 // A cost that is too high keeps the stage from running, and so from being measured again.
-// It is therefore doubted more and more while the stage could run and does not.
+// It is therefore doubted more and more while the plan is refused or priced out, and none of it runs.
 type stageCost struct {
 	units, seconds float64
 	// unmeasured is how long that has lasted, and doubt the share of the cost that is taken off for it.
@@ -40,71 +39,104 @@ func (c *stageCost) wait(elapsed, trusted time.Duration, least float64) {
 	}
 }
 
+// stagesMs is the CPU time of all stages, per unit of size.
+func (p *plan) stagesMs() (sum float64) {
+	for j := range p.costs {
+		sum += p.costMs(j)
+	}
+	return sum
+}
+
 // costMs is a stage's CPU time per unit of size.
 func (p *plan) costMs(stage int) float64 {
 	const least = 1e-3
 	return max(1e3*p.costs[stage].perUnit(), least)
 }
 
-// learnCosts takes a step's reports for the i'th plan.
-func (b *Brain) learnCosts(i int, elapsed time.Duration, r *pb.Report) {
-	p := b.plans[i]
-	work := p.stageWork(r)
-	finished, size := p.finishedIn(r.GetClients())
-	if finished > 0 { // Gates report more often than clients, so this stands in between.
-		p.onlyTiny = b.market.mostlyOver(i, wildSmall*size/finished)
+// learnCosts takes a step's reports for the i'th plan. It returns the CPU seconds of finished work
+// that the stages' costs leave out.
+func (b *Brain) learnCosts(i int, elapsed time.Duration, r *pb.Report) (apart float64) {
+	p, mix := b.plans[i], b.market.sizeMix(i)
+	if mix.usual() > 0 {
+		p.mix = mix
 	}
-	if p.onlyTiny { // Their fixed cost says nothing about the rest.
-		clear(work)
-		finished = 0
+	if finished, size := p.finishedIn(r.GetClients()); finished > 0 { // Gates report more often than clients, so this stands in between.
+		p.finishedClass = choose.SizeClass(size / finished)
 	}
-	p.noteTightness(r.GetClients())
-	starved, trusted := finished == 0 && b.couldRun(i), costTrusted
+	sized, lost := p.stageWork(r)
+	work, apart := p.sortBySize(elapsed, &sized)
+	p.noteRefusals(elapsed, r.GetClients())
+	// Only refusals and prices can be the cost's doing. It outlasts a stop, a lull, an outage or a closed cap.
+	ran := slices.ContainsFunc(work, func(w stageWork) bool { return w.units > 0 })
+	kept := !ran && (p.refusedFor > 0 || p.Mode >= pb.PlanMode_PLAN_MODE_DARK && b.traffic.sinceRequest <= 2*step && b.market.pricesOut(i))
+	trusted := costTrusted
 	if slices.ContainsFunc(b.pools, func(on *pool) bool { return on.cutBy != pb.HarmTest_HARM_TEST_NONE && p.runsOn(on.Name) }) {
 		trusted = costTrustedInCut
 	}
+	remembered := costUnits * min(choose.SizeOfClass(p.mix.usual()), 1)
 	for j, w := range work {
 		c := &p.costs[j]
-		keep := min(max(fade(elapsed, costMemory), costUnits/c.units), 1)
+		keep := min(max(fade(elapsed, costMemory), remembered/c.units), 1)
 		c.units, c.seconds = c.units*keep, c.seconds*keep
 		switch {
 		case w.units > 0:
 			c.add(w.units, w.seconds)
-		case w.lost > 0: // It had its chance, and did not finish.
+		case lost[j] > 0: // It had its chance, and did not finish.
 			c.unmeasured, c.doubt = 0, 0
-		case starved && p.tooTight:
+		case kept && p.refusedFor > 0 && p.tooTight:
 			c.wait(elapsed, trusted, 0)
-		case starved:
+		case kept:
 			c.wait(elapsed, trusted, p.Stages[j].Cost.Seconds())
 		}
 	}
+	return apart
 }
 
-// couldRun reports whether the i'th plan has requests, and capacity for every stage.
-// A cost outlasts a lull, a stop or an outage, which are not its doing.
-func (b *Brain) couldRun(i int) bool {
-	p := b.plans[i]
-	closed := func(pool string) bool {
-		terms := named(b.out.Terms.GetPools(), pool)
-		return terms == nil || terms.Closed
+// stageWork is finished work of one stage.
+type stageWork struct{ units, seconds float64 }
+
+func (w *stageWork) add(more stageWork) {
+	w.units, w.seconds = w.units+more.units, w.seconds+more.seconds
+}
+
+// follow adds recent work, if there is any, and fades the rest.
+func (w *stageWork) follow(elapsed time.Duration, recent stageWork) {
+	if keep := fade(elapsed, costMemory); recent.units > 0 {
+		*w = stageWork{w.units*keep + recent.units, w.seconds*keep + recent.seconds}
 	}
-	return p.Mode >= pb.PlanMode_PLAN_MODE_DARK && b.traffic.sinceRequest <= 2*step && b.market.mostlyOver(i, 0) &&
-		!slices.ContainsFunc(p.Stages, func(s config.Stage) bool { return closed(s.Pool) && closed(s.Or) })
 }
 
-type stageWork struct{ units, seconds, lost float64 }
+// sizedWork is by class of size, and then by stage. A class with no work is nil.
+type sizedWork [choose.SizeClasses][]stageWork
 
-// stageWork is what gates did of each stage.
-func (p *plan) stageWork(r *pb.Report) []stageWork {
-	work := make([]stageWork, len(p.Stages))
+// stageWork is what gates finished, and the CPU seconds that each stage lost.
+func (p *plan) stageWork(r *pb.Report) (work sizedWork, lost []float64) {
+	lost = make([]float64, len(p.Stages))
+	add := func(class, stage int, units, seconds float64) {
+		if work[class] == nil {
+			work[class] = make([]stageWork, len(p.Stages))
+		}
+		work[class][stage].add(stageWork{units, seconds})
+	}
 	for _, pool := range r.GetPools() {
 		for _, w := range pool.Gates.GetStages() {
-			if i := slices.IndexFunc(p.Stages, func(s config.Stage) bool { return s.Name == w.Stage }); i >= 0 && w.Plan == p.Name {
-				work[i] = stageWork{work[i].units + w.Units, work[i].seconds + w.Seconds, work[i].lost + w.LostSeconds}
+			j := p.stageOf(w)
+			if j < 0 || w.Plan != p.Name {
+				continue
+			}
+			lost[j] += w.LostSeconds
+			units, seconds := w.Units, w.Seconds
+			for _, s := range w.Sizes {
+				add(int(s.SizeClass), j, s.Units, s.Seconds)
+				units, seconds = units-s.Units, seconds-s.Seconds
+			}
+			// An older gate or relay gives no sizes. Its work is taken to be like the requests that finish.
+			if units > 1e-9*w.Units {
+				add(p.finishedClass, j, units, max(seconds, 0))
 			}
 		}
 	}
-	return work
+	return work, lost
 }
 
 // finishedIn returns how many of the plan's attempts finished in time, and their size in all.
@@ -117,17 +149,17 @@ func (p *plan) finishedIn(r *pb.ClientReport) (count, size float64) {
 	return count, size
 }
 
-// noteTightness sets tooTight, if there were any attempts.
-func (p *plan) noteTightness(r *pb.ClientReport) {
-	var all, tight uint64
+// noteRefusals sets refusedFor and tooTight.
+func (p *plan) noteRefusals(elapsed time.Duration, r *pb.ClientReport) {
+	var refused, tight uint64
 	for _, a := range r.GetAttempts() {
-		if n := a.Finished + a.Late + a.Refused; a.Plan == p.Name {
-			if all += n; choose.Tightness(int(a.Class)) >= refusedTightness {
-				tight += n
+		if a.Plan == p.Name {
+			if refused += a.Refused; choose.Tightness(int(a.Class)) >= refusedTightness {
+				refused, tight = refused+a.Late, tight+a.Refused+a.Late // A booked plan that is dropped counts as late.
 			}
 		}
 	}
-	if all > 0 {
-		p.tooTight = 2*tight > all
+	if p.refusedFor = max(p.refusedFor-elapsed, 0); refused > 0 {
+		p.refusedFor, p.tooTight = refusalLasts, 2*tight > refused
 	}
 }

@@ -264,7 +264,7 @@ func (b *Brain) causeFor(m *market, bid *bid, p, tier int) (cause, float64) {
 	var charges choose.Charges
 	prices := m.pricesAt(tier)
 	m.compiled.Charge(&prices, &charges)
-	cost := bid.Size * charges[p]
+	cost := bid.Charged(p) * charges[p]
 	switch best := m.compiled.Best(&bid.Bid, &charges, segment.Bar); {
 	case best == p:
 		return cause{}, 0

@@ -113,6 +113,7 @@ func (p *plan) restore(t *pb.PlanTerms) {
 			p.costs[i] = stageCost{units: costUnits, seconds: costUnits * saved.CostMs / 1e3}
 		}
 	}
+	p.forwarding.restore(t, p.stagesMs())
 	if t.GetMode() == pb.PlanMode_PLAN_MODE_SHADOW {
 		return // Its chances were assumed.
 	}

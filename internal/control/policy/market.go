@@ -96,10 +96,10 @@ func newMarket(terms *pb.Terms, t *traffic, old *market) *market {
 		b := &m.bids[i]
 		for set := b.Plans; set != 0; set &= set - 1 {
 			p := bits.TrailingZeros16(set)
-			m.offered[b.Segment][p] += b.rate * m.size(b)
+			m.offered[b.Segment][p] += b.rate * m.size(b, p)
 			m.segments[b.Segment].eligible[p] += b.rate
 			m.meanGain += min(max(b.Options[p].Gain, 0), m.mostValue)
-			m.meanSize += m.size(b)
+			m.meanSize += m.size(b, p)
 			options++
 		}
 	}
@@ -127,22 +127,49 @@ func (m *market) findBounds() {
 	}
 }
 
-func (m *market) size(b *bid) float64 { return min(b.Size, m.mostSize) }
+func (m *market) size(b *bid, plan int) float64 {
+	return b.Charged(plan) * min(m.mostSize/b.Size, 1)
+}
 
-// mostlyOver reports whether most of the requests that could get a plan are over a size. m may be nil.
-func (m *market) mostlyOver(plan int, size float64) bool {
+// sizeMix is that of the requests that could get a plan. m may be nil.
+func (m *market) sizeMix(plan int) (mix sizeMix) {
+	if m == nil {
+		return mix
+	}
+	for i := range m.bids {
+		if b := &m.bids[i]; b.Plans&(1<<plan) != 0 {
+			mix[choose.SizeClass(b.Size)] += b.rate
+		}
+	}
+	return mix
+}
+
+// pricesOut reports whether no request gets a plan at its stated size, though some would if it cost less. m may be nil.
+func (m *market) pricesOut(plan int) (wanted bool) {
 	if m == nil {
 		return false
 	}
-	var over, all float64
-	for i := range m.bids {
-		if b := &m.bids[i]; b.Plans&(1<<plan) != 0 {
-			if all += b.rate; b.Size > size {
-				over += b.rate
-			}
-		}
+	var charges choose.Charges
+	if m.compiled.Charge(&m.prices, &charges); math.IsInf(charges[plan], 1) {
+		return false
 	}
-	return over > all/2
+	free := charges
+	free[plan] = 0
+	for i := range m.bids {
+		b := &m.bids[i]
+		gets := func(at *choose.Charges) bool {
+			bar := m.terms.Segments[b.Segment].Bar
+			return m.compiled.Best(&b.Bid, at, bar) == plan || m.compiled.Dark(&b.Bid, at, bar) == plan
+		}
+		if b.Charged(plan) > b.Size || !gets(&free) {
+			continue
+		}
+		if gets(&charges) {
+			return false
+		}
+		wanted = true
+	}
+	return wanted
 }
 
 // open fixes the share of each plan's winners that will attempt it. The terms'
@@ -191,7 +218,7 @@ func (m *market) demand(stride int) (d demand) {
 		segment.wins[p] += rate
 		served := b.Options[p].Served
 		load := rate * min(served/fullLoadServed, 1)
-		d.asked[p] += load * segment.attempted[p] * m.size(b)
+		d.asked[p] += load * segment.attempted[p] * m.size(b, p)
 		if second, booked := m.compiled.Booked(p, &b.Bid, &charges[i%shardTiers], m.terms.Segments[b.Segment].Bar); booked {
 			if load = rate * served; second >= 0 {
 				segment.wins[second] += rate - load
@@ -209,7 +236,7 @@ func (m *market) demand(stride int) (d demand) {
 }
 
 func (m *market) add(d *demand, b *bid, plan int, rate float64) {
-	d.units[plan] += rate * m.size(b)
+	d.units[plan] += rate * m.size(b, plan)
 	d.gain[plan] += rate * min(b.Options[plan].Value, m.mostValue)
 }
 

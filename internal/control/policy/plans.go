@@ -17,15 +17,18 @@ type plan struct {
 	users   choose.Ramp
 	costs   []stageCost // by stage
 	classes [choose.Classes]attempts
-	// tooTight says that most of the latest attempts had too little time for their cost.
-	tooTight bool
-	// onlyTiny says that the latest to finish were far smaller than most requests.
-	onlyTiny bool
+	// refusedFor is how much longer the latest refusals count. tooTight says that most of
+	// them had too little time for their cost.
+	refusedFor time.Duration
+	tooTight   bool
+
+	mix           sizeMix // the latest that had any requests
+	finishedClass int     // of the mean size of the latest requests to finish
+	bySize        [choose.SizeClasses]*classWork
+	forwarding    forwarding
 
 	*account
 	recent spending
-	// Recent CPU of finished work: in the plan's own stages, and in calls that those forwarded elsewhere.
-	staged, forwarded float64
 }
 
 type attempts struct{ finished, late, refused float64 }
@@ -48,7 +51,8 @@ func (p *plan) adopt(c config.Plan) bool {
 		return false
 	}
 	if !reflect.DeepEqual(c.Stages, p.Stages) {
-		p.costs = newPlan(c).costs
+		p.costs, p.forwarding = newPlan(c).costs, forwarding{}
+		clear(p.bySize[:])
 	}
 	if c.Mode > p.Mode {
 		p.users.Jump(0)
@@ -57,25 +61,28 @@ func (p *plan) adopt(c config.Plan) bool {
 	return true
 }
 
+// stageOf returns the place of the stage that some work is of, or -1.
+func (p *plan) stageOf(w *pb.StageWork) int {
+	return slices.IndexFunc(p.Stages, func(s config.Stage) bool { return s.Name == w.Stage })
+}
+
 func (p *plan) runsOn(pool string) bool {
 	return slices.ContainsFunc(p.Stages, func(s config.Stage) bool { return s.Pool == pool || s.Or == pool })
 }
 
-// spend counts what the plan cost in a step.
-func (p *plan) spend(elapsed time.Duration, r *pb.Report, cfg *config.Config) {
+// spend counts what the plan cost in a step. apart is what [Brain.learnCosts] returned.
+func (p *plan) spend(elapsed time.Duration, r *pb.Report, cfg *config.Config, apart float64) {
 	var spent spending
 	keep := fade(elapsed, statusMemory)
-	p.staged, p.forwarded = p.staged*keep, p.forwarded*keep
+	p.forwarding.learn(keep, p, r)
+	if p.Mode == pb.PlanMode_PLAN_MODE_LIVE {
+		spent.delivered = apart
+	}
 	for _, pool := range r.GetPools() {
 		on, _ := cfg.Pool(pool.Name)
 		for _, w := range pool.Gates.GetStages() {
 			if w.Plan != p.Name {
 				continue
-			}
-			if slices.ContainsFunc(p.Stages, func(s config.Stage) bool { return s.Name == w.Stage }) {
-				p.staged += w.Seconds
-			} else {
-				p.forwarded += w.Seconds
 			}
 			spent.used += w.Seconds + w.LostSeconds
 			p.money += (w.Seconds + w.LostSeconds) / 3600 * on.CostPerHour
@@ -85,7 +92,7 @@ func (p *plan) spend(elapsed time.Duration, r *pb.Report, cfg *config.Config) {
 		if e.Plan == p.Name && choose.Reason(e.Reason) == choose.Enhanced {
 			p.replies += e.Count
 			for i := range p.costs {
-				spent.delivered += e.Size * p.costMs(i) / 1e3 * (1 + ratio(p.forwarded, p.staged))
+				spent.delivered += e.Size * p.costMs(i) / 1e3 * (1 + p.forwarding.share())
 			}
 		}
 	}
@@ -125,7 +132,7 @@ func (p *plan) chances() (finish, served []float32) {
 }
 
 func (p *plan) terms(users float64) *pb.PlanTerms {
-	t := &pb.PlanTerms{Name: p.Name, Version: p.Version, Mode: p.Mode, Users: users}
+	t := &pb.PlanTerms{Name: p.Name, Version: p.Version, Mode: p.Mode, Users: users, Surcharges: p.surcharges()}
 	t.Finish, t.Served = p.chances()
 	// Only running a plan shows whether it splits its work, so a forecast must not count on that.
 	for i := range t.Finish {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 func TestAHarmfulPlanIsWithdrawnFromMoreSegmentsThanTheTermsList(t *testing.T) {
@@ -77,4 +78,45 @@ segments: {poor: {max_coverage: 10%}}`)
 	}
 	w.run(10 * time.Second)
 	w.within("coverage", w.run(6 * time.Second)["poor"]/300, 0.06, 0.12)
+}
+
+// gets reports whether the terms let a segment have the first plan.
+func (w *world) gets(segment string) bool {
+	b := choose.Bid{Options: make([]choose.Option, 1)}
+	choose.Compile(w.out.Terms).Weigh(&choose.Input{Segment: segment}, 0, 0, &b)
+	return w.out.Terms.Segments[b.Segment].Plans[0].Ceiling > 0
+}
+
+func TestAWithdrawalFollowsASegmentThatGetsTermsOfItsOwn(t *testing.T) {
+	t.Parallel()
+	w := withModels(t, twoModels)
+	w.hints, w.segment = nil, func() string { return fmt.Sprint(w.random.IntN(140)) }
+	w.run(3 * time.Second)
+	w.rate, w.segment = 100, func() string { return "late" }
+	w.run(time.Second)
+	if w.hear(bigIn("", -2, -1)); w.gets("late") {
+		t.Fatal("the plan is not withdrawn")
+	}
+	w.pass(2 * forgetAfter)
+	if w.run(2 * time.Second); named(w.out.Terms.Segments, "late") == nil || w.gets("late") {
+		t.Error("the plan came back once the segment had room")
+	}
+	if w.hear(bigIn("late", 1, 2)); !w.gets("late") {
+		t.Error("a plan that recovers does not return")
+	}
+}
+
+func TestWithdrawalsBindInMoreSegmentsThanTheTermsHaveRoomFor(t *testing.T) {
+	t.Parallel()
+	w := withModels(t, twoModels)
+	var harm []*pb.Estimate
+	for i := range 2 * maxWithdrawnSegments {
+		harm = append(harm, bigIn(fmt.Sprint(i), -2, -1))
+	}
+	w.hear(harm...)
+	for _, segment := range []string{"0", "300", "99"} {
+		if w.gets(segment) {
+			t.Errorf("the segment %s gets the plan", segment)
+		}
+	}
 }

@@ -15,6 +15,7 @@ import (
 // price restates the policy as terms for the capacity and demand that exist now.
 // Until there is a sample to price from, every pool is closed.
 func (b *Brain) price(now mono.Time) *pb.Terms {
+	b.handDownWithdrawals()
 	t := b.draft(now)
 	ready := len(b.traffic.sample) >= minSample && b.traffic.rate() > 0 && len(t.Endpoints) > 0
 	s := b.supply(now, t, ready)
@@ -50,7 +51,9 @@ func (b *Brain) draft(now mono.Time) *pb.Terms {
 		t.Caps = append(t.Caps, &pb.CapTerms{Name: c.Name, Closed: true})
 	}
 	for _, p := range b.plans {
-		t.Plans = append(t.Plans, p.terms(ramp(&p.users, now, p.Users, rolloutRamp, false)))
+		terms := p.terms(ramp(&p.users, now, p.Users, rolloutRamp, false))
+		terms.Forwarded = b.forwarded(now, p)
+		t.Plans = append(t.Plans, terms)
 	}
 	t.Endpoints = b.cutoffs()
 	for _, name := range b.traffic.segmentNames(b.cfg.Segments, b.values.withdrawn.segments(b.plans)) {
@@ -64,6 +67,7 @@ func (b *Brain) draft(now mono.Time) *pb.Terms {
 		}
 		t.Segments = append(t.Segments, s)
 	}
+	b.values.withdrawn.bindOthers(t)
 	return t
 }
 

@@ -30,9 +30,11 @@ type traffic struct {
 
 	segments   map[string]*segmentTraffic // by spelling.Key
 	configured map[string]bool            // likewise
-	shards     map[string]*shardTraffic
-	endings    map[ending]float64 // recent counts
-	troubles   troubles
+	// crowded says that segments have been decided together, for want of room.
+	crowded  bool
+	shards   map[string]*shardTraffic
+	endings  map[ending]float64 // recent counts
+	troubles troubles
 }
 
 type offer struct {
@@ -153,6 +155,7 @@ func (t *traffic) addOffer(now mono.Time, o *pb.Offer) {
 // configured.
 func (t *traffic) segment(now mono.Time, name string) *segmentTraffic {
 	key := spelling.Key(name)
+	t.crowded = t.crowded || len(t.segments) >= config.MaxSegments
 	if key == "" || name == meter.BadName || t.segments[key] == nil && len(t.segments) >= config.MaxSegments && !t.configured[key] {
 		key, name = "", ""
 	}

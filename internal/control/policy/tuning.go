@@ -103,15 +103,24 @@ const (
 	// that goes further back.
 	costMemory = time.Second
 	costUnits  = 20
-	// A stage that could run and has not for costTrusted sees its cost fade, with the memory costDoubt, to the
+	// A stage that has been refused or priced out, and has not run, for costTrusted sees its cost fade, with the memory costDoubt, to the
 	// declared one. It fades further while attempts are as tight as refusedTightness, where dispatchers begin to refuse.
 	costTrusted, costDoubt = 3 * time.Second, 1500 * time.Millisecond
 	// A cut for harm starves plans on purpose, and a lower cost would let more attempts past it.
 	costTrustedInCut = 30 * time.Second
 	refusedTightness = 0.7
 	mostCostDoubt    = 1 - 1e-9
-	// Work teaches no cost if most requests are wildSmall times as large as its mean.
-	wildSmall = 20
+	// A refusal counts for refusalLasts, which bridges a client's reports.
+	refusalLasts = 3 * step
+	// The usual size is the one that usualSizeShare of requests reach. Work that is smallClasses under it
+	// is set apart if it costs wildSmall times as much per unit. Clients tell of a new size within sizeLag.
+	usualSizeShare          = 0.05
+	smallClasses, wildSmall = 2, 8
+	sizeLag                 = 3 * time.Second
+	// A surcharge ends once no work has confirmed it for surchargeLasts.
+	surchargeLasts = 30 * time.Second
+	// Forwarded CPU is forgotten under leastForwarded of the stages' own.
+	leastForwarded = 0.001
 
 	// A chance rests on at most chanceAttempts recent attempts, plus its prior with
 	// the weight of chancePrior attempts.

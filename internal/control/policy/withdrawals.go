@@ -58,6 +58,49 @@ func (w withdrawals) segments(plans []*plan) (names []string) {
 	return slices.CompactFunc(names, spelling.Same)
 }
 
+// bindOthers keeps a plan from the segment "" while it is withdrawn from one that the terms had no room for.
+func (w withdrawals) bindOthers(t *pb.Terms) {
+	if len(w) <= maxWithdrawnSegments {
+		return
+	}
+	listed := map[string]bool{}
+	for _, s := range t.Segments {
+		listed[spelling.Key(s.Name)] = true
+	}
+	others := named(t.Segments, "")
+	for i, p := range t.Plans {
+		own := keyFor("", p.Name, p.Version)
+		for key := range w {
+			if key.plan == own.plan && key.version == own.version && !listed[key.segment] {
+				others.Plans[i].Ceiling = 0
+			}
+		}
+	}
+}
+
+// handDownWithdrawals gives those of the segment "" to each segment that is about to leave it for terms
+// of its own. The harm may have been measured on that segment's requests.
+func (b *Brain) handDownWithdrawals() {
+	w := b.values.withdrawn
+	if !b.traffic.crowded || len(w) == 0 || b.out.Terms == nil {
+		return
+	}
+	had := map[string]bool{}
+	for _, s := range b.out.Terms.Segments {
+		had[spelling.Key(s.Name)] = true
+	}
+	for _, name := range b.traffic.segmentNames(b.cfg.Segments, nil) {
+		if had[spelling.Key(name)] {
+			continue
+		}
+		for _, p := range b.plans {
+			if shared := w[keyFor("", p.Name, p.Version)]; shared != nil {
+				w.enter(&pb.Estimate{Segment: name, Plan: p.Name, Version: p.Version, Suspect: shared.Provisional, High: -1})
+			}
+		}
+	}
+}
+
 // maxWithdrawnSegments bounds the segments that have terms only because a plan is withdrawn there.
 const maxWithdrawnSegments = 2 * config.MaxSegments
 

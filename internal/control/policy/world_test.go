@@ -57,6 +57,7 @@ type world struct {
 	hints    map[string]map[string]float64 // by segment and plan; nil for none
 	shard    func() string
 	segment  func() string
+	size     func() float64        // may be nil
 	decided  func(choose.Decision) // may be nil
 	factor   map[string]float64    // of a stage's declared cost
 	usual    func() time.Duration  // baseline's time unless a test sets that
@@ -158,6 +159,9 @@ func (w *world) request(now mono.Time) {
 		for _, p := range w.cfg.Plans {
 			in.Hints = append(in.Hints, choose.Hint{Plan: p.Name, Value: w.hints[in.Segment][p.Name] * math.Exp(0.6*w.random.NormFloat64())})
 		}
+	}
+	if w.size != nil {
+		in.Size = w.size()
 	}
 	d := c.Decide(now, in, w.random.Uint64())
 	if w.decided != nil {

@@ -975,7 +975,9 @@ type StageWork struct {
 	Units   float64 `protobuf:"fixed64,3,opt,name=units,proto3" json:"units,omitempty"`
 	Seconds float64 `protobuf:"fixed64,4,opt,name=seconds,proto3" json:"seconds,omitempty"`
 	// The CPU time of the parts that did not.
-	LostSeconds   float64 `protobuf:"fixed64,5,opt,name=lost_seconds,json=lostSeconds,proto3" json:"lost_seconds,omitempty"`
+	LostSeconds float64 `protobuf:"fixed64,5,opt,name=lost_seconds,json=lostSeconds,proto3" json:"lost_seconds,omitempty"`
+	// The parts that finished again, by size.
+	Sizes         []*SizeWork `protobuf:"bytes,6,rep,name=sizes,proto3" json:"sizes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1045,6 +1047,74 @@ func (x *StageWork) GetLostSeconds() float64 {
 	return 0
 }
 
+func (x *StageWork) GetSizes() []*SizeWork {
+	if x != nil {
+		return x.Sizes
+	}
+	return nil
+}
+
+type SizeWork struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A choose.SizeClass.
+	SizeClass     uint32  `protobuf:"varint,1,opt,name=size_class,json=sizeClass,proto3" json:"size_class,omitempty"`
+	Units         float64 `protobuf:"fixed64,2,opt,name=units,proto3" json:"units,omitempty"`
+	Seconds       float64 `protobuf:"fixed64,3,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SizeWork) Reset() {
+	*x = SizeWork{}
+	mi := &file_ebb_v1_report_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SizeWork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SizeWork) ProtoMessage() {}
+
+func (x *SizeWork) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_report_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SizeWork.ProtoReflect.Descriptor instead.
+func (*SizeWork) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SizeWork) GetSizeClass() uint32 {
+	if x != nil {
+		return x.SizeClass
+	}
+	return 0
+}
+
+func (x *SizeWork) GetUnits() float64 {
+	if x != nil {
+		return x.Units
+	}
+	return 0
+}
+
+func (x *SizeWork) GetSeconds() float64 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
 // CapDraw is in units of the cap, over the time that the report covers.
 type CapDraw struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1059,7 +1129,7 @@ type CapDraw struct {
 
 func (x *CapDraw) Reset() {
 	*x = CapDraw{}
-	mi := &file_ebb_v1_report_proto_msgTypes[14]
+	mi := &file_ebb_v1_report_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1141,7 @@ func (x *CapDraw) String() string {
 func (*CapDraw) ProtoMessage() {}
 
 func (x *CapDraw) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[14]
+	mi := &file_ebb_v1_report_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1154,7 @@ func (x *CapDraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapDraw.ProtoReflect.Descriptor instead.
 func (*CapDraw) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{14}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CapDraw) GetCap() string {
@@ -1126,7 +1196,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_ebb_v1_report_proto_msgTypes[15]
+	mi := &file_ebb_v1_report_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1208,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[15]
+	mi := &file_ebb_v1_report_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1221,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{15}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Report) GetClients() *ClientReport {
@@ -1181,7 +1251,7 @@ type PoolReport struct {
 
 func (x *PoolReport) Reset() {
 	*x = PoolReport{}
-	mi := &file_ebb_v1_report_proto_msgTypes[16]
+	mi := &file_ebb_v1_report_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1263,7 @@ func (x *PoolReport) String() string {
 func (*PoolReport) ProtoMessage() {}
 
 func (x *PoolReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[16]
+	mi := &file_ebb_v1_report_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1276,7 @@ func (x *PoolReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolReport.ProtoReflect.Descriptor instead.
 func (*PoolReport) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{16}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PoolReport) GetName() string {
@@ -1240,7 +1310,7 @@ type ShardUse struct {
 
 func (x *ShardUse) Reset() {
 	*x = ShardUse{}
-	mi := &file_ebb_v1_report_proto_msgTypes[17]
+	mi := &file_ebb_v1_report_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1322,7 @@ func (x *ShardUse) String() string {
 func (*ShardUse) ProtoMessage() {}
 
 func (x *ShardUse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[17]
+	mi := &file_ebb_v1_report_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1335,7 @@ func (x *ShardUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUse.ProtoReflect.Descriptor instead.
 func (*ShardUse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{17}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardUse) GetName() string {
@@ -1359,13 +1429,19 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\x05quiet\x18\x02 \x01(\v2\x0e.ebb.v1.SketchR\x05quiet\x12&\n" +
 	"\x06active\x18\x03 \x01(\v2\x0e.ebb.v1.SketchR\x06active\x12)\n" +
 	"\x06stages\x18\x04 \x03(\v2\x11.ebb.v1.StageWorkR\x06stages\x12%\n" +
-	"\x05draws\x18\x05 \x03(\v2\x0f.ebb.v1.CapDrawR\x05draws\"\x88\x01\n" +
+	"\x05draws\x18\x05 \x03(\v2\x0f.ebb.v1.CapDrawR\x05draws\"\xb0\x01\n" +
 	"\tStageWork\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\x12\x14\n" +
 	"\x05units\x18\x03 \x01(\x01R\x05units\x12\x18\n" +
 	"\aseconds\x18\x04 \x01(\x01R\aseconds\x12!\n" +
-	"\flost_seconds\x18\x05 \x01(\x01R\vlostSeconds\"_\n" +
+	"\flost_seconds\x18\x05 \x01(\x01R\vlostSeconds\x12&\n" +
+	"\x05sizes\x18\x06 \x03(\v2\x10.ebb.v1.SizeWorkR\x05sizes\"Y\n" +
+	"\bSizeWork\x12\x1d\n" +
+	"\n" +
+	"size_class\x18\x01 \x01(\rR\tsizeClass\x12\x14\n" +
+	"\x05units\x18\x02 \x01(\x01R\x05units\x12\x18\n" +
+	"\aseconds\x18\x03 \x01(\x01R\aseconds\"_\n" +
 	"\aCapDraw\x12\x10\n" +
 	"\x03cap\x18\x01 \x01(\tR\x03cap\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\x01R\x06wanted\x12\x10\n" +
@@ -1395,7 +1471,7 @@ func file_ebb_v1_report_proto_rawDescGZIP() []byte {
 	return file_ebb_v1_report_proto_rawDescData
 }
 
-var file_ebb_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_ebb_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_ebb_v1_report_proto_goTypes = []any{
 	(*Sketch)(nil),         // 0: ebb.v1.Sketch
 	(*ClientReport)(nil),   // 1: ebb.v1.ClientReport
@@ -1411,10 +1487,11 @@ var file_ebb_v1_report_proto_goTypes = []any{
 	(*GateUse)(nil),        // 11: ebb.v1.GateUse
 	(*GateReport)(nil),     // 12: ebb.v1.GateReport
 	(*StageWork)(nil),      // 13: ebb.v1.StageWork
-	(*CapDraw)(nil),        // 14: ebb.v1.CapDraw
-	(*Report)(nil),         // 15: ebb.v1.Report
-	(*PoolReport)(nil),     // 16: ebb.v1.PoolReport
-	(*ShardUse)(nil),       // 17: ebb.v1.ShardUse
+	(*SizeWork)(nil),       // 14: ebb.v1.SizeWork
+	(*CapDraw)(nil),        // 15: ebb.v1.CapDraw
+	(*Report)(nil),         // 16: ebb.v1.Report
+	(*PoolReport)(nil),     // 17: ebb.v1.PoolReport
+	(*ShardUse)(nil),       // 18: ebb.v1.ShardUse
 }
 var file_ebb_v1_report_proto_depIdxs = []int32{
 	4,  // 0: ebb.v1.ClientReport.endpoints:type_name -> ebb.v1.EndpointReport
@@ -1433,17 +1510,18 @@ var file_ebb_v1_report_proto_depIdxs = []int32{
 	0,  // 13: ebb.v1.GateReport.quiet:type_name -> ebb.v1.Sketch
 	0,  // 14: ebb.v1.GateReport.active:type_name -> ebb.v1.Sketch
 	13, // 15: ebb.v1.GateReport.stages:type_name -> ebb.v1.StageWork
-	14, // 16: ebb.v1.GateReport.draws:type_name -> ebb.v1.CapDraw
-	1,  // 17: ebb.v1.Report.clients:type_name -> ebb.v1.ClientReport
-	16, // 18: ebb.v1.Report.pools:type_name -> ebb.v1.PoolReport
-	12, // 19: ebb.v1.PoolReport.gates:type_name -> ebb.v1.GateReport
-	17, // 20: ebb.v1.PoolReport.shards:type_name -> ebb.v1.ShardUse
-	11, // 21: ebb.v1.ShardUse.use:type_name -> ebb.v1.GateUse
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	15, // 16: ebb.v1.GateReport.draws:type_name -> ebb.v1.CapDraw
+	14, // 17: ebb.v1.StageWork.sizes:type_name -> ebb.v1.SizeWork
+	1,  // 18: ebb.v1.Report.clients:type_name -> ebb.v1.ClientReport
+	17, // 19: ebb.v1.Report.pools:type_name -> ebb.v1.PoolReport
+	12, // 20: ebb.v1.PoolReport.gates:type_name -> ebb.v1.GateReport
+	18, // 21: ebb.v1.PoolReport.shards:type_name -> ebb.v1.ShardUse
+	11, // 22: ebb.v1.ShardUse.use:type_name -> ebb.v1.GateUse
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_report_proto_init() }
@@ -1457,7 +1535,7 @@ func file_ebb_v1_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_report_proto_rawDesc), len(file_ebb_v1_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -522,7 +522,9 @@ type PlanTerms struct {
 	// The value per unit of size that explored work declares, so that gates serve it.
 	ExploreBid float64 `protobuf:"fixed64,8,opt,name=explore_bid,json=exploreBid,proto3" json:"explore_bid,omitempty"`
 	// A price per unit of size, which keeps the plan to what has been shown harmless.
-	Toll          float64 `protobuf:"fixed64,9,opt,name=toll,proto3" json:"toll,omitempty"`
+	Toll          float64          `protobuf:"fixed64,9,opt,name=toll,proto3" json:"toll,omitempty"`
+	Surcharges    []*Surcharge     `protobuf:"bytes,10,rep,name=surcharges,proto3" json:"surcharges,omitempty"`
+	Forwarded     []*ForwardedCost `protobuf:"bytes,11,rep,name=forwarded,proto3" json:"forwarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -620,6 +622,129 @@ func (x *PlanTerms) GetToll() float64 {
 	return 0
 }
 
+func (x *PlanTerms) GetSurcharges() []*Surcharge {
+	if x != nil {
+		return x.Surcharges
+	}
+	return nil
+}
+
+func (x *PlanTerms) GetForwarded() []*ForwardedCost {
+	if x != nil {
+		return x.Forwarded
+	}
+	return nil
+}
+
+// Surcharge is for small requests that cost far more than their size says.
+type Surcharge struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A choose.SizeClass.
+	SizeClass uint32 `protobuf:"varint,1,opt,name=size_class,json=sizeClass,proto3" json:"size_class,omitempty"`
+	// They pay for 1 + extra times their size.
+	Extra         float64 `protobuf:"fixed64,2,opt,name=extra,proto3" json:"extra,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Surcharge) Reset() {
+	*x = Surcharge{}
+	mi := &file_ebb_v1_terms_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Surcharge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Surcharge) ProtoMessage() {}
+
+func (x *Surcharge) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_terms_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Surcharge.ProtoReflect.Descriptor instead.
+func (*Surcharge) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Surcharge) GetSizeClass() uint32 {
+	if x != nil {
+		return x.SizeClass
+	}
+	return 0
+}
+
+func (x *Surcharge) GetExtra() float64 {
+	if x != nil {
+		return x.Extra
+	}
+	return 0
+}
+
+// ForwardedCost is CPU that a plan's handlers use on a pool that none of its stages names.
+type ForwardedCost struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pool  string                 `protobuf:"bytes,1,opt,name=pool,proto3" json:"pool,omitempty"`
+	// Per unit of size.
+	CostMs        float64 `protobuf:"fixed64,2,opt,name=cost_ms,json=costMs,proto3" json:"cost_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardedCost) Reset() {
+	*x = ForwardedCost{}
+	mi := &file_ebb_v1_terms_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardedCost) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardedCost) ProtoMessage() {}
+
+func (x *ForwardedCost) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_terms_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardedCost.ProtoReflect.Descriptor instead.
+func (*ForwardedCost) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ForwardedCost) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
+}
+
+func (x *ForwardedCost) GetCostMs() float64 {
+	if x != nil {
+		return x.CostMs
+	}
+	return 0
+}
+
 type StageTerms struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -635,7 +760,7 @@ type StageTerms struct {
 
 func (x *StageTerms) Reset() {
 	*x = StageTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[6]
+	mi := &file_ebb_v1_terms_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +772,7 @@ func (x *StageTerms) String() string {
 func (*StageTerms) ProtoMessage() {}
 
 func (x *StageTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[6]
+	mi := &file_ebb_v1_terms_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +785,7 @@ func (x *StageTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageTerms.ProtoReflect.Descriptor instead.
 func (*StageTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{6}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StageTerms) GetName() string {
@@ -708,7 +833,7 @@ type DrawTerms struct {
 
 func (x *DrawTerms) Reset() {
 	*x = DrawTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[7]
+	mi := &file_ebb_v1_terms_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +845,7 @@ func (x *DrawTerms) String() string {
 func (*DrawTerms) ProtoMessage() {}
 
 func (x *DrawTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[7]
+	mi := &file_ebb_v1_terms_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +858,7 @@ func (x *DrawTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawTerms.ProtoReflect.Descriptor instead.
 func (*DrawTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{7}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DrawTerms) GetCap() string {
@@ -771,7 +896,7 @@ type EndpointTerms struct {
 
 func (x *EndpointTerms) Reset() {
 	*x = EndpointTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[8]
+	mi := &file_ebb_v1_terms_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +908,7 @@ func (x *EndpointTerms) String() string {
 func (*EndpointTerms) ProtoMessage() {}
 
 func (x *EndpointTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[8]
+	mi := &file_ebb_v1_terms_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +921,7 @@ func (x *EndpointTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndpointTerms.ProtoReflect.Descriptor instead.
 func (*EndpointTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{8}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EndpointTerms) GetName() string {
@@ -857,7 +982,7 @@ type SegmentTerms struct {
 
 func (x *SegmentTerms) Reset() {
 	*x = SegmentTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[9]
+	mi := &file_ebb_v1_terms_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +994,7 @@ func (x *SegmentTerms) String() string {
 func (*SegmentTerms) ProtoMessage() {}
 
 func (x *SegmentTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[9]
+	mi := &file_ebb_v1_terms_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +1007,7 @@ func (x *SegmentTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentTerms.ProtoReflect.Descriptor instead.
 func (*SegmentTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{9}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SegmentTerms) GetName() string {
@@ -940,7 +1065,7 @@ type ValueTerms struct {
 
 func (x *ValueTerms) Reset() {
 	*x = ValueTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[10]
+	mi := &file_ebb_v1_terms_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1077,7 @@ func (x *ValueTerms) String() string {
 func (*ValueTerms) ProtoMessage() {}
 
 func (x *ValueTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[10]
+	mi := &file_ebb_v1_terms_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1090,7 @@ func (x *ValueTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValueTerms.ProtoReflect.Descriptor instead.
 func (*ValueTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{10}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ValueTerms) GetSlope() float64 {
@@ -1067,7 +1192,7 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\bCapTerms\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x12\x14\n" +
-	"\x05price\x18\x03 \x01(\x01R\x05price\"\x86\x02\n" +
+	"\x05price\x18\x03 \x01(\x01R\x05price\"\xee\x02\n" +
 	"\tPlanTerms\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12$\n" +
@@ -1078,7 +1203,19 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\x06served\x18\a \x03(\x02R\x06served\x12\x1f\n" +
 	"\vexplore_bid\x18\b \x01(\x01R\n" +
 	"exploreBid\x12\x12\n" +
-	"\x04toll\x18\t \x01(\x01R\x04toll\"\x86\x01\n" +
+	"\x04toll\x18\t \x01(\x01R\x04toll\x121\n" +
+	"\n" +
+	"surcharges\x18\n" +
+	" \x03(\v2\x11.ebb.v1.SurchargeR\n" +
+	"surcharges\x123\n" +
+	"\tforwarded\x18\v \x03(\v2\x15.ebb.v1.ForwardedCostR\tforwarded\"@\n" +
+	"\tSurcharge\x12\x1d\n" +
+	"\n" +
+	"size_class\x18\x01 \x01(\rR\tsizeClass\x12\x14\n" +
+	"\x05extra\x18\x02 \x01(\x01R\x05extra\"<\n" +
+	"\rForwardedCost\x12\x12\n" +
+	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x17\n" +
+	"\acost_ms\x18\x02 \x01(\x01R\x06costMs\"\x86\x01\n" +
 	"\n" +
 	"StageTerms\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1132,7 +1269,7 @@ func file_ebb_v1_terms_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_terms_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_terms_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_ebb_v1_terms_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_ebb_v1_terms_proto_goTypes = []any{
 	(PlanMode)(0),         // 0: ebb.v1.PlanMode
 	(*Terms)(nil),         // 1: ebb.v1.Terms
@@ -1141,29 +1278,33 @@ var file_ebb_v1_terms_proto_goTypes = []any{
 	(*ShardTerms)(nil),    // 4: ebb.v1.ShardTerms
 	(*CapTerms)(nil),      // 5: ebb.v1.CapTerms
 	(*PlanTerms)(nil),     // 6: ebb.v1.PlanTerms
-	(*StageTerms)(nil),    // 7: ebb.v1.StageTerms
-	(*DrawTerms)(nil),     // 8: ebb.v1.DrawTerms
-	(*EndpointTerms)(nil), // 9: ebb.v1.EndpointTerms
-	(*SegmentTerms)(nil),  // 10: ebb.v1.SegmentTerms
-	(*ValueTerms)(nil),    // 11: ebb.v1.ValueTerms
+	(*Surcharge)(nil),     // 7: ebb.v1.Surcharge
+	(*ForwardedCost)(nil), // 8: ebb.v1.ForwardedCost
+	(*StageTerms)(nil),    // 9: ebb.v1.StageTerms
+	(*DrawTerms)(nil),     // 10: ebb.v1.DrawTerms
+	(*EndpointTerms)(nil), // 11: ebb.v1.EndpointTerms
+	(*SegmentTerms)(nil),  // 12: ebb.v1.SegmentTerms
+	(*ValueTerms)(nil),    // 13: ebb.v1.ValueTerms
 }
 var file_ebb_v1_terms_proto_depIdxs = []int32{
 	3,  // 0: ebb.v1.Terms.pools:type_name -> ebb.v1.PoolTerms
 	5,  // 1: ebb.v1.Terms.caps:type_name -> ebb.v1.CapTerms
 	6,  // 2: ebb.v1.Terms.plans:type_name -> ebb.v1.PlanTerms
-	9,  // 3: ebb.v1.Terms.endpoints:type_name -> ebb.v1.EndpointTerms
-	10, // 4: ebb.v1.Terms.segments:type_name -> ebb.v1.SegmentTerms
+	11, // 3: ebb.v1.Terms.endpoints:type_name -> ebb.v1.EndpointTerms
+	12, // 4: ebb.v1.Terms.segments:type_name -> ebb.v1.SegmentTerms
 	2,  // 5: ebb.v1.Terms.quiet_periods:type_name -> ebb.v1.QuietPeriod
 	4,  // 6: ebb.v1.PoolTerms.shards:type_name -> ebb.v1.ShardTerms
 	0,  // 7: ebb.v1.PlanTerms.mode:type_name -> ebb.v1.PlanMode
-	7,  // 8: ebb.v1.PlanTerms.stages:type_name -> ebb.v1.StageTerms
-	8,  // 9: ebb.v1.StageTerms.draws:type_name -> ebb.v1.DrawTerms
-	11, // 10: ebb.v1.SegmentTerms.plans:type_name -> ebb.v1.ValueTerms
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 8: ebb.v1.PlanTerms.stages:type_name -> ebb.v1.StageTerms
+	7,  // 9: ebb.v1.PlanTerms.surcharges:type_name -> ebb.v1.Surcharge
+	8,  // 10: ebb.v1.PlanTerms.forwarded:type_name -> ebb.v1.ForwardedCost
+	10, // 11: ebb.v1.StageTerms.draws:type_name -> ebb.v1.DrawTerms
+	13, // 12: ebb.v1.SegmentTerms.plans:type_name -> ebb.v1.ValueTerms
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_terms_proto_init() }
@@ -1177,7 +1318,7 @@ func file_ebb_v1_terms_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_terms_proto_rawDesc), len(file_ebb_v1_terms_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
