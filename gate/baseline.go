@@ -26,6 +26,9 @@ func (g *Gate) Baseline() Call {
 func (c Call) End() {
 	now := mono.Quick()
 	c.g.meter.Baseline(now.Sub(c.began), c.quiet)
+	if c.g.load.Took(c.began, now) {
+		c.g.nudge()
+	}
 	c.g.release(now, 1)
 }
 

@@ -72,6 +72,9 @@ func (c *census) begin(now mono.Time) (matters bool) {
 
 // end is the end of a begin, and of so many whole calls. It reports whether extra work may now have more.
 func (c *census) end(now mono.Time, calls int64) (matters bool) {
+	if calls == 0 {
+		c.load.Partial()
+	}
 	s := c.cores.Lock()
 	k := &s.Value
 	k.calls += calls

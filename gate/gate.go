@@ -100,7 +100,7 @@ func New(cfg Config) (*Gate, error) {
 		lanes: map[uint64]*dispatcher{}, jobs: map[sched.Key]*job{},
 	}
 	g.host.ID, g.host.Pool, g.host.Shard = rand.Uint64()|1, cfg.Pool, cfg.Shard
-	g.host.CPU = processCPU
+	g.host.CPU, g.host.Timed = processCPU, !g.host.Unsliced
 	g.services.Interceptors, g.services.Stats = cfg.Interceptors, cfg.StatsHandlers
 	g.sched = sched.New(mono.Now(), g.host, effects{g}, g.meter)
 	g.load = g.sched.Load()

@@ -29,7 +29,14 @@ func leasedGate(t testing.TB, handle func(ctx context.Context) error) *Gate {
 	return leasedGateOf(t, 1, handle)
 }
 
+// leasedGateOf knows baseline to be slow, so that it pauses jobs and takes no test's call for late.
 func leasedGateOf(t testing.TB, cores int, handle func(ctx context.Context) error) *Gate {
+	g := freshGate(t, cores, handle)
+	g.load.Took(mono.Now(), mono.Now().Add(time.Minute))
+	return g
+}
+
+func freshGate(t testing.TB, cores int, handle func(ctx context.Context) error) *Gate {
 	g, err := New(Config{Pool: "p", Cores: cores, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		t.Fatal(err)

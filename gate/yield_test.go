@@ -96,3 +96,41 @@ func TestAPausedJobLetsGoOfALockThatBaselineWants(t *testing.T) {
 	await(t, "baseline", served)
 	c.expect(pb.JobNews_JOB_NEWS_REFUSED)
 }
+
+func TestALockIsLetGoWhateverElseComputesAndFromTheFirstCall(t *testing.T) {
+	for _, earlier := range []int{0, 1} {
+		var model sync.Mutex
+		started, served := make(chan struct{}), make(chan struct{})
+		g := freshGate(t, 1, func(ctx context.Context) (err error) {
+			model.Lock()
+			defer model.Unlock()
+			for close(started); err == nil; {
+				err = Yield(ctx)
+			}
+			return err
+		})
+		for range earlier {
+			g.Baseline().End()
+		}
+		connect(t, g).start(1)
+		<-started
+		for range 2 {
+			go func() {
+				for burning := true; burning; {
+					select {
+					case <-served:
+						burning = false
+					default:
+					}
+				}
+			}()
+		}
+		go func() {
+			defer close(served)
+			defer g.Baseline().End()
+			model.Lock()
+			defer model.Unlock()
+		}()
+		await(t, "baseline", served)
+	}
+}

@@ -20,7 +20,7 @@ The tester's case gives 87 ms with no extra work and 88 ms with it, and three re
 **Rejected on paper.** Going by time alone, a stall must last several times as long as a call to be certain, which is longer than the cutoff of a service that is mostly that call.
 Ending jobs whenever the process idles would end them on every server that waits outside `Waiting`.
 
-**Left.** A stall before the gate's first baseline call has ended lasts until the job's cutoff, since nothing is known of baseline yet. A job that holds a lock while it has a core of its own delays baseline as any call would.
+**Left.** [Other goroutines hid the stall, and so did a gate's first call](bug-background-cpu-hides-stall.md). A job that holds a lock while it has a core of its own delays baseline as any call would.
 
 **Tests.** `TestAPausedJobLetsGoOfALockThatBaselineWants` in `gate`; `TestStallsBehindPausedJobsStayBeyondP99` and `TestJobsOutliveBaselineThatIsNotStuck` in `internal/host/sched`.
 

@@ -74,7 +74,7 @@ func (s *Scheduler) Done(now mono.Time, k Key, reply []byte, succeeded bool) {
 func (s *Scheduler) abort(j *item) bool {
 	if j.started && !j.aborted {
 		if !j.running {
-			s.pauses.gaveUp(s.load.InFlight())
+			s.pauses.gaveUp(s.usage.at, s.load.InFlight())
 		}
 		s.fx.Abort(j.key)
 	}

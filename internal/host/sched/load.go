@@ -19,7 +19,11 @@ type Load struct {
 	overShared callTime // of those that found no shared one
 	ended      atomic.Int64
 	_          cacheLine
+	partial    atomic.Int64  // ends that were not those of whole calls
+	long       chan interval // nil unless the host is Timed
 }
+
+type interval struct{ began, ended mono.Time }
 
 type cacheLine [56]byte
 
@@ -34,6 +38,21 @@ func (l *Load) End(now mono.Time) int {
 
 // Passed counts calls that each passed their core straight to the next, with no End or Begin.
 func (l *Load) Passed(calls int) { l.ended.Add(int64(calls)) }
+
+// Partial says that an End is not that of a whole call, as when the call goes on to wait.
+func (l *Load) Partial() { l.partial.Add(1) }
+
+// Took gives a whole call's times, before its End. It reports whether Advance is due.
+func (l *Load) Took(began, ended mono.Time) (due bool) {
+	if ended.Sub(began) <= shortCall {
+		return false
+	}
+	select {
+	case l.long <- interval{began, ended}:
+	default:
+	}
+	return len(l.long) > mostUntold/2
+}
 
 // InFlight is how many baseline calls want a core now.
 func (l *Load) InFlight() int { return int(openIn(l.all.packed.Load())) }

@@ -7,12 +7,16 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 )
 
-// pauses notices when baseline is stuck behind a paused job, which keeps its locks. It then leaves
-// idle the cores that the job was paused for. Such a stall ends the paused jobs. While stalls have met
-// over one baseline call in callsPerStall, a job that loses its core is ended and not paused.
+// pauses notices when baseline is stuck behind a paused job, which keeps its locks. Such a stall ends
+// the paused jobs. While stalls have met over one baseline call in callsPerStall, or nothing is known of
+// baseline, a job that loses its core is ended and not paused.
+//
+// There are two signs. The cores that the job was paused for are idle, which shows soon, but not if
+// other goroutines use them. Or a call that saw a paused job end is late, which nothing hides.
 type pauses struct {
 	cpu    func() time.Duration // nil if baseline always computes
 	cores  int
+	timed  bool
 	credit int64 // in baseline calls
 
 	total span // since the start, but for its cpu
@@ -21,13 +25,17 @@ type pauses struct {
 	learned               span
 	learnAt               mono.Time
 
+	own tail
+	// The last times at which a job was paused, a paused one was ended with no stall charged, and baseline was seen not to be stuck.
+	pausedAt, gaveUpAt, movedAt mono.Time
+
 	watching bool // a job is paused
 	since    span
 	checkAt  mono.Time
 }
 
 func newPauses(cfg Config) pauses {
-	p := pauses{cpu: cfg.CPU, cores: cfg.Cores}
+	p := pauses{cpu: cfg.CPU, cores: cfg.Cores, timed: cfg.Timed}
 	if p.cpu != nil {
 		p.learned = p.read()
 	}
@@ -45,11 +53,32 @@ func (s span) idleSince(from span) time.Duration {
 	return s.baseline - from.baseline - max(0, s.cpu-from.cpu-(s.extra-from.extra))
 }
 
-func (p *pauses) note(baseline, extra time.Duration, calls int64) {
+// note takes the core-time since the last note, and how many whole calls have ever ended.
+func (p *pauses) note(now mono.Time, baseline, extra time.Duration, ended int64) {
+	calls := max(0, ended-p.total.calls)
 	p.total.baseline += baseline
 	p.total.extra += extra
 	p.total.calls += calls
 	p.credit = min(p.credit+calls, stallsSaved*callsPerStall)
+	if p.watching {
+		p.pausedAt = now
+	}
+	if p.own.count(calls); calls > 0 {
+		p.movedAt = now
+	}
+}
+
+// judge learns from a long call that met no pause, and charges a late one that saw a paused job end.
+func (p *pauses) judge(call interval) {
+	took := call.ended.Sub(call.began)
+	if !p.watching && p.pausedAt < call.began {
+		p.own.add(took)
+		return
+	}
+	p.own.count(-1)
+	if p.gaveUpAt >= call.began && took > p.own.limit() {
+		p.credit -= callsPerStall
+	}
 }
 
 func (p *pauses) read() span {
@@ -60,18 +89,26 @@ func (p *pauses) read() span {
 
 // allowed reports whether a job that has lost its core may wait for it.
 func (p *pauses) allowed(now mono.Time, inFlight int) bool {
+	if inFlight == 0 { // A job may also lose its core to another.
+		p.movedAt = now
+	}
 	if p.watching && now >= p.checkAt {
 		p.checkAt = now.Add(stallCheck)
 		if p.stalled(cpuLag*time.Duration(p.cores), inFlight) {
 			return false
 		}
+		if p.timed && now.Sub(p.movedAt) > max(cpuLag, stuckAfter*p.own.limit()) {
+			p.charge(inFlight)
+			return false
+		}
 	}
-	return p.credit >= 0
+	return p.credit >= 0 && (!p.timed || p.own.known() || inFlight == 0)
 }
 
 // gaveUp notes that a paused job has run out of time, or was cancelled. A stall may end so before it is certain.
-func (p *pauses) gaveUp(inFlight int) {
+func (p *pauses) gaveUp(now mono.Time, inFlight int) {
 	if p.watching && !p.stalled(leastStall, inFlight) {
+		p.gaveUpAt = now
 		p.forget()
 	}
 }
@@ -87,9 +124,13 @@ func (p *pauses) stalled(slack time.Duration, inFlight int) bool {
 	if now.calls == 0 || idle <= slack+held/4 || float64(idle) <= usual*(calls+stallSpread*math.Sqrt(1+calls)) {
 		return false
 	}
+	p.charge(inFlight)
+	return true
+}
+
+func (p *pauses) charge(inFlight int) {
 	p.credit -= callsPerStall * int64(max(inFlight, 1))
 	p.forget()
-	return true
 }
 
 // forget ends the watch, and keeps what may have been a stall from being learned as usual.
@@ -109,7 +150,7 @@ func (p *pauses) watch(now mono.Time, paused bool) mono.Time {
 		p.learned, p.learnAt = upTo, now.Add(idleEvery)
 	}
 	if paused && !p.watching {
-		p.since, p.checkAt = p.read(), now.Add(cpuLag+stallCheck)
+		p.since, p.checkAt, p.movedAt = p.read(), now.Add(cpuLag+stallCheck), now
 	}
 	if p.watching = paused; !paused {
 		return Never

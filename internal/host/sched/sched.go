@@ -51,6 +51,8 @@ type Config struct {
 	Seed     uint64
 	// CPU reads the core-time that the process has used. It is nil where baseline cannot wait for extra work.
 	CPU func() time.Duration
+	// Timed says that each whole baseline call is given to Load.Took. It needs CPU.
+	Timed bool
 }
 
 // Scheduler is not safe for concurrent use, but for its Load. After any call,
@@ -105,7 +107,9 @@ func New(now mono.Time, cfg Config, fx Effects, m *meter.Gate) *Scheduler {
 	s.load.cores, s.load.shared = int64(cfg.Cores), int64(cfg.Cores-cfg.KeepFree)
 	s.usage.at, s.report.since, s.starved.at = now, now, now
 	s.guard.share, s.garbage.share = 1, 1
-	s.pauses = newPauses(cfg)
+	if s.pauses = newPauses(cfg); cfg.Timed {
+		s.load.long = make(chan interval, mostUntold)
+	}
 	s.quiet.plan(now, s.rand)
 	return s
 }
@@ -253,7 +257,6 @@ func (s *Scheduler) account(now mono.Time) {
 	if s.next < now {
 		dt = min(dt, max(0, s.next.Sub(s.usage.at))+mostLate)
 	}
-	calls := s.usage.lastCalls
 	busy, free := s.usage.update(now, &s.load, s.unkept())
 	s.totals.BaselineBusy += busy
 	s.report.busy += busy
@@ -268,7 +271,10 @@ func (s *Scheduler) account(now mono.Time) {
 		}
 	}
 	s.garbage.ran += ran
-	s.pauses.note(busy, ran, s.usage.lastCalls-calls)
+	for len(s.load.long) > 0 {
+		s.pauses.judge(<-s.load.long)
+	}
+	s.pauses.note(now, busy, ran, s.usage.lastCalls-s.load.partial.Load())
 	s.news.settle(dt, s.IdleShare()*float64(s.cfg.Cores))
 	s.budget.settle(s.Share(now), free, ran, s.cfg.Cores)
 }

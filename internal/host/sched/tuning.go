@@ -36,6 +36,12 @@ const (
 	// Baseline that is idle by itself must be so for stallSpread times as long as usual, going by about idleMemory calls.
 	stallSpread, idleMemory = 6, 200.0
 	idleEvery               = 100 * time.Millisecond
+	// A call is late if it takes lateBy times baseline's own p99, going by tailMemory calls, and over shortCall.
+	lateBy, tailMemory, shortCall = 1.05, 1000, time.Millisecond
+	// A pause in which no call ends for stuckAfter times as long is a stall, whatever the CPU does.
+	stuckAfter = 2
+	// mostUntold is how many long calls may wait for the next Advance.
+	mostUntold = 512
 
 	// Frames that only say how the host is may take newsShare of its idle time, at about newsCost each.
 	newsShare = 0.01
