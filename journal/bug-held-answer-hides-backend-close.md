@@ -6,4 +6,4 @@
 - **Fix:** An answer with a plan says `Connection: close` if the backend has closed, or if it was held for over 100 ms, since the close may be about to come. Over HTTP/2 a GOAWAY ends the holds, and follows their answers.
 - **Test:** `TestAHeldAnswerDoesNotOfferAConnectionThatTheBackendMayHaveClosed`, `TestAHoldEndsBeforeItWouldCostTheCallerAnything` in `internal/client/front`.
 - **Changed tests:** `TestBaselineIsTheSameByteForByte` closes the backend right after its last answer, so it allows that one header there. `TestAnEnhancedAnswerSaysWhenTheBackendCloses` lost the case in which a cut-off baseline was replaced, and `TestABaselineThatIsCutShortIsNotReplaced` asserts the opposite.
-- **Cost:** a new connection after each hold of over 100 ms. [A connection's first answer](bug-front-hold-keeps-backend-worker.md) has 10 ms.
+- **Cost:** a new connection after each long hold, which [timed baseline out](bug-holds-make-callers-reconnect.md) until the limits were changed.

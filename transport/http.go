@@ -7,12 +7,11 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"net/netip"
-	"net/url"
-	"strings"
 	"time"
 
 	"golang.org/x/net/http2"
+
+	"github.com/lanternfeed/ebb/internal/base/rebinding"
 )
 
 const (
@@ -93,7 +92,7 @@ func (c Config) screen(next http.Handler) http.Handler {
 		switch {
 		case headerBytes(r) > maxHeaderBytes:
 			http.Error(w, "the headers are over 32 KiB", http.StatusRequestHeaderFieldsTooLarge)
-		case c.onlyLoopback() && !isUnbound(r.Host):
+		case c.onlyLoopback() && rebinding.Possible(r.Host):
 			http.Error(w, fmt.Sprintf("the Host %.100q is neither localhost nor an address: use one of those, or give this server --certs or --insecure", r.Host), http.StatusForbidden)
 		default:
 			next.ServeHTTP(w, r)
@@ -109,13 +108,6 @@ func headerBytes(r *http.Request) int {
 		}
 	}
 	return size
-}
-
-// isUnbound reports whether no DNS server has a say in where host leads.
-func isUnbound(host string) bool {
-	name := strings.TrimSuffix(strings.ToLower((&url.URL{Host: host}).Hostname()), ".")
-	_, err := netip.ParseAddr(name)
-	return err == nil || host == "" || name == "localhost" || strings.HasSuffix(name, ".localhost")
 }
 
 // Require answers 403 to a caller that has none of the roles. Without TLS every caller has every role.

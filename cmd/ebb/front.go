@@ -102,9 +102,9 @@ func (c *frontCmd) listen(scheme string) (net.Listener, error) {
 	case addr.IP.IsLoopback():
 		return transport.Config{}.ListenRaw(addr.String())
 	case scheme == "grpc":
-		return c.transport().ListenRaw(c.Listen, "h2")
+		return c.transport().ListenRaw(c.Listen, "h2", "http/1.1")
 	default:
-		return c.transport().ListenRaw(c.Listen, "http/1.1")
+		return c.transport().ListenRaw(c.Listen, "http/1.1", "h2")
 	}
 }
 

@@ -5,6 +5,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -291,5 +292,25 @@ func TestSidecarsRefuseABackendOffLoopback(t *testing.T) {
 	for _, command := range [][]string{{"front", "--route", "/p plan=a pool=b"}, {"proxy", "--pool", "b", "--slots", "1", "--relay", freeAddr()}} {
 		// With that --http neither could go on to dial it.
 		expect(t, exitBadInput, far+": not a loopback address", append(command, "--backend", far, "--listen", freeAddr(), "--http", "no address")...)
+	}
+}
+
+func TestUnderTLSAFrontTakesEitherVersionOfHTTP(t *testing.T) {
+	certs := catest.New(t)(transport.Client)
+	for _, scheme := range []string{"http", "grpc"} {
+		c := frontCmd{Listen: "0.0.0.0:0", securityFlags: securityFlags{Certs: certs.CertDir}}
+		l := must(c.listen(scheme))
+		for _, protocol := range []string{"h2", "http/1.1"} {
+			go func() { _ = transport.Check(must(l.Accept())) }()
+			conn, err := tls.Dial("tcp", fmt.Sprint("127.0.0.1:", l.Addr().(*net.TCPAddr).Port), &tls.Config{NextProtos: []string{protocol}, InsecureSkipVerify: true}) //nolint:gosec // Only the protocol matters.
+			if err != nil {
+				t.Fatalf("%s to a backend of %s: %v", protocol, scheme, err)
+			}
+			if got := conn.ConnectionState().NegotiatedProtocol; got != protocol {
+				t.Errorf("%s to a backend of %s became %q", protocol, scheme, got)
+			}
+			conn.Close()
+		}
+		l.Close()
 	}
 }

@@ -2,6 +2,7 @@ package front
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"iter"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbhttp"
+	"github.com/lanternfeed/ebb/internal/base/rebinding"
 	"github.com/lanternfeed/ebb/internal/client"
 )
 
@@ -33,6 +35,7 @@ var (
 	errHiddenStatus = errors.New("the request is gRPC-Web or a Connect stream, whose errors look like successes")
 	errExpired      = errors.New("the certificate that this connection was opened with has expired, or its CA has been taken out")
 	errCrossSite    = errors.New("a browser sent the request for another site's page")
+	errRebound      = errors.New("a web page could have sent the request by DNS rebinding: give a Host of localhost or an address, or POST with no Origin")
 )
 
 // errKeep is baseline's error in Do when its answer has failed.
@@ -82,8 +85,17 @@ func (p *pair) unfit(c *call) error {
 	// Whatever the method, a plan spends the pool's time and a token adds to what is measured.
 	case new(http.CrossOriginProtection).Check(&http.Request{Method: http.MethodPost, Host: c.host, URL: c.url, Header: c.header}) != nil:
 		return errCrossSite
+	case p.mayBeRebound(c):
+		return errRebound
 	}
 	return nil
+}
+
+// mayBeRebound reports whether a web page could have sent the request, by having its own name lead to loopback.
+// A service may name any Host, but a browser sends an Origin with every method but GET and HEAD.
+func (p *pair) mayBeRebound(c *call) bool {
+	_, secure := p.caller.Conn.(*tls.Conn)
+	return !secure && isLoopback(p.caller) && rebinding.Possible(c.host) && (c.method == http.MethodGet || len(c.header["Origin"]) > 0)
 }
 
 // verdict is what a call's caller gets.

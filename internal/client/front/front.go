@@ -8,12 +8,12 @@ package front
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"io"
 	"log/slog"
 	"net"
-	"strings"
 	"sync"
 	"time"
 
@@ -50,6 +50,9 @@ type Front struct {
 	load     load
 	// A hold past these ends its HTTP/1 connection: that of its first answer, or of a later one.
 	firstHold, laterHold time.Duration
+	reuse                reuse
+	abrupt               abrupt
+	dialer               conduit.Redialer
 	pairs                sync.Map // those that are connected, as keys
 	acceptor             lanewire.Acceptor
 	ctx                  context.Context
@@ -60,7 +63,7 @@ type Front struct {
 
 // New returns a Front that is yet to Serve.
 func New(cfg Config) *Front {
-	f := &Front{Config: cfg, firstHold: longFirstHold, laterHold: longHold}
+	f := &Front{Config: cfg, firstHold: longFirstHold, laterHold: longHold, abrupt: abrupt{within: endWait, inARow: map[int]int{}}}
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	f.draining, f.drain = context.WithCancel(context.Background())
 	f.unreachable.Interval, f.untrusted.Interval, f.badHeader.Interval = complainEvery, complainEvery, complainEvery
@@ -122,16 +125,19 @@ type pair struct {
 	// silent is closed when the backend will say no more.
 	silent chan struct{}
 	inHand share
+	// setup is how long the handshake and the dial took, until the first HTTP/1 request has counted it as its own.
+	setup time.Duration
 	// wanted ends with the caller's side of the connection, and its plans with it.
 	wanted context.Context
 	hangUp context.CancelFunc
 }
 
 func (f *Front) serve(caller net.Conn) {
+	accepted := time.Now()
 	if transport.Check(caller) != nil {
 		return
 	}
-	p := &pair{Front: f, caller: &end{Conn: caller, socket: quickly(caller)}, trusted: isTrusted(caller), silent: make(chan struct{})}
+	p := &pair{Front: f, setup: time.Since(accepted), caller: &end{Conn: caller, socket: quickly(caller)}, trusted: isTrusted(caller), silent: make(chan struct{})}
 	p.wanted, p.hangUp = context.WithCancel(context.Background())
 	defer p.hangUp()
 	p.inHand.of = &f.load
@@ -155,7 +161,8 @@ func (f *Front) serve(caller net.Conn) {
 	if n == 0 {
 		return
 	}
-	backend, err := conduit.DialFor(f.ctx, f.Transport, f.Backend, caller, func() func() {
+	spoke := time.Now()
+	dialed, err := f.dialer.DialFor(f.ctx, f.Transport, f.Backend, caller, func() func() {
 		p.inHand.add(1)
 		return func() { p.inHand.add(-1) }
 	})
@@ -164,14 +171,16 @@ func (f *Front) serve(caller net.Conn) {
 		p.caller.pass(err)
 		return
 	}
+	backend := dialed.Conn
 	defer backend.Close()
+	p.setup += time.Since(spoke)
 	conduit.ResetUnlessEnded(caller)
 	conduit.ResetUnlessEnded(backend)
 	p.backend = &end{Conn: backend, socket: quickly(backend)}
 	p.caller.other = backend
 	f.pairs.Store(p, nil)
 	defer f.pairs.Delete(p)
-	fromCaller := io.MultiReader(strings.NewReader(string(start[:n])), p.caller)
+	fromCaller := io.MultiReader(bytes.NewReader(start[:n]), bytes.NewReader(dialed.Ahead), p.caller)
 	if string(start) == h2Start {
 		p.serveHTTP2(fromCaller)
 	} else {
@@ -180,12 +189,14 @@ func (f *Front) serve(caller net.Conn) {
 	}
 }
 
+func isLoopback(caller net.Conn) bool {
+	addr, ok := caller.RemoteAddr().(*net.TCPAddr)
+	return ok && addr.IP.IsLoopback()
+}
+
 func isTrusted(caller net.Conn) bool {
-	if addr, ok := caller.RemoteAddr().(*net.TCPAddr); ok && addr.IP.IsLoopback() {
-		return true
-	}
 	_, secure := caller.(*tls.Conn)
-	return secure && transport.Check(caller, transport.Client) == nil
+	return isLoopback(caller) || secure && transport.Check(caller, transport.Client) == nil
 }
 
 // readerFunc is a Read method.

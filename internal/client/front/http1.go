@@ -11,7 +11,6 @@ import (
 	"net/textproto"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/net/http/httpguts"
 )
@@ -31,9 +30,11 @@ type http1 struct {
 	unjudged atomic.Int32
 
 	// The rest is for the reader of answers.
-	held      *heldAnswer
-	holdLimit time.Duration // past which a hold ends the connection
-	spent     bool          // the answer in hand is the connection's last
+	held     *heldAnswer
+	answered bool    // an answer has left
+	offered  bool    // the only one so far was on a route, and left the connection open
+	refused  refusal // the last answer, if it was one
+	spent    bool    // the answer in hand is the connection's last
 }
 
 // exchange is a request that awaits its answer.
@@ -47,7 +48,7 @@ type exchange struct {
 }
 
 func (p *pair) serveHTTP1(fromCaller io.Reader) {
-	h := &http1{pair: p, requests: newTap(fromCaller, p.backend), exchanges: make(chan *exchange, maxPipelined), holdLimit: p.firstHold}
+	h := &http1{pair: p, requests: newTap(fromCaller, p.backend), exchanges: make(chan *exchange, maxPipelined)}
 	h.answers = newTap(readerFunc(h.readBackend), p.caller)
 	var down sync.WaitGroup
 	down.Go(func() {
@@ -62,7 +63,9 @@ func (p *pair) serveHTTP1(fromCaller io.Reader) {
 	}
 	p.backend.pass(h.requests.copyRest())
 	p.hangUp()
-	down.Wait()
+	if down.Wait(); h.offered {
+		h.reuse.note(false)
+	}
 	for range len(h.exchanges) {
 		(<-h.exchanges).claim()(failed)
 	}
@@ -86,8 +89,9 @@ func (h *http1) passRequest() bool {
 	}
 	x := &exchange{request: r, call: h.newCall(r.Method, r.Host, r.URL)}
 	if x.call != nil {
-		x.call.header, x.judge = r.Header, make(chan judge, 1)
+		x.call.header, x.call.start, x.judge = r.Header, x.call.start.Add(-h.setup), make(chan judge, 1)
 	}
+	h.setup = 0
 	h.inHand.add(1)
 	pipelined := h.unjudged.Add(1) > 1
 	select {

@@ -15,8 +15,9 @@ import (
 // During a hold the backend takes its connection for idle. It may close it sooner than the caller has
 // reason to expect, and may keep a worker for it that the caller would have freed. So a long hold ends the connection.
 const (
-	longHold = 100 * time.Millisecond
-	// longFirstHold is for a connection's first answer, after which many callers would have closed it.
+	// longHold is half of the shortest idle timeout that servers commonly allow.
+	longHold = 500 * time.Millisecond
+	// longFirstHold is for a connection's first answer, unless callers are known to keep their connections.
 	longFirstHold = 10 * time.Millisecond
 )
 
@@ -28,13 +29,18 @@ type heldAnswer struct {
 	judge    judge
 	// The answer began at since, and the judge wants a word on it by until.
 	since, until time.Time
+	limit        time.Duration // past which the hold ends the connection
 }
 
 // passAnswer reads along with one answer, and reports whether it can with the next.
 func (h *http1) passAnswer() bool {
 	var x *exchange
 	h.answers.mode = hold
-	if _, err := h.answers.Peek(1); err != nil {
+	_, err := h.answers.Peek(1)
+	if h.wanted.Err() == nil { // Otherwise it may be the caller's close that has come back.
+		h.abrupt.followed(h.refused, err != nil)
+	}
+	if err != nil {
 		return false
 	}
 	select {
@@ -43,18 +49,25 @@ func (h *http1) passAnswer() bool {
 		return false
 	}
 	defer h.inHand.add(-1)
+	if h.offered {
+		h.reuse.note(true)
+	}
+	h.offered, h.refused = false, refusal{}
 	resp, ok := h.finalHead(x.request) //nolint:bodyclose // It only reads the tap.
 	if !ok {
 		x.claim()(failed)
 		return false
 	}
-	h.held = &heldAnswer{exchange: x, response: resp, headSize: h.answers.parsed(), judge: x.claim(), since: time.Now()}
+	h.held = &heldAnswer{exchange: x, response: resp, headSize: h.answers.parsed(), judge: x.claim(), since: time.Now(), limit: h.laterHold}
+	if x.request.Close || !h.answered && !h.reuse.usual() {
+		h.held.limit = h.firstHold
+	}
 	if x.call == nil {
 		h.hear(failed)
 	} else {
 		h.hear(x.call.opening(resp.StatusCode, resp.Header.Get("Content-Type"), resp.Header.Get("Grpc-Status")))
 	}
-	_, err := io.Copy(io.Discard, resp.Body)
+	_, err = io.Copy(io.Discard, resp.Body)
 	switch {
 	case h.held == nil:
 	case err != nil:
@@ -63,7 +76,7 @@ func (h *http1) passAnswer() bool {
 		h.hear(x.call.ending(resp.Trailer.Get("Grpc-Status")))
 	}
 	h.answers.flush()
-	if h.holdLimit = h.laterHold; h.spent && err == nil {
+	if h.answered = true; h.spent && err == nil {
 		_ = conduit.Release(h.backend.Conn)
 		h.answers.err = io.EOF
 		return false
@@ -110,7 +123,7 @@ func (h *http1) hear(now progress) {
 	a := h.held
 	keep := func() bool { return true }
 	if now == whole && a.call.planned.Load() {
-		keep = h.leaveBackendIn(h.holdLimit - time.Since(a.since))
+		keep = h.leaveBackendIn(a.limit - time.Since(a.since))
 	}
 	v, patience := a.judge(now)
 	if patience > 0 {
@@ -119,9 +132,15 @@ func (h *http1) hear(now progress) {
 	}
 	h.held, h.answers.mode = nil, forward
 	kept := keep()
-	last := h.unjudged.Add(-1) == 0 && a.whole.Load()
-	h.spent = !kept || last && v.planned && time.Since(a.since) > h.holdLimit
+	alone := h.unjudged.Add(-1) == 0
+	last := alone && a.whole.Load()
+	h.spent = !kept || last && v.planned && time.Since(a.since) > a.limit
 	closing := !a.response.Close && (h.spent || last && (isClosed(h.leave) || v.planned && conduit.HasLeft(h.backend.Conn)))
+	if status := a.response.StatusCode; a.call != nil && status >= http.StatusMultipleChoices && alone && !closing && !a.response.Close && !a.request.Close {
+		h.refused = refusal{status, time.Now()}
+		closing = h.abrupt.closes(h.refused, h.backend.Conn)
+	}
+	h.offered = !h.answered && a.call != nil && !closing && !a.response.Close && !a.request.Close
 	if closing {
 		v.labels = append(v.labels, label{"Connection", "close"})
 	}

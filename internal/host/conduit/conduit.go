@@ -56,7 +56,8 @@ func (c *Conduit) serve(caller net.Conn) {
 		reset(caller)
 		return
 	}
-	p := newPair(caller, backend, c.calls)
+	p := newPair(caller, backend.Conn, c.calls)
+	p.caller.ahead = backend.Ahead
 	c.withPairs(func() {
 		if c.pairs[p] = struct{}{}; c.ctx.Err() != nil {
 			p.close()

@@ -1,6 +1,7 @@
 package conduit
 
 import (
+	"bytes"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -30,6 +31,8 @@ type end struct {
 	net.Conn
 	// wasReset is set by a Write that met a reset. The kernel reports one only once, so Read then sees a clean end.
 	wasReset atomic.Bool
+	// ahead was read before the pair was made.
+	ahead []byte
 }
 
 func newPair(caller, backend net.Conn, counter *busy.Counter) *pair {
@@ -79,7 +82,8 @@ func (p *pair) closeIfIdle() {
 
 // carry copies one direction to its end, and then ends the far connection as the near one ended.
 func (p *pair) carry(from, to *end, read func(*tap) error) {
-	t := newTap(from, to)
+	t := newTap(io.MultiReader(bytes.NewReader(from.ahead), from), to)
+	from.ahead = nil
 	err := t.finish(read(t))
 	switch {
 	case t.writeErr != nil: // The other direction reads from that end, and will pass its fate on.

@@ -96,3 +96,21 @@ func TestAFirstWarmUpThatHangsKeepsItsSlotOnceBaselineHasCome(t *testing.T) {
 		t.Errorf("%v, with room for %d", err, p.room())
 	}
 }
+
+func TestBaselineIsNotKeptAwayByAWarmUpThatCannotRun(t *testing.T) {
+	for name, block := range map[string]func(*Proxy){
+		"hung calls have its slots": func(p *Proxy) { p.gate.Baseline().End(); _ = p.warmUp(t.Context()) },
+		"the switch is off":         func(p *Proxy) { p.gate.SetOff(true) },
+	} {
+		p, h := hangingProxy(t, 3, func(cfg *Config) { cfg.Baseline = "127.0.0.1:0" })
+		p.watcher.probe = func(context.Context) error { return nil }
+		block(p)
+		ctx, cancel := context.WithCancel(t.Context())
+		p.watcher.examine(ctx)
+		if eventually(t, "readiness when "+name, p.Ready); p.watcher.offering() {
+			t.Errorf("%s, and extra work is offered", name)
+		}
+		cancel()
+		close(h.answer)
+	}
+}

@@ -15,6 +15,9 @@ func (p *Proxy) warmUp(ctx context.Context) error {
 	for left := p.cfg.Warmup.Count; left > 0 && ctx.Err() == nil; {
 		width := min(left, p.room())
 		if width <= 0 {
+			if p.gate.Stats().Off || int(p.hung.Load()) >= p.cfg.Gate.Slots-p.cfg.Gate.KeepFree { // Either may last for good.
+				p.watcher.excuse()
+			}
 			wait.Sleep(ctx, probeEvery)
 			continue
 		}

@@ -41,6 +41,7 @@ type watcher struct {
 	leaving   bool   // the notice is for good
 	crowded   bool   // extra work has kept too much of baseline waiting
 	announced bool   // the valve has been opened at least once
+	excused   bool   // a warm-up could not go on
 	complaint string // the last failure logged
 	// spoil is set during a warm-up, and keeps it from counting.
 	spoil context.CancelFunc
@@ -100,6 +101,9 @@ func (w *watcher) warmUp(ctx context.Context) {
 		w.spoil = nil
 	})
 }
+
+// excuse stops baseline's readiness from waiting for a warm-up, which may never get a slot.
+func (w *watcher) excuse() { w.change(0, func() { w.excused = true }) }
 
 // suspect asks for a probe now.
 func (w *watcher) suspect() { w.wake.Raise() }
@@ -162,17 +166,17 @@ func (w *watcher) offering() bool {
 	return w.offeringLocked()
 }
 
-// serving reports whether the backend is fit for baseline, which needs no second warm-up.
+// serving reports whether the backend is fit for baseline, which needs no second warm-up, nor one that cannot run.
 func (w *watcher) serving() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.alive && w.announced && !w.reclaimed
+	return w.alive && (w.announced || w.excused) && !w.reclaimed
 }
 
 func (w *watcher) wasReady() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.announced
+	return w.announced || w.excused
 }
 
 func (w *watcher) isCrowded() bool {
