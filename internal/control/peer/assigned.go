@@ -16,8 +16,10 @@ func (c *Client) Assigned(tok string) bool { return c.outbox.assigned.add(tok) }
 // assignments holds the tokens that the ledger has yet to hear of. Every request
 // may add one, so the cores write to one word at most maxAssigned times a renewal.
 type assignments struct {
-	held    atomic.Int64
-	stripes stripe.Set[struct {
+	// halfFull, if set, is called when the next renewal should not wait. It must not block.
+	halfFull func()
+	held     atomic.Int64
+	stripes  stripe.Set[struct {
 		tokens  []string
 		dropped uint64
 	}]
@@ -39,9 +41,12 @@ func (a *assignments) reserve() bool {
 	if a.held.Load() >= maxAssigned {
 		return false
 	}
-	if a.held.Add(1) > maxAssigned {
+	switch held := a.held.Add(1); {
+	case held > maxAssigned:
 		a.held.Add(-1)
 		return false
+	case held == maxAssigned/2 && a.halfFull != nil:
+		a.halfFull()
 	}
 	return true
 }

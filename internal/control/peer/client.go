@@ -72,6 +72,8 @@ func StartClient(cfg ClientConfig) *Client {
 	}
 	c := &Client{cfg: cfg, place: rand.New(rand.NewPCG(cfg.Seed, 0x706c616365)).Uint64(), reported: mono.Now()}
 	c.outbox.init()
+	c.outbox.assigned.halfFull = func() { go c.session.hurry() }
+	c.session.awaits = c.outbox.awaits
 	if len(cfg.Relays) == 0 {
 		c.outbox.close(ErrNoRelays)
 	}

@@ -80,6 +80,7 @@ type call struct {
 	again   time.Time // when it is next sent; zero while it is held
 	retries backoff.ExponentialBackOff
 	news    news
+	failed  bool // on the present connection
 }
 
 // news is the last word on a record, or why there is none yet.
@@ -192,7 +193,7 @@ func (o *outbox) settle(r *ebbv1.RecordResults) (room int, behind bool) {
 			o.pace.waited(now, c.made)
 			o.wakeLocked(c, now)
 		} else {
-			c.again = now.Add(c.retries.NextBackOff())
+			c.again, c.failed = now.Add(c.retries.NextBackOff()), true
 			o.resend.set(c.again)
 		}
 	}
@@ -223,6 +224,19 @@ func (o *outbox) wakeDue() {
 	if o.due = o.due[len(turn):]; len(o.due) > 0 {
 		time.AfterFunc(paceEvery, o.wakeDue)
 	}
+}
+
+// awaits reports whether a call of at least that age has had no answer on the present connection.
+func (o *outbox) awaits(age time.Duration) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	now := time.Now()
+	for _, c := range o.pending {
+		if !c.failed && now.Sub(c.made) >= age {
+			return true
+		}
+	}
+	return false
 }
 
 func (o *outbox) drop() {

@@ -13,6 +13,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/control/meter"
+	"github.com/lanternfeed/ebb/internal/control/renew"
 	"github.com/lanternfeed/ebb/internal/value/token"
 	"github.com/lanternfeed/ebb/internal/wire/link"
 	"github.com/lanternfeed/ebb/internal/wire/peerwire"
@@ -222,5 +225,49 @@ func TestCallersThatGiveUpQuicklyAndRetryWakeInTurns(t *testing.T) {
 		}
 		callers.Wait()
 		time.Sleep(caughtUpAfter) // for the turns of those who have left
+	})
+}
+
+func TestARecordIsAwaitedUntilItsConnectionAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := &outbox{}
+		o.init()
+		defer o.close(ErrClosed)
+		go func() { _ = o.record(t.Context(), &ebbv1.LedgerEntry{}) }()
+		time.Sleep(time.Second)
+		if !o.awaits(time.Second) || o.awaits(2*time.Second) {
+			t.Error("a record of one second is not awaited as such")
+		}
+		if o.results(&ebbv1.RecordResults{Ids: []uint64{1}, Error: "no leader"}); o.awaits(0) {
+			t.Error("a record that the relay has failed is awaited")
+		}
+		if o.attach(link.New(tokenCounter{seen: new(atomic.Int64)}, peerwire.MaxFrame)); !o.awaits(0) {
+			t.Error("it is not awaited on the next connection")
+		}
+	})
+}
+
+func TestAClientRenewsEarlyRatherThanRunOutOfRoomForTokens(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := StartClient(ClientConfig{Meter: meter.NewClient(1)})
+		s := &c.session
+		s.route = renew.NewRoute(1, 1)
+		if err := s.attach(link.New(tokenCounter{seen: new(atomic.Int64)}, peerwire.MaxFrame)); err != nil {
+			t.Fatal(err)
+		}
+		defer s.detach()
+		for i := range 4 * maxAssigned {
+			if !c.Assigned("a token") {
+				t.Fatalf("no room for token %d", i)
+			}
+			if i%1000 == 0 {
+				synctest.Wait()
+				s.mu.Lock()
+				s.route.Heard(mono.Now(), time.Hour)
+				s.stepLocked()
+				s.mu.Unlock()
+			}
+		}
+		synctest.Wait()
 	})
 }

@@ -148,7 +148,7 @@ func (o *outbox) attach(conn *link.Conn) {
 	o.releaseLocked(now)
 	o.conn = conn
 	for _, c := range o.pending {
-		c.again = now
+		c.again, c.failed = now, false
 	}
 	o.mu.Unlock()
 	o.overdue(attachBytes).send()

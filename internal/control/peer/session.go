@@ -49,6 +49,7 @@ type session struct {
 	transport transport.Config
 	log       *slog.Logger
 	role      role
+	awaits    func(age time.Duration) bool // as in renew.Route
 	cancel    context.CancelFunc
 	done      chan struct{}
 
@@ -72,6 +73,7 @@ func (s *session) start(r role, relays []string, t transport.Config, seed uint64
 		return
 	}
 	s.route = renew.NewRoute(len(relays), seed)
+	s.route.Awaits = s.awaits
 	s.names.given, s.names.stale = relays, make(chan struct{}, 1)
 	if s.names.lookup == nil {
 		s.names.lookup = net.DefaultResolver.LookupNetIP
@@ -231,6 +233,16 @@ func (s *session) step() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.stepLocked()
+}
+
+// hurry renews as soon as the last renewal has its answer.
+func (s *session) hurry() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.conn != nil {
+		s.route.Hurry(mono.Now())
+		s.stepLocked()
+	}
 }
 
 // stepLocked does what the route asks. A failed send needs no handling here:

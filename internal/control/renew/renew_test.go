@@ -260,3 +260,25 @@ func TestAPeerTurnsBackAtOnceFromAHomeWithNoLedger(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeerWithNoLeaseStaysForTheAnswersThatItAwaitsAndNoLonger(t *testing.T) {
+	// Records are made all the time, so some always await their answers.
+	for _, answerAfter := range []time.Duration{7 * time.Second, 55 * time.Second, time.Hour} {
+		r, now := NewRoute(3, 1), mono.Time(time.Hour)
+		r.Awaits = func(age time.Duration) bool { return age < answerAfter }
+		for range 5 {
+			r.Next(now)
+			r.Connected(now)
+			came := now
+			for action := r.Step(now); action != Move; action = r.Step(now) {
+				if action == Ask {
+					r.Heard(now, 0)
+				}
+				now = now.Add(50 * time.Millisecond)
+			}
+			if stayed, least := now.Sub(came), min(answerAfter, lingerFor); stayed < least || stayed > least+7*time.Second {
+				t.Fatalf("with answers after %v, it stayed %v", answerAfter, stayed)
+			}
+		}
+	}
+}

@@ -3,6 +3,7 @@
 package renew
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -56,6 +57,8 @@ const (
 	// awayFor is the least time before a peer goes back to its first relay,
 	// which evens the load out again after a restart.
 	awayFor = time.Minute
+	// lingerFor is longer than a relay waits for a slow ledger.
+	lingerFor = 70 * time.Second
 )
 
 // Action is what a peer should do now.
@@ -70,6 +73,9 @@ const (
 
 // Route paces one peer's renewals and picks its relay.
 type Route struct {
+	// Awaits, if set, reports whether a record of at least that age has had no answer on this connection.
+	Awaits func(age time.Duration) bool
+
 	rnd   *rand.Rand
 	order []int // the relays in this peer's order; the first is home
 	at    int   // -1 while the relay in use is not among them
@@ -96,6 +102,7 @@ type Route struct {
 	stayUntil mono.Time // zero while leases are healthy
 	leaveAt   mono.Time // when to go home
 	unhealthy bool
+	restless  mono.Time // since when it has meant to leave, or zero
 
 	recordWaits backoff.ExponentialBackOff
 	recordBy    mono.Time // zero while records get through
@@ -153,7 +160,7 @@ func (r *Route) TimedOut(now mono.Time) {
 // Connected starts a connection. The first renewal is due at once.
 func (r *Route) Connected(now mono.Time) {
 	r.connected, r.nextAsk, r.waiting, r.unhealthy, r.beats = now, now, false, false, false
-	r.recordBy, r.unrecorded = 0, false
+	r.recordBy, r.unrecorded, r.restless = 0, false, 0
 	r.leaveAt = now.Add(awayFor + r.upTo(awayFor))
 }
 
@@ -170,7 +177,9 @@ func (r *Route) Heard(now mono.Time, left time.Duration) {
 	// A slow answer shortens the lease too, and no other relay would mend that.
 	r.unhealthy = left+r.slow < starved && now.Sub(r.connected) >= settled
 	if left >= starved {
-		r.stayUntil = 0
+		if r.stayUntil = 0; r.at == 0 || now < r.leaveAt {
+			r.restless = 0
+		}
 	}
 }
 
@@ -252,14 +261,14 @@ func (r *Route) Step(now mono.Time) Action {
 		return Move
 	case r.waiting:
 		return Wait
-	case r.unhealthy && r.hasAnother() && now >= r.stayUntil:
+	case r.unhealthy && r.hasAnother() && now >= r.stayUntil && r.mayLeave(now):
 		r.stayUntil = now.Add(wanderEvery + r.upTo(2*wanderEvery))
 		return Move
 	case r.unrecorded && r.hasAnother():
 		return Move
 	case now < r.nextAsk:
 		return Wait
-	case r.at != 0 && now >= r.leaveAt:
+	case r.at != 0 && now >= r.leaveAt && r.mayLeave(now):
 		r.homing = true
 		return Move
 	}
@@ -272,6 +281,14 @@ func (r *Route) Step(now mono.Time) Action {
 	}
 	r.waiting, r.excused, r.asked, r.deadline, r.nextAsk = true, false, now, now.Add(patience), now.Add(interval)
 	return Ask
+}
+
+// mayLeave keeps a peer at a relay that works until the records of the moment when it first meant
+// to go have their answers. Those come only on this connection, and a slow ledger's would never be heard.
+func (r *Route) mayLeave(now mono.Time) bool {
+	r.restless = cmp.Or(r.restless, now)
+	waited := now.Sub(r.restless)
+	return r.Awaits == nil || waited >= lingerFor || !r.Awaits(waited)
 }
 
 func (r *Route) hasAnother() bool { return len(r.order) > 1 || r.at < 0 }
