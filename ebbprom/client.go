@@ -28,7 +28,7 @@ func Client(c *ebb.Client) prometheus.Collector {
 		s.Gauge("ebb_client_lease_age_seconds", "Time since the lease was renewed; 0 before the first.", stats.LeaseAge.Seconds())
 		s.Gauge("ebb_client_lease_left_seconds", "What is left of the lease; 0 without one.", stats.LeaseLeft.Seconds())
 		s.Gauge("ebb_client_records_pending", "Records that await the ledger's acknowledgement.", float64(stats.PendingRecords))
-		s.Counter("ebb_client_records_dropped_total", "Records that were given up unacknowledged.", float64(stats.DroppedRecords))
+		s.Counter("ebb_client_records_dropped_total", "Outcomes given up unacknowledged, and replies that got no token for lack of room.", float64(stats.DroppedRecords))
 		s.Flag("ebb_client_off", "Whether the local switch is off.", stats.Off)
 	})
 }

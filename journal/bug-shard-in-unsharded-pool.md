@@ -13,4 +13,7 @@ and if the file is, then ignoring the shard would send requests to hosts that la
 
 **Test.** `TestAGateWithAShardIsNoCapacityInAnUnshardedPool` in `internal/control/policy`.
 
+Clients were still told of its cores, which hid the loss of the pool's real gates from them, and it held a slice of each cap. Its allowance now marks it, and its relay lists it as unusable
+(`TestAGateWithAShardInAnUnshardedPoolIsNoCapacityToAnybody` in `internal/control/leader`).
+
 **Cost.** None. Nothing else was tried.

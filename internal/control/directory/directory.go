@@ -142,7 +142,9 @@ func (d *Directory) Hear(r *ebbv1.GateRecord) {
 // replace gives an entry a new record, or none.
 func (d *Directory) replace(e *entry, r *ebbv1.GateRecord) {
 	old := e.record
-	e.record = r
+	if e.record = r; old.GetMisfit() != r.GetMisfit() {
+		d.version++ // The leader reports such gates.
+	}
 	if !old.GetUsable() && !r.GetUsable() || old.GetUsable() && r.GetUsable() && old.GetOpportunistic() == r.GetOpportunistic() && slices.Equal(old.GetCells(), r.GetCells()) {
 		return
 	}

@@ -203,16 +203,19 @@ func (r *Relay) Notice(p *Peer, reclaiming bool) {
 func (r *Relay) announce(p *Peer) {
 	g := p.gate
 	usable := g.leased && (r.cfg.NoDetection || !g.notice && !g.silent && !g.left)
+	misfit := usable && g.allowance.GetMisfit()
+	usable = usable && !misfit
 	formed := g.cells
 	if formed == nil {
 		formed = r.directory.FormedCells(g.hello.GetId()) // As its last relay had them.
 	}
-	if g.claim == nil || g.record != nil && g.record.GetUsable() == usable && g.record.GetOpportunistic() == g.opportunistic && slices.Equal(g.record.GetCells(), formed) {
+	if g.claim == nil || g.record != nil && g.record.GetUsable() == usable && g.record.GetMisfit() == misfit &&
+		g.record.GetOpportunistic() == g.opportunistic && slices.Equal(g.record.GetCells(), formed) {
 		return
 	}
 	record := proto.CloneOf(g.hello)
 	record.Revision, record.Usable, record.Opportunistic = g.record.GetRevision()+1, usable, g.opportunistic
-	record.Cells, g.record = formed, record
+	record.Cells, record.Misfit, g.record = formed, misfit, record
 	r.publish(record)
 }
 

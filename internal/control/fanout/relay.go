@@ -214,8 +214,8 @@ func (r *Relay) Granted(now mono.Time, g *ebbv1.RelayGrant) {
 			p.gate.allowance, p.gate.version, p.gate.expires = a, offer.Version, r.lease.Expires()
 			if len(a.GetCells()) > 0 {
 				p.gate.cells = a.GetCells()
-				r.announce(p)
 			}
+			r.announce(p)
 		} else if r.awaited == 0 && p.claiming(now) {
 			r.hurry = true // It renewed while the request was under way.
 		}

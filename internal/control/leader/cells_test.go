@@ -5,6 +5,7 @@ import (
 	"math"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -104,5 +105,23 @@ func TestManySlotsOpenNoMoreCellsThanThereAreClients(t *testing.T) {
 	f.run(5*time.Second, nil)
 	if last, beyond := f.relays[0].Members(cells.Name(clients-1)), f.relays[0].Members(cells.Name(clients)); len(last) == 0 || len(beyond) > 0 {
 		t.Errorf("the last client's cell has %v, and one beyond it %v", last, beyond)
+	}
+}
+
+func TestAGateWithAShardInAnUnshardedPoolIsNoCapacityToAnybody(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, true)
+	f.directory = directory.New(f.clock(&f.board))
+	stray, client := f.addPeer(&ebbv1.GateRecord{Id: 99, Addr: "stray:1", Pool: "serving", Shard: "a", Cores: 64}), f.addPeer(nil)
+	f.run(8*time.Second, nil)
+	gates, pools := client.client.Supply()
+	if len(gates) != 6 || pools[1].Pool != "serving" || pools[1].Cores != 4 || len(f.relays[0].Members("")) != 6 {
+		t.Errorf("a client has the gates %v and the pools %v, and a dispatcher %v", gates, pools, f.relays[0].Members(""))
+	}
+	if held := stray.gate.Grant().Slices; len(held) > 0 {
+		t.Errorf("the gate holds %v", held)
+	}
+	if notes := fmt.Sprint(f.leader.Status(f.clock(&f.leader.process)).GetPolicy().GetNotes()); !strings.Contains(notes, "gives a shard") {
+		t.Errorf("the notes are %s", notes)
 	}
 }

@@ -139,7 +139,7 @@ func (l *Leader) Gates(now mono.Time, d *directory.Directory) {
 	}
 	var gates []policy.Gate
 	for r := range d.Records() {
-		if l.book.Expect(now, r.GetId()); r.GetUsable() {
+		if l.book.Expect(now, r.GetId()); r.GetUsable() || r.GetMisfit() {
 			gates = append(gates, gateOf(r))
 		}
 	}
@@ -213,7 +213,9 @@ func (l *Leader) allow(now mono.Time, c *ebbv1.GateClaim) *ebbv1.GateAllowance {
 		a.Share = 0
 	}
 	claim := lease.Claim{Gate: c.GetGate(), Applied: lease.Version{Epoch: c.GetAppliedEpoch(), Serial: c.GetAppliedSerial()}, Running: c.GetRunning()}
-	if caps := l.drawn[c.GetPool()]; len(caps) > 0 {
+	_, listed := l.out.Pools[c.GetPool()]
+	a.Misfit = listed && !policy.Gate{Pool: c.GetPool(), Shard: c.GetShard()}.Fits(l.settings.Config)
+	if caps := l.drawn[c.GetPool()]; len(caps) > 0 && !a.Misfit {
 		claim.Held, claim.Wants, claim.Draws = map[string]float64{}, map[string]float64{}, map[string]float64{}
 		for _, name := range caps {
 			claim.Held[name], claim.Wants[name], claim.Draws[name] = rate(c.GetHeld()[name]), rate(c.GetWants()[name]), rate(c.GetDraws()[name])

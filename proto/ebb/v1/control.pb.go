@@ -593,7 +593,9 @@ type GateAllowance struct {
 	// With extend_only: lapsed slices count as held, unless granted before this.
 	Horizon *GrantVersion `protobuf:"bytes,6,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// The formed cells that the relay should put in the gate's record. None is no change.
-	Cells         []uint32 `protobuf:"varint,7,rep,packed,name=cells,proto3" json:"cells,omitempty"`
+	Cells []uint32 `protobuf:"varint,7,rep,packed,name=cells,proto3" json:"cells,omitempty"`
+	// The gate names a shard of a pool that has none, so it can be given no work.
+	Misfit        bool `protobuf:"varint,8,opt,name=misfit,proto3" json:"misfit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -677,6 +679,13 @@ func (x *GateAllowance) GetCells() []uint32 {
 	return nil
 }
 
+func (x *GateAllowance) GetMisfit() bool {
+	if x != nil {
+		return x.Misfit
+	}
+	return false
+}
+
 // GateRecord is one gate as its relay sees it. Of two records with one id, that
 // with the greater (session, revision) stands.
 type GateRecord struct {
@@ -696,7 +705,9 @@ type GateRecord struct {
 	// It is connected, heard from, holds a lease and has given no notice.
 	Usable bool `protobuf:"varint,10,opt,name=usable,proto3" json:"usable,omitempty"`
 	// If it names no cell: the numbers of the formed cells that the leader has put it in.
-	Cells         []uint32 `protobuf:"varint,11,rep,packed,name=cells,proto3" json:"cells,omitempty"`
+	Cells []uint32 `protobuf:"varint,11,rep,packed,name=cells,proto3" json:"cells,omitempty"`
+	// It would be usable, but for the misfit in its allowance.
+	Misfit        bool `protobuf:"varint,12,opt,name=misfit,proto3" json:"misfit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -806,6 +817,13 @@ func (x *GateRecord) GetCells() []uint32 {
 		return x.Cells
 	}
 	return nil
+}
+
+func (x *GateRecord) GetMisfit() bool {
+	if x != nil {
+		return x.Misfit
+	}
+	return false
 }
 
 type GateNews struct {
@@ -1841,7 +1859,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"DrawsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xbc\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xd4\x02\n" +
 	"\rGateAllowance\x12\x12\n" +
 	"\x04gate\x18\x01 \x01(\x06R\x04gate\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x12$\n" +
@@ -1850,10 +1868,11 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\vextend_only\x18\x05 \x01(\bR\n" +
 	"extendOnly\x12.\n" +
 	"\ahorizon\x18\x06 \x01(\v2\x14.ebb.v1.GrantVersionR\ahorizon\x12\x14\n" +
-	"\x05cells\x18\a \x03(\rR\x05cells\x1a9\n" +
+	"\x05cells\x18\a \x03(\rR\x05cells\x12\x16\n" +
+	"\x06misfit\x18\b \x01(\bR\x06misfit\x1a9\n" +
 	"\vSlicesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x8e\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xa6\x02\n" +
 	"\n" +
 	"GateRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
@@ -1867,7 +1886,8 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\ropportunistic\x18\t \x01(\bR\ropportunistic\x12\x16\n" +
 	"\x06usable\x18\n" +
 	" \x01(\bR\x06usable\x12\x14\n" +
-	"\x05cells\x18\v \x03(\rR\x05cells\"4\n" +
+	"\x05cells\x18\v \x03(\rR\x05cells\x12\x16\n" +
+	"\x06misfit\x18\f \x01(\bR\x06misfit\"4\n" +
 	"\bGateNews\x12(\n" +
 	"\x05gates\x18\x01 \x03(\v2\x12.ebb.v1.GateRecordR\x05gates\"\x8e\x01\n" +
 	"\bGateView\x12\x1a\n" +
