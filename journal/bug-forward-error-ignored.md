@@ -10,6 +10,6 @@
 
 **Test:** `TestExtraWorkThroughADispatcher`, "a handler cannot pass off a call that failed", and `TestAPlanThatReturnsDuringAForwardedCallIsNotServed`.
 
-**Elsewhere:** A call forwarded from a plan had no value. It has the plan's.
+**Elsewhere:** A call forwarded from a plan had no value. It has the plan's, and draws on the caps of the stages that use its pool.
 
 **Cost:** A handler cannot treat a forwarded call as optional, or race two and drop one. The client blames the handler's gate for the failed job, as it does for any error.

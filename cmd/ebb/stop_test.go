@@ -111,6 +111,7 @@ func TestStopIsNotConfirmedWhileAHandlerRuns(t *testing.T) {
 
 	// Longer than a lease: the gate is in touch, so its old lease's end settles nothing.
 	expect(t, exitFailed, "1 of 1 gates", "stop", "--wait", "--server", pilot.Server, "--timeout", "6s")
+	expect(t, exitFailed, `of pool "model". If it is hung, restart`, "stop", "--wait", "--server", pilot.Server, "--timeout", "2s")
 	release()
 	expect(t, 0, "Confirmed at every gate (1)", "stop", "--wait", "--server", pilot.Server, "--timeout", patience.String())
 }

@@ -98,7 +98,13 @@ func (s adminService) Explain(ctx context.Context, req *ebbv1.ExplainRequest) (r
 }
 
 func (s adminService) Confirm(ctx context.Context, _ *ebbv1.ConfirmRequest) (resp *ebbv1.Confirmation, err error) {
-	err = s.asLeader(ctx, func(now mono.Time, t *term) { resp = t.Confirmation(now) })
+	err = s.asLeader(ctx, func(now mono.Time, t *term) {
+		if resp = t.Confirmation(now); resp.GetWorking() > 0 {
+			s.c.board.mu.Lock()
+			defer s.c.board.mu.Unlock()
+			resp.Overrunning = t.Overrunning(now, s.c.board.directory)
+		}
+	})
 	return resp, err
 }
 

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -268,6 +269,20 @@ func (l *Leader) Confirmation(now mono.Time) *ebbv1.Confirmation {
 		Confirmed: l.settings.Stopped && p.Working == 0 && p.Complete, Stopped: l.settings.Stopped,
 		Gates: uint32(p.Gates), Working: uint32(p.Working), Unheard: uint32(p.Unheard), AwaitsOldLeases: !p.Complete,
 	}
+}
+
+// mostNamed is how many gates Overrunning names.
+const mostNamed = 5
+
+// Overrunning names the first gates, by address, whose handlers keep a stop from being confirmed.
+func (l *Leader) Overrunning(now mono.Time, d *directory.Directory) (gates []*ebbv1.OverrunningGate) {
+	for r := range d.Records() {
+		if l.book.Overrunning(now, r.GetId()) {
+			gates = append(gates, &ebbv1.OverrunningGate{Pool: r.GetPool(), Addr: r.GetAddr()})
+		}
+	}
+	slices.SortFunc(gates, func(a, b *ebbv1.OverrunningGate) int { return cmp.Compare(a.GetAddr(), b.GetAddr()) })
+	return gates[:min(len(gates), mostNamed)]
 }
 
 // Status fills in the parts of the cluster's status that the leader knows.

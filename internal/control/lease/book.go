@@ -255,6 +255,12 @@ type Progress struct {
 	Complete bool
 }
 
+// Overrunning reports whether a gate says that extra work from an earlier grant has yet to end.
+func (b *Book) Overrunning(now mono.Time, gate uint64) bool {
+	a := b.accounts[gate]
+	return a != nil && a.claim.Running && slices.ContainsFunc(a.open, func(e entry) bool { return e.expires > now })
+}
+
 // Progress counts the gates.
 func (b *Book) Progress(now mono.Time) Progress {
 	p := Progress{Gates: len(b.accounts), Complete: b.confirmed >= b.settled}

@@ -215,3 +215,36 @@ func TestEbbsHeadersGoFromAHeadWithALengthThatCannotBeRead(t *testing.T) {
 		}
 	})
 }
+
+func TestEbbsHeadersGoFromAllThatCommonServersTake(t *testing.T) {
+	const forged = "GET / HTTP/1.1\r\nEbb-Extra: 1\r\n\r\n"
+	var block bytes.Buffer
+	encoder := hpack.NewEncoder(&block)
+	_ = encoder.WriteField(hpack.HeaderField{Name: "long", Value: strings.Repeat("~", 2<<20)})
+	block.WriteString("\x00\x09ebb-extra\x011") // with no Huffman code
+	for name, text := range map[string]string{
+		"a length with a sign":     "POST / HTTP/1.1\r\nContent-Length: +1\r\n\r\n." + forged,
+		"a repeated length":        "POST / HTTP/1.1\r\nContent-Length: 1, 1\r\n\r\n." + forged,
+		"net/http's longest line":  "GET / HTTP/1.1\r\nA: " + strings.Repeat("x", 1<<20+4000) + "\r\nEbb-Extra: 1\r\n\r\n",
+		"a block that gRPC allows": http2Preface + settings + frame(http2.FrameHeaders, oneOff, 1, block.String()),
+	} {
+		converse(t, func(_ *calls, up, _ *direction) {
+			if up.say([]byte(text), 1<<16); strings.Contains(strings.ToLower(up.got.String()), "ebb-extra") || up.got.Len() < len(text)/2 {
+				t.Errorf("after %s, %d of %d bytes passed, or the header did", name, up.got.Len(), len(text))
+			}
+		})
+	}
+}
+
+// This test is expected to fail. It shows a limit that docs/proxy.md states, and is skipped while that stands.
+func TestEbbsHeadersGoFromMalformedHTTP(t *testing.T) {
+	var passed bool
+	converse(t, func(_ *calls, up, _ *direction) {
+		up.say([]byte("GET /\tHTTP/1.1\r\nEbb-Extra: 1\r\n\r\n"), 1<<10)
+		passed = strings.Contains(up.got.String(), "Ebb-Extra")
+	})
+	if passed {
+		t.Skip("expected to fail: what cannot be read passes unchanged")
+	}
+	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+}

@@ -38,7 +38,7 @@ func newHeaderFilter() *headerFilter {
 		switch h.size += int(f.Size()); {
 		case strings.HasPrefix(f.Name, ownPrefix):
 			h.dropped = true
-		case h.size <= maxUnit:
+		case h.size <= maxBlock:
 			h.kept = append(h.kept, f)
 		}
 	})
@@ -73,7 +73,7 @@ func (h *headerFilter) decode(t *tap, f http2.FrameHeader) (length int, err erro
 			return 0, err
 		}
 		fragment, ok := fragmentOf(f, frames[length+frameHeaderSize:])
-		if _, err := h.decoder.Write(fragment); err != nil || !ok || h.size > maxUnit {
+		if _, err := h.decoder.Write(fragment); err != nil || !ok || h.size > maxBlock {
 			return 0, errUnreadable
 		}
 		if length = len(frames); f.Flags.Has(http2.FlagHeadersEndHeaders) {

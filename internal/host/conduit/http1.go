@@ -176,7 +176,7 @@ func (h *head) note(line []byte) (err error) {
 	text := func() string { return strings.ToLower(string(bytes.TrimSpace(value))) }
 	switch {
 	case bytes.EqualFold(name, []byte("Content-Length")):
-		if h.length, err = strconv.ParseUint(text(), 10, 64); err != nil {
+		if h.length, err = parseLength(text()); err != nil {
 			return errUnreadable
 		}
 		h.sized = true
@@ -186,6 +186,12 @@ func (h *head) note(line []byte) (err error) {
 		h.upgrade = text()
 	}
 	return nil
+}
+
+// parseLength also takes a plus sign and a repeated value, as some servers do.
+func parseLength(text string) (uint64, error) {
+	first, _, _ := strings.Cut(text, ",")
+	return strconv.ParseUint(strings.TrimPrefix(strings.TrimSpace(first), "+"), 10, 64)
 }
 
 func skipBody(t *tap, h head, dropOwn bool, arrived func()) error {

@@ -52,6 +52,7 @@ func (c *calls) http2Requests(t *tap) (err error) {
 		return errUnreadable
 	}
 	t.advance(len(http2Preface))
+	t.limit = maxBlock
 	headers := newHeaderFilter()
 	defer func() { err = headers.explain(err) }()
 	t.hold = func([]byte) bool { return true } // Only a part of a frame's header, or of a block of headers, is ever unparsed.

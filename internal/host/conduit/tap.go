@@ -9,8 +9,9 @@ import (
 
 const (
 	bufferSize = 32 << 10
-	// maxUnit is the longest line or block of headers that is read. It is net/http's limit on all headers.
-	maxUnit = 1 << 20
+	// maxUnit is the longest line that is read, and maxBlock the longest of HTTP/2's blocks of headers.
+	// They are a little over what net/http and grpc-go take by default, which is more than other servers do.
+	maxUnit, maxBlock = 1<<20 + bufferSize, 17 << 20
 )
 
 // errUnreadable means that the bytes are not in a protocol that the conduit can follow.
@@ -25,6 +26,7 @@ type tap struct {
 
 	buf          []byte
 	parsed, sent int // offsets in buf
+	limit        int // on the bytes that are not yet parsed
 	// hold, if set, says whether the bytes that are not yet parsed must stay here, since they may be replaced.
 	hold func(unparsed []byte) bool
 
@@ -32,7 +34,7 @@ type tap struct {
 }
 
 func newTap(from io.Reader, to io.Writer) *tap {
-	return &tap{from: from, to: to, buf: make([]byte, 0, bufferSize)}
+	return &tap{from: from, to: to, limit: maxUnit, buf: make([]byte, 0, bufferSize)}
 }
 
 // peek returns the next n bytes, which are valid until the next call.
@@ -116,7 +118,7 @@ func (t *tap) fill() error {
 		return t.writeErr
 	case t.readErr != nil:
 		return t.readErr
-	case len(unparsed) >= maxUnit:
+	case len(unparsed) >= t.limit:
 		return errUnreadable
 	case len(unparsed) == 0 && cap(t.buf) > bufferSize:
 		t.buf = make([]byte, 0, bufferSize)

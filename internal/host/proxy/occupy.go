@@ -65,7 +65,8 @@ func (p *Proxy) writeOff(ctx context.Context, done <-chan error) {
 	strays := cmp.Or(mark.Strays, new(atomic.Int64)) // A warm-up is no job.
 	strays.Add(1)
 	slot := p.gate.Baseline()
-	p.cfg.Gate.Logger.Warn("a hung call keeps its slot until the backend answers it or closes its connection", "hung", p.hung.Add(1))
+	p.cfg.Gate.Logger.Warn("a hung call keeps its slot, and holds up a stop, until the backend answers it or closes its connection: restart the backend to end it",
+		"backend", p.cfg.Backend, "hung", p.hung.Add(1))
 	go func() {
 		err := <-done
 		strays.Add(-1)

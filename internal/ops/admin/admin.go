@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -163,5 +164,13 @@ func Awaited(c *ebbv1.Confirmation) string {
 	if c.GetWorking() == 0 && c.GetAwaitsOldLeases() {
 		return "the leader is new, and its predecessor's leases may run for up to 5 s"
 	}
-	return fmt.Sprintf("%d of %d gates still run extra work, or have yet to answer", c.GetWorking(), c.GetGates())
+	text := fmt.Sprintf("%d of %d gates still run extra work, or have yet to answer", c.GetWorking(), c.GetGates())
+	var names []string
+	for _, g := range c.GetOverrunning() {
+		names = append(names, fmt.Sprintf("%q of pool %q", g.GetAddr(), g.GetPool()))
+	}
+	if len(names) == 0 {
+		return text
+	}
+	return text + ". A call has yet to end at " + strings.Join(names, ", ") + ". If it is hung, restart that server, or the backend that a proxy's log names"
 }

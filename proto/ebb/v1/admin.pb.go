@@ -796,7 +796,9 @@ type Confirmation struct {
 	// The leader is new, and leases that it never saw may run for a few seconds more.
 	AwaitsOldLeases bool `protobuf:"varint,5,opt,name=awaits_old_leases,json=awaitsOldLeases,proto3" json:"awaits_old_leases,omitempty"`
 	// Of the gates, those whose lease ran out before they said that their extra work had ended.
-	Unheard       uint32 `protobuf:"varint,6,opt,name=unheard,proto3" json:"unheard,omitempty"`
+	Unheard uint32 `protobuf:"varint,6,opt,name=unheard,proto3" json:"unheard,omitempty"`
+	// The first few of the working gates that have the stop, and say that a handler still runs.
+	Overrunning   []*OverrunningGate `protobuf:"bytes,7,rep,name=overrunning,proto3" json:"overrunning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -873,6 +875,65 @@ func (x *Confirmation) GetUnheard() uint32 {
 	return 0
 }
 
+func (x *Confirmation) GetOverrunning() []*OverrunningGate {
+	if x != nil {
+		return x.Overrunning
+	}
+	return nil
+}
+
+type OverrunningGate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pool          string                 `protobuf:"bytes,1,opt,name=pool,proto3" json:"pool,omitempty"`
+	Addr          string                 `protobuf:"bytes,2,opt,name=addr,proto3" json:"addr,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OverrunningGate) Reset() {
+	*x = OverrunningGate{}
+	mi := &file_ebb_v1_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OverrunningGate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OverrunningGate) ProtoMessage() {}
+
+func (x *OverrunningGate) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OverrunningGate.ProtoReflect.Descriptor instead.
+func (*OverrunningGate) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *OverrunningGate) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
+}
+
+func (x *OverrunningGate) GetAddr() string {
+	if x != nil {
+		return x.Addr
+	}
+	return ""
+}
+
 type GetConfigRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero is the configuration in force.
@@ -883,7 +944,7 @@ type GetConfigRequest struct {
 
 func (x *GetConfigRequest) Reset() {
 	*x = GetConfigRequest{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[11]
+	mi := &file_ebb_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +956,7 @@ func (x *GetConfigRequest) String() string {
 func (*GetConfigRequest) ProtoMessage() {}
 
 func (x *GetConfigRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[11]
+	mi := &file_ebb_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +969,7 @@ func (x *GetConfigRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfigRequest.ProtoReflect.Descriptor instead.
 func (*GetConfigRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetConfigRequest) GetNumber() uint64 {
@@ -930,7 +991,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[12]
+	mi := &file_ebb_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1003,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[12]
+	mi := &file_ebb_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1016,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HistoryRequest) GetBefore() uint64 {
@@ -982,7 +1043,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[13]
+	mi := &file_ebb_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1055,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[13]
+	mi := &file_ebb_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1068,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HistoryResponse) GetChanges() []*LoggedChange {
@@ -1034,7 +1095,7 @@ type ControllerCommand struct {
 
 func (x *ControllerCommand) Reset() {
 	*x = ControllerCommand{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[14]
+	mi := &file_ebb_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1107,7 @@ func (x *ControllerCommand) String() string {
 func (*ControllerCommand) ProtoMessage() {}
 
 func (x *ControllerCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[14]
+	mi := &file_ebb_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1120,7 @@ func (x *ControllerCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerCommand.ProtoReflect.Descriptor instead.
 func (*ControllerCommand) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ControllerCommand) GetFormat() uint32 {
@@ -1148,7 +1209,7 @@ type ControllerState struct {
 
 func (x *ControllerState) Reset() {
 	*x = ControllerState{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[15]
+	mi := &file_ebb_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1221,7 @@ func (x *ControllerState) String() string {
 func (*ControllerState) ProtoMessage() {}
 
 func (x *ControllerState) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[15]
+	mi := &file_ebb_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1234,7 @@ func (x *ControllerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerState.ProtoReflect.Descriptor instead.
 func (*ControllerState) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ControllerState) GetFormat() uint32 {
@@ -1263,14 +1324,18 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\brestored\x18\a \x01(\x04R\brestored\x12\x14\n" +
 	"\x05limit\x18\b \x01(\x01R\x05limit\x12\x1a\n" +
 	"\breplaced\x18\t \x01(\x04R\breplaced\"\x10\n" +
-	"\x0eConfirmRequest\"\xbc\x01\n" +
+	"\x0eConfirmRequest\"\xf7\x01\n" +
 	"\fConfirmation\x12\x1c\n" +
 	"\tconfirmed\x18\x01 \x01(\bR\tconfirmed\x12\x18\n" +
 	"\astopped\x18\x02 \x01(\bR\astopped\x12\x14\n" +
 	"\x05gates\x18\x03 \x01(\rR\x05gates\x12\x18\n" +
 	"\aworking\x18\x04 \x01(\rR\aworking\x12*\n" +
 	"\x11awaits_old_leases\x18\x05 \x01(\bR\x0fawaitsOldLeases\x12\x18\n" +
-	"\aunheard\x18\x06 \x01(\rR\aunheard\"*\n" +
+	"\aunheard\x18\x06 \x01(\rR\aunheard\x129\n" +
+	"\voverrunning\x18\a \x03(\v2\x17.ebb.v1.OverrunningGateR\voverrunning\"9\n" +
+	"\x0fOverrunningGate\x12\x12\n" +
+	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x12\n" +
+	"\x04addr\x18\x02 \x01(\tR\x04addr\"*\n" +
 	"\x10GetConfigRequest\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\">\n" +
 	"\x0eHistoryRequest\x12\x16\n" +
@@ -1322,7 +1387,7 @@ func file_ebb_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_ebb_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_ebb_v1_admin_proto_goTypes = []any{
 	(ChangeKind)(0),              // 0: ebb.v1.ChangeKind
 	(*LocateRequest)(nil),        // 1: ebb.v1.LocateRequest
@@ -1336,48 +1401,50 @@ var file_ebb_v1_admin_proto_goTypes = []any{
 	(*LoggedChange)(nil),         // 9: ebb.v1.LoggedChange
 	(*ConfirmRequest)(nil),       // 10: ebb.v1.ConfirmRequest
 	(*Confirmation)(nil),         // 11: ebb.v1.Confirmation
-	(*GetConfigRequest)(nil),     // 12: ebb.v1.GetConfigRequest
-	(*HistoryRequest)(nil),       // 13: ebb.v1.HistoryRequest
-	(*HistoryResponse)(nil),      // 14: ebb.v1.HistoryResponse
-	(*ControllerCommand)(nil),    // 15: ebb.v1.ControllerCommand
-	(*ControllerState)(nil),      // 16: ebb.v1.ControllerState
-	nil,                          // 17: ebb.v1.ClusterStatus.GrantedEntry
-	(*PolicyStatus)(nil),         // 18: ebb.v1.PolicyStatus
-	(*PolicyState)(nil),          // 19: ebb.v1.PolicyState
-	(*Explanation)(nil),          // 20: ebb.v1.Explanation
+	(*OverrunningGate)(nil),      // 12: ebb.v1.OverrunningGate
+	(*GetConfigRequest)(nil),     // 13: ebb.v1.GetConfigRequest
+	(*HistoryRequest)(nil),       // 14: ebb.v1.HistoryRequest
+	(*HistoryResponse)(nil),      // 15: ebb.v1.HistoryResponse
+	(*ControllerCommand)(nil),    // 16: ebb.v1.ControllerCommand
+	(*ControllerState)(nil),      // 17: ebb.v1.ControllerState
+	nil,                          // 18: ebb.v1.ClusterStatus.GrantedEntry
+	(*PolicyStatus)(nil),         // 19: ebb.v1.PolicyStatus
+	(*PolicyState)(nil),          // 20: ebb.v1.PolicyState
+	(*Explanation)(nil),          // 21: ebb.v1.Explanation
 }
 var file_ebb_v1_admin_proto_depIdxs = []int32{
 	5,  // 0: ebb.v1.ClusterStatus.controls:type_name -> ebb.v1.Controls
-	18, // 1: ebb.v1.ClusterStatus.policy:type_name -> ebb.v1.PolicyStatus
-	17, // 2: ebb.v1.ClusterStatus.granted:type_name -> ebb.v1.ClusterStatus.GrantedEntry
+	19, // 1: ebb.v1.ClusterStatus.policy:type_name -> ebb.v1.PolicyStatus
+	18, // 2: ebb.v1.ClusterStatus.granted:type_name -> ebb.v1.ClusterStatus.GrantedEntry
 	9,  // 3: ebb.v1.Controls.stop:type_name -> ebb.v1.LoggedChange
 	0,  // 4: ebb.v1.ChangeRequest.kind:type_name -> ebb.v1.ChangeKind
 	9,  // 5: ebb.v1.ChangeResponse.change:type_name -> ebb.v1.LoggedChange
 	5,  // 6: ebb.v1.ChangeResponse.controls:type_name -> ebb.v1.Controls
 	0,  // 7: ebb.v1.LoggedChange.kind:type_name -> ebb.v1.ChangeKind
-	9,  // 8: ebb.v1.HistoryResponse.changes:type_name -> ebb.v1.LoggedChange
-	7,  // 9: ebb.v1.ControllerCommand.change:type_name -> ebb.v1.ChangeRequest
-	19, // 10: ebb.v1.ControllerCommand.save:type_name -> ebb.v1.PolicyState
-	5,  // 11: ebb.v1.ControllerState.controls:type_name -> ebb.v1.Controls
-	1,  // 12: ebb.v1.Admin.Locate:input_type -> ebb.v1.LocateRequest
-	3,  // 13: ebb.v1.Admin.Status:input_type -> ebb.v1.ClusterStatusRequest
-	6,  // 14: ebb.v1.Admin.Explain:input_type -> ebb.v1.ExplainRequest
-	7,  // 15: ebb.v1.Admin.Change:input_type -> ebb.v1.ChangeRequest
-	10, // 16: ebb.v1.Admin.Confirm:input_type -> ebb.v1.ConfirmRequest
-	12, // 17: ebb.v1.Admin.GetConfig:input_type -> ebb.v1.GetConfigRequest
-	13, // 18: ebb.v1.Admin.History:input_type -> ebb.v1.HistoryRequest
-	2,  // 19: ebb.v1.Admin.Locate:output_type -> ebb.v1.Location
-	4,  // 20: ebb.v1.Admin.Status:output_type -> ebb.v1.ClusterStatus
-	20, // 21: ebb.v1.Admin.Explain:output_type -> ebb.v1.Explanation
-	8,  // 22: ebb.v1.Admin.Change:output_type -> ebb.v1.ChangeResponse
-	11, // 23: ebb.v1.Admin.Confirm:output_type -> ebb.v1.Confirmation
-	9,  // 24: ebb.v1.Admin.GetConfig:output_type -> ebb.v1.LoggedChange
-	14, // 25: ebb.v1.Admin.History:output_type -> ebb.v1.HistoryResponse
-	19, // [19:26] is the sub-list for method output_type
-	12, // [12:19] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 8: ebb.v1.Confirmation.overrunning:type_name -> ebb.v1.OverrunningGate
+	9,  // 9: ebb.v1.HistoryResponse.changes:type_name -> ebb.v1.LoggedChange
+	7,  // 10: ebb.v1.ControllerCommand.change:type_name -> ebb.v1.ChangeRequest
+	20, // 11: ebb.v1.ControllerCommand.save:type_name -> ebb.v1.PolicyState
+	5,  // 12: ebb.v1.ControllerState.controls:type_name -> ebb.v1.Controls
+	1,  // 13: ebb.v1.Admin.Locate:input_type -> ebb.v1.LocateRequest
+	3,  // 14: ebb.v1.Admin.Status:input_type -> ebb.v1.ClusterStatusRequest
+	6,  // 15: ebb.v1.Admin.Explain:input_type -> ebb.v1.ExplainRequest
+	7,  // 16: ebb.v1.Admin.Change:input_type -> ebb.v1.ChangeRequest
+	10, // 17: ebb.v1.Admin.Confirm:input_type -> ebb.v1.ConfirmRequest
+	13, // 18: ebb.v1.Admin.GetConfig:input_type -> ebb.v1.GetConfigRequest
+	14, // 19: ebb.v1.Admin.History:input_type -> ebb.v1.HistoryRequest
+	2,  // 20: ebb.v1.Admin.Locate:output_type -> ebb.v1.Location
+	4,  // 21: ebb.v1.Admin.Status:output_type -> ebb.v1.ClusterStatus
+	21, // 22: ebb.v1.Admin.Explain:output_type -> ebb.v1.Explanation
+	8,  // 23: ebb.v1.Admin.Change:output_type -> ebb.v1.ChangeResponse
+	11, // 24: ebb.v1.Admin.Confirm:output_type -> ebb.v1.Confirmation
+	9,  // 25: ebb.v1.Admin.GetConfig:output_type -> ebb.v1.LoggedChange
+	15, // 26: ebb.v1.Admin.History:output_type -> ebb.v1.HistoryResponse
+	20, // [20:27] is the sub-list for method output_type
+	13, // [13:20] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_admin_proto_init() }
@@ -1387,7 +1454,7 @@ func file_ebb_v1_admin_proto_init() {
 	}
 	file_ebb_v1_status_proto_init()
 	file_ebb_v1_admin_proto_msgTypes[3].OneofWrappers = []any{}
-	file_ebb_v1_admin_proto_msgTypes[14].OneofWrappers = []any{
+	file_ebb_v1_admin_proto_msgTypes[15].OneofWrappers = []any{
 		(*ControllerCommand_Inaugurate)(nil),
 		(*ControllerCommand_Change)(nil),
 		(*ControllerCommand_Save)(nil),
@@ -1398,7 +1465,7 @@ func file_ebb_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_admin_proto_rawDesc), len(file_ebb_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
