@@ -103,15 +103,20 @@ func (n *Node) mend() bool {
 func (n *Node) fetch(addr string, cluster uint64) (*pb.QuorumApplied, error) {
 	ctx, cancel := context.WithCancel(n.closing)
 	defer cancel()
-	client, err := n.peers.dial(ctx, addr)
-	if err != nil {
-		return nil, err
-	}
-	stream, err := client.Copy(ctx, &pb.QuorumCopyRequest{Group: n.cfg.Group, Cluster: cluster})
+	stream, err := n.borrow(ctx, addr, cluster)
 	if err != nil {
 		return nil, err
 	}
 	return n.cfg.storeConfig(nil).Receive(ctx, n.cfg.path(spareDir), stream.Recv)
+}
+
+// borrow asks a node for its database, until ctx ends.
+func (n *Node) borrow(ctx context.Context, addr string, cluster uint64) (pb.Quorum_CopyClient, error) {
+	client, err := n.peers.dial(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	return client.Copy(ctx, &pb.QuorumCopyRequest{Group: n.cfg.Group, Cluster: cluster})
 }
 
 // reopen ends the session, and has the next one begin with a repair.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/wait"
@@ -173,7 +174,7 @@ func (n *Node) openFolder(f *folder, first repair, failed func(error)) (err erro
 }
 
 func (n *Node) run(s session) {
-	for ; ; s = n.open() {
+	for full := 0; ; s = n.open() {
 		if s.folder != nil {
 			n.serve(s)
 			n.noteDamage(s.folder, context.Cause(s.ctx))
@@ -186,7 +187,11 @@ func (n *Node) run(s session) {
 			n.joinAs = randomID()
 		case errors.Is(cause, errReopen):
 		default:
-			n.diskFailed(cause)
+			if n.diskFailed(cause); errors.Is(cause, syscall.ENOSPC) {
+				if full++; full%(hungTicks/retryTicks) == 0 { // Each look costs a peer a flush.
+					n.dropIfOutdated()
+				}
+			}
 			// Another disk may take its place. And a damaged database needs peers before start-up has dialed them.
 			_ = n.anchor.release() // The lock ends with its file either way.
 			n.peers.keep(slices.Concat(n.cfg.Peers, addrsOf(n.probe().Roster), n.peers.callers()))

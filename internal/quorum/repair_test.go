@@ -230,6 +230,37 @@ func TestANodeWithoutRoomForASecondCopyDropsItsOwn(t *testing.T) {
 	})
 }
 
+// overflowingDisk is full for as long as it has a large file among the node's data.
+type overflowingDisk struct{ vfs.FS }
+
+const filler = "/node/state/filler"
+
+func (d overflowingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if _, err := d.Stat(filler); err != nil {
+		return vfs.DiskUsage{}, vfs.ErrUnsupported
+	}
+	return vfs.DiskUsage{TotalBytes: 1 << 20}, nil
+}
+
+func (d overflowingDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if _, err := d.Stat(filler); err == nil && !strings.Contains(name, markPrefix) {
+		return nil, syscall.ENOSPC
+	}
+	return d.FS.Create(name, category)
+}
+
+func TestANodeWhoseDiskIsFullOfWhatTheGroupHasShedRejoins(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.write(5)
+	h := c.except(c.leader())[0]
+	kill(h)
+	must(0, raftlog.WriteFile(h.disk, filler, make([]byte, 1<<20)))
+	c.adjust = func(cfg *Config) { cfg.FS, cfg.tick = overflowingDisk{cfg.FS}, time.Millisecond }
+	start(h)
+	c.verify()
+}
+
 func TestDataMayBeDroppedOnlyIfAMajorityOfOthersHoldsIt(t *testing.T) {
 	own := &pb.QuorumIdentity{Cluster: 1, Id: 1, AdmittedBy: &pb.QuorumRoster{Version: 1, Seats: []*pb.QuorumSeat{
 		{Addr: "a", Id: 1, Voter: true}, {Addr: "b", Id: 2, Voter: true}, {Addr: "c", Id: 3, Voter: true},

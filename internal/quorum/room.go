@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 
@@ -31,25 +32,79 @@ func (n *Node) makeRoom(own *pb.QuorumIdentity, err error) {
 	if !errors.As(err, &short) || !n.peers.heard().covers(own, 0) {
 		return
 	}
-	held := raftlog.FolderBytes(n.cfg.FS, n.cfg.path(stateDir)) + raftlog.FolderBytes(n.cfg.FS, n.cfg.path(logDir))
-	if short.Free+held >= short.Need {
+	if short.Free+n.cfg.heldBytes() >= short.Need {
 		n.reopen(repair{empty: true})
 	}
 }
 
-// emptyIfCovered must be called before the database is opened. The log has stopped, so the others soon pass its end.
-func (n *Node) emptyIfCovered(f *folder) error {
-	for waited := 0; !n.peers.heard().covers(f.identity.Load(), f.log.Last().Index); waited++ {
+func (c *Config) heldBytes() uint64 {
+	return raftlog.FolderBytes(c.FS, c.path(stateDir)) + raftlog.FolderBytes(c.FS, c.path(logDir))
+}
+
+// awaitCover says whether the others soon cover a node whose log has stopped at index.
+func (n *Node) awaitCover(own *pb.QuorumIdentity, index uint64) bool {
+	for waited := 0; !n.peers.heard().covers(own, index); waited++ {
 		if waited == stallTicks || !n.sleep(n.closing, 1) {
-			return nil
+			return false
 		}
 	}
-	n.cfg.Logger.Warn("no room for a second copy of the database: dropping this one, all of which a majority holds, and rejoining")
-	// The rename is the one step that counts. If a crash follows it, the next start does the rest.
-	if err := errors.Join(f.log.Close(), n.cfg.FS.Rename(n.cfg.path(identityFile), n.cfg.path(droppedFile))); err != nil {
+	return true
+}
+
+// dropIdentity is the one step of emptying that counts. The next opening of the folder does the rest.
+func (n *Node) dropIdentity() error {
+	if err := n.cfg.FS.Rename(n.cfg.path(identityFile), n.cfg.path(droppedFile)); err != nil {
 		return err
 	}
 	n.damage.Store(nil)
+	return nil
+}
+
+// dropIfOutdated empties a closed folder that has filled its disk, once the group's database is clearly smaller.
+// Such a node has no room to apply the deletions that made it so.
+func (n *Node) dropIfOutdated() {
+	f, held := newFolder(&n.cfg), n.cfg.heldBytes()
+	if usage, err := n.cfg.FS.GetDiskUsage(n.cfg.Dir); err != nil || held <= usage.TotalBytes/2 || f.loadIdentity() != nil {
+		return
+	}
+	// What this process has acknowledged is under its floor, and the others' answers are newer than any earlier process.
+	own, heard, index, lender := f.identity.Load(), n.peers.heard(), uint64(0), ""
+	if n.floor != nil {
+		index = n.floor.log.Index
+	}
+	for addr, s := range heard {
+		if s.Cluster == own.Cluster {
+			if index = max(index, s.LastIndex); s.State == pb.QuorumState_QUORUM_STATE_FOLLOWER {
+				lender = addr
+			}
+		}
+	}
+	if size := n.sizeOfCopy(lender, own.Cluster); size > 0 && size < held-held/8 && n.awaitCover(own, index) {
+		n.cfg.Logger.Warn("the disk is full, and the group's database has shrunk: dropping this one, all of which a majority holds, and rejoining", "error", n.dropIdentity())
+	}
+}
+
+// sizeOfCopy returns the size of a node's database, or zero if it does not say.
+func (n *Node) sizeOfCopy(addr string, cluster uint64) uint64 {
+	ctx, cancel := context.WithTimeout(n.closing, probeTimeout)
+	defer cancel()
+	stream, err := n.borrow(ctx, addr, cluster)
+	if err != nil {
+		return 0
+	}
+	first, _ := stream.Recv()
+	return first.GetTotalBytes()
+}
+
+// emptyIfCovered must be called before the database is opened.
+func (n *Node) emptyIfCovered(f *folder) error {
+	if !n.awaitCover(f.identity.Load(), f.log.Last().Index) {
+		return nil
+	}
+	n.cfg.Logger.Warn("no room for a second copy of the database: dropping this one, all of which a majority holds, and rejoining")
+	if err := errors.Join(f.log.Close(), n.dropIdentity()); err != nil {
+		return err
+	}
 	f.log = nil
 	f.identity.Store(nil)
 	return f.openLog()
