@@ -11,7 +11,10 @@ Also found as `failing-dark-plan-rests-gates`.
 **Fix.** A complaint names its plan, and the score is kept by plan. A plan over the limit is refused for 400 ms, and its work goes to other gates. The whole gate rests only if no other plan has done well on it in the last 10 s.
 In both cases the live plan keeps all of its coverage. A complaint from an older client, or through an older relay, names no plan and counts as before.
 
-**Left.** One client with a bad release still rests a plan for that plan's other clients: complaints name no client. A plan that every gate refuses in this way mostly reads `late`, though the text of its failures is still reported.
+One client with a bad release still rested a plan for its other clients. A dispatcher now drops the complaints of a client that rejects most answers while another of the cell takes nearly all
+(`TestOneClientsComplaintsRestNoGateWhileAnotherIsContent` in `internal/dispatch`). Its first five still count.
+
+**Left.** A plan that every gate refuses in this way mostly reads `late`, though the text of its failures is still reported.
 
 Failed jobs also lowered the capacity that a gate reports for all plans. A gate is now judged by the plan that has finished most on it (`TestOnePlansFailuresLeaveAGatesCapacityToTheOthers` in `internal/control/meter`).
 

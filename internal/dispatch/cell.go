@@ -70,6 +70,8 @@ type Client struct {
 	orders map[uint64]*order
 	held   int
 	trip   mono.Trip
+
+	complaints map[string]*complaints // by plan
 }
 
 // New returns a cell with no lease and no gates.
@@ -142,7 +144,7 @@ func (c *Cell) FromClient(now mono.Time, client *Client, m *pb.FromClient) {
 		c.takePart(o, m.Part)
 	}
 	if h := c.host(m.Blame); h != nil && h.open {
-		c.fx.ToGate(h, &pb.ToGate{Blame: true, BlamePlan: m.BlamePlan})
+		c.blame(client, h, m.BlamePlan)
 	}
 	if o := client.orders[m.Id]; o != nil && m.Withdraw {
 		c.settle(o, m.Finished)

@@ -127,6 +127,7 @@ func (c *Cell) answer(p *part, failed bool) {
 			return
 		}
 	}
+	c.served(o)
 	for _, m := range o.answers {
 		c.tell(o.client, m)
 	}

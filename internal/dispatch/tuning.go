@@ -15,6 +15,7 @@ const (
 
 	maxStages, maxDraws, maxPlans = 16, 8, 256
 	maxOrderSize, maxBesideCalls  = 32 << 10, 16 << 10
+	maxClientPlans                = 32
 	maxJob                        = lanewire.MaxEncoded
 	// stepOverhead is the memory of a step, beyond its bytes.
 	stepOverhead = 256
@@ -44,6 +45,14 @@ const (
 	busyCheck, idleCheck = 5 * time.Millisecond, 100 * time.Millisecond
 	// A host's pace rests on its last few jobs, and is forgotten over paceMemory.
 	paceGain, paceMemory = 0.15, 2 * time.Second
+)
+
+// Complaints.
+const (
+	// Each order moves a client's share of complaints by complaintGain. A client is content under
+	// contentUnder, once it has had contentAfter orders. For contentFor, one over faultyOver is then not heard.
+	complaintGain, contentUnder, faultyOver = 0.1, 0.1, 0.5
+	contentAfter, contentFor                = 10, 5 * time.Second
 )
 
 // Admission. Harvest is flat around all of these, and journal/dispatcher.md has what each rule gains.
