@@ -42,3 +42,17 @@ func TestAStepFarBackIsFollowedOnlyIfMostRelaysBearItOut(t *testing.T) {
 		}
 	}
 }
+
+// This test is expected to fail. See journal/bug-boot-clock-expires-tokens.md.
+func TestTokensFollowAClockThatWasAheadAtTheStartOfEveryServer(t *testing.T) {
+	const month = 30 * 24 * time.Hour
+	right := time.Date(2027, 1, 31, 0, 0, 0, 0, time.UTC)
+	clock := tokenClock{born: right.Add(month)}
+	for since := time.Second; since < time.Minute; since += time.Second {
+		clock.hear(mono.Time(since), right.Add(since), right.Add(month+since))
+		if clock.read(mono.Time(since), right.Add(since)).Equal(right.Add(since)) {
+			t.Fatal("the limit is gone: make this an ordinary test, and change the documents")
+		}
+	}
+	t.Skip("expected to fail: it looks just like a wrong step back")
+}

@@ -142,3 +142,13 @@ func TestEveryBacklogThatATenthOfTheCoresCanClearTakesUnder30Seconds(t *testing.
 		}
 	}
 }
+
+// This test is expected to fail. See journal/bug-backlog-late-or-unpaced.md.
+func TestHalfAMillionRecordsTakeUnder30SecondsOnOneCore(t *testing.T) {
+	p, now := running(t, 1000)
+	p.waited(now.Add(10*time.Minute), now)
+	if took, _ := drain(p, now.Add(10*time.Minute), 500_000, 128); took > 30*time.Second {
+		t.Skip("expected to fail: that takes more of the core than baseline can spare")
+	}
+	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+}
