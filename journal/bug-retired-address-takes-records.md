@@ -1,6 +1,6 @@
 # Callers took another cluster's node for their own
 
-Also found as `foreign-folder-joins-clusters`.
+Also found as `foreign-folder-joins-clusters`, and as `commands-read-retired-address`, where a backup held the other cluster's records.
 
 **Found by** a tester, which is a model.
 
@@ -11,11 +11,12 @@ And one node with another cluster's folder led the relays to that cluster's cont
 
 **Fix.** Nodes give their group's id with its voters, and only if they have a seat in it. Relays, the ledger's clients and the operator's client share one rule (`internal/wire/roster`).
 They hear a node that has their group's id, or one of its seats, or whose group seats most of the addresses that they were given. They ask any other address who it is before they send it anything.
+Servers name a group's voters to commands before the rest of their flags.
 
 **Rejected on paper.** Dropping an address from the flags once a leader leaves it out: it may be another name for a member. Going by the id alone: a group that is overridden or made anew would need every relay restarted.
 Going by voters in common: a pilot that moves between two looks has none.
 
-**Tests.** `TestAnotherClusterAtAnAddressInTheFlagsGetsNoRecordStopOrGate` and `TestANodeWithAnotherClustersFolderNamesNoneOfItsNodes` in `internal/ops/server`. `TestOnlyAnotherClustersNodeIsAStranger` in `internal/wire/roster`.
+**Tests.** `TestAnotherClusterAtAnAddressInTheFlagsGetsNoRecordStopOrGate`, `TestCommandsAreSentToTheLedgersVotersFirst` and `TestANodeWithAnotherClustersFolderNamesNoneOfItsNodes` in `internal/ops/server`. `TestOnlyAnotherClustersNodeIsAStranger` in `internal/wire/roster`.
 
 **Left.** A process that starts with the stranger in its flags follows it if it answers first, until a node of its own group is heard. It has nothing else to go by. A stranger of the release 48a21cb gives no id, and is believed.
 

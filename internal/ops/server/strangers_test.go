@@ -72,3 +72,11 @@ func TestAnIdleServerLearnsTheLedgersOtherNodes(t *testing.T) {
 	idle := start(t, server.Config{Relay: true, Controllers: freeAddrs(t, 1), Ledgers: addrs[:1]})
 	await(t, "it knows the second node", func() bool { return slices.Contains(idle.Ledger().Addrs(), second) })
 }
+
+func TestCommandsAreSentToTheLedgersVotersFirst(t *testing.T) {
+	t.Parallel()
+	ledger := start(t, server.Config{Ledger: true, Bootstrap: true})
+	await(t, "the ledger leads", func() bool { return ledger.Stats().Ledger.GetLeader() })
+	op := dial(t, plain, start(t, server.Config{Controller: true, Ledgers: append(freeAddrs(t, 1), ledger.Addr())}).Addr())
+	await(t, "the retired address comes last", func() bool { return must(op.Locate(within(t)))(t).GetLedgers()[0] == ledger.Addr() })
+}

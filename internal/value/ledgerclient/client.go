@@ -174,7 +174,10 @@ func (c *Client) describe(ctx context.Context, addr string, patience time.Durati
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if info.GetLeader() && len(info.GetVoters()) > 0 {
-		c.addrs = slices.Clone(c.cfg.Addrs) // Nodes that have left the group are forgotten.
+		// Learned nodes that have left are forgotten. Given ones come last, since commands start from this list.
+		c.addrs = slices.Concat(info.GetVoters(), slices.DeleteFunc(slices.Clone(c.cfg.Addrs), func(given string) bool {
+			return slices.Contains(info.GetVoters(), given)
+		}))
 	}
 	for _, addr := range info.GetVoters() {
 		if c.voters = info.GetVoters(); !slices.Contains(c.addrs, addr) {
