@@ -13,9 +13,11 @@ const (
 // studentT is within 1% of t for the 95% interval of n numbers, from 10 on.
 func studentT(n float64) float64 { return z95 + 2.4/(n-2) }
 
-func group(key uint64) uint64 {
+func group(key uint64) uint64 { return scatter(key) >> (64 - groupBits) }
+
+func scatter(key uint64) uint64 {
 	key = (key ^ key>>32) * 0x9e3779b97f4a7c15
-	return (key ^ key>>29) * 0xbf58476d1ce4e5b9 >> (64 - groupBits)
+	return (key ^ key>>29) * 0xbf58476d1ce4e5b9
 }
 
 // An Interval is an estimate with its 95% confidence interval.

@@ -9,6 +9,8 @@ import (
 const (
 	// minUserGroups is how many groups each side's users must fall into. That takes about as many users.
 	minUserGroups = 10
+	// fineGroups keeps single users of the holdout apart, until there are enough for their tail to show.
+	fineGroups = 2048
 	// periodRequests is how many requests of other users make a period.
 	periodRequests = 100
 	// maxMoments bounds the moments of all segments together, at about 80 bytes each.
@@ -27,6 +29,8 @@ type stickyTally struct {
 	turnoutByUser grouped
 	turnout       turnout
 	arms          arms // The others, then the holdout.
+	// finely has the holdout's requests and outcomes again, in up to fineGroups.
+	finely map[uint64]*sums
 	// moments is laid out as byUser, by the time of issue.
 	moments map[int64]*moment
 }
@@ -49,6 +53,9 @@ func (s *stickyTally) add(r *Record, n, y float64, at int64) {
 	s.turnoutByUser[group(r.User)].add(w, sided(indicator(r.First), indicator(r.HasOutcome)))
 	s.byUser[group(r.User)].add(w, sided(n, y))
 	s.arms[int(indicator(r.Sticky))].add(r, n, y, w, 0)
+	if r.Sticky {
+		entry(s.finely, scatter(r.User)%fineGroups).add(w, sums{n, y})
+	}
 	m := entry(s.moments, at)
 	m.add(w, sided(n, y))
 	m.others += n * indicator(!r.Sticky)
@@ -105,7 +112,7 @@ func (s *stickyTally) difference() *Interval {
 	smaller, larger := s.arms.bySize()
 	variance += max(larger.variance()*smaller.louder(larger)-smaller.variance(), 0) / smaller.effective()
 	lost := precision(s.byUser.total()) / weight
-	return interval(sum/weight, variance*lost, max(s.arms.unseen(), s.unseenUsers())*math.Sqrt(lost))
+	return interval(sum/weight, variance*lost, max(s.arms.unseen(), s.unseenUsers(), s.unseenHeldOut())*math.Sqrt(lost))
 }
 
 // unseenUsers is as [arms.unseen], for a side with few users, which may lack those whose outcomes are all large.
@@ -127,8 +134,21 @@ func (s *stickyTally) unseenUsers() float64 {
 	}
 	// The larger side's groups hold more users each, which hides as much of its tail.
 	lent := larger.jump() * max(all[0]/all[2], all[2]/all[0]) / larger.requests
-	if larger.lowest.value > 0 {
+	if larger.mean() > z95*math.Sqrt(larger.variance()/larger.requests) { // Amounts spread in proportion to their mean.
 		lent *= max(smaller.mean()/larger.mean(), 1)
 	}
-	return room(smaller.spread(), smaller.jump()/smaller.requests, lent)
+	return room(max(smaller.spread(), larger.spread()), smaller.jump()/smaller.requests, lent)
+}
+
+// unseenHeldOut is as unseenUsers, for a holdout of any size and by its own users alone.
+func (s *stickyTally) unseenHeldOut() float64 {
+	var users, weighted arm
+	for _, key := range slices.Sorted(maps.Keys(s.finely)) {
+		if g := s.finely[key]; g[0] > 0 {
+			users.add(&Record{}, 1, g[1]/g[0], 1, 0)
+			weighted.add(&Record{}, 1, 0, g[0], 0)
+		}
+	}
+	// Hot users widen this as they widen the standard error.
+	return room(users.spread(), users.jump()/math.Sqrt(users.requests*weighted.effective()), 0)
 }

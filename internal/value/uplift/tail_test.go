@@ -2,7 +2,6 @@ package uplift_test
 
 import (
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -32,25 +31,41 @@ func TestIntervalsHoldTheTruthForVerySkewedOutcomes(t *testing.T) {
 	}
 }
 
-func TestIntervalsHoldTheTruthForAStickyHoldoutOfFewUnequalUsers(t *testing.T) {
+func TestIntervalsHoldTheTruthForAStickyHoldoutOfUnequalUsers(t *testing.T) {
 	t.Parallel()
-	var c coverage
-	for seed := range uint64(400) {
-		random, tally := rand.New(rand.NewPCG(seed, 1)), uplift.NewTally(false)
-		for user := range 200 {
-			a := token.Assignment{User: random.Uint64(), Sticky: user < 20, SampleRate: 1}
-			mean := upliftest.Lognormal(1.5).Draw(random, 1)
-			if !a.Sticky {
-				mean /= 2
+	for name, c := range map[string]struct {
+		users, requests int
+		hot             bool
+		factor          float64
+		trials          uint64
+	}{
+		"few, halved":       {200, 1200, false, 0.5, 400},
+		"few, a tenth left": {200, 1200, false, 0.1, 400},
+		"many, some hot":    {3000, 24_000, true, 0.1, 150},
+	} {
+		var got coverage
+		for seed := range c.trials {
+			random, tally := rand.New(rand.NewPCG(seed, 1)), uplift.NewTally(false)
+			means := make([]float64, c.users)
+			for user := range means {
+				means[user] = upliftest.Lognormal(1.5).Draw(random, 1)
 			}
-			for range 6 {
+			for i := range c.requests {
+				user := i % c.users
+				if x := random.Float64(); c.hot {
+					user = int(float64(c.users) * x * x * x)
+				}
+				a, mean := token.Assignment{User: seed<<32 + uint64(user), Sticky: user%10 == 9, SampleRate: 1}, means[user]
+				if !a.Sticky {
+					mean *= c.factor
+				}
 				_ = tally.Add(&uplift.Record{Assignment: a, First: true, HasOutcome: true, Outcome: mean + 0.3*random.NormFloat64()})
 			}
+			got.add(tally.Sticky()[0].Difference, c.factor-1)
 		}
-		c.add(tally.Sticky()[0].Difference, -0.5)
-	}
-	if c.covered < 0.92*c.tried {
-		t.Errorf("%v of %v intervals hold the truth", c.covered, c.tried)
+		if t.Logf("%s: %v of %v intervals hold the truth", name, got.covered, got.tried); got.covered < 0.92*got.tried {
+			t.Errorf("%s: want 92%%", name)
+		}
 	}
 }
 
@@ -58,7 +73,7 @@ func TestIntervalsHoldTheTruthForAStickyHoldoutOfFewUnequalUsers(t *testing.T) {
 // just what outcomes with no windfalls at all would give.
 func TestAnIntervalAllowsForLargeOutcomesThatNeverCame(t *testing.T) {
 	trial := upliftest.Trial{Outcome: upliftest.Windfalls(0.0001), Requests: 300, Holdout: 0.5, Factor: 0.1}
-	if given, held := trial.Repeat(50); float64(held) < math.Floor(0.92*float64(given)) {
+	if given, held := trial.Repeat(50); float64(held) < 0.92*float64(given) {
 		t.Skipf("expected to fail: %d of %d intervals hold the truth", held, given)
 	}
 	t.Error("the limit is gone: make this an ordinary test, and change the documents")

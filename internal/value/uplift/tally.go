@@ -119,7 +119,7 @@ func (t *Tally) segment(name string) (key string, s *segmentTally) {
 		key, name, t.merged = "", "", true
 	}
 	if s = t.segments[key]; s == nil {
-		s = &segmentTally{name: name, sticky: stickyTally{moments: map[int64]*moment{}}}
+		s = &segmentTally{name: name, sticky: stickyTally{finely: map[uint64]*sums{}, moments: map[int64]*moment{}}}
 		t.segments[key] = s
 	}
 	return key, s
