@@ -2,7 +2,7 @@
 
 **Found by** a tester, which is a model. The fix for [a slow spell](bug-slow-spell-kills-plan.md) caused it.
 
-**How it showed.** While a cap was at 0/s, a measured cost fell back to the declared one. Prices were wrong when the cap opened. A closed segment, or no dispatcher, did the same.
+**How it showed.** While a cap was at 0/s, a measured cost fell back to the declared one. Prices were wrong when the cap opened.
 
 **Cause.** A cost was doubted whenever its plan did not run, unless the reason was on a list. The list was short.
 

@@ -10,6 +10,7 @@ import (
 )
 
 func TestAVersionsCostOutlastsItsPlaceInTheConfiguration(t *testing.T) {
+	t.Parallel()
 	w := withModels(t, twoModels)
 	w.rate = 300
 	w.run(6 * time.Second)
@@ -28,6 +29,7 @@ func TestAVersionsCostOutlastsItsPlaceInTheConfiguration(t *testing.T) {
 }
 
 func TestCPUOfAStageThatThePlanDoesNotNameIsItsCostToo(t *testing.T) {
+	t.Parallel()
 	w := withModels(t, twoModels)
 	w.rate = 0
 	w.meter(Gate{Pool: "spot"}).Extra("big", "forwarded", 1, time.Hour, true)
@@ -36,6 +38,7 @@ func TestCPUOfAStageThatThePlanDoesNotNameIsItsCostToo(t *testing.T) {
 }
 
 func TestForwardedCPUThatReachesAReplyIsNotWasted(t *testing.T) {
+	t.Parallel()
 	w := withModels(t, twoModels)
 	w.rate = 300
 	w.decided = func(d choose.Decision) {
@@ -49,6 +52,7 @@ func TestForwardedCPUThatReachesAReplyIsNotWasted(t *testing.T) {
 }
 
 func TestARespeltPlanKeepsItsUsers(t *testing.T) {
+	t.Parallel()
 	text := strings.Replace(twoModels, "mode:", "users: 20%, mode:", 1) + "endpoints: {home: {cutoff: 20ms}}"
 	w := withModels(t, text)
 	w.rate = 300

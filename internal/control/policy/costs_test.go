@@ -23,6 +23,7 @@ func refusing(t *testing.T, declared string) *world {
 }
 
 func TestACostThatKeepsAPlanFromRunningIsMeasuredAgain(t *testing.T) {
+	t.Parallel()
 	w := refusing(t, "2ms")
 	w.run(5 * time.Second)
 	w.factor["spot"] = 100
@@ -35,6 +36,7 @@ func TestACostThatKeepsAPlanFromRunningIsMeasuredAgain(t *testing.T) {
 }
 
 func TestADeclaredCostThatIsFarTooHighIsCorrected(t *testing.T) {
+	t.Parallel()
 	w := refusing(t, "200ms")
 	w.factor["spot"] = 0.01
 	w.run(16 * time.Second)
@@ -42,6 +44,7 @@ func TestADeclaredCostThatIsFarTooHighIsCorrected(t *testing.T) {
 }
 
 func TestACostOutlastsAStopAndALull(t *testing.T) {
+	t.Parallel()
 	w := refusing(t, "2ms")
 	w.factor["spot"] = 4
 	w.run(6 * time.Second)
@@ -54,6 +57,7 @@ func TestACostOutlastsAStopAndALull(t *testing.T) {
 }
 
 func TestTinyRequestsTeachNoCost(t *testing.T) {
+	t.Parallel()
 	w := refusing(t, "8ms")
 	w.run(5 * time.Second)
 	for range 10 {

@@ -23,6 +23,7 @@ func (w *world) strays(requests int) *pb.ClientReport {
 }
 
 func TestStrayEndpointsLeaveRoomForRealOnes(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		config   string
 		requests int
@@ -43,6 +44,7 @@ func TestStrayEndpointsLeaveRoomForRealOnes(t *testing.T) {
 }
 
 func TestARelayKeepsTheBusiestEndpoints(t *testing.T) {
+	t.Parallel()
 	w, relay := newWorld(t, noLevers), meter.NewMerger(1)
 	busy := w.strays(5).Endpoints[:1]
 	relay.AddClient(w.strays(1))

@@ -6,6 +6,7 @@ import (
 )
 
 func TestAGateWithNoShardIsNotTakenForItsWholePool(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, noLevers)
 	w.setGates(Gate{"store", "0", 1}, Gate{"store", "", 1})
 	rows := map[[2]string]bool{}
@@ -20,6 +21,7 @@ func TestAGateWithNoShardIsNotTakenForItsWholePool(t *testing.T) {
 }
 
 func TestAGateWithAShardIsNoCapacityInAnUnshardedPool(t *testing.T) {
+	t.Parallel()
 	w := withModels(t, twoModels)
 	w.rate = 200
 	w.setGates(Gate{"spot", "a", 8})

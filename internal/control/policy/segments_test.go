@@ -12,6 +12,7 @@ import (
 )
 
 func TestAHarmfulPlanIsWithdrawnFromMoreSegmentsThanTheTermsList(t *testing.T) {
+	t.Parallel()
 	w, e := withModels(t, twoModels), uplift.New(false)
 	w.hints, w.rate = nil, 3000
 	w.segment = func() string { return fmt.Sprint(w.random.IntN(300)) }
@@ -33,6 +34,7 @@ func TestAHarmfulPlanIsWithdrawnFromMoreSegmentsThanTheTermsList(t *testing.T) {
 }
 
 func TestSegmentsKeepTheirPlacesThroughAFailover(t *testing.T) {
+	t.Parallel()
 	w := withModels(t, twoModels)
 	names := func() (all []string) {
 		for _, s := range w.out.Terms.Segments {
@@ -50,6 +52,7 @@ func TestSegmentsKeepTheirPlacesThroughAFailover(t *testing.T) {
 }
 
 func TestTermsSpellASegmentAsTheConfigurationDoes(t *testing.T) {
+	t.Parallel()
 	w := withModels(t, twoModels+"segments: {minors: {max_coverage: 0%}}")
 	w.rate, w.segment = 300, func() string { return "Minors" }
 	if w.run(3 * time.Second); named(w.out.Terms.Segments, "minors").GetSkip() != 1 {

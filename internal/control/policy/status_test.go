@@ -12,6 +12,7 @@ import (
 )
 
 func TestBaselineUseIsTrueOrUnknown(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, noLevers)
 	w.rate = 0
 	web := func() *pb.ResourceStatus {
@@ -31,6 +32,7 @@ func TestBaselineUseIsTrueOrUnknown(t *testing.T) {
 }
 
 func TestAFewQuietCallsGiveNoP99(t *testing.T) {
+	t.Parallel()
 	for calls, known := range map[int]bool{4: false, 400: true} {
 		w := newWorld(t, noLevers)
 		var quiet, active meter.Sketch
@@ -47,6 +49,7 @@ func TestAFewQuietCallsGiveNoP99(t *testing.T) {
 }
 
 func TestLostTrafficIsExplained(t *testing.T) {
+	t.Parallel()
 	for name, lose := range map[string]func(*world){"clients leave": func(w *world) { w.cutOff = true }, "requests end": func(*world) {}} {
 		w := withModels(t, twoModels)
 		w.rate = 300
@@ -61,6 +64,7 @@ func TestLostTrafficIsExplained(t *testing.T) {
 }
 
 func TestRequestsOfACellWithNoGateAreExplained(t *testing.T) {
+	t.Parallel()
 	w := withModels(t, twoModels)
 	w.rate = 300
 	w.run(4 * time.Second)
@@ -78,6 +82,7 @@ func TestRequestsOfACellWithNoGateAreExplained(t *testing.T) {
 }
 
 func TestAnotherServicesEmptyCellIsNoCause(t *testing.T) {
+	t.Parallel()
 	w := withModels(t, twoModels)
 	w.rate = 300
 	w.run(4 * time.Second)
@@ -96,6 +101,7 @@ func TestAnotherServicesEmptyCellIsNoCause(t *testing.T) {
 }
 
 func TestRefusalsUnderALimitNameIt(t *testing.T) {
+	t.Parallel()
 	w := withModels(t, twoModels)
 	w.rate, w.ending = 300, func(*choose.Input, choose.Decision) choose.Reason { return choose.Refused }
 	w.brain.SetLimit(w.now, 0.2)

@@ -35,6 +35,7 @@ func (w *world) notes(words string) {
 }
 
 func TestShadowForecastsWhatALivePlanWouldGet(t *testing.T) {
+	t.Parallel()
 	for _, uses := range []string{"spot: 10ms", "small: 10ms"} {
 		plan := func(mode string) string { return twoModels + fmt.Sprintf("  next: {uses: {%s}, mode: %s}", uses, mode) }
 		w := withModels(t, plan("shadow"))
@@ -49,6 +50,7 @@ func TestShadowForecastsWhatALivePlanWouldGet(t *testing.T) {
 }
 
 func TestShadowDoesNotCountOnAPlanThatIsTooSlow(t *testing.T) {
+	t.Parallel()
 	w := withModels(t, "pools: {spot: {kind: opportunistic}}\nendpoints: {home: {cutoff: 19ms}}\nplans: {next: {uses: {spot: 60ms}}}")
 	w.hints = nil
 	w.run(12 * time.Second)
@@ -58,6 +60,7 @@ func TestShadowDoesNotCountOnAPlanThatIsTooSlow(t *testing.T) {
 }
 
 func TestADarkPlanRunsBesideALiveOneAndTakesNothingFromIt(t *testing.T) {
+	t.Parallel()
 	w := withModels(t, twoModels+"  next: {uses: {small: 10ms}, mode: dark}")
 	w.ending = func(_ *choose.Input, d choose.Decision) choose.Reason {
 		if !d.Dark {
@@ -76,6 +79,7 @@ func TestADarkPlanRunsBesideALiveOneAndTakesNothingFromIt(t *testing.T) {
 }
 
 func TestANewPlanIsNotHeldBackByOldRequestsInThinTraffic(t *testing.T) {
+	t.Parallel()
 	w := withModels(t, twoModels)
 	w.rate = 60
 	w.run(90 * time.Second)
@@ -88,6 +92,7 @@ func TestANewPlanIsNotHeldBackByOldRequestsInThinTraffic(t *testing.T) {
 }
 
 func TestWildRequestsShutNobodyOut(t *testing.T) {
+	t.Parallel()
 	for name, wild := range map[string]*pb.Offer{
 		"a hint":          {Size: 1, Plans: []*pb.OfferedPlan{{Name: "big", Hinted: true, Hint: 1e12}}},
 		"a size":          {Size: 1e9, Plans: []*pb.OfferedPlan{{Name: "big", Hinted: true, Hint: 1}}},
@@ -110,6 +115,7 @@ func TestWildRequestsShutNobodyOut(t *testing.T) {
 }
 
 func TestNamesMatchInAnyLetterCase(t *testing.T) {
+	t.Parallel()
 	w := withModels(t, `
 pools: {Spot: {kind: opportunistic}}
 endpoints: {HOME: {cutoff: 20ms}, hmoe: {cutoff: 1ms}}
@@ -125,6 +131,7 @@ segments: {Poor: {max_coverage: 0%}, "RICH ": {max_coverage: 50%}, minor: {max_c
 }
 
 func TestAShardInAnotherLetterCaseIsPointedOut(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, twoLevers)
 	w.shard = func() string { return "eu" }
 	w.setGates(Gate{Pool: "store", Shard: "EU", Cores: 1})
@@ -133,6 +140,7 @@ func TestAShardInAnotherLetterCaseIsPointedOut(t *testing.T) {
 }
 
 func TestABiasedEstimateSteersNothing(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		bias    pb.Bias
 		measure string
@@ -157,6 +165,7 @@ func TestABiasedEstimateSteersNothing(t *testing.T) {
 }
 
 func TestAnotherServicesRequestsDoNotLowerAPlansCeiling(t *testing.T) {
+	t.Parallel()
 	w := withModels(t, twoModels)
 	w.rate = 200
 	w.run(4 * time.Second)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestTheCommonestErrorShowsAmongUniqueOnes(t *testing.T) {
+	t.Parallel()
 	traffic, client := newTraffic(1), meter.NewClient(1)
 	d := choose.Decision{Plan: &choose.Plan{Name: "deep"}, About: "deep"}
 	for round := range 100 {

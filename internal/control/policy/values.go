@@ -48,11 +48,14 @@ func (v *values) offer(e *pb.Estimates) (withdrew bool) {
 	v.latest = e
 	for _, estimate := range e.Estimates {
 		switch next, ok := valueOf(estimate); {
-		case v.biased(estimate) || uplift.TooEarly(estimate):
+		case uplift.TooEarly(estimate):
 			delete(v.adopted, keyOf(estimate))
+		case v.biased(estimate):
+			delete(v.adopted, keyOf(estimate))
+			withdrew = estimate.HarmsAnyway && v.withdrawn.enter(estimate, false) || withdrew
 		case ok:
 			v.adopted[keyOf(estimate)] = next
-			withdrew = v.withdrawn.enter(estimate) || withdrew
+			withdrew = estimate.High < 0 && v.withdrawn.enter(estimate, estimate.Suspect) || withdrew
 		}
 	}
 	return withdrew

@@ -15,20 +15,20 @@ import (
 // that is missing, wide or withheld changes nothing. The entries are never changed, since saves share them.
 type withdrawals map[valueKey]*pb.SavedWithdrawal
 
-// enter takes an estimate that is not withheld, and reports whether it withdrew a plan.
-func (w withdrawals) enter(e *pb.Estimate) (withdrew bool) {
+// enter takes an estimate that shows harm, and reports whether it withdrew a plan.
+func (w withdrawals) enter(e *pb.Estimate, provisional bool) (withdrew bool) {
 	was := w[keyOf(e)]
-	if !(e.High < 0) || was != nil && (!was.Provisional || e.Suspect) {
+	if was != nil && (!was.Provisional || provisional) {
 		return false
 	}
-	w[keyOf(e)] = &pb.SavedWithdrawal{Segment: e.Segment, Plan: e.Plan, Version: e.Version, Provisional: e.Suspect}
+	w[keyOf(e)] = &pb.SavedWithdrawal{Segment: e.Segment, Plan: e.Plan, Version: e.Version, Provisional: provisional}
 	return was == nil
 }
 
 // review ends a withdrawal if the plan is shown to help, or if the harm was never seen but through
 // outcomes that have turned out to be lopsided.
 func (w withdrawals) review(e *pb.Estimate, bias pb.Bias) {
-	helps := bias == pb.Bias_BIAS_NONE && e.Low > 0 && !e.Unproven
+	helps := bias == pb.Bias_BIAS_NONE && e.Low > 0 && !e.Unproven || e.HelpsAnyway
 	if helps || bias == pb.Bias_BIAS_UNEVEN && w[keyOf(e)].GetProvisional() {
 		delete(w, keyOf(e))
 	}
@@ -95,7 +95,7 @@ func (b *Brain) handDownWithdrawals() {
 		}
 		for _, p := range b.plans {
 			if shared := w[keyFor("", p.Name, p.Version)]; shared != nil {
-				w.enter(&pb.Estimate{Segment: name, Plan: p.Name, Version: p.Version, Suspect: shared.Provisional, High: -1})
+				w.enter(&pb.Estimate{Segment: name, Plan: p.Name, Version: p.Version}, shared.Provisional)
 			}
 		}
 	}

@@ -126,3 +126,15 @@ func TestHarmOnAFewSecondsOfFewRepliesWithdrawsNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatLopsidedOutcomesCannotExplainIsActedOn(t *testing.T) {
+	w, harm, gain := withModels(t, twoModels), bigIn("rich", -2, -1), bigIn("rich", 1, 2)
+	harm.Bias, harm.Suspect, harm.HarmsAnyway = pb.Bias_BIAS_UNEVEN, true, true
+	gain.Bias, gain.Suspect, gain.HelpsAnyway = pb.Bias_BIAS_UNEVEN, true, true
+	if w.hear(harm); !w.withdrawn("rich") {
+		t.Error("the plan is not withdrawn")
+	}
+	if w.hear(gain); w.withdrawn("rich") {
+		t.Error("the plan does not return")
+	}
+}

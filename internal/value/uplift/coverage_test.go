@@ -13,6 +13,7 @@ import (
 
 // `go run -C bench ./intervals` tries more sizes and effects than there is time for here.
 func TestPrintedIntervalsHoldTheTruthForEveryKindOfOutcome(t *testing.T) {
+	t.Parallel()
 	const trials = 400
 	for _, c := range []struct {
 		upliftest.Trial
@@ -43,6 +44,7 @@ func TestPrintedIntervalsHoldTheTruthForEveryKindOfOutcome(t *testing.T) {
 }
 
 func TestLostNoticesDoNotInflateUplift(t *testing.T) {
+	t.Parallel()
 	const requests, base, gain = 60_000, 0.05, 0.1
 	for name, lost := range map[string]func(i int) bool{
 		"none":           func(int) bool { return false },
@@ -77,6 +79,7 @@ func TestLostNoticesDoNotInflateUplift(t *testing.T) {
 }
 
 func TestAChangeOfTheStickyShareDoesNotTurnDriftIntoAnEffect(t *testing.T) {
+	t.Parallel()
 	for _, before := range []float64{0, 0.02} {
 		var c coverage
 		for seed := range uint64(60) {
@@ -99,6 +102,7 @@ func TestAChangeOfTheStickyShareDoesNotTurnDriftIntoAnEffect(t *testing.T) {
 }
 
 func TestAFewUsersAreNoStickyHoldout(t *testing.T) {
+	t.Parallel()
 	random, tally := rand.New(rand.NewPCG(1, 1)), uplift.NewTally(false)
 	for range 3000 {
 		user := random.Uint64N(100)

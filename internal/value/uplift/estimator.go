@@ -119,7 +119,9 @@ func (e *Estimator) watch(cell Cell, r *Record) *watch {
 	}
 	w.Name, w.Used = r.Cell(), e.now
 	if !e.missingIsZero {
-		w.Gaps.add(r, e.issued)
+		if w.Gaps.add(r, e.issued); w.Retrial.acquits(e.now, r, &w.Gaps, e.issued) {
+			w.Gaps, w.Retrial, e.cells[cell] = w.Retrial.Gaps, retrial{}, &history{}
+		}
 	}
 	return w
 }
@@ -161,8 +163,13 @@ func (e *Estimator) Estimates() *ebbv1.Estimates {
 		// A caller's segment may be any bytes. Protobuf would refuse the whole message for one that is not text.
 		if estimate := estimate(w.Name, readings[i]); estimate != nil && utf8.ValidString(cell.Segment) {
 			if !e.missingIsZero {
-				estimate.Bias = e.curveOf(cell).Answers.bias(readings[i].uneven || w.Gaps.beyond(runningUnevenSigmas))
+				c := e.curveOf(cell)
+				estimate.Bias = c.Answers.bias(readings[i].uneven || w.Gaps.beyond(runningUnevenSigmas))
 				estimate.Suspect = w.Gaps.beyond(suspectSigmas)
+				if estimate.Bias == ebbv1.Bias_BIAS_UNEVEN {
+					sure := readings[i].despite(w.outcomes(c.OutcomeSpan.usual()), c.Y/c.N)
+					estimate.HelpsAnyway, estimate.HarmsAnyway = sure.Low > 0, sure.High < 0
+				}
 			}
 			out.Estimates = append(out.Estimates, estimate)
 		}

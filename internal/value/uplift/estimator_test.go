@@ -146,6 +146,7 @@ func TestAWithdrawnPlanComesBack(t *testing.T) {
 }
 
 func TestSavedAndClonedEstimatorsCarryOnAlike(t *testing.T) {
+	t.Parallel()
 	e := uplift.New(true)
 	upliftest.NewWorld(1).Run(e, 20*time.Second, upliftest.Drift, unwatched)
 	saved, err := e.MarshalBinary()
@@ -165,6 +166,7 @@ func TestSavedAndClonedEstimatorsCarryOnAlike(t *testing.T) {
 }
 
 func TestStateStaysSmallAndOldVersionsAreForgotten(t *testing.T) {
+	t.Parallel()
 	e, w := uplift.New(false), upliftest.NewWorld(1)
 	segment := upliftest.Drift(0)[1]
 	for now := time.Duration(0); now < 10*24*time.Hour; now += 20 * time.Second {
@@ -184,6 +186,7 @@ func TestStateStaysSmallAndOldVersionsAreForgotten(t *testing.T) {
 }
 
 func TestDegenerateDataLeavesThePrior(t *testing.T) {
+	t.Parallel()
 	for name, r := range map[string]uplift.Record{
 		"no variation":  {Assignment: token.Assignment{Probability: 0.5, Hint: 2}, HasOutcome: true},
 		"not delivered": {Assignment: token.Assignment{Probability: 0.5, Hint: 2}, HasOutcome: true, Outcome: 1e15},

@@ -33,6 +33,7 @@ func trial(n int, a token.Assignment, random *rand.Rand, outcome func(treated fl
 }
 
 func TestEstimatesThatMissingOutcomesCanBiasAreWithheld(t *testing.T) {
+	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 1))
 	clicks := func(base, gain float64) func(float64) (float64, bool) {
 		return func(treated float64) (float64, bool) { return 1, random.Float64() < base+gain*treated }
@@ -83,6 +84,7 @@ func TestEstimatesThatMissingOutcomesCanBiasAreWithheld(t *testing.T) {
 }
 
 func TestNoOutcomesAreNotAnUpliftOfZero(t *testing.T) {
+	t.Parallel()
 	tally := uplift.NewTally(true)
 	trial(1000, token.Assignment{Plan: "p", Probability: 0.5}, rand.New(rand.NewPCG(1, 1)),
 		func(float64) (float64, bool) { return 0, false }, func(r *uplift.Record) { _ = tally.Add(r) })
@@ -92,6 +94,7 @@ func TestNoOutcomesAreNotAnUpliftOfZero(t *testing.T) {
 }
 
 func TestHarmIsSeenHoweverManyCellsCameBefore(t *testing.T) {
+	t.Parallel()
 	random, e, now := rand.New(rand.NewPCG(1, 1)), uplift.New(false), time.Second
 	run := func(n int, a token.Assignment, gain float64) {
 		a.Probability, a.Hint = 0.5, 1
@@ -132,6 +135,7 @@ func TestHarmIsSeenHoweverManyCellsCameBefore(t *testing.T) {
 }
 
 func TestARetiredVersionCostsNoEstimateUntilItReturns(t *testing.T) {
+	t.Parallel()
 	random, e := rand.New(rand.NewPCG(1, 1)), uplift.New(false)
 	for hour, c := range []struct {
 		version       string
@@ -148,6 +152,7 @@ func TestARetiredVersionCostsNoEstimateUntilItReturns(t *testing.T) {
 }
 
 func TestAReportHoldsManySegmentsAndPlans(t *testing.T) {
+	t.Parallel()
 	tally := uplift.NewTally(false)
 	const segments, plans = 1280, 16
 	for cell := range segments * plans {
@@ -162,6 +167,7 @@ func TestAReportHoldsManySegmentsAndPlans(t *testing.T) {
 }
 
 func TestAHugeHintSpoilsNoEstimate(t *testing.T) {
+	t.Parallel()
 	segment := upliftest.Segment{Name: "s", Base: 6, Hinted: [3]float64{2, 0, 0}, Uplift: [3]float64{2, 0, 0}}
 	for _, at := range []int{0, 5, 10_000} {
 		for _, treated := range []bool{false, true} {

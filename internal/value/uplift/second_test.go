@@ -52,6 +52,7 @@ func secondChoices(seed uint64, n int, holdout float64, gains map[string]float64
 }
 
 func TestIntervalsCoverTheTruthWithRefusalsAndSecondChoices(t *testing.T) {
+	t.Parallel()
 	for name, gains := range map[string]map[string]float64{"no uplift": {}, "known uplift": {"deep": 2, "heavy": 6}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

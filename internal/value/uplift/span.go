@@ -14,6 +14,10 @@ const (
 	windowNumbers = 100
 	// A number counts for at most spanSlack widths beyond the span.
 	spanSlack = 2
+	// A number that is absurdRatio times the median one, and times 1, is in no span however often it comes.
+	absurdRatio = 1e6
+	// The median moves by medianStep towards each number.
+	medianStep = 1.02
 	// leastWidth is a share of the numbers' size. It lets numbers that were all equal begin to differ.
 	leastWidth = 0.01
 )
@@ -25,6 +29,7 @@ type span struct {
 	Usual   extremes
 	Past    [spanWindows]extremes
 	Windows int
+	Median  float64 // Of the sizes of the numbers that are not zero, or 1 if that is more.
 
 	// The open window.
 	Open    extremes
@@ -39,7 +44,24 @@ func (e extremes) with(x float64) extremes { return extremes{min(e.Low, x), max(
 func (e extremes) size() float64           { return max(-e.Low, e.High) }
 func (e extremes) width() float64          { return max(e.High-e.Low, leastWidth*e.size()) }
 
+// absurd notes x, and reports whether it can be no measure of the same thing as most others.
+func (s *span) absurd(x float64) bool {
+	switch size := max(math.Abs(x), 1); {
+	case x == 0:
+	case s.Median == 0:
+		s.Median = size
+	case size > s.Median:
+		s.Median *= medianStep
+	default:
+		s.Median = max(s.Median/medianStep, size)
+	}
+	return math.Abs(x) > absurdRatio*s.Median
+}
+
 func (s *span) learn(now time.Duration, x float64) {
+	if s.absurd(x) {
+		return
+	}
 	if !s.Any {
 		s.Open, s.Opened, s.Any = extremes{x, x}, now, true
 	}

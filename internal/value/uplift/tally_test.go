@@ -62,6 +62,7 @@ func tally(t *testing.T, seed uint64, s *upliftest.Segment, missingIsZero bool) 
 }
 
 func TestIntervalsCoverTheTruth95TimesIn100(t *testing.T) {
+	t.Parallel()
 	hinted := [3]float64{1.6, 2.2, 3.6}
 	for name, c := range map[string]struct {
 		uplift        [3]float64
@@ -100,6 +101,7 @@ func TestIntervalsCoverTheTruth95TimesIn100(t *testing.T) {
 }
 
 func TestTooLittleDataGivesNoInterval(t *testing.T) {
+	t.Parallel()
 	w, tally, segment := upliftest.NewWorld(1), uplift.NewTally(false), upliftest.Drift(0)[0]
 	for range 30 {
 		if err := tally.Add(new(w.Request(&segment).Record)); err != nil {

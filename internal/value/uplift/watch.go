@@ -7,10 +7,11 @@ import (
 
 // A watch is what an Estimator keeps of a cell beside its evidence. Every cell has one.
 type watch struct {
-	Name  Cell // as last spelt
-	Used  time.Duration
-	Hints span
-	Gaps  gaps
+	Name    Cell // as last spelt
+	Used    time.Duration
+	Hints   span
+	Gaps    gaps
+	Retrial retrial
 	// The outcomes of the replies that the plan enhanced, and of the others.
 	Enhanced, Plain repeats
 }
@@ -22,6 +23,7 @@ type gaps struct {
 	Since              int64
 	Assigned, Answered tilt
 	Heaviest           float64
+	Treated            float64 // Σ z over the treated that were assigned.
 }
 
 // A tilt is a sum of requests' z, and its variance.
@@ -41,6 +43,7 @@ func (g *gaps) add(r *Record, latest int64) {
 	z, zz := r.contrast()
 	g.Heaviest = max(g.Heaviest, math.Abs(z))
 	if r.First {
+		g.Treated += max(z, 0)
 		g.Assigned = tilt{g.Assigned.Sum + z, g.Assigned.Variance + zz}
 	}
 	if r.HasOutcome {
@@ -51,9 +54,13 @@ func (g *gaps) add(r *Record, latest int64) {
 // beyond reports whether the requests with no outcome lean to one arm by more than so many standard
 // errors. A few requests are forgiven, since a few are far from normally distributed.
 func (g *gaps) beyond(sigmas float64) bool {
+	lean, variance := g.lean()
+	return math.Abs(lean) > sigmas*math.Sqrt(variance)+sigmas*sigmas/5*g.Heaviest
+}
+
+// lean is the sum of z over the requests with no outcome, less their part of the sum over all.
+func (g *gaps) lean() (lean, variance float64) {
 	missing := tilt{g.Assigned.Sum - g.Answered.Sum, math.Abs(g.Assigned.Variance - g.Answered.Variance)}
 	share := missing.Variance / (missing.Variance + g.Answered.Variance)
-	lean := (1-share)*missing.Sum - share*g.Answered.Sum
-	variance := (1-share)*(1-share)*missing.Variance + share*share*g.Answered.Variance
-	return math.Abs(lean) > sigmas*math.Sqrt(variance)+sigmas*sigmas/5*g.Heaviest
+	return (1-share)*missing.Sum - share*g.Answered.Sum, (1-share)*(1-share)*missing.Variance + share*share*g.Answered.Variance
 }

@@ -194,3 +194,36 @@ func TestSpellingsOfANameAreMeasuredTogether(t *testing.T) {
 		t.Error(got, fmt.Sprint(tally.Plans()))
 	}
 }
+
+// harmShowsBeside reports whether harm is seen while one outcome in 11 is always wild.
+func harmShowsBeside(t *testing.T, wild float64, missingIsZero bool) bool {
+	s := newStream(1, missingIsZero, 1)
+	s.post = func(r *uplift.Record) bool {
+		if s.random.IntN(11) == 0 {
+			r.Outcome = wild
+		}
+		return true
+	}
+	s.run(30)
+	s.gain = -1
+	s.run(30)
+	return s.estimate(t).High < 0
+}
+
+func TestAnEndlessStreamOfAbsurdOutcomesHidesNoHarm(t *testing.T) {
+	t.Parallel()
+	for _, wild := range []float64{1.8e12, -1.8e9} {
+		if !harmShowsBeside(t, wild, wild < 0) {
+			t.Errorf("outcomes of %v hide the harm", wild)
+		}
+	}
+}
+
+// This test is expected to fail. It shows a limit that docs/value.md states: real purchases
+// among small rewards would give the same records.
+func TestAnEndlessStreamOfLargeOutcomesHidesNoHarm(t *testing.T) {
+	if !harmShowsBeside(t, 86_400, false) {
+		t.Skip("expected to fail: such outcomes count as real")
+	}
+	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+}

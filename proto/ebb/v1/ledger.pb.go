@@ -457,7 +457,10 @@ type Estimate struct {
 	// The arms differ a little in how many outcomes they get, so a bias may yet show.
 	Suspect bool `protobuf:"varint,19,opt,name=suspect,proto3" json:"suspect,omitempty"`
 	// The records alone, with no prior, do not show a gain.
-	Unproven      bool `protobuf:"varint,20,opt,name=unproven,proto3" json:"unproven,omitempty"`
+	Unproven bool `protobuf:"varint,20,opt,name=unproven,proto3" json:"unproven,omitempty"`
+	// With BIAS_UNEVEN: the records show a gain, or harm, whatever the outcomes were that one arm lacks.
+	HelpsAnyway   bool `protobuf:"varint,21,opt,name=helps_anyway,json=helpsAnyway,proto3" json:"helps_anyway,omitempty"`
+	HarmsAnyway   bool `protobuf:"varint,22,opt,name=harms_anyway,json=harmsAnyway,proto3" json:"harms_anyway,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -614,6 +617,20 @@ func (x *Estimate) GetSuspect() bool {
 func (x *Estimate) GetUnproven() bool {
 	if x != nil {
 		return x.Unproven
+	}
+	return false
+}
+
+func (x *Estimate) GetHelpsAnyway() bool {
+	if x != nil {
+		return x.HelpsAnyway
+	}
+	return false
+}
+
+func (x *Estimate) GetHarmsAnyway() bool {
+	if x != nil {
+		return x.HarmsAnyway
 	}
 	return false
 }
@@ -1428,7 +1445,7 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\x0fEstimateRequest\x12&\n" +
 	"\x0fmissing_is_zero\x18\x01 \x01(\bR\rmissingIsZero\";\n" +
 	"\tEstimates\x12.\n" +
-	"\testimates\x18\x01 \x03(\v2\x10.ebb.v1.EstimateR\testimates\"\xd7\x03\n" +
+	"\testimates\x18\x01 \x03(\v2\x10.ebb.v1.EstimateR\testimates\"\x9d\x04\n" +
 	"\bEstimate\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\tR\asegment\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\tR\x04plan\x12\x18\n" +
@@ -1449,7 +1466,9 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\tuntreated\x18\x11 \x01(\x04R\tuntreated\x12 \n" +
 	"\x04bias\x18\x12 \x01(\x0e2\f.ebb.v1.BiasR\x04bias\x12\x18\n" +
 	"\asuspect\x18\x13 \x01(\bR\asuspect\x12\x1a\n" +
-	"\bunproven\x18\x14 \x01(\bR\bunprovenJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"Q\n" +
+	"\bunproven\x18\x14 \x01(\bR\bunproven\x12!\n" +
+	"\fhelps_anyway\x18\x15 \x01(\bR\vhelpsAnyway\x12!\n" +
+	"\fharms_anyway\x18\x16 \x01(\bR\vharmsAnywayJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"Q\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06merged\x18\x01 \x01(\bR\x06merged\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x14\n" +
