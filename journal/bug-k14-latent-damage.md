@@ -10,7 +10,7 @@
 
 **Test:** `TestDamageIsMendedThoughNothingReadsIt`.
 
-**Left:** two databases that are damaged in different places within one scan's time cannot mend each other.
+**Later:** [two damaged databases mend each other](bug-damaged-pair-cannot-mend.md).
 
 **Slow to report:** pebble searches a bad block for the flipped bit before it says so, which took 15 s of a core for a block of 400 KiB. The test uses a small one.
 

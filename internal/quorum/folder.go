@@ -29,6 +29,7 @@ const (
 	scratchFile  = "scratch"
 	syncedFile   = "SYNCED"
 	spareDir     = "spare"
+	splicedDir   = "spliced"
 	logDir       = "log"
 	stateDir     = "state"
 )
@@ -77,11 +78,19 @@ func (f *folder) openLog() (err error) {
 }
 
 // takeSpare puts s in the place of the database, if the log continues from it.
-func (f *folder) takeSpare(s *spare) (taken bool, err error) {
-	if s == nil || s.cluster != f.identity.Load().Cluster || s.index < f.log.Base() {
+func (f *folder) takeSpare(ctx context.Context, s *spare) (taken bool, err error) {
+	if s == nil || s.cluster != f.identity.Load().Cluster || s.at.Index < f.log.Base() {
 		return false, nil
 	}
-	err = f.cfg.storeConfig(nil).Replace(f.cfg.path(spareDir))
+	dir := spareDir
+	if s.damaged {
+		if err := f.splice(ctx, s); err != nil {
+			f.cfg.Logger.Warn("cannot make a sound database out of two damaged ones", "error", err)
+			return false, nil
+		}
+		dir = splicedDir
+	}
+	err = f.cfg.storeConfig(nil).Replace(f.cfg.path(dir))
 	return err == nil, err
 }
 

@@ -30,8 +30,10 @@ type repair struct {
 
 // spare is a peer's database in spareDir, waiting for the folder to be opened again.
 type spare struct {
-	cluster, index uint64
-	taken          chan bool // buffered
+	cluster uint64
+	at      *pb.QuorumApplied
+	damaged bool
+	taken   chan bool // buffered
 }
 
 // noteDamage has the database replaced, if err says that it is damaged.
@@ -75,48 +77,66 @@ func (n *Node) mendLoop() {
 			return
 		case <-n.damaged:
 		}
-		for n.damage.Load() != nil && !n.mend() && n.sleep(n.closing, stallTicks) {
+		// A splice stops the node for a while, and may never work, so it comes late and ever more seldom.
+		for round, spliceAt := 1, hungTicks/stallTicks; n.damage.Load() != nil && !n.mend(false); round++ {
+			if round == spliceAt {
+				if spliceAt *= 2; n.mendFromDamaged() {
+					break
+				}
+			}
+			if !n.sleep(n.closing, stallTicks) {
+				return
+			}
 		}
 	}
 }
 
 // mend tries each node that can help, and says whether one did.
-func (n *Node) mend() bool {
+func (n *Node) mend(evenDamaged bool) bool {
 	for addr, peer := range n.peers.heard() {
 		d := n.damage.Load()
 		if d == nil || peer.Cluster != d.own.Cluster || peer.AppliedIndex == 0 || peer.AppliedIndex < d.base.GetIndex() {
 			continue
 		}
-		at, err := n.fetch(addr, peer.Cluster)
-		if err == nil && n.reopenWith(&spare{peer.Cluster, at.Index, make(chan bool, 1)}) {
+		at, err := n.fetch(addr, &pb.QuorumCopyRequest{Group: n.cfg.Group, Cluster: peer.Cluster, EvenDamaged: evenDamaged})
+		taken := err == nil && n.reopenWith(&spare{peer.Cluster, at, evenDamaged, make(chan bool, 1)})
+		if n.closing.Err() != nil { // The copy may be in use.
+			return taken
+		}
+		if err = errors.Join(err, n.cfg.removeSpares()); taken {
 			return true
 		}
-		if err = errors.Join(err, n.cfg.FS.RemoveAll(n.cfg.path(spareDir))); n.closing.Err() == nil {
-			n.cfg.Logger.Warn("copying a database failed", "from", addr, "error", err)
-		}
+		n.cfg.Logger.Warn("copying a database failed", "from", addr, "error", err)
 		n.makeRoom(d.own, err)
 	}
 	return false
 }
 
-// fetch copies a node's database into spareDir, and checks it.
-func (n *Node) fetch(addr string, cluster uint64) (*pb.QuorumApplied, error) {
+func (c *Config) removeSpares() error {
+	return errors.Join(c.FS.RemoveAll(c.path(spareDir)), c.FS.RemoveAll(c.path(splicedDir)))
+}
+
+// fetch copies a node's database into spareDir, and checks it unless it may be damaged.
+func (n *Node) fetch(addr string, request *pb.QuorumCopyRequest) (*pb.QuorumApplied, error) {
 	ctx, cancel := context.WithCancel(n.closing)
 	defer cancel()
-	stream, err := n.borrow(ctx, addr, cluster)
+	stream, err := n.borrow(ctx, addr, request)
 	if err != nil {
 		return nil, err
+	}
+	if request.EvenDamaged {
+		return n.cfg.storeConfig(nil).ReceiveDamaged(n.cfg.path(spareDir), stream.Recv)
 	}
 	return n.cfg.storeConfig(nil).Receive(ctx, n.cfg.path(spareDir), stream.Recv)
 }
 
 // borrow asks a node for its database, until ctx ends.
-func (n *Node) borrow(ctx context.Context, addr string, cluster uint64) (pb.Quorum_CopyClient, error) {
+func (n *Node) borrow(ctx context.Context, addr string, request *pb.QuorumCopyRequest) (pb.Quorum_CopyClient, error) {
 	client, err := n.peers.dial(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
-	return client.Copy(ctx, &pb.QuorumCopyRequest{Group: n.cfg.Group, Cluster: cluster})
+	return client.Copy(ctx, request)
 }
 
 // reopen ends the session, and has the next one begin with a repair.
@@ -143,15 +163,15 @@ func (n *Node) reopenWith(s *spare) (taken bool) {
 }
 
 // lend sends this node's database to one whose own is damaged.
-func (n *Node) lend(ctx context.Context, cluster uint64, send func(*pb.QuorumChunk) error) error {
+func (n *Node) lend(ctx context.Context, request *pb.QuorumCopyRequest, send func(*pb.QuorumChunk) error) error {
 	s := n.latest()
 	f := s.folder
 	switch d := n.damage.Load(); {
-	case d != nil:
+	case d != nil && (!request.EvenDamaged || n.splicing.Load()):
 		return d.cause
 	case f == nil:
 		return ErrNotReady
-	case f.identity.Load().Cluster != cluster:
+	case f.identity.Load().Cluster != request.Cluster:
 		return fmt.Errorf("%w: this node belongs to another cluster", errRefused)
 	}
 	err := f.store.Send(ctx, send)
@@ -170,21 +190,26 @@ func (f *folder) replayFor(heard statuses) error {
 			s.State != pb.QuorumState_QUORUM_STATE_DISK_FAILED || s.Cluster != f.identity.Load().Cluster {
 			continue
 		}
-		for f.store.Applied().Index < goal.Index {
-			entries, err := f.log.Entries(f.store.Applied().Index+1, goal.Index+1, batchBytes)
-			if err != nil {
-				return err
-			}
-			for _, entry := range entries {
-				if err := f.apply(entry, new([]outcome)); err != nil {
-					return err
-				}
-			}
-		}
-		// A replica takes the database that it starts with to be durable, and cuts the log by it.
-		if err := f.store.Flush(context.Background()); err != nil {
+		if err := f.replay(goal.Index); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// replay applies the log up to an entry that is committed.
+func (f *folder) replay(index uint64) error {
+	for f.store.Applied().Index < index {
+		entries, err := f.log.Entries(f.store.Applied().Index+1, index+1, batchBytes)
+		if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			if err := f.apply(entry, new([]outcome)); err != nil {
+				return err
+			}
+		}
+	}
+	// A replica takes the database that it starts with to be durable, and cuts the log by it.
+	return f.store.Flush(context.Background())
 }

@@ -40,6 +40,8 @@ type Node struct {
 
 	damage  atomic.Pointer[damage] // nil unless the database awaits its replacement
 	damaged wait.Signal
+	// splicing keeps the node from lending, which would flush its database past the copy that it is fetching.
+	splicing atomic.Bool
 
 	// These belong to the goroutine that runs the sessions.
 	cluster uint64 // which the next four are about
@@ -82,7 +84,7 @@ func Open(cfg Config) (*Node, error) {
 	n.cfg.RetainBytes = cmp.Or(cfg.RetainBytes, cfg.usualRetention())
 	n.closing, n.close = context.WithCancelCause(context.Background())
 	n.peers = newPeers(n.closing, &n.cfg)
-	_ = cfg.FS.RemoveAll(cfg.path(spareDir)) // It only takes room.
+	_ = cfg.removeSpares() // They only take room.
 	first := n.open()
 	if err := context.Cause(first.ctx); cfg.hopeless(err) {
 		if n.close(ErrClosed); first.folder != nil {
@@ -164,11 +166,11 @@ func (n *Node) openFolder(f *folder, first repair, failed func(error)) (err erro
 			return err
 		}
 	}
-	if taken, err = f.takeSpare(s); err != nil {
+	if taken, err = f.takeSpare(n.closing, s); err != nil {
 		return err
 	} else if taken {
 		n.damage.Store(nil)
-		n.cfg.Logger.Info("replaced the damaged database", "index", s.index)
+		n.cfg.Logger.Info("replaced the damaged database", "index", s.at.Index)
 	}
 	return f.openStore(failed)
 }

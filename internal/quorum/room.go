@@ -88,7 +88,7 @@ func (n *Node) dropIfOutdated() {
 func (n *Node) sizeOfCopy(addr string, cluster uint64) uint64 {
 	ctx, cancel := context.WithTimeout(n.closing, probeTimeout)
 	defer cancel()
-	stream, err := n.borrow(ctx, addr, cluster)
+	stream, err := n.borrow(ctx, addr, &pb.QuorumCopyRequest{Group: n.cfg.Group, Cluster: cluster})
 	if err != nil {
 		return 0
 	}

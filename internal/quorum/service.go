@@ -136,7 +136,7 @@ func (s *service) Copy(req *pb.QuorumCopyRequest, stream pb.Quorum_CopyServer) e
 	if err != nil {
 		return err
 	}
-	return statusOf(n.lend(stream.Context(), req.Cluster, stream.Send))
+	return statusOf(n.lend(stream.Context(), req, stream.Send))
 }
 
 func (s *service) Bootstrap(ctx context.Context, req *pb.QuorumRequest) (*pb.QuorumBootstrapReply, error) {

@@ -94,8 +94,38 @@ func (s *Store) Receive(ctx context.Context, next func() (*pb.QuorumChunk, error
 // Receive stores what Send sent in dir, checks it, and returns its position in
 // the log. ErrDamaged means that it arrived as it was sent, and is not sound.
 func (c Config) Receive(ctx context.Context, dir string, next func() (*pb.QuorumChunk, error)) (*pb.QuorumApplied, error) {
-	if err := errors.Join(c.FS.RemoveAll(dir), raftlog.MakeDir(c.FS, dir)); err != nil {
+	// Damage on the sender's disk must not spread.
+	if err := c.receiveFiles(dir, next, func(table string) error { return markDamage(c.checkTable(ctx, table)) }); err != nil {
 		return nil, err
+	}
+	// Opening also proves that every table that the manifest names is there.
+	db, err := c.openDatabase(dir)
+	if err != nil {
+		return nil, err
+	}
+	applied, err := db.applied()
+	if err == nil && applied.Index == 0 {
+		err = fmt.Errorf("%w: the snapshot is empty", ErrDamaged)
+	}
+	return applied, db.guard.explain(errors.Join(err, db.shut()))
+}
+
+// ReceiveDamaged is Receive for a copy that only Splice may use.
+func (c Config) ReceiveDamaged(dir string, next func() (*pb.QuorumChunk, error)) (*pb.QuorumApplied, error) {
+	if err := c.receiveFiles(dir, next, func(string) error { return nil }); err != nil {
+		return nil, err
+	}
+	db, err := c.openDamaged(dir)
+	if err != nil {
+		return nil, err
+	}
+	applied, err := db.applied()
+	return applied, errors.Join(err, db.Close())
+}
+
+func (c Config) receiveFiles(dir string, next func() (*pb.QuorumChunk, error), check func(table string) error) error {
+	if err := errors.Join(c.FS.RemoveAll(dir), raftlog.MakeDir(c.FS, dir)); err != nil {
+		return err
 	}
 	var sum uint32
 	checked := func() (*pb.QuorumChunk, error) {
@@ -114,26 +144,14 @@ func (c Config) Receive(ctx context.Context, dir string, next func() (*pb.Quorum
 	}
 	for err == nil && !chunk.End {
 		if !filepath.IsLocal(chunk.File) || chunk.File != filepath.Base(chunk.File) {
-			return nil, fmt.Errorf("snapshot: %q is not a plain file name", chunk.File)
+			return fmt.Errorf("snapshot: %q is not a plain file name", chunk.File)
 		}
 		path := c.FS.PathJoin(dir, chunk.File)
 		if chunk, err = c.receiveFile(path, chunk, checked); err == nil && strings.HasSuffix(path, tableSuffix) {
-			err = markDamage(c.checkTable(ctx, path)) // so that damage on the sender's disk does not spread
+			err = check(path)
 		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	// Opening also proves that every table that the manifest names is there.
-	db, err := c.openDatabase(dir)
-	if err != nil {
-		return nil, err
-	}
-	applied, err := db.applied()
-	if err == nil && applied.Index == 0 {
-		err = fmt.Errorf("%w: the snapshot is empty", ErrDamaged)
-	}
-	return applied, db.guard.explain(errors.Join(err, db.shut()))
+	return err
 }
 
 // NoRoomError says that a copy was not begun, since it would fill the disk.

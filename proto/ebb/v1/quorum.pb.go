@@ -183,9 +183,11 @@ func (*QuorumReply) Descriptor() ([]byte, []int) {
 }
 
 type QuorumCopyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
-	Cluster       uint64                 `protobuf:"fixed64,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Group   string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Cluster uint64                 `protobuf:"fixed64,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// A damaged database will do.
+	EvenDamaged   bool `protobuf:"varint,3,opt,name=even_damaged,json=evenDamaged,proto3" json:"even_damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,6 +234,13 @@ func (x *QuorumCopyRequest) GetCluster() uint64 {
 		return x.Cluster
 	}
 	return 0
+}
+
+func (x *QuorumCopyRequest) GetEvenDamaged() bool {
+	if x != nil {
+		return x.EvenDamaged
+	}
+	return false
 }
 
 type QuorumBootstrapReply struct {
@@ -1421,10 +1430,11 @@ const file_ebb_v1_quorum_proto_rawDesc = "" +
 	"\rQuorumRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1b\n" +
 	"\tfrom_addr\x18\x02 \x01(\tR\bfromAddr\"\r\n" +
-	"\vQuorumReply\"C\n" +
+	"\vQuorumReply\"f\n" +
 	"\x11QuorumCopyRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
-	"\acluster\x18\x02 \x01(\x06R\acluster\"0\n" +
+	"\acluster\x18\x02 \x01(\x06R\acluster\x12!\n" +
+	"\feven_damaged\x18\x03 \x01(\bR\vevenDamaged\"0\n" +
 	"\x14QuorumBootstrapReply\x12\x18\n" +
 	"\acreated\x18\x01 \x01(\bR\acreated\"b\n" +
 	"\x14QuorumReplaceRequest\x12\x14\n" +

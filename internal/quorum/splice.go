@@ -1,0 +1,48 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lanternfeed/ebb/internal/quorum/store"
+)
+
+// Two databases at the same position in the log hold the same keys and values, however their files differ. So when no
+// sound one is left, a node brings its own to the position of a peer's damaged copy, and takes each key from either.
+
+// mendFromDamaged says whether a splice worked. It begins at a random time, so that two nodes do not refuse each other.
+func (n *Node) mendFromDamaged() bool {
+	if !n.sleep(n.closing, rand.N[time.Duration](stallTicks)) {
+		return false
+	}
+	n.splicing.Store(true)
+	defer n.splicing.Store(false)
+	return n.mend(true)
+}
+
+// splice makes a sound database in splicedDir out of the folder's, which must not be open, and s.
+func (f *folder) splice(ctx context.Context, s *spare) (err error) {
+	cfg := f.cfg.storeConfig(func(error) {})
+	cfg.Tune = func(o *pebble.Options) {
+		if f.cfg.Tune != nil {
+			f.cfg.Tune(o)
+		}
+		o.DisableAutomaticCompactions = true // One might meet the damage.
+	}
+	if term, err := f.log.Term(s.at.Index); err != nil || term != s.at.Term {
+		return fmt.Errorf("the log lacks entry %d, where the copy ends", s.at.Index)
+	}
+	if f.store, err = store.Open(cfg); err != nil {
+		return err
+	}
+	err = errors.Join(f.replay(s.at.Index), f.store.Close())
+	if f.store = nil; err != nil {
+		return err
+	}
+	return cfg.Splice(ctx, f.cfg.path(spareDir), f.cfg.path(splicedDir))
+}

@@ -1,0 +1,92 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
+)
+
+// spliceBatch is how much Splice writes between flushes.
+const spliceBatch = 32 << 20
+
+// Splice makes a sound database in dir out of the live one and the one in other, which must be at the
+// same position in the log. It works if each key can be read from one of them. No Store may be open.
+func (c Config) Splice(ctx context.Context, other, dir string) (err error) {
+	live, _, err := c.list()
+	if err != nil {
+		return err
+	}
+	var sources [2]*database
+	for i, path := range []string{c.FS.PathJoin(c.Dir, live), other} {
+		if sources[i], err = c.openDamaged(path); err != nil {
+			return err
+		}
+		defer sources[i].Close()
+	}
+	own, ownErr := sources[0].applied()
+	theirs, theirErr := sources[1].applied()
+	if err := errors.Join(ownErr, theirErr, c.FS.RemoveAll(dir), c.checkRoom(other, raftlog.FolderBytes(c.FS, other))); err != nil {
+		return err
+	}
+	if own.Index != theirs.Index || own.Term != theirs.Term {
+		return fmt.Errorf("the databases end at entries %d and %d", own.Index, theirs.Index)
+	}
+	db, err := c.openDatabase(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(db.fill(ctx, sources), db.shut())
+}
+
+// openDamaged opens a database for reading, where damage fails only the read that meets it.
+func (c Config) openDamaged(dir string) (*database, error) {
+	d, options := &database{dir: dir, guard: newGuard(c.FS, c.Logger)}, c.options()
+	d.guard.protect(options)
+	options.ReadOnly, options.EventListener = true, &pebble.EventListener{
+		BackgroundError: func(error) {}, DataCorruption: func(pebble.DataCorruptionInfo) {},
+	}
+	var err error
+	d.DB, err = pebble.Open(dir, options)
+	return d, err
+}
+
+// fill copies from one source until that fails, and then goes on from the other.
+func (d *database) fill(ctx context.Context, sources [2]*database) error {
+	batch := d.NewBatch()
+	defer batch.Close()
+	save := func() error {
+		defer batch.Reset()
+		return errors.Join(batch.Commit(pebble.NoSync), d.flush(ctx))
+	}
+	var next []byte
+	for turn := 0; ; turn++ {
+		from := bytes.Clone(next)
+		iter, err := sources[turn%2].NewIter(nil)
+		if err != nil {
+			return err
+		}
+		for ok := iter.SeekGE(from); ok; ok = iter.Next() {
+			value, unread := iter.ValueAndErr()
+			if unread != nil {
+				break // The iterator keeps the error.
+			}
+			if err = batch.Set(iter.Key(), value, nil); err == nil && batch.Len() >= spliceBatch {
+				err = save()
+			}
+			if err != nil {
+				return errors.Join(err, iter.Close())
+			}
+			next = append(append(next[:0], iter.Key()...), 0)
+		}
+		if err := iter.Close(); err == nil {
+			return save()
+		} else if turn > 0 && bytes.Equal(from, next) {
+			return fmt.Errorf("both databases are damaged at %q: %w", next, err)
+		}
+	}
+}

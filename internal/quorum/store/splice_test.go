@@ -1,0 +1,80 @@
+package store
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+var spliceSeeds = flag.Uint64("splice-seeds", 20, "pairs of damaged databases to splice")
+
+// damagedCopy writes the seed's history, with flushes and damage of its own. It returns what a sound copy would hold.
+func damagedCopy(t *testing.T, cfg Config, seed, own uint64) map[string]string {
+	history, luck := rand.New(rand.NewPCG(seed, 0)), rand.New(rand.NewPCG(seed, own))
+	s, want := must(Open(cfg)), map[string]string{}
+	for index := range uint64(600) {
+		at := history.IntN(2000)
+		key, end, kind := fmt.Sprintf("k%04d", at), fmt.Sprintf("k%04d", at+20), history.IntN(10)
+		must(0, s.Apply(index+1, func(_ pebble.Reader, batch *pebble.Batch) (*pb.QuorumApplied, error) {
+			applied := &pb.QuorumApplied{Index: index + 1, Term: 1}
+			if kind == 0 {
+				maps.DeleteFunc(want, func(k, _ string) bool { return k >= key && k < end })
+				return applied, batch.DeleteRange([]byte(key), []byte(end), nil)
+			}
+			want[key] = fmt.Sprint(history.Uint64(), history.Uint64())
+			return applied, batch.Set([]byte(key), []byte(want[key]), nil)
+		}))
+		if index == 599 || luck.IntN(150) == 0 {
+			must(0, s.Flush(t.Context()))
+		} else if luck.IntN(400) == 0 {
+			must(0, s.Compact(t.Context(), []byte{0}, []byte("z")))
+		}
+	}
+	tables := must(s.live.Load().tables())
+	must(0, s.Close())
+	table := tables[luck.IntN(len(tables))]
+	data := must(raftlog.ReadFile(cfg.FS, table))
+	data[luck.IntN(len(data))] ^= 1
+	must(0, raftlog.WriteFile(cfg.FS, table, data))
+	return want
+}
+
+// A table that cannot be read must never let an older value, or a deleted one, show through.
+func TestASpliceIsExactOrFails(t *testing.T) {
+	var spliced uint64
+	for seed := range *spliceSeeds {
+		own := Config{FS: vfs.NewMem(), Dir: "own", Load: func(pebble.Reader) error { return nil }, Failed: func(error) {}, Logger: slog.New(slog.DiscardHandler)}
+		own.Tune = func(o *pebble.Options) { o.DisableAutomaticCompactions, o.Levels[0].BlockSize = true, 256 }
+		other := own
+		other.Dir = "other"
+		want := damagedCopy(t, own, seed, 1)
+		damagedCopy(t, other, seed, 2)
+		if own.Splice(t.Context(), "other/"+fmt.Sprintf(liveName, 0), "spliced") != nil {
+			continue
+		}
+		spliced++
+		must(0, own.Replace("spliced"))
+		s, got := must(Open(own)), map[string]string{}
+		iter := must(s.live.Load().NewIter(&pebble.IterOptions{LowerBound: []byte("k")}))
+		for iter.First(); iter.Valid(); iter.Next() {
+			got[string(iter.Key())] = string(iter.Value())
+		}
+		if err := errors.Join(iter.Close(), s.Scan(t.Context()), s.Close()); err != nil || !maps.Equal(got, want) || s.Applied().Index != 600 {
+			t.Errorf("seed %d: %v, with the keys %v", seed, err, slices.Sorted(maps.Keys(got)))
+		}
+	}
+	if t.Logf("%d of %d pairs were spliced", spliced, *spliceSeeds); spliced == 0 {
+		t.Fail()
+	}
+}
