@@ -12,4 +12,4 @@
 
 **Undone:** hanging up on an answer that was still arriving after `--timeout`. A tester showed (`kept-alive-hung-calls-take-workers`) that a server can write while its worker is blocked, so baseline lost every worker again.
 
-**Left:** a call that runs away keeps its slot, and holds up `stop --wait`, until the backend or the proxy is restarted.
+**Left:** a call that runs away keeps its slot, and holds up `stop --wait`, until the backend is restarted. [The stop says where](bug-stop-waits-without-saying-where.md).

@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -28,6 +29,7 @@ import (
 const (
 	bufferSize    = 16 << 10
 	complainEvery = 10 * time.Second
+	longestLull   = 10 * time.Second
 )
 
 // Config describes one front.
@@ -48,6 +50,8 @@ type Front struct {
 	draining context.Context
 	drain    context.CancelFunc
 	load     load
+	// lull is how long a busy HTTP/2 caller that should leave is given to have no call open.
+	lull atomic.Int64
 	// A hold past these ends its HTTP/1 connection: that of its first answer, or of a later one.
 	firstHold, laterHold time.Duration
 	reuse                reuse
@@ -64,6 +68,7 @@ type Front struct {
 // New returns a Front that is yet to Serve.
 func New(cfg Config) *Front {
 	f := &Front{Config: cfg, firstHold: longFirstHold, laterHold: longHold, abrupt: abrupt{within: endWait, inARow: map[int]int{}}}
+	f.lull.Store(int64(longestLull))
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	f.draining, f.drain = context.WithCancel(context.Background())
 	f.unreachable.Interval, f.untrusted.Interval, f.badHeader.Interval = complainEvery, complainEvery, complainEvery
@@ -95,6 +100,9 @@ func (f *Front) Close() {
 // are still served, since a load balancer learns late, and the service beside a sidecar is draining too.
 func (f *Front) Drain(ctx context.Context, quiet time.Duration) {
 	f.Client.SetOff(true)
+	if end, ok := ctx.Deadline(); ok {
+		f.lull.Store(int64(min(longestLull, time.Until(end)/2)))
+	}
 	f.drain()
 	f.load.awaitQuiet(ctx, quiet)
 	for ctx.Err() == nil && f.delivering() {

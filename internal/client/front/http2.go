@@ -59,11 +59,14 @@ type http2Pair struct {
 	callerGreeted, backendGreeted, callerGone, backendGone bool
 	// dismissed is set once the caller has had a final GOAWAY from the front.
 	dismissed, carriesGRPC bool
+	// leaving is set once the caller should be sent away, overdue once that can wait no longer, and sentAway closed once it is done.
+	leaving, overdue bool
+	sentAway         chan struct{}
 }
 
 func (p *pair) serveHTTP2(fromCaller io.Reader) {
 	h := &http2Pair{
-		pair: p, streams: map[uint32]*stream{}, starved: map[*stream]struct{}{},
+		pair: p, streams: map[uint32]*stream{}, starved: map[*stream]struct{}{}, sentAway: make(chan struct{}),
 		served: math.MaxInt32, window: initialWindow, streamWindow: initialWindow, streamLimit: math.MaxInt64, fieldBytes: maxFieldBytes,
 	}
 	h.toCaller, h.toBackend = newFrameWriter(p.caller, &h.mu), newFrameWriter(p.backend, &h.mu)
@@ -79,19 +82,7 @@ func (p *pair) serveHTTP2(fromCaller io.Reader) {
 		h.finish()
 		p.caller.passLast(err)
 	})
-	running.Go(func() {
-		select {
-		case <-p.leave:
-			h.act(h.sendAway)
-		case <-p.silent:
-			return
-		}
-		select {
-		case <-time.After(leaveWithin):
-			h.act(h.dismiss)
-		case <-p.silent:
-		}
-	})
+	running.Go(h.seeOff)
 	err := h.relay(fromCaller, h.toBackend, h.toCaller, h.fromCaller, func() {
 		h.mu.Lock()
 		defer h.mu.Unlock()
@@ -295,6 +286,7 @@ func (h *http2Pair) fromBackend(frame any, raw []byte) {
 		}
 	case *http2.SettingsFrame:
 		h.backendGreeted = true
+		defer h.sendAway() // It may have waited for the greeting, which must come first.
 		if !f.IsAck() {
 			h.backendUnacked = append(h.backendUnacked, settingsOf(f))
 			if limit, ok := f.Value(http2.SettingMaxConcurrentStreams); ok {
@@ -327,23 +319,6 @@ func (h *http2Pair) acknowledge() {
 		}
 	}
 	h.feedStarved()
-}
-
-// sendAway asks the caller to open no more streams here. Those on their way are still served.
-func (h *http2Pair) sendAway() {
-	if h.backendGreeted && h.served == math.MaxInt32 {
-		_ = h.toCaller.WriteGoAway(h.served, http2.ErrCodeNo, nil)
-	}
-}
-
-// dismiss names the last stream to an idle caller that has stayed after sendAway. Some read nothing
-// while idle, and repeat their next call elsewhere only if they then find its stream over the last.
-// gRPC leaves by itself, and could not repeat a large call.
-func (h *http2Pair) dismiss() {
-	if h.backendGreeted && h.served == math.MaxInt32 && len(h.streams) == 0 && !h.carriesGRPC {
-		h.served, h.dismissed = h.newest, true
-		_ = h.toCaller.WriteGoAway(h.served, http2.ErrCodeNo, nil)
-	}
 }
 
 // finish delivers the answers that were whole when the backend's connection ended. From here on the

@@ -285,6 +285,37 @@ func TestADrainWarnsACallerBeforeItNamesTheLastStream(t *testing.T) {
 	}
 }
 
+func TestADrainSendsABusyCallerAwayAtItsFirstLullOrAtLast(t *testing.T) {
+	t.Parallel()
+	for _, lull := range []time.Duration{time.Hour, 0} {
+		w, caller, server := connectHTTP2(t, nil)
+		caller.ask(server, 1, "/other")
+		w.front.lull.Store(int64(lull))
+		if w.front.drain(); lull > 0 {
+			time.Sleep(20 * time.Millisecond) // for a GOAWAY that must not come
+			server.headers(1, true, ":status", "200")
+			if seen := caller.until("HEADERS 1 end"); slices.Contains(seen, "GOAWAY 0") {
+				t.Error("a caller with a call open was sent away")
+			}
+		}
+		caller.until("GOAWAY 0")
+	}
+}
+
+func TestADrainSendsAwayACallerWhoseBackendGreetsLate(t *testing.T) {
+	t.Parallel()
+	w := connect(t, nil, http2.ClientPreface)
+	w.front.drain()
+	time.Sleep(20 * time.Millisecond) // for the drain to find no greeting
+	_ = http2.NewFramer(w.server, nil).WriteSettings()
+	in := http2.NewFramer(nil, w.caller)
+	for _, want := range []http2.FrameType{http2.FrameSettings, http2.FrameGoAway} {
+		if frame, err := in.ReadFrame(); err != nil || frame.Header().Type != want {
+			t.Fatalf("got %v and %v, want %v", frame, err, want)
+		}
+	}
+}
+
 func TestACallerThatLeavesDuringAHoldEndsItsPlan(t *testing.T) {
 	for name, leave := range map[string]func(w wire, caller side){
 		"a reset": func(_ wire, caller side) { _ = caller.WriteRSTStream(1, http2.ErrCodeCancel); caller.flush() },

@@ -240,4 +240,5 @@ func (h *http2Pair) forget(s *stream) {
 	delete(h.starved, s)
 	h.inHand.add(-1)
 	h.changed.Broadcast()
+	h.sendAway()
 }

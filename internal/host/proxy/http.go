@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 
 	"github.com/lanternfeed/ebb/ebbhttp"
 	"github.com/lanternfeed/ebb/gate"
@@ -32,15 +33,35 @@ func newHTTPBackend(via transport.Config, addr, health string) *httpBackend {
 		if err != nil {
 			return nil, err
 		}
-		return brief{conn}, nil
+		return &brief{Conn: conn}, nil
 	}
 	return &httpBackend{addr: addr, health: health, extra: &http.Transport{DialContext: dial, MaxIdleConnsPerHost: -1, DisableCompression: true}}
 }
 
 // brief is a connection for one call.
-type brief struct{ net.Conn }
+type brief struct {
+	net.Conn
+	asked, answered atomic.Bool
+}
 
-func (c brief) Close() error { return conduit.Release(c.Conn) }
+func (c *brief) Write(p []byte) (int, error) {
+	c.asked.Store(true)
+	return c.Conn.Write(p)
+}
+
+func (c *brief) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.answered.CompareAndSwap(false, n > 0)
+	return n, err
+}
+
+// Close does not reset an unanswered call, so that the next proxy finds it forsaken.
+func (c *brief) Close() error {
+	if c.asked.Load() && !c.answered.Load() {
+		return c.Conn.Close()
+	}
+	return conduit.Release(c.Conn)
+}
 
 func (b *httpBackend) attach(g *gate.Gate, guard guard) {
 	ebbhttp.Register(g, b.handler(guard))

@@ -58,20 +58,29 @@ func (p *Proxy) hasNoBaseline() bool {
 	return !p.watcher.wasReady() && p.baseline.calls.Working() == 0 && p.gate.Stats().BaselineCalls == 0
 }
 
+// holdSlot takes a slot for a hung call. To the gate, the slot is not spare.
+func (p *Proxy) holdSlot() (release func()) {
+	slot := p.gate.Baseline()
+	p.hung.Add(1)
+	return func() {
+		p.hung.Add(-1)
+		slot.Discard()
+	}
+}
+
 // writeOff keeps a hung call's slot taken until the backend is done with it. Hanging up would not
-// free its worker, and the next call would take one of baseline's. To the gate, the slot is not spare.
+// free its worker, and the next call would take one of baseline's.
 func (p *Proxy) writeOff(ctx context.Context, done <-chan error) {
 	mark, _ := extra.From(ctx)
 	strays := cmp.Or(mark.Strays, new(atomic.Int64)) // A warm-up is no job.
 	strays.Add(1)
-	slot := p.gate.Baseline()
+	release := p.holdSlot()
 	p.cfg.Gate.Logger.Warn("a hung call keeps its slot, and holds up a stop, until the backend answers it or closes its connection: restart the backend to end it",
-		"backend", p.cfg.Backend, "hung", p.hung.Add(1))
+		"backend", p.cfg.Backend, "hung", p.hung.Load())
 	go func() {
 		err := <-done
 		strays.Add(-1)
-		p.hung.Add(-1)
-		slot.Discard()
+		release()
 		p.cfg.Gate.Logger.Info("a hung call has ended", "error", err)
 	}()
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -60,6 +61,7 @@ type guard func(ctx context.Context, call func(ctx context.Context) error) error
 // Proxy is a running sidecar.
 type Proxy struct {
 	cfg      Config
+	addr     string // the backend's
 	gate     *gate.Gate
 	backend  backend
 	watcher  *watcher
@@ -84,7 +86,7 @@ func New(cfg Config) (*Proxy, error) {
 		b.close()
 		return nil, err
 	}
-	p := &Proxy{cfg: cfg, gate: g, backend: b}
+	p := &Proxy{cfg: cfg, addr: addr, gate: g, backend: b}
 	p.open, p.close = context.WithCancel(context.Background())
 	p.watcher = newWatcher(g, b.probe, p.warmUp, cfg.Gate.Logger)
 	b.attach(g, p.guard)
@@ -120,6 +122,7 @@ func (p *Proxy) Run(ctx context.Context) {
 	if p.baseline != nil {
 		go p.baseline.ration(ctx, p.cfg.Gate.Logger, func(crowded bool) { p.watcher.setCrowded(crowded, p.cfg.Timeout) })
 	}
+	p.inherit(os.DirFS("/"))
 	p.watcher.run(ctx)
 	p.watcher.leave(p.cfg.Notice)
 	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), p.cfg.Notice)
@@ -134,6 +137,9 @@ func (p *Proxy) Run(ctx context.Context) {
 // Close drops whatever work is left.
 func (p *Proxy) Close() error {
 	defer p.backend.close()
+	if hung := p.hung.Load(); hung > 0 {
+		p.cfg.Gate.Logger.Warn("hung calls may still hold workers, which the next proxy may not see: restart the backend too", "backend", p.cfg.Backend, "hung", hung)
+	}
 	p.close()
 	if p.baseline != nil {
 		p.baseline.Close()
