@@ -20,3 +20,6 @@ The controller does not act on harm until it rests on 2,000 enhanced replies or 
 **Test.** `rare_test.go` in `internal/value/uplift`, and `TestHarmOnAFewSecondsOfFewRepliesWithdrawsNothing` in `internal/control/policy`.
 
 **Cost.** Gross harm is served for up to 12 s or 2,000 replies longer. A cell takes about 1.5 KB more memory. The time for each record was not measured.
+
+Rare outcomes that have nothing to do with the plan now count as the noise that they are. A tester added ±400 to 1 outcome in 400, and 5 of 8 harmful segments were still served after 170 s, against none after 20 s before.
+At 400 requests/s with 10% held out, that noise needs 43 s to show a harm of 1 at 95%, and 171 s for 0.5. Over 16 seeds the running estimate took a median of 41 s (worst 70) and 90 s (worst 522). So it is as quick as the data allow, and the old speed came from clipping.

@@ -15,3 +15,4 @@ Then it is set apart, and the terms give it a surcharge, so that it pays what it
 
 **Cost.** A few more numbers in each gate's report. The surcharge applies to a request's draws on caps too, so a cap that only such requests use is not filled.
 An understatement by less than eight times still pays off. An older SDK ignores the surcharge.
+With the other changes to costs, harvest stayed at 0.657 in `steady` and 0.630 in `value-drift` (`ebb lab sim --pairs 3 --no-more-pairs`).
