@@ -98,6 +98,17 @@ func TestValueExportBackupRestoreAndPrune(t *testing.T) {
 	expect(t, 0, `"assignments": "0"`, "ledger", "--json", "--server", second)
 }
 
+func TestNothingWasAssignedBefore1970(t *testing.T) {
+	t.Parallel()
+	addr := startLedger(t)
+	fillLedger(t, addr, 10)
+	expect(t, 0, "Wrote 0 assignments", "ledger", "export", filepath.Join(t.TempDir(), "none.csv"), "--until", "1970-01-01", "--server", addr)
+}
+
+func TestRestoreSaysThatItNeedsAFile(t *testing.T) {
+	expect(t, exitBadInput, "save it to a file", "ledger", "restore", os.DevNull)
+}
+
 func TestValueWithholdsWhatOnlyClicksCannotShow(t *testing.T) {
 	t.Parallel()
 	s := must(server.Start(server.Config{Controller: true, Ledger: true, Bootstrap: true, DataDir: t.TempDir(), Logger: quiet}))

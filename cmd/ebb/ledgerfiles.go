@@ -136,6 +136,9 @@ func (c *ledgerRestoreCmd) Run(ctx context.Context, out *console) error {
 		return badInput(err)
 	}
 	defer file.Close()
+	if info, err := file.Stat(); err == nil && !info.Mode().IsRegular() && !c.Check {
+		return badInput(fmt.Errorf("%s is not a regular file, and a backup is read twice: save it to a file first", c.File))
+	}
 	if err := ledgerclient.CheckBackup(ctx, file, rowProgress(out, "checked")); err != nil {
 		return badInput(fmt.Errorf("%s: %w; nothing was restored", c.File, err))
 	}

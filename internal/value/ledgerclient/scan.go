@@ -2,6 +2,7 @@ package ledgerclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -40,7 +41,7 @@ func unix(t time.Time) int64 {
 	if t.IsZero() {
 		return 0
 	}
-	return t.Unix()
+	return cmp.Or(t.Unix(), -1) // Zero would be no bound.
 }
 
 // Records reads every assignment from the node at addr. See Scan.
