@@ -164,7 +164,7 @@ func (s *storm) checkAnswers() (answered int) {
 // Whatever clients and gates send, in whatever order: no panic and no spinning, a job goes only
 // to its own pool and shard and within its cutoff, a part gets its own answers once, and nothing is left.
 func TestAnyFramesInAnyOrder(t *testing.T) {
-	const seeds = 120
+	const seeds = 300
 	answered := 0
 	for seed := range uint64(seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

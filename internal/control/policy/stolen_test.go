@@ -43,15 +43,25 @@ func TestExtraWorkThatGetsTimeStolenIsKeptLow(t *testing.T) {
 	}
 	w.run(3 * second)
 	w.within("work just after the loss begins", w.run(2 * second)["spot"]/free, 0.3, 0.6)
-	w.blames("big", "stolen", "", 0.2)
+	w.blames("big", "stolen", "", 0.3)
 
 	reports, harmed = 0, 0
 	w.within("work while the host stays short", w.run(120 * second)["spot"]/free, 0.2, 0.75)
 	w.within("the share of that time with a loss", harmed/reports, 0, 0.3)
 
 	w.stolen = nil
-	w.run(25 * second)
+	w.run(20 * second)
 	w.within("work once it has room", w.run(5 * second)["spot"]/free, 0.9, 1.1)
+}
+
+func TestALossThatACutDoesNotEndIsLeftAlone(t *testing.T) {
+	t.Parallel()
+	w := settled(t, twoLevers)
+	free := w.run(5 * second)["spot"]
+	w.stolen = func(string) float64 { return 0.02 * (0.5 + w.random.Float64()) }
+	w.run(40 * second)
+	w.within("work under a steady loss", w.run(60 * second)["spot"]/free, 0.9, 1.1)
+	w.within("the loss in the status", w.brain.Status(w.now).Stolen, 0.015, 0.025)
 }
 
 func bursts(every, lasting time.Duration, loss float64) func(time.Duration) float64 {
@@ -152,7 +162,7 @@ func TestACutAndTheUsualLossOutlastALeaderAndAnOutage(t *testing.T) {
 			w.run(second)
 			w.within("the limit under a cut", w.stolenLimit(), 0.05, 0.5)
 
-			w.run(60 * second)
+			w.run(35 * second)
 			upset(w)
 			w.run(5 * second)
 			w.within("the limit under the usual loss", w.stolenLimit(), 1, 1)
@@ -170,6 +180,19 @@ func TestACutEndsWhenNoReservedGateIsLeft(t *testing.T) {
 	w.setGates(Gate{"spot", "", 5})
 	w.run(15 * second)
 	w.within("their share when they are alone", w.out.Pools["spot"].Share, 1, 1)
+}
+
+func TestTheUsualLossOutlastsTheReservedGates(t *testing.T) {
+	t.Parallel()
+	w := settled(t, twoLevers)
+	w.stolen = func(string) float64 { return 0.035 }
+	all := w.gates
+	w.run(40 * second)
+	w.setGates(Gate{"spot", "", 5})
+	w.run(15 * second)
+	w.setGates(all...)
+	w.run(5 * second)
+	w.within("the limit when they return to their usual loss", w.stolenLimit(), 1, 1)
 }
 
 // The first release saved a limit for each test, and several p99s with nothing else of their windows.

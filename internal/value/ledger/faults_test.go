@@ -131,7 +131,7 @@ func TestANearlyFullLedgerRefusesAndRecovers(t *testing.T) {
 	c, s, ctx := newCluster(t, 3), newSource(1), patient(t)
 	old := s.entries(500, time.Now().Add(-time.Hour))
 	c.send(old)
-	for _, fullOnes := range [][]int{{0, 1}, {1, 2}} { // The leader with a follower, then both followers.
+	for _, fullOnes := range [][]int{{0}, {0, 1}, {1, 2}} { // The leader until it hands over, the leader with a follower, then both followers.
 		leader := c.leader()
 		for _, i := range fullOnes {
 			c.hosts[(leader+i)%3].full.Store(true)
