@@ -21,5 +21,5 @@ Latency comes before harvest, so the rule stays at 4%.
 
 **Not tried.** Excusing a heavy loss after a longer trial under a deep cut, which might restore the lasting burst but not the steady case. Each gate's own cut would blur that trial.
 
-**Tests.** `TestANeighborsHeavyLossCostsLittle` has the old losses and limits, and is marked as expected to fail. `TestAHeavyLossHoldsExtraWorkDownWhoeverBeganIt` also covers the host that loses 2.5%.
+**Tests.** `TestANeighborsHeavyLossCostsLittle` has the old losses and limits, and is marked as expected to fail, with floors that it must not fall under. [A review](changed-tests-reviewed.md) agreed that no rule passes the steady case, and found that unproved for the bursts. `TestAHeavyLossHoldsExtraWorkDownWhoeverBeganIt` also covers the host that loses 2.5%.
 `TestACutAndTheUsualLossOutlastALeaderAndAnOutage` stays at 3.5%.

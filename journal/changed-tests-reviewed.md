@@ -35,7 +35,7 @@ The verdicts are **as strict**, **old wrong** (weaker, but the old test was wron
 |---|---|---|
 | [K43](bug-mass-reclaim-check.md): the old check was wrong | Right | It reads 0.73 at 2145e9a and today, and 0.83 before any replica is lost. |
 | K43: the check is back | Only its limits are | Of its 0.94, 0.21 is `web`'s overload, counted for `spot`. So it asks `spot` for 0.64 of its booking, and ea7f99c's check already asks for 0.67. Both fail if replicas are ramped. |
-| [K41](bug-stolen-time-tests.md): no rule passes the old case and protects latency | Right for the steady case only | A mean share of 1 allows no cut, and without one the two hosts read the same. So that case was wrong. The two bursts allow cuts, and moving one constant does not show that no rule passes them. They are **old right**: 0.85 against 0.9, and 0.19 against 0.95. The expected failure has no floor, so they could get worse unseen. |
+| [K41](bug-stolen-time-tests.md): no rule passes the old case and protects latency | Right for the steady case only | A mean share of 1 allows no cut, and without one the two hosts read the same. So that case was wrong. The two bursts allow cuts, and moving one constant does not show that no rule passes them. They are **old right**: 0.85 against 0.9, and 0.19 against 0.95. The expected failure had no floor, and was given one after this review. |
 
 ## Changes since 48a21cb
 

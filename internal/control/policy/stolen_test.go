@@ -99,17 +99,18 @@ func TestStolenTimeThatIsNotExtraWorksDoingCostsLittle(t *testing.T) {
 func TestANeighborsHeavyLossCostsLittle(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		loss  func(at time.Duration) float64
-		least float64 // of the mean share
+		loss         func(at time.Duration) float64
+		least, floor float64 // of the mean share: what is wanted, and what it must not fall under meanwhile
 	}{
-		"always":          {func(time.Duration) float64 { return 0.05 }, 1},
-		"large bursts":    {bursts(40*second, 4*second, 0.05), 0.9},
-		"a lasting burst": {bursts(time.Hour, time.Hour, 0.05), 0.95},
+		"always":          {func(time.Duration) float64 { return 0.05 }, 1, stolenLeastShare},
+		"large bursts":    {bursts(40*second, 4*second, 0.05), 0.9, 0.8},
+		"a lasting burst": {bursts(time.Hour, time.Hour, 0.05), 0.95, 0.17},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, "")
-			if mean, _ := w.sharesUnder(func(float64) float64 { return c.loss(w.now.Sub(0)) }); mean < c.least {
+			mean, _ := w.sharesUnder(func(float64) float64 { return c.loss(w.now.Sub(0)) })
+			if w.within("the mean share", mean, c.floor, 1); mean < c.least {
 				t.Skipf("expected to fail: the mean share is %.2f, want %v", mean, c.least)
 			}
 			t.Error("the cost is gone: make this an ordinary test, and change the documents")
