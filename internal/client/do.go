@@ -48,7 +48,7 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 	baselineDone := mono.Quick()
 	replied, ending := baselineDone, d.Reason
 	if extra != nil {
-		if ending, res.Err = extra.await(err); ending == choose.Enhanced && extra.vetoed(baselineDone) {
+		if ending, res.Err = extra.await(baselineDone, err); ending == choose.Enhanced && extra.vetoed(baselineDone) {
 			ending = choose.Failed
 		} else if ending == choose.Enhanced {
 			res.Value = *extra.value

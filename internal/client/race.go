@@ -86,13 +86,13 @@ func (r *race[T]) follow(a *attempt, goOn bool) *attempt {
 
 // await holds a finished baseline for as long as the decision allows, and returns how
 // the request ended, and why if it Failed. The race is then over.
-func (r *race[T]) await(baselineErr error) (choose.Reason, error) {
+func (r *race[T]) await(baselineDone mono.Time, baselineErr error) (choose.Reason, error) {
 	if r.shared.Store(false); baselineErr != nil {
 		r.end()
 		return choose.Failed, nil
 	}
 	r.mu.Lock()
-	a, maxWait := r.attempt, r.decision.MaxWait
+	a, maxWait := r.attempt, r.decision.Wait(baselineDone.Sub(r.start))
 	r.mu.Unlock()
 	var waited <-chan struct{}
 	if maxWait > 0 {

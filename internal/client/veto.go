@@ -26,8 +26,8 @@ func (r *race[T]) vetoed(baselineDone mono.Time) bool {
 		return false
 	}
 	until := r.attempt.place.Doubt
-	if r.decision.MaxWait > 0 {
-		until = min(until, baselineDone.Add(r.decision.MaxWait))
+	if wait := r.decision.Wait(baselineDone.Sub(r.start)); wait > 0 {
+		until = min(until, baselineDone.Add(wait))
 	}
 	return veto(until.Sub(mono.Now()))
 }

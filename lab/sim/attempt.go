@@ -115,8 +115,8 @@ func (a *attempt) hold() {
 	if r.baselineDone == 0 {
 		return
 	}
-	if r.decision.MaxWait > 0 {
-		a.due.setLate(r.baselineDone.Add(r.decision.MaxWait), clientTimerLate)
+	if wait := r.decision.Wait(r.baselineDone.Sub(r.start())); wait > 0 {
+		a.due.setLate(r.baselineDone.Add(wait), clientTimerLate)
 	}
 	c.after(max(a.place.Doubt.Sub(c.now), 0)+clientTimerLate, func() {
 		if a.place.Doubtful(c.now) {

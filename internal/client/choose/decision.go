@@ -75,7 +75,7 @@ type Decision struct {
 	Expires mono.Time
 	// Cutoff is counted from the request's start, with deadline and margins applied.
 	Cutoff time.Duration
-	// MaxWait, if not zero, also limits how long a finished baseline is held.
+	// MaxWait, if not zero, also limits how long a finished baseline is held. See [Decision.Wait].
 	MaxWait time.Duration
 	// Assignment is for the reply's token. If its SampleRate is zero there is none.
 	Assignment token.Assignment
@@ -92,6 +92,7 @@ type Decision struct {
 	afterBook darkPlan
 
 	tail *ownTail
+	size float64
 	// inTail is settled before baseline runs: the first to finish would all be quick ones.
 	inTail bool
 }

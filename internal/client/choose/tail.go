@@ -51,12 +51,15 @@ type ownTail struct {
 	trim       float64
 	median     time.Duration
 	paceMargin float64
+	// floor is relative to pooledMedian, which is the terms'.
+	floor, pooledMedian time.Duration
 }
 
 // tailHistory outlasts renewals, as the slowest baselines do.
 type tailHistory struct {
 	times  ownTimes
 	pace   pace
+	falls  floor
 	misses misses
 	// unlisted is for how many renewals the terms have left the endpoint out.
 	unlisted int
@@ -136,7 +139,7 @@ func (o *ownTail) cut(least float64) float64 {
 	if o == nil {
 		return 0
 	}
-	return o.trim + (1-o.trim)*max(least, o.misses.trim(), math.Float64frombits(o.pace.cut.Load()))
+	return o.trim + (1-o.trim)*max(least, o.misses.trim(), math.Float64frombits(o.pace.cut.Load()), math.Float64frombits(o.falls.cut.Load()))
 }
 
 // renew returns the successor of t under new terms. A new leader may list no
@@ -165,6 +168,7 @@ func (h *tailHistory) renew(e *pb.EndpointTerms) *ownTail {
 	h.misses.add(-1)
 	h.times.sumUp()
 	o := &ownTail{tailHistory: h, median: time.Duration(e.MedianUs) * time.Microsecond, paceMargin: e.PaceMargin}
+	o.floor, o.pooledMedian = h.falls.level(), o.median
 	safe := time.Duration(e.SafeCutoffUs) * time.Microsecond
 	if most, known := h.times.mostP99(); known && most < safe {
 		o.trim = 1 - stepUnder(float64(min(most, h.times.quantile(0.99)))/float64(safe))
@@ -192,6 +196,7 @@ func (d *Decision) BaselineTook(took time.Duration) (over [len(TailMarks)]bool, 
 	if d.inTail {
 		d.tail.times.add(took)
 	}
+	d.noteFall(took)
 	// A busy client goes on with a sample, picked by the last digits of the time.
 	if o := d.tail; o != nil && o.median > 0 && (d.inTail || took%busyPaceSample == 0) {
 		o.pace.observe(paceSample(took, o.median) + o.paceMargin)

@@ -1,0 +1,17 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/lanternfeed/ebb/lab/scenario"
+)
+
+// Under a light load the cutoff has little margin, and many replies are held nearly to it.
+func TestLatencyHoldsWhenHostsGetQuickerAtOnce(t *testing.T) {
+	t.Parallel()
+	mustPass(t, mustRun(t, Options{Shape: scenario.Shape{Hosts: scenario.StandardHosts}, ExactPairs: true, Scenario: parse(t, `duration_s: 23
+warmup_s: 10
+traffic: {load: 0.25}
+events: [{at_s: 0, kind: slow, target: [serving, feature], speed: 0.6, ramp_s: 0, for_s: 18}]
+expect: {harvest_min: 0.3}`)}))
+}
