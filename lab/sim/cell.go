@@ -25,6 +25,8 @@ type cell struct {
 	witness bool
 	desks   map[string]*deskNode // by the relay's name
 	terms   termsCache
+	// store is what every call to a feature host queries, and no gate owns.
+	store machine
 
 	stream *trace.Stream
 	nextID uint64
@@ -67,7 +69,7 @@ func (w *world) newCell(index int) *cell {
 	if !w.FormCells {
 		c.name = fmt.Sprint("cell-", index)
 	}
-	c.terms.noQuietPeriods = w.NoQuietPeriods
+	c.store.perMessage = w.StoreCost
 	c.stream = w.trace.Stream(c.spec.Clients)
 	c.schedule()
 	c.at(origin, c.sweep)

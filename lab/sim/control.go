@@ -14,7 +14,7 @@ import (
 // control is the control plane, which runs on one loop.
 type control struct {
 	*loop
-	noDetection bool
+	noDetection, noQuietPeriods bool
 	// end is when the last request may be scheduled.
 	end mono.Time
 
@@ -34,7 +34,7 @@ type control struct {
 func (w *world) newControl(cfg *config.Config) *control {
 	f, l := w.fleet, w.newLoop()
 	c := &control{
-		loop: l, noDetection: w.NoDetection, end: origin.Add(f.Scenario.DurationS.Duration()), resources: w.tables.resources.source(),
+		loop: l, noDetection: w.NoDetection, noQuietPeriods: w.NoQuietPeriods, end: origin.Add(f.Scenario.DurationS.Duration()), resources: w.tables.resources.source(),
 		raft:     group{loop: l},
 		ledger:   ledger{group: group{loop: l}, estimator: uplift.New(cfg.Measure.MissingIsZero), readBacks: w.tables.readBacks.source()},
 		settings: leader.Settings{Config: cfg, Limit: 1}, wantedLimit: 1,

@@ -150,7 +150,13 @@ func (c *controller) sample() {
 
 func (c *controller) renew(from *uplink, request *pb.RelayRequest) {
 	c.inOffice(func() {
-		if grant := c.leader.Renew(c.now, request, c.bornUnixMs+c.elapsed().Milliseconds()); grant != nil {
+		unixMs := c.bornUnixMs + c.elapsed().Milliseconds()
+		known := unixMs
+		if c.control.noQuietPeriods {
+			known = 0 // A policy with no clock does not test the front ends.
+		}
+		if grant := c.leader.Renew(c.now, request, known); grant != nil {
+			grant.UnixMs = unixMs
 			from.sendGrant(grant)
 		}
 	})()

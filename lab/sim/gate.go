@@ -134,6 +134,9 @@ func (g *gate) Run(k sched.Key, m *pb.Job) {
 	if j == nil {
 		j = &job{payload: decodePayload(m.Call), key: k}
 		g.jobs[k] = j
+		if j.stage == scenario.StageFeature {
+			g.cell.store.take(g.now) // Nor does the plan wait for it, so no late plan tells of the queue.
+		}
 		j.start, j.extra, j.done = g.now, true, func() { g.end(j, false) }
 		if j.left, j.misreply = g.work(j.request, j.plan, j.stage, j.size); j.misreply == scenario.Truncated {
 			j.candidates /= 2

@@ -123,7 +123,11 @@ func (h *host) served(call *baselineCall) {
 	if h.calls = slices.Delete(h.calls, i, i+1); len(h.calls) >= h.cores.count {
 		h.run(h.calls[h.cores.count-1])
 	}
-	h.answer(call.request, call.whole)
+	if call.stage == scenario.StageFeature && h.cell.store.perMessage > 0 {
+		h.after(h.cell.store.take(h.now), func() { h.answer(call.request, call.whole) })
+	} else {
+		h.answer(call.request, call.whole)
+	}
 	h.gate.baselineEnds(h.now.Sub(call.began), call.quiet)
 }
 

@@ -76,8 +76,7 @@ type termsCache struct {
 		encoded  []byte
 		compiled *choose.Compiled
 	}
-	next           int
-	noQuietPeriods bool
+	next int
 }
 
 func (c *termsCache) compile(encoded []byte) *choose.Compiled {
@@ -89,9 +88,6 @@ func (c *termsCache) compile(encoded []byte) *choose.Compiled {
 	terms := new(pb.Terms)
 	if err := proto.Unmarshal(encoded, terms); err != nil {
 		panic("sim: the leader's terms cannot be read: " + err.Error())
-	}
-	if c.noQuietPeriods {
-		terms.QuietPeriods = nil
 	}
 	c.next = (c.next + 1) % len(c.recent)
 	slot := &c.recent[c.next]

@@ -47,9 +47,11 @@ type Options struct {
 	// ClientMessageCost is how long each message to or from a host holds up all the
 	// clients of a machine. Nil is as on the standard rig, and zero gives them unlimited CPU.
 	ClientMessageCost *time.Duration
+	// StoreCost is how long each call to a feature host, baseline's or a plan's, holds up a store that a cell's hosts share.
+	StoreCost time.Duration
 	// RoundTrip is added to every link between two nodes.
 	RoundTrip scenario.RoundTrip
-	// NoQuietPeriods makes clients ignore quiet periods, so that the limiter hears nothing from front ends.
+	// NoQuietPeriods keeps the leader from testing the front ends, by quiet periods or as plans grow.
 	NoQuietPeriods bool
 	// FormCells has no process name its cell, so that Ebb forms them. Baseline keeps to the fleet's.
 	FormCells bool

@@ -77,7 +77,8 @@ func Compile(t *pb.Terms) *Compiled {
 	for i, k := range t.Caps[:min(len(t.Caps), MaxCaps)] {
 		c.prices.Caps[i] = priceOf(k.Price, k.Closed)
 	}
-	for _, p := range t.Plans[:min(len(t.Plans), MaxPlans)] {
+	for i, p := range t.Plans[:min(len(t.Plans), MaxPlans)] {
+		c.prices.Tolls[i] = priceOf(p.Toll, false)
 		c.plans = append(c.plans, c.compilePlan(p))
 	}
 	for _, mode := range []pb.PlanMode{pb.PlanMode_PLAN_MODE_LIVE, pb.PlanMode_PLAN_MODE_DARK, pb.PlanMode_PLAN_MODE_SHADOW} {

@@ -33,7 +33,7 @@ func (d *Decision) relative(took time.Duration) time.Duration {
 
 // fall is the share that a baseline's time takes off the cutoff.
 func (d *Decision) fall(took time.Duration) float64 {
-	if d.SafeCutoff <= 0 || d.tail.floor == 0 || d.tail.pooledMedian <= 0 {
+	if d.SafeCutoff <= 0 || d.tail == nil || d.tail.floor == 0 || d.tail.pooledMedian <= 0 {
 		return 0
 	}
 	under := floorBand * float64(d.relative(took)) / float64(d.tail.floor)
@@ -45,8 +45,11 @@ func (d *Decision) fall(took time.Duration) float64 {
 
 // noteFall lets a baseline shorten the next few requests' cutoffs too, since those may meet queues and show nothing.
 func (d *Decision) noteFall(took time.Duration) {
+	if d.tail == nil || d.tail.pooledMedian <= 0 {
+		return
+	}
 	f := &d.tail.falls
-	if d.inTail && d.tail.pooledMedian > 0 {
+	if d.inTail {
 		f.times.add(d.relative(took))
 	}
 	was := math.Float64frombits(f.cut.Load())

@@ -41,10 +41,11 @@ func chancesOf(t *pb.PlanTerms) (table [Classes]chance) {
 	return table
 }
 
-// Prices holds one price for each pool and cap of the terms, in their order.
+// Prices holds one price for each pool, cap and plan of the terms, in their order.
 type Prices struct {
 	Pools [MaxPools]float64
 	Caps  [MaxCaps]float64
+	Tolls [MaxPlans]float64
 }
 
 // Charges holds each plan's price per unit of size.
@@ -53,7 +54,7 @@ type Charges [MaxPlans]float64
 // Charge prices every plan. A stage with two pools pays for the cheaper.
 func (c *Compiled) Charge(prices *Prices, out *Charges) {
 	for i := range c.plans {
-		sum := 0.0
+		sum := prices.Tolls[i]
 		for _, u := range c.plans[i].uses {
 			price := prices.Pools[u.Pool]
 			if or := prices.Pools[u.Or]; or < price {

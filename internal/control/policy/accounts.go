@@ -20,6 +20,7 @@ type account struct {
 	replies       uint64
 	// uncounted says that the cost began before replies were counted.
 	uncounted bool
+	allowance
 }
 
 func (a *account) is(name, version string) bool {
@@ -41,6 +42,7 @@ func restoreAccounts(saved []*pb.SavedPlan) (all accounts) {
 		all = append(all, &account{
 			name: s.Name, version: s.Version, total: spending{s.CpuSeconds, s.DeliveredSeconds}, money: s.Cost,
 			replies: s.GetEnhancedReplies(), uncounted: s.EnhancedReplies == nil && s.DeliveredSeconds > 0,
+			allowance: restoreAllowance(s),
 		})
 	}
 	return all
@@ -50,7 +52,7 @@ func (all accounts) save() (saved []*pb.SavedPlan) {
 	for _, a := range all {
 		saved = append(saved, &pb.SavedPlan{
 			Name: a.name, Version: a.version, CpuSeconds: a.total.used, DeliveredSeconds: a.total.delivered, Cost: a.money,
-			EnhancedReplies: a.enhancedReplies(),
+			EnhancedReplies: a.enhancedReplies(), HarmlessAttempts: new(a.shown()),
 		})
 	}
 	return saved

@@ -67,6 +67,7 @@ type Brain struct {
 	values    values
 	frontEnds frontEndTest
 	stolen    stolenTest
+	growth    growth
 	// In the order of the configuration.
 	pools []*pool
 	caps  []*capState
@@ -223,6 +224,7 @@ func (b *Brain) learn(now mono.Time, elapsed time.Duration) {
 		p.learn(elapsed, named(r.GetPools(), p.Name))
 	}
 	b.limitHarm(now, elapsed, r)
+	b.grow(min(elapsed, 2*step), r.GetClients())
 	for _, c := range b.caps {
 		c.learn(elapsed, r)
 	}

@@ -56,14 +56,19 @@ func (t *tail) claim(now mono.Time) float64 {
 	return n * fade(now.Sub(t.seen), endpointIdle)
 }
 
-// cutoffs returns the terms of each endpoint that has a cutoff.
-func (b *Brain) cutoffs() (endpoints []*pb.EndpointTerms) {
-	var busy float64
+// busiest is baseline's use of the reserved pool that it uses most.
+func (b *Brain) busiest() (busy float64) {
 	for _, p := range b.pools {
 		if !p.Opportunistic {
 			busy = max(busy, ratio(p.baseline, p.total))
 		}
 	}
+	return busy
+}
+
+// cutoffs returns the terms of each endpoint that has a cutoff.
+func (b *Brain) cutoffs() (endpoints []*pb.EndpointTerms) {
+	busy := b.busiest()
 	for _, name := range slices.Sorted(maps.Keys(b.endpoints)) {
 		if e := b.endpoints[name].terms(name, b.cfg.Endpoint(name), busy); e != nil {
 			endpoints = append(endpoints, e)

@@ -304,6 +304,11 @@ func (b *Brain) dearest(m *market, p, tier int, prices *choose.Prices) cause {
 			worst = on
 		}
 	}
+	if prices.Tolls[p] > byPool[worst] && b.growth.setbacks > 0 {
+		return cause{"guard", b.plans[p].Name, "Baseline slowed at the clients as extra work grew, so %s is held to less for a while."}
+	} else if prices.Tolls[p] > byPool[worst] {
+		return cause{"ramping", b.plans[p].Name, "Plan %s grows only as fast as it is shown not to slow baseline."}
+	}
 	for _, d := range draws {
 		if d.PerSize*prices.Caps[d.Cap] > byPool[worst] {
 			return cause{"cap", b.caps[d.Cap].Name, "Cap %s is used up by more valuable requests."}

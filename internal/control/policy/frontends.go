@@ -67,7 +67,7 @@ func (b *Brain) testFrontEnds(now mono.Time, r *pb.ClientReport) verdict {
 func (b *Brain) planQuietPeriods(now mono.Time, elapsed time.Duration) {
 	t := &b.frontEnds
 	length, slower := t.notice(elapsed, b.endpoints)
-	if t.grew(elapsed, b.pools) && slower && len(t.awaited) == 0 {
+	if t.grew(elapsed, b.pools, b.growth.inTrial) && slower && len(t.awaited) == 0 {
 		t.owed = roundPeriods
 	}
 	t.rested += elapsed
@@ -97,13 +97,13 @@ func (t *frontEndTest) notice(elapsed time.Duration, endpoints map[string]*tail)
 }
 
 // grew reports whether there is clearly more extra work than there lately was.
-func (t *frontEndTest) grew(elapsed time.Duration, pools []*pool) bool {
+func (t *frontEndTest) grew(elapsed time.Duration, pools []*pool, inTrial bool) bool {
 	var extra float64
 	for _, p := range pools {
 		extra += p.extra
 	}
-	if t.usual = extra + (t.usual-extra)*fade(elapsed, signMemory); len(t.awaited) > 1 {
-		t.usual = extra // A round is judging this much already.
+	if t.usual = extra + (t.usual-extra)*fade(elapsed, signMemory); len(t.awaited) > 1 || inTrial {
+		t.usual = extra // A round or a trial is judging this much already.
 	}
 	return extra > growthRatio*t.usual
 }

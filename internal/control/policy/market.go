@@ -187,6 +187,14 @@ func (m *market) open() {
 	}
 }
 
+// attempts is how many requests a second attempt a plan, at the latest prices.
+func (m *market) attempts(plan int) (rate float64) {
+	for i := range m.segments {
+		rate += m.segments[i].wins[plan] * m.segments[i].attempted[plan]
+	}
+	return rate
+}
+
 // pricesAt returns the prices that bids in one tier pay.
 func (m *market) pricesAt(tier int) choose.Prices {
 	prices := m.prices

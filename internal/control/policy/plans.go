@@ -28,7 +28,9 @@ type plan struct {
 	forwarding    forwarding
 
 	*account
-	recent spending
+	// attempts is how many a second the latest prices give it.
+	attempts float64
+	recent   spending
 }
 
 type attempts struct{ finished, late, refused float64 }
@@ -53,6 +55,9 @@ func (p *plan) adopt(c config.Plan) bool {
 	if !reflect.DeepEqual(c.Stages, p.Stages) {
 		p.costs, p.forwarding = newPlan(c).costs, forwarding{}
 		clear(p.bySize[:])
+	}
+	if !slices.EqualFunc(c.Stages, p.Stages, func(a, b config.Stage) bool { return a.Pool == b.Pool && a.Or == b.Or }) {
+		p.allowance = allowance{}
 	}
 	if c.Mode > p.Mode {
 		p.users.Jump(0)

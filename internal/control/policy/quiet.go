@@ -84,16 +84,23 @@ func (b band) level(s *meter.Sketch) (sum float64) {
 // them together, it would look quick on any machine that stalls: a longer time holds a stall more often.
 // How far those spans differ among themselves is the least that chance can do.
 func (b band) compare(quiet *meter.Sketch, beside []*meter.Sketch, active *meter.Sketch) excess {
-	var sum, squares, scatter float64
+	var sum, squares float64
 	for _, s := range beside {
 		d := min(max(b.level(s)-b.level(quiet), -excessMost), excessMost)
 		sum, squares = sum+d, squares+d*d
 	}
+	k := float64(len(beside))
+	return excess{sum / k, (1 + 1/k) * max(b.variance(active, quiet.Count()), (squares-sum*sum/k)/(k-1))}
+}
+
+// variance is that of the level of n requests like those in s.
+func (b band) variance(s *meter.Sketch, n float64) float64 {
+	var scatter float64
 	for _, q := range b.quantiles {
-		scatter += quantileScatter(active, q, quiet.Count()) / float64(len(b.quantiles))
+		scatter += quantileScatter(s, q, n) / float64(len(b.quantiles))
 	}
-	k, spread := float64(len(beside)), math.Log(float64(active.Quantile(0.84))/float64(active.Quantile(0.16)))/2
-	return excess{sum / k, (1 + 1/k) * max(b.noise*spread*spread/quiet.Count(), scatter*scatter, (squares-sum*sum/k)/(k-1))}
+	spread := math.Log(float64(s.Quantile(0.84))/float64(s.Quantile(0.16))) / 2
+	return max(b.noise*spread*spread/n, scatter*scatter)
 }
 
 // normalDeciles are the middles of ten equally likely parts of the standard normal.

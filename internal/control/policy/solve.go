@@ -13,6 +13,8 @@ type supply struct {
 	pools  []float64       // CPU-milliseconds per second
 	shards [][]shardSupply // by pool
 	caps   []float64       // per second
+	// attempts is the most of each plan in a second, and may be infinite.
+	attempts []float64
 	// coverage is the most of each segment's requests that may attempt a plan.
 	coverage []float64
 }
@@ -50,6 +52,14 @@ func (m *market) solve(s *supply) {
 			load := func() float64 { d := m.demand(1); return m.capLoad(&d.units, k) }
 			constraints = append(constraints, constraint{&m.prices.Caps[k], load, target, m.scale(m.capLoad(&oneOfEach, k))})
 		}
+	}
+	for i, most := range s.attempts {
+		if math.IsInf(most, 1) {
+			m.prices.Tolls[i] = 0
+			continue
+		}
+		load := func() float64 { m.demand(1); return m.attempts(i) }
+		constraints = append(constraints, constraint{&m.prices.Tolls[i], load, most, m.scale(1)})
 	}
 	for i, most := range s.coverage {
 		if segment := m.terms.Segments[i]; most < 1 && segment.Skip == 0 {

@@ -32,6 +32,9 @@ func (b *Brain) price(now mono.Time) *pb.Terms {
 	m.solve(s)
 	b.writePrices(now, t, s)
 	m.writeCoverage()
+	for i, p := range b.plans {
+		p.attempts = m.attempts(i)
+	}
 	return t
 }
 
@@ -94,6 +97,9 @@ func (b *Brain) supply(now mono.Time, t *pb.Terms, ready bool) *supply {
 	}
 	for _, c := range b.caps {
 		s.caps = append(s.caps, ramp(&c.booked, now, c.PerSecond*capUse*math.Ceil(limit), raiseRamp, inherited))
+	}
+	for _, p := range b.plans {
+		s.attempts = append(s.attempts, b.mostAttempts(p))
 	}
 	for _, segment := range t.Segments {
 		s.coverage = append(s.coverage, b.cfg.MaxCoverage(segment.Name))
@@ -164,6 +170,9 @@ func (m *market) budgetExploration(s *supply) {
 			// Several plans share a resource, though seldom all of them.
 			scale = min(scale, exploreBudget/math.Sqrt(live)**supply/load)
 		})
+		if explored[p] > 0 {
+			scale = min(scale, exploreAllowance*s.attempts[p]*m.meanSize/explored[p])
+		}
 		explored[p] *= scale
 		for _, segment := range m.terms.Segments {
 			segment.Plans[p].Explore *= scale
@@ -210,6 +219,9 @@ func (b *Brain) writePrices(now mono.Time, t *pb.Terms, s *supply) {
 		if c.Closed = math.IsInf(m.prices.Caps[k], 1); !c.Closed {
 			c.Price = m.prices.Caps[k]
 		}
+	}
+	for i, p := range t.Plans {
+		p.Toll = m.prices.Tolls[i]
 	}
 }
 

@@ -62,6 +62,40 @@ const (
 	capUse = 0.97
 )
 
+// Growth. Excesses are logarithms of ratios.
+const (
+	// Plans start with firstAttemptShare of requests between them, and gain growthShare a second: harm takes up
+	// to 2 s to show, and this is what can be added meanwhile. Thin traffic has the least rates instead, in attempts a second.
+	firstAttemptShare, leastFirstAttempts = 0.05, 60
+	growthShare, leastGrowth              = 0.05, 30
+	// The pace falls to leastEase as the latest steps' excess goes from easeFrom to easeOver more than that.
+	easeFrom, easeOver, leastEase = 0.01, 0.05, 0.15
+	// Under leastWatchedRate requests a second, not even gross harm shows in that time.
+	leastWatchedRate = 200
+	// An allowance grows until it is allowanceRoom times the plan's attempts, so that their noise meets no toll.
+	// It does so only while leastRan of those begin work. Exploration gets exploreAllowance of it at most.
+	allowanceRoom, leastRan, exploreAllowance = 1.25, 0.25, 0.1
+	// A trial ends after trialCalm with no plan near its allowance. Until then shownShare of one counts as shown.
+	trialCalm  = 3 * time.Second
+	shownShare = 0.5
+
+	// Baseline is slower if its excess is over slowerExcess at slowerSigmas, and grossly so over grossSlowdown.
+	slowerExcess, grossSlowdown, slowerSigmas = 0.03, 0.12, 2
+	recentSteps, referenceSteps               = 3, 6
+	// More requests lengthen queues by 1/(1-busy) times as much, which is trusted up to mostBusy.
+	// The noise of periodBands is for queues that swell by noisySwell, and is less where they are shorter.
+	mostBusy, noisySwell = 0.85, 4
+
+	// A pause that lasts longestPause brings a dip. dipTakes is for new terms to act, and then for recentSteps.
+	// A plan with nothing settled dips to dipShare of its first attempts.
+	longestPause, dipTakes = 3 * time.Second, 2500 * time.Millisecond
+	dipShare               = 0.25
+	// A setback leaves retreatShare of each allowance. Plans stay low for firstRest, and grow no more for
+	// that time, which doubles with each setback, up to mostSetbacks.
+	retreatShare            = 0.33
+	firstRest, mostSetbacks = 20 * time.Second, 4
+)
+
 // Learning from reports.
 const (
 	// The sample holds about four seconds of surveys. Its noise, about 3% of the

@@ -1,0 +1,209 @@
+package policy
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// An allowance is how many times a second a version of a plan may be attempted. It counts attempts and not CPU,
+// since a plan that is cheap at the gates may be dear to something that has none.
+type allowance struct {
+	// allowed is 0 until the plan has first neared what any plan is allowed.
+	allowed float64
+	// settled is what was allowed when the present trial began.
+	settled float64
+}
+
+// shown leaves out the latest growth, whose harm may have yet to be reported.
+func (a allowance) shown() float64 { return max(a.settled, a.allowed*shownShare) }
+
+// restoreAllowance holds nothing against a version that ran before allowances were kept.
+func restoreAllowance(s *pb.SavedPlan) allowance {
+	shown := s.GetHarmlessAttempts()
+	if s.HarmlessAttempts == nil && s.CpuSeconds > 0 {
+		shown = math.MaxFloat32
+	}
+	return allowance{shown, shown}
+}
+
+// growth lets plans do more than they ever have only while baseline, as clients see it, stays as quick as it was.
+// The limiter's tests correct harm, which takes them many seconds. This keeps new work from outrunning them.
+//
+// A trial begins when some plan nears its allowance, and ends when none has for a while. Growth pauses while baseline
+// is slower. If that is gross or lasts, plans dip to what they had before the trial. If the dip cures it, that is
+// a setback, and they stay low for a time. A slowdown that comes while they are low is the fleet's own, and is put up with.
+type growth struct {
+	watch   slowdownWatch
+	inTrial bool
+	// calm is for how long no plan has been near its allowance, and paused for how long baseline has been slower.
+	calm, paused time.Duration
+	// worst is the greatest slowdown since the pause began.
+	worst bandLevels
+	// dip, low and rest are the time left. In the first two, plans get only what is settled. In none do they grow.
+	dip, low, rest time.Duration
+	setbacks       int
+	// rebased says that a dip has failed to cure a slowdown.
+	rebased bool
+}
+
+// grow takes a step's reports, and moves every plan's allowance. Time without reports shows nothing, and does not count.
+func (b *Brain) grow(elapsed time.Duration, r *pb.ClientReport) {
+	if r.GetRequests() == 0 {
+		return
+	}
+	g, pressing := &b.growth, slices.ContainsFunc(b.plans, b.presses)
+	g.watch.add(r, b.busiest())
+	g.low, g.rest = max(g.low-elapsed, 0), max(g.rest-elapsed, 0)
+	switch {
+	case !b.canWatch():
+		*g = growth{}
+		for _, p := range b.plans {
+			if p.attempts > b.allowedAttempts(p) {
+				p.allowance = allowance{p.attempts, p.attempts}
+			}
+		}
+	case !g.inTrial:
+		g.watch.rebase(referenceSteps)
+		g.inTrial = pressing && g.watch.seen >= recentSteps
+	case g.dip > 0:
+		if g.dip, g.worst = g.dip-elapsed, g.worst.max(g.watch.worst()); g.dip <= 0 {
+			b.endDip()
+		}
+	case g.watch.slower():
+		g.paused, g.worst = g.paused+elapsed, g.worst.max(g.watch.worst())
+		if g.paused >= longestPause || g.watch.over(g.worst, grossSlowdown) {
+			g.dip, b.urgent = dipTakes, true
+		}
+	default:
+		g.paused, g.worst = 0, bandLevels{}
+		if g.calm += elapsed; pressing {
+			g.calm = 0
+		}
+		if g.calm >= trialCalm {
+			b.settle()
+		} else if g.rest == 0 {
+			b.raiseAllowances(elapsed, r)
+		}
+	}
+}
+
+// raiseAllowances shares a step's growth among the plans that want it. Each setback halves the pace.
+// A plan that prices favor has shown nothing unless it ran: its clients may have no dispatcher.
+func (b *Brain) raiseAllowances(elapsed time.Duration, r *pb.ClientReport) {
+	pressing := slices.DeleteFunc(slices.Clone(b.plans), func(p *plan) bool {
+		return !b.presses(p) || p.ran(r) < leastRan*p.attempts*elapsed.Seconds()
+	})
+	more := max(leastGrowth, growthShare*b.traffic.rate()) * elapsed.Seconds() * b.growth.watch.ease() / math.Exp2(float64(b.growth.setbacks))
+	for _, p := range pressing {
+		p.allowed = b.allowedAttempts(p) + more*p.partAmong(pressing)
+	}
+}
+
+// ran counts the plan's attempts that began work.
+func (p *plan) ran(r *pb.ClientReport) (n float64) {
+	for _, e := range r.Endings {
+		if reason := choose.Reason(e.Reason); e.Plan == p.Name && reason.Attempted() && reason != choose.Refused {
+			n += float64(e.Count)
+		}
+	}
+	return n
+}
+
+// endDip judges whose doing a slowdown was.
+func (b *Brain) endDip() {
+	g := &b.growth
+	left := g.watch.excess(recentSteps)
+	switch cured := !g.watch.over(left, slowerExcess); {
+	case cured && g.low > 0:
+		g.putUpWith(g.worst)
+	case cured:
+		g.watch.extend(recentSteps)
+		b.retreat()
+		g.low, g.rest, g.setbacks = firstRest, firstRest<<g.setbacks, min(g.setbacks+1, mostSetbacks)
+	case g.rebased || g.low > 0:
+		g.watch.rebase(recentSteps)
+		g.putUpWith(left)
+	default: // The reference may have been quick by chance, and a part of the slowdown harm.
+		g.watch.rebase(recentSteps)
+		b.retreat()
+		g.rebased = true
+	}
+	g.watch.forget()
+	g.dip, g.calm, g.paused, g.worst = 0, 0, 0, bandLevels{}
+}
+
+// putUpWith takes a slowdown as the fleet's own, and so the setbacks before it as mistakes.
+func (g *growth) putUpWith(excess bandLevels) {
+	g.watch.wander, g.low, g.rest, g.setbacks = g.watch.wander.max(excess), 0, 0, 0
+}
+
+func (b *Brain) retreat() {
+	for _, p := range b.plans {
+		if p.attempts > 0 {
+			p.allowed = max(b.allowedAttempts(p)*retreatShare, b.dipAttempts(p))
+		}
+	}
+}
+
+// settle ends a trial.
+func (b *Brain) settle() {
+	for _, p := range b.plans {
+		if b.leastShareCutBy(pb.HarmTest_HARM_TEST_FRONT_ENDS) < 1 {
+			p.allowed = p.shown() // It was the limiter that ended it.
+		}
+		p.settled = p.allowed
+	}
+	b.growth.watch.wander = bandLevels{}
+	b.growth = growth{watch: b.growth.watch}
+}
+
+// canWatch is false where the front ends cannot be tested at all. Plans then get all that they ask for.
+func (b *Brain) canWatch() bool {
+	return b.frontEnds.unixMs != 0 && b.traffic.rate() >= leastWatchedRate
+}
+
+func (b *Brain) presses(p *plan) bool { return p.attempts*allowanceRoom > b.mostAttempts(p) }
+
+// mostAttempts is what prices must keep a plan to.
+func (b *Brain) mostAttempts(p *plan) float64 {
+	switch {
+	case !b.canWatch():
+		return math.Inf(1)
+	case b.growth.dip > 0 || b.growth.low > 0:
+		return b.dipAttempts(p)
+	}
+	return b.allowedAttempts(p)
+}
+
+func (b *Brain) allowedAttempts(p *plan) float64 {
+	return max(cmp.Or(p.allowed, b.firstAttempts(p)), b.dipAttempts(p))
+}
+
+func (b *Brain) dipAttempts(p *plan) float64 { return max(p.settled, dipShare*b.firstAttempts(p)) }
+
+// firstAttempts is what a plan is allowed before anything is shown.
+func (b *Brain) firstAttempts(p *plan) float64 {
+	running := slices.DeleteFunc(slices.Clone(b.plans), func(other *plan) bool { return other != p && other.Mode < pb.PlanMode_PLAN_MODE_DARK })
+	return max(leastFirstAttempts, firstAttemptShare*b.traffic.rate()) * p.partAmong(running)
+}
+
+// partAmong is the plan's part of some attempts, such that all the plans get as much CPU.
+func (p *plan) partAmong(plans []*plan) float64 {
+	var parts float64
+	for _, other := range plans {
+		parts += p.declaredCost() / other.declaredCost()
+	}
+	return 1 / parts
+}
+
+func (p *plan) declaredCost() (seconds float64) {
+	for _, s := range p.Stages {
+		seconds += s.Cost.Seconds()
+	}
+	return seconds
+}
