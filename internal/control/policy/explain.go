@@ -41,12 +41,14 @@ const (
 	fullText     = "Pool %s is full of more valuable work."
 	heldOutText  = "These are held out, to measure the plan's value."
 	outbidText   = "These are better off with %s."
+	growingText  = "Plan %s grows only as fast as it is shown not to slow baseline."
+	setBackText  = "Baseline slowed at the clients as extra work grew, so %s is held to less for a while."
 	rampingText  = "Some clients want %s far more often than the prices foresaw, and hold back until those catch up."
 )
 
 const noLiveGate = "no live gate"
 
-var followsFailures = []string{refusedText, limitedText, restingText, noHostText, shardText, unlikelyText, fullText, outbidText, rampingText}
+var followsFailures = []string{refusedText, limitedText, restingText, noHostText, shardText, unlikelyText, fullText, outbidText, rampingText, growingText}
 
 // Explain says what keeps requests from a plan, by asking of each request in
 // the sample why it does not get it. It changes nothing.
@@ -111,11 +113,7 @@ func unchosenCauses(plan string, recent *recentEndings, shares map[cause]float64
 			given -= share
 		}
 	}
-	missing := given
-	for reason := range choose.Reasons {
-		missing -= recent.share(plan, reason)
-	}
-	missing = min(max(missing, 0), all)
+	missing := min(max(given-recent.chose(plan), 0), all)
 	shares[cause{"holdout", "", heldOutText}] *= 1 - ratio(missing, given)
 	for c, share := range unchosen {
 		shares[c] = missing * ratio(share, all)
@@ -141,7 +139,10 @@ func (b *Brain) endingCauses(p *plan, recent *recentEndings, shares map[cause]fl
 	noHost := recent.share(name, choose.NoCapacity) + recent.share(name, choose.NoDispatcher)
 	for _, t := range troubles {
 		if t.Cause == string(failure.NoDispatcher) {
-			shares[cause{"dispatcher", "", fmt.Sprintf("Clients have no dispatcher that serves their cell: %q.", t.Text)}] = t.Share
+			// A plan that cannot run does not grow, and as many of those that its toll keeps out would have had none.
+			tolled := shares[b.tollCause(name)] * min(ratio(t.Share, recent.chose(name)), 1)
+			shares[b.tollCause(name)] -= tolled
+			shares[cause{"dispatcher", "", fmt.Sprintf("Clients have no dispatcher that serves their cell: %q.", t.Text)}] = t.Share + tolled
 			noHost -= t.Share
 		}
 	}
@@ -282,6 +283,13 @@ func (b *Brain) causeFor(m *market, bid *bid, p, tier int) (cause, float64) {
 	return b.dearest(m, p, tier, &prices), 1
 }
 
+func (b *Brain) tollCause(plan string) cause {
+	if b.growth.setbacks > 0 {
+		return cause{"guard", plan, setBackText}
+	}
+	return cause{"ramping", plan, growingText}
+}
+
 // strayGate is a sentence to add to a cause, or nothing.
 func (b *Brain) strayGate() string {
 	if notes := b.strayGates(); len(notes) > 0 {
@@ -304,10 +312,8 @@ func (b *Brain) dearest(m *market, p, tier int, prices *choose.Prices) cause {
 			worst = on
 		}
 	}
-	if prices.Tolls[p] > byPool[worst] && b.growth.setbacks > 0 {
-		return cause{"guard", b.plans[p].Name, "Baseline slowed at the clients as extra work grew, so %s is held to less for a while."}
-	} else if prices.Tolls[p] > byPool[worst] {
-		return cause{"ramping", b.plans[p].Name, "Plan %s grows only as fast as it is shown not to slow baseline."}
+	if prices.Tolls[p] > byPool[worst] {
+		return b.tollCause(b.plans[p].Name)
 	}
 	for _, d := range draws {
 		if d.PerSize*prices.Caps[d.Cap] > byPool[worst] {

@@ -156,3 +156,11 @@ func (t *traffic) recent() *recentEndings {
 func (r *recentEndings) share(plan string, reason choose.Reason) float64 {
 	return ratio(r.plans[ending{plan: plan, reason: reason}], r.requests)
 }
+
+// chose is the share of requests whose ending concerns the plan.
+func (r *recentEndings) chose(plan string) (share float64) {
+	for reason := range choose.Reasons {
+		share += r.share(plan, reason)
+	}
+	return share
+}

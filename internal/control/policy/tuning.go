@@ -66,15 +66,15 @@ const (
 const (
 	// Plans start with firstAttemptShare of requests between them, and gain growthShare a second: harm takes up
 	// to 2 s to show, and this is what can be added meanwhile. Thin traffic has the least rates instead, in attempts a second.
-	firstAttemptShare, leastFirstAttempts = 0.05, 60
-	growthShare, leastGrowth              = 0.05, 30
+	firstAttemptShare, leastFirstAttempts = 0.05, 100
+	growthShare, leastGrowth              = 0.05, 50
 	// The pace falls to leastEase as the latest steps' excess goes from easeFrom to easeOver more than that.
 	easeFrom, easeOver, leastEase = 0.01, 0.05, 0.15
 	// Under leastWatchedRate requests a second, not even gross harm shows in that time.
 	leastWatchedRate = 200
 	// An allowance grows until it is allowanceRoom times the plan's attempts, so that their noise meets no toll.
 	// It does so only while leastRan of those begin work. Exploration gets exploreAllowance of it at most.
-	allowanceRoom, leastRan, exploreAllowance = 1.25, 0.25, 0.1
+	allowanceRoom, leastRan, exploreAllowance = 1.25, 0.1, 0.1
 	// A trial ends after trialCalm with no plan near its allowance. Until then shownShare of one counts as shown.
 	trialCalm  = 3 * time.Second
 	shownShare = 0.5
