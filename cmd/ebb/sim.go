@@ -39,7 +39,7 @@ type labSimCmd struct {
 
 	Null              bool           `group:"Variants" help:"Run control against control."`
 	NoDetection       bool           `group:"Variants" help:"Switch off the detection of dead and stalled gates."`
-	NoQuietPeriods    bool           `group:"Variants" aliases:"no-spells" help:"Have clients ignore quiet periods, so that harm outside the gates goes unseen."`
+	NoQuietPeriods    bool           `group:"Variants" aliases:"no-spells" help:"Have no quiet periods and no safe start, so that harm outside the gates goes unseen."`
 	FormCells         bool           `group:"Variants" help:"Have no process name its cell, so that Ebb forms them."`
 	ClientMessageCost *time.Duration `group:"Variants" placeholder:"100us" help:"How long each message holds the core that clients share (default: as on the standard rig)."`
 	RandomFaults      int            `group:"Variants" placeholder:"N" help:"In place of the scenario's events, try N random schedules of faults, 40 s each."`

@@ -155,7 +155,7 @@ func (o *Options) notes(f *scenario.Fleet) []string {
 		notes = append(notes, "No process names its cell, so Ebb forms them.")
 	}
 	if o.NoQuietPeriods {
-		notes = append(notes, "Clients ignore quiet periods.")
+		notes = append(notes, "There are no quiet periods, and no safe start.")
 	}
 	return notes
 }
