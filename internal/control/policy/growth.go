@@ -15,8 +15,10 @@ import (
 type allowance struct {
 	// allowed is 0 until the plan has first neared what any plan is allowed.
 	allowed float64
-	// settled is what was allowed when the present trial began.
+	// settled is what was allowed before its latest growth.
 	settled float64
+	// calm is for how long the plan has not been near its allowance, while baseline was no slower.
+	calm time.Duration
 }
 
 // shown leaves out the latest growth, whose harm may have yet to be reported.
@@ -28,7 +30,7 @@ func restoreAllowance(s *pb.SavedPlan) allowance {
 	if s.HarmlessAttempts == nil && s.CpuSeconds > 0 {
 		shown = math.MaxFloat32
 	}
-	return allowance{shown, shown}
+	return allowance{allowed: shown, settled: shown}
 }
 
 // growth lets plans do more than they ever have only while baseline, as clients see it, stays as quick as it was.
@@ -40,8 +42,8 @@ func restoreAllowance(s *pb.SavedPlan) allowance {
 type growth struct {
 	watch   slowdownWatch
 	inTrial bool
-	// calm is for how long no plan has been near its allowance, and paused for how long baseline has been slower.
-	calm, paused time.Duration
+	// paused is for how long baseline has been slower.
+	paused time.Duration
 	// worst is the greatest slowdown since the pause began.
 	worst bandLevels
 	// dip, low and rest are the time left. In the first two, plans get only what is settled. In none do they grow.
@@ -56,7 +58,8 @@ func (b *Brain) grow(elapsed time.Duration, r *pb.ClientReport) {
 	if r.GetRequests() == 0 {
 		return
 	}
-	g, pressing := &b.growth, slices.ContainsFunc(b.plans, b.presses)
+	g := &b.growth
+	pressing := slices.DeleteFunc(slices.Clone(b.plans), func(p *plan) bool { return !b.presses(p, elapsed, r) })
 	g.watch.add(r, b.busiest())
 	g.low, g.rest = max(g.low-elapsed, 0), max(g.rest-elapsed, 0)
 	switch {
@@ -64,12 +67,13 @@ func (b *Brain) grow(elapsed time.Duration, r *pb.ClientReport) {
 		*g = growth{}
 		for _, p := range b.plans {
 			if p.attempts > b.allowedAttempts(p) {
-				p.allowance = allowance{p.attempts, p.attempts}
+				p.allowance = allowance{allowed: p.attempts, settled: p.attempts}
 			}
 		}
 	case !g.inTrial:
 		g.watch.rebase(referenceSteps)
-		g.inTrial = pressing && g.watch.seen >= recentSteps
+		b.settle(elapsed, pressing)
+		g.inTrial = len(pressing) > 0 && g.watch.seen >= recentSteps
 	case g.dip > 0:
 		if g.dip, g.worst = g.dip-elapsed, g.worst.max(g.watch.worst()); g.dip <= 0 {
 			b.endDip()
@@ -81,23 +85,17 @@ func (b *Brain) grow(elapsed time.Duration, r *pb.ClientReport) {
 		}
 	default:
 		g.paused, g.worst = 0, bandLevels{}
-		if g.calm += elapsed; pressing {
-			g.calm = 0
-		}
-		if g.calm >= trialCalm {
-			b.settle()
+		if b.settle(elapsed, pressing) {
+			g.watch.wander = bandLevels{}
+			*g = growth{watch: g.watch}
 		} else if g.rest == 0 {
-			b.raiseAllowances(elapsed, r)
+			b.raiseAllowances(elapsed, pressing)
 		}
 	}
 }
 
 // raiseAllowances shares a step's growth among the plans that want it. Each setback halves the pace.
-// A plan that prices favor has shown nothing unless it ran: its clients may have no dispatcher.
-func (b *Brain) raiseAllowances(elapsed time.Duration, r *pb.ClientReport) {
-	pressing := slices.DeleteFunc(slices.Clone(b.plans), func(p *plan) bool {
-		return !b.presses(p) || p.ran(r) < leastRan*p.attempts*elapsed.Seconds()
-	})
+func (b *Brain) raiseAllowances(elapsed time.Duration, pressing []*plan) {
 	more := max(leastGrowth, growthShare*b.traffic.rate()) * elapsed.Seconds() * b.growth.watch.ease() / math.Exp2(float64(b.growth.setbacks))
 	for _, p := range pressing {
 		p.allowed = b.allowedAttempts(p) + more*p.partAmong(pressing)
@@ -134,7 +132,7 @@ func (b *Brain) endDip() {
 		g.rebased = true
 	}
 	g.watch.forget()
-	g.dip, g.calm, g.paused, g.worst = 0, 0, 0, bandLevels{}
+	g.dip, g.paused, g.worst = 0, 0, bandLevels{}
 }
 
 // putUpWith takes a slowdown as the fleet's own, and so the setbacks before it as mistakes.
@@ -145,21 +143,31 @@ func (g *growth) putUpWith(excess bandLevels) {
 func (b *Brain) retreat() {
 	for _, p := range b.plans {
 		if p.attempts > 0 {
-			p.allowed = max(b.allowedAttempts(p)*retreatShare, b.dipAttempts(p))
+			p.allowed, p.calm = max(b.allowedAttempts(p)*retreatShare, b.dipAttempts(p)), 0
 		}
 	}
 }
 
-// settle ends a trial.
-func (b *Brain) settle() {
+// settle takes as shown what plans have long done with no slowdown. It reports whether that is all of them.
+func (b *Brain) settle(elapsed time.Duration, pressing []*plan) (all bool) {
+	all = true
 	for _, p := range b.plans {
-		if b.leastShareCutBy(pb.HarmTest_HARM_TEST_FRONT_ENDS) < 1 {
-			p.allowed = p.shown() // It was the limiter that ended it.
+		if p.calm += elapsed; slices.Contains(pressing, p) {
+			p.calm = 0
 		}
-		p.settled = p.allowed
+		switch {
+		case p.calm < trialCalm:
+			all = false
+		case b.leastShareCutBy(pb.HarmTest_HARM_TEST_FRONT_ENDS) < 1: // It is the limiter that holds the plan back.
+			p.allowed = min(p.allowed, p.shown())
+			p.settled = max(p.settled, p.allowed)
+		case p.allowed > 0:
+			p.settled = p.allowed
+		default:
+			p.settled = max(p.settled, min(p.attempts, b.firstAttempts(p)))
+		}
 	}
-	b.growth.watch.wander = bandLevels{}
-	b.growth = growth{watch: b.growth.watch}
+	return all
 }
 
 // canWatch is false where the front ends cannot be tested at all. Plans then get all that they ask for.
@@ -167,7 +175,10 @@ func (b *Brain) canWatch() bool {
 	return b.frontEnds.unixMs != 0 && b.traffic.rate() >= leastWatchedRate
 }
 
-func (b *Brain) presses(p *plan) bool { return p.attempts*allowanceRoom > b.mostAttempts(p) }
+// presses reports whether a plan is near its allowance. That prices favor it shows nothing unless it ran: its clients may have no dispatcher.
+func (b *Brain) presses(p *plan, elapsed time.Duration, r *pb.ClientReport) bool {
+	return p.attempts*allowanceRoom > b.mostAttempts(p) && p.ran(r) >= leastRan*p.attempts*elapsed.Seconds()
+}
 
 // mostAttempts is what prices must keep a plan to.
 func (b *Brain) mostAttempts(p *plan) float64 {
@@ -184,7 +195,9 @@ func (b *Brain) allowedAttempts(p *plan) float64 {
 	return max(cmp.Or(p.allowed, b.firstAttempts(p)), b.dipAttempts(p))
 }
 
-func (b *Brain) dipAttempts(p *plan) float64 { return max(p.settled, dipShare*b.firstAttempts(p)) }
+func (b *Brain) dipAttempts(p *plan) float64 {
+	return max(p.settled, b.firstAttempts(p)*min(max(thinRate/b.traffic.rate(), dipShare), 1))
+}
 
 // firstAttempts is what a plan is allowed before anything is shown.
 func (b *Brain) firstAttempts(p *plan) float64 {

@@ -2,6 +2,7 @@ package policy
 
 import (
 	"math"
+	"time"
 
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -133,8 +134,19 @@ func (w *slowdownWatch) slowdown(s, other stretch, sigmas float64) (most bandLev
 		n := 1 / (1/times.Count() + 1/was.Count())
 		for i, b := range periodBands {
 			chance := sigmas * math.Sqrt(b.variance(was, n)) * min(w.swell/noisySwell, 1)
-			most[i] = max(most[i], b.level(times)-b.level(was)-chance-w.swell*math.Log(busier))
+			most[i] = max(most[i], b.rise(times, was, jitters[i])-chance-w.swell*math.Log(busier))
 		}
 	}
 	return most
+}
+
+// rise is the middle one of how far the band's quantiles rose, since any one may lie on a step.
+// Where jitter is more than slowerExcess of the time, the difference is taken off.
+func (b band) rise(times, was *meter.Sketch, jitter time.Duration) float64 {
+	var rises []float64
+	for _, q := range b.quantiles {
+		from := float64(was.Quantile(q))
+		rises = append(rises, math.Log(float64(times.Quantile(q))/from)-max(math.Log1p(float64(jitter)/from)-slowerExcess, 0))
+	}
+	return median(rises)
 }

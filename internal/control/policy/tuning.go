@@ -87,14 +87,18 @@ const (
 	mostBusy, noisySwell = 0.85, 4
 
 	// A pause that lasts longestPause brings a dip. dipTakes is for new terms to act, and then for recentSteps.
-	// A plan with nothing settled dips to dipShare of its first attempts.
+	// A plan with nothing settled dips to dipShare of its first attempts. Thin traffic cannot
+	// show that so little does harm, so its plans dip less, and under thinRate requests a second not at all.
 	longestPause, dipTakes = 3 * time.Second, 2500 * time.Millisecond
-	dipShare               = 0.25
+	dipShare, thinRate     = 0.25, 400
 	// A setback leaves retreatShare of each allowance. Plans stay low for firstRest, and grow no more for
 	// that time, which doubles with each setback, up to mostSetbacks.
 	retreatShare            = 0.33
 	firstRest, mostSetbacks = 20 * time.Second, 4
 )
+
+// jitters are how far timers and schedulers move each of periodBands by themselves.
+var jitters = [len(periodBands)]time.Duration{timerSlack / 2, timerSlack}
 
 // Learning from reports.
 const (
