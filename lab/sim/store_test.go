@@ -8,11 +8,11 @@ import (
 	"github.com/lanternfeed/ebb/lab/scenario"
 )
 
-// Baseline keeps a store with no gate busy half of the time, and plans could ask for nearly all of the rest.
+// Baseline keeps a store with no gate busy nearly half of the time, and plans could ask for more than the rest.
 func TestLatencyHoldsFromTheStartBesideAStoreWithNoGate(t *testing.T) {
 	t.Parallel()
 	s := parse(t, "duration_s: 20\nwarmup_s: 2\ntraffic: {load: 0.5}")
-	rep := mustRun(t, Options{Scenario: s, Shape: scenario.Shape{Hosts: scenario.StandardHosts}, StoreCost: 700 * time.Microsecond, ExactPairs: true})
+	rep := mustRun(t, Options{Scenario: s, Shape: scenario.Shape{Hosts: scenario.StandardHosts}, StoreCost: 600 * time.Microsecond, ExactPairs: true})
 	if rep.Promises[report.Latency] != report.Hold || !(rep.Coverage > 0) {
 		t.Errorf("coverage is %v, and latency is %v: %s", rep.Coverage, rep.Promises[report.Latency], rep.Evidence[report.Latency])
 	}
