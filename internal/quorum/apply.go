@@ -108,6 +108,9 @@ func (r *replica) noteApplied(at *pb.QuorumApplied) {
 		for _, change := range confChanges(r.roster, at.Roster) {
 			r.raft.ApplyConfChange(change)
 		}
+		if !r.votes() {
+			r.promotedAt = at.Roster.Version
+		}
 		r.roster = at.Roster
 		r.hear()
 	}

@@ -221,6 +221,7 @@ func (s *schedule) strike() {
 		if !s.lost[h] && len(s.lost) == len(s.hosts)/2 {
 			s.mend()
 			s.heal()
+			s.eventually("the group is shown as whole", s.reportedWhole)
 			clear(s.lost)
 		}
 		if s.lose(h, image, kind == 8); s.hasty {

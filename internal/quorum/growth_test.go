@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -90,6 +92,31 @@ func TestTwoOldDisksWithOldFlagsDoNotFormTheGroupOfThreeAgain(t *testing.T) {
 	c.staysDown("the newcomers have not answered")
 	start(c.except(old...)...)
 	c.verify()
+}
+
+// Until then, the leader's disk may be the only one that knows of the promotion, and no election can do without it.
+func TestAPromotedNodeIsNoFollowerUntilItsDiskKnows(t *testing.T) {
+	t.Parallel()
+	c, flushes := startCluster(t, 1), make(chan struct{})
+	c.adjust = func(cfg *Config) {
+		cfg.FS = errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "/db-") && strings.HasSuffix(op.Path, ".sst") {
+				select {
+				case <-flushes:
+				case <-t.Context().Done():
+				}
+			}
+			return nil
+		}))
+	}
+	fresh := c.joinNewHost()
+	c.replace("", fresh.addr)
+	c.eventually("it hears of its promotion", func() bool { return len(fresh.node().Voters()) == 2 })
+	if state := fresh.state(); state != "learner" {
+		t.Errorf("it is shown as %s", state)
+	}
+	close(flushes)
+	c.eventually("the group is whole", c.reportedWhole)
 }
 
 func TestAMemberThatWasBootstrappedAgainGivesWayToItsGroup(t *testing.T) {

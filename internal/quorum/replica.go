@@ -57,6 +57,8 @@ type replica struct {
 	ticks   int
 	ledAt   int // the last tick at which a leader was known
 
+	promotedAt uint64 // the roster that gave the node its vote, if it had none when the session began
+
 	unsavedVotes int // term or vote changes that are not synced yet
 	unsaved      int // all writes that are not synced yet
 	savedAt      int // the tick at which the disk last kept up

@@ -108,6 +108,7 @@ func (r *replica) status() *pb.QuorumStatus {
 		s.Detail = fmt.Sprintf("may lack what it once acknowledged until it has entry %d", r.floor.log.Index)
 	case r.ticks-r.savedAt > hungTicks:
 		s.Detail = "acknowledges nothing: its disk does not finish a sync"
+	case !r.votes() || r.flushed.Load() < r.promotedAt: // Only the leader's disk may know of its promotion.
 	case seatOf(s.Roster, r.id).GetVoter() && r.node.damage.Load() == nil:
 		s.State = pb.QuorumState_QUORUM_STATE_FOLLOWER
 	}
