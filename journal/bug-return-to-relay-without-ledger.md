@@ -10,4 +10,7 @@
 
 **Test:** `TestAPeerTurnsBackAtOnceFromAHomeWithNoLedger` in internal/control/renew.
 
+A tester then cut off two relays of three (`second-relay-without-ledger`): the client left its home for the next in its order, and stayed there. It now turns back to the relay that worked,
+and one that leaves a relay over failed records passes over up to two more that say the same (`TestAPeerSpendsNoTimeOnASecondRelayWithNoLedger`). While the ledger is down, that is two more connections for each such move.
+
 **Left:** the first loss of the ledger at a relay still takes 8 to 14 s to leave, since it looks like an election. The rest of K33 is in [its own entry](bug-backlog-late-or-unpaced.md).

@@ -251,7 +251,16 @@ func (s adminService) resolveRollback(ctx context.Context, req *ebbv1.ChangeRequ
 	return nil
 }
 
+// fitAuthor cuts who and why down to what the log takes, for a change that must never be refused over them.
+func fitAuthor(req *ebbv1.ChangeRequest) {
+	cut := func(s string, most int) string { return strings.ToValidUTF8(s[:min(len(s), most)], "") }
+	req.Who, req.Why = cut(strings.Join(strings.FieldsFunc(req.GetWho(), unicode.IsControl), " "), maxWho), cut(req.GetWhy(), maxWhy)
+}
+
 func checkChange(req *ebbv1.ChangeRequest) error {
+	if req.GetKind() == ebbv1.ChangeKind_CHANGE_KIND_STOP {
+		fitAuthor(req)
+	}
 	switch {
 	case req.GetId() == 0:
 		return errors.New("id: a change needs a random id")

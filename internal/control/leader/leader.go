@@ -58,6 +58,7 @@ type Leader struct {
 	drawn        map[string][]string // the caps that each pool draws on
 	save         *ebbv1.PolicyState  // the latest, which is at first the predecessor's
 	unsaved      bool
+	savedGates   []uint64 // as the group holds them
 
 	gatesVersion uint64
 	gates        int
@@ -72,7 +73,10 @@ func New(now mono.Time, o Office) *Leader {
 	l := &Leader{
 		epoch: o.Epoch, key: o.Key, settings: o.Settings, drawn: capsByPool(o.Settings.Config),
 		brain: policy.New(o.Settings.Config, o.Saved, now, o.Seed), book: lease.NewBook(now, o.Epoch, lease.VersionFrom(o.Saved.GetHorizon())),
-		save: o.Saved,
+		save: o.Saved, savedGates: o.Saved.GetGates(),
+	}
+	for _, gate := range l.savedGates {
+		l.book.Expect(now, gate)
 	}
 	l.brain.SetLimit(now, o.Settings.Limit)
 	l.brain.Stop(now, o.Settings.Stopped)
@@ -249,17 +253,19 @@ func (l *Leader) Standing() *ebbv1.Standing {
 // nothing new. Call Saved once it has been.
 func (l *Leader) TakeSave() *ebbv1.PolicyState {
 	horizon, unrecorded := l.book.Horizon()
-	if !l.unsaved && !unrecorded {
+	gates := l.book.Gates()
+	if !l.unsaved && !unrecorded && slices.Equal(gates, l.savedGates) {
 		return nil
 	}
 	save := proto.CloneOf(cmp.Or(l.save, &ebbv1.PolicyState{}))
-	save.Horizon, l.unsaved = horizon.Proto(), false
+	save.Horizon, save.Gates, l.unsaved = horizon.Proto(), gates, false
 	return save
 }
 
 // Saved notes that the group holds a state from TakeSave.
 func (l *Leader) Saved(now mono.Time, s *ebbv1.PolicyState) {
 	l.book.Recorded(now, lease.VersionFrom(s.GetHorizon()))
+	l.savedGates = s.GetGates()
 }
 
 // Confirmation says how far a stop has reached.

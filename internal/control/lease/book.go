@@ -123,7 +123,7 @@ func (b *Book) Confirm(started mono.Time, caps map[string]float64) {
 	}
 	// In order, so that the sums round the same way in every simulated run.
 	var live []*account
-	for _, id := range slices.Sorted(maps.Keys(b.accounts)) {
+	for _, id := range b.Gates() {
 		a := b.accounts[id]
 		for _, e := range a.open {
 			if e.expires <= b.confirmed && len(e.slices) > 0 {
@@ -244,6 +244,9 @@ func (b *Book) Expect(now mono.Time, gate uint64) {
 		b.accounts[gate] = &account{claimed: now}
 	}
 }
+
+// Gates lists those that have an account, in order.
+func (b *Book) Gates() []uint64 { return slices.Sorted(maps.Keys(b.accounts)) }
 
 // Progress is how far the gates are from doing no extra work.
 type Progress struct {

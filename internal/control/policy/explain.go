@@ -39,6 +39,7 @@ const (
 	noHostText   = "No host in the clients' cells was taking %s: they had left, were silent, or were resting after failures."
 	unlikelyText = "On endpoint %s these are unlikely to finish by the cutoff."
 	fullText     = "Pool %s is full of more valuable work."
+	heldBackText = "Pool %s is mostly idle, but its gates hold back: their handlers may not yield, make much garbage or fail, or their hosts may be short of CPU or quota."
 	heldOutText  = "These are held out, to measure the plan's value."
 	outbidText   = "These are better off with %s."
 	growingText  = "Plan %s grows only as fast as it is shown not to slow baseline."
@@ -48,7 +49,7 @@ const (
 
 const noLiveGate = "no live gate"
 
-var followsFailures = []string{refusedText, limitedText, restingText, noHostText, shardText, unlikelyText, fullText, outbidText, rampingText, growingText}
+var followsFailures = []string{refusedText, limitedText, restingText, noHostText, shardText, unlikelyText, fullText, heldBackText, outbidText, rampingText, growingText}
 
 // Explain says what keeps requests from a plan, by asking of each request in
 // the sample why it does not get it. It changes nothing.
@@ -336,6 +337,8 @@ func (b *Brain) dearest(m *market, p, tier int, prices *choose.Prices) cause {
 		return cause{"shard", pool.Name + "/" + tiers[tier].shard, "Shard %s is fuller than the others."}
 	case pool.cutBy == pb.HarmTest_HARM_TEST_GATES:
 		return cause{"pool", pool.Name, "The budget of pool %s was cut, because extra work slowed baseline there."}
+	case pool.holdsBack():
+		return cause{"gates", pool.Name, heldBackText}
 	}
 	return cause{"pool", pool.Name, fullText}
 }

@@ -41,6 +41,11 @@ func (r *resource) add(u *pb.GateUse) {
 	r.extra += u.GetExtra()
 }
 
+// holdsBack reports whether most of the cores' time is idle, and the gates offer little of that.
+func (r *resource) holdsBack() bool {
+	return r.useKnown() && r.baseline+r.extra < r.total/2 && r.usable < (r.total-r.baseline)/2
+}
+
 // spareShare is the part of a core that extra work can use.
 func (r *resource) spareShare(prior float64) float64 {
 	const priorSeconds = 0.02

@@ -282,3 +282,33 @@ func TestAPeerWithNoLeaseStaysForTheAnswersThatItAwaitsAndNoLonger(t *testing.T)
 		}
 	}
 }
+
+func TestAPeerSpendsNoTimeOnASecondRelayWithNoLedger(t *testing.T) {
+	r := NewRoute(3, 1)
+	// arrive returns the place of the next relay, and what the peer does on its first grant there.
+	arrive := func(now mono.Time) (int, Action) {
+		r.Next(now)
+		r.Connected(now)
+		r.Step(now)
+		r.Heard(now, 4*time.Second)
+		r.NoLedger(r.at != 2)
+		return r.at, r.Step(now)
+	}
+	expect := func(now mono.Time, when string, first int) {
+		t.Helper()
+		if at, action := arrive(now); at != first || action != Move {
+			t.Fatalf("%s, it chose %v at relay %d", when, action, at)
+		}
+		if at, action := arrive(now); at != 2 || action != Wait {
+			t.Fatalf("%s, it then chose %v at relay %d", when, action, at)
+		}
+	}
+	r.Next(0)
+	now := mono.Time(time.Second).Add(failRecords(r, mono.Time(time.Second), time.Minute))
+	expect(now, "after its home failed its records", 1)
+	now = now.Add(3 * awayFor)
+	if r.Step(now) != Move {
+		t.Fatal("it did not go home")
+	}
+	expect(now, "on its return home", 0)
+}

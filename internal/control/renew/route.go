@@ -54,6 +54,9 @@ const (
 	maxRecordWait   = time.Minute
 	firstRecordWait = 5 * time.Second
 
+	// A peer that leaves it passes over up to maxSkips more that say the same. If all do, it is the ledger that is down.
+	maxSkips = 2
+
 	// awayFor is the least time before a peer goes back to its first relay,
 	// which evens the load out again after a restart.
 	awayFor = time.Minute
@@ -81,7 +84,9 @@ type Route struct {
 	at    int   // -1 while the relay in use is not among them
 
 	started, homing bool
-	visiting        bool // It has left a relay that worked, and has yet to hear from its home.
+	visiting        bool // It has left the relay at origin, which worked, to try its home.
+	origin          int
+	greeted         bool // NoLedger has been called on this connection
 	connected       mono.Time
 	answered        bool
 	redials         backoff.ExponentialBackOff
@@ -107,6 +112,7 @@ type Route struct {
 	recordWaits backoff.ExponentialBackOff
 	recordBy    mono.Time // zero while records get through
 	unrecorded  bool
+	skips       int // how many more relays with no ledger it passes over
 }
 
 // NewRoute returns a route over at least one relay.
@@ -126,7 +132,7 @@ func doubling(first, most time.Duration) backoff.ExponentialBackOff {
 // Relist replaces the relays with a new list of at least one. current is the place in it of the relay
 // in use, or -1. The peer draws a new home and goes there in its own time, so a new relay gets its share.
 func (r *Route) Relist(now mono.Time, relays, current int) {
-	r.order = r.rnd.Perm(relays)
+	r.order, r.visiting = r.rnd.Perm(relays), false
 	r.at, r.leaveAt = slices.Index(r.order, current), now.Add(r.upTo(awayFor))
 }
 
@@ -141,11 +147,15 @@ func (r *Route) Next(now mono.Time) (relay int, wait time.Duration) {
 	if r.answered && now.Sub(r.connected) >= settled {
 		r.redials.Reset()
 	}
-	r.answered = false
-	r.at = (r.at + 1) % len(r.order)
-	if r.visiting = r.homing; r.homing {
-		r.at, r.homing = 0, false
+	switch {
+	case r.homing:
+		r.origin, r.at = r.at, 0
+	case r.visiting && r.origin > 0 && (!r.answered || r.unrecorded):
+		r.at = r.origin
+	default:
+		r.at = (r.at + 1) % len(r.order)
 	}
+	r.answered, r.visiting, r.homing = false, r.homing, false
 	return r.order[r.at], r.upTo(r.redials.NextBackOff())
 }
 
@@ -160,7 +170,7 @@ func (r *Route) TimedOut(now mono.Time) {
 // Connected starts a connection. The first renewal is due at once.
 func (r *Route) Connected(now mono.Time) {
 	r.connected, r.nextAsk, r.waiting, r.unhealthy, r.beats = now, now, false, false, false
-	r.recordBy, r.unrecorded, r.restless = 0, false, 0
+	r.recordBy, r.unrecorded, r.restless, r.greeted = 0, false, 0, false
 	r.leaveAt = now.Add(awayFor + r.upTo(awayFor))
 }
 
@@ -193,13 +203,23 @@ func (r *Route) Recorded(now mono.Time, answered bool) {
 		wait := r.recordWaits.NextBackOff()
 		r.recordBy = now.Add(wait + r.upTo(wait))
 	default:
-		r.unrecorded = now >= r.recordBy
+		if r.unrecorded = now >= r.recordBy; r.unrecorded {
+			r.skips = min(len(r.order)-2, maxSkips)
+		}
 	}
 }
 
-// NoLedger takes what a grant says of the relay's own calls of the ledger. A peer that has only come home turns back at once.
+// NoLedger takes what a grant says of the relay's own calls of the ledger. A peer that has only
+// come home turns back at once, and one that came in search of the ledger goes on.
 func (r *Route) NoLedger(failing bool) {
-	r.unrecorded, r.visiting = r.unrecorded || failing && r.visiting, false
+	switch {
+	case r.greeted:
+	case !failing:
+		r.visiting, r.skips = false, 0
+	case r.visiting || r.skips > 0:
+		r.unrecorded, r.skips = true, r.skips-1
+	}
+	r.greeted = true
 }
 
 // Beat notes a heartbeat. It answers no renewal, which the relay may not be hearing.

@@ -132,7 +132,7 @@ func (c *Client) Limit(ctx context.Context, by Author, share float64) (*ebbv1.Ch
 }
 
 func (c *Client) change(ctx context.Context, by Author, req *ebbv1.ChangeRequest) (*ebbv1.ChangeResponse, error) {
-	req.Id, req.Who, req.Why = rand.Uint64()|1, by.Who, by.Why
+	req.Id, req.Who, req.Why = rand.Uint64()|1, strings.ToValidUTF8(by.Who, "\uFFFD"), strings.ToValidUTF8(by.Why, "\uFFFD")
 	return c.rpc.Change(ctx, req)
 }
 

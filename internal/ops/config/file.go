@@ -179,7 +179,7 @@ func decode(data []byte, how reading, f *file) (root ast.Node, err error) {
 		return nil, located(err)
 	}
 	for _, doc := range parsed.Docs {
-		if root == nil {
+		if _, directive := doc.Body.(*ast.DirectiveNode); root == nil && !directive {
 			root = doc.Body
 		}
 	}

@@ -27,7 +27,14 @@ func keepSpelling(tokens token.Tokens) {
 // secondDocument refuses anything after the first document. The parser drops all that follows an empty one.
 func secondDocument(tokens token.Tokens) error {
 	var begun, ended bool
+	directiveLine := 0
 	for _, t := range tokens {
+		if t.Type == token.DirectiveType && !begun {
+			directiveLine = t.Position.Line
+		}
+		if t.Position.Line == directiveLine {
+			continue
+		}
 		switch t.Type {
 		case token.CommentType:
 		case token.DocumentHeaderType:

@@ -54,7 +54,7 @@ func TestSlipsAreRefusedUnlessStored(t *testing.T) {
 }
 
 func TestOneDocumentMayHaveItsMarkers(t *testing.T) {
-	for _, text := range []string{"# about\n---\n" + example, example + "---\n", "---\n" + example + "...\n# end\n"} {
+	for _, text := range []string{"%YAML 1.2\n---\n" + example, "# about\n---\n" + example, example + "---\n", "---\n" + example + "...\n# end\n"} {
 		if cfg, err := Parse([]byte(text)); err != nil || len(cfg.Segments) != 2 {
 			t.Errorf("%q: %v, %v", text, cfg, err)
 		}

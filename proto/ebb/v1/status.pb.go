@@ -1105,7 +1105,9 @@ type PolicyState struct {
 	// The epoch of the leader that made all the above.
 	Epoch uint64 `protobuf:"varint,20,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Lapsed slices of caps have gone to other gates only if granted before this.
-	Horizon       *GrantVersion `protobuf:"bytes,21,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Horizon *GrantVersion `protobuf:"bytes,21,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// The gates that a stop must hear from, in order.
+	Gates         []uint64 `protobuf:"fixed64,22,rep,packed,name=gates,proto3" json:"gates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1241,6 +1243,13 @@ func (x *PolicyState) GetEpoch() uint64 {
 func (x *PolicyState) GetHorizon() *GrantVersion {
 	if x != nil {
 		return x.Horizon
+	}
+	return nil
+}
+
+func (x *PolicyState) GetGates() []uint64 {
+	if x != nil {
+		return x.Gates
 	}
 	return nil
 }
@@ -1714,7 +1723,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\x01R\x05share\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xa2\x04\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xb8\x04\n" +
 	"\vPolicyState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12#\n" +
 	"\x05terms\x18\x02 \x01(\v2\r.ebb.v1.TermsR\x05terms\x12#\n" +
@@ -1732,7 +1741,8 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\fusual_stolen\x18\f \x01(\x01R\vusualStolen\x129\n" +
 	"\vwithdrawals\x18\r \x03(\v2\x17.ebb.v1.SavedWithdrawalR\vwithdrawals\x12\x14\n" +
 	"\x05epoch\x18\x14 \x01(\x04R\x05epoch\x12.\n" +
-	"\ahorizon\x18\x15 \x01(\v2\x14.ebb.v1.GrantVersionR\ahorizon\"<\n" +
+	"\ahorizon\x18\x15 \x01(\v2\x14.ebb.v1.GrantVersionR\ahorizon\x12\x14\n" +
+	"\x05gates\x18\x16 \x03(\x06R\x05gates\"<\n" +
 	"\fGrantVersion\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\"^\n" +
