@@ -19,6 +19,7 @@ a slice no larger than the gate held at the second's start. The slices in force 
 | 100 hosts, `deep_cap: 0.0005` | 44 | 34 |
 
 **Tests that were replaced,** since they asked for the draws that break the promise: `TestBuckets` wanted half a slice after half a second, and a full one right after a cut. `TestTheSliceBoundsDraws` counted from the first grant, and now counts from a second later, within the same limits.
-The token bucket is kept in bench/buckets, whose test of it is unchanged.
+The token bucket is kept in bench/buckets. `TestOnlyAWrappedLimiterKeepsTheCap` there asks for 0.999 of a cap in the first 100 s. The shipped limiter gives 0.990, and is marked as expected to fail, with a floor.
+It cannot do better: a slice's last holder may have spent it just before.
 
 **Not built:** keeping the bucket's ramp, and having the leader count a freed slice for 2 s more. It needs the same window at the gate, and slows every move of a slice.

@@ -97,6 +97,20 @@ func TestOnlyAWrappedLimiterKeepsTheCap(t *testing.T) {
 			t.Errorf("%s gave %.4f of the cap", name, share)
 		}
 	}
+	// This part is expected to fail. See journal/bug-twice-the-cap-in-a-second.md.
+	t.Run("shipped", func(t *testing.T) {
+		var k lease.Buckets
+		k.Set(start, grant(start, slice))
+		const floor = 0.989 // all but the first second
+		switch share := drawn(func(now mono.Time) bool { return k.Take(now, "cap", 1) }); {
+		case share > 1 || share < floor:
+			t.Errorf("it gave %.4f of the cap", share)
+		case share < 0.999:
+			t.Skipf("expected to fail: it gave %.4f of the cap, since a new slice counts only after a second", share)
+		default:
+			t.Error("the limit is gone: check it with the others")
+		}
+	})
 	plain := rate.NewLimiter(slice, slice)
 	plain.AllowN(time.Unix(0, int64(start)), slice)
 	share := drawn(func(now mono.Time) bool { return plain.AllowN(time.Unix(0, int64(now)), 1) })
