@@ -19,7 +19,7 @@ In the tester's script the busy client has 85% enhanced, and the thin one's p90 
 The estimate is noisy the other way too: 200 requests gave a cutoff of 0.63 of p99, under my first guess for the new test's floor, which is half of p99.
 
 **What is left.** Until the renewal after its first baseline for an endpoint, a client has only the pooled cutoff.
-A shard whose p99 is under 0.4 of the cutoff, as beside one that is ten times slower, still gets no extra work. Eight more marks, down to 0.05, gave it work again.
+A shard whose p99 is under 0.4 of the cutoff, as beside one that is ten times slower, still gets no extra work, [unless the slowness is another client's](bug-slow-client-stops-other-shards.md). Eight more marks, down to 0.05, gave it work again.
 But in the policy tests' world they let it hold replies for up to 76 ms against a p99 of 60, long after the start, so they were taken out. Shards need times, and an estimate of p99, as clients have.
 
 **Cost.** Harvest, from `ebb lab sim steady thin-traffic moving-tail --out DIR`, and about 2 KB for each endpoint of a client.

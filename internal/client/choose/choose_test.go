@@ -429,8 +429,8 @@ func TestAFewQuickBaselinesShortenTheCutoffAtOnce(t *testing.T) {
 	if got := cutoffAfter(1, usual/100); got < full*9/10 {
 		t.Errorf("one cache hit cut the cutoff to %v of %v", got, full)
 	}
-	if got := cutoffAfter(5, usual/4); got == 0 || got > full/2 {
-		t.Errorf("after five baselines at a quarter of the usual time, the cutoff is %v of %v", got, full)
+	if got := cutoffAfter(5, usual/3); got == 0 || got > full/2 {
+		t.Errorf("after five baselines at a third of the usual time, the cutoff is %v of %v", got, full)
 	}
 	if got := cutoffAfter(5, usual); got != full {
 		t.Errorf("after five usual ones, it is %v of %v", got, full)

@@ -61,7 +61,7 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, first, d *Decisio
 		stale = staleTrim
 	}
 	tail := v.tails.find(in.Endpoint)
-	trim := max(r.price(in.Shard), tail.cut(stale))
+	trim := max(tail.shardTrim(r.price(in.Shard)), tail.cut(stale))
 	reason := v.terms.weigh(in, in.Cohort(r.dice.next()), trim, r.dice.next(), &r.bid)
 	if e := r.bid.endpoint; e != nil {
 		d.SafeCutoff, d.tail, d.size = time.Duration(e.SafeCutoffUs)*time.Microsecond, tail, r.bid.Size

@@ -142,6 +142,15 @@ func (o *ownTail) cut(least float64) float64 {
 	return o.trim + (1-o.trim)*max(least, o.misses.trim(), math.Float64frombits(o.pace.cut.Load()), math.Float64frombits(o.falls.cut.Load()))
 }
 
+// shardTrim is what stands of a shard's trim. A whole one says only that the shard's p99 is under the last of
+// TailMarks. If this client's own is too, others have lengthened the cutoff, and its own trim has undone that.
+func (o *ownTail) shardTrim(trim float64) float64 {
+	if trim >= 1 && o != nil && o.trim > 1-TailMarks[len(TailMarks)-1] {
+		return 0
+	}
+	return trim
+}
+
 // renew returns the successor of t under new terms. A new leader may list no
 // endpoints at first, so a history is kept for a while without its endpoint.
 func (t ownTails) renew(terms *Compiled) ownTails {

@@ -79,3 +79,22 @@ func TestASlowEndpointDoesNotHideThatAnothersCutoffIsTooLong(t *testing.T) {
 		t.Errorf("with p99s of 25 and 90 ms, the cutoffs are %v and %v", home, search)
 	}
 }
+
+func TestASlowClientOnAnotherShardDoesNotStopThisOne(t *testing.T) {
+	c := newTailClient()
+	c.terms.Endpoints[0].CutoffUs, c.terms.Endpoints[0].SafeCutoffUs = 961_000, 961_000
+	for _, pool := range c.terms.Pools {
+		for _, shard := range pool.Shards {
+			shard.CutoffTrim = 1
+		}
+	}
+	for _, step := range []struct{ p99, least, most time.Duration }{{58 * ms, 29 * ms, 64 * ms}, {900 * ms, 0, 0}} {
+		for range 50 {
+			c.serve("home", 40, step.p99)
+			c.renew()
+		}
+		if mean, longest := c.serve("home", 100, step.p99); mean < step.least || longest > step.most {
+			t.Errorf("with its own p99 at %v, the cutoff is %v on average and %v at most", step.p99, mean, longest)
+		}
+	}
+}

@@ -69,7 +69,7 @@ const (
 
 	// A client's pace rests on about four baselines. Once their mean logarithm is paceSpreads
 	// of one baseline's deviation under the usual, the cutoff falls with them, and faster, as tails do.
-	paceGain, paceSpreads, paceSlope = 0.25, 0.3, 1.5
+	paceGain, paceSpreads, paceSlope = 0.25, 0.3, 1.6
 	// One request counts only so far, or a cache hit would pass for a quick system.
 	paceLeast, paceMost = -1.5, 0.5
 	busyPaceSample      = 61

@@ -86,7 +86,8 @@ func (t *tail) terms(name string, e config.Endpoint, busy float64) *pb.EndpointT
 	trusted := scale(low, firstTrust+(1-firstTrust)*t.known)
 	safe, longest := scale(low, config.SafeCutoffShare)-timerSlack, scale(trusted, config.SafeCutoffShare)-timerSlack
 	cutoff := cmp.Or(e.Cutoff, scale(trusted, cmp.Or(e.CutoffShare, config.SafeCutoffShare))-timerSlack)
-	if e.AllowSlowerP99 && cutoff > longest {
+	// A duration is meant for every client, however the pooled p99 compares with it: one slow client can lift that.
+	if e.AllowSlowerP99 && (e.Cutoff > 0 || cutoff > longest) {
 		safe = 0
 	} else {
 		cutoff = min(cutoff, longest)

@@ -204,3 +204,10 @@ func TestFastShardGetsAShorterCutoff(t *testing.T) {
 	w.within("the fast shard's cutoff", cutoff*float64(1-shards[0].CutoffTrim), 25, 37)
 	w.within("another's trim", float64(shards[1].CutoffTrim), 0, 0)
 }
+
+func TestASlowClientDoesNotTakeAllowSlowerP99FromTheOthers(t *testing.T) {
+	lifted := &tail{known: 1, low: shape{p50: 3 * ms, p99: 250 * ms}}
+	if e := lifted.terms("", config.Endpoint{Cutoff: 80 * ms, AllowSlowerP99: true}, 0); e.CutoffUs != 80_000 || e.SafeCutoffUs != 0 {
+		t.Errorf("clients would trim the cutoff to their own p99: %v", e)
+	}
+}

@@ -103,11 +103,16 @@ func TestQuietPeriodsJudgeABaselineWithTwoSpeeds(t *testing.T) {
 						t.Fatalf("a false alarm at %v", time.Duration(w.now))
 					}
 				}
-				if slowShare == 0.5 && rate == 300 {
-					return // So wide a baseline needs more requests to show even gross harm.
-				}
 				harm = 1
 				w.run(30 * second)
+				// This is expected to fail: so wide a baseline needs more requests to show even gross harm.
+				// See journal/bug-k11-unsafe-start.md. Once it is cut, drop the exception.
+				if limit := w.brain.Status(w.now).GuardLimit; slowShare == 0.5 && rate == 300 {
+					if limit <= 0.6 {
+						t.Errorf("the limit is %v, so this is no longer expected to fail", limit)
+					}
+					return
+				}
 				w.within("the limit under harm", w.brain.Status(w.now).GuardLimit, 0, 0.6)
 			})
 		}
