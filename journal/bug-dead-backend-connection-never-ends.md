@@ -6,3 +6,5 @@
 - **Fix:** The first thing that `finish` does is to refuse new streams, always. It then ends the holds, so that the connection closes as soon as the backend's did.
 - **Test:** `TestTheBackendsEndReachesACallerThatKeepsOpeningStreams` in `internal/client/front`.
 - **Cost:** none.
+- **Later runs:** On two or three cores of a busy machine, the script reported a silent channel in 4 of 8 runs. Where that was looked into, the channel had recovered within 17 s, and answers lay unread in the sockets of the script's own caller.
+  With no front, that caller was once silent for 22 s. So the script needs more idle cores than that for its 24,000 calls a second.

@@ -304,7 +304,7 @@ func TestADrainSendsABusyCallerAwayAtItsFirstLullOrAtLast(t *testing.T) {
 
 func TestADrainSendsAwayACallerWhoseBackendGreetsLate(t *testing.T) {
 	t.Parallel()
-	w := connect(t, nil, http2.ClientPreface)
+	w := connect(t, nil, http2.ClientPreface, func(f *Front) { f.lull.Store(int64(time.Hour)) })
 	w.front.drain()
 	time.Sleep(20 * time.Millisecond) // for the drain to find no greeting
 	_ = http2.NewFramer(w.server, nil).WriteSettings()
