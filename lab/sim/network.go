@@ -73,7 +73,19 @@ func (n *node) hop() time.Duration {
 // transit draws when a message sent now arrives. If it is dropped, that is when the cut ends.
 func (n *node) transit(to *node) (at mono.Time, dropped bool) {
 	n.messages++
-	takes, leaves := n.hop()+n.queueing(to), n.now
+	return n.travel(to, n.queueing(to))
+}
+
+// onward is transit for a message that a cut held. It has been through its sender's machine already.
+func (n *node) onward(to *node) (at mono.Time, dropped bool) {
+	if n.machine != nil {
+		return n.travel(to, 0)
+	}
+	return n.transit(to)
+}
+
+func (n *node) travel(to *node, queued time.Duration) (at mono.Time, dropped bool) {
+	takes, leaves := n.hop()+queued, n.now
 	for i := range n.net.rules {
 		r := &n.net.rules[i]
 		if !r.covers(n, to) {
@@ -143,8 +155,10 @@ func (s *socket) send(do func()) {
 	s.transmit(&s.peer.port, do)
 }
 
-func (s *socket) transmit(to *port, do func()) {
-	at, dropped := s.local.transit(s.remote)
+func (s *socket) transmit(to *port, do func()) { s.carry(s.local.transit, to, do) }
+
+func (s *socket) carry(leg func(*node) (mono.Time, bool), to *port, do func()) {
+	at, dropped := leg(s.remote)
 	switch healed := s.local.cutUntil(s.remote); {
 	case s.broken:
 	case dropped:
@@ -165,7 +179,7 @@ func (s *socket) release() {
 	held := s.held
 	s.held = nil
 	for _, m := range held {
-		s.transmit(m.to, m.do)
+		s.carry(s.local.onward, m.to, m.do)
 	}
 	if s.closed {
 		s.tellClosed()

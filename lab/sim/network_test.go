@@ -138,3 +138,14 @@ func TestAGroupWithOneNodeDeadStopsWhenAnotherRestarts(t *testing.T) {
 		t.Error("the group did not recover")
 	}
 }
+
+func TestAHeldMessageTakesItsSendersMachineOnce(t *testing.T) {
+	l := newLine()
+	l.a.machine = &machine{perMessage: time.Millisecond}
+	l.impair(rule{cut: true, late: true})
+	l.send(1, 2)
+	sent := l.a.machine.free
+	if l.expect(t, 3*time.Second, []int{1, 2}); l.a.machine.free != sent {
+		t.Errorf("the machine was busy until %v, and again until %v", sent.Sub(origin), l.a.machine.free.Sub(origin))
+	}
+}
