@@ -53,7 +53,9 @@ Following a rise made `delay-ends` marginal: a delay that all requests share end
 The least of twelve windows passed 20 seeds of 21. Taking each window's p99 as if it had three fewer slow requests passed 41 of 41, for 0.015 of harvest there and nothing in heavy traffic.
 At 200 hosts all windows are alike, so their least had no margin, and `quick-fall` broke (1.33%, one pair, with tickets). The cutoff is now also held under 95% of the present window's p99.
 
-## What still breaks
+## What still broke
+
+[A floor for each client](bug-k7-sudden-fall.md) has since mended these.
 
 `light-speedup`, in which hosts get a quarter faster in an instant, has 1.53% in one window (1.66% at e6f8121). Twenty percent is too small a fall for a client to see in a few requests, and the leader takes half a second.
 

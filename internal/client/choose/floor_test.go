@@ -52,3 +52,20 @@ func TestOneBaselineThatIsQuickForItsSizeShortensItsOwnHoldAndTheNext(t *testing
 		}
 	}
 }
+
+// This is expected to fail: journal/bug-k7-sudden-fall.md. Size says nothing of these times.
+func TestAFallInsideTheUsualSpreadTakesSeveralRequestsToSee(t *testing.T) {
+	c := newTailClient()
+	c.terms.Endpoints[0].MedianUs = spread(58*ms, 0).Microseconds()
+	for range 40 {
+		c.serve("home", 10, 58*ms)
+		c.renew()
+	}
+	for range 20 {
+		c.heldUntil(30 * ms)
+	}
+	const p99 = 58 * ms * 7 / 10
+	if until := c.heldUntil(spread(p99, 0)); until <= p99*11/10 {
+		t.Errorf("the first reply after the fall is held only until %v, so this is no longer expected to fail", until)
+	}
+}
