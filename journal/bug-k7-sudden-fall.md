@@ -28,6 +28,6 @@ With three pairs it passed before that, by chance. It stays in `bench/scenarios`
 
 **Tests.** `TestOneBaselineThatIsQuickForItsSizeShortensItsOwnHoldAndTheNext`, `TestLatencyHoldsWhenHostsGetQuickerAtOnce` (2.98% without the fix) and `TestAHeldMessageTakesItsSendersMachineOnce`.
 
-**What is left.** The floor needs a baseline whose unqueued time is about proportional to `Size`, or constant, and 30 requests. Where its own work varies widely, or over 3% of requests hit a cache, the floor is too low to tell, and only the pace is left.
+**What is left.** The floor needs a baseline whose unqueued time is about proportional to `Size` (or constant, if none is given), and 30 requests. Where its own work varies widely, or over 3% of requests hit a cache, the floor is too low to tell, and only the pace is left.
 No rule can mend that: a fall that lies inside the usual spread takes several requests to show, and each reply held meanwhile counts. Only holding fewer replies would, by `max_added_wait` or a shorter `cutoff`.
 `TestAFallInsideTheUsualSpreadTakesSeveralRequestsToSee` is expected to fail.
