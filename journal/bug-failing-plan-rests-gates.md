@@ -11,8 +11,9 @@ Also found as `failing-dark-plan-rests-gates`.
 **Fix.** A complaint names its plan, and the score is kept by plan. A plan over the limit is refused for 400 ms, and its work goes to other gates. The whole gate rests only if no other plan has done well on it in the last 10 s.
 In both cases the live plan keeps all of its coverage. A complaint from an older client, or through an older relay, names no plan and counts as before.
 
-One client with a bad release still rested a plan for its other clients. A dispatcher now drops the complaints of a client that rejects most answers while another of the cell takes nearly all
+One client with a bad release still rested a plan for its other clients. A dispatcher now drops the complaints of a client that rejects most answers while another takes that same gate's
 (`TestOneClientsComplaintsRestNoGateWhileAnotherIsContent` in `internal/dispatch`). Its first five still count.
+At first any content client of the cell would do, and a tester showed (`other-shard-silences-complaints`) that one of another shard then shielded broken gates (`TestAClientThatIsContentWithOtherGatesSilencesNoComplaint`).
 
 **Left.** A plan that every gate refuses in this way mostly reads `late`, though the text of its failures is still reported.
 

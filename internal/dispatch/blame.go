@@ -3,6 +3,7 @@ package dispatch
 import (
 	"strings"
 
+	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/directory"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -24,23 +25,25 @@ func (client *Client) complaintsOf(plan string) *complaints {
 	return client.complaints[plan]
 }
 
-// served counts an order's first answer.
-func (c *Cell) served(o *order) {
-	if o.served {
-		return
-	}
+// served counts a host's answer.
+func (c *Cell) served(o *order, h *Host, failed bool) {
 	k := o.client.complaintsOf(o.Plan)
-	if k.orders >= contentAfter && k.share < contentUnder {
-		c.odds.of(o.Plan).contentUntil = c.now.Add(contentFor)
+	if !failed && k.orders >= contentAfter && k.share < contentUnder && len(o.Plan) <= directory.MaxName {
+		if h.contentUntil == nil || len(h.contentUntil) >= maxClientPlans {
+			h.contentUntil = map[string]mono.Time{}
+		}
+		h.contentUntil[o.Plan] = c.now.Add(contentFor)
 	}
-	o.served, k.orders, k.share = true, k.orders+1, k.share*(1-complaintGain)
+	if !o.served {
+		o.served, k.orders, k.share = true, k.orders+1, k.share*(1-complaintGain)
+	}
 }
 
-// blame passes a complaint on to its gate, unless the client rejects most answers
-// while another takes nearly all. The fault is then the client's own, such as a bad release.
+// blame passes a complaint on to its gate, unless the client rejects most answers while
+// another takes that gate's. The fault is then the client's own, such as a bad release.
 func (c *Cell) blame(client *Client, h *Host, plan string) {
 	k := client.complaintsOf(plan)
-	if k.share = min(k.share+complaintGain, 1); k.share <= faultyOver || c.odds[plan] == nil || c.now >= c.odds[plan].contentUntil {
+	if k.share = min(k.share+complaintGain, 1); k.share <= faultyOver || c.now >= h.contentUntil[plan] {
 		c.fx.ToGate(h, &pb.ToGate{Blame: true, BlamePlan: plan})
 	}
 }

@@ -48,3 +48,24 @@ func TestOneClientsComplaintsRestNoGateWhileAnotherIsContent(t *testing.T) {
 		t.Errorf("%d of 40 complaints reached the gates, with no client content", counter.blames)
 	}
 }
+
+func TestAClientThatIsContentWithOtherGatesSilencesNoComplaint(t *testing.T) {
+	r := newRig(t)
+	counter := &blameCounter{rig: r}
+	r.fx = counter
+	clients := []*Client{r.client, r.Join(r.time, nil)}
+	const rounds = 30
+	for id := range uint64(2 * rounds) {
+		r.client = clients[id%2]
+		o := r.order(on("store"))
+		o.Shard = []string{"a", "b"}[id%2]
+		r.send(id+1, o, through(0))
+		if r.report(answer("a"), shardA, shardB); o.Shard == "b" {
+			r.FromClient(r.time, r.client, &pb.FromClient{Blame: shardB, BlamePlan: "plan"})
+		}
+		r.wait(10 * ms)
+	}
+	if counter.blames != rounds {
+		t.Errorf("%d of %d complaints reached the gate", counter.blames, rounds)
+	}
+}

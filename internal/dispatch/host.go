@@ -39,6 +39,9 @@ type Host struct {
 	pace    float64
 	pacedAt mono.Time
 
+	// contentUntil is, by plan, shortly after it last answered a client that takes nearly all answers.
+	contentUntil map[string]mono.Time
+
 	jobs    []*job
 	lastJob uint64
 	seen    uint64 // the last job that the gate has seen

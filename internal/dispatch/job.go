@@ -92,7 +92,7 @@ func (c *Cell) placeAgain(p *part, s *site) {
 func (c *Cell) stepDone(p *part, from *Host, m *pb.FromGate) {
 	o := p.order
 	c.recall(p)
-	if !m.Failed {
+	if c.served(o, from, m.Failed); !m.Failed {
 		c.answered(o, int(p.step().Stage), p.Share)
 	}
 	if size := lanewire.Size(p.replies) + len(m.Reply); size > maxJob {
@@ -127,7 +127,6 @@ func (c *Cell) answer(p *part, failed bool) {
 			return
 		}
 	}
-	c.served(o)
 	for _, m := range o.answers {
 		c.tell(o.client, m)
 	}

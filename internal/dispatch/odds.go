@@ -16,8 +16,6 @@ type record struct {
 	// usual is the mean logarithm of orders' priorities.
 	usual float64
 	seen  bool
-	// contentUntil is shortly after a client that takes nearly all answers last got one.
-	contentUntil mono.Time
 }
 
 type class struct {
