@@ -12,3 +12,7 @@
 
 **Tried first:** moving merges to the front of their map. A tester showed (`merge-loses-earlier-anchor`) that a merge which uses an anchor above it then no longer parsed.
 Leaving such maps alone kept the bug in them, and a moved merge could also redefine an anchor too early.
+
+**A regression:** a tester showed (`upgrade-changes-stored-merge`) that an upgrade changed the meaning of stored texts: a plan that was off came on, and a draw moved to another stage. The fix for [the order of uses](bug-alias-reorders-uses.md) did the same.
+A stored text is now read as 48a21cb read it. Where a newly applied one would mean something else that way, the leader stores it with a closing comment that says so (`TestAStoredTextKeepsTheMeaningThatItWasAppliedWith`).
+A field in the change was rejected: a controller that is not yet upgraded would drop it.

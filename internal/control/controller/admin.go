@@ -187,6 +187,9 @@ func (s adminService) Change(ctx context.Context, req *ebbv1.ChangeRequest) (*eb
 	if err := checkChange(req); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
+	if req.GetKind() == ebbv1.ChangeKind_CHANGE_KIND_CONFIG {
+		req.Config = config.Stored(req.GetConfig())
+	}
 	if err := s.asLeader(ctx, func(mono.Time, *term) {}); err != nil {
 		return nil, err
 	}

@@ -84,7 +84,7 @@ func (c *Controller) inaugurate(ctx context.Context) error {
 		return nil
 	}
 	_, err := c.propose(ctx, &ebbv1.ControllerCommand{Command: &ebbv1.ControllerCommand_Change{Change: &ebbv1.ChangeRequest{
-		Id: rand.Uint64(), Kind: ebbv1.ChangeKind_CHANGE_KIND_CONFIG, Config: c.cfg.InitialConfig,
+		Id: rand.Uint64(), Kind: ebbv1.ChangeKind_CHANGE_KIND_CONFIG, Config: config.Stored(c.cfg.InitialConfig),
 		Who: "server " + c.cfg.Quorum.Addr, Why: "first configuration",
 	}}})
 	return err

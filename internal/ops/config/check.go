@@ -113,7 +113,7 @@ func (c *checker) plan(at path, name string, whole *file) Plan {
 		}
 	default:
 		pools := names(c, at.to("uses"), f.Uses.costs, MaxStages)
-		slices.SortStableFunc(pools, func(a, b string) int { return cmp.Compare(f.Uses.place(a), f.Uses.place(b)) })
+		slices.SortStableFunc(pools, func(a, b string) int { return cmp.Compare(f.Uses.place(a, c.how), f.Uses.place(b, c.how)) })
 		for _, pool := range pools {
 			at := at.to("uses", pool)
 			p.Stages = append(p.Stages, Stage{Name: spelling.Key(pool), Pool: c.poolName(at, pool, whole), Cost: c.duration(at, f.Uses.costs[pool])})

@@ -56,10 +56,17 @@ type usesFile struct {
 
 // UnmarshalYAML implements [yaml.InterfaceUnmarshaler].
 func (u *usesFile) UnmarshalYAML(decode func(any) error) error {
-	return cmp.Or(decode(&u.costs), decode(&u.order))
+	err := decode(&u.costs)
+	if err == nil {
+		_ = decode(&u.order) // This fails only on a merge that is not written out, and the order is then not used.
+	}
+	return err
 }
 
-func (u *usesFile) place(pool string) int {
+func (u *usesFile) place(pool string, how reading) int {
+	if how != strictly {
+		return u.costs[pool].offset
+	}
 	return slices.IndexFunc(u.order, func(item yaml.MapItem) bool { return fmt.Sprint(item.Key) == pool })
 }
 
@@ -82,7 +89,10 @@ type measureFile struct {
 }
 
 // text is a scalar exactly as written, so that version 1.10 is not version 1.1.
-type text struct{ value string }
+type text struct {
+	value  string
+	offset int // in the file
+}
 
 // UnmarshalYAML implements [yaml.NodeUnmarshaler].
 func (t *text) UnmarshalYAML(node ast.Node) error {
@@ -90,7 +100,7 @@ func (t *text) UnmarshalYAML(node ast.Node) error {
 	case *ast.AnchorNode:
 		return t.UnmarshalYAML(n.Value)
 	case *ast.StringNode, *ast.IntegerNode, *ast.FloatNode, *ast.BoolNode, *ast.InfinityNode, *ast.NanNode:
-		*t = text{n.GetToken().Value}
+		*t = text{n.GetToken().Value, n.GetToken().Position.Offset}
 		return nil
 	}
 	return &Error{Line: node.GetToken().Position.Line, Problem: "want a single plain value"}
@@ -115,22 +125,15 @@ func (e *Error) Error() string {
 // [*Error], and several are joined.
 func Parse(data []byte) (*Config, error) { return parse(data, strictly) }
 
-// Load reads a configuration that a controller has stored. It takes all that any release has accepted.
-func Load(data []byte) (*Config, error) {
-	cfg, err := parse(data, leniently)
-	if err != nil {
-		return parse(data, byNumber)
-	}
-	return cfg, nil
-}
-
 // A reading is how much a text is forgiven.
 type reading int
 
 const (
-	strictly  reading = iota
-	leniently         // A key with no value is an empty map, and the text ends at an empty document.
-	byNumber          // Also, a name that looks like a number is that number, so 01 and 1 are one pool.
+	strictly reading = iota
+	// leniently is as the release 48a21cb read it. A key with no value is an empty map, the text ends
+	// at an empty document, the last of a merged and a written key wins, and uses go by where their values stand.
+	leniently
+	byNumber // Also, a name that looks like a number is that number, so 01 and 1 are one pool.
 )
 
 func parse(data []byte, how reading) (*Config, error) {
@@ -144,7 +147,7 @@ func parse(data []byte, how reading) (*Config, error) {
 	if err != nil {
 		return nil, blameTab(data, err)
 	}
-	c := checker{root: root}
+	c := checker{root: root, how: how}
 	cfg := c.config(&f)
 	if len(c.faults) > 0 {
 		return nil, errors.Join(c.faults...)
@@ -189,7 +192,7 @@ func decode(data []byte, how reading, f *file) (root ast.Node, err error) {
 		}
 	}
 	if root != nil {
-		if how != byNumber {
+		if how == strictly {
 			if root, err = (&expander{anchors: map[string]anchored{}}).expand(root); err != nil {
 				return nil, err
 			}

@@ -87,23 +87,18 @@ func (e *expander) expandMap(n *ast.MappingNode) error {
 	return nil
 }
 
-// overlay keeps the first of each merged key, or in its place the written one.
+// overlay keeps the first of each merged key that is not written too, and then the written ones.
 func overlay(merged, written []*ast.MappingValueNode) (entries []*ast.MappingValueNode) {
-	places := map[string]int{}
-	for _, entry := range merged {
-		if _, seen := places[keyOf(entry)]; !seen {
-			places[keyOf(entry)], entries = len(entries), append(entries, entry)
-		}
-	}
+	seen := map[string]bool{}
 	for _, entry := range written {
-		if at, overrides := places[keyOf(entry)]; overrides {
-			entries[at] = entry
-			delete(places, keyOf(entry))
-		} else {
-			entries = append(entries, entry)
+		seen[keyOf(entry)] = true
+	}
+	for _, entry := range merged {
+		if !seen[keyOf(entry)] {
+			seen[keyOf(entry)], entries = true, append(entries, entry)
 		}
 	}
-	return entries
+	return append(entries, written...)
 }
 
 func keyOf(entry *ast.MappingValueNode) string { return untagged(entry.Key).GetToken().Value }

@@ -91,7 +91,7 @@ func TestMergesFollowTheRulesOfYAML(t *testing.T) {
 		"a merge of a merge":                         "<<: {minors: {max_coverage: 0%}, <<: {minors: {max_coverage: 90%}}}",
 		"an anchor that a later merge defines again": "a: &x {max_coverage: 0%}\n  minors: *x\n  <<: {b: &x {max_coverage: 90%}}",
 	} {
-		for _, read := range []func([]byte) (*Config, error){Parse, Load} {
+		for _, read := range []func([]byte) (*Config, error){Parse, func(text []byte) (*Config, error) { return Load(Stored(text)) }} {
 			if cfg, err := read([]byte("segments:\n  " + segments + "\n")); err != nil || cfg.MaxCoverage("minors") != 0 {
 				t.Errorf("%s: got %+v, %v", name, cfg, err)
 			}
@@ -112,6 +112,30 @@ func TestBadAliasesAreRefused(t *testing.T) {
 	} {
 		if _, err := Parse([]byte(text)); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%.40q: got %v, want %s", text, err, want)
+		}
+	}
+}
+
+func TestAStoredTextKeepsTheMeaningThatItWasAppliedWith(t *testing.T) {
+	const start = "pools: {a: &r {kind: reserved}, b: *r}\nplans:\n  x: {uses: &usual {a: &c 1ms, b: 3ms}}\n"
+	meaning := func(cfg *Config, err error) string {
+		if err != nil {
+			return err.Error()
+		}
+		plan, _ := cfg.Plan("y")
+		return plan.Stages[0].Pool
+	}
+	for plans, first := range map[string]struct{ released, now string }{
+		"  y: {uses: {<<: *usual, a: 2ms}}\n":                  {"b", "b"},
+		"  y: {uses: {b: 2ms, a: *c}}\n":                       {"a", "b"},
+		"  y: {uses: {b: 2ms}}\n  <<: {y: {uses: {a: 2ms}}}\n": {"a", "b"},
+	} {
+		text := []byte(start + plans)
+		if old, applied, stored := meaning(Load(text)), meaning(Parse(text)), meaning(Load(Stored(text))); old != first.released || applied != first.now || stored != first.now {
+			t.Errorf("%q: the first stage is on %s, %s and %s; want %+v", plans, old, applied, stored, first)
+		}
+		if marked := len(Stored(text)) > len(text); marked != (first.released != first.now) {
+			t.Errorf("%q is stored as %q", plans, Stored(text))
 		}
 	}
 }

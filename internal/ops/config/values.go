@@ -24,6 +24,7 @@ const (
 
 // checker turns text into values, and collects the faults that it finds.
 type checker struct {
+	how    reading
 	root   ast.Node
 	faults []error
 }
