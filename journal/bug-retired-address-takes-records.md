@@ -10,14 +10,18 @@ And one node with another cluster's folder led the relays to that cluster's cont
 **Cause.** Only Raft's messages named their group. Callers believed whoever answered at an address in their flags, or at one that any node had named.
 
 **Fix.** Nodes give their group's id with its voters, and only if they have a seat in it. Relays, the ledger's clients and the operator's client share one rule (`internal/wire/roster`).
-They hear a node that has their group's id, or one of its seats, or whose group seats most of the addresses that they were given. They ask any other address who it is before they send it anything.
+They hear a node that has their group's id, or one of its seats, or another name for a seat, or whose group holds more of the addresses that they were given than theirs ever did.
+They ask any other address who it is before they send it anything, and ask all that they were given if its group holds under half of those.
 Servers name a group's voters to commands before the rest of their flags.
+
+**What failed.** The first version always heard a group that held most of the given addresses, asked only the first address, and knew a name only if the leader had answered at it. A second tester broke each:
+`running-relay-defects-to-stranger`, `restarted-relay-keeps-stranger` and `new-cluster-behind-name-refused`.
 
 **Rejected on paper.** Dropping an address from the flags once a leader leaves it out: it may be another name for a member. Going by the id alone: a group that is overridden or made anew would need every relay restarted.
 Going by voters in common: a pilot that moves between two looks has none.
 
 **Tests.** `TestAnotherClusterAtAnAddressInTheFlagsGetsNoRecordStopOrGate`, `TestCommandsAreSentToTheLedgersVotersFirst` and `TestANodeWithAnotherClustersFolderNamesNoneOfItsNodes` in `internal/ops/server`. `TestOnlyAnotherClustersNodeIsAStranger` in `internal/wire/roster`.
 
-**Left.** A process that starts with the stranger in its flags follows it if it answers first, until a node of its own group is heard. It has nothing else to go by. A stranger of the release 48a21cb gives no id, and is believed.
+**Left.** A process that starts while the stranger holds as many of its addresses as its own group does, or while that is down, may follow the stranger. It has nothing else to go by. A group that is made anew at a retired address is a stranger until its callers restart, and they log that. A stranger of the release 48a21cb gives no id, and is believed.
 
 **Cost.** One more round trip for a command, and for a caller's first call.

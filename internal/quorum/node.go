@@ -14,6 +14,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
 	"github.com/lanternfeed/ebb/internal/quorum/store"
+	groups "github.com/lanternfeed/ebb/internal/wire/roster"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -308,23 +309,22 @@ func (n *Node) probe() *pb.QuorumStatus {
 func (n *Node) Status() Member { return memberOf(n.probe()) }
 
 // Voters returns the addresses of the group's voters, by the newest roster that this node has heard of.
-func (n *Node) Voters() []string {
-	_, addrs := n.Roster()
-	return addrs
-}
+func (n *Node) Voters() []string { return n.Word().Voters }
 
-// Roster returns the group's id with its voters. A node with no seat there speaks for no group, since its folder may be another cluster's.
-func (n *Node) Roster() (group uint64, voters []string) {
+// Word is what the node tells callers of its group. One with no seat there speaks for no group, since its folder may be another cluster's.
+func (n *Node) Word() groups.Word {
 	status, seated := n.probe(), false
+	view, _ := n.Leadership()
+	w := groups.Word{Group: status.Cluster, Self: n.cfg.Addr, Leader: view.Leader}
 	for _, seat := range status.Roster.GetSeats() {
-		if seated = seated || seat.Addr == n.cfg.Addr; seat.Voter {
-			voters = append(voters, seat.Addr)
+		if seated = seated || seat.Addr == w.Self; seat.Voter {
+			w.Voters = append(w.Voters, seat.Addr)
 		}
 	}
 	if !seated {
-		return 0, nil
+		return groups.Word{}
 	}
-	return status.Cluster, voters
+	return w
 }
 
 // Leadership returns the present view, and a channel that is closed when it changes.

@@ -68,7 +68,7 @@ func Open(cfg Config) (*Controller, error) {
 	c := &Controller{cfg: cfg, clock: tokenClock{born: cfg.WallClock().Round(0), bornAt: mono.Now()}, configuring: semaphore.NewWeighted(1)}
 	c.board = switchboard{
 		directory: directory.New(mono.Now()), relays: map[*relay]struct{}{},
-		standing: &ebbv1.Standing{}, self: cfg.Quorum.Addr, wake: wait.NewSignal(),
+		standing: &ebbv1.Standing{}, wake: wait.NewSignal(),
 	}
 	cfg.Quorum.StateMachine = &c.store
 	var err error
@@ -77,7 +77,7 @@ func Open(cfg Config) (*Controller, error) {
 	}
 	var ctx context.Context
 	ctx, c.cancel = context.WithCancel(context.Background())
-	c.board.roster = c.node.Roster
+	c.board.word = c.node.Word
 	c.wg.Go(func() { c.follow(ctx) })
 	c.wg.Go(func() { c.board.run(ctx) })
 	return c, nil

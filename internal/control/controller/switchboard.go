@@ -14,6 +14,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/control/directory"
 	"github.com/lanternfeed/ebb/internal/control/leader"
+	"github.com/lanternfeed/ebb/internal/wire/roster"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -54,9 +55,8 @@ func (r *relay) send(m *ebbv1.FromController) {
 // every controller, so news keeps flowing through an election, and a new leader
 // already knows the gates.
 type switchboard struct {
-	self   string
-	roster func() (group uint64, voters []string)
-	wake   wait.Signal
+	word func() roster.Word
+	wake wait.Signal
 
 	mu        sync.Mutex
 	directory *directory.Directory
@@ -96,9 +96,8 @@ func (b *switchboard) tick(now mono.Time) {
 }
 
 func (b *switchboard) signOfLifeLocked() *ebbv1.FromController {
-	m := &ebbv1.FromController{Standing: b.standing, Self: b.self}
-	m.Group, m.Controllers = b.roster()
-	return m
+	w := b.word()
+	return &ebbv1.FromController{Standing: b.standing, Group: w.Group, Controllers: w.Voters, Self: w.Self, Leader: w.Leader}
 }
 
 func (b *switchboard) broadcastLocked(m *ebbv1.FromController) {

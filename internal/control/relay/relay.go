@@ -22,6 +22,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/dispatch/desk"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	"github.com/lanternfeed/ebb/internal/wire/peerwire"
+	"github.com/lanternfeed/ebb/internal/wire/roster"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -104,6 +105,9 @@ func Start(cfg Config) (*Relay, error) {
 	r.wg.Go(func() { r.push(ctx) })
 	r.wg.Go(func() { r.beat(ctx) })
 	r.wg.Go(func() { r.teachKey(ctx) })
+	if r.ledger != nil {
+		r.wg.Go(func() { roster.Follow(ctx, r.ledger.Learn) })
+	}
 	return r, nil
 }
 

@@ -106,10 +106,10 @@ func (r *Relay) ask(request *ebbv1.RelayRequest) {
 }
 
 func (r *Relay) keepAttached(ctx context.Context, u *uplink) {
-	for complained := false; ; {
+	for complained, wasStranger := false, false; ; {
 		heard, err := r.attach(ctx, u)
-		if ctx.Err() == nil && (heard || !complained) {
-			complained = true
+		if stranger := errors.Is(err, roster.ErrStranger); ctx.Err() == nil && (heard || !complained || stranger != wasStranger) {
+			complained, wasStranger = true, stranger
 			r.cfg.Logger.Warn("no stream to a controller; trying again", "controller", u.addr, "error", err)
 		}
 		if !wait.Sleep(ctx, fanout.ReattachAfter) {
@@ -151,7 +151,7 @@ func (r *Relay) attach(ctx context.Context, u *uplink) (heard bool, err error) {
 		if m.GetSelf() != u.addr && slices.Contains(m.GetControllers(), u.addr) {
 			return false, fmt.Errorf("the controller that answers there is %s", m.GetSelf())
 		}
-		word := roster.Word{Group: m.GetGroup(), Voters: m.GetControllers(), Leads: m.GetStanding().GetEpoch() != 0}
+		word := roster.Word{Group: m.GetGroup(), Voters: m.GetControllers(), Self: m.GetSelf(), Leader: m.GetLeader()}
 		if err := r.uplinks.group.Hear(u.addr, word); err != nil {
 			return false, err
 		}

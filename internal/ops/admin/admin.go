@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/internal/wire/roster"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -57,15 +59,10 @@ func (c *Client) Locate(ctx context.Context) (*ebbv1.Location, error) {
 
 // Learn brings an idle client's list of controllers up to date.
 func (c *Client) Learn(ctx context.Context) {
-	var tried []string
-	for addr, conn := c.conn.next(nil); conn != nil; addr, conn = c.conn.next(tried) {
-		tried = append(tried, addr)
-		attempt, cancel := context.WithTimeout(ctx, maxPatience)
-		where, _ := c.conn.locate(attempt, addr, conn)
-		if cancel(); where.GetControllerLeader() == addr {
-			return
-		}
-	}
+	c.conn.mu.Lock()
+	addrs := slices.Clone(c.conn.addrs)
+	c.conn.mu.Unlock()
+	roster.AskAll(addrs, c.conn.asker(ctx, maxPatience))
 }
 
 // SigningKey returns the key of the cluster's tokens, to the role server. A controller too old to say gives nil.

@@ -112,11 +112,8 @@ func (l *leaderConn) Invoke(ctx context.Context, method string, in, out any, opt
 		var tried []string
 		for addr, conn := l.next(nil); conn != nil && ctx.Err() == nil; addr, conn = l.next(tried) {
 			tried = append(tried, addr)
+			err := l.group.Vet(addr, l.asker(ctx, patience))
 			attempt, cancel := context.WithTimeout(ctx, patience)
-			var err error
-			if !l.group.Seated(addr) {
-				_, err = l.locate(attempt, addr, conn)
-			}
 			if err == nil || status.Code(err) == codes.PermissionDenied { // The call says which role it needs.
 				err = conn.Invoke(attempt, method, in, out, opts...)
 			}
@@ -139,13 +136,26 @@ func (l *leaderConn) Invoke(ctx context.Context, method string, in, out any, opt
 	}
 }
 
+// asker returns a function that asks a known server who it is.
+func (l *leaderConn) asker(ctx context.Context, patience time.Duration) func(addr string) error {
+	return func(addr string) error {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		l.mu.Lock()
+		conn := l.conns[addr]
+		l.mu.Unlock()
+		_, err := l.locate(ctx, addr, conn)
+		return err
+	}
+}
+
 // locate learns the controllers from a server, and fails if that is of another cluster.
 func (l *leaderConn) locate(ctx context.Context, addr string, conn *grpc.ClientConn) (*ebbv1.Location, error) {
 	where, err := ebbv1.NewAdminClient(conn).Locate(ctx, &ebbv1.LocateRequest{})
 	if err != nil {
 		return nil, err
 	}
-	word := roster.Word{Group: where.GetControllerGroup(), Voters: where.GetControllerVoters(), Leads: where.GetControllerLeader() == addr}
+	word := roster.Word{Group: where.GetControllerGroup(), Voters: where.GetControllerVoters(), Self: where.GetControllerSelf(), Leader: where.GetControllerLeader()}
 	if err := l.group.Hear(addr, word); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}

@@ -4,32 +4,22 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
-	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/control/controller"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
+	"github.com/lanternfeed/ebb/internal/wire/roster"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// learnEvery is how often a server asks who is in the groups, so that it still finds them when the nodes in its flags are gone.
-const learnEvery = 5 * time.Second
-
+// followGroups lets the server find the groups when the nodes in its flags are gone.
 func (s *Server) followGroups() {
 	ctx, cancel := context.WithCancel(context.Background())
 	var done sync.WaitGroup
-	follow := func(learn func(context.Context)) {
-		done.Go(func() {
-			for ok := true; ok; ok = wait.Sleep(ctx, learnEvery) {
-				learn(ctx)
-			}
-		})
-	}
 	if s.ledgers != nil {
-		follow(s.ledgers.Learn)
+		done.Go(func() { roster.Follow(ctx, s.ledgers.Learn) })
 	}
 	if s.controllers != nil {
-		follow(s.controllers.Learn)
+		done.Go(func() { roster.Follow(ctx, s.controllers.Learn) })
 	}
 	s.closers = append(s.closers, func() error {
 		cancel()
@@ -45,7 +35,8 @@ func (s *Server) locate() *ebbv1.Location {
 		where.Ledgers = s.ledgers.Addrs()
 	}
 	if s.controller != nil {
-		where.ControllerGroup, where.ControllerVoters = s.controller.Group().Roster()
+		w := s.controller.Group().Word()
+		where.ControllerGroup, where.ControllerVoters, where.ControllerSelf = w.Group, w.Voters, w.Self
 		where.Controllers = joined(where.ControllerVoters, where.Controllers)
 		view, _ := s.controller.Group().Leadership()
 		where.Roles, where.ControllerLeader = append(where.Roles, admin.ControllerGroup), view.Leader

@@ -132,7 +132,8 @@ func (n *Node) info(m *meta) *ebbv1.LedgerInfo {
 		DiskUsedBytes: disk.used, DiskFreeBytes: disk.free, Full: disk.full, LastCommand: uint32(commandAdopt),
 		BeingRead: n.scans.Load() > 0, ReserveSpent: disk.spent(),
 	}
-	info.Group, info.Voters = n.group.Roster()
+	w := n.group.Word()
+	info.Group, info.Voters, info.Self, info.LeaderAddr = w.Group, w.Voters, w.Self, w.Leader
 	if disk.growth > 0 {
 		info.DaysLeft = new(float64(disk.free-min(disk.free, disk.reserve)) / disk.growth / (24 * time.Hour).Seconds())
 	}

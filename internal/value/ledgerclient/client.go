@@ -168,7 +168,7 @@ func (c *Client) describe(ctx context.Context, addr string, patience time.Durati
 	} else if err != nil {
 		return false, err
 	}
-	if err := c.group.Hear(addr, roster.Word{Group: info.GetGroup(), Voters: info.GetVoters(), Leads: info.GetLeader()}); err != nil {
+	if err := c.group.Hear(addr, roster.Word{Group: info.GetGroup(), Voters: info.GetVoters(), Self: info.GetSelf(), Leader: info.GetLeaderAddr()}); err != nil {
 		return false, status.Error(codes.Unavailable, err.Error())
 	}
 	c.mu.Lock()
@@ -192,14 +192,15 @@ func (c *Client) leads(ctx context.Context, addr string) bool {
 	return leads
 }
 
-// Learn brings an idle client's list of nodes up to date, as calls do for one that is in use.
-func (c *Client) Learn(ctx context.Context) {
-	for _, addr := range c.Addrs() {
-		if c.leads(ctx, addr) {
-			return
-		}
+func (c *Client) asker(ctx context.Context, patience time.Duration) func(addr string) error {
+	return func(addr string) error {
+		_, err := c.describe(ctx, addr, patience)
+		return err
 	}
 }
+
+// Learn brings the list of nodes up to date. A client that lives long must call it now and then.
+func (c *Client) Learn(ctx context.Context) { roster.AskAll(c.Addrs(), c.asker(ctx, firstPatience)) }
 
 func (c *Client) rosterDue() bool {
 	c.mu.Lock()
@@ -256,10 +257,7 @@ func onLeader[In, Out any](ctx context.Context, c *Client, call method[In, Out],
 		if err != nil {
 			return out, err
 		}
-		if !c.group.Seated(addr) {
-			_, err = c.describe(ctx, addr, patience)
-		}
-		if err == nil || status.Code(err) == codes.PermissionDenied { // The call may need another role.
+		if err = c.group.Vet(addr, c.asker(ctx, patience)); err == nil || status.Code(err) == codes.PermissionDenied { // The call may need another role.
 			try, cancel := whileLeading(ctx, node, patience)
 			out, err = call(node, try, in, grpc.MaxCallRecvMsgSize(maxAnswer))
 			if status.Code(err) == codes.Canceled && errors.Is(context.Cause(try), errSilent) {

@@ -1,9 +1,19 @@
 package roster
 
 import (
+	"errors"
 	"strings"
 	"testing"
 )
+
+// word is that of the first of some voters, which have a letter each. Unless it leads the second does, if that is not "-".
+func word(group uint64, voters string, leads bool) Word {
+	w := Word{Group: group, Voters: strings.Split(voters, ""), Self: voters[:1], Leader: voters[:1]}
+	if !leads {
+		w.Leader = strings.Trim(voters[1:2], "-")
+	}
+	return w
+}
 
 func TestOnlyAnotherClustersNodeIsAStranger(t *testing.T) {
 	const heard, stranger = false, true
@@ -19,19 +29,35 @@ func TestOnlyAnotherClustersNodeIsAStranger(t *testing.T) {
 		steps []step
 	}{
 		"a retired address":            {"abc", []step{{"a", 1, "abc", true, heard}, {"a", 1, "abd", true, heard}, {"c", 2, "c", true, stranger}}},
+		"the only one that was given":  {"a", []step{{"a", 1, "a", true, heard}, {"b", 1, "bcd", true, heard}, {"a", 2, "a", true, stranger}}},
+		"another name for it":          {"n", []step{{"n", 1, "abc", true, heard}, {"b", 1, "bcd", true, heard}, {"n", 2, "a", true, stranger}}},
 		"one that was retired earlier": {"abc", []step{{"a", 1, "abd", false, heard}, {"c", 2, "c", true, stranger}}},
-		"an old disk names it again":   {"abc", []step{{"a", 1, "abd", true, heard}, {"b", 1, "abc", false, heard}, {"c", 2, "c", true, stranger}}},
-		"the stranger speaks first":    {"abc", []step{{"c", 2, "c", true, heard}, {"d", 1, "abd", true, heard}, {"c", 2, "c", true, stranger}}},
+		"an old disk names it again":   {"abc", []step{{"a", 1, "abd", true, heard}, {"b", 1, "bac", false, heard}, {"c", 2, "c", true, stranger}}},
+		"the stranger speaks first":    {"abc", []step{{"c", 2, "c", true, heard}, {"a", 1, "abd", false, heard}, {"c", 2, "c", true, stranger}}},
 		"a pilot that has moved":       {"ab", []step{{"a", 1, "a", true, heard}, {"b", 1, "b", true, heard}}},
-		"a group that is made anew":    {"a", []step{{"b", 1, "bcd", true, heard}, {"c", 2, "cxy", true, heard}, {"x", 2, "cxy", true, heard}}},
-		"the same behind one name":     {"n", []step{{"n", 1, "a", true, heard}, {"n", 2, "b", true, heard}}},
-		"a node of an older release":   {"ab", []step{{"a", 1, "a", true, heard}, {"b", 0, "", true, heard}}},
+		"a group that is made anew":    {"a", []step{{"b", 1, "bcd", true, heard}, {"c", 2, "cxy", true, heard}, {"x", 2, "xcy", true, heard}}},
+		"the same behind one name":     {"n", []step{{"n", 1, "abc", false, heard}, {"b", 1, "bac", true, heard}, {"n", 2, "xyz", false, heard}, {"n", 2, "xyz", true, heard}}},
+		"led from behind that name":    {"n", []step{{"n", 1, "abc", true, heard}, {"n", 2, "xyz", false, heard}, {"y", 2, "yxz", true, heard}}},
+		"a history that was given up":  {"abc", []step{{"a", 2, "abd", false, heard}, {"b", 1, "b-ac", false, heard}, {"d", 2, "dab", true, heard}}},
+		"a node of an older release":   {"ab", []step{{"a", 1, "a", true, heard}, {"b", 0, "b", true, heard}}},
 	} {
 		r := Roster{Given: strings.Split(c.given, "")}
 		for i, s := range c.steps {
-			if err := r.Hear(s.addr, Word{s.group, strings.Split(s.voters, ""), s.leads}); (err != nil) != s.stranger {
+			if err := r.Hear(s.addr, word(s.group, s.voters, s.leads)); (err != nil) != s.stranger {
 				t.Errorf("%s: word %d, from %s: %v", name, i+1, s.addr, err)
 			}
 		}
+	}
+}
+
+func TestAStrangerThatIsAskedFirstIsSentNothing(t *testing.T) {
+	r := Roster{Given: []string{"a", "b", "c"}}
+	words := map[string]Word{"a": word(2, "a", true), "b": word(1, "bcd", false), "c": word(1, "cbd", false)}
+	ask := func(addr string) error { return r.Hear(addr, words[addr]) }
+	if err := r.Vet("a", ask); !errors.Is(err, ErrStranger) {
+		t.Errorf("the stranger: %v", err)
+	}
+	if err := r.Vet("b", func(string) error { return errors.New("a seat is asked who it is") }); err != nil {
+		t.Error(err)
 	}
 }

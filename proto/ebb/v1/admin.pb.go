@@ -127,9 +127,10 @@ type Location struct {
 	// Empty unless this process is in the group and knows its leader.
 	ControllerLeader string `protobuf:"bytes,4,opt,name=controller_leader,json=controllerLeader,proto3" json:"controller_leader,omitempty"`
 	LedgerLeader     string `protobuf:"bytes,5,opt,name=ledger_leader,json=ledgerLeader,proto3" json:"ledger_leader,omitempty"`
-	// Given only by a controller that has a seat: the group's id, and its voters.
+	// Given only by a controller that has a seat: the group's id, its voters, and that seat's address.
 	ControllerGroup  uint64   `protobuf:"fixed64,6,opt,name=controller_group,json=controllerGroup,proto3" json:"controller_group,omitempty"`
 	ControllerVoters []string `protobuf:"bytes,7,rep,name=controller_voters,json=controllerVoters,proto3" json:"controller_voters,omitempty"`
+	ControllerSelf   string   `protobuf:"bytes,8,opt,name=controller_self,json=controllerSelf,proto3" json:"controller_self,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -211,6 +212,13 @@ func (x *Location) GetControllerVoters() []string {
 		return x.ControllerVoters
 	}
 	return nil
+}
+
+func (x *Location) GetControllerSelf() string {
+	if x != nil {
+		return x.ControllerSelf
+	}
+	return ""
 }
 
 type ClusterStatusRequest struct {
@@ -1270,7 +1278,7 @@ var File_ebb_v1_admin_proto protoreflect.FileDescriptor
 const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x12ebb/v1/admin.proto\x12\x06ebb.v1\x1a\x13ebb/v1/status.proto\"\x0f\n" +
-	"\rLocateRequest\"\x86\x02\n" +
+	"\rLocateRequest\"\xaf\x02\n" +
 	"\bLocation\x12\x14\n" +
 	"\x05roles\x18\x01 \x03(\tR\x05roles\x12 \n" +
 	"\vcontrollers\x18\x02 \x03(\tR\vcontrollers\x12\x18\n" +
@@ -1278,7 +1286,8 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\x11controller_leader\x18\x04 \x01(\tR\x10controllerLeader\x12#\n" +
 	"\rledger_leader\x18\x05 \x01(\tR\fledgerLeader\x12)\n" +
 	"\x10controller_group\x18\x06 \x01(\x06R\x0fcontrollerGroup\x12+\n" +
-	"\x11controller_voters\x18\a \x03(\tR\x10controllerVoters\"\x16\n" +
+	"\x11controller_voters\x18\a \x03(\tR\x10controllerVoters\x12'\n" +
+	"\x0fcontroller_self\x18\b \x01(\tR\x0econtrollerSelf\"\x16\n" +
 	"\x14ClusterStatusRequest\"\x9c\x03\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x14\n" +

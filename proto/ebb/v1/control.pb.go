@@ -1390,8 +1390,9 @@ type FromController struct {
 	Controllers []string `protobuf:"bytes,4,rep,name=controllers,proto3" json:"controllers,omitempty"`
 	// With those: this controller's own address.
 	Self string `protobuf:"bytes,5,opt,name=self,proto3" json:"self,omitempty"`
-	// With those: the group's id.
+	// With those: the group's id, and its leader if this controller knows one.
 	Group         uint64 `protobuf:"fixed64,6,opt,name=group,proto3" json:"group,omitempty"`
+	Leader        string `protobuf:"bytes,7,opt,name=leader,proto3" json:"leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1466,6 +1467,13 @@ func (x *FromController) GetGroup() uint64 {
 		return x.Group
 	}
 	return 0
+}
+
+func (x *FromController) GetLeader() string {
+	if x != nil {
+		return x.Leader
+	}
+	return ""
 }
 
 // Standing is sent at intervals as a sign of life, and at once when it changes.
@@ -1920,14 +1928,15 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"O\n" +
 	"\tFromRelay\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.ebb.v1.RelayRequestR\arequest\x12\x12\n" +
-	"\x04news\x18\x02 \x01(\fR\x04news\"\xc8\x01\n" +
+	"\x04news\x18\x02 \x01(\fR\x04news\"\xe0\x01\n" +
 	"\x0eFromController\x12,\n" +
 	"\bstanding\x18\x01 \x01(\v2\x10.ebb.v1.StandingR\bstanding\x12(\n" +
 	"\x05grant\x18\x02 \x01(\v2\x12.ebb.v1.RelayGrantR\x05grant\x12\x12\n" +
 	"\x04news\x18\x03 \x01(\fR\x04news\x12 \n" +
 	"\vcontrollers\x18\x04 \x03(\tR\vcontrollers\x12\x12\n" +
 	"\x04self\x18\x05 \x01(\tR\x04self\x12\x14\n" +
-	"\x05group\x18\x06 \x01(\x06R\x05group\"4\n" +
+	"\x05group\x18\x06 \x01(\x06R\x05group\x12\x16\n" +
+	"\x06leader\x18\a \x01(\tR\x06leader\"4\n" +
 	"\bStanding\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04cuts\x18\x02 \x01(\x04R\x04cuts\"\xc5\x02\n" +

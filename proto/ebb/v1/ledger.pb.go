@@ -1179,7 +1179,10 @@ type LedgerInfo struct {
 	// The group's id, given with its voters.
 	Group uint64 `protobuf:"fixed64,14,opt,name=group,proto3" json:"group,omitempty"`
 	// What is free is needed for a backup and a prune.
-	ReserveSpent  bool `protobuf:"varint,15,opt,name=reserve_spent,json=reserveSpent,proto3" json:"reserve_spent,omitempty"`
+	ReserveSpent bool `protobuf:"varint,15,opt,name=reserve_spent,json=reserveSpent,proto3" json:"reserve_spent,omitempty"`
+	// With the group's id: this node's address, and its leader's if it knows one.
+	Self          string `protobuf:"bytes,16,opt,name=self,proto3" json:"self,omitempty"`
+	LeaderAddr    string `protobuf:"bytes,17,opt,name=leader_addr,json=leaderAddr,proto3" json:"leader_addr,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1317,6 +1320,20 @@ func (x *LedgerInfo) GetReserveSpent() bool {
 		return x.ReserveSpent
 	}
 	return false
+}
+
+func (x *LedgerInfo) GetSelf() string {
+	if x != nil {
+		return x.Self
+	}
+	return ""
+}
+
+func (x *LedgerInfo) GetLeaderAddr() string {
+	if x != nil {
+		return x.LeaderAddr
+	}
+	return ""
 }
 
 type LedgerNodes struct {
@@ -1502,7 +1519,7 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\rPruneResponse\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\x17\n" +
-	"\x15DescribeLedgerRequest\"\xed\x03\n" +
+	"\x15DescribeLedgerRequest\"\xa2\x04\n" +
 	"\n" +
 	"LedgerInfo\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12 \n" +
@@ -1521,7 +1538,10 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"being_read\x18\r \x01(\bR\tbeingRead\x12\x14\n" +
 	"\x05group\x18\x0e \x01(\x06R\x05group\x12#\n" +
-	"\rreserve_spent\x18\x0f \x01(\bR\freserveSpentB\f\n" +
+	"\rreserve_spent\x18\x0f \x01(\bR\freserveSpent\x12\x12\n" +
+	"\x04self\x18\x10 \x01(\tR\x04self\x12\x1f\n" +
+	"\vleader_addr\x18\x11 \x01(\tR\n" +
+	"leaderAddrB\f\n" +
 	"\n" +
 	"_days_left\"7\n" +
 	"\vLedgerNodes\x12(\n" +
