@@ -60,8 +60,7 @@ func (a *anchor) check() error {
 	if m == nil {
 		return nil
 	}
-	info, err := a.fs.Stat(m.path)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && (info.DeviceID() != m.info.DeviceID() || inode(info) != inode(m.info)) {
+	if a.away() {
 		m.missed.Store(true)
 	}
 	if m.missed.Load() {
@@ -70,8 +69,18 @@ func (a *anchor) check() error {
 	return nil
 }
 
-// claim locks the folder that the path leads to, and makes it first if it may.
-func (a *anchor) claim(mayMake bool) error {
+// away says whether the path leads, just now, to another folder than the marked one.
+func (a *anchor) away() bool {
+	m := a.mark.Load()
+	if m == nil {
+		return false
+	}
+	info, err := a.fs.Stat(m.path)
+	return errors.Is(err, fs.ErrNotExist) || err == nil && (info.DeviceID() != m.info.DeviceID() || inode(info) != inode(m.info))
+}
+
+// claim locks the folder that the path leads to, and makes it if need be. Unless it may change folders, that must be the marked one.
+func (a *anchor) claim(mayChange bool) error {
 	if a.lock != nil && a.check() == nil {
 		return nil
 	}
@@ -80,10 +89,12 @@ func (a *anchor) claim(mayMake bool) error {
 	if a.mount != "" && !isMountPoint(a.fs, a.mount) {
 		return fmt.Errorf("no disk is mounted at %s; mount one, or restart the node to do without", a.mount)
 	}
-	if mayMake {
+	if mayChange {
 		if err := raftlog.MakeDir(a.fs, a.dir); err != nil {
 			return err
 		}
+	} else if a.away() {
+		return fmt.Errorf("%s is not the folder that was opened; bring that back, or restart the node to use this one", a.dir)
 	}
 	lock, err := a.fs.Lock(a.fs.PathJoin(a.dir, lockFile))
 	if err != nil {

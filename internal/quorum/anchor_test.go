@@ -103,17 +103,45 @@ func TestACopyOfTheFolderIsAnotherFolder(t *testing.T) {
 	}
 }
 
-func TestALoneNodeDoesNotGoOnFromAnOlderCopyOfItsFolder(t *testing.T) {
+func TestRunningNodesDoNotGoOnFromCopiesOfTheirFolders(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1)
-	h := c.hosts[0]
-	c.write(5)
-	must(vfs.Clone(h.image(), h.disk, "/node", "/copy", vfs.CloneSkip(func(path string) bool { return strings.Contains(path, markPrefix) })))
-	c.write(5)
-	must(0, errors.Join(h.disk.Rename("/node", "/hidden"), h.disk.Rename("/copy", "/node")))
-	c.eventually("it says what it lacks", func() bool { return h.says("votes only for") })
-	must(0, errors.Join(h.disk.Rename("/node", "/copy"), h.disk.Rename("/hidden", "/node")))
-	c.verify()
+	test := func(size, writesSince int, note string) func(*testing.T) {
+		return func(t *testing.T) {
+			c := startCluster(t, size)
+			c.write(5)
+			for _, h := range c.hosts {
+				must(vfs.Clone(h.image(), h.disk, "/node", "/copy", vfs.CloneSkip(func(path string) bool { return strings.Contains(path, markPrefix) })))
+			}
+			c.write(writesSince)
+			c.heal()
+			// They are cut off meanwhile, so that none catches up from another's own folder.
+			swap := func(out, in string) {
+				for _, h := range c.hosts {
+					h.cut.Store(true)
+				}
+				for _, h := range c.hosts {
+					before := h.node().latest()
+					must(0, errors.Join(h.disk.Rename("/node", out), h.disk.Rename(in, "/node")))
+					<-before.ctx.Done()
+				}
+				for _, h := range c.hosts {
+					h.cut.Store(false)
+				}
+			}
+			swap("/hidden", "/copy")
+			c.eventually("it says what it lacks", func() bool { return c.hosts[0].says(note) })
+			c.staysDown("only the hidden folders may go on")
+			if size == 1 {
+				swap("/copy", "/hidden")
+				c.verify()
+			}
+		}
+	}
+	together(t, map[string]func(*testing.T){
+		"alone, with an older copy":    test(1, 5, "not the folder that was opened"),
+		"alone, with a current copy":   test(1, 0, "not the folder that was opened"),
+		"three, all with older copies": test(3, 5, "votes only for"),
+	})
 }
 
 func TestWhatFailsWhileTheFolderIsAwayIsNoDamage(t *testing.T) {

@@ -1,9 +1,12 @@
 package quorum
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 // lastTwoCopies returns a stopped group whose third disk is empty, and whose others each have a bit flipped in one table, at these offsets.
@@ -49,4 +52,29 @@ func TestDatabasesThatAreDamagedInTheSamePlaceMakeNoSoundOne(t *testing.T) {
 	if log.has("replaced the damaged") || slices.ContainsFunc(c.hosts[:2], func(h *host) bool { return h.node().damage.Load() == nil && h.state() == "follower" }) {
 		t.Errorf("a database passes for sound:\n%v", c)
 	}
+}
+
+// thoroughList reads all of its database to load.
+type thoroughList struct{ list }
+
+func (l *thoroughList) Load(db pebble.Reader) error {
+	iter := must(db.NewIter(listKeys))
+	for iter.First(); iter.Valid(); {
+		iter.Next()
+	}
+	return errors.Join(iter.Close(), l.list.Load(db))
+}
+
+// This test is expected to fail. It shows a limit that docs/replication.md states.
+func TestDatabasesThatDoNotLoadMendEachOther(t *testing.T) {
+	t.Parallel()
+	c := lastTwoCopies(t, new(lines), 4<<10, 22<<10)
+	c.adjust = func(cfg *Config) { cfg.StateMachine = new(thoroughList) }
+	start(c.hosts...)
+	n := c.hosts[0].node()
+	c.eventually("it hears the other", func() bool { return n.peers.heard()[c.hosts[1].addr].GetCluster() != 0 })
+	if !n.mend(true) {
+		t.Skip("expected to fail: a database that does not load can be neither lent nor brought to another's position")
+	}
+	t.Error("the limit is gone: make this an ordinary test, and change the documents")
 }
