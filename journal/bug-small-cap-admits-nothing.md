@@ -26,4 +26,7 @@ Those figures are from before [the cap held in every second](bug-twice-the-cap-i
 - Never sending to a gate without room. Such a gate would never see demand, so its slice would never grow, and its cores would lie idle under a cap that does not bind.
 - The plain mean as the usual draw. Many small calls would hide a plan of large ones.
 
+A tester then showed (`large-requests-starve-shards-under-cap`) that a few large calls made shards take turns whose small ones had all fitted. A gate now keeps half of its slice or more, if that holds two of its common draws, by their geometric mean
+(`TestAFewLargeDrawsLeaveEveryGateRoomForItsSmallOnes`).
+
 At first a wait counted for at most 100 s, and the test showed that a gate with half the demand of the others then never had a turn.

@@ -151,7 +151,7 @@ func (r *Relay) Renew(now mono.Time, p *Peer, m *ebbv1.Renewal) error {
 		return nil
 	}
 	claim := m.GetClaim()
-	if claim == nil || max(len(claim.GetHeld()), len(claim.GetWants()), len(claim.GetDraws())) > maxClaimed {
+	if claim == nil || max(len(claim.GetHeld()), len(claim.GetWants()), len(claim.GetDraws()), len(claim.GetCommonDraws())) > maxClaimed {
 		return errors.New("a gate's renewal needs a claim, on no more caps than a configuration can have")
 	}
 	claim.Gate, claim.Pool, claim.Shard = g.hello.GetId(), g.hello.GetPool(), g.hello.GetShard()

@@ -222,7 +222,9 @@ func (l *Leader) allow(now mono.Time, c *ebbv1.GateClaim) *ebbv1.GateAllowance {
 	a.Misfit = listed && !policy.Gate{Pool: c.GetPool(), Shard: c.GetShard()}.Fits(l.settings.Config)
 	if caps := l.drawn[c.GetPool()]; len(caps) > 0 && !a.Misfit {
 		claim.Held, claim.Wants, claim.Draws = map[string]float64{}, map[string]float64{}, map[string]float64{}
+		claim.CommonDraws = map[string]float64{}
 		for _, name := range caps {
+			claim.CommonDraws[name] = rate(c.GetCommonDraws()[name])
 			claim.Held[name], claim.Wants[name], claim.Draws[name] = rate(c.GetHeld()[name]), rate(c.GetWants()[name]), rate(c.GetDraws()[name])
 		}
 	}

@@ -31,8 +31,9 @@ type Claim struct {
 	// Wants is its recent demand per second, with an entry for every cap that
 	// it may draw on.
 	Wants map[string]float64
-	// Draws is the usual size of one draw on each, or zero if that is not known.
-	Draws map[string]float64
+	// Draws is the size of draw that most of that demand comes in, and CommonDraws
+	// that of most calls. Each is zero if it is not known.
+	Draws, CommonDraws map[string]float64
 	// Running says that extra work from an earlier grant has yet to end.
 	Running bool
 }
@@ -83,7 +84,7 @@ type tally struct {
 	counted float64 // the most that gates may be using
 	wanted  float64
 	gates   float64 // how many may draw on it
-	// pooled is the slices of the gates that take turns, which is zero for those that wait.
+	// pooled is the slices of the gates that take turns, and what those that wait keep.
 	pooled map[uint64]float64
 }
 

@@ -13,15 +13,19 @@ const (
 	turnFor = 10 * time.Second
 	// turnDraws is how many of its usual draws a gate's bucket should hold in its turn.
 	turnDraws = 2
+	// keptPart is the least of its slice that a gate keeps for its common calls.
+	keptPart = 0.5
 )
 
 // pool joins the slices that are too small for one draw, and so would admit nothing. Their gates
 // take turns at holding the sum, in the order of their demand times how long they have waited.
+// A gate whose common calls fit its slice keeps a part for those.
 func (t *tally) pool(now mono.Time, name string, accounts []*account) {
-	var usual float64
+	var usual, usualCommon float64
 	for _, a := range accounts {
 		if want := a.claim.Wants[name]; want > 0 {
 			usual += a.claim.Draws[name] * want / t.wanted
+			usualCommon += a.claim.CommonDraws[name] * want / t.wanted
 		}
 	}
 	var queue []turn
@@ -29,9 +33,14 @@ func (t *tally) pool(now mono.Time, name string, accounts []*account) {
 	for _, a := range accounts {
 		want, draws := a.claim.Wants[name]
 		draw, due := cmp.Or(a.claim.Draws[name], usual), t.fair(want, t.gates, t.wanted)
-		if draws && due < draw {
-			queue, sum = append(queue, a.turn(now, name, draw)), sum+due
+		if !draws || due >= draw {
+			continue
 		}
+		q := a.turn(now, name, draw)
+		if room := turnDraws * cmp.Or(a.claim.CommonDraws[name], usualCommon, draw); room <= due {
+			q.keeps = max(room, keptPart*due)
+		}
+		queue, sum = append(queue, q), sum+due-q.keeps
 	}
 	if !slices.ContainsFunc(queue, func(q turn) bool { return q.claim.Wants[name] > 0 }) {
 		return
@@ -50,7 +59,7 @@ func (t *tally) pool(now mono.Time, name string, accounts []*account) {
 		}
 	}
 	for _, q := range queue {
-		t.pooled[q.claim.Gate] = sum * q.needs / taken
+		t.pooled[q.claim.Gate] = q.keeps + sum*q.needs/taken
 	}
 }
 
@@ -60,6 +69,7 @@ type turn struct {
 	needs   float64
 	running bool
 	owed    float64
+	keeps   float64
 }
 
 func (a *account) turn(now mono.Time, name string, draw float64) turn {
@@ -67,7 +77,7 @@ func (a *account) turn(now mono.Time, name string, draw float64) turn {
 		a.beginTurn(now.Add(-turnFor), name) // It waits as if its turn had just ended.
 	}
 	waited := now.Sub(a.turnAt[name])
-	return turn{a, turnDraws * draw, waited < turnFor, a.claim.Wants[name] * waited.Seconds()}
+	return turn{account: a, needs: turnDraws * draw, running: waited < turnFor, owed: a.claim.Wants[name] * waited.Seconds()}
 }
 
 func (a *account) beginTurn(now mono.Time, name string) {

@@ -44,3 +44,26 @@ func TestGatesTakeTurnsAtACapThatIsTooSmallToShare(t *testing.T) {
 		}
 	}
 }
+
+func TestAFewLargeDrawsLeaveEveryGateRoomForItsSmallOnes(t *testing.T) {
+	const gates, large, common = 6, 400, 10
+	w := newWorld(1, gates)
+	hadTurn := map[int]bool{}
+	for b, start := w.leaders[0], w.now; w.now < start.Add(10*turnFor); w.now = w.now.Add(250 * time.Millisecond) {
+		b.Confirm(w.now, testCaps)
+		for i := range gates {
+			c := w.claim(i)
+			c.Wants["c"], c.Draws, c.CommonDraws = 100, map[string]float64{"c": large}, map[string]float64{"c": common}
+			w.deliver(w.answer(b, c))
+			slice := w.gates[i].Held(w.now)["c"]
+			if hadTurn[i] = hadTurn[i] || slice >= large; w.now > start.Add(time.Second) && slice < 0.49*testCap/gates {
+				t.Fatalf("after %v gate %d holds %v", w.now.Sub(start), i, slice)
+			}
+		}
+	}
+	for i := range gates {
+		if !hadTurn[i] {
+			t.Errorf("gate %d never had room for a large draw", i)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package meter
 
 import (
+	"math"
 	"sync"
 	"time"
 
@@ -50,7 +51,11 @@ func (g *Gate) Extra(plan, stage string, units float64, cpu time.Duration, finis
 func (g *Gate) Drawn(capName string, wanted, got float64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.work.addDraw(capName, drawTally{wanted, got, wanted * wanted})
+	d := drawTally{wanted: wanted, got: got}
+	if wanted > 0 {
+		d.squares, d.calls, d.logs = wanted*wanted, 1, math.Log(wanted)
+	}
+	g.work.addDraw(capName, d)
 }
 
 // Drain returns what was seen over the span since the last call, and forgets it.
@@ -89,7 +94,7 @@ type (
 		sizes                table[uint32, sizeTally]
 	}
 	sizeTally struct{ units, seconds float64 }
-	drawTally struct{ wanted, got, squares float64 }
+	drawTally struct{ wanted, got, squares, calls, logs float64 }
 )
 
 func (t *gateTally) addStage(plan, stage string, s stageTally) *stageTally {
@@ -112,7 +117,7 @@ func (t *gateTally) addDraw(capName string, d drawTally) {
 	into := entry(&t.draws, capName, maxEntries)
 	into.wanted += amount(d.wanted)
 	into.got += amount(d.got)
-	into.squares += d.squares
+	into.squares, into.calls, into.logs = into.squares+d.squares, into.calls+d.calls, into.logs+d.logs
 }
 
 func (t *gateTally) merge(r *pb.GateReport) {
@@ -142,7 +147,7 @@ func (t *gateTally) report() *pb.GateReport {
 			return &pb.StageWork{Plan: k[0], Stage: k[1], Units: s.units, Seconds: s.seconds, LostSeconds: s.lost, Sizes: sizes}
 		}),
 		Draws: list(&t.draws, func(name string, d *drawTally) *pb.CapDraw {
-			return &pb.CapDraw{Cap: name, Wanted: d.wanted, Got: d.got, Squares: d.squares}
+			return &pb.CapDraw{Cap: name, Wanted: d.wanted, Got: d.got, Squares: d.squares, Calls: d.calls, Logs: d.logs}
 		}),
 	}
 }

@@ -21,8 +21,7 @@ const demandMemory = 4 * time.Second
 // zero value has neither.
 type GateLease struct {
 	lease.Holding
-	wants map[string]float64
-	draws map[string]float64 // the usual size of one
+	demand map[string]demand
 }
 
 // GateHello greets a relay. notice says that the gate is being reclaimed.
@@ -36,36 +35,45 @@ func (g *GateLease) Observe(span time.Duration, report *ebbv1.GateReport) {
 		return
 	}
 	keep := math.Exp(-span.Seconds() / demandMemory.Seconds())
-	wants := make(map[string]float64, len(g.wants)) // Earlier claims still refer to the old map.
-	for name, rate := range g.wants {
-		wants[name] = rate * keep
+	for name, d := range g.demand {
+		g.demand[name] = demand{d.wanted * keep, d.squares * keep, d.calls * keep, d.logs * keep}
 	}
-	draws := make(map[string]float64, len(wants))
-	maps.Copy(draws, g.draws)
-	for _, draw := range report.GetDraws() {
-		name, weight := draw.GetCap(), (1-keep)/span.Seconds()
-		squares := draws[name]*wants[name] + weight*draw.GetSquares()
-		if wants[name] += weight * draw.GetWanted(); wants[name] > 0 {
-			draws[name] = squares / wants[name]
+	if g.demand == nil {
+		g.demand = map[string]demand{}
+	}
+	weight := (1 - keep) / span.Seconds()
+	for _, m := range report.GetDraws() {
+		d := g.demand[m.GetCap()]
+		g.demand[m.GetCap()] = demand{d.wanted + weight*m.GetWanted(), d.squares + weight*m.GetSquares(), d.calls + weight*m.GetCalls(), d.logs + weight*m.GetLogs()}
+	}
+	maps.DeleteFunc(g.demand, func(_ string, d demand) bool { return d.wanted < 1e-6 })
+}
+
+// demand is the draws wanted on one cap, as sums per second.
+type demand struct{ wanted, squares, calls, logs float64 }
+
+func (g *GateLease) claim() *ebbv1.GateClaim {
+	applied := g.Version()
+	c := &ebbv1.GateClaim{
+		AppliedEpoch: applied.Epoch, AppliedSerial: applied.Serial, Held: g.Grant().Slices,
+		Wants: map[string]float64{}, Draws: map[string]float64{}, CommonDraws: map[string]float64{},
+	}
+	for name, d := range g.demand {
+		if c.Wants[name] = d.wanted; d.calls > 0 {
+			c.Draws[name], c.CommonDraws[name] = d.squares/d.wanted, math.Exp(d.logs/d.calls)
 		}
 	}
-	maps.DeleteFunc(wants, func(_ string, rate float64) bool { return rate < 1e-6 })
-	maps.DeleteFunc(draws, func(name string, _ float64) bool { return wants[name] == 0 })
-	g.wants, g.draws = wants, draws
+	return c
 }
 
 // Renewal returns the next renewal, which is about to be sent. Every grant that
 // Apply has accepted must be in force by now, because the renewal says so.
 func (g *GateLease) Renewal(now mono.Time) *ebbv1.Renewal {
-	applied := g.Version()
 	return &ebbv1.Renewal{
 		Request:       g.Ask(now),
 		Leased:        g.Left(now) > 0,
 		Opportunistic: g.Grant().Opportunistic,
-		Claim: &ebbv1.GateClaim{
-			AppliedEpoch: applied.Epoch, AppliedSerial: applied.Serial,
-			Held: g.Grant().Slices, Wants: g.wants, Draws: g.draws,
-		},
+		Claim:         g.claim(),
 	}
 }
 

@@ -22,4 +22,7 @@ func TestAGateClaimsTheDrawThatMostOfItsDemandComesIn(t *testing.T) {
 	if got := g.Renewal(0).GetClaim().GetDraws()["rows"]; math.Abs(got-909) > 1 {
 		t.Errorf("the usual draw is %v, want 909", got)
 	}
+	if got := g.Renewal(0).GetClaim().GetCommonDraws()["rows"]; math.Abs(got-1.07) > 0.01 {
+		t.Errorf("the common draw is %v, want 1.07", got)
+	}
 }

@@ -484,7 +484,9 @@ type GateClaim struct {
 	// That grant allows no extra work, and a handler that began under an earlier one has yet to return.
 	Running bool `protobuf:"varint,8,opt,name=running,proto3" json:"running,omitempty"`
 	// The usual size of one draw on each cap: the mean of those wanted, weighted by size.
-	Draws         map[string]float64 `protobuf:"bytes,9,rep,name=draws,proto3" json:"draws,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Draws map[string]float64 `protobuf:"bytes,9,rep,name=draws,proto3" json:"draws,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// That of most calls, however little they draw: the geometric mean.
+	CommonDraws   map[string]float64 `protobuf:"bytes,10,rep,name=common_draws,json=commonDraws,proto3" json:"common_draws,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -578,6 +580,13 @@ func (x *GateClaim) GetRunning() bool {
 func (x *GateClaim) GetDraws() map[string]float64 {
 	if x != nil {
 		return x.Draws
+	}
+	return nil
+}
+
+func (x *GateClaim) GetCommonDraws() map[string]float64 {
+	if x != nil {
+		return x.CommonDraws
 	}
 	return nil
 }
@@ -1846,7 +1855,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\aunix_ms\x18\x06 \x01(\x03R\x06unixMs\x12\x1a\n" +
 	"\bsequence\x18\a \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05relax\x18\b \x01(\bR\x05relax\x12\x1b\n" +
-	"\tno_ledger\x18\t \x01(\bR\bnoLedger\"\xf5\x03\n" +
+	"\tno_ledger\x18\t \x01(\bR\bnoLedger\"\xfc\x04\n" +
 	"\tGateClaim\x12\x12\n" +
 	"\x04gate\x18\x01 \x01(\x06R\x04gate\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x14\n" +
@@ -1856,7 +1865,9 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x04held\x18\x06 \x03(\v2\x1b.ebb.v1.GateClaim.HeldEntryR\x04held\x122\n" +
 	"\x05wants\x18\a \x03(\v2\x1c.ebb.v1.GateClaim.WantsEntryR\x05wants\x12\x18\n" +
 	"\arunning\x18\b \x01(\bR\arunning\x122\n" +
-	"\x05draws\x18\t \x03(\v2\x1c.ebb.v1.GateClaim.DrawsEntryR\x05draws\x1a7\n" +
+	"\x05draws\x18\t \x03(\v2\x1c.ebb.v1.GateClaim.DrawsEntryR\x05draws\x12E\n" +
+	"\fcommon_draws\x18\n" +
+	" \x03(\v2\".ebb.v1.GateClaim.CommonDrawsEntryR\vcommonDraws\x1a7\n" +
 	"\tHeldEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a8\n" +
@@ -1866,6 +1877,9 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a8\n" +
 	"\n" +
 	"DrawsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a>\n" +
+	"\x10CommonDrawsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xd4\x02\n" +
 	"\rGateAllowance\x12\x12\n" +
@@ -2000,7 +2014,7 @@ func file_ebb_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_ebb_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_ebb_v1_control_proto_goTypes = []any{
 	(PeerFrame)(0),             // 0: ebb.v1.PeerFrame
 	(*PeerHello)(nil),          // 1: ebb.v1.PeerHello
@@ -2028,18 +2042,19 @@ var file_ebb_v1_control_proto_goTypes = []any{
 	nil,                        // 23: ebb.v1.GateClaim.HeldEntry
 	nil,                        // 24: ebb.v1.GateClaim.WantsEntry
 	nil,                        // 25: ebb.v1.GateClaim.DrawsEntry
-	nil,                        // 26: ebb.v1.GateAllowance.SlicesEntry
-	(*ClientReport)(nil),       // 27: ebb.v1.ClientReport
-	(*GateReport)(nil),         // 28: ebb.v1.GateReport
-	(*GrantVersion)(nil),       // 29: ebb.v1.GrantVersion
-	(*LedgerEntry)(nil),        // 30: ebb.v1.LedgerEntry
-	(EntryStatus)(0),           // 31: ebb.v1.EntryStatus
-	(*Report)(nil),             // 32: ebb.v1.Report
+	nil,                        // 26: ebb.v1.GateClaim.CommonDrawsEntry
+	nil,                        // 27: ebb.v1.GateAllowance.SlicesEntry
+	(*ClientReport)(nil),       // 28: ebb.v1.ClientReport
+	(*GateReport)(nil),         // 29: ebb.v1.GateReport
+	(*GrantVersion)(nil),       // 30: ebb.v1.GrantVersion
+	(*LedgerEntry)(nil),        // 31: ebb.v1.LedgerEntry
+	(EntryStatus)(0),           // 32: ebb.v1.EntryStatus
+	(*Report)(nil),             // 33: ebb.v1.Report
 }
 var file_ebb_v1_control_proto_depIdxs = []int32{
 	7,  // 0: ebb.v1.PeerHello.gate:type_name -> ebb.v1.GateRecord
-	27, // 1: ebb.v1.Renewal.client_report:type_name -> ebb.v1.ClientReport
-	28, // 2: ebb.v1.Renewal.gate_report:type_name -> ebb.v1.GateReport
+	28, // 1: ebb.v1.Renewal.client_report:type_name -> ebb.v1.ClientReport
+	29, // 2: ebb.v1.Renewal.gate_report:type_name -> ebb.v1.GateReport
 	5,  // 3: ebb.v1.Renewal.claim:type_name -> ebb.v1.GateClaim
 	3,  // 4: ebb.v1.PeerGrant.offer:type_name -> ebb.v1.LeaseOffer
 	9,  // 5: ebb.v1.PeerGrant.view:type_name -> ebb.v1.GateView
@@ -2047,31 +2062,32 @@ var file_ebb_v1_control_proto_depIdxs = []int32{
 	23, // 7: ebb.v1.GateClaim.held:type_name -> ebb.v1.GateClaim.HeldEntry
 	24, // 8: ebb.v1.GateClaim.wants:type_name -> ebb.v1.GateClaim.WantsEntry
 	25, // 9: ebb.v1.GateClaim.draws:type_name -> ebb.v1.GateClaim.DrawsEntry
-	26, // 10: ebb.v1.GateAllowance.slices:type_name -> ebb.v1.GateAllowance.SlicesEntry
-	29, // 11: ebb.v1.GateAllowance.horizon:type_name -> ebb.v1.GrantVersion
-	7,  // 12: ebb.v1.GateNews.gates:type_name -> ebb.v1.GateRecord
-	10, // 13: ebb.v1.GateView.groups:type_name -> ebb.v1.GateGroup
-	12, // 14: ebb.v1.GateView.pools:type_name -> ebb.v1.PoolCores
-	11, // 15: ebb.v1.GateGroup.gates:type_name -> ebb.v1.GateAddress
-	30, // 16: ebb.v1.RecordBatch.entries:type_name -> ebb.v1.LedgerEntry
-	31, // 17: ebb.v1.RecordResults.statuses:type_name -> ebb.v1.EntryStatus
-	20, // 18: ebb.v1.FromRelay.request:type_name -> ebb.v1.RelayRequest
-	19, // 19: ebb.v1.FromController.standing:type_name -> ebb.v1.Standing
-	21, // 20: ebb.v1.FromController.grant:type_name -> ebb.v1.RelayGrant
-	32, // 21: ebb.v1.RelayRequest.report:type_name -> ebb.v1.Report
-	5,  // 22: ebb.v1.RelayRequest.claims:type_name -> ebb.v1.GateClaim
-	3,  // 23: ebb.v1.RelayGrant.offer:type_name -> ebb.v1.LeaseOffer
-	6,  // 24: ebb.v1.RelayGrant.allowances:type_name -> ebb.v1.GateAllowance
-	22, // 25: ebb.v1.RelayGrant.cell_plan:type_name -> ebb.v1.CellPlan
-	17, // 26: ebb.v1.Control.Attach:input_type -> ebb.v1.FromRelay
-	15, // 27: ebb.v1.Control.SigningKey:input_type -> ebb.v1.SigningKeyRequest
-	18, // 28: ebb.v1.Control.Attach:output_type -> ebb.v1.FromController
-	16, // 29: ebb.v1.Control.SigningKey:output_type -> ebb.v1.SigningKeyResponse
-	28, // [28:30] is the sub-list for method output_type
-	26, // [26:28] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	26, // 10: ebb.v1.GateClaim.common_draws:type_name -> ebb.v1.GateClaim.CommonDrawsEntry
+	27, // 11: ebb.v1.GateAllowance.slices:type_name -> ebb.v1.GateAllowance.SlicesEntry
+	30, // 12: ebb.v1.GateAllowance.horizon:type_name -> ebb.v1.GrantVersion
+	7,  // 13: ebb.v1.GateNews.gates:type_name -> ebb.v1.GateRecord
+	10, // 14: ebb.v1.GateView.groups:type_name -> ebb.v1.GateGroup
+	12, // 15: ebb.v1.GateView.pools:type_name -> ebb.v1.PoolCores
+	11, // 16: ebb.v1.GateGroup.gates:type_name -> ebb.v1.GateAddress
+	31, // 17: ebb.v1.RecordBatch.entries:type_name -> ebb.v1.LedgerEntry
+	32, // 18: ebb.v1.RecordResults.statuses:type_name -> ebb.v1.EntryStatus
+	20, // 19: ebb.v1.FromRelay.request:type_name -> ebb.v1.RelayRequest
+	19, // 20: ebb.v1.FromController.standing:type_name -> ebb.v1.Standing
+	21, // 21: ebb.v1.FromController.grant:type_name -> ebb.v1.RelayGrant
+	33, // 22: ebb.v1.RelayRequest.report:type_name -> ebb.v1.Report
+	5,  // 23: ebb.v1.RelayRequest.claims:type_name -> ebb.v1.GateClaim
+	3,  // 24: ebb.v1.RelayGrant.offer:type_name -> ebb.v1.LeaseOffer
+	6,  // 25: ebb.v1.RelayGrant.allowances:type_name -> ebb.v1.GateAllowance
+	22, // 26: ebb.v1.RelayGrant.cell_plan:type_name -> ebb.v1.CellPlan
+	17, // 27: ebb.v1.Control.Attach:input_type -> ebb.v1.FromRelay
+	15, // 28: ebb.v1.Control.SigningKey:input_type -> ebb.v1.SigningKeyRequest
+	18, // 29: ebb.v1.Control.Attach:output_type -> ebb.v1.FromController
+	16, // 30: ebb.v1.Control.SigningKey:output_type -> ebb.v1.SigningKeyResponse
+	29, // [29:31] is the sub-list for method output_type
+	27, // [27:29] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_control_proto_init() }
@@ -2090,7 +2106,7 @@ func file_ebb_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_control_proto_rawDesc), len(file_ebb_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

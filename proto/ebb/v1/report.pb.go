@@ -1121,8 +1121,11 @@ type CapDraw struct {
 	Cap    string                 `protobuf:"bytes,1,opt,name=cap,proto3" json:"cap,omitempty"`
 	Wanted float64                `protobuf:"fixed64,2,opt,name=wanted,proto3" json:"wanted,omitempty"`
 	Got    float64                `protobuf:"fixed64,3,opt,name=got,proto3" json:"got,omitempty"`
-	// The sum of the squares of the draws wanted. Only a gate's own report has it.
+	// The sum of the squares of the draws wanted, their number, and the sum of their
+	// logarithms. Only a gate's own report has these.
 	Squares       float64 `protobuf:"fixed64,4,opt,name=squares,proto3" json:"squares,omitempty"`
+	Calls         float64 `protobuf:"fixed64,5,opt,name=calls,proto3" json:"calls,omitempty"`
+	Logs          float64 `protobuf:"fixed64,6,opt,name=logs,proto3" json:"logs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1181,6 +1184,20 @@ func (x *CapDraw) GetGot() float64 {
 func (x *CapDraw) GetSquares() float64 {
 	if x != nil {
 		return x.Squares
+	}
+	return 0
+}
+
+func (x *CapDraw) GetCalls() float64 {
+	if x != nil {
+		return x.Calls
+	}
+	return 0
+}
+
+func (x *CapDraw) GetLogs() float64 {
+	if x != nil {
+		return x.Logs
 	}
 	return 0
 }
@@ -1441,12 +1458,14 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\n" +
 	"size_class\x18\x01 \x01(\rR\tsizeClass\x12\x14\n" +
 	"\x05units\x18\x02 \x01(\x01R\x05units\x12\x18\n" +
-	"\aseconds\x18\x03 \x01(\x01R\aseconds\"_\n" +
+	"\aseconds\x18\x03 \x01(\x01R\aseconds\"\x89\x01\n" +
 	"\aCapDraw\x12\x10\n" +
 	"\x03cap\x18\x01 \x01(\tR\x03cap\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\x01R\x06wanted\x12\x10\n" +
 	"\x03got\x18\x03 \x01(\x01R\x03got\x12\x18\n" +
-	"\asquares\x18\x04 \x01(\x01R\asquares\"b\n" +
+	"\asquares\x18\x04 \x01(\x01R\asquares\x12\x14\n" +
+	"\x05calls\x18\x05 \x01(\x01R\x05calls\x12\x12\n" +
+	"\x04logs\x18\x06 \x01(\x01R\x04logs\"b\n" +
 	"\x06Report\x12.\n" +
 	"\aclients\x18\x01 \x01(\v2\x14.ebb.v1.ClientReportR\aclients\x12(\n" +
 	"\x05pools\x18\x02 \x03(\v2\x12.ebb.v1.PoolReportR\x05pools\"t\n" +
