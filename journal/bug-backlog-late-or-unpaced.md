@@ -12,6 +12,9 @@
 
 **Tests:** `TestLongTokensAreResentAsFastAsTheLedgerAnswers`, `TestCallersThatGiveUpQuicklyAndRetryWakeInTurns` and `TestEveryBacklogThatATenthOfTheCoresCanClearTakesUnder30Seconds` in internal/control/peer.
 
-**Cost:** After a call gives up and a second passes with no answer, calls return up to 20 ms later for 5 s. None of this was measured on the rig.
+**A regression:** a tester showed (`one-cancelled-record-paces-next-batch`) that idle time after one cancelled call counted as an outage, and a batch took 17.9 s for 2.5.
+Idle time no longer counts toward the second, and the answer to a call that has left ends the count (`TestCallsThatGiveUpBesideAHealthyLedgerPaceNoLaterOne`).
+
+**Cost:** Callers that retry quickly are paced like any others after an outage. None of this was measured on the rig.
 
 **No fix is possible** for a backlog of over about 150,000 for each core. Clearing it in 30 s takes more than a tenth of the CPU, and baseline comes first. No single call waits long for its turn even then.

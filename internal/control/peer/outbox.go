@@ -147,7 +147,7 @@ func (o *outbox) leave(ctx context.Context, c *call) error {
 		return c.news.err
 	}
 	delete(o.pending, c.id)
-	o.pace.gaveUp(c.made)
+	o.pace.gaveUp(time.Now(), c.made)
 	if o.closed != nil {
 		return o.closed
 	}
@@ -181,7 +181,10 @@ func (o *outbox) settle(r *ebbv1.RecordResults) (room int, behind bool) {
 	for i, id := range r.GetIds() {
 		c := o.pending[id]
 		if c == nil {
-			continue // The caller has left, or has its answer.
+			if failure == nil { // The caller has left, or has its answer, but the ledger is there.
+				o.pace.waited(now, now)
+			}
+			continue
 		}
 		c.news = news{err: failure, final: r.GetFinal()}
 		if failure == nil {

@@ -271,3 +271,29 @@ func TestAClientRenewsEarlyRatherThanRunOutOfRoomForTokens(t *testing.T) {
 		synctest.Wait()
 	})
 }
+
+func TestCallsThatGiveUpBesideAHealthyLedgerPaceNoLaterOne(t *testing.T) {
+	for name, answered := range map[string][]bool{"one that is lost": {false}, "several that are answered": {true, true, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			o := &outbox{}
+			o.init()
+			defer o.close(ErrClosed)
+			for i, isAnswered := range answered {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+				_ = o.record(ctx, &ebbv1.LedgerEntry{})
+				if cancel(); isAnswered {
+					o.results(&ebbv1.RecordResults{Ids: []uint64{uint64(i + 1)}, Statuses: []ebbv1.EntryStatus{ebbv1.EntryStatus_ENTRY_STATUS_RECORDED}})
+				}
+				time.Sleep(3 * time.Second)
+			}
+			var woken atomic.Bool
+			go func() { woken.Store(o.record(t.Context(), &ebbv1.LedgerEntry{}) == nil) }()
+			synctest.Wait()
+			acknowledgeAll(o)
+			if synctest.Wait(); !woken.Load() {
+				t.Errorf("after %s, a call waits for its turn", name)
+			}
+			time.Sleep(paceEvery)
+		})
+	}
+}

@@ -34,25 +34,27 @@ type pace struct {
 	cores    int
 	recent   float64 // callers woken unpaced, each fading over usualOver
 	recentAt time.Time
-	// unanswered is when the oldest call was made that has given up since the ledger last answered.
-	unanswered time.Time
-	awayFrom   time.Time
-	awayAt     time.Time
-	until      time.Time
+	// Calls have given up with no answer from the ledger since: the oldest was made at unanswered, and the last left at leftAt.
+	unanswered, leftAt time.Time
+	awayFrom           time.Time
+	awayAt             time.Time
+	until              time.Time
 }
 
 // gaveUp notes a call that has left with no answer. Its caller may try again, however late.
-func (p *pace) gaveUp(made time.Time) {
-	if p.unanswered.IsZero() || made.Before(p.unanswered) {
+func (p *pace) gaveUp(now, made time.Time) {
+	if p.leftAt = now; p.unanswered.IsZero() || made.Before(p.unanswered) {
 		p.unanswered = made
 	}
 }
 
 // waited notes the ledger's answer to a call. Slow answers are one outage while they follow one another.
 func (p *pace) waited(now, made time.Time) {
-	p.gaveUp(made)
-	made, p.unanswered = p.unanswered, time.Time{}
-	if now.Sub(made) < awayAfter {
+	// Only time in which calls went unanswered shows an outage, and not the idle time after one has left.
+	if !p.unanswered.IsZero() && p.unanswered.Before(made) && p.leftAt.Sub(p.unanswered)+min(now.Sub(made), now.Sub(p.leftAt)) >= awayAfter {
+		made = p.unanswered
+	}
+	if p.unanswered = (time.Time{}); now.Sub(made) < awayAfter {
 		return
 	}
 	if made.After(p.until) || made.Before(p.awayFrom) {

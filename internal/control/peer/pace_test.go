@@ -130,7 +130,7 @@ func TestEveryBacklogThatATenthOfTheCoresCanClearTakesUnder30Seconds(t *testing.
 		p.cores = c.cores
 		for range outage / c.pause {
 			now = now.Add(c.pause)
-			p.gaveUp(now.Add(-200 * time.Millisecond))
+			p.gaveUp(now, now.Add(-200*time.Millisecond))
 		}
 		now = now.Add(c.pause)
 		if p.waited(now, now.Add(-20*time.Millisecond)); p.free(now) {
