@@ -156,3 +156,13 @@ func TestReplaceRefusesAnOldNodeThatNeverHadASeat(t *testing.T) {
 	c := startCluster(t, 1)
 	wantError(t, c.admin().Replace(c.ctx(), "127.0.0.1:1", c.hosts[0].addr), "no seat is at 127.0.0.1:1")
 }
+
+func TestMembersDoesNotAdviseEmptyingAnotherClustersNode(t *testing.T) {
+	t.Parallel()
+	own, other := startCluster(t, 3), startCluster(t, 1)
+	for _, m := range must(Admin{Group: "test", Addrs: slices.Concat(own.peers, other.peers)}.Members(own.ctx())) {
+		if m.Addr == other.peers[0] && (m.State != "foreign" || !strings.Contains(m.Detail, "leave its folder alone")) {
+			t.Errorf("it is shown as %+v", m)
+		}
+	}
+}

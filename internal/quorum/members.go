@@ -60,7 +60,9 @@ func (a Admin) Members(ctx context.Context) ([]Member, error) {
 		case s != nil && s.Cluster != 0 && s.Cluster != best.Cluster:
 			m := memberOf(s)
 			m.State, m.Detail = "foreign", "its folder belongs to another cluster; empty it to let the node join this one"
-			if s.State == pb.QuorumState_QUORUM_STATE_REMOVED && alone(s.Roster) {
+			if best.Roster != nil && seatAt(best.Roster, s.Addr) == nil {
+				m.Detail = "belongs to another cluster, and has no seat in this one; leave its folder alone, and take its address out of the servers' lists"
+			} else if s.State == pb.QuorumState_QUORUM_STATE_REMOVED && alone(s.Roster) {
 				m.Detail = s.Detail
 			} else if best.Leader == "" {
 				m.Detail = "its folder and that of " + best.Addr + " belong to different clusters; make sure which is right before you empty either"

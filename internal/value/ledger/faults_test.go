@@ -70,7 +70,7 @@ func TestAcknowledgedRecordsSurviveFaultsUnderLoadAndCountOnce(t *testing.T) {
 	for _, follower := range []int{0, 1} {
 		for _, disk := range []string{"synced", "empty", "old"} {
 			victim := (c.leader() + follower) % 3
-			old := c.hosts[victim].disk.CrashClone(vfs.CrashCloneCfg{})
+			old := c.hosts[victim].image()
 			progress()
 			c.powerOff(victim)
 			switch disk {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -93,6 +94,22 @@ type fillableDisk struct {
 	full *atomic.Bool
 }
 
+// linking keeps links and clones apart, which can deadlock in MemFS.
+var linking sync.RWMutex
+
+// image returns the disk as a power loss would leave it now.
+func (h *host) image() *vfs.MemFS {
+	linking.Lock()
+	defer linking.Unlock()
+	return h.disk.CrashClone(vfs.CrashCloneCfg{})
+}
+
+func (d fillableDisk) Link(oldname, newname string) error {
+	linking.RLock()
+	defer linking.RUnlock()
+	return d.FS.Link(oldname, newname)
+}
+
 func (d fillableDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	if d.full.Load() {
 		return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 200 << 20}, nil
@@ -175,7 +192,7 @@ func (c *cluster) powerOff(indexes ...int) {
 	for _, h := range running {
 		h.server.Stop()
 		<-h.served
-		h.disk = h.disk.CrashClone(vfs.CrashCloneCfg{})
+		h.disk = h.image()
 	}
 	for _, h := range running {
 		h.node.Close()
