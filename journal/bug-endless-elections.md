@@ -25,3 +25,5 @@ So this round's earlier changes had not made it worse, within the noise. At eigh
 **Not built:** backing off after each failed election. It acts only once leadership is lost, and cannot tell a slow group from a rolling restart.
 
 **Cost:** failover is slower while round trips are over 37 ms.
+
+**Left:** round trips of over 2 s still count as silence. The whole package under `-race`, with `-parallel 32` on one shared core, failed that way while a group was being created. With `-parallel 8` on two cores it passed.

@@ -34,3 +34,12 @@
 ## The schedules
 
 The random schedules have a kind that loses as many more disks as the limit allows, the moment that `Admin.Members`, which `ebb members` prints, first shows a whole group.
+
+Each run was `go test ./internal/quorum -run LooksWhole -hasty-seeds 600 -first-seed N`, on two to four cores. No run lost a write.
+
+| N | Result |
+|---|---|
+| 10001 | 599 passed. Seed 10064 [left a group without a leader](bug-promotion-known-only-to-leader.md). After that fix, all 600 passed. |
+| 12001 | Seed 12210 hung in pebble's disk in memory, whose `Link` takes a read lock twice and so deadlocks with a clone. The harness now keeps them apart. All 600 then passed, on the last code. |
+
+`-run UnderLoad -seeds 200 -first-seed 11001` passed too.
