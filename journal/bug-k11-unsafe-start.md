@@ -46,24 +46,27 @@ A start that is held back by mistake loses over 20 s. That happened in none of 1
 
 | Scenario | Before | After |
 |---|---|---|
-| `bottleneck-shift` | 0.489 | 0.467 |
-| `controller-loss` | 0.594 | 0.584 |
-| `deep-rich` | 0.543 | 0.521 |
-| `dispatcher-faults` | 0.631 | 0.618 |
-| `gray-failures` | 0.637 | 0.635 |
-| `ledger-faults` | 0.662 | 0.647 |
-| `mass-reclaim` | 0.565 | 0.562 |
-| `mass-stall` | 0.576 | 0.567 |
-| `moving-tail` | 0.548 | 0.547 |
-| `off-peak` | 0.602 | 0.556 |
-| `steady` | 0.652 | 0.649 |
-| `synchronized-raise` | 0.590 | 0.569 |
-| `thin-traffic` | 0.771 | 0.774 |
-| `tight-cap` | 0.776 | 0.774 |
-| `value-drift` | 0.621 | 0.586 |
-| `held-wide-sizes` | 0.721 | 0.488 |
-| `unseen-bursty-slow` | 0.657 | 0.532 |
-| `stutter` | 0.539 | 0.138 |
-| The mean of the other 23 | 0.614 | 0.579 |
+| `bottleneck-shift` | 0.489 | 0.464 |
+| `controller-loss` | 0.594 | 0.583 |
+| `deep-rich` | 0.543 | 0.518 |
+| `dispatcher-faults` | 0.631 | 0.615 |
+| `gray-failures` | 0.637 | 0.608 |
+| `ledger-faults` | 0.662 | 0.646 |
+| `mass-reclaim` | 0.565 | 0.552 |
+| `mass-stall` | 0.576 | 0.558 |
+| `moving-tail` | 0.548 | 0.523 |
+| `off-peak` | 0.602 | 0.552 |
+| `steady` | 0.652 | 0.644 |
+| `synchronized-raise` | 0.590 | 0.568 |
+| `thin-traffic` | 0.771 | 0.767 |
+| `tight-cap` | 0.776 | 0.760 |
+| `value-drift` | 0.621 | 0.570 |
+| `held-light-features` | 0.672 | 0.505 |
+| `held-wide-sizes` | 0.721 | 0.501 |
+| `stutter` | 0.539 | 0.135 |
+| The mean of the other 23 | 0.614 | 0.574 |
 
-The last three named lost the most, and `stutter` lasts only 10 s. `steady` and `off-peak` now miss their `harvest_min`. Other changes of the same hour are in these figures too.
+The last three named lost the most, and `stutter` lasts only 10 s. In a build a few changes earlier, `held-light-features` had 0.664 and two others were 0.07 to 0.1 lower: probably one pair's start was held back each time.
+`steady` and `off-peak` now miss their `harvest_min`. Other changes of the same hour are in these figures too. `thin-traffic` holds with no slack, as it did before: 1.00% of its worst window is over the limit.
+
+`ebb lab sim steady --random-faults N --seed 8000000 --pairs 1` kept every promise in all of the first 1,600, about the first 500 on slightly earlier builds. A schedule's early faults now meet less extra work than they did.
