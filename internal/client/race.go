@@ -51,6 +51,7 @@ func (r *race[T]) pursueLocked() {
 	if r.attempt = a; d.Plan == nil {
 		return
 	}
+	notePlanned(r.ctx)
 	plan, value := r.plans.named(d.Plan.Name), new(T)
 	r.value, a.shared = value, &r.shared
 	whole := &scope{attempt: a, share: 1}

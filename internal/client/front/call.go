@@ -131,7 +131,6 @@ func (p *pair) race(ctx context.Context, c *call, baseline watch) verdict {
 	plans := make(ebb.Plans[*answer], len(c.route.plans))
 	for _, plan := range c.route.plans {
 		plans[plan.name] = func(ctx context.Context) (*answer, error) {
-			c.planned.Store(true)
 			a, err := plan.run(ctx, c)
 			if err != nil {
 				return nil, err
@@ -139,7 +138,7 @@ func (p *pair) race(ctx context.Context, c *call, baseline watch) verdict {
 			return a, c.check(a)
 		}
 	}
-	ctx = client.WithVeto(ctx, func(within time.Duration) bool { return baseline(within) != whole })
+	ctx = client.WithVeto(client.WithPlanned(ctx, &c.planned), func(within time.Duration) bool { return baseline(within) != whole })
 	res, _ := ebb.Do(ctx, p.Client, req, func(context.Context) (*answer, error) {
 		baseline(0)
 		patience := endWait

@@ -53,8 +53,10 @@ type Front struct {
 	// lull is how long a busy HTTP/2 caller that should leave is given to have no call open.
 	lull atomic.Int64
 	// A hold past these ends its HTTP/1 connection: that of its first answer, or of a later one.
+	// The first is also how long a new connection may wait for a worker that a hold has.
 	firstHold, laterHold time.Duration
 	reuse                reuse
+	workers              *workers
 	abrupt               abrupt
 	dialer               conduit.Redialer
 	pairs                sync.Map // those that are connected, as keys
@@ -67,7 +69,7 @@ type Front struct {
 
 // New returns a Front that is yet to Serve.
 func New(cfg Config) *Front {
-	f := &Front{Config: cfg, firstHold: longFirstHold, laterHold: longHold, abrupt: abrupt{within: endWait, inARow: map[int]int{}}}
+	f := &Front{Config: cfg, firstHold: longFirstHold, laterHold: longHold, workers: newWorkers(), abrupt: abrupt{within: endWait, inARow: map[int]int{}}}
 	f.lull.Store(int64(longestLull))
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	f.draining, f.drain = context.WithCancel(context.Background())
@@ -133,6 +135,7 @@ type pair struct {
 	// silent is closed when the backend will say no more.
 	silent chan struct{}
 	inHand share
+	worker *worker // for HTTP/1 only
 	// setup is how long the handshake and the dial took, until the first HTTP/1 request has counted it as its own.
 	setup time.Duration
 	// wanted ends with the caller's side of the connection, and its plans with it.
@@ -169,7 +172,11 @@ func (f *Front) serve(caller net.Conn) {
 	if n == 0 {
 		return
 	}
-	spoke := time.Now()
+	spoke, h2 := time.Now(), string(start) == h2Start
+	if !h2 {
+		p.worker = f.workers.ask(f.firstHold)
+		defer p.worker.free()
+	}
 	dialed, err := f.dialer.DialFor(f.ctx, f.Transport, f.Backend, caller, func() func() {
 		p.inHand.add(1)
 		return func() { p.inHand.add(-1) }
@@ -189,7 +196,7 @@ func (f *Front) serve(caller net.Conn) {
 	f.pairs.Store(p, nil)
 	defer f.pairs.Delete(p)
 	fromCaller := io.MultiReader(bytes.NewReader(start[:n]), bytes.NewReader(dialed.Ahead), p.caller)
-	if string(start) == h2Start {
+	if h2 {
 		p.serveHTTP2(fromCaller)
 	} else {
 		p.backend.other = caller // It may read nothing until its upload has been taken.

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"math"
 	"net/http"
 	"os"
 	"time"
@@ -19,6 +20,8 @@ const (
 	longHold = 500 * time.Millisecond
 	// longFirstHold is for a connection's first answer, unless callers are known to keep their connections.
 	longFirstHold = 10 * time.Millisecond
+	// briefHold is no hold: it is how long a verdict may take when the plan has ended already.
+	briefHold = time.Millisecond
 )
 
 // heldAnswer is baseline's answer while it awaits its verdict.
@@ -30,6 +33,7 @@ type heldAnswer struct {
 	// The answer began at since, and the judge wants a word on it by until.
 	since, until time.Time
 	limit        time.Duration // past which the hold ends the connection
+	yielded      bool          // it has given up the backend's worker
 }
 
 // passAnswer reads along with one answer, and reports whether it can with the next.
@@ -43,12 +47,18 @@ func (h *http1) passAnswer() bool {
 	if err != nil {
 		return false
 	}
+	if !h.answered {
+		h.worker.answers()
+	}
 	select {
 	case x = <-h.exchanges:
 	default:
 		return false
 	}
 	defer h.inHand.add(-1)
+	if h.answered && x.call != nil {
+		h.workers.took(time.Since(x.call.start))
+	}
 	if h.offered {
 		h.reuse.note(true)
 	}
@@ -68,6 +78,9 @@ func (h *http1) passAnswer() bool {
 		h.hear(x.call.opening(resp.StatusCode, resp.Header.Get("Content-Type"), resp.Header.Get("Grpc-Status")))
 	}
 	_, err = io.Copy(io.Discard, resp.Body)
+	if resp.Close {
+		h.worker.free()
+	}
 	switch {
 	case h.held == nil:
 	case err != nil:
@@ -77,7 +90,7 @@ func (h *http1) passAnswer() bool {
 	}
 	h.answers.flush()
 	if h.answered = true; h.spent && err == nil {
-		_ = conduit.Release(h.backend.Conn)
+		h.leaveBackend()
 		h.answers.err = io.EOF
 		return false
 	}
@@ -122,19 +135,23 @@ func (h *http1) readBackend(p []byte) (int, error) {
 func (h *http1) hear(now progress) {
 	a := h.held
 	keep := func() bool { return true }
-	if now == whole && a.call.planned.Load() {
-		keep = h.leaveBackendIn(a.limit - time.Since(a.since))
+	switch {
+	case now == failed || !a.call.planned.Load():
+	case now == whole:
+		keep = h.yieldWorker(a.limit-time.Since(a.since), h.leaveBackend)
+	default: // The rest of the answer is unread, so the plan has to go before the connection can.
+		keep = h.yieldWorker(math.MaxInt64, h.hangUp)
 	}
 	v, patience := a.judge(now)
+	a.yielded = !keep() || a.yielded
 	if patience > 0 {
 		a.until = time.Now().Add(patience)
 		return
 	}
 	h.held, h.answers.mode = nil, forward
-	kept := keep()
 	alone := h.unjudged.Add(-1) == 0
 	last := alone && a.whole.Load()
-	h.spent = !kept || last && v.planned && time.Since(a.since) > a.limit
+	h.spent = a.yielded || last && v.planned && time.Since(a.since) > a.limit
 	closing := !a.response.Close && (h.spent || last && (isClosed(h.leave) || v.planned && conduit.HasLeft(h.backend.Conn)))
 	if status := a.response.StatusCode; a.call != nil && status >= http.StatusMultipleChoices && alone && !closing && !a.response.Close && !a.request.Close {
 		h.refused = refusal{status, time.Now()}
@@ -152,18 +169,26 @@ func (h *http1) hear(now progress) {
 	}
 }
 
-// leaveBackendIn closes the backend's connection after a while, unless another request is on it by then.
-// keep calls that off, and reports whether the connection is still there.
-func (h *http1) leaveBackendIn(while time.Duration) (keep func() bool) {
-	kept := make(chan bool, 1)
-	timer := time.AfterFunc(while, func() {
-		needed := h.unjudged.Load() > 1
-		if !needed {
-			_ = conduit.Release(h.backend.Conn)
+// yieldWorker calls yield after a while, or sooner if the backend's worker is needed, unless another
+// request is on the connection by then. keep calls that off, and reports whether it was in time.
+func (h *http1) yieldWorker(while time.Duration, yield func()) (keep func() bool) {
+	kept, ended := make(chan bool, 1), make(chan struct{})
+	timer := time.AfterFunc(briefHold, func() {
+		stays := !h.workers.needed(while-briefHold, ended) || h.unjudged.Load() > 1
+		if !stays {
+			yield()
 		}
-		kept <- needed
+		kept <- stays
 	})
-	return func() bool { return timer.Stop() || <-kept }
+	return func() bool {
+		close(ended)
+		return timer.Stop() || <-kept
+	}
+}
+
+func (h *http1) leaveBackend() {
+	h.worker.free()
+	_ = conduit.Release(h.backend.Conn)
 }
 
 // inPlaceOf returns the enhanced answer's bytes.
