@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -78,6 +79,23 @@ func TestProxyHoldsSlotsUntilTheBackendAnswers(t *testing.T) {
 
 	close(answer)
 	awaitMore(t, "enhanced replies", &front.enhanced, 10)
+}
+
+func TestAStopHoldsBackAProxysWarmUp(t *testing.T) {
+	t.Parallel()
+	warmed, warm := context.WithCancel(t.Context())
+	defer warm()
+	backend := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { warm() }))
+	t.Cleanup(backend.Close)
+	pilot := startPilot(t, writeFile(t, "ebb.yaml", modelConfig), transport.Config{})
+	expect(t, 0, "", "stop", "--server", pilot.Server)
+	spawnEbb(t, "proxy", "--pool", "model", "--backend", backend.URL, "--slots", "2", "--warmup", "/warm", "--relay", pilot.Relay, "--http", freeAddr())
+	select {
+	case <-warmed.Done():
+		t.Skip("expected to fail: a proxy warms up before it has heard from a relay")
+	case <-time.After(patience):
+		t.Error("the limit is gone: make this an ordinary test, and change the documents")
+	}
 }
 
 func TestProxyInFrontOfGRPCUnderTLS(t *testing.T) {

@@ -114,3 +114,16 @@ func TestBaselineIsNotKeptAwayByAWarmUpThatCannotRun(t *testing.T) {
 		close(h.answer)
 	}
 }
+
+func TestBaselineThatBypassesTheProxyIsNotKeptAwayByAHungWarmUp(t *testing.T) {
+	p, h := hangingProxy(t, 3)
+	defer close(h.answer)
+	p.watcher.probe = func(context.Context) error { return nil }
+	if err := p.warmUp(t.Context()); !errors.Is(err, errHung) {
+		t.Fatal(err)
+	}
+	p.watcher.examine(t.Context())
+	if eventually(t, "readiness", p.Ready); p.watcher.offering() || p.room() != 0 {
+		t.Errorf("extra work is offered: %v, with room for %d", p.watcher.offering(), p.room())
+	}
+}

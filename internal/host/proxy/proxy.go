@@ -151,10 +151,10 @@ func (p *Proxy) Close() error {
 func (p *Proxy) Gate() *gate.Gate { return p.gate }
 
 // Ready reports whether the backend is healthy and warm, and no reclaim is announced. A load balancer
-// may route baseline by it. So with baseline, once warm or unable to warm up, it asks only that probes pass: neither a hung
+// may route baseline by it. So where the backend has baseline, once warm or unable to warm up, it asks only that probes pass: neither a hung
 // call of extra work nor a warm-up that must wait takes the replica away.
 func (p *Proxy) Ready() bool {
-	if p.baseline != nil {
+	if p.baseline != nil || p.cfg.Gate.KeepFree > 0 {
 		return p.watcher.serving()
 	}
 	return p.watcher.offering()
