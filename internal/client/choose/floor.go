@@ -16,6 +16,8 @@ type floor struct {
 	times ownTimes
 	// cut is the share that the latest baselines take off the cutoff.
 	cut atomic.Uint64 // the bits of a float64; a lost update does no harm
+	// far says that the last baseline was far under the floor.
+	far atomic.Bool
 }
 
 // level is the floor as a relative time, or 0 if it is not known.
@@ -31,19 +33,24 @@ func (d *Decision) relative(took time.Duration) time.Duration {
 	return time.Duration(min(float64(took)/float64(d.tail.pooledMedian)/d.size, mostRelative) * float64(time.Second))
 }
 
-// fall is the share that a baseline's time takes off the cutoff.
-func (d *Decision) fall(took time.Duration) float64 {
+// overFloor is a baseline's time over the floor, which is infinite if that is not known.
+func (d *Decision) overFloor(took time.Duration) float64 {
 	if d.SafeCutoff <= 0 || d.tail == nil || d.tail.floor == 0 || d.tail.pooledMedian <= 0 {
+		return math.Inf(1)
+	}
+	return float64(d.relative(took)) / float64(d.tail.floor)
+}
+
+// fallOf is the share that a baseline takes off the cutoff.
+func fallOf(overFloor float64) float64 {
+	if floorBand*overFloor >= 1 {
 		return 0
 	}
-	under := floorBand * float64(d.relative(took)) / float64(d.tail.floor)
-	if under >= 1 {
-		return 0
-	}
-	return min(1-math.Pow(under, floorSlope), mostFloorCut)
+	return min(1-math.Pow(floorBand*overFloor, floorSlope), mostFloorCut)
 }
 
 // noteFall lets a baseline shorten the next few requests' cutoffs too, since those may meet queues and show nothing.
+// One that is far under the floor must follow another such: a fall that deep shows in nearly all, and a cache hit comes alone.
 func (d *Decision) noteFall(took time.Duration) {
 	if d.tail == nil || d.tail.pooledMedian <= 0 {
 		return
@@ -52,15 +59,22 @@ func (d *Decision) noteFall(took time.Duration) {
 	if d.inTail {
 		f.times.add(d.relative(took))
 	}
+	over := d.overFloor(took)
+	fall, far := fallOf(over), over < farUnderFloor
+	if far != f.far.Load() {
+		if f.far.Store(far); far {
+			fall = 0
+		}
+	}
 	was := math.Float64frombits(f.cut.Load())
-	if cut := max(d.fall(took), was-floorRelease, 0); cut != was {
+	if cut := max(fall, was-floorRelease, 0); cut != was {
 		f.cut.Store(math.Float64bits(cut))
 	}
 }
 
 // Wait is the longest that a baseline which took so long may be held, or 0 if only the cutoff limits that.
 func (d *Decision) Wait(took time.Duration) time.Duration {
-	fall := d.fall(took)
+	fall := fallOf(d.overFloor(took))
 	if fall == 0 {
 		return d.MaxWait
 	}

@@ -69,3 +69,33 @@ func TestAFallInsideTheUsualSpreadTakesSeveralRequestsToSee(t *testing.T) {
 		t.Errorf("the first reply after the fall is held only until %v, so this is no longer expected to fail", until)
 	}
 }
+
+func TestARareCacheHitCostsOtherRequestsLittle(t *testing.T) {
+	for hit, most := range map[time.Duration]int{ms: 0, 12 * ms: 7} {
+		c := newTailClient()
+		for range 40 {
+			for range 10 {
+				c.sized(20 * ms)
+			}
+			c.renew()
+		}
+		for range 20 {
+			c.heldUntil(60 * ms)
+		}
+		c.heldUntil(hit)
+		var cut int
+		for range 30 {
+			if c.heldUntil(60*ms) < 45*ms {
+				cut++
+			}
+		}
+		if cut > most {
+			t.Errorf("one baseline of %v cut the next %d cutoffs", hit, cut)
+		}
+		c.heldUntil(ms)
+		c.heldUntil(ms)
+		if until := c.heldUntil(60 * ms); until > 16*ms {
+			t.Errorf("after two quick baselines in a row, the cutoff is %v", until)
+		}
+	}
+}

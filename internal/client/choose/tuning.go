@@ -75,12 +75,12 @@ const (
 	busyPaceSample      = 61
 
 	// A client's floor is the floorQuantile of its baselines' times for their size, once it has floorSamples.
-	// Few are under it, or rare cache hits would pass for falls. No time counts for over mostRelative medians.
-	floorQuantile, floorSamples, mostRelative = 0.03, 30, 60
+	// Under farUnderFloor of it, one baseline may be a cache hit. No time counts for over mostRelative medians.
+	floorQuantile, floorSamples, farUnderFloor, mostRelative = 0.03, 30, 0.4, 60
 	// A baseline that is under the floor, or within floorBand of it, shortens the cutoff by that ratio to floorSlope,
 	// and by mostFloorCut at most. The slope is steep because queues shrink too, and because most baselines meet
 	// some queue and so show only a part of a fall. Each later baseline gives back floorRelease.
-	floorBand, floorSlope, mostFloorCut, floorRelease = 0.93, 3, 0.7, 0.03
+	floorBand, floorSlope, mostFloorCut, floorRelease = 0.93, 3, 0.7, 0.1
 
 	// mostMisses is the longest run of late plans that a client counts. Each renewal
 	// forgets one, in case no plan fits the shorter cutoff.
