@@ -66,6 +66,9 @@ A start that is held back by mistake loses over 20 s. That happened in none of 1
 | `stutter` | 0.539 | 0.135 |
 | The mean of the other 23 | 0.614 | 0.574 |
 
+A new plan that is grossly harmful is also withdrawn later, since the [2,000 replies](bug-rare-gain-withdraws-good-plan.md) that this takes come more slowly.
+At 600 requests/s on real processes it was served for 12 to 13 s in four runs, and for 2 to 3 s at 48a21cb in two. A tester's script that allows it about that long once ended with "could not test".
+
 The last three named lost the most, and `stutter` lasts only 10 s. In a build a few changes earlier, `held-light-features` had 0.664 and two others were 0.07 to 0.1 lower: probably one pair's start was held back each time.
 `steady` and `off-peak` now miss their `harvest_min`. Other changes of the same hour are in these figures too. `thin-traffic` holds with no slack, as it did before: 1.00% of its worst window is over the limit.
 

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -114,6 +115,21 @@ func (s *site) awaitService() {
 	s.t.Fatalf("service did not return: %s\n%s", seen, members)
 }
 
+// awaitWhole returns once every node votes in both groups. Until then, one more loss stops a group by design.
+func (s *site) awaitWhole(operator console) {
+	s.t.Helper()
+	var members []byte
+	for since := now(); now().sub(since) < time.Minute; sleep(s.t.Context(), 100*time.Millisecond) {
+		members, _ = operator.ebb(s.t.Context(), "members")
+		if len(voting.FindAll(members, -1)) == 2*len(s.kill) {
+			return
+		}
+	}
+	s.t.Fatalf("the groups are not whole:\n%s", members)
+}
+
+var voting = regexp.MustCompile(`:7400 +(leader|follower) `)
+
 // awaitSplit returns once a plan that ran in several parts has been served.
 func (s *site) awaitSplit() {
 	s.t.Helper()
@@ -151,6 +167,7 @@ func TestRealServersKeepEveryPromiseThroughKillsAndALostDisk(t *testing.T) {
 	t.Log("each of the others is killed in turn, so the dispatcher in use has been lost")
 	for _, node := range []int{1, 2} {
 		must(t, operator.countOutcomes(t.Context(), notes, operator.Ledgers[node-1]))
+		s.awaitWhole(operator)
 		s.kill[node]()
 		s.awaitService()
 		s.start(node)
