@@ -61,3 +61,12 @@ func TestAStrangerThatIsAskedFirstIsSentNothing(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// This test is expected to fail. Nothing in the flags says which of two such groups is meant.
+func TestAStrangerThatSpeaksFirstAndHoldsAsManyAddressesIsLeft(t *testing.T) {
+	r := Roster{Given: []string{"a", "b"}}
+	if err := errors.Join(r.Hear("a", word(2, "a", true)), r.Hear("b", word(1, "bcd", true))); err != nil {
+		t.Skip("expected to fail: the caller's own group is told that ", err)
+	}
+	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+}
