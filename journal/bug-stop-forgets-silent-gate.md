@@ -12,4 +12,4 @@
 
 **Cost:** 8 bytes a gate in each save, and up to two more saves a second while gates come and go. For 9 s after an outage, gates that left during it count as unheard.
 
-**Left:** a gate that joined in the last half second, or while the controllers could not write, and any gate of a group that was made anew. No lease may wait for a disk, and a new group has no record at all.
+**Left:** a gate that joined in the last half second, or while the controllers could not write, and any gate of a group that was made anew. No lease may wait for a disk, and a new group has no record at all. `TestAStopAfterARestartCountsAGateThatWasNeverStored` is expected to fail.
