@@ -67,3 +67,17 @@ No test file was deleted, and nothing in `scenarios`, `bench/scenarios` or `lab/
 
 **The old script was wrong, and the new one is as strict.** The old one needed replies that its own description allows a fix to refuse.
 The new one keeps the three kills and the check, proves that each kill cut an answer, adds two framings, and counts failed requests.
+
+## Later changes
+
+Two more testers, which are models and wrote none of these, judged them at 36dd011, by reading unless a run is named.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| The simulator charges a held message once (3dd9020) | Old wrong | It charged the sender when the message was sent, and again when the cut healed. Receivers still pay for the burst. Only the new unit test guards it, since the scenario passed by chance with three pairs. |
+| `leasedGateOf` tells its gate of one baseline call (296d9ef) | The same assertions | A gate that knows no baseline pauses no job, so two tests fail without it (run). A call of a minute keeps the check for stalls out of these tests. `sched` has its own. |
+| `schedule.strike` waits for `ebb members` to show a whole group (c31d190) | Old wrong | It went by the leader's roster, and the documented limit goes by `ebb members`. The new wait fails if the group is never whole. |
+| `choose`: baselines at a third of usual | Put back | Its check on one cache hit did not reach the new floor, which had a bug there. |
+| `NoQuietPeriods` also turns the safe start off | Weaker as a control | A test that breaks with it shows only that one of the two is needed. |
+| `TestOnlyAWrappedLimiterKeepsTheCap` has the shipped limiter again (9113dd8) | An expected failure | It gives 0.990 of the cap, against 0.999. |
+| The tests of two speeds, lulls, slips, folders, rosters and pace | As strict | Cases were added, or inputs followed the product. One order of words in the roster's test was dropped with its rule. |
