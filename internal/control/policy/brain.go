@@ -224,7 +224,7 @@ func (b *Brain) learn(now mono.Time, elapsed time.Duration) {
 		p.learn(elapsed, named(r.GetPools(), p.Name))
 	}
 	b.limitHarm(now, elapsed, r)
-	b.grow(min(elapsed, 2*step), r.GetClients())
+	b.grow(elapsed, r.GetClients())
 	for _, c := range b.caps {
 		c.learn(elapsed, r)
 	}

@@ -130,7 +130,8 @@ func (b *Brain) endingCauses(p *plan, recent *recentEndings, shares map[cause]fl
 	if slices.ContainsFunc(b.plans, func(other *plan) bool { return other != p && b.failing(other.Name) > restsGates && sharePool(p, other) }) {
 		refused = restingText
 	}
-	shares[cause{"ramping", name, rampingText}] = recent.share(name, choose.Ramping)
+	// Clients that know of no toll are held back by their ceilings instead.
+	shares[cause{"ramping", name, rampingText}] = max(recent.share(name, choose.Ramping)-shares[b.tollCause(name)], 0)
 	shares[cause{"gates", name, refused}] = recent.share(name, choose.Refused)
 	shares[cause{"shard", name, shardText}] = recent.share(name, choose.ShardBusy)
 	shares[cause{"cutoff", name, "Attempts of %s began, and were not complete by the cutoff."}] = recent.share(name, choose.Late)
@@ -140,7 +141,7 @@ func (b *Brain) endingCauses(p *plan, recent *recentEndings, shares map[cause]fl
 	noHost := recent.share(name, choose.NoCapacity) + recent.share(name, choose.NoDispatcher)
 	for _, t := range troubles {
 		if t.Cause == string(failure.NoDispatcher) {
-			// A plan that cannot run does not grow, and as many of those that its toll keeps out would have had none.
+			// A plan that cannot run hardly grows, and as many of those that its toll keeps out would have had none.
 			tolled := shares[b.tollCause(name)] * min(ratio(t.Share, recent.chose(name)), 1)
 			shares[b.tollCause(name)] -= tolled
 			shares[cause{"dispatcher", "", fmt.Sprintf("Clients have no dispatcher that serves their cell: %q.", t.Text)}] = t.Share + tolled

@@ -103,7 +103,7 @@ func (t *frontEndTest) grew(elapsed time.Duration, pools []*pool, inTrial bool) 
 		extra += p.extra
 	}
 	if t.usual = extra + (t.usual-extra)*fade(elapsed, signMemory); len(t.awaited) > 1 || inTrial {
-		t.usual = extra // A round or a trial is judging this much already.
+		t.usual = max(t.usual, extra) // A round or a trial is judging this much already, and itself lowers it for a time.
 	}
 	return extra > growthRatio*t.usual
 }

@@ -38,28 +38,35 @@ func restoreAllowance(s *pb.SavedPlan) allowance {
 //
 // A trial begins when some plan nears its allowance, and ends when none has for a while. Growth pauses while baseline
 // is slower. If that is gross or lasts, plans dip to what they had before the trial. If the dip cures it, that is
-// a setback, and they stay low for a time. A slowdown that comes while they are low is the fleet's own, and is put up with.
+// a setback, and they stay low for a time. A slowdown that comes before they grow again is the fleet's own, and is put up with.
 type growth struct {
 	watch   slowdownWatch
 	inTrial bool
 	// paused is for how long baseline has been slower.
 	paused time.Duration
-	// worst is the greatest slowdown since the pause began.
-	worst bandLevels
+	// worst is the greatest slowdown since the pause began, and blamed the one that brought the last setback.
+	worst, blamed bandLevels
 	// dip, low and rest are the time left. In the first two, plans get only what is settled. In none do they grow.
 	dip, low, rest time.Duration
-	setbacks       int
+	// One setback is forgiven each time that sinceSetback reaches forgiveAfter.
+	setbacks     int
+	sinceSetback time.Duration
+	// unheard is for how long there has been no report.
+	unheard time.Duration
 	// rebased says that a dip has failed to cure a slowdown.
 	rebased bool
 }
 
-// grow takes a step's reports, and moves every plan's allowance. Time without reports shows nothing, and does not count.
+// grow takes a step's reports, and moves every plan's allowance. Time that no report covers shows nothing, and does not count.
 func (b *Brain) grow(elapsed time.Duration, r *pb.ClientReport) {
-	if r.GetRequests() == 0 {
+	g := &b.growth
+	if g.unheard = min(g.unheard+elapsed, reportCovers); r.GetRequests() == 0 {
 		return
 	}
-	g := &b.growth
-	pressing := slices.DeleteFunc(slices.Clone(b.plans), func(p *plan) bool { return !b.presses(p, elapsed, r) })
+	// Pauses and dips wait for a number of reports, however far apart those are.
+	own := min(elapsed, g.unheard)
+	elapsed, g.unheard = g.unheard, 0
+	pressing := slices.DeleteFunc(slices.Clone(b.plans), func(p *plan) bool { return !b.presses(p) })
 	g.watch.add(r, b.busiest())
 	g.low, g.rest = max(g.low-elapsed, 0), max(g.rest-elapsed, 0)
 	switch {
@@ -75,11 +82,11 @@ func (b *Brain) grow(elapsed time.Duration, r *pb.ClientReport) {
 		b.settle(elapsed, pressing)
 		g.inTrial = len(pressing) > 0 && g.watch.seen >= recentSteps
 	case g.dip > 0:
-		if g.dip, g.worst = g.dip-elapsed, g.worst.max(g.watch.worst()); g.dip <= 0 {
+		if g.dip, g.worst = g.dip-own, g.worst.max(g.watch.worst()); g.dip <= 0 {
 			b.endDip()
 		}
 	case g.watch.slower():
-		g.paused, g.worst = g.paused+elapsed, g.worst.max(g.watch.worst())
+		g.paused, g.worst = g.paused+own, g.worst.max(g.watch.worst())
 		if g.paused >= longestPause || g.watch.over(g.worst, grossSlowdown) {
 			g.dip, b.urgent = dipTakes, true
 		}
@@ -89,16 +96,23 @@ func (b *Brain) grow(elapsed time.Duration, r *pb.ClientReport) {
 			g.watch.wander = bandLevels{}
 			*g = growth{watch: g.watch}
 		} else if g.rest == 0 {
-			b.raiseAllowances(elapsed, pressing)
+			b.raiseAllowances(elapsed, pressing, r)
 		}
 	}
 }
 
 // raiseAllowances shares a step's growth among the plans that want it. Each setback halves the pace.
-func (b *Brain) raiseAllowances(elapsed time.Duration, pressing []*plan) {
-	more := max(leastGrowth, growthShare*b.traffic.rate()) * elapsed.Seconds() * b.growth.watch.ease() / math.Exp2(float64(b.growth.setbacks))
+// A plan that seldom runs shows little, and grows slowly. It must grow, or top bidders that cannot run would keep out those that can.
+func (b *Brain) raiseAllowances(elapsed time.Duration, pressing []*plan, r *pb.ClientReport) {
+	g := &b.growth
+	more := max(leastGrowth, growthShare*b.traffic.rate()) * elapsed.Seconds() * g.watch.ease() / math.Exp2(float64(g.setbacks))
 	for _, p := range pressing {
-		p.allowed = b.allowedAttempts(p) + more*p.partAmong(pressing)
+		allowed := b.allowedAttempts(p)
+		showing := min(max(p.ran(r)/(leastRan*allowed*elapsed.Seconds()), idlePace), 1)
+		p.allowed = allowed + more*showing*p.partAmong(pressing)
+	}
+	if g.sinceSetback += elapsed; g.sinceSetback >= forgiveAfter {
+		g.setbacks, g.sinceSetback = max(g.setbacks-1, 0), 0
 	}
 }
 
@@ -117,13 +131,14 @@ func (b *Brain) endDip() {
 	g := &b.growth
 	left := g.watch.excess(recentSteps)
 	switch cured := !g.watch.over(left, slowerExcess); {
-	case cured && g.low > 0:
+	case cured && g.rest > 0:
 		g.putUpWith(g.worst)
 	case cured:
 		g.watch.extend(recentSteps)
+		g.blamed = g.worst
 		b.retreat()
-		g.low, g.rest, g.setbacks = firstRest, firstRest<<g.setbacks, min(g.setbacks+1, mostSetbacks)
-	case g.rebased || g.low > 0:
+		g.low, g.rest, g.setbacks, g.sinceSetback = firstRest, firstRest<<g.setbacks, min(g.setbacks+1, mostSetbacks), 0
+	case g.rebased || g.rest > 0:
 		g.watch.rebase(recentSteps)
 		g.putUpWith(left)
 	default: // The reference may have been quick by chance, and a part of the slowdown harm.
@@ -135,9 +150,11 @@ func (b *Brain) endDip() {
 	g.dip, g.paused, g.worst = 0, 0, bandLevels{}
 }
 
-// putUpWith takes a slowdown as the fleet's own, and so the setbacks before it as mistakes.
+// putUpWith takes a slowdown as the fleet's own. If the last setback's was no worse, the setbacks were mistakes.
 func (g *growth) putUpWith(excess bandLevels) {
-	g.watch.wander, g.low, g.rest, g.setbacks = g.watch.wander.max(excess), 0, 0, 0
+	if g.watch.wander = g.watch.wander.max(excess); !g.watch.over(g.blamed, slowerExcess) {
+		g.low, g.rest, g.setbacks = 0, 0, 0
+	}
 }
 
 func (b *Brain) retreat() {
@@ -175,9 +192,9 @@ func (b *Brain) canWatch() bool {
 	return b.frontEnds.unixMs != 0 && b.traffic.rate() >= leastWatchedRate
 }
 
-// presses reports whether a plan is near its allowance. That prices favor it shows nothing unless it ran: its clients may have no dispatcher.
-func (b *Brain) presses(p *plan, elapsed time.Duration, r *pb.ClientReport) bool {
-	return p.attempts*allowanceRoom > b.mostAttempts(p) && p.ran(r) >= leastRan*p.attempts*elapsed.Seconds()
+// presses reports whether a plan is near its allowance, or held back by it.
+func (b *Brain) presses(p *plan) bool {
+	return p.attempts*allowanceRoom > b.mostAttempts(p) || named(b.out.Terms.GetPlans(), p.Name).GetToll() > 0
 }
 
 // mostAttempts is what prices must keep a plan to.
@@ -205,13 +222,15 @@ func (b *Brain) firstAttempts(p *plan) float64 {
 	return max(leastFirstAttempts, firstAttemptShare*b.traffic.rate()) * p.partAmong(running)
 }
 
-// partAmong is the plan's part of some attempts, such that all the plans get as much CPU.
+// partAmong is the plan's part of some attempts, such that all the plans get as much CPU, within mostDearer.
 func (p *plan) partAmong(plans []*plan) float64 {
-	var parts float64
+	cheapest := slices.MinFunc(plans, func(a, b *plan) int { return cmp.Compare(a.declaredCost(), b.declaredCost()) }).declaredCost()
+	weight := func(p *plan) float64 { return max(ratio(cheapest, p.declaredCost()), 1.0/mostDearer) }
+	var all float64
 	for _, other := range plans {
-		parts += p.declaredCost() / other.declaredCost()
+		all += weight(other)
 	}
-	return 1 / parts
+	return weight(p) / all
 }
 
 func (p *plan) declaredCost() (seconds float64) {

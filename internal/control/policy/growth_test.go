@@ -73,3 +73,56 @@ func TestAFleetThatStallsByItselfStillGrows(t *testing.T) {
 	w.run(35 * second)
 	w.within("attempts", w.run(3 * second)["attempts"], 400, 600)
 }
+
+func TestAHiccupThatRecursDoesNotHoldAPlanDownForGood(t *testing.T) {
+	t.Parallel()
+	w := growing(t)
+	w.baseline = func(string) time.Duration {
+		took := 100*ms + time.Duration(w.random.Int64N(int64(50*ms)))
+		if w.now.Sub(0)%(30*second)/second == 4 {
+			return took * 3 / 2
+		}
+		return took
+	}
+	w.run(82 * second)
+	w.within("attempts", w.run(2 * second)["attempts"], 400, 600)
+}
+
+func TestTopBiddersThatCannotRunDoNotKeepTheRestOut(t *testing.T) {
+	t.Parallel()
+	w := growing(t)
+	w.rate, w.hints["rich"]["big"] = 340, 200
+	w.ending = func(in *choose.Input, _ choose.Decision) choose.Reason {
+		return map[string]choose.Reason{"rich": choose.NoCapacity, "poor": choose.Enhanced}[in.Segment]
+	}
+	w.run(40 * second)
+	w.within("the attempts that can run", w.run(2 * second)["poor"], 120, 200)
+}
+
+func TestADearPlanStartsBesideAFarCheaperOne(t *testing.T) {
+	t.Parallel()
+	w := growing(t)
+	w.cfg = w.parse(strings.Replace(oneLever, "plans: {", "plans: {tweak: {uses: {spot: 1us}, mode: live, users: 1%}, ", 1))
+	w.brain.SetConfig(w.now, w.cfg)
+	w.hints = nil
+	w.run(12 * second)
+	w.within("its attempts", w.run(second)["big"], 200, 600)
+}
+
+// Only their ceilings hold back clients that know of no toll.
+func TestExplainCountsOlderClientsOnce(t *testing.T) {
+	t.Parallel()
+	w := growing(t)
+	w.run(4 * second)
+	for key, n := range w.brain.traffic.endings {
+		if key.reason == choose.LowValue {
+			delete(w.brain.traffic.endings, key)
+			w.brain.traffic.endings[ending{key.segment, "big", choose.Ramping}] += n
+		}
+	}
+	var all float64
+	for _, c := range w.explain("big").Constraints {
+		all += c.Share
+	}
+	w.within("the share kept out", all, 0.5, 1.05)
+}

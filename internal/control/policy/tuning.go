@@ -73,8 +73,12 @@ const (
 	// Under leastWatchedRate requests a second, not even gross harm shows in that time.
 	leastWatchedRate = 200
 	// An allowance grows until it is allowanceRoom times the plan's attempts, so that their noise meets no toll.
-	// It does so only while leastRan of those begin work. Exploration gets exploreAllowance of it at most.
-	allowanceRoom, leastRan, exploreAllowance = 1.25, 0.1, 0.1
+	// It slows, down to idlePace, while under leastRan of it begins work. Exploration gets exploreAllowance of it at most.
+	allowanceRoom, leastRan, idlePace, exploreAllowance = 1.25, 0.1, 0.05, 0.1
+	// No plan gets under 1/mostDearer of the cheapest one's attempts, so that prices can resolve them.
+	mostDearer = 5
+	// reportCovers is the longest that a client goes between reports.
+	reportCovers = 3 * step
 	// A trial ends after trialCalm with no plan near its allowance. Until then shownShare of one counts as shown.
 	trialCalm  = 3 * time.Second
 	shownShare = 0.5
@@ -92,8 +96,9 @@ const (
 	longestPause, dipTakes = 3 * time.Second, 2500 * time.Millisecond
 	dipShare, thinRate     = 0.25, 400
 	// A setback leaves retreatShare of each allowance. Plans stay low for firstRest, and grow no more for
-	// that time, which doubles with each setback, up to mostSetbacks.
+	// that time, which doubles with each setback, up to mostSetbacks. Each forgiveAfter of growth undoes one.
 	retreatShare            = 0.33
+	forgiveAfter            = 30 * time.Second
 	firstRest, mostSetbacks = 20 * time.Second, 4
 )
 
