@@ -17,11 +17,16 @@ Servers name a group's voters to commands before the rest of their flags.
 **What failed.** The first version always heard a group that held most of the given addresses, asked only the first address, and knew a name only if the leader had answered at it. A second tester broke each:
 `running-relay-defects-to-stranger`, `restarted-relay-keeps-stranger` and `new-cluster-behind-name-refused`.
 
+A third tester broke the second version too. Other names for one group's nodes did not add up (`names-hide-own-cluster`), and now do.
+A server that is no controller names no group, and was believed (`stranger-ledger-node-misleads-commands`); a controller's word now comes first.
+And a seat was trusted however old (`cut-relay-trusts-former-seat`). An address is asked again after any failure, and a group that holds only a few of the seats waits until the old one has been silent for 10 s.
+Three cases of the roster's test gained that wait. No new tester has tried this third version.
+
 **Rejected on paper.** Dropping an address from the flags once a leader leaves it out: it may be another name for a member. Going by the id alone: a group that is overridden or made anew would need every relay restarted.
 Going by voters in common: a pilot that moves between two looks has none.
 
 **Tests.** `TestAnotherClusterAtAnAddressInTheFlagsGetsNoRecordStopOrGate`, `TestCommandsAreSentToTheLedgersVotersFirst` and `TestANodeWithAnotherClustersFolderNamesNoneOfItsNodes` in `internal/ops/server`. `TestOnlyAnotherClustersNodeIsAStranger` in `internal/wire/roster`.
 
-**Left.** A process that starts while the stranger holds as many of its addresses as its own group does, or while that is down, may follow the stranger. It has nothing else to go by. A group that is made anew at a retired address is a stranger until its callers restart, and they log that. A stranger of the release 48a21cb gives no id, and is believed.
+**Left.** A process that starts while the stranger holds as many of its addresses as its own group does, or while that is down, may follow the stranger. It has nothing else to go by. A group that is made anew at a retired address is a stranger until its callers restart, and they log that. A command that is given no controller believes the first server that answers. A stranger of the release 48a21cb gives no id, and is believed.
 
-**Cost.** One more round trip for a command, and for a caller's first call.
+**Cost.** One more round trip for a command, and for a caller's first call. Running relays take 10 s longer to follow a group that has a new id and few of the old seats.

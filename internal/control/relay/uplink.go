@@ -152,7 +152,7 @@ func (r *Relay) attach(ctx context.Context, u *uplink) (heard bool, err error) {
 			return false, fmt.Errorf("the controller that answers there is %s", m.GetSelf())
 		}
 		word := roster.Word{Group: m.GetGroup(), Voters: m.GetControllers(), Self: m.GetSelf(), Leader: m.GetLeader()}
-		if err := r.uplinks.group.Hear(u.addr, word); err != nil {
+		if err := r.uplinks.group.Hear(mono.Now(), u.addr, word); err != nil {
 			return false, err
 		}
 		if !heard { // A stranger is told of no gate.

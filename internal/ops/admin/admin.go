@@ -51,10 +51,22 @@ func Dial(t transport.Config, addrs []string) (*Client, error) {
 // Close closes the connections.
 func (c *Client) Close() error { return c.conn.close() }
 
-// Locate returns the groups' addresses, from the first server that answers. It
-// needs no leader.
+// Locate returns the groups' addresses. It needs no leader. Only a controller shows which
+// cluster it is of, so another server's word stands only if no given address has one.
 func (c *Client) Locate(ctx context.Context) (*ebbv1.Location, error) {
-	return c.rpc.Locate(ctx, &ebbv1.LocateRequest{})
+	where, err := c.rpc.Locate(ctx, &ebbv1.LocateRequest{})
+	if err != nil || slices.Contains(where.GetRoles(), ControllerGroup) {
+		return where, err
+	}
+	for _, addr := range c.conn.group.Given {
+		if c.conn.group.Vet(addr, c.conn.asker(ctx, firstPatience)) != nil {
+			continue
+		}
+		if sure, _ := c.conn.locateWithin(ctx, addr, firstPatience); sure.GetControllerGroup() != 0 && len(sure.GetLedgers()) > 0 {
+			return sure, nil
+		}
+	}
+	return where, nil
 }
 
 // Learn brings an idle client's list of controllers up to date.

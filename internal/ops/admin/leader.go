@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/wire/roster"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -125,7 +126,7 @@ func (l *leaderConn) Invoke(ctx context.Context, method string, in, out any, opt
 				l.prefer(addr)
 				return err
 			}
-			if ctx.Err() == nil || why[addr] == nil {
+			if l.group.Failed(addr); ctx.Err() == nil || why[addr] == nil {
 				why[addr] = err
 			}
 		}
@@ -139,24 +140,29 @@ func (l *leaderConn) Invoke(ctx context.Context, method string, in, out any, opt
 // asker returns a function that asks a known server who it is.
 func (l *leaderConn) asker(ctx context.Context, patience time.Duration) func(addr string) error {
 	return func(addr string) error {
-		ctx, cancel := context.WithTimeout(ctx, patience)
-		defer cancel()
-		l.mu.Lock()
-		conn := l.conns[addr]
-		l.mu.Unlock()
-		_, err := l.locate(ctx, addr, conn)
+		_, err := l.locateWithin(ctx, addr, patience)
 		return err
 	}
+}
+
+func (l *leaderConn) locateWithin(ctx context.Context, addr string, patience time.Duration) (*ebbv1.Location, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	l.mu.Lock()
+	conn := l.conns[addr]
+	l.mu.Unlock()
+	return l.locate(ctx, addr, conn)
 }
 
 // locate learns the controllers from a server, and fails if that is of another cluster.
 func (l *leaderConn) locate(ctx context.Context, addr string, conn *grpc.ClientConn) (*ebbv1.Location, error) {
 	where, err := ebbv1.NewAdminClient(conn).Locate(ctx, &ebbv1.LocateRequest{})
 	if err != nil {
+		l.group.Failed(addr)
 		return nil, err
 	}
 	word := roster.Word{Group: where.GetControllerGroup(), Voters: where.GetControllerVoters(), Self: where.GetControllerSelf(), Leader: where.GetControllerLeader()}
-	if err := l.group.Hear(addr, word); err != nil {
+	if err := l.group.Hear(mono.Now(), addr, word); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	l.follow(where)

@@ -80,3 +80,12 @@ func TestCommandsAreSentToTheLedgersVotersFirst(t *testing.T) {
 	op := dial(t, plain, start(t, server.Config{Controller: true, Ledgers: append(freeAddrs(t, 1), ledger.Addr())}).Addr())
 	await(t, "the retired address comes last", func() bool { return must(op.Locate(within(t)))(t).GetLedgers()[0] == ledger.Addr() })
 }
+
+func TestAnotherClustersLedgerNodeDoesNotNameTheLedgerToCommands(t *testing.T) {
+	t.Parallel()
+	own, other := pilot(t, plain), start(t, server.Config{Ledger: true, Bootstrap: true})
+	await(t, "both lead", func() bool { return own.Stats().Leader && other.Stats().Ledger.GetLeader() })
+	if got := must(dial(t, plain, other.Addr(), own.Addr()).Locate(within(t)))(t).GetLedgers(); !slices.Equal(got, []string{own.Addr()}) {
+		t.Errorf("the ledger is said to be at %v", got)
+	}
+}

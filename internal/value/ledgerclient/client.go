@@ -191,6 +191,7 @@ func onLeader[In, Out any](ctx context.Context, c *Client, call method[In, Out],
 		if cause == nil || ctx.Err() == nil {
 			cause = named(addr, err)
 		}
+		c.group.Failed(addr)
 		c.moveOn(addr, err)
 		c.redial(addr, func() bool { return ctx.Err() != nil || !errors.Is(err, errSilent) && c.leads(ctx, addr) })
 		if !wait.Sleep(ctx, retryPause) || c.cfg.RetryFor > 0 && time.Since(began) >= c.cfg.RetryFor {

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/wire/roster"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -51,12 +52,13 @@ func (c *Client) describe(ctx context.Context, addr string, patience time.Durati
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	info, err := node.Describe(ctx, &ebbv1.DescribeLedgerRequest{})
-	if status.Code(err) == codes.DeadlineExceeded {
-		return false, errSilent
-	} else if err != nil {
+	if err != nil {
+		if c.group.Failed(addr); status.Code(err) == codes.DeadlineExceeded {
+			err = errSilent
+		}
 		return false, err
 	}
-	if err := c.group.Hear(addr, roster.Word{Group: info.GetGroup(), Voters: info.GetVoters(), Self: info.GetSelf(), Leader: info.GetLeaderAddr()}); err != nil {
+	if err := c.group.Hear(mono.Now(), addr, roster.Word{Group: info.GetGroup(), Voters: info.GetVoters(), Self: info.GetSelf(), Leader: info.GetLeaderAddr()}); err != nil {
 		return false, status.Error(codes.Unavailable, err.Error())
 	}
 	c.mu.Lock()

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/wait"
 )
 
@@ -26,6 +27,9 @@ type Word struct {
 	Leader string
 }
 
+// outlast is how long a group must be silent before another takes its place from only a few of its seats.
+const outlast = 10 * time.Second
+
 // Roster is the group that a caller follows. It is safe for concurrent use.
 type Roster struct {
 	// Given are the addresses that the caller started from.
@@ -36,67 +40,96 @@ type Roster struct {
 	seats []string
 	// names has the seat that last answered at each address, which may be another name for it.
 	names map[string]string
-	// claim is the most of the given addresses that the group has been seen to hold.
-	claim int
+	// vetted has the addresses that have not failed since they spoke for the group.
+	vetted map[string]bool
+	// claims has the given addresses that each group has been seen to hold.
+	claims map[uint64][]string
+	// rival has answered at a seat since rivalSince, and the group's leader has not been heard of.
+	rival      uint64
+	rivalSince mono.Time
 }
 
-// Hear takes the word of the node at addr, unless that is a stranger. Another group is
-// heard at a seat of this one, which is how it looks when it is overridden or made anew.
-// The first to speak may be the stranger, so one with a better claim is heard anywhere.
-func (r *Roster) Hear(addr string, w Word) error {
-	if w.Group == 0 {
-		return nil
-	}
+// Hear takes the word of the node at addr, unless that is a stranger.
+func (r *Roster) Hear(now mono.Time, addr string, w Word) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	claim := 0
-	for _, given := range r.Given {
-		if given == addr || slices.Contains(w.Voters, given) {
-			claim++
-		}
+	if delete(r.vetted, addr); w.Group == 0 {
+		return nil
 	}
+	if r.claims == nil {
+		r.claims = map[uint64][]string{}
+	}
+	r.claims[w.Group] = among(r.Given, slices.Concat(r.claims[w.Group], w.Voters, []string{addr}))
 	if w.Group != r.group {
-		if r.group != 0 && claim <= r.claim && !r.seatedLocked(addr) {
+		if r.group != 0 && !r.yieldsLocked(now, addr, w) {
 			return ErrStranger
 		}
-		if r.group != 0 && w.Leader == "" { // It may be of a history that was given up.
+		if w.Leader == "" && len(among(r.seats, w.Voters)) > 0 { // It may be of a history that was given up.
 			return nil
 		}
-		r.group, r.seats, r.names, r.claim = w.Group, w.Voters, map[string]string{}, 0
+		r.group, r.seats, r.names, r.vetted = w.Group, w.Voters, map[string]string{}, map[string]bool{}
 	}
-	if r.names[addr], r.claim = w.Self, max(r.claim, claim); w.Leader == w.Self { // A follower's voters may be old.
+	if r.names[addr], r.vetted[addr] = w.Self, true; w.Leader != "" {
+		r.rival = 0
+	}
+	if w.Leader == w.Self { // A follower's voters may be old.
 		r.seats = w.Voters
 	}
 	return nil
+}
+
+// yieldsLocked reports whether another group may take this one's place. The first to speak may have been
+// the stranger, so one with a better claim may. So may one at its seats, which is how it looks when it is
+// overridden or made anew. But a seat may also have moved while the caller was cut off.
+func (r *Roster) yieldsLocked(now mono.Time, addr string, w Word) bool {
+	switch {
+	case len(r.claims[w.Group]) > len(r.claims[r.group]):
+		return true
+	case !r.seatedLocked(addr):
+		return false
+	case 2*len(among(r.seats, w.Voters)) > len(r.seats):
+		return true
+	case r.rival != w.Group:
+		r.rival, r.rivalSince = w.Group, now
+	}
+	return now.Sub(r.rivalSince) >= outlast
+}
+
+func among(addrs, others []string) []string {
+	return slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool { return !slices.Contains(others, addr) })
 }
 
 func (r *Roster) seatedLocked(addr string) bool {
 	return slices.Contains(r.seats, addr) || slices.Contains(r.seats, r.names[addr])
 }
 
-// Vet returns nil if addr may be sent a call. Ask must get a node's word and pass it to Hear.
+// Failed notes that a call to addr failed, after which somebody else may answer there.
+func (r *Roster) Failed(addr string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.vetted, addr)
+}
+
+// Vet returns nil if addr may be sent a call. Ask must get a node's word and pass it to Hear, or call Failed.
 func (r *Roster) Vet(addr string, ask func(addr string) error) error {
 	r.mu.Lock()
-	seated := r.seatedLocked(addr)
+	known := r.vetted[addr] && r.seatedLocked(addr)
 	r.mu.Unlock()
-	if seated {
+	if known {
 		return nil
 	}
-	if err := ask(addr); err != nil || !r.poll(ask) {
+	if err := ask(addr); err != nil || !r.inDoubt() {
 		return err
 	}
+	AskAll(r.Given, ask)
 	return ask(addr)
 }
 
-// poll asks all the given addresses, if they may hold a group with a better claim, and reports whether it did.
-func (r *Roster) poll(ask func(addr string) error) bool {
+// inDoubt reports whether the given addresses may hold a group with a better claim.
+func (r *Roster) inDoubt() bool {
 	r.mu.Lock()
-	inDoubt := r.group != 0 && 2*r.claim < len(r.Given)
-	r.mu.Unlock()
-	if inDoubt {
-		AskAll(r.Given, ask)
-	}
-	return inDoubt
+	defer r.mu.Unlock()
+	return r.group != 0 && 2*len(r.claims[r.group]) < len(r.Given)
 }
 
 // AskAll asks nodes side by side, for what Hear learns from them.

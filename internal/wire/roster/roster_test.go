@@ -4,6 +4,8 @@ import (
 	"errors"
 	"strings"
 	"testing"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
 )
 
 // word is that of the first of some voters, which have a letter each. Unless it leads the second does, if that is not "-".
@@ -35,15 +37,19 @@ func TestOnlyAnotherClustersNodeIsAStranger(t *testing.T) {
 		"an old disk names it again":   {"abc", []step{{"a", 1, "abd", true, heard}, {"b", 1, "bac", false, heard}, {"c", 2, "c", true, stranger}}},
 		"the stranger speaks first":    {"abc", []step{{"c", 2, "c", true, heard}, {"a", 1, "abd", false, heard}, {"c", 2, "c", true, stranger}}},
 		"a pilot that has moved":       {"ab", []step{{"a", 1, "a", true, heard}, {"b", 1, "b", true, heard}}},
-		"a group that is made anew":    {"a", []step{{"b", 1, "bcd", true, heard}, {"c", 2, "cxy", true, heard}, {"x", 2, "xcy", true, heard}}},
-		"the same behind one name":     {"n", []step{{"n", 1, "abc", false, heard}, {"b", 1, "bac", true, heard}, {"n", 2, "xyz", false, heard}, {"n", 2, "xyz", true, heard}}},
-		"led from behind that name":    {"n", []step{{"n", 1, "abc", true, heard}, {"n", 2, "xyz", false, heard}, {"y", 2, "yxz", true, heard}}},
+		"a group that is made anew":    {"a", []step{{"b", 1, "bcd", true, heard}, {"c", 2, "cxy", true, stranger}, {"c", 2, "cxy", true, heard}, {"x", 2, "xcy", true, heard}}},
+		"the same behind one name":     {"n", []step{{"n", 1, "abc", false, heard}, {"b", 1, "bac", true, heard}, {"n", 2, "xyz", false, stranger}, {"n", 2, "xyz", true, heard}}},
+		"led from behind that name":    {"n", []step{{"n", 1, "abc", true, heard}, {"n", 2, "xyz", false, stranger}, {"n", 2, "xyz", false, heard}, {"y", 2, "yxz", true, heard}}},
 		"a history that was given up":  {"abc", []step{{"a", 2, "abd", false, heard}, {"b", 1, "b-ac", false, heard}, {"d", 2, "dab", true, heard}}},
+		"one made anew at its seats":   {"a", []step{{"a", 1, "abc", true, heard}, {"b", 2, "bac", true, heard}}},
+		"a seat that moved unseen":     {"a", []step{{"a", 1, "abc", true, heard}, {"a", 2, "a", true, stranger}, {"b", 1, "bcd", true, heard}, {"a", 2, "a", true, stranger}}},
+		"other names add up":           {"lmn", []step{{"l", 2, "a", true, heard}, {"m", 1, "bcd", true, stranger}, {"n", 1, "cbd", false, heard}, {"l", 2, "a", true, stranger}}},
+		"its own is electing":          {"abc", []step{{"a", 2, "a", true, heard}, {"b", 1, "b-cd", false, heard}, {"a", 2, "a", true, stranger}}},
 		"a node of an older release":   {"ab", []step{{"a", 1, "a", true, heard}, {"b", 0, "b", true, heard}}},
 	} {
 		r := Roster{Given: strings.Split(c.given, "")}
 		for i, s := range c.steps {
-			if err := r.Hear(s.addr, word(s.group, s.voters, s.leads)); (err != nil) != s.stranger {
+			if err := r.Hear(mono.Time(i)*mono.Time(outlast), s.addr, word(s.group, s.voters, s.leads)); (err != nil) != s.stranger {
 				t.Errorf("%s: word %d, from %s: %v", name, i+1, s.addr, err)
 			}
 		}
@@ -53,19 +59,26 @@ func TestOnlyAnotherClustersNodeIsAStranger(t *testing.T) {
 func TestAStrangerThatIsAskedFirstIsSentNothing(t *testing.T) {
 	r := Roster{Given: []string{"a", "b", "c"}}
 	words := map[string]Word{"a": word(2, "a", true), "b": word(1, "bcd", false), "c": word(1, "cbd", false)}
-	ask := func(addr string) error { return r.Hear(addr, words[addr]) }
+	ask := func(addr string) error { return r.Hear(0, addr, words[addr]) }
 	if err := r.Vet("a", ask); !errors.Is(err, ErrStranger) {
 		t.Errorf("the stranger: %v", err)
 	}
+	if err := ask("b"); err != nil {
+		t.Error(err)
+	}
 	if err := r.Vet("b", func(string) error { return errors.New("a seat is asked who it is") }); err != nil {
 		t.Error(err)
+	}
+	r.Failed("b")
+	if words["b"] = word(3, "b", true); !errors.Is(r.Vet("b", ask), ErrStranger) {
+		t.Error("a seat that had failed was not asked who it is")
 	}
 }
 
 // This test is expected to fail. Nothing in the flags says which of two such groups is meant.
 func TestAStrangerThatSpeaksFirstAndHoldsAsManyAddressesIsLeft(t *testing.T) {
 	r := Roster{Given: []string{"a", "b"}}
-	if err := errors.Join(r.Hear("a", word(2, "a", true)), r.Hear("b", word(1, "bcd", true))); err != nil {
+	if err := errors.Join(r.Hear(0, "a", word(2, "a", true)), r.Hear(0, "b", word(1, "bcd", true))); err != nil {
 		t.Skip("expected to fail: the caller's own group is told that ", err)
 	}
 	t.Error("the limit is gone: make this an ordinary test, and change the documents")
