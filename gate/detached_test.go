@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/extra"
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 var errTrespass = errors.New("on a baseline connection")
@@ -48,4 +49,21 @@ func TestJobsThatKeepDetachingCallsAreRationed(t *testing.T) {
 	if n := len(made); n != 5 || <-made != "detached" {
 		t.Errorf("%d jobs made %d calls", jobs, n)
 	}
+}
+
+// This test is expected to fail. Clients complain of failed jobs, so the gate then rests far longer than the ration asks.
+func TestARationedJobIsRefusedAndNotFailed(t *testing.T) {
+	g := leasedGate(t, func(ctx context.Context) error {
+		return extra.Trespass(context.WithoutCancel(ctx), errTrespass, func() error { return nil })
+	})
+	c := connect(t, g)
+	var last *pb.FromGate
+	for id := range uint64(10) {
+		c.start(id + 1)
+		last = c.await(func(m *pb.FromGate) bool { return m.Job != 0 })
+	}
+	if last.Failed {
+		t.Skip("expected to fail: a job that never ran is reported as failed")
+	}
+	t.Error("the bug is gone: make this an ordinary test, and change the documents")
 }
