@@ -42,34 +42,34 @@ Harm that begins after growth has ended is still the limiter's. It misses a doub
 **Tests.** `TestLatencyHoldsFromTheStartBesideAStoreWithNoGate` and `growth_test.go`. The store's 600 µs was chosen from the table above: the test's seed is within chance at 700.
 
 **Cost.** Harvest with this and [the floor](bug-k7-sudden-fall.md), which takes about 0.01 to 0.02 of it. From `ebb lab sim SCENARIO --no-more-pairs`; all 43 in `scenarios` and `bench/scenarios` keep every promise.
-A start that is held back by mistake loses over 20 s. 11 of the 129 pairs harvested under 0.8 of their scenario's best pair, probably for that. `deep-rich` has one, of 0.13 beside two of 0.53.
+A start that is held back by mistake loses over 20 s. 11 of the 129 pairs harvested under 0.8 of their scenario's best pair, probably for that. In an earlier build it was 11, and `deep-rich` had a pair of 0.13 beside two of 0.53.
 
 | Scenario | Before | After |
 |---|---|---|
-| `bottleneck-shift` | 0.489 | 0.480 |
-| `controller-loss` | 0.594 | 0.586 |
-| `deep-rich` | 0.543 | 0.400 |
-| `dispatcher-faults` | 0.631 | 0.589 |
-| `gray-failures` | 0.637 | 0.602 |
-| `ledger-faults` | 0.662 | 0.653 |
-| `mass-reclaim` | 0.565 | 0.558 |
-| `mass-stall` | 0.576 | 0.570 |
-| `moving-tail` | 0.548 | 0.540 |
-| `off-peak` | 0.602 | 0.577 |
-| `steady` | 0.652 | 0.643 |
-| `synchronized-raise` | 0.590 | 0.578 |
+| `bottleneck-shift` | 0.489 | 0.475 |
+| `controller-loss` | 0.594 | 0.590 |
+| `deep-rich` | 0.543 | 0.539 |
+| `dispatcher-faults` | 0.631 | 0.624 |
+| `gray-failures` | 0.637 | 0.615 |
+| `ledger-faults` | 0.662 | 0.655 |
+| `mass-reclaim` | 0.565 | 0.556 |
+| `mass-stall` | 0.576 | 0.563 |
+| `moving-tail` | 0.548 | 0.533 |
+| `off-peak` | 0.602 | 0.570 |
+| `steady` | 0.652 | 0.644 |
+| `synchronized-raise` | 0.590 | 0.571 |
 | `thin-traffic` | 0.771 | 0.753 |
-| `tight-cap` | 0.776 | 0.775 |
-| `value-drift` | 0.621 | 0.521 |
-| `long-fall` | 0.603 | 0.401 |
-| `held-wide-sizes` | 0.721 | 0.494 |
-| `stutter` | 0.539 | 0.135 |
-| The mean of the other 23 | 0.617 | 0.576 |
+| `tight-cap` | 0.776 | 0.766 |
+| `value-drift` | 0.621 | 0.507 |
+| `long-fall` | 0.603 | 0.399 |
+| `held-wide-sizes` | 0.721 | 0.529 |
+| `stutter` | 0.539 | 0.138 |
+| The mean of the other 23 | 0.617 | 0.583 |
 
 A new plan that is grossly harmful is also withdrawn later, since the [2,000 replies](bug-rare-gain-withdraws-good-plan.md) that this takes come more slowly.
 At 600 requests/s on real processes it was served for 12 to 13 s in four runs, and for 2 to 3 s at 48a21cb in two. A tester's script that allows it about that long once ended with "could not test".
 
 The last three named lost the most, and `stutter` lasts only 10 s. Which starts are held back changes with every build.
-`steady`, `off-peak` and `dispatcher-faults` now miss an expectation. Other changes of the same hour are in these figures too. `thin-traffic` holds with no slack, as it did before: 0.99% of its worst window is over the limit.
+`steady` and `off-peak` now miss their `harvest_min`. Other changes of the same hour are in these figures too. `thin-traffic` holds with no slack, as it did before: 0.99% of its worst window is over the limit.
 
-`ebb lab sim steady --random-faults 2000 --seed 8000000 --pairs 1` kept every promise in all schedules. They ran in batches, and only the last 400 had [the fix for cache hits](bug-rare-cache-hits-cut-cutoff.md). A schedule's early faults now meet less extra work than they did.
+`ebb lab sim steady --random-faults 2000 --seed 8000000 --pairs 1` kept every promise in all schedules. They ran in batches, and only the last 400 had [the fix for cache hits](bug-rare-cache-hits-cut-cutoff.md). The first 400 were run again after [the later fixes](bug-safe-start-holds-plans-for-good.md), and held. A schedule's early faults now meet less extra work than they did.
