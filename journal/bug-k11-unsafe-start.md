@@ -39,7 +39,7 @@ So the promise can break for some seconds at each try, where plans can fill some
 At 360 requests/s it is severalfold: `TestLatencyBreaksBrieflyBesideANearlyFullStoreInThinTraffic` is expected to fail. Going slowly enough to see that would take minutes, and leave small services without extra work meanwhile.
 Harm that begins after growth has ended is still the limiter's. It misses a doubling when half of 300 requests/s are slow, which `TestQuietPeriodsJudgeABaselineWithTwoSpeeds` marks as expected to fail.
 
-**Tests.** `TestLatencyHoldsFromTheStartBesideAStoreWithNoGate` and `growth_test.go`. The store's 600 µs was chosen from the table above: the test's seed is within chance at 700.
+**Tests.** `TestASlowdownThatIsNotThePlansDoingDoesNotDelayItsStart` is expected to fail, and shows a start that is held back by mistake. `TestLatencyHoldsFromTheStartBesideAStoreWithNoGate` and `growth_test.go`. The store's 600 µs was chosen from the table above: the test's seed is within chance at 700.
 
 **Cost.** Harvest with this and [the floor](bug-k7-sudden-fall.md), which takes about 0.01 to 0.02 of it. From `ebb lab sim SCENARIO --no-more-pairs`; all 43 in `scenarios` and `bench/scenarios` keep every promise.
 A start that is held back by mistake loses over 20 s. 11 of the 129 pairs harvested under 0.8 of their scenario's best pair, probably for that. In an earlier build it was 11, and `deep-rich` had a pair of 0.13 beside two of 0.53.

@@ -126,3 +126,21 @@ func TestExplainCountsOlderClientsOnce(t *testing.T) {
 	}
 	w.within("the share kept out", all, 0.5, 1.05)
 }
+
+// This test is expected to fail. A slowdown that comes as a plan grows looks like the plan's doing, whoever caused it.
+func TestASlowdownThatIsNotThePlansDoingDoesNotDelayItsStart(t *testing.T) {
+	t.Parallel()
+	w := growing(t)
+	w.baseline = func(string) time.Duration {
+		took := 100*ms + time.Duration(w.random.Int64N(int64(50*ms)))
+		if at := w.now.Sub(0); at > 6*second && at < 8*second {
+			return took * 3 / 2
+		}
+		return took
+	}
+	w.run(22 * second)
+	if attempts := w.run(2 * second)["attempts"]; attempts < 400 {
+		t.Skipf("expected to fail: %.0f attempts a second, of 600", attempts)
+	}
+	t.Error("the cost is gone: make this an ordinary test, and change the documents")
+}
