@@ -133,7 +133,7 @@ func TestASlowdownThatIsNotThePlansDoingDoesNotDelayItsStart(t *testing.T) {
 	w := growing(t)
 	w.baseline = func(string) time.Duration {
 		took := 100*ms + time.Duration(w.random.Int64N(int64(50*ms)))
-		if at := w.now.Sub(0); at > 6*second && at < 8*second {
+		if w.now.Sub(0)/second == 4 {
 			return took * 3 / 2
 		}
 		return took
