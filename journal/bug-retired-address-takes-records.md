@@ -20,7 +20,8 @@ Servers name a group's voters to commands before the rest of their flags.
 A third tester broke the second version too. Other names for one group's nodes did not add up (`names-hide-own-cluster`), and now do.
 A server that is no controller names no group, and was believed (`stranger-ledger-node-misleads-commands`); a controller's word now comes first.
 And a seat was trusted however old (`cut-relay-trusts-former-seat`). An address is asked again after any failure, and a group that holds only a few of the seats waits until the old one has been silent for 10 s.
-Three cases of the roster's test gained that wait. No new tester has tried this third version.
+Three cases of the roster's test gained that wait, which has a test of its own.
+A fourth tester showed that a leaderless node of a history given up by `rebuild` could then take a relay back (`returning-node-takes-relay-from-rebuilt-group`). A group that was left needs a leader to return. No new tester has tried that change.
 
 **Rejected on paper.** Dropping an address from the flags once a leader leaves it out: it may be another name for a member. Going by the id alone: a group that is overridden or made anew would need every relay restarted.
 Going by voters in common: a pilot that moves between two looks has none.

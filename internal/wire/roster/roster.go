@@ -38,6 +38,8 @@ type Roster struct {
 	mu    sync.Mutex
 	group uint64
 	seats []string
+	// former are the groups that it followed before.
+	former []uint64
 	// names has the seat that last answered at each address, which may be another name for it.
 	names map[string]string
 	// vetted has the addresses that have not failed since they spoke for the group.
@@ -64,8 +66,11 @@ func (r *Roster) Hear(now mono.Time, addr string, w Word) error {
 		if r.group != 0 && !r.yieldsLocked(now, addr, w) {
 			return ErrStranger
 		}
-		if w.Leader == "" && len(among(r.seats, w.Voters)) > 0 { // It may be of a history that was given up.
+		if w.Leader == "" && (slices.Contains(r.former, w.Group) || len(among(r.seats, w.Voters)) > 0) { // It may be of a history that was given up.
 			return nil
+		}
+		if !slices.Contains(r.former, r.group) {
+			r.former = append(r.former, r.group)
 		}
 		r.group, r.seats, r.names, r.vetted = w.Group, w.Voters, map[string]string{}, map[string]bool{}
 	}

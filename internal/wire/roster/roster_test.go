@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 )
@@ -45,6 +46,7 @@ func TestOnlyAnotherClustersNodeIsAStranger(t *testing.T) {
 		"a seat that moved unseen":     {"a", []step{{"a", 1, "abc", true, heard}, {"a", 2, "a", true, stranger}, {"b", 1, "bcd", true, heard}, {"a", 2, "a", true, stranger}}},
 		"other names add up":           {"lmn", []step{{"l", 2, "a", true, heard}, {"m", 1, "bcd", true, stranger}, {"n", 1, "cbd", false, heard}, {"l", 2, "a", true, stranger}}},
 		"its own is electing":          {"abc", []step{{"a", 2, "a", true, heard}, {"b", 1, "b-cd", false, heard}, {"a", 2, "a", true, stranger}}},
+		"one that was left behind":     {"abc", []step{{"a", 1, "abc", true, heard}, {"a", 2, "a", true, stranger}, {"a", 2, "a", true, heard}, {"d", 2, "d", true, heard}, {"b", 1, "b-ac", false, heard}, {"d", 2, "d", true, heard}}},
 		"a node of an older release":   {"ab", []step{{"a", 1, "a", true, heard}, {"b", 0, "b", true, heard}}},
 	} {
 		r := Roster{Given: strings.Split(c.given, "")}
@@ -82,4 +84,26 @@ func TestAStrangerThatSpeaksFirstAndHoldsAsManyAddressesIsLeft(t *testing.T) {
 		t.Skip("expected to fail: the caller's own group is told that ", err)
 	}
 	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+}
+
+func TestAGroupAtOneSeatWaitsUntilTheOldOneHasLongBeenSilent(t *testing.T) {
+	r := Roster{Given: []string{"a"}}
+	for _, s := range []struct {
+		second   int
+		addr     string
+		word     Word
+		stranger bool
+	}{
+		{0, "a", word(1, "abc", true), false},
+		{1, "a", word(2, "a", true), true},
+		{10, "a", word(2, "a", true), true},
+		{10, "b", word(1, "bac", true), false},
+		{12, "a", word(2, "a", true), true},
+		{21, "a", word(2, "a", true), true},
+		{22, "a", word(2, "a", true), false},
+	} {
+		if err := r.Hear(mono.Time(s.second)*mono.Time(time.Second), s.addr, s.word); (err != nil) != s.stranger {
+			t.Errorf("at %d s, from %s: %v", s.second, s.addr, err)
+		}
+	}
 }
