@@ -10,7 +10,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"sync/atomic"
+	"time"
 
 	"github.com/lanternfeed/ebb/ebbhttp"
 	"github.com/lanternfeed/ebb/gate"
@@ -20,48 +20,21 @@ import (
 
 var errSwitched = errors.New("the backend switched protocols, and extra work is one request and one answer")
 
-type httpBackend struct {
-	addr, health string
-	extra        *http.Transport
-}
-
-// newHTTPBackend keeps no idle connection, since many servers leave a worker with each. It closes them
+// httpBackend keeps no idle connection, since many servers leave a worker with each. It closes them
 // itself: asked for "Connection: close", some servers would not say where their answers end.
+type httpBackend struct {
+	via          transport.Config
+	addr, health string
+}
+
 func newHTTPBackend(via transport.Config, addr, health string) *httpBackend {
-	dial := func(ctx context.Context, network, addr string) (net.Conn, error) {
-		conn, err := via.DialBackend(ctx, network, addr)
-		if err != nil {
-			return nil, err
-		}
-		return &brief{Conn: conn}, nil
-	}
-	return &httpBackend{addr: addr, health: health, extra: &http.Transport{DialContext: dial, MaxIdleConnsPerHost: -1, DisableCompression: true}}
+	return &httpBackend{via: via, addr: addr, health: health}
 }
 
-// brief is a connection for one call.
-type brief struct {
-	net.Conn
-	asked, answered atomic.Bool
-}
+// lent is a connection whose user may stop it, but whose owner closes it.
+type lent struct{ net.Conn }
 
-func (c *brief) Write(p []byte) (int, error) {
-	c.asked.Store(true)
-	return c.Conn.Write(p)
-}
-
-func (c *brief) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	c.answered.CompareAndSwap(false, n > 0)
-	return n, err
-}
-
-// Close does not reset an unanswered call, so that the next proxy finds it forsaken.
-func (c *brief) Close() error {
-	if c.asked.Load() && !c.answered.Load() {
-		return c.Conn.Close()
-	}
-	return conduit.Release(c.Conn)
-}
+func (c lent) Close() error { return c.SetDeadline(time.Now()) }
 
 func (b *httpBackend) attach(g *gate.Gate, guard guard) {
 	ebbhttp.Register(g, b.handler(guard))
@@ -100,15 +73,31 @@ type answer struct {
 	doubt error
 }
 
-// exchange sends r to the backend and reads the answer to its end, since the backend is at work
-// until then. It keeps the body only to just past the limit.
+// exchange makes a call on a connection of its own. Only a whole answer lets that be reset:
+// after any other ending the backend may still be at work, and the next proxy must find the call forsaken.
 func (b *httpBackend) exchange(r *http.Request) (answer, error) {
+	conn, err := b.via.DialBackend(r.Context(), "tcp", b.addr)
+	if err != nil {
+		return answer{}, err
+	}
+	defer conn.Close()
+	got, err := b.exchangeOn(lent{conn}, r)
+	if err == nil {
+		_ = conduit.Release(conn)
+	}
+	return got, err
+}
+
+// exchangeOn sends r and reads the answer to its end, since the backend is at work
+// until then. It keeps the body only to just past the limit.
+func (b *httpBackend) exchangeOn(conn net.Conn, r *http.Request) (answer, error) {
 	r.URL.Scheme, r.URL.Host, r.RequestURI = "http", b.addr, ""
 	dropHopHeaders(r.Header)
 	if _, set := r.Header["User-Agent"]; !set {
 		r.Header["User-Agent"] = nil // so that the transport adds none
 	}
-	resp, err := b.extra.RoundTrip(r)
+	dial := func(context.Context, string, string) (net.Conn, error) { return conn, nil }
+	resp, err := (&http.Transport{DialContext: dial, MaxIdleConnsPerHost: -1, DisableCompression: true}).RoundTrip(r)
 	if err != nil {
 		return answer{}, err
 	}
@@ -137,11 +126,11 @@ func (b *httpBackend) probe(ctx context.Context) error {
 	if b.health != "" {
 		return b.expectOK(ctx, http.MethodGet, Warmup{Target: b.health})
 	}
-	conn, err := b.extra.DialContext(ctx, "tcp", b.addr)
+	conn, err := b.via.DialBackend(ctx, "tcp", b.addr)
 	if err != nil {
 		return err
 	}
-	return conn.Close()
+	return conduit.Release(conn)
 }
 
 func (b *httpBackend) warm(ctx context.Context, w Warmup) error {

@@ -2,13 +2,16 @@ package proxy
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net"
+	"net/http/httptrace"
 	"os"
 	"testing"
 	"time"
 
 	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/transport"
 )
 
 // restartWithAHungCall returns a proxy whose predecessor left a call in the backend, and the backend's end of that call.
@@ -46,6 +49,35 @@ func restartWithAHungCall(t *testing.T, backendCloses bool) (*Proxy, net.Conn) {
 	second := start()
 	second.inherit(os.DirFS("/"))
 	return second, call
+}
+
+func TestACallThatHangsInMidAnswerIsFoundForsaken(t *testing.T) {
+	backend, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer backend.Close()
+	addr := backend.Addr().String()
+	ctx, hangUp := context.WithCancel(t.Context())
+	ended := make(chan error)
+	go func() {
+		trace := &httptrace.ClientTrace{GotFirstResponseByte: hangUp}
+		ended <- newHTTPBackend(transport.Config{}, addr, "").warm(httptrace.WithClientTrace(ctx, trace), Warmup{Target: "/"})
+	}()
+	call, err := backend.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer call.Close()
+	_, _ = call.Read(make([]byte, 1))
+	_, _ = io.WriteString(call, "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n[")
+	if <-ended == nil {
+		t.Fatal("half an answer passed")
+	}
+	_, _ = io.Copy(io.Discard, call)
+	if left := forsaken(os.DirFS("/"), addr); len(left) != 1 {
+		t.Errorf("found %v", left)
+	}
 }
 
 func TestAHungCallKeepsItsSlotAcrossARestart(t *testing.T) {
