@@ -4,7 +4,7 @@
 - **How it showed:** A pool of 16 connections made 16 calls a page to Python's `ThreadingHTTPServer`, with a plan of 150 ms. 656 requests opened 440 connections, 26 timed out, and p99 was 3.8 times the reference.
 - **Cause:** A hold of [100 ms](bug-held-answer-hides-backend-close.md), or of [10 ms for a first answer](bug-front-hold-keeps-backend-worker.md), ended its connection, so a caller that lost one kept losing them.
   Their dials came together and overflowed a listen queue of 5. Linux repeats a dropped SYN after a second. No measured time included the dial.
-- **Fix:** Fewer closes, and those that are left do no harm.
+- **Fix,** whose limits have since been [replaced](bug-grown-pool-keeps-workers.md)**:** Fewer closes, and those that are left do no harm.
   - The limit is 500 ms, half of the shortest common idle timeout. The limit of 10 ms applies only while callers are not seen to use a connection again, or if the request asks for a close.
   - A dial that the kernel shows as unanswered is joined by another after 2 ms, 4 ms and so on (`conduit.Redialer`). The first one stays open, so a dial is never slower for it.
   - The dial and the TLS handshake count as time of the connection's first request.

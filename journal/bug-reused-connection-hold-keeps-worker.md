@@ -3,7 +3,7 @@
 - **Found by:** a tester, which is a model, while trying to break [the fix that made it worse](bug-holds-make-callers-reconnect.md).
 - **How it showed:** A backend had 6 workers, one for each connection, and callers made two calls on a connection. With a plan of 350 ms, 107 requests timed out and p99 was 3.0 times the reference.
 - **Cause:** Whether a hold kept its connection went by its length alone. No length suits both such a backend and callers that keep a pool.
-- **Fix:** A hold gives way when baseline waits (`workers.go`). Only a connection that the backend has not answered yet can be waiting for a worker. It takes that of the oldest hold, whose connection is closed.
+- **Fix,** since [replaced](bug-grown-pool-keeps-workers.md)**:** A hold gives way when baseline waits (`workers.go`). Only a connection that the backend has not answered yet can be waiting for a worker. It takes that of the oldest hold, whose connection is closed.
   - It waits 10 ms first, and the 90th percentile of answers too if the backend has been seen to serve so many at once. So a reconnect seldom closes another. It asks again at doubling intervals.
   - A hold whose answer is not read to its end loses its plan too. Before, it kept its worker without limit.
   - The new test failed 1 run in 30 and showed another cause: an answer that came before the plan's goroutine had run was not known to be held. `Do` now says so before baseline runs.

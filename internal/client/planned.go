@@ -7,7 +7,7 @@ import (
 
 type plannedKey struct{}
 
-// WithPlanned returns a context in which Do sets planned when it starts a plan. For a first choice that is
+// WithPlanned returns a context in which Do sets planned when it starts a plan, or asks whether one could start. That is
 // before baseline runs, however late the plan's goroutine does.
 func WithPlanned(ctx context.Context, planned *atomic.Bool) context.Context {
 	return context.WithValue(ctx, plannedKey{}, planned)

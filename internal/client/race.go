@@ -47,11 +47,11 @@ func (r *race[T]) pursueLocked() {
 	if r.attempt = nil; d.Plan == nil && d.Book == nil {
 		return
 	}
+	notePlanned(r.ctx)
 	a := r.client.newAttempt(r.ctx, place.OrderFor(d, &r.in, r.start), d.Book != nil, func(a *attempt) { r.follow(a, true) })
 	if r.attempt = a; d.Plan == nil {
 		return
 	}
-	notePlanned(r.ctx)
 	plan, value := r.plans.named(d.Plan.Name), new(T)
 	r.value, a.shared = value, &r.shared
 	whole := &scope{attempt: a, share: 1}

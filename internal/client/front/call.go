@@ -50,8 +50,10 @@ type call struct {
 	url             *url.URL
 	header, trailer http.Header
 	body            []byte
-	fieldBytes      int         // the most that the caller takes of a head or a trailer
-	planned         atomic.Bool // a plan has started
+	fieldBytes      int                // the most that the caller takes of a head or a trailer
+	planned         atomic.Bool        // baseline's answer may have to wait
+	resting         bool               // it is to be offered no plan
+	endHold         context.CancelFunc // for HTTP/1, once its race has started
 }
 
 // newCall returns nil for a request that is on no route.
@@ -129,7 +131,11 @@ func (p *pair) race(ctx context.Context, c *call, baseline watch) verdict {
 		defer cancel()
 	}
 	plans := make(ebb.Plans[*answer], len(c.route.plans))
-	for _, plan := range c.route.plans {
+	offered := c.route.plans
+	if c.resting {
+		offered = nil
+	}
+	for _, plan := range offered {
 		plans[plan.name] = func(ctx context.Context) (*answer, error) {
 			a, err := plan.run(ctx, c)
 			if err != nil {
@@ -165,8 +171,11 @@ func decided(v verdict) judge { return func(progress) (verdict, time.Duration) {
 func (p *pair) startRace(c *call) judge {
 	var v verdict
 	var heard progress
+	ctx, cancel := context.WithCancel(p.wanted)
+	c.endHold = cancel
 	resume, _ := iter.Pull(func(pause func(time.Duration) bool) {
-		v = p.race(p.wanted, c, func(patience time.Duration) progress {
+		defer cancel()
+		v = p.race(ctx, c, func(patience time.Duration) progress {
 			if heard == unheard || heard == begun && patience > 0 {
 				pause(patience)
 			}

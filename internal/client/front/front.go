@@ -52,28 +52,29 @@ type Front struct {
 	load     load
 	// lull is how long a busy HTTP/2 caller that should leave is given to have no call open.
 	lull atomic.Int64
-	// A hold past these ends its HTTP/1 connection: that of its first answer, or of a later one.
-	// The first is also how long a new connection may wait for a worker that a hold has.
-	firstHold, laterHold time.Duration
-	reuse                reuse
-	workers              *workers
-	abrupt               abrupt
-	dialer               conduit.Redialer
-	pairs                sync.Map // those that are connected, as keys
-	acceptor             lanewire.Acceptor
-	ctx                  context.Context
-	cancel               context.CancelFunc
+	// A hold of an HTTP/1 answer keeps the backend's connection for briefHold, and until longHold if churn allows.
+	briefHold, longHold time.Duration
+	churn               churn
+	reconnects          reconnects
+	abrupt              abrupt
+	dialer              conduit.Redialer
+	pairs               sync.Map // those that are connected, as keys
+	acceptor            lanewire.Acceptor
+	ctx                 context.Context
+	cancel              context.CancelFunc
 
-	unreachable, untrusted, badHeader rate.Sometimes
+	unreachable, untrusted, badHeader, resting rate.Sometimes
 }
 
 // New returns a Front that is yet to Serve.
 func New(cfg Config) *Front {
-	f := &Front{Config: cfg, firstHold: longFirstHold, laterHold: longHold, workers: newWorkers(), abrupt: abrupt{within: endWait, inARow: map[int]int{}}}
+	f := &Front{Config: cfg, briefHold: briefHold, longHold: longHold, reconnects: reconnects{routes: map[*route]*routePace{}}, abrupt: abrupt{within: endWait, inARow: map[int]int{}}}
+	f.churn.settle = settleTime
 	f.lull.Store(int64(longestLull))
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	f.draining, f.drain = context.WithCancel(context.Background())
 	f.unreachable.Interval, f.untrusted.Interval, f.badHeader.Interval = complainEvery, complainEvery, complainEvery
+	f.resting.Interval = time.Minute
 	return f
 }
 
@@ -122,20 +123,25 @@ func (f *Front) delivering() bool {
 	return false
 }
 
-// pair is a caller's connection, and the one to the backend that belongs to it.
-type pair struct {
-	*Front
-	caller, backend *end
+// visitor is a caller's connection.
+type visitor struct {
+	caller *end
 	// trusted says whether the caller's Ebb headers count.
 	trusted bool
 	// certified ends when the caller's certificate, if it has one, expires or loses its CA.
 	certified context.Context
 	// leave is closed when the caller should reconnect: then, or at a drain that began after it came.
 	leave <-chan struct{}
+}
+
+// pair is a caller's connection, and the one to the backend that belongs to it.
+type pair struct {
+	*Front
+	visitor
+	backend *end
 	// silent is closed when the backend will say no more.
 	silent chan struct{}
 	inHand share
-	worker *worker // for HTTP/1 only
 	// setup is how long the handshake and the dial took, until the first HTTP/1 request has counted it as its own.
 	setup time.Duration
 	// wanted ends with the caller's side of the connection, and its plans with it.
@@ -148,21 +154,18 @@ func (f *Front) serve(caller net.Conn) {
 	if transport.Check(caller) != nil {
 		return
 	}
-	p := &pair{Front: f, setup: time.Since(accepted), caller: &end{Conn: caller, socket: quickly(caller)}, trusted: isTrusted(caller), silent: make(chan struct{})}
-	p.wanted, p.hangUp = context.WithCancel(context.Background())
-	defer p.hangUp()
-	p.inHand.of = &f.load
-	defer p.inHand.close()
-	p.certified = context.Background()
+	handshake := time.Since(accepted)
+	v := visitor{caller: &end{Conn: caller, socket: quickly(caller)}, trusted: isTrusted(caller)}
+	v.certified = context.Background()
 	if secure, ok := caller.(*tls.Conn); ok {
 		var cancel context.CancelFunc
-		p.certified, cancel = context.WithDeadline(p.certified, secure.ConnectionState().PeerCertificates[0].NotAfter)
+		v.certified, cancel = context.WithDeadline(v.certified, secure.ConnectionState().PeerCertificates[0].NotAfter)
 		defer cancel()
 		defer f.Transport.OnLapse(caller, cancel)()
 	}
-	leaving, sendAway := context.WithCancel(p.certified)
+	leaving, sendAway := context.WithCancel(v.certified)
 	defer sendAway()
-	if p.leave = leaving.Done(); f.draining.Err() == nil {
+	if v.leave = leaving.Done(); f.draining.Err() == nil {
 		defer context.AfterFunc(f.draining, sendAway)()
 	}
 	// Until the caller has spoken, a connection would only tie up one of the backend's workers.
@@ -172,19 +175,32 @@ func (f *Front) serve(caller net.Conn) {
 	if n == 0 {
 		return
 	}
-	spoke, h2 := time.Now(), string(start) == h2Start
-	if !h2 {
-		p.worker = f.workers.ask(f.firstHold)
-		defer p.worker.free()
+	ahead, h2 := start[:n], string(start) == h2Start
+	for pipelined := false; len(ahead) > 0; pipelined, handshake = true, 0 {
+		p := &pair{Front: f, visitor: v, setup: handshake, silent: make(chan struct{})}
+		ahead = p.serve(ahead, h2, pipelined)
 	}
-	dialed, err := f.dialer.DialFor(f.ctx, f.Transport, f.Backend, caller, func() func() {
+}
+
+// serve dials the backend, and carries what the caller sends, from the bytes that have been read ahead.
+// It returns those of a request that was pipelined behind a hold which had closed the connection.
+func (p *pair) serve(ahead []byte, h2, pipelined bool) (stranded []byte) {
+	p.wanted, p.hangUp = context.WithCancel(context.Background())
+	defer p.hangUp()
+	p.inHand.of = &p.load
+	defer p.inHand.close()
+	caller, spoke := p.caller.Conn, time.Now()
+	if !h2 {
+		p.churn.opened(spoke)
+	}
+	dialed, err := p.dialer.DialFor(p.ctx, p.Transport, p.Backend, caller, func() func() {
 		p.inHand.add(1)
 		return func() { p.inHand.add(-1) }
 	})
 	if err != nil {
-		f.unreachable.Do(func() { f.Logger.Warn("baseline's backend cannot be reached", "error", err) })
-		p.caller.pass(err)
-		return
+		p.unreachable.Do(func() { p.Logger.Warn("baseline's backend cannot be reached", "error", err) })
+		p.caller.passLast(err)
+		return nil
 	}
 	backend := dialed.Conn
 	defer backend.Close()
@@ -193,15 +209,19 @@ func (f *Front) serve(caller net.Conn) {
 	conduit.ResetUnlessEnded(backend)
 	p.backend = &end{Conn: backend, socket: quickly(backend)}
 	p.caller.other = backend
-	f.pairs.Store(p, nil)
-	defer f.pairs.Delete(p)
-	fromCaller := io.MultiReader(bytes.NewReader(start[:n]), bytes.NewReader(dialed.Ahead), p.caller)
+	p.pairs.Store(p, nil)
+	defer p.pairs.Delete(p)
+	unread := bytes.NewBuffer(append(ahead, dialed.Ahead...))
+	fromCaller := io.MultiReader(unread, p.caller)
 	if h2 {
 		p.serveHTTP2(fromCaller)
-	} else {
-		p.backend.other = caller // It may read nothing until its upload has been taken.
-		p.serveHTTP1(fromCaller)
+		return nil
 	}
+	p.backend.other = caller // It may read nothing until its upload has been taken.
+	if stranded = p.serveHTTP1(fromCaller, p.reconnects.opened(spoke, dialed.Queued), pipelined); stranded == nil {
+		return nil
+	}
+	return append(stranded, unread.Bytes()...)
 }
 
 func isLoopback(caller net.Conn) bool {

@@ -150,7 +150,7 @@ func TestAHeldAnswerDoesNotOfferAConnectionThatTheBackendMayHaveClosed(t *testin
 					return planErr
 				}), other, func(f *Front) {
 					if !closes {
-						f.laterHold = longHold
+						f.briefHold, f.longHold, f.churn.settle = briefHold, longHold, 0
 					}
 				})
 				w.expect(t, other)
@@ -223,7 +223,7 @@ func TestALongHoldFreesTheBackendsWorker(t *testing.T) {
 		close(started)
 		<-done
 		return heavy(ctx, method, in, out)
-	}), emptyPost, func(f *Front) { f.firstHold = longFirstHold })
+	}), emptyPost, func(f *Front) { f.briefHold = briefHold })
 	w.expect(t, emptyPost)
 	<-started
 	_, _ = io.WriteString(w.server, lightAnswer)

@@ -11,6 +11,7 @@ import (
 	"net/textproto"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/net/http/httpguts"
 )
@@ -26,49 +27,61 @@ type http1 struct {
 	*pair
 	requests, answers *tap
 	exchanges         chan *exchange
-	// unjudged counts the requests whose answers have not begun to leave.
-	unjudged atomic.Int32
+	tenure            tenure
+
+	// These are for the reader of requests, and describe the next.
+	arrival arrival
+	behind  bool // it was pipelined on the last pair
 
 	// The rest is for the reader of answers.
-	held     *heldAnswer
-	answered bool    // an answer has left
-	offered  bool    // the only one so far was on a route, and left the connection open
-	refused  refusal // the last answer, if it was one
-	spent    bool    // the answer in hand is the connection's last
+	held    *heldAnswer
+	refused refusal // the last answer, if it was one
+	spent   bool    // the answer in hand is the backend connection's last
+	goesOn  bool    // the caller's connection outlives that, for a stranded request
 }
 
 // exchange is a request that awaits its answer.
 type exchange struct {
 	request *http.Request
-	call    *call       // nil off the routes
+	call    *call // nil off the routes
+	start   time.Time
+	arrival arrival
 	whole   atomic.Bool // the request has been read to its end
 	// claimed is set by whoever is to name the judge: the end of the request, or an answer that comes first.
 	claimed atomic.Bool
 	judge   chan judge
 }
 
-func (p *pair) serveHTTP1(fromCaller io.Reader) {
-	h := &http1{pair: p, requests: newTap(fromCaller, p.backend), exchanges: make(chan *exchange, maxPipelined)}
+// serveHTTP1 returns what it has read of a request that is to go on a new connection to the backend, if any.
+func (p *pair) serveHTTP1(fromCaller io.Reader, first arrival, pipelined bool) (stranded []byte) {
+	h := &http1{pair: p, requests: newTap(fromCaller, p.backend), exchanges: make(chan *exchange, maxPipelined), arrival: first, behind: pipelined}
 	h.answers = newTap(readerFunc(h.readBackend), p.caller)
 	var down sync.WaitGroup
 	down.Go(func() {
 		for h.passAnswer() {
 		}
-		close(p.silent)
+		if close(p.silent); h.goesOn {
+			return
+		}
 		h.inHand.add(1)
 		p.caller.passLast(h.answers.copyRest())
 		h.inHand.close()
 	})
 	for h.passRequest() {
 	}
+	if h.tenure.hasStranded() {
+		p.hangUp() // The request waits for no plan.
+		if down.Wait(); h.goesOn {
+			return h.requests.unsent
+		}
+	}
 	p.backend.pass(h.requests.copyRest())
 	p.hangUp()
-	if down.Wait(); h.offered {
-		h.reuse.note(false)
-	}
+	down.Wait()
 	for range len(h.exchanges) {
 		(<-h.exchanges).claim()(failed)
 	}
+	return nil
 }
 
 // passRequest reads along with one request, and reports whether it can with the next.
@@ -79,21 +92,26 @@ func (h *http1) passRequest() bool {
 		_, _ = h.requests.Discard(1)
 		h.requests.flush()
 	}
+	first, err := h.requests.Peek(1)
+	if err != nil {
+		return false
+	}
+	send, pipelined := h.tenure.begin()
 	// What does not start like a method may never send the end of a line.
-	if first, err := h.requests.Peek(1); err != nil || !httpguts.IsTokenRune(rune(first[0])) {
+	if !send || !httpguts.IsTokenRune(rune(first[0])) {
 		return false
 	}
 	r, err := h.readHead()
 	if err != nil || isClosed(h.silent) {
 		return false
 	}
-	x := &exchange{request: r, call: h.newCall(r.Method, r.Host, r.URL)}
+	x := &exchange{request: r, call: h.newCall(r.Method, r.Host, r.URL), start: time.Now().Add(-h.setup), arrival: h.arrival}
 	if x.call != nil {
-		x.call.header, x.call.start, x.judge = r.Header, x.call.start.Add(-h.setup), make(chan judge, 1)
+		x.call.header, x.call.start, x.judge = r.Header, x.start, make(chan judge, 1)
 	}
-	h.setup = 0
+	pipelined = pipelined || h.behind
+	h.setup, h.arrival, h.behind = 0, reused, false
 	h.inHand.add(1)
-	pipelined := h.unjudged.Add(1) > 1
 	select {
 	case h.exchanges <- x:
 	case <-h.silent:
@@ -135,6 +153,11 @@ func (h *http1) passRequest() bool {
 	if racing {
 		x.call.body = body.Bytes()
 		x.call.setTrailer(trailer)
+		if x.call.resting = h.reconnects.ration.Excessive(x.start); x.call.resting {
+			h.resting.Do(func() {
+				h.Logger.Warn("baseline has been slower on connections that replace those of held answers, so HTTP/1 requests get fewer plans", "backend", h.Backend)
+			})
+		}
 		x.judge <- h.startRace(x.call)
 	}
 	return err == nil

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"math"
 	"net/http"
 	"os"
 	"time"
@@ -13,15 +12,13 @@ import (
 	"github.com/lanternfeed/ebb/internal/host/conduit"
 )
 
-// During a hold the backend takes its connection for idle. It may close it sooner than the caller has
-// reason to expect, and may keep a worker for it that the caller would have freed. So a long hold ends the connection.
+// During a hold the backend takes its connection for idle. It may keep a worker for it that the caller would
+// have freed, and may close it sooner than the caller has reason to expect. So a hold ends the connection: see churn.
 const (
-	// longHold is half of the shortest idle timeout that servers commonly allow.
-	longHold = 500 * time.Millisecond
-	// longFirstHold is for a connection's first answer, unless callers are known to keep their connections.
-	longFirstHold = 10 * time.Millisecond
 	// briefHold is no hold: it is how long a verdict may take when the plan has ended already.
 	briefHold = time.Millisecond
+	// longHold is half of the shortest idle timeout that servers commonly allow.
+	longHold = 500 * time.Millisecond
 )
 
 // heldAnswer is baseline's answer while it awaits its verdict.
@@ -30,10 +27,15 @@ type heldAnswer struct {
 	response *http.Response
 	headSize int
 	judge    judge
-	// The answer began at since, and the judge wants a word on it by until.
-	since, until time.Time
-	limit        time.Duration // past which the hold ends the connection
-	yielded      bool          // it has given up the backend's worker
+	until    time.Time // by which the judge wants a word on it
+	// aside is set while the judge waits for the plan on a goroutine of its own, so that the rest of the answer is read meanwhile.
+	aside chan ruling
+}
+
+// ruling is what a judge returns.
+type ruling struct {
+	verdict
+	patience time.Duration
 }
 
 // passAnswer reads along with one answer, and reports whether it can with the next.
@@ -47,40 +49,26 @@ func (h *http1) passAnswer() bool {
 	if err != nil {
 		return false
 	}
-	if !h.answered {
-		h.worker.answers()
-	}
 	select {
 	case x = <-h.exchanges:
 	default:
 		return false
 	}
 	defer h.inHand.add(-1)
-	if h.answered && x.call != nil {
-		h.workers.took(time.Since(x.call.start))
-	}
-	if h.offered {
-		h.reuse.note(true)
-	}
-	h.offered, h.refused = false, refusal{}
+	h.refused = refusal{}
 	resp, ok := h.finalHead(x.request) //nolint:bodyclose // It only reads the tap.
 	if !ok {
 		x.claim()(failed)
 		return false
 	}
-	h.held = &heldAnswer{exchange: x, response: resp, headSize: h.answers.parsed(), judge: x.claim(), since: time.Now(), limit: h.laterHold}
-	if x.request.Close || !h.answered && !h.reuse.usual() {
-		h.held.limit = h.firstHold
-	}
+	h.noteTime(x)
+	h.held = &heldAnswer{exchange: x, response: resp, headSize: h.answers.parsed(), judge: x.claim()}
 	if x.call == nil {
 		h.hear(failed)
 	} else {
 		h.hear(x.call.opening(resp.StatusCode, resp.Header.Get("Content-Type"), resp.Header.Get("Grpc-Status")))
 	}
 	_, err = io.Copy(io.Discard, resp.Body)
-	if resp.Close {
-		h.worker.free()
-	}
 	switch {
 	case h.held == nil:
 	case err != nil:
@@ -89,12 +77,21 @@ func (h *http1) passAnswer() bool {
 		h.hear(x.call.ending(resp.Trailer.Get("Grpc-Status")))
 	}
 	h.answers.flush()
-	if h.answered = true; h.spent && err == nil {
-		h.leaveBackend()
+	if h.spent {
 		h.answers.err = io.EOF
 		return false
 	}
 	return err == nil
+}
+
+// noteTime tells the ration of reconnects that baseline has begun to answer.
+func (h *http1) noteTime(x *exchange) {
+	var on *route
+	if x.call != nil {
+		on = x.call.route
+	}
+	now := time.Now()
+	h.reconnects.answered(now, on, x.arrival, now.Sub(x.start))
 }
 
 // finalHead passes on informational answers, and holds the head after them. It fails where HTTP ends.
@@ -114,15 +111,22 @@ func (h *http1) finalHead(r *http.Request) (resp *http.Response, ok bool) {
 // readBackend feeds the parser of answers, and lets a held one go when its judge will wait no longer.
 func (h *http1) readBackend(p []byte) (int, error) {
 	for h.held != nil {
-		now := failed
+		a, now := h.held, failed
 		if len(h.answers.unsent) <= maxHeld {
-			_ = h.backend.SetReadDeadline(h.held.until)
+			if a.aside == nil {
+				_ = h.backend.SetReadDeadline(a.until)
+			}
 			n, err := h.backend.Read(p)
-			_ = h.backend.SetReadDeadline(time.Time{})
+			if a.aside == nil {
+				_ = h.backend.SetReadDeadline(time.Time{})
+			}
 			if !errors.Is(err, os.ErrDeadlineExceeded) {
 				return n, err
 			}
-			now = begun
+			if now = begun; a.aside == nil && a.call.planned.Load() {
+				h.askAside(a)
+				continue
+			}
 		}
 		if h.hear(now); h.held == nil {
 			h.answers.send(len(h.answers.unsent))
@@ -131,33 +135,54 @@ func (h *http1) readBackend(p []byte) (int, error) {
 	return h.backend.Read(p)
 }
 
+// askAside tells the judge that the answer has only begun, and interrupts the reading of the rest once it has ruled.
+func (h *http1) askAside(a *heldAnswer) {
+	aside := make(chan ruling, 1)
+	a.aside = aside
+	go func() {
+		v, patience := a.judge(begun)
+		_ = h.backend.SetReadDeadline(time.Now())
+		aside <- ruling{v, patience}
+	}()
+}
+
+// ask is the held answer's judge, whether or not that has been asked aside.
+func (h *http1) ask(a *heldAnswer, now progress) (verdict, time.Duration) {
+	if a.aside != nil {
+		if now == failed {
+			a.call.endHold()
+		}
+		r := <-a.aside
+		a.aside = nil
+		if _ = h.backend.SetReadDeadline(time.Time{}); r.patience == 0 || now == begun {
+			return r.verdict, r.patience
+		}
+	}
+	return a.judge(now)
+}
+
 // hear tells the judge of the held answer, and acts on its verdict if it gives one.
 func (h *http1) hear(now progress) {
-	a := h.held
-	keep := func() bool { return true }
-	switch {
-	case now == failed || !a.call.planned.Load():
-	case now == whole:
-		keep = h.yieldWorker(a.limit-time.Since(a.since), h.leaveBackend)
-	default: // The rest of the answer is unread, so the plan has to go before the connection can.
-		keep = h.yieldWorker(math.MaxInt64, h.hangUp)
+	a, over := h.held, func() {}
+	if now == whole && a.call.planned.Load() {
+		over = h.yieldBackend(a.call)
 	}
-	v, patience := a.judge(now)
-	a.yielded = !keep() || a.yielded
-	if patience > 0 {
+	v, patience := h.ask(a, now)
+	if over(); patience > 0 {
 		a.until = time.Now().Add(patience)
 		return
 	}
 	h.held, h.answers.mode = nil, forward
-	alone := h.unjudged.Add(-1) == 0
-	last := alone && a.whole.Load()
-	h.spent = a.yielded || last && v.planned && time.Since(a.since) > a.limit
-	closing := !a.response.Close && (h.spent || last && (isClosed(h.leave) || v.planned && conduit.HasLeft(h.backend.Conn)))
-	if status := a.response.StatusCode; a.call != nil && status >= http.StatusMultipleChoices && alone && !closing && !a.response.Close && !a.request.Close {
+	alone, yielded := h.tenure.judged()
+	kept := !a.response.Close && !a.request.Close
+	if h.spent, h.goesOn = yielded, yielded && kept && !alone; yielded && kept {
+		h.reconnects.caused(time.Now(), time.Since(a.start))
+	}
+	closing := !a.response.Close && !h.goesOn && (yielded || alone && a.whole.Load() && (isClosed(h.leave) || v.planned && conduit.HasLeft(h.backend.Conn)))
+	if status := a.response.StatusCode; a.call != nil && status >= http.StatusMultipleChoices && alone && !closing && kept {
 		h.refused = refusal{status, time.Now()}
 		closing = h.abrupt.closes(h.refused, h.backend.Conn)
 	}
-	h.offered = !h.answered && a.call != nil && !closing && !a.response.Close && !a.request.Close
 	if closing {
 		v.labels = append(v.labels, label{"Connection", "close"})
 	}
@@ -169,26 +194,29 @@ func (h *http1) hear(now progress) {
 	}
 }
 
-// yieldWorker calls yield after a while, or sooner if the backend's worker is needed, unless another
-// request is on the connection by then. keep calls that off, and reports whether it was in time.
-func (h *http1) yieldWorker(while time.Duration, yield func()) (keep func() bool) {
-	kept, ended := make(chan bool, 1), make(chan struct{})
-	timer := time.AfterFunc(briefHold, func() {
-		stays := !h.workers.needed(while-briefHold, ended) || h.unjudged.Load() > 1
-		if !stays {
-			yield()
+// yieldBackend closes the backend's connection when the hold of a whole answer may keep it no longer. If another
+// request is on it by then, the hold ends instead. over calls that off, or waits until it is done.
+func (h *http1) yieldBackend(c *call) (over func()) {
+	ended, done := make(chan struct{}), make(chan struct{})
+	timer := time.AfterFunc(h.briefHold, func() {
+		defer close(done)
+		select {
+		case <-ended:
+			return
+		case <-h.churn.unsettled(time.Now()):
+		case <-time.After(h.longHold):
 		}
-		kept <- stays
+		if h.tenure.yield() {
+			_ = conduit.Release(h.backend.Conn)
+		} else {
+			c.endHold()
+		}
 	})
-	return func() bool {
-		close(ended)
-		return timer.Stop() || <-kept
+	return func() {
+		if close(ended); !timer.Stop() {
+			<-done
+		}
 	}
-}
-
-func (h *http1) leaveBackend() {
-	h.worker.free()
-	_ = conduit.Release(h.backend.Conn)
 }
 
 // inPlaceOf returns the enhanced answer's bytes.

@@ -30,6 +30,8 @@ type Dialed struct {
 	net.Conn
 	// Ahead is what has been read from the caller, and must be passed on first.
 	Ahead []byte
+	// Queued says that a Redialer had to ask again.
+	Queued bool
 }
 
 // dialFor counts a stalled dial as a call.
@@ -99,7 +101,7 @@ func whileWaiting(ctx context.Context, caller net.Conn, stalled func() (over fun
 		_ = Release(backend)
 		return Dialed{}, context.Canceled
 	}
-	return Dialed{backend, ahead}, nil
+	return Dialed{Conn: backend, Ahead: ahead}, nil
 }
 
 // readAhead finds a close that is stuck behind more than a socket's buffer takes.

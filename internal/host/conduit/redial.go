@@ -22,7 +22,8 @@ type Redialer struct {
 
 // DialFor is the function of that name, but asks again soon.
 func (r *Redialer) DialFor(ctx context.Context, via transport.Config, backend string, caller net.Conn, stalled func() (over func())) (Dialed, error) {
-	return whileWaiting(ctx, caller, stalled, func(ctx context.Context, first *dialing) (net.Conn, error) {
+	var queued bool
+	dialed, err := whileWaiting(ctx, caller, stalled, func(ctx context.Context, first *dialing) (net.Conn, error) {
 		type result struct {
 			conn net.Conn
 			err  error
@@ -60,8 +61,11 @@ func (r *Redialer) DialFor(ctx context.Context, via transport.Config, backend st
 			case <-again:
 			}
 			if first.unanswered() {
+				queued = true
 				go dial(func(syscall.RawConn) {}, false)
 			}
 		}
 	})
+	dialed.Queued = queued
+	return dialed, err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/host/busy"
 	"github.com/lanternfeed/ebb/internal/host/conduit"
+	"github.com/lanternfeed/ebb/internal/host/ration"
 )
 
 // stragglers is how long baseline must have stayed away before the proxy believes that it has
@@ -24,8 +25,8 @@ type baseline struct {
 	*conduit.Conduit
 	listener net.Listener
 	calls    *busy.Counter
-	pace     pace
-	crowding crowding
+	pace     ration.Pace
+	crowding ration.Crowding
 	waited   wait.Signal // raised for a call that extra work has kept waiting
 	harmed   atomic.Bool // the last such call was judged on good evidence
 }
@@ -51,12 +52,12 @@ func (p *Proxy) passBaseline(backend string) (*baseline, error) {
 
 // answered notes how long a call took, whether extra work was in the backend when it came, and whether that had its slot.
 func (b *baseline) answered(took time.Duration, beside, displaced bool) {
-	cost := b.pace.judge(took, beside)
+	cost := b.pace.Judge(took, beside)
 	if displaced {
-		cost = callsPerWait
+		cost = ration.CallsPerWait
 	}
-	if b.crowding.ended(time.Now(), cost); cost > 0 {
-		b.harmed.Store(cost >= callsPerWait/2)
+	if b.crowding.Ended(time.Now(), cost); cost > 0 {
+		b.harmed.Store(cost >= ration.CallsPerWait/2)
 		b.waited.Raise()
 	}
 }
@@ -70,7 +71,7 @@ func (b *baseline) ration(ctx context.Context, log *slog.Logger, set func(crowde
 			return
 		case <-b.waited:
 		}
-		for b.crowding.excessive(time.Now()) {
+		for b.crowding.Excessive(time.Now()) {
 			if b.harmed.Swap(false) && time.Since(warned) > time.Minute {
 				warned = time.Now()
 				log.Warn("baseline has been slower beside extra work, which must rest: keep more slots free, and see that the backend's workers share one queue")

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternfeed/ebb/gate"
 	"github.com/lanternfeed/ebb/internal/host/busy"
+	"github.com/lanternfeed/ebb/internal/host/ration"
 )
 
 func eventually(t *testing.T, what string, done func() bool) {
@@ -146,7 +147,7 @@ func TestExtraWorkRestsOnceItHasKeptBaselineWaiting(t *testing.T) {
 	if !s.Ready() {
 		t.Error("the rest keeps baseline away too")
 	}
-	for range callsPerWait {
+	for range ration.CallsPerWait {
 		if err := s.get("/calm"); err != nil {
 			t.Fatal(err)
 		}
@@ -180,8 +181,8 @@ func TestAWaitOnAStreamIsRationed(t *testing.T) {
 func TestBaselineThatIsSlowerBesideExtraWorkBringsARest(t *testing.T) {
 	t.Parallel()
 	s := startShared(t, Warmup{}, func(http.ResponseWriter, *http.Request) {})
-	for range mostKnown {
-		s.baseline.pace.judge(time.Nanosecond, false)
+	for range ration.MostKnown {
+		s.baseline.pace.Judge(time.Nanosecond, false)
 	}
 	s.extra.Store(1)
 	if err := s.get("/"); err != nil {

@@ -1,4 +1,4 @@
-package proxy
+package ration
 
 import (
 	"math"
@@ -21,22 +21,22 @@ func TestP99IsKeptWhereSlotsShowNoWait(t *testing.T) {
 		"a long tail, and own queue": {spread: 0.7, blocked: 0.4},
 	} {
 		var (
-			p             pace
-			ration        crowding
+			p             Pace
+			ration        Crowding
 			with, without []time.Duration
 			open          float64
 		)
 		now, r := time.Now(), rand.New(rand.NewPCG(1, 2))
 		for range calls {
 			const quietShare = 0.025
-			beside, took := !ration.excessive(now) && r.Float64() > quietShare, time.Duration(usual*math.Exp(c.spread*r.NormFloat64()))
+			beside, took := !ration.Excessive(now) && r.Float64() > quietShare, time.Duration(usual*math.Exp(c.spread*r.NormFloat64()))
 			if without = append(without, took); beside {
 				if open++; r.Float64() < c.blocked {
 					took += time.Duration(r.Float64() * 4 * usual)
 				}
 			}
 			with = append(with, took)
-			ration.ended(now, p.judge(took, beside))
+			ration.Ended(now, p.Judge(took, beside))
 		}
 		slices.Sort(with)
 		slices.Sort(without)
@@ -48,14 +48,14 @@ func TestP99IsKeptWhereSlotsShowNoWait(t *testing.T) {
 }
 
 func TestBaselinesOwnPaceIsLearnedAfresh(t *testing.T) {
-	var p pace
-	for range mostKnown {
-		p.judge(time.Second, false)
+	var p Pace
+	for range MostKnown {
+		p.Judge(time.Second, false)
 	}
 	for range knownFor {
-		p.judge(time.Millisecond, true)
+		p.Judge(time.Millisecond, true)
 	}
-	if cost := p.judge(500*time.Millisecond, true); cost == 0 {
+	if cost := p.Judge(500*time.Millisecond, true); cost == 0 {
 		t.Error("a call was judged by a pace that is long gone")
 	}
 }

@@ -1,7 +1,6 @@
 package front
 
 import (
-	"context"
 	"io"
 	"net"
 	"net/http"
@@ -10,36 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/lanternfeed/ebb/ebbtest"
 )
-
-func TestAFirstHoldCostsNoConnectionWhileCallersKeepTheirs(t *testing.T) {
-	backend := serveHTTP(t, func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "light") })
-	f, addr := startFront(t, backend, holding(t, time.Hour, func(ctx context.Context, method string, in, out proto.Message) error {
-		time.Sleep(3 * longFirstHold)
-		return heavy(ctx, method, in, out)
-	}), func(f *Front) { f.firstHold = longFirstHold })
-	ask := func(requests ...string) (closing bool) {
-		w := wire{caller: must(net.Dial("tcp", addr))}
-		defer w.caller.Close()
-		for _, request := range requests {
-			_, _ = io.WriteString(w.caller, request)
-			closing, _, _ = w.answer(t)
-		}
-		return closing
-	}
-	unheld := strings.Replace(emptyPost, "Host", "Ebb-Size: none\r\nHost", 1)
-	if ask(unheld, unheld); ask(emptyPost) {
-		t.Error("a caller that keeps connections was made to reconnect")
-	}
-	for deadline := time.Now().Add(patience); f.reuse.usual(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("a connection that was used once taught the front nothing")
-		}
-	}
-}
 
 func TestAPageThatRebindsItsNameGetsBaseline(t *testing.T) {
 	backend := serveHTTP(t, func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "light") })
