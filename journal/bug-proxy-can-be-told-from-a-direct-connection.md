@@ -10,11 +10,11 @@
 The proxy also gave up on requests that default servers take: a line of 1 MiB and 4,000 bytes (net/http), a block of 2 MiB (grpc-go), and the lengths `+1` and `1, 1`.
 It reads all of those, at up to 17 MiB of memory for a connection (`TestEbbsHeadersGoFromAllThatCommonServersTake`).
 
-**Not fixed, and why.** The first row has a test that is expected to fail, `TestEbbsHeadersGoFromMalformedHTTP`. The rest follow from being a process in the path.
+**Not fixed, and why.** Headers in malformed HTTP [were stopped later](bug-ebb-headers-pass-in-malformed-http.md). The rest follow from being a process in the path.
 
 | What | Why |
 |---|---|
-| Once a connection cannot be read, later `Ebb-*` headers on it pass | The proxy cannot tell a header from a body there. It could only change bodies or refuse baseline, and it promises neither. Resetting a connection at those bytes would not close the hole: a backend that leaves a body unread takes it for the next request, and a body must pass. The gate never trusts the header: extra work is known by its port. |
+| A backend that leaves a body unread takes it for the next request, `Ebb-*` headers included | A body must pass. The gate never trusts the header: extra work is known by its port. |
 | A killed proxy fails the baseline in hand | The connections are its process's. |
 | A backend that is down shows as a reset | The kernel accepts before the proxy dials. Closing the port while probes fail would refuse baseline for a backend that is only slow. |
 | HTTP/2 is not translated for an HTTP/1 backend | Directly it would not work either, and translating [changed what the ends saw](baseline-as-bytes.md). |

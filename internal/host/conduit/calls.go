@@ -19,6 +19,8 @@ type calls struct {
 	counter *busy.Counter
 	// protocol is how to read what follows, once the connection has left HTTP/1.
 	protocol atomic.Pointer[protocol]
+	// http1 says that the backend may take what the caller sends for HTTP/1, whether or not it can be read.
+	http1 atomic.Bool
 
 	mu sync.Mutex
 	// open is by stream in HTTP/2. HTTP/1's requests are numbered from 1.
@@ -36,7 +38,7 @@ type protocol struct{ requests, responses func(*calls, *tap) error }
 
 // opaque counts a connection as one stream, on which any bytes are a question or an answer.
 var opaque = protocol{
-	requests:  func(c *calls, t *tap) error { return t.skip(math.MaxUint64, c.get(whole).Asked) },
+	requests:  (*calls).unreadRequests,
 	responses: func(c *calls, t *tap) error { return t.skip(math.MaxUint64, c.get(whole).Answered) },
 }
 

@@ -236,15 +236,38 @@ func TestEbbsHeadersGoFromAllThatCommonServersTake(t *testing.T) {
 	}
 }
 
-// This test is expected to fail. It shows a limit that docs/proxy.md states, and is skipped while that stands.
 func TestEbbsHeadersGoFromMalformedHTTP(t *testing.T) {
-	var passed bool
-	converse(t, func(_ *calls, up, _ *direction) {
-		up.say([]byte("GET /\tHTTP/1.1\r\nEbb-Extra: 1\r\n\r\n"), 1<<10)
-		passed = strings.Contains(up.got.String(), "Ebb-Extra")
-	})
-	if passed {
-		t.Skip("expected to fail: what cannot be read passes unchanged")
+	for start, readable := range map[string]bool{
+		"GET /\tHTTP/1.1\r\n":  true,
+		" GET  / HTTP/1.1\r\n": true,
+		"GET /\r\n":            false,
+		"GET / HTTP/01.1\r\n":  false,
+		"POST / HTTP/1.1\r\nContent-Length: 0x0\r\n\r\nGET / HTTP/1.1\r\n": false,
+		"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0x0\r\n":     false,
+	} {
+		for _, size := range []int{1, 7, 1 << 10} {
+			converse(t, func(_ *calls, up, _ *direction) {
+				up.say([]byte(start+"Ebb-Extra: 1\r\n\r\n"), size)
+				if got := up.got.String(); strings.Contains(got, "Ebb-Extra:") || readable && got != start+"\r\n" {
+					t.Errorf("in pieces of %d, passed on as %q", size, got)
+				}
+			})
+		}
 	}
-	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+}
+
+func TestWhatOnlyLooksLikeEbbsHeadersPassesUnread(t *testing.T) {
+	for _, turns := range [][3]string{
+		{"GET /\r\nA: Ebb-Extra: 1\r\nEbb-tide, they said: no\r\nEbb: 1\r\n"},
+		{"\x80\x01\nEbb-Extra: 1\r\n"},
+		{"CONNECT a:1 HTTP/1.1\r\n\r\n", "HTTP/1.1 200 OK\r\n\r\n", "GET / HTTP/1.1\r\nEbb-Extra: 1\r\n\r\n"},
+	} {
+		converse(t, func(_ *calls, up, down *direction) {
+			up.say([]byte(turns[0]), 3)
+			down.say([]byte(turns[1]), 3)
+			if up.say([]byte(turns[2]), 3); up.got.String() != up.sent.String() {
+				t.Errorf("%q was passed on as %q", up.sent.String(), up.got.String())
+			}
+		})
+	}
 }

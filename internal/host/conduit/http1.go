@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"unicode"
 )
 
 // ownPrefix begins the names of Ebb's headers, which a backend must be able to trust.
@@ -38,24 +39,26 @@ func (c *calls) http1Requests(t *tap) error {
 		if p := c.protocol.Load(); p != nil {
 			return p.requests(c, t)
 		}
-		if first, _ := t.peek(1); first[0] > 'z' || first[0] < 'A' && first[0] != '\r' && first[0] != '\n' {
+		if first, _ := t.peek(1); first[0] > 'z' || first[0] < 'A' && !unicode.IsSpace(rune(first[0])) {
 			return errUnreadable // It may never send the end of a line.
 		}
+		c.http1.Store(true)
 		line, err := t.peekLine()
 		if err != nil {
 			return err
 		}
 		if string(line) == http2Preface[:len("PRI * HTTP/2.0\r\n")] {
+			c.http1.Store(false)
 			return c.http2Requests(t)
 		}
 		if line, _ = t.line(); len(line) == 0 {
 			continue
 		}
-		name, rest, _ := bytes.Cut(line, []byte(" "))
-		if !bytes.Contains(rest, []byte(" HTTP/1.")) {
+		words := bytes.Fields(line) // Servers may take any white space for the one blank.
+		if len(words) < 3 || !bytes.Contains(line, []byte("HTTP/1.")) {
 			return errUnreadable
 		}
-		k := c.begin(id, methods[string(name)])
+		k := c.begin(id, methods[string(words[0])])
 		id++
 		k.Asked()
 		h, err := readHead(t, true)
@@ -114,6 +117,7 @@ func (c *calls) http1Responses(t *tap) error {
 }
 
 func (c *calls) upgrade(to string) {
+	c.http1.Store(false)
 	switch to {
 	case "h2c": // The request that asked for it becomes stream 1.
 		c.switchTo(&http2Protocol, 1)
