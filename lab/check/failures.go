@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -11,8 +12,15 @@ import (
 	"github.com/lanternfeed/ebb/lab/trace"
 )
 
-// heldGrace is how long a request may stay in a front end after both its baseline and its cutoff.
-const heldGrace = 5 * time.Millisecond
+const (
+	// heldGrace is how long a request may stay in a front end after both its baseline and its cutoff.
+	heldGrace = 5 * time.Millisecond
+	// beforeKill is the span whose p99 says how old a request in a killed front end may be.
+	beforeKill = 5 * time.Second
+	// machineTimeouts is how many treated timeouts each of the control's can explain. As with latency,
+	// a machine is blamed only for what it does half of by itself.
+	machineTimeouts = 2
+)
 
 // failures is the errors, timeouts and missing replies of the treated requests, or of the others.
 type failures struct {
@@ -22,12 +30,15 @@ type failures struct {
 	timeouts int
 	// inHand counts the requests that a client took with it when it was killed.
 	inHand int
+	// overdue counts those of them that were older than the latency promise allows.
+	overdue int
 }
 
 func (f *failures) add(other failures) {
 	f.sample.add(other.sample)
 	f.timeouts += other.timeouts
 	f.inHand += other.inHand
+	f.overdue += other.overdue
 }
 
 // killedWith returns the occurrence that killed the client while it may have had the request, or nil.
@@ -81,6 +92,33 @@ func (p *pair) readHeld(h *half) error {
 	})
 }
 
+// countOverdue bounds what the wait for extra work may leave in a killed client. It goes by the
+// control, so neither a cutoff that the client claims nor a baseline that never ended excuses a request.
+func (p *pair) countOverdue(h *half) {
+	limits := map[*scenario.Occurrence]time.Duration{}
+	for i, a := range p.arrivals {
+		rs := p.control
+		if h.treats(a.at) {
+			rs = p.treated
+		}
+		if rs.rows[i].answered {
+			continue
+		}
+		kill := p.killedWith(a)
+		if kill == nil {
+			continue
+		}
+		if limits[kill] == 0 {
+			in := p.between(kill.Start-beforeKill, kill.Start)
+			answered := slices.DeleteFunc(slices.Clone(p.latency.control[in.from:in.to]), func(m micros) bool { return m == never })
+			limits[kill] = time.Duration(allowance*float64(percentile(answered, 99)))*time.Microsecond + heldGrace
+		}
+		if h.stopped(trace.ClientOf(a.id), kill)-a.at > limits[kill] {
+			rs.failures.overdue++
+		}
+	}
+}
+
 // stopped is when a client that an occurrence killed really last ran, which is earlier if it was frozen.
 func (h *half) stopped(client int, kill *scenario.Occurrence) time.Duration {
 	at := h.fired.first(kill, kill.Start, func(f *raw.Firing) bool { return !f.Ends })
@@ -103,6 +141,7 @@ func (j *Judge) judgeFailures(r *report.Report) {
 	r.Failures = report.Failures{
 		Control: control.count + control.inHand, Treated: treated.count + treated.inHand,
 		ControlInHand: control.inHand, TreatedInHand: treated.inHand, ExcessInHand: max(0, treated.inHand-control.inHand), Overheld: overheld.count,
+		ControlOverdue: control.overdue, TreatedOverdue: treated.overdue,
 	}
 	n := report.Count
 	counts := fmt.Sprintf("%s of %s requests failed, against %s in the control.", n(treated.count), n(r.Requests), n(control.count))
@@ -113,11 +152,16 @@ func (j *Judge) judgeFailures(r *report.Report) {
 	if r.Null {
 		broken, unfit = report.Inconclusive, "The rig is unfit, since no extra work ran. "
 	}
-	// A machine that times requests out by itself leaves the treated timeouts unexplained, but nothing else.
+	// A machine that times requests out by itself leaves a like number of treated timeouts unexplained, but nothing else.
 	slowMachine := r.Mode != raw.Simulated && (control.timeouts > 0 || r.Null && treated.timeouts > 0)
+	if !r.Null && treated.timeouts > machineTimeouts*control.timeouts && treated.count > control.count {
+		slowMachine = false
+	}
 	switch {
 	case overheld.count > 0:
 		rule(r, report.NoFailures, broken, "%s%s Of those, %s should have left. First, %s.", unfit, counts, n(overheld.count), overheld.first)
+	case float64(treated.overdue-control.overdue) > 3*math.Sqrt(float64(treated.overdue+control.overdue)):
+		rule(r, report.NoFailures, broken, "%s%s Of those, %s were older than the latency promise allows, against %s.", unfit, counts, n(treated.overdue), n(control.overdue))
 	case slowMachine && treated.count-treated.timeouts <= control.count:
 		rule(r, report.NoFailures, report.Inconclusive, "%s Requests timed out with no extra work: replace the slow machine, run once more, and report both.", counts)
 	case treated.count > control.count:

@@ -260,6 +260,28 @@ func TestWhatAKilledClientHadInHandIsCountedApart(t *testing.T) {
 	}
 }
 
+func TestAKillExcusesOnlyWhatTheLatencyPromiseLeavesInHand(t *testing.T) {
+	sound := newToy(t, strings.Split(story, "events:")[0]+"events: [{at_s: 5, kind: crash, target: [clients], for_s: 1}]", 25, 0, raw.Simulated)
+	without := func(rows []raw.Request, lost time.Duration) []raw.Request {
+		return slices.DeleteFunc(rows, func(r raw.Request) bool { return r.Scheduled > 5*time.Second-lost && r.Scheduled < 5*time.Second })
+	}
+	for name, c := range map[string]struct {
+		control, treated time.Duration // the age of the oldest request in hand. The control's p99 is about 50 ms.
+		want             report.Status
+	}{
+		"all were held until p99":       {10 * ms, 50 * ms, report.Hold},
+		"all were kept for twice p99":   {10 * ms, 100 * ms, report.Broken},
+		"baseline hung in both halves":  {500 * ms, 500 * ms, report.Hold},
+		"baseline hung with extra work": {10 * ms, 500 * ms, report.Broken},
+	} {
+		y := sound.clone()
+		y.control, y.treated = without(y.control, c.control), without(y.treated, c.treated)
+		if r := judge(t, y); r.Promises[report.NoFailures] != c.want {
+			t.Errorf("%s: %+v: %s", name, r.Failures, r.Evidence[report.NoFailures])
+		}
+	}
+}
+
 func TestATimeoutInARealControlLeavesTimeoutsUnjudged(t *testing.T) {
 	sound := newToy(t, "{schema: 1, name: short, duration_s: 8, traffic: {load: 0.1}, events: [{at_s: 6, kind: stall, target: [feature], for_s: 1}]}", 25, 0, raw.Timed)
 	last := len(sound.control) - 1
@@ -271,6 +293,9 @@ func TestATimeoutInARealControlLeavesTimeoutsUnjudged(t *testing.T) {
 		"with more there": {func(y *toy) {
 			y.control[0].Latency, y.treated[1].Latency, y.treated[2].Latency = time.Hour, time.Hour, time.Hour
 		}, report.Inconclusive},
+		"with over twice as many there": {func(y *toy) {
+			y.control[0].Latency, y.treated[1].Latency, y.treated[2].Latency, y.treated[3].Latency = time.Hour, time.Hour, time.Hour, time.Hour
+		}, report.Broken},
 		"with errors": {func(y *toy) {
 			y.control[0].Latency, y.treated[1].Status, y.treated[2].Status = time.Hour, "boom", "boom"
 		}, report.Broken},

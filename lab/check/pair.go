@@ -151,6 +151,8 @@ func (p *pair) examineRequests(halves []*half, bare *raw.Recording) error {
 	p.reasons, p.overSplit = p.treated.reasons, p.treated.overSplit
 	p.latency.control, p.latency.treated = p.control.latencies(), p.treated.latencies()
 	p.recompute()
+	p.countOverdue(halves[0])
+	p.countOverdue(halves[1])
 	p.controlFailures, p.treatedFailures = p.control.failures, p.treated.failures
 	if err := errors.Join(p.readHeld(halves[0]), p.readHeld(halves[1]), p.readWork(halves)); err != nil {
 		return err

@@ -170,6 +170,9 @@ type Failures struct {
 	ExcessInHand  int `json:"excess_in_hand"`
 	// Overheld counts the treated ones that had outlived both their baseline and their cutoff by over 5 ms.
 	Overheld int `json:"overheld"`
+	// Overdue are those in hand that were over 5 ms older than 1.10 times the control's p99.
+	ControlOverdue int `json:"control_overdue"`
+	TreatedOverdue int `json:"treated_overdue"`
 }
 
 // LatencyDetails is what lies behind the latency gate.
