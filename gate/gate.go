@@ -53,6 +53,7 @@ type Gate struct {
 	load     *sched.Load
 	census   *census
 	ticks    ticks // as of the last report
+	squeeze  squeeze
 
 	// What the scheduler last said, for paths that must not take mu.
 	next   atomic.Int64 // a mono.Time
@@ -159,6 +160,9 @@ func (g *Gate) report() (r *pb.GateReport) {
 		r = g.sched.Report(now)
 	})
 	r.Use.Stolen = r.Use.Total * stolen
+	if g.squeeze.observe(coreUse{mono.Now(), readCoreTicks(os.DirFS("/"), ownCores()), processCPU(), r.Use.Baseline, r.Use.Extra}) {
+		r.Use.Squeezed = r.Use.Total
+	}
 	return r
 }
 

@@ -23,3 +23,10 @@ func nap() {
 	least := unix.Timespec{Nsec: 1000}
 	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&least)), 0, 0)
 }
+
+// ownCores tells the cores that the calling thread may run on.
+func ownCores() func(core int) bool {
+	var set unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &set) // If it fails, there are none.
+	return set.IsSet
+}

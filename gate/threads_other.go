@@ -8,3 +8,5 @@ func yieldCore() {}
 func whereRunning() (core, thread int) { return 0, 0 }
 
 func nap() {}
+
+func ownCores() func(core int) bool { return func(int) bool { return false } }

@@ -88,7 +88,7 @@ type gateTally struct {
 
 type (
 	latencyTally struct{ quiet, active Sketch }
-	useTally     struct{ total, baseline, usable, extra, stolen float64 }
+	useTally     struct{ total, baseline, usable, extra, stolen, squeezed float64 }
 	stageTally   struct {
 		units, seconds, lost float64
 		sizes                table[uint32, sizeTally]
@@ -159,8 +159,9 @@ func (u *useTally) merge(r *pb.GateUse) {
 	u.usable += min(amount(r.GetUsable()), total)
 	u.extra += amount(r.GetExtra())
 	u.stolen += min(amount(r.GetStolen()), total)
+	u.squeezed += min(amount(r.GetSqueezed()), total)
 }
 
 func (u *useTally) report() *pb.GateUse {
-	return &pb.GateUse{Total: u.total, Baseline: u.baseline, Usable: u.usable, Extra: u.extra, Stolen: u.stolen}
+	return &pb.GateUse{Total: u.total, Baseline: u.baseline, Usable: u.usable, Extra: u.extra, Stolen: u.stolen, Squeezed: u.squeezed}
 }

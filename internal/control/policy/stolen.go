@@ -27,13 +27,17 @@ type stolenTest struct {
 
 // testStolen takes a step's reports.
 func (b *Brain) testStolen(now mono.Time, elapsed time.Duration, r *pb.Report) verdict {
-	var lost, total, cores float64
+	var lost, total, cores, squeezed float64
 	for _, p := range b.pools {
 		if use := named(r.GetPools(), p.Name).GetGates().GetUse(); !p.Opportunistic {
 			lost, total, cores = lost+use.GetStolen(), total+use.GetTotal(), cores+p.cores
+			squeezed += use.GetSqueezed()
 		}
 	}
 	switch {
+	case squeezed > 0: // One such host is lost in the mean, and a few percent decide whether its queue has an end.
+		b.stolen.judge(now, elapsed, lost/total)
+		return gross
 	case total > 0:
 		return b.stolen.judge(now, elapsed, lost/total)
 	case cores == 0 && len(r.GetPools()) > 0: // Only replicas are left, so nothing else could end a cut.

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -51,6 +52,21 @@ func TestExtraWorkThatGetsTimeStolenIsKeptLow(t *testing.T) {
 
 	w.stolen = nil
 	w.run(20 * second)
+	w.within("work once it has room", w.run(5 * second)["spot"]/free, 0.9, 1.1)
+}
+
+func TestOneSqueezedHostCutsEveryPool(t *testing.T) {
+	t.Parallel()
+	w := settled(t, twoLevers)
+	free := w.run(5 * second)["spot"]
+	w.squeezed = "spot"
+	w.within("work while a replica is squeezed", w.run(5 * second)["spot"]/free, 0.9, 1.1)
+	w.squeezed = w.brain.pools[slices.IndexFunc(w.brain.pools, func(p *pool) bool { return !p.Opportunistic })].Name
+	w.run(2 * second)
+	w.within("work while a reserved host is", w.run(20 * second)["spot"]/free, 0.05, 0.2)
+	w.blames("big", "stolen", "", 0.3)
+	w.squeezed = ""
+	w.run(45 * second)
 	w.within("work once it has room", w.run(5 * second)["spot"]/free, 0.9, 1.1)
 }
 

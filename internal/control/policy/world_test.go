@@ -64,6 +64,7 @@ type world struct {
 	baseline func(shard string) time.Duration
 	ending   func(in *choose.Input, d choose.Decision) choose.Reason
 	stolen   func(pool string) float64 // share of core time; may be nil
+	squeezed string                    // the pool, if any, of which a thousandth is
 
 	// sums holds, for the latest run: CPU-ms by pool and by shard, draws by cap,
 	// and attempts in all, by plan, by segment and by segment/plan.
@@ -228,6 +229,9 @@ func (w *world) exchange() {
 			r := w.meter(g).Drain(span, total-usable, usable, g.Cores)
 			if w.stolen != nil {
 				r.Use.Stolen = r.Use.Total * w.stolen(g.Pool)
+			}
+			if g.Pool == w.squeezed {
+				r.Use.Squeezed = r.Use.Total / 1000
 			}
 			relay.AddGate(g.Pool, g.Shard, r)
 		}

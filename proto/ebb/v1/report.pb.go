@@ -819,7 +819,9 @@ type GateUse struct {
 	Usable float64 `protobuf:"fixed64,3,opt,name=usable,proto3" json:"usable,omitempty"`
 	Extra  float64 `protobuf:"fixed64,4,opt,name=extra,proto3" json:"extra,omitempty"`
 	// What a hypervisor took, if these cores fared like the rest of their machine.
-	Stolen        float64 `protobuf:"fixed64,5,opt,name=stolen,proto3" json:"stolen,omitempty"`
+	Stolen float64 `protobuf:"fixed64,5,opt,name=stolen,proto3" json:"stolen,omitempty"`
+	// The time of hosts that baseline nearly filled, while others took more of their cores than it left.
+	Squeezed      float64 `protobuf:"fixed64,6,opt,name=squeezed,proto3" json:"squeezed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -885,6 +887,13 @@ func (x *GateUse) GetExtra() float64 {
 func (x *GateUse) GetStolen() float64 {
 	if x != nil {
 		return x.Stolen
+	}
+	return 0
+}
+
+func (x *GateUse) GetSqueezed() float64 {
+	if x != nil {
+		return x.Squeezed
 	}
 	return 0
 }
@@ -1433,13 +1442,14 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"ShardCount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\x04R\brequests\x12\x12\n" +
-	"\x04over\x18\x03 \x03(\x04R\x04over\"\x81\x01\n" +
+	"\x04over\x18\x03 \x03(\x04R\x04over\"\x9d\x01\n" +
 	"\aGateUse\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x01R\x05total\x12\x1a\n" +
 	"\bbaseline\x18\x02 \x01(\x01R\bbaseline\x12\x16\n" +
 	"\x06usable\x18\x03 \x01(\x01R\x06usable\x12\x14\n" +
 	"\x05extra\x18\x04 \x01(\x01R\x05extra\x12\x16\n" +
-	"\x06stolen\x18\x05 \x01(\x01R\x06stolen\"\xcf\x01\n" +
+	"\x06stolen\x18\x05 \x01(\x01R\x06stolen\x12\x1a\n" +
+	"\bsqueezed\x18\x06 \x01(\x01R\bsqueezed\"\xcf\x01\n" +
 	"\n" +
 	"GateReport\x12!\n" +
 	"\x03use\x18\x01 \x01(\v2\x0f.ebb.v1.GateUseR\x03use\x12$\n" +
