@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/client/script"
 	"github.com/lanternfeed/ebb/internal/ops/server"
 )
 
@@ -46,7 +47,7 @@ func startClusterOf(t testing.TB, config string) (*cluster, *gate.Gate) {
 	}
 	t.Cleanup(func() { _ = s.Close() })
 	c := &cluster{t: t, server: s}
-	if c.client, err = ebb.New(ebb.Config{Relays: []string{s.RelayAddr()}, Logger: silent}); err != nil {
+	if c.client, err = ebb.New(ebb.Config{Relays: []string{s.RelayAddr()}, Logger: silent, Script: script.Script{Unstalled: true}}); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = c.client.Close() })

@@ -75,7 +75,12 @@ func (c *Client) decide(now mono.Time, in *choose.Input) (d choose.Decision) {
 	if c.script.Decide != nil {
 		d = c.script.Decide(new(*in)) // A copy, or every request's would be on the heap.
 	} else {
-		d = c.chooser.Decide(now, in, rand.Uint64())
+		if !c.script.Unstalled {
+			in.Stalls = processPulse.stalls.Load()
+		}
+		if d = c.chooser.Decide(now, in, rand.Uint64()); d.Plan != nil || d.Reason == choose.Starved {
+			processPulse.want()
+		}
 	}
 	c.vet(&d)
 	return d

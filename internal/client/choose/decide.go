@@ -85,6 +85,8 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, first, d *Decisio
 		if d.Reason = Ramping; share < v.lease.At(now) {
 			d.Reason = NoLease
 		}
+	case first == nil && !r.dice.roll(in.Stalls.share(now, r.bid.cutoff)):
+		d.Reason = Starved
 	case r.dice.roll(r.bid.segment.Skip):
 		d.Reason = Ceiling
 	default:
@@ -93,7 +95,11 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, first, d *Decisio
 		}
 		r.assign(d)
 	}
-	sampled := r.dice.roll(v.terms.terms.SampleRate)
+	sampleRate := min(v.terms.terms.SampleRate, 1)
+	if d.Reason == Starved {
+		sampleRate *= starvedSample
+	}
+	sampled := r.dice.roll(sampleRate)
 	if first != nil { // A request is sampled once, however many choices it makes.
 		sampled = first.Assignment.SampleRate > 0
 	}
@@ -110,7 +116,7 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, first, d *Decisio
 	if a.Unlisted = r.bid.segment == v.terms.others && in.Segment != ""; a.Unlisted && len(in.Segment) <= token.MaxName {
 		a.Segment = in.Segment
 	}
-	a.SampleRate, a.Issued = min(v.terms.terms.SampleRate, 1), v.clockMs(now)/1000
+	a.SampleRate, a.Issued = sampleRate, v.clockMs(now)/1000
 }
 
 // secondChoices is the set of plans that may follow first. One token must be able to name both.

@@ -38,6 +38,8 @@ type Input struct {
 	Exclude bool
 	// Barred keeps the request from extra work, as a quiet period does. Unlike an excluded one, it counts as demand.
 	Barred bool
+	// Stalls are the process's own, or nil.
+	Stalls *Stalls
 	// Has reports whether the caller can run a plan. Nil means all of them.
 	Has func(plan string) bool
 }

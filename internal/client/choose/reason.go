@@ -50,6 +50,8 @@ const (
 	Quiet
 	// NoDispatcher: no relay serves as the dispatcher of the client's cell.
 	NoDispatcher
+	// Starved: the client's process has been short of CPU, so that its timers fired late.
+	Starved
 	// Reasons is the number of reasons.
 	Reasons
 )
@@ -59,7 +61,7 @@ var reasonNames = [Reasons]string{
 	Failed: "failed", Dark: "dark", Off: "off", Stopped: "stopped", Excluded: "excluded",
 	UserHoldout: "user_holdout", NoCutoff: "no_cutoff", NoPlan: "no_plan", NoCapacity: "no_capacity",
 	LowValue: "low_value", Ceiling: "ceiling", Ramping: "ramping", Holdout: "holdout", Shadow: "shadow",
-	ShardBusy: "shard_busy", NoDispatcher: "no_dispatcher", Quiet: "quiet",
+	ShardBusy: "shard_busy", NoDispatcher: "no_dispatcher", Quiet: "quiet", Starved: "starved",
 }
 
 // String gives the name used in metrics and status.

@@ -89,6 +89,16 @@ const (
 	// late beside a slow baseline only met the same queue.
 	missHeld = 0.3
 
+	// A cutoff is about 0.8 of p99, so a reply that leaves a third of it late is over the promise. An endpoint goes
+	// by the longest class of stall that fits stallsInCutoff times into its cutoff. Timers alone are never leastStall late.
+	stallsInCutoff, leastStall, stallClasses = 3, 4 * time.Millisecond, 8
+	// Two stalls within stallsApart leave stallKeeps of the requests that may have a plan, and so does each
+	// further one until all are back. They return at a pace that covers all in stallRecovery.
+	stallsApart, stallKeeps, stallRecovery = time.Second, 0.25, 20 * time.Second
+	// Recording an outcome costs a front end about as much as a plan does. Requests
+	// that are held back get starvedSample of their tokens, which count for as much more.
+	starvedSample = 1.0 / 16
+
 	minSize, maxSize = 1e-6, 1e9
 )
 

@@ -19,6 +19,8 @@ type Script struct {
 
 	// Barred, if set, says whether the request of a context must do without extra work, though its demand is still described.
 	Barred func(context.Context) bool
+	// Unstalled makes the client ignore its process's stalls, for a test that overloads it on purpose.
+	Unstalled bool
 	// Decided, if set, is told the request's cutoff, or zero if nothing will be waited for.
 	Decided func(ctx context.Context, cutoff time.Duration)
 }

@@ -99,10 +99,11 @@ func closedShare(shares map[cause]float64) (closed float64) {
 func unchosenCauses(plan string, recent *recentEndings, shares map[cause]float64) {
 	unchosen := map[cause]float64{
 		{"gates", plan, noHostText}: max(recent.share("", choose.NoCapacity)-closedShare(shares), 0),
-		{"lease", "", "These clients hold no lease, or one that is about to end."}:    recent.share("", choose.NoLease),
-		{"caller", "", "These clients have extra work switched off."}:                 recent.share("", choose.Off),
-		{"ramping", "", "These clients are phasing extra work in under a new lease."}: recent.share("", choose.Ramping),
-		{"quiet", "", "These began in a quiet period, which tests for harm."}:         recent.share("", choose.Quiet),
+		{"lease", "", "These clients hold no lease, or one that is about to end."}:        recent.share("", choose.NoLease),
+		{"caller", "", "These clients have extra work switched off."}:                     recent.share("", choose.Off),
+		{"ramping", "", "These clients are phasing extra work in under a new lease."}:     recent.share("", choose.Ramping),
+		{"starved", "", "These clients are short of CPU, and hold their own plans back."}: recent.share("", choose.Starved),
+		{"quiet", "", "These began in a quiet period, which tests for harm."}:             recent.share("", choose.Quiet),
 	}
 	var all float64
 	for _, share := range unchosen {
@@ -329,7 +330,7 @@ func (b *Brain) dearest(m *market, p, tier int, prices *choose.Prices) cause {
 	case closed:
 		return cause{"pool", pool.Name, "Pool %s has " + noLiveGate + ", or no spare capacity." + b.strayGate()}
 	case pool.share < b.limit && pool.cutBy == pb.HarmTest_HARM_TEST_STOLEN_TIME:
-		return cause{"stolen", "", "Hypervisors took more than usual of reserved hosts' CPU, so every pool's share was cut."}
+		return cause{"stolen", "", "Hypervisors took more than usual of reserved hosts' CPU, or something took the last of a full one's, so every pool's share was cut."}
 	case pool.share < b.limit && pool.cutBy == pb.HarmTest_HARM_TEST_FRONT_ENDS:
 		return cause{"guard", "", "Extra work slowed baseline at the clients, so every pool's share was cut."}
 	case pool.booking(b.limit) < pool.booking(1):

@@ -1011,7 +1011,7 @@ func (x *Explanation) GetConstraints() []*Constraint {
 type Constraint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One of: stop, mode, users, caller, holdout, segment, cutoff, value, pool,
-	// shard, cap, limit, plan, gates, traffic, ramping, guard, stolen, failure, dispatcher.
+	// shard, cap, limit, plan, gates, traffic, ramping, guard, stolen, starved, failure, dispatcher.
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// The pool, pool/shard, cap, segment, endpoint or plan that binds, or a failure's cause.
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
