@@ -27,6 +27,8 @@ type Stats struct {
 	// LeaseLeft is zero without a lease.
 	LeaseLeft       time.Duration
 	Reclaiming, Off bool
+	// Stopped says that the last lease told of `ebb stop`.
+	Stopped bool
 }
 
 // Failure is a struct with the fields Plan, Cause and N: how many calls of a plan failed for
@@ -45,7 +47,7 @@ func (g *Gate) Stats() (s Stats) {
 		s = Stats{
 			Cores: g.host.Cores, BaselineCalls: g.census.calls(), BaselineBusy: t.BaselineBusy,
 			Finished: t.Finished, Abandoned: t.Abandoned, Refused: t.Refused, ExtraCPU: t.ExtraCPU, WastedCPU: t.WastedCPU,
-			Share: g.sched.Share(now), LeaseLeft: max(0, g.expires.Sub(now)), Reclaiming: g.leaving, Off: g.off,
+			Share: g.sched.Share(now), LeaseLeft: max(0, g.expires.Sub(now)), Reclaiming: g.leaving, Off: g.off, Stopped: g.sched.Stopped(),
 		}
 	})
 	return s

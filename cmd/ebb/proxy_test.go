@@ -11,7 +11,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -89,13 +88,17 @@ func TestAStopHoldsBackAProxysWarmUp(t *testing.T) {
 	t.Cleanup(backend.Close)
 	pilot := startPilot(t, writeFile(t, "ebb.yaml", modelConfig), transport.Config{})
 	expect(t, 0, "", "stop", "--server", pilot.Server)
-	spawnEbb(t, "proxy", "--pool", "model", "--backend", backend.URL, "--slots", "2", "--warmup", "/warm", "--relay", pilot.Relay, "--http", freeAddr())
-	select {
-	case <-warmed.Done():
-		t.Skip("expected to fail: a proxy warms up before it has heard from a relay")
-	case <-time.After(patience):
-		t.Error("the limit is gone: make this an ordinary test, and change the documents")
+	var addrs proxyAddrs
+	spawnEbb(t, "proxy", "--json", "--pool", "model", "--backend", backend.URL, "--slots", "2", "--warmup", "/warm", "--relay", pilot.Relay, "--http", freeAddr()).firstJSON(&addrs)
+	eventually(t, "readiness", func() bool {
+		code, _ := fetch(http.DefaultClient, http.MethodGet, addrs.HTTP+"/readyz", nil)
+		return code == http.StatusOK
+	})
+	if warmed.Err() != nil {
+		t.Fatal("the proxy warmed up during a stop")
 	}
+	expect(t, 0, "", "resume", "--server", pilot.Server)
+	eventually(t, "the warm-up", func() bool { return warmed.Err() != nil })
 }
 
 func TestProxyInFrontOfGRPCUnderTLS(t *testing.T) {

@@ -215,7 +215,7 @@ func (l *Leader) allow(now mono.Time, c *ebbv1.GateClaim) *ebbv1.GateAllowance {
 	budget := l.out.Pools[c.GetPool()]
 	a := &ebbv1.GateAllowance{Gate: c.GetGate(), Share: budget.Share, Opportunistic: budget.Opportunistic, Cells: l.former.Cells(c.GetGate())}
 	if l.settings.Stopped {
-		a.Share = 0
+		a.Share, a.Stopped = 0, true
 	}
 	claim := lease.Claim{Gate: c.GetGate(), Applied: lease.Version{Epoch: c.GetAppliedEpoch(), Serial: c.GetAppliedSerial()}, Running: c.GetRunning()}
 	_, listed := l.out.Pools[c.GetPool()]

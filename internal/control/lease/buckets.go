@@ -12,6 +12,8 @@ type Grant struct {
 	Expires mono.Time
 	// Share is how much of the spare CPU extra work may use. Zero stops it.
 	Share float64
+	// Stopped says that the operator has stopped all extra work.
+	Stopped bool
 	// Opportunistic says that the configuration marks the gate's pool so.
 	Opportunistic bool
 	// Slices is the gate's part of each global cap, per second. It is never

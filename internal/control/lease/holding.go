@@ -5,6 +5,7 @@ import "github.com/lanternfeed/ebb/internal/base/mono"
 // Allowance is what the leader allows one gate.
 type Allowance struct {
 	Share         float64
+	Stopped       bool
 	Opportunistic bool
 	Slices        map[string]float64
 	// ExtendOnly marks the allowance of a leader whose predecessor's leases may
@@ -40,7 +41,7 @@ func (h *Holding) Accept(now mono.Time, o Offer, a Allowance) bool {
 			slices[name] = min(rate, held[name])
 		}
 	}
-	h.grant = Grant{Expires: h.Expires(), Share: a.Share, Opportunistic: a.Opportunistic, Slices: slices}
+	h.grant = Grant{Expires: h.Expires(), Share: a.Share, Stopped: a.Stopped, Opportunistic: a.Opportunistic, Slices: slices}
 	return true
 }
 

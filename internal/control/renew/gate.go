@@ -86,7 +86,7 @@ func (g *GateLease) Apply(now mono.Time, m *ebbv1.PeerGrant) (renewed, urgent bo
 	}
 	hadNone, worked := g.Left(now) == 0, g.Grant().Share > 0
 	renewed = g.Accept(now, lease.OfferFrom(m.GetOffer()), lease.Allowance{
-		Share: a.GetShare(), Opportunistic: a.GetOpportunistic(), Slices: a.GetSlices(), ExtendOnly: a.GetExtendOnly(),
+		Share: a.GetShare(), Stopped: a.GetStopped(), Opportunistic: a.GetOpportunistic(), Slices: a.GetSlices(), ExtendOnly: a.GetExtendOnly(),
 		Horizon: lease.VersionFrom(a.GetHorizon()),
 	})
 	return renewed, renewed && (hadNone || worked && a.GetShare() == 0)

@@ -88,7 +88,7 @@ func New(cfg Config) (*Proxy, error) {
 	}
 	p := &Proxy{cfg: cfg, addr: addr, gate: g, backend: b}
 	p.open, p.close = context.WithCancel(context.Background())
-	p.watcher = newWatcher(g, b.probe, p.warmUp, cfg.Gate.Logger)
+	p.watcher = newWatcher(joined{g}, b.probe, p.warmUp, cfg.Gate.Logger)
 	b.attach(g, p.guard)
 	if cfg.Baseline != "" {
 		if p.baseline, err = p.passBaseline(addr); err != nil {
@@ -123,6 +123,7 @@ func (p *Proxy) Run(ctx context.Context) {
 		go p.baseline.ration(ctx, p.cfg.Gate.Logger, func(crowded bool) { p.watcher.setCrowded(crowded, p.cfg.Timeout) })
 	}
 	p.inherit(os.DirFS("/"))
+	p.joinWithdrawn(ctx)
 	p.watcher.run(ctx)
 	p.watcher.leave(p.cfg.Notice)
 	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), p.cfg.Notice)
@@ -152,9 +153,9 @@ func (p *Proxy) Gate() *gate.Gate { return p.gate }
 
 // Ready reports whether the backend is healthy and warm, and no reclaim is announced. A load balancer
 // may route baseline by it. So where the backend has baseline, once warm or unable to warm up, it asks only that probes pass: neither a hung
-// call of extra work nor a warm-up that must wait takes the replica away.
+// call of extra work nor a warm-up that must wait takes the replica away. Nor does a stop hold up a roll-out of any other proxy.
 func (p *Proxy) Ready() bool {
-	if p.baseline != nil || p.cfg.Gate.KeepFree > 0 {
+	if p.baseline != nil || p.cfg.Gate.KeepFree > 0 || p.gate.Stats().Stopped {
 		return p.watcher.serving()
 	}
 	return p.watcher.offering()

@@ -3,11 +3,37 @@ package proxy
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternfeed/ebb/gate"
 	"github.com/lanternfeed/ebb/internal/base/wait"
 )
+
+// A proxy that starts waits up to leaseWait to hear whether extra work is stopped. Baseline's readiness must not wait for a controller.
+const leaseWait, leasePoll = 3 * time.Second, 5 * time.Millisecond
+
+// joinWithdrawn has a gate that must warm up take a lease first, since only that tells of a stop. It is offered no work.
+func (p *Proxy) joinWithdrawn(ctx context.Context) {
+	if p.cfg.Warmup.Count == 0 || len(p.cfg.Gate.Relays) == 0 {
+		return
+	}
+	p.gate.Reclaim(0)
+	p.gate.Ready()
+	ctx, cancel := context.WithTimeout(ctx, leaseWait)
+	defer cancel()
+	for p.gate.Stats().LeaseLeft == 0 && wait.Sleep(ctx, leasePoll) {
+	}
+}
+
+// joined is a gate that joinWithdrawn may have announced already.
+type joined struct{ *gate.Gate }
+
+func (g joined) Ready() {
+	g.Resume()
+	g.Gate.Ready()
+}
 
 // warmUp makes its calls in rounds as wide as extra work may be, so that a batching backend warms up
 // at its real batch sizes too. It waits while there is no room.
@@ -15,7 +41,7 @@ func (p *Proxy) warmUp(ctx context.Context) error {
 	for left := p.cfg.Warmup.Count; left > 0 && ctx.Err() == nil; {
 		width := min(left, p.room())
 		if width <= 0 {
-			if p.gate.Stats().Off || int(p.hung.Load()) >= p.cfg.Gate.Slots-p.cfg.Gate.KeepFree { // Either may last for good.
+			if p.isBarred() || int(p.hung.Load()) >= p.cfg.Gate.Slots-p.cfg.Gate.KeepFree { // Either may last for good.
 				p.watcher.excuse()
 			}
 			wait.Sleep(ctx, probeEvery)
@@ -35,10 +61,16 @@ func (p *Proxy) warmUp(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// isBarred reports whether the local switch or the operator's stop allows no extra work.
+func (p *Proxy) isBarred() bool {
+	stats := p.gate.Stats()
+	return stats.Off || stats.Stopped
+}
+
 // room is how many slots a warm-up may take now. Its calls are no more needed than extra work, so
-// they keep to the same slots, the same switch and the same ration.
+// they keep to the same slots, the same switches and the same ration.
 func (p *Proxy) room() int {
-	if p.gate.Stats().Off || p.watcher.isCrowded() {
+	if p.isBarred() || p.watcher.isCrowded() {
 		return 0
 	}
 	room := p.cfg.Gate.Slots - p.cfg.Gate.KeepFree - int(p.extra.Load()+p.hung.Load())

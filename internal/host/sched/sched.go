@@ -151,6 +151,9 @@ func (s *Scheduler) Next() mono.Time { return s.next }
 // latency serves as the reference.
 func (s *Scheduler) Quiet() bool { return s.quiet.on && len(s.jobs) == 0 }
 
+// Stopped reports whether the last grant, expired or not, told of the operator's stop.
+func (s *Scheduler) Stopped() bool { return s.grant.Stopped }
+
 // Share is the part of the spare CPU that extra work may use now.
 func (s *Scheduler) Share(now mono.Time) float64 {
 	if s.off || now >= s.grant.Expires {

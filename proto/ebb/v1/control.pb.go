@@ -604,7 +604,9 @@ type GateAllowance struct {
 	// The formed cells that the relay should put in the gate's record. None is no change.
 	Cells []uint32 `protobuf:"varint,7,rep,packed,name=cells,proto3" json:"cells,omitempty"`
 	// The gate names a shard of a pool that has none, so it can be given no work.
-	Misfit        bool `protobuf:"varint,8,opt,name=misfit,proto3" json:"misfit,omitempty"`
+	Misfit bool `protobuf:"varint,8,opt,name=misfit,proto3" json:"misfit,omitempty"`
+	// The share is zero because the operator has stopped all extra work.
+	Stopped       bool `protobuf:"varint,9,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -691,6 +693,13 @@ func (x *GateAllowance) GetCells() []uint32 {
 func (x *GateAllowance) GetMisfit() bool {
 	if x != nil {
 		return x.Misfit
+	}
+	return false
+}
+
+func (x *GateAllowance) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
 	}
 	return false
 }
@@ -1881,7 +1890,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a>\n" +
 	"\x10CommonDrawsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xd4\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xee\x02\n" +
 	"\rGateAllowance\x12\x12\n" +
 	"\x04gate\x18\x01 \x01(\x06R\x04gate\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x12$\n" +
@@ -1891,7 +1900,8 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"extendOnly\x12.\n" +
 	"\ahorizon\x18\x06 \x01(\v2\x14.ebb.v1.GrantVersionR\ahorizon\x12\x14\n" +
 	"\x05cells\x18\a \x03(\rR\x05cells\x12\x16\n" +
-	"\x06misfit\x18\b \x01(\bR\x06misfit\x1a9\n" +
+	"\x06misfit\x18\b \x01(\bR\x06misfit\x12\x18\n" +
+	"\astopped\x18\t \x01(\bR\astopped\x1a9\n" +
 	"\vSlicesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xa6\x02\n" +
