@@ -21,13 +21,8 @@ const (
 // take turns at holding the sum, in the order of their demand times how long they have waited.
 // A gate whose common calls fit its slice keeps a part for those.
 func (t *tally) pool(now mono.Time, name string, accounts []*account) {
-	var usual, usualCommon float64
-	for _, a := range accounts {
-		if want := a.claim.Wants[name]; want > 0 {
-			usual += a.claim.Draws[name] * want / t.wanted
-			usualCommon += a.claim.CommonDraws[name] * want / t.wanted
-		}
-	}
+	usual := meanDraw(name, accounts, func(c Claim) float64 { return c.Draws[name] })
+	usualCommon := meanDraw(name, accounts, func(c Claim) float64 { return c.CommonDraws[name] })
 	var queue []turn
 	var sum float64
 	for _, a := range accounts {
@@ -61,6 +56,20 @@ func (t *tally) pool(now mono.Time, name string, accounts []*account) {
 	for _, q := range queue {
 		t.pooled[q.claim.Gate] = q.keeps + sum*q.needs/taken
 	}
+}
+
+// meanDraw weighs a size of draw by demand, over the gates that state it. Those of an earlier release do not.
+func meanDraw(name string, accounts []*account, draw func(Claim) float64) float64 {
+	var sum, demand float64
+	for _, a := range accounts {
+		if want := a.claim.Wants[name]; want > 0 && draw(a.claim) > 0 {
+			sum, demand = sum+draw(a.claim)*want, demand+want
+		}
+	}
+	if demand == 0 {
+		return 0
+	}
+	return sum / demand
 }
 
 // turn is a gate's place in the queue for one cap.
