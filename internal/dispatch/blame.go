@@ -25,17 +25,21 @@ func (client *Client) complaintsOf(plan string) *complaints {
 	return client.complaints[plan]
 }
 
-// served counts a host's answer.
-func (c *Cell) served(o *order, h *Host, failed bool) {
+// served notes a host's good answer.
+func (c *Cell) served(o *order, h *Host) {
 	k := o.client.complaintsOf(o.Plan)
-	if !failed && k.orders >= contentAfter && k.share < contentUnder && len(o.Plan) <= directory.MaxName {
+	if k.orders >= contentAfter && k.share < contentUnder && len(o.Plan) <= directory.MaxName {
 		if h.contentUntil == nil || len(h.contentUntil) >= maxClientPlans {
 			h.contentUntil = map[string]mono.Time{}
 		}
 		h.contentUntil[o.Plan] = c.now.Add(contentFor)
 	}
-	if !o.served {
-		o.served, k.orders, k.share = true, k.orders+1, k.share*(1-complaintGain)
+}
+
+// deliver counts an order whose client has had all of its answers. Of any other, it had no chance to complain.
+func (o *order) deliver() {
+	if k := o.client.complaintsOf(o.Plan); !o.delivered {
+		o.delivered, k.orders, k.share = true, k.orders+1, k.share*(1-complaintGain)
 	}
 }
 

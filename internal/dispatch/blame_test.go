@@ -69,3 +69,30 @@ func TestAClientThatIsContentWithOtherGatesSilencesNoComplaint(t *testing.T) {
 		t.Errorf("%d of %d complaints reached the gate", counter.blames, rounds)
 	}
 }
+
+func TestOrdersThatAreNeverFinishedDoNotDiluteAClientsComplaints(t *testing.T) {
+	r := newRig(t)
+	counter, sound, faulty := &blameCounter{rig: r}, r.client, r.Join(r.time, nil)
+	r.fx = counter
+	var id uint64
+	run := func(client *Client, stages ...*pb.OrderStage) {
+		id, r.client = id+1, client
+		r.send(id, r.order(stages...), through(0))
+		r.report(answer("a"), shardA)
+		r.FromClient(r.time, client, &pb.FromClient{Id: id, Withdraw: true})
+	}
+	for round := range 40 {
+		if round == 20 {
+			counter.blames = 0
+		}
+		run(sound, on("store"))
+		run(faulty, on("store"))
+		r.FromClient(r.time, faulty, &pb.FromClient{Blame: shardA, BlamePlan: "plan"})
+		for range 3 {
+			run(faulty, on("store"), on("model"))
+		}
+	}
+	if counter.blames > 0 {
+		t.Errorf("%d complaints of a client that rejects every whole result reached the gate", counter.blames)
+	}
+}

@@ -34,7 +34,7 @@ func (c *Cell) bind(p *part, h *Host) {
 	for _, d := range described.Draws {
 		m.Draws = append(m.Draws, &pb.Draw{Cap: d.Cap, Amount: p.amount(d)})
 	}
-	if len(h.site.hosts) > 1 && p.maySend() && p.mayCopy() {
+	if len(h.site.hosts) > 1 && p.maySend() && c.mayCopy(p) {
 		m.PatienceNs = int64(scale(h.trip, tripPatience) + leastPatience)
 	}
 	c.fx.ToGate(h, &pb.ToGate{Job: m})
@@ -92,7 +92,8 @@ func (c *Cell) placeAgain(p *part, s *site) {
 func (c *Cell) stepDone(p *part, from *Host, m *pb.FromGate) {
 	o := p.order
 	c.recall(p)
-	if c.served(o, from, m.Failed); !m.Failed {
+	if !m.Failed {
+		c.served(o, from)
 		c.answered(o, int(p.step().Stage), p.Share)
 	}
 	if size := lanewire.Size(p.replies) + len(m.Reply); size > maxJob {

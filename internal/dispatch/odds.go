@@ -16,6 +16,8 @@ type record struct {
 	// usual is the mean logarithm of orders' priorities.
 	usual float64
 	seen  bool
+
+	callers callers
 }
 
 type class struct {
@@ -48,6 +50,9 @@ func (d odds) bet(now mono.Time, plan string, score float64) bet {
 
 // settle counts how an order ended, once.
 func (c *Cell) settle(o *order, finished bool) {
+	if finished {
+		o.deliver()
+	}
 	k := o.bet.class
 	if o.bet.class = nil; k == nil || o.taken == 0 {
 		return

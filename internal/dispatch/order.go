@@ -25,7 +25,7 @@ type order struct {
 	rank     mono.Time // its jobs' place in a gate's queue
 	// begun is set once a part has gone to a host, or a shard has been booked.
 	begun, over bool
-	served      bool // a host has answered it
+	delivered   bool // as in deliver
 	// At switchAt the request must turn to its second choice, if it is to.
 	switchAt mono.Time
 	// At vouchAt its client is told that it is still under way.

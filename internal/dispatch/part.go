@@ -56,9 +56,6 @@ func (p *part) maySend() bool {
 	return p.sent < maxSends
 }
 
-// mayCopy reports whether the present step may be on two hosts at once.
-func (p *part) mayCopy() bool { return !p.order.Stages[p.step().Stage].Scarce }
-
 // spares is 1 if the present step waits only for a second host to try, and otherwise 0.
 func (p *part) spares() int {
 	if p.rescued {
@@ -84,6 +81,7 @@ func (c *Cell) takePart(o *order, m *pb.Part) {
 	}
 	p := &part{Part: m, order: o}
 	o.parts, o.taken = append(o.parts, p), o.taken+1
+	c.noteCalls(p)
 	c.nextStep(p, size)
 }
 
@@ -162,7 +160,7 @@ func (c *Cell) startStep(p *part) {
 func (c *Cell) attend(p *part) {
 	o := p.order
 	if c.now >= p.rescueAt {
-		if p.rescueAt = Never; p.stage().or.supply(c.now).hosts > 0 && (len(p.copies) == 0 || p.mayCopy()) {
+		if p.rescueAt = Never; p.stage().or.supply(c.now).hosts > 0 && (len(p.copies) == 0 || c.mayCopy(p)) {
 			p.dequeue()
 			p.rescued = true
 			p.stage().or.insert(p)

@@ -57,3 +57,26 @@ func TestARescueSurvivesALateTimer(t *testing.T) {
 		t.Error("no replica got the step")
 	}
 }
+
+func TestAHandlerThatMayForwardPricedWorkIsNotCopied(t *testing.T) {
+	r := newRig(t)
+	first, priced := on("serving"), on("store")
+	first.Or, priced.Scarce = "model", true
+	var id uint64
+	var patient, rescued bool
+	r.onJob = func(h *Host, j *pb.Job) { patient, rescued = patient || j.PatienceNs > 0, rescued || h.Opportunistic }
+	expect := func(when string, copied bool, p *pb.Part) {
+		id, patient, rescued = id+1, false, false
+		r.send(id, r.order(first, priced), p)
+		if r.wait(100 * ms); patient != copied || rescued != copied {
+			t.Errorf("%s: copied when stuck %v, and rescued %v", when, patient, rescued)
+		}
+	}
+	expect("the plan never calls the priced stage", false, through(0))
+	expect("the plan calls it", true, through(0, 1))
+	expect("the plan has called it", true, through(0))
+	forwarded := r.order(priced)
+	forwarded.Begun = true
+	r.send(100, forwarded, through(0))
+	expect("a handler calls it too", false, through(0, 1))
+}

@@ -103,4 +103,6 @@ const (
 	// A step goes to another host once baseline should keep it waiting for tripPatience round trips and leastPatience.
 	tripPatience, leastPatience = 2, 2 * time.Millisecond
 	maxSends, maxRefusals       = 3, 3
+	// callersMemory is how long it is remembered who called a stage.
+	callersMemory = 10 * time.Second
 )
