@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/extra"
 	"github.com/lanternfeed/ebb/internal/client/choose"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 func TestAHopIsTheStageOnItsPool(t *testing.T) {
@@ -28,5 +29,21 @@ func TestAHopIsTheStageOnItsPool(t *testing.T) {
 	}
 	if stages[1].Draws[0].PerSize != 2 {
 		t.Error("the lease's plan was changed")
+	}
+}
+
+func TestAHopMayGoToItsStagesOtherPool(t *testing.T) {
+	either := choose.Stage{Name: "rank", Pool: "serving", Or: "model", Price: 2, OrPrice: 1}
+	sent := func(pool string, stages ...choose.Stage) *pb.OrderStage {
+		return NewAttempt(Hop{Pool: pool}.Order(extra.Mark{}, stages), 1, &Line{}).Open(start).Order.Stages[0]
+	}
+	if st := sent("serving", either); st.Or != "model" || !st.OrIsCheaper {
+		t.Errorf("the stage is %v", st)
+	}
+	fixed := choose.Stage{Name: "fetch", Pool: "serving"}
+	for _, st := range []*pb.OrderStage{sent("model", either), sent("serving", either, fixed), sent("serving", fixed, either)} {
+		if st.Or != "" {
+			t.Errorf("a call that may be for one pool only has the stage %v", st)
+		}
 	}
 }
