@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"context"
 	"io"
 	"os/exec"
 	"runtime"
@@ -60,4 +61,28 @@ func BenchmarkPoll(b *testing.B) {
 	for b.Loop() {
 		pollNetwork(poller.last, 0)
 	}
+}
+
+func TestAJobWhoseGoroutinesFillEveryProcessorPolls(t *testing.T) {
+	const procs = 2
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(procs))
+	began, polled := mono.Now(), make(chan struct{}, procs)
+	hasPolled := func() bool {
+		poller.Lock()
+		defer poller.Unlock()
+		return poller.last > began
+	}
+	g := leasedGateOf(t, procs, func(ctx context.Context) error {
+		for range procs {
+			go func() {
+				for Yield(ctx) == nil && !hasPolled() {
+				}
+				polled <- struct{}{}
+			}()
+		}
+		<-ctx.Done()
+		return nil
+	})
+	connect(t, g).start(1)
+	await(t, "a poll", polled)
 }

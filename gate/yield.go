@@ -52,11 +52,11 @@ func Yield(ctx context.Context) error {
 	if away := mono.Now().Sub(now); g.procs == 1 && sched.LongSlice(away) {
 		g.step(func(mono.Time) { g.sched.Slice(away) })
 	}
-	if g.load.InFlight()+max(int(g.held.Load()), 1) >= g.procs {
-		every := baselinePoll
-		if g.shared.Load() {
-			every = extraPoll
-		}
+	every := baselinePoll
+	if g.shared.Load() {
+		every = extraPoll
+	}
+	if g.load.InFlight()+max(int(g.held.Load()), 1) >= g.procs || allProcessors.filled(now, every, g.procs) {
 		pollNetwork(now, every)
 	}
 	return j.awaitCore(ctx)
@@ -100,10 +100,14 @@ func (j *job) awaitCore(ctx context.Context) error {
 		case <-ctx.Done():
 		}
 	}
+	j.beginSlice()
+	return ctx.Err()
+}
+
+func (j *job) beginSlice() {
 	if !j.g.host.Unsliced && !j.returned.Load() {
 		j.sliceStart.Store(int64(mono.Now()))
 	}
-	return ctx.Err()
 }
 
 // endSlice returns how long the job has computed since it last could give way.
