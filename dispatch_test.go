@@ -196,6 +196,26 @@ func TestExtraWorkThroughADispatcher(t *testing.T) {
 		expect(t, s.run(t, "a", chain("", func(_, rank *ebb.Step) { rank.Method = "/t/Forward" })), "xa xabr")
 	})
 
+	t.Run("a next tier with no room rests no gate before it", func(t *testing.T) {
+		for i, hop := range []ebb.Hop{{Pool: "store", Shard: "b"}, {Pool: "store", Shard: "gone"}} {
+			next := s.patient.Forward(hop)
+			s.handlers.Store(fmt.Sprint("/t/Tier", i), func(ctx context.Context, _ []byte) ([]byte, error) {
+				return invoke(ctx, next.Invoke, fmt.Sprint("/t/Tier", i+1), nil)
+			})
+		}
+		plan := chain("", func(_, rank *ebb.Step) { rank.Method = "/t/Tier0" })
+		// A gate rests after four complaints in a row, but any one attempt may be refused.
+		for inARow, end := 0, time.Now().Add(time.Minute); inARow < 20; {
+			res, _ := ebb.Do(t.Context(), s.patient, ebb.Request{Shard: "a"}, answer("base"), ebb.Plans[string]{"deeper": plan})
+			if inARow++; res.Err == nil || !strings.Contains(res.Err.Error(), `"store" ended as no_capacity`) {
+				inARow = 0
+			}
+			if time.Now().After(end) {
+				t.Fatalf("the gates keep resting: %+v", res)
+			}
+		}
+	})
+
 	t.Run("a chain gives the same on every kind of client", s.testChains)
 	t.Run("an interceptor holds one step of a chain at a time", s.testChainsDoNotNest)
 	t.Run("an interceptor cannot pass off a call that was not answered", s.testInterceptorsHideNothing)

@@ -40,8 +40,13 @@ func (c Call) Discard() { c.g.release(mono.Quick(), 0) }
 // against the cores. Wrap a call's waits for other servers in it: otherwise the
 // gate takes the call to be computing all the while, and harvests less. A call
 // may be in only one Waiting at a time, so wrap a fan-out as a whole. In extra
-// work it just runs wait, so the same code can serve both.
+// work the job keeps its core, and the wait is not taken for a failure to yield.
+// So the same code can serve both.
 func (g *Gate) Waiting(ctx context.Context, wait func()) {
+	if j := jobOf(ctx); j != nil {
+		j.wait(wait)
+		return
+	}
 	if IsExtra(ctx) {
 		wait()
 		return

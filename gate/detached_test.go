@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/lanternfeed/ebb/internal/base/extra"
+	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -42,7 +43,8 @@ func TestJobsThatKeepDetachingCallsAreRationed(t *testing.T) {
 	})
 	c := connect(t, g)
 	for id := range uint64(jobs) {
-		if c.start(id + 1); lanewire.ErrorOf(c.reply()) == nil {
+		c.start(id + 1)
+		if m := c.await(func(m *pb.FromGate) bool { return m.Job != 0 }); !m.Failed && m.News != pb.JobNews_JOB_NEWS_REFUSED {
 			t.Fatal("a job succeeded")
 		}
 	}
@@ -51,7 +53,6 @@ func TestJobsThatKeepDetachingCallsAreRationed(t *testing.T) {
 	}
 }
 
-// This test is expected to fail. Clients complain of failed jobs, so the gate then rests far longer than the ration asks.
 func TestARationedJobIsRefusedAndNotFailed(t *testing.T) {
 	g := leasedGate(t, func(ctx context.Context) error {
 		return extra.Trespass(context.WithoutCancel(ctx), errTrespass, func() error { return nil })
@@ -62,8 +63,23 @@ func TestARationedJobIsRefusedAndNotFailed(t *testing.T) {
 		c.start(id + 1)
 		last = c.await(func(m *pb.FromGate) bool { return m.Job != 0 })
 	}
-	if last.Failed {
-		t.Skip("expected to fail: a job that never ran is reported as failed")
+	if last.Failed || last.News != pb.JobNews_JOB_NEWS_REFUSED {
+		t.Errorf("a job that never ran is reported as %v", last)
 	}
-	t.Error("the bug is gone: make this an ordinary test, and change the documents")
+}
+
+func TestARefresherThatAJobStartedDoesNotHoldUpAStop(t *testing.T) {
+	started := make(chan context.Context, 1)
+	g := leasedGate(t, func(ctx context.Context) error { started <- context.WithoutCancel(ctx); return nil })
+	c := connect(t, g)
+	c.start(1)
+	c.reply()
+	mark, _ := extra.From(<-started)
+	mark.FinishBy = mono.Now()
+	_ = extra.Trespass(extra.With(t.Context(), mark), errTrespass, func() error {
+		if g.running() {
+			t.Error("a stop would wait for a call that began after the job's cutoff")
+		}
+		return nil
+	})
 }

@@ -102,6 +102,7 @@ func New(cfg Config) (*Gate, error) {
 	}
 	g.host.ID, g.host.Pool, g.host.Shard = rand.Uint64()|1, cfg.Pool, cfg.Shard
 	g.host.CPU, g.host.Timed = processCPU, !g.host.Unsliced
+	g.host.Admits = func(plan string) bool { return g.escapes.Admit(plan) == nil }
 	g.services.Interceptors, g.services.Stats = cfg.Interceptors, cfg.StatsHandlers
 	g.sched = sched.New(mono.Now(), g.host, effects{g}, g.meter)
 	g.load = g.sched.Load()

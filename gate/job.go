@@ -31,6 +31,7 @@ type job struct {
 	cancel     context.CancelCauseFunc // set, under the gate's lock, when it starts
 	turn       atomic.Pointer[turn]
 	sliceStart atomic.Int64 // a mono.Time
+	waits      atomic.Int32 // in progress
 	returned   atomic.Bool  // its handler has
 }
 
@@ -73,7 +74,7 @@ func (j *job) runLocked() {
 	if j.cancel != nil {
 		return
 	}
-	ctx := extra.With(context.Background(), extra.Mark{Plan: j.Plan, Priority: j.Priority, Units: j.Units, FinishBy: mono.Time(j.FinishBy), Work: &j.calls, Strays: &j.g.strays, Tether: &j.tether})
+	ctx := extra.With(context.Background(), extra.Mark{Plan: j.Plan, Priority: j.Priority, Units: j.Units, FinishBy: mono.Time(j.FinishBy), Work: j, Strays: &j.g.strays, Tether: &j.tether})
 	ctx, j.cancel = context.WithCancelCause(context.WithValue(ctx, jobKey{}, j))
 	j.tether.Escapes, j.tether.Cut = &j.g.escapes, j.cancel
 	go j.serve(ctx)
@@ -99,10 +100,6 @@ func (j *job) serve(ctx context.Context) {
 		reply = lanewire.Failure(stop)
 		return
 	}
-	if resting := j.g.escapes.Admit(j.Plan); resting != nil {
-		reply = lanewire.Failure(resting)
-		return
-	}
 	call, bad := lanewire.CallOf(j.Job)
 	if bad != nil {
 		reply = lanewire.Failure(status.Error(codes.InvalidArgument, bad.Error()))
@@ -114,6 +111,7 @@ func (j *job) serve(ctx context.Context) {
 	} else if err := j.calls.Err(); err != nil && lanewire.ErrorOf(reply) == nil {
 		reply = lanewire.Failure(err)
 	}
+	reply.Blameless = errors.As(j.calls.Err(), new(extra.NoRoom))
 }
 
 // trespassed reports whether a job was ended by its own call on a baseline connection, which is then the context's cause.

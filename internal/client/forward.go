@@ -50,7 +50,10 @@ func (f forwardConn) Invoke(ctx context.Context, method string, in, out any, opt
 		})
 		// An attempt that the dispatcher ends is only cancelled, which tells nobody why.
 		if ending, _ := a.end(); status.Code(err) == codes.Canceled && ending != choose.Failed && ctx.Err() == nil {
-			return f.missed(ending)
+			return extra.NoRoomFor(f.missed(ending))
+		}
+		if err != nil && s.blameless.Load() {
+			return extra.NoRoomFor(err)
 		}
 		return err
 	})

@@ -58,12 +58,17 @@ func (p *part) send(ctx context.Context) error {
 	}
 }
 
-// reply returns the reply to a step, and leaves the scope knowing which gate made it.
+// reply returns the reply to a step, and leaves the scope knowing which gate is to blame if it is of no use.
 func (p *part) reply(step int) (*pb.LaneReply, error) {
 	if step >= len(p.answer.Replies) || step >= len(p.answer.Gates) {
 		return nil, fmt.Errorf("ebb: there was no answer to step %d", step+1)
 	}
-	p.scope.last.Store(p.answer.Gates[step])
-	reply := new(pb.LaneReply)
-	return reply, proto.Unmarshal(p.answer.Replies[step], reply)
+	reply, gate := new(pb.LaneReply), p.answer.Gates[step]
+	err := proto.Unmarshal(p.answer.Replies[step], reply)
+	if reply.Blameless {
+		gate = 0
+		p.scope.blameless.Store(true)
+	}
+	p.scope.last.Store(gate)
+	return reply, err
 }

@@ -21,7 +21,9 @@ type scope struct {
 	attempt *attempt
 	share   float64
 	last    atomic.Uint64 // the gate that answered last
-	fanout  extra.Fanout
+	// blameless is set once a call has failed for want of room in a tier beyond its gate.
+	blameless atomic.Bool
+	fanout    extra.Fanout
 }
 
 func scopeOf(ctx context.Context) *scope {

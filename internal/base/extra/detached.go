@@ -7,6 +7,8 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
 )
 
 // One start of a plan in startsPerEscape may make detached calls, and escapesSaved more at first.
@@ -48,7 +50,8 @@ type Tether struct {
 // Trespass is for a call that extra work makes on a baseline connection, which fails and ends that work.
 //
 // If ctx ends with it, the call is refused. Otherwise ctx was detached, as for a cache's fill, and any
-// baseline request may be waiting for the answer. So the call is made, and a stop waits for it.
+// baseline request may be waiting for the answer. So the call is made. A stop waits for it if it begins
+// before the work's cutoff. Later ones, such as a refresher's, are the server's own and may never cease.
 func Trespass(ctx context.Context, refusal error, call func() error) error {
 	m, _ := From(ctx)
 	if _ = Refuse(ctx, refusal); m.Tether == nil {
@@ -63,7 +66,7 @@ func Trespass(ctx context.Context, refusal error, call func() error) error {
 	if !m.Tether.charged.Swap(true) {
 		m.Tether.Escapes.charge(m.Plan)
 	}
-	if m.Strays != nil {
+	if m.Strays != nil && mono.Now() < m.FinishBy {
 		m.Strays.Add(1)
 		defer m.Strays.Add(-1)
 	}

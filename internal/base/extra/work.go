@@ -6,6 +6,8 @@ import (
 	"errors"
 	"sync"
 	"time"
+
+	"google.golang.org/grpc/status"
 )
 
 // Work is a plan, a part of one, or a gate's job. Its result counts only if all of its calls have ended well.
@@ -27,6 +29,15 @@ func Refuse(ctx context.Context, err error) error {
 	_ = Track(ctx, func() error { return err })
 	return err
 }
+
+// NoRoom is the error of a call that a further tier had no capacity or time for, which says nothing of the gate that made it.
+type NoRoom struct{ error }
+
+// NoRoomFor marks err as a NoRoom.
+func NoRoomFor(err error) error { return NoRoom{err} }
+
+// GRPCStatus is that of the error that was marked.
+func (n NoRoom) GRPCStatus() *status.Status { return status.Convert(n.error) }
 
 var errUnfinished = errors.New("ebb: the handler returned while one of its calls was still in progress")
 

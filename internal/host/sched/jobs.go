@@ -144,7 +144,7 @@ func (s *Scheduler) setRunning(j *item, run bool) {
 // draw takes what a job needs from the caps. That happens as it starts, so the
 // caps bound what workers see and not only what was admitted.
 func (s *Scheduler) draw(now mono.Time, j *item) bool {
-	if !s.canDraw(now, j) {
+	if !s.canDraw(now, j) || s.cfg.Admits != nil && !s.cfg.Admits(j.Plan) {
 		return false
 	}
 	for _, d := range j.Draws {

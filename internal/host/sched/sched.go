@@ -53,6 +53,8 @@ type Config struct {
 	CPU func() time.Duration
 	// Timed says that each whole baseline call is given to Load.Took. It needs CPU.
 	Timed bool
+	// Admits, if set, is asked as each job is about to start. One that it turns down is refused.
+	Admits func(plan string) bool
 }
 
 // Scheduler is not safe for concurrent use, but for its Load. After any call,

@@ -140,7 +140,9 @@ type LaneReply struct {
 	Header  [][]byte `protobuf:"bytes,6,rep,name=header,proto3" json:"header,omitempty"`
 	Trailer [][]byte `protobuf:"bytes,7,rep,name=trailer,proto3" json:"trailer,omitempty"`
 	// The status's details.
-	Details       []*anypb.Any `protobuf:"bytes,8,rep,name=details,proto3" json:"details,omitempty"`
+	Details []*anypb.Any `protobuf:"bytes,8,rep,name=details,proto3" json:"details,omitempty"`
+	// From a gate: the job failed because a further tier had no room, so no complaint is due.
+	Blameless     bool `protobuf:"varint,9,opt,name=blameless,proto3" json:"blameless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +233,13 @@ func (x *LaneReply) GetDetails() []*anypb.Any {
 	return nil
 }
 
+func (x *LaneReply) GetBlameless() bool {
+	if x != nil {
+		return x.Blameless
+	}
+	return false
+}
+
 // LaneSignal cancels a call.
 type LaneSignal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -292,7 +301,7 @@ const file_ebb_v1_lane_proto_rawDesc = "" +
 	"\n" +
 	"compressor\x18\b \x01(\tR\n" +
 	"compressor\x12\x1c\n" +
-	"\tauthority\x18\t \x01(\tR\tauthorityJ\x04\b\x06\x10\a\"\xe5\x01\n" +
+	"\tauthority\x18\t \x01(\tR\tauthorityJ\x04\b\x06\x10\a\"\x83\x02\n" +
 	"\tLaneReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\rR\x04code\x12\x18\n" +
@@ -303,7 +312,8 @@ const file_ebb_v1_lane_proto_rawDesc = "" +
 	"compressor\x12\x16\n" +
 	"\x06header\x18\x06 \x03(\fR\x06header\x12\x18\n" +
 	"\atrailer\x18\a \x03(\fR\atrailer\x12.\n" +
-	"\adetails\x18\b \x03(\v2\x14.google.protobuf.AnyR\adetails\"\"\n" +
+	"\adetails\x18\b \x03(\v2\x14.google.protobuf.AnyR\adetails\x12\x1c\n" +
+	"\tblameless\x18\t \x01(\bR\tblameless\"\"\n" +
 	"\n" +
 	"LaneSignal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02idJ\x04\b\x02\x10\x05B/Z-github.com/lanternfeed/ebb/proto/ebb/v1;ebbv1b\x06proto3"
