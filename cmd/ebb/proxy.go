@@ -50,6 +50,7 @@ func (c *proxyCmd) config() (proxy.Config, error) {
 			Transport: c.transport(), Slots: c.Slots, Logger: slog.Default(),
 		},
 		Backend: c.Backend, Baseline: c.Baseline, Health: c.Health, Timeout: c.Timeout, Notice: c.Notice,
+		Marks: "/dev/shm", // A pod's containers share it, and it goes with the pod or at a reboot, as the backend does.
 	}
 	if c.KeepFree != nil {
 		cfg.Gate.KeepFree = *c.KeepFree

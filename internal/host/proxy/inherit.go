@@ -1,57 +1,74 @@
 package proxy
 
 import (
-	"fmt"
-	"io/fs"
-	"net"
+	"os"
+	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/lanternfeed/ebb/internal/base/wait"
 )
 
-// inherit keeps a slot for each call that an earlier proxy left hung in the backend, until the backend closes it.
-func (p *Proxy) inherit(root fs.FS) {
-	left := forsaken(root, p.addr)
-	if len(left) == 0 || p.baseline == nil && p.cfg.Gate.KeepFree == 0 {
+// markPrefix begins the name of an empty file that stands for a hung call. The backend's listener follows it.
+const markPrefix = "ebb-hung-"
+
+// mark tells the next proxy of a hung call. The kernel would not, if the backend closes a connection while its handler goes on.
+func (p *Proxy) mark() (unmark func()) {
+	listeners := socketsOf(p.addr).listeners
+	if p.cfg.Marks == "" || len(listeners) == 0 {
+		return func() {}
+	}
+	f, err := os.CreateTemp(p.cfg.Marks, markPrefix+listeners[0]+"-")
+	if err != nil {
+		p.cfg.Gate.Logger.Warn("a hung call cannot be noted for the next proxy", "error", err)
+		return func() {}
+	}
+	_ = f.Close()
+	return func() { _ = os.Remove(f.Name()) }
+}
+
+// marksOf lists the marks that stand for calls in this run of the backend.
+func (p *Proxy) marksOf(s sockets) (marks []string) {
+	if p.cfg.Marks == "" {
+		return nil
+	}
+	for _, listener := range s.listeners {
+		found, _ := filepath.Glob(filepath.Join(p.cfg.Marks, markPrefix+listener+"-*"))
+		marks = append(marks, found...)
+	}
+	return marks
+}
+
+// inherit keeps a slot for each call that an earlier proxy left in the backend: until the
+// backend closes it, or until the backend is restarted if only a mark shows it.
+func (p *Proxy) inherit() {
+	s := socketsOf(p.addr)
+	open, marks := s.forsaken, p.marksOf(s)
+	left := max(len(open), len(marks))
+	if left == 0 || !p.isShared() {
 		return
 	}
-	p.cfg.Gate.Logger.Warn("the backend still has calls whose callers have gone, so each keeps a slot: restart the backend to end them", "backend", p.cfg.Backend, "calls", len(left))
+	p.cfg.Gate.Logger.Warn("the backend still has calls whose callers have gone, so each keeps a slot: restart the backend to end them", "backend", p.cfg.Backend, "calls", left, "marks", marks)
 	var releases []func()
-	for range min(len(left), p.cfg.Gate.Slots-p.cfg.Gate.KeepFree) {
+	for range min(left, p.cfg.Gate.Slots-p.cfg.Gate.KeepFree) {
 		releases = append(releases, p.holdSlot())
 	}
 	go func() {
-		for len(releases) > 0 {
-			var still []string
-			if wait.Sleep(p.open, 4*probeEvery) {
-				still = forsaken(root, p.addr)
-			}
-			left = slices.DeleteFunc(left, func(c string) bool { return !slices.Contains(still, c) })
-			for ; len(releases) > len(left); releases = releases[1:] {
+		for len(releases) > 0 && wait.Sleep(p.open, 4*probeEvery) {
+			s, before := socketsOf(p.addr), len(open)
+			open = slices.DeleteFunc(open, func(c string) bool { return !slices.Contains(s.forsaken, c) })
+			ended, standing := before-len(open), p.marksOf(s)
+			marks = slices.DeleteFunc(marks, func(mark string) bool {
+				if slices.Contains(standing, mark) {
+					if ended--; ended < 0 {
+						return false
+					}
+				}
+				_ = os.Remove(mark)
+				return true
+			})
+			for ; len(releases) > max(len(open), len(marks)); releases = releases[1:] {
 				releases[0]()
 			}
 		}
 	}()
-}
-
-// forsaken names the connections that a backend on loopback has taken and not closed, though their callers have. Only Linux tells.
-func forsaken(root fs.FS, addr string) (conns []string) {
-	const local, state, inode, closeWait = 1, 3, 9, "08"
-	host, port, _ := net.SplitHostPort(addr)
-	if ip := net.ParseIP(host); host != "" && host != "localhost" && !ip.IsLoopback() && !ip.IsUnspecified() {
-		return nil
-	}
-	number, _ := strconv.Atoi(port)
-	suffix := fmt.Sprintf(":%04X", number)
-	for _, name := range []string{"proc/net/tcp", "proc/net/tcp6"} {
-		table, _ := fs.ReadFile(root, name)
-		for line := range strings.Lines(string(table)) {
-			if f := strings.Fields(line); len(f) > inode && f[state] == closeWait && strings.HasSuffix(f[local], suffix) && f[inode] != "0" {
-				conns = append(conns, f[inode])
-			}
-		}
-	}
-	return conns
 }

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http/httptrace"
-	"os"
 	"testing"
 	"time"
 
@@ -14,17 +13,25 @@ import (
 	"github.com/lanternfeed/ebb/transport"
 )
 
-// restartWithAHungCall returns a proxy whose predecessor left a call in the backend, and the backend's end of that call.
-func restartWithAHungCall(t *testing.T, backendCloses bool) (*Proxy, net.Conn) {
+// restart is a backend in which a proxy has left a call, and the proxy after that one.
+type restart struct {
+	*Proxy
+	backend net.Listener
+	call    net.Conn // the backend's end
+}
+
+// restartWithACall has the first proxy end as if it were killed, once it has taken the call for hung if timeout allows.
+func restartWithACall(t *testing.T, timeout time.Duration, backendCloses bool) restart {
 	backend, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer backend.Close()
+	t.Cleanup(func() { _ = backend.Close() })
+	marks := t.TempDir()
 	start := func() *Proxy {
 		p, err := New(Config{
 			Gate:    gate.Config{Pool: "model", Slots: 4, KeepFree: 2, Logger: slog.New(slog.DiscardHandler)},
-			Backend: "http://" + backend.Addr().String(), Warmup: Warmup{Target: "/", Count: 1}, Timeout: time.Millisecond,
+			Backend: "http://" + backend.Addr().String(), Warmup: Warmup{Target: "/", Count: 1}, Timeout: timeout, Marks: marks,
 		})
 		if err != nil {
 			t.Fatal(err)
@@ -33,7 +40,11 @@ func restartWithAHungCall(t *testing.T, backendCloses bool) (*Proxy, net.Conn) {
 		return p
 	}
 	first := start()
-	_ = first.warmUp(context.Background())
+	if timeout == time.Hour {
+		go func() { _ = first.warmUp(context.Background()) }()
+	} else {
+		_ = first.warmUp(context.Background())
+	}
 	call, err := backend.Accept()
 	if err != nil {
 		t.Fatal(err)
@@ -47,8 +58,22 @@ func restartWithAHungCall(t *testing.T, backendCloses bool) (*Proxy, net.Conn) {
 		_ = call.Close()
 	}
 	second := start()
-	second.inherit(os.DirFS("/"))
-	return second, call
+	second.inherit()
+	return restart{second, backend, call}
+}
+
+func TestACallInTheListenQueueIsFoundForsaken(t *testing.T) {
+	backend, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer backend.Close()
+	call, err := net.Dial("tcp", backend.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = call.Close()
+	eventually(t, "the call", func() bool { return len(socketsOf(backend.Addr().String()).forsaken) == 1 })
 }
 
 func TestACallThatHangsInMidAnswerIsFoundForsaken(t *testing.T) {
@@ -75,25 +100,57 @@ func TestACallThatHangsInMidAnswerIsFoundForsaken(t *testing.T) {
 		t.Fatal("half an answer passed")
 	}
 	_, _ = io.Copy(io.Discard, call)
-	if left := forsaken(os.DirFS("/"), addr); len(left) != 1 {
-		t.Errorf("found %v", left)
-	}
+	eventually(t, "the call", func() bool { return len(socketsOf(addr).forsaken) == 1 })
 }
 
 func TestAHungCallKeepsItsSlotAcrossARestart(t *testing.T) {
 	t.Parallel()
-	p, call := restartWithAHungCall(t, false)
+	p := restartWithACall(t, time.Millisecond, false)
 	if p.room() != 1 {
 		t.Errorf("there is room for %d", p.room())
 	}
-	_ = call.Close()
+	_ = p.call.Close()
 	eventually(t, "the slot", func() bool { return p.room() == 2 })
 }
 
-// This test is expected to fail. It shows a limit that docs/proxy.md states, and is skipped while that stands.
 func TestAHungCallWhoseBackendHangsUpKeepsItsSlotAcrossARestart(t *testing.T) {
-	if p, _ := restartWithAHungCall(t, true); p.room() == 2 {
-		t.Skip("expected to fail: nothing shows a handler that has outlived its connection")
+	t.Parallel()
+	p := restartWithACall(t, time.Millisecond, true)
+	if p.room() != 1 {
+		t.Errorf("there is room for %d", p.room())
+	}
+	_ = p.backend.Close()
+	eventually(t, "the slot", func() bool { return p.room() == 2 })
+}
+
+func TestAProxyThatLeavesFirstLearnsWhetherItsCallsHang(t *testing.T) {
+	t.Parallel()
+	backend, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer backend.Close()
+	p, err := New(Config{
+		Gate:    gate.Config{Pool: "model", Slots: 4, KeepFree: 2, Logger: slog.New(slog.DiscardHandler)},
+		Backend: "http://" + backend.Addr().String(), Warmup: Warmup{Target: "/", Count: 1}, Timeout: 200 * time.Millisecond, Marks: t.TempDir(),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer p.Close()
+	go func() { _ = p.warmUp(t.Context()) }()
+	eventually(t, "the call", func() bool { return p.room() < 2 })
+	ctx, leave := context.WithCancel(t.Context())
+	leave()
+	if p.Run(ctx); len(p.marksOf(socketsOf(p.addr))) != 1 {
+		t.Error("the proxy left no mark")
+	}
+}
+
+// This test is expected to fail. It shows a limit that docs/proxy.md states, and is skipped while that stands.
+func TestACallThatHangsJustBeforeItsProxyIsKilledKeepsItsSlot(t *testing.T) {
+	if p := restartWithACall(t, time.Hour, true); p.room() == 2 {
+		t.Skip("expected to fail: nothing tells such a call from one that has since ended")
 	}
 	t.Error("the limit is gone: make this an ordinary test, and change the documents")
 }

@@ -49,11 +49,14 @@ func (p *Proxy) occupy(ctx context.Context, call func(ctx context.Context) error
 	return fmt.Errorf("%w in %v", errHung, p.cfg.Timeout)
 }
 
+// isShared reports whether the backend is meant to serve baseline too.
+func (p *Proxy) isShared() bool { return p.baseline != nil || p.cfg.Gate.KeepFree > 0 }
+
 // hasNoBaseline reports whether hung calls could take no worker from baseline. That goes for a proxy that
 // awaits its first baseline call too, whose hung warm-up would otherwise leave it no slot to become ready with.
 func (p *Proxy) hasNoBaseline() bool {
 	if p.baseline == nil {
-		return p.cfg.Gate.KeepFree == 0
+		return !p.isShared()
 	}
 	return !p.watcher.wasReady() && p.baseline.calls.Working() == 0 && p.gate.Stats().BaselineCalls == 0
 }
@@ -74,11 +77,14 @@ func (p *Proxy) writeOff(ctx context.Context, done <-chan error) {
 	mark, _ := extra.From(ctx)
 	strays := cmp.Or(mark.Strays, new(atomic.Int64)) // A warm-up is no job.
 	strays.Add(1)
-	release := p.holdSlot()
+	release, unmark := p.holdSlot(), p.mark()
 	p.cfg.Gate.Logger.Warn("a hung call keeps its slot, and holds up a stop, until the backend answers it or closes its connection: restart the backend to end it",
 		"backend", p.cfg.Backend, "hung", p.hung.Load())
 	go func() {
 		err := <-done
+		if p.open.Err() == nil { // Otherwise it was this proxy that hung up.
+			unmark()
+		}
 		strays.Add(-1)
 		release()
 		p.cfg.Gate.Logger.Info("a hung call has ended", "error", err)

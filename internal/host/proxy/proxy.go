@@ -9,11 +9,11 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"os"
 	"sync/atomic"
 	"time"
 
 	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/base/wait"
 )
 
 // Config describes one sidecar.
@@ -32,6 +32,8 @@ type Config struct {
 	Timeout time.Duration
 	// Notice is how long work in hand may go on after a reclaim notice.
 	Notice time.Duration
+	// Marks, if set, is a folder that outlasts the proxy, in which it tells the next one of hung calls.
+	Marks string
 }
 
 // Warmup is a call to repeat before the backend gets real work. The zero value is no warm-up.
@@ -122,7 +124,7 @@ func (p *Proxy) Run(ctx context.Context) {
 	if p.baseline != nil {
 		go p.baseline.ration(ctx, p.cfg.Gate.Logger, func(crowded bool) { p.watcher.setCrowded(crowded, p.cfg.Timeout) })
 	}
-	p.inherit(os.DirFS("/"))
+	p.inherit()
 	p.joinWithdrawn(ctx)
 	p.watcher.run(ctx)
 	p.watcher.leave(p.cfg.Notice)
@@ -132,6 +134,9 @@ func (p *Proxy) Run(ctx context.Context) {
 	if p.baseline != nil {
 		p.cfg.Gate.Logger.Info("passing baseline through until it stops coming")
 		p.baseline.drain(p.open, p.cfg.Timeout)
+	}
+	// Until a call has ended or is known to hang, the next proxy could not be told whether it holds a worker.
+	for p.isShared() && p.extra.Load() > 0 && wait.Sleep(p.open, probeGap) {
 	}
 }
 
@@ -155,7 +160,7 @@ func (p *Proxy) Gate() *gate.Gate { return p.gate }
 // may route baseline by it. So where the backend has baseline, once warm or unable to warm up, it asks only that probes pass: neither a hung
 // call of extra work nor a warm-up that must wait takes the replica away. Nor does a stop hold up a roll-out of any other proxy.
 func (p *Proxy) Ready() bool {
-	if p.baseline != nil || p.cfg.Gate.KeepFree > 0 || p.gate.Stats().Stopped {
+	if p.isShared() || p.gate.Stats().Stopped {
 		return p.watcher.serving()
 	}
 	return p.watcher.offering()
