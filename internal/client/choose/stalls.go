@@ -28,7 +28,7 @@ func (s Stalls) With(now mono.Time, length time.Duration) (_ Stalls, counts bool
 		c := &s[i]
 		// A lone pause is over before anything could be done about it.
 		if cut := c.cutAt(now); cut > 0 || c.last != 0 && now.Add(-length).Sub(c.last) < stallsApart {
-			c.cut = 1 - (1-cut)*stallKeeps
+			c.cut = 1 - max((1-cut)*stallKeeps, stallLeast)
 		} else {
 			c.cut = 0
 		}

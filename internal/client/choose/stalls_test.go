@@ -20,6 +20,7 @@ func TestAProcessThatStallsHoldsItsPlansBack(t *testing.T) {
 		"many that the cutoff hides": {long/2 - 1, []time.Duration{200 * ms, 100 * ms, 0}, 0},
 		"two together":               {long, []time.Duration{100 * ms, 0}, 0.75},
 		"another while they return":  {long, []time.Duration{5100 * ms, 5 * time.Second, 0}, 0.875},
+		"many":                       {long, []time.Duration{400 * ms, 300 * ms, 200 * ms, 100 * ms, 0}, 0.9375},
 		"two, long ago":              {long, []time.Duration{15100 * ms, 15 * time.Second}, 0},
 	} {
 		var s Stalls

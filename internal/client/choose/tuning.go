@@ -95,6 +95,8 @@ const (
 	// Two stalls within stallsApart leave stallKeeps of the requests that may have a plan, and so does each
 	// further one until all are back. They return at a pace that covers all in stallRecovery.
 	stallsApart, stallKeeps, stallRecovery = time.Second, 0.25, 20 * time.Second
+	// stallLeast are always left, which cost little, so that a process that always stalls still shows whether its plans work.
+	stallLeast = 1.0 / 16
 	// Recording an outcome costs a front end about as much as a plan does. Requests
 	// that are held back get starvedSample of their tokens, which count for as much more.
 	starvedSample = 1.0 / 16
