@@ -46,11 +46,7 @@ func (n *node) runHost(rival Rival) error {
 			cfg.Gate.Shard = lanternfeed.ShardName(self.Shard)
 		}
 	}
-	if n.fleet.Hosts[n.Host].Pool == scenario.Opportunistic {
-		collectAfter(replicaGarbage)
-	} else {
-		collectAfter(hostGarbage)
-	}
+	collectAfter(hostGarbage)
 	if n.Strategy != "" && rival.Host != nil {
 		var err error
 		if cfg.Intercept, err = rival.Host(n.serverEnv(wire)); err != nil {

@@ -14,9 +14,6 @@ import (
 const (
 	hostGarbage    = 64 << 20
 	clientsGarbage = 256 << 20
-	// A replica has no baseline to spare the collections. Its garbage would only delay
-	// its death: the kernel frees a killed process's memory before closing its sockets.
-	replicaGarbage = 8 << 20
 )
 
 // ballast counts as live heap, but is never touched and so takes no memory.
