@@ -94,6 +94,9 @@ func (w *recorder) response() (*pb.TunnelResponse, error) {
 		return nil, status.Errorf(codes.Internal, "the handler wrote %d bytes, with a Content-Length of %d", len(body), length)
 	}
 	trailer := w.takeTrailer()
+	if head || !w.mayHaveBody() {
+		trailer = nil
+	}
 	w.setDefault("Date", time.Now().UTC().Format(http.TimeFormat))
 	if len(body) > 0 && w.sent.Get("Content-Encoding") == "" {
 		w.setDefault("Content-Type", http.DetectContentType(body))

@@ -40,6 +40,13 @@ var handlers = map[string]http.HandlerFunc{
 		w.WriteHeader(http.StatusNoContent)
 		fmt.Fprint(w, "ignored")
 	},
+	"a trailer with no body to follow": func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodHead {
+			w.WriteHeader(http.StatusNoContent)
+		}
+		w.(http.Flusher).Flush()
+		w.Header().Set(http.TrailerPrefix+"Cost", "2")
+	},
 	"trailers": func(w http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodHead {
 			w.Header().Set("Trailer", "sum")

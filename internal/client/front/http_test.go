@@ -310,6 +310,18 @@ func TestBaselineIsTheSameByteForByte(t *testing.T) {
 	}
 }
 
+func TestNothingFollowsTheHeadOfAnEnhanced204(t *testing.T) {
+	backend := listen()
+	defer backend.Close()
+	_, addr := startFront(t, backend.Addr().String(), ebbtest.Enhanced(t, "heavy", stage(func(_ context.Context, _ string, _, out proto.Message) error {
+		proto.Merge(out, &pb.TunnelResponse{Status: http.StatusNoContent, Body: []byte("x"), Trailers: []*pb.TunnelHeader{{Name: "Cost", Value: []byte("1")}}})
+		return nil
+	})))
+	if head, rest, _ := strings.Cut(script(t, addr, backend, false, emptyPost, lightAnswer), "\r\n\r\n"); !strings.HasPrefix(head, "HTTP/1.1 204") || rest != "" {
+		t.Errorf("%q is followed by %q", head, rest)
+	}
+}
+
 func TestAnEnhancedAnswerSaysWhenTheBackendCloses(t *testing.T) {
 	backend := listen()
 	defer backend.Close()

@@ -51,6 +51,9 @@ func (p plan) run(ctx context.Context, c *call) (*answer, error) {
 	if err != nil {
 		return nil, err
 	}
+	if resp.StatusCode == http.StatusNoContent { // A caller takes it to end with its head.
+		body, resp.Trailer = nil, nil
+	}
 	return &answer{status: resp.StatusCode, header: endToEnd(resp.Header), trailer: endToEnd(resp.Trailer), body: body}, nil
 }
 
