@@ -14,5 +14,6 @@
 
 **Cost.** A plan that forwards to reserved hosts is no longer a second choice. An older SDK ignores the charge.
 
-**Left.** A sharded pool has a price for each shard, and only the handler knows which it will call. The request's own shard may have no gate there, which would close the plan.
-So such a pool must still be listed (`TestCPUForwardedToShardsIsPriced`, expected to fail).
+**Shards.** A sharded pool has a price for each shard, and only the handler knows which it will call. The request's own shard may have no gate there, which would close the plan.
+So forwarded work pays the pool's mean price, which is raised until the pool as a whole has room (`TestCPUForwardedToShardsIsPriced`). The mean alone stayed at zero, since the requests named no shard of that pool.
+A handler that favors one shard can still ask more of it than it has, and is refused there.

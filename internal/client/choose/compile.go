@@ -48,6 +48,8 @@ type plan struct {
 type Use struct {
 	Pool, Or int // Or is Pool if there is no other
 	CostMs   float64
+	// AnyShard is for work that a handler forwards to a sharded pool. Only the handler knows to which shard.
+	AnyShard bool
 }
 
 // CapUse is a draw, with the cap given by its place in the terms.
@@ -74,6 +76,7 @@ func Compile(t *pb.Terms) *Compiled {
 		c.pools = append(c.pools, pool{p})
 		c.prices.Pools[i] = priceOf(p.Price, p.Closed)
 	}
+	c.prices.Means = c.prices.Pools
 	for i, k := range t.Caps[:min(len(t.Caps), MaxCaps)] {
 		c.prices.Caps[i] = priceOf(k.Price, k.Closed)
 	}
@@ -168,7 +171,7 @@ func (c *Compiled) compilePlan(t *pb.PlanTerms) plan {
 	}
 	for _, f := range t.Forwarded {
 		if on := c.poolIndex(f.Pool); on >= 0 && f.CostMs > 0 && len(p.Stages) > 0 {
-			p.uses = append(p.uses, Use{on, on, f.CostMs})
+			p.uses = append(p.uses, Use{on, on, f.CostMs, c.pools[on].Sharded})
 		}
 	}
 	p.usable = t.Mode >= pb.PlanMode_PLAN_MODE_SHADOW && t.Mode <= pb.PlanMode_PLAN_MODE_LIVE &&

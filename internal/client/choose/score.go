@@ -44,6 +44,8 @@ func chancesOf(t *pb.PlanTerms) (table [Classes]chance) {
 // Prices holds one price for each pool, cap and plan of the terms, in their order.
 type Prices struct {
 	Pools [MaxPools]float64
+	// Means is Pools before any shard's price has been put in. It is read only for sharded pools.
+	Means [MaxPools]float64
 	Caps  [MaxCaps]float64
 	Tolls [MaxPlans]float64
 }
@@ -57,7 +59,9 @@ func (c *Compiled) Charge(prices *Prices, out *Charges) {
 		sum := prices.Tolls[i]
 		for _, u := range c.plans[i].uses {
 			price := prices.Pools[u.Pool]
-			if or := prices.Pools[u.Or]; or < price {
+			if u.AnyShard {
+				price = prices.Means[u.Pool]
+			} else if or := prices.Pools[u.Or]; or < price {
 				price = or
 			}
 			sum += u.CostMs * price

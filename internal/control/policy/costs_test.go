@@ -203,11 +203,9 @@ func TestForwardedCPUIsPriced(t *testing.T) {
 	}
 }
 
-// This test is expected to fail. It shows a limit that docs/sdk.md states.
 func TestCPUForwardedToShardsIsPriced(t *testing.T) {
 	t.Parallel()
-	if got := forwardedLoad(t, Gate{"far", "0", 1}, "far: {kind: opportunistic, sharded: true}"); got > 1400 {
-		t.Skipf("expected to fail: one core is asked for %.0f ms a second", got)
+	if got := forwardedLoad(t, Gate{"far", "0", 1}, "far: {kind: opportunistic, sharded: true}"); got < 900 || got > 1400 {
+		t.Errorf("one core is asked for %.0f ms a second", got)
 	}
-	t.Error("the limit is gone: make this an ordinary test, and change the documents")
 }

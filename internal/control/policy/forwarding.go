@@ -2,6 +2,7 @@ package policy
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
@@ -62,11 +63,29 @@ func (f *forwarding) restore(t *pb.PlanTerms, stagesMs float64) {
 	}
 }
 
+// clearForwarded raises a sharded pool's mean price, which only forwarded work pays, until the pool as a whole
+// has room. Shards' prices cannot do that: they follow the shards that requests name, which a handler may not call.
+// It reports whether the price is now far from before.
+func (m *market) clearForwarded(pool int, supply, before float64) (moved bool) {
+	if !slices.ContainsFunc(m.terms.Plans, func(p *pb.PlanTerms) bool {
+		return slices.ContainsFunc(p.Forwarded, func(f *pb.ForwardedCost) bool { return f.Pool == m.terms.Pools[pool].Name })
+	}) {
+		return false
+	}
+	c := m.poolConstraint(pool, supply, 1)
+	mean := *c.price
+	*c.price = math.Inf(1)
+	c.target = max(supply, c.load()+tolerance*supply) // Shards' own work may be a little over already.
+	*c.price = mean
+	c.clear(tolerance, true)
+	return math.Abs(*c.price-before) > 0.005*before
+}
+
 // forwarded lists what a plan is charged for beyond its stages. A pool with no cores is left out, since
-// the plan may seldom need it. So is a sharded one, whose price depends on a shard that only the handler knows.
+// the plan may seldom need it.
 func (b *Brain) forwarded(now mono.Time, p *plan) (all []*pb.ForwardedCost) {
 	for _, on := range b.pools {
-		if share := ratio(p.forwarding.byPool[on.Name], p.forwarding.staged); share > 0 && !on.Sharded && on.coresToPrice(now) > 0 {
+		if share := ratio(p.forwarding.byPool[on.Name], p.forwarding.staged); share > 0 && on.coresToPrice(now) > 0 {
 			all = append(all, &pb.ForwardedCost{Pool: on.Name, CostMs: share * p.stagesMs()})
 		}
 	}

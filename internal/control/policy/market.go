@@ -150,7 +150,9 @@ func (m *market) pricesOut(plan int) (wanted bool) {
 		return false
 	}
 	var charges choose.Charges
-	if m.compiled.Charge(&m.prices, &charges); math.IsInf(charges[plan], 1) {
+	prices := m.prices
+	prices.Means = prices.Pools
+	if m.compiled.Charge(&prices, &charges); math.IsInf(charges[plan], 1) {
 		return false
 	}
 	free := charges
@@ -198,6 +200,7 @@ func (m *market) attempts(plan int) (rate float64) {
 // pricesAt returns the prices that bids in one tier pay.
 func (m *market) pricesAt(tier int) choose.Prices {
 	prices := m.prices
+	prices.Means = prices.Pools
 	for pool, tiers := range m.tiers[:len(m.terms.Pools)] {
 		if tiers != nil {
 			prices.Pools[pool] = tiers[tier].price

@@ -73,7 +73,9 @@ func (m *market) solve(s *supply) {
 		moved = false
 		for i, shards := range s.shards {
 			if len(shards) > 0 && s.pools[i] > 0 {
+				before := m.prices.Pools[i]
 				moved = m.clearShards(i, s.pools[i], shards, raiseOnly) || moved
+				moved = m.clearForwarded(i, s.pools[i], before) || moved
 			}
 		}
 		for _, c := range constraints {
