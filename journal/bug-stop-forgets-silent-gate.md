@@ -12,4 +12,10 @@
 
 **Cost:** 8 bytes a gate in each save, and up to two more saves a second while gates come and go. For 9 s after an outage, gates that left during it count as unheard.
 
-**Left:** a gate that joined in the last half second, or while the controllers could not write, and any gate of a group that was made anew. No lease may wait for a disk, and a new group has no record at all. `TestAStopAfterARestartCountsAGateThatWasNeverStored` is expected to fail.
+**A gate that was never stored** was still missed: one that had joined in the last half second, or while the controllers could not write. Such a gate now gets its lease at once, but with no share until the group holds its id.
+A save that drops an id takes the share away as it begins. The earlier guess, that no lease may wait for a disk, holds only for gates that are at work already. `TestAGateWorksOnlyWhileASuccessorWouldCountIt` shows it.
+
+That costs a new gate up to about a second of extra work, and all of it while the controllers cannot write. All gates lose as long once, when the first leader after 48a21cb takes office.
+In `ebb lab sim mass-reclaim --pairs 1 --no-more-pairs`, over four seeds, recovery took 3.5, 3.0, 2.3 and 2.5 s against 2.2, 3.7, 2.2 and 2.4, and mean harvest was 0.552 against 0.556.
+
+**Left:** a group that was made anew has no record of the old one's gates, and cannot have.

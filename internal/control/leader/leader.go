@@ -54,11 +54,11 @@ type Leader struct {
 	out          policy.Output
 	termsNumber  uint64
 	encoded      []byte
-	unsentShards int                 // those that the terms have no room for
-	drawn        map[string][]string // the caps that each pool draws on
-	save         *ebbv1.PolicyState  // the latest, which is at first the predecessor's
+	unsentShards int                // those that the terms have no room for
+	drawn        map[string]draws   // by pool
+	save         *ebbv1.PolicyState // the latest, which is at first the predecessor's
 	unsaved      bool
-	savedGates   []uint64 // as the group holds them
+	savedGates   []uint64 // in order: those that the group holds, and will whatever becomes of a save
 
 	gatesVersion uint64
 	gates        int
@@ -83,14 +83,19 @@ func New(now mono.Time, o Office) *Leader {
 	return l
 }
 
-func capsByPool(cfg *config.Config) map[string][]string {
-	drawn := map[string][]string{}
+// draws is the most that any stage is configured to draw, by cap.
+type draws = map[string]float64
+
+func capsByPool(cfg *config.Config) map[string]draws {
+	drawn := map[string]draws{}
 	for _, plan := range cfg.Plans {
 		for _, stage := range plan.Stages {
 			for _, draw := range stage.Draws {
-				drawn[stage.Pool] = append(drawn[stage.Pool], draw.Cap)
-				if stage.Or != "" {
-					drawn[stage.Or] = append(drawn[stage.Or], draw.Cap)
+				for _, pool := range []string{stage.Pool, cmp.Or(stage.Or, stage.Pool)} {
+					if drawn[pool] == nil {
+						drawn[pool] = draws{}
+					}
+					drawn[pool][draw.Cap] = max(drawn[pool][draw.Cap], draw.PerSize)
 				}
 			}
 		}
@@ -210,20 +215,21 @@ func (l *Leader) Renew(now mono.Time, req *ebbv1.RelayRequest, unixMs int64) *eb
 	return grant
 }
 
-// allow gives a gate of a pool that is not configured a lease with no share.
+// allow gives a gate of a pool that is not configured a lease with no share. So it does
+// a gate that the group has yet to store, which a successor's stop would not count.
 func (l *Leader) allow(now mono.Time, c *ebbv1.GateClaim) *ebbv1.GateAllowance {
 	budget := l.out.Pools[c.GetPool()]
 	a := &ebbv1.GateAllowance{Gate: c.GetGate(), Share: budget.Share, Opportunistic: budget.Opportunistic, Cells: l.former.Cells(c.GetGate())}
-	if l.settings.Stopped {
-		a.Share, a.Stopped = 0, true
+	if _, stored := slices.BinarySearch(l.savedGates, c.GetGate()); !stored || l.settings.Stopped {
+		a.Share, a.Stopped = 0, l.settings.Stopped
 	}
 	claim := lease.Claim{Gate: c.GetGate(), Applied: lease.Version{Epoch: c.GetAppliedEpoch(), Serial: c.GetAppliedSerial()}, Running: c.GetRunning()}
 	_, listed := l.out.Pools[c.GetPool()]
 	a.Misfit = listed && !policy.Gate{Pool: c.GetPool(), Shard: c.GetShard()}.Fits(l.settings.Config)
 	if caps := l.drawn[c.GetPool()]; len(caps) > 0 && !a.Misfit {
 		claim.Held, claim.Wants, claim.Draws = map[string]float64{}, map[string]float64{}, map[string]float64{}
-		claim.CommonDraws = map[string]float64{}
-		for _, name := range caps {
+		claim.CommonDraws, claim.Configured = map[string]float64{}, caps
+		for name := range caps {
 			claim.CommonDraws[name] = rate(c.GetCommonDraws()[name])
 			claim.Held[name], claim.Wants[name], claim.Draws[name] = rate(c.GetHeld()[name]), rate(c.GetWants()[name]), rate(c.GetDraws()[name])
 		}
@@ -261,6 +267,10 @@ func (l *Leader) TakeSave() *ebbv1.PolicyState {
 	}
 	save := proto.CloneOf(cmp.Or(l.save, &ebbv1.PolicyState{}))
 	save.Horizon, save.Gates, l.unsaved = horizon.Proto(), gates, false
+	l.savedGates = slices.DeleteFunc(slices.Clone(l.savedGates), func(gate uint64) bool {
+		_, stays := slices.BinarySearch(gates, gate)
+		return !stays
+	})
 	return save
 }
 

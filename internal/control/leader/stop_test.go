@@ -26,21 +26,32 @@ func TestAStopAfterARestartCountsAGateThatOnlyThePredecessorKnew(t *testing.T) {
 	}
 }
 
-// This test is expected to fail. No lease may wait for a disk, so a gate can work before it is stored.
-func TestAStopAfterARestartCountsAGateThatWasNeverStored(t *testing.T) {
-	now, settings := mono.Time(time.Hour), Settings{Config: &config.Config{}, Limit: 1}
-	first := New(now, Office{Epoch: 1, Settings: settings})
-	first.Confirm(now, now)
-	stored := first.TakeSave()
-	first.Saved(now, stored)
-	first.Renew(now, &ebbv1.RelayRequest{Request: 1, Claims: []*ebbv1.GateClaim{{Gate: 7, Pool: "model"}}}, 1)
-
-	settings.Stopped = true
-	second := New(now, Office{Epoch: 2, Settings: settings, Saved: stored})
-	now = now.Add(lease.Max)
-	second.Confirm(now, now)
-	if c := second.Confirmation(now); c.GetConfirmed() && c.GetUnheard() == 0 {
-		t.Skip("expected to fail: the stop's progress is ", c)
+func TestAGateWorksOnlyWhileASuccessorWouldCountIt(t *testing.T) {
+	now := mono.Time(time.Hour)
+	l := New(now, Office{Epoch: 1, Settings: Settings{Config: &config.Config{Pools: []config.Pool{{Name: "model"}}}, Limit: 1}})
+	expect := func(when string, works bool) {
+		t.Helper()
+		l.Confirm(now, now)
+		grant := l.Renew(now, &ebbv1.RelayRequest{Request: 1, Claims: []*ebbv1.GateClaim{{Gate: 7, Pool: "model"}}}, 1)
+		if share := grant.GetAllowances()[0].GetShare(); share > 0 != works {
+			t.Errorf("%s, the gate's share is %v", when, share)
+		}
 	}
-	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+	expect("at its first claim", false)
+	save := l.TakeSave()
+	expect("while it is being stored", false)
+	l.Saved(now, save)
+	expect("once it is stored", true)
+
+	now = now.Add(time.Minute)
+	l.Confirm(now, now)
+	l.Saved(now, l.TakeSave())
+	expect("back after it was forgotten", false)
+	l.Saved(now, l.TakeSave())
+	expect("once it is stored again", true)
+
+	now = now.Add(time.Minute)
+	l.Confirm(now, now)
+	l.TakeSave()
+	expect("back while a save that forgets it is under way", false)
 }

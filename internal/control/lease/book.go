@@ -34,6 +34,8 @@ type Claim struct {
 	// Draws is the size of draw that most of that demand comes in, and CommonDraws
 	// that of most calls. Each is zero if it is not known.
 	Draws, CommonDraws map[string]float64
+	// Configured stands in for Draws where no gate knows that.
+	Configured map[string]float64
 	// Running says that extra work from an earlier grant has yet to end.
 	Running bool
 }

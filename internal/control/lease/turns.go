@@ -27,7 +27,7 @@ func (t *tally) pool(now mono.Time, name string, accounts []*account) {
 	var sum float64
 	for _, a := range accounts {
 		want, draws := a.claim.Wants[name]
-		draw, due := cmp.Or(a.claim.Draws[name], usual), t.fair(want, t.gates, t.wanted)
+		draw, due := cmp.Or(a.claim.Draws[name], usual, a.claim.Configured[name]), t.fair(want, t.gates, t.wanted)
 		if !draws || due >= draw {
 			continue
 		}

@@ -68,23 +68,25 @@ func TestAFewLargeDrawsLeaveEveryGateRoomForItsSmallOnes(t *testing.T) {
 	}
 }
 
-func TestGatesThatStateNoDrawTakeTurnsWithThoseThatDo(t *testing.T) {
+func TestGatesThatStateNoDrawTakeTurnsToo(t *testing.T) {
 	const gates, draw = 6, testCap / 3
-	w := newWorld(1, gates)
-	hadTurn := map[int]bool{}
-	for b, end := w.leaders[0], w.now.Add(10*turnFor); w.now < end; w.now = w.now.Add(250 * time.Millisecond) {
-		b.Confirm(w.now, testCaps)
-		for i := range gates {
-			c := w.claim(i)
-			if c.Wants["c"] = 100; i >= gates*2/3 {
-				c.Draws = map[string]float64{"c": draw}
-			}
-			if w.deliver(w.answer(b, c)); w.gates[i].Held(w.now)["c"] >= 2*draw {
-				hadTurn[i] = true
+	for stating, configured := range map[int]float64{2: 1, 0: draw} {
+		w := newWorld(1, gates)
+		hadTurn := map[int]bool{}
+		for b, end := w.leaders[0], w.now.Add(10*turnFor); w.now < end; w.now = w.now.Add(250 * time.Millisecond) {
+			b.Confirm(w.now, testCaps)
+			for i := range gates {
+				c := w.claim(i)
+				if c.Wants["c"], c.Configured = 100, map[string]float64{"c": configured}; i >= gates-stating {
+					c.Draws = map[string]float64{"c": draw}
+				}
+				if w.deliver(w.answer(b, c)); w.gates[i].Held(w.now)["c"] >= 2*draw {
+					hadTurn[i] = true
+				}
 			}
 		}
-	}
-	if len(hadTurn) < gates {
-		t.Errorf("only the gates %v had room for two draws", hadTurn)
+		if len(hadTurn) < gates {
+			t.Errorf("with %d stating their draw, only the gates %v had room for two", stating, hadTurn)
+		}
 	}
 }
