@@ -10,4 +10,6 @@
 
 **Test.** `TestASlowClientOnAnotherShardDoesNotStopThisOne`. In the tester's script the healthy front has 85% enhanced.
 
-**What is left.** A client that itself calls a shard ten times slower than the rest still gives the rest no extra work. That costs harvest only, and the same test pins it. Shards would need times, as clients have.
+**What is left.** A client that itself calls a shard ten times slower than the rest still gives the rest no extra work. That costs harvest only (`TestAShardTenTimesQuickerThanTheCutoffKeepsOneOfItsOwn`, expected to fail).
+Lower marks were rejected, and not built: a trim is a share of a cutoff that the slow shard sets, so whenever that slowed further, the quick ones would be held far past their own p99.
+Shards would need times of their own for each endpoint, in reports and in terms.

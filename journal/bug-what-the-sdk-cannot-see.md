@@ -15,8 +15,9 @@ The second must be served, and the call may come after any wait. Likewise, a pla
 |---|---|
 | Require a call to every configured stage | One missing call of several to a stage passes. Plans that skip a stage, or forward to it, would fail. |
 | Look for goroutines that the plan started, by their profiler labels | It misses a pool of workers. It would fail plans whose goroutine has signalled and not yet ended, and it stops the world for each reply. |
+| Stop serving a plan once one of its calls has begun after it returned | The first such reply is still served. A sound plan that gives up on a timeout may do the same on a busy host, and would be lost. |
 
-Neither was built. `Split` has no such gap. **Test:** `TestAPlanThatReturnsBeforeItsGoroutineHasCalledIsNotServed`.
+None was built. `Split` has no such gap. **Test:** `TestAPlanThatReturnsBeforeItsGoroutineHasCalledIsNotServed`.
 
 ## A plan that ends the process
 
