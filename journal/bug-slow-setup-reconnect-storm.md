@@ -16,4 +16,6 @@ Reconnects get the ration that [the proxy's waits](rationing-waits.md) have, fro
 **Tests.** `TestReconnectsLeaveBaselinesP99Alone` and `TestAnHTTP1RequestIsOfferedNoPlanWhileReconnectsRest` in `internal/client/front`, and `bench/cases/slow-setup-reconnect-storm`.
 
 **Cost.** In the case, 316 of 2,991 answers are enhanced. Where every new connection's answer is past p99 and the pool would have to grow, about 1 in 200 is.
+A pool of 16 that calls all at once, with a listen queue of 5 and one other connection opened each second, fell from 78% enhanced to 4%. None of 902 calls of a direct client waited (one run).
+`BenchmarkFrontTail` over HTTP went from 49% to 47%, with the same p99 (one run on three cores).
 The ration acts after the waits, so the first of them, one for each hold in progress, can break a short window.
