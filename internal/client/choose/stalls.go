@@ -1,6 +1,7 @@
 package choose
 
 import (
+	"math"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
@@ -14,9 +15,9 @@ import (
 type Stalls [stallClasses]stallClass
 
 type stallClass struct {
-	// last is when the latest stall ended, and cut the share of requests that were then held back.
-	last mono.Time
-	cut  float64
+	// last is when the latest stall ended. It left the share of requests that doubles to all in recovery.
+	last     mono.Time
+	recovery time.Duration
 }
 
 // With returns s after a stall that has just ended, and whether that is long enough to count.
@@ -27,19 +28,17 @@ func (s Stalls) With(now mono.Time, length time.Duration) (_ Stalls, counts bool
 		}
 		c := &s[i]
 		// A lone pause is over before anything could be done about it.
-		if cut := c.cutAt(now); cut > 0 || c.last != 0 && now.Add(-length).Sub(c.last) < stallsApart {
-			c.cut = 1 - max((1-cut)*stallKeeps, stallLeast)
+		if left := c.left(now); left > 0 || c.last != 0 && now.Add(-length).Sub(c.last) < stallsApart {
+			c.recovery = min(left+stallHalvings*stallDoubles, mostStallHalvings*stallDoubles)
 		} else {
-			c.cut = 0
+			c.recovery = 0
 		}
 		c.last = now
 	}
 	return s, length >= leastStall
 }
 
-func (c *stallClass) cutAt(now mono.Time) float64 {
-	return max(0, c.cut-float64(max(now.Sub(c.last), 0))/float64(stallRecovery))
-}
+func (c *stallClass) left(now mono.Time) time.Duration { return c.recovery - max(now.Sub(c.last), 0) }
 
 // share is the part of the requests with a cutoff that may be considered for a plan. s may be nil.
 func (s *Stalls) share(now mono.Time, cutoff time.Duration) float64 {
@@ -50,5 +49,8 @@ func (s *Stalls) share(now mono.Time, cutoff time.Duration) float64 {
 	for i+1 < len(s) && leastStall<<(i+1) <= cutoff/stallsInCutoff {
 		i++
 	}
-	return 1 - s[i].cutAt(now)
+	if left := s[i].left(now); left > 0 {
+		return math.Exp2(-left.Seconds() / stallDoubles.Seconds())
+	}
+	return 1
 }

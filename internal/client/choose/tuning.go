@@ -92,11 +92,11 @@ const (
 	// A cutoff is about 0.8 of p99, so a reply that leaves a third of it late is over the promise. An endpoint goes
 	// by the longest class of stall that fits stallsInCutoff times into its cutoff. Timers alone are never leastStall late.
 	stallsInCutoff, leastStall, stallClasses = 3, 4 * time.Millisecond, 8
-	// Two stalls within stallsApart leave stallKeeps of the requests that may have a plan, and so does each
-	// further one until all are back. They return at a pace that covers all in stallRecovery.
-	stallsApart, stallKeeps, stallRecovery = time.Second, 0.25, 20 * time.Second
-	// stallLeast are always left, which cost little, so that a process that always stalls still shows whether its plans work.
-	stallLeast = 1.0 / 16
+	// Two stalls within stallsApart halve the requests that may have a plan stallHalvings times, and so does
+	// each further one until all are back. Those that mostStallHalvings leave cost little, and show whether plans work.
+	stallsApart, stallHalvings, mostStallHalvings = time.Second, 2, 4
+	// They double every stallDoubles, so that a process with little room nears its limit slowly.
+	stallDoubles = 5 * time.Second
 	// Recording an outcome costs a front end about as much as a plan does. Requests
 	// that are held back get starvedSample of their tokens, which count for as much more.
 	starvedSample = 1.0 / 16

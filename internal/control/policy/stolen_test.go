@@ -61,7 +61,7 @@ func TestOneSqueezedHostCutsEveryPool(t *testing.T) {
 	free := w.run(5 * second)["spot"]
 	w.squeezed = "spot"
 	w.within("work while a replica is squeezed", w.run(5 * second)["spot"]/free, 0.9, 1.1)
-	w.squeezed = w.brain.pools[slices.IndexFunc(w.brain.pools, func(p *pool) bool { return !p.Opportunistic })].Name
+	w.squeezed = w.firstReservedPool()
 	w.run(2 * second)
 	w.within("work while a reserved host is", w.run(20 * second)["spot"]/free, 0.05, 0.2)
 	w.blames("big", "stolen", "", 0.3)
@@ -228,4 +228,20 @@ func TestASuccessorOpensTheFirstReleasesState(t *testing.T) {
 		w.within("the replicas' share", w.out.Pools["spot"].Share, 0.3, 0.3)
 	}
 	w.blames("big", "guard", "", 0.2)
+}
+
+// This test is expected to fail. The packets of the work that is left, and of records, still lengthen that host's queue.
+func TestASqueezedHostCarriesNoneOfEbbsPackets(t *testing.T) {
+	t.Parallel()
+	w := settled(t, twoLevers)
+	w.squeezed = w.firstReservedPool()
+	w.run(3 * second)
+	if work := w.run(2 * second)["spot"]; work > 0 {
+		t.Skipf("expected to fail: %.0f CPU-ms of extra work go on", work)
+	}
+	t.Error("the bug is gone: make this an ordinary test, and change the documents")
+}
+
+func (w *world) firstReservedPool() string {
+	return w.brain.pools[slices.IndexFunc(w.brain.pools, func(p *pool) bool { return !p.Opportunistic })].Name
 }
