@@ -17,6 +17,7 @@ Each row is one pair, with burn, on eight cores of a busy 32-core VM. Figures ar
 | 0e7484f | 12 | 14.0, 10.3 | 585, 311 | 0, 0 | |
 | 0e7484f | 15 | 15.6, 10.6 | 835, 356 | **33**, 0 | |
 | Fixed | 15 | 14.1, 10.0 | 400, 287 | 0, 0 | 0.18 |
+| Fixed, again | 15 | 14.4, 11.1 | 455, 431; worst window 2.07 | 0, 0 | 0.20 |
 
 **Cause.** The hot host's gate is closed already, and the others' cores are fine. Stolen time counted only the hypervisor's share, as a mean over the fleet. The queue outlasts a quiet period, so those show nothing.
 
@@ -26,7 +27,7 @@ Each row is one pair, with burn, on eight cores of a busy 32-core VM. Figures ar
 
 **Cost.** While one reserved host is squeezed, by anything, the whole fleet has an eighth of its spare CPU. It takes about 40 s to get it all back.
 
-**What is left.** p99 is still over the promise there. Records' packets go on, and in this layout the worker also carries the ledger's own. A host that is within a percent of full can still time out on those.
+**What is left.** p99 is still over the promise there. Records' packets go on, and in this layout the worker also carries the ledger's own. A host that is within a percent of full can still time out on those. `TestASqueezedHostCarriesNoneOfEbbsPackets` is expected to fail.
 The proxy cannot tell its backend's CPU from a neighbor's, and reports nothing. Nor does a gate behind a relay that has not been upgraded.
 
 **Rejected, by reading.**
