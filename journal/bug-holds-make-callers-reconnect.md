@@ -10,5 +10,5 @@
   - The dial and the TLS handshake count as time of the connection's first request.
 - **Results:** The case has no new connection, no timeout and 1.01 times the reference, with 1,048 of 1,456 answers enhanced. With a plan of 650 ms, which still closes, 210 reconnects gave no timeout and 1.00 times. The repeated dial by itself, with the old limits, gave 949 reconnects, no timeout and 1.02 times.
 - **Rejected:** Ending a hold before it costs the connection, which would switch off long plans over HTTP/1. Swapping the backend's connection under the caller's, which changes whatever a backend ties to a connection.
-- **Tests:** `TestAFirstHoldCostsNoConnectionWhileCallersKeepTheirs` in `internal/client/front`, and `TestADialThatMetAFullListenQueueAsksAgainSoon` in `internal/host/conduit`.
+- **Tests:** those of [the rule that replaced this one](bug-grown-pool-keeps-workers.md), and `TestADialThatMetAFullListenQueueAsksAgainSoon` in `internal/host/conduit`.
 - **Cost:** A backend may see a connection idle for 500 ms longer than its caller does. A listen queue that stays full gets up to 8 more SYNs for each caller. Where most new connections are reused, one that is not keeps its worker for up to 500 ms, which [timed baseline out](bug-reused-connection-hold-keeps-worker.md) until holds gave way to new connections.

@@ -19,6 +19,6 @@
 
 - **Rejected, by reasoning:** Ending the hold and keeping its connection. A caller's pool would keep that idle, with its worker, and the new connection would wait on.
   Letting a new connection wait now and then, to learn of more workers: where there are none, that wait is baseline's.
-- **Tests:** `TestANewConnectionGetsTheWorkerOfAHoldOnAReusedOne` and `TestWhichHoldsANewConnectionCloses` in `internal/client/front`.
+- **Tests:** `TestANewConnectionGetsTheWorkerOfAHoldOnAReusedOne` in `internal/client/front`.
 - **Cost:** If baseline takes over 10 ms, holds cannot grow a caller's pool past what the backend has served at once, even if it has workers to spare. The caller reconnects instead: 2,764 dials against 30 in the fourth row.
   A new connection may wait 10 ms for a worker, or a usual answer's time more if the backend has lost workers. The backend's other clients are not seen to wait.

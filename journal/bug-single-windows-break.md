@@ -24,3 +24,13 @@ K6's window was in an overload too.
 **Not tried.** Hosts with several cores, which do not fit beside the rig, a gate's quota that changes, and real runs at full size.
 
 **Test.** None, since no cause is known.
+
+## `moving-tail` on the standard rig, before these fixes
+
+`ebb lab run moving-tail --pairs 1 --no-more-pairs`, then twice with `--add`, alternating 48a21cb and 0e7484f on one 32-core VM. **Both were inconclusive on latency.**
+The VM's host was short of CPU in the first pair of each, and in 48a21cb's second, so the harvests do not compare the commits.
+
+| Commit | Harvest after 1, 2 and 3 pairs | Seconds that the VM waited for a CPU, in each pair |
+|---|---|---|
+| 48a21cb | 0.053, 0.208, 0.331 | 968, 143, 1 |
+| 0e7484f | 0.269, 0.417, 0.463 | 193, 16, 1 |
