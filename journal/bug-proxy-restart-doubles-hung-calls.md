@@ -6,7 +6,7 @@
 
 **Cause:** The count of hung calls was only in the process.
 
-**Fix:** The kernel keeps it. The proxy closes an unanswered call without a reset, so the backend's socket stays in `CLOSE_WAIT` until the handler returns. A proxy that starts finds such sockets in `/proc/net/tcp`, and keeps a slot for each until it is gone.
+**Fix:** The kernel keeps it. The proxy closes an unanswered call without a reset, so the backend's socket stays in `CLOSE_WAIT` until the handler returns. A proxy that starts [asks the kernel](bug-proxy-miscounts-forsaken-calls.md) for such sockets, and keeps a slot for each until it is gone.
 That holds after SIGKILL too, and a restart of the backend clears it. The case then served all 94 baseline calls.
 
 **A second fix,** for a backend that closes its socket while the handler goes on (uvicorn, Node, gRPC). Each hung call leaves an empty file in `/dev/shm`, which a pod's containers share.

@@ -13,11 +13,14 @@ const markPrefix = "ebb-hung-"
 
 // mark tells the next proxy of a hung call. The kernel would not, if the backend closes a connection while its handler goes on.
 func (p *Proxy) mark() (unmark func()) {
-	listeners := socketsOf(p.addr).listeners
-	if p.cfg.Marks == "" || len(listeners) == 0 {
+	s, err := socketsOf(p.addr)
+	if p.cfg.Marks == "" || err == nil && len(s.listeners) == 0 {
 		return func() {}
 	}
-	f, err := os.CreateTemp(p.cfg.Marks, markPrefix+listeners[0]+"-")
+	var f *os.File
+	if err == nil {
+		f, err = os.CreateTemp(p.cfg.Marks, markPrefix+s.listeners[0]+"-")
+	}
 	if err != nil {
 		p.cfg.Gate.Logger.Warn("a hung call cannot be noted for the next proxy", "error", err)
 		return func() {}
@@ -41,10 +44,16 @@ func (p *Proxy) marksOf(s sockets) (marks []string) {
 // inherit keeps a slot for each call that an earlier proxy left in the backend: until the
 // backend closes it, or until the backend is restarted if only a mark shows it.
 func (p *Proxy) inherit() {
-	s := socketsOf(p.addr)
+	if !p.isShared() {
+		return
+	}
+	s, err := socketsOf(p.addr)
+	if err != nil {
+		p.cfg.Gate.Logger.Warn("calls that an earlier proxy left in the backend cannot be seen", "error", err)
+	}
 	open, marks := s.forsaken, p.marksOf(s)
 	left := max(len(open), len(marks))
-	if left == 0 || !p.isShared() {
+	if left == 0 {
 		return
 	}
 	p.cfg.Gate.Logger.Warn("the backend still has calls whose callers have gone, so each keeps a slot: restart the backend to end them", "backend", p.cfg.Backend, "calls", left, "marks", marks)
@@ -54,8 +63,12 @@ func (p *Proxy) inherit() {
 	}
 	go func() {
 		for len(releases) > 0 && wait.Sleep(p.open, 4*probeEvery) {
-			s, before := socketsOf(p.addr), len(open)
-			open = slices.DeleteFunc(open, func(c string) bool { return !slices.Contains(s.forsaken, c) })
+			s, err := socketsOf(p.addr)
+			if err != nil {
+				continue
+			}
+			before := len(open)
+			open = slices.DeleteFunc(open, func(c uint64) bool { return !slices.Contains(s.forsaken, c) })
 			ended, standing := before-len(open), p.marksOf(s)
 			marks = slices.DeleteFunc(marks, func(mark string) bool {
 				if slices.Contains(standing, mark) {

@@ -73,7 +73,7 @@ func TestACallInTheListenQueueIsFoundForsaken(t *testing.T) {
 		t.Fatal(err)
 	}
 	_ = call.Close()
-	eventually(t, "the call", func() bool { return len(socketsOf(backend.Addr().String()).forsaken) == 1 })
+	eventually(t, "the call", func() bool { return len(socketsAt(t, backend.Addr().String()).forsaken) == 1 })
 }
 
 func TestACallThatHangsInMidAnswerIsFoundForsaken(t *testing.T) {
@@ -100,7 +100,7 @@ func TestACallThatHangsInMidAnswerIsFoundForsaken(t *testing.T) {
 		t.Fatal("half an answer passed")
 	}
 	_, _ = io.Copy(io.Discard, call)
-	eventually(t, "the call", func() bool { return len(socketsOf(addr).forsaken) == 1 })
+	eventually(t, "the call", func() bool { return len(socketsAt(t, addr).forsaken) == 1 })
 }
 
 func TestAHungCallKeepsItsSlotAcrossARestart(t *testing.T) {
@@ -142,7 +142,7 @@ func TestAProxyThatLeavesFirstLearnsWhetherItsCallsHang(t *testing.T) {
 	eventually(t, "the call", func() bool { return p.room() < 2 })
 	ctx, leave := context.WithCancel(t.Context())
 	leave()
-	if p.Run(ctx); len(p.marksOf(socketsOf(p.addr))) != 1 {
+	if p.Run(ctx); len(p.marksOf(socketsAt(t, p.addr))) != 1 {
 		t.Error("the proxy left no mark")
 	}
 }

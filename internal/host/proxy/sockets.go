@@ -3,9 +3,9 @@ package proxy
 import (
 	"fmt"
 	"net"
-	"os"
+	"net/netip"
+	"slices"
 	"strconv"
-	"strings"
 )
 
 // sockets is what the kernel shows of a backend on loopback. Only Linux tells.
@@ -13,28 +13,50 @@ type sockets struct {
 	// listeners names the sockets that it listens on, which are new with each start.
 	listeners []string
 	// forsaken names the connections, taken or still in its listen queue, that their callers have closed and it has not.
-	forsaken []string
+	forsaken []uint64
 }
 
-func socketsOf(addr string) (s sockets) {
-	const local, remote, state, inode, closeWait, listening = 1, 2, 3, 9, "08", "0A"
+// socket is one that listens, or one whose peer has closed it.
+type socket struct {
+	local   netip.Addr
+	listens bool
+	inode   uint32 // 0 in a listen queue
+	cookie  uint64 // never used again
+}
+
+func socketsOf(addr string) (s sockets, err error) {
 	host, port, _ := net.SplitHostPort(addr)
-	if ip := net.ParseIP(host); host != "" && host != "localhost" && !ip.IsLoopback() && !ip.IsUnspecified() {
-		return s
+	reached := loopbacksOf(host)
+	number, _ := strconv.ParseUint(port, 10, 16)
+	if len(reached) == 0 || number == 0 {
+		return s, nil
 	}
-	number, _ := strconv.Atoi(port)
-	suffix := fmt.Sprintf(":%04X", number)
-	for _, name := range []string{"/proc/net/tcp", "/proc/net/tcp6"} {
-		table, _ := os.ReadFile(name)
-		for line := range strings.Lines(string(table)) {
-			switch f := strings.Fields(line); {
-			case len(f) <= inode || !strings.HasSuffix(f[local], suffix):
-			case f[state] == closeWait:
-				s.forsaken = append(s.forsaken, f[remote])
-			case f[state] == listening:
-				s.listeners = append(s.listeners, port+"-"+f[inode])
-			}
+	found, err := socketsOnPort(uint16(number))
+	if err != nil {
+		return s, fmt.Errorf("asking the kernel for the backend's sockets: %w", err)
+	}
+	for _, f := range found {
+		switch {
+		case !f.local.IsUnspecified() && !slices.Contains(reached, f.local): // another server's
+		case f.listens:
+			s.listeners = append(s.listeners, fmt.Sprintf("%s-%d", port, f.inode))
+		default:
+			s.forsaken = append(s.forsaken, f.cookie)
 		}
 	}
-	return s
+	return s, nil
+}
+
+// loopbacksOf lists the loopback addresses that a connection to host may arrive on.
+func loopbacksOf(host string) []netip.Addr {
+	v4 := netip.AddrFrom4([4]byte{127, 0, 0, 1})
+	switch ip, _ := netip.ParseAddr(host); {
+	case host == "localhost" || ip == netip.IPv6Unspecified():
+		return []netip.Addr{v4, netip.IPv6Loopback()}
+	case host == "" || ip.IsUnspecified():
+		return []netip.Addr{v4}
+	case ip.IsLoopback():
+		return []netip.Addr{ip.Unmap()}
+	}
+	return nil
 }

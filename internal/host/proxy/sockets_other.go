@@ -1,0 +1,5 @@
+//go:build !linux
+
+package proxy
+
+func socketsOnPort(uint16) ([]socket, error) { return nil, nil }
