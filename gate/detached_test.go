@@ -83,3 +83,22 @@ func TestARefresherThatAJobStartedDoesNotHoldUpAStop(t *testing.T) {
 		return nil
 	})
 }
+
+func TestAHandlerThatHasCalledAfterItsAnswerIsBelievedNoMore(t *testing.T) {
+	started := make(chan context.Context, 1)
+	c := connect(t, leasedGate(t, func(ctx context.Context) error { started <- ctx; return nil }))
+	run := func(id uint64) (context.Context, error) {
+		c.start(id)
+		return <-started, lanewire.ErrorOf(c.reply())
+	}
+	ctx, _ := run(1)
+	_ = extra.Track(context.WithoutCancel(ctx), func() error { return nil })
+	ctx, err := run(2)
+	if err != nil {
+		t.Fatalf("after a detached call: %v", err)
+	}
+	_ = extra.Track(ctx, ctx.Err)
+	if _, err := run(3); err == nil || !strings.Contains(err.Error(), "after it had returned") {
+		t.Errorf("after a late call: %v", err)
+	}
+}

@@ -43,17 +43,19 @@ type Gate struct {
 	failures failure.Tally
 	strays   atomic.Int64 // as in extra.Mark
 	escapes  extra.Escapes
-	cfg      Config
-	host     sched.Config
-	procs    int
-	addr     string
-	services lanewire.Services
-	acceptor lanewire.Acceptor
-	meter    *meter.Gate
-	load     *sched.Load
-	census   *census
-	ticks    ticks // as of the last report
-	squeeze  squeeze
+	// stragglers has the plans whose handlers return without their calls.
+	stragglers extra.Stragglers
+	cfg        Config
+	host       sched.Config
+	procs      int
+	addr       string
+	services   lanewire.Services
+	acceptor   lanewire.Acceptor
+	meter      *meter.Gate
+	load       *sched.Load
+	census     *census
+	ticks      ticks // as of the last report
+	squeeze    squeeze
 
 	// What the scheduler last said, for paths that must not take mu.
 	next   atomic.Int64 // a mono.Time

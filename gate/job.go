@@ -33,6 +33,8 @@ type job struct {
 	sliceStart atomic.Int64 // a mono.Time
 	waits      atomic.Int32 // in progress
 	returned   atomic.Bool  // its handler has
+	// answered is its handler, from when that returns a whole answer until the first call that begins afterwards.
+	answered atomic.Pointer[extra.Code]
 }
 
 // turn is a time in one state. over is closed when it ends.
@@ -108,10 +110,38 @@ func (j *job) serve(ctx context.Context) {
 	reply = j.g.services.Serve(due{peer.NewContext(ctx, j.from), time.Now().Add(mono.Time(j.FinishBy).Sub(mono.Now()))}, call)
 	if trespassed(ctx) {
 		reply = lanewire.Failure(context.Cause(ctx))
-	} else if err := j.calls.Err(); err != nil && lanewire.ErrorOf(reply) == nil {
-		reply = lanewire.Failure(err)
+	} else if lanewire.ErrorOf(reply) == nil {
+		if err := j.vet(ctx, extra.Code{Plan: j.Plan, Method: call.Method}); err != nil {
+			reply = lanewire.Failure(err)
+		}
 	}
 	reply.Blameless = errors.As(j.calls.Err(), new(extra.NoRoom))
+}
+
+// vet returns why the answer that the handler has just returned may lack something, or nil.
+func (j *job) vet(ctx context.Context, handler extra.Code) error {
+	if err := j.calls.Err(); err != nil {
+		return err
+	}
+	if ctx.Err() == nil {
+		j.answered.Store(&handler)
+	}
+	return j.g.stragglers.Vet(mono.Now(), handler)
+}
+
+// straggle notes that a call begins, which counts against the plan if the handler has answered without it.
+// Work that was detached from the job may outlive it.
+func (j *job) straggle(ctx context.Context) {
+	if ctx.Err() == nil {
+		return
+	}
+	handler := j.answered.Swap(nil)
+	if handler == nil {
+		return
+	}
+	if ban := j.g.stragglers.Note(mono.Now(), *handler); ban > 0 {
+		j.g.cfg.Logger.Error("ebb gate: a handler began a call after it had returned, so its answers are withheld", "plan", j.Plan, "method", handler.Method, "for", ban, "stack", string(debug.Stack()))
+	}
 }
 
 // trespassed reports whether a job was ended by its own call on a baseline connection, which is then the context's cause.

@@ -9,6 +9,7 @@ import (
 
 // Track runs one of the handler's calls. It implements extra.Work.
 func (j *job) Track(ctx context.Context, call func() error) (err error) {
+	j.straggle(ctx)
 	j.wait(func() { err = j.calls.Track(ctx, call) })
 	return err
 }

@@ -15,16 +15,17 @@ The second must be served, and the call may come after any wait. Likewise, a pla
 |---|---|
 | Require a call to every configured stage | One missing call of several to a stage passes. Plans that skip a stage, or forward to it, would fail. |
 | Look for goroutines that the plan started, by their profiler labels | It misses a pool of workers. It would fail plans whose goroutine has signalled and not yet ended, and it stops the world for each reply. |
-| Stop serving a plan once one of its calls has begun after it returned | The first such reply is still served. A sound plan that gives up on a timeout may do the same on a busy host, and would be lost. |
 
-None was built. `Split` has no such gap. **Test:** `TestAPlanThatReturnsBeforeItsGoroutineHasCalledIsNotServed`.
+Neither was built. [A plan that has been seen to do it is no longer served](bug-late-call-served-again.md). `Split` has no such gap. **Test:** `TestAPlanThatReturnsBeforeItsGoroutineHasCalledIsNotServed`.
 
 ## A plan that ends the process
 
 **Fixed:** A panic in an interceptor, a codec or a `Check` ended the process if the call was made on a goroutine of the plan's own. Each call contains it and fails the plan. `TestAPanicInsideACallIsContainedOnAnyGoroutine` shows that.
 
 **Why the rest cannot be:** Go recovers a panic only on the goroutine that raised it, and Ebb has no frame on one that the plan starts. Running out of memory is fatal, with no limit by goroutine.
-Only another process would contain those, and a plan is a closure over the request. `ebb front` runs no code of the user's. **Test:** `TestAPanicOnAPlansOwnGoroutineIsContained`.
+Only another process would contain those, and a plan is a closure over the request. `ebb front` runs no code of the user's.
+Nor can the next process be warned safely. The dying one could leave its crash in a file (`debug.SetCrashOutput`), but that setting is the program's own, a new pod has no such file, and a pool's worker bears no mark of the plan. A dispatcher sees only a connection that ends, as at any kill.
+**Test:** `TestAPanicOnAPlansOwnGoroutineIsContained`.
 
 ## A caller that times out on a held reply
 

@@ -29,6 +29,9 @@ type attempt struct {
 	onVerdict func(*attempt)
 	shared    *atomic.Bool // as in extra.Mark
 	tether    extra.Tether
+	code      extra.Code
+	returned  atomic.Int64 // the mono.Time at which the plan returned a result that counts, if it has
+	straggled atomic.Bool
 
 	// The rest is guarded by the route's lock.
 	place   *place.Attempt
@@ -135,6 +138,7 @@ func (a *attempt) succeed() {
 			a.err = failure.ErrUnfinished
 			a.endLocked(now, choose.Failed)
 		default:
+			a.returned.Store(int64(now))
 			a.endLocked(now, choose.Enhanced)
 		}
 	})
@@ -160,7 +164,11 @@ func (a *attempt) fail(err error, gate uint64) {
 // end gives the plan up unless it is over already, and returns how it ended.
 func (a *attempt) end() (ending choose.Reason, err error) {
 	a.step(func(now mono.Time) {
-		a.missLocked(now)
+		if a.missLocked(now); a.ending == choose.Enhanced {
+			if a.err = a.client.stragglers.Vet(now, a.code); a.err != nil {
+				a.ending = choose.Failed
+			}
+		}
 		ending, err = a.ending, a.err
 	})
 	return ending, err

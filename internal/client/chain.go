@@ -50,7 +50,7 @@ func Chain(ctx context.Context, steps []Step) error {
 	if s == nil {
 		return extra.Refuse(ctx, errOutsidePlan)
 	}
-	return s.Track(ctx, func() error {
+	return s.call(ctx, func() error {
 		chain, err := chainOf(steps)
 		if err != nil || len(chain) == 0 {
 			return err

@@ -43,6 +43,8 @@ type Client struct {
 	caller  *lanewire.Caller
 	tally   tally
 	escapes extra.Escapes
+	// stragglers has the plans that return without their calls.
+	stragglers extra.Stragglers
 	// failures counts plans that failed. panics rations the log, and includes plans that were already given up.
 	failures, panics failure.Tally
 	off              atomic.Bool

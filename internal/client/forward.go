@@ -45,7 +45,7 @@ func (f forwardConn) Invoke(ctx context.Context, method string, in, out any, opt
 		}
 		a := f.client.newAttempt(ctx, order, false, nil)
 		s := &scope{attempt: a, share: 1}
-		err := s.Track(ctx, func() error {
+		err := s.call(ctx, func() error {
 			return s.invoke(ctx, lanewire.Request{Authority: order.Plan.Stages[0].Name, Method: method, In: in, Out: out, Options: opts})
 		})
 		// An attempt that the dispatcher ends is only cancelled, which tells nobody why.

@@ -3,9 +3,11 @@ package client
 import (
 	"context"
 	"math/rand/v2"
+	"reflect"
 	"sync"
 	"sync/atomic"
 
+	"github.com/lanternfeed/ebb/internal/base/extra"
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/stack"
 	"github.com/lanternfeed/ebb/internal/client/choose"
@@ -53,7 +55,7 @@ func (r *race[T]) pursueLocked() {
 		return
 	}
 	plan, value := r.plans.named(d.Plan.Name), new(T)
-	r.value, a.shared = value, &r.shared
+	r.value, a.shared, a.code = value, &r.shared, extra.Code{Plan: d.Plan.Name, Func: reflect.ValueOf(plan).Pointer()}
 	whole := &scope{attempt: a, share: 1}
 	go whole.run(a.ctx, func(ctx context.Context) (err error) { //nolint:errcheck // The attempt has the error.
 		stack.Grow()
@@ -95,14 +97,15 @@ func (r *race[T]) await(baselineDone mono.Time, baselineErr error) (choose.Reaso
 	r.mu.Lock()
 	a, maxWait := r.attempt, r.decision.Wait(baselineDone.Sub(r.start))
 	r.mu.Unlock()
-	var waited <-chan struct{}
+	hold := context.Background()
 	if maxWait > 0 {
-		ctx, cancel := context.WithTimeout(context.Background(), maxWait)
+		var cancel context.CancelFunc
+		hold, cancel = context.WithTimeout(hold, maxWait)
 		defer cancel()
-		waited = ctx.Done()
 	}
 	for a != nil {
-		a.await(waited)
+		a.await(hold.Done())
+		r.watch(hold, a)
 		ending, err := a.end()
 		if next := r.follow(a, false); next != a {
 			a = next

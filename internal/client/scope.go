@@ -63,9 +63,19 @@ func (s *scope) guard(f func() error) (err error) {
 	return f()
 }
 
-// Track runs a call or a split, which the plan must not return without. It implements extra.Work.
+// Track implements extra.Work, for calls that do not go to a Stage. Work that was detached may make those after the plan's end.
 func (s *scope) Track(ctx context.Context, f func() error) error {
-	s.attempt.track(1)
+	return s.track(ctx, ctx.Err() == nil, f)
+}
+
+// call runs a call to a Stage, or a split, which is of no use after the plan's end.
+func (s *scope) call(ctx context.Context, f func() error) error { return s.track(ctx, false, f) }
+
+// track runs something that the plan must not return without.
+func (s *scope) track(ctx context.Context, mayOutlive bool, f func() error) error {
+	if s.attempt.track(1); !mayOutlive {
+		s.attempt.straggle()
+	}
 	return s.guard(func() error {
 		s.last.Store(0)
 		if err := s.moveOn(1); err != nil {

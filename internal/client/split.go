@@ -28,7 +28,7 @@ func Split[P any](ctx context.Context, most int, part func(ctx context.Context, 
 			return err
 		})
 	}
-	err := whole.Track(ctx, func() error {
+	err := whole.call(ctx, func() error {
 		var others sync.WaitGroup
 		for i := 1; i < parts; i++ {
 			others.Go(func() {

@@ -37,7 +37,7 @@ func (c stageConn) Invoke(ctx context.Context, method string, in, out any, opts 
 	case c.scope == nil:
 		return c.refuse(ctx, errOutsidePlan)
 	}
-	return c.scope.Track(ctx, func() error {
+	return c.scope.call(ctx, func() error {
 		return c.scope.invoke(ctx, lanewire.Request{Authority: c.name, Method: method, In: in, Out: out, Options: opts})
 	})
 }

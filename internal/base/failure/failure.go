@@ -37,6 +37,7 @@ const (
 var (
 	ErrPanicked   = errors.New("ebb: the plan panicked")
 	ErrUnfinished = errors.New("ebb: the plan returned while one of its calls or parts was still in progress")
+	ErrStraggles  = errors.New("ebb: the result is withheld, because this code lately began a call after it had returned; wait for the goroutines that it starts")
 )
 
 var byCode = map[codes.Code]Cause{
@@ -61,7 +62,7 @@ func Describe(err error) (cause Cause, text string) {
 	switch {
 	case errors.Is(err, ErrPanicked):
 		cause = Panic
-	case errors.Is(err, ErrUnfinished):
+	case errors.Is(err, ErrUnfinished), errors.Is(err, ErrStraggles):
 		cause = Unfinished
 	case errors.Is(err, context.DeadlineExceeded):
 		cause = byCode[codes.DeadlineExceeded]
