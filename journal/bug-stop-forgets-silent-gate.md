@@ -18,6 +18,6 @@ A save that drops an id takes the share away as it begins. The earlier guess, th
 That costs a new gate up to about a second of extra work, and all of it while the controllers cannot write. All gates lose as long once, when the first leader after 48a21cb takes office.
 In `ebb lab sim mass-reclaim --pairs 1 --no-more-pairs`, over four seeds, recovery took 3.5, 3.0, 2.3 and 2.5 s against 2.2, 3.7, 2.2 and 2.4, and mean harvest was 0.552 against 0.556.
 Its usual three pairs harvest 0.550, just under that scenario's target. Saving every 200 ms gave 0.549. Pushing a gate's first share at once gave 0.561 (`bench/patches/push-first-share.patch`), but is not shipped:
-`TestFailoverCostsNothing` then sees slices dip to 0.65 of a cap about when a successor may first move them, under its floor of 0.7. Without the patch, seed 105, which that test does not run, dips to 0.69. The likely cause is that cuts reach gates before the raises that they pay for.
+`TestFailoverCostsNothing` then sees slices dip to 0.65 of a cap about when a successor may first move them, under its floor of 0.7. That dip was [a bug of its own](bug-cap-dips-while-slices-move.md), and the patch has not been tried since it was fixed.
 
 **Left:** a group that was made anew has no record of the old one's gates, and cannot have.

@@ -15,13 +15,17 @@ import (
 func seeds(t *testing.T, n uint64, test func(f *fleet, fail func(format string, args ...any))) {
 	t.Parallel()
 	for seed := range n {
-		f := newFleet(t, seed, true)
-		f.run(3*time.Second+time.Duration(f.rnd.Int64N(int64(time.Second))), nil)
-		test(f, func(format string, args ...any) {
-			t.Helper()
-			t.Fatalf("seed %d at %v: "+format, append([]any{seed, f.now}, args...)...)
-		})
+		settled(t, seed, test)
 	}
+}
+
+func settled(t *testing.T, seed uint64, test func(f *fleet, fail func(format string, args ...any))) {
+	f := newFleet(t, seed, true)
+	f.run(3*time.Second+time.Duration(f.rnd.Int64N(int64(time.Second))), nil)
+	test(f, func(format string, args ...any) {
+		t.Helper()
+		t.Fatalf("seed %d at %v: "+format, append([]any{seed, f.now}, args...)...)
+	})
 }
 
 // unharmed fails if any lease nears its end, or a gate or slice goes out of use.
@@ -117,13 +121,20 @@ func TestLeasesEndAfterEveryKindOfCut(t *testing.T) {
 	}
 }
 
-func TestFailoverCostsNothing(t *testing.T) {
-	seeds(t, 10, func(f *fleet, fail func(string, ...any)) {
-		f.leader.frozen, f.leader = forever, nil
-		f.run(1500*time.Millisecond, f.unharmed(fail))
-		f.elect()
-		f.run(7*time.Second, f.unharmed(fail))
-	})
+func failOver(f *fleet, fail func(string, ...any)) {
+	f.leader.frozen, f.leader = forever, nil
+	f.run(1500*time.Millisecond, f.unharmed(fail))
+	f.elect()
+	f.run(7*time.Second, f.unharmed(fail))
+}
+
+func TestFailoverCostsNothing(t *testing.T) { seeds(t, 10, failOver) }
+
+// With these seeds, demand calls for a third of the cap to change hands at once.
+func TestALargeShiftOfDemandLeavesMostOfACapInForce(t *testing.T) {
+	for _, seed := range []uint64{105, 180} {
+		settled(t, seed, failOver)
+	}
 }
 
 func TestHungRelayIsLeftWithinASecondAndBlamesNobody(t *testing.T) {

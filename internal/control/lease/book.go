@@ -12,6 +12,8 @@ const (
 	// evenPart of a cap is split equally among the gates that may draw on it, so
 	// that one with no recent demand can start. The rest follows demand.
 	evenPart = 0.2
+	// movingPart of what gates could use of a cap may be on its way between them, and so of use to none. Larger shifts go in steps.
+	movingPart = 0.25
 	// claimLife is how long a gate that has stopped claiming keeps its weight.
 	claimLife = time.Second
 	// doubtLife is how long a gate that fell silent with extra work in hand is remembered.
@@ -84,6 +86,7 @@ type entry struct {
 type tally struct {
 	total   float64
 	counted float64 // the most that gates may be using
+	assured float64 // the least that they hold
 	wanted  float64
 	gates   float64 // how many may draw on it
 	// pooled is the slices of the gates that take turns, and what those that wait keep.
@@ -196,7 +199,10 @@ func (b *Book) Grant(now mono.Time, serial uint64, c Claim, working bool) (grant
 		} else if turn, takesTurns := t.pooled[c.Gate]; takesTurns {
 			slice = min(slice, turn)
 		} else {
-			slice = min(slice, t.fair(want, t.gates+1, max(t.wanted, 0)+want))
+			wanted := max(t.wanted, 0) + want
+			least, _ := a.holds(name)
+			keeps := min(least, (1-movingPart)*min(t.total, wanted)-t.assured)
+			slice = min(slice, max(keeps, t.fair(want, t.gates+1, wanted)))
 		}
 		if granted.Slices == nil {
 			granted.Slices = map[string]float64{}
@@ -217,14 +223,23 @@ func (t *tally) fair(want, gates, wanted float64) float64 {
 	return t.total * (evenPart*even + (1-evenPart)*want/wanted)
 }
 
+// holds bounds the gate's slice of a cap, whichever of its open grants is in force.
+func (a *account) holds(name string) (least, most float64) {
+	for i, e := range a.open {
+		if slice := e.slices[name]; i == 0 {
+			least, most = slice, slice
+		} else {
+			least, most = min(least, slice), max(most, slice)
+		}
+	}
+	return least, most
+}
+
 // count adds an account to the tallies, or takes it out.
 func (b *Book) count(a *account, sign float64) {
 	for name, t := range b.caps {
-		most := 0.0
-		for _, e := range a.open {
-			most = max(most, e.slices[name])
-		}
-		t.counted += sign * most
+		least, most := a.holds(name)
+		t.assured, t.counted = t.assured+sign*least, t.counted+sign*most
 		if want, draws := a.claim.Wants[name]; draws {
 			t.wanted += sign * want
 			t.gates += sign
