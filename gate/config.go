@@ -53,6 +53,9 @@ type Config struct {
 
 	// Standby keeps the gate unannounced until Ready, for a server that must warm up.
 	Standby bool
+	// Running, if set, reports whether the server does extra work of its own, such as a warm-up, or may
+	// begin some before it next looks at Stats. `ebb stop --wait` waits until it does not. It must not block.
+	Running func() bool
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }

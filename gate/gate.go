@@ -171,6 +171,9 @@ func (g *Gate) report() (r *pb.GateReport) {
 
 // running reports whether a handler of extra work has yet to return, even one that was cancelled.
 func (g *Gate) running() bool {
+	if g.cfg.Running != nil && g.cfg.Running() {
+		return true
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return len(g.jobs) > 0 || g.strays.Load() > 0

@@ -8,4 +8,4 @@
 - **Rejected:** Going by a share of zero, which a pool that is yet to be configured has too. Waiting for a lease without limit, which would make baseline's readiness wait for a controller.
 - **Test:** `TestAStopHoldsBackAProxysWarmUp` in `cmd/ebb`.
 - **Cost:** With no controller in reach, a proxy with a warm-up is ready 3 s later. One that starts during a stop gives baseline a backend that has not been warmed up.
-- **What is left:** The calls that have begun at a stop run to their end, and `--wait` does not count them. A leader of 48a21cb does not say that it is a stop.
+- **What is left:** The calls that have begun at a stop run to their end, and `--wait` [waits for them](bug-stop-misses-warm-up-call.md). A leader of 48a21cb does not say that it is a stop.

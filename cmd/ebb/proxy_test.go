@@ -101,6 +101,29 @@ func TestAStopHoldsBackAProxysWarmUp(t *testing.T) {
 	eventually(t, "the warm-up", func() bool { return warmed.Err() != nil })
 }
 
+func TestAStopWaitsForAProxysWarmUpCall(t *testing.T) {
+	t.Parallel()
+	begun, begin := context.WithCancel(t.Context())
+	defer begin()
+	answered, answer := context.WithCancel(t.Context())
+	defer answer()
+	backend := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { begin(); <-answered.Done() }))
+	t.Cleanup(backend.Close)
+	pilot := startPilot(t, writeFile(t, "ebb.yaml", modelConfig), transport.Config{})
+	spawnEbb(t, "proxy", "--pool", "model", "--backend", backend.URL, "--slots", "2", "--warmup", "/warm", "--timeout", "1h", "--relay", pilot.Relay, "--http", freeAddr())
+	eventually(t, "the warm-up", func() bool { return begun.Err() != nil })
+	stop := spawnEbb(t, "stop", "--wait", "--server", pilot.Server, "--timeout", patience.String())
+	eventually(t, "the stop to name the proxy", func() bool {
+		if said := stop.stdout.String(); strings.Contains(said, "Confirmed") {
+			t.Fatalf("with a call in the backend: %s", said)
+		}
+		return strings.Contains(stop.stderr.String(), "A call has yet to end")
+	})
+	if answer(); stop.wait() != 0 {
+		t.Errorf("after the call: %s", stop.stderr.String())
+	}
+}
+
 func TestProxyInFrontOfGRPCUnderTLS(t *testing.T) {
 	t.Parallel()
 	// The health service stands in for a model too: the proxy reads no payload.

@@ -75,7 +75,7 @@ func (p *Proxy) holdSlot() (release func()) {
 // free its worker, and the next call would take one of baseline's.
 func (p *Proxy) writeOff(ctx context.Context, done <-chan error) {
 	mark, _ := extra.From(ctx)
-	strays := cmp.Or(mark.Strays, new(atomic.Int64)) // A warm-up is no job.
+	strays := cmp.Or(mark.Strays, new(atomic.Int64)) // A warm-up is no job, and counts itself.
 	strays.Add(1)
 	release, unmark := p.holdSlot(), p.mark()
 	p.cfg.Gate.Logger.Warn("a hung call keeps its slot, and holds up a stop, until the backend answers it or closes its connection: restart the backend to end it",

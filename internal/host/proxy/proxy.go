@@ -71,6 +71,10 @@ type Proxy struct {
 
 	// The calls of extra work and of warm-ups that are in the backend: those within the timeout, and those past it.
 	extra, hung atomic.Int64
+	// warming counts warm-ups that are not waiting, and their calls until the backend is done with them.
+	// joining is set while the first warm-up may be about to begin.
+	warming atomic.Int64
+	joining atomic.Bool
 
 	open  context.Context // until Close
 	close context.CancelFunc
@@ -82,15 +86,16 @@ func New(cfg Config) (*Proxy, error) {
 	if err != nil {
 		return nil, err
 	}
-	cfg.Gate.Standby = true
+	p := &Proxy{cfg: cfg, addr: addr, backend: b}
+	cfg.Gate.Standby, cfg.Gate.Running = true, p.isWarming
 	g, err := gate.New(cfg.Gate)
 	if err != nil {
 		b.close()
 		return nil, err
 	}
-	p := &Proxy{cfg: cfg, addr: addr, gate: g, backend: b}
+	p.gate = g
 	p.open, p.close = context.WithCancel(context.Background())
-	p.watcher = newWatcher(joined{g}, b.probe, p.warmUp, cfg.Gate.Logger)
+	p.watcher = newWatcher(joined{g}, p.probe, p.warmUp, cfg.Gate.Logger)
 	b.attach(g, p.guard)
 	if cfg.Baseline != "" {
 		if p.baseline, err = p.passBaseline(addr); err != nil {
@@ -127,6 +132,7 @@ func (p *Proxy) Run(ctx context.Context) {
 	p.inherit()
 	p.joinWithdrawn(ctx)
 	p.watcher.run(ctx)
+	p.joining.Store(false)
 	p.watcher.leave(p.cfg.Notice)
 	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), p.cfg.Notice)
 	defer cancel()

@@ -19,12 +19,26 @@ func (p *Proxy) joinWithdrawn(ctx context.Context) {
 	if p.cfg.Warmup.Count == 0 || len(p.cfg.Gate.Relays) == 0 {
 		return
 	}
+	p.joining.Store(true)
 	p.gate.Reclaim(0)
 	p.gate.Ready()
 	ctx, cancel := context.WithTimeout(ctx, leaseWait)
 	defer cancel()
 	for p.gate.Stats().LeaseLeft == 0 && wait.Sleep(ctx, leasePoll) {
 	}
+}
+
+// isWarming is what a stop waits for, beside the gate's jobs. It holds from the first claim for a lease,
+// since the leader confirms a stop without asking a gate that has no share yet and last said that it was idle.
+func (p *Proxy) isWarming() bool { return p.joining.Load() || p.warming.Load() > 0 }
+
+// probe keeps a backend that is down from holding up a stop.
+func (p *Proxy) probe(ctx context.Context) error {
+	err := p.backend.probe(ctx)
+	if err != nil {
+		p.joining.Store(false)
+	}
+	return err
 }
 
 // joined is a gate that joinWithdrawn may have announced already.
@@ -38,19 +52,28 @@ func (g joined) Ready() {
 // warmUp makes its calls in rounds as wide as extra work may be, so that a batching backend warms up
 // at its real batch sizes too. It waits while there is no room.
 func (p *Proxy) warmUp(ctx context.Context) error {
+	p.warming.Add(1) // Before room is asked, so a stop either is seen or sees this.
+	defer p.warming.Add(-1)
+	p.joining.Store(false)
 	for left := p.cfg.Warmup.Count; left > 0 && ctx.Err() == nil; {
 		width := min(left, p.room())
 		if width <= 0 {
 			if p.isBarred() || int(p.hung.Load()) >= p.cfg.Gate.Slots-p.cfg.Gate.KeepFree { // Either may last for good.
 				p.watcher.excuse()
 			}
+			p.warming.Add(-1)
 			wait.Sleep(ctx, probeEvery)
+			p.warming.Add(1)
 			continue
 		}
 		var round errgroup.Group
 		for range width {
+			p.warming.Add(1)
 			round.Go(func() error {
-				return p.occupy(ctx, func(ctx context.Context) error { return p.backend.warm(ctx, p.cfg.Warmup) })
+				return p.occupy(ctx, func(ctx context.Context) error {
+					defer p.warming.Add(-1)
+					return p.backend.warm(ctx, p.cfg.Warmup)
+				})
 			})
 		}
 		if err := round.Wait(); err != nil {

@@ -1,0 +1,36 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"testing"
+)
+
+func TestAHungWarmUpCountsAgainstAStopUntilItEnds(t *testing.T) {
+	p, h := hangingProxy(t, 2)
+	if err := p.warmUp(t.Context()); !errors.Is(err, errHung) || !p.isWarming() {
+		t.Errorf("%v, and it counts: %t", err, p.isWarming())
+	}
+	close(h.answer)
+	eventually(t, "the count to fall", func() bool { return !p.isWarming() })
+}
+
+func TestAWarmUpCountsFromTheFirstClaimUnlessItCannotBegin(t *testing.T) {
+	for name, block := range map[string]func(*Proxy){
+		"the backend is down": func(*Proxy) {},
+		"the switch is off": func(p *Proxy) {
+			p.watcher.probe = func(context.Context) error { return nil }
+			p.gate.SetOff(true)
+		},
+	} {
+		p, _ := hangingProxy(t, 2, func(cfg *Config) { cfg.Gate.Relays = []string{"127.0.0.1:1"} })
+		ended, end := context.WithCancel(t.Context())
+		end()
+		if p.joinWithdrawn(ended); !p.isWarming() {
+			t.Error("the first claim says that the proxy is idle")
+		}
+		block(p)
+		p.watcher.examine(t.Context())
+		eventually(t, "idleness when "+name, func() bool { return !p.isWarming() })
+	}
+}
