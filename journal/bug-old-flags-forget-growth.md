@@ -15,4 +15,4 @@ group with one node down, which is now refused. It gives that node its disk from
 **Cost:** a fifth seat cannot be added while a voter is down. Four nodes that all restart wait for all four. A fifth vote comes a flush and a probe later.
 
 **No fix is possible** for a group of one that has grown. Its first node, with its old disk and flags and out of the others' reach, has exactly the inputs of a pilot that never grew, which must lead.
-It gives way when they reach it. `TestAPilotsOldDiskOutOfItsGroupsReachTakesNoWrite` is expected to fail.
+It gives way when they reach it, and [hands its records over](bug-strayed-pilot-keeps-its-records.md). `TestAPilotsOldDiskOutOfItsGroupsReachTakesNoWrite` is expected to fail.

@@ -13,3 +13,4 @@ The rosters that admitted the other nodes count as evidence of past members too.
 
 **Left:** flags that name five, beside a roster of three or four from 48a21cb, with an address that no remaining node was admitted beside. Those disks and flags are exactly those of a group
 that has grown to five, so the node waits, and its note says to take the address out.
+`TestAGroupThatAnOlderReleaseShrankStartsWithFlagsThatNameFive` is expected to fail.

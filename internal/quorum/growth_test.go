@@ -61,6 +61,17 @@ func TestAGroupShrunkToOneStartsWithItsOldFlags(t *testing.T) {
 	t.Error("the limit is gone: make this an ordinary test, and change the documents")
 }
 
+// This test is expected to fail. It shows a limit that docs/replication.md states.
+func TestAGroupThatAnOlderReleaseShrankStartsWithFlagsThatNameFive(t *testing.T) {
+	n, f := &Node{cfg: Config{Peers: strings.Split("abcde", "")}, cluster: 1, roster: rosterOf("abc")}, new(folder)
+	f.identity.Store(&pb.QuorumIdentity{AdmittedBy: n.roster}) // It grew to five and shrank again, and 48a21cb kept no trace of that.
+	heard := statuses{"b": {Cluster: 1, AdmittedBy: n.roster}, "c": {Cluster: 1, AdmittedBy: n.roster}}
+	if !heard.survey("a", 1, n.electorate(f, heard)).enough {
+		t.Skip("expected to fail: two of these disks may be from before the group grew, and to lead would lose records")
+	}
+	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+}
+
 func TestFourSeatsAreSurveyedAsIfTheyMightBeFive(t *testing.T) {
 	restarted := &pb.QuorumStatus{Cluster: 1}
 	if (statuses{"b": restarted, "c": restarted}).survey("a", 1, rosterOf("abcd")).enough {

@@ -9,6 +9,7 @@ package quorum
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -66,6 +67,10 @@ type Config struct {
 	// compression, filters, a merger) each time it is opened. The node then sets
 	// FS, Logger, EventListener, DisableWAL and the write-stall limits itself.
 	Tune func(*pebble.Options)
+	// Salvage, if set, is given the database of a node that has led alone beside its group, and
+	// that group's voters. It returns nil once the group holds what the node took meanwhile.
+	// It is called until it does, and again after each restart.
+	Salvage func(ctx context.Context, db pebble.Reader, voters []string) error
 	// RetainBytes is how much log is kept for nodes that fall behind. A node
 	// further behind gets a snapshot. Zero means 128 MiB, or 1/128 of a disk under 16 GiB.
 	RetainBytes int64

@@ -1,7 +1,10 @@
 package quorum
 
 import (
+	"context"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -9,7 +12,7 @@ import (
 // A group's first node may come back with a disk and a configuration from when it was alone. If the others
 // do not reach it at once, it leads alone until they do, and must then stay out: its log differs from theirs,
 // perhaps under the same terms. So it marks each start as a group of one, and the group keeps the marks
-// that were there when it grew.
+// that were there when it grew. What it took meanwhile is left to Config.Salvage.
 
 func alone(r *pb.QuorumRoster) bool { return len(r.GetSeats()) == 1 }
 
@@ -22,6 +25,35 @@ func (f *folder) markSolo() error {
 func (f *folder) strayed(roster *pb.QuorumRoster) bool {
 	solos := f.identity.Load().Solos
 	return alone(f.roster()) && len(confState(roster).Voters) > 1 && len(solos) > 0 && !slices.Contains(roster.Solos, solos[len(solos)-1])
+}
+
+// salvage tries once to give the group what a node took while it strayed. It returns only disk errors.
+func (n *Node) salvage(ctx context.Context, f *folder, heard statuses) error {
+	if n.cfg.Salvage == nil || f.salvaged || !f.strayed(n.roster) || !heard.leads(n.cluster) {
+		return nil
+	}
+	if err := f.replay(f.log.Last().Index); err != nil { // It was its own majority.
+		return err
+	}
+	err := f.store.View(ctx, func(ctx context.Context, db pebble.Reader) error { return n.cfg.Salvage(ctx, db, n.Voters()) })
+	if f.salvaged = err == nil; f.salvaged {
+		n.cfg.Logger.Info("the group now holds what this node took while it led alone")
+	} else if ctx.Err() == nil {
+		n.cfg.Logger.Warn("the group does not yet hold what this node took while it led alone", "error", err)
+		n.sleep(ctx, stallTicks)
+	}
+	n.peers.news.Raise()
+	return nil
+}
+
+func (f *folder) strayAdvice() string {
+	switch {
+	case f.cfg.Salvage == nil:
+		return ", and the group lacks what it took then; empty " + f.cfg.Dir + " to let it join"
+	case f.salvaged:
+		return ", and has given the group what it took then; empty " + f.cfg.Dir + " to let it join"
+	}
+	return "; keep its folder until it has given the group what it took then"
 }
 
 // outgrown says whether the node runs as a group of one that, by others' word, has grown without it.

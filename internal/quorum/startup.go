@@ -46,6 +46,9 @@ func (n *Node) startUp(ctx context.Context, f *folder) error {
 		}
 		n.peers.keep(slices.Concat(n.cfg.Peers, addrsOf(status.Roster), n.peers.callers()))
 		n.publish(status, Leadership{})
+		if err := n.salvage(ctx, f, heard); err != nil {
+			return err
+		}
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
@@ -134,7 +137,7 @@ func (n *Node) assess(f *folder, heard statuses, listening bool) (status *pb.Quo
 	}
 	if f.strayed(roster) {
 		status.State, status.Committed = pb.QuorumState_QUORUM_STATE_REMOVED, nil
-		status.Detail = "has led alone on a disk from before the group grew, and the group lacks what it took then; empty its folder to let it join"
+		status.Detail = "has led alone on a disk from before the group grew" + f.strayAdvice()
 		return status, false
 	}
 	if n.rival = cmp.Or(n.rival, f.rival(heard)); n.rival != "" {

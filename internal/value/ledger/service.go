@@ -157,7 +157,11 @@ func (s service) checkPruneTime(before int64) error {
 }
 
 func (s service) Restore(ctx context.Context, part *ebbv1.ScanPart) (*ebbv1.RestoreResponse, error) {
-	if err := transport.CheckContext(ctx, transport.Operator); err != nil {
+	roles := []transport.Role{transport.Operator}
+	if part.GetBlock() != nil { // For salvage. A server has the signing key, and so can add any record already.
+		roles = append(roles, transport.Server)
+	}
+	if err := transport.CheckContext(ctx, roles...); err != nil {
 		return nil, err
 	}
 	if err := s.writable(); err != nil {

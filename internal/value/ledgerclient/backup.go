@@ -106,14 +106,7 @@ func CheckBackup(ctx context.Context, r io.Reader, progress func(done, total uin
 // already taken live records, or those of a newer backup.
 func (c *Client) Restore(ctx context.Context, r io.Reader, progress func(done, total uint64)) (*ebbv1.RestoreResponse, error) {
 	total := &ebbv1.RestoreResponse{}
-	send := func(part *ebbv1.ScanPart) error {
-		step, err := onStep(ctx, c, ebbv1.LedgerClient.Restore, part)
-		total.Added += step.GetAdded()
-		total.AlreadyPresent += step.GetAlreadyPresent()
-		total.Pruned += step.GetPruned()
-		total.EstimatesRestored = step.GetEstimatesRestored()
-		return err
-	}
+	send := c.restorer(ctx, total)
 	var estimates []*ebbv1.ScanPart
 	var newest int64
 	now := time.Now().Unix()
@@ -128,15 +121,36 @@ func (c *Client) Restore(ctx context.Context, r io.Reader, progress func(done, t
 			return sendUncrossed(ctx, append(estimates, part), send)
 		}
 		newest = max(newest, newestUpTo(rows, now))
-		// One at a time: a notice that arrived after its own outcome would be dropped.
-		for from := 0; from < len(rows.Rows); from += restoreRows {
-			some := rows.Slice(from, min(from+restoreRows, len(rows.Rows)))
-			if err := send(&ebbv1.ScanPart{Part: &ebbv1.ScanPart_Block{Block: some.AppendTo(nil)}}); err != nil {
-				return err
-			}
-		}
-		return nil
+		return sendRows(rows, send)
 	})
+}
+
+// RestoreRows adds rows that another copy of the ledger has taken, as Restore does.
+func (c *Client) RestoreRows(ctx context.Context, rows *block.Block) error {
+	return sendRows(rows, c.restorer(ctx, new(ebbv1.RestoreResponse)))
+}
+
+// restorer returns a function that restores one part, and adds the result to total.
+func (c *Client) restorer(ctx context.Context, total *ebbv1.RestoreResponse) func(*ebbv1.ScanPart) error {
+	return func(part *ebbv1.ScanPart) error {
+		step, err := onStep(ctx, c, ebbv1.LedgerClient.Restore, part)
+		total.Added += step.GetAdded()
+		total.AlreadyPresent += step.GetAlreadyPresent()
+		total.Pruned += step.GetPruned()
+		total.EstimatesRestored = step.GetEstimatesRestored()
+		return err
+	}
+}
+
+// sendRows sends one part at a time: a notice that arrived after its own outcome would be dropped.
+func sendRows(rows *block.Block, send func(*ebbv1.ScanPart) error) error {
+	for from := 0; from < len(rows.Rows); from += restoreRows {
+		some := rows.Slice(from, min(from+restoreRows, len(rows.Rows)))
+		if err := send(&ebbv1.ScanPart{Part: &ebbv1.ScanPart_Block{Block: some.AppendTo(nil)}}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // sendUncrossed sends the parts in order, and starts again if another restore's came between them.
