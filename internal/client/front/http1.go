@@ -32,6 +32,8 @@ type http1 struct {
 	// These are for the reader of requests, and describe the next.
 	arrival arrival
 	behind  bool // it was pipelined on the last pair
+	// ifSwitch is the last request's stayed, if it had one.
+	ifSwitch <-chan struct{}
 
 	// The rest is for the reader of answers.
 	held    *heldAnswer
@@ -50,6 +52,8 @@ type exchange struct {
 	// claimed is set by whoever is to name the judge: the end of the request, or an answer that comes first.
 	claimed atomic.Bool
 	judge   chan judge
+	// stayed is for a request that asks for another protocol, and is closed by an answer that keeps to HTTP.
+	stayed chan struct{}
 }
 
 // serveHTTP1 returns what it has read of a request that is to go on a new connection to the backend, if any.
@@ -97,8 +101,8 @@ func (h *http1) passRequest() bool {
 		return false
 	}
 	send, pipelined := h.tenure.begin()
-	// What does not start like a method may never send the end of a line.
-	if !send || !httpguts.IsTokenRune(rune(first[0])) {
+	// What is no request may never send the end of a line.
+	if !send || !h.speaksHTTP() || !httpguts.IsTokenRune(rune(first[0])) {
 		return false
 	}
 	r, err := h.readHead()
@@ -109,8 +113,11 @@ func (h *http1) passRequest() bool {
 	if x.call != nil {
 		x.call.header, x.call.start, x.judge = r.Header, x.start, make(chan judge, 1)
 	}
+	if r.Method == http.MethodConnect || len(r.Header["Upgrade"]) > 0 {
+		x.stayed = make(chan struct{})
+	}
 	pipelined = pipelined || h.behind
-	h.setup, h.arrival, h.behind = 0, reused, false
+	h.setup, h.arrival, h.behind, h.ifSwitch = 0, reused, false, x.stayed
 	h.inHand.add(1)
 	select {
 	case h.exchanges <- x:
@@ -161,6 +168,17 @@ func (h *http1) passRequest() bool {
 		x.judge <- h.startRace(x.call)
 	}
 	return err == nil
+}
+
+// speaksHTTP reports whether what the caller sends next may be a request. After one that asks for another protocol, only the answer tells.
+func (h *http1) speaksHTTP() bool {
+	if h.ifSwitch != nil {
+		select {
+		case <-h.ifSwitch:
+		case <-h.silent:
+		}
+	}
+	return !isClosed(h.silent)
 }
 
 // readHead parses a request's head. Ebb's lines are taken out first, so that no bad one can fail it.

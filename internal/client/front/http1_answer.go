@@ -61,7 +61,9 @@ func (h *http1) passAnswer() bool {
 		x.claim()(failed)
 		return false
 	}
-	h.noteTime(x)
+	if h.noteTime(x); x.stayed != nil {
+		close(x.stayed)
+	}
 	h.held = &heldAnswer{exchange: x, response: resp, headSize: h.answers.parsed(), judge: x.claim()}
 	if x.call == nil {
 		h.hear(failed)
