@@ -92,10 +92,10 @@ func (p *Proxy) BaselineAddr() string {
 	return p.baseline.listener.Addr().String()
 }
 
-// drain serves on until baseline stops coming, for at most timeout. It then takes no more
-// connections, and gives the calls in progress as long again.
-func (b *baseline) drain(ctx context.Context, timeout time.Duration) {
-	serving, cancel := context.WithTimeout(ctx, timeout)
+// drain serves on until baseline stops coming, or until the latest time. It then takes no more
+// connections, and gives the calls in progress timeout to end.
+func (b *baseline) drain(ctx context.Context, latest time.Time, timeout time.Duration) {
+	serving, cancel := context.WithDeadline(ctx, latest)
 	defer cancel()
 	b.AwaitQuiet(serving, stragglers)
 	_ = b.listener.Close()

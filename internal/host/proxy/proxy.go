@@ -137,12 +137,14 @@ func (p *Proxy) Run(ctx context.Context) {
 	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), p.cfg.Notice)
 	defer cancel()
 	p.gate.Drain(grace)
+	stopListening := time.Now().Add(p.cfg.Timeout)
+	// Until a call has ended or is known to hang, the next proxy could not be told whether it holds a worker.
+	// Baseline's port stays open meanwhile, since that proxy may be waiting for this one to exit.
+	for p.isShared() && p.extra.Load() > 0 && wait.Sleep(p.open, probeGap) {
+	}
 	if p.baseline != nil {
 		p.cfg.Gate.Logger.Info("passing baseline through until it stops coming")
-		p.baseline.drain(p.open, p.cfg.Timeout)
-	}
-	// Until a call has ended or is known to hang, the next proxy could not be told whether it holds a worker.
-	for p.isShared() && p.extra.Load() > 0 && wait.Sleep(p.open, probeGap) {
+		p.baseline.drain(p.open, stopListening, p.cfg.Timeout)
 	}
 }
 

@@ -128,6 +128,21 @@ func TestBaselineOutlivesTheNotice(t *testing.T) {
 	<-s.stopped
 }
 
+func TestBaselineIsServedWhileALeavingProxyWaitsForExtraWork(t *testing.T) {
+	t.Parallel()
+	s := startShared(t, Warmup{}, func(http.ResponseWriter, *http.Request) {})
+	s.extra.Store(1)
+	s.stop()
+	select {
+	case <-s.stopped:
+		t.Error("the proxy stopped under a call of extra work")
+	case <-time.After(stragglers + time.Second):
+	}
+	if err := s.get("/late"); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestExtraWorkRestsOnceItHasKeptBaselineWaiting(t *testing.T) {
 	t.Parallel()
 	answer := make(chan struct{})
