@@ -15,27 +15,44 @@ import (
 type Stalls [stallClasses]stallClass
 
 type stallClass struct {
-	// last is when the latest stall ended. It left the share of requests that doubles to all in recovery.
+	// short is the sum of the stalls that are not yet a whole one, as of shortAt.
+	short   time.Duration
+	shortAt mono.Time
+	// last is when the latest whole stall ended. It left the share of requests that doubles to all in recovery.
 	last     mono.Time
 	recovery time.Duration
+	// Until wary, a lone one counts too.
+	wary mono.Time
 }
 
 // With returns s after a stall that has just ended, and whether that is long enough to count.
 func (s Stalls) With(now mono.Time, length time.Duration) (_ Stalls, counts bool) {
 	for i := range s {
-		if length < leastStall<<i {
-			break
+		if length >= leastStall<<i && s[i].makesWhole(now, length) {
+			s[i].holdBack(now, length)
 		}
-		c := &s[i]
-		// A lone pause is over before anything could be done about it.
-		if left := c.left(now); left > 0 || c.last != 0 && now.Add(-length).Sub(c.last) < stallsApart {
-			c.recovery = min(left+stallHalvings*stallDoubles, mostStallHalvings*stallDoubles)
-		} else {
-			c.recovery = 0
-		}
-		c.last = now
 	}
 	return s, length >= leastStall
+}
+
+// makesWhole adds a stall to the sum. What harms p99 is the share of the time that is lost, and not how often some is.
+func (c *stallClass) makesWhole(now mono.Time, length time.Duration) bool {
+	forgiven := time.Duration(harmlessStalls * float64(now.Sub(c.shortAt)))
+	if c.short, c.shortAt = max(c.short-forgiven, 0)+length, now; c.short < wholeStall {
+		return false
+	}
+	c.short = 0
+	return true
+}
+
+// holdBack takes a whole stall. A lone pause is over before anything could be done about it.
+func (c *stallClass) holdBack(now mono.Time, length time.Duration) {
+	if c.last != 0 && now.Add(-length).Sub(c.last) < stallsApart {
+		c.wary = now.Add(stallHalvings * stallDoubles)
+	}
+	if c.recovery, c.last = max(c.left(now), 0), now; now < c.wary {
+		c.recovery = min(c.recovery+stallHalvings*stallDoubles, mostStallHalvings*stallDoubles)
+	}
 }
 
 func (c *stallClass) left(now mono.Time) time.Duration { return c.recovery - max(now.Sub(c.last), 0) }

@@ -46,6 +46,34 @@ func TestAProcessThatStallsHoldsItsPlansBack(t *testing.T) {
 	}
 }
 
+func TestPlansAreHeldBackOnlyWhileStallsTakeMoreTimeThanP99Allows(t *testing.T) {
+	for name, c := range map[string]struct {
+		first         int // stalls of 20 ms, in a row
+		length, every time.Duration
+		want          float64 // the share that is left after a minute
+	}{
+		"a busy machine's short ones":      {0, 5 * ms, 600 * ms, 1},
+		"those, after a bad second":        {5, 5 * ms, 600 * ms, 1},
+		"lone pauses, after a bad second":  {5, 30 * ms, 5 * time.Second, 1},
+		"short ones that take a twentieth": {0, 5 * ms, 100 * ms, 1.0 / 16},
+		"a quota's":                        {0, 30 * ms, 500 * ms, 1.0 / 16},
+	} {
+		var s Stalls
+		now := begin
+		for range c.first {
+			now = now.Add(100 * ms)
+			s, _ = s.With(now, 20*ms)
+		}
+		for range time.Minute / c.every {
+			now = now.Add(c.every)
+			s, _ = s.With(now, c.length)
+		}
+		if got := s.share(now, 14*ms); math.Abs(got-c.want) > 0.01 {
+			t.Errorf("%s: %.3f may have a plan, want %.3f", name, got, c.want)
+		}
+	}
+}
+
 // This test is expected to fail. A quota's first stall looks like a lone pause, so plans go on into the second.
 func TestPlansStopAtAQuotasFirstStall(t *testing.T) {
 	if s, _ := (Stalls{}).With(begin, 50*ms); s.share(begin, 40*ms) == 1 {

@@ -92,8 +92,10 @@ const (
 	// A cutoff is about 0.8 of p99, so a reply that leaves a third of it late is over the promise. An endpoint goes
 	// by the longest class of stall that fits stallsInCutoff times into its cutoff. Timers alone are never leastStall late.
 	stallsInCutoff, leastStall, stallClasses = 3, 4 * time.Millisecond, 8
-	// Two stalls within stallsApart halve the requests that may have a plan stallHalvings times, and so does
-	// each further one until all are back. Those that mostStallHalvings leave cost little, and show whether plans work.
+	// Stalls are added up until they make a wholeStall, less harmlessStalls of the time between them: p99 allows for that.
+	wholeStall, harmlessStalls = 16 * time.Millisecond, 0.01
+	// Two whole ones within stallsApart halve the requests that may have a plan stallHalvings times, and so does each further
+	// one in the time that undoing that takes. Those that mostStallHalvings leave cost little, and show whether plans work.
 	stallsApart, stallHalvings, mostStallHalvings = time.Second, 2, 4
 	// They double every stallDoubles, so that a process with little room nears its limit slowly.
 	stallDoubles = 5 * time.Second
