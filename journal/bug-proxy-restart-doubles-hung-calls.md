@@ -12,7 +12,10 @@ That holds after SIGKILL too, and a restart of the backend clears it. The case t
 **A second fix,** for a backend that closes its socket while the handler goes on (uvicorn, Node, gRPC). Each hung call leaves an empty file in `/dev/shm`, which a pod's containers share.
 Its name has the inode of the backend's listening socket, so it stops counting when the backend is restarted. A proxy that is told to leave first waits for each call to end or hang. Calls in the backend's listen queue count too.
 
-**Left open:** A backend on another host, and systems other than Linux, where nothing shows a restart of the backend. A backend that closes its sockets, if the proxy is killed within `--timeout` of the hang:
+**A third fix,** for a proxy that is killed before `--timeout`. A call is marked as soon as it is overdue: past twice the slowest recent call, and a hundredth of `--timeout` (300 ms).
+So a kill forgets the calls of its last 300 ms or so, and not of its last 30 s. A call that was only slow at the kill, and ends unseen, costs its slot until the backend is restarted.
+
+**Left open:** A backend on another host, and systems other than Linux, where nothing shows a restart of the backend. A backend that closes its sockets, if the proxy is killed before the call is overdue:
 to note every call would cost a slot for good at each kill of a healthy proxy. The docs say to restart the backend too.
 
 | Idea | Why not |
@@ -22,7 +25,7 @@ to note every call would cost a slot for good at each kill of a healthy proxy. T
 
 **Not the same mistake:** First warm-ups that are [hung up on](bug-hung-warmup-never-ready.md) go before any baseline. To keep their slots would bring that bug back.
 
-**Tests:** `TestAHungCallKeepsItsSlotAcrossARestart`, `TestAHungCallWhoseBackendHangsUpKeepsItsSlotAcrossARestart`, `TestAProxyThatLeavesFirstLearnsWhetherItsCallsHang` and `TestACallInTheListenQueueIsFoundForsaken` in `internal/host/proxy`.
+**Tests:** `TestAnOverdueCallKeepsItsSlotThoughItsProxyIsKilledBeforeTheTimeout`, `TestAnOverdueCallThatEndsLeavesNoMark`, `TestAHungCallKeepsItsSlotAcrossARestart`, `TestAHungCallWhoseBackendHangsUpKeepsItsSlotAcrossARestart`, `TestAProxyThatLeavesFirstLearnsWhetherItsCallsHang` and `TestACallInTheListenQueueIsFoundForsaken` in `internal/host/proxy`.
 `TestACallThatHangsJustBeforeItsProxyIsKilledKeepsItsSlot` is expected to fail.
 
 **Cost:** One read of the kernel's table at the start, and one a second while such calls last. A backend that leaks sockets gets less extra work until it is restarted, and the log says so. So does one whose noted call has ended unseen. A proxy may take `--timeout` longer to exit.

@@ -11,22 +11,34 @@ import (
 // markPrefix begins the name of an empty file that stands for a hung call. The backend's listener follows it.
 const markPrefix = "ebb-hung-"
 
-// mark tells the next proxy of a hung call. The kernel would not, if the backend closes a connection while its handler goes on.
-func (p *Proxy) mark() (unmark func()) {
-	s, err := socketsOf(p.addr)
-	if p.cfg.Marks == "" || err == nil && len(s.listeners) == 0 {
-		return func() {}
+// mark tells the next proxy of a call that hangs, or may. The kernel would not, if the backend closes a connection while its handler goes on.
+type mark struct {
+	p    *Proxy
+	file string
+}
+
+// leave does nothing the second time.
+func (m *mark) leave() {
+	if m.file != "" || m.p.cfg.Marks == "" {
+		return
 	}
-	var f *os.File
-	if err == nil {
-		f, err = os.CreateTemp(p.cfg.Marks, markPrefix+s.listeners[0]+"-")
+	s, err := socketsOf(m.p.addr)
+	if len(s.listeners) > 0 {
+		var f *os.File
+		if f, err = os.CreateTemp(m.p.cfg.Marks, markPrefix+s.listeners[0]+"-"); err == nil {
+			m.file, _ = f.Name(), f.Close()
+		}
 	}
 	if err != nil {
-		p.cfg.Gate.Logger.Warn("a hung call cannot be noted for the next proxy", "error", err)
-		return func() {}
+		m.p.cfg.Gate.Logger.Warn("a call that may hang cannot be noted for the next proxy", "error", err)
 	}
-	_ = f.Close()
-	return func() { _ = os.Remove(f.Name()) }
+}
+
+// remove is for a call that has ended, unless it was this proxy's closing that ended it.
+func (m *mark) remove() {
+	if m.file != "" && m.p.open.Err() == nil {
+		_ = os.Remove(m.file)
+	}
 }
 
 // marksOf lists the marks that stand for calls in this run of the backend.

@@ -20,7 +20,7 @@ type restart struct {
 	call    net.Conn // the backend's end
 }
 
-// restartWithACall has the first proxy end as if it were killed, once it has taken the call for hung if timeout allows.
+// restartWithACall has the first proxy end as if it were killed, once it has marked the call, unless timeout is an hour.
 func restartWithACall(t *testing.T, timeout time.Duration, backendCloses bool) restart {
 	backend, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -40,7 +40,7 @@ func restartWithACall(t *testing.T, timeout time.Duration, backendCloses bool) r
 		return p
 	}
 	first := start()
-	if timeout == time.Hour {
+	if timeout > time.Second {
 		go func() { _ = first.warmUp(context.Background()) }()
 	} else {
 		_ = first.warmUp(context.Background())
@@ -51,6 +51,9 @@ func restartWithACall(t *testing.T, timeout time.Duration, backendCloses bool) r
 	}
 	t.Cleanup(func() { _ = call.Close() })
 	_, err = call.Read(make([]byte, 1))
+	if timeout < time.Hour {
+		eventually(t, "the mark", func() bool { return len(first.marksOf(socketsAt(t, first.addr))) == 1 })
+	}
 	for _ = first.Close(); err == nil; {
 		_, err = call.Read(make([]byte, 1<<10))
 	}
@@ -121,6 +124,29 @@ func TestAHungCallWhoseBackendHangsUpKeepsItsSlotAcrossARestart(t *testing.T) {
 	}
 	_ = p.backend.Close()
 	eventually(t, "the slot", func() bool { return p.room() == 2 })
+}
+
+func TestAnOverdueCallKeepsItsSlotThoughItsProxyIsKilledBeforeTheTimeout(t *testing.T) {
+	t.Parallel()
+	if p := restartWithACall(t, 70*time.Second, true); p.room() != 1 { // longer than eventually waits
+		t.Errorf("there is room for %d", p.room())
+	}
+}
+
+func TestAnOverdueCallThatEndsLeavesNoMark(t *testing.T) {
+	t.Parallel()
+	port := forsake(t, "127.0.3.5:0", "127.0.3.5", 0)
+	p, h := hangingProxy(t, 2, func(cfg *Config) {
+		cfg.Backend, cfg.Timeout, cfg.Marks = "http://127.0.3.5:"+port, 30*time.Second, t.TempDir()
+	})
+	marks := func() int { return len(p.marksOf(socketsAt(t, p.addr))) }
+	ended, first := make(chan error), p.overdue()
+	go func() { ended <- p.warmUp(t.Context()) }()
+	eventually(t, "the mark", func() bool { return marks() == 1 })
+	close(h.answer)
+	if err := <-ended; err != nil || marks() != 0 || p.overdue() < 2*first {
+		t.Errorf("%v, with %d marks, and the next is overdue after %v", err, marks(), p.overdue())
+	}
 }
 
 func TestAProxyThatLeavesFirstLearnsWhetherItsCallsHang(t *testing.T) {

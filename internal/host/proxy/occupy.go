@@ -36,17 +36,38 @@ func (p *Proxy) occupy(ctx context.Context, call func(ctx context.Context) error
 		defer context.AfterFunc(p.open, hangUp)()
 		done <- call(ctx)
 	}()
-	select {
-	case err := <-done:
-		return err
-	case <-time.After(p.cfg.Timeout):
+	began, note := time.Now(), mark{p: p}
+	for _, limit := range []time.Duration{p.overdue(), p.cfg.Timeout} {
+		select {
+		case err := <-done:
+			note.remove()
+			p.answered(time.Since(began))
+			return err
+		case <-time.After(time.Until(began.Add(limit))):
+		}
+		if !p.hasNoBaseline() {
+			note.leave()
+		}
 	}
 	if p.hasNoBaseline() {
 		hangUp()
+		note.remove()
 	} else {
-		p.writeOff(ctx, done)
+		p.writeOff(ctx, done, &note)
 	}
 	return fmt.Errorf("%w in %v", errHung, p.cfg.Timeout)
+}
+
+// overdue is when a call is marked, in case this proxy is killed before it knows whether the call hangs. To mark
+// every call would cost a healthy backend its slots at each kill, since nothing may show that they have ended.
+func (p *Proxy) overdue() time.Duration {
+	return min(max(2*time.Duration(p.slowest.Load()), p.cfg.Timeout/100), p.cfg.Timeout)
+}
+
+// answered notes how long a call took. One that was slow counts half after 177 others.
+func (p *Proxy) answered(took time.Duration) {
+	slowest := p.slowest.Load()
+	p.slowest.Store(max(int64(took), slowest-slowest/256))
 }
 
 // isShared reports whether the backend is meant to serve baseline too.
@@ -73,18 +94,16 @@ func (p *Proxy) holdSlot() (release func()) {
 
 // writeOff keeps a hung call's slot taken until the backend is done with it. Hanging up would not
 // free its worker, and the next call would take one of baseline's.
-func (p *Proxy) writeOff(ctx context.Context, done <-chan error) {
-	mark, _ := extra.From(ctx)
-	strays := cmp.Or(mark.Strays, new(atomic.Int64)) // A warm-up is no job, and counts itself.
+func (p *Proxy) writeOff(ctx context.Context, done <-chan error, note *mark) {
+	job, _ := extra.From(ctx)
+	strays := cmp.Or(job.Strays, new(atomic.Int64)) // A warm-up is no job, and counts itself.
 	strays.Add(1)
-	release, unmark := p.holdSlot(), p.mark()
+	release := p.holdSlot()
 	p.cfg.Gate.Logger.Warn("a hung call keeps its slot, and holds up a stop, until the backend answers it or closes its connection: restart the backend to end it",
 		"backend", p.cfg.Backend, "hung", p.hung.Load())
 	go func() {
 		err := <-done
-		if p.open.Err() == nil { // Otherwise it was this proxy that hung up.
-			unmark()
-		}
+		note.remove()
 		strays.Add(-1)
 		release()
 		p.cfg.Gate.Logger.Info("a hung call has ended", "error", err)

@@ -75,6 +75,7 @@ type Proxy struct {
 	// joining is set while the first warm-up may be about to begin.
 	warming atomic.Int64
 	joining atomic.Bool
+	slowest atomic.Int64 // how long the slowest of the recent calls took, as a time.Duration
 
 	open  context.Context // until Close
 	close context.CancelFunc
