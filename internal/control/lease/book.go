@@ -197,7 +197,7 @@ func (b *Book) Grant(now mono.Time, serial uint64, c Claim, working bool) (grant
 		if granted.ExtendOnly {
 			slice = min(slice, c.Held[name])
 		} else if turn, takesTurns := t.pooled[c.Gate]; takesTurns {
-			slice = min(slice, turn)
+			slice = min(max(t.total*(1+2*rounding)-t.counted, 0), turn*(1+rounding))
 		} else {
 			wanted := max(t.wanted, 0) + want
 			least, _ := a.holds(name)

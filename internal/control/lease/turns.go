@@ -2,6 +2,7 @@ package lease
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -15,11 +16,16 @@ const (
 	turnDraws = 2
 	// keptPart is the least of its slice that a gate keeps for its common calls.
 	keptPart = 0.5
+	// A slice of under fewDraws comes in whole draws if those are of one size, to within sameSize.
+	fewDraws, sameSize = 5, 0.001
+	// rounding is the share by which such a slice errs upwards, lest it fall short of its last draw by a sum's last digit.
+	rounding = 1e-12
 )
 
 // pool joins the slices that are too small for one draw, and so would admit nothing. Their gates
 // take turns at holding the sum, in the order of their demand times how long they have waited.
-// A gate whose common calls fit its slice keeps a part for those.
+// A gate whose common calls fit its slice keeps a part for those. Where all calls draw the same,
+// a last fraction of a draw admits nothing either, and is pooled too.
 func (t *tally) pool(now mono.Time, name string, accounts []*account) {
 	usual := meanDraw(name, accounts, func(c Claim) float64 { return c.Draws[name] })
 	usualCommon := meanDraw(name, accounts, func(c Claim) float64 { return c.CommonDraws[name] })
@@ -28,11 +34,18 @@ func (t *tally) pool(now mono.Time, name string, accounts []*account) {
 	for _, a := range accounts {
 		want, draws := a.claim.Wants[name]
 		draw, due := cmp.Or(a.claim.Draws[name], usual, a.claim.Configured[name]), t.fair(want, t.gates, t.wanted)
-		if !draws || due >= draw {
+		common := cmp.Or(a.claim.CommonDraws[name], usualCommon, draw)
+		uniform := usual > 0 && math.Abs(draw-common) <= sameSize*draw
+		if !draws || due >= fewDraws*draw || due >= draw && !uniform {
 			continue
 		}
 		q := a.turn(now, name, draw)
-		if room := turnDraws * cmp.Or(a.claim.CommonDraws[name], usualCommon, draw); room <= due {
+		if uniform {
+			q.unit = draw
+			if q.keeps = q.whole(due); q.keeps > 0 {
+				q.needs = draw
+			}
+		} else if room := turnDraws * common; room <= due {
 			q.keeps = max(room, keptPart*due)
 		}
 		queue, sum = append(queue, q), sum+due-q.keeps
@@ -45,7 +58,7 @@ func (t *tally) pool(now mono.Time, name string, accounts []*account) {
 	var taken float64
 	for i, q := range queue {
 		// The first has its turn even if the sum is short of what it needs.
-		if i > 0 && (q.claim.Wants[name] == 0 || taken+q.needs > sum) {
+		if i > 0 && (q.claim.Wants[name] == 0 || taken+q.needs > sum*(1+rounding/10)) {
 			queue[i].needs = 0
 			continue
 		}
@@ -53,9 +66,12 @@ func (t *tally) pool(now mono.Time, name string, accounts []*account) {
 			q.beginTurn(now, name)
 		}
 	}
-	for _, q := range queue {
-		t.pooled[q.claim.Gate] = q.keeps + sum*q.needs/taken
+	left := sum
+	for _, q := range queue[1:] {
+		part := q.whole(sum * q.needs / taken)
+		t.pooled[q.claim.Gate], left = q.keeps+part, left-part
 	}
+	t.pooled[queue[0].claim.Gate] = queue[0].keeps + max(left, 0)
 }
 
 // meanDraw weighs a size of draw by demand, over the gates that state it. Those of an earlier release do not.
@@ -79,6 +95,15 @@ type turn struct {
 	running bool
 	owed    float64
 	keeps   float64
+	unit    float64 // the size of all its draws, or zero if they differ
+}
+
+// whole is as much of a slice as the gate could use.
+func (q turn) whole(slice float64) float64 {
+	if q.unit == 0 {
+		return slice
+	}
+	return math.Floor(slice/q.unit*(1+rounding/10)) * q.unit
 }
 
 func (a *account) turn(now mono.Time, name string, draw float64) turn {

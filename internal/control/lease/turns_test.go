@@ -91,7 +91,6 @@ func TestGatesThatStateNoDrawTakeTurnsToo(t *testing.T) {
 	}
 }
 
-// This test is expected to fail. A slice's last fraction of a draw admits nothing, and is lent to no other gate.
 func TestASmallCapIsSlicedIntoWholeDraws(t *testing.T) {
 	const seconds, draw = 60, testCap / 3.1
 	total := 0
@@ -99,7 +98,6 @@ func TestASmallCapIsSlicedIntoWholeDraws(t *testing.T) {
 		total += n
 	}
 	if total <= 2*seconds {
-		t.Skipf("expected to fail: %d calls in %d s, where three a second fit", total, seconds)
+		t.Errorf("%d calls in %d s, where three a second fit", total, seconds)
 	}
-	t.Error("the limit is gone: make this an ordinary test, and change the documents")
 }
