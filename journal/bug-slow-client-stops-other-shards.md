@@ -10,6 +10,6 @@
 
 **Test.** `TestASlowClientOnAnotherShardDoesNotStopThisOne`. In the tester's script the healthy front has 85% enhanced.
 
-**What is left.** A client that itself calls a shard ten times slower than the rest still gives the rest no extra work. That costs harvest only (`TestAShardTenTimesQuickerThanTheCutoffKeepsOneOfItsOwn`, expected to fail).
-Lower marks were rejected, and not built: a trim is a share of a cutoff that the slow shard sets, so whenever that slowed further, the quick ones would be held far past their own p99.
-Shards would need times of their own for each endpoint, in reports and in terms.
+**Fixed later.** A client that itself called a shard ten times slower than the rest still gave the rest no extra work. It now keeps its own times for all shards that are wholly trimmed, for each endpoint, and after 150 requests takes 0.85 of a low estimate of their p99.
+Those are times and not shares, so they stay true when the slow shard slows further (`TestAShardTenTimesQuickerThanTheCutoffKeepsOneOfItsOwn`). The quick shards count as one group, which costs 2 KB for each endpoint.
+Lower marks were rejected for that reason, and times for each shard in reports and terms were not needed.

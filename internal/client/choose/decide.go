@@ -60,12 +60,12 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, first, d *Decisio
 	if v.expires.Sub(now) < staleLeft || now < v.staleUntil {
 		stale = staleTrim
 	}
-	tail := v.tails.find(in.Endpoint)
-	trim := max(tail.shardTrim(r.price(in.Shard)), tail.cut(stale))
+	tail, shardTrim := v.tails.find(in.Endpoint), r.price(in.Shard)
+	trim := max(tail.shardTrim(shardTrim), tail.cut(stale))
 	reason := v.terms.weigh(in, in.Cohort(r.dice.next()), trim, r.dice.next(), &r.bid)
 	if e := r.bid.endpoint; e != nil {
 		d.SafeCutoff, d.tail, d.size = time.Duration(e.SafeCutoffUs)*time.Microsecond, tail, r.bid.Size
-		d.inTail = tail.times.freshCount.Load() < countsPerRenewal
+		d.inTail, d.quickShard = tail.times.freshCount.Load() < countsPerRenewal, shardTrim >= 1
 	}
 	share := v.share(now)
 	var quiet bool

@@ -97,6 +97,8 @@ type Decision struct {
 	size float64
 	// inTail is settled before baseline runs: the first to finish would all be quick ones.
 	inTail bool
+	// quickShard says that the terms trim the whole cutoff for the request's shard.
+	quickShard bool
 }
 
 type darkPlan struct {

@@ -53,11 +53,14 @@ type ownTail struct {
 	paceMargin float64
 	// floor is relative to pooledMedian, which is the terms'.
 	floor, pooledMedian time.Duration
+	// quickTrim is for shards whose p99 the terms know only to be under the last of TailMarks.
+	quickTrim float64
 }
 
 // tailHistory outlasts renewals, as the slowest baselines do.
 type tailHistory struct {
 	times  ownTimes
+	quick  ownTimes // of those shards alone
 	pace   pace
 	falls  floor
 	misses misses
@@ -143,12 +146,16 @@ func (o *ownTail) cut(least float64) float64 {
 }
 
 // shardTrim is what stands of a shard's trim. A whole one says only that the shard's p99 is under the last of
-// TailMarks. If this client's own is too, others have lengthened the cutoff, and its own trim has undone that.
+// TailMarks, so the client goes by its own baselines on such shards. Until it has enough of those, its own trim
+// will do if that is as deep: others have then lengthened the cutoff.
 func (o *ownTail) shardTrim(trim float64) float64 {
-	if trim >= 1 && o != nil && o.trim > 1-TailMarks[len(TailMarks)-1] {
+	switch {
+	case trim < 1 || o == nil:
+		return trim
+	case o.quickTrim == 1 && o.trim > 1-TailMarks[len(TailMarks)-1]:
 		return 0
 	}
-	return trim
+	return o.quickTrim
 }
 
 // renew returns the successor of t under new terms. A new leader may list no
@@ -176,12 +183,16 @@ func (h *tailHistory) renew(e *pb.EndpointTerms) *ownTail {
 	h.unlisted = 0
 	h.misses.add(-1)
 	h.times.sumUp()
-	o := &ownTail{tailHistory: h, median: time.Duration(e.MedianUs) * time.Microsecond, paceMargin: e.PaceMargin}
+	h.quick.sumUp()
+	o := &ownTail{tailHistory: h, quickTrim: 1, median: time.Duration(e.MedianUs) * time.Microsecond, paceMargin: e.PaceMargin}
 	o.floor, o.pooledMedian = h.falls.level(), o.median
 	safe := time.Duration(e.SafeCutoffUs) * time.Microsecond
 	if most, known := h.times.mostP99(); known && most < safe {
 		o.trim = 1 - stepUnder(float64(min(most, h.times.quantile(0.99)))/float64(safe))
 		o.median, o.paceMargin = min(o.median, h.times.quantile(0.5)), PaceMargin(h.times.quantile)
+	}
+	if least := float64(h.quick.leastP99()); least < TailMarks[len(TailMarks)-1]*float64(safe) {
+		o.quickTrim = 1 - ownShare*least/float64(safe)
 	}
 	return o
 }
@@ -203,7 +214,9 @@ func (d *Decision) BaselineTook(took time.Duration) (over [len(TailMarks)]bool, 
 		return over, false
 	}
 	if d.inTail {
-		d.tail.times.add(took)
+		if d.tail.times.add(took); d.quickShard {
+			d.tail.quick.add(took)
+		}
 	}
 	d.noteFall(took)
 	// A busy client goes on with a sample, picked by the last digits of the time.

@@ -55,6 +55,14 @@ func (t *ownTimes) mostP99() (most time.Duration, known bool) {
 	return time.Duration(float64(slow) * (1 + unseenSlack/t.count)), true
 }
 
+// leastP99 is the shortest that p99 is likely to be, or zero while there are few requests.
+func (t *ownTimes) leastP99() time.Duration {
+	if t.count < leastRemembered/2 {
+		return 0
+	}
+	return t.passedBy(t.count/100 + tailSigmas*math.Sqrt(t.count/100))
+}
+
 func (t *ownTimes) quantile(q float64) time.Duration { return t.passedBy((1 - q) * t.count) }
 
 // passedBy is the time that n of the recent baselines took longer than. n is positive.
