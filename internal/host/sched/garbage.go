@@ -50,6 +50,9 @@ func (g *garbage) read(now mono.Time, h Heap, spareCores float64) {
 		return
 	case ran == 0:
 		g.ownBytes, g.ownSpan = g.ownBytes*keep+bytes, g.ownSpan*keep+dt.Seconds()
+		// A low share leaves few other intervals, so what caused it must fade in these too.
+		keep = float64(idleGarbageMemory) / float64(idleGarbageMemory+dt)
+		g.extraBytes, g.extraRan = g.extraBytes*keep, g.extraRan*keep
 		return
 	}
 	g.extraBytes, g.extraRan = g.extraBytes*keep+bytes-ownRate*dt.Seconds(), g.extraRan*keep+ran

@@ -56,3 +56,36 @@ func TestExtraWorkIsHeldToTheCollectingThatItCauses(t *testing.T) {
 		}
 	}
 }
+
+func TestOneLargeAllocationHoldsExtraWorkDownOnlyForSeconds(t *testing.T) {
+	const job = 100 * time.Millisecond
+	h := leased(t, Config{Cores: 2, KeepFree: 1})
+	var heap Heap
+	var id uint64
+	interval := func(bytes uint64) {
+		h.lease(1)
+		h.arrive()
+		h.leave()
+		for range HeapEvery / job {
+			id++
+			h.send(id, h.part(1, job, time.Second))
+			if h.wait(job); h.running[id] {
+				h.done(id)
+			}
+			h.cancel(id)
+		}
+		heap.Bytes, heap.Collecting = heap.Bytes+bytes, heap.Collecting+time.Duration(bytes/5)
+		h.Heap(h.now, heap)
+	}
+	for range 50 {
+		interval(1 << 16)
+	}
+	interval(2 << 30) // Baseline loads a model.
+	began := h.now
+	for h.Share(h.now) < 1 {
+		interval(1 << 16)
+	}
+	if took := h.now.Sub(began); took == 0 || took > 15*time.Second {
+		t.Errorf("the share was back after %v", took)
+	}
+}

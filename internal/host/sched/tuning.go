@@ -97,4 +97,6 @@ const (
 	collectingRaise  = 0.2
 	collectingMemory = time.Minute
 	garbageMemory    = 500 * time.Millisecond
+	// idleGarbageMemory spans a few jobs at a low share.
+	idleGarbageMemory = 2 * time.Second
 )
