@@ -14,3 +14,6 @@ A lowered cap, and a turn at a small one, still cut at once.
 **Cost:** A shift of over a quarter of a tight cap takes another second or two for each further quarter. `ebb lab sim tight-cap --pairs 1 --no-more-pairs` harvests 0.781 against 0.780.
 
 **Wrong guess:** To keep three quarters whatever the demand. The first gate to claim gets the whole cap, and then took seconds to hand on what nobody had asked for.
+
+**Other seeded tests** of leases, renewals, the directory, meters, routes, the dispatcher and the gate's scheduler pass with 200 more seeds. `TestDemandFollowsCapacity` fails in 6 of 800 more cases.
+In each, one client sends from 0.96 to 1.17 of its cell's share, so the cell must be emptied for it, or cannot be evened at all, as docs/protocol.md says. Every one settles within 90 s. Nothing was changed.

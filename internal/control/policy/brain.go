@@ -64,6 +64,7 @@ type Brain struct {
 	gates     []Gate
 	traffic   traffic
 	endpoints map[string]*tail
+	spellings otherSpellings
 	values    values
 	frontEnds frontEndTest
 	stolen    stolenTest
@@ -94,6 +95,7 @@ func New(cfg *config.Config, saved *pb.PolicyState, now mono.Time, seed uint64) 
 		inbox:     meter.NewMerger(random.Uint64()),
 		traffic:   newTraffic(random.Uint64()),
 		endpoints: map[string]*tail{},
+		spellings: otherSpellings{},
 		values:    values{adopted: map[valueKey]value{}, withdrawn: withdrawals{}},
 		frontEnds: newFrontEndTest(),
 		learnedAt: now, savedAt: now,
@@ -107,6 +109,7 @@ func New(cfg *config.Config, saved *pb.PolicyState, now mono.Time, seed uint64) 
 		p.users.Jump(p.Users)
 	}
 	b.restore(now, saved)
+	b.restoreSpellings(now, saved.GetTerms().GetEndpoints())
 	return b
 }
 
@@ -175,8 +178,8 @@ func (b *Brain) command(now mono.Time, cut bool) {
 
 // Report takes a merged report, which the caller must not change afterwards.
 func (b *Brain) Report(now mono.Time, r *pb.Report) {
-	b.inbox.Add(r)
 	b.learnTails(now, r.GetClients())
+	b.inbox.Add(b.respelt(now, r))
 }
 
 // Gates takes the whole list of live gates. It keeps the slice.

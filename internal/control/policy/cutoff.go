@@ -14,15 +14,17 @@ import (
 // learnTails takes a report as it arrives, since a falling cutoff cannot wait for the next step.
 func (b *Brain) learnTails(now mono.Time, r *pb.ClientReport) {
 	maps.DeleteFunc(b.endpoints, func(_ string, t *tail) bool { return now.Sub(t.seen) > forgetAfter })
+	maps.DeleteFunc(b.spellings, func(_ string, seen mono.Time) bool { return now.Sub(seen) > forgetAfter })
 	measured := false
 	for _, e := range r.GetEndpoints() {
-		if b.endpoints[e.Name] == nil {
-			if e.Name == meter.BadName || len(b.endpoints) >= meter.MaxEndpoints && !b.evictFor(now, e.Name) {
+		name := b.measuredAs(now, e.Name)
+		if b.endpoints[name] == nil {
+			if name == meter.BadName || len(b.endpoints) >= meter.MaxEndpoints && !b.evictFor(now, name) {
 				continue
 			}
-			b.endpoints[e.Name] = &tail{}
+			b.endpoints[name] = &tail{}
 		}
-		measured = b.endpoints[e.Name].learn(now, e) || measured
+		measured = b.endpoints[name].learn(now, e) || measured
 	}
 	b.stale = b.stale || measured && b.held.farAbove(b.cutoffs())
 }
@@ -74,7 +76,7 @@ func (b *Brain) cutoffs() (endpoints []*pb.EndpointTerms) {
 			endpoints = append(endpoints, e)
 		}
 	}
-	return endpoints
+	return b.spellings.repeat(endpoints)
 }
 
 // terms returns nil if the endpoint has no cutoff, and so gets no extra work. busy is
