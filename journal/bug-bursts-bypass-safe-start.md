@@ -1,11 +1,21 @@
-# Bursts pass the safe start
-
-**Open.** No fix has been tried.
+# Bursts passed the safe start
 
 **Found by** a tester, which is a model.
 
 **How it showed.** At 100 requests/s, with one second of 1,500 in every six, a new plan overloaded a store that has no gate and is 15% full. p99 doubled in 13 of 14 windows, with no cut. At a steady 1,500/s, 1 window of 14 broke. 48a21cb fails alike.
 
-**Cause, by reading.** Between bursts the rate falls under 200/s, and `grow` in `policy/growth.go` then forgets its reference, its trial and its setbacks. The next burst is over before a toll arrives. A toll also admits a share and not a rate, so any step in load passes at once.
+**Cause.** Three. Between bursts the rate fell under 200/s, and `grow` forgot its reference, its trial and its setbacks. A toll admits a share, and was set for the lull's rate. And a reference from a lull excused any slowdown in a burst, as due to more requests.
 
-**Test.** `bench/cases/bursts-bypass-safe-start` exits 1. `CONTROL=1` leaves the trigger out.
+**Fix.** The leader remembers the most requests a second of the last 70 s (`policy/crest.go`), and saves that. A step with under two thirds of it does not count, just as one with no report does not.
+A plan that is still growing keeps one share through burst and lull. A reference that was taken in a lull is dropped.
+
+**Result.** On real processes 2 windows of 14 broke, as the plan first met the store's limit, and it was then held down. That much is [the safe start's own limit](bug-k11-unsafe-start.md).
+
+**Tests.** `TestBurstsBetweenLullsDoNotPassTheSafeStart` (9 bursts of 9 overload without the fix, and none with it) and `TestAHarmlessPlanGrowsThroughBursts`.
+
+**What failed.** Rates from single steps: relays report in lumps, and a backlog after a cut read as a burst. They now rest on the time that reports cover.
+A limit on the rate at each client was not built: with one attempt a second each, any bucket that admits one admits a whole fleet's burst.
+
+**Cost.** A harmless plan takes about 15 such bursts to grow whole. If load falls by over a third during growth, growth waits for up to 70 s. A first burst, or one that is over 70 s after the last, passes at the lull's share.
+
+With the other fixes of that day to the safe start and quiet periods, `ebb lab sim all` keeps every promise. Mean harvest went from 0.604 to 0.601. `moving-tail` lost most (0.533 to 0.508).

@@ -1,11 +1,13 @@
-# A shadow plan's forecast is stuck at the safe start's first allowance
-
-**Open.** No fix has been tried.
+# A shadow plan's forecast was stuck at the safe start's first allowance
 
 **Found by** a tester, which is a model.
 
 **How it showed.** At 1,000 requests/s with the pool idle, `TARGET` stayed at 12% for a shadow plan that won 95% once live. 48a21cb forecasts 100%: the safe start (88e956b) caused this.
 
-**Cause, by reading.** `marketFor` in `policy/preview.go` copies the plan's allowance of attempts. A shadow plan makes none, so that never rises. The preview should leave it unbounded.
+**Cause.** `marketFor` in `policy/preview.go` copied the plans' allowances of attempts. A shadow plan makes none, so its own never rose.
 
-**Test.** `bench/cases/shadow-forecast-stuck-at-first-allowance` exits 1. `CONTROL=1` leaves the trigger out.
+**Fix.** The preview has no allowances: it is the market once every plan has grown. The tester's script now forecasts 100%, against 93% live. A first run on one crowded core gave up waiting for the live plan to grow.
+
+**Test.** `TestAShadowPlansForecastIsNotHeldToTheFirstAllowance`. The older tests of forecasts ran with no clock, and so with no safe start.
+
+**Cost.** None.

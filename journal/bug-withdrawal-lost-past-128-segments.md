@@ -10,6 +10,8 @@ And the terms have room for 256 segments that are there only for a withdrawal. A
 **Fix.** Once the table has been full, a segment that gets terms of its own takes over the withdrawals of "", and its own evidence can end them.
 While a withdrawal has no room in the terms, the plan is kept from "" too.
 
+A successor at first forgot that the table had been full, so the plan came back after a failover. That is saved now (`TestASuccessorKnowsThatSegmentsWereWithdrawnTogether`).
+
 **Test.** `TestAWithdrawalFollowsASegmentThatGetsTermsOfItsOwn` and `TestWithdrawalsBindInMoreSegmentsThanTheTermsHaveRoomFor` in `internal/control/policy`.
 
 **Cost.** A plan that is withdrawn from over 256 idle segments is also kept from requests with no segment. Nothing else was tried.

@@ -52,7 +52,7 @@ func (all accounts) save() (saved []*pb.SavedPlan) {
 	for _, a := range all {
 		saved = append(saved, &pb.SavedPlan{
 			Name: a.name, Version: a.version, CpuSeconds: a.total.used, DeliveredSeconds: a.total.delivered, Cost: a.money,
-			EnhancedReplies: a.enhancedReplies(), HarmlessAttempts: new(a.shown()),
+			EnhancedReplies: a.enhancedReplies(), HarmlessAttempts: new(a.shown()), HarmlessRuns: new(a.proven), TestedRuns: a.tested,
 		})
 	}
 	return saved

@@ -226,6 +226,9 @@ func (b *Brain) learn(now mono.Time, elapsed time.Duration) {
 	for _, p := range b.pools {
 		p.learn(elapsed, named(r.GetPools(), p.Name))
 	}
+	for _, p := range b.plans {
+		p.learnRuns(r.GetClients(), b.traffic.clients)
+	}
 	b.limitHarm(now, elapsed, r)
 	b.grow(elapsed, r.GetClients())
 	for _, c := range b.caps {

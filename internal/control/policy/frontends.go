@@ -23,6 +23,8 @@ type frontEndTest struct {
 	findings []finding // under the present shares, oldest first
 	blind    bool      // a period would have too few requests
 	owed     int       // periods that are due whatever they cost
+	// sinceNew counts the periods since new work asked for a round.
+	sinceNew int
 	// rested is the time since the last period, and credit how many periods signs may ask for.
 	rested time.Duration
 	credit float64
@@ -35,9 +37,8 @@ type frontEndTest struct {
 	unixAt mono.Time
 }
 
-// newFrontEndTest starts with a round, since nothing is known of what extra work does here.
 func newFrontEndTest() frontEndTest {
-	return frontEndTest{owed: roundPeriods, credit: signBurst, medians: map[string]time.Duration{}}
+	return frontEndTest{credit: signBurst, sinceNew: newWorkPeriods, medians: map[string]time.Duration{}}
 }
 
 // SetClock gives the clock that leases carry, which periods are timed by. There are none without it.
@@ -67,8 +68,11 @@ func (b *Brain) testFrontEnds(now mono.Time, r *pb.ClientReport) verdict {
 func (b *Brain) planQuietPeriods(now mono.Time, elapsed time.Duration) {
 	t := &b.frontEnds
 	length, slower := t.notice(elapsed, b.endpoints)
-	if t.grew(elapsed, b.pools, b.growth.inTrial) && slower && len(t.awaited) == 0 {
-		t.owed = roundPeriods
+	untested := b.untested()
+	if (t.grew(elapsed, b.pools, b.growth.inTrial) && slower || untested) && len(t.awaited) == 0 {
+		if t.owed = roundPeriods; untested {
+			t.sinceNew = 0
+		}
 	}
 	t.rested += elapsed
 	t.credit = min(t.credit+signDuty*elapsed.Seconds()/length.Seconds(), signBurst)
@@ -79,6 +83,21 @@ func (b *Brain) planQuietPeriods(now mono.Time, elapsed time.Duration) {
 		t.announce(now, t.wanted(length, slower, b.leastShareCutBy(pb.HarmTest_HARM_TEST_FRONT_ENDS) < 1), length)
 	}
 }
+
+// untested reports whether some plan runs far more often than it has in any round, or for the first time.
+// Growth needs no round of its own while the safe start watches it.
+func (b *Brain) untested() (some bool) {
+	for _, p := range b.plans {
+		if len(b.frontEnds.awaited) >= roundPeriods || p.tested > 0 && b.presses(p) {
+			p.tested = max(p.tested, p.running)
+		}
+		some = some || p.running > retestRatio*p.tested
+	}
+	return some
+}
+
+// unfinished reports whether a successor would owe a round.
+func (t *frontEndTest) unfinished() bool { return t.owed > 0 || len(t.awaited) > 1 }
 
 // notice returns how long a period should be, and whether baseline has slowed since the
 // last one. It looks only at endpoints that get extra work.
@@ -148,7 +167,7 @@ func (t *frontEndTest) wanted(length time.Duration, slower, cut bool) (periods i
 	case t.owed > 0:
 		periods, t.owed = t.owed, 0
 		return periods
-	case t.inDoubt():
+	case t.inDoubt() || t.suspectsNewWork():
 		return roundPeriods - 1
 	case cut:
 		return 1
@@ -169,6 +188,12 @@ func (t *frontEndTest) inDoubt() bool {
 	return false
 }
 
+// suspectsNewWork reports whether new work more likely does harm than not, while it gets no benefit of the doubt.
+func (t *frontEndTest) suspectsNewWork() bool {
+	n := min(t.sinceNew, len(t.findings))
+	return n > 0 && t.sinceNew < newWorkPeriods && bound(t.findings[len(t.findings)-n:], 0) > harmExcess
+}
+
 // announce plans periods as close together as their flanks allow.
 func (t *frontEndTest) announce(now mono.Time, periods int, length time.Duration) {
 	flank := time.Duration(choose.QuietFlank * float64(length))
@@ -178,7 +203,7 @@ func (t *frontEndTest) announce(now mono.Time, periods int, length time.Duration
 			terms:    &pb.QuietPeriod{StartMs: t.unixMs + start.Sub(t.unixAt).Milliseconds(), LengthMs: length.Milliseconds()},
 			reported: start.Add(length + flank + periodReports), endpoints: map[string]*meter.Spans{},
 		})
-		start, t.rested = start.Add(length+2*flank), 0
+		start, t.rested, t.sinceNew = start.Add(length+2*flank), 0, t.sinceNew+1
 		clear(t.medians)
 	}
 }

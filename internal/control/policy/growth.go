@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/client/choose"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -19,6 +18,8 @@ type allowance struct {
 	settled float64
 	// calm is for how long the plan has not been near its allowance, while baseline was no slower.
 	calm time.Duration
+	// proven is how many a second have really run, and tested how many ran when the front ends were tested.
+	proven, tested float64
 }
 
 // shown leaves out the latest growth, whose harm may have yet to be reported.
@@ -30,7 +31,7 @@ func restoreAllowance(s *pb.SavedPlan) allowance {
 	if s.HarmlessAttempts == nil && s.CpuSeconds > 0 {
 		shown = math.MaxFloat32
 	}
-	return allowance{allowed: shown, settled: shown}
+	return allowance{allowed: shown, settled: shown, proven: *cmp.Or(s.HarmlessRuns, &shown), tested: s.TestedRuns}
 }
 
 // growth lets plans do more than they ever have only while baseline, as clients see it, stays as quick as it was.
@@ -57,7 +58,8 @@ type growth struct {
 	rebased bool
 }
 
-// grow takes a step's reports, and moves every plan's allowance. Time that no report covers shows nothing, and does not count.
+// grow takes a step's reports, and moves every plan's allowance. Time that no report covers shows nothing,
+// and does not count. Nor does a lull, which says nothing of what the same share of a burst would do.
 func (b *Brain) grow(elapsed time.Duration, r *pb.ClientReport) {
 	g := &b.growth
 	if g.unheard = min(g.unheard+elapsed, reportCovers); r.GetRequests() == 0 {
@@ -66,17 +68,26 @@ func (b *Brain) grow(elapsed time.Duration, r *pb.ClientReport) {
 	// Pauses and dips wait for a number of reports, however far apart those are.
 	own := min(elapsed, g.unheard)
 	elapsed, g.unheard = g.unheard, 0
-	pressing := slices.DeleteFunc(slices.Clone(b.plans), func(p *plan) bool { return !b.presses(p) })
-	g.watch.add(r, b.busiest())
 	g.low, g.rest = max(g.low-elapsed, 0), max(g.rest-elapsed, 0)
-	switch {
-	case !b.canWatch():
+	if !b.canWatch() {
 		*g = growth{}
 		for _, p := range b.plans {
-			if p.attempts > b.allowedAttempts(p) {
-				p.allowance = allowance{allowed: p.attempts, settled: p.attempts}
+			if p.proven = max(p.proven, p.running); p.running > b.allowedAttempts(p) {
+				p.allowed, p.settled = p.running, p.running
 			}
 		}
+		return
+	}
+	if b.isLull(volumeOf(r)) {
+		return
+	}
+	if b.isLull(g.watch.reference.volume) { // More requests would excuse any slowdown.
+		g.watch = slowdownWatch{wander: g.watch.wander}
+	}
+	g.watch.add(r, b.busiest())
+	b.prove(elapsed)
+	pressing := slices.DeleteFunc(slices.Clone(b.plans), func(p *plan) bool { return !b.presses(p) })
+	switch {
 	case !g.inTrial:
 		g.watch.rebase(referenceSteps)
 		b.settle(elapsed, pressing)
@@ -103,12 +114,17 @@ func (b *Brain) grow(elapsed time.Duration, r *pb.ClientReport) {
 
 // raiseAllowances shares a step's growth among the plans that want it. Each setback halves the pace.
 // A plan that seldom runs shows little, and grows slowly. It must grow, or top bidders that cannot run would keep out those that can.
+// Exploration finds any that can, so a live plan that has never run need not.
 func (b *Brain) raiseAllowances(elapsed time.Duration, pressing []*plan, r *pb.ClientReport) {
 	g := &b.growth
-	more := max(leastGrowth, growthShare*b.traffic.rate()) * elapsed.Seconds() * g.watch.ease() / math.Exp2(float64(g.setbacks))
+	more := b.pace() * elapsed.Seconds() * g.watch.ease() / math.Exp2(float64(g.setbacks))
 	for _, p := range pressing {
+		if p.proven == 0 && p.Mode == pb.PlanMode_PLAN_MODE_LIVE {
+			continue
+		}
 		allowed := b.allowedAttempts(p)
-		showing := min(max(p.ran(r)/(leastRan*allowed*elapsed.Seconds()), idlePace), 1)
+		_, ran := p.attempted(r)
+		showing := min(max(ran/(leastRan*allowed*elapsed.Seconds()), idlePace), 1)
 		p.allowed = allowed + more*showing*p.partAmong(pressing)
 	}
 	if g.sinceSetback += elapsed; g.sinceSetback >= forgiveAfter {
@@ -116,15 +132,20 @@ func (b *Brain) raiseAllowances(elapsed time.Duration, pressing []*plan, r *pb.C
 	}
 }
 
-// ran counts the plan's attempts that began work.
-func (p *plan) ran(r *pb.ClientReport) (n float64) {
-	for _, e := range r.Endings {
-		if reason := choose.Reason(e.Reason); e.Plan == p.Name && reason.Attempted() && reason != choose.Refused {
-			n += float64(e.Count)
+// prove notes how often each plan really ran, as far as it can have grown there. Attempts that were in vain have
+// raised its allowance and shown nothing, so it loses that part once they begin to run.
+func (b *Brain) prove(elapsed time.Duration) {
+	for _, p := range b.plans {
+		if known := max(p.proven, b.firstAttempts(p)); p.running > leapRatio*known {
+			p.allowed = min(b.allowedAttempts(p), leapRatio*known*p.trying/p.running)
+			p.settled = min(p.settled, known*p.trying/p.running)
 		}
+		p.proven = max(p.proven, min(p.running, p.proven+b.pace()*elapsed.Seconds()))
 	}
-	return n
 }
+
+// pace is the most attempts a second that plans gain in a second.
+func (b *Brain) pace() float64 { return max(leastGrowth, growthShare*b.traffic.level()) }
 
 // endDip judges whose doing a slowdown was.
 func (b *Brain) endDip() {
@@ -189,23 +210,30 @@ func (b *Brain) settle(elapsed time.Duration, pressing []*plan) (all bool) {
 
 // canWatch is false where the front ends cannot be tested at all. Plans then get all that they ask for.
 func (b *Brain) canWatch() bool {
-	return b.frontEnds.unixMs != 0 && b.traffic.rate() >= leastWatchedRate
+	return b.frontEnds.unixMs != 0 && b.traffic.level() >= leastWatchedRate
 }
+
+func (b *Brain) isLull(v volume) bool { return b.traffic.crest.dwarfs(v.rate() * b.traffic.clients) }
 
 // presses reports whether a plan is near its allowance, or held back by it.
 func (b *Brain) presses(p *plan) bool {
 	return p.attempts*allowanceRoom > b.mostAttempts(p) || named(b.out.Terms.GetPlans(), p.Name).GetToll() > 0
 }
 
-// mostAttempts is what prices must keep a plan to.
+// mostAttempts is what prices must keep a plan to. A toll admits a share of requests, so one that is
+// still growing keeps to the same share through a lull.
 func (b *Brain) mostAttempts(p *plan) float64 {
+	part := 1.0
+	if p.calm < trialCalm {
+		part = ratio(b.traffic.rate(), b.traffic.level())
+	}
 	switch {
 	case !b.canWatch():
 		return math.Inf(1)
 	case b.growth.dip > 0 || b.growth.low > 0:
-		return b.dipAttempts(p)
+		return part * b.dipAttempts(p)
 	}
-	return b.allowedAttempts(p)
+	return part * b.allowedAttempts(p)
 }
 
 func (b *Brain) allowedAttempts(p *plan) float64 {
@@ -213,13 +241,13 @@ func (b *Brain) allowedAttempts(p *plan) float64 {
 }
 
 func (b *Brain) dipAttempts(p *plan) float64 {
-	return max(p.settled, b.firstAttempts(p)*min(max(thinRate/b.traffic.rate(), dipShare), 1))
+	return max(p.settled, b.firstAttempts(p)*min(max(thinRate/b.traffic.level(), dipShare), 1))
 }
 
 // firstAttempts is what a plan is allowed before anything is shown.
 func (b *Brain) firstAttempts(p *plan) float64 {
 	running := slices.DeleteFunc(slices.Clone(b.plans), func(other *plan) bool { return other != p && other.Mode < pb.PlanMode_PLAN_MODE_DARK })
-	return max(leastFirstAttempts, firstAttemptShare*b.traffic.rate()) * p.partAmong(running)
+	return max(leastFirstAttempts, firstAttemptShare*b.traffic.level()) * p.partAmong(running)
 }
 
 // partAmong is the plan's part of some attempts, such that all the plans get as much CPU, within mostDearer.

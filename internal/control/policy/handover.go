@@ -47,6 +47,7 @@ func (b *Brain) save(now mono.Time) *pb.PolicyState {
 		Format: stateFormat, Terms: b.out.Terms, ConfigDigest: b.cfg.Digest, Limit: b.limit,
 		UsualStolen: b.stolen.usual, Clients: b.traffic.clients, NextTickS: b.tickAt.Sub(now).Seconds(),
 		Plans: b.accounts.save(), Withdrawals: b.values.withdrawn.save(b.plans),
+		Crowded: b.traffic.crowded, RoundOwed: b.frontEnds.unfinished(), Crest: b.traffic.crest.most,
 	}
 	for _, p := range b.pools {
 		s.Pools = append(s.Pools, &pb.SavedPool{Name: p.Name, Share: p.share, CutBy: p.cutBy})
@@ -65,14 +66,17 @@ func (b *Brain) restore(now mono.Time, s *pb.PolicyState) {
 	}
 	b.handover = &handover{saved: s, began: now}
 	b.tickAt = now.Add(min(max(time.Duration(s.NextTickS*float64(time.Second)), minHandover), tick))
-	b.frontEnds.owed, b.stolen = 0, stolenTest{usual: s.UsualStolen, known: true}
+	b.stolen, b.traffic.crowded = stolenTest{usual: s.UsualStolen, known: true}, s.Crowded
+	if b.traffic.crest.keep(s.Crest); s.RoundOwed {
+		b.frontEnds.owed = roundPeriods
+	}
 	if s.Clients > 0 {
 		// Enough to outvote the steps in which relays are still reconnecting.
 		b.traffic.counts = slices.Repeat([]float64{s.Clients}, int(maxHandover/step))
 	}
 	for _, p := range b.pools {
 		if saved := named(s.Pools, p.Name); saved != nil {
-			p.share, p.cutBy = min(max(saved.Share, minShare), 1), saved.CutBy
+			p.share, p.cutBy = min(max(saved.Share, frontEndsLeastShare), 1), saved.CutBy
 		}
 		// A state may also hold limits for the whole fleet, where zero is none.
 		for by, limit := range [...]float64{pb.HarmTest_HARM_TEST_FRONT_ENDS: s.GuardLimit, pb.HarmTest_HARM_TEST_STOLEN_TIME: s.StolenLimit} {

@@ -32,10 +32,9 @@ type limiter struct {
 
 // cut halves what is used, which can be far less than the share.
 func (l *limiter) cut(now mono.Time, by pb.HarmTest, v verdict, used float64) {
-	least := minShare
-	if by == pb.HarmTest_HARM_TEST_STOLEN_TIME {
-		least = min(l.share, stolenLeastShare)
-	}
+	least := min(l.share, [...]float64{
+		pb.HarmTest_HARM_TEST_GATES: minShare, pb.HarmTest_HARM_TEST_FRONT_ENDS: frontEndsLeastShare, pb.HarmTest_HARM_TEST_STOLEN_TIME: stolenLeastShare,
+	}[by])
 	*l = limiter{max(min(l.share, used)*math.Pow(shareCut, float64(v-doubtful)), least), by, now}
 }
 

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"math"
 	"reflect"
 	"slices"
 	"time"
@@ -30,7 +31,9 @@ type plan struct {
 	*account
 	// attempts is how many a second the latest prices give it.
 	attempts float64
-	recent   spending
+	// Clients have lately tried it so many times a second, and so many of those ran.
+	trying, running float64
+	recent          spending
 }
 
 type attempts struct{ finished, late, refused float64 }
@@ -62,8 +65,37 @@ func (p *plan) adopt(c config.Plan) bool {
 	if c.Mode > p.Mode {
 		p.users.Jump(0)
 	}
+	if c.Mode > p.Mode || c.Users > p.Users {
+		p.calm = 0
+	}
 	p.Plan = c
 	return true
+}
+
+// attempted counts the plan's attempts, and those of them that ran. One that failed may have done none of its work.
+func (p *plan) attempted(r *pb.ClientReport) (all, ran float64) {
+	for _, e := range r.GetEndings() {
+		if e.Plan != p.Name {
+			continue
+		}
+		switch choose.Reason(e.Reason) {
+		case choose.Enhanced, choose.Dark, choose.Late:
+			ran += float64(e.Count)
+			fallthrough
+		case choose.Refused, choose.Failed, choose.ShardBusy, choose.NoCapacity, choose.NoDispatcher:
+			all += float64(e.Count)
+		}
+	}
+	return all, ran
+}
+
+// learnRuns weighs a report by the time that it covers, since reports come in lumps.
+func (p *plan) learnRuns(r *pb.ClientReport, clients float64) {
+	if seconds := ratio(r.GetClientSeconds(), clients); seconds > 0 {
+		all, ran := p.attempted(r)
+		weight := 1 - math.Exp(-seconds/runMemory.Seconds())
+		p.trying, p.running = p.trying+(all/seconds-p.trying)*weight, p.running+(ran/seconds-p.running)*weight
+	}
 }
 
 // stageOf returns the place of the stage that some work is of, or -1.

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -12,7 +13,7 @@ import (
 const previewSample = 1024
 
 // marketFor returns the market that speaks for a plan, or nil. For a shadow plan that is the market
-// there would be if it alone went live: it then competes with the live plans, and pays for capacity.
+// there would be if it alone went live, once every plan had grown: it then competes with the live plans, and pays for capacity.
 func (b *Brain) marketFor(plan int) *market {
 	if b.market == nil || b.plans[plan].Mode != pb.PlanMode_PLAN_MODE_SHADOW {
 		return b.market
@@ -22,7 +23,7 @@ func (b *Brain) marketFor(plan int) *market {
 	latest := b.traffic
 	latest.sample = latest.sample[max(len(latest.sample)-previewSample, 0):]
 	s := *b.market.supply
-	s.shards = slices.Clone(s.shards)
+	s.shards, s.attempts = slices.Clone(s.shards), slices.Repeat([]float64{math.Inf(1)}, len(s.attempts))
 	for i := range s.shards {
 		s.shards[i] = slices.Clone(s.shards[i])
 	}

@@ -123,3 +123,20 @@ func TestWithdrawalsBindInMoreSegmentsThanTheTermsHaveRoomFor(t *testing.T) {
 		}
 	}
 }
+
+func TestASuccessorKnowsThatSegmentsWereWithdrawnTogether(t *testing.T) {
+	t.Parallel()
+	w := withModels(t, twoModels)
+	w.hints, w.segment = nil, func() string { return fmt.Sprint(w.random.IntN(140)) }
+	w.run(3 * time.Second)
+	w.rate, w.segment = 100, func() string { return "" }
+	w.run(2 * time.Second)
+	w.hear(bigIn("", -2, -1))
+	w.pass(2 * forgetAfter)
+	w.run(2 * time.Second)
+	w.failOver()
+	w.segment = func() string { return "late" }
+	if w.run(2 * time.Second); named(w.out.Terms.Segments, "late") == nil || w.gets("late") {
+		t.Error("the plan came back once the segment had room")
+	}
+}

@@ -33,8 +33,8 @@ func (l bandLevels) max(other bandLevels) bandLevels {
 
 // A stretch is what clients reported in some steps.
 type stretch struct {
-	times                   map[string]*meter.Sketch // by endpoint
-	requests, clientSeconds float64
+	times map[string]*meter.Sketch // by endpoint
+	volume
 }
 
 func (s *stretch) of(endpoint string) *meter.Sketch {
@@ -48,7 +48,7 @@ func (s *stretch) of(endpoint string) *meter.Sketch {
 }
 
 func (s *stretch) merge(other stretch) {
-	s.requests, s.clientSeconds = s.requests+other.requests, s.clientSeconds+other.clientSeconds
+	s.volume = s.plus(other.volume)
 	for name, times := range other.times {
 		s.of(name).Merge(times)
 	}
@@ -56,7 +56,7 @@ func (s *stretch) merge(other stretch) {
 
 // add takes a step's reports. busy is baseline's use of its busiest pool.
 func (w *slowdownWatch) add(r *pb.ClientReport, busy float64) {
-	s := stretch{requests: float64(r.Requests), clientSeconds: r.ClientSeconds}
+	s := stretch{volume: volumeOf(r)}
 	for _, e := range r.Endpoints {
 		s.of(e.Name).MergeProto(e.Baseline)
 	}
@@ -124,7 +124,7 @@ func (w *slowdownWatch) over(excess bandLevels, margin float64) bool {
 
 // slowdown is the most that any endpoint is slower in s than in other, beyond what chance and more requests account for.
 func (w *slowdownWatch) slowdown(s, other stretch, sigmas float64) (most bandLevels) {
-	busier := max(ratio(s.requests*other.clientSeconds, other.requests*s.clientSeconds), 1)
+	busier := max(ratio(s.rate(), other.rate()), 1)
 	for name, times := range s.times {
 		was := other.times[name]
 		if was == nil || min(times.Count(), was.Count()) < periodLeastSamples {

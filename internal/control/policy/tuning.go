@@ -57,6 +57,8 @@ const (
 	shareCut, shareRaise = 0.5, 1.5
 	raiseEvery           = 7 * time.Second
 	minShare             = 0.03
+	// A plan can harm the front ends with far less of a large pool than that.
+	frontEndsLeastShare = 0.001
 
 	// capUse leaves room under a cap for uneven slices and bursts.
 	capUse = 0.97
@@ -72,6 +74,11 @@ const (
 	easeFrom, easeOver, leastEase = 0.01, 0.05, 0.15
 	// Under leastWatchedRate requests a second, not even gross harm shows in that time.
 	leastWatchedRate = 200
+	// The crest is the most requests a second, over crestSpan, within crestMemory, which outlasts a job that runs each minute.
+	// A step with lullRatio times fewer is in a lull.
+	crestSpan, crestMemory, lullRatio = 900 * time.Millisecond, 70 * time.Second, 1.5
+	// Runs that pass leapRatio times what is proven have not grown there: attempts that were in vain have begun to run.
+	leapRatio = 2
 	// An allowance grows until it is allowanceRoom times the plan's attempts, so that their noise meets no toll.
 	// It slows, down to idlePace, while under leastRan of it begins work. Exploration gets exploreAllowance of it at most.
 	allowanceRoom, leastRan, idlePace, exploreAllowance = 1.25, 0.1, 0.05, 0.1
@@ -124,6 +131,7 @@ const (
 	minSegmentSample = 50
 
 	rateMemory   = 2 * time.Second
+	runMemory    = time.Second
 	spareMemory  = 1500 * time.Millisecond
 	statusMemory = 3 * time.Second
 	// The number of clients is the median over clientMemory, or the last
@@ -259,6 +267,8 @@ const (
 	// With no sign of harm, periods take routineDuty of the time. A median that has risen
 	// by signRatio since the last one asks for another, up to signDuty in all. If extra work
 	// has just grown too, by growthRatio over its mean of signMemory, it gets a whole round.
+	// So does a plan that runs retestRatio times as often as it has been tested at.
+	retestRatio = 2
 	growthRatio = 1.2
 	signMemory  = 10 * time.Second
 	routineDuty = 0.002
@@ -274,6 +284,8 @@ const (
 	doubtSigmas  = 1.5
 	roundPeriods = 4
 	keptFindings = 32
+	// New work gets up to newWorkPeriods, while their plain mean is over harmExcess.
+	newWorkPeriods = 16
 	// After a cut, a round of findings under calmExcess allows a raise. If harm is
 	// proportional to use, it is then still under harmExcess.
 	calmExcess = 0.04

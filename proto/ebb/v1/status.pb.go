@@ -1102,6 +1102,12 @@ type PolicyState struct {
 	// The share of stolen time that is taken as usual.
 	UsualStolen float64            `protobuf:"fixed64,12,opt,name=usual_stolen,json=usualStolen,proto3" json:"usual_stolen,omitempty"`
 	Withdrawals []*SavedWithdrawal `protobuf:"bytes,13,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
+	// Segments have been decided together, for want of room.
+	Crowded bool `protobuf:"varint,14,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	// A round of quiet periods is due, or has not ended.
+	RoundOwed bool `protobuf:"varint,15,opt,name=round_owed,json=roundOwed,proto3" json:"round_owed,omitempty"`
+	// The most requests a second of late.
+	Crest float64 `protobuf:"fixed64,16,opt,name=crest,proto3" json:"crest,omitempty"`
 	// The epoch of the leader that made all the above.
 	Epoch uint64 `protobuf:"varint,20,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Lapsed slices of caps have gone to other gates only if granted before this.
@@ -1231,6 +1237,27 @@ func (x *PolicyState) GetWithdrawals() []*SavedWithdrawal {
 		return x.Withdrawals
 	}
 	return nil
+}
+
+func (x *PolicyState) GetCrowded() bool {
+	if x != nil {
+		return x.Crowded
+	}
+	return false
+}
+
+func (x *PolicyState) GetRoundOwed() bool {
+	if x != nil {
+		return x.RoundOwed
+	}
+	return false
+}
+
+func (x *PolicyState) GetCrest() float64 {
+	if x != nil {
+		return x.Crest
+	}
+	return 0
 }
 
 func (x *PolicyState) GetEpoch() uint64 {
@@ -1462,8 +1489,12 @@ type SavedPlan struct {
 	EnhancedReplies  *uint64                `protobuf:"varint,6,opt,name=enhanced_replies,json=enhancedReplies,proto3,oneof" json:"enhanced_replies,omitempty"`
 	// How many attempts a second have been shown not to slow baseline.
 	HarmlessAttempts *float64 `protobuf:"fixed64,15,opt,name=harmless_attempts,json=harmlessAttempts,proto3,oneof" json:"harmless_attempts,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// How many of those really ran.
+	HarmlessRuns *float64 `protobuf:"fixed64,16,opt,name=harmless_runs,json=harmlessRuns,proto3,oneof" json:"harmless_runs,omitempty"`
+	// How many runs a second the front ends have been tested under.
+	TestedRuns    float64 `protobuf:"fixed64,17,opt,name=tested_runs,json=testedRuns,proto3" json:"tested_runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SavedPlan) Reset() {
@@ -1541,6 +1572,20 @@ func (x *SavedPlan) GetEnhancedReplies() uint64 {
 func (x *SavedPlan) GetHarmlessAttempts() float64 {
 	if x != nil && x.HarmlessAttempts != nil {
 		return *x.HarmlessAttempts
+	}
+	return 0
+}
+
+func (x *SavedPlan) GetHarmlessRuns() float64 {
+	if x != nil && x.HarmlessRuns != nil {
+		return *x.HarmlessRuns
+	}
+	return 0
+}
+
+func (x *SavedPlan) GetTestedRuns() float64 {
+	if x != nil {
+		return x.TestedRuns
 	}
 	return 0
 }
@@ -1723,7 +1768,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\x01R\x05share\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xb8\x04\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\x87\x05\n" +
 	"\vPolicyState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12#\n" +
 	"\x05terms\x18\x02 \x01(\v2\r.ebb.v1.TermsR\x05terms\x12#\n" +
@@ -1739,7 +1784,11 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"guardLimit\x12!\n" +
 	"\fstolen_limit\x18\v \x01(\x01R\vstolenLimit\x12!\n" +
 	"\fusual_stolen\x18\f \x01(\x01R\vusualStolen\x129\n" +
-	"\vwithdrawals\x18\r \x03(\v2\x17.ebb.v1.SavedWithdrawalR\vwithdrawals\x12\x14\n" +
+	"\vwithdrawals\x18\r \x03(\v2\x17.ebb.v1.SavedWithdrawalR\vwithdrawals\x12\x18\n" +
+	"\acrowded\x18\x0e \x01(\bR\acrowded\x12\x1d\n" +
+	"\n" +
+	"round_owed\x18\x0f \x01(\bR\troundOwed\x12\x14\n" +
+	"\x05crest\x18\x10 \x01(\x01R\x05crest\x12\x14\n" +
 	"\x05epoch\x18\x14 \x01(\x04R\x05epoch\x12.\n" +
 	"\ahorizon\x18\x15 \x01(\v2\x14.ebb.v1.GrantVersionR\ahorizon\x12\x14\n" +
 	"\x05gates\x18\x16 \x03(\x06R\x05gates\"<\n" +
@@ -1756,7 +1805,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\x12\x15\n" +
 	"\x06p50_us\x18\x04 \x01(\x03R\x05p50Us\x12\x17\n" +
 	"\abody_us\x18\x05 \x01(\x03R\x06bodyUs\x12\x18\n" +
-	"\aunknown\x18\x06 \x01(\x01R\aunknown\"\xa8\x02\n" +
+	"\aunknown\x18\x06 \x01(\x01R\aunknown\"\x85\x03\n" +
 	"\tSavedPlan\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1f\n" +
@@ -1765,9 +1814,13 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x11delivered_seconds\x18\x04 \x01(\x01R\x10deliveredSeconds\x12\x12\n" +
 	"\x04cost\x18\x05 \x01(\x01R\x04cost\x12.\n" +
 	"\x10enhanced_replies\x18\x06 \x01(\x04H\x00R\x0fenhancedReplies\x88\x01\x01\x120\n" +
-	"\x11harmless_attempts\x18\x0f \x01(\x01H\x01R\x10harmlessAttempts\x88\x01\x01B\x13\n" +
+	"\x11harmless_attempts\x18\x0f \x01(\x01H\x01R\x10harmlessAttempts\x88\x01\x01\x12(\n" +
+	"\rharmless_runs\x18\x10 \x01(\x01H\x02R\fharmlessRuns\x88\x01\x01\x12\x1f\n" +
+	"\vtested_runs\x18\x11 \x01(\x01R\n" +
+	"testedRunsB\x13\n" +
 	"\x11_enhanced_repliesB\x14\n" +
-	"\x12_harmless_attempts\"{\n" +
+	"\x12_harmless_attemptsB\x10\n" +
+	"\x0e_harmless_runs\"{\n" +
 	"\x0fSavedWithdrawal\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\tR\asegment\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\tR\x04plan\x12\x18\n" +

@@ -1,0 +1,60 @@
+package policy
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/client/choose"
+)
+
+// besideAStore makes baseline twice as slow while the plan is attempted over most times a second.
+func (w *world) besideAStore(most float64) {
+	var share float64
+	w.decided = func(d choose.Decision) {
+		if share *= 0.98; d.Plan != nil {
+			share += 0.02
+		}
+	}
+	w.baseline = func(string) time.Duration {
+		took := 100*ms + time.Duration(w.random.Int64N(int64(50*ms)))
+		if share*w.rate > most {
+			return 2 * took
+		}
+		return took
+	}
+}
+
+// burst lets a lull pass, and returns the attempts in a second of 1,500 requests after it.
+func (w *world) burst(calm float64) float64 {
+	w.rate = calm
+	w.run(5 * second)
+	w.rate = 1500
+	return w.run(second)["attempts"]
+}
+
+func TestBurstsBetweenLullsDoNotPassTheSafeStart(t *testing.T) {
+	t.Parallel()
+	w := growing(t)
+	w.besideAStore(600)
+	w.burst(100) // Nothing foretells the first.
+	over := 0.0
+	for i := range 9 {
+		if w.burst(100) > 600 {
+			over++
+		}
+		if i == 7 {
+			w.succeed()
+		}
+	}
+	w.within("bursts that overloaded the store", over, 0, 1)
+}
+
+func TestAHarmlessPlanGrowsThroughBursts(t *testing.T) {
+	t.Parallel()
+	w := growing(t)
+	w.besideAStore(2000)
+	for range 8 {
+		w.burst(100)
+	}
+	w.within("attempts in a burst", w.burst(100), 700, 1500)
+}
