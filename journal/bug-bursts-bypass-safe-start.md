@@ -18,4 +18,4 @@ A limit on the rate at each client was not built: with one attempt a second each
 
 **Cost.** A harmless plan takes about 15 such bursts to grow whole. If load falls by over a third during growth, growth waits for up to 70 s. A first burst, or one that is over 70 s after the last, passes at the lull's share.
 
-With the other fixes of that day to the safe start and quiet periods, `ebb lab sim all` keeps every promise. Mean harvest went from 0.604 to 0.601. `moving-tail` lost most (0.533 to 0.508).
+With the other fixes of that day to the safe start and quiet periods, `ebb lab sim all` keeps every promise. Mean harvest went from 0.597 to 0.594. `moving-tail` lost most (0.533 to 0.508).
