@@ -16,3 +16,6 @@ Leaving such maps alone kept the bug in them, and a moved merge could also redef
 **A regression:** a tester showed (`upgrade-changes-stored-merge`) that an upgrade changed the meaning of stored texts: a plan that was off came on, and a draw moved to another stage. The fix for [the order of uses](bug-alias-reorders-uses.md) did the same.
 A stored text is now read as 48a21cb read it. Where a newly applied one would mean something else that way, the leader stores it with a closing comment that says so (`TestAStoredTextKeepsTheMeaningThatItWasAppliedWith`).
 A field in the change was rejected: a controller that is not yet upgraded would drop it.
+
+**Two regressions from that,** found by a tester. With and without the comment a text had one digest, so the leader ignored a file that was applied again after the upgrade, though `apply` listed the change (`applied-again-is-not-in-force`). The comment changes the digest, which the same test checks.
+And `--dry-run` read the new file as a stored one, by the old rules (`dry-run-reads-old-merges`). It reads what the leader would store (`TestADryRunReadsAMergeAsApplyDoes` in cmd/ebb). So does the warning that `--config` is not the file in force.

@@ -49,6 +49,16 @@ func TestConfigurationHistoryAndRollback(t *testing.T) {
 	}
 }
 
+func TestADryRunReadsAMergeAsApplyDoes(t *testing.T) {
+	t.Parallel()
+	const start = "pools: {a: {kind: reserved}}\nplans:\n  x: {uses: &usual {a: 1ms}}\n"
+	pilot := startPilot(t, writeFile(t, "ebb.yaml", start+"  y: {uses: *usual}\n"), transport.Config{})
+	apply := []string{"config", "apply", writeFile(t, "next.yaml", start+"  y: {uses: {a: 30ms, <<: *usual}}\n"), "--server", pilot.Server, "--timeout", patience.String()}
+	expect(t, 0, "a 1ms -> a 30ms", append(apply, "--dry-run")...)
+	expect(t, 0, "a 1ms -> a 30ms", apply...)
+	expect(t, 0, "No setting differs", append(apply, "--dry-run")...)
+}
+
 func TestEachRollbackGoesFurtherBack(t *testing.T) {
 	t.Parallel()
 	version := func(v string) string { return writeFile(t, "ebb.yaml", strings.Replace(modelConfig, "v1", v, 1)) }

@@ -103,7 +103,7 @@ func (c *configApplyCmd) preview(ctx context.Context, out *console, text []byte)
 		if err != nil && status.Code(err) != codes.NotFound {
 			return err
 		}
-		differences := config.Changes(current.GetConfig(), text)
+		differences := config.Changes(current.GetConfig(), config.Stored(text))
 		return out.print(map[string][]string{"differences": differences}, func(w io.Writer) {
 			fmt.Fprintln(w, "Nothing was applied. Against the configuration in force:")
 			writeDifferences(w, differences)

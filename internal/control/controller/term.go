@@ -53,7 +53,7 @@ func (c *Controller) lead(ctx context.Context, epoch uint64) {
 	defer c.setTerm(nil)
 	c.cfg.Logger.Info("leading", "epoch", epoch)
 	defer c.cfg.Logger.Info("no longer leading", "epoch", epoch)
-	if len(c.cfg.InitialConfig) > 0 && !bytes.Equal(c.cfg.InitialConfig, s.config) {
+	if file := c.cfg.InitialConfig; len(file) > 0 && !bytes.Equal(file, s.config) && !bytes.Equal(config.Stored(file), s.config) {
 		c.cfg.Logger.Warn("the configuration file is not the one in force, and is used only for a new cluster; `ebb config apply` changes it")
 	}
 

@@ -26,7 +26,7 @@ type Config struct {
 	Caps      []Cap
 	Segments  []Segment
 	Measure   Measure
-	// Digest identifies the text that was parsed.
+	// Digest identifies the text that was parsed, and how it was read.
 	Digest uint64
 }
 

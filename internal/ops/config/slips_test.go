@@ -134,6 +134,10 @@ func TestAStoredTextKeepsTheMeaningThatItWasAppliedWith(t *testing.T) {
 		if old, applied, stored := meaning(Load(text)), meaning(Parse(text)), meaning(Load(Stored(text))); old != first.released || applied != first.now || stored != first.now {
 			t.Errorf("%q: the first stage is on %s, %s and %s; want %+v", plans, old, applied, stored, first)
 		}
+		was, _ := Load(text)
+		if is, _ := Load(Stored(text)); (is.Digest == was.Digest) != (first.released == first.now) {
+			t.Errorf("%q: applied again, its digest goes from %x to %x", plans, was.Digest, is.Digest)
+		}
 		if marked := len(Stored(text)) > len(text); marked != (first.released != first.now) {
 			t.Errorf("%q is stored as %q", plans, Stored(text))
 		}

@@ -22,7 +22,10 @@ func Stored(data []byte) []byte {
 // release has accepted, with the meaning that it had then.
 func Load(data []byte) (cfg *Config, err error) {
 	if text, marked := bytes.CutSuffix(data, []byte(standardMark)); marked {
-		return Parse(text)
+		if cfg, err = Parse(text); err == nil {
+			cfg.Digest = ^cfg.Digest // With no mark, the same text means something else.
+		}
+		return cfg, err
 	}
 	if cfg, err = parse(data, leniently); err == nil {
 		return cfg, nil
