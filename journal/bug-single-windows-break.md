@@ -19,7 +19,7 @@ No request failed, and every other promise that was exercised held. `serving-sta
 So neither holds nor the front end did it. A host that is busy for a second turns a loss of 2% into 20 ms. That may be the cost of messages about extra work, or stolen time, and one pair cannot tell which.
 K6's window was in an overload too.
 
-**K36 repeats in the simulator.** In `ebb lab sim lab/soak/full-size.yaml --hosts 3000 --round-trip 2ms --pairs 1`, deep attempts rise 1.215 times after the notice, against a check of 1.15. Every promise holds, with a worst window of 1.013. No fix was tried.
+**K36 repeats in the simulator.** In `ebb lab sim lab/soak/full-size.yaml --hosts 3000 --round-trip 2ms --pairs 1`, deep attempts rise 1.215 times after the notice, against a check of 1.15. Every promise holds, with a worst window of 1.013. That was [a miscount](bug-switched-plans-not-counted.md).
 
 **Not tried.** Hosts with several cores, which do not fit beside the rig, a gate's quota that changes, and real runs at full size.
 

@@ -101,6 +101,24 @@ expect:
 	}
 }
 
+func TestAPlanThatGaveWayToASecondChoiceWasAttempted(t *testing.T) {
+	y := newToy(t, `
+{schema: 1, name: short, duration_s: 3, traffic: {load: 0.1}, expect: {checks: [
+  {metric: attempts, window_s: [1, 2], plan: deep, max: 0},
+  {metric: attempts, window_s: [1, 2], plan: heavy, max: 0},
+  {metric: attempts, window_s: [1, 2], max: 0}]}}`, 25, 0, raw.Simulated)
+	y.treated, y.works = slices.Clone(y.control), nil
+	var switched float64
+	y.each(1, 2, func(i int, _ *raw.Request) {
+		y.attempt(i, scenario.Deep)
+		y.enhance(i, scenario.Heavy)
+		switched++
+	})
+	for _, c := range judge(t, y).Checks {
+		near(t, c.Scope, c.Value, switched, 0)
+	}
+}
+
 func TestShedAndRecovery(t *testing.T) {
 	y := newToy(t, story, 25, 0, raw.Simulated)
 	for _, host := range y.fleet.Pool(scenario.Opportunistic) {

@@ -38,7 +38,7 @@ func (p *pair) measureCheck(c *scenario.Check) (m measure) {
 	case scenario.CoverageSwing:
 		m.value = swing(p.shares(from, to, swingBin, only, func(t *tally) float64 { return t.delivered.of(c.Plan) }))
 	case scenario.Overshoot:
-		attempts := func(t *tally) float64 { return t.attempts.of(c.Plan) }
+		attempts := func(t *tally) float64 { return t.began[c.Plan] }
 		reference := p.tally(c.ReferenceS.From(), c.ReferenceS.To(), only)
 		highest := slices.Max(append(p.shares(from, to, overshootBin, only, attempts), 0))
 		m.value = ratio(highest*reference.requests, attempts(&reference))
@@ -97,11 +97,11 @@ func (j *Judge) judgeCheck(index int, c *scenario.Check, harvestCounts bool) rep
 			value = window.harvest(c.Plan)
 		}
 	case scenario.Attempts:
-		value = report.Number(window.attempts.of(c.Plan))
+		value = report.Number(window.began[c.Plan])
 	case scenario.AttemptRatio:
 		rate := func(t *tally, s scenario.Span) float64 {
 			from, to := clip(s, j.pairs[0].fleet.Scenario)
-			return t.attempts.of(c.Plan) / (to - from).Seconds()
+			return t.began[c.Plan] / (to - from).Seconds()
 		}
 		value = ratio(rate(&window, c.WindowS), rate(&other, c.ReferenceS))
 	case scenario.Coverage:

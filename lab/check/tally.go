@@ -34,17 +34,31 @@ type tally struct {
 	attempts, delivered, value byPlan
 	oracleShare, oracleValue   byPlan
 	cpu, wasted                byPlan
+	// began is by filter, where attempts is by a request's last plan. It also
+	// counts a plan that workers had begun when it gave way to a second choice.
+	began byPlan
 }
 
 func (t *tally) add(other *tally) {
 	t.requests += other.requests
 	t.attempts.add(&other.attempts)
+	t.began.add(&other.began)
 	t.delivered.add(&other.delivered)
 	t.value.add(&other.value)
 	t.oracleShare.add(&other.oracleShare)
 	t.oracleValue.add(&other.oracleValue)
 	t.cpu.add(&other.cpu)
 	t.wasted.add(&other.wasted)
+}
+
+// began reports whether the SDK or any worker says that the request attempted a plan that includes the filter.
+func (f *fact) began(filter scenario.Plan) bool {
+	for _, p := range scenario.ExtraPlans {
+		if p.Includes(filter) && (p == f.attempted || f.cpu.wasted[p] > 0) {
+			return true
+		}
+	}
+	return false
 }
 
 // filter narrows a tally to a segment and a group, where they are not empty.
@@ -75,6 +89,11 @@ func (p *pair) tally(from, to time.Duration, only filter) (t tally) {
 			}
 		}
 		t.attempts[f.attempted]++
+		for only := range scenario.Plan(scenario.NumPlans) {
+			if f.began(only) {
+				t.began[only]++
+			}
+		}
 		t.delivered[f.delivered]++
 		t.value[f.delivered] += float64(f.values[f.delivered])
 		t.cpu[f.delivered] += float64(cpu.useful)
