@@ -8,7 +8,7 @@
 
 **Fix.**
 
-- The control's timeouts excuse at most twice as many. That is the share at which latency is put down to the machine. Timeouts come in clumps, so a slow machine will sometimes be called broken now, but neither verdict is a pass.
+- For a while, the control's timeouts excused at most twice as many. **That was undone**, on the verdict of a tester, which is a model: it called 3 against 1 broken, which is within chance, and the lab's contract says that any such run is inconclusive and is run again. Neither verdict is a pass, and the evidence gives both counts.
 - A request in a killed front end is overdue if it is over 5 ms older than 1.10 times the control's p99. The treated half may have more of those only by chance, at three deviations. So the excess is bounded by what arrives within one p99, with at most 9 more where the control has none.
 
 **Tests.** `TestAKillExcusesOnlyWhatTheLatencyPromiseLeavesInHand`, and a new case of `TestATimeoutInARealControlLeavesTimeoutsUnjudged`. No old case changed.

@@ -29,7 +29,7 @@ The verdicts are **as strict**, **old wrong** (weaker, but the old test was wron
 | K47: `TestQuietPeriodsJudgeABaselineWithTwoSpeeds` | A gap, and no replacement | If half of 300 requests/s are slow, a doubling brings no cut in 30 s: the limit is 1, where the other cases ask for 0.6. The test returns early, and reports nothing. |
 | K47: a connection for each reference request (a044550) | As strict | *Read*, in [an earlier review](independent-check.md#changed-tests). |
 
-Since this review, [both rules of K44 have a bound](bug-checker-excused-too-much.md), [replicas have their garbage back](bug-large-replica-dies-slowly.md), [serving hosts are stalled](bug-single-windows-break.md), and [a host that carries packets cuts extra work](bug-squeezed-host-times-out.md).
+Since this review, [what a killed front end excuses has a bound](bug-checker-excused-too-much.md), [replicas have their garbage back](bug-large-replica-dies-slowly.md), [serving hosts are stalled](bug-single-windows-break.md), and [a host that carries packets cuts extra work](bug-squeezed-host-times-out.md).
 
 ## Two claims
 

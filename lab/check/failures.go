@@ -17,9 +17,6 @@ const (
 	heldGrace = 5 * time.Millisecond
 	// beforeKill is the span whose p99 says how old a request in a killed front end may be.
 	beforeKill = 5 * time.Second
-	// machineTimeouts is how many treated timeouts each of the control's can explain. As with latency,
-	// a machine is blamed only for what it does half of by itself.
-	machineTimeouts = 2
 )
 
 // failures is the errors, timeouts and missing replies of the treated requests, or of the others.
@@ -152,11 +149,8 @@ func (j *Judge) judgeFailures(r *report.Report) {
 	if r.Null {
 		broken, unfit = report.Inconclusive, "The rig is unfit, since no extra work ran. "
 	}
-	// A machine that times requests out by itself leaves a like number of treated timeouts unexplained, but nothing else.
+	// A machine that times requests out by itself leaves the treated timeouts unexplained, but nothing else.
 	slowMachine := r.Mode != raw.Simulated && (control.timeouts > 0 || r.Null && treated.timeouts > 0)
-	if !r.Null && treated.timeouts > machineTimeouts*control.timeouts && treated.count > control.count {
-		slowMachine = false
-	}
 	switch {
 	case overheld.count > 0:
 		rule(r, report.NoFailures, broken, "%s%s Of those, %s should have left. First, %s.", unfit, counts, n(overheld.count), overheld.first)

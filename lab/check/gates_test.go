@@ -295,7 +295,7 @@ func TestATimeoutInARealControlLeavesTimeoutsUnjudged(t *testing.T) {
 		}, report.Inconclusive},
 		"with over twice as many there": {func(y *toy) {
 			y.control[0].Latency, y.treated[1].Latency, y.treated[2].Latency, y.treated[3].Latency = time.Hour, time.Hour, time.Hour, time.Hour
-		}, report.Broken},
+		}, report.Inconclusive},
 		"with errors": {func(y *toy) {
 			y.control[0].Latency, y.treated[1].Status, y.treated[2].Status = time.Hour, "boom", "boom"
 		}, report.Broken},
