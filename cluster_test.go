@@ -35,9 +35,14 @@ type cluster struct {
 	model atomic.Pointer[func(context.Context) error]
 }
 
-func startCluster(t testing.TB) (*cluster, *gate.Gate) { return startClusterOf(t, clusterConfig) }
+func startCluster(t testing.TB) (*cluster, *gate.Gate) {
+	return startClusterOf(t, clusterConfig, script.Script{})
+}
 
-func startClusterOf(t testing.TB, config string) (*cluster, *gate.Gate) {
+// overloading is for a client whose own process is kept short of CPU on purpose, and which must still attempt plans.
+var overloading = script.Script{Unstalled: true}
+
+func startClusterOf(t testing.TB, config string, scripted script.Script) (*cluster, *gate.Gate) {
 	s, err := server.Start(server.Config{
 		Controller: true, Ledger: true, Relay: true, Bootstrap: true,
 		DataDir: t.TempDir(), InitialConfig: []byte(config), Logger: silent,
@@ -47,7 +52,7 @@ func startClusterOf(t testing.TB, config string) (*cluster, *gate.Gate) {
 	}
 	t.Cleanup(func() { _ = s.Close() })
 	c := &cluster{t: t, server: s}
-	if c.client, err = ebb.New(ebb.Config{Relays: []string{s.RelayAddr()}, Logger: silent, Script: script.Script{Unstalled: true}}); err != nil {
+	if c.client, err = ebb.New(ebb.Config{Relays: []string{s.RelayAddr()}, Logger: silent, Script: scripted}); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = c.client.Close() })

@@ -65,7 +65,7 @@ func (s *tiers) newPatient(cfg ebb.Config) *ebb.Client {
 }
 
 func startTiers(t *testing.T) *tiers {
-	c, _ := startClusterOf(t, tiersConfig)
+	c, _ := startClusterOf(t, tiersConfig, script.Script{})
 	s := &tiers{cluster: c, gates: map[string]*gate.Gate{}}
 	s.patient = s.newPatient(ebb.Config{OnGate: func(addr string, usable bool) { s.usable.Store(addr, usable) }})
 	for name, cfg := range map[string]gate.Config{"a": {Pool: "store", Shard: "a"}, "b": {Pool: "store", Shard: "b"}, "r": {Pool: "rank"}} {

@@ -127,7 +127,7 @@ func (v *valve) forward(ctx context.Context, to string) {
 // The replica's heartbeats go on, so nothing but the SDK's own bounds protects the client.
 func TestAReplicaThatReadsNothingCostsNoRequestAndNoMemory(t *testing.T) {
 	const attempts, payload = 1000, 256 << 10
-	c, first := startCluster(t)
+	c, first := startClusterOf(t, clusterConfig, overloading)
 	_ = first.Close()
 	v, behind := &valve{Listener: listen(t)}, listen(t)
 	defer v.Close()

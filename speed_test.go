@@ -16,7 +16,7 @@ func BenchmarkDo(b *testing.B) {
 	// At these rates the default limit leaves most replies without a token.
 	for _, tokens := range []struct{ name, config string }{{"default", ""}, {"all-tokens", "measure: {max_tokens: 1000000k/s}"}} {
 		b.Run(tokens.name, func(b *testing.B) {
-			c, _ := startClusterOf(b, clusterConfig+"  trial: {uses: {model: 1ms}, mode: shadow, users: 100%}\n"+tokens.config)
+			c, _ := startClusterOf(b, clusterConfig+"  trial: {uses: {model: 1ms}, mode: shadow, users: 100%}\n"+tokens.config, overloading)
 			c.await("enhanced")
 			time.Sleep(2 * time.Second) // for the lease to be phased in
 			// A shadow plan is weighed and priced like any other, and never attempted.
