@@ -17,4 +17,4 @@
 **Why no more.** No peer can tell that process from one that is paused, and a shorter patience would drop sound replicas for a late heartbeat. Only a second process, sharing the replica's memory, could get its sockets closed sooner. That was not built.
 The capacity is gone already, and requests get baseline, so the delay costs only the plans that are sent meanwhile.
 
-**Test.** None. The order is the kernel's, and timing it would make a flaky test.
+**Test.** `TestAKilledGateIsLeftWhileItsMemoryIsStillBeingFreed` in `internal/dispatch` is expected to fail. It shows the silence as a dispatcher sees it, on virtual time, since timing the kernel would be flaky.

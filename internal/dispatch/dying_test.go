@@ -1,0 +1,19 @@
+package dispatch
+
+import "testing"
+
+// This test is expected to fail: journal/bug-large-replica-dies-slowly.md. Linux frees a killed
+// process's memory before it closes its sockets, and until then its dispatcher sees only silence.
+func TestAKilledGateIsLeftWhileItsMemoryIsStillBeingFreed(t *testing.T) {
+	r := newRig(t)
+	g := r.gates[shardA]
+	g.deaf = true
+	r.send(1, r.order(on("store")), through(0))
+	if r.wait(10 * ms); !g.using {
+		t.Fatal("the bug is gone: make this an ordinary test, and change the documents")
+	}
+	if r.wait(90 * ms); g.using {
+		t.Fatal("it is still used after 100 ms")
+	}
+	t.Skip("expected to fail: it is still used 10 ms after its death")
+}
