@@ -242,8 +242,36 @@ func TestAWrongClockExpiresNothingOnceItIsRightOrIfItWasRight(t *testing.T) {
 		})
 		ahead.Store(int64(errs[1]))
 		c.send(newSource(1).entries(5, time.Now()))
+		if errs[0] < 0 { // To the node this is a step ahead, which may be wrong.
+			c.powerOff(0)
+			c.start(0)
+		}
 		must(c.client.Prune(patient(t), time.Now().Add(-time.Hour), func(uint64) {}))
 	}
+}
+
+func TestAPruneByAClockThatIsAheadDeletesNothing(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	var behind atomic.Int64 // The caller has the real clock, so it is the node's that is taken as right at the start.
+	behind.Store(int64(80 * day))
+	c, s := newCluster(t, 1, func(cfg *Config) {
+		cfg.WallClock = func() time.Time { return time.Now().Add(-time.Duration(behind.Load())) }
+	}), newSource(1)
+	c.send(s.entries(5, time.Now().Add(-81*day)))
+	for _, stepped := range []bool{false, true} {
+		if stepped {
+			behind.Store(0)
+		}
+		if _, err := c.client.Prune(patient(t), time.Now().Add(-80*day-time.Hour), func(uint64) {}); status.Code(err) != codes.FailedPrecondition {
+			t.Errorf("with the node's clock stepped too (%v): %v", stepped, err)
+		}
+	}
+	older := &ebbv1.PruneRequest{Before: time.Now().Add(-time.Hour).Unix()} // as 48a21cb sends it
+	if _, err := (service{Node: c.hosts[0].node}).Prune(patient(t), older); status.Code(err) != codes.InvalidArgument {
+		t.Errorf("with no word of the caller's clock: %v", err)
+	}
+	c.requireEverywhere(s.want)
 }
 
 func TestATokenIsForgedOnlyIfTheControllersKeyIsNotItsKey(t *testing.T) {

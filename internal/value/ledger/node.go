@@ -149,10 +149,11 @@ func (n *Node) leadership() quorum.Leadership {
 // steady is the time by the wall clock at the start, which no step moves.
 func (n *Node) steady() time.Time { return n.startWall.Add(mono.Now().Sub(n.startMono)) }
 
-// oldest is the earliest issue time within the horizon. A refusal is final and either clock may be wrong, so it takes both.
-func (n *Node) oldest() int64 {
-	return min(n.steady().Unix(), n.cfg.WallClock().Unix()) - int64(n.cfg.Horizon/time.Second)
-}
+// surelyNow is the Unix time to go by for what cannot be undone. Either clock may be wrong, so it is the earlier.
+func (n *Node) surelyNow() int64 { return min(n.steady().Unix(), n.cfg.WallClock().Unix()) }
+
+// oldest is the earliest issue time within the horizon.
+func (n *Node) oldest() int64 { return n.surelyNow() - int64(n.cfg.Horizon/time.Second) }
 
 // Close stops the node. All that it acknowledged is already on disk.
 func (n *Node) Close() error {

@@ -134,7 +134,11 @@ func (s service) Prune(ctx context.Context, request *ebbv1.PruneRequest) (*ebbv1
 	if err := transport.CheckContext(ctx, transport.Operator); err != nil {
 		return nil, err
 	}
-	if err := s.checkPruneTime(request.Before); err != nil {
+	if ahead := time.Duration(request.Began-s.surelyNow()) * time.Second; request.Began != 0 && ahead > maxPruneSkew {
+		return nil, status.Errorf(codes.FailedPrecondition, "cannot prune: the command's clock is %v ahead of this node's, or of what this node's was before a step, "+
+			"so too much might be deleted; if both clocks are right now, restart this node", ahead)
+	}
+	if err := checkPruneTime(request.Before, s.surelyNow()); err != nil {
 		return nil, err
 	}
 	// A step may write, and nothing that a scan holds on to comes back before it ends.
@@ -148,8 +152,11 @@ func (s service) Prune(ctx context.Context, request *ebbv1.PruneRequest) (*ebbv1
 	return &ebbv1.PruneResponse{Rows: be.Uint64(result), Cursor: result[8:]}, nil
 }
 
-func (s service) checkPruneTime(before int64) error {
-	if before > s.cfg.WallClock().Unix() {
+// maxPruneSkew is the most that a wrong clock can add to what a prune deletes, unless the node started with it.
+const maxPruneSkew = time.Hour
+
+func checkPruneTime(before, now int64) error {
+	if before > now {
 		return status.Errorf(codes.InvalidArgument, "cannot prune before %s: that is in the future, so new records would be refused until then",
 			time.Unix(before, 0).UTC().Format(time.RFC3339))
 	}
@@ -181,7 +188,7 @@ func (s service) Restore(ctx context.Context, part *ebbv1.ScanPart) (*ebbv1.Rest
 }
 
 func (s service) restoreEnd(ctx context.Context, end *ebbv1.ScanEnd) (*ebbv1.RestoreResponse, error) {
-	if err := s.checkPruneTime(end.GetPrunedBefore()); err != nil {
+	if err := checkPruneTime(end.GetPrunedBefore(), s.cfg.WallClock().Unix()); err != nil {
 		return nil, err
 	}
 	// An older node would stop at this command.

@@ -260,7 +260,7 @@ func (c *Client) Leader(ctx context.Context) (string, error) {
 // Prune deletes every record issued before a time, and reports the count so far after each step.
 // From its first step on, the ledger refuses tokens that old. It is safe to interrupt and run again.
 func (c *Client) Prune(ctx context.Context, before time.Time, progress func(rows uint64)) (rows uint64, err error) {
-	request := &ebbv1.PruneRequest{Before: before.Unix()}
+	request := &ebbv1.PruneRequest{Before: before.Unix(), Began: time.Now().Unix()}
 	for {
 		step, err := onStep(ctx, c, ebbv1.LedgerClient.Prune, request)
 		if err != nil {

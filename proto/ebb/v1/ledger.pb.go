@@ -1017,8 +1017,10 @@ func (x *RestoreResponse) GetEstimatesRestored() bool {
 type PruneRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Delete what was issued before this Unix second, and refuse such tokens from now on.
-	Before        int64  `protobuf:"varint,1,opt,name=before,proto3" json:"before,omitempty"`
-	Cursor        []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Before int64  `protobuf:"varint,1,opt,name=before,proto3" json:"before,omitempty"`
+	Cursor []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The caller's clock when the prune began, in Unix seconds. The release 48a21cb and earlier give none.
+	Began         int64 `protobuf:"varint,3,opt,name=began,proto3" json:"began,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1065,6 +1067,13 @@ func (x *PruneRequest) GetCursor() []byte {
 		return x.Cursor
 	}
 	return nil
+}
+
+func (x *PruneRequest) GetBegan() int64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
 }
 
 type PruneResponse struct {
@@ -1512,10 +1521,11 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\x05added\x18\x01 \x01(\x04R\x05added\x12'\n" +
 	"\x0falready_present\x18\x02 \x01(\x04R\x0ealreadyPresent\x12\x16\n" +
 	"\x06pruned\x18\x03 \x01(\x04R\x06pruned\x12-\n" +
-	"\x12estimates_restored\x18\x04 \x01(\bR\x11estimatesRestored\">\n" +
+	"\x12estimates_restored\x18\x04 \x01(\bR\x11estimatesRestored\"T\n" +
 	"\fPruneRequest\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x03R\x06before\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\";\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x14\n" +
+	"\x05began\x18\x03 \x01(\x03R\x05began\";\n" +
 	"\rPruneResponse\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\x17\n" +
