@@ -28,6 +28,6 @@ Going by voters in common: a pilot that moves between two looks has none.
 
 **Tests.** `TestAnotherClusterAtAnAddressInTheFlagsGetsNoRecordStopOrGate`, `TestCommandsAreSentToTheLedgersVotersFirst` and `TestANodeWithAnotherClustersFolderNamesNoneOfItsNodes` in `internal/ops/server`. `TestOnlyAnotherClustersNodeIsAStranger` in `internal/wire/roster`.
 
-**Left.** A process that starts while the stranger holds as many of its addresses as its own group does, or while that is down, may follow the stranger. It has nothing else to go by. A group that is made anew at a retired address is a stranger until its callers restart, and they log that. A command that is given no controller believes the first server that answers. A stranger of the release 48a21cb gives no id, and is believed.
+**Left.** A process that starts while its own group is down may follow the stranger ([what else is left](bug-stranger-ties-with-own-group.md)). A group that is made anew at a retired address is a stranger until its callers restart, and they log that. A stranger of the release 48a21cb gives no id, and is believed.
 
 **Cost.** One more round trip for a command, and for a caller's first call. Running relays take 10 s longer to follow a group that has a new id and few of the old seats.

@@ -315,7 +315,7 @@ func (n *Node) Voters() []string { return n.Word().Voters }
 func (n *Node) Word() groups.Word {
 	status, seated := n.probe(), false
 	view, _ := n.Leadership()
-	w := groups.Word{Group: status.Cluster, Self: n.cfg.Addr, Leader: view.Leader}
+	w := groups.Word{Group: status.Cluster, Self: n.cfg.Addr, Leader: view.Leader, Held: slices.Concat(addrsOf(status.Roster), status.Roster.GetFormer())}
 	for _, seat := range status.Roster.GetSeats() {
 		if seated = seated || seat.Addr == w.Self; seat.Voter {
 			w.Voters = append(w.Voters, seat.Addr)

@@ -97,7 +97,7 @@ func (b *switchboard) tick(now mono.Time) {
 
 func (b *switchboard) signOfLifeLocked() *ebbv1.FromController {
 	w := b.word()
-	return &ebbv1.FromController{Standing: b.standing, Group: w.Group, Controllers: w.Voters, Self: w.Self, Leader: w.Leader}
+	return &ebbv1.FromController{Standing: b.standing, Group: w.Group, Controllers: w.Voters, Self: w.Self, Leader: w.Leader, Held: w.Held}
 }
 
 func (b *switchboard) broadcastLocked(m *ebbv1.FromController) {

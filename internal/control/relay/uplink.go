@@ -151,7 +151,7 @@ func (r *Relay) attach(ctx context.Context, u *uplink) (heard bool, err error) {
 		if m.GetSelf() != u.addr && slices.Contains(m.GetControllers(), u.addr) {
 			return false, fmt.Errorf("the controller that answers there is %s", m.GetSelf())
 		}
-		word := roster.Word{Group: m.GetGroup(), Voters: m.GetControllers(), Self: m.GetSelf(), Leader: m.GetLeader()}
+		word := roster.Word{Group: m.GetGroup(), Voters: m.GetControllers(), Self: m.GetSelf(), Leader: m.GetLeader(), Held: m.GetHeld()}
 		if err := r.uplinks.group.Hear(mono.Now(), u.addr, word); err != nil {
 			return false, err
 		}

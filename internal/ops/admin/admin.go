@@ -53,17 +53,22 @@ func (c *Client) Close() error { return c.conn.close() }
 
 // Locate returns the groups' addresses. It needs no leader. Only a controller shows which
 // cluster it is of, so another server's word stands only if no given address has one.
+// It is then the word of the server whose ledger has the most of those addresses.
 func (c *Client) Locate(ctx context.Context) (*ebbv1.Location, error) {
 	where, err := c.rpc.Locate(ctx, &ebbv1.LocateRequest{})
 	if err != nil || slices.Contains(where.GetRoles(), ControllerGroup) {
 		return where, err
 	}
-	for _, addr := range c.conn.group.Given {
+	given := c.conn.group.Given
+	for _, addr := range given {
 		if c.conn.group.Vet(addr, c.conn.asker(ctx, firstPatience)) != nil {
 			continue
 		}
-		if sure, _ := c.conn.locateWithin(ctx, addr, firstPatience); sure.GetControllerGroup() != 0 && len(sure.GetLedgers()) > 0 {
-			return sure, nil
+		switch other, _ := c.conn.locateWithin(ctx, addr, firstPatience); {
+		case other.GetControllerGroup() != 0 && len(other.GetLedgers()) > 0:
+			return other, nil
+		case len(roster.Among(given, other.GetLedgers())) > len(roster.Among(given, where.GetLedgers())):
+			where = other
 		}
 	}
 	return where, nil

@@ -161,7 +161,10 @@ func (l *leaderConn) locate(ctx context.Context, addr string, conn *grpc.ClientC
 		l.group.Failed(addr)
 		return nil, err
 	}
-	word := roster.Word{Group: where.GetControllerGroup(), Voters: where.GetControllerVoters(), Self: where.GetControllerSelf(), Leader: where.GetControllerLeader()}
+	word := roster.Word{
+		Group: where.GetControllerGroup(), Voters: where.GetControllerVoters(), Held: where.GetControllerHeld(),
+		Self: where.GetControllerSelf(), Leader: where.GetControllerLeader(),
+	}
 	if err := l.group.Hear(mono.Now(), addr, word); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}

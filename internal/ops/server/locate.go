@@ -2,8 +2,6 @@ package server
 
 import (
 	"context"
-	"slices"
-	"sync"
 
 	"github.com/lanternfeed/ebb/internal/control/controller"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
@@ -13,19 +11,12 @@ import (
 
 // followGroups lets the server find the groups when the nodes in its flags are gone.
 func (s *Server) followGroups() {
-	ctx, cancel := context.WithCancel(context.Background())
-	var done sync.WaitGroup
 	if s.ledgers != nil {
-		done.Go(func() { roster.Follow(ctx, s.ledgers.Learn) })
+		s.spawn(func(ctx context.Context) { roster.Follow(ctx, s.ledgers.Learn) })
 	}
 	if s.controllers != nil {
-		done.Go(func() { roster.Follow(ctx, s.controllers.Learn) })
+		s.spawn(func(ctx context.Context) { roster.Follow(ctx, s.controllers.Learn) })
 	}
-	s.closers = append(s.closers, func() error {
-		cancel()
-		done.Wait()
-		return nil
-	})
 }
 
 // locate names the groups' voters, and after them the other nodes in the flags.
@@ -36,13 +27,13 @@ func (s *Server) locate() *ebbv1.Location {
 	}
 	if s.controller != nil {
 		w := s.controller.Group().Word()
-		where.ControllerGroup, where.ControllerVoters, where.ControllerSelf = w.Group, w.Voters, w.Self
-		where.Controllers = joined(where.ControllerVoters, where.Controllers)
+		where.ControllerGroup, where.ControllerVoters, where.ControllerSelf, where.ControllerHeld = w.Group, w.Voters, w.Self, w.Held
+		where.Controllers = roster.Joined(where.ControllerVoters, where.Controllers)
 		view, _ := s.controller.Group().Leadership()
 		where.Roles, where.ControllerLeader = append(where.Roles, admin.ControllerGroup), view.Leader
 	}
 	if s.ledger != nil {
-		where.Ledgers = joined(s.ledger.Group().Voters(), where.Ledgers)
+		where.Ledgers = roster.Joined(s.ledger.Group().Voters(), where.Ledgers)
 		view, _ := s.ledger.Group().Leadership()
 		where.Roles, where.LedgerLeader = append(where.Roles, admin.LedgerGroup), view.Leader
 	}
@@ -50,10 +41,6 @@ func (s *Server) locate() *ebbv1.Location {
 		where.Roles = append(where.Roles, "relay")
 	}
 	return where
-}
-
-func joined(addrs, more []string) []string {
-	return slices.Concat(addrs, slices.DeleteFunc(slices.Clone(more), func(addr string) bool { return slices.Contains(addrs, addr) }))
 }
 
 // signpost is the Admin service of a server that is no controller. It answers

@@ -196,9 +196,7 @@ func (s *Server) bootstrap() {
 	if s.cfg.Ledger {
 		ledgers = s.cfg.Ledgers
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	var done sync.WaitGroup
-	done.Go(func() {
+	s.spawn(func(ctx context.Context) {
 		if !s.cfg.NewAddress && !wait.Sleep(ctx, listenFirst) {
 			return
 		}
@@ -206,6 +204,13 @@ func (s *Server) bootstrap() {
 			s.failed <- err
 		}
 	})
+}
+
+// spawn runs task until the server closes.
+func (s *Server) spawn(task func(context.Context)) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var done sync.WaitGroup
+	done.Go(func() { task(ctx) })
 	s.closers = append(s.closers, func() error {
 		cancel()
 		done.Wait()

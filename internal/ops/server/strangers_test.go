@@ -89,3 +89,14 @@ func TestAnotherClustersLedgerNodeDoesNotNameTheLedgerToCommands(t *testing.T) {
 		t.Errorf("the ledger is said to be at %v", got)
 	}
 }
+
+func TestACommandThatIsGivenNoControllerGoesByMostOfItsAddresses(t *testing.T) {
+	t.Parallel()
+	own, other := freeAddrs(t, 2), start(t, server.Config{Ledger: true})
+	for _, addr := range own {
+		start(t, server.Config{Ledger: true, Listen: addr, Ledgers: own})
+	}
+	if got := must(dial(t, plain, other.Addr(), own[0], own[1]).Locate(within(t)))(t).GetLedgers(); !slices.Equal(got, own) {
+		t.Errorf("the ledger is said to be at %v", got)
+	}
+}

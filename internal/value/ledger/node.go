@@ -134,7 +134,7 @@ func (n *Node) info(m *meta) *ebbv1.LedgerInfo {
 		BeingRead: n.scans.Load() > 0, ReserveSpent: disk.spent(),
 	}
 	w := n.group.Word()
-	info.Group, info.Voters, info.Self, info.LeaderAddr = w.Group, w.Voters, w.Self, w.Leader
+	info.Group, info.Voters, info.Self, info.LeaderAddr, info.Held = w.Group, w.Voters, w.Self, w.Leader, w.Held
 	if disk.growth > 0 {
 		info.DaysLeft = new(float64(disk.free-min(disk.free, disk.reserve)) / disk.growth / (24 * time.Hour).Seconds())
 	}

@@ -58,20 +58,16 @@ func (c *Client) describe(ctx context.Context, addr string, patience time.Durati
 		}
 		return false, err
 	}
-	if err := c.group.Hear(mono.Now(), addr, roster.Word{Group: info.GetGroup(), Voters: info.GetVoters(), Self: info.GetSelf(), Leader: info.GetLeaderAddr()}); err != nil {
+	word := roster.Word{Group: info.GetGroup(), Voters: info.GetVoters(), Held: info.GetHeld(), Self: info.GetSelf(), Leader: info.GetLeaderAddr()}
+	if err := c.group.Hear(mono.Now(), addr, word); err != nil {
 		return false, status.Error(codes.Unavailable, err.Error())
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if info.GetLeader() && len(info.GetVoters()) > 0 {
-		// Learned nodes that have left are forgotten. Given ones come last, since commands start from this list.
-		c.addrs = slices.Concat(info.GetVoters(), slices.DeleteFunc(slices.Clone(c.cfg.Addrs), func(given string) bool {
-			return slices.Contains(info.GetVoters(), given)
-		}))
-	}
-	for _, addr := range info.GetVoters() {
-		if c.voters = info.GetVoters(); !slices.Contains(c.addrs, addr) {
-			c.addrs = append(c.addrs, addr)
+	if voters := info.GetVoters(); len(voters) > 0 {
+		c.voters, c.addrs = voters, roster.Joined(c.addrs, voters)
+		if info.GetLeader() { // Learned nodes that have left are forgotten. Given ones come last, since commands start from this list.
+			c.addrs = roster.Joined(voters, c.cfg.Addrs)
 		}
 	}
 	return info.GetLeader(), nil

@@ -21,6 +21,8 @@ type Word struct {
 	// Group is 0 if the node has no seat, or is of the release 48a21cb or earlier.
 	Group  uint64
 	Voters []string
+	// Held has the addresses at which the group has or has had a seat.
+	Held []string
 	// Self is the address of its seat.
 	Self string
 	// Leader is the address of the seat that leads, if it knows one.
@@ -38,15 +40,20 @@ type Roster struct {
 	mu    sync.Mutex
 	group uint64
 	seats []string
+	// led says that the group has been heard to have a leader.
+	led bool
+	// canvassed says that all the given addresses have been asked once.
+	canvassed bool
 	// former are the groups that it followed before.
 	former []uint64
 	// names has the seat that last answered at each address, which may be another name for it.
 	names map[string]string
 	// vetted has the addresses that have not failed since they spoke for the group.
 	vetted map[string]bool
-	// claims has the given addresses that each group has been seen to hold.
+	// claims has the given addresses that each group is known to hold, or to have held.
 	claims map[uint64][]string
 	// rival has answered at a seat since rivalSince, and the group's leader has not been heard of.
+	// Two rivals keep each other out, since either may be a stranger.
 	rival      uint64
 	rivalSince mono.Time
 }
@@ -61,21 +68,21 @@ func (r *Roster) Hear(now mono.Time, addr string, w Word) error {
 	if r.claims == nil {
 		r.claims = map[uint64][]string{}
 	}
-	r.claims[w.Group] = among(r.Given, slices.Concat(r.claims[w.Group], w.Voters, []string{addr}))
+	r.claims[w.Group] = Among(r.Given, slices.Concat(r.claims[w.Group], w.Voters, w.Held, []string{addr}))
 	if w.Group != r.group {
 		if r.group != 0 && !r.yieldsLocked(now, addr, w) {
 			return ErrStranger
 		}
-		if w.Leader == "" && (slices.Contains(r.former, w.Group) || len(among(r.seats, w.Voters)) > 0) { // It may be of a history that was given up.
+		if w.Leader == "" && (slices.Contains(r.former, w.Group) || len(Among(r.seats, w.Voters)) > 0) { // It may be of a history that was given up.
 			return nil
 		}
 		if !slices.Contains(r.former, r.group) {
 			r.former = append(r.former, r.group)
 		}
-		r.group, r.seats, r.names, r.vetted = w.Group, w.Voters, map[string]string{}, map[string]bool{}
+		r.group, r.seats, r.led, r.names, r.vetted = w.Group, w.Voters, false, map[string]string{}, map[string]bool{}
 	}
 	if r.names[addr], r.vetted[addr] = w.Self, true; w.Leader != "" {
-		r.rival = 0
+		r.led, r.rival = true, 0
 	}
 	if w.Leader == w.Self { // A follower's voters may be old.
 		r.seats = w.Voters
@@ -90,9 +97,11 @@ func (r *Roster) yieldsLocked(now mono.Time, addr string, w Word) bool {
 	switch {
 	case len(r.claims[w.Group]) > len(r.claims[r.group]):
 		return true
+	case !r.led && w.Leader != "" && 2*len(Among(r.seats, w.Held)) > len(r.seats): // The first to speak was left behind by a rebuild.
+		return true
 	case !r.seatedLocked(addr):
 		return false
-	case 2*len(among(r.seats, w.Voters)) > len(r.seats):
+	case 2*len(Among(r.seats, w.Voters)) > len(r.seats):
 		return true
 	case r.rival != w.Group:
 		r.rival, r.rivalSince = w.Group, now
@@ -100,8 +109,14 @@ func (r *Roster) yieldsLocked(now mono.Time, addr string, w Word) bool {
 	return now.Sub(r.rivalSince) >= outlast
 }
 
-func among(addrs, others []string) []string {
+// Among returns those of addrs that are in others.
+func Among(addrs, others []string) []string {
 	return slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool { return !slices.Contains(others, addr) })
+}
+
+// Joined returns addrs, and then those of more that it lacks.
+func Joined(addrs, more []string) []string {
+	return slices.Concat(addrs, slices.DeleteFunc(slices.Clone(more), func(addr string) bool { return slices.Contains(addrs, addr) }))
 }
 
 func (r *Roster) seatedLocked(addr string) bool {
@@ -118,7 +133,7 @@ func (r *Roster) Failed(addr string) {
 // Vet returns nil if addr may be sent a call. Ask must get a node's word and pass it to Hear, or call Failed.
 func (r *Roster) Vet(addr string, ask func(addr string) error) error {
 	r.mu.Lock()
-	known := r.vetted[addr] && r.seatedLocked(addr)
+	known := r.vetted[addr] && r.seatedLocked(addr) && !r.unaskedLocked()
 	r.mu.Unlock()
 	if known {
 		return nil
@@ -127,6 +142,9 @@ func (r *Roster) Vet(addr string, ask func(addr string) error) error {
 		return err
 	}
 	AskAll(r.Given, ask)
+	r.mu.Lock()
+	r.canvassed = true
+	r.mu.Unlock()
 	return ask(addr)
 }
 
@@ -134,8 +152,11 @@ func (r *Roster) Vet(addr string, ask func(addr string) error) error {
 func (r *Roster) inDoubt() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.group != 0 && 2*len(r.claims[r.group]) < len(r.Given)
+	return r.group != 0 && (2*len(r.claims[r.group]) < len(r.Given) || r.unaskedLocked())
 }
+
+// unaskedLocked reports whether a given address that the group does not account for has yet to be asked.
+func (r *Roster) unaskedLocked() bool { return !r.canvassed && len(r.claims[r.group]) < len(r.Given) }
 
 // AskAll asks nodes side by side, for what Hear learns from them.
 func AskAll(addrs []string, ask func(addr string) error) {

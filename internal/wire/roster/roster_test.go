@@ -77,13 +77,69 @@ func TestAStrangerThatIsAskedFirstIsSentNothing(t *testing.T) {
 	}
 }
 
-// This test is expected to fail. Nothing in the flags says which of two such groups is meant.
+// held returns w from a group that has had seats at these letters.
+func held(w Word, letters string) Word {
+	w.Held = strings.Split(letters, "")
+	return w
+}
+
+// chosen returns the first of the given addresses that a new caller would send a call to.
+func chosen(given string, words map[string]Word) string {
+	r := Roster{Given: strings.Split(given, "")}
+	ask := func(addr string) error {
+		if w, up := words[addr]; up {
+			return r.Hear(0, addr, w)
+		}
+		return errors.New("it is down")
+	}
+	for _, addr := range r.Given {
+		if r.Vet(addr, ask) == nil && words[addr].Leader != "" {
+			return addr
+		}
+	}
+	return ""
+}
+
 func TestAStrangerThatSpeaksFirstAndHoldsAsManyAddressesIsLeft(t *testing.T) {
-	r := Roster{Given: []string{"a", "b"}}
-	if err := errors.Join(r.Hear(0, "a", word(2, "a", true)), r.Hear(0, "b", word(1, "bcd", true))); err != nil {
-		t.Skip("expected to fail: the caller's own group is told that ", err)
+	if to := chosen("ab", map[string]Word{"a": held(word(2, "a", true), "a"), "b": held(word(1, "bcd", true), "bcda")}); to != "b" {
+		t.Errorf("beside a stranger with as many, the call goes to %q", to)
+	}
+	if to := chosen("abc", map[string]Word{"a": held(word(2, "abx", true), "abx"), "c": held(word(1, "cde", true), "cdeab")}); to != "c" {
+		t.Errorf("beside a stranger with more, the call goes to %q", to)
+	}
+}
+
+// This test is expected to fail. A caller that is meant for the stranger, and has two dead addresses in its flags, hears the same.
+func TestAStrangerIsLeftWhileTheCallersOwnGroupIsDown(t *testing.T) {
+	if chosen("abc", map[string]Word{"a": held(word(2, "a", true), "a")}) != "" {
+		t.Skip("expected to fail: nothing but the stranger answers")
 	}
 	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+}
+
+func TestANewCallerLeavesTheSurvivorOfARebuildForItsLeader(t *testing.T) {
+	survivor := held(Word{Group: 1, Voters: strings.Split("abcde", ""), Self: "a"}, "abcde")
+	for given, leader := range map[string]Word{
+		"abcde": held(word(2, "b", true), "bacde"),
+		"ab":    held(word(2, "bfg", true), "bfgacde"),
+		"an":    held(word(2, "f", true), "fabcde"),
+	} {
+		if at := given[1:2]; chosen(given, map[string]Word{"a": survivor, at: leader}) != at {
+			t.Errorf("given %s, it does not call %s", given, at)
+		}
+	}
+}
+
+func TestTwoGroupsAtTheSeatsOfASilentOneKeepEachOtherOut(t *testing.T) {
+	r := Roster{Given: []string{"a", "b", "c"}}
+	if err := r.Hear(0, "a", word(1, "abc", true)); err != nil {
+		t.Fatal(err)
+	}
+	for i := range 10 {
+		if seat := "ab"[i%2:][:1]; r.Hear(mono.Time(i)*mono.Time(learnEvery), seat, word(uint64(2+i%2), seat, true)) == nil {
+			t.Fatalf("it follows the one at %s", seat)
+		}
+	}
 }
 
 func TestAGroupAtOneSeatWaitsUntilTheOldOneHasLongBeenSilent(t *testing.T) {

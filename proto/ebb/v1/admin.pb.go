@@ -131,8 +131,10 @@ type Location struct {
 	ControllerGroup  uint64   `protobuf:"fixed64,6,opt,name=controller_group,json=controllerGroup,proto3" json:"controller_group,omitempty"`
 	ControllerVoters []string `protobuf:"bytes,7,rep,name=controller_voters,json=controllerVoters,proto3" json:"controller_voters,omitempty"`
 	ControllerSelf   string   `protobuf:"bytes,8,opt,name=controller_self,json=controllerSelf,proto3" json:"controller_self,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With those: the addresses at which the group has or has had a seat.
+	ControllerHeld []string `protobuf:"bytes,9,rep,name=controller_held,json=controllerHeld,proto3" json:"controller_held,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Location) Reset() {
@@ -219,6 +221,13 @@ func (x *Location) GetControllerSelf() string {
 		return x.ControllerSelf
 	}
 	return ""
+}
+
+func (x *Location) GetControllerHeld() []string {
+	if x != nil {
+		return x.ControllerHeld
+	}
+	return nil
 }
 
 type ClusterStatusRequest struct {
@@ -1278,7 +1287,7 @@ var File_ebb_v1_admin_proto protoreflect.FileDescriptor
 const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x12ebb/v1/admin.proto\x12\x06ebb.v1\x1a\x13ebb/v1/status.proto\"\x0f\n" +
-	"\rLocateRequest\"\xaf\x02\n" +
+	"\rLocateRequest\"\xd8\x02\n" +
 	"\bLocation\x12\x14\n" +
 	"\x05roles\x18\x01 \x03(\tR\x05roles\x12 \n" +
 	"\vcontrollers\x18\x02 \x03(\tR\vcontrollers\x12\x18\n" +
@@ -1287,7 +1296,8 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\rledger_leader\x18\x05 \x01(\tR\fledgerLeader\x12)\n" +
 	"\x10controller_group\x18\x06 \x01(\x06R\x0fcontrollerGroup\x12+\n" +
 	"\x11controller_voters\x18\a \x03(\tR\x10controllerVoters\x12'\n" +
-	"\x0fcontroller_self\x18\b \x01(\tR\x0econtrollerSelf\"\x16\n" +
+	"\x0fcontroller_self\x18\b \x01(\tR\x0econtrollerSelf\x12'\n" +
+	"\x0fcontroller_held\x18\t \x03(\tR\x0econtrollerHeld\"\x16\n" +
 	"\x14ClusterStatusRequest\"\x9c\x03\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x14\n" +

@@ -1409,8 +1409,10 @@ type FromController struct {
 	// With those: this controller's own address.
 	Self string `protobuf:"bytes,5,opt,name=self,proto3" json:"self,omitempty"`
 	// With those: the group's id, and its leader if this controller knows one.
-	Group         uint64 `protobuf:"fixed64,6,opt,name=group,proto3" json:"group,omitempty"`
-	Leader        string `protobuf:"bytes,7,opt,name=leader,proto3" json:"leader,omitempty"`
+	Group  uint64 `protobuf:"fixed64,6,opt,name=group,proto3" json:"group,omitempty"`
+	Leader string `protobuf:"bytes,7,opt,name=leader,proto3" json:"leader,omitempty"`
+	// With those: the addresses at which the group has or has had a seat.
+	Held          []string `protobuf:"bytes,8,rep,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1492,6 +1494,13 @@ func (x *FromController) GetLeader() string {
 		return x.Leader
 	}
 	return ""
+}
+
+func (x *FromController) GetHeld() []string {
+	if x != nil {
+		return x.Held
+	}
+	return nil
 }
 
 // Standing is sent at intervals as a sign of life, and at once when it changes.
@@ -1952,7 +1961,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"O\n" +
 	"\tFromRelay\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.ebb.v1.RelayRequestR\arequest\x12\x12\n" +
-	"\x04news\x18\x02 \x01(\fR\x04news\"\xe0\x01\n" +
+	"\x04news\x18\x02 \x01(\fR\x04news\"\xf4\x01\n" +
 	"\x0eFromController\x12,\n" +
 	"\bstanding\x18\x01 \x01(\v2\x10.ebb.v1.StandingR\bstanding\x12(\n" +
 	"\x05grant\x18\x02 \x01(\v2\x12.ebb.v1.RelayGrantR\x05grant\x12\x12\n" +
@@ -1960,7 +1969,8 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\vcontrollers\x18\x04 \x03(\tR\vcontrollers\x12\x12\n" +
 	"\x04self\x18\x05 \x01(\tR\x04self\x12\x14\n" +
 	"\x05group\x18\x06 \x01(\x06R\x05group\x12\x16\n" +
-	"\x06leader\x18\a \x01(\tR\x06leader\"4\n" +
+	"\x06leader\x18\a \x01(\tR\x06leader\x12\x12\n" +
+	"\x04held\x18\b \x03(\tR\x04held\"4\n" +
 	"\bStanding\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04cuts\x18\x02 \x01(\x04R\x04cuts\"\xc5\x02\n" +

@@ -1190,8 +1190,10 @@ type LedgerInfo struct {
 	// What is free is needed for a backup and a prune.
 	ReserveSpent bool `protobuf:"varint,15,opt,name=reserve_spent,json=reserveSpent,proto3" json:"reserve_spent,omitempty"`
 	// With the group's id: this node's address, and its leader's if it knows one.
-	Self          string `protobuf:"bytes,16,opt,name=self,proto3" json:"self,omitempty"`
-	LeaderAddr    string `protobuf:"bytes,17,opt,name=leader_addr,json=leaderAddr,proto3" json:"leader_addr,omitempty"`
+	Self       string `protobuf:"bytes,16,opt,name=self,proto3" json:"self,omitempty"`
+	LeaderAddr string `protobuf:"bytes,17,opt,name=leader_addr,json=leaderAddr,proto3" json:"leader_addr,omitempty"`
+	// With the group's id: the addresses at which it has or has had a seat.
+	Held          []string `protobuf:"bytes,18,rep,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1343,6 +1345,13 @@ func (x *LedgerInfo) GetLeaderAddr() string {
 		return x.LeaderAddr
 	}
 	return ""
+}
+
+func (x *LedgerInfo) GetHeld() []string {
+	if x != nil {
+		return x.Held
+	}
+	return nil
 }
 
 type LedgerNodes struct {
@@ -1529,7 +1538,7 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\rPruneResponse\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\x17\n" +
-	"\x15DescribeLedgerRequest\"\xa2\x04\n" +
+	"\x15DescribeLedgerRequest\"\xb6\x04\n" +
 	"\n" +
 	"LedgerInfo\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12 \n" +
@@ -1551,7 +1560,8 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\rreserve_spent\x18\x0f \x01(\bR\freserveSpent\x12\x12\n" +
 	"\x04self\x18\x10 \x01(\tR\x04self\x12\x1f\n" +
 	"\vleader_addr\x18\x11 \x01(\tR\n" +
-	"leaderAddrB\f\n" +
+	"leaderAddr\x12\x12\n" +
+	"\x04held\x18\x12 \x03(\tR\x04heldB\f\n" +
 	"\n" +
 	"_days_left\"7\n" +
 	"\vLedgerNodes\x12(\n" +
