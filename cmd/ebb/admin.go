@@ -65,7 +65,7 @@ func (f changeFlags) change(ctx context.Context, out *console, send func(*admin.
 	return f.withAdmin(ctx, out, func(ctx context.Context, cluster *admin.Client) error {
 		done, err := send(cluster, ctx, f.author())
 		if err != nil {
-			return err
+			return whyUnsaved(ctx, cluster, err)
 		}
 		return out.print(done, func(w io.Writer) {
 			change, controls := done.GetChange(), done.GetControls()
@@ -81,6 +81,27 @@ func (f changeFlags) change(ctx context.Context, out *console, send func(*admin.
 			}
 		})
 	})
+}
+
+// lastAsk is how long past its timeout a change may take to learn why it failed.
+const lastAsk = 400 * time.Millisecond
+
+// whyUnsaved returns a change's error, or a truer one if the change timed out though a leader answers. That needs no disk.
+func whyUnsaved(ctx context.Context, cluster *admin.Client, err error) error {
+	if !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastAsk)
+	defer cancel()
+	status, silent := cluster.Status(ctx)
+	if silent != nil {
+		return err
+	}
+	meanwhile := "It may still take effect."
+	if status.GetPolicy().GetStopped() && status.GetControls().GetStop() == nil {
+		meanwhile = "That leader obeys the unsaved stop, but the next may not."
+	}
+	return fmt.Errorf("%s leads, but the change was not saved in time. %s\nCheck the controllers' disks, and run the command again", statusview.Printable(status.GetLeader()), meanwhile)
 }
 
 func describeChange(c *pb.LoggedChange) string {

@@ -30,7 +30,7 @@ func (c *stopCmd) Run(ctx context.Context, out *console) error {
 	return c.withAdmin(ctx, out, func(ctx context.Context, cluster *admin.Client) error {
 		stopped, err := cluster.Stop(ctx, c.author())
 		if err != nil {
-			return err
+			return whyUnsaved(ctx, cluster, err)
 		}
 		number := stopped.GetChange().GetNumber()
 		var reached *pb.Confirmation

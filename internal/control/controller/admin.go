@@ -81,6 +81,9 @@ func (s adminService) Status(ctx context.Context, _ *ebbv1.ClusterStatusRequest)
 		resp = t.Status(now)
 		resp.Leader, resp.Controls = s.c.cfg.Quorum.Addr, t.controls
 		resp.Relays, resp.Clients = s.c.board.count(now)
+		if t.stopping > 0 && !t.settings.Stopped {
+			resp.Policy.Notes = append(resp.Policy.Notes, "This leader obeys a stop that the controllers have yet to write, so the next may not. Check their disks.")
+		}
 		if s.c.cfg.Ledger != nil {
 			resp.EstimatesAgeS = new(now.Sub(t.estimated).Seconds())
 		}
@@ -190,14 +193,28 @@ func (s adminService) Change(ctx context.Context, req *ebbv1.ChangeRequest) (*eb
 	if req.GetKind() == ebbv1.ChangeKind_CHANGE_KIND_CONFIG {
 		req.Config = config.Stored(req.GetConfig())
 	}
-	if err := s.asLeader(ctx, func(mono.Time, *term) {}); err != nil {
+	var stopping *term
+	if err := s.asLeader(ctx, func(now mono.Time, t *term) {
+		if req.GetKind() == ebbv1.ChangeKind_CHANGE_KIND_STOP {
+			stopping, commit = t, context.WithoutCancel(ctx) // It binds for as long as a hung disk keeps it waiting.
+			t.stopping++
+			t.enforce(now)
+		}
+	}); err != nil {
 		return nil, err
 	}
 	result, err := s.c.propose(commit, &ebbv1.ControllerCommand{Command: &ebbv1.ControllerCommand_Change{Change: req}})
+	s.c.decide(func(now mono.Time, t *term) {
+		if t != stopping {
+			return
+		}
+		if t.stopping--; !t.settings.Stopped {
+			t.enforce(now)
+		}
+	})
 	if err != nil {
 		return nil, s.redirect(err.Error())
 	}
-	s.c.decide(func(mono.Time, *term) {})
 	resp := &ebbv1.ChangeResponse{}
 	if err := proto.Unmarshal(result, resp); err != nil {
 		return nil, status.Error(codes.Internal, err.Error())

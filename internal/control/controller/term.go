@@ -32,6 +32,15 @@ type term struct {
 	controls  *ebbv1.Controls // as put in force
 	settings  leader.Settings
 	estimated mono.Time // or else when the term began
+	// stopping counts the stops that the group has yet to write. They bind already, since leases need no disk.
+	stopping int
+}
+
+// enforce puts the operators' decisions in force.
+func (t *term) enforce(now mono.Time) {
+	s := t.settings
+	s.Stopped = s.Stopped || t.stopping > 0
+	t.Set(now, s)
 }
 
 // lead serves until ctx ends. Each duty has its own goroutine, so that neither a
@@ -135,7 +144,7 @@ func (c *Controller) decide(f func(now mono.Time, t *term)) bool {
 			parsed = nil
 		}
 		t.controls, t.settings = s.state.GetControls(), c.settings(s, parsed)
-		t.Set(now, t.settings)
+		t.enforce(now)
 	}
 	f(now, t)
 	c.board.announce(t.Standing())
