@@ -35,6 +35,6 @@ One run each, side by side on three cores.
 `TestARequestPipelinedBehindAClosedHoldIsRunOnce` in `internal/client/front`, and `bench/cases/grown-pool-keeps-workers`.
 `TestWhichHoldsANewConnectionCloses` and `TestAFirstHoldCostsNoConnectionWhileCallersKeepTheirs` went with the mechanisms that they described.
 
-**Cost.** Reconnects are new connections too, so once a pool has been disturbed it reconnects after every hold, until 3 s pass with none. [A ration](bug-slow-setup-reconnect-storm.md) keeps that from slowing baseline.
+**Cost.** Once a pool has been disturbed it reconnects after every hold, [until it has settled](bug-reconnects-slow-the-quicker-route.md). [A ration](bug-slow-setup-reconnect-storm.md) keeps that from slowing baseline.
 
 **What is left.** A pool that grew by itself while there were no holds may then be kept in use by them, where some of it would have timed out.

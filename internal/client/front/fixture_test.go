@@ -97,7 +97,10 @@ func endings(t testing.TB) map[string]*ebb.Client {
 func holding(t testing.TB, cutoff time.Duration, pool stage) *ebb.Client {
 	client := must(ebb.New(ebb.Config{Script: scripted.Script{
 		Stub: &scripted.Stub{Ending: choose.Enhanced, Conn: pool},
-		Decide: func(*choose.Input) choose.Decision {
+		Decide: func(in *choose.Input) choose.Decision {
+			if !in.Has("heavy") {
+				return choose.Decision{Reason: choose.NoPlan}
+			}
 			return choose.Decision{Plan: &choose.Plan{Name: "heavy"}, About: "heavy", Reason: choose.Chosen, Cutoff: cutoff}
 		},
 	}}))

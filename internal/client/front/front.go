@@ -144,6 +144,8 @@ type pair struct {
 	inHand share
 	// setup is how long the handshake and the dial took, until the first HTTP/1 request has counted it as its own.
 	setup time.Duration
+	// taken is set once churn has been told that a hold closed the connection, which is before its caller can reconnect.
+	taken bool
 	// wanted ends with the caller's side of the connection, and its plans with it.
 	wanted context.Context
 	hangUp context.CancelFunc
@@ -190,8 +192,14 @@ func (p *pair) serve(ahead []byte, h2, pipelined bool) (stranded []byte) {
 	p.inHand.of = &p.load
 	defer p.inHand.close()
 	caller, spoke := p.caller.Conn, time.Now()
+	reconnect := false
 	if !h2 {
-		p.churn.opened(spoke)
+		reconnect = p.churn.opened(spoke)
+		defer func() {
+			if !p.taken {
+				p.churn.ended(time.Now(), spoke)
+			}
+		}()
 	}
 	dialed, err := p.dialer.DialFor(p.ctx, p.Transport, p.Backend, caller, func() func() {
 		p.inHand.add(1)
@@ -218,7 +226,7 @@ func (p *pair) serve(ahead []byte, h2, pipelined bool) (stranded []byte) {
 		return nil
 	}
 	p.backend.other = caller // It may read nothing until its upload has been taken.
-	if stranded = p.serveHTTP1(fromCaller, p.reconnects.opened(spoke, dialed.Queued), pipelined); stranded == nil {
+	if stranded = p.serveHTTP1(fromCaller, arrivalOf(reconnect, dialed.Queued), pipelined); stranded == nil {
 		return nil
 	}
 	return append(stranded, unread.Bytes()...)

@@ -165,6 +165,7 @@ func (h *http1) passRequest() bool {
 				h.Logger.Warn("baseline has been slower on connections that replace those of held answers, so HTTP/1 requests get fewer plans", "backend", h.Backend)
 			})
 		}
+		x.call.resting = x.call.resting || h.churn.pausing(time.Now())
 		x.judge <- h.startRace(x.call)
 	}
 	return err == nil

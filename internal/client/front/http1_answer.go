@@ -178,7 +178,9 @@ func (h *http1) hear(now progress) {
 	alone, yielded := h.tenure.judged()
 	kept := !a.response.Close && !a.request.Close
 	if h.spent, h.goesOn = yielded, yielded && kept && !alone; yielded && kept {
-		h.reconnects.caused(time.Now(), time.Since(a.start))
+		h.taken = true
+		h.churn.taken(time.Now())
+		h.reconnects.caused(a.call.route, time.Since(a.start))
 	}
 	closing := !a.response.Close && !h.goesOn && (yielded || alone && a.whole.Load() && (isClosed(h.leave) || v.planned && conduit.HasLeft(h.backend.Conn)))
 	if status := a.response.StatusCode; a.call != nil && status >= http.StatusMultipleChoices && alone && !closing && kept {

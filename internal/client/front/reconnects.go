@@ -13,9 +13,6 @@ type reconnects struct {
 	ration ration.Crowding
 
 	mu     sync.Mutex
-	owed   int           // connections that holds have closed, and no new one has replaced
-	last   time.Time     // of such a close
-	held   time.Duration // how long the request of that hold took
 	routes map[*route]*routePace
 }
 
@@ -24,6 +21,9 @@ type routePace struct {
 	ration.Pace
 	// reused says that a call has come on a used connection. Until one has, each would have dialled anyway.
 	reused bool
+	// held is how long the last request took whose hold closed its connection, until spared calls have passed with no other.
+	held   time.Duration
+	spared int
 }
 
 // arrival is how a request came by its connection to the backend.
@@ -36,41 +36,43 @@ const (
 	turnedAway          // reconnected, and found the listen queue full, as the backend's other clients would
 )
 
-// caused notes that a hold has closed a connection which its caller may have wanted, and how long its request took.
-func (r *reconnects) caused(now time.Time, took time.Duration) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.owed, r.last, r.held = r.owed+1, now, took
-}
-
-// opened notes a new connection. Nothing shows whose replacement it is, so all that follow a close closely are taken for one.
-func (r *reconnects) opened(now time.Time, queued bool) arrival {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.owed == 0 && now.Sub(r.last) >= settleTime {
+func arrivalOf(reconnect, queued bool) arrival {
+	switch {
+	case !reconnect:
 		return dialled
-	}
-	if r.owed = max(r.owed-1, 0); queued {
+	case queued:
 		return turnedAway
 	}
 	return reconnected
+}
+
+// caused notes that a hold has closed a connection which its caller may have wanted, and how long its request took.
+func (r *reconnects) caused(on *route, took time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	pace := r.paceLocked(on)
+	pace.held, pace.spared = took, ration.CallsPerWait
+}
+
+func (r *reconnects) paceLocked(on *route) *routePace {
+	if r.routes[on] == nil {
+		r.routes[on] = new(routePace)
+	}
+	return r.routes[on]
 }
 
 // answered notes how long baseline took to begin an answer. on is nil off the routes.
 func (r *reconnects) answered(now time.Time, on *route, how arrival, took time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	pace := r.routes[on]
-	if pace == nil {
-		pace = new(routePace)
-		r.routes[on] = pace
-	}
+	pace := r.paceLocked(on)
+	pace.spared = max(pace.spared-1, 0)
 	pace.reused = pace.reused || how == reused
 	cost := pace.Judge(took, pace.reused && how >= reconnected)
 	switch {
 	case pace.reused && how == turnedAway:
 		cost = ration.CallsPerWait
-	case took <= r.held: // The cutoff allows as much.
+	case took <= pace.held && pace.spared > 0: // This route's cutoff allows as much.
 		cost = min(cost, 0)
 	}
 	r.ration.Ended(now, cost)

@@ -29,6 +29,7 @@ func TestReconnectsLeaveBaselinesP99Alone(t *testing.T) {
 		"callers that dial for every call": {setup: 80 * ms, held: 100 * ms, slow: 0.04, oneShot: true, fewest: 0.9, mostHeld: 1},
 	} {
 		r, dice := reconnects{routes: map[*route]*routePace{}}, rand.New(rand.NewPCG(1, 2))
+		pool := churn{settle: settleTime}
 		var with, without []time.Duration
 		now, closed, holds := time.Now(), true, 0.0
 		for i := range calls {
@@ -39,7 +40,7 @@ func TestReconnectsLeaveBaselinesP99Alone(t *testing.T) {
 			}
 			took := own
 			if closed || c.oneShot {
-				how, took = r.opened(now, dice.Float64() < c.queued), own+c.setup
+				how, took = arrivalOf(pool.opened(now), dice.Float64() < c.queued), own+c.setup
 			}
 			if c.oneShot {
 				own = took
@@ -48,13 +49,35 @@ func TestReconnectsLeaveBaselinesP99Alone(t *testing.T) {
 			r.answered(now, nil, how, took)
 			if closed = i > 500 && took < c.held && !r.ration.Excessive(now); closed {
 				holds++
-				r.caused(now, c.held)
+				pool.taken(now)
+				r.caused(nil, c.held)
 			}
 		}
 		slices.Sort(with)
 		slices.Sort(without)
 		if ratio := float64(with[calls*99/100]) / float64(without[calls*99/100]); ratio > 1.1 || holds/calls < c.fewest || holds/calls > c.mostHeld {
 			t.Errorf("%s: p99 is %.2f times its own, with %.3f of answers held", name, ratio, holds/calls)
+		}
+	}
+}
+
+func TestOneRoutesCutoffExcusesNoWaitOnAnother(t *testing.T) {
+	const ms = time.Millisecond
+	for name, heldBefore := range map[string]bool{"that has no holds": false, "whose holds have ended": true} {
+		r, now := reconnects{routes: map[*route]*routePace{}}, time.Now()
+		slow, quick := new(route), new(route)
+		if heldBefore {
+			r.caused(quick, 100*ms)
+		}
+		for range ration.MostKnown {
+			r.answered(now, quick, reused, 8*ms)
+		}
+		for range 10 {
+			r.caused(slow, 100*ms)
+			r.answered(now, quick, reconnected, 28*ms)
+		}
+		if !r.ration.Excessive(now) {
+			t.Errorf("reconnects may triple the time of a route %s", name)
 		}
 	}
 }
