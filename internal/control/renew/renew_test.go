@@ -312,3 +312,26 @@ func TestAPeerSpendsNoTimeOnASecondRelayWithNoLedger(t *testing.T) {
 	}
 	expect(now, "on its return home", 0)
 }
+
+func TestAPeerFindsTheOneRelayOfThreeThatHasALeaderBeforeItsLeaseEnds(t *testing.T) {
+	for seed := range uint64(50) {
+		r, now := NewRoute(3, seed), mono.Time(time.Hour)
+		r.Next(now)
+		now, _ = converse(r, now, time.Millisecond, 3*time.Second+time.Duration(seed)*10*time.Millisecond)
+		expires := now.Add(4 * time.Second)
+		for range 2 {
+			for action := r.Step(now); action != Move; action = r.Step(now) {
+				if action == Ask {
+					r.Heard(now, max(expires.Sub(now), 0))
+				}
+				now = now.Add(10 * time.Millisecond)
+			}
+			_, wait := r.Next(now)
+			now = now.Add(wait)
+			r.Connected(now)
+		}
+		if now >= expires {
+			t.Fatalf("seed %d: it came %v after its lease had ended", seed, now.Sub(expires))
+		}
+	}
+}

@@ -282,7 +282,11 @@ func (r *Route) Step(now mono.Time) Action {
 	case r.waiting:
 		return Wait
 	case r.unhealthy && r.hasAnother() && now >= r.stayUntil && r.mayLeave(now):
-		r.stayUntil = now.Add(wanderEvery + r.upTo(2*wanderEvery))
+		if r.stayUntil == 0 && len(r.order) > 2 {
+			r.stayUntil = now // The lease lasts long enough to try two more relays, if the first is no better.
+		} else {
+			r.stayUntil = now.Add(wanderEvery + r.upTo(2*wanderEvery))
+		}
 		return Move
 	case r.unrecorded && r.hasAnother():
 		return Move
