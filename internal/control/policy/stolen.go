@@ -12,7 +12,7 @@ import (
 //
 // Most stolen time is a neighbor's doing, and no cut would help. So a loss is blamed on
 // extra work only while it follows the limiter: it must ease under a cut, and come back
-// with the raises. One that does not becomes the usual loss. A heavy loss is never excused.
+// with the raises. One that does not becomes the usual loss. A heavy loss is excused only while it is brief.
 type stolenTest struct {
 	recent []float64 // each step's share since the last cut, oldest first
 	level  float64   // their median
@@ -23,6 +23,8 @@ type stolenTest struct {
 	blamed   float64
 	blamedAt mono.Time
 	eased    bool
+	// patient says that the latest cut was for a heavy loss that went, and did not come back with the raises.
+	patient bool
 }
 
 // testStolen takes a step's reports.
@@ -48,7 +50,11 @@ func (b *Brain) testStolen(now mono.Time, elapsed time.Duration, r *pb.Report) v
 }
 
 func (s *stolenTest) judge(now mono.Time, elapsed time.Duration, share float64) verdict {
-	s.recent = keepLast(append(s.recent, share), stolenSteps)
+	steps := stolenSteps
+	if s.patient {
+		steps = patientStolenSteps
+	}
+	s.recent = keepLast(append(s.recent, share), steps)
 	if s.level = median(s.recent); len(s.recent) < stolenSteps {
 		return doubtful
 	}
@@ -59,9 +65,10 @@ func (s *stolenTest) judge(now mono.Time, elapsed time.Duration, share float64) 
 	stayed := high && !s.eased && s.level > stolenEased*s.blamed
 	switch {
 	case s.level <= stolenMost && s.blamed > 0 && (stayed || now.Sub(s.blamedAt) > stolenTrial):
+		s.patient = s.eased && s.blamed > stolenMost
 		s.usual, s.blamed = max(s.usual, s.blamed), 0
 	case high:
-		s.blamed, s.blamedAt, s.eased, s.recent = s.level, now, false, nil
+		s.blamed, s.blamedAt, s.eased, s.patient, s.recent = s.level, now, false, false, nil
 		return harmful
 	default:
 		s.usual, s.eased = s.level+(s.usual-s.level)*fade(elapsed, usualStolenMemory), true

@@ -36,7 +36,7 @@ func TestExtraWorkThatGetsTimeStolenIsKeptLow(t *testing.T) {
 	free := w.run(5 * second)["spot"]
 	var reports, harmed float64
 	w.stolen = func(string) float64 {
-		if reports++; w.brain.pools[0].extra < 0.8*w.brain.pools[0].usable {
+		if reports++; w.brain.pools[0].extra < 0.6*w.brain.pools[0].usable {
 			return 0.0003
 		}
 		harmed++
@@ -47,7 +47,7 @@ func TestExtraWorkThatGetsTimeStolenIsKeptLow(t *testing.T) {
 	w.blames("big", "stolen", "", 0.3)
 
 	reports, harmed = 0, 0
-	w.within("work while the host stays short", w.run(120 * second)["spot"]/free, 0.2, 0.75)
+	w.within("work while the host stays short", w.run(120 * second)["spot"]/free, 0.2, 0.6)
 	w.within("the share of that time with a loss", harmed/reports, 0, 0.3)
 
 	w.stolen = nil
@@ -99,6 +99,7 @@ func TestStolenTimeThatIsNotExtraWorksDoingCostsLittle(t *testing.T) {
 		"pauses":          {bursts(5*second, second, 0.3), 1},
 		"small bursts":    {bursts(40*second, 10*second, 0.01), 1},
 		"larger bursts":   {bursts(40*second, 4*second, 0.025), 0.9},
+		"large bursts":    {bursts(40*second, 4*second, 0.05), 0.9},
 		"a lasting burst": {bursts(time.Hour, time.Hour, 0.025), 0.95},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -119,7 +120,6 @@ func TestANeighborsHeavyLossCostsLittle(t *testing.T) {
 		least, floor float64 // of the mean share: what is wanted, and what it must not fall under meanwhile
 	}{
 		"always":          {func(time.Duration) float64 { return 0.05 }, 1, stolenLeastShare},
-		"large bursts":    {bursts(40*second, 4*second, 0.05), 0.9, 0.8},
 		"a lasting burst": {bursts(time.Hour, time.Hour, 0.05), 0.95, 0.17},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -132,6 +132,47 @@ func TestANeighborsHeavyLossCostsLittle(t *testing.T) {
 			t.Error("the cost is gone: make this an ordinary test, and change the documents")
 		})
 	}
+}
+
+func TestANeighborsBurstDelaysOnlyTheNextCut(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, "")
+	var test stolenTest
+	untilCut := func(loss float64, most time.Duration) (took time.Duration) {
+		for took < most {
+			if w.now, took = w.now.Add(step), took+step; test.judge(w.now, step, loss) == harmful {
+				break
+			}
+		}
+		return took
+	}
+	untilCut(0, 10*second)
+	untilCut(0.05, 4*second)
+	untilCut(0, time.Minute)
+	w.within("seconds until a lasting loss is cut for", untilCut(0.05, time.Minute).Seconds(), 4.5, 4.5)
+	untilCut(0, 10*second)
+	w.within("and until it is when it comes back", untilCut(0.05, time.Minute).Seconds(), 2, 2)
+}
+
+// This test is expected to fail. It has the first design's limits: journal/bug-stolen-time-tests.md.
+func TestAnyLossThatExtraWorkCausesIsCutToAThirdAtOnce(t *testing.T) {
+	t.Parallel()
+	for _, loss := range []float64{0.01, 0.05} {
+		w, after := newWorld(t, ""), 1.0
+		w.sharesUnder(func(share float64) float64 {
+			if w.now.Sub(0) == 15*second {
+				after = share
+			}
+			if w.now.Sub(0) <= 10*second || share < 0.6 {
+				return 0.0003
+			}
+			return loss
+		})
+		if after <= 0.3 {
+			t.Fatalf("a loss of %v is cut to %v: make this an ordinary test, and change the documents", loss, after)
+		}
+	}
+	t.Skip("expected to fail: a loss of 1% brings no cut, and one of 5% only halves the share")
 }
 
 // On a host that is short of CPU, controls lost 2 to 9% of their time, and extra work added up to as much again.

@@ -303,6 +303,8 @@ const (
 	// The level is the median of stolenSteps steps. One pause is over before anything
 	// could be done, and reaches the leader in at most three.
 	stolenSteps = 7
+	// After a neighbor's heavy burst it is of patientStolenSteps, until the next cut. A cut would reach only the last second of a burst that this hides.
+	patientStolenSteps = 17
 	// A level is high if it is over stolenRatio times the usual one, plus stolenSlack. Only a
 	// running core can be stolen from, and extra work can double the time that cores run.
 	// Each 1% adds about 5% to p99, so less than stolenSlack cannot break the promise.
