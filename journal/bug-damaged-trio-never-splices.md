@@ -1,12 +1,17 @@
-# Databases that do not load are never spliced
+# Databases that did not load were never spliced
 
-**Found by:** A tester, which is a model, after [bug-damaged-pair-cannot-mend](bug-damaged-pair-cannot-mend.md). **Open.**
+**Found by:** A tester, which is a model, after [bug-damaged-pair-cannot-mend](bug-damaged-pair-cannot-mend.md).
 
 **How it showed:** Each of three ledger nodes had one bit flipped, in different recent records. All stayed `disk_failed`, though every record existed twice.
 
-**Cause:** A ledger reads its journal of recent records to load. A node whose folder does not open lends nothing, and cannot apply its log.
+**Cause:** A ledger reads its journal of recent records to load. A node whose folder did not open lent nothing, and could not apply its log.
 
-**Why it is open:** lending a closed folder's files would do only if two databases had stopped at the same entry, which under load they have not. Bringing one forward needs the state machine, and so the very records that are damaged.
-A full fix would take those from the peer's database at another position, which only the ledger could judge. It was not tried, for lack of time. Nothing is deleted meanwhile.
+**Fix:** Such a node lends its files as they lie. Two databases at the same entry are spliced without being loaded. An older one loads with journal entries from the newer, which is exact because an entry is written once and asked for by its number, and then applies its log as before.
+In the tester's script all three were sound about 15 s after their start, and no outcome was missing.
 
-**Test:** `TestDatabasesThatDoNotLoadMendEachOther` is expected to fail.
+**Tests:** `TestDatabasesThatDoNotLoadMendEachOther`, which was expected to fail, and `TestADatabaseThatDoesNotLoadIsBroughtToAnothersPosition`.
+
+**Rejected on paper:** taking any damaged key from the newer database, and checking the replay against what can be read of it. A key that changed between the two could make wrong just the part that cannot be checked.
+
+**Left:** databases at different entries, if the older is damaged in a key that may have changed since (the estimates, or a page of ids), or a checkpoint has emptied the newer one's journal. Then neither holds the older value.
+Nor can the older go on if its own log ends before the newer database. Nothing is deleted meanwhile. `TestDatabasesApartMendKeysThatMayChange` is expected to fail.

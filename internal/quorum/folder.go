@@ -30,6 +30,7 @@ const (
 	syncedFile   = "SYNCED"
 	spareDir     = "spare"
 	splicedDir   = "spliced"
+	lentDir      = "lent"
 	logDir       = "log"
 	stateDir     = "state"
 )

@@ -95,7 +95,11 @@ func (n *Node) mendLoop() {
 func (n *Node) mend(evenDamaged bool) bool {
 	for addr, peer := range n.peers.heard() {
 		d := n.damage.Load()
-		if d == nil || peer.Cluster != d.own.Cluster || peer.AppliedIndex == 0 || peer.AppliedIndex < d.base.GetIndex() {
+		if d == nil || peer.Cluster != d.own.Cluster {
+			continue
+		}
+		closed := peer.State == pb.QuorumState_QUORUM_STATE_DISK_FAILED // It does not say how far its database reaches.
+		if peer.AppliedIndex < max(d.base.GetIndex(), 1) && (!closed || !evenDamaged) {
 			continue
 		}
 		at, err := n.fetch(addr, &pb.QuorumCopyRequest{Group: n.cfg.Group, Cluster: peer.Cluster, EvenDamaged: evenDamaged})
@@ -169,6 +173,8 @@ func (n *Node) lend(ctx context.Context, request *pb.QuorumCopyRequest, send fun
 	switch d := n.damage.Load(); {
 	case d != nil && (!request.EvenDamaged || n.splicing.Load()):
 		return d.cause
+	case f == nil && d != nil && d.own.Cluster == request.Cluster:
+		return n.lendClosed(send)
 	case f == nil:
 		return ErrNotReady
 	case f.identity.Load().Cluster != request.Cluster:

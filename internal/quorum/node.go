@@ -43,6 +43,8 @@ type Node struct {
 	damaged wait.Signal
 	// splicing keeps the node from lending, which would flush its database past the copy that it is fetching.
 	splicing atomic.Bool
+	opening  sync.Mutex // held while the folder is being opened
+	lending  sync.Mutex // held while lentDir is in use
 
 	// These belong to the goroutine that runs the sessions.
 	cluster uint64 // which the next four are about
@@ -85,7 +87,7 @@ func Open(cfg Config) (*Node, error) {
 	n.cfg.RetainBytes = cmp.Or(cfg.RetainBytes, cfg.usualRetention())
 	n.closing, n.close = context.WithCancelCause(context.Background())
 	n.peers = newPeers(n.closing, &n.cfg)
-	_ = cfg.removeSpares() // They only take room.
+	_ = errors.Join(cfg.removeSpares(), cfg.FS.RemoveAll(cfg.path(lentDir))) // They only take room.
 	first := n.open()
 	if err := context.Cause(first.ctx); cfg.hopeless(err) {
 		if n.close(ErrClosed); first.folder != nil {
@@ -122,6 +124,8 @@ type session struct {
 }
 
 func (n *Node) open() session {
+	n.opening.Lock()
+	defer n.opening.Unlock()
 	ctx, end := context.WithCancelCause(n.closing)
 	n.mu.Lock()
 	first := n.repair

@@ -67,6 +67,9 @@ type Config struct {
 	// compression, filters, a merger) each time it is opened. The node then sets
 	// FS, Logger, EventListener, DisableWAL and the write-stall limits itself.
 	Tune func(*pebble.Options)
+	// WrittenOnce, if set, names keys that have one value for life, and that Load gets only where it
+	// knows them to exist. A database that is damaged there can then load with the help of a peer's.
+	WrittenOnce func(key []byte) bool
 	// Salvage, if set, is given the database of a node that has led alone beside its group, and
 	// that group's voters. It returns nil once the group holds what the node took meanwhile.
 	// It is called until it does, and again after each restart.

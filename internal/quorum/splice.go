@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lanternfeed/ebb/internal/quorum/store"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // Two databases at the same position in the log hold the same keys and values, however their files differ. So when no
@@ -26,7 +27,7 @@ func (n *Node) mendFromDamaged() bool {
 }
 
 // splice makes a sound database in splicedDir out of the folder's, which must not be open, and s.
-func (f *folder) splice(ctx context.Context, s *spare) (err error) {
+func (f *folder) splice(ctx context.Context, s *spare) error {
 	cfg := f.cfg.storeConfig(func(error) {})
 	cfg.Tune = func(o *pebble.Options) {
 		if f.cfg.Tune != nil {
@@ -37,12 +38,36 @@ func (f *folder) splice(ctx context.Context, s *spare) (err error) {
 	if term, err := f.log.Term(s.at.Index); err != nil || term != s.at.Term {
 		return fmt.Errorf("the log lacks entry %d, where the copy ends", s.at.Index)
 	}
-	if f.store, err = store.Open(cfg); err != nil {
+	own, err := cfg.Position()
+	if err != nil {
 		return err
 	}
-	err = errors.Join(f.replay(s.at.Index), f.store.Close())
-	if f.store = nil; err != nil {
-		return err
+	if own.Index < s.at.Index {
+		if f.store, err = store.OpenBeside(cfg, f.cfg.path(spareDir), f.cfg.WrittenOnce); err != nil {
+			return err
+		}
+		err = errors.Join(f.replay(s.at.Index), f.store.Close())
+		if f.store = nil; err != nil {
+			return err
+		}
 	}
 	return cfg.Splice(ctx, f.cfg.path(spareDir), f.cfg.path(splicedDir))
+}
+
+// lendClosed sends a database that is too damaged to load, to one node at a time.
+func (n *Node) lendClosed(send func(*pb.QuorumChunk) error) (err error) {
+	if !n.lending.TryLock() {
+		return ErrNotReady
+	}
+	defer n.lending.Unlock()
+	cfg, dir := n.cfg.storeConfig(nil), n.cfg.path(lentDir)
+	defer func() { err = errors.Join(err, cfg.FS.RemoveAll(dir)) }()
+	n.opening.Lock()
+	if err = ErrNotReady; n.latest().folder == nil {
+		err = cfg.Link(dir)
+	}
+	if n.opening.Unlock(); err != nil {
+		return err
+	}
+	return cfg.SendFolder(dir, send)
 }

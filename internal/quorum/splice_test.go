@@ -1,7 +1,9 @@
 package quorum
 
 import (
+	"encoding/binary"
 	"errors"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +13,11 @@ import (
 
 // lastTwoCopies returns a stopped group whose third disk is empty, and whose others each have a bit flipped in one table, at these offsets.
 func lastTwoCopies(t *testing.T, log *lines, offsets ...int) *cluster {
+	return lastTwoCopiesAfter(t, log, func(*cluster) {}, offsets...)
+}
+
+// lastTwoCopiesAfter calls between once the first database is written, and before the second is.
+func lastTwoCopiesAfter(t *testing.T, log *lines, between func(*cluster), offsets ...int) *cluster {
 	c := startCluster(t, 3, log.collect)
 	for range 3 {
 		c.write(20)
@@ -18,7 +25,10 @@ func lastTwoCopies(t *testing.T, log *lines, offsets ...int) *cluster {
 	}
 	c.write(20)
 	c.heal()
-	for _, h := range c.hosts[:2] {
+	for i, h := range c.hosts[:2] {
+		if i > 0 {
+			between(c)
+		}
 		h.shed()
 		c.eventually("the database is compacted", func() bool { return h.node().Compact(c.ctx(), []byte{0}, []byte("z")) == nil })
 	}
@@ -65,16 +75,56 @@ func (l *thoroughList) Load(db pebble.Reader) error {
 	return errors.Join(iter.Close(), l.list.Load(db))
 }
 
-// This test is expected to fail. It shows a limit that docs/replication.md states.
 func TestDatabasesThatDoNotLoadMendEachOther(t *testing.T) {
 	t.Parallel()
 	c := lastTwoCopies(t, new(lines), 4<<10, 22<<10)
-	c.adjust = func(cfg *Config) { cfg.StateMachine = new(thoroughList) }
+	c.adjust = func(cfg *Config) { cfg.StateMachine, cfg.tick = new(thoroughList), time.Millisecond }
+	start(c.hosts...)
+	c.eventually("all are sound", c.reportedWhole)
+	c.verify()
+}
+
+// countingList gets each of its values to load.
+type countingList struct{ list }
+
+func (l *countingList) Load(db pebble.Reader) error {
+	err := l.list.Load(db)
+	for place := uint64(1); place <= l.length && err == nil; place++ {
+		var closer io.Closer
+		if _, closer, err = db.Get(binary.BigEndian.AppendUint64([]byte("l"), place)); err == nil {
+			err = closer.Close()
+		}
+	}
+	return err
+}
+
+// twoCopiesApart is lastTwoCopies with the first database behind the second.
+func twoCopiesApart(t *testing.T, log *lines) *cluster {
+	return lastTwoCopiesAfter(t, log, func(c *cluster) { c.write(3); c.heal() }, 4<<10, 22<<10)
+}
+
+func TestADatabaseThatDoesNotLoadIsBroughtToAnothersPosition(t *testing.T) {
+	t.Parallel()
+	c := twoCopiesApart(t, new(lines))
+	c.adjust = func(cfg *Config) {
+		cfg.StateMachine, cfg.tick = new(countingList), time.Millisecond
+		cfg.WrittenOnce = func(key []byte) bool { return key[0] == 'l' }
+	}
+	start(c.hosts...)
+	c.eventually("all are sound", c.reportedWhole)
+	c.verify()
+}
+
+// This test is expected to fail. It shows a limit that docs/replication.md states.
+func TestDatabasesApartMendKeysThatMayChange(t *testing.T) {
+	t.Parallel()
+	c := twoCopiesApart(t, new(lines))
+	c.adjust = func(cfg *Config) { cfg.StateMachine = new(countingList) }
 	start(c.hosts...)
 	n := c.hosts[0].node()
 	c.eventually("it hears the other", func() bool { return n.peers.heard()[c.hosts[1].addr].GetCluster() != 0 })
 	if !n.mend(true) {
-		t.Skip("expected to fail: a database that does not load can be neither lent nor brought to another's position")
+		t.Skip("expected to fail: the newer database cannot say what the older held")
 	}
 	t.Error("the limit is gone: make this an ordinary test, and change the documents")
 }

@@ -39,6 +39,27 @@ func (s *Store) Send(ctx context.Context, send func(*pb.QuorumChunk) error) (err
 	if err != nil {
 		return err
 	}
+	return s.cfg.SendFolder(dir, send)
+}
+
+// Link puts the live database's files in dir as well, without reading them. No Store may be open.
+func (c Config) Link(dir string) error {
+	live, _, err := c.list()
+	if err != nil {
+		return err
+	}
+	from := c.FS.PathJoin(c.Dir, live)
+	names, err := c.FS.List(from)
+	err = errors.Join(err, c.FS.MkdirAll(dir, 0o700))
+	for _, name := range names {
+		err = errors.Join(err, vfs.LinkOrCopy(c.FS, c.FS.PathJoin(from, name), c.FS.PathJoin(dir, name)))
+	}
+	return err
+}
+
+// SendFolder is Send for the files in dir, which must not change.
+func (c Config) SendFolder(dir string, send func(*pb.QuorumChunk) error) error {
+	fs := c.FS
 	names, err := fs.List(dir)
 	if err != nil {
 		return err
@@ -115,6 +136,10 @@ func (c Config) ReceiveDamaged(dir string, next func() (*pb.QuorumChunk, error))
 	if err := c.receiveFiles(dir, next, func(string) error { return nil }); err != nil {
 		return nil, err
 	}
+	return c.positionOf(dir)
+}
+
+func (c Config) positionOf(dir string) (*pb.QuorumApplied, error) {
 	db, err := c.openDamaged(dir)
 	if err != nil {
 		return nil, err

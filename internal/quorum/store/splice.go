@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // spliceBatch is how much Splice writes between flushes.
@@ -41,6 +43,44 @@ func (c Config) Splice(ctx context.Context, other, dir string) (err error) {
 		return err
 	}
 	return errors.Join(db.fill(ctx, sources), db.shut())
+}
+
+// Position returns the live database's position in the log, even if it does not load. No Store may be open.
+func (c Config) Position() (*pb.QuorumApplied, error) {
+	live, _, err := c.list()
+	if err != nil {
+		return nil, err
+	}
+	return c.positionOf(c.FS.PathJoin(c.Dir, live))
+}
+
+// OpenBeside is Open for a damaged database. While it loads, Get takes the keys that are
+// shared from the database in other, if that can give them.
+func OpenBeside(cfg Config, other string, shared func(key []byte) bool) (*Store, error) {
+	lender, err := cfg.openDamaged(other)
+	if err != nil {
+		return nil, err
+	}
+	defer lender.Close()
+	load := cfg.Load
+	cfg.Load = func(db pebble.Reader) error { return load(borrower{db, lender.DB, shared}) }
+	return Open(cfg)
+}
+
+type borrower struct {
+	pebble.Reader
+	lender pebble.Reader
+	shared func(key []byte) bool
+}
+
+// Get asks the lender first, since damage that its own database meets closes that.
+func (b borrower) Get(key []byte) ([]byte, io.Closer, error) {
+	if b.shared != nil && b.shared(key) {
+		if value, closer, err := b.lender.Get(key); err == nil {
+			return value, closer, nil
+		}
+	}
+	return b.Reader.Get(key)
 }
 
 // openDamaged opens a database for reading, where damage fails only the read that meets it.

@@ -37,6 +37,8 @@ func (t table) key(numbers ...uint64) []byte {
 	return key
 }
 
+func (t table) holds(key []byte) bool { return table(key[0]) == t }
+
 func (t table) end() []byte { return (t + 1).key() }
 
 func (t table) clear(batch *pebble.Batch) error { return batch.DeleteRange(t.key(), t.end(), nil) }

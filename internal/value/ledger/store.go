@@ -92,13 +92,18 @@ func loadStore(db pebble.Reader, l layout) (*store, error) {
 	if err = errors.Join(err, getIfPresent(db, tableEstimators.key(), s.estimators.decode)); err != nil {
 		return nil, err
 	}
+	err = tableKeys.each(db, tableKeys.key(), func(_, key []byte) error {
+		s.keys = append(s.keys, slices.Clone(key))
+		return nil
+	})
+	return s, errors.Join(err, s.replayJournal(db))
+}
+
+// replayJournal asks for each entry by its number, so that a peer's database can stand in for a damaged one.
+func (s *store) replayJournal(db pebble.Reader) error {
 	var rows block.Block
-	return s, errors.Join(
-		tableKeys.each(db, tableKeys.key(), func(_, key []byte) error {
-			s.keys = append(s.keys, slices.Clone(key))
-			return nil
-		}),
-		tableJournal.each(db, tableJournal.key(), func(key, entry []byte) error {
+	for number := s.meta.CheckpointEntries; number < s.meta.Entries; number++ {
+		err := get(db, tableJournal.key(number), func(entry []byte) error {
 			if err := rows.Decode(entry[8:]); err != nil {
 				return err
 			}
@@ -108,11 +113,16 @@ func loadStore(db pebble.Reader, l layout) (*store, error) {
 				}
 			}
 			s.estimators.observe(time.Duration(be.Uint64(entry)), &rows)
-			if be.Uint64(key[1:]) >= s.meta.OpenEntry {
+			if number >= s.meta.OpenEntry {
 				s.open.Extend(&rows)
 			}
 			return nil
-		}))
+		})
+		if err != nil {
+			return fmt.Errorf("journal entry %d: %w", number, err)
+		}
+	}
+	return nil
 }
 
 // tick moves the estimators' clock by how far the leader's has moved. Leaders' clocks differ, so
