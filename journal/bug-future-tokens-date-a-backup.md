@@ -10,4 +10,6 @@
 
 **Test:** `TestTokensDatedInTheFutureDoNotMakeABackupTheNewer` in internal/value/ledger.
 
-**No fix is possible** for a file of 48a21cb once its wrong dates have passed: nothing in it tells them from right ones.
+**Later:** once its wrong dates have passed, nothing in a file of 48a21cb tells them from right ones. Its modification time now bounds them, unless that is before all its records (`TestAnUndatedBackupIsNoNewerThanItsFile`).
+
+**No fix is possible** for a copy that has lost that time: it is then the same as a later backup with right dates. `TestALateCopyOfAnUndatedBackupIsNoNewerThanItWas` is expected to fail.

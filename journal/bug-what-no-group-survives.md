@@ -42,4 +42,4 @@ Each run was `go test ./internal/quorum -run LooksWhole -hasty-seeds 600 -first-
 | 10001 | 599 passed. Seed 10064 [left a group without a leader](bug-promotion-known-only-to-leader.md). After that fix, all 600 passed. |
 | 12001 | Seed 12210 hung in pebble's disk in memory, whose `Link` takes a read lock twice and so deadlocks with a clone. The harness now keeps them apart. All 600 then passed, on the last code. |
 
-`-run UnderLoad -seeds 200 -first-seed 11001` passed too.
+`-run UnderLoad -seeds 200 -first-seed 11001` passed too, and so did `-run SecondNode -rejoin-seeds 200`, which cuts the power of the leader or a follower while a lost disk is being refilled.

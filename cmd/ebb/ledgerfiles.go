@@ -136,7 +136,11 @@ func (c *ledgerRestoreCmd) Run(ctx context.Context, out *console) error {
 		return badInput(err)
 	}
 	defer file.Close()
-	if info, err := file.Stat(); err == nil && !info.Mode().IsRegular() && !c.Check {
+	info, err := file.Stat()
+	if err != nil {
+		return badInput(err)
+	}
+	if !info.Mode().IsRegular() && !c.Check {
 		return badInput(fmt.Errorf("%s is not a regular file, and a backup is read twice: save it to a file first", c.File))
 	}
 	if err := ledgerclient.CheckBackup(ctx, file, rowProgress(out, "checked")); err != nil {
@@ -149,7 +153,7 @@ func (c *ledgerRestoreCmd) Run(ctx context.Context, out *console) error {
 		return badInput(err)
 	}
 	return c.withLeader(ctx, out, func(ledger *ledgerclient.Client, _ string) error {
-		done, err := ledger.Restore(ctx, file, rowProgress(out, "restored"))
+		done, err := ledger.Restore(ctx, file, info.ModTime(), rowProgress(out, "restored"))
 		if err != nil {
 			return fmt.Errorf("after adding %d rows (it is safe to run again): %w", done.Added, err)
 		}

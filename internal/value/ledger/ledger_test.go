@@ -104,8 +104,8 @@ func TestABackupRestoresToTheSameRecordsAndEstimates(t *testing.T) {
 	}
 
 	// An interrupted restore, and then a whole one.
-	part, err := to.client.Restore(ctx, bytes.NewReader(data[:len(data)/2]), nil)
-	rest := must(to.client.Restore(ctx, bytes.NewReader(data), nil))
+	part, err := to.client.Restore(ctx, bytes.NewReader(data[:len(data)/2]), time.Time{}, nil)
+	rest := must(to.client.Restore(ctx, bytes.NewReader(data), time.Time{}, nil))
 	if err == nil || part.Added == 0 || rest.Added+rest.AlreadyPresent != rows || !rest.EstimatesRestored {
 		t.Errorf("of %d rows, restored %v (%v) and then %v", rows, part, err, rest)
 	}
@@ -124,7 +124,7 @@ func TestABackupRestoresToTheSameRecordsAndEstimates(t *testing.T) {
 	if err := send(ctx, to.client, pruned); !errors.Is(err, ledgerclient.ErrPastHorizon) {
 		t.Errorf("tokens that the original had pruned: %v", err)
 	}
-	if must(to.client.Restore(ctx, bytes.NewReader(data), nil)).EstimatesRestored {
+	if must(to.client.Restore(ctx, bytes.NewReader(data), time.Time{}, nil)).EstimatesRestored {
 		t.Error("a backup's estimates replaced those of a ledger in use")
 	}
 }
@@ -221,7 +221,7 @@ func TestRolesLimitWhoMayDoWhat(t *testing.T) {
 		if backup.Len() == 0 {
 			must(client.Backup(ctx, ledgerclient.Query{}, &backup))
 		}
-		_, err := client.Restore(ctx, bytes.NewReader(backup.Bytes()), nil)
+		_, err := client.Restore(ctx, bytes.NewReader(backup.Bytes()), time.Time{}, nil)
 		try("restore", err)
 		_, err = client.Prune(ctx, time.Unix(1, 0), func(uint64) {})
 		try("prune", err)

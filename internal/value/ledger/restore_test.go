@@ -24,7 +24,7 @@ func (c *cluster) backup() []byte {
 }
 
 func (c *cluster) restore(backup []byte) *ebbv1.RestoreResponse {
-	return must(c.client.Restore(patient(c.t), bytes.NewReader(backup), nil))
+	return must(c.client.Restore(patient(c.t), bytes.NewReader(backup), time.Time{}, nil))
 }
 
 func TestBackupsRestoreAlikeInEitherOrder(t *testing.T) {
@@ -107,6 +107,32 @@ func TestTokensDatedInTheFutureDoNotMakeABackupTheNewer(t *testing.T) {
 			t.Error("the estimates are not the newer backup's")
 		}
 	}
+}
+
+// newerStands restores two backups of 48a21cb, of which the older has a token that was dated ahead and is now past.
+func newerStands(t *testing.T, olderWritten time.Time) bool {
+	lost, next, to := newCluster(t, 1), newCluster(t, 1), newCluster(t, 1)
+	lost.send(newSource(1).entries(40, time.Now().Add(-4*time.Hour)))
+	lost.send(newSource(2).entries(1, time.Now().Add(-time.Hour)))
+	next.send(newSource(3).entries(40, time.Now().Add(-2*time.Hour)))
+	to.restore(undated(next.backup()))
+	return !must(to.client.Restore(patient(t), bytes.NewReader(undated(lost.backup())), olderWritten, nil)).EstimatesRestored
+}
+
+func TestAnUndatedBackupIsNoNewerThanItsFile(t *testing.T) {
+	t.Parallel()
+	if !newerStands(t, time.Now().Add(-3*time.Hour)) {
+		t.Error("the older backup's estimates were taken")
+	}
+}
+
+// This test is expected to fail. It shows a limit that docs/ledger.md states.
+func TestALateCopyOfAnUndatedBackupIsNoNewerThanItWas(t *testing.T) {
+	t.Parallel()
+	if !newerStands(t, time.Now()) {
+		t.Skip("expected to fail: it is the same as a backup that was made now, of right dates")
+	}
+	t.Error("the limit is gone: make this an ordinary test, and change the documents")
 }
 
 // undated returns a backup as 48a21cb would have written it.

@@ -2,6 +2,7 @@ package ledgerclient
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -103,12 +104,12 @@ func CheckBackup(ctx context.Context, r io.Reader, progress func(done, total uin
 
 // Restore adds a backup's records to the ledger. It deletes nothing and counts nothing twice, so an
 // interrupted restore can be run again. The estimates are restored too, unless the ledger has
-// already taken live records, or those of a newer backup.
-func (c *Client) Restore(ctx context.Context, r io.Reader, progress func(done, total uint64)) (*ebbv1.RestoreResponse, error) {
+// already taken live records, or those of a newer backup. written is the file's time, or zero.
+func (c *Client) Restore(ctx context.Context, r io.Reader, written time.Time, progress func(done, total uint64)) (*ebbv1.RestoreResponse, error) {
 	total := &ebbv1.RestoreResponse{}
 	send := c.restorer(ctx, total)
 	var estimates []*ebbv1.ScanPart
-	var newest int64
+	var newest, newestWritten int64
 	now := time.Now().Unix()
 	return total, readBackup(r, progress, func(part *ebbv1.ScanPart, rows *block.Block) error {
 		switch p := part.Part.(type) {
@@ -116,11 +117,12 @@ func (c *Client) Restore(ctx context.Context, r io.Reader, progress func(done, t
 			estimates = append(estimates, part)
 		case *ebbv1.ScanPart_End:
 			if p.End.Newest == 0 || p.End.Newest > now { // The file is of 48a21cb, or was made under a wrong clock.
-				p.End.Newest = newest
+				p.End.Newest = cmp.Or(newestWritten, newest) // A file that is older than all its records has a wrong time.
 			}
 			return sendUncrossed(ctx, append(estimates, part), send)
 		}
 		newest = max(newest, newestUpTo(rows, now))
+		newestWritten = max(newestWritten, newestUpTo(rows, min(now, written.Unix())))
 		return sendRows(rows, send)
 	})
 }
