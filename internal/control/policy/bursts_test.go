@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -57,4 +58,18 @@ func TestAHarmlessPlanGrowsThroughBursts(t *testing.T) {
 		w.burst(100)
 	}
 	w.within("attempts in a burst", w.burst(100), 700, 1500)
+}
+
+func TestOnlyABurstThatSlowedBaselineHoldsAGrownPlanBack(t *testing.T) {
+	t.Parallel()
+	for most, want := range map[float64][2]float64{600: {0, 0.4}, 2000: {0.5, 1}} {
+		for _, calm := range []float64{100, 240} {
+			w := growing(t)
+			w.besideAStore(most)
+			w.rate = calm
+			w.run(8 * second)
+			w.burst(calm)
+			w.within(fmt.Sprintf("after %v a second, beside a store for %v, the share of the next burst", calm, most), w.burst(calm)/w.rate, want[0], want[1])
+		}
+	}
 }

@@ -42,5 +42,36 @@ func (c *crest) keep(rate float64) {
 	c.most = slices.Max(c.rates)
 }
 
-// dwarfs reports whether a rate is that of a lull.
-func (c *crest) dwarfs(rate float64) bool { return rate*lullRatio < c.most }
+func (b *Brain) isLull(v volume) bool {
+	return v.rate()*b.traffic.clients*lullRatio < b.traffic.crest.most
+}
+
+// watchBurst takes a step that is in no lull. A reference from a lull is set aside, since more requests would excuse any slowdown.
+func (b *Brain) watchBurst(r *pb.ClientReport) {
+	g := &b.growth
+	if was := g.watch.reference; g.thin || b.isLull(was.volume) {
+		g.watch, g.thin = slowdownWatch{wander: g.watch.wander}, false
+		if g.beforeBurst == nil && was.requests >= minSample {
+			g.beforeBurst = &was
+		}
+	}
+	if g.watch.add(r, b.busiest()); g.beforeBurst != nil && g.watch.slowerThan(*g.beforeBurst) {
+		g.beforeBurst = nil
+	}
+	for _, p := range b.plans {
+		if p.mostTrying, p.mostRunning = max(p.mostTrying, p.trying), max(p.mostRunning, p.running); g.beforeBurst == nil {
+			p.mostTrying, p.mostRunning = 0, 0
+		}
+	}
+}
+
+// endBurst takes as shown what plans did in a burst that has passed with no slowdown at all.
+func (b *Brain) endBurst() {
+	for _, p := range b.plans {
+		if b.growth.beforeBurst != nil && p.mostTrying > b.allowedAttempts(p) {
+			p.allowed, p.settled, p.proven = p.mostTrying*allowanceRoom, p.mostTrying, max(p.proven, p.mostRunning)
+		}
+		p.mostTrying, p.mostRunning = 0, 0
+	}
+	b.growth.beforeBurst = nil
+}

@@ -56,6 +56,10 @@ type growth struct {
 	unheard time.Duration
 	// rebased says that a dip has failed to cure a slowdown.
 	rebased bool
+	// thin says that the reference is from a time with too few requests to watch.
+	thin bool
+	// beforeBurst is the reference that a rise in requests displaced, for as long as baseline stays as quick as that.
+	beforeBurst *stretch
 }
 
 // grow takes a step's reports, and moves every plan's allowance. Time that no report covers shows nothing,
@@ -70,7 +74,8 @@ func (b *Brain) grow(elapsed time.Duration, r *pb.ClientReport) {
 	elapsed, g.unheard = g.unheard, 0
 	g.low, g.rest = max(g.low-elapsed, 0), max(g.rest-elapsed, 0)
 	if !b.canWatch() {
-		*g = growth{}
+		*g = growth{watch: slowdownWatch{steps: g.watch.steps}, thin: true}
+		g.watch.add(r, b.busiest())
 		for _, p := range b.plans {
 			if p.proven = max(p.proven, p.running); p.running > b.allowedAttempts(p) {
 				p.allowed, p.settled = p.running, p.running
@@ -79,12 +84,10 @@ func (b *Brain) grow(elapsed time.Duration, r *pb.ClientReport) {
 		return
 	}
 	if b.isLull(volumeOf(r)) {
+		b.endBurst()
 		return
 	}
-	if b.isLull(g.watch.reference.volume) { // More requests would excuse any slowdown.
-		g.watch = slowdownWatch{wander: g.watch.wander}
-	}
-	g.watch.add(r, b.busiest())
+	b.watchBurst(r)
 	b.prove(elapsed)
 	pressing := slices.DeleteFunc(slices.Clone(b.plans), func(p *plan) bool { return !b.presses(p) })
 	switch {
@@ -212,8 +215,6 @@ func (b *Brain) settle(elapsed time.Duration, pressing []*plan) (all bool) {
 func (b *Brain) canWatch() bool {
 	return b.frontEnds.unixMs != 0 && b.traffic.level() >= leastWatchedRate
 }
-
-func (b *Brain) isLull(v volume) bool { return b.traffic.crest.dwarfs(v.rate() * b.traffic.clients) }
 
 // presses reports whether a plan is near its allowance, or held back by it.
 func (b *Brain) presses(p *plan) bool {

@@ -33,6 +33,8 @@ type plan struct {
 	attempts float64
 	// Clients have lately tried it so many times a second, and so many of those ran.
 	trying, running float64
+	// The most that those two have been since requests last rose to a burst.
+	mostTrying, mostRunning float64
 	recent          spending
 }
 

@@ -94,6 +94,13 @@ func (w *slowdownWatch) slower() bool {
 	return false
 }
 
+// slowerThan reports whether the last step was clearly slower than another time, whatever the number of requests.
+func (w *slowdownWatch) slowerThan(other stretch) bool {
+	last := w.latest(1)
+	other.volume = last.volume
+	return w.over(w.slowdown(last, other, slowerSigmas), harmExcess)
+}
+
 // worst is the greatest slowdown over any span. Mild harm takes many steps to show. Gross harm shows in the
 // body of the last one, whose tail is left out: one long queue on one host can fill that.
 func (w *slowdownWatch) worst() bandLevels {
