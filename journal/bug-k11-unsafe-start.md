@@ -34,6 +34,24 @@ A toll in the terms enforces it. What was shown is saved with the plan's account
 | Relative margins alone | On real processes, half a millisecond of jitter in a baseline of 3 ms, or a tail with a step, passed for harm. |
 | Growth of 2% of requests a second | About as many runs broke as at 5%. |
 
+**A second attempt.** The same simulation, for 35 s, with 40 seeds of each of the two heaviest rows and 24 of "750, 700 µs". More seeds show that the table above was lucky: before the latest fixes, 14 of the first 32 heavy runs broke, and 13 after them.
+
+| Variant | Broken, of 104 | Why it was not kept |
+|---|---|---|
+| As shipped | 43 | |
+| The first round of quiet periods waits until growth ends | 35 | That is within chance, and harm at the first allowance is tested 15 s later. |
+| [No growth on reports that hold a quiet period](../bench/patches/no-growth-beside-quiet-periods.patch), which drains the queue and so hides load | 32, and 27 with a slightly longer pause | Plans are whole 4 s later, and never while rounds follow each other. Three tests of growth and of cuts fail. |
+| That, with half the first allowance and half the pace | 8 of the heaviest 40, against 25 | Twice the time to start, and still no promise. |
+| A fifth of the pace, for 90 s | 7 of the first 32, against 13 | Five times the time, and still no promise. |
+| Easing at a smaller and longer hint | 13 of the first 32, against 13 | No gain. |
+| [No rest after the first setback](../bench/patches/first-setback-is-free.patch), on top of the pause | 45, against 32 | It mends `TestASlowdownThatIsNotThePlansDoingDoesNotDelayItsStart`, at the price of the first promise. |
+
+The traces say why. In one run baseline's body had been within 3% of its reference, once chance is allowed for, in every step. The next step was 79% slower, with the allowance unchanged for a second, and the dip cured it.
+A store that is nine tenths full gives way at a chance cluster of arrivals, with no warning that a few thousand requests can show.
+
+That trace is also just what a hiccup of one second gives: calm, one gross step, and calm again after the dip. So **no rule can spare a plan another service's hiccup without also retrying a plan that has just overloaded a store**.
+The two differ only when the same load is tried again, which is what breaks the promise. Nor does the endpoint tell them apart, since a store may be shared. The rest stays.
+
 **What is left, and why.** A queue adds little until it is nearly full. In a few thousand requests a slowdown under about 10% cannot be told from chance, and that is all that the promise allows.
 So the promise can break for some seconds at each try, where plans can fill something that baseline already uses over half of. In the limiter's test, whose front ends are nearly full without Ebb, the bin from 5 to 10 s is typically 1.2 times the control's, and at worst 1.8.
 At 360 requests/s it is severalfold: `TestLatencyBreaksBrieflyBesideANearlyFullStoreInThinTraffic` is expected to fail. Going slowly enough to see that would take minutes, and leave small services without extra work meanwhile.
