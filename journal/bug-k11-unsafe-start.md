@@ -34,7 +34,9 @@ A toll in the terms enforces it. What was shown is saved with the plan's account
 | Relative margins alone | On real processes, half a millisecond of jitter in a baseline of 3 ms, or a tail with a step, passed for harm. |
 | Growth of 2% of requests a second | About as many runs broke as at 5%. |
 
-**A second attempt.** The same simulation, for 35 s, with 40 seeds of each of the two heaviest rows and 24 of "750, 700 µs". More seeds show that the table above was lucky: before the latest fixes, 14 of the first 32 heavy runs broke, and 13 after them.
+**A second attempt.** The same simulation, for 35 s, with 40 seeds of each of the two heaviest rows and 24 of "750, 700 µs". It breaks more often than the table above says: before the latest fixes, 14 of the first 32 heavy runs broke, and 13 after them.
+
+The patches are on the commit "Drop helpers that no case uses".
 
 | Variant | Broken, of 104 | Why it was not kept |
 |---|---|---|

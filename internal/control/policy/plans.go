@@ -35,7 +35,7 @@ type plan struct {
 	trying, running float64
 	// The most that those two have been since requests last rose to a burst.
 	mostTrying, mostRunning float64
-	recent          spending
+	recent                  spending
 }
 
 type attempts struct{ finished, late, refused float64 }
