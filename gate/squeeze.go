@@ -44,9 +44,12 @@ func (s *squeeze) observe(now coreUse) (squeezed bool) {
 	}
 	all, idle := inSeconds(now.all-then.all), inSeconds(now.idle-then.idle)
 	process, extra := (now.process - then.process).Seconds(), now.extra-then.extra
-	// Most kernels charge an interrupt to the process that it interrupts.
-	others := max(all-idle-process, inSeconds(now.interrupts-then.interrupts))
 	// The gate counts a call that waits as busy, and the kernel counts background work.
-	baseline := min(now.baseline-then.baseline, process-extra)
-	return baseline >= squeezedFull*all && others >= squeezedFrom*all && others > idle+extra
+	busy := now.baseline - then.baseline
+	baseline, others := min(busy, process-extra), all-idle-process
+	// Others of a low priority only fill the gaps, so they took no more than baseline waited.
+	// Most kernels charge an interrupt to the process that it interrupts.
+	taken := max(min(others, busy-baseline), inSeconds(now.interrupts-then.interrupts))
+	left := idle + extra + max(others-taken, 0)
+	return baseline >= squeezedFull*all && taken >= squeezedFrom*all && taken > left
 }

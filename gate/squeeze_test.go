@@ -21,6 +21,7 @@ func TestAFullHostIsSqueezedIfOthersTakeMoreThanItLeaves(t *testing.T) {
 		"extra work fills the room":       {96, 0, 0, 76, 20, false},
 		"its calls wait for other hosts":  {70, 26, 0, 100, 0, false},
 		"it has half of a shared core":    {50, 0, 0, 100, 0, false},
+		"a batch job fills the gaps":      {86, 0, 1, 87, 0, false},
 		"its CPU goes on background work": {90, 2, 0, 10, 0, false},
 	} {
 		var s squeeze

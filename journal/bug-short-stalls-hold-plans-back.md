@@ -21,7 +21,8 @@ After that, one lone stall every 10 s kept it on for good, whatever the cutoff.
 
 **Cost.** A process that loses under about 2.6% of its time in short stalls keeps its plans. With eight busy neighbors from 18 s on, as in the guard's entry, p99 was 1.07 times the control's against 1.09 before, and both had 22% `starved` (one pair each). The quota was not run again.
 
-**Wrong guess.** That `ebb demo` on two cores showed the same fault. It has 52 to 63% `starved`, but there the clients pick 2 to 3% of requests up over 8 ms late even with extra work off. On six cores it has none.
+**Wrong guess.** That `ebb demo` on two cores showed the same fault. It had 52 to 63% `starved`, but the VM was short of CPU, and the clients picked 2 to 3% of requests up over 8 ms late even with extra work off.
+In a calmer minute it had 4% with and without this fix, and 10% enhanced against 48a21cb's 11%. On six cores it had none.
 
 ## The guard for squeezed hosts
 
