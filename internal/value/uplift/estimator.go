@@ -119,7 +119,7 @@ func (e *Estimator) watch(cell Cell, r *Record) *watch {
 	}
 	w.Name, w.Used = r.Cell(), e.now
 	if !e.missingIsZero {
-		if w.Gaps.add(r, e.issued); w.Retrial.acquits(e.now, r, &w.Gaps, e.issued) {
+		if w.Gaps.add(e.now, r, e.issued); w.Retrial.acquits(e.now, r, &w.Gaps, e.issued) {
 			w.Gaps, w.Retrial, e.cells[cell] = w.Retrial.Gaps, retrial{}, &history{}
 		}
 	}

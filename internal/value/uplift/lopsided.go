@@ -31,7 +31,7 @@ func (g *gaps) shortfall() (share, sigma float64) {
 // since the retrial began, so that only older evidence stands in the way of an estimate.
 func (t *retrial) acquits(now time.Duration, r *Record, all *gaps, latest int64) bool {
 	if t.Open {
-		t.Gaps.add(r, latest)
+		t.Gaps.add(now, r, latest)
 	}
 	if now-t.Judged < time.Second {
 		return false

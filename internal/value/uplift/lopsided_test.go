@@ -79,3 +79,26 @@ func TestAPlanThatChangesOnlyWhichOutcomesGoMissingShowsNoGain(t *testing.T) {
 	}
 	t.Error("the limit is gone: make this an ordinary test, and change the documents")
 }
+
+func TestLopsidedOutcomesShowWhateverTheClockHasDone(t *testing.T) {
+	t.Parallel()
+	const month = 30 * 24 * 3600
+	for _, c := range []struct {
+		by          int64
+		from, until int // seconds
+	}{{month, 4, 6}, {3600, 0, 2}, {-month, 4, 100}} {
+		s := newStream(1, false, 0)
+		for second := range 40 {
+			if s.ahead = 2 * month; second >= c.from && second < c.until {
+				s.ahead += c.by
+			}
+			if second == 20 {
+				s.losing(0.05)
+			}
+			s.run(1)
+		}
+		if got := s.estimate(t); got.Bias != ebbv1.Bias_BIAS_UNEVEN || !got.Suspect {
+			t.Errorf("after a step of %+v the estimate is %v", c, got)
+		}
+	}
+}

@@ -20,7 +20,9 @@ type watch struct {
 type gaps struct {
 	// Since is the issue time of the first assignments that count. An earlier one's outcome may
 	// come without its notice.
-	Since              int64
+	Since int64
+	// Began is when the first record came, and Counted when a notice last counted. These are on the steady clock.
+	Began, Counted     time.Duration
 	Assigned, Answered tilt
 	Heaviest           float64
 	Treated            float64 // Σ z over the treated that were assigned.
@@ -32,10 +34,18 @@ type tilt struct{ Sum, Variance float64 }
 // noticeLag is how many seconds a notice may be behind the latest.
 const noticeLag = 5
 
+// Notices that are all too early to count for longestSkip show that the clock has gone back.
+const longestSkip = 2 * noticeLag * time.Second
+
 // add takes a randomized record. latest is the issue time of the latest notice.
-func (g *gaps) add(r *Record, latest int64) {
-	if float64(latest-g.Since) > memory.Seconds() {
+func (g *gaps) add(now time.Duration, r *Record, latest int64) {
+	switch {
+	case g.Began == 0:
+		g.Began, g.Counted = now, now
+	case now-g.Began > memory:
 		*g = gaps{Since: latest + noticeLag}
+	case r.First && r.Issued < g.Since && now-g.Counted > longestSkip:
+		g.Since, g.Counted = min(g.Since, latest+noticeLag), now
 	}
 	if r.Issued < g.Since {
 		return
@@ -43,7 +53,7 @@ func (g *gaps) add(r *Record, latest int64) {
 	z, zz := r.contrast()
 	g.Heaviest = max(g.Heaviest, math.Abs(z))
 	if r.First {
-		g.Treated += max(z, 0)
+		g.Treated, g.Counted = g.Treated+max(z, 0), now
 		g.Assigned = tilt{g.Assigned.Sum + z, g.Assigned.Variance + zz}
 	}
 	if r.HasOutcome {

@@ -19,6 +19,7 @@ type stream struct {
 	random *rand.Rand
 	now    time.Duration
 	gain   float64
+	ahead  int64 // seconds by which tokens are dated ahead
 	// post may change an outcome's record, and says whether to post it now.
 	post func(r *uplift.Record) bool
 }
@@ -34,7 +35,7 @@ func (s *stream) run(seconds int) {
 	for range 400 * seconds {
 		s.now += time.Second / 400
 		r := uplift.Record{Assignment: s.Assignment, HasOutcome: true, Outcome: 5 + s.random.NormFloat64()/2}
-		if r.Issued, r.Treated = int64(s.now/time.Second), s.random.Float64() < r.Probability; r.Treated {
+		if r.Issued, r.Treated = s.ahead+int64(s.now/time.Second), s.random.Float64() < r.Probability; r.Treated {
 			r.Delivered, r.Outcome = true, r.Outcome+s.gain
 		}
 		posted := s.post == nil || s.post(&r)
