@@ -31,3 +31,7 @@ The wrong guess was that one wait in 200 always stays beyond p99. On a long tail
 **Cost.** Nearly all harvest where workers have their own queues. Where extra work does no harm, nothing in the model with even calls, and over a third with the long tail (`go test ./internal/host/proxy -run P99IsKept -v`).
 On real sockets, `go run -C bench ./bursts steady` gave 31, 71 and 71 enhanced replies a second, with p99 at 1.03, 1.01 and 1.03 times its own. Before, it gave 75, 78 and 60, at 1.05, 1.00 and 1.04.
 `bursty` gave 1.22, 1.01 and 1.02, against 1.14, 1.01 and 1.10, with 1 or 2 replies a second in all. Four runs shared four cores of a busy VM. These figures include a new connection for each call.
+
+**Later runs,** four at a time on three cores of a busy VM, beside builds. In ten runs of each script, this one reported the bug in 4, and `slow-streams-look-idle` in 1 and could not test in 6.
+The scripts go by time alone, so for ten more of each the backend also counted the calls that it had kept behind extra work. The four reports of the bug had 7 to 10 slow calls each, of which 0 to 2 had been kept so.
+The others were the machine's. Over those runs the backend kept 15 of 2,952 and 16 of 2,000 calls, and at worst 5 of 200: the ration lets a calm time pay for four waits ahead, and does not count one that stays under baseline's own p99.

@@ -7,4 +7,5 @@
 - **Test:** `TestTheBackendsEndReachesACallerThatKeepsOpeningStreams` in `internal/client/front`.
 - **Cost:** none.
 - **Later runs:** On two or three cores of a busy machine, the script reported a silent channel in 4 of 8 runs. Where that was looked into, the channel had recovered within 17 s, and answers lay unread in the sockets of the script's own caller.
-  With no front, that caller was once silent for 22 s. So the script needs more idle cores than that for its 24,000 calls a second.
+  With no front, that caller was once silent for 22 s. With three runs on three cores it did so in 6 of 8 runs through the front, and in 3 of 4 with no front. Two runs alone passed. Each channel recovered within 7 s more. Only once was a connection from before the kill still open, and its caller had 56 KB unread.
+  So the script needs more idle cores than that for its 24,000 calls a second.

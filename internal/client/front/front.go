@@ -50,7 +50,7 @@ type Front struct {
 	draining context.Context
 	drain    context.CancelFunc
 	load     load
-	// lull is how long a busy HTTP/2 caller that should leave is given to have no call open.
+	// lull is how long a busy HTTP/2 caller that should leave is given to become idle.
 	lull atomic.Int64
 	// A hold of an HTTP/1 answer keeps the backend's connection for briefHold, and until longHold if churn allows.
 	briefHold, longHold time.Duration

@@ -9,6 +9,20 @@ import (
 
 // This is how an HTTP/2 caller is asked to reconnect. Everything but seeOff needs the pair's lock.
 
+// busyFor is how long a caller counts as busy after it has had two calls open at once.
+const busyFor = time.Second
+
+// urgency is what a caller that is not gRPC must be doing to be sent away. At any GOAWAY, some fail the calls
+// that they have open, or have yet to write. A busy one that has none open may only be late with its writes.
+type urgency int
+
+const (
+	staying urgency = iota
+	ifIdle          // it has no call open, and is not busy
+	atALull         // it has no call open
+	atOnce
+)
+
 // seeOff returns once the caller has been sent away, or the backend will say no more.
 func (h *http2Pair) seeOff() {
 	select {
@@ -16,8 +30,11 @@ func (h *http2Pair) seeOff() {
 	case <-h.silent:
 		return
 	}
-	h.act(func() { h.leaving = true; h.sendAway() })
-	defer time.AfterFunc(time.Duration(h.lull.Load()), func() { h.act(func() { h.overdue = true; h.sendAway() }) }).Stop()
+	urge := func(u urgency) { h.act(func() { h.urgency = max(h.urgency, u); h.sendAway() }) }
+	urge(ifIdle)
+	lull := time.Duration(h.lull.Load())
+	defer time.AfterFunc(lull, func() { urge(atALull) }).Stop()
+	defer time.AfterFunc(lull*3/2, func() { urge(atOnce) }).Stop()
 	select {
 	case <-h.sentAway:
 	case <-h.silent:
@@ -31,10 +48,18 @@ func (h *http2Pair) seeOff() {
 }
 
 // sendAway asks a caller that should leave to open no more streams here. Those on their way are still served.
-// It spares a busy one that is not gRPC: at any GOAWAY, some fail the calls that they have open, or have yet to write.
 func (h *http2Pair) sendAway() {
-	due := h.leaving && (h.overdue || h.carriesGRPC || len(h.streams) == 0)
-	if due && h.backendGreeted && h.served == math.MaxInt32 && !isClosed(h.sentAway) {
+	needs := ifIdle
+	switch {
+	case h.urgency == staying:
+		return
+	case h.carriesGRPC:
+	case len(h.streams) > 0:
+		needs = atOnce
+	case time.Since(h.overlapped) < busyFor:
+		needs = atALull
+	}
+	if h.urgency >= needs && h.backendGreeted && h.served == math.MaxInt32 && !isClosed(h.sentAway) {
 		_ = h.toCaller.WriteGoAway(h.served, http2.ErrCodeNo, nil)
 		close(h.sentAway)
 	}

@@ -59,9 +59,11 @@ type http2Pair struct {
 	callerGreeted, backendGreeted, callerGone, backendGone bool
 	// dismissed is set once the caller has had a final GOAWAY from the front.
 	dismissed, carriesGRPC bool
-	// leaving is set once the caller should be sent away, overdue once that can wait no longer, and sentAway closed once it is done.
-	leaving, overdue bool
-	sentAway         chan struct{}
+	// urgency rises once the caller should be sent away, and sentAway is closed once that is done.
+	urgency  urgency
+	sentAway chan struct{}
+	// overlapped is when a stream last ended while another was open.
+	overlapped time.Time
 }
 
 func (p *pair) serveHTTP2(fromCaller io.Reader) {

@@ -302,6 +302,25 @@ func TestADrainSendsABusyCallerAwayAtItsFirstLullOrAtLast(t *testing.T) {
 	}
 }
 
+func TestADrainTakesNoGapBetweenOverlappingCallsForALull(t *testing.T) {
+	t.Parallel()
+	w, caller, server := connectHTTP2(t, nil)
+	caller.ask(server, 1, "/other")
+	caller.ask(server, 3, "/other")
+	w.front.lull.Store(int64(time.Hour))
+	w.front.drain()
+	time.Sleep(20 * time.Millisecond) // for the drain to begin
+	began := time.Now()
+	server.headers(1, true, ":status", "200")
+	server.headers(3, true, ":status", "200")
+	caller.until("HEADERS 3 end")
+	caller.ask(server, 5, "/other")
+	server.headers(5, true, ":status", "200")
+	if seen := caller.until("HEADERS 5 end"); slices.Contains(seen, "GOAWAY 0") && time.Since(began) < busyFor {
+		t.Error("a busy caller was sent away")
+	}
+}
+
 func TestADrainSendsAwayACallerWhoseBackendGreetsLate(t *testing.T) {
 	t.Parallel()
 	w := connect(t, nil, http2.ClientPreface, func(f *Front) { f.lull.Store(int64(time.Hour)) })

@@ -236,7 +236,9 @@ func (h *http2Pair) forget(s *stream) {
 	}
 	h.drop(s)
 	s.state = gone
-	delete(h.streams, s.id)
+	if delete(h.streams, s.id); len(h.streams) > 0 {
+		h.overlapped = time.Now()
+	}
 	delete(h.starved, s)
 	h.inHand.add(-1)
 	h.changed.Broadcast()
