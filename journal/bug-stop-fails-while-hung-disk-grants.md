@@ -1,6 +1,6 @@
 # With a hung disk `ebb stop` failed, and extra work went on
 
-**Found by:** A tester, which is a model. 48a21cb has it too.
+**Found by:** A tester, which is a model. 48a21cb has it too. Another found it as `stalled-disks-defeat-stop`.
 
 **How it showed:** A pilot's disk hung. `ebb stop` said that no controller answered, which the runbook took to mean that extra work had ended. 25 s later 95% of replies were enhanced.
 

@@ -94,14 +94,14 @@ func whyUnsaved(ctx context.Context, cluster *admin.Client, err error) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastAsk)
 	defer cancel()
 	status, silent := cluster.Status(ctx)
+	meanwhile := "The change may still take effect, so see `ebb config history` before you repeat it."
 	if silent != nil {
-		return err
+		return fmt.Errorf("%w\n%s", err, meanwhile)
 	}
-	meanwhile := "It may still take effect."
 	if status.GetPolicy().GetStopped() && status.GetControls().GetStop() == nil {
-		meanwhile = "That leader obeys the unsaved stop, but the next may not."
+		meanwhile = "That leader obeys the unsaved stop, but the next may not, so repeat it."
 	}
-	return fmt.Errorf("%s leads, but the change was not saved in time. %s\nCheck the controllers' disks, and run the command again", statusview.Printable(status.GetLeader()), meanwhile)
+	return fmt.Errorf("%s leads, but the change was not saved in time. %s\nCheck the controllers' disks, or give a longer --timeout", statusview.Printable(status.GetLeader()), meanwhile)
 }
 
 func describeChange(c *pb.LoggedChange) string {

@@ -203,7 +203,7 @@ func (s adminService) Change(ctx context.Context, req *ebbv1.ChangeRequest) (*eb
 	}); err != nil {
 		return nil, err
 	}
-	result, err := s.c.propose(commit, &ebbv1.ControllerCommand{Command: &ebbv1.ControllerCommand_Change{Change: req}})
+	resp, err := s.commit(commit, req)
 	s.c.decide(func(now mono.Time, t *term) {
 		if t != stopping {
 			return
@@ -215,12 +215,25 @@ func (s adminService) Change(ctx context.Context, req *ebbv1.ChangeRequest) (*eb
 	if err != nil {
 		return nil, s.redirect(err.Error())
 	}
-	resp := &ebbv1.ChangeResponse{}
-	if err := proto.Unmarshal(result, resp); err != nil {
-		return nil, status.Error(codes.Internal, err.Error())
-	}
 	s.c.cfg.Logger.Info("change", "number", resp.GetChange().GetNumber(), "kind", req.GetKind(), "who", req.GetWho(), "why", req.GetWhy())
 	return resp, s.describe(ctx, resp)
+}
+
+// commit returns a change's answer. One that is sent again needs no second write, which a
+// slow disk might never finish within the patience of one attempt.
+func (s adminService) commit(ctx context.Context, req *ebbv1.ChangeRequest) (*ebbv1.ChangeResponse, error) {
+	resp, repeated := &ebbv1.ChangeResponse{}, false
+	if err := s.c.node.View(ctx, func(_ context.Context, db pebble.Reader) (err error) {
+		repeated, err = get(db, numbered(requestPrefix, req.GetId()), resp)
+		return err
+	}); err == nil && repeated {
+		return resp, nil
+	}
+	result, err := s.c.propose(ctx, &ebbv1.ControllerCommand{Command: &ebbv1.ControllerCommand_Change{Change: req}})
+	if err != nil {
+		return nil, err
+	}
+	return resp, proto.Unmarshal(result, resp)
 }
 
 func configures(kind ebbv1.ChangeKind) bool {

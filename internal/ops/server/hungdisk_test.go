@@ -9,12 +9,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"google.golang.org/protobuf/proto"
+
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+	"github.com/lanternfeed/ebb/transport"
 )
 
-func TestAStopBindsWhileAHungDiskKeepsItFromBeingSaved(t *testing.T) {
-	t.Parallel()
+// hangingPilot returns a pilot, and a function that hangs its disk's writes until they are mended or the test ends.
+func hangingPilot(t *testing.T) (s *node, hangDisk func() (mend func())) {
 	var hang sync.RWMutex
-	s := pilot(t, plain)
+	s = pilot(t, plain)
 	s.Close()
 	s.cfg.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
@@ -24,12 +28,35 @@ func TestAStopBindsWhileAHungDiskKeepsItFromBeingSaved(t *testing.T) {
 		return nil
 	}))
 	s.restart(t)
+	return s, func() func() {
+		hang.Lock()
+		mend := sync.OnceFunc(hang.Unlock)
+		t.Cleanup(mend)
+		return mend
+	}
+}
+
+func TestAChangeThatIsSentAgainWaitsForNoDisk(t *testing.T) {
+	t.Parallel()
+	s, hangDisk := hangingPilot(t)
+	must(dial(t, plain, s.Addr()).Status(within(t)))(t)
+	conn := must(plain.GRPCClient(s.Addr(), transport.Server))(t)
+	defer conn.Close()
+	req := &ebbv1.ChangeRequest{Id: 7, Kind: ebbv1.ChangeKind_CHANGE_KIND_CONFIG, Config: []byte("pools: {}")}
+	first := must(ebbv1.NewAdminClient(conn).Change(within(t), req))(t)
+	hangDisk()
+	if again := must(ebbv1.NewAdminClient(conn).Change(within(t), req))(t); !proto.Equal(again, first) {
+		t.Errorf("got %v, and then %v", first, again)
+	}
+}
+
+func TestAStopBindsWhileAHungDiskKeepsItFromBeingSaved(t *testing.T) {
+	t.Parallel()
+	s, hangDisk := hangingPilot(t)
 	g, operator := startGate(t, plain, "ranker", s.RelayAddr()), dial(t, plain, s.Addr())
 	await(t, "the gate works", g.working)
 
-	hang.Lock()
-	mend := sync.OnceFunc(hang.Unlock)
-	defer mend()
+	mend := hangDisk()
 	await(t, "status says that the stop binds unsaved", func() bool {
 		brief, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 		defer cancel()
