@@ -17,6 +17,7 @@ groups:
         expr: |
           max(ebb_stopped) == 1
           and (sum(irate(ebb_gate_extra_cpu_seconds_total[5m]) and ebb_gate_extra_cpu_seconds_total) > 0
+            or max(ebb_unstopped_gates) > 0
             or max(ebb_resource_extra_utilization_ratio) > 0.001)
         for: 2m30s
         labels: {severity: page}

@@ -69,6 +69,18 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations: {summary: Extra work is still running although it was stopped.}
 
+  - name: a call that hangs through a stop pages, though no gate is scraped
+    interval: 30s
+    input_series:
+      - {series: ebb_stopped, values: 0x9 1x20}
+      - {series: ebb_unstopped_gates, values: 0x9 1x20}
+    alert_rule_test:
+      - eval_time: 8m
+        alertname: EbbExtraWorkAfterStop
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: Extra work is still running although it was stopped.}
+
   - name: a broken cap pages and a full one does not
     interval: 30s
     input_series:

@@ -197,6 +197,9 @@ func TestStopIsPushedAndConfirmed(t *testing.T) {
 		if f.announce(f.leader); confirmed() {
 			fail("confirmed before any gate was told")
 		}
+		if n := f.leader.Status(f.clock(&f.leader.process)).GetUnstoppedGates(); int(n) != len(f.gates()) {
+			fail("status counts %d gates that have yet to stop", n)
+		}
 		stopped := func() {
 			for i, p := range f.peers {
 				var terms ebbv1.Terms

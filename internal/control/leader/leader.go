@@ -306,6 +306,9 @@ func (l *Leader) Overrunning(now mono.Time, d *directory.Directory) (gates []*eb
 // Status fills in the parts of the cluster's status that the leader knows.
 func (l *Leader) Status(now mono.Time) *ebbv1.ClusterStatus {
 	s := &ebbv1.ClusterStatus{Epoch: l.epoch, Policy: l.brain.Status(now), Gates: uint32(l.gates), Granted: map[string]float64{}}
+	if l.settings.Stopped {
+		s.UnstoppedGates = uint32(l.book.Progress(now).Working)
+	}
 	if l.unsentShards > 0 {
 		s.Policy.Notes = append(s.Policy.Notes, fmt.Sprintf("%d shards get no extra work, because a lease has no room for their names. Shorten the names.", l.unsentShards))
 	}

@@ -60,7 +60,6 @@ func (s *Scheduler) Done(now mono.Time, k Key, reply []byte, succeeded bool) {
 	}
 	finished := succeeded && !j.aborted
 	s.meter.Extra(j.Plan, j.Stage, j.Units, j.ran, finished)
-	s.totals.ExtraCPU += j.ran
 	if finished {
 		s.totals.Finished++
 	} else {

@@ -112,6 +112,14 @@ func TestTimeInWhichTheProcessStoodStillIsNoDebt(t *testing.T) {
 	h.start(2, h.part(1, 20*ms, time.Second))
 }
 
+func TestAJobThatNeverEndsShowsInTheTotals(t *testing.T) {
+	h := leased(t, Config{Cores: 1})
+	h.start(1, h.part(1, 20*ms, 50*ms))
+	if h.wait(20 * time.Second); h.Totals().ExtraCPU < 20*time.Second-pulse {
+		t.Errorf("%v is counted", h.Totals().ExtraCPU)
+	}
+}
+
 func TestALongJobIsChargedInFullEvenOnceAborted(t *testing.T) {
 	h := leased(t, Config{Cores: 1})
 	h.start(1, h.part(1, 20*ms, 50*ms))

@@ -275,6 +275,7 @@ func (s *Scheduler) account(now mono.Time) {
 			ran += dt
 		}
 	}
+	s.totals.ExtraCPU += ran
 	s.garbage.ran += ran
 	for len(s.load.long) > 0 {
 		s.pauses.judge(<-s.load.long)

@@ -14,6 +14,7 @@ const (
 func cluster(s promsink.Sink, status *pb.ClusterStatus) {
 	p := status.GetPolicy()
 	s.Flag("ebb_stopped", "Whether an operator has stopped extra work.", status.GetControls().GetStop() != nil)
+	s.Gauge("ebb_unstopped_gates", "During a stop, gates that still run extra work, or have yet to answer.", float64(status.GetUnstoppedGates()))
 	s.Gauge("ebb_limit_ratio", "The operator's limit, as a share of spare capacity.", status.GetControls().GetLimit())
 	s.Gauge("ebb_last_change", "The number of the last change by an operator.", float64(status.GetControls().GetLastChange()))
 	s.Gauge("ebb_relays", "Relays that hold a lease.", float64(status.GetRelays()))

@@ -72,6 +72,9 @@ func headline(s *pb.ClusterStatus) Note {
 const staleEstimatesS = 30
 
 func warnings(s *pb.ClusterStatus) (notes []Note) {
+	if n := s.GetUnstoppedGates(); n > 0 {
+		notes = append(notes, Note{Bad, fmt.Sprintf("Gates that still run extra work, or have yet to answer: %d. `ebb stop --wait` names them.", n)})
+	}
 	if limit := s.GetControls().GetLimit(); limit < 1 {
 		notes = append(notes, Note{Idle, fmt.Sprintf("Limited to %s of spare capacity. `ebb limit 100%%` lifts the limit.", Percent(limit))})
 	}

@@ -280,9 +280,11 @@ type ClusterStatus struct {
 	// Since this leader last heard the ledger's estimates. Absent if it never has.
 	EstimatesAgeS *float64 `protobuf:"fixed64,8,opt,name=estimates_age_s,json=estimatesAgeS,proto3,oneof" json:"estimates_age_s,omitempty"`
 	// By cap: the most that gates' slices add up to, per second.
-	Granted       map[string]float64 `protobuf:"bytes,9,rep,name=granted,proto3" json:"granted,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Granted map[string]float64 `protobuf:"bytes,9,rep,name=granted,proto3" json:"granted,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// During a stop, Confirmation.working.
+	UnstoppedGates uint32 `protobuf:"varint,10,opt,name=unstopped_gates,json=unstoppedGates,proto3" json:"unstopped_gates,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -376,6 +378,13 @@ func (x *ClusterStatus) GetGranted() map[string]float64 {
 		return x.Granted
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetUnstoppedGates() uint32 {
+	if x != nil {
+		return x.UnstoppedGates
+	}
+	return 0
 }
 
 // Controls is what operators have set.
@@ -1298,7 +1307,7 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\x11controller_voters\x18\a \x03(\tR\x10controllerVoters\x12'\n" +
 	"\x0fcontroller_self\x18\b \x01(\tR\x0econtrollerSelf\x12'\n" +
 	"\x0fcontroller_held\x18\t \x03(\tR\x0econtrollerHeld\"\x16\n" +
-	"\x14ClusterStatusRequest\"\x9c\x03\n" +
+	"\x14ClusterStatusRequest\"\xc5\x03\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
@@ -1308,7 +1317,9 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\aclients\x18\x06 \x01(\rR\aclients\x12\x14\n" +
 	"\x05gates\x18\a \x01(\rR\x05gates\x12+\n" +
 	"\x0festimates_age_s\x18\b \x01(\x01H\x00R\restimatesAgeS\x88\x01\x01\x12<\n" +
-	"\agranted\x18\t \x03(\v2\".ebb.v1.ClusterStatus.GrantedEntryR\agranted\x1a:\n" +
+	"\agranted\x18\t \x03(\v2\".ebb.v1.ClusterStatus.GrantedEntryR\agranted\x12'\n" +
+	"\x0funstopped_gates\x18\n" +
+	" \x01(\rR\x0eunstoppedGates\x1a:\n" +
 	"\fGrantedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01B\x12\n" +
