@@ -18,7 +18,7 @@ So a third of the deep plans that had begun were missing from the reference. Wit
 | `lossRelief` of 0 | **1.67, 1.19** | **1.72, 1.17** | 1.23 |
 | That, and no hold on substitution | **2.62, 1.87** | **2.39, 1.62** | 1.41 |
 
-Both broken builds still fail, by less. The new count can be under the rise in CPU, since plans that have no second choice are dropped later.
+At 3,000 hosts, run for 28 s, the new count gives 0.80. Both broken builds still fail, by less. The new count can be under the rise in CPU, since plans that have no second choice are dropped later.
 
 **Test.** `TestAPlanThatGaveWayToASecondChoiceWasAttempted`.
 
