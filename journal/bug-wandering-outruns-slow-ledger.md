@@ -10,6 +10,6 @@
 
 **Tests:** `TestAPeerWithNoLeaseStaysForTheAnswersThatItAwaitsAndNoLonger` in internal/control/renew, and `TestARecordIsAwaitedUntilItsConnectionAnswers` in internal/control/peer.
 
-**Cost:** Each step of the search for a lease takes as much longer as the ledger does to answer.
+**Cost:** Each step of the search for a lease takes as much longer as the ledger does to answer, [after the first two](bug-recording-client-stays-on-cut-relay.md).
 
 **Elsewhere:** Such a client also leaves the only relay that reaches the ledger. It is back after a round of the others and resends, so that costs time and no record.

@@ -283,6 +283,26 @@ func TestAPeerWithNoLeaseStaysForTheAnswersThatItAwaitsAndNoLonger(t *testing.T)
 	}
 }
 
+func TestAPeerWhoseLeaseRunsLowTriesOtherRelaysBeforeItWaitsForAnswers(t *testing.T) {
+	r, now := NewRoute(5, 1), mono.Time(time.Hour)
+	r.Awaits = func(time.Duration) bool { return true }
+	leaseEnds := now.Add(5 * time.Second)
+	for move, most := range []time.Duration{3500 * time.Millisecond, 2 * time.Second, lingerFor + 7*time.Second} {
+		r.Next(now)
+		r.Connected(now)
+		came := now
+		for action := r.Step(now); action != Move; action = r.Step(now) {
+			if action == Ask {
+				r.Heard(now, max(leaseEnds.Sub(now), 0))
+			}
+			now = now.Add(50 * time.Millisecond)
+		}
+		if stayed := now.Sub(came); stayed > most || stayed < most-7*time.Second {
+			t.Errorf("before move %d it stayed %v", move+1, stayed)
+		}
+	}
+}
+
 func TestAPeerSpendsNoTimeOnASecondRelayWithNoLedger(t *testing.T) {
 	r := NewRoute(3, 1)
 	// arrive returns the place of the next relay, and what the peer does on its first grant there.

@@ -49,6 +49,9 @@ const (
 	// When the controllers are down no relay is better, so a peer stays this long at each, or up to three times that.
 	// It must keep looking, since a relay that is cut off from a new leader looks the same.
 	wanderEvery = 2 * time.Second
+	// A peer that has just had a lease makes this many moves without waiting for its records' answers.
+	// Most likely it is only its relay that is cut off, and then none will come.
+	promptMoves = 2
 	// A relay that fails every record for this long, or up to twice that, may be cut off
 	// from the ledger. It outlasts an election, and doubles with each such move.
 	maxRecordWait   = time.Minute
@@ -108,6 +111,7 @@ type Route struct {
 	leaveAt   mono.Time // when to go home
 	unhealthy bool
 	restless  mono.Time // since when it has meant to leave, or zero
+	prompt    int       // how many of promptMoves are left
 
 	recordWaits backoff.ExponentialBackOff
 	recordBy    mono.Time // zero while records get through
@@ -187,7 +191,7 @@ func (r *Route) Heard(now mono.Time, left time.Duration) {
 	// A slow answer shortens the lease too, and no other relay would mend that.
 	r.unhealthy = left+r.slow < starved && now.Sub(r.connected) >= settled
 	if left >= starved {
-		if r.stayUntil = 0; r.at == 0 || now < r.leaveAt {
+		if r.stayUntil, r.prompt = 0, promptMoves; r.at == 0 || now < r.leaveAt {
 			r.restless = 0
 		}
 	}
@@ -281,8 +285,8 @@ func (r *Route) Step(now mono.Time) Action {
 		return Move
 	case r.waiting:
 		return Wait
-	case r.unhealthy && r.hasAnother() && now >= r.stayUntil && r.mayLeave(now):
-		if r.stayUntil == 0 && len(r.order) > 2 {
+	case r.unhealthy && r.hasAnother() && now >= r.stayUntil && (r.prompt > 0 || r.mayLeave(now)):
+		if r.prompt = max(r.prompt-1, 0); r.stayUntil == 0 && len(r.order) > 2 {
 			r.stayUntil = now // The lease lasts long enough to try two more relays, if the first is no better.
 		} else {
 			r.stayUntil = now.Add(wanderEvery + r.upTo(2*wanderEvery))
