@@ -250,6 +250,17 @@ func TestAWrongClockExpiresNothingOnceItIsRightOrIfItWasRight(t *testing.T) {
 	}
 }
 
+func TestAPruneHidesAllThatItWillDeleteFromItsFirstStep(t *testing.T) {
+	t.Parallel()
+	c, fresh := newCluster(t, 1), newSource(1)
+	c.send(newSource(2).entries(50, time.Now().Add(-2*time.Hour)))
+	c.send(fresh.entries(50, time.Now()))
+	must(service{Node: c.hosts[0].node}.Prune(patient(t), &ebbv1.PruneRequest{Before: time.Now().Add(-time.Hour).Unix()}))
+	if got := c.read(0); !maps.Equal(got, fresh.want) {
+		t.Errorf("it shows %d assignments, of which %d are to stay", len(got), len(fresh.want))
+	}
+}
+
 func TestAPruneByAClockThatIsAheadDeletesNothing(t *testing.T) {
 	t.Parallel()
 	const day = 24 * time.Hour

@@ -54,8 +54,11 @@ func (c *Client) Records(ctx context.Context, addr string, visit func(*Record) e
 func (c *Client) Scan(ctx context.Context, q Query, visit func(*Record) error) error {
 	since, until := unix(q.Since), unix(q.Until)
 	return c.parts(ctx, q, func(part *ebbv1.ScanPart, rows *block.Block) error {
-		if head := part.GetHead(); head != nil && q.Head != nil {
-			q.Head(head)
+		if head := part.GetHead(); head != nil {
+			// A prune that has not ended has left some of these, and more outcomes than notices.
+			if since = max(since, head.GetPrunedBefore()); q.Head != nil {
+				q.Head(head)
+			}
 		}
 		return rows.Each(func(r *Record) error {
 			if r.Issued < since || until != 0 && r.Issued >= until {
