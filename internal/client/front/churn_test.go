@@ -2,6 +2,7 @@ package front
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"io"
 	"net"
@@ -136,4 +137,29 @@ func TestARequestPipelinedBehindAClosedHoldIsRunOnce(t *testing.T) {
 		}
 		resp.Body.Close()
 	}
+}
+
+// This test is expected to fail. It shows a limit that docs/front.md states, and is skipped while that stands.
+func TestARequestPipelinedBehindAnAnswerThatHasLeftIsServed(t *testing.T) {
+	backend := listen()
+	defer backend.Close()
+	pool, open := gated()
+	_, addr := startFront(t, backend.Addr().String(), holding(t, time.Hour, pool), func(f *Front) { f.briefHold, f.churn.settle = briefHold, time.Hour })
+	w := wire{caller: must(net.Dial("tcp", addr))}
+	defer w.caller.Close()
+	_ = w.caller.SetDeadline(time.Now().Add(patience))
+	_, _ = io.WriteString(w.caller, emptyPost)
+	w.server = must(backend.Accept())
+	defer w.server.Close()
+	w.expect(t, emptyPost)
+	_, _ = io.WriteString(w.server, lightAnswer)
+	_, _ = w.server.Read(make([]byte, 1)) // until the front closes it
+	go func() { _ = http.Serve(backend, http.HandlerFunc(light)) }()
+	open()
+	_, _ = w.caller.Read(make([]byte, 1)) // until the answer has left
+	_, _ = io.WriteString(w.caller, "GET / HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n")
+	if rest, _ := io.ReadAll(w.caller); !bytes.Contains(rest, []byte("light:")) {
+		t.Skip("expected to fail: the answer has said that the connection closes, so its caller may send the request again")
+	}
+	t.Error("the limit is gone: make this an ordinary test, and change the documents")
 }

@@ -27,3 +27,15 @@ func TestACallerThatLeavesAFullListenQueueIsDropped(t *testing.T) {
 		t.Error("the front kept the request for later")
 	}
 }
+
+func TestACallersRoundTripToConnectCountsTowardItsCutoff(t *testing.T) {
+	w := connect(t, holding(t, time.Hour, stuck), emptyPost, func(f *Front) {
+		measure := f.roundTrip
+		f.roundTrip = func(caller net.Conn) time.Duration { return measure(caller) * (time.Hour / time.Microsecond) }
+	})
+	w.expect(t, emptyPost)
+	_, _ = io.WriteString(w.server, lightAnswer)
+	if _, h, body := w.answer(t); body != "light" {
+		t.Errorf("%v %q", h, body)
+	}
+}

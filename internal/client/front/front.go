@@ -57,6 +57,7 @@ type Front struct {
 	churn               churn
 	reconnects          reconnects
 	abrupt              abrupt
+	roundTrip           func(caller net.Conn) time.Duration
 	dialer              conduit.Redialer
 	pairs               sync.Map // those that are connected, as keys
 	acceptor            lanewire.Acceptor
@@ -69,7 +70,7 @@ type Front struct {
 // New returns a Front that is yet to Serve.
 func New(cfg Config) *Front {
 	f := &Front{Config: cfg, briefHold: briefHold, longHold: longHold, reconnects: reconnects{routes: map[*route]*routePace{}}, abrupt: abrupt{within: endWait, inARow: map[int]int{}}}
-	f.churn.settle = settleTime
+	f.churn.settle, f.roundTrip = settleTime, conduit.RoundTrip
 	f.lull.Store(int64(longestLull))
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	f.draining, f.drain = context.WithCancel(context.Background())
@@ -142,7 +143,7 @@ type pair struct {
 	// silent is closed when the backend will say no more.
 	silent chan struct{}
 	inHand share
-	// setup is how long the handshake and the dial took, until the first HTTP/1 request has counted it as its own.
+	// setup is how long the handshakes and the dial took, until the first HTTP/1 request has counted it as its own.
 	setup time.Duration
 	// taken is set once churn has been told that a hold closed the connection, which is before its caller can reconnect.
 	taken bool
@@ -152,11 +153,11 @@ type pair struct {
 }
 
 func (f *Front) serve(caller net.Conn) {
-	accepted := time.Now()
+	asked := time.Now().Add(-f.roundTrip(caller))
 	if transport.Check(caller) != nil {
 		return
 	}
-	handshake := time.Since(accepted)
+	handshake := time.Since(asked)
 	v := visitor{caller: &end{Conn: caller, socket: quickly(caller)}, trusted: isTrusted(caller)}
 	v.certified = context.Background()
 	if secure, ok := caller.(*tls.Conn); ok {

@@ -121,3 +121,6 @@ func readAhead(caller net.Conn) (ahead []byte, left bool) {
 
 // HasLeft reports whether c's peer has closed or reset it, even behind unread bytes. Only Linux tells.
 func HasLeft(c net.Conn) bool { return hasLeft(socket(c)) }
+
+// RoundTrip is how far away c's peer is, and so how long it took to connect. Only Linux tells.
+func RoundTrip(c net.Conn) time.Duration { return roundTrip(socket(c)) }

@@ -3,6 +3,7 @@ package conduit
 import (
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,6 +16,8 @@ func undelivered(c *net.TCPConn) bool {
 
 // hasLeft reports whether c's peer has closed or reset it, even behind bytes that are yet to be read.
 func hasLeft(c *net.TCPConn) bool { return infoOf(c).State != unix.BPF_TCP_ESTABLISHED }
+
+func roundTrip(c *net.TCPConn) time.Duration { return time.Duration(infoOf(c).Rtt) * time.Microsecond }
 
 // isUnanswered reports whether a socket has asked for a connection and heard nothing.
 func isUnanswered(socket syscall.RawConn) bool {

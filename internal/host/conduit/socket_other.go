@@ -5,6 +5,7 @@ package conduit
 import (
 	"net"
 	"syscall"
+	"time"
 )
 
 func undelivered(*net.TCPConn) bool { return false }
@@ -12,3 +13,5 @@ func undelivered(*net.TCPConn) bool { return false }
 func isUnanswered(syscall.RawConn) bool { return false }
 
 func hasLeft(*net.TCPConn) bool { return false }
+
+func roundTrip(*net.TCPConn) time.Duration { return 0 }
