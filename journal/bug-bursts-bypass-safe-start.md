@@ -17,6 +17,6 @@ A plan that is still growing keeps one share through burst and lull. A reference
 At first one harmless burst held a grown plan to a ninth of requests for 70 s. What runs in a burst now counts as shown if baseline stays as quick as in the lull (`TestOnlyABurstThatSlowedBaselineHoldsAGrownPlanBack`).
 A limit on the rate at each client was not built: with one attempt a second each, any bucket that admits one admits a whole fleet's burst.
 
-**Cost.** A harmless plan takes about 15 such bursts to grow whole. If load falls by over a third during growth, growth waits for up to 70 s. A first burst, or one that is over 70 s after the last, passes at the lull's share. If baseline slows in it, even by its own load, a grown plan keeps the smaller share for those 70 s.
+**Cost.** A harmless plan takes about 15 such bursts to grow whole. If load falls by over a third during growth, growth waits for up to 70 s. A first burst, or one that is over 70 s after the last, passes at the lull's share (`TestAFirstBurstKeepsToTheAllowance`, expected to fail). If baseline slows in it, even by its own load, a grown plan keeps the smaller share for those 70 s.
 
 With the other fixes of that day to the safe start and quiet periods, `ebb lab sim all` keeps every promise. Mean harvest went from 0.597 to 0.594. `moving-tail` lost most (0.533 to 0.508). Over nine other pairs (`--pairs 9 --seed 500`) it went from 0.491 to 0.415, and `long-fall` from 0.376 to 0.346, probably because load falls there while plans are held back. All 33 of `bench/scenarios` keep every promise.

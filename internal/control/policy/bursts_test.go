@@ -73,3 +73,12 @@ func TestOnlyABurstThatSlowedBaselineHoldsAGrownPlanBack(t *testing.T) {
 		}
 	}
 }
+
+// This test is expected to fail: journal/bug-bursts-bypass-safe-start.md. A toll admits a share, and new terms come too late.
+func TestAFirstBurstKeepsToTheAllowance(t *testing.T) {
+	t.Parallel()
+	if attempts := growing(t).burst(100); attempts > 600 {
+		t.Skipf("expected to fail: %.0f attempts in a second, where 100 were shown harmless", attempts)
+	}
+	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+}
