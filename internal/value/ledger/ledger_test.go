@@ -21,6 +21,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/ops/trialca/catest"
 	"github.com/lanternfeed/ebb/internal/quorum"
+	"github.com/lanternfeed/ebb/internal/value/ledger/block"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	"github.com/lanternfeed/ebb/internal/value/token"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
@@ -225,6 +226,11 @@ func TestRolesLimitWhoMayDoWhat(t *testing.T) {
 		try("restore", err)
 		_, err = client.Prune(ctx, time.Unix(1, 0), func(uint64) {})
 		try("prune", err)
+		var rows block.Block
+		rows.Add(&uplift.Record{Assignment: must(token.Parse(issue(testKey, 0)))})
+		if err := client.RestoreRows(ctx, &rows); (err == nil) != (c.role == transport.Server || c.role == transport.Operator) {
+			t.Errorf("%s, adding rows: %v", c.role, err)
+		}
 		if client.Close(); strings.Join(allowed, " ") != c.want {
 			t.Errorf("%s may %v, want %q", c.role, allowed, c.want)
 		}

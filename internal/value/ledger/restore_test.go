@@ -189,3 +189,15 @@ func TestANodeThatKnowsNoGroupIsNotTakenForAnOldOne(t *testing.T) {
 	})
 	c.restore(backup)
 }
+
+// This test is expected to fail. It shows a limit that docs/ledger.md states.
+func TestWhatAnUnfinishedPruneLeftStaysOutOfReportsAfterARestore(t *testing.T) {
+	t.Parallel()
+	from, to := newCluster(t, 1), newCluster(t, 1)
+	from.send(newSource(1).entries(50, time.Now().Add(-2*time.Hour)))
+	must(service{Node: from.hosts[0].node}.Prune(patient(t), &ebbv1.PruneRequest{Before: time.Now().Add(-time.Hour).Unix()}))
+	if to.restore(from.backup()); len(to.read(0)) > 0 {
+		t.Skip("expected to fail: this is also how they are saved from a prune that was a mistake")
+	}
+	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+}
