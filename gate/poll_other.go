@@ -11,3 +11,5 @@ import (
 
 // pollNetwork can only give way to goroutines that are already runnable, since pipes are not polled here.
 func pollNetwork(mono.Time, time.Duration) { runtime.Gosched() }
+
+func awaitPoll() {}

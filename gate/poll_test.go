@@ -3,9 +3,11 @@ package gate
 import (
 	"context"
 	"io"
+	"os"
 	"os/exec"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -85,4 +87,49 @@ func TestAJobWhoseGoroutinesFillEveryProcessorPolls(t *testing.T) {
 	})
 	connect(t, g).start(1)
 	await(t, "a poll", polled)
+}
+
+func TestAJobWithMoreGoroutinesThanProcessorsLetsAPollEnd(t *testing.T) {
+	const goroutines, slice = 4, 20 * time.Microsecond
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	from, to, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer from.Close()
+	defer to.Close()
+	var computed atomic.Int64
+	var send atomic.Bool
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	g := leasedGateOf(t, 1, func(ctx context.Context) error {
+		for range goroutines {
+			workers.Go(func() {
+				for ; Yield(ctx) == nil; computed.Add(1) {
+					if send.Swap(false) {
+						_, _ = to.Write([]byte{0})
+					}
+					for end := mono.Now().Add(slice); mono.Now() < end; {
+					}
+				}
+			})
+		}
+		<-ctx.Done()
+		return nil
+	})
+	defer g.Close()
+	connect(t, g).start(1)
+	waits := make([]int64, 11) // in slices, so that a busy machine does not count
+	_ = from.SetReadDeadline(time.Now().Add(time.Minute))
+	for i := range waits {
+		sent := computed.Load()
+		send.Store(true)
+		if _, err := from.Read([]byte{0}); err != nil {
+			t.Fatal(err)
+		}
+		waits[i] = computed.Load() - sent
+	}
+	if slices.Sort(waits); time.Duration(waits[len(waits)/2])*slice > 4*baselinePoll {
+		t.Errorf("messages lay unread for %v slices", waits)
+	}
 }

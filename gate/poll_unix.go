@@ -5,6 +5,7 @@ package gate
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
@@ -20,6 +21,8 @@ var poller struct {
 	last mono.Time
 	bell *bell
 	rung bool
+	// parked is set while the goroutine with the lock waits for the scheduler to poll.
+	parked atomic.Bool
 }
 
 // pollNetwork lets every goroutine whose socket or timer is ready run, unless
@@ -34,11 +37,22 @@ func pollNetwork(now mono.Time, interval time.Duration) {
 	due := now.Sub(p.last) >= interval && openPoller()
 	if due {
 		p.last, p.rung = now, false
+		p.parked.Store(true)
 		_ = p.bell.Read(ringThenHear)
+		p.parked.Store(false)
 	}
 	p.Unlock()
 	if due {
 		runtime.Gosched() // The others that were ready queue behind this goroutine.
+	}
+}
+
+// awaitPoll returns once a poll that is under way has ended. That takes a P with nothing to run,
+// which never comes while more goroutines than there are Ps take turns at them.
+func awaitPoll() {
+	if p := &poller; p.parked.Load() {
+		p.Lock()
+		defer p.Unlock()
 	}
 }
 

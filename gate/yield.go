@@ -56,6 +56,7 @@ func Yield(ctx context.Context) error {
 	if g.shared.Load() {
 		every = extraPoll
 	}
+	awaitPoll()
 	if g.load.InFlight()+max(int(g.held.Load()), 1) >= g.procs || allProcessors.filled(now, every, g.procs) {
 		pollNetwork(now, every)
 	}
