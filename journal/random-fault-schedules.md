@@ -53,3 +53,9 @@ Calls that a host had not yet read when it died were never reset (1135). A proce
 | The same, again | 1 | Each client's first late plan was still held to the cutoff. The last fifth of the wait now needs the dispatcher's word. That cost about 0.005 of harvest, which is within the noise. |
 | 1770000 to 1770999 | 1 | The checker was wrong: it blamed a drained client for work that its stand-in asked for. |
 | 2880000 to 2880999 | 0 | |
+
+## After the guards for starved and squeezed hosts
+
+The same 2,000 schedules (`--random-faults 2000 --seed 8000000 --pairs 1`) kept every promise at 7e15942. They did again after later fixes: the first 1,000 at 42a7fa2, the next 500 at 456e11f, and the last 500 at 41e8f0c.
+So did all 48 files of `scenarios` and `bench/scenarios`, and the seeds 5169, 930494, 930606, 930856 and 930909, at 7e15942, 42a7fa2 and 41e8f0c.
+The simulator models neither guard, nor stolen time, so this shows nothing about them.
