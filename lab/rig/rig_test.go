@@ -36,13 +36,25 @@ segments:
   all: {share: 1, users: 1, user_sigma: 1, deadline_ms: 2000, outcome_base: 5, uplift: {heavy: 1, deep: 1, deep_heavy: 2}}
 `
 
+// patient gives plans a second. At baseline's own p99, a front end on a busy machine rightly holds them all back.
+func patient(t *testing.T, o Options) Options {
+	t.Helper()
+	p, err := o.newPlan(0, raw.Treated)
+	if err != nil {
+		t.Fatal(err)
+	}
+	o.Config = bytes.Replace(p.setup.Config, []byte("home: {}"), []byte("home: {cutoff: 1s, allow_slower_p99: true}"), 1)
+	return o
+}
+
 func TestPairOnRealProcessesKeepsItsPromises(t *testing.T) {
-	s := parse(t, "duration_s: 9"+gentle+`events:
+	s := parse(t, "duration_s: 12"+gentle+`events:
   - {at_s: 1, kind: crash, target: [value_store], how: power_loss, for_s: 0.3}
   - {at_s: 2, kind: reclaim, target: [opportunistic], how: silent, for_s: 0.5}
   - {at_s: 3, kind: network, target: [opportunistic], delay_ms: 2, for_s: 0.5}`)
 	out := t.TempDir()
-	rep, err := Run(t.Context(), Options{Scenario: s, Shape: scenario.Shape{Hosts: 6}, Timed: true, Out: out, Pairs: 1, ExactPairs: true, RoundTrip: scenario.RoundTrip(2 * time.Millisecond)})
+	o := Options{Scenario: s, Shape: scenario.Shape{Hosts: 6}, Timed: true, Out: out, Pairs: 1, ExactPairs: true, RoundTrip: scenario.RoundTrip(2 * time.Millisecond)}
+	rep, err := Run(t.Context(), patient(t, o))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,0 +1,15 @@
+# The test of a real pair needed spare cores
+
+**Found by:** A full run of CI, beside other work.
+
+**How it showed:** `TestPairOnRealProcessesKeepsItsPromises` failed with "coverage is 0". With three copies and six spinning processes on three cores, 2 of 3 failed.
+
+**Cause:** The test was wrong. It says that it does not depend on speed, but wanted an enhanced reply at baseline's own p99. The first 5 s of its 9 go to learning a cutoff, so a calm run had only 7 to 26 such replies. On busy cores the front end [holds its plans back](bug-starved-front-end.md), as it should: 134 to 175 of the last 190 or so requests were `starved`.
+
+**Fix:** The endpoint has a cutoff of 1 s, and the run lasts 12 s. Load, faults, seed and assertions are the same. On the same busy cores, three runs had 17, 32 and 37 enhanced replies.
+
+**Cost:** 6 s more for that package. This test no longer runs at the default cutoff.
+
+**What failed:** The cutoff alone left 1 to 3 enhanced replies on busy cores. A cutoff of 200 ms, with 9 s, left 0 to 4.
+
+**Leads:** The test's three faults end before the first plan runs. With the long cutoff most requests end as `low_value` at a load of 0.15, which is not explained.
