@@ -8,7 +8,9 @@
 
 **Fix:** The endpoint has a cutoff of 1 s, and the run lasts 12 s. Load, faults, seed and assertions are the same. On the same busy cores, three runs had 17, 32 and 37 enhanced replies.
 
-**Cost:** 6 s more for that package. This test no longer runs at the default cutoff.
+**Cost:** 6 s more for that package.
+
+**Check:** A reviewer, which is a model, agreed that the test was wrong, and found the replacement less strict: it left out the default cutoff, and a start within 9 s. So the old test stays unchanged, as `TestPairKeepsItsPromisesAtTheDefaultCutoff`, and CI runs it alone.
 
 **What failed:** The cutoff alone left 1 to 3 enhanced replies on busy cores. A cutoff of 200 ms, with 9 s, left 0 to 4.
 

@@ -44,17 +44,32 @@ func patient(t *testing.T, o Options) Options {
 		t.Fatal(err)
 	}
 	o.Config = bytes.Replace(p.setup.Config, []byte("home: {}"), []byte("home: {cutoff: 1s, allow_slower_p99: true}"), 1)
+	if bytes.Equal(o.Config, p.setup.Config) {
+		t.Fatal("the endpoint is not in the configuration")
+	}
 	return o
 }
 
 func TestPairOnRealProcessesKeepsItsPromises(t *testing.T) {
-	s := parse(t, "duration_s: 12"+gentle+`events:
+	keepsItsPromises(t, "duration_s: 12", patient)
+}
+
+func TestPairKeepsItsPromisesAtTheDefaultCutoff(t *testing.T) {
+	if os.Getenv("EBB_TEST_ALONE") == "" {
+		t.Skip("it needs cores that no other test fills: set EBB_TEST_ALONE")
+	}
+	keepsItsPromises(t, "duration_s: 9", func(_ *testing.T, o Options) Options { return o })
+}
+
+func keepsItsPromises(t *testing.T, duration string, adjust func(*testing.T, Options) Options) {
+	t.Helper()
+	s := parse(t, duration+gentle+`events:
   - {at_s: 1, kind: crash, target: [value_store], how: power_loss, for_s: 0.3}
   - {at_s: 2, kind: reclaim, target: [opportunistic], how: silent, for_s: 0.5}
   - {at_s: 3, kind: network, target: [opportunistic], delay_ms: 2, for_s: 0.5}`)
 	out := t.TempDir()
 	o := Options{Scenario: s, Shape: scenario.Shape{Hosts: 6}, Timed: true, Out: out, Pairs: 1, ExactPairs: true, RoundTrip: scenario.RoundTrip(2 * time.Millisecond)}
-	rep, err := Run(t.Context(), patient(t, o))
+	rep, err := Run(t.Context(), adjust(t, o))
 	if err != nil {
 		t.Fatal(err)
 	}
