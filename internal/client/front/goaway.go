@@ -35,10 +35,16 @@ func (h *http2Pair) seeOff() {
 	lull := time.Duration(h.lull.Load())
 	defer time.AfterFunc(lull, func() { urge(atALull) }).Stop()
 	defer time.AfterFunc(lull*3/2, func() { urge(atOnce) }).Stop()
-	select {
-	case <-h.sentAway:
-	case <-h.silent:
-		return
+	again := time.NewTicker(busyFor / 4) // A caller stops being busy by doing nothing.
+	defer again.Stop()
+	for !isClosed(h.sentAway) {
+		select {
+		case <-again.C:
+			urge(ifIdle)
+		case <-h.sentAway:
+		case <-h.silent:
+			return
+		}
 	}
 	select {
 	case <-time.After(leaveWithin):

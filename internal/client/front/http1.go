@@ -102,7 +102,7 @@ func (h *http1) passRequest() bool {
 	}
 	send, pipelined := h.tenure.begin()
 	// What is no request may never send the end of a line.
-	if !send || !h.speaksHTTP() || !httpguts.IsTokenRune(rune(first[0])) {
+	if !send || !httpguts.IsTokenRune(rune(first[0])) || !h.speaksHTTP() {
 		return false
 	}
 	r, err := h.readHead()

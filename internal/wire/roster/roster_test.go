@@ -117,6 +117,16 @@ func TestAStrangerIsLeftWhileTheCallersOwnGroupIsDown(t *testing.T) {
 	t.Error("the limit is gone: make this an ordinary test, and change the documents")
 }
 
+// This test is expected to fail. The stranger ties by the seats that it once held, or that the caller's group never did.
+func TestAStrangerThatTiesWithTheCallersOwnGroupIsLeft(t *testing.T) {
+	once := chosen("abc", map[string]Word{"a": held(word(2, "ayz", true), "ayzbc"), "b": held(word(1, "bcd", true), "bcda")})
+	never := chosen("ab", map[string]Word{"a": held(word(2, "ayz", true), "ayz"), "b": held(word(1, "bcd", true), "bcd")})
+	if once == "a" && never == "a" {
+		t.Skip("expected to fail: of two groups that tie, the first to speak is followed")
+	}
+	t.Errorf("it calls %q and %q: make an ordinary test of the case that is fixed, and change the documents", once, never)
+}
+
 func TestANewCallerLeavesTheSurvivorOfARebuildForItsLeader(t *testing.T) {
 	survivor := held(Word{Group: 1, Voters: strings.Split("abcde", ""), Self: "a"}, "abcde")
 	for given, leader := range map[string]Word{

@@ -1,0 +1,11 @@
+# A caller that was busy at SIGTERM and then rested got no GOAWAY
+
+**Found by:** A tester, which is a model. d4abd40 caused it.
+
+**How it showed:** An HTTP/2 caller had two calls open just before a drain, and then rested. The front exited after 3 s of quiet and closed the connection unannounced: 11 of 11 callers had no GOAWAY, and 8 calls failed.
+
+**Cause:** The front looked at a caller only when a stream ended, and after 10 and 15 s. A caller stops being busy by doing nothing, which is no event.
+
+**Fix:** While a caller should leave, the front looks again four times a second.
+
+**Test:** `bench/cases/drain-forgets-caller-that-was-busy`. It has no Go test yet.
