@@ -179,6 +179,8 @@ func (n *Node) lend(ctx context.Context, request *pb.QuorumCopyRequest, send fun
 		return ErrNotReady
 	case f.identity.Load().Cluster != request.Cluster:
 		return fmt.Errorf("%w: this node belongs to another cluster", errRefused)
+	case alone(f.roster()): // It has no peers, or has strayed from them and holds another history.
+		return fmt.Errorf("%w: this node's database is that of a group of one", errRefused)
 	}
 	err := f.store.Send(ctx, send)
 	if s.ctx.Err() == nil { // Otherwise the database may have been replaced.
