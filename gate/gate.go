@@ -45,6 +45,7 @@ type Gate struct {
 	escapes  extra.Escapes
 	// stragglers has the plans whose handlers return without their calls.
 	stragglers extra.Stragglers
+	sleep      func(time.Duration) // for a hold of their first answers
 	cfg        Config
 	host       sched.Config
 	procs      int
@@ -99,7 +100,7 @@ func New(cfg Config) (*Gate, error) {
 	g := &Gate{
 		cfg: cfg, host: cfg.host(rand.Uint64(), procs, quota), procs: procs,
 		addr: cmp.Or(cfg.Advertise, listener.Addr().String()), meter: meter.NewGate(),
-		wake: wait.NewSignal(), closed: make(chan struct{}), timer: time.NewTimer(0),
+		wake: wait.NewSignal(), closed: make(chan struct{}), timer: time.NewTimer(0), sleep: time.Sleep,
 		lanes: map[uint64]*dispatcher{}, jobs: map[sched.Key]*job{},
 	}
 	g.host.ID, g.host.Pool, g.host.Shard = rand.Uint64()|1, cfg.Pool, cfg.Shard

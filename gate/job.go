@@ -84,7 +84,10 @@ func (j *job) runLocked() {
 
 // serve runs the handler. A panic in it costs this call only.
 func (j *job) serve(ctx context.Context) {
-	var reply *pb.LaneReply
+	var (
+		reply  *pb.LaneReply
+		inTime bool // the handler returned before its context ended
+	)
 	defer func() {
 		if p := recover(); reply == nil { // It may also have called runtime.Goexit.
 			j.finish(lanewire.Failure(status.Error(codes.Internal, "the handler of extra work panicked")))
@@ -93,7 +96,7 @@ func (j *job) serve(ctx context.Context) {
 			}
 			return
 		}
-		wanted := (ctx.Err() == nil || trespassed(ctx)) && mono.Now() < mono.Time(j.FinishBy)
+		wanted := (inTime || ctx.Err() == nil || trespassed(ctx)) && mono.Now() < mono.Time(j.FinishBy)
 		if j.finish(reply); wanted {
 			j.noteFailure(lanewire.ErrorOf(reply))
 		}
@@ -108,6 +111,7 @@ func (j *job) serve(ctx context.Context) {
 		return
 	}
 	reply = j.g.services.Serve(due{peer.NewContext(ctx, j.from), time.Now().Add(mono.Time(j.FinishBy).Sub(mono.Now()))}, call)
+	inTime = ctx.Err() == nil
 	if trespassed(ctx) {
 		reply = lanewire.Failure(context.Cause(ctx))
 	} else if lanewire.ErrorOf(reply) == nil {
@@ -115,33 +119,7 @@ func (j *job) serve(ctx context.Context) {
 			reply = lanewire.Failure(err)
 		}
 	}
-	reply.Blameless = errors.As(j.calls.Err(), new(extra.NoRoom))
-}
-
-// vet returns why the answer that the handler has just returned may lack something, or nil.
-func (j *job) vet(ctx context.Context, handler extra.Code) error {
-	if err := j.calls.Err(); err != nil {
-		return err
-	}
-	if ctx.Err() == nil {
-		j.answered.Store(&handler)
-	}
-	return j.g.stragglers.Vet(mono.Now(), handler)
-}
-
-// straggle notes that a call begins, which counts against the plan if the handler has answered without it.
-// Work that was detached from the job may outlive it.
-func (j *job) straggle(ctx context.Context) {
-	if ctx.Err() == nil {
-		return
-	}
-	handler := j.answered.Swap(nil)
-	if handler == nil {
-		return
-	}
-	if ban := j.g.stragglers.Note(mono.Now(), *handler); ban > 0 {
-		j.g.cfg.Logger.Error("ebb gate: a handler began a call after it had returned, so its answers are withheld", "plan", j.Plan, "method", handler.Method, "for", ban, "stack", string(debug.Stack()))
-	}
+	reply.Blameless = lanewire.ErrorOf(reply) != nil && errors.As(j.calls.Err(), new(extra.NoRoom))
 }
 
 // trespassed reports whether a job was ended by its own call on a baseline connection, which is then the context's cause.
@@ -178,13 +156,20 @@ func (d due) Err() error {
 
 func (j *job) finish(answer *pb.LaneReply) {
 	reply, ok := lanewire.EncodeReply(answer)
+	j.leaveCore(func(now mono.Time) {
+		delete(j.g.jobs, j.key)
+		j.g.sched.Done(now, j.key, reply, ok)
+	})
+}
+
+// leaveCore ends the job's last slice and its context, and has tell inform the scheduler.
+func (j *job) leaveCore(tell func(now mono.Time)) {
 	j.returned.Store(true)
 	slice := j.endSlice(mono.Now())
 	j.cancel(nil)
 	j.g.step(func(now mono.Time) {
 		j.newTurn(ended)
-		delete(j.g.jobs, j.key)
 		j.g.sched.Slice(slice)
-		j.g.sched.Done(now, j.key, reply, ok)
+		tell(now)
 	})
 }

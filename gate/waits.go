@@ -9,8 +9,12 @@ import (
 
 // Track runs one of the handler's calls. It implements extra.Work.
 func (j *job) Track(ctx context.Context, call func() error) (err error) {
-	j.straggle(ctx)
-	j.wait(func() { err = j.calls.Track(ctx, call) })
+	j.wait(func() {
+		err = j.calls.Track(ctx, func() error {
+			j.straggle(ctx)
+			return call()
+		})
+	})
 	return err
 }
 

@@ -3,14 +3,11 @@ package client
 import (
 	"context"
 	"runtime/debug"
-	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/extra"
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/wait"
 )
-
-// trialHold is the most that a plan's first results wait for a call that the plan has returned without.
-const trialHold = 20 * time.Millisecond
 
 // straggle notes that a call begins, which counts against the plan if that has returned its result.
 func (a *attempt) straggle() {
@@ -32,6 +29,6 @@ func (r *race[T]) watch(hold context.Context, a *attempt) {
 		return
 	}
 	r.client.stragglers.Trial(a.code, func() {
-		wait.Sleep(hold, min(returned.Add(trialHold), a.place.Doubt).Sub(mono.Now()))
+		wait.Sleep(hold, min(returned.Add(extra.TrialHold), a.place.Doubt).Sub(mono.Now()))
 	})
 }

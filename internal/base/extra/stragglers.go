@@ -15,6 +15,8 @@ const (
 	firstBan, banGrowth, longestBan = time.Minute, 4, 365 * 24 * time.Hour
 	// trialResults is how many of a plan's first results are watched for stragglers before they are used.
 	trialResults = 8
+	// TrialHold is the most that each of those waits for a call that it was returned without.
+	TrialHold = 20 * time.Millisecond
 )
 
 // Stragglers knows the plans that have begun a call after they returned a result. That result lacked the
@@ -46,12 +48,14 @@ func (s *Stragglers) of(plan Code) *conduct {
 	return c.(*conduct)
 }
 
+func (c *conduct) banned(now mono.Time) bool { return now < mono.Time(c.until.Load()) }
+
 // Note counts a straggler. If the plan was trusted until now, it returns how long the ban lasts, and otherwise zero.
 func (s *Stragglers) Note(now mono.Time, plan Code) (newBan time.Duration) {
 	c := s.of(plan)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if s.Vet(now, plan) == nil {
+	if !c.banned(now) {
 		c.ban = min(max(firstBan, banGrowth*c.ban), longestBan)
 		newBan = c.ban
 	}
@@ -61,7 +65,7 @@ func (s *Stragglers) Note(now mono.Time, plan Code) (newBan time.Duration) {
 
 // Vet returns an error while the plan's results are to be withheld.
 func (s *Stragglers) Vet(now mono.Time, plan Code) error {
-	if c, ok := s.plans.Load(plan); ok && now < mono.Time(c.(*conduct).until.Load()) {
+	if c, ok := s.plans.Load(plan); ok && c.(*conduct).banned(now) {
 		return failure.ErrStraggles
 	}
 	return nil

@@ -2,6 +2,7 @@ package sched
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
@@ -37,9 +38,11 @@ func (it *item) left() time.Duration { return max(0, it.cost-it.ran) }
 
 func (it *item) paused() bool { return it.started && !it.running && !it.aborted }
 
-func find(items []*item, k Key) *item {
-	for _, it := range items {
+// remove takes a job out of a list, and returns it if it was there.
+func remove(items *[]*item, k Key) *item {
+	for i, it := range *items {
 		if it.key == k {
+			*items = slices.Delete(*items, i, i+1)
 			return it
 		}
 	}

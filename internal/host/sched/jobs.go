@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -40,15 +41,23 @@ func (s *Scheduler) refuse(j *item) {
 	s.mention(j, &pb.FromGate{News: pb.JobNews_JOB_NEWS_REFUSED})
 }
 
+// Returned frees the core of a job whose answer must wait. It is charged no more, and no effect names it again. Done is still due.
+func (s *Scheduler) Returned(now mono.Time, k Key) {
+	s.account(now)
+	if j := remove(&s.jobs, k); j != nil {
+		s.unanswered = append(s.unanswered, j)
+	}
+	s.Advance(now)
+}
+
 // Done is the end of a job that was Run, whether it succeeded, failed or was aborted.
 // reply is an encoded LaneReply.
 func (s *Scheduler) Done(now mono.Time, k Key, reply []byte, succeeded bool) {
 	s.account(now)
-	j := find(s.jobs, k)
+	j := cmp.Or(remove(&s.jobs, k), remove(&s.unanswered, k))
 	if j == nil {
 		return
 	}
-	s.jobs = slices.DeleteFunc(s.jobs, func(it *item) bool { return it == j })
 	if succeeded || j.ran > j.cost {
 		s.costs.learn(now, j)
 	}

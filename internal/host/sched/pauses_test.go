@@ -128,3 +128,18 @@ func TestALongJobIsChargedInFullEvenOnceAborted(t *testing.T) {
 		t.Errorf("the job was charged %v", h.Totals().ExtraCPU)
 	}
 }
+
+func TestAJobWhoseAnswerWaitsHasNoCoreAndNoCost(t *testing.T) {
+	h := leased(t, Config{Cores: 1})
+	h.start(1, h.part(1, ms, time.Second))
+	h.wait(ms)
+	h.Returned(h.now, Key{Job: 1})
+	h.start(2, h.part(1, ms, time.Second))
+	h.done(2)
+	if h.wait(20 * ms); h.Jobs() != 1 {
+		t.Error("a drain would not wait for the answer")
+	}
+	if h.done(1); h.told.Job != 1 || h.told.RanNs != int64(ms) || h.Totals().ExtraCPU != ms || h.Jobs() != 0 {
+		t.Errorf("told %v, with totals of %+v", h.told, h.Totals())
+	}
+}

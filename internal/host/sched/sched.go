@@ -84,6 +84,8 @@ type Scheduler struct {
 
 	lanes []*lane
 	jobs  []*item // in the order in which they get cores
+	// unanswered has the jobs between Returned and Done.
+	unanswered []*item
 
 	next   mono.Time
 	totals Totals
@@ -144,7 +146,7 @@ func (s *Scheduler) IdleShare() float64 {
 }
 
 // Jobs is how many jobs are here, running or not.
-func (s *Scheduler) Jobs() int { return len(s.jobs) }
+func (s *Scheduler) Jobs() int { return len(s.jobs) + len(s.unanswered) }
 
 // Next is when Advance is due if nothing else happens.
 func (s *Scheduler) Next() mono.Time { return s.next }
