@@ -2,6 +2,7 @@
 package trialca
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -15,14 +16,16 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/lanternfeed/ebb/transport"
 )
 
 const (
-	keyFile = "ca.key"
-	caLife  = 5 * 365 * 24 * time.Hour
+	keyFile  = "ca.key"
+	certKind = "CERTIFICATE"
+	caLife   = 5 * 365 * 24 * time.Hour
 	// backdate lets a machine whose clock is behind accept a new certificate.
 	backdate = time.Hour
 )
@@ -31,6 +34,8 @@ const (
 type CA struct {
 	dir  string
 	pair tls.Certificate
+	// trusted is all of its ca.crt, which holds two CAs during a change of CA.
+	trusted [][]byte
 }
 
 // Holder describes one certificate.
@@ -53,11 +58,29 @@ func Open(dir string) (*CA, error) {
 			return nil, err
 		}
 	}
-	pair, err := tls.LoadX509KeyPair(certPath, keyPath)
-	if err != nil {
+	ca := &CA{dir: dir}
+	if err := ca.load(certPath, keyPath); err != nil {
 		return nil, fmt.Errorf("the CA in %s: %w", dir, err)
 	}
-	return &CA{dir: dir, pair: pair}, nil
+	return ca, nil
+}
+
+// load signs with whichever certificate the key belongs to.
+func (ca *CA) load(certPath, keyPath string) error {
+	key, err := os.ReadFile(keyPath)
+	if err != nil {
+		return err
+	}
+	if ca.trusted, err = readCerts(certPath); err != nil {
+		return err
+	}
+	err = errors.New(transport.CAFile + " holds no PEM certificate")
+	for _, cert := range ca.trusted {
+		if ca.pair, err = tls.X509KeyPair(encodePEM(certKind, cert), key); err == nil {
+			break
+		}
+	}
+	return err
 }
 
 // Issue writes, or renews, the holder's folder and returns its path, for transport.Config.CertDir.
@@ -82,7 +105,17 @@ func (ca *CA) Issue(h Holder) (string, error) {
 	if err := writePair(filepath.Join(dir, transport.CertFile), filepath.Join(dir, transport.KeyFile), template, &ca.pair); err != nil {
 		return "", err
 	}
-	return dir, writePEM(filepath.Join(dir, transport.CAFile), "CERTIFICATE", ca.pair.Leaf.Raw)
+	return dir, ca.beTrusted(filepath.Join(dir, transport.CAFile))
+}
+
+// beTrusted leaves alone a ca.crt that holds this CA, since peers may still need the others in it.
+// Any other is replaced, so that a CA which was deleted is trusted no longer.
+func (ca *CA) beTrusted(path string) error {
+	held, _ := readCerts(path)
+	if slices.ContainsFunc(held, func(cert []byte) bool { return bytes.Equal(cert, ca.pair.Leaf.Raw) }) {
+		return nil
+	}
+	return writePEM(path, certKind, ca.trusted...)
 }
 
 func newTemplate(name string, life time.Duration) *x509.Certificate {
@@ -115,14 +148,31 @@ func writePair(certPath, keyPath string, template *x509.Certificate, issuer *tls
 	if err := writePEM(keyPath, "PRIVATE KEY", keyBytes); err != nil {
 		return err
 	}
-	return writePEM(certPath, "CERTIFICATE", cert)
+	return writePEM(certPath, certKind, cert)
 }
 
-func writePEM(path, kind string, der []byte) error {
+func readCerts(path string) (certs [][]byte, err error) {
+	text, err := os.ReadFile(path)
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == certKind {
+			certs = append(certs, block.Bytes)
+		}
+	}
+	return certs, err
+}
+
+func encodePEM(kind string, blocks ...[]byte) (text []byte) {
+	for _, der := range blocks {
+		text = append(text, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der})...)
+	}
+	return text
+}
+
+func writePEM(path, kind string, blocks ...[]byte) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	return os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}), 0o600)
+	return os.WriteFile(path, encodePEM(kind, blocks...), 0o600)
 }
 
 func missing(path string) bool {
