@@ -14,6 +14,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/control/leader"
 	"github.com/lanternfeed/ebb/internal/ops/config"
+	"github.com/lanternfeed/ebb/internal/quorum"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -25,6 +26,9 @@ const (
 
 	keySize = 32
 )
+
+// This compiles only while the largest save, in its command, is a proposal that the group takes.
+const _ uint = quorum.MaxProposal - leader.MaxSave - 64
 
 // term is one term of office. It is guarded by Controller.mu.
 type term struct {

@@ -14,14 +14,31 @@ import (
 // The limits on a configuration keep all but the shards under it.
 const maxTerms = peerwire.MaxFrame - directory.ViewBytes - 32<<10
 
-// fit leaves out the shards that a grant has no room for, from the pools that have the most. That closes them.
+// MaxSave is the most bytes in a state from TakeSave.
+const MaxSave = 2<<20 - 1<<10
+
+// fit leaves out the shards that a grant has no room for.
 func fit(t *ebbv1.Terms) (fitted *ebbv1.Terms, leftOut int) {
-	over := proto.Size(t) - maxTerms
+	return dropShards(t, proto.Size(t)-maxTerms)
+}
+
+// fitSave keeps a state storable, since new gates and freed slices of caps wait for that. Shards go first: a successor
+// prices them anew within seconds. Then go the last withdrawals, which it has to learn from the ledger again.
+func fitSave(s *ebbv1.PolicyState) {
+	s.Terms, _ = dropShards(s.Terms, proto.Size(s)-MaxSave)
+	for over := proto.Size(s) - MaxSave; over > 0 && len(s.Withdrawals) > 0; {
+		last := len(s.Withdrawals) - 1
+		over, s.Withdrawals = over-proto.Size(&ebbv1.PolicyState{Withdrawals: s.Withdrawals[last:]}), s.Withdrawals[:last]
+	}
+}
+
+// dropShards frees over bytes if it can, from the pools that have the most shards. That closes those shards.
+func dropShards(t *ebbv1.Terms, over int) (fitted *ebbv1.Terms, leftOut int) {
 	if over <= 0 {
 		return t, 0
 	}
 	t = proto.CloneOf(t)
-	for ; over > 0 && len(t.Pools) > 0; leftOut++ {
+	for ; over > 0 && len(t.GetPools()) > 0; leftOut++ {
 		p := slices.MaxFunc(t.Pools, func(a, b *ebbv1.PoolTerms) int { return len(a.Shards) - len(b.Shards) })
 		last := len(p.Shards) - 1
 		if last < 0 {

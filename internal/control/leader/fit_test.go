@@ -5,12 +5,15 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/ops/config"
+	"github.com/lanternfeed/ebb/internal/value/uplift"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -48,5 +51,32 @@ func TestTermsAlwaysFitAGrant(t *testing.T) {
 	}
 	if len(terms.Pools[0].Shards) != meter.MaxShards {
 		t.Error("the policy's own terms were changed")
+	}
+}
+
+func TestANewGateGetsItsShareHoweverLargeThePolicy(t *testing.T) {
+	name := strings.Repeat("n", meter.MaxName)
+	shards := slices.Repeat([]*ebbv1.ShardTerms{{Name: name, Price: 1}}, meter.MaxShards)
+	for _, withdrawals := range []int{100, uplift.MaxCells} {
+		large := &ebbv1.PolicyState{Terms: largestTerms(), Withdrawals: slices.Repeat([]*ebbv1.SavedWithdrawal{{Segment: name, Plan: name, Version: name}}, withdrawals)}
+		for _, p := range large.Terms.Pools[:4] {
+			p.Shards = shards
+		}
+		now := mono.Time(time.Hour)
+		l := New(now, Office{Epoch: 1, Settings: Settings{Config: &config.Config{Pools: []config.Pool{{Name: "model"}}}, Limit: 1}})
+		l.Confirm(now, now)
+		renewal := &ebbv1.RelayRequest{Request: 1, Claims: []*ebbv1.GateClaim{{Gate: 7, Pool: "model"}}}
+		l.Renew(now, renewal, 1)
+		l.save = large
+		save := l.TakeSave()
+		if size := proto.Size(save); size <= MaxSave {
+			l.Saved(now, save)
+		}
+		if l.Renew(now, renewal, 1).GetAllowances()[0].GetShare() == 0 {
+			t.Errorf("the gate has no share, and the save has %d bytes", proto.Size(save))
+		}
+		if kept := len(save.Withdrawals); kept < min(withdrawals, uplift.MaxCells/2) || len(large.Withdrawals) != withdrawals {
+			t.Errorf("the save keeps %d of %d withdrawals, and the policy %d", kept, withdrawals, len(large.Withdrawals))
+		}
 	}
 }

@@ -267,6 +267,7 @@ func (l *Leader) TakeSave() *ebbv1.PolicyState {
 	}
 	save := proto.CloneOf(cmp.Or(l.save, &ebbv1.PolicyState{}))
 	save.Horizon, save.Gates, l.unsaved = horizon.Proto(), gates, false
+	fitSave(save)
 	l.savedGates = slices.DeleteFunc(slices.Clone(l.savedGates), func(gate uint64) bool {
 		_, stays := slices.BinarySearch(gates, gate)
 		return !stays
