@@ -178,8 +178,8 @@ func (b *Brain) command(now mono.Time, cut bool) {
 
 // Report takes a merged report, which the caller must not change afterwards.
 func (b *Brain) Report(now mono.Time, r *pb.Report) {
-	b.learnTails(now, r.GetClients())
-	b.inbox.Add(b.respelt(now, r))
+	names := b.learnTails(now, r.GetClients())
+	b.inbox.Add(respelt(r, names))
 }
 
 // Gates takes the whole list of live gates. It keeps the slice.

@@ -12,13 +12,14 @@ import (
 )
 
 // learnTails takes a report as it arrives, since a falling cutoff cannot wait for the next step.
-func (b *Brain) learnTails(now mono.Time, r *pb.ClientReport) {
+// It returns the name that each endpoint is measured under, which may be that of one earlier in the same report.
+func (b *Brain) learnTails(now mono.Time, r *pb.ClientReport) (names []string) {
 	maps.DeleteFunc(b.endpoints, func(_ string, t *tail) bool { return now.Sub(t.seen) > forgetAfter })
 	maps.DeleteFunc(b.spellings, func(_ string, seen mono.Time) bool { return now.Sub(seen) > forgetAfter })
 	measured := false
 	for _, e := range r.GetEndpoints() {
 		name := b.measuredAs(now, e.Name)
-		if b.endpoints[name] == nil {
+		if names = append(names, name); b.endpoints[name] == nil {
 			if name == meter.BadName || len(b.endpoints) >= meter.MaxEndpoints && !b.evictFor(now, name) {
 				continue
 			}
@@ -27,6 +28,7 @@ func (b *Brain) learnTails(now mono.Time, r *pb.ClientReport) {
 		measured = b.endpoints[name].learn(now, e) || measured
 	}
 	b.stale = b.stale || measured && b.held.farAbove(b.cutoffs())
+	return names
 }
 
 // evictFor frees the place of an endpoint that is not listed, and reports whether it did. An unlisted

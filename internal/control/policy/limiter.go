@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -30,11 +31,15 @@ type limiter struct {
 	moved mono.Time
 }
 
+// leastShares has the tests whose cuts do not end at minShare. None may end at zero, which no raise could leave.
+var leastShares = map[pb.HarmTest]float64{
+	pb.HarmTest_HARM_TEST_FRONT_ENDS:  frontEndsLeastShare,
+	pb.HarmTest_HARM_TEST_STOLEN_TIME: stolenLeastShare,
+}
+
 // cut halves what is used, which can be far less than the share.
 func (l *limiter) cut(now mono.Time, by pb.HarmTest, v verdict, used float64) {
-	least := min(l.share, [...]float64{
-		pb.HarmTest_HARM_TEST_GATES: minShare, pb.HarmTest_HARM_TEST_FRONT_ENDS: frontEndsLeastShare, pb.HarmTest_HARM_TEST_STOLEN_TIME: stolenLeastShare,
-	}[by])
+	least := min(l.share, cmp.Or(leastShares[by], minShare))
 	*l = limiter{max(min(l.share, used)*math.Pow(shareCut, float64(v-doubtful)), least), by, now}
 }
 

@@ -27,15 +27,15 @@ func (b *Brain) measuredAs(now mono.Time, name string) string {
 	return first
 }
 
-// respelt returns r with its endpoints under the names that they are measured by. r itself is left alone.
-func (b *Brain) respelt(now mono.Time, r *pb.Report) *pb.Report {
+// respelt returns r with its endpoints under the given names. r itself is left alone.
+func respelt(r *pb.Report, names []string) *pb.Report {
 	own := r
 	for i, e := range r.GetClients().GetEndpoints() {
-		if name := b.measuredAs(now, e.Name); name != e.Name {
+		if names[i] != e.Name {
 			if own == r {
 				own = proto.CloneOf(r)
 			}
-			own.Clients.Endpoints[i].Name = name
+			own.Clients.Endpoints[i].Name = names[i]
 		}
 	}
 	return own
