@@ -10,4 +10,4 @@
 
 **Test:** deploy/prometheus/alerts_test.yaml, run by `TestAlertRules` in cmd/ebb.
 
-**Left:** outcomes that the HTTP port refuses are in no metric. Their sender is told.
+Outcomes that the HTTP port refuses [came later](bug-refused-records-page-nobody.md).

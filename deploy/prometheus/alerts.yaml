@@ -40,11 +40,23 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Clients have been dropping records that the ledger never acknowledged.
+      - alert: EbbOutcomesRefused
+        # Many that are refused for good, or most of those posted getting an error in each of two spans.
+        expr: |
+          sum(increase(ebb_http_outcomes_total{answer!~"recorded|duplicate|unanswered"}[5m]))
+            > clamp_min(0.01 * sum(increase(ebb_http_outcomes_total[5m])), 100)
+          or sum(increase(ebb_http_outcomes_total{answer="unanswered"}[5m])) > 0.5 * sum(increase(ebb_http_outcomes_total[5m]))
+            and sum(increase(ebb_http_outcomes_total{answer="unanswered"}[5m] offset 5m)) > 0.5 * sum(increase(ebb_http_outcomes_total[5m] offset 5m))
+        labels: {severity: page}
+        annotations:
+          summary: Outcomes that are posted over HTTP are not being recorded.
       - alert: EbbLedgerFull
-        # One full follower refuses nothing.
+        # A full follower refuses nothing while a majority votes without it.
         expr: |
           max(ebb_ledger_full and on (instance) ebb_member_leader{group="ledger"} == 1) == 1
           or avg(ebb_ledger_full) >= 0.5
+          or max(ebb_ledger_full) == 1
+            and sum(ebb_member_voting{group="ledger"} unless on (instance) ebb_ledger_full == 1) <= max(ebb_group_seats{group="ledger"}) / 2
         for: 2m
         labels: {severity: page}
         annotations:

@@ -194,3 +194,40 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 25m
         exp_samples: [{labels: '{alertname="EbbExtraWorkAfterStop"}', value: 1}]
+
+  - name: one full node of five pages once no majority can do without it
+    interval: 1m
+    input_series:
+      - {series: 'ebb_group_seats{group="ledger",instance="a"}', values: 5x20}
+      - {series: 'ebb_member_leader{group="ledger",instance="a"}', values: 1x20}
+      - {series: 'ebb_member_voting{group="ledger",instance="a"}', values: 1x20}
+      - {series: 'ebb_member_voting{group="ledger",instance="b"}', values: 1x20}
+      - {series: 'ebb_member_voting{group="ledger",instance="c"}', values: 1x20}
+      - {series: 'ebb_member_voting{group="ledger",instance="d"}', values: 1x9 stale}
+      - {series: 'ebb_ledger_full{instance="a"}', values: 0x20}
+      - {series: 'ebb_ledger_full{instance="b"}', values: 0x20}
+      - {series: 'ebb_ledger_full{instance="c"}', values: 1x15 0x4}
+      - {series: 'ebb_ledger_full{instance="d"}', values: 0x9 stale}
+    promql_expr_test:
+      - {expr: 'ALERTS{severity="page"}', eval_time: 9m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing",severity="page"})
+        eval_time: 13m
+        exp_samples: [{labels: '{alertname="EbbLedgerFull"}', value: 1}]
+      - {expr: 'ALERTS{severity="page"}', eval_time: 17m, exp_samples: []}
+
+  - name: posted outcomes page if many are refused or the ledger stays away, and not for a few late ones or a failover
+    interval: 1m
+    input_series:
+      - {series: 'ebb_http_outcomes_total{answer="recorded"}', values: 0+10000x39 390000x20}
+      - {series: 'ebb_http_outcomes_total{answer="past_horizon"}', values: 0+50x39 1950x20}
+      - {series: 'ebb_http_outcomes_total{answer="forged"}', values: 0x19 5000x40}
+      - {series: 'ebb_http_outcomes_total{answer="unanswered"}', values: 0x4 3000x4 6000x29 16000+10000x20}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS[19m])', eval_time: 19m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing",severity="page"})
+        eval_time: 21m
+        exp_samples: [{labels: '{alertname="EbbOutcomesRefused"}', value: 1}]
+      - {expr: 'count_over_time(ALERTS[15m])', eval_time: 44m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing",severity="page"})
+        eval_time: 50m
+        exp_samples: [{labels: '{alertname="EbbOutcomesRefused"}', value: 1}]
