@@ -15,3 +15,14 @@
 **What failed:** The cutoff alone left 1 to 3 enhanced replies on busy cores. A cutoff of 200 ms, with 9 s, left 0 to 4.
 
 **Leads:** The test's three faults end before the first plan runs. With the long cutoff most requests end as `low_value` at a load of 0.15, which is not explained.
+
+## It came back in CI
+
+**How it showed:** `TestAnInterleavedPairWhoseClientsAreKilled` failed in CI: "the control run made [0 0] attempts". With `-race` and six spinning processes on two cores it failed at the first try.
+
+**Cause:** The test was wrong, and the product right. A first cutoff needs a window of 5 s, and came after 4.7 to 5.8 s. The clients are killed at 6.5 s, so the control run had only the rest of second 5 for an attempt. Every earlier request was `no_cutoff`. The safe start plays no part under 200 requests/s.
+
+**Fix:** Each of the three tests of a real pair first runs as before. Any breach fails it at once. If the run merely had no extra work to judge, it is doubled, up to about a minute, and the longest must have some. At the default cutoff, the longest is skipped if it has none and most of its requests were `starved`.
+How soon work starts is now held where speed cannot matter, by `TestExtraWorkStartsSoonInThinTraffic` in `lab/sim`: the same traffic and faults, an attempt in second 5, and an enhanced reply and a record within 9 s.
+
+**Wrong guesses:** The safe start, and the guard for a starved front end. No request of the failed run was `ramping` or `starved`.

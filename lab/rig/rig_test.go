@@ -6,10 +6,12 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -27,8 +29,7 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// Nothing here depends on speed. Callers wait long, and baseline is slow enough
-// for a plan to finish beside it even on a busy machine.
+// Callers wait long, so that no request fails on a busy machine.
 const gentle = `
 service: {timeout_ms: 20000, baseline_cpu_ms: 30}
 traffic: {load: 0.15}
@@ -50,20 +51,47 @@ func patient(t *testing.T, o Options) Options {
 	return o
 }
 
+// lengthen waits for extra work, which a run of fixed length cannot do: the first cutoff takes 5 s or
+// more, and a busy front end then holds most plans back. It doubles the run until nothing is missing, and
+// returns what the longest still lacked. A run that fails the test is the last. Package sim tests how soon work starts.
+func lengthen(t *testing.T, seconds int, run func(seconds int) (missing error)) error {
+	t.Helper()
+	const longest = 64
+	for ; ; seconds = 2*seconds + 1 {
+		missing := run(seconds)
+		if missing == nil || t.Failed() || 2*seconds >= longest {
+			return missing
+		}
+		t.Logf("in %d s, %v", seconds, missing)
+	}
+}
+
 func TestPairOnRealProcessesKeepsItsPromises(t *testing.T) {
-	keepsItsPromises(t, "duration_s: 12", patient)
+	if err := lengthen(t, 12, func(seconds int) error { return keepsItsPromises(t, seconds, patient) }); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestPairKeepsItsPromisesAtTheDefaultCutoff(t *testing.T) {
 	if os.Getenv("EBB_TEST_ALONE") == "" {
-		t.Skip("it needs cores that no other test fills: set EBB_TEST_ALONE")
+		t.Skip("it is slow on cores that other tests fill: set EBB_TEST_ALONE")
 	}
-	keepsItsPromises(t, "duration_s: 9", func(_ *testing.T, o Options) Options { return o })
+	err := lengthen(t, 9, func(seconds int) error {
+		return keepsItsPromises(t, seconds, func(_ *testing.T, o Options) Options { return o })
+	})
+	if errors.Is(err, errStarved) {
+		t.Skip(err)
+	} else if err != nil {
+		t.Error(err)
+	}
 }
 
-func keepsItsPromises(t *testing.T, duration string, adjust func(*testing.T, Options) Options) {
+var errStarved = errors.New("the front ends were short of CPU, and held most plans back")
+
+// keepsItsPromises fails the test on any breach. It returns an error if no plan was served or no record acknowledged.
+func keepsItsPromises(t *testing.T, seconds int, adjust func(*testing.T, Options) Options) (missing error) {
 	t.Helper()
-	s := parse(t, duration+gentle+`events:
+	s := parse(t, fmt.Sprint("duration_s: ", seconds)+gentle+`events:
   - {at_s: 1, kind: crash, target: [value_store], how: power_loss, for_s: 0.3}
   - {at_s: 2, kind: reclaim, target: [opportunistic], how: silent, for_s: 0.5}
   - {at_s: 3, kind: network, target: [opportunistic], delay_ms: 2, for_s: 0.5}`)
@@ -77,9 +105,6 @@ func keepsItsPromises(t *testing.T, duration string, adjust func(*testing.T, Opt
 		if rep.Promises[p] != report.Hold {
 			t.Errorf("%s is %s: %s", p, rep.Promises[p], rep.Evidence[p])
 		}
-	}
-	if !(rep.Coverage > 0) || rep.Records.Acknowledged == 0 {
-		t.Errorf("coverage is %v, with %d records acknowledged", rep.Coverage, rep.Records.Acknowledged)
 	}
 	if !(rep.RoundTrip.ControlMs >= 2 && rep.RoundTrip.TreatedMs >= 2) {
 		t.Errorf("the round trip was %v", rep.RoundTrip)
@@ -100,6 +125,16 @@ func keepsItsPromises(t *testing.T, duration string, adjust func(*testing.T, Opt
 	if left := childrenOf(os.Getpid()); len(left) > 0 {
 		t.Errorf("processes %v are left", left)
 	}
+	if rep.Coverage > 0 && rep.Records.Acknowledged > 0 {
+		return nil
+	}
+	reasons := map[string]int{}
+	_ = pairs[0].Treated.Requests.Each(func(r *raw.Request) { reasons[r.Reason]++ })
+	missing = fmt.Errorf("coverage is %v, with %d records acknowledged: %v", rep.Coverage, rep.Records.Acknowledged, reasons)
+	if 2*reasons["starved"] > rep.Requests-reasons["no_cutoff"] {
+		return errors.Join(missing, errStarved)
+	}
+	return missing
 }
 
 func TestAPairIsAddedToAFinishedRun(t *testing.T) {
@@ -138,15 +173,13 @@ func TestNoProcessOutlivesAKilledLab(t *testing.T) {
 	if line, _ := bufio.NewReader(output).ReadString('\n'); line != "running\n" {
 		t.Fatalf("the lab said %q", line)
 	}
-	nodes, stopped := childrenOf(lab.Process.Pid), 0
-	for _, pid := range nodes {
-		if state, _ := stateOf(pid); state == "T" {
-			stopped++
-		}
+	nodes, stopped := childrenOf(lab.Process.Pid), false
+	for since := time.Now(); !stopped && time.Since(since) < time.Minute; time.Sleep(10 * time.Millisecond) {
+		stopped = slices.ContainsFunc(nodes, func(pid int) bool { state, _ := stateOf(pid); return state == "T" })
 	}
 	// Where the clients have a core of their own, one more process keeps it awake.
-	if len(nodes) != 13 && len(nodes) != 14 || stopped == 0 {
-		t.Errorf("the lab has %d nodes, %d of them stopped", len(nodes), stopped)
+	if len(nodes) != 13 && len(nodes) != 14 || !stopped {
+		t.Errorf("the lab has %d nodes; any stopped: %v", len(nodes), stopped)
 	}
 	_ = lab.Process.Kill()
 	_ = lab.Wait()
@@ -185,7 +218,15 @@ func childrenOf(pid int) (children []int) {
 }
 
 func TestAnInterleavedPairWhoseClientsAreKilled(t *testing.T) {
-	s := parse(t, "duration_s: 7"+gentle+"events: [{at_s: 6.5, kind: crash, target: [clients], for_s: 0.1}]")
+	if err := lengthen(t, 7, func(seconds int) error { return interleavesAndKills(t, seconds) }); err != nil {
+		t.Error(err)
+	}
+}
+
+// interleavesAndKills fails the test on any breach. It returns an error if a run attempted no plan or logged no cutoff.
+func interleavesAndKills(t *testing.T, seconds int) (missing error) {
+	t.Helper()
+	s := parse(t, fmt.Sprintf("duration_s: %d%sevents: [{at_s: %d.5, kind: crash, target: [clients], for_s: 0.1}]", seconds, gentle, seconds-1))
 	out := t.TempDir()
 	rep, err := Run(t.Context(), Options{Scenario: s, Shape: scenario.Shape{Hosts: 6}, Timed: true, Out: out, Pairs: 1, ExactPairs: true, Interleave: true})
 	if err != nil {
@@ -203,8 +244,12 @@ func TestAnInterleavedPairWhoseClientsAreKilled(t *testing.T) {
 		held := 0
 		_ = run.Requests.Each(func(r *raw.Request) { attempts[r.Scheduled/time.Second%2] += min(int(r.Plan), 1) })
 		_ = run.Helds.Each(func(h *raw.Held) { held += min(int(h.Cutoff), 1) })
-		if on := map[raw.Arm]int{raw.Control: 1}[run.Run.Arm]; attempts[on] == 0 || attempts[1-on] > 0 || held == 0 {
-			t.Errorf("the %s run made %v attempts in even and odd seconds, and logged %d cutoffs", run.Run.Arm, attempts, held)
+		seen := fmt.Errorf("the %s run made %v attempts in even and odd seconds, and logged %d cutoffs", run.Run.Arm, attempts, held)
+		if on := map[raw.Arm]int{raw.Control: 1}[run.Run.Arm]; attempts[1-on] > 0 {
+			t.Error(seen)
+		} else if attempts[on] == 0 || held == 0 {
+			missing = errors.Join(missing, seen)
 		}
 	}
+	return missing
 }
