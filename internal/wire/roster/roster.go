@@ -29,8 +29,12 @@ type Word struct {
 	Leader string
 }
 
-// outlast is how long a group must be silent before another takes its place from only a few of its seats.
-const outlast = 10 * time.Second
+const (
+	// outlast is how long a group must be silent before another takes its place from only a few of its seats.
+	outlast = 10 * time.Second
+	// settle is how long a caller may take to hear from all the groups at its addresses.
+	settle = 10 * time.Second
+)
 
 // Roster is the group that a caller follows. It is safe for concurrent use.
 type Roster struct {
@@ -40,8 +44,9 @@ type Roster struct {
 	mu    sync.Mutex
 	group uint64
 	seats []string
-	// led says that the group has been heard to have a leader.
-	led bool
+	// led says that the group has been heard to have a leader, first at ledSince.
+	led      bool
+	ledSince mono.Time
 	// canvassed says that all the given addresses have been asked once.
 	canvassed bool
 	// former are the groups that it followed before.
@@ -70,7 +75,7 @@ func (r *Roster) Hear(now mono.Time, addr string, w Word) error {
 	}
 	r.claims[w.Group] = Among(r.Given, slices.Concat(r.claims[w.Group], w.Voters, w.Held, []string{addr}))
 	if w.Group != r.group {
-		if r.group != 0 && !r.yieldsLocked(now, addr, w) {
+		if r.group != 0 && !r.outbidLocked(now, w) && !r.succeededLocked(now, addr, w) {
 			return ErrStranger
 		}
 		if w.Leader == "" && (slices.Contains(r.former, w.Group) || len(Among(r.seats, w.Voters)) > 0) { // It may be of a history that was given up.
@@ -82,6 +87,9 @@ func (r *Roster) Hear(now mono.Time, addr string, w Word) error {
 		r.group, r.seats, r.led, r.names, r.vetted = w.Group, w.Voters, false, map[string]string{}, map[string]bool{}
 	}
 	if r.names[addr], r.vetted[addr] = w.Self, true; w.Leader != "" {
+		if !r.led {
+			r.ledSince = now
+		}
 		r.led, r.rival = true, 0
 	}
 	if w.Leader == w.Self { // A follower's voters may be old.
@@ -90,13 +98,22 @@ func (r *Roster) Hear(now mono.Time, addr string, w Word) error {
 	return nil
 }
 
-// yieldsLocked reports whether another group may take this one's place. The first to speak may have been
-// the stranger, so one with a better claim may. So may one at its seats, which is how it looks when it is
-// overridden or made anew. But a seat may also have moved while the caller was cut off.
-func (r *Roster) yieldsLocked(now mono.Time, addr string, w Word) bool {
+// outbidLocked reports whether the given addresses stand for w's group rather than this one, which may only have spoken first.
+// They stand for the group that has held the most of them, and then for the one that still sits at the most.
+func (r *Roster) outbidLocked(now mono.Time, w Word) bool {
+	if theirs, ours := len(r.claims[w.Group]), len(r.claims[r.group]); theirs != ours {
+		return theirs > ours
+	}
+	// The survivor of a rebuild names seats that it has lost. And a group that the caller has settled on may move away.
+	current := w.Leader != "" && len(Among(r.seats, w.Voters)) == 0
+	settled := r.led && now.Sub(r.ledSince) >= settle
+	return current && !settled && len(Among(r.Given, w.Voters)) > len(Among(r.Given, r.seats))
+}
+
+// succeededLocked reports whether w's group has taken this one's seats, which is how it looks when it is
+// overridden, rebuilt or made anew. But a seat may also have moved while the caller was cut off.
+func (r *Roster) succeededLocked(now mono.Time, addr string, w Word) bool {
 	switch {
-	case len(r.claims[w.Group]) > len(r.claims[r.group]):
-		return true
 	case !r.led && w.Leader != "" && 2*len(Among(r.seats, w.Held)) > len(r.seats): // The first to speak was left behind by a rebuild.
 		return true
 	case !r.seatedLocked(addr):
@@ -155,8 +172,10 @@ func (r *Roster) inDoubt() bool {
 	return r.group != 0 && (2*len(r.claims[r.group]) < len(r.Given) || r.unaskedLocked())
 }
 
-// unaskedLocked reports whether a given address that the group does not account for has yet to be asked.
-func (r *Roster) unaskedLocked() bool { return !r.canvassed && len(r.claims[r.group]) < len(r.Given) }
+// unaskedLocked reports whether the given addresses have yet to be asked, though a group among them could outbid this one.
+func (r *Roster) unaskedLocked() bool {
+	return !r.canvassed && (len(r.claims[r.group]) < len(r.Given) || 2*len(Among(r.Given, r.seats)) < len(r.Given))
+}
 
 // AskAll asks nodes side by side, for what Hear learns from them.
 func AskAll(addrs []string, ask func(addr string) error) {

@@ -117,14 +117,42 @@ func TestAStrangerIsLeftWhileTheCallersOwnGroupIsDown(t *testing.T) {
 	t.Error("the limit is gone: make this an ordinary test, and change the documents")
 }
 
-// This test is expected to fail. The stranger ties by the seats that it once held, or that the caller's group never did.
-func TestAStrangerThatTiesWithTheCallersOwnGroupIsLeft(t *testing.T) {
-	once := chosen("abc", map[string]Word{"a": held(word(2, "ayz", true), "ayzbc"), "b": held(word(1, "bcd", true), "bcda")})
-	never := chosen("ab", map[string]Word{"a": held(word(2, "ayz", true), "ayz"), "b": held(word(1, "bcd", true), "bcd")})
-	if once == "a" && never == "a" {
-		t.Skip("expected to fail: of two groups that tie, the first to speak is followed")
+func TestAStrangerThatOnceHeldAllTheAddressesIsLeft(t *testing.T) {
+	for _, given := range []string{"abc", "bac"} {
+		if to := chosen(given, map[string]Word{"a": held(word(2, "ayz", true), "ayzbc"), "b": held(word(1, "bcd", true), "bcda")}); to != "b" {
+			t.Errorf("given %s, the call goes to %q", given, to)
+		}
 	}
-	t.Errorf("it calls %q and %q: make an ordinary test of the case that is fixed, and change the documents", once, never)
+}
+
+func TestARunningCallerStaysWithAGroupThatHasLeftAllItsAddressesToAStranger(t *testing.T) {
+	r := Roster{Given: []string{"a", "b", "c"}}
+	if err := errors.Join(r.Hear(0, "c", held(word(1, "cde", true), "cdeab")), r.Hear(1, "d", held(word(1, "def", true), "defabc"))); err != nil {
+		t.Fatal(err)
+	}
+	if r.Hear(mono.Time(settle), "a", held(word(2, "abc", true), "abc")) == nil {
+		t.Error("it follows the stranger")
+	}
+}
+
+// This test is expected to fail. A caller that is meant for the stranger hears the same.
+func TestAStrangerThatTiesWithTheCallersOwnGroupIsLeft(t *testing.T) {
+	if chosen("ab", map[string]Word{"a": held(word(2, "ayz", true), "ayz"), "b": held(word(1, "bcd", true), "bcd")}) == "a" {
+		t.Skip("expected to fail: of two groups that hold and have held as many addresses, the first to speak is followed")
+	}
+	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+}
+
+func TestTheSurvivorOfARebuildWinsNoTieByTheSeatsThatItNames(t *testing.T) {
+	for name, c := range map[string]struct{ rebuilt, survivor Word }{
+		"a voter was rebuilt":         {held(word(2, "a", true), "abc"), held(Word{Group: 1, Voters: []string{"a", "b", "c"}, Self: "b"}, "abc")},
+		"a learner was rebuilt":       {held(word(2, "a", true), "abc"), held(Word{Group: 1, Voters: []string{"b", "c"}, Self: "b"}, "bca")},
+		"the lost have come back too": {held(word(2, "a", true), "abc"), held(word(1, "bac", true), "bac")},
+	} {
+		if to := chosen("abc", map[string]Word{"a": c.rebuilt, "b": c.survivor}); to != "a" {
+			t.Errorf("%s: the call goes to %q", name, to)
+		}
+	}
 }
 
 func TestANewCallerLeavesTheSurvivorOfARebuildForItsLeader(t *testing.T) {
