@@ -79,9 +79,9 @@ func (f *folder) openLog() (err error) {
 	return err
 }
 
-// takeSpare puts s in the place of the database, if the log continues from it.
+// takeSpare puts s in the place of the database, if the log continues from it. The node may have led alone since s was fetched.
 func (f *folder) takeSpare(ctx context.Context, s *spare) (taken bool, err error) {
-	if s == nil || s.cluster != f.identity.Load().Cluster || s.at.Index < f.log.Base() {
+	if s == nil || s.cluster != f.identity.Load().Cluster || s.at.Index < f.log.Base() || sameHistory(f.identity.Load(), s.at.Roster) != nil {
 		return false, nil
 	}
 	dir := spareDir

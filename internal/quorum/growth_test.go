@@ -148,31 +148,6 @@ func TestAMemberThatWasBootstrappedAgainGivesWayToItsGroup(t *testing.T) {
 	}
 }
 
-// This test is expected to fail. It shows a limit that docs/replication.md states.
-func TestAPilotsOldDiskOutOfItsGroupsReachTakesNoWrite(t *testing.T) {
-	t.Parallel()
-	c, first, alone := grownPilot(t)
-	kill(c.hosts...)
-	first.disk = alone
-	c.restart([]*host{first}, first)
-	c.eventually("it leads or waits", func() bool { return c.leaderNow() != nil || first.node().Status().Awaits != nil })
-	if c.leaderNow() != nil {
-		t.Skip("expected to fail: its disk, its flags and its silent network are those of a pilot that never grew")
-	}
-	t.Error("the limit is gone: make this an ordinary test, and change the documents")
-}
-
-func TestAPilotThatLedAloneLendsNoDatabase(t *testing.T) {
-	t.Parallel()
-	c, first, alone := grownPilot(t)
-	kill(c.hosts...)
-	first.disk = alone
-	c.restart([]*host{first}, first)
-	c.eventually("it leads", func() bool { return c.leaderNow() != nil })
-	n := first.node()
-	wantError(t, n.lend(c.ctx(), &pb.QuorumCopyRequest{Cluster: n.probe().Cluster}, func(*pb.QuorumChunk) error { return nil }), "group of one")
-}
-
 func TestReplaceRefusesAnOldNodeThatNeverHadASeat(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)

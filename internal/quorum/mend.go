@@ -102,7 +102,7 @@ func (n *Node) mend(evenDamaged bool) bool {
 		if peer.AppliedIndex < max(d.base.GetIndex(), 1) && (!closed || !evenDamaged) {
 			continue
 		}
-		at, err := n.fetch(addr, &pb.QuorumCopyRequest{Group: n.cfg.Group, Cluster: peer.Cluster, EvenDamaged: evenDamaged})
+		at, err := n.fetch(addr, d.own, peer, evenDamaged)
 		taken := err == nil && n.reopenWith(&spare{peer.Cluster, at, evenDamaged, make(chan bool, 1)})
 		if n.closing.Err() != nil { // The copy may be in use.
 			return taken
@@ -120,18 +120,26 @@ func (c *Config) removeSpares() error {
 	return errors.Join(c.FS.RemoveAll(c.path(spareDir)), c.FS.RemoveAll(c.path(splicedDir)))
 }
 
-// fetch copies a node's database into spareDir, and checks it unless it may be damaged.
-func (n *Node) fetch(addr string, request *pb.QuorumCopyRequest) (*pb.QuorumApplied, error) {
+// fetch copies a node's database into spareDir, and checks it unless it may be damaged. It fails for one of another history.
+func (n *Node) fetch(addr string, own *pb.QuorumIdentity, peer *pb.QuorumStatus, evenDamaged bool) (at *pb.QuorumApplied, err error) {
+	if err := sameHistory(own, peer.Roster); err != nil { // This only spares the copy: the node may name a roster that it has merely heard of.
+		return nil, err
+	}
 	ctx, cancel := context.WithCancel(n.closing)
 	defer cancel()
-	stream, err := n.borrow(ctx, addr, request)
+	stream, err := n.borrow(ctx, addr, &pb.QuorumCopyRequest{Group: n.cfg.Group, Cluster: peer.Cluster, EvenDamaged: evenDamaged})
 	if err != nil {
 		return nil, err
 	}
-	if request.EvenDamaged {
-		return n.cfg.storeConfig(nil).ReceiveDamaged(n.cfg.path(spareDir), stream.Recv)
+	if evenDamaged {
+		at, err = n.cfg.storeConfig(nil).ReceiveDamaged(n.cfg.path(spareDir), stream.Recv)
+	} else {
+		at, err = n.cfg.storeConfig(nil).Receive(ctx, n.cfg.path(spareDir), stream.Recv)
 	}
-	return n.cfg.storeConfig(nil).Receive(ctx, n.cfg.path(spareDir), stream.Recv)
+	if err != nil {
+		return nil, err
+	}
+	return at, sameHistory(own, at.Roster)
 }
 
 // borrow asks a node for its database, until ctx ends.
@@ -179,8 +187,6 @@ func (n *Node) lend(ctx context.Context, request *pb.QuorumCopyRequest, send fun
 		return ErrNotReady
 	case f.identity.Load().Cluster != request.Cluster:
 		return fmt.Errorf("%w: this node belongs to another cluster", errRefused)
-	case alone(f.roster()): // It has no peers, or has strayed from them and holds another history.
-		return fmt.Errorf("%w: this node's database is that of a group of one", errRefused)
 	}
 	err := f.store.Send(ctx, send)
 	if s.ctx.Err() == nil { // Otherwise the database may have been replaced.

@@ -13,7 +13,7 @@ import (
 // A copy of the database is made beside the old one. A node that lacks the room empties its own folder
 // instead, and rejoins. It does so only while a majority of the voters, itself not counted, hold all that it does.
 
-// covers says whether a majority of the voters, other than own's node, are sound and have applied the log up to index.
+// covers says whether a majority of the voters, other than own's node, are sound and have applied its log up to index.
 func (heard statuses) covers(own *pb.QuorumIdentity, index uint64) bool {
 	roster, holding := heard.newestRoster(own.Cluster, own.AdmittedBy), 0
 	for _, seat := range roster.GetSeats() {
@@ -23,7 +23,7 @@ func (heard statuses) covers(own *pb.QuorumIdentity, index uint64) bool {
 			holding++
 		}
 	}
-	return holding >= majority(len(confState(roster).Voters))
+	return holding >= majority(len(confState(roster).Voters)) && !ledApart(own, roster)
 }
 
 // makeRoom has the folder emptied if err, from copying a database, says that this would help.

@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,10 +22,35 @@ func (f *folder) markSolo() error {
 	return f.setIdentity(func(i *pb.QuorumIdentity) { i.Solos = lastFew(append(i.Solos, randomID())) })
 }
 
+// forgetSolos drops the marks once the disk knows of a larger group. They then speak for a database that cannot be read.
+func (f *folder) forgetSolos() error {
+	if alone(f.roster()) || len(f.identity.Load().Solos) == 0 {
+		return nil
+	}
+	return f.setIdentity(func(i *pb.QuorumIdentity) { i.Solos = nil })
+}
+
+// ledApart says whether own's node has led alone at a time that roster's group knows nothing of.
+func ledApart(own *pb.QuorumIdentity, roster *pb.QuorumRoster) bool {
+	return len(own.Solos) > 0 && !slices.Contains(roster.GetSolos(), own.Solos[len(own.Solos)-1])
+}
+
 // strayed says whether the node has led alone on a disk from before its group grew to roster.
 func (f *folder) strayed(roster *pb.QuorumRoster) bool {
-	solos := f.identity.Load().Solos
-	return alone(f.roster()) && len(confState(roster).Voters) > 1 && len(solos) > 0 && !slices.Contains(roster.Solos, solos[len(solos)-1])
+	return alone(f.roster()) && len(confState(roster).Voters) > 1 && ledApart(f.identity.Load(), roster)
+}
+
+// sameHistory fails unless a database that has this roster may stand in for that of own's node. A strayed node keeps its cluster's id.
+func sameHistory(own *pb.QuorumIdentity, roster *pb.QuorumRoster) error {
+	switch {
+	case roster == nil: // A node whose folder does not open cannot tell.
+		return nil
+	case alone(roster):
+		return errors.New("it is that of a group of one, which holds another history")
+	case ledApart(own, roster):
+		return errors.New("it lacks what this node took while it led alone, which is lost if this folder is emptied")
+	}
+	return nil
 }
 
 // salvage tries once to give the group what a node took while it strayed. It returns only disk errors.

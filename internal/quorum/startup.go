@@ -3,6 +3,7 @@ package quorum
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -42,7 +43,7 @@ func (n *Node) startUp(ctx context.Context, f *folder) error {
 		if ready && alone(n.roster) {
 			return f.markSolo()
 		} else if ready {
-			return f.owe(n.committed)
+			return errors.Join(f.owe(n.committed), f.forgetSolos())
 		}
 		n.peers.keep(slices.Concat(n.cfg.Peers, addrsOf(status.Roster), n.peers.callers()))
 		n.publish(status, Leadership{})

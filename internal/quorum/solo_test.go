@@ -1,0 +1,75 @@
+package quorum
+
+import (
+	"testing"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// pilotOnItsOldDisk returns a grown pilot of which only the first node runs, with the disk and the flags that it had alone.
+func pilotOnItsOldDisk(t *testing.T) (c *cluster, first *host) {
+	c, first, alone := grownPilot(t)
+	kill(c.hosts...)
+	first.disk = alone
+	c.restart([]*host{first}, first)
+	return c, first
+}
+
+// This test is expected to fail. It shows a limit that docs/replication.md states.
+func TestAPilotsOldDiskOutOfItsGroupsReachTakesNoWrite(t *testing.T) {
+	t.Parallel()
+	c, first := pilotOnItsOldDisk(t)
+	c.eventually("it leads or waits", func() bool { return c.leaderNow() != nil || first.node().Status().Awaits != nil })
+	if c.leaderNow() != nil {
+		t.Skip("expected to fail: its disk, its flags and its silent network are those of a pilot that never grew")
+	}
+	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+}
+
+// borrowFrom has h fetch a copy from a lender that says as little of itself as one whose folder does not open.
+func (h *host) borrowFrom(lender *host, evenDamaged bool) error {
+	var own *pb.QuorumIdentity
+	h.c.eventually("both folders are open", func() bool {
+		f := h.node().latest().folder
+		if f != nil {
+			own = f.identity.Load()
+		}
+		return f != nil && lender.node().latest().folder != nil
+	})
+	_, err := h.node().fetch(lender.addr, own, &pb.QuorumStatus{Cluster: own.Cluster}, evenDamaged)
+	return err
+}
+
+func TestAStrayedPilotAndItsGroupDoNotReplaceEachOthersData(t *testing.T) {
+	t.Parallel()
+	c, first := pilotOnItsOldDisk(t)
+	c.eventually("it leads", func() bool { return c.leaderNow() != nil })
+	others := c.except(first)
+	start(others...)
+	c.eventually("it gives way", func() bool { return first.says("has led alone") })
+	for _, evenDamaged := range []bool{false, true} {
+		wantError(t, others[0].borrowFrom(first, evenDamaged), "group of one")
+		wantError(t, first.borrowFrom(others[0], evenDamaged), "led alone")
+	}
+
+	own, heard := first.node().latest().folder.identity.Load(), statuses{}
+	for _, h := range others {
+		s := h.node().probe()
+		heard[h.addr] = &pb.QuorumStatus{Cluster: s.Cluster, Id: s.Id, Roster: s.Roster, State: pb.QuorumState_QUORUM_STATE_FOLLOWER}
+	}
+	if heard.covers(own, 0) {
+		t.Error("it would empty its folder for room")
+	}
+}
+
+// A mark that the group lacks is left by a crash while it grows, or by an earlier time as a group of one.
+func TestAMarkFromBeforeItsDiskKnewOfTheGroupKeepsNoNodeFromBeingMended(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	h := c.except(c.leader())[0]
+	must(0, h.node().latest().folder.markSolo())
+	kill(h)
+	start(h)
+	c.heal()
+	must(0, h.borrowFrom(c.except(h)[0], false))
+}
