@@ -27,16 +27,17 @@ func TestAPilotsOldDiskOutOfItsGroupsReachTakesNoWrite(t *testing.T) {
 }
 
 // borrowFrom has h fetch a copy from a lender that says as little of itself as one whose folder does not open.
+// It returns why the copy that came was refused, if it was.
 func (h *host) borrowFrom(lender *host, evenDamaged bool) error {
-	var own *pb.QuorumIdentity
-	h.c.eventually("both folders are open", func() bool {
-		f := h.node().latest().folder
-		if f != nil {
-			own = f.identity.Load()
+	var at *pb.QuorumApplied
+	var err error
+	h.c.eventually("a copy has come", func() bool {
+		if f := h.node().latest().folder; f != nil {
+			own := f.identity.Load()
+			at, err = h.node().fetch(lender.addr, own, &pb.QuorumStatus{Cluster: own.Cluster}, evenDamaged)
 		}
-		return f != nil && lender.node().latest().folder != nil
+		return at != nil
 	})
-	_, err := h.node().fetch(lender.addr, own, &pb.QuorumStatus{Cluster: own.Cluster}, evenDamaged)
 	return err
 }
 
