@@ -31,20 +31,16 @@ func (h *http2Pair) seeOff() {
 		return
 	}
 	urge := func(u urgency) { h.act(func() { h.urgency = max(h.urgency, u); h.sendAway() }) }
+	h.act(func() { h.rested = time.AfterFunc(busyFor, func() { urge(ifIdle) }) })
+	defer h.rested.Stop()
 	urge(ifIdle)
 	lull := time.Duration(h.lull.Load())
 	defer time.AfterFunc(lull, func() { urge(atALull) }).Stop()
 	defer time.AfterFunc(lull*3/2, func() { urge(atOnce) }).Stop()
-	again := time.NewTicker(busyFor / 4) // A caller stops being busy by doing nothing.
-	defer again.Stop()
-	for !isClosed(h.sentAway) {
-		select {
-		case <-again.C:
-			urge(ifIdle)
-		case <-h.sentAway:
-		case <-h.silent:
-			return
-		}
+	select {
+	case <-h.sentAway:
+	case <-h.silent:
+		return
 	}
 	select {
 	case <-time.After(leaveWithin):
@@ -64,6 +60,7 @@ func (h *http2Pair) sendAway() {
 		needs = atOnce
 	case time.Since(h.overlapped) < busyFor:
 		needs = atALull
+		h.rested.Reset(busyFor - time.Since(h.overlapped))
 	}
 	if h.urgency >= needs && h.backendGreeted && h.served == math.MaxInt32 && !isClosed(h.sentAway) {
 		_ = h.toCaller.WriteGoAway(h.served, http2.ErrCodeNo, nil)

@@ -32,8 +32,8 @@ type http1 struct {
 	// These are for the reader of requests, and describe the next.
 	arrival arrival
 	behind  bool // it was pipelined on the last pair
-	// ifSwitch is the last request's stayed, if it had one.
-	ifSwitch <-chan struct{}
+	// heads is how a head is read. Once the caller has asked for another protocol, what seems one may be none, and never end.
+	heads tapMode
 
 	// The rest is for the reader of answers.
 	held    *heldAnswer
@@ -52,13 +52,11 @@ type exchange struct {
 	// claimed is set by whoever is to name the judge: the end of the request, or an answer that comes first.
 	claimed atomic.Bool
 	judge   chan judge
-	// stayed is for a request that asks for another protocol, and is closed by an answer that keeps to HTTP.
-	stayed chan struct{}
 }
 
 // serveHTTP1 returns what it has read of a request that is to go on a new connection to the backend, if any.
 func (p *pair) serveHTTP1(fromCaller io.Reader, first arrival, pipelined bool) (stranded []byte) {
-	h := &http1{pair: p, requests: newTap(fromCaller, p.backend), exchanges: make(chan *exchange, maxPipelined), arrival: first, behind: pipelined}
+	h := &http1{pair: p, requests: newTap(fromCaller, p.backend), exchanges: make(chan *exchange, maxPipelined), arrival: first, behind: pipelined, heads: hold}
 	h.answers = newTap(readerFunc(h.readBackend), p.caller)
 	var down sync.WaitGroup
 	down.Go(func() {
@@ -102,7 +100,7 @@ func (h *http1) passRequest() bool {
 	}
 	send, pipelined := h.tenure.begin()
 	// What is no request may never send the end of a line.
-	if !send || !httpguts.IsTokenRune(rune(first[0])) || !h.speaksHTTP() {
+	if !send || !httpguts.IsTokenRune(rune(first[0])) || isClosed(h.silent) {
 		return false
 	}
 	r, err := h.readHead()
@@ -114,10 +112,10 @@ func (h *http1) passRequest() bool {
 		x.call.header, x.call.start, x.judge = r.Header, x.start, make(chan judge, 1)
 	}
 	if r.Method == http.MethodConnect || len(r.Header["Upgrade"]) > 0 {
-		x.stayed = make(chan struct{})
+		h.heads = keep
 	}
 	pipelined = pipelined || h.behind
-	h.setup, h.arrival, h.behind, h.ifSwitch = 0, reused, false, x.stayed
+	h.setup, h.arrival, h.behind = 0, reused, false
 	h.inHand.add(1)
 	select {
 	case h.exchanges <- x:
@@ -171,22 +169,12 @@ func (h *http1) passRequest() bool {
 	return err == nil
 }
 
-// speaksHTTP reports whether what the caller sends next may be a request. After one that asks for another protocol, only the answer tells.
-func (h *http1) speaksHTTP() bool {
-	if h.ifSwitch != nil {
-		select {
-		case <-h.ifSwitch:
-		case <-h.silent:
-		}
-	}
-	return !isClosed(h.silent)
-}
-
 // readHead parses a request's head. Ebb's lines are taken out first, so that no bad one can fail it.
 func (h *http1) readHead() (r *http.Request, err error) {
 	err = h.requests.head(func(in *bufio.Reader) error {
+		h.requests.mode = h.heads
 		// Another protocol may never send an empty line.
-		if first, _ := h.requests.line(); !bytes.Contains(first, []byte(" HTTP/1.")) {
+		if first, _ := h.requests.line(); !bytes.Contains(first, []byte(" HTTP/1.")) || h.heads == keep && isClosed(h.silent) {
 			return errNotHTTP
 		}
 		own, err := h.takeEbbLines(0)
@@ -217,19 +205,23 @@ func (h *http1) readTrailer() (trailer http.Header, err error) {
 	return trailer, err
 }
 
-// takeEbbLines reads to an empty line, takes Ebb's out of those from start on, and puts the parser back there.
+// takeEbbLines reads to an empty line, takes Ebb's out of those that it has read, and puts the parser back at start.
 func (h *http1) takeEbbLines(start int) (http.Header, error) {
 	t := h.requests
-	t.mode = hold
+	fields := t.parsed()
+	t.mode = h.heads
 	for blank := false; !blank; {
+		if t.mode == keep && t.startsWith(headerPrefix) {
+			t.mode = hold
+		}
 		line, err := t.line()
 		if err != nil {
 			return nil, err
 		}
 		blank = isBlank(line)
 	}
-	kept, own := without(t.unsent[start:t.parsed()], isEbbHeader)
-	t.replace(start, t.parsed(), kept)
+	kept, own := without(t.unsent[fields:t.parsed()], isEbbHeader)
+	t.replace(fields, t.parsed(), kept)
 	t.rewind(start)
 	t.mode = forward
 	return own, nil

@@ -61,9 +61,7 @@ func (h *http1) passAnswer() bool {
 		x.claim()(failed)
 		return false
 	}
-	if h.noteTime(x); x.stayed != nil {
-		close(x.stayed)
-	}
+	h.noteTime(x)
 	h.held = &heldAnswer{exchange: x, response: resp, headSize: h.answers.parsed(), judge: x.claim()}
 	if x.call == nil {
 		h.hear(failed)

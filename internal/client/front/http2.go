@@ -64,6 +64,8 @@ type http2Pair struct {
 	sentAway chan struct{}
 	// overlapped is when a stream last ended while another was open.
 	overlapped time.Time
+	// rested has a caller that should leave looked at again, since it stops being busy by doing nothing.
+	rested *time.Timer
 }
 
 func (p *pair) serveHTTP2(fromCaller io.Reader) {

@@ -321,6 +321,19 @@ func TestADrainTakesNoGapBetweenOverlappingCallsForALull(t *testing.T) {
 	}
 }
 
+func TestADrainSendsAwayABusyCallerThatRests(t *testing.T) {
+	t.Parallel()
+	w, caller, server := connectHTTP2(t, nil)
+	caller.ask(server, 1, "/other")
+	caller.ask(server, 3, "/other")
+	server.headers(1, true, ":status", "200")
+	server.headers(3, true, ":status", "200")
+	caller.until("HEADERS 3 end")
+	w.front.lull.Store(int64(time.Hour))
+	w.front.drain()
+	caller.until("GOAWAY 0")
+}
+
 func TestADrainSendsAwayACallerWhoseBackendGreetsLate(t *testing.T) {
 	t.Parallel()
 	w := connect(t, nil, http2.ClientPreface, func(f *Front) { f.lull.Store(int64(time.Hour)) })

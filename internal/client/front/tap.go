@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strings"
 )
 
 // maxHead is the longest HTTP/1 head that is read. After a longer one the connection is only copied.
@@ -22,6 +23,7 @@ type tap struct {
 	// unsent ends with what the Reader has buffered, and then with the bytes that it is to get again.
 	unsent []byte
 	again  int
+	early  int // how much of its start has been sent all the same
 	mode   tapMode
 	budget int   // bytes that may still be read
 	err    error // of from, sticky
@@ -32,6 +34,7 @@ type tapMode int
 const (
 	forward tapMode = iota
 	hold
+	keep // forward, but stay in unsent for a rewind
 )
 
 func newTap(from io.Reader, to io.Writer) *tap {
@@ -46,8 +49,12 @@ func (t *tap) fill(p []byte) (int, error) {
 		t.again -= n
 		return n, nil
 	}
-	if t.mode != hold {
+	switch t.mode {
+	case forward:
 		t.send(len(t.unsent))
+	case keep:
+		t.write(len(t.unsent))
+	case hold:
 	}
 	if t.err != nil {
 		return 0, t.err
@@ -71,13 +78,24 @@ func (t *tap) head(parse func(*bufio.Reader) error) error {
 // parsed is how much of unsent the parser has taken.
 func (t *tap) parsed() int { return max(0, len(t.unsent)-t.again-t.Buffered()) }
 
-// line reads a line of any length. The tap must be holding.
+// line reads a line of any length. The tap must be holding or keeping.
 func (t *tap) line() ([]byte, error) {
 	for start := t.parsed(); ; {
 		if _, err := t.ReadSlice('\n'); !errors.Is(err, bufio.ErrBufferFull) {
 			return t.unsent[start:t.parsed()], err
 		}
 	}
+}
+
+// startsWith reports whether the next bytes are prefix, in any case. It holds them only while they may be.
+func (t *tap) startsWith(prefix string) bool {
+	defer func(mode tapMode) { t.mode = mode }(t.mode)
+	for n := 1; n <= len(prefix); n, t.mode = n+1, hold {
+		if next, _ := t.Peek(n); !strings.EqualFold(string(next), prefix[:n]) {
+			return false
+		}
+	}
+	return true
 }
 
 // replace changes bytes that have been parsed and not sent.
@@ -94,14 +112,21 @@ func (t *tap) rewind(to int) {
 // flush sends what the parser has taken.
 func (t *tap) flush() { t.send(t.parsed()) }
 
-// send needs no error. A connection that cannot be written to ends for its reader too, who first
+// write needs no error. A connection that cannot be written to ends for its reader too, who first
 // reads what is left, such as a backend's refusal of a body that it has not waited for.
-func (t *tap) send(n int) {
-	if n > 0 {
-		if _, err := t.to.Write(t.unsent[:n]); err != nil && t.err == nil {
+func (t *tap) write(upTo int) {
+	if upTo > t.early {
+		if _, err := t.to.Write(t.unsent[t.early:upTo]); err != nil && t.err == nil {
 			t.err = io.EOF
 		}
+		t.early = upTo
 	}
+}
+
+// send writes the first n bytes, and lets go of them.
+func (t *tap) send(n int) {
+	t.write(n)
+	t.early -= n
 	t.unsent = t.unsent[:copy(t.unsent, t.unsent[n:])]
 	if cap(t.unsent) > 16*bufferSize && n > 0 && len(t.unsent) < bufferSize { // A held answer has left.
 		t.unsent = slices.Clone(t.unsent)
