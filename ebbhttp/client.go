@@ -73,8 +73,11 @@ func unpackResponse(out *pb.TunnelResponse, r *http.Request, askedForGzip bool) 
 		Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
 		Header: unpackHeader(out.GetHeaders()), Trailer: unpackTrailer(out.GetTrailers()), ContentLength: int64(len(body)), Request: r,
 	}
-	if length, err := strconv.ParseInt(resp.Header.Get("Content-Length"), 10, 64); err == nil && r.Method == http.MethodHead {
-		resp.ContentLength = length
+	if r.Method == http.MethodHead {
+		resp.ContentLength = -1
+		if length, err := strconv.ParseInt(resp.Header.Get("Content-Length"), 10, 64); err == nil {
+			resp.ContentLength = length
+		}
 	}
 	if askedForGzip && len(body) > 0 && strings.EqualFold(resp.Header.Get("Content-Encoding"), "gzip") {
 		plain, err := gzip.NewReader(bytes.NewReader(body))

@@ -137,6 +137,22 @@ func TestHandlersAndClientsActAsUnderNetHTTP(t *testing.T) {
 	}
 }
 
+func TestAnAnswerToHEADHasTheLengthThatItsHandlerGave(t *testing.T) {
+	for want, stated := range map[string][]string{"5000000": {"5000000"}, "0": {"0"}, "-1": nil} {
+		res, _ := runAsPlan(t, func(w http.ResponseWriter, _ *http.Request) { w.Header()["Content-Length"] = stated }, func(ctx context.Context) (string, error) {
+			r, _ := http.NewRequestWithContext(ctx, http.MethodHead, "http://model", nil)
+			resp, err := model.Do(r)
+			if err != nil {
+				return "", err
+			}
+			return fmt.Sprint(resp.ContentLength), resp.Body.Close()
+		})
+		if res.Value != want {
+			t.Errorf("the length is %s, want %s", res.Value, want)
+		}
+	}
+}
+
 func TestAPlanCannotIgnoreABodyThatWasNotCarried(t *testing.T) {
 	notGzip := func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Encoding", "gzip")

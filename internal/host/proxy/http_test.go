@@ -66,6 +66,13 @@ func TestOnlyAnAnswerThatShowsItsEndIsPassedOn(t *testing.T) {
 	}
 }
 
+func TestAnAnswerToHEADKeepsItsLength(t *testing.T) {
+	b := rawBackend(t, func(_ *http.Request, conn net.Conn) { fmt.Fprint(conn, "HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\n") })
+	if w := callExtra(b, "HEAD", http.Header{}); w.Code != http.StatusOK || w.Header().Get("Content-Length") != "5" {
+		t.Errorf("got %d %v", w.Code, w.Header())
+	}
+}
+
 func TestAProbeGoesByTheStatus(t *testing.T) {
 	b := rawBackend(t, func(_ *http.Request, conn net.Conn) { fmt.Fprint(conn, "HTTP/1.0 200 OK\r\n\r\nfine") })
 	if err := b.probe(t.Context()); err != nil {
