@@ -234,7 +234,7 @@ func (l *Leader) allow(now mono.Time, c *ebbv1.GateClaim) *ebbv1.GateAllowance {
 			claim.Held[name], claim.Wants[name], claim.Draws[name] = rate(c.GetHeld()[name]), rate(c.GetWants()[name]), rate(c.GetDraws()[name])
 		}
 	}
-	granted := l.book.Grant(now, l.serial, claim, a.Share > 0)
+	granted := l.book.Grant(now, l.serial, claim, !a.Stopped) // A warm-up needs no share.
 	a.Slices, a.ExtendOnly, a.Horizon = granted.Slices, granted.ExtendOnly, granted.Horizon.Proto()
 	return a
 }

@@ -55,3 +55,29 @@ func TestAGateWorksOnlyWhileASuccessorWouldCountIt(t *testing.T) {
 	l.TakeSave()
 	expect("back while a save that forgets it is under way", false)
 }
+
+// Such a gate may begin a warm-up until it hears of the stop.
+func TestAStopAwaitsAGateWhoseLeaseHasNoShare(t *testing.T) {
+	now, settings := mono.Time(time.Hour), Settings{Config: &config.Config{}, Limit: 1}
+	l := New(now, Office{Epoch: 1, Settings: settings})
+	now = now.Add(lease.Max)
+	l.Confirm(now, now)
+	var applied lease.Version
+	renew := func() {
+		claim := &ebbv1.GateClaim{Gate: 7, Pool: "model", AppliedEpoch: applied.Epoch, AppliedSerial: applied.Serial}
+		applied = lease.OfferFrom(l.Renew(now, &ebbv1.RelayRequest{Request: 1, Claims: []*ebbv1.GateClaim{claim}}, 1).GetOffer()).Version
+	}
+	renew()
+	renew()
+	settings.Stopped = true
+	l.Set(now, settings)
+	for _, when := range []string{"before the gate is told", "before it has answered"} {
+		if l.Confirmation(now).GetConfirmed() {
+			t.Errorf("the stop is confirmed %s", when)
+		}
+		renew()
+	}
+	if c := l.Confirmation(now); !c.GetConfirmed() || c.GetUnheard() != 0 {
+		t.Errorf("once it has, the stop's progress is %v", c)
+	}
+}

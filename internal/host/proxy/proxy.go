@@ -167,9 +167,9 @@ func (p *Proxy) Gate() *gate.Gate { return p.gate }
 
 // Ready reports whether the backend is healthy and warm, and no reclaim is announced. A load balancer
 // may route baseline by it. So where the backend has baseline, once warm or unable to warm up, it asks only that probes pass: neither a hung
-// call of extra work nor a warm-up that must wait takes the replica away. Nor does a stop hold up a roll-out of any other proxy.
+// call of extra work nor a warm-up that must wait takes the replica away. Nor does a stop, or the lack of a lease, hold up a roll-out of any other proxy.
 func (p *Proxy) Ready() bool {
-	if p.isShared() || p.gate.Stats().Stopped {
+	if p.isShared() || p.mayBeStopped() {
 		return p.watcher.serving()
 	}
 	return p.watcher.offering()

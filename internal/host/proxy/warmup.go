@@ -29,7 +29,7 @@ func (p *Proxy) joinWithdrawn(ctx context.Context) {
 }
 
 // isWarming is what a stop waits for, beside the gate's jobs. It holds from the first claim for a lease,
-// since the leader confirms a stop without asking a gate that has no share yet and last said that it was idle.
+// since a leader of 48a21cb confirms a stop without asking a gate that has no share yet and last said that it was idle.
 func (p *Proxy) isWarming() bool { return p.joining.Load() || p.warming.Load() > 0 }
 
 // probe keeps a backend that is down from holding up a stop.
@@ -84,10 +84,13 @@ func (p *Proxy) warmUp(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// isBarred reports whether the local switch or the operator's stop allows no extra work.
-func (p *Proxy) isBarred() bool {
+// isBarred reports whether the local switch or the operator's stop may allow no extra work.
+func (p *Proxy) isBarred() bool { return p.gate.Stats().Off || p.mayBeStopped() }
+
+// mayBeStopped is true without a lease too, since only a lease tells of a stop.
+func (p *Proxy) mayBeStopped() bool {
 	stats := p.gate.Stats()
-	return stats.Off || stats.Stopped
+	return stats.Stopped || stats.LeaseLeft == 0 && len(p.cfg.Gate.Relays) > 0
 }
 
 // room is how many slots a warm-up may take now. Its calls are no more needed than extra work, so

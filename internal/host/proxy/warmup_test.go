@@ -34,3 +34,15 @@ func TestAWarmUpCountsFromTheFirstClaimUnlessItCannotBegin(t *testing.T) {
 		eventually(t, "idleness when "+name, func() bool { return !p.isWarming() })
 	}
 }
+
+func TestAProxyWithNoLeaseIsReadyWithoutAWarmUp(t *testing.T) {
+	for _, keepFree := range []int{0, 2} {
+		p, h := hangingProxy(t, keepFree, func(cfg *Config) { cfg.Gate.Relays = []string{"127.0.0.1:1"} })
+		close(h.answer)
+		p.watcher.probe = func(context.Context) error { return nil }
+		p.watcher.examine(t.Context())
+		if eventually(t, "readiness", p.Ready); len(h.calls) > 0 {
+			t.Error("it warmed up, though extra work may have been stopped")
+		}
+	}
+}
