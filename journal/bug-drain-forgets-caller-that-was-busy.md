@@ -6,6 +6,8 @@
 
 **Cause:** The front looked at a caller only when a stream ended, and after 10 and 15 s. A caller stops being busy by doing nothing, which is no event.
 
-**Fix:** While a caller should leave, the front looks again four times a second.
+**Fix:** A timer has the front look again when the caller stops being busy. The first fix looked four times a second.
 
-**Test:** `bench/cases/drain-forgets-caller-that-was-busy`. It has no Go test yet.
+**Test:** `TestADrainSendsAwayABusyCallerThatRests` in `internal/client/front`, and `bench/cases/drain-forgets-caller-that-was-busy`.
+
+**Cost:** One timer for each HTTP/2 connection in a drain.

@@ -8,4 +8,4 @@
 - **Rejected:** Reporting it whenever the last lease was no stop. A leader of 48a21cb never says that it is one, so its stop would never be confirmed.
 - **Tests:** `TestAStopWaitsForAProxysWarmUpCall` in `cmd/ebb`. `TestAHungWarmUpCountsAgainstAStopUntilItEnds` and `TestAWarmUpCountsFromTheFirstClaimUnlessItCannotBegin` in `internal/host/proxy`.
 - **Cost:** A stop waits for the calls, or for a new proxy's first probe. Under a leader of 48a21cb it waits for the whole warm-up.
-- **Not covered, by reading:** A proxy that has never had a lease, or is `unheard`, still warms up. In a pool with no share, a later warm-up that begins within one renewal of the stop is reported only at the next.
+- **Not covered, and [since fixed](bug-warm-up-escapes-stop.md):** A proxy that has never had a lease, or is `unheard`, still warms up. In a pool with no share, a later warm-up that begins within one renewal of the stop is reported only at the next.

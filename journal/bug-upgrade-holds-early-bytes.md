@@ -6,8 +6,10 @@
 
 **Cause:** The front waited for the answer to learn whether the next bytes were a request, even if they could not be one.
 
-**Fix:** It first looks at whether they can begin a method, and passes them at once if not.
+**Fix:** Nothing waits for that answer. Once a caller has asked for another protocol, what may be a head goes on as it comes, while the front reads along. As in the proxy, only a line that may be an `Ebb-` header is held, below an HTTP/1 request's first line.
 
-**Open:** Early bytes that can begin a method still wait for the answer. They may be a pipelined request, whose `Ebb-` headers must not reach the backend.
+**Tried first:** Passing at once only bytes that cannot begin a method. `hello`, or a request for the far end of a tunnel, still hung.
 
-**Test:** `bench/cases/upgrade-holds-early-bytes`. It has no Go test yet.
+**Tests:** `TestBytesAheadOfAnUpgradesAnswerWaitForNothing` and `TestARequestBehindAnUpgradeLosesEbbsLinesWhereverItIsCut` in `internal/client/front`, and `bench/cases/upgrade-holds-early-bytes`.
+
+**Cost:** An HTTP/1 request that is sent into a tunnel ahead of its grant loses its `Ebb-` headers, since it may be meant for the backend.

@@ -180,3 +180,21 @@ func TestACallerThatKeepsItsConnectionComesToBeLeftIt(t *testing.T) {
 		}
 	}
 }
+
+// This test is expected to fail. It shows a limit that docs/front.md states, and is skipped while that stands.
+func TestAConnectionEachSecondLeavesASteadyPoolAlone(t *testing.T) {
+	p := newPools()
+	callers := func(nth int) {
+		if thread := nth % 20; thread < 16 {
+			p.call(thread, false)
+		}
+		if nth%100 == 0 {
+			p.call(16, true)
+		}
+	}
+	p.run(time.Minute, callers)
+	if p.run(time.Minute, callers); p.dials > p.made/2 {
+		t.Skipf("expected to fail: %d dials for %d calls, of which 60 would have dialled", p.dials, p.made)
+	}
+	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+}

@@ -55,7 +55,9 @@ func TestARequestBehindAnUpgradeLosesEbbsLinesWhereverItIsCut(t *testing.T) {
 		h := &http1{pair: &pair{Front: New(Config{})}, exchanges: make(chan *exchange, 2), heads: hold}
 		h.inHand.of = &h.load
 		h.requests = newTap(io.MultiReader(strings.NewReader(sent[:cut]), strings.NewReader(sent[cut:])), &got)
-		if !h.passRequest() || !h.passRequest() || got.String() != want {
+		for h.passRequest() {
+		}
+		if len(h.exchanges) != 2 || got.String() != want {
 			t.Fatalf("cut after %q, the backend got %q", sent[:cut], got.String())
 		}
 	}
