@@ -125,8 +125,9 @@ func (c *ledgerBackupCmd) Run(ctx context.Context, out *console) error {
 }
 
 type ledgerRestoreCmd struct {
-	File  string `arg:"" help:"A file made by backup."`
-	Check bool   `help:"Only check that the file is whole. Needs no cluster."`
+	File       string `arg:"" help:"A file made by backup."`
+	Check      bool   `help:"Only check that the file is whole. Needs no cluster."`
+	WithPruned bool   `help:"If the backup was made during a prune, also add what that had yet to delete. Those records bias reports."`
 	adminFlags
 }
 
@@ -153,14 +154,14 @@ func (c *ledgerRestoreCmd) Run(ctx context.Context, out *console) error {
 		return badInput(err)
 	}
 	return c.withLeader(ctx, out, func(ledger *ledgerclient.Client, _ string) error {
-		done, err := ledger.Restore(ctx, file, info.ModTime(), rowProgress(out, "restored"))
+		done, err := ledger.Restore(ctx, file, ledgerclient.RestoreOptions{Written: info.ModTime(), WithPruned: c.WithPruned, Progress: rowProgress(out, "restored")})
 		if err != nil {
 			return fmt.Errorf("after adding %d rows (it is safe to run again): %w", done.Added, err)
 		}
 		return out.print(done, func(w io.Writer) {
 			fmt.Fprintf(w, "Added %d rows; %d were already there.\n", done.Added, done.AlreadyPresent)
 			if done.Pruned > 0 {
-				fmt.Fprintf(w, "Left out %d rows from before this ledger's last prune: restore into a new ledger to read them.\n", done.Pruned)
+				fmt.Fprintf(w, "Left out %d rows from before this ledger's last prune, or the backup's: to read them, restore into a new ledger with --with-pruned.\n", done.Pruned)
 			}
 			if done.EstimatesRestored {
 				fmt.Fprintln(w, "The estimates are the backup's.")

@@ -105,8 +105,8 @@ func TestABackupRestoresToTheSameRecordsAndEstimates(t *testing.T) {
 	}
 
 	// An interrupted restore, and then a whole one.
-	part, err := to.client.Restore(ctx, bytes.NewReader(data[:len(data)/2]), time.Time{}, nil)
-	rest := must(to.client.Restore(ctx, bytes.NewReader(data), time.Time{}, nil))
+	part, err := to.client.Restore(ctx, bytes.NewReader(data[:len(data)/2]), ledgerclient.RestoreOptions{})
+	rest := must(to.client.Restore(ctx, bytes.NewReader(data), ledgerclient.RestoreOptions{}))
 	if err == nil || part.Added == 0 || rest.Added+rest.AlreadyPresent != rows || !rest.EstimatesRestored {
 		t.Errorf("of %d rows, restored %v (%v) and then %v", rows, part, err, rest)
 	}
@@ -125,7 +125,7 @@ func TestABackupRestoresToTheSameRecordsAndEstimates(t *testing.T) {
 	if err := send(ctx, to.client, pruned); !errors.Is(err, ledgerclient.ErrPastHorizon) {
 		t.Errorf("tokens that the original had pruned: %v", err)
 	}
-	if must(to.client.Restore(ctx, bytes.NewReader(data), time.Time{}, nil)).EstimatesRestored {
+	if must(to.client.Restore(ctx, bytes.NewReader(data), ledgerclient.RestoreOptions{})).EstimatesRestored {
 		t.Error("a backup's estimates replaced those of a ledger in use")
 	}
 }
@@ -222,7 +222,7 @@ func TestRolesLimitWhoMayDoWhat(t *testing.T) {
 		if backup.Len() == 0 {
 			must(client.Backup(ctx, ledgerclient.Query{}, &backup))
 		}
-		_, err := client.Restore(ctx, bytes.NewReader(backup.Bytes()), time.Time{}, nil)
+		_, err := client.Restore(ctx, bytes.NewReader(backup.Bytes()), ledgerclient.RestoreOptions{})
 		try("restore", err)
 		_, err = client.Prune(ctx, time.Unix(1, 0), func(uint64) {})
 		try("prune", err)

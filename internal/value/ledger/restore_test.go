@@ -24,7 +24,7 @@ func (c *cluster) backup() []byte {
 }
 
 func (c *cluster) restore(backup []byte) *ebbv1.RestoreResponse {
-	return must(c.client.Restore(patient(c.t), bytes.NewReader(backup), time.Time{}, nil))
+	return must(c.client.Restore(patient(c.t), bytes.NewReader(backup), ledgerclient.RestoreOptions{}))
 }
 
 func TestBackupsRestoreAlikeInEitherOrder(t *testing.T) {
@@ -116,7 +116,7 @@ func newerStands(t *testing.T, olderWritten time.Time) bool {
 	lost.send(newSource(2).entries(1, time.Now().Add(-time.Hour)))
 	next.send(newSource(3).entries(40, time.Now().Add(-2*time.Hour)))
 	to.restore(undated(next.backup()))
-	return !must(to.client.Restore(patient(t), bytes.NewReader(undated(lost.backup())), olderWritten, nil)).EstimatesRestored
+	return !must(to.client.Restore(patient(t), bytes.NewReader(undated(lost.backup())), ledgerclient.RestoreOptions{Written: olderWritten})).EstimatesRestored
 }
 
 func TestAnUndatedBackupIsNoNewerThanItsFile(t *testing.T) {
@@ -137,14 +137,20 @@ func TestALateCopyOfAnUndatedBackupIsNoNewerThanItWas(t *testing.T) {
 
 // undated returns a backup as 48a21cb would have written it.
 func undated(backup []byte) []byte {
+	return edited(backup, func(part *ebbv1.ScanPart) {
+		if end := part.GetEnd(); end != nil {
+			end.Newest, end.PrunedBeforeCrc = 0, nil
+		}
+	})
+}
+
+func edited(backup []byte, edit func(*ebbv1.ScanPart)) []byte {
 	in := bytes.NewBuffer(backup)
 	out := bytes.NewBufferString(must(in.ReadString('\n')))
 	for in.Len() > 0 {
 		part := new(ebbv1.ScanPart)
 		must(0, protodelim.UnmarshalFrom(in, part))
-		if end := part.GetEnd(); end != nil {
-			end.Newest, end.PrunedBeforeCrc = 0, nil
-		}
+		edit(part)
 		must(protodelim.MarshalTo(out, part))
 	}
 	return out.Bytes()
@@ -190,14 +196,29 @@ func TestANodeThatKnowsNoGroupIsNotTakenForAnOldOne(t *testing.T) {
 	c.restore(backup)
 }
 
-// This test is expected to fail. It shows a limit that docs/ledger.md states.
 func TestWhatAnUnfinishedPruneLeftStaysOutOfReportsAfterARestore(t *testing.T) {
 	t.Parallel()
-	from, to := newCluster(t, 1), newCluster(t, 1)
-	from.send(newSource(1).entries(50, time.Now().Add(-2*time.Hour)))
+	from, to, old, fresh := newCluster(t, 1), newCluster(t, 1), newSource(1), newSource(2)
+	from.send(old.entries(50, time.Now().Add(-2*time.Hour)))
+	from.send(fresh.entries(50, time.Now()))
 	must(service{Node: from.hosts[0].node}.Prune(patient(t), &ebbv1.PruneRequest{Before: time.Now().Add(-time.Hour).Unix()}))
-	if to.restore(from.backup()); len(to.read(0)) > 0 {
-		t.Skip("expected to fail: this is also how they are saved from a prune that was a mistake")
+	backup := from.backup()
+	left := to.restore(backup).Pruned
+	to.requireEverywhere(fresh.want)
+
+	saved := must(to.client.Restore(patient(t), bytes.NewReader(backup), ledgerclient.RestoreOptions{WithPruned: true}))
+	if saved.Added != left || saved.Pruned > 0 {
+		t.Errorf("%d rows were left out, and on request: %v", left, saved)
 	}
-	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+	maps.Copy(fresh.want, old.want)
+	to.requireEverywhere(fresh.want)
+
+	damaged := edited(backup, func(part *ebbv1.ScanPart) {
+		if head := part.GetHead(); head != nil {
+			head.PrunedBefore |= 1 << 32
+		}
+	})
+	if ledgerclient.CheckBackup(patient(t), bytes.NewReader(damaged), nil) == nil {
+		t.Error("a flipped bit in the prune's time, which would leave out every row, went unnoticed")
+	}
 }

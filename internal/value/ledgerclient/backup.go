@@ -10,6 +10,7 @@ import (
 	"hash/crc32"
 	"io"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -67,12 +68,14 @@ func timesCRC(end *ebbv1.ScanEnd) uint32 {
 }
 
 // checkEnd covers what no other checksum does. In an older file, only a time that cannot be right is noticed.
-func checkEnd(end *ebbv1.ScanEnd) error {
+func checkEnd(head *ebbv1.LedgerInfo, end *ebbv1.ScanEnd) error {
 	switch {
 	case len(end.ProtoReflect().GetUnknown()) > 0,
 		end.PrunedBeforeCrc != nil && end.GetPrunedBeforeCrc() != timesCRC(end),
 		end.PrunedBeforeCrc == nil && (end.GetNewest() != 0 || end.GetPrunedBefore() > time.Now().Unix()):
 		return errors.New("the end of the backup is damaged")
+	case head.GetPrunedBefore() > end.GetPrunedBefore():
+		return errors.New("the backup is damaged: its start and its end give different times for the last prune")
 	}
 	return nil
 }
@@ -83,11 +86,12 @@ func readBackup(r io.Reader, progress func(done, total uint64), visit partVisito
 		return fmt.Errorf("not a backup that this build reads: it does not start with %q", backupHeader)
 	}
 	_, _ = in.Discard(len(backupHeader)) // They were just peeked.
+	var head *ebbv1.LedgerInfo
 	err := walk(func() (*ebbv1.ScanPart, error) {
 		part := &ebbv1.ScanPart{}
 		err := protodelim.UnmarshalOptions{MaxSize: maxAnswer}.UnmarshalFrom(in, part)
-		if end := part.GetEnd(); err == nil && end != nil {
-			err = checkEnd(end)
+		if head = cmp.Or(part.GetHead(), head); err == nil && part.GetEnd() != nil {
+			err = checkEnd(head, part.GetEnd())
 		}
 		return part, err
 	}, progress, visit)
@@ -102,17 +106,28 @@ func CheckBackup(ctx context.Context, r io.Reader, progress func(done, total uin
 	return readBackup(r, progress, func(*ebbv1.ScanPart, *block.Block) error { return ctx.Err() })
 }
 
+// RestoreOptions may be left zero.
+type RestoreOptions struct {
+	// Written is the file's time.
+	Written time.Time
+	// WithPruned also adds what an unfinished prune had yet to delete. That is no fair sample, so it biases reports.
+	WithPruned bool
+	Progress   func(done, total uint64)
+}
+
 // Restore adds a backup's records to the ledger. It deletes nothing and counts nothing twice, so an
 // interrupted restore can be run again. The estimates are restored too, unless the ledger has
-// already taken live records, or those of a newer backup. written is the file's time, or zero.
-func (c *Client) Restore(ctx context.Context, r io.Reader, written time.Time, progress func(done, total uint64)) (*ebbv1.RestoreResponse, error) {
+// already taken live records, or those of a newer backup.
+func (c *Client) Restore(ctx context.Context, r io.Reader, o RestoreOptions) (*ebbv1.RestoreResponse, error) {
 	total := &ebbv1.RestoreResponse{}
 	send := c.restorer(ctx, total)
 	var estimates []*ebbv1.ScanPart
-	var newest, newestWritten int64
+	var newest, newestWritten, prunedBefore int64
 	now := time.Now().Unix()
-	return total, readBackup(r, progress, func(part *ebbv1.ScanPart, rows *block.Block) error {
+	return total, readBackup(r, o.Progress, func(part *ebbv1.ScanPart, rows *block.Block) error {
 		switch p := part.Part.(type) {
+		case *ebbv1.ScanPart_Head:
+			prunedBefore = p.Head.GetPrunedBefore()
 		case *ebbv1.ScanPart_Estimators:
 			estimates = append(estimates, part)
 		case *ebbv1.ScanPart_End:
@@ -122,7 +137,11 @@ func (c *Client) Restore(ctx context.Context, r io.Reader, written time.Time, pr
 			return sendUncrossed(ctx, append(estimates, part), send)
 		}
 		newest = max(newest, newestUpTo(rows, now))
-		newestWritten = max(newestWritten, newestUpTo(rows, min(now, written.Unix())))
+		newestWritten = max(newestWritten, newestUpTo(rows, min(now, o.Written.Unix())))
+		if had := len(rows.Rows); !o.WithPruned {
+			rows.Rows = slices.DeleteFunc(rows.Rows, func(r block.Row) bool { return int64(r.Issued) < prunedBefore })
+			total.Pruned += uint64(had - len(rows.Rows))
+		}
 		return sendRows(rows, send)
 	})
 }
