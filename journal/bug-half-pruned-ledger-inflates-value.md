@@ -10,4 +10,4 @@
 
 **Test:** `TestAPruneHidesAllThatItWillDeleteFromItsFirstStep` in internal/value/ledger.
 
-**Not changed:** a backup still holds those rows, since it is the only way to save them after a prune that was a mistake. A report on a new ledger that it is restored into needs `--since`. `TestWhatAnUnfinishedPruneLeftStaysOutOfReportsAfterARestore` is expected to fail.
+**Left at first:** a backup still held those rows: see [bug-restored-half-prune-biases-value](bug-restored-half-prune-biases-value.md).
