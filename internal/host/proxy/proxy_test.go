@@ -145,15 +145,17 @@ func TestBaselineIsServedWhileALeavingProxyWaitsForExtraWork(t *testing.T) {
 
 func TestExtraWorkRestsOnceItHasKeptBaselineWaiting(t *testing.T) {
 	t.Parallel()
-	answer := make(chan struct{})
+	arrived, answer := make(chan struct{}), make(chan struct{})
 	s := startShared(t, Warmup{}, func(_ http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/burst" {
+			arrived <- struct{}{}
 			<-answer
 		}
 	})
 	s.extra.Store(4)
 	for i := range 5 {
 		go func() { _ = s.get("/burst") }()
+		<-arrived // A call is counted a moment before its wait is judged.
 		eventually(t, "baseline", func() bool { return s.baseline.calls.Working() == i+1 })
 	}
 	close(answer)

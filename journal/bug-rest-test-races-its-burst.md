@@ -1,0 +1,9 @@
+# The test of a proxy's rest raced its own burst
+
+**Found by:** The whole suite, run beside eight spinning processes on six cores.
+
+**How it showed:** `TestExtraWorkRestsOnceItHasKeptBaselineWaiting` gave up waiting for a withdrawal, once.
+
+**Cause:** By reading; it did not show again. The test let the backend answer once five calls were counted. A call is counted when it opens, and judged a moment later, when it asks. If another had ended by then, the fifth found a slot and rightly brought no rest.
+
+**Fix:** The test also waits until each call has reached the backend. No product code changed.
