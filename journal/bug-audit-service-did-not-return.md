@@ -17,3 +17,22 @@ Which of the two the first failure was cannot be told, since it printed nothing.
 **Wrong guess.** That the audit's new large requests had crowded its other plans out. The release fails in the same way.
 
 **Test.** `TestRealServersKeepEveryPromiseThroughKillsAndALostDisk` itself.
+
+## It still needed spare cores
+
+**How it showed.** In `go test ./...` on two cores it failed after 189 s, and so it did beside eight spinning processes on six cores. Alone on two cores of a busy machine, under `-race`, it failed too. In those waits about 85% of requests were `starved`.
+
+**Cause.** The test owed Ebb spare cores and did not check that it had them. It also starved its own client, by parsing the whole history five times a second in the client's process.
+
+**Fix.** It reads only new lines. Load, faults, limits and checks are the same. If a minute passes with no service and over a quarter of requests `starved`, it plays the remaining faults, waits for an acknowledged record after each, and checks every promise but recovery and takeover. It then ends as skipped, unless one was broken. It runs only with `EBB_TEST_ALONE`, which CI sets for a plain run and one under `-race`.
+
+| On two cores | Ended |
+|---|---|
+| Plain, one spinning process | Passed in 39 s |
+| `-race`, alone | Passed in 128 s |
+| `-race`, one spinning process | Skipped in 291 s, with no breach |
+| `-race`, four | Skipped in 97 s, with no breach |
+
+**What failed.** Ignoring the client's stalls, with a cutoff of 100 or 600 ms: 2 of 4 runs failed beside two spinning processes. A gate gives its core away at each `Yield`, as it should.
+
+**Cost.** `go test ./...` no longer runs it.
