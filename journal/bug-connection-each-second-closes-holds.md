@@ -7,5 +7,5 @@
 - **Why it is open:** A new connection may need a worker that a hold keeps, and nothing shows whether it does. Three designs were weighed, and none was built.
   - To forget a connection once it has ended still closes the holds that it met, each second.
   - To close one hold for it makes one reconnect a second, which is over the ration below 200 calls a second. It also [lets pools grow](bug-grown-pool-keeps-workers.md).
-  - To leave room for as many connections as callers have had at once lets a pool take that room. The caller that dials then finds no worker. `bench/cases/grown-pool-keeps-workers` has such a caller, and there it timed out.
+  - To leave room for as many connections as callers have had at once lets a pool take that room. The caller that dials then finds no worker. `bench/cases/grown-pool-keeps-workers` has such a caller, which timed out when the pool had grown.
 - **Test:** `TestAConnectionEachSecondLeavesASteadyPoolAlone` in `internal/client/front`, expected to fail.
