@@ -18,6 +18,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 )
 
 // site is three machines on loopback, each with an ebb server process of every role and a beacon.
@@ -191,9 +193,7 @@ func (s *site) awaitSplit() {
 var liveLimits = limits{capFlag{Cap: 100 * items}, time.Minute, time.Second}
 
 func TestRealServersKeepEveryPromiseThroughKillsAndALostDisk(t *testing.T) {
-	if os.Getenv("EBB_TEST_ALONE") == "" {
-		t.Skip("it waits for minutes on cores that other tests fill: set EBB_TEST_ALONE")
-	}
+	slowtest.Alone(t)
 	s := newSite(t)
 	reach := link{s.addrs("7410"), s.addrs("7600")}
 	endStore := s.run((&workerCmd{diary: s.diary("store"), link: reach, Pool: "store"}).Run)

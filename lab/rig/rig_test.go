@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/lab/node"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/report"
@@ -73,9 +74,7 @@ func TestPairOnRealProcessesKeepsItsPromises(t *testing.T) {
 }
 
 func TestPairKeepsItsPromisesAtTheDefaultCutoff(t *testing.T) {
-	if os.Getenv("EBB_TEST_ALONE") == "" {
-		t.Skip("it is slow on cores that other tests fill: set EBB_TEST_ALONE")
-	}
+	slowtest.Alone(t)
 	err := lengthen(t, 9, func(seconds int) error {
 		return keepsItsPromises(t, seconds, func(_ *testing.T, o Options) Options { return o })
 	})
@@ -218,6 +217,7 @@ func childrenOf(pid int) (children []int) {
 }
 
 func TestAnInterleavedPairWhoseClientsAreKilled(t *testing.T) {
+	slowtest.Alone(t)
 	if err := lengthen(t, 7, func(seconds int) error { return interleavesAndKills(t, seconds) }); err != nil {
 		t.Error(err)
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/lab/check"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/report"
@@ -145,6 +146,7 @@ events:
 }
 
 func TestRandomSchedulesKeepEveryPromise(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	trials, err := Survey(t.Context(), Options{Scenario: parse(t, "duration_s: 20\nwarmup_s: 2"), Shape: small, Seed: 1, Pairs: 1}, 6, 20)
 	if err != nil {
@@ -159,6 +161,7 @@ func TestRandomSchedulesKeepEveryPromise(t *testing.T) {
 
 // A relay that was frozen lists a restarted host's old process beside its new one for some seconds.
 func TestAGateListedTwiceIsNotDialedInALoop(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	s, err := scheduleOf(parse(t, "duration_s: 20\nwarmup_s: 2"), 1055, 40, anyFaults(1055, 40))
 	if err != nil {

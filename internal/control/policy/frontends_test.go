@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -48,6 +49,7 @@ func TestHarmAtFrontEndsIsCutAndWorkComesBack(t *testing.T) {
 }
 
 func TestQuietPeriodsAreCheapAndCalmWhenLoadMoves(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for name, slow := range map[string]func(seconds float64) float64{
 		"steady": func(float64) float64 { return 1 },
@@ -83,6 +85,7 @@ func TestAFleetTooQuietToJudgeHasNoQuietPeriodsAndIsNotLeftCut(t *testing.T) {
 // A cache that mostly hits gives such a baseline. A period's few requests put a quantile
 // near the step on either side of it, by chance.
 func TestQuietPeriodsJudgeABaselineWithTwoSpeeds(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for _, slowShare := range []float64{0.0625, 0.11, 0.14, 0.5} {
 		for _, rate := range []float64{300, 800} {
@@ -121,6 +124,7 @@ func TestQuietPeriodsJudgeABaselineWithTwoSpeeds(t *testing.T) {
 
 // Shared machines stall now and then, whatever they run. A stall is likelier to fall beside a period than in it.
 func TestStallsThatAreNotExtraWorksDoingBringNoCut(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for _, every := range []time.Duration{700 * ms, 1300 * ms} {
 		t.Run(every.String(), func(t *testing.T) {
