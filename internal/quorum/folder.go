@@ -45,7 +45,6 @@ type folder struct {
 	receipts receipts
 	log      *raftlog.Log
 	store    *store.Store
-	salvaged bool // Config.Salvage has succeeded
 }
 
 // randomID is never zero, nor one of the two largest values, which Raft reserves.

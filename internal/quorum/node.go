@@ -55,6 +55,7 @@ type Node struct {
 	roster    *pb.QuorumRoster // the newest heard of
 	rival     string           // a node of the group beside which this one was founded
 	joinAs    uint64           // the id under which the node asks to rejoin; never saved before it is granted
+	salvaged  string           // what Config.Salvage has given the group from this disk, once it is done
 	carried   *order           // taken by a replica, for the next start-up to carry out
 
 	mu      sync.Mutex
@@ -161,7 +162,7 @@ func (n *Node) openFolder(f *folder, first repair, failed func(error)) (err erro
 	if another, err := n.anchor.settle(); err != nil {
 		return err
 	} else if another {
-		n.joinAs = 0 // This one may have a seat.
+		n.joinAs, n.salvaged = 0, "" // This one may have a seat, or other records.
 	}
 	if err := f.openLog(); err != nil {
 		return err
@@ -291,7 +292,7 @@ func (n *Node) publish(status *pb.QuorumStatus, leading Leadership) {
 	if status.State != n.status.State {
 		n.cfg.Logger.Info("now "+stateName(status.State), "term", status.Term, "awaits", status.Awaits)
 	}
-	if d := n.damage.Load(); d != nil {
+	if d := n.damage.Load(); d != nil && status.State != pb.QuorumState_QUORUM_STATE_REMOVED {
 		status.Detail = "waits for a sound copy from another node: " + d.cause.Error()
 	}
 	n.status = status

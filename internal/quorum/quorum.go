@@ -72,7 +72,7 @@ type Config struct {
 	WrittenOnce func(key []byte) bool
 	// Salvage, if set, is given the database of a node that has led alone beside its group, and
 	// that group's voters. It returns nil once the group holds what the node took meanwhile.
-	// It is called until it does, and again after each restart.
+	// It is called until it returns that or ErrPartlySalvaged, and again after each restart.
 	Salvage func(ctx context.Context, db pebble.Reader, voters []string) error
 	// RetainBytes is how much log is kept for nodes that fall behind. A node
 	// further behind gets a snapshot. Zero means 128 MiB, or 1/128 of a disk under 16 GiB.
@@ -158,6 +158,8 @@ var (
 	ErrDisk = errors.New("this node's disk is failing")
 	// ErrTooLarge means that a proposal is over MaxProposal.
 	ErrTooLarge = errors.New("proposal is too large")
+	// ErrPartlySalvaged is for [Config.Salvage] to return once the group holds all that the database can still give.
+	ErrPartlySalvaged = errors.New("part of the database cannot be read")
 	// ErrClosed is returned after Close.
 	ErrClosed = errors.New("this node is closed")
 )

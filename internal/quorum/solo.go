@@ -55,16 +55,22 @@ func sameHistory(own *pb.QuorumIdentity, roster *pb.QuorumRoster) error {
 
 // salvage tries once to give the group what a node took while it strayed. It returns only disk errors.
 func (n *Node) salvage(ctx context.Context, f *folder, heard statuses) error {
-	if n.cfg.Salvage == nil || f.salvaged || !f.strayed(n.roster) || !heard.leads(n.cluster) {
+	if n.cfg.Salvage == nil || n.salvaged != "" || !f.strayed(n.roster) || !heard.leads(n.cluster) {
 		return nil
 	}
 	if err := f.replay(f.log.Last().Index); err != nil { // It was its own majority.
 		return err
 	}
-	err := f.store.View(ctx, func(ctx context.Context, db pebble.Reader) error { return n.cfg.Salvage(ctx, db, n.Voters()) })
-	if f.salvaged = err == nil; f.salvaged {
+	// The copy outlasts the session, which a compaction may end by meeting damage.
+	err := f.store.ViewDamaged(ctx, func(db pebble.Reader) error { return n.cfg.Salvage(n.closing, db, n.Voters()) })
+	switch {
+	case err == nil:
+		n.salvaged = "what it took then"
 		n.cfg.Logger.Info("the group now holds what this node took while it led alone")
-	} else if ctx.Err() == nil {
+	case errors.Is(err, ErrPartlySalvaged):
+		n.salvaged = "all that it can still read, though its database is damaged"
+		n.cfg.Logger.Error("the group may lack some of what this node took while it led alone", "error", err)
+	case ctx.Err() == nil:
 		n.cfg.Logger.Warn("the group does not yet hold what this node took while it led alone", "error", err)
 		n.sleep(ctx, stallTicks)
 	}
@@ -72,12 +78,12 @@ func (n *Node) salvage(ctx context.Context, f *folder, heard statuses) error {
 	return nil
 }
 
-func (f *folder) strayAdvice() string {
+func (n *Node) strayAdvice() string {
 	switch {
-	case f.cfg.Salvage == nil:
-		return ", and the group lacks what it took then; empty " + f.cfg.Dir + " to let it join"
-	case f.salvaged:
-		return ", and has given the group what it took then; empty " + f.cfg.Dir + " to let it join"
+	case n.cfg.Salvage == nil:
+		return ", and the group lacks what it took then; empty " + n.cfg.Dir + " to let it join"
+	case n.salvaged != "":
+		return ", and has given the group " + n.salvaged + "; empty " + n.cfg.Dir + " to let it join"
 	}
 	return "; keep its folder until it has given the group what it took then"
 }

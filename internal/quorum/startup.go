@@ -65,7 +65,7 @@ func (n *Node) startUp(ctx context.Context, f *folder) error {
 // enter sets the floor, which may be nil, for the folder's cluster, and forgets what was known of any other.
 func (n *Node) enter(f *folder, at *floor) {
 	if own := f.identity.Load(); own.Cluster != n.cluster {
-		n.cluster, n.committed, n.roster, n.rival = own.Cluster, positionOf(own.Owed), nil, ""
+		n.cluster, n.committed, n.roster, n.rival, n.salvaged = own.Cluster, positionOf(own.Owed), nil, "", ""
 	}
 	n.floor = at
 }
@@ -138,7 +138,7 @@ func (n *Node) assess(f *folder, heard statuses, listening bool) (status *pb.Quo
 	}
 	if f.strayed(roster) {
 		status.State, status.Committed = pb.QuorumState_QUORUM_STATE_REMOVED, nil
-		status.Detail = "has led alone on a disk from before the group grew" + f.strayAdvice()
+		status.Detail = "has led alone on a disk from before the group grew" + n.strayAdvice()
 		return status, false
 	}
 	if n.rival = cmp.Or(n.rival, f.rival(heard)); n.rival != "" {

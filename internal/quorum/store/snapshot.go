@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
@@ -25,7 +26,23 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Send streams a copy of the database's files, as of now or later, while writes go on.
 // It returns ErrDamaged if they cannot be read. Only the receiver checks their contents.
-func (s *Store) Send(ctx context.Context, send func(*pb.QuorumChunk) error) (err error) {
+func (s *Store) Send(ctx context.Context, send func(*pb.QuorumChunk) error) error {
+	return s.withCopy(ctx, func(dir string) error { return s.cfg.SendFolder(dir, send) })
+}
+
+// ViewDamaged calls read with a copy of the database, in which damage fails only the read that meets it.
+func (s *Store) ViewDamaged(ctx context.Context, read func(pebble.Reader) error) error {
+	return s.withCopy(ctx, func(dir string) error {
+		db, err := s.cfg.openDamaged(dir)
+		if err != nil {
+			return err
+		}
+		return errors.Join(read(db.DB), db.Close())
+	})
+}
+
+// withCopy calls use with a folder that links to the database's files, as of now or later.
+func (s *Store) withCopy(ctx context.Context, use func(dir string) error) (err error) {
 	fs, db := s.cfg.FS, s.live.Load()
 	// A transfer may outlast its Store, and must not meet the next one's.
 	dir := fs.PathJoin(s.cfg.Dir, "outgoing-"+rand.Text())
@@ -39,7 +56,7 @@ func (s *Store) Send(ctx context.Context, send func(*pb.QuorumChunk) error) (err
 	if err != nil {
 		return err
 	}
-	return s.cfg.SendFolder(dir, send)
+	return use(dir)
 }
 
 // Link puts the live database's files in dir as well, without reading them. No Store may be open.

@@ -78,3 +78,28 @@ func TestASpliceIsExactOrFails(t *testing.T) {
 		t.Fail()
 	}
 }
+
+func TestAViewOfADamagedDatabaseGoesOnPastTheDamage(t *testing.T) {
+	cfg := Config{FS: vfs.NewMem(), Dir: "own", Load: func(pebble.Reader) error { return nil }, Failed: func(error) {}, Logger: slog.New(slog.DiscardHandler)}
+	cfg.Tune = func(o *pebble.Options) { o.DisableAutomaticCompactions, o.Levels[0].BlockSize = true, 256 }
+	want, unread := damagedCopy(t, cfg, 0, 1), 0
+	s := must(Open(cfg))
+	defer s.Close()
+	must(0, s.ViewDamaged(t.Context(), func(db pebble.Reader) error {
+		for key := range want {
+			value, closer, err := db.Get([]byte(key))
+			if err != nil {
+				unread++
+				continue
+			}
+			if string(value) != want[key] {
+				t.Errorf("%s is %s", key, value)
+			}
+			must(0, closer.Close())
+		}
+		return nil
+	}))
+	if err := s.Flush(t.Context()); err != nil || unread == 0 || unread > len(want)/2 {
+		t.Errorf("%d of %d keys were not read, and the database says %v", unread, len(want), err)
+	}
+}

@@ -1,20 +1,23 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/lanternfeed/ebb/internal/quorum"
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
-	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // salvageRetry outlasts an election.
 const salvageRetry = 5 * time.Second
 
-// salvage restores every record in db into the group, which drops those that it has or has pruned.
+// salvage restores every record that it can read in db into the group, which drops those that it has or has pruned.
 func (c *Config) salvage(ctx context.Context, db pebble.Reader, voters []string) error {
 	store, err := loadStore(db, c.layout)
 	if err != nil {
@@ -26,14 +29,17 @@ func (c *Config) salvage(ctx context.Context, db pebble.Reader, voters []string)
 	}
 	defer group.Close()
 	var rows block.Block
-	send := func(part *ebbv1.ScanPart) error {
-		if part.GetBlock() == nil {
-			return nil
+	var unread error
+	for number := range store.meta.Blocks { // By number, since an iterator would end at the first damage.
+		switch err := get(db, tableBlocks.key(number), rows.Decode); {
+		case errors.Is(err, pebble.ErrNotFound): // It was pruned.
+		case err != nil:
+			unread = fmt.Errorf("%w: block %d: %w", quorum.ErrPartlySalvaged, number, err)
+		default:
+			if err := group.RestoreRows(ctx, &rows); err != nil {
+				return err
+			}
 		}
-		if err := rows.Decode(part.GetBlock()); err != nil {
-			return err
-		}
-		return group.RestoreRows(ctx, &rows)
 	}
-	return (&scanner{db: db, store: store, request: new(ebbv1.ScanRequest), send: send}).run(ctx)
+	return cmp.Or(group.RestoreRows(ctx, &store.open), unread)
 }

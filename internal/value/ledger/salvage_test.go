@@ -1,10 +1,16 @@
 package ledger
 
 import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
 	"maps"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lanternfeed/ebb/internal/quorum"
 )
@@ -43,4 +49,34 @@ func TestRecordsThatAPilotsOldDiskTookAloneReachItsGroup(t *testing.T) {
 			t.Errorf("node %d has %d assignments of %d, or other outcomes", i, len(got), len(before.want))
 		}
 	}
+}
+
+// firstBlockDamaged is a database that cannot give its oldest block.
+type firstBlockDamaged struct{ pebble.Reader }
+
+func (d firstBlockDamaged) Get(key []byte) ([]byte, io.Closer, error) {
+	if bytes.Equal(key, tableBlocks.key(0)) {
+		return nil, nil, pebble.ErrCorruption
+	}
+	return d.Reader.Get(key)
+}
+
+func TestSalvageGoesOnPastADamagedBlock(t *testing.T) {
+	t.Parallel()
+	stray, group, before, alone := newCluster(t, 1), newCluster(t, 1), newSource(1), newSource(2)
+	shared := before.entries(smallLayout.blockRows, time.Now())
+	stray.send(shared)
+	group.send(shared)
+	stray.send(alone.entries(smallLayout.blockRows, time.Now()))
+	stray.send(alone.entries(20, time.Now()))
+	n := stray.hosts[0].node
+	must(0, n.group.CatchUp(patient(t)))
+	err := n.group.View(patient(t), func(ctx context.Context, db pebble.Reader) error {
+		return n.cfg.salvage(ctx, firstBlockDamaged{db}, group.addrs)
+	})
+	if !errors.Is(err, quorum.ErrPartlySalvaged) {
+		t.Errorf("got %v", err)
+	}
+	maps.Copy(before.want, alone.want)
+	group.requireEverywhere(before.want)
 }
