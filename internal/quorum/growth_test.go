@@ -163,3 +163,15 @@ func TestMembersDoesNotAdviseEmptyingAnotherClustersNode(t *testing.T) {
 		}
 	}
 }
+
+// A command repeats a call that takes long, or that meets an election.
+func TestARemovalThatIsRepeatedIsDone(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.replace("", "127.0.0.1:1")
+	for range 2 {
+		if err := c.admin().Replace(c.ctx(), "127.0.0.1:1", ""); err != nil {
+			t.Error(err)
+		}
+	}
+}

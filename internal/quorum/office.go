@@ -159,7 +159,7 @@ func (r *replica) replace(oldAddr, newAddr string, begun bool) (done bool, err e
 	switch change := reseat(r.roster, oldAddr, seat); {
 	case oldAddr == "" && taken:
 		return true, nil
-	case old == nil && oldAddr != "" && (begun || slices.Contains(r.roster.Former, oldAddr)) && (taken || begun && newAddr == ""):
+	case old == nil && oldAddr != "" && (begun || slices.Contains(r.roster.Former, oldAddr)) && (taken || newAddr == ""):
 		return r.spread(), nil
 	case old == nil && oldAddr != "":
 		return false, fmt.Errorf("%w: no seat is at %s; the seats are %v", errRefused, oldAddr, addrsOf(r.roster))
