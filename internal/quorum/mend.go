@@ -1,9 +1,12 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/wait"
@@ -93,8 +96,10 @@ func (n *Node) mendLoop() {
 
 // mend tries each node that can help, and says whether one did.
 func (n *Node) mend(evenDamaged bool) bool {
-	for addr, peer := range n.peers.heard() {
-		d := n.damage.Load()
+	heard := n.peers.heard()
+	quickestDisk := func(a, b string) int { return cmp.Compare(heard[a].SyncMs, heard[b].SyncMs) }
+	for _, addr := range slices.SortedFunc(maps.Keys(heard), quickestDisk) {
+		d, peer := n.damage.Load(), heard[addr]
 		if d == nil || peer.Cluster != d.own.Cluster {
 			continue
 		}
@@ -131,15 +136,31 @@ func (n *Node) fetch(addr string, own *pb.QuorumIdentity, peer *pb.QuorumStatus,
 	if err != nil {
 		return nil, err
 	}
+	next := n.unlessSilent(stream.Recv, cancel)
 	if evenDamaged {
-		at, err = n.cfg.storeConfig(nil).ReceiveDamaged(n.cfg.path(spareDir), stream.Recv)
+		at, err = n.cfg.storeConfig(nil).ReceiveDamaged(n.cfg.path(spareDir), next)
 	} else {
-		at, err = n.cfg.storeConfig(nil).Receive(ctx, n.cfg.path(spareDir), stream.Recv)
+		at, err = n.cfg.storeConfig(nil).Receive(ctx, n.cfg.path(spareDir), next)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return at, sameHistory(own, at.Roster)
+}
+
+var errSilentLender = errors.New("it answers, but sends nothing: its disk may hang")
+
+// unlessSilent calls cancel if recv takes too long. It waits longer after each time, since a disk may only be slow.
+func (n *Node) unlessSilent(recv func() (*pb.QuorumChunk, error), cancel func()) func() (*pb.QuorumChunk, error) {
+	return func() (*pb.QuorumChunk, error) {
+		silence := time.AfterFunc(time.Duration(1+n.silentLenders.Load())*hungTicks*n.cfg.tick, cancel)
+		chunk, err := recv()
+		if !silence.Stop() {
+			n.silentLenders.Add(1)
+			return nil, errSilentLender
+		}
+		return chunk, err
+	}
 }
 
 // borrow asks a node for its database, until ctx ends.

@@ -41,6 +41,8 @@ type Node struct {
 
 	damage  atomic.Pointer[damage] // nil unless the database awaits its replacement
 	damaged wait.Signal
+	// silentLenders counts the copies that were given up for want of progress.
+	silentLenders atomic.Int64
 	// splicing keeps the node from lending, which would flush its database past the copy that it is fetching.
 	splicing atomic.Bool
 	opening  sync.Mutex // held while the folder is being opened

@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
@@ -309,5 +310,28 @@ func TestHandOver(t *testing.T) {
 	c.eventually("the named node leads", func() bool {
 		c.leader().node().HandOver(addrs(heir))
 		return c.leader() == heir
+	})
+}
+
+func TestACopyFromAHungDiskIsGivenUp(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	followers := c.except(c.leader())
+	h, lender := followers[0], followers[1]
+	c.adjust = func(cfg *Config) { cfg.tick = time.Millisecond }
+	c.restart(c.hosts, h)
+	lender.syncDelay.Store(int64(time.Hour))
+	own, ended := h.node().latest().folder.identity.Load(), make(chan error, 1)
+	c.eventually("the lender is left", func() bool {
+		go func(n *Node) {
+			_, err := n.fetch(lender.addr, own, &pb.QuorumStatus{Cluster: own.Cluster}, false)
+			ended <- err
+		}(h.node())
+		select {
+		case err := <-ended:
+			return errors.Is(err, errSilentLender)
+		case <-time.After(patience):
+			return false
+		}
 	})
 }
