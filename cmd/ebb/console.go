@@ -68,10 +68,11 @@ func (c *console) whenSlow(format string, args ...any) (done func()) {
 }
 
 func (c *console) logger() *slog.Logger {
+	w := &logWriter{to: c.Err}
 	if c.JSON {
-		return slog.New(slog.NewJSONHandler(c.Err, nil))
+		return slog.New(slog.NewJSONHandler(w, nil))
 	}
-	return slog.New(slog.NewTextHandler(c.Err, nil))
+	return slog.New(slog.NewTextHandler(w, nil))
 }
 
 // fail reports err and returns the exit status that goes with it.
