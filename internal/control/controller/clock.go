@@ -15,11 +15,13 @@ const (
 )
 
 // A tokenClock dates tokens. The wall clock may have been wrong at the start, or may be stepped wrongly later.
-// Only a date that is far too early loses outcomes, so it follows the wall clock everywhere but far back.
+// Only a date that is far too early loses outcomes, so it follows the wall clock everywhere but far back, or back past a prune.
 type tokenClock struct {
 	born     time.Time
 	bornAt   mono.Time
 	ignoring bool
+	// prunedBefore is the earliest date that the ledger takes, when it was last heard.
+	prunedBefore time.Time
 	// Since polledAt, so many more requests have borne the wall clock out than have not.
 	polledAt mono.Time
 	votes    int
@@ -47,7 +49,7 @@ func (c *tokenClock) hear(now mono.Time, wall, relays time.Time) {
 
 func (c *tokenClock) read(now mono.Time, wall time.Time) time.Time {
 	steady := c.born.Add(now.Sub(c.bornAt))
-	if c.ignoring = steady.Sub(wall) > maxStepBack; c.ignoring {
+	if c.ignoring = steady.Sub(wall) > maxStepBack; c.ignoring || wall.Before(c.prunedBefore) && wall.Before(steady) {
 		return steady
 	}
 	return wall

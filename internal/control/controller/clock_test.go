@@ -18,6 +18,16 @@ func TestTokensFollowAClockThatIsPutRightAndNoStepFarBack(t *testing.T) {
 	}
 }
 
+func TestTokensFollowNoStepBackPastAPrune(t *testing.T) {
+	right := time.Date(2027, 1, 31, 0, 0, 0, 0, time.UTC)
+	clock := tokenClock{born: right, prunedBefore: right.Add(-time.Hour)}
+	for step, want := range map[time.Duration]time.Duration{-2 * time.Hour: 0, -time.Minute: -time.Minute} {
+		if got := clock.read(mono.Time(time.Minute), right.Add(time.Minute+step)); !got.Equal(right.Add(time.Minute + want)) {
+			t.Errorf("after a step of %v, tokens are dated %v", step, got)
+		}
+	}
+}
+
 func TestAStepFarBackIsFollowedOnlyIfMostRelaysBearItOut(t *testing.T) {
 	const month = 30 * 24 * time.Hour
 	right := time.Date(2027, 1, 31, 0, 0, 0, 0, time.UTC)

@@ -197,7 +197,7 @@ func (c *Controller) estimate(ctx context.Context) {
 	if estimates, err := c.cfg.Ledger.Estimates(ctx, missingIsZero); err == nil {
 		c.decide(func(now mono.Time, t *term) {
 			t.Estimates(now, estimates)
-			t.estimated = now
+			t.estimated, c.clock.prunedBefore = now, time.Unix(estimates.GetPrunedBefore(), 0)
 		})
 	}
 }

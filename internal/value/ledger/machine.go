@@ -153,6 +153,12 @@ func (m *machine) estimator(missingIsZero bool) *uplift.Estimator {
 	return m.store.estimators.unknown.Clone()
 }
 
+func (m *machine) forgottenBefore() int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.store.forgottenBefore()
+}
+
 func (s *store) addKey(batch *pebble.Batch, key []byte) (err error) {
 	if slices.ContainsFunc(s.keys, func(k []byte) bool { return bytes.Equal(k, key) }) {
 		return nil

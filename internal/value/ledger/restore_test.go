@@ -205,6 +205,9 @@ func TestWhatAnUnfinishedPruneLeftStaysOutOfReportsAfterARestore(t *testing.T) {
 	backup := from.backup()
 	left := to.restore(backup).Pruned
 	to.requireEverywhere(fresh.want)
+	if told := must(to.client.Estimates(patient(t), false)).PrunedBefore; told != from.hosts[0].node.Info().PrunedBefore {
+		t.Errorf("controllers are told that tokens from before %d are refused", told)
+	}
 
 	saved := must(to.client.Restore(patient(t), bytes.NewReader(backup), ledgerclient.RestoreOptions{WithPruned: true}))
 	if saved.Added != left || saved.Pruned > 0 {

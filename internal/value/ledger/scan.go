@@ -84,6 +84,6 @@ func (s *scanner) sendEnd() error {
 		}
 	}
 	sum := sha256.Sum256(saved)
-	end := &ebbv1.ScanEnd{Rows: s.sent, PrunedBefore: max(s.store.meta.PrunedBefore, s.store.countedBefore), EstimatorsSha256: sum[:]}
+	end := &ebbv1.ScanEnd{Rows: s.sent, PrunedBefore: s.store.forgottenBefore(), EstimatorsSha256: sum[:]}
 	return s.send(&ebbv1.ScanPart{Part: &ebbv1.ScanPart_End{End: end}})
 }

@@ -70,7 +70,9 @@ func (s service) Estimate(ctx context.Context, request *ebbv1.EstimateRequest) (
 	if _, err := s.group.ConfirmLeader(ctx); err != nil {
 		return nil, s.unavailable(err)
 	}
-	return s.machine.estimator(request.MissingIsZero).Estimates(), nil
+	estimates := s.machine.estimator(request.MissingIsZero).Estimates()
+	estimates.PrunedBefore = s.machine.forgottenBefore()
+	return estimates, nil
 }
 
 func (s service) Describe(ctx context.Context, _ *ebbv1.DescribeLedgerRequest) (*ebbv1.LedgerInfo, error) {

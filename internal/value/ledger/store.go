@@ -189,6 +189,9 @@ func (s *store) add(db pebble.Reader, batch *pebble.Batch, at time.Duration, row
 	return verdicts, nil
 }
 
+// forgottenBefore is the time of the last prune, here or in the ledger whose estimators these are.
+func (s *store) forgottenBefore() int64 { return max(s.meta.PrunedBefore, s.countedBefore) }
+
 // pruned says whether a row may have been counted and then forgotten, so that it would count twice.
 func (s *store) pruned(db pebble.Reader, row *block.Row, live bool) (bool, error) {
 	switch issued := int64(row.Issued); {

@@ -389,7 +389,9 @@ func (x *EstimateRequest) GetMissingIsZero() bool {
 type Estimates struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sorted by segment, plan and version. One that is absent is at the prior, a = c = 0.5 and b = 0.
-	Estimates     []*Estimate `protobuf:"bytes,1,rep,name=estimates,proto3" json:"estimates,omitempty"`
+	Estimates []*Estimate `protobuf:"bytes,1,rep,name=estimates,proto3" json:"estimates,omitempty"`
+	// A new token from before this Unix second would be refused, because of a prune. The release 48a21cb gives none.
+	PrunedBefore  int64 `protobuf:"varint,2,opt,name=pruned_before,json=prunedBefore,proto3" json:"pruned_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +431,13 @@ func (x *Estimates) GetEstimates() []*Estimate {
 		return x.Estimates
 	}
 	return nil
+}
+
+func (x *Estimates) GetPrunedBefore() int64 {
+	if x != nil {
+		return x.PrunedBefore
+	}
+	return 0
 }
 
 // Estimate says that a delivered reply is worth a x hint + c x peer hint + b (see ValueTerms).
@@ -1478,9 +1487,10 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\x0eAppendResponse\x12/\n" +
 	"\bstatuses\x18\x01 \x03(\x0e2\x13.ebb.v1.EntryStatusR\bstatuses\"9\n" +
 	"\x0fEstimateRequest\x12&\n" +
-	"\x0fmissing_is_zero\x18\x01 \x01(\bR\rmissingIsZero\";\n" +
+	"\x0fmissing_is_zero\x18\x01 \x01(\bR\rmissingIsZero\"`\n" +
 	"\tEstimates\x12.\n" +
-	"\testimates\x18\x01 \x03(\v2\x10.ebb.v1.EstimateR\testimates\"\x9d\x04\n" +
+	"\testimates\x18\x01 \x03(\v2\x10.ebb.v1.EstimateR\testimates\x12#\n" +
+	"\rpruned_before\x18\x02 \x01(\x03R\fprunedBefore\"\x9d\x04\n" +
 	"\bEstimate\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\tR\asegment\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\tR\x04plan\x12\x18\n" +
