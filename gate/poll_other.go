@@ -10,6 +10,9 @@ import (
 )
 
 // pollNetwork can only give way to goroutines that are already runnable, since pipes are not polled here.
-func pollNetwork(mono.Time, time.Duration) { runtime.Gosched() }
+func pollNetwork(mono.Time, time.Duration) (took time.Duration, joined int) {
+	runtime.Gosched()
+	return 0, 0
+}
 
-func awaitPoll() {}
+func awaitPoll() (waited bool) { return false }

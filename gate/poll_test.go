@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // BenchmarkWakeBehindWork is how long a message lies unread while work in slices
@@ -89,8 +90,14 @@ func TestAJobWhoseGoroutinesFillEveryProcessorPolls(t *testing.T) {
 	await(t, "a poll", polled)
 }
 
-func TestAJobWithMoreGoroutinesThanProcessorsLetsAPollEnd(t *testing.T) {
-	const goroutines, slice = 4, 20 * time.Microsecond
+func TestAJobWithMoreGoroutinesThanProcessorsLetsAPollEnd(t *testing.T) { expectPromptPolls(t, 4) }
+
+func TestAPollDoesNotWaitForASliceOfEachOfHundredsOfGoroutines(t *testing.T) {
+	expectPromptPolls(t, 400)
+}
+
+func expectPromptPolls(t *testing.T, goroutines int) {
+	const slice = 20 * time.Microsecond
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	from, to, err := os.Pipe()
 	if err != nil {
@@ -132,4 +139,67 @@ func TestAJobWithMoreGoroutinesThanProcessorsLetsAPollEnd(t *testing.T) {
 	if slices.Sort(waits); time.Duration(waits[len(waits)/2])*slice > 4*baselinePoll {
 		t.Errorf("messages lay unread for %v slices", waits)
 	}
+}
+
+func TestManyGoroutinesThatComputeBeforeTheyYieldCountAsALongSlice(t *testing.T) {
+	const goroutines, jobs = 200, 60 // enough for two of the guard's windows
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	g := leasedGate(t, func(ctx context.Context) error {
+		var workers sync.WaitGroup
+		for range goroutines {
+			workers.Go(func() {
+				spin(time.Now(), usualSlice)
+				_ = Yield(ctx)
+			})
+		}
+		workers.Wait()
+		return nil
+	})
+	c, share := connect(t, g), 1.0
+	for id := uint64(1); id <= jobs && share == 1; id++ {
+		g.Baseline().End()
+		c.start(id)
+		c.await(func(m *pb.FromGate) bool { return m.Job == id })
+		g.step(func(now mono.Time) { share = g.sched.Share(now) })
+	}
+	if share == 1 {
+		t.Error("the gate did not hold back")
+	}
+}
+
+// This test is expected to fail.
+func TestGoroutinesThatComputeBeforeTheyYieldLeaveNoMessageUnread(t *testing.T) {
+	const goroutines, jobs, most = 100, 50, 20
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	from, to, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer from.Close()
+	defer to.Close()
+	waited := make(chan int64, 1) // in slices
+	c := connect(t, leasedGate(t, func(ctx context.Context) error {
+		var computed atomic.Int64
+		var workers sync.WaitGroup
+		defer workers.Wait()
+		for range goroutines {
+			workers.Go(func() {
+				if computed.Add(1) == 1 {
+					_, _ = to.Write([]byte{0})
+				}
+				spin(time.Now(), usualSlice/2)
+				_ = Yield(ctx)
+			})
+		}
+		_, err := from.Read([]byte{0})
+		waited <- computed.Load()
+		return err
+	}))
+	for id := range uint64(jobs) {
+		c.start(id + 1)
+		if c.reply(); <-waited > most {
+			t.Skip("expected to fail: nothing can hold back a goroutine that has yet to call Yield")
+		}
+	}
+	t.Error("the bug is gone: make this an ordinary test, and take it out of the README's known issues")
 }

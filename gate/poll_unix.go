@@ -23,37 +23,56 @@ var poller struct {
 	rung bool
 	// parked is set while the goroutine with the lock waits for the scheduler to poll.
 	parked atomic.Bool
+	// joined counts the goroutines that have come to wait for that.
+	joined atomic.Int64
 }
 
+// polled wakes one of the goroutines that await a poll. Each wakes the next unless another poll has
+// begun, so that few are ever runnable. They keep off the poller's lock, which that poll needs.
+var polled = sync.NewCond(new(sync.Mutex))
+
 // pollNetwork lets every goroutine whose socket or timer is ready run, unless
-// that was done within the last interval.
-func pollNetwork(now mono.Time, interval time.Duration) {
+// that was done within the last interval. It returns how long the poll took, and how many goroutines awaited it.
+func pollNetwork(now mono.Time, interval time.Duration) (took time.Duration, joined int) {
 	p := &poller
 	if !p.TryLock() {
 		// The goroutine that is polling may be waiting for this P.
 		runtime.Gosched()
-		return
+		return 0, 0
 	}
 	due := now.Sub(p.last) >= interval && openPoller()
 	if due {
 		p.last, p.rung = now, false
 		p.parked.Store(true)
 		_ = p.bell.Read(ringThenHear)
+		polled.L.Lock()
 		p.parked.Store(false)
+		polled.Signal()
+		polled.L.Unlock()
+		took, joined = mono.Now().Sub(now), int(p.joined.Swap(0))
 	}
 	p.Unlock()
 	if due {
 		runtime.Gosched() // The others that were ready queue behind this goroutine.
 	}
+	return took, joined
 }
 
 // awaitPoll returns once a poll that is under way has ended. That takes a P with nothing to run,
 // which never comes while more goroutines than there are Ps take turns at them.
-func awaitPoll() {
-	if p := &poller; p.parked.Load() {
-		p.Lock()
-		defer p.Unlock()
+func awaitPoll() (waited bool) {
+	p := &poller
+	if !p.parked.Load() {
+		return false
 	}
+	p.joined.Add(1)
+	polled.L.Lock()
+	defer polled.L.Unlock()
+	for p.parked.Load() {
+		polled.Wait()
+	}
+	polled.Signal()
+	return true
 }
 
 func ringThenHear(fd uintptr) (done bool) {

@@ -15,6 +15,8 @@ const (
 	// baselinePoll is how often the gate reads its lanes when no baseline call can be
 	// waiting on it: behind baseline on a one-core host, or on a host that serves none.
 	baselinePoll = 400 * time.Microsecond
+	// usualSlice is the most that a handler is asked to compute between two calls of Yield.
+	usualSlice = 100 * time.Microsecond
 )
 
 // Yield is where extra work gives way. Call it about every 50 to 100
@@ -56,9 +58,12 @@ func Yield(ctx context.Context) error {
 	if g.shared.Load() {
 		every = extraPoll
 	}
-	awaitPoll()
 	if g.load.InFlight()+max(int(g.held.Load()), 1) >= g.procs || allProcessors.filled(now, every, g.procs) {
-		pollNetwork(now, every)
+		// Baseline lay unread through a slice of each goroutine that joined. Any more time may have been its own.
+		took, joined := pollNetwork(now, every)
+		if slice := min(took, time.Duration(joined)*usualSlice/time.Duration(g.procs)); sched.LongSlice(slice) {
+			g.step(func(mono.Time) { g.sched.Slice(slice) })
+		}
 	}
 	return j.awaitCore(ctx)
 }
@@ -95,10 +100,16 @@ var closedChannel = func() chan struct{} {
 
 // awaitCore returns once the job may run or has ended, and begins a slice.
 func (j *job) awaitCore(ctx context.Context) error {
-	for t := j.turn.Load(); t.state == paused && ctx.Err() == nil; t = j.turn.Load() {
-		select {
-		case <-t.over:
-		case <-ctx.Done():
+	// A wait ends for all of a job's goroutines at once, and each then queues for a processor. So each
+	// looks again when it has one, or the next poll or pause would wait for a slice of them all.
+	for ctx.Err() == nil {
+		if t := j.turn.Load(); t.state == paused {
+			select {
+			case <-t.over:
+			case <-ctx.Done():
+			}
+		} else if !awaitPoll() {
+			break
 		}
 	}
 	j.beginSlice()
