@@ -58,6 +58,13 @@ func (a Admin) Replace(ctx context.Context, oldAddr, newAddr string) error {
 // with more than the others then held is foreign.
 func (a Admin) Override(ctx context.Context, addr string) error {
 	_, err := invoke(ctx, a, addr, func(ctx context.Context, conn *grpc.ClientConn) (*pb.QuorumReply, error) {
+		s, err := pb.NewQuorumClient(conn).Probe(ctx, &pb.QuorumRequest{Group: a.Group})
+		if err != nil {
+			return nil, err
+		}
+		if err := checkFollowsOverrides(addr, s); err != nil && s.Leader == "" { // It would not refuse by itself.
+			return nil, statusOf(err)
+		}
 		return pb.NewQuorumClient(conn).Override(ctx, &pb.QuorumRequest{Group: a.Group})
 	})
 	return err

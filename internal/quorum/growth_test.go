@@ -175,3 +175,14 @@ func TestARemovalThatIsRepeatedIsDone(t *testing.T) {
 		}
 	}
 }
+
+func TestALearnerWithSlowSyncsHasTimeToReachItsGoal(t *testing.T) {
+	for _, sync := range []int{0, 5 * electionTicks, hungTicks} {
+		if g := (goal{tick: 7}); g.outdated(7+2*sync+idleTicks, sync) {
+			t.Errorf("with syncs of %d ticks, its goal moves before it can be seen there", sync)
+		}
+	}
+	if !(goal{}).outdated(100*hungTicks, 100*hungTicks) {
+		t.Error("a disk that has hung for long need only reach what was committed before")
+	}
+}

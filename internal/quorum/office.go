@@ -31,6 +31,11 @@ type goal struct {
 	tick  int
 }
 
+// outdated allows for a learner's syncs: the one under way, the goal's own, and one to spare.
+func (g goal) outdated(now, syncTicks int) bool {
+	return now-g.tick > 4*electionTicks+3*min(syncTicks, hungTicks)
+}
+
 func (r *replica) takeOffice(leads bool, term uint64) {
 	if r.office != nil && (!leads || r.office.term != term) {
 		r.office.end()
@@ -74,9 +79,8 @@ func (r *replica) govern() {
 
 // whole says whether a learner has synced and applied everything that was committed a moment ago.
 func (r *replica) whole(learner *pb.QuorumStatus) bool {
-	const moment = 4 * electionTicks
 	g, ok := r.office.goals[learner.Id]
-	if !ok || r.ticks-g.tick > moment {
+	if !ok || g.outdated(r.ticks, r.syncTicks(learner.Id)) {
 		g = goal{r.hard.Commit, r.ticks}
 		r.office.goals[learner.Id] = g
 	}

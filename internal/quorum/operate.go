@@ -33,8 +33,8 @@ func (n *Node) override(ctx context.Context) error {
 	}
 	if heard, cluster := n.peers.heard(), n.probe().Cluster; !heard.leads(cluster) {
 		for addr, s := range heard {
-			if s.Cluster == cluster && s.Peers == nil { // 48a21cb names none.
-				return fmt.Errorf("%w: %s runs a release that cannot follow an override; upgrade it first, and then override both", errRefused, addr)
+			if err := checkFollowsOverrides(addr, s); err != nil && s.Cluster == cluster {
+				return err
 			}
 		}
 	}
@@ -43,6 +43,13 @@ func (n *Node) override(ctx context.Context) error {
 		return fmt.Errorf("%w: %s has no vote, and no voter that answers has caught up with it; override a voter, or rebuild", errRefused, n.cfg.Addr)
 	}
 	return err
+}
+
+func checkFollowsOverrides(addr string, s *pb.QuorumStatus) error {
+	if s.Peers == nil { // 48a21cb names none.
+		return fmt.Errorf("%w: %s runs a release that cannot follow an override; upgrade it first, and then override again", errRefused, addr)
+	}
+	return nil
 }
 
 // rebuild refuses where it can see that it is needless, or that another node would lose less.

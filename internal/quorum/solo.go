@@ -109,14 +109,16 @@ func (heard statuses) ofGroup(cluster uint64, roster *pb.QuorumRoster) statuses 
 	return kept
 }
 
-// rival returns a node of another cluster that has a seat at the address of this one, which was founded alone, or "".
-// This one has then lost its disk, and was bootstrapped again out of its group's reach.
-func (f *folder) rival(heard statuses) string {
-	if own := f.roster(); !alone(own) || own.Version != founding {
+// rival returns a node of another cluster that has a seat at self, where a node with the roster own is alone, or "".
+// That one has lost its disk and was bootstrapped again, or has a disk from before its group was rebuilt.
+func (heard statuses) rival(self string, cluster uint64, own *pb.QuorumRoster) string {
+	if !alone(own) {
 		return ""
 	}
 	for addr, s := range heard {
-		if s.Cluster != f.identity.Load().Cluster && seatAt(s.Roster, f.cfg.Addr) != nil {
+		// A group that has changed may have left the other node behind, in a history that it gave up.
+		current := own.Version == founding || s.Leader != "" && !slices.Contains(own.Former, addr)
+		if current && s.Cluster != cluster && seatAt(s.Roster, self) != nil {
 			return addr
 		}
 	}

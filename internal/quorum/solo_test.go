@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"strings"
 	"testing"
 
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -73,4 +74,23 @@ func TestAMarkFromBeforeItsDiskKnewOfTheGroupKeepsNoNodeFromBeingMended(t *testi
 	start(h)
 	c.heal()
 	must(0, h.borrowFrom(c.except(h)[0], false))
+}
+
+func TestWhichOtherClustersStopANodeThatIsAlone(t *testing.T) {
+	for name, c := range map[string]struct {
+		version      uint64
+		former, lead string
+		want         string
+	}{
+		"it was founded anew":                 {founding, "", "", "b"},
+		"it once moved, and is an old disk":   {5, "x", "b", "b"},
+		"the survivor of its own rebuild":     {5, "", "", ""},
+		"two of those, which it has unseated": {5, "bc", "b", ""},
+	} {
+		own := rosterOf("a")
+		own.Version, own.Former = c.version, strings.Split(c.former, "")
+		if got := (statuses{"b": {Cluster: 2, Roster: rosterOf("abc"), Leader: c.lead}}).rival("a", 1, own); got != c.want {
+			t.Errorf("%s: it gives way to %q", name, got)
+		}
+	}
 }

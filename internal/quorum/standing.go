@@ -27,7 +27,7 @@ func (r *replica) hear() {
 	case seatOf(roster, r.id) == nil:
 		r.end(fmt.Errorf("%w: its id has been removed", errBehind))
 		return
-	case r.heard.successor(r.status()) != nil, r.folder.rival(r.heard) != "":
+	case r.heard.successor(r.status()) != nil, r.heard.rival(r.cfg.Addr, r.cluster, r.folder.roster()) != "":
 		r.end(errReopen)
 		return
 	}

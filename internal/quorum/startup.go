@@ -141,9 +141,9 @@ func (n *Node) assess(f *folder, heard statuses, listening bool) (status *pb.Quo
 		status.Detail = "has led alone on a disk from before the group grew" + n.strayAdvice()
 		return status, false
 	}
-	if n.rival = cmp.Or(n.rival, f.rival(heard)); n.rival != "" {
+	if n.rival = cmp.Or(n.rival, heard.rival(n.cfg.Addr, status.Cluster, f.roster())); n.rival != "" {
 		status.State = pb.QuorumState_QUORUM_STATE_REMOVED
-		status.Detail = "was founded anew, though the group of " + n.rival + " has a seat for it; move its folder away to let it join, or remove that seat and restart it"
+		status.Detail = "was founded anew or has an old disk, though the group of " + n.rival + " has a seat for it; move its folder away to let it join, or remove that seat and restart it"
 		return status, false
 	}
 	if n.joinAs == 0 && n.ownSeat(roster, status.Id) == nil {

@@ -23,6 +23,7 @@ const (
 	tableJournal    table = 'j' // entry number: a batch of rows since the last checkpoint
 	tableKeys       table = 'k' // position, newest first: a signing key
 	tableMeta       table = 'm' // the meta record
+	tableDoomed     table = 'p' // the latest time that a prune has begun to delete before
 	tableSeen       table = 's' // source and page number: a page of the seen set
 	tableUpload     table = 'u' // offset: a piece of the estimators that are being restored
 )

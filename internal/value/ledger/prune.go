@@ -26,6 +26,12 @@ type debris struct {
 // prune does one step of deleting all that was issued before a time, and returns where to go on.
 // The first step refuses such tokens from then on, since the seen set is about to forget them.
 func (s *store) prune(db pebble.Reader, batch *pebble.Batch, before int64, cursor []byte) (rows int64, next []byte, err error) {
+	if before > s.doomedBefore {
+		s.doomedBefore = before
+		if err := batch.Set(tableDoomed.key(), encode(&before), nil); err != nil {
+			return 0, nil, err
+		}
+	}
 	switch {
 	case len(cursor) == 0 || before > s.meta.PrunedBefore:
 		s.meta.PrunedBefore = max(s.meta.PrunedBefore, before)

@@ -218,10 +218,20 @@ func TestWhatAnUnfinishedPruneLeftStaysOutOfReportsAfterARestore(t *testing.T) {
 
 	damaged := edited(backup, func(part *ebbv1.ScanPart) {
 		if head := part.GetHead(); head != nil {
-			head.PrunedBefore |= 1 << 32
+			head.DoomedBefore |= 1 << 32
 		}
 	})
 	if ledgerclient.CheckBackup(patient(t), bytes.NewReader(damaged), nil) == nil {
 		t.Error("a flipped bit in the prune's time, which would leave out every row, went unnoticed")
 	}
+}
+
+func TestRecordsFromBeforeThePruneTimeThatAnOldRestoreSetStayInSight(t *testing.T) {
+	t.Parallel()
+	c, to, s := newCluster(t, 1), newCluster(t, 1), newSource(1)
+	c.send(s.entries(50, time.Now().Add(-2*time.Hour)))
+	must(service{Node: c.hosts[0].node}.propose(patient(t), commandAdoptV1.with(uint64(time.Now().Add(-time.Hour).Unix()), nil)))
+	c.requireEverywhere(s.want)
+	to.restore(c.backup())
+	to.requireEverywhere(s.want)
 }

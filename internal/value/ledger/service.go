@@ -126,7 +126,9 @@ func (s service) scan(ctx context.Context, db pebble.Reader, request *ebbv1.Scan
 			return context.Cause(ctx)
 		}
 	}
-	if err := send(&ebbv1.ScanPart{Part: &ebbv1.ScanPart_Head{Head: s.info(&store.meta)}}); err != nil {
+	head := s.info(&store.meta)
+	head.DoomedBefore = store.doomedBefore
+	if err := send(&ebbv1.ScanPart{Part: &ebbv1.ScanPart_Head{Head: head}}); err != nil {
 		return err
 	}
 	return (&scanner{db: db, store: store, request: request, send: send}).run(ctx)

@@ -78,6 +78,8 @@ type store struct {
 	estimators estimators
 	// The estimators came from a backup, and may have counted assignments from before this time that it no longer held.
 	countedBefore int64
+	// Rows from before this time are what a prune has yet to delete. 48a21cb did not save it.
+	doomedBefore int64
 	// debris is what the last step of a prune left.
 	debris []debris
 }
@@ -88,7 +90,7 @@ func loadStore(db pebble.Reader, l layout) (*store, error) {
 	if s.meta.Format != storeFormat {
 		return nil, fmt.Errorf("the ledger's data has format %d, and this build reads %d", s.meta.Format, storeFormat)
 	}
-	err = errors.Join(err, getIfPresent(db, tableCounted.key(), decode(&s.countedBefore)))
+	err = errors.Join(err, getIfPresent(db, tableCounted.key(), decode(&s.countedBefore)), getIfPresent(db, tableDoomed.key(), decode(&s.doomedBefore)))
 	if err = errors.Join(err, getIfPresent(db, tableEstimators.key(), s.estimators.decode)); err != nil {
 		return nil, err
 	}

@@ -74,7 +74,7 @@ func checkEnd(head *ebbv1.LedgerInfo, end *ebbv1.ScanEnd) error {
 		end.PrunedBeforeCrc != nil && end.GetPrunedBeforeCrc() != timesCRC(end),
 		end.PrunedBeforeCrc == nil && (end.GetNewest() != 0 || end.GetPrunedBefore() > time.Now().Unix()):
 		return errors.New("the end of the backup is damaged")
-	case head.GetPrunedBefore() > end.GetPrunedBefore():
+	case head.GetDoomedBefore() > end.GetPrunedBefore():
 		return errors.New("the backup is damaged: its start and its end give different times for the last prune")
 	}
 	return nil
@@ -122,12 +122,12 @@ func (c *Client) Restore(ctx context.Context, r io.Reader, o RestoreOptions) (*e
 	total := &ebbv1.RestoreResponse{}
 	send := c.restorer(ctx, total)
 	var estimates []*ebbv1.ScanPart
-	var newest, newestWritten, prunedBefore int64
+	var newest, newestWritten, doomedBefore int64
 	now := time.Now().Unix()
 	return total, readBackup(r, o.Progress, func(part *ebbv1.ScanPart, rows *block.Block) error {
 		switch p := part.Part.(type) {
 		case *ebbv1.ScanPart_Head:
-			prunedBefore = p.Head.GetPrunedBefore()
+			doomedBefore = p.Head.GetDoomedBefore()
 		case *ebbv1.ScanPart_Estimators:
 			estimates = append(estimates, part)
 		case *ebbv1.ScanPart_End:
@@ -139,7 +139,7 @@ func (c *Client) Restore(ctx context.Context, r io.Reader, o RestoreOptions) (*e
 		newest = max(newest, newestUpTo(rows, now))
 		newestWritten = max(newestWritten, newestUpTo(rows, min(now, o.Written.Unix())))
 		if had := len(rows.Rows); !o.WithPruned {
-			rows.Rows = slices.DeleteFunc(rows.Rows, func(r block.Row) bool { return int64(r.Issued) < prunedBefore })
+			rows.Rows = slices.DeleteFunc(rows.Rows, func(r block.Row) bool { return int64(r.Issued) < doomedBefore })
 			total.Pruned += uint64(had - len(rows.Rows))
 		}
 		return sendRows(rows, send)

@@ -56,7 +56,7 @@ func (c *Client) Scan(ctx context.Context, q Query, visit func(*Record) error) e
 	return c.parts(ctx, q, func(part *ebbv1.ScanPart, rows *block.Block) error {
 		if head := part.GetHead(); head != nil {
 			// A prune that has not ended has left some of these, and more outcomes than notices.
-			if since = max(since, head.GetPrunedBefore()); q.Head != nil {
+			if since = max(since, head.GetDoomedBefore()); q.Head != nil {
 				q.Head(head)
 			}
 		}

@@ -1202,7 +1202,10 @@ type LedgerInfo struct {
 	Self       string `protobuf:"bytes,16,opt,name=self,proto3" json:"self,omitempty"`
 	LeaderAddr string `protobuf:"bytes,17,opt,name=leader_addr,json=leaderAddr,proto3" json:"leader_addr,omitempty"`
 	// With the group's id: the addresses at which it has or has had a seat.
-	Held          []string `protobuf:"bytes,18,rep,name=held,proto3" json:"held,omitempty"`
+	Held []string `protobuf:"bytes,18,rep,name=held,proto3" json:"held,omitempty"`
+	// In a scan's head: rows from before this time are what a prune has yet to delete. Those
+	// before pruned_before need not be, since a restore by e6f8121 set that and deleted nothing.
+	DoomedBefore  int64 `protobuf:"varint,19,opt,name=doomed_before,json=doomedBefore,proto3" json:"doomed_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1361,6 +1364,13 @@ func (x *LedgerInfo) GetHeld() []string {
 		return x.Held
 	}
 	return nil
+}
+
+func (x *LedgerInfo) GetDoomedBefore() int64 {
+	if x != nil {
+		return x.DoomedBefore
+	}
+	return 0
 }
 
 type LedgerNodes struct {
@@ -1548,7 +1558,7 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\rPruneResponse\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\x17\n" +
-	"\x15DescribeLedgerRequest\"\xb6\x04\n" +
+	"\x15DescribeLedgerRequest\"\xdb\x04\n" +
 	"\n" +
 	"LedgerInfo\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12 \n" +
@@ -1571,7 +1581,8 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\x04self\x18\x10 \x01(\tR\x04self\x12\x1f\n" +
 	"\vleader_addr\x18\x11 \x01(\tR\n" +
 	"leaderAddr\x12\x12\n" +
-	"\x04held\x18\x12 \x03(\tR\x04heldB\f\n" +
+	"\x04held\x18\x12 \x03(\tR\x04held\x12#\n" +
+	"\rdoomed_before\x18\x13 \x01(\x03R\fdoomedBeforeB\f\n" +
 	"\n" +
 	"_days_left\"7\n" +
 	"\vLedgerNodes\x12(\n" +
