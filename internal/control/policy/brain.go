@@ -69,6 +69,8 @@ type Brain struct {
 	frontEnds frontEndTest
 	stolen    stolenTest
 	growth    growth
+	// unheard is for how long there has been no report of a request.
+	unheard time.Duration
 	// In the order of the configuration.
 	pools []*pool
 	caps  []*capState

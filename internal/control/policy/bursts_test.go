@@ -82,3 +82,20 @@ func TestAFirstBurstKeepsToTheAllowance(t *testing.T) {
 	}
 	t.Error("the limit is gone: make this an ordinary test, and change the documents")
 }
+
+func TestAHarmedFirstBurstIsNeitherShownNorTheReference(t *testing.T) {
+	t.Parallel()
+	for _, calm := range []float64{20, 200} {
+		w := newTwoServices(t, 0, 300)
+		w.home, w.rate = calm, calm
+		w.run(10 * second)
+		w.burst(calm)
+		over := 0.0
+		for range 7 {
+			if w.burst(calm) > 300 {
+				over++
+			}
+		}
+		w.within(fmt.Sprintf("after %v a second, bursts that overloaded the store", calm), over, 0, 1)
+	}
+}

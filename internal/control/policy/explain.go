@@ -286,11 +286,11 @@ func (b *Brain) causeFor(m *market, bid *bid, p, tier int) (cause, float64) {
 	return b.dearest(m, p, tier, &prices), 1
 }
 
-func (b *Brain) tollCause(plan string) cause {
-	if b.growth.setbacks > 0 {
-		return cause{"guard", plan, setBackText}
+func (b *Brain) tollCause(name string) cause {
+	if slices.ContainsFunc(b.plans, func(p *plan) bool { return p.Name == name && b.growthOf(p).setbacks > 0 }) {
+		return cause{"guard", name, setBackText}
 	}
-	return cause{"ramping", plan, growingText}
+	return cause{"ramping", name, growingText}
 }
 
 // strayGate is a sentence to add to a cause, or nothing.

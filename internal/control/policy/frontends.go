@@ -69,7 +69,8 @@ func (b *Brain) planQuietPeriods(now mono.Time, elapsed time.Duration) {
 	t := &b.frontEnds
 	length, slower := t.notice(elapsed, b.endpoints)
 	untested := b.untested()
-	if (t.grew(elapsed, b.pools, b.growth.inTrial) && slower || untested) && len(t.awaited) == 0 {
+	inTrial := b.growth.inTrial || slices.ContainsFunc(b.plans, func(p *plan) bool { return b.growthOf(p).inTrial })
+	if (t.grew(elapsed, b.pools, inTrial) && slower || untested) && len(t.awaited) == 0 {
 		if t.owed = roundPeriods; untested {
 			t.sinceNew = 0
 		}

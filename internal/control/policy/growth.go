@@ -52,12 +52,12 @@ type growth struct {
 	// One setback is forgiven each time that sinceSetback reaches forgiveAfter.
 	setbacks     int
 	sinceSetback time.Duration
-	// unheard is for how long there has been no report.
-	unheard time.Duration
 	// rebased says that a dip has failed to cure a slowdown.
 	rebased bool
 	// thin says that the reference is from a time with too few requests to watch.
 	thin bool
+	// unforeseen says that the reference is from a burst that is under way, and higher than any of late.
+	unforeseen bool
 	// beforeBurst is the reference that a rise in requests displaced, for as long as baseline stays as quick as that.
 	beforeBurst *stretch
 }
@@ -65,39 +65,45 @@ type growth struct {
 // grow takes a step's reports, and moves every plan's allowance. Time that no report covers shows nothing,
 // and does not count. Nor does a lull, which says nothing of what the same share of a burst would do.
 func (b *Brain) grow(elapsed time.Duration, r *pb.ClientReport) {
-	g := &b.growth
-	if g.unheard = min(g.unheard+elapsed, reportCovers); r.GetRequests() == 0 {
+	if b.unheard = min(b.unheard+elapsed, reportCovers); r.GetRequests() == 0 {
 		return
 	}
 	// Pauses and dips wait for a number of reports, however far apart those are.
-	own := min(elapsed, g.unheard)
-	elapsed, g.unheard = g.unheard, 0
+	own := min(elapsed, b.unheard)
+	elapsed, b.unheard = b.unheard, 0
+	s := stretchOf(r)
+	for _, g := range b.cohorts(elapsed, r) {
+		b.growCohort(g, elapsed, own, s, r)
+	}
+}
+
+func (b *Brain) growCohort(g cohort, elapsed, own time.Duration, s stretch, r *pb.ClientReport) {
 	g.low, g.rest = max(g.low-elapsed, 0), max(g.rest-elapsed, 0)
 	if !b.canWatch() {
-		*g = growth{watch: slowdownWatch{steps: g.watch.steps}, thin: true}
-		g.watch.add(r, b.busiest())
-		for _, p := range b.plans {
+		*g.growth = growth{watch: slowdownWatch{steps: g.watch.steps}, thin: true}
+		g.watch.add(s, b.busiest())
+		for _, p := range g.plans {
 			if p.proven = max(p.proven, p.running); p.running > b.allowedAttempts(p) {
 				p.allowed, p.settled = p.running, p.running
 			}
 		}
 		return
 	}
-	if b.isLull(volumeOf(r)) {
-		b.endBurst()
+	if b.isLull(g, s) {
+		b.endBurst(g)
 		return
 	}
-	b.watchBurst(r)
-	b.prove(elapsed)
-	pressing := slices.DeleteFunc(slices.Clone(b.plans), func(p *plan) bool { return !b.presses(p) })
+	b.watchBurst(g, s)
+	b.prove(g, elapsed)
+	pressing := b.pressing(g.plans)
 	switch {
 	case !g.inTrial:
 		g.watch.rebase(referenceSteps)
-		b.settle(elapsed, pressing)
+		b.settle(g, elapsed, pressing)
 		g.inTrial = len(pressing) > 0 && g.watch.seen >= recentSteps
 	case g.dip > 0:
 		if g.dip, g.worst = g.dip-own, g.worst.max(g.watch.worst()); g.dip <= 0 {
-			b.endDip()
+			b.endDip(g)
 		}
 	case g.watch.slower():
 		g.paused, g.worst = g.paused+own, g.worst.max(g.watch.worst())
@@ -106,11 +112,11 @@ func (b *Brain) grow(elapsed time.Duration, r *pb.ClientReport) {
 		}
 	default:
 		g.paused, g.worst = 0, bandLevels{}
-		if b.settle(elapsed, pressing) {
+		if b.settle(g, elapsed, pressing) {
 			g.watch.wander = bandLevels{}
-			*g = growth{watch: g.watch}
+			*g.growth = growth{watch: g.watch}
 		} else if g.rest == 0 {
-			b.raiseAllowances(elapsed, pressing, r)
+			b.raiseAllowances(g, elapsed, pressing, r)
 		}
 	}
 }
@@ -118,8 +124,8 @@ func (b *Brain) grow(elapsed time.Duration, r *pb.ClientReport) {
 // raiseAllowances shares a step's growth among the plans that want it. Each setback halves the pace.
 // A plan that seldom runs shows little, and grows slowly. It must grow, or top bidders that cannot run would keep out those that can.
 // Exploration finds any that can, so a live plan that has never run need not.
-func (b *Brain) raiseAllowances(elapsed time.Duration, pressing []*plan, r *pb.ClientReport) {
-	g := &b.growth
+func (b *Brain) raiseAllowances(g cohort, elapsed time.Duration, pressing []*plan, r *pb.ClientReport) {
+	all := b.pressing(b.plans)
 	more := b.pace() * elapsed.Seconds() * g.watch.ease() / math.Exp2(float64(g.setbacks))
 	for _, p := range pressing {
 		if p.proven == 0 && p.Mode == pb.PlanMode_PLAN_MODE_LIVE {
@@ -128,7 +134,7 @@ func (b *Brain) raiseAllowances(elapsed time.Duration, pressing []*plan, r *pb.C
 		allowed := b.allowedAttempts(p)
 		_, ran := p.attempted(r)
 		showing := min(max(ran/(leastRan*allowed*elapsed.Seconds()), idlePace), 1)
-		p.allowed = allowed + more*showing*p.partAmong(pressing)
+		p.allowed = allowed + more*showing*p.partAmong(all)
 	}
 	if g.sinceSetback += elapsed; g.sinceSetback >= forgiveAfter {
 		g.setbacks, g.sinceSetback = max(g.setbacks-1, 0), 0
@@ -137,8 +143,8 @@ func (b *Brain) raiseAllowances(elapsed time.Duration, pressing []*plan, r *pb.C
 
 // prove notes how often each plan really ran, as far as it can have grown there. Attempts that were in vain have
 // raised its allowance and shown nothing, so it loses that part once they begin to run.
-func (b *Brain) prove(elapsed time.Duration) {
-	for _, p := range b.plans {
+func (b *Brain) prove(g cohort, elapsed time.Duration) {
+	for _, p := range g.plans {
 		if known := max(p.proven, b.firstAttempts(p)); p.running > leapRatio*known {
 			p.allowed = min(b.allowedAttempts(p), leapRatio*known*p.trying/p.running)
 			p.settled = min(p.settled, known*p.trying/p.running)
@@ -151,8 +157,7 @@ func (b *Brain) prove(elapsed time.Duration) {
 func (b *Brain) pace() float64 { return max(leastGrowth, growthShare*b.traffic.level()) }
 
 // endDip judges whose doing a slowdown was.
-func (b *Brain) endDip() {
-	g := &b.growth
+func (b *Brain) endDip(g cohort) {
 	left := g.watch.excess(recentSteps)
 	switch cured := !g.watch.over(left, slowerExcess); {
 	case cured && g.rest > 0:
@@ -160,14 +165,14 @@ func (b *Brain) endDip() {
 	case cured:
 		g.watch.extend(recentSteps)
 		g.blamed = g.worst
-		b.retreat()
+		b.retreat(g)
 		g.low, g.rest, g.setbacks, g.sinceSetback = firstRest, firstRest<<g.setbacks, min(g.setbacks+1, mostSetbacks), 0
 	case g.rebased || g.rest > 0:
 		g.watch.rebase(recentSteps)
 		g.putUpWith(left)
 	default: // The reference may have been quick by chance, and a part of the slowdown harm.
 		g.watch.rebase(recentSteps)
-		b.retreat()
+		b.retreat(g)
 		g.rebased = true
 	}
 	g.watch.forget()
@@ -181,8 +186,8 @@ func (g *growth) putUpWith(excess bandLevels) {
 	}
 }
 
-func (b *Brain) retreat() {
-	for _, p := range b.plans {
+func (b *Brain) retreat(g cohort) {
+	for _, p := range g.plans {
 		if p.attempts > 0 {
 			p.allowed, p.calm = max(b.allowedAttempts(p)*retreatShare, b.dipAttempts(p)), 0
 		}
@@ -190,9 +195,9 @@ func (b *Brain) retreat() {
 }
 
 // settle takes as shown what plans have long done with no slowdown. It reports whether that is all of them.
-func (b *Brain) settle(elapsed time.Duration, pressing []*plan) (all bool) {
+func (b *Brain) settle(g cohort, elapsed time.Duration, pressing []*plan) (all bool) {
 	all = true
-	for _, p := range b.plans {
+	for _, p := range g.plans {
 		if p.calm += elapsed; slices.Contains(pressing, p) {
 			p.calm = 0
 		}
@@ -216,8 +221,15 @@ func (b *Brain) canWatch() bool {
 	return b.frontEnds.unixMs != 0 && b.traffic.level() >= leastWatchedRate
 }
 
+func (b *Brain) pressing(plans []*plan) []*plan {
+	return slices.DeleteFunc(slices.Clone(plans), func(p *plan) bool { return !b.presses(p) })
+}
+
 // presses reports whether a plan is near its allowance, or held back by it.
 func (b *Brain) presses(p *plan) bool {
+	if p.own.apart != nil && p.trying*allowanceRoom > b.allowedAttempts(p) {
+		return true // Its burst may be over before it shows in the sample.
+	}
 	return p.attempts*allowanceRoom > b.mostAttempts(p) || named(b.out.Terms.GetPlans(), p.Name).GetToll() > 0
 }
 
@@ -225,13 +237,15 @@ func (b *Brain) presses(p *plan) bool {
 // still growing keeps to the same share through a lull.
 func (b *Brain) mostAttempts(p *plan) float64 {
 	part := 1.0
-	if p.calm < trialCalm {
+	if p.calm < trialCalm && p.own.apart != nil {
+		part = p.own.part()
+	} else if p.calm < trialCalm {
 		part = ratio(b.traffic.rate(), b.traffic.level())
 	}
-	switch {
+	switch g := b.growthOf(p); {
 	case !b.canWatch():
 		return math.Inf(1)
-	case b.growth.dip > 0 || b.growth.low > 0:
+	case g.dip > 0 || g.low > 0:
 		return part * b.dipAttempts(p)
 	}
 	return part * b.allowedAttempts(p)

@@ -49,6 +49,9 @@ func (b *Brain) save(now mono.Time) *pb.PolicyState {
 		Plans: b.accounts.save(), Withdrawals: b.values.withdrawn.save(b.plans),
 		Crowded: b.traffic.crowded, RoundOwed: b.frontEnds.unfinished(), Crest: b.traffic.crest.most,
 	}
+	for _, p := range b.plans {
+		s.Plans[slices.Index(b.accounts, p.account)].Crest = p.own.saved()
+	}
 	for _, p := range b.pools {
 		s.Pools = append(s.Pools, &pb.SavedPool{Name: p.Name, Share: p.share, CutBy: p.cutBy})
 	}
@@ -67,7 +70,7 @@ func (b *Brain) restore(now mono.Time, s *pb.PolicyState) {
 	b.handover = &handover{saved: s, began: now}
 	b.tickAt = now.Add(min(max(time.Duration(s.NextTickS*float64(time.Second)), minHandover), tick))
 	b.stolen, b.traffic.crowded = stolenTest{usual: s.UsualStolen, known: true}, s.Crowded
-	if b.traffic.crest.keep(s.Crest); s.RoundOwed {
+	if b.traffic.crest.keep(stepRate{all: s.Crest}); s.RoundOwed {
 		b.frontEnds.owed = roundPeriods
 	}
 	if s.Clients > 0 {
@@ -94,6 +97,9 @@ func (b *Brain) restore(now mono.Time, s *pb.PolicyState) {
 	for _, p := range b.plans {
 		if saved := named(s.Terms.Plans, p.Name); saved != nil && saved.Version == p.Version {
 			p.restore(saved)
+		}
+		if i := slices.IndexFunc(s.Plans, func(saved *pb.SavedPlan) bool { return p.is(saved.Name, saved.Version) }); i >= 0 {
+			p.own.inherited, p.own.inheritedFor = s.Plans[i].Crest, crestMemory
 		}
 	}
 	for _, w := range s.Withdrawals {

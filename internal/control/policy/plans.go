@@ -36,6 +36,7 @@ type plan struct {
 	// The most that those two have been since requests last rose to a burst.
 	mostTrying, mostRunning float64
 	recent                  spending
+	own                     ownTraffic
 }
 
 type attempts struct{ finished, late, refused float64 }

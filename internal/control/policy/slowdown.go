@@ -54,12 +54,16 @@ func (s *stretch) merge(other stretch) {
 	}
 }
 
-// add takes a step's reports. busy is baseline's use of its busiest pool.
-func (w *slowdownWatch) add(r *pb.ClientReport, busy float64) {
+func stretchOf(r *pb.ClientReport) stretch {
 	s := stretch{volume: volumeOf(r)}
 	for _, e := range r.Endpoints {
 		s.of(e.Name).MergeProto(e.Baseline)
 	}
+	return s
+}
+
+// add takes a step, which it never changes. busy is baseline's use of its busiest pool.
+func (w *slowdownWatch) add(s stretch, busy float64) {
 	w.steps, w.swell = keepLast(append(w.steps, s), referenceSteps), 1/(1-min(busy, mostBusy))
 	if w.seen++; w.seen <= referenceSteps {
 		w.rebase(referenceSteps)

@@ -98,8 +98,8 @@ func (b *Brain) supply(now mono.Time, t *pb.Terms, ready bool) *supply {
 	for _, c := range b.caps {
 		s.caps = append(s.caps, ramp(&c.booked, now, c.PerSecond*capUse*math.Ceil(limit), raiseRamp, inherited))
 	}
-	for _, p := range b.plans {
-		s.attempts = append(s.attempts, b.mostAttempts(p))
+	for i, p := range b.plans {
+		s.attempts, s.keepsToll[i] = append(s.attempts, b.mostAttempts(p)), b.keepsToll(p)
 	}
 	for _, segment := range t.Segments {
 		s.coverage = append(s.coverage, b.cfg.MaxCoverage(segment.Name))

@@ -77,6 +77,10 @@ const (
 	// The crest is the most requests a second, over crestSpan, within crestMemory, which outlasts a job that runs each minute.
 	// A step with lullRatio times fewer is in a lull.
 	crestSpan, crestMemory, lullRatio = 900 * time.Millisecond, 70 * time.Second, 1.5
+	// A plan's own requests have kept up through a lull if they fell keptUpRatio times less.
+	keptUpRatio = 1.2
+	// A burst takes risingSteps to show in the crest. One that outlasts longestBurst is for the limiter to test.
+	risingSteps, longestBurst = 2, 10 * time.Second
 	// Runs that pass leapRatio times what is proven have not grown there: attempts that were in vain have begun to run.
 	leapRatio = 2
 	// An allowance grows until it is allowanceRoom times the plan's attempts, so that their noise meets no toll.

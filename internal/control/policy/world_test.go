@@ -59,6 +59,7 @@ type world struct {
 	segment  func() string
 	size     func() float64        // may be nil
 	decided  func(choose.Decision) // may be nil
+	route    func(*choose.Input)   // sets the endpoint and its plans; may be nil
 	factor   map[string]float64    // of a stage's declared cost
 	usual    func() time.Duration  // baseline's time unless a test sets that
 	baseline func(shard string) time.Duration
@@ -154,6 +155,9 @@ func (w *world) request(now mono.Time) {
 	c := w.clients[w.random.IntN(len(w.clients))]
 	in := &choose.Input{
 		Endpoint: "home", Segment: w.segment(), Shard: w.shard(), User: fmt.Sprint(w.random.Uint32()),
+	}
+	if w.route != nil {
+		w.route(in)
 	}
 	if w.hints != nil {
 		in.Size = math.Exp(0.4 * w.random.NormFloat64())

@@ -1492,7 +1492,9 @@ type SavedPlan struct {
 	// How many of those really ran.
 	HarmlessRuns *float64 `protobuf:"fixed64,16,opt,name=harmless_runs,json=harmlessRuns,proto3,oneof" json:"harmless_runs,omitempty"`
 	// How many runs a second the front ends have been tested under.
-	TestedRuns    float64 `protobuf:"fixed64,17,opt,name=tested_runs,json=testedRuns,proto3" json:"tested_runs,omitempty"`
+	TestedRuns float64 `protobuf:"fixed64,17,opt,name=tested_runs,json=testedRuns,proto3" json:"tested_runs,omitempty"`
+	// The most requests a second of late at its endpoints, if those of other endpoints hide them.
+	Crest         float64 `protobuf:"fixed64,18,opt,name=crest,proto3" json:"crest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1586,6 +1588,13 @@ func (x *SavedPlan) GetHarmlessRuns() float64 {
 func (x *SavedPlan) GetTestedRuns() float64 {
 	if x != nil {
 		return x.TestedRuns
+	}
+	return 0
+}
+
+func (x *SavedPlan) GetCrest() float64 {
+	if x != nil {
+		return x.Crest
 	}
 	return 0
 }
@@ -1805,7 +1814,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\x12\x15\n" +
 	"\x06p50_us\x18\x04 \x01(\x03R\x05p50Us\x12\x17\n" +
 	"\abody_us\x18\x05 \x01(\x03R\x06bodyUs\x12\x18\n" +
-	"\aunknown\x18\x06 \x01(\x01R\aunknown\"\x85\x03\n" +
+	"\aunknown\x18\x06 \x01(\x01R\aunknown\"\x9b\x03\n" +
 	"\tSavedPlan\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1f\n" +
@@ -1817,7 +1826,8 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x11harmless_attempts\x18\x0f \x01(\x01H\x01R\x10harmlessAttempts\x88\x01\x01\x12(\n" +
 	"\rharmless_runs\x18\x10 \x01(\x01H\x02R\fharmlessRuns\x88\x01\x01\x12\x1f\n" +
 	"\vtested_runs\x18\x11 \x01(\x01R\n" +
-	"testedRunsB\x13\n" +
+	"testedRuns\x12\x14\n" +
+	"\x05crest\x18\x12 \x01(\x01R\x05crestB\x13\n" +
 	"\x11_enhanced_repliesB\x14\n" +
 	"\x12_harmless_attemptsB\x10\n" +
 	"\x0e_harmless_runs\"{\n" +
