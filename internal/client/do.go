@@ -63,6 +63,8 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 	if err == nil { // A failure's time says nothing of baseline's tail, and it has no outcome.
 		c.meter.Observe(&in, d, baselineDone.Sub(start), ending, replied.Sub(baselineDone))
 		res.Token = c.issue(&d, in.User, ending)
+	} else {
+		c.meter.Failed(&in, d, ending)
 	}
 	return res, err
 }

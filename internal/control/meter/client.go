@@ -37,9 +37,7 @@ func (c *Client) Observe(in *choose.Input, d choose.Decision, baselineTook time.
 	s := c.tallies.Lock()
 	defer s.Unlock()
 	t := &s.Value
-	if t.requests++; t.requests == 1 {
-		t.offers.random = *rand.NewPCG(c.seed.Add(1), 0)
-	}
+	c.count(t, in, &d, ending)
 	e := entry(&t.endpoints, in.Endpoint, MaxEndpoints)
 	e.baseline.Add(baselineTook)
 	e.periods.add(d.QuietPeriod, baselineTook)
@@ -54,12 +52,6 @@ func (c *Client) Observe(in *choose.Input, d choose.Decision, baselineTook time.
 	if d.Passed != nil {
 		t.attempts.at(attemptKey{d.Passed.Name, uint32(d.PassedClass)}, maxEntries).count(choose.Refused)
 	}
-	n := t.endings.find(endingKey{in.Segment, d.About, ending})
-	if n == nil {
-		n = t.endings.at(endingKey{ownName(in.Segment), ownName(d.About), ending}, maxEndings)
-	}
-	n.count++
-	n.size += in.Units()
 	d.Ended(ending, addedWait)
 	if over, counted := d.BaselineTook(baselineTook); counted && in.Shard != "" {
 		shard := entry(&t.shards, in.Shard, MaxShards)
@@ -70,6 +62,26 @@ func (c *Client) Observe(in *choose.Input, d choose.Decision, baselineTook time.
 			}
 		}
 	}
+}
+
+// Failed counts a request whose baseline failed. It is demand all the same, and its plan may be the cause.
+func (c *Client) Failed(in *choose.Input, d choose.Decision, ending choose.Reason) {
+	s := c.tallies.Lock()
+	defer s.Unlock()
+	s.Value.failed++
+	c.count(&s.Value, in, &d, ending)
+}
+
+func (c *Client) count(t *clientTally, in *choose.Input, d *choose.Decision, ending choose.Reason) {
+	if t.requests++; t.requests == 1 {
+		t.offers.random = *rand.NewPCG(c.seed.Add(1), 0)
+	}
+	n := t.endings.find(endingKey{in.Segment, d.About, ending})
+	if n == nil {
+		n = t.endings.at(endingKey{ownName(in.Segment), ownName(d.About), ending}, maxEndings)
+	}
+	n.count++
+	n.size += in.Units()
 	if d.Terms != nil {
 		terms := d.Terms.Terms()
 		if weight := t.offers.draw(terms.SurveyRate); weight > 0 {

@@ -14,6 +14,7 @@ type clientTally struct {
 	seconds   float64
 	backlog   float64
 	requests  uint64
+	failed    uint64
 	endpoints table[string, endpointTally]
 	endings   table[endingKey, endingTally]
 	attempts  table[attemptKey, attemptTally]
@@ -65,6 +66,7 @@ func (t *clientTally) merge(r *pb.ClientReport) {
 	t.seconds += amount(r.ClientSeconds)
 	t.backlog += min(amount(r.BacklogSeconds), amount(r.ClientSeconds))
 	t.requests += r.Requests
+	t.failed += min(r.Failed, r.Requests)
 	for _, e := range r.Endpoints {
 		t.makeRoomFor(e)
 		into := entry(&t.endpoints, e.Name, MaxEndpoints)
@@ -130,6 +132,7 @@ func (t *clientTally) report() *pb.ClientReport {
 		ClientSeconds:  t.seconds,
 		BacklogSeconds: t.backlog,
 		Requests:       t.requests,
+		Failed:         t.failed,
 		Troubles:       t.troubles.report(),
 		Offers:         t.offers.kept,
 		Endpoints: list(&t.endpoints, func(name string, e *endpointTally) *pb.EndpointReport {

@@ -69,6 +69,7 @@ type Brain struct {
 	frontEnds frontEndTest
 	stolen    stolenTest
 	growth    growth
+	failures  failureGuard
 	// unheard is for how long there has been no report of a request.
 	unheard time.Duration
 	// In the order of the configuration.
@@ -233,6 +234,7 @@ func (b *Brain) learn(now mono.Time, elapsed time.Duration) {
 	}
 	b.limitHarm(now, elapsed, r)
 	b.grow(elapsed, r.GetClients())
+	b.guardFailures(elapsed, r.GetClients())
 	for _, c := range b.caps {
 		c.learn(elapsed, r)
 	}

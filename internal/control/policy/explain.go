@@ -44,6 +44,7 @@ const (
 	outbidText   = "These are better off with %s."
 	growingText  = "Plan %s grows only as fast as it is shown not to slow baseline."
 	setBackText  = "Baseline slowed at the clients as extra work grew, so %s is held to less for a while."
+	boundText    = "More baselines failed than usual, so %s is held to less for a while."
 	rampingText  = "Some clients want %s far more often than the prices foresaw, and hold back until those catch up."
 )
 
@@ -171,7 +172,7 @@ func (b *Brain) endingCauses(p *plan, recent *recentEndings, shares map[cause]fl
 		}
 		shares[cause{"failure", t.Cause, text}] = t.Share + followed*t.OfAttempts
 	}
-	shares[cause{"failure", "", "Attempts failed with errors that the clients' logs give."}] = failed
+	shares[cause{"failure", "", "Attempts failed with their baselines, or with errors that the clients' logs give."}] = failed
 }
 
 // restsGates is about the share of failures at which a gate begins to rest.
@@ -287,6 +288,9 @@ func (b *Brain) causeFor(m *market, bid *bid, p, tier int) (cause, float64) {
 }
 
 func (b *Brain) tollCause(name string) cause {
+	if slices.ContainsFunc(b.plans, func(p *plan) bool { return p.Name == name && p.bound > 0 }) {
+		return cause{"guard", name, boundText}
+	}
 	if slices.ContainsFunc(b.plans, func(p *plan) bool { return p.Name == name && b.growthOf(p).setbacks > 0 }) {
 		return cause{"guard", name, setBackText}
 	}

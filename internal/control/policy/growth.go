@@ -128,7 +128,7 @@ func (b *Brain) raiseAllowances(g cohort, elapsed time.Duration, pressing []*pla
 	all := b.pressing(b.plans)
 	more := b.pace() * elapsed.Seconds() * g.watch.ease() / math.Exp2(float64(g.setbacks))
 	for _, p := range pressing {
-		if p.proven == 0 && p.Mode == pb.PlanMode_PLAN_MODE_LIVE {
+		if p.proven == 0 && p.Mode == pb.PlanMode_PLAN_MODE_LIVE || p.mostWhileFailing() < b.allowedAttempts(p) {
 			continue
 		}
 		allowed := b.allowedAttempts(p)
@@ -236,19 +236,25 @@ func (b *Brain) presses(p *plan) bool {
 // mostAttempts is what prices must keep a plan to. A toll admits a share of requests, so one that is
 // still growing keeps to the same share through a lull.
 func (b *Brain) mostAttempts(p *plan) float64 {
-	part := 1.0
-	if p.calm < trialCalm && p.own.apart != nil {
-		part = p.own.part()
-	} else if p.calm < trialCalm {
-		part = ratio(b.traffic.rate(), b.traffic.level())
-	}
+	most := b.allowedAttempts(p)
 	switch g := b.growthOf(p); {
 	case !b.canWatch():
-		return math.Inf(1)
+		return p.mostWhileFailing()
 	case g.dip > 0 || g.low > 0:
-		return part * b.dipAttempts(p)
+		most = b.dipAttempts(p)
 	}
-	return part * b.allowedAttempts(p)
+	if most = min(most, p.mostWhileFailing()); p.calm < trialCalm || p.bound > 0 {
+		return b.partOf(p) * most
+	}
+	return most
+}
+
+// partOf is under 1 in a lull.
+func (b *Brain) partOf(p *plan) float64 {
+	if p.own.apart != nil {
+		return p.own.part()
+	}
+	return ratio(b.traffic.rate(), b.traffic.level())
 }
 
 func (b *Brain) allowedAttempts(p *plan) float64 {

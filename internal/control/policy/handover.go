@@ -48,9 +48,11 @@ func (b *Brain) save(now mono.Time) *pb.PolicyState {
 		UsualStolen: b.stolen.usual, Clients: b.traffic.clients, NextTickS: b.tickAt.Sub(now).Seconds(),
 		Plans: b.accounts.save(), Withdrawals: b.values.withdrawn.save(b.plans),
 		Crowded: b.traffic.crowded, RoundOwed: b.frontEnds.unfinished(), Crest: b.traffic.crest.most,
+		UsualFailures: b.failures.usual.share(),
 	}
 	for _, p := range b.plans {
-		s.Plans[slices.Index(b.accounts, p.account)].Crest = p.own.saved()
+		saved := s.Plans[slices.Index(b.accounts, p.account)]
+		saved.Crest, saved.Bound = p.own.saved(), p.bound
 	}
 	for _, p := range b.pools {
 		s.Pools = append(s.Pools, &pb.SavedPool{Name: p.Name, Share: p.share, CutBy: p.cutBy})
@@ -73,6 +75,7 @@ func (b *Brain) restore(now mono.Time, s *pb.PolicyState) {
 	if b.traffic.crest.keep(stepRate{all: s.Crest}); s.RoundOwed {
 		b.frontEnds.owed = roundPeriods
 	}
+	b.failures.restore(s.UsualFailures)
 	if s.Clients > 0 {
 		// Enough to outvote the steps in which relays are still reconnecting.
 		b.traffic.counts = slices.Repeat([]float64{s.Clients}, int(maxHandover/step))
@@ -99,7 +102,7 @@ func (b *Brain) restore(now mono.Time, s *pb.PolicyState) {
 			p.restore(saved)
 		}
 		if i := slices.IndexFunc(s.Plans, func(saved *pb.SavedPlan) bool { return p.is(saved.Name, saved.Version) }); i >= 0 {
-			p.own.inherited, p.own.inheritedFor = s.Plans[i].Crest, crestMemory
+			p.own.inherited, p.own.inheritedFor, p.bound = s.Plans[i].Crest, crestMemory, s.Plans[i].Bound
 		}
 	}
 	for _, w := range s.Withdrawals {

@@ -31,6 +31,8 @@ type plan struct {
 	*account
 	// attempts is how many a second the latest prices give it.
 	attempts float64
+	// bound is the most attempts a second since baselines failed, or 0.
+	bound float64
 	// Clients have lately tried it so many times a second, and so many of those ran.
 	trying, running float64
 	// The most that those two have been since requests last rose to a burst.

@@ -113,6 +113,22 @@ const (
 	firstRest, mostSetbacks = 20 * time.Second, 4
 )
 
+// Failed baselines.
+const (
+	// Too many fail if they are failuresRatio times the usual share, plus failuresSlack, by failuresSigmas.
+	failuresRatio, failuresSlack, failuresSigmas = 1.5, 0.002, 4
+	failuresMemory                               = time.Minute
+	// However many usually fail, there is room to see nearly all do so. A backlog can keep that up long after any cut.
+	mostUsualFailures = 0.6
+	// Cuts come dipTakes apart, down to leastBound attempts a second. Failures that go on for failuresOutlast after the last are usual.
+	mostFailureCuts, leastBound, failuresOutlast = 4, 1.0, 10 * time.Second
+	// A rest doubles with each relapse within patientFor, up to mostRelapses of them.
+	// What refuses work gives no warning, so a bound that may have helped rises by only boundGrowth a second.
+	mostRelapses, boundGrowth = 3, 0.04
+	// Once spells have come with next to no extra work, those under briefFailures bring no cut for patientFor.
+	briefFailures, patientFor = 5 * time.Second, 10 * time.Minute
+)
+
 // jitters are how far timers and schedulers move each of periodBands by themselves.
 var jitters = [len(periodBands)]time.Duration{timerSlack / 2, timerSlack}
 

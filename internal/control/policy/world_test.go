@@ -60,6 +60,7 @@ type world struct {
 	size     func() float64        // may be nil
 	decided  func(choose.Decision) // may be nil
 	route    func(*choose.Input)   // sets the endpoint and its plans; may be nil
+	fails    func() bool           // whether a baseline does; may be nil
 	factor   map[string]float64    // of a stage's declared cost
 	usual    func() time.Duration  // baseline's time unless a test sets that
 	baseline func(shard string) time.Duration
@@ -184,6 +185,13 @@ func (w *world) request(now mono.Time) {
 		if ending != choose.Refused {
 			w.work(in, d)
 		}
+	}
+	if w.fails != nil && w.fails() {
+		if w.sums["failed"]++; d.Plan != nil {
+			ending = choose.Failed
+		}
+		c.meter.Failed(in, d, ending)
+		return
 	}
 	c.meter.Observe(in, d, w.baseline(in.Shard), ending, 0)
 }

@@ -91,8 +91,10 @@ type ClientReport struct {
 	// The part of client_seconds that is reported late, by clients that were cut off.
 	BacklogSeconds float64    `protobuf:"fixed64,8,opt,name=backlog_seconds,json=backlogSeconds,proto3" json:"backlog_seconds,omitempty"`
 	Troubles       []*Trouble `protobuf:"bytes,9,rep,name=troubles,proto3" json:"troubles,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The requests whose baseline failed. They have no time, so they are in no endpoint, attempt or shard.
+	Failed        uint64 `protobuf:"varint,10,opt,name=failed,proto3" json:"failed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClientReport) Reset() {
@@ -186,6 +188,13 @@ func (x *ClientReport) GetTroubles() []*Trouble {
 		return x.Troubles
 	}
 	return nil
+}
+
+func (x *ClientReport) GetFailed() uint64 {
+	if x != nil {
+		return x.Failed
+	}
+	return 0
 }
 
 // Trouble counts the requests whose plan failed, or could not be sent, for one cause.
@@ -1385,7 +1394,7 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\x13ebb/v1/report.proto\x12\x06ebb.v1\":\n" +
 	"\x06Sketch\x12\x18\n" +
 	"\abuckets\x18\x01 \x03(\rR\abuckets\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\x91\x03\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xa9\x03\n" +
 	"\fClientReport\x12%\n" +
 	"\x0eclient_seconds\x18\x01 \x01(\x01R\rclientSeconds\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\x04R\brequests\x124\n" +
@@ -1395,7 +1404,9 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\battempts\x18\x06 \x03(\v2\x14.ebb.v1.AttemptCountR\battempts\x12*\n" +
 	"\x06shards\x18\a \x03(\v2\x12.ebb.v1.ShardCountR\x06shards\x12'\n" +
 	"\x0fbacklog_seconds\x18\b \x01(\x01R\x0ebacklogSeconds\x12+\n" +
-	"\btroubles\x18\t \x03(\v2\x0f.ebb.v1.TroubleR\btroubles\"t\n" +
+	"\btroubles\x18\t \x03(\v2\x0f.ebb.v1.TroubleR\btroubles\x12\x16\n" +
+	"\x06failed\x18\n" +
+	" \x01(\x04R\x06failed\"t\n" +
 	"\aTrouble\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x14\n" +

@@ -1108,6 +1108,8 @@ type PolicyState struct {
 	RoundOwed bool `protobuf:"varint,15,opt,name=round_owed,json=roundOwed,proto3" json:"round_owed,omitempty"`
 	// The most requests a second of late.
 	Crest float64 `protobuf:"fixed64,16,opt,name=crest,proto3" json:"crest,omitempty"`
+	// The share of baselines that usually fail.
+	UsualFailures float64 `protobuf:"fixed64,17,opt,name=usual_failures,json=usualFailures,proto3" json:"usual_failures,omitempty"`
 	// The epoch of the leader that made all the above.
 	Epoch uint64 `protobuf:"varint,20,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Lapsed slices of caps have gone to other gates only if granted before this.
@@ -1256,6 +1258,13 @@ func (x *PolicyState) GetRoundOwed() bool {
 func (x *PolicyState) GetCrest() float64 {
 	if x != nil {
 		return x.Crest
+	}
+	return 0
+}
+
+func (x *PolicyState) GetUsualFailures() float64 {
+	if x != nil {
+		return x.UsualFailures
 	}
 	return 0
 }
@@ -1494,7 +1503,9 @@ type SavedPlan struct {
 	// How many runs a second the front ends have been tested under.
 	TestedRuns float64 `protobuf:"fixed64,17,opt,name=tested_runs,json=testedRuns,proto3" json:"tested_runs,omitempty"`
 	// The most requests a second of late at its endpoints, if those of other endpoints hide them.
-	Crest         float64 `protobuf:"fixed64,18,opt,name=crest,proto3" json:"crest,omitempty"`
+	Crest float64 `protobuf:"fixed64,18,opt,name=crest,proto3" json:"crest,omitempty"`
+	// The most attempts a second since baselines failed, or 0.
+	Bound         float64 `protobuf:"fixed64,19,opt,name=bound,proto3" json:"bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1595,6 +1606,13 @@ func (x *SavedPlan) GetTestedRuns() float64 {
 func (x *SavedPlan) GetCrest() float64 {
 	if x != nil {
 		return x.Crest
+	}
+	return 0
+}
+
+func (x *SavedPlan) GetBound() float64 {
+	if x != nil {
+		return x.Bound
 	}
 	return 0
 }
@@ -1777,7 +1795,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\x01R\x05share\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\x87\x05\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xae\x05\n" +
 	"\vPolicyState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12#\n" +
 	"\x05terms\x18\x02 \x01(\v2\r.ebb.v1.TermsR\x05terms\x12#\n" +
@@ -1797,7 +1815,8 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\acrowded\x18\x0e \x01(\bR\acrowded\x12\x1d\n" +
 	"\n" +
 	"round_owed\x18\x0f \x01(\bR\troundOwed\x12\x14\n" +
-	"\x05crest\x18\x10 \x01(\x01R\x05crest\x12\x14\n" +
+	"\x05crest\x18\x10 \x01(\x01R\x05crest\x12%\n" +
+	"\x0eusual_failures\x18\x11 \x01(\x01R\rusualFailures\x12\x14\n" +
 	"\x05epoch\x18\x14 \x01(\x04R\x05epoch\x12.\n" +
 	"\ahorizon\x18\x15 \x01(\v2\x14.ebb.v1.GrantVersionR\ahorizon\x12\x14\n" +
 	"\x05gates\x18\x16 \x03(\x06R\x05gates\"<\n" +
@@ -1814,7 +1833,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\x12\x15\n" +
 	"\x06p50_us\x18\x04 \x01(\x03R\x05p50Us\x12\x17\n" +
 	"\abody_us\x18\x05 \x01(\x03R\x06bodyUs\x12\x18\n" +
-	"\aunknown\x18\x06 \x01(\x01R\aunknown\"\x9b\x03\n" +
+	"\aunknown\x18\x06 \x01(\x01R\aunknown\"\xb1\x03\n" +
 	"\tSavedPlan\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1f\n" +
@@ -1827,7 +1846,8 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\rharmless_runs\x18\x10 \x01(\x01H\x02R\fharmlessRuns\x88\x01\x01\x12\x1f\n" +
 	"\vtested_runs\x18\x11 \x01(\x01R\n" +
 	"testedRuns\x12\x14\n" +
-	"\x05crest\x18\x12 \x01(\x01R\x05crestB\x13\n" +
+	"\x05crest\x18\x12 \x01(\x01R\x05crest\x12\x14\n" +
+	"\x05bound\x18\x13 \x01(\x01R\x05boundB\x13\n" +
 	"\x11_enhanced_repliesB\x14\n" +
 	"\x12_harmless_attemptsB\x10\n" +
 	"\x0e_harmless_runs\"{\n" +

@@ -1,0 +1,24 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/client/script"
+	"github.com/lanternfeed/ebb/internal/control/meter"
+)
+
+func TestAFailedBaselineIsReportedWithoutItsTime(t *testing.T) {
+	c := Start(Config{Script: script.Script{Decide: func(*choose.Input) choose.Decision { return choose.Decision{Reason: choose.LowValue} }}})
+	t.Cleanup(c.Close)
+	c.meter = meter.NewClient(1) // which no session drains
+	_, _ = Do(t.Context(), c, choose.Input{}, time.Time{}, func(context.Context) (string, error) { return "", errors.New("refused") }, nil)
+	relay := meter.NewMerger(1)
+	relay.AddClient(c.meter.Drain(time.Second))
+	if r := relay.Drain().GetClients(); r.GetRequests() != 1 || r.GetFailed() != 1 || len(r.GetEndings()) != 1 || len(r.GetEndpoints()) != 0 {
+		t.Errorf("the leader is told %v", r)
+	}
+}

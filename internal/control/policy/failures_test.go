@@ -1,0 +1,81 @@
+package policy
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/client/choose"
+)
+
+// failingPast fails a share of baselines while the plan is attempted over most times a second.
+func (w *world) failingPast(most, failing float64) {
+	var share float64
+	w.decided = func(d choose.Decision) {
+		if share *= 0.995; d.Plan != nil {
+			share += 0.005
+		}
+	}
+	w.fails = func() bool { return share*w.rate > most && w.random.Float64() < failing }
+}
+
+// badSeconds counts those in which some baseline fails.
+func (w *world) badSeconds(seconds int) (bad float64) {
+	for range seconds {
+		if w.run(second)["failed"] > 0 {
+			bad++
+		}
+	}
+	return bad
+}
+
+func TestAPlanThatMakesBaselinesFailIsHeldBack(t *testing.T) {
+	t.Parallel()
+	w := growing(t)
+	w.rate = 300
+	w.failingPast(150, 0.4)
+	w.run(15 * second)
+	w.blames("big", "guard", "big", 0.3)
+	w.succeed()
+	w.within("seconds with failures, of 60", w.badSeconds(60), 0, 8)
+}
+
+func TestAGrownPlanThatMakesEveryBaselineFailIsCut(t *testing.T) {
+	t.Parallel()
+	w := growing(t)
+	w.rate = 240
+	w.failingPast(280, 1)
+	w.run(15 * second)
+	w.rate = 700
+	w.run(5 * second)
+	w.within("seconds with failures, of 15", w.badSeconds(15), 0, 0)
+}
+
+func TestFailuresThatAreNotAPlansDoingDoNotHoldItBackForGood(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		share func(at time.Duration) float64
+		whole time.Duration
+	}{
+		"from the start": {func(time.Duration) float64 { return 0.1 }, 12 * second},
+		"from later on":  {func(at time.Duration) float64 { return 0.1 * float64(min(at/(10*second), 1)) }, 40 * second},
+		"in spells":      {func(at time.Duration) float64 { return 0.5 * float64(at%(10*second)/(9*second)) }, 55 * second},
+	} {
+		w := growing(t)
+		w.rate = 240
+		w.fails = func() bool { return w.random.Float64() < c.share(w.now.Sub(0)) }
+		w.run(c.whole)
+		w.within("attempts with failures "+name, w.run(4 * second)["attempts"], 170, 240)
+	}
+}
+
+// This test is expected to fail: journal/bug-failed-baselines-are-no-harm.md. A store that refuses gives no warning.
+func TestNoBaselineFailsBeforeAPlanIsHeldBack(t *testing.T) {
+	t.Parallel()
+	w := growing(t)
+	w.rate = 300
+	w.failingPast(150, 0.4)
+	if bad := w.badSeconds(15); bad > 0 {
+		t.Skipf("expected to fail: baselines failed in %.0f seconds", bad)
+	}
+	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+}
