@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"time"
 	"unicode"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -24,6 +25,7 @@ const (
 	maxWho      = 256
 	maxWhy      = 1024
 	historyPage = 1000
+	settleWait  = time.Second
 )
 
 // adminService serves operators.
@@ -141,6 +143,9 @@ func (s adminService) History(ctx context.Context, req *ebbv1.HistoryRequest) (*
 	if err := s.asLeader(ctx, func(mono.Time, *term) {}); err != nil {
 		return nil, err
 	}
+	if err := s.settle(ctx); err != nil {
+		return nil, err
+	}
 	before, limit := req.GetBefore(), min(int(req.GetLimit()), historyPage)
 	if before == 0 {
 		before = math.MaxUint64
@@ -153,6 +158,18 @@ func (s adminService) History(ctx context.Context, req *ebbv1.HistoryRequest) (*
 		resp.Changes, err = history(db, before, limit)
 		return err
 	})
+}
+
+// settle fails unless every configuration that is on its way to the log soon gets there.
+// An operator reads the history to learn whether to repeat a rollback that timed out.
+func (s adminService) settle(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, settleWait)
+	defer cancel()
+	if s.c.configuring.Acquire(ctx, 1) != nil {
+		return status.Error(codes.FailedPrecondition, "a change of the configuration has yet to be saved, and may still take effect; check the controllers' disks, and ask again")
+	}
+	s.c.configuring.Release(1)
+	return nil
 }
 
 // view reads the database once it holds every change that is in force.

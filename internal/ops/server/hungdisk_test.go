@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/ops/admin"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -70,4 +71,31 @@ func TestAStopBindsWhileAHungDiskKeepsItFromBeingSaved(t *testing.T) {
 	mend()
 	must(operator.Resume(within(t), by))(t)
 	await(t, "the gate works again", g.working)
+}
+
+func TestTheHistoryLeavesOutNoChangeThatMayYetTakeEffect(t *testing.T) {
+	t.Parallel()
+	s, hangDisk := hangingPilot(t)
+	operator := dial(t, plain, s.Addr())
+	must(operator.Status(within(t)))(t)
+
+	mend := hangDisk()
+	await(t, "the history says that a change is unsaved", func() bool {
+		brief, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		defer cancel()
+		if _, err := operator.Apply(brief, admin.Author{Why: "unsaved"}, []byte("pools: {}")); err == nil {
+			t.Fatal("a change was saved on a hung disk")
+		}
+		_, err := operator.History(within(t), 0, 1)
+		return err != nil && strings.Contains(err.Error(), "yet to be saved")
+	})
+
+	mend()
+	await(t, "the history has the change", func() bool {
+		changes, err := operator.History(within(t), 0, 1)
+		if err == nil && changes[0].GetWhy() != "unsaved" {
+			t.Fatalf("the history ends with %v", changes[0])
+		}
+		return err == nil
+	})
 }
