@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/report"
 	"github.com/lanternfeed/ebb/lanternfeed/ranking"
@@ -100,6 +101,7 @@ func rankOnce(t *testing.T) {
 }
 
 func TestEachConditionIsNeededToPutARunDownToTheMachine(t *testing.T) {
+	slowtest.Sweep(t)
 	rankOnce(t)
 	n := &noisyRig{T: t, dir: t.TempDir(), clock: time.Unix(1e9, 0)}
 	for pair := range leastPairs {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/lab/report"
 )
 
@@ -29,6 +30,7 @@ func shareWith(status report.Status, w weather, h harm) float64 {
 }
 
 func TestInterleavingTellsHarmFromNoise(t *testing.T) {
+	slowtest.Sweep(t)
 	for name, w := range map[string]weather{"calm": calm, "stormy": stormy} {
 		broken, holds := shareWith(report.Broken, w, steadily(1)), shareWith(report.Hold, w, steadily(1.15))
 		if t.Logf("%s: with no harm %.1f%% are broken, and with 15%% harm %.1f%% hold", name, 100*broken, 100*holds); broken > 0.05 || holds > 0.01 {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/scenario"
 )
@@ -12,6 +13,7 @@ import (
 // Extra work's messages crowd the clients' machines, which no gate can see. The limiter
 // needs some seconds to find that out, so only the requests after the warm-up are judged.
 func TestTheLimiterKeepsP99WhenClientsAreTheBottleneck(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	s := parse(t, "duration_s: 30\nwarmup_s: 15")
 	perMessage := 220 * time.Microsecond

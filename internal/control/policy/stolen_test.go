@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -31,6 +32,7 @@ func (w *world) sharesUnder(loss func(share float64) float64) (mean, last float6
 }
 
 func TestExtraWorkThatGetsTimeStolenIsKeptLow(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := settled(t, twoLevers)
 	free := w.run(5 * second)["spot"]

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/value/token"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
 	"github.com/lanternfeed/ebb/internal/value/uplift/upliftest"
@@ -13,6 +14,7 @@ import (
 
 // `go run -C bench ./intervals` tries more sizes and effects than there is time for here.
 func TestPrintedIntervalsHoldTheTruthForEveryKindOfOutcome(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	const trials = 400
 	for _, c := range []struct {

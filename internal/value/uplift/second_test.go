@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/value/token"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
 )
@@ -52,6 +53,7 @@ func secondChoices(seed uint64, n int, holdout float64, gains map[string]float64
 }
 
 func TestIntervalsCoverTheTruthWithRefusalsAndSecondChoices(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for name, gains := range map[string]map[string]float64{"no uplift": {}, "known uplift": {"deep": 2, "heavy": 6}} {
 		t.Run(name, func(t *testing.T) {

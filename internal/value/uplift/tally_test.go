@@ -4,6 +4,7 @@ import (
 	"math"
 	"testing"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
 	"github.com/lanternfeed/ebb/internal/value/uplift/upliftest"
 )
@@ -62,6 +63,7 @@ func tally(t *testing.T, seed uint64, s *upliftest.Segment, missingIsZero bool) 
 }
 
 func TestIntervalsCoverTheTruth95TimesIn100(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	hinted := [3]float64{1.6, 2.2, 3.6}
 	for name, c := range map[string]struct {
