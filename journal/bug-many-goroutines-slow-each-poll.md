@@ -21,7 +21,8 @@ With one processor and 220 goroutines of four slices each, a message lay unread 
 | The same, and the job is paused once | 221 | 4 |
 | Computes first | 221 | 221, and the share falls |
 
-The tester's script computes first. It gave 1.66 before and 1.18 after, and 0.92 with a `Yield` first. Those are single runs on a busy machine that lost up to 15% of its time to a hypervisor, and its two neighbors' runs were too noisy to count.
+The tester's script computes first. It gave 1.66 before, and 1.18 and 1.37 after, so it still shows. With a `Yield` first it gave 0.92. The scripts of the two earlier bugs gave 1.01 and 0.91.
+Those are single runs on a busy machine that lost up to 15% of its time to a hypervisor. Others were too noisy to count.
 
 **Tests.** `TestAPollDoesNotWaitForASliceOfEachOfHundredsOfGoroutines` and `TestManyGoroutinesThatComputeBeforeTheyYieldCountAsALongSlice` in `gate`.
 
@@ -29,4 +30,4 @@ The tester's script computes first. It gave 1.66 before and 1.18 after, and 0.92
 
 **Wrong guesses.** That only the first slices mattered: counting slow polls alone also starved jobs that yield first. That looking again was enough while the waiters shared the poller's lock: under `-race` on a busy core, messages lay for over 300 slices.
 
-**Left.** The jobs that a gate still admits keep their first slices, and a wait of under 2 ms is not counted. `TestGoroutinesThatComputeBeforeTheyYieldLeaveNoMessageUnread` is expected to fail.
+**Left.** The jobs that a gate still admits keep their first slices: its share recovers between them, so it admitted 1.5 a second. A wait of under 2 ms is not counted. `TestGoroutinesThatComputeBeforeTheyYieldLeaveNoMessageUnread` is expected to fail.
