@@ -147,7 +147,7 @@ func TestAReplicaThatReadsNothingCostsNoRequestAndNoMemory(t *testing.T) {
 	v.shut.Store(true)
 	heap, goroutines := liveHeap(), runtime.NumGoroutine()
 	var attempted atomic.Int64
-	eventually(t, "enough plans were attempted", func() bool {
+	burst := func() {
 		var callers sync.WaitGroup
 		for range 50 {
 			callers.Go(func() {
@@ -163,8 +163,16 @@ func TestAReplicaThatReadsNothingCostsNoRequestAndNoMemory(t *testing.T) {
 			})
 		}
 		callers.Wait()
-		return attempted.Load() >= attempts
-	})
+	}
+	// A plan that never finishes is soon only explored, so a slow machine makes few attempts a second.
+	for goal := int64(attempts / 10); goal <= attempts; goal += attempts / 10 {
+		eventually(t, "more plans were attempted", func() bool {
+			if attempted.Load() < goal {
+				burst()
+			}
+			return attempted.Load() >= goal
+		})
+	}
 	eventually(t, "the plans' goroutines ended", func() bool { return runtime.NumGoroutine() < goroutines+attempts/10 })
 	if grown := liveHeap() - heap; grown > attempts*payload/10 {
 		t.Errorf("the heap grew by %d MB", grown>>20)
