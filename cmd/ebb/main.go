@@ -76,6 +76,10 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		return out.fail(badInput(fmt.Errorf("%w (see --help)", err)))
 	}
 	slog.SetDefault(out.logger())
+	if slices.Contains([]string{"server", "proxy", "front", "up"}, parsed.Command()) {
+		// These outlive the reader of their log. Other commands end quietly in a pipeline, as is usual.
+		signal.Ignore(syscall.SIGPIPE)
+	}
 	if err := parsed.Run(out); err != nil {
 		return out.fail(err)
 	}

@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -66,9 +67,15 @@ func (b *lockedBuffer) String() string {
 
 func spawn(t testing.TB, env []string, program string, args ...string) *process {
 	t.Helper()
-	p := &process{t: t, cmd: exec.Command(program, args...), ended: make(chan struct{})}
+	return spawnCmd(t, env, exec.Command(program, args...))
+}
+
+// spawnCmd keeps the standard error that cmd has been given, if any.
+func spawnCmd(t testing.TB, env []string, cmd *exec.Cmd) *process {
+	t.Helper()
+	p, args := &process{t: t, cmd: cmd, ended: make(chan struct{})}, cmd.Args[1:]
 	p.cmd.Env = append(append(os.Environ(), "GORACE=atexit_sleep_ms=0"), env...)
-	p.cmd.Stdout, p.cmd.Stderr = &p.stdout, &p.stderr
+	p.cmd.Stdout, p.cmd.Stderr = &p.stdout, cmp.Or[io.Writer](cmd.Stderr, &p.stderr)
 	p.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := p.cmd.Start(); err != nil {
 		t.Fatal(err)
