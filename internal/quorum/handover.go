@@ -14,12 +14,15 @@ func (r *replica) handOver() {
 	if stalled <= stallTicks && !damaged {
 		return
 	}
-	heir := r.heir()
-	// Followers can commit without the leader's disk, but it can answer nobody.
-	ahead := r.progress(heir).Match > r.folder.log.Last().Index
-	if damaged || ahead && worthHandingOver(stalled, r.syncTicks(heir)) {
-		r.offerOffice(heir)
+	var fit []string
+	for _, seat := range r.roster.Seats {
+		// Followers can commit without the leader's disk, but it can answer nobody.
+		ahead := r.progress(seat.Id).Match > r.folder.log.Last().Index
+		if damaged || ahead && worthHandingOver(stalled, r.syncTicks(seat.Id)) {
+			fit = append(fit, seat.Addr)
+		}
 	}
+	r.offerOffice(r.heirAmong(fit))
 }
 
 // offerOffice does so only now and then, since no proposal is taken while an offer stands.

@@ -335,3 +335,20 @@ func TestACopyFromAHungDiskIsGivenUp(t *testing.T) {
 		}
 	})
 }
+
+func TestAHungLeaderHandsOverPastAFollowerThatWasSlow(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	hung := c.leader()
+	last := c.except(hung)[1] // Of two with the same log, the later seat was chosen.
+	r, _, err := last.node().running()
+	must(0, err)
+	r.post(func() { r.slowness = int(time.Hour / r.cfg.tick) })
+	c.eventually("the leader hears of it", func() bool { return hung.node().peers.heard()[last.addr].GetSyncMs() > 1e6 })
+	hung.syncDelay.Store(int64(time.Hour))
+	_, _ = hung.node().Propose(c.ctx(), make([]byte, 8)) // It keeps the disk waiting, and ends with the leadership.
+	c.eventually("another leads", func() bool {
+		leader := c.leaderNow()
+		return leader != nil && leader != hung
+	})
+}
