@@ -36,7 +36,7 @@ func oneGroup(answers []answer) (exists bool, err error) {
 	for _, answer := range answers {
 		switch s, code := answer.status, status.Code(answer.err); {
 		case s != nil:
-			if named = append(named, s); s.Roster.GetVersion() > newest.GetRoster().GetVersion() {
+			if named = append(named, s); compareRosters(s.Roster, newest.GetRoster()) > 0 {
 				newest = s
 			}
 		case code == codes.Unknown: // It timed out.

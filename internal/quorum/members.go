@@ -87,7 +87,7 @@ func seatedForGood(follower *pb.QuorumStatus, answers []answer) bool {
 	return !slices.ContainsFunc(answers, func(other answer) bool {
 		s := other.status
 		return s.GetCluster() == follower.Cluster && (slices.Contains(s.Reseating, follower.Addr) ||
-			s.Roster.GetVersion() > follower.Roster.GetVersion() && !seatOf(s.Roster, follower.Id).GetVoter())
+			compareRosters(s.Roster, follower.Roster) > 0 && !seatOf(s.Roster, follower.Id).GetVoter())
 	})
 }
 
@@ -107,7 +107,7 @@ func spokesman(answers []answer) (best *pb.QuorumStatus) {
 				seated++
 			}
 		}
-		return []uint64{seated, uint64(min(len(s.Leader), 1)), nodes, s.Roster.GetVersion()}
+		return []uint64{seated, uint64(min(len(s.Leader), 1)), nodes, sharedVersion(s.Roster), s.Roster.GetVersion()}
 	}
 	for _, answer := range answers {
 		if s := answer.status; s != nil && (best == nil || slices.Compare(rank(s), rank(best)) > 0) {

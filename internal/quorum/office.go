@@ -99,7 +99,7 @@ func (r *replica) changeRoster(addr string, seat *pb.QuorumSeat) {
 	if thins(r.roster, change) {
 		return
 	}
-	if alone(r.roster) {
+	if lone(r.roster) {
 		change.Solos = r.folder.identity.Load().Solos
 	}
 	r.office.nextChange = r.ticks + retryTicks

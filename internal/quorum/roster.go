@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -42,8 +43,16 @@ func addrsOf(r *pb.QuorumRoster) []string {
 	return addrs
 }
 
+// compareRosters orders a cluster's rosters by age. The changes of a lone node only break a tie:
+// one on an old disk can make them by itself, at indexes that mean nothing to its group.
+func compareRosters(a, b *pb.QuorumRoster) int {
+	return cmp.Or(cmp.Compare(sharedVersion(a), sharedVersion(b)), cmp.Compare(a.GetVersion(), b.GetVersion()))
+}
+
+func sharedVersion(r *pb.QuorumRoster) uint64 { return cmp.Or(r.GetLoneSince(), r.GetVersion()) }
+
 func newer(a, b *pb.QuorumRoster) *pb.QuorumRoster {
-	if b.GetVersion() > a.GetVersion() {
+	if compareRosters(b, a) > 0 {
 		return b
 	}
 	return a
@@ -63,6 +72,9 @@ func changed(r *pb.QuorumRoster, change *pb.QuorumRosterChange, index uint64) *p
 	next := &pb.QuorumRoster{Version: index, Seats: change.Seats, Solos: r.GetSolos()}
 	if change.Solos != nil {
 		next.Solos = change.Solos
+	}
+	if rebuilt := change.BaseVersion == 0; lone(r) && len(confState(next).Voters) == 1 && !rebuilt {
+		next.LoneSince = sharedVersion(r)
 	}
 	seated := func(addr string) bool { return seatAt(next, addr) != nil }
 	next.Former = lastFew(slices.DeleteFunc(slices.Concat(r.GetFormer(), addrsOf(r)), seated))

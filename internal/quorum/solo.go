@@ -17,14 +17,22 @@ import (
 
 func alone(r *pb.QuorumRoster) bool { return len(r.GetSeats()) == 1 }
 
+// lone says whether a group has had no second voter since it was alone.
+func lone(r *pb.QuorumRoster) bool { return alone(r) || r.GetLoneSince() != 0 }
+
+// byItself says whether r leaves the node with this id no other voter to ask. A learner of a lone group cannot stray.
+func byItself(r *pb.QuorumRoster, id uint64) bool {
+	return alone(r) || lone(r) && seatOf(r, id).GetVoter()
+}
+
 // markSolo must return before the node leads alone.
 func (f *folder) markSolo() error {
 	return f.setIdentity(func(i *pb.QuorumIdentity) { i.Solos = lastFew(append(i.Solos, randomID())) })
 }
 
-// forgetSolos drops the marks once the disk knows of a larger group. They then speak for a database that cannot be read.
+// forgetSolos drops the marks once the disk knows of another voter. They then speak for a database that cannot be read.
 func (f *folder) forgetSolos() error {
-	if alone(f.roster()) || len(f.identity.Load().Solos) == 0 {
+	if byItself(f.roster(), f.identity.Load().Id) || len(f.identity.Load().Solos) == 0 {
 		return nil
 	}
 	return f.setIdentity(func(i *pb.QuorumIdentity) { i.Solos = nil })
@@ -37,7 +45,8 @@ func ledApart(own *pb.QuorumIdentity, roster *pb.QuorumRoster) bool {
 
 // strayed says whether the node has led alone on a disk from before its group grew to roster.
 func (f *folder) strayed(roster *pb.QuorumRoster) bool {
-	return alone(f.roster()) && len(confState(roster).Voters) > 1 && ledApart(f.identity.Load(), roster)
+	own := f.identity.Load()
+	return byItself(f.roster(), own.Id) && len(confState(roster).Voters) > 1 && ledApart(own, roster)
 }
 
 // sameHistory fails unless a database that has this roster may stand in for that of own's node. A strayed node keeps its cluster's id.
@@ -45,7 +54,7 @@ func sameHistory(own *pb.QuorumIdentity, roster *pb.QuorumRoster) error {
 	switch {
 	case roster == nil: // A node whose folder does not open cannot tell.
 		return nil
-	case alone(roster):
+	case alone(roster), lone(roster) && seatOf(roster, own.Id) == nil:
 		return errors.New("it is that of a group of one, which holds another history")
 	case ledApart(own, roster):
 		return errors.New("it lacks what this node took while it led alone, which is lost if this folder is emptied")
@@ -91,18 +100,21 @@ func (n *Node) strayAdvice() string {
 // outgrown says whether the node runs as a group of one that, by others' word, has grown without it.
 // Marks do not show that if the process itself was brought back from a snapshot.
 func (r *replica) outgrown() bool {
-	return r.folder.strayed(r.node.roster) ||
-		alone(r.roster) && r.leading.IsSelf && r.node.roster.Version > max(r.roster.Version, r.office.changeIndex)
+	newest := r.node.roster
+	return r.folder.strayed(newest) ||
+		alone(r.roster) && r.leading.IsSelf && newest.Version > max(r.roster.Version, r.office.changeIndex) ||
+		lone(r.roster) && r.leading.IsSelf && len(confState(newest).Voters) > 1 && newest.Version != r.office.changeIndex
 }
 
-// ofGroup leaves out the nodes that take themselves to be alone in a cluster that has this larger roster.
+// ofGroup leaves out the nodes that take themselves to be alone, or the only voter, in a cluster that has this larger roster.
 func (heard statuses) ofGroup(cluster uint64, roster *pb.QuorumRoster) statuses {
 	if len(roster.GetSeats()) <= 1 {
 		return heard
 	}
 	kept := statuses{}
 	for addr, s := range heard {
-		if s.Cluster != cluster || !alone(s.Roster) {
+		onlyVoter := lone(s.Roster) && !lone(roster) && seatOf(s.Roster, s.Id).GetVoter()
+		if s.Cluster != cluster || !alone(s.Roster) && !onlyVoter {
 			kept[addr] = s
 		}
 	}

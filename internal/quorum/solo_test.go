@@ -94,3 +94,67 @@ func TestWhichOtherClustersStopANodeThatIsAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatAnOldDiskChangesByItselfDoesNotUnseatItsGroup(t *testing.T) {
+	to := func(r *pb.QuorumRoster, index uint64, voters string, vacant ...*pb.QuorumSeat) *pb.QuorumRoster {
+		return changed(r, &pb.QuorumRosterChange{BaseVersion: r.Version, Seats: append(rosterOf(voters).Seats, vacant...)}, index)
+	}
+	first := rosterOf("a")
+	first.Version = founding
+	away := to(first, 100, "x")
+	back := to(away, 200, "a")
+	grown := to(first, 10, "abc")
+	shrunk := to(grown, 20, "b")
+	inOrder := []*pb.QuorumRoster{first, away, back, to(back, 300, "a", &pb.QuorumSeat{Addr: "b"}), grown, shrunk, to(shrunk, 30, "y")}
+	for i, older := range inOrder {
+		for _, want := range inOrder[i+1:] {
+			if got := (statuses{"a": {Cluster: 1, Roster: older}}).newestRoster(1, want); got != want || newer(older, want) != want {
+				t.Errorf("%v is taken for newer than %v", older, want)
+			}
+		}
+	}
+}
+
+func TestAStrayedPilotThatWasGivenAnotherSeatGivesWay(t *testing.T) {
+	t.Parallel()
+	run := func(t *testing.T, marked bool) {
+		c, first := pilotOnItsOldDisk(t)
+		c.eventually("it leads", func() bool { return c.leaderNow() != nil })
+		if !marked {
+			must(0, first.node().latest().folder.setIdentity(func(i *pb.QuorumIdentity) { i.Solos = i.Solos[:len(i.Solos)-1] }))
+		}
+		others := c.except(first)
+		c.write(20) // Its indexes pass those of the growth.
+		c.replace("", others[0].addr)
+		start(others...)
+		c.eventually("it gives way, and they lead", func() bool { return first.says("has led alone") && c.leaderNow() != nil })
+	}
+	inTurn(t, map[string]func(*testing.T){
+		"after a start":                  func(t *testing.T) { run(t, true) },
+		"from a snapshot of its process": func(t *testing.T) { run(t, false) },
+	})
+}
+
+// This test is expected to fail. It shows a limit that the README states.
+func TestAnOldDiskThatIsGrownAgainDoesNotUnseatItsGroup(t *testing.T) {
+	first := rosterOf("a")
+	grown := changed(first, &pb.QuorumRosterChange{BaseVersion: founding, Seats: rosterOf("abc").Seats}, 10)
+	again := changed(first, &pb.QuorumRosterChange{BaseVersion: founding, Seats: rosterOf("axy").Seats}, 100)
+	if newer(grown, again) == again {
+		t.Skip("expected to fail: two whole groups share one id, and only an operator can say which to keep")
+	}
+	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+}
+
+// A pilot that was moved away from, and is added again, has marks that its group has replaced.
+func TestALearnersOldMarkDoesNotMakeItAStrayWhenItIsPromoted(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	h := c.joinNewHost()
+	must(0, h.node().latest().folder.markSolo())
+	c.replace("", h.addr)
+	c.eventually("the group is whole", c.reportedWhole)
+	if h.node().latest().folder.identity.Load().Solos != nil {
+		t.Error("it kept the mark, so news of its promotion that outruns its log would stop it")
+	}
+}

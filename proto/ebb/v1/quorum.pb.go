@@ -417,7 +417,9 @@ type QuorumRoster struct {
 	// The latest addresses that have lost their seats. 48a21cb keeps neither this nor solos.
 	Former []string `protobuf:"bytes,3,rep,name=former,proto3" json:"former,omitempty"`
 	// The solos of the node from which the group grew, as of then.
-	Solos         []uint64 `protobuf:"fixed64,4,rep,packed,name=solos,proto3" json:"solos,omitempty"`
+	Solos []uint64 `protobuf:"fixed64,4,rep,packed,name=solos,proto3" json:"solos,omitempty"`
+	// For a group of one that has since moved or gained seats, but no second voter: its version before those changes.
+	LoneSince     uint64 `protobuf:"varint,5,opt,name=lone_since,json=loneSince,proto3" json:"lone_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -478,6 +480,13 @@ func (x *QuorumRoster) GetSolos() []uint64 {
 		return x.Solos
 	}
 	return nil
+}
+
+func (x *QuorumRoster) GetLoneSince() uint64 {
+	if x != nil {
+		return x.LoneSince
+	}
+	return 0
 }
 
 type QuorumStatus struct {
@@ -1445,12 +1454,14 @@ const file_ebb_v1_quorum_proto_rawDesc = "" +
 	"QuorumSeat\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05voter\x18\x03 \x01(\bR\x05voter\"\x80\x01\n" +
+	"\x05voter\x18\x03 \x01(\bR\x05voter\"\x9f\x01\n" +
 	"\fQuorumRoster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
 	"\x05seats\x18\x02 \x03(\v2\x12.ebb.v1.QuorumSeatR\x05seats\x12\x16\n" +
 	"\x06former\x18\x03 \x03(\tR\x06former\x12\x14\n" +
-	"\x05solos\x18\x04 \x03(\x06R\x05solos\"\xbf\x05\n" +
+	"\x05solos\x18\x04 \x03(\x06R\x05solos\x12\x1d\n" +
+	"\n" +
+	"lone_since\x18\x05 \x01(\x04R\tloneSince\"\xbf\x05\n" +
 	"\fQuorumStatus\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x0e\n" +
