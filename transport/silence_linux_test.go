@@ -52,7 +52,9 @@ func TestAPatientConnectionEndsWhenItsPeersHostFallsSilent(t *testing.T) {
 	dropAll := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
 	if _ = socket.Control(func(fd uintptr) {
 		err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll)
-	}); err != nil {
+	}); errors.Is(err, unix.EPERM) {
+		t.Skip("this kernel wants CAP_NET_ADMIN for a filter on a TCP socket")
+	} else if err != nil {
 		t.Fatal(err)
 	}
 	_, _ = near.Write([]byte{0})
