@@ -69,6 +69,7 @@ func TestThriceTheLatencyIsNeverPutDownToTheMachine(t *testing.T) {
 }
 
 func TestNoiseAloneCanBePutDownToTheMachine(t *testing.T) {
+	slowtest.Sweep(t)
 	for _, w := range []weather{gusty, stormy} {
 		var failed, putDown atomic.Int64
 		inParallel(8, func(seed int) {

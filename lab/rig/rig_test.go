@@ -68,6 +68,7 @@ func lengthen(t *testing.T, seconds int, run func(seconds int) (missing error)) 
 }
 
 func TestPairOnRealProcessesKeepsItsPromises(t *testing.T) {
+	slowtest.Sweep(t)
 	if err := lengthen(t, 12, func(seconds int) error { return keepsItsPromises(t, seconds, patient) }); err != nil {
 		t.Error(err)
 	}

@@ -113,6 +113,7 @@ expect:
 
 // Nothing is sent again, so the replies that a client holds die with it. One that drains loses none.
 func TestOnlyAKilledClientLosesWhatItHolds(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	restart := func(how string) *report.Report {
 		return mustRun(t, Options{Shape: small, ExactPairs: true, Scenario: parse(t, `duration_s: 30
@@ -300,6 +301,7 @@ func TestEachStageOfBaselinePaysTheRoundTrip(t *testing.T) {
 }
 
 func TestFormedCellsHarvestAsMuchAsSetOnes(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	s := parse(t, "duration_s: 9\nwarmup_s: 6\ntraffic: {load: 0.3, client_sigma: 1}")
 	o := Options{Scenario: s, Shape: scenario.Shape{Hosts: 125}, RoundTrip: scenario.RoundTrip(2 * time.Millisecond), ExactPairs: true}
@@ -311,6 +313,7 @@ func TestFormedCellsHarvestAsMuchAsSetOnes(t *testing.T) {
 }
 
 func TestAnInterleavedRunAttemptsAsMuchInItsOnSeconds(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	s := parse(t, "duration_s: 30\nwarmup_s: 12")
 	ordinary, interleaved := mustRun(t, Options{Scenario: s, Shape: small}), mustRun(t, Options{Scenario: s, Shape: small, Interleave: true})
