@@ -15,4 +15,6 @@
 
 **Cost:** a leader that started over an hour behind refuses prunes, and says why, until it is restarted.
 
-**No fix is possible** if the leader starts under the same wrong clock as the command: nothing then disagrees.
+**No fix is possible** if the leader starts under the same wrong clock as the command: nothing then disagrees. A real pilot that was restarted a year ahead lost all 500 outcomes to `prune --before 90d`.
+Refusing a prune that would delete every record was rejected on paper: one reply under the wrong clock defeats it, and an operator with a full disk may mean it.
+`TestAPruneByTheWrongClockThatTheLeaderStartedWithDeletesNothing` is expected to fail.

@@ -53,12 +53,13 @@ type Node struct {
 	floor   *floor // nil until enough others have answered
 	// committed is the last entry that any node was heard to have committed. Unlike the floor it is never
 	// lowered: if no voter holds it any more, the group stays down until an operator accepts the loss.
-	committed raftlog.Position
-	roster    *pb.QuorumRoster // the newest heard of
-	rival     string           // a node of the group beside which this one was founded
-	joinAs    uint64           // the id under which the node asks to rejoin; never saved before it is granted
-	salvaged  string           // what Config.Salvage has given the group from this disk, once it is done
-	carried   *order           // taken by a replica, for the next start-up to carry out
+	committed  raftlog.Position
+	roster     *pb.QuorumRoster // the newest heard of
+	rival      string           // a node of the group beside which this one was founded
+	rivalIsKin bool             // that group is this node's own, under a new id
+	joinAs     uint64           // the id under which the node asks to rejoin; never saved before it is granted
+	salvaged   string           // what Config.Salvage has given the group from this disk, once it is done
+	carried    *order           // taken by a replica, for the next start-up to carry out
 
 	mu      sync.Mutex
 	session session          // the latest

@@ -62,16 +62,36 @@ func sameHistory(own *pb.QuorumIdentity, roster *pb.QuorumRoster) error {
 	return nil
 }
 
+// kin says whether s is of a cluster that an override or a rebuild has made of own's. A rebuild keeps only the marks.
+func kin(s *pb.QuorumStatus, own *pb.QuorumIdentity) bool {
+	marked := slices.ContainsFunc(own.Solos, func(mark uint64) bool { return slices.Contains(s.GetRoster().GetSolos(), mark) })
+	return s != nil && s.Cluster != own.Cluster && (marked || forkFrom(s, own.Cluster) != nil)
+}
+
+// salvors returns the voters of the group that the node has strayed from, once that has a leader.
+func (n *Node) salvors(f *folder, heard statuses) []string {
+	if f.strayed(n.roster) && heard.leads(n.cluster) {
+		return n.Voters()
+	}
+	for _, s := range heard {
+		if n.rivalIsKin && s.State == pb.QuorumState_QUORUM_STATE_LEADER && kin(s, f.identity.Load()) {
+			return slices.DeleteFunc(addrsOf(s.Roster), func(addr string) bool { return addr == n.cfg.Addr || !seatAt(s.Roster, addr).Voter })
+		}
+	}
+	return nil
+}
+
 // salvage tries once to give the group what a node took while it strayed. It returns only disk errors.
 func (n *Node) salvage(ctx context.Context, f *folder, heard statuses) error {
-	if n.cfg.Salvage == nil || n.salvaged != "" || !f.strayed(n.roster) || !heard.leads(n.cluster) {
+	voters := n.salvors(f, heard)
+	if n.cfg.Salvage == nil || n.salvaged != "" || len(voters) == 0 {
 		return nil
 	}
 	if err := f.replay(f.log.Last().Index); err != nil { // It was its own majority.
 		return err
 	}
 	// The copy outlasts the session, which a compaction may end by meeting damage.
-	err := f.store.ViewDamaged(ctx, func(db pebble.Reader) error { return n.cfg.Salvage(n.closing, db, n.Voters()) })
+	err := f.store.ViewDamaged(ctx, func(db pebble.Reader) error { return n.cfg.Salvage(n.closing, db, voters) })
 	switch {
 	case err == nil:
 		n.salvaged = "what it took then"
@@ -87,14 +107,15 @@ func (n *Node) salvage(ctx context.Context, f *folder, heard statuses) error {
 	return nil
 }
 
-func (n *Node) strayAdvice() string {
+func (n *Node) strayNote() string {
+	const led = "has led alone on a disk from before the group grew"
 	switch {
 	case n.cfg.Salvage == nil:
-		return ", and the group lacks what it took then; empty " + n.cfg.Dir + " to let it join"
+		return led + ", and the group lacks what it took then; empty " + n.cfg.Dir + " to let it join"
 	case n.salvaged != "":
-		return ", and has given the group " + n.salvaged + "; empty " + n.cfg.Dir + " to let it join"
+		return led + ", and has given the group " + n.salvaged + "; empty " + n.cfg.Dir + " to let it join"
 	}
-	return "; keep its folder until it has given the group what it took then"
+	return led + "; keep its folder until it has given the group what it took then"
 }
 
 // outgrown says whether the node runs as a group of one that, by others' word, has grown without it.

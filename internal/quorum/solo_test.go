@@ -1,8 +1,12 @@
 package quorum
 
 import (
+	"context"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -157,4 +161,52 @@ func TestALearnersOldMarkDoesNotMakeItAStrayWhenItIsPromoted(t *testing.T) {
 	if h.node().latest().folder.identity.Load().Solos != nil {
 		t.Error("it kept the mark, so news of its promotion that outruns its log would stop it")
 	}
+}
+
+func TestAStrayedPilotGivesItsDataToAGroupThatHasANewID(t *testing.T) {
+	t.Parallel()
+	run := func(t *testing.T, renew func(*cluster, []*host)) {
+		c, first, alone := grownPilot(t)
+		others := c.except(first)
+		kill(c.hosts...)
+		start(others...)
+		c.eventually("they miss only the first", func() bool {
+			return len(others[0].node().Status().Awaits) == 1 && len(others[1].node().Status().Awaits) == 1
+		})
+		renew(c, others)
+		leader := c.leader()
+		c.adjust = func(cfg *Config) {
+			cfg.Salvage = func(_ context.Context, _ pebble.Reader, voters []string) error {
+				if !slices.Contains(voters, leader.addr) {
+					t.Errorf("it gives its data to %v", voters)
+				}
+				return nil
+			}
+		}
+		first.disk = alone
+		first.cut.Store(true)
+		c.restart([]*host{first}, first)
+		c.eventually("it leads", func() bool { return first.state() == "leader" })
+		first.cut.Store(false)
+		c.eventually("it has given its data", func() bool { return first.says("has given the group what it took then; empty") })
+	}
+	inTurn(t, map[string]func(*testing.T){
+		"by an override": func(t *testing.T) { run(t, func(c *cluster, rest []*host) { c.override(rest...) }) },
+		"by a rebuild": func(t *testing.T) {
+			run(t, func(c *cluster, rest []*host) {
+				kill(rest[1])
+				must(0, c.admin().Rebuild(c.ctx(), rest[0].addr))
+			})
+		},
+	})
+}
+
+// This test is expected to fail. It shows a limit that the README states.
+func TestAStrayAlwaysKnowsItsGroupUnderANewID(t *testing.T) {
+	group, seatAdded := &pb.QuorumStatus{Cluster: 2, Roster: rosterOf("abc"), Leader: "b"}, rosterOf("a")
+	seatAdded.Seats, seatAdded.LoneSince = append(seatAdded.Seats, &pb.QuorumSeat{Addr: "b"}), founding
+	if !kin(group, &pb.QuorumIdentity{Cluster: 1, Solos: []uint64{7}}) || (statuses{"b": group}).rival("a", 1, seatAdded) == "" {
+		t.Skip("expected to fail: that group may be a stranger, or what a rebuild has left behind")
+	}
+	t.Error("the limit is gone: make this an ordinary test, and change the documents")
 }

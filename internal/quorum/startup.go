@@ -66,6 +66,7 @@ func (n *Node) startUp(ctx context.Context, f *folder) error {
 func (n *Node) enter(f *folder, at *floor) {
 	if own := f.identity.Load(); own.Cluster != n.cluster {
 		n.cluster, n.committed, n.roster, n.rival, n.salvaged = own.Cluster, positionOf(own.Owed), nil, "", ""
+		n.rivalIsKin = false
 	}
 	n.floor = at
 }
@@ -138,12 +139,15 @@ func (n *Node) assess(f *folder, heard statuses, listening bool) (status *pb.Quo
 	}
 	if f.strayed(roster) {
 		status.State, status.Committed = pb.QuorumState_QUORUM_STATE_REMOVED, nil
-		status.Detail = "has led alone on a disk from before the group grew" + n.strayAdvice()
+		status.Detail = n.strayNote()
 		return status, false
 	}
 	if n.rival = cmp.Or(n.rival, heard.rival(n.cfg.Addr, status.Cluster, f.roster())); n.rival != "" {
 		status.State = pb.QuorumState_QUORUM_STATE_REMOVED
 		status.Detail = "was founded anew or has an old disk, though the group of " + n.rival + " has a seat for it; move its folder away to let it join, or remove that seat and restart it"
+		if n.rivalIsKin = n.rivalIsKin || kin(heard[n.rival], f.identity.Load()); n.rivalIsKin && n.cfg.Salvage != nil {
+			status.Detail = n.strayNote()
+		}
 		return status, false
 	}
 	if n.joinAs == 0 && n.ownSeat(roster, status.Id) == nil {

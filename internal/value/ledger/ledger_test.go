@@ -291,6 +291,18 @@ func TestAPruneByAClockThatIsAheadDeletesNothing(t *testing.T) {
 	c.requireEverywhere(s.want)
 }
 
+// This test is expected to fail. It shows a limit that the README states.
+func TestAPruneByTheWrongClockThatTheLeaderStartedWithDeletesNothing(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	c := newCluster(t, 1)
+	c.send(newSource(1).entries(5, time.Now().Add(-5*day))) // That is the true time, and every clock here is ahead.
+	if _, err := c.client.Prune(patient(t), time.Now().Add(-2*day), func(uint64) {}); err == nil {
+		t.Skip("expected to fail: it sees just what a ledger sees that was off for five days")
+	}
+	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+}
+
 func TestATokenIsForgedOnlyIfTheControllersKeyIsNotItsKey(t *testing.T) {
 	t.Parallel()
 	c, ctx, newKey := newCluster(t, 1), patient(t), []byte("a new controller's key")

@@ -235,3 +235,20 @@ func TestRecordsFromBeforeThePruneTimeThatAnOldRestoreSetStayInSight(t *testing.
 	to.restore(c.backup())
 	to.requireEverywhere(s.want)
 }
+
+// This test is expected to fail. It shows a limit that the README states.
+func TestWhatAnOlderReleasesUnfinishedPruneLeftIsNotRestored(t *testing.T) {
+	t.Parallel()
+	from, to := newCluster(t, 1), newCluster(t, 1)
+	from.send(newSource(1).entries(50, time.Now().Add(-2*time.Hour)))
+	must(service{Node: from.hosts[0].node}.Prune(patient(t), &ebbv1.PruneRequest{Before: time.Now().Add(-time.Hour).Unix()}))
+	older := edited(from.backup(), func(part *ebbv1.ScanPart) {
+		if head := part.GetHead(); head != nil {
+			head.DoomedBefore = 0
+		}
+	})
+	if to.restore(older).Added > 0 {
+		t.Skip("expected to fail: those rows look like whole records that e6f8121 restored, which must stay in sight")
+	}
+	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+}
