@@ -49,7 +49,12 @@ type Front struct {
 	// draining ends when callers should take their connections elsewhere.
 	draining context.Context
 	drain    context.CancelFunc
-	load     load
+	// lastCall ends when a drain has gone quiet, so that those who came during it are told too.
+	lastCall     context.Context
+	makeLastCall context.CancelFunc
+	drainEnd     atomic.Pointer[time.Time] // nil until a drain has a limit
+	lateHTTP2    atomic.Int64              // open HTTP/2 connections that were made during the drain
+	load         load
 	// lull is how long a busy HTTP/2 caller that should leave is given to become idle.
 	lull atomic.Int64
 	// A hold of an HTTP/1 answer keeps the backend's connection for briefHold, and until longHold if churn allows.
@@ -74,6 +79,7 @@ func New(cfg Config) *Front {
 	f.lull.Store(int64(longestLull))
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	f.draining, f.drain = context.WithCancel(context.Background())
+	f.lastCall, f.makeLastCall = context.WithCancel(context.Background())
 	f.unreachable.Interval, f.untrusted.Interval, f.badHeader.Interval = complainEvery, complainEvery, complainEvery
 	f.resting.Interval = time.Minute
 	return f
@@ -99,31 +105,6 @@ func (f *Front) Close() {
 	f.acceptor.Close()
 }
 
-// Drain stops extra work, asks the callers that are connected to reconnect once they have their
-// answers, and returns when no request has been in hand for quiet, or when ctx ends. New connections
-// are still served, since a load balancer learns late, and the service beside a sidecar is draining too.
-func (f *Front) Drain(ctx context.Context, quiet time.Duration) {
-	f.Client.SetOff(true)
-	if end, ok := ctx.Deadline(); ok {
-		f.lull.Store(int64(min(longestLull, time.Until(end)/2)))
-	}
-	f.drain()
-	f.load.awaitQuiet(ctx, quiet)
-	for ctx.Err() == nil && f.delivering() {
-		f.load.awaitQuiet(ctx, quiet)
-	}
-}
-
-// delivering reports whether an answer has yet to reach a slow caller.
-func (f *Front) delivering() bool {
-	for key := range f.pairs.Range {
-		if conduit.Undelivered(key.(*pair).caller.Conn) {
-			return true
-		}
-	}
-	return false
-}
-
 // visitor is a caller's connection.
 type visitor struct {
 	caller *end
@@ -131,7 +112,7 @@ type visitor struct {
 	trusted bool
 	// certified ends when the caller's certificate, if it has one, expires or loses its CA.
 	certified context.Context
-	// leave is closed when the caller should reconnect: then, or at a drain that began after it came.
+	// leave is closed when the caller should reconnect: then, or in a drain.
 	leave <-chan struct{}
 }
 
@@ -168,7 +149,10 @@ func (f *Front) serve(caller net.Conn) {
 	}
 	leaving, sendAway := context.WithCancel(v.certified)
 	defer sendAway()
-	if v.leave = leaving.Done(); f.draining.Err() == nil {
+	late := f.draining.Err() != nil
+	if v.leave = leaving.Done(); late {
+		defer f.afterStay(sendAway)()
+	} else {
 		defer context.AfterFunc(f.draining, sendAway)()
 	}
 	// Until the caller has spoken, a connection would only tie up one of the backend's workers.
@@ -179,6 +163,10 @@ func (f *Front) serve(caller net.Conn) {
 		return
 	}
 	ahead, h2 := start[:n], string(start) == h2Start
+	if late && h2 {
+		f.lateHTTP2.Add(1)
+		defer f.lateHTTP2.Add(-1)
+	}
 	for pipelined := false; len(ahead) > 0; pipelined, handshake = true, 0 {
 		p := &pair{Front: f, visitor: v, setup: handshake, silent: make(chan struct{})}
 		ahead = p.serve(ahead, h2, pipelined)

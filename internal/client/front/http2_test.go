@@ -33,6 +33,12 @@ type side struct {
 
 func connectHTTP2(t *testing.T, client *ebb.Client, settings ...http2.Setting) (w wire, caller, server side) {
 	w = connect(t, client, http2.ClientPreface)
+	caller, server = w.greet(t, settings...)
+	return w, caller, server
+}
+
+// greet exchanges the settings that follow the caller's preface.
+func (w wire) greet(t *testing.T, settings ...http2.Setting) (caller, server side) {
 	newSide := func(conn net.Conn) side {
 		out := newFrameWriter(conn, new(sync.Mutex))
 		return side{t, out, newFrameReader(conn, func() {}), new(uint32)}
@@ -49,7 +55,7 @@ func connectHTTP2(t *testing.T, client *ebb.Client, settings ...http2.Setting) (
 	_ = caller.WriteSettingsAck()
 	caller.flush()
 	server.until("SETTINGS 0 end")
-	return w, caller, server
+	return caller, server
 }
 
 // until returns the frames up to the wanted one, each as "TYPE STREAM [end]". The connection's end is "closed".
