@@ -10,4 +10,4 @@
 
 **Test:** `TestTheHistoryLeavesOutNoChangeThatMayYetTakeEffect` in internal/ops/server.
 
-**Cost:** No history while such a change is stuck. Stops, resumes and limits are not awaited, since repeating one does no harm.
+**Cost:** No history while such a change is stuck. Stops, resumes and limits were left out, which was [a mistake](bug-history-hides-pending-resume.md).

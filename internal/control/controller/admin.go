@@ -160,15 +160,18 @@ func (s adminService) History(ctx context.Context, req *ebbv1.HistoryRequest) (*
 	})
 }
 
-// settle fails unless every configuration that is on its way to the log soon gets there.
-// An operator reads the history to learn whether to repeat a rollback that timed out.
+// settle fails unless every change that is on its way to the log soon gets there.
+// An operator reads the history to learn what became of one that timed out.
 func (s adminService) settle(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, settleWait)
 	defer cancel()
-	if s.c.configuring.Acquire(ctx, 1) != nil {
-		return status.Error(codes.FailedPrecondition, "a change of the configuration has yet to be saved, and may still take effect; check the controllers' disks, and ask again")
+	for ended := range s.c.changing.Range {
+		select {
+		case <-ended.(chan struct{}):
+		case <-ctx.Done():
+			return status.Error(codes.FailedPrecondition, "a change has yet to be saved, and may still take effect; check the controllers' disks, and ask again")
+		}
 	}
-	s.c.configuring.Release(1)
 	return nil
 }
 
@@ -191,13 +194,15 @@ func (s adminService) Change(ctx context.Context, req *ebbv1.ChangeRequest) (*eb
 	if name := transport.Name(ctx); name != "" {
 		req.Who = name
 	}
-	commit := ctx
+	ended := make(chan struct{})
+	s.c.changing.Store(ended, nil)
+	defer close(ended)
+	defer s.c.changing.Delete(ended)
 	if configures(req.GetKind()) {
 		if err := s.c.configuring.Acquire(ctx, 1); err != nil {
 			return nil, status.FromContextError(err).Err()
 		}
 		defer s.c.configuring.Release(1)
-		commit = context.WithoutCancel(ctx) // It may commit after its caller has gone, so the next must wait to see.
 	}
 	if req.GetKind() == ebbv1.ChangeKind_CHANGE_KIND_ROLLBACK {
 		if err := s.resolveRollback(ctx, req); err != nil {
@@ -211,6 +216,7 @@ func (s adminService) Change(ctx context.Context, req *ebbv1.ChangeRequest) (*eb
 		req.Config = config.Stored(req.GetConfig())
 	}
 	var stopping *term
+	commit := ctx
 	if err := s.asLeader(ctx, func(now mono.Time, t *term) {
 		if req.GetKind() == ebbv1.ChangeKind_CHANGE_KIND_STOP {
 			stopping, commit = t, context.WithoutCancel(ctx) // It binds for as long as a hung disk keeps it waiting.
@@ -246,7 +252,11 @@ func (s adminService) commit(ctx context.Context, req *ebbv1.ChangeRequest) (*eb
 	}); err == nil && repeated {
 		return resp, nil
 	}
-	result, err := s.c.propose(ctx, &ebbv1.ControllerCommand{Command: &ebbv1.ControllerCommand_Change{Change: req}})
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	// Once proposed, it may commit after its caller has gone, so the history and the next rollback must wait to see.
+	result, err := s.c.propose(context.WithoutCancel(ctx), &ebbv1.ControllerCommand{Command: &ebbv1.ControllerCommand_Change{Change: req}})
 	if err != nil {
 		return nil, err
 	}

@@ -53,6 +53,8 @@ type Controller struct {
 	clock tokenClock
 	// configuring is held while a configuration is worked out and committed, since a rollback depends on the one in force.
 	configuring *semaphore.Weighted
+	// changing has a channel as a key for each change in progress, which is closed at its end.
+	changing sync.Map
 
 	// mu is the decision loop: every renewal, report and change passes through it.
 	// It is taken before switchboard.mu, and never held over I/O.

@@ -75,27 +75,38 @@ func TestAStopBindsWhileAHungDiskKeepsItFromBeingSaved(t *testing.T) {
 
 func TestTheHistoryLeavesOutNoChangeThatMayYetTakeEffect(t *testing.T) {
 	t.Parallel()
-	s, hangDisk := hangingPilot(t)
-	operator := dial(t, plain, s.Addr())
-	must(operator.Status(within(t)))(t)
+	for name, change := range map[string]func(*admin.Client, context.Context, admin.Author) (*ebbv1.ChangeResponse, error){
+		"resume": (*admin.Client).Resume,
+		"stop":   (*admin.Client).Stop,
+		"apply": func(c *admin.Client, ctx context.Context, by admin.Author) (*ebbv1.ChangeResponse, error) {
+			return c.Apply(ctx, by, []byte("pools: {}"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, hangDisk := hangingPilot(t)
+			operator := dial(t, plain, s.Addr())
+			must(operator.Stop(within(t), admin.Author{}))(t)
 
-	mend := hangDisk()
-	await(t, "the history says that a change is unsaved", func() bool {
-		brief, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
-		defer cancel()
-		if _, err := operator.Apply(brief, admin.Author{Why: "unsaved"}, []byte("pools: {}")); err == nil {
-			t.Fatal("a change was saved on a hung disk")
-		}
-		_, err := operator.History(within(t), 0, 1)
-		return err != nil && strings.Contains(err.Error(), "yet to be saved")
-	})
+			mend := hangDisk()
+			await(t, "the history says that a change is unsaved", func() bool {
+				brief, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+				defer cancel()
+				if _, err := change(operator, brief, admin.Author{Why: "unsaved"}); err == nil {
+					t.Fatal("a change was saved on a hung disk")
+				}
+				_, err := operator.History(within(t), 0, 1)
+				return err != nil && strings.Contains(err.Error(), "yet to be saved")
+			})
 
-	mend()
-	await(t, "the history has the change", func() bool {
-		changes, err := operator.History(within(t), 0, 1)
-		if err == nil && changes[0].GetWhy() != "unsaved" {
-			t.Fatalf("the history ends with %v", changes[0])
-		}
-		return err == nil
-	})
+			mend()
+			await(t, "the history has the change", func() bool {
+				changes, err := operator.History(within(t), 0, 1)
+				if err == nil && changes[0].GetWhy() != "unsaved" {
+					t.Fatalf("the history ends with %v", changes[0])
+				}
+				return err == nil
+			})
+		})
+	}
 }
