@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -22,7 +24,7 @@ func lone(r *pb.QuorumRoster) bool { return alone(r) || r.GetLoneSince() != 0 }
 
 // byItself says whether r leaves the node with this id no other voter to ask. A learner of a lone group cannot stray.
 func byItself(r *pb.QuorumRoster, id uint64) bool {
-	return alone(r) || lone(r) && seatOf(r, id).GetVoter()
+	return lone(r) && seatOf(r, id).GetVoter()
 }
 
 // markSolo must return before the node leads alone.
@@ -46,7 +48,18 @@ func ledApart(own *pb.QuorumIdentity, roster *pb.QuorumRoster) bool {
 // strayed says whether the node has led alone on a disk from before its group grew to roster.
 func (f *folder) strayed(roster *pb.QuorumRoster) bool {
 	own := f.identity.Load()
-	return byItself(f.roster(), own.Id) && len(confState(roster).Voters) > 1 && ledApart(own, roster)
+	return byItself(f.roster(), own.Id) && len(confState(roster).Voters) > 1 && ledApart(own, roster) &&
+		(alone(f.roster()) || !f.logged(roster))
+}
+
+// logged says whether the log holds the change that made roster. Marks do not show that if a node of 48a21cb reports it.
+func (f *folder) logged(roster *pb.QuorumRoster) bool {
+	entries, err := f.log.Entries(roster.Version, roster.Version+1, batchBytes)
+	if err != nil || entries[0].GetType() != raftpb.EntryConfChangeV2 {
+		return false
+	}
+	change, err := rosterChangeOf(entries[0])
+	return err == nil && slices.EqualFunc(change.Seats, roster.Seats, func(a, b *pb.QuorumSeat) bool { return proto.Equal(a, b) })
 }
 
 // sameHistory fails unless a database that has this roster may stand in for that of own's node. A strayed node keeps its cluster's id.
@@ -70,11 +83,9 @@ func kin(s *pb.QuorumStatus, own *pb.QuorumIdentity) bool {
 
 // salvors returns the voters of the group that the node has strayed from, once that has a leader.
 func (n *Node) salvors(f *folder, heard statuses) []string {
-	if f.strayed(n.roster) && heard.leads(n.cluster) {
-		return n.Voters()
-	}
 	for _, s := range heard {
-		if n.rivalIsKin && s.State == pb.QuorumState_QUORUM_STATE_LEADER && kin(s, f.identity.Load()) {
+		left := s.Cluster == n.cluster && f.strayed(n.roster) || n.rivalIsKin && kin(s, f.identity.Load())
+		if left && s.State == pb.QuorumState_QUORUM_STATE_LEADER {
 			return slices.DeleteFunc(addrsOf(s.Roster), func(addr string) bool { return addr == n.cfg.Addr || !seatAt(s.Roster, addr).Voter })
 		}
 	}

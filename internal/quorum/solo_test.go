@@ -163,6 +163,17 @@ func TestALearnersOldMarkDoesNotMakeItAStrayWhenItIsPromoted(t *testing.T) {
 	}
 }
 
+func (c *cluster) wantSalvageFor(leader *host) {
+	c.adjust = func(cfg *Config) {
+		cfg.Salvage = func(_ context.Context, _ pebble.Reader, voters []string) error {
+			if !slices.Contains(voters, leader.addr) {
+				c.Errorf("it gives its data to %v", voters)
+			}
+			return nil
+		}
+	}
+}
+
 func TestAStrayedPilotGivesItsDataToAGroupThatHasANewID(t *testing.T) {
 	t.Parallel()
 	run := func(t *testing.T, renew func(*cluster, []*host)) {
@@ -174,15 +185,7 @@ func TestAStrayedPilotGivesItsDataToAGroupThatHasANewID(t *testing.T) {
 			return len(others[0].node().Status().Awaits) == 1 && len(others[1].node().Status().Awaits) == 1
 		})
 		renew(c, others)
-		leader := c.leader()
-		c.adjust = func(cfg *Config) {
-			cfg.Salvage = func(_ context.Context, _ pebble.Reader, voters []string) error {
-				if !slices.Contains(voters, leader.addr) {
-					t.Errorf("it gives its data to %v", voters)
-				}
-				return nil
-			}
-		}
+		c.wantSalvageFor(c.leader())
 		first.disk = alone
 		first.cut.Store(true)
 		c.restart([]*host{first}, first)
@@ -209,4 +212,41 @@ func TestAStrayAlwaysKnowsItsGroupUnderANewID(t *testing.T) {
 		t.Skip("expected to fail: that group may be a stranger, or what a rebuild has left behind")
 	}
 	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+}
+
+func TestAStrayedPilotThatHasLostItsSeatGivesItsData(t *testing.T) {
+	t.Parallel()
+	c, first, alone := grownPilot(t)
+	kill(first)
+	c.replace(first.addr, "")
+	c.wantSalvageFor(c.leader())
+	first.disk = alone
+	first.cut.Store(true)
+	c.restart([]*host{first}, first)
+	c.eventually("it leads", func() bool { return first.state() == "leader" })
+	first.cut.Store(false)
+	c.restart(c.hosts, first)
+	c.eventually("it has given its data", func() bool { return first.says("has given the group") })
+}
+
+func TestANodeThatWasRemovedFromAGroupOfTwoIsNotByItself(t *testing.T) {
+	if byItself(rosterOf("b"), 'a') {
+		t.Error("it would count as strayed once the other grows")
+	}
+}
+
+// A node of 48a21cb reports rosters with no marks, and may apply its promotion before the pilot's database does.
+func TestAPilotHasNotStrayedFromARosterThatItsOwnLogHolds(t *testing.T) {
+	t.Parallel()
+	growing, grown := startCluster(t, 1), startCluster(t, 1)
+	growing.replace("", "127.0.0.1:1")
+	grown.replace("", grown.joinNewHost().addr)
+	grown.eventually("the group is whole", grown.reportedWhole)
+	promotion, before := grown.hosts[0].node().probe().Roster, growing.hosts[0].node().latest().folder
+	unmarked := &pb.QuorumRoster{Version: promotion.Version, Seats: promotion.Seats}
+	f := &folder{store: before.store, log: grown.hosts[0].node().latest().folder.log}
+	f.identity.Store(before.identity.Load())
+	if f.strayed(unmarked) || !before.strayed(unmarked) {
+		t.Errorf("strayed with the entry: %v, and without it: %v", f.strayed(unmarked), before.strayed(unmarked))
+	}
 }
