@@ -3,6 +3,7 @@ package proxy
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 )
 
@@ -43,6 +44,34 @@ func TestAProxyWithNoLeaseIsReadyWithoutAWarmUp(t *testing.T) {
 		p.watcher.examine(t.Context())
 		if eventually(t, "readiness", p.Ready); len(h.calls) > 0 {
 			t.Error("it warmed up, though extra work may have been stopped")
+		}
+	}
+}
+
+func TestAnExcuseDoesNotOutweighAFailedWarmUp(t *testing.T) {
+	for _, steps := range []string{
+		"fail unready excuse unready wait excuse ready fail unready excuse unready pass ready fail ready",
+		"excuse ready fail ready fail excuse ready",
+		"hang unready excuse ready",
+	} {
+		p, _ := hangingProxy(t, 2)
+		w := p.watcher
+		w.alive = true
+		for i, step := range strings.Fields(steps) {
+			switch step {
+			case "excuse":
+				w.excuse()
+			case "wait":
+				w.failed = w.failed.Add(-2 * failureStands)
+			case "ready", "unready":
+				if p.Ready() != (step == "ready") {
+					t.Errorf("%s: not %s at step %d", steps, step, i)
+				}
+			default:
+				w.spoil = func() {}
+				w.warm = func(context.Context) error { return map[string]error{"fail": errors.New("503"), "hang": errHung}[step] }
+				w.warmUp(t.Context())
+			}
 		}
 	}
 }

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -14,6 +15,9 @@ const (
 	probeTimeout = 2 * time.Second
 	// probeGap keeps a backend that fails every call from also getting a probe for each.
 	probeGap = 10 * time.Millisecond
+	// failureStands is how long a failed warm-up keeps a backend from baseline while no other can run.
+	// It outlasts a controller's restart. It has to end, since the model may have loaded meanwhile.
+	failureStands = time.Minute
 )
 
 // valve is the part of a gate that the watcher turns.
@@ -43,6 +47,9 @@ type watcher struct {
 	announced bool   // the valve has been opened at least once
 	excused   bool   // a warm-up could not go on
 	complaint string // the last failure logged
+	// failed is when a warm-up last failed. It stays zero if the excuse came first, or a wrong
+	// --warmup would take a whole fleet from baseline at the end of a stop.
+	failed time.Time
 	// spoil is set during a warm-up, and keeps it from counting.
 	spoil context.CancelFunc
 }
@@ -93,6 +100,9 @@ func (w *watcher) warmUp(ctx context.Context) {
 		case ctx.Err() != nil:
 		case err != nil:
 			w.condemnLocked(err)
+			if excusedFirst := w.excused && w.failed.IsZero(); !excusedFirst && !errors.Is(err, errHung) {
+				w.excused, w.failed = false, time.Now()
+			}
 		default:
 			w.log.Info("the backend is ready")
 			w.healthy, w.complaint = true, ""
@@ -102,8 +112,10 @@ func (w *watcher) warmUp(ctx context.Context) {
 	})
 }
 
-// excuse stops baseline's readiness from waiting for a warm-up, which may never get a slot.
-func (w *watcher) excuse() { w.change(0, func() { w.excused = true }) }
+// excuse stops baseline's readiness from waiting for a warm-up, which may never get a slot, unless one has failed lately.
+func (w *watcher) excuse() {
+	w.change(0, func() { w.excused = time.Since(w.failed) > failureStands })
+}
 
 // suspect asks for a probe now.
 func (w *watcher) suspect() { w.wake.Raise() }
