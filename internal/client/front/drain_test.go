@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -53,4 +54,56 @@ func TestAQuietDrainSendsAwayAnIdleCallerThatCameDuringIt(t *testing.T) {
 	other.close()
 	server.headers(1, true, ":status", "200")
 	caller.until("GOAWAY 0")
+}
+
+// replyToPing reports whether the next frame is a ping, and replies if so.
+func (s side) replyToPing() bool {
+	ping, ok := must(s.in.next()).(*http2.PingFrame)
+	if ok {
+		_ = s.WritePing(true, ping.Data)
+		s.flush()
+	}
+	return ok
+}
+
+// httpx reads only while it has a call open, and fails that call at a GOAWAY that does not refuse it.
+func TestADrainFailsNoCallOfACallerThatReadsNothingWhileIdle(t *testing.T) {
+	t.Parallel()
+	w, caller, server := connectHTTP2(t, nil)
+	caller.ask(server, 1, "/other")
+	server.headers(1, true, ":status", "200")
+	caller.until("HEADERS 1 end")
+	pingDue := time.Now().Add(busyFor)
+	w.front.drain()
+	if !caller.replyToPing() { // It was still reading its answer.
+		t.Fatal("an idle caller was not asked whether it reads")
+	}
+	if time.Now().Before(pingDue) {
+		t.Error("the front did not wait for an answer to send the GOAWAY behind")
+	}
+	caller.headers(3, true, ":method", http.MethodGet, ":path", "/")
+	caller.settle(server)
+	if time.Since(pingDue) >= leaveWithin {
+		return // The call may have been refused, which httpx repeats.
+	}
+	server.headers(3, true, ":status", "200")
+	if seen := caller.until("HEADERS 3 end"); slices.Contains(seen, "GOAWAY 0") {
+		t.Error("the GOAWAY came ahead of the answer")
+	}
+	caller.until("GOAWAY 0")
+}
+
+func TestAnIdleCallerThatRepliesToThePingIsWarnedInTime(t *testing.T) {
+	t.Parallel()
+	w, caller, server := connectHTTP2(t, nil)
+	pingDue := time.Now().Add(busyFor)
+	w.front.drain()
+	if replied := caller.replyToPing() && caller.replyToPing(); !replied && time.Since(pingDue) < leaveWithin { //nolint:staticcheck // Each call reads a frame.
+		t.Fatal("the caller was not pinged twice")
+	}
+	caller.until("GOAWAY 0")
+	caller.headers(1, true, ":method", http.MethodGet, ":path", "/")
+	if seen := caller.settle(server); !slices.Contains(seen, "HEADERS 1 end") && time.Since(pingDue) < leaveWithin {
+		t.Errorf("the backend got %q, want the call that crossed the warning and no reply to a ping", seen)
+	}
 }

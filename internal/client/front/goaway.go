@@ -12,6 +12,10 @@ import (
 // busyFor is how long a caller counts as busy after it has had two calls open at once.
 const busyFor = time.Second
 
+// The data of the front's own pings. A caller may read the first along with its last answer, so only
+// a reply to the second shows that it reads while idle.
+var firstPing, secondPing = [8]byte([]byte("ebbping1")), [8]byte([]byte("ebbping2"))
+
 // urgency is what a caller that is not gRPC must be doing to be sent away. At any GOAWAY, some fail the calls
 // that they have open, or have yet to write. A busy one that has none open may only be late with its writes.
 type urgency int
@@ -30,10 +34,15 @@ func (h *http2Pair) seeOff() {
 	case <-h.silent:
 		return
 	}
-	urge := func(u urgency) { h.act(func() { h.urgency = max(h.urgency, u); h.sendAway() }) }
-	h.act(func() { h.rested = time.AfterFunc(busyFor, func() { urge(ifIdle) }) })
+	urge := func(u urgency) { h.act(func() { h.urgency = max(h.urgency, u); h.sound() }) }
+	h.act(func() {
+		// Right behind an answer, a GOAWAY crosses no call of a caller that makes one at a time. So that is awaited first.
+		h.urgency, h.rested = ifIdle, time.AfterFunc(busyFor, func() { urge(ifIdle) })
+		if h.carriesGRPC {
+			h.sendAway()
+		}
+	})
 	defer h.rested.Stop()
-	urge(ifIdle)
 	lull := time.Duration(h.lull.Load())
 	defer time.AfterFunc(lull, func() { urge(atALull) }).Stop()
 	defer time.AfterFunc(lull*3/2, func() { urge(atOnce) }).Stop()
@@ -49,12 +58,59 @@ func (h *http2Pair) seeOff() {
 	}
 }
 
+// sound is sendAway for when no answer is leaving. Some callers read nothing while idle, and fail their next call if
+// they then find only a warning. So an idle one is pinged, and warned at its reply or behind its next answer.
+// If it stays silent, the ping has had a warning's time, and both GOAWAYs go together.
+func (h *http2Pair) sound() {
+	if h.carriesGRPC || len(h.streams) > 0 {
+		h.sendAway()
+		return
+	}
+	if h.silence != nil || !h.isDue() {
+		return
+	}
+	_ = h.toCaller.WritePing(false, firstPing)
+	newest := h.newest
+	h.silence = time.AfterFunc(leaveWithin, func() {
+		h.act(func() {
+			if h.silence = nil; h.newest != newest {
+				h.sound()
+			} else if h.isDue() {
+				h.sendAway()
+				h.dismiss()
+			}
+		})
+	})
+}
+
+// takeReply reports whether a ping is the reply to one of sound's, and acts on it.
+func (h *http2Pair) takeReply(f *http2.PingFrame) bool {
+	switch {
+	case !f.IsAck() || f.Data != firstPing && f.Data != secondPing:
+		return false
+	case f.Data == secondPing:
+		h.sendAway()
+	case h.silence != nil && h.isDue():
+		h.silence.Reset(leaveWithin)
+		_ = h.toCaller.WritePing(false, secondPing)
+	}
+	return true
+}
+
 // sendAway asks a caller that should leave to open no more streams here. Those on their way are still served.
 func (h *http2Pair) sendAway() {
+	if h.isDue() {
+		_ = h.toCaller.WriteGoAway(h.served, http2.ErrCodeNo, nil)
+		close(h.sentAway)
+	}
+}
+
+// isDue reports whether the caller should be sent away now. If it is only too busy, it is looked at again.
+func (h *http2Pair) isDue() bool {
 	needs := ifIdle
 	switch {
 	case h.urgency == staying:
-		return
+		return false
 	case h.carriesGRPC:
 	case len(h.streams) > 0:
 		needs = atOnce
@@ -62,10 +118,7 @@ func (h *http2Pair) sendAway() {
 		needs = atALull
 		h.rested.Reset(busyFor - time.Since(h.overlapped))
 	}
-	if h.urgency >= needs && h.backendGreeted && h.served == math.MaxInt32 && !isClosed(h.sentAway) {
-		_ = h.toCaller.WriteGoAway(h.served, http2.ErrCodeNo, nil)
-		close(h.sentAway)
-	}
+	return h.urgency >= needs && h.backendGreeted && h.served == math.MaxInt32 && !isClosed(h.sentAway)
 }
 
 // dismiss names the last stream to an idle caller that has stayed after sendAway. Some read nothing

@@ -22,7 +22,7 @@ const (
 	creditBatch = 1 << 20
 	// pingEcho is how long after a delayed frame the caller's pings are answered here.
 	pingEcho = time.Second
-	// leaveWithin is how long a caller has to hear a first GOAWAY, before one that is final.
+	// leaveWithin is how long a caller has to hear a ping or a first GOAWAY, before a GOAWAY that is final.
 	leaveWithin = 250 * time.Millisecond
 )
 
@@ -62,6 +62,8 @@ type http2Pair struct {
 	// urgency rises once the caller should be sent away, and sentAway is closed once that is done.
 	urgency  urgency
 	sentAway chan struct{}
+	// silence is set while an idle caller has time to reply to the front's own ping.
+	silence *time.Timer
 	// overlapped is when a stream last ended while another was open.
 	overlapped time.Time
 	// rested has a caller that should leave looked at again, since it stops being busy by doing nothing.
@@ -182,6 +184,9 @@ func (h *http2Pair) fromCaller(frame any, raw []byte) {
 		}
 		h.adoptBackends()
 	case *http2.PingFrame:
+		if h.takeReply(f) {
+			return
+		}
 		// A gRPC caller pings when data arrives, and a gRPC server hangs up on
 		// pings that come when it has sent none lately.
 		if !f.IsAck() && (h.backendGone || time.Since(h.delayed) < pingEcho) {
