@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // handOver offers leadership to another node if this one's disk is stalled or its database damaged.
@@ -71,4 +73,21 @@ func (r *replica) resign() {
 		r.raft.TransferLeader(r.heir())
 		context.AfterFunc(r.office.ctx, done)
 	})
+}
+
+// deposer returns one of a majority of voters that follow a later leader than own, or nil.
+func (heard statuses) deposer(own *pb.QuorumStatus) *pb.QuorumStatus {
+	if own.State != pb.QuorumState_QUORUM_STATE_LEADER {
+		return nil
+	}
+	var gone []*pb.QuorumStatus
+	for _, seat := range own.Roster.GetSeats() {
+		if s := heard[seat.Addr]; seat.Voter && seat.Id != own.Id && s.GetCluster() == own.Cluster && s.Term > own.Term && s.Leader != "" {
+			gone = append(gone, s)
+		}
+	}
+	if gone == nil || len(gone) < majority(len(confState(own.Roster).Voters)) {
+		return nil
+	}
+	return gone[0]
 }

@@ -338,8 +338,13 @@ func (n *Node) Word() groups.Word {
 // Leadership returns the present view, and a channel that is closed when it changes.
 // A deposed leader may take 600 ms to find out, so use ConfirmLeader where that matters.
 func (n *Node) Leadership() (Leadership, <-chan struct{}) {
+	heard := n.peers.heard()
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	// A loop that hangs in a read of the log publishes nothing, but probes go on.
+	if next := heard.deposer(n.status); next != nil {
+		return Leadership{Term: next.Term, Leader: next.Leader}, n.changed
+	}
 	return n.leading, n.changed
 }
 

@@ -352,3 +352,16 @@ func TestAHungLeaderHandsOverPastAFollowerThatWasSlow(t *testing.T) {
 		return leader != nil && leader != hung
 	})
 }
+
+func TestALeaderWhoseLoopHangsNamesItsSuccessor(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	hung := c.leader()
+	r, _, err := hung.node().running()
+	must(0, err)
+	r.post(func() { <-r.ctx.Done() }) // as in a read of old entries for a node that is behind
+	c.eventually("it sends callers to another", func() bool {
+		view, _ := hung.node().Leadership()
+		return !view.IsSelf && view.Leader != hung.addr
+	})
+}

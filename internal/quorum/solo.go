@@ -45,11 +45,14 @@ func ledApart(own *pb.QuorumIdentity, roster *pb.QuorumRoster) bool {
 	return len(own.Solos) > 0 && !slices.Contains(roster.GetSolos(), own.Solos[len(own.Solos)-1])
 }
 
-// strayed says whether the node has led alone on a disk from before its group grew to roster.
+// strayed says whether the node has led alone on a disk from before its group grew or moved to roster.
 func (f *folder) strayed(roster *pb.QuorumRoster) bool {
-	own := f.identity.Load()
-	return byItself(f.roster(), own.Id) && len(confState(roster).Voters) > 1 && ledApart(own, roster) &&
-		(alone(f.roster()) || !f.logged(roster))
+	own, saved := f.identity.Load(), f.roster()
+	anotherVoter := func(seat *pb.QuorumSeat) bool { // A copy of the folder has the same id.
+		return seat.Voter && (seat.Id != own.Id || seat.Addr != f.cfg.Addr && seat.Addr != seatOf(saved, own.Id).GetAddr())
+	}
+	return byItself(saved, own.Id) && slices.ContainsFunc(roster.GetSeats(), anotherVoter) && ledApart(own, roster) &&
+		(alone(saved) || !f.logged(roster))
 }
 
 // logged says whether the log holds the change that made roster. Marks do not show that if a node of 48a21cb reports it.
@@ -119,7 +122,7 @@ func (n *Node) salvage(ctx context.Context, f *folder, heard statuses) error {
 }
 
 func (n *Node) strayNote() string {
-	const led = "has led alone on a disk from before the group grew"
+	const led = "has led alone on a disk from before the group grew or moved"
 	switch {
 	case n.cfg.Salvage == nil:
 		return led + ", and the group lacks what it took then; empty " + n.cfg.Dir + " to let it join"

@@ -226,7 +226,7 @@ func TestAStrayedPilotThatHasLostItsSeatGivesItsData(t *testing.T) {
 	c.eventually("it leads", func() bool { return first.state() == "leader" })
 	first.cut.Store(false)
 	c.restart(c.hosts, first)
-	c.eventually("it has given its data", func() bool { return first.says("has given the group") })
+	c.eventually("it has given its data", func() bool { return first.says("and has given the group") })
 }
 
 func TestANodeThatWasRemovedFromAGroupOfTwoIsNotByItself(t *testing.T) {
@@ -249,4 +249,46 @@ func TestAPilotHasNotStrayedFromARosterThatItsOwnLogHolds(t *testing.T) {
 	if f.strayed(unmarked) || !before.strayed(unmarked) {
 		t.Errorf("strayed with the entry: %v, and without it: %v", f.strayed(unmarked), before.strayed(unmarked))
 	}
+}
+
+func TestTheDiskThatAMovedPilotLeftStaysOutOnceItHasLedAlone(t *testing.T) {
+	t.Parallel()
+	run := func(t *testing.T, move func(c *cluster, from *host) *host) {
+		c := startCluster(t, 1)
+		first, left := c.hosts[0], c.hosts[0].image()
+		moved := move(c, first)
+		c.eventually("it has moved", func() bool { return slices.Equal(moved.node().Voters(), addrs(moved)) })
+		c.write(20)
+		c.wantSalvageFor(moved)
+		first.disk = left
+		first.cut.Store(true)
+		c.restart([]*host{first}, first)
+		c.eventually("it leads", func() bool { return first.state() == "leader" })
+		kill(first)
+		first.cut.Store(false)
+		must(0, Admin{Group: "test", Addrs: addrs(moved)}.Replace(c.ctx(), "", first.addr))
+		c.restart(c.hosts, first)
+		c.eventually("it has given its data", func() bool { return first.says("and has given the group") })
+	}
+	inTurn(t, map[string]func(*testing.T){
+		"by a copy of its folder": func(t *testing.T) {
+			run(t, func(c *cluster, from *host) *host {
+				kill(from)
+				to := c.addHost()
+				to.disk = from.disk
+				c.restart([]*host{to}, to)
+				return to
+			})
+		},
+		"by adding and removing a seat": func(t *testing.T) {
+			run(t, func(c *cluster, from *host) *host {
+				to := c.joinNewHost()
+				c.replace("", to.addr)
+				c.heal()
+				c.replace(from.addr, "")
+				kill(from)
+				return to
+			})
+		},
+	})
 }
