@@ -44,7 +44,7 @@ const (
 	outbidText   = "These are better off with %s."
 	growingText  = "Plan %s grows only as fast as it is shown not to slow baseline."
 	setBackText  = "Baseline slowed at the clients as extra work grew, so %s is held to less for a while."
-	boundText    = "More baselines failed than usual, so %s is held to less for a while."
+	boundText    = "More baselines than usual failed or were very slow, so %s is held to less for a while."
 	rampingText  = "Some clients want %s far more often than the prices foresaw, and hold back until those catch up."
 )
 

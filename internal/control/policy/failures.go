@@ -96,7 +96,7 @@ func (b *Brain) easeBounds(elapsed time.Duration) {
 		if p.bound == 0 {
 			continue
 		}
-		pace := b.pace() * p.partAmong(b.plans)
+		pace := b.pace() * b.paceAfterQueues() * p.partAmong(b.plans)
 		if g.relapses > 0 {
 			pace = min(pace, max(boundGrowth*p.bound, leastBound))
 		}
@@ -104,6 +104,10 @@ func (b *Brain) easeBounds(elapsed time.Duration) {
 			p.bound = 0
 		}
 	}
+}
+
+func (b *Brain) someBound() bool {
+	return slices.ContainsFunc(b.plans, func(p *plan) bool { return p.bound > 0 })
 }
 
 // mostWhileFailing is the plan's bound, or infinite if it has none.

@@ -71,6 +71,7 @@ func (b *Brain) grow(elapsed time.Duration, r *pb.ClientReport) {
 	// Pauses and dips wait for a number of reports, however far apart those are.
 	own := min(elapsed, b.unheard)
 	elapsed, b.unheard = b.unheard, 0
+	b.guardQueues(elapsed, r)
 	s := stretchOf(r)
 	for _, g := range b.cohorts(elapsed, r) {
 		b.growCohort(g, elapsed, own, s, r)

@@ -129,6 +129,24 @@ const (
 	briefFailures, patientFor = 5 * time.Second, 10 * time.Minute
 )
 
+// Deep queues.
+const (
+	// Baseline's level is its queueQuantile. It is far slower than usual at queueRatio times the usual p99, and
+	// leastQueue more than that, which a quiet period could drain. The usual p99 rises with usualTailMemory.
+	queueQuantile, queueRatio, leastQueue = 0.8, 2, 50 * time.Millisecond
+	usualTailMemory                       = 15 * time.Minute
+	// A hold takes queueBatches in a row, each of queueBatch or more. A stall is over sooner.
+	queueBatches, queueBatch = 5, time.Second
+	// It goes on while each queueSpan's level is under queueDrains of the least so far, or over queueFills of the most.
+	// A span is longer by the queue's depth, up to deepestQueue, in case a caller gives a wrong start.
+	queueSpan, deepestQueue = 5 * time.Second, 30 * time.Second
+	queueDrains, queueFills = 0.97, 1.1
+	// A slowdown that a hold does not cure is tried again after firstExcuse, which doubles up to mostExcuses times.
+	firstExcuse, mostExcuses = time.Minute, 4
+	// One that comes within waryFor of plans being whole again is a relapse.
+	waryFor = time.Minute
+)
+
 // jitters are how far timers and schedulers move each of periodBands by themselves.
 var jitters = [len(periodBands)]time.Duration{timerSlack / 2, timerSlack}
 

@@ -1411,7 +1411,9 @@ type SavedTail struct {
 	P50Us    int64                  `protobuf:"varint,4,opt,name=p50_us,json=p50Us,proto3" json:"p50_us,omitempty"`
 	BodyUs   int64                  `protobuf:"varint,5,opt,name=body_us,json=bodyUs,proto3" json:"body_us,omitempty"`
 	// From 1 for an endpoint that is new, down to 0.
-	Unknown       float64 `protobuf:"fixed64,6,opt,name=unknown,proto3" json:"unknown,omitempty"`
+	Unknown float64 `protobuf:"fixed64,6,opt,name=unknown,proto3" json:"unknown,omitempty"`
+	// The least p99 of the last many minutes, or 0.
+	UsualP99Us    int64 `protobuf:"varint,7,opt,name=usual_p99_us,json=usualP99Us,proto3" json:"usual_p99_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1484,6 +1486,13 @@ func (x *SavedTail) GetBodyUs() int64 {
 func (x *SavedTail) GetUnknown() float64 {
 	if x != nil {
 		return x.Unknown
+	}
+	return 0
+}
+
+func (x *SavedTail) GetUsualP99Us() int64 {
+	if x != nil {
+		return x.UsualP99Us
 	}
 	return 0
 }
@@ -1826,14 +1835,16 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\tSavedPool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x12'\n" +
-	"\x06cut_by\x18\x03 \x01(\x0e2\x10.ebb.v1.HarmTestR\x05cutBy\"\x9f\x01\n" +
+	"\x06cut_by\x18\x03 \x01(\x0e2\x10.ebb.v1.HarmTestR\x05cutBy\"\xc1\x01\n" +
 	"\tSavedTail\x12\x1a\n" +
 	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12\x15\n" +
 	"\x06p99_us\x18\x02 \x01(\x03R\x05p99Us\x12\x15\n" +
 	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\x12\x15\n" +
 	"\x06p50_us\x18\x04 \x01(\x03R\x05p50Us\x12\x17\n" +
 	"\abody_us\x18\x05 \x01(\x03R\x06bodyUs\x12\x18\n" +
-	"\aunknown\x18\x06 \x01(\x01R\aunknown\"\xb1\x03\n" +
+	"\aunknown\x18\x06 \x01(\x01R\aunknown\x12 \n" +
+	"\fusual_p99_us\x18\a \x01(\x03R\n" +
+	"usualP99Us\"\xb1\x03\n" +
 	"\tSavedPlan\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1f\n" +
