@@ -13,9 +13,13 @@ import (
 //
 // Each cut leaves a third. If the failures end, plans rest there, for twice as long after each relapse, and then
 // grow again. Failures that outlast the cuts are the fleet's own, and so are spells that come when little is left.
+// Those that are too few to show in some steps get a trial: all the cuts at once, and the rest to count them in.
 type failureGuard struct {
 	latest []failures // one for each of recentSteps
-	usual  failures
+	// long has the steps since the last cut that were in no spell.
+	usual, long failures
+	// suspect is the share that brought the present trial, or 0.
+	suspect float64
 	// lasted is for how long too many have failed.
 	lasted time.Duration
 	// cuts counts those since plans last grew.
@@ -24,11 +28,27 @@ type failureGuard struct {
 	relapses int
 	// rest and patient are the time left in which plans do not grow, and in which short spells bring no cut.
 	rest, patient time.Duration
+	wholeRest     time.Duration
+	// spell is the greatest share that failed in those that earned the patience. Worse ones get none.
+	spell float64
 }
 
 type failures struct{ failed, requests float64 }
 
 func (f failures) share() float64 { return ratio(f.failed, f.requests) }
+
+// then keeps a part of f, and adds next.
+func (f failures) then(keep float64, next failures) failures {
+	return failures{f.failed*keep + next.failed, f.requests*keep + next.requests}
+}
+
+func (f failures) over(usual float64) bool {
+	return clearlyOver(f.failed, min(usual, mostUsualFailures)*f.requests, f.requests)
+}
+
+func (f failures) under(usual float64) bool {
+	return clearlyOver(min(usual, mostUsualFailures)*f.requests, f.failed, f.requests)
+}
 
 // clearlyOver reports whether one count of failures is over another, beyond chance and a margin.
 func clearlyOver(more, fewer, requests float64) bool {
@@ -44,22 +64,50 @@ func (b *Brain) guardFailures(elapsed time.Duration, r *pb.ClientReport) {
 	g.latest = keepLast(append(g.latest, step), recentSteps)
 	var now failures
 	for _, f := range g.latest {
-		now = failures{now.failed + f.failed, now.requests + f.requests}
+		now = now.then(1, f)
 	}
 	g.sinceCut, g.patient = g.sinceCut+elapsed, max(g.patient-elapsed, 0)
-	expected := min(g.usual.share(), mostUsualFailures) * now.requests
-	if clearlyOver(now.failed, expected, now.requests) && slices.ContainsFunc(b.plans, (*plan).mayHarm) {
+	running := slices.ContainsFunc(b.plans, (*plan).mayHarm)
+	if running && now.over(g.usual.share()) {
 		g.lasted += elapsed
 		b.answerFailures(now)
 		return
 	}
-	keep := fade(elapsed, failuresMemory)
-	if g.usual = (failures{g.usual.failed*keep + step.failed, g.usual.requests*keep + step.requests}); clearlyOver(expected, now.failed, now.requests) {
-		g.usual = now
+	g.learn(elapsed, step, now, running)
+	if running && g.suspect == 0 && g.long.over(g.usual.share()) {
+		g.suspect = g.long.share()
+		b.cutBounds(max(mostFailureCuts-g.cuts, 1))
 	}
 	if g.lasted, g.rest = 0, max(g.rest-elapsed, 0); g.rest == 0 {
+		g.endTrial()
 		b.easeBounds(elapsed)
 	}
+}
+
+// learn takes a step that is in no spell. While plans run, the usual share can only fall, or it would creep up with their harm.
+func (g *failureGuard) learn(elapsed time.Duration, step, now failures, running bool) {
+	if g.cuts == 0 || g.sinceCut >= dipTakes {
+		g.long = g.long.then(fade(elapsed, failuresMemory), step)
+	}
+	switch {
+	case now.under(g.usual.share()):
+		g.usual, g.long = now, now
+	case !running:
+		g.usual, g.long = g.usual.then(fade(elapsed, failuresMemory), step), failures{}
+	case g.long.under(g.usual.share()):
+		g.usual = g.long
+	}
+}
+
+// endTrial takes what failed in a rest with next to no extra work as usual. If that is no less than before, plans were not to blame.
+func (g *failureGuard) endTrial() {
+	if g.suspect == 0 {
+		return
+	}
+	if g.suspect <= failuresRatio*g.long.share()+failuresSlack {
+		g.relapses = 0
+	}
+	g.usual, g.suspect = g.long, 0
 }
 
 func (p *plan) mayHarm() bool { return p.bound > 0 || p.trying > leastBound/10 }
@@ -67,23 +115,35 @@ func (p *plan) mayHarm() bool { return p.bound > 0 || p.trying > leastBound/10 }
 func (b *Brain) answerFailures(now failures) {
 	g := &b.failures
 	switch brief := g.lasted < briefFailures; {
-	case brief && g.patient > 0, g.cuts > 0 && g.sinceCut < dipTakes:
 	case brief && g.cuts >= mostFailureCuts-1 && g.sinceCut > briefFailures:
-		g.patient, g.rest, g.relapses = patientFor, 0, 0
+		if g.patient == 0 {
+			g.spell = 0
+		}
+		if g.patient, g.spell = patientFor, max(g.spell, now.share()); g.suspect == 0 {
+			g.rest, g.relapses = 0, 0
+		}
+	case brief && g.patient > 0 && !clearlyOver(now.failed, g.spell*now.requests, now.requests):
+	case g.cuts > 0 && g.sinceCut < dipTakes:
 	case g.cuts < mostFailureCuts:
-		if g.cuts == 0 {
-			g.rest, g.relapses = firstRest<<g.relapses, min(g.relapses+1, mostRelapses)
-		}
-		g.cuts, g.sinceCut, g.rest = g.cuts+1, 0, max(g.rest, firstRest)
-		for _, p := range b.plans {
-			if p.mayHarm() {
-				p.bound = max(min(p.mostWhileFailing(), p.trying)*retreatShare, leastBound)
-			}
-		}
-		b.urgent = true
+		b.cutBounds(1)
 	case g.sinceCut >= failuresOutlast:
-		g.usual, g.rest, g.relapses = now, 0, 0
+		g.usual, g.rest, g.relapses, g.suspect = now, 0, 0, 0
 	}
+}
+
+// cutBounds makes some cuts at once, and begins the rest anew.
+func (b *Brain) cutBounds(cuts int) {
+	g := &b.failures
+	if g.cuts == 0 {
+		g.wholeRest, g.relapses = firstRest<<g.relapses, min(g.relapses+1, mostRelapses)
+	}
+	g.cuts, g.sinceCut, g.rest, g.long = g.cuts+cuts, 0, g.wholeRest, failures{}
+	for _, p := range b.plans {
+		if p.mayHarm() {
+			p.bound = max(min(p.mostWhileFailing(), p.trying)*math.Pow(retreatShare, float64(cuts)), leastBound)
+		}
+	}
+	b.urgent = true
 }
 
 // easeBounds lets plans grow again, and lifts a bound that no longer binds. A lull shows little, and counts for little.

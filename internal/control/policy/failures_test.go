@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 )
 
@@ -65,6 +66,48 @@ func TestFailuresThatAreNotAPlansDoingDoNotHoldItBackForGood(t *testing.T) {
 		w.fails = func() bool { return w.random.Float64() < c.share(w.now.Sub(0)) }
 		w.run(c.whole)
 		w.within("attempts with failures "+name, w.run(4 * second)["attempts"], 170, 240)
+	}
+}
+
+func TestFailuresThatGrowWithAPlanNeverCountAsUsual(t *testing.T) {
+	t.Parallel()
+	w := growing(t)
+	w.rate = 100
+	var tried bool
+	w.decided = func(d choose.Decision) { tried = d.Plan != nil }
+	w.fails = func() bool { return tried && w.random.Float64() < 0.015 }
+	w.run(60 * second)
+	w.within("the share that fails", w.run(2 * time.Minute)["failed"]/w.rate, 0, 0.005)
+}
+
+func TestPatienceIsOnlyForSpellsLikeThoseThatEarnedIt(t *testing.T) {
+	t.Parallel()
+	w := growing(t)
+	w.rate = 180
+	var tried bool
+	w.decided = func(d choose.Decision) { tried = d.Plan != nil }
+	w.fails = func() bool { return w.now.Sub(0)%(12*second) >= 10*second && (tried || w.random.Float64() < 0.2) }
+	w.run(72 * second)
+	w.within("the share of a spell that fails", 6*w.run(48 * second)["failed"]/w.rate, 0, 0.6)
+}
+
+func TestRareFailuresThatAreNotAPlansDoingCostLittle(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	for name, share := range map[string]func(at time.Duration) float64{
+		"a blip each minute": func(at time.Duration) float64 { return 0.3 * float64(at%time.Minute/(59750*ms)) },
+		"one in 400":         func(time.Duration) float64 { return 0.0025 },
+		"one in 100":         func(time.Duration) float64 { return 0.01 },
+		"ever more":          func(at time.Duration) float64 { return at.Minutes() / 300 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := growing(t)
+			w.rate = 180
+			w.fails = func() bool { return w.random.Float64() < share(w.now.Sub(0)) }
+			w.run(7 * time.Minute)
+			w.within("the share with attempts", w.run(4 * time.Minute)["attempts"]/w.rate, 0.7, 1)
+		})
 	}
 }
 
