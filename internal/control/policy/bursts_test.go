@@ -99,3 +99,44 @@ func TestAHarmedFirstBurstIsNeitherShownNorTheReference(t *testing.T) {
 		w.within(fmt.Sprintf("after %v a second, bursts that overloaded the store", calm), over, 0, 1)
 	}
 }
+
+func TestBurstsThatOutbidTheLullDoNotPassTheSafeStart(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ other, calm float64 }{{0, 100}, {400, 0}} {
+		w := newTwoServices(t, c.other, 300)
+		size := 1.0
+		w.hints, w.size = nil, func() float64 { return size }
+		over := 0.0
+		for i := range 6 {
+			w.home, w.rate = c.calm, c.calm+c.other
+			w.run(10 * second)
+			w.home, w.rate, size = 1000, 1000+c.other, 0.8*size
+			if w.run(second)["big"] > 500 && i > 1 {
+				over++
+			}
+		}
+		w.within(fmt.Sprintf("with %+v, bursts of which most attempted the plan", c), over, 0, 0)
+	}
+}
+
+func TestAHarmedBurstAtANearlyIdleEndpointIsNotShown(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ other, calm float64 }{{60, 2}, {240, 30}} {
+		w := newTwoServices(t, c.other, 300)
+		route := w.route
+		w.route = func(in *choose.Input) {
+			route(in)
+			in.Has = nil
+		}
+		w.home, w.rate = 40, 40+c.other
+		w.run(15 * second)
+		w.burst(c.calm)
+		over := 0.0
+		for range 5 {
+			if w.burst(c.calm) > 300+c.other {
+				over++
+			}
+		}
+		w.within(fmt.Sprintf("with %+v, bursts that overloaded the store", c), over, 0, 1)
+	}
+}

@@ -70,7 +70,7 @@ func (b *Brain) watchBurst(g cohort, s stretch) {
 			g.beforeBurst = &was
 		}
 	}
-	if g.watch.add(s, b.busiest()); g.beforeBurst != nil && g.watch.slowerThan(*g.beforeBurst) {
+	if g.watch.add(s, b.busiest()); g.beforeBurst != nil && g.watch.mayBeSlowerThan(*g.beforeBurst) {
 		g.beforeBurst = nil
 	}
 	g.unforeseen = g.unforeseen && g.watch.seen <= int(longestBurst/step)
@@ -83,7 +83,7 @@ func (b *Brain) watchBurst(g cohort, s stretch) {
 
 // beforeRise returns a reference that holds none of a burst's first steps, which may already be harmed, or nothing.
 func (g *growth) beforeRise() (calm stretch) {
-	if g.thin {
+	if g.thin || !g.inTrial && g.watch.seen >= referenceSteps {
 		for _, s := range g.watch.steps[:max(len(g.watch.steps)-risingSteps, 0)] {
 			calm.merge(s)
 		}

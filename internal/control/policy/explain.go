@@ -265,6 +265,8 @@ func (b *Brain) causeFor(m *market, bid *bid, p, tier int) (cause, float64) {
 		return cause{"value", segment.Name, "The plan was measured to do harm in segment %s, and is withdrawn there."}, 1
 	case o.Value <= 0:
 		return cause{"value", segment.Name, "The plan is worth nothing to these requests of segment %s."}, 1
+	case o.Skipped:
+		return b.tollCause(name), 1
 	}
 	var charges choose.Charges
 	prices := m.pricesAt(tier)

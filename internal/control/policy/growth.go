@@ -231,23 +231,39 @@ func (b *Brain) presses(p *plan) bool {
 	if p.own.apart != nil && p.trying*allowanceRoom > b.allowedAttempts(p) {
 		return true // Its burst may be over before it shows in the sample.
 	}
-	return p.attempts*allowanceRoom > b.mostAttempts(p) || named(b.out.Terms.GetPlans(), p.Name).GetToll() > 0
+	terms := named(b.out.Terms.GetPlans(), p.Name)
+	return p.attempts*allowanceRoom > b.mostAttempts(p)*(1-terms.GetSkip()) || terms.GetToll() > 0
 }
 
 // mostAttempts is what prices must keep a plan to. A toll admits a share of requests, so one that is
 // still growing keeps to the same share through a lull.
 func (b *Brain) mostAttempts(p *plan) float64 {
-	most := b.allowedAttempts(p)
+	most, part := b.mostInBurst(p)
+	return most * part
+}
+
+// mostInBurst returns the plan's most attempts outside a lull, and the part of those that it gets now.
+func (b *Brain) mostInBurst(p *plan) (most, part float64) {
+	most = b.allowedAttempts(p)
 	switch g := b.growthOf(p); {
 	case !b.canWatch():
-		return p.mostWhileFailing()
+		return p.mostWhileFailing(), 1
 	case g.dip > 0 || g.low > 0:
 		most = b.dipAttempts(p)
 	}
 	if most = min(most, p.mostWhileFailing()); p.calm < trialCalm || p.bound > 0 {
-		return b.partOf(p) * most
+		return most, b.partOf(p)
 	}
-	return most
+	return most, 1
+}
+
+// skip is the share of requests that a plan must pass over in a lull. Its toll is set for
+// the lull's requests, and all of a burst's may clear that if they are a little smaller or worth more.
+func (b *Brain) skip(p *plan) float64 {
+	if most, part := b.mostInBurst(p); part < 1 && p.own.level() > most && p.Mode >= pb.PlanMode_PLAN_MODE_DARK {
+		return 1 - most/p.own.level()
+	}
+	return 0
 }
 
 // partOf is under 1 in a lull.

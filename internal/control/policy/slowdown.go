@@ -98,11 +98,18 @@ func (w *slowdownWatch) slower() bool {
 	return false
 }
 
-// slowerThan reports whether the last step was clearly slower than another time, whatever the number of requests.
-func (w *slowdownWatch) slowerThan(other stretch) bool {
+// mayBeSlowerThan reports whether the last step was clearly slower than another time, whatever
+// the number of requests, or was largely of endpoints that had too few at that time to tell.
+func (w *slowdownWatch) mayBeSlowerThan(other stretch) bool {
 	last := w.latest(1)
 	other.volume = last.volume
-	return w.over(w.slowdown(last, other, slowerSigmas), harmExcess)
+	var unknown float64
+	for name, times := range last.times {
+		if was := other.times[name]; was == nil || was.Count() < periodLeastSamples {
+			unknown += times.Count()
+		}
+	}
+	return unknown > mostUnknown*last.requests || w.over(w.slowdown(last, other, slowerSigmas), harmExcess)
 }
 
 // worst is the greatest slowdown over any span. Mild harm takes many steps to show. Gross harm shows in the

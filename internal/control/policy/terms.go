@@ -55,7 +55,7 @@ func (b *Brain) draft(now mono.Time) *pb.Terms {
 	}
 	for _, p := range b.plans {
 		terms := p.terms(ramp(&p.users, now, p.Users, rolloutRamp, false))
-		terms.Forwarded = b.forwarded(now, p)
+		terms.Forwarded, terms.Skip = b.forwarded(now, p), b.skip(p)
 		t.Plans = append(t.Plans, terms)
 	}
 	t.Endpoints = b.cutoffs()
@@ -165,7 +165,7 @@ func (m *market) budgetExploration(s *supply) {
 	for p := range m.terms.Plans {
 		var own [choose.MaxPlans]float64
 		own[p] = explored[p]
-		scale := 1.0
+		scale := 1 - m.terms.Plans[p].Skip
 		m.eachLoad(s, &own, func(supply *float64, load float64) {
 			// Several plans share a resource, though seldom all of them.
 			scale = min(scale, exploreBudget/math.Sqrt(live)**supply/load)

@@ -81,6 +81,8 @@ const (
 	keptUpRatio = 1.2
 	// A burst takes risingSteps to show in the crest. One that outlasts longestBurst is for the limiter to test.
 	risingSteps, longestBurst = 2, 10 * time.Second
+	// A burst shows nothing if over mostUnknown of it has nothing to be compared with.
+	mostUnknown = 0.3
 	// Runs that pass leapRatio times what is proven have not grown there: attempts that were in vain have begun to run.
 	leapRatio = 2
 	// An allowance grows until it is allowanceRoom times the plan's attempts, so that their noise meets no toll.
