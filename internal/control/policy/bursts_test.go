@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 )
 
@@ -101,6 +102,7 @@ func TestAHarmedFirstBurstIsNeitherShownNorTheReference(t *testing.T) {
 }
 
 func TestBurstsThatOutbidTheLullDoNotPassTheSafeStart(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for _, c := range []struct{ other, calm float64 }{{0, 100}, {400, 0}} {
 		w := newTwoServices(t, c.other, 300)

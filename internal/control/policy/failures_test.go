@@ -70,6 +70,7 @@ func TestFailuresThatAreNotAPlansDoingDoNotHoldItBackForGood(t *testing.T) {
 }
 
 func TestFailuresThatGrowWithAPlanNeverCountAsUsual(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := growing(t)
 	w.rate = 100

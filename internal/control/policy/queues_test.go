@@ -118,3 +118,14 @@ func TestAGrossSlowdownThatIsNotAPlansDoingDoesNotHoldItBackForGood(t *testing.T
 		})
 	}
 }
+
+// This test is expected to fail: journal/bug-deep-queue-is-never-cut.md. A stall looks the same for some seconds.
+func TestNoQueueIsDeepBeforePlansAreHeld(t *testing.T) {
+	t.Parallel()
+	w := growing(t)
+	w.rate = 120
+	if deep := w.besideQueue(6*ms, time.Minute).deepSeconds(20); deep > 0 {
+		t.Skipf("expected to fail: the queue was deep for %.0f seconds", deep)
+	}
+	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+}
