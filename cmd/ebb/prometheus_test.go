@@ -33,7 +33,8 @@ const (
 
 func TestAlertRules(t *testing.T) {
 	t.Parallel()
-	p := spawn(t, nil, needProgram(t, "promtool"), "test", "rules", strings.TrimSuffix(alertsFile, ".yaml")+"_test.yaml")
+	p := spawn(t, []string{"GOGC=800"}, needProgram(t, "promtool"), "test", "rules", strings.TrimSuffix(alertsFile, ".yaml")+"_test.yaml")
+	<-p.ended // It only computes, which on a busy machine outlasts patience.
 	if p.wait() != 0 {
 		t.Error(p.stdout.String())
 	}
