@@ -138,6 +138,12 @@ func TestANearlyFullLedgerRefusesAndRecovers(t *testing.T) {
 		}
 		var refusal error
 		eventually(t, "records are refused", func() bool {
+			if len(fullOnes) == 1 && c.leader() != leader { // It handed over before it was asked, so its heir takes its part.
+				c.hosts[leader].full.Store(false)
+				eventually(t, "it has room again", func() bool { return !c.hosts[leader].node.disk.own.Load().full })
+				leader = c.leader()
+				c.hosts[leader].full.Store(true)
+			}
 			_, refusal = c.client.Append(ctx, old[:1])
 			return refusal != nil
 		})

@@ -352,10 +352,13 @@ func TestWithNoControllerToAskATokenIsForgedOnlyOnceRelaysHaveSentTheirKey(t *te
 			}
 		}
 	})
+	rows := func() int64 { return c.hosts[0].node.machine.meta.Load().Counts.Rows }
+	before := rows()
 	got := must(keyless.Append(ctx, entries))
 	close(stop)
 	teaching.Wait()
-	if !slices.Equal(got, []ebbv1.EntryStatus{ebbv1.EntryStatus_ENTRY_STATUS_RECORDED, ebbv1.EntryStatus_ENTRY_STATUS_FORGED}) {
-		t.Errorf("got %v", got)
+	// The client sends a call this long again if the node stalls, and may then hear of a duplicate.
+	if added := rows() - before; added != 1 || ledgerclient.Refusal(got[0]) != nil || got[1] != ebbv1.EntryStatus_ENTRY_STATUS_FORGED {
+		t.Errorf("got %v, and %d rows were added", got, added)
 	}
 }
