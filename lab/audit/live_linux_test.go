@@ -30,8 +30,9 @@ type site struct {
 	kill     [3]func()
 	// read is how much of the client's history readOn has had.
 	read int
-	// starved is set once a wait has run out with the client short of CPU. From then on no plan is owed.
+	// starved is set once a wait has run out with the client short of CPU, if busy agrees. From then on no plan is owed.
 	starved bool
+	busy    func() bool
 }
 
 func must(t *testing.T, err error) {
@@ -47,6 +48,7 @@ func newSite(t *testing.T) *site {
 	s := &site{t: t, dir: t.TempDir(), subnet: fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(250))}
 	s.ebb = filepath.Join(s.dir, "ebb")
 	s.command("go", "build", "-ldflags=-s -w", "-o", s.ebb, "github.com/lanternfeed/ebb/cmd/ebb")
+	s.busy = slowtest.WatchMachine(t)
 	must(t, os.WriteFile(filepath.Join(s.dir, "ebb.yaml"), []byte(liveLimits.config()), 0o644))
 	for node := range s.kill {
 		s.start(node)
@@ -135,7 +137,7 @@ func (s *site) await(lacks func(client *process) error) {
 		for _, r := range client.replies {
 			reasons[r.Reason]++
 		}
-		if s.starved || 4*reasons["starved"] <= len(client.replies) {
+		if s.starved || 4*reasons["starved"] <= len(client.replies) || !s.busy() {
 			members, _ := console{s.diary("operator"), s.ebb, s.addrs("7400"), s.addrs("7400")}.ebb(s.t.Context(), "members")
 			s.t.Fatalf("service did not return: %v, of %v\n%s", err, reasons, members)
 		}

@@ -53,15 +53,19 @@ func patient(t *testing.T, o Options) Options {
 }
 
 // lengthen waits for extra work, which a run of fixed length cannot do: the first cutoff takes 5 s or
-// more, and a busy front end then holds most plans back. It doubles the run until nothing is missing, and
-// returns what the longest still lacked. A run that fails the test is the last. Package sim tests how soon work starts.
+// more, and a busy front end then holds most plans back. It doubles the run once, or on a busy machine until nothing is
+// missing, and returns what the longest still lacked. A run that fails the test is the last. Package sim tests how soon work starts.
 func lengthen(t *testing.T, seconds int, run func(seconds int) (missing error)) error {
 	t.Helper()
 	const longest = 64
-	for ; ; seconds = 2*seconds + 1 {
+	busy := slowtest.WatchMachine(t)
+	for first := seconds; ; seconds = 2*seconds + 1 {
 		missing := run(seconds)
-		if missing == nil || t.Failed() || 2*seconds >= longest {
+		if missing == nil || t.Failed() || seconds > first && !busy() {
 			return missing
+		}
+		if 2*seconds >= longest {
+			return errors.Join(missing, errBusy)
 		}
 		t.Logf("in %d s, %v", seconds, missing)
 	}
@@ -79,14 +83,17 @@ func TestPairKeepsItsPromisesAtTheDefaultCutoff(t *testing.T) {
 	err := lengthen(t, 9, func(seconds int) error {
 		return keepsItsPromises(t, seconds, func(_ *testing.T, o Options) Options { return o })
 	})
-	if errors.Is(err, errStarved) {
+	if errors.Is(err, errBusy) && errors.Is(err, errStarved) {
 		t.Skip(err)
 	} else if err != nil {
 		t.Error(err)
 	}
 }
 
-var errStarved = errors.New("the front ends were short of CPU, and held most plans back")
+var (
+	errBusy    = errors.New("the machine was short of CPU")
+	errStarved = errors.New("the front ends held most plans back for want of CPU")
+)
 
 // keepsItsPromises fails the test on any breach. It returns an error if no plan was served or no record acknowledged.
 func keepsItsPromises(t *testing.T, seconds int, adjust func(*testing.T, Options) Options) (missing error) {
@@ -131,7 +138,7 @@ func keepsItsPromises(t *testing.T, seconds int, adjust func(*testing.T, Options
 	reasons := map[string]int{}
 	_ = pairs[0].Treated.Requests.Each(func(r *raw.Request) { reasons[r.Reason]++ })
 	missing = fmt.Errorf("coverage is %v, with %d records acknowledged: %v", rep.Coverage, rep.Records.Acknowledged, reasons)
-	if 2*reasons["starved"] > rep.Requests-reasons["no_cutoff"] {
+	if rep.Coverage == 0 && 2*reasons["starved"] > rep.Requests-reasons["no_cutoff"] {
 		return errors.Join(missing, errStarved)
 	}
 	return missing
