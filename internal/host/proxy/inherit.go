@@ -73,7 +73,9 @@ func (p *Proxy) inherit() {
 	for range min(left, p.cfg.Gate.Slots-p.cfg.Gate.KeepFree) {
 		releases = append(releases, p.holdSlot())
 	}
+	p.inherited.Store(len(marks) > 0) // A call with no mark may be baseline's.
 	go func() {
+		defer p.inherited.Store(false)
 		for len(releases) > 0 && wait.Sleep(p.open, 4*probeEvery) {
 			s, err := socketsOf(p.addr)
 			if err != nil {

@@ -126,6 +126,16 @@ func TestAHungCallWhoseBackendHangsUpKeepsItsSlotAcrossARestart(t *testing.T) {
 	eventually(t, "the slot", func() bool { return p.room() == 2 })
 }
 
+func TestAnInheritedHungCallCountsAgainstAStopUntilItEnds(t *testing.T) {
+	t.Parallel()
+	p := restartWithACall(t, time.Millisecond, true)
+	if !p.holdsUpStop() {
+		t.Error("a stop would be confirmed")
+	}
+	_ = p.backend.Close()
+	eventually(t, "the count to fall", func() bool { return !p.holdsUpStop() })
+}
+
 func TestAnOverdueCallKeepsItsSlotThoughItsProxyIsKilledBeforeTheTimeout(t *testing.T) {
 	t.Parallel()
 	if p := restartWithACall(t, 70*time.Second, true); p.room() != 1 { // longer than eventually waits

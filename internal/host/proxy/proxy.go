@@ -75,7 +75,9 @@ type Proxy struct {
 	// joining is set while the first warm-up may be about to begin.
 	warming atomic.Int64
 	joining atomic.Bool
-	slowest atomic.Int64 // how long the slowest of the recent calls took, as a time.Duration
+	// inherited is set while the backend may have extra work that an earlier proxy left.
+	inherited atomic.Bool
+	slowest   atomic.Int64 // how long the slowest of the recent calls took, as a time.Duration
 
 	open  context.Context // until Close
 	close context.CancelFunc
@@ -88,7 +90,7 @@ func New(cfg Config) (*Proxy, error) {
 		return nil, err
 	}
 	p := &Proxy{cfg: cfg, addr: addr, backend: b}
-	cfg.Gate.Standby, cfg.Gate.Running = true, p.isWarming
+	cfg.Gate.Standby, cfg.Gate.Running = true, p.holdsUpStop
 	g, err := gate.New(cfg.Gate)
 	if err != nil {
 		b.close()
@@ -161,6 +163,9 @@ func (p *Proxy) Close() error {
 	}
 	return p.gate.Close()
 }
+
+// holdsUpStop reports whether the backend may have extra work beside the gate's jobs.
+func (p *Proxy) holdsUpStop() bool { return p.isWarming() || p.inherited.Load() }
 
 // Gate is the proxy's gate, for its address, statistics and off switch.
 func (p *Proxy) Gate() *gate.Gate { return p.gate }

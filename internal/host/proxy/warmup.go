@@ -28,7 +28,7 @@ func (p *Proxy) joinWithdrawn(ctx context.Context) {
 	}
 }
 
-// isWarming is what a stop waits for, beside the gate's jobs. It holds from the first claim for a lease,
+// isWarming holds from the first claim for a lease,
 // since a leader of 48a21cb confirms a stop without asking a gate that has no share yet and last said that it was idle.
 func (p *Proxy) isWarming() bool { return p.joining.Load() || p.warming.Load() > 0 }
 
