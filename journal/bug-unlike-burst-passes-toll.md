@@ -13,3 +13,4 @@
 **What failed.** Admitting a third more than the toll's share, so that the toll could still choose by value. Bursts then overloaded the store sooner, and `TestAPlanThatIsHeldBackInItsBurstsHoldsNoSteadyPlanToThem` failed. That test passes only if the steady plan has grown before the first overload.
 
 **Cost.** In a lull, such a plan's attempts no longer go to the highest value first.
+With the other fixes of bdb0936 to 1390e66, mean simulated harvest over the 48 scenarios went from 0.543 to 0.534, and all keep every promise. `held-wide-sizes` fell most, from 0.47 to 0.20, but has 0.640 both before and after with `--pairs 9 --seed 500`.
