@@ -14,7 +14,8 @@ import (
 // It goes by a timer of its own and the kernel's count of stolen time, so that Ebb's word excuses no test.
 func WatchMachine(t *testing.T) (busy func() bool) {
 	// A stall of 16 ms in each 8 s is the least for which a client rightly holds most plans back.
-	const tick, leastLate, mostLate, mostStolen = 10 * time.Millisecond, 4 * time.Millisecond, 0.002, 0.01
+	// The timer does not see the core of a pinned process, but any VM has some core that loses a little.
+	const tick, leastLate, mostLate, mostStolen = 10 * time.Millisecond, 4 * time.Millisecond, 0.002, 0.1
 	began, before := time.Now(), stolenSeconds()
 	var lost atomic.Int64
 	var watching sync.WaitGroup
