@@ -33,24 +33,32 @@ type Admin struct {
 // that has a member among its Peers then joins by itself. It returns once the
 // group no longer needs oldAddr's disk.
 func (a Admin) Replace(ctx context.Context, oldAddr, newAddr string) error {
-	leaders := func() (addrs []string) {
-		members, _ := a.Members(ctx)
-		for _, m := range members {
-			if m.State == stateName(pb.QuorumState_QUORUM_STATE_LEADER) {
-				addrs = append(addrs, m.Addr)
-			}
-		}
-		if addrs == nil {
-			return a.Addrs // whose errors say what is wrong
-		}
-		return addrs
-	}
-	return retry(ctx, leaders, func(addr string) error {
+	return retry(ctx, func() []string { return a.leaders(ctx) }, func(addr string) error {
 		_, err := invoke(ctx, a, addr, func(ctx context.Context, conn *grpc.ClientConn) (*pb.QuorumReply, error) {
 			return pb.NewQuorumClient(conn).Replace(ctx, &pb.QuorumReplaceRequest{Group: a.Group, OldAddr: oldAddr, NewAddr: newAddr})
 		})
 		return err
 	})
+}
+
+// leaders returns the nodes to try a change on.
+func (a Admin) leaders(ctx context.Context) (addrs []string) {
+	members, _ := a.Members(ctx)
+	var own []string
+	for _, m := range members {
+		if m.State == stateName(pb.QuorumState_QUORUM_STATE_LEADER) {
+			addrs = append(addrs, m.Addr)
+		} else if m.State != "foreign" {
+			own = append(own, m.Addr)
+		}
+	}
+	switch {
+	case addrs != nil:
+		return addrs
+	case len(own) < len(members): // Another cluster's leader would make the change.
+		return own
+	}
+	return a.Addrs // whose errors say what is wrong
 }
 
 // Override tells the node at addr to stop waiting for the nodes that it cannot

@@ -186,3 +186,13 @@ func TestALearnerWithSlowSyncsHasTimeToReachItsGoal(t *testing.T) {
 		t.Error("a disk that has hung for long need only reach what was committed before")
 	}
 }
+
+func TestAChangeForAGroupWithNoLeaderDoesNotReachAStranger(t *testing.T) {
+	t.Parallel()
+	own, other := startCluster(t, 3), startCluster(t, 1)
+	kill(own.hosts...)
+	start(own.hosts[1:]...)
+	if tried := (Admin{Group: "test", Addrs: slices.Concat(own.peers, other.peers)}).leaders(own.ctx()); len(tried) == 0 || slices.Contains(tried, other.peers[0]) {
+		t.Errorf("it tries %v, and the stranger is %v", tried, other.peers)
+	}
+}

@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/internal/quorum/store"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -104,6 +107,7 @@ func (n *Node) salvage(ctx context.Context, f *folder, heard statuses) error {
 	if err := f.replay(f.log.Last().Index); err != nil { // It was its own majority.
 		return err
 	}
+	began := time.Now()
 	// The copy outlasts the session, which a compaction may end by meeting damage.
 	err := f.store.ViewDamaged(ctx, func(db pebble.Reader) error { return n.cfg.Salvage(n.closing, db, voters) })
 	switch {
@@ -115,6 +119,9 @@ func (n *Node) salvage(ctx context.Context, f *folder, heard statuses) error {
 		n.cfg.Logger.Error("the group may lack some of what this node took while it led alone", "error", err)
 	case ctx.Err() == nil:
 		n.cfg.Logger.Warn("the group does not yet hold what this node took while it led alone", "error", err)
+		if store.Unreadable(err) { // It may never pass, and each try sends everything.
+			wait.Sleep(ctx, 10*time.Since(began))
+		}
 		n.sleep(ctx, stallTicks)
 	}
 	n.peers.news.Raise()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -29,10 +30,12 @@ func (c *Config) salvage(ctx context.Context, db pebble.Reader, voters []string)
 	}
 	defer group.Close()
 	var rows block.Block
-	var unread error
+	var failed, unread error
 	for number := range store.meta.Blocks { // By number, since an iterator would end at the first damage.
 		switch err := get(db, tableBlocks.key(number), rows.Decode); {
 		case errors.Is(err, pebble.ErrNotFound): // It was pruned.
+		case errors.As(err, new(*fs.PathError)) && !errors.Is(err, fs.ErrNotExist): // A disk's error may pass.
+			failed = fmt.Errorf("it has given all that it can read, but not block %d: %w", number, err)
 		case err != nil:
 			unread = fmt.Errorf("%w: block %d: %w", quorum.ErrPartlySalvaged, number, err)
 		default:
@@ -41,5 +44,5 @@ func (c *Config) salvage(ctx context.Context, db pebble.Reader, voters []string)
 			}
 		}
 	}
-	return cmp.Or(group.RestoreRows(ctx, &store.open), unread)
+	return cmp.Or(group.RestoreRows(ctx, &store.open), failed, unread)
 }

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
 	"maps"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -52,11 +54,14 @@ func TestRecordsThatAPilotsOldDiskTookAloneReachItsGroup(t *testing.T) {
 }
 
 // firstBlockDamaged is a database that cannot give its oldest block.
-type firstBlockDamaged struct{ pebble.Reader }
+type firstBlockDamaged struct {
+	pebble.Reader
+	err error
+}
 
 func (d firstBlockDamaged) Get(key []byte) ([]byte, io.Closer, error) {
 	if bytes.Equal(key, tableBlocks.key(0)) {
-		return nil, nil, pebble.ErrCorruption
+		return nil, nil, d.err
 	}
 	return d.Reader.Get(key)
 }
@@ -72,11 +77,19 @@ func TestSalvageGoesOnPastADamagedBlock(t *testing.T) {
 	n := stray.hosts[0].node
 	must(0, n.group.CatchUp(patient(t)))
 	err := n.group.View(patient(t), func(ctx context.Context, db pebble.Reader) error {
-		return n.cfg.salvage(ctx, firstBlockDamaged{db}, group.addrs)
+		return n.cfg.salvage(ctx, firstBlockDamaged{db, pebble.ErrCorruption}, group.addrs)
 	})
 	if !errors.Is(err, quorum.ErrPartlySalvaged) {
 		t.Errorf("got %v", err)
 	}
 	maps.Copy(before.want, alone.want)
 	group.requireEverywhere(before.want)
+
+	must(0, n.group.View(patient(t), func(ctx context.Context, db pebble.Reader) error {
+		err = n.cfg.salvage(ctx, firstBlockDamaged{db, &fs.PathError{Op: "read", Err: syscall.EIO}}, group.addrs)
+		return nil
+	}))
+	if err == nil || errors.Is(err, quorum.ErrPartlySalvaged) {
+		t.Errorf("a read error, which may pass, is final: %v", err)
+	}
 }
