@@ -8,6 +8,8 @@
 
 **Fix.** Each cut begins the whole rest anew.
 
+**Result.** In minutes 6 to 9 of the tester's script, 41% and 69% were enhanced. Both runs shared busy cores. In the first the plan came back two minutes late, and in the second the ninth spell brought a cut again. Neither was traced.
+
 **Test.** `TestRareFailuresThatAreNotAPlansDoingCostLittle`: 98% of requests attempt the plan from the eighth minute, against 2%.
 
 **Left.** Such spells still cost about five minutes in fifteen, since patience ends. Spells a little over 160 s apart never earn it.

@@ -8,13 +8,14 @@
 
 **Fix.** An endpoint that stays far slower than its usual p99 [holds all plans](../docs/policy.md#deep-queues) until it is quick again or has stopped changing (`policy/queues.go`). The usual p99 is saved.
 
-**Result.** At 120 requests/s the median peaked at 1.3 s, and was over 100 ms in 1 or 2 of the last 12 windows, against all 12.
+**Result.** At 120 requests/s the median was over 100 ms in 1 to 3 of the last 12 windows of three runs, against all 12.
 
 **Tests.** `queues_test.go`. In its model the queue is deep for 10 to 41 s of 400, against 329 to 400.
 
 **What failed.** Regrowth at the safe start's least pace made a thin service's plan whole in seconds, and a store that was 96% full stayed deep for 83 to 107 s of 400. Counting only the steps that had a report doubled every wait for a lone client.
 
 **Cost.** Such a slowdown of any cause stops plans for 10 s or more, and they take up to 20 s to return. One that lasts takes 9% of the attempts of its first ten minutes, and 10 s in each minute take 31%.
+The script `slow-spell-kills-plan` needs a plan to be served 17 to 20 s into such a slowdown, and could not test in one run of two. With a spell of 30 s it passed in both.
 Plans get next to nothing in a rest, though a part might do no harm. Where quiet periods would have found a harmless share, a hold can come first, and the queue then fills again at the next tries.
 
 **Left.** Each try breaks the promise for 10 s or more, and for as long as the queue takes to drain. `TestNoQueueIsDeepBeforePlansAreHeld` is expected to fail. A queue that adds less than the usual p99, or that under a fifth of an endpoint's requests meet, is left to quiet periods.

@@ -8,6 +8,8 @@
 
 **Fix.** While plans run, the usual share can only fall. Failures are also added up over a minute. If those are too many, plans get all four cuts at once, and what fails in the rest is the new usual share.
 
+**Result.** 0.3% and 0.1% failed in the last 90 s of the tester's script.
+
 **Test.** `TestFailuresThatGrowWithAPlanNeverCountAsUsual`: 0.3% fail, against 1.4%.
 
 **Not built.** One cut for each such alarm. A small rise of the fleet's own would then bring a cut now and then, and never the fourth that acquits plans.

@@ -8,4 +8,6 @@
 
 **Fix.** Patience covers only spells that are not clearly worse than those that earned it.
 
+**Result.** In two runs of the tester's script, most bursts lost 5 to 13%. Two of 19 later ones in each lost about 30%, as the plan came back.
+
 **Test.** `TestPatienceIsOnlyForSpellsLikeThoseThatEarnedIt`, where a fifth of a spell fails anyway: 35% fail, against 99%.
