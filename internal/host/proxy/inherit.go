@@ -83,7 +83,8 @@ func (p *Proxy) inherit() {
 			}
 			before := len(open)
 			open = slices.DeleteFunc(open, func(c uint64) bool { return !slices.Contains(s.forsaken, c) })
-			ended, standing := before-len(open), p.marksOf(s)
+			// A call that has ended may have been baseline's, so each that is still open keeps a mark.
+			ended, standing := min(before, len(marks))-len(open), p.marksOf(s)
 			marks = slices.DeleteFunc(marks, func(mark string) bool {
 				if slices.Contains(standing, mark) {
 					if ended--; ended < 0 {

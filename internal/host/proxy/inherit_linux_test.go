@@ -136,6 +136,29 @@ func TestAnInheritedHungCallCountsAgainstAStopUntilItEnds(t *testing.T) {
 	eventually(t, "the count to fall", func() bool { return !p.holdsUpStop() })
 }
 
+func TestAnotherCallsEndLeavesTheMarkOfOneThatHangs(t *testing.T) {
+	t.Parallel()
+	r := restartWithACall(t, time.Millisecond, false)
+	_ = r.Close()
+	caller, err := net.Dial("tcp", r.addr)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = caller.Close()
+	baseline, err := r.backend.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "both calls", func() bool { return len(socketsAt(t, r.addr).forsaken) == 2 })
+	p, _ := hangingProxy(t, 2, func(cfg *Config) { cfg.Backend, cfg.Marks = r.cfg.Backend, r.cfg.Marks })
+	p.inherit()
+	_ = baseline.Close()
+	eventually(t, "baseline's slot", func() bool { return p.room() == 1 })
+	if len(p.marksOf(socketsAt(t, p.addr))) != 1 {
+		t.Error("the mark is gone")
+	}
+}
+
 func TestAnOverdueCallKeepsItsSlotThoughItsProxyIsKilledBeforeTheTimeout(t *testing.T) {
 	t.Parallel()
 	if p := restartWithACall(t, 70*time.Second, true); p.room() != 1 { // longer than eventually waits

@@ -14,6 +14,9 @@ import (
 // errHung is a call that has outlasted the timeout. It may still be running.
 var errHung = errors.New("a call had no answer")
 
+// errHeld is an errHung whose call keeps its slot.
+var errHeld = fmt.Errorf("%w", errHung)
+
 // guard runs a call of extra work, and tells the watcher if it fails.
 func (p *Proxy) guard(ctx context.Context, call func(ctx context.Context) error) error {
 	err := p.occupy(ctx, call)
@@ -52,10 +55,10 @@ func (p *Proxy) occupy(ctx context.Context, call func(ctx context.Context) error
 	if p.hasNoBaseline() {
 		hangUp()
 		note.remove()
-	} else {
-		p.writeOff(ctx, done, &note)
+		return fmt.Errorf("%w in %v", errHung, p.cfg.Timeout)
 	}
-	return fmt.Errorf("%w in %v", errHung, p.cfg.Timeout)
+	p.writeOff(ctx, done, &note)
+	return fmt.Errorf("%w in %v", errHeld, p.cfg.Timeout)
 }
 
 // overdue is when a call is marked, in case this proxy is killed before it knows whether the call hangs. To mark

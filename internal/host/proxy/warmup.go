@@ -15,8 +15,9 @@ import (
 const leaseWait, leasePoll = 3 * time.Second, 5 * time.Millisecond
 
 // joinWithdrawn has a gate that must warm up take a lease first, since only that tells of a stop. It is offered no work.
+// One that has inherited calls joins too, so that a stop hears of them though the backend is not healthy.
 func (p *Proxy) joinWithdrawn(ctx context.Context) {
-	if p.cfg.Warmup.Count == 0 || len(p.cfg.Gate.Relays) == 0 {
+	if p.cfg.Warmup.Count == 0 && !p.inherited.Load() || len(p.cfg.Gate.Relays) == 0 {
 		return
 	}
 	p.joining.Store(true)

@@ -3,8 +3,10 @@ package proxy
 import (
 	"context"
 	"errors"
+	"net"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestAHungWarmUpCountsAgainstAStopUntilItEnds(t *testing.T) {
@@ -36,6 +38,25 @@ func TestAWarmUpCountsFromTheFirstClaimUnlessItCannotBegin(t *testing.T) {
 	}
 }
 
+func TestAProxyWithInheritedCallsJoinsThoughItsBackendIsDown(t *testing.T) {
+	relay, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer relay.Close()
+	p, _ := hangingProxy(t, 2, func(cfg *Config) { cfg.Gate.Relays, cfg.Warmup.Count = []string{relay.Addr().String()}, 0 })
+	p.inherited.Store(true)
+	ended, end := context.WithCancel(t.Context())
+	end()
+	p.joinWithdrawn(ended)
+	_ = relay.(*net.TCPListener).SetDeadline(time.Now().Add(20 * time.Second))
+	conn, err := relay.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = conn.Close()
+}
+
 func TestAProxyWithNoLeaseIsReadyWithoutAWarmUp(t *testing.T) {
 	for _, keepFree := range []int{0, 2} {
 		p, h := hangingProxy(t, keepFree, func(cfg *Config) { cfg.Gate.Relays = []string{"127.0.0.1:1"} })
@@ -53,6 +74,7 @@ func TestAnExcuseDoesNotOutweighAFailedWarmUp(t *testing.T) {
 		"fail unready excuse unready wait excuse ready fail unready excuse unready pass ready fail ready",
 		"excuse ready fail ready fail excuse ready",
 		"hang unready excuse ready",
+		"hang-up unready excuse unready",
 	} {
 		p, _ := hangingProxy(t, 2)
 		w := p.watcher
@@ -69,7 +91,9 @@ func TestAnExcuseDoesNotOutweighAFailedWarmUp(t *testing.T) {
 				}
 			default:
 				w.spoil = func() {}
-				w.warm = func(context.Context) error { return map[string]error{"fail": errors.New("503"), "hang": errHung}[step] }
+				w.warm = func(context.Context) error {
+					return map[string]error{"fail": errors.New("503"), "hang": errHeld, "hang-up": errHung}[step]
+				}
 				w.warmUp(t.Context())
 			}
 		}

@@ -100,7 +100,7 @@ func (w *watcher) warmUp(ctx context.Context) {
 		case ctx.Err() != nil:
 		case err != nil:
 			w.condemnLocked(err)
-			if excusedFirst := w.excused && w.failed.IsZero(); !excusedFirst && !errors.Is(err, errHung) {
+			if excusedFirst := w.excused && w.failed.IsZero(); !excusedFirst && !errors.Is(err, errHeld) {
 				w.excused, w.failed = false, time.Now()
 			}
 		default:
