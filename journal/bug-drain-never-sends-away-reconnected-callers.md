@@ -7,4 +7,4 @@
   With `--drain` of 8, 20 and 60 s, the tester's script lost none of 4,639, 7,151 and 10,928 requests, and the front exited after 8, 15 and 24 s.
 - **Rejected, by reasoning:** Asking after a second. Beside a sidecar, the whole pool would reconnect to the backend each second, and [any GOAWAY can cost Node or httpx a call](bug-drain-loses-node-http2-calls.md).
 - **Tests:** `TestADrainSendsAwayACallerThatCameDuringIt` and `TestAQuietDrainSendsAwayAnIdleCallerThatCameDuringIt` in `internal/client/front`.
-- **Cost:** A service that calls its sidecar for over 20 s of a drain reconnects more than once. A drain takes 3 s longer if an HTTP/2 caller that came during it is still connected at its end.
+- **Cost:** A service that calls its sidecar for over 20 s of a drain reconnects more than once, and Node can lose a call each time. A drain takes 3 s longer if an HTTP/2 caller that came during it is still connected at its end.

@@ -27,7 +27,7 @@ func (f *Front) Drain(ctx context.Context, quiet time.Duration) {
 		f.makeLastCall()
 		f.load.awaitQuiet(ctx, quiet)
 	}
-	for ctx.Err() == nil && f.delivering() {
+	for ctx.Err() == nil && (f.awaited.Load() > 0 || f.delivering()) {
 		f.load.awaitQuiet(ctx, quiet)
 	}
 }

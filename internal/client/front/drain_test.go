@@ -3,6 +3,8 @@ package front
 import (
 	"context"
 	"fmt"
+	"math"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -105,5 +107,42 @@ func TestAnIdleCallerThatRepliesToThePingIsWarnedInTime(t *testing.T) {
 	caller.headers(1, true, ":method", http.MethodGet, ":path", "/")
 	if seen := caller.settle(server); !slices.Contains(seen, "HEADERS 1 end") && time.Since(pingDue) < leaveWithin {
 		t.Errorf("the backend got %q, want the call that crossed the warning and no reply to a ping", seen)
+	}
+}
+
+func TestADrainWaitsForASilentCallersNextCall(t *testing.T) {
+	t.Parallel()
+	w := connect(t, nil, http2.ClientPreface, func(f *Front) { f.silentFor = time.Hour; f.lull.Store(int64(time.Hour)) })
+	caller, server := w.greet(t)
+	w.front.drain()
+	caller.until("PING 0")
+	limit, cancel := context.WithTimeout(t.Context(), 2*leaveWithin)
+	defer cancel()
+	if w.front.Drain(limit, time.Millisecond); limit.Err() == nil {
+		t.Error("the drain ended while the caller could still call")
+	}
+	caller.ask(server, 1, "/other")
+	server.headers(1, true, ":status", "200")
+	caller.until("GOAWAY 0")
+	w.front.Drain(t.Context(), time.Millisecond)
+}
+
+// lastWrite keeps the size of its last write.
+type lastWrite struct {
+	net.Conn
+	size int
+}
+
+func (w *lastWrite) Write(p []byte) (int, error) { w.size = len(p); return len(p), nil }
+
+func TestAGoAwayIsWrittenWithTheLastByteOfTheAnswer(t *testing.T) {
+	var to lastWrite
+	h := &http2Pair{urgency: atOnce, backendGreeted: true, served: math.MaxInt32, sentAway: make(chan struct{})}
+	h.toCaller = newFrameWriter(&to, &h.mu)
+	_ = h.toCaller.WriteData(1, true, make([]byte, maxFrame-12))
+	h.sendAway()
+	const goAwaySize = 17
+	if h.toCaller.flush(); to.size != 1+goAwaySize {
+		t.Errorf("the last write has %d bytes, which TLS may split", to.size)
 	}
 }

@@ -45,6 +45,7 @@ func startFront(t testing.TB, backend string, client *ebb.Client, changes ...fun
 		"/m/Echo plan=heavy pool=model", "/m/Watch plan=heavy pool=model"}))
 	f, l := New(Config{Backend: backend, Routes: routes, Client: client, Logger: slog.New(slog.DiscardHandler)}), listen()
 	f.briefHold, f.longHold = time.Hour, time.Hour // so that a busy machine ends no connection
+	f.silentFor = leaveWithin
 	for _, change := range changes {
 		change(f)
 	}

@@ -110,7 +110,8 @@ func (r *frameReader) next() (any, error) {
 type frameWriter struct {
 	*http2.Framer
 	mu      *sync.Mutex
-	pending *bytes.Buffer // guarded by mu, like the encoder
+	pending *bytes.Buffer // guarded by mu, like cut and the encoder
+	cut     int           // where in pending a new write begins, if not 0
 	encoder *hpack.Encoder
 	encoded bytes.Buffer
 
@@ -139,15 +140,22 @@ func (w *frameWriter) flush() {
 	w.inLine.Store(false)
 	w.mu.Lock()
 	w.pending, w.spare = w.spare, w.pending
+	cut := w.cut
+	w.cut = 0
 	w.mu.Unlock()
-	if w.spare.Len() > 0 && !w.broken {
-		_, err := w.to.Write(w.spare.Bytes())
-		w.broken = err != nil
+	for _, part := range [][]byte{w.spare.Bytes()[:cut], w.spare.Bytes()[cut:]} {
+		if len(part) > 0 && !w.broken {
+			_, err := w.to.Write(part)
+			w.broken = err != nil
+		}
 	}
 	if w.spare.Reset(); w.spare.Cap() > 16*bufferSize {
 		w.spare = new(bytes.Buffer)
 	}
 }
+
+// tie has the last pending byte begin a write, so that it shares a TLS record with a small frame after it. It needs mu.
+func (w *frameWriter) tie() { w.cut = max(0, w.pending.Len()-1) }
 
 // flushSoon flushes without waiting, with at most one goroutine in line.
 func (w *frameWriter) flushSoon() {

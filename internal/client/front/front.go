@@ -57,6 +57,9 @@ type Front struct {
 	load         load
 	// lull is how long a busy HTTP/2 caller that should leave is given to become idle.
 	lull atomic.Int64
+	// silentFor is how long an idle one that replies to no ping is given to call again, and awaited counts those.
+	silentFor time.Duration
+	awaited   atomic.Int64
 	// A hold of an HTTP/1 answer keeps the backend's connection for briefHold, and until longHold if churn allows.
 	briefHold, longHold time.Duration
 	churn               churn
@@ -76,6 +79,7 @@ type Front struct {
 func New(cfg Config) *Front {
 	f := &Front{Config: cfg, briefHold: briefHold, longHold: longHold, reconnects: reconnects{routes: map[*route]*routePace{}}, abrupt: abrupt{within: endWait, inARow: map[int]int{}}}
 	f.churn.settle, f.roundTrip = settleTime, conduit.RoundTrip
+	f.silentFor = keepAlive
 	f.lull.Store(int64(longestLull))
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	f.draining, f.drain = context.WithCancel(context.Background())

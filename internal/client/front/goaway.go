@@ -12,6 +12,9 @@ import (
 // busyFor is how long a caller counts as busy after it has had two calls open at once.
 const busyFor = time.Second
 
+// keepAlive is how long httpx, which reads nothing while idle, may still use an idle connection.
+const keepAlive = 5 * time.Second
+
 // The data of the front's own pings. A caller may read the first along with its last answer, so only
 // a reply to the second shows that it reads while idle.
 var firstPing, secondPing = [8]byte([]byte("ebbping1")), [8]byte([]byte("ebbping2"))
@@ -60,7 +63,7 @@ func (h *http2Pair) seeOff() {
 
 // sound is sendAway for when no answer is leaving. Some callers read nothing while idle, and fail their next call if
 // they then find only a warning. So an idle one is pinged, and warned at its reply or behind its next answer.
-// If it stays silent, the ping has had a warning's time, and both GOAWAYs go together.
+// If it stays silent for keepAlive, both GOAWAYs go together.
 func (h *http2Pair) sound() {
 	if h.carriesGRPC || len(h.streams) > 0 {
 		h.sendAway()
@@ -71,7 +74,9 @@ func (h *http2Pair) sound() {
 	}
 	_ = h.toCaller.WritePing(false, firstPing)
 	newest := h.newest
-	h.silence = time.AfterFunc(leaveWithin, func() {
+	h.awaited.Add(1)
+	h.silence = time.AfterFunc(max(leaveWithin, min(h.silentFor, time.Duration(h.lull.Load())/2)), func() {
+		defer h.awaited.Add(-1)
 		h.act(func() {
 			if h.silence = nil; h.newest != newest {
 				h.sound()
@@ -91,7 +96,6 @@ func (h *http2Pair) takeReply(f *http2.PingFrame) bool {
 	case f.Data == secondPing:
 		h.sendAway()
 	case h.silence != nil && h.isDue():
-		h.silence.Reset(leaveWithin)
 		_ = h.toCaller.WritePing(false, secondPing)
 	}
 	return true
@@ -100,8 +104,12 @@ func (h *http2Pair) takeReply(f *http2.PingFrame) bool {
 // sendAway asks a caller that should leave to open no more streams here. Those on their way are still served.
 func (h *http2Pair) sendAway() {
 	if h.isDue() {
+		h.toCaller.tie() // httpx reads no record past its answer's last.
 		_ = h.toCaller.WriteGoAway(h.served, http2.ErrCodeNo, nil)
 		close(h.sentAway)
+		if h.silence != nil && h.silence.Stop() {
+			h.awaited.Add(-1)
+		}
 	}
 }
 

@@ -22,7 +22,7 @@ const (
 	creditBatch = 1 << 20
 	// pingEcho is how long after a delayed frame the caller's pings are answered here.
 	pingEcho = time.Second
-	// leaveWithin is how long a caller has to hear a ping or a first GOAWAY, before a GOAWAY that is final.
+	// leaveWithin is how long a caller has to hear a first GOAWAY, before one that is final.
 	leaveWithin = 250 * time.Millisecond
 )
 
