@@ -87,7 +87,11 @@ func callOverHTTP(ctx context.Context) error {
 }
 
 func startService(t testing.TB, as transport.Config, call func(context.Context) error, relays ...string) *service {
-	s := &service{Client: must(ebb.New(ebb.Config{Relays: relays, Transport: as, Logger: quiet}))}
+	return startServiceOf(t, ebb.Config{Relays: relays, Transport: as, Logger: quiet}, call)
+}
+
+func startServiceOf(t testing.TB, cfg ebb.Config, call func(context.Context) error) *service {
+	s := &service{Client: must(ebb.New(cfg))}
 	baseline := func(context.Context) (ebb.Label, error) { time.Sleep(20 * time.Millisecond); return ebb.Baseline, nil }
 	plans := ebb.Plans[ebb.Label]{"better": func(ctx context.Context) (ebb.Label, error) { return ebb.Enhanced, call(ctx) }}
 	var callers sync.WaitGroup

@@ -122,7 +122,9 @@ func TestRunningNodesDoNotGoOnFromCopiesOfTheirFolders(t *testing.T) {
 				for _, h := range c.hosts {
 					before := h.node().latest()
 					must(0, errors.Join(h.disk.Rename("/node", out), h.disk.Rename(in, "/node")))
-					<-before.ctx.Done()
+					if in == "/copy" { // A try that is under way when the node's own folder returns may rightly go on.
+						<-before.ctx.Done()
+					}
 				}
 				for _, h := range c.hosts {
 					h.cut.Store(false)

@@ -159,6 +159,8 @@ func TestExtraWorkRestsOnceItHasKeptBaselineWaiting(t *testing.T) {
 		eventually(t, "baseline", func() bool { return s.baseline.calls.Working() == i+1 })
 	}
 	close(answer)
+	// One that ended among the calm calls would be judged late, and lengthen the rest.
+	eventually(t, "the burst's end", func() bool { return s.baseline.calls.Open() == 0 })
 	eventually(t, "a withdrawal", func() bool { return s.Gate().Stats().Reclaiming })
 	s.extra.Store(0)
 	if !s.Ready() {
