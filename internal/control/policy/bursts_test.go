@@ -142,3 +142,14 @@ func TestAHarmedBurstAtANearlyIdleEndpointIsNotShown(t *testing.T) {
 		w.within(fmt.Sprintf("with %+v, bursts that overloaded the store", c), over, 0, 1)
 	}
 }
+
+func TestMaxCoverageBindsAnOldSDKInALull(t *testing.T) {
+	t.Parallel()
+	w := growing(t)
+	w.set(oneLever + "\nsegments: {rich: {max_coverage: 10%}}")
+	w.oldSDK, w.segment = true, func() string { return "rich" }
+	w.burst(100)
+	w.rate = 100
+	w.run(10 * second)
+	w.within("coverage", w.run(20 * second)["rich"]/w.rate, 0.03, 0.12)
+}

@@ -128,11 +128,12 @@ func (b *Brain) shardSupply(p *pool) (shards []shardSupply, spare float64) {
 
 // boundSegments prepares each segment's max_coverage. A bar keeps the most
 // valuable requests, but needs a sample to be set from. Without one, requests are
-// passed over at random.
+// passed over at random. So they are while a plan's skip thins the sample, since older SDKs ignore that.
 func (m *market) boundSegments(s *supply) {
+	thinned := slices.ContainsFunc(m.terms.Plans, func(p *pb.PlanTerms) bool { return p.Skip > 0 })
 	for i, segment := range m.terms.Segments {
 		most := s.coverage[i]
-		if most < 1 && float64(m.segments[i].samples)*most < minSegmentSample {
+		if most < 1 && (thinned || float64(m.segments[i].samples)*most < minSegmentSample) {
 			segment.Skip = 1 - most
 		}
 		if most == 1 || segment.Skip > 0 {

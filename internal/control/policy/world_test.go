@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/meter"
@@ -53,6 +55,7 @@ type world struct {
 	// Knobs.
 	rate     float64
 	cutOff   bool
+	oldSDK   bool                          // clients know of no toll, and no plan's skip
 	clock    bool                          // leases carry one, so there are quiet periods
 	hints    map[string]map[string]float64 // by segment and plan; nil for none
 	shard    func() string
@@ -257,7 +260,14 @@ func (w *world) exchange() {
 		w.saved = w.out.Save
 	}
 	if w.terms == nil || w.terms.Terms() != w.out.Terms {
-		w.terms = choose.Compile(w.out.Terms)
+		terms := w.out.Terms
+		if w.oldSDK {
+			terms = proto.CloneOf(terms)
+			for _, p := range terms.Plans {
+				p.Toll, p.Skip = 0, 0
+			}
+		}
+		w.terms = choose.Compile(terms)
 	}
 	for i := range w.clients {
 		if !w.cutOff && (w.out.Cut || c == &w.clients[i]) {
