@@ -3,6 +3,7 @@ package quorum
 import (
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -195,4 +196,35 @@ func TestAChangeForAGroupWithNoLeaderDoesNotReachAStranger(t *testing.T) {
 	if tried := (Admin{Group: "test", Addrs: slices.Concat(own.peers, other.peers)}).leaders(own.ctx()); len(tried) == 0 || slices.Contains(tried, other.peers[0]) {
 		t.Errorf("it tries %v, and the stranger is %v", tried, other.peers)
 	}
+}
+
+// The node that has left votes no more, and only it may know that its removal is committed.
+func TestTheLastVoterLeadsAfterAKillJustAsTheOtherLeft(t *testing.T) {
+	t.Parallel()
+	c, flushes := startCluster(t, 1), make(chan struct{})
+	var held atomic.Bool
+	c.adjust = func(cfg *Config) {
+		cfg.FS = errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if held.Load() && op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") {
+				select {
+				case <-flushes:
+				case <-t.Context().Done():
+				}
+			}
+			return nil
+		}))
+	}
+	leaving, staying := c.hosts[0], c.joinNewHost()
+	c.replace("", staying.addr)
+	c.eventually("the group is whole", c.reportedWhole)
+	held.Store(true)
+	ctx, admin := c.ctx(), c.admin()
+	go func() { _ = admin.Replace(ctx, leaving.addr, "") }() // It waits for the flush.
+	c.eventually("the other has left", func() bool { return leaving.state() == "removed" })
+	disk := staying.image()
+	close(flushes)
+	kill(staying)
+	staying.disk = disk
+	start(staying)
+	c.eventually("it leads", func() bool { return c.leaderNow() == staying })
 }

@@ -51,8 +51,10 @@ func ledApart(own *pb.QuorumIdentity, roster *pb.QuorumRoster) bool {
 // strayed says whether the node has led alone on a disk from before its group grew or moved to roster.
 func (f *folder) strayed(roster *pb.QuorumRoster) bool {
 	own, saved := f.identity.Load(), f.roster()
-	anotherVoter := func(seat *pb.QuorumSeat) bool { // A copy of the folder has the same id.
-		return seat.Voter && (seat.Id != own.Id || seat.Addr != f.cfg.Addr && seat.Addr != seatOf(saved, own.Id).GetAddr())
+	anotherVoter := func(seat *pb.QuorumSeat) bool {
+		// A copy of the folder has the same id. Only a seat that was added to it shows that it is the one in use.
+		chosenCopy := !alone(roster) && seat.Addr != f.cfg.Addr && seat.Addr != seatOf(saved, own.Id).GetAddr()
+		return seat.Voter && (seat.Id != own.Id || chosenCopy)
 	}
 	return byItself(saved, own.Id) && slices.ContainsFunc(roster.GetSeats(), anotherVoter) && ledApart(own, roster) &&
 		(alone(saved) || !f.logged(roster))
@@ -148,15 +150,18 @@ func (r *replica) outgrown() bool {
 		lone(r.roster) && r.leading.IsSelf && len(confState(newest).Voters) > 1 && newest.Version != r.office.changeIndex
 }
 
-// ofGroup leaves out the nodes that take themselves to be alone, or the only voter, in a cluster that has this larger roster.
+// ofGroup leaves out the nodes that take themselves to be alone, or the only voter, in a cluster that has since come to this roster.
 func (heard statuses) ofGroup(cluster uint64, roster *pb.QuorumRoster) statuses {
-	if len(roster.GetSeats()) <= 1 {
+	if len(roster.GetSeats()) == 0 {
 		return heard
 	}
 	kept := statuses{}
 	for addr, s := range heard {
-		onlyVoter := lone(s.Roster) && !lone(roster) && seatOf(s.Roster, s.Id).GetVoter()
-		if s.Cluster != cluster || !alone(s.Roster) && !onlyVoter {
+		apart := alone(s.Roster) || byItself(s.Roster, s.Id) && !lone(roster)
+		if alone(roster) {
+			apart = byItself(s.Roster, s.Id) && seatOf(roster, s.Id) == nil
+		}
+		if s.Cluster != cluster || !apart {
 			kept[addr] = s
 		}
 	}

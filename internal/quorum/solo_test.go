@@ -244,7 +244,7 @@ func TestAPilotHasNotStrayedFromARosterThatItsOwnLogHolds(t *testing.T) {
 	grown.eventually("the group is whole", grown.reportedWhole)
 	promotion, before := grown.hosts[0].node().probe().Roster, growing.hosts[0].node().latest().folder
 	unmarked := &pb.QuorumRoster{Version: promotion.Version, Seats: promotion.Seats}
-	f := &folder{store: before.store, log: grown.hosts[0].node().latest().folder.log}
+	f := &folder{cfg: before.cfg, store: before.store, log: grown.hosts[0].node().latest().folder.log}
 	f.identity.Store(before.identity.Load())
 	if f.strayed(unmarked) || !before.strayed(unmarked) {
 		t.Errorf("strayed with the entry: %v, and without it: %v", f.strayed(unmarked), before.strayed(unmarked))
@@ -291,4 +291,34 @@ func TestTheDiskThatAMovedPilotLeftStaysOutOnceItHasLedAlone(t *testing.T) {
 			})
 		},
 	})
+}
+
+func TestACopyThatOnlyRanElsewhereMakesNoPilotAStray(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1).hosts[0].node().latest().folder
+	elsewhere := reseat(f.roster(), f.cfg.Addr, &pb.QuorumSeat{Addr: "b", Id: f.identity.Load().Id, Voter: true})
+	if f.strayed(changed(f.roster(), elsewhere, 100)) {
+		t.Error("it would tell the operator to empty its folder, though the move may have been given up")
+	}
+}
+
+// strayBeside returns what a group of one that has this roster counts of a pilot's old disk that leads.
+func strayBeside(roster *pb.QuorumRoster) statuses {
+	old := rosterOf("a")
+	old.Version = founding
+	return statuses{"a": {Cluster: 1, Id: 'a', Roster: old}}.ofGroup(1, roster)
+}
+
+func TestAGroupShrunkToOneOwesNothingToAStray(t *testing.T) {
+	if len(strayBeside(&pb.QuorumRoster{Version: 9, Seats: rosterOf("b").Seats})) > 0 {
+		t.Error("it would wait for the stray's entries")
+	}
+}
+
+// This test is expected to fail. It shows a limit that the README states.
+func TestAPilotThatMovedByACopyOwesNothingToItsOldFolder(t *testing.T) {
+	if len(strayBeside(&pb.QuorumRoster{Version: 9, LoneSince: founding, Seats: []*pb.QuorumSeat{{Addr: "b", Id: 'a', Voter: true}}})) > 0 {
+		t.Skip("expected to fail: the move may have been given up, and then the old folder is the real one")
+	}
+	t.Error("the limit is gone: make this an ordinary test, and change the documents")
 }

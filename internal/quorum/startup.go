@@ -41,6 +41,12 @@ func (n *Node) startUp(ctx context.Context, f *folder) error {
 		}
 		status, ready := n.assess(f, heard, listening != nil)
 		if ready && alone(n.roster) {
+			// The last node to leave may be the only one that knows its removal to be committed, and it votes no more.
+			if !alone(f.roster()) && f.logged(n.roster) {
+				if err := f.replay(n.roster.Version); err != nil {
+					return err
+				}
+			}
 			return f.markSolo()
 		} else if ready {
 			return errors.Join(f.owe(n.committed), f.forgetSolos())
