@@ -56,7 +56,9 @@ func (f *folder) strayed(roster *pb.QuorumRoster) bool {
 		chosenCopy := !alone(roster) && seat.Addr != f.cfg.Addr && seat.Addr != seatOf(saved, own.Id).GetAddr()
 		return seat.Voter && (seat.Id != own.Id || chosenCopy)
 	}
-	return byItself(saved, own.Id) && slices.ContainsFunc(roster.GetSeats(), anotherVoter) && ledApart(own, roster) &&
+	// 48a21cb made no marks. A group whose only voter is another loses nothing by doubting this folder.
+	doubted := len(own.Solos) == 0 && len(confState(roster).Voters) == 1
+	return byItself(saved, own.Id) && slices.ContainsFunc(roster.GetSeats(), anotherVoter) && (doubted || ledApart(own, roster)) &&
 		(alone(saved) || !f.logged(roster))
 }
 

@@ -322,3 +322,26 @@ func TestAPilotThatMovedByACopyOwesNothingToItsOldFolder(t *testing.T) {
 	}
 	t.Error("the limit is gone: make this an ordinary test, and change the documents")
 }
+
+// unmarkedStrays says whether a pilot's folder, as 48a21cb left it, stays out of a group that has these voters.
+func unmarkedStrays(t *testing.T, voters string) bool {
+	f := startCluster(t, 1).hosts[0].node().latest().folder
+	must(0, f.setIdentity(func(i *pb.QuorumIdentity) { i.Solos = nil }))
+	return f.strayed(rosterOf(voters))
+}
+
+func TestAnUnmarkedFolderStaysOutOfAPilotThatMoved(t *testing.T) {
+	t.Parallel()
+	if !unmarkedStrays(t, "b") {
+		t.Error("it would join, perhaps with another history")
+	}
+}
+
+// This test is expected to fail. It shows a limit that the README states.
+func TestAFolderThatStrayedUnderAnOlderReleaseStaysOutOfAGrownGroup(t *testing.T) {
+	t.Parallel()
+	if !unmarkedStrays(t, "abc") {
+		t.Skip("expected to fail: it looks like any old disk, whose vote the group may need")
+	}
+	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+}
