@@ -12,4 +12,4 @@
 
 **Cost.** In such a lull a new SDK draws twice, so a growing plan gets less of that segment than it might.
 
-**Left.** Other prices are also too low for older SDKs then. Gates still keep to caps, shares and limits, and refuse the rest.
+**Left.** The tester's script still had 16% over the 8 s around the burst, perhaps because a toll lowers the bar too. Other prices are also too low for older SDKs then. Gates still keep to caps, shares and limits, and refuse the rest.

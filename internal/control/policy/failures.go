@@ -33,13 +33,13 @@ type failureGuard struct {
 	spell float64
 }
 
-type failures struct{ failed, requests float64 }
+type failures struct{ failed, requests, seconds float64 }
 
 func (f failures) share() float64 { return ratio(f.failed, f.requests) }
 
 // then keeps a part of f, and adds next.
 func (f failures) then(keep float64, next failures) failures {
-	return failures{f.failed*keep + next.failed, f.requests*keep + next.requests}
+	return failures{f.failed*keep + next.failed, f.requests*keep + next.requests, f.seconds*keep + next.seconds}
 }
 
 func (f failures) over(usual float64) bool {
@@ -48,6 +48,11 @@ func (f failures) over(usual float64) bool {
 
 func (f failures) under(usual float64) bool {
 	return clearlyOver(min(usual, mostUsualFailures)*f.requests, f.failed, f.requests)
+}
+
+// rarer reports whether clearly fewer fail in a second, if that is known. A burst of healthy requests lowers only their share.
+func (f failures) rarer(usual failures) bool {
+	return usual.seconds == 0 || clearlyOver(usual.failed/usual.seconds*f.seconds, f.failed, 0)
 }
 
 // clearlyOver reports whether one count of failures is over another, beyond chance and a margin.
@@ -60,7 +65,7 @@ func (b *Brain) guardFailures(elapsed time.Duration, r *pb.ClientReport) {
 	if r.GetRequests() == 0 {
 		return
 	}
-	g, step := &b.failures, failures{float64(r.Failed), float64(r.Requests)}
+	g, step := &b.failures, failures{float64(r.Failed), float64(r.Requests), ratio(r.ClientSeconds, b.traffic.clients)}
 	g.latest = keepLast(append(g.latest, step), recentSteps)
 	var now failures
 	for _, f := range g.latest {
@@ -90,7 +95,7 @@ func (g *failureGuard) learn(elapsed time.Duration, step, now failures, running 
 		g.long = g.long.then(fade(elapsed, failuresMemory), step)
 	}
 	switch {
-	case now.under(g.usual.share()):
+	case now.under(g.usual.share()) && now.rarer(g.usual):
 		g.usual, g.long = now, now
 	case !running:
 		g.usual, g.long = g.usual.then(fade(elapsed, failuresMemory), step), failures{}
@@ -152,15 +157,13 @@ func (b *Brain) easeBounds(elapsed time.Duration) {
 	if g.cuts = 0; g.sinceCut > patientFor {
 		g.relapses = 0
 	}
-	for _, p := range b.plans {
-		if p.bound == 0 {
-			continue
-		}
-		pace := b.pace() * b.paceAfterQueues() * p.partAmong(b.plans)
+	bounded := slices.DeleteFunc(slices.Clone(b.plans), func(p *plan) bool { return p.bound == 0 })
+	for _, p := range bounded {
+		pace := b.pace() * b.paceAfterQueues() * p.partAmong(bounded)
 		if g.relapses > 0 {
 			pace = min(pace, max(boundGrowth*p.bound, leastBound))
 		}
-		if p.bound += pace * b.partOf(p) * elapsed.Seconds(); p.bound > leapRatio*max(p.trying, p.attempts, b.firstAttempts(p)) {
+		if p.bound += pace * b.partOf(p) * elapsed.Seconds(); p.bound > leapRatio*max(p.trying, p.attempts, min(b.firstAttempts(p), b.traffic.level())) {
 			p.bound = 0
 		}
 	}
@@ -182,6 +185,6 @@ func (p *plan) mostWhileFailing() float64 {
 func (g *failureGuard) restore(usualShare float64) {
 	const evidence = 1000
 	if g.rest = firstRest; usualShare > 0 {
-		g.usual = failures{usualShare * evidence, evidence}
+		g.usual = failures{failed: usualShare * evidence, requests: evidence}
 	}
 }

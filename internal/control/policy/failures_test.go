@@ -123,3 +123,16 @@ func TestNoBaselineFailsBeforeAPlanIsHeldBack(t *testing.T) {
 	}
 	t.Error("the limit is gone: make this an ordinary test, and change the documents")
 }
+
+func TestAHealthyBurstDoesNotLowerTheUsualFailures(t *testing.T) {
+	t.Parallel()
+	w := newTwoServices(t, 0, 2000)
+	w.home, w.rate = 100, 100
+	w.fails = func() bool { return w.random.Float64()*w.rate < 6 }
+	w.run(40 * second)
+	w.rate = 1000
+	w.run(3 * second)
+	w.rate = 100
+	w.run(10 * second)
+	w.within("attempts", w.run(15 * second)["big"], 70, 100)
+}

@@ -129,3 +129,35 @@ func TestNoQueueIsDeepBeforePlansAreHeld(t *testing.T) {
 	}
 	t.Error("the limit is gone: make this an ordinary test, and change the documents")
 }
+
+// slowSpell has baseline slow by itself for long enough to bring a hold.
+func (w *world) slowSpell() {
+	quick := w.baseline
+	w.baseline = func(string) time.Duration { return w.usual() + 300*ms }
+	w.run(9 * second)
+	w.baseline = quick
+}
+
+func TestPlansThatAreOffDoNotSlowAReturnFromAHold(t *testing.T) {
+	t.Parallel()
+	w := growing(t)
+	w.rate = 160
+	w.set(noLevers + `plans: {big: {uses: {spot: 5ms}, mode: live}, a: {uses: {spot: 1ms}, mode: "off"}, b: {uses: {spot: 1ms}, mode: "off"}}`)
+	w.run(6 * second)
+	w.slowSpell()
+	w.run(8 * second)
+	w.within("attempts", w.run(2 * second)["big"], 120, 160)
+}
+
+func TestABoundThatThinTrafficCannotReachIsLifted(t *testing.T) {
+	t.Parallel()
+	w := growing(t)
+	w.rate = 40
+	for range 2 {
+		w.run(10 * second)
+		w.slowSpell()
+	}
+	if w.run(80 * second); w.brain.someBound() {
+		t.Errorf("the plan is still bound, to %v a second", w.brain.plans[0].bound)
+	}
+}

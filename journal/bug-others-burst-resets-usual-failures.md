@@ -1,0 +1,13 @@
+# Another service's healthy burst stopped a harmless plan
+
+**Found by** a tester, which is a model, checking [the fix that caused it](bug-failure-guard-creeps-up.md).
+
+**How it showed.** An endpoint fails a steady 3% by itself. After most bursts of another, its plan stopped for 20 to 40 s. Harvest fell from 82% to between 27 and 40%.
+
+**Cause.** The burst diluted the fleet's share of failures, which was taken as the new usual share. That could no longer rise.
+
+**Fix.** A few steps lower the usual share only if fewer fail in a second too. A minute's count still lowers it by the share alone.
+
+**Test.** `TestAHealthyBurstDoesNotLowerTheUsualFailures`.
+
+**Left.** A burst that is over a third of a minute's requests can still bring a cut.
