@@ -19,3 +19,4 @@ The bounds and the usual share are saved.
 
 **Left.** Only failures show that a limit has been passed, so some requests fail at each try, for about 2 s. `TestNoBaselineFailsBeforeAPlanIsHeldBack` is expected to fail.
 Older SDKs report no failures. The test is on the whole fleet, and misses a rise of under 0.2% of its requests, or of under half the usual share.
+A tester saw failures last 17 to 20 s where a plan spent a minute's quota, and once saw a rollback to another version drop the bound. Neither has a fix or a test of its own.

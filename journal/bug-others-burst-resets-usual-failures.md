@@ -6,8 +6,10 @@
 
 **Cause.** The burst diluted the fleet's share of failures, which was taken as the new usual share. That could no longer rise.
 
-**Fix.** A few steps lower the usual share only if fewer fail in a second too. A minute's count still lowers it by the share alone.
+**Fix.** A few steps lower the usual share only if fewer fail in a second too. A minute's count still lowers it by the share alone. A trial also needs more failures in a second.
+
+**Result.** The tester's script had 79% and 82%, and 82% with `PERIOD=30`. A first fix left out the rule for trials, and lowered the share on a handful of failures. It had 36%.
 
 **Test.** `TestAHealthyBurstDoesNotLowerTheUsualFailures`.
 
-**Left.** A burst that is over a third of a minute's requests can still bring a cut.
+**Left.** A burst that is over a third of a minute's requests can still bring a cut. After traffic has fallen, a slow rise in the share of failures is seen only once their number has risen too.

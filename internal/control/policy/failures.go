@@ -52,8 +52,12 @@ func (f failures) under(usual float64) bool {
 
 // rarer reports whether clearly fewer fail in a second, if that is known. A burst of healthy requests lowers only their share.
 func (f failures) rarer(usual failures) bool {
-	return usual.seconds == 0 || clearlyOver(usual.failed/usual.seconds*f.seconds, f.failed, 0)
+	expected := usual.in(f.seconds)
+	return usual.seconds == 0 || expected >= periodLeastSamples && clearlyOver(expected, f.failed, 0)
 }
+
+// in is how many would fail in some seconds.
+func (f failures) in(seconds float64) float64 { return ratio(f.failed, f.seconds) * seconds }
 
 // clearlyOver reports whether one count of failures is over another, beyond chance and a margin.
 func clearlyOver(more, fewer, requests float64) bool {
@@ -79,7 +83,7 @@ func (b *Brain) guardFailures(elapsed time.Duration, r *pb.ClientReport) {
 		return
 	}
 	g.learn(elapsed, step, now, running)
-	if running && g.suspect == 0 && g.long.over(g.usual.share()) {
+	if running && g.suspect == 0 && g.long.over(g.usual.share()) && clearlyOver(g.long.failed, g.usual.in(g.long.seconds), 0) {
 		g.suspect = g.long.share()
 		b.cutBounds(max(mostFailureCuts-g.cuts, 1))
 	}
