@@ -83,3 +83,14 @@ Two more testers, which are models and wrote none of these, judged them at 36dd0
 | `NoQuietPeriods` also turns the safe start off | Weaker as a control | A test that breaks with it shows only that one of the two is needed. |
 | `TestOnlyAWrappedLimiterKeepsTheCap` has the shipped limiter again (9113dd8) | An expected failure | It gives 0.990 of the cap, against 0.999. |
 | The tests of two speeds, lulls, slips, folders, rosters and pace | As strict | Cases were added, or inputs followed the product. One order of words in the roster's test was dropped with its rule. |
+
+## Changes for busy machines
+
+Three more testers, which are models and wrote none of these, judged them by reading.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| The real pair, the live audit and the digits example excuse a starved client (f169570, 839aa35, 9faf7d3, ab7d34f) | Old wrong on a busy machine, and **still weaker** | The first reviewer found that they took Ebb's word, and the second that [outside evidence](bug-tests-took-ebbs-word.md) was too easy to get. Both sets of advice were then applied. On a machine that stalls, they still owe no enhanced reply, and the audit no recovery or takeover. |
+| Slow tests left to CI (44a5327, 42beac9, b16b20c) | As strict in CI | Their bodies are unchanged. |
+| The proxy's rest, the unread replica, a copy, `promtool`, two ledger tests, `explain` and the copied folder (6728129, 98bb23d, 1318415, 2ae4422, 5ecec72, f11b936) | As strict | Each raced, or needed a speed that nothing promises. |
+| The silent peer skips if its socket filter is refused (2e18cbc) | As strict | It runs wherever it ran before. |

@@ -30,9 +30,8 @@ type site struct {
 	kill     [3]func()
 	// read is how much of the client's history readOn has had.
 	read int
-	// starved is set once a wait has run out with the client short of CPU, if busy agrees. From then on no plan is owed.
+	// starved is set once a wait has run out with the client short of CPU, on a busy machine. From then on no plan is owed.
 	starved bool
-	busy    func() bool
 }
 
 func must(t *testing.T, err error) {
@@ -48,7 +47,6 @@ func newSite(t *testing.T) *site {
 	s := &site{t: t, dir: t.TempDir(), subnet: fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(250))}
 	s.ebb = filepath.Join(s.dir, "ebb")
 	s.command("go", "build", "-ldflags=-s -w", "-o", s.ebb, "github.com/lanternfeed/ebb/cmd/ebb")
-	s.busy = slowtest.WatchMachine(t)
 	must(t, os.WriteFile(filepath.Join(s.dir, "ebb.yaml"), []byte(liveLimits.config()), 0o644))
 	for node := range s.kill {
 		s.start(node)
@@ -118,7 +116,7 @@ func (s *site) readOn(p *process) {
 // others fill, so on a starved site an acknowledgement is enough.
 func (s *site) await(lacks func(client *process) error) {
 	s.t.Helper()
-	since, client := now(), new(process)
+	since, client, busy := now(), new(process), slowtest.WatchMachine(s.t)
 	var err error
 	for began := since; sleep(s.t.Context(), 200*time.Millisecond); {
 		s.readOn(client)
@@ -137,7 +135,7 @@ func (s *site) await(lacks func(client *process) error) {
 		for _, r := range client.replies {
 			reasons[r.Reason]++
 		}
-		if s.starved || 4*reasons["starved"] <= len(client.replies) || !s.busy() {
+		if s.starved || 4*reasons["starved"] <= len(client.replies) || !busy() {
 			members, _ := console{s.diary("operator"), s.ebb, s.addrs("7400"), s.addrs("7400")}.ebb(s.t.Context(), "members")
 			s.t.Fatalf("service did not return: %v, of %v\n%s", err, reasons, members)
 		}

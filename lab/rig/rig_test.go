@@ -58,8 +58,8 @@ func patient(t *testing.T, o Options) Options {
 func lengthen(t *testing.T, seconds int, run func(seconds int) (missing error)) error {
 	t.Helper()
 	const longest = 64
-	busy := slowtest.WatchMachine(t)
 	for first := seconds; ; seconds = 2*seconds + 1 {
+		busy := slowtest.WatchMachine(t)
 		missing := run(seconds)
 		if missing == nil || t.Failed() || seconds > first && !busy() {
 			return missing
