@@ -10,6 +10,6 @@
 
 **Test.** `TestMaxCoverageBindsAnOldSDKInALull`.
 
-**Cost.** In such a lull a new SDK draws twice, so a growing plan gets less of that segment than it might.
+**What it broke.** A new SDK [drew twice](bug-two-skips-starve-capped-segment.md), and [other services lost their bars](bug-others-burst-makes-capped-segment-random.md).
 
 **Left.** The tester's script still had 16% over the 8 s around the burst, perhaps because a toll lowers the bar too. Other prices are also too low for older SDKs then. Gates still keep to caps, shares and limits, and refuse the rest.

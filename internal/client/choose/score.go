@@ -162,7 +162,9 @@ func (c *Compiled) weigh(in *Input, cohort uint16, trim float64, rnd uint64, b *
 			rnd = rnd*6364136223846793005 + 1442695040888963407
 			o.Gain = value * (odds.finish + odds.finishStep*along) * (1 + dither*(2*unit(rnd)-1))
 		}
-		if o.Skipped = p.terms.Skip > 0 && unit(mix(rnd)) < p.terms.Skip; o.Skipped {
+		// What the segment passes over counts towards the plan's skip.
+		more := p.terms.Skip - b.segment.Skip
+		if o.Skipped = more > 0 && unit(mix(rnd))*(1-b.segment.Skip) < more; o.Skipped {
 			o.Gain = 0
 		}
 	}

@@ -153,3 +153,29 @@ func TestMaxCoverageBindsAnOldSDKInALull(t *testing.T) {
 	w.run(10 * second)
 	w.within("coverage", w.run(20 * second)["rich"]/w.rate, 0.03, 0.12)
 }
+
+func TestALullTakesNoMoreFromASegmentThatIsAlreadyUnderItsShare(t *testing.T) {
+	t.Parallel()
+	w := growing(t)
+	w.set(oneLever + "\nsegments: {rich: {max_coverage: 10%}}")
+	w.segment = func() string { return "rich" }
+	w.burst(100)
+	w.rate = 100
+	w.run(10 * second)
+	want := min(0.1, 1-w.out.Terms.Plans[0].Skip)
+	w.within("the plan's skip", w.out.Terms.Plans[0].Skip, 0.5, 0.99)
+	w.within("coverage", w.run(20 * second)["rich"]/w.rate, 0.6*want, 1.2*want)
+}
+
+func TestALullLeavesASegmentThatDoesNotOfferThePlanItsBestRequests(t *testing.T) {
+	t.Parallel()
+	w := growing(t)
+	w.set(oneLever + "\nsegments: {rich: {max_coverage: 60%}}")
+	w.segment = func() string { return []string{"rich", "poor"}[w.random.IntN(2)] }
+	w.route = func(in *choose.Input) { in.Has = func(string) bool { return in.Segment != "rich" } }
+	w.burst(100)
+	w.rate = 100
+	w.run(10 * second)
+	w.within("the plan's skip", w.out.Terms.Plans[0].Skip, 0.3, 0.99)
+	w.within("the share passed over at random", named(w.out.Terms.Segments, "rich").Skip, 0, 0)
+}

@@ -61,8 +61,10 @@ func (b *Brain) draft(now mono.Time) *pb.Terms {
 	t.Endpoints = b.cutoffs()
 	for _, name := range b.traffic.segmentNames(b.cfg.Segments, b.values.withdrawn.segments(b.plans)) {
 		s := &pb.SegmentTerms{Name: name, Bar: named(b.out.Terms.GetSegments(), name).GetBar()}
-		if b.cfg.MaxCoverage(name) == 0 {
-			s.Skip = 1
+		// Older SDKs ignore a plan's skip, so a bar that was set for what it leaves would not keep them to max_coverage.
+		thinned := slices.ContainsFunc(t.Plans, func(p *pb.PlanTerms) bool { return p.Skip > 0 && b.market.mayOffer(name, p.Name) })
+		if most := b.cfg.MaxCoverage(name); most == 0 || thinned {
+			s.Skip = 1 - most
 		}
 		seen := b.traffic.segments[spelling.Key(name)]
 		for _, p := range b.plans {
@@ -128,12 +130,11 @@ func (b *Brain) shardSupply(p *pool) (shards []shardSupply, spare float64) {
 
 // boundSegments prepares each segment's max_coverage. A bar keeps the most
 // valuable requests, but needs a sample to be set from. Without one, requests are
-// passed over at random. So they are while a plan's skip thins the sample, since older SDKs ignore that.
+// passed over at random.
 func (m *market) boundSegments(s *supply) {
-	thinned := slices.ContainsFunc(m.terms.Plans, func(p *pb.PlanTerms) bool { return p.Skip > 0 })
 	for i, segment := range m.terms.Segments {
 		most := s.coverage[i]
-		if most < 1 && (thinned || float64(m.segments[i].samples)*most < minSegmentSample) {
+		if most < 1 && float64(m.segments[i].samples)*most < minSegmentSample {
 			segment.Skip = 1 - most
 		}
 		if most == 1 || segment.Skip > 0 {

@@ -525,7 +525,7 @@ type PlanTerms struct {
 	Toll       float64          `protobuf:"fixed64,9,opt,name=toll,proto3" json:"toll,omitempty"`
 	Surcharges []*Surcharge     `protobuf:"bytes,10,rep,name=surcharges,proto3" json:"surcharges,omitempty"`
 	Forwarded  []*ForwardedCost `protobuf:"bytes,11,rep,name=forwarded,proto3" json:"forwarded,omitempty"`
-	// The share of requests, drawn at random, that may not win the plan at any price.
+	// The share of requests, drawn at random, that may not win the plan at any price. It includes those of their segment's skip.
 	Skip          float64 `protobuf:"fixed64,12,opt,name=skip,proto3" json:"skip,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
