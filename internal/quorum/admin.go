@@ -33,7 +33,15 @@ type Admin struct {
 // that has a member among its Peers then joins by itself. It returns once the
 // group no longer needs oldAddr's disk.
 func (a Admin) Replace(ctx context.Context, oldAddr, newAddr string) error {
-	return retry(ctx, func() []string { return a.leaders(ctx) }, func(addr string) error {
+	var members []Member
+	candidates := func() []string {
+		members, _ = a.Members(ctx)
+		return a.leaders(members)
+	}
+	return retry(ctx, candidates, func(addr string) error {
+		if err := checkNoCopiesLead(members); err != nil {
+			return err
+		}
 		_, err := invoke(ctx, a, addr, func(ctx context.Context, conn *grpc.ClientConn) (*pb.QuorumReply, error) {
 			return pb.NewQuorumClient(conn).Replace(ctx, &pb.QuorumReplaceRequest{Group: a.Group, OldAddr: oldAddr, NewAddr: newAddr})
 		})
@@ -41,9 +49,23 @@ func (a Admin) Replace(ctx context.Context, oldAddr, newAddr string) error {
 	})
 }
 
+// checkNoCopiesLead fails if two leaders have one id. The one that got a seat would make the other a stray.
+func checkNoCopiesLead(members []Member) error {
+	leaders := map[string]string{}
+	for _, m := range members {
+		if m.State != stateName(pb.QuorumState_QUORUM_STATE_LEADER) {
+			continue
+		}
+		if other, seen := leaders[m.ID]; seen && other != m.Addr {
+			return status.Errorf(codes.FailedPrecondition, "%s and %s both lead, on copies of one folder; stop the one that is not in use, and restart the other", other, m.Addr)
+		}
+		leaders[m.ID] = m.Addr
+	}
+	return nil
+}
+
 // leaders returns the nodes to try a change on.
-func (a Admin) leaders(ctx context.Context) (addrs []string) {
-	members, _ := a.Members(ctx)
+func (a Admin) leaders(members []Member) (addrs []string) {
 	var own []string
 	for _, m := range members {
 		if m.State == stateName(pb.QuorumState_QUORUM_STATE_LEADER) {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -193,14 +194,14 @@ func TestAChangeForAGroupWithNoLeaderDoesNotReachAStranger(t *testing.T) {
 	own, other := startCluster(t, 3), startCluster(t, 1)
 	kill(own.hosts...)
 	start(own.hosts[1:]...)
-	if tried := (Admin{Group: "test", Addrs: slices.Concat(own.peers, other.peers)}).leaders(own.ctx()); len(tried) == 0 || slices.Contains(tried, other.peers[0]) {
+	admin := Admin{Group: "test", Addrs: slices.Concat(own.peers, other.peers)}
+	if tried := admin.leaders(must(admin.Members(own.ctx()))); len(tried) == 0 || slices.Contains(tried, other.peers[0]) {
 		t.Errorf("it tries %v, and the stranger is %v", tried, other.peers)
 	}
 }
 
-// The node that has left votes no more, and only it may know that its removal is committed.
-func TestTheLastVoterLeadsAfterAKillJustAsTheOtherLeft(t *testing.T) {
-	t.Parallel()
+// killedAsTheOtherLeft returns a group in which only the node that has left, and votes no more, knows that its removal is committed.
+func killedAsTheOtherLeft(t *testing.T) (c *cluster, leaving, staying *host, beforeLeaving *vfs.MemFS) {
 	c, flushes := startCluster(t, 1), make(chan struct{})
 	var held atomic.Bool
 	c.adjust = func(cfg *Config) {
@@ -214,9 +215,10 @@ func TestTheLastVoterLeadsAfterAKillJustAsTheOtherLeft(t *testing.T) {
 			return nil
 		}))
 	}
-	leaving, staying := c.hosts[0], c.joinNewHost()
+	leaving, staying = c.hosts[0], c.joinNewHost()
 	c.replace("", staying.addr)
 	c.eventually("the group is whole", c.reportedWhole)
+	beforeLeaving = leaving.image()
 	held.Store(true)
 	ctx, admin := c.ctx(), c.admin()
 	go func() { _ = admin.Replace(ctx, leaving.addr, "") }() // It waits for the flush.
@@ -225,6 +227,28 @@ func TestTheLastVoterLeadsAfterAKillJustAsTheOtherLeft(t *testing.T) {
 	close(flushes)
 	kill(staying)
 	staying.disk = disk
+	return c, leaving, staying, beforeLeaving
+}
+
+func TestTheLastVoterLeadsAfterAKillJustAsTheOtherLeft(t *testing.T) {
+	t.Parallel()
+	c, _, staying, _ := killedAsTheOtherLeft(t)
 	start(staying)
+	c.eventually("it leads", func() bool { return c.leaderNow() == staying })
+}
+
+func TestTheLastVoterLeadsIfItHearsOnlyLaterThatTheOtherLeft(t *testing.T) {
+	t.Parallel()
+	c, leaving, staying, before := killedAsTheOtherLeft(t)
+	kill(leaving)
+	after := leaving.disk
+	leaving.disk, c.adjust = before, func(cfg *Config) { cfg.tick = patience } // It answers probes, and casts no vote.
+	start(leaving)
+	c.adjust = func(*Config) {}
+	start(staying)
+	c.eventually("it has started", func() bool { return staying.says("has no leader") || c.leaderNow() == staying })
+	kill(leaving)
+	leaving.disk = after
+	start(leaving)
 	c.eventually("it leads", func() bool { return c.leaderNow() == staying })
 }

@@ -52,14 +52,19 @@ func ledApart(own *pb.QuorumIdentity, roster *pb.QuorumRoster) bool {
 func (f *folder) strayed(roster *pb.QuorumRoster) bool {
 	own, saved := f.identity.Load(), f.roster()
 	anotherVoter := func(seat *pb.QuorumSeat) bool {
-		// A copy of the folder has the same id. Only a seat that was added to it shows that it is the one in use.
-		chosenCopy := !alone(roster) && seat.Addr != f.cfg.Addr && seat.Addr != seatOf(saved, own.Id).GetAddr()
-		return seat.Voter && (seat.Id != own.Id || chosenCopy)
+		// Only a seat that was added to a copy shows that it is the one in use.
+		return seat.Voter && (seat.Id != own.Id || !alone(roster) && f.isCopy(seat))
 	}
 	// 48a21cb made no marks. A group whose only voter is another loses nothing by doubting this folder.
 	doubted := len(own.Solos) == 0 && len(confState(roster).Voters) == 1
 	return byItself(saved, own.Id) && slices.ContainsFunc(roster.GetSeats(), anotherVoter) && (doubted || ledApart(own, roster)) &&
 		(alone(saved) || !f.logged(roster))
+}
+
+// isCopy says whether seat is that of a copy of this folder, which has taken its id to another address.
+func (f *folder) isCopy(seat *pb.QuorumSeat) bool {
+	id := f.identity.Load().Id
+	return seat.Id == id && seat.Addr != f.cfg.Addr && seat.Addr != seatOf(f.roster(), id).GetAddr()
 }
 
 // logged says whether the log holds the change that made roster. Marks do not show that if a node of 48a21cb reports it.
@@ -147,6 +152,9 @@ func (n *Node) strayNote() string {
 // Marks do not show that if the process itself was brought back from a snapshot.
 func (r *replica) outgrown() bool {
 	newest := r.node.roster
+	if alone(newest) && r.folder.isCopy(newest.Seats[0]) {
+		return false
+	}
 	return r.folder.strayed(newest) ||
 		alone(r.roster) && r.leading.IsSelf && newest.Version > max(r.roster.Version, r.office.changeIndex) ||
 		lone(r.roster) && r.leading.IsSelf && len(confState(newest).Voters) > 1 && newest.Version != r.office.changeIndex
@@ -165,6 +173,8 @@ func (heard statuses) ofGroup(cluster uint64, roster *pb.QuorumRoster) statuses 
 		}
 		if s.Cluster != cluster || !apart {
 			kept[addr] = s
+		} else if alone(roster) { // It has answered, and says as little as an empty disk.
+			kept[addr] = &pb.QuorumStatus{Addr: addr, State: pb.QuorumState_QUORUM_STATE_EMPTY}
 		}
 	}
 	return kept

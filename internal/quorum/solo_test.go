@@ -310,14 +310,14 @@ func strayBeside(roster *pb.QuorumRoster) statuses {
 }
 
 func TestAGroupShrunkToOneOwesNothingToAStray(t *testing.T) {
-	if len(strayBeside(&pb.QuorumRoster{Version: 9, Seats: rosterOf("b").Seats})) > 0 {
+	if strayBeside(&pb.QuorumRoster{Version: 9, Seats: rosterOf("b").Seats})["a"].GetCluster() != 0 {
 		t.Error("it would wait for the stray's entries")
 	}
 }
 
 // This test is expected to fail. It shows a limit that the README states.
 func TestAPilotThatMovedByACopyOwesNothingToItsOldFolder(t *testing.T) {
-	if len(strayBeside(&pb.QuorumRoster{Version: 9, LoneSince: founding, Seats: []*pb.QuorumSeat{{Addr: "b", Id: 'a', Voter: true}}})) > 0 {
+	if strayBeside(&pb.QuorumRoster{Version: 9, LoneSince: founding, Seats: []*pb.QuorumSeat{{Addr: "b", Id: 'a', Voter: true}}})["a"].GetCluster() != 0 {
 		t.Skip("expected to fail: the move may have been given up, and then the old folder is the real one")
 	}
 	t.Error("the limit is gone: make this an ordinary test, and change the documents")
@@ -344,4 +344,71 @@ func TestAFolderThatStrayedUnderAnOlderReleaseStaysOutOfAGrownGroup(t *testing.T
 		t.Skip("expected to fail: it looks like any old disk, whose vote the group may need")
 	}
 	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+}
+
+// pilotBesideItsCopy returns a pilot and a copy of it at another address, which both lead. Only the pilot's list has both.
+func pilotBesideItsCopy(t *testing.T) (c *cluster, first, moved *host) {
+	c = startCluster(t, 1)
+	first, moved = c.hosts[0], c.addHost()
+	moved.disk = first.image()
+	kill(first)
+	c.restart([]*host{moved}, moved)
+	c.eventually("it has moved", func() bool { return slices.Equal(moved.node().Voters(), addrs(moved)) })
+	for range 3 { // Its terms pass the copy's.
+		c.restart([]*host{first}, first)
+		c.eventually("it leads", func() bool { return c.leaderNow() == first })
+	}
+	c.eventually("the pilot has heard of its copy", func() bool {
+		c.restart(c.hosts, first)
+		c.eventually("it leads", func() bool { return c.leaderNow() == first })
+		return seatAt(first.node().probe().Roster, moved.addr) != nil
+	})
+	return c, first, moved
+}
+
+func TestAnOldFolderThatKnowsOfItsCopyGivesWayOnceThatGrows(t *testing.T) {
+	t.Parallel()
+	c, first, moved := pilotBesideItsCopy(t)
+	kill(moved)
+	c.eventually("it has no callers to keep in touch with", func() bool { return len(first.node().peers.callers()) == 0 })
+	first.cut.Store(true)
+	c.restart([]*host{moved}, moved)
+	must(0, Admin{Group: "test", Addrs: addrs(moved)}.Replace(c.ctx(), "", c.addHost().addr))
+	first.cut.Store(false)
+	c.eventually("it gives way", func() bool { return first.says("has led alone") })
+}
+
+func TestAChangeOfMembersDoesNotChooseBetweenTwoCopies(t *testing.T) {
+	t.Parallel()
+	c, first, _ := pilotBesideItsCopy(t)
+	err := Admin{Group: "test", Addrs: addrs(first)}.Replace(c.ctx(), "", c.addHost().addr)
+	if err == nil || !strings.Contains(err.Error(), "copies of one folder") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAGroupShrunkToOneDoesNotAwaitAStrayThatAnswers(t *testing.T) {
+	heard := strayBeside(&pb.QuorumRoster{Version: 9, Seats: rosterOf("b").Seats})
+	if found := heard.survey("b", 1, rosterOf("ab")); !found.enough {
+		t.Errorf("it awaits %v", found.awaits)
+	}
+}
+
+func TestAnOldDiskWithAMovedPilotsIDTakesTheSeatThatItIsGiven(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	first, second := c.hosts[0], c.joinNewHost()
+	c.replace("", second.addr)
+	c.eventually("the group is whole", c.reportedWhole)
+	old := first.image()
+	c.replace(second.addr, "")
+	kill(first, second)
+	moved := c.addHost()
+	moved.disk, first.disk = first.disk, old
+	c.restart([]*host{moved}, moved)
+	c.eventually("it has moved", func() bool { return slices.Equal(moved.node().Voters(), addrs(moved)) })
+	c.restart([]*host{first, moved}, first)
+	c.eventually("it runs under the same id", func() bool { return first.says("votes only for") })
+	must(0, Admin{Group: "test", Addrs: addrs(moved)}.Replace(c.ctx(), "", first.addr))
+	c.eventually("it has joined", func() bool { return first.state() == "follower" })
 }

@@ -30,11 +30,19 @@ func (r *replica) hear() {
 	case r.heard.successor(r.status()) != nil, r.heard.rival(r.cfg.Addr, r.cluster, r.folder.roster()) != "":
 		r.end(errReopen)
 		return
+	case !alone(roster) && r.folder.isCopy(seatOf(roster, r.id)):
+		r.end(errReopen) // Start-up gives it an id of its own.
+		return
+	case alone(roster) && !alone(r.roster) && r.leading.Leader == "" && r.folder.logged(roster):
+		r.end(errReopen) // The other voter has left, and only start-up can apply that without it.
+		return
 	}
 	others := slices.Clone(r.node.peers.callers())
 	for _, seat := range roster.Seats {
 		if seat.Id != r.id {
 			r.addrs[seat.Id], others = seat.Addr, append(others, seat.Addr)
+		} else if r.folder.isCopy(seat) { // A seat that is added to it makes this node a stray.
+			others = append(others, seat.Addr)
 		}
 	}
 	electorate := r.node.electorate(r.folder, r.heard)
