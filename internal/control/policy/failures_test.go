@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -135,4 +136,37 @@ func TestAHealthyBurstDoesNotLowerTheUsualFailures(t *testing.T) {
 	w.rate = 100
 	w.run(10 * second)
 	w.within("attempts", w.run(15 * second)["big"], 70, 100)
+}
+
+// This test is expected to fail: journal/bug-steady-rare-failures-cut-all-plans.md.
+func TestSteadyRareFailuresBringNoCut(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	for seed := range uint64(40) {
+		w, dice := growing(t), rand.New(rand.NewPCG(seed, 0))
+		w.rate, w.fails = 300, func() bool { return dice.Float64() < 0.004 }
+		for range 20 {
+			if w.run(second); w.brain.someBound() {
+				t.Skipf("expected to fail: with seed %d, the usual share that the first seconds showed was too low", seed)
+			}
+		}
+	}
+	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+}
+
+func TestSteadyFailuresBringNoTrialWhenHealthyTrafficFalls(t *testing.T) {
+	t.Parallel()
+	w := growing(t)
+	requests := 0
+	w.fails = func() bool { requests++; return requests%int(w.rate/4) == 0 }
+	w.route = func(in *choose.Input) { in.Exclude = true } // The usual share is learned without plans.
+	w.run(10 * second)
+	w.route = nil
+	w.run(10 * second)
+	w.rate = 200
+	for range 90 {
+		if w.run(second); w.brain.failures.suspect > 0 {
+			t.Fatal("plans are on trial, though four requests a second fail as before")
+		}
+	}
 }

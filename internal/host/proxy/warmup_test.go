@@ -99,3 +99,16 @@ func TestAnExcuseDoesNotOutweighAFailedWarmUp(t *testing.T) {
 		}
 	}
 }
+
+// This test is expected to fail: journal/bug-long-outage-makes-hung-replica-ready.md.
+func TestAHungReplicaIsUnreadyAgainAfterALongOutage(t *testing.T) {
+	p, _ := hangingProxy(t, 2)
+	w := p.watcher
+	w.alive, w.failed = true, time.Now().Add(-2*failureStands)
+	w.excuse()
+	w.spoil, w.warm = func() {}, func(context.Context) error { return errHeld }
+	if w.warmUp(t.Context()); p.Ready() {
+		t.Skip("expected to fail: a warm-up that hangs once the proxy has been ready counts as no failure")
+	}
+	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+}
