@@ -13,3 +13,5 @@
 **Test.** `TestAHealthyBurstDoesNotLowerTheUsualFailures`.
 
 **Left.** A burst that is over a third of a minute's requests can still bring a cut. After traffic has fallen, a slow rise in the share of failures is seen only once their number has risen too.
+
+**A later tester's lead.** After traffic fell from 200 to 25 requests/s, a harmful plan made 3.9% of requests fail, against 2.5% without the rule that more must fail in a second (ac6d589), in four runs each. Two first cuts took 140 to 160 s.
