@@ -153,7 +153,8 @@ func (n *Node) strayNote() string {
 func (r *replica) outgrown() bool {
 	newest := r.node.roster
 	if alone(newest) && r.folder.isCopy(newest.Seats[0]) {
-		return false
+		// The copy may be given up, so this node goes on, once it has a mark that the copy lacks.
+		return !ledApart(r.folder.identity.Load(), newest)
 	}
 	return r.folder.strayed(newest) ||
 		alone(r.roster) && r.leading.IsSelf && newest.Version > max(r.roster.Version, r.office.changeIndex) ||

@@ -306,18 +306,23 @@ func TestACopyThatOnlyRanElsewhereMakesNoPilotAStray(t *testing.T) {
 func strayBeside(roster *pb.QuorumRoster) statuses {
 	old := rosterOf("a")
 	old.Version = founding
-	return statuses{"a": {Cluster: 1, Id: 'a', Roster: old}}.ofGroup(1, roster)
+	return statuses{"a": {Cluster: 1, Id: 'a', Roster: old, Term: 7, LastTerm: 7, LastIndex: 70, Committed: &pb.QuorumPosition{Term: 7, Index: 70}}}.ofGroup(1, roster)
+}
+
+// owes says whether b takes anything from what it has heard of a.
+func owes(heard statuses) bool {
+	return heard["a"].GetCluster() != 0 || heard["a"].GetCommitted() != nil || heard.survey("b", 1, rosterOf("ab")).floor.log.Index > 0
 }
 
 func TestAGroupShrunkToOneOwesNothingToAStray(t *testing.T) {
-	if strayBeside(&pb.QuorumRoster{Version: 9, Seats: rosterOf("b").Seats})["a"].GetCluster() != 0 {
+	if owes(strayBeside(&pb.QuorumRoster{Version: 9, Seats: rosterOf("b").Seats})) {
 		t.Error("it would wait for the stray's entries")
 	}
 }
 
 // This test is expected to fail. It shows a limit that the README states.
 func TestAPilotThatMovedByACopyOwesNothingToItsOldFolder(t *testing.T) {
-	if strayBeside(&pb.QuorumRoster{Version: 9, LoneSince: founding, Seats: []*pb.QuorumSeat{{Addr: "b", Id: 'a', Voter: true}}})["a"].GetCluster() != 0 {
+	if owes(strayBeside(&pb.QuorumRoster{Version: 9, LoneSince: founding, Seats: []*pb.QuorumSeat{{Addr: "b", Id: 'a', Voter: true}}})) {
 		t.Skip("expected to fail: the move may have been given up, and then the old folder is the real one")
 	}
 	t.Error("the limit is gone: make this an ordinary test, and change the documents")
@@ -411,4 +416,18 @@ func TestAnOldDiskWithAMovedPilotsIDTakesTheSeatThatItIsGiven(t *testing.T) {
 	c.eventually("it runs under the same id", func() bool { return first.says("votes only for") })
 	must(0, Admin{Group: "test", Addrs: addrs(moved)}.Replace(c.ctx(), "", first.addr))
 	c.eventually("it has joined", func() bool { return first.state() == "follower" })
+}
+
+func TestAPilotThatHearsOfItsSnapshotMarksWhatItTakesFromThen(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1).hosts[0].node().latest().folder
+	move := reseat(f.roster(), f.cfg.Addr, &pb.QuorumSeat{Addr: "b", Id: f.identity.Load().Id, Voter: true})
+	move.Solos = slices.Clone(f.identity.Load().Solos)
+	r := &replica{session: session{folder: f}, node: &Node{roster: changed(f.roster(), move, 100)}}
+	if !r.outgrown() {
+		t.Fatal("it leads on under a mark that the snapshot has too, so its later records would not be salvaged")
+	}
+	if must(0, f.markSolo()); r.outgrown() {
+		t.Error("it reopens for ever")
+	}
 }
