@@ -8,7 +8,7 @@
 
 **Fix:** It keeps the link to a copy of itself.
 
-**What failed:** that alone. Each answer then made a live pilot take its abandoned copy for a grown group and reopen, through 175 terms in 8 s. A copy that is alone now outgrows nobody.
+**What failed:** that alone. Each answer then made a live pilot take its abandoned copy for a grown group and reopen, through 175 terms in 8 s. Never reopening [lost records](bug-live-pilots-copy-loses-later-records.md), so it reopens once.
 
 **Test:** `TestAnOldFolderThatKnowsOfItsCopyGivesWayOnceThatGrows`.
 

@@ -418,16 +418,32 @@ func TestAnOldDiskWithAMovedPilotsIDTakesTheSeatThatItIsGiven(t *testing.T) {
 	c.eventually("it has joined", func() bool { return first.state() == "follower" })
 }
 
-func TestAPilotThatHearsOfItsSnapshotMarksWhatItTakesFromThen(t *testing.T) {
-	t.Parallel()
+// pilotAndSnapshot returns a running pilot's folder, and the roster of its snapshot at another address.
+func pilotAndSnapshot(t *testing.T) (*folder, *pb.QuorumRoster) {
 	f := startCluster(t, 1).hosts[0].node().latest().folder
 	move := reseat(f.roster(), f.cfg.Addr, &pb.QuorumSeat{Addr: "b", Id: f.identity.Load().Id, Voter: true})
 	move.Solos = slices.Clone(f.identity.Load().Solos)
-	r := &replica{session: session{folder: f}, node: &Node{roster: changed(f.roster(), move, 100)}}
+	return f, changed(f.roster(), move, 100)
+}
+
+func TestAPilotThatHearsOfItsSnapshotMarksWhatItTakesFromThen(t *testing.T) {
+	t.Parallel()
+	f, snapshot := pilotAndSnapshot(t)
+	r := &replica{session: session{folder: f}, node: &Node{roster: snapshot}}
 	if !r.outgrown() {
 		t.Fatal("it leads on under a mark that the snapshot has too, so its later records would not be salvaged")
 	}
 	if must(0, f.markSolo()); r.outgrown() {
 		t.Error("it reopens for ever")
 	}
+}
+
+// This test is expected to fail. It shows a limit that the README states.
+func TestAPilotThatNeverHeardOfItsSnapshotGivesItsRecords(t *testing.T) {
+	t.Parallel()
+	f, snapshot := pilotAndSnapshot(t)
+	if !f.strayed(changed(snapshot, reseat(snapshot, "", &pb.QuorumSeat{Addr: "c"}), 101)) {
+		t.Skip("expected to fail: the snapshot has the pilot's latest mark")
+	}
+	t.Error("the limit is gone: make this an ordinary test, and change the documents")
 }
