@@ -11,4 +11,7 @@
 **Test:** `TestAPilotThatHearsOfItsSnapshotMarksWhatItTakesFromThen`.
 
 **Left:** A pilot that never hears of the snapshot makes no mark. `TestAPilotThatNeverHeardOfItsSnapshotGivesItsRecords` is expected to fail.
-A copy could drop the marks that it inherits, but there was no time to have that tested.
+The next tester showed that this is the usual case. One record after the snapshot keeps that from leading, so it never reports a roster, and 80 of 100 records were missing again.
+A copy could drop the marks that it inherits, or the pilot could mark on any answer with its own id. There was no time to have either tested.
+
+**Cost:** A pilot that reopens owes the copy's entries, and takes no write until it is restarted. That is also why the first script passes. We kept it, since a refusal loses nothing. Marking without reopening should avoid it.

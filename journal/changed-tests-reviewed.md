@@ -94,3 +94,4 @@ Three more testers, which are models and wrote none of these, judged them by rea
 | Slow tests left to CI (44a5327, 42beac9, b16b20c) | As strict in CI | Their bodies are unchanged. |
 | The proxy's rest, the unread replica, a copy, `promtool`, two ledger tests, `explain` and the copied folder (6728129, 98bb23d, 1318415, 2ae4422, 5ecec72, f11b936) | As strict | Each raced, or needed a speed that nothing promises. |
 | The silent peer skips if its socket filter is refused (2e18cbc) | As strict | It runs wherever it ran before. |
+| [The interleaved run's longer warm-up](bug-interleaved-test-measured-the-safe-start.md) (e17eb78), judged by a fourth | Old wrong | It keeps the ratio, and adds a floor. It no longer covers a run's first 30 s. |
