@@ -29,15 +29,15 @@ The verdicts are **as strict**, **old wrong** (weaker, but the old test was wron
 | K47: `TestQuietPeriodsJudgeABaselineWithTwoSpeeds` | A gap, and no replacement | If half of 300 requests/s are slow, a doubling brings no cut in 30 s: the limit is 1, where the other cases ask for 0.6. The test returns early, and reports nothing. |
 | K47: a connection for each reference request (a044550) | As strict | *Read*, in [an earlier review](independent-check.md#changed-tests). |
 
-Since this review, [what a killed front end excuses has a bound](bug-checker-excused-too-much.md), [replicas have their garbage back](bug-large-replica-dies-slowly.md), [serving hosts are stalled](bug-single-windows-break.md), and [a host that carries packets cuts extra work](bug-squeezed-host-times-out.md).
+Since this review, [what a killed front end excuses has a bound](bugs/bug-checker-excused-too-much.md), [replicas have their garbage back](bugs/bug-large-replica-dies-slowly.md), [serving hosts are stalled](bugs/bug-single-windows-break.md), and [a host that carries packets cuts extra work](bugs/bug-squeezed-host-times-out.md).
 
 ## Two claims
 
 | Claim | Verdict | Evidence |
 |---|---|---|
-| [K43](bug-mass-reclaim-check.md): the old check was wrong | Right | It reads 0.73 at 2145e9a and today, and 0.83 before any replica is lost. |
+| [K43](bugs/bug-mass-reclaim-check.md): the old check was wrong | Right | It reads 0.73 at 2145e9a and today, and 0.83 before any replica is lost. |
 | K43: the check is back | Only its limits are | Of its 0.94, 0.21 is `web`'s overload, counted for `spot`. So it asks `spot` for 0.64 of its booking, and ea7f99c's check already asks for 0.67. Both fail if replicas are ramped. |
-| [K41](bug-stolen-time-tests.md): no rule passes the old case and protects latency | Right for the steady case only | A mean share of 1 allows no cut, and without one the two hosts read the same. So that case was wrong. The two bursts allow cuts, and moving one constant does not show that no rule passes them. They are **old right**: 0.85 against 0.9, and 0.19 against 0.95. The expected failure had no floor, and was given one after this review. |
+| [K41](bugs/bug-stolen-time-tests.md): no rule passes the old case and protects latency | Right for the steady case only | A mean share of 1 allows no cut, and without one the two hosts read the same. So that case was wrong. The two bursts allow cuts, and moving one constant does not show that no rule passes them. They are **old right**: 0.85 against 0.9, and 0.19 against 0.95. The expected failure had no floor, and was given one after this review. |
 
 ## Changes since 48a21cb
 
@@ -90,8 +90,8 @@ Three more testers, which are models and wrote none of these, judged them by rea
 
 | Change | Verdict | Evidence |
 |---|---|---|
-| The real pair, the live audit and the digits example excuse a starved client (f169570, 839aa35, 9faf7d3, ab7d34f) | Old wrong on a busy machine, and **still weaker** | The first reviewer found that they took Ebb's word, and the second that [outside evidence](bug-tests-took-ebbs-word.md) was too easy to get. Both sets of advice were then applied. On a machine that stalls, they still owe no enhanced reply, and the audit no recovery or takeover. |
+| The real pair, the live audit and the digits example excuse a starved client (f169570, 839aa35, 9faf7d3, ab7d34f) | Old wrong on a busy machine, and **still weaker** | The first reviewer found that they took Ebb's word, and the second that [outside evidence](bugs/bug-tests-took-ebbs-word.md) was too easy to get. Both sets of advice were then applied. On a machine that stalls, they still owe no enhanced reply, and the audit no recovery or takeover. |
 | Slow tests left to CI (44a5327, 42beac9, b16b20c) | As strict in CI | Their bodies are unchanged. |
 | The proxy's rest, the unread replica, a copy, `promtool`, two ledger tests, `explain` and the copied folder (6728129, 98bb23d, 1318415, 2ae4422, 5ecec72, f11b936) | As strict | Each raced, or needed a speed that nothing promises. |
 | The silent peer skips if its socket filter is refused (2e18cbc) | As strict | It runs wherever it ran before. |
-| [The interleaved run's longer warm-up](bug-interleaved-test-measured-the-safe-start.md) (e17eb78), judged by a fourth | Old wrong | It keeps the ratio, and adds a floor. It no longer covers a run's first 30 s. |
+| [The interleaved run's longer warm-up](bugs/bug-interleaved-test-measured-the-safe-start.md) (e17eb78), judged by a fourth | Old wrong | It keeps the ratio, and adds a floor. It no longer covers a run's first 30 s. |

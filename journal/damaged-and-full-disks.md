@@ -1,6 +1,6 @@
 # Damaged files, full disks and thin rosters
 
-Later fixes changed how [a flipped bit](bug-flipped-bit-not-mended.md), [the last write](bug-k9-last-write-dropped.md) and [unread damage](bug-k14-latent-damage.md) are handled.
+Later fixes changed how [a flipped bit](bugs/bug-flipped-bit-not-mended.md), [the last write](bugs/bug-k9-last-write-dropped.md) and [unread damage](bugs/bug-k14-latent-damage.md) are handled.
 
 ## The problem
 

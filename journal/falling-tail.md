@@ -55,7 +55,7 @@ At 200 hosts all windows are alike, so their least had no margin, and `quick-fal
 
 ## What still broke
 
-[A floor for each client](bug-k7-sudden-fall.md) has since mended these.
+[A floor for each client](bugs/bug-k7-sudden-fall.md) has since mended these.
 
 `light-speedup`, in which hosts get a quarter faster in an instant, has 1.53% in one window (1.66% at e6f8121). Twenty percent is too small a fall for a client to see in a few requests, and the leader takes half a second.
 

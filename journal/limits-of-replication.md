@@ -2,7 +2,7 @@
 
 | Limit | Why it stays |
 |---|---|
-| A majority of disks lost, or a pilot's only one, loses writes. So may `override` and `rebuild`. | A write is on a majority, and all of those copies are gone. What could be done is that the loss is [not silent](bug-old-disk-looks-whole.md) where any node has heard of the write, and that [two histories do not mix](bug-returning-node-diverges.md). |
+| A majority of disks lost, or a pilot's only one, loses writes. So may `override` and `rebuild`. | A write is on a majority, and all of those copies are gone. What could be done is that the loss is [not silent](bugs/bug-old-disk-looks-whole.md) where any node has heard of the write, and that [two histories do not mix](bugs/bug-returning-node-diverges.md). |
 | One node dead and another restarted stops a group of three. | The restarted node sees the same as when its disk is old and the dead node has the only copy. Going on would lose writes within the promised limit. |
 | A disk lost during a replacement stops the group until `rebuild`. | The node that is being replaced is one lost disk, so that is two of three. The last one cannot know that it has everything. |
 | Syncs that take longer than a caller waits acknowledge nothing. | An acknowledgement means that a majority has synced. |

@@ -20,7 +20,7 @@ glibc gives each thread an arena, up to eight a core, and keeps freed buffers th
 Smaller values would avoid large buffers in every allocator, but need a new format. `mallopt` is one call.
 
 In the second and third runs the machine could not keep up, which showed something else. A leader decodes a batch before it can refuse it, so its memory follows what its callers have under way.
-With 640,000 records offered at once it reached 1.4 GiB, and fell again. A relay has at most 20,000 under way. [Refusing before decoding](bug-k22-batch-decoded-before-refusal.md) came later.
+With 640,000 records offered at once it reached 1.4 GiB, and fell again. A relay has at most 20,000 under way. [Refusing before decoding](bugs/bug-k22-batch-decoded-before-refusal.md) came later.
 
 ## A client, with the ledger down
 

@@ -49,7 +49,7 @@ The first bin includes every client dialing its lanes through the same machines.
 
 ## What it does not do
 
-- **The first 7 to 14 s of harm are not prevented**, so the lab still fails such a run as a whole. A slow start would have to take over 30 s to stay behind the evidence, on every fleet. [One was built later](bug-k11-unsafe-start.md).
+- **The first 7 to 14 s of harm are not prevented**, so the lab still fails such a run as a whole. A slow start would have to take over 30 s to stay behind the evidence, on every fleet. [One was built later](bugs/bug-k11-unsafe-start.md).
 - At 25 hosts and 100 µs, the median is 1.2 times the control's and p99 about 1.09. One seed of two was cut, and the other never. On real machines, 1.13 at 25 hosts was missed too.
 - It cannot see a queue that takes longer than a spell to drain, on a few hosts. That is how [`bottleneck-shift`](at-scale.md#the-failure-in-bottleneck-shift) still fails on many machines.
 - It cuts further than it must. It aims at an excess of 4%, where the promise allows 10%, because it cannot tell 10% from 4% in a few spells.

@@ -97,7 +97,7 @@ func TestOnlyAWrappedLimiterKeepsTheCap(t *testing.T) {
 			t.Errorf("%s gave %.4f of the cap", name, share)
 		}
 	}
-	// This part is expected to fail. See journal/bug-twice-the-cap-in-a-second.md.
+	// This part is expected to fail. See journal/bugs/bug-twice-the-cap-in-a-second.md.
 	t.Run("shipped", func(t *testing.T) {
 		var k lease.Buckets
 		k.Set(start, grant(start, slice))

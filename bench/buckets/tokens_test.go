@@ -8,7 +8,7 @@ import (
 // tokenBuckets spends a gate's slices. Each bucket starts empty, holds at most one
 // second of its slice, and is emptied when the lease ends. A cap with no slice
 // allows nothing. The zero value is ready; the caller does the locking.
-// It lets one second see twice the cap, so it is not shipped: see journal/bug-twice-the-cap-in-a-second.md.
+// It lets one second see twice the cap, so it is not shipped: see journal/bugs/bug-twice-the-cap-in-a-second.md.
 type tokenBuckets struct {
 	expires mono.Time
 	byCap   map[string]*bucket

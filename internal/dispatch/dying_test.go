@@ -2,7 +2,7 @@ package dispatch
 
 import "testing"
 
-// This test is expected to fail: journal/bug-large-replica-dies-slowly.md. Linux frees a killed
+// This test is expected to fail: journal/bugs/bug-large-replica-dies-slowly.md. Linux frees a killed
 // process's memory before it closes its sockets, and until then its dispatcher sees only silence.
 func TestAKilledGateIsLeftWhileItsMemoryIsStillBeingFreed(t *testing.T) {
 	r := newRig(t)

@@ -18,7 +18,7 @@ func TestLatencyHoldsFromTheStartBesideAStoreWithNoGate(t *testing.T) {
 	}
 }
 
-// This is expected to fail: journal/bug-k11-unsafe-start.md. In thin traffic a store that is nearly
+// This is expected to fail: journal/bugs/bug-k11-unsafe-start.md. In thin traffic a store that is nearly
 // full gives way sooner than its requests can show it. Once that is mended, ask for Hold.
 func TestLatencyBreaksBrieflyBesideANearlyFullStoreInThinTraffic(t *testing.T) {
 	t.Parallel()

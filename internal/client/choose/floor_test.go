@@ -53,7 +53,7 @@ func TestOneBaselineThatIsQuickForItsSizeShortensItsOwnHoldAndTheNext(t *testing
 	}
 }
 
-// This is expected to fail: journal/bug-k7-sudden-fall.md. Size says nothing of these times.
+// This is expected to fail: journal/bugs/bug-k7-sudden-fall.md. Size says nothing of these times.
 func TestAFallInsideTheUsualSpreadTakesSeveralRequestsToSee(t *testing.T) {
 	c := newTailClient()
 	c.terms.Endpoints[0].MedianUs = spread(58*ms, 0).Microseconds()

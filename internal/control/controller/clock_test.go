@@ -53,7 +53,7 @@ func TestAStepFarBackIsFollowedOnlyIfMostRelaysBearItOut(t *testing.T) {
 	}
 }
 
-// This test is expected to fail. See journal/bug-boot-clock-expires-tokens.md.
+// This test is expected to fail. See journal/bugs/bug-boot-clock-expires-tokens.md.
 func TestTokensFollowAClockThatWasAheadAtTheStartOfEveryServer(t *testing.T) {
 	const month = 30 * 24 * time.Hour
 	right := time.Date(2027, 1, 31, 0, 0, 0, 0, time.UTC)

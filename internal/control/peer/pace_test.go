@@ -143,7 +143,7 @@ func TestEveryBacklogThatATenthOfTheCoresCanClearTakesUnder30Seconds(t *testing.
 	}
 }
 
-// This test is expected to fail. See journal/bug-backlog-late-or-unpaced.md.
+// This test is expected to fail. See journal/bugs/bug-backlog-late-or-unpaced.md.
 func TestHalfAMillionRecordsTakeUnder30SecondsOnOneCore(t *testing.T) {
 	p, now := running(t, 1000)
 	p.waited(now.Add(10*time.Minute), now)

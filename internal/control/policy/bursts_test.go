@@ -75,7 +75,7 @@ func TestOnlyABurstThatSlowedBaselineHoldsAGrownPlanBack(t *testing.T) {
 	}
 }
 
-// This test is expected to fail: journal/bug-bursts-bypass-safe-start.md. A toll admits a share, and new terms come too late.
+// This test is expected to fail: journal/bugs/bug-bursts-bypass-safe-start.md. A toll admits a share, and new terms come too late.
 func TestAFirstBurstKeepsToTheAllowance(t *testing.T) {
 	t.Parallel()
 	if attempts := growing(t).burst(100); attempts > 600 {

@@ -113,7 +113,7 @@ func TestRareFailuresThatAreNotAPlansDoingCostLittle(t *testing.T) {
 	}
 }
 
-// This test is expected to fail: journal/bug-failed-baselines-are-no-harm.md. A store that refuses gives no warning.
+// This test is expected to fail: journal/bugs/bug-failed-baselines-are-no-harm.md. A store that refuses gives no warning.
 func TestNoBaselineFailsBeforeAPlanIsHeldBack(t *testing.T) {
 	t.Parallel()
 	w := growing(t)
@@ -138,7 +138,7 @@ func TestAHealthyBurstDoesNotLowerTheUsualFailures(t *testing.T) {
 	w.within("attempts", w.run(15 * second)["big"], 70, 100)
 }
 
-// This test is expected to fail: journal/bug-steady-rare-failures-cut-all-plans.md.
+// This test is expected to fail: journal/bugs/bug-steady-rare-failures-cut-all-plans.md.
 func TestSteadyRareFailuresBringNoCut(t *testing.T) {
 	slowtest.Sweep(t)
 	t.Parallel()

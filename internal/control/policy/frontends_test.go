@@ -109,7 +109,7 @@ func TestQuietPeriodsJudgeABaselineWithTwoSpeeds(t *testing.T) {
 				harm = 1
 				w.run(30 * second)
 				// This is expected to fail: so wide a baseline needs more requests to show even gross harm.
-				// See journal/bug-k11-unsafe-start.md. Once it is cut, drop the exception.
+				// See journal/bugs/bug-k11-unsafe-start.md. Once it is cut, drop the exception.
 				if limit := w.brain.Status(w.now).GuardLimit; slowShare == 0.5 && rate == 300 {
 					if limit <= 0.6 {
 						t.Errorf("the limit is %v, so this is no longer expected to fail", limit)

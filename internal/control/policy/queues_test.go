@@ -119,7 +119,7 @@ func TestAGrossSlowdownThatIsNotAPlansDoingDoesNotHoldItBackForGood(t *testing.T
 	}
 }
 
-// This test is expected to fail: journal/bug-deep-queue-is-never-cut.md. A stall looks the same for some seconds.
+// This test is expected to fail: journal/bugs/bug-deep-queue-is-never-cut.md. A stall looks the same for some seconds.
 func TestNoQueueIsDeepBeforePlansAreHeld(t *testing.T) {
 	t.Parallel()
 	w := growing(t)

@@ -100,7 +100,7 @@ func TestACutReachesAPlanThatUsesLittleOfItsPool(t *testing.T) {
 	w.within("attempts, of 34", w.run(5 * second)["attempts"], 0, 15)
 }
 
-// This test is expected to fail: journal/bug-first-quiet-round-spent-in-shadow.md.
+// This test is expected to fail: journal/bugs/bug-first-quiet-round-spent-in-shadow.md.
 func TestHarmToOnlyTheSlowestFewPercentIsCut(t *testing.T) {
 	t.Parallel()
 	w := locking(t, "0.5%")

@@ -156,7 +156,7 @@ func TestANeighborsBurstDelaysOnlyTheNextCut(t *testing.T) {
 	w.within("and until it is when it comes back", untilCut(0.05, time.Minute).Seconds(), 2, 2)
 }
 
-// This test is expected to fail. It has the first design's limits: journal/bug-stolen-time-tests.md.
+// This test is expected to fail. It has the first design's limits: journal/bugs/bug-stolen-time-tests.md.
 func TestAnyLossThatExtraWorkCausesIsCutToAThirdAtOnce(t *testing.T) {
 	t.Parallel()
 	for _, loss := range []float64{0.01, 0.05} {

@@ -100,7 +100,7 @@ func TestAnExcuseDoesNotOutweighAFailedWarmUp(t *testing.T) {
 	}
 }
 
-// This test is expected to fail: journal/bug-long-outage-makes-hung-replica-ready.md.
+// This test is expected to fail: journal/bugs/bug-long-outage-makes-hung-replica-ready.md.
 func TestAHungReplicaIsUnreadyAgainAfterALongOutage(t *testing.T) {
 	p, _ := hangingProxy(t, 2)
 	w := p.watcher

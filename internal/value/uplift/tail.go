@@ -4,7 +4,7 @@ import "math"
 
 // An arm that happens to lack its large outcomes has too low a mean, and looks quiet as well. No
 // variance shows that, so an interval also leaves room for some more outcomes like the largest seen.
-// journal/bug-skewed-outcomes-miss.md has the trials that these numbers come from.
+// journal/bugs/bug-skewed-outcomes-miss.md has the trials that these numbers come from.
 const (
 	// The room is for roomPerSpread outcomes for each unit of variance in the outcomes' logarithms.
 	roomPerSpread       = 4

@@ -17,5 +17,5 @@ It reads all of those, at up to 17 MiB of memory for a connection (`TestEbbsHead
 | A backend that leaves a body unread takes it for the next request, `Ebb-*` headers included | A body must pass. The gate never trusts the header: extra work is known by its port. |
 | A killed proxy fails the baseline in hand | The connections are its process's. |
 | A backend that is down shows as a reset | The kernel accepts before the proxy dials. Closing the port while probes fail would refuse baseline for a backend that is only slow. |
-| HTTP/2 is not translated for an HTTP/1 backend | Directly it would not work either, and translating [changed what the ends saw](baseline-as-bytes.md). |
+| HTTP/2 is not translated for an HTTP/1 backend | Directly it would not work either, and translating [changed what the ends saw](../baseline-as-bytes.md). |
 | A `grpc.Server`'s interceptors do not run on a gate | grpc-go does not let them be read back. `gate.Config.Interceptors` takes them. |

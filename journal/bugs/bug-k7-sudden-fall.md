@@ -1,6 +1,6 @@
 # Replies were held too long when baseline got quicker at once (K7)
 
-**Who found it.** A model, reviewing the lab. [The cutoff's entry](falling-tail.md) left it open. A second model found `random-7710125` among 400 new schedules.
+**Who found it.** A model, reviewing the lab. [The cutoff's entry](../falling-tail.md) left it open. A second model found `random-7710125` among 400 new schedules.
 
 **How it showed.** `bench/scenarios/light-speedup.yaml` had 1.10% of a window over the limit in nine pairs, where 1% may be.
 It was taken for a gap between two defenses. But under a light load every fall of over a sixth broke the promise, and the deeper ones were the worse.
@@ -15,7 +15,7 @@ Times are kept relative to the leader's median, so the floor moves as the cutoff
 | Design | 0.5 | 0.55 | 0.7 | 0.8 | Harvest, `steady` | `deep-rich` |
 |---|---|---|---|---|---|---|
 | Before | 5.31% | 2.26% | 2.45% | 1.28% | 0.652 | 0.543 |
-| [A flat margin of a fifth](../bench/patches/flat-margin.patch) | 4.13% | 1.57% | 1.04% | 0.65% | 0.624 | 0.474 |
+| [A flat margin of a fifth](../../bench/patches/flat-margin.patch) | 4.13% | 1.57% | 1.04% | 0.65% | 0.624 | 0.474 |
 | The floor, with the square of the fall | 0.97% | 1.20% | 1.21% | 0.82% | 0.653 | 0.535 |
 | The same, to the power 3.5 | 0.88% | 0.97% | 0.93% | 0.60% | 0.654 | 0.527 |
 | **The cube, from 7% above the floor** | 0.77% | 0.83% | 0.65% | 0.61% | 0.642 | 0.526 |

@@ -21,4 +21,4 @@ Failing them would keep `/readyz` at 503, which takes baseline away, and with no
 a reset: a handler that raises still shuts its connection down in good order.
 
 **Cost.** A backend that states no end does no extra work until it does. The first tester's script waits for enhanced replies from just such a backend, so it ends with "could not test". Its replacement, `bench/cases/cut-answers`,
-was written by another tester and [judged as strict](changed-tests-reviewed.md) by a third. With the same load and kills, 9 and 13 stumps were served at 48a21cb, and none after the fix.
+was written by another tester and [judged as strict](../changed-tests-reviewed.md) by a third. With the same load and kills, 9 and 13 stumps were served at 48a21cb, and none after the fix.

@@ -1,6 +1,6 @@
 # A leader decoded a batch before it could refuse it
 
-**Found by:** A load test; see [memory-that-rose](memory-that-rose.md). It is K22.
+**Found by:** A load test; see [memory-that-rose](../memory-that-rose.md). It is K22.
 
 **Cause:** gRPC reads and decodes a unary call before its handler runs. So memory followed what callers offered, and 4 MiB of empty entries became two million objects before they were counted.
 

@@ -1,6 +1,6 @@
 # Baseline slowed when a cut healed (K4): not fixed
 
-**Found by:** One pair of `synchronized-raise` at 150 hosts on many machines, [at scale](at-scale.md#a-cut-that-cut-nothing).
+**Found by:** One pair of `synchronized-raise` at 150 hosts on many machines, [at scale](../at-scale.md#a-cut-that-cut-nothing).
 
 **How it showed:** p99 was 1.21 times the control's for 5 s, as 2,500 clients reconnected.
 

@@ -12,4 +12,4 @@
 
 **Cost:** With the other two fixes to rescues, `ebb lab sim steady --pairs 4 --seed 300` went from a harvest of 0.658 to 0.656, and from 17.8% waste to 16.3%.
 
-**Seen on the way:** With these fixes and those to reasons, `TestTheLimiterKeepsP99WhenClientsAreTheBottleneck` failed at one commit, with p99 at 1.101 of the control's against 1.10. It passed after unrelated changes, and nothing was tuned for it. Over its seed and the next seven, the ratio was over 1.10 in five without the fixes (at worst 1.73) and in three with them (1.44). So that test passes by its seed, and the cause is how slowly [quiet periods](quiet-periods.md#what-it-does-not-do) find harm.
+**Seen on the way:** With these fixes and those to reasons, `TestTheLimiterKeepsP99WhenClientsAreTheBottleneck` failed at one commit, with p99 at 1.101 of the control's against 1.10. It passed after unrelated changes, and nothing was tuned for it. Over its seed and the next seven, the ratio was over 1.10 in five without the fixes (at worst 1.73) and in three with them (1.44). So that test passes by its seed, and the cause is how slowly [quiet periods](../quiet-periods.md#what-it-does-not-do) find harm.

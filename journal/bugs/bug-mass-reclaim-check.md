@@ -12,6 +12,6 @@ A dispatcher rescues on replicas the steps that `web` cannot run in time (`rescu
 
 **Test.** `go test ./internal/control/policy -run 'TestMassReclaim$' -v`. If returning replicas are ramped like reserved cores (drop `ramped = 1` from `Brain.supply`), it reads 0.48 and fails.
 
-[A review](changed-tests-reviewed.md) agreed that the first check was wrong, and found that this one adds no strictness to that of ea7f99c.
+[A review](../changed-tests-reviewed.md) agreed that the first check was wrong, and found that this one adds no strictness to that of ea7f99c.
 
 **Wrong guess.** That replicas came back too slowly. They are at their earlier level after one second.

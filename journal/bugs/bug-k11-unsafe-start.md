@@ -1,13 +1,13 @@
 # New extra work outran the tests for harm (K11): mended in part
 
-**Who found it.** A model, in runs [on many machines](at-scale.md). The docs told operators to start under `ebb limit`.
+**Who found it.** A model, in runs [on many machines](../at-scale.md). The docs told operators to start under `ebb limit`.
 
-**How it showed.** A new fleet took all spare capacity within 2 s, and [quiet periods](quiet-periods.md) needed 7 to 14 s to see harm to something with no gate.
+**How it showed.** A new fleet took all spare capacity within 2 s, and [quiet periods](../quiet-periods.md) needed 7 to 14 s to see harm to something with no gate.
 The simulator now has such a thing: a store that every call to a feature host queries (`sim.Options.StoreCost`). Beside it p99 rose tenfold, or requests timed out.
 
 **Cause.** Shares began at the top, and only proven harm lowered them.
 
-**Fix.** [A safe start](../docs/policy.md#a-safe-start): each version of a plan has an allowance of attempts, which grows while baseline at the clients stays as quick as before (`policy/growth.go`, `slowdown.go`).
+**Fix.** [A safe start](../../docs/policy.md#a-safe-start): each version of a plan has an allowance of attempts, which grows while baseline at the clients stays as quick as before (`policy/growth.go`, `slowdown.go`).
 A toll in the terms enforces it. What was shown is saved with the plan's account.
 
 **Result.** Single simulated pairs of 30 s at 25 hosts, seeds 7 to 14. "Before" is `--no-quiet-periods`, for the first two seeds. With quiet periods alone, the last row but one had 5 s bins of up to 8 times in four seeds of six.
@@ -42,11 +42,11 @@ The patches are on the commit "Drop helpers that no case uses".
 |---|---|---|
 | As shipped | 43 | |
 | The first round of quiet periods waits until growth ends | 35 | That is within chance, and harm at the first allowance is tested 15 s later. |
-| [No growth on reports that hold a quiet period](../bench/patches/no-growth-beside-quiet-periods.patch), which drains the queue and so hides load | 32, and 27 with a slightly longer pause | Plans are whole 4 s later, and never while rounds follow each other. Three tests of growth and of cuts fail. |
+| [No growth on reports that hold a quiet period](../../bench/patches/no-growth-beside-quiet-periods.patch), which drains the queue and so hides load | 32, and 27 with a slightly longer pause | Plans are whole 4 s later, and never while rounds follow each other. Three tests of growth and of cuts fail. |
 | That, with half the first allowance and half the pace | 8 of the heaviest 40, against 25 | Twice the time to start, and still no promise. |
 | A fifth of the pace, for 90 s | 7 of the first 32, against 13 | Five times the time, and still no promise. |
 | Easing at a smaller and longer hint | 13 of the first 32, against 13 | No gain. |
-| [No rest after the first setback](../bench/patches/first-setback-is-free.patch), on top of the pause | 45, against 32 | It mends `TestASlowdownThatIsNotThePlansDoingDoesNotDelayItsStart`, at the price of the first promise. |
+| [No rest after the first setback](../../bench/patches/first-setback-is-free.patch), on top of the pause | 45, against 32 | It mends `TestASlowdownThatIsNotThePlansDoingDoesNotDelayItsStart`, at the price of the first promise. |
 
 The traces say why. In one run baseline's body had been within 3% of its reference, once chance is allowed for, in every step. The next step was 79% slower, with the allowance unchanged for a second, and the dip cured it.
 A store that is nine tenths full gives way at a chance cluster of arrivals, with no warning that a few thousand requests can show.

@@ -1,6 +1,6 @@
 # A few short stalls switched most extra work off
 
-**Found by** a fixer, which is a model, while following [the Python guide](../docs/python.md) to check [the guard for starved front ends](bug-starved-front-end.md).
+**Found by** a fixer, which is a model, while following [the Python guide](../../docs/python.md) to check [the guard for starved front ends](bug-starved-front-end.md).
 
 **How it showed.** The guide's steps were run with the plan live for every user, at 120 requests/s for 30 s, on a busy 32-core VM. Each cell is one run, and the first seconds of each are `no_plan`.
 

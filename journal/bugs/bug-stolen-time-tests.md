@@ -1,6 +1,6 @@
 # A neighbor's loss of 5% costs most of the harvest, and its tests were lowered (K41, K47: partly fixed)
 
-**Who found it.** A reviewer, which is a model ([its judgement](independent-check.md#changed-tests)).
+**Who found it.** A reviewer, which is a model ([its judgement](../independent-check.md#changed-tests)).
 
 **How it showed.** c060c6b made any loss of over 4% a reason to cut, and lowered the losses in `stolen_test.go` from 5% to 2.5% and 3.5%.
 With 5% the mean share is 0.15 for a steady loss (1 was asked), 0.85 for bursts (0.9), and 0.19 for a lasting burst (0.95). The limit stays at an eighth, where it was to return to 1.
@@ -24,7 +24,7 @@ Latency comes before harvest, so the rule stays at 4%.
 Two redesigns were raced, each over 200 seeds of the tests' noise. The last column replays 3 minutes of a busy VM's own `steal` (mean 2.9%) from 200 starting points, as the loss that a full share of extra work doubles.
 
 - **Patience.** After a heavy burst that did not come back with the raises, the level is the median of 8.5 s, until the next cut.
-- **[A trial](../bench/patches/stolen-trial.patch).** That, and a heavy loss is excused if 8.5 s at half a share leave most of it. The old limit of 0.95 allows no deeper or longer trial.
+- **[A trial](../../bench/patches/stolen-trial.patch).** That, and a heavy loss is excused if 8.5 s at half a share leave most of it. The old limit of 0.95 allows no deeper or longer trial.
 
 | Design | Mean share under a neighbor's 5%: always, bursts, lasting | Hosts that extra work does harm, and that end with over 0.7 of it | Replay: mean share, and time with over 2% added |
 |---|---|---|---|
@@ -41,5 +41,5 @@ K47's test has its old host again, which loses time from 0.6 of its spare CPU, a
 - **The first cut is to a half, and not to 0.3.** Another follows in 3.5 s if that is not enough. A host that needs 0.3 has its loss for 14% of the time, where the old test allows 30%.
 
 **Tests.** `TestStolenTimeThatIsNotExtraWorksDoingCostsLittle` and `TestANeighborsBurstDelaysOnlyTheNextCut`.
-`TestANeighborsHeavyLossCostsLittle` (the steady and the lasting loss, with floors) and `TestAnyLossThatExtraWorkCausesIsCutToAThirdAtOnce` are expected to fail. [A review](changed-tests-reviewed.md) agreed that no rule passes the steady case.
+`TestANeighborsHeavyLossCostsLittle` (the steady and the lasting loss, with floors) and `TestAnyLossThatExtraWorkCausesIsCutToAThirdAtOnce` are expected to fail. [A review](../changed-tests-reviewed.md) agreed that no rule passes the steady case.
 `TestAHeavyLossHoldsExtraWorkDownWhoeverBeganIt` also covers the host that loses 2.5%. `TestACutAndTheUsualLossOutlastALeaderAndAnOutage` stays at 3.5%, since a loss of 5% never becomes usual.

@@ -1,6 +1,6 @@
 # Single windows break on one machine (K6, K10, K31, K34, K36): not fixed
 
-**Found by** earlier runs of the lab: [`moving-tail` and `dispatcher-faults`](every-scenario-once.md), [mass reclaims](one-bad-window.md), [shared cores](threads-on-many-cores.md) and [the full size](at-scale.md).
+**Found by** earlier runs of the lab: [`moving-tail` and `dispatcher-faults`](../every-scenario-once.md), [mass reclaims](../one-bad-window.md), [shared cores](../threads-on-many-cores.md) and [the full size](../at-scale.md).
 
 **What was tried.** Each was run on eight cores of a busy 32-core VM at 8d1a346, with burn: `ebb lab run SCENARIO --hosts 5 --no-more-pairs`. That is 300 requests/s, so a window says little, and none of this cancels an earlier failure.
 

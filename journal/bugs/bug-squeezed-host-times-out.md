@@ -1,6 +1,6 @@
 # Other hosts' extra work timed requests out on a nearly full host (K1)
 
-**Found by** a run at 200 hosts on shared VMs, [whose kernel workers carry packets](the-kernels-own-threads.md#2-a-worker-takes-a-hot-hosts-last-few-percent). Its timeouts had never been repeated.
+**Found by** a run at 200 hosts on shared VMs, [whose kernel workers carry packets](../the-kernels-own-threads.md#2-a-worker-takes-a-hot-hosts-last-few-percent). Its timeouts had never been repeated.
 
 **How it showed.** It repeats on one machine, with a process on the hot host's core that computes for each packet on loopback. That stands in for the kernel's worker.
 
@@ -21,7 +21,7 @@ Each row is one pair, with burn, on eight cores of a busy 32-core VM. Figures ar
 
 **Cause.** The hot host's gate is closed already, and the others' cores are fine. Stolen time counted only the hypervisor's share, as a mean over the fleet. The queue outlasts a quiet period, so those show nothing.
 
-**Fix.** A gate reports that it is [squeezed](../docs/policy.md#a-squeezed-host), from the kernel's count for its own cores, and one such reserved host cuts every pool. Attempts fell from 73% of requests to 13% within 4 s.
+**Fix.** A gate reports that it is [squeezed](../../docs/policy.md#a-squeezed-host), from the kernel's count for its own cores, and one such reserved host cuts every pool. Attempts fell from 73% of requests to 13% within 4 s.
 
 **Tests.** `TestAFullHostIsSqueezedIfOthersTakeMoreThanItLeaves` in `gate`, and `TestOneSqueezedHostCutsEveryPool` in `policy`.
 

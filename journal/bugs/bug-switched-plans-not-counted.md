@@ -8,7 +8,7 @@ But by the workers' own rows, requests with deep work fell from 1,067 a second t
 **Cause.** A deep plan that is dropped gives way to a second choice on replicas, and its request's row then names only that. The checker went by the row.
 So a third of the deep plans that had begun were missing from the reference. With the replicas gone there is no second choice, and all were counted.
 
-**Fix.** In the checker, and not in Ebb. With a `plan` filter, a request counts if its row or any worker names that plan, as [the documents](../docs/scenarios.md) said already. No scenario or limit changed.
+**Fix.** In the checker, and not in Ebb. With a `plan` filter, a request counts if its row or any worker names that plan, as [the documents](../../docs/scenarios.md) said already. No scenario or limit changed.
 
 **Does it still catch a stampede?** Each figure is the second after the notice, in one simulated pair. The limit is 1.15.
 

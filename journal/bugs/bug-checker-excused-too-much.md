@@ -1,6 +1,6 @@
 # The checker excused too many failures (K44)
 
-**Found by** [a reviewer](changed-tests-reviewed.md), which is a model.
+**Found by** [a reviewer](../changed-tests-reviewed.md), which is a model.
 
 **How it showed.** One timeout in a real control turned any number of treated timeouts from broken to inconclusive. And a killed front end could have kept any number of requests, for up to the timeout, if their baselines had not ended or it claimed a long cutoff.
 

@@ -1,6 +1,6 @@
 # A killed replica is shed later, the larger it is (K45): not fixed
 
-**Found by** [a reviewer](changed-tests-reviewed.md), which is a model. The lab's replicas had been [cut to 8 MB of garbage](news-without-a-leader.md#a-stall-taken-for-a-false-alarm) to get resets under 10 ms.
+**Found by** [a reviewer](../changed-tests-reviewed.md), which is a model. The lab's replicas had been [cut to 8 MB of garbage](../news-without-a-leader.md#a-stall-taken-for-a-false-alarm) to get resets under 10 ms.
 
 **How it showed.** `ebb lab run bench/scenarios/resets.yaml --hosts 5 --pairs 1 --no-more-pairs`, with burn, at 5d83e2e. A patch made the replica touch more memory as it started.
 

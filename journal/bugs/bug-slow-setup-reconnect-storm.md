@@ -7,7 +7,7 @@
 **Cause.** The front took a slow first answer for a wait for a worker, and closed more holds. Behind that, nothing limited what its closes cost baseline.
 
 **Fix.** The front cannot tell a backend with workers to spare from one without, so [holds close their connections](bug-grown-pool-keeps-workers.md), and harvest pays where that is dear.
-Reconnects get the ration that [the proxy's waits](rationing-waits.md) have, from the same code (`internal/host/ration`). The case then had a p99 of 1.00 times the reference, with 295 dials.
+Reconnects get the ration that [the proxy's waits](../rationing-waits.md) have, from the same code (`internal/host/ration`). The case then had a p99 of 1.00 times the reference, with 295 dials.
 
 - A call that is no slower than the held one was does not count, or `allow_slower_p99` would lose its harvest to a dial of 1 ms.
 - A dial that finds the listen queue full counts whatever it took, since the backend's other clients do not ask again for a second.

@@ -1,6 +1,6 @@
 # Nothing answered for a front end that was short of CPU (K3, K5, K10)
 
-**Found by** runs on shared VMs, where [one starved client VM](at-scale.md) broke latency. The cause was partly unproved.
+**Found by** runs on shared VMs, where [one starved client VM](../at-scale.md) broke latency. The cause was partly unproved.
 
 **How it showed.** It repeats on one machine. One of two client processes gets a CPU quota, or busy neighbors on its core, from 18 s on, in both halves.
 
@@ -35,7 +35,7 @@ The shipped build was not run under the sudden troubles. Its first cuts are C's.
 
 **Cause.** Plans and records take a front end 1.6 times the CPU, and a held reply leaves only when its timer gets a core. Quiet periods look at the whole fleet: the starved process went on attempting 45% of its requests to the end.
 
-**Fix.** A process [times its own lateness](../docs/policy.md#a-starved-front-end), and holds its plans back. Those requests get a sixteenth of their tokens, each weighted to match.
+**Fix.** A process [times its own lateness](../../docs/policy.md#a-starved-front-end), and holds its plans back. Those requests get a sixteenth of their tokens, each weighted to match.
 
 **Tests.** `TestAClientThatIsShortOfCPUStopsStartingPlans` in `internal/client`, and `TestAProcessThatStallsHoldsItsPlansBack` in `choose`.
 The root package's cluster ignores stalls: under `-race` one of its tests overloads its own process, and must still get 1,000 attempts.

@@ -1,6 +1,6 @@
 # Leases lapsed when two relays of three were cut from the controllers (K39)
 
-**Found by:** A model, in [the independent check](independent-check.md).
+**Found by:** A model, in [the independent check](../independent-check.md).
 
 **How it showed:** Clients had no lease for up to 1.2 s, though one relay was sound. Since peers [stay 2 to 6 s](bug-peers-wait-on-leaderless-relay.md) at each relay, it could be 4 s.
 
