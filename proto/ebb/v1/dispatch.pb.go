@@ -35,6 +35,8 @@ const (
 	Verdict_VERDICT_DROPPED Verdict = 4
 	// Work had begun, and the second choice is now the better bet.
 	Verdict_VERDICT_SWITCH Verdict = 5
+	// A cap that the plan draws on has no room for it.
+	Verdict_VERDICT_CAPPED Verdict = 6
 )
 
 // Enum value maps for Verdict.
@@ -46,6 +48,7 @@ var (
 		3: "VERDICT_NO_HOST",
 		4: "VERDICT_DROPPED",
 		5: "VERDICT_SWITCH",
+		6: "VERDICT_CAPPED",
 	}
 	Verdict_value = map[string]int32{
 		"VERDICT_UNSPECIFIED": 0,
@@ -54,6 +57,7 @@ var (
 		"VERDICT_NO_HOST":     3,
 		"VERDICT_DROPPED":     4,
 		"VERDICT_SWITCH":      5,
+		"VERDICT_CAPPED":      6,
 	}
 )
 
@@ -846,7 +850,9 @@ type ToClient struct {
 	// The order is still under way.
 	Vouch bool `protobuf:"varint,9,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	// Why another dispatcher may do better, though this one serves.
-	Lacking       string `protobuf:"bytes,10,opt,name=lacking,proto3" json:"lacking,omitempty"`
+	Lacking string `protobuf:"bytes,10,opt,name=lacking,proto3" json:"lacking,omitempty"`
+	// The version that each of gates states. It is empty if none states one.
+	Versions      []string `protobuf:"bytes,11,rep,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -949,6 +955,13 @@ func (x *ToClient) GetLacking() string {
 		return x.Lacking
 	}
 	return ""
+}
+
+func (x *ToClient) GetVersions() []string {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
 }
 
 // ToGate holds any of its fields.
@@ -1249,8 +1262,10 @@ type FromGate struct {
 	// It takes no work only because baseline nearly fills it.
 	Crowded bool `protobuf:"varint,18,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	// Answers a ping. A gate that talks may still hear nothing.
-	Pong          bool     `protobuf:"varint,16,opt,name=pong,proto3" json:"pong,omitempty"`
-	Slices        []*Slice `protobuf:"bytes,19,rep,name=slices,proto3" json:"slices,omitempty"`
+	Pong   bool     `protobuf:"varint,16,opt,name=pong,proto3" json:"pong,omitempty"`
+	Slices []*Slice `protobuf:"bytes,19,rep,name=slices,proto3" json:"slices,omitempty"`
+	// In the first frame only: the version of the model that the gate serves, if it states one.
+	Version       string `protobuf:"bytes,20,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1411,6 +1426,13 @@ func (x *FromGate) GetSlices() []*Slice {
 	return nil
 }
 
+func (x *FromGate) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
 // Slice is a gate's part of a cap, per second, and what may be drawn at once. What is drawn comes back a second later.
 type Slice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1529,7 +1551,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x05Carry\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\rR\x04step\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x05R\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\x05R\x02to\"\x80\x02\n" +
+	"\x02to\x18\x03 \x01(\x05R\x02to\"\x9c\x02\n" +
 	"\bToClient\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\tR\x06closed\x12\x0e\n" +
@@ -1541,7 +1563,8 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\atrip_ns\x18\b \x01(\x03R\x06tripNs\x12\x14\n" +
 	"\x05vouch\x18\t \x01(\bR\x05vouch\x12\x18\n" +
 	"\alacking\x18\n" +
-	" \x01(\tR\alacking\"\x88\x01\n" +
+	" \x01(\tR\alacking\x12\x1a\n" +
+	"\bversions\x18\v \x03(\tR\bversions\"\x88\x01\n" +
 	"\x06ToGate\x12\x1d\n" +
 	"\x03job\x18\x01 \x01(\v2\v.ebb.v1.JobR\x03job\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\x04R\x06cancel\x12\x14\n" +
@@ -1569,7 +1592,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x04call\x18\x0f \x01(\fR\x04call\x12'\n" +
 	"\acarries\x18\x10 \x03(\v2\r.ebb.v1.CarryR\acarries\x12\x18\n" +
 	"\areplies\x18\x11 \x03(\fR\areplies\x12\x12\n" +
-	"\x04sole\x18\x12 \x01(\bR\x04sole\"\xd8\x03\n" +
+	"\x04sole\x18\x12 \x01(\bR\x04sole\"\xf2\x03\n" +
 	"\bFromGate\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x12\n" +
 	"\x04gate\x18\x02 \x01(\x06R\x04gate\x12&\n" +
@@ -1590,18 +1613,20 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x06ran_ns\x18\x0f \x01(\x03R\x05ranNs\x12\x18\n" +
 	"\acrowded\x18\x12 \x01(\bR\acrowded\x12\x12\n" +
 	"\x04pong\x18\x10 \x01(\bR\x04pong\x12%\n" +
-	"\x06slices\x18\x13 \x03(\v2\r.ebb.v1.SliceR\x06slices\"A\n" +
+	"\x06slices\x18\x13 \x03(\v2\r.ebb.v1.SliceR\x06slices\x12\x18\n" +
+	"\aversion\x18\x14 \x01(\tR\aversion\"A\n" +
 	"\x05Slice\x12\x10\n" +
 	"\x03cap\x18\x01 \x01(\tR\x03cap\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x01R\x04rate\x12\x12\n" +
-	"\x04left\x18\x03 \x01(\x01R\x04left*\x88\x01\n" +
+	"\x04left\x18\x03 \x01(\x01R\x04left*\x9c\x01\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10VERDICT_ADMITTED\x10\x01\x12\x10\n" +
 	"\fVERDICT_BUSY\x10\x02\x12\x13\n" +
 	"\x0fVERDICT_NO_HOST\x10\x03\x12\x13\n" +
 	"\x0fVERDICT_DROPPED\x10\x04\x12\x12\n" +
-	"\x0eVERDICT_SWITCH\x10\x05*;\n" +
+	"\x0eVERDICT_SWITCH\x10\x05\x12\x12\n" +
+	"\x0eVERDICT_CAPPED\x10\x06*;\n" +
 	"\x06Intake\x12\x0f\n" +
 	"\vINTAKE_NONE\x10\x00\x12\x10\n" +
 	"\fINTAKE_BEGUN\x10\x01\x12\x0e\n" +

@@ -326,8 +326,10 @@ type EndpointReport struct {
 	// Baseline's own completion times, never the replies'.
 	Baseline *Sketch `protobuf:"bytes,2,opt,name=baseline,proto3" json:"baseline,omitempty"`
 	// How long replies of requests that attempted a plan were held.
-	AddedWait     *Sketch        `protobuf:"bytes,3,opt,name=added_wait,json=addedWait,proto3" json:"added_wait,omitempty"`
-	QuietPeriods  []*QuietReport `protobuf:"bytes,4,rep,name=quiet_periods,json=quietPeriods,proto3" json:"quiet_periods,omitempty"`
+	AddedWait    *Sketch        `protobuf:"bytes,3,opt,name=added_wait,json=addedWait,proto3" json:"added_wait,omitempty"`
+	QuietPeriods []*QuietReport `protobuf:"bytes,4,rep,name=quiet_periods,json=quietPeriods,proto3" json:"quiet_periods,omitempty"`
+	// The requests whose baseline failed. They have no time, so they are not in baseline.
+	Failed        uint64 `protobuf:"varint,5,opt,name=failed,proto3" json:"failed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,6 +390,13 @@ func (x *EndpointReport) GetQuietPeriods() []*QuietReport {
 		return x.QuietPeriods
 	}
 	return nil
+}
+
+func (x *EndpointReport) GetFailed() uint64 {
+	if x != nil {
+		return x.Failed
+	}
+	return 0
 }
 
 // QuietReport is baseline's completion times in one QuietPeriod, and just before and after it.
@@ -1414,13 +1423,14 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\x05texts\x18\x04 \x03(\v2\x13.ebb.v1.TroubleTextR\x05texts\"7\n" +
 	"\vTroubleText\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xb9\x01\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xd1\x01\n" +
 	"\x0eEndpointReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\bbaseline\x18\x02 \x01(\v2\x0e.ebb.v1.SketchR\bbaseline\x12-\n" +
 	"\n" +
 	"added_wait\x18\x03 \x01(\v2\x0e.ebb.v1.SketchR\taddedWait\x128\n" +
-	"\rquiet_periods\x18\x04 \x03(\v2\x13.ebb.v1.QuietReportR\fquietPeriods\"Z\n" +
+	"\rquiet_periods\x18\x04 \x03(\v2\x13.ebb.v1.QuietReportR\fquietPeriods\x12\x16\n" +
+	"\x06failed\x18\x05 \x01(\x04R\x06failed\"Z\n" +
 	"\vQuietReport\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12$\n" +
 	"\x05spans\x18\x04 \x03(\v2\x0e.ebb.v1.SketchR\x05spansJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xcd\x01\n" +
