@@ -12,7 +12,7 @@ type column[T any] struct {
 	name   string
 	format func(line []byte, row *T) []byte
 	parse  func(field string, row *T) error
-	// An optional column is missing from the runs of the first release.
+	// An optional column is missing from the runs of earlier releases.
 	optional bool
 }
 

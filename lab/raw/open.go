@@ -24,6 +24,9 @@ type Recording struct {
 	Traffics    Rows[Traffic]
 	RoundTrips  Rows[RoundTrip]
 	Helds       Rows[Held]
+	Others      Rows[Other]
+	Payloads    Rows[Payload]
+	Guards      Rows[Guard]
 }
 
 // Save writes r as a sealed run under a lab's output folder.
@@ -33,7 +36,8 @@ func (r *Recording) Save(out string) error {
 		Requests.Save(dir, r.Requests), Works.Save(dir, r.Works), Firings.Save(dir, r.Firings),
 		GateChanges.Save(dir, r.GateChanges), Records.Save(dir, r.Records), ReadBacks.Save(dir, r.ReadBacks),
 		Resources.Save(dir, r.Resources), NodeSamples.Save(dir, r.NodeSamples),
-		Traffics.Save(dir, r.Traffics), RoundTrips.Save(dir, r.RoundTrips), Helds.Save(dir, r.Helds))
+		Traffics.Save(dir, r.Traffics), RoundTrips.Save(dir, r.RoundTrips), Helds.Save(dir, r.Helds),
+		Others.Save(dir, r.Others), Payloads.Save(dir, r.Payloads), Guards.Save(dir, r.Guards))
 	if err != nil {
 		return err
 	}
@@ -105,7 +109,7 @@ func openRun(dirs []string) (merged *Recording, err error) {
 				Run: run, Requests: Requests.Read(dirs...), Works: Works.Read(dirs...), Firings: Firings.Read(dirs...),
 				GateChanges: GateChanges.Read(dirs...), Records: Records.Read(dirs...), ReadBacks: ReadBacks.Read(dirs...),
 				Resources: Resources.Read(dirs...), NodeSamples: NodeSamples.Read(dirs...), Traffics: Traffics.Read(dirs...), RoundTrips: RoundTrips.Read(dirs...),
-				Helds: Helds.Read(dirs...),
+				Helds: Helds.Read(dirs...), Others: Others.Read(dirs...), Payloads: Payloads.Read(dirs...), Guards: Guards.Read(dirs...),
 			}
 		}
 		if !run.SameSetup(merged.Run) || run.Seed != merged.Run.Seed || machines[run.Machine] {

@@ -39,7 +39,7 @@ func TestPartsJoinIntoOrdinaryCSV(t *testing.T) {
 	dir := t.TempDir()
 	rows := make([]Request, 20_000)
 	for i := range rows {
-		rows[i] = Request{ID: uint64(i), Segment: "常連, \"fans\"", Latency: time.Duration(i) * time.Microsecond, Status: OK, Plan: scenario.Plan(i % 4), TrueValue: -0.25, Digest: ^uint64(i)}
+		rows[i] = Request{ID: uint64(i), Segment: "常連, \"fans\"", Latency: time.Duration(i) * time.Microsecond, Status: OK, Plan: scenario.Plan(i % 4), TrueValue: -0.25, Digest: ^uint64(i), Zone: "us-east-1a", Hosts: Hosts("").With(i).With(7)}
 	}
 	rows[0].Status = "=cmd()\nsecond line"
 	for part := range slices.Chunk(rows, 7000) {

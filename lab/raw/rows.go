@@ -45,6 +45,10 @@ type Request struct {
 	SendLag, PickupLag time.Duration
 	// Diverted is the number of the client that served it, less Client. It is 0 unless that one was away.
 	Diverted int
+	// Zone is that of the client that served it, and empty in a scenario without zones.
+	Zone string
+	// Hosts are those that baseline used. It may be left empty if they were all the trace's first choices.
+	Hosts Hosts
 }
 
 // NewRequest starts the row of a successful reply to r.
@@ -71,6 +75,8 @@ var Requests = &Table[Request]{name: "requests", columns: []column[Request]{
 	micros("send_lag_us", func(r *Request) *time.Duration { return &r.SendLag }),
 	micros("pickup_lag_us", func(r *Request) *time.Duration { return &r.PickupLag }),
 	optional(integer("diverted", func(r *Request) *int { return &r.Diverted })),
+	optional(text("zone", func(r *Request) *string { return &r.Zone })),
+	optional(named("hosts", parseHosts, func(r *Request) *Hosts { return &r.Hosts })),
 }}
 
 // Work is one piece of extra work as the worker saw it, finished or not.

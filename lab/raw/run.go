@@ -126,7 +126,10 @@ func Seal(dir string, run Run) error {
 	}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, seal := range []func(string) error{Requests.seal, Works.seal, Firings.seal, GateChanges.seal, Records.seal, ReadBacks.seal, Resources.seal, NodeSamples.seal, Traffics.seal, RoundTrips.seal, Helds.seal} {
+	for _, seal := range []func(string) error{
+		Requests.seal, Works.seal, Firings.seal, GateChanges.seal, Records.seal, ReadBacks.seal, Resources.seal, NodeSamples.seal,
+		Traffics.seal, RoundTrips.seal, Helds.seal, Others.seal, Payloads.seal, Guards.seal,
+	} {
 		group.Go(func() error { return seal(dir) })
 	}
 	if err := group.Wait(); err != nil {

@@ -25,7 +25,7 @@ const (
 type Table[T any] struct {
 	name    string
 	columns []column[T]
-	// An optional table is missing from the runs of the first release.
+	// An optional table is missing from the runs of earlier releases.
 	optional bool
 }
 
