@@ -4,24 +4,33 @@ package scenarios
 
 import (
 	"embed"
+	"io/fs"
+	"path"
 	"strings"
 )
 
-//go:embed *.yaml
+//go:embed *.yaml fleet/*.yaml
 var files embed.FS
 
-// Names lists the built-in scenarios in alphabetical order.
-func Names() []string {
-	entries, _ := files.ReadDir(".") // the embedded root always exists
-	names := make([]string, len(entries))
-	for i, e := range entries {
-		names[i] = strings.TrimSuffix(e.Name(), ".yaml")
+// Names lists, in alphabetical order, the built-in scenarios that run at any size.
+func Names() []string { return namesIn(".") }
+
+// FleetNames lists those that describe a whole fleet, each at a size of its own.
+func FleetNames() []string { return namesIn("fleet") }
+
+func namesIn(dir string) []string {
+	names, _ := fs.Glob(files, path.Join(dir, "*.yaml")) // the pattern is well formed
+	for i, name := range names {
+		names[i] = strings.TrimSuffix(path.Base(name), ".yaml")
 	}
 	return names
 }
 
-// Text returns the file of the built-in scenario with that name.
+// Text returns the file of the built-in scenario with that name, from either list.
 func Text(name string) ([]byte, bool) {
 	text, err := files.ReadFile(name + ".yaml")
+	if err != nil {
+		text, err = files.ReadFile("fleet/" + name + ".yaml")
+	}
 	return text, err == nil
 }

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -27,8 +29,9 @@ type labCmd struct {
 type pairFlags struct {
 	Out        string        `required:"" placeholder:"DIR" help:"Folder for the raw files and the report."`
 	Overwrite  bool          `help:"Delete the runs that the folder already holds."`
-	Hosts      int           `default:"25" help:"How many hosts (default ${default})."`
-	HostCores  int           `default:"1" help:"Cores for each host (default ${default})."`
+	Hosts      *int           `placeholder:"N" help:"How many hosts (default: the scenario's, or 25)."`
+	HostCores  *int           `placeholder:"N" help:"Cores for each host (default: the scenario's, or 1)."`
+	Shards *int           `placeholder:"N" help:"How many feature shards (default: the scenario's)."`
 	Cells      int           `help:"How many cells (default: as many as leave each 25 hosts)."`
 	Pairs      int           `default:"3" help:"Pairs of runs (default ${default}). More are added, up to 9, while the verdict is inconclusive."`
 	NoMore     bool          `name:"no-more-pairs" help:"Add no pairs."`
@@ -39,7 +42,13 @@ type pairFlags struct {
 }
 
 func (f *pairFlags) shape() scenario.Shape {
-	return scenario.Shape{Hosts: f.Hosts, HostCores: f.HostCores, Cells: f.Cells}
+	unset := new(int)
+	return scenario.Shape{Hosts: *cmp.Or(f.Hosts, unset), HostCores: *cmp.Or(f.HostCores, unset), Cells: f.Cells, Shards: *cmp.Or(f.Shards, unset)}
+}
+
+// hasZero reports whether a size was given as 0, which a Shape would take for the default.
+func (f *pairFlags) hasZero() bool {
+	return slices.ContainsFunc([]*int{f.Hosts, f.HostCores, f.Shards}, func(n *int) bool { return n != nil && *n == 0 })
 }
 
 type labRunCmd struct {
@@ -86,8 +95,8 @@ func (c *labRunCmd) options() (o rig.Options, err error) {
 		Interleave: c.Interleave, Null: c.Null, Bare: c.Bare, NoDetection: c.NoDetection, ControlFrom: c.ControlFrom, Profile: c.Profile,
 		Machines: rig.Machines{Addrs: c.Machines, Index: c.Index, Start: c.Start.time, Insecure: c.Insecure, Split: c.Split, WholeCells: c.WholeCells},
 	}
-	if c.Pairs == 0 || c.HostCores == 0 {
-		return o, errors.New("--pairs and --host-cores must be at least 1")
+	if c.Pairs == 0 || c.hasZero() {
+		return o, errors.New("--pairs, --hosts, --shards and --host-cores must be at least 1")
 	}
 	if o.Scenario, err = scenario.Load(c.Scenario); err == nil && c.Duration != 0 {
 		o.Scenario, err = rig.Shorten(o.Scenario, scenario.Seconds(c.Duration))

@@ -81,8 +81,8 @@ func (c *labSimCmd) options(name string) (o sim.Options, err error) {
 	switch {
 	case c.Pairs < 1 || c.Pairs > maxSimPairs:
 		return o, fmt.Errorf("--pairs: %d is not between 1 and %d", c.Pairs, maxSimPairs)
-	case c.HostCores < 1:
-		return o, errors.New("--host-cores must be at least 1")
+	case c.hasZero():
+		return o, errors.New("--hosts, --shards and --host-cores must be at least 1")
 	case c.ClientMessageCost != nil && (*c.ClientMessageCost < 0 || *c.ClientMessageCost > time.Second):
 		return o, fmt.Errorf("--client-message-cost: %v is not between 0 and 1s", *c.ClientMessageCost)
 	case c.RandomFaults < 0 || c.RandomFaults > maxSchedules:

@@ -34,6 +34,9 @@ type plan struct {
 }
 
 func (o *Options) newPlan(pair int, arm raw.Arm) (*plan, error) {
+	if err := o.Scenario.Unsupported("the real rig"); err != nil {
+		return nil, err
+	}
 	fleet, err := o.Scenario.Size(o.Shape, o.seed(pair))
 	if err != nil {
 		return nil, err

@@ -17,6 +17,9 @@ func inWords(targets []string) string {
 	words := make([]string, len(targets))
 	for i, name := range targets {
 		words[i] = cmp.Or(targetWords[name], "the group \""+name+"\"")
+		if zone, ok := strings.CutPrefix(name, zonePrefix); ok {
+			words[i] = "zone " + zone
+		}
 	}
 	return strings.Join(words, ", ")
 }
@@ -24,7 +27,16 @@ func inWords(targets []string) string {
 // Describe says what the event does, in a short sentence for people.
 func (e *Event) Describe() string {
 	target := inWords(e.Target)
+	if e.Pick >= 1 {
+		target = fmt.Sprintf("%g of %s", e.Pick, target)
+	} else if e.Pick > 0 {
+		target = fmt.Sprintf("%.3g%% of %s", 100*e.Pick, target)
+	}
 	switch e.Kind {
+	case Neighbor:
+		return fmt.Sprintf("A neighbor takes %.3g%% of the CPU of %s", 100*e.Share, target)
+	case Other:
+		return fmt.Sprintf("The service %q takes %g times as long, and fails %.3g%% of the time", e.Name, e.Slow, 100*e.Probability)
 	case Reclaim:
 		notice := "no notice"
 		if e.NoticeMs > 0 {

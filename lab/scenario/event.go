@@ -18,6 +18,8 @@ const (
 	Crash       Kind = "crash"
 	Clock       Kind = "clock"
 	Disk        Kind = "disk"
+	Neighbor    Kind = "neighbor"
+	Other       Kind = "other"
 )
 
 // How is the manner of a reclaim, a misreply or a crash.
@@ -77,6 +79,10 @@ type Event struct {
 	Repeat  *Repeat  `yaml:"repeat"`
 	Trigger *Trigger `yaml:"trigger"`
 	Target  []string `yaml:"target"`
+	// Pick, if not zero, is how many of the target each occurrence takes: a count, or
+	// under 1 a fraction. With Rolling, none is taken twice until all have been.
+	Pick    float64 `yaml:"pick"`
+	Rolling bool    `yaml:"rolling"`
 
 	// How is Reset for a reclaim and Kill for a crash unless the file says otherwise.
 	How      How    `yaml:"how"`
@@ -106,6 +112,14 @@ type Event struct {
 	StepS   Seconds `yaml:"step_s"`
 	FsyncMs Millis  `yaml:"fsync_ms"`
 	Full    bool    `yaml:"full"`
+
+	// FailoverS is how long a crashed zone's requests take to move to the other zones.
+	FailoverS Seconds `yaml:"failover_s"`
+
+	// Name is the other service that fails with Probability, or waits Slow times as long.
+	// Slow is 1 unless the file says otherwise.
+	Name string  `yaml:"name"`
+	Slow float64 `yaml:"slow"`
 }
 
 // Repeat makes an event occur Times times in all. Each occurrence after the

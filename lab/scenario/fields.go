@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"reflect"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,7 +18,7 @@ import (
 // maxFields bounds a file once its aliases are expanded.
 const maxFields = 50_000
 
-var wholeNumbers = []string{"schema", "seed", "max_parallel_parts", "times"}
+var wholeNumber = regexp.MustCompile(`(^|\.)(schema|seed|max_parallel_parts|times|hosts|host_cores|shards|candidate_bytes|batch\.max|count|cells)$`)
 
 // fields knows which fields a file sets and where, by paths such as
 // "events[2].cold.speed". Decoding alone cannot tell a zero from a field that
@@ -62,7 +63,7 @@ func (f *fields) visit(node ast.Node, path string) error {
 	case *ast.FloatNode, *ast.StringNode:
 		// The YAML library would cut the fraction off.
 		x, _ := strconv.ParseFloat(n.GetToken().Value, 64)
-		if x != math.Trunc(x) && slices.Contains(wholeNumbers, path[strings.LastIndex(path, ".")+1:]) {
+		if x != math.Trunc(x) && wholeNumber.MatchString(path) {
 			return f.errorf(path, "must be a whole number")
 		}
 	case *ast.TagNode:
@@ -81,6 +82,7 @@ func (f *fields) visit(node ast.Node, path string) error {
 			}
 		}
 	case *ast.MappingNode:
+		rejoinProse(n)
 		for _, entry := range n.Values {
 			entryPath := path
 			if key := entry.Key.GetToken(); !entry.Key.IsMergeKey() {
@@ -94,6 +96,23 @@ func (f *fields) visit(node ast.Node, path string) error {
 		}
 	}
 	return nil
+}
+
+// rejoinProse undoes what YAML makes of a comma in {why: one thing, and another},
+// which is a second key with no colon and no value.
+func rejoinProse(n *ast.MappingNode) {
+	var prose *ast.StringNode
+	n.Values = slices.DeleteFunc(n.Values, func(entry *ast.MappingValueNode) bool {
+		key := entry.Key.GetToken()
+		if prose != nil && key.NextType() != token.MappingValueType {
+			prose.Value += ", " + key.Value
+			return true
+		}
+		if prose = nil; key.Value == "why" || key.Value == "catches" {
+			prose, _ = entry.Value.(*ast.StringNode)
+		}
+		return false
+	})
 }
 
 func (f *fields) has(path string) bool { return f.lines[path] > 0 }

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 )
@@ -67,9 +68,54 @@ func (tl Timeline) Outages() Outages {
 			add(false, o.Source.Members, asks)
 		}
 		add(from && o.Dest.HasRole(Controller) || to && o.Source.HasRole(Controller), Members{}, renewal|exchange)
+		add(false, o.Source.strandedBy(o.Dest, o.relays), renewal)
+		add(false, o.Dest.strandedBy(o.Source, o.relays), renewal)
+		outages = append(outages, tl.serversLost(o, Controller, majority, renewal)...)
+		outages = append(outages, tl.serversLost(o, Relay, o.relays, renewal|exchange)...)
 	}
 	slices.SortStableFunc(outages, func(a, b Outage) int { return cmp.Compare(a.Start, b.Start) })
 	return outages
+}
+
+const majority = Voters/2 + 1
+
+// strandedBy is the members of one side of a partition, if every relay that they can
+// reach is cut off with them from a majority of the controllers.
+func (t Targets) strandedBy(other Targets, relays int) Members {
+	if other.count(Controller) < majority || t.count(Relay)+other.count(Relay) < relays {
+		return Members{}
+	}
+	return t.Members
+}
+
+func (t Targets) count(role Role) (n int) {
+	for _, s := range t.Servers {
+		if s.Role == role {
+			n++
+		}
+	}
+	return n
+}
+
+// serversLost is the outage, if any, that starts with o because enough single servers of a role are then down at once.
+func (tl Timeline) serversLost(o *Occurrence, role Role, enough int, blocks step) Outages {
+	if o.On.count(role) == 0 {
+		return nil
+	}
+	start, back := o.Start+o.SpreadMs.Duration(), map[int]time.Duration{}
+	for i := range tl {
+		other := &tl[i]
+		silences := other.Kind.Stops() || other.Kind == Network && other.Loss == 1
+		for _, s := range other.On.Servers {
+			if s.Role == role && silences && other.Start+other.SpreadMs.Duration() <= start && start < other.End {
+				back[s.Number] = max(back[s.Number], other.End)
+			}
+		}
+	}
+	if len(back) < enough {
+		return nil
+	}
+	return Outages{{Start: start, End: slices.Sorted(maps.Values(back))[len(back)-enough], Everyone: true, blocks: blocks}}
 }
 
 // hasAllRelays is for one side of a partition.

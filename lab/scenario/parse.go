@@ -21,6 +21,9 @@ import (
 // MaxBytes is the size of the largest scenario file.
 const MaxBytes = 256 << 10
 
+// DefaultCandidateBytes is a candidate's id and nothing more.
+const DefaultCandidateBytes = 8
+
 // Load reads the scenario in a file or, if there is no such file, the built-in
 // one of that name.
 func Load(pathOrName string) (*Scenario, error) {
@@ -28,7 +31,7 @@ func Load(pathOrName string) (*Scenario, error) {
 	if err != nil {
 		builtIn, ok := scenarios.Text(pathOrName)
 		if !ok && errors.Is(err, fs.ErrNotExist) {
-			return nil, fmt.Errorf("scenario %q is neither a file nor one of %s", pathOrName, strings.Join(scenarios.Names(), ", "))
+			return nil, fmt.Errorf("scenario %q is neither a file nor one of %s", pathOrName, strings.Join(append(scenarios.Names(), scenarios.FleetNames()...), ", "))
 		} else if !ok {
 			return nil, err
 		}
@@ -53,16 +56,20 @@ func readFile(path string) ([]byte, error) {
 // file is a scenario as YAML lays it out.
 type file struct {
 	Scenario `yaml:",inline"`
-	Segments map[string]Segment `yaml:"segments"`
+	Segments map[string]Segment      `yaml:"segments"`
+	Others   map[string]OtherService `yaml:"others"`
 }
 
-// defaults is steady.yaml, which spells them out.
+// defaults is steady.yaml, which spells out all but those of real fleets.
 var defaults = sync.OnceValue(func() file {
 	text, _ := scenarios.Text("steady")
 	var f file
 	if err := yaml.Unmarshal(text, &f); err != nil {
 		panic(err)
 	}
+	f.Fleet.Hosts, f.Fleet.HostCores, f.Fleet.Cells, f.Fleet.ZoneRoundTripMs = StandardHosts, 1, Named, 2
+	f.Service.RatePerCore, f.Service.FanOut, f.Service.FeatureHosts, f.Service.CandidateBytes = 75, OneShard, Gated, DefaultCandidateBytes
+	f.Value.Hints = true
 	return f
 })
 
@@ -94,6 +101,11 @@ func Parse(text []byte) (*Scenario, error) {
 		segment := f.Segments[name]
 		segment.Name = name
 		v.Segments = append(v.Segments, segment)
+	}
+	for _, name := range slices.Sorted(maps.Keys(f.Others)) {
+		other := f.Others[name]
+		other.Name = name
+		v.Others = append(v.Others, other)
 	}
 	v.Source = string(text)
 	if err := v.validate(); err != nil {

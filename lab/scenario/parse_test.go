@@ -23,7 +23,7 @@ func parse(t *testing.T, fields string) *Scenario {
 }
 
 func TestBuiltInScenariosLoadHoweverTheyAreSaved(t *testing.T) {
-	for _, name := range scenarios.Names() {
+	for _, name := range append(scenarios.Names(), scenarios.FleetNames()...) {
 		s, err := Load(name)
 		if err != nil || s.Name != name {
 			t.Fatalf("%s: %v", name, err)
@@ -61,7 +61,7 @@ func TestNumbersMayBeQuotedOrHaveAnExponent(t *testing.T) {
 func TestNoValueOfTheWrongTypeCrashes(t *testing.T) {
 	value := regexp.MustCompile(`(\w+): (\[[^\[\]]*\]|[\w.-]+)`)
 	tried := map[string]bool{}
-	for _, name := range scenarios.Names() {
+	for _, name := range append(scenarios.Names(), scenarios.FleetNames()...) {
 		text, _ := scenarios.Text(name)
 		for _, at := range value.FindAllSubmatchIndex(text, -1) {
 			field := string(text[at[2]:at[3]])
@@ -172,4 +172,11 @@ func FuzzParse(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestProseInBracesMayHaveCommas(t *testing.T) {
+	c := parse(t, "expect: {checks: [{why: one, two, and three, metric: harvest, window_s: [0, 1], min: 0}]}").Expect.Checks[0]
+	if c.Why != "one, two, and three" || c.Metric != Harvest {
+		t.Errorf("%+v", c)
+	}
 }

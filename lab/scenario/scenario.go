@@ -4,7 +4,9 @@
 package scenario
 
 import (
+	"fmt"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -16,7 +18,7 @@ type Scenario struct {
 	Seed      uint64           `yaml:"seed"`
 	DurationS Seconds          `yaml:"duration_s"`
 	WarmupS   Seconds          `yaml:"warmup_s"`
-	Fleet     Split            `yaml:"fleet"`
+	Fleet     Layout           `yaml:"fleet"`
 	Service   Service          `yaml:"service"`
 	Groups    map[string]Group `yaml:"groups"`
 	Traffic   Traffic          `yaml:"traffic"`
@@ -26,6 +28,11 @@ type Scenario struct {
 
 	// Segments are in order of name.
 	Segments []Segment `yaml:"-"`
+	// Others are in order of name.
+	Others []OtherService `yaml:"-"`
+	// FleetFields names the fields that the file uses to describe a real fleet, such as
+	// "fleet.zones" or "pick". It is empty for a scenario of identical cells.
+	FleetFields []string `yaml:"-"`
 	// Source is the file's text, from which Parse gives this scenario again.
 	Source string `yaml:"-"`
 }
@@ -51,12 +58,29 @@ func (m Millis) Duration() time.Duration { return Seconds(m / 1e3).Duration() }
 // UnmarshalYAML reads a number, as for Seconds.
 func (m *Millis) UnmarshalYAML(unmarshal func(any) error) error { return unmarshal((*float64)(m)) }
 
-// Split is each pool's share of the hosts.
-type Split struct {
+// Layout describes the fleet.
+type Layout struct {
+	// Serving, Feature and Opportunistic are each pool's share of the hosts.
 	Serving       float64 `yaml:"serving"`
 	Feature       float64 `yaml:"feature"`
 	Opportunistic float64 `yaml:"opportunistic"`
+	// Hosts and HostCores are the defaults of a Shape.
+	Hosts     int      `yaml:"hosts"`
+	HostCores int      `yaml:"host_cores"`
+	Cells     CellMode `yaml:"cells"`
+	// Zones are in the file's order. It is empty if the file names none.
+	Zones           ZoneSpecs `yaml:"zones"`
+	ZoneRoundTripMs Millis    `yaml:"zone_round_trip_ms"`
 }
+
+// CellMode says who divides a zone into cells.
+type CellMode string
+
+// The lab tells Ebb of Named cells. With Formed cells it tells Ebb only the zones.
+const (
+	Named  CellMode = "named"
+	Formed CellMode = "formed"
+)
 
 // Service describes the ranking service's costs and limits.
 type Service struct {
@@ -70,6 +94,69 @@ type Service struct {
 		Deep      StageCosts `yaml:"deep"`
 		DeepHeavy StageCosts `yaml:"deep_heavy"`
 	} `yaml:"cost"`
+
+	// RatePerCore is the peak of requests a second for each reserved core.
+	RatePerCore float64 `yaml:"rate_per_core"`
+	// Shards is zero if the file leaves it to the fleet's size. Use Fleet.Shards.
+	Shards       int          `yaml:"shards"`
+	FanOut       FanOut       `yaml:"fan_out"`
+	FeatureHosts FeatureHosts `yaml:"feature_hosts"`
+	FeatureScope Scope        `yaml:"feature_scope"`
+	// CandidateBytes is what an inference call carries for each candidate that it scores.
+	CandidateBytes int `yaml:"candidate_bytes"`
+	// Batch is nil unless replicas are model servers that batch.
+	Batch *Batch `yaml:"batch"`
+}
+
+// FanOut says which shards a feature stage reads.
+type FanOut string
+
+// A feature stage reads the request's own shard, or splits its cost evenly over all.
+const (
+	OneShard  FanOut = "one"
+	AllShards FanOut = "all"
+)
+
+// FeatureHosts says what runs on the feature pool.
+type FeatureHosts string
+
+// Gated hosts run Ebb's gate. A Store has none, and Ebb is not told of a Hidden one.
+const (
+	Gated  FeatureHosts = "gated"
+	Store  FeatureHosts = "store"
+	Hidden FeatureHosts = "hidden"
+)
+
+// Scope says how far a call goes for one of a shard's hosts.
+type Scope string
+
+// The scopes.
+const (
+	InCell Scope = "cell"
+	InZone Scope = "zone"
+)
+
+// Batch describes a model server. A free core starts a batch when Max calls wait or the
+// oldest has waited WaitMs. The batch costs FixedMs plus its calls' costs.
+type Batch struct {
+	Max     int    `yaml:"max"`
+	FixedMs Millis `yaml:"fixed_ms"`
+	WaitMs  Millis `yaml:"wait_ms"`
+}
+
+// OtherService is another service's endpoint, which has no plans.
+type OtherService struct {
+	Name string `yaml:"-"`
+	// Rate is in multiples of the fleet's peak.
+	Rate      float64 `yaml:"rate"`
+	LatencyMs Millis  `yaml:"latency_ms"`
+	// FeatureCost is in units of Service.BaselineCPUMs.
+	FeatureCost float64 `yaml:"feature_cost"`
+}
+
+// OtherCPU is the cost of the feature stage of another service's request of size 1.
+func (s *Service) OtherCPU(o *OtherService) time.Duration {
+	return (Millis(o.FeatureCost) * s.BaselineCPUMs).Duration()
 }
 
 // StageCosts is CPU per stage, in units of Service.BaselineCPUMs.
@@ -90,8 +177,13 @@ func (s *Service) CPU(p Plan, stage Stage) time.Duration {
 
 // Group is a named set of one pool's members.
 type Group struct {
-	Pool     Pool    `yaml:"pool"`
+	Pool Pool `yaml:"pool"`
+	// A group has either a Fraction or a Count.
 	Fraction float64 `yaml:"fraction"`
+	Count    int     `yaml:"count"`
+	// Zone and Cells, if set, narrow the pool to a zone and to the first few named cells.
+	Zone  string `yaml:"zone"`
+	Cells int    `yaml:"cells"`
 	// Speed is the hosts' standing speed, 1 unless the file says otherwise.
 	Speed float64 `yaml:"speed"`
 }
@@ -140,6 +232,16 @@ type Value struct {
 	OutcomeDelayS  Span    `yaml:"outcome_delay_s"`
 	Duplicate      float64 `yaml:"duplicate"`
 	Missing        float64 `yaml:"missing"`
+	// Hints is false if the system sees none.
+	Hints    bool     `yaml:"hints"`
+	Features Features `yaml:"features"`
+}
+
+// Features are Count numbers about each user, which the system sees. The first half
+// of them explain the share Explains of the variance of the log of the user's factor.
+type Features struct {
+	Count    int     `yaml:"count"`
+	Explains float64 `yaml:"explains"`
 }
 
 // Span is [from, to] in seconds. In a valid scenario it has both, or is nil
@@ -174,21 +276,29 @@ type Check struct {
 	Versus     string   `yaml:"versus"`
 	Group      string   `yaml:"group"`
 	Plan       Plan     `yaml:"plan"`
+	Zone       string   `yaml:"zone"`
 }
+
+// EachZone, in Expect.LatencySlices, stands for one slice for each zone.
+const EachZone = "each_zone"
 
 // Metric names what a Check measures.
 type Metric string
 
 // The metrics.
 const (
-	Harvest       Metric = "harvest"
-	Attempts      Metric = "attempts"
-	AttemptRatio  Metric = "attempt_ratio"
-	Coverage      Metric = "coverage"
-	CoverageRatio Metric = "coverage_ratio"
-	CoverageSwing Metric = "coverage_swing"
-	Overshoot     Metric = "overshoot"
-	WastedShare   Metric = "wasted_share"
+	Harvest         Metric = "harvest"
+	Attempts        Metric = "attempts"
+	AttemptRatio    Metric = "attempt_ratio"
+	Coverage        Metric = "coverage"
+	CoverageRatio   Metric = "coverage_ratio"
+	CoverageSwing   Metric = "coverage_swing"
+	Overshoot       Metric = "overshoot"
+	WastedShare     Metric = "wasted_share"
+	BrokenS         Metric = "broken_s"
+	Failures        Metric = "failures"
+	CrossZoneShare  Metric = "cross_zone_share"
+	RelayBytesShare Metric = "relay_bytes_share"
 )
 
 // SegmentIndex is the position in Segments of the named segment, or -1.
@@ -199,4 +309,20 @@ func (s *Scenario) SegmentIndex(name string) int {
 		}
 	}
 	return -1
+}
+
+// OtherIndex is the position in Others of the named service, or -1.
+func (s *Scenario) OtherIndex(name string) int {
+	return slices.IndexFunc(s.Others, func(o OtherService) bool { return o.Name == name })
+}
+
+// Unsupported is the error of a runner that can run only some of the fields of real
+// fleets, if the scenario uses another. The names are those of FleetFields.
+func (s *Scenario) Unsupported(runner string, supported ...string) error {
+	for _, field := range s.FleetFields {
+		if !slices.Contains(supported, field) {
+			return fmt.Errorf("%s: %s cannot run this field yet", field, runner)
+		}
+	}
+	return nil
 }

@@ -10,15 +10,6 @@ import (
 // falseNoticeLasts is how long a false notice stands before it is withdrawn.
 const falseNoticeLasts = time.Second
 
-// Targets is a resolved list of targets.
-type Targets struct {
-	Members
-	Roles []Role
-}
-
-// HasRole reports whether the list names r itself.
-func (t Targets) HasRole(r Role) bool { return slices.Contains(t.Roles, r) }
-
 // Occurrence is one time that an event happens.
 type Occurrence struct {
 	*Event
@@ -28,8 +19,10 @@ type Occurrence struct {
 	// Start and End count from the start of the run. An event that outlasts the
 	// run, or has no end, ends with the run.
 	Start, End time.Duration
-	// On is the event's target. A partition has Source and Dest instead.
+	// On is the event's target, or what was picked of it. A partition has Source and Dest instead.
 	On, Source, Dest Targets
+
+	relays int // in the fleet
 }
 
 // Active reports whether t is within the occurrence.
@@ -70,7 +63,7 @@ func (f *Fleet) Timeline(triggered Triggered) Timeline {
 		}
 		repeat := *cmp.Or(e.Repeat, &Repeat{Times: 1})
 		rng := rand.New(rand.NewPCG(f.Seed, uint64(len(pools)+i)))
-		o := Occurrence{Event: e, Index: i, Start: first, On: f.resolve(e.Target), Source: f.resolve(e.From), Dest: f.resolve(e.To)}
+		o := Occurrence{Event: e, Index: i, Start: first, relays: f.Relays, On: f.resolve(e.Kind, e.Target), Source: f.resolve(e.Kind, e.From), Dest: f.resolve(e.Kind, e.To)}
 		for ; o.Round < repeat.Times; o.Round++ {
 			if o.Round > 0 {
 				o.Start = first + (Seconds(o.Round)*repeat.EveryS + Seconds(2*rng.Float64()-1)*repeat.JitterS).Duration()
@@ -81,6 +74,7 @@ func (f *Fleet) Timeline(triggered Triggered) Timeline {
 		}
 	}
 	slices.SortStableFunc(timeline, func(a, b Occurrence) int { return cmp.Compare(a.Start, b.Start) })
+	f.pick(timeline)
 	return timeline
 }
 
@@ -105,22 +99,6 @@ func (s *Scenario) eventIndex(id string) int {
 	return slices.IndexFunc(s.Events, func(e Event) bool { return e.ID == id })
 }
 
-func (f *Fleet) resolve(names []string) Targets {
-	var t Targets
-	for _, name := range names {
-		if m, ok := f.Members[name]; ok {
-			t.Hosts = append(t.Hosts, m.Hosts...)
-			t.Clients = append(t.Clients, m.Clients...)
-		} else if !t.HasRole(Role(name)) {
-			t.Roles = append(t.Roles, Role(name))
-		}
-	}
-	slices.Sort(t.Hosts)
-	slices.Sort(t.Clients)
-	t.Hosts, t.Clients = slices.Compact(t.Hosts), slices.Compact(t.Clients)
-	return t
-}
-
 // Speed is a host's speed at t: its standing speed, times slow events and a cold
 // start. It does not say whether the host is alive.
 func (tl Timeline) Speed(h *Host, t time.Duration) float64 {
@@ -128,7 +106,7 @@ func (tl Timeline) Speed(h *Host, t time.Duration) float64 {
 	for i := range tl {
 		switch o := &tl[i]; {
 		case o.Kind == Slow && o.Active(t) && o.On.HasHost(h.Index):
-			speed *= Curve{{o.Start, 1}, {o.Start + o.RampS.Duration(), o.Speed}}.At(t)
+			speed *= o.ramp(1, o.Speed, t)
 		case o.Cold != nil && o.End <= t && t < o.End+o.Cold.ForS.Duration() && o.On.HasHost(h.Index):
 			speed *= o.Cold.Speed
 		}
@@ -136,12 +114,47 @@ func (tl Timeline) Speed(h *Host, t time.Duration) float64 {
 	return speed
 }
 
+// ramp is a value that moves in a line over the occurrence's RampS.
+func (o *Occurrence) ramp(from, to float64, t time.Duration) float64 {
+	return Curve{{o.Start, from}, {o.Start + o.RampS.Duration(), to}}.At(t)
+}
+
+// Stolen is the share of a host's time that neighbors take at t. Speed leaves it out.
+func (tl Timeline) Stolen(host int, t time.Duration) float64 {
+	left := 1.0
+	for i := range tl {
+		if o := &tl[i]; o.Kind == Neighbor && o.Active(t) && o.On.HasHost(host) {
+			left *= 1 - o.ramp(0, o.Share, t)
+		}
+	}
+	return 1 - left
+}
+
+// Only is the part of the timeline that is of these kinds.
+func (tl Timeline) Only(kinds ...Kind) Timeline {
+	return tl.filter(func(o *Occurrence) bool { return slices.Contains(kinds, o.Kind) })
+}
+
+// OnHost is the part of the timeline that has a host in its target, which is quicker to ask about that host.
+func (tl Timeline) OnHost(host int) Timeline {
+	return tl.filter(func(o *Occurrence) bool { return o.On.HasHost(host) })
+}
+
+func (tl Timeline) filter(keep func(*Occurrence) bool) (kept Timeline) {
+	for i := range tl {
+		if keep(&tl[i]) {
+			kept = append(kept, tl[i])
+		}
+	}
+	return kept
+}
+
 // CostFactor is what cost events multiply a plan's stage by at t.
 func (tl Timeline) CostFactor(p Plan, stage Stage, t time.Duration) float64 {
 	factor := 1.0
 	for i := range tl {
 		if o := &tl[i]; o.Kind == Cost && o.Active(t) && o.Resource == stage && slices.Contains(o.Plans, p) {
-			factor *= o.Factor
+			factor *= o.ramp(1, o.Factor, t)
 		}
 	}
 	return factor

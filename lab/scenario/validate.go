@@ -35,11 +35,15 @@ func (v *validator) validate() error {
 	if len(v.errs) == 0 {
 		v.check(v.WarmupS >= 0 && v.WarmupS < v.DurationS, "warmup_s", "must be at least 0 and less than duration_s")
 		v.fleetAndService()
+		v.zones()
+		v.backends()
+		v.others()
 		v.trafficAndValue()
 		v.segments()
 		v.groups()
 		v.events()
 		v.expect()
+		v.noteFleetFields()
 	}
 	return errors.Join(v.errs[:min(len(v.errs), 20)]...)
 }
@@ -90,8 +94,9 @@ func (v *validator) fleetAndService() {
 	between(v, "fleet.serving", f.Serving, 0.001, 1)
 	between(v, "fleet.feature", f.Feature, 0.001, 1)
 	between(v, "fleet.opportunistic", f.Opportunistic, 0, 1)
+	allWritten := v.written.has("fleet.serving") && v.written.has("fleet.feature") && v.written.has("fleet.opportunistic")
 	sum := f.Serving + f.Feature + f.Opportunistic
-	v.check(len(v.written.keys["fleet"]) < 3 || math.Abs(sum-1) <= sumSlack, "fleet", "the shares add up to %.3g, not 1", sum)
+	v.check(!allWritten || math.Abs(sum-1) <= sumSlack, "fleet", "the shares add up to %.3g, not 1", sum)
 
 	between(v, "service.baseline_cpu_ms", s.BaselineCPUMs, 0.01, 10_000)
 	between(v, "service.timeout_ms", s.TimeoutMs, 1, 600_000)
@@ -123,6 +128,12 @@ func (v *validator) trafficAndValue() {
 	v.span("value.outcome_delay_s", val.OutcomeDelayS)
 	between(v, "value.duplicate", val.Duplicate, 0, 1)
 	between(v, "value.missing", val.Missing, 0, 1)
+	if v.written.has("value.features") {
+		v.require("value.features.", "count", "explains")
+		between(v, "value.features.count", val.Features.Count, 2, MaxFeatures)
+		v.check(val.Features.Count%2 == 0, "value.features.count", "must be even")
+		between(v, "value.features.explains", val.Features.Explains, 0, 1)
+	}
 }
 
 func (v *validator) segments() {
@@ -150,18 +161,25 @@ func (v *validator) segments() {
 }
 
 func (v *validator) groups() {
-	taken := map[Pool]float64{}
+	taken := map[Group]float64{} // by what the group is drawn from
 	for _, name := range slices.Sorted(maps.Keys(v.Groups)) {
 		g, at := v.Groups[name], "groups."+name
 		v.name(at, name)
 		v.check(!slices.Contains(pools, Pool(name)) && !slices.Contains(roles, Role(name)), at, "is already the name of a pool or a role")
-		v.require(at+".", "fraction")
+		v.check(name != EachZone && !strings.HasPrefix(name, zonePrefix), at, "is a name that stands for zones")
+		v.check(v.written.has(at+".fraction") || v.written.has(at+".count"), at+".fraction", "is required, or else count")
+		v.check(!v.written.has(at+".fraction") || !v.written.has(at+".count"), at+".count", "a group has fraction or count, not both")
+		between(v, at+".count", g.Count, 1, 1e6)
+		between(v, at+".cells", g.Cells, 1, MaxHosts)
+		v.check(g.Cells == 0 || v.Fleet.Cells != Formed, at+".cells", "needs named cells, but fleet.cells is formed")
+		v.zone(at+".zone", g.Zone)
 		oneOf(v, at+".pool", g.Pool, pools...)
 		between(v, at+".fraction", g.Fraction, 1e-9, 1)
 		between(v, at+".speed", g.Speed, 0.01, 100)
 		v.check(g.Pool != Clients || g.Speed == 0 || g.Speed == 1, at+".speed", "clients have no speed")
-		taken[g.Pool] += g.Fraction
-		v.check(taken[g.Pool] <= 1+sumSlack, at+".fraction", "the groups of the %s pool add up to more than 1", g.Pool)
+		from := Group{Pool: g.Pool, Zone: g.Zone, Cells: g.Cells}
+		taken[from] += g.Fraction
+		v.check(taken[from] <= 1+sumSlack, at+".fraction", "the groups of the %s pool add up to more than 1", g.Pool)
 		if g.Speed == 0 {
 			g.Speed = 1
 			v.Groups[name] = g
@@ -188,7 +206,7 @@ func (v *validator) expect() {
 		between(v, "expect.harvest_min", *e.HarvestMin, -1, 1)
 	}
 	for i, name := range e.LatencySlices {
-		v.check(v.poolOf(name) != "", fmt.Sprintf("expect.latency_slices[%d]", i), "there is no group %q", name)
+		v.check(v.poolOf(name) != "" || name == EachZone || v.OtherIndex(name) >= 0, fmt.Sprintf("expect.latency_slices[%d]", i), "there is no group %q", name)
 	}
 	for i := range e.Checks {
 		v.oneCheck(fmt.Sprintf("expect.checks[%d].", i), &e.Checks[i])
@@ -196,7 +214,8 @@ func (v *validator) expect() {
 }
 
 func (v *validator) oneCheck(at string, c *Check) {
-	if !oneOf(v, at+"metric", c.Metric, Harvest, Attempts, AttemptRatio, Coverage, CoverageRatio, CoverageSwing, Overshoot, WastedShare) {
+	if !oneOf(v, at+"metric", c.Metric, Harvest, Attempts, AttemptRatio, Coverage, CoverageRatio, CoverageSwing, Overshoot, WastedShare,
+		BrokenS, Failures, CrossZoneShare, RelayBytesShare) {
 		return
 	}
 	window := func(name string, s Span) {
@@ -226,4 +245,5 @@ func (v *validator) oneCheck(at string, c *Check) {
 	v.check(c.Segment == "" || v.SegmentIndex(c.Segment) >= 0, at+"segment", "there is no segment %q", c.Segment)
 	v.check(c.Versus == "" || v.SegmentIndex(c.Versus) >= 0, at+"versus", "there is no segment %q", c.Versus)
 	v.check(c.Group == "" || v.poolOf(c.Group) != "", at+"group", "there is no group %q", c.Group)
+	v.zone(at+"zone", c.Zone)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 )
 
 const maxOccurrences = 2000
@@ -27,13 +28,15 @@ var kindRules = map[Kind]kindRule{
 	Slow:        {required: []string{"target", "speed"}, optional: []string{"ramp_s"}, hostsOnly: true},
 	Misreply:    {required: []string{"target", "how", "probability"}, hows: []How{InstantError, Truncated}, hostsOnly: true},
 	Hot:         {required: []string{"target", "share"}},
-	Cost:        {required: []string{"resource", "factor"}, optional: []string{"plans"}},
+	Cost:        {required: []string{"resource", "factor"}, optional: []string{"plans", "ramp_s"}},
 	Budget:      {required: []string{"share"}},
 	Network:     {required: []string{"target"}, optional: []string{"delay_ms", "jitter_ms", "loss"}},
 	Partition:   {required: []string{"from", "to"}, optional: []string{"both_ways", "on_heal"}},
-	Crash:       {required: []string{"target"}, optional: []string{"how"}, hows: []How{Kill, PowerLoss, EmptyDisk, OldDisk, Graceful}},
+	Crash:       {required: []string{"target"}, optional: []string{"how", "failover_s"}, hows: []How{Kill, PowerLoss, EmptyDisk, OldDisk, Graceful}},
 	Clock:       {required: []string{"target", "step_s"}},
 	Disk:        {required: []string{"target"}, optional: []string{"fsync_ms", "full"}},
+	Neighbor:    {required: []string{"target", "share"}, optional: []string{"ramp_s"}, hostsOnly: true},
+	Other:       {required: []string{"name"}, optional: []string{"slow", "probability"}},
 }
 
 func (v *validator) events() {
@@ -45,8 +48,12 @@ func (v *validator) events() {
 		}
 		rule := kindRules[e.Kind]
 		v.require(at+".", rule.required...)
+		allowed := slices.Concat(timingFields, rule.required, rule.optional)
+		if slices.Contains(allowed, "target") {
+			allowed = append(allowed, "pick", "rolling")
+		}
 		for _, key := range v.written.keys[at] {
-			v.check(slices.Contains(slices.Concat(timingFields, rule.required, rule.optional), key), at+"."+key, "is not a field of a %s event", e.Kind)
+			v.check(slices.Contains(allowed, key), at+"."+key, "is not a field of a %s event", e.Kind)
 		}
 		if rule.hows != nil {
 			e.How = cmp.Or(e.How, rule.hows[0])
@@ -54,6 +61,7 @@ func (v *validator) events() {
 		}
 		v.timing(at+".", i)
 		v.amounts(at+".", e)
+		v.fleetEvent(at+".", e)
 		v.targets(at+".target", e, e.Target)
 		v.targets(at+".from", e, e.From)
 		v.targets(at+".to", e, e.To)
@@ -137,7 +145,10 @@ func (v *validator) targets(at string, e *Event, names []string) {
 	v.check(!v.written.has(at) || len(names) > 0, at, "is empty")
 	for _, name := range names {
 		pool, role := v.poolOf(name), Role(name)
-		switch {
+		switch zone, isZone := strings.CutPrefix(name, zonePrefix); {
+		case isZone:
+			v.zone(at, zone)
+			v.check(e.Kind != Hot || strings.HasPrefix(names[0], zonePrefix), at, "a hot event acts on zones or on groups, not both")
 		case pool == "" && !slices.Contains(roles, role):
 			v.check(false, at, "%q is not a group, a pool or one of %v", name, roles)
 		case kindRules[e.Kind].hostsOnly:

@@ -34,6 +34,9 @@ type world struct {
 
 // newWorld sets up one run. The control arm replays the triggers that it is given.
 func newWorld(o *Options, pair int, arm raw.Arm, triggered scenario.Triggered) (*world, error) {
+	if err := o.Scenario.Unsupported("the simulator"); err != nil {
+		return nil, err
+	}
 	seed := o.Seed + uint64(pair)
 	fleet, err := o.Scenario.Size(o.Shape, seed)
 	if err != nil {

@@ -13,9 +13,14 @@ type spell struct {
 	from time.Duration
 	// clients holds each client's share of all requests.
 	clients []float64
-	// shards, and serving for each cell, hold running sums of shares.
-	shards  []float64
-	serving [][]float64
+	cells   []routes
+}
+
+// routes says where a cell's requests go, as running sums of shares.
+type routes struct {
+	serving, shards []float64
+	// inShard is over the hosts of each shard.
+	inShard [][]float64
 }
 
 func (t *Trace) spellAt(at time.Duration) *spell {
@@ -32,7 +37,7 @@ func pick(sums []float64, u float64) int {
 }
 
 // usualShares draws each client's share of the requests. A cell's clients add up
-// to its share of the serving hosts, as a balancer in front of cells would see to.
+// to its share of its zone's serving hosts, as a balancer in front of cells would see to.
 func (t *Trace) usualShares() []float64 {
 	f := t.fleet
 	shares := make([]float64, f.Clients)
@@ -44,14 +49,14 @@ func (t *Trace) usualShares() []float64 {
 			sum += shares[c]
 		}
 		for _, c := range cell.Clients {
-			shares[c] *= float64(len(cell.Serving)) / float64(len(f.Pool(scenario.Serving))) / sum
+			shares[c] *= float64(len(cell.Serving)) / float64(len(f.Zones[cell.Zone].Serving)) / sum / float64(len(f.Zones))
 		}
 	}
 	return shares
 }
 
 func (t *Trace) spellsOf(timeline scenario.Timeline, usual []float64) []spell {
-	hot := hotEvents(timeline)
+	hot := timeline.Only(scenario.Hot)
 	edges := []time.Duration{0}
 	for _, o := range hot {
 		edges = append(edges, o.Start, o.End)
@@ -60,21 +65,30 @@ func (t *Trace) spellsOf(timeline scenario.Timeline, usual []float64) []spell {
 	var spells []spell
 	for _, from := range slices.Compact(edges) {
 		active := slices.DeleteFunc(slices.Clone(hot), func(o scenario.Occurrence) bool { return !o.Active(from) })
-		s := spell{from: from, clients: t.clientShares(usual, active), shards: hostSums(t.fleet.Cells[0].Feature, active)}
-		for _, cell := range t.fleet.Cells {
-			s.serving = append(s.serving, hostSums(cell.Serving, active))
+		s := spell{from: from, clients: t.clientShares(usual, active)}
+		for cell := range t.fleet.Cells {
+			s.cells = append(s.cells, t.routesOf(cell, active))
 		}
 		spells = append(spells, s)
 	}
 	return spells
 }
 
-func hotEvents(timeline scenario.Timeline) scenario.Timeline {
-	return slices.DeleteFunc(slices.Clone(timeline), func(o scenario.Occurrence) bool { return o.Kind != scenario.Hot })
+func (t *Trace) routesOf(cell int, hot scenario.Timeline) routes {
+	f, shards := t.fleet, t.fleet.ShardHosts(cell)
+	r := routes{serving: accumulate(heat(f.Cells[cell].Serving, func(int) float64 { return 1 }, hot, scenario.Members.HasHost))}
+	partOfShard := func(host int) float64 { return 1 / float64(len(shards[f.Hosts[host].Shard])) }
+	shares := heat(slices.Concat(shards...), partOfShard, hot, scenario.Members.HasHost)
+	for _, hosts := range shards {
+		sums := accumulate(shares[:len(hosts)])
+		r.inShard, r.shards, shares = append(r.inShard, sums), append(r.shards, sums[len(sums)-1]), shares[len(hosts):]
+	}
+	accumulate(r.shards)
+	return r
 }
 
-func hostSums(hosts []int, hot scenario.Timeline) []float64 {
-	shares := heat(hosts, func(int) float64 { return 1 }, hot, scenario.Members.HasHost)
+// accumulate turns shares into running sums, in place.
+func accumulate(shares []float64) []float64 {
 	for i := 1; i < len(shares); i++ {
 		shares[i] += shares[i-1]
 	}
@@ -82,13 +96,13 @@ func hostSums(hosts []int, hot scenario.Timeline) []float64 {
 }
 
 // clientShares moves load between the clients of each cell, or between all
-// clients if a hot group is too small to have a member in every cell.
+// clients if a hot group does not have a member in every cell.
 func (t *Trace) clientShares(usual []float64, hot scenario.Timeline) []float64 {
 	var scopes [][]int
 	for _, cell := range t.fleet.Cells {
 		scopes = append(scopes, cell.Clients)
 	}
-	if slices.ContainsFunc(hot, func(o scenario.Occurrence) bool { return len(o.On.Clients) > 0 && len(o.On.Clients) < len(scopes) }) {
+	if slices.ContainsFunc(hot, t.missesCells) {
 		scopes = [][]int{slices.Concat(scopes...)}
 	}
 	shares := make([]float64, len(usual))
@@ -98,6 +112,20 @@ func (t *Trace) clientShares(usual []float64, hot scenario.Timeline) []float64 {
 		}
 	}
 	return shares
+}
+
+// missesCells reports whether an occurrence acts on clients, but not in every cell.
+// A scenario of identical cells deals its groups evenly, so there it goes by the count.
+func (t *Trace) missesCells(o scenario.Occurrence) bool {
+	reached := len(o.On.Clients)
+	if len(t.scenario.FleetFields) > 0 {
+		cells := map[int]bool{}
+		for _, c := range o.On.Clients {
+			cells[t.fleet.ClientCell(c)] = true
+		}
+		reached = len(cells)
+	}
+	return reached > 0 && reached < len(t.fleet.Cells)
 }
 
 // heat gives each hot group its share of the members' total weight, and the rest
@@ -151,12 +179,19 @@ func (t *Trace) ceilings(usual []float64) []float64 {
 	for _, s := range t.spellsOf(planned, usual) {
 		raise(s.clients)
 	}
-	for _, o := range hotEvents(planned) {
+	for _, o := range planned.Only(scenario.Hot) {
 		raise(t.clientShares(usual, scenario.Timeline{o}))
 	}
 	traffic := &t.scenario.Traffic
+	zoneMost := t.mostZoneLoads()
 	for c := range most {
-		most[c] *= t.fleet.PeakRPS * traffic.Load.Max() * max(1, traffic.Burst.Factor)
+		most[c] *= t.fleet.PeakRPS * traffic.Load.Max() * max(1, traffic.Burst.Factor) * zoneMost[t.fleet.ClientZone(c)].own
+	}
+	for i, clients := range t.fleet.OtherClients {
+		most = append(most, make([]float64, clients[0]-len(most))...) // idle clients send nothing
+		for _, c := range clients {
+			most = append(most, t.otherRate(i)*zoneMost[t.fleet.ClientZone(c)].others)
+		}
 	}
 	return most
 }

@@ -20,8 +20,31 @@ func (t *Trace) drawBursts() {
 	}
 }
 
-// Rate is the expected number of requests a second from all clients at a time.
+// Rate is the expected number of Lanternfeed's requests a second at a time.
 func (t *Trace) Rate(at time.Duration) float64 {
+	var load float64
+	for zone := range t.fleet.Zones {
+		load += t.zoneLoad(zone, at).own
+	}
+	return t.evenRate(at) * load / float64(len(t.fleet.Zones))
+}
+
+// clientRate is the expected number of requests a second from one client.
+func (t *Trace) clientRate(client int, at time.Duration) float64 {
+	load := t.zoneLoad(t.fleet.ClientZone(client), at)
+	if other := t.fleet.OtherOf(client); other != nil {
+		return t.otherRate(t.scenario.OtherIndex(other.Name)) * load.others
+	}
+	return t.evenRate(at) * t.spellAt(at).clients[client] * load.own
+}
+
+// otherRate is the usual rate of each client of another service.
+func (t *Trace) otherRate(other int) float64 {
+	return t.scenario.Others[other].Rate * t.fleet.PeakRPS / float64(len(t.fleet.OtherClients[other]))
+}
+
+// evenRate is what Rate would be if every zone had a load of 1.
+func (t *Trace) evenRate(at time.Duration) float64 {
 	rate := t.fleet.PeakRPS * t.scenario.Traffic.Load.At(at)
 	if edges, _ := slices.BinarySearch(t.bursts, at); edges%2 == 1 {
 		rate *= t.scenario.Traffic.Burst.Factor
@@ -48,7 +71,7 @@ type sender struct {
 func (t *Trace) Stream(clients []int) *Stream {
 	s := &Stream{trace: t}
 	for _, c := range clients {
-		if c < len(t.ceiling) {
+		if c < len(t.ceiling) && t.ceiling[c] > 0 {
 			first := sender{id: uint64(c) << 32, rng: t.random(forArrivals, uint64(c))}
 			t.advance(&first)
 			s.senders = append(s.senders, first)
@@ -80,7 +103,7 @@ func (s *Stream) NextArrival() (id uint64, at time.Duration, ok bool) {
 		first := &s.senders[0]
 		id, at = first.id, first.next.Truncate(time.Microsecond)
 		client := ClientOf(id)
-		ok = first.rng.uniform()*t.ceiling[client] < t.Rate(at)*t.spellAt(at).clients[client]
+		ok = first.rng.uniform()*t.ceiling[client] < t.clientRate(client, at)
 		t.advance(first)
 		heap.Fix(&s.senders, 0)
 		if ok {
@@ -104,7 +127,7 @@ func (t *Trace) Requests(clients []int) iter.Seq[Request] {
 	}
 }
 
-// All ranges over every request in order of time.
+// All ranges over every request of Lanternfeed's in order of time. It leaves out other services'.
 func (t *Trace) All() iter.Seq[Request] {
 	return t.Requests(t.fleet.Members["clients"].Clients)
 }

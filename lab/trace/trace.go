@@ -9,6 +9,7 @@ package trace
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/lanternfeed/ebb/lab/scenario"
@@ -31,7 +32,8 @@ type Request struct {
 	// Size multiplies every cost, and has mean 1.
 	Size     float64
 	Deadline time.Duration
-	// Hints are by plan: the true value at time 0, times noise.
+	// Hints are by plan: the true value at time 0, times noise. They are zero,
+	// and must not be passed on, if the scenario has no hints.
 	Hints [scenario.NumPlans]float64
 }
 
@@ -49,14 +51,19 @@ type Trace struct {
 	spells []spell
 	// ceiling is a rate that each client never exceeds, whenever triggers fire.
 	ceiling []float64
+	// zoneLosses are the crashes of whole zones, and troubles the events of other services.
+	zoneLosses, troubles scenario.Timeline
 }
 
-// New makes the trace of a fleet. The timeline matters only for its hot events.
+// New makes the trace of a fleet. The timeline matters for hot events, lost zones
+// and other services' troubles.
 func New(f *scenario.Fleet, timeline scenario.Timeline) *Trace {
 	t := &Trace{fleet: f, scenario: f.Scenario, firstUser: []uint64{0}}
 	for i, s := range t.scenario.Segments {
 		t.firstUser = append(t.firstUser, t.firstUser[i]+max(1, uint64(s.Users*Users)))
 	}
+	t.zoneLosses = slices.DeleteFunc(timeline.Only(scenario.Crash), func(o scenario.Occurrence) bool { return len(o.On.Zones) == 0 })
+	t.troubles = timeline.Only(scenario.Other)
 	t.drawBursts()
 	usual := t.usualShares()
 	t.spells = t.spellsOf(timeline, usual)
@@ -70,7 +77,7 @@ func (t *Trace) Request(id uint64, at time.Duration) Request {
 	r := Request{ID: id, At: at, Client: ClientOf(id), Segment: t.segment(rng.uniform(), at)}
 	segment := &t.scenario.Segments[r.Segment]
 	r.Deadline = segment.DeadlineMs.Duration()
-	r.Shard = pick(t.spellAt(at).shards, rng.uniform())
+	r.Shard = pick(t.spellAt(at).cells[t.fleet.ClientCell(r.Client)].shards, rng.uniform())
 	r.Size = rng.factor(t.scenario.Traffic.SizeSigma)
 
 	// Users are ranked by a lognormal activity. Drawing one in proportion to its
@@ -79,6 +86,9 @@ func (t *Trace) Request(id uint64, at time.Duration) Request {
 	rank := math.Erfc(-(rng.normal()+segment.UserSigma)/math.Sqrt2) / 2
 	r.User = first + min(uint64(rank*float64(count)), count-1)
 
+	if !t.scenario.Value.Hints {
+		return r
+	}
 	factor := t.userFactor(r.User)
 	for _, p := range scenario.ExtraPlans {
 		r.Hints[p] = segment.Uplift.At(p, 0) * factor * rng.factor(t.scenario.Value.HintSigma)
@@ -104,7 +114,27 @@ func (t *Trace) segment(u float64, at time.Duration) int {
 
 func (t *Trace) userFactor(user uint64) float64 {
 	rng := t.random(forUser, user)
-	return rng.factor(t.scenario.Value.UserSigma)
+	sigma, features := t.scenario.Value.UserSigma, t.scenario.Value.Features
+	if features.Count == 0 {
+		return rng.factor(sigma)
+	}
+	seen, k := t.random(forFeatures, user), features.Count/2
+	var sum float64
+	for range k {
+		sum += seen.normal()
+	}
+	score := math.Sqrt(features.Explains/float64(k))*sum + math.Sqrt(1-features.Explains)*rng.normal()
+	return math.Exp(sigma*score - sigma*sigma/2)
+}
+
+// AppendFeatures appends what the system may see of a user, which is nothing
+// unless the scenario has features.
+func (t *Trace) AppendFeatures(to []float64, user uint64) []float64 {
+	rng := t.random(forFeatures, user)
+	for range t.scenario.Value.Features.Count {
+		to = append(to, rng.normal())
+	}
+	return to
 }
 
 // TrueValues is what delivering each plan is really worth; Baseline's is 0. The
@@ -141,18 +171,51 @@ func (t *Trace) Outcome(r *Request, delivered scenario.Plan) Outcome {
 	return o
 }
 
-// Host is the host, by index, that baseline sends a stage of r to: the shard's
-// host in the client's cell, or a random one of the cell's serving hosts, with
-// hot events applied. Choice 0 is the first pick. Further choices are independent
-// draws, for the better of two or for going round a host that has left.
+// Host is the host, by index, that baseline sends a stage of r to: one of its
+// shard's hosts, or a random one of the cell's serving hosts, with hot events
+// applied. Choice 0 is the first pick. Further choices are independent draws,
+// for the better of two or for going round a host that has left.
 func (t *Trace) Host(r *Request, stage scenario.Stage, choice int) int {
-	c := t.fleet.ClientCell(r.Client)
-	cell := &t.fleet.Cells[c]
 	if stage == scenario.StageFeature {
-		return cell.Feature[r.Shard]
+		return t.FeatureHost(r, r.Shard, choice)
 	}
+	c := t.fleet.ClientCell(r.Client)
 	rng := t.random(forRoute+purpose(choice*scenario.NumStages)+purpose(stage), r.ID)
-	return cell.Serving[pick(t.spellAt(r.At).serving[c], rng.uniform())]
+	return t.fleet.Cells[c].Serving[pick(t.spellAt(r.At).cells[c].serving, rng.uniform())]
+}
+
+// FeatureHost is Host for r's call to any shard. It is one of Fleet.ShardHosts.
+func (t *Trace) FeatureHost(r *Request, shard, choice int) int {
+	c := t.fleet.ClientCell(r.Client)
+	hosts := t.fleet.ShardHosts(c)[shard]
+	if len(hosts) == 1 {
+		return hosts[0]
+	}
+	rng := t.random(forShardHost+purpose(choice*t.fleet.Shards+shard), r.ID)
+	return hosts[pick(t.spellAt(r.At).cells[c].inShard[shard], rng.uniform())]
+}
+
+// otherSigma is the spread of another service's waits.
+const otherSigma = 0.4
+
+// OtherFate is what becomes of a request of another service's client after its
+// feature stage: it waits, and then it may fail for reasons of its own.
+func (t *Trace) OtherFate(r *Request) (wait time.Duration, fails bool) {
+	other, rng := t.fleet.OtherOf(r.Client), t.random(forOther, r.ID)
+	factor, succeeds := rng.factor(otherSigma), 1.0
+	for i := range t.troubles {
+		if o := &t.troubles[i]; o.Name == other.Name && o.Active(r.At) {
+			factor, succeeds = factor*o.Slow, succeeds*(1-o.Probability)
+		}
+	}
+	return (other.LatencyMs * scenario.Millis(factor)).Duration(), rng.uniform() > succeeds
+}
+
+// Taken reports whether a neighbor has a core of a host in the millisecond of the
+// run that holds at. Share is Timeline.Stolen at the start of that millisecond.
+func (t *Trace) Taken(host, core int, at time.Duration, share float64) bool {
+	rng := t.random(forNeighbor+purpose(host*scenario.MaxHostCores+core), uint64(at/time.Millisecond))
+	return rng.uniform() < share
 }
 
 // purpose keeps the random numbers of different uses apart.
@@ -165,7 +228,14 @@ const (
 	forArrivals
 	forRate
 	forBursts
-	forRoute
+	forRoute // and the numbers after it, one for each choice and stage
+)
+
+const (
+	forFeatures purpose = (iota + 1) << 48
+	forOther
+	forShardHost // and the numbers after it, one for each choice and shard
+	forNeighbor  // and the numbers after it, one for each host and core
 )
 
 // random is a generator that is cheap to seed and stays off the heap.
