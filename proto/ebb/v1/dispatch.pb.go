@@ -253,7 +253,9 @@ type FromClient struct {
 	// With withdraw: the plan has its result. It left a stage out, or a gate called that stage for it.
 	Finished bool `protobuf:"varint,7,opt,name=finished,proto3" json:"finished,omitempty"`
 	// With blame: the plan that complains.
-	BlamePlan     string `protobuf:"bytes,8,opt,name=blame_plan,json=blamePlan,proto3" json:"blame_plan,omitempty"`
+	BlamePlan string `protobuf:"bytes,8,opt,name=blame_plan,json=blamePlan,proto3" json:"blame_plan,omitempty"`
+	// The client's requests since it last sent this, with or without plans. Only client_seconds and endpoints are set.
+	Report        *ClientReport `protobuf:"bytes,15,opt,name=report,proto3" json:"report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,6 +344,13 @@ func (x *FromClient) GetBlamePlan() string {
 		return x.BlamePlan
 	}
 	return ""
+}
+
+func (x *FromClient) GetReport() *ClientReport {
+	if x != nil {
+		return x.Report
+	}
+	return nil
 }
 
 // Order is one request's plan.
@@ -852,7 +861,9 @@ type ToClient struct {
 	// Why another dispatcher may do better, though this one serves.
 	Lacking string `protobuf:"bytes,10,opt,name=lacking,proto3" json:"lacking,omitempty"`
 	// The version that each of gates states. It is empty if none states one.
-	Versions      []string `protobuf:"bytes,11,rep,name=versions,proto3" json:"versions,omitempty"`
+	Versions []string `protobuf:"bytes,11,rep,name=versions,proto3" json:"versions,omitempty"`
+	// Replaces the last that the client was sent.
+	Terms         *CellTerms `protobuf:"bytes,20,opt,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -960,6 +971,13 @@ func (x *ToClient) GetLacking() string {
 func (x *ToClient) GetVersions() []string {
 	if x != nil {
 		return x.Versions
+	}
+	return nil
+}
+
+func (x *ToClient) GetTerms() *CellTerms {
+	if x != nil {
+		return x.Terms
 	}
 	return nil
 }
@@ -1265,7 +1283,10 @@ type FromGate struct {
 	Pong   bool     `protobuf:"varint,16,opt,name=pong,proto3" json:"pong,omitempty"`
 	Slices []*Slice `protobuf:"bytes,19,rep,name=slices,proto3" json:"slices,omitempty"`
 	// In the first frame only: the version of the model that the gate serves, if it states one.
-	Version       string `protobuf:"bytes,20,opt,name=version,proto3" json:"version,omitempty"`
+	Version string `protobuf:"bytes,20,opt,name=version,proto3" json:"version,omitempty"`
+	// As in the gate's last GateUse: the share of its time that a hypervisor took, and whether it was squeezed.
+	Stolen        float32 `protobuf:"fixed32,30,opt,name=stolen,proto3" json:"stolen,omitempty"`
+	Squeezed      bool    `protobuf:"varint,31,opt,name=squeezed,proto3" json:"squeezed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1433,6 +1454,20 @@ func (x *FromGate) GetVersion() string {
 	return ""
 }
 
+func (x *FromGate) GetStolen() float32 {
+	if x != nil {
+		return x.Stolen
+	}
+	return 0
+}
+
+func (x *FromGate) GetSqueezed() bool {
+	if x != nil {
+		return x.Squeezed
+	}
+	return false
+}
+
 // Slice is a gate's part of a cap, per second, and what may be drawn at once. What is drawn comes back a second later.
 type Slice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1498,9 +1533,9 @@ var File_ebb_v1_dispatch_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\n" +
-	"\x15ebb/v1/dispatch.proto\x12\x06ebb.v1\"#\n" +
+	"\x15ebb/v1/dispatch.proto\x12\x06ebb.v1\x1a\x13ebb/v1/report.proto\x1a\x12ebb/v1/terms.proto\"#\n" +
 	"\rDispatchHello\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\tR\x04cell\"\xe4\x01\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\"\x92\x02\n" +
 	"\n" +
 	"FromClient\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
@@ -1511,7 +1546,8 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x04ping\x18\x06 \x01(\bR\x04ping\x12\x1a\n" +
 	"\bfinished\x18\a \x01(\bR\bfinished\x12\x1d\n" +
 	"\n" +
-	"blame_plan\x18\b \x01(\tR\tblamePlan\"\xd5\x02\n" +
+	"blame_plan\x18\b \x01(\tR\tblamePlan\x12,\n" +
+	"\x06report\x18\x0f \x01(\v2\x14.ebb.v1.ClientReportR\x06report\"\xd5\x02\n" +
 	"\x05Order\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12*\n" +
 	"\x06stages\x18\x02 \x03(\v2\x12.ebb.v1.OrderStageR\x06stages\x12\x14\n" +
@@ -1551,7 +1587,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x05Carry\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\rR\x04step\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x05R\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\x05R\x02to\"\x9c\x02\n" +
+	"\x02to\x18\x03 \x01(\x05R\x02to\"\xc5\x02\n" +
 	"\bToClient\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\tR\x06closed\x12\x0e\n" +
@@ -1564,7 +1600,8 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x05vouch\x18\t \x01(\bR\x05vouch\x12\x18\n" +
 	"\alacking\x18\n" +
 	" \x01(\tR\alacking\x12\x1a\n" +
-	"\bversions\x18\v \x03(\tR\bversions\"\x88\x01\n" +
+	"\bversions\x18\v \x03(\tR\bversions\x12'\n" +
+	"\x05terms\x18\x14 \x01(\v2\x11.ebb.v1.CellTermsR\x05terms\"\x88\x01\n" +
 	"\x06ToGate\x12\x1d\n" +
 	"\x03job\x18\x01 \x01(\v2\v.ebb.v1.JobR\x03job\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\x04R\x06cancel\x12\x14\n" +
@@ -1592,7 +1629,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x04call\x18\x0f \x01(\fR\x04call\x12'\n" +
 	"\acarries\x18\x10 \x03(\v2\r.ebb.v1.CarryR\acarries\x12\x18\n" +
 	"\areplies\x18\x11 \x03(\fR\areplies\x12\x12\n" +
-	"\x04sole\x18\x12 \x01(\bR\x04sole\"\xf2\x03\n" +
+	"\x04sole\x18\x12 \x01(\bR\x04sole\"\xa6\x04\n" +
 	"\bFromGate\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x12\n" +
 	"\x04gate\x18\x02 \x01(\x06R\x04gate\x12&\n" +
@@ -1614,7 +1651,9 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\acrowded\x18\x12 \x01(\bR\acrowded\x12\x12\n" +
 	"\x04pong\x18\x10 \x01(\bR\x04pong\x12%\n" +
 	"\x06slices\x18\x13 \x03(\v2\r.ebb.v1.SliceR\x06slices\x12\x18\n" +
-	"\aversion\x18\x14 \x01(\tR\aversion\"A\n" +
+	"\aversion\x18\x14 \x01(\tR\aversion\x12\x16\n" +
+	"\x06stolen\x18\x1e \x01(\x02R\x06stolen\x12\x1a\n" +
+	"\bsqueezed\x18\x1f \x01(\bR\bsqueezed\"A\n" +
 	"\x05Slice\x12\x10\n" +
 	"\x03cap\x18\x01 \x01(\tR\x03cap\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x01R\x04rate\x12\x12\n" +
@@ -1669,26 +1708,30 @@ var file_ebb_v1_dispatch_proto_goTypes = []any{
 	(*Job)(nil),           // 13: ebb.v1.Job
 	(*FromGate)(nil),      // 14: ebb.v1.FromGate
 	(*Slice)(nil),         // 15: ebb.v1.Slice
+	(*ClientReport)(nil),  // 16: ebb.v1.ClientReport
+	(*CellTerms)(nil),     // 17: ebb.v1.CellTerms
 }
 var file_ebb_v1_dispatch_proto_depIdxs = []int32{
 	5,  // 0: ebb.v1.FromClient.order:type_name -> ebb.v1.Order
 	8,  // 1: ebb.v1.FromClient.part:type_name -> ebb.v1.Part
-	6,  // 2: ebb.v1.Order.stages:type_name -> ebb.v1.OrderStage
-	7,  // 3: ebb.v1.OrderStage.draws:type_name -> ebb.v1.Draw
-	9,  // 4: ebb.v1.Part.steps:type_name -> ebb.v1.Step
-	10, // 5: ebb.v1.Step.carries:type_name -> ebb.v1.Carry
-	0,  // 6: ebb.v1.ToClient.verdict:type_name -> ebb.v1.Verdict
-	13, // 7: ebb.v1.ToGate.job:type_name -> ebb.v1.Job
-	7,  // 8: ebb.v1.Job.draws:type_name -> ebb.v1.Draw
-	10, // 9: ebb.v1.Job.carries:type_name -> ebb.v1.Carry
-	1,  // 10: ebb.v1.FromGate.intake:type_name -> ebb.v1.Intake
-	2,  // 11: ebb.v1.FromGate.news:type_name -> ebb.v1.JobNews
-	15, // 12: ebb.v1.FromGate.slices:type_name -> ebb.v1.Slice
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	16, // 2: ebb.v1.FromClient.report:type_name -> ebb.v1.ClientReport
+	6,  // 3: ebb.v1.Order.stages:type_name -> ebb.v1.OrderStage
+	7,  // 4: ebb.v1.OrderStage.draws:type_name -> ebb.v1.Draw
+	9,  // 5: ebb.v1.Part.steps:type_name -> ebb.v1.Step
+	10, // 6: ebb.v1.Step.carries:type_name -> ebb.v1.Carry
+	0,  // 7: ebb.v1.ToClient.verdict:type_name -> ebb.v1.Verdict
+	17, // 8: ebb.v1.ToClient.terms:type_name -> ebb.v1.CellTerms
+	13, // 9: ebb.v1.ToGate.job:type_name -> ebb.v1.Job
+	7,  // 10: ebb.v1.Job.draws:type_name -> ebb.v1.Draw
+	10, // 11: ebb.v1.Job.carries:type_name -> ebb.v1.Carry
+	1,  // 12: ebb.v1.FromGate.intake:type_name -> ebb.v1.Intake
+	2,  // 13: ebb.v1.FromGate.news:type_name -> ebb.v1.JobNews
+	15, // 14: ebb.v1.FromGate.slices:type_name -> ebb.v1.Slice
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_dispatch_proto_init() }
@@ -1696,6 +1739,8 @@ func file_ebb_v1_dispatch_proto_init() {
 	if File_ebb_v1_dispatch_proto != nil {
 		return
 	}
+	file_ebb_v1_report_proto_init()
+	file_ebb_v1_terms_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

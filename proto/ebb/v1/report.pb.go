@@ -92,7 +92,9 @@ type ClientReport struct {
 	BacklogSeconds float64    `protobuf:"fixed64,8,opt,name=backlog_seconds,json=backlogSeconds,proto3" json:"backlog_seconds,omitempty"`
 	Troubles       []*Trouble `protobuf:"bytes,9,rep,name=troubles,proto3" json:"troubles,omitempty"`
 	// The requests whose baseline failed. They have no time, so they are in no endpoint, attempt or shard.
-	Failed        uint64 `protobuf:"varint,10,opt,name=failed,proto3" json:"failed,omitempty"`
+	Failed uint64 `protobuf:"varint,10,opt,name=failed,proto3" json:"failed,omitempty"`
+	// The cuts that the clients' dispatchers have made, for status.
+	Cuts          []*CutStatus `protobuf:"bytes,11,rep,name=cuts,proto3" json:"cuts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,6 +197,13 @@ func (x *ClientReport) GetFailed() uint64 {
 		return x.Failed
 	}
 	return 0
+}
+
+func (x *ClientReport) GetCuts() []*CutStatus {
+	if x != nil {
+		return x.Cuts
+	}
+	return nil
 }
 
 // Trouble counts the requests whose plan failed, or could not be sent, for one cause.
@@ -329,9 +338,15 @@ type EndpointReport struct {
 	AddedWait    *Sketch        `protobuf:"bytes,3,opt,name=added_wait,json=addedWait,proto3" json:"added_wait,omitempty"`
 	QuietPeriods []*QuietReport `protobuf:"bytes,4,rep,name=quiet_periods,json=quietPeriods,proto3" json:"quiet_periods,omitempty"`
 	// The requests whose baseline failed. They have no time, so they are not in baseline.
-	Failed        uint64 `protobuf:"varint,5,opt,name=failed,proto3" json:"failed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Failed uint64       `protobuf:"varint,5,opt,name=failed,proto3" json:"failed,omitempty"`
+	Plans  []*PlanCount `protobuf:"bytes,6,rep,name=plans,proto3" json:"plans,omitempty"`
+	// The time covered, summed over the clients that had a request of this endpoint.
+	ClientSeconds float64 `protobuf:"fixed64,7,opt,name=client_seconds,json=clientSeconds,proto3" json:"client_seconds,omitempty"`
+	// The part of baseline and of failed that is from cells whose dispatchers are dealing with trouble.
+	Troubled       *Sketch `protobuf:"bytes,8,opt,name=troubled,proto3" json:"troubled,omitempty"`
+	TroubledFailed uint64  `protobuf:"varint,9,opt,name=troubled_failed,json=troubledFailed,proto3" json:"troubled_failed,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *EndpointReport) Reset() {
@@ -399,6 +414,130 @@ func (x *EndpointReport) GetFailed() uint64 {
 	return 0
 }
 
+func (x *EndpointReport) GetPlans() []*PlanCount {
+	if x != nil {
+		return x.Plans
+	}
+	return nil
+}
+
+func (x *EndpointReport) GetClientSeconds() float64 {
+	if x != nil {
+		return x.ClientSeconds
+	}
+	return 0
+}
+
+func (x *EndpointReport) GetTroubled() *Sketch {
+	if x != nil {
+		return x.Troubled
+	}
+	return nil
+}
+
+func (x *EndpointReport) GetTroubledFailed() uint64 {
+	if x != nil {
+		return x.TroubledFailed
+	}
+	return 0
+}
+
+// PlanCount counts one endpoint's requests that won a plan.
+type PlanCount struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Plan     string                 `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	Attempts uint64                 `protobuf:"varint,2,opt,name=attempts,proto3" json:"attempts,omitempty"`
+	// The attempts that were late or failed, and those whose baseline failed.
+	Missed uint64 `protobuf:"varint,3,opt,name=missed,proto3" json:"missed,omitempty"`
+	Failed uint64 `protobuf:"varint,4,opt,name=failed,proto3" json:"failed,omitempty"`
+	// The requests that were held out at random, and those of them whose baseline failed.
+	HeldOut       uint64 `protobuf:"varint,5,opt,name=held_out,json=heldOut,proto3" json:"held_out,omitempty"`
+	HeldOutFailed uint64 `protobuf:"varint,6,opt,name=held_out_failed,json=heldOutFailed,proto3" json:"held_out_failed,omitempty"`
+	// The requests that a cut kept from the plan.
+	Throttled     uint64 `protobuf:"varint,7,opt,name=throttled,proto3" json:"throttled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanCount) Reset() {
+	*x = PlanCount{}
+	mi := &file_ebb_v1_report_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanCount) ProtoMessage() {}
+
+func (x *PlanCount) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_report_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanCount.ProtoReflect.Descriptor instead.
+func (*PlanCount) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PlanCount) GetPlan() string {
+	if x != nil {
+		return x.Plan
+	}
+	return ""
+}
+
+func (x *PlanCount) GetAttempts() uint64 {
+	if x != nil {
+		return x.Attempts
+	}
+	return 0
+}
+
+func (x *PlanCount) GetMissed() uint64 {
+	if x != nil {
+		return x.Missed
+	}
+	return 0
+}
+
+func (x *PlanCount) GetFailed() uint64 {
+	if x != nil {
+		return x.Failed
+	}
+	return 0
+}
+
+func (x *PlanCount) GetHeldOut() uint64 {
+	if x != nil {
+		return x.HeldOut
+	}
+	return 0
+}
+
+func (x *PlanCount) GetHeldOutFailed() uint64 {
+	if x != nil {
+		return x.HeldOutFailed
+	}
+	return 0
+}
+
+func (x *PlanCount) GetThrottled() uint64 {
+	if x != nil {
+		return x.Throttled
+	}
+	return 0
+}
+
 // QuietReport is baseline's completion times in one QuietPeriod, and just before and after it.
 type QuietReport struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -411,7 +550,7 @@ type QuietReport struct {
 
 func (x *QuietReport) Reset() {
 	*x = QuietReport{}
-	mi := &file_ebb_v1_report_proto_msgTypes[5]
+	mi := &file_ebb_v1_report_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +562,7 @@ func (x *QuietReport) String() string {
 func (*QuietReport) ProtoMessage() {}
 
 func (x *QuietReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[5]
+	mi := &file_ebb_v1_report_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +575,7 @@ func (x *QuietReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuietReport.ProtoReflect.Descriptor instead.
 func (*QuietReport) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{5}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *QuietReport) GetStartMs() int64 {
@@ -472,7 +611,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_ebb_v1_report_proto_msgTypes[6]
+	mi := &file_ebb_v1_report_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +623,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[6]
+	mi := &file_ebb_v1_report_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +636,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{6}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Offer) GetWeight() float32 {
@@ -560,7 +699,7 @@ type OfferedPlan struct {
 
 func (x *OfferedPlan) Reset() {
 	*x = OfferedPlan{}
-	mi := &file_ebb_v1_report_proto_msgTypes[7]
+	mi := &file_ebb_v1_report_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +711,7 @@ func (x *OfferedPlan) String() string {
 func (*OfferedPlan) ProtoMessage() {}
 
 func (x *OfferedPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[7]
+	mi := &file_ebb_v1_report_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +724,7 @@ func (x *OfferedPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferedPlan.ProtoReflect.Descriptor instead.
 func (*OfferedPlan) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{7}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OfferedPlan) GetName() string {
@@ -625,7 +764,7 @@ type EndingCount struct {
 
 func (x *EndingCount) Reset() {
 	*x = EndingCount{}
-	mi := &file_ebb_v1_report_proto_msgTypes[8]
+	mi := &file_ebb_v1_report_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +776,7 @@ func (x *EndingCount) String() string {
 func (*EndingCount) ProtoMessage() {}
 
 func (x *EndingCount) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[8]
+	mi := &file_ebb_v1_report_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +789,7 @@ func (x *EndingCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndingCount.ProtoReflect.Descriptor instead.
 func (*EndingCount) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{8}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EndingCount) GetSegment() string {
@@ -702,7 +841,7 @@ type AttemptCount struct {
 
 func (x *AttemptCount) Reset() {
 	*x = AttemptCount{}
-	mi := &file_ebb_v1_report_proto_msgTypes[9]
+	mi := &file_ebb_v1_report_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +853,7 @@ func (x *AttemptCount) String() string {
 func (*AttemptCount) ProtoMessage() {}
 
 func (x *AttemptCount) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[9]
+	mi := &file_ebb_v1_report_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +866,7 @@ func (x *AttemptCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptCount.ProtoReflect.Descriptor instead.
 func (*AttemptCount) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{9}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AttemptCount) GetPlan() string {
@@ -778,7 +917,7 @@ type ShardCount struct {
 
 func (x *ShardCount) Reset() {
 	*x = ShardCount{}
-	mi := &file_ebb_v1_report_proto_msgTypes[10]
+	mi := &file_ebb_v1_report_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +929,7 @@ func (x *ShardCount) String() string {
 func (*ShardCount) ProtoMessage() {}
 
 func (x *ShardCount) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[10]
+	mi := &file_ebb_v1_report_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +942,7 @@ func (x *ShardCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCount.ProtoReflect.Descriptor instead.
 func (*ShardCount) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{10}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShardCount) GetName() string {
@@ -846,7 +985,7 @@ type GateUse struct {
 
 func (x *GateUse) Reset() {
 	*x = GateUse{}
-	mi := &file_ebb_v1_report_proto_msgTypes[11]
+	mi := &file_ebb_v1_report_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +997,7 @@ func (x *GateUse) String() string {
 func (*GateUse) ProtoMessage() {}
 
 func (x *GateUse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[11]
+	mi := &file_ebb_v1_report_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +1010,7 @@ func (x *GateUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateUse.ProtoReflect.Descriptor instead.
 func (*GateUse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{11}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GateUse) GetTotal() float64 {
@@ -931,7 +1070,7 @@ type GateReport struct {
 
 func (x *GateReport) Reset() {
 	*x = GateReport{}
-	mi := &file_ebb_v1_report_proto_msgTypes[12]
+	mi := &file_ebb_v1_report_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1082,7 @@ func (x *GateReport) String() string {
 func (*GateReport) ProtoMessage() {}
 
 func (x *GateReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[12]
+	mi := &file_ebb_v1_report_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1095,7 @@ func (x *GateReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateReport.ProtoReflect.Descriptor instead.
 func (*GateReport) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{12}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GateReport) GetUse() *GateUse {
@@ -1011,7 +1150,7 @@ type StageWork struct {
 
 func (x *StageWork) Reset() {
 	*x = StageWork{}
-	mi := &file_ebb_v1_report_proto_msgTypes[13]
+	mi := &file_ebb_v1_report_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1162,7 @@ func (x *StageWork) String() string {
 func (*StageWork) ProtoMessage() {}
 
 func (x *StageWork) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[13]
+	mi := &file_ebb_v1_report_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1175,7 @@ func (x *StageWork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageWork.ProtoReflect.Descriptor instead.
 func (*StageWork) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{13}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StageWork) GetPlan() string {
@@ -1093,7 +1232,7 @@ type SizeWork struct {
 
 func (x *SizeWork) Reset() {
 	*x = SizeWork{}
-	mi := &file_ebb_v1_report_proto_msgTypes[14]
+	mi := &file_ebb_v1_report_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1244,7 @@ func (x *SizeWork) String() string {
 func (*SizeWork) ProtoMessage() {}
 
 func (x *SizeWork) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[14]
+	mi := &file_ebb_v1_report_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1257,7 @@ func (x *SizeWork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SizeWork.ProtoReflect.Descriptor instead.
 func (*SizeWork) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{14}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SizeWork) GetSizeClass() uint32 {
@@ -1159,7 +1298,7 @@ type CapDraw struct {
 
 func (x *CapDraw) Reset() {
 	*x = CapDraw{}
-	mi := &file_ebb_v1_report_proto_msgTypes[15]
+	mi := &file_ebb_v1_report_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1310,7 @@ func (x *CapDraw) String() string {
 func (*CapDraw) ProtoMessage() {}
 
 func (x *CapDraw) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[15]
+	mi := &file_ebb_v1_report_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1323,7 @@ func (x *CapDraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapDraw.ProtoReflect.Descriptor instead.
 func (*CapDraw) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{15}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CapDraw) GetCap() string {
@@ -1240,7 +1379,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_ebb_v1_report_proto_msgTypes[16]
+	mi := &file_ebb_v1_report_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1391,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[16]
+	mi := &file_ebb_v1_report_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1404,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{16}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Report) GetClients() *ClientReport {
@@ -1295,7 +1434,7 @@ type PoolReport struct {
 
 func (x *PoolReport) Reset() {
 	*x = PoolReport{}
-	mi := &file_ebb_v1_report_proto_msgTypes[17]
+	mi := &file_ebb_v1_report_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1446,7 @@ func (x *PoolReport) String() string {
 func (*PoolReport) ProtoMessage() {}
 
 func (x *PoolReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[17]
+	mi := &file_ebb_v1_report_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1459,7 @@ func (x *PoolReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolReport.ProtoReflect.Descriptor instead.
 func (*PoolReport) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{17}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PoolReport) GetName() string {
@@ -1354,7 +1493,7 @@ type ShardUse struct {
 
 func (x *ShardUse) Reset() {
 	*x = ShardUse{}
-	mi := &file_ebb_v1_report_proto_msgTypes[18]
+	mi := &file_ebb_v1_report_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1505,7 @@ func (x *ShardUse) String() string {
 func (*ShardUse) ProtoMessage() {}
 
 func (x *ShardUse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[18]
+	mi := &file_ebb_v1_report_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1518,7 @@ func (x *ShardUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUse.ProtoReflect.Descriptor instead.
 func (*ShardUse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{18}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardUse) GetName() string {
@@ -1400,10 +1539,10 @@ var File_ebb_v1_report_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_report_proto_rawDesc = "" +
 	"\n" +
-	"\x13ebb/v1/report.proto\x12\x06ebb.v1\":\n" +
+	"\x13ebb/v1/report.proto\x12\x06ebb.v1\x1a\x12ebb/v1/terms.proto\":\n" +
 	"\x06Sketch\x12\x18\n" +
 	"\abuckets\x18\x01 \x03(\rR\abuckets\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xa9\x03\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xd0\x03\n" +
 	"\fClientReport\x12%\n" +
 	"\x0eclient_seconds\x18\x01 \x01(\x01R\rclientSeconds\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\x04R\brequests\x124\n" +
@@ -1415,7 +1554,8 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\x0fbacklog_seconds\x18\b \x01(\x01R\x0ebacklogSeconds\x12+\n" +
 	"\btroubles\x18\t \x03(\v2\x0f.ebb.v1.TroubleR\btroubles\x12\x16\n" +
 	"\x06failed\x18\n" +
-	" \x01(\x04R\x06failed\"t\n" +
+	" \x01(\x04R\x06failed\x12%\n" +
+	"\x04cuts\x18\v \x03(\v2\x11.ebb.v1.CutStatusR\x04cuts\"t\n" +
 	"\aTrouble\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x14\n" +
@@ -1423,14 +1563,26 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\x05texts\x18\x04 \x03(\v2\x13.ebb.v1.TroubleTextR\x05texts\"7\n" +
 	"\vTroubleText\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xd1\x01\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xf6\x02\n" +
 	"\x0eEndpointReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\bbaseline\x18\x02 \x01(\v2\x0e.ebb.v1.SketchR\bbaseline\x12-\n" +
 	"\n" +
 	"added_wait\x18\x03 \x01(\v2\x0e.ebb.v1.SketchR\taddedWait\x128\n" +
 	"\rquiet_periods\x18\x04 \x03(\v2\x13.ebb.v1.QuietReportR\fquietPeriods\x12\x16\n" +
-	"\x06failed\x18\x05 \x01(\x04R\x06failed\"Z\n" +
+	"\x06failed\x18\x05 \x01(\x04R\x06failed\x12'\n" +
+	"\x05plans\x18\x06 \x03(\v2\x11.ebb.v1.PlanCountR\x05plans\x12%\n" +
+	"\x0eclient_seconds\x18\a \x01(\x01R\rclientSeconds\x12*\n" +
+	"\btroubled\x18\b \x01(\v2\x0e.ebb.v1.SketchR\btroubled\x12'\n" +
+	"\x0ftroubled_failed\x18\t \x01(\x04R\x0etroubledFailed\"\xcc\x01\n" +
+	"\tPlanCount\x12\x12\n" +
+	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x1a\n" +
+	"\battempts\x18\x02 \x01(\x04R\battempts\x12\x16\n" +
+	"\x06missed\x18\x03 \x01(\x04R\x06missed\x12\x16\n" +
+	"\x06failed\x18\x04 \x01(\x04R\x06failed\x12\x19\n" +
+	"\bheld_out\x18\x05 \x01(\x04R\aheldOut\x12&\n" +
+	"\x0fheld_out_failed\x18\x06 \x01(\x04R\rheldOutFailed\x12\x1c\n" +
+	"\tthrottled\x18\a \x01(\x04R\tthrottled\"Z\n" +
 	"\vQuietReport\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12$\n" +
 	"\x05spans\x18\x04 \x03(\v2\x0e.ebb.v1.SketchR\x05spansJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xcd\x01\n" +
@@ -1521,57 +1673,62 @@ func file_ebb_v1_report_proto_rawDescGZIP() []byte {
 	return file_ebb_v1_report_proto_rawDescData
 }
 
-var file_ebb_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_ebb_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_ebb_v1_report_proto_goTypes = []any{
 	(*Sketch)(nil),         // 0: ebb.v1.Sketch
 	(*ClientReport)(nil),   // 1: ebb.v1.ClientReport
 	(*Trouble)(nil),        // 2: ebb.v1.Trouble
 	(*TroubleText)(nil),    // 3: ebb.v1.TroubleText
 	(*EndpointReport)(nil), // 4: ebb.v1.EndpointReport
-	(*QuietReport)(nil),    // 5: ebb.v1.QuietReport
-	(*Offer)(nil),          // 6: ebb.v1.Offer
-	(*OfferedPlan)(nil),    // 7: ebb.v1.OfferedPlan
-	(*EndingCount)(nil),    // 8: ebb.v1.EndingCount
-	(*AttemptCount)(nil),   // 9: ebb.v1.AttemptCount
-	(*ShardCount)(nil),     // 10: ebb.v1.ShardCount
-	(*GateUse)(nil),        // 11: ebb.v1.GateUse
-	(*GateReport)(nil),     // 12: ebb.v1.GateReport
-	(*StageWork)(nil),      // 13: ebb.v1.StageWork
-	(*SizeWork)(nil),       // 14: ebb.v1.SizeWork
-	(*CapDraw)(nil),        // 15: ebb.v1.CapDraw
-	(*Report)(nil),         // 16: ebb.v1.Report
-	(*PoolReport)(nil),     // 17: ebb.v1.PoolReport
-	(*ShardUse)(nil),       // 18: ebb.v1.ShardUse
+	(*PlanCount)(nil),      // 5: ebb.v1.PlanCount
+	(*QuietReport)(nil),    // 6: ebb.v1.QuietReport
+	(*Offer)(nil),          // 7: ebb.v1.Offer
+	(*OfferedPlan)(nil),    // 8: ebb.v1.OfferedPlan
+	(*EndingCount)(nil),    // 9: ebb.v1.EndingCount
+	(*AttemptCount)(nil),   // 10: ebb.v1.AttemptCount
+	(*ShardCount)(nil),     // 11: ebb.v1.ShardCount
+	(*GateUse)(nil),        // 12: ebb.v1.GateUse
+	(*GateReport)(nil),     // 13: ebb.v1.GateReport
+	(*StageWork)(nil),      // 14: ebb.v1.StageWork
+	(*SizeWork)(nil),       // 15: ebb.v1.SizeWork
+	(*CapDraw)(nil),        // 16: ebb.v1.CapDraw
+	(*Report)(nil),         // 17: ebb.v1.Report
+	(*PoolReport)(nil),     // 18: ebb.v1.PoolReport
+	(*ShardUse)(nil),       // 19: ebb.v1.ShardUse
+	(*CutStatus)(nil),      // 20: ebb.v1.CutStatus
 }
 var file_ebb_v1_report_proto_depIdxs = []int32{
 	4,  // 0: ebb.v1.ClientReport.endpoints:type_name -> ebb.v1.EndpointReport
-	6,  // 1: ebb.v1.ClientReport.offers:type_name -> ebb.v1.Offer
-	8,  // 2: ebb.v1.ClientReport.endings:type_name -> ebb.v1.EndingCount
-	9,  // 3: ebb.v1.ClientReport.attempts:type_name -> ebb.v1.AttemptCount
-	10, // 4: ebb.v1.ClientReport.shards:type_name -> ebb.v1.ShardCount
+	7,  // 1: ebb.v1.ClientReport.offers:type_name -> ebb.v1.Offer
+	9,  // 2: ebb.v1.ClientReport.endings:type_name -> ebb.v1.EndingCount
+	10, // 3: ebb.v1.ClientReport.attempts:type_name -> ebb.v1.AttemptCount
+	11, // 4: ebb.v1.ClientReport.shards:type_name -> ebb.v1.ShardCount
 	2,  // 5: ebb.v1.ClientReport.troubles:type_name -> ebb.v1.Trouble
-	3,  // 6: ebb.v1.Trouble.texts:type_name -> ebb.v1.TroubleText
-	0,  // 7: ebb.v1.EndpointReport.baseline:type_name -> ebb.v1.Sketch
-	0,  // 8: ebb.v1.EndpointReport.added_wait:type_name -> ebb.v1.Sketch
-	5,  // 9: ebb.v1.EndpointReport.quiet_periods:type_name -> ebb.v1.QuietReport
-	0,  // 10: ebb.v1.QuietReport.spans:type_name -> ebb.v1.Sketch
-	7,  // 11: ebb.v1.Offer.plans:type_name -> ebb.v1.OfferedPlan
-	11, // 12: ebb.v1.GateReport.use:type_name -> ebb.v1.GateUse
-	0,  // 13: ebb.v1.GateReport.quiet:type_name -> ebb.v1.Sketch
-	0,  // 14: ebb.v1.GateReport.active:type_name -> ebb.v1.Sketch
-	13, // 15: ebb.v1.GateReport.stages:type_name -> ebb.v1.StageWork
-	15, // 16: ebb.v1.GateReport.draws:type_name -> ebb.v1.CapDraw
-	14, // 17: ebb.v1.StageWork.sizes:type_name -> ebb.v1.SizeWork
-	1,  // 18: ebb.v1.Report.clients:type_name -> ebb.v1.ClientReport
-	17, // 19: ebb.v1.Report.pools:type_name -> ebb.v1.PoolReport
-	12, // 20: ebb.v1.PoolReport.gates:type_name -> ebb.v1.GateReport
-	18, // 21: ebb.v1.PoolReport.shards:type_name -> ebb.v1.ShardUse
-	11, // 22: ebb.v1.ShardUse.use:type_name -> ebb.v1.GateUse
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	20, // 6: ebb.v1.ClientReport.cuts:type_name -> ebb.v1.CutStatus
+	3,  // 7: ebb.v1.Trouble.texts:type_name -> ebb.v1.TroubleText
+	0,  // 8: ebb.v1.EndpointReport.baseline:type_name -> ebb.v1.Sketch
+	0,  // 9: ebb.v1.EndpointReport.added_wait:type_name -> ebb.v1.Sketch
+	6,  // 10: ebb.v1.EndpointReport.quiet_periods:type_name -> ebb.v1.QuietReport
+	5,  // 11: ebb.v1.EndpointReport.plans:type_name -> ebb.v1.PlanCount
+	0,  // 12: ebb.v1.EndpointReport.troubled:type_name -> ebb.v1.Sketch
+	0,  // 13: ebb.v1.QuietReport.spans:type_name -> ebb.v1.Sketch
+	8,  // 14: ebb.v1.Offer.plans:type_name -> ebb.v1.OfferedPlan
+	12, // 15: ebb.v1.GateReport.use:type_name -> ebb.v1.GateUse
+	0,  // 16: ebb.v1.GateReport.quiet:type_name -> ebb.v1.Sketch
+	0,  // 17: ebb.v1.GateReport.active:type_name -> ebb.v1.Sketch
+	14, // 18: ebb.v1.GateReport.stages:type_name -> ebb.v1.StageWork
+	16, // 19: ebb.v1.GateReport.draws:type_name -> ebb.v1.CapDraw
+	15, // 20: ebb.v1.StageWork.sizes:type_name -> ebb.v1.SizeWork
+	1,  // 21: ebb.v1.Report.clients:type_name -> ebb.v1.ClientReport
+	18, // 22: ebb.v1.Report.pools:type_name -> ebb.v1.PoolReport
+	13, // 23: ebb.v1.PoolReport.gates:type_name -> ebb.v1.GateReport
+	19, // 24: ebb.v1.PoolReport.shards:type_name -> ebb.v1.ShardUse
+	12, // 25: ebb.v1.ShardUse.use:type_name -> ebb.v1.GateUse
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_report_proto_init() }
@@ -1579,13 +1736,14 @@ func file_ebb_v1_report_proto_init() {
 	if File_ebb_v1_report_proto != nil {
 		return
 	}
+	file_ebb_v1_terms_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_report_proto_rawDesc), len(file_ebb_v1_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -266,95 +266,6 @@ func (x *PolicyStatus) GetCuts() []*CutStatus {
 	return nil
 }
 
-// CutStatus is one limit that the governor has put on a plan.
-type CutStatus struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Plan  string                 `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
-	// The scope. Both are empty for the whole fleet.
-	Cell     string `protobuf:"bytes,2,opt,name=cell,proto3" json:"cell,omitempty"`
-	Endpoint string `protobuf:"bytes,3,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
-	// The governor's state.
-	State string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
-	// One sentence on what was seen.
-	Evidence string `protobuf:"bytes,5,opt,name=evidence,proto3" json:"evidence,omitempty"`
-	// Until more work is tried.
-	NextTryS      float64 `protobuf:"fixed64,6,opt,name=next_try_s,json=nextTryS,proto3" json:"next_try_s,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CutStatus) Reset() {
-	*x = CutStatus{}
-	mi := &file_ebb_v1_status_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CutStatus) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CutStatus) ProtoMessage() {}
-
-func (x *CutStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CutStatus.ProtoReflect.Descriptor instead.
-func (*CutStatus) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *CutStatus) GetPlan() string {
-	if x != nil {
-		return x.Plan
-	}
-	return ""
-}
-
-func (x *CutStatus) GetCell() string {
-	if x != nil {
-		return x.Cell
-	}
-	return ""
-}
-
-func (x *CutStatus) GetEndpoint() string {
-	if x != nil {
-		return x.Endpoint
-	}
-	return ""
-}
-
-func (x *CutStatus) GetState() string {
-	if x != nil {
-		return x.State
-	}
-	return ""
-}
-
-func (x *CutStatus) GetEvidence() string {
-	if x != nil {
-		return x.Evidence
-	}
-	return ""
-}
-
-func (x *CutStatus) GetNextTryS() float64 {
-	if x != nil {
-		return x.NextTryS
-	}
-	return 0
-}
-
 type EndpointStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -371,7 +282,7 @@ type EndpointStatus struct {
 
 func (x *EndpointStatus) Reset() {
 	*x = EndpointStatus{}
-	mi := &file_ebb_v1_status_proto_msgTypes[2]
+	mi := &file_ebb_v1_status_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +294,7 @@ func (x *EndpointStatus) String() string {
 func (*EndpointStatus) ProtoMessage() {}
 
 func (x *EndpointStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[2]
+	mi := &file_ebb_v1_status_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +307,7 @@ func (x *EndpointStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndpointStatus.ProtoReflect.Descriptor instead.
 func (*EndpointStatus) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{2}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *EndpointStatus) GetName() string {
@@ -471,7 +382,7 @@ type ResourceStatus struct {
 
 func (x *ResourceStatus) Reset() {
 	*x = ResourceStatus{}
-	mi := &file_ebb_v1_status_proto_msgTypes[3]
+	mi := &file_ebb_v1_status_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +394,7 @@ func (x *ResourceStatus) String() string {
 func (*ResourceStatus) ProtoMessage() {}
 
 func (x *ResourceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[3]
+	mi := &file_ebb_v1_status_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +407,7 @@ func (x *ResourceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceStatus.ProtoReflect.Descriptor instead.
 func (*ResourceStatus) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{3}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ResourceStatus) GetPool() string {
@@ -617,7 +528,7 @@ type CapStatus struct {
 
 func (x *CapStatus) Reset() {
 	*x = CapStatus{}
-	mi := &file_ebb_v1_status_proto_msgTypes[4]
+	mi := &file_ebb_v1_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +540,7 @@ func (x *CapStatus) String() string {
 func (*CapStatus) ProtoMessage() {}
 
 func (x *CapStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[4]
+	mi := &file_ebb_v1_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +553,7 @@ func (x *CapStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapStatus.ProtoReflect.Descriptor instead.
 func (*CapStatus) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CapStatus) GetName() string {
@@ -708,7 +619,7 @@ type PlanStatus struct {
 
 func (x *PlanStatus) Reset() {
 	*x = PlanStatus{}
-	mi := &file_ebb_v1_status_proto_msgTypes[5]
+	mi := &file_ebb_v1_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +631,7 @@ func (x *PlanStatus) String() string {
 func (*PlanStatus) ProtoMessage() {}
 
 func (x *PlanStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[5]
+	mi := &file_ebb_v1_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +644,7 @@ func (x *PlanStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanStatus.ProtoReflect.Descriptor instead.
 func (*PlanStatus) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PlanStatus) GetName() string {
@@ -851,7 +762,7 @@ type TroubleStatus struct {
 
 func (x *TroubleStatus) Reset() {
 	*x = TroubleStatus{}
-	mi := &file_ebb_v1_status_proto_msgTypes[6]
+	mi := &file_ebb_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +774,7 @@ func (x *TroubleStatus) String() string {
 func (*TroubleStatus) ProtoMessage() {}
 
 func (x *TroubleStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[6]
+	mi := &file_ebb_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +787,7 @@ func (x *TroubleStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TroubleStatus.ProtoReflect.Descriptor instead.
 func (*TroubleStatus) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TroubleStatus) GetCause() string {
@@ -919,7 +830,7 @@ type StageStatus struct {
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_ebb_v1_status_proto_msgTypes[7]
+	mi := &file_ebb_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +842,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[7]
+	mi := &file_ebb_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +855,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StageStatus) GetName() string {
@@ -988,7 +899,7 @@ type SegmentStatus struct {
 
 func (x *SegmentStatus) Reset() {
 	*x = SegmentStatus{}
-	mi := &file_ebb_v1_status_proto_msgTypes[8]
+	mi := &file_ebb_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +911,7 @@ func (x *SegmentStatus) String() string {
 func (*SegmentStatus) ProtoMessage() {}
 
 func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[8]
+	mi := &file_ebb_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +924,7 @@ func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentStatus.ProtoReflect.Descriptor instead.
 func (*SegmentStatus) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SegmentStatus) GetName() string {
@@ -1057,7 +968,7 @@ type Explanation struct {
 
 func (x *Explanation) Reset() {
 	*x = Explanation{}
-	mi := &file_ebb_v1_status_proto_msgTypes[9]
+	mi := &file_ebb_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +980,7 @@ func (x *Explanation) String() string {
 func (*Explanation) ProtoMessage() {}
 
 func (x *Explanation) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[9]
+	mi := &file_ebb_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +993,7 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Explanation) GetPlan() string {
@@ -1123,7 +1034,7 @@ type Constraint struct {
 
 func (x *Constraint) Reset() {
 	*x = Constraint{}
-	mi := &file_ebb_v1_status_proto_msgTypes[10]
+	mi := &file_ebb_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1046,7 @@ func (x *Constraint) String() string {
 func (*Constraint) ProtoMessage() {}
 
 func (x *Constraint) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[10]
+	mi := &file_ebb_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1059,7 @@ func (x *Constraint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Constraint.ProtoReflect.Descriptor instead.
 func (*Constraint) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Constraint) GetKind() string {
@@ -1208,6 +1119,8 @@ type PolicyState struct {
 	Crest float64 `protobuf:"fixed64,16,opt,name=crest,proto3" json:"crest,omitempty"`
 	// The share of baselines that usually fail.
 	UsualFailures float64 `protobuf:"fixed64,17,opt,name=usual_failures,json=usualFailures,proto3" json:"usual_failures,omitempty"`
+	// The leader's cuts, and what it takes as usual for each endpoint.
+	Governor *SavedScope `protobuf:"bytes,18,opt,name=governor,proto3" json:"governor,omitempty"`
 	// The epoch of the leader that made all the above.
 	Epoch uint64 `protobuf:"varint,20,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Lapsed slices of caps have gone to other gates only if granted before this.
@@ -1220,7 +1133,7 @@ type PolicyState struct {
 
 func (x *PolicyState) Reset() {
 	*x = PolicyState{}
-	mi := &file_ebb_v1_status_proto_msgTypes[11]
+	mi := &file_ebb_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1145,7 @@ func (x *PolicyState) String() string {
 func (*PolicyState) ProtoMessage() {}
 
 func (x *PolicyState) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[11]
+	mi := &file_ebb_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1158,7 @@ func (x *PolicyState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyState.ProtoReflect.Descriptor instead.
 func (*PolicyState) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PolicyState) GetFormat() uint32 {
@@ -1367,6 +1280,13 @@ func (x *PolicyState) GetUsualFailures() float64 {
 	return 0
 }
 
+func (x *PolicyState) GetGovernor() *SavedScope {
+	if x != nil {
+		return x.Governor
+	}
+	return nil
+}
+
 func (x *PolicyState) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
@@ -1399,7 +1319,7 @@ type GrantVersion struct {
 
 func (x *GrantVersion) Reset() {
 	*x = GrantVersion{}
-	mi := &file_ebb_v1_status_proto_msgTypes[12]
+	mi := &file_ebb_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1331,7 @@ func (x *GrantVersion) String() string {
 func (*GrantVersion) ProtoMessage() {}
 
 func (x *GrantVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[12]
+	mi := &file_ebb_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1344,7 @@ func (x *GrantVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantVersion.ProtoReflect.Descriptor instead.
 func (*GrantVersion) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GrantVersion) GetEpoch() uint64 {
@@ -1452,7 +1372,7 @@ type SavedPool struct {
 
 func (x *SavedPool) Reset() {
 	*x = SavedPool{}
-	mi := &file_ebb_v1_status_proto_msgTypes[13]
+	mi := &file_ebb_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1384,7 @@ func (x *SavedPool) String() string {
 func (*SavedPool) ProtoMessage() {}
 
 func (x *SavedPool) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[13]
+	mi := &file_ebb_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1397,7 @@ func (x *SavedPool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedPool.ProtoReflect.Descriptor instead.
 func (*SavedPool) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SavedPool) GetName() string {
@@ -1501,6 +1421,247 @@ func (x *SavedPool) GetCutBy() HarmTest {
 	return HarmTest_HARM_TEST_NONE
 }
 
+// SavedScope is what a governor.Scope hands to its successor.
+type SavedScope struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cuts          []*SavedCut            `protobuf:"bytes,1,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	Signals       []*SavedSignal         `protobuf:"bytes,2,rep,name=signals,proto3" json:"signals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedScope) Reset() {
+	*x = SavedScope{}
+	mi := &file_ebb_v1_status_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedScope) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedScope) ProtoMessage() {}
+
+func (x *SavedScope) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_status_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedScope.ProtoReflect.Descriptor instead.
+func (*SavedScope) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SavedScope) GetCuts() []*SavedCut {
+	if x != nil {
+		return x.Cuts
+	}
+	return nil
+}
+
+func (x *SavedScope) GetSignals() []*SavedSignal {
+	if x != nil {
+		return x.Signals
+	}
+	return nil
+}
+
+type SavedCut struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Plan     string                 `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	Endpoint string                 `protobuf:"bytes,2,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	Evidence string                 `protobuf:"bytes,3,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	// Attempts a second: those allowed, those that last did harm, and those before the first cut.
+	Limit   float64 `protobuf:"fixed64,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	Harmful float64 `protobuf:"fixed64,5,opt,name=harmful,proto3" json:"harmful,omitempty"`
+	Whole   float64 `protobuf:"fixed64,6,opt,name=whole,proto3" json:"whole,omitempty"`
+	// How often the harm has been confirmed.
+	Strikes       uint32  `protobuf:"varint,7,opt,name=strikes,proto3" json:"strikes,omitempty"`
+	RestS         float64 `protobuf:"fixed64,8,opt,name=rest_s,json=restS,proto3" json:"rest_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedCut) Reset() {
+	*x = SavedCut{}
+	mi := &file_ebb_v1_status_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedCut) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedCut) ProtoMessage() {}
+
+func (x *SavedCut) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_status_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedCut.ProtoReflect.Descriptor instead.
+func (*SavedCut) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SavedCut) GetPlan() string {
+	if x != nil {
+		return x.Plan
+	}
+	return ""
+}
+
+func (x *SavedCut) GetEndpoint() string {
+	if x != nil {
+		return x.Endpoint
+	}
+	return ""
+}
+
+func (x *SavedCut) GetEvidence() string {
+	if x != nil {
+		return x.Evidence
+	}
+	return ""
+}
+
+func (x *SavedCut) GetLimit() float64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *SavedCut) GetHarmful() float64 {
+	if x != nil {
+		return x.Harmful
+	}
+	return 0
+}
+
+func (x *SavedCut) GetWhole() float64 {
+	if x != nil {
+		return x.Whole
+	}
+	return 0
+}
+
+func (x *SavedCut) GetStrikes() uint32 {
+	if x != nil {
+		return x.Strikes
+	}
+	return 0
+}
+
+func (x *SavedCut) GetRestS() float64 {
+	if x != nil {
+		return x.RestS
+	}
+	return 0
+}
+
+// SavedSignal is the usual level of an endpoint's latency or failures.
+type SavedSignal struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Endpoint string                 `protobuf:"bytes,1,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	// A governor.Kind.
+	Kind          uint32  `protobuf:"varint,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	Count         float64 `protobuf:"fixed64,3,opt,name=count,proto3" json:"count,omitempty"`
+	Mean          float64 `protobuf:"fixed64,4,opt,name=mean,proto3" json:"mean,omitempty"`
+	Variance      float64 `protobuf:"fixed64,5,opt,name=variance,proto3" json:"variance,omitempty"`
+	Seconds       float64 `protobuf:"fixed64,6,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedSignal) Reset() {
+	*x = SavedSignal{}
+	mi := &file_ebb_v1_status_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedSignal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedSignal) ProtoMessage() {}
+
+func (x *SavedSignal) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_status_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedSignal.ProtoReflect.Descriptor instead.
+func (*SavedSignal) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SavedSignal) GetEndpoint() string {
+	if x != nil {
+		return x.Endpoint
+	}
+	return ""
+}
+
+func (x *SavedSignal) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *SavedSignal) GetCount() float64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *SavedSignal) GetMean() float64 {
+	if x != nil {
+		return x.Mean
+	}
+	return 0
+}
+
+func (x *SavedSignal) GetVariance() float64 {
+	if x != nil {
+		return x.Variance
+	}
+	return 0
+}
+
+func (x *SavedSignal) GetSeconds() float64 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
 type SavedTail struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Endpoint string                 `protobuf:"bytes,1,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
@@ -1518,7 +1679,7 @@ type SavedTail struct {
 
 func (x *SavedTail) Reset() {
 	*x = SavedTail{}
-	mi := &file_ebb_v1_status_proto_msgTypes[14]
+	mi := &file_ebb_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1691,7 @@ func (x *SavedTail) String() string {
 func (*SavedTail) ProtoMessage() {}
 
 func (x *SavedTail) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[14]
+	mi := &file_ebb_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1704,7 @@ func (x *SavedTail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedTail.ProtoReflect.Descriptor instead.
 func (*SavedTail) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SavedTail) GetEndpoint() string {
@@ -1619,7 +1780,7 @@ type SavedPlan struct {
 
 func (x *SavedPlan) Reset() {
 	*x = SavedPlan{}
-	mi := &file_ebb_v1_status_proto_msgTypes[15]
+	mi := &file_ebb_v1_status_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1792,7 @@ func (x *SavedPlan) String() string {
 func (*SavedPlan) ProtoMessage() {}
 
 func (x *SavedPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[15]
+	mi := &file_ebb_v1_status_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1805,7 @@ func (x *SavedPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedPlan.ProtoReflect.Descriptor instead.
 func (*SavedPlan) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SavedPlan) GetName() string {
@@ -1738,7 +1899,7 @@ type SavedWithdrawal struct {
 
 func (x *SavedWithdrawal) Reset() {
 	*x = SavedWithdrawal{}
-	mi := &file_ebb_v1_status_proto_msgTypes[16]
+	mi := &file_ebb_v1_status_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1911,7 @@ func (x *SavedWithdrawal) String() string {
 func (*SavedWithdrawal) ProtoMessage() {}
 
 func (x *SavedWithdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[16]
+	mi := &file_ebb_v1_status_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1924,7 @@ func (x *SavedWithdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedWithdrawal.ProtoReflect.Descriptor instead.
 func (*SavedWithdrawal) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{16}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SavedWithdrawal) GetSegment() string {
@@ -1822,15 +1983,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x04cuts\x18\x15 \x03(\v2\x11.ebb.v1.CutStatusR\x04cuts\x1a:\n" +
 	"\fReasonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x9f\x01\n" +
-	"\tCutStatus\x12\x12\n" +
-	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x12\n" +
-	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x1a\n" +
-	"\bendpoint\x18\x03 \x01(\tR\bendpoint\x12\x14\n" +
-	"\x05state\x18\x04 \x01(\tR\x05state\x12\x1a\n" +
-	"\bevidence\x18\x05 \x01(\tR\bevidence\x12\x1c\n" +
-	"\n" +
-	"next_try_s\x18\x06 \x01(\x01R\bnextTryS\"\xe7\x01\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xe7\x01\n" +
 	"\x0eEndpointStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x0fbaseline_p50_ms\x18\x02 \x01(\x01R\rbaselineP50Ms\x12&\n" +
@@ -1911,7 +2064,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\x01R\x05share\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xae\x05\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xde\x05\n" +
 	"\vPolicyState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12#\n" +
 	"\x05terms\x18\x02 \x01(\v2\r.ebb.v1.TermsR\x05terms\x12#\n" +
@@ -1932,7 +2085,8 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"round_owed\x18\x0f \x01(\bR\troundOwed\x12\x14\n" +
 	"\x05crest\x18\x10 \x01(\x01R\x05crest\x12%\n" +
-	"\x0eusual_failures\x18\x11 \x01(\x01R\rusualFailures\x12\x14\n" +
+	"\x0eusual_failures\x18\x11 \x01(\x01R\rusualFailures\x12.\n" +
+	"\bgovernor\x18\x12 \x01(\v2\x12.ebb.v1.SavedScopeR\bgovernor\x12\x14\n" +
 	"\x05epoch\x18\x14 \x01(\x04R\x05epoch\x12.\n" +
 	"\ahorizon\x18\x15 \x01(\v2\x14.ebb.v1.GrantVersionR\ahorizon\x12\x14\n" +
 	"\x05gates\x18\x16 \x03(\x06R\x05gates\"<\n" +
@@ -1942,7 +2096,27 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\tSavedPool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x12'\n" +
-	"\x06cut_by\x18\x03 \x01(\x0e2\x10.ebb.v1.HarmTestR\x05cutBy\"\xc1\x01\n" +
+	"\x06cut_by\x18\x03 \x01(\x0e2\x10.ebb.v1.HarmTestR\x05cutBy\"a\n" +
+	"\n" +
+	"SavedScope\x12$\n" +
+	"\x04cuts\x18\x01 \x03(\v2\x10.ebb.v1.SavedCutR\x04cuts\x12-\n" +
+	"\asignals\x18\x02 \x03(\v2\x13.ebb.v1.SavedSignalR\asignals\"\xcd\x01\n" +
+	"\bSavedCut\x12\x12\n" +
+	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x1a\n" +
+	"\bendpoint\x18\x02 \x01(\tR\bendpoint\x12\x1a\n" +
+	"\bevidence\x18\x03 \x01(\tR\bevidence\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\x01R\x05limit\x12\x18\n" +
+	"\aharmful\x18\x05 \x01(\x01R\aharmful\x12\x14\n" +
+	"\x05whole\x18\x06 \x01(\x01R\x05whole\x12\x18\n" +
+	"\astrikes\x18\a \x01(\rR\astrikes\x12\x15\n" +
+	"\x06rest_s\x18\b \x01(\x01R\x05restS\"\x9d\x01\n" +
+	"\vSavedSignal\x12\x1a\n" +
+	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\x01R\x05count\x12\x12\n" +
+	"\x04mean\x18\x04 \x01(\x01R\x04mean\x12\x1a\n" +
+	"\bvariance\x18\x05 \x01(\x01R\bvariance\x12\x18\n" +
+	"\aseconds\x18\x06 \x01(\x01R\aseconds\"\xc1\x01\n" +
 	"\tSavedTail\x12\x1a\n" +
 	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12\x15\n" +
 	"\x06p99_us\x18\x02 \x01(\x03R\x05p99Us\x12\x15\n" +
@@ -1993,56 +2167,62 @@ func file_ebb_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_ebb_v1_status_proto_goTypes = []any{
 	(HarmTest)(0),           // 0: ebb.v1.HarmTest
 	(*PolicyStatus)(nil),    // 1: ebb.v1.PolicyStatus
-	(*CutStatus)(nil),       // 2: ebb.v1.CutStatus
-	(*EndpointStatus)(nil),  // 3: ebb.v1.EndpointStatus
-	(*ResourceStatus)(nil),  // 4: ebb.v1.ResourceStatus
-	(*CapStatus)(nil),       // 5: ebb.v1.CapStatus
-	(*PlanStatus)(nil),      // 6: ebb.v1.PlanStatus
-	(*TroubleStatus)(nil),   // 7: ebb.v1.TroubleStatus
-	(*StageStatus)(nil),     // 8: ebb.v1.StageStatus
-	(*SegmentStatus)(nil),   // 9: ebb.v1.SegmentStatus
-	(*Explanation)(nil),     // 10: ebb.v1.Explanation
-	(*Constraint)(nil),      // 11: ebb.v1.Constraint
-	(*PolicyState)(nil),     // 12: ebb.v1.PolicyState
-	(*GrantVersion)(nil),    // 13: ebb.v1.GrantVersion
-	(*SavedPool)(nil),       // 14: ebb.v1.SavedPool
-	(*SavedTail)(nil),       // 15: ebb.v1.SavedTail
-	(*SavedPlan)(nil),       // 16: ebb.v1.SavedPlan
-	(*SavedWithdrawal)(nil), // 17: ebb.v1.SavedWithdrawal
-	nil,                     // 18: ebb.v1.PolicyStatus.ReasonsEntry
-	(PlanMode)(0),           // 19: ebb.v1.PlanMode
-	(*ValueTerms)(nil),      // 20: ebb.v1.ValueTerms
-	(*Terms)(nil),           // 21: ebb.v1.Terms
+	(*EndpointStatus)(nil),  // 2: ebb.v1.EndpointStatus
+	(*ResourceStatus)(nil),  // 3: ebb.v1.ResourceStatus
+	(*CapStatus)(nil),       // 4: ebb.v1.CapStatus
+	(*PlanStatus)(nil),      // 5: ebb.v1.PlanStatus
+	(*TroubleStatus)(nil),   // 6: ebb.v1.TroubleStatus
+	(*StageStatus)(nil),     // 7: ebb.v1.StageStatus
+	(*SegmentStatus)(nil),   // 8: ebb.v1.SegmentStatus
+	(*Explanation)(nil),     // 9: ebb.v1.Explanation
+	(*Constraint)(nil),      // 10: ebb.v1.Constraint
+	(*PolicyState)(nil),     // 11: ebb.v1.PolicyState
+	(*GrantVersion)(nil),    // 12: ebb.v1.GrantVersion
+	(*SavedPool)(nil),       // 13: ebb.v1.SavedPool
+	(*SavedScope)(nil),      // 14: ebb.v1.SavedScope
+	(*SavedCut)(nil),        // 15: ebb.v1.SavedCut
+	(*SavedSignal)(nil),     // 16: ebb.v1.SavedSignal
+	(*SavedTail)(nil),       // 17: ebb.v1.SavedTail
+	(*SavedPlan)(nil),       // 18: ebb.v1.SavedPlan
+	(*SavedWithdrawal)(nil), // 19: ebb.v1.SavedWithdrawal
+	nil,                     // 20: ebb.v1.PolicyStatus.ReasonsEntry
+	(*CutStatus)(nil),       // 21: ebb.v1.CutStatus
+	(PlanMode)(0),           // 22: ebb.v1.PlanMode
+	(*ValueTerms)(nil),      // 23: ebb.v1.ValueTerms
+	(*Terms)(nil),           // 24: ebb.v1.Terms
 }
 var file_ebb_v1_status_proto_depIdxs = []int32{
-	3,  // 0: ebb.v1.PolicyStatus.endpoints:type_name -> ebb.v1.EndpointStatus
-	4,  // 1: ebb.v1.PolicyStatus.resources:type_name -> ebb.v1.ResourceStatus
-	5,  // 2: ebb.v1.PolicyStatus.caps:type_name -> ebb.v1.CapStatus
-	6,  // 3: ebb.v1.PolicyStatus.plans:type_name -> ebb.v1.PlanStatus
-	18, // 4: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
-	2,  // 5: ebb.v1.PolicyStatus.cuts:type_name -> ebb.v1.CutStatus
-	19, // 6: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
-	8,  // 7: ebb.v1.PlanStatus.stages:type_name -> ebb.v1.StageStatus
-	9,  // 8: ebb.v1.PlanStatus.segments:type_name -> ebb.v1.SegmentStatus
-	7,  // 9: ebb.v1.PlanStatus.troubles:type_name -> ebb.v1.TroubleStatus
-	20, // 10: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
-	11, // 11: ebb.v1.Explanation.constraints:type_name -> ebb.v1.Constraint
-	21, // 12: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
-	14, // 13: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
-	15, // 14: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
-	16, // 15: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
-	17, // 16: ebb.v1.PolicyState.withdrawals:type_name -> ebb.v1.SavedWithdrawal
-	13, // 17: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
-	0,  // 18: ebb.v1.SavedPool.cut_by:type_name -> ebb.v1.HarmTest
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	2,  // 0: ebb.v1.PolicyStatus.endpoints:type_name -> ebb.v1.EndpointStatus
+	3,  // 1: ebb.v1.PolicyStatus.resources:type_name -> ebb.v1.ResourceStatus
+	4,  // 2: ebb.v1.PolicyStatus.caps:type_name -> ebb.v1.CapStatus
+	5,  // 3: ebb.v1.PolicyStatus.plans:type_name -> ebb.v1.PlanStatus
+	20, // 4: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
+	21, // 5: ebb.v1.PolicyStatus.cuts:type_name -> ebb.v1.CutStatus
+	22, // 6: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
+	7,  // 7: ebb.v1.PlanStatus.stages:type_name -> ebb.v1.StageStatus
+	8,  // 8: ebb.v1.PlanStatus.segments:type_name -> ebb.v1.SegmentStatus
+	6,  // 9: ebb.v1.PlanStatus.troubles:type_name -> ebb.v1.TroubleStatus
+	23, // 10: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
+	10, // 11: ebb.v1.Explanation.constraints:type_name -> ebb.v1.Constraint
+	24, // 12: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
+	13, // 13: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
+	17, // 14: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
+	18, // 15: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
+	19, // 16: ebb.v1.PolicyState.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	14, // 17: ebb.v1.PolicyState.governor:type_name -> ebb.v1.SavedScope
+	12, // 18: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
+	0,  // 19: ebb.v1.SavedPool.cut_by:type_name -> ebb.v1.HarmTest
+	15, // 20: ebb.v1.SavedScope.cuts:type_name -> ebb.v1.SavedCut
+	16, // 21: ebb.v1.SavedScope.signals:type_name -> ebb.v1.SavedSignal
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_status_proto_init() }
@@ -2051,15 +2231,15 @@ func file_ebb_v1_status_proto_init() {
 		return
 	}
 	file_ebb_v1_terms_proto_init()
-	file_ebb_v1_status_proto_msgTypes[5].OneofWrappers = []any{}
-	file_ebb_v1_status_proto_msgTypes[15].OneofWrappers = []any{}
+	file_ebb_v1_status_proto_msgTypes[4].OneofWrappers = []any{}
+	file_ebb_v1_status_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_status_proto_rawDesc), len(file_ebb_v1_status_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -98,7 +98,9 @@ type Terms struct {
 	// The share of requests that clients describe in their reports.
 	SurveyRate float64 `protobuf:"fixed64,10,opt,name=survey_rate,json=surveyRate,proto3" json:"survey_rate,omitempty"`
 	// The coming times in which no client starts extra work.
-	QuietPeriods  []*QuietPeriod `protobuf:"bytes,11,rep,name=quiet_periods,json=quietPeriods,proto3" json:"quiet_periods,omitempty"`
+	QuietPeriods []*QuietPeriod `protobuf:"bytes,11,rep,name=quiet_periods,json=quietPeriods,proto3" json:"quiet_periods,omitempty"`
+	// The leader's cuts, which hold in every cell.
+	Cuts          []*CutStatus `protobuf:"bytes,12,rep,name=cuts,proto3" json:"cuts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +212,245 @@ func (x *Terms) GetQuietPeriods() []*QuietPeriod {
 	return nil
 }
 
+func (x *Terms) GetCuts() []*CutStatus {
+	if x != nil {
+		return x.Cuts
+	}
+	return nil
+}
+
+// CutStatus is one limit that the governor has put on a plan.
+type CutStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Plan  string                 `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	// The scope. Both are empty for the whole fleet.
+	Cell     string `protobuf:"bytes,2,opt,name=cell,proto3" json:"cell,omitempty"`
+	Endpoint string `protobuf:"bytes,3,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	// The governor's state.
+	State string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	// One sentence on what was seen.
+	Evidence string `protobuf:"bytes,5,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	// Until more work is tried.
+	NextTryS float64 `protobuf:"fixed64,6,opt,name=next_try_s,json=nextTryS,proto3" json:"next_try_s,omitempty"`
+	// The share of the requests that win the plan and may attempt it.
+	Share float64 `protobuf:"fixed64,7,opt,name=share,proto3" json:"share,omitempty"`
+	// The most attempts a second at one client, which stops a burst.
+	ClientRate float64 `protobuf:"fixed64,8,opt,name=client_rate,json=clientRate,proto3" json:"client_rate,omitempty"`
+	// A dispatcher made the cut, so it holds only in the cell, which may be the one with no name.
+	Local         bool `protobuf:"varint,9,opt,name=local,proto3" json:"local,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutStatus) Reset() {
+	*x = CutStatus{}
+	mi := &file_ebb_v1_terms_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutStatus) ProtoMessage() {}
+
+func (x *CutStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_terms_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutStatus.ProtoReflect.Descriptor instead.
+func (*CutStatus) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CutStatus) GetPlan() string {
+	if x != nil {
+		return x.Plan
+	}
+	return ""
+}
+
+func (x *CutStatus) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *CutStatus) GetEndpoint() string {
+	if x != nil {
+		return x.Endpoint
+	}
+	return ""
+}
+
+func (x *CutStatus) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *CutStatus) GetEvidence() string {
+	if x != nil {
+		return x.Evidence
+	}
+	return ""
+}
+
+func (x *CutStatus) GetNextTryS() float64 {
+	if x != nil {
+		return x.NextTryS
+	}
+	return 0
+}
+
+func (x *CutStatus) GetShare() float64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *CutStatus) GetClientRate() float64 {
+	if x != nil {
+		return x.ClientRate
+	}
+	return 0
+}
+
+func (x *CutStatus) GetLocal() bool {
+	if x != nil {
+		return x.Local
+	}
+	return false
+}
+
+// CellTerms is what a dispatcher adds to the leader's terms for its own clients. It can only allow less.
+type CellTerms struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cuts  []*CutStatus           `protobuf:"bytes,1,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	// The endpoints whose trouble the dispatcher is dealing with.
+	Troubled []string `protobuf:"bytes,2,rep,name=troubled,proto3" json:"troubled,omitempty"`
+	// For endpoints whose p99 in the cell may be under the fleet's.
+	Cutoffs       []*CellCutoff `protobuf:"bytes,3,rep,name=cutoffs,proto3" json:"cutoffs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellTerms) Reset() {
+	*x = CellTerms{}
+	mi := &file_ebb_v1_terms_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellTerms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellTerms) ProtoMessage() {}
+
+func (x *CellTerms) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_terms_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellTerms.ProtoReflect.Descriptor instead.
+func (*CellTerms) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CellTerms) GetCuts() []*CutStatus {
+	if x != nil {
+		return x.Cuts
+	}
+	return nil
+}
+
+func (x *CellTerms) GetTroubled() []string {
+	if x != nil {
+		return x.Troubled
+	}
+	return nil
+}
+
+func (x *CellTerms) GetCutoffs() []*CellCutoff {
+	if x != nil {
+		return x.Cutoffs
+	}
+	return nil
+}
+
+type CellCutoff struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Endpoint string                 `protobuf:"bytes,1,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	// The longest cutoff that keeps the latency promise in the cell.
+	SafeCutoffUs  int64 `protobuf:"varint,2,opt,name=safe_cutoff_us,json=safeCutoffUs,proto3" json:"safe_cutoff_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellCutoff) Reset() {
+	*x = CellCutoff{}
+	mi := &file_ebb_v1_terms_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellCutoff) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellCutoff) ProtoMessage() {}
+
+func (x *CellCutoff) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_terms_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellCutoff.ProtoReflect.Descriptor instead.
+func (*CellCutoff) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CellCutoff) GetEndpoint() string {
+	if x != nil {
+		return x.Endpoint
+	}
+	return ""
+}
+
+func (x *CellCutoff) GetSafeCutoffUs() int64 {
+	if x != nil {
+		return x.SafeCutoffUs
+	}
+	return 0
+}
+
 // QuietPeriod is timed by the clock that leases carry, in Unix milliseconds.
 type QuietPeriod struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -221,7 +462,7 @@ type QuietPeriod struct {
 
 func (x *QuietPeriod) Reset() {
 	*x = QuietPeriod{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[1]
+	mi := &file_ebb_v1_terms_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -233,7 +474,7 @@ func (x *QuietPeriod) String() string {
 func (*QuietPeriod) ProtoMessage() {}
 
 func (x *QuietPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[1]
+	mi := &file_ebb_v1_terms_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -246,7 +487,7 @@ func (x *QuietPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuietPeriod.ProtoReflect.Descriptor instead.
 func (*QuietPeriod) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{1}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *QuietPeriod) GetStartMs() int64 {
@@ -286,7 +527,7 @@ type PoolTerms struct {
 
 func (x *PoolTerms) Reset() {
 	*x = PoolTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[2]
+	mi := &file_ebb_v1_terms_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +539,7 @@ func (x *PoolTerms) String() string {
 func (*PoolTerms) ProtoMessage() {}
 
 func (x *PoolTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[2]
+	mi := &file_ebb_v1_terms_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +552,7 @@ func (x *PoolTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolTerms.ProtoReflect.Descriptor instead.
 func (*PoolTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{2}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PoolTerms) GetName() string {
@@ -390,7 +631,7 @@ type ShardTerms struct {
 
 func (x *ShardTerms) Reset() {
 	*x = ShardTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[3]
+	mi := &file_ebb_v1_terms_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +643,7 @@ func (x *ShardTerms) String() string {
 func (*ShardTerms) ProtoMessage() {}
 
 func (x *ShardTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[3]
+	mi := &file_ebb_v1_terms_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +656,7 @@ func (x *ShardTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTerms.ProtoReflect.Descriptor instead.
 func (*ShardTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{3}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardTerms) GetName() string {
@@ -457,7 +698,7 @@ type CapTerms struct {
 
 func (x *CapTerms) Reset() {
 	*x = CapTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[4]
+	mi := &file_ebb_v1_terms_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +710,7 @@ func (x *CapTerms) String() string {
 func (*CapTerms) ProtoMessage() {}
 
 func (x *CapTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[4]
+	mi := &file_ebb_v1_terms_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +723,7 @@ func (x *CapTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapTerms.ProtoReflect.Descriptor instead.
 func (*CapTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{4}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CapTerms) GetName() string {
@@ -533,7 +774,7 @@ type PlanTerms struct {
 
 func (x *PlanTerms) Reset() {
 	*x = PlanTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[5]
+	mi := &file_ebb_v1_terms_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +786,7 @@ func (x *PlanTerms) String() string {
 func (*PlanTerms) ProtoMessage() {}
 
 func (x *PlanTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[5]
+	mi := &file_ebb_v1_terms_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +799,7 @@ func (x *PlanTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanTerms.ProtoReflect.Descriptor instead.
 func (*PlanTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{5}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PlanTerms) GetName() string {
@@ -658,7 +899,7 @@ type Surcharge struct {
 
 func (x *Surcharge) Reset() {
 	*x = Surcharge{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[6]
+	mi := &file_ebb_v1_terms_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +911,7 @@ func (x *Surcharge) String() string {
 func (*Surcharge) ProtoMessage() {}
 
 func (x *Surcharge) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[6]
+	mi := &file_ebb_v1_terms_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +924,7 @@ func (x *Surcharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Surcharge.ProtoReflect.Descriptor instead.
 func (*Surcharge) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{6}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Surcharge) GetSizeClass() uint32 {
@@ -712,7 +953,7 @@ type ForwardedCost struct {
 
 func (x *ForwardedCost) Reset() {
 	*x = ForwardedCost{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[7]
+	mi := &file_ebb_v1_terms_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +965,7 @@ func (x *ForwardedCost) String() string {
 func (*ForwardedCost) ProtoMessage() {}
 
 func (x *ForwardedCost) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[7]
+	mi := &file_ebb_v1_terms_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +978,7 @@ func (x *ForwardedCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedCost.ProtoReflect.Descriptor instead.
 func (*ForwardedCost) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{7}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ForwardedCost) GetPool() string {
@@ -769,7 +1010,7 @@ type StageTerms struct {
 
 func (x *StageTerms) Reset() {
 	*x = StageTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[8]
+	mi := &file_ebb_v1_terms_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +1022,7 @@ func (x *StageTerms) String() string {
 func (*StageTerms) ProtoMessage() {}
 
 func (x *StageTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[8]
+	mi := &file_ebb_v1_terms_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +1035,7 @@ func (x *StageTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageTerms.ProtoReflect.Descriptor instead.
 func (*StageTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{8}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StageTerms) GetName() string {
@@ -842,7 +1083,7 @@ type DrawTerms struct {
 
 func (x *DrawTerms) Reset() {
 	*x = DrawTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[9]
+	mi := &file_ebb_v1_terms_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +1095,7 @@ func (x *DrawTerms) String() string {
 func (*DrawTerms) ProtoMessage() {}
 
 func (x *DrawTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[9]
+	mi := &file_ebb_v1_terms_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +1108,7 @@ func (x *DrawTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawTerms.ProtoReflect.Descriptor instead.
 func (*DrawTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{9}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DrawTerms) GetCap() string {
@@ -905,7 +1146,7 @@ type EndpointTerms struct {
 
 func (x *EndpointTerms) Reset() {
 	*x = EndpointTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[10]
+	mi := &file_ebb_v1_terms_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1158,7 @@ func (x *EndpointTerms) String() string {
 func (*EndpointTerms) ProtoMessage() {}
 
 func (x *EndpointTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[10]
+	mi := &file_ebb_v1_terms_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1171,7 @@ func (x *EndpointTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndpointTerms.ProtoReflect.Descriptor instead.
 func (*EndpointTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{10}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EndpointTerms) GetName() string {
@@ -991,7 +1232,7 @@ type SegmentTerms struct {
 
 func (x *SegmentTerms) Reset() {
 	*x = SegmentTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[11]
+	mi := &file_ebb_v1_terms_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1244,7 @@ func (x *SegmentTerms) String() string {
 func (*SegmentTerms) ProtoMessage() {}
 
 func (x *SegmentTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[11]
+	mi := &file_ebb_v1_terms_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1257,7 @@ func (x *SegmentTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentTerms.ProtoReflect.Descriptor instead.
 func (*SegmentTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{11}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SegmentTerms) GetName() string {
@@ -1074,7 +1315,7 @@ type ValueTerms struct {
 
 func (x *ValueTerms) Reset() {
 	*x = ValueTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[12]
+	mi := &file_ebb_v1_terms_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1327,7 @@ func (x *ValueTerms) String() string {
 func (*ValueTerms) ProtoMessage() {}
 
 func (x *ValueTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[12]
+	mi := &file_ebb_v1_terms_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1340,7 @@ func (x *ValueTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValueTerms.ProtoReflect.Descriptor instead.
 func (*ValueTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{12}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ValueTerms) GetSlope() float64 {
@@ -1162,7 +1403,7 @@ var File_ebb_v1_terms_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\n" +
-	"\x12ebb/v1/terms.proto\x12\x06ebb.v1\"\xb7\x03\n" +
+	"\x12ebb/v1/terms.proto\x12\x06ebb.v1\"\xde\x03\n" +
 	"\x05Terms\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\astopped\x18\x02 \x01(\bR\astopped\x12'\n" +
@@ -1177,7 +1418,28 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\vsurvey_rate\x18\n" +
 	" \x01(\x01R\n" +
 	"surveyRate\x128\n" +
-	"\rquiet_periods\x18\v \x03(\v2\x13.ebb.v1.QuietPeriodR\fquietPeriods\"E\n" +
+	"\rquiet_periods\x18\v \x03(\v2\x13.ebb.v1.QuietPeriodR\fquietPeriods\x12%\n" +
+	"\x04cuts\x18\f \x03(\v2\x11.ebb.v1.CutStatusR\x04cuts\"\xec\x01\n" +
+	"\tCutStatus\x12\x12\n" +
+	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x12\n" +
+	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x1a\n" +
+	"\bendpoint\x18\x03 \x01(\tR\bendpoint\x12\x14\n" +
+	"\x05state\x18\x04 \x01(\tR\x05state\x12\x1a\n" +
+	"\bevidence\x18\x05 \x01(\tR\bevidence\x12\x1c\n" +
+	"\n" +
+	"next_try_s\x18\x06 \x01(\x01R\bnextTryS\x12\x14\n" +
+	"\x05share\x18\a \x01(\x01R\x05share\x12\x1f\n" +
+	"\vclient_rate\x18\b \x01(\x01R\n" +
+	"clientRate\x12\x14\n" +
+	"\x05local\x18\t \x01(\bR\x05local\"|\n" +
+	"\tCellTerms\x12%\n" +
+	"\x04cuts\x18\x01 \x03(\v2\x11.ebb.v1.CutStatusR\x04cuts\x12\x1a\n" +
+	"\btroubled\x18\x02 \x03(\tR\btroubled\x12,\n" +
+	"\acutoffs\x18\x03 \x03(\v2\x12.ebb.v1.CellCutoffR\acutoffs\"N\n" +
+	"\n" +
+	"CellCutoff\x12\x1a\n" +
+	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12$\n" +
+	"\x0esafe_cutoff_us\x18\x02 \x01(\x03R\fsafeCutoffUs\"E\n" +
 	"\vQuietPeriod\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12\x1b\n" +
 	"\tlength_ms\x18\x02 \x01(\x03R\blengthMs\"\xef\x01\n" +
@@ -1279,42 +1541,48 @@ func file_ebb_v1_terms_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_terms_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_terms_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_ebb_v1_terms_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_ebb_v1_terms_proto_goTypes = []any{
 	(PlanMode)(0),         // 0: ebb.v1.PlanMode
 	(*Terms)(nil),         // 1: ebb.v1.Terms
-	(*QuietPeriod)(nil),   // 2: ebb.v1.QuietPeriod
-	(*PoolTerms)(nil),     // 3: ebb.v1.PoolTerms
-	(*ShardTerms)(nil),    // 4: ebb.v1.ShardTerms
-	(*CapTerms)(nil),      // 5: ebb.v1.CapTerms
-	(*PlanTerms)(nil),     // 6: ebb.v1.PlanTerms
-	(*Surcharge)(nil),     // 7: ebb.v1.Surcharge
-	(*ForwardedCost)(nil), // 8: ebb.v1.ForwardedCost
-	(*StageTerms)(nil),    // 9: ebb.v1.StageTerms
-	(*DrawTerms)(nil),     // 10: ebb.v1.DrawTerms
-	(*EndpointTerms)(nil), // 11: ebb.v1.EndpointTerms
-	(*SegmentTerms)(nil),  // 12: ebb.v1.SegmentTerms
-	(*ValueTerms)(nil),    // 13: ebb.v1.ValueTerms
+	(*CutStatus)(nil),     // 2: ebb.v1.CutStatus
+	(*CellTerms)(nil),     // 3: ebb.v1.CellTerms
+	(*CellCutoff)(nil),    // 4: ebb.v1.CellCutoff
+	(*QuietPeriod)(nil),   // 5: ebb.v1.QuietPeriod
+	(*PoolTerms)(nil),     // 6: ebb.v1.PoolTerms
+	(*ShardTerms)(nil),    // 7: ebb.v1.ShardTerms
+	(*CapTerms)(nil),      // 8: ebb.v1.CapTerms
+	(*PlanTerms)(nil),     // 9: ebb.v1.PlanTerms
+	(*Surcharge)(nil),     // 10: ebb.v1.Surcharge
+	(*ForwardedCost)(nil), // 11: ebb.v1.ForwardedCost
+	(*StageTerms)(nil),    // 12: ebb.v1.StageTerms
+	(*DrawTerms)(nil),     // 13: ebb.v1.DrawTerms
+	(*EndpointTerms)(nil), // 14: ebb.v1.EndpointTerms
+	(*SegmentTerms)(nil),  // 15: ebb.v1.SegmentTerms
+	(*ValueTerms)(nil),    // 16: ebb.v1.ValueTerms
 }
 var file_ebb_v1_terms_proto_depIdxs = []int32{
-	3,  // 0: ebb.v1.Terms.pools:type_name -> ebb.v1.PoolTerms
-	5,  // 1: ebb.v1.Terms.caps:type_name -> ebb.v1.CapTerms
-	6,  // 2: ebb.v1.Terms.plans:type_name -> ebb.v1.PlanTerms
-	11, // 3: ebb.v1.Terms.endpoints:type_name -> ebb.v1.EndpointTerms
-	12, // 4: ebb.v1.Terms.segments:type_name -> ebb.v1.SegmentTerms
-	2,  // 5: ebb.v1.Terms.quiet_periods:type_name -> ebb.v1.QuietPeriod
-	4,  // 6: ebb.v1.PoolTerms.shards:type_name -> ebb.v1.ShardTerms
-	0,  // 7: ebb.v1.PlanTerms.mode:type_name -> ebb.v1.PlanMode
-	9,  // 8: ebb.v1.PlanTerms.stages:type_name -> ebb.v1.StageTerms
-	7,  // 9: ebb.v1.PlanTerms.surcharges:type_name -> ebb.v1.Surcharge
-	8,  // 10: ebb.v1.PlanTerms.forwarded:type_name -> ebb.v1.ForwardedCost
-	10, // 11: ebb.v1.StageTerms.draws:type_name -> ebb.v1.DrawTerms
-	13, // 12: ebb.v1.SegmentTerms.plans:type_name -> ebb.v1.ValueTerms
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	6,  // 0: ebb.v1.Terms.pools:type_name -> ebb.v1.PoolTerms
+	8,  // 1: ebb.v1.Terms.caps:type_name -> ebb.v1.CapTerms
+	9,  // 2: ebb.v1.Terms.plans:type_name -> ebb.v1.PlanTerms
+	14, // 3: ebb.v1.Terms.endpoints:type_name -> ebb.v1.EndpointTerms
+	15, // 4: ebb.v1.Terms.segments:type_name -> ebb.v1.SegmentTerms
+	5,  // 5: ebb.v1.Terms.quiet_periods:type_name -> ebb.v1.QuietPeriod
+	2,  // 6: ebb.v1.Terms.cuts:type_name -> ebb.v1.CutStatus
+	2,  // 7: ebb.v1.CellTerms.cuts:type_name -> ebb.v1.CutStatus
+	4,  // 8: ebb.v1.CellTerms.cutoffs:type_name -> ebb.v1.CellCutoff
+	7,  // 9: ebb.v1.PoolTerms.shards:type_name -> ebb.v1.ShardTerms
+	0,  // 10: ebb.v1.PlanTerms.mode:type_name -> ebb.v1.PlanMode
+	12, // 11: ebb.v1.PlanTerms.stages:type_name -> ebb.v1.StageTerms
+	10, // 12: ebb.v1.PlanTerms.surcharges:type_name -> ebb.v1.Surcharge
+	11, // 13: ebb.v1.PlanTerms.forwarded:type_name -> ebb.v1.ForwardedCost
+	13, // 14: ebb.v1.StageTerms.draws:type_name -> ebb.v1.DrawTerms
+	16, // 15: ebb.v1.SegmentTerms.plans:type_name -> ebb.v1.ValueTerms
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_terms_proto_init() }
@@ -1328,7 +1596,7 @@ func file_ebb_v1_terms_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_terms_proto_rawDesc), len(file_ebb_v1_terms_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
