@@ -69,6 +69,7 @@ func (c *Client) Failed(in *choose.Input, d choose.Decision, ending choose.Reaso
 	s := c.tallies.Lock()
 	defer s.Unlock()
 	s.Value.failed++
+	entry(&s.Value.endpoints, in.Endpoint, MaxEndpoints).failed++
 	c.count(&s.Value, in, &d, ending)
 }
 

@@ -27,6 +27,7 @@ type (
 	endpointTally struct {
 		baseline, addedWait Sketch
 		periods             quietTallies
+		failed              uint64
 	}
 	endingKey struct {
 		segment, plan string
@@ -73,6 +74,7 @@ func (t *clientTally) merge(r *pb.ClientReport) {
 		into.baseline.MergeProto(e.Baseline)
 		into.addedWait.MergeProto(e.AddedWait)
 		into.periods.merge(e.QuietPeriods)
+		into.failed += min(e.Failed, r.Requests)
 	}
 	for _, e := range r.Endings {
 		if e.Reason < uint32(choose.Reasons) && e.Count <= r.Requests && len(e.Segment) <= MaxName && len(e.Plan) <= MaxName {
@@ -136,7 +138,7 @@ func (t *clientTally) report() *pb.ClientReport {
 		Troubles:       t.troubles.report(),
 		Offers:         t.offers.kept,
 		Endpoints: list(&t.endpoints, func(name string, e *endpointTally) *pb.EndpointReport {
-			return &pb.EndpointReport{Name: name, Baseline: e.baseline.Proto(), AddedWait: e.addedWait.Proto(), QuietPeriods: e.periods.report()}
+			return &pb.EndpointReport{Name: name, Baseline: e.baseline.Proto(), AddedWait: e.addedWait.Proto(), QuietPeriods: e.periods.report(), Failed: e.failed}
 		}),
 		Endings: list(&t.endings, func(k endingKey, e *endingTally) *pb.EndingCount {
 			return &pb.EndingCount{Segment: k.segment, Plan: k.plan, Reason: uint32(k.reason), Count: e.count, Size: e.size}
