@@ -37,6 +37,8 @@ const (
 	Verdict_VERDICT_SWITCH Verdict = 5
 	// A cap that the plan draws on has no room for it.
 	Verdict_VERDICT_CAPPED Verdict = 6
+	// No work was done. A store that the plan reads has as many plans in flight as it may.
+	Verdict_VERDICT_STORE_BUSY Verdict = 7
 )
 
 // Enum value maps for Verdict.
@@ -49,6 +51,7 @@ var (
 		4: "VERDICT_DROPPED",
 		5: "VERDICT_SWITCH",
 		6: "VERDICT_CAPPED",
+		7: "VERDICT_STORE_BUSY",
 	}
 	Verdict_value = map[string]int32{
 		"VERDICT_UNSPECIFIED": 0,
@@ -58,6 +61,7 @@ var (
 		"VERDICT_DROPPED":     4,
 		"VERDICT_SWITCH":      5,
 		"VERDICT_CAPPED":      6,
+		"VERDICT_STORE_BUSY":  7,
 	}
 )
 
@@ -1657,7 +1661,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x05Slice\x12\x10\n" +
 	"\x03cap\x18\x01 \x01(\tR\x03cap\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x01R\x04rate\x12\x12\n" +
-	"\x04left\x18\x03 \x01(\x01R\x04left*\x9c\x01\n" +
+	"\x04left\x18\x03 \x01(\x01R\x04left*\xb4\x01\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10VERDICT_ADMITTED\x10\x01\x12\x10\n" +
@@ -1665,7 +1669,8 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x0fVERDICT_NO_HOST\x10\x03\x12\x13\n" +
 	"\x0fVERDICT_DROPPED\x10\x04\x12\x12\n" +
 	"\x0eVERDICT_SWITCH\x10\x05\x12\x12\n" +
-	"\x0eVERDICT_CAPPED\x10\x06*;\n" +
+	"\x0eVERDICT_CAPPED\x10\x06\x12\x16\n" +
+	"\x12VERDICT_STORE_BUSY\x10\a*;\n" +
 	"\x06Intake\x12\x0f\n" +
 	"\vINTAKE_NONE\x10\x00\x12\x10\n" +
 	"\fINTAKE_BEGUN\x10\x01\x12\x0e\n" +
