@@ -49,7 +49,10 @@ func settings(text []byte) map[string]setting {
 	percent := func(share float64) string { return number(100*share) + "%" }
 	for _, p := range c.Pools {
 		set(p.Opportunistic, "opportunistic", "pools", p.Name, "kind")
-		set(!p.Opportunistic, "reserved", "pools", p.Name, "kind")
+		set(!p.Opportunistic && p.Gated(), "reserved", "pools", p.Name, "kind")
+		set(p.Store, "store", "pools", p.Name, "kind")
+		set(p.Local, "local", "pools", p.Name, "kind")
+		set(p.MaxDelay > 0, p.MaxDelay.String(), "pools", p.Name, "max_delay")
 		set(p.Sharded, "true", "pools", p.Name, "sharded")
 		set(p.CostPerHour > 0, number(p.CostPerHour), "pools", p.Name, "cost_per_hour")
 	}
@@ -70,6 +73,9 @@ func settings(text []byte) map[string]setting {
 				stage += " on " + s.Pool + " or " + s.Or
 			} else if s.Pool != s.Name {
 				stage += " on " + s.Pool
+			}
+			if s.AllShards {
+				stage += ", on all shards"
 			}
 			for _, d := range s.Draws {
 				stage += ", drawing " + number(d.PerSize) + " " + d.Cap

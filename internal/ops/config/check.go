@@ -54,13 +54,23 @@ func (c *checker) measure(at path, f measureFile) Measure {
 }
 
 func (c *checker) pool(at path, name string, f poolFile) Pool {
+	kind := c.oneOf(at.to("kind"), f.Kind, "reserved", "opportunistic", "store", "local")
 	p := Pool{
-		Name:          spelling.Key(name),
-		Opportunistic: c.oneOf(at.to("kind"), f.Kind, "reserved", "opportunistic") == 1,
-		Sharded:       c.flag(at.to("sharded"), f.Sharded),
+		Name: spelling.Key(name), Opportunistic: kind == 1, Store: kind == 2, Local: kind == 3,
+		Sharded: c.flag(at.to("sharded"), f.Sharded),
+	}
+	if p.Sharded && !p.Gated() {
+		c.fail(at.to("sharded"), "only a pool with gates can be sharded; a plan may read any shards of a store without this")
 	}
 	if at := at.to("cost_per_hour"); c.given(at, f.CostPerHour) {
-		p.CostPerHour = c.number(at, f.CostPerHour)
+		if p.CostPerHour = c.number(at, f.CostPerHour); p.Store {
+			c.fail(at, "a store has no cost per hour, because Ebb cannot measure its CPU")
+		}
+	}
+	if at := at.to("max_delay"); c.given(at, f.MaxDelay) {
+		if p.MaxDelay = c.duration(at, f.MaxDelay); !p.Store {
+			c.fail(at, "only a pool of the kind store has a max_delay")
+		}
 	}
 	return p
 }
@@ -144,6 +154,18 @@ func (c *checker) stage(at path, f stageFile, earlier []Stage, whole *file) Stag
 			c.fail(at, "want a pool other than %q", s.Pool)
 		case whole.sharded(s.Or) || whole.sharded(s.Pool):
 			c.fail(at, "a stage with two pools cannot use a sharded one")
+		case whole.isKind(s.Or, "store", "local") || whole.isKind(s.Pool, "store", "local"):
+			c.fail(at, "a stage with two pools needs gates in both")
+		}
+	}
+	store := whole.isKind(s.Pool, "store")
+	if store && slices.ContainsFunc(earlier, func(e Stage) bool { return e.Pool == s.Pool }) {
+		c.fail(at.to("pool"), "the plan already has a stage on the store %q, which covers all of its reads", s.Pool)
+	}
+	if at := at.to("fan_out"); c.given(at, f.FanOut) && c.oneOf(at, f.FanOut, "one", "all") == 1 {
+		// A store has one limit for all of its shards, so there the key changes nothing.
+		if s.AllShards = whole.sharded(s.Pool); !s.AllShards && !store {
+			c.fail(at, "the pool %q is neither sharded nor a store", s.Pool)
 		}
 	}
 	return s
@@ -159,6 +181,11 @@ func (c *checker) poolName(at path, name string, whole *file) string {
 func (f *file) sharded(pool string) bool {
 	_, p, _ := spelling.Find(f.Pools, pool)
 	return flags[bare(p.Sharded.value)]
+}
+
+func (f *file) isKind(pool string, kinds ...string) bool {
+	_, p, _ := spelling.Find(f.Pools, pool)
+	return slices.Contains(kinds, bare(p.Kind.value))
 }
 
 func (c *checker) draws(at path, f map[string]text, whole *file) []Draw {

@@ -30,14 +30,21 @@ type Config struct {
 	Digest uint64
 }
 
-// Pool is a set of hosts behind gates.
+// Pool is a set of hosts behind gates, a store, or the front ends themselves.
 type Pool struct {
 	// Name is a [spelling.Key], as the pool of every gate is.
 	Name                   string
 	Opportunistic, Sharded bool
 	// CostPerHour is the price of one core for an hour, in the operator's currency.
 	CostPerHour float64
+	// A Store is read by plans directly. Local is the front ends' own CPU. At most one of these and Opportunistic is set.
+	Store, Local bool
+	// MaxDelay, if not zero, is the longest that a read of a store may take before extra work backs off.
+	MaxDelay time.Duration
 }
+
+// Gated reports whether the pool's work goes through gates.
+func (p Pool) Gated() bool { return !p.Store && !p.Local }
 
 // Endpoint bounds how long replies wait. Zero fields are not set.
 type Endpoint struct {
@@ -68,6 +75,8 @@ type Stage struct {
 	Name, Pool, Or string
 	Cost           time.Duration
 	Draws          []Draw
+	// AllShards says that the stage runs on every shard of a sharded pool. Its cost and draws are for all of them together.
+	AllShards bool
 }
 
 // Draw is a stage's use of a cap.

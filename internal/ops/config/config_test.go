@@ -33,12 +33,12 @@ func TestParse(t *testing.T) {
 	const ms = time.Millisecond
 	draws := []Draw{{"candidates", 1500}}
 	want := &Config{
-		Pools:     []Pool{{"features", false, true, 0}, {"ranker", true, false, 0.9}, {"serving", false, false, 0}},
+		Pools:     []Pool{{Name: "features", Sharded: true}, {Name: "ranker", Opportunistic: true, CostPerHour: 0.9}, {Name: "serving"}},
 		Endpoints: []Endpoint{{Name: "home", MaxAddedWait: 15 * ms}, {Name: "検索", CutoffShare: 1.5, AllowSlowerP99: true}},
 		Plans: []Plan{
-			{"both", "", pb.PlanMode_PLAN_MODE_OFF, 1, []Stage{{"up", "serving", "", 6 * ms, draws}, {"serving", "serving", "ranker", 13200 * time.Microsecond, nil}}},
-			{"deep", "", pb.PlanMode_PLAN_MODE_SHADOW, 1, []Stage{{"serving", "serving", "", 6 * ms, draws}, {"features", "features", "", 5 * ms, nil}}},
-			{"heavy", "1.10", pb.PlanMode_PLAN_MODE_LIVE, 0.05, []Stage{{"ranker", "ranker", "", 13 * ms, nil}}},
+			{"both", "", pb.PlanMode_PLAN_MODE_OFF, 1, []Stage{{"up", "serving", "", 6 * ms, draws, false}, {"serving", "serving", "ranker", 13200 * time.Microsecond, nil, false}}},
+			{"deep", "", pb.PlanMode_PLAN_MODE_SHADOW, 1, []Stage{{"serving", "serving", "", 6 * ms, draws, false}, {"features", "features", "", 5 * ms, nil, false}}},
+			{"heavy", "1.10", pb.PlanMode_PLAN_MODE_LIVE, 0.05, []Stage{{"ranker", "ranker", "", 13 * ms, nil, false}}},
 		},
 		Caps:     []Cap{{"candidates", 20e6}},
 		Segments: []Segment{{"18", 1}, {"minors", 0}},

@@ -31,6 +31,7 @@ type poolFile struct {
 	Kind        text `yaml:"kind"`
 	Sharded     text `yaml:"sharded"`
 	CostPerHour text `yaml:"cost_per_hour"`
+	MaxDelay    text `yaml:"max_delay"`
 }
 
 type endpointFile struct {
@@ -71,11 +72,12 @@ func (u *usesFile) place(pool string, how reading) int {
 }
 
 type stageFile struct {
-	Name  text            `yaml:"name"`
-	Pool  text            `yaml:"pool"`
-	Or    text            `yaml:"or"`
-	Cost  text            `yaml:"cost"`
-	Draws map[string]text `yaml:"draws"`
+	Name   text            `yaml:"name"`
+	Pool   text            `yaml:"pool"`
+	Or     text            `yaml:"or"`
+	Cost   text            `yaml:"cost"`
+	FanOut text            `yaml:"fan_out"`
+	Draws  map[string]text `yaml:"draws"`
 }
 
 type segmentFile struct {

@@ -824,7 +824,9 @@ type Confirmation struct {
 	// Of the gates, those whose lease ran out before they said that their extra work had ended.
 	Unheard uint32 `protobuf:"varint,6,opt,name=unheard,proto3" json:"unheard,omitempty"`
 	// The first few of the working gates that have the stop, and say that a handler still runs.
-	Overrunning   []*OverrunningGate `protobuf:"bytes,7,rep,name=overrunning,proto3" json:"overrunning,omitempty"`
+	Overrunning []*OverrunningGate `protobuf:"bytes,7,rep,name=overrunning,proto3" json:"overrunning,omitempty"`
+	// The relays that may still let plans read stores or run in front ends.
+	WorkingRelays uint32 `protobuf:"varint,20,opt,name=working_relays,json=workingRelays,proto3" json:"working_relays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -906,6 +908,13 @@ func (x *Confirmation) GetOverrunning() []*OverrunningGate {
 		return x.Overrunning
 	}
 	return nil
+}
+
+func (x *Confirmation) GetWorkingRelays() uint32 {
+	if x != nil {
+		return x.WorkingRelays
+	}
+	return 0
 }
 
 type OverrunningGate struct {
@@ -1354,7 +1363,7 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\brestored\x18\a \x01(\x04R\brestored\x12\x14\n" +
 	"\x05limit\x18\b \x01(\x01R\x05limit\x12\x1a\n" +
 	"\breplaced\x18\t \x01(\x04R\breplaced\"\x10\n" +
-	"\x0eConfirmRequest\"\xf7\x01\n" +
+	"\x0eConfirmRequest\"\x9e\x02\n" +
 	"\fConfirmation\x12\x1c\n" +
 	"\tconfirmed\x18\x01 \x01(\bR\tconfirmed\x12\x18\n" +
 	"\astopped\x18\x02 \x01(\bR\astopped\x12\x14\n" +
@@ -1362,7 +1371,8 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\aworking\x18\x04 \x01(\rR\aworking\x12*\n" +
 	"\x11awaits_old_leases\x18\x05 \x01(\bR\x0fawaitsOldLeases\x12\x18\n" +
 	"\aunheard\x18\x06 \x01(\rR\aunheard\x129\n" +
-	"\voverrunning\x18\a \x03(\v2\x17.ebb.v1.OverrunningGateR\voverrunning\"9\n" +
+	"\voverrunning\x18\a \x03(\v2\x17.ebb.v1.OverrunningGateR\voverrunning\x12%\n" +
+	"\x0eworking_relays\x18\x14 \x01(\rR\rworkingRelays\"9\n" +
 	"\x0fOverrunningGate\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\"*\n" +

@@ -1583,7 +1583,9 @@ type RelayRequest struct {
 	// The requests a second of its clients, by formed cell.
 	Demand []float32 `protobuf:"fixed32,9,rep,packed,name=demand,proto3" json:"demand,omitempty"`
 	// Its wall clock at its start, plus the time since, so that no later step moves it.
-	SteadyUnixMs  int64 `protobuf:"varint,10,opt,name=steady_unix_ms,json=steadyUnixMs,proto3" json:"steady_unix_ms,omitempty"`
+	SteadyUnixMs int64 `protobuf:"varint,10,opt,name=steady_unix_ms,json=steadyUnixMs,proto3" json:"steady_unix_ms,omitempty"`
+	// The relay's own claim to slices of the caps, from which its dispatcher admits plans. Its gate, pool and shard are not set.
+	OwnClaim      *GateClaim `protobuf:"bytes,20,opt,name=own_claim,json=ownClaim,proto3" json:"own_claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1688,6 +1690,13 @@ func (x *RelayRequest) GetSteadyUnixMs() int64 {
 	return 0
 }
 
+func (x *RelayRequest) GetOwnClaim() *GateClaim {
+	if x != nil {
+		return x.OwnClaim
+	}
+	return nil
+}
+
 type RelayGrant struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Offer       *LeaseOffer            `protobuf:"bytes,1,opt,name=offer,proto3" json:"offer,omitempty"`
@@ -1699,7 +1708,9 @@ type RelayGrant struct {
 	UnixMs     int64            `protobuf:"varint,6,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	Allowances []*GateAllowance `protobuf:"bytes,7,rep,name=allowances,proto3" json:"allowances,omitempty"`
 	// Absent while the leader has formed no cell.
-	CellPlan      *CellPlan `protobuf:"bytes,8,opt,name=cell_plan,json=cellPlan,proto3" json:"cell_plan,omitempty"`
+	CellPlan *CellPlan `protobuf:"bytes,8,opt,name=cell_plan,json=cellPlan,proto3" json:"cell_plan,omitempty"`
+	// The answer to own_claim.
+	OwnAllowance  *GateAllowance `protobuf:"bytes,20,opt,name=own_allowance,json=ownAllowance,proto3" json:"own_allowance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1786,6 +1797,13 @@ func (x *RelayGrant) GetAllowances() []*GateAllowance {
 func (x *RelayGrant) GetCellPlan() *CellPlan {
 	if x != nil {
 		return x.CellPlan
+	}
+	return nil
+}
+
+func (x *RelayGrant) GetOwnAllowance() *GateAllowance {
+	if x != nil {
+		return x.OwnAllowance
 	}
 	return nil
 }
@@ -1983,7 +2001,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x04held\x18\b \x03(\tR\x04held\"4\n" +
 	"\bStanding\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04cuts\x18\x02 \x01(\x04R\x04cuts\"\xc5\x02\n" +
+	"\x04cuts\x18\x02 \x01(\x04R\x04cuts\"\xf5\x02\n" +
 	"\fRelayRequest\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x04R\arequest\x12&\n" +
 	"\x06report\x18\x02 \x01(\v2\x0e.ebb.v1.ReportR\x06report\x12)\n" +
@@ -1996,7 +2014,8 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x05relay\x18\b \x01(\x06R\x05relay\x12\x16\n" +
 	"\x06demand\x18\t \x03(\x02R\x06demand\x12$\n" +
 	"\x0esteady_unix_ms\x18\n" +
-	" \x01(\x03R\fsteadyUnixMs\"\xa3\x02\n" +
+	" \x01(\x03R\fsteadyUnixMs\x12.\n" +
+	"\town_claim\x18\x14 \x01(\v2\x11.ebb.v1.GateClaimR\bownClaim\"\xdf\x02\n" +
 	"\n" +
 	"RelayGrant\x12(\n" +
 	"\x05offer\x18\x01 \x01(\v2\x12.ebb.v1.LeaseOfferR\x05offer\x12!\n" +
@@ -2008,7 +2027,8 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"allowances\x18\a \x03(\v2\x15.ebb.v1.GateAllowanceR\n" +
 	"allowances\x12-\n" +
-	"\tcell_plan\x18\b \x01(\v2\x10.ebb.v1.CellPlanR\bcellPlanB\b\n" +
+	"\tcell_plan\x18\b \x01(\v2\x10.ebb.v1.CellPlanR\bcellPlan\x12:\n" +
+	"\rown_allowance\x18\x14 \x01(\v2\x15.ebb.v1.GateAllowanceR\fownAllowanceB\b\n" +
 	"\x06_terms\"K\n" +
 	"\bCellPlan\x12\x1a\n" +
 	"\bcapacity\x18\x01 \x03(\x02R\bcapacity\x12#\n" +
@@ -2106,18 +2126,20 @@ var file_ebb_v1_control_proto_depIdxs = []int32{
 	21, // 21: ebb.v1.FromController.grant:type_name -> ebb.v1.RelayGrant
 	33, // 22: ebb.v1.RelayRequest.report:type_name -> ebb.v1.Report
 	5,  // 23: ebb.v1.RelayRequest.claims:type_name -> ebb.v1.GateClaim
-	3,  // 24: ebb.v1.RelayGrant.offer:type_name -> ebb.v1.LeaseOffer
-	6,  // 25: ebb.v1.RelayGrant.allowances:type_name -> ebb.v1.GateAllowance
-	22, // 26: ebb.v1.RelayGrant.cell_plan:type_name -> ebb.v1.CellPlan
-	17, // 27: ebb.v1.Control.Attach:input_type -> ebb.v1.FromRelay
-	15, // 28: ebb.v1.Control.SigningKey:input_type -> ebb.v1.SigningKeyRequest
-	18, // 29: ebb.v1.Control.Attach:output_type -> ebb.v1.FromController
-	16, // 30: ebb.v1.Control.SigningKey:output_type -> ebb.v1.SigningKeyResponse
-	29, // [29:31] is the sub-list for method output_type
-	27, // [27:29] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	5,  // 24: ebb.v1.RelayRequest.own_claim:type_name -> ebb.v1.GateClaim
+	3,  // 25: ebb.v1.RelayGrant.offer:type_name -> ebb.v1.LeaseOffer
+	6,  // 26: ebb.v1.RelayGrant.allowances:type_name -> ebb.v1.GateAllowance
+	22, // 27: ebb.v1.RelayGrant.cell_plan:type_name -> ebb.v1.CellPlan
+	6,  // 28: ebb.v1.RelayGrant.own_allowance:type_name -> ebb.v1.GateAllowance
+	17, // 29: ebb.v1.Control.Attach:input_type -> ebb.v1.FromRelay
+	15, // 30: ebb.v1.Control.SigningKey:input_type -> ebb.v1.SigningKeyRequest
+	18, // 31: ebb.v1.Control.Attach:output_type -> ebb.v1.FromController
+	16, // 32: ebb.v1.Control.SigningKey:output_type -> ebb.v1.SigningKeyResponse
+	31, // [31:33] is the sub-list for method output_type
+	29, // [29:31] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_control_proto_init() }

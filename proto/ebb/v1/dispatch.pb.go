@@ -259,7 +259,11 @@ type FromClient struct {
 	// With blame: the plan that complains.
 	BlamePlan string `protobuf:"bytes,8,opt,name=blame_plan,json=blamePlan,proto3" json:"blame_plan,omitempty"`
 	// The client's requests since it last sent this, with or without plans. Only client_seconds and endpoints are set.
-	Report        *ClientReport `protobuf:"bytes,15,opt,name=report,proto3" json:"report,omitempty"`
+	Report *ClientReport `protobuf:"bytes,15,opt,name=report,proto3" json:"report,omitempty"`
+	// News of the order's reads of stores.
+	Reads []*StoreReads `protobuf:"bytes,9,rep,name=reads,proto3" json:"reads,omitempty"`
+	// The plan of an order that awaits has returned, or will never start. It draws and reads no more.
+	Returned      bool `protobuf:"varint,10,opt,name=returned,proto3" json:"returned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +361,92 @@ func (x *FromClient) GetReport() *ClientReport {
 	return nil
 }
 
+func (x *FromClient) GetReads() []*StoreReads {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+func (x *FromClient) GetReturned() bool {
+	if x != nil {
+		return x.Returned
+	}
+	return false
+}
+
+// StoreReads is what one plan has seen of one store so far.
+type StoreReads struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A place in Order.stages.
+	Stage uint32 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	// The longest that a read has taken, or zero if none has ended.
+	SlowestNs int64 `protobuf:"varint,2,opt,name=slowest_ns,json=slowestNs,proto3" json:"slowest_ns,omitempty"`
+	Failed    bool  `protobuf:"varint,3,opt,name=failed,proto3" json:"failed,omitempty"`
+	// The plan has gone on to a later stage.
+	Done          bool `protobuf:"varint,4,opt,name=done,proto3" json:"done,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreReads) Reset() {
+	*x = StoreReads{}
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreReads) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreReads) ProtoMessage() {}
+
+func (x *StoreReads) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreReads.ProtoReflect.Descriptor instead.
+func (*StoreReads) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StoreReads) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
+func (x *StoreReads) GetSlowestNs() int64 {
+	if x != nil {
+		return x.SlowestNs
+	}
+	return 0
+}
+
+func (x *StoreReads) GetFailed() bool {
+	if x != nil {
+		return x.Failed
+	}
+	return false
+}
+
+func (x *StoreReads) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
 // Order is one request's plan.
 type Order struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -378,14 +468,18 @@ type Order struct {
 	Second       float64 `protobuf:"fixed64,11,opt,name=second,proto3" json:"second,omitempty"`
 	SecondCostNs int64   `protobuf:"varint,12,opt,name=second_cost_ns,json=secondCostNs,proto3" json:"second_cost_ns,omitempty"`
 	// When to say that the plan is still under way, if it is. Zero is never.
-	VouchAt       int64 `protobuf:"varint,13,opt,name=vouch_at,json=vouchAt,proto3" json:"vouch_at,omitempty"`
+	VouchAt int64 `protobuf:"varint,13,opt,name=vouch_at,json=vouchAt,proto3" json:"vouch_at,omitempty"`
+	// The plan starts only once it is told that it is admitted. Its client says when it has returned.
+	Awaits bool `protobuf:"varint,20,opt,name=awaits,proto3" json:"awaits,omitempty"`
+	// The shards that a stage with all_shards runs on.
+	Shards        []string `protobuf:"bytes,21,rep,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[2]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +491,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[2]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +504,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{2}
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Order) GetPlan() string {
@@ -504,6 +598,20 @@ func (x *Order) GetVouchAt() int64 {
 	return 0
 }
 
+func (x *Order) GetAwaits() bool {
+	if x != nil {
+		return x.Awaits
+	}
+	return false
+}
+
+func (x *Order) GetShards() []string {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
 type OrderStage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -517,14 +625,20 @@ type OrderStage struct {
 	// Per unit of size.
 	Draws []*Draw `protobuf:"bytes,7,rep,name=draws,proto3" json:"draws,omitempty"`
 	// A cap that the stage draws on has a price, so work that has drawn is not run twice.
-	Scarce        bool `protobuf:"varint,8,opt,name=scarce,proto3" json:"scarce,omitempty"`
+	Scarce bool `protobuf:"varint,8,opt,name=scarce,proto3" json:"scarce,omitempty"`
+	// The stage runs on each of the order's shards, and its cost is for all of them together.
+	AllShards bool `protobuf:"varint,20,opt,name=all_shards,json=allShards,proto3" json:"all_shards,omitempty"`
+	// The stage runs in the front end, and needs no gate.
+	Local bool `protobuf:"varint,21,opt,name=local,proto3" json:"local,omitempty"`
+	// If not zero, the pool is a store, which the plan reads by itself. A read that takes longer than this is slow.
+	SlowReadNs    int64 `protobuf:"varint,22,opt,name=slow_read_ns,json=slowReadNs,proto3" json:"slow_read_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OrderStage) Reset() {
 	*x = OrderStage{}
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[3]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +650,7 @@ func (x *OrderStage) String() string {
 func (*OrderStage) ProtoMessage() {}
 
 func (x *OrderStage) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[3]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +663,7 @@ func (x *OrderStage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderStage.ProtoReflect.Descriptor instead.
 func (*OrderStage) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{3}
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *OrderStage) GetName() string {
@@ -608,6 +722,27 @@ func (x *OrderStage) GetScarce() bool {
 	return false
 }
 
+func (x *OrderStage) GetAllShards() bool {
+	if x != nil {
+		return x.AllShards
+	}
+	return false
+}
+
+func (x *OrderStage) GetLocal() bool {
+	if x != nil {
+		return x.Local
+	}
+	return false
+}
+
+func (x *OrderStage) GetSlowReadNs() int64 {
+	if x != nil {
+		return x.SlowReadNs
+	}
+	return 0
+}
+
 // Draw is what work takes from a global cap.
 type Draw struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -619,7 +754,7 @@ type Draw struct {
 
 func (x *Draw) Reset() {
 	*x = Draw{}
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[4]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +766,7 @@ func (x *Draw) String() string {
 func (*Draw) ProtoMessage() {}
 
 func (x *Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[4]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +779,7 @@ func (x *Draw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw.ProtoReflect.Descriptor instead.
 func (*Draw) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{4}
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Draw) GetCap() string {
@@ -665,16 +800,18 @@ func (x *Draw) GetAmount() float64 {
 type Part struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Counts the order's parts.
-	Number        uint32  `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Share         float64 `protobuf:"fixed64,2,opt,name=share,proto3" json:"share,omitempty"`
-	Steps         []*Step `protobuf:"bytes,3,rep,name=steps,proto3" json:"steps,omitempty"`
+	Number uint32  `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Share  float64 `protobuf:"fixed64,2,opt,name=share,proto3" json:"share,omitempty"`
+	Steps  []*Step `protobuf:"bytes,3,rep,name=steps,proto3" json:"steps,omitempty"`
+	// Which of the order's shards its steps go to, in a stage with all_shards.
+	Shard         uint32 `protobuf:"varint,4,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[5]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +823,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[5]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +836,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{5}
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Part) GetNumber() uint32 {
@@ -723,6 +860,13 @@ func (x *Part) GetSteps() []*Step {
 	return nil
 }
 
+func (x *Part) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
 type Step struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A place in Order.stages.
@@ -736,7 +880,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[6]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +892,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[6]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +905,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{6}
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Step) GetStage() uint32 {
@@ -797,7 +941,7 @@ type Carry struct {
 
 func (x *Carry) Reset() {
 	*x = Carry{}
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[7]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +953,7 @@ func (x *Carry) String() string {
 func (*Carry) ProtoMessage() {}
 
 func (x *Carry) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[7]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +966,7 @@ func (x *Carry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Carry.ProtoReflect.Descriptor instead.
 func (*Carry) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{7}
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Carry) GetStep() uint32 {
@@ -867,14 +1011,18 @@ type ToClient struct {
 	// The version that each of gates states. It is empty if none states one.
 	Versions []string `protobuf:"bytes,11,rep,name=versions,proto3" json:"versions,omitempty"`
 	// Replaces the last that the client was sent.
-	Terms         *CellTerms `protobuf:"bytes,20,opt,name=terms,proto3" json:"terms,omitempty"`
+	Terms *CellTerms `protobuf:"bytes,12,opt,name=terms,proto3" json:"terms,omitempty"`
+	// The plan of an order that awaits may start.
+	Start bool `protobuf:"varint,20,opt,name=start,proto3" json:"start,omitempty"`
+	// In the first frame only: the dispatcher knows of awaits, stores, local stages and all_shards. That of 0.3 does not.
+	StartsPlans   bool `protobuf:"varint,21,opt,name=starts_plans,json=startsPlans,proto3" json:"starts_plans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ToClient) Reset() {
 	*x = ToClient{}
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[8]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +1034,7 @@ func (x *ToClient) String() string {
 func (*ToClient) ProtoMessage() {}
 
 func (x *ToClient) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[8]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +1047,7 @@ func (x *ToClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToClient.ProtoReflect.Descriptor instead.
 func (*ToClient) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{8}
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ToClient) GetClock() int64 {
@@ -986,6 +1134,20 @@ func (x *ToClient) GetTerms() *CellTerms {
 	return nil
 }
 
+func (x *ToClient) GetStart() bool {
+	if x != nil {
+		return x.Start
+	}
+	return false
+}
+
+func (x *ToClient) GetStartsPlans() bool {
+	if x != nil {
+		return x.StartsPlans
+	}
+	return false
+}
+
 // ToGate holds any of its fields.
 type ToGate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1004,7 +1166,7 @@ type ToGate struct {
 
 func (x *ToGate) Reset() {
 	*x = ToGate{}
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[9]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1178,7 @@ func (x *ToGate) String() string {
 func (*ToGate) ProtoMessage() {}
 
 func (x *ToGate) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[9]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1191,7 @@ func (x *ToGate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToGate.ProtoReflect.Descriptor instead.
 func (*ToGate) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{9}
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ToGate) GetJob() *Job {
@@ -1102,7 +1264,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[10]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1276,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[10]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1289,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{10}
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Job) GetId() uint64 {
@@ -1297,7 +1459,7 @@ type FromGate struct {
 
 func (x *FromGate) Reset() {
 	*x = FromGate{}
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[11]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1471,7 @@ func (x *FromGate) String() string {
 func (*FromGate) ProtoMessage() {}
 
 func (x *FromGate) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[11]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1484,7 @@ func (x *FromGate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromGate.ProtoReflect.Descriptor instead.
 func (*FromGate) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{11}
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FromGate) GetClock() int64 {
@@ -1484,7 +1646,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[12]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1658,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[12]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1671,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{12}
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Slice) GetCap() string {
@@ -1539,7 +1701,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\n" +
 	"\x15ebb/v1/dispatch.proto\x12\x06ebb.v1\x1a\x13ebb/v1/report.proto\x1a\x12ebb/v1/terms.proto\"#\n" +
 	"\rDispatchHello\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\tR\x04cell\"\x92\x02\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\"\xd8\x02\n" +
 	"\n" +
 	"FromClient\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
@@ -1551,7 +1713,17 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\bfinished\x18\a \x01(\bR\bfinished\x12\x1d\n" +
 	"\n" +
 	"blame_plan\x18\b \x01(\tR\tblamePlan\x12,\n" +
-	"\x06report\x18\x0f \x01(\v2\x14.ebb.v1.ClientReportR\x06report\"\xd5\x02\n" +
+	"\x06report\x18\x0f \x01(\v2\x14.ebb.v1.ClientReportR\x06report\x12(\n" +
+	"\x05reads\x18\t \x03(\v2\x12.ebb.v1.StoreReadsR\x05reads\x12\x1a\n" +
+	"\breturned\x18\n" +
+	" \x01(\bR\breturned\"m\n" +
+	"\n" +
+	"StoreReads\x12\x14\n" +
+	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1d\n" +
+	"\n" +
+	"slowest_ns\x18\x02 \x01(\x03R\tslowestNs\x12\x16\n" +
+	"\x06failed\x18\x03 \x01(\bR\x06failed\x12\x12\n" +
+	"\x04done\x18\x04 \x01(\bR\x04done\"\x85\x03\n" +
 	"\x05Order\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12*\n" +
 	"\x06stages\x18\x02 \x03(\v2\x12.ebb.v1.OrderStageR\x06stages\x12\x14\n" +
@@ -1566,7 +1738,9 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	" \x01(\bR\aaskOnly\x12\x16\n" +
 	"\x06second\x18\v \x01(\x01R\x06second\x12$\n" +
 	"\x0esecond_cost_ns\x18\f \x01(\x03R\fsecondCostNs\x12\x19\n" +
-	"\bvouch_at\x18\r \x01(\x03R\avouchAt\"\xd7\x01\n" +
+	"\bvouch_at\x18\r \x01(\x03R\avouchAt\x12\x16\n" +
+	"\x06awaits\x18\x14 \x01(\bR\x06awaits\x12\x16\n" +
+	"\x06shards\x18\x15 \x03(\tR\x06shards\"\xae\x02\n" +
 	"\n" +
 	"OrderStage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1576,14 +1750,20 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\ror_is_cheaper\x18\x05 \x01(\bR\vorIsCheaper\x12\x17\n" +
 	"\acost_ns\x18\x06 \x01(\x03R\x06costNs\x12\"\n" +
 	"\x05draws\x18\a \x03(\v2\f.ebb.v1.DrawR\x05draws\x12\x16\n" +
-	"\x06scarce\x18\b \x01(\bR\x06scarce\"0\n" +
+	"\x06scarce\x18\b \x01(\bR\x06scarce\x12\x1d\n" +
+	"\n" +
+	"all_shards\x18\x14 \x01(\bR\tallShards\x12\x14\n" +
+	"\x05local\x18\x15 \x01(\bR\x05local\x12 \n" +
+	"\fslow_read_ns\x18\x16 \x01(\x03R\n" +
+	"slowReadNs\"0\n" +
 	"\x04Draw\x12\x10\n" +
 	"\x03cap\x18\x01 \x01(\tR\x03cap\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x01R\x06amount\"X\n" +
+	"\x06amount\x18\x02 \x01(\x01R\x06amount\"n\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x12\"\n" +
-	"\x05steps\x18\x03 \x03(\v2\f.ebb.v1.StepR\x05steps\"Y\n" +
+	"\x05steps\x18\x03 \x03(\v2\f.ebb.v1.StepR\x05steps\x12\x14\n" +
+	"\x05shard\x18\x04 \x01(\rR\x05shard\"Y\n" +
 	"\x04Step\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\fR\x04call\x12'\n" +
@@ -1591,7 +1771,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x05Carry\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\rR\x04step\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x05R\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\x05R\x02to\"\xc5\x02\n" +
+	"\x02to\x18\x03 \x01(\x05R\x02to\"\xfe\x02\n" +
 	"\bToClient\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\tR\x06closed\x12\x0e\n" +
@@ -1605,7 +1785,9 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\alacking\x18\n" +
 	" \x01(\tR\alacking\x12\x1a\n" +
 	"\bversions\x18\v \x03(\tR\bversions\x12'\n" +
-	"\x05terms\x18\x14 \x01(\v2\x11.ebb.v1.CellTermsR\x05terms\"\x88\x01\n" +
+	"\x05terms\x18\f \x01(\v2\x11.ebb.v1.CellTermsR\x05terms\x12\x14\n" +
+	"\x05start\x18\x14 \x01(\bR\x05start\x12!\n" +
+	"\fstarts_plans\x18\x15 \x01(\bR\vstartsPlans\"\x88\x01\n" +
 	"\x06ToGate\x12\x1d\n" +
 	"\x03job\x18\x01 \x01(\v2\v.ebb.v1.JobR\x03job\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\x04R\x06cancel\x12\x14\n" +
@@ -1695,48 +1877,50 @@ func file_ebb_v1_dispatch_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_dispatch_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ebb_v1_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_ebb_v1_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_ebb_v1_dispatch_proto_goTypes = []any{
 	(Verdict)(0),          // 0: ebb.v1.Verdict
 	(Intake)(0),           // 1: ebb.v1.Intake
 	(JobNews)(0),          // 2: ebb.v1.JobNews
 	(*DispatchHello)(nil), // 3: ebb.v1.DispatchHello
 	(*FromClient)(nil),    // 4: ebb.v1.FromClient
-	(*Order)(nil),         // 5: ebb.v1.Order
-	(*OrderStage)(nil),    // 6: ebb.v1.OrderStage
-	(*Draw)(nil),          // 7: ebb.v1.Draw
-	(*Part)(nil),          // 8: ebb.v1.Part
-	(*Step)(nil),          // 9: ebb.v1.Step
-	(*Carry)(nil),         // 10: ebb.v1.Carry
-	(*ToClient)(nil),      // 11: ebb.v1.ToClient
-	(*ToGate)(nil),        // 12: ebb.v1.ToGate
-	(*Job)(nil),           // 13: ebb.v1.Job
-	(*FromGate)(nil),      // 14: ebb.v1.FromGate
-	(*Slice)(nil),         // 15: ebb.v1.Slice
-	(*ClientReport)(nil),  // 16: ebb.v1.ClientReport
-	(*CellTerms)(nil),     // 17: ebb.v1.CellTerms
+	(*StoreReads)(nil),    // 5: ebb.v1.StoreReads
+	(*Order)(nil),         // 6: ebb.v1.Order
+	(*OrderStage)(nil),    // 7: ebb.v1.OrderStage
+	(*Draw)(nil),          // 8: ebb.v1.Draw
+	(*Part)(nil),          // 9: ebb.v1.Part
+	(*Step)(nil),          // 10: ebb.v1.Step
+	(*Carry)(nil),         // 11: ebb.v1.Carry
+	(*ToClient)(nil),      // 12: ebb.v1.ToClient
+	(*ToGate)(nil),        // 13: ebb.v1.ToGate
+	(*Job)(nil),           // 14: ebb.v1.Job
+	(*FromGate)(nil),      // 15: ebb.v1.FromGate
+	(*Slice)(nil),         // 16: ebb.v1.Slice
+	(*ClientReport)(nil),  // 17: ebb.v1.ClientReport
+	(*CellTerms)(nil),     // 18: ebb.v1.CellTerms
 }
 var file_ebb_v1_dispatch_proto_depIdxs = []int32{
-	5,  // 0: ebb.v1.FromClient.order:type_name -> ebb.v1.Order
-	8,  // 1: ebb.v1.FromClient.part:type_name -> ebb.v1.Part
-	16, // 2: ebb.v1.FromClient.report:type_name -> ebb.v1.ClientReport
-	6,  // 3: ebb.v1.Order.stages:type_name -> ebb.v1.OrderStage
-	7,  // 4: ebb.v1.OrderStage.draws:type_name -> ebb.v1.Draw
-	9,  // 5: ebb.v1.Part.steps:type_name -> ebb.v1.Step
-	10, // 6: ebb.v1.Step.carries:type_name -> ebb.v1.Carry
-	0,  // 7: ebb.v1.ToClient.verdict:type_name -> ebb.v1.Verdict
-	17, // 8: ebb.v1.ToClient.terms:type_name -> ebb.v1.CellTerms
-	13, // 9: ebb.v1.ToGate.job:type_name -> ebb.v1.Job
-	7,  // 10: ebb.v1.Job.draws:type_name -> ebb.v1.Draw
-	10, // 11: ebb.v1.Job.carries:type_name -> ebb.v1.Carry
-	1,  // 12: ebb.v1.FromGate.intake:type_name -> ebb.v1.Intake
-	2,  // 13: ebb.v1.FromGate.news:type_name -> ebb.v1.JobNews
-	15, // 14: ebb.v1.FromGate.slices:type_name -> ebb.v1.Slice
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	6,  // 0: ebb.v1.FromClient.order:type_name -> ebb.v1.Order
+	9,  // 1: ebb.v1.FromClient.part:type_name -> ebb.v1.Part
+	17, // 2: ebb.v1.FromClient.report:type_name -> ebb.v1.ClientReport
+	5,  // 3: ebb.v1.FromClient.reads:type_name -> ebb.v1.StoreReads
+	7,  // 4: ebb.v1.Order.stages:type_name -> ebb.v1.OrderStage
+	8,  // 5: ebb.v1.OrderStage.draws:type_name -> ebb.v1.Draw
+	10, // 6: ebb.v1.Part.steps:type_name -> ebb.v1.Step
+	11, // 7: ebb.v1.Step.carries:type_name -> ebb.v1.Carry
+	0,  // 8: ebb.v1.ToClient.verdict:type_name -> ebb.v1.Verdict
+	18, // 9: ebb.v1.ToClient.terms:type_name -> ebb.v1.CellTerms
+	14, // 10: ebb.v1.ToGate.job:type_name -> ebb.v1.Job
+	8,  // 11: ebb.v1.Job.draws:type_name -> ebb.v1.Draw
+	11, // 12: ebb.v1.Job.carries:type_name -> ebb.v1.Carry
+	1,  // 13: ebb.v1.FromGate.intake:type_name -> ebb.v1.Intake
+	2,  // 14: ebb.v1.FromGate.news:type_name -> ebb.v1.JobNews
+	16, // 15: ebb.v1.FromGate.slices:type_name -> ebb.v1.Slice
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_dispatch_proto_init() }
@@ -1752,7 +1936,7 @@ func file_ebb_v1_dispatch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_dispatch_proto_rawDesc), len(file_ebb_v1_dispatch_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -94,7 +94,10 @@ type ClientReport struct {
 	// The requests whose baseline failed. They have no time, so they are in no endpoint, attempt or shard.
 	Failed uint64 `protobuf:"varint,10,opt,name=failed,proto3" json:"failed,omitempty"`
 	// The cuts that the clients' dispatchers have made, for status.
-	Cuts          []*CutStatus `protobuf:"bytes,11,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	Cuts []*CutStatus `protobuf:"bytes,11,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	// Only one client's own report has these: its work in pools that have no gates, and the endpoints whose baselines read each store.
+	Pools         []*PoolReport  `protobuf:"bytes,20,rep,name=pools,proto3" json:"pools,omitempty"`
+	Stores        []*StoreReport `protobuf:"bytes,21,rep,name=stores,proto3" json:"stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -202,6 +205,20 @@ func (x *ClientReport) GetFailed() uint64 {
 func (x *ClientReport) GetCuts() []*CutStatus {
 	if x != nil {
 		return x.Cuts
+	}
+	return nil
+}
+
+func (x *ClientReport) GetPools() []*PoolReport {
+	if x != nil {
+		return x.Pools
+	}
+	return nil
+}
+
+func (x *ClientReport) GetStores() []*StoreReport {
+	if x != nil {
+		return x.Stores
 	}
 	return nil
 }
@@ -978,7 +995,9 @@ type GateUse struct {
 	// What a hypervisor took, if these cores fared like the rest of their machine.
 	Stolen float64 `protobuf:"fixed64,5,opt,name=stolen,proto3" json:"stolen,omitempty"`
 	// The time of hosts that baseline nearly filled, while others took more of their cores than it left.
-	Squeezed      float64 `protobuf:"fixed64,6,opt,name=squeezed,proto3" json:"squeezed,omitempty"`
+	Squeezed float64 `protobuf:"fixed64,6,opt,name=squeezed,proto3" json:"squeezed,omitempty"`
+	// The part of total that is not core time, because a gate has more slots than its backend has cores.
+	Surplus       float64 `protobuf:"fixed64,20,opt,name=surplus,proto3" json:"surplus,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1051,6 +1070,13 @@ func (x *GateUse) GetStolen() float64 {
 func (x *GateUse) GetSqueezed() float64 {
 	if x != nil {
 		return x.Squeezed
+	}
+	return 0
+}
+
+func (x *GateUse) GetSurplus() float64 {
+	if x != nil {
+		return x.Surplus
 	}
 	return 0
 }
@@ -1370,9 +1396,12 @@ func (x *CapDraw) GetLogs() float64 {
 
 // Report is any number of client and gate reports, merged and bounded.
 type Report struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Clients       *ClientReport          `protobuf:"bytes,1,opt,name=clients,proto3" json:"clients,omitempty"`
-	Pools         []*PoolReport          `protobuf:"bytes,2,rep,name=pools,proto3" json:"pools,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Clients *ClientReport          `protobuf:"bytes,1,opt,name=clients,proto3" json:"clients,omitempty"`
+	Pools   []*PoolReport          `protobuf:"bytes,2,rep,name=pools,proto3" json:"pools,omitempty"`
+	Stores  []*StoreReport         `protobuf:"bytes,20,rep,name=stores,proto3" json:"stores,omitempty"`
+	// The declared draws of the plans that dispatchers were asked to admit.
+	Draws         []*CapDraw `protobuf:"bytes,21,rep,name=draws,proto3" json:"draws,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1421,6 +1450,124 @@ func (x *Report) GetPools() []*PoolReport {
 	return nil
 }
 
+func (x *Report) GetStores() []*StoreReport {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
+func (x *Report) GetDraws() []*CapDraw {
+	if x != nil {
+		return x.Draws
+	}
+	return nil
+}
+
+// StoreReport is what dispatchers and clients saw of one store. Each cell has a window for it.
+type StoreReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Summed over windows: the time covered, and its integrals of the limit and of the plans in flight.
+	WindowSeconds float64 `protobuf:"fixed64,2,opt,name=window_seconds,json=windowSeconds,proto3" json:"window_seconds,omitempty"`
+	LimitSeconds  float64 `protobuf:"fixed64,3,opt,name=limit_seconds,json=limitSeconds,proto3" json:"limit_seconds,omitempty"`
+	FlightSeconds float64 `protobuf:"fixed64,4,opt,name=flight_seconds,json=flightSeconds,proto3" json:"flight_seconds,omitempty"`
+	Admitted      uint64  `protobuf:"varint,5,opt,name=admitted,proto3" json:"admitted,omitempty"`
+	Refused       uint64  `protobuf:"varint,6,opt,name=refused,proto3" json:"refused,omitempty"`
+	// Each plan's slowest read.
+	Reads *Sketch `protobuf:"bytes,7,opt,name=reads,proto3" json:"reads,omitempty"`
+	// The endpoints whose baselines read the store.
+	Endpoints     []string `protobuf:"bytes,8,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreReport) Reset() {
+	*x = StoreReport{}
+	mi := &file_ebb_v1_report_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreReport) ProtoMessage() {}
+
+func (x *StoreReport) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_report_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
+func (*StoreReport) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *StoreReport) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *StoreReport) GetWindowSeconds() float64 {
+	if x != nil {
+		return x.WindowSeconds
+	}
+	return 0
+}
+
+func (x *StoreReport) GetLimitSeconds() float64 {
+	if x != nil {
+		return x.LimitSeconds
+	}
+	return 0
+}
+
+func (x *StoreReport) GetFlightSeconds() float64 {
+	if x != nil {
+		return x.FlightSeconds
+	}
+	return 0
+}
+
+func (x *StoreReport) GetAdmitted() uint64 {
+	if x != nil {
+		return x.Admitted
+	}
+	return 0
+}
+
+func (x *StoreReport) GetRefused() uint64 {
+	if x != nil {
+		return x.Refused
+	}
+	return 0
+}
+
+func (x *StoreReport) GetReads() *Sketch {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+func (x *StoreReport) GetEndpoints() []string {
+	if x != nil {
+		return x.Endpoints
+	}
+	return nil
+}
+
 type PoolReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1434,7 +1581,7 @@ type PoolReport struct {
 
 func (x *PoolReport) Reset() {
 	*x = PoolReport{}
-	mi := &file_ebb_v1_report_proto_msgTypes[18]
+	mi := &file_ebb_v1_report_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1593,7 @@ func (x *PoolReport) String() string {
 func (*PoolReport) ProtoMessage() {}
 
 func (x *PoolReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[18]
+	mi := &file_ebb_v1_report_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1606,7 @@ func (x *PoolReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolReport.ProtoReflect.Descriptor instead.
 func (*PoolReport) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{18}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PoolReport) GetName() string {
@@ -1493,7 +1640,7 @@ type ShardUse struct {
 
 func (x *ShardUse) Reset() {
 	*x = ShardUse{}
-	mi := &file_ebb_v1_report_proto_msgTypes[19]
+	mi := &file_ebb_v1_report_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1652,7 @@ func (x *ShardUse) String() string {
 func (*ShardUse) ProtoMessage() {}
 
 func (x *ShardUse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_report_proto_msgTypes[19]
+	mi := &file_ebb_v1_report_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1665,7 @@ func (x *ShardUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUse.ProtoReflect.Descriptor instead.
 func (*ShardUse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_report_proto_rawDescGZIP(), []int{19}
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardUse) GetName() string {
@@ -1542,7 +1689,7 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\x13ebb/v1/report.proto\x12\x06ebb.v1\x1a\x12ebb/v1/terms.proto\":\n" +
 	"\x06Sketch\x12\x18\n" +
 	"\abuckets\x18\x01 \x03(\rR\abuckets\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xd0\x03\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xa7\x04\n" +
 	"\fClientReport\x12%\n" +
 	"\x0eclient_seconds\x18\x01 \x01(\x01R\rclientSeconds\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\x04R\brequests\x124\n" +
@@ -1555,7 +1702,9 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\btroubles\x18\t \x03(\v2\x0f.ebb.v1.TroubleR\btroubles\x12\x16\n" +
 	"\x06failed\x18\n" +
 	" \x01(\x04R\x06failed\x12%\n" +
-	"\x04cuts\x18\v \x03(\v2\x11.ebb.v1.CutStatusR\x04cuts\"t\n" +
+	"\x04cuts\x18\v \x03(\v2\x11.ebb.v1.CutStatusR\x04cuts\x12(\n" +
+	"\x05pools\x18\x14 \x03(\v2\x12.ebb.v1.PoolReportR\x05pools\x12+\n" +
+	"\x06stores\x18\x15 \x03(\v2\x13.ebb.v1.StoreReportR\x06stores\"t\n" +
 	"\aTrouble\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x14\n" +
@@ -1615,14 +1764,15 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"ShardCount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\x04R\brequests\x12\x12\n" +
-	"\x04over\x18\x03 \x03(\x04R\x04over\"\x9d\x01\n" +
+	"\x04over\x18\x03 \x03(\x04R\x04over\"\xb7\x01\n" +
 	"\aGateUse\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x01R\x05total\x12\x1a\n" +
 	"\bbaseline\x18\x02 \x01(\x01R\bbaseline\x12\x16\n" +
 	"\x06usable\x18\x03 \x01(\x01R\x06usable\x12\x14\n" +
 	"\x05extra\x18\x04 \x01(\x01R\x05extra\x12\x16\n" +
 	"\x06stolen\x18\x05 \x01(\x01R\x06stolen\x12\x1a\n" +
-	"\bsqueezed\x18\x06 \x01(\x01R\bsqueezed\"\xcf\x01\n" +
+	"\bsqueezed\x18\x06 \x01(\x01R\bsqueezed\x12\x18\n" +
+	"\asurplus\x18\x14 \x01(\x01R\asurplus\"\xcf\x01\n" +
 	"\n" +
 	"GateReport\x12!\n" +
 	"\x03use\x18\x01 \x01(\v2\x0f.ebb.v1.GateUseR\x03use\x12$\n" +
@@ -1648,10 +1798,21 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\x03got\x18\x03 \x01(\x01R\x03got\x12\x18\n" +
 	"\asquares\x18\x04 \x01(\x01R\asquares\x12\x14\n" +
 	"\x05calls\x18\x05 \x01(\x01R\x05calls\x12\x12\n" +
-	"\x04logs\x18\x06 \x01(\x01R\x04logs\"b\n" +
+	"\x04logs\x18\x06 \x01(\x01R\x04logs\"\xb6\x01\n" +
 	"\x06Report\x12.\n" +
 	"\aclients\x18\x01 \x01(\v2\x14.ebb.v1.ClientReportR\aclients\x12(\n" +
-	"\x05pools\x18\x02 \x03(\v2\x12.ebb.v1.PoolReportR\x05pools\"t\n" +
+	"\x05pools\x18\x02 \x03(\v2\x12.ebb.v1.PoolReportR\x05pools\x12+\n" +
+	"\x06stores\x18\x14 \x03(\v2\x13.ebb.v1.StoreReportR\x06stores\x12%\n" +
+	"\x05draws\x18\x15 \x03(\v2\x0f.ebb.v1.CapDrawR\x05draws\"\x8e\x02\n" +
+	"\vStoreReport\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
+	"\x0ewindow_seconds\x18\x02 \x01(\x01R\rwindowSeconds\x12#\n" +
+	"\rlimit_seconds\x18\x03 \x01(\x01R\flimitSeconds\x12%\n" +
+	"\x0eflight_seconds\x18\x04 \x01(\x01R\rflightSeconds\x12\x1a\n" +
+	"\badmitted\x18\x05 \x01(\x04R\badmitted\x12\x18\n" +
+	"\arefused\x18\x06 \x01(\x04R\arefused\x12$\n" +
+	"\x05reads\x18\a \x01(\v2\x0e.ebb.v1.SketchR\x05reads\x12\x1c\n" +
+	"\tendpoints\x18\b \x03(\tR\tendpoints\"t\n" +
 	"\n" +
 	"PoolReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
@@ -1673,7 +1834,7 @@ func file_ebb_v1_report_proto_rawDescGZIP() []byte {
 	return file_ebb_v1_report_proto_rawDescData
 }
 
-var file_ebb_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_ebb_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_ebb_v1_report_proto_goTypes = []any{
 	(*Sketch)(nil),         // 0: ebb.v1.Sketch
 	(*ClientReport)(nil),   // 1: ebb.v1.ClientReport
@@ -1693,9 +1854,10 @@ var file_ebb_v1_report_proto_goTypes = []any{
 	(*SizeWork)(nil),       // 15: ebb.v1.SizeWork
 	(*CapDraw)(nil),        // 16: ebb.v1.CapDraw
 	(*Report)(nil),         // 17: ebb.v1.Report
-	(*PoolReport)(nil),     // 18: ebb.v1.PoolReport
-	(*ShardUse)(nil),       // 19: ebb.v1.ShardUse
-	(*CutStatus)(nil),      // 20: ebb.v1.CutStatus
+	(*StoreReport)(nil),    // 18: ebb.v1.StoreReport
+	(*PoolReport)(nil),     // 19: ebb.v1.PoolReport
+	(*ShardUse)(nil),       // 20: ebb.v1.ShardUse
+	(*CutStatus)(nil),      // 21: ebb.v1.CutStatus
 }
 var file_ebb_v1_report_proto_depIdxs = []int32{
 	4,  // 0: ebb.v1.ClientReport.endpoints:type_name -> ebb.v1.EndpointReport
@@ -1704,31 +1866,36 @@ var file_ebb_v1_report_proto_depIdxs = []int32{
 	10, // 3: ebb.v1.ClientReport.attempts:type_name -> ebb.v1.AttemptCount
 	11, // 4: ebb.v1.ClientReport.shards:type_name -> ebb.v1.ShardCount
 	2,  // 5: ebb.v1.ClientReport.troubles:type_name -> ebb.v1.Trouble
-	20, // 6: ebb.v1.ClientReport.cuts:type_name -> ebb.v1.CutStatus
-	3,  // 7: ebb.v1.Trouble.texts:type_name -> ebb.v1.TroubleText
-	0,  // 8: ebb.v1.EndpointReport.baseline:type_name -> ebb.v1.Sketch
-	0,  // 9: ebb.v1.EndpointReport.added_wait:type_name -> ebb.v1.Sketch
-	6,  // 10: ebb.v1.EndpointReport.quiet_periods:type_name -> ebb.v1.QuietReport
-	5,  // 11: ebb.v1.EndpointReport.plans:type_name -> ebb.v1.PlanCount
-	0,  // 12: ebb.v1.EndpointReport.troubled:type_name -> ebb.v1.Sketch
-	0,  // 13: ebb.v1.QuietReport.spans:type_name -> ebb.v1.Sketch
-	8,  // 14: ebb.v1.Offer.plans:type_name -> ebb.v1.OfferedPlan
-	12, // 15: ebb.v1.GateReport.use:type_name -> ebb.v1.GateUse
-	0,  // 16: ebb.v1.GateReport.quiet:type_name -> ebb.v1.Sketch
-	0,  // 17: ebb.v1.GateReport.active:type_name -> ebb.v1.Sketch
-	14, // 18: ebb.v1.GateReport.stages:type_name -> ebb.v1.StageWork
-	16, // 19: ebb.v1.GateReport.draws:type_name -> ebb.v1.CapDraw
-	15, // 20: ebb.v1.StageWork.sizes:type_name -> ebb.v1.SizeWork
-	1,  // 21: ebb.v1.Report.clients:type_name -> ebb.v1.ClientReport
-	18, // 22: ebb.v1.Report.pools:type_name -> ebb.v1.PoolReport
-	13, // 23: ebb.v1.PoolReport.gates:type_name -> ebb.v1.GateReport
-	19, // 24: ebb.v1.PoolReport.shards:type_name -> ebb.v1.ShardUse
-	12, // 25: ebb.v1.ShardUse.use:type_name -> ebb.v1.GateUse
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	21, // 6: ebb.v1.ClientReport.cuts:type_name -> ebb.v1.CutStatus
+	19, // 7: ebb.v1.ClientReport.pools:type_name -> ebb.v1.PoolReport
+	18, // 8: ebb.v1.ClientReport.stores:type_name -> ebb.v1.StoreReport
+	3,  // 9: ebb.v1.Trouble.texts:type_name -> ebb.v1.TroubleText
+	0,  // 10: ebb.v1.EndpointReport.baseline:type_name -> ebb.v1.Sketch
+	0,  // 11: ebb.v1.EndpointReport.added_wait:type_name -> ebb.v1.Sketch
+	6,  // 12: ebb.v1.EndpointReport.quiet_periods:type_name -> ebb.v1.QuietReport
+	5,  // 13: ebb.v1.EndpointReport.plans:type_name -> ebb.v1.PlanCount
+	0,  // 14: ebb.v1.EndpointReport.troubled:type_name -> ebb.v1.Sketch
+	0,  // 15: ebb.v1.QuietReport.spans:type_name -> ebb.v1.Sketch
+	8,  // 16: ebb.v1.Offer.plans:type_name -> ebb.v1.OfferedPlan
+	12, // 17: ebb.v1.GateReport.use:type_name -> ebb.v1.GateUse
+	0,  // 18: ebb.v1.GateReport.quiet:type_name -> ebb.v1.Sketch
+	0,  // 19: ebb.v1.GateReport.active:type_name -> ebb.v1.Sketch
+	14, // 20: ebb.v1.GateReport.stages:type_name -> ebb.v1.StageWork
+	16, // 21: ebb.v1.GateReport.draws:type_name -> ebb.v1.CapDraw
+	15, // 22: ebb.v1.StageWork.sizes:type_name -> ebb.v1.SizeWork
+	1,  // 23: ebb.v1.Report.clients:type_name -> ebb.v1.ClientReport
+	19, // 24: ebb.v1.Report.pools:type_name -> ebb.v1.PoolReport
+	18, // 25: ebb.v1.Report.stores:type_name -> ebb.v1.StoreReport
+	16, // 26: ebb.v1.Report.draws:type_name -> ebb.v1.CapDraw
+	0,  // 27: ebb.v1.StoreReport.reads:type_name -> ebb.v1.Sketch
+	13, // 28: ebb.v1.PoolReport.gates:type_name -> ebb.v1.GateReport
+	20, // 29: ebb.v1.PoolReport.shards:type_name -> ebb.v1.ShardUse
+	12, // 30: ebb.v1.ShardUse.use:type_name -> ebb.v1.GateUse
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_report_proto_init() }
@@ -1743,7 +1910,7 @@ func file_ebb_v1_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_report_proto_rawDesc), len(file_ebb_v1_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

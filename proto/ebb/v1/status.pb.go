@@ -105,7 +105,8 @@ type PolicyStatus struct {
 	// Sentences on names that match nothing, and on values that cannot be measured.
 	Notes []string `protobuf:"bytes,20,rep,name=notes,proto3" json:"notes,omitempty"`
 	// Where the governor is holding a plan back.
-	Cuts          []*CutStatus `protobuf:"bytes,21,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	Cuts          []*CutStatus   `protobuf:"bytes,21,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	Stores        []*StoreStatus `protobuf:"bytes,30,rep,name=stores,proto3" json:"stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +267,13 @@ func (x *PolicyStatus) GetCuts() []*CutStatus {
 	return nil
 }
 
+func (x *PolicyStatus) GetStores() []*StoreStatus {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
 type EndpointStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -375,7 +383,9 @@ type ResourceStatus struct {
 	// The share was cut for harm to baseline within the last tick.
 	Harmed bool `protobuf:"varint,14,opt,name=harmed,proto3" json:"harmed,omitempty"`
 	// No gate has reported lately, so baseline_use and extra_use mean nothing.
-	UseUnknown    bool `protobuf:"varint,15,opt,name=use_unknown,json=useUnknown,proto3" json:"use_unknown,omitempty"`
+	UseUnknown bool `protobuf:"varint,15,opt,name=use_unknown,json=useUnknown,proto3" json:"use_unknown,omitempty"`
+	// The pool is the front ends' own CPU, and has no gates.
+	Local         bool `protobuf:"varint,20,opt,name=local,proto3" json:"local,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -515,6 +525,127 @@ func (x *ResourceStatus) GetUseUnknown() bool {
 	return false
 }
 
+func (x *ResourceStatus) GetLocal() bool {
+	if x != nil {
+		return x.Local
+	}
+	return false
+}
+
+// StoreStatus describes a pool of the kind store.
+type StoreStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// How many plans may be reading it at once, and how many are, over all cells.
+	Limit    float64 `protobuf:"fixed64,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	InFlight float64 `protobuf:"fixed64,3,opt,name=in_flight,json=inFlight,proto3" json:"in_flight,omitempty"`
+	// Of each plan's slowest read.
+	ReadP50Ms float64 `protobuf:"fixed64,4,opt,name=read_p50_ms,json=readP50Ms,proto3" json:"read_p50_ms,omitempty"`
+	ReadP99Ms float64 `protobuf:"fixed64,5,opt,name=read_p99_ms,json=readP99Ms,proto3" json:"read_p99_ms,omitempty"`
+	// A read that takes longer than this lowers the limit.
+	SlowReadMs   float64 `protobuf:"fixed64,6,opt,name=slow_read_ms,json=slowReadMs,proto3" json:"slow_read_ms,omitempty"`
+	AdmittedPerS float64 `protobuf:"fixed64,7,opt,name=admitted_per_s,json=admittedPerS,proto3" json:"admitted_per_s,omitempty"`
+	// The share of the plans that asked, and were refused at the limit.
+	Refused float64 `protobuf:"fixed64,8,opt,name=refused,proto3" json:"refused,omitempty"`
+	// Value per millisecond of a plan's reading.
+	Price         float64 `protobuf:"fixed64,9,opt,name=price,proto3" json:"price,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreStatus) Reset() {
+	*x = StoreStatus{}
+	mi := &file_ebb_v1_status_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreStatus) ProtoMessage() {}
+
+func (x *StoreStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_status_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
+func (*StoreStatus) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StoreStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *StoreStatus) GetLimit() float64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetInFlight() float64 {
+	if x != nil {
+		return x.InFlight
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetReadP50Ms() float64 {
+	if x != nil {
+		return x.ReadP50Ms
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetReadP99Ms() float64 {
+	if x != nil {
+		return x.ReadP99Ms
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetSlowReadMs() float64 {
+	if x != nil {
+		return x.SlowReadMs
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetAdmittedPerS() float64 {
+	if x != nil {
+		return x.AdmittedPerS
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetRefused() float64 {
+	if x != nil {
+		return x.Refused
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetPrice() float64 {
+	if x != nil {
+		return x.Price
+	}
+	return 0
+}
+
 type CapStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -528,7 +659,7 @@ type CapStatus struct {
 
 func (x *CapStatus) Reset() {
 	*x = CapStatus{}
-	mi := &file_ebb_v1_status_proto_msgTypes[3]
+	mi := &file_ebb_v1_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +671,7 @@ func (x *CapStatus) String() string {
 func (*CapStatus) ProtoMessage() {}
 
 func (x *CapStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[3]
+	mi := &file_ebb_v1_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +684,7 @@ func (x *CapStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapStatus.ProtoReflect.Descriptor instead.
 func (*CapStatus) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{3}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CapStatus) GetName() string {
@@ -619,7 +750,7 @@ type PlanStatus struct {
 
 func (x *PlanStatus) Reset() {
 	*x = PlanStatus{}
-	mi := &file_ebb_v1_status_proto_msgTypes[4]
+	mi := &file_ebb_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +762,7 @@ func (x *PlanStatus) String() string {
 func (*PlanStatus) ProtoMessage() {}
 
 func (x *PlanStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[4]
+	mi := &file_ebb_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +775,7 @@ func (x *PlanStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanStatus.ProtoReflect.Descriptor instead.
 func (*PlanStatus) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PlanStatus) GetName() string {
@@ -762,7 +893,7 @@ type TroubleStatus struct {
 
 func (x *TroubleStatus) Reset() {
 	*x = TroubleStatus{}
-	mi := &file_ebb_v1_status_proto_msgTypes[5]
+	mi := &file_ebb_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +905,7 @@ func (x *TroubleStatus) String() string {
 func (*TroubleStatus) ProtoMessage() {}
 
 func (x *TroubleStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[5]
+	mi := &file_ebb_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +918,7 @@ func (x *TroubleStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TroubleStatus.ProtoReflect.Descriptor instead.
 func (*TroubleStatus) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TroubleStatus) GetCause() string {
@@ -830,7 +961,7 @@ type StageStatus struct {
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_ebb_v1_status_proto_msgTypes[6]
+	mi := &file_ebb_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +973,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[6]
+	mi := &file_ebb_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +986,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StageStatus) GetName() string {
@@ -899,7 +1030,7 @@ type SegmentStatus struct {
 
 func (x *SegmentStatus) Reset() {
 	*x = SegmentStatus{}
-	mi := &file_ebb_v1_status_proto_msgTypes[7]
+	mi := &file_ebb_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1042,7 @@ func (x *SegmentStatus) String() string {
 func (*SegmentStatus) ProtoMessage() {}
 
 func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[7]
+	mi := &file_ebb_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1055,7 @@ func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentStatus.ProtoReflect.Descriptor instead.
 func (*SegmentStatus) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SegmentStatus) GetName() string {
@@ -968,7 +1099,7 @@ type Explanation struct {
 
 func (x *Explanation) Reset() {
 	*x = Explanation{}
-	mi := &file_ebb_v1_status_proto_msgTypes[8]
+	mi := &file_ebb_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1111,7 @@ func (x *Explanation) String() string {
 func (*Explanation) ProtoMessage() {}
 
 func (x *Explanation) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[8]
+	mi := &file_ebb_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1124,7 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Explanation) GetPlan() string {
@@ -1034,7 +1165,7 @@ type Constraint struct {
 
 func (x *Constraint) Reset() {
 	*x = Constraint{}
-	mi := &file_ebb_v1_status_proto_msgTypes[9]
+	mi := &file_ebb_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1177,7 @@ func (x *Constraint) String() string {
 func (*Constraint) ProtoMessage() {}
 
 func (x *Constraint) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[9]
+	mi := &file_ebb_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1190,7 @@ func (x *Constraint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Constraint.ProtoReflect.Descriptor instead.
 func (*Constraint) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Constraint) GetKind() string {
@@ -1133,7 +1264,7 @@ type PolicyState struct {
 
 func (x *PolicyState) Reset() {
 	*x = PolicyState{}
-	mi := &file_ebb_v1_status_proto_msgTypes[10]
+	mi := &file_ebb_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1276,7 @@ func (x *PolicyState) String() string {
 func (*PolicyState) ProtoMessage() {}
 
 func (x *PolicyState) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[10]
+	mi := &file_ebb_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1289,7 @@ func (x *PolicyState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyState.ProtoReflect.Descriptor instead.
 func (*PolicyState) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PolicyState) GetFormat() uint32 {
@@ -1319,7 +1450,7 @@ type GrantVersion struct {
 
 func (x *GrantVersion) Reset() {
 	*x = GrantVersion{}
-	mi := &file_ebb_v1_status_proto_msgTypes[11]
+	mi := &file_ebb_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1462,7 @@ func (x *GrantVersion) String() string {
 func (*GrantVersion) ProtoMessage() {}
 
 func (x *GrantVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[11]
+	mi := &file_ebb_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1475,7 @@ func (x *GrantVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantVersion.ProtoReflect.Descriptor instead.
 func (*GrantVersion) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GrantVersion) GetEpoch() uint64 {
@@ -1372,7 +1503,7 @@ type SavedPool struct {
 
 func (x *SavedPool) Reset() {
 	*x = SavedPool{}
-	mi := &file_ebb_v1_status_proto_msgTypes[12]
+	mi := &file_ebb_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1515,7 @@ func (x *SavedPool) String() string {
 func (*SavedPool) ProtoMessage() {}
 
 func (x *SavedPool) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[12]
+	mi := &file_ebb_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1528,7 @@ func (x *SavedPool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedPool.ProtoReflect.Descriptor instead.
 func (*SavedPool) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SavedPool) GetName() string {
@@ -1432,7 +1563,7 @@ type SavedScope struct {
 
 func (x *SavedScope) Reset() {
 	*x = SavedScope{}
-	mi := &file_ebb_v1_status_proto_msgTypes[13]
+	mi := &file_ebb_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1575,7 @@ func (x *SavedScope) String() string {
 func (*SavedScope) ProtoMessage() {}
 
 func (x *SavedScope) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[13]
+	mi := &file_ebb_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1588,7 @@ func (x *SavedScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedScope.ProtoReflect.Descriptor instead.
 func (*SavedScope) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SavedScope) GetCuts() []*SavedCut {
@@ -1492,7 +1623,7 @@ type SavedCut struct {
 
 func (x *SavedCut) Reset() {
 	*x = SavedCut{}
-	mi := &file_ebb_v1_status_proto_msgTypes[14]
+	mi := &file_ebb_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1635,7 @@ func (x *SavedCut) String() string {
 func (*SavedCut) ProtoMessage() {}
 
 func (x *SavedCut) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[14]
+	mi := &file_ebb_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1648,7 @@ func (x *SavedCut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCut.ProtoReflect.Descriptor instead.
 func (*SavedCut) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SavedCut) GetPlan() string {
@@ -1592,7 +1723,7 @@ type SavedSignal struct {
 
 func (x *SavedSignal) Reset() {
 	*x = SavedSignal{}
-	mi := &file_ebb_v1_status_proto_msgTypes[15]
+	mi := &file_ebb_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1735,7 @@ func (x *SavedSignal) String() string {
 func (*SavedSignal) ProtoMessage() {}
 
 func (x *SavedSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[15]
+	mi := &file_ebb_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1748,7 @@ func (x *SavedSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSignal.ProtoReflect.Descriptor instead.
 func (*SavedSignal) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SavedSignal) GetEndpoint() string {
@@ -1679,7 +1810,7 @@ type SavedTail struct {
 
 func (x *SavedTail) Reset() {
 	*x = SavedTail{}
-	mi := &file_ebb_v1_status_proto_msgTypes[16]
+	mi := &file_ebb_v1_status_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1822,7 @@ func (x *SavedTail) String() string {
 func (*SavedTail) ProtoMessage() {}
 
 func (x *SavedTail) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[16]
+	mi := &file_ebb_v1_status_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1835,7 @@ func (x *SavedTail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedTail.ProtoReflect.Descriptor instead.
 func (*SavedTail) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{16}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SavedTail) GetEndpoint() string {
@@ -1780,7 +1911,7 @@ type SavedPlan struct {
 
 func (x *SavedPlan) Reset() {
 	*x = SavedPlan{}
-	mi := &file_ebb_v1_status_proto_msgTypes[17]
+	mi := &file_ebb_v1_status_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1923,7 @@ func (x *SavedPlan) String() string {
 func (*SavedPlan) ProtoMessage() {}
 
 func (x *SavedPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[17]
+	mi := &file_ebb_v1_status_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1936,7 @@ func (x *SavedPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedPlan.ProtoReflect.Descriptor instead.
 func (*SavedPlan) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{17}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SavedPlan) GetName() string {
@@ -1899,7 +2030,7 @@ type SavedWithdrawal struct {
 
 func (x *SavedWithdrawal) Reset() {
 	*x = SavedWithdrawal{}
-	mi := &file_ebb_v1_status_proto_msgTypes[18]
+	mi := &file_ebb_v1_status_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +2042,7 @@ func (x *SavedWithdrawal) String() string {
 func (*SavedWithdrawal) ProtoMessage() {}
 
 func (x *SavedWithdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[18]
+	mi := &file_ebb_v1_status_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +2055,7 @@ func (x *SavedWithdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedWithdrawal.ProtoReflect.Descriptor instead.
 func (*SavedWithdrawal) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{18}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SavedWithdrawal) GetSegment() string {
@@ -1959,7 +2090,7 @@ var File_ebb_v1_status_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x13ebb/v1/status.proto\x12\x06ebb.v1\x1a\x12ebb/v1/terms.proto\"\xc8\x05\n" +
+	"\x13ebb/v1/status.proto\x12\x06ebb.v1\x1a\x12ebb/v1/terms.proto\"\xf5\x05\n" +
 	"\fPolicyStatus\x12\x18\n" +
 	"\astopped\x18\x01 \x01(\bR\astopped\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x01R\x05limit\x12\x18\n" +
@@ -1980,7 +2111,8 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x06stolen\x18\x0f \x01(\x01R\x06stolen\x12!\n" +
 	"\fstolen_limit\x18\x10 \x01(\x01R\vstolenLimit\x12\x14\n" +
 	"\x05notes\x18\x14 \x03(\tR\x05notes\x12%\n" +
-	"\x04cuts\x18\x15 \x03(\v2\x11.ebb.v1.CutStatusR\x04cuts\x1a:\n" +
+	"\x04cuts\x18\x15 \x03(\v2\x11.ebb.v1.CutStatusR\x04cuts\x12+\n" +
+	"\x06stores\x18\x1e \x03(\v2\x13.ebb.v1.StoreStatusR\x06stores\x1a:\n" +
 	"\fReasonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xe7\x01\n" +
@@ -1990,7 +2122,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x0fbaseline_p99_ms\x18\x03 \x01(\x01R\rbaselineP99Ms\x12\x1b\n" +
 	"\tcutoff_ms\x18\x04 \x01(\x01R\bcutoffMs\x12)\n" +
 	"\x11added_wait_p50_ms\x18\x05 \x01(\x01R\x0eaddedWaitP50Ms\x12)\n" +
-	"\x11added_wait_p99_ms\x18\x06 \x01(\x01R\x0eaddedWaitP99Ms\"\xb0\x03\n" +
+	"\x11added_wait_p99_ms\x18\x06 \x01(\x01R\x0eaddedWaitP99Ms\"\xc6\x03\n" +
 	"\x0eResourceStatus\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12$\n" +
@@ -2010,7 +2142,19 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"quietP99Ms\x12\x16\n" +
 	"\x06harmed\x18\x0e \x01(\bR\x06harmed\x12\x1f\n" +
 	"\vuse_unknown\x18\x0f \x01(\bR\n" +
-	"useUnknown\"\x95\x01\n" +
+	"useUnknown\x12\x14\n" +
+	"\x05local\x18\x14 \x01(\bR\x05local\"\x8c\x02\n" +
+	"\vStoreStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\x01R\x05limit\x12\x1b\n" +
+	"\tin_flight\x18\x03 \x01(\x01R\binFlight\x12\x1e\n" +
+	"\vread_p50_ms\x18\x04 \x01(\x01R\treadP50Ms\x12\x1e\n" +
+	"\vread_p99_ms\x18\x05 \x01(\x01R\treadP99Ms\x12 \n" +
+	"\fslow_read_ms\x18\x06 \x01(\x01R\n" +
+	"slowReadMs\x12$\n" +
+	"\x0eadmitted_per_s\x18\a \x01(\x01R\fadmittedPerS\x12\x18\n" +
+	"\arefused\x18\b \x01(\x01R\arefused\x12\x14\n" +
+	"\x05price\x18\t \x01(\x01R\x05price\"\x95\x01\n" +
 	"\tCapStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\vlimit_per_s\x18\x02 \x01(\x01R\tlimitPerS\x12\x1c\n" +
@@ -2167,62 +2311,64 @@ func file_ebb_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_ebb_v1_status_proto_goTypes = []any{
 	(HarmTest)(0),           // 0: ebb.v1.HarmTest
 	(*PolicyStatus)(nil),    // 1: ebb.v1.PolicyStatus
 	(*EndpointStatus)(nil),  // 2: ebb.v1.EndpointStatus
 	(*ResourceStatus)(nil),  // 3: ebb.v1.ResourceStatus
-	(*CapStatus)(nil),       // 4: ebb.v1.CapStatus
-	(*PlanStatus)(nil),      // 5: ebb.v1.PlanStatus
-	(*TroubleStatus)(nil),   // 6: ebb.v1.TroubleStatus
-	(*StageStatus)(nil),     // 7: ebb.v1.StageStatus
-	(*SegmentStatus)(nil),   // 8: ebb.v1.SegmentStatus
-	(*Explanation)(nil),     // 9: ebb.v1.Explanation
-	(*Constraint)(nil),      // 10: ebb.v1.Constraint
-	(*PolicyState)(nil),     // 11: ebb.v1.PolicyState
-	(*GrantVersion)(nil),    // 12: ebb.v1.GrantVersion
-	(*SavedPool)(nil),       // 13: ebb.v1.SavedPool
-	(*SavedScope)(nil),      // 14: ebb.v1.SavedScope
-	(*SavedCut)(nil),        // 15: ebb.v1.SavedCut
-	(*SavedSignal)(nil),     // 16: ebb.v1.SavedSignal
-	(*SavedTail)(nil),       // 17: ebb.v1.SavedTail
-	(*SavedPlan)(nil),       // 18: ebb.v1.SavedPlan
-	(*SavedWithdrawal)(nil), // 19: ebb.v1.SavedWithdrawal
-	nil,                     // 20: ebb.v1.PolicyStatus.ReasonsEntry
-	(*CutStatus)(nil),       // 21: ebb.v1.CutStatus
-	(PlanMode)(0),           // 22: ebb.v1.PlanMode
-	(*ValueTerms)(nil),      // 23: ebb.v1.ValueTerms
-	(*Terms)(nil),           // 24: ebb.v1.Terms
+	(*StoreStatus)(nil),     // 4: ebb.v1.StoreStatus
+	(*CapStatus)(nil),       // 5: ebb.v1.CapStatus
+	(*PlanStatus)(nil),      // 6: ebb.v1.PlanStatus
+	(*TroubleStatus)(nil),   // 7: ebb.v1.TroubleStatus
+	(*StageStatus)(nil),     // 8: ebb.v1.StageStatus
+	(*SegmentStatus)(nil),   // 9: ebb.v1.SegmentStatus
+	(*Explanation)(nil),     // 10: ebb.v1.Explanation
+	(*Constraint)(nil),      // 11: ebb.v1.Constraint
+	(*PolicyState)(nil),     // 12: ebb.v1.PolicyState
+	(*GrantVersion)(nil),    // 13: ebb.v1.GrantVersion
+	(*SavedPool)(nil),       // 14: ebb.v1.SavedPool
+	(*SavedScope)(nil),      // 15: ebb.v1.SavedScope
+	(*SavedCut)(nil),        // 16: ebb.v1.SavedCut
+	(*SavedSignal)(nil),     // 17: ebb.v1.SavedSignal
+	(*SavedTail)(nil),       // 18: ebb.v1.SavedTail
+	(*SavedPlan)(nil),       // 19: ebb.v1.SavedPlan
+	(*SavedWithdrawal)(nil), // 20: ebb.v1.SavedWithdrawal
+	nil,                     // 21: ebb.v1.PolicyStatus.ReasonsEntry
+	(*CutStatus)(nil),       // 22: ebb.v1.CutStatus
+	(PlanMode)(0),           // 23: ebb.v1.PlanMode
+	(*ValueTerms)(nil),      // 24: ebb.v1.ValueTerms
+	(*Terms)(nil),           // 25: ebb.v1.Terms
 }
 var file_ebb_v1_status_proto_depIdxs = []int32{
 	2,  // 0: ebb.v1.PolicyStatus.endpoints:type_name -> ebb.v1.EndpointStatus
 	3,  // 1: ebb.v1.PolicyStatus.resources:type_name -> ebb.v1.ResourceStatus
-	4,  // 2: ebb.v1.PolicyStatus.caps:type_name -> ebb.v1.CapStatus
-	5,  // 3: ebb.v1.PolicyStatus.plans:type_name -> ebb.v1.PlanStatus
-	20, // 4: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
-	21, // 5: ebb.v1.PolicyStatus.cuts:type_name -> ebb.v1.CutStatus
-	22, // 6: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
-	7,  // 7: ebb.v1.PlanStatus.stages:type_name -> ebb.v1.StageStatus
-	8,  // 8: ebb.v1.PlanStatus.segments:type_name -> ebb.v1.SegmentStatus
-	6,  // 9: ebb.v1.PlanStatus.troubles:type_name -> ebb.v1.TroubleStatus
-	23, // 10: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
-	10, // 11: ebb.v1.Explanation.constraints:type_name -> ebb.v1.Constraint
-	24, // 12: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
-	13, // 13: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
-	17, // 14: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
-	18, // 15: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
-	19, // 16: ebb.v1.PolicyState.withdrawals:type_name -> ebb.v1.SavedWithdrawal
-	14, // 17: ebb.v1.PolicyState.governor:type_name -> ebb.v1.SavedScope
-	12, // 18: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
-	0,  // 19: ebb.v1.SavedPool.cut_by:type_name -> ebb.v1.HarmTest
-	15, // 20: ebb.v1.SavedScope.cuts:type_name -> ebb.v1.SavedCut
-	16, // 21: ebb.v1.SavedScope.signals:type_name -> ebb.v1.SavedSignal
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	5,  // 2: ebb.v1.PolicyStatus.caps:type_name -> ebb.v1.CapStatus
+	6,  // 3: ebb.v1.PolicyStatus.plans:type_name -> ebb.v1.PlanStatus
+	21, // 4: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
+	22, // 5: ebb.v1.PolicyStatus.cuts:type_name -> ebb.v1.CutStatus
+	4,  // 6: ebb.v1.PolicyStatus.stores:type_name -> ebb.v1.StoreStatus
+	23, // 7: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
+	8,  // 8: ebb.v1.PlanStatus.stages:type_name -> ebb.v1.StageStatus
+	9,  // 9: ebb.v1.PlanStatus.segments:type_name -> ebb.v1.SegmentStatus
+	7,  // 10: ebb.v1.PlanStatus.troubles:type_name -> ebb.v1.TroubleStatus
+	24, // 11: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
+	11, // 12: ebb.v1.Explanation.constraints:type_name -> ebb.v1.Constraint
+	25, // 13: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
+	14, // 14: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
+	18, // 15: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
+	19, // 16: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
+	20, // 17: ebb.v1.PolicyState.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	15, // 18: ebb.v1.PolicyState.governor:type_name -> ebb.v1.SavedScope
+	13, // 19: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
+	0,  // 20: ebb.v1.SavedPool.cut_by:type_name -> ebb.v1.HarmTest
+	16, // 21: ebb.v1.SavedScope.cuts:type_name -> ebb.v1.SavedCut
+	17, // 22: ebb.v1.SavedScope.signals:type_name -> ebb.v1.SavedSignal
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_status_proto_init() }
@@ -2231,15 +2377,15 @@ func file_ebb_v1_status_proto_init() {
 		return
 	}
 	file_ebb_v1_terms_proto_init()
-	file_ebb_v1_status_proto_msgTypes[4].OneofWrappers = []any{}
-	file_ebb_v1_status_proto_msgTypes[17].OneofWrappers = []any{}
+	file_ebb_v1_status_proto_msgTypes[5].OneofWrappers = []any{}
+	file_ebb_v1_status_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_status_proto_rawDesc), len(file_ebb_v1_status_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

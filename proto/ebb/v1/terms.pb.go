@@ -75,6 +75,62 @@ func (PlanMode) EnumDescriptor() ([]byte, []int) {
 	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{0}
 }
 
+type StageKind int32
+
+const (
+	// It runs behind a gate of its pool, or of the request's shard.
+	StageKind_STAGE_KIND_GATED StageKind = 0
+	// It runs behind a gate of every shard.
+	StageKind_STAGE_KIND_ALL_SHARDS StageKind = 1
+	// The plan reads a store by itself.
+	StageKind_STAGE_KIND_STORE StageKind = 2
+	// It runs in the front end.
+	StageKind_STAGE_KIND_LOCAL StageKind = 3
+)
+
+// Enum value maps for StageKind.
+var (
+	StageKind_name = map[int32]string{
+		0: "STAGE_KIND_GATED",
+		1: "STAGE_KIND_ALL_SHARDS",
+		2: "STAGE_KIND_STORE",
+		3: "STAGE_KIND_LOCAL",
+	}
+	StageKind_value = map[string]int32{
+		"STAGE_KIND_GATED":      0,
+		"STAGE_KIND_ALL_SHARDS": 1,
+		"STAGE_KIND_STORE":      2,
+		"STAGE_KIND_LOCAL":      3,
+	}
+)
+
+func (x StageKind) Enum() *StageKind {
+	p := new(StageKind)
+	*p = x
+	return p
+}
+
+func (x StageKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StageKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_ebb_v1_terms_proto_enumTypes[1].Descriptor()
+}
+
+func (StageKind) Type() protoreflect.EnumType {
+	return &file_ebb_v1_terms_proto_enumTypes[1]
+}
+
+func (x StageKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StageKind.Descriptor instead.
+func (StageKind) EnumDescriptor() ([]byte, []int) {
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{1}
+}
+
 // Terms is what a client's lease allows: the policy, restated as prices for the
 // capacity that exists now. Every client gets the same Terms. Prices are in
 // units of value per CPU-millisecond, or per unit of a cap.
@@ -520,7 +576,9 @@ type PoolTerms struct {
 	Curve  []float64     `protobuf:"fixed64,7,rep,packed,name=curve,proto3" json:"curve,omitempty"`
 	Shards []*ShardTerms `protobuf:"bytes,8,rep,name=shards,proto3" json:"shards,omitempty"`
 	// The live cores that the price was made for.
-	Cores         float64 `protobuf:"fixed64,9,opt,name=cores,proto3" json:"cores,omitempty"`
+	Cores float64 `protobuf:"fixed64,9,opt,name=cores,proto3" json:"cores,omitempty"`
+	// If not zero, the pool is a store, and a read that takes longer than this is slow.
+	SlowReadUs    int64 `protobuf:"varint,20,opt,name=slow_read_us,json=slowReadUs,proto3" json:"slow_read_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -614,6 +672,13 @@ func (x *PoolTerms) GetShards() []*ShardTerms {
 func (x *PoolTerms) GetCores() float64 {
 	if x != nil {
 		return x.Cores
+	}
+	return 0
+}
+
+func (x *PoolTerms) GetSlowReadUs() int64 {
+	if x != nil {
+		return x.SlowReadUs
 	}
 	return 0
 }
@@ -1002,8 +1067,13 @@ type StageTerms struct {
 	// Another pool that can run the stage, or "".
 	Or string `protobuf:"bytes,3,opt,name=or,proto3" json:"or,omitempty"`
 	// Learned CPU time per unit of size.
-	CostMs        float64      `protobuf:"fixed64,4,opt,name=cost_ms,json=costMs,proto3" json:"cost_ms,omitempty"`
-	Draws         []*DrawTerms `protobuf:"bytes,5,rep,name=draws,proto3" json:"draws,omitempty"`
+	CostMs float64      `protobuf:"fixed64,4,opt,name=cost_ms,json=costMs,proto3" json:"cost_ms,omitempty"`
+	Draws  []*DrawTerms `protobuf:"bytes,5,rep,name=draws,proto3" json:"draws,omitempty"`
+	Kind   StageKind    `protobuf:"varint,6,opt,name=kind,proto3,enum=ebb.v1.StageKind" json:"kind,omitempty"`
+	// The pool of a stage of any kind but STAGE_KIND_GATED. Its pool field is empty, so that SDKs of 0.3 leave the plan unused.
+	KindPool string `protobuf:"bytes,7,opt,name=kind_pool,json=kindPool,proto3" json:"kind_pool,omitempty"`
+	// With STAGE_KIND_ALL_SHARDS: how many shards share the cost.
+	Shards        uint32 `protobuf:"varint,8,opt,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1071,6 +1141,27 @@ func (x *StageTerms) GetDraws() []*DrawTerms {
 		return x.Draws
 	}
 	return nil
+}
+
+func (x *StageTerms) GetKind() StageKind {
+	if x != nil {
+		return x.Kind
+	}
+	return StageKind_STAGE_KIND_GATED
+}
+
+func (x *StageTerms) GetKindPool() string {
+	if x != nil {
+		return x.KindPool
+	}
+	return ""
+}
+
+func (x *StageTerms) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
 }
 
 type DrawTerms struct {
@@ -1442,7 +1533,7 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\x0esafe_cutoff_us\x18\x02 \x01(\x03R\fsafeCutoffUs\"E\n" +
 	"\vQuietPeriod\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12\x1b\n" +
-	"\tlength_ms\x18\x02 \x01(\x03R\blengthMs\"\xef\x01\n" +
+	"\tlength_ms\x18\x02 \x01(\x03R\blengthMs\"\x91\x02\n" +
 	"\tPoolTerms\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\breserved\x18\x02 \x01(\bR\breserved\x12\x18\n" +
@@ -1452,7 +1543,9 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\x04busy\x18\x06 \x01(\x01R\x04busy\x12\x14\n" +
 	"\x05curve\x18\a \x03(\x01R\x05curve\x12*\n" +
 	"\x06shards\x18\b \x03(\v2\x12.ebb.v1.ShardTermsR\x06shards\x12\x14\n" +
-	"\x05cores\x18\t \x01(\x01R\x05cores\"o\n" +
+	"\x05cores\x18\t \x01(\x01R\x05cores\x12 \n" +
+	"\fslow_read_us\x18\x14 \x01(\x03R\n" +
+	"slowReadUs\"o\n" +
 	"\n" +
 	"ShardTerms\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1487,14 +1580,17 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\x05extra\x18\x02 \x01(\x01R\x05extra\"<\n" +
 	"\rForwardedCost\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x17\n" +
-	"\acost_ms\x18\x02 \x01(\x01R\x06costMs\"\x86\x01\n" +
+	"\acost_ms\x18\x02 \x01(\x01R\x06costMs\"\xe2\x01\n" +
 	"\n" +
 	"StageTerms\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x0e\n" +
 	"\x02or\x18\x03 \x01(\tR\x02or\x12\x17\n" +
 	"\acost_ms\x18\x04 \x01(\x01R\x06costMs\x12'\n" +
-	"\x05draws\x18\x05 \x03(\v2\x11.ebb.v1.DrawTermsR\x05draws\"8\n" +
+	"\x05draws\x18\x05 \x03(\v2\x11.ebb.v1.DrawTermsR\x05draws\x12%\n" +
+	"\x04kind\x18\x06 \x01(\x0e2\x11.ebb.v1.StageKindR\x04kind\x12\x1b\n" +
+	"\tkind_pool\x18\a \x01(\tR\bkindPool\x12\x16\n" +
+	"\x06shards\x18\b \x01(\rR\x06shards\"8\n" +
 	"\tDrawTerms\x12\x10\n" +
 	"\x03cap\x18\x01 \x01(\tR\x03cap\x12\x19\n" +
 	"\bper_size\x18\x02 \x01(\x01R\aperSize\"\xcf\x01\n" +
@@ -1526,7 +1622,12 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\rPLAN_MODE_OFF\x10\x00\x12\x14\n" +
 	"\x10PLAN_MODE_SHADOW\x10\x01\x12\x12\n" +
 	"\x0ePLAN_MODE_DARK\x10\x02\x12\x12\n" +
-	"\x0ePLAN_MODE_LIVE\x10\x03B/Z-github.com/lanternfeed/ebb/proto/ebb/v1;ebbv1b\x06proto3"
+	"\x0ePLAN_MODE_LIVE\x10\x03*h\n" +
+	"\tStageKind\x12\x14\n" +
+	"\x10STAGE_KIND_GATED\x10\x00\x12\x19\n" +
+	"\x15STAGE_KIND_ALL_SHARDS\x10\x01\x12\x14\n" +
+	"\x10STAGE_KIND_STORE\x10\x02\x12\x14\n" +
+	"\x10STAGE_KIND_LOCAL\x10\x03B/Z-github.com/lanternfeed/ebb/proto/ebb/v1;ebbv1b\x06proto3"
 
 var (
 	file_ebb_v1_terms_proto_rawDescOnce sync.Once
@@ -1540,49 +1641,51 @@ func file_ebb_v1_terms_proto_rawDescGZIP() []byte {
 	return file_ebb_v1_terms_proto_rawDescData
 }
 
-var file_ebb_v1_terms_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_ebb_v1_terms_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_ebb_v1_terms_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_ebb_v1_terms_proto_goTypes = []any{
 	(PlanMode)(0),         // 0: ebb.v1.PlanMode
-	(*Terms)(nil),         // 1: ebb.v1.Terms
-	(*CutStatus)(nil),     // 2: ebb.v1.CutStatus
-	(*CellTerms)(nil),     // 3: ebb.v1.CellTerms
-	(*CellCutoff)(nil),    // 4: ebb.v1.CellCutoff
-	(*QuietPeriod)(nil),   // 5: ebb.v1.QuietPeriod
-	(*PoolTerms)(nil),     // 6: ebb.v1.PoolTerms
-	(*ShardTerms)(nil),    // 7: ebb.v1.ShardTerms
-	(*CapTerms)(nil),      // 8: ebb.v1.CapTerms
-	(*PlanTerms)(nil),     // 9: ebb.v1.PlanTerms
-	(*Surcharge)(nil),     // 10: ebb.v1.Surcharge
-	(*ForwardedCost)(nil), // 11: ebb.v1.ForwardedCost
-	(*StageTerms)(nil),    // 12: ebb.v1.StageTerms
-	(*DrawTerms)(nil),     // 13: ebb.v1.DrawTerms
-	(*EndpointTerms)(nil), // 14: ebb.v1.EndpointTerms
-	(*SegmentTerms)(nil),  // 15: ebb.v1.SegmentTerms
-	(*ValueTerms)(nil),    // 16: ebb.v1.ValueTerms
+	(StageKind)(0),        // 1: ebb.v1.StageKind
+	(*Terms)(nil),         // 2: ebb.v1.Terms
+	(*CutStatus)(nil),     // 3: ebb.v1.CutStatus
+	(*CellTerms)(nil),     // 4: ebb.v1.CellTerms
+	(*CellCutoff)(nil),    // 5: ebb.v1.CellCutoff
+	(*QuietPeriod)(nil),   // 6: ebb.v1.QuietPeriod
+	(*PoolTerms)(nil),     // 7: ebb.v1.PoolTerms
+	(*ShardTerms)(nil),    // 8: ebb.v1.ShardTerms
+	(*CapTerms)(nil),      // 9: ebb.v1.CapTerms
+	(*PlanTerms)(nil),     // 10: ebb.v1.PlanTerms
+	(*Surcharge)(nil),     // 11: ebb.v1.Surcharge
+	(*ForwardedCost)(nil), // 12: ebb.v1.ForwardedCost
+	(*StageTerms)(nil),    // 13: ebb.v1.StageTerms
+	(*DrawTerms)(nil),     // 14: ebb.v1.DrawTerms
+	(*EndpointTerms)(nil), // 15: ebb.v1.EndpointTerms
+	(*SegmentTerms)(nil),  // 16: ebb.v1.SegmentTerms
+	(*ValueTerms)(nil),    // 17: ebb.v1.ValueTerms
 }
 var file_ebb_v1_terms_proto_depIdxs = []int32{
-	6,  // 0: ebb.v1.Terms.pools:type_name -> ebb.v1.PoolTerms
-	8,  // 1: ebb.v1.Terms.caps:type_name -> ebb.v1.CapTerms
-	9,  // 2: ebb.v1.Terms.plans:type_name -> ebb.v1.PlanTerms
-	14, // 3: ebb.v1.Terms.endpoints:type_name -> ebb.v1.EndpointTerms
-	15, // 4: ebb.v1.Terms.segments:type_name -> ebb.v1.SegmentTerms
-	5,  // 5: ebb.v1.Terms.quiet_periods:type_name -> ebb.v1.QuietPeriod
-	2,  // 6: ebb.v1.Terms.cuts:type_name -> ebb.v1.CutStatus
-	2,  // 7: ebb.v1.CellTerms.cuts:type_name -> ebb.v1.CutStatus
-	4,  // 8: ebb.v1.CellTerms.cutoffs:type_name -> ebb.v1.CellCutoff
-	7,  // 9: ebb.v1.PoolTerms.shards:type_name -> ebb.v1.ShardTerms
+	7,  // 0: ebb.v1.Terms.pools:type_name -> ebb.v1.PoolTerms
+	9,  // 1: ebb.v1.Terms.caps:type_name -> ebb.v1.CapTerms
+	10, // 2: ebb.v1.Terms.plans:type_name -> ebb.v1.PlanTerms
+	15, // 3: ebb.v1.Terms.endpoints:type_name -> ebb.v1.EndpointTerms
+	16, // 4: ebb.v1.Terms.segments:type_name -> ebb.v1.SegmentTerms
+	6,  // 5: ebb.v1.Terms.quiet_periods:type_name -> ebb.v1.QuietPeriod
+	3,  // 6: ebb.v1.Terms.cuts:type_name -> ebb.v1.CutStatus
+	3,  // 7: ebb.v1.CellTerms.cuts:type_name -> ebb.v1.CutStatus
+	5,  // 8: ebb.v1.CellTerms.cutoffs:type_name -> ebb.v1.CellCutoff
+	8,  // 9: ebb.v1.PoolTerms.shards:type_name -> ebb.v1.ShardTerms
 	0,  // 10: ebb.v1.PlanTerms.mode:type_name -> ebb.v1.PlanMode
-	12, // 11: ebb.v1.PlanTerms.stages:type_name -> ebb.v1.StageTerms
-	10, // 12: ebb.v1.PlanTerms.surcharges:type_name -> ebb.v1.Surcharge
-	11, // 13: ebb.v1.PlanTerms.forwarded:type_name -> ebb.v1.ForwardedCost
-	13, // 14: ebb.v1.StageTerms.draws:type_name -> ebb.v1.DrawTerms
-	16, // 15: ebb.v1.SegmentTerms.plans:type_name -> ebb.v1.ValueTerms
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	13, // 11: ebb.v1.PlanTerms.stages:type_name -> ebb.v1.StageTerms
+	11, // 12: ebb.v1.PlanTerms.surcharges:type_name -> ebb.v1.Surcharge
+	12, // 13: ebb.v1.PlanTerms.forwarded:type_name -> ebb.v1.ForwardedCost
+	14, // 14: ebb.v1.StageTerms.draws:type_name -> ebb.v1.DrawTerms
+	1,  // 15: ebb.v1.StageTerms.kind:type_name -> ebb.v1.StageKind
+	17, // 16: ebb.v1.SegmentTerms.plans:type_name -> ebb.v1.ValueTerms
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_terms_proto_init() }
@@ -1595,7 +1698,7 @@ func file_ebb_v1_terms_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_terms_proto_rawDesc), len(file_ebb_v1_terms_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
