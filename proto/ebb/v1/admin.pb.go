@@ -133,8 +133,12 @@ type Location struct {
 	ControllerSelf   string   `protobuf:"bytes,8,opt,name=controller_self,json=controllerSelf,proto3" json:"controller_self,omitempty"`
 	// With those: the addresses at which the group has or has had a seat.
 	ControllerHeld []string `protobuf:"bytes,9,rep,name=controller_held,json=controllerHeld,proto3" json:"controller_held,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The cluster's id, as far as this server knows it.
+	Cluster string `protobuf:"bytes,10,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// The addresses at which the ledger has or has had a seat.
+	LedgerHeld    []string `protobuf:"bytes,11,rep,name=ledger_held,json=ledgerHeld,proto3" json:"ledger_held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Location) Reset() {
@@ -230,6 +234,206 @@ func (x *Location) GetControllerHeld() []string {
 	return nil
 }
 
+func (x *Location) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *Location) GetLedgerHeld() []string {
+	if x != nil {
+		return x.LedgerHeld
+	}
+	return nil
+}
+
+type BequeathRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BequeathRequest) Reset() {
+	*x = BequeathRequest{}
+	mi := &file_ebb_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BequeathRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BequeathRequest) ProtoMessage() {}
+
+func (x *BequeathRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BequeathRequest.ProtoReflect.Descriptor instead.
+func (*BequeathRequest) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+type Bequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Controls *Controls              `protobuf:"bytes,1,opt,name=controls,proto3" json:"controls,omitempty"`
+	// The configuration in force, as it was written.
+	Config []byte `protobuf:"bytes,2,opt,name=config,proto3" json:"config,omitempty"`
+	// The key that tokens are signed with.
+	Key           []byte             `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Withdrawals   []*SavedWithdrawal `protobuf:"bytes,4,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bequest) Reset() {
+	*x = Bequest{}
+	mi := &file_ebb_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bequest) ProtoMessage() {}
+
+func (x *Bequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bequest.ProtoReflect.Descriptor instead.
+func (*Bequest) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Bequest) GetControls() *Controls {
+	if x != nil {
+		return x.Controls
+	}
+	return nil
+}
+
+func (x *Bequest) GetConfig() []byte {
+	if x != nil {
+		return x.Config
+	}
+	return nil
+}
+
+func (x *Bequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Bequest) GetWithdrawals() []*SavedWithdrawal {
+	if x != nil {
+		return x.Withdrawals
+	}
+	return nil
+}
+
+type InheritRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Withdrawals   []*SavedWithdrawal     `protobuf:"bytes,1,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InheritRequest) Reset() {
+	*x = InheritRequest{}
+	mi := &file_ebb_v1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InheritRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InheritRequest) ProtoMessage() {}
+
+func (x *InheritRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InheritRequest.ProtoReflect.Descriptor instead.
+func (*InheritRequest) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *InheritRequest) GetWithdrawals() []*SavedWithdrawal {
+	if x != nil {
+		return x.Withdrawals
+	}
+	return nil
+}
+
+type InheritResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InheritResponse) Reset() {
+	*x = InheritResponse{}
+	mi := &file_ebb_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InheritResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InheritResponse) ProtoMessage() {}
+
+func (x *InheritResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InheritResponse.ProtoReflect.Descriptor instead.
+func (*InheritResponse) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
 type ClusterStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -238,7 +442,7 @@ type ClusterStatusRequest struct {
 
 func (x *ClusterStatusRequest) Reset() {
 	*x = ClusterStatusRequest{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[2]
+	mi := &file_ebb_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +454,7 @@ func (x *ClusterStatusRequest) String() string {
 func (*ClusterStatusRequest) ProtoMessage() {}
 
 func (x *ClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[2]
+	mi := &file_ebb_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +467,7 @@ func (x *ClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*ClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 type ClusterStatus struct {
@@ -289,7 +493,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[3]
+	mi := &file_ebb_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +505,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[3]
+	mi := &file_ebb_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +518,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ClusterStatus) GetLeader() string {
@@ -403,7 +607,7 @@ type Controls struct {
 
 func (x *Controls) Reset() {
 	*x = Controls{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[4]
+	mi := &file_ebb_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +619,7 @@ func (x *Controls) String() string {
 func (*Controls) ProtoMessage() {}
 
 func (x *Controls) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[4]
+	mi := &file_ebb_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +632,7 @@ func (x *Controls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Controls.ProtoReflect.Descriptor instead.
 func (*Controls) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Controls) GetLastChange() uint64 {
@@ -468,7 +672,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[5]
+	mi := &file_ebb_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +684,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[5]
+	mi := &file_ebb_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +697,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExplainRequest) GetPlan() string {
@@ -523,7 +727,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[6]
+	mi := &file_ebb_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +739,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[6]
+	mi := &file_ebb_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +752,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChangeRequest) GetId() uint64 {
@@ -613,7 +817,7 @@ type ChangeResponse struct {
 
 func (x *ChangeResponse) Reset() {
 	*x = ChangeResponse{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[7]
+	mi := &file_ebb_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +829,7 @@ func (x *ChangeResponse) String() string {
 func (*ChangeResponse) ProtoMessage() {}
 
 func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[7]
+	mi := &file_ebb_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +842,7 @@ func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeResponse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChangeResponse) GetChange() *LoggedChange {
@@ -684,7 +888,7 @@ type LoggedChange struct {
 
 func (x *LoggedChange) Reset() {
 	*x = LoggedChange{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[8]
+	mi := &file_ebb_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +900,7 @@ func (x *LoggedChange) String() string {
 func (*LoggedChange) ProtoMessage() {}
 
 func (x *LoggedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[8]
+	mi := &file_ebb_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +913,7 @@ func (x *LoggedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoggedChange.ProtoReflect.Descriptor instead.
 func (*LoggedChange) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LoggedChange) GetNumber() uint64 {
@@ -783,7 +987,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[9]
+	mi := &file_ebb_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +999,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[9]
+	mi := &file_ebb_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +1012,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 type Confirmation struct {
@@ -833,7 +1037,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[10]
+	mi := &file_ebb_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +1049,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[10]
+	mi := &file_ebb_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +1062,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Confirmation) GetConfirmed() bool {
@@ -927,7 +1131,7 @@ type OverrunningGate struct {
 
 func (x *OverrunningGate) Reset() {
 	*x = OverrunningGate{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[11]
+	mi := &file_ebb_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1143,7 @@ func (x *OverrunningGate) String() string {
 func (*OverrunningGate) ProtoMessage() {}
 
 func (x *OverrunningGate) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[11]
+	mi := &file_ebb_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1156,7 @@ func (x *OverrunningGate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrunningGate.ProtoReflect.Descriptor instead.
 func (*OverrunningGate) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OverrunningGate) GetPool() string {
@@ -979,7 +1183,7 @@ type GetConfigRequest struct {
 
 func (x *GetConfigRequest) Reset() {
 	*x = GetConfigRequest{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[12]
+	mi := &file_ebb_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1195,7 @@ func (x *GetConfigRequest) String() string {
 func (*GetConfigRequest) ProtoMessage() {}
 
 func (x *GetConfigRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[12]
+	mi := &file_ebb_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1208,7 @@ func (x *GetConfigRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfigRequest.ProtoReflect.Descriptor instead.
 func (*GetConfigRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetConfigRequest) GetNumber() uint64 {
@@ -1026,7 +1230,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[13]
+	mi := &file_ebb_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1242,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[13]
+	mi := &file_ebb_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1255,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HistoryRequest) GetBefore() uint64 {
@@ -1078,7 +1282,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[14]
+	mi := &file_ebb_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1294,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[14]
+	mi := &file_ebb_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1307,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HistoryResponse) GetChanges() []*LoggedChange {
@@ -1130,7 +1334,7 @@ type ControllerCommand struct {
 
 func (x *ControllerCommand) Reset() {
 	*x = ControllerCommand{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[15]
+	mi := &file_ebb_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1346,7 @@ func (x *ControllerCommand) String() string {
 func (*ControllerCommand) ProtoMessage() {}
 
 func (x *ControllerCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[15]
+	mi := &file_ebb_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1359,7 @@ func (x *ControllerCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerCommand.ProtoReflect.Descriptor instead.
 func (*ControllerCommand) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ControllerCommand) GetFormat() uint32 {
@@ -1244,7 +1448,7 @@ type ControllerState struct {
 
 func (x *ControllerState) Reset() {
 	*x = ControllerState{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[16]
+	mi := &file_ebb_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1460,7 @@ func (x *ControllerState) String() string {
 func (*ControllerState) ProtoMessage() {}
 
 func (x *ControllerState) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[16]
+	mi := &file_ebb_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1473,7 @@ func (x *ControllerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerState.ProtoReflect.Descriptor instead.
 func (*ControllerState) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ControllerState) GetFormat() uint32 {
@@ -1305,7 +1509,7 @@ var File_ebb_v1_admin_proto protoreflect.FileDescriptor
 const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x12ebb/v1/admin.proto\x12\x06ebb.v1\x1a\x13ebb/v1/status.proto\"\x0f\n" +
-	"\rLocateRequest\"\xd8\x02\n" +
+	"\rLocateRequest\"\x93\x03\n" +
 	"\bLocation\x12\x14\n" +
 	"\x05roles\x18\x01 \x03(\tR\x05roles\x12 \n" +
 	"\vcontrollers\x18\x02 \x03(\tR\vcontrollers\x12\x18\n" +
@@ -1315,7 +1519,20 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\x10controller_group\x18\x06 \x01(\x06R\x0fcontrollerGroup\x12+\n" +
 	"\x11controller_voters\x18\a \x03(\tR\x10controllerVoters\x12'\n" +
 	"\x0fcontroller_self\x18\b \x01(\tR\x0econtrollerSelf\x12'\n" +
-	"\x0fcontroller_held\x18\t \x03(\tR\x0econtrollerHeld\"\x16\n" +
+	"\x0fcontroller_held\x18\t \x03(\tR\x0econtrollerHeld\x12\x18\n" +
+	"\acluster\x18\n" +
+	" \x01(\tR\acluster\x12\x1f\n" +
+	"\vledger_held\x18\v \x03(\tR\n" +
+	"ledgerHeld\"\x11\n" +
+	"\x0fBequeathRequest\"\x9c\x01\n" +
+	"\aBequest\x12,\n" +
+	"\bcontrols\x18\x01 \x01(\v2\x10.ebb.v1.ControlsR\bcontrols\x12\x16\n" +
+	"\x06config\x18\x02 \x01(\fR\x06config\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\x129\n" +
+	"\vwithdrawals\x18\x04 \x03(\v2\x17.ebb.v1.SavedWithdrawalR\vwithdrawals\"K\n" +
+	"\x0eInheritRequest\x129\n" +
+	"\vwithdrawals\x18\x01 \x03(\v2\x17.ebb.v1.SavedWithdrawalR\vwithdrawals\"\x11\n" +
+	"\x0fInheritResponse\"\x16\n" +
 	"\x14ClusterStatusRequest\"\xc5\x03\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x14\n" +
@@ -1404,7 +1621,7 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\x14CHANGE_KIND_ROLLBACK\x10\x02\x12\x14\n" +
 	"\x10CHANGE_KIND_STOP\x10\x03\x12\x16\n" +
 	"\x12CHANGE_KIND_RESUME\x10\x04\x12\x15\n" +
-	"\x11CHANGE_KIND_LIMIT\x10\x052\x9c\x03\n" +
+	"\x11CHANGE_KIND_LIMIT\x10\x052\x8e\x04\n" +
 	"\x05Admin\x121\n" +
 	"\x06Locate\x12\x15.ebb.v1.LocateRequest\x1a\x10.ebb.v1.Location\x12=\n" +
 	"\x06Status\x12\x1c.ebb.v1.ClusterStatusRequest\x1a\x15.ebb.v1.ClusterStatus\x126\n" +
@@ -1412,7 +1629,9 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\x06Change\x12\x15.ebb.v1.ChangeRequest\x1a\x16.ebb.v1.ChangeResponse\x127\n" +
 	"\aConfirm\x12\x16.ebb.v1.ConfirmRequest\x1a\x14.ebb.v1.Confirmation\x12;\n" +
 	"\tGetConfig\x12\x18.ebb.v1.GetConfigRequest\x1a\x14.ebb.v1.LoggedChange\x12:\n" +
-	"\aHistory\x12\x16.ebb.v1.HistoryRequest\x1a\x17.ebb.v1.HistoryResponseB/Z-github.com/lanternfeed/ebb/proto/ebb/v1;ebbv1b\x06proto3"
+	"\aHistory\x12\x16.ebb.v1.HistoryRequest\x1a\x17.ebb.v1.HistoryResponse\x124\n" +
+	"\bBequeath\x12\x17.ebb.v1.BequeathRequest\x1a\x0f.ebb.v1.Bequest\x12:\n" +
+	"\aInherit\x12\x16.ebb.v1.InheritRequest\x1a\x17.ebb.v1.InheritResponseB/Z-github.com/lanternfeed/ebb/proto/ebb/v1;ebbv1b\x06proto3"
 
 var (
 	file_ebb_v1_admin_proto_rawDescOnce sync.Once
@@ -1427,64 +1646,76 @@ func file_ebb_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_ebb_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_ebb_v1_admin_proto_goTypes = []any{
 	(ChangeKind)(0),              // 0: ebb.v1.ChangeKind
 	(*LocateRequest)(nil),        // 1: ebb.v1.LocateRequest
 	(*Location)(nil),             // 2: ebb.v1.Location
-	(*ClusterStatusRequest)(nil), // 3: ebb.v1.ClusterStatusRequest
-	(*ClusterStatus)(nil),        // 4: ebb.v1.ClusterStatus
-	(*Controls)(nil),             // 5: ebb.v1.Controls
-	(*ExplainRequest)(nil),       // 6: ebb.v1.ExplainRequest
-	(*ChangeRequest)(nil),        // 7: ebb.v1.ChangeRequest
-	(*ChangeResponse)(nil),       // 8: ebb.v1.ChangeResponse
-	(*LoggedChange)(nil),         // 9: ebb.v1.LoggedChange
-	(*ConfirmRequest)(nil),       // 10: ebb.v1.ConfirmRequest
-	(*Confirmation)(nil),         // 11: ebb.v1.Confirmation
-	(*OverrunningGate)(nil),      // 12: ebb.v1.OverrunningGate
-	(*GetConfigRequest)(nil),     // 13: ebb.v1.GetConfigRequest
-	(*HistoryRequest)(nil),       // 14: ebb.v1.HistoryRequest
-	(*HistoryResponse)(nil),      // 15: ebb.v1.HistoryResponse
-	(*ControllerCommand)(nil),    // 16: ebb.v1.ControllerCommand
-	(*ControllerState)(nil),      // 17: ebb.v1.ControllerState
-	nil,                          // 18: ebb.v1.ClusterStatus.GrantedEntry
-	(*PolicyStatus)(nil),         // 19: ebb.v1.PolicyStatus
-	(*PolicyState)(nil),          // 20: ebb.v1.PolicyState
-	(*Explanation)(nil),          // 21: ebb.v1.Explanation
+	(*BequeathRequest)(nil),      // 3: ebb.v1.BequeathRequest
+	(*Bequest)(nil),              // 4: ebb.v1.Bequest
+	(*InheritRequest)(nil),       // 5: ebb.v1.InheritRequest
+	(*InheritResponse)(nil),      // 6: ebb.v1.InheritResponse
+	(*ClusterStatusRequest)(nil), // 7: ebb.v1.ClusterStatusRequest
+	(*ClusterStatus)(nil),        // 8: ebb.v1.ClusterStatus
+	(*Controls)(nil),             // 9: ebb.v1.Controls
+	(*ExplainRequest)(nil),       // 10: ebb.v1.ExplainRequest
+	(*ChangeRequest)(nil),        // 11: ebb.v1.ChangeRequest
+	(*ChangeResponse)(nil),       // 12: ebb.v1.ChangeResponse
+	(*LoggedChange)(nil),         // 13: ebb.v1.LoggedChange
+	(*ConfirmRequest)(nil),       // 14: ebb.v1.ConfirmRequest
+	(*Confirmation)(nil),         // 15: ebb.v1.Confirmation
+	(*OverrunningGate)(nil),      // 16: ebb.v1.OverrunningGate
+	(*GetConfigRequest)(nil),     // 17: ebb.v1.GetConfigRequest
+	(*HistoryRequest)(nil),       // 18: ebb.v1.HistoryRequest
+	(*HistoryResponse)(nil),      // 19: ebb.v1.HistoryResponse
+	(*ControllerCommand)(nil),    // 20: ebb.v1.ControllerCommand
+	(*ControllerState)(nil),      // 21: ebb.v1.ControllerState
+	nil,                          // 22: ebb.v1.ClusterStatus.GrantedEntry
+	(*SavedWithdrawal)(nil),      // 23: ebb.v1.SavedWithdrawal
+	(*PolicyStatus)(nil),         // 24: ebb.v1.PolicyStatus
+	(*PolicyState)(nil),          // 25: ebb.v1.PolicyState
+	(*Explanation)(nil),          // 26: ebb.v1.Explanation
 }
 var file_ebb_v1_admin_proto_depIdxs = []int32{
-	5,  // 0: ebb.v1.ClusterStatus.controls:type_name -> ebb.v1.Controls
-	19, // 1: ebb.v1.ClusterStatus.policy:type_name -> ebb.v1.PolicyStatus
-	18, // 2: ebb.v1.ClusterStatus.granted:type_name -> ebb.v1.ClusterStatus.GrantedEntry
-	9,  // 3: ebb.v1.Controls.stop:type_name -> ebb.v1.LoggedChange
-	0,  // 4: ebb.v1.ChangeRequest.kind:type_name -> ebb.v1.ChangeKind
-	9,  // 5: ebb.v1.ChangeResponse.change:type_name -> ebb.v1.LoggedChange
-	5,  // 6: ebb.v1.ChangeResponse.controls:type_name -> ebb.v1.Controls
-	0,  // 7: ebb.v1.LoggedChange.kind:type_name -> ebb.v1.ChangeKind
-	12, // 8: ebb.v1.Confirmation.overrunning:type_name -> ebb.v1.OverrunningGate
-	9,  // 9: ebb.v1.HistoryResponse.changes:type_name -> ebb.v1.LoggedChange
-	7,  // 10: ebb.v1.ControllerCommand.change:type_name -> ebb.v1.ChangeRequest
-	20, // 11: ebb.v1.ControllerCommand.save:type_name -> ebb.v1.PolicyState
-	5,  // 12: ebb.v1.ControllerState.controls:type_name -> ebb.v1.Controls
-	1,  // 13: ebb.v1.Admin.Locate:input_type -> ebb.v1.LocateRequest
-	3,  // 14: ebb.v1.Admin.Status:input_type -> ebb.v1.ClusterStatusRequest
-	6,  // 15: ebb.v1.Admin.Explain:input_type -> ebb.v1.ExplainRequest
-	7,  // 16: ebb.v1.Admin.Change:input_type -> ebb.v1.ChangeRequest
-	10, // 17: ebb.v1.Admin.Confirm:input_type -> ebb.v1.ConfirmRequest
-	13, // 18: ebb.v1.Admin.GetConfig:input_type -> ebb.v1.GetConfigRequest
-	14, // 19: ebb.v1.Admin.History:input_type -> ebb.v1.HistoryRequest
-	2,  // 20: ebb.v1.Admin.Locate:output_type -> ebb.v1.Location
-	4,  // 21: ebb.v1.Admin.Status:output_type -> ebb.v1.ClusterStatus
-	21, // 22: ebb.v1.Admin.Explain:output_type -> ebb.v1.Explanation
-	8,  // 23: ebb.v1.Admin.Change:output_type -> ebb.v1.ChangeResponse
-	11, // 24: ebb.v1.Admin.Confirm:output_type -> ebb.v1.Confirmation
-	9,  // 25: ebb.v1.Admin.GetConfig:output_type -> ebb.v1.LoggedChange
-	15, // 26: ebb.v1.Admin.History:output_type -> ebb.v1.HistoryResponse
-	20, // [20:27] is the sub-list for method output_type
-	13, // [13:20] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	9,  // 0: ebb.v1.Bequest.controls:type_name -> ebb.v1.Controls
+	23, // 1: ebb.v1.Bequest.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	23, // 2: ebb.v1.InheritRequest.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	9,  // 3: ebb.v1.ClusterStatus.controls:type_name -> ebb.v1.Controls
+	24, // 4: ebb.v1.ClusterStatus.policy:type_name -> ebb.v1.PolicyStatus
+	22, // 5: ebb.v1.ClusterStatus.granted:type_name -> ebb.v1.ClusterStatus.GrantedEntry
+	13, // 6: ebb.v1.Controls.stop:type_name -> ebb.v1.LoggedChange
+	0,  // 7: ebb.v1.ChangeRequest.kind:type_name -> ebb.v1.ChangeKind
+	13, // 8: ebb.v1.ChangeResponse.change:type_name -> ebb.v1.LoggedChange
+	9,  // 9: ebb.v1.ChangeResponse.controls:type_name -> ebb.v1.Controls
+	0,  // 10: ebb.v1.LoggedChange.kind:type_name -> ebb.v1.ChangeKind
+	16, // 11: ebb.v1.Confirmation.overrunning:type_name -> ebb.v1.OverrunningGate
+	13, // 12: ebb.v1.HistoryResponse.changes:type_name -> ebb.v1.LoggedChange
+	11, // 13: ebb.v1.ControllerCommand.change:type_name -> ebb.v1.ChangeRequest
+	25, // 14: ebb.v1.ControllerCommand.save:type_name -> ebb.v1.PolicyState
+	9,  // 15: ebb.v1.ControllerState.controls:type_name -> ebb.v1.Controls
+	1,  // 16: ebb.v1.Admin.Locate:input_type -> ebb.v1.LocateRequest
+	7,  // 17: ebb.v1.Admin.Status:input_type -> ebb.v1.ClusterStatusRequest
+	10, // 18: ebb.v1.Admin.Explain:input_type -> ebb.v1.ExplainRequest
+	11, // 19: ebb.v1.Admin.Change:input_type -> ebb.v1.ChangeRequest
+	14, // 20: ebb.v1.Admin.Confirm:input_type -> ebb.v1.ConfirmRequest
+	17, // 21: ebb.v1.Admin.GetConfig:input_type -> ebb.v1.GetConfigRequest
+	18, // 22: ebb.v1.Admin.History:input_type -> ebb.v1.HistoryRequest
+	3,  // 23: ebb.v1.Admin.Bequeath:input_type -> ebb.v1.BequeathRequest
+	5,  // 24: ebb.v1.Admin.Inherit:input_type -> ebb.v1.InheritRequest
+	2,  // 25: ebb.v1.Admin.Locate:output_type -> ebb.v1.Location
+	8,  // 26: ebb.v1.Admin.Status:output_type -> ebb.v1.ClusterStatus
+	26, // 27: ebb.v1.Admin.Explain:output_type -> ebb.v1.Explanation
+	12, // 28: ebb.v1.Admin.Change:output_type -> ebb.v1.ChangeResponse
+	15, // 29: ebb.v1.Admin.Confirm:output_type -> ebb.v1.Confirmation
+	13, // 30: ebb.v1.Admin.GetConfig:output_type -> ebb.v1.LoggedChange
+	19, // 31: ebb.v1.Admin.History:output_type -> ebb.v1.HistoryResponse
+	4,  // 32: ebb.v1.Admin.Bequeath:output_type -> ebb.v1.Bequest
+	6,  // 33: ebb.v1.Admin.Inherit:output_type -> ebb.v1.InheritResponse
+	25, // [25:34] is the sub-list for method output_type
+	16, // [16:25] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_admin_proto_init() }
@@ -1493,8 +1724,8 @@ func file_ebb_v1_admin_proto_init() {
 		return
 	}
 	file_ebb_v1_status_proto_init()
-	file_ebb_v1_admin_proto_msgTypes[3].OneofWrappers = []any{}
-	file_ebb_v1_admin_proto_msgTypes[15].OneofWrappers = []any{
+	file_ebb_v1_admin_proto_msgTypes[7].OneofWrappers = []any{}
+	file_ebb_v1_admin_proto_msgTypes[19].OneofWrappers = []any{
 		(*ControllerCommand_Inaugurate)(nil),
 		(*ControllerCommand_Change)(nil),
 		(*ControllerCommand_Save)(nil),
@@ -1505,7 +1736,7 @@ func file_ebb_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_admin_proto_rawDesc), len(file_ebb_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,6 +26,8 @@ const (
 	Admin_Confirm_FullMethodName   = "/ebb.v1.Admin/Confirm"
 	Admin_GetConfig_FullMethodName = "/ebb.v1.Admin/GetConfig"
 	Admin_History_FullMethodName   = "/ebb.v1.Admin/History"
+	Admin_Bequeath_FullMethodName  = "/ebb.v1.Admin/Bequeath"
+	Admin_Inherit_FullMethodName   = "/ebb.v1.Admin/Inherit"
 )
 
 // AdminClient is the client API for Admin service.
@@ -46,6 +48,10 @@ type AdminClient interface {
 	Confirm(ctx context.Context, in *ConfirmRequest, opts ...grpc.CallOption) (*Confirmation, error)
 	GetConfig(ctx context.Context, in *GetConfigRequest, opts ...grpc.CallOption) (*LoggedChange, error)
 	History(ctx context.Context, in *HistoryRequest, opts ...grpc.CallOption) (*HistoryResponse, error)
+	// Bequeath gives an import what the controllers hold. It answers on a retired cluster too. Role: operator.
+	Bequeath(ctx context.Context, in *BequeathRequest, opts ...grpc.CallOption) (*Bequest, error)
+	// Inherit adds another cluster's withdrawals, and returns once a majority has synced them. Role: operator.
+	Inherit(ctx context.Context, in *InheritRequest, opts ...grpc.CallOption) (*InheritResponse, error)
 }
 
 type adminClient struct {
@@ -126,6 +132,26 @@ func (c *adminClient) History(ctx context.Context, in *HistoryRequest, opts ...g
 	return out, nil
 }
 
+func (c *adminClient) Bequeath(ctx context.Context, in *BequeathRequest, opts ...grpc.CallOption) (*Bequest, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Bequest)
+	err := c.cc.Invoke(ctx, Admin_Bequeath_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) Inherit(ctx context.Context, in *InheritRequest, opts ...grpc.CallOption) (*InheritResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(InheritResponse)
+	err := c.cc.Invoke(ctx, Admin_Inherit_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -144,6 +170,10 @@ type AdminServer interface {
 	Confirm(context.Context, *ConfirmRequest) (*Confirmation, error)
 	GetConfig(context.Context, *GetConfigRequest) (*LoggedChange, error)
 	History(context.Context, *HistoryRequest) (*HistoryResponse, error)
+	// Bequeath gives an import what the controllers hold. It answers on a retired cluster too. Role: operator.
+	Bequeath(context.Context, *BequeathRequest) (*Bequest, error)
+	// Inherit adds another cluster's withdrawals, and returns once a majority has synced them. Role: operator.
+	Inherit(context.Context, *InheritRequest) (*InheritResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -174,6 +204,12 @@ func (UnimplementedAdminServer) GetConfig(context.Context, *GetConfigRequest) (*
 }
 func (UnimplementedAdminServer) History(context.Context, *HistoryRequest) (*HistoryResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method History not implemented")
+}
+func (UnimplementedAdminServer) Bequeath(context.Context, *BequeathRequest) (*Bequest, error) {
+	return nil, status.Error(codes.Unimplemented, "method Bequeath not implemented")
+}
+func (UnimplementedAdminServer) Inherit(context.Context, *InheritRequest) (*InheritResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Inherit not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -322,6 +358,42 @@ func _Admin_History_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_Bequeath_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BequeathRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Bequeath(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Bequeath_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Bequeath(ctx, req.(*BequeathRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_Inherit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(InheritRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Inherit(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Inherit_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Inherit(ctx, req.(*InheritRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -356,6 +428,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "History",
 			Handler:    _Admin_History_Handler,
+		},
+		{
+			MethodName: "Bequeath",
+			Handler:    _Admin_Bequeath_Handler,
+		},
+		{
+			MethodName: "Inherit",
+			Handler:    _Admin_Inherit_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -47,6 +47,9 @@ const (
 	PeerFrame_PEER_FRAME_RESULTS PeerFrame = 9
 	// From the relay, last: the reason for closing, in UTF-8.
 	PeerFrame_PEER_FRAME_REFUSAL PeerFrame = 10
+	// From a peer, with no body and in place of a hello: which cluster is this? The relay answers
+	// with a frame of this kind that holds the id, and closes the connection.
+	PeerFrame_PEER_FRAME_IDENTIFY PeerFrame = 15
 )
 
 // Enum value maps for PeerFrame.
@@ -63,6 +66,7 @@ var (
 		8:  "PEER_FRAME_GRANT",
 		9:  "PEER_FRAME_RESULTS",
 		10: "PEER_FRAME_REFUSAL",
+		15: "PEER_FRAME_IDENTIFY",
 	}
 	PeerFrame_value = map[string]int32{
 		"PEER_FRAME_UNSPECIFIED": 0,
@@ -76,6 +80,7 @@ var (
 		"PEER_FRAME_GRANT":       8,
 		"PEER_FRAME_RESULTS":     9,
 		"PEER_FRAME_REFUSAL":     10,
+		"PEER_FRAME_IDENTIFY":    15,
 	}
 )
 
@@ -119,7 +124,9 @@ type PeerHello struct {
 	FormerCell *string `protobuf:"bytes,5,opt,name=former_cell,json=formerCell,proto3,oneof" json:"former_cell,omitempty"`
 	// Which way of placing extra work the peer knows. Zero is the first release's
 	// tickets, and 1 is through dispatchers.
-	Protocol      uint32 `protobuf:"varint,6,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	Protocol uint32 `protobuf:"varint,6,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	// The id of the peer's cluster, if it states one.
+	Cluster       string `protobuf:"bytes,15,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +201,13 @@ func (x *PeerHello) GetProtocol() uint32 {
 		return x.Protocol
 	}
 	return 0
+}
+
+func (x *PeerHello) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
 }
 
 type Renewal struct {
@@ -371,7 +385,9 @@ type PeerGrant struct {
 	// The relay has many clients, and asks them to renew once a second and not twice.
 	Relax bool `protobuf:"varint,8,opt,name=relax,proto3" json:"relax,omitempty"`
 	// To a client: the relay's last call of the ledger failed.
-	NoLedger      bool `protobuf:"varint,9,opt,name=no_ledger,json=noLedger,proto3" json:"no_ledger,omitempty"`
+	NoLedger bool `protobuf:"varint,9,opt,name=no_ledger,json=noLedger,proto3" json:"no_ledger,omitempty"`
+	// The id of the relay's cluster, once it knows that, and again if it learns more of it.
+	Cluster       string `protobuf:"bytes,15,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -467,6 +483,13 @@ func (x *PeerGrant) GetNoLedger() bool {
 		return x.NoLedger
 	}
 	return false
+}
+
+func (x *PeerGrant) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
 }
 
 // GateClaim is what a gate presents when it renews. Rates are per second, by cap.
@@ -1867,7 +1890,7 @@ var File_ebb_v1_control_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x14ebb/v1/control.proto\x12\x06ebb.v1\x1a\x13ebb/v1/ledger.proto\x1a\x13ebb/v1/report.proto\x1a\x13ebb/v1/status.proto\"\xc7\x01\n" +
+	"\x14ebb/v1/control.proto\x12\x06ebb.v1\x1a\x13ebb/v1/ledger.proto\x1a\x13ebb/v1/report.proto\x1a\x13ebb/v1/status.proto\"\xe1\x01\n" +
 	"\tPeerHello\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\x06R\x05place\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12&\n" +
@@ -1875,7 +1898,8 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x06notice\x18\x04 \x01(\bR\x06notice\x12$\n" +
 	"\vformer_cell\x18\x05 \x01(\tH\x00R\n" +
 	"formerCell\x88\x01\x01\x12\x1a\n" +
-	"\bprotocol\x18\x06 \x01(\rR\bprotocolB\x0e\n" +
+	"\bprotocol\x18\x06 \x01(\rR\bprotocol\x12\x18\n" +
+	"\acluster\x18\x0f \x01(\tR\aclusterB\x0e\n" +
 	"\f_former_cell\"\xfa\x01\n" +
 	"\aRenewal\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x04R\arequest\x129\n" +
@@ -1890,7 +1914,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x18\n" +
 	"\arequest\x18\x03 \x01(\x04R\arequest\x12\x17\n" +
-	"\alife_ns\x18\x04 \x01(\x03R\x06lifeNs\"\xa0\x02\n" +
+	"\alife_ns\x18\x04 \x01(\x03R\x06lifeNs\"\xba\x02\n" +
 	"\tPeerGrant\x12(\n" +
 	"\x05offer\x18\x01 \x01(\v2\x12.ebb.v1.LeaseOfferR\x05offer\x12\x14\n" +
 	"\x05terms\x18\x02 \x01(\fR\x05terms\x12\x10\n" +
@@ -1900,7 +1924,8 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\aunix_ms\x18\x06 \x01(\x03R\x06unixMs\x12\x1a\n" +
 	"\bsequence\x18\a \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05relax\x18\b \x01(\bR\x05relax\x12\x1b\n" +
-	"\tno_ledger\x18\t \x01(\bR\bnoLedger\"\xfc\x04\n" +
+	"\tno_ledger\x18\t \x01(\bR\bnoLedger\x12\x18\n" +
+	"\acluster\x18\x0f \x01(\tR\acluster\"\xfc\x04\n" +
 	"\tGateClaim\x12\x12\n" +
 	"\x04gate\x18\x01 \x01(\x06R\x04gate\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x14\n" +
@@ -2032,7 +2057,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x06_terms\"K\n" +
 	"\bCellPlan\x12\x1a\n" +
 	"\bcapacity\x18\x01 \x03(\x02R\bcapacity\x12#\n" +
-	"\rothers_demand\x18\x02 \x03(\x02R\fothersDemand*\x92\x02\n" +
+	"\rothers_demand\x18\x02 \x03(\x02R\fothersDemand*\xab\x02\n" +
 	"\tPeerFrame\x12\x1a\n" +
 	"\x16PEER_FRAME_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10PEER_FRAME_HELLO\x10\x01\x12\x16\n" +
@@ -2045,7 +2070,8 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x10PEER_FRAME_GRANT\x10\b\x12\x16\n" +
 	"\x12PEER_FRAME_RESULTS\x10\t\x12\x16\n" +
 	"\x12PEER_FRAME_REFUSAL\x10\n" +
-	"2\x87\x01\n" +
+	"\x12\x17\n" +
+	"\x13PEER_FRAME_IDENTIFY\x10\x0f2\x87\x01\n" +
 	"\aControl\x127\n" +
 	"\x06Attach\x12\x11.ebb.v1.FromRelay\x1a\x16.ebb.v1.FromController(\x010\x01\x12C\n" +
 	"\n" +

@@ -198,8 +198,10 @@ func (JobNews) EnumDescriptor() ([]byte, []int) {
 
 // DispatchHello opens a client's connection to a dispatcher.
 type DispatchHello struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cell          string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	// The id of the cluster that gave the client its lease.
+	Cluster       string `protobuf:"bytes,15,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -237,6 +239,13 @@ func (*DispatchHello) Descriptor() ([]byte, []int) {
 func (x *DispatchHello) GetCell() string {
 	if x != nil {
 		return x.Cell
+	}
+	return ""
+}
+
+func (x *DispatchHello) GetCluster() string {
+	if x != nil {
+		return x.Cluster
 	}
 	return ""
 }
@@ -1699,9 +1708,10 @@ var File_ebb_v1_dispatch_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\n" +
-	"\x15ebb/v1/dispatch.proto\x12\x06ebb.v1\x1a\x13ebb/v1/report.proto\x1a\x12ebb/v1/terms.proto\"#\n" +
+	"\x15ebb/v1/dispatch.proto\x12\x06ebb.v1\x1a\x13ebb/v1/report.proto\x1a\x12ebb/v1/terms.proto\"=\n" +
 	"\rDispatchHello\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\tR\x04cell\"\xd8\x02\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x18\n" +
+	"\acluster\x18\x0f \x01(\tR\acluster\"\xd8\x02\n" +
 	"\n" +
 	"FromClient\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +

@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// EntryStatus is final: sending the entry again cannot turn a refusal into an acknowledgement.
+// EntryStatus is final, except for FOREIGN: sending the entry again cannot turn a refusal into an acknowledgement.
 type EntryStatus int32
 
 const (
@@ -33,6 +33,8 @@ const (
 	EntryStatus_ENTRY_STATUS_FORGED       EntryStatus = 4
 	EntryStatus_ENTRY_STATUS_PAST_HORIZON EntryStatus = 5
 	EntryStatus_ENTRY_STATUS_BAD_OUTCOME  EntryStatus = 6
+	// The token was signed with a key that this ledger does not have. Its own cluster may take it, so send it again.
+	EntryStatus_ENTRY_STATUS_FOREIGN EntryStatus = 7
 )
 
 // Enum value maps for EntryStatus.
@@ -45,6 +47,7 @@ var (
 		4: "ENTRY_STATUS_FORGED",
 		5: "ENTRY_STATUS_PAST_HORIZON",
 		6: "ENTRY_STATUS_BAD_OUTCOME",
+		7: "ENTRY_STATUS_FOREIGN",
 	}
 	EntryStatus_value = map[string]int32{
 		"ENTRY_STATUS_UNSPECIFIED":  0,
@@ -54,6 +57,7 @@ var (
 		"ENTRY_STATUS_FORGED":       4,
 		"ENTRY_STATUS_PAST_HORIZON": 5,
 		"ENTRY_STATUS_BAD_OUTCOME":  6,
+		"ENTRY_STATUS_FOREIGN":      7,
 	}
 )
 
@@ -136,6 +140,51 @@ func (Bias) EnumDescriptor() ([]byte, []int) {
 	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{1}
 }
 
+type SigningKeys struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Newest first.
+	Keys          [][]byte `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SigningKeys) Reset() {
+	*x = SigningKeys{}
+	mi := &file_ebb_v1_ledger_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SigningKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SigningKeys) ProtoMessage() {}
+
+func (x *SigningKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_ledger_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SigningKeys.ProtoReflect.Descriptor instead.
+func (*SigningKeys) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *SigningKeys) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type LedgerRedirect struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Leader        string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
@@ -145,7 +194,7 @@ type LedgerRedirect struct {
 
 func (x *LedgerRedirect) Reset() {
 	*x = LedgerRedirect{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[0]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -157,7 +206,7 @@ func (x *LedgerRedirect) String() string {
 func (*LedgerRedirect) ProtoMessage() {}
 
 func (x *LedgerRedirect) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[0]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -170,7 +219,7 @@ func (x *LedgerRedirect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerRedirect.ProtoReflect.Descriptor instead.
 func (*LedgerRedirect) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{0}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *LedgerRedirect) GetLeader() string {
@@ -191,7 +240,7 @@ type LedgerEntry struct {
 
 func (x *LedgerEntry) Reset() {
 	*x = LedgerEntry{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[1]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -203,7 +252,7 @@ func (x *LedgerEntry) String() string {
 func (*LedgerEntry) ProtoMessage() {}
 
 func (x *LedgerEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[1]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -216,7 +265,7 @@ func (x *LedgerEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerEntry.ProtoReflect.Descriptor instead.
 func (*LedgerEntry) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{1}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LedgerEntry) GetToken() string {
@@ -247,7 +296,7 @@ type AppendRequest struct {
 
 func (x *AppendRequest) Reset() {
 	*x = AppendRequest{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[2]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -259,7 +308,7 @@ func (x *AppendRequest) String() string {
 func (*AppendRequest) ProtoMessage() {}
 
 func (x *AppendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[2]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -272,7 +321,7 @@ func (x *AppendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRequest.ProtoReflect.Descriptor instead.
 func (*AppendRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{2}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AppendRequest) GetEntries() []*LedgerEntry {
@@ -306,7 +355,7 @@ type AppendResponse struct {
 
 func (x *AppendResponse) Reset() {
 	*x = AppendResponse{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[3]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +367,7 @@ func (x *AppendResponse) String() string {
 func (*AppendResponse) ProtoMessage() {}
 
 func (x *AppendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[3]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +380,7 @@ func (x *AppendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResponse.ProtoReflect.Descriptor instead.
 func (*AppendResponse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AppendResponse) GetStatuses() []EntryStatus {
@@ -351,7 +400,7 @@ type EstimateRequest struct {
 
 func (x *EstimateRequest) Reset() {
 	*x = EstimateRequest{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[4]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +412,7 @@ func (x *EstimateRequest) String() string {
 func (*EstimateRequest) ProtoMessage() {}
 
 func (x *EstimateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[4]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +425,7 @@ func (x *EstimateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EstimateRequest.ProtoReflect.Descriptor instead.
 func (*EstimateRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EstimateRequest) GetMissingIsZero() bool {
@@ -398,7 +447,7 @@ type Estimates struct {
 
 func (x *Estimates) Reset() {
 	*x = Estimates{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[5]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +459,7 @@ func (x *Estimates) String() string {
 func (*Estimates) ProtoMessage() {}
 
 func (x *Estimates) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[5]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +472,7 @@ func (x *Estimates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Estimates.ProtoReflect.Descriptor instead.
 func (*Estimates) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Estimates) GetEstimates() []*Estimate {
@@ -476,7 +525,7 @@ type Estimate struct {
 
 func (x *Estimate) Reset() {
 	*x = Estimate{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[6]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +537,7 @@ func (x *Estimate) String() string {
 func (*Estimate) ProtoMessage() {}
 
 func (x *Estimate) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[6]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +550,7 @@ func (x *Estimate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Estimate.ProtoReflect.Descriptor instead.
 func (*Estimate) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Estimate) GetSegment() string {
@@ -649,15 +698,17 @@ type ScanRequest struct {
 	// Give one row for each assignment, by leaving out the notices of those that have an outcome.
 	Merged bool `protobuf:"varint,1,opt,name=merged,proto3" json:"merged,omitempty"`
 	// Skip blocks issued wholly outside [since, until), in Unix seconds. Zero is no bound.
-	Since         int64 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
-	Until         int64 `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
+	Since int64 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
+	Until int64 `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
+	// Skip the blocks before this one. With LedgerInfo.next_block of an earlier scan, that leaves all that has come since.
+	FromBlock     uint64 `protobuf:"varint,10,opt,name=from_block,json=fromBlock,proto3" json:"from_block,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[7]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +720,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[7]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +733,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ScanRequest) GetMerged() bool {
@@ -706,6 +757,13 @@ func (x *ScanRequest) GetUntil() int64 {
 	return 0
 }
 
+func (x *ScanRequest) GetFromBlock() uint64 {
+	if x != nil {
+		return x.FromBlock
+	}
+	return 0
+}
+
 // A scan is a head, any number of blocks, the saved estimators in pieces, and an end. A backup file holds the same parts.
 type ScanPart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -722,7 +780,7 @@ type ScanPart struct {
 
 func (x *ScanPart) Reset() {
 	*x = ScanPart{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[8]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +792,7 @@ func (x *ScanPart) String() string {
 func (*ScanPart) ProtoMessage() {}
 
 func (x *ScanPart) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[8]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +805,7 @@ func (x *ScanPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanPart.ProtoReflect.Descriptor instead.
 func (*ScanPart) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ScanPart) GetPart() isScanPart_Part {
@@ -832,7 +890,7 @@ type EstimatorsPiece struct {
 
 func (x *EstimatorsPiece) Reset() {
 	*x = EstimatorsPiece{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[9]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +902,7 @@ func (x *EstimatorsPiece) String() string {
 func (*EstimatorsPiece) ProtoMessage() {}
 
 func (x *EstimatorsPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[9]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +915,7 @@ func (x *EstimatorsPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EstimatorsPiece.ProtoReflect.Descriptor instead.
 func (*EstimatorsPiece) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EstimatorsPiece) GetOffset() uint64 {
@@ -891,7 +949,7 @@ type ScanEnd struct {
 
 func (x *ScanEnd) Reset() {
 	*x = ScanEnd{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[10]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +961,7 @@ func (x *ScanEnd) String() string {
 func (*ScanEnd) ProtoMessage() {}
 
 func (x *ScanEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[10]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +974,7 @@ func (x *ScanEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanEnd.ProtoReflect.Descriptor instead.
 func (*ScanEnd) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ScanEnd) GetRows() uint64 {
@@ -967,7 +1025,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[11]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1037,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[11]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1050,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RestoreResponse) GetAdded() uint64 {
@@ -1036,7 +1094,7 @@ type PruneRequest struct {
 
 func (x *PruneRequest) Reset() {
 	*x = PruneRequest{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[12]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1106,7 @@ func (x *PruneRequest) String() string {
 func (*PruneRequest) ProtoMessage() {}
 
 func (x *PruneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[12]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1119,7 @@ func (x *PruneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PruneRequest.ProtoReflect.Descriptor instead.
 func (*PruneRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PruneRequest) GetBefore() int64 {
@@ -1095,7 +1153,7 @@ type PruneResponse struct {
 
 func (x *PruneResponse) Reset() {
 	*x = PruneResponse{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[13]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1165,7 @@ func (x *PruneResponse) String() string {
 func (*PruneResponse) ProtoMessage() {}
 
 func (x *PruneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[13]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1178,7 @@ func (x *PruneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PruneResponse.ProtoReflect.Descriptor instead.
 func (*PruneResponse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PruneResponse) GetRows() uint64 {
@@ -1145,7 +1203,7 @@ type DescribeLedgerRequest struct {
 
 func (x *DescribeLedgerRequest) Reset() {
 	*x = DescribeLedgerRequest{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[14]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1215,7 @@ func (x *DescribeLedgerRequest) String() string {
 func (*DescribeLedgerRequest) ProtoMessage() {}
 
 func (x *DescribeLedgerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[14]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1228,7 @@ func (x *DescribeLedgerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeLedgerRequest.ProtoReflect.Descriptor instead.
 func (*DescribeLedgerRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 type LedgerInfo struct {
@@ -1205,14 +1263,16 @@ type LedgerInfo struct {
 	Held []string `protobuf:"bytes,18,rep,name=held,proto3" json:"held,omitempty"`
 	// In a scan's head: rows from before this time are what a prune has yet to delete. Those
 	// before pruned_before need not be, since a restore by e6f8121 set that and deleted nothing.
-	DoomedBefore  int64 `protobuf:"varint,19,opt,name=doomed_before,json=doomedBefore,proto3" json:"doomed_before,omitempty"`
+	DoomedBefore int64 `protobuf:"varint,19,opt,name=doomed_before,json=doomedBefore,proto3" json:"doomed_before,omitempty"`
+	// The number of the first block that is not sealed yet.
+	NextBlock     uint64 `protobuf:"varint,30,opt,name=next_block,json=nextBlock,proto3" json:"next_block,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerInfo) Reset() {
 	*x = LedgerInfo{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[15]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1284,7 @@ func (x *LedgerInfo) String() string {
 func (*LedgerInfo) ProtoMessage() {}
 
 func (x *LedgerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[15]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1297,7 @@ func (x *LedgerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerInfo.ProtoReflect.Descriptor instead.
 func (*LedgerInfo) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LedgerInfo) GetRows() uint64 {
@@ -1373,6 +1433,13 @@ func (x *LedgerInfo) GetDoomedBefore() int64 {
 	return 0
 }
 
+func (x *LedgerInfo) GetNextBlock() uint64 {
+	if x != nil {
+		return x.NextBlock
+	}
+	return 0
+}
+
 type LedgerNodes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nodes         []*LedgerNode          `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
@@ -1382,7 +1449,7 @@ type LedgerNodes struct {
 
 func (x *LedgerNodes) Reset() {
 	*x = LedgerNodes{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[16]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1461,7 @@ func (x *LedgerNodes) String() string {
 func (*LedgerNodes) ProtoMessage() {}
 
 func (x *LedgerNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[16]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1474,7 @@ func (x *LedgerNodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerNodes.ProtoReflect.Descriptor instead.
 func (*LedgerNodes) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LedgerNodes) GetNodes() []*LedgerNode {
@@ -1429,7 +1496,7 @@ type LedgerNode struct {
 
 func (x *LedgerNode) Reset() {
 	*x = LedgerNode{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[17]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1508,7 @@ func (x *LedgerNode) String() string {
 func (*LedgerNode) ProtoMessage() {}
 
 func (x *LedgerNode) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[17]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1521,7 @@ func (x *LedgerNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerNode.ProtoReflect.Descriptor instead.
 func (*LedgerNode) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LedgerNode) GetAddr() string {
@@ -1482,7 +1549,9 @@ var File_ebb_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x13ebb/v1/ledger.proto\x12\x06ebb.v1\"(\n" +
+	"\x13ebb/v1/ledger.proto\x12\x06ebb.v1\"!\n" +
+	"\vSigningKeys\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\"(\n" +
 	"\x0eLedgerRedirect\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\"N\n" +
 	"\vLedgerEntry\x12\x14\n" +
@@ -1523,11 +1592,14 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\asuspect\x18\x13 \x01(\bR\asuspect\x12\x1a\n" +
 	"\bunproven\x18\x14 \x01(\bR\bunproven\x12!\n" +
 	"\fhelps_anyway\x18\x15 \x01(\bR\vhelpsAnyway\x12!\n" +
-	"\fharms_anyway\x18\x16 \x01(\bR\vharmsAnywayJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"Q\n" +
+	"\fharms_anyway\x18\x16 \x01(\bR\vharmsAnywayJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"p\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06merged\x18\x01 \x01(\bR\x06merged\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x14\n" +
-	"\x05until\x18\x03 \x01(\x03R\x05until\"\xb4\x01\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\x12\x1d\n" +
+	"\n" +
+	"from_block\x18\n" +
+	" \x01(\x04R\tfromBlock\"\xb4\x01\n" +
 	"\bScanPart\x12(\n" +
 	"\x04head\x18\x01 \x01(\v2\x12.ebb.v1.LedgerInfoH\x00R\x04head\x12\x16\n" +
 	"\x05block\x18\x02 \x01(\fH\x00R\x05block\x12#\n" +
@@ -1558,7 +1630,7 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\rPruneResponse\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\x17\n" +
-	"\x15DescribeLedgerRequest\"\xdb\x04\n" +
+	"\x15DescribeLedgerRequest\"\xfa\x04\n" +
 	"\n" +
 	"LedgerInfo\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12 \n" +
@@ -1582,7 +1654,9 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\vleader_addr\x18\x11 \x01(\tR\n" +
 	"leaderAddr\x12\x12\n" +
 	"\x04held\x18\x12 \x03(\tR\x04held\x12#\n" +
-	"\rdoomed_before\x18\x13 \x01(\x03R\fdoomedBeforeB\f\n" +
+	"\rdoomed_before\x18\x13 \x01(\x03R\fdoomedBefore\x12\x1d\n" +
+	"\n" +
+	"next_block\x18\x1e \x01(\x04R\tnextBlockB\f\n" +
 	"\n" +
 	"_days_left\"7\n" +
 	"\vLedgerNodes\x12(\n" +
@@ -1591,7 +1665,7 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"LedgerNode\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12&\n" +
 	"\x04info\x18\x02 \x01(\v2\x12.ebb.v1.LedgerInfoR\x04info\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error*\xd4\x01\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error*\xee\x01\n" +
 	"\vEntryStatus\x12\x1c\n" +
 	"\x18ENTRY_STATUS_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15ENTRY_STATUS_RECORDED\x10\x01\x12\x1a\n" +
@@ -1599,18 +1673,20 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\x16ENTRY_STATUS_MALFORMED\x10\x03\x12\x17\n" +
 	"\x13ENTRY_STATUS_FORGED\x10\x04\x12\x1d\n" +
 	"\x19ENTRY_STATUS_PAST_HORIZON\x10\x05\x12\x1c\n" +
-	"\x18ENTRY_STATUS_BAD_OUTCOME\x10\x06*<\n" +
+	"\x18ENTRY_STATUS_BAD_OUTCOME\x10\x06\x12\x18\n" +
+	"\x14ENTRY_STATUS_FOREIGN\x10\a*<\n" +
 	"\x04Bias\x12\r\n" +
 	"\tBIAS_NONE\x10\x00\x12\x0f\n" +
 	"\vBIAS_UNEVEN\x10\x01\x12\x14\n" +
-	"\x10BIAS_EVENTS_ONLY\x10\x022\xd5\x02\n" +
+	"\x10BIAS_EVENTS_ONLY\x10\x022\x87\x03\n" +
 	"\x06Ledger\x127\n" +
 	"\x06Append\x12\x15.ebb.v1.AppendRequest\x1a\x16.ebb.v1.AppendResponse\x126\n" +
 	"\bEstimate\x12\x17.ebb.v1.EstimateRequest\x1a\x11.ebb.v1.Estimates\x12/\n" +
 	"\x04Scan\x12\x13.ebb.v1.ScanRequest\x1a\x10.ebb.v1.ScanPart0\x01\x124\n" +
 	"\aRestore\x12\x10.ebb.v1.ScanPart\x1a\x17.ebb.v1.RestoreResponse\x124\n" +
 	"\x05Prune\x12\x14.ebb.v1.PruneRequest\x1a\x15.ebb.v1.PruneResponse\x12=\n" +
-	"\bDescribe\x12\x1d.ebb.v1.DescribeLedgerRequest\x1a\x12.ebb.v1.LedgerInfoB/Z-github.com/lanternfeed/ebb/proto/ebb/v1;ebbv1b\x06proto3"
+	"\bDescribe\x12\x1d.ebb.v1.DescribeLedgerRequest\x1a\x12.ebb.v1.LedgerInfo\x120\n" +
+	"\x04Keys\x12\x13.ebb.v1.SigningKeys\x1a\x13.ebb.v1.SigningKeysB/Z-github.com/lanternfeed/ebb/proto/ebb/v1;ebbv1b\x06proto3"
 
 var (
 	file_ebb_v1_ledger_proto_rawDescOnce sync.Once
@@ -1625,53 +1701,56 @@ func file_ebb_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ebb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_ebb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_ebb_v1_ledger_proto_goTypes = []any{
 	(EntryStatus)(0),              // 0: ebb.v1.EntryStatus
 	(Bias)(0),                     // 1: ebb.v1.Bias
-	(*LedgerRedirect)(nil),        // 2: ebb.v1.LedgerRedirect
-	(*LedgerEntry)(nil),           // 3: ebb.v1.LedgerEntry
-	(*AppendRequest)(nil),         // 4: ebb.v1.AppendRequest
-	(*AppendResponse)(nil),        // 5: ebb.v1.AppendResponse
-	(*EstimateRequest)(nil),       // 6: ebb.v1.EstimateRequest
-	(*Estimates)(nil),             // 7: ebb.v1.Estimates
-	(*Estimate)(nil),              // 8: ebb.v1.Estimate
-	(*ScanRequest)(nil),           // 9: ebb.v1.ScanRequest
-	(*ScanPart)(nil),              // 10: ebb.v1.ScanPart
-	(*EstimatorsPiece)(nil),       // 11: ebb.v1.EstimatorsPiece
-	(*ScanEnd)(nil),               // 12: ebb.v1.ScanEnd
-	(*RestoreResponse)(nil),       // 13: ebb.v1.RestoreResponse
-	(*PruneRequest)(nil),          // 14: ebb.v1.PruneRequest
-	(*PruneResponse)(nil),         // 15: ebb.v1.PruneResponse
-	(*DescribeLedgerRequest)(nil), // 16: ebb.v1.DescribeLedgerRequest
-	(*LedgerInfo)(nil),            // 17: ebb.v1.LedgerInfo
-	(*LedgerNodes)(nil),           // 18: ebb.v1.LedgerNodes
-	(*LedgerNode)(nil),            // 19: ebb.v1.LedgerNode
+	(*SigningKeys)(nil),           // 2: ebb.v1.SigningKeys
+	(*LedgerRedirect)(nil),        // 3: ebb.v1.LedgerRedirect
+	(*LedgerEntry)(nil),           // 4: ebb.v1.LedgerEntry
+	(*AppendRequest)(nil),         // 5: ebb.v1.AppendRequest
+	(*AppendResponse)(nil),        // 6: ebb.v1.AppendResponse
+	(*EstimateRequest)(nil),       // 7: ebb.v1.EstimateRequest
+	(*Estimates)(nil),             // 8: ebb.v1.Estimates
+	(*Estimate)(nil),              // 9: ebb.v1.Estimate
+	(*ScanRequest)(nil),           // 10: ebb.v1.ScanRequest
+	(*ScanPart)(nil),              // 11: ebb.v1.ScanPart
+	(*EstimatorsPiece)(nil),       // 12: ebb.v1.EstimatorsPiece
+	(*ScanEnd)(nil),               // 13: ebb.v1.ScanEnd
+	(*RestoreResponse)(nil),       // 14: ebb.v1.RestoreResponse
+	(*PruneRequest)(nil),          // 15: ebb.v1.PruneRequest
+	(*PruneResponse)(nil),         // 16: ebb.v1.PruneResponse
+	(*DescribeLedgerRequest)(nil), // 17: ebb.v1.DescribeLedgerRequest
+	(*LedgerInfo)(nil),            // 18: ebb.v1.LedgerInfo
+	(*LedgerNodes)(nil),           // 19: ebb.v1.LedgerNodes
+	(*LedgerNode)(nil),            // 20: ebb.v1.LedgerNode
 }
 var file_ebb_v1_ledger_proto_depIdxs = []int32{
-	3,  // 0: ebb.v1.AppendRequest.entries:type_name -> ebb.v1.LedgerEntry
+	4,  // 0: ebb.v1.AppendRequest.entries:type_name -> ebb.v1.LedgerEntry
 	0,  // 1: ebb.v1.AppendResponse.statuses:type_name -> ebb.v1.EntryStatus
-	8,  // 2: ebb.v1.Estimates.estimates:type_name -> ebb.v1.Estimate
+	9,  // 2: ebb.v1.Estimates.estimates:type_name -> ebb.v1.Estimate
 	1,  // 3: ebb.v1.Estimate.bias:type_name -> ebb.v1.Bias
-	17, // 4: ebb.v1.ScanPart.head:type_name -> ebb.v1.LedgerInfo
-	12, // 5: ebb.v1.ScanPart.end:type_name -> ebb.v1.ScanEnd
-	11, // 6: ebb.v1.ScanPart.estimators:type_name -> ebb.v1.EstimatorsPiece
-	19, // 7: ebb.v1.LedgerNodes.nodes:type_name -> ebb.v1.LedgerNode
-	17, // 8: ebb.v1.LedgerNode.info:type_name -> ebb.v1.LedgerInfo
-	4,  // 9: ebb.v1.Ledger.Append:input_type -> ebb.v1.AppendRequest
-	6,  // 10: ebb.v1.Ledger.Estimate:input_type -> ebb.v1.EstimateRequest
-	9,  // 11: ebb.v1.Ledger.Scan:input_type -> ebb.v1.ScanRequest
-	10, // 12: ebb.v1.Ledger.Restore:input_type -> ebb.v1.ScanPart
-	14, // 13: ebb.v1.Ledger.Prune:input_type -> ebb.v1.PruneRequest
-	16, // 14: ebb.v1.Ledger.Describe:input_type -> ebb.v1.DescribeLedgerRequest
-	5,  // 15: ebb.v1.Ledger.Append:output_type -> ebb.v1.AppendResponse
-	7,  // 16: ebb.v1.Ledger.Estimate:output_type -> ebb.v1.Estimates
-	10, // 17: ebb.v1.Ledger.Scan:output_type -> ebb.v1.ScanPart
-	13, // 18: ebb.v1.Ledger.Restore:output_type -> ebb.v1.RestoreResponse
-	15, // 19: ebb.v1.Ledger.Prune:output_type -> ebb.v1.PruneResponse
-	17, // 20: ebb.v1.Ledger.Describe:output_type -> ebb.v1.LedgerInfo
-	15, // [15:21] is the sub-list for method output_type
-	9,  // [9:15] is the sub-list for method input_type
+	18, // 4: ebb.v1.ScanPart.head:type_name -> ebb.v1.LedgerInfo
+	13, // 5: ebb.v1.ScanPart.end:type_name -> ebb.v1.ScanEnd
+	12, // 6: ebb.v1.ScanPart.estimators:type_name -> ebb.v1.EstimatorsPiece
+	20, // 7: ebb.v1.LedgerNodes.nodes:type_name -> ebb.v1.LedgerNode
+	18, // 8: ebb.v1.LedgerNode.info:type_name -> ebb.v1.LedgerInfo
+	5,  // 9: ebb.v1.Ledger.Append:input_type -> ebb.v1.AppendRequest
+	7,  // 10: ebb.v1.Ledger.Estimate:input_type -> ebb.v1.EstimateRequest
+	10, // 11: ebb.v1.Ledger.Scan:input_type -> ebb.v1.ScanRequest
+	11, // 12: ebb.v1.Ledger.Restore:input_type -> ebb.v1.ScanPart
+	15, // 13: ebb.v1.Ledger.Prune:input_type -> ebb.v1.PruneRequest
+	17, // 14: ebb.v1.Ledger.Describe:input_type -> ebb.v1.DescribeLedgerRequest
+	2,  // 15: ebb.v1.Ledger.Keys:input_type -> ebb.v1.SigningKeys
+	6,  // 16: ebb.v1.Ledger.Append:output_type -> ebb.v1.AppendResponse
+	8,  // 17: ebb.v1.Ledger.Estimate:output_type -> ebb.v1.Estimates
+	11, // 18: ebb.v1.Ledger.Scan:output_type -> ebb.v1.ScanPart
+	14, // 19: ebb.v1.Ledger.Restore:output_type -> ebb.v1.RestoreResponse
+	16, // 20: ebb.v1.Ledger.Prune:output_type -> ebb.v1.PruneResponse
+	18, // 21: ebb.v1.Ledger.Describe:output_type -> ebb.v1.LedgerInfo
+	2,  // 22: ebb.v1.Ledger.Keys:output_type -> ebb.v1.SigningKeys
+	16, // [16:23] is the sub-list for method output_type
+	9,  // [9:16] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name
@@ -1682,22 +1761,22 @@ func file_ebb_v1_ledger_proto_init() {
 	if File_ebb_v1_ledger_proto != nil {
 		return
 	}
-	file_ebb_v1_ledger_proto_msgTypes[1].OneofWrappers = []any{}
-	file_ebb_v1_ledger_proto_msgTypes[8].OneofWrappers = []any{
+	file_ebb_v1_ledger_proto_msgTypes[2].OneofWrappers = []any{}
+	file_ebb_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{
 		(*ScanPart_Head)(nil),
 		(*ScanPart_Block)(nil),
 		(*ScanPart_End)(nil),
 		(*ScanPart_Estimators)(nil),
 	}
-	file_ebb_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{}
-	file_ebb_v1_ledger_proto_msgTypes[15].OneofWrappers = []any{}
+	file_ebb_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
+	file_ebb_v1_ledger_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_ledger_proto_rawDesc), len(file_ebb_v1_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

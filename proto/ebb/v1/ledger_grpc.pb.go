@@ -25,6 +25,7 @@ const (
 	Ledger_Restore_FullMethodName  = "/ebb.v1.Ledger/Restore"
 	Ledger_Prune_FullMethodName    = "/ebb.v1.Ledger/Prune"
 	Ledger_Describe_FullMethodName = "/ebb.v1.Ledger/Describe"
+	Ledger_Keys_FullMethodName     = "/ebb.v1.Ledger/Keys"
 )
 
 // LedgerClient is the client API for Ledger service.
@@ -46,6 +47,8 @@ type LedgerClient interface {
 	Prune(ctx context.Context, in *PruneRequest, opts ...grpc.CallOption) (*PruneResponse, error)
 	// Describe answers from the node's own state, without waiting for the group.
 	Describe(ctx context.Context, in *DescribeLedgerRequest, opts ...grpc.CallOption) (*LedgerInfo, error)
+	// Keys adds the given signing keys, and returns all that the ledger honors. Role: operator.
+	Keys(ctx context.Context, in *SigningKeys, opts ...grpc.CallOption) (*SigningKeys, error)
 }
 
 type ledgerClient struct {
@@ -125,6 +128,16 @@ func (c *ledgerClient) Describe(ctx context.Context, in *DescribeLedgerRequest, 
 	return out, nil
 }
 
+func (c *ledgerClient) Keys(ctx context.Context, in *SigningKeys, opts ...grpc.CallOption) (*SigningKeys, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SigningKeys)
+	err := c.cc.Invoke(ctx, Ledger_Keys_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LedgerServer is the server API for Ledger service.
 // All implementations must embed UnimplementedLedgerServer
 // for forward compatibility.
@@ -144,6 +157,8 @@ type LedgerServer interface {
 	Prune(context.Context, *PruneRequest) (*PruneResponse, error)
 	// Describe answers from the node's own state, without waiting for the group.
 	Describe(context.Context, *DescribeLedgerRequest) (*LedgerInfo, error)
+	// Keys adds the given signing keys, and returns all that the ledger honors. Role: operator.
+	Keys(context.Context, *SigningKeys) (*SigningKeys, error)
 	mustEmbedUnimplementedLedgerServer()
 }
 
@@ -171,6 +186,9 @@ func (UnimplementedLedgerServer) Prune(context.Context, *PruneRequest) (*PruneRe
 }
 func (UnimplementedLedgerServer) Describe(context.Context, *DescribeLedgerRequest) (*LedgerInfo, error) {
 	return nil, status.Error(codes.Unimplemented, "method Describe not implemented")
+}
+func (UnimplementedLedgerServer) Keys(context.Context, *SigningKeys) (*SigningKeys, error) {
+	return nil, status.Error(codes.Unimplemented, "method Keys not implemented")
 }
 func (UnimplementedLedgerServer) mustEmbedUnimplementedLedgerServer() {}
 func (UnimplementedLedgerServer) testEmbeddedByValue()                {}
@@ -294,6 +312,24 @@ func _Ledger_Describe_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_Keys_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SigningKeys)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).Keys(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_Keys_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).Keys(ctx, req.(*SigningKeys))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Ledger_ServiceDesc is the grpc.ServiceDesc for Ledger service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -320,6 +356,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Describe",
 			Handler:    _Ledger_Describe_Handler,
+		},
+		{
+			MethodName: "Keys",
+			Handler:    _Ledger_Keys_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

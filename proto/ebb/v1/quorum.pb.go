@@ -182,6 +182,68 @@ func (*QuorumReply) Descriptor() ([]byte, []int) {
 	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{1}
 }
 
+type QuorumRetireRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	// The id of the cluster that takes over.
+	Successor string `protobuf:"bytes,2,opt,name=successor,proto3" json:"successor,omitempty"`
+	// Only say whether the group could be retired now.
+	DryRun        bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuorumRetireRequest) Reset() {
+	*x = QuorumRetireRequest{}
+	mi := &file_ebb_v1_quorum_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuorumRetireRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuorumRetireRequest) ProtoMessage() {}
+
+func (x *QuorumRetireRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_quorum_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuorumRetireRequest.ProtoReflect.Descriptor instead.
+func (*QuorumRetireRequest) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *QuorumRetireRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *QuorumRetireRequest) GetSuccessor() string {
+	if x != nil {
+		return x.Successor
+	}
+	return ""
+}
+
+func (x *QuorumRetireRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
 type QuorumCopyRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Group   string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -194,7 +256,7 @@ type QuorumCopyRequest struct {
 
 func (x *QuorumCopyRequest) Reset() {
 	*x = QuorumCopyRequest{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[2]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -206,7 +268,7 @@ func (x *QuorumCopyRequest) String() string {
 func (*QuorumCopyRequest) ProtoMessage() {}
 
 func (x *QuorumCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[2]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -219,7 +281,7 @@ func (x *QuorumCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumCopyRequest.ProtoReflect.Descriptor instead.
 func (*QuorumCopyRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{2}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *QuorumCopyRequest) GetGroup() string {
@@ -252,7 +314,7 @@ type QuorumBootstrapReply struct {
 
 func (x *QuorumBootstrapReply) Reset() {
 	*x = QuorumBootstrapReply{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[3]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -264,7 +326,7 @@ func (x *QuorumBootstrapReply) String() string {
 func (*QuorumBootstrapReply) ProtoMessage() {}
 
 func (x *QuorumBootstrapReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[3]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -277,7 +339,7 @@ func (x *QuorumBootstrapReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumBootstrapReply.ProtoReflect.Descriptor instead.
 func (*QuorumBootstrapReply) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{3}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *QuorumBootstrapReply) GetCreated() bool {
@@ -298,7 +360,7 @@ type QuorumReplaceRequest struct {
 
 func (x *QuorumReplaceRequest) Reset() {
 	*x = QuorumReplaceRequest{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[4]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +372,7 @@ func (x *QuorumReplaceRequest) String() string {
 func (*QuorumReplaceRequest) ProtoMessage() {}
 
 func (x *QuorumReplaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[4]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +385,7 @@ func (x *QuorumReplaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumReplaceRequest.ProtoReflect.Descriptor instead.
 func (*QuorumReplaceRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{4}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *QuorumReplaceRequest) GetGroup() string {
@@ -360,7 +422,7 @@ type QuorumSeat struct {
 
 func (x *QuorumSeat) Reset() {
 	*x = QuorumSeat{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[5]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +434,7 @@ func (x *QuorumSeat) String() string {
 func (*QuorumSeat) ProtoMessage() {}
 
 func (x *QuorumSeat) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[5]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +447,7 @@ func (x *QuorumSeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumSeat.ProtoReflect.Descriptor instead.
 func (*QuorumSeat) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{5}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *QuorumSeat) GetAddr() string {
@@ -419,14 +481,16 @@ type QuorumRoster struct {
 	// The solos of the node from which the group grew, as of then.
 	Solos []uint64 `protobuf:"fixed64,4,rep,packed,name=solos,proto3" json:"solos,omitempty"`
 	// For a group of one that has since moved or gained seats, but no second voter: its version before those changes.
-	LoneSince     uint64 `protobuf:"varint,5,opt,name=lone_since,json=loneSince,proto3" json:"lone_since,omitempty"`
+	LoneSince uint64 `protobuf:"varint,5,opt,name=lone_since,json=loneSince,proto3" json:"lone_since,omitempty"`
+	// The id of the cluster that this one was imported into. No proposal takes effect once it is set.
+	Successor     string `protobuf:"bytes,6,opt,name=successor,proto3" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QuorumRoster) Reset() {
 	*x = QuorumRoster{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[6]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +502,7 @@ func (x *QuorumRoster) String() string {
 func (*QuorumRoster) ProtoMessage() {}
 
 func (x *QuorumRoster) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[6]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +515,7 @@ func (x *QuorumRoster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumRoster.ProtoReflect.Descriptor instead.
 func (*QuorumRoster) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{6}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *QuorumRoster) GetVersion() uint64 {
@@ -489,6 +553,13 @@ func (x *QuorumRoster) GetLoneSince() uint64 {
 	return 0
 }
 
+func (x *QuorumRoster) GetSuccessor() string {
+	if x != nil {
+		return x.Successor
+	}
+	return ""
+}
+
 type QuorumStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Addr  string                 `protobuf:"bytes,1,opt,name=addr,proto3" json:"addr,omitempty"`
@@ -522,14 +593,16 @@ type QuorumStatus struct {
 	// About how long its recent syncs of the log took.
 	SyncMs uint64 `protobuf:"varint,20,opt,name=sync_ms,json=syncMs,proto3" json:"sync_ms,omitempty"`
 	// From a leader: the addresses whose seats it is changing, or may be.
-	Reseating     []string `protobuf:"bytes,21,rep,name=reseating,proto3" json:"reseating,omitempty"`
+	Reseating []string `protobuf:"bytes,21,rep,name=reseating,proto3" json:"reseating,omitempty"`
+	// The node obeys QuorumRoster.successor. Version 0.3 does not.
+	CanRetire     bool `protobuf:"varint,30,opt,name=can_retire,json=canRetire,proto3" json:"can_retire,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QuorumStatus) Reset() {
 	*x = QuorumStatus{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[7]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +614,7 @@ func (x *QuorumStatus) String() string {
 func (*QuorumStatus) ProtoMessage() {}
 
 func (x *QuorumStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[7]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +627,7 @@ func (x *QuorumStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumStatus.ProtoReflect.Descriptor instead.
 func (*QuorumStatus) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{7}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *QuorumStatus) GetAddr() string {
@@ -704,6 +777,13 @@ func (x *QuorumStatus) GetReseating() []string {
 	return nil
 }
 
+func (x *QuorumStatus) GetCanRetire() bool {
+	if x != nil {
+		return x.CanRetire
+	}
+	return false
+}
+
 // QuorumPosition names a log entry.
 type QuorumPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -715,7 +795,7 @@ type QuorumPosition struct {
 
 func (x *QuorumPosition) Reset() {
 	*x = QuorumPosition{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[8]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +807,7 @@ func (x *QuorumPosition) String() string {
 func (*QuorumPosition) ProtoMessage() {}
 
 func (x *QuorumPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[8]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +820,7 @@ func (x *QuorumPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumPosition.ProtoReflect.Descriptor instead.
 func (*QuorumPosition) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{8}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *QuorumPosition) GetTerm() uint64 {
@@ -768,7 +848,7 @@ type QuorumFork struct {
 
 func (x *QuorumFork) Reset() {
 	*x = QuorumFork{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[9]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +860,7 @@ func (x *QuorumFork) String() string {
 func (*QuorumFork) ProtoMessage() {}
 
 func (x *QuorumFork) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[9]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +873,7 @@ func (x *QuorumFork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumFork.ProtoReflect.Descriptor instead.
 func (*QuorumFork) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{9}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *QuorumFork) GetParent() uint64 {
@@ -826,7 +906,7 @@ type QuorumEnvelope struct {
 
 func (x *QuorumEnvelope) Reset() {
 	*x = QuorumEnvelope{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[10]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +918,7 @@ func (x *QuorumEnvelope) String() string {
 func (*QuorumEnvelope) ProtoMessage() {}
 
 func (x *QuorumEnvelope) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[10]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +931,7 @@ func (x *QuorumEnvelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumEnvelope.ProtoReflect.Descriptor instead.
 func (*QuorumEnvelope) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{10}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *QuorumEnvelope) GetCluster() uint64 {
@@ -899,7 +979,7 @@ type QuorumBatch struct {
 
 func (x *QuorumBatch) Reset() {
 	*x = QuorumBatch{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[11]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +991,7 @@ func (x *QuorumBatch) String() string {
 func (*QuorumBatch) ProtoMessage() {}
 
 func (x *QuorumBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[11]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1004,7 @@ func (x *QuorumBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumBatch.ProtoReflect.Descriptor instead.
 func (*QuorumBatch) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{11}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *QuorumBatch) GetGroup() string {
@@ -960,7 +1040,7 @@ type QuorumChunk struct {
 
 func (x *QuorumChunk) Reset() {
 	*x = QuorumChunk{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[12]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1052,7 @@ func (x *QuorumChunk) String() string {
 func (*QuorumChunk) ProtoMessage() {}
 
 func (x *QuorumChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[12]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1065,7 @@ func (x *QuorumChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumChunk.ProtoReflect.Descriptor instead.
 func (*QuorumChunk) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{12}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *QuorumChunk) GetGroup() string {
@@ -1050,14 +1130,16 @@ type QuorumIdentity struct {
 	// No log that ends before this may lead the cluster.
 	Owed *QuorumPosition `protobuf:"bytes,7,opt,name=owed,proto3" json:"owed,omitempty"`
 	// A random mark for each of the latest times that the node has started as a group of one.
-	Solos         []uint64 `protobuf:"fixed64,8,rep,packed,name=solos,proto3" json:"solos,omitempty"`
+	Solos []uint64 `protobuf:"fixed64,8,rep,packed,name=solos,proto3" json:"solos,omitempty"`
+	// The id of the cluster that this folder was imported into.
+	Successor     string `protobuf:"bytes,9,opt,name=successor,proto3" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QuorumIdentity) Reset() {
 	*x = QuorumIdentity{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[13]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1151,7 @@ func (x *QuorumIdentity) String() string {
 func (*QuorumIdentity) ProtoMessage() {}
 
 func (x *QuorumIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[13]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1164,7 @@ func (x *QuorumIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumIdentity.ProtoReflect.Descriptor instead.
 func (*QuorumIdentity) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{13}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *QuorumIdentity) GetFormat() uint32 {
@@ -1141,6 +1223,13 @@ func (x *QuorumIdentity) GetSolos() []uint64 {
 	return nil
 }
 
+func (x *QuorumIdentity) GetSuccessor() string {
+	if x != nil {
+		return x.Successor
+	}
+	return ""
+}
+
 // QuorumFrame is one synced write to the log. Its entries replace whatever
 // followed prev_index.
 type QuorumFrame struct {
@@ -1162,7 +1251,7 @@ type QuorumFrame struct {
 
 func (x *QuorumFrame) Reset() {
 	*x = QuorumFrame{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[14]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1263,7 @@ func (x *QuorumFrame) String() string {
 func (*QuorumFrame) ProtoMessage() {}
 
 func (x *QuorumFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[14]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1276,7 @@ func (x *QuorumFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumFrame.ProtoReflect.Descriptor instead.
 func (*QuorumFrame) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{14}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *QuorumFrame) GetTerm() uint64 {
@@ -1258,7 +1347,7 @@ type QuorumEntry struct {
 
 func (x *QuorumEntry) Reset() {
 	*x = QuorumEntry{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[15]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1359,7 @@ func (x *QuorumEntry) String() string {
 func (*QuorumEntry) ProtoMessage() {}
 
 func (x *QuorumEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[15]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1372,7 @@ func (x *QuorumEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumEntry.ProtoReflect.Descriptor instead.
 func (*QuorumEntry) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{15}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *QuorumEntry) GetTerm() uint64 {
@@ -1319,7 +1408,7 @@ type QuorumApplied struct {
 
 func (x *QuorumApplied) Reset() {
 	*x = QuorumApplied{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[16]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1420,7 @@ func (x *QuorumApplied) String() string {
 func (*QuorumApplied) ProtoMessage() {}
 
 func (x *QuorumApplied) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[16]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1433,7 @@ func (x *QuorumApplied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumApplied.ProtoReflect.Descriptor instead.
 func (*QuorumApplied) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{16}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *QuorumApplied) GetIndex() uint64 {
@@ -1376,13 +1465,14 @@ type QuorumRosterChange struct {
 	Seats       []*QuorumSeat `protobuf:"bytes,2,rep,name=seats,proto3" json:"seats,omitempty"`
 	// Set when a group of one grows.
 	Solos         []uint64 `protobuf:"fixed64,3,rep,packed,name=solos,proto3" json:"solos,omitempty"`
+	Successor     string   `protobuf:"bytes,4,opt,name=successor,proto3" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QuorumRosterChange) Reset() {
 	*x = QuorumRosterChange{}
-	mi := &file_ebb_v1_quorum_proto_msgTypes[17]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1484,7 @@ func (x *QuorumRosterChange) String() string {
 func (*QuorumRosterChange) ProtoMessage() {}
 
 func (x *QuorumRosterChange) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_quorum_proto_msgTypes[17]
+	mi := &file_ebb_v1_quorum_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1497,7 @@ func (x *QuorumRosterChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuorumRosterChange.ProtoReflect.Descriptor instead.
 func (*QuorumRosterChange) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{17}
+	return file_ebb_v1_quorum_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *QuorumRosterChange) GetBaseVersion() uint64 {
@@ -1431,6 +1521,13 @@ func (x *QuorumRosterChange) GetSolos() []uint64 {
 	return nil
 }
 
+func (x *QuorumRosterChange) GetSuccessor() string {
+	if x != nil {
+		return x.Successor
+	}
+	return ""
+}
+
 var File_ebb_v1_quorum_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_quorum_proto_rawDesc = "" +
@@ -1439,7 +1536,11 @@ const file_ebb_v1_quorum_proto_rawDesc = "" +
 	"\rQuorumRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1b\n" +
 	"\tfrom_addr\x18\x02 \x01(\tR\bfromAddr\"\r\n" +
-	"\vQuorumReply\"f\n" +
+	"\vQuorumReply\"b\n" +
+	"\x13QuorumRetireRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1c\n" +
+	"\tsuccessor\x18\x02 \x01(\tR\tsuccessor\x12\x17\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"f\n" +
 	"\x11QuorumCopyRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12!\n" +
@@ -1454,14 +1555,15 @@ const file_ebb_v1_quorum_proto_rawDesc = "" +
 	"QuorumSeat\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05voter\x18\x03 \x01(\bR\x05voter\"\x9f\x01\n" +
+	"\x05voter\x18\x03 \x01(\bR\x05voter\"\xbd\x01\n" +
 	"\fQuorumRoster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
 	"\x05seats\x18\x02 \x03(\v2\x12.ebb.v1.QuorumSeatR\x05seats\x12\x16\n" +
 	"\x06former\x18\x03 \x03(\tR\x06former\x12\x14\n" +
 	"\x05solos\x18\x04 \x03(\x06R\x05solos\x12\x1d\n" +
 	"\n" +
-	"lone_since\x18\x05 \x01(\x04R\tloneSince\"\xbf\x05\n" +
+	"lone_since\x18\x05 \x01(\x04R\tloneSince\x12\x1c\n" +
+	"\tsuccessor\x18\x06 \x01(\tR\tsuccessor\"\xde\x05\n" +
 	"\fQuorumStatus\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x0e\n" +
@@ -1486,7 +1588,9 @@ const file_ebb_v1_quorum_proto_rawDesc = "" +
 	"\x05peers\x18\x12 \x03(\tR\x05peers\x12(\n" +
 	"\rflushed_index\x18\x13 \x01(\x04H\x00R\fflushedIndex\x88\x01\x01\x12\x17\n" +
 	"\async_ms\x18\x14 \x01(\x04R\x06syncMs\x12\x1c\n" +
-	"\treseating\x18\x15 \x03(\tR\treseatingB\x10\n" +
+	"\treseating\x18\x15 \x03(\tR\treseating\x12\x1d\n" +
+	"\n" +
+	"can_retire\x18\x1e \x01(\bR\tcanRetireB\x10\n" +
 	"\x0e_flushed_index\":\n" +
 	"\x0eQuorumPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
@@ -1514,7 +1618,7 @@ const file_ebb_v1_quorum_proto_rawDesc = "" +
 	"\bchecksum\x18\x05 \x01(\aR\bchecksum\x12\x10\n" +
 	"\x03end\x18\x06 \x01(\bR\x03end\x12\x1f\n" +
 	"\vtotal_bytes\x18\a \x01(\x04R\n" +
-	"totalBytes\"\x8b\x02\n" +
+	"totalBytes\"\xa9\x02\n" +
 	"\x0eQuorumIdentity\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x18\n" +
@@ -1524,7 +1628,8 @@ const file_ebb_v1_quorum_proto_rawDesc = "" +
 	"admittedBy\x12(\n" +
 	"\x05forks\x18\x06 \x03(\v2\x12.ebb.v1.QuorumForkR\x05forks\x12*\n" +
 	"\x04owed\x18\a \x01(\v2\x16.ebb.v1.QuorumPositionR\x04owed\x12\x14\n" +
-	"\x05solos\x18\b \x03(\x06R\x05solos\"\x94\x02\n" +
+	"\x05solos\x18\b \x03(\x06R\x05solos\x12\x1c\n" +
+	"\tsuccessor\x18\t \x01(\tR\tsuccessor\"\x94\x02\n" +
 	"\vQuorumFrame\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x06R\x04vote\x12\x16\n" +
@@ -1543,11 +1648,12 @@ const file_ebb_v1_quorum_proto_rawDesc = "" +
 	"\rQuorumApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12,\n" +
-	"\x06roster\x18\x03 \x01(\v2\x14.ebb.v1.QuorumRosterR\x06roster\"w\n" +
+	"\x06roster\x18\x03 \x01(\v2\x14.ebb.v1.QuorumRosterR\x06roster\"\x95\x01\n" +
 	"\x12QuorumRosterChange\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12(\n" +
 	"\x05seats\x18\x02 \x03(\v2\x12.ebb.v1.QuorumSeatR\x05seats\x12\x14\n" +
-	"\x05solos\x18\x03 \x03(\x06R\x05solos*\xfe\x01\n" +
+	"\x05solos\x18\x03 \x03(\x06R\x05solos\x12\x1c\n" +
+	"\tsuccessor\x18\x04 \x01(\tR\tsuccessor*\xfe\x01\n" +
 	"\vQuorumState\x12\x1c\n" +
 	"\x18QUORUM_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12QUORUM_STATE_EMPTY\x10\x01\x12\x19\n" +
@@ -1557,7 +1663,7 @@ const file_ebb_v1_quorum_proto_rawDesc = "" +
 	"\x14QUORUM_STATE_LEARNER\x10\x05\x12\x19\n" +
 	"\x15QUORUM_STATE_FOLLOWER\x10\x06\x12\x17\n" +
 	"\x13QUORUM_STATE_LEADER\x10\a\x12\x1c\n" +
-	"\x18QUORUM_STATE_DISK_FAILED\x10\b2\xd6\x03\n" +
+	"\x18QUORUM_STATE_DISK_FAILED\x10\b2\x92\x04\n" +
 	"\x06Quorum\x124\n" +
 	"\x05Probe\x12\x15.ebb.v1.QuorumRequest\x1a\x14.ebb.v1.QuorumStatus\x125\n" +
 	"\aDeliver\x12\x13.ebb.v1.QuorumBatch\x1a\x13.ebb.v1.QuorumReply(\x01\x126\n" +
@@ -1566,7 +1672,8 @@ const file_ebb_v1_quorum_proto_rawDesc = "" +
 	"\tBootstrap\x12\x15.ebb.v1.QuorumRequest\x1a\x1c.ebb.v1.QuorumBootstrapReply\x12<\n" +
 	"\aReplace\x12\x1c.ebb.v1.QuorumReplaceRequest\x1a\x13.ebb.v1.QuorumReply\x126\n" +
 	"\bOverride\x12\x15.ebb.v1.QuorumRequest\x1a\x13.ebb.v1.QuorumReply\x125\n" +
-	"\aRebuild\x12\x15.ebb.v1.QuorumRequest\x1a\x13.ebb.v1.QuorumReplyB/Z-github.com/lanternfeed/ebb/proto/ebb/v1;ebbv1b\x06proto3"
+	"\aRebuild\x12\x15.ebb.v1.QuorumRequest\x1a\x13.ebb.v1.QuorumReply\x12:\n" +
+	"\x06Retire\x12\x1b.ebb.v1.QuorumRetireRequest\x1a\x13.ebb.v1.QuorumReplyB/Z-github.com/lanternfeed/ebb/proto/ebb/v1;ebbv1b\x06proto3"
 
 var (
 	file_ebb_v1_quorum_proto_rawDescOnce sync.Once
@@ -1581,62 +1688,65 @@ func file_ebb_v1_quorum_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_quorum_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_ebb_v1_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_ebb_v1_quorum_proto_goTypes = []any{
 	(QuorumState)(0),             // 0: ebb.v1.QuorumState
 	(*QuorumRequest)(nil),        // 1: ebb.v1.QuorumRequest
 	(*QuorumReply)(nil),          // 2: ebb.v1.QuorumReply
-	(*QuorumCopyRequest)(nil),    // 3: ebb.v1.QuorumCopyRequest
-	(*QuorumBootstrapReply)(nil), // 4: ebb.v1.QuorumBootstrapReply
-	(*QuorumReplaceRequest)(nil), // 5: ebb.v1.QuorumReplaceRequest
-	(*QuorumSeat)(nil),           // 6: ebb.v1.QuorumSeat
-	(*QuorumRoster)(nil),         // 7: ebb.v1.QuorumRoster
-	(*QuorumStatus)(nil),         // 8: ebb.v1.QuorumStatus
-	(*QuorumPosition)(nil),       // 9: ebb.v1.QuorumPosition
-	(*QuorumFork)(nil),           // 10: ebb.v1.QuorumFork
-	(*QuorumEnvelope)(nil),       // 11: ebb.v1.QuorumEnvelope
-	(*QuorumBatch)(nil),          // 12: ebb.v1.QuorumBatch
-	(*QuorumChunk)(nil),          // 13: ebb.v1.QuorumChunk
-	(*QuorumIdentity)(nil),       // 14: ebb.v1.QuorumIdentity
-	(*QuorumFrame)(nil),          // 15: ebb.v1.QuorumFrame
-	(*QuorumEntry)(nil),          // 16: ebb.v1.QuorumEntry
-	(*QuorumApplied)(nil),        // 17: ebb.v1.QuorumApplied
-	(*QuorumRosterChange)(nil),   // 18: ebb.v1.QuorumRosterChange
+	(*QuorumRetireRequest)(nil),  // 3: ebb.v1.QuorumRetireRequest
+	(*QuorumCopyRequest)(nil),    // 4: ebb.v1.QuorumCopyRequest
+	(*QuorumBootstrapReply)(nil), // 5: ebb.v1.QuorumBootstrapReply
+	(*QuorumReplaceRequest)(nil), // 6: ebb.v1.QuorumReplaceRequest
+	(*QuorumSeat)(nil),           // 7: ebb.v1.QuorumSeat
+	(*QuorumRoster)(nil),         // 8: ebb.v1.QuorumRoster
+	(*QuorumStatus)(nil),         // 9: ebb.v1.QuorumStatus
+	(*QuorumPosition)(nil),       // 10: ebb.v1.QuorumPosition
+	(*QuorumFork)(nil),           // 11: ebb.v1.QuorumFork
+	(*QuorumEnvelope)(nil),       // 12: ebb.v1.QuorumEnvelope
+	(*QuorumBatch)(nil),          // 13: ebb.v1.QuorumBatch
+	(*QuorumChunk)(nil),          // 14: ebb.v1.QuorumChunk
+	(*QuorumIdentity)(nil),       // 15: ebb.v1.QuorumIdentity
+	(*QuorumFrame)(nil),          // 16: ebb.v1.QuorumFrame
+	(*QuorumEntry)(nil),          // 17: ebb.v1.QuorumEntry
+	(*QuorumApplied)(nil),        // 18: ebb.v1.QuorumApplied
+	(*QuorumRosterChange)(nil),   // 19: ebb.v1.QuorumRosterChange
 }
 var file_ebb_v1_quorum_proto_depIdxs = []int32{
-	6,  // 0: ebb.v1.QuorumRoster.seats:type_name -> ebb.v1.QuorumSeat
+	7,  // 0: ebb.v1.QuorumRoster.seats:type_name -> ebb.v1.QuorumSeat
 	0,  // 1: ebb.v1.QuorumStatus.state:type_name -> ebb.v1.QuorumState
-	7,  // 2: ebb.v1.QuorumStatus.roster:type_name -> ebb.v1.QuorumRoster
-	7,  // 3: ebb.v1.QuorumStatus.admitted_by:type_name -> ebb.v1.QuorumRoster
-	9,  // 4: ebb.v1.QuorumStatus.committed:type_name -> ebb.v1.QuorumPosition
-	10, // 5: ebb.v1.QuorumStatus.forks:type_name -> ebb.v1.QuorumFork
-	9,  // 6: ebb.v1.QuorumFork.end:type_name -> ebb.v1.QuorumPosition
-	11, // 7: ebb.v1.QuorumBatch.envelopes:type_name -> ebb.v1.QuorumEnvelope
-	11, // 8: ebb.v1.QuorumChunk.header:type_name -> ebb.v1.QuorumEnvelope
-	7,  // 9: ebb.v1.QuorumIdentity.admitted_by:type_name -> ebb.v1.QuorumRoster
-	10, // 10: ebb.v1.QuorumIdentity.forks:type_name -> ebb.v1.QuorumFork
-	9,  // 11: ebb.v1.QuorumIdentity.owed:type_name -> ebb.v1.QuorumPosition
-	16, // 12: ebb.v1.QuorumFrame.entries:type_name -> ebb.v1.QuorumEntry
-	7,  // 13: ebb.v1.QuorumApplied.roster:type_name -> ebb.v1.QuorumRoster
-	6,  // 14: ebb.v1.QuorumRosterChange.seats:type_name -> ebb.v1.QuorumSeat
+	8,  // 2: ebb.v1.QuorumStatus.roster:type_name -> ebb.v1.QuorumRoster
+	8,  // 3: ebb.v1.QuorumStatus.admitted_by:type_name -> ebb.v1.QuorumRoster
+	10, // 4: ebb.v1.QuorumStatus.committed:type_name -> ebb.v1.QuorumPosition
+	11, // 5: ebb.v1.QuorumStatus.forks:type_name -> ebb.v1.QuorumFork
+	10, // 6: ebb.v1.QuorumFork.end:type_name -> ebb.v1.QuorumPosition
+	12, // 7: ebb.v1.QuorumBatch.envelopes:type_name -> ebb.v1.QuorumEnvelope
+	12, // 8: ebb.v1.QuorumChunk.header:type_name -> ebb.v1.QuorumEnvelope
+	8,  // 9: ebb.v1.QuorumIdentity.admitted_by:type_name -> ebb.v1.QuorumRoster
+	11, // 10: ebb.v1.QuorumIdentity.forks:type_name -> ebb.v1.QuorumFork
+	10, // 11: ebb.v1.QuorumIdentity.owed:type_name -> ebb.v1.QuorumPosition
+	17, // 12: ebb.v1.QuorumFrame.entries:type_name -> ebb.v1.QuorumEntry
+	8,  // 13: ebb.v1.QuorumApplied.roster:type_name -> ebb.v1.QuorumRoster
+	7,  // 14: ebb.v1.QuorumRosterChange.seats:type_name -> ebb.v1.QuorumSeat
 	1,  // 15: ebb.v1.Quorum.Probe:input_type -> ebb.v1.QuorumRequest
-	12, // 16: ebb.v1.Quorum.Deliver:input_type -> ebb.v1.QuorumBatch
-	13, // 17: ebb.v1.Quorum.Snapshot:input_type -> ebb.v1.QuorumChunk
-	3,  // 18: ebb.v1.Quorum.Copy:input_type -> ebb.v1.QuorumCopyRequest
+	13, // 16: ebb.v1.Quorum.Deliver:input_type -> ebb.v1.QuorumBatch
+	14, // 17: ebb.v1.Quorum.Snapshot:input_type -> ebb.v1.QuorumChunk
+	4,  // 18: ebb.v1.Quorum.Copy:input_type -> ebb.v1.QuorumCopyRequest
 	1,  // 19: ebb.v1.Quorum.Bootstrap:input_type -> ebb.v1.QuorumRequest
-	5,  // 20: ebb.v1.Quorum.Replace:input_type -> ebb.v1.QuorumReplaceRequest
+	6,  // 20: ebb.v1.Quorum.Replace:input_type -> ebb.v1.QuorumReplaceRequest
 	1,  // 21: ebb.v1.Quorum.Override:input_type -> ebb.v1.QuorumRequest
 	1,  // 22: ebb.v1.Quorum.Rebuild:input_type -> ebb.v1.QuorumRequest
-	8,  // 23: ebb.v1.Quorum.Probe:output_type -> ebb.v1.QuorumStatus
-	2,  // 24: ebb.v1.Quorum.Deliver:output_type -> ebb.v1.QuorumReply
-	2,  // 25: ebb.v1.Quorum.Snapshot:output_type -> ebb.v1.QuorumReply
-	13, // 26: ebb.v1.Quorum.Copy:output_type -> ebb.v1.QuorumChunk
-	4,  // 27: ebb.v1.Quorum.Bootstrap:output_type -> ebb.v1.QuorumBootstrapReply
-	2,  // 28: ebb.v1.Quorum.Replace:output_type -> ebb.v1.QuorumReply
-	2,  // 29: ebb.v1.Quorum.Override:output_type -> ebb.v1.QuorumReply
-	2,  // 30: ebb.v1.Quorum.Rebuild:output_type -> ebb.v1.QuorumReply
-	23, // [23:31] is the sub-list for method output_type
-	15, // [15:23] is the sub-list for method input_type
+	3,  // 23: ebb.v1.Quorum.Retire:input_type -> ebb.v1.QuorumRetireRequest
+	9,  // 24: ebb.v1.Quorum.Probe:output_type -> ebb.v1.QuorumStatus
+	2,  // 25: ebb.v1.Quorum.Deliver:output_type -> ebb.v1.QuorumReply
+	2,  // 26: ebb.v1.Quorum.Snapshot:output_type -> ebb.v1.QuorumReply
+	14, // 27: ebb.v1.Quorum.Copy:output_type -> ebb.v1.QuorumChunk
+	5,  // 28: ebb.v1.Quorum.Bootstrap:output_type -> ebb.v1.QuorumBootstrapReply
+	2,  // 29: ebb.v1.Quorum.Replace:output_type -> ebb.v1.QuorumReply
+	2,  // 30: ebb.v1.Quorum.Override:output_type -> ebb.v1.QuorumReply
+	2,  // 31: ebb.v1.Quorum.Rebuild:output_type -> ebb.v1.QuorumReply
+	2,  // 32: ebb.v1.Quorum.Retire:output_type -> ebb.v1.QuorumReply
+	24, // [24:33] is the sub-list for method output_type
+	15, // [15:24] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
 	15, // [15:15] is the sub-list for extension extendee
 	0,  // [0:15] is the sub-list for field type_name
@@ -1647,15 +1757,15 @@ func file_ebb_v1_quorum_proto_init() {
 	if File_ebb_v1_quorum_proto != nil {
 		return
 	}
-	file_ebb_v1_quorum_proto_msgTypes[7].OneofWrappers = []any{}
-	file_ebb_v1_quorum_proto_msgTypes[14].OneofWrappers = []any{}
+	file_ebb_v1_quorum_proto_msgTypes[8].OneofWrappers = []any{}
+	file_ebb_v1_quorum_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_quorum_proto_rawDesc), len(file_ebb_v1_quorum_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

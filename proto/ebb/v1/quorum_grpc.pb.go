@@ -27,6 +27,7 @@ const (
 	Quorum_Replace_FullMethodName   = "/ebb.v1.Quorum/Replace"
 	Quorum_Override_FullMethodName  = "/ebb.v1.Quorum/Override"
 	Quorum_Rebuild_FullMethodName   = "/ebb.v1.Quorum/Rebuild"
+	Quorum_Retire_FullMethodName    = "/ebb.v1.Quorum/Retire"
 )
 
 // QuorumClient is the client API for Quorum service.
@@ -46,12 +47,14 @@ type QuorumClient interface {
 	Copy(ctx context.Context, in *QuorumCopyRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[QuorumChunk], error)
 	// Bootstrap creates the group unless it exists. Roles: operator, server.
 	Bootstrap(ctx context.Context, in *QuorumRequest, opts ...grpc.CallOption) (*QuorumBootstrapReply, error)
-	// Replace moves, adds or removes a seat. Only the leader accepts it. Role: operator.
+	// Replace moves a seat to another address. Only the leader accepts it. Role: operator.
 	Replace(ctx context.Context, in *QuorumReplaceRequest, opts ...grpc.CallOption) (*QuorumReply, error)
 	// Override makes a node stop waiting for those that it cannot hear. Role: operator.
 	Override(ctx context.Context, in *QuorumRequest, opts ...grpc.CallOption) (*QuorumReply, error)
 	// Rebuild makes a node the only voter of a new group with its data. Role: operator.
 	Rebuild(ctx context.Context, in *QuorumRequest, opts ...grpc.CallOption) (*QuorumReply, error)
+	// Retire makes the group refuse every write from now on. Only the leader accepts it. Role: operator.
+	Retire(ctx context.Context, in *QuorumRetireRequest, opts ...grpc.CallOption) (*QuorumReply, error)
 }
 
 type quorumClient struct {
@@ -157,6 +160,16 @@ func (c *quorumClient) Rebuild(ctx context.Context, in *QuorumRequest, opts ...g
 	return out, nil
 }
 
+func (c *quorumClient) Retire(ctx context.Context, in *QuorumRetireRequest, opts ...grpc.CallOption) (*QuorumReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(QuorumReply)
+	err := c.cc.Invoke(ctx, Quorum_Retire_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // QuorumServer is the server API for Quorum service.
 // All implementations must embed UnimplementedQuorumServer
 // for forward compatibility.
@@ -174,12 +187,14 @@ type QuorumServer interface {
 	Copy(*QuorumCopyRequest, grpc.ServerStreamingServer[QuorumChunk]) error
 	// Bootstrap creates the group unless it exists. Roles: operator, server.
 	Bootstrap(context.Context, *QuorumRequest) (*QuorumBootstrapReply, error)
-	// Replace moves, adds or removes a seat. Only the leader accepts it. Role: operator.
+	// Replace moves a seat to another address. Only the leader accepts it. Role: operator.
 	Replace(context.Context, *QuorumReplaceRequest) (*QuorumReply, error)
 	// Override makes a node stop waiting for those that it cannot hear. Role: operator.
 	Override(context.Context, *QuorumRequest) (*QuorumReply, error)
 	// Rebuild makes a node the only voter of a new group with its data. Role: operator.
 	Rebuild(context.Context, *QuorumRequest) (*QuorumReply, error)
+	// Retire makes the group refuse every write from now on. Only the leader accepts it. Role: operator.
+	Retire(context.Context, *QuorumRetireRequest) (*QuorumReply, error)
 	mustEmbedUnimplementedQuorumServer()
 }
 
@@ -213,6 +228,9 @@ func (UnimplementedQuorumServer) Override(context.Context, *QuorumRequest) (*Quo
 }
 func (UnimplementedQuorumServer) Rebuild(context.Context, *QuorumRequest) (*QuorumReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Rebuild not implemented")
+}
+func (UnimplementedQuorumServer) Retire(context.Context, *QuorumRetireRequest) (*QuorumReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Retire not implemented")
 }
 func (UnimplementedQuorumServer) mustEmbedUnimplementedQuorumServer() {}
 func (UnimplementedQuorumServer) testEmbeddedByValue()                {}
@@ -350,6 +368,24 @@ func _Quorum_Rebuild_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Quorum_Retire_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(QuorumRetireRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(QuorumServer).Retire(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Quorum_Retire_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(QuorumServer).Retire(ctx, req.(*QuorumRetireRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Quorum_ServiceDesc is the grpc.ServiceDesc for Quorum service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -376,6 +412,10 @@ var Quorum_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Rebuild",
 			Handler:    _Quorum_Rebuild_Handler,
+		},
+		{
+			MethodName: "Retire",
+			Handler:    _Quorum_Retire_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
