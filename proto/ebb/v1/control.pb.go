@@ -748,9 +748,7 @@ type GateRecord struct {
 	// If it names no cell: the numbers of the formed cells that the leader has put it in.
 	Cells []uint32 `protobuf:"varint,11,rep,packed,name=cells,proto3" json:"cells,omitempty"`
 	// It would be usable, but for the misfit in its allowance.
-	Misfit bool `protobuf:"varint,12,opt,name=misfit,proto3" json:"misfit,omitempty"`
-	// The version of the model that it serves, if it states one.
-	Version       string `protobuf:"bytes,13,opt,name=version,proto3" json:"version,omitempty"`
+	Misfit        bool `protobuf:"varint,12,opt,name=misfit,proto3" json:"misfit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -867,13 +865,6 @@ func (x *GateRecord) GetMisfit() bool {
 		return x.Misfit
 	}
 	return false
-}
-
-func (x *GateRecord) GetVersion() string {
-	if x != nil {
-		return x.Version
-	}
-	return ""
 }
 
 type GateNews struct {
@@ -1965,7 +1956,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\astopped\x18\t \x01(\bR\astopped\x1a9\n" +
 	"\vSlicesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xc0\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xac\x02\n" +
 	"\n" +
 	"GateRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
@@ -1980,8 +1971,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x06usable\x18\n" +
 	" \x01(\bR\x06usable\x12\x14\n" +
 	"\x05cells\x18\v \x03(\rR\x05cells\x12\x16\n" +
-	"\x06misfit\x18\f \x01(\bR\x06misfit\x12\x18\n" +
-	"\aversion\x18\r \x01(\tR\aversion\"4\n" +
+	"\x06misfit\x18\f \x01(\bR\x06misfitJ\x04\b\r\x10\x0e\"4\n" +
 	"\bGateNews\x12(\n" +
 	"\x05gates\x18\x01 \x03(\v2\x12.ebb.v1.GateRecordR\x05gates\"\x8e\x01\n" +
 	"\bGateView\x12\x1a\n" +

@@ -481,7 +481,10 @@ type Order struct {
 	// The plan starts only once it is told that it is admitted. Its client says when it has returned.
 	Awaits bool `protobuf:"varint,20,opt,name=awaits,proto3" json:"awaits,omitempty"`
 	// The shards that a stage with all_shards runs on.
-	Shards        []string `protobuf:"bytes,21,rep,name=shards,proto3" json:"shards,omitempty"`
+	Shards []string `protobuf:"bytes,21,rep,name=shards,proto3" json:"shards,omitempty"`
+	// Of a forwarded call: as in the Job that makes it, with the versions that have answered that job since.
+	VersionSeed   uint64            `protobuf:"fixed64,30,opt,name=version_seed,json=versionSeed,proto3" json:"version_seed,omitempty"`
+	Versions      map[string]string `protobuf:"bytes,31,rep,name=versions,proto3" json:"versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -617,6 +620,20 @@ func (x *Order) GetAwaits() bool {
 func (x *Order) GetShards() []string {
 	if x != nil {
 		return x.Shards
+	}
+	return nil
+}
+
+func (x *Order) GetVersionSeed() uint64 {
+	if x != nil {
+		return x.VersionSeed
+	}
+	return 0
+}
+
+func (x *Order) GetVersions() map[string]string {
+	if x != nil {
+		return x.Versions
 	}
 	return nil
 }
@@ -1017,8 +1034,6 @@ type ToClient struct {
 	Vouch bool `protobuf:"varint,9,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	// Why another dispatcher may do better, though this one serves.
 	Lacking string `protobuf:"bytes,10,opt,name=lacking,proto3" json:"lacking,omitempty"`
-	// The version that each of gates states. It is empty if none states one.
-	Versions []string `protobuf:"bytes,11,rep,name=versions,proto3" json:"versions,omitempty"`
 	// Replaces the last that the client was sent.
 	Terms *CellTerms `protobuf:"bytes,12,opt,name=terms,proto3" json:"terms,omitempty"`
 	// The plan of an order that awaits may start.
@@ -1127,13 +1142,6 @@ func (x *ToClient) GetLacking() string {
 		return x.Lacking
 	}
 	return ""
-}
-
-func (x *ToClient) GetVersions() []string {
-	if x != nil {
-		return x.Versions
-	}
-	return nil
 }
 
 func (x *ToClient) GetTerms() *CellTerms {
@@ -1266,7 +1274,11 @@ type Job struct {
 	Carries []*Carry `protobuf:"bytes,16,rep,name=carries,proto3" json:"carries,omitempty"`
 	Replies [][]byte `protobuf:"bytes,17,rep,name=replies,proto3" json:"replies,omitempty"`
 	// The dispatcher has no other host to choose, so it cares only about long queues.
-	Sole          bool `protobuf:"varint,18,opt,name=sole,proto3" json:"sole,omitempty"`
+	Sole bool `protobuf:"varint,18,opt,name=sole,proto3" json:"sole,omitempty"`
+	// The same for all of a request's jobs, so that the calls which they forward choose the same version of a model.
+	VersionSeed uint64 `protobuf:"fixed64,30,opt,name=version_seed,json=versionSeed,proto3" json:"version_seed,omitempty"`
+	// The versions that the request is already using, by pool.
+	Versions      map[string]string `protobuf:"bytes,31,rep,name=versions,proto3" json:"versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1425,6 +1437,20 @@ func (x *Job) GetSole() bool {
 		return x.Sole
 	}
 	return false
+}
+
+func (x *Job) GetVersionSeed() uint64 {
+	if x != nil {
+		return x.VersionSeed
+	}
+	return 0
+}
+
+func (x *Job) GetVersions() map[string]string {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
 }
 
 // FromGate is a gate's state, and perhaps news of one job.
@@ -1733,7 +1759,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\n" +
 	"slowest_ns\x18\x02 \x01(\x03R\tslowestNs\x12\x16\n" +
 	"\x06failed\x18\x03 \x01(\bR\x06failed\x12\x12\n" +
-	"\x04done\x18\x04 \x01(\bR\x04done\"\x85\x03\n" +
+	"\x04done\x18\x04 \x01(\bR\x04done\"\x9e\x04\n" +
 	"\x05Order\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12*\n" +
 	"\x06stages\x18\x02 \x03(\v2\x12.ebb.v1.OrderStageR\x06stages\x12\x14\n" +
@@ -1750,7 +1776,12 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x0esecond_cost_ns\x18\f \x01(\x03R\fsecondCostNs\x12\x19\n" +
 	"\bvouch_at\x18\r \x01(\x03R\avouchAt\x12\x16\n" +
 	"\x06awaits\x18\x14 \x01(\bR\x06awaits\x12\x16\n" +
-	"\x06shards\x18\x15 \x03(\tR\x06shards\"\xae\x02\n" +
+	"\x06shards\x18\x15 \x03(\tR\x06shards\x12!\n" +
+	"\fversion_seed\x18\x1e \x01(\x06R\vversionSeed\x127\n" +
+	"\bversions\x18\x1f \x03(\v2\x1b.ebb.v1.Order.VersionsEntryR\bversions\x1a;\n" +
+	"\rVersionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xae\x02\n" +
 	"\n" +
 	"OrderStage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1781,7 +1812,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x05Carry\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\rR\x04step\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x05R\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\x05R\x02to\"\xfe\x02\n" +
+	"\x02to\x18\x03 \x01(\x05R\x02to\"\xe8\x02\n" +
 	"\bToClient\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\tR\x06closed\x12\x0e\n" +
@@ -1793,18 +1824,17 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\atrip_ns\x18\b \x01(\x03R\x06tripNs\x12\x14\n" +
 	"\x05vouch\x18\t \x01(\bR\x05vouch\x12\x18\n" +
 	"\alacking\x18\n" +
-	" \x01(\tR\alacking\x12\x1a\n" +
-	"\bversions\x18\v \x03(\tR\bversions\x12'\n" +
+	" \x01(\tR\alacking\x12'\n" +
 	"\x05terms\x18\f \x01(\v2\x11.ebb.v1.CellTermsR\x05terms\x12\x14\n" +
 	"\x05start\x18\x14 \x01(\bR\x05start\x12!\n" +
-	"\fstarts_plans\x18\x15 \x01(\bR\vstartsPlans\"\x88\x01\n" +
+	"\fstarts_plans\x18\x15 \x01(\bR\vstartsPlansJ\x04\b\v\x10\f\"\x88\x01\n" +
 	"\x06ToGate\x12\x1d\n" +
 	"\x03job\x18\x01 \x01(\v2\v.ebb.v1.JobR\x03job\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\x04R\x06cancel\x12\x14\n" +
 	"\x05blame\x18\x03 \x01(\bR\x05blame\x12\x12\n" +
 	"\x04ping\x18\x04 \x01(\bR\x04ping\x12\x1d\n" +
 	"\n" +
-	"blame_plan\x18\x05 \x01(\tR\tblamePlan\"\xbf\x03\n" +
+	"blame_plan\x18\x05 \x01(\tR\tblamePlan\"\xd6\x04\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x14\n" +
@@ -1825,7 +1855,12 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x04call\x18\x0f \x01(\fR\x04call\x12'\n" +
 	"\acarries\x18\x10 \x03(\v2\r.ebb.v1.CarryR\acarries\x12\x18\n" +
 	"\areplies\x18\x11 \x03(\fR\areplies\x12\x12\n" +
-	"\x04sole\x18\x12 \x01(\bR\x04sole\"\xa6\x04\n" +
+	"\x04sole\x18\x12 \x01(\bR\x04sole\x12!\n" +
+	"\fversion_seed\x18\x1e \x01(\x06R\vversionSeed\x125\n" +
+	"\bversions\x18\x1f \x03(\v2\x19.ebb.v1.Job.VersionsEntryR\bversions\x1a;\n" +
+	"\rVersionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa6\x04\n" +
 	"\bFromGate\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x12\n" +
 	"\x04gate\x18\x02 \x01(\x06R\x04gate\x12&\n" +
@@ -1887,7 +1922,7 @@ func file_ebb_v1_dispatch_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_dispatch_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ebb_v1_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_ebb_v1_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_ebb_v1_dispatch_proto_goTypes = []any{
 	(Verdict)(0),          // 0: ebb.v1.Verdict
 	(Intake)(0),           // 1: ebb.v1.Intake
@@ -1906,31 +1941,35 @@ var file_ebb_v1_dispatch_proto_goTypes = []any{
 	(*Job)(nil),           // 14: ebb.v1.Job
 	(*FromGate)(nil),      // 15: ebb.v1.FromGate
 	(*Slice)(nil),         // 16: ebb.v1.Slice
-	(*ClientReport)(nil),  // 17: ebb.v1.ClientReport
-	(*CellTerms)(nil),     // 18: ebb.v1.CellTerms
+	nil,                   // 17: ebb.v1.Order.VersionsEntry
+	nil,                   // 18: ebb.v1.Job.VersionsEntry
+	(*ClientReport)(nil),  // 19: ebb.v1.ClientReport
+	(*CellTerms)(nil),     // 20: ebb.v1.CellTerms
 }
 var file_ebb_v1_dispatch_proto_depIdxs = []int32{
 	6,  // 0: ebb.v1.FromClient.order:type_name -> ebb.v1.Order
 	9,  // 1: ebb.v1.FromClient.part:type_name -> ebb.v1.Part
-	17, // 2: ebb.v1.FromClient.report:type_name -> ebb.v1.ClientReport
+	19, // 2: ebb.v1.FromClient.report:type_name -> ebb.v1.ClientReport
 	5,  // 3: ebb.v1.FromClient.reads:type_name -> ebb.v1.StoreReads
 	7,  // 4: ebb.v1.Order.stages:type_name -> ebb.v1.OrderStage
-	8,  // 5: ebb.v1.OrderStage.draws:type_name -> ebb.v1.Draw
-	10, // 6: ebb.v1.Part.steps:type_name -> ebb.v1.Step
-	11, // 7: ebb.v1.Step.carries:type_name -> ebb.v1.Carry
-	0,  // 8: ebb.v1.ToClient.verdict:type_name -> ebb.v1.Verdict
-	18, // 9: ebb.v1.ToClient.terms:type_name -> ebb.v1.CellTerms
-	14, // 10: ebb.v1.ToGate.job:type_name -> ebb.v1.Job
-	8,  // 11: ebb.v1.Job.draws:type_name -> ebb.v1.Draw
-	11, // 12: ebb.v1.Job.carries:type_name -> ebb.v1.Carry
-	1,  // 13: ebb.v1.FromGate.intake:type_name -> ebb.v1.Intake
-	2,  // 14: ebb.v1.FromGate.news:type_name -> ebb.v1.JobNews
-	16, // 15: ebb.v1.FromGate.slices:type_name -> ebb.v1.Slice
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	17, // 5: ebb.v1.Order.versions:type_name -> ebb.v1.Order.VersionsEntry
+	8,  // 6: ebb.v1.OrderStage.draws:type_name -> ebb.v1.Draw
+	10, // 7: ebb.v1.Part.steps:type_name -> ebb.v1.Step
+	11, // 8: ebb.v1.Step.carries:type_name -> ebb.v1.Carry
+	0,  // 9: ebb.v1.ToClient.verdict:type_name -> ebb.v1.Verdict
+	20, // 10: ebb.v1.ToClient.terms:type_name -> ebb.v1.CellTerms
+	14, // 11: ebb.v1.ToGate.job:type_name -> ebb.v1.Job
+	8,  // 12: ebb.v1.Job.draws:type_name -> ebb.v1.Draw
+	11, // 13: ebb.v1.Job.carries:type_name -> ebb.v1.Carry
+	18, // 14: ebb.v1.Job.versions:type_name -> ebb.v1.Job.VersionsEntry
+	1,  // 15: ebb.v1.FromGate.intake:type_name -> ebb.v1.Intake
+	2,  // 16: ebb.v1.FromGate.news:type_name -> ebb.v1.JobNews
+	16, // 17: ebb.v1.FromGate.slices:type_name -> ebb.v1.Slice
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_dispatch_proto_init() }
@@ -1946,7 +1985,7 @@ func file_ebb_v1_dispatch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_dispatch_proto_rawDesc), len(file_ebb_v1_dispatch_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -142,7 +142,11 @@ type LaneReply struct {
 	// The status's details.
 	Details []*anypb.Any `protobuf:"bytes,8,rep,name=details,proto3" json:"details,omitempty"`
 	// From a gate: the job failed because a further tier had no room, so no complaint is due.
-	Blameless     bool `protobuf:"varint,9,opt,name=blameless,proto3" json:"blameless,omitempty"`
+	Blameless bool `protobuf:"varint,9,opt,name=blameless,proto3" json:"blameless,omitempty"`
+	// From a gate: the version of its model, if it states one.
+	Version string `protobuf:"bytes,10,opt,name=version,proto3" json:"version,omitempty"`
+	// From a gate: the versions behind this answer by pool, those of forwarded calls included. An empty one is not stated.
+	Versions      map[string]string `protobuf:"bytes,11,rep,name=versions,proto3" json:"versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,6 +244,20 @@ func (x *LaneReply) GetBlameless() bool {
 	return false
 }
 
+func (x *LaneReply) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *LaneReply) GetVersions() map[string]string {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
 // LaneSignal cancels a call.
 type LaneSignal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -301,7 +319,7 @@ const file_ebb_v1_lane_proto_rawDesc = "" +
 	"\n" +
 	"compressor\x18\b \x01(\tR\n" +
 	"compressor\x12\x1c\n" +
-	"\tauthority\x18\t \x01(\tR\tauthorityJ\x04\b\x06\x10\a\"\x83\x02\n" +
+	"\tauthority\x18\t \x01(\tR\tauthorityJ\x04\b\x06\x10\a\"\x97\x03\n" +
 	"\tLaneReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\rR\x04code\x12\x18\n" +
@@ -313,7 +331,13 @@ const file_ebb_v1_lane_proto_rawDesc = "" +
 	"\x06header\x18\x06 \x03(\fR\x06header\x12\x18\n" +
 	"\atrailer\x18\a \x03(\fR\atrailer\x12.\n" +
 	"\adetails\x18\b \x03(\v2\x14.google.protobuf.AnyR\adetails\x12\x1c\n" +
-	"\tblameless\x18\t \x01(\bR\tblameless\"\"\n" +
+	"\tblameless\x18\t \x01(\bR\tblameless\x12\x18\n" +
+	"\aversion\x18\n" +
+	" \x01(\tR\aversion\x12;\n" +
+	"\bversions\x18\v \x03(\v2\x1f.ebb.v1.LaneReply.VersionsEntryR\bversions\x1a;\n" +
+	"\rVersionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\"\n" +
 	"\n" +
 	"LaneSignal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02idJ\x04\b\x02\x10\x05B/Z-github.com/lanternfeed/ebb/proto/ebb/v1;ebbv1b\x06proto3"
@@ -330,20 +354,22 @@ func file_ebb_v1_lane_proto_rawDescGZIP() []byte {
 	return file_ebb_v1_lane_proto_rawDescData
 }
 
-var file_ebb_v1_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_ebb_v1_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_ebb_v1_lane_proto_goTypes = []any{
 	(*LaneCall)(nil),   // 0: ebb.v1.LaneCall
 	(*LaneReply)(nil),  // 1: ebb.v1.LaneReply
 	(*LaneSignal)(nil), // 2: ebb.v1.LaneSignal
-	(*anypb.Any)(nil),  // 3: google.protobuf.Any
+	nil,                // 3: ebb.v1.LaneReply.VersionsEntry
+	(*anypb.Any)(nil),  // 4: google.protobuf.Any
 }
 var file_ebb_v1_lane_proto_depIdxs = []int32{
-	3, // 0: ebb.v1.LaneReply.details:type_name -> google.protobuf.Any
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 0: ebb.v1.LaneReply.details:type_name -> google.protobuf.Any
+	3, // 1: ebb.v1.LaneReply.versions:type_name -> ebb.v1.LaneReply.VersionsEntry
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_lane_proto_init() }
@@ -357,7 +383,7 @@ func file_ebb_v1_lane_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_lane_proto_rawDesc), len(file_ebb_v1_lane_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
