@@ -113,6 +113,7 @@ func (j *Judge) reportWith(w witnesses) *report.Report {
 		r.Requests += len(p.latency.treated)
 	}
 	tests := j.judgeLatency(r)
+	unsliced := testsOf(tests, everyRequest)
 	if r.Interleaved {
 		j.judgeInterleaved(r)
 	}
@@ -127,12 +128,14 @@ func (j *Judge) reportWith(w witnesses) *report.Report {
 		j.weighNoise(r, w)
 	}
 	j.reportHarvest(r)
-	j.reportEvents(r, tests)
+	j.reportEvents(r, unsliced)
 	j.reportNodes(r)
 	j.reportCost(r)
 	j.reportNotes(r)
-	j.judgeExpectations(r, &s.Expect)
-	r.Timelines = j.timelines(tests)
+	j.judgeExpectations(r, &s.Expect, tests)
+	r.Timelines = j.timelines(unsliced)
+	j.reportZones(r, tests)
+	j.reportGuards(r)
 	return r
 }
 
@@ -158,14 +161,18 @@ func beyondSimulation(r *report.Report, p report.Promise) bool {
 	return r.Mode == raw.Simulated && r.Promises[p] == report.NotExercised && (p == report.Purity || p == report.Durability)
 }
 
-func (j *Judge) judgeExpectations(r *report.Report, expect *scenario.Expect) {
+func (j *Judge) judgeExpectations(r *report.Report, expect *scenario.Expect, tests []*pooled) {
 	r.Expectations, r.Checks = report.Met, []report.Check{}
 	if r.Null || r.Interleaved {
 		return
 	}
 	r.HarvestMin = expect.HarvestMin
-	if expect.HarvestMin != nil && float64(r.Harvest) < *expect.HarvestMin {
-		r.Misses = append(r.Misses, fmt.Sprintf("harvest is %.3f, and should be at least %g", r.Harvest, *expect.HarvestMin))
+	harvest := r.Harvest
+	if slices.ContainsFunc(expect.Checks, func(c scenario.Check) bool { return c.Metric == scenario.BrokenS }) {
+		harvest = r.HarvestIgnoringLatency
+	}
+	if expect.HarvestMin != nil && float64(harvest) < *expect.HarvestMin {
+		r.Misses = append(r.Misses, fmt.Sprintf("harvest is %.3f, and should be at least %g", harvest, *expect.HarvestMin))
 	}
 	for _, p := range report.Promises {
 		if expect.Promises[string(p)] == string(report.Hold) && r.Promises[p] != report.Hold && !beyondSimulation(r, p) {
@@ -173,7 +180,7 @@ func (j *Judge) judgeExpectations(r *report.Report, expect *scenario.Expect) {
 		}
 	}
 	for i := range expect.Checks {
-		c := j.judgeCheck(i, &expect.Checks[i], r.HarvestCounts())
+		c := j.judgeCheck(i, &expect.Checks[i], r.HarvestCounts(), tests)
 		r.Checks = append(r.Checks, c)
 		if !c.OK {
 			r.Misses = append(r.Misses, fmt.Sprintf("%s %s is %s, and should be %s (%s)", c.Metric, c.Scope, report.Show("%.3f", c.Value), c.Bounds(), c.Why))

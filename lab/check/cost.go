@@ -133,10 +133,12 @@ func (f *messageFit) perReply() map[string]report.Number {
 func (j *Judge) reportCost(r *report.Report) {
 	var control, treated footprint
 	var fit messageFit
+	var bytes payload
 	for _, p := range j.pairs {
 		control.add(p.controlFootprint)
 		treated.add(p.treatedFootprint)
 		fit.add(&p.messages)
+		bytes.add(p.payload)
 	}
 	r.Cost = report.Cost{
 		FrontEndCPURatio: ratio(treated.frontEnds, control.frontEnds), ControlPlaneCores: report.Number(treated.controlPlane) / report.Number(r.Pairs),
@@ -145,6 +147,7 @@ func (j *Judge) reportCost(r *report.Report) {
 	if r.Interleaved { // Neither half is without extra work.
 		r.Cost = report.Cost{FrontEndCPURatio: worst(), ControlPlaneCores: worst(), FrontEndMessagesPerRequest: worst()}
 	}
+	r.Cost.CrossZoneShare, r.Cost.RelayBytesShare = bytes.crossZoneShare(), bytes.relayedShare()
 	r.RoundTrip = report.RoundTrip{
 		AddedMs:   report.Number(time.Duration(j.pairs[0].run.RoundTrip).Seconds() * 1e3),
 		ControlMs: control.roundTripMs(), TreatedMs: treated.roundTripMs(),

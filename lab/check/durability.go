@@ -161,6 +161,9 @@ func ledgerSickness(timeline scenario.Timeline, outages scenario.Outages, client
 	var sick []scenario.Outage
 	for _, o := range timeline {
 		roles := slices.Concat(o.On.Roles, o.Source.Roles, o.Dest.Roles)
+		for _, server := range slices.Concat(o.On.Servers, o.Source.Servers, o.Dest.Servers) {
+			roles = append(roles, server.Role)
+		}
 		if o.Kind != scenario.Clock && slices.ContainsFunc(roles, scenario.Role.IsLedger) {
 			sick = append(sick, scenario.Outage{Start: o.Start, End: o.End})
 		}

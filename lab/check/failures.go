@@ -61,6 +61,15 @@ func (p *pair) unanswered(f *failures, i int, timedOut bool) {
 	}
 }
 
+// countNewFailures counts the requests that failed in the treated half alone.
+func (p *pair) countNewFailures(from, to time.Duration, only filter) (count int) {
+	in, passes := p.between(from, to), p.passes(only)
+	for i := in.from; i < in.to; i++ {
+		count += oneIf(p.latency.treated[i] == never && p.latency.control[i] != never && passes(i))
+	}
+	return count
+}
+
 // strained reports whether an event that acts on baseline may have slowed a request of that time.
 func (p *pair) strained(at time.Duration) bool {
 	timeout := p.fleet.Scenario.Service.TimeoutMs.Duration()
@@ -130,13 +139,15 @@ func (h *half) stopped(client int, kill *scenario.Occurrence) time.Duration {
 func (j *Judge) judgeFailures(r *report.Report) {
 	var control, treated failures
 	var overheld sample
+	var onlyTreated int
 	for _, p := range j.pairs {
 		control.add(p.controlFailures)
 		treated.add(p.treatedFailures)
 		overheld.add(p.overheld)
+		onlyTreated += p.newFailures
 	}
 	r.Failures = report.Failures{
-		Control: control.count + control.inHand, Treated: treated.count + treated.inHand,
+		Control: control.count + control.inHand, Treated: treated.count + treated.inHand, OnlyTreated: onlyTreated,
 		ControlInHand: control.inHand, TreatedInHand: treated.inHand, ExcessInHand: max(0, treated.inHand-control.inHand), Overheld: overheld.count,
 		ControlOverdue: control.overdue, TreatedOverdue: treated.overdue,
 	}
@@ -151,7 +162,9 @@ func (j *Judge) judgeFailures(r *report.Report) {
 	}
 	// A machine that times requests out by itself leaves the treated timeouts unexplained, but nothing else.
 	slowMachine := r.Mode != raw.Simulated && (control.timeouts > 0 || r.Null && treated.timeouts > 0)
-	switch {
+	switch harm := j.reportOthers(r, slowMachine); {
+	case harm != "":
+		rule(r, report.NoFailures, broken, "%s%s %s", unfit, counts, harm)
 	case overheld.count > 0:
 		rule(r, report.NoFailures, broken, "%s%s Of those, %s should have left. First, %s.", unfit, counts, n(overheld.count), overheld.first)
 	case float64(treated.overdue-control.overdue) > 3*math.Sqrt(float64(treated.overdue+control.overdue)):

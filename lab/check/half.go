@@ -32,13 +32,15 @@ func (h *half) treats(at time.Duration) bool { return raw.Treats(h.arm, h.Run.In
 // everTreats reports whether any does.
 func (h *half) everTreats() bool { return h.arm == raw.Treated || h.Run.Interleaved }
 
+func (h *half) requests() raw.Rows[raw.Request] { return h.Requests }
+
 // splice gives the rows of the requests that are treated, or of those that are not.
 // The halves of an interleaved pair each have every other second of both.
-func splice(halves []*half, treated bool) raw.Rows[raw.Request] {
+func splice(halves []*half, treated bool, rows func(*half) raw.Rows[raw.Request]) raw.Rows[raw.Request] {
 	return func(each func(*raw.Request)) (err error) {
 		for _, h := range halves {
 			if h.Run.Interleaved || h.everTreats() == treated {
-				err = errors.Join(err, h.Requests.Each(func(r *raw.Request) {
+				err = errors.Join(err, rows(h).Each(func(r *raw.Request) {
 					if h.treats(r.Scheduled) == treated {
 						each(r)
 					}

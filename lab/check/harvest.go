@@ -3,7 +3,6 @@ package check
 import (
 	"cmp"
 	"slices"
-	"strconv"
 
 	"github.com/lanternfeed/ebb/lab/oracle"
 	"github.com/lanternfeed/ebb/lab/report"
@@ -52,10 +51,11 @@ func (j *Judge) reportHarvest(r *report.Report) {
 		Coverage: 1 - r.Coverage, OracleCoverage: max(0, 1-ratio(whole.oracleShare.of(all), whole.requests)),
 		Harvest: none, OracleHarvest: none, DeliveredCores: none, WastedCores: none, OracleCores: none, Reasons: j.reasons(all),
 	})
-	for _, resource := range shownResources(mean) {
+	names := oracle.ResourceNames(j.pairs[0].fleet)
+	for _, resource := range j.shownResources(mean) {
 		u := mean.resources[resource]
 		r.Resources = append(r.Resources, report.ResourceUse{
-			Name: resourceName(resource), SpareCores: report.Number(u.Spare),
+			Name: names[resource], SpareCores: report.Number(u.Spare),
 			DeliveredCores: report.Number(u.delivered), WastedCores: report.Number(u.wasted), OracleCores: report.Number(u.Extra),
 		})
 	}
@@ -118,25 +118,15 @@ func (j *Judge) meanSecond() *second {
 	return &mean
 }
 
-// shownResources lists the two pools and the busiest shards.
-func shownResources(mean *second) []int {
-	var shards []int
-	for resource := oracle.FirstShard; resource < len(mean.resources); resource++ {
-		shards = append(shards, resource)
+// shownResources lists the serving hosts, the replicas and the busiest shards.
+func (j *Judge) shownResources(mean *second) []int {
+	shown := make([]int, len(mean.resources))
+	for resource := range shown {
+		shown[resource] = resource
 	}
-	slices.SortStableFunc(shards, func(a, b int) int { return cmp.Compare(mean.resources[b].Baseline, mean.resources[a].Baseline) })
-	shards = shards[:min(len(shards), shownShards)]
-	slices.Sort(shards)
-	return append([]int{oracle.ServingPool, oracle.ReplicaPool}, shards...)
-}
-
-func resourceName(resource int) string {
-	switch resource {
-	case oracle.ServingPool:
-		return "serving hosts"
-	case oracle.ReplicaPool:
-		return "replicas"
-	default:
-		return "feature shard " + strconv.Itoa(resource-oracle.FirstShard)
-	}
+	firstShard := oracle.ResourcesOf(j.pairs[0].fleet).Shard(0, 0)
+	slices.SortStableFunc(shown[firstShard:], func(a, b int) int { return cmp.Compare(mean.resources[b].Baseline, mean.resources[a].Baseline) })
+	shown = shown[:min(len(shown), firstShard+shownShards)]
+	slices.Sort(shown)
+	return shown
 }

@@ -22,7 +22,11 @@ const (
 type pooled struct {
 	windowName
 	slice int
-	parts []part
+	// judged is set if the verdict rests on it.
+	judged bool
+	parts  []part
+	// cuts holds each part's slice, unless the test is of every request.
+	cuts  []*slice
 	gates [2]report.LatencyTest
 	// control and treated are of all the requests.
 	control, treated report.Quantiles
@@ -48,21 +52,14 @@ func (j *Judge) runTests(pairs []*latencies, withVoid bool) (tests []*pooled, vo
 }
 
 func (j *Judge) poolWindows(pairs []*latencies, withVoid bool) (tests []*pooled, voidShare float64) {
-	sliceNames := j.pairs[0].fleet.Scenario.Expect.LatencySlices
 	var void, all float64
 	byName := map[windowName][]*pooled{}
 	for _, l := range pairs {
 		for i := range l.windows {
 			w := &l.windows[i]
 			if byName[w.windowName] == nil {
-				for slice := everyRequest; slice < len(sliceNames); slice++ {
-					t := &pooled{windowName: w.windowName, slice: slice}
-					for g := range t.gates {
-						t.gates[g] = report.LatencyTest{Gate: g + 1, Window: w.label}
-						if slice != everyRequest {
-							t.gates[g].Slice = sliceNames[slice]
-						}
-					}
+				for slice := everyRequest; slice < len(l.slices); slice++ {
+					t := l.newTest(w, slice)
 					tests, byName[w.windowName] = append(tests, t), append(byName[w.windowName], t)
 				}
 			}
@@ -72,7 +69,7 @@ func (j *Judge) poolWindows(pairs []*latencies, withVoid bool) (tests []*pooled,
 			for _, t := range byName[w.windowName] {
 				// The whole run keeps its void stretches, so nothing hides in them.
 				if withVoid || !w.void || w.kind == wholeRun {
-					t.parts = append(t.parts, part{l, w})
+					t.join(l, i)
 				}
 			}
 		}
@@ -80,30 +77,47 @@ func (j *Judge) poolWindows(pairs []*latencies, withVoid bool) (tests []*pooled,
 	return tests, void / all
 }
 
-// gather copies out latencies of one run, leaving out requests with some marks.
-func (t *pooled) gather(run func(part) ([]micros, span), without mark) []micros {
-	size := 0
+func (l *latencies) newTest(w *window, slice int) *pooled {
+	t, name := &pooled{windowName: w.windowName, slice: slice, judged: true}, ""
+	if slice != everyRequest {
+		t.judged, name = l.slices[slice].judged, l.slices[slice].name
+	}
+	for g := range t.gates {
+		t.gates[g] = report.LatencyTest{Gate: g + 1, Window: w.label, Slice: name}
+	}
+	return t
+}
+
+// join adds one window of a pair to the test.
+func (t *pooled) join(l *latencies, window int) {
+	if t.slice != everyRequest {
+		cut := l.slices[t.slice]
+		t.cuts, l = append(t.cuts, cut), &cut.latencies
+	}
+	t.parts = append(t.parts, part{l, &l.windows[window]})
+}
+
+func (t *pooled) size(run func(part) ([]micros, span)) (requests int) {
 	for _, p := range t.parts {
 		_, in := run(p)
-		size += in.to - in.from
+		requests += in.to - in.from
 	}
-	values, n := make([]micros, size), 0
+	return requests
+}
+
+// gather copies out latencies of one run, leaving out requests with some marks.
+func (t *pooled) gather(run func(part) ([]micros, span), without mark) []micros {
+	values, n := make([]micros, t.size(run)), 0
 	for _, p := range t.parts {
 		took, in := run(p)
 		took = took[in.from:in.to]
-		switch marks := p.marks[in.from:in.to]; {
-		case t.slice != everyRequest:
-			for i, member := range p.slices[t.slice][in.from:in.to] {
-				values[n] = took[i]
-				n += oneIf(member) & oneIf(marks[i]&without == 0)
-			}
-		case without != 0:
-			for i, m := range marks {
-				values[n] = took[i]
-				n += oneIf(m&without == 0)
-			}
-		default:
+		if without == 0 {
 			n += copy(values[n:], took)
+			continue
+		}
+		for i, m := range p.marks[in.from:in.to] {
+			values[n] = took[i]
+			n += oneIf(m&without == 0)
 		}
 	}
 	return values[:n]
@@ -121,6 +135,7 @@ func quantiles(values []micros) report.Quantiles {
 }
 
 func (t *pooled) run(settle bool) {
+	t.widen()
 	p99 := func(run func(part) ([]micros, span), without mark) micros {
 		return percentile(t.gather(run, without), 99)
 	}
@@ -128,6 +143,9 @@ func (t *pooled) run(settle bool) {
 	t.control, t.treated = quantiles(control), quantiles(treated)
 	reference := max(percentile(control, 99), p99(aroundControl, 0))
 	countOver(&t.gates[0], treated, reference, settle)
+	if len(t.cuts) > 0 && t.cuts[0].foreign {
+		return // Another service's replies have no labels.
+	}
 	reference = max(reference, p99(ofControl, labeledEnhanced), p99(aroundControl, labeledEnhanced))
 	countOver(&t.gates[1], t.gather(ofTreated, labeledEnhanced), reference, settle)
 }
@@ -166,7 +184,7 @@ func deviations(t report.LatencyTest) float64 {
 	return (float64(t.Over) - expected) / math.Sqrt(expected)
 }
 
-// judgeLatency returns the tests of all requests, with the whole run's first.
+// judgeLatency returns every test that it ran.
 func (j *Judge) judgeLatency(r *report.Report) []*pooled {
 	tests, voidShare := j.runTests(j.latencies(), false)
 
@@ -177,6 +195,9 @@ func (j *Judge) judgeLatency(r *report.Report) []*pooled {
 	r.P50Ratio = ratio(float64(l.Treated.P50Ms), float64(l.Control.P50Ms))
 	untouched := worst()
 	for _, t := range tests {
+		if !t.judged {
+			continue
+		}
 		l.Worst = append(l.Worst, t.gates[:]...)
 		if t.slice == everyRequest {
 			r.P99Ratio.WorstWindow = worst(r.P99Ratio.WorstWindow, t.gates[0].Ratio)
@@ -196,9 +217,10 @@ func (j *Judge) judgeLatency(r *report.Report) []*pooled {
 		}
 	}
 	l.Tests, l.Worst = len(l.Worst), l.Worst[:min(len(l.Worst), shownTests)]
+	l.BrokenS = j.brokenSeconds(tests, 0, j.pairs[0].fleet.Scenario.DurationS.Duration(), filter{})
 	j.compareBare(l)
 	ruleOnLatency(r, untouched)
-	return slices.DeleteFunc(tests, func(t *pooled) bool { return t.slice != everyRequest })
+	return tests
 }
 
 func (j *Judge) compareBare(l *report.LatencyDetails) {

@@ -19,6 +19,8 @@ const (
 type measure struct {
 	window, other tally
 	value         report.Number
+	payload       payload
+	newFailures   int
 }
 
 // clip cuts a span of a check off at the end of the run.
@@ -27,12 +29,14 @@ func clip(s scenario.Span, run *scenario.Scenario) (from, to time.Duration) {
 }
 
 func (p *pair) measureCheck(c *scenario.Check) (m measure) {
-	only := filter{c.Segment, c.Group}
+	only := filterOf(c)
 	from, to := clip(c.WindowS, p.fleet.Scenario)
 	m.window = p.tally(from, to, only)
 	switch c.Metric {
 	case scenario.CoverageRatio:
-		m.other = p.tally(from, to, filter{c.Versus, c.Group})
+		m.other = p.tally(from, to, filter{c.Versus, c.Group, c.Zone})
+	case scenario.Failures:
+		m.newFailures = p.countNewFailures(from, to, only)
 	case scenario.AttemptRatio:
 		m.other = p.tally(c.ReferenceS.From(), c.ReferenceS.To(), only)
 	case scenario.CoverageSwing:
@@ -81,13 +85,17 @@ func (t *tally) wastedShare(plan scenario.Plan) report.Number {
 	return ratio(t.wasted.of(plan), t.cpu.of(plan))
 }
 
-func (j *Judge) judgeCheck(index int, c *scenario.Check, harvestCounts bool) report.Check {
+func (j *Judge) judgeCheck(index int, c *scenario.Check, harvestCounts bool, tests []*pooled) report.Check {
 	var window, other tally
 	var byPair []report.Number
+	var bytes payload
+	var newFailures int
 	for _, p := range j.pairs {
 		m := &p.checks[index]
 		window.add(&m.window)
 		other.add(&m.other)
+		bytes.add(m.payload)
+		newFailures += m.newFailures
 		byPair = append(byPair, m.value)
 	}
 	var value report.Number
@@ -112,6 +120,14 @@ func (j *Judge) judgeCheck(index int, c *scenario.Check, harvestCounts bool) rep
 		value = median(byPair)
 	case scenario.WastedShare:
 		value = window.wastedShare(c.Plan)
+	case scenario.BrokenS:
+		value = report.Number(j.brokenSeconds(tests, c.WindowS.From(), c.WindowS.To(), filterOf(c)))
+	case scenario.Failures:
+		value = report.Number(newFailures)
+	case scenario.CrossZoneShare:
+		value = bytes.crossZoneShare()
+	case scenario.RelayBytesShare:
+		value = bytes.relayedShare()
 	}
 	ok := value.Known() && (c.Min == nil || float64(value) >= *c.Min) && (c.Max == nil || float64(value) <= *c.Max)
 	return report.Check{Metric: string(c.Metric), Value: value, OK: ok, Min: c.Min, Max: c.Max, Scope: scope(c), Why: c.Why}
@@ -122,7 +138,7 @@ func scope(c *scenario.Check) string {
 	if c.ReferenceS != nil {
 		scope += fmt.Sprintf(" against %g to %g s", c.ReferenceS[0], c.ReferenceS[1])
 	}
-	for _, f := range [][2]string{{"plan", c.Plan.String()}, {"group", c.Group}, {"segment", c.Segment}, {"versus", c.Versus}} {
+	for _, f := range [][2]string{{"plan", c.Plan.String()}, {"zone", c.Zone}, {"group", c.Group}, {"segment", c.Segment}, {"versus", c.Versus}} {
 		if f[1] != "" {
 			scope += ", " + f[0] + " " + f[1]
 		}

@@ -35,17 +35,33 @@ type pattern struct {
 	chance bool
 }
 
+// swapped has the treated run as the control.
+func (l *latencies) swapped() latencies {
+	other := latencies{control: l.treated, treated: l.control, marks: make([]mark, len(l.marks)), windows: l.windows}
+	for _, s := range l.slices {
+		cut := *s
+		cut.latencies = s.swapped()
+		other.slices = append(other.slices, &cut)
+	}
+	return other
+}
+
+// judgedTests are those that a verdict rests on, with void windows counted.
+func (j *Judge) judgedTests(pairs []*latencies) []*pooled {
+	tests, _ := j.runTests(pairs, true)
+	return slices.DeleteFunc(tests, func(t *pooled) bool { return !t.judged })
+}
+
 // pattern looks at the pairs as they are or, if swapped, with each treated run as the control.
 func (j *Judge) pattern(swapped bool) (found pattern) {
 	pairs := j.latencies()
 	if swapped {
 		for i, l := range pairs {
-			pairs[i] = &latencies{control: l.treated, treated: l.control, marks: make([]mark, len(l.marks)), slices: l.slices, windows: l.windows}
+			pairs[i] = new(l.swapped())
 		}
 	}
 	found.pooled = report.Hold
-	tests, _ := j.runTests(pairs, true)
-	for _, t := range tests {
+	for _, t := range j.judgedTests(pairs) {
 		for _, g := range t.gates {
 			if g.Status == report.Broken || g.Status == report.Inconclusive && found.pooled == report.Hold {
 				found.pooled = g.Status
@@ -66,15 +82,14 @@ func (j *Judge) pattern(swapped bool) (found pattern) {
 	brokenBefore := map[place]bool{}
 	for _, l := range pairs {
 		var excess float64
-		alone, _ := j.runTests([]*latencies{l}, true)
-		for _, t := range alone {
+		for _, t := range j.judgedTests([]*latencies{l}) {
 			if t.kind == wholeRun && len(l.windows) > 1 {
 				continue
 			}
 			for _, g := range t.gates {
 				excess = max(excess, float64(g.Over)-float64(g.Requests)/100)
 			}
-			if g := slices.IndexFunc(t.gates[:], func(g report.LatencyTest) bool { return g.Status == report.Broken }); g >= 0 {
+			if g := t.brokenGate(); g >= 0 {
 				if brokenBefore[place{t.windowName, t.slice}] {
 					found.repeat, found.chance = "in two pairs, "+t.gates[g].String(), false
 				}

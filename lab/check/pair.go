@@ -28,10 +28,14 @@ type findings struct {
 	controlFailures, treatedFailures failures
 	// overheld is the treated requests that a killed client should no longer have had.
 	overheld sample
-	means    means
-	purity   purity
-	decay    decay
-	records  records
+	// newFailures counts the requests that failed in the treated half alone.
+	newFailures int
+	// others are in the order of Scenario.Others.
+	others  []otherService
+	means   means
+	purity  purity
+	decay   decay
+	records records
 	// mostDrawn is the most extra candidates in any capWindow.
 	mostDrawn float64
 	// unwitnessed counts enhanced replies for which no worker logged anything.
@@ -48,6 +52,9 @@ type findings struct {
 	steps   []tally
 	seconds []second
 	checks  []measure
+	zones   []zone
+	payload payload
+	holds   map[hold]holding
 	reasons [scenario.NumPlans]map[string]int
 	// shed holds, for each client of each replica that an occurrence stopped, how
 	// long it went on using the replica.
@@ -71,24 +78,31 @@ type pair struct {
 	trace            *trace.Trace
 	control, treated *replies
 	facts            []fact
+	// otherSchedules are in the order of Scenario.Others.
+	otherSchedules []*schedule
+	// inGroup says which requests belong to each group in use.
+	inGroup map[string][]bool
 	// cpuOn holds each request's extra CPU on the hosts of some groups, by name.
 	cpuOn map[string][]spent
 	// strays is extra work for no scheduled request, such as probes.
 	strays []raw.Work
+	// shardsAnswered is by position, and then by shard.
+	shardsAnswered map[int][]uint64
 }
 
 // fact is what the checker has worked out about one request.
 type fact struct {
-	values  [scenario.NumPlans]float32
-	oracle  oracle.Shares
-	cpu     spent
-	shard   uint16
-	segment uint8
+	values        [scenario.NumPlans]float32
+	oracle        oracle.Shares
+	cpu           spent
+	shard         uint16
+	segment, zone uint8
 	// attempted is the plan that the client or any worker names, and delivered is
 	// Baseline unless an enhanced reply has been verified.
 	attempted, delivered scenario.Plan
 	worked               bool
 	// answered has a bit for each part of each stage that has had its one useful run.
+	// A feature stage that fans out has its bits in pair.shardsAnswered.
 	answered [scenario.NumStages]uint64
 }
 
@@ -120,6 +134,7 @@ func examine(runs raw.Pair) (*findings, error) {
 	p.missed = second.fired.missed(p.timeline)
 	var parts errgroup.Group
 	parts.Go(func() error { return p.examineRequests(halves, runs.Bare) })
+	parts.Go(func() error { return p.readGuards(treated.Guards) })
 	parts.Go(func() error { return p.examineRecords(halves) })
 	parts.Go(func() (err error) { p.shed, err = p.readShed(treated.GateChanges, second.fired); return })
 	parts.Go(func() (err error) { p.nodes, err = readNodes(treated.NodeSamples); return })
@@ -132,10 +147,19 @@ func examine(runs raw.Pair) (*findings, error) {
 }
 
 func (p *pair) examineRequests(halves []*half, bare *raw.Recording) error {
-	p.schedule = newSchedule(p.fleet, p.trace)
+	p.schedule = newSchedule(p.fleet, p.trace, 0, p.fleet.Clients)
+	for _, clients := range p.fleet.OtherClients {
+		p.otherSchedules = append(p.otherSchedules, newSchedule(p.fleet, p.trace, clients[0], len(clients)))
+	}
 	var reads errgroup.Group
-	reads.Go(func() (err error) { p.control, err = p.readReplies(splice(halves, false), raw.Control); return })
-	reads.Go(func() (err error) { p.treated, err = p.readReplies(splice(halves, true), raw.Treated); return })
+	reads.Go(func() (err error) {
+		p.control, err = p.readReplies(splice(halves, false, (*half).requests), raw.Control)
+		return
+	})
+	reads.Go(func() (err error) {
+		p.treated, err = p.readReplies(splice(halves, true, (*half).requests), raw.Treated)
+		return
+	})
 	if bare != nil {
 		reads.Go(func() error {
 			replies, err := p.readReplies(bare.Requests, raw.Bare)
@@ -157,9 +181,10 @@ func (p *pair) examineRequests(halves []*half, bare *raw.Recording) error {
 	if err := errors.Join(p.readHeld(halves[0]), p.readHeld(halves[1]), p.readWork(halves)); err != nil {
 		return err
 	}
+	p.enroll()
 	p.markLatencies()
 	p.measure()
-	return p.fitMessages(halves[0].Traffics, halves[1].Traffics)
+	return errors.Join(p.examineOthers(halves), p.readPayloads(halves), p.fitMessages(halves[0].Traffics, halves[1].Traffics))
 }
 
 func newPair(runs raw.Pair, run raw.Run) (*pair, error) {
@@ -200,8 +225,8 @@ func (p *pair) recompute() {
 			r := p.trace.Request(p.arrivals[i].id, p.arrivals[i].at)
 			values := p.trace.TrueValues(&r)
 			requests[i-in.from] = oracle.Request{At: r.At, Deadline: r.Deadline, Client: r.Client, Shard: r.Shard, Size: r.Size, Values: values}
-			f := fact{shard: uint16(r.Shard), segment: uint8(r.Segment), attempted: p.treated.rows[i].plan}
-			f.delivered = verified[n].verify(&r, &p.control.rows[i], &p.treated.rows[i], p.run)
+			f := fact{shard: uint16(r.Shard), segment: uint8(r.Segment), zone: uint8(p.fleet.ClientZone(r.Client)), attempted: p.treated.rows[i].plan}
+			f.delivered = verified[n].verify(&r, &p.control.rows[i], &p.treated.rows[i], &p.run, &p.fleet.Scenario.Service)
 			if f.delivered != scenario.Baseline {
 				p.seconds[n].owed += r.Size * p.trueCost(f.delivered, r.At)
 			}
@@ -210,7 +235,7 @@ func (p *pair) recompute() {
 			}
 			p.facts[i] = f
 		}
-		p.keepSolution(n, all.Solve(from, requests), requests, p.facts[in.from:in.to])
+		p.keepSolution(n, all.Solve(from, requests, p.othersIn(from)), requests, p.facts[in.from:in.to])
 	})
 	for _, v := range verified {
 		p.purity.add(v)

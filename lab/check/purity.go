@@ -22,17 +22,18 @@ func (p *purity) add(other purity) {
 }
 
 // verify returns the plan that the treated reply is proved to have delivered.
-func (p *purity) verify(r *trace.Request, control, treated *reply, run raw.Run) scenario.Plan {
+func (p *purity) verify(r *trace.Request, control, treated *reply, run *raw.Run, service *scenario.Service) scenario.Plan {
+	asked := ranking.Request{ID: r.ID, User: r.User, Size: r.Size, CandidateBytes: service.CandidateBytes}
 	var baseline uint64
 	is := func(reply *reply, plan scenario.Plan) bool {
 		if run.Mode == raw.Simulated {
 			return true
 		}
 		if plan != scenario.Baseline {
-			return reply.digest == digest(r, plan)
+			return reply.digest == digest(asked, plan)
 		}
 		if baseline == 0 {
-			baseline = digest(r, plan)
+			baseline = digest(asked, plan)
 		}
 		return reply.digest == baseline
 	}
@@ -63,9 +64,9 @@ func (p *purity) verify(r *trace.Request, control, treated *reply, run raw.Run) 
 	return scenario.Baseline
 }
 
-func digest(r *trace.Request, plan scenario.Plan) uint64 {
+func digest(r ranking.Request, plan scenario.Plan) uint64 {
 	same, _ := ranking.ParsePlan(plan.String()) // both have the same plans
-	return rank(ranking.Request{ID: r.ID, User: r.User, Size: r.Size}, same)
+	return rank(r, same)
 }
 
 // rank is a variable so that a test that judges one trace many times can remember its results.

@@ -47,6 +47,8 @@ type reply struct {
 type replies struct {
 	rows     []reply
 	failures failures
+	// hosts holds those that baseline used, by position, where a row lists them and a group may need them.
+	hosts map[int]raw.Hosts
 	// overSplit counts replies of more parts than the scenario allows.
 	overSplit int
 	// reasons counts the SDK's reasons by attempted plan, after the warm-up.
@@ -72,7 +74,8 @@ func (s *sample) add(other sample) {
 func (p *pair) readReplies(rows raw.Rows[raw.Request], arm raw.Arm) (*replies, error) {
 	s := p.fleet.Scenario
 	timeout, warm := s.Service.TimeoutMs.Duration(), s.WarmupS.Duration()
-	rs := &replies{rows: make([]reply, len(p.arrivals))}
+	rs := &replies{rows: make([]reply, len(p.arrivals)), hosts: map[int]raw.Hosts{}}
+	keepHosts := p.realFleet() && len(p.groupsInUse()) > 0
 	counts := [scenario.NumPlans]map[string]*int{{}, {}, {}, {}}
 	var foreign sample
 	err := rows.Each(func(row *raw.Request) {
@@ -83,6 +86,9 @@ func (p *pair) readReplies(rows raw.Rows[raw.Request], arm raw.Arm) (*replies, e
 		}
 		r := reply{seen: true, answered: row.Latency <= timeout, took: never, plan: row.Plan, sentLate: row.SendLag > lagLimit, pickedLate: row.PickupLag > lagLimit}
 		r.diverted = int32(row.Diverted)
+		if keepHosts && row.Hosts != "" {
+			rs.hosts[i] = raw.Hosts(strings.Clone(row.Hosts.String()))
+		}
 		switch {
 		case !r.answered:
 			p.unanswered(&rs.failures, i, true)

@@ -26,16 +26,17 @@ type arrival struct {
 // span is the positions from up to but excluding to.
 type span struct{ from, to int }
 
-func newSchedule(f *scenario.Fleet, t *trace.Trace) *schedule {
-	s := &schedule{positions: make([][]int32, f.Clients)}
-	byClient := make([][]arrival, f.Clients)
-	inParallel(f.Clients, func(c int) {
-		stream := t.Stream([]int{c})
+// newSchedule has the requests of some clients, whose numbers follow one another.
+func newSchedule(f *scenario.Fleet, t *trace.Trace, firstClient, clients int) *schedule {
+	s := &schedule{positions: make([][]int32, firstClient+clients)}
+	byClient := make([][]arrival, clients)
+	inParallel(clients, func(c int) {
+		stream := t.Stream([]int{firstClient + c})
 		var last uint64
 		for id, at, ok := stream.NextArrival(); ok; id, at, ok = stream.NextArrival() {
 			byClient[c], last = append(byClient[c], arrival{id, at}), id
 		}
-		s.positions[c] = make([]int32, uint32(last)+1)
+		s.positions[firstClient+c] = make([]int32, uint32(last)+1)
 	})
 
 	// Deal the arrivals into seconds, so that each can be sorted on its own core.

@@ -24,11 +24,24 @@ func (p *pair) readShed(rows raw.Rows[raw.GateChange], fired firings) (map[occur
 			if o.Kind.Stops() && p.fleet.Hosts[host].Pool == scenario.Opportunistic {
 				from := fired.first(o, o.Reaches(n, len(o.On.Hosts)), func(f *raw.Firing) bool { return f.Host == host && !f.Ends })
 				until := fired.first(o, o.End, func(f *raw.Firing) bool { return f.Host == host && f.Ends })
-				shed[nameOf(o)] = append(shed[nameOf(o)], timesToStop(changes[host], from, until)...)
+				shed[nameOf(o)] = append(shed[nameOf(o)], timesToStop(p.ofLiveRelays(changes[host], o), from, until)...)
 			}
 		}
 	}
 	return shed, err
+}
+
+// ofLiveRelays leaves out the relays that are lost with their zone, or by a pick, when an occurrence starts. They send nothing.
+func (p *pair) ofLiveRelays(changes []raw.GateChange, o *scenario.Occurrence) []raw.GateChange {
+	var lost []scenario.Server
+	for i := range p.timeline {
+		if other := &p.timeline[i]; other.Kind.Stops() && other.Active(o.Start) {
+			lost = append(lost, other.On.Servers...)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(changes), func(c raw.GateChange) bool {
+		return slices.Contains(lost, scenario.Server{Role: scenario.Relay, Number: c.Client})
+	})
 }
 
 func timesToStop(changes []raw.GateChange, from, until time.Duration) (times []time.Duration) {

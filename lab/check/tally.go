@@ -61,20 +61,15 @@ func (f *fact) began(filter scenario.Plan) bool {
 	return false
 }
 
-// filter narrows a tally to a segment and a group, where they are not empty.
-type filter struct{ segment, group string }
-
 func (p *pair) tally(from, to time.Duration, only filter) (t tally) {
-	segment := p.fleet.Scenario.SegmentIndex(only.segment)
-	var owns func(int) bool
-	if only.group != "" {
-		owns = p.owns(only.group)
+	cpuOn, passes := p.cpuOn[only.group], p.passes(only)
+	if cpuOn != nil {
+		passes = p.passes(filter{segment: only.segment, zone: only.zone})
 	}
-	cpuOn := p.cpuOn[only.group]
 	in := p.between(from, to)
 	for i := in.from; i < in.to; i++ {
 		f := &p.facts[i]
-		if segment >= 0 && int(f.segment) != segment || owns != nil && !owns(i) {
+		if !passes(i) {
 			continue
 		}
 		t.requests++
@@ -121,6 +116,8 @@ func (p *pair) measure() {
 	inParallel(len(p.steps), func(i int) {
 		p.steps[i] = p.tally(time.Duration(i)*stepLength, time.Duration(i+1)*stepLength, filter{})
 	})
+	p.measureZones()
+	p.newFailures = p.countNewFailures(0, s.DurationS.Duration(), filter{})
 	p.checks = make([]measure, len(s.Expect.Checks))
 	inParallel(len(p.checks), func(i int) { p.checks[i] = p.measureCheck(&s.Expect.Checks[i]) })
 }

@@ -48,11 +48,14 @@ func middles(n int, bin time.Duration) []report.Number {
 	return x
 }
 
+// middle is that of a 5 s window, in seconds.
+func (t *pooled) middle() report.Number { return report.Number((t.from + windowLength/2).Seconds()) }
+
 func latencyChart(tests []*pooled) chart.Chart {
 	windows := slices.DeleteFunc(slices.Clone(tests), func(t *pooled) bool { return t.kind != rolling })
 	return chart.Chart{
 		Title: "Latency", Caption: "In 5 s windows, over all pairs. The treated p99 must stay under the red line.", Unit: "ms", Height: 220,
-		X: line(chart.Series{}, windows, func(t *pooled) report.Number { return report.Number((t.from + windowLength/2).Seconds()) }).Values,
+		X: line(chart.Series{}, windows, (*pooled).middle).Values,
 		Series: []chart.Series{
 			line(chart.Series{Name: "limit", Color: red, Dashed: true}, windows, func(t *pooled) report.Number { return allowance * t.control.P99Ms }),
 			line(chart.Series{Name: "p99 control", Color: midGrey}, windows, func(t *pooled) report.Number { return t.control.P99Ms }),
@@ -96,16 +99,16 @@ func (j *Judge) useCharts() (charts []chart.Chart) {
 			means[n].add(&p.seconds[n], 1/float64(len(j.pairs)))
 		}
 	}
-	cores := map[int]float64{}
+	cores, names := map[int]float64{}, oracle.ResourceNames(f)
 	for i := range f.Hosts {
-		cores[oracle.Resource(&f.Hosts[i])] += float64(f.Shape.HostCores)
+		cores[oracle.ResourcesOf(f).Of(&f.Hosts[i])] += float64(f.Shape.HostCores)
 	}
-	for _, resource := range shownResources(j.meanSecond()) {
+	for _, resource := range j.shownResources(j.meanSecond()) {
 		share := func(style chart.Series, amount func(*resourceSecond) float64) chart.Series {
 			return line(style, means, func(s *second) report.Number { return ratio(amount(&s.resources[resource]), cores[resource]) })
 		}
 		charts = append(charts, chart.Chart{
-			Title: "Use of " + resourceName(resource), Unit: "%", X: middles(len(means), time.Second), Height: 150,
+			Title: "Use of " + names[resource], Unit: "%", X: middles(len(means), time.Second), Height: 150,
 			Series: []chart.Series{
 				share(chart.Series{Name: "baseline", Color: lightGrey, Stacked: true}, func(u *resourceSecond) float64 { return u.Baseline }),
 				share(chart.Series{Name: "extra", Color: green, Stacked: true}, func(u *resourceSecond) float64 { return u.delivered }),

@@ -50,6 +50,10 @@ type toy struct {
 	records          []raw.Record
 	readBacks        []raw.ReadBack
 	helds            []raw.Held
+	// others has the control's rows, and then the treated run's.
+	others   [2][]raw.Other
+	payloads []raw.Payload
+	guards   []raw.Guard
 }
 
 func newToy(t testing.TB, text string, hosts, pair int, mode raw.Mode) *toy {
@@ -89,6 +93,11 @@ func newToy(t testing.TB, text string, hosts, pair int, mode raw.Mode) *toy {
 				y.readBacks = append(y.readBacks, raw.ReadBack{Node: node, ID: id, Outcome: 0.1 * float64(i)})
 			}
 		}
+	}
+	for r := range y.trace.Requests(slices.Concat(f.OtherClients...)) {
+		wait, fails := y.trace.OtherFate(&r)
+		row := raw.Other{ID: r.ID, Scheduled: r.At, Latency: wait, Status: map[bool]string{false: raw.OK, true: "its own fault"}[fails]}
+		y.others[0], y.others[1] = append(y.others[0], row), append(y.others[1], row)
 	}
 	return y
 }
@@ -149,6 +158,8 @@ func (y *toy) pair() raw.Pair {
 	p.Treated.Works, p.Treated.Firings, p.Treated.GateChanges = raw.Slice(y.works), raw.Slice(y.firings), raw.Slice(y.gates)
 	p.Treated.Records, p.Treated.ReadBacks = raw.Slice(y.records), raw.Slice(y.readBacks)
 	p.Treated.Helds = raw.Slice(y.helds)
+	p.Control.Others, p.Treated.Others = raw.Slice(y.others[0]), raw.Slice(y.others[1])
+	p.Treated.Payloads, p.Treated.Guards = raw.Slice(y.payloads), raw.Slice(y.guards)
 	if y.bare != nil {
 		p.Bare = arm(raw.Bare, y.bare)
 	}

@@ -16,9 +16,8 @@ const (
 type latencies struct {
 	control, treated, bare []micros
 	marks                  []mark
-	// slices says which requests are in each of the scenario's latency slices.
-	slices  [][]bool
-	windows []window
+	slices                 []*slice
+	windows                []window
 }
 
 type mark uint8
@@ -47,7 +46,8 @@ const (
 
 type window struct {
 	windowName
-	label string
+	label        string
+	begins, ends time.Duration
 	span
 	// around is the 5 s that surround an event's second, and otherwise empty.
 	around span
@@ -56,7 +56,7 @@ type window struct {
 }
 
 func (p *pair) markLatencies() {
-	l, s := &p.latency, p.fleet.Scenario
+	l := &p.latency
 	l.marks = make([]mark, len(p.facts))
 	for i := range l.marks {
 		if p.treated.rows[i].enhanced {
@@ -66,39 +66,42 @@ func (p *pair) markLatencies() {
 			l.marks[i] |= attemptedPlan
 		}
 	}
-	for _, group := range s.Expect.LatencySlices {
-		in, test := make([]bool, len(p.facts)), p.inSlice(group)
-		for i := range in {
-			in[i] = test(i)
-		}
-		l.slices = append(l.slices, in)
-	}
 	if p.run.Interleaved {
 		p.means = l.interleave(p.wholeSeconds())
 	}
 	l.windows = p.windows()
-	inParallel(len(l.windows), func(w int) { l.windows[w].void = p.rigLagged(l.windows[w].span) })
+	inParallel(len(l.windows), func(w int) {
+		l.windows[w].place(p.schedule)
+		l.windows[w].void = p.rigLagged(l.windows[w].span)
+	})
+	p.cutSlices()
+}
+
+// place finds the window's requests in a schedule.
+func (w *window) place(s *schedule) {
+	const margin = (windowLength - edgeLength) / 2
+	if w.span = s.between(w.begins, w.ends); w.kind >= eventStart {
+		w.around = s.between(w.begins-margin, w.ends+margin)
+	}
 }
 
 func (p *pair) windows() []window {
 	end := p.fleet.Scenario.DurationS.Duration()
-	windows := []window{{label: "in the whole run", span: p.between(0, end)}}
+	windows := []window{{label: "in the whole run", ends: end}}
 	for from := time.Duration(0); end >= windowLength && from+windowLength < end+time.Second; from += time.Second {
 		from := min(from, end-windowLength)
 		windows = append(windows, window{
 			windowName: windowName{kind: rolling, from: from},
 			label:      fmt.Sprintf("from %g to %g s", from.Seconds(), (from + windowLength).Seconds()),
-			span:       p.between(from, from+windowLength),
+			begins:     from, ends: from + windowLength,
 		})
 	}
 	edge := func(o *scenario.Occurrence, kind windowKind, verb string, at time.Duration) {
-		const margin = (windowLength - edgeLength) / 2
 		if at < end {
 			windows = append(windows, window{
 				windowName: windowName{kind: kind, occurrence: nameOf(o)},
 				label:      fmt.Sprintf("in the second after the %s event %s at %.1f s", o.Kind, verb, at.Seconds()),
-				span:       p.between(at, at+edgeLength),
-				around:     p.between(at-margin, at+edgeLength+margin),
+				begins:     at, ends: at + edgeLength,
 			})
 		}
 	}

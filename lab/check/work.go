@@ -15,10 +15,10 @@ import (
 // readWork follows the workers' logs, which are the witness for decay, the cap
 // and waste. The replies must have been verified.
 func (p *pair) readWork(halves []*half) (err error) {
-	p.cpuOn = map[string][]spent{}
+	p.cpuOn, p.shardsAnswered = map[string][]spent{}, map[int][]uint64{}
 	var watched []watchedGroup
-	for _, name := range p.hostGroupsInUse() {
-		if p.cpuOn[name] == nil {
+	for _, name := range p.groupsInUse() {
+		if p.countsWork(name) {
 			p.cpuOn[name] = make([]spent, len(p.facts))
 			watched = append(watched, watchedGroup{p.fleet.Members[name], p.cpuOn[name]})
 		}
@@ -81,17 +81,30 @@ func (s *spent) add(w *raw.Work, useful bool) {
 	}
 }
 
-// use reports whether a piece of work reached the request's reply. Of the copies of one step, only one that finished did.
-func (f *fact) use(w *raw.Work) bool {
+// use reports whether a piece of work reached the reply at position i. Of the copies of one step, only one that finished did.
+func (p *pair) use(w *raw.Work, i int) bool {
+	f := &p.facts[i]
 	if f.delivered != w.Plan || w.Aborted {
 		return false
+	}
+	answered := &f.answered[w.Stage]
+	if shard := p.fleet.Hosts[w.Host].Shard; w.Stage == scenario.StageFeature && shard >= 0 {
+		if p.fleet.Scenario.Service.FeatureHosts != scenario.Gated {
+			return true // A plan calls a store itself, in as many pieces as it likes.
+		}
+		if p.fansOut() {
+			if p.shardsAnswered[i] == nil {
+				p.shardsAnswered[i] = make([]uint64, p.fleet.Shards)
+			}
+			answered = &p.shardsAnswered[i][shard]
+		}
 	}
 	var bit uint64
 	if w.Part > 0 {
 		bit = 1 << (w.Part - 1)
 	}
-	first := f.answered[w.Stage]&bit == 0
-	f.answered[w.Stage] |= bit
+	first := *answered&bit == 0
+	*answered |= bit
 	return first
 }
 
@@ -104,8 +117,8 @@ func (p *pair) charge(w *raw.Work, i int, watched []watchedGroup) {
 		p.strays = append(p.strays, *w)
 	} else {
 		f := &p.facts[i]
-		f.worked, f.attempted, delivered = true, cmp.Or(f.attempted, w.Plan), f.use(w)
-		if f.cpu.add(w, delivered); delivered && mayRun(host, w, int(f.shard)) {
+		f.worked, f.attempted, delivered = true, cmp.Or(f.attempted, w.Plan), p.use(w, i)
+		if f.cpu.add(w, delivered); delivered && p.mayRun(host, w, int(f.shard)) {
 			p.paid += done
 		}
 		for _, g := range watched {
@@ -115,7 +128,7 @@ func (p *pair) charge(w *raw.Work, i int, watched []watchedGroup) {
 		}
 	}
 	if n := int(w.Start / time.Second); w.Start >= 0 && n < len(p.seconds) {
-		use := &p.seconds[n].resources[oracle.Resource(host)]
+		use := &p.seconds[n].resources[oracle.ResourcesOf(p.fleet).Of(host)]
 		if delivered {
 			use.delivered += done
 		} else {
@@ -125,12 +138,12 @@ func (p *pair) charge(w *raw.Work, i int, watched []watchedGroup) {
 }
 
 // mayRun reports whether the scenario lets the host do that work for a request of that shard.
-func mayRun(host *scenario.Host, w *raw.Work, shard int) bool {
+func (p *pair) mayRun(host *scenario.Host, w *raw.Work, shard int) bool {
 	switch host.Pool {
 	case scenario.Serving:
 		return w.Stage == scenario.StageUpstream || w.Stage == scenario.StageLight
 	case scenario.Feature:
-		return w.Stage == scenario.StageFeature && host.Shard == shard
+		return w.Stage == scenario.StageFeature && (host.Shard == shard || p.fansOut())
 	default:
 		return w.Stage == scenario.StageHeavy || w.Stage == scenario.StageLight && w.Plan.Includes(scenario.Deep)
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -33,18 +34,17 @@ func fleet(t testing.TB, fields string, shape scenario.Shape) *scenario.Fleet {
 // gonum's simplex.
 func reference(t testing.TB, p *program) float64 {
 	type variable struct {
-		row, shard  int
+		row         int
+		limits      [numNeeds]int
 		way         way
 		size, value float64
 	}
 	var variables []variable
-	rows := numShared + len(p.shards)
-	for s, sh := range p.shards {
-		for _, it := range sh.items {
-			for plan, ways := range p.menus[it.menu] {
-				for _, w := range ways {
-					variables = append(variables, variable{rows, s, w, it.size, it.values[plan]})
-				}
+	rows := len(p.limits)
+	for _, block := range p.blocks {
+		for _, it := range block.items {
+			for _, w := range p.menus[it.menu] {
+				variables = append(variables, variable{rows, block.rows, w, it.size, it.values[w.plan]})
 			}
 			rows++
 		}
@@ -55,16 +55,12 @@ func reference(t testing.TB, p *program) float64 {
 		a.Set(row, len(variables)+row, 1)
 		b[row], slacks = 1, append(slacks, len(variables)+row)
 	}
-	copy(b, p.shared[:])
-	for s, sh := range p.shards {
-		b[numShared+s] = sh.spare
-	}
+	copy(b, p.limits)
 	for i, v := range variables {
 		c[i] = -v.value
 		a.Set(v.row, i, 1)
-		a.Set(numShared+v.shard, i, v.size*v.way.shard)
-		for row, use := range v.way.shared {
-			a.Set(row, i, v.size*use)
+		for need, row := range v.limits {
+			a.Set(row, i, v.size*v.way.perSize[need]+v.way.fixed[need])
 		}
 	}
 	least, _, err := lp.Simplex(c, a, b, 1e-10, slacks)
@@ -78,7 +74,15 @@ func reference(t testing.TB, p *program) float64 {
 func randomProgram(seed uint64, requests int) *program {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	limit := func() float64 { return float64(requests) * max(0, 1.1*rng.Float64()-0.1) }
-	p := &program{shared: [numShared]float64{limit(), limit(), 2 * limit()}, shards: make([]shard, 1+rng.IntN(3))}
+	p := &program{limits: []float64{limit(), 2 * limit()}}
+	for range 1 + rng.IntN(2) {
+		serving := len(p.limits)
+		p.limits = append(p.limits, limit()/2)
+		for range 1 + rng.IntN(3) {
+			p.blocks = append(p.blocks, block{rows: [numNeeds]int{servingCPU: serving, replicaCPU: 0, deepCap: 1, featureCPU: len(p.limits)}})
+			p.limits = append(p.limits, limit()/3)
+		}
+	}
 	for range 2 {
 		var c costs
 		for plan := range c {
@@ -86,24 +90,21 @@ func randomProgram(seed uint64, requests int) *program {
 				c[plan][stage] = max(0, 3*rng.Float64()-1)
 			}
 		}
-		p.menus = append(p.menus, c.menu())
-	}
-	for s := range p.shards {
-		p.shards[s].spare = limit() / 3
+		p.menus = append(p.menus, c.menu(float64(seed%2)))
 	}
 	for i := range requests {
 		it := item{request: i, menu: rng.IntN(2), size: 0.3 + 2*rng.Float64()}
 		for _, plan := range scenario.ExtraPlans {
 			it.values[plan] = 4*rng.Float64() - 1
 		}
-		s := &p.shards[rng.IntN(len(p.shards))]
+		s := &p.blocks[rng.IntN(len(p.blocks))]
 		s.items = append(s.items, it)
 	}
 	return p
 }
 
 func solve(p *program, requests int) Solution {
-	s := Solution{Shares: make([]Shares, requests), Resources: make([]Use, FirstShard+len(p.shards))}
+	s := Solution{Shares: make([]Shares, requests)}
 	p.solve(&s)
 	return s
 }
@@ -130,11 +131,14 @@ func firstSecond(f *scenario.Fleet) (requests []Request) {
 }
 
 func TestAllocationIsFeasibleAndTight(t *testing.T) {
-	for _, fields := range []string{"", "traffic: {load: 0.4}", "service: {deep_cap: 0.04}", "traffic: {load: 0.6, size_sigma: 0}\nvalue: {user_sigma: 0}"} {
+	for _, fields := range []string{
+		"", "traffic: {load: 0.4}", "service: {deep_cap: 0.04}", "traffic: {load: 0.6, size_sigma: 0}\nvalue: {user_sigma: 0}",
+		"service: {fan_out: all, batch: {max: 4, fixed_ms: 5}}\nevents: [{at_s: 0, kind: cost, resource: heavy, factor: 2, ramp_s: 1}]",
+	} {
 		for _, shape := range []scenario.Shape{{Hosts: 25}, {Hosts: 100, Cells: 1}} {
 			f := fleet(t, fields, shape)
 			requests := firstSecond(f)
-			s := New(f, nil, 60*ms).Solve(0, requests)
+			s := New(f, nil, 60*ms).Solve(0, requests, nil)
 			var value, drawn float64
 			for i, shares := range s.Shares {
 				for plan, share := range shares {
@@ -163,6 +167,8 @@ func TestAllocationIsFeasibleAndTight(t *testing.T) {
 func TestLimitsWorkedOutByHand(t *testing.T) {
 	const heavy, deep = scenario.Heavy, scenario.Deep
 	const freeFeatures = "service: {deep_cap: 9, cost: {deep: {feature: 0}}}\n"
+	const slowShard = "groups: {g: {pool: feature, fraction: 0.25, speed: 0.5}}\n"
+	const batches = "service: {batch: {max: 4, fixed_ms: 8, wait_ms: 1}}"
 	event := func(e string) string { return "events: [{" + e + "}]" }
 	for _, c := range []struct {
 		name, fields  string
@@ -190,6 +196,19 @@ func TestLimitsWorkedOutByHand(t *testing.T) {
 		{"path within 1.10 times p99", "service: {max_parallel_parts: 1}", heavy, 100 * ms, 15 * ms, 5 / 0.0128},
 		{"path past 1.10 times p99", "service: {max_parallel_parts: 1}", heavy, 100 * ms, 14 * ms, 0},
 		{"path in four parts", "", heavy, 9 * ms, 60 * ms, 5 / 0.0128},
+		{"neighbors", event("at_s: 0, kind: neighbor, target: [feature], share: 0.25"), deep, 100 * ms, 60 * ms, 1.4 / 0.0048},
+		{"a neighbor's ramp", event("at_s: 10, kind: neighbor, target: [opportunistic], share: 0.5, ramp_s: 1"), heavy, 100 * ms, 60 * ms, 3.75 / 0.0128},
+		// The cheapest n requests cost 0.0128 (n + n*n/2000) in all.
+		{"a cost's ramp", event("at_s: 10, kind: cost, resource: heavy, factor: 2, ramp_s: 1"), heavy, 100 * ms, 60 * ms, 1000 * (math.Sqrt(1+5/0.0128/500) - 1)},
+		{"one slow shard", slowShard, deep, 100 * ms, 60 * ms, 1.9 / 0.0048},
+		{"a fan-out is limited by its slowest shard", slowShard + "service: {fan_out: all}", deep, 100 * ms, 60 * ms, 0.4 / 0.0048},
+		// Over four shards, baseline's features take 0.4 ms and not 1.6.
+		{"a fan-out's path within the deadline", "service: {max_parallel_parts: 1, fan_out: all}", heavy, 16 * ms, 60 * ms, 5 / 0.0128},
+		{"a fan-out's path past the deadline", "service: {max_parallel_parts: 1, fan_out: all}", heavy, 15 * ms, 60 * ms, 0},
+		// The path is 3.6 ms of baseline, a quarter of 12.8 ms and the whole 8 ms.
+		{"a share of a batch", batches, heavy, 15 * ms, 60 * ms, 5 / 0.0148},
+		{"a batch past the deadline", batches, heavy, 14 * ms, 60 * ms, 0},
+		{"deep needs no batch", batches, deep, 9 * ms, 60 * ms, 2.4 / 0.0048},
 	} {
 		f := fleet(t, c.fields, scenario.Shape{Hosts: 25})
 		requests := make([]Request, 1000)
@@ -197,7 +216,37 @@ func TestLimitsWorkedOutByHand(t *testing.T) {
 			requests[i] = Request{At: 10*time.Second + time.Duration(i)*ms, Deadline: c.deadline, Shard: i % 4, Size: 1}
 			requests[i].Values[c.plan] = 1
 		}
-		if got := New(f, f.Timeline(nil), c.p99).Solve(10*time.Second, requests).Value; math.Abs(got-c.want) > 2*tolerance*c.want {
+		if got := New(f, f.Timeline(nil), c.p99).Solve(10*time.Second, requests, nil).Value; math.Abs(got-c.want) > 2*tolerance*c.want {
+			t.Errorf("%s: value %v, want %v", c.name, got, c.want)
+		}
+	}
+}
+
+// Each of two zones is a standard rig. All 1,000 requests are in the first.
+func TestZonesShareOnlyTheirReplicas(t *testing.T) {
+	const zones = "fleet: {zones: {a: {}, b: {}}}\nothers: {x: {rate: 0.1, latency_ms: 5, feature_cost: 0.5}}\n"
+	for _, c := range []struct {
+		name, fields string
+		plan         scenario.Plan
+		othersIn     int
+		want         float64
+	}{
+		{"replicas", "", scenario.Heavy, 1, 10 / 0.0128},
+		{"shards", "", scenario.Deep, 1, 2.4 / 0.0048},
+		{"shards less 100 requests of another service", "", scenario.Deep, 0, 2 / 0.0048},
+		{"serving hosts", "service: {cost: {deep: {upstream: 3, feature: 0, light: 0}}}", scenario.Deep, 1, 9.6 / 0.024},
+		{"a lost zone", `events: [{at_s: 1, kind: crash, target: ["zone:b"]}]`, scenario.Heavy, 1, 5 / 0.0128},
+	} {
+		f := fleet(t, zones+c.fields, scenario.Shape{Hosts: 50})
+		requests, others := make([]Request, 1000), make([]Request, 100)
+		for i := range requests {
+			requests[i] = Request{At: 10*time.Second + time.Duration(i)*ms, Deadline: 100 * ms, Shard: i % 4, Size: 1}
+			requests[i].Values[c.plan] = 1
+		}
+		for i := range others {
+			others[i] = Request{Client: slices.Max(f.Zones[c.othersIn].Clients), Shard: i % 4, Size: 1}
+		}
+		if got := New(f, f.Timeline(nil), 60*ms).Solve(10*time.Second, requests, others).Value; math.Abs(got-c.want) > 2*tolerance*c.want {
 			t.Errorf("%s: value %v, want %v", c.name, got, c.want)
 		}
 	}
@@ -209,7 +258,7 @@ func BenchmarkSolveOneSecond(b *testing.B) {
 		requests, o := firstSecond(f), New(f, nil, 60*ms)
 		b.Run(fmt.Sprintf("hosts=%d/shards=%d", shape.Hosts, f.Shards), func(b *testing.B) {
 			for b.Loop() {
-				s := o.Solve(0, requests)
+				s := o.Solve(0, requests, nil)
 				b.ReportMetric(1-s.Attained/s.Value, "gap")
 			}
 		})

@@ -1,32 +1,63 @@
 package oracle
 
 import (
+	"strconv"
 	"time"
 
 	"github.com/lanternfeed/ebb/lab/scenario"
 )
 
-// The numbers of resources. Shard s is FirstShard+s.
-const (
-	ServingPool = iota
-	ReplicaPool
-	FirstShard
-)
+// Resources numbers the limits of a fleet: each zone's serving hosts, then the
+// replicas, then each shard in each zone.
+type Resources struct{ Zones, Shards int }
 
-// Resource is the number of the resource that a host belongs to.
-func Resource(h *scenario.Host) int {
+// ResourcesOf numbers a fleet's resources.
+func ResourcesOf(f *scenario.Fleet) Resources { return Resources{len(f.Zones), f.Shards} }
+
+// Serving is the number of a zone's serving hosts.
+func (Resources) Serving(zone int) int { return zone }
+
+// Replicas is the number of the replicas, which are one pool.
+func (r Resources) Replicas() int { return r.Zones }
+
+// Shard is the number of a shard's hosts in a zone.
+func (r Resources) Shard(zone, shard int) int { return r.Zones + 1 + zone*r.Shards + shard }
+
+// Count is how many resources there are.
+func (r Resources) Count() int { return r.Shard(r.Zones, 0) }
+
+// Of is the number of the resource that a host belongs to.
+func (r Resources) Of(h *scenario.Host) int {
 	switch h.Pool {
 	case scenario.Serving:
-		return ServingPool
+		return r.Serving(h.Zone)
 	case scenario.Opportunistic:
-		return ReplicaPool
+		return r.Replicas()
 	default:
-		return FirstShard + h.Shard
+		return r.Shard(h.Zone, h.Shard)
 	}
 }
 
+// ResourceNames describes each of a fleet's resources, by number.
+func ResourceNames(f *scenario.Fleet) []string {
+	r := ResourcesOf(f)
+	names := make([]string, r.Count())
+	names[r.Replicas()] = "replicas"
+	for z, zone := range f.Zones {
+		var where string
+		if zone.Name != "" {
+			where = " in zone " + zone.Name
+		}
+		names[r.Serving(z)] = "serving hosts" + where
+		for shard := range r.Shards {
+			names[r.Shard(z, shard)] = "feature shard " + strconv.Itoa(shard) + where
+		}
+	}
+	return names
+}
+
 const (
-	// sampleStep is how finely speeds, time alive and budgets are integrated.
+	// sampleStep is how finely speeds, time alive, budgets and ramps are integrated.
 	sampleStep = 10 * time.Millisecond
 	// crawl is the speed of a resource with no live host. It is not 0, so that a
 	// stage that costs nothing there takes no time.
@@ -39,9 +70,9 @@ type supply struct {
 	fastest []float64
 }
 
-func (o *Oracle) supply(from, to time.Duration, requests []Request) supply {
+func (o *Oracle) supply(from, to time.Duration, requests, others []Request) supply {
 	f := o.fleet
-	s := supply{uses: make([]Use, FirstShard+f.Shards), fastest: make([]float64, FirstShard+f.Shards)}
+	s := supply{uses: make([]Use, o.resources.Count()), fastest: make([]float64, o.resources.Count())}
 	for r := range s.fastest {
 		s.fastest[r] = crawl
 	}
@@ -62,8 +93,8 @@ func (o *Oracle) supply(from, to time.Duration, requests []Request) supply {
 		down, budget := o.down(near, middle), near.Budget(middle)
 		for i := range f.Hosts {
 			if h := &f.Hosts[i]; !down[i] {
-				r, speed := Resource(h), near.Speed(h, middle)
-				work := speed * float64(f.Shape.HostCores) * span.Seconds()
+				r, speed := o.resources.Of(h), near.Speed(h, middle)
+				work := speed * float64(f.Shape.HostCores) * span.Seconds() * (1 - near.Stolen(i, middle))
 				s.uses[r].Capacity += work
 				allowed[r] += budget * work
 				s.fastest[r] = max(s.fastest[r], speed)
@@ -72,9 +103,10 @@ func (o *Oracle) supply(from, to time.Duration, requests []Request) supply {
 	}
 	base := o.costsAt(from)[scenario.Baseline]
 	for i := range requests {
-		r := &requests[i]
-		s.uses[ServingPool].Baseline += r.Size * (base[scenario.StageUpstream] + base[scenario.StageLight])
-		s.uses[FirstShard+r.Shard].Baseline += r.Size * base[scenario.StageFeature]
+		o.addDemand(s.uses, &requests[i], base[scenario.StageUpstream]+base[scenario.StageLight], base[scenario.StageFeature])
+	}
+	for i := range others {
+		o.addDemand(s.uses, &others[i], 0, f.Scenario.Service.OtherCPU(f.OtherOf(others[i].Client)).Seconds())
 	}
 	for r := range s.uses {
 		if u := &s.uses[r]; u.Capacity > u.Baseline {
@@ -82,6 +114,24 @@ func (o *Oracle) supply(from, to time.Duration, requests []Request) supply {
 		}
 	}
 	return s
+}
+
+// addDemand books work that must be done. The costs are for a request of size 1.
+func (o *Oracle) addDemand(uses []Use, r *Request, serving, feature float64) {
+	zone := o.fleet.ClientZone(r.Client)
+	uses[o.resources.Serving(zone)].Baseline += r.Size * serving
+	from, to := o.shardsRead(zone, r.Shard)
+	for shard := from; shard < to; shard++ {
+		uses[shard].Baseline += r.Size * feature / float64(to-from)
+	}
+}
+
+// shardsRead gives the resources, from up to but excluding to, over which a request of a shard splits its feature stage.
+func (o *Oracle) shardsRead(zone, shard int) (from, to int) {
+	if o.fleet.Scenario.Service.FanOut == scenario.AllShards {
+		return o.resources.Shard(zone, 0), o.resources.Shard(zone+1, 0)
+	}
+	return o.resources.Shard(zone, shard), o.resources.Shard(zone, shard+1)
 }
 
 // down says which hosts are dead or frozen at t. One that has notice is alive.

@@ -88,6 +88,9 @@ func (c Cost) String() string {
 	for _, plan := range slices.Sorted(maps.Keys(c.FrontEndMessages)) {
 		text += fmt.Sprintf(", %s a %s reply", Show("%.1f", c.FrontEndMessages[plan]), plan)
 	}
+	if c.RelayBytesShare.Known() {
+		text += fmt.Sprintf("; of extra work's bytes, %s passed through a relay and %s left a zone", percent(c.RelayBytesShare), percent(c.CrossZoneShare))
+	}
 	return text
 }
 

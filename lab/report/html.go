@@ -12,6 +12,7 @@ import (
 type Timelines struct {
 	// Main tell what happened, and Resources show each resource's use and price.
 	Main, Resources []chart.Chart
+	Zones, Guards   []chart.Chart
 }
 
 //go:embed report.html.tmpl
@@ -44,5 +45,7 @@ func (r *Report) WriteHTML(w io.Writer) error {
 	return page.Execute(w, struct {
 		*Report
 		Charts map[string][]chart.Chart
-	}{r, map[string][]chart.Chart{"main": dress(r.Timelines.Main), "resources": dress(r.Timelines.Resources)}})
+	}{r, map[string][]chart.Chart{
+		"main": dress(r.Timelines.Main), "resources": dress(r.Timelines.Resources), "zones": dress(r.Timelines.Zones), "guards": dress(r.Timelines.Guards),
+	}})
 }

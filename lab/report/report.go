@@ -127,6 +127,10 @@ type Report struct {
 	Cost    Cost    `json:"cost"`
 	Events  []Event `json:"events"`
 	Nodes   []Node  `json:"nodes,omitempty"`
+	Zones   []Zone  `json:"zones,omitempty"`
+	Others  []Other `json:"others,omitempty"`
+	// Guards has the longest stretch first.
+	Guards []Guard `json:"guards"`
 
 	HarvestMin   *float64 `json:"harvest_min,omitempty"`
 	Checks       []Check  `json:"checks"`
@@ -157,13 +161,18 @@ type Cost struct {
 	FrontEndMessages map[string]Number `json:"front_end_messages"`
 	// FrontEndMessagesPerRequest is all frames beyond the control's, those of failed attempts and records too, over all requests.
 	FrontEndMessagesPerRequest Number `json:"front_end_messages_per_request"`
+	// These are the shares of extra work's payload bytes that left a zone, and that passed through a relay.
+	CrossZoneShare  Number `json:"cross_zone_share"`
+	RelayBytesShare Number `json:"relay_bytes_share"`
 }
 
 // Failures counts errors, timeouts and missing replies.
 type Failures struct {
 	Control int `json:"control"`
 	Treated int `json:"treated"`
-	// Of those, some were inside a front end when an event killed it. They are counted apart, and
+	// OnlyTreated counts the requests that failed in the treated half and not in the control.
+	OnlyTreated int `json:"only_treated"`
+	// Some requests were inside a front end when an event killed it. They are counted apart, and
 	// ExcessInHand is how many more of them the wait for extra work left there.
 	ControlInHand int `json:"control_in_hand"`
 	TreatedInHand int `json:"treated_in_hand"`
@@ -185,6 +194,8 @@ type LatencyDetails struct {
 	ControlBesideBare *Quantiles `json:"control_beside_bare,omitempty"`
 	// UntouchedP50Ratio is gate 3: the requests that attempted nothing.
 	UntouchedP50Ratio Number `json:"untouched_p50_ratio"`
+	// BrokenS counts the broken 5 s windows, of all requests or of the slice that has most.
+	BrokenS int `json:"broken_s"`
 	// VoidShare is the share of windows in which the rig itself lagged.
 	VoidShare Number `json:"void_share"`
 	// Tests counts every window, gate and slice, and Unbounded those in which the
@@ -206,7 +217,7 @@ type Quantiles struct {
 type LatencyTest struct {
 	Gate   int    `json:"gate"`
 	Window string `json:"window"`
-	// Slice is the group whose requests were taken alone, if any.
+	// Slice is the group, zone or other endpoint whose requests were taken alone, if any.
 	Slice    string `json:"slice,omitempty"`
 	Requests int    `json:"requests"`
 	Over     int    `json:"over"`

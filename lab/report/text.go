@@ -42,6 +42,7 @@ func (r *Report) WriteText(w io.Writer) error {
 	} else if !r.Null {
 		r.writeHarvest(row)
 	}
+	r.writeFleet(row)
 	if len(r.Misses)+len(r.Notes) > 0 {
 		row()
 	}

@@ -6,7 +6,10 @@
 // reply from the request and the declared plan alone.
 package ranking
 
-import "math"
+import (
+	"math"
+	"sync"
+)
 
 const (
 	// PerSize is how many candidates baseline ranks for a request of size 1.
@@ -61,6 +64,8 @@ type Request struct {
 	ID   uint64
 	User uint64
 	Size float64 // 1 is the mean request
+	// CandidateBytes is what a scoring call carries for each candidate. Zero is MinCandidateBytes.
+	CandidateBytes int
 }
 
 // Base returns the positions of the candidates that baseline ranks.
@@ -89,14 +94,26 @@ func (s Span) Part(part, parts int) Span {
 	return Span{From: s.From + s.Len()*part/parts, To: s.From + s.Len()*(part+1)/parts}
 }
 
-// Rank computes the plan's whole ranking in one place. It does not allocate.
+// Rank computes the plan's whole ranking in one place.
 func Rank(r Request, p Plan) Ranking {
 	const batch = 256
-	var ids, features [batch * Width]byte
+	b, _ := buffers.Get().(*buffer)
+	defer buffers.Put(b)
 	var whole Ranking
 	for from, end := 0, r.Extra(p).To; from < end; from += batch {
-		c := AppendCandidates(ids[:0], r.ID, Span{From: from, To: min(from+batch, end)})
-		whole.Score(p.Model(), r.User, c, AppendFeatures(features[:0], r.User, c))
+		b.candidates = AppendCandidates(b.candidates[:0], r.ID, Span{From: from, To: min(from+batch, end)})
+		b.features = AppendFeatures(b.features[:0], r.User, b.candidates)
+		b.embeddings = AppendEmbeddings(b.embeddings[:0], b.candidates, r.CandidateBytes)
+		b.features.Blend(b.embeddings)
+		whole.Score(p.Model(), r.User, b.candidates, b.features)
 	}
 	return whole
 }
+
+type buffer struct {
+	candidates Candidates
+	features   Features
+	embeddings Embeddings
+}
+
+var buffers = sync.Pool{New: func() any { return new(buffer) }}
