@@ -24,17 +24,21 @@ import (
 
 var frontRival = flag.String("front-rival", "", "the built bench/reverseproxy or bench/bytecopy, to measure beside ebb front")
 
+var frontBefore = flag.String("front-before", "", "an older ebb binary, whose front is measured beside this one's")
+
+var frontBytes = flag.Int("front-bytes", 1024, "the size of BenchmarkFrontOverhead's requests; answers are 1 KiB at most")
+
 func quantileOf(times []time.Duration, q float64) time.Duration {
 	return slices.Sorted(slices.Values(times))[int(q*float64(len(times)-1))]
 }
 
-// BenchmarkFrontOverhead is what a front with a lease adds to the median of a 1 KiB request that
+// BenchmarkFrontOverhead is what a front with a lease adds to the median and p99 of a request that
 // attempts nothing. Requests go one at a time, directly and through the front in random order.
 func BenchmarkFrontOverhead(b *testing.B) {
 	at := startPilot(b, writeFile(b, "ebb.yaml", strings.Replace(modelConfig, "mode: live", "mode: shadow", 1)), transport.Config{})
 	for scheme, wire := range modelWires {
 		b.Run(scheme, func(b *testing.B) {
-			backend := wire.serve(b, func(request string) string { return request })
+			backend := wire.serve(b, func(request string) string { return request[:min(len(request), 1024)] })
 			_, front := spawnFront(b, scheme+"://"+backend, at.Relay)
 			awaitStatus(b, transport.Config{}, []string{at.Server}, "the front's lease", func(s *pb.ClusterStatus) bool { return s.GetClients() > 0 })
 			ways := map[string]func(string, string) (scored, error){"direct": wire.dial(b, backend), "front": wire.dial(b, front.Listen)}
@@ -44,7 +48,12 @@ func BenchmarkFrontOverhead(b *testing.B) {
 				eventually(b, "the rival", func() bool { conn, err := net.Dial("tcp", addr); return err == nil && conn.Close() == nil })
 				ways["rival"] = wire.dial(b, addr)
 			}
-			request, times := strings.Repeat("x", 1024), map[string][]time.Duration{}
+			if *frontBefore != "" {
+				var before frontAddrs
+				spawn(b, nil, *frontBefore, frontArgs(scheme+"://"+backend, at.Relay)...).firstJSON(&before)
+				ways["before"] = wire.dial(b, before.Listen)
+			}
+			request, times := strings.Repeat("x", *frontBytes), map[string][]time.Duration{}
 			order := slices.Collect(maps.Keys(ways))
 			for b.Loop() {
 				rand.Shuffle(len(order), reflect.Swapper(order))
@@ -58,6 +67,7 @@ func BenchmarkFrontOverhead(b *testing.B) {
 			b.ReportMetric(0, "ns/op")
 			b.ReportMetric(direct.Seconds()*1e6, "direct-us")
 			for name := range ways {
+				b.ReportMetric(quantileOf(times[name], 0.99).Seconds()*1e6, name+"-p99-us")
 				if name != "direct" {
 					b.ReportMetric((quantileOf(times[name], 0.5)-direct).Seconds()*1e6, name+"-adds-us")
 				}

@@ -100,10 +100,14 @@ var modelWires = map[string]modelWire{
 	},
 }
 
+func frontArgs(backend, relay string) []string {
+	return []string{"front", "--json", "--backend", backend, "--relay", relay, "--listen", freeAddr(), "--http", freeAddr(),
+		"--route", scorePath + " plan=better pool=model endpoint=home"}
+}
+
 func spawnFront(t testing.TB, backend, relay string, more ...string) (*process, frontAddrs) {
 	var addrs frontAddrs
-	p := spawnEbb(t, append([]string{"front", "--json", "--backend", backend, "--relay", relay, "--listen", freeAddr(), "--http", freeAddr(),
-		"--route", scorePath + " plan=better pool=model endpoint=home"}, more...)...)
+	p := spawnEbb(t, append(frontArgs(backend, relay), more...)...)
 	p.firstJSON(&addrs)
 	return p, addrs
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"iter"
 	"net/http"
 	"net/url"
 	"sync/atomic"
@@ -50,19 +49,36 @@ type call struct {
 	url             *url.URL
 	header, trailer http.Header
 	body            []byte
-	fieldBytes      int                // the most that the caller takes of a head or a trailer
-	planned         atomic.Bool        // baseline's answer may have to wait
-	resting         bool               // it is to be offered no plan
-	endHold         context.CancelFunc // for HTTP/1, once its race has started
+	fieldBytes      int         // the most that the caller takes of a head or a trailer
+	planned         atomic.Bool // a plan has begun
 }
 
 // newCall returns nil for a request that is on no route.
-func (p *pair) newCall(method, host string, target *url.URL) *call {
-	r := p.Routes[routeKey{method, target.Path}]
+func (v *visitor) newCall(method, host string, target *url.URL) *call {
+	r := v.Routes[routeKey{method, target.Path}]
 	if r == nil {
 		return nil
 	}
 	return &call{route: r, start: time.Now(), method: method, host: host, url: target, fieldBytes: maxFieldBytes}
+}
+
+// expect makes room for a body of the given size, which is negative if it is not known.
+func (c *call) expect(size int) { c.body = takeBytes(min(size, maxBody)) }
+
+// collect adds to the body, unless that would be too large for a plan.
+func (c *call) collect(data []byte) bool {
+	fits := len(c.body)+len(data) <= maxBody
+	if fits {
+		c.body = append(c.body, data...)
+	}
+	return fits
+}
+
+// recycle gives up the body after the race, unless a plan has begun, which may still be reading it.
+func (c *call) recycle() {
+	if !c.planned.Load() {
+		recycleBytes(c.body)
+	}
 }
 
 func (c *call) isGRPC() bool { return isGRPC(c.header.Get("Content-Type")) }
@@ -78,16 +94,16 @@ func (c *call) setTrailer(trailer http.Header) {
 }
 
 // unfit returns why a whole request can have no plan.
-func (p *pair) unfit(c *call) error {
+func (v *visitor) unfit(c *call) error {
 	switch {
-	case p.certified.Err() != nil:
+	case v.certified.Err() != nil:
 		return errExpired
 	case hidesStatus(c.header.Get("Content-Type")):
 		return errHiddenStatus
 	// Whatever the method, a plan spends the pool's time and a token adds to what is measured.
 	case new(http.CrossOriginProtection).Check(&http.Request{Method: http.MethodPost, Host: c.host, URL: c.url, Header: c.header}) != nil:
 		return errCrossSite
-	case p.mayBeRebound(c):
+	case v.mayBeRebound(c):
 		return errRebound
 	}
 	return nil
@@ -95,16 +111,15 @@ func (p *pair) unfit(c *call) error {
 
 // mayBeRebound reports whether a web page could have sent the request, by having its own name lead to loopback.
 // A service may name any Host, but a browser sends an Origin with every method but GET and HEAD.
-func (p *pair) mayBeRebound(c *call) bool {
-	_, secure := p.caller.Conn.(*tls.Conn)
-	return !secure && isLoopback(p.caller) && rebinding.Possible(c.host) && (c.method == http.MethodGet || len(c.header["Origin"]) > 0)
+func (v *visitor) mayBeRebound(c *call) bool {
+	_, secure := v.caller.Conn.(*tls.Conn)
+	return !secure && isLoopback(v.caller) && rebinding.Possible(c.host) && (c.method == http.MethodGet || len(c.header["Origin"]) > 0)
 }
 
 // verdict is what a call's caller gets.
 type verdict struct {
 	labels   []label
 	enhanced *answer // nil for baseline's own answer
-	planned  bool    // baseline's answer may have waited for a plan
 }
 
 // passed is the verdict on a call that is not given to Do.
@@ -116,13 +131,13 @@ func passed(why error) verdict {
 type watch func(patience time.Duration) progress
 
 // race runs a whole call's plan beside baseline, which is already on its way. The end of ctx ends the hold.
-func (p *pair) race(ctx context.Context, c *call, baseline watch) verdict {
-	if err := p.unfit(c); err != nil {
+func (v *visitor) race(ctx context.Context, c *call, baseline watch) verdict {
+	if err := v.unfit(c); err != nil {
 		return passed(err)
 	}
-	req, timeout, err := p.describe(c)
+	req, timeout, err := v.describe(c)
 	if err != nil {
-		p.badHeader.Do(func() { p.Logger.Warn("a request got no plan", "path", c.url.Path, "error", err) })
+		v.badHeader.Do(func() { v.Logger.Warn("a request got no plan", "path", c.url.Path, "error", err) })
 		return passed(err)
 	}
 	if timeout > 0 {
@@ -131,11 +146,7 @@ func (p *pair) race(ctx context.Context, c *call, baseline watch) verdict {
 		defer cancel()
 	}
 	plans := make(ebb.Plans[*answer], len(c.route.plans))
-	offered := c.route.plans
-	if c.resting {
-		offered = nil
-	}
-	for _, plan := range offered {
+	for _, plan := range c.route.plans {
 		plans[plan.name] = func(ctx context.Context) (*answer, error) {
 			a, err := plan.run(ctx, c)
 			if err != nil {
@@ -145,7 +156,7 @@ func (p *pair) race(ctx context.Context, c *call, baseline watch) verdict {
 		}
 	}
 	ctx = client.WithVeto(client.WithPlanned(ctx, &c.planned), func(within time.Duration) bool { return baseline(within) != whole })
-	res, _ := ebb.Do(ctx, p.Client, req, func(context.Context) (*answer, error) {
+	res, _ := ebb.Do(ctx, v.Client, req, func(context.Context) (*answer, error) {
 		baseline(0)
 		patience := endWait
 		if timeout > 0 { // As in Do, the second half is for the way back.
@@ -156,36 +167,5 @@ func (p *pair) race(ctx context.Context, c *call, baseline watch) verdict {
 		}
 		return nil, nil
 	}, plans) // Baseline's error is in the answer that is being held.
-	return verdict{labels: labelsOf(res), enhanced: res.Value, planned: res.Plan != ""}
-}
-
-// judge takes a race on, given how far baseline's answer has come. If that has only begun, it may ask
-// for patience, and must then be called again when the answer or the patience has ended.
-type judge func(progress) (v verdict, patience time.Duration)
-
-// decided is the judge of a call that has no race.
-func decided(v verdict) judge { return func(progress) (verdict, time.Duration) { return v, 0 } }
-
-// startRace runs a race until it waits for baseline. As a coroutine it wakes no other thread on
-// the answer's way, which would cost more than all the rest.
-func (p *pair) startRace(c *call) judge {
-	var v verdict
-	var heard progress
-	ctx, cancel := context.WithCancel(p.wanted)
-	c.endHold = cancel
-	resume, _ := iter.Pull(func(pause func(time.Duration) bool) {
-		defer cancel()
-		v = p.race(ctx, c, func(patience time.Duration) progress {
-			if heard == unheard || heard == begun && patience > 0 {
-				pause(patience)
-			}
-			return heard
-		})
-	})
-	resume()
-	return func(now progress) (verdict, time.Duration) {
-		heard = now
-		patience, _ := resume()
-		return v, patience
-	}
+	return verdict{labels: labelsOf(res), enhanced: res.Value}
 }

@@ -4,10 +4,8 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"runtime"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/lanternfeed/ebb/ebbtest"
 )
@@ -29,32 +27,6 @@ func TestAPageThatRebindsItsNameGetsBaseline(t *testing.T) {
 		if _, h, body := w.answer(t); (body == "light") != rebound || strings.Contains(h.Get(errorHeader), "rebinding") != rebound {
 			t.Errorf("%q: %v %q", head, h, body)
 		}
-		w.caller.Close()
-	}
-}
-
-func TestARefusalSaysThatTheBackendClosesBehindIt(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("only Linux tells of a close that is unread")
-	}
-	const refused = "HTTP/1.1 401 Unauthorized\r\nContent-Length: 0\r\n\r\n"
-	backend := listen()
-	defer backend.Close()
-	_, addr := startFront(t, backend.Addr().String(), ebbtest.Baseline(t), func(f *Front) { f.abrupt.within = patience })
-	for i := range habit + 1 {
-		known := i == habit
-		w := wire{caller: must(net.Dial("tcp", addr))}
-		_, _ = io.WriteString(w.caller, emptyPost)
-		w.server = must(backend.Accept())
-		w.expect(t, emptyPost)
-		if _, _ = io.WriteString(w.server, refused); known {
-			time.AfterFunc(2*endWait, func() { w.server.Close() })
-		}
-		if closing, h, _ := w.answer(t); closing != known {
-			t.Errorf("known to close: %v, and the answer has %v", known, h)
-		}
-		w.server.Close()
-		_, _ = io.ReadAll(w.caller)
 		w.caller.Close()
 	}
 }

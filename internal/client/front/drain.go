@@ -56,8 +56,8 @@ func (f *Front) timeLeft() time.Duration {
 
 // delivering reports whether an answer has yet to reach a slow caller.
 func (f *Front) delivering() bool {
-	for key := range f.pairs.Range {
-		if conduit.Undelivered(key.(*pair).caller.Conn) {
+	for key := range f.visitors.Range {
+		if conduit.Undelivered(key.(*visitor).caller.Conn) {
 			return true
 		}
 	}

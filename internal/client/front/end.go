@@ -14,7 +14,6 @@ import (
 // end is one of a pair's connections.
 type end struct {
 	net.Conn
-	socket io.ReadWriter // Conn's Read and Write
 	// other, if set, has only its last words left once a Write fails.
 	other net.Conn
 	// wasReset is set by a Write that met a reset. The kernel reports one only once.
@@ -22,7 +21,7 @@ type end struct {
 }
 
 func (e *end) Write(p []byte) (int, error) {
-	n, err := e.socket.Write(p)
+	n, err := e.Conn.Write(p)
 	if err != nil {
 		e.wasReset.CompareAndSwap(false, errors.Is(err, syscall.ECONNRESET))
 	}
@@ -33,7 +32,7 @@ func (e *end) Write(p []byte) (int, error) {
 }
 
 func (e *end) Read(p []byte) (int, error) {
-	n, err := e.socket.Read(p)
+	n, err := e.Conn.Read(p)
 	if errors.Is(err, io.EOF) && e.wasReset.Load() {
 		err = syscall.ECONNRESET
 	}
@@ -52,3 +51,12 @@ func (e *end) passLast(err error) {
 }
 
 func isClean(err error) bool { return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) }
+
+// isSilent reports whether a TCP connection is open, and has nothing to read. If it had, it is of no more use.
+func (e *end) isSilent() (silent bool) {
+	raw, err := e.Conn.(syscall.Conn).SyscallConn()
+	return err == nil && raw.Control(func(fd uintptr) {
+		_, err := syscall.Read(int(fd), make([]byte, 1))
+		silent = errors.Is(err, syscall.EAGAIN)
+	}) == nil && silent
+}

@@ -44,7 +44,6 @@ func startFront(t testing.TB, backend string, client *ebb.Client, changes ...fun
 	routes := must(ParseRoutes([]string{"/predict plan=heavy pool=model path=/heavy", predict + " plan=heavy pool=model",
 		"/m/Echo plan=heavy pool=model", "/m/Watch plan=heavy pool=model"}))
 	f, l := New(Config{Backend: backend, Routes: routes, Client: client, Logger: slog.New(slog.DiscardHandler)}), listen()
-	f.briefHold, f.longHold = time.Hour, time.Hour // so that a busy machine ends no connection
 	f.silentFor = leaveWithin
 	for _, change := range changes {
 		change(f)
@@ -171,4 +170,17 @@ func dial(t testing.TB, addr string, options ...grpc.DialOption) *grpc.ClientCon
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(64<<20)))...))
 	t.Cleanup(func() { conn.Close() })
 	return conn
+}
+
+// gated is a pool that answers once the returned function has been called.
+func gated() (pool stage, open func()) {
+	opened, open := context.WithCancel(context.Background())
+	return func(ctx context.Context, method string, in, out proto.Message) error {
+		select {
+		case <-opened.Done():
+			return heavy(ctx, method, in, out)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}, open
 }

@@ -149,7 +149,7 @@ func (w *frameWriter) flush() {
 			w.broken = err != nil
 		}
 	}
-	if w.spare.Reset(); w.spare.Cap() > 16*bufferSize {
+	if w.spare.Reset(); w.spare.Cap() > 2*maxBody {
 		w.spare = new(bytes.Buffer)
 	}
 }

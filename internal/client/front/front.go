@@ -1,9 +1,9 @@
 // Package front is the SDK as a sidecar, for a front end that is not written in Go.
 //
-// Each caller's connection is paired with one to baseline's backend, and what either sends goes on
-// to the other as it comes. So the two settle connection limits, retries, cancellation and closing
-// between themselves, as they did before. The front only reads along. A request on a route is also
-// given to ebb.Do, and baseline's answer waits for Do's verdict.
+// Every request goes on to baseline's backend as it comes. One on a route is also given to ebb.Do, and
+// baseline's answer is held for Do's verdict. A hold takes nothing of the backend's. Over HTTP/1, net/http
+// serves the caller, and a request borrows a pooled connection until baseline's answer has been read.
+// Over HTTP/2, each caller's connection is joined to one of its own, frame by frame.
 package front
 
 import (
@@ -27,7 +27,6 @@ import (
 )
 
 const (
-	bufferSize    = 16 << 10
 	complainEvery = 10 * time.Second
 	longestLull   = 10 * time.Second
 )
@@ -60,32 +59,26 @@ type Front struct {
 	// silentFor is how long an idle one that replies to no ping is given to call again, and awaited counts those.
 	silentFor time.Duration
 	awaited   atomic.Int64
-	// A hold of an HTTP/1 answer keeps the backend's connection for briefHold, and until longHold if churn allows.
-	briefHold, longHold time.Duration
-	churn               churn
-	reconnects          reconnects
-	abrupt              abrupt
-	roundTrip           func(caller net.Conn) time.Duration
-	dialer              conduit.Redialer
-	pairs               sync.Map // those that are connected, as keys
-	acceptor            lanewire.Acceptor
-	ctx                 context.Context
-	cancel              context.CancelFunc
+	roundTrip func(caller net.Conn) time.Duration
+	backends  backends
+	visitors  sync.Map // those that have spoken, as keys
+	acceptor  lanewire.Acceptor
+	ctx       context.Context
+	cancel    context.CancelFunc
 
-	unreachable, untrusted, badHeader, resting rate.Sometimes
+	unreachable, untrusted, badHeader rate.Sometimes
 }
 
 // New returns a Front that is yet to Serve.
 func New(cfg Config) *Front {
-	f := &Front{Config: cfg, briefHold: briefHold, longHold: longHold, reconnects: reconnects{routes: map[*route]*routePace{}}, abrupt: abrupt{within: endWait, inARow: map[int]int{}}}
-	f.churn.settle, f.roundTrip = settleTime, conduit.RoundTrip
+	f := &Front{Config: cfg, roundTrip: conduit.RoundTrip}
+	f.backends = backends{addr: cfg.Backend, connect: cfg.Transport.DialBackend, stalledAfter: stalledDial, open: map[*backendConn]struct{}{}}
 	f.silentFor = keepAlive
 	f.lull.Store(int64(longestLull))
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	f.draining, f.drain = context.WithCancel(context.Background())
 	f.lastCall, f.makeLastCall = context.WithCancel(context.Background())
 	f.unreachable.Interval, f.untrusted.Interval, f.badHeader.Interval = complainEvery, complainEvery, complainEvery
-	f.resting.Interval = time.Minute
 	return f
 }
 
@@ -94,44 +87,40 @@ func (f *Front) Serve(l net.Listener) { f.acceptor.Serve(l, f.serve) }
 
 // Close closes the listeners, and breaks off the connections that are left. See Drain.
 func (f *Front) Close() {
-	f.cancel()
-	for key := range f.pairs.Range {
-		p := key.(*pair)
-		ending := io.EOF
-		if p.inHand.any() { // A close could pass for the end of an answer.
-			ending = net.ErrClosed
-		}
-		p.caller.pass(ending)
-		p.backend.pass(ending)
-		p.caller.Close()
-		p.backend.Close()
+	for key := range f.visitors.Range {
+		v := key.(*visitor)
+		v.breakOff(v.caller)
 	}
+	f.cancel()
+	f.backends.close()
 	f.acceptor.Close()
 }
 
 // visitor is a caller's connection.
 type visitor struct {
+	*Front
 	caller *end
 	// trusted says whether the caller's Ebb headers count.
 	trusted bool
 	// certified ends when the caller's certificate, if it has one, expires or loses its CA.
 	certified context.Context
 	// leave is closed when the caller should reconnect: then, or in a drain.
-	leave <-chan struct{}
+	leave  <-chan struct{}
+	inHand share
 }
 
-// pair is a caller's connection, and the one to the backend that belongs to it.
+// breakOff closes a connection, with a reset if a clean close could pass for the end of a request or an answer.
+func (v *visitor) breakOff(e *end) {
+	conduit.PassEnd(e.Conn, !v.inHand.any())
+	e.Close()
+}
+
+// pair is a caller's HTTP/2 connection, and the one to the backend that belongs to it.
 type pair struct {
-	*Front
-	visitor
+	*visitor
 	backend *end
 	// silent is closed when the backend will say no more.
 	silent chan struct{}
-	inHand share
-	// setup is how long the handshakes and the dial took, until the first HTTP/1 request has counted it as its own.
-	setup time.Duration
-	// taken is set once churn has been told that a hold closed the connection, which is before its caller can reconnect.
-	taken bool
 	// wanted ends with the caller's side of the connection, and its plans with it.
 	wanted context.Context
 	hangUp context.CancelFunc
@@ -143,7 +132,7 @@ func (f *Front) serve(caller net.Conn) {
 		return
 	}
 	handshake := time.Since(asked)
-	v := visitor{caller: &end{Conn: caller, socket: quickly(caller)}, trusted: isTrusted(caller)}
+	v := &visitor{Front: f, caller: &end{Conn: caller}, trusted: isTrusted(caller)}
 	v.certified = context.Background()
 	if secure, ok := caller.(*tls.Conn); ok {
 		var cancel context.CancelFunc
@@ -166,63 +155,46 @@ func (f *Front) serve(caller net.Conn) {
 	if n == 0 {
 		return
 	}
-	ahead, h2 := start[:n], string(start) == h2Start
-	if late && h2 {
+	conduit.ResetUnlessEnded(caller)
+	v.inHand.of = &f.load
+	defer v.inHand.close()
+	f.visitors.Store(v, nil)
+	defer f.visitors.Delete(v)
+	if string(start) != h2Start {
+		v.serveHTTP1(io.MultiReader(bytes.NewReader(start[:n]), v.caller), handshake)
+		return
+	}
+	if late {
 		f.lateHTTP2.Add(1)
 		defer f.lateHTTP2.Add(-1)
 	}
-	for pipelined := false; len(ahead) > 0; pipelined, handshake = true, 0 {
-		p := &pair{Front: f, visitor: v, setup: handshake, silent: make(chan struct{})}
-		ahead = p.serve(ahead, h2, pipelined)
-	}
+	(&pair{visitor: v, silent: make(chan struct{})}).serve(start)
 }
 
 // serve dials the backend, and carries what the caller sends, from the bytes that have been read ahead.
-// It returns those of a request that was pipelined behind a hold which had closed the connection.
-func (p *pair) serve(ahead []byte, h2, pipelined bool) (stranded []byte) {
+func (p *pair) serve(ahead []byte) {
 	p.wanted, p.hangUp = context.WithCancel(context.Background())
 	defer p.hangUp()
-	p.inHand.of = &p.load
-	defer p.inHand.close()
-	caller, spoke := p.caller.Conn, time.Now()
-	reconnect := false
-	if !h2 {
-		reconnect = p.churn.opened(spoke)
-		defer func() {
-			if !p.taken {
-				p.churn.ended(time.Now(), spoke)
-			}
-		}()
-	}
-	dialed, err := p.dialer.DialFor(p.ctx, p.Transport, p.Backend, caller, func() func() {
+	dialed, err := conduit.DialFor(p.ctx, p.Transport, p.Backend, p.caller.Conn, func() func() {
 		p.inHand.add(1)
 		return func() { p.inHand.add(-1) }
 	})
 	if err != nil {
-		p.unreachable.Do(func() { p.Logger.Warn("baseline's backend cannot be reached", "error", err) })
+		p.complainOfBackend(err)
 		p.caller.passLast(err)
-		return nil
+		return
 	}
 	backend := dialed.Conn
 	defer backend.Close()
-	p.setup += time.Since(spoke)
-	conduit.ResetUnlessEnded(caller)
 	conduit.ResetUnlessEnded(backend)
-	p.backend = &end{Conn: backend, socket: quickly(backend)}
+	p.backend = &end{Conn: backend}
 	p.caller.other = backend
-	p.pairs.Store(p, nil)
-	defer p.pairs.Delete(p)
-	unread := bytes.NewBuffer(append(ahead, dialed.Ahead...))
-	fromCaller := io.MultiReader(unread, p.caller)
-	if h2 {
-		p.serveHTTP2(fromCaller)
-		return nil
-	}
-	p.backend.other = caller // It may read nothing until its upload has been taken.
-	if stranded = p.serveHTTP1(fromCaller, arrivalOf(reconnect, dialed.Queued), pipelined); stranded == nil {
-		return nil
-	}
-	return append(stranded, unread.Bytes()...)
+	defer context.AfterFunc(p.ctx, func() { p.breakOff(p.backend) })()
+	p.serveHTTP2(io.MultiReader(bytes.NewReader(append(ahead, dialed.Ahead...)), p.caller))
+}
+
+func (f *Front) complainOfBackend(err error) {
+	f.unreachable.Do(func() { f.Logger.Warn("baseline's backend cannot be reached", "error", err) })
 }
 
 func isLoopback(caller net.Conn) bool {

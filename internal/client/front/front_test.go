@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -76,7 +77,7 @@ func FuzzAnyBytesEndCleanly(f *testing.F) {
 		write(w)
 		return w.pending.Bytes()
 	}
-	f.Add([]byte("POST /predict HTTP/1.1\r\nEbb-Hints: heavy=1\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nx\r\n0\r\n\r\nGET / HTTP/1.1\r\n\r\n"),
+	f.Add([]byte("POST /predict HTTP/1.1\r\nHost: a\r\nEbb-Hints: heavy=1\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nx\r\n0\r\n\r\nGET / HTTP/1.1\r\nHost: a\r\n\r\n"),
 		[]byte("HTTP/1.1 100 Go\r\n\r\nHTTP/1.1 200 OK\r\nEbb-A: 1\r\n b\r\nContent-Length: 1\r\n\r\nyHTTP/1.1 200 OK\r\n\r\n"), true)
 	f.Add(append([]byte(http2.ClientPreface), frames(func(w *frameWriter) {
 		w.writeHeaders(http2.HeadersFrameParam{StreamID: 1}, appendFields(nil, http.Header{":method": {"POST"}, ":path": {predict}, "Content-Type": {"application/grpc"}, "Grpc-Timeout": {"1S"}}))
@@ -88,10 +89,16 @@ func FuzzAnyBytesEndCleanly(f *testing.F) {
 		_ = w.WriteRSTStream(1, http2.ErrCodeNo)
 		_ = w.WriteGoAway(1, http2.ErrCodeNo, nil)
 	}), false)
-	backend := listen()
-	defer backend.Close()
-	enhancing, enhanced := startFront(f, backend.Addr().String(), ebbtest.Enhanced(f, "heavy", heavy))
-	discarding, dark := startFront(f, backend.Addr().String(), ebbtest.Dark(f, "heavy", heavy))
+	var script atomic.Pointer[[]byte]
+	backend := serveTCP(f, func(server *net.TCPConn) {
+		time.Sleep(time.Millisecond) // Usually the requests are in by then. Either order is fair.
+		_, _ = server.Write(*script.Load())
+		time.Sleep(time.Millisecond)
+		_ = server.CloseWrite()
+		_, _ = io.ReadAll(server)
+	})
+	enhancing, enhanced := startFront(f, backend, ebbtest.Enhanced(f, "heavy", heavy))
+	discarding, dark := startFront(f, backend, ebbtest.Dark(f, "heavy", heavy))
 	f.Fuzz(func(t *testing.T, requests, answers []byte, enhance bool) {
 		if len(requests) < len("PRI ") {
 			return
@@ -100,20 +107,15 @@ func FuzzAnyBytesEndCleanly(f *testing.F) {
 		if enhance {
 			front, addr = enhancing, enhanced
 		}
+		script.Store(new(bytes.Clone(answers)))
 		caller := must(net.Dial("tcp", addr))
+		defer caller.Close()
 		_, _ = caller.Write(requests)
-		server := must(backend.Accept())
-		time.Sleep(time.Millisecond) // Usually the requests are in by then. Either order is fair.
-		_, _ = server.Write(answers)
-		time.Sleep(time.Millisecond)
-		for _, conn := range []net.Conn{server, caller} {
-			_ = conn.(*net.TCPConn).CloseWrite()
-			defer conn.Close()
-		}
+		time.Sleep(2 * time.Millisecond)
+		_ = caller.(*net.TCPConn).CloseWrite()
 		if heard, _ := io.ReadAll(caller); !enhance && strings.Contains(string(heard), "heavy:") && !bytes.Contains(answers, []byte("heavy:")) {
 			t.Errorf("a dark plan was served: %q", heard)
 		}
-		_, _ = io.ReadAll(server)
 		front.load.awaitQuiet(t.Context(), 0)
 	})
 }
@@ -139,11 +141,11 @@ func TestACallerWhoseCertificateHasExpiredGetsBaselineAndIsSentAway(t *testing.T
 func TestAKilledFrontDoesNotPassForTheEndOfAnAnswer(t *testing.T) {
 	const request = "GET / HTTP/1.0\r\n\r\n"
 	w := connect(t, nil, request)
-	w.expect(t, request)
+	w.request(t)
 	_, _ = io.WriteString(w.server, "HTTP/1.0 200 OK\r\n\r\nhalf")
 	must(w.caller.Read(make([]byte, 1)))
-	for key := range w.front.pairs.Range {
-		key.(*pair).caller.Close() // as the kernel does
+	for key := range w.front.visitors.Range {
+		key.(*visitor).caller.Close() // as the kernel does
 	}
 	if _, err := io.ReadAll(w.caller); err == nil {
 		t.Error("the answer seemed whole")

@@ -50,7 +50,7 @@ func ascii(text string) string {
 }
 
 // describe reads what the caller says of its request, and how long it will wait.
-func (p *pair) describe(c *call) (req ebb.Request, timeout time.Duration, err error) {
+func (v *visitor) describe(c *call) (req ebb.Request, timeout time.Duration, err error) {
 	req = ebb.Request{Endpoint: c.route.endpoint, Start: c.start}
 	for name, values := range c.header {
 		switch {
@@ -59,9 +59,9 @@ func (p *pair) describe(c *call) (req ebb.Request, timeout time.Duration, err er
 			continue
 		case !isEbbHeader(name):
 			continue
-		case !p.trusted:
-			p.untrusted.Do(func() {
-				p.Logger.Warn("ignoring Ebb headers from a caller that is neither on loopback nor in the role client", "caller", p.caller.RemoteAddr())
+		case !v.trusted:
+			v.untrusted.Do(func() {
+				v.Logger.Warn("ignoring Ebb headers from a caller that is neither on loopback nor in the role client", "caller", v.caller.RemoteAddr())
 			})
 			continue
 		}
@@ -160,9 +160,13 @@ var hopByHop = []string{"Connection", "Keep-Alive", "Proxy-Connection", "Te", "T
 
 // endToEnd returns the headers that travel between a caller and a plan's server.
 func endToEnd(header http.Header) http.Header {
+	return without(header, func(name string) bool { return isEbbHeader(name) || slices.Contains(hopByHop, name) })
+}
+
+func without(header http.Header, unwanted func(name string) bool) http.Header {
 	kept := make(http.Header, len(header))
 	for name, values := range header {
-		if !isEbbHeader(name) && !slices.Contains(hopByHop, name) {
+		if !unwanted(name) {
 			kept[name] = values
 		}
 	}

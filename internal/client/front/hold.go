@@ -16,6 +16,7 @@ func (h *http2Pair) readyRace(s *stream) {
 		defer cancel()
 		v := h.race(ctx, s.call, watchNews(ctx, s.news))
 		h.act(func() { h.settle(s, v) })
+		s.call.recycle()
 	})
 }
 
@@ -93,13 +94,7 @@ func (s *stream) hear(p piece) {
 	}
 }
 
-// report ignores what is no news, and whatever follows an ending.
-func (s *stream) report(now progress) {
-	if s.heard < whole && now > s.heard {
-		s.heard = now
-		s.news <- now
-	}
-}
+func (s *stream) report(now progress) { s.heard.advance(now, s.news) }
 
 func (s *stream) isHeld() bool { return s.state == racing && s.heard != unheard }
 

@@ -3,13 +3,10 @@ package front
 import (
 	"bufio"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"os"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -21,7 +18,6 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbtest"
-	"github.com/lanternfeed/ebb/internal/host/conduit"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -134,51 +130,6 @@ const (
 	lightAnswer = "HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\nlight"
 )
 
-func TestAHeldAnswerDoesNotOfferAConnectionThatTheBackendMayHaveClosed(t *testing.T) {
-	for name, closes := range map[string]bool{"closed": true, "long idle": false} {
-		for want, planErr := range map[string]error{"heavy:": nil, "light": io.EOF} {
-			t.Run(name, func(t *testing.T) {
-				if t.Parallel(); closes && runtime.GOOS != "linux" {
-					t.Skip("only Linux tells of a close that is unread")
-				}
-				started, done := make(chan struct{}), make(chan struct{})
-				const other = "GET / HTTP/1.1\r\n\r\n"
-				w := connect(t, holding(t, time.Hour, func(ctx context.Context, method string, in, out proto.Message) error {
-					close(started)
-					<-done
-					_ = heavy(ctx, method, in, out)
-					return planErr
-				}), other, func(f *Front) {
-					if !closes {
-						f.briefHold, f.longHold, f.churn.settle = briefHold, longHold, 0
-					}
-				})
-				w.expect(t, other)
-				_, _ = io.WriteString(w.server, lightAnswer)
-				w.answer(t)
-				_, _ = io.WriteString(w.caller, emptyPost)
-				w.expect(t, emptyPost)
-				<-started
-				_, _ = io.WriteString(w.server, lightAnswer)
-				if closes {
-					w.server.Close()
-					for key := range w.front.pairs.Range {
-						for !conduit.HasLeft(key.(*pair).backend.Conn) {
-							time.Sleep(time.Millisecond)
-						}
-					}
-				} else {
-					_, _ = w.server.Read(make([]byte, 1)) // until the front closes it
-				}
-				close(done)
-				if closing, h, body := w.answer(t); !closing || body != want {
-					t.Errorf("%v %q, and it says close: %v", h, body, closing)
-				}
-			})
-		}
-	}
-}
-
 func TestEbbsLinesReachNoServerWhateverTheyHold(t *testing.T) {
 	const start, chunks = "POST /predict HTTP/1.1\r\nHost: a\r\n", "Transfer-Encoding: chunked\r\n\r\n1\r\nx\r\n0\r\n"
 	for _, c := range []struct{ before, own, after, why string }{
@@ -214,28 +165,6 @@ func TestAPlanGetsOnlyWhatTheCallerSent(t *testing.T) {
 	_, _ = io.WriteString(w.server, lightAnswer)
 	if _, h, body := w.answer(t); body != "heavy:x" || h.Get("Content-Encoding") != "gzip" {
 		t.Errorf("%v %q", h, body)
-	}
-}
-
-func TestALongHoldFreesTheBackendsWorker(t *testing.T) {
-	started, done := make(chan struct{}), make(chan struct{})
-	w := connect(t, holding(t, time.Hour, func(ctx context.Context, method string, in, out proto.Message) error {
-		close(started)
-		<-done
-		return heavy(ctx, method, in, out)
-	}), emptyPost, func(f *Front) { f.briefHold = briefHold })
-	w.expect(t, emptyPost)
-	<-started
-	_, _ = io.WriteString(w.server, lightAnswer)
-	if _, err := w.server.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Error("the backend's connection stayed open")
-	}
-	close(done)
-	if closing, h, body := w.answer(t); !closing || body != "heavy:" {
-		t.Errorf("%v %q, and it says close: %v", h, body, closing)
-	}
-	if rest, err := io.ReadAll(w.caller); len(rest) > 0 || err != nil {
-		t.Errorf("the caller's connection ended with %q and %v", rest, err)
 	}
 }
 

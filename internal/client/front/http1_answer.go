@@ -1,245 +1,146 @@
 package front
 
 import (
-	"bufio"
-	"bytes"
 	"errors"
 	"io"
+	"maps"
+	"net"
 	"net/http"
-	"os"
-	"time"
-
-	"github.com/lanternfeed/ebb/internal/host/conduit"
+	"strconv"
+	"sync"
 )
 
-// During a hold the backend takes its connection for idle. It may keep a worker for it that the caller would
-// have freed, and may close it sooner than the caller has reason to expect. So a hold ends the connection: see churn.
-const (
-	// briefHold is no hold: it is how long a verdict may take when the plan has ended already.
-	briefHold = time.Millisecond
-	// longHold is half of the shortest idle timeout that servers commonly allow.
-	longHold = 500 * time.Millisecond
-)
+// outbox keeps baseline's HTTP/1 answer until there is a verdict, and from then on passes it to the caller as it comes.
+type outbox struct {
+	judged chan struct{} // closed once verdict is set
 
-// heldAnswer is baseline's answer while it awaits its verdict.
-type heldAnswer struct {
-	*exchange
-	response *http.Response
-	headSize int
-	judge    judge
-	until    time.Time // by which the judge wants a word on it
-	// aside is set while the judge waits for the plan on a goroutine of its own, so that the rest of the answer is read meanwhile.
-	aside chan ruling
+	mu      sync.Mutex // guards the rest, and the exchange's ResponseWriter
+	verdict verdict
+	heard   progress
+	head    *http.Response // until it is sent
+	held    []byte
+	ending  error // io.EOF once the answer is whole
 }
 
-// ruling is what a judge returns.
-type ruling struct {
-	verdict
-	patience time.Duration
+// inform passes on an informational answer. The caller has had its 100 Continue from net/http.
+func (x *exchange) inform(resp *http.Response) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if resp.StatusCode > http.StatusSwitchingProtocols && x.upload.request.ProtoAtLeast(1, 1) {
+		maps.Copy(x.w.Header(), resp.Header)
+		x.w.WriteHeader(resp.StatusCode)
+		clear(x.w.Header())
+	}
 }
 
-// passAnswer reads along with one answer, and reports whether it can with the next.
-func (h *http1) passAnswer() bool {
-	var x *exchange
-	h.answers.mode = hold
-	_, err := h.answers.Peek(1)
-	if h.wanted.Err() == nil { // Otherwise it may be the caller's close that has come back.
-		h.abrupt.followed(h.refused, err != nil)
+// begin takes the head of baseline's answer. With more at hand, the two leave together.
+func (x *exchange) begin(resp *http.Response, more bool) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	announce(resp.Header, resp.Trailer)
+	if x.head = resp; x.call != nil {
+		x.report(x.call.opening(resp.StatusCode, resp.Header.Get("Content-Type"), resp.Header.Get("Grpc-Status")))
 	}
-	if err != nil {
-		return false
+	if !more && isClosed(x.judged) {
+		_ = x.deliver(nil)
 	}
-	select {
-	case x = <-h.exchanges:
-	default:
-		return false
-	}
-	defer h.inHand.add(-1)
-	h.refused = refusal{}
-	resp, ok := h.finalHead(x.request) //nolint:bodyclose // It only reads the tap.
-	if !ok {
-		x.claim()(failed)
-		return false
-	}
-	h.noteTime(x)
-	h.held = &heldAnswer{exchange: x, response: resp, headSize: h.answers.parsed(), judge: x.claim()}
-	if x.call == nil {
-		h.hear(failed)
-	} else {
-		h.hear(x.call.opening(resp.StatusCode, resp.Header.Get("Content-Type"), resp.Header.Get("Grpc-Status")))
-	}
-	_, err = io.Copy(io.Discard, resp.Body)
-	switch {
-	case h.held == nil:
-	case err != nil:
-		h.hear(failed)
-	default:
-		h.hear(x.call.ending(resp.Trailer.Get("Grpc-Status")))
-	}
-	h.answers.flush()
-	if h.spent {
-		h.answers.err = io.EOF
-		return false
-	}
-	return err == nil
 }
 
-// noteTime tells the ration of reconnects that baseline has begun to answer.
-func (h *http1) noteTime(x *exchange) {
-	var on *route
-	if x.call != nil {
-		on = x.call.route
+// add takes a piece of baseline's answer, with the error that ended the answer, if one has.
+func (x *exchange) add(piece []byte, ending error) error {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if len(x.held)+len(piece) > maxHeld {
+		x.report(failed)
+		x.mu.Unlock()
+		<-x.judged
+		x.mu.Lock()
 	}
-	now := time.Now()
-	h.reconnects.answered(now, on, x.arrival, now.Sub(x.start))
+	if x.ending = ending; isClosed(x.judged) {
+		return x.deliver(piece)
+	}
+	if x.held == nil && x.head != nil {
+		x.held = takeBytes(int(min(x.head.ContentLength, maxHeld)))
+	}
+	if x.held = append(x.held, piece...); errors.Is(ending, io.EOF) {
+		x.report(x.call.ending(x.head.Trailer.Get("Grpc-Status")))
+	} else if ending != nil {
+		x.report(failed)
+	}
+	return nil
 }
 
-// finalHead passes on informational answers, and holds the head after them. It fails where HTTP ends.
-func (h *http1) finalHead(r *http.Request) (resp *http.Response, ok bool) {
-	for {
-		err := h.answers.head(func(in *bufio.Reader) (err error) { resp, err = http.ReadResponse(in, r); return err }) //nolint:bodyclose // It only reads the tap.
-		if err != nil || resp.StatusCode == http.StatusSwitchingProtocols || r.Method == http.MethodConnect {
-			return nil, false
+func (x *exchange) report(now progress) { x.heard.advance(now, x.news) }
+
+// settle acts on the verdict. A plan's answer is only ever served once baseline's is whole.
+func (x *exchange) settle(v verdict) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.verdict = v
+	close(x.judged)
+	if a := v.enhanced; a != nil {
+		if announce(a.header, a.trailer); len(a.trailer) == 0 && a.status != http.StatusNoContent {
+			a.header.Set("Content-Length", strconv.Itoa(len(a.body)))
 		}
-		if resp.StatusCode >= http.StatusOK {
-			return resp, true
-		}
-		h.answers.flush()
+		x.writeHead(a.status, a.header, false)
+		_, _ = x.w.Write(a.body)
+		_ = x.control.Flush()
+	} else if x.head != nil {
+		_ = x.deliver(x.held)
 	}
+	recycleBytes(x.held)
+	x.held = nil
 }
 
-// readBackend feeds the parser of answers, and lets a held one go when its judge will wait no longer.
-func (h *http1) readBackend(p []byte) (int, error) {
-	for h.held != nil {
-		a, now := h.held, failed
-		if len(h.answers.unsent) <= maxHeld {
-			if a.aside == nil {
-				_ = h.backend.SetReadDeadline(a.until)
-			}
-			n, err := h.backend.Read(p)
-			if a.aside == nil {
-				_ = h.backend.SetReadDeadline(time.Time{})
-			}
-			if !errors.Is(err, os.ErrDeadlineExceeded) {
-				return n, err
-			}
-			if now = begun; a.aside == nil && a.call.planned.Load() {
-				h.askAside(a)
-				continue
-			}
-		}
-		if h.hear(now); h.held == nil {
-			h.answers.send(len(h.answers.unsent))
+// deliver sends the caller a piece of baseline's answer, after its head if that is still to go.
+func (x *exchange) deliver(piece []byte) error {
+	if x.response == nil || x.response.StatusCode < http.StatusOK {
+		return nil
+	}
+	if head := x.head; head != nil {
+		x.head = nil
+		x.writeHead(head.StatusCode, head.Header, head.Close && !x.upload.whole.Load())
+	}
+	if len(piece) > 0 {
+		if _, err := x.w.Write(piece); err != nil {
+			return err
 		}
 	}
-	return h.backend.Read(p)
+	return x.control.Flush()
 }
 
-// askAside tells the judge that the answer has only begun, and interrupts the reading of the rest once it has ruled.
-func (h *http1) askAside(a *heldAnswer) {
-	aside := make(chan ruling, 1)
-	a.aside = aside
-	go func() {
-		v, patience := a.judge(begun)
-		_ = h.backend.SetReadDeadline(time.Now())
-		aside <- ruling{v, patience}
-	}()
+func (x *exchange) writeHead(status int, from http.Header, closing bool) {
+	header := x.w.Header()
+	header["Date"], header["Content-Type"] = nil, nil // or net/http would add its own
+	for name, values := range from {
+		if name != "Connection" && name != "Keep-Alive" && (x.call == nil || !isEbbHeader(name)) {
+			header[name] = values
+		}
+	}
+	for _, l := range x.verdict.labels {
+		header.Set(l.name, l.value)
+	}
+	if x.pipelined = x.conn.next.Load(); closing || isClosed(x.leave) && !x.pipelined && x.upload.whole.Load() {
+		header.Set("Connection", "close")
+	}
+	x.w.WriteHeader(status)
 }
 
-// ask is the held answer's judge, whether or not that has been asked aside.
-func (h *http1) ask(a *heldAnswer, now progress) (verdict, time.Duration) {
-	if a.aside != nil {
-		if now == failed {
-			a.call.endHold()
+// finish ends the answer as its server did: with its trailer, or by breaking off.
+func (x *exchange) finish() {
+	if !errors.Is(x.ending, io.EOF) {
+		if x.response != nil && !x.upload.request.ProtoAtLeast(1, 1) { // To this caller, a close would be the answer's end.
+			x.ending = net.ErrClosed
 		}
-		r := <-a.aside
-		a.aside = nil
-		if _ = h.backend.SetReadDeadline(time.Time{}); r.patience == 0 || now == begun {
-			return r.verdict, r.patience
-		}
+		x.caller.passLast(x.ending)
+		panic(http.ErrAbortHandler)
 	}
-	return a.judge(now)
-}
-
-// hear tells the judge of the held answer, and acts on its verdict if it gives one.
-func (h *http1) hear(now progress) {
-	a, over := h.held, func() {}
-	if now == whole && a.call.planned.Load() {
-		over = h.yieldBackend(a.call)
+	trailer := x.response.Trailer
+	if a := x.verdict.enhanced; a != nil {
+		trailer = a.trailer
 	}
-	v, patience := h.ask(a, now)
-	if over(); patience > 0 {
-		a.until = time.Now().Add(patience)
-		return
+	for name, values := range trailer {
+		delete(x.w.Header(), name) // net/http would repeat a header of the same name.
+		x.w.Header()[http.TrailerPrefix+name] = values
 	}
-	h.held, h.answers.mode = nil, forward
-	alone, yielded := h.tenure.judged()
-	kept := !a.response.Close && !a.request.Close
-	if h.spent, h.goesOn = yielded, yielded && kept && !alone; yielded && kept {
-		h.taken = true
-		h.churn.taken(time.Now())
-		h.reconnects.caused(a.call.route, time.Since(a.start))
-	}
-	closing := !a.response.Close && !h.goesOn && (yielded || alone && a.whole.Load() && (isClosed(h.leave) || v.planned && conduit.HasLeft(h.backend.Conn)))
-	if status := a.response.StatusCode; a.call != nil && status >= http.StatusMultipleChoices && alone && !closing && kept {
-		h.refused = refusal{status, time.Now()}
-		closing = h.abrupt.closes(h.refused, h.backend.Conn)
-	}
-	if closing {
-		v.labels = append(v.labels, label{"Connection", "close"})
-	}
-	switch {
-	case v.enhanced != nil:
-		h.answers.replace(0, h.answers.parsed(), inPlaceOf(a.response, v, closing))
-	case len(v.labels) > 0:
-		h.answers.replace(0, a.headSize, relabelled(h.answers.unsent[:a.headSize], v.labels, closing))
-	}
-}
-
-// yieldBackend closes the backend's connection when the hold of a whole answer may keep it no longer. If another
-// request is on it by then, the hold ends instead. over calls that off, or waits until it is done.
-func (h *http1) yieldBackend(c *call) (over func()) {
-	ended, done := make(chan struct{}), make(chan struct{})
-	timer := time.AfterFunc(h.briefHold, func() {
-		defer close(done)
-		select {
-		case <-ended:
-			return
-		case <-h.churn.unsettled(time.Now()):
-		case <-time.After(h.longHold):
-		}
-		if h.tenure.yield() {
-			_ = conduit.Release(h.backend.Conn)
-		} else {
-			c.endHold()
-		}
-	})
-	return func() {
-		if close(ended); !timer.Stop() {
-			<-done
-		}
-	}
-}
-
-// inPlaceOf returns the enhanced answer's bytes.
-func inPlaceOf(baseline *http.Response, v verdict, closing bool) []byte {
-	a := v.enhanced
-	for _, l := range v.labels {
-		a.header.Set(l.name, l.value)
-	}
-	// The connection is baseline's, and so is what is said of it.
-	resp := &http.Response{
-		StatusCode: a.status, ProtoMajor: 1, ProtoMinor: baseline.ProtoMinor, Header: a.header,
-		ContentLength: int64(len(a.body)), Body: io.NopCloser(bytes.NewReader(a.body)),
-		Close: baseline.Close || closing,
-	}
-	if !resp.Close {
-		a.header["Connection"], a.header["Keep-Alive"] = baseline.Header["Connection"], baseline.Header["Keep-Alive"]
-	}
-	if len(a.trailer) > 0 && baseline.ProtoMinor > 0 && baseline.Request.ProtoMinor > 0 {
-		resp.TransferEncoding, resp.Trailer = []string{"chunked"}, a.trailer
-	}
-	var text bytes.Buffer
-	_ = resp.Write(&text) // from memory to memory
-	return text.Bytes()
 }

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"encoding/binary"
 	"io"
 	"math"
 	"net/http"
@@ -251,17 +252,28 @@ func (h *http2Pair) open(b *headerBlock) {
 
 // collect keeps a copy of a call's body, and readies it for the race at its end.
 func (h *http2Pair) collect(s *stream, data []byte, end bool) {
-	c := s.call
-	switch {
-	case s.state != collecting:
-	case len(c.body)+len(data) > maxBody:
-		s.pass(errTooLarge)
-	case end:
-		c.body = append(c.body, data...)
-		h.readyRace(s)
-	default:
-		c.body = append(c.body, data...)
+	if s.state != collecting {
+		return
 	}
+	if s.call.body == nil && len(data) > 0 {
+		s.call.expect(statedSize(s.call, data))
+	}
+	if !s.call.collect(data) {
+		s.pass(errTooLarge)
+	} else if end {
+		h.readyRace(s)
+	}
+}
+
+// statedSize is the size of a body that starts with data, or negative if the caller has not said.
+func statedSize(c *call, data []byte) int {
+	if c.isGRPC() && len(data) >= grpcPrefix {
+		return grpcPrefix + int(binary.BigEndian.Uint32(data[1:]))
+	}
+	if size, err := strconv.Atoi(c.header.Get("Content-Length")); err == nil {
+		return size
+	}
+	return -1
 }
 
 func (h *http2Pair) fromBackend(frame any, raw []byte) {

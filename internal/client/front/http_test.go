@@ -6,9 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -239,101 +237,6 @@ func TestAnAnswerThatIsCutShortIsNotTakenForWhole(t *testing.T) {
 	})
 }
 
-// script plays both ends of one connection through a front. Steps alternate: what the caller sends
-// and the backend must get, then the reverse. It returns what the caller got, to the connection's end.
-func script(t *testing.T, addr string, backend net.Listener, piecemeal bool, steps ...string) string {
-	t.Helper()
-	send := func(to net.Conn, text string) {
-		for piecemeal && len(text) > 1 {
-			_, _ = io.WriteString(to, text[:1])
-			text = text[1:]
-		}
-		_, _ = io.WriteString(to, text)
-	}
-	caller := must(net.Dial("tcp", addr))
-	defer caller.Close()
-	heard := make(chan string)
-	go func() { text, _ := io.ReadAll(caller); heard <- string(text) }()
-	var server net.Conn
-	for i := 0; i < len(steps); i += 2 {
-		if send(caller, steps[i]); server == nil {
-			server = must(backend.Accept())
-		}
-		got := make([]byte, len(steps[i]))
-		if _, err := io.ReadFull(server, got); string(got) != steps[i] {
-			t.Errorf("the backend got %q, want %q: %v", got, steps[i], err)
-		}
-		send(server, steps[i+1])
-	}
-	server.Close()
-	return <-heard
-}
-
-func TestBaselineIsTheSameByteForByte(t *testing.T) {
-	const ask, ok = "POST /predict HTTP/1.1\r\nhOsT: a\r\ncontent-length: 2\r\n\r\nhi", "HTTP/1.1 200 Fine\r\nz: 1\r\nA:  2\r\ncontent-length: 2\r\n\r\nok"
-	backend := listen()
-	defer backend.Close()
-	_, addr := startFront(t, backend.Addr().String(), ebbtest.Dark(t, "heavy", heavy))
-	labels := regexp.MustCompile("Ebb-[^\n]*\n")
-	for name, c := range map[string]struct {
-		labelled int
-		steps    []string
-	}{
-		"kept alive":        {2, []string{ask, ok, ask, ok}},
-		"pipelined":         {3, []string{ask + ask + ask, ok + ok + ok}},
-		"a stray line":      {2, []string{ask + "\r\n", ok, ask, ok}},
-		"bare line feeds":   {1, []string{"POST /predict HTTP/1.1\nHost: a\n\n", "HTTP/1.1 200 OK\nContent-Length: 0\n\n"}},
-		"ends by closing":   {1, []string{"POST /predict HTTP/1.0\r\nContent-Length: 0\r\n\r\n", "HTTP/1.0 200 OK\r\n\r\nall of it"}},
-		"continue":          {1, []string{"POST /predict HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n", "HTTP/1.1 100 Continue\r\n\r\n", "hi", ok}},
-		"refused early":     {1, []string{"POST /predict HTTP/1.1\r\nContent-Length: 9\r\n\r\nhi", "HTTP/1.1 413 No\r\nContent-Length: 0\r\n\r\n"}},
-		"chunks":            {2, []string{"POST /predict HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1;x=y\r\na\r\n0\r\nT: 1\r\n\r\n", "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n02\r\nab\r\n0\r\nT: 2\r\n\r\n", ask, ok}},
-		"head":              {1, []string{"HEAD /predict HTTP/1.1\r\n\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\n", ask, ok}},
-		"a WebSocket":       {0, []string{"GET /ws HTTP/1.1\r\nUpgrade: websocket\r\n\r\n", "HTTP/1.1 101 OK\r\n\r\n\x81\x00", "\x81\x80abcd", "\x81\x01a"}},
-		"not HTTP":          {0, []string{"\x16\x03\x01\x00\x05hello", "no", "more", "no"}},
-		"an odd answer":     {0, []string{ask, "ICY 200 OK\r\n\r\nmusic"}},
-		"a word at parting": {1, []string{ask, ok + "HTTP/1.1 408 Bye\r\n\r\n"}},
-		"no answer":         {0, []string{ask, ""}},
-	} {
-		for _, piecemeal := range []bool{false, true} {
-			var want string
-			for i := 1; i < len(c.steps); i += 2 {
-				want += c.steps[i]
-			}
-			got := script(t, addr, backend, piecemeal, c.steps...)
-			// The last answer tells of the backend's close, if that came while it was held.
-			last := max(0, strings.LastIndex(got, labelHeader))
-			got = got[:last] + strings.Replace(got[last:], "Ebb-Plan: heavy\r\nConnection: close\r\n", "", 1)
-			if labels.ReplaceAllString(got, "") != want || strings.Count(got, labelHeader) != c.labelled {
-				t.Errorf("%s: the caller got %q, want %q with %d labels", name, got, want, c.labelled)
-			}
-		}
-	}
-}
-
-func TestNothingFollowsTheHeadOfAnEnhanced204(t *testing.T) {
-	backend := listen()
-	defer backend.Close()
-	_, addr := startFront(t, backend.Addr().String(), ebbtest.Enhanced(t, "heavy", stage(func(_ context.Context, _ string, _, out proto.Message) error {
-		proto.Merge(out, &pb.TunnelResponse{Status: http.StatusNoContent, Body: []byte("x"), Trailers: []*pb.TunnelHeader{{Name: "Cost", Value: []byte("1")}}})
-		return nil
-	})))
-	if head, rest, _ := strings.Cut(script(t, addr, backend, false, emptyPost, lightAnswer), "\r\n\r\n"); !strings.HasPrefix(head, "HTTP/1.1 204") || rest != "" {
-		t.Errorf("%q is followed by %q", head, rest)
-	}
-}
-
-func TestAnEnhancedAnswerSaysWhenTheBackendCloses(t *testing.T) {
-	backend := listen()
-	defer backend.Close()
-	_, addr := startFront(t, backend.Addr().String(), ebbtest.Enhanced(t, "heavy", heavy))
-	for _, answer := range []string{"HTTP/1.0 200 OK\r\n\r\nlight", "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 1\r\n\r\nl"} {
-		got := script(t, addr, backend, false, "POST /predict HTTP/1.1\r\nContent-Length: 2\r\n\r\nhi", answer)
-		if !strings.Contains(got, "Connection: close\r\n") || !strings.HasSuffix(got, "\r\n\r\nheavy:hi") {
-			t.Errorf("in place of %q came %q", answer, got)
-		}
-	}
-}
-
 func TestADrainServesEveryRequestAndMovesCallersOn(t *testing.T) {
 	eachHTTP(t, func(t *testing.T, client *http.Client) {
 		arrived, release := make(chan struct{}), make(chan struct{})
@@ -368,5 +271,8 @@ func TestNeitherEndCanTell(t *testing.T) {
 	difftest.Run(t, func(t *testing.T, backend string, _ bool) string {
 		_, addr := startFront(t, backend, ebbtest.Dark(t, "heavy", heavy))
 		return addr
-	})
+	}, respelled...)
 }
+
+// respelled are the cases that compare HTTP/1 byte for byte. TestAnHTTP1MessageKeepsItsMeaning has the front's form of each.
+var respelled = []string{"HTTP 1.0, ended by a close", "odd spelling", "pipelining", "chunk extensions", "a body that looks like Ebb's", "another protocol"}

@@ -19,6 +19,14 @@ const (
 	failed           // a refusal, a failure, a stream of events, or more than is held
 )
 
+// advance tells a race how far its answer has come. It ignores what is no news, and whatever follows an ending.
+func (p *progress) advance(now progress, news chan<- progress) {
+	if *p < whole && now > *p {
+		*p = now
+		news <- now
+	}
+}
+
 // opening judges an answer by its head.
 func (c *call) opening(status int, contentType, grpcStatus string) progress {
 	switch {

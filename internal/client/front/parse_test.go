@@ -59,14 +59,14 @@ func TestHeadersCountOnlyFromLoopbackOrAClient(t *testing.T) {
 		timeout time.Duration
 	}{"127.0.0.1": {full, 20 * time.Millisecond}, "::1": {full, 20 * time.Millisecond}, "192.0.2.1": {ebb.Request{Endpoint: "home"}, time.Second}} {
 		caller := from{ip: ip}
-		p := &pair{Front: New(Config{Logger: slog.New(slog.DiscardHandler)}), visitor: visitor{caller: &end{Conn: caller}, trusted: isTrusted(caller)}}
+		p := &visitor{Front: New(Config{Logger: slog.New(slog.DiscardHandler)}), caller: &end{Conn: caller}, trusted: isTrusted(caller)}
 		if req, timeout, err := p.describe(c); err != nil || timeout != want.timeout || !reflect.DeepEqual(req, want.req) {
 			t.Errorf("from %s: %+v, %v, %v", ip, req, timeout, err)
 		}
 	}
 	for name, values := range map[string][]string{"Ebb-User": {"a", "b"}, "Ebb-Size": {"-1"}, "Ebb-Hints": {"a=NaN"}, "Ebb-Exclude": {"maybe"}, "Ebb-Timeout": {"20"}} {
 		c.header = http.Header{name: values}
-		if _, _, err := (&pair{visitor: visitor{trusted: true}}).describe(c); err == nil || !strings.Contains(err.Error(), name) {
+		if _, _, err := (&visitor{trusted: true}).describe(c); err == nil || !strings.Contains(err.Error(), name) {
 			t.Errorf("%s: %v gives %v", name, values, err)
 		}
 	}

@@ -26,13 +26,6 @@ func TestAnotherProtocolsFirstBytesWaitForNoLine(t *testing.T) {
 	}
 }
 
-func TestARequestBehindADeclinedUpgradeIsStillRead(t *testing.T) {
-	w := connect(t, ebbtest.Baseline(t), askUpgrade+strings.Replace(emptyPost, "Host", "Ebb-User: u\r\nHost", 1))
-	w.expect(t, askUpgrade)
-	_, _ = io.WriteString(w.server, lightAnswer)
-	w.expect(t, emptyPost)
-}
-
 func TestBytesAheadOfAnUpgradesAnswerWaitForNothing(t *testing.T) {
 	const grant, later = "HTTP/1.1 101 OK\r\n\r\n", " HTTP/1.1\r\n"
 	for _, ask := range []string{askUpgrade, "CONNECT a:1 HTTP/1.1\r\nHost: a:1\r\n\r\n"} {
@@ -47,18 +40,19 @@ func TestBytesAheadOfAnUpgradesAnswerWaitForNothing(t *testing.T) {
 	}
 }
 
-func TestARequestBehindAnUpgradeLosesEbbsLinesWhereverItIsCut(t *testing.T) {
-	pieces := []string{"POST /predict HTTP/1.1\r\nHost: a\r\n", "eBb-User: u\r\n", "Etag: 1\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nx\r\n0\r\n", "Ebb-Size: 1\r\n", "\r\n"}
-	sent, want := askUpgrade+strings.Join(pieces, ""), askUpgrade+pieces[0]+pieces[2]+pieces[4]
-	for cut := range len(sent) {
-		var got strings.Builder
-		h := &http1{pair: &pair{Front: New(Config{})}, exchanges: make(chan *exchange, 2), heads: hold}
-		h.inHand.of = &h.load
-		h.requests = newTap(io.MultiReader(strings.NewReader(sent[:cut]), strings.NewReader(sent[cut:])), &got)
-		for h.passRequest() {
-		}
-		if len(h.exchanges) != 2 || got.String() != want {
-			t.Fatalf("cut after %q, the backend got %q", sent[:cut], got.String())
-		}
+func TestADeclinedUpgradeEndsItsConnectionSoThatNoRequestGoesUnread(t *testing.T) {
+	w := connect(t, ebbtest.Baseline(t), strings.Replace(askUpgrade, "Host", "Ebb-User: u\r\nHost", 1))
+	w.expect(t, askUpgrade)
+	_, _ = io.WriteString(w.server, lightAnswer)
+	if closing, h, body := w.answer(t); !closing || body != "light" {
+		t.Errorf("%v %q, and it says close: %v", h, body, closing)
 	}
+}
+
+func TestAnOfferOfHTTP2CostsNoPlan(t *testing.T) {
+	const offer = "Connection: Upgrade, HTTP2-Settings\r\nUpgrade: h2c\r\nHTTP2-Settings: AAEAAEAA\r\nHost"
+	w := connect(t, ebbtest.Enhanced(t, "heavy", heavy), strings.Replace(emptyPost, "Host", offer, 1))
+	w.expect(t, emptyPost)
+	_, _ = io.WriteString(w.server, lightAnswer)
+	w.wantKept(t, "heavy:")
 }

@@ -30,8 +30,6 @@ type Dialed struct {
 	net.Conn
 	// Ahead is what has been read from the caller, and must be passed on first.
 	Ahead []byte
-	// Queued says that a Redialer had to ask again.
-	Queued bool
 }
 
 // dialFor counts a stalled dial as a call.

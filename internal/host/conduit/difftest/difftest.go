@@ -22,10 +22,14 @@ type Via func(t *testing.T, backend string, h2 bool) string
 type scenario func(t *testing.T, via Via) string
 
 // Run plays every case directly and through via, and fails those in which either end can tell.
-func Run(t *testing.T, via Via) {
+// It leaves out the cases that except names.
+func Run(t *testing.T, via Via, except ...string) {
 	direct := func(_ *testing.T, backend string, _ bool) string { return backend }
 	for group, cases := range map[string]map[string]scenario{"http1": httpCases(false), "http2": httpCases(true), "wire": wireCases, "grpc": grpcCases} {
 		for name, play := range cases {
+			if slices.Contains(except, name) {
+				continue
+			}
 			t.Run(group+"/"+name, func(t *testing.T) {
 				t.Parallel()
 				want, got := steady(play(t, direct)), steady(play(t, via))

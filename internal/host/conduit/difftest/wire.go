@@ -33,7 +33,7 @@ var wireCases = map[string]scenario{
 		return fmt.Sprint("reset: ", errors.Is(err, syscall.ECONNRESET))
 	},
 	"an upload that is refused unread": func(t *testing.T, via Via) string {
-		const refusal = "HTTP/1.1 413 Too Large\r\nContent-Length: 0\r\n\r\n"
+		const refusal = "HTTP/1.1 413 Request Entity Too Large\r\nContent-Length: 0\r\n\r\n"
 		conn := connect(t, via, func(c *net.TCPConn) {
 			_, _ = c.Read(make([]byte, 100))
 			fmt.Fprint(c, refusal)

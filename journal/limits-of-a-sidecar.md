@@ -1,0 +1,42 @@
+# Four failures of requests that no design removes
+
+These stood among the known issues. Each was looked at again for a design that removes it. The arguments are by reasoning, and the figures are those of the entries that they link to.
+
+## A killed process loses the replies that it holds
+
+A reply is held between baseline's end and the cutoff, since that wait is what lets a slower plan be served. Whatever holds it must also be
+the one to send it: the caller's connection ends in that process. A kill during the hold therefore loses a reply that would otherwise have left.
+
+| Design | Why it does not remove the loss |
+|---|---|
+| Send baseline at once, and the plan's result after it | The caller must then hold, and the loss moves to the caller. |
+| Copy held replies to a second process | The connection dies with the first. A caller that retries needs no copy. |
+| Hand the socket to a second process | That one is then the holder, and a pod's kill takes both. |
+| Never hold | Only plans that beat baseline are served. `max_added_wait` comes as near to this as an operator wants. |
+
+What can be removed is the *second* process whose death fails requests. `ebb front` is in baseline's path by its nature, since it serves callers that have not been changed.
+`ebb agent` is not, and its death fails nothing.
+
+## A held reply can time out
+
+A caller's request fails if its timeout is less than the hold plus the round trip. Take two callers who send the same bytes, one with a timeout of 10 ms and
+one with 10 s. The server must hold both or neither, so any hold at all fails some caller who has not stated its timeout. The hold ends before baseline's
+p99, so such a caller already fails over 1% of its requests with no extra work.
+
+With a stated timeout, the unknown is the round trip. The socket's own round trip, which Linux reports, is that to the nearest proxy, and is microseconds behind any mesh or load balancer.
+Leaving a larger share of the timeout moves the bound and costs harvest, and only leaving all of it removes the bound. A caller that knows its distance can state it exactly, with `Request.Deadline` or `Ebb-Timeout`.
+
+## A drain can fail an HTTP/2 call, of a busy caller or of a calm one
+
+A process that ends must end its connections. HTTP/2 has two ways: a close, which fails every open call, and GOAWAY. At any GOAWAY, nghttp2 fails the calls that its
+application has made and that it has yet to write. The server has seen no byte of such a call, so no timing avoids it. The protocol's remedy is that the client repeats the call, which gRPC does and Node does not.
+[Node's own server loses as many](bugs/bug-drain-loses-node-http2-calls.md): 15 or 16 drains in 25, against the front's 16 and 18.
+
+| Design | Why not |
+|---|---|
+| GOAWAY ahead of the last answer | Node then loses no back-to-back call, but [10 of 10 httpx callers lost one that had been run](bugs/bug-drain-fails-calm-http2-callers.md). Telling the libraries apart by their settings would mend that one pattern, and leave calls that are made by a timer. |
+| No GOAWAY | A caller that stays loses all its open calls at the end, and cannot know which were run. |
+| A stream limit of 0 first | Calls queue in the caller, and the GOAWAY then fails more of them. |
+| Pass the connection to the next process | A drained pod has no next process. |
+
+A service that uses `ebb agent` has no such connection.
