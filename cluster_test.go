@@ -42,7 +42,7 @@ func startCluster(t testing.TB) (*cluster, *gate.Gate) {
 // overloading is for a client whose own process is kept short of CPU on purpose, and which must still attempt plans.
 var overloading = script.Script{Unstalled: true}
 
-func startClusterOf(t testing.TB, config string, scripted script.Script) (*cluster, *gate.Gate) {
+func startServer(t testing.TB, config string) *server.Server {
 	s, err := server.Start(server.Config{
 		Controller: true, Ledger: true, Relay: true, Bootstrap: true,
 		DataDir: t.TempDir(), InitialConfig: []byte(config), Logger: silent,
@@ -51,7 +51,13 @@ func startClusterOf(t testing.TB, config string, scripted script.Script) (*clust
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = s.Close() })
+	return s
+}
+
+func startClusterOf(t testing.TB, config string, scripted script.Script) (*cluster, *gate.Gate) {
+	s := startServer(t, config)
 	c := &cluster{t: t, server: s}
+	var err error
 	if c.client, err = ebb.New(ebb.Config{Relays: []string{s.RelayAddr()}, Logger: silent, Script: scripted}); err != nil {
 		t.Fatal(err)
 	}

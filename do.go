@@ -23,7 +23,7 @@ func Do[T any](ctx context.Context, c *Client, req Request, baseline func(contex
 		return alone(ctx, baseline, choose.Excluded)
 	}
 	res, err := client.Do(ctx, c.core, choose.Input{
-		Endpoint: req.Endpoint, Segment: req.Segment, Shard: req.Shard, User: req.User, Size: req.Size,
+		Endpoint: req.Endpoint, Segment: req.Segment, Shard: req.Shard, Shards: req.Shards, User: req.User, Size: req.Size,
 		Deadline: req.Deadline, Hints: req.Hints, Exclude: req.Exclude,
 	}, req.Start, baseline, client.Plans[T](plans))
 	return Result[T]{

@@ -17,6 +17,8 @@ type Request struct {
 	Segment string
 	// Shard is where the request's work goes in a sharded pool.
 	Shard string
+	// Shards are those that a stage with "fan_out: all" runs on. The plan is admitted on all of them or on none.
+	Shards []string
 	// Size scales the configured costs and draws. Zero counts as 1.
 	Size float64
 	// Start is when the request arrived, if that was before Do.

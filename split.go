@@ -13,3 +13,9 @@ import (
 func Split[P any](ctx context.Context, most int, part func(ctx context.Context, part, parts int) (P, error)) ([]P, error) {
 	return client.Split(ctx, most, part)
 }
+
+// FanOut runs part for each of Request.Shards at once, and returns their results in that order. In a
+// part, calls to a stage with "fan_out: all" go to the part's shard. If any part fails, so does the plan.
+func FanOut[P any](ctx context.Context, part func(ctx context.Context, shard string) (P, error)) ([]P, error) {
+	return client.FanOut(ctx, part)
+}

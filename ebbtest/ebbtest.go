@@ -58,7 +58,11 @@ func client(t testing.TB, plan string, stub script.Stub) *ebb.Client {
 		case !in.Has(plan):
 			return choose.Decision{Reason: choose.NoPlan}
 		}
-		return choose.Decision{Plan: &choose.Plan{Name: plan}, About: plan, Reason: choose.Chosen, Cutoff: cutoff, Dark: stub.Ending == choose.Dark}
+		chosen := &choose.Plan{Name: plan}
+		if len(in.Shards) > 0 {
+			chosen.Stages = []choose.Stage{{Kind: choose.AllShards}}
+		}
+		return choose.Decision{Plan: chosen, About: plan, Reason: choose.Chosen, Cutoff: cutoff, Dark: stub.Ending == choose.Dark}
 	}
 	c, err := ebb.New(ebb.Config{Script: script.Script{Decide: decide, Stub: &stub}})
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/extra"
 	"github.com/lanternfeed/ebb/internal/base/failure"
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/client/place"
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
@@ -32,10 +33,13 @@ type attempt struct {
 	code      extra.Code
 	returned  atomic.Int64 // the mono.Time at which the plan returned a result that counts, if it has
 	straggled atomic.Bool
+	// admitted is nil unless the plan must wait for the dispatcher's leave, which then arrives there.
+	admitted wait.Signal
 
 	// The rest is guarded by the route's lock.
 	place   *place.Attempt
 	answers []chan *pb.ToClient // by part
+	spent   []time.Duration     // in local stages, by stage
 	// unfinished counts the calls and splits that have begun, and not ended well.
 	unfinished int
 	ending     choose.Reason // Chosen until it is known
@@ -50,12 +54,21 @@ func (c *Client) newAttempt(ctx context.Context, o place.Order, open bool, onVer
 		line, _ := r.core.Current()
 		r.serial++
 		a.place, r.attempts[r.serial] = place.NewAttempt(o, r.serial, line), a
-		switch stub := c.script.Stub; {
+		stub, unfit := c.script.Stub, o.Check()
+		if stub == nil && a.place.Awaits() {
+			a.admitted, a.spent = wait.NewSignal(), make([]time.Duration, len(o.Plan.Stages))
+		}
+		switch {
 		case stub != nil && stub.Ending != choose.Enhanced && stub.Ending != choose.Dark:
 			a.endLocked(now, stub.Ending) // Its plan still runs, with a context that has ended, as an abandoned plan may.
 		case stub != nil:
 		case line == nil:
 			a.missLocked(now)
+		case unfit != nil:
+			a.err = unfit
+			a.endLocked(now, choose.Failed)
+		case a.admitted != nil:
+			r.Send(line, a.place.Ask(now))
 		case open:
 			r.Send(line, a.place.Open(now))
 		}
@@ -69,7 +82,7 @@ func (a *attempt) step(f func(now mono.Time)) { a.client.route.step(f) }
 func (a *attempt) over() error { return status.FromContextError(a.ctx.Err()).Err() }
 
 // call sends a part, and returns where its answer will arrive.
-func (a *attempt) call(share float64, steps []*pb.Step) <-chan *pb.ToClient {
+func (a *attempt) call(s *scope, steps []*pb.Step) <-chan *pb.ToClient {
 	answer := make(chan *pb.ToClient, 1)
 	a.step(func(now mono.Time) {
 		// A plan that began behind a backlog would add to it, and its calls would outlive it there.
@@ -78,7 +91,10 @@ func (a *attempt) call(share float64, steps []*pb.Step) <-chan *pb.ToClient {
 		}
 		if a.ending == choose.Chosen {
 			a.answers = append(a.answers, answer)
-			a.client.route.Send(a.place.Line, a.place.Call(now, share, steps))
+			a.sendLocked(a.place.Enter(now, int(steps[0].Stage)))
+			m := a.place.Call(now, s.share, steps)
+			m.Part.Shard = s.shard
+			a.sendLocked(m)
 		}
 	})
 	return answer
@@ -90,7 +106,9 @@ func (a *attempt) hearLocked(now mono.Time, m *pb.ToClient) bool {
 		a.missLocked(now)
 		return false
 	}
-	if n := int(m.Part); !m.Vouch && n < len(a.answers) && a.answers[n] != nil {
+	if m.Start {
+		a.admitted.Raise()
+	} else if n := int(m.Part); !m.Vouch && n < len(a.answers) && a.answers[n] != nil {
 		a.answers[n] <- m
 		a.answers[n] = nil
 	}

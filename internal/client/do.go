@@ -44,8 +44,9 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 	}
 
 	var err error
-	res.Value, err = baseline(ctx)
+	res.Value, err = baseline(c.watchReads(ctx, d.Terms, in.Endpoint))
 	baselineDone := mono.Quick()
+	c.meterCores(baselineDone, d.Terms, &in)
 	replied, ending := baselineDone, d.Reason
 	if extra != nil {
 		if ending, res.Err = extra.await(baselineDone, err); ending == choose.Enhanced && extra.vetoed(baselineDone) {

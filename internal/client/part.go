@@ -28,6 +28,14 @@ func (p *part) add(stageName string, call *pb.LaneCall, carries []*pb.Carry) err
 	if stage < 0 {
 		return fmt.Errorf("ebb: plan %q has no stage %q in the configuration", plan.Name, stageName)
 	}
+	switch kind := plan.Stages[stage].Kind; {
+	case kind == choose.Store || kind == choose.Local:
+		return fmt.Errorf("ebb: the stage %q has no gates to call; use ebb.Read for a store, and ebb.Local for a local pool", stageName)
+	case kind == choose.AllShards && !p.scope.onShard:
+		return fmt.Errorf("ebb: the stage %q fans out, so call it inside ebb.FanOut", stageName)
+	case kind != choose.AllShards && p.scope.onShard && plan.Stages[stage].Sharded:
+		return fmt.Errorf("ebb: the stage %q goes to Request.Shard alone, so it cannot be called inside ebb.FanOut", stageName)
+	}
 	if err := p.scope.attempt.over(); err != nil {
 		return err
 	}
@@ -49,7 +57,7 @@ func (p *part) send(ctx context.Context) error {
 	}
 	a := p.scope.attempt
 	select {
-	case p.answer = <-a.call(p.scope.share, p.steps):
+	case p.answer = <-a.call(p.scope, p.steps):
 		return nil
 	case <-ctx.Done():
 		return status.FromContextError(ctx.Err()).Err()

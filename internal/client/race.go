@@ -57,7 +57,7 @@ func (r *race[T]) pursueLocked() {
 	plan, value := r.plans.named(d.Plan.Name), new(T)
 	r.value, a.shared, a.code = value, &r.shared, extra.Code{Plan: d.Plan.Name, Func: reflect.ValueOf(plan).Pointer()}
 	whole := &scope{attempt: a, share: 1}
-	go whole.run(a.ctx, func(ctx context.Context) (err error) { //nolint:errcheck // The attempt has the error.
+	run := func(ctx context.Context) (err error) {
 		stack.Grow()
 		if err := r.client.escapes.Admit(a.place.Plan.Name); err != nil {
 			return err
@@ -69,7 +69,8 @@ func (r *race[T]) pursueLocked() {
 			a.succeed()
 		}
 		return err
-	})
+	}
+	go a.whenAdmitted(whole, run)
 }
 
 // follow acts on the end of an attempt, unless that has been done, and returns the attempt that stands.

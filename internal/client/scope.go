@@ -20,6 +20,9 @@ var errOutsidePlan = errors.New("ebb: called outside a plan")
 type scope struct {
 	attempt *attempt
 	share   float64
+	// Inside a fan-out, onShard is set, and shard is a place in the order's Shards.
+	onShard bool
+	shard   uint32
 	last    atomic.Uint64 // the gate that answered last
 	// blameless is set once a call has failed for want of room in a tier beyond its gate.
 	blameless atomic.Bool

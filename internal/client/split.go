@@ -21,10 +21,31 @@ func Split[P any](ctx context.Context, most int, part func(ctx context.Context, 
 	if a.client.script.Stub != nil {
 		parts = max(most, 1)
 	}
+	return inParts(ctx, whole, parts, false, func(ctx context.Context, i int) (P, error) { return part(ctx, i, parts) })
+}
+
+// FanOut runs a part for each of the request's shards.
+func FanOut[P any](ctx context.Context, part func(ctx context.Context, shard string) (P, error)) ([]P, error) {
+	whole := scopeOf(ctx)
+	if whole == nil {
+		return nil, extra.Refuse(ctx, errOutsidePlan)
+	}
+	shards := whole.attempt.place.Shards
+	if len(shards) == 0 {
+		return nil, extra.Refuse(ctx, errors.New("ebb: FanOut needs Request.Shards, and a stage with fan_out: all on a sharded pool"))
+	}
+	return inParts(ctx, whole, len(shards), true, func(ctx context.Context, i int) (P, error) { return part(ctx, shards[i]) })
+}
+
+func inParts[P any](ctx context.Context, whole *scope, parts int, byShard bool, part func(context.Context, int) (P, error)) ([]P, error) {
 	results, errs := make([]P, parts), make([]error, parts)
 	runPart := func(i int) {
-		errs[i] = (&scope{attempt: a, share: whole.share / float64(parts)}).run(ctx, func(ctx context.Context) (err error) {
-			results[i], err = part(ctx, i, parts)
+		s := &scope{attempt: whole.attempt, share: whole.share / float64(parts), onShard: whole.onShard, shard: whole.shard}
+		if byShard {
+			s.onShard, s.shard = true, uint32(i)
+		}
+		errs[i] = s.run(ctx, func(ctx context.Context) (err error) {
+			results[i], err = part(ctx, i)
 			return err
 		})
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/base/spelling"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -20,26 +19,37 @@ func (c *Cell) admit(o *order) pb.Verdict {
 	closed := false
 	for i := len(o.Stages) - 1; i >= 0; i-- {
 		m, st := o.Stages[i], &o.stages[i]
-		name := siteName{pool: spelling.Key(m.Pool)}
-		if m.Sharded {
-			name.shard = o.Shard
+		if *st = c.locate(o, m); m.SlowReadNs != 0 && st.store == nil {
+			return pb.Verdict_VERDICT_DROPPED
 		}
-		st.own, st.cost = c.sites[name], scale(window(m.CostNs), o.Size)
-		if m.Or != "" {
-			st.or = c.sites[siteName{pool: spelling.Key(m.Or)}]
-			st.confine(m.OrIsCheaper)
+		var trip, run time.Duration // of the slowest leg
+		for _, l := range st.legs {
+			sum := l.own.supply(c.now)
+			if or := l.or.supply(c.now); or.intake > sum.intake {
+				sum = or
+			}
+			if sum.hosts == 0 && !l.own.crowded() {
+				c.miss(l.own)
+				return pb.Verdict_VERDICT_NO_HOST
+			}
+			closed = closed || sum.intake != pb.Intake_INTAKE_ALL
+			trip, run = max(trip, sum.trip), max(run, scale(l.cost, sum.pace))
 		}
-		sum := st.own.supply(c.now)
-		if or := st.or.supply(c.now); or.intake > sum.intake {
-			sum = or
+		st.usual, st.fixedAfter, st.dividedAfter = trip+scale(run, usualShare*beforeStretch), fixed, divided
+		switch {
+		case !gated(m):
+			st.usual = st.cost
+		case m.AllShards: // Each leg has one site, so splitting it gains nothing.
+			fixed += trip + run
+		default:
+			fixed, divided = fixed+trip, divided+run
 		}
-		if sum.hosts == 0 && !st.own.crowded() {
-			c.miss(st.own)
-			return pb.Verdict_VERDICT_NO_HOST
+		if st.store == nil {
+			total += st.cost
 		}
-		closed = closed || sum.intake != pb.Intake_INTAKE_ALL
-		st.usual, st.fixedAfter, st.dividedAfter = sum.trip+scale(st.cost, sum.pace*usualShare*beforeStretch), fixed, divided
-		total, fixed, divided = total+st.cost, fixed+sum.trip, divided+scale(st.cost, sum.pace)
+	}
+	if !c.storesHaveRoom(o) {
+		return pb.Verdict_VERDICT_STORE_BUSY
 	}
 	if closed && !o.begun {
 		return pb.Verdict_VERDICT_BUSY
@@ -69,32 +79,48 @@ func (c *Cell) admit(o *order) pb.Verdict {
 	return pb.Verdict_VERDICT_ADMITTED
 }
 
-// score is by how many standard deviations the spare time of an order's shard should
-// exceed what the order still needs of it. Work booked ahead can use that time from now,
+// score is by how many standard deviations the spare time of an order's shards should
+// exceed what the order still needs of them. Work booked ahead can use that time from now,
 // and the order itself only once the stages before it are done. With no shard it is infinite.
 func (c *Cell) score(o *order) float64 {
 	score, before := math.Inf(1), time.Duration(0)
 	for i := range o.stages {
 		st := &o.stages[i]
-		if st.done > whole {
+		// Nothing says when a stage with no gate is done, so it counts only until the plan's first call.
+		if st.done > whole || len(st.legs) == 0 && o.taken > 0 {
 			continue
 		}
-		if o.Stages[i].Sharded {
-			score = min(score, c.shardScore(o, st, before))
+		if onShards(o.Stages[i]) {
+			score = min(score, c.stageScore(o, st, before))
 		}
 		before += st.usual
 	}
 	return score
 }
 
-func (c *Cell) shardScore(o *order, st *stage, before time.Duration) float64 {
-	sum := st.own.supply(c.now)
+// stageScore is the score whose chance is that of all of a stage's legs getting through.
+func (c *Cell) stageScore(o *order, st *stage, before time.Duration) float64 {
+	least, chance := math.Inf(1), 1.0
+	for i := range st.legs {
+		if l := &st.legs[i]; l.done <= whole {
+			score := c.legScore(o, st, l, before)
+			least, chance = min(least, score), chance*chanceOf(score)
+		}
+	}
+	if len(st.legs) == 1 {
+		return least
+	}
+	return min(least, -math.Sqrt2*math.Erfcinv(2*chance))
+}
+
+func (c *Cell) legScore(o *order, st *stage, l *leg, before time.Duration) float64 {
+	sum := l.own.supply(c.now)
 	if sum.hosts == 0 {
 		return math.Inf(-1)
 	}
 	window := o.cutoff.Sub(c.now) - sum.trip - st.fixedAfter - scale(st.dividedAfter, usualShare)
 	var ahead time.Duration
-	for _, b := range st.own.booked {
+	for _, b := range l.own.booked {
 		switch {
 		case b.order == o:
 		case b.order.rank <= o.rank:
@@ -105,9 +131,9 @@ func (c *Cell) shardScore(o *order, st *stage, before time.Duration) float64 {
 	}
 	margin := func(span, need time.Duration) float64 {
 		t := max(span, 0).Seconds()
-		return (sum.spare*t - need.Seconds()) / math.Sqrt(sum.variance*t+math.Pow(leastDoubt*st.cost.Seconds(), 2)+1e-12)
+		return (sum.spare*t - need.Seconds()) / math.Sqrt(sum.variance*t+math.Pow(leastDoubt*l.cost.Seconds(), 2)+1e-12)
 	}
-	own := scale(st.cost, sum.pace*(1-st.done))
+	own := scale(l.cost, sum.pace*(1-l.done))
 	return min(margin(window, sum.blocked+scale(ahead, sum.pace)+own), margin(window-before, own))
 }
 

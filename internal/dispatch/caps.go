@@ -64,3 +64,10 @@ func (h *Host) draw(now mono.Time, p *part) {
 func (p *part) draws() []*pb.Draw { return p.order.Stages[p.step().Stage].Draws }
 
 func (p *part) amount(d *pb.Draw) float64 { return d.Amount * (p.order.Size * p.Share) }
+
+// exceeds reports whether a part's present step needs more than is left of a gate's slices.
+func (p *part) exceeds(told []*pb.Slice) bool {
+	return slices.ContainsFunc(p.draws(), func(d *pb.Draw) bool {
+		return slices.ContainsFunc(told, func(s *pb.Slice) bool { return s.Cap == d.Cap && s.Left < p.amount(d) })
+	})
+}

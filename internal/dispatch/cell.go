@@ -40,6 +40,8 @@ type Config struct {
 	NoDetection bool
 	// Held, if set, counts the bytes of calls in all the cells that share MaxHeld.
 	Held *atomic.Int64
+	// Quota, if nil, allows everything.
+	Quota Quota
 }
 
 // Cell is not safe for concurrent use. After any call, Advance is due at Next.
@@ -59,6 +61,8 @@ type Cell struct {
 	hungry  []*site // those with a queue, or that had one when last fed
 	orders  agenda
 	odds    odds
+	permits []*permit // those that have ended stay until the next check
+	stores  []*store
 
 	feedAt, checkAt mono.Time
 }
@@ -66,10 +70,11 @@ type Cell struct {
 // Client is one client's connection.
 type Client struct {
 	// Link belongs to whoever carries out the Effects.
-	Link   any
-	orders map[uint64]*order
-	held   int
-	trip   mono.Trip
+	Link    any
+	orders  map[uint64]*order
+	permits map[uint64]*permit
+	held    int
+	trip    mono.Trip
 
 	complaints map[string]*complaints // by plan
 }
@@ -77,6 +82,7 @@ type Client struct {
 // New returns a cell with no lease and no gates.
 func New(cfg Config, fx Effects) *Cell {
 	cfg.Held = cmp.Or(cfg.Held, new(atomic.Int64))
+	cfg.Quota = cmp.Or[Quota](cfg.Quota, unlimited{})
 	return &Cell{cfg: cfg, fx: fx, sites: map[siteName]*site{}, odds: odds{}, missed: map[string]mono.Time{}, closed: noLease, feedAt: Never}
 }
 
@@ -97,6 +103,8 @@ func (c *Cell) Advance(now mono.Time) {
 	}
 	if now >= c.checkAt {
 		c.checkHosts()
+		c.checkPermits()
+		c.reportStores()
 		c.checkService()
 	}
 	c.feedAt = Never
@@ -117,9 +125,9 @@ func (c *Cell) Renew(now, expires mono.Time) {
 // Join admits a client.
 func (c *Cell) Join(now mono.Time, link any) *Client {
 	c.now = now
-	client := &Client{Link: link, orders: map[uint64]*order{}}
+	client := &Client{Link: link, orders: map[uint64]*order{}, permits: map[uint64]*permit{}}
 	c.clients = append(c.clients, client)
-	c.tell(client, &pb.ToClient{})
+	c.tell(client, &pb.ToClient{StartsPlans: true})
 	return client
 }
 
@@ -152,6 +160,9 @@ func (c *Cell) FromClient(now mono.Time, client *Client, m *pb.FromClient) {
 	}
 	if m.Ping {
 		c.tell(client, &pb.ToClient{})
+	}
+	if p := client.permits[m.Id]; p != nil {
+		c.hearOfPermit(p, m)
 	}
 }
 

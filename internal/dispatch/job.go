@@ -9,7 +9,7 @@ import (
 
 // bind sends a part's present step to a host.
 func (c *Cell) bind(p *part, h *Host) {
-	o, step, st := p.order, p.step(), p.stage()
+	o, step := p.order, p.step()
 	described := o.Stages[step.Stage]
 	p.dequeue()
 	h.lastJob++
@@ -29,7 +29,7 @@ func (c *Cell) bind(p *part, h *Host) {
 		Id: j.id, Pool: h.Pool, Shard: h.Shard, Plan: o.Plan, Stage: described.Name,
 		Priority: o.priority, Units: o.Size * p.Share, CostNs: int64(p.cost), Begun: o.begun,
 		Sent: int64(h.clock.Least(c.now)), FinishBy: int64(h.clock.Least(p.finishBy)), Rank: int64(h.clock.Least(rank)),
-		Call: p.request.call, Carries: p.request.carries, Replies: p.request.replies, Sole: len(h.site.hosts) == 1 && st.booking != nil,
+		Call: p.request.call, Carries: p.request.carries, Replies: p.request.replies, Sole: len(h.site.hosts) == 1 && p.leg().booking != nil,
 	}
 	for _, d := range described.Draws {
 		m.Draws = append(m.Draws, &pb.Draw{Cap: d.Cap, Amount: p.amount(d)})
@@ -63,7 +63,7 @@ func (c *Cell) jobNews(j *job, m *pb.FromGate) {
 		c.stepDone(p, j.host, m)
 	case pb.JobNews_JOB_NEWS_REFUSED:
 		j.unbind()
-		p.refusers = append(p.refusers, j.host)
+		p.refusers, p.capped = append(p.refusers, j.host), p.exceeds(m.Slices)
 		c.placeAgain(p, j.host.site)
 	case pb.JobNews_JOB_NEWS_STUCK:
 		j.stuck = true
@@ -94,7 +94,7 @@ func (c *Cell) stepDone(p *part, from *Host, m *pb.FromGate) {
 	c.recall(p)
 	if !m.Failed {
 		c.served(o, from)
-		c.answered(o, int(p.step().Stage), p.Share)
+		c.answered(p)
 	}
 	if size := lanewire.Size(p.replies) + len(m.Reply); size > maxJob {
 		c.failStep(p, lanewire.TooLarge("the answers are", size))

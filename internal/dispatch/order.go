@@ -41,39 +41,13 @@ type order struct {
 	index   int // in the agenda
 }
 
-// stage is where one of a plan's stages can run.
-type stage struct {
-	own, or *site         // either may be nil
-	cost    time.Duration // for the whole request
-	// least is what the stages after it need for all of the request, if their hosts are
-	// idle: fixed however it is split, and divided among its parts.
-	fixedAfter, dividedAfter time.Duration
-	booking                  *booking
-	// usual is how long the stage should take, if it has hosts to choose from.
-	usual time.Duration
-	done  float64 // the share that has been answered
-}
-
-// confine keeps a stage that was priced on replicas off reserved hosts, so that losing the one cannot flood the other.
-func (st *stage) confine(orIsCheaper bool) {
-	priced, other := st.own, st.or
-	if orIsCheaper {
-		priced, other = other, priced
-	}
-	if priced.hasReplicas() && !other.hasReplicas() {
-		st.own, st.or = priced, nil
-	}
-}
-
-func (s *site) hasReplicas() bool {
-	return s != nil && slices.ContainsFunc(s.hosts, func(h *Host) bool { return h.Opportunistic })
-}
-
 // weigh returns about how much memory an order takes, and whether a job can repeat its names and still fit in a frame.
 func weigh(m *pb.Order) (bytes int, fits bool) {
 	size, records := proto.Size(m), 1+len(m.Stages)
 	for _, st := range m.Stages {
-		records += len(st.Draws)
+		if records += len(st.Draws); st.AllShards {
+			records += len(m.Shards)
+		}
 	}
 	return size + records*stepOverhead, size <= maxOrderSize
 }
@@ -84,8 +58,11 @@ func sound(m *pb.Order) bool {
 		if len(st.Draws) > maxDraws || slices.ContainsFunc(st.Draws, func(d *pb.Draw) bool { return !(d.Amount >= 0 && d.Amount < most) }) {
 			return false
 		}
+		if st.AllShards && len(m.Shards) == 0 || !gated(st) && !m.Awaits && !m.AskOnly {
+			return false
+		}
 	}
-	return len(m.Stages) > 0 && len(m.Stages) <= maxStages && m.Size > 0 && m.Size < most && m.Value >= 0 && m.Charge >= 0 && m.Second >= 0
+	return len(m.Shards) <= MaxShards && len(m.Stages) > 0 && len(m.Stages) <= maxStages && m.Size > 0 && m.Size < most && m.Value >= 0 && m.Charge >= 0 && m.Second >= 0
 }
 
 // take admits an order, or refuses it.
@@ -105,17 +82,24 @@ func (c *Cell) take(client *Client, id uint64, m *pb.Order) {
 	if c.charge(client, weight) && fits && sound(m) && timely && len(c.orders) < MaxOrders && len(client.orders) < MaxClientOrders {
 		verdict = c.admit(o)
 	}
+	if verdict == pb.Verdict_VERDICT_ADMITTED && !m.AskOnly {
+		verdict = c.permit(o)
+	}
 	if verdict != pb.Verdict_VERDICT_ADMITTED || m.AskOnly {
 		c.charge(client, -weight)
 		c.tell(client, &pb.ToClient{Id: id, Verdict: verdict})
 		return
 	}
 	for i := range o.stages {
-		if st := &o.stages[i]; m.Stages[i].Sharded && st.own != nil {
-			st.booking, o.begun = &booking{o, st.cost}, true
-			st.own.booked = append(st.own.booked, st.booking)
+		for j := range o.stages[i].legs {
+			if l := &o.stages[i].legs[j]; onShards(m.Stages[i]) && l.own != nil {
+				l.booking, o.begun = &booking{o, l.cost}, true
+				l.own.booked = append(l.own.booked, l.booking)
+			}
 		}
 	}
+	// What a plan does before its first call would be wasted if that call were turned away.
+	o.begun = o.begun || !gated(m.Stages[0])
 	o.wakeAt, o.weight, client.orders[id] = min(o.cutoff, o.switchAt, o.vouchAt), weight, o
 	heap.Push(&c.orders, o)
 }
@@ -167,6 +151,8 @@ func (c *Cell) drop(o *order) {
 		c.turnAway(o, pb.Verdict_VERDICT_BUSY)
 	case o.switchAt != Never:
 		c.turnAway(o, pb.Verdict_VERDICT_SWITCH)
+	case slices.ContainsFunc(o.parts, func(p *part) bool { return p.capped && len(p.copies) == 0 }):
+		c.dismiss(o, pb.Verdict_VERDICT_CAPPED)
 	default:
 		c.dismiss(o, pb.Verdict_VERDICT_DROPPED)
 	}
@@ -174,9 +160,7 @@ func (c *Cell) drop(o *order) {
 
 // turnAway sends an order to its second choice, unless what stops it is that a stage has lost its hosts.
 func (c *Cell) turnAway(o *order, verdict pb.Verdict) {
-	if slices.ContainsFunc(o.stages, func(st stage) bool {
-		return st.done <= whole && st.own.supply(c.now).hosts+st.or.supply(c.now).hosts == 0
-	}) {
+	if slices.ContainsFunc(o.stages, func(st stage) bool { return st.stranded(c.now) }) {
 		c.lose(o)
 	} else {
 		c.dismiss(o, verdict)
@@ -205,30 +189,12 @@ func (c *Cell) end(o *order) {
 		c.release(o.parts[0])
 	}
 	for i := range o.stages {
-		o.stages[i].unbook()
+		for j := range o.stages[i].legs {
+			o.stages[i].legs[j].unbook()
+		}
 	}
 	c.settle(o, false)
 	c.charge(o.client, -o.weight)
 	delete(o.client.orders, o.id)
 	heap.Remove(&c.orders, o.index)
-}
-
-// answered counts a share of a stage as done.
-func (c *Cell) answered(o *order, stage int, share float64) {
-	st := &o.stages[stage]
-	if st.done += share; st.done > whole {
-		st.unbook()
-	} else if st.booking != nil {
-		st.booking.left = scale(st.cost, 1-st.done)
-	}
-	if stage == len(o.stages)-1 && st.done > whole {
-		c.settle(o, true)
-	}
-}
-
-func (st *stage) unbook() {
-	if st.booking != nil {
-		st.own.booked = slices.DeleteFunc(st.own.booked, func(b *booking) bool { return b == st.booking })
-		st.booking = nil
-	}
 }

@@ -30,7 +30,9 @@ type part struct {
 	queuedAt *site
 	copies   []*job
 	refusers []*Host
-	sent     int
+	// capped is set while the last host to refuse it had no room under a cap.
+	capped bool
+	sent   int
 }
 
 // job is a step on a host.
@@ -47,6 +49,13 @@ type job struct {
 func (p *part) step() *pb.Step { return p.Steps[len(p.replies)] }
 
 func (p *part) stage() *stage { return &p.order.stages[p.step().Stage] }
+
+func (p *part) leg() *leg {
+	if p.order.Stages[p.step().Stage].AllShards {
+		return &p.stage().legs[p.Shard]
+	}
+	return &p.stage().legs[0]
+}
 
 // maySend reports whether the present step may go to one more host of its pool, and still be rescued if it is to be.
 func (p *part) maySend() bool {
@@ -70,9 +79,10 @@ func (p *part) tried(h *Host) bool {
 
 func (c *Cell) takePart(o *order, m *pb.Part) {
 	size, ok := proto.Size(m), len(m.Steps) > 0 && len(m.Steps) <= lanewire.MaxSteps && m.Share > 0 && m.Share <= 1
+	ok = ok && int(m.Shard) < max(len(o.Shards), 1)
 	besideCalls := size
 	for _, step := range m.Steps {
-		size, ok = size+(1+len(step.Carries))*stepOverhead, ok && int(step.Stage) < len(o.stages)
+		size, ok = size+(1+len(step.Carries))*stepOverhead, ok && int(step.Stage) < len(o.stages) && gated(o.Stages[step.Stage])
 		besideCalls -= len(step.Call)
 	}
 	if !ok || besideCalls > maxBesideCalls || len(o.parts) >= MaxParts {
@@ -126,22 +136,23 @@ func (c *Cell) recall(p *part) {
 // startStep works out the present step's times, and queues it.
 func (c *Cell) startStep(p *part) {
 	o, n := p.order, int(p.step().Stage)
-	st := &o.stages[n]
+	st, l := p.stage(), p.leg()
 	p.cost, p.rescued, p.rescueAt, p.refusers, p.sent = scale(st.cost, p.Share), false, Never, nil, 0
+	p.capped = false
 	// Each later stage that is not one of this part's steps needs a trip to the client.
 	trips := max(0, len(o.stages)-1-n-(len(p.Steps)-1-len(p.replies)))
 	p.finishBy = o.cutoff.Add(-st.fixedAfter - scale(st.dividedAfter, p.Share) - time.Duration(trips)*o.trip)
 
-	to, own, or := st.own, st.own.supply(c.now), st.or.supply(c.now)
+	to, own, or := l.own, l.own.supply(c.now), l.or.supply(c.now)
 	switch {
 	case or.hosts == 0:
 	case own.hosts == 0 || o.Stages[n].OrIsCheaper || own.intake != pb.Intake_INTAKE_ALL && !o.begun:
-		to, own = st.or, or
+		to, own = l.or, or
 	case or.opportunistic && !own.opportunistic:
 		p.rescueAt = p.finishBy.Add(-scale(p.cost, or.pace) - or.trip - scale(rescueMargin, max(own.busy-calmBusy, 0)) - rescueSlack)
 		// A try that could not be over by then is not worth making.
 		if c.now.Add(scale(p.cost, own.pace)+own.trip) > p.rescueAt {
-			to, own, p.rescued, p.rescueAt = st.or, or, true, Never
+			to, own, p.rescued, p.rescueAt = l.or, or, true, Never
 		}
 	}
 	if own.hosts == 0 {
@@ -160,11 +171,11 @@ func (c *Cell) startStep(p *part) {
 func (c *Cell) attend(p *part) {
 	o := p.order
 	if c.now >= p.rescueAt {
-		if p.rescueAt = Never; p.stage().or.supply(c.now).hosts > 0 && (len(p.copies) == 0 || c.mayCopy(p)) {
+		if p.rescueAt = Never; p.leg().or.supply(c.now).hosts > 0 && (len(p.copies) == 0 || c.mayCopy(p)) {
 			p.dequeue()
 			p.rescued = true
-			p.stage().or.insert(p)
-			c.feed(p.stage().or)
+			p.leg().or.insert(p)
+			c.feed(p.leg().or)
 		}
 	}
 	giveUp := p.finishBy

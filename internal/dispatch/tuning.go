@@ -12,7 +12,10 @@ const (
 	MaxOrders, MaxClientOrders, MaxParts = 1 << 16, 1 << 14, 1024
 	// MaxHeld and MaxClientHeld limit the bytes of orders, calls and replies that are kept.
 	MaxHeld, MaxClientHeld = 256 << 20, 64 << 20
+	// MaxShards is how many shards an order may fan out to.
+	MaxShards = lanewire.MaxShards
 
+	maxStores                     = 256
 	maxStages, maxDraws, maxPlans = 16, 8, 256
 	maxOrderSize, maxBesideCalls  = 32 << 10, 16 << 10
 	maxClientPlans                = 32
@@ -45,6 +48,14 @@ const (
 	busyCheck, idleCheck = 5 * time.Millisecond, 100 * time.Millisecond
 	// A host's pace rests on its last few jobs, and is forgotten over paceMemory.
 	paceGain, paceMemory = 0.15, 2 * time.Second
+)
+
+// Plans that work out of the gates' sight.
+const (
+	// A plan has until returnWithin after its cutoff to say that it has returned.
+	returnWithin = 100 * time.Millisecond
+	// A store's window is forgotten when no plan has asked for it for storeMemory.
+	storeMemory = 30 * time.Second
 )
 
 // Complaints.

@@ -29,13 +29,15 @@ type Compiled struct {
 	noShard   *shard
 	// elsewhere is the set of live plans that a request may turn to when its shard is busy.
 	elsewhere uint16
+	// withKind is the set of plans that have a stage of each kind.
+	withKind [Local + 1]uint16
 }
 
 type plan struct {
 	Plan
 	terms   *pb.PlanTerms
 	usable  bool // on, and with nothing in it that these terms do not define
-	booked  bool // it has a sharded stage
+	booked  bool // it has a stage on shards or on a store
 	elastic bool // it is booked, or has a stage with two pools
 	salt    uint64
 	class   float64 // of a request of size 1 with a millisecond to run in
@@ -50,6 +52,8 @@ type Use struct {
 	CostMs   float64
 	// AnyShard is for work that a handler forwards to a sharded pool. Only the handler knows to which shard.
 	AnyShard bool
+	// AllShards is for a stage that fans out. It pays as AnyShard does, and that is set too.
+	AllShards bool
 }
 
 // CapUse is a draw, with the cap given by its place in the terms.
@@ -106,6 +110,11 @@ func Compile(t *pb.Terms) *Compiled {
 			c.elsewhere |= c.live & (1 << i)
 		}
 	}
+	for i := range c.plans {
+		for _, st := range c.plans[i].Stages {
+			c.withKind[st.Kind] |= 1 << i
+		}
+	}
 	c.compileShards()
 	for _, e := range t.Endpoints {
 		c.endpoints.add(e.Name, e)
@@ -142,18 +151,20 @@ func (c *Compiled) compilePlan(t *pb.PlanTerms) plan {
 	p := plan{Plan: Plan{Name: t.Name, Version: t.Version}, terms: t, salt: hash(t.Name)}
 	var pathMs float64
 	for _, s := range t.Stages {
-		use := Use{Pool: c.poolIndex(s.Pool), CostMs: s.CostMs}
+		fansOut := s.Kind == AllShards
+		use := Use{Pool: c.poolIndex(cmp.Or(s.KindPool, s.Pool)), CostMs: s.CostMs, AnyShard: fansOut, AllShards: fansOut}
 		if use.Or = use.Pool; s.Or != "" {
 			use.Or = c.poolIndex(s.Or)
 		}
-		if use.Pool < 0 || use.Or < 0 || !(s.CostMs > 0) {
+		if use.Pool < 0 || use.Or < 0 || !(s.CostMs > 0) || s.Kind < 0 || s.Kind > Local {
 			return p
 		}
 		on := c.pools[use.Pool]
-		p.booked = p.booked || on.Sharded
+		p.booked = p.booked || on.Sharded || s.Kind == Store
 		p.elastic = p.elastic || on.Sharded || use.Or != use.Pool
 		stage := Stage{
-			Name: s.Name, Pool: s.Pool, Or: s.Or, Sharded: on.Sharded, Reserved: on.Reserved,
+			Name: s.Name, Pool: on.Name, Or: s.Or, Sharded: on.Sharded, Reserved: on.Reserved,
+			Kind: s.Kind, SlowRead: time.Duration(on.SlowReadUs) * time.Microsecond,
 			Cost:  time.Duration(s.CostMs * float64(time.Millisecond)),
 			Price: c.prices.Pools[use.Pool], OrPrice: c.prices.Pools[use.Or], Busy: on.Busy,
 		}
@@ -167,11 +178,11 @@ func (c *Compiled) compilePlan(t *pb.PlanTerms) plan {
 		}
 		p.Stages = append(p.Stages, stage)
 		p.uses = append(p.uses, use)
-		pathMs += s.CostMs
+		pathMs += s.CostMs / float64(max(s.Shards, 1))
 	}
 	for _, f := range t.Forwarded {
 		if on := c.poolIndex(f.Pool); on >= 0 && f.CostMs > 0 && len(p.Stages) > 0 {
-			p.uses = append(p.uses, Use{on, on, f.CostMs, c.pools[on].Sharded})
+			p.uses = append(p.uses, Use{Pool: on, Or: on, CostMs: f.CostMs, AnyShard: c.pools[on].Sharded})
 		}
 	}
 	p.usable = t.Mode >= pb.PlanMode_PLAN_MODE_SHADOW && t.Mode <= pb.PlanMode_PLAN_MODE_LIVE &&

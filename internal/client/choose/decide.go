@@ -93,6 +93,7 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, first, d *Decisio
 		if first != nil {
 			r.bid.Plans &= v.terms.secondChoices(&first.Assignment)
 		}
+		r.closeFanOuts(in.Shards)
 		r.assign(d)
 	}
 	sampleRate := min(v.terms.terms.SampleRate, 1)

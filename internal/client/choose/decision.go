@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/value/token"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // Limits on a configuration. They let Decide work on the stack.
@@ -29,6 +30,8 @@ type Hint struct {
 // Input describes a request.
 type Input struct {
 	Endpoint, Segment, Shard, User string
+	// Shards are those that a stage fans out to.
+	Shards []string
 	// Size scales costs and draws. Anything but a positive number counts as 1.
 	Size float64
 	// Deadline is counted from the request's start. Zero means none.
@@ -136,7 +139,10 @@ type Plan struct {
 type Stage struct {
 	Name, Pool string
 	// Or is another pool that can run the stage, or "".
-	Or string
+	Or   string
+	Kind pb.StageKind
+	// SlowRead is how long a read of a Store may take.
+	SlowRead time.Duration
 	// Sharded and Reserved describe Pool.
 	Sharded, Reserved bool
 	// Cost is the learned CPU time per unit of size.

@@ -52,6 +52,10 @@ const (
 	NoDispatcher
 	// Starved: the client's process has been short of CPU, so that its timers fired late.
 	Starved
+	// Capped: a cap that the plan draws on had no room for it.
+	Capped
+	// StoreBusy: a store that the plan reads had as many plans in flight as it may.
+	StoreBusy
 	// Reasons is the number of reasons.
 	Reasons
 )
@@ -62,6 +66,7 @@ var reasonNames = [Reasons]string{
 	UserHoldout: "user_holdout", NoCutoff: "no_cutoff", NoPlan: "no_plan", NoCapacity: "no_capacity",
 	LowValue: "low_value", Ceiling: "ceiling", Ramping: "ramping", Holdout: "holdout", Shadow: "shadow",
 	ShardBusy: "shard_busy", NoDispatcher: "no_dispatcher", Quiet: "quiet", Starved: "starved",
+	Capped: "capped", StoreBusy: "store_busy",
 }
 
 // String gives the name used in metrics and status.
@@ -73,4 +78,4 @@ func (r Reason) String() string {
 }
 
 // Attempted reports whether r is the ending of a request that attempted a plan.
-func (r Reason) Attempted() bool { return r >= Enhanced && r <= Dark }
+func (r Reason) Attempted() bool { return r >= Enhanced && r <= Dark || r == Capped }

@@ -3,6 +3,7 @@
 package place
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ type Order struct {
 	Stake choose.Stake
 	Size  float64
 	Shard string
+	// Shards is set only if a stage fans out.
+	Shards []string
 	// Cutoff is also no later than the end of the client's lease.
 	Cutoff mono.Time
 	// Past Doubt, a reply is held only for a plan that its dispatcher has vouched for. It may be zero.
@@ -32,7 +35,9 @@ type Order struct {
 func (o *Order) Priority() float64 {
 	var cost time.Duration
 	for _, st := range o.Plan.Stages {
-		cost += st.Cost
+		if st.Kind != choose.Store {
+			cost += st.Cost
+		}
 	}
 	return o.Value / max(o.Size*cost.Seconds()*1e3, 1e-3)
 }
@@ -52,6 +57,9 @@ func OrderFor(d *choose.Decision, in *choose.Input, start mono.Time) Order {
 	if d.Plan == nil {
 		o.Plan, o.AskOnly = d.Book, true
 	}
+	if o.Plan.Has(choose.AllShards) {
+		o.Shards = slices.Clone(in.Shards) // The plan may outlive the caller's request.
+	}
 	return o
 }
 
@@ -68,6 +76,7 @@ type Attempt struct {
 	parts           uint32
 	open            int       // parts with no answer
 	called          []float64 // the share of each stage
+	permit          permit
 }
 
 // NewAttempt begins an order. The id must be new, and not zero.
@@ -83,7 +92,7 @@ func (a *Attempt) Open(now mono.Time) *pb.FromClient {
 	}
 	a.opened = true
 	m.Order = &pb.Order{
-		Plan: a.Plan.Name, Stages: make([]*pb.OrderStage, len(a.Plan.Stages)), Value: a.Value, Size: a.Size,
+		Plan: a.Plan.Name, Stages: make([]*pb.OrderStage, len(a.Plan.Stages)), Value: a.Value, Size: a.Size, Shards: a.Shards,
 		Charge: a.Stake.Charge, Second: a.Stake.Second, SecondCostNs: int64(a.Stake.SecondCost),
 		Sent: int64(a.Line.clock.Least(now)), Cutoff: int64(a.Line.clock.Least(a.Cutoff)), Begun: a.Begun, AskOnly: a.AskOnly,
 	}
@@ -93,10 +102,11 @@ func (a *Attempt) Open(now mono.Time) *pb.FromClient {
 	}
 	for i, st := range a.Plan.Stages {
 		to := &pb.OrderStage{Name: st.Name, Pool: st.Pool, Sharded: st.Sharded, Or: st.Or, OrIsCheaper: st.OrPrice < st.Price, CostNs: int64(st.Cost)}
+		to.AllShards, to.Local, to.SlowReadNs = st.Kind == choose.AllShards, st.Kind == choose.Local, int64(st.SlowRead)
 		for _, d := range st.Draws {
 			to.Draws, to.Scarce = append(to.Draws, &pb.Draw{Cap: d.Cap, Amount: d.PerSize}), to.Scarce || d.Priced
 		}
-		if m.Order.Stages[i] = to; st.Sharded {
+		if m.Order.Stages[i] = to; st.Sharded && !to.AllShards {
 			m.Order.Shard = a.Shard
 		}
 	}
@@ -117,11 +127,13 @@ func (a *Attempt) Call(now mono.Time, share float64, steps []*pb.Step) *pb.FromC
 }
 
 // Hear takes a frame with the attempt's id, and reports whether the attempt goes on.
-// It then answers a part, unless it only vouches. Otherwise it is the Verdict.
+// It then answers a part, unless it only vouches or lets the plan start. Otherwise it is the Verdict.
 func (a *Attempt) Hear(m *pb.ToClient) (goesOn bool) {
 	switch a.Verdict = m.Verdict; {
 	case a.Verdict != pb.Verdict_VERDICT_UNSPECIFIED:
 		return false
+	case m.Start:
+		a.permit.started = a.Line.heard
 	case m.Vouch:
 		a.vouched = true
 	default:
@@ -132,7 +144,7 @@ func (a *Attempt) Hear(m *pb.ToClient) (goesOn bool) {
 
 // Doubtful reports whether a finished baseline should be held no longer.
 func (a *Attempt) Doubtful(now mono.Time) bool {
-	return now >= a.Doubt && a.opened && !a.vouched && (a.open > 0 || a.AskOnly)
+	return now >= a.Doubt && a.opened && !a.vouched && (a.open > 0 || a.AskOnly || a.permit.asked && a.permit.started == 0)
 }
 
 // Missed is how the attempt ended, given that it did not finish.
@@ -142,6 +154,10 @@ func (a *Attempt) Missed() choose.Reason {
 		return choose.NoCapacity
 	case pb.Verdict_VERDICT_BUSY:
 		return choose.Refused
+	case pb.Verdict_VERDICT_CAPPED:
+		return choose.Capped
+	case pb.Verdict_VERDICT_STORE_BUSY:
+		return choose.StoreBusy
 	default:
 		return choose.Late
 	}
@@ -159,9 +175,9 @@ func (a *Attempt) End(now mono.Time) *pb.FromClient {
 
 func scale(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }
 
-// Vet withdraws a decision's plan if there is no line to send it on.
+// Vet withdraws a decision's plan if there is no line to send it on, or only one to a dispatcher that would not understand it.
 func Vet(d *choose.Decision, line *Line) {
-	if line == nil && (d.Plan != nil || d.Book != nil) {
+	if plan := cmp.Or(d.Plan, d.Book); plan != nil && (line == nil || !line.startsPlans && plan.Has(choose.AllShards, choose.Store, choose.Local)) {
 		d.Plan, d.Book, d.Reason = nil, nil, choose.NoDispatcher
 	}
 }
@@ -179,6 +195,10 @@ func (a *Attempt) Follow(now mono.Time, c *choose.Chooser, in *choose.Input, rnd
 	switch {
 	case a.Verdict == pb.Verdict_VERDICT_BUSY && d.Book != nil:
 		*d = c.Instead(now, in, rnd, d)
+	case a.Verdict == pb.Verdict_VERDICT_STORE_BUSY && d.Book != nil:
+		if *d = c.Instead(now, in, rnd, d); d.Reason == choose.ShardBusy {
+			d.Reason = choose.StoreBusy
+		}
 	case a.Verdict == pb.Verdict_VERDICT_SWITCH && d.Book != nil:
 		*d = c.Switch(now, in, rnd, d)
 	case a.AskOnly:

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/client/choose"
 )
 
 const (
@@ -21,12 +22,12 @@ const leastPart = time.Millisecond
 
 // Parts is how many parts, up to most, the request's work is best split into. More
 // parts finish sooner and lose less when baseline cuts in, but each one costs frames.
-// All the parts of a sharded stage go to one host, so splitting it gains nothing.
+// All the parts of a sharded stage go to one host, so splitting it gains nothing. Nor should a store be read in parallel.
 func (o *Order) Parts(now mono.Time, most int) int {
 	var longest, usual time.Duration
 	share := lonePartShare
 	for _, st := range o.Plan.Stages {
-		if usual += st.Cost; !st.Sharded {
+		if usual += st.Cost; !st.Sharded && st.Kind != choose.Store {
 			longest = max(longest, scale(st.Cost, o.Size))
 		}
 		if st.Reserved {

@@ -52,11 +52,12 @@ type Line struct {
 	// Link belongs to whoever carries out the Effects.
 	Link any
 
-	clock   mono.Remote
-	trip    time.Duration
-	greeted bool
-	closed  string // why it sends its clients elsewhere
-	partly  bool   // it serves some plans all the same
+	clock       mono.Remote
+	trip        time.Duration
+	greeted     bool
+	startsPlans bool   // as in pb.ToClient; it never changes once the line is in use
+	closed      string // why it sends its clients elsewhere
+	partly      bool   // it serves some plans all the same
 	// Each is zero if there is none: since when an answer has been awaited, and the ping that asked for one.
 	awaited, pinged mono.Time
 	dialed, heard   mono.Time
@@ -157,6 +158,9 @@ func (r *Route) Hear(now mono.Time, l *Line, m *pb.ToClient) {
 	l.clock.Hear(now, mono.Time(m.Clock))
 	l.carry(now, lanewire.Size(m.Replies))
 	l.trip, l.heard, l.awaited, l.pinged = min(time.Duration(m.TripNs), greetWithin), now, 0, 0
+	if !l.greeted {
+		l.startsPlans = m.StartsPlans
+	}
 	spurned := m.Closed != "" && m.Verdict == pb.Verdict_VERDICT_NO_HOST
 	if spurned {
 		r.searchUntil = now.Add(rest)

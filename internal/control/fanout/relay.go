@@ -45,6 +45,7 @@ type Relay struct {
 	cfg       Config
 	directory *directory.Directory
 	merger    *meter.Merger
+	quota     Quota
 
 	// awake is the time for which the relay has been running and on time.
 	// Silence is measured on it, so a paused or starved relay blames nobody.
@@ -158,13 +159,14 @@ func (r *Relay) Request(now mono.Time) *ebbv1.RelayRequest {
 	if since := now.Sub(r.sent); since < hurriedRound || since < roundEvery && !r.hurry {
 		return nil
 	}
+	claim := r.quota.claim(now, now.Sub(r.sent), r.merger)
 	r.sent, r.hurry = now, false
 	r.asked = r.lease.Ask(now)
 	r.awaited = r.asked
 	req := &ebbv1.RelayRequest{
 		Request: r.awaited, Report: r.merger.Drain(), Clients: uint32(len(r.clients)),
 		TermsEpoch: r.terms.epoch, TermsNumber: r.terms.number, Leased: r.lease.Left(now) > 0,
-		Relay: r.cfg.Seed, Demand: cells.Demand(r.placedClients(), r.formed),
+		Relay: r.cfg.Seed, OwnClaim: claim, Demand: cells.Demand(r.placedClients(), r.formed),
 	}
 	for _, p := range r.gates {
 		if p.claiming(now) {
@@ -187,6 +189,7 @@ func (r *Relay) Granted(now mono.Time, g *ebbv1.RelayGrant) {
 		return
 	}
 	r.answered = max(r.answered, offer.Request)
+	r.hurry = r.quota.apply(now, g) || r.hurry
 	if offer.Request == r.awaited {
 		r.awaited = 0
 	}

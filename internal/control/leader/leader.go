@@ -56,6 +56,7 @@ type Leader struct {
 	encoded      []byte
 	unsentShards int                // those that the terms have no room for
 	drawn        map[string]draws   // by pool
+	declared     draws              // by whole plans
 	save         *ebbv1.PolicyState // the latest, which is at first the predecessor's
 	unsaved      bool
 	savedGates   []uint64 // in order: those that the group holds, and will whatever becomes of a save
@@ -71,7 +72,7 @@ type Leader struct {
 // leader grants nothing before Confirm.
 func New(now mono.Time, o Office) *Leader {
 	l := &Leader{
-		epoch: o.Epoch, key: o.Key, settings: o.Settings, drawn: capsByPool(o.Settings.Config),
+		epoch: o.Epoch, key: o.Key, settings: o.Settings, drawn: capsByPool(o.Settings.Config), declared: capsOfPlans(o.Settings.Config),
 		brain: policy.New(o.Settings.Config, o.Saved, now, o.Seed), book: lease.NewBook(now, o.Epoch, lease.VersionFrom(o.Saved.GetHorizon())),
 		save: o.Saved, savedGates: o.Saved.GetGates(),
 	}
@@ -115,7 +116,7 @@ func (l *Leader) Confirm(now, started mono.Time) {
 func (l *Leader) Set(now mono.Time, s Settings) {
 	if s.Config != l.settings.Config {
 		l.brain.SetConfig(now, s.Config)
-		l.drawn = capsByPool(s.Config)
+		l.drawn, l.declared = capsByPool(s.Config), capsOfPlans(s.Config)
 	}
 	if s.Limit != l.settings.Limit {
 		l.brain.SetLimit(now, s.Limit)
@@ -209,6 +210,7 @@ func (l *Leader) Renew(now mono.Time, req *ebbv1.RelayRequest, unixMs int64) *eb
 	if req.GetTermsEpoch() != l.epoch || req.GetTermsNumber() != l.termsNumber {
 		grant.Terms = append([]byte{}, l.encoded...)
 	}
+	grant.OwnAllowance = l.allowRelay(now, req)
 	for _, claim := range req.GetClaims() {
 		grant.Allowances = append(grant.Allowances, l.allow(now, claim))
 	}
@@ -223,18 +225,13 @@ func (l *Leader) allow(now mono.Time, c *ebbv1.GateClaim) *ebbv1.GateAllowance {
 	if _, stored := slices.BinarySearch(l.savedGates, c.GetGate()); !stored || l.settings.Stopped {
 		a.Share, a.Stopped = 0, l.settings.Stopped
 	}
-	claim := lease.Claim{Gate: c.GetGate(), Applied: lease.Version{Epoch: c.GetAppliedEpoch(), Serial: c.GetAppliedSerial()}, Running: c.GetRunning()}
 	_, listed := l.out.Pools[c.GetPool()]
 	a.Misfit = listed && !policy.Gate{Pool: c.GetPool(), Shard: c.GetShard()}.Fits(l.settings.Config)
-	if caps := l.drawn[c.GetPool()]; len(caps) > 0 && !a.Misfit {
-		claim.Held, claim.Wants, claim.Draws = map[string]float64{}, map[string]float64{}, map[string]float64{}
-		claim.CommonDraws, claim.Configured = map[string]float64{}, caps
-		for name := range caps {
-			claim.CommonDraws[name] = rate(c.GetCommonDraws()[name])
-			claim.Held[name], claim.Wants[name], claim.Draws[name] = rate(c.GetHeld()[name]), rate(c.GetWants()[name]), rate(c.GetDraws()[name])
-		}
+	var caps draws
+	if !a.Misfit {
+		caps = l.drawn[c.GetPool()]
 	}
-	granted := l.book.Grant(now, l.serial, claim, !a.Stopped) // A warm-up needs no share.
+	granted := l.book.Grant(now, l.serial, claimOf(c, caps), !a.Stopped) // A warm-up needs no share.
 	a.Slices, a.ExtendOnly, a.Horizon = granted.Slices, granted.ExtendOnly, granted.Horizon.Proto()
 	return a
 }
@@ -285,7 +282,7 @@ func (l *Leader) Saved(now mono.Time, s *ebbv1.PolicyState) {
 func (l *Leader) Confirmation(now mono.Time) *ebbv1.Confirmation {
 	p := l.book.Progress(now)
 	return &ebbv1.Confirmation{
-		Confirmed: l.settings.Stopped && p.Working == 0 && p.Complete, Stopped: l.settings.Stopped,
+		Confirmed: l.settings.Stopped && p.Working+p.WorkingRelays == 0 && p.Complete, Stopped: l.settings.Stopped, WorkingRelays: uint32(p.WorkingRelays),
 		Gates: uint32(p.Gates), Working: uint32(p.Working), Unheard: uint32(p.Unheard), AwaitsOldLeases: !p.Complete,
 	}
 }

@@ -12,6 +12,8 @@ const (
 	// evenPart of a cap is split equally among the gates that may draw on it, so
 	// that one with no recent demand can start. The rest follows demand.
 	evenPart = 0.2
+	// relaysEvenPart is smaller, since often one relay dispatches for all clients while the others stand by.
+	relaysEvenPart = 0.03
 	// movingPart of what gates could use of a cap may be on its way between them, and so of use to none. Larger shifts go in steps.
 	movingPart = 0.25
 	// claimLife is how long a gate that has stopped claiming keeps its weight.
@@ -25,6 +27,8 @@ const (
 // Claim is what a gate presents when it renews.
 type Claim struct {
 	Gate uint64
+	// Relay marks the claim of a relay, for which Gate is an id that no gate has.
+	Relay bool
 	// Applied is the newest grant in force at the gate, which will accept no
 	// older one.
 	Applied Version
@@ -47,15 +51,18 @@ type Claim struct {
 // slices in force never add up to more than a cap. Gates are known by id, not
 // by relay, so the death of a relay changes nothing here.
 //
+// Each cap is sliced twice over. Relays share it for the draws that plans declare, which
+// they count at admission. Gates share it for the calls that reach them, which may be repeated.
+//
 // Slices that have lapsed are kept for their gate until the group has recorded a
 // horizon past their grant. So a successor may revive every grant from the recorded
 // horizon on, and an outage of the controllers is not followed by a wait for old leases.
 type Book struct {
-	epoch     uint64
-	settled   mono.Time // when every predecessor's lease has run out
-	confirmed mono.Time
-	accounts  map[uint64]*account
-	caps      map[string]*tally
+	epoch            uint64
+	settled          mono.Time // when every predecessor's lease has run out
+	confirmed        mono.Time
+	accounts         map[uint64]*account
+	caps, relaysCaps map[string]*tally
 
 	inherited Version // the horizon at the start of the term
 	lapsed    uint64  // one more than the last serial whose slices have lapsed
@@ -85,6 +92,7 @@ type entry struct {
 // tally is one cap. Sums over gates are adjusted as accounts change.
 type tally struct {
 	total   float64
+	even    float64 // the part that does not follow demand
 	counted float64 // the most that gates may be using
 	assured float64 // the least that they hold
 	wanted  float64
@@ -123,13 +131,13 @@ func (b *Book) Confirm(started mono.Time, caps map[string]float64) {
 	if b.confirmed = max(b.confirmed, started); started >= b.recordedAt {
 		b.horizon = b.recorded
 	}
-	b.caps = make(map[string]*tally, len(caps))
+	b.caps, b.relaysCaps = make(map[string]*tally, len(caps)), make(map[string]*tally, len(caps))
 	for name, total := range caps {
-		b.caps[name] = &tally{total: total}
+		b.caps[name], b.relaysCaps[name] = &tally{total: total, even: evenPart}, &tally{total: total, even: relaysEvenPart}
 	}
 	// In order, so that the sums round the same way in every simulated run.
-	var live []*account
-	for _, id := range b.Gates() {
+	live := map[bool][]*account{} // by Claim.Relay
+	for _, id := range slices.Sorted(maps.Keys(b.accounts)) {
 		a := b.accounts[id]
 		for _, e := range a.open {
 			if e.expires <= b.confirmed && len(e.slices) > 0 {
@@ -147,11 +155,20 @@ func (b *Book) Confirm(started mono.Time, caps map[string]float64) {
 			}
 		}
 		b.count(a, +1)
-		live = append(live, a)
+		live[a.claim.Relay] = append(live[a.claim.Relay], a)
 	}
-	for name, t := range b.caps {
-		t.pool(b.confirmed, name, live)
+	for _, accounts := range live {
+		for name, t := range b.capsOf(accounts[0]) {
+			t.pool(b.confirmed, name, accounts)
+		}
 	}
+}
+
+func (b *Book) capsOf(a *account) map[string]*tally {
+	if a.claim.Relay {
+		return b.relaysCaps
+	}
+	return b.caps
 }
 
 // Expires is the end of the leader's own lease. Confirm must have been called.
@@ -187,7 +204,7 @@ func (b *Book) Grant(now mono.Time, serial uint64, c Claim, working bool) (grant
 	if b.confirmed < b.settled || b.horizon.Epoch != b.epoch {
 		granted.ExtendOnly, granted.Horizon = true, b.inherited
 	}
-	for name, t := range b.caps {
+	for name, t := range b.capsOf(a) {
 		want, draws := c.Wants[name]
 		if !draws {
 			continue
@@ -220,7 +237,7 @@ func (t *tally) fair(want, gates, wanted float64) float64 {
 	if wanted <= t.total*1e-9 {
 		return t.total * even
 	}
-	return t.total * (evenPart*even + (1-evenPart)*want/wanted)
+	return t.total * (t.even*even + (1-t.even)*want/wanted)
 }
 
 // holds bounds the gate's slice of a cap, whichever of its open grants is in force.
@@ -237,7 +254,7 @@ func (a *account) holds(name string) (least, most float64) {
 
 // count adds an account to the tallies, or takes it out.
 func (b *Book) count(a *account, sign float64) {
-	for name, t := range b.caps {
+	for name, t := range b.capsOf(a) {
 		least, most := a.holds(name)
 		t.assured, t.counted = t.assured+sign*least, t.counted+sign*most
 		if want, draws := a.claim.Wants[name]; draws {
@@ -264,7 +281,9 @@ func (b *Book) Expect(now mono.Time, gate uint64) {
 }
 
 // Gates lists those that have an account, in order.
-func (b *Book) Gates() []uint64 { return slices.Sorted(maps.Keys(b.accounts)) }
+func (b *Book) Gates() []uint64 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(b.accounts)), func(id uint64) bool { return b.accounts[id].claim.Relay })
+}
 
 // Progress is how far the gates are from doing no extra work.
 type Progress struct {
@@ -272,6 +291,8 @@ type Progress struct {
 	// Working may still hold a grant to do extra work, or say that they still run some.
 	// Unheard hold none, but have not said that their work has ended.
 	Working, Unheard int
+	// WorkingRelays is as Working, for the relays.
+	WorkingRelays int
 	// Complete is false while earlier leases, which this book never saw, may still run.
 	Complete bool
 }
@@ -284,11 +305,17 @@ func (b *Book) Overrunning(now mono.Time, gate uint64) bool {
 
 // Progress counts the gates.
 func (b *Book) Progress(now mono.Time) Progress {
-	p := Progress{Gates: len(b.accounts), Complete: b.confirmed >= b.settled}
+	p := Progress{Complete: b.confirmed >= b.settled}
 	for _, a := range b.accounts {
-		if slices.ContainsFunc(a.open, func(e entry) bool { return (e.working || a.claim.Running) && e.expires > now }) {
+		if !a.claim.Relay {
+			p.Gates++
+		}
+		switch working := slices.ContainsFunc(a.open, func(e entry) bool { return (e.working || a.claim.Running) && e.expires > now }); {
+		case working && a.claim.Relay:
+			p.WorkingRelays++
+		case working:
 			p.Working++
-		} else if !a.idle {
+		case !a.idle && !a.claim.Relay:
 			p.Unheard++
 		}
 	}

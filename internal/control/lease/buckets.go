@@ -27,6 +27,13 @@ type Grant struct {
 type Buckets struct {
 	expires mono.Time
 	byCap   map[string]*bucket
+	// reserved outlives the slices, as the work that it is for may.
+	reserved map[string]reservations
+}
+
+type reservations struct {
+	count int
+	sum   float64
 }
 
 type bucket struct {
@@ -75,13 +82,13 @@ func (b *Buckets) Set(now mono.Time, g Grant) {
 // Has reports whether Take would succeed.
 func (b *Buckets) Has(now mono.Time, name string, n float64) bool {
 	k := b.inForce(now, name)
-	return k != nil && k.left(now) >= n
+	return k != nil && k.left(now)-b.reserved[name].sum >= n
 }
 
 // Left is what may be drawn on the named cap at once.
 func (b *Buckets) Left(now mono.Time, name string) float64 {
 	if k := b.inForce(now, name); k != nil {
-		return k.left(now)
+		return max(k.left(now)-b.reserved[name].sum, 0)
 	}
 	return 0
 }
@@ -91,10 +98,32 @@ func (b *Buckets) Take(now mono.Time, name string, n float64) bool {
 	if !b.Has(now, name, n) {
 		return false
 	}
-	if k := b.byCap[name]; n > 0 {
+	b.count(now, name, n)
+	return true
+}
+
+// Reserve sets aside n, for which Has must be true, for work that will draw it at some time before Spend.
+func (b *Buckets) Reserve(name string, n float64) {
+	if b.reserved == nil {
+		b.reserved = map[string]reservations{}
+	}
+	b.reserved[name] = reservations{b.reserved[name].count + 1, b.reserved[name].sum + n}
+}
+
+// Spend turns a reservation into a draw.
+func (b *Buckets) Spend(now mono.Time, name string, n float64) {
+	if r := b.reserved[name]; r.count > 1 {
+		b.reserved[name] = reservations{r.count - 1, r.sum - n}
+	} else {
+		delete(b.reserved, name)
+	}
+	b.count(now, name, n)
+}
+
+func (b *Buckets) count(now mono.Time, name string, n float64) {
+	if k := b.byCap[name]; k != nil && n > 0 {
 		k.draws, k.drawn = append(k.draws, dated{n, now.Add(time.Second)}), k.drawn+n
 	}
-	return true
 }
 
 // inForce returns nil if nothing may be drawn.

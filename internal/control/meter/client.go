@@ -19,8 +19,9 @@ const longestGap = 1500 * time.Millisecond
 
 // Client meters one client's requests. It is safe for concurrent use.
 type Client struct {
-	seed    atomic.Uint64
-	tallies stripe.Set[clientTally]
+	seed     atomic.Uint64
+	tallies  stripe.Set[clientTally]
+	gateless gateless
 }
 
 // NewClient returns a meter whose sampling follows from seed.
@@ -102,7 +103,7 @@ func (c *Client) Drain(span time.Duration) *pb.ClientReport {
 		}
 	}
 	all.seconds, all.backlog = span.Seconds(), max(span-longestGap, 0).Seconds()
-	return all.report()
+	return c.gateless.drain(all.report())
 }
 
 func entry[V any](t *table[string, V], name string, limit int) *V {

@@ -54,7 +54,7 @@ func (a *attemptTally) count(ending choose.Reason) {
 		a.finished++
 	case choose.Late, choose.Failed:
 		a.late++
-	case choose.Refused:
+	case choose.Refused, choose.Capped, choose.StoreBusy:
 		a.refused++
 	}
 }

@@ -38,13 +38,18 @@ func (g *Gate) Baseline(took time.Duration, quiet bool) {
 func (g *Gate) Extra(plan, stage string, units float64, cpu time.Duration, finished bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.health.count(ownName(plan), finished); finished {
-		g.work.addStage(ownName(plan), ownName(stage), stageTally{units: units, seconds: cpu.Seconds()}).
+	g.health.count(ownName(plan), finished)
+	g.work.addExtra(plan, stage, units, cpu, finished)
+}
+
+func (t *gateTally) addExtra(plan, stage string, units float64, cpu time.Duration, finished bool) {
+	if finished {
+		t.addStage(ownName(plan), ownName(stage), stageTally{units: units, seconds: cpu.Seconds()}).
 			addSize(uint32(choose.SizeClass(units)), units, cpu.Seconds())
 	} else {
-		g.work.addStage(ownName(plan), ownName(stage), stageTally{lost: cpu.Seconds()})
+		t.addStage(ownName(plan), ownName(stage), stageTally{lost: cpu.Seconds()})
 	}
-	g.work.use.extra += cpu.Seconds()
+	t.use.extra += cpu.Seconds()
 }
 
 // Drawn counts a draw on a cap, granted or not.

@@ -10,9 +10,11 @@ import (
 // malformed. It never changes a report, but may keep parts of one, so the caller
 // must not change it either. It is not safe for concurrent use.
 type Merger struct {
-	clients clientTally
-	pools   table[string, poolTally]
-	used    bool
+	clients  clientTally
+	pools    table[string, poolTally]
+	stores   storeTallies
+	admitted gateTally // only its draws
+	used     bool
 }
 
 type poolTally struct {
@@ -31,6 +33,10 @@ func NewMerger(seed uint64) *Merger {
 func (m *Merger) AddClient(r *pb.ClientReport) {
 	m.used = m.used || r != nil
 	m.clients.merge(r)
+	m.stores.merge(r.GetStores())
+	for _, p := range r.GetPools() {
+		m.AddGate(p.Name, "", p.Gates)
+	}
 }
 
 // AddGate adds one gate's report, which may be nil.
@@ -49,6 +55,9 @@ func (m *Merger) AddGate(pool, shard string, r *pb.GateReport) {
 // Add adds a report that is already merged, which may be nil.
 func (m *Merger) Add(r *pb.Report) {
 	m.AddClient(r.GetClients())
+	m.used = m.used || len(r.GetStores())+len(r.GetDraws()) > 0
+	m.stores.merge(r.GetStores())
+	m.admitted.merge(&pb.GateReport{Draws: r.GetDraws()})
 	for _, p := range r.GetPools() {
 		m.AddGate(p.Name, "", p.Gates)
 		into := entry(&m.pools, p.Name, maxEntries)
@@ -64,7 +73,7 @@ func (m *Merger) Drain() *pb.Report {
 		return nil
 	}
 	r := &pb.Report{
-		Clients: m.clients.report(),
+		Clients: m.clients.report(), Stores: m.stores.report(), Draws: m.admitted.report().Draws,
 		Pools: list(&m.pools, func(name string, p *poolTally) *pb.PoolReport {
 			return &pb.PoolReport{Name: name, Gates: p.gates.report(), Shards: list(&p.shards, func(name string, u *useTally) *pb.ShardUse {
 				return &pb.ShardUse{Name: name, Use: u.report()}

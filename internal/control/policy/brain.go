@@ -30,7 +30,9 @@ func (g Gate) Fits(cfg *config.Config) bool {
 	return slices.ContainsFunc(cfg.Pools, func(p config.Pool) bool { return g.serves(&p) })
 }
 
-func (g Gate) serves(p *config.Pool) bool { return g.Pool == p.Name && (p.Sharded || g.Shard == "") }
+func (g Gate) serves(p *config.Pool) bool {
+	return g.Pool == p.Name && p.Gated() && (p.Sharded || g.Shard == "")
+}
 
 // Budget is what a pool's gates may do.
 type Budget struct {
@@ -228,6 +230,9 @@ func (b *Brain) learn(now mono.Time, elapsed time.Duration) {
 	b.traffic.learn(now, elapsed, r.GetClients())
 	for _, p := range b.pools {
 		p.learn(elapsed, named(r.GetPools(), p.Name))
+		if p.Store {
+			b.learnStore(now, elapsed, p, r)
+		}
 	}
 	for _, p := range b.plans {
 		p.learnRuns(r.GetClients(), b.traffic.clients)
@@ -239,7 +244,7 @@ func (b *Brain) learn(now mono.Time, elapsed time.Duration) {
 		c.learn(elapsed, r)
 	}
 	for i, p := range b.plans {
-		p.spend(elapsed, r, b.cfg, b.learnCosts(i, elapsed, r))
+		b.spend(p, elapsed, r, b.learnCosts(i, elapsed, r))
 		p.learnChances(elapsed, r.GetClients(), b.inOutage(now, p))
 	}
 }

@@ -38,6 +38,8 @@ func (b *Brain) strayGates() (notes []string) {
 		switch i := slices.IndexFunc(b.pools, func(p *pool) bool { return p.Name == g.Pool }); {
 		case i < 0:
 			notes = append(notes, fmt.Sprintf("A gate gives its pool as %q, which the configuration does not have.", g.Pool))
+		case !b.pools[i].Gated():
+			notes = append(notes, fmt.Sprintf("A gate of %s gets no extra work, because a pool of that kind has no gates.", g.Pool))
 		case !g.serves(&b.pools[i].Pool):
 			notes = append(notes, fmt.Sprintf("A gate of %s gives a shard, and gets no extra work, because that pool is not sharded.", g.Pool))
 		case b.pools[i].Sharded && g.Shard == "":

@@ -27,6 +27,8 @@ type plan struct {
 	finishedClass int     // of the mean size of the latest requests to finish
 	bySize        [choose.SizeClasses]*classWork
 	forwarding    forwarding
+	// onCores is the core-seconds, for each second of its latest work.
+	onCores stageWork
 
 	*account
 	// attempts is how many a second the latest prices give it.
@@ -37,16 +39,11 @@ type plan struct {
 	trying, running float64
 	// The most that those two have been since requests last rose to a burst.
 	mostTrying, mostRunning float64
-	recent                  spending
+	recent                  recentSpending
 	own                     ownTraffic
 }
 
 type attempts struct{ finished, late, refused float64 }
-
-// spending is CPU seconds: all that a plan used, and the part that reached a reply.
-type spending struct{ used, delivered float64 }
-
-func (s spending) wasted() float64 { return max(s.used-s.delivered, 0) }
 
 func newPlan(c config.Plan) *plan {
 	p := &plan{Plan: c, costs: make([]stageCost, len(c.Stages))}
@@ -87,7 +84,7 @@ func (p *plan) attempted(r *pb.ClientReport) (all, ran float64) {
 		case choose.Enhanced, choose.Dark, choose.Late:
 			ran += float64(e.Count)
 			fallthrough
-		case choose.Refused, choose.Failed, choose.ShardBusy, choose.NoCapacity, choose.NoDispatcher:
+		case choose.Refused, choose.Failed, choose.ShardBusy, choose.StoreBusy, choose.Capped, choose.NoCapacity, choose.NoDispatcher:
 			all += float64(e.Count)
 		}
 	}
@@ -110,36 +107,6 @@ func (p *plan) stageOf(w *pb.StageWork) int {
 
 func (p *plan) runsOn(pool string) bool {
 	return slices.ContainsFunc(p.Stages, func(s config.Stage) bool { return s.Pool == pool || s.Or == pool })
-}
-
-// spend counts what the plan cost in a step. apart is what [Brain.learnCosts] returned.
-func (p *plan) spend(elapsed time.Duration, r *pb.Report, cfg *config.Config, apart float64) {
-	var spent spending
-	keep := fade(elapsed, statusMemory)
-	p.forwarding.learn(keep, p, r)
-	if p.Mode == pb.PlanMode_PLAN_MODE_LIVE {
-		spent.delivered = apart
-	}
-	for _, pool := range r.GetPools() {
-		on, _ := cfg.Pool(pool.Name)
-		for _, w := range pool.Gates.GetStages() {
-			if w.Plan != p.Name {
-				continue
-			}
-			spent.used += w.Seconds + w.LostSeconds
-			p.money += (w.Seconds + w.LostSeconds) / 3600 * on.CostPerHour
-		}
-	}
-	for _, e := range r.GetClients().GetEndings() {
-		if e.Plan == p.Name && choose.Reason(e.Reason) == choose.Enhanced {
-			p.replies += e.Count
-			for i := range p.costs {
-				spent.delivered += e.Size * p.costMs(i) / 1e3 * (1 + p.forwarding.share())
-			}
-		}
-	}
-	p.recent = spending{p.recent.used*keep + spent.used, p.recent.delivered*keep + spent.delivered}
-	p.total = spending{p.total.used + spent.used, p.total.delivered + spent.delivered}
 }
 
 // learnChances leaves out attempts that an outage may have killed: those say

@@ -19,7 +19,7 @@ type resource struct {
 	gates int
 	cores float64
 
-	total, baseline, usable, extra float64
+	total, baseline, usable, extra, surplus float64
 	// unreported is for how long no gate has told of its use.
 	unreported time.Duration
 }
@@ -29,6 +29,7 @@ func (r *resource) useKnown() bool { return r.total > 0 && r.unreported < client
 
 func (r *resource) fade(keep float64) {
 	r.total, r.baseline, r.usable, r.extra = r.total*keep, r.baseline*keep, r.usable*keep, r.extra*keep
+	r.surplus *= keep
 }
 
 func (r *resource) add(u *pb.GateUse) {
@@ -39,6 +40,7 @@ func (r *resource) add(u *pb.GateUse) {
 	r.baseline += u.GetBaseline()
 	r.usable += u.GetUsable()
 	r.extra += u.GetExtra()
+	r.surplus += u.GetSurplus()
 }
 
 // holdsBack reports whether most of the cores' time is idle, and the gates offer little of that.
@@ -58,6 +60,10 @@ type pool struct {
 	resource
 	shards     map[string]*resource // the live ones
 	shardNames []string             // sorted
+
+	store storeState
+	// elapsed is the time that the recent use of a pool with no gates was gathered in.
+	elapsed float64
 
 	limiter
 	gateTest gateTest
@@ -79,14 +85,14 @@ func newPool(now mono.Time, c config.Pool) *pool {
 }
 
 func firstShare(c config.Pool) float64 {
-	if c.Opportunistic {
+	if c.Opportunistic || c.Store { // A store's windows start from nothing by themselves.
 		return firstShareOpportunistic
 	}
 	return firstShareReserved
 }
 
 func (p *pool) adopt(c config.Pool) bool {
-	same := c.Name == p.Name && c.Opportunistic == p.Opportunistic
+	same := c.Name == p.Name && c.Opportunistic == p.Opportunistic && c.Store == p.Store && c.Local == p.Local
 	if same {
 		p.Pool = c
 	}
@@ -96,6 +102,10 @@ func (p *pool) adopt(c config.Pool) bool {
 // count finds the pool's gates among all that are live. It reports whether
 // prices should follow at once.
 func (p *pool) count(now mono.Time, gates []Gate) (changed bool) {
+	if !p.Gated() {
+		p.cores = 1 // Clients watch this for losses. The pool's real size is in what spare returns.
+		return false
+	}
 	before, shards := p.cores, make(map[string]*resource, len(p.shards))
 	p.gates, p.cores = 0, 0
 	for _, g := range gates {
@@ -143,24 +153,32 @@ func (p *pool) learn(elapsed time.Duration, r *pb.PoolReport) {
 	for _, s := range p.shards {
 		s.unreported += elapsed
 	}
-	if r == nil {
+	if r == nil && p.Gated() {
 		return
 	}
 	keep := fade(elapsed, spareMemory)
+	p.elapsed = p.elapsed*keep + elapsed.Seconds()
 	p.fade(keep)
-	p.add(r.Gates.GetUse())
+	p.add(r.GetGates().GetUse())
 	for _, s := range p.shards {
 		s.fade(keep)
 	}
-	for _, use := range r.Shards {
+	for _, use := range r.GetShards() {
 		if s := p.shards[use.Name]; s != nil {
 			s.add(use.Use)
 		}
 	}
 }
 
-// spare returns the spare share of a core of the pool, or of one of its shards.
+// spare returns the spare share of a core of the pool, or of one of its shards. For a local
+// pool it is all the front ends' spare cores, and for a store, the plans that may be in flight.
 func (p *pool) spare(r *resource) float64 {
+	switch {
+	case p.Store:
+		return max(ratio(max(p.store.limit, leastOffered*p.store.windows), p.elapsed), leastOffered)
+	case p.Local:
+		return ratio(p.usable, p.elapsed)
+	}
 	prior := priorSpareReserved
 	if p.Opportunistic {
 		prior = priorSpareOpportunistic
@@ -175,6 +193,8 @@ func (p *pool) spare(r *resource) float64 {
 func (p *pool) booking(limit float64) float64 {
 	booking := p.share * overbookReserved
 	switch {
+	case p.Store: // Its share and the limit also shorten how long a read may take.
+		return overbookStore * min(p.share, limit)
 	case p.Opportunistic:
 		booking = p.share * overbookOpportunistic
 	case p.Sharded:
@@ -198,9 +218,13 @@ func ramp(r *choose.Ramp, now mono.Time, target float64, over time.Duration, jum
 // capState is what the leader knows of one cap.
 type capState struct {
 	config.Cap
-	booked               choose.Ramp
-	seconds, wanted, got float64 // recent
+	booked  choose.Ramp
+	seconds float64
+	// Recent draws: those that plans declared to dispatchers, and those of the calls that reached gates.
+	declared, atGates capDraws
 }
+
+type capDraws struct{ wanted, got float64 }
 
 func newCap(c config.Cap) *capState { return &capState{Cap: c} }
 
@@ -214,13 +238,25 @@ func (c *capState) adopt(next config.Cap) bool {
 
 func (c *capState) learn(elapsed time.Duration, r *pb.Report) {
 	keep := fade(elapsed, statusMemory)
-	c.seconds, c.wanted, c.got = c.seconds*keep+elapsed.Seconds(), c.wanted*keep, c.got*keep
+	c.seconds = c.seconds*keep + elapsed.Seconds()
+	c.declared.add(keep, c.Name, r.GetDraws())
+	c.atGates.add(keep, c.Name, nil)
 	for _, p := range r.GetPools() {
-		for _, d := range p.Gates.GetDraws() {
-			if d.Cap == c.Name {
-				c.wanted += d.Wanted
-				c.got += d.Got
-			}
+		c.atGates.add(1, c.Name, p.Gates.GetDraws())
+	}
+}
+
+func (d *capDraws) add(keep float64, name string, draws []*pb.CapDraw) {
+	d.wanted, d.got = d.wanted*keep, d.got*keep
+	for _, more := range draws {
+		if more.Cap == name {
+			d.wanted, d.got = d.wanted+more.Wanted, d.got+more.Got
 		}
 	}
+}
+
+// used and wanted are per second. Most draws are seen both at admission and at a gate, so the two counts are not added.
+func (c *capState) used() float64 { return ratio(max(c.declared.got, c.atGates.got), c.seconds) }
+func (c *capState) wanted() float64 {
+	return ratio(max(c.declared.wanted, c.atGates.wanted), c.seconds)
 }

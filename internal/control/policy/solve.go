@@ -80,7 +80,8 @@ func (m *market) solve(s *supply) {
 			if len(shards) > 0 && s.pools[i] > 0 {
 				before := m.prices.Pools[i]
 				moved = m.clearShards(i, s.pools[i], shards, raiseOnly) || moved
-				moved = m.clearForwarded(i, s.pools[i], before) || moved
+				forwarded, fanned := m.clearForwarded(i, s.pools[i], before), m.clearFanOut(i, s.pools[i], shards, before)
+				moved = moved || forwarded || fanned
 			}
 		}
 		for _, c := range constraints {
@@ -111,7 +112,7 @@ func closeIfEmpty(price *float64, supply float64) (closed bool) {
 func (m *market) poolConstraint(pool int, target float64, stride int) constraint {
 	load := func() float64 {
 		d := m.demand(stride)
-		if m.terms.Pools[pool].Sharded {
+		if on := m.terms.Pools[pool]; on.Sharded || on.SlowReadUs != 0 {
 			return m.poolLoad(&d.asked, pool)
 		}
 		return m.poolLoad(&d.units, pool)

@@ -41,11 +41,15 @@ func (b *Brain) Status(now mono.Time) *pb.PolicyStatus {
 		})
 	}
 	for _, p := range b.pools {
-		s.Resources = append(s.Resources, b.poolStatus(now, p)...)
+		if p.Store {
+			s.Stores = append(s.Stores, b.storeStatus(p))
+		} else {
+			s.Resources = append(s.Resources, b.poolStatus(now, p)...)
+		}
 	}
 	for _, c := range b.caps {
 		s.Caps = append(s.Caps, &pb.CapStatus{
-			Name: c.Name, LimitPerS: c.PerSecond, UsedPerS: ratio(c.got, c.seconds), WantedPerS: ratio(c.wanted, c.seconds),
+			Name: c.Name, LimitPerS: c.PerSecond, UsedPerS: c.used(), WantedPerS: c.wanted(),
 			Price: named(b.out.Terms.GetCaps(), c.Name).GetPrice(),
 		})
 	}
@@ -77,6 +81,9 @@ func (b *Brain) poolStatus(now mono.Time, p *pool) []*pb.ResourceStatus {
 	}
 	terms := named(b.out.Terms.GetPools(), p.Name)
 	whole.Price, whole.Closed = terms.GetPrice(), terms == nil || terms.Closed || p.cores == 0
+	if p.Local {
+		whole.Local, whole.Cores = true, ratio(p.total, p.elapsed)
+	}
 	list := []*pb.ResourceStatus{whole}
 	for _, name := range p.shardNames {
 		if name == "" { // That names the whole pool, which has these gates too.

@@ -58,6 +58,7 @@ func (b *Brain) draft(now mono.Time) *pb.Terms {
 		terms.Forwarded, terms.Skip = b.forwarded(now, p), b.skip(p)
 		t.Plans = append(t.Plans, terms)
 	}
+	b.writeKinds(t)
 	t.Endpoints = b.cutoffs()
 	for _, name := range b.traffic.segmentNames(b.cfg.Segments, b.values.withdrawn.segments(b.plans)) {
 		s := &pb.SegmentTerms{Name: name, Bar: named(b.out.Terms.GetSegments(), name).GetBar()}

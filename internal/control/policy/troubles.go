@@ -52,7 +52,7 @@ func (t *troubles) learn(elapsed time.Duration, r *pb.ClientReport) {
 		}
 	}
 	for _, e := range r.GetEndings() {
-		if reason := choose.Reason(e.Reason); reason.Attempted() && reason != choose.Refused && (len(t.ran) < maxTroubles || t.ran[e.Plan] > 0) {
+		if reason := choose.Reason(e.Reason); reason.Attempted() && reason != choose.Refused && reason != choose.Capped && (len(t.ran) < maxTroubles || t.ran[e.Plan] > 0) {
 			t.ran[e.Plan] += float64(e.Count)
 		}
 	}

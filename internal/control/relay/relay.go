@@ -86,7 +86,7 @@ func Start(cfg Config) (*Relay, error) {
 		r.records = newBatcher(keyed{r.ledger, r.key})
 	}
 
-	r.desk = desk.New(desk.Config{Transport: cfg.Transport, Brief: r.brief, NoDetection: cfg.NoDetection, OnGate: cfg.OnGate, Logger: cfg.Logger})
+	r.desk = desk.New(desk.Config{Transport: cfg.Transport, Brief: r.brief, Quota: r.core.Quota(), NoDetection: cfg.NoDetection, OnGate: cfg.OnGate, Logger: cfg.Logger})
 	var ctx context.Context
 	ctx, r.cancel = context.WithCancel(context.Background())
 	r.uplinks.open = func(addr string) *uplink {

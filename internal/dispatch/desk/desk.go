@@ -43,6 +43,7 @@ type Config struct {
 	Transport transport.Config
 	// Brief must not block.
 	Brief       func(cell string, version uint64) Briefing
+	Quota       dispatch.Quota
 	NoDetection bool
 	// OnGate, if set, is told when work starts or stops going to a gate. It must not block.
 	OnGate func(addr string, using bool)

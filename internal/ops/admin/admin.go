@@ -175,6 +175,9 @@ func (c *Client) AwaitStop(ctx context.Context, progress func(*ebbv1.Confirmatio
 
 // Awaited says what keeps a stop from being confirmed.
 func Awaited(c *ebbv1.Confirmation) string {
+	if c.GetWorking() == 0 && c.GetWorkingRelays() > 0 {
+		return fmt.Sprintf("%d relays still have plans running in front ends, or have yet to answer", c.GetWorkingRelays())
+	}
 	if c.GetWorking() == 0 && c.GetAwaitsOldLeases() {
 		return "the leader is new, and its predecessor's leases may run for up to 5 s"
 	}

@@ -33,6 +33,9 @@ func cluster(s promsink.Sink, status *pb.ClusterStatus) {
 	for _, r := range p.GetResources() {
 		resource(s.With("pool", r.GetPool()).With("shard", r.GetShard()), r)
 	}
+	for _, each := range p.GetStores() {
+		store(s.With("store", each.GetName()), each)
+	}
 	for _, c := range p.GetCaps() {
 		globalCap(s.With("cap", c.GetName()), c)
 	}
@@ -68,8 +71,8 @@ func resource(s promsink.Sink, r *pb.ResourceStatus) {
 
 func globalCap(s promsink.Sink, c *pb.CapStatus) {
 	s.Gauge("ebb_cap_limit_per_second", "The configured cap.", c.GetLimitPerS())
-	s.Gauge("ebb_cap_used_per_second", "What gates drew from the cap.", c.GetUsedPerS())
-	s.Gauge("ebb_cap_wanted_per_second", "What gates were asked to draw.", c.GetWantedPerS())
+	s.Gauge("ebb_cap_used_per_second", "What extra work drew from the cap.", c.GetUsedPerS())
+	s.Gauge("ebb_cap_wanted_per_second", "What extra work asked to draw.", c.GetWantedPerS())
 	s.Gauge("ebb_cap_price", "Value per unit drawn.", c.GetPrice())
 }
 

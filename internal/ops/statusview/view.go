@@ -45,7 +45,7 @@ func New(s *pb.ClusterStatus) View {
 		Cluster: fmt.Sprintf("Leader %s (epoch %d). Relays %d, clients %d, gates %d. Next tick in %.0f s.",
 			s.GetLeader(), s.GetEpoch(), s.GetRelays(), s.GetClients(), s.GetGates(), p.GetNextTickS()),
 	}
-	for _, t := range []Table{latency(p), endpoints(p), plans(p), resources(p), caps(p), endings(p)} {
+	for _, t := range []Table{latency(p), endpoints(p), plans(p), resources(p), stores(p), caps(p), endings(p)} {
 		if len(t.Rows) > 0 {
 			v.Tables = append(v.Tables, t)
 		}
@@ -85,13 +85,14 @@ func warnings(s *pb.ClusterStatus) (notes []Note) {
 		notes = append(notes, Note{Bad, fmt.Sprintf("Hypervisors took more than usual of reserved hosts' CPU, or something took the last of a full one's CPU, so extra work is limited to %s of spare capacity.", Percent(limit))})
 	}
 	for _, r := range s.GetPolicy().GetResources() {
-		if r.GetGates() == 0 && r.GetShard() == "" {
+		if r.GetGates() == 0 && r.GetShard() == "" && !r.GetLocal() {
 			notes = append(notes, Note{Idle, fmt.Sprintf("The pool %s has no usable gate, so plans that need it are not run.", resourceName(r))})
 		}
 		if r.GetHarmed() {
 			notes = append(notes, Note{Bad, fmt.Sprintf("Extra work slowed baseline on %s, so its share was cut to %s.", resourceName(r), Percent(r.GetShare()))})
 		}
 	}
+	notes = append(notes, slowStores(s.GetPolicy())...)
 	notes = append(notes, troubles(s.GetPolicy())...)
 	for _, text := range s.GetPolicy().GetNotes() {
 		notes = append(notes, Note{Idle, Printable(text)})

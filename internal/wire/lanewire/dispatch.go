@@ -25,6 +25,8 @@ const (
 	MaxDispatchFrame = MaxEncoded + 64<<10
 	// MaxSteps limits the calls of one part.
 	MaxSteps = 16
+	// MaxShards limits those that an order fans out to.
+	MaxShards = 1024
 )
 
 // Size adds up the lengths of some encoded messages.

@@ -1,0 +1,80 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/extra"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/client/cores"
+)
+
+// turnKey holds the *cores.Turn of a local stage.
+type turnKey struct{}
+
+// Local runs a stage in this process. ebb.Local documents it.
+func Local(ctx context.Context, stage string, work func(context.Context) error) error {
+	return inLocalStage(ctx, stage, func() (cpu time.Duration, err error) {
+		if ctx.Value(turnKey{}) != nil { // It has a core, and the outer stage is charged.
+			return 0, work(ctx)
+		}
+		turn, err := cores.Take(ctx)
+		if err != nil {
+			return 0, err
+		}
+		defer func() { cpu = turn.End() }()
+		return 0, work(context.WithValue(ctx, turnKey{}, turn))
+	})
+}
+
+// Spent is Local for work that another process has done.
+func Spent(ctx context.Context, stage string, cpu time.Duration) error {
+	return inLocalStage(ctx, stage, func() (time.Duration, error) { return cpu, nil })
+}
+
+// Yield is ebb.Yield.
+func Yield(ctx context.Context) error {
+	if turn, ok := ctx.Value(turnKey{}).(*cores.Turn); ok {
+		return turn.Yield(ctx)
+	}
+	return nil
+}
+
+func inLocalStage(ctx context.Context, name string, work func() (cpu time.Duration, err error)) error {
+	s := scopeOf(ctx)
+	if s == nil {
+		return extra.Refuse(ctx, errOutsidePlan)
+	}
+	return s.call(ctx, func() error {
+		a, plan := s.attempt, s.attempt.place.Plan
+		if a.client.script.Stub != nil {
+			_, err := work()
+			return err
+		}
+		stage := slices.IndexFunc(plan.Stages, func(st choose.Stage) bool { return st.Kind == choose.Local && spelling.Same(st.Name, name) })
+		if stage < 0 {
+			return fmt.Errorf("ebb: plan %q has no stage %q on a local pool in the configuration", plan.Name, name)
+		}
+		a.step(func(now mono.Time) { a.sendLocked(a.place.Enter(now, stage)) })
+		cpu, err := work()
+		a.step(func(mono.Time) { a.spent[stage] += cpu })
+		return err
+	})
+}
+
+// meterCores offers the process's spare CPU to the local pools that a request could use.
+func (c *Client) meterCores(now mono.Time, terms *choose.Compiled, in *choose.Input) {
+	if !terms.Has(choose.Local) || !cores.Due(now) {
+		return
+	}
+	if pools := terms.LocalPools(in); len(pools) > 0 {
+		use := cores.Use(now)
+		for _, pool := range pools {
+			c.meter.Use(pool, use)
+		}
+	}
+}

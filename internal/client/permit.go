@@ -1,0 +1,46 @@
+package client
+
+import (
+	"context"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// whenAdmitted runs a plan's code. If that needs the dispatcher's leave and does not get it, none of the code runs.
+func (a *attempt) whenAdmitted(whole *scope, plan func(context.Context) error) {
+	if a.admitted != nil {
+		defer a.step(a.returnLocked)
+		select {
+		case <-a.admitted:
+		case <-a.ctx.Done():
+		}
+		if a.ctx.Err() != nil {
+			return
+		}
+	}
+	_ = whole.run(a.ctx, plan) // The attempt has the error.
+}
+
+// returnLocked gives back what the plan was admitted with, and meters its stages that have no gate.
+func (a *attempt) returnLocked(now mono.Time) {
+	o := a.place
+	for i, st := range o.Plan.Stages {
+		took := a.spent[i]
+		if st.Kind == choose.Store {
+			took = o.Held(now, i)
+		}
+		if took > 0 {
+			a.client.meter.Work(st.Pool, o.Plan.Name, st.Name, o.Size, took, a.ending == choose.Enhanced)
+		}
+	}
+	a.sendLocked(o.Returned())
+}
+
+// sendLocked sends a frame, unless it is nil.
+func (a *attempt) sendLocked(m *pb.FromClient) {
+	if m != nil {
+		a.client.route.Send(a.place.Line, m)
+	}
+}

@@ -1,0 +1,85 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/extra"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/client/choose"
+)
+
+// Read makes one read of a store. ebb.Read documents it.
+func Read(ctx context.Context, store string, read func() error) error {
+	return timedRead(ctx, store, func() (time.Duration, error) {
+		began := mono.Now()
+		err := read()
+		return mono.Now().Sub(began), err
+	})
+}
+
+// ReadTook is Read for a read that another process has made.
+func ReadTook(ctx context.Context, store string, took time.Duration, err error) error {
+	return timedRead(ctx, store, func() (time.Duration, error) { return took, err })
+}
+
+func timedRead(ctx context.Context, store string, read func() (time.Duration, error)) error {
+	untimed := func() error {
+		_, err := read()
+		return err
+	}
+	mark, isExtra := extra.From(ctx)
+	s, _ := mark.Work.(*scope)
+	switch {
+	case !isExtra:
+		if note, ok := ctx.Value(readerKey{}).(func(string)); ok {
+			note(store)
+		}
+		return untimed()
+	case s == nil:
+		return extra.Trespass(ctx, fmt.Errorf("ebb: a gate's extra work read the store %q, which only a plan's own code may do", store), untimed)
+	case s.attempt.client.script.Stub != nil:
+		return s.Track(ctx, untimed)
+	}
+	a, plan := s.attempt, s.attempt.place.Plan
+	stage := slices.IndexFunc(plan.Stages, func(st choose.Stage) bool { return st.Kind == choose.Store && spelling.Same(st.Pool, store) })
+	if stage < 0 {
+		return extra.Trespass(ctx, fmt.Errorf("ebb: plan %q has no stage on a store %q in the configuration", plan.Name, store), untimed)
+	}
+	if err := a.over(); err != nil {
+		return extra.Trespass(ctx, err, untimed)
+	}
+	return s.Track(ctx, func() error {
+		if stage > 0 {
+			a.step(func(now mono.Time) { a.sendLocked(a.place.Enter(now, stage)) })
+		}
+		took, err := read()
+		// A read that the plan's end cut short says nothing of the store, unless it was slow already.
+		if cutShort := err != nil && a.over() != nil; !cutShort || took > plan.Stages[stage].SlowRead {
+			a.step(func(mono.Time) { a.sendLocked(a.place.Read(stage, max(took, 1), err != nil)) })
+		}
+		return err
+	})
+}
+
+// readerKey holds a func(store string), in the contexts of one baseline in watchedOneIn.
+type readerKey struct{}
+
+const watchedOneIn = 16
+
+// watchReads returns baseline's context. A sample of them note the stores that the endpoint reads,
+// so that a store is held to the quickest of its endpoints, even one that offers no plan.
+func (c *Client) watchReads(ctx context.Context, terms *choose.Compiled, endpoint string) context.Context {
+	if !terms.Has(choose.Store) || rand.N(watchedOneIn) != 0 {
+		return ctx
+	}
+	return context.WithValue(ctx, readerKey{}, func(store string) {
+		if name := terms.StoreNamed(store); name != "" {
+			c.meter.Reads(endpoint, name)
+		}
+	})
+}

@@ -1,0 +1,117 @@
+package policy
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/control/meter"
+	"github.com/lanternfeed/ebb/internal/dispatch/window"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+const (
+	// Prices offer a store's windows overbookStore times the plans that they have room for. A window has no
+	// queue, so it is full only if it often refuses. It is taken to have a limit of leastOffered, or it could not grow.
+	overbookStore, leastOffered = 2.5, 0.1
+	// Once the windows have stayed under restingLimit for restingFor, the store's delay is not extra work's doing.
+	restingLimit, restingFor = 0.1, 5 * time.Second
+	// readerMemory is for how long an endpoint is taken to read a store after it was last seen to.
+	readerMemory = 5 * time.Minute
+)
+
+// storeState is what the leader knows of a pool that is a store.
+type storeState struct {
+	// Recent sums, as in pb.StoreReport.
+	windows, limit, flight, admitted, refused float64
+	reads                                     []*pb.Sketch // of the last steps
+
+	// readers has when each endpoint last read the store, or offered a plan that does.
+	readers map[string]mono.Time
+	// quickest is what a read takes with no queue, or zero. It may rise only while extra work rests,
+	// or else a queue that extra work had made would pass for distance, and be allowed to grow.
+	quickest, quickestAtRest, rested time.Duration
+}
+
+// learnStore takes a step's reports.
+func (b *Brain) learnStore(now mono.Time, elapsed time.Duration, p *pool, r *pb.Report) {
+	s, report := &p.store, named(r.GetStores(), p.Name)
+	s.learn(elapsed, report)
+	if s.readers == nil {
+		s.readers = map[string]mono.Time{}
+	}
+	maps.DeleteFunc(s.readers, func(_ string, seen mono.Time) bool { return now.Sub(seen) > readerMemory })
+	reads := func(endpoint string) {
+		if name, _, measured := spelling.Find(b.endpoints, endpoint); measured {
+			s.readers[name] = now
+		}
+	}
+	for _, endpoint := range report.GetEndpoints() {
+		reads(endpoint)
+	}
+	for _, plan := range b.plans {
+		if !plan.runsOn(p.Name) {
+			continue
+		}
+		for _, o := range r.GetClients().GetOffers() {
+			if named(o.Plans, plan.Name) != nil {
+				reads(o.Endpoint)
+			}
+		}
+	}
+}
+
+// learn takes a step's report of the store, which may be nil.
+func (s *storeState) learn(elapsed time.Duration, r *pb.StoreReport) {
+	keep := fade(elapsed, spareMemory)
+	s.windows, s.limit, s.flight = s.windows*keep+r.GetWindowSeconds(), s.limit*keep+r.GetLimitSeconds(), s.flight*keep+r.GetFlightSeconds()
+	s.admitted, s.refused = s.admitted*keep+float64(r.GetAdmitted()), s.refused*keep+float64(r.GetRefused())
+	s.reads = keepLast(append(s.reads, r.GetReads()), int(statusMemory/step))
+
+	var latest meter.Sketch
+	if latest.MergeProto(r.GetReads()); latest.Count() > 0 {
+		least := latest.Quantile(0.5 / latest.Count())
+		s.quickest, s.quickestAtRest = min(cmp.Or(s.quickest, least), least), min(cmp.Or(s.quickestAtRest, least), least)
+	}
+	switch s.rested += elapsed; {
+	case r.GetLimitSeconds() > restingLimit*r.GetWindowSeconds():
+		s.quickestAtRest, s.rested = 0, 0
+	case s.rested >= restingFor && s.quickestAtRest > 0:
+		s.quickest, s.quickestAtRest, s.rested = s.quickestAtRest, 0, 0
+	}
+}
+
+// slowRead is how long a read of a store may take before its windows shrink.
+func (b *Brain) slowRead(p *pool) time.Duration {
+	var p99s []time.Duration
+	for name := range p.store.readers {
+		if t := b.endpoints[name]; t != nil && t.low.p99 > 0 {
+			p99s = append(p99s, t.low.p99)
+		}
+	}
+	if len(p99s) == 0 {
+		return time.Microsecond
+	}
+	slow := window.SlowRead(slices.Min(p99s), p.store.quickest, min(p.share, b.allowed()))
+	return max(min(slow, cmp.Or(p.MaxDelay, slow)), time.Microsecond)
+}
+
+func (b *Brain) storeStatus(p *pool) *pb.StoreStatus {
+	s := &p.store
+	var reads meter.Sketch
+	for _, step := range s.reads {
+		reads.MergeProto(step)
+	}
+	status := &pb.StoreStatus{
+		Name: p.Name, Limit: ratio(s.limit, p.elapsed), InFlight: ratio(s.flight, p.elapsed), AdmittedPerS: ratio(s.admitted, p.elapsed),
+		ReadP50Ms: millis(reads.Quantile(0.5)), ReadP99Ms: millis(reads.Quantile(0.99)), SlowReadMs: millis(b.slowRead(p)),
+		Price: named(b.out.Terms.GetPools(), p.Name).GetPrice(),
+	}
+	if s.refused >= 1 { // Counts that fade alike would keep their ratio after the last plan.
+		status.Refused = s.refused / (s.refused + s.admitted)
+	}
+	return status
+}

@@ -1,0 +1,63 @@
+// Package window limits how many of one cell's plans read a store at once.
+//
+// A store has no gate, so extra reads queue in it beside baseline's. The time that they take is
+// therefore a sample of the delay that baseline meets. The limit grows by a step for each plan whose
+// reads were all quick, and shrinks by a share for each that had a slow one. Under a limit of one,
+// plans run one at a time with rests between them. journal/store-window.md has the rival laws.
+package window
+
+import (
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+)
+
+const (
+	// A quick plan adds increase to the limit, and a slow one multiplies it by decrease.
+	increase, decrease = 0.05, 0.8
+	// Least is the lowest limit. With longestRest, it keeps a trickle of plans going that notice a recovery.
+	Least, longestRest = 0.002, 2 * time.Second
+
+	// A read is slow if it takes over wholeShare of baseline's p99, and also queueShare of that longer than the quickest.
+	wholeShare, queueShare = 0.12, 0.08
+)
+
+// SlowRead returns how long a read may take. p99 is the lowest among the endpoints that use the store.
+// quickest is what a read takes with no queue, which is mostly the network's round trip. share, up to 1, scales the queueing allowed.
+func SlowRead(p99, quickest time.Duration, share float64) time.Duration {
+	queueing := max(wholeShare*float64(p99)-float64(quickest), queueShare*float64(p99))
+	return quickest + time.Duration(share*queueing)
+}
+
+// Window is not safe for concurrent use. The zero value is at the lowest limit.
+type Window struct {
+	limit  float64
+	flying int
+	next   mono.Time
+}
+
+// Limit is how many plans may be in flight, on average.
+func (w *Window) Limit() float64 { return max(w.limit, Least) }
+
+// Flying counts the plans that have entered and not left.
+func (w *Window) Flying() int { return w.flying }
+
+// HasRoom reports whether a plan may enter.
+func (w *Window) HasRoom(now mono.Time) bool {
+	return float64(w.flying) < max(w.limit, 1) && now >= w.next
+}
+
+// Enter counts a plan, which must later Leave.
+func (w *Window) Enter() { w.flying++ }
+
+// Slow takes the news that a plan in flight had a read that was slow, failed or was never reported. Call it once for a plan at most.
+func (w *Window) Slow() { w.limit = max(w.limit*decrease, Least) }
+
+// Leave ends a plan's reads, of which the slowest took so long. quick says that it made some, and that none was slow.
+func (w *Window) Leave(now mono.Time, slowest time.Duration, quick bool) {
+	if quick && float64(w.flying)+1 >= w.limit { // A limit that is not in use has not been tested.
+		w.limit += increase
+	}
+	w.flying--
+	w.next = now.Add(min(time.Duration(float64(slowest)*(1/w.Limit()-1)), longestRest))
+}
