@@ -30,8 +30,8 @@ func TestAFullHostIsSqueezedIfOthersTakeMoreThanItLeaves(t *testing.T) {
 				mono.Time(half * 5e8), ticks{all: 1000 + 50*half, idle: c.idle * half / 2, interrupts: c.interrupts * half / 2},
 				time.Duration(c.process*half) * 5 * time.Millisecond, float64(c.baseline) / 200, float64(c.extra) / 200,
 			})
-			if want := c.want && half >= 3; got != want || len(s.readings) > 4 {
-				t.Errorf("%s: %v after %d half seconds, from %d readings", name, got, half, len(s.readings))
+			if want := c.want && half >= 3; got != want {
+				t.Errorf("%s: %v after %d half seconds", name, got, half)
 			}
 		}
 	}

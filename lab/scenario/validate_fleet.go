@@ -65,7 +65,7 @@ func (v *validator) backends() {
 	if len(v.Fleet.Zones) > 0 || s.FeatureScope == InZone || s.FanOut == AllShards || s.FeatureHosts != Gated {
 		s.Shards = cmp.Or(s.Shards, defaultShards)
 	}
-	between(v, "service.candidate_bytes", s.CandidateBytes, 1, 16<<10)
+	between(v, "service.candidate_bytes", s.CandidateBytes, DefaultCandidateBytes, 16<<10)
 	if b := s.Batch; b != nil {
 		v.require("service.batch.", "max")
 		between(v, "service.batch.max", b.Max, 1, 1024)
