@@ -56,6 +56,9 @@ type Result[T any] struct {
 	Err error
 	// Token names this reply to Client.Record. It is empty if the reply was not sampled.
 	Token string
+	// Version is that of the model which served an enhanced reply, as its hosts state it, or empty if they state none.
+	// If the plan's pools state different versions, they are sorted and joined with "+".
+	Version string
 }
 
 // Label says which computation a reply is.

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/stats"
 
+	"github.com/lanternfeed/ebb/internal/base/served"
 	"github.com/lanternfeed/ebb/internal/control/directory"
 	"github.com/lanternfeed/ebb/internal/host/sched"
 	"github.com/lanternfeed/ebb/transport"
@@ -26,6 +27,9 @@ type Config struct {
 	Shard string
 	// Cell, if set, serves only clients of the same cell. The default is $EBB_CELL, and without that Ebb forms the cells.
 	Cell string
+	// Version names the model that this server runs, for as long as the gate lives. The default is $EBB_MODEL_VERSION.
+	// No reply mixes two versions from one pool, and value is recorded under the version that served.
+	Version string
 
 	// Listen is the address for extra work, which never shares baseline's. The
 	// default is a free port on loopback.
@@ -74,6 +78,9 @@ func (c *Config) validate() error {
 		return fmt.Errorf("gate: Slots is %d; it must be from 0 to %d", c.Slots, maxCores)
 	case c.KeepFree < 0 || c.KeepFree > 0 && c.KeepFree >= c.Slots:
 		return fmt.Errorf("gate: KeepFree is %d; it must be at least 0 and less than Slots (%d)", c.KeepFree, c.Slots)
+	}
+	if err := served.Check(c.Version); err != nil {
+		return fmt.Errorf("gate: %w", err)
 	}
 	if err := directory.CheckCell(c.Cell); err != nil {
 		return fmt.Errorf("gate: Cell: %w", err)

@@ -18,6 +18,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -87,6 +88,7 @@ type Gate struct {
 // New starts a gate. It does not wait for the network, and admits nothing until it holds a lease.
 func New(cfg Config) (*Gate, error) {
 	cfg.Cell = cmp.Or(cfg.Cell, os.Getenv("EBB_CELL"))
+	cfg.Version = strings.TrimSpace(cmp.Or(cfg.Version, os.Getenv("EBB_MODEL_VERSION")))
 	if err := cfg.validate(); err != nil {
 		return nil, err
 	}
@@ -103,7 +105,7 @@ func New(cfg Config) (*Gate, error) {
 		wake: wait.NewSignal(), closed: make(chan struct{}), timer: time.NewTimer(0), sleep: time.Sleep,
 		lanes: map[uint64]*dispatcher{}, jobs: map[sched.Key]*job{},
 	}
-	g.host.ID, g.host.Pool, g.host.Shard = rand.Uint64()|1, cfg.Pool, cfg.Shard
+	g.host.ID, g.host.Pool, g.host.Shard, g.host.Version = rand.Uint64()|1, cfg.Pool, cfg.Shard, cfg.Version
 	g.host.CPU, g.host.Timed = processCPU, !g.host.Unsliced
 	g.host.Admits = func(plan string) bool { return g.escapes.Admit(plan) == nil }
 	g.services.Interceptors, g.services.Stats = cfg.Interceptors, cfg.StatsHandlers

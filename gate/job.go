@@ -14,6 +14,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/extra"
 	"github.com/lanternfeed/ebb/internal/base/failure"
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/served"
 	"github.com/lanternfeed/ebb/internal/host/sched"
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -27,6 +28,7 @@ type job struct {
 	from   *peer.Peer
 	calls  extra.Calls // those that its handler makes
 	tether extra.Tether
+	served served.Log
 
 	cancel     context.CancelCauseFunc // set, under the gate's lock, when it starts
 	turn       atomic.Pointer[turn]
@@ -76,7 +78,8 @@ func (j *job) runLocked() {
 	if j.cancel != nil {
 		return
 	}
-	ctx := extra.With(context.Background(), extra.Mark{Plan: j.Plan, Priority: j.Priority, Units: j.Units, FinishBy: mono.Time(j.FinishBy), Work: j, Strays: &j.g.strays, Tether: &j.tether})
+	ctx := extra.With(context.Background(), extra.Mark{Plan: j.Plan, Priority: j.Priority, Units: j.Units, FinishBy: mono.Time(j.FinishBy), Work: j, Strays: &j.g.strays, Tether: &j.tether, Served: &j.served})
+	j.served.Follow(j.VersionSeed, j.Versions)
 	ctx, j.cancel = context.WithCancelCause(context.WithValue(ctx, jobKey{}, j))
 	j.tether.Escapes, j.tether.Cut = &j.g.escapes, j.cancel
 	go j.serve(ctx)
@@ -117,9 +120,20 @@ func (j *job) serve(ctx context.Context) {
 	} else if lanewire.ErrorOf(reply) == nil {
 		if err := j.vet(ctx, extra.Code{Plan: j.Plan, Method: call.Method}); err != nil {
 			reply = lanewire.Failure(err)
+		} else if err := j.stamp(reply); err != nil {
+			reply = lanewire.Failure(err)
 		}
 	}
 	reply.Blameless = lanewire.ErrorOf(reply) != nil && errors.As(j.calls.Err(), new(extra.NoRoom))
+}
+
+// stamp says in an answer which versions of which models made it.
+func (j *job) stamp(reply *pb.LaneReply) (mixed error) {
+	if reply.Version = j.g.cfg.Version; reply.Version != "" {
+		mixed = j.served.Note(j.Pool, reply.Version, nil)
+	}
+	reply.Versions = j.served.Answered()
+	return mixed
 }
 
 // trespassed reports whether a job was ended by its own call on a baseline connection, which is then the context's cause.

@@ -29,6 +29,8 @@ type proxyCmd struct {
 	KeepFree *int     `help:"Slots kept for baseline (default: half with --baseline, else none)."`
 	Relays   addrList `name:"relay" env:"EBB_RELAYS" default:"127.0.0.1:7410" placeholder:"ADDR" help:"Relays, separated by commas (default ${default})."`
 
+	ModelVersion string `env:"EBB_MODEL_VERSION" placeholder:"NAME" help:"The version of the backend's model. No reply mixes two, and value is recorded under the one that served."`
+
 	Listen    string `default:"127.0.0.1:0" placeholder:"ADDR" help:"Address for extra work (default: a free port on loopback)."`
 	Advertise string `placeholder:"ADDR" help:"What relays dial, if it is not --listen."`
 	HTTP      string `default:"127.0.0.1:7481" placeholder:"ADDR" help:"Address for probes, metrics and local calls (default ${default})."`
@@ -46,7 +48,7 @@ type proxyCmd struct {
 func (c *proxyCmd) config() (proxy.Config, error) {
 	cfg := proxy.Config{
 		Gate: gate.Config{
-			Pool: c.Pool, Shard: c.Shard, Listen: c.Listen, Advertise: c.Advertise, Relays: c.Relays,
+			Pool: c.Pool, Shard: c.Shard, Version: c.ModelVersion, Listen: c.Listen, Advertise: c.Advertise, Relays: c.Relays,
 			Transport: c.transport(), Slots: c.Slots, Logger: slog.Default(),
 		},
 		Backend: c.Backend, Baseline: c.Baseline, Health: c.Health, Timeout: c.Timeout, Notice: c.Notice,

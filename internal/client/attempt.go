@@ -10,6 +10,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/extra"
 	"github.com/lanternfeed/ebb/internal/base/failure"
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/served"
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/client/place"
@@ -35,6 +36,7 @@ type attempt struct {
 	straggled atomic.Bool
 	// admitted is nil unless the plan must wait for the dispatcher's leave, which then arrives there.
 	admitted wait.Signal
+	versions served.Log
 
 	// The rest is guarded by the route's lock.
 	place   *place.Attempt

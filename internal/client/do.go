@@ -17,6 +17,8 @@ type Result[T any] struct {
 	Plan   string
 	Err    error
 	Token  string
+
+	Version string
 }
 
 // Do decides, runs baseline beside the chosen plan, and accounts for the ending. The input
@@ -52,7 +54,7 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 		if ending, res.Err = extra.await(baselineDone, err); ending == choose.Enhanced && extra.vetoed(baselineDone) {
 			ending = choose.Failed
 		} else if ending == choose.Enhanced {
-			res.Value = *extra.value
+			res.Value, res.Version = *extra.value, extra.attempt.versions.Name()
 		}
 		replied = mono.Quick()
 		d, ending, res.Plan = extra.account(ending)

@@ -77,6 +77,9 @@ func (p *part) reply(step int) (*pb.LaneReply, error) {
 		gate = 0
 		p.scope.blameless.Store(true)
 	}
+	if mixed := p.noteVersion(step, reply); mixed != nil {
+		gate, err = 0, mixed
+	}
 	p.scope.last.Store(gate)
 	return reply, err
 }

@@ -54,6 +54,8 @@ type Cell struct {
 	closed, lacking string
 	// missed is since when orders have found no host in a pool that the directory lists.
 	missed map[string]mono.Time
+	// versioned is set once any gate has stated its model's version.
+	versioned bool
 
 	clients []*Client
 	hosts   []*Host

@@ -19,6 +19,8 @@ type Host struct {
 	// Link belongs to whoever carries out the Effects.
 	Link any
 	site *site
+	// version is that of its model, if it states one.
+	version string
 
 	open, silent, using bool
 	heardAt, pingedAt   mono.Time // pingedAt is zero unless an answer is awaited
@@ -114,6 +116,7 @@ func (c *Cell) FromGate(now mono.Time, h *Host, m *pb.FromGate) bool {
 	if h.seen = m.Seen; alive {
 		h.open, h.silent, h.heardAt, h.pingedAt = true, false, now, 0
 	}
+	c.hearVersion(h, m)
 	h.hear(now, m)
 	c.review(h)
 	if i := slices.IndexFunc(h.jobs, func(j *job) bool { return j.id == m.Job }); i >= 0 {

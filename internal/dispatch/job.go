@@ -31,6 +31,7 @@ func (c *Cell) bind(p *part, h *Host) {
 		Sent: int64(h.clock.Least(c.now)), FinishBy: int64(h.clock.Least(p.finishBy)), Rank: int64(h.clock.Least(rank)),
 		Call: p.request.call, Carries: p.request.carries, Replies: p.request.replies, Sole: len(h.site.hosts) == 1 && p.leg().booking != nil,
 	}
+	c.passVersions(o, m)
 	for _, d := range described.Draws {
 		m.Draws = append(m.Draws, &pb.Draw{Cap: d.Cap, Amount: p.amount(d)})
 	}
@@ -77,7 +78,7 @@ func (c *Cell) placeAgain(p *part, s *site) {
 	if p.queuedAt != nil || slices.ContainsFunc(p.copies, func(j *job) bool { return !j.stuck }) {
 		return
 	}
-	if p.maySend() && len(p.refusers) < maxRefusals && slices.ContainsFunc(s.hosts, func(h *Host) bool { return h.using && !p.tried(h) }) {
+	if p.maySend() && len(p.refusers) < maxRefusals && slices.ContainsFunc(c.hostsFor(s, p), func(h *Host) bool { return h.using && !p.tried(h) }) {
 		s.insert(p)
 	} else if len(p.copies) == 0 {
 		if p.rescueAt == Never {
@@ -95,6 +96,7 @@ func (c *Cell) stepDone(p *part, from *Host, m *pb.FromGate) {
 	if !m.Failed {
 		c.served(o, from)
 		c.answered(p)
+		c.keepVersions(p, from, m.Reply)
 	}
 	if size := lanewire.Size(p.replies) + len(m.Reply); size > maxJob {
 		c.failStep(p, lanewire.TooLarge("the answers are", size))

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/served"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -31,6 +32,8 @@ type order struct {
 	// At vouchAt its client is told that it is still under way.
 	vouchAt mono.Time
 	bet     bet
+
+	versions served.Versions // of its answers so far
 
 	parts []*part // unanswered
 	// answers are those of its parts that wait to leave together.

@@ -147,9 +147,10 @@ func (c *Cell) pick(s *site, p *part) (best *Host, again mono.Time) {
 	again = Never
 	var least time.Duration
 	var bestLacks int
+	hosts := c.hostsFor(s, p)
 	// A gate learns of demand by refusing, so a part may try one without room, but only one while another has it.
-	needsRoom := len(p.refusers) > 0 && slices.ContainsFunc(s.hosts, func(h *Host) bool { return h.using && !p.tried(h) && h.lacks(c.now, p) == 0 })
-	for _, h := range s.hosts {
+	needsRoom := len(p.refusers) > 0 && slices.ContainsFunc(hosts, func(h *Host) bool { return h.using && !p.tried(h) && h.lacks(c.now, p) == 0 })
+	for _, h := range hosts {
 		if !h.using || h.intake == pb.Intake_INTAKE_BEGUN && !p.order.begun || h.unseen > 0 && h.unseen+p.request.size() > maxUnseen || p.tried(h) {
 			continue
 		}

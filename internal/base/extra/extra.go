@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/served"
 )
 
 // Mark is what the next tier needs to know about the work.
@@ -23,6 +24,8 @@ type Mark struct {
 	Shared *atomic.Bool
 	// Strays, in a gate's job, counts work that outlives the job's handler. A stop waits for it too.
 	Strays *atomic.Int64
+	// Served collects the versions of the models that answer the work's calls. It may be nil.
+	Served *served.Log
 	// Tether is for Trespass. Without one, every call on a baseline connection is refused.
 	Tether *Tether
 }

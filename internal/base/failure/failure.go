@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/served"
 )
 
 // Cause is one of a fixed set of names, so it is fit for a metric's label.
@@ -27,6 +28,8 @@ const (
 	Panic Cause = "panic"
 	// Unfinished is a plan that returned without one of its calls.
 	Unfinished Cause = "unfinished"
+	// MixedVersions is a plan whose answers came from two versions of a model.
+	MixedVersions Cause = "mixed_versions"
 	// Baseline is a plan that was given up because baseline failed.
 	Baseline Cause = "baseline"
 	// NoDispatcher is not an error of the plan's: the client had no way to the gates.
@@ -64,6 +67,8 @@ func Describe(err error) (cause Cause, text string) {
 		cause = Panic
 	case errors.Is(err, ErrUnfinished), errors.Is(err, ErrStraggles):
 		cause = Unfinished
+	case errors.Is(err, served.ErrMixed):
+		cause = MixedVersions
 	case errors.Is(err, context.DeadlineExceeded):
 		cause = byCode[codes.DeadlineExceeded]
 	case errors.Is(err, context.Canceled):

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/served"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -27,6 +28,8 @@ type Order struct {
 	Doubt mono.Time
 	// Begun is set for work that an earlier tier has started.
 	Begun bool
+	// Served is set for a forwarded call. It belongs to the work that makes the call.
+	Served *served.Log
 	// AskOnly only asks whether the plan would be admitted.
 	AskOnly bool
 }
@@ -96,6 +99,7 @@ func (a *Attempt) Open(now mono.Time) *pb.FromClient {
 		Charge: a.Stake.Charge, Second: a.Stake.Second, SecondCostNs: int64(a.Stake.SecondCost),
 		Sent: int64(a.Line.clock.Least(now)), Cutoff: int64(a.Line.clock.Least(a.Cutoff)), Begun: a.Begun, AskOnly: a.AskOnly,
 	}
+	m.Order.VersionSeed, m.Order.Versions = a.Served.Wanted()
 	// An order that begins too late for that word goes without.
 	if a.vouched = a.Doubt.Sub(now) < vouchMargin+a.Line.trip; !a.vouched {
 		m.Order.VouchAt = int64(a.Line.clock.Least(a.Doubt.Add(-vouchMargin)))

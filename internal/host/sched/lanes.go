@@ -22,7 +22,7 @@ func (s *Scheduler) Connect(now mono.Time, id uint64) {
 	s.Advance(now)
 	l := &lane{id: id}
 	s.lanes = append(s.lanes, l)
-	s.tell(now, l, &pb.FromGate{Gate: s.cfg.ID})
+	s.tell(now, l, &pb.FromGate{Gate: s.cfg.ID, Version: s.cfg.Version})
 }
 
 // Hangup drops everything that came over one connection.

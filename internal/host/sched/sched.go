@@ -39,9 +39,9 @@ type Effects interface {
 
 // Config describes a host.
 type Config struct {
-	// ID, Pool and Shard are as the gate announces them.
-	ID          uint64
-	Pool, Shard string
+	// ID, Pool, Shard and Version are as the gate announces them.
+	ID                   uint64
+	Pool, Shard, Version string
 	// Cores is the number of cores, or of slots if Unsliced.
 	Cores int
 	// KeepFree cores are never given to extra work.
