@@ -172,7 +172,7 @@ func TestEachCallNeedsItsRole(t *testing.T) {
 	_, bootstrap := viewer.Bootstrap(ctx)
 	_, deliver := must(pb.NewQuorumClient(conn).Deliver(ctx)).CloseAndRecv()
 	_, snapshot := must(pb.NewQuorumClient(conn).Snapshot(ctx)).CloseAndRecv()
-	_, copied := must(pb.NewQuorumClient(conn).Copy(ctx, &pb.QuorumCopyRequest{Group: "test"})).Recv()
+	_, copied := must(pb.NewQuorumClient(conn).Copy(ctx)).Recv()
 	for name, err := range map[string]error{
 		"Bootstrap": bootstrap, "Deliver": deliver, "Snapshot": snapshot, "Copy": copied,
 		"Replace": viewer.Replace(ctx, addr, ""), "Override": viewer.Override(ctx, addr), "Rebuild": viewer.Rebuild(ctx, addr),

@@ -307,18 +307,19 @@ type stallingConn struct {
 	begun     bool
 }
 
-func (c *stallingConn) Write(p []byte) (int, error) {
-	if !c.begun && bytes.Contains(p, []byte(".sst")) {
+func (c *stallingConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if !c.begun && bytes.Contains(p[:n], []byte(".sst")) {
 		c.begun = true
 		c.transfers.Add(1)
 	}
 	if c.begun {
-		c.limit -= len(p)
+		c.limit -= n
 	}
 	if c.limit < 0 && c.turn.CompareAndSwap(true, false) {
 		c.stalled.Store(true)
 	}
-	return c.Conn.Write(p)
+	return n, err
 }
 
 func TestASlowSnapshotHoldsUpNoProbeAndDoesNotStartOver(t *testing.T) {
@@ -329,7 +330,7 @@ func TestASlowSnapshotHoldsUpNoProbeAndDoesNotStartOver(t *testing.T) {
 	c := startCluster(t, 3, smallLog, func(cfg *Config) {
 		wrap := cfg.Transport.Wrap
 		cfg.Transport.Wrap = func(conn net.Conn, addr string) net.Conn {
-			if conn = wrap(conn, addr); target.Load() == nil || *target.Load() != addr {
+			if conn = wrap(conn, addr); target.Load() == nil || *target.Load() != cfg.Addr {
 				return conn
 			}
 			stalled := new(atomic.Bool)

@@ -62,7 +62,9 @@ func (r *replica) scanLoop() error {
 		if refuted && r.node.damage.CompareAndSwap(suspected, nil) {
 			r.cfg.Logger.Info("the database is sound after all")
 		}
-		r.node.noteDamage(r.folder, err)
+		if r.node.noteDamage(r.folder, err); err == nil {
+			r.node.damaged.Raise() // What an earlier process had fetched is of no use.
+		}
 		rest := scanTicks * r.cfg.tick
 		if store.Unreadable(err) { // That may pass.
 			rest = stallTicks * r.cfg.tick
@@ -91,85 +93,51 @@ func (n *Node) mendLoop() {
 				return
 			}
 		}
+		if n.damage.Load() == nil {
+			n.cfg.dropCaches(spareCacheDir)
+		}
 	}
 }
 
-// mend tries each node that can help, and says whether one did.
+// mend copies the database of a node that can help, and says whether that has taken the place of this one's.
 func (n *Node) mend(evenDamaged bool) bool {
-	heard := n.peers.heard()
-	quickestDisk := func(a, b string) int { return cmp.Compare(heard[a].SyncMs, heard[b].SyncMs) }
-	for _, addr := range slices.SortedFunc(maps.Keys(heard), quickestDisk) {
-		d, peer := n.damage.Load(), heard[addr]
-		if d == nil || peer.Cluster != d.own.Cluster {
-			continue
-		}
-		closed := peer.State == pb.QuorumState_QUORUM_STATE_DISK_FAILED // It does not say how far its database reaches.
-		if peer.AppliedIndex < max(d.base.GetIndex(), 1) && (!closed || !evenDamaged) {
-			continue
-		}
-		at, err := n.fetch(addr, d.own, peer, evenDamaged)
-		taken := err == nil && n.reopenWith(&spare{peer.Cluster, at, evenDamaged, make(chan bool, 1)})
-		if n.closing.Err() != nil { // The copy may be in use.
-			return taken
-		}
-		if err = errors.Join(err, n.cfg.removeSpares()); taken {
-			return true
-		}
-		n.cfg.Logger.Warn("copying a database failed", "from", addr, "error", err)
-		n.makeRoom(d.own, err)
+	d := n.damage.Load()
+	if d == nil {
+		return false
 	}
-	return false
+	c := copier{node: n, own: d.own, dir: n.cfg.path(spareDir), cacheDir: spareCacheDir, evenDamaged: evenDamaged}
+	c.lenders = func(heard statuses) []string {
+		quickestDisk := func(a, b string) int { return cmp.Compare(heard[a].SyncMs, heard[b].SyncMs) }
+		return slices.DeleteFunc(slices.SortedFunc(maps.Keys(heard), quickestDisk), func(addr string) bool {
+			peer := heard[addr]
+			closed := peer.State == pb.QuorumState_QUORUM_STATE_DISK_FAILED // It does not say how far its database reaches.
+			short := peer.AppliedIndex < max(d.base.GetIndex(), 1) && (!closed || !evenDamaged)
+			return short || peer.Cluster != d.own.Cluster || n.damage.Load() == nil
+		})
+	}
+	return c.tryEach(func(addr string) error {
+		var at *pb.QuorumApplied
+		// This only spares the copy: the node may name a roster that it has merely heard of.
+		err := sameHistory(d.own, n.peers.heard()[addr].GetRoster())
+		if err == nil {
+			at, err = c.fetch(n.closing, addr)
+		}
+		if err == nil && !n.reopenWith(&spare{d.own.Cluster, at, evenDamaged, make(chan bool, 1)}) {
+			err = errors.New("the log does not continue from it")
+		}
+		if n.closing.Err() != nil { // The copy may be in use.
+			return err
+		}
+		if tidying := n.cfg.removeSpares(); err != nil {
+			n.cfg.Logger.Warn("copying a database failed", "from", addr, "error", errors.Join(err, tidying))
+			n.makeRoom(d.own, err)
+		}
+		return err
+	})
 }
 
 func (c *Config) removeSpares() error {
 	return errors.Join(c.FS.RemoveAll(c.path(spareDir)), c.FS.RemoveAll(c.path(splicedDir)))
-}
-
-// fetch copies a node's database into spareDir, and checks it unless it may be damaged. It fails for one of another history.
-func (n *Node) fetch(addr string, own *pb.QuorumIdentity, peer *pb.QuorumStatus, evenDamaged bool) (at *pb.QuorumApplied, err error) {
-	if err := sameHistory(own, peer.Roster); err != nil { // This only spares the copy: the node may name a roster that it has merely heard of.
-		return nil, err
-	}
-	ctx, cancel := context.WithCancel(n.closing)
-	defer cancel()
-	stream, err := n.borrow(ctx, addr, &pb.QuorumCopyRequest{Group: n.cfg.Group, Cluster: peer.Cluster, EvenDamaged: evenDamaged})
-	if err != nil {
-		return nil, err
-	}
-	next := n.unlessSilent(stream.Recv, cancel)
-	if evenDamaged {
-		at, err = n.cfg.storeConfig(nil).ReceiveDamaged(n.cfg.path(spareDir), next)
-	} else {
-		at, err = n.cfg.storeConfig(nil).Receive(ctx, n.cfg.path(spareDir), next)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return at, sameHistory(own, at.Roster)
-}
-
-var errSilentLender = errors.New("it answers, but sends nothing: its disk may hang")
-
-// unlessSilent calls cancel if recv takes too long. It waits longer after each time, since a disk may only be slow.
-func (n *Node) unlessSilent(recv func() (*pb.QuorumChunk, error), cancel func()) func() (*pb.QuorumChunk, error) {
-	return func() (*pb.QuorumChunk, error) {
-		silence := time.AfterFunc(time.Duration(1+n.silentLenders.Load())*hungTicks*n.cfg.tick, cancel)
-		chunk, err := recv()
-		if !silence.Stop() {
-			n.silentLenders.Add(1)
-			return nil, errSilentLender
-		}
-		return chunk, err
-	}
-}
-
-// borrow asks a node for its database, until ctx ends.
-func (n *Node) borrow(ctx context.Context, addr string, request *pb.QuorumCopyRequest) (pb.Quorum_CopyClient, error) {
-	client, err := n.peers.dial(ctx, addr)
-	if err != nil {
-		return nil, err
-	}
-	return client.Copy(ctx, request)
 }
 
 // reopen ends the session, and has the next one begin with a repair.
@@ -195,21 +163,21 @@ func (n *Node) reopenWith(s *spare) (taken bool) {
 	return taken
 }
 
-// lend sends this node's database to one whose own is damaged.
-func (n *Node) lend(ctx context.Context, request *pb.QuorumCopyRequest, send func(*pb.QuorumChunk) error) error {
+// lend sends this node's database to one whose own is behind or damaged, and that holds some of its tables.
+func (n *Node) lend(ctx context.Context, request *pb.QuorumCopyRequest, held map[string]bool, send func(*pb.QuorumChunk) error) error {
 	s := n.latest()
 	f := s.folder
 	switch d := n.damage.Load(); {
 	case d != nil && (!request.EvenDamaged || n.splicing.Load()):
 		return d.cause
 	case f == nil && d != nil && d.own.Cluster == request.Cluster:
-		return n.lendClosed(send)
+		return n.lendClosed(held, send)
 	case f == nil:
 		return ErrNotReady
 	case f.identity.Load().Cluster != request.Cluster:
 		return fmt.Errorf("%w: this node belongs to another cluster", errRefused)
 	}
-	err := f.store.Send(ctx, send)
+	err := f.store.Send(ctx, held, send)
 	if s.ctx.Err() == nil { // Otherwise the database may have been replaced.
 		n.noteDamage(f, err)
 	}

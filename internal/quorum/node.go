@@ -199,6 +199,7 @@ func (n *Node) run(s session) {
 		case errors.Is(cause, errReopen):
 		default:
 			if n.diskFailed(cause); errors.Is(cause, syscall.ENOSPC) {
+				n.cfg.dropCaches(snapshotCacheDir, spareCacheDir)
 				if full++; full%(hungTicks/retryTicks) == 0 { // Each look costs a peer a flush.
 					n.dropIfOutdated()
 				}

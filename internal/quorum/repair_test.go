@@ -324,7 +324,7 @@ func TestACopyFromAHungDiskIsGivenUp(t *testing.T) {
 	own, ended := h.node().latest().folder.identity.Load(), make(chan error, 1)
 	c.eventually("the lender is left", func() bool {
 		go func(n *Node) {
-			_, err := n.fetch(lender.addr, own, &pb.QuorumStatus{Cluster: own.Cluster}, false)
+			_, err := fetchSpare(n, lender, own, false)
 			ended <- err
 		}(h.node())
 		select {
@@ -364,4 +364,10 @@ func TestALeaderWhoseLoopHangsNamesItsSuccessor(t *testing.T) {
 		view, _ := hung.node().Leadership()
 		return !view.IsSelf && view.Leader != hung.addr
 	})
+}
+
+func fetchSpare(n *Node, lender *host, own *pb.QuorumIdentity, evenDamaged bool) (*pb.QuorumApplied, error) {
+	c := copier{node: n, own: own, dir: n.cfg.path(spareDir), cacheDir: spareCacheDir, evenDamaged: evenDamaged}
+	c.lenders = func(statuses) []string { return []string{lender.addr} }
+	return c.fetch(n.closing, lender.addr)
 }

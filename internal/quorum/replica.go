@@ -57,6 +57,7 @@ type replica struct {
 	ticks   int
 	ledAt   int // the last tick at which a leader was known
 
+	keepCache  func() // calls off dropCacheOnceCurrent
 	promotedAt uint64 // the roster that gave the node its vote, if it had none when the session began
 
 	unsavedVotes int // term or vote changes that are not synced yet
@@ -76,7 +77,7 @@ func newReplica(n *Node, s session) *replica {
 		hard: f.hardState(n.floor.term), terms: f.log.Terms(), applied: f.store.Applied(),
 		addrs: map[uint64]string{}, floor: n.floor.raise(floor{log: n.committed}), requests: newRequests(), room: semaphore.NewWeighted(maxPendingBytes),
 	}
-	r.roster = r.applied.Roster
+	r.roster, r.keepCache = r.applied.Roster, func() {}
 	r.flushed.Store(r.applied.Index)
 	r.needed.Store(math.MaxUint64)
 	return r
@@ -126,6 +127,7 @@ func (r *replica) loop() (err error) {
 	}
 	r.hear()
 	r.requests.read(&read{ctx: r.ctx, finish: func(uint64, error) { r.caughtUp.Store(true) }})
+	r.dropCacheOnceCurrent()
 	if voters := confState(r.roster).Voters; len(voters) == 1 && voters[0] == r.id {
 		_ = r.raft.Campaign() // cannot fail for a voter
 	}

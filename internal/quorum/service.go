@@ -123,7 +123,7 @@ func (s *service) Snapshot(stream pb.Quorum_SnapshotServer) error {
 		return status.Error(codes.FailedPrecondition, "the snapshot is for another node")
 	}
 	// ErrDisk would be about this node's own database.
-	if err := r.receiveSnapshot(ctx, l, stream.Recv); errors.Is(err, store.ErrDamaged) && !errors.Is(err, ErrDisk) {
+	if err := r.receiveSnapshot(ctx, l); errors.Is(err, store.ErrDamaged) && !errors.Is(err, ErrDisk) {
 		return status.Error(codes.DataLoss, err.Error())
 	} else if err != nil {
 		return statusOf(err)
@@ -131,12 +131,24 @@ func (s *service) Snapshot(stream pb.Quorum_SnapshotServer) error {
 	return stream.SendAndClose(&pb.QuorumReply{})
 }
 
-func (s *service) Copy(req *pb.QuorumCopyRequest, stream pb.Quorum_CopyServer) error {
-	n, err := s.node(stream.Context(), req.Group, transport.Server)
+func (s *service) Copy(stream pb.Quorum_CopyServer) error {
+	ctx := stream.Context()
+	if err := transport.CheckContext(ctx, transport.Server); err != nil {
+		return err
+	}
+	req, err := stream.Recv()
 	if err != nil {
 		return err
 	}
-	return statusOf(n.lend(stream.Context(), req, stream.Send))
+	n, err := s.node(ctx, req.Group, transport.Server)
+	if err != nil {
+		return err
+	}
+	held, err := readStamps(stream)
+	if err != nil {
+		return err
+	}
+	return statusOf(n.lend(ctx, req, held, stream.Send))
 }
 
 func (s *service) Bootstrap(ctx context.Context, req *pb.QuorumRequest) (*pb.QuorumBootstrapReply, error) {

@@ -18,7 +18,7 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// sendSnapshot streams the database to the receiver of a MsgSnap. The database may
+// sendSnapshot has the receiver of a MsgSnap copy a database. The database may
 // be newer than the message says: the receiver goes by what it finds in it.
 func (r *replica) sendSnapshot(l letter) {
 	if r.office == nil {
@@ -28,8 +28,8 @@ func (r *replica) sendSnapshot(l letter) {
 	addr := r.addrs[to]
 	r.spawn(func() error {
 		result := raft.SnapshotFinish
-		if err := r.streamSnapshot(office.ctx, addr, l); err != nil && office.ctx.Err() == nil {
-			r.cfg.Logger.Warn("sending a snapshot failed", "to", addr, "error", err)
+		if err := r.orderCopy(office.ctx, addr, l); err != nil && office.ctx.Err() == nil {
+			r.cfg.Logger.Warn("a node could not copy the database", "node", addr, "error", err)
 			r.node.noteDamage(r.folder, err)
 			result = raft.SnapshotFailure
 			r.node.sleep(office.ctx, retryTicks)
@@ -43,7 +43,7 @@ func (r *replica) sendSnapshot(l letter) {
 	})
 }
 
-func (r *replica) streamSnapshot(ctx context.Context, addr string, l letter) error {
+func (r *replica) orderCopy(ctx context.Context, addr string, l letter) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	client, err := r.node.peers.dial(ctx, addr)
@@ -58,9 +58,7 @@ func (r *replica) streamSnapshot(ctx context.Context, addr string, l letter) err
 	if err != nil {
 		return err
 	}
-	if err = stream.Send(&pb.QuorumChunk{Group: r.cfg.Group, Header: header}); err == nil {
-		err = r.folder.store.Send(ctx, stream.Send)
-	}
+	err = stream.Send(&pb.QuorumChunk{Group: r.cfg.Group, Header: header})
 	if err == nil || errors.Is(err, io.EOF) { // the receiver's reason comes with its reply
 		_, err = stream.CloseAndRecv()
 	}
@@ -78,8 +76,7 @@ type intake struct {
 }
 
 // receiveSnapshot returns once the snapshot is installed, or Raft has ignored it.
-// If it returns early, the caller must make next fail.
-func (r *replica) receiveSnapshot(ctx context.Context, l letter, next func() (*pb.QuorumChunk, error)) error {
+func (r *replica) receiveSnapshot(ctx context.Context, l letter) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if older := r.intake.cancel.Swap(&cancel); older != nil {
@@ -90,7 +87,7 @@ func (r *replica) receiveSnapshot(ctx context.Context, l letter, next func() (*p
 		r.spawn(func() error {
 			r.intake.turn.Lock()
 			defer r.intake.turn.Unlock()
-			at, err := r.folder.store.Receive(ctx, next)
+			at, err := r.copyFor(ctx, l)
 			if err == nil {
 				_, err = call(context.Background(), r, ErrNotReady, func(finish func(struct{}, error)) {
 					r.offer(l, at, func() { finish(struct{}{}, nil) })
@@ -100,7 +97,7 @@ func (r *replica) receiveSnapshot(ctx context.Context, l letter, next func() (*p
 				err = errors.Join(err, r.folder.store.Discard())
 			}
 			r.post(func() {
-				if err == nil {
+				if r.dropCacheOnceCurrent(); err == nil {
 					r.copying = ""
 				} else if r.copying != "" {
 					r.copying = "cannot copy the leader's database: " + err.Error()
@@ -114,8 +111,71 @@ func (r *replica) receiveSnapshot(ctx context.Context, l letter, next func() (*p
 	return err
 }
 
+// copyFor fetches a database that the sender of a MsgSnap can continue from. That is its own, unless
+// a node that led before it has already sent more. The error is always about the sender's.
+func (r *replica) copyFor(ctx context.Context, l letter) (at *pb.QuorumApplied, failure error) {
+	n, leader, term := r.node, l.envelope.FromAddr, l.message.GetTerm()
+	c := copier{node: n, own: r.folder.identity.Load(), dir: r.folder.store.Incoming(), cacheDir: snapshotCacheDir, leader: leader}
+	follows := func(s *pb.QuorumStatus) bool {
+		return s.GetState() == pb.QuorumState_QUORUM_STATE_FOLLOWER && s.Cluster == r.cluster && s.Committed.GetTerm() == term
+	}
+	c.lenders = func(heard statuses) []string {
+		addrs := []string{leader}
+		for addr, s := range heard {
+			if addr != leader && follows(s) && len(c.cache(addr).Stamps()) > 0 {
+				addrs = append(addrs, addr)
+			}
+		}
+		return addrs
+	}
+	c.progress = func(lender string, left uint64) {
+		r.post(func() {
+			r.copying = fmt.Sprintf("is copying the database of %s, with %d MiB to go", lender, left>>20+1)
+		})
+	}
+	copied := c.tryEach(func(addr string) (err error) {
+		if addr == leader {
+			at, failure = c.fetch(ctx, addr)
+			return failure
+		}
+		// The leader holds its log from the message's index on, and a follower is a little behind that.
+		for waited := 0; n.peers.heard()[addr].GetAppliedIndex() < snapshotPosition(l.message.Snapshot).Index; waited++ {
+			if waited == hungTicks || !n.sleep(ctx, 1) {
+				return ErrNotReady
+			}
+		}
+		// Only an entry of its own term is sure to be in the log of a leader that may have been deposed.
+		if at, err = c.fetch(ctx, addr); err == nil && at.Term != term {
+			return ErrNotReady
+		}
+		return err
+	})
+	if !copied {
+		return nil, cmp.Or(failure, ErrClosed)
+	}
+	return at, nil
+}
+
+// dropCacheOnceCurrent keeps the tables of past copies until the log alone has brought the node up to date.
+func (r *replica) dropCacheOnceCurrent() {
+	r.keepCache()
+	ctx, cancel := context.WithCancel(r.ctx)
+	r.keepCache = cancel
+	r.requests.read(&read{ctx: ctx, finish: func(uint64, error) {
+		r.spawn(func() error {
+			r.intake.turn.Lock()
+			defer r.intake.turn.Unlock()
+			if ctx.Err() == nil {
+				r.cfg.dropCaches(snapshotCacheDir)
+			}
+			return nil
+		})
+	}})
+}
+
 // offer steps a received snapshot, and calls then once the log's writer has no more use for it.
 func (r *replica) offer(l letter, at *pb.QuorumApplied, then func()) {
+	r.keepCache()
 	r.advance()
 	l.message.Type, l.message.Snapshot = raftpb.MsgSnap.Enum(), snapshotOf(at)
 	r.receive(l)

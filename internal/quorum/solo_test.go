@@ -39,7 +39,7 @@ func (h *host) borrowFrom(lender *host, evenDamaged bool) error {
 	h.c.eventually("a copy has come", func() bool {
 		if f := h.node().latest().folder; f != nil {
 			own := f.identity.Load()
-			at, err = h.node().fetch(lender.addr, own, &pb.QuorumStatus{Cluster: own.Cluster}, evenDamaged)
+			at, err = fetchSpare(h.node(), lender, own, evenDamaged)
 		}
 		return at != nil
 	})

@@ -55,7 +55,7 @@ func (f *folder) splice(ctx context.Context, s *spare) error {
 }
 
 // lendClosed sends a database that is too damaged to load, to one node at a time.
-func (n *Node) lendClosed(send func(*pb.QuorumChunk) error) (err error) {
+func (n *Node) lendClosed(held map[string]bool, send func(*pb.QuorumChunk) error) (err error) {
 	if !n.lending.TryLock() {
 		return ErrNotReady
 	}
@@ -69,5 +69,5 @@ func (n *Node) lendClosed(send func(*pb.QuorumChunk) error) (err error) {
 	if n.opening.Unlock(); err != nil {
 		return err
 	}
-	return cfg.SendFolder(dir, send)
+	return cfg.SendFolder(dir, held, send)
 }

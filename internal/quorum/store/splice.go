@@ -32,7 +32,7 @@ func (c Config) Splice(ctx context.Context, other, dir string) (err error) {
 	}
 	own, ownErr := sources[0].applied()
 	theirs, theirErr := sources[1].applied()
-	if err := errors.Join(ownErr, theirErr, c.FS.RemoveAll(dir), c.checkRoom(other, raftlog.FolderBytes(c.FS, other))); err != nil {
+	if err := errors.Join(ownErr, theirErr, c.FS.RemoveAll(dir), c.checkRoom(other, raftlog.FolderBytes(c.FS, other), 0)); err != nil {
 		return err
 	}
 	if own.Index != theirs.Index || own.Term != theirs.Term {

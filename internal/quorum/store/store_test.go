@@ -62,16 +62,18 @@ func keys(s *Store) (count uint64) {
 }
 
 func snapshot(s *Store) (chunks []*pb.QuorumChunk, err error) {
-	err = s.Send(context.Background(), func(c *pb.QuorumChunk) error {
+	err = s.Send(context.Background(), nil, func(c *pb.QuorumChunk) error {
 		chunks = append(chunks, c)
 		return nil
 	})
 	return chunks, err
 }
 
+func cacheOf(s *Store) Cache { return Cache{FS: s.cfg.FS, Root: "/cache", Lender: "a:1"} }
+
 // receive clones the chunks, since MemFS may scribble on what it is given.
 func receive(s *Store, chunks []*pb.QuorumChunk) (*pb.QuorumApplied, error) {
-	return s.Receive(context.Background(), func() (*pb.QuorumChunk, error) {
+	return s.cfg.Receive(context.Background(), s.Incoming(), cacheOf(s), func() (*pb.QuorumChunk, error) {
 		if len(chunks) == 0 {
 			return nil, io.EOF
 		}
@@ -253,7 +255,7 @@ func TestATransferThatOutlastsItsStoreLeavesTheNextOnesAlone(t *testing.T) {
 	transfer := func(s *Store) (finish func() error) {
 		begun, resume, result := make(chan struct{}), make(chan struct{}), make(chan error)
 		pause := sync.OnceValue(func() error { close(begun); <-resume; return nil })
-		go func() { result <- s.Send(t.Context(), func(*pb.QuorumChunk) error { return pause() }) }()
+		go func() { result <- s.Send(t.Context(), nil, func(*pb.QuorumChunk) error { return pause() }) }()
 		<-begun
 		return func() error { close(resume); return <-result }
 	}

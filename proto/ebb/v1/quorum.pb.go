@@ -249,7 +249,9 @@ type QuorumCopyRequest struct {
 	Group   string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
 	Cluster uint64                 `protobuf:"fixed64,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// A damaged database will do.
-	EvenDamaged   bool `protobuf:"varint,3,opt,name=even_damaged,json=evenDamaged,proto3" json:"even_damaged,omitempty"`
+	EvenDamaged bool `protobuf:"varint,3,opt,name=even_damaged,json=evenDamaged,proto3" json:"even_damaged,omitempty"`
+	// The stamps of the tables that the caller has from earlier copies.
+	Stamps        []string `protobuf:"bytes,4,rep,name=stamps,proto3" json:"stamps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,6 +305,13 @@ func (x *QuorumCopyRequest) GetEvenDamaged() bool {
 		return x.EvenDamaged
 	}
 	return false
+}
+
+func (x *QuorumCopyRequest) GetStamps() []string {
+	if x != nil {
+		return x.Stamps
+	}
+	return nil
 }
 
 type QuorumBootstrapReply struct {
@@ -1021,8 +1030,8 @@ func (x *QuorumBatch) GetEnvelopes() []*QuorumEnvelope {
 	return nil
 }
 
-// QuorumChunk is one message of a snapshot: first a header, then each file's
-// data in order, then the end.
+// QuorumChunk is one message of a copy: the tables that the caller has, then each other
+// file's data in order, then the end. Snapshot reads one chunk, with the group and the header.
 type QuorumChunk struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Group  string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1032,8 +1041,12 @@ type QuorumChunk struct {
 	// CRC-32C of the data of this chunk and of all before it.
 	Checksum uint32 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	End      bool   `protobuf:"varint,6,opt,name=end,proto3" json:"end,omitempty"`
-	// The size of all the files. 48a21cb does not say.
-	TotalBytes    uint64 `protobuf:"varint,7,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	// The size of all the files whose data is sent.
+	TotalBytes uint64 `protobuf:"varint,7,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	// For a table: a name for its contents, in hexadecimal.
+	Stamp string `protobuf:"bytes,8,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// The caller has this table, so no data follows.
+	Held          bool `protobuf:"varint,9,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1115,6 +1128,20 @@ func (x *QuorumChunk) GetTotalBytes() uint64 {
 		return x.TotalBytes
 	}
 	return 0
+}
+
+func (x *QuorumChunk) GetStamp() string {
+	if x != nil {
+		return x.Stamp
+	}
+	return ""
+}
+
+func (x *QuorumChunk) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
 }
 
 type QuorumIdentity struct {
@@ -1540,11 +1567,12 @@ const file_ebb_v1_quorum_proto_rawDesc = "" +
 	"\x13QuorumRetireRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1c\n" +
 	"\tsuccessor\x18\x02 \x01(\tR\tsuccessor\x12\x17\n" +
-	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"f\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"~\n" +
 	"\x11QuorumCopyRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12!\n" +
-	"\feven_damaged\x18\x03 \x01(\bR\vevenDamaged\"0\n" +
+	"\feven_damaged\x18\x03 \x01(\bR\vevenDamaged\x12\x16\n" +
+	"\x06stamps\x18\x04 \x03(\tR\x06stamps\"0\n" +
 	"\x14QuorumBootstrapReply\x12\x18\n" +
 	"\acreated\x18\x01 \x01(\bR\acreated\"b\n" +
 	"\x14QuorumReplaceRequest\x12\x14\n" +
@@ -1609,7 +1637,7 @@ const file_ebb_v1_quorum_proto_rawDesc = "" +
 	"match_term\x18\x05 \x01(\x04R\tmatchTerm\"Y\n" +
 	"\vQuorumBatch\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x124\n" +
-	"\tenvelopes\x18\x02 \x03(\v2\x16.ebb.v1.QuorumEnvelopeR\tenvelopes\"\xca\x01\n" +
+	"\tenvelopes\x18\x02 \x03(\v2\x16.ebb.v1.QuorumEnvelopeR\tenvelopes\"\xf4\x01\n" +
 	"\vQuorumChunk\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12.\n" +
 	"\x06header\x18\x02 \x01(\v2\x16.ebb.v1.QuorumEnvelopeR\x06header\x12\x12\n" +
@@ -1618,7 +1646,9 @@ const file_ebb_v1_quorum_proto_rawDesc = "" +
 	"\bchecksum\x18\x05 \x01(\aR\bchecksum\x12\x10\n" +
 	"\x03end\x18\x06 \x01(\bR\x03end\x12\x1f\n" +
 	"\vtotal_bytes\x18\a \x01(\x04R\n" +
-	"totalBytes\"\xa9\x02\n" +
+	"totalBytes\x12\x14\n" +
+	"\x05stamp\x18\b \x01(\tR\x05stamp\x12\x12\n" +
+	"\x04held\x18\t \x01(\bR\x04held\"\xa9\x02\n" +
 	"\x0eQuorumIdentity\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x18\n" +
@@ -1663,12 +1693,12 @@ const file_ebb_v1_quorum_proto_rawDesc = "" +
 	"\x14QUORUM_STATE_LEARNER\x10\x05\x12\x19\n" +
 	"\x15QUORUM_STATE_FOLLOWER\x10\x06\x12\x17\n" +
 	"\x13QUORUM_STATE_LEADER\x10\a\x12\x1c\n" +
-	"\x18QUORUM_STATE_DISK_FAILED\x10\b2\x92\x04\n" +
+	"\x18QUORUM_STATE_DISK_FAILED\x10\b2\x94\x04\n" +
 	"\x06Quorum\x124\n" +
 	"\x05Probe\x12\x15.ebb.v1.QuorumRequest\x1a\x14.ebb.v1.QuorumStatus\x125\n" +
 	"\aDeliver\x12\x13.ebb.v1.QuorumBatch\x1a\x13.ebb.v1.QuorumReply(\x01\x126\n" +
-	"\bSnapshot\x12\x13.ebb.v1.QuorumChunk\x1a\x13.ebb.v1.QuorumReply(\x01\x128\n" +
-	"\x04Copy\x12\x19.ebb.v1.QuorumCopyRequest\x1a\x13.ebb.v1.QuorumChunk0\x01\x12@\n" +
+	"\bSnapshot\x12\x13.ebb.v1.QuorumChunk\x1a\x13.ebb.v1.QuorumReply(\x01\x12:\n" +
+	"\x04Copy\x12\x19.ebb.v1.QuorumCopyRequest\x1a\x13.ebb.v1.QuorumChunk(\x010\x01\x12@\n" +
 	"\tBootstrap\x12\x15.ebb.v1.QuorumRequest\x1a\x1c.ebb.v1.QuorumBootstrapReply\x12<\n" +
 	"\aReplace\x12\x1c.ebb.v1.QuorumReplaceRequest\x1a\x13.ebb.v1.QuorumReply\x126\n" +
 	"\bOverride\x12\x15.ebb.v1.QuorumRequest\x1a\x13.ebb.v1.QuorumReply\x125\n" +

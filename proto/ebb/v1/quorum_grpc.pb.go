@@ -41,10 +41,12 @@ type QuorumClient interface {
 	Probe(ctx context.Context, in *QuorumRequest, opts ...grpc.CallOption) (*QuorumStatus, error)
 	// Deliver carries Raft messages one way. Role: server.
 	Deliver(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[QuorumBatch, QuorumReply], error)
-	// Snapshot carries a whole database, and answers DATA_LOSS if that is damaged. Role: server.
+	// Snapshot tells a node that the leader's log no longer reaches it. It returns once the node has
+	// copied a database, and answers DATA_LOSS if the leader's is damaged. Role: server.
 	Snapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[QuorumChunk, QuorumReply], error)
-	// Copy gives this node's database to one whose own is damaged. Role: server.
-	Copy(ctx context.Context, in *QuorumCopyRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[QuorumChunk], error)
+	// Copy gives this node's database to one whose own is behind or damaged. Requests after the
+	// first only add to its list of stamps. Role: server.
+	Copy(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[QuorumCopyRequest, QuorumChunk], error)
 	// Bootstrap creates the group unless it exists. Roles: operator, server.
 	Bootstrap(ctx context.Context, in *QuorumRequest, opts ...grpc.CallOption) (*QuorumBootstrapReply, error)
 	// Replace moves a seat to another address. Only the leader accepts it. Role: operator.
@@ -101,24 +103,18 @@ func (c *quorumClient) Snapshot(ctx context.Context, opts ...grpc.CallOption) (g
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Quorum_SnapshotClient = grpc.ClientStreamingClient[QuorumChunk, QuorumReply]
 
-func (c *quorumClient) Copy(ctx context.Context, in *QuorumCopyRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[QuorumChunk], error) {
+func (c *quorumClient) Copy(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[QuorumCopyRequest, QuorumChunk], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Quorum_ServiceDesc.Streams[2], Quorum_Copy_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	x := &grpc.GenericClientStream[QuorumCopyRequest, QuorumChunk]{ClientStream: stream}
-	if err := x.ClientStream.SendMsg(in); err != nil {
-		return nil, err
-	}
-	if err := x.ClientStream.CloseSend(); err != nil {
-		return nil, err
-	}
 	return x, nil
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Quorum_CopyClient = grpc.ServerStreamingClient[QuorumChunk]
+type Quorum_CopyClient = grpc.BidiStreamingClient[QuorumCopyRequest, QuorumChunk]
 
 func (c *quorumClient) Bootstrap(ctx context.Context, in *QuorumRequest, opts ...grpc.CallOption) (*QuorumBootstrapReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -181,10 +177,12 @@ type QuorumServer interface {
 	Probe(context.Context, *QuorumRequest) (*QuorumStatus, error)
 	// Deliver carries Raft messages one way. Role: server.
 	Deliver(grpc.ClientStreamingServer[QuorumBatch, QuorumReply]) error
-	// Snapshot carries a whole database, and answers DATA_LOSS if that is damaged. Role: server.
+	// Snapshot tells a node that the leader's log no longer reaches it. It returns once the node has
+	// copied a database, and answers DATA_LOSS if the leader's is damaged. Role: server.
 	Snapshot(grpc.ClientStreamingServer[QuorumChunk, QuorumReply]) error
-	// Copy gives this node's database to one whose own is damaged. Role: server.
-	Copy(*QuorumCopyRequest, grpc.ServerStreamingServer[QuorumChunk]) error
+	// Copy gives this node's database to one whose own is behind or damaged. Requests after the
+	// first only add to its list of stamps. Role: server.
+	Copy(grpc.BidiStreamingServer[QuorumCopyRequest, QuorumChunk]) error
 	// Bootstrap creates the group unless it exists. Roles: operator, server.
 	Bootstrap(context.Context, *QuorumRequest) (*QuorumBootstrapReply, error)
 	// Replace moves a seat to another address. Only the leader accepts it. Role: operator.
@@ -214,7 +212,7 @@ func (UnimplementedQuorumServer) Deliver(grpc.ClientStreamingServer[QuorumBatch,
 func (UnimplementedQuorumServer) Snapshot(grpc.ClientStreamingServer[QuorumChunk, QuorumReply]) error {
 	return status.Error(codes.Unimplemented, "method Snapshot not implemented")
 }
-func (UnimplementedQuorumServer) Copy(*QuorumCopyRequest, grpc.ServerStreamingServer[QuorumChunk]) error {
+func (UnimplementedQuorumServer) Copy(grpc.BidiStreamingServer[QuorumCopyRequest, QuorumChunk]) error {
 	return status.Error(codes.Unimplemented, "method Copy not implemented")
 }
 func (UnimplementedQuorumServer) Bootstrap(context.Context, *QuorumRequest) (*QuorumBootstrapReply, error) {
@@ -286,15 +284,11 @@ func _Quorum_Snapshot_Handler(srv interface{}, stream grpc.ServerStream) error {
 type Quorum_SnapshotServer = grpc.ClientStreamingServer[QuorumChunk, QuorumReply]
 
 func _Quorum_Copy_Handler(srv interface{}, stream grpc.ServerStream) error {
-	m := new(QuorumCopyRequest)
-	if err := stream.RecvMsg(m); err != nil {
-		return err
-	}
-	return srv.(QuorumServer).Copy(m, &grpc.GenericServerStream[QuorumCopyRequest, QuorumChunk]{ServerStream: stream})
+	return srv.(QuorumServer).Copy(&grpc.GenericServerStream[QuorumCopyRequest, QuorumChunk]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Quorum_CopyServer = grpc.ServerStreamingServer[QuorumChunk]
+type Quorum_CopyServer = grpc.BidiStreamingServer[QuorumCopyRequest, QuorumChunk]
 
 func _Quorum_Bootstrap_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(QuorumRequest)
@@ -433,6 +427,7 @@ var Quorum_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "Copy",
 			Handler:       _Quorum_Copy_Handler,
 			ServerStreams: true,
+			ClientStreams: true,
 		},
 	},
 	Metadata: "ebb/v1/quorum.proto",
