@@ -27,7 +27,7 @@ func ServerOptions(g *gate.Gate) []grpc.ServerOption {
 func Server(g *gate.Gate) grpc.UnaryServerInterceptor {
 	return func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 		if !gate.IsExtra(ctx) { // One list of interceptors may serve the server and the gate.
-			defer g.Baseline().End()
+			defer g.Admit(ctx).End()
 		}
 		return handler(ctx, req)
 	}

@@ -38,7 +38,7 @@ func Middleware(g *gate.Gate, next http.Handler) http.Handler {
 			next.ServeHTTP(w, r)
 			return
 		}
-		call := g.Baseline()
+		call := g.Admit(r.Context())
 		defer call.End()
 		clean := withoutEbbHeaders(r)
 		if clean != r && r.MultipartForm == nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/host/admission"
 	"github.com/lanternfeed/ebb/internal/host/busy"
 )
 
@@ -12,6 +13,7 @@ type Call struct {
 	g     *Gate
 	began mono.Time
 	quiet bool
+	slot  *admission.Call
 }
 
 // Baseline tells the gate that a baseline call has arrived, so that extra work
@@ -19,11 +21,23 @@ type Call struct {
 func (g *Gate) Baseline() Call {
 	now := mono.Quick()
 	g.claim(now)
-	return Call{g, now, g.quiet.Load()}
+	return Call{g: g, began: now, quiet: g.quiet.Load()}
+}
+
+// Admit is Baseline, for a server that may refuse calls when its Slots are full. If extra work has taken the slot that
+// this call would have had, it first waits for the next free one, or for ctx to end. Without Slots it never waits.
+func (g *Gate) Admit(ctx context.Context) Call {
+	c := g.Baseline()
+	if g.slots != nil {
+		c.slot = g.slots.Baseline()
+		c.slot.Wait(ctx)
+	}
+	return c
 }
 
 // End tells the gate that the call is done.
 func (c Call) End() {
+	c.slot.End()
 	now := mono.Quick()
 	c.g.meter.Baseline(now.Sub(c.began), c.quiet)
 	if c.g.load.Took(c.began, now) {
@@ -34,7 +48,10 @@ func (c Call) End() {
 
 // Discard is End for a call whose length says nothing of the server's speed, such as a stream that
 // has gone idle. It is left out of baseline's latency.
-func (c Call) Discard() { c.g.release(mono.Quick(), 0) }
+func (c Call) Discard() {
+	c.slot.End()
+	c.g.release(mono.Quick(), 0)
+}
 
 // Waiting runs wait, from inside a baseline call, without counting the call
 // against the cores. Wrap a call's waits for other servers in it: otherwise the
@@ -57,7 +74,7 @@ func (g *Gate) Waiting(ctx context.Context, wait func()) {
 	}
 	g.release(mono.Quick(), 0)
 	defer func() { g.claim(mono.Quick()) }()
-	wait()
+	g.slots.Away(wait)
 }
 
 func (g *Gate) claim(now mono.Time) {

@@ -33,6 +33,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/control/lease"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/control/peer"
+	"github.com/lanternfeed/ebb/internal/host/admission"
 	"github.com/lanternfeed/ebb/internal/host/sched"
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	"github.com/lanternfeed/ebb/internal/wire/link"
@@ -56,7 +57,8 @@ type Gate struct {
 	meter      *meter.Gate
 	load       *sched.Load
 	census     *census
-	ticks      ticks // as of the last report
+	slots      *admission.Slots // nil without Config.Slots
+	ticks      ticks            // as of the last report
 	squeeze    squeeze
 
 	// What the scheduler last said, for paths that must not take mu.
@@ -112,6 +114,9 @@ func New(cfg Config) (*Gate, error) {
 	g.sched = sched.New(mono.Now(), g.host, effects{g}, g.meter)
 	g.load = g.sched.Load()
 	g.census = newCensus(g.load, g.nudge)
+	if cfg.Slots > 0 {
+		g.slots = admission.New(cfg.Slots, nil)
+	}
 	if g.host.KeepFree == g.host.Cores {
 		cfg.Logger.Warn("ebb gate: the CPU quota is too small for extra work beside baseline", "cpus", quota, "least", leastQuota)
 	}

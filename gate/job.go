@@ -113,7 +113,7 @@ func (j *job) serve(ctx context.Context) {
 		reply = lanewire.Failure(status.Error(codes.InvalidArgument, bad.Error()))
 		return
 	}
-	reply = j.g.services.Serve(due{peer.NewContext(ctx, j.from), time.Now().Add(mono.Time(j.FinishBy).Sub(mono.Now()))}, call)
+	reply = j.handle(ctx, call)
 	inTime = ctx.Err() == nil
 	if trespassed(ctx) {
 		reply = lanewire.Failure(context.Cause(ctx))
@@ -125,6 +125,16 @@ func (j *job) serve(ctx context.Context) {
 		}
 	}
 	reply.Blameless = lanewire.ErrorOf(reply) != nil && errors.As(j.calls.Err(), new(extra.NoRoom))
+}
+
+// handle calls the handler, in one of the server's slots if it has those.
+func (j *job) handle(ctx context.Context, call *pb.LaneCall) *pb.LaneReply {
+	leave, err := j.g.slots.Extra(ctx)
+	if err != nil {
+		return lanewire.Failure(err)
+	}
+	defer leave()
+	return j.g.services.Serve(due{peer.NewContext(ctx, j.from), time.Now().Add(mono.Time(j.FinishBy).Sub(mono.Now()))}, call)
 }
 
 // stamp says in an answer which versions of which models made it.

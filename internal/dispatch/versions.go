@@ -69,6 +69,9 @@ func (c *Cell) hostsFor(s *site, p *part) []*Host {
 	if !slices.ContainsFunc(s.hosts, func(h *Host) bool { return h.version != s.hosts[0].version }) {
 		return s.hosts
 	}
+	if st := p.stage(); len(st.legs) > 1 {
+		return s.hostsOf(st.everyShardHas)
+	}
 	cores, most := s.coresByVersion()
 	if seed := p.order.VersionSeed; seed != 0 {
 		drawn := drawVersion(seed, cores)
@@ -86,6 +89,12 @@ func (s *site) hostsOf(suits func(version string) bool) []*Host {
 		return s.hosts
 	}
 	return slices.DeleteFunc(slices.Clone(s.hosts), unsuited)
+}
+
+func (st *stage) everyShardHas(version string) bool {
+	return !slices.ContainsFunc(st.legs, func(l leg) bool {
+		return l.own == nil || !slices.ContainsFunc(l.own.hosts, func(h *Host) bool { return h.using && h.version == version })
+	})
 }
 
 // coresByVersion counts the hosts that take work.

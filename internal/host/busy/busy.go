@@ -53,7 +53,8 @@ func (n *Counter) Begun() int64 { return n.begun.Load() }
 // Call is one call or stream. It is safe for concurrent use. Once it has ended its methods do
 // nothing, and the zero value has ended.
 type Call struct {
-	n *Counter
+	n        *Counter
+	released func()
 
 	mu       sync.Mutex
 	open     bool
@@ -68,10 +69,13 @@ type Call struct {
 }
 
 // Begin counts a call that has opened, and has asked for nothing yet.
-func (n *Counter) Begin() *Call {
+func (n *Counter) Begin() *Call { return n.BeginThen(func() {}) }
+
+// BeginThen is Begin, and calls released each time that the call gives its Slot back.
+func (n *Counter) BeginThen(released func()) *Call {
 	n.begun.Add(1)
 	n.open.Add(1)
-	c := &Call{n: n, open: true, began: time.Now()}
+	c := &Call{n: n, released: released, open: true, began: time.Now()}
 	c.note(func() {})
 	return c
 }
@@ -203,6 +207,7 @@ func (c *Call) releaseLocked() {
 	c.slot = nil
 	c.timer.Stop()
 	c.n.working.Add(-1)
+	c.released()
 }
 
 type callKey struct{}

@@ -1,12 +1,15 @@
 package conduit
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"math"
+	"net"
 	"sync"
 	"sync/atomic"
 
+	"github.com/lanternfeed/ebb/internal/host/admission"
 	"github.com/lanternfeed/ebb/internal/host/busy"
 )
 
@@ -17,6 +20,12 @@ const whole = 0
 // Each notes a message before it passes its last byte on, so the other has the note before any answer.
 type calls struct {
 	counter *busy.Counter
+	// With slots, a call may wait, until ctx ends, or be sent again on a connection that redial makes.
+	slots   *admission.Slots
+	ctx     context.Context
+	backend *end
+	redial  func(context.Context) (net.Conn, error)
+
 	// protocol is how to read what follows, once the connection has left HTTP/1.
 	protocol atomic.Pointer[protocol]
 	// http1 says that the backend may take what the caller sends for HTTP/1, whether or not it can be read.
@@ -31,6 +40,17 @@ type calls struct {
 type call struct {
 	*busy.Call
 	method method
+	slot   *admission.Call
+}
+
+// finish ends a call whose answer is whole.
+func (k call) finish(refused bool) {
+	if refused {
+		k.slot.Refused()
+	} else {
+		k.slot.Answered()
+	}
+	k.End()
 }
 
 // protocol reads each direction of a connection to its end.
@@ -55,7 +75,9 @@ func (c *calls) fallBack(t *tap, err error, rest func(*calls, *tap) error) error
 	if !errors.Is(err, errUnreadable) {
 		return err
 	}
-	t.hold = nil
+	if t.hold = nil; c.slots != nil {
+		c.backend.settle()
+	}
 	c.switchTo(&opaque, whole)
 	return rest(c, t)
 }
@@ -82,7 +104,8 @@ func (c *calls) beginLocked(id uint32, m method) call {
 		if c.open == nil {
 			c.open = map[uint32]call{}
 		}
-		c.open[id] = call{c.counter.Begin(), m}
+		slot := c.slots.Baseline()
+		c.open[id] = call{c.counter.BeginThen(slot.End), m, slot}
 	}
 	return c.getLocked(id)
 }
@@ -134,8 +157,10 @@ func (c *calls) removeLocked(from uint32, end func(*busy.Call)) {
 }
 
 // none reports whether no call is open. One that is silent may still be in mid-answer.
-func (c *calls) none() bool {
+func (c *calls) none() bool { return c.count() == 0 }
+
+func (c *calls) count() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return len(c.open) == 0
+	return len(c.open)
 }

@@ -3,7 +3,8 @@
 // Each caller's connection gets one to the backend, and bytes, half-closes and resets are copied
 // between the two. The conduit speaks no protocol, so flow control, stream limits, cancellation and
 // GOAWAY are settled by the ends. It reads along only to count the calls in progress, and goes on
-// copying what it cannot read. Its one change is to take out a caller's Ebb-* headers.
+// copying what it cannot read. It takes out a caller's Ebb-* headers, and it keeps extra work from
+// getting a call refused: see package admission.
 package conduit
 
 import (
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/internal/host/admission"
 	"github.com/lanternfeed/ebb/internal/host/busy"
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	"github.com/lanternfeed/ebb/transport"
@@ -24,6 +26,8 @@ const drainPoll = 10 * time.Millisecond
 type Conduit struct {
 	// Transport says whether the backend may be off loopback. Set it before Serve.
 	Transport transport.Config
+	// Slots, if set before Serve, holds back the calls whose slots extra work has taken.
+	Slots *admission.Slots
 
 	backend     string
 	calls       *busy.Counter
@@ -56,8 +60,7 @@ func (c *Conduit) serve(caller net.Conn) {
 		reset(caller)
 		return
 	}
-	p := newPair(caller, backend.Conn, c.calls)
-	p.caller.ahead = backend.Ahead
+	p := c.newPair(caller, backend)
 	c.withPairs(func() {
 		if c.pairs[p] = struct{}{}; c.ctx.Err() != nil {
 			p.close()

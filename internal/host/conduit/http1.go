@@ -51,16 +51,21 @@ func (c *calls) http1Requests(t *tap) error {
 			c.http1.Store(false)
 			return c.http2Requests(t)
 		}
-		if line, _ = t.line(); len(line) == 0 {
+		if len(bytes.TrimRight(line, "\r\n")) == 0 {
+			t.advance(len(line))
 			continue
 		}
 		words := bytes.Fields(line) // Servers may take any white space for the one blank.
 		if len(words) < 3 || !bytes.Contains(line, []byte("HTTP/1.")) {
+			t.advance(len(line))
 			return errUnreadable
 		}
 		k := c.begin(id, methods[string(words[0])])
 		id++
 		k.Asked()
+		c.record(t)
+		c.awaitSlot(t, k)
+		t.advance(len(line))
 		h, err := readHead(t, true)
 		if err == nil {
 			err = skipBody(t, h, true, k.Asked)
@@ -78,6 +83,9 @@ func (c *calls) http1Responses(t *tap) error {
 		}
 		if p := c.protocol.Load(); p != nil {
 			return p.responses(c, t)
+		}
+		if c.retry(t, c.get(id)) {
+			continue
 		}
 		switch start, err := t.peek(4); {
 		case err != nil:
@@ -111,7 +119,7 @@ func (c *calls) http1Responses(t *tap) error {
 		if err != nil {
 			return err
 		}
-		c.take(id).End()
+		c.take(id).finish(isRefusal(code))
 		id++
 	}
 }

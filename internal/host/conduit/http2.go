@@ -64,7 +64,7 @@ func (c *calls) http2Requests(t *tap) (err error) {
 		if f.Type == http2.FrameHeaders {
 			if f.StreamID > newest {
 				newest = f.StreamID
-				c.begin(newest, ordinary)
+				c.awaitSlot(t, c.begin(newest, ordinary))
 			}
 			err = headers.pass(t, f)
 		} else {
@@ -82,7 +82,7 @@ func (c *calls) http2Requests(t *tap) (err error) {
 }
 
 func (c *calls) http2Responses(t *tap) error {
-	for {
+	for refusals := newRefusals(); ; {
 		f, err := peekFrameHeader(t, 0)
 		if err != nil {
 			return err
@@ -97,13 +97,16 @@ func (c *calls) http2Responses(t *tap) error {
 			}
 			c.dropAbove(binary.BigEndian.Uint32(b[frameHeaderSize:]) & streamIDMask)
 		}
+		if c.slots != nil && refusals.ends(t, f) {
+			c.get(f.StreamID).slot.Refused()
+		}
 		switch err := skipFrame(t, f, c.get(f.StreamID).Answered); {
 		case err != nil:
 			return err
 		case f.Type == http2.FrameRSTStream:
 			c.take(f.StreamID).Drop()
 		case endsStream(f):
-			c.take(f.StreamID).End()
+			c.take(f.StreamID).finish(false)
 		}
 	}
 }

@@ -17,6 +17,9 @@ var errHung = errors.New("a call had no answer")
 // errHeld is an errHung whose call keeps its slot.
 var errHeld = fmt.Errorf("%w", errHung)
 
+// slotLag is how long after its answer a call still has its slot. Many servers answer first, and then count the call as over.
+const slotLag = 2 * time.Millisecond
+
 // guard runs a call of extra work, and tells the watcher if it fails.
 func (p *Proxy) guard(ctx context.Context, call func(ctx context.Context) error) error {
 	err := p.occupy(ctx, call)
@@ -30,12 +33,17 @@ func (p *Proxy) guard(ctx context.Context, call func(ctx context.Context) error)
 
 // occupy counts a call that baseline could do without, and gives it a context that outlives the caller's.
 func (p *Proxy) occupy(ctx context.Context, call func(ctx context.Context) error) error {
+	leave, err := p.slots.Extra(ctx)
+	if err != nil {
+		return err
+	}
 	p.extra.Add(1)
 	defer p.extra.Add(-1)
 	ctx, hangUp := context.WithCancel(context.WithoutCancel(ctx))
 	done := make(chan error, 1)
 	go func() {
 		defer hangUp()
+		defer time.AfterFunc(slotLag, leave)
 		defer context.AfterFunc(p.open, hangUp)()
 		done <- call(ctx)
 	}()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternfeed/ebb/gate"
 	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/internal/host/admission"
 )
 
 // Config describes one sidecar.
@@ -62,12 +63,14 @@ type guard func(ctx context.Context, call func(ctx context.Context) error) error
 
 // Proxy is a running sidecar.
 type Proxy struct {
-	cfg      Config
-	addr     string // the backend's
-	gate     *gate.Gate
-	backend  backend
-	watcher  *watcher
-	baseline *baseline // nil without Config.Baseline
+	cfg     Config
+	addr    string // the backend's
+	gate    *gate.Gate
+	backend backend
+	watcher *watcher
+	// These two are nil without Config.Baseline.
+	baseline *baseline
+	slots    *admission.Slots
 
 	// The calls of extra work and of warm-ups that are in the backend: those within the timeout, and those past it.
 	extra, hung atomic.Int64

@@ -35,6 +35,7 @@ func (p *Proxy) isWarming() bool { return p.joining.Load() || p.warming.Load() >
 
 // probe keeps a backend that is down from holding up a stop.
 func (p *Proxy) probe(ctx context.Context) error {
+	defer time.AfterFunc(slotLag, p.slots.Probe())
 	err := p.backend.probe(ctx)
 	if err != nil {
 		p.joining.Store(false)

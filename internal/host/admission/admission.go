@@ -1,0 +1,112 @@
+// Package admission keeps extra work from getting baseline refused by a server that takes only so many calls at once.
+//
+// Extra work cannot be taken back out of such a server. So a baseline call whose slot it has taken
+// waits here for the next free slot, as it would in a server with a queue. A call that would have
+// found no slot anyway never waits, and the server deals with it as it always does.
+package admission
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/wait"
+)
+
+const (
+	// LeastPatience is the shortest time after which a waiting call is let in even though no slot has come free.
+	LeastPatience = time.Second
+	roomPoll      = time.Millisecond
+	mostRetries   = 3
+)
+
+// Slots counts the calls in one server. It is safe for concurrent use. A nil Slots lets everything in at once.
+type Slots struct {
+	declared int
+	slowest  func() time.Duration
+
+	mu sync.Mutex
+	// limit is how many calls the server takes. It is less than declared if the server has refused fewer.
+	limit int
+	// accepted is the most baseline calls that the server has had at once, and answered.
+	accepted int
+	// The calls in the server: Ebb's own, baseline that went straight in, and baseline that had to wait.
+	own, prompt, delayed int
+	waiting              []*Call
+	// entries counts Ebb's own calls. Those up to writtenOff are no longer in own, since a call has waited for them in vain.
+	entries, writtenOff uint64
+}
+
+// New returns the Slots of a server that is said to take so many calls. slowest, if not nil, returns how long a call of extra work may take.
+func New(slots int, slowest func() time.Duration) *Slots {
+	return &Slots{declared: slots, limit: slots, slowest: slowest}
+}
+
+func (s *Slots) usedLocked() int { return s.own + s.prompt + s.delayed }
+
+// Extra takes a slot for a call of extra work. It waits while there is none, or baseline is behind, and fails only if ctx ends.
+func (s *Slots) Extra(ctx context.Context) (leave func(), err error) {
+	if s == nil {
+		return func() {}, nil
+	}
+	for {
+		s.change(func() {
+			if s.usedLocked() < s.limit && len(s.waiting)+s.delayed == 0 {
+				leave = s.enterLocked()
+			}
+		})
+		if leave != nil {
+			return leave, nil
+		}
+		if !wait.Sleep(ctx, roomPoll) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// Probe counts a health probe, which must not wait.
+func (s *Slots) Probe() (leave func()) {
+	if s == nil {
+		return func() {}
+	}
+	s.change(func() { leave = s.enterLocked() })
+	return leave
+}
+
+func (s *Slots) enterLocked() (leave func()) {
+	s.own++
+	s.entries++
+	entry := s.entries
+	return func() {
+		s.change(func() {
+			if entry > s.writtenOff {
+				s.own--
+			}
+		})
+	}
+}
+
+// Away runs f, during which one baseline call needs no slot.
+func (s *Slots) Away(f func()) {
+	if s != nil {
+		s.change(func() { s.prompt-- })
+		defer s.change(func() { s.prompt++ })
+	}
+	f()
+}
+
+// change applies update, and lets in the calls that need wait no longer.
+func (s *Slots) change(update func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	update()
+	s.waiting = slices.DeleteFunc(s.waiting, func(c *Call) bool {
+		// A refusal has shown that the count is not to be trusted, so a retry waits until Ebb has no call in the server.
+		hasRoom := s.usedLocked() < s.limit && (c.retries == 0 || s.own == 0)
+		if c.state == waiting && (hasRoom || s.prompt >= s.limit) {
+			c.enterLocked(delayed)
+		}
+		return c.state != waiting
+	})
+}

@@ -1,0 +1,161 @@
+package admission
+
+import (
+	"context"
+	"time"
+)
+
+type state int
+
+const (
+	ended state = iota
+	waiting
+	prompt
+	delayed
+)
+
+// Call is one baseline call. A nil Call never waits and is never retried.
+type Call struct {
+	slots *Slots
+
+	// The rest is guarded by the lock of slots.
+	state   state
+	letIn   chan struct{} // closed when it stops waiting
+	retries int
+	// As it went in: the calls in the server, those of them that were Ebb's own, those that were prompt, and Slots.entries.
+	ahead, ownAhead, promptAhead int
+	entries                      uint64
+}
+
+// Baseline counts a call that has arrived. It must Wait before it goes to the server, and End afterwards.
+func (s *Slots) Baseline() *Call {
+	if s == nil {
+		return nil
+	}
+	c := &Call{slots: s}
+	s.change(func() {
+		// A delayed call counts like extra work, since without the delay it might have ended by now.
+		if ahead := len(s.waiting); s.usedLocked()+ahead >= s.limit && s.prompt+ahead < s.limit {
+			c.queueLocked()
+		} else {
+			c.enterLocked(prompt)
+		}
+	})
+	return c
+}
+
+func (c *Call) queueLocked() {
+	c.leaveLocked()
+	c.state, c.letIn = waiting, make(chan struct{})
+	c.slots.waiting = append(c.slots.waiting, c)
+}
+
+func (c *Call) enterLocked(as state) {
+	s := c.slots
+	c.leaveLocked()
+	c.state, c.ahead, c.ownAhead, c.promptAhead, c.entries = as, s.usedLocked(), s.own, s.prompt, s.entries
+	if as == prompt {
+		s.prompt++
+	} else {
+		s.delayed++
+	}
+}
+
+func (c *Call) leaveLocked() {
+	switch c.state {
+	case waiting:
+		close(c.letIn)
+	case prompt:
+		c.slots.prompt--
+	case delayed:
+		c.slots.delayed--
+	case ended:
+	}
+	c.state, c.letIn = ended, nil
+}
+
+// MustWait reports whether Wait would block.
+func (c *Call) MustWait() bool { return c.turn() != nil }
+
+func (c *Call) turn() <-chan struct{} {
+	if c == nil {
+		return nil
+	}
+	c.slots.mu.Lock()
+	defer c.slots.mu.Unlock()
+	return c.letIn
+}
+
+// Wait returns once the call may go to the server, or ctx has ended.
+func (c *Call) Wait(ctx context.Context) {
+	turn := c.turn()
+	if turn == nil {
+		return
+	}
+	s, patience := c.slots, LeastPatience
+	if s.slowest != nil {
+		patience = max(patience, s.slowest())
+	}
+	select {
+	case <-turn:
+	case <-ctx.Done():
+	case <-time.After(patience): // The server may well have more room than was declared, so calls that hang must not keep baseline out.
+		s.change(func() {
+			if c.state == waiting {
+				s.own, s.writtenOff = 0, s.entries
+				c.enterLocked(prompt)
+			}
+		})
+	}
+}
+
+// Retry takes the server's refusal. If Ebb's own calls may have caused that, it waits until they have left, and reports that the call should be sent again.
+func (c *Call) Retry(ctx context.Context) (again bool) {
+	if c == nil {
+		return false
+	}
+	c.slots.change(func() {
+		if again = c.crowdedOutLocked() && c.retries < mostRetries; again {
+			c.retries++
+			c.queueLocked()
+		}
+	})
+	c.Wait(ctx)
+	return again
+}
+
+func (c *Call) crowdedOutLocked() bool {
+	return (c.state == prompt || c.state == delayed) && c.promptAhead < c.slots.declared && (c.ownAhead > 0 || c.entries != c.slots.entries)
+}
+
+// Refused ends a call whose refusal has gone to its caller. If Ebb's own calls may have caused it, the server is taken to have fewer slots.
+// One that has taken over twice as many calls has refused for another reason.
+func (c *Call) Refused() {
+	c.end(func(s *Slots) {
+		if c.crowdedOutLocked() && c.ownAhead > 0 {
+			s.limit = min(s.limit, max(c.ahead, s.accepted/2))
+		}
+	})
+}
+
+// Answered ends a call that the server has served.
+func (c *Call) Answered() {
+	c.end(func(s *Slots) {
+		if c.state == prompt && c.ahead == c.promptAhead {
+			s.accepted = max(s.accepted, c.ahead+1)
+			s.limit = min(max(s.limit, c.ahead+1), s.declared)
+		}
+	})
+}
+
+// End gives the call's slot back. It does nothing the second time.
+func (c *Call) End() { c.end(func(*Slots) {}) }
+
+func (c *Call) end(learn func(*Slots)) {
+	if c != nil {
+		c.slots.change(func() {
+			learn(c.slots)
+			c.leaveLocked()
+		})
+	}
+}

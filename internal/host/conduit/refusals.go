@@ -1,0 +1,96 @@
+package conduit
+
+import (
+	"net/http"
+	"strconv"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/codes"
+)
+
+// isRefusal reports whether an HTTP status is one that a full server answers with.
+func isRefusal(status int) bool {
+	return status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable
+}
+
+// awaitSlot holds back a call that starts at the parser's place, while extra work has its slot.
+func (c *calls) awaitSlot(t *tap, k call) {
+	if k.slot.MustWait() {
+		k.Asked()
+		t.send(t.parsed)
+		k.slot.Wait(c.ctx)
+	}
+}
+
+// record keeps an HTTP/1 request that starts at the parser's place, unless it is pipelined.
+func (c *calls) record(t *tap) {
+	if c.slots == nil {
+		return
+	}
+	if c.backend.settle(); c.count() == 1 {
+		t.send(t.parsed)
+		c.backend.record(t.buf[t.parsed:t.sent])
+	}
+}
+
+// retry looks at the HTTP/1 response that starts at the parser's place. If that is a refusal which
+// extra work may have caused, it drops the response, sends the request again, and reports true.
+func (c *calls) retry(t *tap, k call) bool {
+	const statusAt, statusEnd = len("HTTP/1.1 "), len("HTTP/1.1 503")
+	if c.slots == nil {
+		return false
+	}
+	if start := t.buf[t.parsed:]; len(start) >= statusEnd && t.sent == t.parsed {
+		status, _ := strconv.Atoi(string(start[statusAt:statusEnd]))
+		if isRefusal(status) && c.backend.mayReplay() && k.slot.Retry(c.ctx) && c.backend.replay(c.ctx, c.redial) {
+			t.buf, t.readErr = t.buf[:t.parsed], nil
+			return true
+		}
+	}
+	c.backend.settle()
+	return false
+}
+
+// refusals reads along with the headers of HTTP/2 responses, for those of a server that is full.
+type refusals struct {
+	decoder BlockDecoder
+	// found is set by a field of the present block. Once lost, the decoder is out of step for good.
+	found, lost bool
+}
+
+func newRefusals() *refusals {
+	r := new(refusals)
+	r.decoder.Decoder = hpack.NewDecoder(initialTableSize, func(f hpack.HeaderField) {
+		switch f.Name {
+		case ":status":
+			status, _ := strconv.Atoi(f.Value)
+			r.found = r.found || isRefusal(status)
+		case "grpc-status":
+			code, _ := strconv.Atoi(f.Value)
+			r.found = r.found || code == int(codes.ResourceExhausted) || code == int(codes.Unavailable)
+		}
+	})
+	r.decoder.SetAllowedMaxDynamicTableSize(maxUnit)
+	r.decoder.SetMaxStringLength(maxUnit)
+	return r
+}
+
+// ends reports whether the frame at the parser's place completes a refusal. It does not move past the frame.
+func (r *refusals) ends(t *tap, f http2.FrameHeader) bool {
+	if r.lost || f.Type != http2.FrameHeaders && f.Type != http2.FrameContinuation {
+		return false
+	}
+	frame, err := t.peek(frameHeaderSize + int(f.Length))
+	if r.lost = err != nil; r.lost {
+		return false
+	}
+	fragment, ok := fragmentOf(f, frame[frameHeaderSize:])
+	if _, err = r.decoder.Write(fragment); !ok || err != nil || !f.Flags.Has(http2.FlagHeadersEndHeaders) {
+		r.lost = !ok || err != nil
+		return false
+	}
+	found := r.found
+	r.found, r.lost = false, r.decoder.Close() != nil
+	return found
+}

@@ -1,0 +1,123 @@
+package proxy
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/gate"
+)
+
+// refusing is a proxy before a backend that takes two calls at once, and answers 503 past that.
+type refusing struct {
+	*Proxy
+	t               *testing.T
+	client          *http.Client
+	inside, refused atomic.Int64
+	release         chan struct{} // ends one call of /block
+}
+
+func startRefusing(t *testing.T, slots int, http2 bool) *refusing {
+	r := &refusing{t: t, release: make(chan struct{})}
+	backend := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		if r.inside.Add(1) > 2 {
+			r.inside.Add(-1)
+			r.refused.Add(1)
+			if req.ProtoMajor == 1 {
+				w.Header().Set("Connection", "close")
+			}
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		body, _ := io.ReadAll(req.Body)
+		if req.URL.Path == "/block" {
+			<-r.release
+		}
+		r.inside.Add(-1)
+		_, _ = w.Write(body)
+	}))
+	var served, spoken http.Protocols
+	served.SetHTTP1(true)
+	served.SetUnencryptedHTTP2(true)
+	spoken.SetHTTP1(!http2)
+	spoken.SetUnencryptedHTTP2(http2)
+	backend.Config.Protocols, r.client = &served, &http.Client{Transport: &http.Transport{Protocols: &spoken}}
+	backend.Start()
+	var err error
+	r.Proxy, err = New(Config{
+		Gate:    gate.Config{Pool: "model", Slots: slots, KeepFree: 1, Logger: slog.New(slog.DiscardHandler)},
+		Backend: backend.URL, Baseline: "127.0.0.1:0", Warmup: Warmup{Target: "/block", Count: 1}, Timeout: time.Hour,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { close(r.release); _ = r.Close(); backend.Close() })
+	return r
+}
+
+// post reports whether a baseline call got its body back.
+func (r *refusing) post(path string, body []byte) bool {
+	resp, err := r.client.Post("http://"+r.BaselineAddr()+path, "", bytes.NewReader(body))
+	if err != nil {
+		return false
+	}
+	defer resp.Body.Close()
+	echo, _ := io.ReadAll(resp.Body)
+	return resp.StatusCode == http.StatusOK && bytes.Equal(echo, body)
+}
+
+// crowd makes a baseline call while another and a warm-up fill the backend, and lets those end once arrived holds.
+func (r *refusing) crowd(size int, arrived func() bool) (served bool) {
+	eventually(r.t, "an empty backend", func() bool { return r.inside.Load()+r.extra.Load() == 0 && r.baseline.calls.Open() == 0 })
+	go func() { _ = r.warmUp(context.Background()) }()
+	eventually(r.t, "the warm-up", func() bool { return r.inside.Load() == 1 })
+	go r.post("/block", nil)
+	eventually(r.t, "a full backend", func() bool { return r.inside.Load() == 2 })
+	result := make(chan bool, 1)
+	go func() { result <- r.post("/", bytes.Repeat([]byte("0123456"), size/7)) }()
+	eventually(r.t, "the call", func() bool { return len(result) > 0 || arrived() })
+	r.release <- struct{}{}
+	r.release <- struct{}{}
+	return <-result
+}
+
+func (r *refusing) holdsACall() bool { return r.baseline.calls.Open() == 2 }
+
+func TestACallWhoseSlotExtraWorkHasIsNotSentToBeRefused(t *testing.T) {
+	t.Parallel()
+	for _, http2 := range []bool{false, true} {
+		r := startRefusing(t, 2, http2)
+		for range 10 {
+			if !r.crowd(100_000, r.holdsACall) || r.refused.Load() > 0 {
+				t.Fatalf("with HTTP/2 %t, the call failed or the backend refused %d", http2, r.refused.Load())
+			}
+		}
+	}
+}
+
+func TestAnHTTP1CallThatIsRefusedBesideExtraWorkIsSentAgain(t *testing.T) {
+	t.Parallel()
+	r := startRefusing(t, 8, false)
+	for i, size := range []int{0, 1000, 8 << 20} {
+		if !r.crowd(size, func() bool { return r.refused.Load() > int64(i) }) {
+			t.Fatalf("a call of %d bytes failed", size)
+		}
+	}
+}
+
+func TestOneRefusalOverHTTP2TeachesTheBackendsLimit(t *testing.T) {
+	t.Parallel()
+	r := startRefusing(t, 8, true)
+	r.crowd(0, func() bool { return false })
+	for range 10 {
+		if !r.crowd(0, r.holdsACall) {
+			t.Fatal("a second call was refused")
+		}
+	}
+}

@@ -1,0 +1,22 @@
+# Servers that refuse when they are full
+
+**Problem.** A tester, which is a model, put the proxy before a server that takes 8 calls and answers 503 past that. Baseline had 8 callers, so it always fit. With extra work, 9 of 9,214 requests failed.
+The proxy assumed that a displaced call waits in the backend, and allowed that for one call in 200.
+
+| Option | Verdict |
+|---|---|
+| Rest extra work for longer after a refusal | Every lesson costs a failed request, and a burst can always be larger than the last. Not built. |
+| Cancel the extra call | Model servers ignore cancellation, so the slot stays taken. Not built. |
+| Hold the displaced call until a slot is free | **Chosen.** The proxy supplies the queue that the server lacks, for exactly the calls that would have had a slot. It needs no knowledge of the protocol's statuses, and the wait was already rationed. |
+| Send a refused call again | **Chosen for HTTP/1**, where a count of calls is not enough: `uvicorn --limit-concurrency` counts idle connections too. |
+| The same for HTTP/2 | The proxy copies frames. To hide a refusal it would have to own the stream ids, both compression tables and flow control. Instead one refusal lowers the limit, which matters only if `--slots` is above the server's own. |
+
+Probes and warm-up calls take slots in the same way, and so does extra work in a Go gate with `Slots`.
+
+**Details that the first sketch lacked.**
+
+- A call that has waited ends later than it would have, and can displace the next in turn. So it counts like extra work, and no extra call starts until it is over.
+- Servers often answer first and free the slot afterwards. An extra call keeps its slot for 2 ms after its answer.
+- Holding one HTTP/2 stream holds its connection, including the bodies of earlier calls. With a hung extra call nothing would move, so after a second the proxy stops counting the calls that it waited for.
+
+**Tests.** `internal/host/admission`, `refusals_test.go` in `internal/host/proxy`, and `TestAdmitWaitsForTheSlotThatExtraWorkHas`.
