@@ -147,7 +147,7 @@ func (r *route) converse(ctx context.Context, l *place.Line, out *link.Queue) er
 		return nil
 	}, func(kind byte, body []byte) error {
 		if kind == peerwire.Refusal {
-			return errors.New("the relay does not dispatch (is it of an earlier release?): " + string(body))
+			return errors.New("the relay refused: " + string(body))
 		}
 		return nil
 	})

@@ -118,7 +118,7 @@ func TestLossThatDragsOnIsPushedToItsEnd(t *testing.T) {
 
 func TestSilentPeersAreDropped(t *testing.T) {
 	r := New(0, Config{})
-	p, _ := r.Join(&ebbv1.PeerHello{})
+	p, _ := r.Join(&ebbv1.PeerHello{Protocol: peerwire.Protocol})
 	for now := mono.Time(0); now.Sub(0) < 2*goneAfter; now = now.Add(TickEvery) {
 		if gone := r.Tick(now); len(gone) > 0 {
 			if gone[0] != p || now.Sub(0) < goneAfter {
@@ -130,32 +130,15 @@ func TestSilentPeersAreDropped(t *testing.T) {
 	t.Error("never dropped")
 }
 
-func TestOutdatedClientGetsNoWorkAndIsToldWhyOnceItServes(t *testing.T) {
+func TestAPeerUnderTheMinimumProtocolIsToldWhyItIsRefused(t *testing.T) {
 	r, now := relayWith(t, 0)
-	r.Hear([]*ebbv1.GateRecord{{Id: 1, Addr: "a:1", Pool: "p", Cores: 1, Usable: true}})
-	renew := func(requests uint64) error {
-		p, err := r.Join(&ebbv1.PeerHello{Place: 7})
-		if err != nil {
-			t.Fatal(err)
+	for _, hello := range []*ebbv1.PeerHello{{Place: 7}, {Gate: &ebbv1.GateRecord{Id: 1, Addr: "a:1", Pool: "p", Cores: 1}}} {
+		if _, err := r.Join(hello); !errors.Is(err, errTooOld) {
+			t.Errorf("%v: %v", hello, err)
 		}
-		defer r.Leave(p, false)
-		err = r.Renew(now, p, &ebbv1.Renewal{Request: 1, ClientReport: &ebbv1.ClientReport{ClientSeconds: 1, Requests: requests}})
-		if g := r.Grant(now, p); g.GetOffer() == nil || g.Terms != nil || !g.GetView().GetComplete() || g.GetView().GetGroups() != nil {
-			t.Errorf("it was granted %v", g)
-		}
-		return err
 	}
-	if idle, first, again := renew(0), renew(5), renew(5); idle != nil || !errors.Is(first, errOutdatedClient) || again != nil {
-		t.Errorf("while idle: %v; when it first serves: %v; on its return: %v", idle, first, again)
-	}
-	if report := r.Request(now.Add(roundEvery)).GetReport(); report != nil {
-		t.Errorf("the leader is told of %v", report)
-	}
-	for at := now; r.awake < firstWarningGap; at = at.Add(TickEvery) {
-		r.Tick(at)
-	}
-	if renew(5) == nil {
-		t.Error("it is not told again, though it may not have logged the first refusal")
+	if stats := r.Stats(now); stats.Clients+stats.Gates > 0 {
+		t.Errorf("the relay has %+v", stats)
 	}
 }
 

@@ -61,9 +61,7 @@ func (r *Relay) Grant(now mono.Time, p *Peer) *ebbv1.PeerGrant {
 	}
 	p.sent, p.relaxed = now, len(r.clients) > fewClients
 	grant := &ebbv1.PeerGrant{Sequence: p.sequence, Relax: p.relaxed}
-	if p.outdated {
-		grant.View = &ebbv1.GateView{Complete: true} // It may still list gates from an older relay.
-	} else if r.informed {
+	if r.informed {
 		p.moved = false
 		grant.View = r.directory.View(&p.reader)
 	}
@@ -73,7 +71,7 @@ func (r *Relay) Grant(now mono.Time, p *Peer) *ebbv1.PeerGrant {
 	p.offered = p.request
 	grant.Offer = p.offer(r.lease.Version(), r.lease.Expires())
 	grant.UnixMs = r.unixMs + now.Sub(r.grantedAt).Milliseconds()
-	if !p.outdated && p.terms != r.terms && (p.terms == termsID{} || p.cuts != r.cuts || now.Sub(p.termsAt) >= termsEvery) {
+	if p.terms != r.terms && (p.terms == termsID{} || p.cuts != r.cuts || now.Sub(p.termsAt) >= termsEvery) {
 		grant.Terms, p.terms, p.termsAt = r.encoded, r.terms, now
 	}
 	if p.cuts = r.cuts; p.keys != r.keys {
@@ -113,7 +111,7 @@ func (r *Relay) Due(now mono.Time) (due []*Peer) {
 	r.checked = r.directory.Version()
 	leased, gains := r.lease.Left(now) > 0, r.pushed < gainBurst*r.pushBase()
 	for _, p := range r.clients {
-		if p.request != 0 && !p.outdated && (p.moved || leased && r.answered >= p.needs && (p.waiting || p.cuts != r.cuts) || r.directory.Urgent(&p.reader, gains)) {
+		if p.request != 0 && (p.moved || leased && r.answered >= p.needs && (p.waiting || p.cuts != r.cuts) || r.directory.Urgent(&p.reader, gains)) {
 			due = append(due, p)
 			r.pushed++
 		}

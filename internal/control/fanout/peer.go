@@ -28,12 +28,12 @@ const (
 	maxClaimed = 64
 )
 
+var errTooOld = errors.New("this SDK or gate is too old for the relay, so it serves baseline only and records no outcomes; upgrade it to Ebb 0.3 or later")
+
 // Peer is one connection's state. It belongs to the Relay that made it.
 type Peer struct {
 	index    int // in Relay.clients or Relay.gates; -1 after Leave
 	heard    time.Duration
-	place    uint64 // from its hello
-	outdated bool   // its protocol is older than the relay's
 	request  uint64
 	received mono.Time // when that request arrived
 	// needs is the first of the relay's own requests whose lease a client may share. See noteReturn.
@@ -82,14 +82,11 @@ func (r *Relay) Join(hello *ebbv1.PeerHello) (*Peer, error) {
 	if len(r.clients)+len(r.gates) >= r.cfg.MaxPeers {
 		return nil, fmt.Errorf("this relay has its limit of %d peers", r.cfg.MaxPeers)
 	}
-	p := &Peer{
-		heard: r.awake, place: hello.GetPlace(), outdated: hello.GetProtocol() < peerwire.Protocol,
-		reader: directory.Reader{Cell: spelling.Key(hello.GetCell())},
+	if hello.GetProtocol() < peerwire.MinProtocol {
+		return nil, errTooOld
 	}
+	p := &Peer{heard: r.awake, reader: directory.Reader{Cell: spelling.Key(hello.GetCell())}}
 	if record := hello.GetGate(); record != nil {
-		if p.outdated {
-			return nil, errOutdatedGate
-		}
 		record.Pool, record.Cell = spelling.Key(record.Pool), spelling.Key(record.Cell)
 		if err := directory.Check(record); err != nil {
 			return nil, err
@@ -100,8 +97,8 @@ func (r *Relay) Join(hello *ebbv1.PeerHello) (*Peer, error) {
 		p.gate = &gate{hello: record, notice: hello.GetNotice()}
 	} else if err := directory.CheckCell(p.reader.Cell); err != nil {
 		return nil, err
-	} else if p.reader.Cell == "" && !p.outdated {
-		p.placed = cells.NewClient(p.place, hello.FormerCell)
+	} else if p.reader.Cell == "" {
+		p.placed = cells.NewClient(hello.GetPlace(), hello.FormerCell)
 		r.place(p)
 	}
 	peers := r.listOf(p)
@@ -141,9 +138,6 @@ func (r *Relay) Renew(now mono.Time, p *Peer, m *ebbv1.Renewal) error {
 	p.request, p.received = m.GetRequest(), now
 	if g == nil {
 		p.heard = r.awake
-		if p.outdated {
-			return r.warnOutdated(p, m.GetClientReport())
-		}
 		r.merger.AddClient(m.GetClientReport())
 		if p.placed != nil {
 			p.placed.Observe(m.GetClientReport())

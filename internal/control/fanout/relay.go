@@ -69,7 +69,6 @@ type Relay struct {
 	formed    int // the number of formed cells
 
 	clients, gates []*Peer
-	warnings       map[uint64]warning // by the client's place
 	news           []*ebbv1.GateRecord
 	checked        uint64 // the directory's version when Due last looked
 	recheck        bool
@@ -86,7 +85,7 @@ func New(now mono.Time, cfg Config) *Relay {
 		cfg.MaxPeers = DefaultMaxPeers
 	}
 	return &Relay{
-		cfg: cfg, directory: directory.New(now), merger: meter.NewMerger(cfg.Seed), warnings: map[uint64]warning{},
+		cfg: cfg, directory: directory.New(now), merger: meter.NewMerger(cfg.Seed),
 		ticked: now, swept: now, refreshed: now, sent: now.Add(-roundEvery),
 	}
 }
@@ -111,7 +110,6 @@ func (r *Relay) Tick(now mono.Time) (gone []*Peer) {
 	}
 	r.swept = now
 	r.directory.Advance(now)
-	r.forgetWarnings()
 	for _, peers := range [][]*Peer{r.clients, r.gates} {
 		for _, p := range peers {
 			if r.awake-p.heard > goneAfter {

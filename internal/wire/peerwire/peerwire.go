@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	// Protocol is what peers put in their hello. A peer with a lower one can take
-	// no part in extra work.
+	// Protocol is what peers put in their hello.
 	Protocol = 1
+	// MinProtocol is that of Ebb 0.3. A relay refuses a peer with a lower one.
+	MinProtocol = 1
 	// MaxFrame is the longest body, in bytes.
 	MaxFrame = 1 << 20
 	// MaxBatch is the most records in one frame.
