@@ -75,9 +75,7 @@ type Proxy struct {
 	// The calls of extra work and of warm-ups that are in the backend: those within the timeout, and those past it.
 	extra, hung atomic.Int64
 	// warming counts warm-ups that are not waiting, and their calls until the backend is done with them.
-	// joining is set while the first warm-up may be about to begin.
 	warming atomic.Int64
-	joining atomic.Bool
 	// inherited is set while the backend may have extra work that an earlier proxy left.
 	inherited atomic.Bool
 	slowest   atomic.Int64 // how long the slowest of the recent calls took, as a time.Duration
@@ -138,7 +136,6 @@ func (p *Proxy) Run(ctx context.Context) {
 	p.inherit()
 	p.joinWithdrawn(ctx)
 	p.watcher.run(ctx)
-	p.joining.Store(false)
 	p.watcher.leave(p.cfg.Notice)
 	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), p.cfg.Notice)
 	defer cancel()

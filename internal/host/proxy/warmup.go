@@ -20,7 +20,6 @@ func (p *Proxy) joinWithdrawn(ctx context.Context) {
 	if p.cfg.Warmup.Count == 0 && !p.inherited.Load() || len(p.cfg.Gate.Relays) == 0 {
 		return
 	}
-	p.joining.Store(true)
 	p.gate.Reclaim(0)
 	p.gate.Ready()
 	ctx, cancel := context.WithTimeout(ctx, leaseWait)
@@ -29,18 +28,11 @@ func (p *Proxy) joinWithdrawn(ctx context.Context) {
 	}
 }
 
-// isWarming holds from the first claim for a lease,
-// since a leader of 48a21cb confirms a stop without asking a gate that has no share yet and last said that it was idle.
-func (p *Proxy) isWarming() bool { return p.joining.Load() || p.warming.Load() > 0 }
+func (p *Proxy) isWarming() bool { return p.warming.Load() > 0 }
 
-// probe keeps a backend that is down from holding up a stop.
 func (p *Proxy) probe(ctx context.Context) error {
 	defer time.AfterFunc(slotLag, p.slots.Probe())
-	err := p.backend.probe(ctx)
-	if err != nil {
-		p.joining.Store(false)
-	}
-	return err
+	return p.backend.probe(ctx)
 }
 
 // joined is a gate that joinWithdrawn may have announced already.
@@ -56,12 +48,11 @@ func (g joined) Ready() {
 func (p *Proxy) warmUp(ctx context.Context) error {
 	p.warming.Add(1) // Before room is asked, so a stop either is seen or sees this.
 	defer p.warming.Add(-1)
-	p.joining.Store(false)
 	for left := p.cfg.Warmup.Count; left > 0 && ctx.Err() == nil; {
 		width := min(left, p.room())
 		if width <= 0 {
 			if p.isBarred() || int(p.hung.Load()) >= p.cfg.Gate.Slots-p.cfg.Gate.KeepFree { // Either may last for good.
-				p.watcher.excuse()
+				p.watcher.excuse(p.hung.Load() > 0)
 			}
 			p.warming.Add(-1)
 			wait.Sleep(ctx, probeEvery)

@@ -18,7 +18,7 @@ func TestAHungWarmUpCountsAgainstAStopUntilItEnds(t *testing.T) {
 	eventually(t, "the count to fall", func() bool { return !p.isWarming() })
 }
 
-func TestAWarmUpCountsFromTheFirstClaimUnlessItCannotBegin(t *testing.T) {
+func TestAWarmUpThatCannotBeginHoldsUpNoStop(t *testing.T) {
 	for name, block := range map[string]func(*Proxy){
 		"the backend is down": func(*Proxy) {},
 		"the switch is off": func(p *Proxy) {
@@ -27,11 +27,6 @@ func TestAWarmUpCountsFromTheFirstClaimUnlessItCannotBegin(t *testing.T) {
 		},
 	} {
 		p, _ := hangingProxy(t, 2, func(cfg *Config) { cfg.Gate.Relays = []string{"127.0.0.1:1"} })
-		ended, end := context.WithCancel(t.Context())
-		end()
-		if p.joinWithdrawn(ended); !p.isWarming() {
-			t.Error("the first claim says that the proxy is idle")
-		}
 		block(p)
 		p.watcher.examine(t.Context())
 		eventually(t, "idleness when "+name, func() bool { return !p.isWarming() })
@@ -82,7 +77,7 @@ func TestAnExcuseDoesNotOutweighAFailedWarmUp(t *testing.T) {
 		for i, step := range strings.Fields(steps) {
 			switch step {
 			case "excuse":
-				w.excuse()
+				w.excuse(false)
 			case "wait":
 				w.failed = w.failed.Add(-2 * failureStands)
 			case "ready", "unready":
@@ -100,15 +95,21 @@ func TestAnExcuseDoesNotOutweighAFailedWarmUp(t *testing.T) {
 	}
 }
 
-// This test is expected to fail: journal/bugs/bug-long-outage-makes-hung-replica-ready.md.
 func TestAHungReplicaIsUnreadyAgainAfterALongOutage(t *testing.T) {
-	p, _ := hangingProxy(t, 2)
+	p, h := hangingProxy(t, 3)
+	defer close(h.answer)
 	w := p.watcher
-	w.alive, w.failed = true, time.Now().Add(-2*failureStands)
-	w.excuse()
-	w.spoil, w.warm = func() {}, func(context.Context) error { return errHeld }
-	if w.warmUp(t.Context()); p.Ready() {
-		t.Skip("expected to fail: a warm-up that hangs once the proxy has been ready counts as no failure")
+	w.alive, w.failed, w.spoil = true, time.Now().Add(-2*failureStands), func() {}
+	if w.excuse(false); !p.Ready() {
+		t.Fatal("the outage keeps baseline away")
 	}
-	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+	if w.warmUp(t.Context()); p.Ready() {
+		t.Fatal("a warm-up has hung, and the replica is ready")
+	}
+	w.failed = w.failed.Add(-2 * failureStands)
+	once, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	if _ = p.warmUp(once); p.Ready() {
+		t.Error("it is ready a minute later, though the call still hangs")
+	}
 }

@@ -100,7 +100,7 @@ func (w *watcher) warmUp(ctx context.Context) {
 		case ctx.Err() != nil:
 		case err != nil:
 			w.condemnLocked(err)
-			if excusedFirst := w.excused && w.failed.IsZero(); !excusedFirst && !errors.Is(err, errHeld) {
+			if !w.failed.IsZero() || !w.excused && !errors.Is(err, errHeld) {
 				w.excused, w.failed = false, time.Now()
 			}
 		default:
@@ -113,8 +113,9 @@ func (w *watcher) warmUp(ctx context.Context) {
 }
 
 // excuse stops baseline's readiness from waiting for a warm-up, which may never get a slot, unless one has failed lately.
-func (w *watcher) excuse() {
-	w.change(0, func() { w.excused = time.Since(w.failed) > failureStands })
+// A failure stands for as long as a call hangs, since the model cannot have loaded meanwhile.
+func (w *watcher) excuse(hanging bool) {
+	w.change(0, func() { w.excused = w.failed.IsZero() || !hanging && time.Since(w.failed) > failureStands })
 }
 
 // suspect asks for a probe now.
