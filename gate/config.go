@@ -42,7 +42,8 @@ type Config struct {
 
 	// Cores is how many cores the server has. The default is GOMAXPROCS, or a
 	// container's CPU quota rounded down if that is less. By default a quota under
-	// 1.5 CPUs leaves no room for extra work beside baseline.
+	// 1.5 CPUs leaves no room for extra work beside baseline. With Slots it only prices
+	// the work: a server with all its slots in use counts as this many cores, by default 1.
 	Cores int
 	// Slots, if set, is how many calls a server that cannot slice its work runs at
 	// once. Extra work then keeps its slot until its handler returns.
@@ -91,6 +92,14 @@ func (c *Config) validate() error {
 func everyInterface(addr string) bool {
 	host, _, err := net.SplitHostPort(addr)
 	return err == nil && (host == "" || net.ParseIP(host).IsUnspecified())
+}
+
+// surplus is the share of the gate's time that counts slots with no core of their own.
+func (c *Config) surplus() float64 {
+	if c.Slots == 0 {
+		return 0
+	}
+	return max(0, 1-float64(cmp.Or(c.Cores, 1))/float64(c.Slots))
 }
 
 // leastQuota is the smallest CPU quota that has room for a core of extra work and for baseline's bursts.

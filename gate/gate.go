@@ -170,7 +170,7 @@ func (g *Gate) report() (r *pb.GateReport) {
 		g.sched.Stolen(now, stolen)
 		r = g.sched.Report(now)
 	})
-	r.Use.Stolen = r.Use.Total * stolen
+	r.Use.Stolen, r.Use.Surplus = r.Use.Total*stolen, r.Use.Total*g.cfg.surplus()
 	if g.squeeze.observe(coreUse{mono.Now(), readCoreTicks(os.DirFS("/"), ownCores()), processCPU(), r.Use.Baseline, r.Use.Extra}) {
 		r.Use.Squeezed = r.Use.Total
 	}
@@ -212,6 +212,8 @@ func (g *Gate) Close() error {
 	g.shut = true
 	g.acceptor.Close()
 	if g.session != nil {
+		g.step(g.sched.WriteOff)
+		g.session.Flush()
 		g.session.Close()
 	}
 	close(g.closed)

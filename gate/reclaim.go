@@ -25,7 +25,7 @@ func (g *Gate) Reclaim(notice time.Duration) {
 func (g *Gate) Resume() { g.announce(false, g.sched.Resume) }
 
 // Drain is Reclaim with ctx's deadline as the notice. It returns once no extra
-// work is left, or ctx has ended.
+// work is left, or ctx has ended, and the gate has reported its work to a relay.
 func (g *Gate) Drain(ctx context.Context) {
 	notice := drainNotice
 	if deadline, ok := ctx.Deadline(); ok {
@@ -33,6 +33,11 @@ func (g *Gate) Drain(ctx context.Context) {
 	}
 	g.Reclaim(notice)
 	for g.held.Load() > 0 && wait.Sleep(ctx, drainPoll) {
+	}
+	g.life.Lock()
+	defer g.life.Unlock()
+	if g.session != nil && !g.shut {
+		g.session.Flush()
 	}
 }
 

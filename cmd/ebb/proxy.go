@@ -25,6 +25,7 @@ type proxyCmd struct {
 	Shard    string   `help:"Its shard, in a sharded pool."`
 	Backend  string   `required:"" placeholder:"URL" help:"The model server: http://HOST:PORT or grpc://HOST:PORT."`
 	Slots    int      `required:"" help:"How many calls keep the backend at its full rate: its workers, or twice its batch size."`
+	Cores    int      `default:"1" help:"How many cores the backend counts as when all its slots are in use, for its pool's cost_per_hour (default ${default})."`
 	Baseline string   `placeholder:"ADDR" help:"Pass baseline traffic on this address through to the backend."`
 	KeepFree *int     `help:"Slots kept for baseline (default: half with --baseline, else none)."`
 	Relays   addrList `name:"relay" env:"EBB_RELAYS" default:"127.0.0.1:7410" placeholder:"ADDR" help:"Relays, separated by commas (default ${default})."`
@@ -49,7 +50,7 @@ func (c *proxyCmd) config() (proxy.Config, error) {
 	cfg := proxy.Config{
 		Gate: gate.Config{
 			Pool: c.Pool, Shard: c.Shard, Version: c.ModelVersion, Listen: c.Listen, Advertise: c.Advertise, Relays: c.Relays,
-			Transport: c.transport(), Slots: c.Slots, Logger: slog.Default(),
+			Transport: c.transport(), Slots: c.Slots, Cores: c.Cores, Logger: slog.Default(),
 		},
 		Backend: c.Backend, Baseline: c.Baseline, Health: c.Health, Timeout: c.Timeout, Notice: c.Notice,
 		Marks: "/dev/shm", // A pod's containers share it, and it goes with the pod or at a reboot, as the backend does.

@@ -18,4 +18,6 @@
 
 **Ruled out.** `ExtraCPU` lost nothing when it moved from `Done` to `account`. A job's time grows only there, by the same sum, and `Done` begins with `account`. With no fault it matched the controller's total, 58.77 s.
 
-**Not fixed, and not tried.** A killed gate cannot report. The dispatcher hears each answer's time, but not that of abandoned jobs, and counting there would change the protocol. `TestAGateThatEndsHasReportedAllItsWork` is expected to fail.
+**Fix, for a gate that drains or closes.** `Drain` and `Close` send a last report and wait up to 100 ms for its answer. `Close` counts the jobs that it cuts short. The tests are `TestAGateThatEndsHasReportedAllItsWork` and `TestWorkThatCloseCutsShortIsReported`.
+
+**Left.** A gate that is killed loses up to half a second of work. Counting at the dispatcher would recover the jobs that were answered, and was not built. No design recovers the rest: only the gate knew how long its unanswered jobs had had a core.

@@ -126,8 +126,12 @@ func (g *GateSession) detach() {
 func (*GateSession) riders() []link.Frame { return nil }
 
 func (g *GateSession) renewal(now mono.Time) *ebbv1.Renewal {
+	return g.renewalWith(now, now.Sub(g.reported) >= renew.GateReportEvery)
+}
+
+func (g *GateSession) renewalWith(now mono.Time, reporting bool) *ebbv1.Renewal {
 	var report *ebbv1.GateReport
-	if span := now.Sub(g.reported); span >= renew.GateReportEvery && g.cfg.Report != nil {
+	if span := now.Sub(g.reported); reporting && g.cfg.Report != nil {
 		report, g.reported = g.cfg.Report(), now
 		g.lease.Observe(span, report)
 	}

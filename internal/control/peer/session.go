@@ -259,9 +259,7 @@ func (s *session) stepLocked() {
 	case renew.Ask:
 		_ = s.conn.SendAll(append(s.role.riders(), link.Frame{Kind: peerwire.Renewal, Body: s.role.renewal(now)})...)
 	case renew.Move:
-		_ = s.conn.Send(peerwire.Moving)
-		s.conn.Close()
-		s.conn = nil
+		s.moveLocked()
 		return
 	case renew.Wait:
 	}
@@ -270,4 +268,11 @@ func (s *session) stepLocked() {
 	} else {
 		s.timer.Reset(until)
 	}
+}
+
+// moveLocked ends the connection, and tells the relay that the peer is not gone.
+func (s *session) moveLocked() {
+	_ = s.conn.Send(peerwire.Moving)
+	s.conn.Close()
+	s.conn = nil
 }

@@ -78,6 +78,15 @@ func (s *Scheduler) Done(now mono.Time, k Key, reply []byte, succeeded bool) {
 	s.Advance(now)
 }
 
+// WriteOff counts the time of the jobs in progress as wasted, for the last Report of a gate that is closing.
+func (s *Scheduler) WriteOff(now mono.Time) {
+	s.account(now)
+	for _, j := range slices.Concat(s.jobs, s.unanswered) {
+		s.meter.Extra(j.Plan, j.Stage, j.Units, j.ran, false)
+		s.totals.WastedCPU, j.ran = s.totals.WastedCPU+j.ran, 0
+	}
+}
+
 // abort ends a job, and reports whether it can be forgotten at once.
 func (s *Scheduler) abort(j *item) bool {
 	if j.started && !j.aborted {
