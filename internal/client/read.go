@@ -50,13 +50,15 @@ func timedRead(ctx context.Context, store string, read func() (time.Duration, er
 	if stage < 0 {
 		return extra.Trespass(ctx, fmt.Errorf("ebb: plan %q has no stage on a store %q in the configuration", plan.Name, store), untimed)
 	}
+	a.step(func(now mono.Time) {
+		if a.sendLocked(a.place.Enter(now, stage)); !a.place.MayRead(stage) {
+			a.endLocked(now, choose.StoreBusy)
+		}
+	})
 	if err := a.over(); err != nil {
 		return extra.Trespass(ctx, err, untimed)
 	}
 	return s.Track(ctx, func() error {
-		if stage > 0 {
-			a.step(func(now mono.Time) { a.sendLocked(a.place.Enter(now, stage)) })
-		}
 		took, err := read()
 		// A read that the plan's end cut short says nothing of the store, unless it was slow already.
 		if cutShort := err != nil && a.over() != nil; !cutShort || took > plan.Stages[stage].SlowRead {

@@ -111,5 +111,5 @@ func (r *reading) leave(now mono.Time) {
 		took = max(took, r.allowed)
 	}
 	s.count(now)
-	s.window.Leave(now, took, took > 0 && !r.slow)
+	s.window.Leave(now, took, r.slow)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/dispatch/window"
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -57,6 +58,11 @@ func (a *Attempt) Ask(now mono.Time) *pb.FromClient {
 	m := a.Open(now)
 	m.Order.Awaits, a.permit = true, permit{asked: true, reads: make([]reads, len(a.Plan.Stages))}
 	return m
+}
+
+// MayRead reports whether the plan may read a stage's store again. If not, it ends as StoreBusy.
+func (a *Attempt) MayRead(stage int) bool {
+	return window.MayGoOn(a.permit.reads[stage].slowest, a.Plan.Stages[stage].SlowRead)
 }
 
 // Read notes the end of one read of a stage's store. Only one that is worse than all before it is news.

@@ -75,11 +75,12 @@ func (b *Brain) spend(p *plan, elapsed time.Duration, r *pb.Report, apart float6
 func (p *plan) sizesServed(cfg *config.Config, r *pb.ClientReport) (replies uint64, served, unserved float64) {
 	var all float64
 	for _, e := range r.GetEndings() {
-		switch all += e.Size; {
+		all += e.Size
+		switch reason := choose.Reason(e.Reason); {
 		case e.Plan != p.Name:
-		case choose.Reason(e.Reason) == choose.Enhanced:
+		case reason == choose.Enhanced:
 			replies, served = replies+e.Count, served+e.Size
-		case choose.Reason(e.Reason).Attempted() && choose.Reason(e.Reason) != choose.Refused:
+		case reason.Attempted() && reason != choose.Refused || reason == choose.StoreBusy:
 			unserved += e.Size
 		}
 	}

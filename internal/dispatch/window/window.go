@@ -17,6 +17,9 @@ const (
 	increase, decrease = 0.05, 0.8
 	// Least is the lowest limit. With longestRest, it keeps a trickle of plans going that notice a recovery.
 	Least, longestRest = 0.002, 2 * time.Second
+	// A slow read has met a queue, which more extra reads would prolong. So no plan starts for drainFor times as long as
+	// it took, and a plan whose read took giveUpAt times too long reads no more. Both matter where reads are few and large.
+	drainFor, giveUpAt = 2, 1.25
 
 	// A read is slow if it takes over wholeShare of baseline's p99, and also queueShare of that longer than the quickest.
 	wholeShare, queueShare = 0.12, 0.08
@@ -28,6 +31,9 @@ func SlowRead(p99, quickest time.Duration, share float64) time.Duration {
 	queueing := max(wholeShare*float64(p99)-float64(quickest), queueShare*float64(p99))
 	return quickest + time.Duration(share*queueing)
 }
+
+// MayGoOn reports whether a plan whose slowest read took so long may read the store again.
+func MayGoOn(slowest, slowRead time.Duration) bool { return float64(slowest) <= giveUpAt*float64(slowRead) }
 
 // Window is not safe for concurrent use. The zero value is at the lowest limit.
 type Window struct {
@@ -53,11 +59,17 @@ func (w *Window) Enter() { w.flying++ }
 // Slow takes the news that a plan in flight had a read that was slow, failed or was never reported. Call it once for a plan at most.
 func (w *Window) Slow() { w.limit = max(w.limit*decrease, Least) }
 
-// Leave ends a plan's reads, of which the slowest took so long. quick says that it made some, and that none was slow.
-func (w *Window) Leave(now mono.Time, slowest time.Duration, quick bool) {
-	if quick && float64(w.flying)+1 >= w.limit { // A limit that is not in use has not been tested.
+// Leave ends a plan's reads, of which the slowest took so long, or zero if it made none. slow says that Slow was called for it.
+func (w *Window) Leave(now mono.Time, slowest time.Duration, slow bool) {
+	if w.flying--; slowest == 0 {
+		return
+	}
+	if !slow && float64(w.flying)+2 >= w.limit { // A limit that is far from use has not been tested.
 		w.limit += increase
 	}
-	w.flying--
-	w.next = now.Add(min(time.Duration(float64(slowest)*(1/w.Limit()-1)), longestRest))
+	rest := 1/w.Limit() - 1
+	if slow {
+		rest = max(rest, drainFor)
+	}
+	w.next = now.Add(min(time.Duration(rest*float64(slowest)), longestRest))
 }

@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-const decisions = `ebb/internal/(client/(choose|place)|host/sched|dispatch|control/(cells|directory|fanout|leader|lease|meter|policy|renew)|value/uplift)`
+const decisions = `ebb/internal/(client/(choose|place)|host/sched|dispatch(/window)?|control/(cells|directory|fanout|leader|lease|meter|policy|renew)|value/uplift)`
 
 var rules = []struct {
 	why            string
@@ -18,7 +18,7 @@ var rules = []struct {
 	{
 		why:  "a service that adopts Ebb must not link its storage, or a metrics library",
 		from: `ebb|ebb/(gate|lane|transport|ebbgrpc|ebbhttp|ebbtest)`,
-		not:  `github.com/(cockroachdb|prometheus|parquet-go)/.*|go.etcd.io/.*`,
+		not:  `github.com/(cockroachdb|prometheus|parquet-go|redis)/.*|go.etcd.io/.*`,
 	},
 	{
 		why:    "decisions are pure, so that the simulator can drive them",

@@ -1,0 +1,128 @@
+// Command stores measures Ebb's window on real redis-server shards, against no extra work and against fixed rates.
+//
+// Each run has four cores: one for each of two shards, and two for a front end and an Ebb server. Every request reads
+// both shards and then waits, as if for other services. Its plan reads three times as much. Runs with one seed have the same requests.
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/alecthomas/kong"
+	"golang.org/x/sync/errgroup"
+)
+
+const coresPerRun = shards + 2
+
+type options struct {
+	FirstCore int     `help:"The first core to use."`
+	Cores     int     `default:"4" help:"How many cores to use. Each four make one run at a time."`
+	Port      int     `default:"26100" help:"The first of the shards' ports on loopback."`
+	Seed      uint64  `default:"1"`
+	Rate      float64 `default:"1500" help:"Requests a second."`
+	Busy      float64 `default:"0.5" help:"Baseline's use of each shard."`
+	Run       string  `hidden:"" help:"Make one run, described in JSON."`
+
+	Cases []string `arg:"" optional:"" sep:"none" help:"EVENT/SHARE/DESIGN,... as in neighbor/5/ebb,10,20. An event is steady, neighbor, hot or cost. The share is the store's percentage of baseline's mean time. A design is ebb, or a fixed number of plans for 100 requests."`
+}
+
+func main() {
+	var o options
+	cli := kong.Parse(&o)
+	if o.Run == "" {
+		cli.FatalIfErrorf(o.compare())
+		return
+	}
+	var r run
+	cli.FatalIfErrorf(json.Unmarshal([]byte(o.Run), &r))
+	res, err := r.play()
+	cli.FatalIfErrorf(err)
+	cli.FatalIfErrorf(json.NewEncoder(os.Stdout).Encode(res))
+}
+
+// start makes a run in a process of its own, on the lane'th four cores.
+func (o *options) start(r run, lane int) (res result, err error) {
+	r.Core, r.Port = o.FirstCore+lane*coresPerRun, o.Port+lane*shards
+	described, _ := json.Marshal(r)
+	cmd := exec.Command("taskset", "-c", fmt.Sprintf("%d-%d", r.Core+shards, r.Core+coresPerRun-1), os.Args[0], "--run", string(described))
+	cmd.Stderr = os.Stderr
+	out, err := cmd.Output()
+	if err != nil {
+		return res, err
+	}
+	return res, json.Unmarshal(out, &res)
+}
+
+// calibrate finds how many keys a read needs to make the shards as busy as asked, and how long a read then takes.
+func (o *options) calibrate() (keys float64, read time.Duration, err error) {
+	keys = 1e5 / o.Rate
+	for round := range 3 {
+		res, err := o.start(run{Design: "0", Rate: o.Rate, Keys: keys, Measured: 2 * time.Second}, 0)
+		if err != nil {
+			return 0, 0, err
+		}
+		if read = res.Read; round < 2 {
+			keys *= o.Busy / res.Busy
+		}
+	}
+	return keys, read, nil
+}
+
+func (o *options) compare() error {
+	var runs []run
+	for _, text := range o.Cases {
+		r, designs := run{Rate: o.Rate, Seed: o.Seed, Measured: 20 * time.Second}, ""
+		if _, err := fmt.Sscan(strings.ReplaceAll(text, "/", " "), &r.Event, &r.Share, &designs); err != nil || !slices.Contains(events, r.Event) {
+			return fmt.Errorf("%q is not EVENT/SHARE/DESIGN", text)
+		}
+		for r.Design = range strings.SplitSeq("0,"+designs, ",") {
+			if r.Warmup = time.Second; r.Design == "ebb" {
+				r.Warmup = 20 * time.Second // A new plan is phased in.
+			}
+			runs = append(runs, r)
+		}
+	}
+	keys, read, err := o.calibrate()
+	if err != nil {
+		return err
+	}
+	lanes, results := make(chan int, o.Cores), make([]result, len(runs))
+	for lane := range o.Cores / coresPerRun {
+		lanes <- lane
+	}
+	var all errgroup.Group
+	for _, long := range []bool{true, false} {
+		for i, r := range runs {
+			if (r.Design == "ebb") != long {
+				continue
+			}
+			r.Keys, r.Other = keys, time.Duration(float64(read)*(100/r.Share-1))
+			lane := <-lanes
+			all.Go(func() (err error) {
+				results[i], err = o.start(r, lane)
+				lanes <- lane
+				return err
+			})
+		}
+	}
+	if err := all.Wait(); err != nil {
+		return err
+	}
+	fmt.Printf("seed %d, %.0f keys a read, %v. Case, design, plans/100, worst rise in p99 %%, shard busy %%, longest stall ms\n", o.Seed, keys, read.Round(time.Microsecond))
+	var none result
+	for i, r := range runs {
+		res := results[i]
+		if r.Design == "0" {
+			none = res
+			fmt.Printf("%s/%g p99 %.1f ms %.0f %d\n", r.Event, r.Share, slices.Min(res.P99).Seconds()*1e3, 100*res.Busy, res.Stall.Milliseconds())
+			continue
+		}
+		fmt.Printf("  %s %.1f %+.1f %.0f %d\n", r.Design, res.plansPer100(none), 100*res.worstRise(none), 100*res.Busy, res.Stall.Milliseconds())
+	}
+	return nil
+}

@@ -1,0 +1,94 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os/exec"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternfeed/ebb/ebbredis"
+)
+
+const shards, stored = 2, 20_000
+
+// sumKeys reads a run of keys, each of which holds its own number. The work is done in a script so that
+// two cores can keep both shards busy, and a sum so that every answer can be checked.
+var sumKeys = redis.NewScript(`local sum, first = 0, tonumber(ARGV[1])
+for k = first, first + ARGV[2] - 1 do sum = sum + redis.call('GET', 'f' .. k) end
+return sum`)
+
+// store is a client for each shard.
+type store [shards]*redis.Client
+
+// startShards starts the servers, which end with ctx or with this process.
+func startShards(ctx context.Context, core, port int) (addrs []string, wait func(), err error) {
+	var servers errgroup.Group
+	for i := range shards {
+		addr := fmt.Sprint("127.0.0.1:", port+i)
+		free, err := net.Listen("tcp", addr) // Never write to a server that is someone else's.
+		if err != nil {
+			return nil, nil, err
+		}
+		_ = free.Close()
+		cmd := exec.CommandContext(ctx, "taskset", "-c", strconv.Itoa(core+i), "redis-server", "--bind", "127.0.0.1", "--port", strconv.Itoa(port+i), "--save", "")
+		cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		if err := cmd.Start(); err != nil {
+			return nil, nil, err
+		}
+		servers.Go(cmd.Wait)
+		if err := fill(ctx, addr); err != nil {
+			return nil, nil, err
+		}
+		addrs = append(addrs, addr)
+	}
+	return addrs, func() { _ = servers.Wait() }, nil
+}
+
+func fill(ctx context.Context, addr string) error {
+	c := redis.NewClient(&redis.Options{Addr: addr, DialerRetries: 200, DialerRetryTimeout: 20 * time.Millisecond})
+	defer c.Close()
+	var pairs []any
+	for k := range stored {
+		pairs = append(pairs, fmt.Sprint("f", k), k)
+	}
+	return c.MSet(ctx, pairs...).Err()
+}
+
+func dial(addrs []string) (s store) {
+	for i, addr := range addrs {
+		s[i] = redis.NewClient(&redis.Options{Addr: addr, PoolSize: 64})
+		s[i].AddHook(ebbredis.Hook("features", redis.NewClient(&redis.Options{Addr: addr})))
+	}
+	return s
+}
+
+// read reads so many keys on each shard at once, and checks the answers.
+func (s store) read(ctx context.Context, first int, keys [shards]int) error {
+	var all errgroup.Group
+	for i, n := range keys {
+		all.Go(func() error {
+			sum, err := sumKeys.Run(ctx, s[i], nil, first, n).Int()
+			if want := n*first + n*(n-1)/2; err == nil && sum != want {
+				return fmt.Errorf("%w: the sum of %d keys from %d is %d", errWrong, n, first, sum)
+			}
+			return err
+		})
+	}
+	return all.Wait()
+}
+
+// cpu is the first shard's, in seconds.
+func (s store) cpu(ctx context.Context) (sum float64) {
+	info := s[0].InfoMap(ctx, "cpu")
+	for _, key := range []string{"used_cpu_sys", "used_cpu_user"} {
+		seconds, _ := strconv.ParseFloat(info.Item("CPU", key), 64)
+		sum += seconds
+	}
+	return sum
+}

@@ -1,0 +1,224 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternfeed/ebb"
+	"github.com/lanternfeed/ebb/internal/ops/server"
+)
+
+const (
+	configuration = "pools: {features: {kind: store}}\nplans: {deep: {uses: {features: 2ms}, mode: live}}"
+	// An event begins eventAt into the measured time, and lasts. Plans count from then on.
+	eventAt = 5 * time.Second
+	// p99 is taken over windowSeconds, at every second.
+	windowSeconds = 5
+	deepReads     = 3
+)
+
+var (
+	events   = []string{"steady", "neighbor", "hot", "cost"}
+	errWrong = errors.New("wrong answer")
+)
+
+// run describes one run.
+type run struct {
+	Event, Design string
+	Share, Rate   float64
+	Seed          uint64
+	// Keys is how many a read takes from each shard, and Other how long baseline then waits. Both are means.
+	Keys                    float64
+	Other, Warmup, Measured time.Duration
+	Core, Port              int
+}
+
+// result is what a run's measured requests saw. All times count from when a request was due.
+type result struct {
+	P99 []time.Duration // of replies, by window
+	// Requests counts those since the event. Enhanced is how many of them Ebb enhanced, and Plans when a fixed rate's plans ended.
+	Requests, Enhanced int
+	Plans              []time.Duration
+	// Read is the mean time of baseline's reads, and Stall the most that a request began late.
+	Read, Stall time.Duration
+	Busy        float64
+}
+
+func (r result) worstRise(none result) float64 {
+	worst := math.Inf(-1)
+	for i, p99 := range r.P99 {
+		worst = max(worst, float64(p99)/float64(none.P99[i])-1)
+	}
+	return worst
+}
+
+// plansPer100 counts a fixed rate's plans if they ended by baseline's p99. Unlike Ebb's, their replies were not held for them.
+func (r result) plansPer100(none result) float64 {
+	inTime, _ := slices.BinarySearch(slices.Sorted(slices.Values(r.Plans)), slices.Min(none.P99))
+	return 100 * float64(r.Enhanced+inTime) / float64(r.Requests)
+}
+
+// request is one arrival of the trace. at is negative in the warm-up.
+type request struct {
+	at, other  time.Duration
+	first      int
+	keys, deep [shards]int
+	neighbors  bool
+}
+
+// trace yields the requests from one time to another. A neighbor's are 0.6 times as many as the service's, which is 30% of a shard.
+func (r *run) trace(stream uint64, from, to time.Duration) (all []request) {
+	random := rand.New(rand.NewPCG(r.Seed, stream))
+	vary := func() float64 { return math.Exp(0.3*random.NormFloat64() - 0.045) }
+	for at := from; at < to; at += time.Duration(random.ExpFloat64() / (1.6 * r.Rate) * 1e9) {
+		q := request{at: at, other: time.Duration(float64(r.Other) * vary()), first: random.IntN(stored / 2), neighbors: random.Float64() < 0.6/1.6}
+		keys, event := r.Keys*vary(), ""
+		if at >= eventAt {
+			event = r.Event
+		}
+		for i := range shards {
+			if q.keys[i] = int(keys); i == 0 && event == "hot" {
+				q.keys[i] = int(1.6 * keys)
+			}
+			if q.deep[i] = q.keys[i]; event == "cost" {
+				q.deep[i] *= 2
+			}
+		}
+		if !q.neighbors || event == "neighbor" {
+			all = append(all, q)
+		}
+	}
+	return all
+}
+
+// service is the front end under test.
+type service struct {
+	// apart serves the neighbor, and a fixed rate's plans.
+	store, apart store
+	client       *ebb.Client // nil at a fixed rate
+	zero         time.Time
+
+	mu      sync.Mutex
+	seconds [][]time.Duration
+	reading time.Duration
+	result
+}
+
+func (r *run) play() (result, error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	addrs, wait, err := startShards(ctx, r.Core, r.Port)
+	if err != nil {
+		return result{}, err
+	}
+	defer wait()
+	defer cancel()
+	s := &service{store: dial(addrs), apart: dial(addrs), seconds: make([][]time.Duration, r.Measured/time.Second)}
+	if r.Design != "ebb" {
+		per100, err := strconv.ParseFloat(r.Design, 64)
+		if err != nil {
+			return result{}, err
+		}
+		return s.play(ctx, r, per100/100)
+	}
+	dir, err := os.MkdirTemp("", "ebb-stores")
+	if err != nil {
+		return result{}, err
+	}
+	defer os.RemoveAll(dir)
+	quiet := slog.New(slog.DiscardHandler)
+	node, err := server.Start(server.Config{Controller: true, Ledger: true, Relay: true, Bootstrap: true, DataDir: dir, InitialConfig: []byte(configuration), Logger: quiet})
+	if err != nil {
+		return result{}, err
+	}
+	defer node.Close()
+	if s.client, err = ebb.New(ebb.Config{Relays: []string{node.RelayAddr()}, Logger: quiet}); err != nil {
+		return result{}, err
+	}
+	defer s.client.Close()
+	return s.play(ctx, r, 0)
+}
+
+// play sends the trace. Beside it, a share of requests start plans that nothing limits, evenly paced.
+func (s *service) play(ctx context.Context, r *run, share float64) (result, error) {
+	warmup, measured := r.trace(0, -r.Warmup, 0), r.trace(1, 0, r.Measured)
+	var all errgroup.Group
+	var tokens, cpu float64
+	last := -r.Warmup
+	s.zero = time.Now().Add(r.Warmup + 20*time.Millisecond)
+	for i, q := range slices.Concat(warmup, measured) {
+		time.Sleep(time.Until(s.zero.Add(q.at)))
+		if i == len(warmup) {
+			all.Go(func() error { cpu = s.apart.cpu(ctx); return nil })
+		}
+		if q.neighbors {
+			all.Go(func() error { return s.apart.read(ctx, q.first, q.keys) })
+			continue
+		}
+		all.Go(func() error { return s.serve(ctx, q) })
+		if tokens, last = min(tokens+(q.at-last).Seconds()*share*r.Rate, 1+3*share), q.at; tokens >= 1 {
+			tokens--
+			all.Go(func() error { return s.runUnlimited(ctx, q) })
+		}
+	}
+	err := all.Wait()
+	s.Busy, s.Read = (s.apart.cpu(ctx)-cpu)/time.Since(s.zero).Seconds(), s.reading/time.Duration(max(len(slices.Concat(s.seconds...)), 1))
+	for i := 0; i+windowSeconds <= len(s.seconds) && err == nil; i++ {
+		times := slices.Sorted(slices.Values(slices.Concat(s.seconds[i : i+windowSeconds]...)))
+		s.P99 = append(s.P99, times[len(times)*99/100])
+	}
+	return s.result, err
+}
+
+func (q request) readDeep(ctx context.Context, from store) (reads int, err error) {
+	for ; reads < deepReads && err == nil; reads++ {
+		err = from.read(ctx, q.first+1+reads, q.deep)
+	}
+	return reads, err
+}
+
+func (s *service) serve(ctx context.Context, q request) error {
+	due, began := s.zero.Add(q.at), time.Now()
+	var read time.Duration
+	res, err := ebb.Do(ctx, s.client, ebb.Request{Start: due}, func(ctx context.Context) (int, error) {
+		err := s.store.read(ctx, q.first, q.keys)
+		read = time.Since(began)
+		time.Sleep(q.other)
+		return 0, err
+	}, ebb.Plans[int]{"deep": func(ctx context.Context) (int, error) { return q.readDeep(ctx, s.store) }})
+	took := time.Since(due)
+	if errors.Is(res.Err, errWrong) || (res.Label == ebb.Enhanced) != (res.Value == deepReads) {
+		return errors.Join(errWrong, res.Err)
+	}
+	if q.at < 0 {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.seconds[q.at/time.Second] = append(s.seconds[q.at/time.Second], took)
+	s.reading, s.Stall = s.reading+read, max(s.Stall, began.Sub(due))
+	if q.at >= eventAt {
+		s.Requests, s.Enhanced = s.Requests+1, s.Enhanced+res.Value/deepReads
+	}
+	return err
+}
+
+func (s *service) runUnlimited(ctx context.Context, q request) error {
+	_, err := q.readDeep(ctx, s.apart)
+	if took := time.Since(s.zero.Add(q.at)); q.at >= eventAt {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.Plans = append(s.Plans, took)
+	}
+	return err
+}

@@ -1,0 +1,80 @@
+package ebbhttp
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/extra"
+	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/internal/client"
+)
+
+// finishWithin is how long an abandoned read may go on. Cancelling it would close its connection.
+const finishWithin = time.Second
+
+// Store returns one transport, for baseline and plans alike, to an HTTP service that the configuration
+// lists as a pool of the kind store. Each request is one ebb.Read. Those of plans go through a
+// clone of baseline, so they never hold a connection that baseline is waiting for.
+//
+//	var features = &http.Client{Transport: ebbhttp.Store("features", transport)}
+//
+// A plan's answer is read whole, up to MaxBody, before RoundTrip returns. An answer of 429 or 5xx comes back as an error, and fails the plan.
+func Store(name string, baseline *http.Transport) http.RoundTripper {
+	return storeTransport{name, baseline, baseline.Clone()}
+}
+
+type storeTransport struct {
+	name               string
+	baseline, forPlans *http.Transport
+}
+
+func (t storeTransport) RoundTrip(r *http.Request) (resp *http.Response, err error) {
+	roundTrip, sent := t.baseline.RoundTrip, false
+	if _, isExtra := extra.From(r.Context()); isExtra {
+		roundTrip = t.readWhole
+	}
+	err = client.Read(r.Context(), t.name, func() (err error) {
+		sent = true
+		resp, err = roundTrip(r)
+		return err
+	})
+	if !sent && r.Body != nil {
+		_ = r.Body.Close()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return resp, nil
+}
+
+func (t storeTransport) readWhole(r *http.Request) (*http.Response, error) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(r.Context()))
+	defer cancel()
+	defer context.AfterFunc(r.Context(), func() {
+		wait.Sleep(ctx, finishWithin)
+		cancel()
+	})()
+	resp, err := t.forPlans.RoundTrip(r.WithContext(ctx))
+	if err != nil {
+		return nil, err
+	}
+	body, err := readBody(resp.Body)
+	if err != nil {
+		return nil, err
+	}
+	if resp.StatusCode == http.StatusTooManyRequests || resp.StatusCode >= http.StatusInternalServerError {
+		return nil, fmt.Errorf("ebbhttp: the store %q answered %s", t.name, resp.Status)
+	}
+	resp.Body, resp.Request = io.NopCloser(bytes.NewReader(body)), r
+	return resp, nil
+}
+
+// CloseIdleConnections is called by http.Client's method of the same name.
+func (t storeTransport) CloseIdleConnections() {
+	t.baseline.CloseIdleConnections()
+	t.forPlans.CloseIdleConnections()
+}
