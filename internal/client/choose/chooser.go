@@ -110,6 +110,9 @@ func (c *Chooser) publish(now mono.Time, old, v *view) {
 		v.pools = make([]poolNews, len(v.terms.pools))
 		v.believed, v.whole = v.terms.prices, true
 		for i, p := range v.terms.pools {
+			if p.gateless {
+				delete(c.news, p.Name)
+			}
 			n := c.newsOf(p.Name)
 			if old.terms != nil {
 				if j := old.terms.poolIndex(p.Name); j >= 0 {

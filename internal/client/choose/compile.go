@@ -62,7 +62,11 @@ type CapUse struct {
 	PerSize float64
 }
 
-type pool struct{ *pb.PoolTerms }
+type pool struct {
+	*pb.PoolTerms
+	// gateless pools ignore news of gates, which may be left from when the pool was of another kind.
+	gateless bool
+}
 
 type segment struct {
 	*pb.SegmentTerms
@@ -77,7 +81,7 @@ func Compile(t *pb.Terms) *Compiled {
 	}
 	c := &Compiled{terms: t, respelt: map[string]*segment{}}
 	for i, p := range t.Pools[:min(len(t.Pools), MaxPools)] {
-		c.pools = append(c.pools, pool{p})
+		c.pools = append(c.pools, pool{PoolTerms: p})
 		c.prices.Pools[i] = priceOf(p.Price, p.Closed)
 	}
 	c.prices.Means = c.prices.Pools
@@ -159,7 +163,8 @@ func (c *Compiled) compilePlan(t *pb.PlanTerms) plan {
 		if use.Pool < 0 || use.Or < 0 || !(s.CostMs > 0) || s.Kind < 0 || s.Kind > Local {
 			return p
 		}
-		on := c.pools[use.Pool]
+		on := &c.pools[use.Pool]
+		on.gateless = s.Kind == Store || s.Kind == Local
 		p.booked = p.booked || on.Sharded || s.Kind == Store
 		p.elastic = p.elastic || on.Sharded || use.Or != use.Pool
 		stage := Stage{

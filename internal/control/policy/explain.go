@@ -67,13 +67,16 @@ func (b *Brain) Explain(_ mono.Time, name string) (*pb.Explanation, error) {
 	recent := b.traffic.recent()
 	shares := map[cause]float64{}
 	if c, ok := b.blanketCause(p); ok {
-		shares[c] = 1
+		if shares[c] = 1; c.kind != "traffic" {
+			recent = &recentEndings{} // They are from before it.
+		}
 	} else {
 		b.sampleCauses(p, shares)
 		unchosenCauses(name, recent, shares)
 		b.endingCauses(b.plans[p], recent, shares)
 	}
 	e := &pb.Explanation{Plan: name, Coverage: recent.share(name, choose.Enhanced)}
+	balance(shares, 1-e.Coverage)
 	for c, share := range shares {
 		if share >= leastShown {
 			e.Constraints = append(e.Constraints, &pb.Constraint{Kind: c.kind, Name: c.name, Share: share, Detail: c.sentence()})
@@ -136,7 +139,10 @@ func (b *Brain) endingCauses(p *plan, recent *recentEndings, shares map[cause]fl
 	shares[cause{"ramping", name, rampingText}] = max(recent.share(name, choose.Ramping)-shares[b.tollCause(name)], 0)
 	shares[cause{"gates", name, refused}] = recent.share(name, choose.Refused)
 	shares[cause{"shard", name, shardText}] = recent.share(name, choose.ShardBusy)
-	shares[cause{"cutoff", name, "Attempts of %s began, and were not complete by the cutoff."}] = recent.share(name, choose.Late)
+	shares[cause{"cutoff", name, lateText}] = recent.share(name, choose.Late)
+	shares[cause{"cutoff", name, tooOldText}] = recent.share(name, choose.NoCutoff)
+	shares[cause{"cap", b.fullestCap(p), cappedText}] = recent.share(name, choose.Capped)
+	shares[cause{"store", b.busiestStore(p), storeBusyText}] = recent.share(name, choose.StoreBusy)
 	troubles := b.traffic.troubles.of(name, recent.requests)
 
 	// Requests that found no host, beyond those that a closed pool or a dispatcher accounts for.
@@ -313,11 +319,13 @@ func (b *Brain) dearest(m *market, p, tier int, prices *choose.Prices) cause {
 	uses, draws := m.compiled.Uses(p)
 	worst := uses[0].Pool
 	for _, u := range uses {
-		on := u.Pool
-		if prices.Pools[u.Or] < prices.Pools[on] {
-			on = u.Or
+		on, price := u.Pool, prices.Pools[u.Pool]
+		if u.AnyShard {
+			price = prices.Means[on]
+		} else if prices.Pools[u.Or] < price {
+			on, price = u.Or, prices.Pools[u.Or]
 		}
-		if byPool[on] += u.CostMs * prices.Pools[on]; byPool[on] > byPool[worst] {
+		if byPool[on] += u.CostMs * price; byPool[on] > byPool[worst] {
 			worst = on
 		}
 	}
@@ -331,6 +339,8 @@ func (b *Brain) dearest(m *market, p, tier int, prices *choose.Prices) cause {
 	}
 	pool, tiers := b.pools[worst], m.tiers[worst]
 	switch closed := math.IsInf(byPool[worst], 1); {
+	case closed && !pool.Gated():
+		return cause{"pool", pool.Name, "Pool %s has no spare capacity, as far as the clients have reported."}
 	case closed && tiers != nil:
 		return cause{"shard", pool.Name, "These requests' shards of %s have " + noLiveGate + "." + b.strayGate()}
 	case closed:
@@ -341,6 +351,8 @@ func (b *Brain) dearest(m *market, p, tier int, prices *choose.Prices) cause {
 		return cause{"guard", "", "Extra work slowed baseline at the clients, so every pool's share was cut."}
 	case pool.booking(b.limit) < pool.booking(1):
 		return cause{"limit", pool.Name, fmt.Sprintf("An operator has limited extra work to %.0f%% of the spare capacity of %%s.", b.limit*100)}
+	case pool.Store:
+		return b.storeCause(pool)
 	case tiers != nil && prices.Pools[worst] > 1.25*cheapest(tiers):
 		return cause{"shard", pool.Name + "/" + tiers[tier].shard, "Shard %s is fuller than the others."}
 	case pool.cutBy == pb.HarmTest_HARM_TEST_GATES:

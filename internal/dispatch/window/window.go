@@ -33,7 +33,9 @@ func SlowRead(p99, quickest time.Duration, share float64) time.Duration {
 }
 
 // MayGoOn reports whether a plan whose slowest read took so long may read the store again.
-func MayGoOn(slowest, slowRead time.Duration) bool { return float64(slowest) <= giveUpAt*float64(slowRead) }
+func MayGoOn(slowest, slowRead time.Duration) bool {
+	return float64(slowest) <= giveUpAt*float64(slowRead)
+}
 
 // Window is not safe for concurrent use. The zero value is at the lowest limit.
 type Window struct {
