@@ -93,7 +93,7 @@ type gateTally struct {
 
 type (
 	latencyTally struct{ quiet, active Sketch }
-	useTally     struct{ total, baseline, usable, extra, stolen, squeezed float64 }
+	useTally     struct{ total, baseline, usable, extra, surplus, stolen, squeezed float64 }
 	stageTally   struct {
 		units, seconds, lost float64
 		sizes                table[uint32, sizeTally]
@@ -163,10 +163,11 @@ func (u *useTally) merge(r *pb.GateUse) {
 	u.baseline += min(amount(r.GetBaseline()), total)
 	u.usable += min(amount(r.GetUsable()), total)
 	u.extra += amount(r.GetExtra())
+	u.surplus += min(amount(r.GetSurplus()), total)
 	u.stolen += min(amount(r.GetStolen()), total)
 	u.squeezed += min(amount(r.GetSqueezed()), total)
 }
 
 func (u *useTally) report() *pb.GateUse {
-	return &pb.GateUse{Total: u.total, Baseline: u.baseline, Usable: u.usable, Extra: u.extra, Stolen: u.stolen, Squeezed: u.squeezed}
+	return &pb.GateUse{Total: u.total, Baseline: u.baseline, Usable: u.usable, Extra: u.extra, Surplus: u.surplus, Stolen: u.stolen, Squeezed: u.squeezed}
 }
