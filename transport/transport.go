@@ -16,6 +16,8 @@ import (
 	"strconv"
 	"syscall"
 	"time"
+
+	clusters "github.com/lanternfeed/ebb/internal/wire/identity"
 )
 
 // handshakeTimeout bounds how long a peer that has proved nothing can hold a connection.
@@ -36,6 +38,9 @@ type Config struct {
 	CertDir string
 	// Insecure allows plain TCP off loopback. It has no effect beside CertDir.
 	Insecure bool
+	// Cluster is the id of the Ebb cluster to work for, as `ebb id` prints it. Servers of any other are refused.
+	// If it is empty, a client or gate does no extra work while its relays name different clusters.
+	Cluster string
 	// Wrap, if set, wraps each dialed connection beneath TLS. Its Write must not block.
 	Wrap func(c net.Conn, addr string) net.Conn
 	// WrapAccepted is Wrap for the connections that Listen and GRPCServer accept.
@@ -47,16 +52,16 @@ type Config struct {
 	haste   time.Duration         // if set, by tests, it stands for the limit on headers and for recheckEvery
 }
 
-// FromEnv reads EBB_CERTS and EBB_INSECURE. Anything but a true value leaves Insecure off.
+// FromEnv reads EBB_CERTS, EBB_CLUSTER and EBB_INSECURE. Anything but a true value leaves Insecure off.
 func FromEnv() Config {
 	insecure, _ := strconv.ParseBool(os.Getenv("EBB_INSECURE"))
-	return Config{CertDir: os.Getenv("EBB_CERTS"), Insecure: insecure}
+	return Config{CertDir: os.Getenv("EBB_CERTS"), Insecure: insecure, Cluster: os.Getenv("EBB_CLUSTER")}
 }
 
-// Validate reports certificates that cannot be used, without touching the network.
+// Validate reports an id or certificates that cannot be used, without touching the network.
 func (c Config) Validate() error {
-	if c.CertDir == "" {
-		return nil
+	if _, err := clusters.Parse(c.Cluster); err != nil || c.CertDir == "" {
+		return err
 	}
 	folder, now := folderAt(c.CertDir), time.Now()
 	id, err := folder.current(now)
@@ -72,6 +77,9 @@ func (c Config) Validate() error {
 // Load is Validate for a process that also serves baseline, and so must start. Certificates that can be read
 // pass with a warning in the log, even if peers will refuse them until they are replaced.
 func (c Config) Load() error {
+	if _, err := clusters.Parse(c.Cluster); err != nil {
+		return err
+	}
 	_, err := c.tlsConfig(nil)
 	return err
 }

@@ -6,14 +6,15 @@ import (
 	"github.com/lanternfeed/ebb/transport"
 )
 
-// securityFlags say how a command proves who it is. Embed them with `embed:""`.
+// securityFlags say how a command proves who it is, and which cluster it means. Embed them with `embed:""`.
 type securityFlags struct {
 	Certs    string `env:"EBB_CERTS" placeholder:"DIR" help:"Folder with ca.crt, tls.crt and tls.key. Turns on mutual TLS."`
+	Cluster  string `env:"EBB_CLUSTER" placeholder:"ID" help:"The cluster's id, as ebb id prints it. Servers of any other cluster are refused."`
 	Insecure bool   `env:"EBB_INSECURE" help:"Allow plain text off loopback. Whoever can connect then has every role."`
 }
 
 func (f securityFlags) transport() transport.Config {
-	return transport.Config{CertDir: f.Certs, Insecure: f.Insecure}
+	return transport.Config{CertDir: f.Certs, Insecure: f.Insecure, Cluster: strings.TrimSpace(f.Cluster)}
 }
 
 // clusterFlags say how a command reaches a running cluster. Embed them with `embed:""`.

@@ -29,9 +29,9 @@ type labCmd struct {
 type pairFlags struct {
 	Out        string        `required:"" placeholder:"DIR" help:"Folder for the raw files and the report."`
 	Overwrite  bool          `help:"Delete the runs that the folder already holds."`
-	Hosts      *int           `placeholder:"N" help:"How many hosts (default: the scenario's, or 25)."`
-	HostCores  *int           `placeholder:"N" help:"Cores for each host (default: the scenario's, or 1)."`
-	Shards *int           `placeholder:"N" help:"How many feature shards (default: the scenario's)."`
+	Hosts      *int          `placeholder:"N" help:"How many hosts (default: the scenario's, or 25)."`
+	HostCores  *int          `placeholder:"N" help:"Cores for each host (default: the scenario's, or 1)."`
+	Shards     *int          `placeholder:"N" help:"How many feature shards (default: the scenario's)."`
 	Cells      int           `help:"How many cells (default: as many as leave each 25 hosts)."`
 	Pairs      int           `default:"3" help:"Pairs of runs (default ${default}). More are added, up to 9, while the verdict is inconclusive."`
 	NoMore     bool          `name:"no-more-pairs" help:"Add no pairs."`

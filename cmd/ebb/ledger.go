@@ -15,6 +15,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/ops/statusview"
 	"github.com/lanternfeed/ebb/internal/quorum"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/wire/identity"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -31,7 +32,7 @@ func (f adminFlags) withLedger(ctx context.Context, out *console, do func(ledger
 	var addrs []string
 	if err := f.withAdmin(ctx, out, func(ctx context.Context, cluster *admin.Client) error {
 		where, err := cluster.Locate(ctx)
-		addrs = where.GetLedgers()
+		addrs, f.Cluster = where.GetLedgers(), where.GetCluster()
 		return err
 	}); err != nil {
 		return err
@@ -145,7 +146,7 @@ type ledgerStatusCmd struct{ adminFlags }
 
 func (c *ledgerStatusCmd) Run(ctx context.Context, out *console) error {
 	return c.withLedger(ctx, out, func(ledger *ledgerclient.Client, addrs []string) error {
-		nodes := ledger.DescribeAll(ctx, c.seated(ctx, addrs), c.Timeout)
+		nodes := ledger.DescribeAll(ctx, c.seated(ctx, ledger.ID(), addrs), c.Timeout)
 		err := out.print(nodes, func(w io.Writer) {
 			fmt.Fprintln(w, "NODE\tASSIGNMENTS\tOUTCOMES\tUSED\tFREE\tDAYS LEFT\tNOTE")
 			for _, node := range nodes.Nodes {
@@ -162,10 +163,10 @@ func (c *ledgerStatusCmd) Run(ctx context.Context, out *console) error {
 }
 
 // seated returns the ledger's present members, which a server's flags lag after `members replace`.
-func (c *ledgerStatusCmd) seated(ctx context.Context, known []string) (addrs []string) {
+func (c *ledgerStatusCmd) seated(ctx context.Context, id identity.Group, known []string) (addrs []string) {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	members, err := quorum.Admin{Group: admin.LedgerGroup, Addrs: known, Transport: c.transport()}.Members(ctx)
+	members, err := quorum.Admin{Group: admin.LedgerGroup, ID: id, Addrs: known, Transport: c.transport()}.Members(ctx)
 	if err != nil {
 		return known // Asking them says why each does not answer.
 	}

@@ -23,6 +23,8 @@ type commands struct {
 
 	Server    serverCmd    `cmd:"" group:"Run" help:"Run a controller, a ledger node, a relay, or all three."`
 	Bootstrap bootstrapCmd `cmd:"" group:"Run" help:"Create a cluster out of running servers, unless it exists."`
+	ID        idCmd        `cmd:"" group:"Run" help:"Print the cluster's id, or make one for a new cluster."`
+	Import    importCmd    `cmd:"" group:"Run" help:"Move another cluster, or a stopped server's folder, into this cluster, and retire it."`
 	Proxy     proxyCmd     `cmd:"" group:"Run" help:"Be the gate of a model server that cannot be changed."`
 	Front     frontCmd     `cmd:"" group:"Run" help:"Be the client for a front end in any language, on the way to its model server."`
 	Certs     certsCmd     `cmd:"" group:"Run" help:"Make a trial CA and a certificate for each role, or renew them."`

@@ -12,13 +12,13 @@ import (
 	"github.com/lanternfeed/ebb/internal/ops/admin"
 	"github.com/lanternfeed/ebb/internal/ops/statusview"
 	"github.com/lanternfeed/ebb/internal/quorum"
+	"github.com/lanternfeed/ebb/internal/wire/identity"
 )
 
 type membersCmd struct {
 	List     membersListCmd     `cmd:"" default:"withargs" help:"Show each node's state, and whom it awaits. This is the default."`
 	Replace  membersReplaceCmd  `cmd:"" help:"Give a node's seat to a running node at another address."`
-	Add      membersAddCmd      `cmd:"" help:"Add a seat for a running node."`
-	Remove   membersRemoveCmd   `cmd:"" help:"Remove a node's seat."`
+	Resize   membersResizeCmd   `cmd:"" name:"add" aliases:"remove" hidden:"" passthrough:""`
 	Override membersOverrideCmd `cmd:"" help:"Let a starting node stop waiting for nodes that are gone. Can lose data."`
 	Rebuild  membersRebuildCmd  `cmd:"" help:"Make one node the only voter, after most disks are lost. Can lose data."`
 }
@@ -29,10 +29,11 @@ func (f adminFlags) groups(ctx context.Context, cluster *admin.Client) ([]quorum
 	if err != nil {
 		return nil, err
 	}
+	id, _ := identity.Parse(where.GetCluster()) // Locate has checked it.
 	var groups []quorum.Admin
 	for _, g := range []quorum.Admin{
-		{Group: admin.ControllerGroup, Addrs: where.GetControllers(), Transport: f.transport()},
-		{Group: admin.LedgerGroup, Addrs: where.GetLedgers(), Transport: f.transport()},
+		{Group: admin.ControllerGroup, ID: id.Controller, Addrs: where.GetControllers(), Transport: f.transport()},
+		{Group: admin.LedgerGroup, ID: id.Ledger, Addrs: where.GetLedgers(), Transport: f.transport()},
 	} {
 		if len(g.Addrs) > 0 {
 			groups = append(groups, g)
@@ -129,23 +130,13 @@ func (c *membersReplaceCmd) Run(ctx context.Context, out *console) error {
 	})
 }
 
-type membersAddCmd struct {
-	Addr string `arg:"" help:"The node's address."`
-	groupFlags
+// membersResizeCmd says what has become of two commands of version 0.3.
+type membersResizeCmd struct {
+	Args []string `arg:"" optional:""`
 }
 
-func (c *membersAddCmd) Run(ctx context.Context, out *console) error {
-	return c.change(ctx, out, c.Addr+" has a seat", func(ctx context.Context, g quorum.Admin) error {
-		return g.Replace(ctx, "", c.Addr)
-	})
-}
-
-type membersRemoveCmd membersAddCmd
-
-func (c *membersRemoveCmd) Run(ctx context.Context, out *console) error {
-	return c.change(ctx, out, c.Addr+" has lost its seat", func(ctx context.Context, g quorum.Admin) error {
-		return g.Replace(ctx, c.Addr, "")
-	})
+func (*membersResizeCmd) Run() error {
+	return badInput(errors.New("a cluster's size is fixed: `ebb members replace` moves a member, and `ebb import` moves everything into a new cluster of another size"))
 }
 
 type membersOverrideCmd struct {

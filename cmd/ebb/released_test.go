@@ -6,8 +6,11 @@ import (
 	"archive/zip"
 	"encoding/csv"
 	"encoding/json"
+	"fmt"
 	"io/fs"
 	"math"
+	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,7 +28,7 @@ import (
 	"github.com/lanternfeed/ebb/transport"
 )
 
-// released is what a pilot built at e6f8121 left on disk, and what that build said of it. See make.go beside it.
+// released is what a cluster of an earlier version left on disk, and what that build said of it. See make.go beside it.
 type released struct {
 	*testing.T
 	files fs.FS
@@ -33,15 +36,19 @@ type released struct {
 
 func (r released) read(name string) []byte { return must(fs.ReadFile(r.files, name)) }
 
-// start runs a server on dir, with its clock at the time of the release's last write.
+// start runs a single node on dir.
 func (r released) start(dir string) *server.Server {
+	return r.startWith(server.Config{Bootstrap: true, DataDir: dir})
+}
+
+// startWith runs a server with every role, and with its clock at the time of the release's last write.
+func (r released) startWith(cfg server.Config) *server.Server {
 	var then time.Time
 	must(0, then.UnmarshalText(r.read("time")))
 	began := time.Now()
-	s := must(server.Start(server.Config{
-		Controller: true, Ledger: true, Relay: true, Bootstrap: true, DataDir: dir, Logger: quiet,
-		WallClock: func() time.Time { return then.Add(time.Since(began)) },
-	}))
+	cfg.Controller, cfg.Ledger, cfg.Relay, cfg.Logger = true, true, true, quiet
+	cfg.WallClock = func() time.Time { return then.Add(time.Since(began)) }
+	s := must(server.Start(cfg))
 	r.Cleanup(func() { s.Close() })
 	return s
 }
@@ -163,4 +170,91 @@ func TestWhatTheReleaseWroteOpensWhole(t *testing.T) {
 		r.checkRecords(addr)
 		r.checkEstimates(addr)
 	})
+}
+
+// unpack returns a copy of one of the release's folders.
+func (r released) unpack(folder string) string {
+	dir := r.TempDir()
+	must(0, os.CopyFS(dir, must(fs.Sub(r.files, folder))))
+	return dir
+}
+
+// claimAddrs returns the addresses that the folders hold, once no other run of this test is using them.
+func (r released) claimAddrs() []string {
+	addrs := strings.Split(string(r.read("addrs")), ",")
+	first := netip.MustParseAddrPort(addrs[0])
+	eventually(r, "the stored addresses to be free", func() bool {
+		lock, err := net.Listen("tcp", netip.AddrPortFrom(first.Addr(), first.Port()+5).String())
+		if err == nil {
+			r.Cleanup(func() { lock.Close() })
+		}
+		return err == nil
+	})
+	return addrs
+}
+
+// checkGroups starts the folders with the flags that they had, and then with their id and flags that name five nodes.
+func (r released) checkGroups() {
+	addrs := r.claimAddrs()
+	cfg, dirs, servers := server.Config{Controllers: addrs, Ledgers: addrs}, map[string]string{}, map[string]*server.Server{}
+	for i, addr := range addrs {
+		dirs[addr] = r.unpack(fmt.Sprint("node", i))
+	}
+	for range 2 {
+		for _, s := range servers {
+			must(0, s.Close())
+		}
+		for cfg.Listen, cfg.DataDir = range dirs {
+			servers[cfg.Listen] = r.startWith(cfg)
+		}
+		r.checkRecords(addrs[0])
+		r.checkEstimates(addrs[0])
+		r.checkController(addrs[0])
+		cfg.Transport.Cluster = expect(r, 0, fmt.Sprintf("c%d-", len(addrs)), "id", "--server", strings.Join(addrs, ","))
+		for len(cfg.Ledgers) < 5 {
+			cfg.Ledgers = append(slices.Clip(cfg.Ledgers), freeAddr())
+		}
+		cfg.Controllers = cfg.Ledgers
+	}
+	r.checkTokens(servers[addrs[0]])
+	if _, err := fs.Stat(r.files, "before-resizing"); err == nil {
+		expect(r, exitFailed, "belongs to the cluster", "server", "--cluster", cfg.Transport.Cluster,
+			"--data", r.unpack("before-resizing"), "--listen", freeAddr(), "--http", "127.0.0.1:0")
+	}
+}
+
+// checkImport moves the first node's folder into a new cluster, and restores the backup into another.
+func (r released) checkImport() {
+	s, folder := r.start(r.TempDir()), r.unpack("node0")
+	expect(r, 0, "Extra work is stopped", "import", "--folder", folder, "--server", s.Addr())
+	expect(r, 0, string(r.read("second.yaml")), "config", "show", "--server", s.Addr())
+	r.checkRecords(s.Addr())
+	r.checkEstimates(s.Addr())
+	r.checkTokens(s)
+	expect(r, 0, "The limit of 40% still holds", "resume", "--server", s.Addr())
+	if again := expect(r, 0, "Imported 0 rows", "import", "--folder", folder, "--server", s.Addr()); strings.Contains(again, "stopped") {
+		r.Errorf("a second import undid the resume:\n%s", again)
+	}
+
+	addr := r.start(r.TempDir()).Addr()
+	expect(r, 0, "The estimates are the backup's", "ledger", "restore", writeFile(r, "backup", string(r.read("backup"))), "--server", addr)
+	r.checkRecords(addr)
+	r.checkEstimates(addr)
+}
+
+func TestGroupsOfEverySizeThatEarlierVersionsMadeOpenWhole(t *testing.T) {
+	t.Parallel()
+	for _, version := range []string{"0.2", "0.3"} {
+		archive := must(zip.OpenReader("testdata/groups/" + version + ".zip"))
+		t.Cleanup(func() { archive.Close() })
+		for _, shape := range must(fs.ReadDir(archive, ".")) {
+			t.Run(version+"/"+shape.Name(), func(t *testing.T) {
+				t.Parallel()
+				r := released{t, must(fs.Sub(archive, shape.Name()))}
+				if r.checkGroups(); strings.HasSuffix(shape.Name(), "-to-1") || shape.Name() == "3-to-3" {
+					r.checkImport()
+				}
+			})
+		}
+	}
 }

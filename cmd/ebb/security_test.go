@@ -41,7 +41,7 @@ func mayCall(method string) []transport.Role {
 	case "Admin/Locate", "Admin/Status", "Admin/Explain", "Admin/Confirm", "Admin/GetConfig", "Admin/History",
 		"Ledger/Estimate", "Ledger/Scan", "Ledger/Describe", "Quorum/Probe":
 		return []transport.Role{transport.Viewer, transport.Operator, transport.Server}
-	case "Admin/Change", "Ledger/Restore", "Ledger/Prune":
+	case "Admin/Change", "Ledger/Restore", "Ledger/Prune", "Ledger/Keys", "Admin/Bequeath", "Admin/Inherit", "Quorum/Retire":
 		return []transport.Role{transport.Operator}
 	case "Quorum/Bootstrap", "Quorum/Replace", "Quorum/Override", "Quorum/Rebuild":
 		return []transport.Role{transport.Operator, transport.Server}

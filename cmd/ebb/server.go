@@ -31,7 +31,7 @@ type serverCmd struct {
 	Roles     []string `name:"role" enum:"controller,ledger,relay" default:"controller,ledger,relay" help:"Roles to run (default ${default})."`
 	Config    string   `placeholder:"FILE" help:"The first configuration. Once the cluster has one, use config apply."`
 	Data      string   `default:"ebb-data" placeholder:"DIR" help:"Folder for the controller and the ledger (default ${default})."`
-	Bootstrap bool     `help:"Create the cluster, if it does not exist, with this server as its only node."`
+	Bootstrap bool     `help:"If the folder is empty, create a cluster with a fresh id and this server as its only node."`
 	groupAddrs
 
 	Listen      string `default:"127.0.0.1:7400" placeholder:"ADDR" help:"Address for commands and other servers (default ${default})."`
@@ -47,9 +47,6 @@ func (c *serverCmd) config() (cfg server.Config, err error) {
 		Controller: slices.Contains(c.Roles, "controller"), Ledger: slices.Contains(c.Roles, "ledger"), Relay: slices.Contains(c.Roles, "relay"),
 		Listen: c.Listen, Advertise: c.Advertise, RelayListen: c.RelayListen, Controllers: c.Controllers, Ledgers: c.Ledgers,
 		Transport: c.transport(), DataDir: c.Data, Bootstrap: c.Bootstrap, MaxPeers: c.MaxPeers,
-	}
-	if c.Bootstrap && (cfg.Controller && len(c.Controllers) > 1 || cfg.Ledger && len(c.Ledgers) > 1) {
-		return cfg, errors.New("--bootstrap is for a single node: start every node without it, then run `ebb bootstrap` once")
 	}
 	if c.Config != "" {
 		if !cfg.Controller {
@@ -90,11 +87,7 @@ func (c *serverCmd) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	defer node.Close()
-	site, err := newServerSite(cfg, node)
-	if err != nil {
-		return err
-	}
-	defer site.close()
+	site := newServerSite(cfg, node)
 	routes.Handle("/", site.routes())
 
 	running, ctx := errgroup.WithContext(ctx)
@@ -127,7 +120,7 @@ func (c *serverCmd) advise(ctx context.Context, node *server.Server, cluster *ad
 	}
 	for group, member := range node.Stats().Members {
 		if member.State == "empty" {
-			slog.Warn("this node is empty and has found no cluster; to create one, use --bootstrap or run `ebb bootstrap`", "group", group)
+			slog.Warn("this node is empty and has found no cluster; for a new one, run `ebb bootstrap`, and otherwise check that its list names the other members", "group", group)
 		}
 	}
 	if c.Config == "" {
@@ -158,7 +151,17 @@ func (c *bootstrapCmd) Run(ctx context.Context, out *console) error {
 	if err := server.Bootstrap(ctx, c.transport(), c.Controllers, c.Ledgers); err != nil {
 		return err
 	}
-	return out.print(map[string][]string{"controllers": c.Controllers, "ledgers": c.Ledgers}, func(w io.Writer) {
-		fmt.Fprintln(w, "The cluster exists. `ebb members` shows its nodes.")
+	id, err := admin.IDOf(ctx, c.transport(), c.Controllers, c.Ledgers)
+	if err != nil {
+		return err
+	}
+	return out.print(bootstrapped{id.String(), c.Controllers, c.Ledgers}, func(w io.Writer) {
+		fmt.Fprintf(w, "The cluster exists. `ebb members` shows its nodes.\nEBB_CLUSTER\t%v\n", id)
 	})
+}
+
+type bootstrapped struct {
+	Cluster     string   `json:"cluster"`
+	Controllers []string `json:"controllers"`
+	Ledgers     []string `json:"ledgers"`
 }

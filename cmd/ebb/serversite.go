@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"net/http"
 
 	"github.com/lanternfeed/ebb/internal/ops/admin"
@@ -20,8 +19,8 @@ type serverSite struct {
 	ledger  *ledgerclient.Tally // wherever the ledger's addresses are known
 }
 
-func newServerSite(cfg server.Config, node *server.Server) (site *serverSite, err error) {
-	site = &serverSite{metrics: metrics.Server{
+func newServerSite(cfg server.Config, node *server.Server) *serverSite {
+	site := &serverSite{metrics: metrics.Server{
 		Stats: node.Stats,
 		Seats: map[string]int{admin.ControllerGroup: len(cfg.Controllers), admin.LedgerGroup: len(cfg.Ledgers)},
 	}}
@@ -29,14 +28,11 @@ func newServerSite(cfg server.Config, node *server.Server) (site *serverSite, er
 		site.ledger = ledgerclient.NewTally(ledger)
 		site.metrics.Outcomes = site.ledger.Counts
 	}
-	self := []string{cmp.Or(cfg.Advertise, node.Addr())}
 	if cfg.Controller {
-		if site.cluster, err = admin.Dial(cfg.Transport, self); err != nil {
-			return nil, err
-		}
+		site.cluster = node.Controllers()
 		site.metrics.Status, site.page = site.cluster.Status, statuspage.New(site.cluster.Status)
 	}
-	return site, nil
+	return site
 }
 
 func (s *serverSite) routes() http.Handler {
@@ -48,10 +44,4 @@ func (s *serverSite) routes() http.Handler {
 		mux.Handle("POST /v1/outcomes", transport.Require(ledgerclient.OutcomeHandler(s.ledger), transport.Recorder))
 	}
 	return mux
-}
-
-func (s *serverSite) close() {
-	if s.cluster != nil {
-		_ = s.cluster.Close()
-	}
 }

@@ -35,6 +35,7 @@ type route struct {
 	mu       sync.Mutex // guards the rest, and every attempt; frames are only queued under it
 	core     *place.Route
 	cell     string
+	cluster  string
 	relays   []string
 	timer    *time.Timer
 	due      mono.Time
@@ -102,9 +103,9 @@ func (r *route) want() {
 }
 
 // aim takes the relay's word on the client's cell.
-func (r *route) aim(cell string, relays []string) {
+func (r *route) aim(cluster, cell string, relays []string) {
 	r.step(func(now mono.Time) {
-		r.cell, r.relays = cell, relays
+		r.cluster, r.cell, r.relays = cluster, cell, relays
 		r.aimLocked(now)
 	})
 }
@@ -162,7 +163,7 @@ func (r *route) Dial(l *place.Line, cell string) {
 	}
 	ctx, cancel := context.WithCancel(r.ctx)
 	out := link.NewQueue()
-	out.Put(lanewire.DispatchHello, &pb.DispatchHello{Cell: cell}, 0)
+	out.Put(lanewire.DispatchHello, &pb.DispatchHello{Cluster: r.cluster, Cell: cell}, 0)
 	l.Link = &line{out, cancel}
 	r.running.Go(func() {
 		err := r.converse(ctx, l, out)

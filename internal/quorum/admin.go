@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/internal/wire/identity"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -23,45 +24,47 @@ const adminRetry = 50 * time.Millisecond
 // or server, Bootstrap operator or server, and the rest operator.
 type Admin struct {
 	Group string
+	// ID is the group that is meant. Nodes of any other refuse its changes. If it is zero, nothing is checked.
+	ID identity.Group
 	// Addrs are nodes of the group. One that answers is enough, except to create it.
 	Addrs     []string
 	Transport transport.Config
 }
 
-// Replace gives oldAddr's seat to newAddr, retrying until ctx ends. An empty
-// oldAddr adds a seat, and an empty newAddr removes one. An empty node at newAddr
+// Replace gives oldAddr's seat to newAddr, retrying until ctx ends. An empty node at newAddr
 // that has a member among its Peers then joins by itself. It returns once the
 // group no longer needs oldAddr's disk.
 func (a Admin) Replace(ctx context.Context, oldAddr, newAddr string) error {
-	var members []Member
+	return a.onLeader(ctx, func(ctx context.Context, conn *grpc.ClientConn) (*pb.QuorumReply, error) {
+		return pb.NewQuorumClient(conn).Replace(ctx, &pb.QuorumReplaceRequest{Group: a.Group, OldAddr: oldAddr, NewAddr: newAddr})
+	})
+}
+
+// Retire makes the group refuse every later write, for good, retrying until ctx ends. It can still be read.
+// A dry run only waits until that could be done.
+func (a Admin) Retire(ctx context.Context, successor identity.ID, dryRun bool) error {
+	return a.onLeader(ctx, func(ctx context.Context, conn *grpc.ClientConn) (*pb.QuorumReply, error) {
+		return pb.NewQuorumClient(conn).Retire(ctx, &pb.QuorumRetireRequest{Group: a.Group, Successor: successor.String(), DryRun: dryRun})
+	})
+}
+
+func (a Admin) onLeader(ctx context.Context, change func(context.Context, *grpc.ClientConn) (*pb.QuorumReply, error)) error {
 	candidates := func() []string {
-		members, _ = a.Members(ctx)
+		members, _ := a.Members(ctx)
 		return a.leaders(members)
 	}
 	return retry(ctx, candidates, func(addr string) error {
-		if err := checkNoCopiesLead(members); err != nil {
-			return err
-		}
-		_, err := invoke(ctx, a, addr, func(ctx context.Context, conn *grpc.ClientConn) (*pb.QuorumReply, error) {
-			return pb.NewQuorumClient(conn).Replace(ctx, &pb.QuorumReplaceRequest{Group: a.Group, OldAddr: oldAddr, NewAddr: newAddr})
-		})
+		_, err := invoke(a.addressed(ctx), a, addr, change)
 		return err
 	})
 }
 
-// checkNoCopiesLead fails if two leaders have one id. The one that got a seat would make the other a stray.
-func checkNoCopiesLead(members []Member) error {
-	leaders := map[string]string{}
-	for _, m := range members {
-		if m.State != stateName(pb.QuorumState_QUORUM_STATE_LEADER) {
-			continue
-		}
-		if other, seen := leaders[m.ID]; seen && other != m.Addr {
-			return status.Errorf(codes.FailedPrecondition, "%s and %s both lead, on copies of one folder; stop the one that is not in use, and restart the other", other, m.Addr)
-		}
-		leaders[m.ID] = m.Addr
+// addressed returns a context whose calls only nodes of this group accept.
+func (a Admin) addressed(ctx context.Context) context.Context {
+	if !a.ID.Known() {
+		return ctx
 	}
-	return nil
+	return identity.Address(ctx, a.Group, a.ID)
 }
 
 // leaders returns the nodes to try a change on.
@@ -87,14 +90,7 @@ func (a Admin) leaders(members []Member) (addrs []string) {
 // hear. It loses nothing unless that node's disk is stale. A node that returns
 // with more than the others then held is foreign.
 func (a Admin) Override(ctx context.Context, addr string) error {
-	_, err := invoke(ctx, a, addr, func(ctx context.Context, conn *grpc.ClientConn) (*pb.QuorumReply, error) {
-		s, err := pb.NewQuorumClient(conn).Probe(ctx, &pb.QuorumRequest{Group: a.Group})
-		if err != nil {
-			return nil, err
-		}
-		if err := checkFollowsOverrides(addr, s); err != nil && s.Leader == "" { // It would not refuse by itself.
-			return nil, statusOf(err)
-		}
+	_, err := invoke(a.addressed(ctx), a, addr, func(ctx context.Context, conn *grpc.ClientConn) (*pb.QuorumReply, error) {
 		return pb.NewQuorumClient(conn).Override(ctx, &pb.QuorumRequest{Group: a.Group})
 	})
 	return err
@@ -103,7 +99,7 @@ func (a Admin) Override(ctx context.Context, addr string) error {
 // Rebuild makes the node at addr the only voter, after a majority of disks are
 // lost. Whatever that node lacks is gone. Empty nodes at the other seats then join.
 func (a Admin) Rebuild(ctx context.Context, addr string) error {
-	_, err := invoke(ctx, a, addr, func(ctx context.Context, conn *grpc.ClientConn) (*pb.QuorumReply, error) {
+	_, err := invoke(a.addressed(ctx), a, addr, func(ctx context.Context, conn *grpc.ClientConn) (*pb.QuorumReply, error) {
 		return pb.NewQuorumClient(conn).Rebuild(ctx, &pb.QuorumRequest{Group: a.Group})
 	})
 	return err

@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -100,30 +101,17 @@ func TestReplaceMovesTheLeadersSeat(t *testing.T) {
 	}
 }
 
-func TestGroupGrowsAndShrinks(t *testing.T) {
+func TestAGroupNeitherGrowsNorShrinks(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1)
-	first := c.hosts[0]
-	c.write(10)
-	alone := first.image()
-	wantError(t, c.admin().Replace(c.ctx(), first.addr, "127.0.0.1:1"), "no majority")
-	wantError(t, c.admin().Replace(c.ctx(), "127.0.0.1:1", ""), "no seat is at 127.0.0.1:1")
-	wantError(t, c.admin().Replace(c.ctx(), first.addr, "nonsense"), "host:port")
-	for range 2 {
-		c.replace("", c.joinNewHost().addr)
-		c.verify()
+	for _, size := range []int{1, 3} {
+		c := startCluster(t, size)
+		wantError(t, c.admin().Replace(c.ctx(), "", "127.0.0.1:1"), "size is fixed")
+		wantError(t, c.admin().Replace(c.ctx(), c.hosts[0].addr, ""), "size is fixed")
+		wantError(t, c.admin().Replace(c.ctx(), c.hosts[0].addr, "nonsense"), "host:port")
+		if size == 1 {
+			wantError(t, c.admin().Replace(c.ctx(), c.hosts[0].addr, "127.0.0.1:1"), "to move a single node")
+		}
 	}
-
-	kill(c.hosts...)
-	first.disk = alone
-	start(first)
-	c.staysDown("its disk dates from when it was alone")
-	start(c.except(first)...)
-	c.verify()
-
-	c.replace(first.addr, "")
-	kill(first)
-	c.verify()
 }
 
 func TestRebuildAfterAMajorityOfDisksAreLost(t *testing.T) {
@@ -207,12 +195,13 @@ func TestBootstrapRefusesNodesThatWouldNotFormOneGroup(t *testing.T) {
 	wantError(t, err, "has no seat for")
 }
 
-func TestAnAddJustAfterAPromotionIsNotRefused(t *testing.T) {
+func TestAReplacementJustAfterAPromotionIsNotRefused(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1, func(cfg *Config) { cfg.tick = defaultTick })
-	c.replace("", c.joinNewHost().addr)
-	c.eventually("the second node votes", func() bool { return len(c.hosts[0].node().Voters()) == 2 })
-	if err := c.admin().Replace(c.ctx(), "", "127.0.0.1:1"); err != nil {
+	c := startCluster(t, 3, func(cfg *Config) { cfg.tick = defaultTick })
+	followers, fresh := c.except(c.leader()), c.joinNewHost()
+	c.replace(followers[0].addr, fresh.addr)
+	c.eventually("the new node votes", func() bool { return slices.Contains(c.leader().node().Voters(), fresh.addr) })
+	if err := c.admin().Replace(c.ctx(), followers[1].addr, "127.0.0.1:1"); err != nil {
 		t.Error(err)
 	}
 }

@@ -23,6 +23,7 @@ const entryCost = 256
 type outcome struct {
 	id     uint64
 	result []byte
+	err    error
 }
 
 // applyLoop applies committed entries, which Raft releases only once they are in the local log.
@@ -88,12 +89,14 @@ func (f *folder) apply(entry *raftpb.Entry, outcomes *[]outcome) error {
 			if change.BaseVersion == 0 || change.BaseVersion == at.Roster.GetVersion() {
 				at.Roster = changed(at.Roster, change, at.Index)
 			}
+		case len(entry.Data) >= idSize && at.Roster.GetSuccessor() != "":
+			*outcomes = append(*outcomes, outcome{id: binary.BigEndian.Uint64(entry.Data), err: retirement(at.Roster.Successor)})
 		case len(entry.Data) >= idSize:
 			result, err := f.cfg.StateMachine.Apply(db, batch, entry.Data[idSize:])
 			if err != nil {
 				return nil, fmt.Errorf("apply entry %d: %w", at.Index, err)
 			}
-			*outcomes = append(*outcomes, outcome{binary.BigEndian.Uint64(entry.Data), result})
+			*outcomes = append(*outcomes, outcome{id: binary.BigEndian.Uint64(entry.Data), result: result})
 		}
 		return at, nil
 	})

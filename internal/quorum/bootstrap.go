@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lanternfeed/ebb/internal/wire/identity"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -18,7 +20,7 @@ import (
 // to repeat, to run in parallel, and beside a wiped node. It fails if Addrs are not of one group.
 func (a Admin) Bootstrap(ctx context.Context) (created bool, err error) {
 	err = retry(ctx, func() []string { return a.Addrs }, func(addr string) error {
-		exists, err := oneGroup(a.ask(ctx, a.Addrs))
+		exists, err := oneGroup(a.ask(a.addressed(ctx), a.Addrs))
 		if !exists && err == nil {
 			created, err = a.bootstrapAt(ctx, addr)
 		}
@@ -36,7 +38,7 @@ func oneGroup(answers []answer) (exists bool, err error) {
 	for _, answer := range answers {
 		switch s, code := answer.status, status.Code(answer.err); {
 		case s != nil:
-			if named = append(named, s); compareRosters(s.Roster, newest.GetRoster()) > 0 {
+			if named = append(named, s); s.Roster.GetVersion() > newest.GetRoster().GetVersion() {
 				newest = s
 			}
 		case code == codes.Unknown: // It timed out.
@@ -48,10 +50,10 @@ func oneGroup(answers []answer) (exists bool, err error) {
 	for _, s := range named {
 		switch {
 		case newest == nil:
-			if i := slices.IndexFunc(named, func(o *pb.QuorumStatus) bool { return !slices.Contains(s.Peers, o.Addr) }); i >= 0 && s.Peers != nil {
+			if i := slices.IndexFunc(named, func(o *pb.QuorumStatus) bool { return !slices.Contains(s.Peers, o.Addr) }); i >= 0 {
 				return false, fmt.Errorf("%w: %s was started with the list %v, which lacks %s", errRefused, s.Addr, s.Peers, named[i].Addr)
 			}
-		case s.Cluster != 0 && s.Cluster != newest.Cluster:
+		case identity.Of(s).Differs(identity.Of(newest)):
 			return true, fmt.Errorf("%w: %s and %s belong to different clusters", errRefused, s.Addr, newest.Addr)
 		case seatAt(newest.Roster, s.Addr) == nil && len(named) > 1:
 			return true, fmt.Errorf("%w: %s already belongs to a group of %v, which has no seat for %s", errRefused, newest.Addr, addrsOf(newest.Roster), s.Addr)
@@ -64,24 +66,38 @@ func oneGroup(answers []answer) (exists bool, err error) {
 }
 
 func (a Admin) bootstrapAt(ctx context.Context, addr string) (bool, error) {
-	reply, err := invoke(ctx, a, addr, func(ctx context.Context, conn *grpc.ClientConn) (*pb.QuorumBootstrapReply, error) {
+	reply, err := invoke(a.addressed(ctx), a, addr, func(ctx context.Context, conn *grpc.ClientConn) (*pb.QuorumBootstrapReply, error) {
 		return pb.NewQuorumClient(conn).Bootstrap(ctx, &pb.QuorumRequest{Group: a.Group})
 	})
 	return reply.GetCreated(), err
 }
 
+// BootstrapAlone makes a node that has no peers a group of one, unless it belongs to a group. It waits out a failing disk until ctx ends.
+func (n *Node) BootstrapAlone(ctx context.Context) {
+	for awake := true; awake; awake = n.sleep(ctx, retryTicks) {
+		if _, err := n.bootstrap(ctx, identity.Group{}); err == nil {
+			return
+		}
+	}
+}
+
 // bootstrap founds the group if every peer, asked now, is empty. Only the first
 // peer may do so, which makes parallel calls safe. The others find themselves in
 // its roster by their random ids, which a wiped node no longer has.
-func (n *Node) bootstrap(ctx context.Context) (created bool, err error) {
+func (n *Node) bootstrap(ctx context.Context, want identity.Group) (created bool, err error) {
 	if n.probe().Roster != nil {
 		return false, nil
 	}
-	admin := Admin{Group: n.cfg.Group, Transport: n.cfg.Transport}
+	admin := Admin{Group: n.cfg.Group, ID: cmp.Or(n.cfg.ID, want), Transport: n.cfg.Transport}
+	if n.cfg.Peers[0] == n.cfg.Addr {
+		admin.ID = cmp.Or(admin.ID, n.fresh)
+	}
 	founders := &pb.QuorumRoster{Version: founding}
 	var problem error
 	for _, answer := range n.askPeers(ctx, admin) {
 		switch s := answer.status; {
+		case status.Code(answer.err) == codes.FailedPrecondition:
+			problem = errors.Join(problem, fmt.Errorf("%w: %s; give the command and every server the same id", errRefused, status.Convert(answer.err).Message()))
 		case answer.err != nil:
 			problem = errors.Join(problem, fmt.Errorf("cannot tell whether %s is empty: %w", answer.addr, answer.err))
 		case s.Roster != nil:
@@ -97,12 +113,14 @@ func (n *Node) bootstrap(ctx context.Context) (created bool, err error) {
 	switch first := n.cfg.Peers[0]; {
 	case len(n.cfg.Peers)%2 == 0:
 		return false, fmt.Errorf("%w: a group is founded with 1, 3 or 5 nodes, not %d", errRefused, len(n.cfg.Peers))
+	case admin.ID.Known() && len(n.cfg.Peers) != admin.ID.Size:
+		return false, fmt.Errorf("%w: the id is for a group of %d, and %s was started with the list %v", errRefused, admin.ID.Size, n.cfg.Addr, n.cfg.Peers)
 	case problem != nil:
 		return false, problem
 	case first != n.cfg.Addr:
 		return admin.bootstrapAt(ctx, first)
 	}
-	return n.give(ctx, order{kind: orderFound, founders: founders})
+	return n.give(ctx, order{kind: orderFound, founders: founders, group: admin.ID})
 }
 
 // askPeers probes the configured peers afresh. This node answers for itself, so a group of one needs no network.
@@ -114,5 +132,5 @@ func (n *Node) askPeers(ctx context.Context, admin Admin) []answer {
 		}
 	}
 	own := answer{addr: n.cfg.Addr, status: n.probe()}
-	return append([]answer{own}, admin.ask(ctx, others)...)
+	return append([]answer{own}, admin.ask(admin.addressed(ctx), others)...)
 }

@@ -51,7 +51,7 @@ func (n *Node) Propose(ctx context.Context, data []byte) ([]byte, error) {
 		return nil, fmt.Errorf("%w: %d bytes, and the limit is %d", ErrTooLarge, len(data), MaxProposal)
 	}
 	r, err := n.leader()
-	if err != nil {
+	if err = cmp.Or(n.Retired(), err); err != nil {
 		return nil, err
 	}
 	cost := int64(len(data)) + entryCost

@@ -218,17 +218,22 @@ func (s *schedule) strike() {
 	case 5:
 		h.syncDelay.Store(int64(4 * testTick))
 	case 6, 7, 8:
-		if !s.lost[h] && len(s.lost) == len(s.hosts)/2 {
-			s.mend()
-			s.heal()
-			s.eventually("the group is shown as whole", s.reportedWhole)
-			clear(s.lost)
-		}
+		s.mayLose(h)
 		if s.lose(h, image, kind == 8); s.hasty {
 			s.loseAnother(h)
 		}
 	default:
 		s.mend()
+	}
+}
+
+// mayLose returns once the promise allows h's disk to be lost.
+func (s *schedule) mayLose(h *host) {
+	if !s.lost[h] && len(s.lost) == len(s.hosts)/2 {
+		s.mend()
+		s.heal()
+		s.eventually("the group is shown as whole", s.reportedWhole)
+		clear(s.lost)
 	}
 }
 

@@ -121,14 +121,14 @@ type survey struct {
 // majority can be made of this node, the nodes not heard, and nodes that were heard
 // but have lost it too. A proven node has not lost it, and at most a minority of
 // disks, this one included, are lost at once. So in a group of three both others
-// must answer. In a group of five three will do, if they are proven. Four seats may have become five.
+// must answer. In a group of five three will do, if they are proven. So it is with four, which an earlier version could make.
 func (heard statuses) survey(self string, cluster uint64, roster *pb.QuorumRoster) survey {
 	var result survey
 	unproven, skip := 0, uint64(0)
 	for _, seat := range roster.GetSeats() {
 		s := heard[seat.Addr]
 		switch {
-		case seat.Addr == self:
+		case seat.Addr == self, alone(roster): // A single node may have moved.
 		case s == nil, s.State == pb.QuorumState_QUORUM_STATE_DISK_FAILED, s.Cluster != cluster && s.Cluster != 0:
 			result.awaits = append(result.awaits, seat.Addr)
 		default:

@@ -17,8 +17,12 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// format is the version of a node's folder.
-const format = 1
+const (
+	// format is the version of a node's folder.
+	format = 1
+	// retiredFormat differs only in its number, which makes earlier versions refuse a folder that has been imported.
+	retiredFormat = 1000 + format
+)
 
 // What a node's folder holds.
 const (
@@ -128,7 +132,7 @@ func (f *folder) loadIdentity() error {
 	switch _, whole := raftlog.ReadFrame(data, f.identity.Load()); {
 	case !whole:
 		return fmt.Errorf("%w: %s has a bad checksum", raftlog.ErrCorrupt, path)
-	case f.identity.Load().Format != format:
+	case f.identity.Load().Format != format && f.identity.Load().Format != retiredFormat:
 		return fmt.Errorf("%w: %s is in format %d, and this build reads format %d", errWrongFolder, f.cfg.Dir, f.identity.Load().Format, format)
 	case f.identity.Load().Group != f.cfg.Group:
 		return fmt.Errorf("%w: %s belongs to the group %q, not %q", errWrongFolder, f.cfg.Dir, f.identity.Load().Group, f.cfg.Group)

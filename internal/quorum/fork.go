@@ -8,13 +8,13 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// An override may give up committed entries, and two histories must never share a cluster id. So it
-// forks: the node takes a new id, and says where the old history ends. Each node whose log ends no
+// An override may give up committed entries, and two histories must never share a number (the field Cluster). So it
+// forks: the node takes a new number, and says where the old history ends. Each node whose log ends no
 // later follows it by itself. Any other holds something that was given up, and stays foreign.
 
 // forkAt returns the forks of a cluster that continues own's from end.
 func forkAt(own *pb.QuorumIdentity, end raftlog.Position) (forks []*pb.QuorumFork) {
-	for _, earlier := range lastFew(own.Forks) {
+	for _, earlier := range own.Forks {
 		if positionOf(earlier.End).Compare(end) > 0 {
 			earlier = &pb.QuorumFork{Parent: earlier.Parent, End: wirePosition(end)}
 		}

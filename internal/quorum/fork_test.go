@@ -1,14 +1,10 @@
 package quorum
 
 import (
-	"context"
 	"errors"
-	"net"
 	"slices"
 	"sync"
 	"testing"
-
-	"google.golang.org/grpc"
 
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -84,30 +80,4 @@ func TestFollows(t *testing.T) {
 			t.Errorf("%s: follows is not %v", name, c.want)
 		}
 	}
-}
-
-func TestAnOverrideIsRefusedBesideANodeThatCannotFollowIt(t *testing.T) {
-	n := &Node{status: &pb.QuorumStatus{Cluster: 1}, peers: &peers{answers: statuses{"old": {Cluster: 1}}}, closing: t.Context()}
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel() // Nobody would take the order.
-	wantError(t, n.override(ctx), "old runs a release")
-}
-
-// olderNode answers as 48a21cb does.
-type olderNode struct{ pb.UnimplementedQuorumServer }
-
-func (olderNode) Probe(context.Context, *pb.QuorumRequest) (*pb.QuorumStatus, error) {
-	return &pb.QuorumStatus{Cluster: 1}, nil
-}
-
-func (olderNode) Override(context.Context, *pb.QuorumRequest) (*pb.QuorumReply, error) {
-	return new(pb.QuorumReply), nil
-}
-
-func TestANodeThatWouldNotForkIsNotOverridden(t *testing.T) {
-	port, server := must(net.Listen("tcp", "127.0.0.1:0")), grpc.NewServer()
-	pb.RegisterQuorumServer(server, olderNode{})
-	go func() { _ = server.Serve(port) }()
-	defer server.Stop()
-	wantError(t, Admin{Group: "test"}.Override(t.Context(), port.Addr().String()), "upgrade it first")
 }

@@ -79,7 +79,8 @@ type host struct {
 	failIn    atomic.Int64 // failing is set by the write that takes this to zero
 	cut       atomic.Bool  // traffic to and from it is held
 
-	process atomic.Pointer[process] // nil while it is down
+	process  atomic.Pointer[process] // nil while it is down
+	squatter atomic.Pointer[host]    // another cluster's node that has the address meanwhile
 }
 
 type process struct {
@@ -130,6 +131,7 @@ func (c *cluster) addHost() *host {
 	go h.accept(listener)
 	c.Cleanup(func() {
 		kill(h)
+		h.evict()
 		listener.Close()
 	})
 	c.hosts = append(c.hosts, h)
@@ -183,6 +185,7 @@ func (h *host) diskError(p *process, op errorfs.Op) error {
 
 func start(hosts ...*host) {
 	for _, h := range hosts {
+		h.evict()
 		p := &process{server: grpc.NewServer(), conns: newConnQueue()}
 		p.Node = must(Open(h.config(p)))
 		Register(p.server, p.Node)

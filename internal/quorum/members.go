@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/grpc/status"
 
+	"github.com/lanternfeed/ebb/internal/wire/identity"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -42,11 +43,12 @@ func memberOf(s *pb.QuorumStatus) Member {
 // Members asks every node of the group about itself. It needs no leader.
 func (a Admin) Members(ctx context.Context) ([]Member, error) {
 	answers := a.ask(ctx, a.Addrs)
-	best := spokesman(answers)
+	best := spokesman(answers, a.ID)
 	if best == nil {
 		problem := fmt.Errorf("no node of the group %q answers", a.Group)
 		for _, answer := range answers {
-			problem = errors.Join(problem, fmt.Errorf("%s: %w", answer.addr, answer.err))
+			other := identity.Stranger(identity.Half(a.Group, identity.Of(answer.status)), identity.Half(a.Group, a.ID))
+			problem = errors.Join(problem, fmt.Errorf("%s: %w", answer.addr, cmp.Or(answer.err, other)))
 		}
 		return nil, problem
 	}
@@ -57,13 +59,11 @@ func (a Admin) Members(ctx context.Context) ([]Member, error) {
 	answers = append(answers, a.ask(ctx, unasked)...)
 	for _, answer := range answers {
 		switch s := answer.status; {
-		case s != nil && s.Cluster != 0 && s.Cluster != best.Cluster:
+		case s != nil && s.Cluster != 0 && (s.Cluster != best.Cluster || identity.Of(s).Differs(identity.Of(best))):
 			m := memberOf(s)
-			m.State, m.Detail = "foreign", "its folder belongs to another cluster; empty it to let the node join this one"
+			m.State, m.Detail = "foreign", "its folder holds another history; stop it, save its records with `ebb import --folder`, and start it with an empty one"
 			if best.Roster != nil && seatAt(best.Roster, s.Addr) == nil {
 				m.Detail = "belongs to another cluster, and has no seat in this one; leave its folder alone, and take its address out of the servers' lists"
-			} else if s.State == pb.QuorumState_QUORUM_STATE_REMOVED && alone(s.Roster) {
-				m.Detail = s.Detail
 			} else if best.Leader == "" {
 				m.Detail = "its folder and that of " + best.Addr + " belong to different clusters; make sure which is right before you empty either"
 			}
@@ -86,31 +86,19 @@ func (a Admin) Members(ctx context.Context) ([]Member, error) {
 func seatedForGood(follower *pb.QuorumStatus, answers []answer) bool {
 	return !slices.ContainsFunc(answers, func(other answer) bool {
 		s := other.status
-		return s.GetCluster() == follower.Cluster && (slices.Contains(s.Reseating, follower.Addr) ||
-			compareRosters(s.Roster, follower.Roster) > 0 && !seatOf(s.Roster, follower.Id).GetVoter())
+		return s.GetCluster() == follower.Cluster && identity.Of(s) == identity.Of(follower) && (slices.Contains(s.Reseating, follower.Addr) ||
+			s.Roster.GetVersion() > follower.Roster.GetVersion() && !seatOf(s.Roster, follower.Id).GetVoter())
 	})
 }
 
-// spokesman returns the answer that best describes the group, or nil if there is none. The group's
-// cluster is the one with seats for most of the nodes that answer, then with a leader, then with most nodes.
-func spokesman(answers []answer) (best *pb.QuorumStatus) {
+// spokesman returns the answer that best describes the group, or nil if there is none:
+// one that has a leader, then that of the latest generation, then that with the newest roster.
+func spokesman(answers []answer, group identity.Group) (best *pb.QuorumStatus) {
 	rank := func(s *pb.QuorumStatus) []uint64 {
-		var roster *pb.QuorumRoster
-		var seated, nodes uint64
-		for _, other := range answers {
-			if o := other.status; s.Cluster != 0 && o.GetCluster() == s.Cluster {
-				roster, nodes = newer(roster, o.Roster), nodes+1
-			}
-		}
-		for _, other := range answers {
-			if seatAt(roster, other.status.GetAddr()) != nil {
-				seated++
-			}
-		}
-		return []uint64{seated, uint64(min(len(s.Leader), 1)), nodes, sharedVersion(s.Roster), s.Roster.GetVersion()}
+		return []uint64{uint64(min(len(s.Leader), 1)), uint64(identity.Generation(s)), s.Roster.GetVersion(), s.Cluster}
 	}
 	for _, answer := range answers {
-		if s := answer.status; s != nil && (best == nil || slices.Compare(rank(s), rank(best)) > 0) {
+		if s := answer.status; s != nil && !identity.Of(s).Differs(group) && (best == nil || slices.Compare(rank(s), rank(best)) > 0) {
 			best = s
 		}
 	}

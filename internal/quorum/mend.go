@@ -140,6 +140,23 @@ func (c *Config) removeSpares() error {
 	return errors.Join(c.FS.RemoveAll(c.path(spareDir)), c.FS.RemoveAll(c.path(splicedDir)))
 }
 
+// sameHistory fails unless a database that has this roster may stand in for that of own's node. A damaged database cannot say how
+// many seats its group has, and a single node shares its history's number with a group that an earlier version grew from it.
+func sameHistory(own *pb.QuorumIdentity, roster *pb.QuorumRoster) error {
+	if alone(roster) || len(own.Solos) > 0 {
+		return errors.New("one of the two is a group of one, which holds another history")
+	}
+	return nil
+}
+
+// forgetSolos drops the marks that version 0.3 left on a single node, if its group has grown since.
+func (f *folder) forgetSolos() error {
+	if alone(f.roster()) || len(f.identity.Load().Solos) == 0 {
+		return nil
+	}
+	return f.setIdentity(func(i *pb.QuorumIdentity) { i.Solos = nil })
+}
+
 // reopen ends the session, and has the next one begin with a repair.
 func (n *Node) reopen(next repair) {
 	if r, _, err := n.running(); err == nil {

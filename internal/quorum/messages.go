@@ -36,7 +36,7 @@ func (r *replica) unseal(envelope *pb.QuorumEnvelope) (letter, bool) {
 
 // receive steps a peer's message.
 func (r *replica) receive(l letter) {
-	// A node that takes itself to be alone must learn of its group by probing, before their logs can mix.
+	// A single node has no peers, but a group that an earlier version grew from it has its history's number.
 	if r.ctx.Err() != nil || alone(r.node.roster) {
 		return
 	}

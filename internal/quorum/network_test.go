@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -14,7 +15,7 @@ func (h *host) accept(listener net.Listener) {
 		if err != nil {
 			return
 		}
-		if p := h.process.Load(); p == nil || !p.conns.offer(conn) {
+		if p := cmp.Or(h.squatter.Load(), h).process.Load(); p == nil || !p.conns.offer(conn) {
 			conn.Close()
 		}
 	}

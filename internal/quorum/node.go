@@ -14,15 +14,14 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
 	"github.com/lanternfeed/ebb/internal/quorum/store"
-	groups "github.com/lanternfeed/ebb/internal/wire/roster"
+	"github.com/lanternfeed/ebb/internal/wire/identity"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // Why a session ends, other than the disk or Close.
 var (
-	errBehind  = errors.New("this node lacks what its group believes it has")
-	errReopen  = errors.New("reopening the folder")
-	errStrayed = fmt.Errorf("%w: this node has led alone beside its group", errReopen)
+	errBehind = errors.New("this node lacks what its group believes it has")
+	errReopen = errors.New("reopening the folder")
 )
 
 // Node is one member of a group. Its methods are safe for concurrent use.
@@ -33,6 +32,7 @@ type Node struct {
 	cfg    Config
 	anchor *anchor
 	peers  *peers
+	fresh  identity.Group // what a group that this node founds is called, unless it is told
 
 	closing context.Context
 	close   context.CancelCauseFunc
@@ -49,17 +49,14 @@ type Node struct {
 	lending  sync.Mutex // held while lentDir is in use
 
 	// These belong to the goroutine that runs the sessions.
-	cluster uint64 // which the next four are about
+	cluster uint64 // which the next three are about
 	floor   *floor // nil until enough others have answered
 	// committed is the last entry that any node was heard to have committed. Unlike the floor it is never
 	// lowered: if no voter holds it any more, the group stays down until an operator accepts the loss.
-	committed  raftlog.Position
-	roster     *pb.QuorumRoster // the newest heard of
-	rival      string           // a node of the group beside which this one was founded
-	rivalIsKin bool             // that group is this node's own, under a new id
-	joinAs     uint64           // the id under which the node asks to rejoin; never saved before it is granted
-	salvaged   string           // what Config.Salvage has given the group from this disk, once it is done
-	carried    *order           // taken by a replica, for the next start-up to carry out
+	committed raftlog.Position
+	roster    *pb.QuorumRoster // the newest heard of
+	joinAs    uint64           // the id under which the node asks to rejoin; never saved before it is granted
+	carried   *order           // taken by a replica, for the next start-up to carry out
 
 	mu      sync.Mutex
 	session session          // the latest
@@ -82,7 +79,7 @@ func Open(cfg Config) (*Node, error) {
 	}
 	n := &Node{
 		cfg: cfg, anchor: &anchor{fs: cfg.FS, dir: cfg.Dir}, damaged: wait.NewSignal(), orders: make(chan order),
-		status: &pb.QuorumStatus{Addr: cfg.Addr}, changed: make(chan struct{}), started: make(chan struct{}),
+		fresh: identity.NewGroup(len(cfg.Peers)), status: &pb.QuorumStatus{Addr: cfg.Addr}, changed: make(chan struct{}), started: make(chan struct{}),
 	}
 	n.cfg.FS = n.anchor.guarded()
 	if err := n.anchor.claim(true); err != nil {
@@ -165,10 +162,13 @@ func (n *Node) openFolder(f *folder, first repair, failed func(error)) (err erro
 	if another, err := n.anchor.settle(); err != nil {
 		return err
 	} else if another {
-		n.joinAs, n.salvaged = 0, "" // This one may have a seat, or other records.
+		n.joinAs = 0 // This one may have a seat.
 	}
 	if err := f.openLog(); err != nil {
 		return err
+	}
+	if err := retirement(f.identity.Load().Successor); err != nil {
+		return fmt.Errorf("%w: %s: %w", errWrongFolder, n.cfg.Dir, err)
 	}
 	if first.empty {
 		if err := n.emptyIfCovered(f); err != nil {
@@ -181,7 +181,10 @@ func (n *Node) openFolder(f *folder, first repair, failed func(error)) (err erro
 		n.damage.Store(nil)
 		n.cfg.Logger.Info("replaced the damaged database", "index", s.at.Index)
 	}
-	return f.openStore(failed)
+	if err := f.openStore(failed); err != nil {
+		return err
+	}
+	return n.identify(f)
 }
 
 func (n *Node) run(s session) {
@@ -206,7 +209,7 @@ func (n *Node) run(s session) {
 			}
 			// Another disk may take its place. And a damaged database needs peers before start-up has dialed them.
 			_ = n.anchor.release() // The lock ends with its file either way.
-			n.peers.keep(slices.Concat(n.cfg.Peers, addrsOf(n.probe().Roster), n.peers.callers()))
+			n.peers.keep(slices.Concat(n.cfg.Peers, addrsOf(n.probe().Roster)))
 			if !n.sleep(n.closing, retryTicks) {
 				return
 			}
@@ -225,13 +228,10 @@ func (n *Node) serve(s session) {
 	n.setReplica(r)
 	r.run()
 	n.setReplica(nil)
-	if errors.Is(context.Cause(s.ctx), errStrayed) {
-		_ = s.folder.markSolo() // If the disk fails, the mark from its start is nearly always there.
-	}
 	// What this process has promised is known without asking anyone.
 	*n.floor = r.floor.raise(floor{r.hard.Term, s.folder.log.Last()})
 	n.committed = later(n.committed, raftlog.Position{Term: r.applied.Term, Index: r.applied.Index})
-	if n.closing.Err() != nil {
+	if n.closing.Err() != nil || len(r.roster.GetSeats()) != n.ID().Size {
 		// Spares the next start the replay. If it fails, the log has everything.
 		ctx, cancel := context.WithTimeout(context.Background(), stallTicks*n.cfg.tick)
 		defer cancel()
@@ -252,7 +252,7 @@ func (n *Node) diskFailed(cause error) {
 	}
 	n.fault = fmt.Errorf("%w: %w", ErrDisk, cause)
 	n.status = &pb.QuorumStatus{
-		Addr: n.cfg.Addr, Cluster: n.status.Cluster, Id: n.status.Id, Roster: n.status.Roster, Peers: n.cfg.Peers,
+		Addr: n.cfg.Addr, Cluster: n.status.Cluster, Id: n.status.Id, Roster: n.status.Roster, Forks: n.status.Forks, Peers: n.cfg.Peers,
 		State: pb.QuorumState_QUORUM_STATE_DISK_FAILED, Detail: cause.Error(),
 	}
 	if d := n.damage.Load(); d != nil {
@@ -317,23 +317,14 @@ func (n *Node) probe() *pb.QuorumStatus {
 // Status describes this node.
 func (n *Node) Status() Member { return memberOf(n.probe()) }
 
-// Voters returns the addresses of the group's voters, by the newest roster that this node has heard of.
-func (n *Node) Voters() []string { return n.Word().Voters }
-
-// Word is what the node tells callers of its group. One with no seat there speaks for no group, since its folder may be another cluster's.
-func (n *Node) Word() groups.Word {
-	status, seated := n.probe(), false
-	view, _ := n.Leadership()
-	w := groups.Word{Group: status.Cluster, Self: n.cfg.Addr, Leader: view.Leader, Held: slices.Concat(addrsOf(status.Roster), status.Roster.GetFormer())}
-	for _, seat := range status.Roster.GetSeats() {
-		if seated = seated || seat.Addr == w.Self; seat.Voter {
-			w.Voters = append(w.Voters, seat.Addr)
+// Voters returns the addresses of the group's voters, by the newest roster that this node has heard of, if it has a seat there.
+func (n *Node) Voters() (addrs []string) {
+	for _, seat := range n.seated().GetRoster().GetSeats() {
+		if seat.Voter {
+			addrs = append(addrs, seat.Addr)
 		}
 	}
-	if !seated {
-		return groups.Word{}
-	}
-	return w
+	return addrs
 }
 
 // Leadership returns the present view, and a channel that is closed when it changes.

@@ -64,7 +64,7 @@ func (r *replica) govern() {
 		case status.Id == seat.Id && status.State != pb.QuorumState_QUORUM_STATE_DISK_FAILED:
 			progress := r.progress(seat.Id)
 			needed = min(needed, max(progress.Match, progress.PendingSnapshot))
-			if !seat.Voter && r.whole(status) && r.mayVote(seat) {
+			if !seat.Voter && r.whole(status) {
 				r.changeRoster(seat.Addr, &pb.QuorumSeat{Addr: seat.Addr, Id: seat.Id, Voter: true})
 			}
 		case status.State != pb.QuorumState_QUORUM_STATE_JOINING || status.Cluster != 0 && status.Cluster != r.cluster:
@@ -87,20 +87,18 @@ func (r *replica) whole(learner *pb.QuorumStatus) bool {
 	return learner.Proven && learner.AppliedIndex >= g.index && r.progress(learner.Id).Match >= g.index
 }
 
-// changeRoster proposes that seat, which may be nil, take the place of the one at
-// addr. The proposal may be dropped, so callers repeat it until they see it done.
-// One that would leave writes on too few disks is not made.
+// changeRoster proposes that seat take the place of the one at addr, unless that would leave writes on too few disks.
 // Each change adds or removes at most one voter, which keeps majorities overlapping.
 func (r *replica) changeRoster(addr string, seat *pb.QuorumSeat) {
+	if change := reseat(r.roster, addr, seat); !thins(r.roster, change) {
+		r.proposeRoster(addr, change)
+	}
+}
+
+// proposeRoster may drop the proposal, so callers repeat it until they see it done.
+func (r *replica) proposeRoster(addr string, change *pb.QuorumRosterChange) {
 	if !r.leading.IsSelf || r.ticks < r.office.nextChange || r.applied.Index < r.office.changeIndex {
 		return
-	}
-	change := reseat(r.roster, addr, seat)
-	if thins(r.roster, change) {
-		return
-	}
-	if lone(r.roster) {
-		change.Solos = r.folder.identity.Load().Solos
 	}
 	r.office.nextChange = r.ticks + retryTicks
 	r.office.changeAddr = addr
@@ -108,7 +106,7 @@ func (r *replica) changeRoster(addr string, seat *pb.QuorumSeat) {
 	if err == nil {
 		err = propose(r.raft, entry)
 	}
-	r.cfg.Logger.Info("changing the roster", "at", addr, "to", seat, "error", err)
+	r.cfg.Logger.Info("changing the roster", "at", addr, "to", change, "error", err)
 }
 
 // reseating returns the addresses whose holders may be about to lose their seats, unknown to them.
@@ -140,9 +138,6 @@ func takesPart(s *pb.QuorumStatus) bool {
 
 // replace takes one step toward giving oldAddr's seat to newAddr, and says whether that is done.
 func (r *replica) replace(oldAddr, newAddr string, begun bool) (done bool, err error) {
-	if !r.leading.IsSelf || r.office == nil {
-		return false, ErrNotLeader
-	}
 	old, taken := seatAt(r.roster, oldAddr), seatAt(r.roster, newAddr) != nil
 	voters, active, catchingUp := 0, 0, 0
 	for _, seat := range r.roster.Seats {
@@ -155,36 +150,27 @@ func (r *replica) replace(oldAddr, newAddr string, begun bool) (done bool, err e
 			catchingUp++
 		}
 	}
-	var seat *pb.QuorumSeat
-	if newAddr != "" {
-		seat = &pb.QuorumSeat{Addr: newAddr}
-	}
-	fifth := old == nil && len(r.roster.Seats) == maxSeats-1
+	seat := &pb.QuorumSeat{Addr: newAddr}
 	switch change := reseat(r.roster, oldAddr, seat); {
-	case oldAddr == "" && taken:
-		return true, nil
-	case old == nil && oldAddr != "" && (begun || slices.Contains(r.roster.Former, oldAddr)) && (taken || newAddr == ""):
+	case old == nil && taken && (begun || slices.Contains(r.roster.Former, oldAddr)):
 		return r.spread(), nil
-	case old == nil && oldAddr != "":
+	case old == nil:
 		return false, fmt.Errorf("%w: no seat is at %s; the seats are %v", errRefused, oldAddr, addrsOf(r.roster))
+	case alone(r.roster):
+		return false, fmt.Errorf("%w: to move a single node, stop it and start its folder at the new address", errRefused)
 	case taken:
 		return false, fmt.Errorf("%w: %s already has a seat (a node with an empty disk takes its own back by itself)", errRefused, newAddr)
-	case old == nil && len(r.roster.Seats) >= maxSeats:
-		return false, fmt.Errorf("%w: a group has at most %d seats", errRefused, maxSeats)
 	case active+catchingUp < majority(voters):
 		return false, fmt.Errorf("%w: that would leave %d voters with %d answering, which is no majority", errRefused, voters, active+catchingUp)
 	case thins(r.roster, change):
 		have, need := copies(change.Seats)
-		advice := "add the new node first, and remove the old one once that votes"
+		advice := "create a cluster of three or five, and import this one"
 		if waiting := nonVoters(r.roster); waiting != nil {
-			advice = "wait until " + strings.Join(waiting, " and ") + " votes, or remove its seat"
+			advice = "wait until " + strings.Join(waiting, " and ") + " votes"
 		}
 		return false, fmt.Errorf("%w: each write would be on %d of the %d disks that keep it safe; %s", errRefused, have, need, advice)
 	case active < majority(voters):
 		return false, errors.New("a voter that the change would rely on is still catching up")
-	case fifth && active+catchingUp < voters:
-		return false, fmt.Errorf("%w: a group grows to five only while every voter takes part; start those that do not, or replace them", errRefused)
-	case fifth && r.aware() < voters: // It takes a flush and a probe.
 	case old.GetId() == r.id:
 		r.raft.TransferLeader(r.heir())
 	default:

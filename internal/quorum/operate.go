@@ -9,14 +9,20 @@ import (
 
 // This file is the node's side of Admin.
 
-// replace returns once the roster has changed.
-func (n *Node) replace(ctx context.Context, oldAddr, newAddr string) error {
+// lead repeats step on the leader's loop until it is done or fails.
+func (n *Node) lead(ctx context.Context, step func(r *replica, begun bool) (done bool, err error)) error {
 	r, err := n.leader()
 	if err != nil {
 		return err
 	}
 	for begun := false; ; begun = true {
-		done, err := call(ctx, r, ErrNotLeader, func(finish func(bool, error)) { finish(r.replace(oldAddr, newAddr, begun)) })
+		done, err := call(ctx, r, ErrNotLeader, func(finish func(bool, error)) {
+			if r.leading.IsSelf && r.office != nil {
+				finish(step(r, begun))
+			} else {
+				finish(false, ErrNotLeader)
+			}
+		})
 		if done || err != nil {
 			return err
 		}
@@ -31,25 +37,11 @@ func (n *Node) override(ctx context.Context) error {
 	case own.Cluster == 0 || own.State == pb.QuorumState_QUORUM_STATE_DISK_FAILED:
 		return fmt.Errorf("%w: %s is %s, and has no data to go on with", errRefused, own.Addr, stateName(own.State))
 	}
-	if heard, cluster := n.peers.heard(), n.probe().Cluster; !heard.leads(cluster) {
-		for addr, s := range heard {
-			if err := checkFollowsOverrides(addr, s); err != nil && s.Cluster == cluster {
-				return err
-			}
-		}
-	}
 	done, err := n.give(ctx, order{kind: orderOverride})
 	if err == nil && !done {
 		return fmt.Errorf("%w: %s has no vote, and no voter that answers has caught up with it; override a voter, or rebuild", errRefused, n.cfg.Addr)
 	}
 	return err
-}
-
-func checkFollowsOverrides(addr string, s *pb.QuorumStatus) error {
-	if s.Peers == nil { // 48a21cb names none.
-		return fmt.Errorf("%w: %s runs a release that cannot follow an override; upgrade it first, and then override again", errRefused, addr)
-	}
-	return nil
 }
 
 // rebuild refuses where it can see that it is needless, or that another node would lose less.
@@ -70,6 +62,9 @@ func (n *Node) rebuild(ctx context.Context) error {
 			return fmt.Errorf("%w: %s has a newer log; rebuild from that node", errRefused, s.Addr)
 		}
 	}
-	_, err := n.give(ctx, order{kind: orderRebuild})
+	done, err := n.give(ctx, order{kind: orderRebuild})
+	if err == nil && !done {
+		return fmt.Errorf("%w: %s has no seat in the group; create a new cluster, and import this node's folder", errRefused, own.Addr)
+	}
 	return err
 }

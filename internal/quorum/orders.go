@@ -1,11 +1,13 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
+	"github.com/lanternfeed/ebb/internal/wire/identity"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -13,6 +15,7 @@ import (
 type order struct {
 	kind     orderKind
 	founders *pb.QuorumRoster // for orderFound
+	group    identity.Group   // for orderFound
 	done     chan<- bool      // buffered; told whether anything changed
 }
 
@@ -50,10 +53,14 @@ func (n *Node) obey(f *folder, o order) error {
 	own := f.identity.Load()
 	switch {
 	case o.kind == orderFound && own.Cluster == 0 && n.joinAs == 0 && seatOf(o.founders, own.Id) != nil:
-		if err := f.found(randomID(), nil, o.founders); err != nil {
+		// The history has a number of its own, so that logs cannot mix even if an id is used twice.
+		if err := f.found(randomID(), []*pb.QuorumFork{{Parent: o.group.Name}}, o.founders); err != nil {
 			return err
 		}
 		n.enter(f, nil)
+		if err := n.identify(f); err != nil {
+			return err
+		}
 		n.cfg.Logger.Info("founded the group", "nodes", addrsOf(o.founders))
 	case o.kind == orderOverride && own.Cluster != 0:
 		if done, err := n.stopWaiting(f); !done {
@@ -62,7 +69,7 @@ func (n *Node) obey(f *folder, o order) error {
 			}
 			return err
 		}
-	case o.kind == orderRebuild && f.store.Applied().Index > 0:
+	case o.kind == orderRebuild && f.store.Applied().Index > 0 && f.seat() != nil:
 		if err := rebuild(f); err != nil {
 			return err
 		}
@@ -83,8 +90,8 @@ func (n *Node) stopWaiting(f *folder) (done bool, err error) {
 	if err := n.follow(f, n.peers.heard()); err != nil {
 		return false, err
 	}
-	own, heard := f.status(pb.QuorumState_QUORUM_STATE_STARTING), n.learn(n.peers.heard(), f.roster())
-	found := heard.survey(n.cfg.Addr, own.Cluster, n.electorate(f, heard))
+	own, heard := f.status(pb.QuorumState_QUORUM_STATE_STARTING), n.learn(f.roster())
+	found := heard.survey(n.cfg.Addr, own.Cluster, n.roster)
 	if !heard.leads(own.Cluster) { // A leader has all that was committed.
 		if seatOf(n.roster, own.Id).GetVoter() {
 			found.floor.log = later(found.floor.log, lastOf(own))
@@ -103,11 +110,11 @@ func (n *Node) stopWaiting(f *folder) (done bool, err error) {
 }
 
 // rebuild commits the whole log and a roster in which every other seat is vacant.
-// The cluster id changes first, so that no survivor's log can ever mix with this one.
+// It forks from the very start, so that no survivor's log can ever mix with this one.
 func rebuild(f *folder) error {
 	seats := []*pb.QuorumSeat{{Addr: f.cfg.Addr, Id: f.identity.Load().Id, Voter: true}}
 	for _, seat := range f.roster().Seats {
-		if seat.Addr != f.cfg.Addr && seat.Id != f.identity.Load().Id {
+		if seat != f.seat() {
 			seats = append(seats, &pb.QuorumSeat{Addr: seat.Addr})
 		}
 	}
@@ -119,9 +126,14 @@ func rebuild(f *folder) error {
 	hard := raftlog.HardState{Term: f.log.HardState().Term + 1, Commit: f.log.Last().Index + 1}
 	entry.Term, entry.Index = &hard.Term, &hard.Commit
 	if err := f.setIdentity(func(i *pb.QuorumIdentity) {
-		i.Cluster, i.AdmittedBy, i.Forks, i.Owed = randomID(), changed(f.roster(), change, hard.Commit), nil, nil
+		i.Cluster, i.AdmittedBy, i.Forks, i.Owed = randomID(), changed(f.roster(), change, hard.Commit), forkAt(i, raftlog.Position{}), nil
 	}); err != nil {
 		return err
 	}
 	return f.log.Append(hard, []*raftpb.Entry{entry})
+}
+
+// seat returns the one at the node's address, or else the one that its folder held elsewhere, or nil.
+func (f *folder) seat() *pb.QuorumSeat {
+	return cmp.Or(seatAt(f.roster(), f.cfg.Addr), seatOf(f.roster(), f.identity.Load().Id))
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/internal/wire/identity"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -35,12 +36,12 @@ type peers struct {
 	cfg     *Config
 	news    wait.Signal                     // raised when answers changes
 	own     atomic.Pointer[pb.QuorumStatus] // this node's, as last published
+	group   atomic.Pointer[identity.Group]  // see Node.ID
 	running sync.WaitGroup
 
 	mu      sync.Mutex
 	links   map[string]*link
 	answers statuses // replaced, never changed
-	calling []string // replaced, never changed
 }
 
 type link struct {
@@ -53,30 +54,15 @@ type link struct {
 }
 
 func newPeers(ctx context.Context, cfg *Config) *peers {
-	return &peers{ctx: ctx, cfg: cfg, news: wait.NewSignal(), links: map[string]*link{}, answers: statuses{}}
+	p := &peers{ctx: ctx, cfg: cfg, news: wait.NewSignal(), links: map[string]*link{}, answers: statuses{}}
+	p.group.Store(&cfg.ID)
+	return p
 }
 
 func (p *peers) heard() statuses {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.answers
-}
-
-// called notes a node whose group has a seat for this one, which its configuration may not name.
-func (p *peers) called(addr string) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if !slices.Contains(p.calling, addr) {
-		p.calling = append([]string{addr}, p.calling[:min(len(p.calling), maxSeats-1)]...)
-		p.news.Raise()
-	}
-}
-
-// callers returns the latest nodes that have called.
-func (p *peers) callers() []string {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.calling
+	return p.answers.within(*p.group.Load())
 }
 
 // trips returns a slow round trip of each peer that answers.
@@ -163,10 +149,6 @@ func (p *peers) forget(l *link) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.forgetLocked(l)
-	if i := slices.Index(p.calling, l.addr); i >= 0 { // until it calls again
-		p.calling = slices.Delete(slices.Clone(p.calling), i, i+1)
-		p.news.Raise()
-	}
 }
 
 func (p *peers) forgetLocked(l *link) {
@@ -203,12 +185,8 @@ func (p *peers) connect(ctx context.Context, l *link) error {
 	tasks.Go(func() error { return p.deliver(ctx, pb.NewQuorumClient(conn), l.outbox) })
 	tasks.Go(func() error {
 		for {
-			request := &pb.QuorumRequest{Group: p.cfg.Group}
-			if seatAt(p.own.Load().GetRoster(), l.addr) != nil {
-				request.FromAddr = p.cfg.Addr
-			}
 			asked := time.Now()
-			status, err := probe(ctx, conn, request)
+			status, err := probe(ctx, conn, &pb.QuorumRequest{Group: p.cfg.Group})
 			if err != nil {
 				return err
 			}

@@ -9,7 +9,6 @@ package quorum
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -19,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lanternfeed/ebb/internal/wire/identity"
 	"github.com/lanternfeed/ebb/transport"
 )
 
@@ -33,8 +33,6 @@ const (
 	electionTicks  = 15
 	// retryTicks separates attempts at a read, a roster change, a snapshot or a failed disk.
 	retryTicks = 10
-	// listenTicks is how long a node that restarts alone waits to be called by a group that has grown.
-	listenTicks = 25
 	// stallTicks is how long a leader waits for its own disk before it hands over.
 	stallTicks = 100
 	// hungTicks is how long a follower's sync may take before it ceases to count as one.
@@ -48,6 +46,11 @@ type Config struct {
 	// Group names the Raft group, such as "ledger". It is stored in Dir and
 	// checked on every message.
 	Group string
+	// ID is the group that the node belongs to. It refuses any other's folder, calls and nodes.
+	// If it is zero, the node goes by its folder, and an empty one joins a group among Peers that has a seat for it.
+	ID identity.Group
+	// Seated, if set, is told the node's group whenever its folder turns out to have a seat there.
+	Seated func(identity.Group)
 	// Dir is the node's own folder, created if missing.
 	Dir string
 	// FS holds Dir. Nil means the real file system.
@@ -70,10 +73,6 @@ type Config struct {
 	// WrittenOnce, if set, names keys that have one value for life, and that Load gets only where it
 	// knows them to exist. A database that is damaged there can then load with the help of a peer's.
 	WrittenOnce func(key []byte) bool
-	// Salvage, if set, is given the database of a node that has led alone beside its group, and
-	// that group's voters. It returns nil once the group holds what the node took meanwhile.
-	// It is called until it returns that or ErrPartlySalvaged, and again after each restart.
-	Salvage func(ctx context.Context, db pebble.Reader, voters []string) error
 	// RetainBytes is how much log is kept for nodes that fall behind. A node
 	// further behind gets a snapshot. Zero means 128 MiB, or 1/128 of a disk under 16 GiB.
 	RetainBytes int64
@@ -158,8 +157,8 @@ var (
 	ErrDisk = errors.New("this node's disk is failing")
 	// ErrTooLarge means that a proposal is over MaxProposal.
 	ErrTooLarge = errors.New("proposal is too large")
-	// ErrPartlySalvaged is for [Config.Salvage] to return once the group holds all that the database can still give.
-	ErrPartlySalvaged = errors.New("part of the database cannot be read")
+	// ErrRetired means that nothing was done, since the group takes no writes any more.
+	ErrRetired = errors.New("this cluster is retired")
 	// ErrClosed is returned after Close.
 	ErrClosed = errors.New("this node is closed")
 )

@@ -96,7 +96,7 @@ func (q *requests) finish(outcomes []outcome) {
 	for _, o := range outcomes {
 		if p, ok := q.proposals[o.id]; ok {
 			delete(q.proposals, o.id)
-			p.finish(o.result, nil)
+			p.finish(o.result, o.err)
 		}
 	}
 }

@@ -23,7 +23,7 @@ func (heard statuses) covers(own *pb.QuorumIdentity, index uint64) bool {
 			holding++
 		}
 	}
-	return holding >= majority(len(confState(roster).Voters)) && !ledApart(own, roster)
+	return holding >= majority(len(confState(roster).Voters))
 }
 
 // makeRoom has the folder emptied if err, from copying a database, says that this would help.

@@ -12,7 +12,8 @@ import (
 // Rosters are immutable, and a nil one has no seats.
 
 const (
-	maxSeats = 5
+	maxSeats  = 5
+	maxFormer = 32
 	// founding is the version of a group's first roster, and the index and term at which its log starts.
 	founding = 1
 )
@@ -35,6 +36,8 @@ func seatOf(r *pb.QuorumRoster, id uint64) *pb.QuorumSeat {
 	return nil
 }
 
+func alone(r *pb.QuorumRoster) bool { return len(r.GetSeats()) == 1 }
+
 func addrsOf(r *pb.QuorumRoster) []string {
 	var addrs []string
 	for _, seat := range r.GetSeats() {
@@ -43,46 +46,27 @@ func addrsOf(r *pb.QuorumRoster) []string {
 	return addrs
 }
 
-// compareRosters orders a cluster's rosters by age. The changes of a lone node only break a tie:
-// one on an old disk can make them by itself, at indexes that mean nothing to its group.
-func compareRosters(a, b *pb.QuorumRoster) int {
-	return cmp.Or(cmp.Compare(sharedVersion(a), sharedVersion(b)), cmp.Compare(a.GetVersion(), b.GetVersion()))
-}
-
-func sharedVersion(r *pb.QuorumRoster) uint64 { return cmp.Or(r.GetLoneSince(), r.GetVersion()) }
-
 func newer(a, b *pb.QuorumRoster) *pb.QuorumRoster {
-	if compareRosters(b, a) > 0 {
+	if b.GetVersion() > a.GetVersion() {
 		return b
 	}
 	return a
 }
 
-// reseat returns the change that removes the seat at addr, if any, and adds seat, if not nil.
+// reseat returns the change that puts seat in the place of the one at addr.
 func reseat(r *pb.QuorumRoster, addr string, seat *pb.QuorumSeat) *pb.QuorumRosterChange {
 	seats := slices.DeleteFunc(slices.Clone(r.Seats), func(s *pb.QuorumSeat) bool { return s.Addr == addr })
-	if seat != nil {
-		seats = append(seats, seat)
-	}
-	return &pb.QuorumRosterChange{BaseVersion: r.Version, Seats: seats}
+	return &pb.QuorumRosterChange{BaseVersion: r.Version, Seats: append(seats, seat)}
 }
 
 // changed returns the roster that the entry at index makes of r.
 func changed(r *pb.QuorumRoster, change *pb.QuorumRosterChange, index uint64) *pb.QuorumRoster {
-	next := &pb.QuorumRoster{Version: index, Seats: change.Seats, Solos: r.GetSolos()}
-	if change.Solos != nil {
-		next.Solos = change.Solos
-	}
-	if rebuilt := change.BaseVersion == 0; lone(r) && len(confState(next).Voters) == 1 && !rebuilt {
-		next.LoneSince = sharedVersion(r)
-	}
+	next := &pb.QuorumRoster{Version: index, Seats: change.Seats, Successor: cmp.Or(r.GetSuccessor(), change.Successor)}
 	seated := func(addr string) bool { return seatAt(next, addr) != nil }
-	next.Former = lastFew(slices.DeleteFunc(slices.Concat(r.GetFormer(), addrsOf(r)), seated))
+	former := slices.DeleteFunc(slices.Concat(r.GetFormer(), addrsOf(r)), seated)
+	next.Former = former[max(len(former)-maxFormer, 0):]
 	return next
 }
-
-// lastFew bounds the lists that tell a returning disk what it has missed.
-func lastFew[T any](list []T) []T { return list[max(len(list)-32, 0):] }
 
 func confState(r *pb.QuorumRoster) *raftpb.ConfState {
 	state := new(raftpb.ConfState)

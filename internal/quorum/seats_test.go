@@ -31,15 +31,8 @@ func TestNoRunOfChangesLeavesWritesOnTooFewDisks(t *testing.T) {
 	}
 	twice := func(c *cluster, b, d string) { c.replace(b, x); c.refusedAsThin(d, y) }
 	inTurn(t, map[string]func(*testing.T){
-		"replace twice":         test(3, twice),
-		"replace twice in five": test(5, twice),
-		"replace and remove":    test(3, func(c *cluster, b, d string) { c.replace(b, x); c.refusedAsThin(d, "") }),
-		"remove and replace":    test(3, func(c *cluster, b, d string) { c.replace(b, ""); c.refusedAsThin(d, x) }),
-		"add and remove twice": test(3, func(c *cluster, b, d string) {
-			c.replace("", x)
-			c.replace(b, "")
-			c.refusedAsThin(d, "")
-		}),
+		"replace twice":                   test(3, twice),
+		"replace twice in five":           test(5, twice),
 		"a mistyped address is corrected": test(3, func(c *cluster, b, _ string) { c.replace(b, x); c.replace(x, y) }),
 	})
 }

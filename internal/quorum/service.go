@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lanternfeed/ebb/internal/quorum/store"
+	"github.com/lanternfeed/ebb/internal/wire/identity"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -38,6 +39,9 @@ func (s *service) node(ctx context.Context, group string, roles ...transport.Rol
 		if n.closing.Err() != nil {
 			return nil, statusOf(ErrClosed)
 		}
+		if err := identity.Check(ctx, group, n.ID()); err != nil {
+			return nil, status.Errorf(codes.FailedPrecondition, "%s: %v", n.cfg.Addr, err)
+		}
 		return n, nil
 	}
 	return nil, status.Errorf(codes.NotFound, "this server has no node of the group %q", group)
@@ -58,9 +62,6 @@ func (s *service) Probe(ctx context.Context, req *pb.QuorumRequest) (*pb.QuorumS
 	n, err := s.node(ctx, req.Group, transport.Server, transport.Operator, transport.Viewer)
 	if err != nil {
 		return nil, err
-	}
-	if req.FromAddr != "" && transport.CheckContext(ctx, transport.Server) == nil {
-		n.peers.called(req.FromAddr)
 	}
 	return n.probe(), nil
 }
@@ -156,7 +157,8 @@ func (s *service) Bootstrap(ctx context.Context, req *pb.QuorumRequest) (*pb.Quo
 	if err != nil {
 		return nil, err
 	}
-	created, err := n.bootstrap(ctx)
+	want, _ := identity.Addressee(ctx, req.Group)
+	created, err := n.bootstrap(ctx, want)
 	return &pb.QuorumBootstrapReply{Created: created}, statusOf(err)
 }
 
@@ -165,12 +167,24 @@ func (s *service) Replace(ctx context.Context, req *pb.QuorumReplaceRequest) (*p
 	if err != nil {
 		return nil, err
 	}
-	if req.OldAddr == "" || req.NewAddr != "" {
-		if _, _, err := net.SplitHostPort(req.NewAddr); err != nil {
-			return nil, status.Errorf(codes.InvalidArgument, "the new address must be host:port: %v", err)
-		}
+	if req.OldAddr == "" || req.NewAddr == "" {
+		return nil, status.Error(codes.InvalidArgument, "a group's size is fixed: for another size, create a new cluster and run `ebb import`")
 	}
-	return &pb.QuorumReply{}, statusOf(n.replace(ctx, req.OldAddr, req.NewAddr))
+	if _, _, err := net.SplitHostPort(req.NewAddr); err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "the new address must be host:port: %v", err)
+	}
+	return &pb.QuorumReply{}, statusOf(n.lead(ctx, func(r *replica, begun bool) (bool, error) { return r.replace(req.OldAddr, req.NewAddr, begun) }))
+}
+
+func (s *service) Retire(ctx context.Context, req *pb.QuorumRetireRequest) (*pb.QuorumReply, error) {
+	n, err := s.node(ctx, req.Group, transport.Operator)
+	if err != nil {
+		return nil, err
+	}
+	if successor, _ := identity.Parse(req.Successor); !successor.Known() || successor.Group(req.Group) == n.ID() {
+		return nil, status.Errorf(codes.InvalidArgument, "%q is not the id of another cluster", req.Successor)
+	}
+	return &pb.QuorumReply{}, statusOf(n.lead(ctx, func(r *replica, _ bool) (bool, error) { return r.retire(req) }))
 }
 
 func (s *service) Override(ctx context.Context, req *pb.QuorumRequest) (*pb.QuorumReply, error) {

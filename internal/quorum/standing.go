@@ -3,13 +3,13 @@ package quorum
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
 	"go.etcd.io/raft/v3"
 
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
+	"github.com/lanternfeed/ebb/internal/wire/identity"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -18,36 +18,22 @@ import (
 
 // hear acts on the peers' latest answers to probes.
 func (r *replica) hear() {
-	r.heard = r.node.learn(r.node.peers.heard(), newer(r.folder.identity.Load().AdmittedBy, r.roster))
+	r.heard = r.node.learn(newer(r.folder.identity.Load().AdmittedBy, r.roster))
 	roster := r.node.roster
-	switch {
-	case r.outgrown():
-		r.end(errStrayed)
-		return
+	switch own := r.status(); {
 	case seatOf(roster, r.id) == nil:
 		r.end(fmt.Errorf("%w: its id has been removed", errBehind))
 		return
-	case r.heard.successor(r.status()) != nil, r.heard.rival(r.cfg.Addr, r.cluster, r.folder.roster()) != "":
+	case r.heard.successor(own) != nil, r.heard.superseder(own) != nil,
+		identity.Of(own) != r.node.ID(): // The log held a change of size that an earlier version made.
 		r.end(errReopen)
 		return
-	case !alone(roster) && r.folder.isCopy(seatOf(roster, r.id)):
-		r.end(errReopen) // Start-up gives it an id of its own.
-		return
-	case alone(roster) && !alone(r.roster) && r.leading.Leader == "" && r.folder.logged(roster):
-		r.end(errReopen) // The other voter has left, and only start-up can apply that without it.
-		return
 	}
-	others := slices.Clone(r.node.peers.callers())
+	var others []string
 	for _, seat := range roster.Seats {
 		if seat.Id != r.id {
 			r.addrs[seat.Id], others = seat.Addr, append(others, seat.Addr)
-		} else if r.folder.isCopy(seat) { // A seat that is added to it makes this node a stray.
-			others = append(others, seat.Addr)
 		}
-	}
-	electorate := r.node.electorate(r.folder, r.heard)
-	if !r.proven {
-		others = append(others, addrsOf(electorate)...)
 	}
 	r.node.peers.keep(others)
 	// A learner has no election timer to tell it that its leader is gone.
@@ -57,7 +43,7 @@ func (r *replica) hear() {
 	// The floor may be an unsynced entry that has since been lost everywhere. Any
 	// later survey is as safe as the first, so take the lower, but give up nothing committed.
 	if !r.proven {
-		again := r.heard.survey(r.cfg.Addr, r.cluster, electorate)
+		again := r.heard.survey(r.cfg.Addr, r.cluster, roster)
 		if lower := later(again.floor.log, r.node.committed); again.enough && lower.Compare(r.floor.log) < 0 {
 			r.floor.log = lower
 		}
@@ -102,7 +88,7 @@ func (r *replica) status() *pb.QuorumStatus {
 		Addr: r.cfg.Addr, Cluster: r.cluster, Id: r.id, State: pb.QuorumState_QUORUM_STATE_LEARNER,
 		Term: max(r.hard.Term, r.leading.Term), LastTerm: last.Term, LastIndex: last.Index, AppliedIndex: r.applied.Index,
 		Proven: r.proven, Leader: r.leading.Leader, Roster: r.node.roster, AdmittedBy: own.AdmittedBy, Forks: own.Forks,
-		NeverCounted: !r.votes() && r.applied.Index >= commit, Committed: entryAt(&r.terms, commit), Peers: r.cfg.Peers,
+		NeverCounted: !r.votes() && r.applied.Index >= commit, Committed: entryAt(&r.terms, commit), Peers: r.cfg.Peers, CanRetire: true,
 		FlushedIndex: new(r.flushed.Load()), SyncMs: uint64((time.Duration(r.slowness) * r.cfg.tick).Milliseconds()),
 	}
 	// A follower's disk can stand in for any other's that is lost. Operators and rolling updates go by that.
@@ -147,8 +133,11 @@ func (r *replica) cutOff() bool {
 	return answering < majority(len(confState(r.node.roster).Voters))
 }
 
-// shortfall says what a group that is not whole is waiting for, or nothing.
+// shortfall says what a group that is not whole is waiting for, or that it is retired, or nothing.
 func shortfall(roster *pb.QuorumRoster) string {
+	if err := retirement(roster.Successor); err != nil {
+		return err.Error()
+	}
 	waiting := strings.Join(nonVoters(roster), " and ")
 	if waiting == "" {
 		return ""

@@ -1,11 +1,9 @@
 package quorum
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -15,11 +13,6 @@ import (
 func (n *Node) startUp(ctx context.Context, f *folder) error {
 	if f.identity.Load().Cluster != n.cluster {
 		n.enter(f, nil)
-	}
-	// A disk that says that the node is alone may date from before the group grew. The others would be calling.
-	var listening <-chan time.Time
-	if n.floor == nil && alone(f.roster()) {
-		listening = time.After(listenTicks * n.cfg.tick)
 	}
 	for {
 		if o := n.carried; o != nil {
@@ -35,33 +28,23 @@ func (n *Node) startUp(ctx context.Context, f *folder) error {
 		if err := n.takeSeat(f, heard); err != nil {
 			return err
 		}
-		heard = n.learn(heard, f.roster())
+		if err := n.identify(f); err != nil {
+			return err
+		}
+		heard = n.learn(f.roster())
 		if err := f.replayFor(heard); err != nil {
 			return err
 		}
-		status, ready := n.assess(f, heard, listening != nil)
-		if ready && alone(n.roster) {
-			// The last node to leave may be the only one that knows its removal to be committed, and it votes no more.
-			if !alone(f.roster()) && f.logged(n.roster) {
-				if err := f.replay(n.roster.Version); err != nil {
-					return err
-				}
-			}
-			return f.markSolo()
-		} else if ready {
+		status, ready := n.assess(f, heard)
+		if ready {
 			return errors.Join(f.owe(n.committed), f.forgetSolos())
 		}
-		n.peers.keep(slices.Concat(n.cfg.Peers, addrsOf(status.Roster), n.peers.callers()))
+		n.peers.keep(slices.Concat(n.cfg.Peers, addrsOf(status.Roster)))
 		n.publish(status, Leadership{})
-		if err := n.salvage(ctx, f, heard); err != nil {
-			return err
-		}
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-n.peers.news:
-		case <-listening:
-			listening = nil
 		case o := <-n.orders:
 			n.carried = &o
 		}
@@ -71,16 +54,15 @@ func (n *Node) startUp(ctx context.Context, f *folder) error {
 // enter sets the floor, which may be nil, for the folder's cluster, and forgets what was known of any other.
 func (n *Node) enter(f *folder, at *floor) {
 	if own := f.identity.Load(); own.Cluster != n.cluster {
-		n.cluster, n.committed, n.roster, n.rival, n.salvaged = own.Cluster, positionOf(own.Owed), nil, "", ""
-		n.rivalIsKin = false
+		n.cluster, n.committed, n.roster = own.Cluster, positionOf(own.Owed), nil
 	}
 	n.floor = at
 }
 
-// learn keeps what the peers say of the group, for when they fall silent, and returns the answers that count.
-func (n *Node) learn(heard statuses, own *pb.QuorumRoster) statuses {
+// learn keeps what the peers say of the group, for when they fall silent, and returns their answers.
+func (n *Node) learn(own *pb.QuorumRoster) statuses {
+	heard := n.peers.heard()
 	n.roster = heard.newestRoster(n.cluster, newer(own, n.roster))
-	heard = heard.ofGroup(n.cluster, n.roster)
 	n.committed = heard.committed(n.cluster, n.committed)
 	return heard
 }
@@ -130,7 +112,7 @@ func (n *Node) takeSeat(f *folder, heard statuses) error {
 
 // assess says where start-up stands. It sets the floor when it can, and picks an
 // id to join under when the node's own has no seat.
-func (n *Node) assess(f *folder, heard statuses, listening bool) (status *pb.QuorumStatus, ready bool) {
+func (n *Node) assess(f *folder, heard statuses) (status *pb.QuorumStatus, ready bool) {
 	status = f.status(pb.QuorumState_QUORUM_STATE_STARTING)
 	status.Roster = n.roster
 	roster := status.Roster
@@ -143,17 +125,9 @@ func (n *Node) assess(f *folder, heard statuses, listening bool) (status *pb.Quo
 		status.State, status.Detail = pb.QuorumState_QUORUM_STATE_EMPTY, "waiting to be bootstrapped, or to hear from its group"
 		return status, false
 	}
-	if f.strayed(roster) {
-		status.State, status.Committed = pb.QuorumState_QUORUM_STATE_REMOVED, nil
-		status.Detail = n.strayNote()
-		return status, false
-	}
-	if n.rival = cmp.Or(n.rival, heard.rival(n.cfg.Addr, status.Cluster, f.roster())); n.rival != "" {
-		status.State = pb.QuorumState_QUORUM_STATE_REMOVED
-		status.Detail = "was founded anew or has an old disk, though the group of " + n.rival + " has a seat for it; move its folder away to let it join, or remove that seat and restart it"
-		if n.rivalIsKin = n.rivalIsKin || kin(heard[n.rival], f.identity.Load()); n.rivalIsKin && n.cfg.Salvage != nil {
-			status.Detail = n.strayNote()
-		}
+	if next := heard.superseder(status); next != nil && status.Cluster != 0 {
+		n.floor = nil // It stays out if that node falls silent.
+		status.Detail = "holds a history that was given up when " + next.Addr + " was overridden or rebuilt"
 		return status, false
 	}
 	if n.joinAs == 0 && n.ownSeat(roster, status.Id) == nil {
@@ -168,15 +142,9 @@ func (n *Node) assess(f *folder, heard statuses, listening bool) (status *pb.Quo
 		return status, false
 	}
 	if n.floor == nil {
-		if listening && alone(roster) {
-			return status, false
-		}
-		found := heard.survey(n.cfg.Addr, status.Cluster, n.electorate(f, heard))
+		found := heard.survey(n.cfg.Addr, status.Cluster, roster)
 		if !found.enough && !n.cfg.withoutRule {
 			status.Awaits, status.Detail = found.awaits, "cannot rule out a stale disk until it hears from more nodes"
-			if slices.ContainsFunc(found.awaits, func(addr string) bool { return seatAt(roster, addr) == nil }) {
-				status.Detail += "; if one has left the group, take it out of this node's list"
-			}
 			return status, false
 		}
 		n.floor = &found.floor
@@ -194,33 +162,4 @@ func (n *Node) ownSeat(roster *pb.QuorumRoster, id uint64) *pb.QuorumSeat {
 		return seat
 	}
 	return nil
-}
-
-// electorate is the roster to survey. A node that the configuration names, and of which the
-// group is not known to have heard, may have joined since this disk was written. That matters only if the
-// configuration names a group that may lose more disks than this roster's: otherwise its own survey finds the change.
-func (n *Node) electorate(f *folder, heard statuses) *pb.QuorumRoster {
-	mayHaveGrown := alone(n.roster) || minority(len(n.cfg.Peers)) > minority(len(n.roster.Seats))
-	if heard.leads(n.cluster) || !mayHaveGrown {
-		return n.roster
-	}
-	all := &pb.QuorumRoster{Seats: slices.Clone(n.roster.Seats)}
-	known := slices.Concat(n.roster.Former, addrsOf(f.identity.Load().AdmittedBy))
-	for _, s := range heard { // 48a21cb kept no list of former members.
-		if s.Cluster == n.cluster {
-			known = append(known, addrsOf(s.AdmittedBy)...)
-		}
-	}
-	if alone(n.roster) {
-		all.Seats, known = nil, n.roster.Former // Its own seat may be at an address that it has left.
-		if minority(len(n.cfg.Peers)) > 0 {
-			known = nil // They may have joined again, and nobody else would know.
-		}
-	}
-	for _, addr := range n.cfg.Peers {
-		if seatAt(all, addr) == nil && !slices.Contains(known, addr) {
-			all.Seats = append(all.Seats, &pb.QuorumSeat{Addr: addr})
-		}
-	}
-	return all
 }

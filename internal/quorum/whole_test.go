@@ -2,13 +2,11 @@ package quorum
 
 import (
 	"context"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/lanternfeed/ebb/internal/wire/identity"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -84,86 +82,23 @@ func TestANodeThatIsCutOffIsNoFollower(t *testing.T) {
 	c.eventually("the group is whole", c.reportedWhole)
 }
 
-// grownPilot returns a group of three whose first node began alone, and that node's disk from then.
-func grownPilot(t *testing.T) (c *cluster, first *host, alone *vfs.MemFS) {
-	c = startCluster(t, 1)
-	c.write(5)
-	first, alone = c.hosts[0], c.hosts[0].image()
-	c.replace("", c.joinNewHost().addr)
-	c.replace("", c.joinNewHost().addr)
-	c.verify()
-	return c, first, alone
-}
-
-func TestAGrownPilotWhoseConfigurationNamesNobodyElse(t *testing.T) {
-	t.Parallel()
-	inTurn(t, map[string]func(*testing.T){
-		"rejoins with an empty disk": func(t *testing.T) {
-			c, first, _ := grownPilot(t)
-			kill(first)
-			first.wipe()
-			c.restart([]*host{first}, first)
-			if created, err := c.admin().Bootstrap(c.ctx()); created || err != nil {
-				t.Errorf("bootstrap: created %v, %v", created, err)
-			}
-			c.verify()
-		},
-		"rejoins with its first disk": func(t *testing.T) {
-			c, first, alone := grownPilot(t)
-			kill(first)
-			c.write(5)
-			first.disk = alone
-			c.adjust = func(cfg *Config) { cfg.tick = 4 * defaultTick } // It listens for long enough on a busy machine.
-			c.restart([]*host{first}, first)
-			c.verify()
-		},
-		"stays out once it has led alone": func(t *testing.T) {
-			c, first, alone := grownPilot(t)
-			kill(first)
-			c.write(5)
-			first.disk = alone
-			first.cut.Store(true)
-			c.restart([]*host{first}, first)
-			c.eventually("it leads", func() bool { return first.state() == "leader" })
-			first.cut.Store(false)
-			c.eventually("it gives way", func() bool { return first.says("has led alone") })
-			c.restart(c.hosts, first)
-			c.eventually("it remembers", func() bool { return first.says("has led alone") })
-			kill(first)
-			c.verify()
-		},
-	})
-}
-
 func TestANodeKeepsProbingARosterThatOnlyOthersHold(t *testing.T) {
 	t.Parallel()
-	c, first, alone := grownPilot(t)
+	c := startCluster(t, 3)
+	first, gone, before := c.hosts[0], c.hosts[1], c.hosts[0].image()
+	c.replace(gone.addr, c.joinNewHost().addr)
+	kill(gone)
+	c.verify()
 	kill(c.hosts...)
-	first.disk = alone
+	first.disk = before
 	c.adjust = func(cfg *Config) { cfg.tick = patience } // Nobody campaigns, so it cannot catch up.
-	others := c.except(first)
+	others := c.except(first, gone)
 	start(others...)
 	c.adjust = func(*Config) {}
-	start(first)
+	c.restart(c.hosts[:3], first)
 	c.eventually("it takes part", func() bool { return first.says("votes only for") })
 	kill(others...)
 	c.eventually("it misses both others", func() bool { return len(first.node().Status().Awaits) == 2 })
-}
-
-func TestOldDisksWaitForConfiguredNodesThatTheyHaveNotHeardOf(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3)
-	old := slices.Clone(c.hosts)
-	images := []*vfs.MemFS{old[0].image(), old[1].image(), old[2].image()} // 48a21cb let the third miss the growth.
-	c.replace("", c.joinNewHost().addr)
-	c.replace("", c.joinNewHost().addr)
-	c.verify()
-	kill(c.hosts...)
-	old[0].disk, old[1].disk, old[2].disk = images[0], images[1], images[2]
-	start(old...)
-	c.staysDown("two of the five configured nodes have not answered")
-	start(c.except(old...)...)
-	c.verify()
 }
 
 // Nor does the group wait for the old address, though every configuration still names it.
@@ -177,16 +112,18 @@ func TestReplaceReturnsOnceStartUpWouldFindTheNewRoster(t *testing.T) {
 	for _, h := range rest {
 		h.syncDelay.Store(int64(5 * time.Millisecond)) // A flush takes several syncs.
 	}
-	c.replace(gone.addr, "")
+	fresh := c.addHost()
+	c.replace(gone.addr, fresh.addr)
 	powerOff(nil, 0, rest...)
 	for _, h := range rest {
 		h.syncDelay.Store(0)
 	}
 	start(rest...)
+	c.restart(c.hosts, fresh)
 	c.verify()
 }
 
-func TestMembersGoesByTheClusterThatSeatsTheNodes(t *testing.T) {
+func TestMembersGoesByTheClusterThatIsMeant(t *testing.T) {
 	node := func(addr string, cluster, version uint64, leader string, seats ...string) answer {
 		s := &pb.QuorumStatus{Addr: addr, Cluster: cluster, Leader: leader, Roster: &pb.QuorumRoster{Version: version}}
 		for _, seat := range seats {
@@ -194,6 +131,8 @@ func TestMembersGoesByTheClusterThatSeatsTheNodes(t *testing.T) {
 		}
 		return answer{addr: addr, status: s}
 	}
+	rebuilt := node("a", 2, 9, "a", "a", "b", "c")
+	rebuilt.status.Forks = []*pb.QuorumFork{{Parent: 1}}
 	for name, c := range map[string]struct {
 		first answer
 		want  uint64
@@ -201,9 +140,9 @@ func TestMembersGoesByTheClusterThatSeatsTheNodes(t *testing.T) {
 		"another cluster's folder":       {node("a", 2, 9, "", "x", "y", "z"), 1},
 		"the same, at the same address":  {node("a", 2, 9, "", "a", "b", "c"), 1},
 		"a pilot's folder":               {node("a", 2, 9, "a", "a"), 1},
-		"the group was rebuilt from one": {node("a", 2, 9, "a", "a", "b", "c"), 2},
+		"the group was rebuilt from one": {rebuilt, 2},
 	} {
-		if got := spokesman([]answer{c.first, node("b", 1, 1, "", "a", "b", "c"), node("c", 1, 1, "", "a", "b", "c")}); got.Cluster != c.want {
+		if got := spokesman([]answer{c.first, node("b", 1, 1, "", "a", "b", "c"), node("c", 1, 1, "", "a", "b", "c")}, identity.Group{Name: 1, Size: 3}); got.Cluster != c.want {
 			t.Errorf("%s: cluster %d is taken for the group", name, got.Cluster)
 		}
 	}

@@ -55,6 +55,9 @@ func (s adminService) asLeader(ctx context.Context, f func(now mono.Time, t *ter
 	if err := MayRead(ctx); err != nil {
 		return err
 	}
+	if err := s.c.node.Retired(); err != nil {
+		return status.Error(codes.FailedPrecondition, err.Error())
+	}
 	epoch, err := s.c.node.ConfirmLeader(ctx)
 	if err != nil {
 		return s.redirect(err.Error())

@@ -53,6 +53,8 @@ type Controller struct {
 	clock tokenClock
 	// configuring is held while a configuration is worked out and committed, since a rollback depends on the one in force.
 	configuring *semaphore.Weighted
+	// saving keeps saves of the policy in order.
+	saving *semaphore.Weighted
 	// changing has a channel as a key for each change in progress, which is closed at its end.
 	changing sync.Map
 
@@ -68,6 +70,7 @@ func Open(cfg Config) (*Controller, error) {
 		return nil, fmt.Errorf("configuration: %w", err)
 	}
 	c := &Controller{cfg: cfg, clock: tokenClock{born: cfg.WallClock().Round(0), bornAt: mono.Now()}, configuring: semaphore.NewWeighted(1)}
+	c.saving = semaphore.NewWeighted(1)
 	c.board = switchboard{
 		directory: directory.New(mono.Now()), relays: map[*relay]struct{}{},
 		standing: &ebbv1.Standing{}, wake: wait.NewSignal(),
@@ -79,10 +82,16 @@ func Open(cfg Config) (*Controller, error) {
 	}
 	var ctx context.Context
 	ctx, c.cancel = context.WithCancel(context.Background())
-	c.board.word = c.node.Word
+	c.board.greeting = c.greeting
 	c.wg.Go(func() { c.follow(ctx) })
 	c.wg.Go(func() { c.board.run(ctx) })
 	return c, nil
+}
+
+// greeting tells a relay about the group.
+func (c *Controller) greeting() *ebbv1.FromController {
+	view, _ := c.node.Leadership()
+	return &ebbv1.FromController{Group: c.node.History(), Controllers: c.node.Voters(), Self: c.cfg.Quorum.Addr, Leader: view.Leader, Held: c.node.Claim().Former}
 }
 
 // Register serves relays and operators on s. The caller registers Group.

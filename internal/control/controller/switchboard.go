@@ -14,7 +14,6 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/control/directory"
 	"github.com/lanternfeed/ebb/internal/control/leader"
-	"github.com/lanternfeed/ebb/internal/wire/roster"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -55,8 +54,8 @@ func (r *relay) send(m *ebbv1.FromController) {
 // every controller, so news keeps flowing through an election, and a new leader
 // already knows the gates.
 type switchboard struct {
-	word func() roster.Word
-	wake wait.Signal
+	greeting func() *ebbv1.FromController
+	wake     wait.Signal
 
 	mu        sync.Mutex
 	directory *directory.Directory
@@ -96,8 +95,9 @@ func (b *switchboard) tick(now mono.Time) {
 }
 
 func (b *switchboard) signOfLifeLocked() *ebbv1.FromController {
-	w := b.word()
-	return &ebbv1.FromController{Standing: b.standing, Group: w.Group, Controllers: w.Voters, Self: w.Self, Leader: w.Leader, Held: w.Held}
+	m := b.greeting()
+	m.Standing = b.standing
+	return m
 }
 
 func (b *switchboard) broadcastLocked(m *ebbv1.FromController) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	cryptorand "crypto/rand"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -73,7 +74,7 @@ func (c *Controller) lead(ctx context.Context, epoch uint64) {
 	var duties sync.WaitGroup
 	duties.Go(func() { every(ctx, leader.ConfirmEvery, func() { c.confirm(ctx, epoch) }) })
 	duties.Go(func() { every(ctx, leader.GatesEvery, func() { c.decide(c.countGates) }) })
-	duties.Go(func() { every(ctx, leader.SaveEvery, func() { c.save(ctx, t) }) })
+	duties.Go(func() { every(ctx, leader.SaveEvery, func() { _ = c.save(ctx, nil) }) })
 	if c.cfg.Ledger != nil {
 		duties.Go(func() { every(ctx, leader.EstimatesEvery, func() { c.estimate(ctx) }) })
 	}
@@ -159,7 +160,7 @@ func (c *Controller) confirm(ctx context.Context, epoch uint64) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	started := mono.Now()
-	if confirmed, err := c.node.ConfirmLeader(ctx); err == nil && confirmed == epoch {
+	if confirmed, err := c.node.ConfirmLeader(ctx); err == nil && confirmed == epoch && c.node.Retired() == nil {
 		c.decide(func(now mono.Time, t *term) {
 			c.countGates(now, t)
 			t.Confirm(now, started)
@@ -173,18 +174,31 @@ func (c *Controller) countGates(now mono.Time, t *term) {
 	t.Gates(now, c.board.directory)
 }
 
-func (c *Controller) save(ctx context.Context, t *term) {
+// save returns nil once the group holds the policy's latest state. If prepare is set, it runs in the decision loop first, and may call the save off.
+func (c *Controller) save(ctx context.Context, prepare func(mono.Time, *term) bool) error {
+	if err := c.saving.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer c.saving.Release(1)
 	var state *ebbv1.PolicyState
-	c.decide(func(mono.Time, *term) { state = t.TakeSave() })
-	if state == nil {
-		return
+	var office *term
+	c.decide(func(now mono.Time, t *term) {
+		if prepare == nil || prepare(now, t) {
+			office, state = t, t.TakeSave()
+		}
+	})
+	if office == nil {
+		return errors.New("this controller is not in office yet")
+	} else if state == nil {
+		return nil
 	}
 	_, err := c.propose(ctx, &ebbv1.ControllerCommand{Command: &ebbv1.ControllerCommand_Save{Save: state}})
 	if err == nil {
-		c.decide(func(now mono.Time, _ *term) { t.Saved(now, state) })
-	} else if ctx.Err() == nil {
+		c.decide(func(now mono.Time, _ *term) { office.Saved(now, state) })
+	} else if ctx.Err() == nil && !errors.Is(err, quorum.ErrRetired) {
 		c.cfg.Logger.Warn("cannot save the policy, so a successor would start from an older one", "error", err)
 	}
+	return err
 }
 
 // estimate leaves the last estimates in force if the ledger does not answer.

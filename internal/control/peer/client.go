@@ -12,6 +12,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/control/renew"
 	"github.com/lanternfeed/ebb/internal/value/token"
+	"github.com/lanternfeed/ebb/internal/wire/identity"
 	"github.com/lanternfeed/ebb/internal/wire/link"
 	"github.com/lanternfeed/ebb/internal/wire/peerwire"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -35,8 +36,8 @@ type ClientConfig struct {
 	// client has been told of, which it must not modify. Calls never overlap. It must not
 	// block or call Close.
 	OnGates func([]Gate)
-	// OnCell, if set, is called likewise with the client's cell and the relays' addresses.
-	OnCell func(cell string, relays []string)
+	// OnCell, if set, is called likewise with the client's cluster, its cell and the relays' addresses.
+	OnCell func(cluster, cell string, relays []string)
 	// Seed picks the relay and the first formed cell. Zero draws one.
 	Seed   uint64
 	Logger *slog.Logger
@@ -60,6 +61,7 @@ type Client struct {
 	pools       []renew.Capacity
 	cell        string // as last published, with relays
 	relays      []string
+	cluster     identity.ID
 	closed      bool
 	unpublished bool // the lease has news of gates
 	joining     bool // the connection has yet to renew the lease
@@ -117,7 +119,9 @@ func (c *Client) Close() {
 }
 
 func (c *Client) attach(conn *link.Conn) error {
-	if err := conn.SendProto(peerwire.Hello, c.lease.Hello(c.place, c.cfg.Cell)); err != nil {
+	hello := c.lease.Hello(c.place, c.cfg.Cell)
+	hello.Cluster = c.cfg.Transport.Cluster
+	if err := conn.SendProto(peerwire.Hello, hello); err != nil {
 		return err
 	}
 	c.joining = true
@@ -174,9 +178,9 @@ func (c *Client) renewLocked(now mono.Time) {
 		return
 	}
 	c.cfg.Chooser.Renew(now, terms.compiled, c.lease.Expires())
-	if cell, relays := c.lease.Cell(), c.session.relays; c.cfg.OnCell != nil && (cell != c.cell || !slices.Equal(relays, c.relays)) {
-		c.cell, c.relays = cell, relays
-		c.cfg.OnCell(cell, relays)
+	if cell, relays := c.lease.Cell(), c.session.relays; c.cfg.OnCell != nil && (cell != c.cell || c.cluster != c.session.allegiance.own || !slices.Equal(relays, c.relays)) {
+		c.cluster, c.cell, c.relays = c.session.allegiance.own, cell, relays
+		c.cfg.OnCell(c.cluster.String(), cell, relays)
 	}
 	if c.joining {
 		c.joining = false

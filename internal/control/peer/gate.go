@@ -110,10 +110,12 @@ func (g *GateSession) attach(conn *link.Conn) error {
 	g.sessions++
 	g.conn = conn
 	g.setBeatingLocked(g.lease.Grant().Opportunistic)
-	return conn.SendProto(peerwire.Hello, renew.GateHello(&ebbv1.GateRecord{
+	hello := renew.GateHello(&ebbv1.GateRecord{
 		Id: g.id, Session: g.sessions, Addr: g.cfg.Addr,
 		Pool: g.cfg.Pool, Shard: g.cfg.Shard, Cell: g.cfg.Cell, Cores: uint32(max(g.cfg.Cores, 1)),
-	}, g.notice))
+	}, g.notice)
+	hello.Cluster = g.cfg.Transport.Cluster
+	return conn.SendProto(peerwire.Hello, hello)
 }
 
 func (g *GateSession) detach() {

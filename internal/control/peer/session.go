@@ -18,6 +18,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/control/renew"
+	"github.com/lanternfeed/ebb/internal/wire/identity"
 	"github.com/lanternfeed/ebb/internal/wire/link"
 	"github.com/lanternfeed/ebb/internal/wire/peerwire"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -59,6 +60,11 @@ type session struct {
 	route  *renew.Route
 	conn   *link.Conn // nil between connections
 	timer  *time.Timer
+
+	allegiance allegiance
+	cluster    identity.ID // that of the relay which was dialed last, once it has said
+	relaxed    bool        // that relay has many clients
+	doubted    time.Time   // when the log was last told of a lease that could not be used
 }
 
 // start runs the session until close. With no relays it does nothing.
@@ -72,6 +78,8 @@ func (s *session) start(r role, relays []string, t transport.Config, seed uint64
 		close(s.done)
 		return
 	}
+	s.allegiance.told, _ = identity.Parse(t.Cluster) // Relays refuse a hello that has a bad one.
+	s.allegiance.named = map[string]identity.ID{}
 	s.route = renew.NewRoute(len(relays), seed)
 	s.route.Awaits = s.awaits
 	s.names.given, s.names.stale = relays, make(chan struct{}, 1)
@@ -86,6 +94,11 @@ func (s *session) start(r role, relays []string, t transport.Config, seed uint64
 			unknown, known := context.WithCancel(ctx)
 			running.Go(func() { s.names.follow(ctx, func(addrs []string) { s.setRelays(addrs); known() }) })
 			wait.Sleep(unknown, firstLookupWait)
+		}
+		if !s.allegiance.told.Known() && (len(relays) > 1 || isName(relays[0])) {
+			unknown, known := context.WithCancel(ctx)
+			running.Go(func() { s.survey(ctx, known) })
+			wait.Sleep(unknown, firstSurveyWait)
 		}
 		s.run(ctx)
 	}()
@@ -168,7 +181,7 @@ func (s *session) attach(conn *link.Conn) error {
 	if err := s.role.attach(conn); err != nil {
 		return err
 	}
-	s.conn = conn
+	s.conn, s.cluster = conn, identity.ID{}
 	s.route.Connected(mono.Now())
 	s.stepLocked()
 	return nil
@@ -200,10 +213,14 @@ func (s *session) receive(conn *link.Conn) error {
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
+		if err := s.vetLocked(&g); err != nil {
+			return err
+		}
 		now := mono.Now()
 		left, urgent := s.role.granted(now, &g)
 		s.route.Heard(now, left)
-		s.route.Relax(g.GetRelax())
+		s.relaxed = g.GetRelax()
+		s.route.Relax(s.relaxed)
 		s.route.NoLedger(g.GetNoLedger())
 		if urgent {
 			s.route.Hurry(now)
@@ -225,6 +242,24 @@ func (s *session) receive(conn *link.Conn) error {
 		s.route.Recorded(mono.Now(), r.GetError() == "" || r.GetFinal())
 	case peerwire.Refusal:
 		return fmt.Errorf("%w: %s", errRefused, body)
+	}
+	return nil
+}
+
+// vetLocked takes the lease out of a grant that may be another cluster's. It fails if the peer should leave the relay.
+func (s *session) vetLocked(g *ebbv1.PeerGrant) error {
+	if g.GetCluster() != "" {
+		s.cluster, _ = identity.Parse(g.GetCluster())
+	}
+	leave, doubt := s.allegiance.judge(s.relay, s.cluster)
+	if leave {
+		return fmt.Errorf("%w: %w", errRefused, doubt)
+	}
+	if doubt != nil && g.GetOffer() != nil {
+		if g.Offer = nil; time.Since(s.doubted) > complainEvery {
+			s.doubted = time.Now()
+			s.log.Warn("ebb: doing no extra work, since it is not clear which cluster to work for", "error", doubt)
+		}
 	}
 	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/fanout"
 	"github.com/lanternfeed/ebb/internal/dispatch/desk"
+	"github.com/lanternfeed/ebb/internal/wire/identity"
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	"github.com/lanternfeed/ebb/internal/wire/link"
 	"github.com/lanternfeed/ebb/internal/wire/peerwire"
@@ -37,7 +38,8 @@ type peer struct {
 	// notRecorder is why the peer may not record outcomes, or nil.
 	notRecorder error
 	// mu keeps grants in the order that they were made.
-	mu sync.Mutex
+	mu      sync.Mutex
+	cluster identity.ID // as last told
 }
 
 func (r *Relay) accept(ctx context.Context) {
@@ -100,6 +102,9 @@ func (r *Relay) greet(raw net.Conn, p *peer) error {
 	if kind == lanewire.DispatchHello {
 		return r.dispatch(raw, p.conn, body)
 	}
+	if kind == peerwire.Identify {
+		return errors.Join(errMoving, p.conn.Send(peerwire.Identify, []byte(r.cfg.Pin.ID().String())))
+	}
 	var hello ebbv1.PeerHello
 	if kind != peerwire.Hello || proto.Unmarshal(body, &hello) != nil {
 		return errors.New("the first frame must be a hello")
@@ -108,7 +113,7 @@ func (r *Relay) greet(raw net.Conn, p *peer) error {
 	if p.gate = hello.GetGate() != nil; p.gate {
 		role = transport.Gate
 	}
-	if err := errors.Join(transport.Check(raw, role), raw.SetReadDeadline(time.Time{})); err != nil {
+	if err := errors.Join(transport.Check(raw, role), r.checkCluster(hello.GetCluster()), raw.SetReadDeadline(time.Time{})); err != nil {
 		return err
 	}
 	p.notRecorder = transport.Check(raw, transport.Recorder)
@@ -120,10 +125,25 @@ func (r *Relay) greet(raw net.Conn, p *peer) error {
 	return err
 }
 
+// checkCluster fails if a peer states an id that is not known to be this relay's.
+func (r *Relay) checkCluster(stated string) error {
+	want, err := identity.Parse(stated)
+	switch own := r.cfg.Pin.ID(); {
+	case !want.Known() || own.Matches(want):
+		return err
+	case own.Differs(want):
+		return identity.Stranger(own, want)
+	}
+	return errors.New("this relay has not found its cluster yet")
+}
+
 // dispatch hands the desk a connection that carries extra work, and returns why that ended.
 func (r *Relay) dispatch(raw net.Conn, conn *link.Conn, body []byte) error {
 	var hello ebbv1.DispatchHello
 	if err := errors.Join(proto.Unmarshal(body, &hello), transport.Check(raw, transport.Client), raw.SetReadDeadline(time.Time{})); err != nil {
+		return err
+	}
+	if err := r.checkCluster(hello.GetCluster()); err != nil {
 		return err
 	}
 	return r.desk.Serve(conn, &hello)
@@ -176,6 +196,9 @@ func (r *Relay) tell(p *peer, renewal *ebbv1.Renewal) (err error) {
 	})
 	if err != nil {
 		return err
+	}
+	if id := r.cfg.Pin.ID(); id != p.cluster {
+		p.cluster, grant.Cluster = id, id.String()
 	}
 	grant.NoLedger = !p.gate && r.noLedger.Load()
 	if err = p.conn.SendProto(peerwire.Grant, grant); err != nil {

@@ -36,7 +36,7 @@ const (
 var errQueueFull = fmt.Errorf("%d records already await the ledger", MaxQueued)
 
 func (r *Relay) dialLedger() (*ledgerclient.Client, error) {
-	return ledgerclient.New(ledgerclient.Config{Addrs: r.cfg.Ledgers, Transport: r.cfg.Transport, Key: r.key, RetryFor: findLeaderWithin})
+	return ledgerclient.New(ledgerclient.Config{Addrs: r.cfg.Ledgers, Transport: r.cfg.Transport, Pin: r.cfg.Pin, Key: r.key, RetryFor: findLeaderWithin})
 }
 
 // unsettled is the status of an entry that gets no answer, so that its client sends it again.
@@ -161,29 +161,40 @@ func (b *batcher) take(ctx context.Context) (batch []queued, entries []*ebbv1.Le
 	return batch, entries
 }
 
-// answer sends one frame to each client in the batch.
+// answer sends each client in the batch its results. Tokens of another cluster get an error, so that the client sends them again, and tries another relay.
 func (b *batcher) answer(batch []queued, statuses []ebbv1.EntryStatus, failure error) {
-	results := map[*link.Conn]*ebbv1.RecordResults{}
-	at := 0
+	type frame struct {
+		to  *link.Conn
+		err string
+	}
+	results := map[frame]*ebbv1.RecordResults{}
+	add := func(f frame, id uint64, status ...ebbv1.EntryStatus) {
+		r := results[f]
+		if r == nil {
+			r = &ebbv1.RecordResults{Error: f.err}
+			results[f] = r
+		}
+		r.Ids, r.Statuses = append(r.Ids, id), append(r.Statuses, status...)
+	}
+	at, failed := 0, ""
+	if failure != nil {
+		failed = failure.Error()
+	}
 	for _, q := range batch {
-		if len(q.GetIds()) > 0 {
-			r := results[q.from]
-			if r == nil {
-				r = &ebbv1.RecordResults{}
-				results[q.from] = r
-			}
-			for i, id := range q.GetIds() {
-				if failure != nil {
-					r.Ids, r.Error = append(r.Ids, id), failure.Error()
-				} else if s := statuses[at+i]; s != unsettled {
-					r.Ids, r.Statuses = append(r.Ids, id), append(r.Statuses, s)
-				}
+		for i, id := range q.GetIds() {
+			switch {
+			case failure != nil:
+				add(frame{q.from, failed}, id)
+			case statuses[at+i] == ebbv1.EntryStatus_ENTRY_STATUS_FOREIGN:
+				add(frame{q.from, token.ErrForeign.Error()}, id)
+			case statuses[at+i] != unsettled:
+				add(frame{to: q.from}, id, statuses[at+i])
 			}
 		}
 		at += len(q.GetEntries())
 	}
-	for conn, r := range results {
-		_ = conn.SendProto(peerwire.Results, r) // A client that misses this asks again.
+	for f, r := range results {
+		_ = f.to.SendProto(peerwire.Results, r) // A client that misses this asks again.
 	}
 	if failure != nil {
 		b.mu.Lock()

@@ -110,6 +110,7 @@ func TestQueueIsBoundedAndNoticesGiveWayToOutcomes(t *testing.T) {
 // slowLedger leads, and takes a while over each batch. One that is frozen answers nothing at all.
 type slowLedger struct {
 	ebbv1.UnimplementedLedgerServer
+	ebbv1.UnimplementedQuorumServer
 	takes   time.Duration
 	frozen  bool
 	batches atomic.Int64
@@ -120,6 +121,11 @@ func (l *slowLedger) Describe(ctx context.Context, _ *ebbv1.DescribeLedgerReques
 		<-ctx.Done()
 	}
 	return &ebbv1.LedgerInfo{Leader: true}, ctx.Err()
+}
+
+func (l *slowLedger) Probe(ctx context.Context, _ *ebbv1.QuorumRequest) (*ebbv1.QuorumStatus, error) {
+	_, err := l.Describe(ctx, nil)
+	return new(ebbv1.QuorumStatus), err
 }
 
 func (l *slowLedger) Append(ctx context.Context, r *ebbv1.AppendRequest) (*ebbv1.AppendResponse, error) {
@@ -138,6 +144,7 @@ func recordThrough(t *testing.T, nodes ...*slowLedger) *ebbv1.RecordResults {
 			t.Fatal(err)
 		}
 		ebbv1.RegisterLedgerServer(server, node)
+		ebbv1.RegisterQuorumServer(server, node)
 		go func() { _ = server.Serve(listener) }()
 		t.Cleanup(server.Stop)
 		r.cfg.Ledgers = append(r.cfg.Ledgers, listener.Addr().String())

@@ -21,16 +21,18 @@ import (
 	"github.com/lanternfeed/ebb/internal/control/fanout"
 	"github.com/lanternfeed/ebb/internal/dispatch/desk"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/wire/identity"
 	"github.com/lanternfeed/ebb/internal/wire/peerwire"
-	"github.com/lanternfeed/ebb/internal/wire/roster"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
 
 // Config describes one relay.
 type Config struct {
-	Listen      string
-	Transport   transport.Config
+	Listen    string
+	Transport transport.Config
+	// Pin is the cluster that the process works for.
+	Pin         *identity.Pin
 	Controllers []string
 	// Ledgers may be empty, and records are then never acknowledged.
 	Ledgers []string
@@ -95,7 +97,7 @@ func Start(cfg Config) (*Relay, error) {
 		r.wg.Go(func() { r.keepAttached(ctx, u) })
 		return u
 	}
-	r.uplinks.group.Given = cfg.Controllers
+	r.uplinks.guard = &identity.Guard{Pin: cfg.Pin, Group: identity.Controller, Dial: r.dialServer}
 	r.uplinks.add(cfg.Controllers)
 	for range appenders {
 		r.wg.Go(func() { r.records.run(ctx) })
@@ -106,7 +108,7 @@ func Start(cfg Config) (*Relay, error) {
 	r.wg.Go(func() { r.beat(ctx) })
 	r.wg.Go(func() { r.teachKey(ctx) })
 	if r.ledger != nil {
-		r.wg.Go(func() { roster.Follow(ctx, r.ledger.Learn) })
+		r.wg.Go(func() { r.ledger.Follow(ctx) })
 	}
 	return r, nil
 }

@@ -8,12 +8,13 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/control/fanout"
-	"github.com/lanternfeed/ebb/internal/wire/roster"
+	"github.com/lanternfeed/ebb/internal/wire/identity"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -54,7 +55,7 @@ func (u *uplink) set(out chan *ebbv1.FromRelay, epoch uint64) {
 // uplinks follows the controllers' group as its seats are added and moved.
 type uplinks struct {
 	open  func(addr string) *uplink
-	group roster.Roster
+	guard *identity.Guard
 
 	mu   sync.Mutex
 	list []*uplink
@@ -108,7 +109,7 @@ func (r *Relay) ask(request *ebbv1.RelayRequest) {
 func (r *Relay) keepAttached(ctx context.Context, u *uplink) {
 	for complained, wasStranger := false, false; ; {
 		heard, err := r.attach(ctx, u)
-		if stranger := errors.Is(err, roster.ErrStranger); ctx.Err() == nil && (heard || !complained || stranger != wasStranger) {
+		if stranger := errors.Is(err, identity.ErrStranger) || errors.Is(err, identity.ErrAmbiguous); ctx.Err() == nil && (heard || !complained || stranger != wasStranger) {
 			complained, wasStranger = true, stranger
 			r.cfg.Logger.Warn("no stream to a controller; trying again", "controller", u.addr, "error", err)
 		}
@@ -120,9 +121,13 @@ func (r *Relay) keepAttached(ctx context.Context, u *uplink) {
 
 var errSilent = errors.New("the controller is silent")
 
+func (r *Relay) dialServer(addr string) (*grpc.ClientConn, error) {
+	return r.cfg.Transport.GRPCClient(addr, transport.Server)
+}
+
 // attach serves one stream to its end, and reports whether it ever worked.
 func (r *Relay) attach(ctx context.Context, u *uplink) (heard bool, err error) {
-	conn, err := r.cfg.Transport.GRPCClient(u.addr, transport.Server)
+	conn, err := r.dialServer(u.addr)
 	if err != nil {
 		return false, err
 	}
@@ -131,10 +136,18 @@ func (r *Relay) attach(ctx context.Context, u *uplink) (heard bool, err error) {
 	defer sender.Wait()
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
+	admit := func() (context.Context, error) {
+		return r.uplinks.guard.Admit(ctx, r.cfg.Controllers, u.addr, conn, fanout.ControllerSilence)
+	}
+	defer r.uplinks.guard.Doubt(u.addr)
+	admitted, err := admit()
+	if err != nil {
+		return false, err
+	}
 	watchdog := time.AfterFunc(fanout.ControllerSilence, func() { end(errSilent) })
 	defer watchdog.Stop()
 
-	stream, err := ebbv1.NewControlClient(conn).Attach(ctx)
+	stream, err := ebbv1.NewControlClient(conn).Attach(admitted)
 	if err != nil {
 		return false, errors.Join(context.Cause(ctx), err)
 	}
@@ -142,6 +155,7 @@ func (r *Relay) attach(ctx context.Context, u *uplink) (heard bool, err error) {
 	defer u.set(nil, 0)
 
 	var standing *ebbv1.Standing
+	var greeting *ebbv1.FromController
 	for ; ; heard = true {
 		m, err := stream.Recv()
 		if err != nil {
@@ -151,11 +165,14 @@ func (r *Relay) attach(ctx context.Context, u *uplink) (heard bool, err error) {
 		if m.GetSelf() != u.addr && slices.Contains(m.GetControllers(), u.addr) {
 			return false, fmt.Errorf("the controller that answers there is %s", m.GetSelf())
 		}
-		word := roster.Word{Group: m.GetGroup(), Voters: m.GetControllers(), Self: m.GetSelf(), Leader: m.GetLeader(), Held: m.GetHeld()}
-		if err := r.uplinks.group.Hear(mono.Now(), u.addr, word); err != nil {
+		if m.GetSelf() != "" && (m.GetGroup() != greeting.GetGroup() || m.GetLeader() != greeting.GetLeader()) {
+			greeting = m
+			r.uplinks.guard.Doubt(u.addr) // It may have joined a group, or begun a new generation.
+		}
+		if _, err := admit(); err != nil {
 			return false, err
 		}
-		if !heard { // A stranger is told of no gate.
+		if !heard {
 			u.set(out, 0)
 			sender.Go(func() { sendAll(ctx, stream, out) })
 			r.update(func(mono.Time) { r.core.Repeat() })

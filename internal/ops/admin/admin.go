@@ -7,23 +7,19 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/lanternfeed/ebb/internal/base/wait"
-	"github.com/lanternfeed/ebb/internal/wire/roster"
+	"github.com/lanternfeed/ebb/internal/wire/identity"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
 
 // The names of the two Raft groups, for quorum.Admin.
 const (
-	ControllerGroup = "controller"
-	LedgerGroup     = "ledger"
+	ControllerGroup = identity.Controller
+	LedgerGroup     = identity.Ledger
 )
 
 const confirmEvery = 20 * time.Millisecond
@@ -35,13 +31,26 @@ type Client struct {
 	rpc  ebbv1.AdminClient
 }
 
-// Dial returns a client of the cluster that has servers at addrs. One address
-// is enough while that server is up. It does not wait for the network.
+// Dial returns a client of the cluster t.Cluster, or if that is empty, of the one that [identity.Sole] finds at addrs.
+// Any one of its servers is enough while that is up. It does not wait for the network.
 func Dial(t transport.Config, addrs []string) (*Client, error) {
+	pin, err := identity.NewPin(t.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	return dial(t, addrs, pin, nil)
+}
+
+// DialControllers is Dial for a server, which is given the controllers themselves and works for the cluster in pin.
+func DialControllers(t transport.Config, controllers []string, pin *identity.Pin) (*Client, error) {
+	return dial(t, controllers, pin, controllers)
+}
+
+func dial(t transport.Config, addrs []string, pin *identity.Pin, controllers []string) (*Client, error) {
 	if len(addrs) == 0 {
 		return nil, errors.New("no server address was given")
 	}
-	conn, err := newLeaderConn(t, addrs)
+	conn, err := newLeaderConn(t, addrs, pin, controllers)
 	if err != nil {
 		return nil, err
 	}
@@ -51,43 +60,9 @@ func Dial(t transport.Config, addrs []string) (*Client, error) {
 // Close closes the connections.
 func (c *Client) Close() error { return c.conn.close() }
 
-// Locate returns the groups' addresses. It needs no leader. Only a controller shows which
-// cluster it is of, so another server's word stands only if no given address has one.
-// It is then the word of the server whose ledger has the most of those addresses.
-func (c *Client) Locate(ctx context.Context) (*ebbv1.Location, error) {
-	where, err := c.rpc.Locate(ctx, &ebbv1.LocateRequest{})
-	if err != nil || slices.Contains(where.GetRoles(), ControllerGroup) {
-		return where, err
-	}
-	given := c.conn.group.Given
-	for _, addr := range given {
-		if c.conn.group.Vet(addr, c.conn.asker(ctx, firstPatience)) != nil {
-			continue
-		}
-		switch other, _ := c.conn.locateWithin(ctx, addr, firstPatience); {
-		case other.GetControllerGroup() != 0 && len(other.GetLedgers()) > 0:
-			return other, nil
-		case len(roster.Among(given, other.GetLedgers())) > len(roster.Among(given, where.GetLedgers())):
-			where = other
-		}
-	}
-	return where, nil
-}
-
-// Learn brings an idle client's list of controllers up to date.
-func (c *Client) Learn(ctx context.Context) {
-	c.conn.mu.Lock()
-	addrs := slices.Clone(c.conn.addrs)
-	c.conn.mu.Unlock()
-	roster.AskAll(addrs, c.conn.asker(ctx, maxPatience))
-}
-
-// SigningKey returns the key of the cluster's tokens, to the role server. A controller too old to say gives nil.
+// SigningKey returns the key of the cluster's tokens, to the role server.
 func (c *Client) SigningKey(ctx context.Context) ([]byte, error) {
 	got, err := ebbv1.NewControlClient(c.conn).SigningKey(ctx, &ebbv1.SigningKeyRequest{})
-	if status.Code(err) == codes.Unimplemented {
-		return nil, nil
-	}
 	return got.GetKey(), err
 }
 
@@ -146,8 +121,25 @@ func (c *Client) Limit(ctx context.Context, by Author, share float64) (*ebbv1.Ch
 }
 
 func (c *Client) change(ctx context.Context, by Author, req *ebbv1.ChangeRequest) (*ebbv1.ChangeResponse, error) {
-	req.Id, req.Who, req.Why = rand.Uint64()|1, strings.ToValidUTF8(by.Who, "\uFFFD"), strings.ToValidUTF8(by.Why, "\uFFFD")
+	req.Id, req.Who, req.Why = rand.Uint64()|1, by.Who, by.Why
+	return c.Change(ctx, req)
+}
+
+// Change makes a change that has its own id, and so takes effect only once.
+func (c *Client) Change(ctx context.Context, req *ebbv1.ChangeRequest) (*ebbv1.ChangeResponse, error) {
+	req.Who, req.Why = strings.ToValidUTF8(req.GetWho(), "\uFFFD"), strings.ToValidUTF8(req.GetWhy(), "\uFFFD")
 	return c.rpc.Change(ctx, req)
+}
+
+// Bequest returns what an import takes from the controllers. It works on a retired cluster too.
+func (c *Client) Bequest(ctx context.Context) (*ebbv1.Bequest, error) {
+	return c.rpc.Bequeath(ctx, &ebbv1.BequeathRequest{})
+}
+
+// Inherit adds another cluster's withdrawals.
+func (c *Client) Inherit(ctx context.Context, withdrawals []*ebbv1.SavedWithdrawal) error {
+	_, err := c.rpc.Inherit(ctx, &ebbv1.InheritRequest{Withdrawals: withdrawals})
+	return err
 }
 
 // AwaitStop returns once every gate has ended its extra work or lost its lease.

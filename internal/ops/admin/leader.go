@@ -13,9 +13,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/wait"
-	"github.com/lanternfeed/ebb/internal/wire/roster"
+	"github.com/lanternfeed/ebb/internal/wire/identity"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -34,17 +33,20 @@ const (
 // answers. Every Admin call is safe to repeat.
 type leaderConn struct {
 	transport transport.Config
-	group     roster.Roster
+	given     []string
+	guard     *identity.Guard
 
-	mu     sync.Mutex
-	addrs  []string // the likeliest leader first
-	conns  map[string]*grpc.ClientConn
-	dialed time.Time
-	closed bool
+	mu          sync.Mutex
+	addrs       []string // the likeliest leader first
+	controllers []string // where the controllers were said to be, once a server has been found
+	conns       map[string]*grpc.ClientConn
+	dialed      time.Time
+	closed      bool
 }
 
-func newLeaderConn(t transport.Config, addrs []string) (*leaderConn, error) {
-	l := &leaderConn{transport: t, group: roster.Roster{Given: addrs}, conns: map[string]*grpc.ClientConn{}, dialed: time.Now()}
+func newLeaderConn(t transport.Config, addrs []string, pin *identity.Pin, controllers []string) (*leaderConn, error) {
+	l := &leaderConn{transport: t, given: addrs, controllers: controllers, conns: map[string]*grpc.ClientConn{}, dialed: time.Now()}
+	l.guard = &identity.Guard{Pin: pin, Group: ControllerGroup, Dial: l.dial}
 	for _, addr := range addrs {
 		if err := l.learn(addr); err != nil {
 			return nil, errors.Join(err, l.close())
@@ -53,13 +55,39 @@ func newLeaderConn(t transport.Config, addrs []string) (*leaderConn, error) {
 	return l, nil
 }
 
+func newRounds() *backoff.ExponentialBackOff {
+	return &backoff.ExponentialBackOff{InitialInterval: firstPatience, Multiplier: 2, MaxInterval: maxPatience}
+}
+
+func (l *leaderConn) dial(addr string) (*grpc.ClientConn, error) {
+	return l.transport.GRPCClient(addr, transport.Server)
+}
+
+func (l *leaderConn) conn(addr string) *grpc.ClientConn {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.conns[addr]
+}
+
+func (l *leaderConn) known() []string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.addrs)
+}
+
+func (l *leaderConn) sought() []string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.controllers
+}
+
 func (l *leaderConn) learn(addr string) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.conns[addr] != nil {
 		return nil
 	}
-	conn, err := l.transport.GRPCClient(addr, transport.Server)
+	conn, err := l.dial(addr)
 	if err != nil {
 		return fmt.Errorf("server %s: %w", addr, err)
 	}
@@ -76,7 +104,7 @@ func (l *leaderConn) redial() {
 	}
 	l.dialed = time.Now()
 	for addr, old := range l.conns {
-		if conn, err := l.transport.GRPCClient(addr, transport.Server); err == nil {
+		if conn, err := l.dial(addr); err == nil {
 			l.conns[addr] = conn
 			_ = old.Close() // Its calls are tried again.
 		}
@@ -106,27 +134,33 @@ func (l *leaderConn) next(tried []string) (string, *grpc.ClientConn) {
 
 // Invoke implements grpc.ClientConnInterface.
 func (l *leaderConn) Invoke(ctx context.Context, method string, in, out any, opts ...grpc.CallOption) error {
+	if l.sought() == nil {
+		if err := inRounds(ctx, func(patience time.Duration) error {
+			_, err := l.find(ctx, patience)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
 	why := map[string]error{}
-	rounds := backoff.ExponentialBackOff{InitialInterval: firstPatience, Multiplier: 2, MaxInterval: maxPatience}
-	for {
+	for rounds := newRounds(); ; {
 		patience := rounds.NextBackOff()
 		var tried []string
 		for addr, conn := l.next(nil); conn != nil && ctx.Err() == nil; addr, conn = l.next(tried) {
 			tried = append(tried, addr)
-			err := l.group.Vet(addr, l.asker(ctx, patience))
-			attempt, cancel := context.WithTimeout(ctx, patience)
-			if err == nil || status.Code(err) == codes.PermissionDenied { // The call says which role it needs.
-				err = conn.Invoke(attempt, method, in, out, opts...)
-			}
+			admitted, err := l.guard.Admit(ctx, l.sought(), addr, conn, patience)
 			if status.Code(err) == codes.Unimplemented {
-				err = l.askTheWay(attempt, addr, conn, err)
+				err = status.Error(codes.Unavailable, "this server is not a controller")
+			} else if err == nil {
+				attempt, cancel := context.WithTimeout(admitted, patience)
+				err = conn.Invoke(attempt, method, in, out, opts...)
+				cancel()
 			}
-			cancel()
 			if !l.retryable(err) {
 				l.prefer(addr)
 				return err
 			}
-			if l.group.Failed(addr); ctx.Err() == nil || why[addr] == nil {
+			if l.guard.Doubt(addr); ctx.Err() == nil || why[addr] == nil {
 				why[addr] = err
 			}
 		}
@@ -135,54 +169,6 @@ func (l *leaderConn) Invoke(ctx context.Context, method string, in, out any, opt
 		}
 		l.redial()
 	}
-}
-
-// asker returns a function that asks a known server who it is.
-func (l *leaderConn) asker(ctx context.Context, patience time.Duration) func(addr string) error {
-	return func(addr string) error {
-		_, err := l.locateWithin(ctx, addr, patience)
-		return err
-	}
-}
-
-func (l *leaderConn) locateWithin(ctx context.Context, addr string, patience time.Duration) (*ebbv1.Location, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	l.mu.Lock()
-	conn := l.conns[addr]
-	l.mu.Unlock()
-	return l.locate(ctx, addr, conn)
-}
-
-// locate learns the controllers from a server, and fails if that is of another cluster.
-func (l *leaderConn) locate(ctx context.Context, addr string, conn *grpc.ClientConn) (*ebbv1.Location, error) {
-	where, err := ebbv1.NewAdminClient(conn).Locate(ctx, &ebbv1.LocateRequest{})
-	if err != nil {
-		l.group.Failed(addr)
-		return nil, err
-	}
-	word := roster.Word{
-		Group: where.GetControllerGroup(), Voters: where.GetControllerVoters(), Held: where.GetControllerHeld(),
-		Self: where.GetControllerSelf(), Leader: where.GetControllerLeader(),
-	}
-	if err := l.group.Hear(mono.Now(), addr, word); err != nil {
-		return nil, status.Error(codes.Unavailable, err.Error())
-	}
-	l.follow(where)
-	return where, nil
-}
-
-// askTheWay learns the controllers from a server that is not one. For a
-// controller, which is then too old for the call, it returns unimplemented.
-func (l *leaderConn) askTheWay(ctx context.Context, addr string, conn *grpc.ClientConn, unimplemented error) error {
-	where, err := l.locate(ctx, addr, conn)
-	if err != nil {
-		return err
-	}
-	if slices.Contains(where.GetRoles(), ControllerGroup) {
-		return unimplemented
-	}
-	return status.Error(codes.Unavailable, "this server is not a controller")
 }
 
 // retryable reports whether another server might do better, and notes any that

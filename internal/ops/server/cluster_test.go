@@ -79,7 +79,7 @@ type node struct {
 }
 
 func start(t *testing.T, cfg server.Config) *node {
-	cfg.DataDir, cfg.FS, cfg.Logger, cfg.NewAddress = "data", vfs.NewMem(), quiet, true
+	cfg.DataDir, cfg.FS, cfg.Logger = "data", vfs.NewMem(), quiet
 	addrs := freeAddrs(t, 2)
 	cfg.Listen, cfg.RelayListen = cmp.Or(cfg.Listen, addrs[0]), cmp.Or(cfg.RelayListen, addrs[1])
 	n := &node{cfg: cfg}

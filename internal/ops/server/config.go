@@ -41,12 +41,9 @@ type Config struct {
 	DataDir string
 	// FS holds DataDir. Nil means the real file system.
 	FS vfs.FS
-	// Bootstrap creates this process's groups if they do not exist. It is for a
-	// group of one; give a larger group its own call to Bootstrap.
+	// Bootstrap makes an empty server a single-node cluster with a fresh id. It is refused beside
+	// Transport.Cluster or another member. A larger cluster is created by the function [Bootstrap].
 	Bootstrap bool
-	// NewAddress says that no group can have a seat at this address, so that Bootstrap
-	// need not wait to be called by one. It is implied if the system picks the port.
-	NewAddress bool
 	// InitialConfig is applied if the cluster has never had a configuration.
 	InitialConfig []byte
 
@@ -73,6 +70,10 @@ func (c *Config) Validate() error {
 		return errors.New("a controller or a ledger needs a data folder")
 	case c.Relay && !c.Controller && len(c.Controllers) == 0:
 		return errors.New("a relay needs the controllers' addresses")
+	case c.Bootstrap && c.Transport.Cluster != "":
+		return errors.New("--bootstrap creates a cluster with a fresh id, so it cannot go with --cluster or EBB_CLUSTER: start without --bootstrap, and run `ebb bootstrap` once if the cluster is new")
+	case c.Bootstrap && (c.Controller && len(c.Controllers) > 1 || c.Ledger && len(c.Ledgers) > 1):
+		return errors.New("--bootstrap is for a single node: start every node without it, then run `ebb bootstrap` once")
 	case c.MaxPeers < 0:
 		return fmt.Errorf("the limit on peers cannot be %d", c.MaxPeers)
 	}
@@ -96,9 +97,6 @@ func checkAddrs(group string, addrs []string) error {
 
 // seat settles this process's place in its groups, once it listens on bound.
 func (c *Config) seat(bound net.Addr) error {
-	if _, port, _ := net.SplitHostPort(c.Listen); port == "" || port == "0" {
-		c.NewAddress = true
-	}
 	if c.Advertise == "" {
 		c.Advertise = bound.String()
 	}

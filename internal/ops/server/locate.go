@@ -5,35 +5,36 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/control/controller"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
-	"github.com/lanternfeed/ebb/internal/wire/roster"
+	"github.com/lanternfeed/ebb/internal/wire/identity"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // followGroups lets the server find the groups when the nodes in its flags are gone.
 func (s *Server) followGroups() {
 	if s.ledgers != nil {
-		s.spawn(func(ctx context.Context) { roster.Follow(ctx, s.ledgers.Learn) })
+		s.spawn(s.ledgers.Follow)
 	}
 	if s.controllers != nil {
-		s.spawn(func(ctx context.Context) { roster.Follow(ctx, s.controllers.Learn) })
+		s.spawn(s.controllers.Follow)
 	}
 }
 
 // locate names the groups' voters, and after them the other nodes in the flags.
 func (s *Server) locate() *ebbv1.Location {
-	where := &ebbv1.Location{Controllers: s.cfg.Controllers}
+	where := &ebbv1.Location{Controllers: s.cfg.Controllers, Cluster: s.ID().String()}
 	if s.ledgers != nil {
 		where.Ledgers = s.ledgers.Addrs()
 	}
 	if s.controller != nil {
-		w := s.controller.Group().Word()
-		where.ControllerGroup, where.ControllerVoters, where.ControllerSelf, where.ControllerHeld = w.Group, w.Voters, w.Self, w.Held
-		where.Controllers = roster.Joined(where.ControllerVoters, where.Controllers)
+		group := s.controller.Group()
+		where.ControllerGroup, where.ControllerVoters, where.ControllerSelf, where.ControllerHeld = group.History(), group.Voters(), s.cfg.Advertise, group.Claim().Former
+		where.Controllers = identity.Joined(where.ControllerVoters, where.Controllers)
 		view, _ := s.controller.Group().Leadership()
 		where.Roles, where.ControllerLeader = append(where.Roles, admin.ControllerGroup), view.Leader
 	}
 	if s.ledger != nil {
-		where.Ledgers = roster.Joined(s.ledger.Group().Voters(), where.Ledgers)
+		where.Ledgers = identity.Joined(s.ledger.Group().Voters(), where.Ledgers)
+		where.LedgerHeld = s.ledger.Group().Claim().Former
 		view, _ := s.ledger.Group().Leadership()
 		where.Roles, where.LedgerLeader = append(where.Roles, admin.LedgerGroup), view.Leader
 	}
@@ -43,8 +44,7 @@ func (s *Server) locate() *ebbv1.Location {
 	return where
 }
 
-// signpost is the Admin service of a server that is no controller. It answers
-// Locate, and the client takes its UNIMPLEMENTED for the rest as a cue to call that.
+// signpost is the Admin service of a server that is no controller. It answers only Locate.
 type signpost struct {
 	ebbv1.UnimplementedAdminServer
 	locate func() *ebbv1.Location

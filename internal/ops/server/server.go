@@ -14,13 +14,13 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/control/controller"
 	"github.com/lanternfeed/ebb/internal/control/relay"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
 	"github.com/lanternfeed/ebb/internal/quorum"
 	"github.com/lanternfeed/ebb/internal/value/ledger"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/wire/identity"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -28,6 +28,7 @@ import (
 // Server is one running process. A field is nil if it lacks the role.
 type Server struct {
 	cfg        Config
+	pin        *identity.Pin
 	listener   net.Listener
 	controller *controller.Controller
 	ledger     *ledger.Node
@@ -52,7 +53,8 @@ func Start(cfg Config) (_ *Server, err error) {
 	if cfg.Logger == nil {
 		cfg.Logger = slog.Default()
 	}
-	s := &Server{cfg: cfg, failed: make(chan error, 2)}
+	pin, _ := identity.NewPin(cfg.Transport.Cluster) // It was just checked.
+	s := &Server{cfg: cfg, pin: pin, failed: make(chan error, 2)}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, s.Close())
@@ -68,23 +70,21 @@ func Start(cfg Config) (_ *Server, err error) {
 	}
 	if cfg.Relay {
 		if s.relay, err = relay.Start(relay.Config{
-			Listen: cfg.RelayListen, Transport: cfg.Transport, Controllers: s.cfg.Controllers, Ledgers: s.cfg.Ledgers,
+			Listen: cfg.RelayListen, Transport: cfg.Transport, Pin: pin, Controllers: s.cfg.Controllers, Ledgers: s.cfg.Ledgers,
 			MaxPeers: cfg.MaxPeers, NoDetection: cfg.NoDetection, OnGate: cfg.OnGate, Logger: cfg.Logger.With("role", "relay"),
 		}); err != nil {
 			return nil, fmt.Errorf("relay: %w", err)
 		}
 		s.closers = append(s.closers, s.relay.Close)
 	}
-	if s.followGroups(); cfg.Bootstrap {
-		s.bootstrap()
-	}
+	s.followGroups()
 	return s, nil
 }
 
 // startGroups opens the controller and the ledger on one gRPC server, which is
 // stopped after them so that they can hand leadership over.
 func (s *Server) startGroups() error {
-	rpc, listener, err := s.cfg.Transport.GRPCServer(s.cfg.Listen)
+	rpc, listener, err := s.cfg.Transport.GRPCServer(s.cfg.Listen, s.identityChecks()...)
 	if err != nil {
 		return err
 	}
@@ -120,6 +120,11 @@ func (s *Server) startGroups() error {
 	} else {
 		ebbv1.RegisterAdminServer(rpc, signpost{locate: s.locate})
 	}
+	if s.cfg.Bootstrap {
+		if err := s.bootstrap(nodes); err != nil {
+			return err
+		}
+	}
 	quorum.Register(rpc, nodes...)
 	serving.Go(func() {
 		if err := rpc.Serve(listener); err != nil && !errors.Is(err, grpc.ErrServerStopped) {
@@ -131,7 +136,7 @@ func (s *Server) startGroups() error {
 
 func (s *Server) dialGroups() (err error) {
 	if len(s.cfg.Controllers) > 0 {
-		if s.controllers, err = admin.Dial(s.cfg.Transport, s.cfg.Controllers); err != nil {
+		if s.controllers, err = admin.DialControllers(s.cfg.Transport, s.cfg.Controllers, s.pin); err != nil {
 			return err
 		}
 		s.closers = append(s.closers, s.controllers.Close)
@@ -178,32 +183,26 @@ func (s *Server) openController() error {
 }
 
 func (s *Server) group(name string, peers []string) quorum.Config {
+	told, _ := identity.Parse(s.cfg.Transport.Cluster) // Validate has checked it.
 	return quorum.Config{
+		ID: told.Group(name), Seated: func(g identity.Group) { s.pin.Learn(identity.Half(name, g)) },
 		Group: name, Dir: filepath.Join(s.cfg.DataDir, name), FS: s.cfg.FS, Addr: s.cfg.Advertise, Peers: peers,
 		Transport: s.cfg.Transport, Logger: s.cfg.Logger.With("role", name),
 	}
 }
 
-// listenFirst is how long a server waits to be called before it founds a group, since it may be a member that
-// has lost its disk. It outlasts the second after which a caller's kernel tries a connection again.
-const listenFirst = 1250 * time.Millisecond
-
-func (s *Server) bootstrap() {
-	var controllers, ledgers []string
-	if s.cfg.Controller {
-		controllers = s.cfg.Controllers
-	}
-	if s.cfg.Ledger {
-		ledgers = s.cfg.Ledgers
-	}
-	s.spawn(func(ctx context.Context) {
-		if !s.cfg.NewAddress && !wait.Sleep(ctx, listenFirst) {
-			return
+// bootstrap makes each empty node a group of one. The flag is refused on a member of a larger
+// group, which would found a second cluster on the day that it lost its disk.
+func (s *Server) bootstrap(nodes []*quorum.Node) error {
+	for _, n := range nodes {
+		if size := n.ID().Size; size > 1 {
+			return fmt.Errorf("--bootstrap is for a single node, and %s belongs to a group of %d: start without it", s.cfg.DataDir, size)
 		}
-		if err := Bootstrap(ctx, s.cfg.Transport, controllers, ledgers); err != nil && ctx.Err() == nil {
-			s.failed <- err
-		}
-	})
+	}
+	for _, n := range nodes {
+		s.spawn(n.BootstrapAlone)
+	}
+	return nil
 }
 
 // spawn runs task until the server closes.
@@ -218,12 +217,16 @@ func (s *Server) spawn(task func(context.Context)) {
 	})
 }
 
-// Bootstrap creates the two groups unless they exist, and is safe to repeat. It
+// Bootstrap creates the two groups unless they exist, under t.Cluster if that is set, and is safe to repeat. It
 // waits for their servers until ctx ends. A group with no addresses is left out.
 func Bootstrap(ctx context.Context, t transport.Config, controllers, ledgers []string) error {
+	id, err := identity.Parse(t.Cluster)
+	if err != nil {
+		return err
+	}
 	groups := []quorum.Admin{
-		{Group: admin.ControllerGroup, Addrs: controllers, Transport: t},
-		{Group: admin.LedgerGroup, Addrs: ledgers, Transport: t},
+		{Group: admin.ControllerGroup, ID: id.Controller, Addrs: controllers, Transport: t},
+		{Group: admin.LedgerGroup, ID: id.Ledger, Addrs: ledgers, Transport: t},
 	}
 	errs := make([]error, len(groups))
 	var all sync.WaitGroup
@@ -276,6 +279,12 @@ func (s *Server) Addr() string {
 	}
 	return s.listener.Addr().String()
 }
+
+// ID is that of the server's cluster, as far as it knows it yet.
+func (s *Server) ID() identity.ID { return s.pin.ID() }
+
+// Controllers returns this server's client of the controllers, or nil if it knows none.
+func (s *Server) Controllers() *admin.Client { return s.controllers }
 
 // RelayAddr is where clients and gates connect, or "" without that role.
 func (s *Server) RelayAddr() string {

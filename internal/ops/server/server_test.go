@@ -18,9 +18,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/control/lease"
-	"github.com/lanternfeed/ebb/internal/ops/admin"
 	"github.com/lanternfeed/ebb/internal/ops/server"
-	"github.com/lanternfeed/ebb/internal/quorum"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	"github.com/lanternfeed/ebb/internal/value/token"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -69,7 +67,18 @@ func TestRecordsAreAcknowledgedOnlyByTheLedger(t *testing.T) {
 	if err := errors.Join(c.Record(ctx, first, 1), c.Record(ctx, first, 2)); err != nil {
 		t.Fatal(err)
 	}
-	if err := c.Record(ctx, issue(token.NewSigner([]byte("another key"))), 1); !errors.Is(err, token.ErrForged) {
+	await(t, "another cluster's token is refused, and tried until its caller gives up", func() bool {
+		brief, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
+		defer cancel()
+		err := c.Record(brief, issue(token.NewSigner([]byte("another key"))), 1)
+		if !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("it got the final answer %v", err)
+		}
+		return strings.Contains(err.Error(), token.ErrForeign.Error())
+	})
+	altered := []byte(first)
+	altered[5] = map[bool]byte{true: 'B', false: 'A'}[altered[5] == 'A']
+	if err := c.Record(ctx, string(altered), 1); !errors.Is(err, token.ErrForged) {
 		t.Errorf("a forged token: %v", err)
 	}
 	if err := c.Record(ctx, "nonsense", 1); !errors.Is(err, token.ErrMalformed) {
@@ -312,19 +321,12 @@ func TestBadConfigStartsNothing(t *testing.T) {
 
 func TestRelaysFollowAControllerThatTheyWereNotGiven(t *testing.T) {
 	t.Parallel()
-	ctx, addr := within(t), freeAddrs(t, 1)[0]
-	old := start(t, server.Config{Controller: true, Bootstrap: true, InitialConfig: []byte(testConfig)})
-	r := start(t, server.Config{Relay: true, Controllers: []string{old.Addr()}})
+	ctx, nodes := within(t), startThree(t, server.Config{Controller: true, InitialConfig: []byte(testConfig)})
+	r := start(t, server.Config{Relay: true, Controllers: []string{nodes[0].Addr()}})
 	g := startGate(t, plain, "ranker", r.RelayAddr())
 	await(t, "the gate works", g.working)
-	addrs := []string{old.Addr(), addr}
-	start(t, server.Config{Controller: true, Listen: addr, Controllers: addrs})
-	group := quorum.Admin{Group: admin.ControllerGroup, Addrs: addrs}
-	if err := group.Replace(ctx, "", addr); err != nil {
-		t.Fatal(err)
-	}
-	await(t, "the new node has the only seat", func() bool { return group.Replace(ctx, old.Addr(), "") == nil })
-	must(dial(t, plain, addr).Limit(ctx, by, 0.01))(t)
+	nodes[0].Close()
+	must(dial(t, plain, nodes[1].Addr()).Limit(ctx, by, 0.01))(t)
 	await(t, "the gate hears from the new node", func() bool { return g.working() && g.held().Share <= 0.01 })
 }
 

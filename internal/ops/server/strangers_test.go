@@ -2,14 +2,28 @@ package server_test
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/lanternfeed/ebb/internal/ops/admin"
 	"github.com/lanternfeed/ebb/internal/ops/server"
-	"github.com/lanternfeed/ebb/internal/quorum"
+	"github.com/lanternfeed/ebb/internal/wire/identity"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+	"github.com/lanternfeed/ebb/transport"
 )
+
+// told waits until n knows its cluster, and returns the settings of a process that is given the id.
+func told(t *testing.T, n *node) transport.Config {
+	await(t, "the server has its id", func() bool {
+		return n.ID().Controller.Known() == n.cfg.Controller && n.ID().Ledger.Known() == n.cfg.Ledger
+	})
+	return transport.Config{Cluster: n.ID().String()}
+}
 
 func TestAnotherClusterAtAnAddressInTheFlagsGetsNoRecordStopOrGate(t *testing.T) {
 	t.Parallel()
@@ -17,8 +31,8 @@ func TestAnotherClusterAtAnAddressInTheFlagsGetsNoRecordStopOrGate(t *testing.T)
 	alone := server.Config{Controller: true, Ledger: true, Bootstrap: true, InitialConfig: []byte(testConfig)}
 	own := start(t, alone)
 	flags := []string{own.Addr(), retired}
-	r := start(t, server.Config{Relay: true, Controllers: flags, Ledgers: flags})
-	g, c, op := startGate(t, plain, "ranker", r.RelayAddr()), startClient(t, plain, r.RelayAddr()), dial(t, plain, flags...)
+	r := start(t, server.Config{Relay: true, Transport: told(t, own), Controllers: flags, Ledgers: flags})
+	g, c, op := startGate(t, plain, "ranker", r.RelayAddr()), startClient(t, plain, r.RelayAddr()), dial(t, told(t, own), flags...)
 	await(t, "the cluster works", func() bool { return g.working() && c.Signer() != nil })
 	if err := c.Record(ctx, issue(c.Signer()), 1); err != nil {
 		t.Fatal(err)
@@ -63,21 +77,16 @@ func TestANodeWithAnotherClustersFolderNamesNoneOfItsNodes(t *testing.T) {
 
 func TestAnIdleServerLearnsTheLedgersOtherNodes(t *testing.T) {
 	t.Parallel()
-	first, second := start(t, server.Config{Ledger: true, Bootstrap: true}), freeAddrs(t, 1)[0]
-	addrs := []string{first.Addr(), second}
-	start(t, server.Config{Ledger: true, Listen: second, Ledgers: addrs})
-	if err := (quorum.Admin{Group: admin.LedgerGroup, Addrs: addrs}).Replace(within(t), "", second); err != nil {
-		t.Fatal(err)
-	}
+	addrs := startThree(t, server.Config{Ledger: true})[0].cfg.Ledgers
 	idle := start(t, server.Config{Relay: true, Controllers: freeAddrs(t, 1), Ledgers: addrs[:1]})
-	await(t, "it knows the second node", func() bool { return slices.Contains(idle.Ledger().Addrs(), second) })
+	await(t, "it knows the second node", func() bool { return slices.Contains(idle.Ledger().Addrs(), addrs[1]) })
 }
 
 func TestCommandsAreSentToTheLedgersVotersFirst(t *testing.T) {
 	t.Parallel()
 	ledger := start(t, server.Config{Ledger: true, Bootstrap: true})
 	await(t, "the ledger leads", func() bool { return ledger.Stats().Ledger.GetLeader() })
-	op := dial(t, plain, start(t, server.Config{Controller: true, Ledgers: append(freeAddrs(t, 1), ledger.Addr())}).Addr())
+	op := dial(t, plain, start(t, server.Config{Controller: true, Transport: told(t, ledger), Ledgers: append(freeAddrs(t, 1), ledger.Addr())}).Addr())
 	await(t, "the retired address comes last", func() bool { return must(op.Locate(within(t)))(t).GetLedgers()[0] == ledger.Addr() })
 }
 
@@ -85,18 +94,97 @@ func TestAnotherClustersLedgerNodeDoesNotNameTheLedgerToCommands(t *testing.T) {
 	t.Parallel()
 	own, other := pilot(t, plain), start(t, server.Config{Ledger: true, Bootstrap: true})
 	await(t, "both lead", func() bool { return own.Stats().Leader && other.Stats().Ledger.GetLeader() })
-	if got := must(dial(t, plain, other.Addr(), own.Addr()).Locate(within(t)))(t).GetLedgers(); !slices.Equal(got, []string{own.Addr()}) {
+	if got := must(dial(t, told(t, own), other.Addr(), own.Addr()).Locate(within(t)))(t).GetLedgers(); !slices.Equal(got, []string{own.Addr()}) {
 		t.Errorf("the ledger is said to be at %v", got)
 	}
 }
 
-func TestACommandThatIsGivenNoControllerGoesByMostOfItsAddresses(t *testing.T) {
+func TestACommandThatIsGivenOnlyLedgerNodesStopsNoStranger(t *testing.T) {
 	t.Parallel()
-	own, other := freeAddrs(t, 2), start(t, server.Config{Ledger: true})
-	for _, addr := range own {
-		start(t, server.Config{Ledger: true, Listen: addr, Ledgers: own})
+	controller := start(t, server.Config{Controller: true, Bootstrap: true})
+	nodes := startThree(t, server.Config{Ledger: true, Controllers: []string{controller.Addr()}})
+	nodes[0].Close()
+	other := start(t, server.Config{Controller: true, Ledger: true, Bootstrap: true, Listen: nodes[0].Addr()})
+	await(t, "the other cluster leads", func() bool { return other.Stats().Leader })
+	must(dial(t, plain, nodes[0].cfg.Ledgers...).Stop(within(t), by))(t)
+	for n, want := range map[*node]bool{controller: true, other: false} {
+		if got := must(dial(t, plain, n.Addr()).Status(within(t)))(t).GetControls(); (got.GetStop() != nil) != want {
+			t.Errorf("the controls at %s are %v", n.Addr(), got)
+		}
 	}
-	if got := must(dial(t, plain, other.Addr(), own[0], own[1]).Locate(within(t)))(t).GetLedgers(); !slices.Equal(got, own) {
-		t.Errorf("the ledger is said to be at %v", got)
+}
+
+func TestACommandWithNoIDDoesNotChooseBetweenClusters(t *testing.T) {
+	t.Parallel()
+	a, b := pilot(t, plain), pilot(t, plain)
+	ids := []string{told(t, a).Cluster, told(t, b).Cluster}
+	await(t, "it names both", func() bool {
+		brief, cancel := context.WithTimeout(within(t), 200*time.Millisecond)
+		defer cancel()
+		_, err := dial(t, plain, a.Addr(), b.Addr()).Stop(brief, by)
+		if err == nil {
+			t.Fatal("one was stopped")
+		}
+		return errors.Is(err, identity.ErrAmbiguous) && strings.Contains(err.Error(), ids[0]) && strings.Contains(err.Error(), ids[1])
+	})
+}
+
+func TestEveryServiceRefusesACallForAnotherCluster(t *testing.T) {
+	t.Parallel()
+	n := pilot(t, plain)
+	conn := must(told(t, n).GRPCClient(n.Addr()))(t)
+	defer conn.Close()
+	forController := identity.Address(within(t), identity.Controller, identity.NewGroup(1))
+	forLedger := identity.Address(within(t), identity.Ledger, identity.Group{Name: n.ID().Ledger.Name, Size: 3})
+	_, change := ebbv1.NewAdminClient(conn).Change(forController, &ebbv1.ChangeRequest{Id: 1, Kind: ebbv1.ChangeKind_CHANGE_KIND_STOP})
+	_, attach := must(ebbv1.NewControlClient(conn).Attach(forController))(t).Recv()
+	_, appended := ebbv1.NewLedgerClient(conn).Append(forLedger, &ebbv1.AppendRequest{})
+	_, pruned := ebbv1.NewLedgerClient(conn).Prune(forLedger, &ebbv1.PruneRequest{})
+	for i, err := range []error{change, attach, appended, pruned} {
+		if err == nil || !strings.Contains(err.Error(), identity.ErrStranger.Error()) {
+			t.Errorf("call %d: %v", i, err)
+		}
+	}
+}
+
+func TestAGateWorksOnlyWhileItIsClearWhichClusterItIsIn(t *testing.T) {
+	t.Parallel()
+	own, other := pilot(t, plain), pilot(t, plain)
+	stated, _ := told(t, own), told(t, other)
+	other.Close()
+	relays := []string{own.RelayAddr(), other.RelayAddr()}
+	silent, stating := startGate(t, plain, "ranker", relays...), startGate(t, stated, "ranker", relays...)
+	await(t, "both work", func() bool { return silent.working() && stating.working() })
+
+	own.Close()
+	other.restart(t)
+	await(t, "a gate of the other cluster works", startGate(t, plain, "ranker", other.RelayAddr()).working)
+	await(t, "their leases run out, and the other cluster renews neither", func() bool { return !silent.working() && !stating.working() })
+	own.restart(t)
+	if await(t, "the gate that states its id works again", stating.working); silent.working() {
+		t.Error("a gate works while its relays name different clusters")
+	}
+	other.Close()
+	await(t, "it works again once the other cluster has gone", silent.working)
+}
+
+func TestACallerStaysWithOneOfTwoCopiesOfASingleNode(t *testing.T) {
+	t.Parallel()
+	first := pilot(t, plain)
+	stated, second := told(t, first), &node{cfg: first.cfg}
+	first.Close()
+	second.cfg.FS, second.cfg.Listen, second.cfg.Relay = vfs.NewMem(), freeAddrs(t, 1)[0], false
+	must(vfs.Clone(first.cfg.FS, second.cfg.FS, "data", "data"))(t)
+	first.restart(t)
+	op := dial(t, stated, first.Addr(), second.cfg.Listen)
+	must(op.Status(within(t)))(t)
+	second.restart(t)
+	defer second.Close()
+	await(t, "neither unseats the other", func() bool { return first.Stats().Leader && second.Stats().Leader })
+	first.Close()
+	brief, cancel := context.WithTimeout(within(t), 300*time.Millisecond)
+	defer cancel()
+	if _, err := op.Stop(brief, by); err == nil {
+		t.Error("the copy was stopped")
 	}
 }

@@ -92,7 +92,9 @@ func (d door) check(entries []*ebbv1.LedgerEntry) ([]ebbv1.EntryStatus, *block.B
 			statuses[i] = ebbv1.EntryStatus_ENTRY_STATUS_MALFORMED
 		case errors.Is(err, token.ErrForged):
 			statuses[i] = ebbv1.EntryStatus_ENTRY_STATUS_FORGED
-		case err != nil:
+		case errors.Is(err, token.ErrForeign) && a.Issued >= d.oldest:
+			statuses[i] = ebbv1.EntryStatus_ENTRY_STATUS_FOREIGN
+		case err != nil && !errors.Is(err, token.ErrForeign):
 			return nil, nil, err
 		case a.Issued < d.oldest:
 			statuses[i] = ebbv1.EntryStatus_ENTRY_STATUS_PAST_HORIZON
@@ -112,7 +114,7 @@ func (d door) verify(s string) (a token.Assignment, err error) {
 		}
 	}
 	for _, signer := range d.signers {
-		if a, err = signer.Verify(s); !errors.Is(err, token.ErrForged) {
+		if a, err = signer.Verify(s); !errors.Is(err, token.ErrForeign) {
 			break
 		}
 	}

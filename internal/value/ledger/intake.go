@@ -48,8 +48,9 @@ func serviceDesc() *grpc.ServiceDesc {
 	desc := ebbv1.Ledger_ServiceDesc
 	desc.Methods = slices.DeleteFunc(slices.Clone(desc.Methods), func(m grpc.MethodDesc) bool { return m.MethodName == "Append" })
 	desc.Streams = append(slices.Clone(desc.Streams), grpc.StreamDesc{
-		StreamName: "Append",
-		Handler:    func(s any, call grpc.ServerStream) error { return s.(service).takeBatch(call) },
+		StreamName:    "Append",
+		ServerStreams: true, // Otherwise gRPC would pass it to no interceptor.
+		Handler:       func(s any, call grpc.ServerStream) error { return s.(service).takeBatch(call) },
 	})
 	return &desc
 }

@@ -43,7 +43,8 @@ func TestEachEntryGetsItsOwnAnswer(t *testing.T) {
 		want    string
 	}{
 		{good, nil, "RECORDED"},
-		{issue([]byte("another key"), 0), new(1.0), "FORGED"},
+		{issue([]byte("another key"), 0), new(1.0), "FOREIGN"},
+		{issue(testKey, 0)[:4] + "AAAAAAAA" + issue(testKey, 0)[12:], new(1.0), "FORGED"},
 		{good, new(math.NaN()), "BAD_OUTCOME"},
 		{good, new(1.5), "RECORDED"},
 		{"", new(1.0), "MALFORMED"},
@@ -228,7 +229,8 @@ func TestRolesLimitWhoMayDoWhat(t *testing.T) {
 		try("prune", err)
 		var rows block.Block
 		rows.Add(&uplift.Record{Assignment: must(token.Parse(issue(testKey, 0)))})
-		if err := client.RestoreRows(ctx, &rows); (err == nil) != (c.role == transport.Server || c.role == transport.Operator) {
+		_, err = client.RestoreParts(ctx, func(give func(*ebbv1.ScanPart, *block.Block) error) error { return give(new(ebbv1.ScanPart), &rows) })
+		if (err == nil) != (c.role == transport.Operator) {
 			t.Errorf("%s, adding rows: %v", c.role, err)
 		}
 		if client.Close(); strings.Join(allowed, " ") != c.want {
@@ -303,7 +305,7 @@ func TestAPruneByTheWrongClockThatTheLeaderStartedWithDeletesNothing(t *testing.
 	t.Error("the limit is gone: make this an ordinary test, and change the documents")
 }
 
-func TestATokenIsForgedOnlyIfTheControllersKeyIsNotItsKey(t *testing.T) {
+func TestATokenIsForeignOnlyIfTheControllersKeyIsNotItsKey(t *testing.T) {
 	t.Parallel()
 	c, ctx, newKey := newCluster(t, 1), patient(t), []byte("a new controller's key")
 	old, renewed, forger := newSource(1), newSource(2), newSource(3)
@@ -320,13 +322,13 @@ func TestATokenIsForgedOnlyIfTheControllersKeyIsNotItsKey(t *testing.T) {
 		t.Errorf("with nobody to ask: %v", err)
 	}
 	unreachable = nil
-	want := []ebbv1.EntryStatus{ebbv1.EntryStatus_ENTRY_STATUS_FORGED, ebbv1.EntryStatus_ENTRY_STATUS_RECORDED, ebbv1.EntryStatus_ENTRY_STATUS_RECORDED}
+	want := []ebbv1.EntryStatus{ebbv1.EntryStatus_ENTRY_STATUS_FOREIGN, ebbv1.EntryStatus_ENTRY_STATUS_RECORDED, ebbv1.EntryStatus_ENTRY_STATUS_RECORDED}
 	if got := must(keyless.Append(ctx, entries)); !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
 
-func TestWithNoControllerToAskATokenIsForgedOnlyOnceRelaysHaveSentTheirKey(t *testing.T) {
+func TestWithNoControllerToAskATokenIsForeignOnlyOnceRelaysHaveSentTheirKey(t *testing.T) {
 	t.Parallel()
 	c, ctx, newKey := newCluster(t, 1), patient(t), []byte("a new controller's key")
 	c.send(newSource(1).entries(1, time.Now()))
@@ -358,7 +360,7 @@ func TestWithNoControllerToAskATokenIsForgedOnlyOnceRelaysHaveSentTheirKey(t *te
 	close(stop)
 	teaching.Wait()
 	// The client sends a call this long again if the node stalls, and may then hear of a duplicate.
-	if added := rows() - before; added != 1 || ledgerclient.Refusal(got[0]) != nil || got[1] != ebbv1.EntryStatus_ENTRY_STATUS_FORGED {
+	if added := rows() - before; added != 1 || ledgerclient.Refusal(got[0]) != nil || got[1] != ebbv1.EntryStatus_ENTRY_STATUS_FOREIGN {
 		t.Errorf("got %v, and %d rows were added", got, added)
 	}
 }

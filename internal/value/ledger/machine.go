@@ -36,8 +36,8 @@ func (c command) with(number uint64, body []byte) []byte {
 	return append(be.AppendUint64([]byte{byte(c)}, number), body...)
 }
 
-// maxKeys is how many signing keys are honored. A new one appears only when the controller group is made anew.
-const maxKeys = 4
+// maxKeys is how many signing keys are honored. A new one appears when the controller group is made anew, and with each import.
+const maxKeys = 16
 
 // machine is the replicated state machine: it applies proposals to a store, and publishes what
 // the node's other goroutines read.

@@ -31,7 +31,7 @@ const DefaultHorizon = 7 * 24 * time.Hour
 
 // Config describes one node.
 type Config struct {
-	// Quorum places the node in its group. Open sets StateMachine, Tune, Salvage and WrittenOnce, and Group if it is empty.
+	// Quorum places the node in its group. Open sets StateMachine, Tune and WrittenOnce, and Group if it is empty.
 	Quorum quorum.Config
 	// Horizon defaults to DefaultHorizon.
 	Horizon time.Duration
@@ -73,7 +73,7 @@ func Open(cfg Config) (*Node, error) {
 	m, q := newMachine(cfg.layout), &cfg.Quorum
 	q.Group, q.Logger, q.FS = cmp.Or(q.Group, "ledger"), cmp.Or(q.Logger, slog.Default()), cmp.Or(q.FS, vfs.Default)
 	q.StateMachine, q.Tune = m, func(o *pebble.Options) { tune(o, cfg.measureDisk().blocksPerFile()) }
-	q.Salvage, q.WrittenOnce = cfg.salvage, tableJournal.holds
+	q.WrittenOnce = tableJournal.holds
 
 	peers, err := ledgerclient.New(ledgerclient.Config{Addrs: []string{q.Addr}, Transport: q.Transport})
 	if err != nil {
@@ -131,10 +131,10 @@ func (n *Node) info(m *meta) *ebbv1.LedgerInfo {
 		Rows: uint64(m.Counts.Rows), Assignments: uint64(m.Counts.Assignments), Outcomes: uint64(m.Counts.Outcomes),
 		PrunedBefore: m.PrunedBefore, HorizonSeconds: int64(n.cfg.Horizon / time.Second), Leader: n.leadership().IsSelf,
 		DiskUsedBytes: disk.used, DiskFreeBytes: disk.free, Full: disk.full, LastCommand: uint32(commandAdopt),
-		BeingRead: n.scans.Load() > 0, ReserveSpent: disk.spent(),
+		BeingRead: n.scans.Load() > 0, ReserveSpent: disk.spent(), NextBlock: m.Blocks,
 	}
-	w := n.group.Word()
-	info.Group, info.Voters, info.Self, info.LeaderAddr, info.Held = w.Group, w.Voters, w.Self, w.Leader, w.Held
+	info.Group, info.Voters, info.Held = n.group.History(), n.group.Voters(), n.group.Claim().Former
+	info.Self, info.LeaderAddr = n.cfg.Quorum.Addr, n.leadership().Leader
 	if disk.growth > 0 {
 		info.DaysLeft = new(float64(disk.free-min(disk.free, disk.reserve)) / disk.growth / (24 * time.Hour).Seconds())
 	}

@@ -7,50 +7,32 @@ import (
 	"io"
 	"io/fs"
 	"maps"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternfeed/ebb/internal/quorum"
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/wire/identity"
 )
 
-func TestRecordsThatAPilotsOldDiskTookAloneReachItsGroup(t *testing.T) {
+func TestRecordsThatAStrayTookReachItsSuccessor(t *testing.T) {
 	t.Parallel()
-	c, before, grown, alone := newCluster(t, 1), newSource(1), newSource(2), newSource(3)
-	c.send(before.entries(100, time.Now()))
-	oldDisk := c.hosts[0].image()
-	for i := 1; i < 3; i++ {
-		c.addHost()
-		c.start(i)
-		must(0, quorum.Admin{Group: "ledger", Addrs: c.addrs}.Replace(patient(t), "", c.addrs[i]))
-	}
-	c.awaitVoters()
-	c.send(grown.entries(100, time.Now()))
-
-	c.powerOff(c.all()...)
-	c.hosts[0].disk = oldDisk
-	c.adjust = append(c.adjust, func(cfg *Config) {
-		if cfg.Quorum.Addr == c.addrs[0] {
-			cfg.Quorum.Peers = nil
-		}
-	})
-	c.start(0)
-	c.send(alone.entries(500, time.Now()))
-	c.powerOff(0) // Only its log has the last of them.
-	c.start(1, 2, 0)
-	eventually(t, "it has given its records", func() bool {
-		return strings.Contains(c.hosts[0].node.Group().Status().Detail, "and has given the group")
-	})
-	maps.Copy(before.want, grown.want)
+	stray, group, before, moved, alone := newCluster(t, 1), newCluster(t, 3), newSource(1), newSource(2), newSource(3)
+	shared := before.entries(100, time.Now())
+	stray.send(shared)
+	group.send(shared)
+	group.send(moved.entries(100, time.Now()))
+	stray.send(alone.entries(500, time.Now()))
+	cfg := stray.hosts[0].node.cfg
+	stray.powerOff(0) // Only its log has the last of them.
+	cfg.Quorum.FS = stray.hosts[0].disk
+	must(SalvageFolder(patient(t), cfg, identity.ID{Ledger: group.client.ID()}, group.client))
+	maps.Copy(before.want, moved.want)
 	maps.Copy(before.want, alone.want)
-	for _, i := range []int{1, 2} {
-		if got := c.read(i); !maps.Equal(got, before.want) {
-			t.Errorf("node %d has %d assignments of %d, or other outcomes", i, len(got), len(before.want))
-		}
-	}
+	group.requireEverywhere(before.want)
 }
 
 // firstBlockDamaged is a database that cannot give its oldest block.
@@ -76,20 +58,33 @@ func TestSalvageGoesOnPastADamagedBlock(t *testing.T) {
 	stray.send(alone.entries(20, time.Now()))
 	n := stray.hosts[0].node
 	must(0, n.group.CatchUp(patient(t)))
-	err := n.group.View(patient(t), func(ctx context.Context, db pebble.Reader) error {
-		return n.cfg.salvage(ctx, firstBlockDamaged{db, pebble.ErrCorruption}, group.addrs)
-	})
-	if !errors.Is(err, quorum.ErrPartlySalvaged) {
-		t.Errorf("got %v", err)
+	for _, damage := range []error{pebble.ErrCorruption, &fs.PathError{Op: "read", Err: syscall.EIO}} {
+		err := n.group.View(patient(t), func(ctx context.Context, db pebble.Reader) error {
+			_, err := n.cfg.salvage(ctx, firstBlockDamaged{db, damage}, group.client)
+			return err
+		})
+		if !errors.Is(err, ErrPartlySalvaged) || !errors.Is(err, damage) {
+			t.Errorf("got %v", err)
+		}
 	}
 	maps.Copy(before.want, alone.want)
 	group.requireEverywhere(before.want)
+}
 
-	must(0, n.group.View(patient(t), func(ctx context.Context, db pebble.Reader) error {
-		err = n.cfg.salvage(ctx, firstBlockDamaged{db, &fs.PathError{Op: "read", Err: syscall.EIO}}, group.addrs)
-		return nil
-	}))
-	if err == nil || errors.Is(err, quorum.ErrPartlySalvaged) {
-		t.Errorf("a read error, which may pass, is final: %v", err)
+func TestEachPassOfACopyBringsOnlyWhatIsNew(t *testing.T) {
+	t.Parallel()
+	from, to, source := newCluster(t, 1), newCluster(t, 3), newSource(1)
+	copier := ledgerclient.Copier{From: from.client, To: to.client}
+	for _, batches := range []int{40, 1, 0, 9, 2} {
+		for range batches {
+			from.send(source.entries(smallLayout.blockRows/4, time.Now()))
+		}
+		if done := must(copier.Pass(patient(t))); done.AlreadyPresent > uint64(smallLayout.blockRows) || !done.EstimatesRestored {
+			t.Errorf("after %d batches: %v", batches, done)
+		}
+		to.requireEverywhere(source.want)
+	}
+	if got, want := must(to.client.Estimates(patient(t), false)), must(from.client.Estimates(patient(t), false)); !proto.Equal(got, want) {
+		t.Errorf("the estimates are %v, want %v", got, want)
 	}
 }

@@ -26,7 +26,7 @@ type scanner struct {
 
 // run sends all that follows a scan's head.
 func (s *scanner) run(ctx context.Context) error {
-	err := tableSummaries.each(s.db, tableSummaries.key(), func(key, value []byte) error {
+	err := tableSummaries.each(s.db, tableSummaries.key(s.request.FromBlock), func(key, value []byte) error {
 		var sum summary
 		if err := decode(&sum)(value); err != nil {
 			return err

@@ -168,11 +168,7 @@ func checkPruneTime(before, now int64) error {
 }
 
 func (s service) Restore(ctx context.Context, part *ebbv1.ScanPart) (*ebbv1.RestoreResponse, error) {
-	roles := []transport.Role{transport.Operator}
-	if part.GetBlock() != nil { // For salvage. A server has the signing key, and so can add any record already.
-		roles = append(roles, transport.Server)
-	}
-	if err := transport.CheckContext(ctx, roles...); err != nil {
+	if err := transport.CheckContext(ctx, transport.Operator); err != nil {
 		return nil, err
 	}
 	if err := s.writable(); err != nil {

@@ -29,7 +29,7 @@ var (
 	ErrBadOutcome = fmt.Errorf("the outcome must be a number between -%g and %[1]g", MaxOutcome)
 )
 
-// Refusal returns nil if an entry was acknowledged, and otherwise why it never will be.
+// Refusal returns nil if an entry was acknowledged, and otherwise why not. Only after token.ErrForeign can it help to send the entry again.
 func Refusal(s ebbv1.EntryStatus) error {
 	switch s {
 	case ebbv1.EntryStatus_ENTRY_STATUS_RECORDED, ebbv1.EntryStatus_ENTRY_STATUS_DUPLICATE:
@@ -38,6 +38,8 @@ func Refusal(s ebbv1.EntryStatus) error {
 		return token.ErrMalformed
 	case ebbv1.EntryStatus_ENTRY_STATUS_FORGED:
 		return token.ErrForged
+	case ebbv1.EntryStatus_ENTRY_STATUS_FOREIGN:
+		return token.ErrForeign
 	case ebbv1.EntryStatus_ENTRY_STATUS_PAST_HORIZON:
 		return ErrPastHorizon
 	case ebbv1.EntryStatus_ENTRY_STATUS_BAD_OUTCOME:
@@ -59,7 +61,7 @@ func (c *Client) Append(ctx context.Context, entries []*ebbv1.LedgerEntry) ([]eb
 		key = c.cfg.Key()
 	}
 	statuses, err := c.append(ctx, key, false, entries)
-	if err != nil || c.cfg.AskKey == nil || !slices.Contains(statuses, forged) {
+	if err != nil || c.cfg.AskKey == nil || !slices.ContainsFunc(statuses, unverified) {
 		return statuses, err
 	}
 	current, err := c.cfg.AskKey(ctx)
@@ -68,7 +70,7 @@ func (c *Client) Append(ctx context.Context, entries []*ebbv1.LedgerEntry) ([]eb
 	}
 	var doubted []*ebbv1.LedgerEntry
 	for i, s := range statuses {
-		if s == forged {
+		if unverified(s) {
 			doubted = append(doubted, entries[i])
 		}
 	}
@@ -77,14 +79,17 @@ func (c *Client) Append(ctx context.Context, entries []*ebbv1.LedgerEntry) ([]eb
 		return nil, err
 	}
 	for i, s := range statuses {
-		if s == forged {
+		if unverified(s) {
 			statuses[i], again = again[0], again[1:]
 		}
 	}
 	return statuses, nil
 }
 
-const forged = ebbv1.EntryStatus_ENTRY_STATUS_FORGED
+// unverified says whether a token may be under a key that the ledger has yet to learn. Version 0.3 calls that forged.
+func unverified(s ebbv1.EntryStatus) bool {
+	return s == ebbv1.EntryStatus_ENTRY_STATUS_FOREIGN || s == ebbv1.EntryStatus_ENTRY_STATUS_FORGED
+}
 
 func (c *Client) append(ctx context.Context, key []byte, awaitKey bool, entries []*ebbv1.LedgerEntry) ([]ebbv1.EntryStatus, error) {
 	statuses := make([]ebbv1.EntryStatus, 0, len(entries))

@@ -119,12 +119,16 @@ type RestoreOptions struct {
 // interrupted restore can be run again. The estimates are restored too, unless the ledger has
 // already taken live records, or those of a newer backup.
 func (c *Client) Restore(ctx context.Context, r io.Reader, o RestoreOptions) (*ebbv1.RestoreResponse, error) {
+	return c.restore(ctx, o, func(visit partVisitor) error { return readBackup(r, o.Progress, visit) })
+}
+
+func (c *Client) restore(ctx context.Context, o RestoreOptions, read func(partVisitor) error) (*ebbv1.RestoreResponse, error) {
 	total := &ebbv1.RestoreResponse{}
 	send := c.restorer(ctx, total)
 	var estimates []*ebbv1.ScanPart
 	var newest, newestWritten, doomedBefore int64
 	now := time.Now().Unix()
-	return total, readBackup(r, o.Progress, func(part *ebbv1.ScanPart, rows *block.Block) error {
+	return total, read(func(part *ebbv1.ScanPart, rows *block.Block) error {
 		switch p := part.Part.(type) {
 		case *ebbv1.ScanPart_Head:
 			doomedBefore = p.Head.GetDoomedBefore()
@@ -144,11 +148,6 @@ func (c *Client) Restore(ctx context.Context, r io.Reader, o RestoreOptions) (*e
 		}
 		return sendRows(rows, send)
 	})
-}
-
-// RestoreRows adds rows that another copy of the ledger has taken, as Restore does.
-func (c *Client) RestoreRows(ctx context.Context, rows *block.Block) error {
-	return sendRows(rows, c.restorer(ctx, new(ebbv1.RestoreResponse)))
 }
 
 // restorer returns a function that restores one part, and adds the result to total.

@@ -16,7 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lanternfeed/ebb/internal/base/wait"
-	"github.com/lanternfeed/ebb/internal/wire/roster"
+	"github.com/lanternfeed/ebb/internal/wire/identity"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -39,6 +39,8 @@ type Config struct {
 	// Addrs are some of the ledger's nodes. Others are learned from them.
 	Addrs     []string
 	Transport transport.Config
+	// Pin, if set, is the cluster that the whole process works for. Otherwise the client goes by Transport.Cluster, or else by Addrs.
+	Pin *identity.Pin
 	// Key, if set, gives the key that tokens are signed with, or nil while that is unknown. It
 	// rides on each Append, which is how the ledger learns it. It needs the role "server".
 	Key func() []byte
@@ -54,7 +56,7 @@ type Config struct {
 // A Client finds the ledger's leader and follows it. It is safe for concurrent use.
 type Client struct {
 	cfg   Config
-	group roster.Roster
+	guard *identity.Guard
 
 	mu     sync.Mutex
 	addrs  []string
@@ -77,7 +79,10 @@ func New(cfg Config) (*Client, error) {
 	if err := cfg.Transport.Validate(); err != nil {
 		return nil, err
 	}
-	return &Client{cfg: cfg, group: roster.Roster{Given: cfg.Addrs}, addrs: slices.Clone(cfg.Addrs), voters: cfg.Addrs, leader: cfg.Addrs[0], conns: map[string]connection{}}, nil
+	told, _ := identity.NewPin(cfg.Transport.Cluster) // It was just checked.
+	dial := func(addr string) (*grpc.ClientConn, error) { return cfg.Transport.GRPCClient(addr, transport.Server) }
+	guard := &identity.Guard{Pin: cmp.Or(cfg.Pin, told), Group: identity.Ledger, Dial: dial}
+	return &Client{cfg: cfg, guard: guard, addrs: slices.Clone(cfg.Addrs), voters: cfg.Addrs, leader: cfg.Addrs[0], conns: map[string]connection{}}, nil
 }
 
 // Close ends all calls.
@@ -92,7 +97,7 @@ func (c *Client) Close() error {
 	return err
 }
 
-func (c *Client) node(addr string) (ebbv1.LedgerClient, error) {
+func (c *Client) conn(addr string) (*grpc.ClientConn, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.conns == nil {
@@ -105,7 +110,7 @@ func (c *Client) node(addr string) (ebbv1.LedgerClient, error) {
 		}
 		c.conns[addr] = connection{conn, time.Now()}
 	}
-	return ebbv1.NewLedgerClient(c.conns[addr]), nil
+	return c.conns[addr].ClientConn, nil
 }
 
 // redial drops the connection to a node that is of no use, unless it is new. Its name may stand for another host by now.
@@ -158,17 +163,21 @@ func onLeader[In, Out any](ctx context.Context, c *Client, call method[In, Out],
 	limits := backoff.ExponentialBackOff{InitialInterval: firstPatience, Multiplier: 2, MaxInterval: maxPatience}
 	for patience := limits.NextBackOff(); ; {
 		addr := c.guess()
-		node, err := c.node(addr)
+		conn, err := c.conn(addr)
 		if err != nil {
 			return out, err
 		}
-		if err = c.group.Vet(addr, c.asker(ctx, patience)); err == nil || status.Code(err) == codes.PermissionDenied { // The call may need another role.
-			try, cancel := whileLeading(ctx, node, patience)
+		admitted, err := c.guard.Admit(ctx, c.cfg.Addrs, addr, conn, patience)
+		if err == nil {
+			node := ebbv1.NewLedgerClient(conn)
+			try, cancel := whileLeading(admitted, node, patience)
 			out, err = call(node, try, in, grpc.MaxCallRecvMsgSize(maxAnswer))
 			if status.Code(err) == codes.Canceled && errors.Is(context.Cause(try), errSilent) {
 				err = errSilent
 			}
 			cancel()
+		} else if status.Code(err) == codes.DeadlineExceeded {
+			err = errSilent
 		}
 		switch status.Code(err) {
 		case codes.OK:
@@ -191,9 +200,11 @@ func onLeader[In, Out any](ctx context.Context, c *Client, call method[In, Out],
 		if cause == nil || ctx.Err() == nil {
 			cause = named(addr, err)
 		}
-		c.group.Failed(addr)
+		c.guard.Doubt(addr)
 		c.moveOn(addr, err)
-		c.redial(addr, func() bool { return ctx.Err() != nil || !errors.Is(err, errSilent) && c.leads(ctx, addr) })
+		c.redial(addr, func() bool {
+			return ctx.Err() != nil || !errors.Is(err, errSilent) && c.leads(ctx, addr)
+		})
 		if !wait.Sleep(ctx, retryPause) || c.cfg.RetryFor > 0 && time.Since(began) >= c.cfg.RetryFor {
 			return out, fmt.Errorf("no answer from the ledger's leader (%w); last: %w", cmp.Or(ctx.Err(), context.DeadlineExceeded), cause)
 		}
@@ -222,11 +233,11 @@ func (c *Client) Estimates(ctx context.Context, missingIsZero bool) (*ebbv1.Esti
 
 // Describe asks one node about its own copy.
 func (c *Client) Describe(ctx context.Context, addr string, opts ...grpc.CallOption) (*ebbv1.LedgerInfo, error) {
-	node, err := c.node(addr)
+	conn, err := c.conn(addr)
 	if err != nil {
 		return nil, err
 	}
-	info, err := node.Describe(ctx, &ebbv1.DescribeLedgerRequest{}, opts...)
+	info, err := ebbv1.NewLedgerClient(conn).Describe(c.guard.Address(ctx), &ebbv1.DescribeLedgerRequest{}, opts...)
 	if err != nil {
 		return nil, named(addr, err)
 	}

@@ -19,6 +19,8 @@ import (
 // playedNode refuses every call with its code, unless that is OK.
 type playedNode struct {
 	ebbv1.UnimplementedLedgerServer
+	ebbv1.UnimplementedQuorumServer
+	addr   string
 	code   codes.Code
 	leads  bool
 	voters []string
@@ -26,6 +28,17 @@ type playedNode struct {
 
 func (n *playedNode) Describe(context.Context, *ebbv1.DescribeLedgerRequest) (*ebbv1.LedgerInfo, error) {
 	return &ebbv1.LedgerInfo{Leader: n.leads, Voters: n.voters}, nil
+}
+
+func (n *playedNode) Probe(context.Context, *ebbv1.QuorumRequest) (*ebbv1.QuorumStatus, error) {
+	s := &ebbv1.QuorumStatus{Addr: n.addr, Cluster: 1, Roster: new(ebbv1.QuorumRoster)}
+	for _, addr := range n.voters {
+		s.Roster.Seats = append(s.Roster.Seats, &ebbv1.QuorumSeat{Addr: addr, Voter: true})
+	}
+	if n.leads {
+		s.State = ebbv1.QuorumState_QUORUM_STATE_LEADER
+	}
+	return s, nil
 }
 
 func (n *playedNode) Append(_ context.Context, r *ebbv1.AppendRequest) (*ebbv1.AppendResponse, error) {
@@ -40,6 +53,8 @@ func playNodes(t *testing.T, nodes []playedNode) []string {
 			t.Fatal(err)
 		}
 		addrs[i], nodes[i].voters = listener.Addr().String(), addrs
+		nodes[i].addr = addrs[i]
+		ebbv1.RegisterQuorumServer(server, &nodes[i])
 		ebbv1.RegisterLedgerServer(server, &nodes[i])
 		t.Cleanup(server.Stop)
 		go func() { _ = server.Serve(listener) }()

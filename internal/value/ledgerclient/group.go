@@ -5,11 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/lanternfeed/ebb/internal/base/mono"
-	"github.com/lanternfeed/ebb/internal/wire/roster"
+	"github.com/lanternfeed/ebb/internal/wire/identity"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -43,50 +41,38 @@ func (c *Client) Addrs() []string {
 	return slices.Clone(c.addrs)
 }
 
-// describe asks a node whether it leads, and learns the group from it. It fails for a node of another cluster.
-func (c *Client) describe(ctx context.Context, addr string, patience time.Duration) (leads bool, err error) {
-	node, err := c.node(addr)
+// ID returns the ledger's group, if that is known yet.
+func (c *Client) ID() identity.Group { return c.guard.Pin.ID().Ledger }
+
+// leads asks a node whether it leads, and learns the group from it, unless it is another cluster's.
+func (c *Client) leads(ctx context.Context, addr string) bool {
+	conn, err := c.conn(addr)
 	if err != nil {
-		return false, err
+		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	info, err := node.Describe(ctx, &ebbv1.DescribeLedgerRequest{})
-	if err != nil {
-		if c.group.Failed(addr); status.Code(err) == codes.DeadlineExceeded {
-			err = errSilent
+	s, _ := c.guard.Ask(ctx, c.cfg.Addrs, addr, conn, firstPatience)
+	leads := s.GetState() == ebbv1.QuorumState_QUORUM_STATE_LEADER
+	var voters []string
+	for _, seat := range s.GetRoster().GetSeats() {
+		if seat.GetVoter() {
+			voters = append(voters, seat.GetAddr())
 		}
-		return false, err
-	}
-	word := roster.Word{Group: info.GetGroup(), Voters: info.GetVoters(), Held: info.GetHeld(), Self: info.GetSelf(), Leader: info.GetLeaderAddr()}
-	if err := c.group.Hear(mono.Now(), addr, word); err != nil {
-		return false, status.Error(codes.Unavailable, err.Error())
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if voters := info.GetVoters(); len(voters) > 0 {
-		c.voters, c.addrs = voters, roster.Joined(c.addrs, voters)
-		if info.GetLeader() { // Learned nodes that have left are forgotten. Given ones come last, since commands start from this list.
-			c.addrs = roster.Joined(voters, c.cfg.Addrs)
+	if len(voters) > 0 {
+		c.voters, c.addrs = voters, identity.Joined(c.addrs, voters)
+		if leads { // Learned nodes that have left are forgotten. Given ones come last, since commands start from this list.
+			c.addrs = identity.Joined(voters, c.cfg.Addrs)
 		}
 	}
-	return info.GetLeader(), nil
-}
-
-func (c *Client) leads(ctx context.Context, addr string) bool {
-	leads, _ := c.describe(ctx, addr, firstPatience)
 	return leads
 }
 
-func (c *Client) asker(ctx context.Context, patience time.Duration) func(addr string) error {
-	return func(addr string) error {
-		_, err := c.describe(ctx, addr, patience)
-		return err
-	}
+// Follow keeps an idle client's list of nodes up to date, until ctx ends.
+func (c *Client) Follow(ctx context.Context) {
+	identity.Follow(ctx, c.Addrs, func(addr string) { c.leads(ctx, addr) })
 }
-
-// Learn brings the list of nodes up to date. A client that lives long must call it now and then.
-func (c *Client) Learn(ctx context.Context) { roster.AskAll(c.Addrs(), c.asker(ctx, firstPatience)) }
 
 func (c *Client) rosterDue() bool {
 	c.mu.Lock()

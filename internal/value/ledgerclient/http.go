@@ -10,9 +10,11 @@ import (
 	"math"
 	"net/http"
 	"regexp"
+	"slices"
 	"strconv"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/value/token"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -39,6 +41,8 @@ type refusedOutcome struct {
 	Index  int    `json:"index"`
 	Reason string `json:"reason"`
 	Error  string `json:"error"`
+	// Retry says that the refusal is not final.
+	Retry bool `json:"retry,omitempty"`
 }
 
 // OutcomeHandler takes a POST of {"outcomes": [{"token": "...", "outcome": 1.5}, ...]}.
@@ -84,12 +88,17 @@ func serveOutcomes(ledger Appender, w http.ResponseWriter, r *http.Request) {
 	for i, s := range statuses {
 		switch err := Refusal(s); {
 		case err != nil:
-			reply.Refused = append(reply.Refused, refusedOutcome{i, statusName(s), err.Error()})
+			reply.Refused = append(reply.Refused, refusedOutcome{i, statusName(s), err.Error(), errors.Is(err, token.ErrForeign)})
 		case s == ebbv1.EntryStatus_ENTRY_STATUS_DUPLICATE:
 			reply.Duplicates++
 		default:
 			reply.Recorded++
 		}
+	}
+	// A batch that has reached the wrong cluster is sent again whole. One stray token must not hold up those around it.
+	if reply.Recorded+reply.Duplicates == 0 && slices.ContainsFunc(reply.Refused, func(r refusedOutcome) bool { return r.Retry }) {
+		fail(w, http.StatusServiceUnavailable, token.ErrForeign)
+		return
 	}
 	answer(w, http.StatusOK, reply)
 }

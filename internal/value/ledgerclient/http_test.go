@@ -59,12 +59,14 @@ func TestOutcomesOverHTTP(t *testing.T) {
 		"text for number":  {`{"outcomes": [{"token": "RECORDED", "outcome": "1"}]}`, 400, `outcomes.outcome`},
 		"no numbers": {`{"outcomes": [{"token": "RECORDED", "outcome": 1}, {"outcome": 1e309}, {"outcome": null}, {"outcome": NaN}, {"outcome":-Infinity}]}`, 200,
 			`{"recorded":1,"duplicates":0,"refused":[{"index":1,"reason":"bad_outcome"`},
-		"cut short":      {batch("RECORDED")[:30], 400, `unexpected end`},
-		"too many":       {batch(make([]string, ledgerclient.MaxBatch+1)...), 413, `at most 10000`},
-		"too many empty": {`{"outcomes": [` + strings.Repeat("{},", 1<<20) + `{}]}`, 413, `at most 10000`},
-		"too large":      {batch(strings.Repeat("x", 5<<20)), 413, `4 MiB`},
-		"full":           {batch("full"), 507, `nearly full`},
-		"down":           {batch("down"), 503, `no leader`},
+		"cut short":         {batch("RECORDED")[:30], 400, `unexpected end`},
+		"too many":          {batch(make([]string, ledgerclient.MaxBatch+1)...), 413, `at most 10000`},
+		"too many empty":    {`{"outcomes": [` + strings.Repeat("{},", 1<<20) + `{}]}`, 413, `at most 10000`},
+		"too large":         {batch(strings.Repeat("x", 5<<20)), 413, `4 MiB`},
+		"another cluster's": {batch("FOREIGN", "MALFORMED"), 503, `send it to its own`},
+		"one stray token":   {batch("RECORDED", "FOREIGN"), 200, `"retry":true`},
+		"full":              {batch("full"), 507, `nearly full`},
+		"down":              {batch("down"), 503, `no leader`},
 	} {
 		if w := send(http.MethodPost, c.body); w.Code != c.code || !strings.Contains(w.Body.String(), c.want) {
 			t.Errorf("%s: %d %s", name, w.Code, w.Body)
@@ -89,7 +91,7 @@ func TestEveryAnswerIsCounted(t *testing.T) {
 	for _, body := range []string{batch("RECORDED", "FORGED", "FORGED", "PAST_HORIZON"), batch("RECORDED", "down")} {
 		ledgerclient.OutcomeHandler(tally).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", strings.NewReader(body)))
 	}
-	want := map[string]uint64{"recorded": 1, "duplicate": 0, "forged": 2, "past_horizon": 1, "malformed": 0, "bad_outcome": 0, "unanswered": 2}
+	want := map[string]uint64{"recorded": 1, "duplicate": 0, "forged": 2, "foreign": 0, "past_horizon": 1, "malformed": 0, "bad_outcome": 0, "unanswered": 2}
 	if got := tally.Counts(); !maps.Equal(got, want) {
 		t.Errorf("got %v", got)
 	}

@@ -35,6 +35,8 @@ type Query struct {
 	Head func(*ebbv1.LedgerInfo)
 	// Progress, if set, hears how many rows have been read, and about how many the ledger has.
 	Progress func(done, total uint64)
+
+	fromBlock uint64
 }
 
 func unix(t time.Time) int64 {
@@ -86,9 +88,13 @@ func (c *Client) parts(ctx context.Context, q Query, visit partVisitor) (err err
 		return err
 	}
 	defer conn.Close()
+	admitted, err := c.guard.Admit(ctx, c.cfg.Addrs, q.Node, patientConn{conn}, stepTimeout)
+	if err != nil {
+		return errors.Join(named(q.Node, err), context.Cause(ctx))
+	}
 	node := ebbv1.NewLedgerClient(conn)
-	request := &ebbv1.ScanRequest{Merged: q.Merged, Since: unix(q.Since), Until: unix(q.Until)}
-	stream, err := node.Scan(ctx, request, grpc.MaxCallRecvMsgSize(maxAnswer), grpc.WaitForReady(true))
+	request := &ebbv1.ScanRequest{Merged: q.Merged, Since: unix(q.Since), Until: unix(q.Until), FromBlock: q.fromBlock}
+	stream, err := node.Scan(admitted, request, grpc.MaxCallRecvMsgSize(maxAnswer), grpc.WaitForReady(true))
 	if err != nil {
 		return errors.Join(named(q.Node, err), context.Cause(ctx))
 	}
@@ -101,6 +107,13 @@ func (c *Client) parts(ctx context.Context, q Query, visit partVisitor) (err err
 		}
 		return part, err
 	}, q.Progress, visit)
+}
+
+// patientConn waits for a node that is starting.
+type patientConn struct{ *grpc.ClientConn }
+
+func (c patientConn) Invoke(ctx context.Context, method string, in, out any, opts ...grpc.CallOption) error {
+	return c.ClientConn.Invoke(ctx, method, in, out, append(opts, grpc.WaitForReady(true))...)
 }
 
 // A partVisitor gets each part of a scan with its rows, which only a block has.

@@ -12,10 +12,12 @@ import (
 //
 //	format 1, flags 1, source 8, issued 4, user 6, hint 4, level 2, probability 4, shift 2,
 //	sample rate 4 (only if under 1), seq varint, three names with a length byte each,
-//	only after a refusal: its probability 4, hint 4, shift 2 and two names, MAC 12
+//	only after a refusal: its probability 4, hint 4, shift 2 and two names,
+//	only with flagMarked: the mark of the key 4, MAC 12
 const (
 	format      = 1
 	fixedSize   = 32
+	markSize    = 4
 	macSize     = 12
 	refusedSize = 10
 	maxRaw      = fixedSize + 4 + binary.MaxVarintLen64 + 3*(1+MaxName) + macSize
@@ -33,10 +35,15 @@ const (
 	flagRefused
 )
 
+// flagMarked is absent from the tokens of version 0.3 and earlier, which ignore both it and the mark.
+const flagMarked = 0x80
+
 var (
 	// ErrMalformed means that a string is not a token.
 	ErrMalformed = errors.New("malformed token")
-	// ErrForged means that a token was altered, or signed with another key.
+	// ErrForeign means that a token does not name the key that it was checked with. It may be valid in another cluster.
+	ErrForeign = errors.New("the token was not signed with a key of this cluster: send it to its own")
+	// ErrForged means that a token was altered.
 	ErrForged = errors.New("forged token: the signature does not match")
 )
 
@@ -133,7 +140,9 @@ func parseBody(b []byte) (Assignment, error) {
 		Sticky:      flags&flagSticky != 0,
 		Unlisted:    flags&flagUnlisted != 0,
 	}
-	b = b[fixedSize:]
+	if b = b[fixedSize:]; flags&flagMarked != 0 {
+		b = b[:max(len(b)-markSize, 0)]
+	}
 	if flags&flagSampled != 0 {
 		if len(b) < 4 {
 			return Assignment{}, ErrMalformed

@@ -1,6 +1,7 @@
 package token
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/hmac"
 	"crypto/rand"
@@ -36,6 +37,7 @@ func (id ID) Compare(other ID) int {
 // Keep one for as long as the key lasts: each new Signer is a new [ID.Source] for the ledger to remember.
 type Signer struct {
 	key     []byte
+	mark    [markSize]byte // tells an altered token from one under another key
 	source  uint64
 	scratch stripe.Set[scratch]
 	seq     atomic.Uint64 // the end of the last block taken
@@ -44,6 +46,7 @@ type Signer struct {
 // scratch keeps the keyed hash's set-up and all buffers off the request path.
 type scratch struct {
 	mac  hash.Hash
+	mark [markSize]byte
 	seq  uint64 // the last one issued here
 	raw  [maxRaw]byte
 	sum  [sha256.Size]byte
@@ -60,14 +63,15 @@ func (w *scratch) sign(message []byte) []byte {
 func NewSigner(key []byte) *Signer {
 	var source [8]byte
 	_, _ = rand.Read(source[:]) // Never fails.
-	return &Signer{key: slices.Clone(key), source: le.Uint64(source[:])}
+	mac := hmac.New(sha256.New, key)
+	return &Signer{key: slices.Clone(key), mark: [markSize]byte(mac.Sum(nil)), source: le.Uint64(source[:])}
 }
 
 // lock returns scratch space, which the caller must unlock.
 func (s *Signer) lock() *stripe.Stripe[scratch] {
 	held := s.scratch.Lock()
 	if held.Value.mac == nil {
-		held.Value.mac = hmac.New(sha256.New, s.key)
+		held.Value.mac, held.Value.mark = hmac.New(sha256.New, s.key), s.mark
 	}
 	return held
 }
@@ -102,10 +106,15 @@ func (w *scratch) token(a *Assignment) string {
 		return ""
 	}
 	body := appendBody(w.raw[:0], a)
+	if len(body)+markSize+macSize <= maxRaw { // Only a Seq that no Signer reaches leaves no room.
+		body = append(body, w.mark[:]...)
+		body[1] |= flagMarked
+	}
 	return string(text.AppendEncode(w.text[:0], append(body, w.sign(body)...)))
 }
 
-// Verify reads a token. Its error is [ErrMalformed] or [ErrForged].
+// Verify reads a token. Its error is [ErrMalformed], [ErrForeign] or [ErrForged].
+// With ErrForeign it returns only the time of issue that the token claims.
 func (s *Signer) Verify(token string) (Assignment, error) {
 	held := s.lock()
 	defer held.Unlock()
@@ -114,8 +123,12 @@ func (s *Signer) Verify(token string) (Assignment, error) {
 	if err != nil {
 		return Assignment{}, err
 	}
-	if !hmac.Equal(mac, w.sign(body)) {
+	if hmac.Equal(mac, w.sign(body)) {
+		return parseBody(body)
+	}
+	a, err := parseBody(body)
+	if err != nil || bytes.HasSuffix(body, s.mark[:]) {
 		return Assignment{}, ErrForged
 	}
-	return parseBody(body)
+	return Assignment{Issued: a.Issued}, ErrForeign
 }

@@ -55,8 +55,13 @@ func TestAnyChangeIsRefused(t *testing.T) {
 			t.Fatalf("accepted the first %d characters", i)
 		}
 	}
-	if _, err := token.NewSigner([]byte("another key")).Verify(s); !errors.Is(err, token.ErrForged) {
+	if _, err := token.NewSigner([]byte("another key")).Verify(s); !errors.Is(err, token.ErrForeign) {
 		t.Errorf("under another key: %v", err)
+	}
+	for _, at := range []int{5, len(s) - 4} {
+		if _, err := signer.Verify(s[:at] + map[bool]string{true: "B", false: "A"}[s[at] == 'A'] + s[at+1:]); !errors.Is(err, token.ErrForged) {
+			t.Errorf("altered at %d: %v", at, err)
+		}
 	}
 }
 

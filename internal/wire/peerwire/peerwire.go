@@ -33,5 +33,6 @@ const (
 	Records   = byte(ebbv1.PeerFrame_PEER_FRAME_RECORDS)
 	Grant     = byte(ebbv1.PeerFrame_PEER_FRAME_GRANT)
 	Results   = byte(ebbv1.PeerFrame_PEER_FRAME_RESULTS)
+	Identify  = byte(ebbv1.PeerFrame_PEER_FRAME_IDENTIFY)
 	Refusal   = byte(ebbv1.PeerFrame_PEER_FRAME_REFUSAL)
 )

@@ -1,0 +1,60 @@
+package succession
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/lanternfeed/ebb/internal/control/controller"
+	"github.com/lanternfeed/ebb/internal/quorum"
+	"github.com/lanternfeed/ebb/internal/value/ledger"
+	"github.com/lanternfeed/ebb/internal/wire/identity"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// ErrNoFolder means that a path is not a server's data folder.
+var ErrNoFolder = errors.New("not a server's data folder: it holds neither controller/ nor ledger/")
+
+// FromFolder imports the data folder of a server that is stopped. No server starts on it afterwards.
+// If one of its two groups cannot be read, the other is imported all the same.
+func (i Import) FromFolder(ctx context.Context, dir string) (Result, error) {
+	result := Result{Cluster: i.Into.ID.String(), Limit: 1}
+	group := func(name string) (quorum.Config, bool) {
+		cfg := quorum.Config{Dir: filepath.Join(dir, name), Logger: slog.Default().With("group", name)}
+		_, err := os.Stat(cfg.Dir)
+		return cfg, !errors.Is(err, os.ErrNotExist)
+	}
+	controllers, hasController := group(identity.Controller)
+	records, hasLedger := group(identity.Ledger)
+	if !hasController && !hasLedger {
+		return result, fmt.Errorf("%s is %w", dir, ErrNoFolder)
+	} else if hasLedger && i.Into.ledger == nil {
+		return result, errNoLedger
+	}
+	err := i.step(ctx, "nothing was imported", func(ctx context.Context) error {
+		target, err := i.Into.inService(ctx)
+		if len(target.GetConfig()) > 0 && i.Config != Replace {
+			i.Config = Keep
+		}
+		return err
+	})
+	if err != nil {
+		return result, err
+	}
+	var bequest *pb.Bequest
+	if hasController {
+		bequest, err = controller.SalvageFolder(ctx, controllers, i.Into.ID)
+	}
+	if hasLedger {
+		done, unsaved := ledger.SalvageFolder(ctx, ledger.Config{Quorum: records}, i.Into.ID, i.Into.ledger)
+		result.count(done)
+		err = errors.Join(err, unsaved)
+	}
+	if bequest != nil {
+		err = errors.Join(err, i.step(ctx, "importing the controller's state", func(ctx context.Context) error { return i.inherit(ctx, bequest, &result) }))
+	}
+	return result, err
+}

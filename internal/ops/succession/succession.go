@@ -1,0 +1,182 @@
+// Package succession imports one cluster into another: its records, estimates, signing keys, configuration,
+// stop, limit and withdrawals. The source is retired, so that it acknowledges nothing that the import has missed.
+//
+// An import deletes nothing at either end, and every step is safe to repeat. So one that is cut short is simply run again.
+package succession
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/ops/admin"
+	"github.com/lanternfeed/ebb/internal/ops/config"
+	"github.com/lanternfeed/ebb/internal/quorum"
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/wire/identity"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+	"github.com/lanternfeed/ebb/transport"
+)
+
+// A Cluster is a running cluster, at either end of an import.
+type Cluster struct {
+	ID identity.ID
+
+	admin  *admin.Client
+	ledger *ledgerclient.Client // nil if it has none
+	groups []quorum.Admin       // the controllers first
+}
+
+// Find waits until ctx ends for the cluster that [admin.Dial] would choose.
+func Find(ctx context.Context, t transport.Config, addrs []string) (_ *Cluster, err error) {
+	c := new(Cluster)
+	if c.admin, err = admin.Dial(t, addrs); err != nil {
+		return nil, err
+	}
+	where, err := c.admin.Identify(ctx)
+	if err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	t.Cluster = where.GetCluster()
+	if c.ID, _ = identity.Parse(t.Cluster); c.ID.Controller.Known() && len(where.GetControllers()) > 0 {
+		c.groups = append(c.groups, quorum.Admin{Group: identity.Controller, ID: c.ID.Controller, Addrs: where.GetControllers(), Transport: t})
+	} else {
+		err = errors.New("that server knows no controller: give a controller's address")
+	}
+	if c.ID.Ledger.Known() && err == nil {
+		c.groups = append(c.groups, quorum.Admin{Group: identity.Ledger, ID: c.ID.Ledger, Addrs: where.GetLedgers(), Transport: t})
+		c.ledger, err = ledgerclient.New(ledgerclient.Config{Addrs: where.GetLedgers(), Transport: t})
+	}
+	if err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+// Close closes the connections.
+func (c *Cluster) Close() error {
+	if c.ledger == nil {
+		return c.admin.Close()
+	}
+	return errors.Join(c.admin.Close(), c.ledger.Close())
+}
+
+// inService returns what the controllers hold, and fails if the cluster has no leader or is retired itself.
+func (c *Cluster) inService(ctx context.Context) (*pb.Bequest, error) {
+	if _, err := c.admin.Status(ctx); err != nil {
+		return nil, err
+	}
+	return c.admin.Bequest(ctx)
+}
+
+// A Choice says what to do if both clusters have a configuration, and the two differ.
+type Choice string
+
+// The choices. With none, the import of a running cluster is refused, and that of a folder keeps the target's.
+const (
+	Keep    Choice = "keep"
+	Replace Choice = "replace"
+)
+
+// An Import describes the receiving end.
+type Import struct {
+	Into   *Cluster
+	Config Choice
+	// Who is logged with the changes.
+	Who string
+	// Timeout bounds each step but the copying of records.
+	Timeout time.Duration
+	// Progress, if set, hears how many rows have been read.
+	Progress func(done, total uint64)
+}
+
+// Result says what an import brought.
+type Result struct {
+	Cluster string `json:"cluster"`
+	Added   uint64 `json:"added"`
+	// Pruned counts the rows that were left out, since one of the two ledgers has pruned their time.
+	Pruned uint64 `json:"pruned"`
+	// Estimates and Config say whether the target now has the source's. KeptConfig says that it has another.
+	Estimates   bool    `json:"estimates"`
+	Config      bool    `json:"config"`
+	KeptConfig  bool    `json:"kept_config"`
+	Withdrawals int     `json:"withdrawals"`
+	Stopped     bool    `json:"stopped"`
+	Limit       float64 `json:"limit"`
+}
+
+func (r *Result) count(done *pb.RestoreResponse) {
+	r.Added, r.Pruned = r.Added+done.GetAdded(), r.Pruned+done.GetPruned()
+	r.Estimates = done.GetEstimatesRestored()
+}
+
+var errNoLedger = errors.New("the source has a ledger, and this cluster has none to take its records")
+
+func (i Import) step(ctx context.Context, what string, do func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, i.Timeout)
+	defer cancel()
+	if err := do(ctx); err != nil {
+		return fmt.Errorf("%s: %w", what, err)
+	}
+	return nil
+}
+
+// takesConfig decides whether the target is to be given the source's configuration.
+func (i Import) takesConfig(source, target []byte) (bool, error) {
+	switch {
+	case len(source) == 0, bytes.Equal(source, target), i.Config == Keep:
+		return false, nil
+	case len(target) > 0 && i.Config != Replace:
+		return false, errors.New("the two clusters have different configurations: add --config=replace to take the source's, or --config=keep")
+	}
+	if _, err := config.Parse(source); err != nil || !bytes.Equal(config.Stored(source), source) {
+		return false, errors.Join(errors.New("this version would not read the source's configuration as it was meant: apply a corrected copy here, and add --config=keep"), err)
+	}
+	return true, nil
+}
+
+// inherit gives the target what the source's controllers held. Whatever holds work back goes before the configuration that starts it.
+func (i Import) inherit(ctx context.Context, source *pb.Bequest, result *Result) error {
+	to := i.Into.admin
+	target, err := to.Bequest(ctx)
+	if err != nil {
+		return err
+	}
+	if i.Into.ledger != nil && len(source.GetKey()) > 0 {
+		if _, err := i.Into.ledger.Keys(ctx, source.GetKey()); err != nil {
+			return err
+		}
+	}
+	controls := source.GetControls()
+	change := func(number uint64, req *pb.ChangeRequest) error {
+		id := fnv.New64a() // An import that is repeated must not undo what operators have done since.
+		fmt.Fprintf(id, "%x %d %v %d %g %s", source.GetKey(), number, req.GetKind(), controls.GetStop().GetUnixMs(), req.GetLimit(), req.GetConfig())
+		req.Id, req.Who = id.Sum64()|1, i.Who
+		_, err := to.Change(ctx, req)
+		return err
+	}
+	if stop := controls.GetStop(); stop != nil {
+		err = change(stop.GetNumber(), &pb.ChangeRequest{Kind: pb.ChangeKind_CHANGE_KIND_STOP, Why: fmt.Sprintf("imported stop by %s: %s", stop.GetWho(), stop.GetWhy())})
+	}
+	if limit := controls.GetLimit(); err == nil && limit < target.GetControls().GetLimit() {
+		err = change(controls.GetLastChange(), &pb.ChangeRequest{Kind: pb.ChangeKind_CHANGE_KIND_LIMIT, Limit: limit, Why: "imported"})
+	}
+	if result.Withdrawals = len(source.GetWithdrawals()); err == nil && result.Withdrawals > 0 {
+		err = to.Inherit(ctx, source.GetWithdrawals())
+	}
+	takes, refusal := i.takesConfig(source.GetConfig(), target.GetConfig())
+	if err = errors.Join(err, refusal); err == nil && takes {
+		err = change(controls.GetConfigChange(), &pb.ChangeRequest{Kind: pb.ChangeKind_CHANGE_KIND_CONFIG, Config: source.GetConfig(), Why: "imported"})
+	}
+	if err != nil {
+		return err
+	}
+	target, err = to.Bequest(ctx)
+	same := bytes.Equal(source.GetConfig(), target.GetConfig())
+	result.Config, result.KeptConfig = len(source.GetConfig()) > 0 && same, len(source.GetConfig()) > 0 && !same
+	result.Stopped, result.Limit = target.GetControls().GetStop() != nil, target.GetControls().GetLimit()
+	return err
+}

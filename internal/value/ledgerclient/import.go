@@ -1,0 +1,42 @@
+package ledgerclient
+
+import (
+	"context"
+
+	"github.com/lanternfeed/ebb/internal/value/ledger/block"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// A Copier moves the records and estimates of a ledger that may still be taking more.
+type Copier struct {
+	From, To *Client
+	Progress func(done, total uint64)
+
+	next uint64 // the first block that may have records which no pass has seen
+}
+
+// Pass copies all that the source has acknowledged since the last pass began, as Restore would.
+func (c *Copier) Pass(ctx context.Context) (*ebbv1.RestoreResponse, error) {
+	var next uint64
+	done, err := c.To.restore(ctx, RestoreOptions{}, func(visit partVisitor) error {
+		return c.From.parts(ctx, Query{Progress: c.Progress, fromBlock: c.next}, func(part *ebbv1.ScanPart, rows *block.Block) error {
+			next = max(next, part.GetHead().GetNextBlock())
+			return visit(part, rows)
+		})
+	})
+	if err == nil {
+		c.next = next
+	}
+	return done, err
+}
+
+// RestoreParts is Restore for the parts of a scan that read gives, each with its decoded rows.
+func (c *Client) RestoreParts(ctx context.Context, read func(give func(*ebbv1.ScanPart, *block.Block) error) error) (*ebbv1.RestoreResponse, error) {
+	return c.restore(ctx, RestoreOptions{}, func(visit partVisitor) error { return read(visit) })
+}
+
+// Keys makes the ledger honor tokens under the given signing keys too, and returns all of its keys. Both lists start with the newest.
+func (c *Client) Keys(ctx context.Context, add ...[]byte) ([][]byte, error) {
+	held, err := onStep(ctx, c, ebbv1.LedgerClient.Keys, &ebbv1.SigningKeys{Keys: add})
+	return held.GetKeys(), err
+}
