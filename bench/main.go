@@ -33,7 +33,9 @@ func main() {
 // lab is the flags that both commands share. All runs of one scenario are judged against the same controls.
 type lab struct {
 	Out       string        `required:"" help:"Folder for the results."`
-	Hosts     int           `default:"25" help:"Number of hosts."`
+	Hosts     int           `help:"How many hosts (default: the scenario's, or 25)."`
+	HostCores int           `help:"Cores for each host (default: the scenario's, or 1)."`
+	Shards    int           `help:"How many feature shards (default: the scenario's)."`
 	Work      string        `default:"burn" enum:"burn,timed" help:"Burn real CPU, or hold virtual cores."`
 	Duration  float64       `placeholder:"S" help:"Run only the scenario's first seconds."`
 	RoundTrip time.Duration `placeholder:"2ms" help:"Add this round trip, and up to a fifth more, to every link between two nodes."`
@@ -52,7 +54,7 @@ func (l *lab) run(ctx context.Context, name, folder string, s peers.Setting, pai
 		return nil, err
 	}
 	o := rig.Options{
-		Scenario: loaded, Shape: scenario.Shape{Hosts: l.Hosts}, Out: filepath.Join(l.Out, folder),
+		Scenario: loaded, Shape: scenario.Shape{Hosts: l.Hosts, HostCores: l.HostCores, Shards: l.Shards}, Out: filepath.Join(l.Out, folder),
 		Pairs: pairs, ExactPairs: true, Timed: l.Work == "timed", ControlFrom: l.controls[name], RoundTrip: scenario.RoundTrip(l.RoundTrip),
 		Observer: rig.Observer{Step: func(text string) { fmt.Fprintf(os.Stderr, "%s: %s\n", folder, text) }},
 	}

@@ -3,6 +3,9 @@ package lanternfeed
 import (
 	"context"
 	"fmt"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/lanternfeed/ebb/lanternfeed/proto/lanternfeed/v1"
 	"github.com/lanternfeed/ebb/lanternfeed/ranking"
@@ -41,12 +44,43 @@ func (l *list) takeFeatures(out *pb.FeaturesResponse) error {
 	return whole("bytes of features", len(l.features), len(l.candidates))
 }
 
-func (l *list) score(ctx context.Context, host pb.FeedServiceClient, job *pb.Job, stage Stage) (ranking.Ranking, error) {
-	out, err := host.Score(ctx, &pb.ScoreRequest{Job: job, Heavy: stage == Heavy, Candidates: l.candidates, Features: l.features})
-	if err != nil {
-		return ranking.Ranking{}, err
+// maxCallBytes leaves a call well inside gRPC's usual limit of 4 MiB.
+const maxCallBytes = 3 << 20
+
+var embeddingBuffers = sync.Pool{New: func() any { return new(ranking.Embeddings) }}
+
+// score sends candidateBytes for each candidate. A list that is too large for one call takes several.
+func (l *list) score(ctx context.Context, host pb.FeedServiceClient, job *pb.Job, stage Stage, candidateBytes int) (whole ranking.Ranking, err error) {
+	embeddings, _ := embeddingBuffers.Get().(*ranking.Embeddings)
+	defer embeddingBuffers.Put(embeddings)
+	all := ranking.Span{To: l.candidates.Len()}
+	calls := 1 + all.Len()*candidateBytes/maxCallBytes
+	if calls > 1 {
+		job = pieceOf(job, calls)
+		job.Part = 0 // They are not copies of one call.
 	}
-	return rankingOf(out, l.candidates.Len())
+	for call := range calls {
+		var cut list
+		cut.add(*l, all.Part(call, calls))
+		*embeddings = ranking.AppendEmbeddings((*embeddings)[:0], cut.candidates, candidateBytes)
+		out, err := host.Score(ctx, &pb.ScoreRequest{Job: job, Heavy: stage == Heavy, Candidates: cut.candidates, Features: cut.features, Embeddings: *embeddings})
+		if err != nil {
+			return whole, err
+		}
+		scored, err := rankingOf(out, cut.candidates.Len())
+		if err != nil {
+			return whole, err
+		}
+		whole.Merge(scored)
+	}
+	return whole, nil
+}
+
+// pieceOf is the job of one of several equal calls that share a job's work.
+func pieceOf(job *pb.Job, pieces int) *pb.Job {
+	piece := proto.CloneOf(job)
+	piece.Size /= float64(pieces)
+	return piece
 }
 
 func rankingOf(out *pb.ScoreResponse, candidates int) (ranking.Ranking, error) {

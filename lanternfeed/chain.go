@@ -14,11 +14,11 @@ type Chainer interface {
 }
 
 // chain takes a span of extra candidates through the first stages of a deep plan, up to one
-// that also needs baseline's. It returns the stages that are left.
-func (l *list) chain(ctx context.Context, c Chainer, job *pb.Job, span ranking.Span, stages []Stage, scored *ranking.Ranking) ([]Stage, error) {
+// that needs more from the frontend: baseline's list, or embeddings. It returns the stages that are left.
+func (l *list) chain(ctx context.Context, c Chainer, job *pb.Job, span ranking.Span, stages []Stage, embeds bool, scored *ranking.Ranking) ([]Stage, error) {
 	plan, steps := ranking.Plan(job.GetPlan()), make([]ebb.Step, 0, len(stages))
 	for _, stage := range stages {
-		if stage == Heavy && plan.Model() == ranking.HeavyModel {
+		if stage == Heavy && plan.Model() == ranking.HeavyModel || stage >= Light && embeds {
 			break
 		}
 		step := ebb.Step{Stage: stage.String()}
@@ -49,3 +49,6 @@ func (l *list) chain(ctx context.Context, c Chainer, job *pb.Job, span ranking.S
 	}
 	return stages[len(steps):], c.Chain(ctx, steps...)
 }
+
+// chains reports whether a part's feature stage is one call through a gate, as a step of a chain must be.
+func (b Backends) chains() bool { return b.FeatureHosts == Gated && !b.FanOut }

@@ -1,8 +1,10 @@
 package lanternfeed
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lanternfeed/ebb/lanternfeed/ranking"
 )
@@ -30,10 +32,16 @@ type condition struct {
 	costFactor  [ranking.NumPlans][NumStages]float64
 	misreply    Misreply
 	probability float64
+	neighbor    Neighbor
 }
 
+// Neighbor says whether someone else has a core at a time, and for how long at least that stays so.
+type Neighbor func(core int, at time.Time) (taken bool, lasts time.Duration)
+
+func noNeighbor(int, time.Time) (bool, time.Duration) { return false, math.MaxInt64 }
+
 func newFaults(seed uint64) *Faults {
-	healthy := condition{speed: 1}
+	healthy := condition{speed: 1, neighbor: noNeighbor}
 	for plan := range healthy.costFactor {
 		for stage := range NumStages {
 			healthy.costFactor[plan][stage] = 1
@@ -46,6 +54,9 @@ func newFaults(seed uint64) *Faults {
 
 // SetSpeed makes the cores that many times as fast, for running calls too. It must be positive.
 func (f *Faults) SetSpeed(speed float64) { f.change(func(c *condition) { c.speed = speed }) }
+
+// SetNeighbor gives a timed host's virtual cores a neighbor. A host that burns needs a real one.
+func (f *Faults) SetNeighbor(n Neighbor) { f.change(func(c *condition) { c.neighbor = n }) }
 
 // SetCostFactor multiplies the configured cost of one stage of one plan.
 func (f *Faults) SetCostFactor(stage Stage, plan ranking.Plan, factor float64) {

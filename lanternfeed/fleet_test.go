@@ -2,6 +2,7 @@ package lanternfeed
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -38,6 +39,11 @@ type fleet struct {
 
 func startFleet(t testing.TB, host HostConfig, front FrontendConfig) *fleet {
 	t.Helper()
+	return startShardedFleet(t, host, front, 1)
+}
+
+func startShardedFleet(t testing.TB, host HostConfig, front FrontendConfig, hostsPerShard int) *fleet {
+	t.Helper()
 	f := new(fleet)
 	host.Wire, host.Costs = front.Wire, front.Costs
 	host.OnExtra = func(w ExtraWork) {
@@ -56,7 +62,8 @@ func startFleet(t testing.TB, host HostConfig, front FrontendConfig) *fleet {
 		return hosts, addrs
 	}
 	f.serving, front.Serving = start(3)
-	f.features, front.Features = start(2)
+	features, addrs := start(2 * hostsPerShard)
+	f.features, front.Features = features, slices.Collect(slices.Chunk(addrs, len(addrs)/2))
 	spare, _ := start(1)
 	f.spare = spare[0]
 	if d, ok := front.Strategy.(*direct); ok {
@@ -123,6 +130,10 @@ func (d *direct) Split(ctx context.Context, maxParts int, run PartFunc) ([]ranki
 }
 
 func (d *direct) Conn(context.Context, Stage) grpc.ClientConnInterface { return d.conn }
+
+func (*direct) FanOut(ctx context.Context, shards int, call PieceFunc) error {
+	return AtOnce(ctx, shards, call)
+}
 
 func must(t testing.TB, err error) {
 	t.Helper()

@@ -16,8 +16,9 @@ import (
 type FrontendConfig struct {
 	// Serving is the baseline addresses of this client's subset of the serving hosts.
 	Serving []string
-	// Features is the baseline address of each feature shard. Shard i's gate is named [ShardName](i).
-	Features []string
+	// Features is the baseline addresses of each feature shard's hosts. Shard i's gates are named [ShardName](i).
+	Features [][]string
+	Backends Backends
 	Wire     Wire
 	// LeastLoaded sends a stage to the less loaded of two serving hosts, and not to a random one.
 	LeastLoaded bool
@@ -42,9 +43,13 @@ type Request struct {
 	Deadline time.Duration
 	// Hints is the guessed value of each extra plan. All zero is no guess.
 	Hints [ranking.NumPlans]float64
-	// FirstHost, if set, gives the position in FrontendConfig.Serving of the host that
-	// a stage of baseline tries first. The default is a random one, seeded by ID.
-	FirstHost func(Stage) int
+	// UserFeatures are numbers about the user, from which a strategy may learn what plans are worth.
+	UserFeatures []float64
+	// FirstHost, if set, gives the host that a call of baseline tries first, by its position in
+	// FrontendConfig.Serving or among the shard's. The default is a random one, seeded by ID.
+	FirstHost func(stage Stage, shard int) int
+	// OnHost, if set, is called with each host that baseline is about to call. Calls may be concurrent.
+	OnHost func(addr string)
 	// OnBaseline, if set, is called when baseline's ranking is ready.
 	OnBaseline func()
 }
@@ -82,22 +87,36 @@ type Strategy interface {
 
 // Frontend answers requests by calling hosts. It is safe for concurrent use.
 type Frontend struct {
-	cfg               FrontendConfig
-	stages            [ranking.NumPlans][]Stage
-	serving, features pool
+	cfg      FrontendConfig
+	stages   [ranking.NumPlans][]Stage
+	serving  pool
+	features shards
+	// shardNames is set if plans fan out to gated shards.
+	shardNames []string
+	// store has connections of their own for plans' reads, if the feature hosts have no gates.
+	store shards
 }
 
 // NewFrontend returns a frontend without waiting for the network.
 func NewFrontend(cfg FrontendConfig) (*Frontend, error) {
-	if len(cfg.Serving) == 0 || len(cfg.Features) == 0 {
-		return nil, errors.New("a frontend needs an address in Serving and one in Features")
+	if len(cfg.Serving) == 0 || len(cfg.Features) == 0 || slices.ContainsFunc(cfg.Features, func(hosts []string) bool { return len(hosts) == 0 }) {
+		return nil, errors.New("a frontend needs an address in Serving and one for each shard in Features")
 	}
 	cfg.MaxParts, cfg.Timeout = cmp.Or(cfg.MaxParts, 4), cmp.Or(cfg.Timeout, time.Second)
 	f := &Frontend{cfg: cfg}
 	for plan := range ranking.NumPlans {
 		f.stages[plan] = cfg.Costs.Stages(plan)
 	}
-	if err := errors.Join(f.dial(&f.serving, cfg.Serving), f.dial(&f.features, cfg.Features)); err != nil {
+	if cfg.Backends.fansOutToGates() {
+		for shard := range cfg.Features {
+			f.shardNames = append(f.shardNames, ShardName(shard))
+		}
+	}
+	err := errors.Join(f.dial(&f.serving, cfg.Serving), f.dialShards(&f.features))
+	if cfg.Backends.FeatureHosts != Gated && cfg.Strategy != nil {
+		err = errors.Join(err, f.dialShards(&f.store))
+	}
+	if err != nil {
 		f.Close()
 		return nil, err
 	}
@@ -115,9 +134,20 @@ func (f *Frontend) dial(p *pool, addrs []string) error {
 	return nil
 }
 
+func (f *Frontend) dialShards(s *shards) (err error) {
+	s.byShard = make([]pool, len(f.cfg.Features))
+	for shard, addrs := range f.cfg.Features {
+		err = errors.Join(err, f.dial(&s.byShard[shard], addrs))
+	}
+	s.all = slices.Concat(s.byShard...)
+	return err
+}
+
+func (f *Frontend) remotes() pool { return slices.Concat(f.serving, f.features.all, f.store.all) }
+
 // Warm returns once every host that is not down has answered, so that no request waits for a dial.
 func (f *Frontend) Warm(ctx context.Context) error {
-	for _, host := range slices.Concat(f.serving, f.features) {
+	for _, host := range f.remotes() {
 		for !host.down.Load() {
 			_, err := host.stub.Load(ctx, &pb.LoadRequest{})
 			if err == nil {
@@ -161,8 +191,10 @@ func (f *Frontend) check(r *Request) error {
 	switch {
 	case !(r.Size > 0 && r.Size <= maxJobSize):
 		return &FieldError{"size", fmt.Sprintf("want more than 0 and at most %d, got %g", maxJobSize, r.Size)}
-	case r.Shard < 0 || r.Shard >= len(f.features):
-		return &FieldError{"shard", fmt.Sprintf("want 0 to %d, got %d", len(f.features)-1, r.Shard)}
+	case r.Shard < 0 || r.Shard >= len(f.cfg.Features):
+		return &FieldError{"shard", fmt.Sprintf("want 0 to %d, got %d", len(f.cfg.Features)-1, r.Shard)}
+	case r.CandidateBytes > ranking.MaxCandidateBytes:
+		return &FieldError{"candidate bytes", fmt.Sprintf("want at most %d, got %d", ranking.MaxCandidateBytes, r.CandidateBytes)}
 	case r.Deadline < 0:
 		return &FieldError{"deadline", fmt.Sprintf("want 0 or more, got %v", r.Deadline)}
 	}
@@ -171,7 +203,7 @@ func (f *Frontend) check(r *Request) error {
 
 // Close closes the frontend's connections. The strategy is the caller's to close.
 func (f *Frontend) Close() {
-	for _, host := range slices.Concat(f.serving, f.features) {
+	for _, host := range f.remotes() {
 		_ = host.conn.Close() // Nothing is buffered that a caller still waits for.
 	}
 }

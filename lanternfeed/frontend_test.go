@@ -149,7 +149,7 @@ func TestRoutingIsEvenAndReachesEveryHost(t *testing.T) {
 			}
 		}
 	}
-	if got := f.pickServing(t.Context(), &Request{FirstHost: func(s Stage) int { return int(s) }}, Light); got != int(Light) {
+	if got := f.pickServing(t.Context(), &Request{FirstHost: func(s Stage, _ int) int { return int(s) }}, Light); got != int(Light) {
 		t.Errorf("FirstHost was ignored: got host %d", got)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +28,10 @@ type HostConfig struct {
 	Timed bool
 	// Gate configures the host's gate. Nil is a host with no Ebb in it.
 	Gate *gate.Config
+	// Store makes it run every call to its end, even one that its caller has given up.
+	Store bool
+	// Batch, if its Max is set, makes it a model server. Neither that nor a store has a Gate.
+	Batch Batch
 	// Intercept, if set, wraps every call to the baseline address, as a limiter of the service's own would.
 	Intercept grpc.UnaryServerInterceptor
 	// Seed decides which calls misreply.
@@ -45,6 +51,9 @@ type ExtraWork struct {
 	CPU        time.Duration // time on the core, whatever the host's speed
 	Candidates int           // extra candidates generated, so zero outside Upstream
 	Finished   bool
+	Bytes      int      // of the call and, if it finished, its answer
+	Caller     net.Addr // the other end of the call's connection
+	Gated      bool     // it came through the gate
 }
 
 // Host serves Lanternfeed's stages: baseline's first come, first served, and extra
@@ -55,7 +64,10 @@ type Host struct {
 	cfg      HostConfig
 	gate     *gate.Gate
 	listener listener
-	served   chan struct{}
+	// batcher is nil unless the host is a model server.
+	batcher  *batcher
+	stop     func()
+	running  sync.WaitGroup
 	cores    cores
 	calls    atomic.Int32 // on the baseline address, running or waiting
 	draining atomic.Bool
@@ -65,7 +77,7 @@ type Host struct {
 // unless it is configured to stand by.
 func StartHost(cfg HostConfig) (*Host, error) {
 	cfg.Cores = cmp.Or(cfg.Cores, 1)
-	h := &Host{Faults: newFaults(cfg.Seed), cfg: cfg, served: make(chan struct{}), cores: newCores(cfg.Cores)}
+	h := &Host{Faults: newFaults(cfg.Seed), cfg: cfg, cores: newCores(cfg.Cores)}
 	if cfg.Gate != nil {
 		if err := h.startGate(*cfg.Gate); err != nil {
 			return nil, fmt.Errorf("start gate: %w", err)
@@ -77,11 +89,19 @@ func StartHost(cfg HostConfig) (*Host, error) {
 		return nil, fmt.Errorf("listen for baseline: %w", err)
 	}
 	pb.RegisterFeedServiceServer(h.listener, service{host: h})
-	go func() {
-		defer close(h.served)
-		_ = h.listener.serve() // Frontends route round a host that stops serving.
-	}()
+	var open context.Context
+	if open, h.stop = context.WithCancel(context.Background()); cfg.Batch.Max > 0 {
+		h.startBatcher(open)
+	}
+	h.running.Go(func() { _ = h.listener.serve() }) // Frontends route round a host that stops serving.
 	return h, nil
+}
+
+func (h *Host) startBatcher(ctx context.Context) {
+	h.batcher = &batcher{Batch: h.cfg.Batch, host: h, ctx: ctx, calls: make(chan *batchCall), gathering: make(chan struct{}, 1)}
+	for core := range h.cfg.Cores {
+		h.running.Go(func() { h.batcher.serve(core) })
+	}
 }
 
 func (h *Host) startGate(cfg gate.Config) (err error) {
@@ -124,8 +144,9 @@ func (h *Host) Drain(ctx context.Context) error {
 
 // Close stops the host at once and resets its connections.
 func (h *Host) Close() {
+	h.stop()
 	h.listener.stop()
-	<-h.served
+	h.running.Wait()
 	h.closeGate()
 }
 

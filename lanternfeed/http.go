@@ -47,7 +47,7 @@ func (f *Frontend) Handler() http.Handler {
 		request, err := parseQuery(r.URL.RawQuery)
 		var reply Reply
 		if err == nil {
-			request.Shard = int(ranking.Mix(request.User) % uint64(len(f.features)))
+			request.Shard = int(ranking.Mix(request.User) % uint64(len(f.cfg.Features)))
 			reply, err = f.Rank(r.Context(), request)
 		}
 		if bad, ok := errors.AsType[*FieldError](err); ok {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"iter"
 	"sync/atomic"
 	"time"
 
@@ -44,19 +44,29 @@ type remote struct {
 // pool is the hosts of one kind that a frontend knows.
 type pool []*remote
 
-// call offers a stage to one host after another until one gives a whole answer.
-func (p pool) call(ctx context.Context, request uint64, first int, send func(pb.FeedServiceClient) error) error {
-	err := errNoHost
-	for try, sent := 0, 0; try < len(p) && sent < MaxTries; try++ {
-		host := p[NthHost(request, first, try, len(p))]
+// inOrder ranges over the hosts in the order in which a request tries them.
+func (p pool) inOrder(request uint64, first int) iter.Seq[*remote] {
+	return func(yield func(*remote) bool) {
+		for try := 0; try < len(p) && yield(p[NthHost(request, first, try, len(p))]); try++ {
+		}
+	}
+}
+
+// offer offers a call to one host after another until one gives a whole answer.
+func offer(ctx context.Context, r *Request, send func(pb.FeedServiceClient) error, hosts iter.Seq[*remote]) error {
+	sent, err := 0, errNoHost
+	for host := range hosts {
 		if host.down.Load() {
 			continue
+		}
+		if r.OnHost != nil {
+			r.OnHost(host.addr)
 		}
 		sent++
 		if err = send(host.stub); err == nil {
 			return nil
 		}
-		if err = fmt.Errorf("%s: %w", host.addr, err); ctx.Err() != nil {
+		if err = fmt.Errorf("%s: %w", host.addr, err); ctx.Err() != nil || sent == MaxTries {
 			break
 		}
 	}
@@ -92,20 +102,16 @@ func (p pool) lessLoaded(ctx context.Context, a, b int) int {
 // SetDown stops or resumes sending baseline to the host at addr, as a load
 // balancer does round a restart. Without it, a host that refuses costs one round trip.
 func (f *Frontend) SetDown(addr string, down bool) {
-	for _, host := range slices.Concat(f.serving, f.features) {
+	for _, host := range f.remotes() {
 		if host.addr == addr {
 			host.down.Store(down)
 		}
 	}
 }
 
-// route runs one stage of baseline.
+// route runs a stage of baseline on a serving host.
 func (f *Frontend) route(ctx context.Context, r *Request, stage Stage, send func(pb.FeedServiceClient) error) error {
-	hosts, first := f.features, r.Shard
-	if stage != Feature {
-		hosts, first = f.serving, f.pickServing(ctx, r, stage)
-	}
-	if err := hosts.call(ctx, r.ID, first, send); err != nil {
+	if err := offer(ctx, r, send, f.serving.inOrder(r.ID, f.pickServing(ctx, r, stage))); err != nil {
 		return fmt.Errorf("%s: %w", stage, err)
 	}
 	return nil
@@ -113,12 +119,16 @@ func (f *Frontend) route(ctx context.Context, r *Request, stage Stage, send func
 
 func (f *Frontend) pickServing(ctx context.Context, r *Request, stage Stage) int {
 	n, seed := len(f.serving), ranking.Mix(r.ID)+uint64(stage)
-	first := int(ranking.Mix(seed) % uint64(n))
-	if r.FirstHost != nil {
-		first = r.FirstHost(stage)
-	}
+	first := r.firstHost(stage, 0, n)
 	if !f.cfg.LeastLoaded || n == 1 {
 		return first
 	}
 	return f.serving.lessLoaded(ctx, first, NthHost(^seed, first, 1, n))
+}
+
+func (r *Request) firstHost(stage Stage, shard, hosts int) int {
+	if r.FirstHost != nil {
+		return r.FirstHost(stage, shard)
+	}
+	return int(ranking.Mix(ranking.Mix(r.ID)+uint64(stage)+uint64(shard)<<8) % uint64(hosts))
 }

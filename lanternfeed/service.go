@@ -1,11 +1,14 @@
 package lanternfeed
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/lanternfeed/ebb/lanternfeed/proto/lanternfeed/v1"
 	"github.com/lanternfeed/ebb/lanternfeed/ranking"
@@ -13,7 +16,8 @@ import (
 
 const (
 	maxCandidates = ranking.DeepFactor * ranking.PerSize * ranking.MaxSize
-	// maxJobSize keeps one call from holding a core for minutes.
+	// These bound how long one call holds a core.
+	maxJobCost = uint64(10 * time.Second)
 	maxJobSize = 10 * ranking.MaxSize
 )
 
@@ -34,14 +38,14 @@ func (s service) Candidates(ctx context.Context, in *pb.CandidatesRequest) (*pb.
 		return nil, status.Errorf(codes.InvalidArgument, "from, to: want 0 <= from <= to <= %d", maxCandidates)
 	}
 	out, from := new(pb.CandidatesResponse), int(in.GetFrom())
-	return out, s.serve(ctx, in.GetJob(), Upstream, int(in.GetTo())-from, func(n int) {
+	return out, s.serve(ctx, in, out, Upstream, int(in.GetTo())-from, func(n int) {
 		out.Candidates = ranking.AppendCandidates(nil, in.GetJob().GetRequest(), ranking.Span{From: from, To: from + n})
 	})
 }
 
 func (s service) Features(ctx context.Context, in *pb.FeaturesRequest) (*pb.FeaturesResponse, error) {
 	out, candidates := new(pb.FeaturesResponse), ranking.Candidates(in.GetCandidates())
-	return out, s.serve(ctx, in.GetJob(), Feature, candidates.Len(), func(n int) {
+	return out, s.serve(ctx, in, out, Feature, candidates.Len(), func(n int) {
 		out.Features = ranking.AppendFeatures(nil, in.GetJob().GetUser(), candidates[:n*ranking.Width])
 	})
 }
@@ -52,8 +56,9 @@ func (s service) Score(ctx context.Context, in *pb.ScoreRequest) (*pb.ScoreRespo
 	if in.GetHeavy() {
 		stage, model = Heavy, ranking.HeavyModel
 	}
-	return out, s.serve(ctx, in.GetJob(), stage, candidates.Len(), func(n int) {
+	return out, s.serve(ctx, in, out, stage, candidates.Len(), func(n int) {
 		var r ranking.Ranking
+		ranking.Features(in.GetFeatures()).Blend(in.GetEmbeddings())
 		r.Score(model, in.GetJob().GetUser(), candidates[:n*ranking.Width], in.GetFeatures())
 		out.Top, out.Scored, out.Sum = make([]uint64, ranking.TopK), uint32(r.Scored), r.Sum
 		for i, item := range r.Top {
@@ -69,10 +74,16 @@ func (s service) Load(context.Context, *pb.LoadRequest) (*pb.LoadResponse, error
 	return &pb.LoadResponse{Calls: uint32(s.host.calls.Load())}, nil
 }
 
+// request is a call of any stage.
+type request interface {
+	proto.Message
+	GetJob() *pb.Job
+}
+
 // serve gets a core, calls compute for the first n of the call's candidates, and
 // keeps the core until the stage's cost is spent.
-func (s service) serve(ctx context.Context, job *pb.Job, stage Stage, candidates int, compute func(n int)) error {
-	h := s.host
+func (s service) serve(ctx context.Context, in request, out proto.Message, stage Stage, candidates int, compute func(n int)) error {
+	h, job := s.host, in.GetJob()
 	if job.GetPlan() >= uint32(ranking.NumPlans) {
 		return status.Errorf(codes.InvalidArgument, "job.plan: unknown plan %d", job.GetPlan())
 	}
@@ -80,7 +91,7 @@ func (s service) serve(ctx context.Context, job *pb.Job, stage Stage, candidates
 		return status.Errorf(codes.InvalidArgument, "job.size: want 0 to %d, got %g", maxJobSize, size)
 	}
 	plan := ranking.Plan(job.GetPlan())
-	cost := float64(h.cfg.Costs[plan][stage]) * job.GetSize() * h.now.Load().costFactor[plan][stage]
+	cost := float64(cmp.Or(time.Duration(min(job.GetCostNs(), maxJobCost)), h.cfg.Costs[plan][stage])) * job.GetSize() * h.now.Load().costFactor[plan][stage]
 	switch h.misreplies(job.GetRequest(), plan, stage) {
 	case InstantError:
 		return errMisreply
@@ -89,15 +100,55 @@ func (s service) serve(ctx context.Context, job *pb.Job, stage Stage, candidates
 	case NoMisreply:
 	}
 
-	task := task{faults: h.Faults, left: time.Duration(cost), yields: h.gate != nil}
-	if !s.gated {
+	bytes := proto.Size(in)
+	answer := func(t *task) {
+		began := time.Now()
+		compute(candidates)
+		t.computed(time.Since(began), candidates, bytes)
+	}
+	return s.run(ctx, job, time.Duration(cost), answer, func(start time.Time, cpu time.Duration, finished bool) {
+		if plan == ranking.Baseline || h.cfg.OnExtra == nil {
+			return
+		}
+		work := ExtraWork{
+			Request: job.GetRequest(), Plan: plan, Stage: stage, Part: int(job.GetPart()),
+			Start: start, CPU: cpu, Finished: finished, Bytes: bytes, Gated: s.gated,
+		}
+		if stage == Upstream {
+			work.Candidates = candidates
+		}
+		if work.Finished {
+			work.Bytes += proto.Size(out)
+		}
+		if from, ok := peer.FromContext(ctx); ok {
+			work.Caller = from.Addr
+		}
+		h.cfg.OnExtra(work)
+	})
+}
+
+// ranFunc is told when a call got its core, how long it held it, and whether that was to its end.
+type ranFunc = func(start time.Time, cpu time.Duration, finished bool)
+
+// run queues a call, computes its answer and spends its cost. If it got a core, ran is told.
+func (s service) run(ctx context.Context, job *pb.Job, cost time.Duration, compute func(*task), ran ranFunc) error {
+	h := s.host
+	task := task{faults: h.Faults, left: cost, yields: h.gate != nil}
+	if s.gated {
+		// A gate does not say which core it gives.
+		task.core = int(ranking.Mix(job.GetRequest()+uint64(job.GetPart())) % uint64(cap(h.cores)))
+	} else {
 		// Counted before the check, so that Drain either sees this call or this call sees Drain.
 		h.calls.Add(1)
 		defer h.calls.Add(-1)
-		if h.draining.Load() {
+		switch {
+		case h.draining.Load():
 			return errDraining
-		}
-		if h.gate != nil {
+		case h.batcher != nil:
+			return h.batcher.run(cost, compute, ran)
+		case h.cfg.Store:
+			ctx = context.WithoutCancel(ctx)
+		case h.gate != nil:
 			call := h.gate.Baseline()
 			defer call.End()
 		}
@@ -106,22 +157,17 @@ func (s service) serve(ctx context.Context, job *pb.Job, stage Stage, candidates
 		}
 		defer h.cores.release(&task)
 	}
-
 	start := time.Now()
-	compute(candidates)
-	task.computed(time.Since(start), candidates)
-	var err error
-	if h.cfg.Timed {
-		err = task.hold(ctx)
-	} else {
-		err = task.burn(ctx)
-	}
-	if plan != ranking.Baseline && h.cfg.OnExtra != nil {
-		work := ExtraWork{Request: job.GetRequest(), Plan: plan, Stage: stage, Part: int(job.GetPart()), Start: start, CPU: task.cpu, Finished: err == nil}
-		if stage == Upstream {
-			work.Candidates = candidates
-		}
-		h.cfg.OnExtra(work)
-	}
+	compute(&task)
+	err := h.spend(ctx, &task)
+	ran(start, task.cpu, err == nil)
 	return err
+}
+
+// spend keeps a task's core until its cost is spent.
+func (h *Host) spend(ctx context.Context, t *task) error {
+	if h.cfg.Timed {
+		return t.hold(ctx)
+	}
+	return t.burn(ctx)
 }

@@ -13,8 +13,11 @@ const (
 	// gap is the longest time between two clock readings that counts as time on
 	// the core. Readings are tens of nanoseconds apart unless something else ran.
 	gap = 5 * time.Microsecond
-	// computePerCandidate is several times what real computation takes. More was preemption.
+	// These are several times what real computation takes. More was preemption.
 	computePerCandidate = 40 * time.Nanosecond
+	computePerKB        = 250 * time.Nanosecond
+	// lookAhead bounds how far a timed call looks for time that a neighbor leaves it.
+	lookAhead = 100 * time.Millisecond
 	// maxOverrun tells a timer that fired late from a process that was frozen.
 	maxOverrun = 2 * time.Millisecond
 )
@@ -23,6 +26,7 @@ const (
 // whose speed drifts between runs by more than the latency promise allows.
 type task struct {
 	faults *Faults
+	core   int
 	yields bool          // the host has a gate
 	left   time.Duration // at speed 1
 	cpu    time.Duration
@@ -42,8 +46,8 @@ func (t *task) needs() time.Duration {
 }
 
 // computed counts real computation toward the cost.
-func (t *task) computed(took time.Duration, candidates int) {
-	t.spend(min(took, gap+time.Duration(candidates)*computePerCandidate))
+func (t *task) computed(took time.Duration, candidates, bytes int) {
+	t.spend(min(took, gap+time.Duration(candidates)*computePerCandidate+time.Duration(bytes>>10)*computePerKB))
 }
 
 func (t *task) yield(ctx context.Context) error {
@@ -87,12 +91,28 @@ func (t *task) hold(ctx context.Context) error {
 			return err
 		}
 		start := time.Now()
-		sleep(ctx, needs, gate.Preempted(ctx))
-		t.spend(min(time.Since(start), needs+maxOverrun))
+		lasts, _ := t.beside(start, needs+lookAhead, needs)
+		sleep(ctx, lasts, gate.Preempted(ctx))
+		_, held := t.beside(start, time.Since(start), needs+maxOverrun)
+		t.spend(held)
 	}
 	t.overrun = max(0, -t.needs())
 	t.cpu -= t.overrun
 	return nil
+}
+
+// beside follows a virtual core from a time, until mostPassed has passed or its neighbor has left it mostHeld.
+func (t *task) beside(from time.Time, mostPassed, mostHeld time.Duration) (passed, held time.Duration) {
+	neighbor := t.faults.now.Load().neighbor
+	for passed < mostPassed && held < mostHeld {
+		taken, lasts := neighbor(t.core, from.Add(passed))
+		if lasts = min(lasts, mostPassed-passed); !taken {
+			lasts = min(lasts, mostHeld-held)
+			held += lasts
+		}
+		passed += lasts
+	}
+	return passed, held
 }
 
 // sleep returns after d, or sooner if ctx ends or interrupt is ready.

@@ -23,7 +23,7 @@ func (s ebbStrategy) Serve(ctx context.Context, w *Work) (Reply, error) {
 	r := &w.Request
 	request := ebb.Request{
 		Endpoint: Endpoint, User: strconv.FormatUint(r.User, 10), Segment: r.Segment, Shard: ShardName(r.Shard),
-		Size: r.Size, Deadline: r.Deadline, Start: r.Start,
+		Size: r.Size, Deadline: r.Deadline, Start: r.Start, Shards: w.frontend.shardNames,
 	}
 	hinted := r.Hints != [ranking.NumPlans]float64{}
 	if hinted {
@@ -56,4 +56,21 @@ func (ebbStrategy) Conn(ctx context.Context, stage Stage) grpc.ClientConnInterfa
 
 func (ebbStrategy) Chain(ctx context.Context, steps ...ebb.Step) error {
 	return ebb.Chain(ctx, steps...)
+}
+
+func (ebbStrategy) FanOut(ctx context.Context, _ int, call PieceFunc) error {
+	_, err := ebb.FanOut(ctx, func(ctx context.Context, name string) (none struct{}, err error) {
+		shard, _ := strconv.Atoi(name) // ShardName made it.
+		return none, call(ctx, shard)
+	})
+	return err
+}
+
+// asRead makes one round trip to the feature hosts, and shows it to Ebb if they are a declared store.
+func (b Backends) asRead(ctx context.Context, read func(context.Context) error) error {
+	if b.FeatureHosts != Store {
+		return read(ctx)
+	}
+	_, err := ebb.Read(ctx, FeaturePool, func(ctx context.Context) (none struct{}, err error) { return none, read(ctx) })
+	return err
 }

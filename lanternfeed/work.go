@@ -24,6 +24,8 @@ type Work struct {
 	fetched  ebb.Shared[list]
 	ranked   ebb.Shared[ranking.Ranking]
 	arrivals [ranking.NumPlans]arrivals
+	// reading is held by the part that is reading the store.
+	reading sync.Mutex
 }
 
 // PartFunc computes one of a plan's parts.
@@ -33,6 +35,9 @@ type PartFunc = func(ctx context.Context, part, parts int) (ranking.Ranking, err
 type Placer interface {
 	// Split runs each of up to maxParts parts concurrently, and fails if any does.
 	Split(ctx context.Context, maxParts int, run PartFunc) ([]ranking.Ranking, error)
+	// FanOut runs a call for each shard concurrently, from within a part, and fails if any does.
+	// With the context of such a call, Conn leads to that shard.
+	FanOut(ctx context.Context, shards int, call PieceFunc) error
 	// Conn returns the connection for one call of a stage, from within a part.
 	Conn(ctx context.Context, stage Stage) grpc.ClientConnInterface
 }
@@ -63,13 +68,11 @@ func (w *Work) Fetch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = w.frontend.route(ctx, &w.Request, Feature, func(host pb.FeedServiceClient) error {
-		return l.fetchFeatures(ctx, host, job)
-	})
-	if err == nil {
-		w.fetched.Publish(l)
+	if err := w.frontend.read(ctx, &w.frontend.features, &w.Request, job, &l); err != nil {
+		return fmt.Errorf("%s: %w", Feature, err)
 	}
-	return err
+	w.fetched.Publish(l)
+	return nil
 }
 
 // Light scores what Fetch got, and shares the ranking with the plan.
@@ -80,7 +83,7 @@ func (w *Work) Light(ctx context.Context) (base ranking.Ranking, err error) {
 	}
 	job := w.job(ranking.Baseline, 1)
 	err = w.frontend.route(ctx, &w.Request, Light, func(host pb.FeedServiceClient) (err error) {
-		base, err = l.score(ctx, host, job, Light)
+		base, err = l.score(ctx, host, job, Light, w.Request.CandidateBytes)
 		return err
 	})
 	if err == nil {
@@ -118,8 +121,9 @@ func (w *Work) part(ctx context.Context, plan ranking.Plan, placer Placer, part,
 	job := w.job(plan, parts)
 	job.Part = uint32(part + 1)
 	stages := w.frontend.stages[plan]
-	if chainer, ok := placer.(Chainer); ok && plan.IsDeep() {
-		if stages, err = l.chain(ctx, chainer, job, w.Request.Extra(plan).Part(part, parts), stages, &scored); err != nil {
+	if chainer, ok := placer.(Chainer); ok && plan.IsDeep() && w.frontend.cfg.Backends.chains() {
+		embeds := w.Request.CandidateBytes > ranking.MinCandidateBytes
+		if stages, err = l.chain(ctx, chainer, job, w.Request.Extra(plan).Part(part, parts), stages, embeds, &scored); err != nil {
 			return scored, fmt.Errorf("part %d of %d: %w", part+1, parts, err)
 		}
 	}
@@ -131,16 +135,16 @@ func (w *Work) part(ctx context.Context, plan ranking.Plan, placer Placer, part,
 			}
 			l.add(base, w.Request.Base().Part(part, parts))
 		}
-		host := pb.NewFeedServiceClient(placer.Conn(ctx, stage))
+		host := func() pb.FeedServiceClient { return pb.NewFeedServiceClient(placer.Conn(ctx, stage)) }
 		switch stage {
 		case Upstream:
-			err = l.fetchCandidates(ctx, host, job, w.Request.Extra(plan).Part(part, parts))
+			err = l.fetchCandidates(ctx, host(), job, w.Request.Extra(plan).Part(part, parts))
 		case Feature:
-			err = l.fetchFeatures(ctx, host, job)
+			err = w.extraFeatures(ctx, placer, job, &l)
 		case scoringStage(plan):
-			scored, err = l.score(ctx, host, job, stage)
+			scored, err = l.score(ctx, host(), job, stage, w.Request.CandidateBytes)
 		default: // a model that costs this plan time, but does not order its list
-			_, err = l.score(ctx, host, job, stage)
+			_, err = l.score(ctx, host(), job, stage, w.Request.CandidateBytes)
 		}
 		if err != nil {
 			return scored, fmt.Errorf("%s, part %d of %d: %w", stage, part+1, parts, err)

@@ -4,7 +4,7 @@ import (
 	"math"
 	"sync"
 
-	"github.com/lanternfeed/ebb/lab/node"
+	"github.com/lanternfeed/ebb/lab/feed"
 	"github.com/lanternfeed/ebb/lab/scenario"
 	"github.com/lanternfeed/ebb/lanternfeed"
 	"github.com/lanternfeed/ebb/lanternfeed/ranking"
@@ -56,7 +56,7 @@ func newOption(costs *lanternfeed.Costs, plan ranking.Plan, lightOnReplicas bool
 // allowance is what the mean request may be offered of each resource. It comes from
 // the fleet's size and its load at the start, which a team would read off a dashboard.
 func allowance(s Setting, f *scenario.Fleet) amounts {
-	costs := node.Costs(f.Scenario)
+	costs := feed.Costs(f.Scenario)
 	baseline, rate := newOption(&costs, ranking.Baseline, false), f.PeakRPS*max(f.Scenario.Traffic.Load.At(0), 0.01)
 	spare := func(p scenario.Pool, r resource) float64 {
 		return max(0, float64(len(f.Pool(p))*f.Shape.HostCores)/rate-baseline.use[r])
@@ -95,7 +95,7 @@ type chooser struct {
 }
 
 func newChooser(s Setting, f *scenario.Fleet) *chooser {
-	costs := node.Costs(f.Scenario)
+	costs := feed.Costs(f.Scenario)
 	c := &chooser{allowance: allowance(s, f), hints: hintPool{}, thresholds: amounts{0.2, 0.1, 0.05, 0.01}}
 	c.options = []option{
 		newOption(&costs, ranking.Heavy, false), newOption(&costs, ranking.Deep, false),

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
+	"github.com/lanternfeed/ebb/lab/feed"
 	"github.com/lanternfeed/ebb/lab/node"
 	"github.com/lanternfeed/ebb/lanternfeed"
 	"github.com/lanternfeed/ebb/lanternfeed/ranking"
@@ -18,15 +19,20 @@ import (
 // caller is one client's way to the hosts.
 type caller struct {
 	Setting
-	costs                       lanternfeed.Costs
-	serving, features, replicas pool
+	costs             lanternfeed.Costs
+	serving, replicas pool
+	// features is by shard.
+	features []pool
 }
 
 func newCaller(s Setting, env node.Env) (*caller, error) {
-	c := &caller{Setting: s, costs: node.Costs(env.Fleet.Scenario)}
+	c := &caller{Setting: s, costs: feed.Costs(env.Fleet.Scenario)}
 	var errs [3]error
 	c.serving, errs[0] = dial(env.Wire, env.Serving)
-	c.features, errs[1] = dial(env.Wire, env.Features)
+	for _, addrs := range env.Features {
+		shard, err := dial(env.Wire, addrs)
+		c.features, errs[1] = append(c.features, shard), errors.Join(errs[1], err)
+	}
 	if s.Name == Gateway {
 		c.replicas, errs[2] = dial(lanternfeed.Wire{Transport: env.Wire.Transport}, env.Gateways)
 	} else {
@@ -70,17 +76,33 @@ func (d *direct) cost(stage lanternfeed.Stage) time.Duration {
 	return time.Duration(float64(d.costs[d.plan][stage]) * d.request.Size / float64(d.parts))
 }
 
-// Conn gives a call the deadline that leaves time for the later stages.
-func (d *direct) Conn(_ context.Context, stage lanternfeed.Stage) grpc.ClientConnInterface {
-	uses := d.uses(stage)
-	c := call{deadline: d.deadline, sheddable: sheddable{d.value / (d.use[uses]*d.request.Size + 1e-6), d.cost(stage)}}
-	stages := d.costs.Stages(d.plan)
+type shardKey struct{}
+
+func (*direct) FanOut(ctx context.Context, shards int, call lanternfeed.PieceFunc) error {
+	return lanternfeed.AtOnce(ctx, shards, func(ctx context.Context, shard int) error {
+		return call(context.WithValue(ctx, shardKey{}, shard), shard)
+	})
+}
+
+// Deadline leaves time for the later stages.
+func (d *direct) Deadline(stage lanternfeed.Stage) time.Time {
+	deadline, stages := d.deadline, d.costs.Stages(d.plan)
 	for _, later := range stages[slices.Index(stages, stage)+1:] {
-		c.deadline = c.deadline.Add(-d.cost(later) - milliseconds(d.HopMs))
+		deadline = deadline.Add(-d.cost(later) - milliseconds(d.HopMs))
 	}
+	return deadline
+}
+
+func (d *direct) Conn(ctx context.Context, stage lanternfeed.Stage) grpc.ClientConnInterface {
+	uses := d.uses(stage)
+	c := call{deadline: d.Deadline(stage), sheddable: sheddable{d.value / (d.use[uses]*d.request.Size + 1e-6), d.cost(stage)}}
 	switch uses {
 	case shardCPU:
-		c.pool = d.features[d.request.Shard:][:1]
+		shard, fansOut := ctx.Value(shardKey{}).(int)
+		if !fansOut {
+			shard = d.request.Shard
+		}
+		c.pool = d.features[shard]
 	case replicaCPU:
 		c.pool = d.replicas
 	default:

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/lanternfeed/ebb"
+	"github.com/lanternfeed/ebb/lab/feed"
 	"github.com/lanternfeed/ebb/lab/node"
 	"github.com/lanternfeed/ebb/lanternfeed"
 	"github.com/lanternfeed/ebb/lanternfeed/ranking"
@@ -18,7 +19,7 @@ type random struct {
 }
 
 func fixedCoverage(s Setting, env node.Env) (lanternfeed.Strategy, error) {
-	costs, allowed := node.Costs(env.Fleet.Scenario), allowance(s, env.Fleet)
+	costs, allowed := feed.Costs(env.Fleet.Scenario), allowance(s, env.Fleet)
 	share := func(plan ranking.Plan) float64 {
 		most := 1.0
 		for res, use := range newOption(&costs, plan, false).use {

@@ -32,7 +32,7 @@ func serveGateway(s Setting, env node.Env, listener net.Listener) error {
 	if err != nil {
 		return err
 	}
-	cores, server := env.Fleet.Shape.HostCores, lane.NewServer(nil)
+	cores, server := env.Slots, lane.NewServer(nil)
 	pb.RegisterFeedServiceServer(server, &gateway{
 		replicas: replicas, cores: cores, depth: max(1, int(math.Round(s.Depth*float64(cores)))), queue: queue{lean: milliseconds(s.LeanMs), travel: 2 * milliseconds(s.HopMs)},
 	})

@@ -23,6 +23,9 @@ type hintPool map[string]*[ranking.NumPlans]mean
 func (p hintPool) pool(segment string, hints [ranking.NumPlans]float64) (values [ranking.NumPlans]float64) {
 	// trust is the user's share of the pooled hints' variance, at the lab's default noise.
 	const trust = 0.85
+	if hints == values { // With no hints, a team would take each lever to be worth the same.
+		return [ranking.NumPlans]float64{ranking.Heavy: 1, ranking.Deep: 1, ranking.DeepHeavy: 2}
+	}
 	if slices.Min(hints[ranking.Heavy:]) <= 0 {
 		return hints
 	}

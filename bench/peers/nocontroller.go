@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/lab/feed"
 	"github.com/lanternfeed/ebb/lab/node"
 	"github.com/lanternfeed/ebb/lanternfeed"
 	"github.com/lanternfeed/ebb/lanternfeed/ranking"
@@ -19,7 +20,7 @@ type scripted struct {
 }
 
 func noController(s Setting, env node.Env) (lanternfeed.Strategy, error) {
-	k, plans := knowledgeOf(s, env), declaredPlans(node.Costs(env.Fleet.Scenario))
+	k, plans := knowledgeOf(s, env), declaredPlans(feed.Costs(env.Fleet.Scenario), feed.Backends(env.Fleet.Scenario))
 	env.Ebb.Script.Decide = func(in *choose.Input) choose.Decision {
 		cutoff := usable(&lanternfeed.Request{Deadline: in.Deadline}, k.baseline.times(s.Wait))
 		for _, h := range in.Hints {
@@ -47,15 +48,24 @@ func (s scripted) Serve(ctx context.Context, w *lanternfeed.Work) (lanternfeed.R
 }
 
 // declaredPlans describes the plans as a team would by hand, with reserved hosts half busy.
-func declaredPlans(costs lanternfeed.Costs) map[string]*choose.Plan {
+func declaredPlans(costs lanternfeed.Costs, backends lanternfeed.Backends) map[string]*choose.Plan {
 	plans := map[string]*choose.Plan{}
 	for plan := ranking.Heavy; plan < ranking.NumPlans; plan++ {
 		p := &choose.Plan{Name: plan.String()}
 		for _, stage := range costs.Stages(plan) {
+			if stage == lanternfeed.Feature && backends.FeatureHosts == lanternfeed.HiddenStore {
+				continue
+			}
 			st := choose.Stage{Name: stage.String(), Pool: stage.Pool(), Cost: costs[plan][stage], Busy: 0.5, Sharded: stage == lanternfeed.Feature}
 			switch stage {
 			case lanternfeed.Upstream:
 				st.Draws = []choose.Draw{{Cap: lanternfeed.CandidatesCap, PerSize: lanternfeed.ExtraCandidates}}
+			case lanternfeed.Feature:
+				if backends.FeatureHosts == lanternfeed.Store {
+					st = choose.Stage{Name: st.Name, Pool: st.Pool, Cost: st.Cost, Kind: choose.Store, SlowRead: st.Cost}
+				} else if backends.FanOut {
+					st.Kind = choose.AllShards
+				}
 			case lanternfeed.Light:
 				st.Or, st.OrPrice = lanternfeed.ReplicaPool, 1
 			case lanternfeed.Heavy:

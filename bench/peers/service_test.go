@@ -41,7 +41,7 @@ func startService(t *testing.T, name string) *service {
 	s, setting := &service{T: t, random: rand.New(rand.NewPCG(1, 1))}, Settings[name]
 	setting.Wait, setting.Serving = 1e5, 0.1 // Nothing is late, however loaded the machine.
 	t.Cleanup(func() { known.Delete(setting) })
-	env := node.Env{Strategy: setting.String(), Fleet: standardFleet()}
+	env := node.Env{Slots: 1, Strategy: setting.String(), Fleet: standardFleet()}
 	start := func(cfg lanternfeed.HostConfig, calls *atomic.Int64) *lanternfeed.Host {
 		limit := must(Rival.Host(env))
 		cfg.Intercept = func(ctx context.Context, in any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
@@ -64,7 +64,7 @@ func startService(t *testing.T, name string) *service {
 	}}, new(atomic.Int64))
 	env.Replicas = []string{s.replica.Addr()}
 	env.Serving = []string{start(lanternfeed.HostConfig{}, &s.reservedCalls).Addr()}
-	env.Features = []string{start(lanternfeed.HostConfig{}, &s.reservedCalls).Addr()}
+	env.Features = [][]string{{start(lanternfeed.HostConfig{}, &s.reservedCalls).Addr()}}
 	listener := must(transport.Config{}.Listen("127.0.0.1:0"))
 	t.Cleanup(func() { _ = listener.Close() })
 	if err := Rival.Gateway(env, listener); err != nil {

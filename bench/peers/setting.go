@@ -114,7 +114,7 @@ var Rival = node.Rival{
 		if err != nil || e.Kind != Peer {
 			return nil, err
 		}
-		return newHostLimiter(s, env.Fleet.Shape.HostCores)
+		return newHostLimiter(s, env.Slots)
 	},
 	Gateway: func(env node.Env, listener net.Listener) error {
 		s, _, err := read(env)

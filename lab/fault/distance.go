@@ -16,10 +16,14 @@ import (
 )
 
 const (
-	// A write is stamped with its length, when it was sent and how long it travels.
-	stampBytes = 4 + 8 + 4
+	// A write is stamped with its length, when it was sent, how long it travels and its sender's zone.
+	stampBytes = 4 + 8 + 4 + 1
+	// NoZone is the zone of an end that is at no distance from any zone.
+	NoZone = -1
 	// maxDrift is how fast two machines' clocks may part: one in this many.
 	maxDrift = 10_000
+	// TCP's handshake takes the dialer two trips, and the listener three.
+	dialerTrips, listenerTrips = 2, 3
 )
 
 // Distance is how long each write takes to reach the other end: Delay, and an even draw of up
@@ -28,18 +32,35 @@ const (
 // A write goes to the kernel at once, and its reader is kept from it until it is due. So, as on
 // a real network, what was sent does not depend on the sender's being idle or alive, and a busy
 // reader finds it at its first look at the network after it has arrived.
-type Distance struct{ Delay, Jitter time.Duration }
+type Distance struct {
+	Delay, Jitter time.Duration
+	// Zoned says that there are zones. A write from another zone than this end's then takes BetweenZones longer.
+	Zoned        bool
+	Zone         int
+	BetweenZones time.Duration
+	// Callers, if set, learns the zone of each accepted connection's peer.
+	Callers *Zones
+}
+
+// Zones knows the zones of connections' peers. The zero value is ready.
+type Zones struct{ byAddr sync.Map }
+
+// Of gives the zone of the peer at a remote address, once something has been read from it.
+func (z *Zones) Of(remote net.Addr) (zone int, known bool) {
+	found, _ := z.byAddr.Load(remote.String())
+	zone, known = found.(int)
+	return zone, known
+}
 
 // Apply returns c with every connection that it dials or accepts at this distance, beneath c's own Wrap.
 func (d Distance) Apply(c transport.Config) transport.Config {
-	if d == (Distance{}) {
+	if d.Delay == 0 && d.Jitter == 0 && !d.Zoned {
 		return c
 	}
 	above := c.Wrap
-	// TCP's handshake takes the dialer two trips, and the listener three.
-	c.WrapAccepted = func(conn net.Conn) net.Conn { return d.wrap(conn, 3) }
+	c.WrapAccepted = func(conn net.Conn) net.Conn { return d.wrap(conn, listenerTrips) }
 	c.Wrap = func(conn net.Conn, addr string) net.Conn {
-		if conn = d.wrap(conn, 2); above != nil {
+		if conn = d.wrap(conn, dialerTrips); above != nil {
 			return above(conn, addr)
 		}
 		return conn
@@ -48,7 +69,10 @@ func (d Distance) Apply(c transport.Config) transport.Config {
 }
 
 func (d Distance) wrap(conn net.Conn, tripsToOpen time.Duration) net.Conn {
-	c := &farConn{Conn: conn, Distance: d, open: mono.Now().Add(tripsToOpen * d.Delay), in: bufio.NewReader(conn)}
+	c := &farConn{Conn: conn, Distance: d, made: mono.Now(), tripsToOpen: tripsToOpen, in: bufio.NewReader(conn)}
+	if tripsToOpen == dialerTrips {
+		c.Callers = nil
+	}
 	if peer, ok := conn.RemoteAddr().(*net.TCPAddr); ok && !peer.IP.IsLoopback() {
 		c.clock = &farClock{ahead: math.MaxInt64 / 2}
 	}
@@ -59,13 +83,16 @@ func (d Distance) wrap(conn net.Conn, tripsToOpen time.Duration) net.Conn {
 type farConn struct {
 	net.Conn
 	Distance
-	open mono.Time
+	made        mono.Time
+	tripsToOpen time.Duration
 
 	in *bufio.Reader
 	// arrived is how much is left of the write that has last fallen due.
 	arrived int
 	// clock is nil if the peer has this machine's.
 	clock *farClock
+	// introduced is set once Callers has the peer.
+	introduced bool
 }
 
 var stamped = sync.Pool{New: func() any { return new([]byte) }}
@@ -75,10 +102,11 @@ func (c *farConn) Write(p []byte) (int, error) {
 		return 0, nil
 	}
 	now, le := mono.Now(), binary.LittleEndian
-	travels := max(0, c.open.Sub(now)) + c.Delay + rand.N(c.Jitter+1)
+	travels := max(0, c.made.Add(c.tripsToOpen*c.Delay).Sub(now)) + c.Delay + rand.N(c.Jitter+1)
 	buf := stamped.Get().(*[]byte)
 	defer stamped.Put(buf)
-	*buf = append(le.AppendUint32(le.AppendUint64(le.AppendUint32((*buf)[:0], uint32(len(p))), uint64(now)), uint32(travels)), p...)
+	*buf = le.AppendUint32(le.AppendUint64(le.AppendUint32((*buf)[:0], uint32(len(p))), uint64(now)), uint32(travels))
+	*buf = append(append(*buf, byte(c.Zone)), p...)
 	n, err := c.Conn.Write(*buf)
 	return max(0, n-stampBytes), err
 }
@@ -115,10 +143,20 @@ func (c *farConn) due(stamp []byte) mono.Time {
 	if c.clock != nil {
 		sent = c.clock.here(sent, mono.Now())
 	}
+	if from := zoneOf(stamp); from != c.Zone && from != NoZone && c.Zone != NoZone {
+		// The sender does not know where this end is, so its handshake is counted here.
+		sent = max(sent, c.made.Add((dialerTrips+listenerTrips-c.tripsToOpen)*c.BetweenZones)).Add(c.BetweenZones)
+	}
 	return sent.Add(time.Duration(binary.LittleEndian.Uint32(stamp[12:])))
 }
 
+func zoneOf(stamp []byte) int { return int(int8(stamp[16])) }
+
 func (c *farConn) admit(stamp []byte) {
+	if c.Callers != nil && !c.introduced {
+		c.Callers.byAddr.Store(c.RemoteAddr().String(), zoneOf(stamp))
+		c.introduced = true
+	}
 	c.arrived = int(binary.LittleEndian.Uint32(stamp))
 	_, _ = c.in.Discard(stampBytes) // Peek has shown that it is there.
 }

@@ -22,7 +22,12 @@ import (
 // apart connects two ends over loopback.
 func apart(t testing.TB, c transport.Config) (dialed, accepted net.Conn) {
 	t.Helper()
-	l, err := c.Listen("")
+	return between(t, c, c)
+}
+
+func between(t testing.TB, c, listening transport.Config) (dialed, accepted net.Conn) {
+	t.Helper()
+	l, err := listening.Listen("")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -35,6 +40,25 @@ func apart(t testing.TB, c transport.Config) (dialed, accepted net.Conn) {
 	}
 	t.Cleanup(func() { _, _ = dialed.Close(), accepted.Close() })
 	return dialed, accepted
+}
+
+func TestOnlyLinksBetweenZonesAreLonger(t *testing.T) {
+	// A link that took an hour by mistake would end the test.
+	for from, delay := range map[int]time.Duration{0: time.Hour, NoZone: time.Hour, 1: 20 * time.Millisecond} {
+		var callers Zones
+		a, b := between(t, Distance{Zoned: true, Zone: from, BetweenZones: delay}.Apply(transport.Config{}),
+			Distance{Zoned: true, BetweenZones: delay, Callers: &callers}.Apply(transport.Config{}))
+		for _, ends := range [][2]net.Conn{{a, b}, {b, a}, {a, b}} {
+			sent := time.Now()
+			say(t, ends[0], "x")
+			if _, err := ends[1].Read(make([]byte, 1)); err != nil || from == 1 && time.Since(sent) < delay {
+				t.Errorf("from zone %d, a write came after %v, with %v", from, time.Since(sent), err)
+			}
+		}
+		if zone, known := callers.Of(b.RemoteAddr()); zone != from || !known {
+			t.Errorf("a caller from zone %d was taken to be of zone %d", from, zone)
+		}
+	}
 }
 
 func TestDistanceHoldsEachWayAndTheEndForOneTrip(t *testing.T) {

@@ -38,6 +38,8 @@ type clients struct {
 	giveUp   func()
 	// doomed is set if an event kills this process.
 	doomed bool
+	// hostsByAddr is nil unless rows must list the hosts that baseline used.
+	hostsByAddr map[string]int
 }
 
 // runClients returns once the last request is answered and its outcome recorded.
@@ -46,6 +48,12 @@ func (n *node) runClients(strategies Strategies) error {
 	defer giveUp()
 	p := &clients{node: n, byID: map[int]*client{}, outcomes: newOutcomes(recording, n), giveUp: giveUp}
 	p.doomed = n.fleet.Timeline(nil).Kill(n.Clients[0], 0) != nil
+	if len(n.fleet.Scenario.FleetFields) > 0 {
+		p.hostsByAddr = map[string]int{}
+		for host, addrs := range n.Hosts {
+			p.hostsByAddr[addrs.Baseline] = host
+		}
+	}
 	for _, id := range n.Clients {
 		c, err := n.newClient(id, strategies)
 		if err != nil {
@@ -64,7 +72,7 @@ func (n *node) runClients(strategies Strategies) error {
 	if err != nil {
 		return err
 	}
-	collectAfter(clientsGarbage)
+	collectAfter(max(hostGarbage/2, clientsGarbage*min(len(p.active), usualClients)/usualClients))
 	p.takeOrders(asked, listener)
 	p.inFlight.Wait()
 	p.outcomes.finish()
@@ -128,6 +136,15 @@ func (p *clients) takeOrders(asked context.Context, listener net.Listener) {
 	_ = load.Receive(conn, func(o load.Order) { p.inFlight.Go(func() { p.serve(o) }) })
 }
 
+// standIn is the client that takes the requests of one that is away. It is of the same zone if any is.
+func (p *clients) standIn(away int) *client {
+	near := slices.DeleteFunc(slices.Clone(p.active), func(c *client) bool { return p.fleet.ClientZone(c.id) != p.fleet.ClientZone(away) })
+	if len(near) == 0 {
+		near = p.active
+	}
+	return near[away/len(p.fleet.Zones)%len(near)]
+}
+
 func (p *clients) serve(order load.Order) {
 	began := p.now()
 	start := time.Now().Add(order.Scheduled - began)
@@ -137,18 +154,33 @@ func (p *clients) serve(order load.Order) {
 	row.SendLag, row.PickupLag = order.Sent-order.Scheduled, began-order.Sent
 
 	request := lanternfeed.Request{
-		Request: ranking.Request{ID: r.ID, User: r.User, Size: r.Size},
-		Segment: row.Segment, Shard: r.Shard, Start: start, Deadline: r.Deadline, Hints: r.Hints,
+		Request: ranking.Request{ID: r.ID, User: r.User, Size: r.Size, CandidateBytes: p.fleet.Scenario.Service.CandidateBytes},
+		Segment: row.Segment, Shard: r.Shard, Start: start, Deadline: r.Deadline, Hints: r.Hints, UserFeatures: tr.AppendFeatures(nil, r.User),
 	}
 	c := p.byID[r.Client]
 	if c != nil {
-		request.FirstHost = func(stage lanternfeed.Stage) int {
-			position, _ := slices.BinarySearch(c.serving, tr.Host(&r, scenario.Stage(stage), 0))
+		request.FirstHost = func(stage lanternfeed.Stage, shard int) (position int) {
+			if stage == lanternfeed.Feature {
+				return slices.Index(c.shards[shard], tr.FeatureHost(&r, shard, 0))
+			}
+			position, _ = slices.BinarySearch(c.serving, tr.Host(&r, scenario.Stage(stage), 0))
 			return position
 		}
 	} else { // Its own client's process is restarting.
-		c = p.active[r.Client%len(p.active)]
-		row.Diverted = c.id - r.Client
+		c = p.standIn(r.Client)
+	}
+	row.Diverted, row.Zone = c.id-r.Client, p.fleet.Zones[p.fleet.ClientZone(c.id)].Name
+	if p.fleet.OtherOf(r.Client) != nil {
+		p.serveOther(c, &r, request, &row)
+		return
+	}
+	if p.hostsByAddr != nil {
+		var listing sync.Mutex
+		request.OnHost = func(addr string) {
+			listing.Lock()
+			defer listing.Unlock()
+			row.Hosts = row.Hosts.With(p.hostsByAddr[addr])
+		}
 	}
 	w := &witness{barred: p.InterleavedAs != "" && !raw.Treats(p.InterleavedAs, true, r.At), cutoff: r.Deadline}
 	if p.doomed {

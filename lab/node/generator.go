@@ -54,7 +54,7 @@ func (n *node) runGenerator() error {
 	start := <-started
 	for id, at, ok := stream.NextArrival(); ok; id, at, ok = stream.NextArrival() {
 		load.Wait(start.Add(at), n.Spin)
-		if to, ok := route(n.Targets, home[trace.ClientOf(id)], id, at, *timeline.Load(), n.condition.Load().Avoid); ok {
+		if to, ok := route(n.fleet, n.Targets, home[trace.ClientOf(id)], id, at, *timeline.Load(), n.condition.Load().Avoid); ok {
 			outlets[to].Send(load.Order{ID: id, Scheduled: at, Sent: mono.Now().Sub(start)})
 		}
 		stream.Switch(current.Load())
@@ -66,9 +66,10 @@ func (n *node) runGenerator() error {
 }
 
 // route returns a request's own target, or another while that one is avoided or starting again.
+// That one is of the same service and, if it can be, of the same zone.
 // A request for a killed target is lost. That goes by the schedule, so that both halves of a pair
 // lose the same ones, however long a kill or a start takes.
-func route(targets []Target, home int, id uint64, at time.Duration, events scenario.Timeline, avoid []string) (to int, ok bool) {
+func route(f *scenario.Fleet, targets []Target, home int, id uint64, at time.Duration, events scenario.Timeline, avoid []string) (to int, ok bool) {
 	killed := func(target int, within time.Duration) bool {
 		o := events.Kill(targets[target].Clients[0], at-within)
 		return o != nil && o.Start < at
@@ -81,10 +82,19 @@ func route(targets []Target, home int, id uint64, at time.Duration, events scena
 	} else if killed(home, 0) {
 		return 0, false
 	}
-	for i := range targets {
-		if other := int((id + uint64(i)) % uint64(len(targets))); usable(other) {
-			return other, true
+	client := trace.ClientOf(id)
+	for _, anyZone := range [...]bool{false, true} {
+		suits := func(c int) bool {
+			return Sends(f, c) && f.OtherOf(c) == f.OtherOf(client) && (anyZone || f.ClientZone(c) == f.ClientZone(client))
+		}
+		for i := range targets {
+			if other := int((id + uint64(i)) % uint64(len(targets))); slices.ContainsFunc(targets[other].Clients, suits) && usable(other) {
+				return other, true
+			}
 		}
 	}
 	return home, !killed(home, RouteAfter)
 }
+
+// Sends reports whether a client gets requests, of any service.
+func Sends(f *scenario.Fleet, client int) bool { return client < f.Clients || f.OtherOf(client) != nil }

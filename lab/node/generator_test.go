@@ -27,7 +27,7 @@ func TestAKilledProcessLosesItsRequestsByTheSchedule(t *testing.T) {
 	const lost = -1
 	for ms, want := range map[time.Duration][2]int{4999: {0, 0}, 5001: {lost, lost}, 6999: {lost, lost}, 7001: {1, lost}, 8001: {0, 0}} {
 		for i, among := range [][]Target{targets, targets[:1]} {
-			to, ok := route(among, 0, 1, ms*time.Millisecond, events, nil)
+			to, ok := route(f, among, 0, 1, ms*time.Millisecond, events, nil)
 			if ok != (want[i] != lost) || ok && to != want[i] {
 				t.Errorf("at %d ms, among %d: sent to %d (%v)", ms, len(among), to, ok)
 			}

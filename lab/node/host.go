@@ -2,11 +2,14 @@ package node
 
 import (
 	"context"
+	"net"
 	"time"
 
 	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/lab/feed"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/scenario"
+	"github.com/lanternfeed/ebb/lab/trace"
 	"github.com/lanternfeed/ebb/lanternfeed"
 	"github.com/lanternfeed/ebb/lanternfeed/ranking"
 )
@@ -19,37 +22,42 @@ var misreplies = map[scenario.How]lanternfeed.Misreply{
 	scenario.InstantError: lanternfeed.InstantError, scenario.Truncated: lanternfeed.Truncated,
 }
 
-// Costs are a scenario's declared costs. Scenarios and Lanternfeed number their
-// plans and stages alike.
-func Costs(s *scenario.Scenario) (costs lanternfeed.Costs) {
-	for plan := range costs {
-		for stage := range costs[plan] {
-			costs[plan][stage] = s.Service.CPU(scenario.Plan(plan), scenario.Stage(stage))
-		}
+func (n *node) gateConfig() *gate.Config {
+	self, addrs := &n.fleet.Hosts[n.Host], n.Hosts[n.Host]
+	cfg := &gate.Config{
+		Pool: ebbPools[self.Pool], Listen: n.listenOn(addrs.Gate), Advertise: addrs.Gate, Relays: n.Relays,
+		Transport: n.transport(addrs.Baseline, n.Zone), Standby: true, Cell: CellName(n.fleet, self.Cell),
 	}
-	return costs
+	if self.Pool == scenario.Feature {
+		cfg.Shard = lanternfeed.ShardName(self.Shard)
+	}
+	return cfg
+}
+
+func (n *node) hostConfig() lanternfeed.HostConfig {
+	addr, pool := n.Hosts[n.Host].Baseline, n.fleet.Hosts[n.Host].Pool
+	cfg := lanternfeed.HostConfig{
+		Listen: n.listenOn(addr), Wire: lanternfeed.Wire{Transport: n.transport(addr, n.Zone), GRPC: n.GRPC},
+		Cores: n.Shape.HostCores, Costs: feed.Costs(n.fleet.Scenario), Timed: n.Timed, Seed: n.Seed + uint64(n.Host)<<32,
+		Store: pool == scenario.Feature && n.backends.FeatureHosts != lanternfeed.Gated, OnExtra: n.reportWork,
+	}
+	if pool == scenario.Opportunistic {
+		cfg.Batch = n.backends.Batch
+	}
+	if n.BehindProxy(n.fleet, n.Host) {
+		cfg.Listen, cfg.Wire = n.backendAddr(), lanternfeed.Wire{GRPC: true}
+	} else if !n.Bare && !cfg.Store {
+		cfg.Gate = n.gateConfig()
+	}
+	return cfg
 }
 
 func (n *node) runHost(rival Rival) error {
-	addrs := n.Hosts[n.Host]
-	wire := lanternfeed.Wire{Transport: n.transport(addrs.Baseline), GRPC: n.GRPC}
-	cfg := lanternfeed.HostConfig{
-		Listen: n.listenOn(addrs.Baseline), Wire: wire, Cores: n.Shape.HostCores, Costs: Costs(n.fleet.Scenario),
-		Timed: n.Timed, Seed: n.Seed + uint64(n.Host)<<32, OnExtra: n.reportWork,
-	}
-	if self := n.fleet.Hosts[n.Host]; !n.Bare {
-		cfg.Gate = &gate.Config{
-			Pool: ebbPools[self.Pool], Listen: n.listenOn(addrs.Gate), Advertise: addrs.Gate, Relays: n.Relays,
-			Transport: wire.Transport, Standby: true, Cell: CellName(n.fleet, self.Cell),
-		}
-		if self.Pool == scenario.Feature {
-			cfg.Gate.Shard = lanternfeed.ShardName(self.Shard)
-		}
-	}
+	cfg := n.hostConfig()
 	collectAfter(hostGarbage)
-	if n.Strategy != "" && rival.Host != nil {
+	if n.Strategy != "" && rival.Host != nil && !cfg.Store {
 		var err error
-		if cfg.Intercept, err = rival.Host(n.serverEnv(wire)); err != nil {
+		if cfg.Intercept, err = rival.Host(n.serverEnv(cfg.Wire, n.fleet.Hosts[n.Host].Pool)); err != nil {
 			return err
 		}
 	}
@@ -57,7 +65,17 @@ func (n *node) runHost(rival Rival) error {
 	if err != nil {
 		return err
 	}
-	asked := n.follow(func(was, now *Condition) { applyToHost(host, was, now) })
+	var virtual *neighbor
+	if n.HasNeighbor && n.Timed {
+		virtual = n.newNeighbor()
+	}
+	asked := n.follow(func(was, now *Condition) {
+		applyToHost(host, was, now)
+		if virtual != nil {
+			virtual.apply(was, now)
+			host.SetNeighbor(virtual.takesVirtual)
+		}
+	})
 	if g := host.Gate(); g != nil {
 		g.Ready()
 	}
@@ -66,14 +84,18 @@ func (n *node) runHost(rival Rival) error {
 	return host.Drain(context.Background())
 }
 
-func applyToHost(host *lanternfeed.Host, was, now *Condition) {
-	if g := host.Gate(); g != nil && now.Reclaimed != was.Reclaimed {
+func applyToGate(g *gate.Gate, was, now *Condition) {
+	if g != nil && now.Reclaimed != was.Reclaimed {
 		if now.Reclaimed {
 			g.Reclaim(now.Notice)
 		} else {
 			g.Resume()
 		}
 	}
+}
+
+func applyToHost(host *lanternfeed.Host, was, now *Condition) {
+	applyToGate(host.Gate(), was, now)
 	host.SetSpeed(now.Speed)
 	host.SetMisreply(misreplies[now.Misreply], now.Probability)
 	for plan, factors := range now.CostFactors {
@@ -84,8 +106,29 @@ func applyToHost(host *lanternfeed.Host, was, now *Condition) {
 }
 
 func (n *node) reportWork(w lanternfeed.ExtraWork) {
-	n.report(Report{Work: &raw.Work{
+	r := Report{Work: &raw.Work{
 		Request: w.Request, Host: n.Host, Plan: scenario.Plan(w.Plan), Stage: scenario.Stage(w.Stage),
 		Start: n.now() - time.Since(w.Start), CPU: w.CPU, Candidates: w.Candidates, Part: w.Part, Aborted: !w.Finished,
-	}})
+	}}
+	if !n.BehindProxy(n.fleet, n.Host) {
+		r.Payload = n.payload(w.Request, scenario.Plan(w.Plan), w.Bytes, w.Caller, w.Gated)
+	}
+	n.report(r)
 }
+
+// payload follows a call's bytes from the request's client, by way of the caller, to this host. Only relays call gates.
+func (n *node) payload(request uint64, plan scenario.Plan, bytes int, caller net.Addr, gated bool) *raw.Payload {
+	row := &raw.Payload{Request: request, Plan: plan, Bytes: bytes}
+	if gated {
+		row.Relayed = bytes
+	}
+	if client := trace.ClientOf(request); len(n.fleet.Zones) > 1 && client < n.fleet.AllClients() {
+		if via, known := n.callers.Of(caller); n.fleet.ClientZone(client) != n.Zone || known && via != n.Zone {
+			row.CrossZone = bytes
+		}
+	}
+	return row
+}
+
+// Costs is feed.Costs.
+func Costs(s *scenario.Scenario) lanternfeed.Costs { return feed.Costs(s) }

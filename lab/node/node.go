@@ -17,8 +17,11 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/lab/fault"
+	"github.com/lanternfeed/ebb/lab/feed"
 	"github.com/lanternfeed/ebb/lab/raw"
+	"github.com/lanternfeed/ebb/lab/rig/proc"
 	"github.com/lanternfeed/ebb/lab/scenario"
+	"github.com/lanternfeed/ebb/lanternfeed"
 	"github.com/lanternfeed/ebb/transport"
 )
 
@@ -52,9 +55,11 @@ func (r Rival) Intercept() {
 // node is what every role has.
 type node struct {
 	Spec
-	fleet   *scenario.Fleet
-	network *fault.Network
-	clock   fault.Clock
+	fleet    *scenario.Fleet
+	network  *fault.Network
+	clock    fault.Clock
+	backends lanternfeed.Backends
+	callers  fault.Zones
 
 	input     *gob.Decoder
 	condition atomic.Pointer[Condition]
@@ -81,9 +86,13 @@ func run(rival Rival) error {
 	if n.fleet, err = s.Size(n.Shape, n.Seed); err != nil {
 		return err
 	}
+	n.backends = feed.Backends(s)
 	n.network = fault.NewNetwork(n.Seed+uint64(os.Getpid()), n.PossibleRules)
 	n.readCondition()
 	reserveFiles()
+	if n.HasNeighbor && !n.Timed {
+		proc.LowerPriority()
+	}
 	if n.ProfileDir != "" {
 		go n.profile()
 	}
@@ -95,6 +104,10 @@ func run(rival Rival) error {
 		return n.runClients(rival.Client)
 	case Gateway:
 		return n.runGateway(rival)
+	case Proxy:
+		return n.runProxy()
+	case Neighbor:
+		return n.runNeighbor()
 	case Generator:
 		return n.runGenerator()
 	default:
@@ -149,8 +162,10 @@ func (n *node) now() time.Duration {
 }
 
 // transport is how the link end with that name reaches others.
-func (n *node) transport(self string) transport.Config {
-	return n.Transport(n.network.Wrap(self))
+func (n *node) transport(self string, zone int) transport.Config {
+	distance := n.distance(zone)
+	distance.Callers = &n.callers
+	return distance.Apply(transport.Config{Insecure: n.Insecure, Wrap: n.network.Wrap(self)})
 }
 
 // listenOn is what to listen on in order to be reached at addr. A machine's name
@@ -163,9 +178,9 @@ func (n *node) listenOn(addr string) string {
 	return net.JoinHostPort("", port)
 }
 
-// CellName is what Ebb calls a cell. A fleet of one cell has no name.
+// CellName is what Ebb calls a cell. A fleet of one cell has no name, and nor have cells that Ebb forms.
 func CellName(fleet *scenario.Fleet, cell int) string {
-	if len(fleet.Cells) == 1 {
+	if len(fleet.Cells) == 1 || fleet.Scenario.Fleet.Cells == scenario.Formed {
 		return ""
 	}
 	return strconv.Itoa(cell)

@@ -7,7 +7,6 @@
 package node
 
 import (
-	"net"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
@@ -28,6 +27,9 @@ const (
 	Controller Role = "controller"
 	Relay      Role = "relay"
 	Ledger     Role = "ledger"
+	// Proxy and Neighbor share the cores of a host.
+	Proxy    Role = "proxy"
+	Neighbor Role = "neighbor"
 	// Gateway is a rival's central server.
 	Gateway Role = "gateway"
 )
@@ -41,6 +43,9 @@ type Setup struct {
 
 	// RoundTrip is added to every link but the generator's, which stands for no network.
 	RoundTrip scenario.RoundTrip
+	// Zoned says that there are several zones. ZoneDelay is added on top between them, each way.
+	Zoned     bool
+	ZoneDelay time.Duration
 
 	// Timed, GRPC and LeastLoaded are as in package lanternfeed.
 	Timed, GRPC, LeastLoaded bool
@@ -67,14 +72,18 @@ type Setup struct {
 	// Hosts are by index in the fleet.
 	Hosts                        []HostAddrs
 	Controllers, Relays, Ledgers []string
-	// Gateways has one address if a rival runs with no Ebb in the service.
+	// Gateways has an address for each zone if a rival runs with no Ebb in the service.
 	Gateways []string
 }
 
-// Transport is how nodes are reached. wrap may be nil.
-func (s *Setup) Transport(wrap func(net.Conn, string) net.Conn) transport.Config {
+// Transport is how the lab itself reaches nodes. It is in no zone, and its links have no faults.
+func (s *Setup) Transport() transport.Config {
+	return s.distance(fault.NoZone).Apply(transport.Config{Insecure: s.Insecure})
+}
+
+func (s *Setup) distance(zone int) fault.Distance {
 	delay, jitter := s.RoundTrip.OneWay()
-	return fault.Distance{Delay: delay, Jitter: jitter}.Apply(transport.Config{Insecure: s.Insecure, Wrap: wrap})
+	return fault.Distance{Delay: delay, Jitter: jitter, Zoned: s.Zoned, Zone: zone, BetweenZones: s.ZoneDelay}
 }
 
 // HostAddrs are where a host takes baseline and extra work.
@@ -87,8 +96,12 @@ type Spec struct {
 	Role Role
 	// Addr is where a server or a process of clients listens.
 	Addr string
-	// Host is a host's index in the fleet.
+	// Host is the fleet's index of a host, or of the host whose cores the node shares.
 	Host int
+	// HasNeighbor is set on a host, and on its proxy, if an event may give it one.
+	HasNeighbor bool
+	// Zone is that of any node but a generator or a process of clients.
+	Zone int
 	// Clients are those in a process of clients, and HTTP is where, if anywhere,
 	// the first of them also serves Lanternfeed's feed.
 	Clients []int
@@ -139,7 +152,7 @@ type Condition struct {
 	Copies    []string
 }
 
-// Report is one message from a node. It has one field set.
+// Report is one message from a node. It has one field set, or Work and its Payload.
 type Report struct {
 	// Ready says that the node can take work.
 	Ready bool
@@ -152,4 +165,6 @@ type Report struct {
 	Traffic    *raw.Traffic
 	RoundTrip  *raw.RoundTrip
 	Held       *raw.Held
+	Other      *raw.Other
+	Payload    *raw.Payload
 }

@@ -14,6 +14,8 @@ import (
 const (
 	hostGarbage    = 64 << 20
 	clientsGarbage = 256 << 20
+	// usualClients is about how many share a core. A process with fewer makes less garbage.
+	usualClients = 25
 )
 
 // ballast counts as live heap, but is never touched and so takes no memory.

@@ -54,7 +54,7 @@ func (p *clients) watchTraffic() error {
 		return nil
 	}
 	serving := p.active[0].serving
-	probe, err := lanternfeed.Wire{Transport: p.transport("probe"), GRPC: p.GRPC}.Dial(p.Hosts[serving[p.Clients[0]%len(serving)]].Baseline)
+	probe, err := lanternfeed.Wire{Transport: p.transport("probe", p.fleet.ClientZone(p.active[0].id)), GRPC: p.GRPC}.Dial(p.Hosts[serving[p.Clients[0]%len(serving)]].Baseline)
 	if err != nil {
 		return err
 	}

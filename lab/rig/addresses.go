@@ -32,7 +32,7 @@ func (p *ports) take() string {
 
 func (p *ports) give(s *seat) {
 	switch s.Role {
-	case node.Generator:
+	case node.Generator, node.Proxy, node.Neighbor: // A proxy has its host's address for extra work.
 	case node.Host:
 		s.Addr, s.gate = p.take(), p.take()
 	case node.Clients: // Only its own machine's generator dials it.
@@ -74,7 +74,7 @@ func (p *plan) addressMachines() error {
 
 func (s *seat) listens() []string {
 	switch s.Role {
-	case node.Generator:
+	case node.Generator, node.Proxy, node.Neighbor:
 		return nil
 	case node.Host:
 		return []string{s.Addr, s.gate}
@@ -146,7 +146,7 @@ func (p *plan) introduce() {
 	}
 	for _, generator := range p.local {
 		for _, s := range p.local {
-			if generator.Role == node.Generator && s.Role == node.Clients && s.Clients[0] < p.fleet.Clients {
+			if generator.Role == node.Generator && s.Role == node.Clients && node.Sends(p.fleet, s.Clients[0]) {
 				generator.Targets = append(generator.Targets, node.Target{Addr: s.Addr, Clients: s.Clients})
 			}
 		}

@@ -79,6 +79,11 @@ func assignCores(seats []*seat, cores []int, hostCores int, timed bool) (coreMap
 			s.procs = min(len(m.lab), maxServerProcs)
 		case s.Role == node.Host && !hostsShare:
 			s.cores, s.procs, forHosts = forHosts[:hostCores], hostCores, forHosts[hostCores:]
+			if s.ungated {
+				s.procs++ // One thread takes calls in as they arrive.
+			}
+		case s.host != nil: // Hosts come first.
+			s.cores, s.procs = s.host.cores, min(s.host.procs, hostCores)
 		case s.Role == node.Host && !m.crowded:
 			s.cores = forHosts
 		case s.Role == node.Generator && !m.crowded:

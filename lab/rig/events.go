@@ -2,6 +2,7 @@ package rig
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -33,7 +34,7 @@ func (d *director) perform(ctx context.Context, o *scenario.Occurrence) {
 	var acts sync.WaitGroup
 	defer acts.Wait()
 	switch o.Kind {
-	case scenario.Hot, scenario.Budget: // The trace and followBudget see to these.
+	case scenario.Hot, scenario.Other, scenario.Neighbor, scenario.Budget: // The trace and followBudget see to these.
 	case scenario.Cost, scenario.Slow:
 		d.refresh()
 		defer d.refresh()
@@ -48,8 +49,10 @@ func (d *director) perform(ctx context.Context, o *scenario.Occurrence) {
 			acts.Go(func() { d.routeRound(ctx, o, targets) })
 		}
 		for i, s := range targets {
-			if m := d.members[s]; m != nil {
-				acts.Go(func() { d.actOn(ctx, o, m, o.Reaches(i, len(targets))) })
+			for _, m := range []*member{d.members[s.proxy], d.members[s]} {
+				if m != nil {
+					acts.Go(func() { d.actOn(ctx, o, m, o.Reaches(i, len(targets))) })
+				}
 			}
 		}
 	}
@@ -88,6 +91,10 @@ func (d *director) begins(ctx context.Context, o *scenario.Occurrence, m *member
 		m.die(o.How == scenario.Silent)
 		return m.revive, nil
 	case scenario.Crash:
+		if o.LosesZone(d.zoneOf(m.seat)) {
+			m.die(true)
+			return func() error { m.kill(); return errors.Join(damageDisk(o, m.Dir), m.revive()) }, nil
+		}
 		if l := m.current(); o.How == scenario.Graceful && l != nil {
 			wait.Sleep(ctx, routeAhead)
 			defer d.touch(m, o)()
@@ -101,6 +108,14 @@ func (d *director) begins(ctx context.Context, o *scenario.Occurrence, m *member
 	}
 	release := d.touch(m, o)
 	return func() error { release(); return nil }, nil
+}
+
+// zoneOf is a seat's zone. Clients that are lost with their zone share no process with another zone's.
+func (p *plan) zoneOf(s *seat) int {
+	if s.Role == node.Clients {
+		return p.fleet.ClientZone(s.Clients[0])
+	}
+	return s.Zone
 }
 
 // damageDisk does a crash's harm to the folder of a dead node, if it has one.

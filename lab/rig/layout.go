@@ -12,8 +12,7 @@ import (
 )
 
 const (
-	groupSize     = 3 // controllers, and ledger nodes
-	peersPerRelay = 2000
+	groupSize = scenario.Voters
 	// rpsPerSlot gives the standard rig's 1,500 requests/s three cores of clients.
 	rpsPerSlot = 500
 	// timedHostLoad is about how much of a real core a timed host's virtual core uses.
@@ -33,6 +32,10 @@ type seat struct {
 	cores []int
 	// procs is its GOMAXPROCS.
 	procs int
+	// ungated is set on a host that has no gate to look at the network while it burns.
+	ungated bool
+	// proxy is the seat that shares a model server's fate, if it has one. host is the seat whose cores a proxy or a neighbor shares.
+	proxy, host *seat
 }
 
 func (s *seat) isServer() bool {
@@ -72,7 +75,7 @@ func (m *Machines) checkLayout(f *scenario.Fleet) error {
 // layOut lists a run's nodes and gives each a machine. Hosts come first, by index
 // in the fleet. Every machine computes the same list.
 func layOut(f *scenario.Fleet, setup *node.Setup, m *Machines) []*seat {
-	relays := 2 + (f.Clients+f.IdleClients+len(f.Hosts))/peersPerRelay
+	relays := f.Relays
 	slots := min(f.Clients, int(math.Ceil(f.PeakRPS/rpsPerSlot)))
 	perHost, replicas := float64(f.Shape.HostCores), len(f.Pool(scenario.Opportunistic))
 	if setup.Timed {
@@ -84,7 +87,7 @@ func layOut(f *scenario.Fleet, setup *node.Setup, m *Machines) []*seat {
 	spot := &tier{cores: perHost * float64(replicas), size: 1}
 	switch cells := len(f.Cells); {
 	case m.WholeCells:
-		// Clients, slots and each pool's hosts are all dealt to the cells in turn.
+		// Slots are dealt to the cells in turn.
 		slots, control.size = min(f.Clients, (slots+cells-1)/cells*cells), len(m.Addrs)-cells
 		clients.first, clients.size = control.size, cells
 	case m.Split != nil:
@@ -98,8 +101,10 @@ func layOut(f *scenario.Fleet, setup *node.Setup, m *Machines) []*seat {
 	relays = max(relays, control.size-2*groupSize)
 
 	var seats []*seat
+	service, crowded := &f.Scenario.Service, possibleEvents(f).Only(scenario.Neighbor)
 	for _, h := range f.Hosts {
-		s := &seat{Spec: node.Spec{Name: h.Name, Role: node.Host, Host: h.Index}}
+		s := &seat{Spec: node.Spec{Name: h.Name, Role: node.Host, Host: h.Index, Zone: h.Zone, HasNeighbor: len(crowded.OnHost(h.Index)) > 0}}
+		s.ungated = h.Pool == scenario.Feature && service.FeatureHosts != scenario.Gated || h.Pool == scenario.Opportunistic && service.Batch != nil
 		switch {
 		case m.WholeCells:
 			s.machine = clients.first + h.Cell
@@ -110,19 +115,36 @@ func layOut(f *scenario.Fleet, setup *node.Setup, m *Machines) []*seat {
 		}
 		seats = append(seats, s)
 	}
-	seats = append(seats, clientSeats(f, slots, clients)...)
-	if setup.Bare {
-		if setup.Strategy != "" {
-			seats = append(seats, &seat{Spec: node.Spec{Name: "gateway-0", Role: node.Gateway}, machine: control.deal()})
+	seats = slices.Concat(seats, seatsBeside(f, setup, seats), clientSeats(f, slots, clients, m.WholeCells))
+	addServers := func(role node.Role, count int) {
+		for i := range count {
+			seats = append(seats, &seat{Spec: node.Spec{Name: fmt.Sprintf("%s-%d", role, i), Role: role, Zone: f.ServerZone(i)}, machine: control.deal()})
 		}
-		return seats
 	}
-	for _, group := range []struct {
-		role node.Role
-		size int
-	}{{node.Controller, groupSize}, {node.Ledger, groupSize}, {node.Relay, relays}} {
-		for i := range group.size {
-			seats = append(seats, &seat{Spec: node.Spec{Name: fmt.Sprintf("%s-%d", group.role, i), Role: group.role}, machine: control.deal()})
+	if !setup.Bare {
+		addServers(node.Controller, groupSize)
+		addServers(node.Ledger, groupSize)
+		addServers(node.Relay, relays)
+	} else if setup.Strategy != "" {
+		addServers(node.Gateway, len(f.Zones))
+	}
+	return seats
+}
+
+// seatsBeside makes the proxies and the neighbors of hosts. A timed host plays its own neighbor.
+func seatsBeside(f *scenario.Fleet, setup *node.Setup, hosts []*seat) (seats []*seat) {
+	add := func(host *seat, role node.Role) *seat {
+		s := &seat{Spec: host.Spec, machine: host.machine, host: host}
+		s.Name, s.Role = fmt.Sprintf("%s-%d", role, host.Host), role
+		seats = append(seats, s)
+		return s
+	}
+	for _, host := range hosts {
+		if setup.BehindProxy(f, host.Host) {
+			host.proxy = add(host, node.Proxy)
+		}
+		if host.HasNeighbor && !setup.Timed {
+			add(host, node.Neighbor).HasNeighbor = false
 		}
 	}
 	return seats
@@ -153,14 +175,18 @@ func lineUp(tiers ...*tier) {
 }
 
 // clientSeats deals the clients to processes, and gives each machine that has any
-// a generator. Clients share a process only if the same events freeze it, kill it
-// and step its clock.
-func clientSeats(f *scenario.Fleet, slots int, t *tier) []*seat {
-	var whole scenario.Timeline
-	for _, o := range f.Timeline(earliestTriggers(f.Scenario)) {
-		if o.Round == 0 && (o.Kind == scenario.Stall || o.Kind == scenario.Crash || o.Kind == scenario.Clock) {
-			whole = append(whole, o)
+// a generator. Clients share a process only if they are of one service, and the same
+// events freeze it, kill it and step its clock.
+func clientSeats(f *scenario.Fleet, slots int, t *tier, wholeCells bool) []*seat {
+	whole := possibleEvents(f).Only(scenario.Stall, scenario.Crash, scenario.Clock)
+	bySlot, dealt := make([][]int, slots), make([]int, len(f.Cells))
+	for c := range f.AllClients() {
+		slot, cell := c%slots, f.ClientCell(c)
+		if wholeCells {
+			slot = cell + dealt[cell]%(slots/len(f.Cells))*len(f.Cells)
 		}
+		bySlot[slot] = append(bySlot[slot], c)
+		dealt[cell]++
 	}
 	var seats []*seat
 	hasGenerator := map[int]bool{}
@@ -170,22 +196,39 @@ func clientSeats(f *scenario.Fleet, slots int, t *tier) []*seat {
 			hasGenerator[machine] = true
 			seats = append(seats, &seat{Spec: node.Spec{Name: fmt.Sprintf("generator-%d", machine), Role: node.Generator}, machine: machine})
 		}
-		for c := slot; c < f.Clients+f.IdleClients; c += slots {
-			var hitBy []int
-			for _, o := range whole {
+		for _, c := range bySlot[slot] {
+			kind, fate := "clients", ""
+			if other := f.OtherOf(c); other != nil {
+				kind, fate = "others", other.Name
+			}
+			for i, o := range whole {
 				if o.On.HasClient(c) {
-					hitBy = append(hitBy, o.Index)
+					fate += fmt.Sprint(" ", i, o.LosesZone(f.ClientZone(c)))
+					if o.Pick > 0 && f.Scenario.HasTriggers() {
+						fate += fmt.Sprint(" alone ", c)
+					}
 				}
 			}
-			fate := fmt.Sprint(hitBy)
 			if byFate[fate] == nil {
-				byFate[fate] = &seat{Spec: node.Spec{Name: fmt.Sprintf("clients-%d", c), Role: node.Clients}, machine: machine, slot: slot}
+				byFate[fate] = &seat{Spec: node.Spec{Name: fmt.Sprintf("%s-%d", kind, c), Role: node.Clients}, machine: machine, slot: slot}
 				seats = append(seats, byFate[fate])
 			}
 			byFate[fate].Clients = append(byFate[fate].Clients, c)
 		}
 	}
 	return seats
+}
+
+// possibleEvents has an occurrence for each target that an event may have. What a pick takes
+// depends on when triggers fire, so with those it stands for its whole target.
+func possibleEvents(f *scenario.Fleet) scenario.Timeline {
+	events := slices.DeleteFunc(f.Timeline(earliestTriggers(f.Scenario)), func(o scenario.Occurrence) bool { return o.Round > 0 && o.Pick == 0 })
+	for i := range events {
+		if o := &events[i]; o.Pick > 0 && f.Scenario.HasTriggers() {
+			o.On = f.WholeTarget(o.Event)
+		}
+	}
+	return events
 }
 
 // earliestTriggers fires every trigger as soon as it can.

@@ -162,6 +162,13 @@ func (m *member) revive() error {
 	return m.startLocked()
 }
 
+// kill ends the frozen process that a silent death has left.
+func (m *member) kill() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.killLocked()
+}
+
 func (m *member) killLocked() {
 	if m.life != nil {
 		m.life.mayEnd.Store(true)

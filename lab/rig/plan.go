@@ -7,12 +7,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lanternfeed/ebb/lab/feed"
 	"github.com/lanternfeed/ebb/lab/node"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/rig/proc"
 	"github.com/lanternfeed/ebb/lab/scenario"
-	"github.com/lanternfeed/ebb/lanternfeed"
-	"github.com/lanternfeed/ebb/lanternfeed/ranking"
 )
 
 // plan is one run, laid out but not started.
@@ -34,9 +33,6 @@ type plan struct {
 }
 
 func (o *Options) newPlan(pair int, arm raw.Arm) (*plan, error) {
-	if err := o.Scenario.Unsupported("the real rig"); err != nil {
-		return nil, err
-	}
 	fleet, err := o.Scenario.Size(o.Shape, o.seed(pair))
 	if err != nil {
 		return nil, err
@@ -44,6 +40,7 @@ func (o *Options) newPlan(pair int, arm raw.Arm) (*plan, error) {
 	p := &plan{Options: o, pair: pair, arm: arm, fleet: fleet, started: time.Now().UTC()}
 	p.setup = node.Setup{
 		Scenario: o.Scenario.Source, Shape: fleet.Shape, Seed: fleet.Seed, RoundTrip: o.RoundTrip,
+		Zoned: len(fleet.Zones) > 1, ZoneDelay: fleet.ZoneDelay(0, len(fleet.Zones)-1),
 		Timed: o.Timed, GRPC: o.GRPC, LeastLoaded: o.LeastLoaded, NoDetection: o.NoDetection, Insecure: o.Machines.Insecure,
 		Bare: arm == raw.Bare || o.Ungated, Off: arm == raw.Control && !o.Interleave || o.Null, Config: o.Config,
 		FaultyDisks: slices.ContainsFunc(o.Scenario.Events, needsFaultyDisk),
@@ -55,7 +52,7 @@ func (o *Options) newPlan(pair int, arm raw.Arm) (*plan, error) {
 		p.setup.Strategy = o.Strategy
 	}
 	if o.Config == nil {
-		p.setup.Config = lanternfeed.EbbConfig(node.Costs(o.Scenario), fleet.Cap()*ranking.PerSize)
+		p.setup.Config = feed.EbbConfig(fleet)
 	}
 	if err := o.Machines.checkLayout(fleet); err != nil {
 		return nil, err

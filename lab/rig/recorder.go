@@ -26,6 +26,9 @@ type tables struct {
 	traffic    *raw.Writer[raw.Traffic]
 	roundTrips *raw.Writer[raw.RoundTrip]
 	helds      *raw.Writer[raw.Held]
+	others     *raw.Writer[raw.Other]
+	payloads   *raw.Writer[raw.Payload]
+	guards     *raw.Writer[raw.Guard]
 	closers    []func() error
 }
 
@@ -35,7 +38,8 @@ func createTables(dir string) (*tables, error) {
 		create(t, dir, raw.Requests, &t.requests), create(t, dir, raw.Works, &t.works), create(t, dir, raw.Firings, &t.firings),
 		create(t, dir, raw.GateChanges, &t.gates), create(t, dir, raw.Records, &t.records),
 		create(t, dir, raw.Resources, &t.resources), create(t, dir, raw.NodeSamples, &t.samples),
-		create(t, dir, raw.Traffics, &t.traffic), create(t, dir, raw.RoundTrips, &t.roundTrips), create(t, dir, raw.Helds, &t.helds))
+		create(t, dir, raw.Traffics, &t.traffic), create(t, dir, raw.RoundTrips, &t.roundTrips), create(t, dir, raw.Helds, &t.helds),
+		create(t, dir, raw.Others, &t.others), create(t, dir, raw.Payloads, &t.payloads), create(t, dir, raw.Guards, &t.guards))
 	if err != nil {
 		return nil, errors.Join(err, t.close())
 	}
@@ -87,12 +91,17 @@ type recorder struct {
 
 func (r *recorder) take(report *node.Report, from *proc.Process) {
 	r.count(report)
+	if r.tables != nil && report.Payload != nil {
+		r.tables.payloads.Write(report.Payload)
+	}
 	switch t := r.tables; {
 	case t == nil:
 	case report.Request != nil:
 		t.requests.Write(report.Request)
 	case report.Work != nil:
 		t.works.Write(report.Work)
+	case report.Other != nil:
+		t.others.Write(report.Other)
 	case report.Record != nil:
 		t.records.Write(report.Record)
 	case report.GateChange != nil:

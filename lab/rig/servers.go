@@ -37,7 +37,7 @@ type servers struct {
 
 func dialServers(p *plan) (s *servers, err error) {
 	s = &servers{
-		setup: &p.setup, transport: p.setup.Transport(nil),
+		setup: &p.setup, transport: p.setup.Transport(),
 		operates: p.withRole(node.Controller)[0].machine == p.Machines.Index, each: map[string]*admin.Client{},
 	}
 	if s.admin, err = admin.Dial(s.transport, p.setup.Controllers); err != nil {
@@ -119,12 +119,15 @@ func (c *cluster) followBudget(ctx context.Context) {
 	}
 }
 
-// sampleStatus records the leader's view of each resource once a second, when there is a leader.
+// sampleStatus records the leader's view of resources and guards once a second, when there is a leader.
 func (c *cluster) sampleStatus(ctx context.Context) {
 	for at := time.Second / 2; c.recorder.tables != nil && c.director.sleepUntil(ctx, at); at += time.Second {
 		asking, cancel := context.WithTimeout(ctx, 900*time.Millisecond)
 		status, _ := c.servers.admin.Status(asking)
 		cancel()
+		for _, row := range raw.GuardsOf(at, status.GetPolicy()) {
+			c.recorder.tables.guards.Write(&row)
+		}
 		for _, r := range status.GetPolicy().GetResources() {
 			row := raw.Resource{At: c.director.now(), Name: r.GetPool(), Baseline: r.GetBaselineUse(), Extra: r.GetExtraUse(), Price: r.GetPrice()}
 			if r.GetShard() != "" {

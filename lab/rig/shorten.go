@@ -20,6 +20,14 @@ func Shorten(s *scenario.Scenario, to scenario.Seconds) (*scenario.Scenario, err
 	if err := yaml.Unmarshal([]byte(s.Source), &file); err != nil {
 		return nil, err
 	}
+	if fleet, ok := file["fleet"].(map[string]any); ok && len(s.Fleet.Zones) > 0 {
+		byName, _ := fleet["zones"].(map[string]any)
+		var inOrder yaml.MapSlice // Their order decides which hosts each has.
+		for _, zone := range s.Fleet.Zones {
+			inOrder = append(inOrder, yaml.MapItem{Key: zone.Name, Value: byName[zone.Name]})
+		}
+		fleet["zones"] = inOrder
+	}
 	file["name"] = fmt.Sprintf("%s-first-%vs", s.Name, to)
 	file["story"] = fmt.Sprintf("Not a standard run: only the first %v s of %s. %s", to, s.Name, s.Story)
 	file["duration_s"], file["warmup_s"] = to, min(s.WarmupS, to/2)

@@ -54,11 +54,24 @@ func (p *plan) seatsOf(o *scenario.Occurrence, t scenario.Targets, lead leaders)
 			seats = append(seats, s)
 		}
 	}
+	var servers []*seat
 	for _, r := range t.Roles {
-		for _, s := range p.seatsOfRole(o, r, lead) {
-			if !slices.Contains(seats, s) {
-				seats = append(seats, s)
+		servers = append(servers, p.seatsOfRole(o, r, lead)...)
+	}
+	for _, server := range t.Servers {
+		if group := p.withRole(groupOf(server.Role)); server.Number < len(group) {
+			servers = append(servers, group[server.Number])
+		}
+		// A rival's gateway, or a relay that only many machines have, goes with its zone's relays.
+		for _, s := range slices.Concat(p.withRole(node.Relay), p.withRole(node.Gateway)) {
+			if server.Role == scenario.Relay && slices.Contains(t.Zones, s.Zone) {
+				servers = append(servers, s)
 			}
+		}
+	}
+	for _, s := range servers {
+		if !slices.Contains(seats, s) {
+			seats = append(seats, s)
 		}
 	}
 	return seats
@@ -134,10 +147,8 @@ func (p *plan) ruleOf(o *scenario.Occurrence, lead leaders) fault.Rule {
 
 // possibleRules cover every link that any event might act on.
 func (p *plan) possibleRules() (rules []fault.Rule) {
-	for _, o := range p.fleet.Timeline(earliestTriggers(p.Scenario)) {
-		if o.Round == 0 && (o.Kind == scenario.Network || o.Kind == scenario.Partition) {
-			rules = append(rules, p.ruleOf(&o, nil))
-		}
+	for _, o := range possibleEvents(p.fleet).Only(scenario.Network, scenario.Partition) {
+		rules = append(rules, p.ruleOf(&o, nil))
 	}
 	return rules
 }

@@ -48,6 +48,9 @@ func (f *Fleet) servers(role Role) []Server {
 	return all
 }
 
+// WholeTarget is an event's target, before any pick.
+func (f *Fleet) WholeTarget(e *Event) Targets { return f.resolve(e.Kind, e.Target) }
+
 func (f *Fleet) resolve(kind Kind, names []string) Targets {
 	var t Targets
 	for i, name := range names {

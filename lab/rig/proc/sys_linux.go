@@ -69,15 +69,31 @@ func PinSelf(cores []int) (unpin func()) {
 	return func() { pinThreads(&was) }
 }
 
-// pinThreads goes round twice, for threads that begin during the first round.
 func pinThreads(set *unix.CPUSet) {
+	eachThread(func(id int) error { return unix.SchedSetaffinity(id, set) })
+}
+
+// eachThread goes round twice, for threads that begin during the first round.
+func eachThread(change func(id int) error) {
 	for range 2 {
 		threads, _ := os.ReadDir("/proc/self/task") // Without /proc no child can start, which is reported.
 		for _, thread := range threads {
 			id, _ := strconv.Atoi(thread.Name())
-			_ = unix.SchedSetaffinity(id, set) // The thread may have ended.
+			_ = change(id) // The thread may have ended.
 		}
 	}
+}
+
+// LowerPriority gives this process the least weight on its cores. Without root, that is how another gets ahead of it.
+func LowerPriority() {
+	const nicest = 19
+	eachThread(func(id int) error { return unix.Setpriority(unix.PRIO_PROCESS, id, nicest) })
+}
+
+// PushInOn pins the calling thread to a core, and asks for the shortest time slice, so that it runs as soon as it wakes.
+func PushInOn(core int) error {
+	shortest := &unix.SchedAttr{Policy: unix.SCHED_NORMAL, Runtime: uint64(100 * time.Microsecond)}
+	return errors.Join(unix.SchedSetaffinity(0, coreSet([]int{core})), unix.SchedSetAttr(0, shortest, 0))
 }
 
 // Freeze stops the child with its connections open.

@@ -35,3 +35,9 @@ func RunOnlyWhenIdle() error { return errors.ErrUnsupported }
 
 // GiveWay does nothing here.
 func GiveWay() {}
+
+// LowerPriority needs Linux.
+func LowerPriority() {}
+
+// PushInOn needs Linux.
+func PushInOn(int) error { return errors.ErrUnsupported }

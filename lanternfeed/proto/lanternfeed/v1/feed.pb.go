@@ -31,7 +31,9 @@ type Job struct {
 	// The request's size over the number of parts.
 	Size float64 `protobuf:"fixed64,4,opt,name=size,proto3" json:"size,omitempty"`
 	// Which part of an extra plan, from 1. It is only for the host's log.
-	Part          uint32 `protobuf:"varint,5,opt,name=part,proto3" json:"part,omitempty"`
+	Part uint32 `protobuf:"varint,5,opt,name=part,proto3" json:"part,omitempty"`
+	// Another service's cost for a size of 1, in place of the stage's own.
+	CostNs        uint64 `protobuf:"varint,6,opt,name=cost_ns,json=costNs,proto3" json:"cost_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -97,6 +99,13 @@ func (x *Job) GetSize() float64 {
 func (x *Job) GetPart() uint32 {
 	if x != nil {
 		return x.Part
+	}
+	return 0
+}
+
+func (x *Job) GetCostNs() uint64 {
+	if x != nil {
+		return x.CostNs
 	}
 	return 0
 }
@@ -307,6 +316,7 @@ type ScoreRequest struct {
 	Heavy         bool                   `protobuf:"varint,2,opt,name=heavy,proto3" json:"heavy,omitempty"`
 	Candidates    []byte                 `protobuf:"bytes,3,opt,name=candidates,proto3" json:"candidates,omitempty"`
 	Features      []byte                 `protobuf:"bytes,4,opt,name=features,proto3" json:"features,omitempty"`
+	Embeddings    []byte                 `protobuf:"bytes,5,opt,name=embeddings,proto3" json:"embeddings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -365,6 +375,13 @@ func (x *ScoreRequest) GetCandidates() []byte {
 func (x *ScoreRequest) GetFeatures() []byte {
 	if x != nil {
 		return x.Features
+	}
+	return nil
+}
+
+func (x *ScoreRequest) GetEmbeddings() []byte {
+	if x != nil {
+		return x.Embeddings
 	}
 	return nil
 }
@@ -515,13 +532,14 @@ var File_lanternfeed_v1_feed_proto protoreflect.FileDescriptor
 
 const file_lanternfeed_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x19lanternfeed/v1/feed.proto\x12\x0elanternfeed.v1\"o\n" +
+	"\x19lanternfeed/v1/feed.proto\x12\x0elanternfeed.v1\"\x88\x01\n" +
 	"\x03Job\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x06R\arequest\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\x06R\x04user\x12\x12\n" +
 	"\x04plan\x18\x03 \x01(\rR\x04plan\x12\x12\n" +
 	"\x04size\x18\x04 \x01(\x01R\x04size\x12\x12\n" +
-	"\x04part\x18\x05 \x01(\rR\x04part\"^\n" +
+	"\x04part\x18\x05 \x01(\rR\x04part\x12\x17\n" +
+	"\acost_ns\x18\x06 \x01(\x04R\x06costNs\"^\n" +
 	"\x11CandidatesRequest\x12%\n" +
 	"\x03job\x18\x01 \x01(\v2\x13.lanternfeed.v1.JobR\x03job\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
@@ -536,14 +554,17 @@ const file_lanternfeed_v1_feed_proto_rawDesc = "" +
 	"candidates\x18\x02 \x01(\fR\n" +
 	"candidates\".\n" +
 	"\x10FeaturesResponse\x12\x1a\n" +
-	"\bfeatures\x18\x01 \x01(\fR\bfeatures\"\x87\x01\n" +
+	"\bfeatures\x18\x01 \x01(\fR\bfeatures\"\xa7\x01\n" +
 	"\fScoreRequest\x12%\n" +
 	"\x03job\x18\x01 \x01(\v2\x13.lanternfeed.v1.JobR\x03job\x12\x14\n" +
 	"\x05heavy\x18\x02 \x01(\bR\x05heavy\x12\x1e\n" +
 	"\n" +
 	"candidates\x18\x03 \x01(\fR\n" +
 	"candidates\x12\x1a\n" +
-	"\bfeatures\x18\x04 \x01(\fR\bfeatures\"K\n" +
+	"\bfeatures\x18\x04 \x01(\fR\bfeatures\x12\x1e\n" +
+	"\n" +
+	"embeddings\x18\x05 \x01(\fR\n" +
+	"embeddings\"K\n" +
 	"\rScoreResponse\x12\x10\n" +
 	"\x03top\x18\x01 \x03(\x06R\x03top\x12\x16\n" +
 	"\x06scored\x18\x02 \x01(\rR\x06scored\x12\x10\n" +
