@@ -1,0 +1,90 @@
+package main
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/dispatch/window"
+)
+
+func duration(seconds float64) time.Duration { return time.Duration(seconds * 1e9) }
+
+// shipped drives the dispatcher's own window, and finds the quickest read as the leader does.
+type shipped struct {
+	s       *sim
+	windows []window.Window
+	// distance and giveUp can be switched off, to show what each gains.
+	distance, giveUp bool
+
+	quickest, atRest, rested, told float64
+}
+
+func (l *shipped) slowRead() time.Duration {
+	return window.SlowRead(duration(l.s.terms.P99), duration(l.told), 1)
+}
+
+func (l *shipped) mayGoOn(slowest float64) bool {
+	return !l.giveUp || window.MayGoOn(duration(slowest), l.slowRead())
+}
+
+func (l *shipped) Base(int, float64, bool) {}
+
+func (l *shipped) Admit(client int) bool {
+	w := &l.windows[client%len(l.windows)]
+	if !w.HasRoom(mono.Time(duration(l.s.now))) {
+		return false
+	}
+	w.Enter()
+	return true
+}
+
+func (l *shipped) Extra(client int, took float64, failed bool) {
+	l.quickest, l.atRest = min(cmp.Or(l.quickest, took), took), min(cmp.Or(l.atRest, took), took)
+	w, slow := &l.windows[client%len(l.windows)], failed || duration(took) > l.slowRead()
+	if slow {
+		w.Slow()
+	}
+	w.Leave(mono.Time(duration(l.s.now)), duration(took), slow)
+}
+
+func (l *shipped) Terms() {
+	var limits float64
+	for _, w := range l.windows {
+		limits += w.Limit()
+	}
+	switch l.rested += tick; {
+	case limits > 0.1*float64(len(l.windows)):
+		l.atRest, l.rested = 0, 0
+	case l.rested >= 5 && l.atRest > 0:
+		l.quickest, l.atRest, l.rested = l.atRest, 0, 0
+	}
+	if l.distance {
+		l.told = l.quickest
+	}
+}
+
+// plainWindow is the law that the shipped one grew from. It does not pause after a slow read.
+type plainWindow struct {
+	Slow, up, down, least float64
+	limit, flying, next   float64
+}
+
+func (w *plainWindow) Admit(now float64) bool {
+	if w.flying >= max(w.limit, 1) || now < w.next {
+		return false
+	}
+	w.flying++
+	return true
+}
+
+func (w *plainWindow) Done(now, took, p99 float64, failed bool) {
+	if failed || took > w.Slow*p99 {
+		w.limit *= 1 - w.down
+	} else if w.flying+1 >= w.limit {
+		w.limit += w.up
+	}
+	w.limit = max(w.limit, w.least)
+	w.flying--
+	w.next = now + min(took*(1/w.limit-1), 2)
+}
