@@ -1,7 +1,7 @@
 package main
 
 import (
-	"cmp"
+	"slices"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
@@ -10,19 +10,18 @@ import (
 
 func duration(seconds float64) time.Duration { return time.Duration(seconds * 1e9) }
 
-// shipped drives the dispatcher's own window, and finds the quickest read as the leader does.
+// shipped drives the dispatcher's own window, and learns the distance as the leader does.
 type shipped struct {
 	s       *sim
 	windows []window.Window
 	// distance and giveUp can be switched off, to show what each gains.
 	distance, giveUp bool
 
-	quickest, atRest, rested, told float64
+	learned window.Distance
+	reads   []time.Duration // since the last terms
 }
 
-func (l *shipped) slowRead() time.Duration {
-	return window.SlowRead(duration(l.s.terms.P99), duration(l.told), 1)
-}
+func (l *shipped) slowRead() time.Duration { return l.learned.SlowRead(duration(l.s.terms.P99), 1) }
 
 func (l *shipped) mayGoOn(slowest float64) bool {
 	return !l.giveUp || window.MayGoOn(duration(slowest), l.slowRead())
@@ -40,7 +39,7 @@ func (l *shipped) Admit(client int) bool {
 }
 
 func (l *shipped) Extra(client int, took float64, failed bool) {
-	l.quickest, l.atRest = min(cmp.Or(l.quickest, took), took), min(cmp.Or(l.atRest, took), took)
+	l.reads = append(l.reads, duration(took))
 	w, slow := &l.windows[client%len(l.windows)], failed || duration(took) > l.slowRead()
 	if slow {
 		w.Slow()
@@ -53,14 +52,13 @@ func (l *shipped) Terms() {
 	for _, w := range l.windows {
 		limits += w.Limit()
 	}
-	switch l.rested += tick; {
-	case limits > 0.1*float64(len(l.windows)):
-		l.atRest, l.rested = 0, 0
-	case l.rested >= 5 && l.atRest > 0:
-		l.quickest, l.atRest, l.rested = l.atRest, 0, 0
+	slices.Sort(l.reads)
+	sample := make([]time.Duration, min(len(l.reads), 3))
+	for i := range sample {
+		sample[i] = l.reads[(2*i+1)*len(l.reads)/(2*len(sample))]
 	}
-	if l.distance {
-		l.told = l.quickest
+	if l.reads = nil; l.distance {
+		l.learned.Learn(sample, limits/float64(len(l.windows)), duration(l.s.terms.P99))
 	}
 }
 

@@ -3,7 +3,6 @@ package policy
 import (
 	"cmp"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
@@ -17,8 +16,8 @@ const (
 	// Prices offer a store's windows overbookStore times the plans that they have room for. A window has no
 	// queue, so it is full only if it often refuses. It is taken to have a limit of leastOffered, or it could not grow.
 	overbookStore, leastOffered = 2.5, 0.1
-	// Once the windows have stayed under restingLimit for restingFor, the store's delay is not extra work's doing.
-	restingLimit, restingFor = 0.1, 5 * time.Second
+	// A step's reads are summed up in at most readsPerStep, so that no one step decides a store's distance.
+	readsPerStep = 3
 	// readerMemory is for how long an endpoint is taken to read a store after it was last seen to.
 	readerMemory = 5 * time.Minute
 )
@@ -31,9 +30,7 @@ type storeState struct {
 
 	// readers has when each endpoint last read the store, or offered a plan that does.
 	readers map[string]mono.Time
-	// quickest is what a read takes with no queue, or zero. It may rise only while extra work rests,
-	// or else a queue that extra work had made would pass for distance, and be allowed to grow.
-	quickest, quickestAtRest, rested time.Duration
+	distance window.Distance
 }
 
 // learnStore takes a step's reports.
@@ -62,6 +59,13 @@ func (b *Brain) learnStore(now mono.Time, elapsed time.Duration, p *pool, r *pb.
 			}
 		}
 	}
+	var latest meter.Sketch
+	latest.MergeProto(report.GetReads())
+	sample := make([]time.Duration, int(min(latest.Count(), readsPerStep)))
+	for i := range sample {
+		sample[i] = latest.Quantile((float64(i) + 0.5) / float64(len(sample)))
+	}
+	s.distance.Learn(sample, ratio(report.GetLimitSeconds(), report.GetWindowSeconds()), b.readersP99(p))
 }
 
 // learn takes a step's report of the store, which may be nil.
@@ -70,32 +74,21 @@ func (s *storeState) learn(elapsed time.Duration, r *pb.StoreReport) {
 	s.windows, s.limit, s.flight = s.windows*keep+r.GetWindowSeconds(), s.limit*keep+r.GetLimitSeconds(), s.flight*keep+r.GetFlightSeconds()
 	s.admitted, s.refused = s.admitted*keep+float64(r.GetAdmitted()), s.refused*keep+float64(r.GetRefused())
 	s.reads = keepLast(append(s.reads, r.GetReads()), int(statusMemory/step))
+}
 
-	var latest meter.Sketch
-	if latest.MergeProto(r.GetReads()); latest.Count() > 0 {
-		least := latest.Quantile(0.5 / latest.Count())
-		s.quickest, s.quickestAtRest = min(cmp.Or(s.quickest, least), least), min(cmp.Or(s.quickestAtRest, least), least)
+// readersP99 is the lowest of the endpoints that read a store, or zero.
+func (b *Brain) readersP99(p *pool) (least time.Duration) {
+	for name := range p.store.readers {
+		if t := b.endpoints[name]; t != nil && t.low.p99 > 0 {
+			least = min(cmp.Or(least, t.low.p99), t.low.p99)
+		}
 	}
-	switch s.rested += elapsed; {
-	case r.GetLimitSeconds() > restingLimit*r.GetWindowSeconds():
-		s.quickestAtRest, s.rested = 0, 0
-	case s.rested >= restingFor && s.quickestAtRest > 0:
-		s.quickest, s.quickestAtRest, s.rested = s.quickestAtRest, 0, 0
-	}
+	return least
 }
 
 // slowRead is how long a read of a store may take before its windows shrink.
 func (b *Brain) slowRead(p *pool) time.Duration {
-	var p99s []time.Duration
-	for name := range p.store.readers {
-		if t := b.endpoints[name]; t != nil && t.low.p99 > 0 {
-			p99s = append(p99s, t.low.p99)
-		}
-	}
-	if len(p99s) == 0 {
-		return time.Microsecond
-	}
-	slow := window.SlowRead(slices.Min(p99s), p.store.quickest, min(p.share, b.allowed()))
+	slow := p.store.distance.SlowRead(b.readersP99(p), min(p.share, b.allowed()))
 	return max(min(slow, cmp.Or(p.MaxDelay, slow)), time.Microsecond)
 }
 

@@ -20,17 +20,7 @@ const (
 	// A slow read has met a queue, which more extra reads would prolong. So no plan starts for drainFor times as long as
 	// it took, and a plan whose read took giveUpAt times too long reads no more. Both matter where reads are few and large.
 	drainFor, giveUpAt = 2, 1.25
-
-	// A read is slow if it takes over wholeShare of baseline's p99, and also queueShare of that longer than the quickest.
-	wholeShare, queueShare = 0.12, 0.08
 )
-
-// SlowRead returns how long a read may take. p99 is the lowest among the endpoints that use the store.
-// quickest is what a read takes with no queue, which is mostly the network's round trip. share, up to 1, scales the queueing allowed.
-func SlowRead(p99, quickest time.Duration, share float64) time.Duration {
-	queueing := max(wholeShare*float64(p99)-float64(quickest), queueShare*float64(p99))
-	return quickest + time.Duration(share*queueing)
-}
 
 // MayGoOn reports whether a plan whose slowest read took so long may read the store again.
 func MayGoOn(slowest, slowRead time.Duration) bool {
