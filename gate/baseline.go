@@ -83,7 +83,7 @@ func (g *Gate) claim(now mono.Time) {
 	}
 	// With one P, nothing else will run before this call does. With more, the
 	// dispatcher can, and baseline is spared the work.
-	if g.procs == 1 && g.mu.TryLock() {
+	if g.procs.Load() == 1 && g.mu.TryLock() {
 		defer g.out.Flush()
 		defer g.mu.Unlock()
 		g.stepLocked(g.sched.Advance)

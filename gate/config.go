@@ -41,7 +41,8 @@ type Config struct {
 	Transport transport.Config
 
 	// Cores is how many cores the server has. The default is GOMAXPROCS, or a
-	// container's CPU quota rounded down if that is less. By default a quota under
+	// container's CPU quota rounded down if that is less, or the request of a pod that has
+	// no quota. The default follows changes to those. By default a quota under
 	// 1.5 CPUs leaves no room for extra work beside baseline. With Slots it only prices
 	// the work: a server with all its slots in use counts as this many cores, by default 1.
 	Cores int

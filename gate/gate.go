@@ -37,7 +37,6 @@ import (
 	"github.com/lanternfeed/ebb/internal/host/sched"
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	"github.com/lanternfeed/ebb/internal/wire/link"
-	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // Gate admits and schedules one server's extra work. It is safe for concurrent use.
@@ -49,8 +48,8 @@ type Gate struct {
 	stragglers extra.Stragglers
 	sleep      func(time.Duration) // for a hold of their first answers
 	cfg        Config
-	host       sched.Config
-	procs      int
+	host       sched.Config // as of the start
+	procs      atomic.Int64
 	addr       string
 	services   lanewire.Services
 	acceptor   lanewire.Acceptor
@@ -58,8 +57,8 @@ type Gate struct {
 	load       *sched.Load
 	census     *census
 	slots      *admission.Slots // nil without Config.Slots
-	ticks      ticks            // as of the last report
-	squeeze    squeeze
+
+	surroundings surroundings
 
 	// What the scheduler last said, for paths that must not take mu.
 	next   atomic.Int64 // a mono.Time
@@ -79,7 +78,8 @@ type Gate struct {
 	lastLane uint64
 	jobs     map[sched.Key]*job
 	expires  mono.Time
-	leaving  bool // changed under life too
+	given    float64 // as cpusGiven last returned
+	leaving  bool    // changed under life too
 	off      bool
 
 	life    sync.Mutex // guards session and shut; taken before mu
@@ -100,13 +100,14 @@ func New(cfg Config) (*Gate, error) {
 	}
 	cfg.Pool, cfg.Cell = spelling.Key(cfg.Pool), spelling.Key(cfg.Cell)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
-	procs, quota := runtime.GOMAXPROCS(0), cpuQuota(os.DirFS("/"))
+	procs, quota := runtime.GOMAXPROCS(0), ownCPUs()
 	g := &Gate{
-		cfg: cfg, host: cfg.host(rand.Uint64(), procs, quota), procs: procs,
+		cfg: cfg, host: cfg.host(rand.Uint64(), procs, quota), given: quota,
 		addr: cmp.Or(cfg.Advertise, listener.Addr().String()), meter: meter.NewGate(),
 		wake: wait.NewSignal(), closed: make(chan struct{}), timer: time.NewTimer(0), sleep: time.Sleep,
 		lanes: map[uint64]*dispatcher{}, jobs: map[sched.Key]*job{},
 	}
+	g.procs.Store(int64(procs))
 	g.host.ID, g.host.Pool, g.host.Shard, g.host.Version = rand.Uint64()|1, cfg.Pool, cfg.Shard, cfg.Version
 	g.host.CPU, g.host.Timed = processCPU, !g.host.Unsliced
 	g.host.Admits = func(plan string) bool { return g.escapes.Admit(plan) == nil }
@@ -123,6 +124,9 @@ func New(cfg Config) (*Gate, error) {
 	// On one core, collecting makes slices long, and the scheduler sees that by itself.
 	if procs > 1 && cfg.Cores != 1 && !g.host.Unsliced {
 		g.loops.Go(g.watchHeap)
+	}
+	if cfg.Cores == 0 && !g.host.Unsliced {
+		g.loops.Go(g.followQuota)
 	}
 	g.loops.Go(g.dispatch)
 	g.loops.Go(func() { g.acceptor.Serve(listener, g.serve) })
@@ -154,27 +158,12 @@ func (g *Gate) Ready() {
 	}
 	g.session = peer.StartGate(peer.GateConfig{
 		ID: g.host.ID, Relays: g.cfg.Relays, Transport: g.cfg.Transport, Logger: g.cfg.Logger,
-		Pool: g.cfg.Pool, Shard: g.cfg.Shard, Cell: g.cfg.Cell, Addr: g.addr, Cores: g.host.Cores,
+		Pool: g.cfg.Pool, Shard: g.cfg.Shard, Cell: g.cfg.Cell, Addr: g.addr, Cores: g.host.Cores, CoresNow: g.cores,
 		Report: g.report, OnGrant: g.granted, Running: g.running,
 	})
 	if g.leaving {
 		g.session.Notice(true)
 	}
-}
-
-func (g *Gate) report() (r *pb.GateReport) {
-	before := g.ticks
-	g.ticks = readTicks(os.DirFS("/"))
-	stolen := g.ticks.stolenSince(before)
-	g.step(func(now mono.Time) {
-		g.sched.Stolen(now, stolen)
-		r = g.sched.Report(now)
-	})
-	r.Use.Stolen, r.Use.Surplus = r.Use.Total*stolen, r.Use.Total*g.cfg.surplus()
-	if g.squeeze.observe(coreUse{mono.Now(), readCoreTicks(os.DirFS("/"), ownCores()), processCPU(), r.Use.Baseline, r.Use.Extra}) {
-		r.Use.Squeezed = r.Use.Total
-	}
-	return r
 }
 
 // running reports whether a handler of extra work has yet to return, even one that was cancelled.
@@ -238,9 +227,9 @@ func (g *Gate) stepLocked(f func(now mono.Time)) {
 	g.shared.Store(g.sched.ServesBaseline())
 	switch {
 	case g.host.Unsliced || g.sched.Share(now) == 0:
-	case g.procs == 1:
+	case g.procs.Load() == 1:
 		inBaseline.keepPolling(g.expires, g.sched.IdleShare())
-	case g.host.KeepFree < g.host.Cores:
+	case g.sched.Shared() > 0:
 		inBaseline.keepNapping(g.expires)
 	}
 	if next := g.sched.Next(); g.next.Swap(int64(next)) != int64(next) {

@@ -17,7 +17,7 @@ func (g *Gate) watchHeap() {
 		metrics.Read(samples)
 		heap := sched.Heap{
 			Bytes:      samples[0].Value.Uint64(),
-			Collecting: time.Duration(samples[1].Value.Float64() / float64(g.procs) * float64(time.Second)),
+			Collecting: time.Duration(samples[1].Value.Float64() / float64(g.procs.Load()) * float64(time.Second)),
 		}
 		g.step(func(now mono.Time) { g.sched.Heap(now, heap) })
 		select {

@@ -3,36 +3,103 @@ package gate
 import (
 	"fmt"
 	"io/fs"
+	"iter"
 	"math"
 	"path"
 	"slices"
 	"strings"
 )
 
-// cpuQuota returns how many CPUs the process's cgroups allow it, or infinity. The
-// runtime knows, but tells only GOMAXPROCS, which is rounded up and at least 2.
-func cpuQuota(root fs.FS) float64 {
-	read := func(elem ...string) string {
-		text, _ := fs.ReadFile(root, path.Join(elem...)) // A file that is missing sets no limit.
-		return string(text)
-	}
-	least := math.Inf(1)
-	for line := range strings.Lines(read("proc/self/cgroup")) {
-		_, rest, _ := strings.Cut(strings.TrimSpace(line), ":")
-		controllers, dir, _ := strings.Cut(rest, ":")
-		// Going up also finds a container's own cgroup where that is mounted as the root.
-		for dir, done := path.Clean("/"+dir), false; !done; dir, done = path.Dir(dir), dir == "/" {
-			var limit string
-			if controllers == "" {
-				limit = read("sys/fs/cgroup", dir, "cpu.max")
-			} else if slices.Contains(strings.Split(controllers, ","), "cpu") {
-				limit = read("sys/fs/cgroup/cpu", dir, "cpu.cfs_quota_us") + read("sys/fs/cgroup/cpu", dir, "cpu.cfs_period_us")
+// cgroups yields the folders that may describe the process's CPU cgroup, and then those of its parents.
+func cgroups(root fs.FS) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for line := range strings.Lines(readFile(root, "proc/self/cgroup")) {
+			_, rest, _ := strings.Cut(strings.TrimSpace(line), ":")
+			controllers, dir, _ := strings.Cut(rest, ":")
+			mount := "sys/fs/cgroup"
+			if slices.Contains(strings.Split(controllers, ","), "cpu") {
+				mount += "/cpu"
+			} else if controllers != "" {
+				continue
 			}
-			var quota, period float64
-			if _, err := fmt.Sscan(limit, &quota, &period); err == nil && quota > 0 {
-				least = min(least, quota/period)
+			// Going up also finds a container's own cgroup where that is mounted as the root.
+			for dir, done := path.Clean("/"+dir), false; !done; dir, done = path.Dir(dir), dir == "/" {
+				if !yield(path.Join(mount, dir)) {
+					return
+				}
 			}
 		}
 	}
+}
+
+// cpuQuota returns how many CPUs the process's cgroups allow it, or infinity. The
+// runtime knows, but tells only GOMAXPROCS, which is rounded up and at least 2.
+func cpuQuota(root fs.FS) float64 {
+	least := math.Inf(1)
+	for dir := range cgroups(root) {
+		limit := readFile(root, dir, "cpu.max") + readFile(root, dir, "cpu.cfs_quota_us") + readFile(root, dir, "cpu.cfs_period_us")
+		var quota, period float64
+		if _, err := fmt.Sscan(limit, &quota, &period); err == nil && quota > 0 {
+			least = min(least, quota/period)
+		}
+	}
 	return least
+}
+
+// The kubelet gives a container sharesPerCPU for each CPU that it requests, and noShares if it requests none.
+const sharesPerCPU, noShares, mostShares = 1024, 2, 1 << 18
+
+// cpuRequest returns how many CPUs a container of Kubernetes requests, or infinity if it requests none.
+func cpuRequest(root fs.FS) float64 {
+	for dir := range cgroups(root) {
+		var shares, weight float64
+		if _, err := fmt.Sscan(readFile(root, dir, "cpu.weight"), &weight); err == nil {
+			shares = sharesOf(weight)
+		} else if _, err := fmt.Sscan(readFile(root, dir, "cpu.shares"), &shares); err != nil {
+			continue
+		}
+		if shares > noShares {
+			return shares / sharesPerCPU
+		}
+		break
+	}
+	return math.Inf(1)
+}
+
+// sharesOf undoes a container runtime's conversion of shares to a weight of cgroup v2. Older runtimes convert
+// along a line, and newer ones along a curve. Nothing says which, so this takes the roundest request that gives the weight by either.
+func sharesOf(weight float64) float64 {
+	if weight <= 1 {
+		return noShares
+	}
+	const slope = 9999.0 / (mostShares - noShares)
+	curve := func(shares float64) float64 {
+		l := math.Log2(shares)
+		return math.Ceil(math.Pow(10, (l*l+125*l)/612-7.0/34) - 1e-9)
+	}
+	for _, millis := range []int{1000, 500, 100, 50, 1} {
+		for request := millis; ; request += millis {
+			shares := float64(request * sharesPerCPU / 1000)
+			line := math.Floor(1 + (shares-noShares)*slope)
+			if line == weight || curve(shares) == weight {
+				return shares
+			} else if line > weight {
+				break
+			}
+		}
+	}
+	return mostShares
+}
+
+// cpusGiven returns the process's CPU quota or, in a pod that has none, its request. It is infinity if the process has neither.
+func cpusGiven(root fs.FS, inKubernetes bool) float64 {
+	quota := cpuQuota(root)
+	if !math.IsInf(quota, 1) || !inKubernetes {
+		return quota
+	}
+	request := cpuRequest(root)
+	if request >= 1 {
+		return max(request, leastQuota) // Nothing throttles baseline's bursts, so one CPU is enough.
+	}
+	return request
 }

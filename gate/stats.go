@@ -45,7 +45,7 @@ func (g *Gate) Stats() (s Stats) {
 		g.sched.Advance(now)
 		t := g.sched.Totals()
 		s = Stats{
-			Cores: g.host.Cores, BaselineCalls: g.census.calls(), BaselineBusy: t.BaselineBusy,
+			Cores: g.sched.Cores(), BaselineCalls: g.census.calls(), BaselineBusy: t.BaselineBusy,
 			Finished: t.Finished, Abandoned: t.Abandoned, Refused: t.Refused, ExtraCPU: t.ExtraCPU, WastedCPU: t.WastedCPU,
 			Share: g.sched.Share(now), LeaseLeft: max(0, g.expires.Sub(now)), Reclaiming: g.leaving, Off: g.off, Stopped: g.sched.Stopped(),
 		}

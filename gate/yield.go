@@ -37,31 +37,31 @@ func Yield(ctx context.Context) error {
 		}
 		return nil
 	}
-	g, now := j.g, mono.Now()
+	g, now, procs := j.g, mono.Now(), int(j.g.procs.Load())
 	if slice := j.endSlice(now); sched.LongSlice(slice) || now >= mono.Time(g.next.Load()) {
 		g.step(func(now mono.Time) {
 			g.sched.Slice(slice)
 			g.sched.Advance(now)
 		})
 	}
-	if g.procs > 1 && g.shared.Load() {
+	if procs > 1 && g.shared.Load() {
 		leaveSharedCore(now, true)
 	}
 	// The kernel may leave a woken thread waiting for milliseconds behind a running one, and
 	// that thread may carry the whole machine's packets: see journal/the-kernels-own-threads.md.
 	yieldCore()
 	// With one P, baseline waited as long as the other thread ran.
-	if away := mono.Now().Sub(now); g.procs == 1 && sched.LongSlice(away) {
+	if away := mono.Now().Sub(now); procs == 1 && sched.LongSlice(away) {
 		g.step(func(mono.Time) { g.sched.Slice(away) })
 	}
 	every := baselinePoll
 	if g.shared.Load() {
 		every = extraPoll
 	}
-	if g.load.InFlight()+max(int(g.held.Load()), 1) >= g.procs || allProcessors.filled(now, every, g.procs) {
+	if g.load.InFlight()+max(int(g.held.Load()), 1) >= procs || allProcessors.filled(now, every, procs) {
 		// Baseline lay unread through a slice of each goroutine that joined. Any more time may have been its own.
 		took, joined := pollNetwork(now, every)
-		if slice := min(took, time.Duration(joined)*usualSlice/time.Duration(g.procs)); sched.LongSlice(slice) {
+		if slice := min(took, time.Duration(joined)*usualSlice/time.Duration(procs)); sched.LongSlice(slice) {
 			g.step(func(mono.Time) { g.sched.Slice(slice) })
 		}
 	}

@@ -66,7 +66,7 @@ func (c *Cell) SetGates(now mono.Time, members []directory.Member) {
 			h.site.hosts = append(h.site.hosts, h)
 			c.fx.Dial(h)
 		}
-		h.Usable, h.Opportunistic, c.hosts = m.Usable, m.Opportunistic, append(c.hosts, h)
+		h.Usable, h.Opportunistic, h.Cores, c.hosts = m.Usable, m.Opportunistic, m.Cores, append(c.hosts, h)
 		c.review(h)
 	}
 	for _, h := range old {

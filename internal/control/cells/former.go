@@ -108,7 +108,7 @@ func (f *Former) see(now mono.Time, records iter.Seq[*ebbv1.GateRecord]) {
 		if g == nil {
 			g = f.admit(now, r)
 		}
-		g.listed = true
+		g.listed, g.cores = true, int(r.GetCores())
 		g.setUsable(now, r.GetUsable())
 	}
 	for id, g := range f.gates {

@@ -145,7 +145,7 @@ func (d *Directory) replace(e *entry, r *ebbv1.GateRecord) {
 	if e.record = r; old.GetMisfit() != r.GetMisfit() {
 		d.version++ // The leader reports such gates.
 	}
-	if !old.GetUsable() && !r.GetUsable() || old.GetUsable() && r.GetUsable() && old.GetOpportunistic() == r.GetOpportunistic() && slices.Equal(old.GetCells(), r.GetCells()) {
+	if !old.GetUsable() && !r.GetUsable() || old.GetUsable() && r.GetUsable() && old.GetOpportunistic() == r.GetOpportunistic() && old.GetCores() == r.GetCores() && slices.Equal(old.GetCells(), r.GetCells()) {
 		return
 	}
 	d.version++
@@ -155,6 +155,8 @@ func (d *Directory) replace(e *entry, r *ebbv1.GateRecord) {
 	} else {
 		if !old.GetUsable() {
 			d.addCores(r.GetPool(), int(r.GetCores()))
+		} else if r.GetCores() != old.GetCores() {
+			d.addCores(r.GetPool(), int(r.GetCores())-int(old.GetCores()))
 		}
 		e.address = &ebbv1.GateAddress{Id: r.GetId(), Addr: r.GetAddr(), Opportunistic: r.GetOpportunistic(), Cores: r.GetCores()}
 		d.seat(e, d.cellsOf(r))

@@ -29,6 +29,8 @@ type GateConfig struct {
 	// Only clients of the same Cell use the gate. Addr is where they dial it.
 	Pool, Shard, Cell, Addr string
 	Cores                   int
+	// CoresNow, if set, returns the cores of a gate that can be resized. It is called like Report.
+	CoresNow func() int
 	// Report returns what the gate has seen since the last call, or nil.
 	Report func() *ebbv1.GateReport
 	// OnGrant must have put the grant in force when it returns. It and Report are
@@ -178,8 +180,6 @@ func (g *GateSession) granted(now mono.Time, m *ebbv1.PeerGrant) (time.Duration,
 	}
 	return g.lease.Left(now), urgent
 }
-
-func (*GateSession) caughtUp(mono.Time) {}
 
 func (*GateSession) results(*ebbv1.RecordResults) {}
 

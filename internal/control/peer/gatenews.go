@@ -29,11 +29,13 @@ func (g *GateSession) sendReport() (leased bool) {
 	return g.session.conn.SendProto(peerwire.Renewal, g.renewalWith(now, true)) == nil && g.lease.Left(now) > 0
 }
 
-// SetCores announces a new number of cores. Only a hello states that, so the gate connects again. Its lease goes on meanwhile.
-func (g *GateSession) SetCores(cores int) {
-	g.session.mu.Lock()
-	defer g.session.mu.Unlock()
-	if g.cfg.Cores = cores; g.session.conn != nil {
+// caughtUp connects again if the gate's cores have changed, since only a hello states them. Its lease goes on meanwhile.
+func (g *GateSession) caughtUp(mono.Time) {
+	if g.cfg.CoresNow == nil {
+		return
+	}
+	announced := g.cfg.Cores
+	if g.cfg.Cores = g.cfg.CoresNow(); g.cfg.Cores != announced && g.session.conn != nil {
 		g.session.moveLocked()
 	}
 }

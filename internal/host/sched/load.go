@@ -11,7 +11,10 @@ import (
 // It is the one part of this package that any goroutine may use without a lock.
 // Until baseline fills the host, a call touches only one cache line that all cores share.
 type Load struct {
-	cores, shared int64 // all cores, and those that extra work may use
+	// cores and shared are those that the host began with: all, and those that extra work may use if any is kept free.
+	// They cannot change under calls in flight. So each core that has gone since counts as one more call, and each that has come as one fewer.
+	cores, shared int64
+	gone          callTime
 
 	_          cacheLine
 	all        callTime
@@ -55,7 +58,18 @@ func (l *Load) Took(began, ended mono.Time) (due bool) {
 }
 
 // InFlight is how many baseline calls want a core now.
-func (l *Load) InFlight() int { return int(openIn(l.all.packed.Load())) }
+func (l *Load) InFlight() int { return int(l.all.open() - l.gone.open()) }
+
+func (l *Load) resize(now mono.Time, cores int) {
+	for l.cores-l.gone.open() > int64(cores) {
+		l.overflow(now, l.all.shift(now, 1), 1)
+		l.gone.shift(now, 1)
+	}
+	for l.cores-l.gone.open() < int64(cores) {
+		l.gone.shift(now, -1)
+		l.overflow(now, l.all.shift(now, -1)+1, -1)
+	}
+}
 
 // Changes differs after any Begin or End.
 func (l *Load) Changes() [2]int64 { return [2]int64{l.all.packed.Load(), l.ended.Load()} }
@@ -67,7 +81,7 @@ func (l *Load) overflow(now mono.Time, nth, by int64) int {
 	if nth > l.cores {
 		l.overCores.shift(now, by)
 	}
-	return int(nth)
+	return int(nth - l.gone.open())
 }
 
 // callTime sums the lengths of intervals, open ones included, with one atomic
@@ -78,6 +92,8 @@ type callTime struct{ packed atomic.Int64 }
 const countBits = 20
 
 func openIn(packed int64) int64 { return packed << (64 - countBits) >> (64 - countBits) }
+
+func (c *callTime) open() int64 { return openIn(c.packed.Load()) }
 
 // shift opens or closes an interval, and returns how many are then open.
 func (c *callTime) shift(now mono.Time, by int64) int64 {
@@ -99,7 +115,7 @@ func (c *callTime) since(now mono.Time, last *int64) time.Duration {
 type usage struct {
 	at                                     mono.Time
 	lastAll, lastOverCores, lastOverShared int64
-	lastCalls                              int64
+	lastGone, lastCalls                    int64
 
 	// Decaying sums over about usageMemory, in seconds and calls.
 	span, busy, free, calls float64
@@ -107,11 +123,15 @@ type usage struct {
 
 // update reads the load, and returns the core-time since the last reading that
 // baseline used and that extra work could have used.
-func (u *usage) update(now mono.Time, l *Load, unkept int) (busy, free time.Duration) {
+func (u *usage) update(now mono.Time, l *Load, keepFree, unkept int) (busy, free time.Duration) {
 	dt := now.Sub(u.at)
 	all := l.all.since(now, &u.lastAll)
-	busy = all - l.overCores.since(now, &u.lastOverCores)
+	onCores := all - l.overCores.since(now, &u.lastOverCores)
+	busy = onCores - l.gone.since(now, &u.lastGone)
 	free = dt*time.Duration(l.shared+int64(unkept)) - all + l.overShared.since(now, &u.lastOverShared)
+	if keepFree == 0 {
+		free = dt*time.Duration(l.cores) - onCores
+	}
 	calls := l.ended.Load()
 	keep := float64(usageMemory) / float64(usageMemory+dt)
 	u.span = u.span*keep + dt.Seconds()

@@ -77,6 +77,17 @@ func (g *guard) advance(now mono.Time) {
 	g.stalled, g.until = 0, now.Add(guardWindow)
 }
 
+// courtesy leaves CPU to neighbors. A yield reaches only the threads of its own scheduling group, and against other groups extra work has baseline's weight.
+type courtesy struct{ share float64 }
+
+func (c *courtesy) observe(contended bool) {
+	if contended {
+		c.share = max(c.share/2, courtesyFloor)
+	} else {
+		c.share = min(c.share*courtesyRaise, 1)
+	}
+}
+
 // starvation follows the share of its machine's time that a hypervisor takes. The fleet's
 // limiter sees only the mean, in which a few starved machines are lost.
 type starvation struct {

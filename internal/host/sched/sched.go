@@ -67,20 +67,21 @@ type Scheduler struct {
 	usage usage
 	rand  *rand.Rand
 
-	grant   lease.Grant
-	buckets lease.Buckets
-	off     bool
-	leaveAt mono.Time // when a reclaim ends this host; zero if none is announced
-	budget  budget
-	quiet   quiet
-	health  health
-	guard   guard
-	garbage garbage
-	starved starvation
-	costs   costs
-	pauses  pauses
-	crowded bool
-	news    news
+	grant    lease.Grant
+	buckets  lease.Buckets
+	off      bool
+	leaveAt  mono.Time // when a reclaim ends this host; zero if none is announced
+	budget   budget
+	quiet    quiet
+	health   health
+	guard    guard
+	garbage  garbage
+	starved  starvation
+	courtesy courtesy
+	costs    costs
+	pauses   pauses
+	crowded  bool
+	news     news
 
 	lanes []*lane
 	jobs  []*item // in the order in which they get cores
@@ -108,14 +109,28 @@ func (s *Scheduler) Totals() Totals { return s.totals }
 // New returns a scheduler with no lease, which admits nothing.
 func New(now mono.Time, cfg Config, fx Effects, m *meter.Gate) *Scheduler {
 	s := &Scheduler{cfg: cfg, fx: fx, meter: m, rand: rand.New(rand.NewPCG(cfg.Seed, 0)), next: Never}
-	s.load.cores, s.load.shared = int64(cfg.Cores), int64(cfg.Cores-cfg.KeepFree)
+	s.load.cores, s.load.shared = int64(cfg.Cores), int64(cfg.Cores-max(cfg.KeepFree, 1))
 	s.usage.at, s.report.since, s.starved.at = now, now, now
-	s.guard.share, s.garbage.share = 1, 1
+	s.guard.share, s.garbage.share, s.courtesy.share = 1, 1, 1
 	if s.pauses = newPauses(cfg); cfg.Timed {
 		s.load.long = make(chan interval, mostUntold)
 	}
 	s.quiet.plan(now, s.rand)
 	return s
+}
+
+// Cores is how many cores or slots the host has now.
+func (s *Scheduler) Cores() int { return s.cfg.Cores }
+
+// Shared is how many of them extra work may use beside baseline.
+func (s *Scheduler) Shared() int { return s.cfg.Cores - s.cfg.KeepFree }
+
+// Resize changes the cores of a host that keeps at most one free. Jobs that no longer have a core are paused.
+func (s *Scheduler) Resize(now mono.Time, cores, keepFree int) {
+	s.account(now)
+	s.cfg.Cores, s.cfg.KeepFree, s.pauses.cores = cores, keepFree, cores
+	s.load.resize(now, cores)
+	s.Advance(now)
 }
 
 // Load is where baseline calls are counted.
@@ -170,9 +185,9 @@ func (s *Scheduler) Share(now mono.Time) float64 {
 // be cut for stolen time already, so starvation takes only what is over its own limit.
 func (s *Scheduler) ownShare() float64 {
 	if s.usage.servesBaseline() {
-		return min(s.guard.share, s.garbage.share, s.starved.share()/cmp.Or(s.grant.Share, 1))
+		return min(s.guard.share, s.courtesy.share, s.garbage.share, s.starved.share()/cmp.Or(s.grant.Share, 1))
 	}
-	return s.guard.share
+	return min(s.guard.share, s.courtesy.share)
 }
 
 // Grant takes a new lease.
@@ -207,6 +222,9 @@ func (s *Scheduler) Resume(now mono.Time) {
 
 // Stolen reports the share of the machine's time that a hypervisor has taken since the last call.
 func (s *Scheduler) Stolen(now mono.Time, loss float64) { s.starved.observe(now, loss) }
+
+// Contended reports, about twice a second, whether neighbors want CPU that this host was not given and is using.
+func (s *Scheduler) Contended(contended bool) { s.courtesy.observe(contended) }
 
 // Slice reports how long a job ran between two chances to give way.
 func (s *Scheduler) Slice(took time.Duration) {
@@ -264,7 +282,7 @@ func (s *Scheduler) account(now mono.Time) {
 	if s.next < now {
 		dt = min(dt, max(0, s.next.Sub(s.usage.at))+mostLate)
 	}
-	busy, free := s.usage.update(now, &s.load, s.unkept())
+	busy, free := s.usage.update(now, &s.load, s.cfg.KeepFree, s.unkept())
 	s.totals.BaselineBusy += busy
 	s.report.busy += busy
 	if s.leaveAt == 0 && !s.health.resting(now) {

@@ -83,6 +83,9 @@ const (
 	guardRaise  = 0.05
 	guardFloor  = 1.0 / 256
 
+	// A gate that gives way to neighbors keeps enough work to see when they have gone, and is then back in about 6 s.
+	courtesyFloor, courtesyRaise = 1.0 / 16, 1.25
+
 	// Each 1% of a machine's time that is stolen adds about 5% to p99, and extra work can double
 	// the loss. So the gate's share falls from all at starvedFrom to starvedShare near starvedFully.
 	// One reading counts as starvedPause at most, since a single pause is over already.

@@ -1,0 +1,77 @@
+package gate
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"runtime"
+	"strings"
+	"testing"
+	"testing/fstest"
+	"time"
+)
+
+func TestOnlyTheProcesssOwnCoresAndThreadsAreCounted(t *testing.T) {
+	after := func(s int) fstest.MapFS {
+		file := func(format string, args ...any) *fstest.MapFile {
+			return &fstest.MapFile{Data: fmt.Appendf(nil, format, args...)}
+		}
+		return fstest.MapFS{ // The last count of cpu10 is guest time, which is part of user time.
+			"proc/stat":                  file("cpu  9 9 9 9 9 9 9 9\ncpu0 %d 0 0 0 0 0 0 0\ncpu10 %d 0 0 %d 0 0 0 %[3]d %[2]d\nintr 1\n", 100*s, 50*s, 25*s),
+			"proc/self/task/7/schedstat": file("%d %d 3\n", 5e8*s, 25e7*s),
+			"proc/self/task/7/stat":      file("7 (a) b) S%s 10 0\n", strings.Repeat(" 0", 35)),
+		}
+	}
+	var m machine
+	own := func(core int) bool { return core != 0 }
+	if first := m.read(after(1), own, time.Second); len(first.Cores) > 0 {
+		t.Errorf("the first reading is %+v", first)
+	}
+	if got, want := fmt.Sprint(m.read(after(3), own, 2*time.Second)), "{[{{2 0.5 0 0.5} 1}] 1 0.5}"; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+	for name, root := range map[string]fstest.MapFS{"file": {}, "column": {"proc/stat": {Data: []byte("cpu10 1100 10 220 5070\n")}}} {
+		if got := m.read(root, own, 0); len(got.Cores) > 0 {
+			t.Errorf("with no such %s: %+v", name, got)
+		}
+	}
+}
+
+func TestThisKernelsCountsAreUnderstood(t *testing.T) {
+	var m machine
+	if m.read(os.DirFS("/"), ownCores(), 0); runtime.GOOS == "linux" && len(m.cores) == 0 {
+		t.Error("no core was read")
+	}
+	for dir := range m.threads {
+		if core := lastCore(os.DirFS("/"), dir); core >= 0 && !ownCores()(core) {
+			t.Errorf("%s is said to have run on core %d", dir, core)
+		}
+	}
+}
+
+func TestAPodWithNoLimitHasTheCoresThatItRequests(t *testing.T) {
+	for _, c := range []struct {
+		file, text          string
+		cores, forExtraWork int
+	}{
+		{"cpu.weight", "157", 4, 3}, {"cpu.weight", "303", 4, 3}, // by older and newer runtimes
+		{"cpu.weight", "39", 1, 1}, {"cpu.weight", "100", 1, 1},
+		{"cpu.weight", "20", 1, 0}, {"cpu.weight", "1", 64, 63},
+		{"cpu/cpu.shares", "2560", 2, 1}, {"cpu/cpu.shares", "2", 64, 63},
+	} {
+		root := fstest.MapFS{"proc/self/cgroup": {Data: []byte("1:cpu:/pod/app\n0::/\n")}, "sys/fs/cgroup/" + c.file: {Data: []byte(c.text + "\n")}}
+		if host := new(Config).host(0, 64, cpusGiven(root, true)); host.Cores != c.cores || host.Cores-host.KeepFree != c.forExtraWork {
+			t.Errorf("%s %s: got %d cores, of which %d are kept free", c.file, c.text, host.Cores, host.KeepFree)
+		}
+		if !math.IsInf(cpusGiven(root, false), 1) {
+			t.Errorf("%s %s is taken for a request outside Kubernetes", c.file, c.text)
+		}
+	}
+}
+
+func BenchmarkReadMachine(b *testing.B) {
+	var m machine
+	for b.Loop() {
+		m.read(os.DirFS("/"), ownCores(), processCPU())
+	}
+}
