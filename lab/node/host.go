@@ -129,6 +129,3 @@ func (n *node) payload(request uint64, plan scenario.Plan, bytes int, caller net
 	}
 	return row
 }
-
-// Costs is feed.Costs.
-func Costs(s *scenario.Scenario) lanternfeed.Costs { return feed.Costs(s) }

@@ -4,7 +4,6 @@
 package scenario
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -314,15 +313,4 @@ func (s *Scenario) SegmentIndex(name string) int {
 // OtherIndex is the position in Others of the named service, or -1.
 func (s *Scenario) OtherIndex(name string) int {
 	return slices.IndexFunc(s.Others, func(o OtherService) bool { return o.Name == name })
-}
-
-// Unsupported is the error of a runner that can run only some of the fields of real
-// fleets, if the scenario uses another. The names are those of FleetFields.
-func (s *Scenario) Unsupported(runner string, supported ...string) error {
-	for _, field := range s.FleetFields {
-		if !slices.Contains(supported, field) {
-			return fmt.Errorf("%s: %s cannot run this field yet", field, runner)
-		}
-	}
-	return nil
 }

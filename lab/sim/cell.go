@@ -14,7 +14,7 @@ import (
 // sweepEvery is how often requests are checked for their timeout.
 const sweepEvery = 5 * time.Millisecond
 
-// cell is some hosts and their clients, which run on one loop, and the load on them.
+// cell is some hosts and their clients, and the load on them. It has a loop of its own, or its zone's.
 type cell struct {
 	*loop
 	*shared
@@ -23,8 +23,14 @@ type cell struct {
 	spec *scenario.Cell
 	// witness is set for the one cell whose records appear in the raw files.
 	witness bool
-	desks   map[string]*deskNode // by the relay's name
-	terms   termsCache
+	// shards holds the feature hosts that its clients call, and features the same in one list.
+	shards   [][]int
+	features []int
+	// shardNames are what Ebb calls the shards.
+	shardNames []string
+	slab       slab
+	replies    replies
+	terms      termsCache
 	// store is what every call to a feature host queries, and no gate owns.
 	store machine
 
@@ -41,16 +47,19 @@ type cell struct {
 	gateChanges *rows[raw.GateChange]
 	records     *rows[raw.Record]
 	helds       *rows[raw.Held]
+	others      *rows[raw.Other]
+	payloads    *rows[raw.Payload]
 }
 
 // shared is what all cells read. It changes only between epochs.
 type shared struct {
-	fleet    *scenario.Fleet
-	timeline scenario.Timeline
-	trace    *trace.Trace
-	costs    lanternfeed.Costs
-	stages   [scenario.NumPlans][]lanternfeed.Stage
-	off      bool
+	fleet      *scenario.Fleet
+	timeline   scenario.Timeline
+	costEvents scenario.Timeline
+	trace      *trace.Trace
+	costs      lanternfeed.Costs
+	stages     [scenario.NumPlans][]lanternfeed.Stage
+	off        bool
 	// barred says whether a request of that time is in an interleaved run's off second.
 	barred      func(at time.Duration) bool
 	control     *control
@@ -60,17 +69,23 @@ type shared struct {
 	hostsByName map[string]*hostNode
 }
 
-func (w *world) newCell(index int) *cell {
+func (w *world) newCell(index int, l *loop) *cell {
 	t := &w.tables
 	c := &cell{
-		loop: w.newLoop(), shared: &w.shared, spec: &w.fleet.Cells[index], witness: index == 0,
+		loop: l, shared: &w.shared, spec: &w.fleet.Cells[index], witness: index == 0,
 		requests: t.requests.source(), works: t.works.source(), gateChanges: t.gateChanges.source(), records: t.records.source(), helds: t.helds.source(),
+		others: t.others.source(), payloads: t.payloads.source(), shards: w.fleet.ShardHosts(index),
 	}
-	if !w.FormCells {
+	c.features, c.replies.zone = slices.Concat(c.shards...), c.spec.Zone
+	for shard := range c.shards {
+		c.shardNames = append(c.shardNames, lanternfeed.ShardName(shard))
+	}
+	if !w.formsCells() {
 		c.name = fmt.Sprint("cell-", index)
 	}
 	c.store.perMessage = w.StoreCost
-	c.stream = w.trace.Stream(c.spec.Clients)
+	others := slices.DeleteFunc(slices.Concat(w.fleet.OtherClients...), func(client int) bool { return w.fleet.ClientCell(client) != index })
+	c.stream = w.trace.Stream(append(others, c.spec.Clients...))
 	c.schedule()
 	c.at(origin, c.sweep)
 	return c
@@ -85,6 +100,7 @@ func (c *cell) schedule() {
 
 func (c *cell) arrive() {
 	r := &request{Request: c.trace.Request(c.nextID, c.nextAt)}
+	r.other = c.fleet.OtherOf(r.Client)
 	c.schedule()
 	c.open = append(c.open, r)
 	c.balance(r)
@@ -94,7 +110,7 @@ func (c *cell) arrive() {
 // What a killed client has or is sent is lost.
 func (c *cell) balance(r *request) {
 	to, peers := c.clients[r.Client], c.spec.Clients
-	for try := 1; try < len(peers) && to.avoided; try++ {
+	for try := 1; try < len(peers) && to.avoided && r.other == nil; try++ {
 		first, _ := slices.BinarySearch(peers, r.Client)
 		to = c.clients[peers[lanternfeed.NthHost(r.ID, first, try, len(peers))]]
 	}

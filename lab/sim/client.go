@@ -43,7 +43,7 @@ func (n *clientNode) bootClient(p *process) {
 	c := &client{process: p, cell: n.cell, number: n.number, chooser: choose.NewChooser(seed), meter: meter.NewClient(seed)}
 	n.client = c
 	p.idle = func() bool { return c.requests == 0 }
-	p.onReset = c.noteHeld
+	p.onDeath = c.noteHeld
 	c.outbox = outbox{client: c, source: seed}
 	c.startRoute()
 	c.session = startClientSession(c)

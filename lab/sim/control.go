@@ -23,6 +23,7 @@ type control struct {
 	raft        group // the controllers'
 	ledger      ledger
 	resources   *rows[raw.Resource]
+	guards      *rows[raw.Guard]
 
 	// What the controllers have committed.
 	settings leader.Settings
@@ -35,20 +36,20 @@ func (w *world) newControl(cfg *config.Config) *control {
 	f, l := w.fleet, w.newLoop()
 	c := &control{
 		loop: l, noDetection: w.NoDetection, noQuietPeriods: w.NoQuietPeriods, end: origin.Add(f.Scenario.DurationS.Duration()), resources: w.tables.resources.source(),
+		guards:   w.tables.guards.source(),
 		raft:     group{loop: l},
 		ledger:   ledger{group: group{loop: l}, estimator: uplift.New(cfg.Measure.MissingIsZero), readBacks: w.tables.readBacks.source()},
 		settings: leader.Settings{Config: cfg, Limit: 1}, wantedLimit: 1,
 	}
 	for i := range groupSize {
 		n := &controllerNode{control: c}
-		n.member = c.raft.add(w.net.add(l, fmt.Sprint("controller-", i), n.bootController))
+		n.member = c.raft.add(w.net.add(l, fmt.Sprint("controller-", i), f.ServerZone(i), n.bootController))
 		c.controllers = append(c.controllers, n)
-		c.ledger.add(w.net.add(l, fmt.Sprint("ledger-", i), func(*process) {}))
+		c.ledger.add(w.net.add(l, fmt.Sprint("ledger-", i), f.ServerZone(i), func(*process) {}))
 	}
-	peers := len(f.Hosts) + f.Clients + f.IdleClients
-	for i := range max(2, (peers+peersPerRelay-1)/peersPerRelay) {
+	for i := range f.Relays {
 		n := &relayNode{control: c}
-		n.node = w.net.add(l, fmt.Sprint("relay-", i), n.bootRelay)
+		n.node = w.net.add(l, fmt.Sprint("relay-", i), f.ServerZone(i), n.bootRelay)
 		c.relays = append(c.relays, n)
 	}
 	l.at(l.now, c.raft.tick)

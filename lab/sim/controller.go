@@ -139,7 +139,11 @@ func (c *controller) sample() {
 	if c.now < origin || c.now > c.control.end {
 		return
 	}
-	for _, r := range c.leader.Status(c.now).GetPolicy().GetResources() {
+	status := c.leader.Status(c.now).GetPolicy()
+	for _, row := range raw.GuardsOf(c.elapsed(), status) {
+		c.control.guards.add(row)
+	}
+	for _, r := range status.GetResources() {
 		row := raw.Resource{At: c.elapsed(), Name: r.GetPool(), Baseline: r.GetBaselineUse(), Extra: r.GetExtraUse(), Price: r.GetPrice()}
 		if r.GetShard() != "" {
 			row.Name += "/" + r.GetShard()

@@ -9,30 +9,39 @@ import (
 
 // cores is a host's processor. Whoever starts a task has decided that it may run.
 type cores struct {
-	proc    *process
-	count   int
-	speed   func() float64
-	running []*task
-	finish  *alarm
+	proc     *process
+	count    int
+	speed    func() float64
+	neighbor *neighbor
+	running  []*task
+	finish   *alarm
 	// unread holds the messages that came while every core was busy.
 	unread []pending
 	poll   *alarm
+	// free holds the numbers of the idle cores. The last is used next.
+	free []int
+	// Up to the last tally, the process had run for ran, and had waited for a neighbor for stolen.
+	ran, stolen time.Duration
 }
 
 // task is one call's time on a core.
 type task struct {
-	extra bool
-	left  float64 // nanoseconds at speed 1
-	cpu   time.Duration
-	done  func()
+	extra    bool
+	left     float64 // nanoseconds at speed 1
+	cpu      time.Duration
+	finished func()
 
 	// While it runs:
-	speed  float64
-	doneAt mono.Time
+	speed           float64
+	core            int
+	tallied, doneAt mono.Time
 }
 
-func newCores(p *process, count int, speed func() float64) *cores {
-	c := &cores{proc: p, count: count, speed: speed}
+func newCores(p *process, count int, n *neighbor, speed func() float64) *cores {
+	c := &cores{proc: p, count: count, speed: speed, neighbor: n}
+	for core := range count {
+		c.free = append(c.free, core)
+	}
 	c.finish, c.poll = p.newAlarm(c.complete), p.newAlarm(c.read)
 	return c
 }
@@ -42,7 +51,12 @@ func (c *cores) start(t *task) {
 	if t.speed = c.speed() * (1 - interruptCost); t.extra {
 		t.speed *= 1 - yieldCost
 	}
-	t.doneAt = c.proc.now.Add(time.Duration(t.left / t.speed))
+	if len(c.free) == 0 {
+		c.free = append(c.free, 0) // The scheduler may start one job just before it pauses another.
+	}
+	last := len(c.free) - 1
+	t.core, c.free = c.free[last], c.free[:last]
+	t.tallied, t.doneAt = c.proc.now, c.neighbor.after(t.core, c.proc.now, time.Duration(t.left/t.speed))
 	c.running = append(c.running, t)
 	c.finish.set(t.doneAt)
 }
@@ -53,10 +67,17 @@ func (c *cores) stop(t *task) {
 	if i < 0 {
 		return
 	}
-	c.running = slices.Delete(c.running, i, i+1)
-	left := min(t.left, float64(max(0, t.doneAt.Sub(c.proc.now)))*t.speed)
+	c.running, c.free = slices.Delete(c.running, i, i+1), append(c.free, t.core)
+	c.tally(t)
+	left := min(t.left, float64(max(0, t.doneAt.Sub(c.proc.now))-c.neighbor.took(t.core, c.proc.now, t.doneAt))*t.speed)
 	t.cpu += time.Duration((t.left - left) / c.speed())
 	t.left = left
+}
+
+// tally counts a running task's time up to now, as the kernel would.
+func (c *cores) tally(t *task) {
+	stolen := c.neighbor.took(t.core, t.tallied, c.proc.now)
+	c.ran, c.stolen, t.tallied = c.ran+c.proc.now.Sub(t.tallied)-stolen, c.stolen+stolen, c.proc.now
 }
 
 func (c *cores) complete() {
@@ -67,7 +88,7 @@ func (c *cores) complete() {
 		}
 		t := c.running[i]
 		c.stop(t)
-		t.done()
+		t.finished()
 		c.read()
 	}
 	for _, t := range c.running {
@@ -78,23 +99,30 @@ func (c *cores) complete() {
 // charge pays for one message. With no core idle, it holds up a task, whichever kind.
 func (c *cores) charge() {
 	if len(c.running) >= c.count {
-		c.running[0].doneAt = c.running[0].doneAt.Add(c.proc.net.messageCost())
+		t := c.running[0]
+		t.doneAt = c.neighbor.after(t.core, t.doneAt, c.proc.net.messageCost())
 	}
 }
 
-// receive handles a message now if a core is idle, and otherwise at the next poll.
+// receive handles a message as soon as an idle core can run, or else at the next poll.
 func (c *cores) receive(message pending) {
-	if len(c.running) < c.count && len(c.unread) == 0 {
-		message.do()
-		return
-	}
-	if c.unread = append(c.unread, message); len(c.unread) == 1 {
-		interval := pollBehindBaseline
-		if c.running[0].extra {
-			interval = pollBehindExtra
+	now := c.proc.now
+	switch {
+	case len(c.unread) > 0:
+	case len(c.running) < c.count:
+		wakes := c.neighbor.after(c.free[len(c.free)-1], now, 0)
+		if wakes == now {
+			message.do()
+			return
 		}
-		c.poll.set(c.proc.now.Add(c.proc.upTo(interval)))
+		c.stolen += wakes.Sub(now)
+		c.poll.set(wakes)
+	case c.running[0].extra:
+		c.poll.set(c.neighbor.after(c.running[0].core, now, c.proc.upTo(pollBehindExtra)))
+	default:
+		c.poll.set(c.neighbor.after(c.running[0].core, now, c.proc.upTo(pollBehindBaseline)))
 	}
+	c.unread = append(c.unread, message)
 }
 
 func (c *cores) read() {
@@ -111,6 +139,6 @@ func (c *cores) read() {
 // thaw moves the running tasks past a stall.
 func (c *cores) thaw(stalled time.Duration) {
 	for _, t := range c.running {
-		t.doneAt = t.doneAt.Add(stalled)
+		t.tallied, t.doneAt = t.tallied.Add(stalled), t.doneAt.Add(stalled)
 	}
 }

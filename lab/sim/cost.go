@@ -28,7 +28,7 @@ func (w *world) sampleCosts() {
 		cpu := time.Duration(c.requests.added) * clientRequestCost
 		for _, number := range c.spec.Clients {
 			n := w.clients[number]
-			cpu += time.Duration(n.messages) * n.machine.perMessage
+			cpu += time.Duration(n.messages)*n.machine.perMessage + perByte(n.bulkSent, endByteCost)
 			if at > 0 {
 				w.costRows.traffic.add(raw.Traffic{From: at - raw.TrafficStep, Client: number, Messages: n.messages - n.sampled})
 			}
@@ -36,7 +36,7 @@ func (w *world) sampleCosts() {
 		}
 		sample(fmt.Sprint("clients-", i), cpu)
 		first := w.clients[c.spec.Clients[0]]
-		w.costRows.roundTrips.add(raw.RoundTrip{At: at, Took: first.hop() + first.hop()})
+		w.costRows.roundTrips.add(raw.RoundTrip{At: at, Took: first.hop(first.node) + first.hop(first.node)})
 	}
 	server := func(n *node, messages int) { sample(n.name, time.Duration(n.messages+messages)*serverMessageCost) }
 	for _, m := range slices.Concat(w.control.raft.members, w.control.ledger.members) {

@@ -6,40 +6,45 @@ import (
 	"github.com/cenkalti/backoff/v5"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
-	"github.com/lanternfeed/ebb/internal/control/cells"
 	"github.com/lanternfeed/ebb/internal/dispatch"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/scenario"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// deskNode is the part of one relay that dispatches for the clients of one loop. It
-// runs on that loop, since the control plane's lags by an epoch, and shares its relay's faults.
+// deskNode is the part of one relay that dispatches on one loop, since the control plane's
+// lags by an epoch. It shares its relay's faults.
 type deskNode struct {
 	*node
+	// cell is the first on its loop.
 	cell  *cell
 	relay *relayNode
 	// dispatchers are the present process's, by the name of their cell.
 	dispatchers map[string]*dispatcher
+	// numbers name its dispatchers in the raw files, through all its lives.
+	numbers map[string]int
 }
 
+// addDesks gives each relay a desk on its own zone's loop, or else one on each cell's.
 func (w *world) addDesks(c *cell) {
-	c.desks = map[string]*deskNode{}
 	for _, r := range w.control.relays {
-		d := &deskNode{cell: c, relay: r}
-		d.node = w.net.add(c.loop, r.name, func(*process) { d.dispatchers = map[string]*dispatcher{} })
-		d.dispatches = true
-		c.desks[r.name], r.desks = d, append(r.desks, d)
+		if w.loopsByZone() && r.zone != c.spec.Zone {
+			continue
+		}
+		d := &deskNode{cell: c, relay: r, numbers: map[string]int{}}
+		d.node = w.net.add(c.loop, r.name, r.zone, func(*process) { d.dispatchers = map[string]*dispatcher{} })
+		d.dispatches, r.desks = true, append(r.desks, d)
+		if w.loopsByZone() {
+			r.team = c.loop
+		}
 	}
 }
 
-// deskFor returns where a relay dispatches for the cell that a client is in. A formed
-// cell has clients on every loop, and they must all meet at one.
+// deskFor returns where a relay dispatches for a cell.
 func (c *cell) deskFor(relay, name string) *deskNode {
-	if c.name == "" {
-		c = c.cells[int(cells.Number(name))%len(c.cells)]
-	}
-	return c.desks[relay]
+	relays := c.control.relays
+	desks := relays[slices.IndexFunc(relays, func(r *relayNode) bool { return r.name == relay })].desks
+	return desks[max(0, slices.IndexFunc(desks, func(d *deskNode) bool { return d.cell.name == name }))]
 }
 
 // busiestRelay names the relay that most of the cell's clients use.
@@ -58,9 +63,10 @@ func (c *cell) busiestRelay() string {
 // dispatcher stands where package desk does, round the shipped scheduler of one cell.
 type dispatcher struct {
 	*process
-	cell *cell
-	core *dispatch.Cell
-	due  *alarm
+	cell   *cell
+	number int
+	core   *dispatch.Cell
+	due    *alarm
 }
 
 // briefing is what a relay has told a dispatcher. It belongs to the control plane's loop.
@@ -75,8 +81,11 @@ func (n *deskNode) dispatcher(name string) *dispatcher {
 	if d := n.dispatchers[name]; d != nil {
 		return d
 	}
-	d := &dispatcher{process: n.proc, cell: n.cell}
-	d.core = dispatch.New(dispatch.Config{NoDetection: n.cell.control.noDetection}, d)
+	if _, known := n.numbers[name]; !known {
+		n.numbers[name] = n.id + len(n.numbers)*len(n.net.nodes)
+	}
+	d := &dispatcher{process: n.proc, cell: n.cell, number: n.numbers[name]}
+	d.core = dispatch.New(dispatch.Config{NoDetection: n.cell.control.noDetection, Quota: n}, d)
 	d.due = d.newAlarm(func() {
 		if d.now >= d.core.Next() {
 			d.core.Advance(d.now)
@@ -144,6 +153,7 @@ func (l *gateConn) hear(m *pb.FromGate) {
 func (d *dispatcher) dial(h *dispatch.Host, pauses backoff.BackOff) {
 	l, to := &gateConn{dispatcher: d, host: h}, d.cell.hostsByName[h.Addr]
 	h.Link = l
+	d.sendsWork(to.node)
 	l.dial(d.process, to.node, func() { to.host.gate.accept(l) }, func() {
 		d.core.Lost(d.now, h)
 		d.rearm()
@@ -163,8 +173,11 @@ func (d *dispatcher) ToClient(to *dispatch.Client, m *pb.ToClient) {
 }
 
 func (d *dispatcher) ToGate(h *dispatch.Host, m *pb.ToGate) {
-	l := h.Link.(*gateConn)
-	l.near.send(func() {
+	l, bulk := h.Link.(*gateConn), 0
+	if m.Job != nil {
+		bulk = decodePayload(m.Job.Call).bulk
+	}
+	l.near.sendBulk(bulk, func() {
 		l.gate.sched.Hear(l.gate.now, l.number, m)
 		l.gate.rearm()
 	})
@@ -179,6 +192,6 @@ func (d *dispatcher) Forget(h *dispatch.Host) {
 
 func (d *dispatcher) Using(h *dispatch.Host, using bool) {
 	if spec := d.cell.hostsByName[h.Addr].spec; spec.Pool == scenario.Opportunistic {
-		d.cell.gateChanges.add(raw.GateChange{Client: d.id, Host: spec.Index, Usable: using, At: d.elapsed()})
+		d.cell.gateChanges.add(raw.GateChange{Client: d.number, Host: spec.Index, Usable: using, At: d.elapsed()})
 	}
 }

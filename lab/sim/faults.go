@@ -14,7 +14,7 @@ const drainWithin = time.Second
 
 // faults carries out the timeline. It runs between epochs, when it may look at any
 // loop, and leaves events on the loops for the exact times. Speeds, costs, wrong
-// answers and hot spots need nothing here: hosts and the trace read them from the timeline.
+// answers, neighbors and hot spots need nothing here: hosts and the trace read them from the timeline.
 type faults struct {
 	*world
 	next    int             // the first occurrence that may not have begun
@@ -80,7 +80,7 @@ func (f *faults) inject(o *scenario.Occurrence) {
 			f.note(o, t, reached, false)
 			f.note(o, t, max(end, reached), true)
 		}
-	case scenario.Slow, scenario.Misreply, scenario.Hot, scenario.Cost:
+	case scenario.Slow, scenario.Misreply, scenario.Hot, scenario.Cost, scenario.Neighbor, scenario.Other:
 	}
 }
 
@@ -94,21 +94,22 @@ func (f *faults) note(o *scenario.Occurrence, t target, at mono.Time, ends bool)
 
 // suffer applies an occurrence to the node now, and arranges for its end.
 func (t target) suffer(o *scenario.Occurrence, end mono.Time) {
-	p := t.proc
 	switch o.Kind {
 	case scenario.Reclaim:
 		if notice := o.NoticeMs.Duration(); notice > 0 {
-			p.self.deliver(func() { t.host.host.gate.reclaim(notice) })
+			t.host.host.notice(notice)
 		}
 		t.at(t.now.Add(o.NoticeMs.Duration()), func() { t.takeDown(o.How == scenario.Silent, end) })
 	case scenario.FalseNotice:
-		p.self.deliver(func() { t.host.host.gate.reclaim(end.Sub(t.now)) })
-		p.after(end.Sub(t.now), t.host.host.gate.withdrawNotice)
+		if h := t.host.host; h.gate != nil {
+			h.notice(end.Sub(t.now))
+			h.after(end.Sub(t.now), h.gate.withdrawNotice)
+		}
 	case scenario.Stall:
 		t.stall()
 		t.at(end, t.resume)
 	case scenario.Crash:
-		t.crash(o.How, end)
+		t.crash(o.How, o.LosesZone(t.zone), end)
 	case scenario.Clock:
 		// Only a server reads the wall clock.
 		t.alter(end, func(m *member, sign int) { m.clockStep += time.Duration(sign) * o.StepS.Duration() })
@@ -130,23 +131,23 @@ func (t target) alter(end mono.Time, change func(m *member, sign int)) {
 	}
 }
 
-func (t target) crash(how scenario.How, end mono.Time) {
+func (t target) crash(how scenario.How, silent bool, end mono.Time) {
 	if t.member != nil && (how == scenario.EmptyDisk || how == scenario.OldDisk) {
 		t.member.caughtUp = end.Add(rebuildTakes)
 	}
 	p := t.proc
 	if how != scenario.Graceful || p.idle == nil {
-		t.takeDown(false, end)
+		t.takeDown(silent, end)
 		return
 	}
 	if t.avoided = true; t.host != nil {
-		p.self.deliver(func() { t.host.host.gate.reclaim(drainWithin) })
+		t.host.host.notice(drainWithin)
 	}
 	giveUp := t.now.Add(drainWithin)
 	var drain func()
 	drain = func() {
 		if p.idle() || t.now >= giveUp {
-			t.takeDown(false, end)
+			t.takeDown(silent, end)
 			return
 		}
 		t.at(t.now.Add(time.Millisecond), drain)
@@ -167,6 +168,10 @@ func (f *faults) resolve(o *scenario.Occurrence, named scenario.Targets) (target
 	}
 	for _, i := range named.Clients {
 		targets = append(targets, target{node: f.clients[i].node})
+	}
+	for _, s := range named.Servers {
+		// Every role lists its own servers first, in order.
+		targets = append(targets, f.playing(o, s.Role)[s.Number])
 	}
 	for _, role := range named.Roles {
 		for _, t := range f.playing(o, role) {

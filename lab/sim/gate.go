@@ -6,6 +6,8 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/host/sched"
+	"github.com/lanternfeed/ebb/internal/host/squeeze"
+	"github.com/lanternfeed/ebb/lab/feed"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/scenario"
 	"github.com/lanternfeed/ebb/lanternfeed"
@@ -20,9 +22,16 @@ type gate struct {
 	due     *alarm
 	session *gateSession
 	id      uint64
+	slots   int         // or cores
 	lanes   []*gateConn // by the number in a sched.Key; nil once closed
 	jobs    map[sched.Key]*job
 	leaving bool
+	// batcher is nil unless the gate is a proxy in front of a model server.
+	batcher *batcher
+	squeeze squeeze.Watch
+	// stolen is the cores' count at the last report.
+	stolen   time.Duration
+	reported mono.Time
 }
 
 type job struct {
@@ -34,11 +43,16 @@ type job struct {
 }
 
 func startGate(h *host) *gate {
-	g := &gate{host: h, id: h.rand.Uint64() | 1, meter: meter.NewGate(), jobs: map[sched.Key]*job{}}
-	g.sched = sched.New(h.now, sched.Config{
+	g := &gate{host: h, reported: h.now, id: h.rand.Uint64() | 1, meter: meter.NewGate(), jobs: map[sched.Key]*job{}}
+	cfg := sched.Config{
 		ID: g.id, Pool: pools[h.spec.Pool], Shard: g.shard(),
 		Cores: h.cores.count, KeepFree: min(h.cores.count-1, 1), Seed: h.rand.Uint64(),
-	}, g, g.meter)
+	}
+	if s := h.cell.fleet.Scenario; s.Service.Batch != nil && h.spec.Pool == scenario.Opportunistic {
+		cfg.Cores, cfg.KeepFree, cfg.Unsliced = feed.Backends(s).Batch.Slots(h.cores.count), 0, true
+		g.batcher = newBatcher(g, *s.Service.Batch)
+	}
+	g.sched, g.slots = sched.New(h.now, cfg, g, g.meter), cfg.Cores
 	g.due = h.newAlarm(func() {
 		if g.now >= g.sched.Next() {
 			g.sched.Advance(g.now)
@@ -51,6 +65,27 @@ func startGate(h *host) *gate {
 
 // rearm follows every call to the scheduler.
 func (g *gate) rearm() { g.due.setLate(g.sched.Next(), hostTimerLate) }
+
+// report adds to the scheduler's report what a real gate reads from the kernel. A neighbor
+// shows as stolen time, which is counted only while the process has something to run.
+func (g *gate) report() *pb.GateReport {
+	c := g.cores
+	for _, t := range c.running {
+		c.tally(t)
+	}
+	stolen := min(1, (c.stolen-g.stolen).Seconds()/max(g.now.Sub(g.reported), 1).Seconds()/float64(c.count))
+	g.stolen, g.reported = c.stolen, g.now
+	g.sched.Stolen(g.now, stolen)
+	r := g.sched.Report(g.now)
+	r.Use.Stolen = r.Use.Total * stolen
+	all := time.Duration(g.now).Seconds() * float64(c.count)
+	reading := squeeze.Reading{At: g.now, All: all, Idle: all - (c.ran + c.stolen).Seconds(), Process: c.ran.Seconds(), Baseline: r.Use.Baseline, Extra: r.Use.Extra}
+	if g.squeeze.Observe(reading) {
+		r.Use.Squeezed = r.Use.Total
+	}
+	g.rearm()
+	return r
+}
 
 func (g *gate) baselineBegins() (quiet bool) {
 	g.loadChanged(g.sched.Load().Begin(g.now))
@@ -106,14 +141,14 @@ func (g *gate) accept(l *gateConn) {
 
 // end is the handler's return.
 func (g *gate) end(j *job, aborted bool) {
-	reply := wholeReply
+	reply := g.cell.replies.of(j.replyBytes)
 	if j.misreply != "" {
 		reply = nil
 	}
 	if j.misreply != scenario.InstantError {
 		g.cell.works.add(raw.Work{
 			Request: j.request, Host: g.spec.Index, Plan: j.plan, Stage: j.stage,
-			Start: j.start.Sub(origin), CPU: max(0, j.cpu-callCost), Candidates: j.candidates, Part: j.part, Aborted: aborted,
+			Start: j.start.Sub(origin), CPU: max(0, j.cpu-overhead(j.bulk)), Candidates: j.candidates, Part: j.part, Aborted: aborted,
 		})
 	}
 	delete(g.jobs, j.key)
@@ -137,17 +172,27 @@ func (g *gate) Run(k sched.Key, m *pb.Job) {
 		if j.stage == scenario.StageFeature {
 			g.cell.store.take(g.now) // Nor does the plan wait for it, so no late plan tells of the queue.
 		}
-		j.start, j.extra, j.done = g.now, true, func() { g.end(j, false) }
-		if j.left, j.misreply = g.work(j.request, j.plan, j.stage, j.size); j.misreply == scenario.Truncated {
+		j.start, j.extra, j.finished = g.now, true, func() { g.end(j, false) }
+		if j.left, j.misreply = g.work(j.request, j.plan, j.stage, j.cost, j.bulk); j.misreply == scenario.Truncated {
 			j.candidates /= 2
 		}
 	}
-	g.cores.start(&j.task)
+	switch {
+	case g.batcher == nil:
+		g.cores.start(&j.task)
+	case j.misreply == scenario.InstantError:
+		g.after(callCost, j.finished)
+	default:
+		g.batcher.add(j)
+	}
 }
 
 func (g *gate) Pause(k sched.Key) { g.cores.stop(&g.jobs[k].task) }
 
 func (g *gate) Abort(k sched.Key) {
+	if g.batcher != nil {
+		return // It keeps its slot until the model server answers.
+	}
 	j := g.jobs[k]
 	g.cores.stop(&j.task)
 	g.after(abortTakes, func() { g.end(j, true) })

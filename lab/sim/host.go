@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/scenario"
 	"github.com/lanternfeed/ebb/lanternfeed/ranking"
 )
@@ -14,70 +14,61 @@ type hostNode struct {
 	*node
 	cell *cell
 	spec *scenario.Host
+	// troubles are the occurrences that have it in their target.
+	troubles scenario.Timeline
+	neighbor neighbor
 	// host is the present process's.
 	host *host
 }
 
-// host models lanternfeed.Host: baseline first come, first served, and a gate beside it.
+// follow takes the host's part of a new timeline.
+func (n *hostNode) follow(timeline scenario.Timeline) {
+	n.troubles = timeline.OnHost(n.spec.Index)
+	n.neighbor = neighbor{host: n.spec.Index, trace: n.cell.trace, events: n.troubles.Only(scenario.Neighbor)}
+}
+
+// host models lanternfeed.Host: direct calls first come, first served, and a gate beside them.
 type host struct {
 	*process
 	cell *cell
 	spec *scenario.Host
-	gate *gate
-	// calls holds baseline's calls in order of arrival. The first of them, one a core, are running.
-	calls []*baselineCall
-	// unread holds the requests whose calls have arrived, and that the process has yet to see.
-	unread []*request
-}
-
-// baselineCall is one stage of a request, sent to one host.
-type baselineCall struct {
-	task
-	request *request
-	stage   scenario.Stage
-	whole   bool // its answer will be of use
-	began   mono.Time
-	quiet   bool
+	all  *hostNode
+	gate *gate // nil on a store
+	// calls holds the direct calls in order of arrival. The first of them, one a core, are running.
+	calls []*call
+	// unread holds the calls that have arrived, and that the process has yet to see.
+	unread []*call
 }
 
 func (n *hostNode) bootHost(p *process) {
-	h := &host{process: p, cell: n.cell, spec: n.spec}
+	h := &host{process: p, cell: n.cell, spec: n.spec, all: n}
 	n.host = h
-	p.cores = newCores(p, n.cell.fleet.Shape.HostCores, func() float64 { return n.cell.timeline.Speed(n.spec, p.elapsed()) })
-	p.idle = func() bool { return len(h.calls)+len(h.unread) == 0 && h.gate.sched.Jobs() == 0 }
+	p.cores = newCores(p, n.cell.fleet.Shape.HostCores, &n.neighbor, func() float64 { return n.troubles.Speed(n.spec, p.elapsed()) })
+	p.idle = func() bool { return len(h.calls)+len(h.unread) == 0 && (h.gate == nil || h.gate.sched.Jobs() == 0) }
 	p.onReset = func() {
-		for _, call := range h.calls {
-			h.answer(call.request, false)
-		}
-		for _, r := range h.unread {
-			h.answer(r, false)
+		for _, c := range slices.Concat(h.calls, h.unread) {
+			h.answer(c, false)
 		}
 	}
-	h.gate = startGate(h)
-}
-
-// call arrives at the node with a stage of a request.
-func (n *hostNode) call(r *request, stage scenario.Stage) {
-	h := n.host
-	if h.dead && !h.silent {
-		h.answer(r, false)
-		return
+	if n.spec.Pool != scenario.Feature || n.cell.fleet.Scenario.Service.FeatureHosts == scenario.Gated {
+		h.gate = startGate(h)
 	}
-	h.unread = append(h.unread, r)
-	h.mail.deliver(func() {
-		i := slices.Index(h.unread, r)
-		h.unread = slices.Delete(h.unread, i, i+1)
-		h.serve(r, stage)
-	})
 }
 
-// work returns what a call costs, with the faults in force, and how it is answered wrongly if it is.
-func (h *host) work(request uint64, plan scenario.Plan, stage scenario.Stage, size float64) (cost float64, misreply scenario.How) {
-	timeline, now := h.cell.timeline, h.elapsed()
-	cost = float64(h.cell.costs[plan][stage]) * size * timeline.CostFactor(plan, stage, now)
-	for i := range timeline {
-		o := &timeline[i]
-		if o.Kind != scenario.Misreply || !o.Active(now) || !o.On.HasHost(h.spec.Index) {
+// notice tells the host's gate, if it has one, that the host is about to go.
+func (h *host) notice(within time.Duration) {
+	if h.gate != nil {
+		h.self.deliver(func() { h.gate.reclaim(within) })
+	}
+}
+
+// work returns what a call costs with the faults in force, and how it is answered wrongly if it is.
+func (h *host) work(request uint64, plan scenario.Plan, stage scenario.Stage, usual float64, bulk int) (cost float64, misreply scenario.How) {
+	now := h.elapsed()
+	cost = usual * h.cell.costEvents.CostFactor(plan, stage, now)
+	for i := range h.all.troubles {
+		o := &h.all.troubles[i]
+		if o.Kind != scenario.Misreply || !o.Active(now) {
 			continue
 		}
 		// Drawn by the call, so that baseline meets the same faults in both runs of a pair.
@@ -93,50 +84,65 @@ func (h *host) work(request uint64, plan scenario.Plan, stage scenario.Stage, si
 		cost /= 2
 	default:
 	}
-	return cost + float64(callCost), misreply
+	return cost + float64(overhead(bulk)), misreply
 }
 
-func (h *host) serve(r *request, stage scenario.Stage) {
-	cost, misreply := h.work(r.ID, scenario.Baseline, stage, r.Size)
+// overhead is what a host spends on a call beside its work.
+func overhead(bulk int) time.Duration { return callCost + perByte(bulk, endByteCost) }
+
+func (h *host) serve(c *call) {
+	i := slices.Index(h.unread, c)
+	h.unread = slices.Delete(h.unread, i, i+1)
+	cost, misreply := h.work(c.request.ID, c.plan, c.stage, c.cost*c.share, c.bulk())
 	if misreply == scenario.InstantError || h.avoided {
-		h.answer(r, false)
+		h.answer(c, false)
 		return
 	}
-	call := &baselineCall{task: task{left: cost}, request: r, stage: stage, whole: misreply == "", began: h.now}
-	call.done = func() { h.served(call) }
-	call.quiet = h.gate.baselineBegins()
-	if h.calls = append(h.calls, call); len(h.calls) <= h.cores.count {
-		h.run(call)
+	c.task = task{left: cost, finished: c.then(func(c *call) { c.to.host.served(c) })}
+	if c.whole, c.began = misreply == "", h.now; h.gate != nil {
+		c.quiet = h.gate.baselineBegins()
+	}
+	if h.calls = append(h.calls, c); len(h.calls) <= h.cores.count {
+		h.run(c)
 	}
 }
 
-// run gives a call its core. One whose caller has given up needs next to none of it.
-func (h *host) run(call *baselineCall) {
-	if call.request.over {
-		call.left = float64(time.Microsecond)
+// run gives a call its core. One whose caller has given up needs next to none of it, but on a store.
+func (h *host) run(c *call) {
+	if h.gate != nil && c.request.over {
+		c.left = float64(time.Microsecond)
 	}
-	h.cores.start(&call.task)
+	h.cores.start(&c.task)
 }
 
-func (h *host) served(call *baselineCall) {
-	i := slices.Index(h.calls, call)
-	if h.calls = slices.Delete(h.calls, i, i+1); len(h.calls) >= h.cores.count {
+func (h *host) served(c *call) {
+	i := slices.Index(h.calls, c)
+	copy(h.calls[1:], h.calls[:i]) // The queue may be long, and c is near its head.
+	if h.calls[0] = nil; len(h.calls) == 1 {
+		h.calls = h.calls[:0]
+	} else {
+		h.calls = h.calls[1:]
+	}
+	if len(h.calls) >= h.cores.count {
 		h.run(h.calls[h.cores.count-1])
 	}
-	if call.stage == scenario.StageFeature && h.cell.store.perMessage > 0 {
-		h.after(h.cell.store.take(h.now), func() { h.answer(call.request, call.whole) })
+	if c.stage == scenario.StageFeature && h.cell.store.perMessage > 0 {
+		h.after(h.cell.store.take(h.now), func() { h.answer(c, c.whole) })
 	} else {
-		h.answer(call.request, call.whole)
+		h.answer(c, c.whole)
 	}
-	h.gate.baselineEnds(h.now.Sub(call.began), call.quiet)
+	switch {
+	case h.gate != nil:
+		h.gate.baselineEnds(h.now.Sub(c.began), c.quiet)
+	case c.plan != scenario.Baseline:
+		h.cell.works.add(raw.Work{Request: c.request.ID, Host: h.spec.Index, Plan: c.plan, Stage: c.stage, Start: c.began.Sub(origin), CPU: max(0, c.cpu-callCost)})
+	}
 }
 
-func (h *host) answer(r *request, whole bool) {
-	if at, dropped := h.transit(r.client.node); !dropped {
-		do := r.retry
-		if whole {
-			do = r.answered
-		}
-		h.push(event{at: at, to: &r.client.mail, do: do})
+func (h *host) answer(c *call, whole bool) {
+	client := c.request.client
+	if at, dropped := h.transit(client.node); !dropped {
+		c.whole = whole
+		h.push(event{at: at, to: &client.mail, do: c.then((*call).answered)})
 	}
 }

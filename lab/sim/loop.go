@@ -10,7 +10,7 @@ import (
 
 const never = mono.Time(math.MaxInt64)
 
-// loop is the events of one cell, or of the control plane, in order of time.
+// loop is the events of one cell, one zone or the control plane, in order of time.
 // During an epoch it touches nothing that belongs to another loop.
 type loop struct {
 	_      cacheLine
@@ -21,7 +21,13 @@ type loop struct {
 	pushed uint64
 	// outbox holds events for other loops until the epoch ends.
 	outbox []parcel
-	_      cacheLine
+	// nearest is the least that extra work has ever needed to reach another loop.
+	nearest time.Duration
+	// Loops that share something take turns on one core, as a team. follows leads to the team's
+	// leader, and joining lists the teams that the loop wants to be in from the next epoch.
+	follows *loop
+	joining []**loop
+	_       cacheLine
 }
 
 // cacheLine keeps what different cores write apart.
@@ -45,7 +51,7 @@ func (e *event) before(other *event) bool {
 }
 
 func newLoop(now mono.Time, seed, stream uint64) *loop {
-	l := &loop{now: now, source: *rand.NewPCG(seed, stream)}
+	l := &loop{now: now, nearest: math.MaxInt64, source: *rand.NewPCG(seed, stream)}
 	l.rand = *rand.New(&l.source)
 	return l
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/lab/scenario"
 )
 
 // This file is every number that the simulator assumes about machines.
@@ -26,6 +27,8 @@ const (
 	messageCost, farMessageCost = 16 * time.Microsecond, 32 * time.Microsecond
 	// callCost is what waking for, decoding and answering one call adds to its burn.
 	callCost = 160 * time.Microsecond
+	// proxyCallCost is what `ebb proxy` adds to that.
+	proxyCallCost = 100 * time.Microsecond
 	// interruptCost is the share of a busy core's time that goes to the kernel and the hypervisor.
 	interruptCost = 0.05
 	// A host whose cores are all busy reads the network only this often.
@@ -42,6 +45,16 @@ const (
 	bootTakes = 50 * time.Millisecond
 )
 
+// Payloads, in nanoseconds for each byte of bulk.
+const (
+	// wireByteTakes is 10 Gbit/s.
+	wireByteTakes = 0.8
+	// endByteCost is the CPU of a front end that makes a call, and of a host that reads it.
+	endByteCost = 0.9
+	// hopByteCost is that of a relay or a proxy that passes it on.
+	hopByteCost = 0.9
+)
+
 // Front ends.
 const (
 	// clientMessageCost is how long each message in or out holds the core that some clients share.
@@ -55,7 +68,7 @@ const serverMessageCost = clientMessageCost
 
 // The two Raft groups.
 const (
-	groupSize = 3
+	groupSize = scenario.Voters
 	// An election takes from one to two electionTimeouts.
 	electionTimeout = 300 * time.Millisecond
 	// commitTakes is a round of replication with a healthy disk.
@@ -72,6 +85,4 @@ const (
 	settle = 3 * time.Second
 	// aftermath is how long it runs after the last reply is due, for outcomes to be recorded.
 	aftermath = 5 * time.Second
-	// peersPerRelay sets the number of relays, of which there are at least two.
-	peersPerRelay = 2000
 )

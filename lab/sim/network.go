@@ -10,6 +10,8 @@ import (
 type network struct {
 	// Every message takes delay, and up to jitter, more than it would on one machine.
 	delay, jitter time.Duration
+	// betweenZones is added to that for a message that leaves its zone.
+	betweenZones time.Duration
 
 	rules []rule
 	nodes []*node
@@ -27,8 +29,8 @@ type rule struct {
 	cut, late bool
 }
 
-func (w *network) add(l *loop, name string, boot func(*process)) *node {
-	n := &node{loop: l, net: w, id: len(w.nodes), name: name, boot: boot}
+func (w *network) add(l *loop, name string, zone int, boot func(*process)) *node {
+	n := &node{loop: l, net: w, id: len(w.nodes), name: name, zone: zone, boot: boot}
 	w.nodes = append(w.nodes, n)
 	return n
 }
@@ -65,9 +67,17 @@ func (w *network) messageCost() time.Duration {
 	return messageCost
 }
 
+// leastHop is the least that a message to another node takes.
+func (n *node) leastHop(to *node) time.Duration {
+	if n.zone != to.zone {
+		return hopLeast + n.net.delay + n.net.betweenZones
+	}
+	return hopLeast + n.net.delay
+}
+
 // hop draws how long a sound link takes, one way.
-func (n *node) hop() time.Duration {
-	return hopLeast + time.Duration(n.rand.ExpFloat64()*float64(hopExtra)) + n.net.delay + n.upTo(n.net.jitter)
+func (n *node) hop(to *node) time.Duration {
+	return n.leastHop(to) + time.Duration(n.rand.ExpFloat64()*float64(hopExtra)) + n.upTo(n.net.jitter)
 }
 
 // transit draws when a message sent now arrives. If it is dropped, that is when the cut ends.
@@ -85,7 +95,7 @@ func (n *node) onward(to *node) (at mono.Time, dropped bool) {
 }
 
 func (n *node) travel(to *node, queued time.Duration) (at mono.Time, dropped bool) {
-	takes, leaves := n.hop()+queued, n.now
+	takes, leaves := n.hop(to)+queued, n.now
 	for i := range n.net.rules {
 		r := &n.net.rules[i]
 		if !r.covers(n, to) {
@@ -103,9 +113,13 @@ func (n *node) travel(to *node, queued time.Duration) (at mono.Time, dropped boo
 }
 
 // post sends a message that needs no connection: arrive runs at the other node, dead or alive.
-func (n *node) post(to *node, arrive func()) {
+func (n *node) post(to *node, arrive func()) { n.postBulk(to, 0, arrive) }
+
+// postBulk is post for a message with bulk.
+func (n *node) postBulk(to *node, bulk int, arrive func()) {
+	hauled := n.haul(to, bulk)
 	if at, dropped := n.transit(to); !dropped {
-		n.pushTo(to.loop, event{at: at, do: arrive})
+		n.pushTo(to.loop, event{at: max(at, hauled), do: arrive})
 	}
 }
 

@@ -18,7 +18,7 @@ type line struct {
 
 func newLine() *line {
 	l := &line{loop: newLoop(origin, 1, 1)}
-	l.a, l.b = l.net.add(l.loop, "a", func(*process) {}), l.net.add(l.loop, "b", func(*process) {})
+	l.a, l.b = l.net.add(l.loop, "a", 0, func(*process) {}), l.net.add(l.loop, "b", 0, func(*process) {})
 	l.a.start()
 	l.b.start()
 	l.dial(l.a.proc, l.b, func() { l.far.onClose = func() { l.closes = append(l.closes, "b") } }, func() { l.closes = append(l.closes, "a") })
@@ -117,7 +117,7 @@ func TestAGroupWithOneNodeDeadStopsWhenAnotherRestarts(t *testing.T) {
 	var net network
 	g := &group{loop: newLoop(origin, 1, 1)}
 	for range groupSize {
-		g.add(net.add(g.loop, "", func(*process) {})).start()
+		g.add(net.add(g.loop, "", 0, func(*process) {})).start()
 	}
 	g.tick()
 	leaderAfter := func(d time.Duration) *member {

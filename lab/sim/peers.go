@@ -118,15 +118,14 @@ func startGateSession(g *gate) *gateSession {
 func (s *gateSession) hello() *pb.PeerHello {
 	g := s.gate
 	s.count++
-	record := &pb.GateRecord{Id: s.id, Session: s.count, Addr: g.name, Pool: pools[g.spec.Pool], Shard: g.shard(), Cell: g.cell.name, Cores: uint32(g.cores.count)}
+	record := &pb.GateRecord{Id: s.id, Session: s.count, Addr: g.name, Pool: pools[g.spec.Pool], Shard: g.shard(), Cell: g.cell.name, Cores: uint32(g.slots)}
 	return renew.GateHello(record, g.leaving)
 }
 
 func (s *gateSession) renewal() *pb.Renewal {
 	var report *pb.GateReport
 	if span := s.now.Sub(s.reported); span >= renew.GateReportEvery {
-		report, s.reported = s.gate.sched.Report(s.now), s.now
-		s.gate.rearm()
+		report, s.reported = s.gate.report(), s.now
 		s.lease.Observe(span, report)
 	}
 	r := s.lease.Renewal(s.now)

@@ -13,6 +13,7 @@ type node struct {
 	net  *network
 	id   int
 	name string
+	zone int
 	proc *process
 	// boot starts the node's program in a new process.
 	boot func(*process)
@@ -29,6 +30,9 @@ type node struct {
 	dispatches bool
 	// messages counts those sent and received, of which sampled are in the raw files.
 	messages, sampled int
+	bulkSent          int
+	// cardOut and cardIn are when its network card has carried the bulk so far.
+	cardOut, cardIn mono.Time
 }
 
 // process is one life of a node.
@@ -41,8 +45,8 @@ type process struct {
 	cores *cores
 	// idle, if set, reports whether a graceful stop has nothing left to wait for.
 	idle func() bool
-	// onReset runs when the process is dead and its callers learn so.
-	onReset func()
+	// onDeath runs when the process dies, and onReset when its callers learn so.
+	onDeath, onReset func()
 
 	dead, silent bool
 	backlog      []pending
@@ -126,6 +130,9 @@ func (p *process) kill(silent bool) {
 		return
 	}
 	p.dead, p.silent, p.backlog = true, true, nil
+	if p.onDeath != nil {
+		p.onDeath()
+	}
 	if !silent {
 		p.reset()
 	}

@@ -12,9 +12,12 @@ type relayNode struct {
 	control *control
 	// relay is the present process's.
 	relay *relay
-	// desks has one for each loop of cells, and asking those that have a cell.
+	// asking has an entry for each dispatcher at its desks.
 	desks  []*deskNode
 	asking []*briefing
+	// team is one of the loops that use its quota, which they last did at quotaUsed.
+	team      *loop
+	quotaUsed mono.Time
 }
 
 // relay stands where package relay does, round the shipped fanout.

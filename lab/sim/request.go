@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"strconv"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
@@ -22,9 +21,15 @@ type request struct {
 	decision choose.Decision
 	attempt  *attempt
 
-	// Baseline is at this stage, has passed over tries hosts for it, and has called sent of them.
-	stage        scenario.Stage
-	tries, sent  int
+	// other is nil for one of Lanternfeed's requests.
+	other *scenario.OtherService
+
+	// baseline is its present stage.
+	baseline round
+	// used lists the hosts that baseline has called. Unless it was rerouted, the trace knows them.
+	used         []int32
+	fewUsed      [6]int32
+	rerouted     bool
 	baselineDone mono.Time // zero until it is
 	over         bool
 }
@@ -37,16 +42,28 @@ func (r *request) begin() {
 	}
 	c := r.client
 	c.requests++
-	for i, plan := range scenario.ExtraPlans {
-		r.hints[i] = choose.Hint{Plan: plan.String(), Value: r.Hints[plan]}
+	if r.used = r.fewUsed[:0]; r.other != nil {
+		r.beginOther()
+		return
 	}
 	r.input = choose.Input{
-		Endpoint: lanternfeed.Endpoint, Segment: c.cell.fleet.Scenario.Segments[r.Segment].Name, Shard: lanternfeed.ShardName(r.Shard),
-		User: strconv.FormatUint(r.User, 10), Size: r.Size, Deadline: r.Deadline, Hints: r.hints[:], Barred: c.cell.barred(r.At),
+		Endpoint: lanternfeed.Endpoint, Segment: c.cell.fleet.Scenario.Segments[r.Segment].Name, Shard: c.cell.shardNames[r.Shard],
+		User: strconv.FormatUint(r.User, 10), Size: r.Size, Deadline: r.Deadline, Barred: c.cell.barred(r.At),
+	}
+	if c.cell.fleet.Scenario.Value.Hints {
+		for i, plan := range scenario.ExtraPlans {
+			r.hints[i] = choose.Hint{Plan: plan.String(), Value: r.Hints[plan]}
+		}
+		r.input.Hints = r.hints[:]
+	}
+	if c.cell.fleet.Scenario.Service.FanOut == scenario.AllShards {
+		r.input.Shards = c.cell.shardNames
 	}
 	r.decision = c.decide(&r.input)
+	place.VetTime(&r.decision, c.now.Sub(r.start()))
 	c.cell.begun++
-	r.retry()
+	r.baseline.done = r.stageEnded
+	r.run(scenario.StageUpstream)
 	r.pursue()
 }
 
@@ -72,34 +89,27 @@ func (r *request) ended(a *attempt) {
 	r.settle()
 }
 
-// retry sends baseline's stage to the next host that is not avoided, as the frontend does.
-func (r *request) retry() {
-	cell, stage := r.client.cell, r.stage
-	pool, first := cell.spec.Feature, r.Shard
-	if stage != scenario.StageFeature {
-		pool = cell.spec.Serving
-		first, _ = slices.BinarySearch(pool, cell.trace.Host(&r.Request, stage, 0))
+// run starts a stage of baseline.
+func (r *request) run(stage scenario.Stage) {
+	b := &r.baseline
+	b.request, b.key, b.stage, b.cost = r, r.ID, stage, r.stageCost(scenario.Baseline, stage)
+	if stage == scenario.StageFeature {
+		r.noteStore()
 	}
-	for !r.over && r.tries < len(pool) && r.sent < lanternfeed.MaxTries {
-		to := cell.hosts[pool[lanternfeed.NthHost(r.ID, first, r.tries, len(pool))]]
-		if r.tries++; !to.avoided {
-			r.sent++
-			r.client.post(to.node, func() { to.call(r, stage) })
-			return
-		}
-	}
-	r.fail(stage.String() + ": no host answered")
+	b.start()
 }
 
-// answered takes a whole answer to baseline's stage.
-func (r *request) answered() {
-	if r.over {
-		return
+func (r *request) stageEnded(ok bool) {
+	stage := r.baseline.stage
+	if !ok {
+		r.fail(stage.String() + ": no host answered")
 	}
-	r.stage, r.tries, r.sent = r.stage+1, 0, 0
-	if r.stage <= scenario.StageLight {
-		r.retry()
-	} else {
+	switch {
+	case r.over:
+		return
+	case stage < scenario.StageLight:
+		r.run(stage + 1)
+	default:
 		r.baselineDone = r.client.now
 	}
 	if r.attempt != nil {
@@ -124,7 +134,7 @@ func (r *request) settle() {
 		row.Label, row.TrueValue = raw.Enhanced, c.cell.trace.TrueValues(&r.Request)[served]
 		row.Parts, row.LastPart = len(a.parts), a.lastPart.Sub(r.start())
 	}
-	c.cell.requests.add(row)
+	r.record(row)
 	c.meter.Observe(&r.input, *d, r.baselineDone.Sub(r.start()), ending, c.now.Sub(r.baselineDone))
 	if d.Assignment.SampleRate > 0 {
 		d.Assignment.Delivered = ending == choose.Enhanced
@@ -138,10 +148,29 @@ func (r *request) fail(status string) {
 	}
 	row := r.finish(choose.Failed)
 	row.Status, row.Label = status, ""
-	r.client.cell.requests.add(row)
-	if a := r.attempt; a != nil {
-		r.client.self.deliver(a.miss)
+	r.record(row)
+	if r.input.Endpoint != "" {
+		r.client.self.deliver(r.baselineFailed)
 	}
+}
+
+// baselineFailed is what ebb.Do does about baseline's error.
+func (r *request) baselineFailed() {
+	ending := r.decision.Reason
+	if a := r.attempt; a != nil {
+		a.end(choose.Failed)
+		ending = choose.Failed
+	}
+	r.client.meter.Failed(&r.input, r.decision, ending)
+}
+
+func (r *request) record(row raw.Request) {
+	cell := r.client.cell
+	if r.other == nil {
+		cell.requests.add(row)
+		return
+	}
+	cell.others.add(raw.Other{ID: r.ID, Endpoint: r.other.Name, Client: r.Client, Zone: row.Zone, Scheduled: r.At, Latency: row.Latency, Status: row.Status})
 }
 
 func (r *request) finish(ending choose.Reason) raw.Request {
@@ -151,6 +180,10 @@ func (r *request) finish(ending choose.Reason) raw.Request {
 	}
 	row := raw.NewRequest(c.cell.fleet.Scenario, &r.Request)
 	row.Latency, row.Reason, row.Diverted = c.now.Sub(r.start()), ending.String(), c.number-r.Client
+	row.Zone = c.cell.fleet.Zones[c.zone].Name
+	for i := 0; r.rerouted && i < len(r.used); i++ {
+		row.Hosts = row.Hosts.With(int(r.used[i]))
+	}
 	if r.attempt != nil {
 		row.Plan = r.attempt.plan
 	}

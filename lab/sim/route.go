@@ -62,6 +62,7 @@ func (l *clientConn) hear(m *pb.ToClient) {
 func (c *client) Dial(line *place.Line, cell string) {
 	l, to := &clientConn{client: c, line: line}, c.cell.deskFor(line.Addr, cell)
 	line.Link = l
+	c.sendsWork(to.node)
 	l.dial(c.process, to.node, func() { to.dispatcher(cell).accept(l) }, func() {
 		c.route.Broken(c.now, line, "the connection closed")
 		c.rearm()
@@ -80,8 +81,11 @@ func (c *client) Hangup(line *place.Line) {
 }
 
 func (c *client) Send(line *place.Line, m *pb.FromClient) {
-	l := line.Link.(*clientConn)
-	l.near.send(func() {
+	l, bulk := line.Link.(*clientConn), 0
+	for _, step := range m.GetPart().GetSteps() {
+		bulk += decodePayload(step.Call).bulk
+	}
+	l.near.sendBulk(bulk, func() {
 		d := l.dispatcher
 		d.core.FromClient(d.now, l.joined, m)
 		d.rearm()

@@ -17,7 +17,7 @@ type fields = map[string]any
 // Schedule returns base's fleet, service and traffic for some seconds, under faults
 // drawn from the seed. They overlap freely. The result's Source replays it.
 func Schedule(base *scenario.Scenario, seed uint64, seconds float64) (*scenario.Scenario, error) {
-	return scheduleOf(base, seed, seconds, append(anyFaults(seed, seconds), dispatcherFaults(seed, seconds)...))
+	return scheduleOf(base, seed, seconds, slices.Concat(anyFaults(seed, seconds), dispatcherFaults(seed, seconds), fleetFaults(base, seed, seconds)))
 }
 
 func anyFaults(seed uint64, seconds float64) []fields {
@@ -33,7 +33,7 @@ func dispatcherFaults(seed uint64, seconds float64) []fields {
 
 func scheduleOf(base *scenario.Scenario, seed uint64, seconds float64, events []fields) (*scenario.Scenario, error) {
 	var file fields
-	if err := yaml.Unmarshal([]byte(base.Source), &file); err != nil {
+	if err := yaml.UnmarshalWithOptions([]byte(base.Source), &file, yaml.UseOrderedMap()); err != nil {
 		return nil, err
 	}
 	delete(file, "expect")
@@ -47,9 +47,24 @@ func scheduleOf(base *scenario.Scenario, seed uint64, seconds float64, events []
 		// Groups are dealt in order of name, so this is whoever is not in some.
 		"spared": fields{"pool": scenario.Clients, "fraction": 0.7},
 	}
+	var judgedAlone []string
 	if slices.ContainsFunc(events, killsClients) {
 		// While clients are dead the control has no p99, so the others are judged alone too.
-		file["expect"] = fields{"latency_slices": []string{"spared"}}
+		judgedAlone = append(judgedAlone, "spared")
+	}
+	if len(base.Fleet.Zones) > 1 {
+		judgedAlone = append(judgedAlone, scenario.EachZone)
+	}
+	if judgedAlone != nil {
+		file["expect"] = fields{"latency_slices": judgedAlone}
+	}
+	if len(base.Others) == 0 && slices.ContainsFunc(events, func(e fields) bool { return e["kind"] == scenario.Other }) {
+		file["others"] = fields{anotherService: fields{"rate": 0.02, "latency_ms": base.Service.TimeoutMs / 50}}
+	}
+	if most := survivableLoad(base.Fleet.Zones); slices.ContainsFunc(events, losesZone) && base.Traffic.Load.Max() > most {
+		traffic, _ := file["traffic"].(yaml.MapSlice)
+		traffic = slices.DeleteFunc(traffic, func(item yaml.MapItem) bool { return item.Key == "load" })
+		file["traffic"] = append(traffic, yaml.MapItem{Key: "load", Value: most})
 	}
 	text, err := yaml.Marshal(file)
 	if err != nil {

@@ -172,17 +172,20 @@ func TestAGateListedTwiceIsNotDialedInALoop(t *testing.T) {
 }
 
 func TestSchedulesAreValidAndUseEveryKind(t *testing.T) {
-	base, kinds := parse(t, "duration_s: 20\nwarmup_s: 2"), map[scenario.Kind]bool{}
+	base, kinds := parse(t, "duration_s: 20\nwarmup_s: 2\nfleet: {zones: {west: {}, east: {}}}"), map[scenario.Kind]bool{}
 	for seed := range uint64(40) {
 		s, err := Schedule(base, seed, 40)
 		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
+		if s.Fleet.Zones[0].Name != "west" || s.Loses("west") && s.Traffic.Load.Max() > 0.55 {
+			t.Fatalf("seed %d: the zones are %v, at a load of %v", seed, s.Fleet.Zones, s.Traffic.Load)
+		}
 		for _, e := range s.Events {
 			kinds[e.Kind] = true
 		}
 	}
-	if len(kinds) != 13 {
+	if len(kinds) != 15 {
 		t.Errorf("only %v were drawn", kinds)
 	}
 }
@@ -268,8 +271,12 @@ func TestAnEndedContextStopsTheRun(t *testing.T) {
 
 // BenchmarkSteady is one treated run of the standard size.
 func BenchmarkSteady(b *testing.B) {
-	o := Options{Scenario: parse(b, "duration_s: 75\nwarmup_s: 30"), Shape: scenario.Shape{Hosts: scenario.StandardHosts}, progress: &progress{}}
+	benchmarkRun(b, Options{Scenario: parse(b, "duration_s: 75\nwarmup_s: 30")})
+}
+
+func benchmarkRun(b *testing.B, o Options) {
 	for b.Loop() {
+		o.Out, o.progress = b.TempDir(), &progress{}
 		w, err := newWorld(&o, 0, raw.Treated, nil)
 		if err == nil {
 			_, err = w.simulate(b.Context())

@@ -85,6 +85,9 @@ type tables struct {
 	traffic     table[raw.Traffic]
 	roundTrips  table[raw.RoundTrip]
 	helds       table[raw.Held]
+	others      table[raw.Other]
+	payloads    table[raw.Payload]
+	guards      table[raw.Guard]
 }
 
 func (t *tables) open(dir string) {
@@ -99,6 +102,9 @@ func (t *tables) open(dir string) {
 	t.traffic.open(raw.Traffics, dir)
 	t.roundTrips.open(raw.RoundTrips, dir)
 	t.helds.open(raw.Helds, dir)
+	t.others.open(raw.Others, dir)
+	t.payloads.open(raw.Payloads, dir)
+	t.guards.open(raw.Guards, dir)
 }
 
 // collect passes on the tables that grow with the load. The others wait for close.
@@ -107,11 +113,14 @@ func (t *tables) collect() {
 	t.works.collect()
 	t.records.collect()
 	t.readBacks.collect()
+	t.others.collect()
+	t.payloads.collect()
 }
 
 func (t *tables) close(r *raw.Recording) error {
 	return errors.Join(
 		t.requests.close(&r.Requests), t.works.close(&r.Works), t.firings.close(&r.Firings), t.gateChanges.close(&r.GateChanges),
 		t.records.close(&r.Records), t.readBacks.close(&r.ReadBacks), t.resources.close(&r.Resources),
-		t.samples.close(&r.NodeSamples), t.traffic.close(&r.Traffics), t.roundTrips.close(&r.RoundTrips), t.helds.close(&r.Helds))
+		t.samples.close(&r.NodeSamples), t.traffic.close(&r.Traffics), t.roundTrips.close(&r.RoundTrips), t.helds.close(&r.Helds),
+		t.others.close(&r.Others), t.payloads.close(&r.Payloads), t.guards.close(&r.Guards))
 }

@@ -9,11 +9,10 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/ops/config"
-	labnode "github.com/lanternfeed/ebb/lab/node"
+	"github.com/lanternfeed/ebb/lab/feed"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/scenario"
 	"github.com/lanternfeed/ebb/lab/trace"
-	"github.com/lanternfeed/ebb/lanternfeed"
 	"github.com/lanternfeed/ebb/lanternfeed/ranking"
 )
 
@@ -34,9 +33,6 @@ type world struct {
 
 // newWorld sets up one run. The control arm replays the triggers that it is given.
 func newWorld(o *Options, pair int, arm raw.Arm, triggered scenario.Triggered) (*world, error) {
-	if err := o.Scenario.Unsupported("the simulator"); err != nil {
-		return nil, err
-	}
 	seed := o.Seed + uint64(pair)
 	fleet, err := o.Scenario.Size(o.Shape, seed)
 	if err != nil {
@@ -56,7 +52,7 @@ func newWorld(o *Options, pair int, arm raw.Arm, triggered scenario.Triggered) (
 	if arm == raw.Treated && o.Scenario.HasTriggers() && !o.Interleave {
 		w.watch, w.run.Triggered = new(scenario.Watch), scenario.Triggered{}
 	}
-	w.shared = shared{fleet: fleet, costs: labnode.Costs(o.Scenario), off: o.Null || arm == raw.Control && !o.Interleave, hostsByName: map[string]*hostNode{}}
+	w.shared = shared{fleet: fleet, costs: feed.Costs(o.Scenario), off: o.Null || arm == raw.Control && !o.Interleave, hostsByName: map[string]*hostNode{}}
 	w.barred = func(at time.Duration) bool { return !raw.Treats(arm, o.Interleave, at) }
 	for plan := range ranking.NumPlans {
 		w.stages[plan] = w.costs.Stages(plan)
@@ -64,7 +60,7 @@ func newWorld(o *Options, pair int, arm raw.Arm, triggered scenario.Triggered) (
 	w.resolveTimeline()
 	text := o.Config
 	if text == nil {
-		text = lanternfeed.EbbConfig(w.costs, fleet.Cap()*ranking.PerSize)
+		text = feed.EbbConfig(fleet)
 	}
 	cfg, err := config.Parse(text)
 	if err != nil {
@@ -76,7 +72,18 @@ func newWorld(o *Options, pair int, arm raw.Arm, triggered scenario.Triggered) (
 
 func (w *world) resolveTimeline() {
 	w.timeline = w.fleet.Timeline(w.run.Triggered)
-	w.trace = trace.New(w.fleet, w.timeline)
+	w.trace, w.costEvents = trace.New(w.fleet, w.timeline), w.timeline.Only(scenario.Cost)
+	for _, n := range w.hosts {
+		n.follow(w.timeline)
+	}
+}
+
+func (w *world) formsCells() bool { return w.FormCells || w.Scenario.Fleet.Cells == scenario.Formed }
+
+// loopsByZone reports whether a zone's cells must share a loop. They must if they share
+// hosts, or fill the network cards of the relays that they share.
+func (w *world) loopsByZone() bool {
+	return w.formsCells() || w.Scenario.Service.FeatureScope == scenario.InZone || w.bulkOf(1) > 0 || len(w.fleet.Cells) == len(w.fleet.Zones)
 }
 
 func (w *world) newLoop() *loop {
@@ -86,19 +93,24 @@ func (w *world) newLoop() *loop {
 
 func (w *world) populate(cfg *config.Config) {
 	w.control = w.newControl(cfg)
-	for i := range w.fleet.Cells {
-		w.cells = append(w.cells, w.newCell(i))
+	for i, spec := range w.fleet.Cells {
+		if first := w.fleet.Zones[spec.Zone].Cells[0]; w.loopsByZone() && first != i {
+			w.cells = append(w.cells, w.newCell(i, w.cells[first].loop))
+			continue
+		}
+		w.cells = append(w.cells, w.newCell(i, w.newLoop()))
 		w.addDesks(w.cells[i])
 	}
 	for i := range w.fleet.Hosts {
 		spec := &w.fleet.Hosts[i]
 		n := &hostNode{cell: w.cells[spec.Cell], spec: spec}
-		n.node = w.net.add(n.cell.loop, spec.Name, n.bootHost)
+		n.node = w.net.add(n.cell.loop, spec.Name, spec.Zone, n.bootHost)
+		n.follow(w.timeline)
 		w.hosts, w.hostsByName[spec.Name] = append(w.hosts, n), n
 	}
-	for i := range w.fleet.Clients + w.fleet.IdleClients {
+	for i := range w.fleet.AllClients() {
 		n := &clientNode{cell: w.cells[w.fleet.ClientCell(i)], number: i}
-		n.node = w.net.add(n.cell.loop, fmt.Sprint("client-", i), n.bootClient)
+		n.node = w.net.add(n.cell.loop, fmt.Sprint("client-", i), n.cell.spec.Zone, n.bootClient)
 		w.clients = append(w.clients, n)
 	}
 	perMessage := clientMessageCost
@@ -119,8 +131,8 @@ func (w *world) populate(cfg *config.Config) {
 func (w *world) simulate(ctx context.Context) (*raw.Recording, error) {
 	t := &w.tables
 	t.open(w.dir)
-	step, stop := lockstep(w.loops)
-	defer stop()
+	crew := newCrew(w.loops, w.fleet.PeakRPS)
+	defer crew.stop()
 	end := w.control.end.Add(w.Scenario.Service.TimeoutMs.Duration() + aftermath)
 	for w.now < end && ctx.Err() == nil {
 		if w.now.Sub(origin)%scenario.WatchStep == 0 {
@@ -131,7 +143,7 @@ func (w *world) simulate(ctx context.Context) (*raw.Recording, error) {
 		}
 		next := w.now.Add(w.epoch())
 		w.faults.begin(next)
-		step(w.now, next)
+		crew.step(w.now, next)
 		w.now = next
 	}
 	for _, n := range w.clients {
