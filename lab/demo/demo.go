@@ -41,10 +41,16 @@ func Run(ctx context.Context, w io.Writer, out string) (*report.Report, error) {
 		Observer: rig.Observer{Second: n.second, Event: n.event},
 	}
 	rep, err := rig.Run(ctx, o)
-	if err == nil {
-		n.conclude(rep, timed)
+	if err != nil {
+		return nil, err
 	}
-	return rep, err
+	pairs, err := raw.Open(out)
+	if err != nil {
+		return nil, err
+	}
+	n.conclude(rep)
+	n.weigh(rep, pairs[0], timed)
+	return rep, nil
 }
 
 // narrator may be called from several goroutines.
@@ -100,18 +106,33 @@ func (n *narrator) event(arm raw.Arm, _ time.Duration, text string) {
 	}
 }
 
-func (n *narrator) conclude(r *report.Report, timed bool) {
+func (n *narrator) conclude(r *report.Report) {
 	n.say("\nWhat happened to each promise (%s):", r.Mode)
 	for _, p := range report.Promises {
 		n.say("  %-12s %-13s %s", p, r.Promises[p], r.Evidence[p])
 	}
 	n.say("\nClients left the reclaimed replicas in %s, and had them in full use %s after their return.",
 		report.Show("%.1f ms", r.ShedMs), report.Show("%.1f s", r.RecoverS))
-	n.say("%s of replies were enhanced. The price is the median: %s against %s with extra work off.",
+	n.say("After the warm-up, %s of replies were enhanced. The price is the median: %s against %s with extra work off.",
 		report.Show("%.0f%%", 100*r.Coverage), report.Show("%.1f ms", r.Latency.Treated.P50Ms), report.Show("%.1f ms", r.Latency.Control.P50Ms))
+}
+
+// weigh says how far the latency verdict can be trusted.
+func (n *narrator) weigh(r *report.Report, pair raw.Pair, timed bool) {
+	n.say("\nOne short pair can show a failed request, a wrong ranking or a lost record. It cannot tell Ebb's delays from the machine's:")
+	n.say("one host that is held up for a fraction of a second, in one half, is enough to break a window.")
+	n.say("  With extra work:    the worst window had %s slow requests too many. %s", report.Show("%.0f", r.Noise.Excess), stolen(pair.Treated.Run.Stolen))
+	n.say("  Without extra work: the worst window had %s, by the same test. %s", report.Show("%.0f", r.Noise.ControlsExcess), stolen(pair.Control.Run.Stolen))
 	if timed {
 		n.say(smallMachine)
-	} else if r.Promises[report.Latency] == report.Inconclusive {
-		n.say("One short pair is often too little to settle latency; `ebb lab run mass-reclaim --out DIR` runs enough.")
+	} else if r.Promises[report.Latency] != report.Hold {
+		n.say("To settle latency, run `ebb lab run mass-reclaim --hosts %d --out DIR`, and the same with --null, which tests the machine alone.", r.Hosts)
 	}
+}
+
+func stolen(s raw.Stolen) string {
+	if s.Total == 0 {
+		return "No CPU time was stolen from this machine."
+	}
+	return fmt.Sprintf("The hypervisor stole %.2f s of CPU, and at most %d ms from a core of the service in one second.", s.Total.Seconds(), s.Worst.Milliseconds())
 }
