@@ -18,10 +18,11 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       containers:
         - name: ebb
-          image: ebb
+          image: ebb-controller
           args: [bootstrap, --timeout=10m]
           envFrom:
             - configMapRef: {name: ebb-env}
+            - configMapRef: {name: ebb-cluster}
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

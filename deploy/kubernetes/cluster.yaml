@@ -7,6 +7,7 @@ metadata:
     pod-security.kubernetes.io/warn: restricted
 ---
 # The environment of every ebb command. Services that use Ebb need only EBB_RELAYS and EBB_CERTS.
+# EBB_CLUSTER is in the ConfigMap ebb-cluster, which you create once, so that no apply can change it.
 apiVersion: v1
 kind: ConfigMap
 metadata:

@@ -43,6 +43,12 @@ spec:
         runAsNonRoot: true
         fsGroup: 65532
         seccompProfile: {type: RuntimeDefault}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: {app.kubernetes.io/name: ebb, app.kubernetes.io/component: controller}
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -51,7 +57,7 @@ spec:
                 matchLabels: {app.kubernetes.io/name: ebb, app.kubernetes.io/component: controller}
       containers:
         - name: ebb
-          image: ebb
+          image: ebb-controller
           args:
             - server
             - --json
@@ -62,6 +68,7 @@ spec:
             - --http=:7480
           envFrom:
             - configMapRef: {name: ebb-env}
+            - configMapRef: {name: ebb-cluster}
           env:
             - name: POD_NAME
               valueFrom:

@@ -21,7 +21,7 @@ spec:
       # A native sidecar: it starts before the service, and gets its SIGTERM after the service has gone.
       initContainers:
         - name: ebb
-          image: registry.example.com/ebb
+          image: registry.example.com/ebb:0.4
           restartPolicy: Always
           args:
             - front
@@ -30,6 +30,10 @@ spec:
             - --http=:7482
           envFrom:
             - configMapRef: {name: ebb-env}
+            - configMapRef: {name: ebb-cluster}
+          # Baseline passes through the front. With no request, it would be the first to starve on a busy node.
+          resources:
+            requests: {cpu: "1", memory: 256Mi}
           ports:
             - {name: web, containerPort: 7482}
           startupProbe:

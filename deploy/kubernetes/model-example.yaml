@@ -28,7 +28,7 @@ spec:
             capabilities: {drop: [ALL]}
         # An ordinary container: a native sidecar gets its SIGTERM only after the model has gone.
         - name: ebb
-          image: registry.example.com/ebb
+          image: registry.example.com/ebb:0.4
           args:
             - proxy
             - --pool=model
@@ -41,6 +41,10 @@ spec:
             - --http=:7481
           envFrom:
             - configMapRef: {name: ebb-env}
+            - configMapRef: {name: ebb-cluster}
+          # With no request, the proxy would starve behind its own model.
+          resources:
+            requests: {cpu: 500m, memory: 256Mi}
           env:
             - name: POD_IP
               valueFrom:

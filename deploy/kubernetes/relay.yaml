@@ -44,6 +44,12 @@ spec:
         runAsNonRoot: true
         fsGroup: 65532
         seccompProfile: {type: RuntimeDefault}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: {app.kubernetes.io/name: ebb, app.kubernetes.io/component: relay}
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -52,7 +58,7 @@ spec:
                 matchLabels: {app.kubernetes.io/name: ebb, app.kubernetes.io/component: relay}
       containers:
         - name: ebb
-          image: ebb
+          image: ebb-relay
           args:
             - server
             - --json
@@ -61,6 +67,7 @@ spec:
             - --http=:7480
           envFrom:
             - configMapRef: {name: ebb-env}
+            - configMapRef: {name: ebb-cluster}
           ports:
             - {name: ebb, containerPort: 7410}
             - {name: web, containerPort: 7480}
