@@ -355,8 +355,10 @@ func (x *Bequest) GetWithdrawals() []*SavedWithdrawal {
 }
 
 type InheritRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Withdrawals   []*SavedWithdrawal     `protobuf:"bytes,1,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Withdrawals []*SavedWithdrawal     `protobuf:"bytes,1,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
+	// The other cluster's signing key, if this one is to hash users as that one did.
+	UserKey       []byte `protobuf:"bytes,2,opt,name=user_key,json=userKey,proto3" json:"user_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -394,6 +396,13 @@ func (*InheritRequest) Descriptor() ([]byte, []int) {
 func (x *InheritRequest) GetWithdrawals() []*SavedWithdrawal {
 	if x != nil {
 		return x.Withdrawals
+	}
+	return nil
+}
+
+func (x *InheritRequest) GetUserKey() []byte {
+	if x != nil {
+		return x.UserKey
 	}
 	return nil
 }
@@ -1326,6 +1335,7 @@ type ControllerCommand struct {
 	//	*ControllerCommand_Inaugurate
 	//	*ControllerCommand_Change
 	//	*ControllerCommand_Save
+	//	*ControllerCommand_UserKey
 	Command       isControllerCommand_Command `protobuf_oneof:"command"`
 	UnixMs        int64                       `protobuf:"varint,5,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1403,6 +1413,15 @@ func (x *ControllerCommand) GetSave() *PolicyState {
 	return nil
 }
 
+func (x *ControllerCommand) GetUserKey() []byte {
+	if x != nil {
+		if x, ok := x.Command.(*ControllerCommand_UserKey); ok {
+			return x.UserKey
+		}
+	}
+	return nil
+}
+
 func (x *ControllerCommand) GetUnixMs() int64 {
 	if x != nil {
 		return x.UnixMs
@@ -1427,11 +1446,18 @@ type ControllerCommand_Save struct {
 	Save *PolicyState `protobuf:"bytes,4,opt,name=save,proto3,oneof"`
 }
 
+type ControllerCommand_UserKey struct {
+	// As in InheritRequest. Version 0.3 does not know it.
+	UserKey []byte `protobuf:"bytes,6,opt,name=user_key,json=userKey,proto3,oneof"`
+}
+
 func (*ControllerCommand_Inaugurate) isControllerCommand_Command() {}
 
 func (*ControllerCommand_Change) isControllerCommand_Command() {}
 
 func (*ControllerCommand_Save) isControllerCommand_Command() {}
+
+func (*ControllerCommand_UserKey) isControllerCommand_Command() {}
 
 // ControllerState is what the log adds up to, apart from the history and the saved policy.
 type ControllerState struct {
@@ -1529,9 +1555,10 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\bcontrols\x18\x01 \x01(\v2\x10.ebb.v1.ControlsR\bcontrols\x12\x16\n" +
 	"\x06config\x18\x02 \x01(\fR\x06config\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x129\n" +
-	"\vwithdrawals\x18\x04 \x03(\v2\x17.ebb.v1.SavedWithdrawalR\vwithdrawals\"K\n" +
+	"\vwithdrawals\x18\x04 \x03(\v2\x17.ebb.v1.SavedWithdrawalR\vwithdrawals\"f\n" +
 	"\x0eInheritRequest\x129\n" +
-	"\vwithdrawals\x18\x01 \x03(\v2\x17.ebb.v1.SavedWithdrawalR\vwithdrawals\"\x11\n" +
+	"\vwithdrawals\x18\x01 \x03(\v2\x17.ebb.v1.SavedWithdrawalR\vwithdrawals\x12\x19\n" +
+	"\buser_key\x18\x02 \x01(\fR\auserKey\"\x11\n" +
 	"\x0fInheritResponse\"\x16\n" +
 	"\x14ClusterStatusRequest\"\xc5\x03\n" +
 	"\rClusterStatus\x12\x16\n" +
@@ -1599,14 +1626,15 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"A\n" +
 	"\x0fHistoryResponse\x12.\n" +
-	"\achanges\x18\x01 \x03(\v2\x14.ebb.v1.LoggedChangeR\achanges\"\xcd\x01\n" +
+	"\achanges\x18\x01 \x03(\v2\x14.ebb.v1.LoggedChangeR\achanges\"\xea\x01\n" +
 	"\x11ControllerCommand\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12 \n" +
 	"\n" +
 	"inaugurate\x18\x02 \x01(\fH\x00R\n" +
 	"inaugurate\x12/\n" +
 	"\x06change\x18\x03 \x01(\v2\x15.ebb.v1.ChangeRequestH\x00R\x06change\x12)\n" +
-	"\x04save\x18\x04 \x01(\v2\x13.ebb.v1.PolicyStateH\x00R\x04save\x12\x17\n" +
+	"\x04save\x18\x04 \x01(\v2\x13.ebb.v1.PolicyStateH\x00R\x04save\x12\x1b\n" +
+	"\buser_key\x18\x06 \x01(\fH\x00R\auserKey\x12\x17\n" +
 	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMsB\t\n" +
 	"\acommand\"\x83\x01\n" +
 	"\x0fControllerState\x12\x16\n" +
@@ -1729,6 +1757,7 @@ func file_ebb_v1_admin_proto_init() {
 		(*ControllerCommand_Inaugurate)(nil),
 		(*ControllerCommand_Change)(nil),
 		(*ControllerCommand_Save)(nil),
+		(*ControllerCommand_UserKey)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -94,10 +94,8 @@ func (QuorumState) EnumDescriptor() ([]byte, []int) {
 }
 
 type QuorumRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Group string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
-	// In a probe: the address of the prober, if its group has a seat for the receiver.
-	FromAddr      string `protobuf:"bytes,2,opt,name=from_addr,json=fromAddr,proto3" json:"from_addr,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,13 +133,6 @@ func (*QuorumRequest) Descriptor() ([]byte, []int) {
 func (x *QuorumRequest) GetGroup() string {
 	if x != nil {
 		return x.Group
-	}
-	return ""
-}
-
-func (x *QuorumRequest) GetFromAddr() string {
-	if x != nil {
-		return x.FromAddr
 	}
 	return ""
 }
@@ -485,12 +476,8 @@ type QuorumRoster struct {
 	// The index of the log entry that made this roster. The founders' is 1.
 	Version uint64        `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Seats   []*QuorumSeat `protobuf:"bytes,2,rep,name=seats,proto3" json:"seats,omitempty"`
-	// The latest addresses that have lost their seats. 48a21cb keeps neither this nor solos.
+	// The latest addresses that have lost their seats. Version 0.2 kept none.
 	Former []string `protobuf:"bytes,3,rep,name=former,proto3" json:"former,omitempty"`
-	// The solos of the node from which the group grew, as of then.
-	Solos []uint64 `protobuf:"fixed64,4,rep,packed,name=solos,proto3" json:"solos,omitempty"`
-	// For a group of one that has since moved or gained seats, but no second voter: its version before those changes.
-	LoneSince uint64 `protobuf:"varint,5,opt,name=lone_since,json=loneSince,proto3" json:"lone_since,omitempty"`
 	// The id of the cluster that this one was imported into. No proposal takes effect once it is set.
 	Successor     string `protobuf:"bytes,6,opt,name=successor,proto3" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -548,20 +535,6 @@ func (x *QuorumRoster) GetFormer() []string {
 	return nil
 }
 
-func (x *QuorumRoster) GetSolos() []uint64 {
-	if x != nil {
-		return x.Solos
-	}
-	return nil
-}
-
-func (x *QuorumRoster) GetLoneSince() uint64 {
-	if x != nil {
-		return x.LoneSince
-	}
-	return 0
-}
-
 func (x *QuorumRoster) GetSuccessor() string {
 	if x != nil {
 		return x.Successor
@@ -572,7 +545,8 @@ func (x *QuorumRoster) GetSuccessor() string {
 type QuorumStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Addr  string                 `protobuf:"bytes,1,opt,name=addr,proto3" json:"addr,omitempty"`
-	// Random, and shared by a group's nodes. Zero until the node has belonged to one.
+	// The random number of the node's history, which an override or a rebuild changes. Zero until it has belonged to a group.
+	// The group's name is the first of the forks' parents, or else this number.
 	Cluster uint64      `protobuf:"fixed64,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Id      uint64      `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`
 	State   QuorumState `protobuf:"varint,4,opt,name=state,proto3,enum=ebb.v1.QuorumState" json:"state,omitempty"`
@@ -597,7 +571,7 @@ type QuorumStatus struct {
 	Forks     []*QuorumFork   `protobuf:"bytes,17,rep,name=forks,proto3" json:"forks,omitempty"`
 	// The nodes that its configuration names.
 	Peers []string `protobuf:"bytes,18,rep,name=peers,proto3" json:"peers,omitempty"`
-	// The database is durable up to here. 48a21cb does not say.
+	// The database is durable up to here.
 	FlushedIndex *uint64 `protobuf:"varint,19,opt,name=flushed_index,json=flushedIndex,proto3,oneof" json:"flushed_index,omitempty"`
 	// About how long its recent syncs of the log took.
 	SyncMs uint64 `protobuf:"varint,20,opt,name=sync_ms,json=syncMs,proto3" json:"sync_ms,omitempty"`
@@ -1156,7 +1130,7 @@ type QuorumIdentity struct {
 	Forks []*QuorumFork `protobuf:"bytes,6,rep,name=forks,proto3" json:"forks,omitempty"`
 	// No log that ends before this may lead the cluster.
 	Owed *QuorumPosition `protobuf:"bytes,7,opt,name=owed,proto3" json:"owed,omitempty"`
-	// A random mark for each of the latest times that the node has started as a group of one.
+	// Version 0.3 left marks here while the node was a group of one.
 	Solos []uint64 `protobuf:"fixed64,8,rep,packed,name=solos,proto3" json:"solos,omitempty"`
 	// The id of the cluster that this folder was imported into.
 	Successor     string `protobuf:"bytes,9,opt,name=successor,proto3" json:"successor,omitempty"`
@@ -1270,7 +1244,7 @@ type QuorumFrame struct {
 	Restart bool           `protobuf:"varint,6,opt,name=restart,proto3" json:"restart,omitempty"`
 	Entries []*QuorumEntry `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
 	// CRC-32 (IEEE) of all that comes before this field, which is the last. It confirms a
-	// repair. 48a21cb does not write it.
+	// repair. Version 0.2 did not write it.
 	SecondChecksum *uint32 `protobuf:"fixed32,8,opt,name=second_checksum,json=secondChecksum,proto3,oneof" json:"second_checksum,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1488,11 +1462,9 @@ func (x *QuorumApplied) GetRoster() *QuorumRoster {
 type QuorumRosterChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero matches any roster.
-	BaseVersion uint64        `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
-	Seats       []*QuorumSeat `protobuf:"bytes,2,rep,name=seats,proto3" json:"seats,omitempty"`
-	// Set when a group of one grows.
-	Solos         []uint64 `protobuf:"fixed64,3,rep,packed,name=solos,proto3" json:"solos,omitempty"`
-	Successor     string   `protobuf:"bytes,4,opt,name=successor,proto3" json:"successor,omitempty"`
+	BaseVersion   uint64        `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	Seats         []*QuorumSeat `protobuf:"bytes,2,rep,name=seats,proto3" json:"seats,omitempty"`
+	Successor     string        `protobuf:"bytes,4,opt,name=successor,proto3" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1541,13 +1513,6 @@ func (x *QuorumRosterChange) GetSeats() []*QuorumSeat {
 	return nil
 }
 
-func (x *QuorumRosterChange) GetSolos() []uint64 {
-	if x != nil {
-		return x.Solos
-	}
-	return nil
-}
-
 func (x *QuorumRosterChange) GetSuccessor() string {
 	if x != nil {
 		return x.Successor
@@ -1559,10 +1524,9 @@ var File_ebb_v1_quorum_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_quorum_proto_rawDesc = "" +
 	"\n" +
-	"\x13ebb/v1/quorum.proto\x12\x06ebb.v1\"B\n" +
+	"\x13ebb/v1/quorum.proto\x12\x06ebb.v1\"+\n" +
 	"\rQuorumRequest\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1b\n" +
-	"\tfrom_addr\x18\x02 \x01(\tR\bfromAddr\"\r\n" +
+	"\x05group\x18\x01 \x01(\tR\x05groupJ\x04\b\x02\x10\x03\"\r\n" +
 	"\vQuorumReply\"b\n" +
 	"\x13QuorumRetireRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1c\n" +
@@ -1583,15 +1547,12 @@ const file_ebb_v1_quorum_proto_rawDesc = "" +
 	"QuorumSeat\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05voter\x18\x03 \x01(\bR\x05voter\"\xbd\x01\n" +
+	"\x05voter\x18\x03 \x01(\bR\x05voter\"\x94\x01\n" +
 	"\fQuorumRoster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
 	"\x05seats\x18\x02 \x03(\v2\x12.ebb.v1.QuorumSeatR\x05seats\x12\x16\n" +
-	"\x06former\x18\x03 \x03(\tR\x06former\x12\x14\n" +
-	"\x05solos\x18\x04 \x03(\x06R\x05solos\x12\x1d\n" +
-	"\n" +
-	"lone_since\x18\x05 \x01(\x04R\tloneSince\x12\x1c\n" +
-	"\tsuccessor\x18\x06 \x01(\tR\tsuccessor\"\xde\x05\n" +
+	"\x06former\x18\x03 \x03(\tR\x06former\x12\x1c\n" +
+	"\tsuccessor\x18\x06 \x01(\tR\tsuccessorJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xde\x05\n" +
 	"\fQuorumStatus\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x0e\n" +
@@ -1678,12 +1639,11 @@ const file_ebb_v1_quorum_proto_rawDesc = "" +
 	"\rQuorumApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12,\n" +
-	"\x06roster\x18\x03 \x01(\v2\x14.ebb.v1.QuorumRosterR\x06roster\"\x95\x01\n" +
+	"\x06roster\x18\x03 \x01(\v2\x14.ebb.v1.QuorumRosterR\x06roster\"\x85\x01\n" +
 	"\x12QuorumRosterChange\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12(\n" +
-	"\x05seats\x18\x02 \x03(\v2\x12.ebb.v1.QuorumSeatR\x05seats\x12\x14\n" +
-	"\x05solos\x18\x03 \x03(\x06R\x05solos\x12\x1c\n" +
-	"\tsuccessor\x18\x04 \x01(\tR\tsuccessor*\xfe\x01\n" +
+	"\x05seats\x18\x02 \x03(\v2\x12.ebb.v1.QuorumSeatR\x05seats\x12\x1c\n" +
+	"\tsuccessor\x18\x04 \x01(\tR\tsuccessorJ\x04\b\x03\x10\x04*\xfe\x01\n" +
 	"\vQuorumState\x12\x1c\n" +
 	"\x18QUORUM_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12QUORUM_STATE_EMPTY\x10\x01\x12\x19\n" +
