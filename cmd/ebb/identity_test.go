@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -15,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	"github.com/lanternfeed/ebb/internal/value/token"
 	"github.com/lanternfeed/ebb/transport"
@@ -175,6 +178,9 @@ func withAndWithoutAnID(t *testing.T, test func(t *testing.T, told bool)) {
 	t.Parallel()
 	for name, told := range map[string]bool{"told the id": true, "told no id": false} {
 		t.Run(name, func(t *testing.T) {
+			if !told {
+				slowtest.Sweep(t)
+			}
 			t.Parallel()
 			test(t, told)
 		})
@@ -292,6 +298,28 @@ func TestAClusterOfThreeMovesIntoOneOfFiveUnderLoadThoughTheImportIsKilled(t *te
 		t.Errorf("a token of the source: %v", err)
 	}
 	expect(t, exitFailed, "retired", "import", "--from", five.list(), "--server", three.list())
+}
+
+func TestOutcomesThatArePostedToAnotherClusterAreToBeSentAgain(t *testing.T) {
+	t.Parallel()
+	config := writeFile(t, "ebb.yaml", modelConfig)
+	own, other := startPilot(t, config, transport.Config{}), startPilot(t, config, transport.Config{})
+	front, id := startService(t, transport.Config{}, callOverHTTP, own.Relay), strings.TrimSpace(expect(t, 0, "c1-", "id", "--server", own.Server))
+	eventually(t, "a token", func() bool { return front.token.Load() != nil })
+	for _, c := range []struct {
+		to            serverAddrs
+		header, words string
+		code          int
+	}{{other, "", "send it to its own", 503}, {other, id, "belongs to another cluster", 503}, {own, id, `"recorded":1`, 200}} {
+		post := must(http.NewRequest(http.MethodPost, c.to.HTTP+"/v1/outcomes", strings.NewReader(`{"outcomes":[{"token":"`+*front.token.Load()+`","outcome":1}]}`)))
+		post.Header.Set("Ebb-Cluster", c.header)
+		resp, err := http.DefaultClient.Do(post)
+		must(0, err)
+		if body := string(must(io.ReadAll(resp.Body))); resp.StatusCode != c.code || !strings.Contains(body, c.words) {
+			t.Errorf("%+v: %d %s", c, resp.StatusCode, body)
+		}
+		resp.Body.Close()
+	}
 }
 
 func TestARollingUpgradeUnderLoadFailsNoRequestAndLosesNoRecord(t *testing.T) {

@@ -113,10 +113,13 @@ func (c *serverCmd) Run(ctx context.Context, out *console) error {
 // settleTime is how long a server may take to find its feet before it is given advice.
 const settleTime = 2 * time.Second
 
-// advise warns of the two ways in which a server silently does not do what was meant.
+// advise warns of the ways in which a server silently does not do what was meant.
 func (c *serverCmd) advise(ctx context.Context, node *server.Server, cluster *admin.Client, fromFile []byte) {
 	if !wait.Sleep(ctx, settleTime) {
 		return
+	}
+	if id := node.ID(); id.Known() && c.Cluster == "" && !c.Bootstrap {
+		slog.Warn("this server has not been given its cluster's id; set EBB_CLUSTER on every server, command, client and gate", "cluster", id)
 	}
 	for group, member := range node.Stats().Members {
 		if member.State == "empty" {

@@ -8,11 +8,13 @@ import (
 	"github.com/lanternfeed/ebb/internal/ops/server"
 	"github.com/lanternfeed/ebb/internal/ops/statuspage"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/wire/identity"
 	"github.com/lanternfeed/ebb/transport"
 )
 
 // serverSite is what `ebb server` serves over HTTP.
 type serverSite struct {
+	id      func() identity.ID
 	metrics metrics.Server
 	cluster *admin.Client       // on a controller
 	page    *statuspage.Page    // on a controller
@@ -20,7 +22,7 @@ type serverSite struct {
 }
 
 func newServerSite(cfg server.Config, node *server.Server) *serverSite {
-	site := &serverSite{metrics: metrics.Server{
+	site := &serverSite{id: node.ID, metrics: metrics.Server{
 		Stats: node.Stats,
 		Seats: map[string]int{admin.ControllerGroup: len(cfg.Controllers), admin.LedgerGroup: len(cfg.Ledgers)},
 	}}
@@ -41,7 +43,18 @@ func (s *serverSite) routes() http.Handler {
 		mux.Handle("GET /", transport.Require(s.page.Handler(), readers...))
 	}
 	if s.ledger != nil {
-		mux.Handle("POST /v1/outcomes", transport.Require(ledgerclient.OutcomeHandler(s.ledger), transport.Recorder))
+		mux.Handle("POST /v1/outcomes", transport.Require(s.ownCluster(ledgerclient.OutcomeHandler(s.ledger)), transport.Recorder))
 	}
 	return mux
+}
+
+// ownCluster refuses a request whose Ebb-Cluster header names another cluster.
+func (s *serverSite) ownCluster(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := s.id().Accept(r.Header.Get("Ebb-Cluster")); err != nil {
+			ledgerclient.Defer(w, err)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/control/lease"
+	"github.com/lanternfeed/ebb/internal/value/token"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -107,6 +108,8 @@ func (s *store) Apply(db pebble.Reader, batch *pebble.Batch, data []byte) ([]byt
 		if next.state.Leaders++; len(next.state.GetKey()) == 0 {
 			next.state.Key = c.Inaugurate
 		}
+	case *ebbv1.ControllerCommand_UserKey:
+		next.state.Key = token.Succeed(c.UserKey, next.state.GetKey())
 	case *ebbv1.ControllerCommand_Save:
 		// A save that comes late must not take the horizon back. One without any revives nothing.
 		if h := c.Save.GetHorizon(); h == nil || !lease.VersionFrom(h).Before(lease.VersionFrom(next.saved.GetHorizon())) {

@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/quorum"
@@ -42,7 +44,16 @@ func (s adminService) Inherit(ctx context.Context, req *ebbv1.InheritRequest) (*
 	if err := transport.CheckContext(ctx, transport.Operator); err != nil {
 		return nil, err
 	}
-	if err := s.c.save(ctx, func(now mono.Time, t *term) bool { return t.Inherit(now, req.GetWithdrawals()) }); err != nil {
+	if key := req.GetUserKey(); len(key) > 0 && len(key) < keySize {
+		return nil, status.Errorf(codes.InvalidArgument, "a key has at least %d bytes", keySize)
+	}
+	err := s.c.save(ctx, func(now mono.Time, t *term) bool {
+		return len(req.GetWithdrawals()) == 0 || t.Inherit(now, req.GetWithdrawals())
+	})
+	if err == nil && len(req.GetUserKey()) > 0 {
+		_, err = s.c.propose(ctx, &ebbv1.ControllerCommand{Command: &ebbv1.ControllerCommand_UserKey{UserKey: req.GetUserKey()}})
+	}
+	if err != nil {
 		return nil, s.redirect(err.Error())
 	}
 	return &ebbv1.InheritResponse{}, nil

@@ -143,7 +143,8 @@ func (c *Controller) decide(f func(now mono.Time, t *term)) bool {
 	if t == nil {
 		return false
 	}
-	if s := c.store.snapshot(); s.state.GetControls().GetLastChange() > t.controls.GetLastChange() {
+	s := c.store.snapshot()
+	if t.SetKey(s.state.GetKey()); s.state.GetControls().GetLastChange() > t.controls.GetLastChange() {
 		parsed := t.settings.Config
 		if s.state.GetControls().GetConfigChange() != t.controls.GetConfigChange() {
 			parsed = nil

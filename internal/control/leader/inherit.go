@@ -18,3 +18,6 @@ func (l *Leader) Inherit(now mono.Time, withdrawn []*ebbv1.SavedWithdrawal) bool
 	l.save.Withdrawals = all
 	return true
 }
+
+// SetKey replaces the key that tokens are signed with, as an import does.
+func (l *Leader) SetKey(key []byte) { l.key = key }

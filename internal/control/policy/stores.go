@@ -29,7 +29,7 @@ type storeState struct {
 	reads                                     []*pb.Sketch // of the last steps
 
 	// readers has when each endpoint last read the store, or offered a plan that does.
-	readers map[string]mono.Time
+	readers  map[string]mono.Time
 	distance window.Distance
 }
 

@@ -113,7 +113,7 @@ func (r *Relay) greet(raw net.Conn, p *peer) error {
 	if p.gate = hello.GetGate() != nil; p.gate {
 		role = transport.Gate
 	}
-	if err := errors.Join(transport.Check(raw, role), r.checkCluster(hello.GetCluster()), raw.SetReadDeadline(time.Time{})); err != nil {
+	if err := errors.Join(transport.Check(raw, role), r.cfg.Pin.ID().Accept(hello.GetCluster()), raw.SetReadDeadline(time.Time{})); err != nil {
 		return err
 	}
 	p.notRecorder = transport.Check(raw, transport.Recorder)
@@ -125,25 +125,13 @@ func (r *Relay) greet(raw net.Conn, p *peer) error {
 	return err
 }
 
-// checkCluster fails if a peer states an id that is not known to be this relay's.
-func (r *Relay) checkCluster(stated string) error {
-	want, err := identity.Parse(stated)
-	switch own := r.cfg.Pin.ID(); {
-	case !want.Known() || own.Matches(want):
-		return err
-	case own.Differs(want):
-		return identity.Stranger(own, want)
-	}
-	return errors.New("this relay has not found its cluster yet")
-}
-
 // dispatch hands the desk a connection that carries extra work, and returns why that ended.
 func (r *Relay) dispatch(raw net.Conn, conn *link.Conn, body []byte) error {
 	var hello ebbv1.DispatchHello
 	if err := errors.Join(proto.Unmarshal(body, &hello), transport.Check(raw, transport.Client), raw.SetReadDeadline(time.Time{})); err != nil {
 		return err
 	}
-	if err := r.checkCluster(hello.GetCluster()); err != nil {
+	if err := r.cfg.Pin.ID().Accept(hello.GetCluster()); err != nil {
 		return err
 	}
 	return r.desk.Serve(conn, &hello)

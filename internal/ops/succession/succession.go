@@ -164,8 +164,12 @@ func (i Import) inherit(ctx context.Context, source *pb.Bequest, result *Result)
 	if limit := controls.GetLimit(); err == nil && limit < target.GetControls().GetLimit() {
 		err = change(controls.GetLastChange(), &pb.ChangeRequest{Kind: pb.ChangeKind_CHANGE_KIND_LIMIT, Limit: limit, Why: "imported"})
 	}
-	if result.Withdrawals = len(source.GetWithdrawals()); err == nil && result.Withdrawals > 0 {
-		err = to.Inherit(ctx, source.GetWithdrawals())
+	var userKey []byte
+	if result.Estimates { // The target has recorded no user of its own.
+		userKey = source.GetKey()
+	}
+	if result.Withdrawals = len(source.GetWithdrawals()); err == nil {
+		err = to.Inherit(ctx, source.GetWithdrawals(), userKey)
 	}
 	takes, refusal := i.takesConfig(source.GetConfig(), target.GetConfig())
 	if err = errors.Join(err, refusal); err == nil && takes {

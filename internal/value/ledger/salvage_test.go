@@ -75,9 +75,9 @@ func TestEachPassOfACopyBringsOnlyWhatIsNew(t *testing.T) {
 	t.Parallel()
 	from, to, source := newCluster(t, 1), newCluster(t, 3), newSource(1)
 	copier := ledgerclient.Copier{From: from.client, To: to.client}
-	for _, batches := range []int{40, 1, 0, 9, 2} {
+	for pass, batches := range []int{40, 1, 0, 9, 2} {
 		for range batches {
-			from.send(source.entries(smallLayout.blockRows/4, time.Now()))
+			from.send(source.entries(smallLayout.blockRows/4, time.Now().Add(-time.Duration(pass)*time.Hour)))
 		}
 		if done := must(copier.Pass(patient(t))); done.AlreadyPresent > uint64(smallLayout.blockRows) || !done.EstimatesRestored {
 			t.Errorf("after %d batches: %v", batches, done)

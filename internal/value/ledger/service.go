@@ -191,12 +191,6 @@ func (s service) restoreEnd(ctx context.Context, end *ebbv1.ScanEnd) (*ebbv1.Res
 	if err := checkPruneTime(end.GetPrunedBefore(), s.cfg.WallClock().Unix()); err != nil {
 		return nil, err
 	}
-	// An older node would stop at this command.
-	for _, node := range s.disk.peers.DescribeAll(ctx, s.group.Voters(), peerInterval).Nodes {
-		if node.Info != nil && command(node.Info.GetLastCommand()) < commandAdopt {
-			return nil, status.Errorf(codes.FailedPrecondition, "the records are restored, but the estimates cannot be until %s is upgraded", node.Addr)
-		}
-	}
 	date := be.AppendUint64(nil, uint64(max(end.GetNewest(), end.GetPrunedBefore())))
 	adoption, err := s.propose(ctx, commandAdopt.with(uint64(end.GetPrunedBefore()), append(date, end.GetEstimatorsSha256()...)))
 	if err != nil {

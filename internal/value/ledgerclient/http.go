@@ -155,6 +155,9 @@ func parseOutcomes(body io.Reader) ([]*ebbv1.LedgerEntry, error) {
 	return entries, nil
 }
 
+// Defer answers a POST of outcomes so that the caller sends it again.
+func Defer(w http.ResponseWriter, why error) { fail(w, http.StatusServiceUnavailable, why) }
+
 func fail(w http.ResponseWriter, code int, err error) {
 	if code >= http.StatusInternalServerError {
 		w.Header().Set("Retry-After", "1")

@@ -2,6 +2,7 @@ package ledgerclient
 
 import (
 	"context"
+	"time"
 
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -12,7 +13,8 @@ type Copier struct {
 	From, To *Client
 	Progress func(done, total uint64)
 
-	next uint64 // the first block that may have records which no pass has seen
+	next   uint64 // the first block that may have records which no pass has seen
+	newest int64  // the latest time of issue so far, which dates the estimates even if a pass has only older records
 }
 
 // Pass copies all that the source has acknowledged since the last pass began, as Restore would.
@@ -21,6 +23,9 @@ func (c *Copier) Pass(ctx context.Context) (*ebbv1.RestoreResponse, error) {
 	done, err := c.To.restore(ctx, RestoreOptions{}, func(visit partVisitor) error {
 		return c.From.parts(ctx, Query{Progress: c.Progress, fromBlock: c.next}, func(part *ebbv1.ScanPart, rows *block.Block) error {
 			next = max(next, part.GetHead().GetNextBlock())
+			if c.newest = max(c.newest, newestUpTo(rows, time.Now().Unix())); part.GetEnd() != nil {
+				part.GetEnd().Newest = c.newest
+			}
 			return visit(part, rows)
 		})
 	})

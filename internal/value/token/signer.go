@@ -45,18 +45,32 @@ type Signer struct {
 
 // scratch keeps the keyed hash's set-up and all buffers off the request path.
 type scratch struct {
-	mac  hash.Hash
-	mark [markSize]byte
-	seq  uint64 // the last one issued here
-	raw  [maxRaw]byte
-	sum  [sha256.Size]byte
-	text [MaxLen]byte
+	mac   hash.Hash
+	users hash.Hash
+	mark  [markSize]byte
+	seq   uint64 // the last one issued here
+	raw   [maxRaw]byte
+	sum   [sha256.Size]byte
+	text  [MaxLen]byte
 }
 
-func (w *scratch) sign(message []byte) []byte {
-	w.mac.Reset()
-	w.mac.Write(message)
-	return w.mac.Sum(w.sum[:0])[:macSize]
+func (w *scratch) sign(message []byte) []byte { return w.hash(w.mac, message) }
+
+func (w *scratch) hash(keyed hash.Hash, message []byte) []byte {
+	keyed.Reset()
+	keyed.Write(message)
+	return keyed.Sum(w.sum[:0])[:macSize]
+}
+
+// userKeySize is how much of the start of a key goes into users' hashes.
+const userKeySize = 32
+
+func userKey(key []byte) []byte { return key[:min(len(key), userKeySize)] }
+
+// Succeed returns the key of a cluster that had own, and takes over from one that had earlier. It hashes users
+// as earlier does, so that estimates do not count one user as two, but the earlier cluster cannot verify its tokens.
+func Succeed(earlier, own []byte) []byte {
+	return slices.Concat(userKey(earlier), own[max(len(own)-userKeySize, 0):])
 }
 
 // NewSigner returns a Signer for a secret key, which should be 32 random bytes.
@@ -72,6 +86,7 @@ func (s *Signer) lock() *stripe.Stripe[scratch] {
 	held := s.scratch.Lock()
 	if held.Value.mac == nil {
 		held.Value.mac, held.Value.mark = hmac.New(sha256.New, s.key), s.mark
+		held.Value.users = hmac.New(sha256.New, userKey(s.key))
 	}
 	return held
 }
@@ -89,7 +104,7 @@ func (s *Signer) Issue(a Assignment, user string) string {
 	}
 	w.seq++
 	a.ID = ID{Source: s.source, Seq: w.seq}
-	a.User = le.Uint64(w.sign(append(append(w.raw[:0], userDomain), user...)))
+	a.User = le.Uint64(w.hash(w.users, append(append(w.raw[:0], userDomain), user...)))
 	return w.token(&a)
 }
 

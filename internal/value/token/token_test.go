@@ -1,6 +1,7 @@
 package token_test
 
 import (
+	"bytes"
 	"errors"
 	"math"
 	"net/url"
@@ -160,5 +161,18 @@ func TestIDsFromManyGoroutinesAreDistinctAndDense(t *testing.T) {
 	unused := int(seqs[len(seqs)-1]) - len(seqs)
 	if distinct := len(slices.Compact(seqs)); distinct != callers*each || unused > 64*(2*runtime.GOMAXPROCS(0)+1) {
 		t.Errorf("%d distinct IDs of %d, and %d unused", distinct, callers*each, unused)
+	}
+}
+
+func TestASuccessorHashesUsersAlikeAndSignsApart(t *testing.T) {
+	first, second, third := bytes.Repeat([]byte{1}, 32), bytes.Repeat([]byte{2}, 32), bytes.Repeat([]byte{3}, 32)
+	earlier, heir := token.NewSigner(first), token.Succeed(token.Succeed(first, second), third)
+	issued := token.NewSigner(heir).Issue(typical, "ann")
+	before, _ := token.Parse(earlier.Issue(typical, "ann"))
+	if after, _ := token.Parse(issued); after.User != before.User || !bytes.Equal(token.Succeed(first, heir), heir) {
+		t.Errorf("the user %x has become %x, or a second import changes the key", before.User, after.User)
+	}
+	if _, err := earlier.Verify(issued); !errors.Is(err, token.ErrForeign) {
+		t.Errorf("the earlier cluster says %v", err)
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // ErrStranger is why a server is passed over, or refuses a call.
-var ErrStranger = errors.New("it belongs to another cluster")
+var ErrStranger = errors.New("the server belongs to another cluster")
 
 // Stranger returns the error for a server that is of the cluster got, and not of want.
 func Stranger(got, want ID) error {
@@ -17,6 +17,17 @@ func Stranger(got, want ID) error {
 		return fmt.Errorf("%w, for all that the caller knows: %v", ErrStranger, got)
 	}
 	return fmt.Errorf("%w: %v, not %v", ErrStranger, got, want)
+}
+
+// Accept is for a server of the cluster id. It fails if a caller states an id that is not known to be the same.
+func (id ID) Accept(stated string) error {
+	switch want, err := Parse(stated); {
+	case !want.Known() || id.Matches(want):
+		return err
+	case id.Differs(want):
+		return Stranger(id, want)
+	}
+	return errors.New("the server has not found its cluster yet")
 }
 
 func header(group string) string { return "ebb-" + group }
