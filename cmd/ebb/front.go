@@ -58,14 +58,12 @@ func (c *frontCmd) Run(ctx context.Context, out *console) error {
 	if reachesItself(l, backend.Host) {
 		return badInput(fmt.Errorf("--backend %s is the front's own address", c.Backend))
 	}
-	cfg := ebb.FromEnv()
-	cfg.Relays, cfg.Transport = strings.Fields(strings.Join(c.Relays, " ")), c.transport()
-	client, err := ebb.New(cfg)
+	client, err := c.newClient(c.Relays)
 	if err != nil {
 		return badInput(err)
 	}
 	defer client.Close()
-	web, webListener, err := c.transport().HTTPServer(c.HTTP, frontRoutes(ctx, client))
+	web, webListener, err := c.transport().HTTPServer(c.HTTP, clientRoutes(ctx, client))
 	if err != nil {
 		return badInput(fmt.Errorf("--http: %w", err))
 	}
@@ -93,6 +91,13 @@ func (c *frontCmd) Run(ctx context.Context, out *console) error {
 	return running.Wait()
 }
 
+// newClient starts the SDK inside a sidecar.
+func (f securityFlags) newClient(relays addrList) (*ebb.Client, error) {
+	cfg := ebb.FromEnv()
+	cfg.Relays, cfg.Transport = strings.Fields(strings.Join(relays, " ")), f.transport()
+	return ebb.New(cfg)
+}
+
 // listen leaves loopback in plain text, so that the model client beside a front needs no certificate.
 func (c *frontCmd) listen(scheme string) (net.Listener, error) {
 	addr, err := net.ResolveTCPAddr("tcp", c.Listen)
@@ -116,8 +121,8 @@ func reachesItself(l net.Listener, backend string) bool {
 	return port == fmt.Sprint(own.Port) && (ip.Equal(own.IP) || ip.IsLoopback() && own.IP.IsUnspecified())
 }
 
-// frontRoutes are ready until ctx ends. Baseline needs no lease, so readiness does not wait for one.
-func frontRoutes(ctx context.Context, client *ebb.Client) http.Handler {
+// clientRoutes are ready until ctx ends. Baseline needs no lease, so readiness does not wait for one.
+func clientRoutes(ctx context.Context, client *ebb.Client) http.Handler {
 	mux := newMux(func() bool { return ctx.Err() == nil }, ebbprom.Client(client))
 	for path, off := range map[string]bool{"/off": true, "/on": false} {
 		mux.Handle("POST "+path, localCall(func() { client.SetOff(off) }, transport.Client))

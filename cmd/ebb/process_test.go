@@ -70,12 +70,12 @@ func spawn(t testing.TB, env []string, program string, args ...string) *process 
 	return spawnCmd(t, env, exec.Command(program, args...))
 }
 
-// spawnCmd keeps the standard error that cmd has been given, if any.
+// spawnCmd keeps the standard output and error that cmd has been given, if any.
 func spawnCmd(t testing.TB, env []string, cmd *exec.Cmd) *process {
 	t.Helper()
 	p, args := &process{t: t, cmd: cmd, ended: make(chan struct{})}, cmd.Args[1:]
 	p.cmd.Env = append(append(os.Environ(), "GORACE=atexit_sleep_ms=0"), env...)
-	p.cmd.Stdout, p.cmd.Stderr = &p.stdout, cmp.Or[io.Writer](cmd.Stderr, &p.stderr)
+	p.cmd.Stdout, p.cmd.Stderr = cmp.Or[io.Writer](cmd.Stdout, &p.stdout), cmp.Or[io.Writer](cmd.Stderr, &p.stderr)
 	p.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := p.cmd.Start(); err != nil {
 		t.Fatal(err)

@@ -32,7 +32,9 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 	in.Deadline = deadline(ctx, in.Deadline, now.Sub(start))
 	in.Has = func(plan string) bool { return plans.named(plan) != nil }
 	in.Barred = c.script.Barred != nil && c.script.Barred(ctx)
-	d := c.decide(now, &in)
+	remote, _ := ctx.(*Remote)
+	process := remote.process()
+	d := c.decide(now, &in, process)
 	place.VetTime(&d, now.Sub(start))
 	if c.script.Decided != nil {
 		c.script.Decided(ctx, d.Cutoff)
@@ -47,8 +49,11 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 
 	var err error
 	res.Value, err = baseline(c.watchReads(ctx, d.Terms, in.Endpoint))
+	if remote != nil && extra != nil {
+		extra.awaitRemote(remote)
+	}
 	baselineDone := mono.Quick()
-	c.meterCores(baselineDone, d.Terms, &in)
+	c.meterCores(baselineDone, d.Terms, &in, process)
 	replied, ending := baselineDone, d.Reason
 	if extra != nil {
 		if ending, res.Err = extra.await(baselineDone, err); ending == choose.Enhanced && extra.vetoed(baselineDone) {
@@ -60,19 +65,31 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 		d, ending, res.Plan = extra.account(ending)
 	}
 
+	reply := Reply{Took: baselineDone.Sub(start), Held: replied.Sub(baselineDone), BaselineFailed: err != nil}
+	if remote != nil {
+		reply, ending = c.settle(remote, &d, &in, Verdict{Ending: ending, Plan: res.Plan, Err: res.Err})
+	} else if err == nil {
+		reply.Token = c.sign(&d, in.User, ending)
+	}
+
 	res.Ending = ending
-	c.tally.add(d.About, ending, replied.Sub(baselineDone))
+	c.tally.add(d.About, ending, reply.Held)
 	c.noteTrouble(d.About, ending, res.Err)
-	if err == nil { // A failure's time says nothing of baseline's tail, and it has no outcome.
-		c.meter.Observe(&in, d, baselineDone.Sub(start), ending, replied.Sub(baselineDone))
-		res.Token = c.issue(&d, in.User, ending)
-	} else {
+	switch {
+	case reply.Lost:
+	case reply.BaselineFailed: // A failure's time says nothing of baseline's tail, and it has no outcome.
 		c.meter.Failed(&in, d, ending)
+	default:
+		c.meter.Observe(&in, d, reply.Took, ending, reply.Held)
+		// With no notice, only the tokens that get an outcome would be counted, and value would be inflated.
+		if reply.Token != "" && c.session.Assigned(reply.Token) {
+			res.Token = reply.Token
+		}
 	}
 	return res, err
 }
 
-func (c *Client) decide(now mono.Time, in *choose.Input) (d choose.Decision) {
+func (c *Client) decide(now mono.Time, in *choose.Input, process *Process) (d choose.Decision) {
 	if c.off.Load() {
 		return choose.Decision{Reason: choose.Off}
 	}
@@ -81,7 +98,7 @@ func (c *Client) decide(now mono.Time, in *choose.Input) (d choose.Decision) {
 		d = c.script.Decide(new(*in)) // A copy, or every request's would be on the heap.
 	} else {
 		if !c.script.Unstalled {
-			in.Stalls = processPulse.stalls.Load()
+			in.Stalls = process.stalls.Load()
 		}
 		if d = c.chooser.Decide(now, in, rand.Uint64()); d.Plan != nil || d.Reason == choose.Starved {
 			processPulse.want()
@@ -100,8 +117,8 @@ func (c *Client) vet(d *choose.Decision) {
 	}
 }
 
-// issue returns the reply's token, and tells the ledger that it exists.
-func (c *Client) issue(d *choose.Decision, user string, ending choose.Reason) string {
+// sign returns the token for a reply, which may carry it only if the ledger is told.
+func (c *Client) sign(d *choose.Decision, user string, ending choose.Reason) string {
 	if d.Assignment.SampleRate == 0 {
 		return ""
 	}
@@ -110,9 +127,5 @@ func (c *Client) issue(d *choose.Decision, user string, ending choose.Reason) st
 		return ""
 	}
 	d.Assignment.Delivered = ending == choose.Enhanced
-	// With no notice, only the tokens that get an outcome would be counted, and value would be inflated.
-	if token := signer.Issue(d.Assignment, user); token != "" && c.session.Assigned(token) {
-		return token
-	}
-	return ""
+	return signer.Issue(d.Assignment, user)
 }

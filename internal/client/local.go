@@ -18,7 +18,7 @@ type turnKey struct{}
 
 // Local runs a stage in this process. ebb.Local documents it.
 func Local(ctx context.Context, stage string, work func(context.Context) error) error {
-	return inLocalStage(ctx, stage, func() (cpu time.Duration, err error) {
+	return processPulse.Local(ctx, stage, func() (cpu time.Duration, err error) {
 		if ctx.Value(turnKey{}) != nil { // It has a core, and the outer stage is charged.
 			return 0, work(ctx)
 		}
@@ -29,11 +29,6 @@ func Local(ctx context.Context, stage string, work func(context.Context) error) 
 		defer func() { cpu = turn.End() }()
 		return 0, work(context.WithValue(ctx, turnKey{}, turn))
 	})
-}
-
-// Spent is Local for work that another process has done.
-func Spent(ctx context.Context, stage string, cpu time.Duration) error {
-	return inLocalStage(ctx, stage, func() (time.Duration, error) { return cpu, nil })
 }
 
 // Yield is ebb.Yield.
@@ -67,12 +62,12 @@ func inLocalStage(ctx context.Context, name string, work func() (cpu time.Durati
 }
 
 // meterCores offers the process's spare CPU to the local pools that a request could use.
-func (c *Client) meterCores(now mono.Time, terms *choose.Compiled, in *choose.Input) {
-	if !terms.Has(choose.Local) || !cores.Due(now) {
+func (c *Client) meterCores(now mono.Time, terms *choose.Compiled, in *choose.Input, p *Process) {
+	if !terms.Has(choose.Local) || !p.cores.Due(now) {
 		return
 	}
-	if pools := terms.LocalPools(in); len(pools) > 0 {
-		use := cores.Use(now)
+	if pools, load := terms.LocalPools(in), p.loadNow(); len(pools) > 0 && load != nil {
+		use := p.cores.Use(now, *load)
 		for _, pool := range pools {
 			c.meter.Use(pool, use)
 		}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
-	"github.com/lanternfeed/ebb/internal/client/choose"
 )
 
 // The pulse beats every pulseEvery, until pulseBeats have passed with no plan wanted.
@@ -13,8 +12,7 @@ const pulseEvery, pulseBeats = 10 * time.Millisecond, 100
 
 // pulse times the process's own lateness, with a timer like those that end holds.
 type pulse struct {
-	// stalls is nil until there has been one.
-	stalls  atomic.Pointer[choose.Stalls]
+	Process
 	wanted  atomic.Bool
 	beating atomic.Bool
 }
@@ -48,12 +46,4 @@ func (p *pulse) beat(left int) {
 	})
 }
 
-func (p *pulse) note(due, now mono.Time) {
-	var before choose.Stalls
-	if s := p.stalls.Load(); s != nil {
-		before = *s
-	}
-	if after, counts := before.With(now, now.Sub(due)); counts {
-		p.stalls.Store(new(after))
-	}
-}
+func (p *pulse) note(due, now mono.Time) { p.Stalled(now, now.Sub(due)) }

@@ -28,7 +28,7 @@ func TestAClientThatIsShortOfCPUStopsStartingPlans(t *testing.T) {
 		})
 	}
 	for end := time.Now().Add(30 * time.Second); time.Now().Before(end); {
-		if c.decide(mono.Now(), &choose.Input{Deadline: 20 * time.Millisecond}).Reason == choose.Starved {
+		if c.decide(mono.Now(), &choose.Input{Deadline: 20 * time.Millisecond}, &processPulse.Process).Reason == choose.Starved {
 			return
 		}
 	}

@@ -51,6 +51,7 @@ func (r *race[T]) pursueLocked() {
 	}
 	notePlanned(r.ctx)
 	a := r.client.newAttempt(r.ctx, place.OrderFor(d, &r.in, r.start), d.Book != nil, func(a *attempt) { r.follow(a, true) })
+	r.announceLocked(a)
 	if r.attempt = a; d.Plan == nil {
 		return
 	}

@@ -22,11 +22,6 @@ func Read(ctx context.Context, store string, read func() error) error {
 	})
 }
 
-// ReadTook is Read for a read that another process has made.
-func ReadTook(ctx context.Context, store string, took time.Duration, err error) error {
-	return timedRead(ctx, store, func() (time.Duration, error) { return took, err })
-}
-
 func timedRead(ctx context.Context, store string, read func() (time.Duration, error)) error {
 	untimed := func() error {
 		_, err := read()

@@ -25,12 +25,10 @@ const (
 	leastSpan, longestSpan = 100 * time.Millisecond, time.Second
 )
 
-var (
-	// slots keeps one of several cores free of extra work, since only an idle core notices the network at once.
-	slots = sync.OnceValue(func() chan struct{} { return make(chan struct{}, max(runtime.GOMAXPROCS(0)-1, 1)) })
-	// spent is the time of the turns that have ended since use was last measured.
-	spent atomic.Int64
-)
+// slots keeps one of several cores free of extra work, since only an idle core notices the network at once.
+var slots = sync.OnceValue(func() chan struct{} { return make(chan struct{}, slotsOf(runtime.GOMAXPROCS(0))) })
+
+func slotsOf(cores int) int { return max(cores-1, 1) }
 
 // Turn is one stage's time on a core.
 type Turn struct {
@@ -89,30 +87,45 @@ func (t *Turn) End() time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	<-slots()
-	ran := max(mono.Now().Sub(t.began)-t.paused, 0)
-	spent.Add(int64(ran))
-	return ran
+	return max(mono.Now().Sub(t.began)-t.paused, 0)
 }
 
-// measuredAt is when use was last measured, and measuredCPU the process's CPU time then.
-var measuredAt, measuredCPU atomic.Int64
+// Load is the CPU time that a process has used so far, and how many cores it can use at once.
+type Load struct {
+	CPU   time.Duration
+	Cores int
+}
+
+// OwnLoad is this process's.
+func OwnLoad() Load { return Load{processCPU(), runtime.GOMAXPROCS(0)} }
+
+// Account measures one process's spare CPU. The zero value is ready.
+type Account struct {
+	// measuredAt is when use was last measured, and measuredCPU the process's CPU time then. Extra work has since taken spent.
+	measuredAt, measuredCPU, spent atomic.Int64
+}
+
+// Spend notes CPU time that was extra work's.
+func (a *Account) Spend(cpu time.Duration) { a.spent.Add(int64(cpu)) }
 
 // Due reports whether Use has something to say.
-func Due(now mono.Time) bool { return now.Sub(mono.Time(measuredAt.Load())) >= leastSpan }
+func (a *Account) Due(now mono.Time) bool {
+	return now.Sub(mono.Time(a.measuredAt.Load())) >= leastSpan
+}
 
 // Use accounts for the process's cores since the last call that did, or returns nil.
-func Use(now mono.Time) *pb.GateUse {
-	before := measuredAt.Load()
+func (a *Account) Use(now mono.Time, load Load) *pb.GateUse {
+	before := a.measuredAt.Load()
 	span := now.Sub(mono.Time(before))
-	if span < leastSpan || !measuredAt.CompareAndSwap(before, int64(now)) {
+	if span < leastSpan || !a.measuredAt.CompareAndSwap(before, int64(now)) {
 		return nil
 	}
-	cpu := int64(processCPU())
-	baseline := max(float64(cpu-measuredCPU.Swap(cpu)-spent.Swap(0)), 0) / float64(span)
+	cpu := int64(load.CPU)
+	baseline := max(float64(cpu-a.measuredCPU.Swap(cpu)-a.spent.Swap(0)), 0) / float64(span)
 	if before == 0 {
 		return nil
 	}
-	all, seconds := float64(runtime.GOMAXPROCS(0)), min(span, longestSpan).Seconds()
-	usable := min(max(fullShare*all-baseline, 0), float64(cap(slots())))
+	all, seconds := float64(load.Cores), min(span, longestSpan).Seconds()
+	usable := min(max(fullShare*all-baseline, 0), float64(slotsOf(load.Cores)))
 	return &pb.GateUse{Total: all * seconds, Baseline: baseline * seconds, Usable: usable * seconds}
 }

@@ -67,3 +67,6 @@ func (a *assignments) dropped() (n uint64) {
 	}
 	return n
 }
+
+// CanAssign reports whether Assigned has room at present.
+func (c *Client) CanAssign() bool { return c.outbox.assigned.held.Load() < maxAssigned }

@@ -1,0 +1,27 @@
+"""Ebb's client for threads. `ebb.aio` is the same for asyncio, and `ebb.redis` wraps redis-py."""
+
+from . import aio, redis
+from ._plan import http, local, read, time_left
+from ._threads import Client, fan_out, pause, split, stage
+from ._types import CallError, PlanEnded, PlanError, Request, Result
+from .outcomes import Outcomes
+
+__all__ = [
+    "CallError",
+    "Client",
+    "Outcomes",
+    "PlanEnded",
+    "PlanError",
+    "Request",
+    "Result",
+    "aio",
+    "fan_out",
+    "http",
+    "local",
+    "pause",
+    "read",
+    "redis",
+    "split",
+    "stage",
+    "time_left",
+]

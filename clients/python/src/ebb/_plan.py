@@ -1,0 +1,232 @@
+"""A running plan, and the steps of one that are the same for threads and for asyncio."""
+
+import time
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
+from typing import NamedTuple
+from urllib.parse import quote
+
+from . import _wire
+from ._session import Session
+from ._types import CallError, PlanEnded, PlanError
+
+Metadata = Iterable[tuple[str, str | bytes]]
+
+_DEADLINE_EXCEEDED, _RESOURCE_EXHAUSTED = 4, 8
+_SLICE = 200e-6  # seconds for which a local stage computes before it gives way
+
+
+class Run:
+    """One attempt of a plan."""
+
+    def __init__(self, session: Session, deadline: float) -> None:
+        self.session, self.deadline = session, deadline
+        self.error: BaseException | None = None
+        self.exchanges: set[Exchange] = set()
+        self.reads: set[int] = set()
+        self.interrupt: Callable[[], object] = lambda: None
+
+    def time_left(self) -> float:
+        return max(self.deadline - time.monotonic(), 0.0)
+
+    def check(self) -> None:
+        if time.monotonic() >= self.deadline:
+            raise PlanEnded
+
+    def cancel(self) -> None:
+        self.deadline = 0.0
+        for exchange in self.exchanges.copy():
+            exchange.lose()
+        # The store goes on with a read that is cut short, and its client would drop the connection.
+        if not self.reads:
+            interrupt, self.interrupt = self.interrupt, lambda: None
+            interrupt()
+
+
+class Scope:
+    """A plan, or one part of it."""
+
+    def __init__(self, run: Run, ident: int) -> None:
+        self.run, self.id = run, ident
+        self.paused_cpu = 0
+        self._unfinished: set[int] = set()
+        self._slice_ends = 0.0
+
+    @contextmanager
+    def step(self) -> Iterator[int]:
+        """Gives an id to something that the plan's result needs. If it raises, the plan fails, caught or not."""
+        ident = self.run.session.next_id()
+        self._unfinished.add(ident)
+        try:
+            self.run.check()
+            yield ident
+        except Exception as error:
+            self._blame(error)
+            raise
+        self._unfinished.remove(ident)
+
+    def _blame(self, error: BaseException) -> None:
+        if self.run.error is None and self.run.deadline:  # Later errors follow from the plan's end.
+            self.run.error = error
+
+    def returned(self, error: BaseException | None) -> None:
+        if error is not None:
+            self._blame(error)
+        self.run.session.returned(self.id, len(self._unfinished), self.run.error if error is None else error)
+
+    @contextmanager
+    def work(self, kind: int, name: str, clock: Callable[[], int]) -> Iterator[int]:
+        session = self.run.session
+        with self.step() as ident:
+            session.send(
+                _wire.frame(_wire.WORK, ident, _wire.integer(self.id) + _wire.integer(kind) + _wire.text(name))
+            )
+            began, failure = clock(), None
+            try:
+                yield ident
+            except BaseException as error:
+                failure = error
+                self._blame(error)
+                raise
+            finally:
+                session.send(_wire.frame(_wire.WORKED, ident, _wire.integer(clock() - began) + _wire.failure(failure)))
+
+    @contextmanager
+    def exchange(self, kind: int, body: bytes, wake: Callable[[], object]) -> Iterator["Exchange"]:
+        run = self.run
+        with self.step() as ident:
+            if len(body) + 16 > _wire.MAX_FRAME:
+                raise CallError(_RESOURCE_EXHAUSTED, f"ebb: the call has {len(body)} bytes, and the limit is 4 MiB")
+            exchange = run.session.listeners[ident] = Exchange(run, wake)
+            run.exchanges.add(exchange)
+            try:
+                run.check()
+                run.session.send(_wire.frame(kind, ident, _wire.integer(self.id) + body))
+                yield exchange
+            finally:
+                run.exchanges.discard(exchange)
+                run.session.listeners.pop(ident, None)
+
+    def should_pause(self) -> bool:
+        self.run.check()
+        return time.monotonic() >= self._slice_ends
+
+    @contextmanager
+    def paused(self) -> Iterator[None]:
+        began = time.thread_time_ns()
+        yield
+        self.paused_cpu += time.thread_time_ns() - began
+        self._slice_ends = time.monotonic() + _SLICE
+
+
+class Part(NamedTuple):
+    scope: Scope
+    number: int
+    of: int
+    shard: str
+
+
+class Exchange:
+    """A call or a split that awaits the agent's answer."""
+
+    def __init__(self, run: Run, wake: Callable[[], object]) -> None:
+        self._run, self._wake = run, wake
+        self._whole = False
+        self._error: CallError | None = None
+        self._message = b""
+        self._parts: list[Part] = []
+
+    def hear(self, kind: int, fields: _wire.Fields) -> None:
+        if kind == _wire.REPLY:
+            code, why, self._message = fields.integer(), fields.text(), bytes(fields.blob())
+            self._error = CallError(code, why) if code else None
+            self._whole = True
+        elif kind == _wire.PART:
+            part = Part(Scope(self._run, fields.integer()), fields.integer(), fields.integer(), fields.text())
+            self._parts.append(part)
+            self._whole = len(self._parts) == part.of
+        if self._whole:
+            self._wake()
+
+    def lose(self) -> None:
+        self._wake()
+
+    def time_left(self, timeout: float | None = None) -> float:
+        return self._run.time_left() if timeout is None else min(self._run.time_left(), max(timeout, 0.0))
+
+    def _check(self) -> None:
+        if not self._whole:
+            self._run.check()
+            raise CallError(_DEADLINE_EXCEEDED, "ebb: the call timed out")
+        if self._error is not None:
+            raise self._error
+
+    def message(self) -> bytes:
+        self._check()
+        return self._message
+
+    def parts(self) -> list[Part]:
+        self._check()
+        return sorted(self._parts, key=lambda part: part.number)
+
+
+def call_body(stage: str, method: str, metadata: Metadata | None, message: bytes) -> bytes:
+    pairs = [
+        _wire.blob(x) if isinstance(x, bytes) else _wire.text(x) for key, value in metadata or () for x in (key, value)
+    ]
+    return _wire.text(stage) + _wire.text(method) + _wire.items(pairs) + _wire.blob(message)
+
+
+current: ContextVar[Scope | None] = ContextVar("ebb_scope", default=None)
+baseline_stores: ContextVar[set[str] | None] = ContextVar("ebb_stores", default=None)
+
+
+def scope_for(what: str) -> Scope:
+    scope = current.get()
+    if scope is None:
+        raise PlanError(f"ebb: {what} was used outside a plan, or on a thread that lacks the plan's context")
+    return scope
+
+
+def time_left() -> float | None:
+    """Returns the seconds until the plan's cutoff, or None outside a plan."""
+    scope = current.get()
+    return None if scope is None else scope.run.time_left()
+
+
+@contextmanager
+def http(stage: str) -> Iterator[str]:
+    """Gives a plan the base URL of a stage, for any HTTP client. Read the answer inside the block."""
+    scope = scope_for("http")
+    with scope.step():
+        host, port, *_ = scope.run.session.sock.getpeername()
+        yield f"http://{f'[{host}]' if ':' in host else host}:{port}/v1/calls/{scope.id}/{quote(stage, safe='')}"
+
+
+@contextmanager
+def read(store: str) -> Iterator[None]:
+    """Wraps one round trip to a store. Wrap baseline's reads too."""
+    scope = current.get()
+    if scope is None:
+        if (stores := baseline_stores.get()) is not None:
+            stores.add(store)
+        yield
+        return
+    run, ident = scope.run, 0
+    try:
+        with scope.work(_wire.STORE_READ, store, time.monotonic_ns) as ident:
+            run.reads.add(ident)
+            yield
+    finally:
+        run.reads.discard(ident)
+        if not run.deadline:
+            run.cancel()
+
+
+@contextmanager
+def local(stage: str) -> Iterator[None]:
+    """Wraps a stage that a plan computes in this process. Call `pause` in its loops, and wait for nothing else."""
+    scope = scope_for("local")
+    with scope.work(_wire.LOCAL_STAGE, stage, lambda: time.thread_time_ns() - scope.paused_cpu):
+        yield

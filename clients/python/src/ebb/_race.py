@@ -1,0 +1,177 @@
+"""One request's part in the protocol. The agent decides; this only keeps its latest word, and the time."""
+
+import contextvars
+import struct
+import time
+from collections.abc import Callable, Mapping
+from typing import Generic, NamedTuple, TypeVar
+
+from . import _wire
+from ._plan import Run, Scope, baseline_stores, current
+from ._session import Session, log
+from ._types import PlanError, Request, Result
+
+T = TypeVar("T")  # a result
+P = TypeVar("P")  # a plan's function
+
+
+class _Word(NamedTuple):
+    """What to reply with if no more is heard. It is replaced whole, so threads need no lock."""
+
+    number: int
+    reason: str
+    plan: str = ""
+    error: str = ""
+    token: str = ""
+    cutoff: float = 0.0  # zero once the word is final
+    max_wait: float = 0.0
+
+
+_UNHEARD = _Word(0, "no_agent")
+
+
+class Race(Generic[T, P]):
+    """Baseline runs inside `with race:`. Then wait while `time_left()` is positive, and call `finish`."""
+
+    def __init__(self, session: Session | None, request: Request, plans: Mapping[str, P]) -> None:
+        now = time.monotonic()
+        self._session: Session | None = None
+        self._request, self._plans = request, plans
+        self._word = _UNHEARD
+        self._run: Run | None = None
+        self._values: dict[Run, T] = {}
+        self._error: BaseException | None = None
+        self._stores: set[str] = set()
+        self._over = self._told_done = False
+        self._start = self._baseline_done = now
+        self.wake: Callable[[], object] | None = None
+        if current.get() is not None:  # Its time would pass for a real request's.
+            self._word = _Word(0, "excluded")
+        elif session is not None:
+            self._begin(session, now)
+
+    def _begin(self, session: Session, now: float) -> None:
+        self._id = session.next_id()
+        try:
+            start = now if self._request.start is None else self._request.start
+            frame = _wire.begin(self._id, self._request, now - start, self._plans)
+        except (TypeError, ValueError, AttributeError, OverflowError, struct.error) as error:
+            self._word, self._error = _Word(0, "excluded"), error
+            _complain(error)
+            return
+        if session.responsive(now):
+            self._session, self._start, self._context = session, min(start, now), contextvars.copy_context()
+            session.listeners[self._id] = self
+            session.send(frame)
+
+    def launch(self, scope: Scope, plan: P, keep: Callable[[T], None]) -> None:
+        """Starts the plan beside baseline, in a copy of the present context."""
+        raise NotImplementedError
+
+    def hear(self, kind: int, fields: _wire.Fields) -> None:
+        number = self._word.number + 1
+        if kind == _wire.RESULT:
+            self._word = _Word(number, fields.text(), fields.text(), fields.text(), fields.text())
+        elif kind == _wire.HOLD:
+            cutoff, max_wait = fields.seconds(), fields.seconds()
+            self._word = _Word(number, "late", fields.text(), "", fields.text(), cutoff, max_wait)
+        else:
+            if kind == _wire.RUN:
+                self._start_plan(fields.integer(), fields.text())
+            return
+        self.lose()
+
+    def lose(self) -> None:
+        if self._run is not None and self._word.reason != "enhanced":
+            self._run.cancel()
+        if wake := self.wake:
+            wake()
+
+    def _start_plan(self, scope_id: int, name: str) -> None:
+        assert self._session is not None
+        run = self._run = Run(self._session, self._start + self._word.cutoff)
+        scope = Scope(run, scope_id)
+        if self._over:
+            run.cancel()
+        try:
+            run.check()
+            self._context.run(self.launch, scope, self._plans[name], lambda value: self._values.update({run: value}))
+        except Exception as error:  # such as a limit on threads
+            scope.returned(error)
+
+    def __enter__(self) -> None:
+        self._outer = baseline_stores.set(self._stores)
+
+    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        self._baseline_done = time.monotonic()
+        if kind is not GeneratorExit:  # A coroutine that is collected has left its context.
+            baseline_stores.reset(self._outer)
+        if kind is not None:
+            self._end(_wire.BASELINE_FAILED, 0)
+
+    def time_left(self) -> float:
+        """Returns how much longer the reply may wait for the agent."""
+        session, word = self._session, self._word
+        if session is None or (word.number and not word.cutoff):
+            return 0.0
+        session.receive()
+        word = self._word
+        if not session.alive:
+            return 0.0
+        if not word.number:
+            return self._patience_left(session)
+        until = self._start + word.cutoff
+        if word.max_wait:
+            until = min(until, self._baseline_done + word.max_wait)
+        if until > time.monotonic() and not self._told_done:
+            self._told_done = True
+            session.send(_wire.frame(_wire.DONE, self._id))
+        return until - time.monotonic()
+
+    def _patience_left(self, session: Session) -> float:
+        endpoint, deadline = self._request.endpoint, self._request.deadline
+        patience = session.patience.get(endpoint, 0.0)
+        left = self._start + patience - time.monotonic()
+        if left <= 0 and self.wake:  # It has waited in vain, and the next request should not.
+            session.patience.pop(endpoint, None)
+        return left if deadline is None or deadline > patience else 0.0
+
+    def finish(self, baseline: T) -> Result[T]:
+        word, run, session = self._word, self._run, self._session
+        # The ledger would not hear of a token whose agent has gone.
+        result = Result(baseline, word.reason, word.plan, word.token if session and session.alive else "", self._error)
+        if word.reason == "enhanced" and run is not None:
+            result.value = self._values[run]
+            self._end(_wire.SERVED_PLAN, word.number)
+            return result
+        if word.error:
+            result.error = (run and run.error) or PlanError(word.error)
+        self._end(_wire.SERVED_BASELINE, word.number)
+        return result
+
+    def abandon(self) -> None:
+        """Ends a request whose hold was interrupted. It does nothing after `finish`."""
+        if not self._over:
+            self._end(_wire.SERVED_BASELINE, 0)
+
+    def _end(self, served: int, token_number: int) -> None:
+        self._over, session = True, self._session
+        if session is None:
+            return
+        took = self._baseline_done - self._start
+        held = time.monotonic() - self._baseline_done if self.wake else 0.0
+        session.unsent.append(_wire.end(self._id, served, token_number, took, held, self._stores.copy()))
+        session.listeners.pop(self._id, None)
+        if self._word.cutoff:  # Extra work goes on until the agent hears.
+            session.flush()
+        if self._run is not None and served != _wire.SERVED_PLAN:
+            self._run.cancel()
+
+
+_complaints: set[type[BaseException]] = set()
+
+
+def _complain(error: BaseException) -> None:
+    if type(error) not in _complaints:
+        _complaints.add(type(error))
+        log.error("ebb: a Request has a bad field, so it gets baseline: %s", error)

@@ -1,0 +1,189 @@
+"""One connection to the agent. Nothing here waits for the agent: a thread or an event loop does that."""
+
+import contextlib
+import itertools
+import logging
+import os
+import socket
+import threading
+import time
+import weakref
+from collections import deque
+from collections.abc import Callable
+from typing import Protocol
+
+from . import _wire
+from ._types import PlanEnded
+
+log = logging.getLogger("ebb")
+
+SILENCE = 2.0  # seconds after which an agent that has not answered is given up
+REDIAL = 0.25  # seconds between tries to connect
+LINGER = 0.02  # seconds for which a frame that is not urgent may wait for another to leave with
+_LOAD_EVERY = 0.05
+_CHUNK = 64 << 10
+
+
+class Listener(Protocol):
+    """A request or a call, which awaits the frames that carry its id."""
+
+    def hear(self, kind: int, fields: _wire.Fields) -> None: ...
+
+    def lose(self) -> None:
+        """No more frames will come."""
+
+
+class Session:
+    """Any thread may use it."""
+
+    def __init__(self, sock: socket.socket) -> None:
+        sock.setblocking(False)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.sock, self.fd = sock, sock.fileno()
+        self.alive = True
+        self.next_id = itertools.count(1).__next__
+        self.listeners: dict[int, Listener] = {}
+        self.patience: dict[str, float] = {}  # by endpoint
+        self.unsent: deque[bytes | memoryview] = deque()
+        self.on_full: Callable[[], object] = lambda: None
+        self._sending, self._reading = threading.Lock(), threading.RLock()
+        self._received = bytearray()
+        self._unanswered_since = self._load_due = 0.0
+        _sessions.add(self)
+
+    def responsive(self, now: float) -> bool:
+        """Notes that a request begins, and reports whether the agent is worth telling."""
+        if self._unanswered_since and now - self._unanswered_since > SILENCE:
+            self.receive()
+            if self._unanswered_since and now - self._unanswered_since > SILENCE:
+                self.end()
+        self._unanswered_since = self._unanswered_since or now
+        if now > self._load_due:
+            self._load_due = now + _LOAD_EVERY
+            self.unsent.append(_wire.frame(_wire.LOAD, 0, _wire.integer(time.process_time_ns()) + _wire.integer(1)))
+        return self.alive
+
+    def send(self, frame: bytes) -> None:
+        self.unsent.append(frame)
+        self.flush()
+
+    def flush(self) -> None:
+        """Writes what the socket takes at once. If another thread is writing, that one does it."""
+        unsent = self.unsent
+        while unsent and self.alive and self._sending.acquire(blocking=False):
+            try:
+                batch, size = [], 0
+                while unsent and size < _CHUNK:
+                    batch.append(unsent.popleft())
+                    size += len(batch[-1])
+                data = batch[0] if len(batch) == 1 else b"".join(batch)
+                sent = self._write(data)
+                if sent < size:
+                    unsent.appendleft(memoryview(data)[sent:])
+                    self.on_full()
+                    return
+            except OSError:
+                self._shut_down()  # Whoever watches the socket sees that, and wakes the rest.
+            finally:
+                self._sending.release()
+
+    def _write(self, data: bytes | memoryview) -> int:
+        try:
+            return self.sock.send(data)
+        except BlockingIOError:
+            return 0
+
+    def receive(self) -> None:
+        """Acts on the frames that have arrived."""
+        with self._reading:
+            while self.alive:
+                try:
+                    data = self.sock.recv(_CHUNK)
+                except BlockingIOError:
+                    return
+                except OSError:
+                    data = b""
+                if not data:
+                    self.end()
+                    return
+                self._unanswered_since = 0.0
+                self._received += data
+                self._dispatch()
+                if len(data) < _CHUNK:
+                    return
+
+    def _dispatch(self) -> None:
+        data, at = self._received, 0
+        try:
+            while len(data) - at >= _wire.HEAD.size:
+                length, kind, ident = _wire.HEAD.unpack_from(data, at)
+                if at + 5 + length > len(data):
+                    break
+                fields = _wire.Fields(data, at + _wire.HEAD.size)
+                at += 5 + length
+                self._deliver(kind, ident, fields)
+        finally:
+            del data[:at]
+
+    def _deliver(self, kind: int, ident: int, fields: _wire.Fields) -> None:
+        if kind == _wire.RESULT:
+            patience, endpoint = fields.seconds(), fields.text()
+            if patience:
+                self.patience[endpoint] = patience
+            else:
+                self.patience.pop(endpoint, None)
+        if listener := self.listeners.get(ident):
+            listener.hear(kind, fields)
+        elif kind == _wire.RUN:
+            self.returned(fields.integer(), 0, PlanEnded())
+
+    def returned(self, scope: int, unfinished: int, error: BaseException | None) -> None:
+        self.send(_wire.frame(_wire.RETURN, scope, _wire.integer(unfinished) + _wire.failure(error)))
+
+    def _shut_down(self) -> None:
+        self.alive = False
+        with contextlib.suppress(OSError):
+            self.sock.shutdown(socket.SHUT_RDWR)
+
+    def end(self) -> None:
+        """Gives the agent up, and wakes whoever waits for it."""
+        self._shut_down()
+        for listener in self.listeners.copy().values():
+            listener.lose()
+
+    def close(self) -> None:
+        """Is for the thread or task that watches the socket."""
+        self.flush()
+        self.end()
+        with self._reading, self._sending:
+            self.sock.close()
+
+    def disown(self) -> None:
+        """Leaves the connection to the parent of a forked process."""
+        self.alive = False
+        self.listeners = {}
+        self._sending, self._reading = threading.Lock(), threading.RLock()
+        self.sock.close()
+
+
+class Outage:
+    """Logs once for each time that the agent is out of reach."""
+
+    def __init__(self, address: _wire.Address) -> None:
+        self._address, self.told = address, False
+
+    def note(self, error: BaseException) -> None:
+        if not self.told:
+            log.warning("ebb: no agent at %s, so requests get baseline: %r", self._address.text, error)
+        self.told = True
+
+
+_sessions: "weakref.WeakSet[Session]" = weakref.WeakSet()
+
+
+def _disown_all() -> None:
+    for session in _sessions:
+        session.disown()
+
+
+os.register_at_fork(after_in_child=_disown_all)

@@ -1,0 +1,248 @@
+"""The client for threads."""
+
+import atexit
+import contextlib
+import contextvars
+import functools
+import os
+import queue
+import select
+import socket
+import threading
+import time
+import weakref
+from collections.abc import Callable, Mapping
+from typing import Any, TypeVar
+
+from . import _wire, _workers
+from ._channel import Channel, Method
+from ._plan import Exchange, Metadata, Part, Scope, current, scope_for
+from ._race import Race
+from ._session import LINGER, REDIAL, SILENCE, Outage, Session
+from ._types import Request, Result
+from ._workers import Signal
+from .outcomes import Outcomes
+
+T = TypeVar("T")
+
+
+class Client:
+    """A process needs one. Any thread may use it, and so may the children of a fork.
+
+    `agent` is HOST:PORT. The default is EBB_AGENT, or 127.0.0.1:7440. The client connects in the background.
+    """
+
+    def __init__(self, agent: str | None = None) -> None:
+        self._address = _wire.Address(agent)
+        self._outcomes = Outcomes("http://" + self._address.text)
+        self._closed = False
+        self._reset()
+        self._start()
+        _clients.add(self)
+
+    def _reset(self) -> None:
+        self._session: Session | None = None
+        self._connected, self._started = threading.Event(), threading.Lock()
+
+    def _start(self) -> None:
+        if self._started.acquire(blocking=False):
+            threading.Thread(target=self._keep_connected, name="ebb-agent", daemon=True).start()
+
+    def do(self, request: Request, baseline: Callable[[], T], plans: Mapping[str, Callable[[], T]]) -> Result[T]:
+        """Runs baseline on this thread, and at most one plan at a time on another.
+
+        It returns when baseline is done and the plan has finished, failed or reached the cutoff.
+        It raises only what baseline raises.
+        """
+        if self._session is None:
+            self._start()
+        race: _Race[T] = _Race(self._session, request, plans)
+        with race:
+            value = baseline()
+        try:
+            if race.time_left() > 0:
+                signal = Signal()
+                race.wake = signal.set
+                while (left := race.time_left()) > 0:
+                    signal.wait(left)
+            return race.finish(value)
+        finally:
+            race.abandon()
+
+    def record(self, token: str | None, outcome: float) -> None:
+        """Reports how the reply that carried the token turned out. It never waits: see `Outcomes`."""
+        self._outcomes.record(token, outcome)
+
+    def wait_for_agent(self, timeout: float = 5.0) -> bool:
+        """Returns whether the agent was reached in time. No request needs this."""
+        self._start()
+        return self._connected.wait(timeout)
+
+    def close(self, timeout: float = 30.0) -> bool:
+        """Returns whether the ledger has answered for every outcome. `do` then runs baseline only."""
+        saved = self._outcomes.close(timeout)
+        self._hang_up()
+        return saved
+
+    def _hang_up(self) -> None:
+        self._closed = True
+        if session := self._session:
+            session.flush()
+            session.end()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _keep_connected(self) -> None:
+        outage = Outage(self._address)
+        while not self._closed:
+            try:
+                session = self._session = self._connect()
+            except OSError as error:
+                outage.note(error)
+            else:
+                outage.told = False
+                self._watch(session)
+            time.sleep(REDIAL)
+
+    def _connect(self) -> Session:
+        sock = socket.create_connection((self._address.host, self._address.port), SILENCE)
+        try:
+            sock.sendall(_wire.GREETING)
+            _wire.check_welcome(sock.recv(4096))
+            return Session(sock)
+        except BaseException:
+            sock.close()
+            raise
+
+    def _watch(self, session: Session) -> None:
+        readable = select.poll()
+        readable.register(session.fd, select.POLLIN)
+        self._connected.set()
+        try:
+            while session.alive and not self._closed:
+                if readable.poll(LINGER * 1000 if session.listeners or session.unsent else None):
+                    session.receive()
+                else:
+                    session.flush()
+        finally:
+            self._connected.clear()
+            session.close()
+
+
+_clients: "weakref.WeakSet[Client]" = weakref.WeakSet()
+
+
+def _for_each_client(act: Callable[[Client], None]) -> None:
+    for client in list(_clients):
+        act(client)
+
+
+os.register_at_fork(after_in_child=lambda: _for_each_client(Client._reset))
+atexit.register(_for_each_client, Client._hang_up)
+
+
+class _Race(Race[T, Callable[[], T]]):
+    def launch(self, scope: Scope, plan: Callable[[], T], keep: Callable[[T], None]) -> None:
+        _workers.start(lambda: _run_in(scope, lambda: keep(plan())))
+
+
+def _run_in(scope: Scope, code: Callable[[], None]) -> BaseException | None:
+    current.set(scope)
+    try:
+        code()
+    except BaseException as error:
+        scope.returned(error)
+        return error
+    scope.returned(None)
+    return None
+
+
+def _await(scope: Scope, exchange: Exchange, signal: Signal, timeout: float | None = None) -> None:
+    session = scope.run.session
+    while session.unsent and session.alive and scope.run.time_left():  # Only a plan's thread waits for room.
+        writable = select.poll()
+        writable.register(session.fd, select.POLLOUT)
+        writable.poll(LINGER * 1000)
+        session.flush()
+    signal.wait(exchange.time_left(timeout))
+
+
+class _Method(Method):
+    def __call__(
+        self, request: object, timeout: float | None = None, metadata: Metadata | None = None, **_: object
+    ) -> Any:
+        return self._begin(request, timeout, metadata)()
+
+    def future(
+        self, request: object, timeout: float | None = None, metadata: Metadata | None = None, **_: object
+    ) -> "_Call":
+        """Sends the call, and leaves waiting for it to `result()`. The plan fails unless it calls that."""
+        return _Call(self._begin(request, timeout, metadata))
+
+    def _begin(self, request: object, timeout: float | None, metadata: Metadata | None) -> Callable[[], Any]:
+        scope, signal, open_call = scope_for("a stage"), Signal(), contextlib.ExitStack()
+        exchange = open_call.enter_context(scope.exchange(_wire.CALL, self._body(request, metadata), signal.set))
+
+        def finish() -> Any:
+            with open_call:
+                _await(scope, exchange, signal, timeout)
+                return self._decode(exchange.message())
+
+        return finish
+
+
+class _Call:
+    """A call that is on its way."""
+
+    def __init__(self, finish: Callable[[], Any]) -> None:
+        self._finish = functools.cache(finish)
+
+    def result(self, timeout: float | None = None) -> Any:
+        """Waits for the answer until the call's own timeout or the plan's cutoff, whatever timeout is given here."""
+        return self._finish()
+
+
+def stage(name: str) -> Channel[_Method]:
+    """Returns a channel to one of a plan's stages, for a generated gRPC stub. A call that fails fails the plan."""
+    return Channel(name, _Method)
+
+
+def split(most: int, part: Callable[[int, int], T]) -> list[T]:
+    """Runs `part(number, parts)` for each of 1 to `most` parts at once, and returns their results in order."""
+    return _in_parts(max(most, 1), lambda p: part(p.number, p.of))
+
+
+def fan_out(part: Callable[[str], T]) -> list[T]:
+    """Runs `part(shard)` for each of the request's `shards` at once, and returns their results in order."""
+    return _in_parts(0, lambda p: part(p.shard))
+
+
+def _in_parts(most: int, code: Callable[[Part], T]) -> list[T]:
+    scope, signal = scope_for("split or fan_out"), Signal()
+    results: dict[int, T] = {}
+    endings: queue.SimpleQueue[BaseException | None] = queue.SimpleQueue()
+
+    def run(part: Part) -> None:
+        endings.put(_run_in(part.scope, lambda: results.update({part.number: code(part)})))
+
+    with scope.exchange(_wire.SPLIT, _wire.integer(most), signal.set) as exchange:
+        _await(scope, exchange, signal)
+        parts = exchange.parts()
+        for part in parts[1:]:
+            _workers.start(functools.partial(run, part))
+        contextvars.copy_context().run(run, parts[0])
+        for error in [endings.get() for _ in parts]:
+            if error is not None:
+                raise error
+        return [results[part.number] for part in parts]
+
+
+def pause() -> None:
+    """Lets other threads run, and raises PlanEnded once the plan is not wanted. Outside a plan it does nothing."""
+    if (scope := current.get()) and scope.should_pause():
+        with scope.paused():
+            time.sleep(1e-6)

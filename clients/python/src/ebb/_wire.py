@@ -1,0 +1,124 @@
+"""The frames of the agent's protocol, which docs/agent.md defines."""
+
+import functools
+import os
+import struct
+import traceback
+from collections.abc import Collection
+from urllib.parse import urlsplit
+
+from ._types import Request
+
+BEGIN, DONE, END, CALL, SPLIT, WORK, WORKED, RETURN, LOAD = range(1, 10)
+HOLD, RUN, RESULT, PART, REPLY = range(65, 70)
+SERVED_BASELINE, SERVED_PLAN, BASELINE_FAILED = range(3)
+STORE_READ, LOCAL_STAGE = range(2)
+
+MAX_FRAME = 8 << 20
+HEAD = struct.Struct("<IBq")  # the length counts from the id on
+_LENGTH = struct.Struct("<I")
+_INT = struct.Struct("<q")
+_FLOAT = struct.Struct("<d")
+_BEGIN = struct.Struct("<qqdq")
+_END = struct.Struct("<qqqq")
+_EMPTY = _LENGTH.pack(0)
+
+GREETING = b"GET /v1/session HTTP/1.1\r\nHost: localhost\r\nConnection: Upgrade\r\nUpgrade: ebb/1\r\n\r\n"
+
+integer = _INT.pack
+
+
+class Address:
+    """Where the agent listens."""
+
+    def __init__(self, stated: str | None) -> None:
+        self.text = (stated or os.environ.get("EBB_AGENT") or "127.0.0.1:7440").strip()
+        parts = urlsplit("//" + self.text)
+        if not parts.hostname or not parts.port:
+            raise ValueError(f"ebb: the agent's address must be HOST:PORT, not {self.text!r}")
+        self.host, self.port = parts.hostname, parts.port
+
+
+def check_welcome(answer: bytes) -> None:
+    if not answer.startswith(b"HTTP/1.1 101 ") or not answer.endswith(b"\r\n\r\n"):
+        raise ConnectionError(f"it does not speak ebb/1, and answered {answer[:80]!r}")
+
+
+def frame(kind: int, ident: int, body: bytes = b"") -> bytes:
+    return HEAD.pack(len(body) + 8, kind, ident) + body
+
+
+def blob(data: bytes) -> bytes:
+    return _LENGTH.pack(len(data)) + data
+
+
+def text(value: object) -> bytes:
+    if value is None:
+        return _EMPTY
+    data = str(value).encode("utf-8", "backslashreplace")
+    return _LENGTH.pack(len(data)) + data
+
+
+def items(encoded: Collection[bytes]) -> bytes:
+    return _LENGTH.pack(len(encoded)) + b"".join(encoded)
+
+
+def texts(values: Collection[object]) -> bytes:
+    return items([text(value) for value in values]) if len(values) else _EMPTY
+
+
+# The names of plans and shards are mostly the same from one request to the next.
+_name = functools.lru_cache(256)(text)
+
+
+@functools.lru_cache(256)
+def _names(*values: object) -> bytes:
+    return texts(values)
+
+
+def failure(error: BaseException | None) -> bytes:
+    return _EMPTY if error is None else text("".join(traceback.format_exception_only(error)).strip()[:1000])
+
+
+def begin(ident: int, r: Request, age: float, plans: Collection[str]) -> bytes:
+    if not -1 < age < 86400:
+        raise ValueError("ebb: Request.start must come from time.monotonic()")
+    if isinstance(r.shards, str):
+        raise TypeError("ebb: Request.shards must be a list, and not a string")
+    deadline = 0 if r.deadline is None else max(int(min(r.deadline, 1e9) * 1e9), 1)
+    hints = items([_name(plan) + _FLOAT.pack(value) for plan, value in r.hints.items()]) if r.hints else _EMPTY
+    numbers = _BEGIN.pack(int(age * 1e9), deadline, r.size, bool(r.exclude))
+    names = text(r.endpoint), text(r.user), text(r.segment), text(r.shard)
+    body = b"".join((numbers, *names, _names(*plans), _names(*r.shards), hints))
+    if len(body) > MAX_FRAME // 8:
+        raise ValueError("ebb: the Request's fields are over 1 MiB")
+    return frame(BEGIN, ident, body)
+
+
+def end(ident: int, served: int, token_number: int, took: float, held: float, stores: Collection[str]) -> bytes:
+    return frame(END, ident, _END.pack(served, token_number, int(took * 1e9), int(held * 1e9)) + texts(stores))
+
+
+class Fields:
+    """Takes a frame's fields in order."""
+
+    __slots__ = ("_at", "_data")
+
+    def __init__(self, data: bytearray, at: int) -> None:
+        self._data, self._at = data, at
+
+    def integer(self) -> int:
+        value: int = _INT.unpack_from(self._data, self._at)[0]
+        self._at += 8
+        return value
+
+    def seconds(self) -> float:
+        return self.integer() / 1e9
+
+    def blob(self) -> bytearray:
+        start = self._at + 4
+        self._at = start + _LENGTH.unpack_from(self._data, self._at)[0]
+        return self._data[start : self._at]
+
+    def text(self) -> str:
+        return self.blob().decode("utf-8", "replace")

@@ -1,0 +1,255 @@
+"""The client for asyncio. `ebb.http`, `ebb.read` and `ebb.local` serve it too, with a plain `with`."""
+
+import asyncio
+import functools
+import socket
+from collections.abc import Awaitable, Callable, Mapping
+from typing import Any, TypeVar
+
+from . import _wire
+from ._channel import Channel, Method
+from ._plan import Metadata, Part, Scope, current, scope_for
+from ._race import Race
+from ._session import LINGER, REDIAL, SILENCE, Outage, Session
+from ._types import PlanEnded, Request, Result
+from .outcomes import Outcomes
+
+__all__ = ["Client", "fan_out", "pause", "split", "stage"]
+
+T = TypeVar("T")
+
+
+class Client:
+    """A process needs one. It may be made before the event loop, or before a fork.
+
+    `agent` is HOST:PORT. The default is EBB_AGENT, or 127.0.0.1:7440. Each loop connects when it first uses it.
+    """
+
+    def __init__(self, agent: str | None = None) -> None:
+        self._address = _wire.Address(agent)
+        self._outcomes = Outcomes("http://" + self._address.text)
+        self._keepers: dict[asyncio.AbstractEventLoop, _Keeper] = {}
+        self._closed = False
+
+    def _keeper(self) -> "_Keeper":
+        loop = asyncio.get_running_loop()
+        keeper = self._keepers.get(loop)
+        if keeper is None:
+            keeper = self._keepers[loop] = _Keeper(loop, self._address)
+            keeper.task.add_done_callback(lambda _: self._keepers.pop(loop))
+        return keeper
+
+    async def do(
+        self, request: Request, baseline: Callable[[], Awaitable[T]], plans: Mapping[str, Callable[[], Awaitable[T]]]
+    ) -> Result[T]:
+        """Runs baseline in this task, and at most one plan at a time in another.
+
+        It returns when baseline is done and the plan has finished, failed or reached the cutoff.
+        It raises only what baseline raises. A plan that is no longer wanted is cancelled.
+        """
+        race: _Race[T] = _Race(None if self._closed else self._keeper().session_in_use(), request, plans)
+        with race:
+            value = await baseline()
+        try:
+            while (left := race.time_left()) > 0:
+                signal = _Signal()
+                race.wake = signal.set
+                await signal.wait(left)
+            return race.finish(value)
+        finally:
+            race.abandon()
+
+    def record(self, token: str | None, outcome: float) -> None:
+        """Reports how the reply that carried the token turned out. It never waits: see `Outcomes`."""
+        self._outcomes.record(token, outcome)
+
+    async def wait_for_agent(self, timeout: float = 5.0) -> bool:
+        """Returns whether the agent was reached in time. No request needs this."""
+        try:
+            return await asyncio.wait_for(self._keeper().connected.wait(), timeout)
+        except asyncio.TimeoutError:
+            return False
+
+    async def close(self, timeout: float = 30.0) -> bool:
+        """Returns whether the ledger has answered for every outcome. `do` then runs baseline only."""
+        self._closed = True
+        saved = await asyncio.to_thread(self._outcomes.close, timeout)
+        if keeper := self._keepers.get(asyncio.get_running_loop()):
+            keeper.task.cancel()
+            await asyncio.wait([keeper.task])
+        return saved
+
+    async def __aenter__(self) -> "Client":
+        self._keeper()
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+
+class _Keeper:
+    """Keeps one event loop connected to the agent."""
+
+    def __init__(self, loop: asyncio.AbstractEventLoop, address: _wire.Address) -> None:
+        self._loop, self._address = loop, address
+        self._session: Session | None = None
+        self._flushing = False
+        self.connected = asyncio.Event()
+        self.task = loop.create_task(self._keep_connected())
+
+    def session_in_use(self) -> Session | None:
+        if self._session is not None and not self._flushing:
+            self._flushing = True
+            self._loop.call_later(LINGER, self._flush)
+        return self._session
+
+    def _flush(self) -> None:
+        self._flushing = False
+        if session := self._session:
+            session.flush()
+            if session.listeners:
+                self.session_in_use()
+
+    async def _keep_connected(self) -> None:
+        outage = Outage(self._address)
+        while True:
+            try:
+                session = await asyncio.wait_for(self._connect(), SILENCE)
+            except (OSError, asyncio.TimeoutError) as error:
+                outage.note(error)
+            else:
+                outage.told = False
+                await self._watch(session)
+            await asyncio.sleep(REDIAL)
+
+    async def _connect(self) -> Session:
+        sock = socket.socket(socket.AF_INET6 if ":" in self._address.host else socket.AF_INET)
+        try:
+            sock.setblocking(False)
+            await self._loop.sock_connect(sock, (self._address.host, self._address.port))
+            await self._loop.sock_sendall(sock, _wire.GREETING)
+            _wire.check_welcome(await self._loop.sock_recv(sock, 4096))
+            return Session(sock)
+        except BaseException:
+            sock.close()
+            raise
+
+    async def _watch(self, session: Session) -> None:
+        loop, ended = self._loop, asyncio.Event()
+
+        def on_readable() -> None:
+            session.receive()
+            if not session.alive:
+                ended.set()
+
+        def on_writable() -> None:
+            loop.remove_writer(session.fd)
+            session.flush()
+
+        # A plan's step may come from a thread, as under asyncio.to_thread.
+        def await_room() -> None:
+            if session.alive:
+                loop.add_writer(session.fd, on_writable)
+
+        session.on_full = lambda: loop.call_soon_threadsafe(await_room)
+        loop.add_reader(session.fd, on_readable)
+        self._session = session
+        self.connected.set()
+        try:
+            await ended.wait()
+        finally:
+            self._session = None
+            self.connected.clear()
+            loop.remove_reader(session.fd)
+            loop.remove_writer(session.fd)
+            session.close()
+
+
+class _Signal:
+    def __init__(self) -> None:
+        self._future: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+
+    def set(self) -> None:
+        if not self._future.done():
+            self._future.set_result(None)
+
+    async def wait(self, seconds: float) -> None:
+        timer = self._future.get_loop().call_later(seconds, self.set)
+        try:
+            await self._future
+        finally:
+            timer.cancel()
+
+
+class _Race(Race[T, Callable[[], Awaitable[T]]]):
+    def launch(self, scope: Scope, plan: Callable[[], Awaitable[T]], keep: Callable[[T], None]) -> None:
+        async def run() -> None:
+            keep(await plan())
+
+        scope.run.interrupt = _start_in(scope, run).cancel
+
+
+_tasks: set[asyncio.Task[Any]] = set()  # The loop keeps only weak references.
+
+
+def _start_in(scope: Scope, code: Callable[[], Awaitable[T]]) -> asyncio.Task[T]:
+    async def run() -> T:
+        current.set(scope)
+        try:
+            return await code()
+        except SystemExit as error:  # It would stop the loop.
+            raise RuntimeError("ebb: the plan called exit") from error
+
+    def report(task: asyncio.Task[T]) -> None:
+        _tasks.remove(task)
+        scope.returned(PlanEnded() if task.cancelled() else task.exception())
+
+    task = asyncio.create_task(run())
+    _tasks.add(task)
+    task.add_done_callback(report)
+    return task
+
+
+class _Method(Method):
+    async def __call__(
+        self, request: object, timeout: float | None = None, metadata: Metadata | None = None, **_: object
+    ) -> Any:
+        scope, signal = scope_for("a stage"), _Signal()
+        with scope.exchange(_wire.CALL, self._body(request, metadata), signal.set) as exchange:
+            await signal.wait(exchange.time_left(timeout))
+            return self._decode(exchange.message())
+
+
+def stage(name: str) -> Channel[_Method]:
+    """Returns a channel to one of a plan's stages, for a generated gRPC stub. A call that fails fails the plan."""
+    return Channel(name, _Method)
+
+
+async def split(most: int, part: Callable[[int, int], Awaitable[T]]) -> list[T]:
+    """Runs `part(number, parts)` for each of 1 to `most` parts at once, and returns their results in order."""
+    return await _in_parts(max(most, 1), lambda p: part(p.number, p.of))
+
+
+async def fan_out(part: Callable[[str], Awaitable[T]]) -> list[T]:
+    """Runs `part(shard)` for each of the request's `shards` at once, and returns their results in order."""
+    return await _in_parts(0, lambda p: part(p.shard))
+
+
+async def _in_parts(most: int, code: Callable[[Part], Awaitable[T]]) -> list[T]:
+    scope, signal = scope_for("split or fan_out"), _Signal()
+    with scope.exchange(_wire.SPLIT, _wire.integer(most), signal.set) as exchange:
+        await signal.wait(exchange.time_left())
+        tasks = [_start_in(part.scope, functools.partial(code, part)) for part in exchange.parts()]
+        try:
+            await asyncio.wait(tasks)
+        finally:
+            for task in tasks:
+                task.cancel()
+        return [task.result() for task in tasks]
+
+
+async def pause() -> None:
+    """Lets other tasks run, and raises PlanEnded once the plan is not wanted. Outside a plan it does nothing."""
+    if (scope := current.get()) and scope.should_pause():
+        with scope.paused():
+            await asyncio.sleep(0)

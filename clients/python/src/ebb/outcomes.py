@@ -1,0 +1,159 @@
+"""Sends outcomes to Ebb's ledger in batches, off the request path. This file also works by itself."""
+
+import http.client
+import itertools
+import json
+import logging
+import math
+import os
+import ssl
+import threading
+import time
+import weakref
+from collections import deque
+from typing import TypedDict
+from urllib.parse import urlsplit
+
+BATCH = 1000
+MOST_WAITING = 100 * BATCH
+_GATHER = 0.1  # seconds for which a batch fills
+_RETRY = 1.0  # seconds between tries
+_AFTER_EXIT = 10.0  # seconds for which a process that is ending keeps trying
+
+log = logging.getLogger("ebb")
+
+
+class _Outcome(TypedDict):
+    token: str
+    outcome: float
+
+
+class Outcomes:
+    """An outcome is safe only once the ledger has acknowledged it. Until then it is in this process's memory.
+
+    Any thread may use it. After a fork, each process sends the outcomes that it has recorded itself.
+    A process that ends normally first tries for 10 s to send what is left.
+    """
+
+    def __init__(self, url: str, *, cert: str | tuple[str, str] | None = None, verify: str | bool = True) -> None:
+        """url is an agent's address, or a server's --http address. Under TLS, give cert and verify as to requests."""
+        self._url = urlsplit(url.strip().rstrip("/") + "/v1/outcomes")
+        if self._url.scheme not in ("http", "https") or not self._url.hostname:
+            raise ValueError(f"ebb: want http://HOST:PORT or https://HOST:PORT, not {url!r}")
+        self._tls = _tls_context(cert, verify) if self._url.scheme == "https" else None
+        self._headers = {"Content-Type": "application/json"}
+        if cluster := os.environ.get("EBB_CLUSTER", "").strip():
+            self._headers["Ebb-Cluster"] = cluster
+        self._reset()
+        _recorders.add(self)
+
+    def _reset(self) -> None:
+        self.acknowledged = self.refused = self.dropped = 0
+        self._waiting: deque[_Outcome] = deque()  # with the batch that is on its way
+        self._changed = threading.Condition()
+        self._sending = False
+
+    def record(self, token: str | None, outcome: float) -> None:
+        """Never waits. A reply that was not sampled has no token, and needs no record."""
+        if not token:
+            return
+        if not isinstance(token, str) or len(token) > 2048:
+            raise ValueError(f"ebb: a token is a reply's own string, not {token!r:.80}")
+        if not math.isfinite(outcome):
+            raise ValueError(f"ebb: an outcome must be a finite number, not {outcome}")
+        with self._changed:
+            if len(self._waiting) >= MOST_WAITING:
+                if self.dropped % BATCH == 0:
+                    log.error("ebb: dropping outcomes, since %d await the ledger", MOST_WAITING)
+                self.dropped += 1
+                return
+            self._waiting.append({"token": token, "outcome": float(outcome)})
+            if self._sending:
+                return
+            self._sending = True
+        if not threading.main_thread().is_alive():  # Python is ending, and would wait for no new thread.
+            self._send_all()
+            return
+        try:
+            # Python waits for such a thread even where it runs no atexit function, as in multiprocessing's workers.
+            threading.Thread(target=self._send_all, name="ebb-outcomes", daemon=False).start()
+        except RuntimeError:  # Threads have run out. The next record tries again.
+            self._sending = False
+
+    def close(self, timeout: float = 30.0) -> bool:
+        """Waits for the ledger, and returns whether it has answered for every outcome of this process's."""
+        with self._changed:
+            return self._changed.wait_for(lambda: not self._waiting, timeout) and not self.dropped
+
+    def _send_all(self) -> None:
+        give_up, pause = math.inf, _GATHER
+        while True:
+            time.sleep(pause)
+            with self._changed:
+                batch = list(itertools.islice(self._waiting, BATCH))
+            again = self._send(batch)
+            if not threading.main_thread().is_alive():
+                give_up = min(give_up, time.monotonic() + _AFTER_EXIT)
+            with self._changed:
+                if again is not None:
+                    for _ in batch:
+                        self._waiting.popleft()
+                    self._waiting.extend(again)
+                if not self._waiting or time.monotonic() > give_up:
+                    if self._waiting:
+                        log.error("ebb: ending with %d outcomes that the ledger has not taken", len(self._waiting))
+                    self._sending = False
+                    self._changed.notify_all()
+                    return
+                pause = _RETRY if again != [] else _GATHER if len(self._waiting) < BATCH else 0.0
+
+    def _send(self, batch: list[_Outcome]) -> list[_Outcome] | None:
+        """Returns the outcomes to send again, or None for all of them. That is safe: an outcome counts once."""
+        try:
+            refusals = json.loads(self._post(json.dumps({"outcomes": batch}).encode()))["refused"]
+            again = [batch[refusal["index"]] for refusal in refusals if refusal.get("retry")]
+            if refusals:
+                log.error("ebb: the ledger refused %d outcomes: %s", len(refusals), refusals[0]["error"])
+        except (OSError, http.client.HTTPException, ValueError, LookupError, TypeError) as error:
+            log.warning("ebb: the ledger has not taken %d outcomes: %r", len(batch), error)
+            return None
+        self.acknowledged += len(batch) - len(refusals)
+        self.refused += len(refusals) - len(again)
+        return again
+
+    def _post(self, body: bytes) -> bytes:
+        connection = http.client.HTTPConnection(self._url.netloc, timeout=15)
+        if self._tls:
+            connection = http.client.HTTPSConnection(self._url.netloc, timeout=15, context=self._tls)
+        try:
+            connection.request("POST", self._url.path, body, self._headers)
+            reply = connection.getresponse()
+            text = reply.read()
+        finally:
+            connection.close()
+        if reply.status != http.client.OK:
+            raise http.client.HTTPException(f"status {reply.status}: {text[:200].decode(errors='replace')}")
+        return text
+
+
+def _tls_context(cert: str | tuple[str, str] | None, verify: str | bool) -> ssl.SSLContext:
+    context = ssl.create_default_context(cafile=None if isinstance(verify, bool) else verify)
+    if verify is False:
+        context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    if isinstance(cert, tuple):
+        context.load_cert_chain(*cert)
+    elif cert:
+        context.load_cert_chain(cert)
+    return context
+
+
+_recorders: "weakref.WeakSet[Outcomes]" = weakref.WeakSet()
+
+
+def _reset_all() -> None:
+    for recorder in _recorders:
+        recorder._reset()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_reset_all)

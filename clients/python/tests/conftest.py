@@ -1,0 +1,74 @@
+"""An agent that each test plays by hand, for moments that a real one cannot be made to meet."""
+
+import socket
+import struct
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import ebb
+from ebb import _wire
+
+PATIENCE = 20  # It only ends a test that has failed.
+SCOPE = 77
+
+
+class Agent:
+    def __init__(self):
+        self.listener = socket.create_server(("127.0.0.1", 0))
+        self.listener.settimeout(PATIENCE)
+        self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
+        self.sockets = [self.listener]
+
+    def accept(self):
+        self.conn, _ = self.listener.accept()
+        self.conn.settimeout(PATIENCE)
+        self.frames = self.conn.makefile("rb")
+        self.sockets += [self.conn, self.frames]
+        assert self.frames.read(len(_wire.GREETING)) == _wire.GREETING
+        self.conn.sendall(b"HTTP/1.1 101 Switching Protocols\r\n\r\n")
+
+    def expect(self, wanted):
+        """Skips to a frame of one kind, and returns its id and fields."""
+        while True:
+            length, kind, ident = _wire.HEAD.unpack(self.frames.read(_wire.HEAD.size))
+            body = bytearray(self.frames.read(length - 8))
+            if kind == wanted:
+                return ident, _wire.Fields(body, 0)
+
+    def send(self, kind, ident, *fields):
+        encode = {int: struct.Struct("<q").pack, str: _wire.text, bytes: _wire.blob}
+        self.conn.sendall(_wire.frame(kind, ident, b"".join(encode[type(f)](f) for f in fields)))
+
+    def start_plan(self, cutoff=PATIENCE, max_wait=0):
+        request, _ = self.expect(_wire.BEGIN)
+        self.send(_wire.HOLD, request, int(cutoff * 1e9), int(max_wait * 1e9), "heavy", "held token")
+        self.send(_wire.RUN, request, SCOPE, "heavy")
+        return request
+
+    def result(self, request, reason, error="", patience=0):
+        self.send(_wire.RESULT, request, int(patience * 1e9), "", reason, "heavy", error, "last token")
+
+
+@pytest.fixture
+def agent():
+    agent = Agent()
+    yield agent
+    for each in agent.sockets:
+        each.close()
+
+
+@pytest.fixture
+def meanwhile():
+    with ThreadPoolExecutor() as threads:
+        yield threads.submit
+
+
+@pytest.fixture
+def client(agent):
+    """Its requests wait for the agent's first word, so that no test races baseline."""
+    with ebb.Client(agent.address) as client:
+        agent.accept()
+        assert client.wait_for_agent(PATIENCE)
+        agent.result(0, "", patience=PATIENCE)
+        yield client

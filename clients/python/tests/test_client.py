@@ -1,0 +1,153 @@
+import asyncio
+import contextvars
+import multiprocessing
+import socket
+import threading
+import time
+
+import grpc
+import pytest
+from conftest import PATIENCE, SCOPE
+
+import ebb
+from ebb import _wire
+
+
+def do(client, plan, baseline=lambda: "base"):
+    return client.do(ebb.Request(), baseline, {"heavy": plan})
+
+
+def test_a_generated_stub_works_on_a_stage_in_the_requests_context(agent, client, meanwhile):
+    messages, services = grpc.protos_and_services("model.proto")
+    stub, trace = services.ModelStub(ebb.stage("model")), contextvars.ContextVar("trace")
+    question = messages.Text(value="x" * 3_900_000)
+    answer = messages.Text(value="y" * 3_900_000)
+
+    def serve():
+        trace.set("t1")
+        return do(client, lambda: stub.Score(question, timeout=PATIENCE, metadata=[("trace", trace.get())]))
+
+    result, request = meanwhile(serve), agent.start_plan()
+    call, f = agent.expect(_wire.CALL)
+    assert (f.integer(), f.text(), f.text()) == (SCOPE, "model", "/test.Model/Score")
+    assert f._data.endswith(_wire.texts(["trace", "t1"]) + _wire.blob(question.SerializeToString()))
+    agent.send(_wire.REPLY, call, 0, "", answer.SerializeToString())
+    assert agent.expect(_wire.RETURN)[1].integer() == 0
+    agent.result(request, "enhanced")
+    assert result.result() == ebb.Result(answer, "enhanced", "heavy", "last token")
+    _, f = agent.expect(_wire.END)
+    assert (f.integer(), f.integer()) == (_wire.SERVED_PLAN, 2)
+
+
+@pytest.mark.parametrize("limit", [{"cutoff": 0.3}, {"max_wait": 0.3}])
+def test_a_frozen_agent_holds_no_reply_past_its_limit_and_the_plan_stops(agent, client, meanwhile, limit):
+    def endless():
+        while True:
+            ebb.pause()
+
+    began, result = time.monotonic(), meanwhile(do, client, endless)
+    agent.start_plan(**limit)
+    assert result.result() == ebb.Result("base", "late", "heavy", "held token")
+    assert 0.3 <= time.monotonic() - began < PATIENCE / 2
+    _, f = agent.expect(_wire.RETURN)
+    assert f.integer() == 0 and "PlanEnded" in f.text()
+
+
+def test_an_agent_that_reads_nothing_blocks_no_request_and_is_given_up(agent, client, monkeypatch):
+    monkeypatch.setattr(ebb._session, "SILENCE", 0.2)
+    session = client._session
+    while session.alive:
+        result = client.do(ebb.Request(endpoint="other", user="u" * 50_000), lambda: "base", {})
+        assert result == ebb.Result("base", "no_agent")
+    agent.accept()
+
+
+def test_an_agent_that_dies_ends_the_hold_and_voids_the_token(agent, client, meanwhile):
+    result = meanwhile(do, client, lambda: ebb.stage("model").unary_unary("/m")(b""))
+    agent.start_plan(cutoff=10 * PATIENCE)
+    agent.expect(_wire.CALL)
+    agent.conn.shutdown(socket.SHUT_RDWR)
+    assert result.result(PATIENCE) == ebb.Result("base", "late", "heavy")
+
+
+class Unprintable(Exception):
+    def __str__(self):
+        raise ValueError
+
+
+@pytest.mark.parametrize("error", [KeyError("\udc80"), SystemExit(1), Unprintable()])
+def test_a_plans_exception_is_kept_and_not_raised(agent, client, meanwhile, error):
+    def plan():
+        raise error
+
+    result, request = meanwhile(do, client, plan), agent.start_plan()
+    agent.expect(_wire.RETURN)
+    agent.result(request, "failed", "its text")
+    assert (result.result().value, result.result().error) == ("base", error)
+
+
+def test_baselines_exception_is_raised_and_reported(agent, client):
+    with pytest.raises(ZeroDivisionError):
+        do(client, str, lambda: 1 / 0)
+    request, _ = agent.expect(_wire.BEGIN)
+    agent.result(request, "no_plan")
+    assert agent.expect(_wire.END)[1].integer() == _wire.BASELINE_FAILED
+
+
+@pytest.mark.parametrize(
+    "fields", [{"size": "big"}, {"hints": {"heavy": None}}, {"hints": [1]}, {"start": time.time()}, {"shards": "ab"}]
+)
+def test_a_bad_field_costs_only_the_plan(client, fields):
+    result = client.do(ebb.Request(**fields), lambda: "base", {})
+    assert (result.value, result.reason) == ("base", "excluded") and result.error
+
+
+def test_a_forked_child_has_a_session_of_its_own_and_leaves_its_parents_alone(agent, client, meanwhile):
+    def child():
+        client.wait_for_agent(PATIENCE)
+        ran = threading.Event()
+        assert do(client, ran.set, lambda: ran.wait(PATIENCE)).value
+
+    parents = agent.conn, agent.frames
+    process = multiprocessing.get_context("fork").Process(target=child)
+    process.start()
+    agent.accept()
+    agent.start_plan(max_wait=0.001)
+    process.join()
+    assert process.exitcode == 0
+    agent.conn, agent.frames = parents
+    result = meanwhile(do, client, str)
+    agent.result(agent.expect(_wire.BEGIN)[0], "holdout")
+    assert result.result().reason == "holdout"
+
+
+def test_cancelling_a_held_request_cancels_its_plan_once_its_read_has_ended(agent, meanwhile):
+    client, steps = ebb.aio.Client(agent.address), []
+
+    async def main():
+        reading, may_end, over = asyncio.Event(), asyncio.Event(), asyncio.Event()
+
+        async def plan():
+            try:
+                with ebb.read("features"):
+                    reading.set()
+                    await may_end.wait()
+                    steps.append("read")
+                await asyncio.sleep(PATIENCE)
+                steps.append("went on")
+            finally:
+                over.set()
+
+        await client.wait_for_agent(PATIENCE)
+        request = asyncio.create_task(client.do(ebb.Request(), reading.wait, {"heavy": plan}))
+        await asyncio.to_thread(lambda: (agent.start_plan(), agent.expect(_wire.DONE)))
+        request.cancel()
+        _, f = await asyncio.to_thread(agent.expect, _wire.END)
+        assert (f.integer(), f.integer()) == (_wire.SERVED_BASELINE, 0)
+        may_end.set()
+        await over.wait()
+
+    for _ in range(2):  # Each loop has its own session.
+        meanwhile(agent.accept)
+        asyncio.run(main())
+    assert steps == ["read", "read"]

@@ -1,0 +1,66 @@
+import http.server
+import json
+import multiprocessing
+import subprocess
+import sys
+import threading
+
+import pytest
+
+from ebb import Outcomes, outcomes
+
+
+class Handler(http.server.BaseHTTPRequestHandler):
+    def do_POST(self):
+        batch = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["outcomes"]
+        self.server.tokens += [outcome["token"] for outcome in batch]
+        status, body = self.server.answers.pop(0) if self.server.answers else (200, {"refused": []})
+        self.send_response(status)
+        self.end_headers()
+        self.wfile.write(json.dumps(body).encode())
+
+    def log_message(self, *_):
+        pass
+
+
+@pytest.fixture
+def ledger(monkeypatch):
+    monkeypatch.setattr(outcomes, "_RETRY", 0.001)
+    with http.server.HTTPServer(("127.0.0.1", 0), Handler) as server:
+        server.url, server.tokens, server.answers = f"http://127.0.0.1:{server.server_port}", [], []
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        yield server
+        server.shutdown()
+
+
+def test_each_process_of_a_fork_sends_its_own_outcomes_even_with_no_close(ledger):
+    recorder = Outcomes(ledger.url)
+    recorder.record("parent", 1)
+    child = multiprocessing.get_context("fork").Process(target=recorder.record, args=("child", 1))
+    child.start()
+    child.join()
+    assert recorder.close()
+    assert sorted(ledger.tokens) == ["child", "parent"]
+
+
+def test_an_outcome_that_is_recorded_as_python_ends_is_sent(ledger):
+    code = "import atexit, ebb, sys; atexit.register(ebb.Outcomes(sys.argv[1]).record, 'last', 1)"
+    subprocess.run([sys.executable, "-c", code, ledger.url], check=True)
+    assert ledger.tokens == ["last"]
+
+
+def test_an_outcome_is_sent_until_the_ledger_has_given_its_last_word(ledger):
+    refusal = {"index": 0, "error": "no"}
+    ledger.answers = [(503, {}), (200, "a proxy's page"), (200, {"refused": [refusal | {"retry": True}]})]
+    ledger.answers.append((200, {"refused": [refusal]}))
+    recorder = Outcomes(ledger.url)
+    recorder.record("t", 1)
+    assert recorder.close()
+    assert (ledger.tokens, recorder.acknowledged, recorder.refused) == (["t"] * 4, 0, 1)
+
+
+def test_close_reports_an_outcome_that_was_dropped(ledger, monkeypatch):
+    monkeypatch.setattr(outcomes, "MOST_WAITING", 0)
+    recorder = Outcomes(ledger.url)
+    recorder.record("t", 1)
+    assert not recorder.close()

@@ -1,0 +1,61 @@
+import asyncio
+import subprocess
+import tempfile
+
+import pytest
+import redis
+import redis.asyncio
+from conftest import PATIENCE
+
+import ebb
+from ebb import _wire
+
+
+@pytest.fixture(scope="module")
+def options():
+    with tempfile.TemporaryDirectory() as folder:
+        command = ["redis-server", "--port", "0", "--unixsocket", "redis.sock", "--save", ""]
+        with subprocess.Popen(command, cwd=folder, stdout=subprocess.PIPE) as server:
+            next(line for line in server.stdout if b"ready to accept" in line.lower())
+            yield {"unix_socket_path": folder + "/redis.sock", "max_connections": 1, "socket_timeout": PATIENCE}
+            server.kill()
+
+
+def play(agent):
+    """Baseline blocks its only connection until the plan has made a command and then a pipeline."""
+    request = agent.start_plan()
+    for _ in range(2):
+        _, f = agent.expect(_wire.WORK)
+        assert (f.integer(), f.integer(), f.text())[1:] == (_wire.STORE_READ, "features")
+        _, f = agent.expect(_wire.WORKED)
+        assert f.integer() > 0 and not f.text()
+    agent.expect(_wire.RETURN)
+    agent.result(request, "enhanced")
+    assert agent.expect(_wire.END)[1]._data.endswith(_wire.texts(["features"]))
+
+
+def test_with_threads(agent, client, meanwhile, options):
+    played = meanwhile(play, agent)
+    with ebb.redis.store("features", lambda: redis.Redis(**options)) as store:
+
+        def plan():
+            return [store.echo("a"), *store.pipeline().echo("b").rpush("go", 1).execute()]
+
+        assert client.do(ebb.Request(), lambda: store.blpop("go"), {"heavy": plan}).value == [b"a", b"b", 1]
+    played.result()
+
+
+def test_with_asyncio(agent, meanwhile, options):
+    store = ebb.redis.store("features", lambda: redis.asyncio.Redis(**options))
+
+    async def plan():
+        return [await store.echo("a"), *await store.pipeline().echo("b").rpush("go", 1).execute()]
+
+    async def main():
+        async with ebb.aio.Client(agent.address) as client, store:
+            await client.wait_for_agent(PATIENCE)
+            return await client.do(ebb.Request(), lambda: store.blpop("go"), {"heavy": plan})
+
+    played = meanwhile(lambda: (agent.accept(), play(agent)))
+    assert asyncio.run(main()).value == [b"a", b"b", 1]
+    played.result()

@@ -1,0 +1,259 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/ebbhttp"
+	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
+	"github.com/lanternfeed/ebb/internal/base/wait"
+)
+
+// A reply may leave suiteGrace after suiteCutoff, for a busy machine's sake. A client that waited for a frozen agent would take far longer.
+const suiteCutoff, suiteGrace = 300 * time.Millisecond, 300 * time.Millisecond
+
+const suiteSlots = 64
+
+// scripts has the ending that each script must come to, and its value if it is enhanced. U stands for the user.
+var scripts = map[string]struct{ reason, value string }{
+	"grpc": {"enhanced", "model:U"}, "http": {"enhanced", "/a%2Fb?c=d:U"}, "deep": {"enhanced", "model:U"},
+	"split": {"enhanced", "0wide:U+1wide:U"}, "shards": {"enhanced", "aindexa:U+bindexb:U"}, "first,second": {"enhanced", "after model:U"},
+	"late": {"late", ""}, "failed": {"failed", ""}, "partial": {"failed", ""}, "unawaited": {"failed", ""},
+	"refused": {"refused", "narrow:U"}, "broken": {"error", ""},
+}
+
+func suiteConfig() string {
+	config := "pools:\n  features: {kind: store, max_delay: 50ms}\n  here: {kind: local}\n"
+	for _, pool := range []string{"model", "web", "wide", "slow", "flaky", "narrow", "index", "booked"} {
+		config += fmt.Sprintf("  %s: {kind: opportunistic, sharded: %v}\n", pool, pool == "index" || pool == "booked")
+	}
+	config += "plans:\n  shards: {mode: live, stages: [{name: index, pool: index, cost: 1ms, fan_out: all}]}\n"
+	for plan, uses := range map[string]string{
+		"grpc": "model: 1ms", "broken": "model: 1ms", "failed": "model: 1ms", "second": "model: 1ms", "http": "web: 1ms", "split": "wide: 20ms",
+		"deep": "features: 1ms, here: 1ms, model: 1ms", "late": "slow: 1ms", "unawaited": "slow: 1ms", "partial": "flaky: 1ms", "refused": "narrow: 1ms", "first": "booked: 1ms",
+	} {
+		config += fmt.Sprintf("  %s: {mode: live, uses: {%s}}\n", plan, uses)
+	}
+	config += "endpoints:\n"
+	for script := range scripts {
+		config += fmt.Sprintf("  %q: {cutoff: %v, allow_slower_p99: true}\n", script, suiteCutoff)
+	}
+	return config
+}
+
+// suite is a cluster, and the clients that are tested on it at the same time.
+type suite struct {
+	*testing.T
+	at            serverAddrs
+	drivers       map[string]driver
+	users, tokens atomic.Int64
+	onCall        atomic.Pointer[func()] // runs before a gate answers
+}
+
+// ask makes a request, and checks what must hold for every one.
+func (s *suite) ask(client, script string) driven {
+	user := fmt.Sprintf("u%d:5000:0", s.users.Add(1))
+	got := s.drivers[client](script, user)
+	got.value = strings.ReplaceAll(got.value, user, "U")
+	right := []string{"base:U"}
+	switch {
+	case script == "broken":
+		right = []string{""}
+	case got.label == "enhanced" && got.plan == "first":
+		right = []string{"bookedc:U"}
+	case got.label == "enhanced" && got.plan == "second":
+		right = []string{"model:U", "after model:U"}
+	case got.label == "enhanced" && got.plan == script:
+		right = []string{scripts[script].value}
+	}
+	if !slices.Contains(right, got.value) || (got.label == "enhanced") != (got.reason == "enhanced") || got.took > suiteCutoff+suiteGrace {
+		s.Errorf("%s, %s: %+v", client, script, got)
+	}
+	if got.token != "" {
+		s.tokens.Add(1)
+	}
+	return got
+}
+
+// await makes bursts of requests until one is as wanted.
+func (s *suite) await(client, script string, wanted func(driven) bool) {
+	seen := map[string]int{}
+	for deadline, found := time.Now().Add(patience), false; !found && !s.Failed(); time.Sleep(50 * time.Millisecond) {
+		replies := make(chan driven, 4)
+		for range cap(replies) {
+			go func() { replies <- s.ask(client, script) }()
+		}
+		for range cap(replies) {
+			got := <-replies
+			seen[got.reason]++
+			found = found || wanted(got)
+		}
+		if time.Now().After(deadline) {
+			s.Errorf("%s, %s: gave up after %v", client, script, seen)
+		}
+	}
+	s.Log(client, script, seen)
+}
+
+func because(reasons ...string) func(driven) bool {
+	return func(got driven) bool { return slices.Contains(reasons, got.reason) }
+}
+
+// each runs a step for every client at once.
+func (s *suite) each(what string, step func(client string)) {
+	began := time.Now()
+	var clients sync.WaitGroup
+	for client := range s.drivers {
+		clients.Go(func() { step(client) })
+	}
+	if clients.Wait(); s.Failed() {
+		s.Fatal("failed at: ", what)
+	}
+	s.Logf("%s: %v", what, time.Since(began).Round(time.Millisecond))
+}
+
+func (s *suite) allCome(what, reason string) {
+	s.each(what, func(client string) { s.await(client, "grpc", because(reason)) })
+}
+
+func (s *suite) noneEnhanced(what string) {
+	s.each(what, func(client string) {
+		for range 20 {
+			if got := s.ask(client, "grpc"); got.plan != "" {
+				s.Errorf("%s: %+v", client, got)
+			}
+		}
+	})
+}
+
+// startGate starts one that answers with its name and the request, after some time. With none, its handler fails.
+func (s *suite) startGate(pool, shard string, takes time.Duration) *gate.Gate {
+	g := must(gate.New(gate.Config{Pool: pool, Shard: shard, Slots: suiteSlots, Relays: []string{s.at.Relay}, Logger: quiet}))
+	s.Cleanup(func() { g.Close() })
+	if pool == "web" {
+		ebbhttp.Register(g, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			fmt.Fprintf(w, "%s:%s", r.URL.RequestURI(), must(io.ReadAll(r.Body)))
+		}))
+		return g
+	}
+	g.HandleOpaque(func(ctx context.Context, _ string, request []byte) ([]byte, error) {
+		if hook := s.onCall.Load(); hook != nil {
+			(*hook)()
+		}
+		if takes == 0 || !wait.Sleep(ctx, takes) {
+			return nil, errors.New("no answer")
+		}
+		return fmt.Appendf(nil, "%s%s:%s", pool, shard, request), nil
+	})
+	return g
+}
+
+// crowd has baseline fill a gate for longer than the cutoff, now and then. Prices do not foresee that, so plans are refused.
+func (s *suite) crowd(g *gate.Gate) {
+	for wait.Sleep(s.Context(), 2*suiteCutoff) {
+		var baseline sync.WaitGroup
+		for range suiteSlots {
+			baseline.Go(func() { defer g.Baseline().End(); time.Sleep(3 * suiteCutoff) })
+		}
+		baseline.Wait()
+	}
+}
+
+// awaitRecords waits until the ledger has an outcome for every token, which says whether its reply was enhanced.
+func (s *suite) awaitRecords() {
+	eventually(s, "every outcome", func() bool {
+		rows := must(csv.NewReader(strings.NewReader(expect(s, 0, "", "ledger", "export", "-", "--server", s.at.Server))).ReadAll())
+		outcome, delivered := slices.Index(rows[0], "outcome"), slices.Index(rows[0], "delivered")
+		rows = slices.DeleteFunc(rows[1:], func(row []string) bool { return row[outcome] == "" })
+		for _, row := range rows {
+			if strings.HasPrefix(row[outcome], "1") != (row[delivered] == "true") {
+				s.Fatalf("a token does not say what was served: %v", row)
+			}
+		}
+		return int64(len(rows)) == s.tokens.Load()
+	})
+}
+
+// TestEveryClientConforms is the conformance suite. A new client needs only a driver: see programDriver.
+func TestEveryClientConforms(t *testing.T) {
+	slowtest.Alone(t)
+	s, agentAddr := &suite{T: t, at: serverAddrs{Server: freeAddr(), Relay: freeAddr()}}, freeAddr()
+	serverArgs := []string{"server", "--role", "controller,ledger", "--bootstrap", "--config", writeFile(t, "ebb.yaml", suiteConfig()), "--data", t.TempDir(),
+		"--listen", s.at.Server, "--http", freeAddr()}
+	server := spawnEbb(t, serverArgs...)
+	spawnEbb(t, "server", "--role", "relay", "--controllers", s.at.Server, "--ledgers", s.at.Server, "--listen", freeAddr(), "--relay-listen", s.at.Relay, "--http", freeAddr())
+	agentArgs := []string{"agent", "--relay", s.at.Relay, "--listen", agentAddr, "--http", freeAddr()}
+	agent := spawnEbb(t, agentArgs...)
+	s.drivers = startDrivers(t, s.at.Relay, agentAddr)
+	const ms = time.Millisecond
+	model := s.startGate("model", "", ms)
+	s.startGate("web", "", ms)
+	s.startGate("wide", "", 10*ms)
+	s.startGate("slow", "", time.Hour)
+	s.startGate("flaky", "", 0)
+	go s.crowd(s.startGate("narrow", "", ms))
+	go s.crowd(s.startGate("booked", "c", ms))
+	s.startGate("index", "a", ms)
+	s.startGate("index", "b", ms)
+
+	s.each("each kind of plan", func(client string) {
+		var all sync.WaitGroup
+		for script, want := range scripts {
+			all.Go(func() {
+				s.await(client, script, func(got driven) bool {
+					return got.reason == want.reason && (got.label != "enhanced" || got.value == want.value)
+				})
+			})
+		}
+		all.Wait()
+	})
+
+	model.Close()
+	s.allCome("a reclaim", "no_capacity")
+	s.startGate("model", "", ms)
+	s.allCome("a new replica", "enhanced")
+
+	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
+		s.onCall.Store(new(sync.OnceFunc(func() { time.Sleep(20 * ms); signalAll(signal, agent) }))) // It finds replies that are held.
+		s.each("an agent that is "+signal.String(), func(client string) {
+			if client != "go" {
+				s.await(client, "grpc", func(got driven) bool { return got.reason == "no_agent" && got.took < suiteCutoff/2 })
+			}
+		})
+		if s.onCall.Store(nil); signal == syscall.SIGSTOP {
+			signalAll(syscall.SIGCONT, agent)
+		} else {
+			agent.wait()
+			spawnEbb(t, agentArgs...)
+		}
+		s.allCome("the agent's return", "enhanced")
+	}
+
+	expect(t, 0, "", "stop", "--wait", "--reason", "test", "--server", s.at.Server)
+	s.allCome("a stop", "stopped")
+	s.noneEnhanced("after the stop")
+	expect(t, 0, "", "resume", "--server", s.at.Server)
+	s.allCome("its end", "enhanced")
+
+	server.end(syscall.SIGKILL)
+	decayed := time.Now().Add(5 * time.Second)
+	s.each("a lost controller", func(client string) { s.await(client, "deep", func(driven) bool { return time.Now().After(decayed) }) })
+	s.noneEnhanced("after the lease")
+	spawnEbb(t, serverArgs...)
+	s.allCome("the controller's return", "enhanced")
+	s.awaitRecords()
+}

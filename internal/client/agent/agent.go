@@ -1,0 +1,90 @@
+// Package agent is the SDK behind a local socket, for a front end that is not written in Go.
+//
+// The application runs its baseline and its plans itself. It tells the agent of each request, which goes
+// through ebb.Do here, and sends the plan's calls through the agent. docs/agent.md defines the protocol.
+package agent
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternfeed/ebb"
+	"github.com/lanternfeed/ebb/internal/base/rebinding"
+	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+)
+
+// protocol is what a connection is upgraded to.
+const protocol = "ebb/1"
+
+const drainPoll = 50 * time.Millisecond
+
+// Agent is the handler for a listener on loopback. It serves any number of processes.
+type Agent struct {
+	client  *ebb.Client
+	log     *slog.Logger
+	handler http.Handler
+	ctx     context.Context
+	cancel  context.CancelFunc
+
+	sessions atomic.Int64
+	scopes   sync.Map // of *scope, by id
+	patience patience
+}
+
+// New returns an Agent whose decisions are the client's.
+func New(client *ebb.Client, log *slog.Logger) *Agent {
+	a := &Agent{client: client, log: log}
+	a.ctx, a.cancel = context.WithCancel(context.Background())
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /v1/session", a.serveSession)
+	mux.HandleFunc(callsPath+"{scope}/{stage}/", a.serveCall)
+	mux.Handle("/v1/outcomes", ledgerclient.OutcomeHandler(recorder{client}))
+	a.handler = http.NewCrossOriginProtection().Handler(mux)
+	return a
+}
+
+func (a *Agent) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if rebinding.Possible(r.Host) {
+		http.Error(w, "the Host must be localhost or an address", http.StatusForbidden)
+		return
+	}
+	a.handler.ServeHTTP(w, r)
+}
+
+// Drain stops extra work, and returns when every process has ended its session, or ctx ends.
+// An agent is told to stop together with its application, whose last outcomes are still to come.
+func (a *Agent) Drain(ctx context.Context) {
+	a.client.SetOff(true)
+	for a.sessions.Load() > 0 && wait.Sleep(ctx, drainPoll) {
+	}
+}
+
+// Close ends every session. Their processes serve baseline until they reach another agent.
+func (a *Agent) Close() { a.cancel() }
+
+func (a *Agent) serveSession(w http.ResponseWriter, r *http.Request) {
+	if r.Header.Get("Upgrade") != protocol {
+		w.Header().Set("Upgrade", protocol)
+		http.Error(w, "this agent speaks "+protocol, http.StatusUpgradeRequired)
+		return
+	}
+	conn, _, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	a.sessions.Add(1)
+	defer a.sessions.Add(-1)
+	if _, err := io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n\r\n"); err != nil {
+		return
+	}
+	if err := newSession(a, conn).run(); err != nil {
+		a.log.Warn("an application broke the agent's protocol, and was disconnected", "from", r.RemoteAddr, "error", err)
+	}
+}

@@ -1,0 +1,122 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/lanternfeed/ebb"
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/stack"
+	"github.com/lanternfeed/ebb/internal/client"
+)
+
+// mostRequests is how many requests one process may have open.
+const mostRequests = 1 << 16
+
+// What an application replied with, as its last frame for a request says.
+const (
+	servedBaseline = iota
+	servedPlan
+	baselineFailed
+)
+
+// request is one of an application's, from its first frame to its last.
+type request struct {
+	*session
+	id     int64
+	stated ebb.Request
+	plans  []string
+	// wanted ends once reply is set, or with the session.
+	wanted       context.Context
+	abandon      context.CancelFunc
+	baselineDone chan struct{}
+
+	mu     sync.Mutex // guards the rest
+	tokens []string   // one for each frame that has carried one
+	hold   client.Hold
+	reply  client.Reply
+}
+
+func (s *session) begin(id int64, in *reader) error {
+	r := &request{session: s, id: id, reply: client.Reply{Lost: true}, baselineDone: make(chan struct{}), stated: ebb.Request{
+		Start: time.Now().Add(-in.duration()), Deadline: time.Duration(in.int()), Size: in.float(), Exclude: in.int() != 0,
+		Endpoint: in.text(), User: in.text(), Segment: in.text(), Shard: in.text(),
+	}}
+	r.plans = list(in, in.text)
+	r.stated.Shards = list(in, in.text)
+	r.stated.Hints = list(in, func() ebb.Hint { return ebb.Hint{Plan: in.text(), Value: in.float()} })
+	switch {
+	case in.err != nil:
+		return in.err
+	case s.requests[id] != nil:
+		return fmt.Errorf("request %d is open already", id)
+	case len(s.requests) == mostRequests:
+		return fmt.Errorf("%d requests are open already", mostRequests)
+	}
+	r.wanted, r.abandon = context.WithCancel(s.ctx)
+	s.requests[id], s.unstarted = r, append(s.unstarted, r)
+	return nil
+}
+
+func (r *request) serve() {
+	stack.Grow()
+	plans := make(ebb.Plans[struct{}], len(r.plans))
+	if r.wanted.Err() == nil {
+		for _, name := range r.plans {
+			plans[name] = func(ctx context.Context) (struct{}, error) {
+				return r.runScope(ctx, returnWithin, func(scope int64) frame { return newFrame(runFrame, r.id).int(scope).text(name) })
+			}
+		}
+	}
+	remote := &client.Remote{Context: r.wanted, Process: &r.process, BaselineDone: r.baselineDone, Hold: r.announce, Settle: r.settle}
+	_, _ = ebb.Do(remote, r.client, r.stated, func(context.Context) (struct{}, error) { return struct{}{}, nil }, plans) // The application has the result.
+}
+
+func (r *request) announce(h client.Hold) {
+	r.mu.Lock()
+	r.hold, r.tokens = h, append(r.tokens, h.Token)
+	r.mu.Unlock()
+	r.patience.held(mono.Now(), r.stated.Endpoint, h)
+	r.send(newFrame(holdFrame, r.id).duration(h.Cutoff).duration(h.MaxWait).text(h.Plan).text(h.Token))
+}
+
+func (r *request) settle(v client.Verdict) client.Reply {
+	r.mu.Lock()
+	r.tokens = append(r.tokens, v.Token)
+	r.mu.Unlock()
+	endpoint := r.stated.Endpoint
+	r.send(newFrame(resultFrame, r.id).duration(r.patience.of(mono.Now(), endpoint)).text(endpoint).text(v.Ending.String()).text(v.Plan).error(v.Err).text(v.Token))
+	<-r.wanted.Done()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.reply
+}
+
+// baselineEnded is only for the goroutine that reads.
+func (r *request) baselineEnded() {
+	select {
+	case <-r.baselineDone:
+	default:
+		close(r.baselineDone)
+	}
+}
+
+func (s *session) finish(id int64, in *reader) {
+	r, served, tokenNumber := s.requests[id], in.int(), in.int()
+	reply := client.Reply{Enhanced: served == servedPlan, BaselineFailed: served == baselineFailed, Took: in.duration(), Held: in.duration(), Stores: list(in, in.text)}
+	if r == nil || in.err != nil {
+		return
+	}
+	delete(s.requests, id)
+	defer r.abandon()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.reply = reply; tokenNumber > 0 && tokenNumber <= int64(len(r.tokens)) {
+		r.reply.Token = r.tokens[tokenNumber-1]
+	}
+	if r.hold.Cutoff > 0 {
+		s.process.Stalled(mono.Now(), min(reply.Held, reply.Took+reply.Held-r.hold.Cutoff))
+	}
+}

@@ -1,0 +1,106 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/client/choose"
+)
+
+// Remote is a context for Do, for a request that another process serves. That process runs baseline and holds
+// its reply itself, and may stop waiting at any moment. So Do tells it what to serve as early as it can, and
+// accounts for what the process says it did. Do's baseline must return at once.
+type Remote struct {
+	context.Context
+	Process *Process
+	// BaselineDone is closed when baseline has ended.
+	BaselineDone <-chan struct{}
+	// Hold is told of each attempt before its plan starts. It must not block.
+	Hold func(Hold)
+	// Settle is told what to serve, and waits for the reply.
+	Settle func(Verdict) Reply
+}
+
+// Hold says how long a reply may wait for its Verdict, and what it carries if none comes.
+type Hold struct {
+	// Cutoff counts from the request's start. MaxWait, unless zero, counts from baseline's end.
+	Cutoff, MaxWait time.Duration
+	Plan, Token     string
+}
+
+// Verdict is a Result whose value is in the other process.
+type Verdict = Result[struct{}]
+
+// Reply is how a request was served.
+type Reply struct {
+	// Lost means that its process has gone, and the rest is not known.
+	Lost                     bool
+	Enhanced, BaselineFailed bool
+	Took, Held               time.Duration
+	Token                    string
+	// Stores are those that a remote baseline read.
+	Stores []string
+}
+
+// announceLocked tells a remote request of the attempt that has just begun.
+func (r *race[T]) announceLocked(a *attempt) {
+	remote, ok := r.ctx.(*Remote)
+	if !ok {
+		return
+	}
+	d, _, plan := r.account(choose.Late)
+	remote.Hold(Hold{Cutoff: a.place.Cutoff.Sub(r.start), MaxWait: d.MaxWait, Plan: plan, Token: r.client.signAhead(&d, r.in.User, choose.Late)})
+}
+
+// awaitRemote returns when baseline has ended, or the last attempt has. A verdict need not wait for baseline.
+func (r *race[T]) awaitRemote(remote *Remote) {
+	r.mu.Lock()
+	a := r.attempt
+	r.mu.Unlock()
+	for ended := (*attempt)(nil); a != nil && a != ended; a, ended = r.follow(a, true), a {
+		select {
+		case <-remote.BaselineDone:
+			return
+		case <-a.ctx.Done():
+			_, _ = a.end()
+		}
+	}
+}
+
+// settle has the other process reply, and returns that reply and how the request ended there.
+func (c *Client) settle(remote *Remote, d *choose.Decision, in *choose.Input, v Verdict) (Reply, choose.Reason) {
+	v.Token = c.signAhead(d, in.User, v.Ending)
+	reply := remote.Settle(v)
+	if len(reply.Stores) > 0 {
+		reader := c.watchReads(context.Background(), d.Terms, in.Endpoint)
+		for _, store := range reply.Stores {
+			_ = Read(reader, store, func() error { return nil })
+		}
+	}
+	switch {
+	case reply.BaselineFailed && v.Plan != "":
+		return reply, choose.Failed
+	case v.Ending == choose.Enhanced && !reply.Enhanced:
+		return reply, choose.Late
+	}
+	return reply, v.Ending
+}
+
+// signAhead returns a token before the ledger can be told of it, unless there is no room for that notice.
+func (c *Client) signAhead(d *choose.Decision, user string, ending choose.Reason) string {
+	if !c.session.CanAssign() {
+		return ""
+	}
+	return c.sign(d, user, ending)
+}
+
+// RemoteRead is Read for a read that another process makes and times.
+func RemoteRead(ctx context.Context, store string, read func() (time.Duration, error)) error {
+	return timedRead(ctx, store, read)
+}
+
+// ShardOf returns which of a FanOut's parts the context is for, and how many there are.
+func ShardOf(ctx context.Context) (part, parts int) {
+	s := scopeOf(ctx)
+	return int(s.shard), len(s.attempt.place.Shards)
+}

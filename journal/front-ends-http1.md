@@ -1,0 +1,52 @@
+# The front ends HTTP/1, and pools the backend's connections
+
+## The problem
+
+The front [paired each caller's connection with one to the backend](front-reads-along.md). A held answer therefore kept a backend connection, and in some servers a worker.
+[Four fixes](bugs/bug-grown-pool-keeps-workers.md) closed that connection at one moment or another, and rationed the reconnects that followed. Testers, which are models, then found that:
+
+- a DNS outage of 5 s failed over 900 requests of callers that were already connected, since holds closed their connections;
+- plain aiohttp got as little as 3% of its requests enhanced where gRPC got 72%;
+- with bodies of 256 KB and no plan at all, p99 was 32 ms against 5.3 directly.
+
+## The design
+
+`net/http` serves the caller. A request borrows a pooled connection until baseline's answer has been read. A hold then owns nothing of the backend's, so nothing has to be closed or rationed.
+
+| Option for the backend's side | Outcome |
+|---|---|
+| `http.Transport` under `httputil.ReverseProxy` | Not built. A failed dial fails its request although another connection is about to be free. A pool is smaller than its callers' connections were, so a closed listener would fail requests that succeed directly. It also keeps idle connections, and so workers, for callers that close theirs. |
+| A pool of our own, with `http.ReadResponse` | Chosen. |
+
+Pooling adds one risk: the backend may close an idle connection as a request is sent, where a busy caller's own connection was never idle. A request on a route has no side effects, so it is sent once more.
+Only once, since a request that crashes a worker would otherwise crash them all. This also replaces the code that learned after which refusals a backend closes.
+
+`net/http` answers 400 to a control byte in any header, and a bad `Ebb-User` must not fail a request. So the connection gives `net/http` a line at a time, and masks such bytes. That also shows when a request is pipelined.
+
+Given up: headers' spelling and order, chunk extensions, a backend's own answer to `Expect`, and protocols that do not begin as HTTP.
+
+## Results
+
+`bench/cases/http1-callers-get-fewer-plans`, old and new in turn, three times each. Cells are the share enhanced; the holdout is 15%.
+
+| | gRPC | aiohttp | requests |
+|---|---|---|---|
+| 0.3 | 85, 80, 84 | 1, 1, 1 | 1, 1, 1 |
+| Now | 84, 84, 85 | 85, 85, 86 | 85, 86, 85 |
+
+That case is built to be hard on the old design: it has a health check each second, and connections that take 60 ms to set up. Four DNS outages failed no request.
+The cases of the earlier fixes hold unchanged, in one run each: `grown-pool-keeps-workers`, `slow-setup-reconnect-storm` and `stall-makes-pool-look-kept`.
+
+`BenchmarkFrontOverhead -front-before`, which interleaves single requests, on three cores. One run of 1,500 requests. Cells are µs added to the median / the whole p99.
+
+| | HTTP/1, 1 KiB | gRPC, 1 KiB | HTTP/1, 256 KiB | gRPC, 256 KiB |
+|---|---|---|---|---|
+| Direct | 0 / 362 | 0 / 495 | 0 / 2,241 | 0 / 1,833 |
+| 0.3 | 205 / 944 | 201 / 1,098 | 466 / 3,656 | 787 / 3,859 |
+| Now | 249 / 1,024 | 179 / 1,164 | 324 / 2,659 | 342 / 2,412 |
+
+So `net/http` costs about 45 µs on a small request. The gRPC columns show what the buffers gain by themselves, since nothing else changed there: bodies are pooled and sized from their stated length, and reads are 128 KiB and not 16.
+A body that a plan has begun to read is left to the collector, since the plan may outlive its request.
+
+The raw system calls that avoided waking the runtime's monitor thread were then removed. In three runs on three busy cores, the front without them was 27 to 42 µs quicker over HTTP/1, and within 15 µs over gRPC.
+They had gained 25 to 50 µs on 22 idle cores, which was not measured again.
