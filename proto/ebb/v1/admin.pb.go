@@ -496,8 +496,10 @@ type ClusterStatus struct {
 	Granted map[string]float64 `protobuf:"bytes,9,rep,name=granted,proto3" json:"granted,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// During a stop, Confirmation.working.
 	UnstoppedGates uint32 `protobuf:"varint,10,opt,name=unstopped_gates,json=unstoppedGates,proto3" json:"unstopped_gates,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// By name. It is empty if no process states a zone.
+	Zones         []*ZoneStatus `protobuf:"bytes,30,rep,name=zones,proto3" json:"zones,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -600,6 +602,108 @@ func (x *ClusterStatus) GetUnstoppedGates() uint32 {
 	return 0
 }
 
+func (x *ClusterStatus) GetZones() []*ZoneStatus {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+// ZoneStatus counts the processes that state one zone.
+type ZoneStatus struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Relays  uint32                 `protobuf:"varint,2,opt,name=relays,proto3" json:"relays,omitempty"`
+	Clients uint32                 `protobuf:"varint,3,opt,name=clients,proto3" json:"clients,omitempty"`
+	// Usable gates, and their cores or slots.
+	Gates uint32 `protobuf:"varint,4,opt,name=gates,proto3" json:"gates,omitempty"`
+	Cores uint32 `protobuf:"varint,5,opt,name=cores,proto3" json:"cores,omitempty"`
+	// The cells that Ebb has formed in it, and the gates from outside it that those use.
+	Cells         uint32 `protobuf:"varint,6,opt,name=cells,proto3" json:"cells,omitempty"`
+	BorrowedGates uint32 `protobuf:"varint,7,opt,name=borrowed_gates,json=borrowedGates,proto3" json:"borrowed_gates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ZoneStatus) Reset() {
+	*x = ZoneStatus{}
+	mi := &file_ebb_v1_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ZoneStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ZoneStatus) ProtoMessage() {}
+
+func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ZoneStatus.ProtoReflect.Descriptor instead.
+func (*ZoneStatus) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ZoneStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ZoneStatus) GetRelays() uint32 {
+	if x != nil {
+		return x.Relays
+	}
+	return 0
+}
+
+func (x *ZoneStatus) GetClients() uint32 {
+	if x != nil {
+		return x.Clients
+	}
+	return 0
+}
+
+func (x *ZoneStatus) GetGates() uint32 {
+	if x != nil {
+		return x.Gates
+	}
+	return 0
+}
+
+func (x *ZoneStatus) GetCores() uint32 {
+	if x != nil {
+		return x.Cores
+	}
+	return 0
+}
+
+func (x *ZoneStatus) GetCells() uint32 {
+	if x != nil {
+		return x.Cells
+	}
+	return 0
+}
+
+func (x *ZoneStatus) GetBorrowedGates() uint32 {
+	if x != nil {
+		return x.BorrowedGates
+	}
+	return 0
+}
+
 // Controls is what operators have set.
 type Controls struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -616,7 +720,7 @@ type Controls struct {
 
 func (x *Controls) Reset() {
 	*x = Controls{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[8]
+	mi := &file_ebb_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +732,7 @@ func (x *Controls) String() string {
 func (*Controls) ProtoMessage() {}
 
 func (x *Controls) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[8]
+	mi := &file_ebb_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +745,7 @@ func (x *Controls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Controls.ProtoReflect.Descriptor instead.
 func (*Controls) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Controls) GetLastChange() uint64 {
@@ -681,7 +785,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[9]
+	mi := &file_ebb_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +797,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[9]
+	mi := &file_ebb_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +810,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExplainRequest) GetPlan() string {
@@ -736,7 +840,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[10]
+	mi := &file_ebb_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +852,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[10]
+	mi := &file_ebb_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +865,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChangeRequest) GetId() uint64 {
@@ -826,7 +930,7 @@ type ChangeResponse struct {
 
 func (x *ChangeResponse) Reset() {
 	*x = ChangeResponse{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[11]
+	mi := &file_ebb_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +942,7 @@ func (x *ChangeResponse) String() string {
 func (*ChangeResponse) ProtoMessage() {}
 
 func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[11]
+	mi := &file_ebb_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +955,7 @@ func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeResponse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChangeResponse) GetChange() *LoggedChange {
@@ -897,7 +1001,7 @@ type LoggedChange struct {
 
 func (x *LoggedChange) Reset() {
 	*x = LoggedChange{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[12]
+	mi := &file_ebb_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1013,7 @@ func (x *LoggedChange) String() string {
 func (*LoggedChange) ProtoMessage() {}
 
 func (x *LoggedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[12]
+	mi := &file_ebb_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1026,7 @@ func (x *LoggedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoggedChange.ProtoReflect.Descriptor instead.
 func (*LoggedChange) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LoggedChange) GetNumber() uint64 {
@@ -996,7 +1100,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[13]
+	mi := &file_ebb_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1112,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[13]
+	mi := &file_ebb_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1125,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 type Confirmation struct {
@@ -1046,7 +1150,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[14]
+	mi := &file_ebb_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1162,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[14]
+	mi := &file_ebb_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1175,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Confirmation) GetConfirmed() bool {
@@ -1140,7 +1244,7 @@ type OverrunningGate struct {
 
 func (x *OverrunningGate) Reset() {
 	*x = OverrunningGate{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[15]
+	mi := &file_ebb_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1256,7 @@ func (x *OverrunningGate) String() string {
 func (*OverrunningGate) ProtoMessage() {}
 
 func (x *OverrunningGate) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[15]
+	mi := &file_ebb_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1269,7 @@ func (x *OverrunningGate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrunningGate.ProtoReflect.Descriptor instead.
 func (*OverrunningGate) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OverrunningGate) GetPool() string {
@@ -1192,7 +1296,7 @@ type GetConfigRequest struct {
 
 func (x *GetConfigRequest) Reset() {
 	*x = GetConfigRequest{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[16]
+	mi := &file_ebb_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1308,7 @@ func (x *GetConfigRequest) String() string {
 func (*GetConfigRequest) ProtoMessage() {}
 
 func (x *GetConfigRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[16]
+	mi := &file_ebb_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1321,7 @@ func (x *GetConfigRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfigRequest.ProtoReflect.Descriptor instead.
 func (*GetConfigRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetConfigRequest) GetNumber() uint64 {
@@ -1239,7 +1343,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[17]
+	mi := &file_ebb_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1355,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[17]
+	mi := &file_ebb_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1368,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HistoryRequest) GetBefore() uint64 {
@@ -1291,7 +1395,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[18]
+	mi := &file_ebb_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1407,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[18]
+	mi := &file_ebb_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1420,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HistoryResponse) GetChanges() []*LoggedChange {
@@ -1344,7 +1448,7 @@ type ControllerCommand struct {
 
 func (x *ControllerCommand) Reset() {
 	*x = ControllerCommand{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[19]
+	mi := &file_ebb_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1460,7 @@ func (x *ControllerCommand) String() string {
 func (*ControllerCommand) ProtoMessage() {}
 
 func (x *ControllerCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[19]
+	mi := &file_ebb_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1473,7 @@ func (x *ControllerCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerCommand.ProtoReflect.Descriptor instead.
 func (*ControllerCommand) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ControllerCommand) GetFormat() uint32 {
@@ -1474,7 +1578,7 @@ type ControllerState struct {
 
 func (x *ControllerState) Reset() {
 	*x = ControllerState{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[20]
+	mi := &file_ebb_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1590,7 @@ func (x *ControllerState) String() string {
 func (*ControllerState) ProtoMessage() {}
 
 func (x *ControllerState) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[20]
+	mi := &file_ebb_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1603,7 @@ func (x *ControllerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerState.ProtoReflect.Descriptor instead.
 func (*ControllerState) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ControllerState) GetFormat() uint32 {
@@ -1560,7 +1664,7 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\vwithdrawals\x18\x01 \x03(\v2\x17.ebb.v1.SavedWithdrawalR\vwithdrawals\x12\x19\n" +
 	"\buser_key\x18\x02 \x01(\fR\auserKey\"\x11\n" +
 	"\x0fInheritResponse\"\x16\n" +
-	"\x14ClusterStatusRequest\"\xc5\x03\n" +
+	"\x14ClusterStatusRequest\"\xef\x03\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
@@ -1572,11 +1676,21 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\x0festimates_age_s\x18\b \x01(\x01H\x00R\restimatesAgeS\x88\x01\x01\x12<\n" +
 	"\agranted\x18\t \x03(\v2\".ebb.v1.ClusterStatus.GrantedEntryR\agranted\x12'\n" +
 	"\x0funstopped_gates\x18\n" +
-	" \x01(\rR\x0eunstoppedGates\x1a:\n" +
+	" \x01(\rR\x0eunstoppedGates\x12(\n" +
+	"\x05zones\x18\x1e \x03(\v2\x12.ebb.v1.ZoneStatusR\x05zones\x1a:\n" +
 	"\fGrantedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01B\x12\n" +
-	"\x10_estimates_age_s\"\x90\x01\n" +
+	"\x10_estimates_age_s\"\xbb\x01\n" +
+	"\n" +
+	"ZoneStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06relays\x18\x02 \x01(\rR\x06relays\x12\x18\n" +
+	"\aclients\x18\x03 \x01(\rR\aclients\x12\x14\n" +
+	"\x05gates\x18\x04 \x01(\rR\x05gates\x12\x14\n" +
+	"\x05cores\x18\x05 \x01(\rR\x05cores\x12\x14\n" +
+	"\x05cells\x18\x06 \x01(\rR\x05cells\x12%\n" +
+	"\x0eborrowed_gates\x18\a \x01(\rR\rborrowedGates\"\x90\x01\n" +
 	"\bControls\x12\x1f\n" +
 	"\vlast_change\x18\x01 \x01(\x04R\n" +
 	"lastChange\x12#\n" +
@@ -1674,7 +1788,7 @@ func file_ebb_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_ebb_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_ebb_v1_admin_proto_goTypes = []any{
 	(ChangeKind)(0),              // 0: ebb.v1.ChangeKind
 	(*LocateRequest)(nil),        // 1: ebb.v1.LocateRequest
@@ -1685,65 +1799,67 @@ var file_ebb_v1_admin_proto_goTypes = []any{
 	(*InheritResponse)(nil),      // 6: ebb.v1.InheritResponse
 	(*ClusterStatusRequest)(nil), // 7: ebb.v1.ClusterStatusRequest
 	(*ClusterStatus)(nil),        // 8: ebb.v1.ClusterStatus
-	(*Controls)(nil),             // 9: ebb.v1.Controls
-	(*ExplainRequest)(nil),       // 10: ebb.v1.ExplainRequest
-	(*ChangeRequest)(nil),        // 11: ebb.v1.ChangeRequest
-	(*ChangeResponse)(nil),       // 12: ebb.v1.ChangeResponse
-	(*LoggedChange)(nil),         // 13: ebb.v1.LoggedChange
-	(*ConfirmRequest)(nil),       // 14: ebb.v1.ConfirmRequest
-	(*Confirmation)(nil),         // 15: ebb.v1.Confirmation
-	(*OverrunningGate)(nil),      // 16: ebb.v1.OverrunningGate
-	(*GetConfigRequest)(nil),     // 17: ebb.v1.GetConfigRequest
-	(*HistoryRequest)(nil),       // 18: ebb.v1.HistoryRequest
-	(*HistoryResponse)(nil),      // 19: ebb.v1.HistoryResponse
-	(*ControllerCommand)(nil),    // 20: ebb.v1.ControllerCommand
-	(*ControllerState)(nil),      // 21: ebb.v1.ControllerState
-	nil,                          // 22: ebb.v1.ClusterStatus.GrantedEntry
-	(*SavedWithdrawal)(nil),      // 23: ebb.v1.SavedWithdrawal
-	(*PolicyStatus)(nil),         // 24: ebb.v1.PolicyStatus
-	(*PolicyState)(nil),          // 25: ebb.v1.PolicyState
-	(*Explanation)(nil),          // 26: ebb.v1.Explanation
+	(*ZoneStatus)(nil),           // 9: ebb.v1.ZoneStatus
+	(*Controls)(nil),             // 10: ebb.v1.Controls
+	(*ExplainRequest)(nil),       // 11: ebb.v1.ExplainRequest
+	(*ChangeRequest)(nil),        // 12: ebb.v1.ChangeRequest
+	(*ChangeResponse)(nil),       // 13: ebb.v1.ChangeResponse
+	(*LoggedChange)(nil),         // 14: ebb.v1.LoggedChange
+	(*ConfirmRequest)(nil),       // 15: ebb.v1.ConfirmRequest
+	(*Confirmation)(nil),         // 16: ebb.v1.Confirmation
+	(*OverrunningGate)(nil),      // 17: ebb.v1.OverrunningGate
+	(*GetConfigRequest)(nil),     // 18: ebb.v1.GetConfigRequest
+	(*HistoryRequest)(nil),       // 19: ebb.v1.HistoryRequest
+	(*HistoryResponse)(nil),      // 20: ebb.v1.HistoryResponse
+	(*ControllerCommand)(nil),    // 21: ebb.v1.ControllerCommand
+	(*ControllerState)(nil),      // 22: ebb.v1.ControllerState
+	nil,                          // 23: ebb.v1.ClusterStatus.GrantedEntry
+	(*SavedWithdrawal)(nil),      // 24: ebb.v1.SavedWithdrawal
+	(*PolicyStatus)(nil),         // 25: ebb.v1.PolicyStatus
+	(*PolicyState)(nil),          // 26: ebb.v1.PolicyState
+	(*Explanation)(nil),          // 27: ebb.v1.Explanation
 }
 var file_ebb_v1_admin_proto_depIdxs = []int32{
-	9,  // 0: ebb.v1.Bequest.controls:type_name -> ebb.v1.Controls
-	23, // 1: ebb.v1.Bequest.withdrawals:type_name -> ebb.v1.SavedWithdrawal
-	23, // 2: ebb.v1.InheritRequest.withdrawals:type_name -> ebb.v1.SavedWithdrawal
-	9,  // 3: ebb.v1.ClusterStatus.controls:type_name -> ebb.v1.Controls
-	24, // 4: ebb.v1.ClusterStatus.policy:type_name -> ebb.v1.PolicyStatus
-	22, // 5: ebb.v1.ClusterStatus.granted:type_name -> ebb.v1.ClusterStatus.GrantedEntry
-	13, // 6: ebb.v1.Controls.stop:type_name -> ebb.v1.LoggedChange
-	0,  // 7: ebb.v1.ChangeRequest.kind:type_name -> ebb.v1.ChangeKind
-	13, // 8: ebb.v1.ChangeResponse.change:type_name -> ebb.v1.LoggedChange
-	9,  // 9: ebb.v1.ChangeResponse.controls:type_name -> ebb.v1.Controls
-	0,  // 10: ebb.v1.LoggedChange.kind:type_name -> ebb.v1.ChangeKind
-	16, // 11: ebb.v1.Confirmation.overrunning:type_name -> ebb.v1.OverrunningGate
-	13, // 12: ebb.v1.HistoryResponse.changes:type_name -> ebb.v1.LoggedChange
-	11, // 13: ebb.v1.ControllerCommand.change:type_name -> ebb.v1.ChangeRequest
-	25, // 14: ebb.v1.ControllerCommand.save:type_name -> ebb.v1.PolicyState
-	9,  // 15: ebb.v1.ControllerState.controls:type_name -> ebb.v1.Controls
-	1,  // 16: ebb.v1.Admin.Locate:input_type -> ebb.v1.LocateRequest
-	7,  // 17: ebb.v1.Admin.Status:input_type -> ebb.v1.ClusterStatusRequest
-	10, // 18: ebb.v1.Admin.Explain:input_type -> ebb.v1.ExplainRequest
-	11, // 19: ebb.v1.Admin.Change:input_type -> ebb.v1.ChangeRequest
-	14, // 20: ebb.v1.Admin.Confirm:input_type -> ebb.v1.ConfirmRequest
-	17, // 21: ebb.v1.Admin.GetConfig:input_type -> ebb.v1.GetConfigRequest
-	18, // 22: ebb.v1.Admin.History:input_type -> ebb.v1.HistoryRequest
-	3,  // 23: ebb.v1.Admin.Bequeath:input_type -> ebb.v1.BequeathRequest
-	5,  // 24: ebb.v1.Admin.Inherit:input_type -> ebb.v1.InheritRequest
-	2,  // 25: ebb.v1.Admin.Locate:output_type -> ebb.v1.Location
-	8,  // 26: ebb.v1.Admin.Status:output_type -> ebb.v1.ClusterStatus
-	26, // 27: ebb.v1.Admin.Explain:output_type -> ebb.v1.Explanation
-	12, // 28: ebb.v1.Admin.Change:output_type -> ebb.v1.ChangeResponse
-	15, // 29: ebb.v1.Admin.Confirm:output_type -> ebb.v1.Confirmation
-	13, // 30: ebb.v1.Admin.GetConfig:output_type -> ebb.v1.LoggedChange
-	19, // 31: ebb.v1.Admin.History:output_type -> ebb.v1.HistoryResponse
-	4,  // 32: ebb.v1.Admin.Bequeath:output_type -> ebb.v1.Bequest
-	6,  // 33: ebb.v1.Admin.Inherit:output_type -> ebb.v1.InheritResponse
-	25, // [25:34] is the sub-list for method output_type
-	16, // [16:25] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	10, // 0: ebb.v1.Bequest.controls:type_name -> ebb.v1.Controls
+	24, // 1: ebb.v1.Bequest.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	24, // 2: ebb.v1.InheritRequest.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	10, // 3: ebb.v1.ClusterStatus.controls:type_name -> ebb.v1.Controls
+	25, // 4: ebb.v1.ClusterStatus.policy:type_name -> ebb.v1.PolicyStatus
+	23, // 5: ebb.v1.ClusterStatus.granted:type_name -> ebb.v1.ClusterStatus.GrantedEntry
+	9,  // 6: ebb.v1.ClusterStatus.zones:type_name -> ebb.v1.ZoneStatus
+	14, // 7: ebb.v1.Controls.stop:type_name -> ebb.v1.LoggedChange
+	0,  // 8: ebb.v1.ChangeRequest.kind:type_name -> ebb.v1.ChangeKind
+	14, // 9: ebb.v1.ChangeResponse.change:type_name -> ebb.v1.LoggedChange
+	10, // 10: ebb.v1.ChangeResponse.controls:type_name -> ebb.v1.Controls
+	0,  // 11: ebb.v1.LoggedChange.kind:type_name -> ebb.v1.ChangeKind
+	17, // 12: ebb.v1.Confirmation.overrunning:type_name -> ebb.v1.OverrunningGate
+	14, // 13: ebb.v1.HistoryResponse.changes:type_name -> ebb.v1.LoggedChange
+	12, // 14: ebb.v1.ControllerCommand.change:type_name -> ebb.v1.ChangeRequest
+	26, // 15: ebb.v1.ControllerCommand.save:type_name -> ebb.v1.PolicyState
+	10, // 16: ebb.v1.ControllerState.controls:type_name -> ebb.v1.Controls
+	1,  // 17: ebb.v1.Admin.Locate:input_type -> ebb.v1.LocateRequest
+	7,  // 18: ebb.v1.Admin.Status:input_type -> ebb.v1.ClusterStatusRequest
+	11, // 19: ebb.v1.Admin.Explain:input_type -> ebb.v1.ExplainRequest
+	12, // 20: ebb.v1.Admin.Change:input_type -> ebb.v1.ChangeRequest
+	15, // 21: ebb.v1.Admin.Confirm:input_type -> ebb.v1.ConfirmRequest
+	18, // 22: ebb.v1.Admin.GetConfig:input_type -> ebb.v1.GetConfigRequest
+	19, // 23: ebb.v1.Admin.History:input_type -> ebb.v1.HistoryRequest
+	3,  // 24: ebb.v1.Admin.Bequeath:input_type -> ebb.v1.BequeathRequest
+	5,  // 25: ebb.v1.Admin.Inherit:input_type -> ebb.v1.InheritRequest
+	2,  // 26: ebb.v1.Admin.Locate:output_type -> ebb.v1.Location
+	8,  // 27: ebb.v1.Admin.Status:output_type -> ebb.v1.ClusterStatus
+	27, // 28: ebb.v1.Admin.Explain:output_type -> ebb.v1.Explanation
+	13, // 29: ebb.v1.Admin.Change:output_type -> ebb.v1.ChangeResponse
+	16, // 30: ebb.v1.Admin.Confirm:output_type -> ebb.v1.Confirmation
+	14, // 31: ebb.v1.Admin.GetConfig:output_type -> ebb.v1.LoggedChange
+	20, // 32: ebb.v1.Admin.History:output_type -> ebb.v1.HistoryResponse
+	4,  // 33: ebb.v1.Admin.Bequeath:output_type -> ebb.v1.Bequest
+	6,  // 34: ebb.v1.Admin.Inherit:output_type -> ebb.v1.InheritResponse
+	26, // [26:35] is the sub-list for method output_type
+	17, // [17:26] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_admin_proto_init() }
@@ -1753,7 +1869,7 @@ func file_ebb_v1_admin_proto_init() {
 	}
 	file_ebb_v1_status_proto_init()
 	file_ebb_v1_admin_proto_msgTypes[7].OneofWrappers = []any{}
-	file_ebb_v1_admin_proto_msgTypes[19].OneofWrappers = []any{
+	file_ebb_v1_admin_proto_msgTypes[20].OneofWrappers = []any{
 		(*ControllerCommand_Inaugurate)(nil),
 		(*ControllerCommand_Change)(nil),
 		(*ControllerCommand_Save)(nil),
@@ -1765,7 +1881,7 @@ func file_ebb_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_admin_proto_rawDesc), len(file_ebb_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

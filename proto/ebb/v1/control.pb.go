@@ -126,7 +126,9 @@ type PeerHello struct {
 	// tickets, and 1 is through dispatchers.
 	Protocol uint32 `protobuf:"varint,6,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	// The id of the peer's cluster, if it states one.
-	Cluster       string `protobuf:"bytes,15,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Cluster string `protobuf:"bytes,15,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// The zone that a client states, if any.
+	Zone          string `protobuf:"bytes,30,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,6 +208,13 @@ func (x *PeerHello) GetProtocol() uint32 {
 func (x *PeerHello) GetCluster() string {
 	if x != nil {
 		return x.Cluster
+	}
+	return ""
+}
+
+func (x *PeerHello) GetZone() string {
+	if x != nil {
+		return x.Zone
 	}
 	return ""
 }
@@ -387,7 +396,9 @@ type PeerGrant struct {
 	// To a client: the relay's last call of the ledger failed.
 	NoLedger bool `protobuf:"varint,9,opt,name=no_ledger,json=noLedger,proto3" json:"no_ledger,omitempty"`
 	// The id of the relay's cluster, once it knows that, and again if it learns more of it.
-	Cluster       string `protobuf:"bytes,15,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Cluster string `protobuf:"bytes,15,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// The relay and the peer state different zones.
+	Far           bool `protobuf:"varint,30,opt,name=far,proto3" json:"far,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -490,6 +501,13 @@ func (x *PeerGrant) GetCluster() string {
 		return x.Cluster
 	}
 	return ""
+}
+
+func (x *PeerGrant) GetFar() bool {
+	if x != nil {
+		return x.Far
+	}
+	return false
 }
 
 // GateClaim is what a gate presents when it renews. Rates are per second, by cap.
@@ -629,7 +647,9 @@ type GateAllowance struct {
 	// The gate names a shard of a pool that has none, so it can be given no work.
 	Misfit bool `protobuf:"varint,8,opt,name=misfit,proto3" json:"misfit,omitempty"`
 	// The share is zero because the operator has stopped all extra work.
-	Stopped       bool `protobuf:"varint,9,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	Stopped bool `protobuf:"varint,9,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// With cells: the names of its formed cells in zones. None of either is no change.
+	ZoneCells     []string `protobuf:"bytes,30,rep,name=zone_cells,json=zoneCells,proto3" json:"zone_cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -727,6 +747,13 @@ func (x *GateAllowance) GetStopped() bool {
 	return false
 }
 
+func (x *GateAllowance) GetZoneCells() []string {
+	if x != nil {
+		return x.ZoneCells
+	}
+	return nil
+}
+
 // GateRecord is one gate as its relay sees it. Of two records with one id, that
 // with the greater (session, revision) stands.
 type GateRecord struct {
@@ -748,7 +775,11 @@ type GateRecord struct {
 	// If it names no cell: the numbers of the formed cells that the leader has put it in.
 	Cells []uint32 `protobuf:"varint,11,rep,packed,name=cells,proto3" json:"cells,omitempty"`
 	// It would be usable, but for the misfit in its allowance.
-	Misfit        bool `protobuf:"varint,12,opt,name=misfit,proto3" json:"misfit,omitempty"`
+	Misfit bool `protobuf:"varint,12,opt,name=misfit,proto3" json:"misfit,omitempty"`
+	// The zone that it states, if any.
+	Zone string `protobuf:"bytes,14,opt,name=zone,proto3" json:"zone,omitempty"`
+	// With cells, which are those of no zone: the names of its formed cells in zones.
+	ZoneCells     []string `protobuf:"bytes,15,rep,name=zone_cells,json=zoneCells,proto3" json:"zone_cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -865,6 +896,20 @@ func (x *GateRecord) GetMisfit() bool {
 		return x.Misfit
 	}
 	return false
+}
+
+func (x *GateRecord) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *GateRecord) GetZoneCells() []string {
+	if x != nil {
+		return x.ZoneCells
+	}
+	return nil
 }
 
 type GateNews struct {
@@ -1599,7 +1644,10 @@ type RelayRequest struct {
 	// Its wall clock at its start, plus the time since, so that no later step moves it.
 	SteadyUnixMs int64 `protobuf:"varint,10,opt,name=steady_unix_ms,json=steadyUnixMs,proto3" json:"steady_unix_ms,omitempty"`
 	// The relay's own claim to slices of the caps, from which its dispatcher admits plans. Its gate, pool and shard are not set.
-	OwnClaim      *GateClaim `protobuf:"bytes,20,opt,name=own_claim,json=ownClaim,proto3" json:"own_claim,omitempty"`
+	OwnClaim *GateClaim `protobuf:"bytes,20,opt,name=own_claim,json=ownClaim,proto3" json:"own_claim,omitempty"`
+	// The relay's own zone, and its clients by zone.
+	Zone          string        `protobuf:"bytes,30,opt,name=zone,proto3" json:"zone,omitempty"`
+	Zones         []*ZoneDemand `protobuf:"bytes,31,rep,name=zones,proto3" json:"zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1711,6 +1759,20 @@ func (x *RelayRequest) GetOwnClaim() *GateClaim {
 	return nil
 }
 
+func (x *RelayRequest) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *RelayRequest) GetZones() []*ZoneDemand {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
 type RelayGrant struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Offer       *LeaseOffer            `protobuf:"bytes,1,opt,name=offer,proto3" json:"offer,omitempty"`
@@ -1724,7 +1786,9 @@ type RelayGrant struct {
 	// Absent while the leader has formed no cell.
 	CellPlan *CellPlan `protobuf:"bytes,8,opt,name=cell_plan,json=cellPlan,proto3" json:"cell_plan,omitempty"`
 	// The answer to own_claim.
-	OwnAllowance  *GateAllowance `protobuf:"bytes,20,opt,name=own_allowance,json=ownAllowance,proto3" json:"own_allowance,omitempty"`
+	OwnAllowance *GateAllowance `protobuf:"bytes,20,opt,name=own_allowance,json=ownAllowance,proto3" json:"own_allowance,omitempty"`
+	// One for each zone that has cells. cell_plan is for the cells of no zone.
+	ZonePlans     []*CellPlan `protobuf:"bytes,30,rep,name=zone_plans,json=zonePlans,proto3" json:"zone_plans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1822,6 +1886,13 @@ func (x *RelayGrant) GetOwnAllowance() *GateAllowance {
 	return nil
 }
 
+func (x *RelayGrant) GetZonePlans() []*CellPlan {
+	if x != nil {
+		return x.ZonePlans
+	}
+	return nil
+}
+
 // CellPlan is what a relay needs to spread its clients over the formed cells.
 type CellPlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1829,6 +1900,7 @@ type CellPlan struct {
 	Capacity []float32 `protobuf:"fixed32,1,rep,packed,name=capacity,proto3" json:"capacity,omitempty"`
 	// The other relays' demand, summed. Present only when it is this relay's turn to move clients.
 	OthersDemand  []float32 `protobuf:"fixed32,2,rep,packed,name=others_demand,json=othersDemand,proto3" json:"others_demand,omitempty"`
+	Zone          string    `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1877,11 +1949,89 @@ func (x *CellPlan) GetOthersDemand() []float32 {
 	return nil
 }
 
+func (x *CellPlan) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+// ZoneDemand is a relay's clients in one zone.
+type ZoneDemand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Zone  string                 `protobuf:"bytes,1,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The clients that state the zone.
+	Clients uint32 `protobuf:"varint,2,opt,name=clients,proto3" json:"clients,omitempty"`
+	// The clients that are in its formed cells, and their requests a second by cell.
+	Placed        uint32    `protobuf:"varint,3,opt,name=placed,proto3" json:"placed,omitempty"`
+	Demand        []float32 `protobuf:"fixed32,4,rep,packed,name=demand,proto3" json:"demand,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ZoneDemand) Reset() {
+	*x = ZoneDemand{}
+	mi := &file_ebb_v1_control_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ZoneDemand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ZoneDemand) ProtoMessage() {}
+
+func (x *ZoneDemand) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_control_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ZoneDemand.ProtoReflect.Descriptor instead.
+func (*ZoneDemand) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ZoneDemand) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *ZoneDemand) GetClients() uint32 {
+	if x != nil {
+		return x.Clients
+	}
+	return 0
+}
+
+func (x *ZoneDemand) GetPlaced() uint32 {
+	if x != nil {
+		return x.Placed
+	}
+	return 0
+}
+
+func (x *ZoneDemand) GetDemand() []float32 {
+	if x != nil {
+		return x.Demand
+	}
+	return nil
+}
+
 var File_ebb_v1_control_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x14ebb/v1/control.proto\x12\x06ebb.v1\x1a\x13ebb/v1/ledger.proto\x1a\x13ebb/v1/report.proto\x1a\x13ebb/v1/status.proto\"\xe1\x01\n" +
+	"\x14ebb/v1/control.proto\x12\x06ebb.v1\x1a\x13ebb/v1/ledger.proto\x1a\x13ebb/v1/report.proto\x1a\x13ebb/v1/status.proto\"\xf5\x01\n" +
 	"\tPeerHello\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\x06R\x05place\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12&\n" +
@@ -1890,7 +2040,8 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\vformer_cell\x18\x05 \x01(\tH\x00R\n" +
 	"formerCell\x88\x01\x01\x12\x1a\n" +
 	"\bprotocol\x18\x06 \x01(\rR\bprotocol\x12\x18\n" +
-	"\acluster\x18\x0f \x01(\tR\aclusterB\x0e\n" +
+	"\acluster\x18\x0f \x01(\tR\acluster\x12\x12\n" +
+	"\x04zone\x18\x1e \x01(\tR\x04zoneB\x0e\n" +
 	"\f_former_cell\"\xfa\x01\n" +
 	"\aRenewal\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x04R\arequest\x129\n" +
@@ -1905,7 +2056,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x18\n" +
 	"\arequest\x18\x03 \x01(\x04R\arequest\x12\x17\n" +
-	"\alife_ns\x18\x04 \x01(\x03R\x06lifeNs\"\xba\x02\n" +
+	"\alife_ns\x18\x04 \x01(\x03R\x06lifeNs\"\xcc\x02\n" +
 	"\tPeerGrant\x12(\n" +
 	"\x05offer\x18\x01 \x01(\v2\x12.ebb.v1.LeaseOfferR\x05offer\x12\x14\n" +
 	"\x05terms\x18\x02 \x01(\fR\x05terms\x12\x10\n" +
@@ -1916,7 +2067,8 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\bsequence\x18\a \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05relax\x18\b \x01(\bR\x05relax\x12\x1b\n" +
 	"\tno_ledger\x18\t \x01(\bR\bnoLedger\x12\x18\n" +
-	"\acluster\x18\x0f \x01(\tR\acluster\"\xfc\x04\n" +
+	"\acluster\x18\x0f \x01(\tR\acluster\x12\x10\n" +
+	"\x03far\x18\x1e \x01(\bR\x03far\"\xfc\x04\n" +
 	"\tGateClaim\x12\x12\n" +
 	"\x04gate\x18\x01 \x01(\x06R\x04gate\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x14\n" +
@@ -1942,7 +2094,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a>\n" +
 	"\x10CommonDrawsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xee\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x8d\x03\n" +
 	"\rGateAllowance\x12\x12\n" +
 	"\x04gate\x18\x01 \x01(\x06R\x04gate\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x12$\n" +
@@ -1953,10 +2105,12 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\ahorizon\x18\x06 \x01(\v2\x14.ebb.v1.GrantVersionR\ahorizon\x12\x14\n" +
 	"\x05cells\x18\a \x03(\rR\x05cells\x12\x16\n" +
 	"\x06misfit\x18\b \x01(\bR\x06misfit\x12\x18\n" +
-	"\astopped\x18\t \x01(\bR\astopped\x1a9\n" +
+	"\astopped\x18\t \x01(\bR\astopped\x12\x1d\n" +
+	"\n" +
+	"zone_cells\x18\x1e \x03(\tR\tzoneCells\x1a9\n" +
 	"\vSlicesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xac\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xdf\x02\n" +
 	"\n" +
 	"GateRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
@@ -1971,7 +2125,10 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x06usable\x18\n" +
 	" \x01(\bR\x06usable\x12\x14\n" +
 	"\x05cells\x18\v \x03(\rR\x05cells\x12\x16\n" +
-	"\x06misfit\x18\f \x01(\bR\x06misfitJ\x04\b\r\x10\x0e\"4\n" +
+	"\x06misfit\x18\f \x01(\bR\x06misfit\x12\x12\n" +
+	"\x04zone\x18\x0e \x01(\tR\x04zone\x12\x1d\n" +
+	"\n" +
+	"zone_cells\x18\x0f \x03(\tR\tzoneCellsJ\x04\b\r\x10\x0e\"4\n" +
 	"\bGateNews\x12(\n" +
 	"\x05gates\x18\x01 \x03(\v2\x12.ebb.v1.GateRecordR\x05gates\"\x8e\x01\n" +
 	"\bGateView\x12\x1a\n" +
@@ -2016,7 +2173,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x04held\x18\b \x03(\tR\x04held\"4\n" +
 	"\bStanding\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04cuts\x18\x02 \x01(\x04R\x04cuts\"\xf5\x02\n" +
+	"\x04cuts\x18\x02 \x01(\x04R\x04cuts\"\xb3\x03\n" +
 	"\fRelayRequest\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x04R\arequest\x12&\n" +
 	"\x06report\x18\x02 \x01(\v2\x0e.ebb.v1.ReportR\x06report\x12)\n" +
@@ -2030,7 +2187,9 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x06demand\x18\t \x03(\x02R\x06demand\x12$\n" +
 	"\x0esteady_unix_ms\x18\n" +
 	" \x01(\x03R\fsteadyUnixMs\x12.\n" +
-	"\town_claim\x18\x14 \x01(\v2\x11.ebb.v1.GateClaimR\bownClaim\"\xdf\x02\n" +
+	"\town_claim\x18\x14 \x01(\v2\x11.ebb.v1.GateClaimR\bownClaim\x12\x12\n" +
+	"\x04zone\x18\x1e \x01(\tR\x04zone\x12(\n" +
+	"\x05zones\x18\x1f \x03(\v2\x12.ebb.v1.ZoneDemandR\x05zones\"\x90\x03\n" +
 	"\n" +
 	"RelayGrant\x12(\n" +
 	"\x05offer\x18\x01 \x01(\v2\x12.ebb.v1.LeaseOfferR\x05offer\x12!\n" +
@@ -2043,11 +2202,20 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"allowances\x18\a \x03(\v2\x15.ebb.v1.GateAllowanceR\n" +
 	"allowances\x12-\n" +
 	"\tcell_plan\x18\b \x01(\v2\x10.ebb.v1.CellPlanR\bcellPlan\x12:\n" +
-	"\rown_allowance\x18\x14 \x01(\v2\x15.ebb.v1.GateAllowanceR\fownAllowanceB\b\n" +
-	"\x06_terms\"K\n" +
+	"\rown_allowance\x18\x14 \x01(\v2\x15.ebb.v1.GateAllowanceR\fownAllowance\x12/\n" +
+	"\n" +
+	"zone_plans\x18\x1e \x03(\v2\x10.ebb.v1.CellPlanR\tzonePlansB\b\n" +
+	"\x06_terms\"_\n" +
 	"\bCellPlan\x12\x1a\n" +
 	"\bcapacity\x18\x01 \x03(\x02R\bcapacity\x12#\n" +
-	"\rothers_demand\x18\x02 \x03(\x02R\fothersDemand*\xab\x02\n" +
+	"\rothers_demand\x18\x02 \x03(\x02R\fothersDemand\x12\x12\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\"j\n" +
+	"\n" +
+	"ZoneDemand\x12\x12\n" +
+	"\x04zone\x18\x01 \x01(\tR\x04zone\x12\x18\n" +
+	"\aclients\x18\x02 \x01(\rR\aclients\x12\x16\n" +
+	"\x06placed\x18\x03 \x01(\rR\x06placed\x12\x16\n" +
+	"\x06demand\x18\x04 \x03(\x02R\x06demand*\xab\x02\n" +
 	"\tPeerFrame\x12\x1a\n" +
 	"\x16PEER_FRAME_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10PEER_FRAME_HELLO\x10\x01\x12\x16\n" +
@@ -2080,7 +2248,7 @@ func file_ebb_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_ebb_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_ebb_v1_control_proto_goTypes = []any{
 	(PeerFrame)(0),             // 0: ebb.v1.PeerFrame
 	(*PeerHello)(nil),          // 1: ebb.v1.PeerHello
@@ -2105,57 +2273,60 @@ var file_ebb_v1_control_proto_goTypes = []any{
 	(*RelayRequest)(nil),       // 20: ebb.v1.RelayRequest
 	(*RelayGrant)(nil),         // 21: ebb.v1.RelayGrant
 	(*CellPlan)(nil),           // 22: ebb.v1.CellPlan
-	nil,                        // 23: ebb.v1.GateClaim.HeldEntry
-	nil,                        // 24: ebb.v1.GateClaim.WantsEntry
-	nil,                        // 25: ebb.v1.GateClaim.DrawsEntry
-	nil,                        // 26: ebb.v1.GateClaim.CommonDrawsEntry
-	nil,                        // 27: ebb.v1.GateAllowance.SlicesEntry
-	(*ClientReport)(nil),       // 28: ebb.v1.ClientReport
-	(*GateReport)(nil),         // 29: ebb.v1.GateReport
-	(*GrantVersion)(nil),       // 30: ebb.v1.GrantVersion
-	(*LedgerEntry)(nil),        // 31: ebb.v1.LedgerEntry
-	(EntryStatus)(0),           // 32: ebb.v1.EntryStatus
-	(*Report)(nil),             // 33: ebb.v1.Report
+	(*ZoneDemand)(nil),         // 23: ebb.v1.ZoneDemand
+	nil,                        // 24: ebb.v1.GateClaim.HeldEntry
+	nil,                        // 25: ebb.v1.GateClaim.WantsEntry
+	nil,                        // 26: ebb.v1.GateClaim.DrawsEntry
+	nil,                        // 27: ebb.v1.GateClaim.CommonDrawsEntry
+	nil,                        // 28: ebb.v1.GateAllowance.SlicesEntry
+	(*ClientReport)(nil),       // 29: ebb.v1.ClientReport
+	(*GateReport)(nil),         // 30: ebb.v1.GateReport
+	(*GrantVersion)(nil),       // 31: ebb.v1.GrantVersion
+	(*LedgerEntry)(nil),        // 32: ebb.v1.LedgerEntry
+	(EntryStatus)(0),           // 33: ebb.v1.EntryStatus
+	(*Report)(nil),             // 34: ebb.v1.Report
 }
 var file_ebb_v1_control_proto_depIdxs = []int32{
 	7,  // 0: ebb.v1.PeerHello.gate:type_name -> ebb.v1.GateRecord
-	28, // 1: ebb.v1.Renewal.client_report:type_name -> ebb.v1.ClientReport
-	29, // 2: ebb.v1.Renewal.gate_report:type_name -> ebb.v1.GateReport
+	29, // 1: ebb.v1.Renewal.client_report:type_name -> ebb.v1.ClientReport
+	30, // 2: ebb.v1.Renewal.gate_report:type_name -> ebb.v1.GateReport
 	5,  // 3: ebb.v1.Renewal.claim:type_name -> ebb.v1.GateClaim
 	3,  // 4: ebb.v1.PeerGrant.offer:type_name -> ebb.v1.LeaseOffer
 	9,  // 5: ebb.v1.PeerGrant.view:type_name -> ebb.v1.GateView
 	6,  // 6: ebb.v1.PeerGrant.allowance:type_name -> ebb.v1.GateAllowance
-	23, // 7: ebb.v1.GateClaim.held:type_name -> ebb.v1.GateClaim.HeldEntry
-	24, // 8: ebb.v1.GateClaim.wants:type_name -> ebb.v1.GateClaim.WantsEntry
-	25, // 9: ebb.v1.GateClaim.draws:type_name -> ebb.v1.GateClaim.DrawsEntry
-	26, // 10: ebb.v1.GateClaim.common_draws:type_name -> ebb.v1.GateClaim.CommonDrawsEntry
-	27, // 11: ebb.v1.GateAllowance.slices:type_name -> ebb.v1.GateAllowance.SlicesEntry
-	30, // 12: ebb.v1.GateAllowance.horizon:type_name -> ebb.v1.GrantVersion
+	24, // 7: ebb.v1.GateClaim.held:type_name -> ebb.v1.GateClaim.HeldEntry
+	25, // 8: ebb.v1.GateClaim.wants:type_name -> ebb.v1.GateClaim.WantsEntry
+	26, // 9: ebb.v1.GateClaim.draws:type_name -> ebb.v1.GateClaim.DrawsEntry
+	27, // 10: ebb.v1.GateClaim.common_draws:type_name -> ebb.v1.GateClaim.CommonDrawsEntry
+	28, // 11: ebb.v1.GateAllowance.slices:type_name -> ebb.v1.GateAllowance.SlicesEntry
+	31, // 12: ebb.v1.GateAllowance.horizon:type_name -> ebb.v1.GrantVersion
 	7,  // 13: ebb.v1.GateNews.gates:type_name -> ebb.v1.GateRecord
 	10, // 14: ebb.v1.GateView.groups:type_name -> ebb.v1.GateGroup
 	12, // 15: ebb.v1.GateView.pools:type_name -> ebb.v1.PoolCores
 	11, // 16: ebb.v1.GateGroup.gates:type_name -> ebb.v1.GateAddress
-	31, // 17: ebb.v1.RecordBatch.entries:type_name -> ebb.v1.LedgerEntry
-	32, // 18: ebb.v1.RecordResults.statuses:type_name -> ebb.v1.EntryStatus
+	32, // 17: ebb.v1.RecordBatch.entries:type_name -> ebb.v1.LedgerEntry
+	33, // 18: ebb.v1.RecordResults.statuses:type_name -> ebb.v1.EntryStatus
 	20, // 19: ebb.v1.FromRelay.request:type_name -> ebb.v1.RelayRequest
 	19, // 20: ebb.v1.FromController.standing:type_name -> ebb.v1.Standing
 	21, // 21: ebb.v1.FromController.grant:type_name -> ebb.v1.RelayGrant
-	33, // 22: ebb.v1.RelayRequest.report:type_name -> ebb.v1.Report
+	34, // 22: ebb.v1.RelayRequest.report:type_name -> ebb.v1.Report
 	5,  // 23: ebb.v1.RelayRequest.claims:type_name -> ebb.v1.GateClaim
 	5,  // 24: ebb.v1.RelayRequest.own_claim:type_name -> ebb.v1.GateClaim
-	3,  // 25: ebb.v1.RelayGrant.offer:type_name -> ebb.v1.LeaseOffer
-	6,  // 26: ebb.v1.RelayGrant.allowances:type_name -> ebb.v1.GateAllowance
-	22, // 27: ebb.v1.RelayGrant.cell_plan:type_name -> ebb.v1.CellPlan
-	6,  // 28: ebb.v1.RelayGrant.own_allowance:type_name -> ebb.v1.GateAllowance
-	17, // 29: ebb.v1.Control.Attach:input_type -> ebb.v1.FromRelay
-	15, // 30: ebb.v1.Control.SigningKey:input_type -> ebb.v1.SigningKeyRequest
-	18, // 31: ebb.v1.Control.Attach:output_type -> ebb.v1.FromController
-	16, // 32: ebb.v1.Control.SigningKey:output_type -> ebb.v1.SigningKeyResponse
-	31, // [31:33] is the sub-list for method output_type
-	29, // [29:31] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	23, // 25: ebb.v1.RelayRequest.zones:type_name -> ebb.v1.ZoneDemand
+	3,  // 26: ebb.v1.RelayGrant.offer:type_name -> ebb.v1.LeaseOffer
+	6,  // 27: ebb.v1.RelayGrant.allowances:type_name -> ebb.v1.GateAllowance
+	22, // 28: ebb.v1.RelayGrant.cell_plan:type_name -> ebb.v1.CellPlan
+	6,  // 29: ebb.v1.RelayGrant.own_allowance:type_name -> ebb.v1.GateAllowance
+	22, // 30: ebb.v1.RelayGrant.zone_plans:type_name -> ebb.v1.CellPlan
+	17, // 31: ebb.v1.Control.Attach:input_type -> ebb.v1.FromRelay
+	15, // 32: ebb.v1.Control.SigningKey:input_type -> ebb.v1.SigningKeyRequest
+	18, // 33: ebb.v1.Control.Attach:output_type -> ebb.v1.FromController
+	16, // 34: ebb.v1.Control.SigningKey:output_type -> ebb.v1.SigningKeyResponse
+	33, // [33:35] is the sub-list for method output_type
+	31, // [31:33] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_control_proto_init() }
@@ -2174,7 +2345,7 @@ func file_ebb_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_control_proto_rawDesc), len(file_ebb_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1039,7 +1039,9 @@ type ToClient struct {
 	// The plan of an order that awaits may start.
 	Start bool `protobuf:"varint,20,opt,name=start,proto3" json:"start,omitempty"`
 	// In the first frame only: the dispatcher knows of awaits, stores, local stages and all_shards. That of 0.3 does not.
-	StartsPlans   bool `protobuf:"varint,21,opt,name=starts_plans,json=startsPlans,proto3" json:"starts_plans,omitempty"`
+	StartsPlans bool `protobuf:"varint,21,opt,name=starts_plans,json=startsPlans,proto3" json:"starts_plans,omitempty"`
+	// In the first frame only: the dispatcher's zone, if it states one.
+	Zone          string `protobuf:"bytes,30,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1163,6 +1165,13 @@ func (x *ToClient) GetStartsPlans() bool {
 		return x.StartsPlans
 	}
 	return false
+}
+
+func (x *ToClient) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 // ToGate holds any of its fields.
@@ -1812,7 +1821,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x05Carry\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\rR\x04step\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x05R\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\x05R\x02to\"\xe8\x02\n" +
+	"\x02to\x18\x03 \x01(\x05R\x02to\"\xfc\x02\n" +
 	"\bToClient\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\tR\x06closed\x12\x0e\n" +
@@ -1827,7 +1836,8 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	" \x01(\tR\alacking\x12'\n" +
 	"\x05terms\x18\f \x01(\v2\x11.ebb.v1.CellTermsR\x05terms\x12\x14\n" +
 	"\x05start\x18\x14 \x01(\bR\x05start\x12!\n" +
-	"\fstarts_plans\x18\x15 \x01(\bR\vstartsPlansJ\x04\b\v\x10\f\"\x88\x01\n" +
+	"\fstarts_plans\x18\x15 \x01(\bR\vstartsPlans\x12\x12\n" +
+	"\x04zone\x18\x1e \x01(\tR\x04zoneJ\x04\b\v\x10\f\"\x88\x01\n" +
 	"\x06ToGate\x12\x1d\n" +
 	"\x03job\x18\x01 \x01(\v2\v.ebb.v1.JobR\x03job\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\x04R\x06cancel\x12\x14\n" +
