@@ -20,7 +20,7 @@ func (j *Judge) reportEvents(r *report.Report, tests []*pooled) {
 	for i := range timeline {
 		o := &timeline[i]
 		e := report.Event{
-			Kind: string(o.Kind), What: o.Describe(), StartS: o.Start.Seconds(), EndS: o.End.Seconds(),
+			Index: o.Index, Kind: string(o.Kind), What: o.Describe(), StartS: o.Start.Seconds(), EndS: o.End.Seconds(),
 			P99Ratio: worst(), ShedMs: worst(), RecoverS: worst(),
 		}
 		for _, t := range tests {

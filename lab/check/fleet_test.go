@@ -276,3 +276,13 @@ func TestGuardsAreJoinedIntoStretches(t *testing.T) {
 		}
 	}
 }
+
+func TestAnotherServicesSliceIsNoRepeatedHarm(t *testing.T) {
+	var j Judge
+	if err := j.Add(newZoned(t, "latency_slices: [reports, each_zone]").pair()); err != nil {
+		t.Fatal(err)
+	}
+	if found := j.pattern(false); found.repeat != "" || found.pooled != report.Hold {
+		t.Errorf("got %+v", found)
+	}
+}

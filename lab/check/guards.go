@@ -37,7 +37,7 @@ func (p *pair) readGuards(rows raw.Rows[raw.Guard]) error {
 
 // reportGuards lists every stretch for which a guard held work back, the longest first.
 func (j *Judge) reportGuards(r *report.Report) {
-	r.Guards = []report.Guard{}
+	r.Guards, r.Timelines.Guards = []report.Guard{}, []chart.Chart{j.reasonsChart()}
 	length := len(j.pairs[0].seconds)
 	inForce := map[string][]report.Number{}
 	for _, p := range j.pairs {
@@ -65,5 +65,26 @@ func (j *Judge) reportGuards(r *report.Report) {
 	for _, name := range slices.Sorted(maps.Keys(inForce)) {
 		c.Series = append(c.Series, chart.Series{Name: name, Stacked: true, Values: inForce[name]})
 	}
-	r.Timelines.Guards = []chart.Chart{c}
+	r.Timelines.Guards = append(r.Timelines.Guards, c)
+}
+
+func (j *Judge) reasonsChart() chart.Chart {
+	length := len(j.pairs[0].seconds)
+	shares := map[string][]report.Number{}
+	for _, p := range j.pairs {
+		for reason, counts := range p.untried {
+			if shares[reason] == nil {
+				shares[reason] = make([]report.Number, length)
+			}
+			for n, count := range counts {
+				from := time.Duration(n) * time.Second
+				shares[reason][n] += orZero(ratio(float64(count), p.during(from, from+time.Second).requests*float64(len(j.pairs))))
+			}
+		}
+	}
+	c := chart.Chart{Title: "Why no plan was attempted", Caption: "Shares of all requests, by the reason that the SDK gave.", Unit: "%", X: middles(length, time.Second), Height: 170}
+	for _, reason := range slices.Sorted(maps.Keys(shares)) {
+		c.Series = append(c.Series, chart.Series{Name: reason, Stacked: true, Values: shares[reason]})
+	}
+	return c
 }

@@ -144,7 +144,8 @@ func (t *pooled) run(settle bool) {
 	reference := max(percentile(control, 99), p99(aroundControl, 0))
 	countOver(&t.gates[0], treated, reference, settle)
 	if len(t.cuts) > 0 && t.cuts[0].foreign {
-		return // Another service's replies have no labels.
+		t.gates[1].Status = report.Hold // Another service's replies have no labels.
+		return
 	}
 	reference = max(reference, p99(ofControl, labeledEnhanced), p99(aroundControl, labeledEnhanced))
 	countOver(&t.gates[1], t.gather(ofTreated, labeledEnhanced), reference, settle)
@@ -193,7 +194,7 @@ func (j *Judge) judgeLatency(r *report.Report) []*pooled {
 	r.P99Ratio.Whole, r.P99Ratio.WorstWindow = whole.gates[0].Ratio, whole.gates[0].Ratio
 	r.P99Ratio.Interleaved, r.P99Ratio.InterleavedInterval = worst(), [2]report.Number{worst(), worst()}
 	r.P50Ratio = ratio(float64(l.Treated.P50Ms), float64(l.Control.P50Ms))
-	untouched := worst()
+	untouched, untouchedOf := worst(), ""
 	for _, t := range tests {
 		if !t.judged {
 			continue
@@ -204,6 +205,9 @@ func (j *Judge) judgeLatency(r *report.Report) []*pooled {
 		}
 		if t.kind == wholeRun {
 			gate3 := t.gate3()
+			if gate3 > untouched {
+				untouchedOf = " of " + t.gates[0].Slice
+			}
 			if untouched = worst(untouched, gate3); t == whole {
 				l.UntouchedP50Ratio = gate3
 			}
@@ -219,7 +223,7 @@ func (j *Judge) judgeLatency(r *report.Report) []*pooled {
 	l.Tests, l.Worst = len(l.Worst), l.Worst[:min(len(l.Worst), shownTests)]
 	l.BrokenS = j.brokenSeconds(tests, 0, j.pairs[0].fleet.Scenario.DurationS.Duration(), filter{})
 	j.compareBare(l)
-	ruleOnLatency(r, untouched)
+	ruleOnLatency(r, untouched, untouchedOf)
 	return tests
 }
 
@@ -242,8 +246,8 @@ func controlIsLikeBare(l *report.LatencyDetails) bool {
 	return l.Bare == nil || within(l.ControlBesideBare.P50Ms, l.Bare.P50Ms) && within(l.ControlBesideBare.P99Ms, l.Bare.P99Ms)
 }
 
-// ruleOnLatency takes the worst ratio of gate 3 over the slices.
-func ruleOnLatency(r *report.Report, untouched report.Number) {
+// ruleOnLatency takes the worst ratio of gate 3 over the slices, and words for that slice.
+func ruleOnLatency(r *report.Report, untouched report.Number, untouchedOf string) {
 	l := &r.Latency
 	broken, unfit := report.Broken, ""
 	if r.Null {
@@ -263,7 +267,7 @@ func ruleOnLatency(r *report.Report, untouched report.Number) {
 	case l.Worst[0].Status == report.Broken:
 		rule(r, report.Latency, broken, "%sAt worst, %s; the limit is 1%%.", unfit, l.Worst[0])
 	case untouched > allowance:
-		rule(r, report.Latency, broken, "%sThe median of requests that attempted nothing is %.3f times the control's; the limit is 1.10.", unfit, untouched)
+		rule(r, report.Latency, broken, "%sThe median of requests%s that attempted nothing is %.3f times the control's; the limit is 1.10.", unfit, untouchedOf, untouched)
 	case l.Worst[0].Status == report.Inconclusive:
 		rule(r, report.Latency, report.Inconclusive, "At worst, %s: over 1%%, but within chance.", l.Worst[0])
 		r.WantsMorePairs = true

@@ -56,6 +56,7 @@ type findings struct {
 	payload payload
 	holds   map[hold]holding
 	reasons [scenario.NumPlans]map[string]int
+	untried map[string][]int
 	// shed holds, for each client of each replica that an occurrence stopped, how
 	// long it went on using the replica.
 	shed   map[occurrence][]time.Duration
@@ -172,7 +173,7 @@ func (p *pair) examineRequests(halves []*half, bare *raw.Recording) error {
 	if err := reads.Wait(); err != nil {
 		return err
 	}
-	p.reasons, p.overSplit = p.treated.reasons, p.treated.overSplit
+	p.reasons, p.untried, p.overSplit = p.treated.reasons, p.treated.untried, p.treated.overSplit
 	p.latency.control, p.latency.treated = p.control.latencies(), p.treated.latencies()
 	p.recompute()
 	p.countOverdue(halves[0])

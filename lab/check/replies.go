@@ -53,6 +53,8 @@ type replies struct {
 	overSplit int
 	// reasons counts the SDK's reasons by attempted plan, after the warm-up.
 	reasons [scenario.NumPlans]map[string]int
+	// untried counts, by reason and second, the requests that attempted nothing.
+	untried map[string][]int
 }
 
 // sample counts offences and describes the first.
@@ -74,7 +76,7 @@ func (s *sample) add(other sample) {
 func (p *pair) readReplies(rows raw.Rows[raw.Request], arm raw.Arm) (*replies, error) {
 	s := p.fleet.Scenario
 	timeout, warm := s.Service.TimeoutMs.Duration(), s.WarmupS.Duration()
-	rs := &replies{rows: make([]reply, len(p.arrivals)), hosts: map[int]raw.Hosts{}}
+	rs := &replies{rows: make([]reply, len(p.arrivals)), hosts: map[int]raw.Hosts{}, untried: map[string][]int{}}
 	keepHosts := p.realFleet() && len(p.groupsInUse()) > 0
 	counts := [scenario.NumPlans]map[string]*int{{}, {}, {}, {}}
 	var foreign sample
@@ -100,6 +102,14 @@ func (p *pair) readReplies(rows raw.Rows[raw.Request], arm raw.Arm) (*replies, e
 		}
 		if rs.rows[i] = r; r.enhanced && row.Parts > s.Service.MaxParallelParts {
 			rs.overSplit++
+		}
+		if row.Reason != "" && row.Plan == scenario.Baseline {
+			bySecond := rs.untried[row.Reason]
+			if bySecond == nil {
+				bySecond = make([]int, seconds(s))
+				rs.untried[strings.Clone(row.Reason)] = bySecond
+			}
+			bySecond[row.Scheduled/time.Second]++
 		}
 		if row.Reason != "" && row.Scheduled >= warm {
 			count := counts[row.Plan][row.Reason]

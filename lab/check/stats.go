@@ -86,16 +86,8 @@ func ratio(a, b float64) report.Number {
 	return report.Number(a / b)
 }
 
-// worst is the greatest of the numbers that have a value.
-func worst(numbers ...report.Number) report.Number {
-	most := chart.None()
-	for _, n := range numbers {
-		if n > most || !most.Known() {
-			most = n
-		}
-	}
-	return most
-}
+// worst with no numbers has no value.
+var worst = report.Worst
 
 // median has no value if any of the numbers has none.
 func median(numbers []report.Number) report.Number {

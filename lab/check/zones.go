@@ -49,7 +49,7 @@ func (j *Judge) reportZones(r *report.Report, tests []*pooled) {
 		return
 	}
 	x := middles(len(first.seconds), time.Second)
-	latency := chart.Chart{Title: "p99 by zone", Caption: "The treated p99 over the control's, in 5 s windows. The limit is 1.10.", Height: height}
+	latency := chart.Chart{Title: "p99 by zone", Caption: "How far the treated p99 is above the control's, in 5 s windows.", Unit: "%", Height: height}
 	load := chart.Chart{Title: "Requests by zone", Caption: "Requests a second, counted where they were served.", X: x, Height: height}
 	coverage := chart.Chart{Title: "Coverage by zone", Caption: "The share of replies that were enhanced.", Unit: "%", X: x, Height: height}
 	harvest := chart.Chart{Title: "Harvest by zone", Caption: "The value delivered, over what the oracle gives the zone's requests.", X: x, Height: height}
@@ -67,10 +67,11 @@ func (j *Judge) reportZones(r *report.Report, tests []*pooled) {
 
 		style, windows := chart.Series{Name: spec.Name}, slices.DeleteFunc(own, func(t *pooled) bool { return t.kind != rolling })
 		latency.X = line(style, windows, (*pooled).middle).Values
-		latency.Series = append(latency.Series, line(style, windows, func(t *pooled) report.Number { return t.gates[0].Ratio }))
+		latency.Series = append(latency.Series, line(style, windows, func(t *pooled) report.Number { return t.gates[0].Ratio - 1 }))
 		load.Series = append(load.Series, line(style, sums.seconds, func(t tally) report.Number { return ratio(t.requests, float64(len(j.pairs))) }))
 		coverage.Series = append(coverage.Series, line(style, sums.seconds, func(t tally) report.Number { return t.coverage(all) }))
 		harvest.Series = append(harvest.Series, line(style, sums.seconds, func(t tally) report.Number { return t.harvest(all) }))
 	}
+	latency.Series = append(latency.Series, chart.Series{Name: "limit", Color: red, Dashed: true, Values: slices.Repeat([]report.Number{allowance - 1}, len(latency.X))})
 	r.Timelines.Zones = []chart.Chart{latency, load, coverage, harvest}
 }

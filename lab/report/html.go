@@ -25,12 +25,40 @@ var page = template.Must(template.New("report").Funcs(template.FuncMap{
 	"style":    chart.Style, "script": chart.Script,
 }).Parse(pageText))
 
+// listedRepeats is the most occurrences of one event that the page shows one by one.
+const listedRepeats = 6
+
+// EventRow is one occurrence, or all those of an event that has many, with the worst of their figures.
+type EventRow struct {
+	Event
+	Times int
+}
+
+// EventRows are the events as the page lists them.
+func (r *Report) EventRows() (rows []EventRow) {
+	times, rowOf := map[int]int{}, map[int]int{}
+	for _, e := range r.Events {
+		times[e.Index]++
+	}
+	for _, e := range r.Events {
+		i, listed := rowOf[e.Index]
+		if !listed || times[e.Index] <= listedRepeats {
+			rows, rowOf[e.Index] = append(rows, EventRow{e, 1}), len(rows)
+			continue
+		}
+		row := &rows[i]
+		row.Times, row.EndS = row.Times+1, max(row.EndS, e.EndS)
+		row.P99Ratio, row.ShedMs, row.RecoverS = Worst(row.P99Ratio, e.P99Ratio), Worst(row.ShedMs, e.ShedMs), Worst(row.RecoverS, e.RecoverS)
+	}
+	return rows
+}
+
 // WriteHTML writes the report as one page that loads nothing else.
 func (r *Report) WriteHTML(w io.Writer) error {
 	var bands []chart.Band
-	for _, e := range r.Events {
+	for _, e := range r.EventRows() {
 		band := chart.Band{From: Number(e.StartS), To: Number(e.EndS), Label: words(e.Kind)}
-		if e.EndS-e.StartS > r.DurationS/2 {
+		if e.Times > 1 || e.EndS-e.StartS > r.DurationS/2 {
 			band.To = band.From // shading most of the run would say nothing
 		}
 		bands = append(bands, band)

@@ -19,6 +19,17 @@ const Format = 1
 // Number is a figure that may have no value, which JSON shows as null.
 type Number = chart.Number
 
+// Worst is the greatest of the numbers that have a value.
+func Worst(numbers ...Number) Number {
+	most := chart.None()
+	for _, n := range numbers {
+		if n > most || !most.Known() {
+			most = n
+		}
+	}
+	return most
+}
+
 // Verdict is about the promises and the cap.
 type Verdict string
 
@@ -265,6 +276,8 @@ type Records struct {
 
 // Event is one occurrence, with its times in the first pair.
 type Event struct {
+	// Index is the event's position in the scenario. Its repeats share it.
+	Index  int     `json:"index"`
 	Kind   string  `json:"kind"`
 	What   string  `json:"what"`
 	StartS float64 `json:"start_s"`
