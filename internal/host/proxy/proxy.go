@@ -120,8 +120,7 @@ func newBackend(cfg Config) (b backend, addr string, err error) {
 		case "http":
 			return newHTTPBackend(via, u.Host, cfg.Health), u.Host, nil
 		case "grpc":
-			b, err = newGRPCBackend(via, u.Host, cfg.Health)
-			return b, u.Host, err
+			return newGRPCBackend(via, u.Host, cfg.Health, cfg.Gate.Slots), u.Host, nil
 		}
 	}
 	return nil, "", fmt.Errorf("backend %q: want http://HOST:PORT or grpc://HOST:PORT", cfg.Backend)
