@@ -1,12 +1,14 @@
 package ebb
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
 
 	"github.com/lanternfeed/ebb/internal/client"
+	"github.com/lanternfeed/ebb/internal/control/directory"
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 )
 
@@ -27,7 +29,7 @@ func (c *Client) inner() *client.Client {
 // New returns a client at once; it connects in the background. It fails only on
 // a Config that could never work.
 func New(cfg Config) (*Client, error) {
-	if err := cfg.Transport.Load(); err != nil {
+	if err := cmp.Or(cfg.Transport.Load(), directory.CheckZone(cfg.Zone)); err != nil {
 		return nil, fmt.Errorf("ebb: %w", err)
 	}
 	for _, addr := range cfg.Relays {
@@ -36,7 +38,7 @@ func New(cfg Config) (*Client, error) {
 		}
 	}
 	return &Client{client.Start(client.Config{
-		Relays: cfg.Relays, Transport: cfg.Transport, Cell: cfg.Cell, Off: cfg.Off,
+		Relays: cfg.Relays, Transport: cfg.Transport, Cell: cfg.Cell, Zone: cfg.Zone, Off: cfg.Off,
 		Hooks:  lanewire.Hooks{Interceptors: cfg.Interceptors, Stats: cfg.StatsHandlers},
 		Logger: cfg.Logger, OnGate: cfg.OnGate, Seed: cfg.Seed, Script: cfg.Script,
 	})}, nil

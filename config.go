@@ -19,6 +19,8 @@ type Config struct {
 	Transport transport.Config
 	// Cell, if set, limits the client to gates of the same cell.
 	Cell string
+	// Zone is where the client runs, such as us-east-1a. It then prefers the relays and gates of that zone.
+	Zone string
 	// Off starts the client with its local switch off; see Client.SetOff.
 	Off bool
 
@@ -38,7 +40,7 @@ type Config struct {
 	Script script.Script
 }
 
-// FromEnv reads EBB_RELAYS (addresses, separated by commas), EBB_CELL, EBB_CERTS,
+// FromEnv reads EBB_RELAYS (addresses, separated by commas), EBB_CELL, EBB_ZONE, EBB_CERTS,
 // EBB_INSECURE and EBB_OFF. Any EBB_OFF but "", "0" and "false" turns extra work off.
 func FromEnv() Config {
 	off := strings.ToLower(os.Getenv("EBB_OFF"))
@@ -46,6 +48,7 @@ func FromEnv() Config {
 		Relays:    strings.Fields(strings.ReplaceAll(os.Getenv("EBB_RELAYS"), ",", " ")),
 		Transport: transport.FromEnv(),
 		Cell:      os.Getenv("EBB_CELL"),
+		Zone:      os.Getenv("EBB_ZONE"),
 		Off:       off != "" && off != "0" && off != "false",
 	}
 }

@@ -27,6 +27,8 @@ type Config struct {
 	Shard string
 	// Cell, if set, serves only clients of the same cell. The default is $EBB_CELL, and without that Ebb forms the cells.
 	Cell string
+	// Zone is where the server runs, such as us-east-1a. Extra work stays in its zone where it can. The default is $EBB_ZONE.
+	Zone string
 	// Version names the model that this server runs, for as long as the gate lives. The default is $EBB_MODEL_VERSION.
 	// No reply mixes two versions from one pool, and value is recorded under the version that served.
 	Version string
@@ -81,7 +83,7 @@ func (c *Config) validate() error {
 	case c.KeepFree < 0 || c.KeepFree > 0 && c.KeepFree >= c.Slots:
 		return fmt.Errorf("gate: KeepFree is %d; it must be at least 0 and less than Slots (%d)", c.KeepFree, c.Slots)
 	}
-	if err := served.Check(c.Version); err != nil {
+	if err := cmp.Or(served.Check(c.Version), directory.CheckZone(c.Zone)); err != nil {
 		return fmt.Errorf("gate: %w", err)
 	}
 	if err := directory.CheckCell(c.Cell); err != nil {

@@ -90,6 +90,7 @@ type Gate struct {
 // New starts a gate. It does not wait for the network, and admits nothing until it holds a lease.
 func New(cfg Config) (*Gate, error) {
 	cfg.Cell = cmp.Or(cfg.Cell, os.Getenv("EBB_CELL"))
+	cfg.Zone = spelling.Key(cmp.Or(cfg.Zone, os.Getenv("EBB_ZONE")))
 	cfg.Version = strings.TrimSpace(cmp.Or(cfg.Version, os.Getenv("EBB_MODEL_VERSION")))
 	if err := cfg.validate(); err != nil {
 		return nil, err
@@ -158,7 +159,7 @@ func (g *Gate) Ready() {
 	}
 	g.session = peer.StartGate(peer.GateConfig{
 		ID: g.host.ID, Relays: g.cfg.Relays, Transport: g.cfg.Transport, Logger: g.cfg.Logger,
-		Pool: g.cfg.Pool, Shard: g.cfg.Shard, Cell: g.cfg.Cell, Addr: g.addr, Cores: g.host.Cores, CoresNow: g.cores,
+		Pool: g.cfg.Pool, Shard: g.cfg.Shard, Cell: g.cfg.Cell, Zone: g.cfg.Zone, Addr: g.addr, Cores: g.host.Cores, CoresNow: g.cores,
 		Report: g.report, OnGrant: g.granted, Running: g.running,
 	})
 	if g.leaving {

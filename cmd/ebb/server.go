@@ -39,6 +39,7 @@ type serverCmd struct {
 	RelayListen string `default:"127.0.0.1:7410" placeholder:"ADDR" help:"Address for clients and gates (default ${default})."`
 	HTTP        string `default:"127.0.0.1:7480" placeholder:"ADDR" help:"Address for the status page, metrics, probes and outcomes (default ${default})."`
 	MaxPeers    int    `help:"The most clients and gates that the relay takes."`
+	Zone        string `env:"EBB_ZONE" placeholder:"NAME" help:"Where the relay runs, such as us-east-1a. Clients and gates prefer the relays of their own zone."`
 	securityFlags
 }
 
@@ -46,7 +47,7 @@ func (c *serverCmd) config() (cfg server.Config, err error) {
 	cfg = server.Config{
 		Controller: slices.Contains(c.Roles, "controller"), Ledger: slices.Contains(c.Roles, "ledger"), Relay: slices.Contains(c.Roles, "relay"),
 		Listen: c.Listen, Advertise: c.Advertise, RelayListen: c.RelayListen, Controllers: c.Controllers, Ledgers: c.Ledgers,
-		Transport: c.transport(), DataDir: c.Data, Bootstrap: c.Bootstrap, MaxPeers: c.MaxPeers,
+		Transport: c.transport(), DataDir: c.Data, Bootstrap: c.Bootstrap, MaxPeers: c.MaxPeers, Zone: c.Zone,
 	}
 	if c.Config != "" {
 		if !cfg.Controller {

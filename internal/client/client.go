@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/extra"
 	"github.com/lanternfeed/ebb/internal/base/failure"
+	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/client/script"
 	"github.com/lanternfeed/ebb/internal/control/meter"
@@ -21,15 +22,15 @@ import (
 
 // Config is what a client takes from ebb.Config, which documents the fields.
 type Config struct {
-	Relays    []string
-	Transport transport.Config
-	Cell      string
-	Off       bool
-	Hooks     lanewire.Hooks
-	Logger    *slog.Logger
-	OnGate    func(addr string, usable bool)
-	Seed      uint64
-	Script    script.Script
+	Relays     []string
+	Transport  transport.Config
+	Cell, Zone string
+	Off        bool
+	Hooks      lanewire.Hooks
+	Logger     *slog.Logger
+	OnGate     func(addr string, usable bool)
+	Seed       uint64
+	Script     script.Script
 }
 
 // Client is the state that a process's requests share.
@@ -60,8 +61,9 @@ func Start(cfg Config) *Client {
 	c.off.Store(cfg.Off)
 	c.caller = lanewire.NewCaller(lanewire.ExtraTarget, cfg.Transport.CertDir != "", cfg.Hooks)
 	c.route = newRoute(c, cfg.Transport, seed)
+	c.route.core.Zone = spelling.Key(cfg.Zone)
 	c.session = peer.StartClient(peer.ClientConfig{
-		Relays: cfg.Relays, Transport: cfg.Transport, Cell: cfg.Cell, Seed: seed, Logger: c.log,
+		Relays: cfg.Relays, Transport: cfg.Transport, Cell: cfg.Cell, Zone: c.route.core.Zone, Seed: seed, Logger: c.log,
 		Chooser: c.chooser, Meter: c.meter, OnGates: gateChanges(cfg.OnGate), OnCell: c.route.aim,
 	})
 	return c

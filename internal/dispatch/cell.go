@@ -38,6 +38,8 @@ type Config struct {
 	// NoDetection goes on sending work to gates that have fallen silent. It exists to
 	// show that no promise rests on detection.
 	NoDetection bool
+	// Zone is the relay's, which clients are told.
+	Zone string
 	// Held, if set, counts the bytes of calls in all the cells that share MaxHeld.
 	Held *atomic.Int64
 	// Quota, if nil, allows everything.
@@ -129,7 +131,7 @@ func (c *Cell) Join(now mono.Time, link any) *Client {
 	c.now = now
 	client := &Client{Link: link, orders: map[uint64]*order{}, permits: map[uint64]*permit{}}
 	c.clients = append(c.clients, client)
-	c.tell(client, &pb.ToClient{StartsPlans: true})
+	c.tell(client, &pb.ToClient{StartsPlans: true, Zone: c.cfg.Zone})
 	return client
 }
 

@@ -2,11 +2,10 @@ package dispatch
 
 import (
 	"cmp"
-	"hash/fnv"
 	"math"
-	"math/rand/v2"
 	"slices"
 
+	"github.com/lanternfeed/ebb/internal/base/rendezvous"
 	"github.com/lanternfeed/ebb/internal/base/served"
 	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
@@ -115,9 +114,7 @@ func (s *site) coresByVersion() (cores map[string]float64, most float64) {
 func drawVersion(seed uint64, cores map[string]float64) (drawn string) {
 	least := math.Inf(1)
 	for version, weight := range cores {
-		name := fnv.New64a()
-		_, _ = name.Write([]byte(version))
-		if score := rand.New(rand.NewPCG(seed, name.Sum64())).ExpFloat64() / weight; score < least {
+		if score := rendezvous.Score(seed, version, weight); score < least {
 			drawn, least = version, score
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
 	"github.com/lanternfeed/ebb/lab/raw"
+	"github.com/lanternfeed/ebb/lab/scenario"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -15,6 +16,7 @@ import (
 type control struct {
 	*loop
 	noDetection, noQuietPeriods bool
+	zones                       []scenario.Zone
 	// end is when the last request may be scheduled.
 	end mono.Time
 
@@ -35,7 +37,7 @@ type control struct {
 func (w *world) newControl(cfg *config.Config) *control {
 	f, l := w.fleet, w.newLoop()
 	c := &control{
-		loop: l, noDetection: w.NoDetection, noQuietPeriods: w.NoQuietPeriods, end: origin.Add(f.Scenario.DurationS.Duration()), resources: w.tables.resources.source(),
+		loop: l, zones: f.Zones, noDetection: w.NoDetection, noQuietPeriods: w.NoQuietPeriods, end: origin.Add(f.Scenario.DurationS.Duration()), resources: w.tables.resources.source(),
 		guards:   w.tables.guards.source(),
 		raft:     group{loop: l},
 		ledger:   ledger{group: group{loop: l}, estimator: uplift.New(cfg.Measure.MissingIsZero), readBacks: w.tables.readBacks.source()},

@@ -32,7 +32,9 @@ func startClientSession(c *client) *clientSession {
 }
 
 func (s *clientSession) hello() *pb.PeerHello {
-	return s.lease.Hello(s.place, s.client.cell.name)
+	hello := s.lease.Hello(s.place, s.client.cell.name)
+	hello.Zone = s.client.cell.fleet.Zones[s.client.zone].Name
+	return hello
 }
 
 func (s *clientSession) renewal() *pb.Renewal {
@@ -118,7 +120,7 @@ func startGateSession(g *gate) *gateSession {
 func (s *gateSession) hello() *pb.PeerHello {
 	g := s.gate
 	s.count++
-	record := &pb.GateRecord{Id: s.id, Session: s.count, Addr: g.name, Pool: pools[g.spec.Pool], Shard: g.shard(), Cell: g.cell.name, Cores: uint32(g.slots)}
+	record := &pb.GateRecord{Id: s.id, Session: s.count, Addr: g.name, Pool: pools[g.spec.Pool], Shard: g.shard(), Cell: g.cell.name, Zone: g.cell.fleet.Zones[g.zone].Name, Cores: uint32(g.slots)}
 	return renew.GateHello(record, g.leaving)
 }
 

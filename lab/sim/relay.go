@@ -45,7 +45,7 @@ type uplink struct {
 func (n *relayNode) bootRelay(p *process) {
 	r := &relay{all: n, process: p, control: n.control, peers: map[*fanout.Peer]*peerConn{}}
 	n.relay = r
-	r.core = fanout.New(p.now, fanout.Config{NoDetection: n.control.noDetection, Seed: p.rand.Uint64()})
+	r.core = fanout.New(p.now, fanout.Config{NoDetection: n.control.noDetection, Zone: n.control.zones[n.zone].Name, Seed: p.rand.Uint64()})
 	r.pump, r.push = p.newAlarm(r.tick), p.newAlarm(r.pushDue)
 	p.every(fanout.TickEvery, r.tick)
 	for i := range r.uplinks {

@@ -20,6 +20,7 @@ type clientConn struct {
 
 func (c *client) startRoute() {
 	c.route = place.NewRoute(c.rand.Uint64(), c)
+	c.route.Zone = c.cell.fleet.Zones[c.zone].Name
 	c.due = c.newAlarm(func() {
 		if c.now >= c.route.Next() {
 			c.route.Advance(c.now)

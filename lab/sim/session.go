@@ -85,6 +85,7 @@ func (s *session) step() {
 func (s *session) receive(grant *pb.PeerGrant) {
 	left, urgent := s.role.granted(grant)
 	s.route.Heard(s.now, left)
+	s.route.Far(s.now, grant.GetFar())
 	if s.route.Relax(grant.GetRelax()); urgent {
 		s.route.Hurry(s.now)
 	}

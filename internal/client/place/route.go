@@ -3,12 +3,14 @@ package place
 import (
 	"cmp"
 	"hash/fnv"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/control/cells"
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -36,6 +38,8 @@ const (
 	// If that many do, it uses the first. The fault is then seldom theirs, so it tries the
 	// others only while its orders are turned down, and does not stay with one that is closed too.
 	mostClosed = 3
+	// A relay is taken to be in the zone that it stated for zoneMemory. Its address may be another's by then.
+	zoneMemory = 10 * time.Minute
 )
 
 // Effects carries out a Route's decisions. Its methods must not call the Route.
@@ -79,9 +83,13 @@ func (l *Line) carry(now mono.Time, bytes int) {
 // Route keeps a client connected to its cell's dispatcher. Every relay can dispatch. All the
 // clients of a cell rank the relays alike, and use the first that serves. So they agree
 // without a word, the cells spread over the relays, and a relay's loss moves only its own.
+// A relay that turns out to be in another zone than the cell ranks after all the others.
 //
 // It is not safe for concurrent use. After any call, Advance is due at Next.
 type Route struct {
+	// Zone is the client's, if it states one. It stands for the zone of a cell that the client names.
+	Zone string
+
 	fx      Effects
 	rand    *rand.Rand
 	cell    string
@@ -92,6 +100,12 @@ type Route struct {
 	next    mono.Time
 	// searchUntil is shortly after a closed dispatcher last turned an order down.
 	searchUntil mono.Time
+	zones       map[string]statedZone // by address
+}
+
+type statedZone struct {
+	zone  string
+	until mono.Time
 }
 
 type relay struct {
@@ -99,11 +113,12 @@ type relay struct {
 	line      *Line // or nil
 	restUntil mono.Time
 	failed    bool // the last line was never of use
+	rank      int  // its place in Rank
 }
 
 // NewRoute returns a route with no relays.
 func NewRoute(seed uint64, fx Effects) *Route {
-	return &Route{fx: fx, rand: rand.New(rand.NewPCG(seed, 0)), next: Never}
+	return &Route{fx: fx, rand: rand.New(rand.NewPCG(seed, 0)), next: Never, zones: map[string]statedZone{}}
 }
 
 // Rank returns the relays' addresses in the order in which a cell's clients try them.
@@ -127,8 +142,32 @@ func (r *Route) Aim(now mono.Time, cell string, addrs []string) {
 			r.relays = append(r.relays, &relay{addr: addr})
 		}
 	}
+	for i, y := range r.relays {
+		y.rank = i
+	}
 	r.cell = cell
 	r.Advance(now)
+}
+
+// sortByZone moves the relays that are known to be in another zone to the end.
+func (r *Route) sortByZone(now mono.Time) {
+	if len(r.zones) == 0 {
+		return
+	}
+	near, _, formed := cells.Parse(r.cell)
+	if !formed {
+		near = r.Zone
+	}
+	maps.DeleteFunc(r.zones, func(addr string, s statedZone) bool {
+		return now >= s.until && !slices.ContainsFunc(r.lines, func(l *Line) bool { return l.Addr == addr })
+	})
+	place := func(y *relay) int {
+		if zone := r.zones[y.addr].zone; zone != near && zone != "" && near != "" {
+			return y.rank + len(r.relays)
+		}
+		return y.rank
+	}
+	slices.SortFunc(r.relays, func(a, b *relay) int { return cmp.Compare(place(a), place(b)) })
 }
 
 // Current is the line for new attempts. If there is none, why says what was last wrong.
@@ -160,6 +199,9 @@ func (r *Route) Hear(now mono.Time, l *Line, m *pb.ToClient) {
 	l.trip, l.heard, l.awaited, l.pinged = min(time.Duration(m.TripNs), greetWithin), now, 0, 0
 	if !l.greeted {
 		l.startsPlans = m.StartsPlans
+	}
+	if m.Zone != "" {
+		r.zones[l.Addr] = statedZone{m.Zone, now.Add(zoneMemory)}
 	}
 	spurned := m.Closed != "" && m.Verdict == pb.Verdict_VERDICT_NO_HOST
 	if spurned {
@@ -206,6 +248,7 @@ func (r *Route) Advance(now mono.Time) {
 	for _, l := range slices.Clone(r.lines) {
 		r.watch(now, l, paused)
 	}
+	r.sortByZone(now)
 	needed := r.choose(now)
 	for _, l := range slices.Clone(r.lines) {
 		if slices.Contains(needed, l) {

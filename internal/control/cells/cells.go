@@ -1,7 +1,7 @@
 // Package cells cuts the gates and clients that name no cell into cells. It does
 // no I/O and reads no clock.
 //
-// The leader places gates with a Former. A gate's cells are then part of its record,
+// The leader places gates with a Former for each zone. A gate's cells are then part of its record,
 // so relays agree on them as they do on the rest of the directory, and the next leader
 // starts from them. Each relay places its own clients, and evens out the cells' demand
 // when the leader's Turns say that it may. See journal/forming-cells.md.
@@ -10,6 +10,8 @@ package cells
 import (
 	"strconv"
 	"strings"
+
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 const (
@@ -24,8 +26,12 @@ const (
 
 	// MaxDispatchers is the most cells that ever share a gate. Further cells go without.
 	MaxDispatchers = 64
-	// Max is the most cells that are formed.
+	// Max is the most cells that are formed in one zone.
 	Max = 4096
+	// MaxZones is the most zones that get cells of their own. The gates of further ones count as stating none.
+	MaxZones = 16
+	// MaxZoneCells is the most cells that one gate is in, in all zones together.
+	MaxZoneCells = 3 * MaxDispatchers
 
 	// Prefix begins the names of formed cells, and so may not begin a user's.
 	Prefix = "formed:"
@@ -39,13 +45,35 @@ func Name(number uint32) string {
 	return Prefix + strconv.FormatUint(uint64(number), 10)
 }
 
-// Number undoes Name. It is zero for any other name.
-func Number(name string) uint32 {
-	digits, formed := strings.CutPrefix(name, Prefix)
-	if number, err := strconv.ParseUint(digits, 10, 32); formed && err == nil {
-		return uint32(number)
+// NameIn is Name for a cell of a zone, which may be "".
+func NameIn(zone string, number uint32) string {
+	if zone == "" {
+		return Name(number)
 	}
-	return 0
+	return Prefix + strconv.FormatUint(uint64(number), 10) + "@" + zone
+}
+
+// Parse undoes NameIn. For a user's name it reports false.
+func Parse(name string) (zone string, number uint32, formed bool) {
+	rest, formed := strings.CutPrefix(name, Prefix)
+	digits, zone, _ := strings.Cut(rest, "@")
+	if n, err := strconv.ParseUint(digits, 10, 32); formed && err == nil && n < Max {
+		return zone, uint32(n), true
+	}
+	return "", 0, name == ""
+}
+
+// numbersIn returns the cells of one zone that a record lists.
+func numbersIn(zone string, r *ebbv1.GateRecord) (numbers []uint32) {
+	if zone == "" {
+		return r.GetCells()
+	}
+	for _, name := range r.GetZoneCells() {
+		if in, number, _ := Parse(name); in == zone {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers
 }
 
 // bounds returns the fewest and the most cells for a fleet, whose smallest pool or

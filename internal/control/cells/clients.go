@@ -27,7 +27,11 @@ const (
 
 // Client is a relay's account of one client that names no cell.
 type Client struct {
+	// Zone is the one that the client states, if any.
+	Zone string
+
 	place             uint64
+	in                string // the zone of its cell
 	cell              uint32
 	among             int // the number of cells when it was last placed
 	requests, seconds float64
@@ -40,7 +44,8 @@ func NewClient(place uint64, former *string) *Client {
 	if former == nil {
 		return &Client{place: place}
 	}
-	return &Client{place: place, cell: Number(*former), among: math.MaxInt}
+	zone, cell, _ := Parse(*former)
+	return &Client{place: place, in: zone, cell: cell, among: math.MaxInt}
 }
 
 // Observe takes in one of the client's reports, which may be nil.

@@ -59,6 +59,7 @@ type Former struct {
 	// Most, unless it is zero, is a number of cells past which none is opened.
 	Most int
 
+	zone   string
 	gates  map[uint64]*gate
 	groups map[groupKey]*group
 	count  int
@@ -132,7 +133,7 @@ func (f *Former) admit(now mono.Time, r *ebbv1.GateRecord) *gate {
 	if f.groups[key] == nil {
 		f.groups[key] = &group{groupKey: key}
 	}
-	g := &gate{id: r.GetId(), addr: r.GetAddr(), cores: int(r.GetCores()), group: f.groups[key], cells: r.GetCells(), lost: now}
+	g := &gate{id: r.GetId(), addr: r.GetAddr(), cores: int(r.GetCores()), group: f.groups[key], cells: numbersIn(f.zone, r), lost: now}
 	f.gates[g.id], g.group.gates = g, append(g.group.gates, g)
 	for _, cell := range g.cells {
 		f.count = max(f.count, int(cell)+1)

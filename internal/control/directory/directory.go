@@ -41,6 +41,7 @@ const (
 const (
 	MaxGates = 50_000
 	MaxName  = 128
+	MaxZone  = 63
 	MaxAddr  = 261 // a host name, a colon and a port
 	MaxCores = 4096
 )
@@ -60,8 +61,23 @@ func Check(r *ebbv1.GateRecord) error {
 		return fmt.Errorf("the gate must have 1 to %d cores, not %d", MaxCores, r.GetCores())
 	case len(r.GetCells()) > cells.MaxDispatchers || slices.ContainsFunc(r.GetCells(), func(cell uint32) bool { return cell >= cells.Max }):
 		return fmt.Errorf("the gate must be in at most %d formed cells, numbered below %d", cells.MaxDispatchers, cells.Max)
+	case len(r.GetZoneCells()) > cells.MaxZoneCells || slices.ContainsFunc(r.GetZoneCells(), isNoZoneCell):
+		return fmt.Errorf("the gate must be in at most %d cells of zones, all of them formed by Ebb", cells.MaxZoneCells)
 	}
-	return CheckCell(r.GetCell())
+	return cmp.Or(CheckCell(r.GetCell()), CheckZone(r.GetZone()))
+}
+
+func isNoZoneCell(name string) bool {
+	zone, _, _ := cells.Parse(name)
+	return zone == "" || len(name) > MaxName
+}
+
+// CheckZone reports what is wrong with the zone that a process states.
+func CheckZone(name string) error {
+	if len(name) > MaxZone {
+		return fmt.Errorf("the name of a zone must be at most %d bytes long", MaxZone)
+	}
+	return nil
 }
 
 // CheckCell reports what is wrong with the cell that a gate or a client names.
@@ -145,7 +161,7 @@ func (d *Directory) replace(e *entry, r *ebbv1.GateRecord) {
 	if e.record = r; old.GetMisfit() != r.GetMisfit() {
 		d.version++ // The leader reports such gates.
 	}
-	if !old.GetUsable() && !r.GetUsable() || old.GetUsable() && r.GetUsable() && old.GetOpportunistic() == r.GetOpportunistic() && old.GetCores() == r.GetCores() && slices.Equal(old.GetCells(), r.GetCells()) {
+	if !old.GetUsable() && !r.GetUsable() || old.GetUsable() && r.GetUsable() && old.GetOpportunistic() == r.GetOpportunistic() && old.GetCores() == r.GetCores() && SameCells(old, r) {
 		return
 	}
 	d.version++
@@ -199,10 +215,21 @@ func (d *Directory) Advance(now mono.Time) {
 	d.dropEmpty()
 }
 
-// FormedCells returns the formed cells in a gate's record, if there is one.
-func (d *Directory) FormedCells(id uint64) []uint32 {
+// Placement is a gate's formed cells, as its record or its allowance has them.
+type Placement interface {
+	GetCells() []uint32
+	GetZoneCells() []string
+}
+
+// SameCells reports whether two placements are the same.
+func SameCells(a, b Placement) bool {
+	return slices.Equal(a.GetCells(), b.GetCells()) && slices.Equal(a.GetZoneCells(), b.GetZoneCells())
+}
+
+// Record returns a gate's record, or nil.
+func (d *Directory) Record(id uint64) *ebbv1.GateRecord {
 	if e := d.gates[id]; e != nil {
-		return e.record.GetCells()
+		return e.record
 	}
 	return nil
 }

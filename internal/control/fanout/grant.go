@@ -54,13 +54,13 @@ func (r *Relay) mayPush() bool { return r.informed && r.pushed < pushBurst*r.pus
 // longer be heard runs out like any other.
 func (r *Relay) Grant(now mono.Time, p *Peer) *ebbv1.PeerGrant {
 	if p.gate != nil {
-		return p.gate.grant(p)
+		return p.gate.grant(p, r.isFar(p))
 	}
 	if p.sequence++; p.sequence == 1 {
 		p.sequence = p.request << 32
 	}
 	p.sent, p.relaxed = now, len(r.clients) > fewClients
-	grant := &ebbv1.PeerGrant{Sequence: p.sequence, Relax: p.relaxed}
+	grant := &ebbv1.PeerGrant{Sequence: p.sequence, Relax: p.relaxed, Far: r.isFar(p)}
 	if r.informed {
 		p.moved = false
 		grant.View = r.directory.View(&p.reader)
@@ -84,12 +84,12 @@ func (p *Peer) offer(version lease.Version, expires mono.Time) *ebbv1.LeaseOffer
 	return lease.Offer{Version: version, Request: p.request, Life: lease.Life(expires, p.received)}.Proto()
 }
 
-func (g *gate) grant(p *Peer) *ebbv1.PeerGrant {
+func (g *gate) grant(p *Peer, far bool) *ebbv1.PeerGrant {
 	if g.allowance == nil {
 		return &ebbv1.PeerGrant{}
 	}
 	g.toldAny, g.toldShare, g.toldExpires = true, g.allowance.GetShare(), g.expires
-	return &ebbv1.PeerGrant{Offer: p.offer(g.version, g.expires), Allowance: g.allowance}
+	return &ebbv1.PeerGrant{Offer: p.offer(g.version, g.expires), Allowance: g.allowance, Far: far}
 }
 
 // Due returns the peers that should not wait for their next renewal, gates first.

@@ -1,9 +1,9 @@
 package fanout
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -34,6 +34,7 @@ var errTooOld = errors.New("this SDK or gate is too old for the relay, so it ser
 type Peer struct {
 	index    int // in Relay.clients or Relay.gates; -1 after Leave
 	heard    time.Duration
+	zone     string
 	request  uint64
 	received mono.Time // when that request arrived
 	// needs is the first of the relay's own requests whose lease a client may share. See noteReturn.
@@ -62,7 +63,7 @@ type gate struct {
 	hello  *ebbv1.GateRecord
 	record *ebbv1.GateRecord // as last announced
 	claim  *ebbv1.GateClaim
-	cells  []uint32 // from the leader, or nil if it has given this relay none
+	placed directory.Placement // by the leader, or nil if it has given this relay no cells
 
 	pulse
 	notice, leased, opportunistic, left bool
@@ -85,9 +86,9 @@ func (r *Relay) Join(hello *ebbv1.PeerHello) (*Peer, error) {
 	if hello.GetProtocol() < peerwire.MinProtocol {
 		return nil, errTooOld
 	}
-	p := &Peer{heard: r.awake, reader: directory.Reader{Cell: spelling.Key(hello.GetCell())}}
+	p := &Peer{heard: r.awake, zone: spelling.Key(cmp.Or(hello.GetGate().GetZone(), hello.GetZone())), reader: directory.Reader{Cell: spelling.Key(hello.GetCell())}}
 	if record := hello.GetGate(); record != nil {
-		record.Pool, record.Cell = spelling.Key(record.Pool), spelling.Key(record.Cell)
+		record.Pool, record.Cell, record.Zone = spelling.Key(record.Pool), spelling.Key(record.Cell), p.zone
 		if err := directory.Check(record); err != nil {
 			return nil, err
 		}
@@ -95,10 +96,11 @@ func (r *Relay) Join(hello *ebbv1.PeerHello) (*Peer, error) {
 			return nil, fmt.Errorf("the cluster has its limit of %d gates", directory.MaxGates)
 		}
 		p.gate = &gate{hello: record, notice: hello.GetNotice()}
-	} else if err := directory.CheckCell(p.reader.Cell); err != nil {
+	} else if err := cmp.Or(directory.CheckCell(p.reader.Cell), directory.CheckZone(p.zone)); err != nil {
 		return nil, err
 	} else if p.reader.Cell == "" {
 		p.placed = cells.NewClient(hello.GetPlace(), hello.FormerCell)
+		p.placed.Zone = p.zone
 		r.place(p)
 	}
 	peers := r.listOf(p)
@@ -199,17 +201,17 @@ func (r *Relay) announce(p *Peer) {
 	usable := g.leased && (r.cfg.NoDetection || !g.notice && !g.silent && !g.left)
 	misfit := usable && g.allowance.GetMisfit()
 	usable = usable && !misfit
-	formed := g.cells
+	formed := g.placed
 	if formed == nil {
-		formed = r.directory.FormedCells(g.hello.GetId()) // As its last relay had them.
+		formed = r.directory.Record(g.hello.GetId()) // As its last relay had them.
 	}
 	if g.claim == nil || g.record != nil && g.record.GetUsable() == usable && g.record.GetMisfit() == misfit &&
-		g.record.GetOpportunistic() == g.opportunistic && slices.Equal(g.record.GetCells(), formed) {
+		g.record.GetOpportunistic() == g.opportunistic && directory.SameCells(g.record, formed) {
 		return
 	}
 	record := proto.CloneOf(g.hello)
 	record.Revision, record.Usable, record.Opportunistic = g.record.GetRevision()+1, usable, g.opportunistic
-	record.Cells, record.Misfit, g.record = formed, misfit, record
+	record.Cells, record.ZoneCells, record.Misfit, g.record = formed.GetCells(), formed.GetZoneCells(), misfit, record
 	r.publish(record)
 }
 

@@ -38,6 +38,8 @@ type Config struct {
 	NoDetection bool
 	// Seed must differ between relays, which the leader tells apart by it.
 	Seed uint64
+	// Zone is the relay's, if it states one.
+	Zone string
 }
 
 // Relay is one relay's state. It is not safe for concurrent use.
@@ -66,7 +68,7 @@ type Relay struct {
 	keys      uint64 // counts the keys
 	unixMs    int64  // the leader's clock at grantedAt
 	grantedAt mono.Time
-	formed    int // the number of formed cells
+	layout    cells.Layout
 
 	clients, gates []*Peer
 	news           []*ebbv1.GateRecord
@@ -164,8 +166,9 @@ func (r *Relay) Request(now mono.Time) *ebbv1.RelayRequest {
 	req := &ebbv1.RelayRequest{
 		Request: r.awaited, Report: r.merger.Drain(), Clients: uint32(len(r.clients)),
 		TermsEpoch: r.terms.epoch, TermsNumber: r.terms.number, Leased: r.lease.Left(now) > 0,
-		Relay: r.cfg.Seed, OwnClaim: claim, Demand: cells.Demand(r.placedClients(), r.formed),
+		Relay: r.cfg.Seed, OwnClaim: claim,
 	}
+	r.describeClients(req)
 	for _, p := range r.gates {
 		if p.claiming(now) {
 			req.Claims = append(req.Claims, p.gate.claim)
@@ -204,7 +207,7 @@ func (r *Relay) Granted(now mono.Time, g *ebbv1.RelayGrant) {
 	}
 	r.unixMs, r.grantedAt, r.informed, r.recheck = g.GetUnixMs(), now, true, true
 
-	r.spread(now, g.GetCellPlan())
+	r.spread(now, g)
 
 	allowances := make(map[uint64]*ebbv1.GateAllowance, len(g.GetAllowances()))
 	for _, a := range g.GetAllowances() {
@@ -213,8 +216,8 @@ func (r *Relay) Granted(now mono.Time, g *ebbv1.RelayGrant) {
 	for _, p := range r.gates {
 		if a := allowances[p.gate.hello.GetId()]; a != nil {
 			p.gate.allowance, p.gate.version, p.gate.expires = a, offer.Version, r.lease.Expires()
-			if len(a.GetCells()) > 0 {
-				p.gate.cells = a.GetCells()
+			if len(a.GetCells())+len(a.GetZoneCells()) > 0 {
+				p.gate.placed = a
 			}
 			r.announce(p)
 		} else if r.awaited == 0 && p.claiming(now) {

@@ -1,18 +1,19 @@
 package fanout
 
 import (
+	"slices"
+
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/cells"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// spread follows the leader's plan for the clients that name no cell.
-func (r *Relay) spread(now mono.Time, plan *ebbv1.CellPlan) {
-	if plan == nil || len(plan.GetCapacity()) == r.formed && plan.GetOthersDemand() == nil {
+// spread follows the leader's plans for the clients that name no cell.
+func (r *Relay) spread(now mono.Time, g *ebbv1.RelayGrant) {
+	if !r.layout.Follow(g) {
 		return
 	}
-	r.formed = len(plan.GetCapacity())
-	cells.Balance(now, plan, r.placedClients())
+	r.layout.Balance(now, r.placedClients())
 	for _, p := range r.clients {
 		r.place(p)
 	}
@@ -30,7 +31,28 @@ func (r *Relay) placedClients() []*cells.Client {
 
 // place points a client's reader at the cell that it is in now.
 func (r *Relay) place(p *Peer) {
-	if p.placed != nil && r.formed > 0 && p.reader.Enter(cells.Name(p.placed.Cell(r.formed))) {
+	if p.placed == nil {
+		return
+	}
+	if cell, ok := r.layout.Place(p.placed); ok && p.reader.Enter(cell) {
 		p.moved = true
 	}
 }
+
+// describeClients tells the leader where the relay's clients are, and what they ask for.
+func (r *Relay) describeClients(req *ebbv1.RelayRequest) {
+	req.Zone, req.Zones = r.cfg.Zone, r.layout.Demand(r.placedClients())
+	if len(req.Zones) > 0 && req.Zones[0].Zone == "" {
+		req.Demand, req.Zones[0].Demand = req.Zones[0].Demand, nil
+	}
+	for _, p := range r.clients {
+		if i := slices.IndexFunc(req.Zones, func(d *ebbv1.ZoneDemand) bool { return d.Zone == p.zone }); i >= 0 {
+			req.Zones[i].Clients++
+		} else if len(req.Zones) < 2*cells.MaxZones {
+			req.Zones = append(req.Zones, &ebbv1.ZoneDemand{Zone: p.zone, Clients: 1})
+		}
+	}
+}
+
+// isFar reports whether a peer and the relay state different zones.
+func (r *Relay) isFar(p *Peer) bool { return p.zone != r.cfg.Zone && p.zone != "" && r.cfg.Zone != "" }

@@ -49,10 +49,10 @@ func TestCellsFormAndOutliveLeadersAndRelays(t *testing.T) {
 	members, homes := layout(f.relays[0])
 	var demand [count]float64
 	for i, p := range clients {
-		demand[cells.Number(homes[i])] += float64(p.report.GetRequests())
+		demand[numberOf(homes[i])] += float64(p.report.GetRequests())
 		gates, pools := p.client.Supply()
 		if len(pools) != 3 || len(pools[0].LostShards) > 0 || slices.ContainsFunc(gates, func(g renew.Gate) bool {
-			return !slices.ContainsFunc(members[cells.Number(homes[i])], func(m directory.Member) bool { return m.ID == g.ID })
+			return !slices.ContainsFunc(members[numberOf(homes[i])], func(m directory.Member) bool { return m.ID == g.ID })
 		}) {
 			t.Fatalf("a client of cell %q has the gates %v and the pools %v", homes[i], gates, pools)
 		}
@@ -124,4 +124,9 @@ func TestAGateWithAShardInAnUnshardedPoolIsNoCapacityToAnybody(t *testing.T) {
 	if notes := fmt.Sprint(f.leader.Status(f.clock(&f.leader.process)).GetPolicy().GetNotes()); !strings.Contains(notes, "gives a shard") {
 		t.Errorf("the notes are %s", notes)
 	}
+}
+
+func numberOf(cell string) uint32 {
+	_, number, _ := cells.Parse(cell)
+	return number
 }

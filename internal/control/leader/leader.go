@@ -63,9 +63,10 @@ type Leader struct {
 
 	gatesVersion uint64
 	gates        int
-	former       cells.Former
+	zones        cells.Zones
+	fitting      []*ebbv1.GateRecord // those that fit the configuration, when the cells were last formed
 	formed       mono.Time
-	turns        cells.Turns
+	relays       map[uint64]relayZones
 }
 
 // New takes office at now, which must be no earlier than the election. The
@@ -74,7 +75,7 @@ func New(now mono.Time, o Office) *Leader {
 	l := &Leader{
 		epoch: o.Epoch, key: o.Key, settings: o.Settings, drawn: capsByPool(o.Settings.Config), declared: capsOfPlans(o.Settings.Config),
 		brain: policy.New(o.Settings.Config, o.Saved, now, o.Seed), book: lease.NewBook(now, o.Epoch, lease.VersionFrom(o.Saved.GetHorizon())),
-		save: o.Saved, savedGates: o.Saved.GetGates(),
+		save: o.Saved, savedGates: o.Saved.GetGates(), relays: map[uint64]relayZones{},
 	}
 	for _, gate := range l.savedGates {
 		l.book.Expect(now, gate)
@@ -135,15 +136,9 @@ func (l *Leader) Set(now mono.Time, s Settings) {
 // Gates forms the cells from the gates that fit the configuration, and tells the policy of the usable gates if they have changed.
 func (l *Leader) Gates(now mono.Time, d *directory.Directory) {
 	if d.Version() != l.gatesVersion || now.Sub(l.formed) >= cells.FormEvery {
-		// A client is never split, so a cell beyond their number would only keep its gates idle.
-		l.formed, l.former.Most = now, max(l.turns.Clients(), 1)
-		l.former.Form(now, func(yield func(*ebbv1.GateRecord) bool) {
-			for r := range d.Records() {
-				if gateOf(r).Fits(l.settings.Config) && !yield(r) {
-					return
-				}
-			}
-		})
+		l.formed = now
+		l.fitting = slices.DeleteFunc(slices.AppendSeq(l.fitting[:0], d.Records()), func(r *ebbv1.GateRecord) bool { return !gateOf(r).Fits(l.settings.Config) })
+		l.zones.Form(now, l.fitting)
 	}
 	if d.Version() == l.gatesVersion {
 		return
@@ -206,7 +201,8 @@ func (l *Leader) Renew(now mono.Time, req *ebbv1.RelayRequest, unixMs int64) *eb
 		Request: req.GetRequest(), Life: lease.Life(l.book.Expires(), now),
 	}
 	grant := &ebbv1.RelayGrant{Offer: offer.Proto(), TermsNumber: l.termsNumber, Cuts: l.cuts, Key: l.key, UnixMs: unixMs}
-	grant.CellPlan = l.turns.Plan(now, req, l.former.Capacity())
+	grant.CellPlan, grant.ZonePlans = l.zones.Plan(now, req)
+	l.noteZones(now, req)
 	if req.GetTermsEpoch() != l.epoch || req.GetTermsNumber() != l.termsNumber {
 		grant.Terms = append([]byte{}, l.encoded...)
 	}
@@ -221,7 +217,8 @@ func (l *Leader) Renew(now mono.Time, req *ebbv1.RelayRequest, unixMs int64) *eb
 // a gate that the group has yet to store, which a successor's stop would not count.
 func (l *Leader) allow(now mono.Time, c *ebbv1.GateClaim) *ebbv1.GateAllowance {
 	budget := l.out.Pools[c.GetPool()]
-	a := &ebbv1.GateAllowance{Gate: c.GetGate(), Share: budget.Share, Opportunistic: budget.Opportunistic, Cells: l.former.Cells(c.GetGate())}
+	a := &ebbv1.GateAllowance{Gate: c.GetGate(), Share: budget.Share, Opportunistic: budget.Opportunistic}
+	a.Cells, a.ZoneCells = l.zones.Cells(c.GetGate())
 	if _, stored := slices.BinarySearch(l.savedGates, c.GetGate()); !stored || l.settings.Stopped {
 		a.Share, a.Stopped = 0, l.settings.Stopped
 	}
@@ -303,7 +300,7 @@ func (l *Leader) Overrunning(now mono.Time, d *directory.Directory) (gates []*eb
 
 // Status fills in the parts of the cluster's status that the leader knows.
 func (l *Leader) Status(now mono.Time) *ebbv1.ClusterStatus {
-	s := &ebbv1.ClusterStatus{Epoch: l.epoch, Policy: l.brain.Status(now), Gates: uint32(l.gates), Granted: map[string]float64{}}
+	s := &ebbv1.ClusterStatus{Epoch: l.epoch, Policy: l.brain.Status(now), Gates: uint32(l.gates), Granted: map[string]float64{}, Zones: l.zoneStatus(now)}
 	if l.settings.Stopped {
 		s.UnstoppedGates = uint32(l.book.Progress(now).Working)
 	}

@@ -27,7 +27,7 @@ type ClientConfig struct {
 	Relays    []string
 	Transport transport.Config
 	// The client uses only gates of the same Cell.
-	Cell string
+	Cell, Zone string
 	// Chooser gets the leases and the supply of gates. Nothing else may update it.
 	Chooser *choose.Chooser
 	// Meter is drained into the renewals.
@@ -120,7 +120,7 @@ func (c *Client) Close() {
 
 func (c *Client) attach(conn *link.Conn) error {
 	hello := c.lease.Hello(c.place, c.cfg.Cell)
-	hello.Cluster = c.cfg.Transport.Cluster
+	hello.Cluster, hello.Zone = c.cfg.Transport.Cluster, c.cfg.Zone
 	if err := conn.SendProto(peerwire.Hello, hello); err != nil {
 		return err
 	}

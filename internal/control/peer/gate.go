@@ -27,8 +27,8 @@ type GateConfig struct {
 	Relays    []string
 	Transport transport.Config
 	// Only clients of the same Cell use the gate. Addr is where they dial it.
-	Pool, Shard, Cell, Addr string
-	Cores                   int
+	Pool, Shard, Cell, Zone, Addr string
+	Cores                         int
 	// CoresNow, if set, returns the cores of a gate that can be resized. It is called like Report.
 	CoresNow func() int
 	// Report returns what the gate has seen since the last call, or nil.
@@ -114,7 +114,7 @@ func (g *GateSession) attach(conn *link.Conn) error {
 	g.setBeatingLocked(g.lease.Grant().Opportunistic)
 	hello := renew.GateHello(&ebbv1.GateRecord{
 		Id: g.id, Session: g.sessions, Addr: g.cfg.Addr,
-		Pool: g.cfg.Pool, Shard: g.cfg.Shard, Cell: g.cfg.Cell, Cores: uint32(max(g.cfg.Cores, 1)),
+		Pool: g.cfg.Pool, Shard: g.cfg.Shard, Cell: g.cfg.Cell, Zone: g.cfg.Zone, Cores: uint32(max(g.cfg.Cores, 1)),
 	}, g.notice)
 	hello.Cluster = g.cfg.Transport.Cluster
 	return conn.SendProto(peerwire.Hello, hello)

@@ -36,9 +36,10 @@ type Config struct {
 	Controllers []string
 	// Ledgers may be empty, and records are then never acknowledged.
 	Ledgers []string
-	// MaxPeers and NoDetection are as in fanout.Config.
+	// MaxPeers, NoDetection and Zone are as in fanout.Config.
 	MaxPeers    int
 	NoDetection bool
+	Zone        string
 	// OnGate is as in desk.Config.
 	OnGate func(addr string, using bool)
 	Logger *slog.Logger
@@ -73,7 +74,7 @@ func Start(cfg Config) (*Relay, error) {
 	}
 	r := &Relay{
 		cfg: cfg, born: time.Now(), bornAt: mono.Now(), pumpNow: wait.NewSignal(), pushNow: wait.NewSignal(), peers: map[*fanout.Peer]*peer{},
-		core: fanout.New(mono.Now(), fanout.Config{MaxPeers: cfg.MaxPeers, NoDetection: cfg.NoDetection, Seed: rand.Uint64()}),
+		core: fanout.New(mono.Now(), fanout.Config{MaxPeers: cfg.MaxPeers, NoDetection: cfg.NoDetection, Zone: cfg.Zone, Seed: rand.Uint64()}),
 	}
 	var err error
 	if r.listener, err = cfg.Transport.Listen(cfg.Listen); err != nil {
@@ -88,7 +89,7 @@ func Start(cfg Config) (*Relay, error) {
 		r.records = newBatcher(keyed{r.ledger, r.key})
 	}
 
-	r.desk = desk.New(desk.Config{Transport: cfg.Transport, Brief: r.brief, Quota: r.core.Quota(), NoDetection: cfg.NoDetection, OnGate: cfg.OnGate, Logger: cfg.Logger})
+	r.desk = desk.New(desk.Config{Transport: cfg.Transport, Brief: r.brief, Quota: r.core.Quota(), NoDetection: cfg.NoDetection, Zone: cfg.Zone, OnGate: cfg.OnGate, Logger: cfg.Logger})
 	var ctx context.Context
 	ctx, r.cancel = context.WithCancel(context.Background())
 	r.uplinks.open = func(addr string) *uplink {

@@ -85,6 +85,7 @@ type Route struct {
 	rnd   *rand.Rand
 	order []int // the relays in this peer's order; the first is home
 	at    int   // -1 while the relay in use is not among them
+	far   int   // how many of them, at the end, are known to be in another zone
 
 	started, homing bool
 	visiting        bool // It has left the relay at origin, which worked, to try its home.
@@ -136,7 +137,7 @@ func doubling(first, most time.Duration) backoff.ExponentialBackOff {
 // Relist replaces the relays with a new list of at least one. current is the place in it of the relay
 // in use, or -1. The peer draws a new home and goes there in its own time, so a new relay gets its share.
 func (r *Route) Relist(now mono.Time, relays, current int) {
-	r.order, r.visiting = r.rnd.Perm(relays), false
+	r.order, r.visiting, r.far = r.rnd.Perm(relays), false, 0
 	r.at, r.leaveAt = slices.Index(r.order, current), now.Add(r.upTo(awayFor))
 }
 
@@ -195,6 +196,21 @@ func (r *Route) Heard(now mono.Time, left time.Duration) {
 			r.restless = 0
 		}
 	}
+}
+
+// Far takes a grant's word on whether the relay is in another zone. Such a relay goes to the end of the
+// order. If it was the peer's home, the peer tries the next at once. With all of them far, it stays where it is.
+func (r *Route) Far(now mono.Time, far bool) {
+	last := len(r.order) - 1
+	if !far || r.at < 0 || r.at > last-r.far || r.far == last {
+		return
+	}
+	if r.at == 0 {
+		r.leaveAt = now
+	}
+	relay := r.order[r.at]
+	r.order = append(slices.Delete(r.order, r.at, r.at+1), relay)
+	r.at, r.far, r.visiting = last, r.far+1, false
 }
 
 // Recorded notes whether the relay got the ledger's answer to some records.

@@ -45,6 +45,8 @@ type Config struct {
 	Brief       func(cell string, version uint64) Briefing
 	Quota       dispatch.Quota
 	NoDetection bool
+	// Zone is the relay's, if it states one.
+	Zone string
 	// OnGate, if set, is told when work starts or stops going to a gate. It must not block.
 	OnGate func(addr string, using bool)
 	Logger *slog.Logger

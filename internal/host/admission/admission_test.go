@@ -17,7 +17,7 @@ func extra(t *testing.T, s *Slots) (leave func()) {
 func TestOnlyACallWhoseSlotExtraWorkHasTakenWaits(t *testing.T) {
 	s := New(3, nil)
 	leave := extra(t, s)
-	first, second, displaced, surplus := s.Baseline(), s.Baseline(), s.Baseline(), s.Baseline
+	first, second, displaced := s.Baseline(), s.Baseline(), s.Baseline()
 	if first.MustWait() || second.MustWait() || !displaced.MustWait() {
 		t.Fatal("it is not the third call that waits")
 	}
@@ -27,8 +27,11 @@ func TestOnlyACallWhoseSlotExtraWorkHasTakenWaits(t *testing.T) {
 	if leave(); extra(t, s) != nil {
 		t.Error("extra work began while baseline was behind")
 	}
-	if displaced.End(); surplus().MustWait() || surplus().MustWait() || surplus().MustWait() {
-		t.Error("a call waits with no extra work in the server")
+	displaced.End()
+	for range 3 {
+		if s.Baseline().MustWait() {
+			t.Error("a call waits with no extra work in the server")
+		}
 	}
 }
 

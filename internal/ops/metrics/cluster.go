@@ -27,6 +27,7 @@ func cluster(s promsink.Sink, status *pb.ClusterStatus) {
 	for reason, share := range p.GetReasons() {
 		s.With("reason", reason).Gauge("ebb_reason_ratio", "The share of requests that ended for a reason.", share)
 	}
+	zones(s, status.GetZones())
 	for _, e := range p.GetEndpoints() {
 		endpoint(s.With("endpoint", e.GetName()), e)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lanternfeed/ebb/internal/control/directory"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -51,6 +52,8 @@ type Config struct {
 	MaxPeers int
 	// NoDetection keeps a relay from withdrawing gates that have gone.
 	NoDetection bool
+	// Zone is where the relay runs. Clients and gates prefer the relays of their own zone.
+	Zone string
 	// OnGate, if set, is told when a relay starts or stops dispatching to a gate. It must not block.
 	OnGate func(addr string, using bool)
 
@@ -80,7 +83,7 @@ func (c *Config) Validate() error {
 	if _, err := config.Load(c.InitialConfig); err != nil {
 		return fmt.Errorf("configuration: %w", err)
 	}
-	return errors.Join(checkAddrs("controllers", c.Controllers), checkAddrs("ledgers", c.Ledgers), c.Transport.Validate())
+	return errors.Join(checkAddrs("controllers", c.Controllers), checkAddrs("ledgers", c.Ledgers), c.Transport.Validate(), directory.CheckZone(c.Zone))
 }
 
 func checkAddrs(group string, addrs []string) error {

@@ -14,6 +14,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/control/controller"
 	"github.com/lanternfeed/ebb/internal/control/relay"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
@@ -71,7 +72,7 @@ func Start(cfg Config) (_ *Server, err error) {
 	if cfg.Relay {
 		if s.relay, err = relay.Start(relay.Config{
 			Listen: cfg.RelayListen, Transport: cfg.Transport, Pin: pin, Controllers: s.cfg.Controllers, Ledgers: s.cfg.Ledgers,
-			MaxPeers: cfg.MaxPeers, NoDetection: cfg.NoDetection, OnGate: cfg.OnGate, Logger: cfg.Logger.With("role", "relay"),
+			MaxPeers: cfg.MaxPeers, NoDetection: cfg.NoDetection, Zone: spelling.Key(cfg.Zone), OnGate: cfg.OnGate, Logger: cfg.Logger.With("role", "relay"),
 		}); err != nil {
 			return nil, fmt.Errorf("relay: %w", err)
 		}

@@ -1,0 +1,158 @@
+package cells
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// lendAfter is how long a zone, pool or shard must have been known before gates are lent across zones.
+// A fleet that starts, or is new to this leader, shows itself piece by piece.
+const lendAfter = 5 * time.Second
+
+// Zones forms the cells of each zone apart. The gates that state no zone make up the zone "".
+//
+// A zone's cells have its own gates. They borrow from other zones only a pool or shard that the zone lacks, and
+// gates that would otherwise be idle. A borrowed gate keeps its cells at home. The zero value is ready for use.
+type Zones struct {
+	zones []*zone // by name, so "" is the first
+	// known is since when each pool or shard has had gates.
+	known map[groupKey]mono.Time
+}
+
+type zone struct {
+	Former
+	turns  Turns
+	opened mono.Time
+	// Until these times it counts as having gates, clients, and its own gates of each pool or shard.
+	gatesUntil, clientsUntil mono.Time
+	ownUntil                 map[groupKey]mono.Time
+}
+
+// zone returns the named zone. It opens one that is new, or returns "" if there are too many.
+func (zs *Zones) zone(now mono.Time, name string) *zone {
+	if len(zs.zones) == 0 && name != "" {
+		zs.zone(now, "")
+	}
+	i, found := zs.find(name)
+	if !found && len(zs.zones) > MaxZones {
+		return zs.zones[0]
+	} else if !found {
+		zs.zones = slices.Insert(zs.zones, i, &zone{Former: Former{zone: name}, opened: now, ownUntil: map[groupKey]mono.Time{}})
+	}
+	return zs.zones[i]
+}
+
+func (zs *Zones) find(name string) (int, bool) {
+	return slices.BinarySearchFunc(zs.zones, name, func(z *zone, name string) int { return cmp.Compare(z.zone, name) })
+}
+
+// Form brings the cells up to date with the directory's records, given in a fixed order.
+func (zs *Zones) Form(now mono.Time, records []*ebbv1.GateRecord) {
+	homes := zs.see(now, records)
+	zs.closeEmpty(now)
+	for _, z := range zs.zones {
+		// A client is never split, so a cell beyond their number would only keep its gates idle.
+		z.Most = max(z.turns.Clients(), 1)
+		z.Form(now, func(yield func(*ebbv1.GateRecord) bool) {
+			for i, r := range records {
+				if home := homes[i]; (home == z || home != nil && zs.lends(now, home, z, r)) && !yield(r) {
+					return
+				}
+			}
+		})
+	}
+}
+
+// see returns the zone of each gate, or nil for one that names its cell.
+func (zs *Zones) see(now mono.Time, records []*ebbv1.GateRecord) []*zone {
+	homes, known := make([]*zone, len(records)), make(map[groupKey]mono.Time, len(zs.known))
+	zs.zone(now, "")
+	for i, r := range records {
+		if r.GetCell() != "" {
+			continue
+		}
+		z, key := zs.zone(now, r.GetZone()), groupKey{r.GetPool(), r.GetShard()}
+		if homes[i] = z; r.GetUsable() {
+			known[key], z.gatesUntil, z.ownUntil[key] = cmp.Or(zs.known[key], now), now.Add(vacantFor), now.Add(vacantFor)
+		}
+	}
+	zs.known = known
+	return homes
+}
+
+// closeEmpty closes the zones that have lost all their gates, if there is another for their clients to go to.
+func (zs *Zones) closeEmpty(now mono.Time) {
+	hasGates := func(z *zone) bool { return now < z.gatesUntil }
+	for _, z := range zs.zones {
+		maps.DeleteFunc(z.ownUntil, func(_ groupKey, until mono.Time) bool { return now >= until })
+	}
+	if none := zs.zones[0]; !hasGates(none) && slices.ContainsFunc(zs.zones, hasGates) {
+		none.Former = Former{}
+	}
+	zs.zones = slices.DeleteFunc(zs.zones, func(z *zone) bool { return z.zone != "" && !hasGates(z) })
+}
+
+func (zs *Zones) lends(now mono.Time, home, to *zone, r *ebbv1.GateRecord) bool {
+	key := groupKey{r.GetPool(), r.GetShard()}
+	_, hasItsOwn := to.ownUntil[key]
+	if now >= to.gatesUntil || hasItsOwn && home.zone != "" && now < home.clientsUntil {
+		return false
+	}
+	if now.Sub(max(home.opened, to.opened, zs.known[key])) < lendAfter {
+		return len(numbersIn(to.zone, r)) > 0
+	}
+	return now < to.clientsUntil
+}
+
+// Cells returns a gate's cells as its record holds them: the numbers of those in no zone, and the names of the others.
+func (zs *Zones) Cells(id uint64) (numbers []uint32, names []string) {
+	for _, z := range zs.zones {
+		if z.zone == "" {
+			numbers = z.Cells(id)
+			continue
+		}
+		for _, number := range z.Cells(id) {
+			names = append(names, NameIn(z.zone, number))
+		}
+	}
+	return numbers, names[:min(len(names), MaxZoneCells)]
+}
+
+// Plan takes in a relay's request, and returns what to tell it of the cells of no zone, and of each zone's.
+func (zs *Zones) Plan(now mono.Time, req *ebbv1.RelayRequest) (unzoned *ebbv1.CellPlan, zoned []*ebbv1.CellPlan) {
+	none := zs.zone(now, "")
+	for _, z := range zs.zones {
+		var clients *ebbv1.ZoneDemand
+		if i := slices.IndexFunc(req.GetZones(), func(d *ebbv1.ZoneDemand) bool { return d.GetZone() == z.zone && d.GetPlaced() > 0 }); i >= 0 {
+			clients, z.clientsUntil = req.GetZones()[i], now.Add(vacantFor)
+		}
+		if z == none || len(z.Capacity()) == 0 {
+			continue
+		}
+		plan := &ebbv1.CellPlan{Capacity: z.Capacity()}
+		if clients != nil { // Only the relays that have clients in the zone take turns there.
+			plan = z.turns.Plan(now, &ebbv1.RelayRequest{Relay: req.GetRelay(), Clients: clients.GetPlaced(), Demand: clients.GetDemand()}, z.Capacity())
+		}
+		plan.Zone, zoned = z.zone, append(zoned, plan)
+	}
+	return none.turns.Plan(now, req, none.Capacity()), zoned
+}
+
+// Describe returns how many cells a zone has, and how many of the usable gates they borrow.
+func (zs *Zones) Describe(name string, usable []*ebbv1.GateRecord) (cells, borrowed int) {
+	i, found := zs.find(name)
+	if !found {
+		return 0, 0
+	}
+	for _, r := range usable {
+		if r.GetZone() != name && len(zs.zones[i].Cells(r.GetId())) > 0 {
+			borrowed++
+		}
+	}
+	return len(zs.zones[i].Capacity()), borrowed
+}

@@ -1,0 +1,63 @@
+package leader
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// countedFor is how long after its last request a relay and its clients are in the status.
+const countedFor = 2 * time.Second
+
+// relayZones is what a relay last said of zones.
+type relayZones struct {
+	at      mono.Time
+	own     string
+	clients []*ebbv1.ZoneDemand
+}
+
+func (l *Leader) noteZones(now mono.Time, req *ebbv1.RelayRequest) {
+	if _, known := l.relays[req.GetRelay()]; !known {
+		l.forgetRelays(now)
+	}
+	l.relays[req.GetRelay()] = relayZones{now, req.GetZone(), req.GetZones()}
+}
+
+func (l *Leader) forgetRelays(now mono.Time) {
+	maps.DeleteFunc(l.relays, func(_ uint64, r relayZones) bool { return now.Sub(r.at) > countedFor })
+}
+
+// zoneStatus counts the processes in each zone. It is nil if none states one.
+func (l *Leader) zoneStatus(now mono.Time) (zones []*ebbv1.ZoneStatus) {
+	byName := map[string]*ebbv1.ZoneStatus{}
+	in := func(name string) *ebbv1.ZoneStatus {
+		if byName[name] == nil {
+			byName[name] = &ebbv1.ZoneStatus{Name: name}
+		}
+		return byName[name]
+	}
+	l.forgetRelays(now)
+	for _, r := range l.relays {
+		in(r.own).Relays++
+		for _, d := range r.clients {
+			in(d.GetZone()).Clients += d.GetClients()
+		}
+	}
+	usable := slices.DeleteFunc(slices.Clone(l.fitting), func(r *ebbv1.GateRecord) bool { return !r.GetUsable() })
+	for _, r := range usable {
+		in(r.GetZone()).Gates++
+		in(r.GetZone()).Cores += r.GetCores()
+	}
+	if len(byName) == 1 && byName[""] != nil {
+		return nil
+	}
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		cells, borrowed := l.zones.Describe(name, usable)
+		byName[name].Cells, byName[name].BorrowedGates = uint32(cells), uint32(borrowed)
+		zones = append(zones, byName[name])
+	}
+	return zones
+}

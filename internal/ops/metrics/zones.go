@@ -1,0 +1,19 @@
+package metrics
+
+import (
+	"github.com/lanternfeed/ebb/internal/ops/promsink"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// zones uses the label ebb_zone, since scrapers often give each target a label zone of its own.
+func zones(sink promsink.Sink, all []*pb.ZoneStatus) {
+	for _, z := range all {
+		s := sink.With("ebb_zone", z.GetName())
+		s.Gauge("ebb_zone_relays", "Relays in the zone that hold a lease.", float64(z.GetRelays()))
+		s.Gauge("ebb_zone_clients", "Connected clients in the zone.", float64(z.GetClients()))
+		s.Gauge("ebb_zone_gates", "Usable gates in the zone.", float64(z.GetGates()))
+		s.Gauge("ebb_zone_cores", "Cores, or slots, behind those gates.", float64(z.GetCores()))
+		s.Gauge("ebb_zone_cells", "Cells that Ebb has formed in the zone.", float64(z.GetCells()))
+		s.Gauge("ebb_zone_borrowed_gates", "Gates from outside the zone that those cells use.", float64(z.GetBorrowedGates()))
+	}
+}
