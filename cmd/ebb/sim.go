@@ -9,7 +9,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -28,9 +27,6 @@ const (
 	maxSchedules = 1_000_000
 	// A random schedule is held in memory.
 	scheduleSeconds, minScheduleSeconds, maxScheduleSeconds = 40, 5, 300
-	// A simulation makes much garbage and keeps little, so it collects rarely until it nears this much memory.
-	simMemory    = 12 << 30
-	simGCPercent = 400
 )
 
 type labSimCmd struct {
@@ -133,8 +129,7 @@ func (c *labSimCmd) Run(ctx context.Context, out *console) error {
 		return badInput(err)
 	}
 	if os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") == "" {
-		defer debug.SetGCPercent(debug.SetGCPercent(simGCPercent))
-		defer debug.SetMemoryLimit(debug.SetMemoryLimit(simMemory))
+		defer paceCollector(ctx)()
 	}
 	if len(all) > 1 {
 		return tabulate(ctx, out, all, c.Out)

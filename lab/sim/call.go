@@ -24,8 +24,6 @@ type round struct {
 
 	open   int
 	failed bool
-	// only is the call of a round that needs no more.
-	only call
 }
 
 // call is one of a round's calls, which is offered to one host after another.
@@ -57,16 +55,20 @@ func (c *call) then(next func(*call)) func() {
 func (r *round) start() {
 	f := r.request.client.cell.fleet
 	if r.stage != scenario.StageFeature || f.Scenario.Service.FanOut != scenario.AllShards {
-		r.open, r.only = 1, call{round: r, shard: r.request.Shard, share: 1, proceed: r.only.proceed}
-		r.only.offer()
+		r.open = 1
+		r.call(r.request.Shard, 1)
 		return
 	}
-	calls := make([]call, f.Shards)
-	r.open = len(calls)
-	for shard := range calls {
-		calls[shard] = call{round: r, shard: shard, share: 1 / float64(len(calls))}
-		calls[shard].offer()
+	r.open = f.Shards
+	for shard := range f.Shards {
+		r.call(shard, 1/float64(f.Shards))
 	}
+}
+
+func (r *round) call(shard int, share float64) {
+	c := r.request.client.spareCalls.get()
+	*c = call{round: r, shard: shard, share: share, proceed: c.proceed}
+	c.offer()
 }
 
 // offer sends the call to the next host that is not avoided, as the frontend does.
@@ -152,6 +154,7 @@ func (c *call) answered() {
 
 func (c *call) end(ok bool) {
 	r := c.round
+	r.request.client.spareCalls.put(c)
 	if r.open, r.failed = r.open-1, r.failed || !ok; r.open == 0 {
 		r.done(!r.failed)
 	}

@@ -34,11 +34,11 @@ type cell struct {
 	// store is what every call to a feature host queries, and no gate owns.
 	store machine
 
-	stream *trace.Stream
-	nextID uint64
-	nextAt time.Duration
-	// open holds the requests since the oldest that is unanswered, in order of time.
-	open []*request
+	stream  *trace.Stream
+	nextID  uint64
+	nextAt  time.Duration
+	arrival func() // arrive, bound once
+	open    openRequests
 	// Since the last look of the triggers:
 	begun, attempted int
 
@@ -86,6 +86,7 @@ func (w *world) newCell(index int, l *loop) *cell {
 	c.store.perMessage = w.StoreCost
 	others := slices.DeleteFunc(slices.Concat(w.fleet.OtherClients...), func(client int) bool { return w.fleet.ClientCell(client) != index })
 	c.stream = w.trace.Stream(append(others, c.spec.Clients...))
+	c.arrival = c.arrive
 	c.schedule()
 	c.at(origin, c.sweep)
 	return c
@@ -94,15 +95,19 @@ func (w *world) newCell(index int, l *loop) *cell {
 func (c *cell) schedule() {
 	var more bool
 	if c.nextID, c.nextAt, more = c.stream.NextArrival(); more {
-		c.at(origin.Add(c.nextAt), c.arrive)
+		c.at(origin.Add(c.nextAt), c.arrival)
 	}
 }
 
 func (c *cell) arrive() {
-	r := &request{Request: c.trace.Request(c.nextID, c.nextAt)}
+	r := c.spareRequests.get()
+	*r = request{Request: c.trace.Request(c.nextID, c.nextAt), bound: r.bound}
+	if r.bound.begin == nil {
+		r.bound.begin, r.bound.stageEnded = r.begin, r.stageEnded
+	}
 	r.other = c.fleet.OtherOf(r.Client)
 	c.schedule()
-	c.open = append(c.open, r)
+	r.place = c.open.add(r)
 	c.balance(r)
 }
 
@@ -115,14 +120,37 @@ func (c *cell) balance(r *request) {
 		to = c.clients[peers[lanternfeed.NthHost(r.ID, first, try, len(peers))]]
 	}
 	r.client = to.client
-	c.push(event{at: c.now.Add(hopLeast), to: &r.client.mail, do: r.begin})
+	c.push(event{at: c.now.Add(hopLeast), to: &r.client.mail, do: r.bound.begin})
 }
 
 func (c *cell) sweep() {
 	c.at(c.now.Add(sweepEvery), c.sweep)
 	timeout := c.fleet.Scenario.Service.TimeoutMs.Duration()
-	for len(c.open) > 0 && (c.open[0].over || c.now.Sub(c.open[0].start()) > timeout) {
-		c.open[0].fail("timeout")
-		c.open[0], c.open = nil, c.open[1:]
+	for r := c.open.oldest(); r != nil && c.now.Sub(r.start()) > timeout; r = c.open.oldest() {
+		r.fail("timeout")
 	}
+}
+
+// openRequests holds the unanswered requests in order of time, with a nil for each answered one among them.
+type openRequests struct {
+	all []*request
+	// dropped counts those that have left the start of all.
+	dropped int
+}
+
+func (o *openRequests) add(r *request) (place int) {
+	o.all = append(o.all, r)
+	return o.dropped + len(o.all) - 1
+}
+
+func (o *openRequests) remove(place int) { o.all[place-o.dropped] = nil }
+
+func (o *openRequests) oldest() *request {
+	for len(o.all) > 0 {
+		if o.all[0] != nil {
+			return o.all[0]
+		}
+		o.all, o.dropped = o.all[1:], o.dropped+1
+	}
+	return nil
 }

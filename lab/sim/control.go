@@ -35,7 +35,7 @@ type control struct {
 }
 
 func (w *world) newControl(cfg *config.Config) *control {
-	f, l := w.fleet, w.newLoop()
+	f, l := w.fleet, w.newLoop(float64(w.fleet.AllClients()))
 	c := &control{
 		loop: l, zones: f.Zones, noDetection: w.NoDetection, noQuietPeriods: w.NoQuietPeriods, end: origin.Add(f.Scenario.DurationS.Duration()), resources: w.tables.resources.source(),
 		guards:   w.tables.guards.source(),

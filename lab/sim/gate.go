@@ -153,6 +153,7 @@ func (g *gate) end(j *job, aborted bool) {
 	}
 	delete(g.jobs, j.key)
 	g.sched.Done(g.now, j.key, reply, !aborted && j.misreply != scenario.InstantError)
+	g.spareJobs.put(j)
 	g.rearm()
 }
 
@@ -167,7 +168,8 @@ func (g *gate) Tell(lane uint64, m *pb.FromGate) {
 func (g *gate) Run(k sched.Key, m *pb.Job) {
 	j := g.jobs[k]
 	if j == nil {
-		j = &job{payload: decodePayload(m.Call), key: k}
+		j = g.spareJobs.get()
+		*j = job{payload: decodePayload(m.Call), key: k}
 		g.jobs[k] = j
 		if j.stage == scenario.StageFeature {
 			g.cell.store.take(g.now) // Nor does the plan wait for it, so no late plan tells of the queue.

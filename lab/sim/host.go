@@ -117,12 +117,7 @@ func (h *host) run(c *call) {
 
 func (h *host) served(c *call) {
 	i := slices.Index(h.calls, c)
-	copy(h.calls[1:], h.calls[:i]) // The queue may be long, and c is near its head.
-	if h.calls[0] = nil; len(h.calls) == 1 {
-		h.calls = h.calls[:0]
-	} else {
-		h.calls = h.calls[1:]
-	}
+	h.calls = slices.Delete(h.calls, i, i+1)
 	if len(h.calls) >= h.cores.count {
 		h.run(h.calls[h.cores.count-1])
 	}

@@ -17,7 +17,7 @@ type loop struct {
 	now    mono.Time
 	source rand.PCG
 	rand   rand.Rand
-	events []event // a heap with four children to a parent
+	events queue
 	pushed uint64
 	// outbox holds events for other loops until the epoch ends.
 	outbox []parcel
@@ -27,7 +27,11 @@ type loop struct {
 	// leader, and joining lists the teams that the loop wants to be in from the next epoch.
 	follows *loop
 	joining []**loop
-	_       cacheLine
+
+	spareRequests spares[request]
+	spareCalls    spares[call]
+	spareJobs     spares[job]
+	_             cacheLine
 }
 
 // cacheLine keeps what different cores write apart.
@@ -50,8 +54,8 @@ func (e *event) before(other *event) bool {
 	return e.at < other.at || e.at == other.at && e.order < other.order
 }
 
-func newLoop(now mono.Time, seed, stream uint64) *loop {
-	l := &loop{now: now, nearest: math.MaxInt64, source: *rand.NewPCG(seed, stream)}
+func newLoop(now mono.Time, seed, stream uint64, rate float64) *loop {
+	l := &loop{now: now, events: newQueue(now, rate), nearest: math.MaxInt64, source: *rand.NewPCG(seed, stream)}
 	l.rand = *rand.New(&l.source)
 	return l
 }
@@ -88,43 +92,13 @@ func (l *loop) forward() {
 func (l *loop) push(e event) {
 	l.pushed++
 	e.at, e.order = max(e.at, l.now), l.pushed
-	l.events = append(l.events, e)
-	i := len(l.events) - 1
-	for ; i > 0 && e.before(&l.events[(i-1)/4]); i = (i - 1) / 4 {
-		l.events[i] = l.events[(i-1)/4]
-	}
-	l.events[i] = e
-}
-
-func (l *loop) pop() event {
-	n := len(l.events) - 1
-	first, last := l.events[0], l.events[n]
-	l.events[n] = event{}
-	h := l.events[:n]
-	l.events = h
-	i := 0
-	for child := 1; child < n; child = 4*i + 1 {
-		least := child
-		for c := child + 1; c < min(child+4, n); c++ {
-			if h[c].before(&h[least]) {
-				least = c
-			}
-		}
-		if !h[least].before(&last) {
-			break
-		}
-		h[i], i = h[least], least
-	}
-	if n > 0 {
-		h[i] = last
-	}
-	return first
+	l.events.add(e)
 }
 
 // runUntil handles every event before end.
 func (l *loop) runUntil(end mono.Time) {
-	for len(l.events) > 0 && l.events[0].at < end {
-		e := l.pop()
+	for l.events.hasBefore(end) {
+		e := l.events.take()
 		if l.now = e.at; e.to == nil {
 			e.do()
 		} else {

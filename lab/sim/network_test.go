@@ -17,7 +17,7 @@ type line struct {
 }
 
 func newLine() *line {
-	l := &line{loop: newLoop(origin, 1, 1)}
+	l := &line{loop: newLoop(origin, 1, 1, 0)}
 	l.a, l.b = l.net.add(l.loop, "a", 0, func(*process) {}), l.net.add(l.loop, "b", 0, func(*process) {})
 	l.a.start()
 	l.b.start()
@@ -115,7 +115,7 @@ func TestASilentDeathShowsOnlyOnReturn(t *testing.T) {
 
 func TestAGroupWithOneNodeDeadStopsWhenAnotherRestarts(t *testing.T) {
 	var net network
-	g := &group{loop: newLoop(origin, 1, 1)}
+	g := &group{loop: newLoop(origin, 1, 1, 0)}
 	for range groupSize {
 		g.add(net.add(g.loop, "", 0, func(*process) {})).start()
 	}

@@ -47,6 +47,10 @@ func (s *clientSession) renewal() *pb.Renewal {
 }
 
 func (s *clientSession) granted(g *pb.PeerGrant) (time.Duration, bool) {
+	if s.client.cell.off { // It decides nothing, so only the messages of its session count.
+		s.lease.Apply(s.now, g)
+		return s.lease.Left(s.now), false
+	}
 	if g.GetUnixMs() != 0 {
 		s.client.chooser.SetClock(s.now, g.GetUnixMs())
 	}

@@ -32,6 +32,15 @@ type request struct {
 	rerouted     bool
 	baselineDone mono.Time // zero until it is
 	over         bool
+	// place is where it is among its cell's open requests.
+	place int
+	// pinned keeps it from being used again, since a read of a store may outlast it.
+	pinned bool
+	// bound holds methods as events, made once for all its uses.
+	bound struct {
+		begin      func()
+		stageEnded func(ok bool)
+	}
 }
 
 func (r *request) start() mono.Time { return origin.Add(r.At) }
@@ -62,7 +71,7 @@ func (r *request) begin() {
 	r.decision = c.decide(&r.input)
 	place.VetTime(&r.decision, c.now.Sub(r.start()))
 	c.cell.begun++
-	r.baseline.done = r.stageEnded
+	r.baseline.done = r.bound.stageEnded
 	r.run(scenario.StageUpstream)
 	r.pursue()
 }
@@ -135,6 +144,12 @@ func (r *request) settle() {
 		row.Parts, row.LastPart = len(a.parts), a.lastPart.Sub(r.start())
 	}
 	r.record(row)
+	if !r.pinned {
+		defer c.spareRequests.put(r)
+	}
+	if c.cell.off {
+		return // Nothing depends on what is metered.
+	}
 	c.meter.Observe(&r.input, *d, r.baselineDone.Sub(r.start()), ending, c.now.Sub(r.baselineDone))
 	if d.Assignment.SampleRate > 0 {
 		d.Assignment.Delivered = ending == choose.Enhanced
@@ -175,6 +190,7 @@ func (r *request) record(row raw.Request) {
 
 func (r *request) finish(ending choose.Reason) raw.Request {
 	c := r.client
+	c.cell.open.remove(r.place)
 	if r.over = true; r.input.Endpoint != "" {
 		c.requests--
 	}

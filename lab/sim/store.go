@@ -78,6 +78,9 @@ func (a *attempt) endRead(ok bool) {
 // returned gives back what the plan was admitted with, and meters its time at the store.
 func (a *attempt) returned() {
 	c, plan := a.client, a.place.Plan
+	if a.service.FeatureHosts != scenario.Gated && a.arrived < len(a.parts) {
+		a.request.pinned = true
+	}
 	if i := a.declared(lanternfeed.Feature); i >= 0 && plan.Stages[i].Kind == choose.Store {
 		stage := &plan.Stages[i]
 		// A read that the plan's end cut short says nothing of the store, unless it was slow already.

@@ -22,6 +22,8 @@ type table[T any] struct {
 	chunks  [][]T
 	writing chan [][]T
 	written chan error
+	// emptied holds chunks that have been written.
+	emptied chan []T
 }
 
 // source returns a new place for one loop to add rows.
@@ -36,10 +38,17 @@ func (t *table[T]) open(file *raw.Table[T], dir string) {
 		return
 	}
 	t.writing, t.written = make(chan [][]T, 2), make(chan error, 1)
+	t.emptied = make(chan []T, 4*len(t.sources))
 	go func() {
 		err := file.Save(dir, func(each func(*T)) error {
 			for chunks := range t.writing {
 				_ = raw.Slice(chunks...).Each(each) // Rows in memory cannot fail.
+				for _, chunk := range chunks {
+					select {
+					case t.emptied <- chunk[:0]:
+					default:
+					}
+				}
 			}
 			return nil
 		})
@@ -53,7 +62,12 @@ func (t *table[T]) open(file *raw.Table[T], dir string) {
 func (t *table[T]) collect() {
 	for _, source := range t.sources {
 		if n := len(source.kept); n > 0 {
-			t.chunks, source.kept = append(t.chunks, source.kept), make([]T, 0, n+n/4)
+			t.chunks = append(t.chunks, source.kept)
+			select {
+			case source.kept = <-t.emptied:
+			default:
+				source.kept = make([]T, 0, n+n/4)
+			}
 		}
 	}
 	if t.writing != nil && len(t.chunks) > 0 {

@@ -86,19 +86,24 @@ func (w *world) loopsByZone() bool {
 	return w.formsCells() || w.Scenario.Service.FeatureScope == scenario.InZone || w.bulkOf(1) > 0 || len(w.fleet.Cells) == len(w.fleet.Zones)
 }
 
-func (w *world) newLoop() *loop {
-	w.loops = append(w.loops, newLoop(w.now, w.run.Seed, uint64(len(w.loops))))
+// newLoop adds a loop that is about as busy as one with this many requests a second.
+func (w *world) newLoop(rate float64) *loop {
+	w.loops = append(w.loops, newLoop(w.now, w.run.Seed, uint64(len(w.loops)), rate))
 	return w.loops[len(w.loops)-1]
 }
 
 func (w *world) populate(cfg *config.Config) {
 	w.control = w.newControl(cfg)
+	loops := len(w.fleet.Cells)
+	if w.loopsByZone() {
+		loops = len(w.fleet.Zones)
+	}
 	for i, spec := range w.fleet.Cells {
 		if first := w.fleet.Zones[spec.Zone].Cells[0]; w.loopsByZone() && first != i {
 			w.cells = append(w.cells, w.newCell(i, w.cells[first].loop))
 			continue
 		}
-		w.cells = append(w.cells, w.newCell(i, w.newLoop()))
+		w.cells = append(w.cells, w.newCell(i, w.newLoop(w.fleet.PeakRPS/float64(loops))))
 		w.addDesks(w.cells[i])
 	}
 	for i := range w.fleet.Hosts {
