@@ -88,7 +88,7 @@ const lastAsk = 400 * time.Millisecond
 
 // whyUnsaved returns a change's error, or a truer one if the change timed out though a leader answers. That needs no disk.
 func whyUnsaved(ctx context.Context, cluster *admin.Client, err error) error {
-	if !errors.Is(err, context.DeadlineExceeded) {
+	if !errors.Is(err, context.DeadlineExceeded) || errors.Is(err, admin.ErrNotFound) {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastAsk)

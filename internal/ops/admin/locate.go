@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -15,6 +16,9 @@ import (
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
+
+// ErrNotFound means that a call was never sent.
+var ErrNotFound = errors.New("the cluster was not found")
 
 // Locate returns the groups' addresses, and as much of the cluster's id as one server knows. It needs no leader.
 func (c *Client) Locate(ctx context.Context) (where *ebbv1.Location, err error) {
@@ -78,7 +82,7 @@ func inRounds(ctx context.Context, try func(patience time.Duration) error) error
 			cause = err
 		}
 		if !wait.Sleep(ctx, betweenRounds) {
-			return fmt.Errorf("the cluster was not found (%w): %w", ctx.Err(), cause)
+			return fmt.Errorf("%w (%w): %w", ErrNotFound, ctx.Err(), cause)
 		}
 	}
 }

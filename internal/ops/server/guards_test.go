@@ -47,16 +47,16 @@ var someGate = &ebbv1.GateRecord{Id: 1, Addr: "host:1", Pool: "ranker", Cores: 1
 func TestRelayRefusesBadFramesByName(t *testing.T) {
 	t.Parallel()
 	s := pilot(t, plain)
-	client, gate := frame(t, peerwire.Hello, &ebbv1.PeerHello{}), frame(t, peerwire.Hello, renew.GateHello(someGate, false))
+	client, gate := frame(t, peerwire.Hello, &ebbv1.PeerHello{Protocol: peerwire.Protocol}), frame(t, peerwire.Hello, renew.GateHello(someGate, false))
 	one := []*ebbv1.LedgerEntry{{Token: "x"}}
 	for want, frames := range map[string][][]byte{
 		"must be a hello":     {frame(t, peerwire.Renewal, &ebbv1.Renewal{})},
 		"too large":           {client, {0xff, 0xff, 0xff, 0x7f, peerwire.Renewal}},
 		"renewal:":            {client, {1, 0, 0, 0, peerwire.Renewal, 0xff}},
-		"cell must be":        {frame(t, peerwire.Hello, &ebbv1.PeerHello{Cell: strings.Repeat("x", 200)})},
+		"cell must be":        {frame(t, peerwire.Hello, &ebbv1.PeerHello{Protocol: peerwire.Protocol, Cell: strings.Repeat("x", 200)})},
 		"has no id":           {frame(t, peerwire.Hello, renew.GateHello(&ebbv1.GateRecord{}, false))},
-		"upgrade the gate":    {frame(t, peerwire.Hello, &ebbv1.PeerHello{Gate: someGate})},
-		"upgrade the SDK":     {client, frame(t, peerwire.Renewal, &ebbv1.Renewal{Request: 1, ClientReport: &ebbv1.ClientReport{Requests: 1}})},
+		"too old":             {frame(t, peerwire.Hello, &ebbv1.PeerHello{Gate: someGate})},
+		"upgrade it":          {frame(t, peerwire.Hello, &ebbv1.PeerHello{})},
 		"needs a claim":       {gate, frame(t, peerwire.Renewal, &ebbv1.Renewal{Request: 1})},
 		"may not send record": {gate, frame(t, peerwire.Records, &ebbv1.RecordBatch{Entries: one})},
 		"an id for each":      {client, frame(t, peerwire.Records, &ebbv1.RecordBatch{Entries: one, Ids: []uint64{1, 2}})},
@@ -75,7 +75,7 @@ func TestFullRelaySendsPeersOn(t *testing.T) {
 	t.Parallel()
 	s := pilot(t, plain)
 	full := start(t, server.Config{Relay: true, Controllers: []string{s.Addr()}, MaxPeers: 1})
-	hello := frame(t, peerwire.Hello, &ebbv1.PeerHello{})
+	hello := frame(t, peerwire.Hello, &ebbv1.PeerHello{Protocol: peerwire.Protocol})
 	reply(t, plain, full.RelayAddr(), hello, frame(t, peerwire.Renewal, &ebbv1.Renewal{Request: 1}))
 	if _, body := reply(t, plain, full.RelayAddr(), hello); !strings.Contains(body, "limit of 1 peers") {
 		t.Errorf("the second peer got %q", body)

@@ -143,7 +143,7 @@ func (s *Server) dialGroups() (err error) {
 		s.closers = append(s.closers, s.controllers.Close)
 	}
 	if len(s.cfg.Ledgers) > 0 {
-		if s.ledgers, err = ledgerclient.New(ledgerclient.Config{Addrs: s.cfg.Ledgers, Transport: s.cfg.Transport, AskKey: s.askKey}); err != nil {
+		if s.ledgers, err = ledgerclient.New(ledgerclient.Config{Addrs: s.cfg.Ledgers, Transport: s.cfg.Transport, Pin: s.pin, AskKey: s.askKey}); err != nil {
 			return err
 		}
 		s.closers = append(s.closers, s.ledgers.Close)

@@ -188,3 +188,17 @@ func TestACallerStaysWithOneOfTwoCopiesOfASingleNode(t *testing.T) {
 		t.Error("the copy was stopped")
 	}
 }
+
+func TestAMemberWithStaleFlagsAndNoIDCallsTheClusterOfItsFolder(t *testing.T) {
+	t.Parallel()
+	n, other := startThree(t, server.Config{Controller: true, Ledger: true})[0], pilot(t, plain)
+	want := n.ID()
+	n.Close()
+	n.cfg.Controllers = []string{other.Addr(), n.Addr(), freeAddrs(t, 1)[0]}
+	n.cfg.Ledgers = n.cfg.Controllers
+	n.restart(t)
+	ledger, controller := must(n.Ledger().Leader(within(t)))(t), must(n.Controllers().Status(within(t)))(t).GetLeader()
+	if ledger == other.Addr() || controller == other.Addr() || n.ID() != want {
+		t.Errorf("it follows %s and %s, in the cluster %v", ledger, controller, n.ID())
+	}
+}

@@ -104,7 +104,7 @@ func (heard answers) undecided() (id ID, from string, err error) {
 	if err == nil && from != "" {
 		return ID{}, from, nil
 	}
-	return ID{}, "", fmt.Errorf("%w:%s", cmp.Or(err, errors.New("no server answers")), lines.String())
+	return ID{}, "", fmt.Errorf("%w:%s", cmp.Or(err, errors.New("none of its servers answers")), lines.String())
 }
 
 // Joined returns addrs, and then those of more that it lacks.
