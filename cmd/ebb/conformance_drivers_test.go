@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -62,8 +63,8 @@ func goDriver(t testing.TB, relay string) driver {
 		for name := range strings.SplitSeq(script, ",") {
 			offered[name] = all[name]
 		}
-		if script == "first,second" {
-			request.Hints = []ebb.Hint{{Plan: "first", Value: 1.2}, {Plan: "second", Value: 1}}
+		if strings.HasPrefix(user, "prized") {
+			request.Hints = []ebb.Hint{{Plan: "first", Value: 500}, {Plan: "second", Value: 400}, {Plan: "refused", Value: 500}, {Plan: "deep", Value: 500}}
 		}
 		began := time.Now()
 		res, err := ebb.Do(context.Background(), client, request, func(context.Context) (string, error) {
@@ -111,6 +112,15 @@ func goPlans(user string) ebb.Plans[string] {
 			_, _ = ebb.Read(ctx, "features", func(context.Context) (int, error) { time.Sleep(time.Millisecond); return 0, nil })
 			_, _ = ebb.Local(ctx, "here", func(ctx context.Context) (int, error) { return 0, ebb.Yield(ctx) })
 			return call(ctx, "", "model")
+		},
+		"feed": func(ctx context.Context) (string, error) {
+			scores := make([]string, 24)
+			var calls sync.WaitGroup
+			for i := range scores {
+				calls.Go(func() { scores[i], _ = call(ctx, "", "patchy") })
+			}
+			calls.Wait()
+			return strings.Join(slices.Compact(scores), "+"), nil
 		},
 		"failed":  func(context.Context) (string, error) { return "", errors.New("failed") },
 		"partial": func(ctx context.Context) (string, error) { _, _ = call(ctx, "", "flaky"); return "partial", nil },

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/csv"
 	"errors"
@@ -26,25 +27,23 @@ import (
 // A reply may leave suiteGrace after suiteCutoff, for a busy machine's sake. A client that waited for a frozen agent would take far longer.
 const suiteCutoff, suiteGrace = 300 * time.Millisecond, 300 * time.Millisecond
 
-const suiteSlots = 64
-
 // scripts has the ending that each script must come to, and its value if it is enhanced. U stands for the user.
 var scripts = map[string]struct{ reason, value string }{
 	"grpc": {"enhanced", "model:U"}, "http": {"enhanced", "/a%2Fb?c=d:U"}, "deep": {"enhanced", "model:U"},
 	"split": {"enhanced", "0wide:U+1wide:U"}, "shards": {"enhanced", "aindexa:U+bindexb:U"}, "first,second": {"enhanced", "after model:U"},
 	"late": {"late", ""}, "failed": {"failed", ""}, "partial": {"failed", ""}, "unawaited": {"failed", ""},
-	"refused": {"refused", "narrow:U"}, "broken": {"error", ""},
+	"refused": {"refused", "narrow:U"}, "broken": {"error", ""}, "feed": {"enhanced", "patchy:U"},
 }
 
 func suiteConfig() string {
 	config := "pools:\n  features: {kind: store, max_delay: 50ms}\n  here: {kind: local}\n"
-	for _, pool := range []string{"model", "web", "wide", "slow", "flaky", "narrow", "index", "booked"} {
+	for _, pool := range []string{"model", "web", "wide", "slow", "flaky", "patchy", "narrow", "index", "booked"} {
 		config += fmt.Sprintf("  %s: {kind: opportunistic, sharded: %v}\n", pool, pool == "index" || pool == "booked")
 	}
 	config += "plans:\n  shards: {mode: live, stages: [{name: index, pool: index, cost: 1ms, fan_out: all}]}\n"
 	for plan, uses := range map[string]string{
-		"grpc": "model: 1ms", "broken": "model: 1ms", "failed": "model: 1ms", "second": "model: 1ms", "http": "web: 1ms", "split": "wide: 20ms",
-		"deep": "features: 1ms, here: 1ms, model: 1ms", "late": "slow: 1ms", "unawaited": "slow: 1ms", "partial": "flaky: 1ms", "refused": "narrow: 1ms", "first": "booked: 1ms",
+		"grpc": "model: 1ms", "broken": "model: 1ms", "failed": "model: 1ms", "second": "model: 1ms", "http": "web: 1ms", "feed": "patchy: 24ms", "split": "wide: 20ms",
+		"deep": "features: 1ms, here: 1ms, model: 1ms", "late": "slow: 1ms", "unawaited": "slow: 1ms", "partial": "flaky: 1ms", "refused": "narrow: 120ms", "first": "booked: 120ms",
 	} {
 		config += fmt.Sprintf("  %s: {mode: live, uses: {%s}}\n", plan, uses)
 	}
@@ -65,8 +64,8 @@ type suite struct {
 }
 
 // ask makes a request, and checks what must hold for every one.
-func (s *suite) ask(client, script string) driven {
-	user := fmt.Sprintf("u%d:5000:0", s.users.Add(1))
+func (s *suite) ask(client, script, kind string) driven {
+	user := fmt.Sprintf("%s%d:5000:0", kind, s.users.Add(1))
 	got := s.drivers[client](script, user)
 	got.value = strings.ReplaceAll(got.value, user, "U")
 	right := []string{"base:U"}
@@ -91,11 +90,16 @@ func (s *suite) ask(client, script string) driven {
 
 // await makes bursts of requests until one is as wanted.
 func (s *suite) await(client, script string, wanted func(driven) bool) {
-	seen := map[string]int{}
+	seen, bursts := map[string]int{}, 0
 	for deadline, found := time.Now().Add(patience), false; !found && !s.Failed(); time.Sleep(50 * time.Millisecond) {
+		// Prices keep most requests from a full gate. A rare burst that is worth far more passes them, and is refused.
+		kind := "plain"
+		if bursts++; bursts%20 == 0 {
+			kind = "prized"
+		}
 		replies := make(chan driven, 4)
 		for range cap(replies) {
-			go func() { replies <- s.ask(client, script) }()
+			go func() { replies <- s.ask(client, script, kind) }()
 		}
 		for range cap(replies) {
 			got := <-replies
@@ -133,7 +137,7 @@ func (s *suite) allCome(what, reason string) {
 func (s *suite) noneEnhanced(what string) {
 	s.each(what, func(client string) {
 		for range 20 {
-			if got := s.ask(client, "grpc"); got.plan != "" {
+			if got := s.ask(client, "grpc", "plain"); got.plan != "" {
 				s.Errorf("%s: %+v", client, got)
 			}
 		}
@@ -142,7 +146,8 @@ func (s *suite) noneEnhanced(what string) {
 
 // startGate starts one that answers with its name and the request, after some time. With none, its handler fails.
 func (s *suite) startGate(pool, shard string, takes time.Duration) *gate.Gate {
-	g := must(gate.New(gate.Config{Pool: pool, Shard: shard, Slots: suiteSlots, Relays: []string{s.at.Relay}, Logger: quiet}))
+	slots := cmp.Or(map[string]int{"narrow": 1, "booked": 1}[pool], 64)
+	g := must(gate.New(gate.Config{Pool: pool, Shard: shard, Slots: slots, Relays: []string{s.at.Relay}, Logger: quiet}))
 	s.Cleanup(func() { g.Close() })
 	if pool == "web" {
 		ebbhttp.Register(g, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -150,27 +155,17 @@ func (s *suite) startGate(pool, shard string, takes time.Duration) *gate.Gate {
 		}))
 		return g
 	}
+	var calls atomic.Int64
 	g.HandleOpaque(func(ctx context.Context, _ string, request []byte) ([]byte, error) {
 		if hook := s.onCall.Load(); hook != nil {
 			(*hook)()
 		}
-		if takes == 0 || !wait.Sleep(ctx, takes) {
+		if takes == 0 || pool == "patchy" && calls.Add(1)%50 == 1 || !wait.Sleep(ctx, takes) {
 			return nil, errors.New("no answer")
 		}
 		return fmt.Appendf(nil, "%s%s:%s", pool, shard, request), nil
 	})
 	return g
-}
-
-// crowd has baseline fill a gate for longer than the cutoff, now and then. Prices do not foresee that, so plans are refused.
-func (s *suite) crowd(g *gate.Gate) {
-	for wait.Sleep(s.Context(), 2*suiteCutoff) {
-		var baseline sync.WaitGroup
-		for range suiteSlots {
-			baseline.Go(func() { defer g.Baseline().End(); time.Sleep(3 * suiteCutoff) })
-		}
-		baseline.Wait()
-	}
 }
 
 // awaitRecords waits until the ledger has an outcome for every token, which says whether its reply was enhanced.
@@ -204,9 +199,10 @@ func TestEveryClientConforms(t *testing.T) {
 	s.startGate("web", "", ms)
 	s.startGate("wide", "", 10*ms)
 	s.startGate("slow", "", time.Hour)
+	s.startGate("patchy", "", ms)
 	s.startGate("flaky", "", 0)
-	go s.crowd(s.startGate("narrow", "", ms))
-	go s.crowd(s.startGate("booked", "c", ms))
+	s.startGate("narrow", "", 120*ms)
+	s.startGate("booked", "c", 120*ms)
 	s.startGate("index", "a", ms)
 	s.startGate("index", "b", ms)
 

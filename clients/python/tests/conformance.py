@@ -16,7 +16,7 @@ import ebb
 
 
 def request_for(script, user):
-    hints = {"first": 1.2, "second": 1} if script == "first,second" else None
+    hints = {"first": 500, "second": 400, "refused": 500, "deep": 500} if user.startswith("prized") else None
     return ebb.Request(endpoint=script, user=user, shard="c", shards=["a", "b"], hints=hints)
 
 
@@ -55,6 +55,13 @@ def with_threads(client, script, user):
             ebb.pause()
         return call("model")
 
+    def feed():
+        def score(sent):
+            with contextlib.suppress(ebb.PlanError):
+                return sent.result()
+
+        return "+".join({str(score(sent)) for sent in [method("patchy").future(message) for _ in range(24)]})
+
     def partial():
         with contextlib.suppress(ebb.CallError):
             call("flaky")
@@ -72,6 +79,7 @@ def with_threads(client, script, user):
         "split": lambda: "+".join(ebb.split(2, lambda part, _: f"{part}{call('wide')}")),
         "shards": lambda: "+".join(ebb.fan_out(lambda shard: shard + call("index"))),
         "deep": deep,
+        "feed": feed,
         "late": lambda: call("slow"),
         "failed": lambda: 1 / 0,
         "partial": partial,
@@ -108,6 +116,10 @@ async def with_asyncio(client, script, user):
             await ebb.aio.pause()
         return await call("model")
 
+    async def feed():
+        scores = await asyncio.gather(*(call("patchy") for _ in range(24)), return_exceptions=True)
+        return "+".join(set(map(str, scores)))
+
     async def partial():
         await asyncio.gather(call("flaky"), return_exceptions=True)
         return "partial"
@@ -129,6 +141,7 @@ async def with_asyncio(client, script, user):
         "split": lambda: joined(ebb.aio.split(2, lambda part, _: after(part, "wide"))),
         "shards": lambda: joined(ebb.aio.fan_out(lambda shard: after(shard, "index"))),
         "deep": deep,
+        "feed": feed,
         "late": lambda: call("slow"),
         "failed": lambda: 1 / 0,
         "partial": partial,
