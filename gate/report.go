@@ -41,6 +41,7 @@ func (g *Gate) report() (r *pb.GateReport) {
 		if squeezed {
 			r.Use.Squeezed = r.Use.Total
 		}
+		g.sched.Squeezed(r.Use.Squeezed > 0)
 	})
 	return r
 }

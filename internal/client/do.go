@@ -86,6 +86,7 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 			res.Token = reply.Token
 		}
 	}
+	c.route.report(c.meter.ForDispatcher(replied))
 	return res, err
 }
 

@@ -18,7 +18,8 @@ func TestAFailedBaselineIsReportedWithoutItsTime(t *testing.T) {
 	_, _ = Do(t.Context(), c, choose.Input{}, time.Time{}, func(context.Context) (string, error) { return "", errors.New("refused") }, nil)
 	relay := meter.NewMerger(1)
 	relay.AddClient(c.meter.Drain(time.Second))
-	if r := relay.Drain().GetClients(); r.GetRequests() != 1 || r.GetFailed() != 1 || len(r.GetEndings()) != 1 || len(r.GetEndpoints()) != 0 {
+	if r := relay.Drain().GetClients(); r.GetRequests() != 1 || r.GetFailed() != 1 || len(r.GetEndings()) != 1 ||
+		len(r.GetEndpoints()) != 1 || r.Endpoints[0].Failed != 1 || r.Endpoints[0].Baseline != nil {
 		t.Errorf("the leader is told %v", r)
 	}
 }

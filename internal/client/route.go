@@ -116,6 +116,13 @@ func (r *route) aimLocked(now mono.Time) {
 	}
 }
 
+// report sends the dispatcher a frame, if it is not nil.
+func (r *route) report(m *pb.FromClient) {
+	if m != nil {
+		r.step(func(mono.Time) { r.core.Report(m) })
+	}
+}
+
 func (r *route) close() {
 	r.step(func(mono.Time) {
 		r.cancel()
@@ -137,7 +144,9 @@ func (r *route) converse(ctx context.Context, l *place.Line, out *link.Queue) er
 			if ctx.Err() != nil {
 				return
 			}
-			r.core.Hear(now, l, m)
+			if r.core.Hear(now, l, m); r.core.Serves(l) {
+				r.client.chooser.SetCell(now, m.Terms)
+			}
 			if a := r.attempts[m.Id]; a != nil && !a.hearLocked(now, m) {
 				judged = a
 			}

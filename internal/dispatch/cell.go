@@ -35,6 +35,8 @@ type Effects interface {
 
 // Config holds what tests and the lab may change.
 type Config struct {
+	// Name is the cell's, for operators.
+	Name string
 	// NoDetection goes on sending work to gates that have fallen silent. It exists to
 	// show that no promise rests on detection.
 	NoDetection bool
@@ -67,6 +69,7 @@ type Cell struct {
 	odds    odds
 	permits []*permit // those that have ended stay until the next check
 	stores  []*store
+	harm    harm
 
 	feedAt, checkAt mono.Time
 }
@@ -106,6 +109,7 @@ func (c *Cell) Advance(now mono.Time) {
 		c.wake(c.orders[0])
 	}
 	if now >= c.checkAt {
+		c.govern()
 		c.checkHosts()
 		c.checkPermits()
 		c.reportStores()
@@ -131,7 +135,7 @@ func (c *Cell) Join(now mono.Time, link any) *Client {
 	c.now = now
 	client := &Client{Link: link, orders: map[uint64]*order{}, permits: map[uint64]*permit{}}
 	c.clients = append(c.clients, client)
-	c.tell(client, &pb.ToClient{StartsPlans: true, Zone: c.cfg.Zone})
+	c.tell(client, &pb.ToClient{StartsPlans: true, Zone: c.cfg.Zone, Terms: c.harm.terms})
 	return client
 }
 
@@ -162,6 +166,7 @@ func (c *Cell) FromClient(now mono.Time, client *Client, m *pb.FromClient) {
 		c.settle(o, m.Finished)
 		c.end(o)
 	}
+	c.hearBaselines(m.Report)
 	if m.Ping {
 		c.tell(client, &pb.ToClient{})
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/directory"
+	"github.com/lanternfeed/ebb/internal/control/governor"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -30,6 +31,7 @@ type Host struct {
 	// The gate's last word, with the jobs sent since added to it.
 	intake          pb.Intake
 	crowded         bool
+	starved         governor.Hosts
 	slots           int
 	blocked, owed   time.Duration
 	at              mono.Time // when owed was true
@@ -135,6 +137,7 @@ func (h *Host) hear(now mono.Time, m *pb.FromGate) {
 	h.trip, h.intake, h.crowded = window(m.TripNs), m.Intake, m.Crowded
 	h.spare, h.variance = within(float64(m.Spare), leastSpare, float64(h.Cores)), within(float64(m.Variance), 0, maxVariance)
 	h.slots, h.blocked, h.owed, h.at, h.unseen = int(m.Open), window(m.BlockedNs), window(m.OwedNs), now.Add(-h.trip), 0
+	h.starved = governor.Hosts{Stolen: within(float64(m.Stolen), 0, 1), Squeezed: m.Squeezed}
 	h.hearSlices(m.Slices)
 	for _, j := range h.jobs {
 		if j.id > m.Seen {

@@ -38,7 +38,6 @@ func GuardsOf(at time.Duration, status *ebbv1.PolicyStatus) (rows []Guard) {
 	}
 	limited("operator", status.GetLimit())
 	limited("front ends slowed", status.GetGuardLimit())
-	limited("stolen time", status.GetStolenLimit())
 	for _, r := range status.GetResources() {
 		if r.GetHarmed() && r.GetShard() == "" {
 			rows = append(rows, Guard{At: at, Name: "pool slowed", Where: "pool " + r.GetPool(), Evidence: fmt.Sprintf("Its share was cut to %.0f%%.", 100*r.GetShare())})

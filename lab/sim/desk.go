@@ -85,7 +85,7 @@ func (n *deskNode) dispatcher(name string) *dispatcher {
 		n.numbers[name] = n.id + len(n.numbers)*len(n.net.nodes)
 	}
 	d := &dispatcher{process: n.proc, cell: n.cell, number: n.numbers[name]}
-	d.core = dispatch.New(dispatch.Config{NoDetection: n.cell.control.noDetection, Zone: n.cell.fleet.Zones[n.zone].Name, Quota: n}, d)
+	d.core = dispatch.New(dispatch.Config{Name: name, NoDetection: n.cell.control.noDetection, Zone: n.cell.fleet.Zones[n.zone].Name, Quota: n}, d)
 	d.due = d.newAlarm(func() {
 		if d.now >= d.core.Next() {
 			d.core.Advance(d.now)

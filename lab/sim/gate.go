@@ -83,6 +83,7 @@ func (g *gate) report() *pb.GateReport {
 	if g.squeeze.Observe(reading) {
 		r.Use.Squeezed = r.Use.Total
 	}
+	g.sched.Squeezed(r.Use.Squeezed > 0)
 	g.rearm()
 	return r
 }

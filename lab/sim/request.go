@@ -151,6 +151,7 @@ func (r *request) settle() {
 		return // Nothing depends on what is metered.
 	}
 	c.meter.Observe(&r.input, *d, r.baselineDone.Sub(r.start()), ending, c.now.Sub(r.baselineDone))
+	c.tellDispatcher()
 	if d.Assignment.SampleRate > 0 {
 		d.Assignment.Delivered = ending == choose.Enhanced
 		c.outbox.expect(&r.Request, d.Assignment, c.cell.trace.Outcome(&r.Request, served))
@@ -177,6 +178,7 @@ func (r *request) baselineFailed() {
 		ending = choose.Failed
 	}
 	r.client.meter.Failed(&r.input, r.decision, ending)
+	r.client.tellDispatcher()
 }
 
 func (r *request) record(row raw.Request) {

@@ -44,6 +44,13 @@ func (c *client) aim() {
 	c.rearm()
 }
 
+// tellDispatcher follows every request that the meter has counted.
+func (c *client) tellDispatcher() {
+	if !c.cell.control.noQuietPeriods {
+		c.route.Report(c.meter.ForDispatcher(c.now))
+	}
+}
+
 func (c *client) line() *place.Line {
 	l, _ := c.route.Current()
 	return l
@@ -51,7 +58,9 @@ func (c *client) line() *place.Line {
 
 func (l *clientConn) hear(m *pb.ToClient) {
 	c := l.client
-	c.route.Hear(c.now, l.line, m)
+	if c.route.Hear(c.now, l.line, m); c.route.Serves(l.line) {
+		c.chooser.SetCell(c.now, m.Terms)
+	}
 	if a := c.attempt(m.Id); a != nil {
 		a.hear(m)
 	}

@@ -13,6 +13,7 @@ import (
 // called concurrently with each other. Decide may be called from anywhere.
 type Chooser struct {
 	view atomic.Pointer[view]
+	cell atomic.Pointer[cellView]
 
 	dice dice
 	news map[string]*poolNews
@@ -32,6 +33,7 @@ type view struct {
 	whole    bool
 	ceilings *ceilings
 	tails    ownTails
+	cuts     cuts // the leader's
 	// The lease's clock read unixMs at unixAt.
 	unixMs int64
 	unixAt mono.Time
@@ -77,6 +79,7 @@ func (c *Chooser) Renew(now mono.Time, terms *Compiled, expires mono.Time) {
 		v.lease.Set(start, 1, leaseRamp)
 	}
 	v.ceilings, v.tails = old.ceilings.renew(now, terms), old.tails.renew(terms)
+	v.cuts = old.cuts.renew(terms.terms.Cuts)
 	c.publish(now, old, &v)
 }
 

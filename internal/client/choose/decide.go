@@ -51,6 +51,8 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, first, d *Decisio
 	}
 	var r round
 	r.view, r.now, r.dice = v, now, dice(rnd)
+	r.cell = c.cellAt(now)
+	d.Cell = r.cell.terms
 	if len(v.terms.plans) <= fewPlans {
 		r.bid.Options = make([]Option, fewPlans)
 	} else {
@@ -94,7 +96,7 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, first, d *Decisio
 			r.bid.Plans &= v.terms.secondChoices(&first.Assignment)
 		}
 		r.closeFanOuts(in.Shards)
-		r.assign(d)
+		r.assign(d, in.Endpoint)
 	}
 	sampleRate := min(v.terms.terms.SampleRate, 1)
 	if d.Reason == Starved {
@@ -134,11 +136,13 @@ func (c *Compiled) secondChoices(first *token.Assignment) uint16 {
 // round is one decision in the making.
 type round struct {
 	*view
-	now     mono.Time
-	dice    dice
-	bid     Bid
-	prices  Prices // set only where they may differ from the terms'
-	charges Charges
+	cell     *cellView
+	now      mono.Time
+	dice     dice
+	cutPlans uint16 // which are not explored
+	bid      Bid
+	prices   Prices // set only where they may differ from the terms'
+	charges  Charges
 }
 
 // price sets what each pool costs this request, and returns its shard's trim of the cutoff.
@@ -222,10 +226,15 @@ func (r *round) open(plans uint16) uint16 {
 
 // assign runs the experiment among live plans. A dark plan gets the requests that it leaves
 // with baseline, so that it runs however many the live plans want, and takes none from them.
-func (r *round) assign(d *Decision) {
+func (r *round) assign(d *Decision, endpoint string) {
+	r.cutPlans = r.plansCutAt(endpoint)
 	plan, reason := r.winner()
 	if !r.dice.roll(r.ceilings.admit(r.bid.Segment, plan)) {
 		d.Reason, d.About = Ramping, r.terms.plans[plan].Name
+		return
+	}
+	if plan >= 0 && !r.passes(endpoint, plan) {
+		d.Reason, d.About = Throttled, r.terms.plans[plan].Name
 		return
 	}
 	dark := -1
@@ -237,6 +246,9 @@ func (r *round) assign(d *Decision) {
 			plan, dark = -1, plan
 		default:
 			reason, dark = Holdout, r.terms.Dark(&r.bid, &r.charges, r.bid.segment.Bar)
+			if dark >= 0 && !r.passes(endpoint, dark) {
+				dark = -1
+			}
 		}
 	}
 	if r.toss(d, plan, reason); dark < 0 || d.Plan != nil {
@@ -284,7 +296,7 @@ func (r *round) candidate(winner int, reason Reason) (plan int, chance float64) 
 	worth := r.bid.segment.Plans
 	var others uint16
 	if reason != NoCapacity {
-		others = r.open(r.bid.Plans & r.terms.live)
+		others = r.open(r.bid.Plans & r.terms.live &^ r.cutPlans)
 	}
 	if winner >= 0 {
 		others &^= 1 << winner

@@ -87,6 +87,8 @@ type Decision struct {
 
 	// Terms are the latest known, expired or not; nil before the first lease.
 	Terms *Compiled
+	// Cell is the terms of the client's dispatcher, or nil.
+	Cell *pb.CellTerms
 	// Class is the tightness class of the attempt.
 	Class int
 	// SafeCutoff is what baseline's tail is counted against, or 0.

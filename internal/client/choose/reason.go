@@ -56,6 +56,8 @@ const (
 	Capped
 	// StoreBusy: a store that the plan reads had as many plans in flight as it may.
 	StoreBusy
+	// Throttled: the governor holds the plan back here, because it may harm baseline.
+	Throttled
 	// Reasons is the number of reasons.
 	Reasons
 )
@@ -66,7 +68,7 @@ var reasonNames = [Reasons]string{
 	UserHoldout: "user_holdout", NoCutoff: "no_cutoff", NoPlan: "no_plan", NoCapacity: "no_capacity",
 	LowValue: "low_value", Ceiling: "ceiling", Ramping: "ramping", Holdout: "holdout", Shadow: "shadow",
 	ShardBusy: "shard_busy", NoDispatcher: "no_dispatcher", Quiet: "quiet", Starved: "starved",
-	Capped: "capped", StoreBusy: "store_busy",
+	Capped: "capped", StoreBusy: "store_busy", Throttled: "throttled",
 }
 
 // String gives the name used in metrics and status.

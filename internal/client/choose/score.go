@@ -87,8 +87,6 @@ type Option struct {
 	Class  int
 
 	surcharge float64
-	// Skipped says that the request drew no Gain, by the plan's skip.
-	Skipped bool
 }
 
 // Bid is a request with everything worked out that does not depend on prices.
@@ -161,11 +159,6 @@ func (c *Compiled) weigh(in *Input, cohort uint16, trim float64, rnd uint64, b *
 		if o.hint, o.shift = hints.hints[i], shift; worth.Ceiling > 0 {
 			rnd = rnd*6364136223846793005 + 1442695040888963407
 			o.Gain = value * (odds.finish + odds.finishStep*along) * (1 + dither*(2*unit(rnd)-1))
-		}
-		// What the segment passes over counts towards the plan's skip.
-		more := p.terms.Skip - b.segment.Skip
-		if o.Skipped = more > 0 && unit(mix(rnd))*(1-b.segment.Skip) < more; o.Skipped {
-			o.Gain = 0
 		}
 	}
 	if b.Plans == 0 {

@@ -103,6 +103,12 @@ const (
 	// that are held back get starvedSample of their tokens, which count for as much more.
 	starvedSample = 1.0 / 16
 
+	// CellTermsLast is how long a dispatcher's terms hold, unless it repeats them.
+	CellTermsLast = 5 * time.Second
+	// Under a cut a client may run ahead of its rate by cutBurst, or by one attempt. It waits at
+	// most longestTurn for the next, since the cut's share does the work where clients are that thin.
+	cutBurst, longestTurn = 100 * time.Millisecond, time.Second
+
 	minSize, maxSize = 1e-6, 1e9
 )
 

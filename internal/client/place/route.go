@@ -173,6 +173,16 @@ func (r *Route) sortByZone(now mono.Time) {
 // Current is the line for new attempts. If there is none, why says what was last wrong.
 func (r *Route) Current() (l *Line, why string) { return r.current, r.why }
 
+// Serves reports whether a line is the current one. Only that dispatcher's terms count.
+func (r *Route) Serves(l *Line) bool { return l == r.current }
+
+// Report sends the current dispatcher a frame that needs no answer, if there are both.
+func (r *Route) Report(m *pb.FromClient) {
+	if m != nil && r.current != nil {
+		r.fx.Send(r.current, m)
+	}
+}
+
 // Trouble says why the client has no dispatcher that serves it, or is "".
 func (r *Route) Trouble() string {
 	switch {

@@ -22,6 +22,7 @@ type Client struct {
 	seed     atomic.Uint64
 	tallies  stripe.Set[clientTally]
 	gateless gateless
+	cell     cellMeter
 }
 
 // NewClient returns a meter whose sampling follows from seed.
@@ -39,8 +40,7 @@ func (c *Client) Observe(in *choose.Input, d choose.Decision, baselineTook time.
 	defer s.Unlock()
 	t := &s.Value
 	c.count(t, in, &d, ending)
-	e := entry(&t.endpoints, in.Endpoint, MaxEndpoints)
-	e.baseline.Add(baselineTook)
+	e := c.countBaseline(t, in, &d, ending, baselineTook, false)
 	e.periods.add(d.QuietPeriod, baselineTook)
 	if d.Plan != nil {
 		e.addedWait.Add(addedWait)
@@ -70,7 +70,7 @@ func (c *Client) Failed(in *choose.Input, d choose.Decision, ending choose.Reaso
 	s := c.tallies.Lock()
 	defer s.Unlock()
 	s.Value.failed++
-	entry(&s.Value.endpoints, in.Endpoint, MaxEndpoints).failed++
+	c.countBaseline(&s.Value, in, &d, ending, 0, true)
 	c.count(&s.Value, in, &d, ending)
 }
 
@@ -94,8 +94,12 @@ func (c *Client) count(t *clientTally, in *choose.Input, d *choose.Decision, end
 
 // Drain returns what was seen over the span since the last call, and forgets it.
 func (c *Client) Drain(span time.Duration) *pb.ClientReport {
+	return c.gateless.drain(drain(&c.tallies, span))
+}
+
+func drain(tallies *stripe.Set[clientTally], span time.Duration) *pb.ClientReport {
 	var all *clientTally
-	for t := range c.tallies.Drain() {
+	for t := range tallies.Drain() {
 		if all == nil {
 			all = t
 		} else if t.requests > 0 || len(t.troubles.keys) > 0 {
@@ -103,7 +107,10 @@ func (c *Client) Drain(span time.Duration) *pb.ClientReport {
 		}
 	}
 	all.seconds, all.backlog = span.Seconds(), max(span-longestGap, 0).Seconds()
-	return c.gateless.drain(all.report())
+	for _, e := range all.endpoints.values {
+		e.seconds = all.seconds
+	}
+	return all.report()
 }
 
 func entry[V any](t *table[string, V], name string, limit int) *V {

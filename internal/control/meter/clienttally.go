@@ -21,14 +21,12 @@ type clientTally struct {
 	shards    table[string, shardTally]
 	offers    offerSample
 	troubles  troubles
+	cuts      cutTable
+	// cell is the terms that the client last had from its dispatcher, or nil.
+	cell *pb.CellTerms
 }
 
 type (
-	endpointTally struct {
-		baseline, addedWait Sketch
-		periods             quietTallies
-		failed              uint64
-	}
 	endingKey struct {
 		segment, plan string
 		reason        choose.Reason
@@ -70,12 +68,9 @@ func (t *clientTally) merge(r *pb.ClientReport) {
 	t.failed += min(r.Failed, r.Requests)
 	for _, e := range r.Endpoints {
 		t.makeRoomFor(e)
-		into := entry(&t.endpoints, e.Name, MaxEndpoints)
-		into.baseline.MergeProto(e.Baseline)
-		into.addedWait.MergeProto(e.AddedWait)
-		into.periods.merge(e.QuietPeriods)
-		into.failed += min(e.Failed, r.Requests)
+		entry(&t.endpoints, e.Name, MaxEndpoints).merge(e, r.Requests, amount(r.ClientSeconds))
 	}
+	t.cuts.merge(r.Cuts)
 	for _, e := range r.Endings {
 		if e.Reason < uint32(choose.Reasons) && e.Count <= r.Requests && len(e.Segment) <= MaxName && len(e.Plan) <= MaxName {
 			into := t.endings.at(endingKey{e.Segment, e.Plan, choose.Reason(e.Reason)}, maxEndings)
@@ -130,6 +125,7 @@ func soundOffer(o *pb.Offer) bool {
 
 // report hands over t's memory, so t must not be used again.
 func (t *clientTally) report() *pb.ClientReport {
+	t.cuts.merge(t.cell.GetCuts())
 	return &pb.ClientReport{
 		ClientSeconds:  t.seconds,
 		BacklogSeconds: t.backlog,
@@ -137,9 +133,8 @@ func (t *clientTally) report() *pb.ClientReport {
 		Failed:         t.failed,
 		Troubles:       t.troubles.report(),
 		Offers:         t.offers.kept,
-		Endpoints: list(&t.endpoints, func(name string, e *endpointTally) *pb.EndpointReport {
-			return &pb.EndpointReport{Name: name, Baseline: e.baseline.Proto(), AddedWait: e.addedWait.Proto(), QuietPeriods: e.periods.report(), Failed: e.failed}
-		}),
+		Cuts:           t.cuts.report(),
+		Endpoints:      list(&t.endpoints, reportEndpoint),
 		Endings: list(&t.endings, func(k endingKey, e *endingTally) *pb.EndingCount {
 			return &pb.EndingCount{Segment: k.segment, Plan: k.plan, Reason: uint32(k.reason), Count: e.count, Size: e.size}
 		}),

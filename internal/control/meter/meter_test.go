@@ -85,13 +85,13 @@ func TestClientLosesNothingUnderContention(t *testing.T) {
 	if len(got.Offers) >= maxOffers || math.Abs(weight/n-1) > 0.3 {
 		t.Errorf("%d offers stand for %v of %d requests", len(got.Offers), weight, n)
 	}
-	got.Offers = nil
+	got.Offers, got.Endpoints[0].ClientSeconds = nil, 0 // Some reports may have had no request.
 	one := func(d time.Duration) *pb.Sketch {
 		return &pb.Sketch{Buckets: []uint32{bucketOf(d)}, Counts: []uint64{n}}
 	}
 	want := &pb.ClientReport{
 		ClientSeconds: 10, BacklogSeconds: 7.5, Requests: n,
-		Endpoints: []*pb.EndpointReport{{Name: "home", Baseline: one(40 * ms), AddedWait: one(5 * ms)}},
+		Endpoints: []*pb.EndpointReport{{Name: "home", Baseline: one(40 * ms), AddedWait: one(5 * ms), Plans: []*pb.PlanCount{{Plan: "deep", Attempts: n}}}},
 		Endings:   []*pb.EndingCount{{Segment: "daily", Plan: "deep", Reason: uint32(choose.Enhanced), Count: n, Size: 2 * n}},
 		Attempts:  []*pb.AttemptCount{{Plan: "deep", Class: 3, Finished: n}},
 		Shards:    []*pb.ShardCount{{Name: "7", Requests: n, Over: []uint64{0, 0, n, n, n}}},

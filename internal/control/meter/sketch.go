@@ -105,6 +105,17 @@ func (s *Sketch) Over(d time.Duration) (over float64) {
 	return over
 }
 
+// LogSums returns the number of durations in p, which may be nil or malformed, and
+// the sums of the logarithms of their seconds and of those logarithms' squares.
+func LogSums(p *pb.Sketch) (count, sum, squares float64) {
+	for i := range min(len(p.GetBuckets()), len(p.GetCounts())) {
+		low, high := bounds(int(min(p.Buckets[i], lastBucket)))
+		n, x := float64(min(p.Counts[i], maxCount)), math.Log((low+high)/2e9)
+		count, sum, squares = count+n, sum+n*x, squares+n*x*x
+	}
+	return count, sum, squares
+}
+
 func bucketOf(d time.Duration) uint32 {
 	return uint32(min(buckets.Index(float64(max(d, time.Microsecond))/1e3), lastBucket))
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/control/governor"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -20,7 +21,9 @@ type account struct {
 	replies       uint64
 	// uncounted says that the cost began before replies were counted.
 	uncounted bool
-	allowance
+	allowance governor.Allowance
+	// tested is how many attempts a second ran when the front ends were tested.
+	tested float64
 }
 
 func (a *account) is(name, version string) bool {
@@ -42,7 +45,7 @@ func restoreAccounts(saved []*pb.SavedPlan) (all accounts) {
 		all = append(all, &account{
 			name: s.Name, version: s.Version, total: spending{s.CpuSeconds, s.DeliveredSeconds}, money: s.Cost,
 			replies: s.GetEnhancedReplies(), uncounted: s.EnhancedReplies == nil && s.DeliveredSeconds > 0,
-			allowance: restoreAllowance(s),
+			allowance: restoreAllowance(s), tested: s.TestedRuns,
 		})
 	}
 	return all
@@ -50,9 +53,10 @@ func restoreAccounts(saved []*pb.SavedPlan) (all accounts) {
 
 func (all accounts) save() (saved []*pb.SavedPlan) {
 	for _, a := range all {
+		attempts, runs := a.allowance.Shown()
 		saved = append(saved, &pb.SavedPlan{
 			Name: a.name, Version: a.version, CpuSeconds: a.total.used, DeliveredSeconds: a.total.delivered, Cost: a.money,
-			EnhancedReplies: a.enhancedReplies(), HarmlessAttempts: new(a.shown()), HarmlessRuns: new(a.proven), TestedRuns: a.tested,
+			EnhancedReplies: a.enhancedReplies(), HarmlessAttempts: &attempts, HarmlessRuns: &runs, TestedRuns: a.tested,
 		})
 	}
 	return saved

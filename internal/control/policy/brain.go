@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/control/governor"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -69,11 +70,9 @@ type Brain struct {
 	spellings otherSpellings
 	values    values
 	frontEnds frontEndTest
-	stolen    stolenTest
-	growth    growth
-	failures  failureGuard
-	// unheard is for how long there has been no report of a request.
-	unheard time.Duration
+	scope     *governor.Scope
+	// cellCuts has what clients told of their cells' cuts in each of the last few steps.
+	cellCuts [][]*pb.CutStatus
 	// In the order of the configuration.
 	pools []*pool
 	caps  []*capState
@@ -103,6 +102,7 @@ func New(cfg *config.Config, saved *pb.PolicyState, now mono.Time, seed uint64) 
 		spellings: otherSpellings{},
 		values:    values{adopted: map[valueKey]value{}, withdrawn: withdrawals{}},
 		frontEnds: newFrontEndTest(),
+		scope:     governor.NewScope(reportCovers),
 		learnedAt: now, savedAt: now,
 		tickAt: now.Add(time.Duration(random.Int64N(int64(tick)))),
 	}
@@ -132,7 +132,13 @@ func (b *Brain) SetConfig(now mono.Time, cfg *config.Config) {
 	b.values.missingAtRandom = cfg.Measure.MissingAtRandom
 	b.pools = reconfigure(b.pools, cfg.Pools, (*pool).adopt, func(c config.Pool) *pool { return newPool(now, c) })
 	b.caps = reconfigure(b.caps, cfg.Caps, (*capState).adopt, newCap)
+	before := b.plans
 	b.plans = reconfigure(b.plans, cfg.Plans, (*plan).adopt, newPlan)
+	for _, p := range before {
+		if !slices.Contains(b.plans, p) {
+			b.scope.Forget(p.Name)
+		}
+	}
 	for _, p := range b.plans {
 		p.account = b.accounts.open(p.Plan)
 		p.Name = p.name
@@ -238,8 +244,7 @@ func (b *Brain) learn(now mono.Time, elapsed time.Duration) {
 		p.learnRuns(r.GetClients(), b.traffic.clients)
 	}
 	b.limitHarm(now, elapsed, r)
-	b.grow(elapsed, r.GetClients())
-	b.guardFailures(elapsed, r.GetClients())
+	b.govern(elapsed, r.GetClients())
 	for _, c := range b.caps {
 		c.learn(elapsed, r)
 	}

@@ -162,8 +162,7 @@ func TestALullTakesNoMoreFromASegmentThatIsAlreadyUnderItsShare(t *testing.T) {
 	w.burst(100)
 	w.rate = 100
 	w.run(10 * second)
-	want := min(0.1, 1-w.out.Terms.Plans[0].Skip)
-	w.within("the plan's skip", w.out.Terms.Plans[0].Skip, 0.5, 0.99)
+	const want = 0.1
 	w.within("coverage", w.run(20 * second)["rich"]/w.rate, 0.6*want, 1.2*want)
 }
 
@@ -176,6 +175,5 @@ func TestALullLeavesASegmentThatDoesNotOfferThePlanItsBestRequests(t *testing.T)
 	w.burst(100)
 	w.rate = 100
 	w.run(10 * second)
-	w.within("the plan's skip", w.out.Terms.Plans[0].Skip, 0.3, 0.99)
 	w.within("the share passed over at random", named(w.out.Terms.Segments, "rich").Skip, 0, 0)
 }

@@ -43,8 +43,6 @@ const (
 	heldOutText  = "These are held out, to measure the plan's value."
 	outbidText   = "These are better off with %s."
 	growingText  = "Plan %s grows only as fast as it is shown not to slow baseline."
-	setBackText  = "Baseline slowed at the clients as extra work grew, so %s is held to less for a while."
-	boundText    = "More baselines than usual failed or were very slow, so %s is held to less for a while."
 	rampingText  = "Some clients want %s far more often than the prices foresaw, and hold back until those catch up."
 )
 
@@ -74,6 +72,7 @@ func (b *Brain) Explain(_ mono.Time, name string) (*pb.Explanation, error) {
 		b.sampleCauses(p, shares)
 		unchosenCauses(name, recent, shares)
 		b.endingCauses(b.plans[p], recent, shares)
+		b.cutCauses(name, recent, shares)
 	}
 	e := &pb.Explanation{Plan: name, Coverage: recent.share(name, choose.Enhanced)}
 	balance(shares, 1-e.Coverage)
@@ -271,8 +270,6 @@ func (b *Brain) causeFor(m *market, bid *bid, p, tier int) (cause, float64) {
 		return cause{"value", segment.Name, "The plan was measured to do harm in segment %s, and is withdrawn there."}, 1
 	case o.Value <= 0:
 		return cause{"value", segment.Name, "The plan is worth nothing to these requests of segment %s."}, 1
-	case o.Skipped:
-		return b.tollCause(name), 1
 	}
 	var charges choose.Charges
 	prices := m.pricesAt(tier)
@@ -296,11 +293,8 @@ func (b *Brain) causeFor(m *market, bid *bid, p, tier int) (cause, float64) {
 }
 
 func (b *Brain) tollCause(name string) cause {
-	if slices.ContainsFunc(b.plans, func(p *plan) bool { return p.Name == name && p.bound > 0 }) {
-		return cause{"guard", name, boundText}
-	}
-	if slices.ContainsFunc(b.plans, func(p *plan) bool { return p.Name == name && b.growthOf(p).setbacks > 0 }) {
-		return cause{"guard", name, setBackText}
+	if !math.IsInf(b.scope.Limit(name), 1) {
+		return cause{kind: "guard", name: name}
 	}
 	return cause{"ramping", name, growingText}
 }
@@ -345,8 +339,6 @@ func (b *Brain) dearest(m *market, p, tier int, prices *choose.Prices) cause {
 		return cause{"shard", pool.Name, "These requests' shards of %s have " + noLiveGate + "." + b.strayGate()}
 	case closed:
 		return cause{"pool", pool.Name, "Pool %s has " + noLiveGate + ", or no spare capacity." + b.strayGate()}
-	case pool.share < b.limit && pool.cutBy == pb.HarmTest_HARM_TEST_STOLEN_TIME:
-		return cause{"stolen", "", "Hypervisors took more than usual of reserved hosts' CPU, or something took the last of a full one's, so every pool's share was cut."}
 	case pool.share < b.limit && pool.cutBy == pb.HarmTest_HARM_TEST_FRONT_ENDS:
 		return cause{"guard", "", "Extra work slowed baseline at the clients, so every pool's share was cut."}
 	case pool.booking(b.limit) < pool.booking(1):

@@ -20,6 +20,8 @@ func (w *world) failingPast(most, failing float64) {
 	w.fails = func() bool { return share*w.rate > most && w.random.Float64() < failing }
 }
 
+func (w *world) isCut() bool { return len(w.brain.cuts()) > 0 }
+
 // badSeconds counts those in which some baseline fails.
 func (w *world) badSeconds(seconds int) (bad float64) {
 	for range seconds {
@@ -138,7 +140,6 @@ func TestAHealthyBurstDoesNotLowerTheUsualFailures(t *testing.T) {
 	w.within("attempts", w.run(15 * second)["big"], 70, 100)
 }
 
-// This test is expected to fail: journal/bugs/bug-steady-rare-failures-cut-all-plans.md.
 func TestSteadyRareFailuresBringNoCut(t *testing.T) {
 	slowtest.Sweep(t)
 	t.Parallel()
@@ -146,12 +147,11 @@ func TestSteadyRareFailuresBringNoCut(t *testing.T) {
 		w, dice := growing(t), rand.New(rand.NewPCG(seed, 0))
 		w.rate, w.fails = 300, func() bool { return dice.Float64() < 0.004 }
 		for range 20 {
-			if w.run(second); w.brain.someBound() {
-				t.Skipf("expected to fail: with seed %d, the usual share that the first seconds showed was too low", seed)
+			if w.run(second); w.isCut() {
+				t.Fatalf("with seed %d, the plan is cut: %v", seed, w.brain.cuts())
 			}
 		}
 	}
-	t.Error("the limit is gone: make this an ordinary test, and change the documents")
 }
 
 func TestSteadyFailuresBringNoTrialWhenHealthyTrafficFalls(t *testing.T) {
@@ -165,7 +165,7 @@ func TestSteadyFailuresBringNoTrialWhenHealthyTrafficFalls(t *testing.T) {
 	w.run(10 * second)
 	w.rate = 200
 	for range 90 {
-		if w.run(second); w.brain.failures.suspect > 0 {
+		if w.run(second); w.isCut() {
 			t.Fatal("plans are on trial, though four requests a second fail as before")
 		}
 	}

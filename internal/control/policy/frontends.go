@@ -69,7 +69,7 @@ func (b *Brain) planQuietPeriods(now mono.Time, elapsed time.Duration) {
 	t := &b.frontEnds
 	length, slower := t.notice(elapsed, b.endpoints)
 	untested := b.untested()
-	inTrial := b.growth.inTrial || slices.ContainsFunc(b.plans, func(p *plan) bool { return b.growthOf(p).inTrial })
+	inTrial := slices.ContainsFunc(b.plans, func(p *plan) bool { return p.allowance.Growing() })
 	if (t.grew(elapsed, b.pools, inTrial) && slower || untested) && len(t.awaited) == 0 {
 		if t.owed = roundPeriods; untested {
 			t.sinceNew = 0
@@ -89,7 +89,7 @@ func (b *Brain) planQuietPeriods(now mono.Time, elapsed time.Duration) {
 // Growth needs no round of its own while the safe start watches it.
 func (b *Brain) untested() (some bool) {
 	for _, p := range b.plans {
-		if len(b.frontEnds.awaited) >= roundPeriods || p.tested > 0 && b.presses(p) {
+		if len(b.frontEnds.awaited) >= roundPeriods || p.tested > 0 && p.allowance.Growing() {
 			p.tested = max(p.tested, p.running)
 		}
 		some = some || p.running > retestRatio*p.tested

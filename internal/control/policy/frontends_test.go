@@ -15,7 +15,7 @@ import (
 // busy is the share of the last few dozen requests that attempted a plan.
 func guarded(t *testing.T, slow func(w *world, busy float64) float64) *world {
 	w := newWorld(t, twoLevers)
-	w.clock = true
+	w.clock, w.ungoverned = true, true
 	var busy, attempts float64
 	w.baseline = func(string) time.Duration {
 		busy += (min(math.Abs(w.sums["attempts"]-attempts), 1) - busy) / 20

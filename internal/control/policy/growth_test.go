@@ -127,7 +127,7 @@ func TestExplainCountsOlderClientsOnce(t *testing.T) {
 	w.within("the share kept out", all, 0.5, 1.05)
 }
 
-// This test is expected to fail. A slowdown that comes as a plan grows looks like the plan's doing, whoever caused it.
+// A slowdown that comes as a plan grows looks like the plan's doing, whoever caused it.
 func TestASlowdownThatIsNotThePlansDoingDoesNotDelayItsStart(t *testing.T) {
 	t.Parallel()
 	w := growing(t)
@@ -139,8 +139,5 @@ func TestASlowdownThatIsNotThePlansDoingDoesNotDelayItsStart(t *testing.T) {
 		return took
 	}
 	w.run(22 * second)
-	if attempts := w.run(2 * second)["attempts"]; attempts < 400 {
-		t.Skipf("expected to fail: %.0f attempts a second, of 600", attempts)
-	}
-	t.Error("the cost is gone: make this an ordinary test, and change the documents")
+	w.within("attempts", w.run(2 * second)["attempts"], 400, 600)
 }

@@ -45,14 +45,9 @@ func (b *Brain) InForce(now mono.Time, serial uint64) {
 func (b *Brain) save(now mono.Time) *pb.PolicyState {
 	s := &pb.PolicyState{
 		Format: stateFormat, Terms: b.out.Terms, ConfigDigest: b.cfg.Digest, Limit: b.limit,
-		UsualStolen: b.stolen.usual, Clients: b.traffic.clients, NextTickS: b.tickAt.Sub(now).Seconds(),
+		Clients: b.traffic.clients, NextTickS: b.tickAt.Sub(now).Seconds(),
 		Plans: b.accounts.save(), Withdrawals: b.values.withdrawn.save(b.plans),
-		Crowded: b.traffic.crowded, RoundOwed: b.frontEnds.unfinished(), Crest: b.traffic.crest.most,
-		UsualFailures: b.failures.usual.share(),
-	}
-	for _, p := range b.plans {
-		saved := s.Plans[slices.Index(b.accounts, p.account)]
-		saved.Crest, saved.Bound = p.own.saved(), p.bound
+		Crowded: b.traffic.crowded, RoundOwed: b.frontEnds.unfinished(), Governor: b.scope.Save(),
 	}
 	for _, p := range b.pools {
 		s.Pools = append(s.Pools, &pb.SavedPool{Name: p.Name, Share: p.share, CutBy: p.cutBy})
@@ -71,11 +66,10 @@ func (b *Brain) restore(now mono.Time, s *pb.PolicyState) {
 	}
 	b.handover = &handover{saved: s, began: now}
 	b.tickAt = now.Add(min(max(time.Duration(s.NextTickS*float64(time.Second)), minHandover), tick))
-	b.stolen, b.traffic.crowded = stolenTest{usual: s.UsualStolen, known: true}, s.Crowded
-	if b.traffic.crest.keep(stepRate{all: s.Crest}); s.RoundOwed {
+	if b.traffic.crowded = s.Crowded; s.RoundOwed {
 		b.frontEnds.owed = roundPeriods
 	}
-	b.failures.restore(s.UsualFailures)
+	b.scope.Restore(s.Governor)
 	if s.Clients > 0 {
 		// Enough to outvote the steps in which relays are still reconnecting.
 		b.traffic.counts = slices.Repeat([]float64{s.Clients}, int(maxHandover/step))
@@ -100,9 +94,6 @@ func (b *Brain) restore(now mono.Time, s *pb.PolicyState) {
 	for _, p := range b.plans {
 		if saved := named(s.Terms.Plans, p.Name); saved != nil && saved.Version == p.Version {
 			p.restore(saved)
-		}
-		if i := slices.IndexFunc(s.Plans, func(saved *pb.SavedPlan) bool { return p.is(saved.Name, saved.Version) }); i >= 0 {
-			p.own.inherited, p.own.inheritedFor, p.bound = s.Plans[i].Crest, crestMemory, s.Plans[i].Bound
 		}
 	}
 	for _, w := range s.Withdrawals {

@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -23,7 +22,7 @@ const (
 )
 
 // limiter holds a pool's share of its spare capacity. There is one way down and one way
-// up, whichever test tells of harm: the pool's gates, the front ends, or stolen time.
+// up, whichever test tells of harm: the pool's gates or the front ends.
 type limiter struct {
 	share float64
 	// cutBy made the latest cut, until the share is whole again.
@@ -31,15 +30,12 @@ type limiter struct {
 	moved mono.Time
 }
 
-// leastShares has the tests whose cuts do not end at minShare. None may end at zero, which no raise could leave.
-var leastShares = map[pb.HarmTest]float64{
-	pb.HarmTest_HARM_TEST_FRONT_ENDS:  frontEndsLeastShare,
-	pb.HarmTest_HARM_TEST_STOLEN_TIME: stolenLeastShare,
-}
-
 // cut halves what is used, which can be far less than the share.
 func (l *limiter) cut(now mono.Time, by pb.HarmTest, v verdict, used float64) {
-	least := min(l.share, cmp.Or(leastShares[by], minShare))
+	least := min(l.share, minShare)
+	if by == pb.HarmTest_HARM_TEST_FRONT_ENDS {
+		least = min(l.share, frontEndsLeastShare)
+	}
 	*l = limiter{max(min(l.share, used)*math.Pow(shareCut, float64(v-doubtful)), least), by, now}
 }
 
@@ -55,10 +51,7 @@ func (l *limiter) raise(now mono.Time) {
 
 // limitHarm puts a step's reports to every test, and moves each pool's share.
 func (b *Brain) limitHarm(now mono.Time, elapsed time.Duration, r *pb.Report) {
-	verdicts := [...]verdict{
-		pb.HarmTest_HARM_TEST_FRONT_ENDS:  b.testFrontEnds(now, r.GetClients()),
-		pb.HarmTest_HARM_TEST_STOLEN_TIME: b.testStolen(now, elapsed, r),
-	}
+	verdicts := [...]verdict{pb.HarmTest_HARM_TEST_FRONT_ENDS: b.testFrontEnds(now, r.GetClients())}
 	mostUsed := b.mostUsed()
 	for _, p := range b.pools {
 		verdicts[pb.HarmTest_HARM_TEST_GATES] = p.gateTest.judge(now, elapsed, named(r.GetPools(), p.Name).GetGates())

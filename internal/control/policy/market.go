@@ -144,16 +144,6 @@ func (m *market) sizeMix(plan int) (mix sizeMix) {
 	return mix
 }
 
-// mayOffer is false if none of a segment's sampled requests could get the plan. m may be nil.
-func (m *market) mayOffer(segment, plan string) bool {
-	if m == nil {
-		return true
-	}
-	s := slices.Index(m.terms.Segments, named(m.terms.Segments, segment))
-	p := slices.Index(m.terms.Plans, named(m.terms.Plans, plan))
-	return s < 0 || p < 0 || m.segments[s].eligible[p] > 0
-}
-
 // pricesOut reports whether no request gets a plan at its stated size, though some would if it cost less. m may be nil.
 func (m *market) pricesOut(plan int) (wanted bool) {
 	if m == nil {

@@ -20,9 +20,6 @@ func (b *Brain) notes() (all []string) {
 			all = append(all, fmt.Sprintf("There are %d more like that.", more))
 		}
 	}
-	if b.someBound() {
-		all = append(all, "More baselines than usual failed or were very slow, so plans are held to less for a while.")
-	}
 	if len(b.traffic.segments) >= config.MaxSegments {
 		all = append(all, fmt.Sprintf("Requests name %d segments or more. Further ones are measured and decided together, unless the configuration lists them.", config.MaxSegments))
 	}

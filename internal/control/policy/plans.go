@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/control/governor"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -33,14 +34,11 @@ type plan struct {
 	*account
 	// attempts is how many a second the latest prices give it.
 	attempts float64
-	// bound is the most attempts a second since baselines failed, or 0.
-	bound float64
+	// offered is the requests a second that could have it, and part its share of their growth.
+	offered, part float64
 	// Clients have lately tried it so many times a second, and so many of those ran.
 	trying, running float64
-	// The most that those two have been since requests last rose to a burst.
-	mostTrying, mostRunning float64
-	recent                  recentSpending
-	own                     ownTraffic
+	recent          recentSpending
 }
 
 type attempts struct{ finished, late, refused float64 }
@@ -62,13 +60,10 @@ func (p *plan) adopt(c config.Plan) bool {
 		clear(p.bySize[:])
 	}
 	if !slices.EqualFunc(c.Stages, p.Stages, func(a, b config.Stage) bool { return a.Pool == b.Pool && a.Or == b.Or }) {
-		p.allowance = allowance{}
+		p.allowance, p.tested = governor.Allowance{}, 0
 	}
 	if c.Mode > p.Mode {
 		p.users.Jump(0)
-	}
-	if c.Mode > p.Mode || c.Users > p.Users {
-		p.calm = 0
 	}
 	p.Plan = c
 	return true

@@ -20,9 +20,6 @@ func (b *Brain) marketFor(plan int) *market {
 	}
 	terms := proto.CloneOf(b.market.terms)
 	terms.Plans[plan].Mode = pb.PlanMode_PLAN_MODE_LIVE
-	for _, p := range terms.Plans {
-		p.Skip = 0
-	}
 	latest := b.traffic
 	latest.sample = latest.sample[max(len(latest.sample)-previewSample, 0):]
 	s := *b.market.supply

@@ -157,7 +157,7 @@ func TestABoundThatThinTrafficCannotReachIsLifted(t *testing.T) {
 		w.run(10 * second)
 		w.slowSpell()
 	}
-	if w.run(80 * second); w.brain.someBound() {
-		t.Errorf("the plan is still bound, to %v a second", w.brain.plans[0].bound)
+	if w.run(80 * second); w.isCut() {
+		t.Errorf("the plan is still cut: %v", w.brain.cuts())
 	}
 }

@@ -19,7 +19,7 @@ type resource struct {
 	gates int
 	cores float64
 
-	total, baseline, usable, extra, surplus float64
+	total, baseline, usable, extra, surplus, stolen float64
 	// unreported is for how long no gate has told of its use.
 	unreported time.Duration
 }
@@ -29,7 +29,7 @@ func (r *resource) useKnown() bool { return r.total > 0 && r.unreported < client
 
 func (r *resource) fade(keep float64) {
 	r.total, r.baseline, r.usable, r.extra = r.total*keep, r.baseline*keep, r.usable*keep, r.extra*keep
-	r.surplus *= keep
+	r.surplus, r.stolen = r.surplus*keep, r.stolen*keep
 }
 
 func (r *resource) add(u *pb.GateUse) {
@@ -41,6 +41,7 @@ func (r *resource) add(u *pb.GateUse) {
 	r.usable += u.GetUsable()
 	r.extra += u.GetExtra()
 	r.surplus += u.GetSurplus()
+	r.stolen += u.GetStolen()
 }
 
 // holdsBack reports whether most of the cores' time is idle, and the gates offer little of that.

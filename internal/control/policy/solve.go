@@ -15,8 +15,6 @@ type supply struct {
 	caps   []float64       // per second
 	// attempts is the most of each plan in a second, and may be infinite.
 	attempts []float64
-	// keepsToll has the plans whose toll stands as it is, if they have one.
-	keepsToll [choose.MaxPlans]bool
 	// coverage is the most of each segment's requests that may attempt a plan.
 	coverage []float64
 }
@@ -58,9 +56,6 @@ func (m *market) solve(s *supply) {
 	for i, most := range s.attempts {
 		if math.IsInf(most, 1) {
 			m.prices.Tolls[i] = 0
-			continue
-		}
-		if s.keepsToll[i] && m.prices.Tolls[i] > 0 {
 			continue
 		}
 		load := func() float64 { m.demand(1); return m.attempts(i) }

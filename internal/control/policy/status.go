@@ -19,7 +19,7 @@ func (b *Brain) Status(now mono.Time) *pb.PolicyStatus {
 	recent := b.traffic.recent()
 	s := &pb.PolicyStatus{
 		Stopped: b.stopped, Limit: b.limit, GuardLimit: b.leastShareCutBy(pb.HarmTest_HARM_TEST_FRONT_ENDS), Slowdown: b.frontEnds.slowdown(),
-		Stolen: b.stolen.level, StolenLimit: b.leastShareCutBy(pb.HarmTest_HARM_TEST_STOLEN_TIME),
+		Stolen: b.stolen(), Cuts: b.cuts(),
 		NextTickS: max(b.tickAt.Sub(now).Seconds(), 0), Reasons: map[string]float64{}, Notes: b.notes(),
 	}
 	// Prices keep absent clients in mind, but an operator needs to see that they are gone.
@@ -60,6 +60,17 @@ func (b *Brain) Status(now mono.Time) *pb.PolicyStatus {
 	}
 	s.WastedShare = ratio(wasted, used)
 	return s
+}
+
+// stolen is the share of reserved cores' time that hypervisors take.
+func (b *Brain) stolen() float64 {
+	var lost, total float64
+	for _, p := range b.pools {
+		if !p.Opportunistic && p.useKnown() {
+			lost, total = lost+p.stolen, total+p.total
+		}
+	}
+	return ratio(lost, total)
 }
 
 func (b *Brain) poolStatus(now mono.Time, p *pool) []*pb.ResourceStatus {

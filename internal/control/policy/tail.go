@@ -36,8 +36,6 @@ type tail struct {
 	low        shape
 	paceMargin float64
 	quickest   time.Duration // of the present window, at quickestShare
-
-	queue queueGuard
 }
 
 type tailBatch struct {
@@ -82,7 +80,6 @@ func (t *tail) measure(now mono.Time, elapsed time.Duration) {
 		}
 		return
 	}
-	t.queue.learnUsual(elapsed, t.present.p99)
 	t.known = min(t.known+min(elapsed, length).Seconds()/(firstWindows*length.Seconds()), 1)
 	newest := t.present
 	newest.p99 = window.Quantile(0.99 - spareSlow/window.Count())
@@ -167,7 +164,7 @@ func (t *tail) save(now mono.Time, endpoint string) *pb.SavedTail {
 	}
 	calm, ended := t.calmest(now, t.present)
 	return &pb.SavedTail{
-		Endpoint: endpoint, AgeMs: now.Sub(ended).Milliseconds(), Unknown: 1 - t.known, UsualP99Us: t.queue.usual.Microseconds(),
+		Endpoint: endpoint, AgeMs: now.Sub(ended).Milliseconds(), Unknown: 1 - t.known,
 		P50Us: calm.p50.Microseconds(), BodyUs: calm.body.Microseconds(), P99Us: calm.p99.Microseconds(),
 	}
 }
@@ -179,7 +176,7 @@ func restoreTail(now mono.Time, s *pb.SavedTail, median time.Duration) *tail {
 	p50 := cmp.Or(us(s.P50Us), median, us(s.P99Us))
 	calm := shape{p50, cmp.Or(us(s.BodyUs), p50), us(s.P99Us)}
 	return &tail{
-		seen: now, known: 1 - s.Unknown, present: calm, queue: queueGuard{usual: us(s.UsualP99Us)},
+		seen: now, known: 1 - s.Unknown, present: calm,
 		past: []pastWindow{{calm, now.Add(-time.Duration(s.AgeMs) * time.Millisecond)}},
 	}
 }

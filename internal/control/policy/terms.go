@@ -26,6 +26,10 @@ func (b *Brain) price(now mono.Time) *pb.Terms {
 	}
 	m := newMarket(t, &b.traffic, b.market)
 	b.market, m.supply = m, s
+	b.shareGrowth(m)
+	for _, p := range b.plans {
+		s.attempts = append(s.attempts, b.mostAttempts(p))
+	}
 	m.boundSegments(s)
 	m.budgetExploration(s)
 	m.open()
@@ -40,7 +44,7 @@ func (b *Brain) price(now mono.Time) *pb.Terms {
 
 // draft returns terms with everything but prices.
 func (b *Brain) draft(now mono.Time) *pb.Terms {
-	t := &pb.Terms{Stopped: b.stopped, UserHoldout: b.cfg.Measure.UserHoldout, QuietPeriods: b.frontEnds.periods()}
+	t := &pb.Terms{Stopped: b.stopped, UserHoldout: b.cfg.Measure.UserHoldout, QuietPeriods: b.frontEnds.periods(), Cuts: b.scope.Cuts()}
 	rate := max(b.traffic.rate(), 1e-9)
 	t.SampleRate = min(b.cfg.Measure.MaxTokensPerSecond/rate, 1)
 	t.SurveyRate = min(surveysPerSecond/rate, 1)
@@ -55,17 +59,15 @@ func (b *Brain) draft(now mono.Time) *pb.Terms {
 	}
 	for _, p := range b.plans {
 		terms := p.terms(ramp(&p.users, now, p.Users, rolloutRamp, false))
-		terms.Forwarded, terms.Skip = b.forwarded(now, p), b.skip(p)
+		terms.Forwarded = b.forwarded(now, p)
 		t.Plans = append(t.Plans, terms)
 	}
 	b.writeKinds(t)
 	t.Endpoints = b.cutoffs()
 	for _, name := range b.traffic.segmentNames(b.cfg.Segments, b.values.withdrawn.segments(b.plans)) {
 		s := &pb.SegmentTerms{Name: name, Bar: named(b.out.Terms.GetSegments(), name).GetBar()}
-		// Older SDKs ignore a plan's skip, so a bar that was set for what it leaves would not keep them to max_coverage.
-		thinned := slices.ContainsFunc(t.Plans, func(p *pb.PlanTerms) bool { return p.Skip > 0 && b.market.mayOffer(name, p.Name) })
-		if most := b.cfg.MaxCoverage(name); most == 0 || thinned {
-			s.Skip = 1 - most
+		if b.cfg.MaxCoverage(name) == 0 {
+			s.Skip = 1
 		}
 		seen := b.traffic.segments[spelling.Key(name)]
 		for _, p := range b.plans {
@@ -100,9 +102,6 @@ func (b *Brain) supply(now mono.Time, t *pb.Terms, ready bool) *supply {
 	}
 	for _, c := range b.caps {
 		s.caps = append(s.caps, ramp(&c.booked, now, c.PerSecond*capUse*math.Ceil(limit), raiseRamp, inherited))
-	}
-	for i, p := range b.plans {
-		s.attempts, s.keepsToll[i] = append(s.attempts, b.mostAttempts(p)), b.keepsToll(p)
 	}
 	for _, segment := range t.Segments {
 		s.coverage = append(s.coverage, b.cfg.MaxCoverage(segment.Name))
@@ -168,7 +167,7 @@ func (m *market) budgetExploration(s *supply) {
 	for p := range m.terms.Plans {
 		var own [choose.MaxPlans]float64
 		own[p] = explored[p]
-		scale := 1 - m.terms.Plans[p].Skip
+		scale := 1.0
 		m.eachLoad(s, &own, func(supply *float64, load float64) {
 			// Several plans share a resource, though seldom all of them.
 			scale = min(scale, exploreBudget/math.Sqrt(live)**supply/load)

@@ -27,7 +27,6 @@ type traffic struct {
 	arrivals                []arrival
 	counts                  []float64 // of clients, one for each recent step
 	sinceRequest            time.Duration
-	crest                   crest
 
 	segments   map[string]*segmentTraffic // by spelling.Key
 	configured map[string]bool            // likewise
@@ -78,9 +77,6 @@ func newTraffic(seed uint64) traffic {
 // rate is the offered requests per second.
 func (t *traffic) rate() float64 { return ratio(t.requests, t.clientSeconds) * t.clients }
 
-// level is the rate that allowances are stated for. It is the rate, but does not follow that into a lull.
-func (t *traffic) level() float64 { return max(t.rate(), t.crest.most/lullRatio) }
-
 // present reports whether any client has been heard from lately.
 func (t *traffic) present() bool {
 	return slices.ContainsFunc(t.arrivals, func(a arrival) bool { return a.clientSeconds > 0 })
@@ -99,7 +95,6 @@ func (t *traffic) learn(now mono.Time, elapsed time.Duration, r *pb.ClientReport
 	if r.GetClientSeconds() == 0 {
 		return
 	}
-	t.crest.add(r, t.clients)
 	keep := fade(elapsed, rateMemory)
 	t.requests = t.requests*keep + float64(r.Requests)
 	t.clientSeconds = t.clientSeconds*keep + r.ClientSeconds

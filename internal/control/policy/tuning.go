@@ -64,93 +64,14 @@ const (
 	capUse = 0.97
 )
 
-// Growth. Excesses are logarithms of ratios.
+// The safe start and cuts. Package governor has the rest.
 const (
-	// Plans start with firstAttemptShare of requests between them, and gain growthShare a second: harm takes up
-	// to 2 s to show, and this is what can be added meanwhile. Thin traffic has the least rates instead, in attempts a second.
-	firstAttemptShare, leastFirstAttempts = 0.05, 100
-	growthShare, leastGrowth              = 0.05, 50
-	// The pace falls to leastEase as the latest steps' excess goes from easeFrom to easeOver more than that.
-	easeFrom, easeOver, leastEase = 0.01, 0.05, 0.15
-	// Under leastWatchedRate requests a second, not even gross harm shows in that time.
-	leastWatchedRate = 200
-	// The crest is the most requests a second, over crestSpan, within crestMemory, which outlasts a job that runs each minute.
-	// A step with lullRatio times fewer is in a lull.
-	crestSpan, crestMemory, lullRatio = 900 * time.Millisecond, 70 * time.Second, 1.5
-	// A plan's own requests have kept up through a lull if they fell keptUpRatio times less.
-	keptUpRatio = 1.2
-	// A burst takes risingSteps to show in the crest. One that outlasts longestBurst is for the limiter to test.
-	risingSteps, longestBurst = 2, 10 * time.Second
-	// A burst shows nothing if over mostUnknown of it has nothing to be compared with.
-	mostUnknown = 0.3
-	// Runs that pass leapRatio times what is proven have not grown there: attempts that were in vain have begun to run.
-	leapRatio = 2
-	// An allowance grows until it is allowanceRoom times the plan's attempts, so that their noise meets no toll.
-	// It slows, down to idlePace, while under leastRan of it begins work. Exploration gets exploreAllowance of it at most.
-	allowanceRoom, leastRan, idlePace, exploreAllowance = 1.25, 0.1, 0.05, 0.1
-	// No plan gets under 1/mostDearer of the cheapest one's attempts, so that prices can resolve them.
-	mostDearer = 5
+	// No plan gets under 1/mostDearer of the cheapest one's attempts, and no toll aims under leastTolled
+	// attempts a second, so that prices can resolve them. Exploration gets exploreAllowance of a plan's attempts at most.
+	mostDearer, leastTolled, exploreAllowance = 5, 1, 0.1
 	// reportCovers is the longest that a client goes between reports.
 	reportCovers = 3 * step
-	// A trial ends after trialCalm with no plan near its allowance. Until then shownShare of one counts as shown.
-	trialCalm  = 3 * time.Second
-	shownShare = 0.5
-
-	// Baseline is slower if its excess is over slowerExcess at slowerSigmas, and grossly so over grossSlowdown.
-	slowerExcess, grossSlowdown, slowerSigmas = 0.03, 0.12, 2
-	recentSteps, referenceSteps               = 3, 6
-	// More requests lengthen queues by 1/(1-busy) times as much, which is trusted up to mostBusy.
-	// The noise of periodBands is for queues that swell by noisySwell, and is less where they are shorter.
-	mostBusy, noisySwell = 0.85, 4
-
-	// A pause that lasts longestPause brings a dip. dipTakes is for new terms to act, and then for recentSteps.
-	// A plan with nothing settled dips to dipShare of its first attempts. Thin traffic cannot
-	// show that so little does harm, so its plans dip less, and under thinRate requests a second not at all.
-	longestPause, dipTakes = 3 * time.Second, 2500 * time.Millisecond
-	dipShare, thinRate     = 0.25, 400
-	// A setback leaves retreatShare of each allowance. Plans stay low for firstRest, and grow no more for
-	// that time, which doubles with each setback, up to mostSetbacks. Each forgiveAfter of growth undoes one.
-	retreatShare            = 0.33
-	forgiveAfter            = 30 * time.Second
-	firstRest, mostSetbacks = 20 * time.Second, 4
 )
-
-// Failed baselines.
-const (
-	// Too many fail if they are failuresRatio times the usual share, plus failuresSlack, by failuresSigmas.
-	failuresRatio, failuresSlack, failuresSigmas = 1.5, 0.002, 4
-	failuresMemory                               = time.Minute
-	// However many usually fail, there is room to see nearly all do so. A backlog can keep that up long after any cut.
-	mostUsualFailures = 0.6
-	// Cuts come dipTakes apart, down to leastBound attempts a second. Failures that go on for failuresOutlast after the last are usual.
-	mostFailureCuts, leastBound, failuresOutlast = 4, 1.0, 10 * time.Second
-	// A rest doubles with each relapse within patientFor, up to mostRelapses of them.
-	// What refuses work gives no warning, so a bound that may have helped rises by only boundGrowth a second.
-	mostRelapses, boundGrowth = 3, 0.04
-	// Once spells have come with next to no extra work, those under briefFailures bring no cut for patientFor.
-	briefFailures, patientFor = 5 * time.Second, 10 * time.Minute
-)
-
-// Deep queues.
-const (
-	// Baseline's level is its queueQuantile. It is far slower than usual at queueRatio times the usual p99, and
-	// leastQueue more than that, which a quiet period could drain. The usual p99 rises with usualTailMemory.
-	queueQuantile, queueRatio, leastQueue = 0.8, 2, 50 * time.Millisecond
-	usualTailMemory                       = 15 * time.Minute
-	// A hold takes queueBatches in a row, each of queueBatch or more. A stall is over sooner.
-	queueBatches, queueBatch = 5, time.Second
-	// It goes on while each queueSpan's level is under queueDrains of the least so far, or over queueFills of the most.
-	// A span is longer by the queue's depth, up to deepestQueue, in case a caller gives a wrong start.
-	queueSpan, deepestQueue = 5 * time.Second, 30 * time.Second
-	queueDrains, queueFills = 0.97, 1.1
-	// A slowdown that a hold does not cure is tried again after firstExcuse, which doubles up to mostExcuses times.
-	firstExcuse, mostExcuses = time.Minute, 4
-	// One that comes within waryFor of plans being whole again is a relapse.
-	waryFor = time.Minute
-)
-
-// jitters are how far timers and schedulers move each of periodBands by themselves.
-var jitters = [len(periodBands)]time.Duration{timerSlack / 2, timerSlack}
 
 // Learning from reports.
 const (
@@ -337,28 +258,6 @@ var periodBands = [...]band{
 	{[]float64{0.3, 0.4, 0.5, 0.6, 0.7}, 12},
 	{[]float64{0.85, 0.9, 0.95}, 18},
 }
-
-// Time that hypervisors steal, as a share of reserved cores' time.
-const (
-	// The level is the median of stolenSteps steps. One pause is over before anything
-	// could be done, and reaches the leader in at most three.
-	stolenSteps = 7
-	// After a neighbor's heavy burst it is of patientStolenSteps, until the next cut. A cut would reach only the last second of a burst that this hides.
-	patientStolenSteps = 17
-	// A level is high if it is over stolenRatio times the usual one, plus stolenSlack. Only a
-	// running core can be stolen from, and extra work can double the time that cores run.
-	// Each 1% adds about 5% to p99, so less than stolenSlack cannot break the promise.
-	stolenRatio, stolenSlack = 2, 0.02
-	// Over stolenMost, the part that extra work adds can break it, whoever began the loss.
-	stolenMost = stolenRatio * stolenSlack
-	// Cuts stop at stolenLeastShare, which adds under stolenSlack to a loss of 16%.
-	stolenLeastShare = 0.125
-	// A loss is a neighbor's if a cut leaves over stolenEased of it, or if it is not back within
-	// stolenTrial, by when the cut is undone. It then counts as usual, fading with usualStolenMemory.
-	stolenEased       = 0.7
-	stolenTrial       = 30 * time.Second
-	usualStolenMemory = 5 * time.Minute
-)
 
 // Measuring value.
 const (

@@ -13,6 +13,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/control/governor"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -53,23 +54,24 @@ type world struct {
 	meters  map[Gate]*meter.Gate
 
 	// Knobs.
-	rate     float64
-	cutOff   bool
-	oldSDK   bool                          // clients know of no toll, and no plan's skip
-	clock    bool                          // leases carry one, so there are quiet periods
-	hints    map[string]map[string]float64 // by segment and plan; nil for none
-	shard    func() string
-	segment  func() string
-	size     func() float64        // may be nil
-	decided  func(choose.Decision) // may be nil
-	route    func(*choose.Input)   // sets the endpoint and its plans; may be nil
-	fails    func() bool           // whether a baseline does; may be nil
-	factor   map[string]float64    // of a stage's declared cost
-	usual    func() time.Duration  // baseline's time unless a test sets that
-	baseline func(shard string) time.Duration
-	ending   func(in *choose.Input, d choose.Decision) choose.Reason
-	stolen   func(pool string) float64 // share of core time; may be nil
-	squeezed string                    // the pool, if any, of which a thousandth is
+	rate       float64
+	cutOff     bool
+	oldSDK     bool                          // clients know of no toll, and no cuts
+	ungoverned bool                          // the governor learns nothing, which leaves all harm to the limiter
+	clock      bool                          // leases carry one, so there are quiet periods
+	hints      map[string]map[string]float64 // by segment and plan; nil for none
+	shard      func() string
+	segment    func() string
+	size       func() float64        // may be nil
+	decided    func(choose.Decision) // may be nil
+	route      func(*choose.Input)   // sets the endpoint and its plans; may be nil
+	fails      func() bool           // whether a baseline does; may be nil
+	factor     map[string]float64    // of a stage's declared cost
+	usual      func() time.Duration  // baseline's time unless a test sets that
+	baseline   func(shard string) time.Duration
+	ending     func(in *choose.Input, d choose.Decision) choose.Reason
+	stolen     func(pool string) float64 // share of core time; may be nil
+	squeezed   string                    // the pool, if any, of which a thousandth is
 
 	// sums holds, for the latest run: CPU-ms by pool and by shard, draws by cap,
 	// and attempts in all, by plan, by segment and by segment/plan.
@@ -255,17 +257,22 @@ func (w *world) exchange() {
 		w.brain.SetClock(w.now, unixMs)
 		c.SetClock(w.now, unixMs)
 	}
+	if w.ungoverned {
+		w.brain.scope = governor.NewScope(reportCovers)
+	}
 	w.brain.Report(w.now, relay.Drain())
 	if w.out = w.brain.Advance(w.now); w.out.Save != nil {
 		w.saved = w.out.Save
 	}
+	w.trace(turn)
 	if w.terms == nil || w.terms.Terms() != w.out.Terms {
 		terms := w.out.Terms
 		if w.oldSDK {
 			terms = proto.CloneOf(terms)
 			for _, p := range terms.Plans {
-				p.Toll, p.Skip = 0, 0
+				p.Toll = 0
 			}
+			terms.Cuts = nil
 		}
 		w.terms = choose.Compile(terms)
 	}

@@ -88,16 +88,20 @@ func (c *courtesy) observe(contended bool) {
 	}
 }
 
-// starvation follows the share of its machine's time that a hypervisor takes. The fleet's
-// limiter sees only the mean, in which a few starved machines are lost.
+// starvation follows the share of its machine's time that a hypervisor takes. The cell's
+// governor sees only the mean, in which a few starved machines are lost.
 type starvation struct {
 	loss float64
 	at   mono.Time
+	// These are the latest readings.
+	stolen   float64
+	squeezed bool
 }
 
 func (s *starvation) observe(now mono.Time, loss float64) {
 	keep := math.Exp(-now.Sub(s.at).Seconds() / starvedMemory.Seconds())
 	s.loss, s.at = keep*s.loss+(1-keep)*min(loss, starvedPause), now
+	s.stolen = loss
 }
 
 func (s *starvation) share() float64 {

@@ -182,7 +182,7 @@ func (s *Scheduler) Share(now mono.Time) float64 {
 }
 
 // ownShare is the part of its grant that the host itself finds safe. The grant may
-// be cut for stolen time already, so starvation takes only what is over its own limit.
+// be cut already, so starvation takes only what is over its own limit.
 func (s *Scheduler) ownShare() float64 {
 	if s.usage.servesBaseline() {
 		return min(s.guard.share, s.courtesy.share, s.garbage.share, s.starved.share()/cmp.Or(s.grant.Share, 1))
@@ -225,6 +225,9 @@ func (s *Scheduler) Stolen(now mono.Time, loss float64) { s.starved.observe(now,
 
 // Contended reports, about twice a second, whether neighbors want CPU that this host was not given and is using.
 func (s *Scheduler) Contended(contended bool) { s.courtesy.observe(contended) }
+
+// Squeezed reports whether others take more of the host than baseline leaves. Dispatchers are told, as they are of stolen time.
+func (s *Scheduler) Squeezed(squeezed bool) { s.starved.squeezed = squeezed }
 
 // Slice reports how long a job ran between two chances to give way.
 func (s *Scheduler) Slice(took time.Duration) {

@@ -23,7 +23,6 @@ func cluster(s promsink.Sink, status *pb.ClusterStatus) {
 	s.Gauge("ebb_coverage_ratio", "The share of requests answered enhanced.", p.GetCoverage())
 	s.Gauge("ebb_wasted_ratio", "The share of extra CPU that reached no enhanced reply.", p.GetWastedShare())
 	s.Gauge("ebb_stolen_ratio", "The share of reserved cores' time that hypervisors take.", p.GetStolen())
-	s.Gauge("ebb_stolen_limit_ratio", "The limit that a rise in stolen time has set, as a share of spare capacity.", p.GetStolenLimit())
 	for reason, share := range p.GetReasons() {
 		s.With("reason", reason).Gauge("ebb_reason_ratio", "The share of requests that ended for a reason.", share)
 	}
@@ -42,7 +41,18 @@ func cluster(s promsink.Sink, status *pb.ClusterStatus) {
 	}
 	for _, each := range p.GetPlans() {
 		plan(s.With("plan", each.GetName()), each)
+		cuts(s.With("plan", each.GetName()), each.GetName(), p.GetCuts())
 	}
+}
+
+func cuts(s promsink.Sink, plan string, all []*pb.CutStatus) {
+	var n float64
+	for _, c := range all {
+		if c.GetPlan() == plan {
+			n++
+		}
+	}
+	s.Gauge("ebb_plan_cuts", "The cells and endpoints in which the governor holds the plan back.", n)
 }
 
 func endpoint(s promsink.Sink, e *pb.EndpointStatus) {

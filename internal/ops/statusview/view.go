@@ -81,9 +81,7 @@ func warnings(s *pb.ClusterStatus) (notes []Note) {
 	if limit := s.GetPolicy().GetGuardLimit(); limit > 0 && limit < 1 {
 		notes = append(notes, Note{Bad, fmt.Sprintf("Extra work slowed baseline at the clients, so it is limited to %s of spare capacity. Front ends may be short of CPU or network.", Percent(limit))})
 	}
-	if limit := s.GetPolicy().GetStolenLimit(); limit > 0 && limit < 1 {
-		notes = append(notes, Note{Bad, fmt.Sprintf("Hypervisors took more than usual of reserved hosts' CPU, or something took the last of a full one's CPU, so extra work is limited to %s of spare capacity.", Percent(limit))})
-	}
+	notes = append(notes, cuts(s.GetPolicy())...)
 	for _, r := range s.GetPolicy().GetResources() {
 		if r.GetGates() == 0 && r.GetShard() == "" && !r.GetLocal() {
 			notes = append(notes, Note{Idle, fmt.Sprintf("The pool %s has no usable gate, so plans that need it are not run.", resourceName(r))})

@@ -1,0 +1,189 @@
+package governor
+
+import (
+	"iter"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/control/meter"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// Scope governs the plans of one cell, or of the fleet. It is not safe for concurrent use.
+type Scope struct {
+	lag       time.Duration
+	endpoints []*endpoint
+	works     []*work
+	hosts     *signal
+	losses    []hostLoss // the latest, oldest first
+	// credit is the time that probes for bystanders may still take.
+	credit time.Duration
+}
+
+// NewScope returns a scope with no cuts. lag is the time from a decision until reports are wholly of requests that followed it.
+func NewScope(lag time.Duration) *Scope {
+	return &Scope{lag: lag, hosts: newSignal(starvation, ""), credit: lag}
+}
+
+// Step is what was reported since the last one.
+type Step struct {
+	// Elapsed is the time that has passed, and Covered the time that the reports are of. They differ where reports come in lumps.
+	Elapsed, Covered time.Duration
+	// Endpoints must have been through a [meter.Merger].
+	Endpoints []*pb.EndpointReport
+	// Growing names the plans whose allowances are. With any, ClientSeconds is the time covered, summed over clients.
+	Growing       []string
+	ClientSeconds float64
+	// Hosts is nil if no reserved host's state is known.
+	Hosts *Hosts
+}
+
+// Advance takes a step. It reports whether a probe began or ended, which clients should hear of at once.
+func (s *Scope) Advance(step Step) (urgent bool) {
+	s.file(step.Endpoints)
+	elapsed, seconds := step.Elapsed, step.Covered.Seconds()
+	s.credit = min(s.credit+inSeconds(probeDuty*elapsed.Seconds()), s.lag)
+	for _, w := range s.works {
+		w.observe(elapsed, seconds, s.lag)
+	}
+	working := slices.ContainsFunc(s.works, (*work).active)
+	observe := func(e *endpoint, g *signal, level sample) {
+		if g.probe == nil {
+			g.observe(elapsed, level, working)
+		} else if g.followProbe(elapsed, level) {
+			if g.kind == latency {
+				e.trend.refresh(g.probe.without)
+			}
+			s.judge(g)
+			urgent = true
+		}
+	}
+	for _, e := range s.endpoints {
+		levels := e.observe(elapsed, seconds, s.lag)
+		e.trend.observe(elapsed, levels[latency], step.ClientSeconds, slices.ContainsFunc(s.works, func(w *work) bool { return w.at == e && slices.Contains(step.Growing, w.plan) }))
+		for k, g := range e.signals {
+			observe(e, g, levels[k])
+		}
+		urgent = s.checkTrend(e) || urgent
+	}
+	observe(nil, s.hosts, s.starvation(elapsed, step.Hosts))
+	for e, g := range s.signals() {
+		urgent = g.probe == nil && s.answer(e, g) || urgent
+	}
+	s.raise(elapsed, seconds)
+	return urgent
+}
+
+// file hands each endpoint and plan its report, and forgets those that are long out of use.
+func (s *Scope) file(reports []*pb.EndpointReport) {
+	s.works = slices.DeleteFunc(s.works, func(w *work) bool { return !w.active() && w.unused > liftAfter })
+	s.endpoints = slices.DeleteFunc(s.endpoints, func(e *endpoint) bool {
+		idle := e.unused > forgetAfter || e.unused > workMemory && len(s.endpoints) >= maxEndpoints
+		return idle && e.signals[latency].probe == nil && e.signals[failures].probe == nil && !slices.ContainsFunc(s.works, func(w *work) bool { return w.at == e })
+	})
+	for _, e := range s.endpoints {
+		e.step = nil
+	}
+	for _, w := range s.works {
+		w.step = nil
+	}
+	for _, r := range reports {
+		// An endpoint with plans always has room, so stray names cannot hide its harm.
+		if e := s.endpoint(r.Name, len(r.Plans) > 0 && len(s.works) < maxWorks); e != nil {
+			e.step = r
+			for _, c := range r.Plans {
+				s.work(e, c.Plan).step = c
+			}
+		}
+	}
+}
+
+// endpoint returns nil for one that there is no room for.
+func (s *Scope) endpoint(name string, needed bool) *endpoint {
+	if i := slices.IndexFunc(s.endpoints, func(e *endpoint) bool { return e.name == name }); i >= 0 {
+		return s.endpoints[i]
+	}
+	if name == meter.BadName || len(s.endpoints) >= maxEndpoints && !needed {
+		return nil
+	}
+	s.endpoints = append(s.endpoints, newEndpoint(name))
+	return s.endpoints[len(s.endpoints)-1]
+}
+
+// work returns one that is not kept, if there is no room.
+func (s *Scope) work(e *endpoint, plan string) *work {
+	if i := slices.IndexFunc(s.works, func(w *work) bool { return w.at == e && w.plan == plan }); i >= 0 {
+		return s.works[i]
+	}
+	w := &work{plan: plan, at: e, recent: sample{seconds: min(e.signals[failures].recent.seconds, workMemory.Seconds())}}
+	if len(s.works) < maxWorks {
+		s.works = append(s.works, w)
+	}
+	return w
+}
+
+// signals yields each with its endpoint, which is nil for the hosts'.
+func (s *Scope) signals() iter.Seq2[*endpoint, *signal] {
+	return func(yield func(*endpoint, *signal) bool) {
+		for _, e := range s.endpoints {
+			if !yield(e, e.signals[latency]) || !yield(e, e.signals[failures]) {
+				return
+			}
+		}
+		yield(nil, s.hosts)
+	}
+}
+
+// raise moves every limit. Plans that were cut for the same trouble grow one at a time, so that a relapse names its cause.
+func (s *Scope) raise(elapsed time.Duration, seconds float64) {
+	for _, w := range s.works {
+		hasTurn := func(other *work) bool {
+			return other != w && other.cause == w.cause && other.state == growing && other.rising()
+		}
+		if w.state == growing && !w.rising() && slices.ContainsFunc(s.works, hasTurn) {
+			w.wait()
+		} else {
+			w.advance(elapsed, w.wanted(seconds))
+		}
+	}
+}
+
+// Cuts returns the limits that hold now. The caller may change them.
+func (s *Scope) Cuts() (cuts []*pb.CutStatus) {
+	for _, w := range s.works {
+		if !math.IsInf(w.most(), 1) {
+			cuts = append(cuts, w.cut())
+		}
+	}
+	return cuts
+}
+
+// Limit is the most attempts a second that a plan may have in all. It is infinite unless the plan is cut wherever it runs.
+func (s *Scope) Limit(plan string) (most float64) {
+	runs := false
+	for _, w := range s.works {
+		if w.plan == plan && w.active() {
+			most, runs = most+w.most(), true
+		}
+	}
+	if !runs {
+		return math.Inf(1)
+	}
+	return most
+}
+
+// Troubled lists the endpoints whose trouble the scope has seen, and has not yet found to be beyond its reach.
+func (s *Scope) Troubled() (names []string) {
+	for e, g := range s.signals() {
+		if e != nil && (g.spell != nil || g.probe != nil || s.onTrial(g)) {
+			names = append(names, e.name)
+		}
+	}
+	return slices.Compact(names)
+}
+
+// Forget lifts a plan's cuts, as for a new version of it.
+func (s *Scope) Forget(plan string) {
+	s.works = slices.DeleteFunc(s.works, func(w *work) bool { return w.plan == plan })
+}

@@ -1,0 +1,123 @@
+package governor
+
+import "time"
+
+// Every constant of the governor, with its reason. A "memory" is the time in which old evidence fades to 1/e.
+// Latencies are compared as logarithms, so 0.05 is about 5%.
+
+// What counts as trouble.
+const (
+	// Baseline is slower if it takes slowerBy longer, plus the jitter of timers and schedulers. The promise allows 10% in all.
+	slowerBy, jitter = 0.04, 500 * time.Microsecond
+	// Queues grow faster than the requests in them, by about swellPower. That excuses a slowdown of up to mostSwell, short of a burst of burstRatio.
+	swellPower, mostSwell, burstRatio = 2, 0.5, 2.5
+	// Too many fail if they are failuresRatio times the usual share, plus failuresBy. A sample with none may have just missed
+	// unseenFailures. However many usually fail, mostUsualFailures leaves room to see nearly all do so.
+	failuresRatio, failuresBy, unseenFailures, mostUsualFailures = 1.5, 0.002, 0.5, 0.6
+	// Each 1% of CPU that is stolen adds about 5% to p99, so stolenBy more can break the promise.
+	// No greater loss counts as usual without a probe, since half of it may be extra work's doing.
+	stolenBy = 0.02
+	// One squeezed host would be lost in a mean, so it counts as if the whole cell lost squeezeLoss.
+	squeezeLoss = 1.0
+	// The loss is the median over stolenSpan. With the gates' own delay, it shows a change after starvationLag.
+	stolenSpan, starvationLag = 3500 * time.Millisecond, 3 * time.Second
+
+	// Trouble must be alarmSigmas beyond chance, twice in a row. It has eased if it is verdictSigmas lower.
+	alarmSigmas, verdictSigmas = 2.5, 1
+	// A plan's holdout is looked at all the time, and convicts by itself, so it needs holdoutSigmas.
+	holdoutSigmas = 4.5
+	// Requests share their queues, so a mean of them varies more than their number implies. How much more is learned from
+	// neighboring runs of clumpBlocks. firstClumping is what one-core hosts show at 60% load.
+	firstClumping, leastClumping, clumpBlocks, clumpMemory = 10, 2, 4, time.Minute
+)
+
+// What is remembered.
+const (
+	// A block of latencies has at least leastBlock requests. Rare failures need all of keptBlocks to show.
+	leastBlock, keptBlocks = 10, 128
+	// A probe takes as long as its trouble took to show, so latency is not followed beyond widestSpan and widestCount.
+	widestSpan, widestCount = 1500 * time.Millisecond, 200
+	// An endpoint's first partialStart of reports may cover time before its first request, and says nothing of its rate.
+	partialStart = 1250 * time.Millisecond
+	// The first firstLook of a signal counts as usual, whatever runs.
+	firstLook    = 3 * time.Second
+	recentMemory = 20 * time.Second
+	workMemory   = 10 * time.Second
+	forgetAfter  = 10 * time.Minute
+	// These bound what clients can make a scope hold.
+	maxEndpoints, maxWorks = 256, 1024
+)
+
+// mostRise is how far one probe moves the usual level, by kind. Worse trouble is tested again from time to time.
+var mostRise = [...]float64{latency: 0.4, failures: 0.02, starvation: stolenBy}
+
+// Probes.
+const (
+	// probeDuty is the share of the time that probes may take for trouble that turns out to be no plan's doing.
+	probeDuty = 0.015
+	// A spell of over longestSpell is probed, whatever came before it, and so is any after longestExcuse.
+	longestSpell, longestExcuse = 30 * time.Second, 30 * time.Minute
+	// A probe gathers probeShare of the requests, or of the time, that its trouble took to show.
+	probeShare = 0.75
+	// Lasting trouble is tested again after firstRetest, which doubles up to mostRetests times. Each of those probes is longer, as a spent quota needs.
+	firstRetest, mostRetests = time.Minute, 4
+	// A queue of over leastBacklog is watched for drainSpan and its own depth at a time, up to deepestBacklog, while it falls by drainsBy.
+	leastBacklog, drainSpan, deepestBacklog, drainsBy = 50 * time.Millisecond, 750 * time.Millisecond, 30 * time.Second, 0.01
+
+	// Where over manyCells of an endpoint's requests are in cells that see trouble, the leader counts them, and gives them cellsFirst to end it.
+	// That holds for cellsVerdictLasts after they last saw any.
+	manyCells, cellsFirst, cellsVerdictLasts = 0.4, 4 * time.Second, time.Minute
+	// A slow bystander starts a probe at once for plans that grew by grewRatio, or whose late and failed attempts rose by
+	// suffersBy. Nothing links it to the others, so for them it must last bystanderWaits.
+	grewRatio, suffersBy, bystanderWaits = 1.25, 0.15, 15 * time.Second
+	// Failures are steady if they took steadyLags to show. It is then no accident if they end with the probe.
+	steadyLags = 4
+	// A time with lullRatio times fewer requests says nothing of a busier one.
+	lullRatio = 1.5
+)
+
+// Cuts.
+const (
+	// A plan returns over returnLags, so that a relapse is caught on the way.
+	returnLags = 2
+	// A cut leaves retreatShare of the rate that did harm. Under leastShare of the whole it leaves nothing, so that the next spell can clear the plan.
+	retreatShare, leastShare = 0.33, 0.125
+	// A plan rests for firstRest, and then takes firstClimb to add the harmful rate, or climbShows
+	// times what the trouble took to show. Each strike doubles both, up to mostDoublings times.
+	firstRest, firstClimb, climbShows, mostDoublings = 20 * time.Second, 20 * time.Second, 4, 4
+	// At clearedRatio times the rate that did harm, the harm has passed.
+	clearedRatio = 1.25
+	// A growing plan keeps its turn through turnLasts with too few requests. Its cut ends after liftAfter of that, which outlasts a job that runs each minute.
+	turnLasts, liftAfter = 10 * time.Second, 75 * time.Second
+)
+
+// Allowances.
+const (
+	// Plans start with firstShare of their requests between them, and gain growthShare a second: harm takes up to
+	// 2 s to show, and this is what can be added meanwhile. Thin traffic has the least rates instead.
+	firstShare, leastFirst   = 0.05, 100
+	growthShare, leastGrowth = 0.05, 50
+	// Under leastWatched requests a second, not even gross harm shows in that time.
+	leastWatched = 200
+	// Growth stops while latency over trendMemory is hintFrom and hintSigmas above its earlier
+	// level. It slows from half of that, and beyond that it turns back, at up to leastEase.
+	trendMemory, hintFrom, hintSigmas, leastEase = 1250 * time.Millisecond, 0.015, 1.7, -1.5
+	// Both grow with the queue at the busiest hosts, which is taken to be at least leastQueue, and as at mostBusy at most.
+	leastQueue, mostBusy = 0.5, 0.75
+	// A step that is stallFrom slower than those before it is no hint, but a stall or gross harm. Probes tell which.
+	stallFrom = 0.2
+	// The earlier level rests on earlierSpan of requests. It follows a fall of over coldStart, or harm could hide in the difference.
+	earlierSpan, coldStart = 4 * time.Second, 0.1
+	// Growth at under stalledEase for firstCheck brings a probe of checkSpan. Each later one waits four times as long, up
+	// to mostChecks times. A level that is driftSigmas above the earlier one replaces it, and a nearer one is added to it.
+	stalledEase, firstCheck, checkSpan, mostChecks, driftSigmas = 0.3, 3 * time.Second, 2 * time.Second, 3, 3.5
+	// A fall in requests counts up to chanceFall. A greater one may be clients that have joined and are idle.
+	chanceFall = 0.04
+	// An allowance grows until it is allowanceRoom times the plan's attempts, so that their noise meets no toll.
+	// It slows, down to idlePace, while under leastRunning of it begins work.
+	allowanceRoom, leastRunning, idlePace = 1.25, 0.1, 0.05
+	// Runs that pass leapRatio times what is proven have not grown there.
+	leapRatio = 2
+	// A plan has stopped growing after settleAfter away from its allowance. Until then shownShare of that counts as shown.
+	settleAfter, shownShare = 3 * time.Second, 0.5
+)

@@ -1,0 +1,91 @@
+package governor
+
+import (
+	"math"
+	"time"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// work is one plan at one endpoint: what it has done of late, and its governor.
+type work struct {
+	governor
+	plan string
+	at   *endpoint
+	// step is the latest step's counts, which may be nil.
+	step *pb.PlanCount
+	// These count attempts, as 1 if they were late or failed. The first is of the last moments.
+	latest, recent sample
+	// winners counts the requests that won the plan in the last moments, whether or not a cut kept them from it.
+	winners sample
+	// These count failed baselines among the attempts, and among the requests that were held out.
+	treated, heldOut sample
+	unused           time.Duration
+
+	// cause is the signal that the plan was last cut for, with its evidence, and load the endpoint's requests a second then.
+	cause    *signal
+	evidence string
+	load     float64
+	// rose says that the plan had just grown when its latest probe began.
+	rose bool
+}
+
+func (w *work) observe(elapsed time.Duration, seconds float64, lag time.Duration) {
+	c := w.step
+	attempts := shareSample(float64(c.GetMissed()), float64(c.GetAttempts()), seconds)
+	if w.probes == 0 {
+		w.latest, w.recent = w.latest.then(attempts, lag), w.recent.then(attempts, workMemory)
+	}
+	w.winners = w.winners.then(sample{count: attempts.count + float64(c.GetThrottled()), seconds: seconds}, lag)
+	w.treated = w.treated.then(shareSample(float64(c.GetFailed()), attempts.count, seconds), workMemory)
+	w.heldOut = w.heldOut.then(shareSample(float64(c.GetHeldOutFailed()), float64(c.GetHeldOut()), seconds), workMemory)
+	if w.unused += elapsed; attempts.count > 0 {
+		w.unused = 0
+	}
+}
+
+// active reports whether the plan has run of late, or would have but for a cut.
+func (w *work) active() bool { return w.unused < workMemory || w.state != free || w.probes > 0 }
+
+// grew reports whether the plan runs clearly more often than it did a moment ago.
+func (w *work) grew() bool { return w.latest.rate() > grewRatio*w.recent.rate() }
+
+// suffers reports whether clearly more of the plan's attempts are late or fail, as they do if it waits for something that it has filled.
+func (w *work) suffers() bool {
+	return w.latest.mean() > w.recent.mean()+suffersBy+ratio(1, math.Sqrt(w.latest.count))
+}
+
+// failsBaselines reports whether baselines fail more often beside the plan than in its random holdout, by a likelihood ratio test.
+func (w *work) failsBaselines() bool {
+	likelihood := func(s sample) (sum float64) {
+		for _, n := range [...]float64{s.sum, s.count - s.sum} {
+			if n > 0 {
+				sum += n * math.Log(n/s.count)
+			}
+		}
+		return sum
+	}
+	gain := likelihood(w.treated) + likelihood(w.heldOut) - likelihood(w.treated.plus(w.heldOut))
+	return w.treated.mean() > w.heldOut.mean() && 2*gain > holdoutSigmas*holdoutSigmas
+}
+
+// wanted reports whether the latest step had the requests to test the plan's limit.
+func (w *work) wanted(seconds float64) bool {
+	if w.state == returning {
+		return w.at.requests.rate()*lullRatio >= w.load
+	}
+	return seconds > 0 && float64(w.step.GetAttempts()+w.step.GetThrottled())*lullRatio >= math.Floor(w.limit*seconds)
+}
+
+// cut describes the limit for clients and operators.
+func (w *work) cut() *pb.CutStatus {
+	most := w.most()
+	c := &pb.CutStatus{Plan: w.plan, Endpoint: w.at.name, State: w.String(), Evidence: w.evidence, ClientRate: most / max(w.at.clients, 1)}
+	if most > 0 {
+		c.Share = most / max(w.winners.rate(), most)
+	}
+	if w.state == resting {
+		c.NextTryS = math.Ceil(w.left.Seconds())
+	}
+	return c
+}

@@ -1,0 +1,82 @@
+package meter
+
+import (
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// endpointTally is a pb.EndpointReport in the making.
+type endpointTally struct {
+	baseline, addedWait, troubled Sketch
+	periods                       quietTallies
+	failed, troubledFailed        uint64
+	plans                         table[string, planTally]
+	seconds                       float64
+}
+
+type planTally struct{ attempts, missed, failed, heldOut, heldOutFailed, throttled uint64 }
+
+// count takes what the governor needs of one request. took means nothing if its baseline failed.
+func (e *endpointTally) count(d *choose.Decision, ending choose.Reason, took time.Duration, failed bool) {
+	var failures uint64
+	if failed {
+		failures = 1
+	} else {
+		e.baseline.Add(took)
+	}
+	e.failed += failures
+	if d.Passed != nil { // Its code may have run until it was turned away.
+		e.plans.at(d.Passed.Name, choose.MaxPlans).attempt(ending == choose.Late && d.Plan == nil, failures)
+	}
+	switch {
+	case d.Plan != nil:
+		e.plans.at(d.Plan.Name, choose.MaxPlans).attempt(ending == choose.Late || ending == choose.Failed, failures)
+	case d.Reason == choose.Holdout:
+		p := e.plans.at(d.About, choose.MaxPlans)
+		p.heldOut, p.heldOutFailed = p.heldOut+1, p.heldOutFailed+failures
+	case d.Reason == choose.Throttled:
+		e.plans.at(d.About, choose.MaxPlans).throttled++
+	}
+}
+
+func (p *planTally) attempt(missed bool, failures uint64) {
+	if p.attempts, p.failed = p.attempts+1, p.failed+failures; missed {
+		p.missed++
+	}
+}
+
+// merge adds r, which is part of a report of so many requests and client-seconds.
+func (e *endpointTally) merge(r *pb.EndpointReport, requests uint64, seconds float64) {
+	e.baseline.MergeProto(r.Baseline)
+	e.addedWait.MergeProto(r.AddedWait)
+	e.troubled.MergeProto(r.Troubled)
+	e.periods.merge(r.QuietPeriods)
+	e.failed += min(r.Failed, requests)
+	e.troubledFailed += min(r.TroubledFailed, r.Failed, requests)
+	e.seconds += min(amount(r.ClientSeconds), seconds)
+	for _, c := range r.Plans {
+		if max(c.Attempts, c.HeldOut, c.Throttled) > requests {
+			continue
+		}
+		p := entry(&e.plans, c.Plan, choose.MaxPlans)
+		*p = planTally{
+			p.attempts + c.Attempts, p.missed + min(c.Missed, c.Attempts), p.failed + min(c.Failed, c.Attempts),
+			p.heldOut + c.HeldOut, p.heldOutFailed + min(c.HeldOutFailed, c.HeldOut), p.throttled + c.Throttled,
+		}
+	}
+}
+
+func reportEndpoint(name string, e *endpointTally) *pb.EndpointReport {
+	return &pb.EndpointReport{
+		Name: name, Baseline: e.baseline.Proto(), AddedWait: e.addedWait.Proto(), QuietPeriods: e.periods.report(),
+		Failed: e.failed, Troubled: e.troubled.Proto(), TroubledFailed: e.troubledFailed, ClientSeconds: e.seconds,
+		Plans: list(&e.plans, func(plan string, p *planTally) *pb.PlanCount {
+			return &pb.PlanCount{
+				Plan: plan, Attempts: p.attempts, Missed: p.missed, Failed: p.failed,
+				HeldOut: p.heldOut, HeldOutFailed: p.heldOutFailed, Throttled: p.throttled,
+			}
+		}),
+	}
+}

@@ -1,0 +1,81 @@
+package policy
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/control/governor"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// govern puts a step's reports to the fleet's governor, and keeps what they say of the cells' own cuts.
+func (b *Brain) govern(elapsed time.Duration, r *pb.ClientReport) {
+	if b.unguarded() {
+		return
+	}
+	b.fillForOlderClients(r)
+	covered := time.Duration(ratio(r.GetClientSeconds(), b.traffic.clients) * float64(time.Second))
+	s := governor.Step{Elapsed: elapsed, Covered: covered, Endpoints: r.GetEndpoints(), ClientSeconds: r.GetClientSeconds()}
+	for _, p := range b.plans {
+		if p.allowance.Growing() {
+			s.Growing = append(s.Growing, p.Name)
+		}
+	}
+	b.urgent = b.scope.Advance(s) || b.urgent
+	b.cellCuts = keepLast(append(b.cellCuts, r.GetCuts()), int(reportCovers/step))
+	if r.GetRequests() > 0 {
+		b.grow(min(covered, reportCovers))
+	}
+}
+
+// unguarded is true in the lab's variant that withholds the leases' clock, to show what harm goes unseen without quiet periods or a governor.
+func (b *Brain) unguarded() bool { return b.frontEnds.unixMs == 0 }
+
+// fillForOlderClients adds what clients and relays of version 0.3 do not count by endpoint. Every endpoint
+// that attempted a plan is taken to have attempted all that it offers, and to have had all the failures.
+func (b *Brain) fillForOlderClients(r *pb.ClientReport) {
+	unplaced := r.GetFailed()
+	for _, e := range r.GetEndpoints() {
+		unplaced -= min(e.Failed, unplaced)
+	}
+	for _, e := range r.GetEndpoints() {
+		if len(e.Plans) > 0 || e.ClientSeconds > 0 {
+			continue
+		}
+		e.Failed += unplaced
+		for _, p := range b.plans {
+			offers := func(o *pb.Offer) bool { return spelling.Same(o.Endpoint, e.Name) && named(o.Plans, p.Name) != nil }
+			if all, _ := p.attempted(r); all > 0 && slices.ContainsFunc(r.Offers, offers) {
+				e.Plans = append(e.Plans, &pb.PlanCount{Plan: p.Name, Attempts: uint64(all)})
+			}
+		}
+	}
+}
+
+// cuts lists the leader's cuts, and then those that clients have lately told of in their cells.
+func (b *Brain) cuts() []*pb.CutStatus {
+	byScope := func(x, y *pb.CutStatus) int {
+		return cmp.Or(cmp.Compare(x.Cell, y.Cell), cmp.Compare(x.Endpoint, y.Endpoint), cmp.Compare(x.Plan, y.Plan))
+	}
+	local := slices.Concat(b.cellCuts...)
+	slices.Reverse(local)
+	slices.SortStableFunc(local, byScope)
+	return append(b.scope.Cuts(), slices.CompactFunc(local, func(x, y *pb.CutStatus) bool { return byScope(x, y) == 0 })...)
+}
+
+// cutCauses adds the requests that clients kept from a plan for its cuts to those that its toll did, and says why.
+func (b *Brain) cutCauses(plan string, recent *recentEndings, shares map[cause]float64) {
+	text := "The governor held %s back a moment ago, to test whether it harmed baseline."
+	if cuts := slices.DeleteFunc(b.cuts(), func(c *pb.CutStatus) bool { return c.Plan != plan }); len(cuts) > 0 {
+		if text = "The governor holds %s back " + governor.Describe(cuts[0]); len(cuts) > 1 {
+			text += fmt.Sprintf(" `ebb status` lists all %d of its cuts.", len(cuts))
+		}
+	}
+	tolled := cause{kind: "guard", name: plan}
+	shares[cause{"guard", plan, text}] = shares[tolled] + recent.share(plan, choose.Throttled)
+	delete(shares, tolled)
+}

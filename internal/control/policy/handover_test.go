@@ -1,0 +1,27 @@
+package policy
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// The first release saved a limit for each test, and several p99s with nothing else of their windows.
+func TestASuccessorOpensTheFirstReleasesState(t *testing.T) {
+	t.Parallel()
+	w := settled(t, twoLevers)
+	saved := proto.CloneOf(w.saved)
+	saved.GuardLimit, saved.StolenLimit = 0.3, 1
+	saved.Tails = []*pb.SavedTail{{Endpoint: "home", P99Us: 40_000, AgeMs: 9000}, {Endpoint: "home", P99Us: 58_000}}
+	w.brain = New(w.cfg, saved, w.now, 2)
+	w.brain.InForce(w.now, saved.Terms.Serial)
+	w.setGates(w.gates...)
+	for range 5 {
+		w.run(second)
+		w.within("the cutoff", millis(w.cutoff()), 35, 42)
+		w.within("the replicas' share", w.out.Pools["spot"].Share, 0.3, 0.3)
+	}
+	w.blames("big", "guard", "", 0.2)
+}

@@ -1,0 +1,84 @@
+package dispatch
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/control/governor"
+	"github.com/lanternfeed/ebb/internal/control/meter"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+const (
+	// The governor takes a step each harmStep. harmLag is for its terms to reach the
+	// clients, for the requests under way to end, and for the clients to report.
+	harmStep, harmLag = 250 * time.Millisecond, 450 * time.Millisecond
+	// Terms that have not changed are repeated well before they run out.
+	repeatTerms = choose.CellTermsLast / 2
+)
+
+// harm looks for what extra work does to the baseline of the cell's own clients.
+type harm struct {
+	inbox *meter.Merger
+	// scope is nil until a client has reported.
+	scope     *governor.Scope
+	steppedAt mono.Time
+	// terms were sent to every client at sentAt.
+	terms  *pb.CellTerms
+	sentAt mono.Time
+}
+
+// hearBaselines takes a client's report, which may be nil.
+func (c *Cell) hearBaselines(r *pb.ClientReport) {
+	if r == nil {
+		return
+	}
+	if c.harm.scope == nil {
+		c.harm = harm{inbox: meter.NewMerger(0), scope: governor.NewScope(harmLag), steppedAt: c.now}
+	}
+	c.harm.inbox.AddClient(r)
+}
+
+// govern takes the governor's step, if that is due, and tells the clients what they need to know.
+func (c *Cell) govern() {
+	h := &c.harm
+	elapsed := c.now.Sub(h.steppedAt)
+	if h.scope == nil || elapsed < harmStep {
+		return
+	}
+	h.steppedAt = c.now
+	endpoints := h.inbox.Drain().GetClients().GetEndpoints()
+	h.scope.Advance(governor.Step{Elapsed: elapsed, Covered: elapsed, Endpoints: endpoints, Hosts: c.reservedHosts()})
+
+	terms := &pb.CellTerms{Cuts: h.scope.Cuts(), Troubled: h.scope.Troubled()}
+	for _, cut := range terms.Cuts {
+		cut.Cell, cut.Local = c.cfg.Name, true
+	}
+	if proto.Size(terms)+proto.Size(h.terms) == 0 || proto.Equal(terms, h.terms) && c.now.Sub(h.sentAt) < repeatTerms {
+		return
+	}
+	h.terms, h.sentAt = terms, c.now
+	for _, client := range c.clients {
+		c.tell(client, &pb.ToClient{Terms: terms})
+	}
+}
+
+// reservedHosts sums up those that serve baseline, or is nil if the cell reaches none.
+func (c *Cell) reservedHosts() *governor.Hosts {
+	var all governor.Hosts
+	var cores float64
+	for _, h := range c.hosts {
+		if !h.Opportunistic && h.open && !h.silent {
+			own := float64(max(h.Cores, 1))
+			all.Stolen, all.Squeezed, cores = all.Stolen+own*h.starved.Stolen, all.Squeezed || h.starved.Squeezed, cores+own
+		}
+	}
+	if cores == 0 {
+		return nil
+	}
+	all.Stolen /= cores
+	return &all
+}

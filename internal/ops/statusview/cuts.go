@@ -1,0 +1,22 @@
+package statusview
+
+import (
+	"fmt"
+
+	"github.com/lanternfeed/ebb/internal/control/governor"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+const cutsShown = 10
+
+// cuts says where the governor holds plans back, and why.
+func cuts(p *pb.PolicyStatus) (notes []Note) {
+	all := p.GetCuts()
+	for _, c := range all[:min(len(all), cutsShown)] {
+		notes = append(notes, Note{Bad, Printable(fmt.Sprintf("The governor holds %s back %s", c.GetPlan(), governor.Describe(c)))})
+	}
+	if len(all) > cutsShown {
+		notes = append(notes, Note{Bad, fmt.Sprintf("`ebb status --json` lists %d more cuts.", len(all)-cutsShown)})
+	}
+	return notes
+}
