@@ -89,12 +89,14 @@ func (p *plan) seatsOfRole(o *scenario.Occurrence, r scenario.Role, lead leaders
 	case r == scenario.OneRelay && lead != nil:
 		return anyOne(group)
 	case r == scenario.OneDispatcher && lead != nil:
+		cell := (o.Index + o.Round) % len(p.fleet.Cells)
+		group = slices.DeleteFunc(group, func(s *seat) bool { return s.Zone != p.fleet.Cells[cell].Zone })
 		var addrs []string
 		for _, s := range group {
 			addrs = append(addrs, s.Addr)
 		}
 		// The relay that a cell uses while all are up.
-		first := place.Rank(node.CellName(p.fleet, (o.Index+o.Round)%len(p.fleet.Cells)), addrs)[0]
+		first := place.Rank(node.CellName(p.fleet, cell), addrs)[0]
 		return group[slices.Index(addrs, first):][:1]
 	case r == scenario.ValueStoreFollower && known:
 		return anyOne(slices.DeleteFunc(group, leads))
