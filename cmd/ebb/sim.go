@@ -129,6 +129,11 @@ func (c *labSimCmd) Run(ctx context.Context, out *console) error {
 		return badInput(err)
 	}
 	if os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") == "" {
+		hosts := 0
+		for _, o := range all {
+			hosts += o.Scenario.Defaults(o.Shape).Hosts
+		}
+		useHugePages(min(hosts, mostHugeHosts) * heapPerHost)
 		defer paceCollector(ctx)()
 	}
 	if len(all) > 1 {

@@ -17,6 +17,9 @@ const (
 	leastGCPercent, mostGCPercent = 40, 800
 )
 
+// A pair of runs needs at least heapPerHost, so to ask for that much at once costs no memory.
+const heapPerHost, mostHugeHosts = 1 << 20, 2000
+
 // paceCollector keeps garbage near simGarbage until it is stopped.
 func paceCollector(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
