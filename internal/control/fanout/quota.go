@@ -19,8 +19,10 @@ type Quota struct {
 	lease   renew.GateLease
 	buckets lease.Buckets
 	running int
-	draws   meter.Gate
-	stores  []*ebbv1.StoreReport
+	// unsliced is set under a leader of 0.3, which gives relays no slices. The gates' own then enforce the caps.
+	unsliced bool
+	draws    meter.Gate
+	stores   []*ebbv1.StoreReport
 }
 
 // Quota returns the same one for the relay's whole life.
@@ -30,10 +32,10 @@ func (r *Relay) Quota() *Quota { return &r.quota }
 func (q *Quota) Begin(now mono.Time, draws []*ebbv1.Draw) ebbv1.Verdict {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.lease.Left(now) == 0 || q.lease.Grant().Share == 0 {
+	if !q.unsliced && (q.lease.Left(now) == 0 || q.lease.Grant().Share == 0) {
 		return ebbv1.Verdict_VERDICT_BUSY
 	}
-	if slices.ContainsFunc(draws, func(d *ebbv1.Draw) bool { return !q.buckets.Has(now, d.Cap, d.Amount) }) {
+	if !q.unsliced && slices.ContainsFunc(draws, func(d *ebbv1.Draw) bool { return !q.buckets.Has(now, d.Cap, d.Amount) }) {
 		for _, d := range draws {
 			q.draws.Drawn(d.Cap, d.Amount, 0)
 		}
@@ -83,6 +85,7 @@ func (q *Quota) claim(now mono.Time, span time.Duration, into *meter.Merger) *eb
 func (q *Quota) apply(now mono.Time, g *ebbv1.RelayGrant) (urgent bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	q.unsliced = g.GetOwnAllowance() == nil
 	worked := q.lease.Grant().Share > 0
 	if renewed, _ := q.lease.Apply(now, &ebbv1.PeerGrant{Offer: g.GetOffer(), Allowance: g.GetOwnAllowance()}); renewed {
 		q.buckets.Set(now, q.lease.Grant())
