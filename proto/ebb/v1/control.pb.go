@@ -1646,8 +1646,10 @@ type RelayRequest struct {
 	// The relay's own claim to slices of the caps, from which its dispatcher admits plans. Its gate, pool and shard are not set.
 	OwnClaim *GateClaim `protobuf:"bytes,20,opt,name=own_claim,json=ownClaim,proto3" json:"own_claim,omitempty"`
 	// The relay's own zone, and its clients by zone.
-	Zone          string        `protobuf:"bytes,30,opt,name=zone,proto3" json:"zone,omitempty"`
-	Zones         []*ZoneDemand `protobuf:"bytes,31,rep,name=zones,proto3" json:"zones,omitempty"`
+	Zone  string        `protobuf:"bytes,30,opt,name=zone,proto3" json:"zone,omitempty"`
+	Zones []*ZoneDemand `protobuf:"bytes,31,rep,name=zones,proto3" json:"zones,omitempty"`
+	// The cores that its dispatching should take, going by the calls and bytes that it passes.
+	Load          float32 `protobuf:"fixed32,32,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1773,6 +1775,13 @@ func (x *RelayRequest) GetZones() []*ZoneDemand {
 	return nil
 }
 
+func (x *RelayRequest) GetLoad() float32 {
+	if x != nil {
+		return x.Load
+	}
+	return 0
+}
+
 type RelayGrant struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Offer       *LeaseOffer            `protobuf:"bytes,1,opt,name=offer,proto3" json:"offer,omitempty"`
@@ -1788,7 +1797,9 @@ type RelayGrant struct {
 	// The answer to own_claim.
 	OwnAllowance *GateAllowance `protobuf:"bytes,20,opt,name=own_allowance,json=ownAllowance,proto3" json:"own_allowance,omitempty"`
 	// One for each zone that has cells. cell_plan is for the cells of no zone.
-	ZonePlans     []*CellPlan `protobuf:"bytes,30,rep,name=zone_plans,json=zonePlans,proto3" json:"zone_plans,omitempty"`
+	ZonePlans []*CellPlan `protobuf:"bytes,30,rep,name=zone_plans,json=zonePlans,proto3" json:"zone_plans,omitempty"`
+	// The mean load of the relays in this relay's zone.
+	MeanLoad      float32 `protobuf:"fixed32,31,opt,name=mean_load,json=meanLoad,proto3" json:"mean_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1893,6 +1904,13 @@ func (x *RelayGrant) GetZonePlans() []*CellPlan {
 	return nil
 }
 
+func (x *RelayGrant) GetMeanLoad() float32 {
+	if x != nil {
+		return x.MeanLoad
+	}
+	return 0
+}
+
 // CellPlan is what a relay needs to spread its clients over the formed cells.
 type CellPlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1963,8 +1981,10 @@ type ZoneDemand struct {
 	// The clients that state the zone.
 	Clients uint32 `protobuf:"varint,2,opt,name=clients,proto3" json:"clients,omitempty"`
 	// The clients that are in its formed cells, and their requests a second by cell.
-	Placed        uint32    `protobuf:"varint,3,opt,name=placed,proto3" json:"placed,omitempty"`
-	Demand        []float32 `protobuf:"fixed32,4,rep,packed,name=demand,proto3" json:"demand,omitempty"`
+	Placed uint32    `protobuf:"varint,3,opt,name=placed,proto3" json:"placed,omitempty"`
+	Demand []float32 `protobuf:"fixed32,4,rep,packed,name=demand,proto3" json:"demand,omitempty"`
+	// The part of the relay's load that is for the zone's formed cells.
+	Load          float32 `protobuf:"fixed32,5,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2025,6 +2045,13 @@ func (x *ZoneDemand) GetDemand() []float32 {
 		return x.Demand
 	}
 	return nil
+}
+
+func (x *ZoneDemand) GetLoad() float32 {
+	if x != nil {
+		return x.Load
+	}
+	return 0
 }
 
 var File_ebb_v1_control_proto protoreflect.FileDescriptor
@@ -2173,7 +2200,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x04held\x18\b \x03(\tR\x04held\"4\n" +
 	"\bStanding\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04cuts\x18\x02 \x01(\x04R\x04cuts\"\xb3\x03\n" +
+	"\x04cuts\x18\x02 \x01(\x04R\x04cuts\"\xc7\x03\n" +
 	"\fRelayRequest\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x04R\arequest\x12&\n" +
 	"\x06report\x18\x02 \x01(\v2\x0e.ebb.v1.ReportR\x06report\x12)\n" +
@@ -2189,7 +2216,8 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	" \x01(\x03R\fsteadyUnixMs\x12.\n" +
 	"\town_claim\x18\x14 \x01(\v2\x11.ebb.v1.GateClaimR\bownClaim\x12\x12\n" +
 	"\x04zone\x18\x1e \x01(\tR\x04zone\x12(\n" +
-	"\x05zones\x18\x1f \x03(\v2\x12.ebb.v1.ZoneDemandR\x05zones\"\x90\x03\n" +
+	"\x05zones\x18\x1f \x03(\v2\x12.ebb.v1.ZoneDemandR\x05zones\x12\x12\n" +
+	"\x04load\x18  \x01(\x02R\x04load\"\xad\x03\n" +
 	"\n" +
 	"RelayGrant\x12(\n" +
 	"\x05offer\x18\x01 \x01(\v2\x12.ebb.v1.LeaseOfferR\x05offer\x12!\n" +
@@ -2204,18 +2232,20 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\tcell_plan\x18\b \x01(\v2\x10.ebb.v1.CellPlanR\bcellPlan\x12:\n" +
 	"\rown_allowance\x18\x14 \x01(\v2\x15.ebb.v1.GateAllowanceR\fownAllowance\x12/\n" +
 	"\n" +
-	"zone_plans\x18\x1e \x03(\v2\x10.ebb.v1.CellPlanR\tzonePlansB\b\n" +
+	"zone_plans\x18\x1e \x03(\v2\x10.ebb.v1.CellPlanR\tzonePlans\x12\x1b\n" +
+	"\tmean_load\x18\x1f \x01(\x02R\bmeanLoadB\b\n" +
 	"\x06_terms\"_\n" +
 	"\bCellPlan\x12\x1a\n" +
 	"\bcapacity\x18\x01 \x03(\x02R\bcapacity\x12#\n" +
 	"\rothers_demand\x18\x02 \x03(\x02R\fothersDemand\x12\x12\n" +
-	"\x04zone\x18\x03 \x01(\tR\x04zone\"j\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\"~\n" +
 	"\n" +
 	"ZoneDemand\x12\x12\n" +
 	"\x04zone\x18\x01 \x01(\tR\x04zone\x12\x18\n" +
 	"\aclients\x18\x02 \x01(\rR\aclients\x12\x16\n" +
 	"\x06placed\x18\x03 \x01(\rR\x06placed\x12\x16\n" +
-	"\x06demand\x18\x04 \x03(\x02R\x06demand*\xab\x02\n" +
+	"\x06demand\x18\x04 \x03(\x02R\x06demand\x12\x12\n" +
+	"\x04load\x18\x05 \x01(\x02R\x04load*\xab\x02\n" +
 	"\tPeerFrame\x12\x1a\n" +
 	"\x16PEER_FRAME_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10PEER_FRAME_HELLO\x10\x01\x12\x16\n" +
