@@ -517,8 +517,12 @@ type Estimate struct {
 	// The records alone, with no prior, do not show a gain.
 	Unproven bool `protobuf:"varint,20,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	// With BIAS_UNEVEN: the records show a gain, or harm, whatever the outcomes were that one arm lacks.
-	HelpsAnyway   bool `protobuf:"varint,21,opt,name=helps_anyway,json=helpsAnyway,proto3" json:"helps_anyway,omitempty"`
-	HarmsAnyway   bool `protobuf:"varint,22,opt,name=harms_anyway,json=harmsAnyway,proto3" json:"harms_anyway,omitempty"`
+	HelpsAnyway bool `protobuf:"varint,21,opt,name=helps_anyway,json=helpsAnyway,proto3" json:"helps_anyway,omitempty"`
+	HarmsAnyway bool `protobuf:"varint,22,opt,name=harms_anyway,json=harmsAnyway,proto3" json:"harms_anyway,omitempty"`
+	// Harm is not shown by the bound that stays valid under continuous looking, so high < 0 withdraws nothing.
+	HarmUnproven bool `protobuf:"varint,23,opt,name=harm_unproven,json=harmUnproven,proto3" json:"harm_unproven,omitempty"`
+	// The estimate shows a loss that outcomes which are still on their way may explain.
+	Premature     bool `protobuf:"varint,24,opt,name=premature,proto3" json:"premature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -689,6 +693,20 @@ func (x *Estimate) GetHelpsAnyway() bool {
 func (x *Estimate) GetHarmsAnyway() bool {
 	if x != nil {
 		return x.HarmsAnyway
+	}
+	return false
+}
+
+func (x *Estimate) GetHarmUnproven() bool {
+	if x != nil {
+		return x.HarmUnproven
+	}
+	return false
+}
+
+func (x *Estimate) GetPremature() bool {
+	if x != nil {
+		return x.Premature
 	}
 	return false
 }
@@ -1569,7 +1587,7 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\x0fmissing_is_zero\x18\x01 \x01(\bR\rmissingIsZero\"`\n" +
 	"\tEstimates\x12.\n" +
 	"\testimates\x18\x01 \x03(\v2\x10.ebb.v1.EstimateR\testimates\x12#\n" +
-	"\rpruned_before\x18\x02 \x01(\x03R\fprunedBefore\"\x9d\x04\n" +
+	"\rpruned_before\x18\x02 \x01(\x03R\fprunedBefore\"\xe0\x04\n" +
 	"\bEstimate\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\tR\asegment\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\tR\x04plan\x12\x18\n" +
@@ -1592,7 +1610,9 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\asuspect\x18\x13 \x01(\bR\asuspect\x12\x1a\n" +
 	"\bunproven\x18\x14 \x01(\bR\bunproven\x12!\n" +
 	"\fhelps_anyway\x18\x15 \x01(\bR\vhelpsAnyway\x12!\n" +
-	"\fharms_anyway\x18\x16 \x01(\bR\vharmsAnywayJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"p\n" +
+	"\fharms_anyway\x18\x16 \x01(\bR\vharmsAnyway\x12#\n" +
+	"\rharm_unproven\x18\x17 \x01(\bR\fharmUnproven\x12\x1c\n" +
+	"\tpremature\x18\x18 \x01(\bR\tprematureJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"p\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06merged\x18\x01 \x01(\bR\x06merged\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x14\n" +
