@@ -37,7 +37,10 @@ func TestAFileThatAppearsMeanwhileIsKept(t *testing.T) {
 func TestSpacesInAListOfServersAreIgnored(t *testing.T) {
 	t.Parallel()
 	var stderr strings.Builder
-	if code := run(t.Context(), []string{"ledger", "--server", " 127.0.0.1:1, " + startLedger(t) + " ,"}, io.Discard, &stderr); code != 0 {
+	var id strings.Builder
+	addr := startLedger(t)
+	run(t.Context(), []string{"id", "--server", addr}, &id, &stderr)
+	if code := run(t.Context(), []string{"ledger", "--cluster", id.String(), "--server", " 127.0.0.1:1, " + addr + " ,"}, io.Discard, &stderr); code != 0 {
 		t.Errorf("exit status %d: %s", code, &stderr)
 	}
 }

@@ -44,6 +44,7 @@ func TestAListOfAddressesStandsOnlyForAClusterThatHasHadThemAll(t *testing.T) {
 		"the stranger has most of the addresses": {map[string]Claim{"a": claim(other, "abx", ""), "b": claim(other, "abx", "")}, nobody},
 		"both have had them all":                 {map[string]Claim{"a": claim(other, "axy", "bc"), "b": claim(own, "bcd", "a")}, nobody},
 		"nobody remembers the retired address":   {map[string]Claim{"a": claim(other, "a", ""), "b": claim(own, "bcd", "")}, nobody},
+		"only a stranger's empty server answers": {map[string]Claim{"a": {Present: []string{"a", "x", "y"}}}, nobody},
 		"nobody answers":                         {nil, nobody},
 	} {
 		id, _, err := Sole(t.Context(), []string{"a", "b", "c"}, func(_ context.Context, addr string) (Claim, error) {

@@ -25,7 +25,7 @@ type Claim struct {
 
 // Sole is the rule for a process that has not been told its cluster's id. It returns the one cluster that has, or has had,
 // every one of addrs, and the address that spoke for it. An address that answers and belongs to no cluster is left out.
-// If all that answer are like that, the id is zero. Ask must return once its context ends.
+// If all that answer are like that, and they name the others, the id is zero. Ask must return once its context ends.
 func Sole(ctx context.Context, addrs []string, ask func(context.Context, string) (Claim, error)) (id ID, from string, err error) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
@@ -49,7 +49,7 @@ func Sole(ctx context.Context, addrs []string, ask func(context.Context, string)
 	if found := heard.covering(addrs, true); len(found) == 1 {
 		return found[0].ID, found[0].addr, nil
 	}
-	return heard.undecided()
+	return heard.undecided(addrs)
 }
 
 type answer struct {
@@ -80,16 +80,21 @@ func (heard answers) covering(addrs []string, withFormer bool) (found answers) {
 				covered = append(covered, a.addr)
 			}
 		}
-		if !slices.ContainsFunc(addrs, func(addr string) bool { return !slices.Contains(covered, addr) }) {
+		if includes(covered, addrs) {
 			found = append(found, candidate)
 		}
 	}
 	return found
 }
 
-func (heard answers) undecided() (id ID, from string, err error) {
+func includes(list, addrs []string) bool {
+	return !slices.ContainsFunc(addrs, func(addr string) bool { return !slices.Contains(list, addr) })
+}
+
+func (heard answers) undecided(addrs []string) (id ID, from string, err error) {
 	slices.SortFunc(heard, func(a, b answer) int { return cmp.Compare(a.addr, b.addr) })
 	var lines strings.Builder
+	var named []string // by the servers that belong to no cluster
 	for _, a := range heard {
 		switch {
 		case a.err != nil:
@@ -98,10 +103,11 @@ func (heard answers) undecided() (id ID, from string, err error) {
 			fmt.Fprintf(&lines, "\n  %s: belongs to %v", a.addr, a.ID)
 			err = ErrAmbiguous
 		default:
-			from = cmp.Or(from, a.addr)
+			fmt.Fprintf(&lines, "\n  %s: belongs to no cluster", a.addr)
+			from, named = cmp.Or(from, a.addr), append(append(named, a.addr), a.Present...)
 		}
 	}
-	if err == nil && from != "" {
+	if err == nil && includes(named, addrs) {
 		return ID{}, from, nil
 	}
 	return ID{}, "", fmt.Errorf("%w:%s", cmp.Or(err, errors.New("none of its servers answers")), lines.String())
