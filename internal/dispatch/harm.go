@@ -25,6 +25,7 @@ type harm struct {
 	inbox *meter.Merger
 	// scope is nil until a client has reported.
 	scope     *governor.Scope
+	tails     tails
 	steppedAt mono.Time
 	// terms were sent to every client at sentAt.
 	terms  *pb.CellTerms
@@ -37,7 +38,7 @@ func (c *Cell) hearBaselines(r *pb.ClientReport) {
 		return
 	}
 	if c.harm.scope == nil {
-		c.harm = harm{inbox: meter.NewMerger(0), scope: governor.NewScope(harmLag), steppedAt: c.now}
+		c.harm = harm{inbox: meter.NewMerger(0), scope: governor.NewScope(harmLag), tails: tails{}, steppedAt: c.now}
 	}
 	c.harm.inbox.AddClient(r)
 }
@@ -53,7 +54,7 @@ func (c *Cell) govern() {
 	endpoints := h.inbox.Drain().GetClients().GetEndpoints()
 	h.scope.Advance(governor.Step{Elapsed: elapsed, Covered: elapsed, Endpoints: endpoints, Hosts: c.reservedHosts()})
 
-	terms := &pb.CellTerms{Cuts: h.scope.Cuts(), Troubled: h.scope.Troubled()}
+	terms := &pb.CellTerms{Cuts: h.scope.Cuts(), Troubled: h.scope.Troubled(), Cutoffs: h.tails.learn(c.now, endpoints)}
 	for _, cut := range terms.Cuts {
 		cut.Cell, cut.Local = c.cfg.Name, true
 	}

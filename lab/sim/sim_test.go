@@ -322,7 +322,7 @@ func TestFormedCellsHarvestAsMuchAsSetOnes(t *testing.T) {
 func TestAnInterleavedRunAttemptsAsMuchInItsOnSeconds(t *testing.T) {
 	slowtest.Sweep(t)
 	t.Parallel()
-	s := parse(t, "duration_s: 138\nwarmup_s: 120") // The safe start takes longer in some runs than in others.
+	s := parse(t, "duration_s: 30\nwarmup_s: 12")
 	ordinary, interleaved := mustRun(t, Options{Scenario: s, Shape: small}), mustRun(t, Options{Scenario: s, Shape: small, Interleave: true})
 	mustPass(t, interleaved)
 	if ordinary.Attempted < 0.4 || interleaved.Attempted < 0.9*ordinary.Attempted || !interleaved.P99Ratio.Interleaved.Known() {

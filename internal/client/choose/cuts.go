@@ -63,6 +63,16 @@ func (c *Chooser) SetCell(now mono.Time, terms *pb.CellTerms) {
 	}
 }
 
+// cutoff is the longest that keeps the latency promise in the cell, or 0 if that is not known.
+func (v *cellView) cutoff(endpoint string) time.Duration {
+	for _, c := range v.terms.GetCutoffs() {
+		if c.Endpoint == endpoint {
+			return time.Duration(c.SafeCutoffUs) * time.Microsecond
+		}
+	}
+	return 0
+}
+
 var noCell cellView
 
 func (c *Chooser) cellAt(now mono.Time) *cellView {

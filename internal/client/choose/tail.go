@@ -49,6 +49,7 @@ type ownTail struct {
 	// trim brings the safe cutoff under the client's own p99, if it is clearly above.
 	// While there is one, its pace is measured against its own baselines too.
 	trim       float64
+	safe       time.Duration
 	median     time.Duration
 	paceMargin float64
 	// floor is relative to pooledMedian, which is the terms'.
@@ -137,12 +138,16 @@ func (p *pace) observe(sample float64) {
 }
 
 // cut is the share that this client takes off the safe cutoff. It takes at least a
-// share of least off what its own p99 leaves. o is nil for an endpoint with no cutoff.
-func (o *ownTail) cut(least float64) float64 {
+// share of least off what its own p99 and its cell's cutoff, which may be 0, leave. o is nil for an endpoint with no cutoff.
+func (o *ownTail) cut(least float64, inCell time.Duration) float64 {
 	if o == nil {
 		return 0
 	}
-	return o.trim + (1-o.trim)*max(least, o.misses.trim(), math.Float64frombits(o.pace.cut.Load()), math.Float64frombits(o.falls.cut.Load()))
+	trim := o.trim
+	if inCell > 0 && inCell < o.safe {
+		trim = max(trim, 1-float64(inCell)/float64(o.safe))
+	}
+	return trim + (1-trim)*max(least, o.misses.trim(), math.Float64frombits(o.pace.cut.Load()), math.Float64frombits(o.falls.cut.Load()))
 }
 
 // shardTrim is what stands of a shard's trim. A whole one says only that the shard's p99 is under the last of
@@ -187,6 +192,7 @@ func (h *tailHistory) renew(e *pb.EndpointTerms) *ownTail {
 	o := &ownTail{tailHistory: h, quickTrim: 1, median: time.Duration(e.MedianUs) * time.Microsecond, paceMargin: e.PaceMargin}
 	o.floor, o.pooledMedian = h.falls.level(), o.median
 	safe := time.Duration(e.SafeCutoffUs) * time.Microsecond
+	o.safe = safe
 	if most, known := h.times.mostP99(); known && most < safe {
 		o.trim = 1 - stepUnder(float64(min(most, h.times.quantile(0.99)))/float64(safe))
 		o.median, o.paceMargin = min(o.median, h.times.quantile(0.5)), PaceMargin(h.times.quantile)

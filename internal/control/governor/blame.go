@@ -123,7 +123,11 @@ func (s *Scope) judge(g *signal) {
 	}
 	for _, w := range v.guilty {
 		w.cause, w.evidence, w.treated, w.heldOut = g, g.describe(p.peak), sample{}, sample{}
-		w.convict(v.share, ramp, shows)
+		if g.kind == starvation && p.peak.mean() <= squeezeLoss/2 {
+			w.suspend(ramp, shows)
+		} else {
+			w.convict(v.share, ramp, shows)
+		}
 	}
 	if g.endProbe(cost); len(v.guilty) > 0 {
 		g.blamed, g.excuse = p.peak, excuse{}

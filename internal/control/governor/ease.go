@@ -40,14 +40,13 @@ type trend struct {
 }
 
 // observe takes a step. growing says that some plan of the scope is growing.
-func (t *trend) observe(elapsed time.Duration, step sample, clientSeconds float64, growing bool) {
+func (t *trend) observe(elapsed time.Duration, step, load sample, growing bool) {
 	if t.age += elapsed; t.age <= partialStart {
 		return
 	}
 	if t.earlier.span() >= earlierSpan && growing && step.mean() > t.latest.mean()+stallFrom {
-		step, clientSeconds = sample{}, 0
+		step, load = sample{}, sample{}
 	}
-	load := sample{count: step.count, seconds: clientSeconds}
 	t.latest, t.latestLoad = t.latest.then(step, trendMemory), t.latestLoad.times(fade(step.span(), trendMemory)).plus(load)
 	if !growing || t.earlier.span() < earlierSpan || t.latest.mean() < t.earlier.mean()-coldStart {
 		t.earlier, t.earlierLoad = t.earlier.then(step, 2*earlierSpan), t.earlierLoad.times(fade(step.span(), 2*earlierSpan)).plus(load)

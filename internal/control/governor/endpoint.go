@@ -27,10 +27,10 @@ func newEndpoint(name string) *endpoint {
 	return &endpoint{name: name, unhandled: cellsVerdictLasts, signals: [...]*signal{newSignal(latency, name), newSignal(failures, name)}}
 }
 
-// observe returns the step's samples, by kind. They leave out cells that are dealing with trouble of their own, unless many are.
-func (e *endpoint) observe(elapsed time.Duration, seconds float64, lag time.Duration) [2]sample {
+// observe returns the step's samples, by kind, and its number of requests. The samples leave out cells that are dealing with trouble of their own, unless many are.
+func (e *endpoint) observe(elapsed time.Duration, seconds float64, lag time.Duration) (levels [2]sample, all float64) {
 	times, failed := timesOf(e.step.GetBaseline(), seconds), float64(e.step.GetFailed())
-	all := times.count + failed
+	all = times.count + failed
 	if e.unused += elapsed; all > 0 {
 		e.unused = 0
 	}
@@ -44,7 +44,7 @@ func (e *endpoint) observe(elapsed time.Duration, seconds float64, lag time.Dura
 	} else if local.count <= times.count {
 		times, failed = times.plus(sample{-local.count, -local.sum, -local.squares, 0}), failed-localFailed
 	}
-	return [...]sample{times, shareSample(failed, times.count+failed, seconds)}
+	return [...]sample{times, shareSample(failed, times.count+failed, seconds)}, all
 }
 
 // leftToCells reports whether a spell needs no probe of the whole fleet, since many cells have seen it and probe by themselves.

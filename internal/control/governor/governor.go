@@ -43,6 +43,8 @@ type governor struct {
 	strikes int
 	// left is what remains of a rest, or of the watch for a relapse after a return.
 	left time.Duration
+	// watch is set if the plan is to return after its rest, and be watched for so long.
+	watch time.Duration
 	// ramp is how long a return takes, and climb how long growth takes to add the harmful rate.
 	ramp, climb time.Duration
 	// idle is for how long too few requests have wanted the plan for it to move.
@@ -81,7 +83,7 @@ func (g *governor) endProbe() { g.probes-- }
 
 // retry brings the plan back quickly, to see whether trouble that takes some time to show comes back too.
 func (g *governor) retry(ramp, shows time.Duration) {
-	g.state, g.limit, g.strikes, g.idle = returning, 0, 0, 0
+	g.state, g.limit, g.strikes, g.idle, g.watch = returning, 0, 0, 0, 0
 	g.ramp, g.left = ramp, shows
 }
 
@@ -94,8 +96,14 @@ func (g *governor) convict(share float64, ramp, shows time.Duration) {
 		g.limit = 0
 	}
 	doublings := min(g.strikes, mostDoublings)
-	g.state, g.strikes, g.idle = resting, g.strikes+1, 0
+	g.state, g.strikes, g.idle, g.watch = resting, g.strikes+1, 0, 0
 	g.left, g.ramp, g.climb = firstRest<<doublings, ramp, max(firstClimb, climbShows*shows)<<doublings
+}
+
+// suspend is convict for harm that gates limit by themselves, and that seldom lasts. The plan keeps a little, and then returns at once.
+func (g *governor) suspend(ramp, shows time.Duration) {
+	g.retry(ramp, shows)
+	g.state, g.limit, g.left, g.watch = resting, g.whole*shortShare, shortRest, shows
 }
 
 // advance lets time pass. Only time in which enough requests want the plan shows anything, and raises its limit.
@@ -106,7 +114,9 @@ func (g *governor) advance(elapsed time.Duration, wanted bool) {
 	switch {
 	case g.probes > 0 || g.state == free:
 	case g.state == resting:
-		if g.left = max(g.left-elapsed, 0); g.left == 0 {
+		if g.left = max(g.left-elapsed, 0); g.left == 0 && g.watch > 0 {
+			g.state, g.left = returning, g.watch
+		} else if g.left == 0 {
 			g.state, g.idle = growing, turnLasts
 		}
 	case !wanted:
@@ -126,6 +136,9 @@ func (g *governor) advance(elapsed time.Duration, wanted bool) {
 		}
 	}
 }
+
+// backOff ends a turn of growth at a hint of the harm, before it is clear enough for a probe.
+func (g *governor) backOff() { g.state, g.limit, g.left = resting, g.limit*retreatShare, firstRest }
 
 // wait keeps a plan that would grow where it is, while another has its turn.
 func (g *governor) wait() { g.idle = turnLasts }

@@ -60,8 +60,10 @@ func (s *Scope) Advance(step Step) (urgent bool) {
 		}
 	}
 	for _, e := range s.endpoints {
-		levels := e.observe(elapsed, seconds, s.lag)
-		e.trend.observe(elapsed, levels[latency], step.ClientSeconds, slices.ContainsFunc(s.works, func(w *work) bool { return w.at == e && slices.Contains(step.Growing, w.plan) }))
+		levels, requests := e.observe(elapsed, seconds, s.lag)
+		e.trend.observe(elapsed, levels[latency], sample{count: requests, seconds: step.ClientSeconds}, slices.ContainsFunc(s.works, func(w *work) bool {
+			return w.at == e && (w.state == growing || slices.Contains(step.Growing, w.plan))
+		}))
 		for k, g := range e.signals {
 			observe(e, g, levels[k])
 		}
@@ -141,9 +143,12 @@ func (s *Scope) raise(elapsed time.Duration, seconds float64) {
 		hasTurn := func(other *work) bool {
 			return other != w && other.cause == w.cause && other.state == growing && other.rising()
 		}
-		if w.state == growing && !w.rising() && slices.ContainsFunc(s.works, hasTurn) {
+		switch {
+		case w.state == growing && !w.rising() && slices.ContainsFunc(s.works, hasTurn):
 			w.wait()
-		} else {
+		case w.state == growing && w.rising() && w.probes == 0 && w.at.trend.ease(typicalBusy) <= backOffEase:
+			w.backOff()
+		default:
 			w.advance(elapsed, w.wanted(seconds))
 		}
 	}

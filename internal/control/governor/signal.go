@@ -239,7 +239,7 @@ func (s *signal) describe(trouble sample) string {
 		return fmt.Sprintf("A typical baseline of endpoint %q took %.1f ms, up from %.1f ms.", s.endpoint, 1e3*math.Exp(now), 1e3*math.Exp(was))
 	case s.kind == failures:
 		return fmt.Sprintf("%.1f%% of the baselines of endpoint %q failed, up from %.1f%%.", 100*now, s.endpoint, 100*was)
-	case now >= squeezeLoss:
+	case now > squeezeLoss/2:
 		return "A nearly full host lost the last of its CPU to other processes, interrupts or a hypervisor."
 	}
 	return fmt.Sprintf("Hypervisors took %.1f%% of reserved hosts' CPU.", 100*now)

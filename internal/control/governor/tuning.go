@@ -81,10 +81,14 @@ const (
 	// A plan returns over returnLags, so that a relapse is caught on the way.
 	returnLags = 2
 	// A cut leaves retreatShare of the rate that did harm. Under leastShare of the whole it leaves nothing, so that the next spell can clear the plan.
-	retreatShare, leastShare = 0.33, 0.125
+	retreatShare, leastShare = 0.25, 0.125
 	// A plan rests for firstRest, and then takes firstClimb to add the harmful rate, or climbShows
 	// times what the trouble took to show. Each strike doubles both, up to mostDoublings times.
 	firstRest, firstClimb, climbShows, mostDoublings = 20 * time.Second, 20 * time.Second, 4, 4
+	// A cut for stolen time lasts only shortRest, and leaves shortShare, which adds under stolenBy to a loss of 13%.
+	shortRest, shortShare = 15 * time.Second, 0.15
+	// Growth after a cut ends where its ease would be backOffEase, on hosts that are typicalBusy.
+	backOffEase, typicalBusy = -0.5, 0.5
 	// At clearedRatio times the rate that did harm, the harm has passed.
 	clearedRatio = 1.25
 	// A growing plan keeps its turn through turnLasts with too few requests. Its cut ends after liftAfter of that, which outlasts a job that runs each minute.

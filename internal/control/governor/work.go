@@ -48,7 +48,9 @@ func (w *work) observe(elapsed time.Duration, seconds float64, lag time.Duration
 func (w *work) active() bool { return w.unused < workMemory || w.state != free || w.probes > 0 }
 
 // grew reports whether the plan runs clearly more often than it did a moment ago.
-func (w *work) grew() bool { return w.latest.rate() > grewRatio*w.recent.rate() }
+func (w *work) grew() bool {
+	return ratio(w.latest.count-alarmSigmas*math.Sqrt(w.latest.count), w.latest.seconds) > grewRatio*w.recent.rate()
+}
 
 // suffers reports whether clearly more of the plan's attempts are late or fail, as they do if it waits for something that it has filled.
 func (w *work) suffers() bool {
