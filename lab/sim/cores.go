@@ -52,7 +52,7 @@ func (c *cores) start(t *task) {
 		t.speed *= 1 - yieldCost
 	}
 	if len(c.free) == 0 {
-		c.free = append(c.free, 0) // The scheduler may start one job just before it pauses another.
+		c.free = append(c.free, len(c.running)) // The scheduler may start one job just before it pauses another.
 	}
 	last := len(c.free) - 1
 	t.core, c.free = c.free[last], c.free[:last]

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternfeed/ebb/lab/scenario"
 	"github.com/lanternfeed/ebb/lab/trace"
 	"github.com/lanternfeed/ebb/lanternfeed"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // request is one call of ebb.Do, with Lanternfeed's baseline in it.
@@ -20,6 +21,8 @@ type request struct {
 	hints    [len(scenario.ExtraPlans)]choose.Hint
 	decision choose.Decision
 	attempt  *attempt
+	// dropped is the first choice, if work on it had begun when it gave way.
+	dropped scenario.Plan
 
 	// other is nil for one of Lanternfeed's requests.
 	other *scenario.OtherService
@@ -88,7 +91,9 @@ func (r *request) pursue() {
 func (r *request) ended(a *attempt) {
 	c := r.client
 	if a.place.Follow(c.now, c.chooser, &r.input, c.rand.Uint64(), &r.decision) {
-		r.attempt = nil
+		if r.attempt = nil; a.place.Verdict == pb.Verdict_VERDICT_SWITCH {
+			r.dropped = a.plan
+		}
 		place.Vet(&r.decision, c.line())
 		r.pursue()
 	}
@@ -137,7 +142,14 @@ func (r *request) settle() {
 	if a != nil {
 		ending = a.ending
 	}
+	gaveWay := r.dropped != scenario.Baseline && (d.Plan == nil || ending == choose.Refused)
+	if gaveWay {
+		d.About, ending = r.dropped.String(), choose.Late
+	}
 	row := r.finish(ending)
+	if gaveWay {
+		row.Plan = r.dropped
+	}
 	if ending == choose.Enhanced {
 		served = a.plan
 		row.Label, row.TrueValue = raw.Enhanced, c.cell.trace.TrueValues(&r.Request)[served]
