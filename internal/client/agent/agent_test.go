@@ -110,7 +110,7 @@ func call(id, scope int64, method string) frame {
 }
 
 func returned(scope, unfinished int64, err error) frame {
-	return newFrame(returnFrame, scope).int(unfinished).error(err)
+	return newFrame(returnFrame, scope).int(unfinished).error(err).int(0)
 }
 
 // plan begins a request, and returns its plan's scope.
@@ -174,6 +174,15 @@ func TestOnlyAWholePlanIsServed(t *testing.T) {
 		plan(a.plan(int64(i)))
 		a.wantResult("failed")
 	}
+}
+
+func TestAPlanThatRanOutOfTimeInTheApplicationHasNotFailed(t *testing.T) {
+	sdk := ebbtest.Enhanced(t, "heavy", echo{})
+	a := connect(t, start(t, sdk))
+	a.send(newFrame(returnFrame, a.plan(1)).int(1).error(errPlanOver).int(1))
+	a.plan(2) // and no verdict on the first
+	a.send(end(1, servedBaseline))
+	awaitCounted(t, sdk, "late")
 }
 
 func TestAPlanMayReturnRightBehindItsParts(t *testing.T) {

@@ -38,6 +38,7 @@ type scope struct {
 
 type ending struct {
 	err    error
+	late   bool // the application has seen the cutoff pass, which it does a little sooner
 	splits []chan struct{}
 }
 
@@ -52,6 +53,10 @@ func (s *session) runScope(ctx context.Context, linger time.Duration, order func
 	}
 	select {
 	case e := <-sc.returned:
+		if e.late { // It is no failure, and no gate's fault.
+			<-ctx.Done()
+			return none, ctx.Err()
+		}
 		if e.err == nil {
 			for _, split := range e.splits {
 				<-split
@@ -83,7 +88,7 @@ func (s *session) ownScope(id int64) *scope {
 }
 
 func (s *session) returned(id int64, in *reader) {
-	sc, unfinished, err := s.ownScope(id), in.int(), in.error()
+	sc, unfinished, err, late := s.ownScope(id), in.int(), in.error(), in.int() != 0
 	if sc == nil || in.err != nil {
 		return
 	}
@@ -91,7 +96,7 @@ func (s *session) returned(id int64, in *reader) {
 		err = failure.ErrUnfinished
 	}
 	select {
-	case sc.returned <- ending{err, slices.Clone(sc.splits)}:
+	case sc.returned <- ending{err, late, slices.Clone(sc.splits)}:
 	default:
 	}
 }

@@ -2,7 +2,9 @@ package front
 
 import (
 	"bufio"
+	"bytes"
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"math"
@@ -80,23 +82,48 @@ func (h *http1) tunnel(w http.ResponseWriter, r *http.Request) {
 	}
 	defer backend.Close()
 	defer context.AfterFunc(h.ctx, func() { backend.Close() })()
+	granted := make(chan bool, 1)
 	var up sync.WaitGroup
 	defer up.Wait()
 	up.Go(func() {
 		_, _ = backend.Write(requestHead(r, h.Backend, isEbbHeader))
-		_, err := io.Copy(backend, early.Reader)
-		conduit.PassEnd(backend.Conn, err == nil)
+		_, err := io.Copy(&untilGranted{to: backend, granted: granted}, early.Reader)
+		conduit.PassEnd(backend.Conn, err == nil || errors.Is(err, io.ErrClosedPipe))
 	})
 	if grants(backend.in, r) {
+		granted <- true
 		_, err = io.Copy(caller, backend.in)
 	} else {
 		err = passDeclined(caller, backend.in, r)
+		granted <- false
 	}
 	if err == nil {
 		err = io.EOF
 	}
 	h.caller.passLast(err)
 	h.inHand.close()
+}
+
+// untilGranted passes on the bytes that a caller sends ahead of an upgrade's answer, since the backend may be waiting for
+// them. What looks like another request waits for that answer, and is not sent if the upgrade is declined.
+type untilGranted struct {
+	to      io.Writer
+	granted <-chan bool // nil once it has said yes
+	recent  []byte
+}
+
+func (u *untilGranted) Write(p []byte) (int, error) {
+	const mark = " HTTP/1."
+	if u.granted != nil {
+		u.recent = append(u.recent[max(0, len(u.recent)-len(mark)):], p...)
+		if len(u.granted) > 0 || bytes.Contains(u.recent, []byte(mark)) {
+			if !<-u.granted {
+				return 0, io.ErrClosedPipe
+			}
+			u.granted = nil
+		}
+	}
+	return u.to.Write(p)
 }
 
 // grants reports whether the next answer begins another protocol. It consumes nothing.

@@ -2,6 +2,7 @@ package front
 
 import (
 	"io"
+	"net"
 	"strings"
 	"testing"
 
@@ -29,7 +30,7 @@ func TestAnotherProtocolsFirstBytesWaitForNoLine(t *testing.T) {
 func TestBytesAheadOfAnUpgradesAnswerWaitForNothing(t *testing.T) {
 	const grant, later = "HTTP/1.1 101 OK\r\n\r\n", " HTTP/1.1\r\n"
 	for _, ask := range []string{askUpgrade, "CONNECT a:1 HTTP/1.1\r\nHost: a:1\r\n\r\n"} {
-		for _, early := range []string{"\x16hello", "hello", "SSH-2.0-x\r\n", "saw GET / HTTP/1.1\nEnd", emptyPost, emptyPost + "hello"} {
+		for _, early := range []string{"\x16hello", "hello", "SSH-2.0-x\r\n"} {
 			w := connect(t, ebbtest.Baseline(t), ask+early)
 			w.expect(t, ask+early)
 			_, _ = io.WriteString(w.server, grant)
@@ -55,4 +56,19 @@ func TestAnOfferOfHTTP2CostsNoPlan(t *testing.T) {
 	w.expect(t, emptyPost)
 	_, _ = io.WriteString(w.server, lightAnswer)
 	w.wantKept(t, "heavy:")
+}
+
+func TestARequestBehindAnUpgradeIsSentOnlyAsPartOfTheNewProtocol(t *testing.T) {
+	const grant = "HTTP/1.1 101 OK\r\n\r\n"
+	behind := strings.Replace(emptyPost, "Host", "Ebb-User: u\r\nHost", 1)
+	for _, answer := range []string{grant, lightAnswer} {
+		w := connect(t, ebbtest.Baseline(t), askUpgrade+behind)
+		_ = w.caller.(*net.TCPConn).CloseWrite()
+		w.expect(t, askUpgrade)
+		_, _ = io.WriteString(w.server, answer)
+		// Its first few bytes may go before it is known for a request.
+		if got, _ := io.ReadAll(w.server); answer == grant && string(got) != behind || answer != grant && !strings.HasPrefix("POST /predict", string(got)) {
+			t.Errorf("after %q the backend got %q", answer, got)
+		}
+	}
 }

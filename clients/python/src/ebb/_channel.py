@@ -17,7 +17,7 @@ class Method:
         self._encode: Callable[[Any], bytes] = encode or bytes
         self._decode: Callable[[bytes], Any] = decode or bytes
 
-    def _body(self, request: object, metadata: Metadata | None) -> bytes:
+    def _body(self, request: object, metadata: Metadata | None) -> list[bytes]:
         with scope_for("a stage").step():
             return call_body(self._stage, self._name, metadata, self._encode(request))
 

@@ -38,8 +38,11 @@ class Run:
         self.deadline = 0.0
         for exchange in self.exchanges.copy():
             exchange.lose()
+        self.interrupt_if_due()
+
+    def interrupt_if_due(self) -> None:
         # The store goes on with a read that is cut short, and its client would drop the connection.
-        if not self.reads:
+        if not self.deadline and not self.reads:
             interrupt, self.interrupt = self.interrupt, lambda: None
             interrupt()
 
@@ -73,7 +76,8 @@ class Scope:
     def returned(self, error: BaseException | None) -> None:
         if error is not None:
             self._blame(error)
-        self.run.session.returned(self.id, len(self._unfinished), self.run.error if error is None else error)
+        run = self.run
+        run.session.returned(self.id, len(self._unfinished), run.error, late=not run.time_left())
 
     @contextmanager
     def work(self, kind: int, name: str, clock: Callable[[], int]) -> Iterator[int]:
@@ -93,16 +97,16 @@ class Scope:
                 session.send(_wire.frame(_wire.WORKED, ident, _wire.integer(clock() - began) + _wire.failure(failure)))
 
     @contextmanager
-    def exchange(self, kind: int, body: bytes, wake: Callable[[], object]) -> Iterator["Exchange"]:
+    def exchange(self, kind: int, body: list[bytes], wake: Callable[[], object]) -> Iterator["Exchange"]:
         run = self.run
         with self.step() as ident:
-            if len(body) + 16 > _wire.MAX_FRAME:
-                raise CallError(_RESOURCE_EXHAUSTED, f"ebb: the call has {len(body)} bytes, and the limit is 4 MiB")
+            if (size := sum(map(len, body))) + 16 > _wire.MAX_FRAME:
+                raise CallError(_RESOURCE_EXHAUSTED, f"ebb: the call has {size} bytes, and the limit is 4 MiB")
             exchange = run.session.listeners[ident] = Exchange(run, wake)
             run.exchanges.add(exchange)
             try:
                 run.check()
-                run.session.send(_wire.frame(kind, ident, _wire.integer(self.id) + body))
+                run.session.send(_wire.long_frame(kind, ident, [_wire.integer(self.id), *body]))
                 yield exchange
             finally:
                 run.exchanges.discard(exchange)
@@ -171,11 +175,11 @@ class Exchange:
         return sorted(self._parts, key=lambda part: part.number)
 
 
-def call_body(stage: str, method: str, metadata: Metadata | None, message: bytes) -> bytes:
+def call_body(stage: str, method: str, metadata: Metadata | None, message: bytes) -> list[bytes]:
     pairs = [
         _wire.blob(x) if isinstance(x, bytes) else _wire.text(x) for key, value in metadata or () for x in (key, value)
     ]
-    return _wire.text(stage) + _wire.text(method) + _wire.items(pairs) + _wire.blob(message)
+    return [_wire.text(stage), _wire.text(method), _wire.items(pairs), _wire.length(len(message)), message]
 
 
 current: ContextVar[Scope | None] = ContextVar("ebb_scope", default=None)
@@ -220,8 +224,7 @@ def read(store: str) -> Iterator[None]:
             yield
     finally:
         run.reads.discard(ident)
-        if not run.deadline:
-            run.cancel()
+        run.interrupt_if_due()
 
 
 @contextmanager

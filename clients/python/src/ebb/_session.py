@@ -13,7 +13,6 @@ from collections.abc import Callable
 from typing import Protocol
 
 from . import _wire
-from ._types import PlanEnded
 
 log = logging.getLogger("ebb")
 
@@ -135,10 +134,11 @@ class Session:
         if listener := self.listeners.get(ident):
             listener.hear(kind, fields)
         elif kind == _wire.RUN:
-            self.returned(fields.integer(), 0, PlanEnded())
+            self.returned(fields.integer(), 0, None, late=True)
 
-    def returned(self, scope: int, unfinished: int, error: BaseException | None) -> None:
-        self.send(_wire.frame(_wire.RETURN, scope, _wire.integer(unfinished) + _wire.failure(error)))
+    def returned(self, scope: int, unfinished: int, error: BaseException | None, *, late: bool) -> None:
+        body = _wire.integer(unfinished) + _wire.failure(error) + _wire.integer(late)
+        self.send(_wire.frame(_wire.RETURN, scope, body))
 
     def _shut_down(self) -> None:
         self.alive = False

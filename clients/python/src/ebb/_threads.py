@@ -229,7 +229,7 @@ def _in_parts(most: int, code: Callable[[Part], T]) -> list[T]:
     def run(part: Part) -> None:
         endings.put(_run_in(part.scope, lambda: results.update({part.number: code(part)})))
 
-    with scope.exchange(_wire.SPLIT, _wire.integer(most), signal.set) as exchange:
+    with scope.exchange(_wire.SPLIT, [_wire.integer(most)], signal.set) as exchange:
         _await(scope, exchange, signal)
         parts = exchange.parts()
         for part in parts[1:]:

@@ -25,7 +25,7 @@ _EMPTY = _LENGTH.pack(0)
 
 GREETING = b"GET /v1/session HTTP/1.1\r\nHost: localhost\r\nConnection: Upgrade\r\nUpgrade: ebb/1\r\n\r\n"
 
-integer = _INT.pack
+integer, length = _INT.pack, _LENGTH.pack
 
 
 class Address:
@@ -46,6 +46,11 @@ def check_welcome(answer: bytes) -> None:
 
 def frame(kind: int, ident: int, body: bytes = b"") -> bytes:
     return HEAD.pack(len(body) + 8, kind, ident) + body
+
+
+def long_frame(kind: int, ident: int, fields: list[bytes]) -> bytes:
+    """Copies its fields only once."""
+    return b"".join([HEAD.pack(sum(map(len, fields)) + 8, kind, ident), *fields])
 
 
 def blob(data: bytes) -> bytes:

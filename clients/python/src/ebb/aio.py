@@ -1,6 +1,7 @@
 """The client for asyncio. `ebb.http`, `ebb.read` and `ebb.local` serve it too, with a plain `with`."""
 
 import asyncio
+import contextlib
 import functools
 import socket
 from collections.abc import Awaitable, Callable, Mapping
@@ -186,7 +187,12 @@ class _Race(Race[T, Callable[[], Awaitable[T]]]):
         async def run() -> None:
             keep(await plan())
 
-        scope.run.interrupt = _start_in(scope, run).cancel
+        def interrupt() -> None:
+            with contextlib.suppress(RuntimeError):  # The loop has closed.
+                task.get_loop().call_soon_threadsafe(task.cancel)  # A read may end on another thread.
+
+        task = _start_in(scope, run)
+        scope.run.interrupt = interrupt
 
 
 _tasks: set[asyncio.Task[Any]] = set()  # The loop keeps only weak references.
@@ -237,7 +243,7 @@ async def fan_out(part: Callable[[str], Awaitable[T]]) -> list[T]:
 
 async def _in_parts(most: int, code: Callable[[Part], Awaitable[T]]) -> list[T]:
     scope, signal = scope_for("split or fan_out"), _Signal()
-    with scope.exchange(_wire.SPLIT, _wire.integer(most), signal.set) as exchange:
+    with scope.exchange(_wire.SPLIT, [_wire.integer(most)], signal.set) as exchange:
         await signal.wait(exchange.time_left())
         tasks = [_start_in(part.scope, functools.partial(code, part)) for part in exchange.parts()]
         try:
