@@ -65,7 +65,7 @@ func (s *Scope) suspects(e *endpoint, g *signal, trouble *spell, all []*work) []
 	switch {
 	case s.credit <= 0:
 		return those(all, func(w *work) bool { return w.at != e && w.suffers() })
-	case g.kind == failures || trouble.lasted >= bystanderWaits:
+	case g.kind == failures && e.unhandled >= cellsVerdictLasts || trouble.lasted >= bystanderWaits:
 		return all
 	}
 	return those(all, func(w *work) bool { return w.at != e && (w.suffers() || w.grew()) })
@@ -130,7 +130,10 @@ func (s *Scope) judge(g *signal) {
 		}
 	}
 	if g.endProbe(cost); len(v.guilty) > 0 {
-		g.blamed, g.excuse = p.peak, excuse{}
+		if v.guilty[0].strikes <= 1 {
+			g.blamed = sample{}
+		}
+		g.blamed, g.excuse = higher(g.blamed, p.peak), excuse{}
 	} else if g.kind != starvation && slices.ContainsFunc(p.suspects, func(w *work) bool { return w.at.name != g.endpoint }) {
 		s.credit = max(s.credit, 0) - cost
 	}

@@ -35,7 +35,7 @@ func (e *endpoint) observe(elapsed time.Duration, seconds float64, lag time.Dura
 		e.unused = 0
 	}
 	e.requests = e.requests.then(sample{count: all, seconds: seconds}, lag)
-	e.reporters = e.reporters.then(sample{count: e.step.GetClientSeconds(), seconds: seconds}, lag)
+	e.reporters = e.reporters.then(sample{count: e.step.GetClientSeconds(), seconds: seconds}, lag/3)
 	e.clients = max(e.clients*fade(elapsed, liftAfter), e.reporters.rate())
 
 	local, localFailed := timesOf(e.step.GetTroubled(), 0), min(float64(e.step.GetTroubledFailed()), failed)

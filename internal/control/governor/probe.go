@@ -84,6 +84,9 @@ func (s *signal) helped() bool {
 	if p.without.count == 0 {
 		return true
 	}
+	if s.kind == starvation { // The level is a median already, with little noise.
+		return p.peak.mean()-p.without.mean() > stolenBy/2
+	}
 	return s.excess(p.peak, p.without, verdictSigmas) > 0
 }
 

@@ -180,6 +180,9 @@ func (s *Scope) Limit(plan string) (most float64) {
 
 // Troubled lists the endpoints whose trouble the scope has seen, and has not yet found to be beyond its reach.
 func (s *Scope) Troubled() (names []string) {
+	if !slices.ContainsFunc(s.works, (*work).active) {
+		return nil
+	}
 	for e, g := range s.signals() {
 		if e != nil && (g.spell != nil || g.probe != nil || s.onTrial(g)) {
 			names = append(names, e.name)

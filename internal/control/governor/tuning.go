@@ -68,7 +68,7 @@ const (
 	// That holds for cellsVerdictLasts after they last saw any.
 	manyCells, cellsFirst, cellsVerdictLasts = 0.4, 4 * time.Second, time.Minute
 	// A slow bystander starts a probe at once for plans that grew by grewRatio, or whose late and failed attempts rose by
-	// suffersBy. Nothing links it to the others, so for them it must last bystanderWaits.
+	// suffersBy. Nothing links it to the others, so for them it must last bystanderWaits. So must failures that cells have already probed.
 	grewRatio, suffersBy, bystanderWaits = 1.25, 0.15, 15 * time.Second
 	// Failures are steady if they took steadyLags to show. It is then no accident if they end with the probe.
 	steadyLags = 4

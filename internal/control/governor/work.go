@@ -37,8 +37,12 @@ func (w *work) observe(elapsed time.Duration, seconds float64, lag time.Duration
 		w.latest, w.recent = w.latest.then(attempts, lag), w.recent.then(attempts, workMemory)
 	}
 	w.winners = w.winners.then(sample{count: attempts.count + float64(c.GetThrottled()), seconds: seconds}, lag)
-	w.treated = w.treated.then(shareSample(float64(c.GetFailed()), attempts.count, seconds), workMemory)
-	w.heldOut = w.heldOut.then(shareSample(float64(c.GetHeldOutFailed()), float64(c.GetHeldOut()), seconds), workMemory)
+	if w.at.step.GetFailed() == 0 { // Such steps would only thin out the evidence.
+		w.treated, w.heldOut = w.treated.times(fade(elapsed, workMemory)), w.heldOut.times(fade(elapsed, workMemory))
+	} else {
+		w.treated = w.treated.then(shareSample(float64(c.GetFailed()), attempts.count, seconds), workMemory)
+		w.heldOut = w.heldOut.then(shareSample(float64(c.GetHeldOutFailed()), float64(c.GetHeldOut()), seconds), workMemory)
+	}
 	if w.unused += elapsed; attempts.count > 0 {
 		w.unused = 0
 	}
