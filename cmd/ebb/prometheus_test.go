@@ -61,7 +61,7 @@ func TestPrometheusScrapesEveryRole(t *testing.T) {
 	for _, args := range [][]string{
 		slices.Concat(asServer, []string{"--role", "controller", "--listen", controller, "--config", writeFile(t, "ebb.yaml", modelConfig)}),
 		slices.Concat(asServer, []string{"--role", "ledger", "--listen", ledger}),
-		slices.Concat(asServer, []string{"--role", "relay", "--relay-listen", relay}),
+		slices.Concat(asServer, []string{"--role", "relay", "--relay-listen", relay, "--zone", "a"}),
 		{"proxy", "--certs", issue(transport.Gate).CertDir, "--pool", "model", "--backend", backend.URL, "--slots", "4", "--relay", relay},
 	} {
 		targets = append(targets, freeAddr())
