@@ -1,17 +1,16 @@
 package ledgerclient
 
 import (
-	"bytes"
+	"cmp"
+	"compress/gzip"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net/http"
-	"regexp"
 	"slices"
-	"strconv"
+	"strings"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/value/token"
@@ -20,7 +19,6 @@ import (
 
 const (
 	maxBodyBytes = 4 << 20
-	maxFields    = 8 // An outcome has two, and others are ignored.
 	httpTimeout  = 10 * time.Second
 	// maxHTTPBatches bounds the memory that callers can tie up while the ledger is slow.
 	maxHTTPBatches = 64
@@ -66,9 +64,12 @@ func OutcomeHandler(ledger Appender) http.Handler {
 }
 
 func serveOutcomes(ledger Appender, w http.ResponseWriter, r *http.Request) {
-	entries, err := parseOutcomes(http.MaxBytesReader(w, r.Body, maxBodyBytes))
+	posted, err := readBatch(w, r)
 	if _, big := errors.AsType[*http.MaxBytesError](err); big || errors.Is(err, errTooMany) {
 		fail(w, http.StatusRequestEntityTooLarge, errTooMany)
+		return
+	} else if errors.Is(err, errEncoding) {
+		fail(w, http.StatusUnsupportedMediaType, err)
 		return
 	} else if err != nil {
 		fail(w, http.StatusBadRequest, err)
@@ -76,7 +77,7 @@ func serveOutcomes(ledger Appender, w http.ResponseWriter, r *http.Request) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), httpTimeout)
 	defer cancel()
-	statuses, err := ledger.Append(ctx, entries)
+	statuses, err := ledger.Append(ctx, posted.entries)
 	if errors.Is(err, ErrFull) {
 		fail(w, http.StatusInsufficientStorage, err)
 		return
@@ -88,7 +89,7 @@ func serveOutcomes(ledger Appender, w http.ResponseWriter, r *http.Request) {
 	for i, s := range statuses {
 		switch err := Refusal(s); {
 		case err != nil:
-			reply.Refused = append(reply.Refused, refusedOutcome{i, statusName(s), err.Error(), errors.Is(err, token.ErrForeign)})
+			reply.Refused = append(reply.Refused, refusedOutcome{i, statusName(s), cmp.Or(posted.faults[i], err).Error(), errors.Is(err, token.ErrForeign)})
 		case s == ebbv1.EntryStatus_ENTRY_STATUS_DUPLICATE:
 			reply.Duplicates++
 		default:
@@ -103,60 +104,28 @@ func serveOutcomes(ledger Appender, w http.ResponseWriter, r *http.Request) {
 	answer(w, http.StatusOK, reply)
 }
 
-var errTooMany = fmt.Errorf("a batch holds at most %d outcomes and %d MiB", MaxBatch, maxBodyBytes>>20)
+var errEncoding = errors.New("the only Content-Encoding that is understood is gzip")
 
-// pythonNonNumbers is what Python's json writes where JavaScript's writes null.
-var pythonNonNumbers = regexp.MustCompile(`:\s*(NaN|-?Infinity)`)
-
-// An outcome that is null or beyond a float's range is NaN, which the ledger refuses by itself.
-type outcome struct{ value *float64 }
-
-func (o *outcome) UnmarshalJSON(text []byte) error {
-	o.value = new(math.NaN())
-	if _, err := strconv.ParseFloat(string(text), 64); errors.Is(err, strconv.ErrRange) {
-		return nil
+// readBatch applies the limit on size both before and after decompression.
+func readBatch(w http.ResponseWriter, r *http.Request) (*posting, error) {
+	body := http.MaxBytesReader(w, r.Body, maxBodyBytes)
+	switch strings.ToLower(r.Header.Get("Content-Encoding")) {
+	case "", "identity":
+	case "gzip", "x-gzip":
+		unzipped, err := gzip.NewReader(body)
+		if err != nil {
+			return nil, fmt.Errorf("the body is not gzip: %w", err)
+		}
+		body = http.MaxBytesReader(w, unzipped, maxBodyBytes)
+	default:
+		return nil, errEncoding
 	}
-	return json.Unmarshal(text, o.value) // It leaves the value alone for null.
-}
-
-func parseOutcomes(body io.Reader) ([]*ebbv1.LedgerEntry, error) {
 	data, err := io.ReadAll(body)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("reading the body: %w", err)
 	}
-	// Tokens hold no commas, so this refuses a flood of tiny elements before it is decoded.
-	if bytes.Count(data, []byte(",")) > maxFields*MaxBatch {
-		return nil, errTooMany
-	}
-	var batch struct {
-		Outcomes []struct {
-			Token   string  `json:"token"`
-			Outcome outcome `json:"outcome"`
-		} `json:"outcomes"`
-	}
-	const shape = `want {"outcomes": [{"token": "...", "outcome": 1.5}]}`
-	data = pythonNonNumbers.ReplaceAll(bytes.TrimPrefix(data, []byte("\ufeff")), []byte(":null"))
-	if err := json.Unmarshal(data, &batch); err != nil {
-		return nil, fmt.Errorf("%s: %w", shape, err)
-	}
-	if batch.Outcomes == nil {
-		return nil, errors.New(shape + `: "outcomes" is missing`)
-	}
-	if len(batch.Outcomes) > MaxBatch {
-		return nil, errTooMany
-	}
-	entries := make([]*ebbv1.LedgerEntry, len(batch.Outcomes))
-	for i, o := range batch.Outcomes {
-		if o.Outcome.value == nil {
-			return nil, fmt.Errorf("outcomes[%d].outcome is missing", i)
-		}
-		entries[i] = &ebbv1.LedgerEntry{Token: o.Token, Outcome: o.Outcome.value}
-	}
-	return entries, nil
+	return parseBatch(data)
 }
-
-// Defer answers a POST of outcomes so that the caller sends it again.
-func Defer(w http.ResponseWriter, why error) { fail(w, http.StatusServiceUnavailable, why) }
 
 func fail(w http.ResponseWriter, code int, err error) {
 	if code >= http.StatusInternalServerError {
@@ -170,3 +139,6 @@ func answer[T any](w http.ResponseWriter, code int, body T) {
 	w.WriteHeader(code)
 	_ = json.NewEncoder(w).Encode(body) // The caller has gone, and will send the batch again.
 }
+
+// Defer answers a POST of outcomes so that the caller sends it again.
+func Defer(w http.ResponseWriter, why error) { fail(w, http.StatusServiceUnavailable, why) }

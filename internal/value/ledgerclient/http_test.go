@@ -1,6 +1,7 @@
 package ledgerclient_test
 
 import (
+	"compress/gzip"
 	"context"
 	"encoding/json"
 	"errors"
@@ -55,10 +56,15 @@ func TestOutcomesOverHTTP(t *testing.T) {
 		"saved on Windows": {"\ufeff" + batch("RECORDED") + "\r\n", 200, `"recorded":1`},
 		"empty":            {`{"outcomes": []}`, 200, `"recorded":0`},
 		"no list":          {`{"records": []}`, 400, `is missing`},
-		"no outcome":       {`{"outcomes": [{"token": "RECORDED"}]}`, 400, `outcomes[0].outcome is missing`},
-		"text for number":  {`{"outcomes": [{"token": "RECORDED", "outcome": "1"}]}`, 400, `outcomes.outcome`},
+		"no outcome":       {`{"outcomes": [{"token": "RECORDED"}]}`, 200, `"reason":"bad_outcome","error":"\"outcome\" is missing"`},
+		"text for number":  {`{"outcomes": [{"token": "RECORDED", "outcome": "1"}]}`, 200, `"reason":"bad_outcome"`},
 		"no numbers": {`{"outcomes": [{"token": "RECORDED", "outcome": 1}, {"outcome": 1e309}, {"outcome": null}, {"outcome": NaN}, {"outcome":-Infinity}]}`, 200,
 			`{"recorded":1,"duplicates":0,"refused":[{"index":1,"reason":"bad_outcome"`},
+		"two lists":         {`{"outcomes": [{"token": "RECORDED", "outcome": 1}], "outcomes": [{"Token": "RECORDED", "Outcome": 2}]}`, 200, `"recorded":2`},
+		"a field for all":   {`{"outcomes": [{"token": "RECORDED", "outcome": 1}], "metric": "watch"}`, 400, `metric`},
+		"two batches":       {batch("RECORDED") + batch("RECORDED"), 400, `after top-level value`},
+		"a bare list":       {`[]`, 400, `not an object`},
+		"a null list":       {`{"outcomes": null}`, 400, `not a list`},
 		"cut short":         {batch("RECORDED")[:30], 400, `unexpected end`},
 		"too many":          {batch(make([]string, ledgerclient.MaxBatch+1)...), 413, `at most 10000`},
 		"too many empty":    {`{"outcomes": [` + strings.Repeat("{},", 1<<20) + `{}]}`, 413, `at most 10000`},
@@ -94,5 +100,59 @@ func TestEveryAnswerIsCounted(t *testing.T) {
 	want := map[string]uint64{"recorded": 1, "duplicate": 0, "forged": 2, "foreign": 0, "past_horizon": 1, "malformed": 0, "bad_outcome": 0, "unanswered": 2}
 	if got := tally.Counts(); !maps.Equal(got, want) {
 		t.Errorf("got %v", got)
+	}
+}
+
+func TestABadEntryIsRefusedByItself(t *testing.T) {
+	const good = `{"token": "RECORDED", "outcome": 1}`
+	for entry, cause := range map[string]string{
+		`{"token": "RECORDED", "outcome": "1.5"}`:                   `not \"1.5\"`,
+		`{"token": "RECORDED", "outcome": true}`:                    `not true`,
+		`{"token": "RECORDED", "outcome": [NaN, {"a": 1}]}`:         `must be a number`,
+		`{"token": "RECORDED", "outcome": 1, "outcome": 2}`:         `given twice`,
+		`{"token": "RECORDED", "outcome": 95.5, "metric": "watch"}`: `\"metric\" is unknown`,
+		`{"token": 7, "outcome": 1}`:                                `not a string`,
+		`{"note": "` + strings.Repeat(",", 100_000) + `"}`:          `\"note\" is unknown`,
+		`["RECORDED", 1]`: `must be an object`,
+		`null`:            `must be an object`,
+	} {
+		got := send(http.MethodPost, `{"outcomes": [`+good+" ,\n"+entry+","+good+`]}`).Body.String()
+		if !strings.HasPrefix(got, `{"recorded":2,"duplicates":0,"refused":[{"index":1,`) || !strings.Contains(got, cause) {
+			t.Errorf("%.80s: %s", entry, got)
+		}
+	}
+}
+
+func TestCompressedBatches(t *testing.T) {
+	zip := func(text string) string {
+		var out strings.Builder
+		w := gzip.NewWriter(&out)
+		_, _ = w.Write([]byte(text))
+		_ = w.Close()
+		return out.String()
+	}
+	for name, c := range map[string]struct {
+		encoding, body string
+		code           int
+	}{
+		"whole":              {"gzip", zip(batch("RECORDED")), 200},
+		"cut short":          {"gzip", zip(batch("RECORDED"))[:40], 400},
+		"not zipped":         {"gzip", batch("RECORDED"), 400},
+		"too large unzipped": {"gzip", zip(batch(strings.Repeat("x", 5<<20))), 413},
+		"another encoding":   {"br", "x", 415},
+	} {
+		w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", strings.NewReader(c.body))
+		r.Header.Set("Content-Encoding", c.encoding)
+		if ledgerclient.OutcomeHandler(scripted{}).ServeHTTP(w, r); w.Code != c.code {
+			t.Errorf("%s: %d %s", name, w.Code, w.Body)
+		}
+	}
+}
+
+func BenchmarkAFullBatchOverHTTP(b *testing.B) {
+	entry := `{"token": "` + strings.Repeat("x", 90) + `", "outcome": 1.5}`
+	body := `{"outcomes": [{"token": "down", "outcome": 1}` + strings.Repeat(","+entry, ledgerclient.MaxBatch-1) + `]}`
+	for b.Loop() {
+		send(http.MethodPost, body)
 	}
 }
