@@ -77,6 +77,7 @@ func Succeed(earlier, own []byte) []byte {
 func NewSigner(key []byte) *Signer {
 	var source [8]byte
 	_, _ = rand.Read(source[:]) // Never fails.
+	source[7] >>= 1             // Exports give it as a signed integer.
 	mac := hmac.New(sha256.New, key)
 	return &Signer{key: slices.Clone(key), mark: [markSize]byte(mac.Sum(nil)), source: le.Uint64(source[:])}
 }

@@ -2,6 +2,7 @@
 package export
 
 import (
+	"bufio"
 	"encoding/csv"
 	"errors"
 	"io"
@@ -21,11 +22,13 @@ type Writer interface {
 }
 
 // Row is the schema of both formats. An assignment is named by Source and Seq together.
+//
+// Many warehouses have no unsigned integers, and fastparquet misreads the delta encoding, so neither is used.
 type Row struct {
-	Source      uint64   `parquet:"source"`
-	Seq         uint64   `parquet:"seq,delta"`
-	Issued      int64    `parquet:"issued,timestamp(millisecond),delta"`
-	User        uint64   `parquet:"user_hash"`
+	Source      int64    `parquet:"source"`
+	Seq         int64    `parquet:"seq"`
+	Issued      int64    `parquet:"issued,timestamp(millisecond)"`
+	User        int64    `parquet:"user_hash"`
 	Segment     string   `parquet:"segment,dict"`
 	Plan        string   `parquet:"plan,dict"`
 	Version     string   `parquet:"version,dict"`
@@ -64,7 +67,7 @@ func NewParquet(w io.Writer) Writer {
 
 func (w *parquetWriter) Write(r *uplift.Record) error {
 	row := Row{
-		Source: r.ID.Source, Seq: r.ID.Seq, Issued: r.Issued * 1000, User: r.User,
+		Source: int64(r.ID.Source), Seq: int64(r.ID.Seq), Issued: r.Issued * 1000, User: int64(r.User),
 		Segment: valid(r.Segment), Plan: valid(r.Plan), Version: valid(r.Version),
 		Treated: r.Treated, Delivered: r.Delivered, Sticky: r.Sticky,
 		Probability: float32(r.Probability), SampleRate: float32(r.SampleRate), Hint: float32(r.Hint), Peer: float32(r.Hint + r.Shift), Level: float32(r.Level),
@@ -97,22 +100,26 @@ type csvWriter struct {
 
 // NewCSV returns a Writer of CSV with a header row. A missing outcome is an empty field.
 func NewCSV(w io.Writer) Writer {
-	c := &csvWriter{out: csv.NewWriter(w)}
+	var names []string
 	for _, field := range parquet.SchemaOf(Row{}).Fields() {
-		c.fields = append(c.fields, field.Name())
+		names = append(names, field.Name())
 	}
-	_ = c.out.Write(c.fields) // Buffered; Close reports any error.
+	// DuckDB takes a file with no quote in its first rows for one that has no quoting.
+	names[len(names)-1] = strconv.Quote(names[len(names)-1])
+	buffered := bufio.NewWriter(w) // The csv.Writer adopts it, so Close reports any error.
+	_, _ = buffered.WriteString(strings.Join(names, ",") + "\n")
+	c := &csvWriter{out: csv.NewWriter(buffered)}
 	return c
 }
 
 func (w *csvWriter) Write(r *uplift.Record) error {
-	short := func(f float64) string { return strconv.FormatFloat(f, 'g', -1, 32) }
+	short := func(f float64) string { return decimal(f, 32) }
 	var outcome string
 	if r.HasOutcome {
-		outcome = strconv.FormatFloat(r.Outcome, 'g', -1, 64)
+		outcome = decimal(r.Outcome, 64)
 	}
 	w.fields = append(w.fields[:0],
-		strconv.FormatUint(r.ID.Source, 10), strconv.FormatUint(r.ID.Seq, 10),
+		strconv.FormatInt(int64(r.ID.Source), 10), strconv.FormatUint(r.ID.Seq, 10),
 		time.Unix(r.Issued, 0).UTC().Format(time.RFC3339), strconv.FormatUint(r.User, 10),
 		inert(r.Segment), inert(r.Plan), inert(r.Version),
 		strconv.FormatBool(r.Treated), strconv.FormatBool(r.Delivered), strconv.FormatBool(r.Sticky),
@@ -124,6 +131,15 @@ func (w *csvWriter) Write(r *uplift.Record) error {
 func (w *csvWriter) Close() error {
 	w.out.Flush()
 	return w.out.Error()
+}
+
+// decimal never looks like an integer. Readers guess a column's type from its first rows, and would round the rest.
+func decimal(f float64, bits int) string {
+	text := strconv.FormatFloat(f, 'g', -1, bits)
+	if strings.ContainsAny(text, ".e") {
+		return text
+	}
+	return text + ".0"
 }
 
 // inert puts an apostrophe before a name that a spreadsheet would run as a formula, and before one

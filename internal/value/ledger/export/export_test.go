@@ -34,9 +34,9 @@ func written(t *testing.T, newWriter func(io.Writer) export.Writer, n int) []byt
 }
 
 func TestCSVKeepsNamesAsText(t *testing.T) {
-	const want = `source,seq,issued,user_hash,segment,plan,version,treated,delivered,sticky_holdout,probability,sample_rate,hint,peer_hint,hint_level,outcome,refused_plan,refused_version,refused_probability,refused_hint
-9223372036854775808,0,2027-01-15T08:00:00Z,9,"'=cmd(),""x""",重い,v�,true,false,false,0.95,1,-2,-1.5,0,-0.1,first,v2,0.5,3
-9223372036854775808,1,2027-01-15T08:00:00Z,9,"'=cmd(),""x""",重い,v�,true,false,false,0.95,1,-2,-1.5,0,,first,v2,0.5,3
+	const want = `source,seq,issued,user_hash,segment,plan,version,treated,delivered,sticky_holdout,probability,sample_rate,hint,peer_hint,hint_level,outcome,refused_plan,refused_version,refused_probability,"refused_hint"
+-9223372036854775808,0,2027-01-15T08:00:00Z,9,"'=cmd(),""x""",重い,v�,true,false,false,0.95,1.0,-2.0,-1.5,0.0,-0.1,first,v2,0.5,3.0
+-9223372036854775808,1,2027-01-15T08:00:00Z,9,"'=cmd(),""x""",重い,v�,true,false,false,0.95,1.0,-2.0,-1.5,0.0,,first,v2,0.5,3.0
 `
 	if got := string(written(t, export.NewCSV, 2)); got != want {
 		t.Errorf("got\n%swant\n%s", got, want)
@@ -51,7 +51,7 @@ func TestParquetReadsBack(t *testing.T) {
 			t.Fatalf("%d rows of %d, %v", len(rows), n, err)
 		}
 		for i, r := range rows {
-			if r.Source != 1<<63 || r.Seq != uint64(i) || r.Segment != `=cmd(),"x"` || r.Probability != 0.95 || r.Issued != 1_800_000_000_000 ||
+			if r.Source != -1<<63 || r.Seq != int64(i) || r.Segment != `=cmd(),"x"` || r.Probability != 0.95 || r.Issued != 1_800_000_000_000 ||
 				(r.Outcome != nil) != (i%2 == 0) || r.Outcome != nil && *r.Outcome != float64(i)-0.1 {
 				t.Fatalf("row %d: %+v", i, r)
 			}
