@@ -55,7 +55,7 @@ func (v *values) offer(e *pb.Estimates) (withdrew bool) {
 			withdrew = estimate.HarmsAnyway && v.withdrawn.enter(estimate, false) || withdrew
 		case ok:
 			v.adopted[keyOf(estimate)] = next
-			withdrew = estimate.High < 0 && v.withdrawn.enter(estimate, estimate.Suspect) || withdrew
+			withdrew = uplift.Harms(estimate) && v.withdrawn.enter(estimate, estimate.Suspect) || withdrew
 		}
 	}
 	return withdrew
@@ -109,6 +109,10 @@ func valueOf(e *pb.Estimate) (v value, ok bool) {
 		// With nothing else to go on, a plan has the benefit of the doubt. Otherwise
 		// an unlucky start would leave it with only exploration to recover by.
 		v.unhinted = max(e.Uplift+margin/2, e.High/4)
+		if e.HarmUnproven {
+			// It keeps the capacity that nothing else wants, which also settles the question soonest.
+			v.unhinted = max(v.unhinted, margin/16)
+		}
 	}
 	return v, true
 }

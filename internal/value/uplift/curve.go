@@ -62,14 +62,16 @@ func (c *curve) tame(now time.Duration, r *Record, missingIsZero bool) {
 	}
 }
 
-// line shrinks the slope as if by a few more points, so that the first records cannot tilt it wildly.
-func (c *curve) line() (intercept, slope float64) {
-	if c.N == 0 {
+func (c *curve) line() (intercept, slope float64) { return fitLine(c.N, c.L, c.LL, c.Y, c.LY) }
+
+// fitLine shrinks the slope as if by a few more points, so that the first records cannot tilt it wildly.
+func fitLine(n, l, ll, y, ly float64) (intercept, slope float64) {
+	if n == 0 {
 		return 0, 0
 	}
-	level := c.L / c.N
-	if spread := c.LL - level*c.L + level*level + 1e-9*c.LL; spread > 0 {
-		slope = (c.LY - level*c.Y) / spread
+	level := l / n
+	if spread := ll - level*l + level*level + 1e-9*ll; spread > 0 {
+		slope = (ly - level*y) / spread
 	}
-	return c.Y/c.N - slope*level, slope
+	return y/n - slope*level, slope
 }

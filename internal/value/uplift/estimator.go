@@ -93,6 +93,9 @@ func (e *Estimator) Observe(now time.Duration, record *Record) {
 				tamed.Outcome = w.tameOutcome(r, record.Outcome, predicted, usual)
 			}
 			entry(e.cells, cell).at(e.now, r.HasOutcome).observe(&tamed, counts, predicted, delay)
+			w.Cohorts.add(e.now, &tamed, e.missingIsZero)
+		} else if c.N >= curveWarmup {
+			w.Cohorts.add(e.now, r, e.missingIsZero)
 		}
 	}
 	if first, ok := r.refused(); ok {
@@ -120,7 +123,7 @@ func (e *Estimator) watch(cell Cell, r *Record) *watch {
 	w.Name, w.Used = r.Cell(), e.now
 	if !e.missingIsZero {
 		if w.Gaps.add(e.now, r, e.issued); w.Retrial.acquits(e.now, r, &w.Gaps, e.issued) {
-			w.Gaps, w.Retrial, e.cells[cell] = w.Retrial.Gaps, retrial{}, &history{}
+			w.Gaps, w.Retrial, w.Cohorts, e.cells[cell] = w.Retrial.Gaps, retrial{}, cohorts{}, &history{}
 		}
 	}
 	return w
@@ -157,18 +160,25 @@ func (e *Estimator) Estimates() *ebbv1.Estimates {
 		readings[i] = h.read(largestHint)
 	}
 	shareLean(readings)
+	segments := map[Cell]int{}
+	for _, cell := range cells {
+		segments[cell.plan()]++
+	}
 	out := &ebbv1.Estimates{}
 	for i, cell := range cells {
 		w := e.watches[cell]
 		// A caller's segment may be any bytes. Protobuf would refuse the whole message for one that is not text.
 		if estimate := estimate(w.Name, readings[i]); estimate != nil && utf8.ValidString(cell.Segment) {
+			c := e.curveOf(cell)
+			v := w.Cohorts.judge(e.now, readings[i].since.From, w.outcomes(c.OutcomeSpan.usual()), segments[cell.plan()], e.missingIsZero)
+			estimate.HarmUnproven = !v.proven
+			estimate.Premature = estimate.Uplift < 0 && !v.settled || estimate.High < 0 && !v.loses
 			if !e.missingIsZero {
-				c := e.curveOf(cell)
 				estimate.Bias = c.Answers.bias(readings[i].uneven || w.Gaps.beyond(runningUnevenSigmas))
 				estimate.Suspect = w.Gaps.beyond(suspectSigmas)
 				if estimate.Bias == ebbv1.Bias_BIAS_UNEVEN {
 					sure := readings[i].despite(w.outcomes(c.OutcomeSpan.usual()), c.Y/c.N)
-					estimate.HelpsAnyway, estimate.HarmsAnyway = sure.Low > 0, sure.High < 0
+					estimate.HelpsAnyway, estimate.HarmsAnyway = sure.Low > 0, sure.High < 0 && v.proven
 				}
 			}
 			out.Estimates = append(out.Estimates, estimate)

@@ -54,6 +54,9 @@ func (r *Record) Cell() Cell { return Cell{r.Segment, r.Plan, r.Version} }
 // key is equal for all spellings of a cell.
 func (c Cell) key() Cell { return Cell{nameKey(c.Segment), nameKey(c.Plan), c.Version} }
 
+// plan is equal for all segments of a plan's version.
+func (c Cell) plan() Cell { return Cell{Plan: c.Plan, Version: c.Version} }
+
 // nameKey leaves bytes that are not text as they are, since they have no other spelling.
 func nameKey(name string) string {
 	if !utf8.ValidString(name) {

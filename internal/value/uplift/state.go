@@ -81,6 +81,7 @@ func (e *Estimator) Clone() *Estimator {
 	}
 	for cell, w := range e.watches {
 		c.watches[cell] = new(*w)
+		c.watches[cell].Cohorts.List = slices.Clone(w.Cohorts.List)
 	}
 	return c
 }

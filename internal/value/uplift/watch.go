@@ -12,6 +12,7 @@ type watch struct {
 	Hints   span
 	Gaps    gaps
 	Retrial retrial
+	Cohorts cohorts
 	// The outcomes of the replies that the plan enhanced, and of the others.
 	Enhanced, Plain repeats
 }

@@ -1,0 +1,106 @@
+package uplift
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// falseAlarmsPerDay bounds the chance that a harmless plan is found harmful in a day, over all its segments.
+	falseAlarmsPerDay = 0.02
+	// A window's length lies in one of so many doublings, and windows of one length begin at so many places in each.
+	windowSizes, windowStarts = 16, 6
+	// A cohort is judged once this share of its outcomes should have come.
+	ripeShare = 0.9
+)
+
+// A score holds the sums that test whether a plan lowers outcomes. They allow for any baseline line
+// afterwards, so a request and its outcome need not come together.
+type score struct {
+	Weight float64 // Σ |z| over the requests that were assigned.
+	Effect vector  // Σ z times the outcome, 1 and the level.
+	// Shown is weighted by z², and Expected by the mean of z² over the coin.
+	Shown, Expected squares
+}
+
+// squares are the weighted sums of a least-squares fit of the outcome Y to the level L.
+type squares struct{ N, L, LL, Y, LY, YY float64 }
+
+func (s *squares) add(k float64, t squares) {
+	*s = squares{s.N + k*t.N, s.L + k*t.L, s.LL + k*t.LL, s.Y + k*t.Y, s.LY + k*t.LY, s.YY + k*t.YY}
+}
+
+func (s *squares) about(a, b float64) float64 {
+	return s.YY - 2*a*s.Y - 2*b*s.LY + a*a*s.N + 2*a*b*s.L + b*b*s.LL
+}
+
+func (s *score) add(r *Record, counts bool) {
+	n, y := indicator(counts), r.Outcome*indicator(r.HasOutcome)
+	z, zz := r.contrast()
+	own := squares{n, n * r.Level, n * r.Level * r.Level, y, y * r.Level, y * y}
+	s.Weight += math.Abs(z) * indicator(r.First)
+	s.Effect = s.Effect.plus(vector{y, n, n * r.Level}.times(z))
+	s.Shown.add(z*z, own)
+	s.Expected.add(2*zz-z*z, own)
+}
+
+func (s *score) join(t *score) {
+	s.Weight, s.Effect = s.Weight+t.Weight, s.Effect.plus(t.Effect)
+	s.Shown.add(1, t.Shown)
+	s.Expected.add(1, t.Expected)
+}
+
+// sigmas is the effect in standard errors. With a third of the shown variance and two thirds of the
+// expected, its tail is no heavier than a normal one's, however skewed the outcomes (Delyon, 2009).
+func (s *score) sigmas() float64 {
+	e := &s.Expected
+	a, b := fitLine(e.N, e.L, e.LL, e.Y, e.LY)
+	shown, rounding := s.Shown.about(a, b), 1e-12*e.YY
+	return s.Effect.dot(vector{1, -a, -b}) / math.Sqrt(max(shown, (shown+2*e.about(a, b))/3, rounding))
+}
+
+// harmSigmas is the loss that counts as proof, in a window of a plan that is measured in so many
+// segments. Half of the allowance goes to the window that starts with the cell, and half to all the others of a day.
+func harmSigmas(length time.Duration, whole bool, segments int) float64 {
+	tries := float64(2 * windowSizes * segments)
+	if !whole {
+		tries *= windowStarts * max(24/max(length, stretch).Hours(), 1)
+	}
+	return math.Sqrt(2 * math.Log(tries/falseAlarmsPerDay))
+}
+
+// A verdict is what a cell's cohorts say of harm. It stays valid however often it is asked for.
+type verdict struct {
+	settled bool // It is known how late outcomes come.
+	loses   bool // The recent requests show some loss, once outcomes on their way are allowed for.
+	proven  bool
+}
+
+// judge tries every window that ends with the latest ripe cohort. It leaves out times whose outcomes were far beyond usual.
+func (c *cohorts) judge(now, recent time.Duration, usual extremes, segments int, missingIsZero bool) verdict {
+	arrivals, wild := c.arrivals(now), usual.size()+spanSlack*usual.width()
+	v := verdict{settled: arrivals.settled}
+	var ripe, latest score
+	var end time.Duration
+	for i := len(c.List) - 1; i >= 0 && v.settled; i-- {
+		own := c.List[i]
+		if own.Score.Shown.YY > wild*wild*own.Score.Shown.N {
+			continue
+		}
+		share, lag := arrivals.progress(now, &own)
+		// The treated arm is credited with the outcomes that it is behind by.
+		if missingIsZero {
+			own.Score.Effect[0] += lag * own.Score.Weight * arrivals.total[0]
+		}
+		if own.Closed >= recent || latest.Weight == 0 {
+			latest.join(&own.Score)
+		}
+		if share >= ripeShare {
+			end = max(end, own.Closed)
+			ripe.join(&own.Score)
+			v.proven = v.proven || ripe.sigmas() < -harmSigmas(end-own.Opened, i == 0, segments)
+		}
+	}
+	v.loses = latest.sigmas() < 0
+	return v
+}

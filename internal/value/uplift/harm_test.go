@@ -1,0 +1,86 @@
+package uplift_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/value/uplift/upliftest"
+)
+
+// clicks come to 5% of requests, and from a time on to another share of the treated.
+func clicks(perSecond, segments int, length, from time.Duration, share float64) upliftest.Vigil {
+	return upliftest.Vigil{
+		PerSecond: perSecond, Segments: segments, Holdout: 0.15, MissingIsZero: true, Length: length, LookEvery: max(4*time.Second, length/1440),
+		Outcome: func(r *rand.Rand, now time.Duration, treated bool) (float64, float64) {
+			if treated && now >= from {
+				return math.Floor(r.Float64() + share), 2
+			}
+			return math.Floor(r.Float64() + 0.05), 2
+		},
+	}
+}
+
+// watching is posted when it ends, after about 30 s. The plan multiplies its worth and its length.
+func watching(missingIsZero bool, worth, length float64) upliftest.Vigil {
+	return upliftest.Vigil{
+		PerSecond: 300, Segments: 1, Holdout: 0.15, MissingIsZero: missingIsZero, Length: 8 * time.Minute, LookEvery: 4 * time.Second,
+		Outcome: func(r *rand.Rand, _ time.Duration, treated bool) (float64, float64) {
+			seconds := 30 * math.Exp(r.NormFloat64()/2)
+			if treated {
+				return worth * seconds, length * seconds
+			}
+			return seconds, seconds
+		},
+	}
+}
+
+func TestOnlyRealHarmIsProven(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		upliftest.Vigil
+		harms bool
+	}{
+		"no effect in 16 segments":             {clicks(640, 16, 5*time.Minute, 0, 0.05), false},
+		"longer watching":                      {watching(true, 1.5, 1.5), false},
+		"longer watching, missing is unknown":  {watching(false, 1.2, 1.2), false},
+		"the same outcomes, later":             {watching(true, 1, 2), false},
+		"shorter watching":                     {watching(true, 0.8, 0.8), true},
+		"shorter watching, missing is unknown": {watching(false, 0.8, 1), true},
+		"worse and later":                      {watching(true, 0.8, 1.5), true},
+		"clicks halve":                         {clicks(1500, 1, 5*time.Minute, 2*time.Minute, 0.025), true},
+	} {
+		for seed := range uint64(2) {
+			if _, at := c.Run(seed); (at > 0) != c.harms {
+				t.Errorf("%s, seed %d: harm proven at %v", name, seed, at)
+			}
+		}
+	}
+}
+
+// BenchmarkWithdrawals runs one seed in each iteration, and compares the 95% interval with the bound.
+func BenchmarkWithdrawals(b *testing.B) {
+	for name, v := range map[string]upliftest.Vigil{
+		"helpful-hour":  clicks(1500, 1, time.Hour, 0, 0.0515),
+		"harmless-day":  clicks(40, 4, 24*time.Hour, 0, 0.05),
+		"loses-a-fifth": clicks(1500, 1, time.Hour, 0, 0.04),
+		"loses-later":   clicks(1500, 1, time.Hour, 10*time.Minute, 0.04),
+	} {
+		b.Run(name, func(b *testing.B) {
+			times := map[string][]time.Duration{}
+			for seed := uint64(100); b.Loop(); seed++ {
+				interval, proven := v.Run(seed)
+				times["interval"], times["bound"] = append(times["interval"], interval), append(times["bound"], proven)
+			}
+			for rule, all := range times {
+				all = slices.DeleteFunc(all, func(at time.Duration) bool { return at == 0 })
+				b.ReportMetric(float64(len(all)), rule+"-runs")
+				if slices.Sort(all); len(all) > 0 {
+					b.ReportMetric(all[len(all)/2].Seconds(), rule+"-median-s")
+				}
+			}
+		})
+	}
+}
