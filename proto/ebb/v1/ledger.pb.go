@@ -1105,7 +1105,9 @@ type PruneRequest struct {
 	Before int64  `protobuf:"varint,1,opt,name=before,proto3" json:"before,omitempty"`
 	Cursor []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The caller's clock when the prune began, in Unix seconds. The release 48a21cb and earlier give none.
-	Began         int64 `protobuf:"varint,3,opt,name=began,proto3" json:"began,omitempty"`
+	Began int64 `protobuf:"varint,3,opt,name=began,proto3" json:"began,omitempty"`
+	// The time was given as a period before began. The ledger counts that period back through its records, and may prune less.
+	ByPeriod      bool `protobuf:"varint,4,opt,name=by_period,json=byPeriod,proto3" json:"by_period,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1161,10 +1163,19 @@ func (x *PruneRequest) GetBegan() int64 {
 	return 0
 }
 
+func (x *PruneRequest) GetByPeriod() bool {
+	if x != nil {
+		return x.ByPeriod
+	}
+	return false
+}
+
 type PruneResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rows          uint64                 `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
-	Cursor        []byte                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Rows   uint64                 `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
+	Cursor []byte                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The time that this step pruned before.
+	Before        int64 `protobuf:"varint,3,opt,name=before,proto3" json:"before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1211,6 +1222,13 @@ func (x *PruneResponse) GetCursor() []byte {
 		return x.Cursor
 	}
 	return nil
+}
+
+func (x *PruneResponse) GetBefore() int64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
 }
 
 type DescribeLedgerRequest struct {
@@ -1642,14 +1660,16 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\x05added\x18\x01 \x01(\x04R\x05added\x12'\n" +
 	"\x0falready_present\x18\x02 \x01(\x04R\x0ealreadyPresent\x12\x16\n" +
 	"\x06pruned\x18\x03 \x01(\x04R\x06pruned\x12-\n" +
-	"\x12estimates_restored\x18\x04 \x01(\bR\x11estimatesRestored\"T\n" +
+	"\x12estimates_restored\x18\x04 \x01(\bR\x11estimatesRestored\"q\n" +
 	"\fPruneRequest\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x03R\x06before\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x14\n" +
-	"\x05began\x18\x03 \x01(\x03R\x05began\";\n" +
+	"\x05began\x18\x03 \x01(\x03R\x05began\x12\x1b\n" +
+	"\tby_period\x18\x04 \x01(\bR\bbyPeriod\"S\n" +
 	"\rPruneResponse\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\x17\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x16\n" +
+	"\x06before\x18\x03 \x01(\x03R\x06before\"\x17\n" +
 	"\x15DescribeLedgerRequest\"\xfa\x04\n" +
 	"\n" +
 	"LedgerInfo\x12\x12\n" +
