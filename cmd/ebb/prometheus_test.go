@@ -92,6 +92,7 @@ scrape_configs:
 		return code == http.StatusOK && json.Unmarshal([]byte(body), &answer) == nil, len(answer.Data.Result)
 	}
 	for _, expr := range []string{"sum(up) == 5", "ebb_coverage_ratio > 0", "rate(ebb_gate_extra_cpu_seconds_total[1m]) > 0", "ebb_relay_clients == 1",
+		"count(abs(ebb_certificate_expiry_timestamp_seconds - time() - 3000) < 600) == 4",
 		"ebb_ledger_assignments > 0", "ebb_cap_used_per_second > 0", `ebb_client_requests_total{label="enhanced",plan="better"} > 0`,
 		`ebb_client_failures_total{cause="unavailable",plan="better"} > 0`, `ebb_gate_failures_total{cause="unavailable",plan="better"} > 0`, "ebb_dispatcher_orders_total > 0"} {
 		eventually(t, expr, func() bool { _, series := query(expr); return series > 0 })

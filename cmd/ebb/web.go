@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/lanternfeed/ebb/ebbprom"
 	"github.com/lanternfeed/ebb/transport"
 )
 
@@ -25,7 +26,7 @@ var readers = []transport.Role{transport.Viewer, transport.Operator}
 // newMux has the routes that every long-running command serves. The probes need no certificate.
 func newMux(ready func() bool, own prometheus.Collector) *http.ServeMux {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(own, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(own, ebbprom.Certificates(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux := http.NewServeMux()
 	// One bad series must not silence the alerts that read the others.
 	mux.Handle("GET /metrics", transport.Require(promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError}), readers...))

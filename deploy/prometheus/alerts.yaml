@@ -109,3 +109,9 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Over a tenth of the attempts of {{ $labels.plan }} fail.
+      - alert: EbbCertificateExpiring
+        expr: min(ebb_certificate_expiry_timestamp_seconds) - time() < 14 * 86400
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: A certificate has under two weeks left. Extra work and recording stop when it expires.

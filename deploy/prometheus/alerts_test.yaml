@@ -231,3 +231,15 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing",severity="page"})
         eval_time: 50m
         exp_samples: [{labels: '{alertname="EbbOutcomesRefused"}', value: 1}]
+
+  - name: a certificate makes a ticket two weeks before it expires, until it is renewed
+    interval: 1m
+    input_series:
+      - {series: 'ebb_certificate_expiry_timestamp_seconds{instance="a"}', values: 7776000x30}
+      - {series: 'ebb_certificate_expiry_timestamp_seconds{instance="b"}', values: 1209900x20 7776000x9}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 4m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 18m
+        exp_samples: [{labels: '{alertname="EbbCertificateExpiring"}', value: 1}]
+      - {expr: ALERTS, eval_time: 23m, exp_samples: []}

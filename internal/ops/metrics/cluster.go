@@ -28,7 +28,8 @@ func cluster(s promsink.Sink, status *pb.ClusterStatus) {
 	}
 	zones(s, status.GetZones())
 	for _, e := range p.GetEndpoints() {
-		endpoint(s.With("endpoint", e.GetName()), e)
+		// The Prometheus Operator overwrites the label endpoint with the name of the port that it scrapes.
+		endpoint(s.With("endpoint", e.GetName()).With("endpoint_name", e.GetName()), e)
 	}
 	for _, r := range p.GetResources() {
 		resource(s.With("pool", r.GetPool()).With("shard", r.GetShard()), r)
