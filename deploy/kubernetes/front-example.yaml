@@ -31,6 +31,10 @@ spec:
           envFrom:
             - configMapRef: {name: ebb-env}
             - configMapRef: {name: ebb-cluster}
+          env:
+            - name: EBB_ZONE
+              valueFrom:
+                fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
           # Baseline passes through the front. With no request, it would be the first to starve on a busy node.
           resources:
             requests: {cpu: "1", memory: 256Mi}

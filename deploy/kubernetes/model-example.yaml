@@ -46,6 +46,9 @@ spec:
           resources:
             requests: {cpu: 500m, memory: 256Mi}
           env:
+            - name: EBB_ZONE
+              valueFrom:
+                fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
             - name: POD_IP
               valueFrom:
                 fieldRef: {fieldPath: status.podIP}

@@ -68,6 +68,10 @@ spec:
           envFrom:
             - configMapRef: {name: ebb-env}
             - configMapRef: {name: ebb-cluster}
+          env:
+            - name: EBB_ZONE
+              valueFrom:
+                fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
           ports:
             - {name: ebb, containerPort: 7410}
             - {name: web, containerPort: 7480}
