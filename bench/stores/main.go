@@ -1,12 +1,13 @@
 // Command stores measures Ebb's window on real redis-server shards, against no extra work and against fixed rates.
 //
-// Each run has four cores: one for each of two shards, and two for a front end and an Ebb server. Every request reads
+// Each run has four cores: one for each of two shards, and two for a front end. Ebb's servers run in the first process. Every request reads
 // both shards and then waits, as if for other services. Its plan reads three times as much. Runs with one seed have the same requests.
 package main
 
 import (
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/exec"
 	"slices"
@@ -15,6 +16,8 @@ import (
 
 	"github.com/alecthomas/kong"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternfeed/ebb/internal/ops/server"
 )
 
 const coresPerRun = shards + 2
@@ -48,6 +51,21 @@ func main() {
 // start makes a run in a process of its own, on the lane'th four cores.
 func (o *options) start(r run, lane int) (res result, err error) {
 	r.Core, r.Port = o.FirstCore+lane*coresPerRun, o.Port+lane*shards
+	if r.Design == "ebb" {
+		dir, err := os.MkdirTemp("", "ebb-stores")
+		if err != nil {
+			return res, err
+		}
+		defer os.RemoveAll(dir)
+		node, err := server.Start(server.Config{
+			Controller: true, Ledger: true, Relay: true, Bootstrap: true, DataDir: dir, InitialConfig: []byte(configuration), Logger: slog.New(slog.DiscardHandler),
+		})
+		if err != nil {
+			return res, err
+		}
+		defer node.Close()
+		r.Relay = node.RelayAddr()
+	}
 	described, _ := json.Marshal(r)
 	cmd := exec.Command("taskset", "-c", fmt.Sprintf("%d-%d", r.Core+shards, r.Core+coresPerRun-1), os.Args[0], "--run", string(described))
 	cmd.Stderr = os.Stderr

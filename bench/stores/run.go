@@ -3,10 +3,8 @@ package main
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"math"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"strconv"
 	"sync"
@@ -15,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternfeed/ebb"
-	"github.com/lanternfeed/ebb/internal/ops/server"
 )
 
 const (
@@ -41,6 +38,7 @@ type run struct {
 	Keys                    float64
 	Other, Warmup, Measured time.Duration
 	Core, Port              int
+	Relay                   string
 }
 
 // result is what a run's measured requests saw. All times count from when a request was due.
@@ -131,18 +129,7 @@ func (r *run) play() (result, error) {
 		}
 		return s.play(ctx, r, per100/100)
 	}
-	dir, err := os.MkdirTemp("", "ebb-stores")
-	if err != nil {
-		return result{}, err
-	}
-	defer os.RemoveAll(dir)
-	quiet := slog.New(slog.DiscardHandler)
-	node, err := server.Start(server.Config{Controller: true, Ledger: true, Relay: true, Bootstrap: true, DataDir: dir, InitialConfig: []byte(configuration), Logger: quiet})
-	if err != nil {
-		return result{}, err
-	}
-	defer node.Close()
-	if s.client, err = ebb.New(ebb.Config{Relays: []string{node.RelayAddr()}, Logger: quiet}); err != nil {
+	if s.client, err = ebb.New(ebb.Config{Relays: []string{r.Relay}}); err != nil {
 		return result{}, err
 	}
 	defer s.client.Close()

@@ -176,7 +176,7 @@ func (p *pool) learn(elapsed time.Duration, r *pb.PoolReport) {
 func (p *pool) spare(r *resource) float64 {
 	switch {
 	case p.Store:
-		return max(ratio(max(p.store.limit, leastOffered*p.store.windows), p.elapsed), leastOffered)
+		return max(ratio(p.store.limit+growingRoom*p.store.windows, p.elapsed), growingRoom)
 	case p.Local:
 		return ratio(p.usable, p.elapsed)
 	}

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// Prices offer a store's windows overbookStore times the plans that they have room for. A window has no
-	// queue, so it is full only if it often refuses. It is taken to have a limit of leastOffered, or it could not grow.
-	overbookStore, leastOffered = 2.5, 0.1
+	// A window admits plans as they come, so offering it many more than it has room for would crowd out the valuable ones.
+	// Each is taken to have growingRoom beyond its limit, so that one that has shrunk gets plans enough to recover.
+	overbookStore, growingRoom = 1.15, 0.25
 	// A step's reads are summed up in at most readsPerStep, so that no one step decides a store's distance.
 	readsPerStep = 3
 	// readerMemory is for how long an endpoint is taken to read a store after it was last seen to.

@@ -28,7 +28,7 @@ func TestAStoresRoomGoesToTheMostValuableRequests(t *testing.T) {
 	w := newWorld(t, onAStore)
 	w.within("the limit", w.runStore(20*time.Second, 1, time.Millisecond).Limit, 0.95, 1.05)
 	got := w.run(time.Second)
-	w.within("plans offered, for each that fits", got["redis"]/1e3, 0.75*overbookStore, 1.25*overbookStore)
+	w.within("plans offered, for each that fits", got["redis"]/1e3/(1+growingRoom), 0.75*overbookStore, 1.25*overbookStore)
 	w.within("the poor segment's share of them", got["poor"]/got["attempts"], 0, 0.15)
 	w.blames("wide", "store", "redis", 0.6)
 }
