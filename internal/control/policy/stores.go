@@ -108,3 +108,14 @@ func (b *Brain) storeStatus(p *pool) *pb.StoreStatus {
 	}
 	return status
 }
+
+// fullestQueue is the use of the busiest resource that plans grow beside. A window keeps its store nearly
+// full and bounds the delay itself, so the little that this adds to baseline is no sign of hidden harm.
+func (b *Brain) fullestQueue() float64 {
+	for _, p := range b.pools {
+		if p.store.admitted >= 1 {
+			return 1
+		}
+	}
+	return b.busiest()
+}
