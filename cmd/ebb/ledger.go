@@ -80,7 +80,10 @@ func rowProgress(out *console, verb string) func(done, total uint64) {
 }
 
 // moment is a time on the command line.
-type moment struct{ time.Time }
+type moment struct {
+	time.Time
+	ago time.Duration // If it was given as a period.
+}
 
 func (m *moment) UnmarshalText(text []byte) error {
 	s := string(text)
@@ -105,7 +108,7 @@ func (m *moment) UnmarshalText(text []byte) error {
 	if err != nil || ago < time.Second {
 		return fmt.Errorf("%q is not a time: give how long ago (30d, 12h, 5min, and at least 1s), a UTC date (2027-01-31) or 2027-01-31T12:00:00Z", s)
 	}
-	m.Time = time.Now().Add(-ago)
+	m.Time, m.ago = time.Now().Add(-ago), ago
 	return nil
 }
 
@@ -216,7 +219,8 @@ func (c *ledgerPruneCmd) Run(ctx context.Context, out *console) error {
 	}
 	return c.withLeader(ctx, out, func(ledger *ledgerclient.Client, _ string) error {
 		progress := rowProgress(out, "deleted")
-		rows, err := ledger.Prune(ctx, c.Before.Time, func(rows uint64) { progress(rows, 0) })
+		rows, used, err := c.prune(ctx, ledger, func(rows uint64) { progress(rows, 0) })
+		before = used.UTC().Format(time.RFC3339)
 		if err != nil {
 			return fmt.Errorf("after deleting %d rows (it is safe to run again): %w", rows, err)
 		}
@@ -226,6 +230,17 @@ func (c *ledgerPruneCmd) Run(ctx context.Context, out *console) error {
 		}{rows, before}
 		return out.print(result, func(w io.Writer) {
 			fmt.Fprintf(w, "Deleted %d rows from before %s. Tokens that old are now refused.\n", rows, before)
+			if used.Unix() < c.Before.Unix() {
+				fmt.Fprintln(w, "That is earlier than this clock says, because a time without records counts for at most a day. If the clock is right, give a date to delete more.")
+			}
 		})
 	})
+}
+
+func (c *ledgerPruneCmd) prune(ctx context.Context, ledger *ledgerclient.Client, progress func(uint64)) (rows uint64, before time.Time, err error) {
+	if c.Before.ago > 0 {
+		return ledger.PruneOlder(ctx, c.Before.ago, progress)
+	}
+	rows, err = ledger.Prune(ctx, c.Before.Time, progress)
+	return rows, c.Before.Time, err
 }

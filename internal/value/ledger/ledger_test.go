@@ -293,16 +293,21 @@ func TestAPruneByAClockThatIsAheadDeletesNothing(t *testing.T) {
 	c.requireEverywhere(s.want)
 }
 
-// This test is expected to fail. It shows a limit that the README states.
 func TestAPruneByTheWrongClockThatTheLeaderStartedWithDeletesNothing(t *testing.T) {
 	t.Parallel()
 	const day = 24 * time.Hour
 	c := newCluster(t, 1)
 	c.send(newSource(1).entries(5, time.Now().Add(-5*day))) // That is the true time, and every clock here is ahead.
-	if _, err := c.client.Prune(patient(t), time.Now().Add(-2*day), func(uint64) {}); err == nil {
-		t.Skip("expected to fail: it sees just what a ledger sees that was off for five days")
+	for source := range uint64(2) {
+		if rows, _, err := c.client.PruneOlder(patient(t), 2*day, func(uint64) {}); rows != 0 || err != nil {
+			t.Fatalf("deleted %d rows: %v", rows, err)
+		}
+		c.send(newSource(2+source).entries(5, time.Now())) // Records under the wrong clock change nothing.
 	}
-	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+	c.send(newSource(4).entries(1, time.Now().Add(-5*day-20*time.Hour)))
+	if rows, _, err := c.client.PruneOlder(patient(t), 36*time.Hour, func(uint64) {}); rows == 0 || rows > 2 || err != nil {
+		t.Errorf("one assignment is older than the period, and %d rows were deleted: %v", rows, err)
+	}
 }
 
 func TestATokenIsForeignOnlyIfTheControllersKeyIsNotItsKey(t *testing.T) {

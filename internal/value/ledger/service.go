@@ -149,11 +149,19 @@ func (s service) Prune(ctx context.Context, request *ebbv1.PruneRequest) (*ebbv1
 	if s.scans.Load() > 0 && s.cfg.measureDisk().full || s.disk.peerPinned.Load() {
 		return nil, s.unavailable(errors.New("a node is nearly full, and a backup, export or report is reading it: prune once that has ended"))
 	}
-	result, err := s.propose(ctx, commandPrune.with(uint64(request.Before), request.Cursor))
+	before := request.Before
+	if request.ByPeriod {
+		spans, err := s.busySpans(ctx)
+		if err != nil {
+			return nil, s.unavailable(err)
+		}
+		before = countBack(spans, request.Began, request.Began-before)
+	}
+	result, err := s.propose(ctx, commandPrune.with(uint64(before), request.Cursor))
 	if err != nil {
 		return nil, err
 	}
-	return &ebbv1.PruneResponse{Rows: be.Uint64(result), Cursor: result[8:]}, nil
+	return &ebbv1.PruneResponse{Rows: be.Uint64(result), Cursor: result[8:], Before: before}, nil
 }
 
 // maxPruneSkew is the most that a wrong clock can add to what a prune deletes, unless the node started with it.

@@ -271,7 +271,19 @@ func (c *Client) Leader(ctx context.Context) (string, error) {
 // Prune deletes every record issued before a time, and reports the count so far after each step.
 // From its first step on, the ledger refuses tokens that old. It is safe to interrupt and run again.
 func (c *Client) Prune(ctx context.Context, before time.Time, progress func(rows uint64)) (rows uint64, err error) {
-	request := &ebbv1.PruneRequest{Before: before.Unix(), Began: time.Now().Unix()}
+	return c.prune(ctx, &ebbv1.PruneRequest{Before: before.Unix(), Began: time.Now().Unix()}, progress)
+}
+
+// PruneOlder is Prune for a period. A time without records counts for at most a day of it, so that a
+// clock that is ahead cannot empty the ledger. It also returns the time that it pruned before.
+func (c *Client) PruneOlder(ctx context.Context, period time.Duration, progress func(rows uint64)) (rows uint64, before time.Time, err error) {
+	now := time.Now()
+	request := &ebbv1.PruneRequest{Before: now.Add(-period).Unix(), Began: now.Unix(), ByPeriod: true}
+	rows, err = c.prune(ctx, request, progress)
+	return rows, time.Unix(request.Before, 0), err
+}
+
+func (c *Client) prune(ctx context.Context, request *ebbv1.PruneRequest, progress func(rows uint64)) (rows uint64, err error) {
 	for {
 		step, err := onStep(ctx, c, ebbv1.LedgerClient.Prune, request)
 		if err != nil {
@@ -279,6 +291,9 @@ func (c *Client) Prune(ctx context.Context, before time.Time, progress func(rows
 		}
 		rows += step.Rows
 		progress(rows)
+		if step.Before != 0 {
+			request.Before, request.ByPeriod = step.Before, false
+		}
 		if request.Cursor = step.Cursor; len(step.Cursor) == 0 {
 			return rows, nil
 		}
