@@ -1,12 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
@@ -31,6 +33,7 @@ type valueReport struct {
 	Sticky         []uplift.StickyValue `json:"sticky_holdout"`
 	Plans          []planAccount        `json:"plans"`
 	Notes          []string             `json:"notes"`
+	Pending        *uplift.Pending      `json:"outcomes_on_their_way,omitempty"`
 
 	missingAtRandom bool // The configuration says unknown in so many words.
 }
@@ -78,12 +81,27 @@ func (c *valueCmd) Run(ctx context.Context, out *console) error {
 				report.Notes = append(report.Notes, "The ledger has been pruned. Value counts the records that are left, and cost the whole life of each version.")
 			}
 		}
+		if err := ledger.Scan(ctx, q, tally.Add); err != nil {
+			return err
+		}
+		split := tally.Split()
+		if split == nil {
+			return nil
+		}
+		tally, q.Head, q.Progress = split, nil, rowProgress(out, "read again, by the version that served,")
 		return ledger.Scan(ctx, q, tally.Add)
 	}); err != nil {
 		return err
 	}
 	report.Uplift, report.Sticky = tally.Plans(), tally.Sticky()
+	if report.Pending = tally.Pending(); report.Pending != nil {
+		report.Notes = append(report.Notes, fmt.Sprintf("About %.0f%% of outcomes, or more, seem to be still on their way: requests since %s have far fewer than earlier ones. "+
+			"The estimates may be wrong until they arrive. Wait, or give --until a time before that.", 100*report.Pending.Share, report.Pending.Since.Format(time.RFC3339)))
+	}
 	report.noteWithheld()
+	if slices.ContainsFunc(report.Uplift, func(v uplift.PlanValue) bool { return len(v.Served) > 0 && v.Served[0].Version == "" }) {
+		report.Notes = append(report.Notes, "Where hosts state no version, it is unknown which model served. Set EBB_MODEL_VERSION on gates and proxies.")
+	}
 	if tally.Merged() {
 		report.Notes = append(report.Notes, "There are too many segments to list. Those that came last are counted under the one with no name.")
 	}
@@ -205,6 +223,19 @@ func estimateCells(i *uplift.Interval, withheld string) string {
 	return intervalCells(i)
 }
 
+// servedCell names the versions that served a row, with their shares if there were several.
+func servedCell(v uplift.PlanValue) string {
+	var parts []string
+	for _, s := range v.Served {
+		part := cmp.Or(s.Version, "unknown")
+		if len(v.Served) > 1 {
+			part += fmt.Sprintf(" %.0f%%", 100*s.Replies/v.Replies)
+		}
+		parts = append(parts, part)
+	}
+	return strings.Join(parts, ", ")
+}
+
 func (r *valueReport) write(w io.Writer) {
 	name := func(text string) string {
 		if text == "" {
@@ -216,10 +247,10 @@ func (r *valueReport) write(w io.Writer) {
 		fmt.Fprintln(w, "No plan has been assigned in this period. Is one live, and is traffic reaching it?")
 	} else {
 		fmt.Fprintf(w, "Uplift per enhanced reply. A missing outcome is %s, and - is too little data.\n", r.MissingOutcome)
-		fmt.Fprintln(w, "SEGMENT\tPLAN\tVERSION\tUPLIFT\t95% INTERVAL\tENHANCED\tTREATED\tUNTREATED")
+		fmt.Fprintln(w, "SEGMENT\tPLAN\tCONFIGURED\tUPLIFT\t95% INTERVAL\tENHANCED\tTREATED\tUNTREATED\tSERVED BY")
 	}
 	for _, v := range r.Uplift {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%.0f\t%d\t%d\n", name(v.Segment), name(v.Plan), name(v.Version), estimateCells(v.Uplift, v.Withheld), v.Replies, v.Treated, v.Untreated)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%.0f\t%d\t%d\t%s\n", name(v.Segment), name(v.Plan), name(v.Version), estimateCells(v.Uplift, v.Withheld), v.Replies, v.Treated, v.Untreated, name(servedCell(v)))
 	}
 	if len(r.Sticky) > 0 {
 		fmt.Fprintln(w, "\nOutcome per request, other users less the sticky holdout.")
@@ -230,7 +261,7 @@ func (r *valueReport) write(w io.Writer) {
 	}
 	if len(r.Plans) > 0 {
 		fmt.Fprintf(w, "\nTotals, with one unit of outcome worth %g.\n", r.Worth)
-		fmt.Fprintln(w, "PLAN\tVERSION\tCPU-HOURS\tWASTED\tCOST\tVALUE\t95% INTERVAL\tNET\t95% INTERVAL\tUNMEASURED REPLIES")
+		fmt.Fprintln(w, "PLAN\tCONFIGURED\tCPU-HOURS\tWASTED\tCOST\tVALUE\t95% INTERVAL\tNET\t95% INTERVAL\tUNMEASURED REPLIES")
 	}
 	for _, p := range r.Plans {
 		fmt.Fprintf(w, "%s\t%s\t%.3f\t%.3f\t%.2f\t%s\t%s\t%.0f\n", name(p.Plan), name(p.Version), p.CPUHours, p.WastedCPUHours, p.Cost,

@@ -63,6 +63,7 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 		}
 		replied = mono.Quick()
 		d, ending, res.Plan = extra.account(ending)
+		d.Assignment.Served = res.Version
 	}
 
 	reply := Reply{Took: baselineDone.Sub(start), Held: replied.Sub(baselineDone), BaselineFailed: err != nil}

@@ -34,7 +34,9 @@ type Assignment struct {
 
 	Segment string
 	Plan    string // The candidate, picked before the coin. Empty if there was none.
-	Version string
+	Version string // Plan's, in the configuration.
+	// Served is the version that the hosts of an enhanced reply stated. A token leaves it out if it has no room.
+	Served string
 
 	Treated   bool // The coin said to attempt Plan, whatever came of it.
 	Delivered bool // The reply was enhanced. Implies Treated.
@@ -83,6 +85,14 @@ func (a Assignment) After(first *Assignment) Assignment {
 // HasRoomFor reports whether a's token can name another plan too, within [MaxLen].
 func (a *Assignment) HasRoomFor(plan, version string) bool {
 	return len(a.Segment)+len(a.Plan)+len(a.Version)+len(plan)+len(version)+2+refusedSize <= 3*MaxName
+}
+
+func (a *Assignment) statesServed() bool {
+	size := len(a.Segment) + len(a.Plan) + len(a.Version) + 1 + len(a.Served)
+	if r := &a.Refused; r.Plan != "" {
+		size += refusedSize + 2 + len(r.Plan) + len(r.Version)
+	}
+	return a.Served != "" && a.Delivered && len(a.Served) <= MaxName && size <= 3*MaxName
 }
 
 // A Leveler gives the geometric mean, to within a few percent, of the sizes of a request's nonzero

@@ -13,6 +13,7 @@ import (
 //	format 1, flags 1, source 8, issued 4, user 6, hint 4, level 2, probability 4, shift 2,
 //	sample rate 4 (only if under 1), seq varint, three names with a length byte each,
 //	only after a refusal: its probability 4, hint 4, shift 2 and two names,
+//	only if hosts stated it: the name of the version that served,
 //	only with flagMarked: the mark of the key 4, MAC 12
 const (
 	format      = 1
@@ -33,6 +34,7 @@ const (
 	flagSampled
 	flagUnlisted
 	flagRefused
+	flagServed
 )
 
 // flagMarked is absent from the tokens of version 0.3 and earlier, which ignore both it and the mark.
@@ -72,7 +74,8 @@ func Long(short uint16) float64 { return float64(math.Float32frombits(uint32(sho
 func appendBody(b []byte, a *Assignment) []byte {
 	sampled := a.SampleRate < 1
 	b = append(b, format, bit(a.Treated, flagTreated)|bit(a.Delivered, flagDelivered)|
-		bit(a.Sticky, flagSticky)|bit(sampled, flagSampled)|bit(a.Unlisted, flagUnlisted)|bit(a.Refused.Plan != "", flagRefused))
+		bit(a.Sticky, flagSticky)|bit(sampled, flagSampled)|bit(a.Unlisted, flagUnlisted)|bit(a.Refused.Plan != "", flagRefused)|
+		bit(a.statesServed(), flagServed))
 	b = le.AppendUint64(b, a.ID.Source)
 	b = le.AppendUint32(b, uint32(a.Issued))
 	b = le.AppendUint16(le.AppendUint32(b, uint32(a.User)), uint16(a.User>>32))
@@ -88,6 +91,9 @@ func appendBody(b []byte, a *Assignment) []byte {
 	if r := &a.Refused; r.Plan != "" {
 		b = le.AppendUint16(le.AppendUint32(le.AppendUint32(b, bits32(r.Probability)), bits32(r.Hint)), Short(r.Shift))
 		b = appendNames(b, r.Plan, r.Version)
+	}
+	if a.statesServed() {
+		b = appendNames(b, a.Served)
 	}
 	return b
 }
@@ -158,8 +164,11 @@ func parseBody(b []byte) (Assignment, error) {
 	if r := &a.Refused; ok && flags&flagRefused != 0 {
 		if ok = len(b) >= refusedSize; ok {
 			r.Probability, r.Hint, r.Shift = float32At(b), float32At(b[4:]), Long(le.Uint16(b[8:]))
-			_, ok = cutNames(b[refusedSize:], &r.Plan, &r.Version)
+			b, ok = cutNames(b[refusedSize:], &r.Plan, &r.Version)
 		}
+	}
+	if ok && flags&flagServed != 0 {
+		_, ok = cutNames(b, &a.Served)
 	}
 	if !ok {
 		return Assignment{}, ErrMalformed

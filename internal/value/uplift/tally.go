@@ -22,7 +22,10 @@ type Tally struct {
 	missingIsZero bool
 	// Names are in the form of their keys.
 	segments map[string]*segmentTally
-	cells    map[Cell]*cellTally
+	cells    map[row]*cellTally
+	rollouts map[Cell]rollout
+	spans    map[Cell][]servingSpan // From an earlier Tally; see Split.
+	answered map[int64]answered     // By time of issue, in units of pendingSeconds.
 
 	notices             notices
 	outcomes, unnoticed int
@@ -45,12 +48,14 @@ type cellTally struct {
 	turnout   turnout
 	plan      string // as first spelt
 	replies   float64
+	served    []ServedBy
 }
 
 // NewTally returns a Tally that counts an assignment with no outcome as zero, or leaves it out.
 func NewTally(missingIsZero bool) *Tally {
 	return &Tally{
-		missingIsZero: missingIsZero, segments: map[string]*segmentTally{}, cells: map[Cell]*cellTally{},
+		missingIsZero: missingIsZero, segments: map[string]*segmentTally{}, cells: map[row]*cellTally{},
+		rollouts: map[Cell]rollout{}, spans: map[Cell][]servingSpan{}, answered: map[int64]answered{},
 		notices: notices{blocks: map[token.ID]*idBlock{}},
 	}
 }
@@ -78,7 +83,7 @@ func (t *Tally) Add(r *Record) error {
 func (t *Tally) count(record *Record, fair bool) {
 	key, s := t.segment(record.Segment)
 	cell := func(r *Record) *cellTally {
-		c := entry(t.cells, Cell{key, nameKey(r.Plan), r.Version})
+		c := entry(t.cells, t.rowOf(Cell{key, nameKey(r.Plan), r.Version}, r.Issued))
 		if c.plan == "" {
 			c.plan = r.Plan
 		}
@@ -86,13 +91,16 @@ func (t *Tally) count(record *Record, fair bool) {
 	}
 	var own *cellTally
 	if record.Plan != "" && !record.Sticky {
-		own = cell(record)
-		own.replies += indicator(record.First && record.Delivered) / record.SampleRate
+		if own = cell(record); record.First && record.Delivered {
+			t.delivered(own, record)
+		}
 	}
 	if !fair {
 		t.unnoticed++
 		return
 	}
+	at := record.Issued / pendingSeconds
+	t.answered[at] = t.answered[at].plus(1, answered{indicator(record.First), indicator(record.HasOutcome)})
 	r := s.curve.admit(record)
 	n, y := indicator(r.counts(t.missingIsZero)), r.Outcome*indicator(r.HasOutcome)
 	t.moments -= len(s.sticky.moments)
@@ -184,7 +192,9 @@ func (t *Tally) withheld(s *segmentTally, uneven bool) string {
 type PlanValue struct {
 	Segment string `json:"segment"`
 	Plan    string `json:"plan"`
-	Version string `json:"version"`
+	// Version is the configuration's, and Served what the hosts stated.
+	Version string     `json:"version"`
+	Served  []ServedBy `json:"served_by"`
 	// Treated and Untreated count the records that the estimate rests on.
 	Treated   uint64 `json:"treated"`
 	Untreated uint64 `json:"untreated"`
@@ -210,10 +220,10 @@ type StickyValue struct {
 func (t *Tally) Plans() []PlanValue {
 	t.notices.settleAll(t.count)
 	values := []PlanValue{}
-	for _, cell := range slices.SortedFunc(maps.Keys(t.cells), Cell.compare) {
+	for _, cell := range slices.SortedFunc(maps.Keys(t.cells), row.compare) {
 		c, s := t.cells[cell], t.segments[cell.Segment]
 		v := PlanValue{
-			Segment: s.name, Plan: c.plan, Version: cell.Version, Replies: c.replies,
+			Segment: s.name, Plan: c.plan, Version: cell.Version, Replies: c.replies, Served: append([]ServedBy{}, c.served...),
 			Treated: uint64(c.arms[1].requests), Untreated: uint64(c.arms[0].requests),
 		}
 		if v.Withheld = t.withheld(s, c.turnout.uneven()); v.Withheld == "" {

@@ -20,6 +20,9 @@ const (
 	flagOutcome
 	flagUnlisted
 	flagRefused
+	// flagServed says that the version that served stands in place of the segment in the refused draw's cell,
+	// which may then name no plan. Version 0.3 stores such a row unchanged, so a group of mixed versions loses nothing.
+	flagServed
 )
 
 // A Row is an [uplift.Record] with no pointers, at the precision that a token has.
@@ -96,10 +99,10 @@ func (b *Block) Add(r *uplift.Record) {
 		flags: flag(r.Treated, flagTreated) | flag(r.Delivered, flagDelivered) | flag(r.Sticky, flagSticky) |
 			flag(r.First, flagFirst) | flag(r.HasOutcome, flagOutcome) | flag(r.Unlisted, flagUnlisted),
 	})
-	if first, row := &r.Refused, &b.Rows[len(b.Rows)-1]; first.Plan != "" {
-		cell := b.intern(uplift.Cell{Segment: r.Segment, Plan: first.Plan, Version: first.Version})
+	if first, row := &r.Refused, &b.Rows[len(b.Rows)-1]; first.Plan != "" || r.Served != "" {
+		cell := b.intern(uplift.Cell{Segment: cmp.Or(r.Served, r.Segment), Plan: first.Plan, Version: first.Version})
 		row.refused = refusedDraw{cell, float32(first.Probability), float32(first.Hint), token.Short(first.Shift)}
-		row.flags |= flagRefused
+		row.flags |= flagRefused | flag(r.Served != "", flagServed)
 	}
 }
 
@@ -138,6 +141,9 @@ func (b *Block) Each(visit func(*uplift.Record) error) error {
 				Plan: b.cells[first.cell].Plan, Version: b.cells[first.cell].Version,
 				Probability: float64(first.probability), Hint: float64(first.hint), Shift: token.Long(first.shift),
 			}
+		}
+		if r.Served = ""; row.flags&flagServed != 0 {
+			r.Served = b.cells[row.refused.cell].Segment
 		}
 		if err := visit(&r); err != nil {
 			return err

@@ -46,6 +46,8 @@ type Row struct {
 	RefusedVersion     string  `parquet:"refused_version,dict"`
 	RefusedProbability float32 `parquet:"refused_probability"`
 	RefusedHint        float32 `parquet:"refused_hint"`
+	// What the hosts of an enhanced reply stated. Version is the configuration's.
+	ServedVersion string `parquet:"served_version,dict"`
 }
 
 const (
@@ -72,6 +74,7 @@ func (w *parquetWriter) Write(r *uplift.Record) error {
 		Treated: r.Treated, Delivered: r.Delivered, Sticky: r.Sticky,
 		Probability: float32(r.Probability), SampleRate: float32(r.SampleRate), Hint: float32(r.Hint), Peer: float32(r.Hint + r.Shift), Level: float32(r.Level),
 		RefusedPlan: valid(r.Refused.Plan), RefusedVersion: valid(r.Refused.Version), RefusedProbability: float32(r.Refused.Probability), RefusedHint: float32(r.Refused.Hint),
+		ServedVersion: valid(r.Served),
 	}
 	if r.HasOutcome {
 		row.Outcome = &w.outcomes[len(w.rows)]
@@ -124,7 +127,7 @@ func (w *csvWriter) Write(r *uplift.Record) error {
 		inert(r.Segment), inert(r.Plan), inert(r.Version),
 		strconv.FormatBool(r.Treated), strconv.FormatBool(r.Delivered), strconv.FormatBool(r.Sticky),
 		short(r.Probability), short(r.SampleRate), short(r.Hint), short(r.Hint+r.Shift), short(r.Level), outcome,
-		inert(r.Refused.Plan), inert(r.Refused.Version), short(r.Refused.Probability), short(r.Refused.Hint))
+		inert(r.Refused.Plan), inert(r.Refused.Version), short(r.Refused.Probability), short(r.Refused.Hint), inert(r.Served))
 	return w.out.Write(w.fields)
 }
 

@@ -19,7 +19,7 @@ func written(t *testing.T, newWriter func(io.Writer) export.Writer, n int) []byt
 		if err := w.Write(&uplift.Record{
 			Assignment: token.Assignment{
 				ID: token.ID{Source: 1 << 63, Seq: uint64(i)}, Issued: 1_800_000_000, User: 9, Segment: `=cmd(),"x"`, Plan: "重い", Version: "v\xff",
-				Treated: true, Probability: float64(float32(0.95)), SampleRate: 1, Hint: -2, Shift: 0.5,
+				Served: "m1", Treated: true, Probability: float64(float32(0.95)), SampleRate: 1, Hint: -2, Shift: 0.5,
 				Refused: token.Refused{Plan: "first", Version: "v2", Probability: 0.5, Hint: 3},
 			},
 			HasOutcome: i%2 == 0, Outcome: float64(i) - 0.1,
@@ -34,9 +34,9 @@ func written(t *testing.T, newWriter func(io.Writer) export.Writer, n int) []byt
 }
 
 func TestCSVKeepsNamesAsText(t *testing.T) {
-	const want = `source,seq,issued,user_hash,segment,plan,version,treated,delivered,sticky_holdout,probability,sample_rate,hint,peer_hint,hint_level,outcome,refused_plan,refused_version,refused_probability,"refused_hint"
--9223372036854775808,0,2027-01-15T08:00:00Z,9,"'=cmd(),""x""",重い,v�,true,false,false,0.95,1.0,-2.0,-1.5,0.0,-0.1,first,v2,0.5,3.0
--9223372036854775808,1,2027-01-15T08:00:00Z,9,"'=cmd(),""x""",重い,v�,true,false,false,0.95,1.0,-2.0,-1.5,0.0,,first,v2,0.5,3.0
+	const want = `source,seq,issued,user_hash,segment,plan,version,treated,delivered,sticky_holdout,probability,sample_rate,hint,peer_hint,hint_level,outcome,refused_plan,refused_version,refused_probability,refused_hint,"served_version"
+-9223372036854775808,0,2027-01-15T08:00:00Z,9,"'=cmd(),""x""",重い,v�,true,false,false,0.95,1.0,-2.0,-1.5,0.0,-0.1,first,v2,0.5,3.0,m1
+-9223372036854775808,1,2027-01-15T08:00:00Z,9,"'=cmd(),""x""",重い,v�,true,false,false,0.95,1.0,-2.0,-1.5,0.0,,first,v2,0.5,3.0,m1
 `
 	if got := string(written(t, export.NewCSV, 2)); got != want {
 		t.Errorf("got\n%swant\n%s", got, want)

@@ -1,0 +1,53 @@
+package uplift_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/lanternfeed/ebb/internal/value/token"
+	"github.com/lanternfeed/ebb/internal/value/uplift"
+)
+
+// tallied adds 300 s of requests, each of which finish completes.
+func tallied(tally *uplift.Tally, finish func(*uplift.Record, *rand.Rand)) *uplift.Tally {
+	random := rand.New(rand.NewPCG(1, 1))
+	for i := range uint64(60_000) {
+		r := uplift.Record{First: true, Assignment: token.Assignment{ID: token.ID{Seq: i + 1}, Issued: int64(i / 200), Plan: "p", Version: "v2", Probability: 0.7, SampleRate: 1}}
+		r.Treated = random.Float64() < r.Probability
+		finish(&r, random)
+		_ = tally.Add(&r)
+	}
+	return tally
+}
+
+// In the middle third, v2 serves the users whose outcomes are better anyway.
+func TestValueGoesToTheVersionThatServed(t *testing.T) {
+	rollOut := func(r *uplift.Record, random *rand.Rand) {
+		rich := random.Int64N(2)
+		if r.HasOutcome, r.Outcome = true, float64(4*rich)+random.NormFloat64(); r.Treated {
+			v2 := min((r.Issued/100+rich)/2, 1)
+			r.Delivered, r.Served, r.Outcome = true, []string{"v1", "v2"}[v2], r.Outcome+float64(1+2*v2)
+		}
+	}
+	rows := tallied(tallied(uplift.NewTally(false), rollOut).Split(), rollOut).Plans()
+	if len(rows) != 3 || rows[0].Served[0].Version != "v1" || rows[1].Served[0].Version != "v2" || len(rows[2].Served) != 2 {
+		t.Fatal(rows)
+	}
+	for i, want := range []float64{1, 3, 2} {
+		if got := rows[i].Uplift; math.Abs(got.Estimate-want) > 0.15 {
+			t.Errorf("%v: %v, want %v", rows[i].Served, got, want)
+		}
+	}
+}
+
+func TestOutcomesOnTheirWayAreNoticed(t *testing.T) {
+	for _, late := range []int64{0, 45} {
+		got := tallied(uplift.NewTally(true), func(r *uplift.Record, random *rand.Rand) {
+			r.HasOutcome, r.Outcome = r.Issued < 300-late && random.IntN(20) == 0, 1
+		}).Pending()
+		if (got != nil) != (late > 0) || got != nil && (got.Since.Unix() != 255 || math.Abs(got.Share-0.15) > 0.01) {
+			t.Errorf("outcomes %d s late: %v", late, got)
+		}
+	}
+}
