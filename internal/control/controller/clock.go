@@ -12,6 +12,8 @@ const (
 	maxStepBack = 24 * time.Hour
 	// pollFor is long enough for every relay to renew several times.
 	pollFor = 3 * time.Second
+	// syncedFor is long enough for a time service to undo a wrong step.
+	syncedFor = 10 * time.Minute
 )
 
 // A tokenClock dates tokens. The wall clock may have been wrong at the start, or may be stepped wrongly later.
@@ -25,6 +27,8 @@ type tokenClock struct {
 	// Since polledAt, so many more requests have borne the wall clock out than have not.
 	polledAt mono.Time
 	votes    int
+	// syncedAt is since when a time service has vouched for a wall clock that is being ignored.
+	syncedAt mono.Time
 }
 
 // hear takes a relay's own reckoning, which no step has moved. If most relays agree
@@ -47,6 +51,16 @@ func (c *tokenClock) hear(now mono.Time, wall, relays time.Time) {
 	}
 }
 
+// consult follows a step far back once a time service has stood by it, since every server may have started ahead.
+func (c *tokenClock) consult(now mono.Time, wall time.Time, synced func() bool) {
+	switch {
+	case !c.ignoring || wall.Before(c.prunedBefore) || !synced():
+		c.syncedAt = now
+	case now.Sub(c.syncedAt) >= syncedFor:
+		c.born, c.bornAt = wall.Round(0), now
+	}
+}
+
 func (c *tokenClock) read(now mono.Time, wall time.Time) time.Time {
 	steady := c.born.Add(now.Sub(c.bornAt))
 	if c.ignoring = steady.Sub(wall) > maxStepBack; c.ignoring || wall.Before(c.prunedBefore) && wall.Before(steady) {
@@ -59,9 +73,10 @@ func (c *tokenClock) read(now mono.Time, wall time.Time) time.Time {
 func (c *Controller) tokenTime(now mono.Time, from *ebbv1.RelayRequest) time.Time {
 	was, wall := c.clock.ignoring, c.cfg.WallClock()
 	c.clock.hear(now, wall, time.UnixMilli(from.GetSteadyUnixMs()))
+	c.clock.consult(now, wall, clockIsSynced)
 	at := c.clock.read(now, wall)
 	if c.clock.ignoring && !was {
-		c.cfg.Logger.Error("the wall clock has stepped back by over a day, and tokens keep the earlier reckoning until most relays agree with it; if it is right and they do not, restart this server", "tokens", at)
+		c.cfg.Logger.Error("the wall clock has stepped back by over a day, and tokens keep the earlier reckoning until most relays or a time service agree with it; if it is right and they do not, restart this server", "tokens", at)
 	} else if was && !c.clock.ignoring {
 		c.cfg.Logger.Info("tokens follow the wall clock again")
 	}

@@ -53,16 +53,18 @@ func TestAStepFarBackIsFollowedOnlyIfMostRelaysBearItOut(t *testing.T) {
 	}
 }
 
-// This test is expected to fail. See journal/bugs/bug-boot-clock-expires-tokens.md.
 func TestTokensFollowAClockThatWasAheadAtTheStartOfEveryServer(t *testing.T) {
 	const month = 30 * 24 * time.Hour
 	right := time.Date(2027, 1, 31, 0, 0, 0, 0, time.UTC)
-	clock := tokenClock{born: right.Add(month)}
-	for since := time.Second; since < time.Minute; since += time.Second {
-		clock.hear(mono.Time(since), right.Add(since), right.Add(month+since))
-		if clock.read(mono.Time(since), right.Add(since)).Equal(right.Add(since)) {
-			t.Fatal("the limit is gone: make this an ordinary test, and change the documents")
+	for _, synced := range []bool{true, false} {
+		clock := tokenClock{born: right.Add(month)}
+		for since := time.Second; since < time.Hour; since += time.Second {
+			now, wall := mono.Time(since), right.Add(since)
+			clock.hear(now, wall, wall.Add(month))
+			clock.consult(now, wall, func() bool { return synced })
+			if follows := clock.read(now, wall).Equal(wall); follows != (synced && since > syncedFor) {
+				t.Fatalf("synced %v, after %v: follows the wall clock %v", synced, since, follows)
+			}
 		}
 	}
-	t.Skip("expected to fail: it looks just like a wrong step back")
 }
