@@ -138,3 +138,13 @@ func TestWhatLopsidedOutcomesCannotExplainIsActedOn(t *testing.T) {
 		t.Error("the plan does not return")
 	}
 }
+
+func TestOnlyProvenHarmWithdrawsAPlan(t *testing.T) {
+	for _, c := range []struct{ unproven, premature bool }{{true, false}, {false, true}, {false, false}} {
+		w, e := withModels(t, twoModels), bigIn("rich", -2, -1)
+		e.HarmUnproven, e.Premature = c.unproven, c.premature
+		if w.hear(e); w.withdrawn("rich") == (c.unproven || c.premature) {
+			t.Errorf("%+v: withdrawn is %v", c, w.withdrawn("rich"))
+		}
+	}
+}
