@@ -1,6 +1,10 @@
 package uplift
 
-import "math"
+import (
+	"math"
+	"math/bits"
+	"slices"
+)
 
 // Intervals come from the jackknife: records fall into random groups, and the estimate is made again
 // without each group in turn. That needs only sums, in any order, and no model of the noise.
@@ -36,11 +40,23 @@ func interval(estimate, variance, leastMargin float64) *Interval {
 	return &Interval{estimate, estimate - margin, estimate + margin}
 }
 
-// sums are four totals whose meaning is up to their user, kept by group.
-type (
-	sums    [4]float64
-	grouped [groups]sums
-)
+// sums are four totals whose meaning is up to their user.
+type sums [4]float64
+
+// grouped keeps sums by group. Empty groups take no memory, since most of very many segments are small.
+type grouped struct {
+	present uint64 // A bit for each group.
+	each    []sums // Of the groups that are present, in order.
+}
+
+func (g *grouped) at(group uint64) *sums {
+	bit := uint64(1) << group
+	i := bits.OnesCount64(g.present & (bit - 1))
+	if g.present&bit == 0 {
+		g.present, g.each = g.present|bit, slices.Insert(g.each, i, sums{})
+	}
+	return &g.each[i]
+}
 
 func (s *sums) add(k float64, t sums) {
 	s[0], s[1], s[2], s[3] = s[0]+k*t[0], s[1]+k*t[1], s[2]+k*t[2], s[3]+k*t[3]
@@ -49,7 +65,7 @@ func (s *sums) add(k float64, t sums) {
 func (s *sums) dot(t sums) float64 { return s[0]*t[0] + s[1]*t[1] + s[2]*t[2] + s[3]*t[3] }
 
 func (g *grouped) total() (all sums) {
-	for _, s := range g {
+	for _, s := range g.each {
 		all.add(1, s)
 	}
 	return all
@@ -59,7 +75,7 @@ func (g *grouped) total() (all sums) {
 func (g *grouped) jackknife(statistic func(sums) float64) (estimate, variance float64) {
 	all := g.total()
 	estimate = statistic(all)
-	for _, s := range g {
+	for _, s := range g.each {
 		rest := all
 		rest.add(-1, s)
 		d := statistic(rest) - estimate

@@ -3,6 +3,8 @@ package uplift_test
 import (
 	"math"
 	"math/rand/v2"
+	"runtime"
+	"strconv"
 	"testing"
 
 	"github.com/lanternfeed/ebb/internal/value/token"
@@ -49,5 +51,20 @@ func TestOutcomesOnTheirWayAreNoticed(t *testing.T) {
 		if (got != nil) != (late > 0) || got != nil && (got.Since.Unix() != 255 || math.Abs(got.Share-0.15) > 0.01) {
 			t.Errorf("outcomes %d s late: %v", late, got)
 		}
+	}
+}
+
+func BenchmarkAMillionSegments(b *testing.B) {
+	for b.Loop() {
+		tally := uplift.NewTally(false)
+		for i := range uint64(3_000_000) {
+			a := token.Assignment{ID: token.ID{Seq: i}, User: i, Segment: strconv.FormatUint(i%1e6, 10), Plan: "p", Probability: 0.5, SampleRate: 1}
+			_ = tally.Add(&uplift.Record{Assignment: a, First: true, HasOutcome: true, Outcome: 1})
+		}
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		b.ReportMetric(float64(stats.HeapAlloc)/1e6, "live-MB")
+		runtime.KeepAlive(tally)
 	}
 }

@@ -50,8 +50,8 @@ func (s *stickyTally) add(r *Record, n, y float64, at int64) {
 		return sums{0, 0, a, b}
 	}
 	s.turnout.add(r, r.Sticky, w)
-	s.turnoutByUser[group(r.User)].add(w, sided(indicator(r.First), indicator(r.HasOutcome)))
-	s.byUser[group(r.User)].add(w, sided(n, y))
+	s.turnoutByUser.at(group(r.User)).add(w, sided(indicator(r.First), indicator(r.HasOutcome)))
+	s.byUser.at(group(r.User)).add(w, sided(n, y))
 	s.arms[int(indicator(r.Sticky))].add(r, n, y, w, 0)
 	if r.Sticky {
 		entry(s.finely, scatter(r.User)%fineGroups).add(w, sums{n, y})
@@ -86,7 +86,7 @@ func (s *stickyTally) uneven() bool {
 // difference returns nil if there is too little data.
 func (s *stickyTally) difference() *Interval {
 	var holdoutGroups, otherGroups float64
-	for _, g := range s.byUser {
+	for _, g := range s.byUser.each {
 		holdoutGroups, otherGroups = holdoutGroups+indicator(g[0] > 0), otherGroups+indicator(g[2] > 0)
 	}
 	if !s.arms.enough() || min(holdoutGroups, otherGroups) < minUserGroups {
@@ -118,7 +118,7 @@ func (s *stickyTally) difference() *Interval {
 // unseenUsers is as [arms.unseen], for a side with few users, which may lack those whose outcomes are all large.
 func (s *stickyTally) unseenUsers() float64 {
 	var sides arms
-	for _, g := range s.byUser {
+	for _, g := range s.byUser.each {
 		for side := range sides {
 			if requests := g[2*side]; requests > 0 {
 				sides[side].add(&Record{}, 1, g[2*side+1]/requests, 1, 0)

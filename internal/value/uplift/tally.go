@@ -153,7 +153,7 @@ func (c *cellTally) add(r *Record, n, y float64) {
 	}
 	c.turnout.add(r, r.Treated, math.Abs(z))
 	c.arms[int(indicator(r.Treated))].add(r, n, y, math.Abs(z), w*w*odds*(1-r.thinned))
-	c.byRequest[group(r.ID.Source+r.ID.Seq)].add(z, sums{y, n, n * r.Level, n * indicator(r.Delivered)})
+	c.byRequest.at(group(r.ID.Source+r.ID.Seq)).add(z, sums{y, n, n * r.Level, n * indicator(r.Delivered)})
 }
 
 // uplift returns nil if there is too little data.
