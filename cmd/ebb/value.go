@@ -102,6 +102,9 @@ func (c *valueCmd) Run(ctx context.Context, out *console) error {
 	if slices.ContainsFunc(report.Uplift, func(v uplift.PlanValue) bool { return len(v.Served) > 0 && v.Served[0].Version == "" }) {
 		report.Notes = append(report.Notes, "Where hosts state no version, it is unknown which model served. Set EBB_MODEL_VERSION on gates and proxies.")
 	}
+	if len(costs) > 0 && slices.ContainsFunc(report.Uplift, servedByAnother) {
+		report.Notes = append(report.Notes, "Some replies were served by a version other than the configured one. Totals include them.")
+	}
 	if tally.Merged() {
 		report.Notes = append(report.Notes, "There are too many segments to list. Those that came last are counted under the one with no name.")
 	}
@@ -221,6 +224,10 @@ func estimateCells(i *uplift.Interval, withheld string) string {
 		return "withheld\t-"
 	}
 	return intervalCells(i)
+}
+
+func servedByAnother(v uplift.PlanValue) bool {
+	return slices.ContainsFunc(v.Served, func(s uplift.ServedBy) bool { return s.Version != "" && s.Version != v.Version })
 }
 
 // servedCell names the versions that served a row, with their shares if there were several.
