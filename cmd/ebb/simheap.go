@@ -14,7 +14,7 @@ import (
 // keeps much, in arrays that cost the collector nothing. So garbage is held near a size, and not a ratio.
 const (
 	simGarbage                    = 3 << 29
-	leastGCPercent, mostGCPercent = 40, 800
+	leastGCPercent, mostGCPercent = 40, 300
 )
 
 // A pair of runs needs at least heapPerHost, so to ask for that much at once costs no memory.
