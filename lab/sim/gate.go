@@ -77,7 +77,7 @@ func (g *gate) report() *pb.GateReport {
 	g.stolen, g.reported = c.stolen, g.now
 	g.sched.Stolen(g.now, stolen)
 	r := g.sched.Report(g.now)
-	r.Use.Stolen = r.Use.Total * stolen
+	r.Use.Stolen, r.Use.Surplus = r.Use.Total*stolen, r.Use.Total*(1-float64(c.count)/float64(g.slots))
 	all := time.Duration(g.now).Seconds() * float64(c.count)
 	reading := squeeze.Reading{At: g.now, All: all, Idle: all - (c.ran + c.stolen).Seconds(), Process: c.ran.Seconds(), Baseline: r.Use.Baseline, Extra: r.Use.Extra}
 	if g.squeeze.Observe(reading) {
