@@ -30,6 +30,9 @@ func (o *Order) Parts(now mono.Time, most int) int {
 		if usual += st.Cost; !st.Sharded && st.Kind != choose.Store {
 			longest = max(longest, scale(st.Cost, o.Size))
 		}
+		if st.Kind == choose.AllShards { // Each part makes a call to every shard.
+			most = min(most, int(math.Ceil(float64(st.Cost)*o.Size/float64(max(len(o.Shards), 1))/float64(leastPart))))
+		}
 		if st.Reserved {
 			share = partShare
 		}
