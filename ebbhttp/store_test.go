@@ -1,0 +1,78 @@
+package ebbhttp_test
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/lanternfeed/ebb"
+	"github.com/lanternfeed/ebb/ebbhttp"
+	"github.com/lanternfeed/ebb/ebbtest"
+)
+
+// startStore returns a read of a store that answers with the caller's address. It drops every error.
+func startStore(t *testing.T, first http.HandlerFunc) func(ctx context.Context, path string) (string, error) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		first(w, r)
+		_, _ = io.WriteString(w, r.RemoteAddr)
+	}))
+	client := &http.Client{Transport: ebbhttp.Store("features", &http.Transport{MaxConnsPerHost: 1})}
+	t.Cleanup(server.Close)
+	t.Cleanup(client.CloseIdleConnections)
+	return func(ctx context.Context, path string) (string, error) {
+		var body []byte
+		r, _ := http.NewRequestWithContext(ctx, http.MethodGet, server.URL+path, nil)
+		if resp, err := client.Do(r); err == nil {
+			body, _ = io.ReadAll(resp.Body)
+			_ = resp.Body.Close()
+		}
+		return string(body), nil
+	}
+}
+
+func TestAStoresErrorsAndCutAnswersFailThePlan(t *testing.T) {
+	read := startStore(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/cut" {
+			w.Header().Set("Content-Length", "1000")
+		}
+		w.WriteHeader(map[string]int{"/ok": 200, "/cut": 200, "/missing": 404, "/quota": 429, "/down": 503}[r.URL.Path])
+	})
+	for path, want := range map[string]ebb.Reason{"/ok": "enhanced", "/missing": "enhanced", "/cut": "failed", "/quota": "failed", "/down": "failed"} {
+		get := func(ctx context.Context) (string, error) { return read(ctx, path) }
+		if res, _ := ebb.Do(t.Context(), ebbtest.Enhanced(t, "deep", nil), ebb.Request{}, get, ebb.Plans[string]{"deep": get}); res.Reason != want || res.Value == "" {
+			t.Errorf("%s: got %+v, want %s", path, res, want)
+		}
+	}
+}
+
+func TestAnAbandonedReadKeepsItsOwnConnection(t *testing.T) {
+	var slowFrom string
+	arrived, answer, abandoned := make(chan struct{}), make(chan struct{}), make(chan string, 1)
+	read := startStore(t, func(_ http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/slow" {
+			slowFrom = r.RemoteAddr
+			close(arrived)
+			<-answer
+		}
+	})
+	client := ebbtest.Enhanced(t, "deep", nil)
+	ctx, abandon := context.WithCancel(t.Context())
+	first, _ := ebb.Do(ctx, client, ebb.Request{}, func(ctx context.Context) (string, error) {
+		defer abandon()
+		<-arrived
+		return read(ctx, "/")
+	}, ebb.Plans[string]{"deep": func(ctx context.Context) (string, error) {
+		addr, err := read(ctx, "/slow")
+		abandoned <- addr
+		return addr, err
+	}})
+	close(answer)
+	<-abandoned
+	get := func(ctx context.Context) (string, error) { return read(ctx, "/") }
+	second, _ := ebb.Do(t.Context(), client, ebb.Request{}, get, ebb.Plans[string]{"deep": get})
+	if first.Label != ebb.Baseline || first.Value == slowFrom || second.Value != slowFrom {
+		t.Errorf("baseline came from %s, the abandoned read from %s, and the next plan's from %s", first.Value, slowFrom, second.Value)
+	}
+}

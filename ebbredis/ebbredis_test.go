@@ -1,0 +1,100 @@
+package ebbredis_test
+
+import (
+	"context"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/lanternfeed/ebb"
+	"github.com/lanternfeed/ebb/ebbredis"
+	"github.com/lanternfeed/ebb/ebbtest"
+)
+
+// startRedis returns a hooked client with one connection, and the client for plans. The key "k" holds "v".
+func startRedis(t *testing.T) (rdb, forPlans *redis.Client) {
+	if _, err := exec.LookPath("redis-server"); err != nil {
+		t.Skip("redis-server is not installed")
+	}
+	socket := filepath.Join(t.TempDir(), "s")
+	server := exec.CommandContext(t.Context(), "redis-server", "--port", "0", "--unixsocket", socket, "--save", "")
+	if err := server.Start(); err != nil {
+		t.Fatal(err)
+	}
+	dial := func() *redis.Client {
+		return redis.NewClient(&redis.Options{Network: "unix", Addr: socket, PoolSize: 1, ContextTimeoutEnabled: true, DialerRetries: 1000, DialerRetryTimeout: 10 * time.Millisecond})
+	}
+	rdb, forPlans = dial(), dial()
+	t.Cleanup(func() { _, _, _ = rdb.Close(), forPlans.Close(), server.Wait() })
+	rdb.AddHook(ebbredis.Hook("features", forPlans))
+	if err := rdb.Set(t.Context(), "k", "v", 0).Err(); err != nil {
+		t.Fatal(err)
+	}
+	return rdb, forPlans
+}
+
+// do runs a plan that drops every error.
+func do(ctx context.Context, t *testing.T, baseline, plan func(context.Context) string) ebb.Result[string] {
+	res, _ := ebb.Do(ctx, ebbtest.Enhanced(t, "deep", nil), ebb.Request{},
+		func(ctx context.Context) (string, error) { return baseline(ctx), nil },
+		ebb.Plans[string]{"deep": func(ctx context.Context) (string, error) { return plan(ctx), nil }})
+	return res
+}
+
+func TestOnlyRealErrorsFailAPlan(t *testing.T) {
+	rdb, _ := startRedis(t)
+	piped := func(pipe redis.Pipeliner, last ...any) func(context.Context) string {
+		return func(ctx context.Context) string {
+			missing, found := pipe.Get(ctx, "missing"), pipe.Get(ctx, "k")
+			pipe.Do(ctx, last...)
+			_, _ = pipe.Exec(ctx)
+			return missing.Val() + found.Val()
+		}
+	}
+	for name, c := range map[string]struct {
+		plan func(context.Context) string
+		want string
+	}{
+		"a key":         {func(ctx context.Context) string { return rdb.Get(ctx, "k").Val() }, "v"},
+		"a missing key": {func(ctx context.Context) string { return rdb.Get(ctx, "missing").Err().Error() }, redis.Nil.Error()},
+		"a new script": {func(ctx context.Context) string {
+			return redis.NewScript("return 's'").Run(ctx, rdb, nil).Val().(string)
+		}, "s"},
+		"a pipeline":     {piped(rdb.Pipeline(), "ping"), "v"},
+		"a transaction":  {piped(rdb.TxPipeline(), "ping"), "v"},
+		"an error":       {func(ctx context.Context) string { return rdb.HGet(ctx, "k", "f").Val() }, "base"},
+		"a hidden error": {piped(rdb.Pipeline(), "hget", "k", "f"), "base"},
+	} {
+		if res := do(t.Context(), t, func(context.Context) string { return "base" }, c.plan); res.Value != c.want {
+			t.Errorf("%s: got %+v, want %q", name, res, c.want)
+		}
+	}
+}
+
+func TestAnAbandonedReadTakesAndSpoilsNothing(t *testing.T) {
+	rdb, forPlans := startRedis(t)
+	ctx, abandon := context.WithCancel(t.Context())
+	read := make(chan error, 1)
+	res := do(ctx, t, func(ctx context.Context) string {
+		defer abandon()
+		for rdb.InfoMap(ctx, "clients").Item("Clients", "blocked_clients") != "1" && len(read) == 0 {
+			continue
+		}
+		return rdb.Get(ctx, "k").Val()
+	}, func(ctx context.Context) string {
+		read <- rdb.BLPop(pastDeadline{ctx}, time.Minute, "list").Err()
+		return "deep"
+	})
+	rdb.RPush(t.Context(), "list", "x")
+	if err := <-read; err == nil || res.Value != "v" || forPlans.PoolStats().IdleConns != 1 {
+		t.Errorf("got %+v and %v, and the plans' pool has %+v", res, err, forPlans.PoolStats())
+	}
+}
+
+// pastDeadline would time a socket out at once.
+type pastDeadline struct{ context.Context }
+
+func (pastDeadline) Deadline() (time.Time, bool) { return time.Now(), true }

@@ -1,0 +1,54 @@
+package cores
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"testing"
+	"time"
+)
+
+func TestATurnGetsNoCoreWhileOthersWantThemAll(t *testing.T) {
+	turn, err := Take(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	var baseline, spinning sync.WaitGroup
+	busy, finish := context.WithCancel(t.Context())
+	for range 2 * runtime.GOMAXPROCS(0) {
+		spinning.Add(1)
+		baseline.Go(func() {
+			for spinning.Done(); busy.Err() == nil; {
+				continue
+			}
+		})
+	}
+	spinning.Wait()
+	time.Sleep(lookEvery)
+	cutoff, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	if err := turn.Yield(cutoff); err == nil {
+		t.Error("the turn went on beside a baseline that wanted every core")
+	}
+	finish()
+	baseline.Wait()
+	if err := turn.Yield(t.Context()); err != nil {
+		t.Error(err)
+	}
+	turn.End()
+}
+
+func TestOneOfSeveralCoresIsNeverTaken(t *testing.T) {
+	for range max(runtime.GOMAXPROCS(0)-1, 1) {
+		turn, err := Take(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer turn.End()
+	}
+	cutoff, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+	defer cancel()
+	if _, err := Take(cutoff); err == nil {
+		t.Error("the last core was taken")
+	}
+}
