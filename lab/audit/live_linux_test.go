@@ -30,8 +30,6 @@ type site struct {
 	kill     [3]func()
 	// read is how much of the client's history readOn has had.
 	read int
-	// starved is set once a wait has run out with the client short of CPU, on a busy machine. From then on no plan is owed.
-	starved bool
 }
 
 func must(t *testing.T, err error) {
@@ -112,35 +110,26 @@ func (s *site) readOn(p *process) {
 	}
 }
 
-// await returns once the client's new replies and records lack nothing. Ebb serves no plan on cores that
-// others fill, so on a starved site an acknowledgement is enough.
+// await returns once the client's new replies and records lack nothing.
 func (s *site) await(lacks func(client *process) error) {
 	s.t.Helper()
-	since, client, busy := now(), new(process), slowtest.WatchMachine(s.t)
-	var err error
-	for began := since; sleep(s.t.Context(), 200*time.Millisecond); {
+	since, client := now(), new(process)
+	for sleep(s.t.Context(), 200*time.Millisecond) {
 		s.readOn(client)
 		client.replies = slices.DeleteFunc(client.replies, func(r reply) bool { return r.Start < since })
-		if s.starved {
-			if slices.ContainsFunc(client.records, func(r record) bool { return r.End > since && r.Error == "" }) {
-				return
-			}
-		} else if err = lacks(client); err == nil {
+		err := lacks(client)
+		if err == nil {
 			return
 		}
-		if now().sub(began) < time.Minute {
+		if now().sub(since) < time.Minute {
 			continue
 		}
 		reasons := map[string]int{}
 		for _, r := range client.replies {
 			reasons[r.Reason]++
 		}
-		if s.starved || 4*reasons["starved"] <= len(client.replies) || !busy() {
-			members, _ := console{s.diary("operator"), s.ebb, s.addrs("7400"), s.addrs("7400")}.ebb(s.t.Context(), "members")
-			s.t.Fatalf("service did not return: %v, of %v\n%s", err, reasons, members)
-		}
-		s.t.Logf("the client is short of CPU: %v, of %v", err, reasons)
-		s.starved, began = true, now()
+		members, _ := console{s.diary("operator"), s.ebb, s.addrs("7400"), s.addrs("7400")}.ebb(s.t.Context(), "members")
+		s.t.Fatalf("service did not return: %v, of %v\n%s", err, reasons, members)
 	}
 }
 
@@ -252,14 +241,8 @@ func TestRealServersKeepEveryPromiseThroughKillsAndALostDisk(t *testing.T) {
 	findings := liveLimits.check(h)
 	_ = summarize(t.Output(), findings) // Whether work was under way at each fault depends on timing, so only breaches count.
 	for _, f := range findings {
-		if s.starved && (f.trials == 0 && len(f.breaches) == 0 || f.promise == "recovery" || f.promise == "takeover") {
-			continue
-		}
 		if f.verdict() == "BROKEN" || f.trials == 0 && f.promise != "stop" && f.promise != "decay" && f.promise != "takeover" {
 			t.Errorf("%s: %s", f.promise, f.verdict())
 		}
-	}
-	if s.starved {
-		t.Skip("on these busy cores, the return of extra work could not be tested")
 	}
 }

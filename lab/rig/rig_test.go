@@ -83,17 +83,12 @@ func TestPairKeepsItsPromisesAtTheDefaultCutoff(t *testing.T) {
 	err := lengthen(t, 9, func(seconds int) error {
 		return keepsItsPromises(t, seconds, func(_ *testing.T, o Options) Options { return o })
 	})
-	if errors.Is(err, errBusy) && errors.Is(err, errStarved) {
-		t.Skip(err)
-	} else if err != nil {
+	if err != nil {
 		t.Error(err)
 	}
 }
 
-var (
-	errBusy    = errors.New("the machine was short of CPU")
-	errStarved = errors.New("the front ends held most plans back for want of CPU")
-)
+var errBusy = errors.New("the machine was short of CPU")
 
 // keepsItsPromises fails the test on any breach. It returns an error if no plan was served or no record acknowledged.
 func keepsItsPromises(t *testing.T, seconds int, adjust func(*testing.T, Options) Options) (missing error) {
@@ -137,11 +132,7 @@ func keepsItsPromises(t *testing.T, seconds int, adjust func(*testing.T, Options
 	}
 	reasons := map[string]int{}
 	_ = pairs[0].Treated.Requests.Each(func(r *raw.Request) { reasons[r.Reason]++ })
-	missing = fmt.Errorf("coverage is %v, with %d records acknowledged: %v", rep.Coverage, rep.Records.Acknowledged, reasons)
-	if rep.Coverage == 0 && 2*reasons["starved"] > rep.Requests-reasons["no_cutoff"] {
-		return errors.Join(missing, errStarved)
-	}
-	return missing
+	return fmt.Errorf("coverage is %v, with %d records acknowledged: %v", rep.Coverage, rep.Records.Acknowledged, reasons)
 }
 
 func TestAPairIsAddedToAFinishedRun(t *testing.T) {
