@@ -37,7 +37,11 @@ func (s *Scope) answer(e *endpoint, g *signal) bool {
 }
 
 func (s *Scope) beginProbe(g *signal, trouble spell, suspects []*work, narrow bool) {
-	g.beginProbe(trouble, suspects, narrow, s.lag)
+	lag := s.lag
+	if g.kind != starvation && !slices.ContainsFunc(suspects, func(w *work) bool { return w.at.name == g.endpoint || w.cutFor(g) }) {
+		lag = inSeconds(bystanderLag * lag.Seconds())
+	}
+	g.beginProbe(trouble, suspects, narrow, lag)
 	for _, w := range suspects {
 		if w.state == free && w.probes == 0 {
 			w.evidence, w.load = g.describe(trouble.peak), w.at.requests.rate()
@@ -99,6 +103,9 @@ func (s *signal) verdict() verdict {
 		return verdict{retried: p.suspects, cleared: len(uncut) == 0}
 	case !s.helped():
 		return verdict{}
+	case s.kind == failures && p.shows.span() > steadyLags*p.lag:
+		// It is no accident if such steady failures end with the probe, and a part of them could not be seen.
+		return verdict{guilty: those(p.suspects, func(w *work) bool { return len(rising) == 0 || w.rising() })}
 	case len(rising) > 0:
 		return verdict{guilty: rising, share: retreatShare}
 	case len(accused) > 0:
@@ -144,7 +151,7 @@ func (s *Scope) judge(g *signal) {
 func (s *signal) needsNoRetry(w *work) bool {
 	p := s.probe
 	if s.kind == failures {
-		return w.rose || p.shows.span() > p.lag*steadyLags
+		return w.rose
 	}
 	return s.kind == latency && w.rose && p.without.rate()*lullRatio < p.peak.rate()
 }

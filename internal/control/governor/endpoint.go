@@ -18,19 +18,21 @@ type endpoint struct {
 	requests, reporters sample
 	// clients is the most that have had its requests of late.
 	clients float64
-	// unhandled is the time since many cells were dealing with its trouble.
-	unhandled time.Duration
-	unused    time.Duration
+	// unhandled is the time since many cells were dealing with its trouble, and unnoticed since any was.
+	unhandled, unnoticed time.Duration
+	unused               time.Duration
 }
 
 func newEndpoint(name string) *endpoint {
-	return &endpoint{name: name, unhandled: cellsVerdictLasts, signals: [...]*signal{newSignal(latency, name), newSignal(failures, name)}}
+	return &endpoint{name: name, unhandled: cellsVerdictLasts, unnoticed: cellsVerdictLasts, signals: [...]*signal{newSignal(latency, name), newSignal(failures, name)}}
 }
 
-// observe returns the step's samples, by kind, and its number of requests. The samples leave out cells that are dealing with trouble of their own, unless many are.
-func (e *endpoint) observe(elapsed time.Duration, seconds float64, lag time.Duration) (levels [2]sample, all float64) {
+// observe returns the step's samples, by kind. They leave out cells that are dealing with trouble of their own, unless many are.
+// growing says that one of the endpoint's plans is.
+func (e *endpoint) observe(step Step, lag time.Duration, growing bool) [2]sample {
+	elapsed, seconds := step.Elapsed, step.Covered.Seconds()
 	times, failed := timesOf(e.step.GetBaseline(), seconds), float64(e.step.GetFailed())
-	all = times.count + failed
+	all := times.count + failed
 	if e.unused += elapsed; all > 0 {
 		e.unused = 0
 	}
@@ -39,19 +41,26 @@ func (e *endpoint) observe(elapsed time.Duration, seconds float64, lag time.Dura
 	e.clients = max(e.clients*fade(elapsed, liftAfter), e.reporters.rate())
 
 	local, localFailed := timesOf(e.step.GetTroubled(), 0), min(float64(e.step.GetTroubledFailed()), failed)
+	if e.unnoticed += elapsed; local.count+localFailed > 0 {
+		e.unnoticed = 0
+	}
 	if e.unhandled += elapsed; local.count+localFailed > manyCells*all {
 		e.unhandled = 0
 	} else if local.count <= times.count {
-		times, failed = times.plus(sample{-local.count, -local.sum, -local.squares, 0}), failed-localFailed
+		times, failed = times.plus(local.times(-1)), failed-localFailed
 	}
-	return [...]sample{times, shareSample(failed, times.count+failed, seconds)}, all
+	e.trend.observe(elapsed, times, sample{count: all, seconds: step.ClientSeconds}, growing)
+	return [...]sample{times, shareSample(failed, times.count+failed, seconds)}
 }
 
-// leftToCells reports whether a spell needs no probe of the whole fleet, since many cells have seen it and probe by themselves.
-// Their word on a mild slowdown stands. If failures or a backlog outlast their probes, the cause may be something that they all share.
+// leftToCells reports whether a spell needs no probe of the whole fleet, since cells have seen it and probe by themselves.
+// The word of many on a mild slowdown stands. If failures or a backlog outlast their probes, the cause may be something that they all share.
 func (e *endpoint) leftToCells(g *signal) bool {
-	if e == nil || g.spell == nil || e.unhandled >= cellsVerdictLasts {
+	if e == nil || g.spell == nil {
 		return false
+	}
+	if e.unhandled >= cellsVerdictLasts { // The spell may be of requests that began before their cell noticed.
+		return e.unnoticed < cellsFirst && g.spell.lasted < cellsFirst
 	}
 	if g.kind == failures || g.backlog(g.spell.peak) > 0 {
 		return g.spell.lasted < cellsFirst

@@ -97,7 +97,7 @@ func (g *governor) convict(share float64, ramp, shows time.Duration) {
 	}
 	doublings := min(g.strikes, mostDoublings)
 	g.state, g.strikes, g.idle, g.watch = resting, g.strikes+1, 0, 0
-	g.left, g.ramp, g.climb = firstRest<<doublings, ramp, max(firstClimb, climbShows*shows)<<doublings
+	g.left, g.ramp, g.climb = max(firstRest, restShows*shows)<<doublings, ramp, max(firstClimb, climbShows*shows)<<doublings
 }
 
 // suspend is convict for harm that gates limit by themselves, and that seldom lasts. The plan keeps a little, and then returns at once.

@@ -60,8 +60,7 @@ func (s *Scope) Advance(step Step) (urgent bool) {
 		}
 	}
 	for _, e := range s.endpoints {
-		levels, requests := e.observe(elapsed, seconds, s.lag)
-		e.trend.observe(elapsed, levels[latency], sample{count: requests, seconds: step.ClientSeconds}, slices.ContainsFunc(s.works, func(w *work) bool {
+		levels := e.observe(step, s.lag, slices.ContainsFunc(s.works, func(w *work) bool {
 			return w.at == e && (w.state == growing || slices.Contains(step.Growing, w.plan))
 		}))
 		for k, g := range e.signals {
@@ -178,13 +177,13 @@ func (s *Scope) Limit(plan string) (most float64) {
 	return most
 }
 
-// Troubled lists the endpoints whose trouble the scope has seen, and has not yet found to be beyond its reach.
+// Troubled lists the endpoints whose trouble the scope is dealing with. One that has no plans can deal with none.
 func (s *Scope) Troubled() (names []string) {
 	if !slices.ContainsFunc(s.works, (*work).active) {
 		return nil
 	}
 	for e, g := range s.signals() {
-		if e != nil && (g.spell != nil || g.probe != nil || s.onTrial(g)) {
+		if e != nil && (g.spell != nil || g.probe != nil || g.own != nil || s.onTrial(g)) {
 			names = append(names, e.name)
 		}
 	}

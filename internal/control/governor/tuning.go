@@ -66,11 +66,13 @@ const (
 
 	// Where over manyCells of an endpoint's requests are in cells that see trouble, the leader counts them, and gives them cellsFirst to end it.
 	// That holds for cellsVerdictLasts after they last saw any.
-	manyCells, cellsFirst, cellsVerdictLasts = 0.4, 4 * time.Second, time.Minute
+	manyCells, cellsFirst, cellsVerdictLasts = 0.6, 4 * time.Second, time.Minute
 	// A slow bystander starts a probe at once for plans that grew by grewRatio, or whose late and failed attempts rose by
 	// suffersBy. Nothing links it to the others, so for them it must last bystanderWaits. So must failures that cells have already probed.
 	grewRatio, suffersBy, bystanderWaits = 1.25, 0.15, 15 * time.Second
-	// Failures are steady if they took steadyLags to show. It is then no accident if they end with the probe.
+	// A first probe for a bystander waits for only bystanderLag of the lag. Most of what is reported by then is from without the plans.
+	bystanderLag = 0.6
+	// Failures are steady if they took steadyLags to show.
 	steadyLags = 4
 	// A time with lullRatio times fewer requests says nothing of a busier one.
 	lullRatio = 1.5
@@ -82,9 +84,9 @@ const (
 	returnLags = 2
 	// A cut leaves retreatShare of the rate that did harm. Under leastShare of the whole it leaves nothing, so that the next spell can clear the plan.
 	retreatShare, leastShare = 0.25, 0.125
-	// A plan rests for firstRest, and then takes firstClimb to add the harmful rate, or climbShows
-	// times what the trouble took to show. Each strike doubles both, up to mostDoublings times.
-	firstRest, firstClimb, climbShows, mostDoublings = 20 * time.Second, 20 * time.Second, 4, 4
+	// A plan rests for firstRest, and then takes firstClimb to add the harmful rate. For trouble that is slow to
+	// show, these are restShows and climbShows times as long as that took. Each strike doubles both, up to mostDoublings times.
+	firstRest, firstClimb, restShows, climbShows, mostDoublings = 20 * time.Second, 20 * time.Second, 3, 6, 4
 	// A cut for stolen time lasts only shortRest, and leaves shortShare, which adds under stolenBy to a loss of 13%.
 	shortRest, shortShare = 15 * time.Second, 0.15
 	// Growth after a cut ends where its ease would be backOffEase, on hosts that are typicalBusy.

@@ -54,24 +54,25 @@ type world struct {
 	meters  map[Gate]*meter.Gate
 
 	// Knobs.
-	rate       float64
-	cutOff     bool
-	oldSDK     bool                          // clients know of no toll, and no cuts
-	ungoverned bool                          // the governor learns nothing, which leaves all harm to the limiter
-	clock      bool                          // leases carry one, so there are quiet periods
-	hints      map[string]map[string]float64 // by segment and plan; nil for none
-	shard      func() string
-	segment    func() string
-	size       func() float64        // may be nil
-	decided    func(choose.Decision) // may be nil
-	route      func(*choose.Input)   // sets the endpoint and its plans; may be nil
-	fails      func() bool           // whether a baseline does; may be nil
-	factor     map[string]float64    // of a stage's declared cost
-	usual      func() time.Duration  // baseline's time unless a test sets that
-	baseline   func(shard string) time.Duration
-	ending     func(in *choose.Input, d choose.Decision) choose.Reason
-	stolen     func(pool string) float64 // share of core time; may be nil
-	squeezed   string                    // the pool, if any, of which a thousandth is
+	rate         float64
+	cutOff       bool
+	oldSDK       bool                          // clients know of no toll, and no cuts
+	olderReports bool                          // clients count nothing but times by endpoint, as in version 0.3
+	ungoverned   bool                          // the governor learns nothing, which leaves all harm to the limiter
+	clock        bool                          // leases carry one, so there are quiet periods
+	hints        map[string]map[string]float64 // by segment and plan; nil for none
+	shard        func() string
+	segment      func() string
+	size         func() float64        // may be nil
+	decided      func(choose.Decision) // may be nil
+	route        func(*choose.Input)   // sets the endpoint and its plans; may be nil
+	fails        func() bool           // whether a baseline does; may be nil
+	factor       map[string]float64    // of a stage's declared cost
+	usual        func() time.Duration  // baseline's time unless a test sets that
+	baseline     func(shard string) time.Duration
+	ending       func(in *choose.Input, d choose.Decision) choose.Reason
+	stolen       func(pool string) float64 // share of core time; may be nil
+	squeezed     string                    // the pool, if any, of which a thousandth is
 
 	// sums holds, for the latest run: CPU-ms by pool and by shard, draws by cap,
 	// and attempts in all, by plan, by segment and by segment/plan.
@@ -233,7 +234,13 @@ func (w *world) exchange() {
 	turn := int(time.Duration(w.now) / worldStep)
 	relay, c := meter.NewMerger(uint64(turn)), &w.clients[turn%len(w.clients)]
 	if !w.cutOff {
-		relay.AddClient(c.meter.Drain(w.now.Sub(c.reported)))
+		r := c.meter.Drain(w.now.Sub(c.reported))
+		for _, e := range r.Endpoints {
+			if w.olderReports {
+				e.Failed, e.Plans, e.ClientSeconds = 0, nil, 0
+			}
+		}
+		relay.AddClient(r)
 		c.reported = w.now
 	}
 	for _, g := range w.gates {
