@@ -176,6 +176,11 @@ func (f *Fleet) ShardHosts(cell int) [][]int {
 	return f.Cells[cell].Shards
 }
 
+// IsStore reports whether a host is a feature host with no gate.
+func (f *Fleet) IsStore(host int) bool {
+	return f.Hosts[host].Pool == Feature && f.Scenario.Service.FeatureHosts != Gated
+}
+
 // Pool lists the hosts of a pool by index.
 func (f *Fleet) Pool(p Pool) []int { return f.Members[string(p)].Hosts }
 

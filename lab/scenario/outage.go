@@ -47,6 +47,8 @@ func (tl Timeline) Outages() Outages {
 	for i := range tl {
 		o := &tl[i]
 		add := func(everyone bool, members Members, blocks step) {
+			// A store holds no lease. The work that it is sent goes by its clients'.
+			members.Hosts = slices.DeleteFunc(slices.Clone(members.Hosts), o.fleet.IsStore)
 			if everyone || len(members.Hosts)+len(members.Clients) > 0 {
 				outages = append(outages, Outage{o.Start + o.SpreadMs.Duration(), o.End, everyone, members, blocks})
 			}
@@ -68,10 +70,10 @@ func (tl Timeline) Outages() Outages {
 			add(false, o.Source.Members, asks)
 		}
 		add(from && o.Dest.HasRole(Controller) || to && o.Source.HasRole(Controller), Members{}, renewal|exchange)
-		add(false, o.Source.strandedBy(o.Dest, o.relays), renewal)
-		add(false, o.Dest.strandedBy(o.Source, o.relays), renewal)
+		add(false, o.Source.strandedBy(o.Dest, o.fleet.Relays), renewal)
+		add(false, o.Dest.strandedBy(o.Source, o.fleet.Relays), renewal)
 		outages = append(outages, tl.serversLost(o, Controller, majority, renewal)...)
-		outages = append(outages, tl.serversLost(o, Relay, o.relays, renewal|exchange)...)
+		outages = append(outages, tl.serversLost(o, Relay, o.fleet.Relays, renewal|exchange)...)
 	}
 	slices.SortStableFunc(outages, func(a, b Outage) int { return cmp.Compare(a.Start, b.Start) })
 	return outages

@@ -22,7 +22,7 @@ type Occurrence struct {
 	// On is the event's target, or what was picked of it. A partition has Source and Dest instead.
 	On, Source, Dest Targets
 
-	relays int // in the fleet
+	fleet *Fleet
 }
 
 // Active reports whether t is within the occurrence.
@@ -63,7 +63,7 @@ func (f *Fleet) Timeline(triggered Triggered) Timeline {
 		}
 		repeat := *cmp.Or(e.Repeat, &Repeat{Times: 1})
 		rng := rand.New(rand.NewPCG(f.Seed, uint64(len(pools)+i)))
-		o := Occurrence{Event: e, Index: i, Start: first, relays: f.Relays, On: f.resolve(e.Kind, e.Target), Source: f.resolve(e.Kind, e.From), Dest: f.resolve(e.Kind, e.To)}
+		o := Occurrence{Event: e, Index: i, Start: first, fleet: f, On: f.resolve(e.Kind, e.Target), Source: f.resolve(e.Kind, e.From), Dest: f.resolve(e.Kind, e.To)}
 		for ; o.Round < repeat.Times; o.Round++ {
 			if o.Round > 0 {
 				o.Start = first + (Seconds(o.Round)*repeat.EveryS + Seconds(2*rng.Float64()-1)*repeat.JitterS).Duration()

@@ -164,3 +164,12 @@ func TestNeighborsAndCostsRampAndMultiply(t *testing.T) {
 		t.Errorf("stolen %v, cost %v", stolen, cost)
 	}
 }
+
+func TestAStoreHasNoLeaseToLose(t *testing.T) {
+	for hosts, want := range map[string]bool{"gated": true, "store": false, "hidden": false} {
+		f := size(t, "events: [{at_s: 1, kind: partition, from: [controller], to: [feature]}]\nservice: {feature_hosts: "+hosts+"}", Shape{}, 1)
+		if _, _, out := f.Timeline(nil).Outages().OfHost(f.Pool(Feature)[0], 10*time.Second); out != want {
+			t.Errorf("a %s host is cut off: %v", hosts, out)
+		}
+	}
+}

@@ -50,7 +50,7 @@ func (n *hostNode) bootHost(p *process) {
 			h.answer(c, false)
 		}
 	}
-	if n.spec.Pool != scenario.Feature || n.cell.fleet.Scenario.Service.FeatureHosts == scenario.Gated {
+	if !n.cell.fleet.IsStore(n.spec.Index) {
 		h.gate = startGate(h)
 	}
 }
