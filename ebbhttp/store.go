@@ -39,7 +39,7 @@ func (t storeTransport) RoundTrip(r *http.Request) (resp *http.Response, err err
 	}
 	err = client.Read(r.Context(), t.name, func() (err error) {
 		sent = true
-		resp, err = roundTrip(r)
+		resp, err = roundTrip(r) //nolint:bodyclose // It is returned.
 		return err
 	})
 	if !sent && r.Body != nil {

@@ -23,7 +23,9 @@ type recentSpending struct {
 }
 
 func (s recentSpending) wasted() float64 {
-	return min(max(s.spending.wasted(), s.lost), s.lost+s.unserved)
+	// A plan that calls a stage several times costs a multiple of what its stages say, served or not.
+	most := max(s.unserved, (s.used-s.lost)*ratio(s.unserved, s.unserved+s.delivered))
+	return min(max(s.spending.wasted(), s.lost), s.lost+most)
 }
 
 // coreShare is the core-seconds in a second of a pool's work. That is less than one where gates count
@@ -63,12 +65,14 @@ func (b *Brain) spend(p *plan, elapsed time.Duration, r *pb.Report, apart float6
 	spent.delivered, spent.unserved, p.replies = served*perUnit, unserved*perUnit, p.replies+replies
 	if p.Mode == pb.PlanMode_PLAN_MODE_LIVE {
 		spent.delivered += share * apart
+	} else {
+		spent.unserved = spent.used
 	}
 	p.recent = recentSpending{
 		spending{p.recent.used*keep + spent.used, p.recent.delivered*keep + spent.delivered},
 		p.recent.lost*keep + spent.lost, p.recent.unserved*keep + spent.unserved,
 	}
-	p.total = spending{p.total.used + spent.used, p.total.delivered + spent.delivered}
+	p.total = spending{p.total.used + spent.used, p.total.delivered + spent.used*(1-ratio(p.recent.wasted(), p.recent.used))}
 }
 
 // sizesServed counts the replies that the plan enhanced. It sums their sizes, and those of the others that it may have worked for.

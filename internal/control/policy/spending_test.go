@@ -83,3 +83,16 @@ func TestACapShowsDrawsThatNoGateSaw(t *testing.T) {
 		t.Errorf("got %v", c)
 	}
 }
+
+func TestCallingAStageSeveralTimesIsNoWaste(t *testing.T) {
+	w := newWorld(t, oneCheapPlan)
+	late := w.endsAs(choose.Late, 0.2)
+	w.rate, w.ending = 500, func(in *choose.Input, d choose.Decision) choose.Reason {
+		w.work(in, d)
+		w.work(in, d)
+		return late(in, d)
+	}
+	w.run(30 * time.Second)
+	plan := w.brain.Status(w.now).Plans[0]
+	w.within("the wasted share of all CPU", plan.WastedCpuHours/plan.CpuHours, 0.16, 0.24)
+}
