@@ -60,6 +60,9 @@ type Cell struct {
 	missed map[string]mono.Time
 	// versioned is set once any gate has stated its model's version.
 	versioned bool
+	// work and full are as in TakeWork and SetFull.
+	work time.Duration
+	full bool
 
 	clients []*Client
 	hosts   []*Host
@@ -153,6 +156,7 @@ func (c *Cell) Leave(now mono.Time, client *Client) {
 // FromClient takes a client's frame, which must not be changed afterwards.
 func (c *Cell) FromClient(now mono.Time, client *Client, m *pb.FromClient) {
 	c.now = now
+	c.countCalls(m)
 	if m.Order != nil && client.orders[m.Id] == nil {
 		c.take(client, m.Id, m.Order)
 	}

@@ -118,6 +118,7 @@ func (c *Cell) FromGate(now mono.Time, h *Host, m *pb.FromGate) bool {
 	if h.seen = m.Seen; alive {
 		h.open, h.silent, h.heardAt, h.pingedAt = true, false, now, 0
 	}
+	c.countAnswer(m)
 	c.hearVersion(h, m)
 	h.hear(now, m)
 	c.review(h)

@@ -6,9 +6,10 @@ import (
 
 // Why a cell sends its clients elsewhere.
 const (
-	noLease = "the dispatcher has no lease"
-	noGates = "the dispatcher reaches none of the cell's gates"
-	noPool  = "the dispatcher reaches none of the gates of a pool"
+	noLease   = "the dispatcher has no lease"
+	noGates   = "the dispatcher reaches none of the cell's gates"
+	noPool    = "the dispatcher reaches none of the gates of a pool"
+	busyRelay = "the relay dispatches for more than its share of the cells"
 )
 
 // checkService sends clients elsewhere while another dispatcher might do better.
@@ -19,6 +20,9 @@ func (c *Cell) checkService() {
 		closed = noLease
 	case c.cutOff(func(*Host) bool { return true }):
 		closed = noGates
+	}
+	if c.full {
+		lacking = busyRelay
 	}
 	for pool, since := range c.missed {
 		if !c.cutOff(func(h *Host) bool { return h.Pool == pool }) {

@@ -29,3 +29,11 @@ to note every call would cost a slot for good at each kill of a healthy proxy. T
 `TestACallThatHangsJustBeforeItsProxyIsKilledKeepsItsSlot` is expected to fail.
 
 **Cost:** One read of the kernel's table at the start, and one a second while such calls last. A backend that leaks sockets gets less extra work until it is restarted, and the log says so. So does one whose noted call has ended unseen. A proxy may take `--timeout` longer to exit.
+
+## Why the rest has no cure
+
+Take two runs in which the proxy is killed with a call in a backend that closes its socket when the caller goes. In one the call ends a moment later, and in the other it hangs. The answer has nobody to go to in either.
+The next proxy finds the same notes, the same sockets and the same passing probes in both. Only a load on every worker would tell them apart, and that takes the workers that are kept for baseline.
+
+So any design treats the two alike. Either it frees the slot in both, as now, or it keeps it in both until the backend is restarted. The second is safe for baseline. But a busy proxy always has calls in hand, so each kill of a healthy one would end
+that replica's extra work for good, and `ebb stop --wait` could never be confirmed. The first does harm only if the kill falls in the first 300 ms of a hang. For a backend on another host, nothing even shows the restart that would free the slots.

@@ -115,9 +115,18 @@ func (r *relay) brief() {
 		}
 		if expires != b.expires {
 			b.expires = expires
-			r.pushTo(d.loop, event{at: r.now, to: &d.self, do: func() { d.core.Renew(d.now, expires); d.rearm() }})
+			r.pushTo(d.loop, event{at: r.now, to: &d.self, do: func() { d.core.Renew(d.now, expires); d.rearm(); d.tellWork(r, b.cell) }})
 		}
 	}
+}
+
+// tellWork passes the dispatcher's work to its relay, and takes back whether the relay is full.
+func (d *dispatcher) tellWork(r *relay, cell string) {
+	work := d.core.TakeWork()
+	d.pushTo(r.loop, event{at: d.now, to: &r.self, do: func() {
+		full := r.core.Worked(r.now, cell, work)
+		r.pushTo(d.loop, event{at: r.now, to: &d.self, do: func() { d.core.SetFull(d.now, full); d.rearm() }})
+	}})
 }
 
 // rearm follows every call to the core.

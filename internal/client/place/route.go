@@ -114,6 +114,7 @@ type relay struct {
 	restUntil mono.Time
 	failed    bool // the last line was never of use
 	rank      int  // its place in Rank
+	far       bool // it is known to be in another zone than the cell
 }
 
 // NewRoute returns a route with no relays.
@@ -161,8 +162,12 @@ func (r *Route) sortByZone(now mono.Time) {
 	maps.DeleteFunc(r.zones, func(addr string, s statedZone) bool {
 		return now >= s.until && !slices.ContainsFunc(r.lines, func(l *Line) bool { return l.Addr == addr })
 	})
+	for _, y := range r.relays {
+		zone := r.zones[y.addr].zone
+		y.far = zone != near && zone != "" && near != ""
+	}
 	place := func(y *relay) int {
-		if zone := r.zones[y.addr].zone; zone != near && zone != "" && near != "" {
+		if y.far {
 			return y.rank + len(r.relays)
 		}
 		return y.rank
@@ -297,8 +302,11 @@ func (r *Route) watch(now mono.Time, l *Line, paused bool) {
 func (r *Route) choose(now mono.Time) (needed []*Line) {
 	r.current = nil
 	var lastResort *Line
-	closed, waiting := 0, false
+	closed, waiting, servedNear := 0, false, false
 	for _, y := range r.relays {
+		if y.far && servedNear {
+			break
+		}
 		if y.line == nil && !waiting && (closed < mostClosed || now < r.searchUntil) && r.passed(now, y.restUntil) {
 			y.line = &Line{Addr: y.addr, dialed: now}
 			r.lines = append(r.lines, y.line)
@@ -309,6 +317,7 @@ func (r *Route) choose(now mono.Time) (needed []*Line) {
 		if l == nil {
 			continue
 		}
+		servedNear = servedNear || l.partly && !y.far
 		// The first that serves in part is kept, however many before it serve nothing.
 		better := l.partly && (lastResort == nil || !lastResort.partly)
 		if closed >= mostClosed && l.closed != "" && !better {

@@ -8,6 +8,7 @@
 package cells
 
 import (
+	"math"
 	"strconv"
 	"strings"
 
@@ -15,14 +16,14 @@ import (
 )
 
 const (
-	// Cores is the most cores that a cell should have, and twice the fewest. They make
-	// about a quarter of the calls that a dispatcher can pass on one core.
-	Cores = 100
-	// Cells grow up to fullCores rather than have fewer than leastGates gates, among which
+	// Gates is the most gates that a cell should have, and cellLoad the most cores that dispatching for it should
+	// take. A cell with under half of both is too small. Larger ones harvest little more.
+	Gates, cellLoad = 100, 0.5
+	// Cells grow to mostGates and mostLoad rather than have fewer than leastGates gates, among which
 	// pools split badly, or have more than fewDispatchers of them share a gate.
-	fullCores      = 3 * Cores
-	leastGates     = 25
-	fewDispatchers = 4
+	mostGates, mostLoad = 300, 1.0
+	leastGates          = 25
+	fewDispatchers      = 4
 
 	// MaxDispatchers is the most cells that ever share a gate. Further cells go without.
 	MaxDispatchers = 64
@@ -78,10 +79,12 @@ func numbersIn(zone string, r *ebbv1.GateRecord) (numbers []uint32) {
 
 // bounds returns the fewest and the most cells for a fleet, whose smallest pool or
 // shard has smallest of its gates. Between them there is no reason to change the number.
-func bounds(cores, gates, smallest int) (fewest, most int) {
-	limit := min(max(min(fewDispatchers*smallest, gates/leastGates), ceilDiv(cores, fullCores)), Max)
-	fewest = min(ceilDiv(cores, Cores), limit)
-	return fewest, min(max(cores/(Cores/2), fewest), limit)
+func bounds(load float64, gates, smallest int) (fewest, most int) {
+	load = min(load, Max)
+	size := max(gates, int(load/cellLoad*Gates))
+	limit := min(max(min(fewDispatchers*smallest, gates/leastGates), ceilDiv(gates, mostGates), int(math.Ceil(load/mostLoad))), Max)
+	fewest = min(ceilDiv(size, Gates), limit)
+	return fewest, min(max(size/(Gates/2), fewest), limit)
 }
 
 func ceilDiv(a, b int) int { return (a + b - 1) / b }

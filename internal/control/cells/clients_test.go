@@ -26,7 +26,7 @@ type crowd struct {
 }
 
 func newCrowd(seed uint64, clients, relays, cells int, meanRate, sigma float64) *crowd {
-	c := &crowd{source: rand.NewPCG(seed, 1), capacity: slices.Repeat([]float32{Cores}, cells), relays: make([][]*Client, relays), rates: map[*Client]float64{}}
+	c := &crowd{source: rand.NewPCG(seed, 1), capacity: slices.Repeat([]float32{Gates}, cells), relays: make([][]*Client, relays), rates: map[*Client]float64{}}
 	rnd := rand.New(c.source)
 	for i := range clients {
 		client := NewClient(rnd.Uint64(), nil)
@@ -84,7 +84,7 @@ func TestDemandFollowsCapacity(t *testing.T) {
 	} {
 		for seed := range uint64(3) {
 			crowd := newCrowd(seed, c.clients, c.relays, 30, 180_000/float64(c.clients), c.sigma)
-			crowd.capacity[3], crowd.capacity[4] = 0.7*Cores, 1.3*Cores
+			crowd.capacity[3], crowd.capacity[4] = 0.7*Gates, 1.3*Gates
 			hashed := crowd.unevenness()
 			crowd.pass(30 * time.Second)
 			name, moves := fmt.Sprintf("%+v, seed %d", c, seed), crowd.moves

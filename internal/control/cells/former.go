@@ -58,6 +58,8 @@ type group struct {
 type Former struct {
 	// Most, unless it is zero, is a number of cells past which none is opened.
 	Most int
+	// Load is the cores that dispatching for all the cells takes, going by their calls and bytes.
+	Load float64
 
 	zone   string
 	gates  map[uint64]*gate
@@ -191,14 +193,11 @@ func (gr *group) succeed(now mono.Time) {
 
 // resize opens cells as soon as they are needed, and closes them only after shrinkAfter.
 func (f *Former) resize(now mono.Time, groups []*group) {
-	cores, gates, smallest := 0, 0, math.MaxInt
+	gates, smallest := 0, math.MaxInt
 	for _, gr := range groups {
 		gates, smallest = gates+len(gr.counted), min(smallest, len(gr.counted))
-		for _, g := range gr.counted {
-			cores += g.cores
-		}
 	}
-	fewest, most := bounds(cores, gates, smallest)
+	fewest, most := bounds(f.Load, gates, smallest)
 	if fewest = min(fewest, cmp.Or(f.Most, Max)); f.count < fewest {
 		f.count, f.wary = fewest, now
 	}

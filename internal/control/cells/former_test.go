@@ -3,6 +3,7 @@ package cells
 import (
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -77,10 +78,10 @@ func spread(values []int) int { return slices.Max(values) - slices.Min(values) }
 // check tests what holds of any fleet that has settled.
 func (f *fleet) check(t *testing.T) {
 	t.Helper()
-	n, total, groups := len(f.Capacity()), 0, map[groupKey][]*ebbv1.GateRecord{}
+	n, total, groups := len(f.Capacity()), max(len(f.records), int(f.Load/cellLoad*Gates)), map[groupKey][]*ebbv1.GateRecord{}
 	for _, r := range f.records {
 		key := groupKey{r.GetPool(), r.GetShard()}
-		groups[key], total = append(groups[key], r), total+int(r.GetCores())
+		groups[key] = append(groups[key], r)
 	}
 	mostDispatchers := 0
 	for key, gates := range groups {
@@ -102,11 +103,11 @@ func (f *fleet) check(t *testing.T) {
 		}
 		mostDispatchers = max(mostDispatchers, slices.Max(dispatchers))
 	}
-	if (mostDispatchers > fewDispatchers || len(f.records) < n*leastGates) && n > ceilDiv(total, fullCores) {
-		t.Fatalf("%d gates have up to %d dispatchers, though %d cells have only %d cores", len(f.records), mostDispatchers, n, total)
+	if (mostDispatchers > fewDispatchers || len(f.records) < n*leastGates) && n > max(ceilDiv(len(f.records), mostGates), int(math.Ceil(f.Load/mostLoad))) {
+		t.Fatalf("%d gates have up to %d dispatchers, though %d cells have the work of only %d gates", len(f.records), mostDispatchers, n, total)
 	}
-	if n > 1 && total/n < Cores/2 || total/n > fullCores || total/n > Cores && mostDispatchers < fewDispatchers && len(f.records) >= (n+1)*leastGates {
-		t.Fatalf("%d cores are in %d cells", total, n)
+	if n > 1 && total/n < Gates/2 || len(f.records)/n > mostGates || f.Load/float64(n) > mostLoad+1e-9 || total/n > Gates && mostDispatchers < fewDispatchers && len(f.records) >= (n+1)*leastGates {
+		t.Fatalf("the work of %d gates is in %d cells", total, n)
 	}
 }
 
@@ -128,6 +129,10 @@ func TestAnyFleetSettlesEvenlyWhateverItsHistory(t *testing.T) {
 					f.Former = Former{} // A new leader.
 				default:
 					f.add("serving", "", 1<<rnd.IntN(6), size)
+				}
+				f.Load = 0
+				for _, r := range f.records { // Each core makes the calls of a one-core host.
+					f.Load += float64(r.GetCores()) * cellLoad / Gates
 				}
 				if f.step(FormEvery); rnd.IntN(2) == 0 {
 					f.settle()
@@ -249,7 +254,7 @@ func TestGrowthMovesOnlyWhatTheNewCellNeeds(t *testing.T) {
 	f := lanternfeed(3000)
 	f.add("serving", "", 1, 1)
 	f.settle()
-	if f.check(t); len(f.Capacity()) != 31 || f.moves > Cores {
+	if f.check(t); len(f.Capacity()) != 31 || f.moves > Gates {
 		t.Errorf("%d cells, after %d moves", len(f.Capacity()), f.moves)
 	}
 	f.moves = 0

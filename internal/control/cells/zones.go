@@ -51,13 +51,13 @@ func (zs *Zones) find(name string) (int, bool) {
 	return slices.BinarySearchFunc(zs.zones, name, func(z *zone, name string) int { return cmp.Compare(z.zone, name) })
 }
 
-// Form brings the cells up to date with the directory's records, given in a fixed order.
-func (zs *Zones) Form(now mono.Time, records []*ebbv1.GateRecord) {
+// Form brings the cells up to date with the directory's records, given in a fixed order, and with each zone's load.
+func (zs *Zones) Form(now mono.Time, records []*ebbv1.GateRecord, loads map[string]float64) {
 	homes := zs.see(now, records)
 	zs.closeEmpty(now)
 	for _, z := range zs.zones {
 		// A client is never split, so a cell beyond their number would only keep its gates idle.
-		z.Most = max(z.turns.Clients(), 1)
+		z.Most, z.Load = max(z.turns.Clients(), 1), loads[z.zone]
 		z.Form(now, func(yield func(*ebbv1.GateRecord) bool) {
 			for i, r := range records {
 				if home := homes[i]; (home == z || home != nil && zs.lends(now, home, z, r)) && !yield(r) {

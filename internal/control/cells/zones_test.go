@@ -46,7 +46,7 @@ func (r *region) addClients(zone string, count int) {
 func (r *region) run(d time.Duration) {
 	for range d / FormEvery {
 		r.now = r.now.Add(FormEvery)
-		r.zones.Form(r.now, r.records)
+		r.zones.Form(r.now, r.records, nil)
 		var grant ebbv1.RelayGrant
 		grant.CellPlan, grant.ZonePlans = r.zones.Plan(r.now, &ebbv1.RelayRequest{Clients: uint32(len(r.clients)), Zones: r.layout.Demand(r.clients)})
 		r.layout.Follow(&grant)

@@ -199,7 +199,7 @@ func TestMembersKeepALostGateForAWhile(t *testing.T) {
 }
 
 func TestGateIsInTheFormedCellsOfItsRecord(t *testing.T) {
-	d := fleet(cells.Cores)
+	d := fleet(cells.Gates)
 	in := func(cell uint32) bool {
 		return slices.ContainsFunc(d.Members(cells.Name(cell)), func(m Member) bool { return m.ID == 1000 })
 	}
@@ -216,7 +216,7 @@ func TestGateIsInTheFormedCellsOfItsRecord(t *testing.T) {
 		if in(1) != was && d.CellVersion(cells.Name(1)) == version {
 			t.Errorf("with the cells %v, the version of cell 1 is unchanged", formed)
 		}
-		if cores := d.View(&Reader{}).GetPools()[0].GetCores(); cores != 2*(cells.Cores+1) {
+		if cores := d.View(&Reader{}).GetPools()[0].GetCores(); cores != 2*(cells.Gates+1) {
 			t.Errorf("with the cells %v, the pool has %d cores", formed, cores)
 		}
 	}

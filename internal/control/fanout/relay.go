@@ -69,6 +69,7 @@ type Relay struct {
 	unixMs    int64  // the leader's clock at grantedAt
 	grantedAt mono.Time
 	layout    cells.Layout
+	loads     cells.Loads
 
 	clients, gates []*Peer
 	news           []*ebbv1.GateRecord
@@ -169,6 +170,7 @@ func (r *Relay) Request(now mono.Time) *ebbv1.RelayRequest {
 		Relay: r.cfg.Seed, OwnClaim: claim,
 	}
 	r.describeClients(req)
+	r.describeLoad(now, req)
 	for _, p := range r.gates {
 		if p.claiming(now) {
 			req.Claims = append(req.Claims, p.gate.claim)

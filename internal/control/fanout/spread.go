@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/cells"
@@ -10,6 +11,7 @@ import (
 
 // spread follows the leader's plans for the clients that name no cell.
 func (r *Relay) spread(now mono.Time, g *ebbv1.RelayGrant) {
+	r.loads.Limit(float64(g.GetMeanLoad()))
 	if !r.layout.Follow(g) {
 		return
 	}
@@ -50,6 +52,22 @@ func (r *Relay) describeClients(req *ebbv1.RelayRequest) {
 			req.Zones[i].Clients++
 		} else if len(req.Zones) < 2*cells.MaxZones {
 			req.Zones = append(req.Zones, &ebbv1.ZoneDemand{Zone: p.zone, Clients: 1})
+		}
+	}
+}
+
+// Worked takes the work that the relay's dispatcher has done for a cell since the last call, which must be within a second.
+// It reports whether the relay has too many cells to keep this one.
+func (r *Relay) Worked(now mono.Time, cell string, work time.Duration) (full bool) {
+	return r.loads.Note(now, cell, work)
+}
+
+func (r *Relay) describeLoad(now mono.Time, req *ebbv1.RelayRequest) {
+	for cell, load := range r.loads.Measure(now) {
+		req.Load += float32(load)
+		zone, _, formed := cells.Parse(cell)
+		if i := slices.IndexFunc(req.Zones, func(d *ebbv1.ZoneDemand) bool { return d.Zone == zone }); formed && i >= 0 {
+			req.Zones[i].Load += float32(load)
 		}
 	}
 }

@@ -15,6 +15,12 @@ import (
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
+// dispatch has a relay's dispatcher do so many cores of work for the formed cells.
+func (f *fleet) dispatch(r *relay, load float64) {
+	const every = 20 * time.Millisecond
+	f.every(&r.process, every, func() { r.Worked(f.clock(&r.process), "", time.Duration(load*float64(every))) })
+}
+
 func TestCellsFormAndOutliveLeadersAndRelays(t *testing.T) {
 	t.Parallel()
 	const count = 4
@@ -45,7 +51,8 @@ func TestCellsFormAndOutliveLeadersAndRelays(t *testing.T) {
 		return members, homes
 	}
 
-	f.run(15*time.Second, nil)
+	f.dispatch(f.relays[1], 1.99)
+	f.run(25*time.Second, nil)
 	members, homes := layout(f.relays[0])
 	var demand [count]float64
 	for i, p := range clients {
@@ -86,15 +93,17 @@ func TestGatesThatCanTakeNoWorkOpenNoCells(t *testing.T) {
 	for i := range uint64(replicas) {
 		f.addPeer(&ebbv1.GateRecord{Id: 100 + i, Addr: fmt.Sprint("host:", i), Pool: "serving", Cores: 1})
 	}
-	f.addPeer(&ebbv1.GateRecord{Id: 98, Addr: "stray:1", Pool: "unlisted", Cores: 2048})
-	f.addPeer(&ebbv1.GateRecord{Id: 99, Addr: "stray:2", Pool: "ranker", Shard: "a", Cores: 2048})
+	for i := range uint64(cells.Gates) {
+		f.addPeer(&ebbv1.GateRecord{Id: 1000 + i, Addr: fmt.Sprint("unlisted:", i), Pool: "unlisted", Cores: 2048})
+		f.addPeer(&ebbv1.GateRecord{Id: 2000 + i, Addr: fmt.Sprint("misfit:", i), Pool: "ranker", Shard: "a", Cores: 2048})
+	}
 	f.run(5*time.Second, nil)
 	if members := f.relays[0].Members(cells.Name(1)); len(members) > 0 {
 		t.Errorf("a second cell has %v", members)
 	}
 }
 
-func TestManySlotsOpenNoMoreCellsThanThereAreClients(t *testing.T) {
+func TestAHeavyLoadOpensNoMoreCellsThanThereAreClients(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 1, true)
 	f.directory = directory.New(f.clock(&f.board))
@@ -102,6 +111,7 @@ func TestManySlotsOpenNoMoreCellsThanThereAreClients(t *testing.T) {
 		f.addPeer(&ebbv1.GateRecord{Id: 100 + i, Addr: fmt.Sprint("proxy:", i), Pool: "ranker", Cores: 512})
 	}
 	const clients = 6
+	f.dispatch(f.relays[0], 20)
 	f.run(5*time.Second, nil)
 	if last, beyond := f.relays[0].Members(cells.Name(clients-1)), f.relays[0].Members(cells.Name(clients)); len(last) == 0 || len(beyond) > 0 {
 		t.Errorf("the last client's cell has %v, and one beyond it %v", last, beyond)

@@ -138,7 +138,7 @@ func (l *Leader) Gates(now mono.Time, d *directory.Directory) {
 	if d.Version() != l.gatesVersion || now.Sub(l.formed) >= cells.FormEvery {
 		l.formed = now
 		l.fitting = slices.DeleteFunc(slices.AppendSeq(l.fitting[:0], d.Records()), func(r *ebbv1.GateRecord) bool { return !gateOf(r).Fits(l.settings.Config) })
-		l.zones.Form(now, l.fitting)
+		l.zones.Form(now, l.fitting, l.formedLoads(now))
 	}
 	if d.Version() == l.gatesVersion {
 		return
@@ -203,6 +203,7 @@ func (l *Leader) Renew(now mono.Time, req *ebbv1.RelayRequest, unixMs int64) *eb
 	grant := &ebbv1.RelayGrant{Offer: offer.Proto(), TermsNumber: l.termsNumber, Cuts: l.cuts, Key: l.key, UnixMs: unixMs}
 	grant.CellPlan, grant.ZonePlans = l.zones.Plan(now, req)
 	l.noteZones(now, req)
+	grant.MeanLoad = l.meanLoad(req.GetZone())
 	if req.GetTermsEpoch() != l.epoch || req.GetTermsNumber() != l.termsNumber {
 		grant.Terms = append([]byte{}, l.encoded...)
 	}

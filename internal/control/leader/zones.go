@@ -16,6 +16,7 @@ const countedFor = 2 * time.Second
 type relayZones struct {
 	at      mono.Time
 	own     string
+	load    float32
 	clients []*ebbv1.ZoneDemand
 }
 
@@ -23,11 +24,34 @@ func (l *Leader) noteZones(now mono.Time, req *ebbv1.RelayRequest) {
 	if _, known := l.relays[req.GetRelay()]; !known {
 		l.forgetRelays(now)
 	}
-	l.relays[req.GetRelay()] = relayZones{now, req.GetZone(), req.GetZones()}
+	l.relays[req.GetRelay()] = relayZones{now, req.GetZone(), req.GetLoad(), req.GetZones()}
 }
 
 func (l *Leader) forgetRelays(now mono.Time) {
 	maps.DeleteFunc(l.relays, func(_ uint64, r relayZones) bool { return now.Sub(r.at) > countedFor })
+}
+
+// meanLoad is that of one zone's relays.
+func (l *Leader) meanLoad(zone string) float32 {
+	var sum, relays float64
+	for _, r := range l.relays {
+		if r.own == zone {
+			sum, relays = sum+rate(float64(r.load)), relays+1
+		}
+	}
+	return float32(sum / max(relays, 1))
+}
+
+// formedLoads sums the loads of formed cells, by their zone.
+func (l *Leader) formedLoads(now mono.Time) map[string]float64 {
+	l.forgetRelays(now)
+	loads := map[string]float64{}
+	for _, r := range l.relays {
+		for _, d := range r.clients {
+			loads[d.GetZone()] += rate(float64(d.GetLoad()))
+		}
+	}
+	return loads
 }
 
 // zoneStatus counts the processes in each zone. It is nil if none states one.

@@ -89,7 +89,7 @@ func Start(cfg Config) (*Relay, error) {
 		r.records = newBatcher(keyed{r.ledger, r.key})
 	}
 
-	r.desk = desk.New(desk.Config{Transport: cfg.Transport, Brief: r.brief, Quota: r.core.Quota(), NoDetection: cfg.NoDetection, Zone: cfg.Zone, OnGate: cfg.OnGate, Logger: cfg.Logger})
+	r.desk = desk.New(desk.Config{Transport: cfg.Transport, Brief: r.brief, Worked: r.worked, Quota: r.core.Quota(), NoDetection: cfg.NoDetection, Zone: cfg.Zone, OnGate: cfg.OnGate, Logger: cfg.Logger})
 	var ctx context.Context
 	ctx, r.cancel = context.WithCancel(context.Background())
 	r.uplinks.open = func(addr string) *uplink {
@@ -169,6 +169,12 @@ func (r *Relay) brief(cell string, version uint64) desk.Briefing {
 		b.Members = r.core.Members(cell)
 	}
 	return b
+}
+
+func (r *Relay) worked(cell string, work time.Duration) (full bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.core.Worked(mono.Now(), cell, work)
 }
 
 func (r *Relay) key() []byte {

@@ -16,7 +16,8 @@ import (
 type cell struct {
 	desk    *Desk
 	name    string
-	version uint64 // of the last briefing
+	version uint64        // of the last briefing
+	work    time.Duration // done before that, and not yet told
 
 	// Guarded by the desk's lock.
 	clients int
@@ -72,7 +73,10 @@ func (c *cell) decide(f func(now mono.Time)) {
 
 func (c *cell) brief() {
 	b := c.desk.cfg.Brief(c.name, c.version)
+	full := c.desk.cfg.Worked != nil && c.desk.cfg.Worked(c.name, c.work)
 	c.step(func(now mono.Time) {
+		c.work = c.core.TakeWork()
+		c.core.SetFull(now, full)
 		if b.Version != c.version {
 			c.version = b.Version
 			c.core.SetGates(now, b.Members)

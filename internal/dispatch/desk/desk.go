@@ -42,7 +42,9 @@ type Briefing struct {
 type Config struct {
 	Transport transport.Config
 	// Brief must not block.
-	Brief       func(cell string, version uint64) Briefing
+	Brief func(cell string, version uint64) Briefing
+	// Worked, if set, takes the work that was done for a cell since the last call, and reports whether the relay has too many cells to keep it. It must not block.
+	Worked      func(cell string, work time.Duration) (full bool)
 	Quota       dispatch.Quota
 	NoDetection bool
 	// Zone is the relay's, if it states one.
