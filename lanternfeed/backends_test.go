@@ -20,10 +20,13 @@ func TestPlansAreExactOnEveryBackend(t *testing.T) {
 		{FanOut: true}: 4, {FeatureHosts: HiddenStore}: 2, {FeatureHosts: HiddenStore, FanOut: true}: 4,
 		{FeatureHosts: Store}: 4, {FeatureHosts: Store, FanOut: true}: 8,
 	} {
-		strategy := &direct{parts: 2}
+		strategy, sizes := &direct{parts: 2}, []int{0, 64}
+		if backends.FeatureHosts == Gated {
+			sizes = append(sizes, 4096) // That takes a deep part two calls.
+		}
 		f := startShardedFleet(t, HostConfig{}, FrontendConfig{Costs: cheapCosts(), Backends: backends, Strategy: strategy}, 2)
 		for strategy.plan = ranking.Heavy; strategy.plan < ranking.NumPlans; strategy.plan++ {
-			for _, bytes := range []int{0, 256, 4096} { // The last takes a deep part two calls.
+			for _, bytes := range sizes {
 				f.extra = nil
 				r := ranking.Request{ID: 5, User: 9, Size: 1.1, CandidateBytes: bytes}
 				reply, err := f.Rank(t.Context(), Request{Request: r})

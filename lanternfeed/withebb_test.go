@@ -1,6 +1,7 @@
 package lanternfeed
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/lanternfeed/ebb"
@@ -55,5 +56,19 @@ func TestWithEbbLabelsEachEnding(t *testing.T) {
 	}
 	if calls := f.features[1].Gate().Stats().BaselineCalls; calls != 15 {
 		t.Errorf("the shard's gate counted %d baseline calls, want 15", calls)
+	}
+}
+
+func TestEbbConfigDeclaresTheBackends(t *testing.T) {
+	for backends, want := range map[Backends]string{
+		{FanOut: true}:                        "{name: feature, pool: features, cost: 4.800ms, fan_out: all}",
+		{FeatureHosts: Store, FanOut: true}:   "{name: feature, pool: features, cost: 1.200ms}",
+		{FeatureHosts: HiddenStore}:           `"another: service": {}`,
+		{Batch: Batch{Max: 4, Fixed: 5 * ms}}: "{name: heavy, pool: ranker, cost: 17.800ms}",
+	} {
+		text := string(backends.EbbConfig(DefaultCosts(), 4, 1e6, "another: service"))
+		if _, err := config.Parse([]byte(text)); err != nil || !strings.Contains(text, want) || strings.Contains(text, FeaturePool) == (backends.FeatureHosts == HiddenStore) {
+			t.Errorf("%+v: %v\n%s", backends, err, text)
+		}
 	}
 }

@@ -99,7 +99,9 @@ func (d *direct) Conn(ctx context.Context, stage lanternfeed.Stage) grpc.ClientC
 	switch uses {
 	case shardCPU:
 		shard, fansOut := ctx.Value(shardKey{}).(int)
-		if !fansOut {
+		if fansOut {
+			c.cost /= time.Duration(len(d.features))
+		} else {
 			shard = d.request.Shard
 		}
 		c.pool = d.features[shard]

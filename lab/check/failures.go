@@ -61,11 +61,11 @@ func (p *pair) unanswered(f *failures, i int, timedOut bool) {
 	}
 }
 
-// countNewFailures counts the requests that failed in the treated half alone.
-func (p *pair) countNewFailures(from, to time.Duration, only filter) (count int) {
+// countNewFailures counts the requests that failed in the treated half alone, and attempted the plan if one is given.
+func (p *pair) countNewFailures(from, to time.Duration, only filter, plan scenario.Plan) (count int) {
 	in, passes := p.between(from, to), p.passes(only)
 	for i := in.from; i < in.to; i++ {
-		count += oneIf(p.latency.treated[i] == never && p.latency.control[i] != never && passes(i))
+		count += oneIf(p.latency.treated[i] == never && p.latency.control[i] != never && passes(i) && p.facts[i].attempted.Includes(plan))
 	}
 	return count
 }

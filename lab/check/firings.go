@@ -72,10 +72,10 @@ func (f firings) lostMajorities(planned scenario.Timeline) (crashes scenario.Tim
 			a := absence{began.Node, began.At, f.first(o, o.End, func(f *raw.Firing) bool { return f.Ends && f.Node == began.Node })}
 			for _, b := range absences {
 				if start, end := max(a.start, b.start), min(a.end, b.end); a.node != b.node && start < end {
-					crashes = append(crashes, scenario.Occurrence{
-						Event: &scenario.Event{Kind: scenario.Crash}, Start: start, End: end,
-						On: scenario.Targets{Roles: []scenario.Role{scenario.Controller}},
-					})
+					crash := *o
+					crash.Event, crash.Start, crash.End = &scenario.Event{Kind: scenario.Crash}, start, end
+					crash.On = scenario.Targets{Roles: []scenario.Role{scenario.Controller}}
+					crashes = append(crashes, crash)
 				}
 			}
 			absences = append(absences, a)

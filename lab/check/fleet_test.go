@@ -286,3 +286,19 @@ func TestAnotherServicesSliceIsNoRepeatedHarm(t *testing.T) {
 		t.Errorf("got %+v", found)
 	}
 }
+
+func TestDecayIsNotBlamedOnAStore(t *testing.T) {
+	for _, c := range []struct {
+		hosts, cutOff string
+		want          report.Status
+	}{{"gated", "feature", report.Broken}, {"store", "feature", report.NotExercised}, {"store", "clients", report.Broken}} {
+		y := newToy(t, "{schema: 1, name: cut, duration_s: 9, traffic: {load: 0.1}, service: {feature_hosts: "+c.hosts+
+			"}, events: [{at_s: 1, kind: partition, from: ["+c.cutOff+"], to: [controller]}]}", 25, 0, raw.Simulated)
+		y.attempt(len(y.requests)-50, scenario.Deep)
+		last := &y.works[len(y.works)-1]
+		last.Stage, last.Host = scenario.StageFeature, y.fleet.Pool(scenario.Feature)[0]
+		if got := judge(t, y).Promises[report.Decay]; got != c.want {
+			t.Errorf("%+v: got %s", c, got)
+		}
+	}
+}

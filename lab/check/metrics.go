@@ -36,7 +36,7 @@ func (p *pair) measureCheck(c *scenario.Check) (m measure) {
 	case scenario.CoverageRatio:
 		m.other = p.tally(from, to, filter{c.Versus, c.Group, c.Zone})
 	case scenario.Failures:
-		m.newFailures = p.countNewFailures(from, to, only)
+		m.newFailures = p.countNewFailures(from, to, only, c.Plan)
 	case scenario.AttemptRatio:
 		m.other = p.tally(c.ReferenceS.From(), c.ReferenceS.To(), only)
 	case scenario.CoverageSwing:

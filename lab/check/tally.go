@@ -117,7 +117,7 @@ func (p *pair) measure() {
 		p.steps[i] = p.tally(time.Duration(i)*stepLength, time.Duration(i+1)*stepLength, filter{})
 	})
 	p.measureZones()
-	p.newFailures = p.countNewFailures(0, s.DurationS.Duration(), filter{})
+	p.newFailures = p.countNewFailures(0, s.DurationS.Duration(), filter{}, scenario.Baseline)
 	p.checks = make([]measure, len(s.Expect.Checks))
 	inParallel(len(p.checks), func(i int) { p.checks[i] = p.measureCheck(&s.Expect.Checks[i]) })
 }

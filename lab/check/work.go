@@ -89,7 +89,7 @@ func (p *pair) use(w *raw.Work, i int) bool {
 	}
 	answered := &f.answered[w.Stage]
 	if shard := p.fleet.Hosts[w.Host].Shard; w.Stage == scenario.StageFeature && shard >= 0 {
-		if p.fleet.Scenario.Service.FeatureHosts != scenario.Gated {
+		if p.fleet.IsStore(w.Host) {
 			return true // A plan calls a store itself, in as many pieces as it likes.
 		}
 		if p.fansOut() {

@@ -34,3 +34,22 @@ func TestAKilledProcessLosesItsRequestsByTheSchedule(t *testing.T) {
 		}
 	}
 }
+
+func TestARestartingProcessesRequestsStayInTheirZoneAndService(t *testing.T) {
+	s, err := scenario.Parse([]byte("{schema: 1, name: zones, duration_s: 20, fleet: {zones: {a: {}, b: {}}}, others: {x: {rate: 0.01, latency_ms: 1}}}"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	f, err := s.Size(scenario.Shape{Hosts: 50}, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	targets := []Target{{"home", []int{0}}, {"far", []int{1}}, {"other", f.OtherClients[0]}, {"near", []int{2}}}
+	for want, avoid := range map[string][]string{"near": {"home"}, "far": {"home", "near"}} {
+		for id := range uint64(8) {
+			if to, _ := route(f, targets, 0, id, time.Second, nil, avoid); targets[to].Addr != want {
+				t.Errorf("without %v, request %d went to %s", avoid, id, targets[to].Addr)
+			}
+		}
+	}
+}

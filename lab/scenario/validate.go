@@ -234,6 +234,7 @@ func (v *validator) oneCheck(at string, c *Check) {
 	} else {
 		v.check(c.Versus == "", at+"versus", "is not a field of %s", c.Metric)
 	}
+	v.check(c.Metric != BrokenS || c.Plan == Baseline, at+"plan", "is not a field of %s", c.Metric)
 	v.check(c.Min != nil || c.Max != nil, at+"max", "a check needs min or max")
 	v.check(c.Min == nil || c.Max == nil || *c.Min <= *c.Max, at+"min", "is above max")
 	if c.Min != nil {
