@@ -27,3 +27,8 @@ A zone borrows only after 30 s without a pool, so a mass reclaim sends no surge 
 
 A process knows relays by addresses, often from one DNS name, and a relay does not know by which address it is reached. So the leader cannot hand out a list. Asking every relay at the start would cost a connection for each pair of client and relay.
 Instead a relay states its zone when it is greeted, and one in another zone drops to the end of the order. With three zones that takes about three tries. A cell's clients still agree without talking, since each ends at the first near relay of the same order.
+
+## Latency in the zone that dies
+
+One pair of `zone-loss` was inconclusive in the lost zone's last window, where 1.29% of requests were over the limit. Their number, 45, is that of the requests inside the killed front ends, which count as infinitely slow. The control lost 32.
+A reply that is held is exposed to a kill for longer, with zones or without.

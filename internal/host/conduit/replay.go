@@ -1,7 +1,6 @@
 package conduit
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -12,8 +11,6 @@ import (
 
 // mostReplayed is the longest request that is kept to be sent again.
 const mostReplayed = 16 << 20
-
-var recordings = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // end is one of a pair's two connections. The backend's can be replaced by another, on which a refused HTTP/1 request is sent again.
 type end struct {
@@ -28,7 +25,7 @@ type end struct {
 	mu      sync.Mutex
 	current net.Conn
 	// request is what has been written of the one request that awaits its answer, or nil if that cannot be sent again.
-	request *bytes.Buffer
+	request *recording
 }
 
 func (e *end) conn() net.Conn {
@@ -48,21 +45,21 @@ func (e *end) Write(b []byte) (int, error) {
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.request == nil || e.request.Len()+len(b) > mostReplayed {
+	if e.request == nil || e.request.size+len(b) > mostReplayed {
 		e.request = nil
 		return n, err
 	}
 	// A server that refuses a request may close without reading it. The other direction finds out which it was.
-	return e.request.Write(b)
+	e.request.add(b)
+	return len(b), nil
 }
 
 // record keeps the request that is about to be written, of which begun has been written already.
 func (e *end) record(begun []byte) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.request = recordings.Get().(*bytes.Buffer)
-	e.request.Reset()
-	e.request.Write(begun)
+	e.request = new(recording)
+	e.request.add(begun)
 }
 
 // settle gives up sending the present request again, and returns the connection.
@@ -70,7 +67,7 @@ func (e *end) settle() net.Conn {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.request != nil {
-		recordings.Put(e.request)
+		e.request.release()
 		e.request = nil
 	}
 	return e.current
@@ -108,6 +105,6 @@ func (e *end) replay(ctx context.Context, dial func(context.Context) (net.Conn, 
 		defer e.writing.Unlock()
 		_, err := fresh.Write(request)
 		e.wasReset.Store(errors.Is(err, syscall.ECONNRESET))
-	}(bytes.Clone(e.request.Bytes()))
+	}(e.request.bytes())
 	return true
 }
