@@ -17,6 +17,9 @@ var errHung = errors.New("a call had no answer")
 // errHeld is an errHung whose call keeps its slot.
 var errHeld = fmt.Errorf("%w", errHung)
 
+// errNoSlot is a call that was never made.
+var errNoSlot = errors.New("the call was given up while it waited for a slot")
+
 // slotLag is how long after its answer a call still has its slot. Many servers answer first, and then count the call as over.
 const slotLag = 2 * time.Millisecond
 
@@ -35,7 +38,7 @@ func (p *Proxy) guard(ctx context.Context, call func(ctx context.Context) error)
 func (p *Proxy) occupy(ctx context.Context, call func(ctx context.Context) error) error {
 	leave, err := p.slots.Extra(ctx)
 	if err != nil {
-		return err
+		return errNoSlot
 	}
 	p.extra.Add(1)
 	defer p.extra.Add(-1)

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -63,10 +64,14 @@ func (p *Proxy) warmUp(ctx context.Context) error {
 		for range width {
 			p.warming.Add(1)
 			round.Go(func() error {
-				return p.occupy(ctx, func(ctx context.Context) error {
+				err := p.occupy(ctx, func(ctx context.Context) error {
 					defer p.warming.Add(-1)
 					return p.backend.warm(ctx, p.cfg.Warmup)
 				})
+				if errors.Is(err, errNoSlot) {
+					p.warming.Add(-1)
+				}
+				return err
 			})
 		}
 		if err := round.Wait(); err != nil {

@@ -113,3 +113,15 @@ func TestAHungReplicaIsUnreadyAgainAfterALongOutage(t *testing.T) {
 		t.Error("it is ready a minute later, though the call still hangs")
 	}
 }
+
+func TestAWarmUpThatNeverGotASlotHoldsUpNoStop(t *testing.T) {
+	p, _ := hangingProxy(t, 2, func(cfg *Config) { cfg.Baseline = "127.0.0.1:0" })
+	for range p.cfg.Gate.Slots {
+		defer p.slots.Baseline().End()
+	}
+	brief, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+	defer cancel()
+	if err := p.warmUp(brief); err == nil || p.isWarming() {
+		t.Errorf("%v, and it counts: %t", err, p.isWarming())
+	}
+}
