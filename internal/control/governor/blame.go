@@ -106,6 +106,8 @@ func (s *signal) verdict() verdict {
 	case s.kind == failures && p.shows.span() > steadyLags*p.lag:
 		// It is no accident if such steady failures end with the probe, and a part of them could not be seen.
 		return verdict{guilty: those(p.suspects, func(w *work) bool { return len(rising) == 0 || w.rising() })}
+	case len(rising) > 0 && s.backlog(p.peak) > 0: // The queue hid how far past its limit they had got.
+		return verdict{guilty: rising}
 	case len(rising) > 0:
 		return verdict{guilty: rising, share: retreatShare}
 	case len(accused) > 0:

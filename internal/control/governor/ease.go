@@ -92,6 +92,9 @@ func (t *trend) refresh(without sample) {
 // checkTrend begins a probe if an endpoint's slowdown has stalled growth, since the fleet may have slowed by itself. It reports whether it did.
 func (s *Scope) checkTrend(e *endpoint) bool {
 	t, g := &e.trend, e.signals[latency]
+	if e.unhandled < cellsFirst { // The cells are probing already.
+		t.stalled = 0
+	}
 	if t.stalled < firstCheck<<(2*t.checks) || g.probe != nil {
 		return false
 	}

@@ -54,7 +54,8 @@ func (s *signal) followProbe(elapsed time.Duration, step sample) (settled bool) 
 	case s.excess(level, s.atRecentLoad(s.reference()), 0) <= 0:
 		return true
 	case before.count == 0:
-		return backlog == 0 && !s.helped()
+		// One short look cannot tell a level from a queue that is draining.
+		return backlog == 0 && !s.helped() && (s.kind != latency || level.span() >= drainSpan)
 	}
 	p.peak = higher(p.peak, before)
 	return !s.falling(before, level)
@@ -104,7 +105,9 @@ func (s *signal) endProbe(cost time.Duration) {
 // accept ends a spell, and takes a level as no plan's doing.
 func (s *signal) accept(level sample, was spell, narrow bool) {
 	s.spell, s.own, s.blocks, s.open = nil, nil, nil, sample{}
-	if s.usual = s.atRecentLoad(s.usual); level.count == 0 || s.excess(level, s.usual, 0) <= 0 {
+	s.usual = s.atRecentLoad(s.usual)
+	lower := s.kind == latency && s.excess(s.usual, level, verdictSigmas) > 0
+	if level.count == 0 || s.excess(level, s.usual, 0) <= 0 && !lower {
 		return
 	}
 	usual := s.usual
