@@ -318,14 +318,7 @@ func (n *Node) probe() *pb.QuorumStatus {
 func (n *Node) Status() Member { return memberOf(n.probe()) }
 
 // Voters returns the addresses of the group's voters, by the newest roster that this node has heard of, if it has a seat there.
-func (n *Node) Voters() (addrs []string) {
-	for _, seat := range n.seated().GetRoster().GetSeats() {
-		if seat.Voter {
-			addrs = append(addrs, seat.Addr)
-		}
-	}
-	return addrs
-}
+func (n *Node) Voters() []string { return identity.Voters(n.probe()) }
 
 // Leadership returns the present view, and a channel that is closed when it changes.
 // A deposed leader may take 600 ms to find out, so use ConfirmLeader where that matters.

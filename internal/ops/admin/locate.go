@@ -65,7 +65,7 @@ func (c *Client) Follow(ctx context.Context) {
 	l := c.conn
 	identity.Follow(ctx, l.known, func(addr string) {
 		if s, err := l.guard.Ask(ctx, l.sought(), addr, l.conn(addr), maxPatience); err == nil {
-			l.follow(&ebbv1.Location{Controllers: identity.ClaimOf(ControllerGroup, s).Present, ControllerLeader: s.GetLeader()})
+			l.follow(&ebbv1.Location{Controllers: identity.Voters(s), ControllerLeader: s.GetLeader()})
 		}
 	})
 }

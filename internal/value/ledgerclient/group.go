@@ -52,12 +52,7 @@ func (c *Client) leads(ctx context.Context, addr string) bool {
 	}
 	s, _ := c.guard.Ask(ctx, c.cfg.Addrs, addr, conn, firstPatience)
 	leads := s.GetState() == ebbv1.QuorumState_QUORUM_STATE_LEADER
-	var voters []string
-	for _, seat := range s.GetRoster().GetSeats() {
-		if seat.GetVoter() {
-			voters = append(voters, seat.GetAddr())
-		}
-	}
+	voters := identity.Voters(s)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(voters) > 0 {

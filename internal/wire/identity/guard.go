@@ -157,6 +157,20 @@ func ClaimOf(group string, s *pb.QuorumStatus) Claim {
 	return c
 }
 
+// Voters returns the addresses of the voters that a node knows of. One that has no seat names none, since its folder may have come from elsewhere.
+func Voters(s *pb.QuorumStatus) (addrs []string) {
+	seated := false
+	for _, seat := range s.GetRoster().GetSeats() {
+		if seated = seated || seat.GetAddr() == s.GetAddr(); seat.GetVoter() {
+			addrs = append(addrs, seat.GetAddr())
+		}
+	}
+	if !seated {
+		return nil
+	}
+	return addrs
+}
+
 func (g *Guard) own() Group { return g.Pin.ID().Group(g.Group) }
 
 func (g *Guard) probe(ctx context.Context, conn grpc.ClientConnInterface, patience time.Duration) (*pb.QuorumStatus, error) {
