@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -59,13 +60,17 @@ func (r released) ledger(addr string) *ledgerclient.Client {
 	return client
 }
 
-// project returns an export's rows, sorted, with only the given columns.
+// project returns an export's rows, sorted, with only the given columns. Numbers are spelled as version 0.3 spelled them.
 func project(export string, columns []string) (rows []string) {
 	table := must(csv.NewReader(strings.NewReader(export)).ReadAll())
 	for _, row := range table[1:] {
 		var cells []string
 		for _, column := range columns {
-			cells = append(cells, row[slices.Index(table[0], column)])
+			cell := strings.TrimSuffix(row[slices.Index(table[0], column)], ".0")
+			if signed, err := strconv.ParseInt(cell, 10, 64); err == nil && column == "source" {
+				cell = strconv.FormatUint(uint64(signed), 10)
+			}
+			cells = append(cells, cell)
 		}
 		rows = append(rows, strings.Join(cells, ","))
 	}

@@ -247,7 +247,9 @@ func (n *Node) diskFailed(cause error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	cause = n.cfg.explain(cause)
-	if n.fault == nil {
+	if n.fault == nil && errors.Is(cause, errWrongFolder) {
+		n.cfg.Logger.Error("the folder is not this node's to use", "error", cause)
+	} else if n.fault == nil {
 		n.cfg.Logger.Error("the disk is failing: acknowledging nothing until it works", "error", cause)
 	}
 	n.fault = fmt.Errorf("%w: %w", ErrDisk, cause)

@@ -236,7 +236,7 @@ func TestRecordsFromBeforeThePruneTimeThatAnOldRestoreSetStayInSight(t *testing.
 	to.requireEverywhere(s.want)
 }
 
-// This test is expected to fail. It shows a limit that the README states.
+// This test is expected to fail. It shows a limit that docs/guarantees.md states.
 func TestWhatAnOlderReleasesUnfinishedPruneLeftIsNotRestored(t *testing.T) {
 	t.Parallel()
 	from, to := newCluster(t, 1), newCluster(t, 1)
