@@ -100,8 +100,6 @@ type PolicyStatus struct {
 	Slowdown float64 `protobuf:"fixed64,14,opt,name=slowdown,proto3" json:"slowdown,omitempty"`
 	// The share of reserved cores' time that hypervisors have lately taken.
 	Stolen float64 `protobuf:"fixed64,15,opt,name=stolen,proto3" json:"stolen,omitempty"`
-	// The least share of the pools that were cut for a rise in it; 1 if none was.
-	StolenLimit float64 `protobuf:"fixed64,16,opt,name=stolen_limit,json=stolenLimit,proto3" json:"stolen_limit,omitempty"`
 	// Sentences on names that match nothing, and on values that cannot be measured.
 	Notes []string `protobuf:"bytes,20,rep,name=notes,proto3" json:"notes,omitempty"`
 	// Where the governor is holding a plan back.
@@ -242,13 +240,6 @@ func (x *PolicyStatus) GetSlowdown() float64 {
 func (x *PolicyStatus) GetStolen() float64 {
 	if x != nil {
 		return x.Stolen
-	}
-	return 0
-}
-
-func (x *PolicyStatus) GetStolenLimit() float64 {
-	if x != nil {
-		return x.StolenLimit
 	}
 	return 0
 }
@@ -1237,19 +1228,13 @@ type PolicyState struct {
 	// The configured versions, and then earlier ones, the latest first.
 	Plans []*SavedPlan `protobuf:"bytes,9,rep,name=plans,proto3" json:"plans,omitempty"`
 	// Limits on every pool's share, or 0. They are read, and no longer written.
-	GuardLimit  float64 `protobuf:"fixed64,10,opt,name=guard_limit,json=guardLimit,proto3" json:"guard_limit,omitempty"`
-	StolenLimit float64 `protobuf:"fixed64,11,opt,name=stolen_limit,json=stolenLimit,proto3" json:"stolen_limit,omitempty"`
-	// The share of stolen time that is taken as usual.
-	UsualStolen float64            `protobuf:"fixed64,12,opt,name=usual_stolen,json=usualStolen,proto3" json:"usual_stolen,omitempty"`
+	GuardLimit  float64            `protobuf:"fixed64,10,opt,name=guard_limit,json=guardLimit,proto3" json:"guard_limit,omitempty"`
+	StolenLimit float64            `protobuf:"fixed64,11,opt,name=stolen_limit,json=stolenLimit,proto3" json:"stolen_limit,omitempty"`
 	Withdrawals []*SavedWithdrawal `protobuf:"bytes,13,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
 	// Segments have been decided together, for want of room.
 	Crowded bool `protobuf:"varint,14,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	// A round of quiet periods is due, or has not ended.
 	RoundOwed bool `protobuf:"varint,15,opt,name=round_owed,json=roundOwed,proto3" json:"round_owed,omitempty"`
-	// The most requests a second of late.
-	Crest float64 `protobuf:"fixed64,16,opt,name=crest,proto3" json:"crest,omitempty"`
-	// The share of baselines that usually fail.
-	UsualFailures float64 `protobuf:"fixed64,17,opt,name=usual_failures,json=usualFailures,proto3" json:"usual_failures,omitempty"`
 	// The leader's cuts, and what it takes as usual for each endpoint.
 	Governor *SavedScope `protobuf:"bytes,18,opt,name=governor,proto3" json:"governor,omitempty"`
 	// The epoch of the leader that made all the above.
@@ -1369,13 +1354,6 @@ func (x *PolicyState) GetStolenLimit() float64 {
 	return 0
 }
 
-func (x *PolicyState) GetUsualStolen() float64 {
-	if x != nil {
-		return x.UsualStolen
-	}
-	return 0
-}
-
 func (x *PolicyState) GetWithdrawals() []*SavedWithdrawal {
 	if x != nil {
 		return x.Withdrawals
@@ -1395,20 +1373,6 @@ func (x *PolicyState) GetRoundOwed() bool {
 		return x.RoundOwed
 	}
 	return false
-}
-
-func (x *PolicyState) GetCrest() float64 {
-	if x != nil {
-		return x.Crest
-	}
-	return 0
-}
-
-func (x *PolicyState) GetUsualFailures() float64 {
-	if x != nil {
-		return x.UsualFailures
-	}
-	return 0
 }
 
 func (x *PolicyState) GetGovernor() *SavedScope {
@@ -1801,9 +1765,7 @@ type SavedTail struct {
 	P50Us    int64                  `protobuf:"varint,4,opt,name=p50_us,json=p50Us,proto3" json:"p50_us,omitempty"`
 	BodyUs   int64                  `protobuf:"varint,5,opt,name=body_us,json=bodyUs,proto3" json:"body_us,omitempty"`
 	// From 1 for an endpoint that is new, down to 0.
-	Unknown float64 `protobuf:"fixed64,6,opt,name=unknown,proto3" json:"unknown,omitempty"`
-	// The least p99 of the last many minutes, or 0.
-	UsualP99Us    int64 `protobuf:"varint,7,opt,name=usual_p99_us,json=usualP99Us,proto3" json:"usual_p99_us,omitempty"`
+	Unknown       float64 `protobuf:"fixed64,6,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1880,13 +1842,6 @@ func (x *SavedTail) GetUnknown() float64 {
 	return 0
 }
 
-func (x *SavedTail) GetUsualP99Us() int64 {
-	if x != nil {
-		return x.UsualP99Us
-	}
-	return 0
-}
-
 type SavedPlan struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Name             string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1901,9 +1856,7 @@ type SavedPlan struct {
 	HarmlessRuns *float64 `protobuf:"fixed64,16,opt,name=harmless_runs,json=harmlessRuns,proto3,oneof" json:"harmless_runs,omitempty"`
 	// How many runs a second the front ends have been tested under.
 	TestedRuns float64 `protobuf:"fixed64,17,opt,name=tested_runs,json=testedRuns,proto3" json:"tested_runs,omitempty"`
-	// The most requests a second of late at its endpoints, if those of other endpoints hide them.
-	Crest float64 `protobuf:"fixed64,18,opt,name=crest,proto3" json:"crest,omitempty"`
-	// The most attempts a second since baselines failed, or 0.
+	// The most attempts a second since baselines failed, or 0. It is read, and no longer written.
 	Bound         float64 `protobuf:"fixed64,19,opt,name=bound,proto3" json:"bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2002,13 +1955,6 @@ func (x *SavedPlan) GetTestedRuns() float64 {
 	return 0
 }
 
-func (x *SavedPlan) GetCrest() float64 {
-	if x != nil {
-		return x.Crest
-	}
-	return 0
-}
-
 func (x *SavedPlan) GetBound() float64 {
 	if x != nil {
 		return x.Bound
@@ -2090,7 +2036,7 @@ var File_ebb_v1_status_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x13ebb/v1/status.proto\x12\x06ebb.v1\x1a\x12ebb/v1/terms.proto\"\xf5\x05\n" +
+	"\x13ebb/v1/status.proto\x12\x06ebb.v1\x1a\x12ebb/v1/terms.proto\"\xd8\x05\n" +
 	"\fPolicyStatus\x12\x18\n" +
 	"\astopped\x18\x01 \x01(\bR\astopped\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x01R\x05limit\x12\x18\n" +
@@ -2108,14 +2054,13 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\vguard_limit\x18\r \x01(\x01R\n" +
 	"guardLimit\x12\x1a\n" +
 	"\bslowdown\x18\x0e \x01(\x01R\bslowdown\x12\x16\n" +
-	"\x06stolen\x18\x0f \x01(\x01R\x06stolen\x12!\n" +
-	"\fstolen_limit\x18\x10 \x01(\x01R\vstolenLimit\x12\x14\n" +
+	"\x06stolen\x18\x0f \x01(\x01R\x06stolen\x12\x14\n" +
 	"\x05notes\x18\x14 \x03(\tR\x05notes\x12%\n" +
 	"\x04cuts\x18\x15 \x03(\v2\x11.ebb.v1.CutStatusR\x04cuts\x12+\n" +
 	"\x06stores\x18\x1e \x03(\v2\x13.ebb.v1.StoreStatusR\x06stores\x1a:\n" +
 	"\fReasonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xe7\x01\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01J\x04\b\x10\x10\x11\"\xe7\x01\n" +
 	"\x0eEndpointStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x0fbaseline_p50_ms\x18\x02 \x01(\x01R\rbaselineP50Ms\x12&\n" +
@@ -2208,7 +2153,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\x01R\x05share\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xde\x05\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\x90\x05\n" +
 	"\vPolicyState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12#\n" +
 	"\x05terms\x18\x02 \x01(\v2\r.ebb.v1.TermsR\x05terms\x12#\n" +
@@ -2222,18 +2167,15 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\vguard_limit\x18\n" +
 	" \x01(\x01R\n" +
 	"guardLimit\x12!\n" +
-	"\fstolen_limit\x18\v \x01(\x01R\vstolenLimit\x12!\n" +
-	"\fusual_stolen\x18\f \x01(\x01R\vusualStolen\x129\n" +
+	"\fstolen_limit\x18\v \x01(\x01R\vstolenLimit\x129\n" +
 	"\vwithdrawals\x18\r \x03(\v2\x17.ebb.v1.SavedWithdrawalR\vwithdrawals\x12\x18\n" +
 	"\acrowded\x18\x0e \x01(\bR\acrowded\x12\x1d\n" +
 	"\n" +
-	"round_owed\x18\x0f \x01(\bR\troundOwed\x12\x14\n" +
-	"\x05crest\x18\x10 \x01(\x01R\x05crest\x12%\n" +
-	"\x0eusual_failures\x18\x11 \x01(\x01R\rusualFailures\x12.\n" +
+	"round_owed\x18\x0f \x01(\bR\troundOwed\x12.\n" +
 	"\bgovernor\x18\x12 \x01(\v2\x12.ebb.v1.SavedScopeR\bgovernor\x12\x14\n" +
 	"\x05epoch\x18\x14 \x01(\x04R\x05epoch\x12.\n" +
 	"\ahorizon\x18\x15 \x01(\v2\x14.ebb.v1.GrantVersionR\ahorizon\x12\x14\n" +
-	"\x05gates\x18\x16 \x03(\x06R\x05gates\"<\n" +
+	"\x05gates\x18\x16 \x03(\x06R\x05gatesJ\x04\b\f\x10\rJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"<\n" +
 	"\fGrantVersion\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\"^\n" +
@@ -2260,16 +2202,14 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x05count\x18\x03 \x01(\x01R\x05count\x12\x12\n" +
 	"\x04mean\x18\x04 \x01(\x01R\x04mean\x12\x1a\n" +
 	"\bvariance\x18\x05 \x01(\x01R\bvariance\x12\x18\n" +
-	"\aseconds\x18\x06 \x01(\x01R\aseconds\"\xc1\x01\n" +
+	"\aseconds\x18\x06 \x01(\x01R\aseconds\"\xa5\x01\n" +
 	"\tSavedTail\x12\x1a\n" +
 	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12\x15\n" +
 	"\x06p99_us\x18\x02 \x01(\x03R\x05p99Us\x12\x15\n" +
 	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\x12\x15\n" +
 	"\x06p50_us\x18\x04 \x01(\x03R\x05p50Us\x12\x17\n" +
 	"\abody_us\x18\x05 \x01(\x03R\x06bodyUs\x12\x18\n" +
-	"\aunknown\x18\x06 \x01(\x01R\aunknown\x12 \n" +
-	"\fusual_p99_us\x18\a \x01(\x03R\n" +
-	"usualP99Us\"\xb1\x03\n" +
+	"\aunknown\x18\x06 \x01(\x01R\aunknownJ\x04\b\a\x10\b\"\xa1\x03\n" +
 	"\tSavedPlan\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1f\n" +
@@ -2282,11 +2222,10 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\rharmless_runs\x18\x10 \x01(\x01H\x02R\fharmlessRuns\x88\x01\x01\x12\x1f\n" +
 	"\vtested_runs\x18\x11 \x01(\x01R\n" +
 	"testedRuns\x12\x14\n" +
-	"\x05crest\x18\x12 \x01(\x01R\x05crest\x12\x14\n" +
 	"\x05bound\x18\x13 \x01(\x01R\x05boundB\x13\n" +
 	"\x11_enhanced_repliesB\x14\n" +
 	"\x12_harmless_attemptsB\x10\n" +
-	"\x0e_harmless_runs\"{\n" +
+	"\x0e_harmless_runsJ\x04\b\x12\x10\x13\"{\n" +
 	"\x0fSavedWithdrawal\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\tR\asegment\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\tR\x04plan\x12\x18\n" +

@@ -828,11 +828,9 @@ type PlanTerms struct {
 	// The value per unit of size that explored work declares, so that gates serve it.
 	ExploreBid float64 `protobuf:"fixed64,8,opt,name=explore_bid,json=exploreBid,proto3" json:"explore_bid,omitempty"`
 	// A price per unit of size, which keeps the plan to what has been shown harmless.
-	Toll       float64          `protobuf:"fixed64,9,opt,name=toll,proto3" json:"toll,omitempty"`
-	Surcharges []*Surcharge     `protobuf:"bytes,10,rep,name=surcharges,proto3" json:"surcharges,omitempty"`
-	Forwarded  []*ForwardedCost `protobuf:"bytes,11,rep,name=forwarded,proto3" json:"forwarded,omitempty"`
-	// The share of requests, drawn at random, that may not win the plan at any price. It includes those of their segment's skip.
-	Skip          float64 `protobuf:"fixed64,12,opt,name=skip,proto3" json:"skip,omitempty"`
+	Toll          float64          `protobuf:"fixed64,9,opt,name=toll,proto3" json:"toll,omitempty"`
+	Surcharges    []*Surcharge     `protobuf:"bytes,10,rep,name=surcharges,proto3" json:"surcharges,omitempty"`
+	Forwarded     []*ForwardedCost `protobuf:"bytes,11,rep,name=forwarded,proto3" json:"forwarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -942,13 +940,6 @@ func (x *PlanTerms) GetForwarded() []*ForwardedCost {
 		return x.Forwarded
 	}
 	return nil
-}
-
-func (x *PlanTerms) GetSkip() float64 {
-	if x != nil {
-		return x.Skip
-	}
-	return 0
 }
 
 // Surcharge is for small requests that cost far more than their size says.
@@ -1556,7 +1547,7 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\bCapTerms\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x12\x14\n" +
-	"\x05price\x18\x03 \x01(\x01R\x05price\"\x82\x03\n" +
+	"\x05price\x18\x03 \x01(\x01R\x05price\"\xf4\x02\n" +
 	"\tPlanTerms\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12$\n" +
@@ -1572,8 +1563,7 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"surcharges\x18\n" +
 	" \x03(\v2\x11.ebb.v1.SurchargeR\n" +
 	"surcharges\x123\n" +
-	"\tforwarded\x18\v \x03(\v2\x15.ebb.v1.ForwardedCostR\tforwarded\x12\x12\n" +
-	"\x04skip\x18\f \x01(\x01R\x04skip\"@\n" +
+	"\tforwarded\x18\v \x03(\v2\x15.ebb.v1.ForwardedCostR\tforwardedJ\x04\b\f\x10\r\"@\n" +
 	"\tSurcharge\x12\x1d\n" +
 	"\n" +
 	"size_class\x18\x01 \x01(\rR\tsizeClass\x12\x14\n" +
