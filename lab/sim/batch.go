@@ -57,4 +57,4 @@ func (s *batcher) runBatch(batch []*job) {
 }
 
 // proxyOverhead is what the proxy spends on a call, on the replica's own cores.
-func proxyOverhead(bulk int) time.Duration { return proxyCallCost + perByte(bulk, hopByteCost) }
+func proxyOverhead(bulk int) time.Duration { return proxyCallCost + perByte(bulk, proxyByteCost) }

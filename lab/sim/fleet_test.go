@@ -59,9 +59,9 @@ func TestFieldsChangeBaselineAsTheyShould(t *testing.T) {
 	}
 	usual := meanMs("")
 	for fields, added := range map[string][2]float64{
-		"service: {fan_out: all}":                                                      {-1.2, -1},                                                                 // three quarters of 1.6 ms, less the messages
-		"service: {candidate_bytes: 2008}":                                             {wireByteTakes + 2*endByteCost - 0.1, wireByteTakes + 2*endByteCost + 0.1}, // 1 MB
-		"events: [{at_s: 0, kind: neighbor, target: [serving], share: 0.5}]":           {7, 9},                                                                     // 7 ms with its overheads, again
+		"service: {fan_out: all}":                                                      {-1.2, -1},                                                                                           // three quarters of 1.6 ms, less the messages
+		"service: {candidate_bytes: 2008}":                                             {wireByteTakes + endByteCost + hostByteCost - 0.1, wireByteTakes + endByteCost + hostByteCost + 0.1}, // 1 MB
+		"events: [{at_s: 0, kind: neighbor, target: [serving], share: 0.5}]":           {7, 9},                                                                                               // 7 ms with its overheads, again
 		"fleet: {zones: {a: {}, b: {}}, zone_round_trip_ms: 50}\nservice: {shards: 2}": {-0.1, 0.1},
 	} {
 		within(t, "the time added by "+fields, meanMs(fields)-usual, added[0], added[1])

@@ -88,7 +88,7 @@ func (h *host) work(request uint64, plan scenario.Plan, stage scenario.Stage, us
 }
 
 // overhead is what a host spends on a call beside its work.
-func overhead(bulk int) time.Duration { return callCost + perByte(bulk, endByteCost) }
+func overhead(bulk int) time.Duration { return callCost + perByte(bulk, hostByteCost) }
 
 func (h *host) serve(c *call) {
 	i := slices.Index(h.unread, c)

@@ -8,7 +8,7 @@ import (
 )
 
 // This file is every number that the simulator assumes about machines.
-// journal/before-dispatch.md compares the result with real processes.
+// journal/before-dispatch.md and journal/simulating-real-fleets.md compare the result with real processes.
 
 // The network.
 const (
@@ -28,7 +28,7 @@ const (
 	// callCost is what waking for, decoding and answering one call adds to its burn.
 	callCost = 160 * time.Microsecond
 	// proxyCallCost is what `ebb proxy` adds to that.
-	proxyCallCost = 100 * time.Microsecond
+	proxyCallCost = 260 * time.Microsecond
 	// interruptCost is the share of a busy core's time that goes to the kernel and the hypervisor.
 	interruptCost = 0.05
 	// A host whose cores are all busy reads the network only this often.
@@ -49,10 +49,14 @@ const (
 const (
 	// wireByteTakes is 10 Gbit/s.
 	wireByteTakes = 0.8
-	// endByteCost is the CPU of a front end that makes a call, and of a host that reads it.
+	// endByteCost is the CPU of a front end that makes a call.
 	endByteCost = 0.9
-	// hopByteCost is that of a relay or a proxy that passes it on.
+	// hopByteCost is that of a relay that passes it on.
 	hopByteCost = 0.9
+	// hostByteCost is that of a host that receives it. Using the bytes is part of the call's declared cost.
+	hostByteCost = 0.3
+	// proxyByteCost is what `ebb proxy` and its model server add, which talk gRPC.
+	proxyByteCost = 2.7
 )
 
 // Front ends.

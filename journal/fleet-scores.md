@@ -1,0 +1,28 @@
+# Scores on the fleet scenarios
+
+Later work is measured against these. Each is one simulated pair with the scenario's own seed: `ebb lab sim NAME --pairs 1 --no-more-pairs --out DIR`.
+Harvest is given with the promises ignored, as the sum of `plans[].harvest`.
+
+## The decision code of 0.3
+
+This is the lab of [the first fleet simulator](simulating-real-fleets.md) on the product code of 54a4774.
+
+| Scenario | Target | Harvest | Verdict | Notes |
+|---|---|---|---|---|
+| `ordinary-day` | 0.65 | 0.081 | pass | Coverage swings by 2.6, and 83% of bytes leave their zone. |
+| `zone-loss` | 0.60 | 0.626 | inconclusive | 91% of bytes leave their zone. Harvest is 0.50 while the zone is down. |
+| `lopsided-replicas` | 0.60 | 0.476 | pass | |
+| `wide-store` | 0.45 | 0.223 | latency broken | The worst window is 1.17. |
+| `hidden-store` | 0.55 | 0.236 | latency and no failures broken | 13,673 failures, and 24 broken windows. |
+| `real-models` | 0.55 | 0.374 | pass | |
+| `big-hosts` | 0.85 | 0.802 | pass | |
+| `no-hints` | 0.60 | 0.505 | pass | |
+| `full-size-day` | 0.60 | 0.039 | pass | Three of its four checks are missed. |
+
+Version 0.3 cannot run all that they describe. It has no stores, so a declared store was run as a hidden one. It cannot fan out through gates, so in `big-hosts` a plan's whole feature
+stage went to the request's own shard, which flatters it. It takes no features. `full-size-day` was run before a host's cost for a byte was lowered from 0.9 to 0.3 ns.
+
+## Are the scenarios sound?
+
+No control has a failure or a timeout, but for the requests inside the front ends of a lost zone: 31 in `zone-loss` and 519 in `full-size-day`.
+The `--null` run passes for the other eight, and for `full-size-day` at 150 hosts. That shows little, since a simulated null run's halves are identical.
