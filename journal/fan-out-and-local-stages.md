@@ -7,12 +7,12 @@
 The leader knows only the shards that have live gates. If "all" meant those, a dead shard would be left out of an answer that is labelled enhanced. So the request lists its shards.
 The dispatcher gives the stage a leg on each, books all or none, and multiplies their chances. The leader raises the pool's mean price until an even share fits on the shard with the least room.
 
-`bottleneck-shift` with `service: {fan_out: all}`, by `ebb lab sim FILE --pairs 3`. Every promise held in both rows, and p99 was at most 1.018 times the control's in any window.
+`bottleneck-shift` with `service: {fan_out: all}`, by `ebb lab sim FILE --pairs 3`. Every promise held in both rows, and p99 was 1.004 times the control's.
 
 | `Split` makes | Deep replies | Harvest | Waste |
 |---|---|---|---|
-| As many parts as for one shard | 9.0% | 0.377 | 8.0% |
-| No part of under about 1 ms on a shard (chosen) | over 11.7% | 0.419 | 13.5% |
+| As many parts as for one shard | 8.5% | 0.377 | 8.0% |
+| No part of under about 1 ms on a shard (chosen) | 11.7% | 0.419 | 13.5% |
 
 Four parts on four shards made 16 calls, and gates measured 10 ms for the stage. The same scenario without fan-out harvested 0.464 in one pair.
 

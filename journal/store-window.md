@@ -1,0 +1,54 @@
+# A window for stores that have no gate
+
+**The problem.** A tester, which is a model, ran deeper lists on Redis beside a busy neighbor. None of nine pairs kept p99, and the worst was 7.5 times the control's. The leader is a second away, and a cap is one fixed number.
+
+**The choice.** Each dispatcher limits the plans in flight at a store, by the time that their own reads take. [The manual](../docs/stores.md#the-limit) has the law.
+
+## The race
+
+`bench/stores/model` is a queueing model with steady Poisson traffic. It has eight cases, each with the store at 5%, 15% and 50% of baseline's time. The shipped law there is the dispatcher's own code.
+Work is the mean share of what the best fixed rate did in hindsight. A run is broken if p99 rose by over 10% in any 5 s. These seeds were not tuned on.
+
+`go run -C bench ./stores/model -size 200 -seed 301 -n 10 DESIGN...`
+
+| Design | Broken of 240, at 1,500/s | Work | Broken, at 200/s | Worst rise | Work |
+|---|---|---|---|---|---|
+| `cap`: the best one before the surprise | 90 | 66% | 82 | 450% | 79% |
+| `cellwindow`: a window that follows baseline's reads | 0 | 55% | 12 | 16% | 53% |
+| `window`: one that follows plans' reads | 0 | 49% | 43 | 20% | 63% |
+| and pauses after a slow read (`shipped,distance=0,giveup=0`) | 0 | 48% | 31 | 20% | 61% |
+| and gives up a plan whose read was far too slow (`shipped,distance=0`) | 0 | 46% | 3 | 12% | 57% |
+| **and allows for distance (`shipped`)** | 0 | 58% | 3 | 12% | 68% |
+
+`cellwindow` does more where the store is 15% of baseline's time and half busy: 46% against 36% at 1,500/s. It does less beside a neighbor, 59% against 84%, and needs a message for every baseline read.
+A store a third of baseline's time away got no work without the last rule, and 58% with it.
+
+## What failed
+
+- **Taking the quickest read for the distance.** It looked good at shares of 5% and 15%, the only ones that it was tuned on. At all three shares it broke 58 of 240 runs at 200/s (seeds from 201), since a large read passed for a long trip. Requiring reads at rest to agree brought that to 14.
+- Cutting in proportion to a read's lateness, and longer rests, each halved the broken runs for a sixth of the work. Slower growth from the floor cured none.
+- **Offering a window 2.5 times its room.** A window admits plans as they come. With the governor's latency alarms off, `wide-store` harvested 0.32 at 5 times, 0.38 at 2.5, 0.41 at 1.5 and 0.41 at 1.1 (one pair each).
+- **A threshold of 15% or 20% of p99** broke the promise on the median in `wide-store`. Growing faster gained nothing there.
+- **The slow start mistook the window's own delay for hidden harm**, and stopped at a quarter of the safe rate on Redis. It now judges growth as beside a nearly full queue. Applying that to plans that do not read the store too took `wide-store` from 0.336 to 0.388.
+
+## In the simulator
+
+`ebb lab sim wide-store --pairs 3`, at 25 hosts. The caps ran with `feature_hosts: hidden` and the governor on.
+
+| Limit | Latency promise | Deep replies | Harvest |
+|---|---|---|---|
+| The window | holds | 17.3% | 0.395 |
+| A cap of 3% of peak requests | holds | 3.2% | 0.242 |
+| 4% | holds | 4.2% | 0.239 |
+| 5% | inconclusive | 6.3% | 0.292 |
+| 6% | broken | 7.1% | 0 |
+
+The aims were 0.45 and twice the best safe cap. The window has 1.6 times its harvest, and 2.6 times its value from the deep plan. The median is what binds: the store is left four fifths of its spare time.
+
+## On real processes
+
+**`wide-store` broke the latency promise in its one pair on 32 quiet cores**, before the last changes to prices and growth. In the second after the neighbor began, p99 was 1.235 times the control's. Harvest was 0.282. Three pairs on four shared cores kept the other promises, and could not judge latency.
+
+`bench/stores` runs Redis. Its first full run could judge nothing. Eight runs went at once on a virtual machine whose cores waited for their host about half as long as they ran, and the Ebb server shared the front end's process.
+Runs with almost no extra work differed from their controls by -7% to +550%, and low fixed rates often did worse than high ones. At a share of 5% Ebb served 0.4 to 12.5 plans for 100 requests, probably held back by the slow start described above. At 15% and 50% it served at most 0.7.
+The server now has its own process.
