@@ -76,7 +76,8 @@ type verdict struct {
 	proven  bool
 }
 
-// judge tries every window that ends with the latest ripe cohort. It leaves out times whose outcomes were far beyond usual.
+// judge tries every window that ends with the latest ripe cohort, and is no longer than the time
+// since recent, the last change. It leaves out times whose outcomes were far beyond usual.
 func (c *cohorts) judge(now, recent time.Duration, usual extremes, segments int, missingIsZero bool) verdict {
 	arrivals, wild := c.arrivals(now), usual.size()+spanSlack*usual.width()
 	v := verdict{settled: arrivals.settled}
@@ -84,6 +85,9 @@ func (c *cohorts) judge(now, recent time.Duration, usual extremes, segments int,
 	var end time.Duration
 	for i := len(c.List) - 1; i >= 0 && v.settled; i-- {
 		own := c.List[i]
+		if end-own.Closed > now-recent {
+			break
+		}
 		if own.Score.Shown.YY > wild*wild*own.Score.Shown.N {
 			continue
 		}

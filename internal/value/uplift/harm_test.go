@@ -60,13 +60,28 @@ func TestOnlyRealHarmIsProven(t *testing.T) {
 	}
 }
 
+func TestHarmThatHasEndedIsNoProof(t *testing.T) {
+	s := newStream(1, false, -1)
+	if s.run(120); s.estimate(t).HarmUnproven {
+		t.Fatal(s.estimate(t))
+	}
+	s.gain = 1
+	if s.run(30); !s.estimate(t).HarmUnproven {
+		t.Error(s.estimate(t))
+	}
+}
+
 // BenchmarkWithdrawals runs one seed in each iteration, and compares the 95% interval with the bound.
 func BenchmarkWithdrawals(b *testing.B) {
 	for name, v := range map[string]upliftest.Vigil{
 		"helpful-hour":  clicks(1500, 1, time.Hour, 0, 0.0515),
 		"harmless-day":  clicks(40, 4, 24*time.Hour, 0, 0.05),
 		"loses-a-fifth": clicks(1500, 1, time.Hour, 0, 0.04),
-		"loses-later":   clicks(1500, 1, time.Hour, 10*time.Minute, 0.04),
+		"skewed-day": {PerSecond: 20, Segments: 1, Holdout: 0.02, Length: 24 * time.Hour, LookEvery: time.Minute,
+			Outcome: func(r *rand.Rand, _ time.Duration, _ bool) (float64, float64) {
+				return math.Exp(1.5 * r.NormFloat64()), 60 * r.ExpFloat64()
+			}},
+		"loses-later": clicks(1500, 1, time.Hour, 10*time.Minute, 0.04),
 	} {
 		b.Run(name, func(b *testing.B) {
 			times := map[string][]time.Duration{}
