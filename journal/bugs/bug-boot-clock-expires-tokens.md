@@ -14,3 +14,6 @@
 
 **No fix is possible** where half of the relays or more started with the same wrong clock, as on one machine. Every input is then the same as after a wrong step back, and following that would lose outcomes. Tokens stay dated ahead until a restart, and their outcomes are recorded.
 Tokens issued while a clock is still a week behind are refused.
+
+**In 0.4** the controller has another witness, and the test passes: it follows a step far back once the kernel has called the clock synchronized for ten minutes. That was tested with a stand-in for the kernel only.
+A clock that is set by hand still needs a restart. Nothing then tells a right step from a wrong one, and following a wrong one loses outcomes.

@@ -18,3 +18,6 @@
 **No fix is possible** if the leader starts under the same wrong clock as the command: nothing then disagrees. A real pilot that was restarted a year ahead lost all 500 outcomes to `prune --before 90d`.
 Refusing a prune that would delete every record was rejected on paper: one reply under the wrong clock defeats it, and an operator with a full disk may mean it.
 `TestAPruneByTheWrongClockThatTheLeaderStartedWithDeletesNothing` is expected to fail.
+
+**In 0.4** that test passes. A ledger cannot tell a jump of every clock from a pause, so it treats both as a jump: a period is counted back through the records, and a gap counts for at most a day.
+Counting from the newest record would fail at the first record under the wrong clock. Refusing would stop a scheduled prune after each real pause.

@@ -23,7 +23,7 @@ type Writer interface {
 
 // Row is the schema of both formats. An assignment is named by Source and Seq together.
 //
-// Many warehouses have no unsigned integers, and fastparquet misreads the delta encoding, so neither is used.
+// Many warehouses have no unsigned integers, and not every reader supports the delta encoding, so neither is used.
 type Row struct {
 	Source      int64    `parquet:"source"`
 	Seq         int64    `parquet:"seq"`
