@@ -2,8 +2,10 @@ package dispatch
 
 import (
 	"math"
+	"slices"
 	"testing"
 
+	"github.com/lanternfeed/ebb/internal/control/directory"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -52,5 +54,23 @@ func TestCellsAtDifferentPointsOfARollOutMostlyDrawTheSameVersion(t *testing.T) 
 	}
 	if math.Abs(newer/draws-0.3) > 0.02 || agreed/draws < 0.88 {
 		t.Errorf("of %d draws, %v chose the version with 30%% of the cores, and %v agreed", draws, newer, agreed)
+	}
+}
+
+func TestAFanOutGoesToAVersionThatEveryShardHas(t *testing.T) {
+	const secondOfA = 7
+	for _, upgraded := range []uint64{shardA, secondOfA} {
+		r := newRig(t)
+		r.SetGates(r.time, append(slices.Clone(fleet), directory.Member{ID: secondOfA, Pool: "store", Shard: "a", Cores: 1, Usable: true}))
+		r.say(secondOfA, &pb.FromGate{Gate: secondOfA})
+		r.say(upgraded, &pb.FromGate{Version: "v2"})
+		o := r.order(&pb.OrderStage{Name: "store", Pool: "store", AllShards: true, CostNs: int64(ms)})
+		o.Shards = []string{"a", "b"}
+		for n := range uint32(2) {
+			r.send(1, o, &pb.Part{Number: n, Shard: n, Share: 0.5, Steps: through(0).Steps})
+		}
+		r.expectNoJobs(upgraded)
+		r.report(answer("a"), shardA, secondOfA)
+		r.report(answer("b"), shardB)
 	}
 }
