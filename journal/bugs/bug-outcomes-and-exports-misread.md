@@ -12,3 +12,5 @@
 
 The last was found by `TestDataToolsReadEveryValueBack`, which tries eleven readers. Parquet's delta encoding was dropped as a precaution; no reader was shown to fail on it.
 CSV cannot say that a name such as `1.10` or `NA` is text, so the manual recommends Parquet.
+
+**Cost.** Reading a batch of 10,000 took 39, 49 and 54 ms, against 30, 30 and 33 in 0.3 (`BenchmarkAFullBatchOverHTTP`, alternately, on a busy machine).
