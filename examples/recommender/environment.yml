@@ -1,0 +1,2 @@
+channels: [conda-forge]
+dependencies: [python>=3.11, numpy, scipy, scikit-learn, grpcio, grpcio-tools, redis-py, hiredis, redis-server]
