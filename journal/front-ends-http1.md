@@ -45,7 +45,15 @@ The cases of the earlier fixes hold unchanged, in one run each: `grown-pool-keep
 | 0.3 | 205 / 944 | 201 / 1,098 | 466 / 3,656 | 787 / 3,859 |
 | Now | 249 / 1,024 | 179 / 1,164 | 324 / 2,659 | 342 / 2,412 |
 
-So `net/http` costs about 45 µs on a small request. The gRPC columns show what the buffers gain by themselves, since nothing else changed there: bodies are pooled and sized from their stated length, and reads are 128 KiB and not 16.
+Three later runs of the final code, on a slower and shared VM, gave these ranges:
+
+| | HTTP/1, 1 KiB | gRPC, 1 KiB | HTTP/1, 256 KiB | gRPC, 256 KiB |
+|---|---|---|---|---|
+| Direct | 0 / 670–743 | 0 / 914–1,172 | 0 / 2,835–4,474 | 0 / 2,075–3,252 |
+| 0.3 | 280–305 / 1,504–1,662 | 331–389 / 1,757–2,492 | 614–768 / 5,851–6,811 | 1,078–1,581 / 5,854–8,290 |
+| Now | 422–449 / 1,648–1,756 | 347–417 / 1,626–2,253 | 475–617 / 5,455–5,863 | 461–701 / 3,138–5,050 |
+
+That output did not name each line's protocol, which was told by its direct time. So a small HTTP/1 request is 45 to 145 µs slower than it was. The gRPC columns show what the buffers gain by themselves, since nothing else changed there: bodies are pooled and sized from their stated length, and reads are 128 KiB and not 16.
 A body that a plan has begun to read is left to the collector, since the plan may outlive its request.
 
 The raw system calls that avoided waking the runtime's monitor thread were then removed. In three runs on three busy cores, the front without them was 27 to 42 µs quicker over HTTP/1, and within 15 µs over gRPC.
