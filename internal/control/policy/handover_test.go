@@ -25,3 +25,13 @@ func TestASuccessorOpensTheFirstReleasesState(t *testing.T) {
 	}
 	w.blames("big", "guard", "", 0.2)
 }
+
+func TestAPlanThatTheLastReleaseHeldBackGrowsAgainFromThere(t *testing.T) {
+	t.Parallel()
+	w := growing(t)
+	w.run(18 * second)
+	w.saved.Plans[0].Bound = 150
+	w.succeed()
+	w.run(3 * second)
+	w.within("attempts, of 600", w.run(second)["attempts"], 0, 300)
+}
