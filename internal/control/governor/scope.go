@@ -177,6 +177,17 @@ func (s *Scope) Limit(plan string) (most float64) {
 	return most
 }
 
+// Deepest is the least of a plan's limits, which may be infinite.
+func (s *Scope) Deepest(plan string) float64 {
+	least := math.Inf(1)
+	for _, w := range s.works {
+		if w.plan == plan {
+			least = min(least, w.most())
+		}
+	}
+	return least
+}
+
 // Troubled lists the endpoints whose trouble the scope is dealing with. One that has no plans can deal with none.
 func (s *Scope) Troubled() (names []string) {
 	if !slices.ContainsFunc(s.works, (*work).active) {

@@ -71,7 +71,7 @@ func (b *Brain) learnCosts(i int, elapsed time.Duration, r *pb.Report) (apart fl
 	ran := slices.ContainsFunc(work, func(w stageWork) bool { return w.units > 0 })
 	kept := !ran && (p.refusedFor > 0 || p.Mode >= pb.PlanMode_PLAN_MODE_DARK && b.traffic.sinceRequest <= 2*step && b.market.pricesOut(i))
 	trusted := costTrusted
-	if !math.IsInf(b.scope.Limit(p.Name), 1) || slices.ContainsFunc(b.pools, func(on *pool) bool { return on.cutBy != pb.HarmTest_HARM_TEST_NONE && p.runsOn(on.Name) }) {
+	if !math.IsInf(b.cutTo(p), 1) || slices.ContainsFunc(b.pools, func(on *pool) bool { return on.cutBy != pb.HarmTest_HARM_TEST_NONE && p.runsOn(on.Name) }) {
 		trusted = costTrustedInCut
 	}
 	remembered := costUnits * min(choose.SizeOfClass(p.mix.usual()), 1)

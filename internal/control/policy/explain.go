@@ -293,7 +293,7 @@ func (b *Brain) causeFor(m *market, bid *bid, p, tier int) (cause, float64) {
 }
 
 func (b *Brain) tollCause(name string) cause {
-	if !math.IsInf(b.scope.Limit(name), 1) {
+	if slices.ContainsFunc(b.plans, func(p *plan) bool { return p.Name == name && !math.IsInf(b.cutTo(p), 1) }) {
 		return cause{kind: "guard", name: name}
 	}
 	return cause{"ramping", name, growingText}

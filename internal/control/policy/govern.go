@@ -17,6 +17,9 @@ func (b *Brain) govern(elapsed time.Duration, r *pb.ClientReport) {
 	if b.unguarded() {
 		return
 	}
+	for _, p := range b.plans {
+		p.noteOlderClients(elapsed, r)
+	}
 	b.fillForOlderClients(r)
 	covered := time.Duration(ratio(r.GetClientSeconds(), b.traffic.clients) * float64(time.Second))
 	s := governor.Step{Elapsed: elapsed, Covered: covered, Endpoints: r.GetEndpoints(), ClientSeconds: r.GetClientSeconds()}
@@ -34,6 +37,28 @@ func (b *Brain) govern(elapsed time.Duration, r *pb.ClientReport) {
 
 // unguarded is true in the lab's variant that withholds the leases' clock, to show what harm goes unseen without quiet periods or a governor.
 func (b *Brain) unguarded() bool { return b.frontEnds.unixMs == 0 }
+
+// cutTo is the attempts a second that the leader's cuts leave a plan. Clients of version 0.3 obey
+// only its toll, so while it has any, a cut on one endpoint must hold on all.
+func (b *Brain) cutTo(p *plan) float64 {
+	if p.olderFor > 0 {
+		return b.scope.Deepest(p.Name)
+	}
+	return b.scope.Limit(p.Name)
+}
+
+// noteOlderClients looks for attempts that no endpoint accounts for.
+func (p *plan) noteOlderClients(elapsed time.Duration, r *pb.ClientReport) {
+	_, ran := p.attempted(r)
+	for _, e := range r.GetEndpoints() {
+		if i := slices.IndexFunc(e.Plans, func(c *pb.PlanCount) bool { return c.Plan == p.Name }); i >= 0 {
+			ran -= float64(e.Plans[i].Attempts)
+		}
+	}
+	if p.olderFor = max(p.olderFor-elapsed, 0); ran > 0 {
+		p.olderFor = clientMemory
+	}
+}
 
 // fillForOlderClients adds what clients and relays of version 0.3 do not count by endpoint. Every endpoint
 // that attempted a plan is taken to have attempted all that it offers, and to have had all the failures.

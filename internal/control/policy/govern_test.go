@@ -3,6 +3,7 @@ package policy
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -54,6 +55,23 @@ func TestFailuresThatOlderClientsReportBringACut(t *testing.T) {
 	w.failingPast(150, 0.4)
 	w.run(15 * second)
 	w.within("seconds with failures, of 15", w.badSeconds(15), 0, 2)
+}
+
+func TestOlderClientsAreHeldBackForAQueueAtOneOfTwoEndpoints(t *testing.T) {
+	t.Parallel()
+	w := growing(t)
+	w.rate, w.olderReports = 120, true
+	small, s := w.withSmallEndpoint(true), w.besideQueue(2*ms, time.Minute)
+	queued := w.baseline
+	w.baseline = func(shard string) time.Duration {
+		if *small {
+			return w.usual()
+		}
+		return queued(shard)
+	}
+	w.run(20 * second)
+	s.query = 6 * ms
+	w.within("seconds with a deep queue, of 90", s.deepSeconds(90), 0, 40)
 }
 
 func TestStatusAndExplainTellOfACellsCutWhileItLasts(t *testing.T) {

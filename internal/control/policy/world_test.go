@@ -57,7 +57,7 @@ type world struct {
 	rate         float64
 	cutOff       bool
 	oldSDK       bool                          // clients know of no toll, and no cuts
-	olderReports bool                          // clients count nothing but times by endpoint, as in version 0.3
+	olderReports bool                          // clients count nothing but times by endpoint and know of no cuts, as in version 0.3
 	ungoverned   bool                          // the governor learns nothing, which leaves all harm to the limiter
 	clock        bool                          // leases carry one, so there are quiet periods
 	hints        map[string]map[string]float64 // by segment and plan; nil for none
@@ -279,6 +279,10 @@ func (w *world) exchange() {
 			for _, p := range terms.Plans {
 				p.Toll = 0
 			}
+			terms.Cuts = nil
+		}
+		if w.olderReports {
+			terms = proto.CloneOf(terms)
 			terms.Cuts = nil
 		}
 		w.terms = choose.Compile(terms)
