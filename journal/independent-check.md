@@ -364,7 +364,7 @@ The hypervisor's share cannot be told from the overload's: the repeat also had f
 
 ## An eighth run, with stolen time
 
-Commit da15031 [cuts extra work](../docs/policy.md#stolen-time) while hypervisors take more than usual. Both schedules ran on it at the same time, on 16 cores, with the same seeds, rounds, workloads and checker. All 39 and 31 rounds ran as planned. **No promise under faults was broken.**
+Commit da15031 [cuts extra work](../docs/policy.md#the-governor) while hypervisors take more than usual. Both schedules ran on it at the same time, on 16 cores, with the same seeds, rounds, workloads and checker. All 39 and 31 rounds ran as planned. **No promise under faults was broken.**
 
 The new schedule's processes read a made-up `/proc/stat`, which lost 2% for 10 s in every 30. Its status showed 12 cuts, and a limit under 100% in 251 of 600 samples. One of its stops came during a cut.
 Its load is light, so a third cluster ran on other cores, with one replica about 70% busy. It met losses of 2% and 5%, a limit, a stop, four kills of the leader and 12 s without relays.

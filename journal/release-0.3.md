@@ -20,15 +20,15 @@ This describes 0.3. Some of its mechanisms have since been replaced.
 **Latency**
 
 - [A safe start](../docs/policy.md#a-safe-start) is the default: a new fleet, plan or version grows only while baseline stays as quick, in bursts too. Each version gets quiet periods when it first really runs, and when it doubles.
-- Plans are [held back while baseline waits in a deep queue](../docs/policy.md#deep-queues), at any rate of traffic over 5 requests/s.
+- Plans are [held back while baseline waits in a deep queue](../docs/policy.md#the-governor), at any rate of traffic over 5 requests/s.
 - Bursts no longer pass the safe start by [bidding more than their lull](bugs/bug-unlike-burst-passes-toll.md), which needs the new SDK, or by [coming to a nearly idle endpoint](bugs/bug-uncompared-burst-counts-as-shown.md).
-- Plans are [held back while more baselines fail than usual](../docs/policy.md#failed-baselines). That needs the new SDK, and the requests in `ebb status` then include those that failed.
+- Plans are [held back while more baselines fail than usual](../docs/policy.md#the-governor). That needs the new SDK, and the requests in `ebb status` then include those that failed.
 - One service's requests neither hide another's bursts nor hold its plans back.
 - A hold shortens at once when baseline gets quicker.
 - One slow client does not set the cutoff for other clients or shards.
 - The fleet's cut for stolen time and a gate's own do not multiply.
 - A handler that computes on several goroutines, even more than the host has cores, does not leave baseline calls unread. If it starts over about 20 for each core, have each call `Yield` first, or its gate holds back.
-- [A front end that is short of CPU](../docs/policy.md#a-starved-front-end) holds its plans back, with the new reason `starved`. [A squeezed host](../docs/policy.md#a-squeezed-host) cuts every pool.
+- [A front end that is short of CPU](../docs/policy.md#a-starved-front-end) holds its plans back, with the new reason `starved`. [A squeezed host](../docs/policy.md#the-governor) cuts every pool.
 
 **Records**
 
@@ -104,7 +104,7 @@ This describes 0.3. Some of its mechanisms have since been replaced.
 | [No idle connections](bugs/bug-idle-connections-hold-workers.md) | The proxy opens a connection for each HTTP call of extra work. |
 | [Holds at the front](bugs/bug-grown-pool-keeps-workers.md) | HTTP/1 callers that keep opening connections reconnect after most enhanced answers, and plans then pause now and then for 3 to 6 s. Reconnects that slow baseline are rationed, which can cost nearly all harvest: 78% enhanced fell to 4% with bursts on a listen queue of 5. |
 | [Gates are stored first](bugs/bug-stop-forgets-silent-gate.md) | A new gate waits up to about 1 s for extra work, and gets none while the controllers cannot write. |
-| [Squeezed hosts](../docs/policy.md#a-squeezed-host) and [starved front ends](../docs/policy.md#a-starved-front-end) | One squeezed host takes most of the fleet's harvest, whatever the cause. A front end that loses over about 2.6% of its time in stalls holds its plans back. |
+| [Squeezed hosts](../docs/policy.md#the-governor) and [starved front ends](../docs/policy.md#a-starved-front-end) | One squeezed host takes most of the fleet's harvest, whatever the cause. A front end that loses over about 2.6% of its time in stalls holds its plans back. |
 | [Hung calls and warm-ups](../docs/proxy.md) | A proxy may take `--timeout` longer to exit. With `--warmup` and no controller in reach, it is ready 3 s later, and not yet warm, or a minute after its last failed warm-up. A dead gate with no share delays `ebb stop --wait` as others do, and hung calls that a proxy inherited hold it up until the backend restarts. |
 | [Bytes ahead of an upgrade's answer](bugs/bug-upgrade-holds-early-bytes.md) | A request that is sent into a tunnel before the backend has granted it loses its `Ebb-` headers. |
 | [Forwarded work](../docs/sdk.md) | A step that may forward to a priced cap is not copied or rescued. |

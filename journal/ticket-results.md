@@ -24,7 +24,7 @@ Bold figures miss their target. The last column is the CPU time that the hypervi
 
 No request failed beyond the control's, and no record was lost. Every `fail` and `inconclusive` is for latency alone.
 
-- **`ledger-faults` broke the latency promise.** Its first half with extra work ran on a fresh VM and lost 80 s to the hypervisor, which [the cut](../docs/policy.md#stolen-time) did not prevent. [The journal](stolen-time.md) has the evidence.
+- **`ledger-faults` broke the latency promise.** Its first half with extra work ran on a fresh VM and lost 80 s to the hypervisor, which [the cut](../docs/policy.md#the-governor) did not prevent. [The journal](stolen-time.md) has the evidence.
 - **Stolen time costs harvest**, since Ebb cuts back for it. `steady` harvests 0.63 on a quiet host (three pairs of `--duration 40`).
 - `tight-cap` alone ran twice. The machine was unfit the first time: its controls lost time too, and 20% of windows were void.
 - Runs with over three pairs were inconclusive at three, and had pairs added (`--add`) until they settled.

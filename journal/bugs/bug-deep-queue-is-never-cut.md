@@ -6,7 +6,7 @@
 
 **Cause.** A quiet period takes little off a deep queue, and the spans before and after it average to its own level. A dip is too short as well, so the safe start took the slowdown as the fleet's own. Under 200 requests/s nothing watched at all.
 
-**Fix.** An endpoint that stays far slower than its usual p99 [holds all plans](../../docs/policy.md#deep-queues) until it is quick again or has stopped changing (`policy/queues.go`). The usual p99 is saved.
+**Fix.** An endpoint that stays far slower than its usual p99 [holds all plans](../../docs/policy.md#the-governor) until it is quick again or has stopped changing (`policy/queues.go`). The usual p99 is saved.
 
 **Result.** At 120 requests/s the median was over 100 ms in 1 to 3 of the last 12 windows of three runs, against all 12.
 

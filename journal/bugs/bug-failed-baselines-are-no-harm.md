@@ -6,7 +6,7 @@
 
 **Cause.** Clients reported only the requests whose baseline succeeded. Failures read as a fall in demand.
 
-**Fix.** A failed request is reported as demand, with its attempt and without its time. While clearly more fail than usual, the leader bounds every plan's attempts (`policy/failures.go`), as [the policy](../../docs/policy.md#failed-baselines) says.
+**Fix.** A failed request is reported as demand, with its attempt and without its time. While clearly more fail than usual, the leader bounds every plan's attempts (`policy/failures.go`), as [the policy](../../docs/policy.md#the-governor) says.
 The bounds and the usual share are saved.
 
 **Result.** In the tester's first script, 0.8% of requests failed from 40 to 100 s, all in one window. In the second, 29% failed in the 5 s after the step, and 15 in all in the 75 s after those. Both runs shared their cores, and had bounds that rose more quickly than they now do.

@@ -21,7 +21,7 @@ Each row is one pair, with burn, on eight cores of a busy 32-core VM. Figures ar
 
 **Cause.** The hot host's gate is closed already, and the others' cores are fine. Stolen time counted only the hypervisor's share, as a mean over the fleet. The queue outlasts a quiet period, so those show nothing.
 
-**Fix.** A gate reports that it is [squeezed](../../docs/policy.md#a-squeezed-host), from the kernel's count for its own cores, and one such reserved host cuts every pool. Attempts fell from 73% of requests to 13% within 4 s.
+**Fix.** A gate reports that it is [squeezed](../../docs/policy.md#the-governor), from the kernel's count for its own cores, and one such reserved host cuts every pool. Attempts fell from 73% of requests to 13% within 4 s.
 
 **Tests.** `TestAFullHostIsSqueezedIfOthersTakeMoreThanItLeaves` in `gate`, and `TestOneSqueezedHostCutsEveryPool` in `policy`.
 

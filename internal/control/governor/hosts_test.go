@@ -57,6 +57,7 @@ func TestStolenTimeThatIsNotExtraWorksDoingCostsLittle(t *testing.T) {
 		"large bursts":          {bursts(40*second, 4*second, 0.05), 0.9},
 		"a lasting burst":       {bursts(time.Hour, time.Hour, 0.025), 0.95},
 		"a heavy lasting burst": {bursts(time.Hour, time.Hour, 0.05), 0.93},
+		"always heavy":          {func(time.Duration) float64 { return 0.05 }, 0.93},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -95,4 +96,29 @@ func TestACutEndsWhenNoReservedHostIsLeft(t *testing.T) {
 	c.hosts = nil
 	c.run(15 * second)
 	c.within("the share with only replicas", c.meanShare(), 1, 1)
+}
+
+// This test is expected to fail. It has the first design's limits: journal/bugs/bug-stolen-time-tests.md.
+func TestAnyLossThatExtraWorkCausesIsCutToAThirdAtOnce(t *testing.T) {
+	t.Parallel()
+	for loss, seen := range map[float64]bool{0.01: false, 0.05: true} {
+		c := newCell(t, 1)
+		c.losing(func() float64 { return either(c.now <= 10*second || c.meanShare() < 0.6, 0.0003, loss) })
+		if c.run(15 * second); c.meanShare() <= 0.3 != seen {
+			t.Fatalf("a loss of %v leaves a share of %v", loss, c.meanShare())
+		}
+	}
+	t.Skip("expected to fail: a loss of 1% brings no cut")
+}
+
+// This test is expected to fail. The packets of its cell's extra work, and of records, still lengthen the queue of a host that is squeezed without them too.
+func TestASqueezedHostCarriesNoneOfEbbsPackets(t *testing.T) {
+	t.Parallel()
+	c := newCell(t, 1)
+	c.hosts = func() *Hosts { return &Hosts{Squeezed: true} }
+	c.run(15 * second)
+	if work := c.run(2 * second)[""]; work > 0 {
+		t.Skipf("expected to fail: %.2f of extra work goes on", work)
+	}
+	t.Error("the bug is gone: make this an ordinary test, and change the documents")
 }
