@@ -27,7 +27,7 @@ These were settled by argument and by tests. No two of them were raced, since no
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | How does an existing cluster get its id? | It is derived: the number of the group's first history, and its count of seats. `ebb id` reads it from servers of 0.3. | Stamping it through the log needs every node upgraded first, so nothing is protected during the upgrade. It also leaves unstamped old disks to be judged somehow. |
-| Where is the generation stored? | It is the length of the list of forks, which 0.3 already stores and passes on. A rebuild is a fork that nobody can follow. | A new field would be lost by a node of 0.3 that joins or follows an override. |
+| Where is the generation stored? | It is the length of the list of forks, which 0.3 already stores and passes on. A rebuild is a fork that nobody can follow. | A new field seemed likely to be lost by a node of 0.3. The count alone [proved wrong](bugs/bug-rebuild-loses-to-older-overrides.md). |
 | One name, or one for each group? | One for each. Existing groups have unrelated numbers, and a controller and a ledger can be bootstrapped apart. | |
 | What does a process do with no id? | It accepts only a cluster that has had all of its addresses, and never changes. | Refusing to run would break every command line of 0.3, and `ebb stop` with them. A majority of addresses is the old guess. Requiring every address to answer makes `ebb stop` fail while a node is down. |
 | Growth from three to five in place | Removed. | Two old disks are within what five may lose, and are a majority of the three. Version 0.3 needed three extra rules for that, and the size would have to leave the id. |

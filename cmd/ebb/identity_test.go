@@ -323,10 +323,7 @@ func TestOutcomesThatArePostedToAnotherClusterAreToBeSentAgain(t *testing.T) {
 }
 
 func TestARollingUpgradeUnderLoadFailsNoRequestAndLosesNoRecord(t *testing.T) {
-	previous := os.Getenv("EBB_TEST_PREVIOUS")
-	if previous == "" {
-		t.Skip("set EBB_TEST_PREVIOUS to the ebb program of version 0.3")
-	}
+	previous := previousVersion(t)
 	withAndWithoutAnID(t, func(t *testing.T, told bool) {
 		all := newMachines(t, 4)
 		cluster, relay := all[:3], all[3:]
@@ -358,4 +355,32 @@ func TestARollingUpgradeUnderLoadFailsNoRequestAndLosesNoRecord(t *testing.T) {
 		requireATrueStop(t, cluster, model, front)
 		records.requireAllIn(cluster)
 	})
+}
+
+func TestInARollingUpgradeAnOldNodeCanCopyButNotRebuild(t *testing.T) {
+	previous, all := previousVersion(t), newMachines(t, 3)
+	flags, old := all.asGroups("")[1:], all[2]
+	all.start(flags...)
+	if spawnEbb(t, append([]string{"bootstrap"}, flags...)...).wait() != 0 {
+		t.Fatal("no cluster was created")
+	}
+	all.awaitWhole()
+	all[2:].kill()
+	old.program, old.dir = previous, t.TempDir()
+	all[2:].start(flags...)
+	all.awaitWhole()
+
+	all[:2].kill()
+	p := spawnEbb(t, "members", "rebuild", old.addr, "--group", "ledger", "--accept-data-loss", "--server", old.addr)
+	if p.wait() == 0 || !strings.Contains(p.stderr.String(), "upgrade it first") {
+		t.Errorf("the rebuild says %q", p.stdout.String()+p.stderr.String())
+	}
+}
+
+func previousVersion(t *testing.T) string {
+	program := os.Getenv("EBB_TEST_PREVIOUS")
+	if program == "" {
+		t.Skip("set EBB_TEST_PREVIOUS to the ebb program of version 0.3")
+	}
+	return program
 }

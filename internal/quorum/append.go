@@ -62,6 +62,9 @@ func (r *replica) appendLoop() error {
 			}
 			entries = overwrite(entries, job.entries)
 		}
+		if err := r.folder.fenceIfRetiring(entries); err != nil {
+			return err
+		}
 		if err := log.Append(hard, entries); err != nil {
 			return err
 		}

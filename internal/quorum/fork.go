@@ -3,6 +3,7 @@ package quorum
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -13,14 +14,14 @@ import (
 // later follows it by itself. Any other holds something that was given up, and stays foreign.
 
 // forkAt returns the forks of a cluster that continues own's from end.
-func forkAt(own *pb.QuorumIdentity, end raftlog.Position) (forks []*pb.QuorumFork) {
+func forkAt(own *pb.QuorumIdentity, end raftlog.Position, now time.Time) (forks []*pb.QuorumFork) {
 	for _, earlier := range own.Forks {
 		if positionOf(earlier.End).Compare(end) > 0 {
-			earlier = &pb.QuorumFork{Parent: earlier.Parent, End: wirePosition(end)}
+			earlier = &pb.QuorumFork{Parent: earlier.Parent, End: wirePosition(end), UnixMs: earlier.UnixMs}
 		}
 		forks = append(forks, earlier)
 	}
-	return append(forks, &pb.QuorumFork{Parent: own.Cluster, End: wirePosition(end)})
+	return append(forks, &pb.QuorumFork{Parent: own.Cluster, End: wirePosition(end), UnixMs: uint64(now.UnixMilli())})
 }
 
 // origin returns where the cluster that has these forks began.

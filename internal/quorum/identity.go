@@ -61,7 +61,7 @@ func (heard statuses) within(group identity.Group) statuses {
 	return heard
 }
 
-// compareHistories orders those of one group. Two of one generation were made unaware of each other.
+// compareHistories orders those of one group.
 func compareHistories(a, b *pb.QuorumStatus) int {
 	return cmp.Or(cmp.Compare(identity.Generation(a), identity.Generation(b)), cmp.Compare(a.GetCluster(), b.GetCluster()))
 }

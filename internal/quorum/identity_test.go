@@ -174,23 +174,39 @@ func TestOverrideAndRebuildKeepTheIDAndRaiseTheGeneration(t *testing.T) {
 		}
 		start(c.except(survivor)...)
 		c.verify()
-		generation++
-		if s := c.leader().node().probe(); identity.Of(s) != id || identity.Generation(s) != generation {
-			t.Errorf("the group is %v in generation %d, want %v in %d", identity.Of(s), identity.Generation(s), id, generation)
+		s := c.leader().node().probe()
+		if identity.Of(s) != id || identity.Generation(s) <= generation {
+			t.Errorf("the group is %v in generation %d, want %v after %d", identity.Of(s), identity.Generation(s), id, generation)
 		}
+		generation = identity.Generation(s)
 	}
 }
 
 func TestAMajorityThatWasOnlyCutOffGivesWayToARebuild(t *testing.T) {
 	t.Parallel()
+	givesWayToARebuild(t, 0)
+}
+
+func TestARebuildOutranksOverridesThatItsNodeNeverHeardOf(t *testing.T) {
+	t.Parallel()
+	givesWayToARebuild(t, 2)
+}
+
+func givesWayToARebuild(t *testing.T, overrides int) {
 	c := startCluster(t, 3)
 	rebuilt := c.except(c.leader())[0]
+	rest := c.except(rebuilt)
 	rebuilt.cut.Store(true)
+	for range overrides {
+		c.restart(c.hosts, rest...)
+		c.override(rest[0])
+		c.override(rest[1])
+		c.write(1)
+	}
 	c.restart(c.hosts, rebuilt)
 	must(0, c.admin().Rebuild(c.ctx(), rebuilt.addr))
 	c.eventually("both sides lead", func() bool { return rebuilt.state() == "leader" && c.leaderNow() != nil })
 	rebuilt.cut.Store(false)
-	rest := c.except(rebuilt)
 	c.eventually("the earlier generation stops", func() bool { return rest[0].says("given up") && rest[1].says("given up") })
 	kill(rebuilt)
 	c.staysDown("their history was given up")
@@ -215,6 +231,11 @@ func TestARetiredGroupTakesNoWriteAndCanStillBeRead(t *testing.T) {
 	stop := c.load()
 	c.write(20)
 	must(0, c.admin().Retire(c.ctx(), successor, false))
+	if open := slices.DeleteFunc(slices.Clone(c.hosts), func(h *host) bool {
+		return h.node().latest().folder.identity.Load().Format != format
+	}); len(open) > 1 {
+		t.Errorf("version 0.3 could start on the folders of %v", addrs(open...))
+	}
 	size := func() (keys int) {
 		c.eventually("the group can be read", func() bool {
 			n := c.leader().node()

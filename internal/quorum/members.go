@@ -62,7 +62,7 @@ func (a Admin) Members(ctx context.Context) ([]Member, error) {
 		case s != nil && s.Cluster != 0 && (s.Cluster != best.Cluster || identity.Of(s).Differs(identity.Of(best))):
 			m := memberOf(s)
 			m.State, m.Detail = "foreign", "its folder holds another history; stop it, save its records with `ebb import --folder`, and start it with an empty one"
-			if best.Roster != nil && seatAt(best.Roster, s.Addr) == nil {
+			if best.Roster != nil && seatAt(best.Roster, s.Addr) == nil && identity.Of(s) != identity.Of(best) {
 				m.Detail = "belongs to another cluster, and has no seat in this one; leave its folder alone, and take its address out of the servers' lists"
 			} else if best.Leader == "" {
 				m.Detail = "its folder and that of " + best.Addr + " belong to different clusters; make sure which is right before you empty either"

@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"time"
 
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
 	"github.com/lanternfeed/ebb/internal/wire/identity"
@@ -99,7 +100,7 @@ func (n *Node) stopWaiting(f *folder) (done bool, err error) {
 		if !endsBy(own, wirePosition(found.floor.log)) {
 			return false, nil
 		}
-		if err := f.fork(randomID(), forkAt(f.identity.Load(), found.floor.log)); err != nil {
+		if err := f.fork(randomID(), forkAt(f.identity.Load(), found.floor.log, time.Now())); err != nil {
 			return false, err
 		}
 	}
@@ -126,7 +127,7 @@ func rebuild(f *folder) error {
 	hard := raftlog.HardState{Term: f.log.HardState().Term + 1, Commit: f.log.Last().Index + 1}
 	entry.Term, entry.Index = &hard.Term, &hard.Commit
 	if err := f.setIdentity(func(i *pb.QuorumIdentity) {
-		i.Cluster, i.AdmittedBy, i.Forks, i.Owed = randomID(), changed(f.roster(), change, hard.Commit), forkAt(i, raftlog.Position{}), nil
+		i.Cluster, i.AdmittedBy, i.Forks, i.Owed = randomID(), changed(f.roster(), change, hard.Commit), forkAt(i, raftlog.Position{}, time.Now()), nil
 	}); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lanternfeed/ebb/internal/wire/identity"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -38,6 +39,22 @@ func (r *replica) retire(req *pb.QuorumRetireRequest) (done bool, err error) {
 		r.proposeRoster("", &pb.QuorumRosterChange{BaseVersion: r.roster.Version, Seats: r.roster.Seats, Successor: req.Successor})
 	}
 	return req.DryRun, nil
+}
+
+// fenceIfRetiring closes the folder to earlier versions, which would ignore a retirement, before one is logged.
+// So a majority of folders is closed by the time that it is committed.
+func (f *folder) fenceIfRetiring(entries []*raftpb.Entry) error {
+	for _, entry := range entries {
+		if entry.GetType() != raftpb.EntryConfChangeV2 {
+			continue
+		}
+		if change, err := rosterChangeOf(entry); err != nil {
+			return err
+		} else if change.Successor != "" {
+			return f.setIdentity(func(i *pb.QuorumIdentity) { i.Format = retiredFormat })
+		}
+	}
+	return nil
 }
 
 // RetireFolder marks a stopped node's folder so that no version starts on it again, and then calls read with all that

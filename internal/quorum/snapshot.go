@@ -59,6 +59,9 @@ func (r *replica) orderCopy(ctx context.Context, addr string, l letter) error {
 		return err
 	}
 	err = stream.Send(&pb.QuorumChunk{Group: r.cfg.Group, Header: header})
+	if err == nil && !r.node.peers.heard()[addr].GetCanRetire() { // A node of version 0.3 does not fetch the files.
+		err = r.folder.store.Send(ctx, nil, stream.Send)
+	}
 	if err == nil || errors.Is(err, io.EOF) { // the receiver's reason comes with its reply
 		_, err = stream.CloseAndRecv()
 	}

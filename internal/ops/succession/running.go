@@ -23,19 +23,15 @@ func (i Import) FromCluster(ctx context.Context, from *Cluster) (Result, error) 
 		return result, err
 	}
 	copier := &ledgerclient.Copier{From: from.ledger, To: i.Into.ledger, Progress: i.Progress}
-	if from.ledger != nil {
-		if err := catchUp(ctx, copier, &result); err != nil {
-			return result, err
-		}
+	if err := catchUp(ctx, copier, &result); err != nil {
+		return result, err
 	}
 	if err := i.step(ctx, "retiring the source", func(ctx context.Context) error { return i.retire(ctx, from, false) }); err != nil {
 		return result, err
 	}
 	leasesEnd := time.Now().Add(lease.Max)
-	if from.ledger != nil {
-		if err := finishLedger(ctx, copier, &result); err != nil {
-			return result, err
-		}
+	if err := finishLedger(ctx, copier, &result); err != nil {
+		return result, err
 	}
 	// Until then the source's gates may still work, unseen by a stop or a cap of the target.
 	wait.Sleep(ctx, time.Until(leasesEnd))
@@ -52,9 +48,11 @@ func (i Import) FromCluster(ctx context.Context, from *Cluster) (Result, error) 
 // check finds what would stop the import later, before anything has changed.
 func (i Import) check(ctx context.Context, from *Cluster) error {
 	switch {
-	case from.ID.Controller == i.Into.ID.Controller, from.ledger != nil && from.ID.Ledger == i.Into.ID.Ledger:
+	case from.ledger == nil: // It may have one that its controllers were not told of.
+		return errors.New("the source's controllers name no ledger: restart them with --ledgers, or stop the source and import each of its folders with --folder")
+	case from.ID.Controller == i.Into.ID.Controller, from.ID.Ledger == i.Into.ID.Ledger:
 		return errors.New("the source is this very cluster: --server names the new one, and --from the old one")
-	case from.ledger != nil && i.Into.ledger == nil:
+	case i.Into.ledger == nil:
 		return errNoLedger
 	}
 	if err := i.retire(ctx, from, true); err != nil {

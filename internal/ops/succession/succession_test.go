@@ -117,3 +117,15 @@ func TestTwoCopiesOfASingleNodeThatHaveBothRunAreMerged(t *testing.T) {
 		t.Errorf("it has %d outcomes, or another key", outcomes)
 	}
 }
+
+func TestASourceWhoseControllerNamesNoLedgerIsLeftAsItWas(t *testing.T) {
+	t.Parallel()
+	s := must(server.Start(server.Config{Controller: true, Bootstrap: true, DataDir: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}))
+	defer s.Close()
+	from := must(Find(t.Context(), transport.Config{}, []string{s.Addr()}))
+	defer from.Close()
+	if _, err := (Import{Into: start(t, t.TempDir()).Cluster, Timeout: time.Minute}).FromCluster(t.Context(), from); err == nil {
+		t.Error("it was imported without its records")
+	}
+	must(from.inService(t.Context()))
+}

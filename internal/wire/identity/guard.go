@@ -57,9 +57,9 @@ type Guard struct {
 	Dial func(addr string) (*grpc.ClientConn, error)
 
 	mu         sync.Mutex
-	generation int            // the highest that was heard to have a leader
-	admitted   map[string]int // the generation at each address that has not failed since it was asked
-	single     []string       // for a group of one: the address that was first dialed, and what the node there calls itself
+	generation uint64            // the highest that was heard to have a leader
+	admitted   map[string]uint64 // the generation at each address that has not failed since it was asked
+	single     []string          // for a group of one: the address that was first dialed, and what the node there calls itself
 }
 
 // Admit returns the context in which to call the node at addr, or a gRPC status that says why not to.
@@ -188,6 +188,8 @@ func (g *Guard) hear(addr string, s *pb.QuorumStatus) error {
 		return Stranger(Half(g.Group, Of(s)), Half(g.Group, own))
 	case Generation(s) < g.generation:
 		return errSuperseded
+	case own.Size == 1 && g.single == nil && s.GetState() == pb.QuorumState_QUORUM_STATE_REMOVED: // It is a former member, and serves nobody.
+		return nil
 	case own.Size == 1 && g.single == nil:
 		g.single = []string{addr, s.GetAddr()}
 	case own.Size == 1 && !slices.Contains(g.single, addr) && !slices.Contains(g.single, s.GetAddr()):
@@ -197,7 +199,7 @@ func (g *Guard) hear(addr string, s *pb.QuorumStatus) error {
 		g.generation = Generation(s)
 	}
 	if g.admitted == nil {
-		g.admitted = map[string]int{}
+		g.admitted = map[string]uint64{}
 	}
 	g.admitted[addr] = Generation(s)
 	return nil

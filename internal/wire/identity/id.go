@@ -49,8 +49,14 @@ func Of(s *pb.QuorumStatus) Group {
 	return g
 }
 
-// Generation rises with each override or rebuild of a node's group.
-func Generation(s *pb.QuorumStatus) int { return len(s.GetForks()) }
+// Generation rises with each override or rebuild of a node's group. It is at least the time of the latest, since
+// a node that was away has not counted the others': of two that were made unaware of each other, the later wins.
+func Generation(s *pb.QuorumStatus) (generation uint64) {
+	for _, fork := range s.GetForks() {
+		generation = max(generation+1, fork.GetUnixMs())
+	}
+	return generation
+}
 
 // Known reports whether g is not the zero value.
 func (g Group) Known() bool { return g != Group{} }

@@ -85,3 +85,12 @@ func TestACallerLeavesAGenerationOnlyForOneThatHasALeader(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAFormerMemberIsNotTakenForTheSingleNodeThatItLeft(t *testing.T) {
+	g := Guard{Pin: &Pin{id: ID{Ledger: Group{1, 1}}}, Group: Ledger}
+	roster := &pb.QuorumRoster{Seats: []*pb.QuorumSeat{{Addr: "a", Voter: true}}}
+	removed := &pb.QuorumStatus{Addr: "b", Cluster: 1, Roster: roster, State: pb.QuorumState_QUORUM_STATE_REMOVED}
+	if err := errors.Join(g.hear("b", removed), g.hear("a", &pb.QuorumStatus{Addr: "a", Cluster: 1, Roster: roster, Leader: "a"})); err != nil {
+		t.Error(err)
+	}
+}

@@ -822,9 +822,11 @@ func (x *QuorumPosition) GetIndex() uint64 {
 
 // QuorumFork says that a cluster continues another, whose entries after `end` it gave up.
 type QuorumFork struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Parent        uint64                 `protobuf:"fixed64,1,opt,name=parent,proto3" json:"parent,omitempty"`
-	End           *QuorumPosition        `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Parent uint64                 `protobuf:"fixed64,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	End    *QuorumPosition        `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	// When an operator ordered it, in Unix milliseconds. Version 0.3 did not say.
+	UnixMs        uint64 `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -871,6 +873,13 @@ func (x *QuorumFork) GetEnd() *QuorumPosition {
 		return x.End
 	}
 	return nil
+}
+
+func (x *QuorumFork) GetUnixMs() uint64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
 }
 
 type QuorumEnvelope struct {
@@ -1583,11 +1592,12 @@ const file_ebb_v1_quorum_proto_rawDesc = "" +
 	"\x0e_flushed_index\":\n" +
 	"\x0eQuorumPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"N\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"g\n" +
 	"\n" +
 	"QuorumFork\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x06R\x06parent\x12(\n" +
-	"\x03end\x18\x02 \x01(\v2\x16.ebb.v1.QuorumPositionR\x03end\"\xa1\x01\n" +
+	"\x03end\x18\x02 \x01(\v2\x16.ebb.v1.QuorumPositionR\x03end\x12\x17\n" +
+	"\aunix_ms\x18\x03 \x01(\x04R\x06unixMs\"\xa1\x01\n" +
 	"\x0eQuorumEnvelope\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1b\n" +
 	"\tfrom_addr\x18\x02 \x01(\tR\bfromAddr\x12\x18\n" +
