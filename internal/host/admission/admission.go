@@ -3,6 +3,7 @@
 // Extra work cannot be taken back out of such a server. So a baseline call whose slot it has taken
 // waits here for the next free slot, as it would in a server with a queue. A call that would have
 // found no slot anyway never waits, and the server deals with it as it always does.
+// No call is ever sent twice, since a refusal does not prove that the server has not run it.
 package admission
 
 import (
@@ -18,7 +19,6 @@ const (
 	// LeastPatience is the shortest time after which a waiting call is let in even though no slot has come free.
 	LeastPatience = time.Second
 	roomPoll      = time.Millisecond
-	mostRetries   = 3
 )
 
 // Slots counts the calls in one server. It is safe for concurrent use. A nil Slots lets everything in at once.
@@ -102,9 +102,7 @@ func (s *Slots) change(update func()) {
 	defer s.mu.Unlock()
 	update()
 	s.waiting = slices.DeleteFunc(s.waiting, func(c *Call) bool {
-		// A refusal has shown that the count is not to be trusted, so a retry waits until Ebb has no call in the server.
-		hasRoom := s.usedLocked() < s.limit && (c.retries == 0 || s.own == 0)
-		if c.state == waiting && (hasRoom || s.prompt >= s.limit) {
+		if c.state == waiting && (s.usedLocked() < s.limit || s.prompt >= s.limit) {
 			c.enterLocked(delayed)
 		}
 		return c.state != waiting

@@ -68,13 +68,10 @@ func TestARefusalBesideExtraWorkLowersTheLimitUntilBaselineShowsMoreRoom(t *test
 	}
 }
 
-func TestARefusalThatEbbHadNoPartInIsNotRetried(t *testing.T) {
+func TestARefusalThatEbbHadNoPartInLowersNoLimit(t *testing.T) {
 	s := New(8, nil)
 	extra(t, s)()
 	c := s.Baseline()
-	if c.Retry(t.Context()) {
-		t.Error("it was retried")
-	}
 	if c.Refused(); s.limit != 8 {
 		t.Errorf("the limit is %d", s.limit)
 	}

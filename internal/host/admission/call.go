@@ -14,17 +14,15 @@ const (
 	delayed
 )
 
-// Call is one baseline call. A nil Call never waits and is never retried.
+// Call is one baseline call. A nil Call never waits.
 type Call struct {
 	slots *Slots
 
 	// The rest is guarded by the lock of slots.
-	state   state
-	letIn   chan struct{} // closed when it stops waiting
-	retries int
-	// As it went in: the calls in the server, those of them that were Ebb's own, those that were prompt, and Slots.entries.
+	state state
+	letIn chan struct{} // closed when it stops waiting
+	// As it went in: the calls in the server, those of them that were Ebb's own, and those that were prompt.
 	ahead, ownAhead, promptAhead int
-	entries                      uint64
 }
 
 // Baseline counts a call that has arrived. It must Wait before it goes to the server, and End afterwards.
@@ -53,7 +51,7 @@ func (c *Call) queueLocked() {
 func (c *Call) enterLocked(as state) {
 	s := c.slots
 	c.leaveLocked()
-	c.state, c.ahead, c.ownAhead, c.promptAhead, c.entries = as, s.usedLocked(), s.own, s.prompt, s.entries
+	c.state, c.ahead, c.ownAhead, c.promptAhead = as, s.usedLocked(), s.own, s.prompt
 	if as == prompt {
 		s.prompt++
 	} else {
@@ -109,30 +107,11 @@ func (c *Call) Wait(ctx context.Context) {
 	}
 }
 
-// Retry takes the server's refusal. If Ebb's own calls may have caused that, it waits until they have left, and reports that the call should be sent again.
-func (c *Call) Retry(ctx context.Context) (again bool) {
-	if c == nil {
-		return false
-	}
-	c.slots.change(func() {
-		if again = c.crowdedOutLocked() && c.retries < mostRetries; again {
-			c.retries++
-			c.queueLocked()
-		}
-	})
-	c.Wait(ctx)
-	return again
-}
-
-func (c *Call) crowdedOutLocked() bool {
-	return (c.state == prompt || c.state == delayed) && c.promptAhead < c.slots.declared && (c.ownAhead > 0 || c.entries != c.slots.entries)
-}
-
 // Refused ends a call whose refusal has gone to its caller. If Ebb's own calls may have caused it, the server is taken to have fewer slots.
 // One that has taken over twice as many calls has refused for another reason.
 func (c *Call) Refused() {
 	c.end(func(s *Slots) {
-		if c.crowdedOutLocked() && c.ownAhead > 0 {
+		if (c.state == prompt || c.state == delayed) && c.ownAhead > 0 {
 			s.limit = min(s.limit, max(c.ahead, s.accepted/2))
 		}
 	})

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"math"
-	"net"
 	"sync"
 	"sync/atomic"
 
@@ -20,11 +19,9 @@ const whole = 0
 // Each notes a message before it passes its last byte on, so the other has the note before any answer.
 type calls struct {
 	counter *busy.Counter
-	// With slots, a call may wait, until ctx ends, or be sent again on a connection that redial makes.
-	slots   *admission.Slots
-	ctx     context.Context
-	backend *end
-	redial  func(context.Context) (net.Conn, error)
+	// With slots, a call may wait, until ctx ends.
+	slots *admission.Slots
+	ctx   context.Context
 
 	// protocol is how to read what follows, once the connection has left HTTP/1.
 	protocol atomic.Pointer[protocol]
@@ -75,9 +72,7 @@ func (c *calls) fallBack(t *tap, err error, rest func(*calls, *tap) error) error
 	if !errors.Is(err, errUnreadable) {
 		return err
 	}
-	if t.hold = nil; c.slots != nil {
-		c.backend.settle()
-	}
+	t.hold = nil
 	c.switchTo(&opaque, whole)
 	return rest(c, t)
 }
@@ -157,10 +152,8 @@ func (c *calls) removeLocked(from uint32, end func(*busy.Call)) {
 }
 
 // none reports whether no call is open. One that is silent may still be in mid-answer.
-func (c *calls) none() bool { return c.count() == 0 }
-
-func (c *calls) count() int {
+func (c *calls) none() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return len(c.open)
+	return len(c.open) == 0
 }

@@ -46,8 +46,8 @@ func TestAnAnswerThatIsCutEndsInAReset(t *testing.T) {
 	}{
 		"by Close":                            {by: (*Conduit).Close},
 		"by Close, under TLS":                 {issue(transport.Gate), issue(transport.Client), (*Conduit).Close},
-		"by the kernel, for a killed process": {by: eachPair(func(p *pair) { _ = p.caller.conn().Close() })},
-		"by a drain that it slipped past":     {by: eachPair(func(p *pair) { _ = p.backend.conn().SetReadDeadline(time.Now()) })},
+		"by the kernel, for a killed process": {by: eachPair(func(p *pair) { _ = p.caller.Close() })},
+		"by a drain that it slipped past":     {by: eachPair(func(p *pair) { _ = p.backend.SetReadDeadline(time.Now()) })},
 	} {
 		c, caller, _ := halfway(t, cut.server, cut.client)
 		cut.by(c)

@@ -63,7 +63,6 @@ func (c *calls) http1Requests(t *tap) error {
 		k := c.begin(id, methods[string(words[0])])
 		id++
 		k.Asked()
-		c.record(t)
 		c.awaitSlot(t, k)
 		t.advance(len(line))
 		h, err := readHead(t, true)
@@ -83,9 +82,6 @@ func (c *calls) http1Responses(t *tap) error {
 		}
 		if p := c.protocol.Load(); p != nil {
 			return p.responses(c, t)
-		}
-		if c.retry(t, c.get(id)) {
-			continue
 		}
 		switch start, err := t.peek(4); {
 		case err != nil:

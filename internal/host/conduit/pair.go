@@ -2,7 +2,6 @@ package conduit
 
 import (
 	"bytes"
-	"context"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -10,6 +9,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -25,14 +25,21 @@ type pair struct {
 	drained atomic.Bool
 }
 
+type end struct {
+	net.Conn
+	// wasReset is set by a Write that met a reset. The kernel reports one only once, so Read then sees a clean end.
+	wasReset atomic.Bool
+	// ahead was read before the pair was made.
+	ahead []byte
+}
+
 func (c *Conduit) newPair(caller net.Conn, backend Dialed) *pair {
 	ResetUnlessEnded(caller)
 	ResetUnlessEnded(backend.Conn)
-	p := &pair{caller: end{current: caller, ahead: backend.Ahead}, backend: end{current: backend.Conn}}
-	p.calls = calls{counter: c.calls, slots: c.Slots, ctx: c.ctx, backend: &p.backend, redial: func(ctx context.Context) (net.Conn, error) {
-		return c.Transport.DialBackend(ctx, "tcp", c.backend)
-	}}
-	return p
+	return &pair{
+		caller: end{Conn: caller, ahead: backend.Ahead}, backend: end{Conn: backend.Conn},
+		calls: calls{counter: c.calls, slots: c.Slots, ctx: c.ctx},
+	}
 }
 
 func (p *pair) run() {
@@ -43,7 +50,7 @@ func (p *pair) run() {
 	p.calls.close()
 	requests.Wait()
 	if p.drained.Load() {
-		AwaitDelivery(p.caller.conn())
+		AwaitDelivery(p.caller.Conn)
 	}
 }
 
@@ -60,8 +67,8 @@ func Undelivered(c net.Conn) bool { return undelivered(socket(c)) }
 
 // close closes the sockets. Closing a tls.Conn would tell its peer that all has been sent.
 func (p *pair) close() {
-	_ = socket(p.caller.conn()).Close()
-	_ = socket(p.backend.settle()).Close()
+	_ = socket(p.caller.Conn).Close()
+	_ = socket(p.backend.Conn).Close()
 }
 
 // closeIfIdle ends connections that have no call open, by failing their next reads, so that what has
@@ -69,8 +76,8 @@ func (p *pair) close() {
 func (p *pair) closeIfIdle() {
 	if p.calls.none() {
 		p.drained.Store(true)
-		_ = p.caller.conn().SetReadDeadline(time.Now())
-		_ = p.backend.conn().SetReadDeadline(time.Now())
+		_ = p.caller.SetReadDeadline(time.Now())
+		_ = p.backend.SetReadDeadline(time.Now())
 	}
 }
 
@@ -81,13 +88,12 @@ func (p *pair) carry(from, to *end, read func(*tap) error) {
 	err := t.finish(read(t))
 	switch {
 	case t.writeErr != nil: // The other direction reads from that end, and will pass its fate on.
-		_ = from.conn().SetWriteDeadline(time.Now().Add(LastWords))
+		to.wasReset.Store(errors.Is(t.writeErr, syscall.ECONNRESET))
+		_ = from.SetWriteDeadline(time.Now().Add(LastWords))
 	case errors.Is(err, io.EOF) && !from.wasReset.Load(), errors.Is(err, os.ErrDeadlineExceeded) && p.calls.none():
-		to.writing.Lock()
-		defer to.writing.Unlock()
-		closeWrite(to.settle())
+		closeWrite(to.Conn)
 	default:
-		reset(to.settle())
+		reset(to.Conn)
 	}
 }
 

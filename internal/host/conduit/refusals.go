@@ -23,35 +23,6 @@ func (c *calls) awaitSlot(t *tap, k call) {
 	}
 }
 
-// record keeps an HTTP/1 request that starts at the parser's place, unless it is pipelined.
-func (c *calls) record(t *tap) {
-	if c.slots == nil {
-		return
-	}
-	if c.backend.settle(); c.count() == 1 {
-		t.send(t.parsed)
-		c.backend.record(t.buf[t.parsed:t.sent])
-	}
-}
-
-// retry looks at the HTTP/1 response that starts at the parser's place. If that is a refusal which
-// extra work may have caused, it drops the response, sends the request again, and reports true.
-func (c *calls) retry(t *tap, k call) bool {
-	const statusAt, statusEnd = len("HTTP/1.1 "), len("HTTP/1.1 503")
-	if c.slots == nil {
-		return false
-	}
-	if start := t.buf[t.parsed:]; len(start) >= statusEnd && t.sent == t.parsed {
-		status, _ := strconv.Atoi(string(start[statusAt:statusEnd]))
-		if isRefusal(status) && c.backend.mayReplay() && k.slot.Retry(c.ctx) && c.backend.replay(c.ctx, c.redial) {
-			t.buf, t.readErr = t.buf[:t.parsed], nil
-			return true
-		}
-	}
-	c.backend.settle()
-	return false
-}
-
 // refusals reads along with the headers of HTTP/2 responses, for those of a server that is full.
 type refusals struct {
 	decoder BlockDecoder

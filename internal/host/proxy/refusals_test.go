@@ -101,23 +101,23 @@ func TestACallWhoseSlotExtraWorkHasIsNotSentToBeRefused(t *testing.T) {
 	}
 }
 
-func TestAnHTTP1CallThatIsRefusedBesideExtraWorkIsSentAgain(t *testing.T) {
+func TestARefusedCallIsNeverSentAgain(t *testing.T) {
 	t.Parallel()
 	r := startRefusing(t, 8, false)
-	for i, size := range []int{0, 1000, 8 << 20} {
-		if !r.crowd(size, func() bool { return r.refused.Load() > int64(i) }) {
-			t.Fatalf("a call of %d bytes failed", size)
-		}
+	if r.crowd(1000, func() bool { return r.refused.Load() > 0 }) || r.refused.Load() != 1 {
+		t.Fatal("the backend got the call again after answering it")
 	}
 }
 
-func TestOneRefusalOverHTTP2TeachesTheBackendsLimit(t *testing.T) {
+func TestOneRefusalTeachesTheBackendsLimit(t *testing.T) {
 	t.Parallel()
-	r := startRefusing(t, 8, true)
-	r.crowd(0, func() bool { return false })
-	for range 10 {
-		if !r.crowd(0, r.holdsACall) {
-			t.Fatal("a second call was refused")
+	for _, http2 := range []bool{false, true} {
+		r := startRefusing(t, 8, http2)
+		r.crowd(0, func() bool { return false })
+		for range 10 {
+			if !r.crowd(0, r.holdsACall) {
+				t.Fatalf("with HTTP/2 %t, a second call was refused", http2)
+			}
 		}
 	}
 }
