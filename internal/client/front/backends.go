@@ -38,7 +38,7 @@ type backends struct {
 	mu      sync.Mutex
 	open    map[*backendConn]struct{} // nil once the pool is closed
 	idle    []*backendConn            // the last used is last
-	waiting []chan *backendConn       // the oldest is first
+	waiting []*waiter                 // the oldest is first
 	sweep   *time.Timer
 	claims  int
 	// oneShot is whether callers were last seen to close after one call, and not to make a second.
@@ -50,12 +50,27 @@ type backendConn struct {
 	in     *bufio.Reader
 	reused bool
 	used   time.Time
+	// owner is the one caller that has used it, or nil if several have.
+	owner *claim
 }
+
+// waiter is a request that needs a connection.
+type waiter struct {
+	*claim
+	// fits says which used connections it takes. Once a dial has failed, any is better than none.
+	fits func(*backendConn) bool
+	turn chan *backendConn
+}
+
+func anyUsed(*backendConn) bool  { return true }
+func noneUsed(*backendConn) bool { return false }
 
 // claim is a caller's connection, as the pool counts it.
 type claim struct {
 	requests        int
 	called, counted bool
+	// dialed is the last connection that was made for it, until it leaves.
+	dialed *backendConn
 }
 
 // asked notes a caller's request. Among callers that dial for each call, a connection counts from its second.
@@ -78,23 +93,23 @@ func (b *backends) asked(c *claim, onRoute bool) {
 func (b *backends) left(c *claim) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.oneShot = b.oneShot || c.called && c.requests == 1
+	c.dialed, b.oneShot = nil, b.oneShot || c.called && c.requests == 1
 	if c.counted {
 		b.claims--
 	}
 	b.trimLocked()
 }
 
-// take returns an idle connection that has been used since the given time, or else the first to be dialed or freed.
+// take returns an idle connection that fits, or else the first that is dialed, or is freed and fits.
 // caller ends when the request's caller has closed its connection.
-func (b *backends) take(caller context.Context, usedSince time.Time) (*backendConn, error) {
+func (b *backends) take(caller context.Context, w *waiter) (*backendConn, error) {
 	b.mu.Lock()
-	if conn := b.popLocked(usedSince); conn != nil {
+	if conn := b.popLocked(w); conn != nil {
 		b.mu.Unlock()
 		return conn, nil
 	}
-	turn := make(chan *backendConn, 1)
-	b.waiting = append(b.waiting, turn)
+	w.turn = make(chan *backendConn, 1)
+	b.waiting = append(b.waiting, w)
 	b.mu.Unlock()
 
 	dialing, stop := context.WithCancel(context.Background())
@@ -103,45 +118,47 @@ func (b *backends) take(caller context.Context, usedSince time.Time) (*backendCo
 	defer context.AfterFunc(caller, func() { wait.Sleep(dialing, time.Until(stalled)); stop() })()
 	var err error
 	go func() {
-		conn, failure := b.dialWhileOthersWork(dialing)
+		conn, failure := b.dialWhileOthersWork(dialing, w)
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		if i := slices.Index(b.waiting, turn); i >= 0 {
+		if i := slices.Index(b.waiting, w); i >= 0 {
 			b.waiting = slices.Delete(b.waiting, i, i+1)
-			conn, err = b.adoptLocked(conn, failure)
-			turn <- conn
+			conn, err = b.adoptLocked(w, conn, failure)
+			w.turn <- conn
 		} else if conn != nil {
 			_ = conduit.Release(conn.Conn)
 		}
 	}()
-	conn := <-turn
+	conn := <-w.turn
 	return conn, err
 }
 
-// adoptLocked takes a dial's result. A connection that was passed over as too long idle is replaced by it, or stands in for it.
-func (b *backends) adoptLocked(conn *backendConn, err error) (*backendConn, error) {
-	if errors.Is(err, context.Canceled) {
+// adoptLocked takes a dial's result. If the dial has failed, a connection that was passed over stands in for it.
+func (b *backends) adoptLocked(w *waiter, conn *backendConn, err error) (*backendConn, error) {
+	switch {
+	case errors.Is(err, context.Canceled):
 		return nil, err
-	}
-	switch old := b.popLocked(time.Time{}); {
-	case err != nil && old != nil:
-		return old, nil
 	case err != nil:
+		if old := b.popLocked(w); old != nil {
+			return old, nil
+		}
 		return nil, err
 	case b.open == nil:
 		conn.Close()
 		return nil, net.ErrClosed
-	case old != nil:
-		b.closeLocked(old)
 	}
-	b.open[conn] = struct{}{}
+	b.open[conn], conn.owner, w.dialed = struct{}{}, w.claim, conn
+	b.trimLocked()
 	return conn, nil
 }
 
-func (b *backends) dialWhileOthersWork(ctx context.Context) (*backendConn, error) {
+func (b *backends) dialWhileOthersWork(ctx context.Context, w *waiter) (*backendConn, error) {
 	for began := time.Now(); ; {
 		conn, err := b.dial(ctx)
 		b.mu.Lock()
+		if err != nil {
+			w.fits = anyUsed
+		}
 		allBusy := len(b.open) > 0 && len(b.idle) == 0
 		b.mu.Unlock()
 		if err == nil || !allBusy || time.Since(began) > redialFor || !wait.Sleep(ctx, redialPause) {
@@ -170,10 +187,11 @@ func (b *backends) put(conn *backendConn) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	conn.reused = true
-	if b.idle = append(b.idle, conn); len(b.waiting) > 0 {
-		if next := b.popLocked(time.Time{}); next != nil {
-			b.waiting[0] <- next
-			b.waiting = b.waiting[1:]
+	b.idle = append(b.idle, conn)
+	if i := slices.IndexFunc(b.waiting, func(w *waiter) bool { return w.fits(conn) }); i >= 0 {
+		if next := b.popLocked(b.waiting[i]); next != nil {
+			b.waiting[i].turn <- next
+			b.waiting = slices.Delete(b.waiting, i, i+1)
 		}
 	}
 	b.trimLocked()
@@ -185,12 +203,20 @@ func (b *backends) discard(conn *backendConn) {
 	b.closeLocked(conn)
 }
 
-// popLocked prefers the last used, so that those which a burst added can reach the backend's idle timeout.
-func (b *backends) popLocked(usedSince time.Time) *backendConn {
-	for last := len(b.idle) - 1; last >= 0 && !b.idle[last].used.Before(usedSince); last-- {
-		conn := b.idle[last]
-		if b.idle = b.idle[:last]; !b.closeIfSpentLocked(conn) {
-			return conn
+// popLocked is the only way in which a used connection reaches a request. It prefers the caller's own,
+// and then the last used, so that those which a burst added can reach the backend's idle timeout.
+func (b *backends) popLocked(w *waiter) *backendConn {
+	for _, own := range []bool{true, false} {
+		for i, conn := range slices.Backward(b.idle) {
+			if own != (conn.owner == w.claim) || !w.fits(conn) {
+				continue
+			}
+			if !own {
+				conn.owner = nil
+			}
+			if b.idle = slices.Delete(b.idle, i, i+1); !b.closeIfSpentLocked(conn) {
+				return conn
+			}
 		}
 	}
 	return nil
@@ -205,10 +231,12 @@ func (b *backends) closeIfSpentLocked(conn *backendConn) bool {
 	return spent
 }
 
-// trimLocked closes idle connections beyond the callers' number, and has the rest watched.
+// trimLocked closes idle connections beyond the callers' number, first those that are no caller's own, and has the rest watched.
 func (b *backends) trimLocked() {
-	for ; len(b.idle) > 0 && len(b.open) > b.claims; b.idle = b.idle[1:] {
-		b.closeLocked(b.idle[0])
+	for len(b.idle) > 0 && len(b.open) > b.claims {
+		i := max(0, slices.IndexFunc(b.idle, func(conn *backendConn) bool { return conn.owner == nil || conn.owner.dialed != conn }))
+		b.closeLocked(b.idle[i])
+		b.idle = slices.Delete(b.idle, i, i+1)
 	}
 	if len(b.idle) > 0 && b.sweep == nil {
 		b.sweep = time.AfterFunc(sweepEvery, func() {

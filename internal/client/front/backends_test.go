@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -147,6 +148,45 @@ func TestARequestWithSideEffectsAvoidsAConnectionThatTheBackendMayBeClosing(t *t
 			f.backends.mu.Unlock()
 		}
 	}
+}
+
+const order = "POST /order HTTP/1.1\r\nHost: a\r\nContent-Length: 0\r\n\r\n"
+
+// numbering is a backend that answers with the given headers, and with the number of the connection.
+func numbering(t *testing.T, headers string) string {
+	var conns atomic.Int64
+	return serveTCP(t, func(server *net.TCPConn) {
+		number := sync.OnceValue(func() int64 { return conns.Add(1) })
+		for in := bufio.NewReader(server); ; {
+			if _, err := http.ReadRequest(in); err != nil {
+				return
+			}
+			fmt.Fprintf(server, "HTTP/1.1 200 OK\r\n%sContent-Length: 1\r\n\r\n%d", headers, number())
+		}
+	})
+}
+
+func TestARequestWithSideEffectsTakesNoConnectionThatAnotherCallerHasUsed(t *testing.T) {
+	dials := make(chan struct{}, 1)
+	f, addr := startFront(t, numbering(t, ""), ebbtest.Baseline(t), func(f *Front) {
+		f.backends.connect = func(ctx context.Context, network, addr string) (net.Conn, error) {
+			<-dials
+			return f.Transport.DialBackend(ctx, network, addr)
+		}
+	})
+	first, second := caller(t, addr), caller(t, addr)
+	dials <- struct{}{}
+	first.send(plainGet).wantKept(t, "1")
+	second.send(order)
+	awaitPool(t, f, 1, 1)
+	first.send(plainGet).wantKept(t, "1") // Its connection is freed while the second waits.
+	close(dials)
+	second.wantKept(t, "2")
+	first.send(plainGet).wantKept(t, "1")
+	second.send(order).wantKept(t, "2")
+
+	caller(t, addr).send(plainGet).wantKept(t, "2")
+	second.send(order).wantKept(t, "3")
 }
 
 func TestHoldsKeepNoWorkerThatTheirCallersWouldHaveFreed(t *testing.T) {

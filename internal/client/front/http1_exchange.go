@@ -105,17 +105,16 @@ func (x *exchange) fetch(ctx context.Context) {
 
 // ask sends the request, and reads the head of its answer.
 //
-// A backend may close an idle connection just as a request is sent on it. A repeatable request is then sent once
-// more. Any other avoids connections that have been idle for longer than its caller's, so it runs no added risk.
+// A backend may close a used connection just as a request is sent on it. A repeatable request is then sent once more, on a new one.
 func (x *exchange) ask(ctx context.Context) error {
-	var usedSince time.Time
-	if !x.upload.repeatable() {
-		usedSince = time.Now().Add(-safeIdle - time.Since(x.answered))
+	fits := x.isAsSafeAsDirect
+	if x.upload.repeatable() {
+		fits = anyUsed
 	}
-	reused, err := x.try(ctx, usedSince)
+	reused, err := x.try(ctx, fits)
 	if err != nil && reused && x.upload.repeatable() && ctx.Err() == nil {
 		if x.giveBack(err); x.upload.rewind() {
-			_, err = x.try(ctx, time.Now())
+			_, err = x.try(ctx, noneUsed)
 		}
 	}
 	for err == nil {
@@ -128,9 +127,15 @@ func (x *exchange) ask(ctx context.Context) error {
 	return err
 }
 
+// isAsSafeAsDirect reports whether the backend has no more reason to close conn than one that came straight from the caller.
+// It has carried no other caller's request, and has been idle about as long as the caller's.
+func (x *exchange) isAsSafeAsDirect(conn *backendConn) bool {
+	return conn.owner == &x.claim && x.answered.Sub(conn.used) < safeIdle
+}
+
 // try sends the request on one connection, and waits for the answer's first byte.
-func (x *exchange) try(ctx context.Context, usedSince time.Time) (reused bool, err error) {
-	backend, err := x.backends.take(ctx, usedSince)
+func (x *exchange) try(ctx context.Context, fits func(*backendConn) bool) (reused bool, err error) {
+	backend, err := x.backends.take(ctx, &waiter{claim: &x.claim, fits: fits})
 	if err != nil {
 		x.complainOfBackend(err)
 		return false, err
