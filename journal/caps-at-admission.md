@@ -22,4 +22,8 @@ A slice takes about 250 ms to move between relays, so a plan that runs for longe
 
 **A mistake.** A leader of 0.3 gives relays no slices, so in a rolling upgrade the new relays refused every capped plan. They now leave caps to the gates under such a leader.
 
+**Another.** Capped attempts were first counted as refusals. Prices then took the cap for less loaded and sent it more, so it went to whoever came first: `tight-cap` fell from 0.77 to 0.58.
+
+**A relay's death idles its slice** until its lease has run out, about 7 s in all. With one cell that is nearly the whole cap. Gates' slices had no such gap.
+
 **Tests.** `TestACapBindsAPlanThatCallsNoGate`, `TestRelaysTogetherAdmitNoMoreThanACapThroughRandomFaults`, `TestAStopWaitsForPlansThatNoGateSees`.

@@ -52,3 +52,20 @@ The aims were 0.45 and twice the best safe cap. The window has 1.6 times its har
 `bench/stores` runs Redis. Its first full run could judge nothing. Eight runs went at once on a virtual machine whose cores waited for their host about half as long as they ran, and the Ebb server shared the front end's process.
 Runs with almost no extra work differed from their controls by -7% to +550%, and low fixed rates often did worse than high ones. At a share of 5% Ebb served 0.4 to 12.5 plans for 100 requests, probably held back by the slow start described above. At 15% and 50% it served at most 0.7.
 The server now has its own process.
+
+The second run had quiet cores, with three or four runs at once. Each entry is plans for 100 requests, and the worst window's rise in p99, at a share of 5%. Every answer was right.
+
+`go run -C bench ./stores --cores 16 --seed 11 steady/5/ebb,22,28 cost/5/ebb neighbor/5/ebb hot/5/ebb`
+
+| Case | Seed 11 | 12 | 13 | 14 |
+|---|---|---|---|---|
+| Steady | 28.7, +2.5% | 18.8, **+80%** (s) | 20.1, **+16%** (s) | 30.0, +2.9% |
+| Steady, a fixed 22 | 21.7, **+11%** | 20.4, **+231%** | 19.5, **+199%** (s) | 21.5, **+96%** (s) |
+| Steady, a fixed 28 | 25.8, **+252%** (s) | 27.3, **+41%** | 26.0, **+517%** (s) | 26.3, **+278%** (s) |
+| Doubled cost | 14.2, +4.2% | 7.8, +2.8% | 9.1, +3.7% | 14.9, +3.6% |
+| Neighbor | 0.0, **+638%** (s) | 17.1, -4.1% (s) | 2.9, **+164%** (s) | 1.5, **+52%** (s) |
+| Hot shard | 1.1, **+119%** | 19.0, +4.0% | 3.4, **+136%** | 4.7, +2.5% |
+
+**Only 9 of Ebb's 16 pairs kept p99 within 10%, so the promise is not shown on real Redis.** Neither fixed rate was ever safe, and Ebb did at least 85% of the lower one.
+The cause of the breaks is not established. In runs marked (s) the front end stalled for 24 ms or more, as it did in every control with a neighbor. A pair's halves ran on different cores, which differed in speed:
+in the worst pair Ebb served no plans, and its shard was 94% busy against the control's 80%. The benchmark should run both halves on the same cores, and open its connections beforehand. Shares of 15% and 50% were not run again.

@@ -46,13 +46,14 @@ type (
 	}
 )
 
+// count leaves out capped attempts. Taken as refusals, they would lower the cap's load as prices see it, and so bring more of themselves.
 func (a *attemptTally) count(ending choose.Reason) {
 	switch ending {
 	case choose.Enhanced, choose.Dark:
 		a.finished++
 	case choose.Late, choose.Failed:
 		a.late++
-	case choose.Refused, choose.Capped, choose.StoreBusy:
+	case choose.Refused, choose.StoreBusy:
 		a.refused++
 	}
 }

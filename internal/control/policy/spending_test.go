@@ -96,3 +96,10 @@ func TestCallingAStageSeveralTimesIsNoWaste(t *testing.T) {
 	plan := w.brain.Status(w.now).Plans[0]
 	w.within("the wasted share of all CPU", plan.WastedCpuHours/plan.CpuHours, 0.16, 0.24)
 }
+
+func TestACapsRefusalsDoNotLowerItsPrice(t *testing.T) {
+	w := newWorld(t, noLevers+"caps: {rows: 200/s}\nplans: {wide: {uses: {store: 1ms}, draws: {rows: 1}, mode: live}}")
+	w.ending = w.endsAs(choose.Capped, 0.5)
+	w.run(20 * time.Second)
+	w.within("draws attempted, over the cap", w.run(5 * time.Second)["rows"]/200, 0.8, 1.15)
+}
