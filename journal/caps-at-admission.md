@@ -12,7 +12,7 @@
 | Move caps from gates to relays altogether | Copies of a job, repeated calls and forwarded calls draw more than the plan declared. Only gates see those. Relays of 0.3 would enforce nothing. |
 | **Slice each cap twice: among relays for declared draws, and among gates for calls** | Chosen. Nothing is counted twice, and each limit holds by itself. |
 
-A relay is one more account in the leader's book, so failover, horizons and turns for small caps apply unchanged. It has 3% of a cap split evenly, where gates have 20%, since often one relay does all the dispatching.
+A relay is one more account in the leader's book, so failover, horizons and turns for small caps apply unchanged. Relays split evenly all of a cap that their demand leaves, and at least 3%. With only the 3%, a relay that took over a cell had almost nothing, and `dispatcher-faults` missed two checks.
 A draw is set aside at admission and counts until a second after the plan returns, because the plan may make it at any time in between. The relay's account also makes a stop wait for plans that no gate sees.
 
 **What it costs.** A plan that draws starts one round trip later. A plan that takes time *t* can use only 1/(1 + *t*) of a cap, with *t* in seconds. Draws are not given back if a gate then refuses the plan, since it may have made them.
@@ -24,6 +24,6 @@ A slice takes about 250 ms to move between relays, so a plan that runs for longe
 
 **Another.** Capped attempts were first counted as refusals. Prices then took the cap for less loaded and sent it more, so it went to whoever came first: `tight-cap` fell from 0.77 to 0.58.
 
-**A relay's death idles its slice** until its lease has run out, about 7 s in all. With one cell that is nearly the whole cap. Gates' slices had no such gap.
+**A relay's death idles its slice** until its lease has run out, about 7 s in all. With one cell and a cap that binds, that is nearly the whole cap. Gates' slices had no such gap.
 
 **Tests.** `TestACapBindsAPlanThatCallsNoGate`, `TestRelaysTogetherAdmitNoMoreThanACapThroughRandomFaults`, `TestAStopWaitsForPlansThatNoGateSees`.

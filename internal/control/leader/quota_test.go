@@ -77,3 +77,20 @@ func TestARelayAdmitsPlansUnderALeaderThatSlicesNothingForIt(t *testing.T) {
 		t.Errorf("got %v", verdict)
 	}
 }
+
+func TestARelayThatStandsByHasItsPartOfACapThatDoesNotBind(t *testing.T) {
+	seeds(t, 1, func(f *fleet, fail func(string, ...any)) {
+		busy := f.relays[0]
+		f.every(&busy.process, 50*time.Millisecond, func() {
+			if f.admits(busy) {
+				busy.Quota().End(f.clock(&busy.process), onePlan)
+			}
+		})
+		f.run(15*time.Second, nil)
+		for i := range 20 {
+			if !f.admits(f.relays[1]) {
+				fail("it admits only %d plans", i)
+			}
+		}
+	})
+}

@@ -12,8 +12,9 @@ const (
 	// evenPart of a cap is split equally among the gates that may draw on it, so
 	// that one with no recent demand can start. The rest follows demand.
 	evenPart = 0.2
-	// relaysEvenPart is smaller, since often one relay dispatches for all clients while the others stand by.
-	relaysEvenPart = 0.03
+	// Often one relay dispatches for all clients, while the others stand by to take over. So relays split evenly
+	// all of a cap that leaves each relaysRoom times its demand, and at least relaysEvenPart.
+	relaysEvenPart, relaysRoom = 0.03, 1.5
 	// movingPart of what gates could use of a cap may be on its way between them, and so of use to none. Larger shifts go in steps.
 	movingPart = 0.25
 	// claimLife is how long a gate that has stopped claiming keeps its weight.
@@ -92,7 +93,7 @@ type entry struct {
 // tally is one cap. Sums over gates are adjusted as accounts change.
 type tally struct {
 	total   float64
-	even    float64 // the part that does not follow demand
+	relays  bool    // it is sliced among relays, and not gates
 	counted float64 // the most that gates may be using
 	assured float64 // the least that they hold
 	wanted  float64
@@ -133,7 +134,7 @@ func (b *Book) Confirm(started mono.Time, caps map[string]float64) {
 	}
 	b.caps, b.relaysCaps = make(map[string]*tally, len(caps)), make(map[string]*tally, len(caps))
 	for name, total := range caps {
-		b.caps[name], b.relaysCaps[name] = &tally{total: total, even: evenPart}, &tally{total: total, even: relaysEvenPart}
+		b.caps[name], b.relaysCaps[name] = &tally{total: total}, &tally{total: total, relays: true}
 	}
 	// In order, so that the sums round the same way in every simulated run.
 	live := map[bool][]*account{} // by Claim.Relay
@@ -237,7 +238,11 @@ func (t *tally) fair(want, gates, wanted float64) float64 {
 	if wanted <= t.total*1e-9 {
 		return t.total * even
 	}
-	return t.total * (t.even*even + (1-t.even)*want/wanted)
+	part := evenPart
+	if t.relays && gates > 1 {
+		part = min(max((1-relaysRoom*wanted/t.total)/(1-even), relaysEvenPart), 1)
+	}
+	return t.total * (part*even + (1-part)*want/wanted)
 }
 
 // holds bounds the gate's slice of a cap, whichever of its open grants is in force.
