@@ -45,6 +45,8 @@ A store a third of baseline's time away got no work without the last rule, and 5
 
 The aims were 0.45 and twice the best safe cap. The window has 1.6 times its harvest, and 2.6 times its value from the deep plan. The median is what binds: the store is left four fifths of its spare time.
 
+Every promise also held in one pair each at 500 and 3,000 hosts. Harvest was 0.314 and 0.316, and p99 at most 1.041 times the control's.
+
 ## On real processes
 
 **`wide-store` broke the latency promise in its one pair on 32 quiet cores**, before the last changes to prices and growth. In the second after the neighbor began, p99 was 1.235 times the control's. Harvest was 0.282. Three pairs on four shared cores kept the other promises, and could not judge latency.
@@ -68,4 +70,4 @@ The second run had quiet cores, with three or four runs at once. Each entry is p
 
 **Only 9 of Ebb's 16 pairs kept p99 within 10%, so the promise is not shown on real Redis.** Neither fixed rate was ever safe, and Ebb did at least 85% of the lower one.
 The cause of the breaks is not established. In runs marked (s) the front end stalled for 24 ms or more, as it did in every control with a neighbor. A pair's halves ran on different cores, which differed in speed:
-in the worst pair Ebb served no plans, and its shard was 94% busy against the control's 80%. The benchmark should run both halves on the same cores, and open its connections beforehand. Shares of 15% and 50% were not run again.
+in the worst pair Ebb served no plans, and its shard was 94% busy against the control's 80%. The benchmark has since been changed to run both halves on the same cores, and to open its connections beforehand. That version has not been run on quiet cores. Shares of 15% and 50% were not run again.

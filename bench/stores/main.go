@@ -114,19 +114,20 @@ func (o *options) compare() error {
 		lanes <- lane
 	}
 	var all errgroup.Group
-	for _, long := range []bool{true, false} {
-		for i, r := range runs {
-			if (r.Design == "ebb") != long {
-				continue
-			}
-			r.Keys, r.Other = keys, time.Duration(float64(read)*(100/r.Share-1))
-			lane := <-lanes
-			all.Go(func() (err error) {
-				results[i], err = o.start(r, lane)
-				lanes <- lane
-				return err
-			})
+	for first, r := range runs {
+		if r.Design != "0" {
+			continue
 		}
+		lane := <-lanes // A case's runs share their cores, since cores differ in speed.
+		all.Go(func() (err error) {
+			for i := first; err == nil && i < len(runs) && (i == first || runs[i].Design != "0"); i++ {
+				r := runs[i]
+				r.Keys, r.Other = keys, time.Duration(float64(read)*(100/r.Share-1))
+				results[i], err = o.start(r, lane)
+			}
+			lanes <- lane
+			return err
+		})
 	}
 	if err := all.Wait(); err != nil {
 		return err
