@@ -25,6 +25,9 @@ func (v *validator) zones() {
 	if !v.written.has("fleet.zones") || !v.check(len(f.Zones) > 0 && len(f.Zones) <= maxZones, "fleet.zones", "must have 1 to %d zones", maxZones) {
 		return
 	}
+	for _, name := range v.written.keys["fleet.zones"] {
+		v.check(v.ZoneIndex(name) >= 0, "fleet.zones."+name, "YAML reads this name as something else; put it in quotes")
+	}
 	var replicas, load float64
 	for i := range f.Zones {
 		z := &f.Zones[i]

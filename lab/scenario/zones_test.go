@@ -56,6 +56,7 @@ func TestBadFleetsAreRefusedByName(t *testing.T) {
 	for fields, want := range map[string]string{
 		"fleet: {zones: {a: {lod: 1}}}":                                    "fleet.zones.a.lod: unknown field",
 		"fleet: {zones: {a: {replicas: 0}}}":                               "fleet.zones: replicas",
+		"fleet: {zones: {01: {replicas: 3}}}":                              "fleet.zones.01: YAML",
 		"fleet: {zones: {}}":                                               "fleet.zones:",
 		"fleet: {zones: {a: {}, b: {}}}":                                   "service.shards: 25 hosts leave zone a",
 		"fleet: {hosts: 100}\nservice: {shards: 8}":                        "service.shards: 100 hosts leave cell 0",
