@@ -26,3 +26,20 @@ stage went to the request's own shard, which flatters it. It takes no features. 
 
 No control has a failure or a timeout, but for the requests inside the front ends of a lost zone: 31 in `zone-loss` and 519 in `full-size-day`.
 The `--null` run passes for the other eight, and for `full-size-day` at 150 hosts. That shows little, since a simulated null run's halves are identical.
+
+## With the governor, zones and stores
+
+The code of 8c63996.
+
+| Scenario | Target | 0.3 | Harvest | Verdict | Notes |
+|---|---|---|---|---|---|
+| `ordinary-day` | 0.65 | 0.081 | 0.613 | inconclusive | Both checks are met. One second has 1.01% over the limit. |
+| `zone-loss` | 0.60 | 0.626 | 0.596 | inconclusive | No bytes leave their zone before the loss. Harvest is only 0.42 while the zone is down. |
+| `lopsided-replicas` | 0.60 | 0.476 | 0.455 | pass | |
+| `wide-store` | 0.45 | 0.223 | 0.383 | inconclusive | Three pairs pass, at 0.401. |
+| `hidden-store` | 0.55 | 0.236 | 0.616 | latency broken | Both checks are met: no failures, and 8 broken windows. |
+| `real-models` | 0.55 | 0.374 | 0.377 | pass | |
+| `no-hints` | 0.60 | 0.505 | 0.506 | pass | Ebb takes no features yet. |
+| `full-size-day --hosts 300` | 0.60 | not run | 0.593 | latency broken | Zone c has 1.3% over the limit from 95 to 100 s, at a load of 1.24 after zone b's loss. |
+
+`big-hosts`, and `full-size-day` at its own size, are not scored here. The first costs several times what it did, since each part of a plan now calls every shard.
