@@ -17,7 +17,10 @@ Probes and warm-up calls take slots in the same way, and so does extra work in a
 
 - A call that has waited ends later than it would have, and can displace the next in turn. So it counts like extra work, and no extra call starts until it is over.
 - Servers often answer first and free the slot afterwards. An extra call keeps its slot for 2 ms after its answer.
-- Holding one HTTP/2 stream holds its connection, including the bodies of earlier calls. With a hung extra call nothing would move, so after a second the proxy stops counting the calls that it waited for.
+- With a hung extra call nothing would move, so after a second the proxy stops counting the calls that it waited for.
+- Holding one HTTP/2 stream at first held its whole connection. A tester showed that this deadlocks: the call waits for earlier ones whose bodies are behind it. Before a server with an ordinary queue, 156 of 240 calls of 600 KB missed a deadline of 800 ms.
+  Now the proxy reads on, lets earlier calls' frames overtake, and counts the calls behind the held one. Held data uses up the shared flow-control window, so the hold ends if that runs low while an earlier request is unfinished. Ending it at a fixed 16 KiB got 1 of 60 calls refused by grpcio, whose window is far larger.
+  Never holding beside an unfinished request would be simpler, but grpc-go sends a burst's headers before its bodies, so no burst would be protected.
 
 **On real servers**, with 8 callers of baseline, one run each, while refused calls were still sent again:
 

@@ -84,7 +84,7 @@ func (c *Call) turn() <-chan struct{} {
 	return c.letIn
 }
 
-// Wait returns once the call may go to the server, or ctx has ended.
+// Wait returns once the call may go to the server, or ctx has ended. From then on it counts as being in the server.
 func (c *Call) Wait(ctx context.Context) {
 	turn := c.turn()
 	if turn == nil {
@@ -97,6 +97,11 @@ func (c *Call) Wait(ctx context.Context) {
 	select {
 	case <-turn:
 	case <-ctx.Done():
+		s.change(func() {
+			if c.state == waiting {
+				c.enterLocked(delayed)
+			}
+		})
 	case <-time.After(patience): // The server may well have more room than was declared, so calls that hang must not keep baseline out.
 		s.change(func() {
 			if c.state == waiting {

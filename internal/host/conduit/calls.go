@@ -27,6 +27,8 @@ type calls struct {
 	protocol atomic.Pointer[protocol]
 	// http1 says that the backend may take what the caller sends for HTTP/1, whether or not it can be read.
 	http1 atomic.Bool
+	// credit is what an HTTP/2 server has added to the connection's window, less the data that it has been sent.
+	credit atomic.Int64
 
 	mu sync.Mutex
 	// open is by stream in HTTP/2. HTTP/1's requests are numbered from 1.
@@ -38,6 +40,8 @@ type call struct {
 	*busy.Call
 	method method
 	slot   *admission.Call
+	// sent is whether an HTTP/2 caller has ended its side of the stream.
+	sent bool
 }
 
 // finish ends a call whose answer is whole.
@@ -100,7 +104,7 @@ func (c *calls) beginLocked(id uint32, m method) call {
 			c.open = map[uint32]call{}
 		}
 		slot := c.slots.Baseline()
-		c.open[id] = call{c.counter.BeginThen(slot.End), m, slot}
+		c.open[id] = call{Call: c.counter.BeginThen(slot.End), method: m, slot: slot}
 	}
 	return c.getLocked(id)
 }
@@ -125,6 +129,29 @@ func (c *calls) take(id uint32) call {
 	defer c.mu.Unlock()
 	defer delete(c.open, id)
 	return c.getLocked(id)
+}
+
+// markSent is get for a call whose caller will send no more.
+func (c *calls) markSent(id uint32) call {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if k, ok := c.open[id]; ok {
+		k.sent = true
+		c.open[id] = k
+	}
+	return c.getLocked(id)
+}
+
+// isSendingBelow reports whether the caller may have more to send for a call with a lesser id.
+func (c *calls) isSendingBelow(id uint32) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for other, k := range c.open {
+		if other < id && !k.sent {
+			return true
+		}
+	}
+	return false
 }
 
 // dropAbove drops the calls with greater ids.

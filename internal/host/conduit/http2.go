@@ -64,20 +64,28 @@ func (c *calls) http2Requests(t *tap) (err error) {
 		if f.Type == http2.FrameHeaders {
 			if f.StreamID > newest {
 				newest = f.StreamID
-				c.awaitSlot(t, c.begin(newest, ordinary))
+				c.holdStream(t, newest)
 			}
 			err = headers.pass(t, f)
 		} else {
 			err = skipFrame(t, f, c.get(f.StreamID).Asked)
 		}
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case f.Type == http2.FrameRSTStream:
-			c.take(f.StreamID).Abandon()
-		case endsStream(f):
-			c.get(f.StreamID).AskedAll()
 		}
+		c.passed(f)
+	}
+}
+
+// passed notes a frame of the caller's.
+func (c *calls) passed(f http2.FrameHeader) {
+	if f.Type == http2.FrameData {
+		c.credit.Add(-int64(f.Length))
+	}
+	if f.Type == http2.FrameRSTStream {
+		c.take(f.StreamID).Abandon()
+	} else if endsStream(f) {
+		c.markSent(f.StreamID).AskedAll()
 	}
 }
 
@@ -90,12 +98,16 @@ func (c *calls) http2Responses(t *tap) error {
 		if c.protocol.Load() == &opaque {
 			return errUnreadable
 		}
-		if f.Type == http2.FrameGoAway && f.Length >= 4 {
+		if (f.Type == http2.FrameGoAway || f.Type == http2.FrameWindowUpdate && f.StreamID == 0) && f.Length >= 4 {
 			b, err := t.peek(frameHeaderSize + 4)
 			if err != nil {
 				return err
 			}
-			c.dropAbove(binary.BigEndian.Uint32(b[frameHeaderSize:]) & streamIDMask)
+			if n := binary.BigEndian.Uint32(b[frameHeaderSize:]) & streamIDMask; f.Type == http2.FrameGoAway {
+				c.dropAbove(n)
+			} else {
+				c.credit.Add(int64(n))
+			}
 		}
 		if c.slots != nil && refusals.ends(t, f) {
 			c.get(f.StreamID).slot.Refused()

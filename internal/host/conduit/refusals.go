@@ -14,7 +14,7 @@ func isRefusal(status int) bool {
 	return status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable
 }
 
-// awaitSlot holds back a call that starts at the parser's place, while extra work has its slot.
+// awaitSlot holds back the HTTP/1 call that starts at the parser's place, while extra work has its slot.
 func (c *calls) awaitSlot(t *tap, k call) {
 	if k.slot.MustWait() {
 		k.Asked()
