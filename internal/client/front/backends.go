@@ -49,7 +49,8 @@ type backendConn struct {
 	*end
 	in     *bufio.Reader
 	reused bool
-	used   time.Time
+	// used is when its last answer ended, and from expires on the backend may be closing it.
+	used, expires time.Time
 	// owner is the one caller that has used it, or nil if several have.
 	owner *claim
 }
@@ -224,7 +225,7 @@ func (b *backends) popLocked(w *waiter) *backendConn {
 
 // closeIfSpentLocked closes an idle connection on which anything has come, since that would pass for the next answer.
 func (b *backends) closeIfSpentLocked(conn *backendConn) bool {
-	spent := conn.in.Buffered() > 0 || !conn.isSilent()
+	spent := conn.in.Buffered() > 0 || !conduit.IsSilent(conn.Conn)
 	if spent {
 		b.closeLocked(conn)
 	}

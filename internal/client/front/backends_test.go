@@ -189,6 +189,20 @@ func TestARequestWithSideEffectsTakesNoConnectionThatAnotherCallerHasUsed(t *tes
 	second.send(order).wantKept(t, "3")
 }
 
+func TestARequestWithSideEffectsHeedsTheBackendsKeepAliveTimeout(t *testing.T) {
+	for hint, want := range map[string]string{"timeout=1": "2", "max=9, Timeout=1": "2", "timeout=600, max=1": "1", "timeout=soon": "1"} {
+		t.Run(hint, func(t *testing.T) {
+			t.Parallel()
+			f, addr := startFront(t, numbering(t, "Keep-Alive: "+hint+"\r\n"), ebbtest.Baseline(t))
+			w := caller(t, addr)
+			w.send(order).wantKept(t, "1")
+			awaitPool(t, f, 1, 0)
+			time.Sleep(time.Second - safeIdle)
+			w.send(order).wantKept(t, want)
+		})
+	}
+}
+
 func TestHoldsKeepNoWorkerThatTheirCallersWouldHaveFreed(t *testing.T) {
 	l, server := listen(), &http.Server{Handler: http.HandlerFunc(light)}
 	go func() { _ = server.Serve(netutil.LimitListener(l, 1)) }()

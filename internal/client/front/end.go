@@ -51,12 +51,3 @@ func (e *end) passLast(err error) {
 }
 
 func isClean(err error) bool { return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) }
-
-// isSilent reports whether a TCP connection is open, and has nothing to read. If it had, it is of no more use.
-func (e *end) isSilent() (silent bool) {
-	raw, err := e.Conn.(syscall.Conn).SyscallConn()
-	return err == nil && raw.Control(func(fd uintptr) {
-		_, err := syscall.Read(int(fd), make([]byte, 1))
-		silent = errors.Is(err, syscall.EAGAIN)
-	}) == nil && silent
-}

@@ -3,8 +3,11 @@ package front
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"math"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 )
@@ -128,9 +131,9 @@ func (x *exchange) ask(ctx context.Context) error {
 }
 
 // isAsSafeAsDirect reports whether the backend has no more reason to close conn than one that came straight from the caller.
-// It has carried no other caller's request, and has been idle about as long as the caller's.
+// It has carried no other caller's request, has been idle about as long as the caller's, and has not expired.
 func (x *exchange) isAsSafeAsDirect(conn *backendConn) bool {
-	return conn.owner == &x.claim && x.answered.Sub(conn.used) < safeIdle
+	return conn.owner == &x.claim && x.answered.Sub(conn.used) < safeIdle && time.Now().Before(conn.expires)
 }
 
 // try sends the request on one connection, and waits for the answer's first byte.
@@ -176,12 +179,20 @@ func (x *exchange) giveBack(ending error) {
 		x.backends.discard(backend)
 		return
 	}
-	// Some servers close after a refusal without saying so. Only a repeatable request should find that out.
-	if backend.used = time.Now(); x.response.StatusCode >= http.StatusMultipleChoices {
-		backend.used = time.Time{}
-	}
+	backend.used, backend.expires = time.Now(), time.Now().Add(keptFor(x.response)-safeIdle)
 	_ = backend.SetWriteDeadline(time.Time{})
 	x.backends.put(backend)
+}
+
+// keptFor is how long the backend is expected to keep a connection after resp. Some close after a refusal without saying so.
+func keptFor(resp *http.Response) time.Duration {
+	if resp.StatusCode >= http.StatusMultipleChoices {
+		return 0
+	}
+	seconds := uint32(math.MaxUint32) // unless it says
+	_, timeout, _ := strings.Cut(strings.ToLower(resp.Header.Get("Keep-Alive")), "timeout=")
+	_, _ = fmt.Sscanf(timeout, "%d", &seconds)
+	return time.Duration(seconds) * time.Second
 }
 
 func isClosed(c <-chan struct{}) bool {

@@ -1,6 +1,10 @@
 package conduit
 
-import "net"
+import (
+	"errors"
+	"net"
+	"syscall"
+)
 
 // Release closes a connection whose exchange is over, without keeping its port in TIME_WAIT, where one
 // connection for each call would use up the ports. The peer reads a clean end, since that comes before the reset.
@@ -10,4 +14,13 @@ func Release(c net.Conn) error {
 		_ = tcp.SetLinger(0)
 	}
 	return c.Close()
+}
+
+// IsSilent reports whether a TCP connection is open, and has nothing to read. If it had, it is of no more use.
+func IsSilent(c net.Conn) (silent bool) {
+	raw, err := c.(syscall.Conn).SyscallConn()
+	return err == nil && raw.Control(func(fd uintptr) {
+		_, err := syscall.Read(int(fd), make([]byte, 1))
+		silent = errors.Is(err, syscall.EAGAIN)
+	}) == nil && silent
 }
