@@ -22,6 +22,7 @@ import (
 	"github.com/lanternfeed/ebb/gate"
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/internal/value/token"
 )
 
 // A reply may leave suiteGrace after suiteCutoff, for a busy machine's sake. A client that waited for a frozen agent would take far longer.
@@ -252,4 +253,19 @@ func TestEveryClientConforms(t *testing.T) {
 	spawnEbb(t, serverArgs...)
 	s.allCome("the controller's return", "enhanced")
 	s.awaitRecords()
+	s.postForeignToken(agentAddr)
+}
+
+// postForeignToken checks that the agent passes the ledger's refusal on, and does not hold the batch until its timeout of 10 s.
+func (s *suite) postForeignToken(agent string) {
+	foreign := token.NewSigner([]byte("the key of some other cluster...")).Issue(token.Assignment{Issued: time.Now().Unix(), SampleRate: 1}, "u")
+	batch := fmt.Sprintf(`{"outcomes": [{"token": %q, "outcome": 1}]}`, foreign)
+	reply, err := (&http.Client{Timeout: 8 * time.Second}).Post("http://"+agent+"/v1/outcomes", "application/json", strings.NewReader(batch))
+	if err != nil {
+		s.Fatal(err)
+	}
+	defer reply.Body.Close()
+	if body := string(must(io.ReadAll(reply.Body))); !strings.Contains(body, token.ErrForeign.Error()) {
+		s.Errorf("a foreign token gets %s", body)
+	}
 }

@@ -4,8 +4,10 @@ import multiprocessing
 import subprocess
 import sys
 import threading
+import time
 
 import pytest
+from conftest import PATIENCE
 
 from ebb import Outcomes, outcomes
 
@@ -15,6 +17,10 @@ class Handler(http.server.BaseHTTPRequestHandler):
         batch = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["outcomes"]
         self.server.tokens += [outcome["token"] for outcome in batch]
         status, body = self.server.answers.pop(0) if self.server.answers else (200, {"refused": []})
+        foreign = [i for i, outcome in enumerate(batch) if outcome["token"] in self.server.foreign]
+        if foreign:
+            status = 503 if len(foreign) == len(batch) else 200
+            body = {"refused": [{"index": i, "error": "foreign", "retry": True} for i in foreign]}
         self.send_response(status)
         self.end_headers()
         self.wfile.write(json.dumps(body).encode())
@@ -28,6 +34,7 @@ def ledger(monkeypatch):
     monkeypatch.setattr(outcomes, "_RETRY", 0.001)
     with http.server.HTTPServer(("127.0.0.1", 0), Handler) as server:
         server.url, server.tokens, server.answers = f"http://127.0.0.1:{server.server_port}", [], []
+        server.foreign = set()
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         yield server
         server.shutdown()
@@ -64,3 +71,15 @@ def test_close_reports_an_outcome_that_was_dropped(ledger, monkeypatch):
     recorder = Outcomes(ledger.url)
     recorder.record("t", 1)
     assert not recorder.close()
+
+
+def test_foreign_tokens_hold_up_no_others(ledger):
+    ledger.foreign.add("foreign")
+    recorder, give_up = Outcomes(ledger.url), time.monotonic() + PATIENCE
+    for token in ["foreign"] * 2 * outcomes.BATCH + ["own"]:
+        recorder.record(token, 1)
+    while not recorder.acknowledged and time.monotonic() < give_up:
+        time.sleep(0.01)
+    acknowledged = recorder.acknowledged
+    ledger.foreign.clear()
+    assert recorder.close() and acknowledged == 1

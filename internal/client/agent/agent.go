@@ -35,16 +35,17 @@ type Agent struct {
 	sessions atomic.Int64
 	scopes   sync.Map // of *scope, by id
 	patience patience
+	recorder recorder
 }
 
 // New returns an Agent whose decisions are the client's.
 func New(client *ebb.Client, log *slog.Logger) *Agent {
-	a := &Agent{client: client, log: log}
+	a := &Agent{client: client, log: log, recorder: recorder{record: client.Record}}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /v1/session", a.serveSession)
 	mux.HandleFunc(callsPath+"{scope}/{stage}/", a.serveCall)
-	mux.Handle("/v1/outcomes", ledgerclient.OutcomeHandler(recorder{client}))
+	mux.Handle("/v1/outcomes", ledgerclient.OutcomeHandler(&a.recorder))
 	a.handler = http.NewCrossOriginProtection().Handler(mux)
 	return a
 }

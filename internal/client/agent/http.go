@@ -2,19 +2,13 @@ package agent
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
 	"strconv"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbhttp"
-	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
-	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // callsPath is followed by a scope, a stage, and the path that the stage's server is asked.
@@ -43,34 +37,4 @@ func (a *Agent) serveCall(w http.ResponseWriter, r *http.Request) {
 		},
 	}
 	proxy.ServeHTTP(w, r.WithContext(ctx))
-}
-
-// recorder takes batches of outcomes to the ledger through the client's relay. It cannot tell a duplicate from a first record.
-type recorder struct{ client *ebb.Client }
-
-func (r recorder) Append(ctx context.Context, entries []*pb.LedgerEntry) ([]pb.EntryStatus, error) {
-	statuses := make([]pb.EntryStatus, len(entries))
-	var records errgroup.Group
-	for i, e := range entries {
-		records.Go(func() (err error) {
-			if statuses[i] = pb.EntryStatus_ENTRY_STATUS_MALFORMED; e.GetToken() != "" {
-				statuses[i], err = statusOf(r.client.Record(ctx, e.GetToken(), e.GetOutcome()))
-			}
-			return err
-		})
-	}
-	return statuses, records.Wait()
-}
-
-// statusOf undoes ledgerclient.Refusal. Any other error is one after which the batch should be sent again.
-func statusOf(err error) (pb.EntryStatus, error) {
-	if err == nil {
-		return pb.EntryStatus_ENTRY_STATUS_RECORDED, nil
-	}
-	for number := range pb.EntryStatus_name {
-		if errors.Is(err, ledgerclient.Refusal(pb.EntryStatus(number))) {
-			return pb.EntryStatus(number), nil
-		}
-	}
-	return 0, err
 }

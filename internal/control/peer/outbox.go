@@ -49,6 +49,14 @@ func (c *Client) Record(ctx context.Context, tok string, outcome float64) error 
 	return err
 }
 
+type returnForeignKey struct{}
+
+// ReturnForeign returns a context with which Record ends with token.ErrForeign as soon as the ledger says so.
+// It is for a caller that passes each answer on to a sender that tries again itself.
+func ReturnForeign(ctx context.Context) context.Context {
+	return context.WithValue(ctx, returnForeignKey{}, true)
+}
+
 // outbox holds the records that the ledger has yet to acknowledge.
 type outbox struct {
 	assigned assignments // not guarded by mu
@@ -74,6 +82,8 @@ type call struct {
 	id    uint64
 	entry *ebbv1.LedgerEntry
 	wake  wait.Signal
+
+	returnForeign bool
 
 	// Guarded by the outbox's mu.
 	made    time.Time
@@ -107,7 +117,7 @@ func (o *outbox) close(why error) {
 }
 
 func (o *outbox) record(ctx context.Context, entry *ebbv1.LedgerEntry) error {
-	c := &call{entry: entry, wake: wait.NewSignal(), retries: retries}
+	c := &call{entry: entry, wake: wait.NewSignal(), retries: retries, returnForeign: ctx.Value(returnForeignKey{}) != nil}
 	leaving, err := o.add(ctx, c)
 	if err != nil {
 		return err
@@ -172,7 +182,10 @@ func (o *outbox) results(r *ebbv1.RecordResults) {
 // settle returns the bytes of the tokens that have their last answer.
 func (o *outbox) settle(r *ebbv1.RecordResults) (room int, behind bool) {
 	var failure error
-	if r.GetError() != "" || len(r.GetStatuses()) != len(r.GetIds()) {
+	foreign := r.GetError() == token.ErrForeign.Error() // A relay sends this one status as its text.
+	if foreign {
+		failure = fmt.Errorf("the relay says: %w", token.ErrForeign)
+	} else if r.GetError() != "" || len(r.GetStatuses()) != len(r.GetIds()) {
 		failure = fmt.Errorf("the relay says: %s", r.GetError())
 	}
 	o.mu.Lock()
@@ -186,7 +199,7 @@ func (o *outbox) settle(r *ebbv1.RecordResults) (room int, behind bool) {
 			}
 			continue
 		}
-		c.news = news{err: failure, final: r.GetFinal()}
+		c.news = news{err: failure, final: r.GetFinal() || foreign && c.returnForeign}
 		if failure == nil {
 			c.news = news{err: ledgerclient.Refusal(r.GetStatuses()[i]), final: true}
 		}

@@ -3,6 +3,7 @@ package peer
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net"
 	"strings"
 	"sync"
@@ -296,4 +297,21 @@ func TestCallsThatGiveUpBesideAHealthyLedgerPaceNoLaterOne(t *testing.T) {
 			time.Sleep(paceEvery)
 		})
 	}
+}
+
+func TestAForeignTokenEndsOnlyACallThatAskedForThat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := &outbox{}
+		o.init()
+		defer o.close(ErrClosed)
+		errs := make(chan error, 2)
+		for _, ctx := range []context.Context{t.Context(), ReturnForeign(t.Context())} {
+			go func() { errs <- o.record(ctx, &ebbv1.LedgerEntry{}) }()
+		}
+		synctest.Wait()
+		o.results(&ebbv1.RecordResults{Ids: []uint64{1, 2}, Error: token.ErrForeign.Error()})
+		if time.Sleep(time.Second); len(errs) != 1 || !errors.Is(<-errs, token.ErrForeign) {
+			t.Error("want one call ended, with ErrForeign")
+		}
+	})
 }

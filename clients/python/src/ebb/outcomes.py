@@ -1,7 +1,6 @@
 """Sends outcomes to Ebb's ledger in batches, off the request path. This file also works by itself."""
 
 import http.client
-import itertools
 import json
 import logging
 import math
@@ -28,6 +27,29 @@ class _Outcome(TypedDict):
     outcome: float
 
 
+class _Queue:
+    """The outcomes that await the ledger. One that is to be sent again never holds up a new one."""
+
+    def __init__(self) -> None:
+        self.new: deque[_Outcome] = deque()
+        self._again: deque[tuple[float, _Outcome]] = deque()  # each with the time when it is due
+        self._batch: list[_Outcome] = []  # on its way
+
+    def __len__(self) -> int:
+        return len(self.new) + len(self._again) + len(self._batch)
+
+    def take(self, now: float) -> list[_Outcome]:
+        while self.new and len(self._batch) < BATCH:
+            self._batch.append(self.new.popleft())
+        while self._again and self._again[0][0] <= now and len(self._batch) < BATCH:
+            self._batch.append(self._again.popleft()[1])
+        return self._batch
+
+    def settle(self, again: list[_Outcome], due: float) -> None:
+        self._batch = []
+        self._again.extend((due, outcome) for outcome in again)
+
+
 class Outcomes:
     """An outcome is safe only once the ledger has acknowledged it. Until then it is in this process's memory.
 
@@ -49,7 +71,7 @@ class Outcomes:
 
     def _reset(self) -> None:
         self.acknowledged = self.refused = self.dropped = 0
-        self._waiting: deque[_Outcome] = deque()  # with the batch that is on its way
+        self._waiting = _Queue()
         self._changed = threading.Condition()
         self._sending = False
 
@@ -67,7 +89,7 @@ class Outcomes:
                     log.error("ebb: dropping outcomes, since %d await the ledger", MOST_WAITING)
                 self.dropped += 1
                 return
-            self._waiting.append({"token": token, "outcome": float(outcome)})
+            self._waiting.new.append({"token": token, "outcome": float(outcome)})
             if self._sending:
                 return
             self._sending = True
@@ -90,25 +112,22 @@ class Outcomes:
         while True:
             time.sleep(pause)
             with self._changed:
-                batch = list(itertools.islice(self._waiting, BATCH))
-            again = self._send(batch)
+                batch = self._waiting.take(time.monotonic())
+            again = self._send(batch) if batch else []
             if not threading.main_thread().is_alive():
                 give_up = min(give_up, time.monotonic() + _AFTER_EXIT)
             with self._changed:
-                if again is not None:
-                    for _ in batch:
-                        self._waiting.popleft()
-                    self._waiting.extend(again)
+                self._waiting.settle(again, time.monotonic() + _RETRY)
                 if not self._waiting or time.monotonic() > give_up:
                     if self._waiting:
                         log.error("ebb: ending with %d outcomes that the ledger has not taken", len(self._waiting))
                     self._sending = False
                     self._changed.notify_all()
                     return
-                pause = _RETRY if again != [] else _GATHER if len(self._waiting) < BATCH else 0.0
+            pause = _RETRY if again and len(again) == len(batch) else _GATHER if len(batch) < BATCH else 0.0
 
-    def _send(self, batch: list[_Outcome]) -> list[_Outcome] | None:
-        """Returns the outcomes to send again, or None for all of them. That is safe: an outcome counts once."""
+    def _send(self, batch: list[_Outcome]) -> list[_Outcome]:
+        """Returns the outcomes to send again. That is safe: an outcome counts once."""
         try:
             refusals = json.loads(self._post(json.dumps({"outcomes": batch}).encode()))["refused"]
             again = [batch[refusal["index"]] for refusal in refusals if refusal.get("retry")]
@@ -116,7 +135,7 @@ class Outcomes:
                 log.error("ebb: the ledger refused %d outcomes: %s", len(refusals), refusals[0]["error"])
         except (OSError, http.client.HTTPException, ValueError, LookupError, TypeError) as error:
             log.warning("ebb: the ledger has not taken %d outcomes: %r", len(batch), error)
-            return None
+            return batch
         self.acknowledged += len(batch) - len(refusals)
         self.refused += len(refusals) - len(again)
         return again
