@@ -22,13 +22,13 @@ func (f *Front) Drain(ctx context.Context, quiet time.Duration) {
 		f.fitLull()
 	}
 	f.drain()
-	f.load.awaitQuiet(ctx, quiet)
+	f.load.AwaitQuiet(ctx, quiet)
 	if ctx.Err() == nil && f.lateHTTP2.Load() > 0 { // HTTP/1 has no way to tell an idle caller.
 		f.makeLastCall()
-		f.load.awaitQuiet(ctx, quiet)
+		f.load.AwaitQuiet(ctx, quiet)
 	}
 	for ctx.Err() == nil && (f.awaited.Load() > 0 || f.delivering()) {
-		f.load.awaitQuiet(ctx, quiet)
+		f.load.AwaitQuiet(ctx, quiet)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"github.com/lanternfeed/ebb/ebbtest"
+	"github.com/lanternfeed/ebb/internal/host/busy"
 )
 
 // startDrain returns once a drain has begun, which lasts until the test ends at most.
@@ -46,14 +47,14 @@ func TestADrainSendsAwayACallerThatCameDuringIt(t *testing.T) {
 
 func TestAQuietDrainSendsAwayAnIdleCallerThatCameDuringIt(t *testing.T) {
 	t.Parallel()
-	var other share // keeps the drain going until the caller has come
+	var other busy.Share // keeps the drain going until the caller has come
 	caller, server := connect(t, nil, http2.ClientPreface, func(f *Front) {
-		other.of = &f.load
-		other.add(1)
+		other.Of = &f.load
+		other.Add(1)
 		startDrain(t, f, time.Hour, time.Millisecond)
 	}).greet(t)
 	caller.ask(server, 1, "/other")
-	other.close()
+	other.Close()
 	server.headers(1, true, ":status", "200")
 	caller.until("GOAWAY 0")
 }

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lanternfeed/ebb"
+	"github.com/lanternfeed/ebb/internal/host/busy"
 	"github.com/lanternfeed/ebb/internal/host/conduit"
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	"github.com/lanternfeed/ebb/transport"
@@ -53,7 +54,7 @@ type Front struct {
 	makeLastCall context.CancelFunc
 	drainEnd     atomic.Pointer[time.Time] // nil until a drain has a limit
 	lateHTTP2    atomic.Int64              // open HTTP/2 connections that were made during the drain
-	load         load
+	load         busy.Load
 	// lull is how long a busy HTTP/2 caller that should leave is given to become idle.
 	lull atomic.Int64
 	// silentFor is how long an idle one that replies to no ping is given to call again, and awaited counts those.
@@ -106,12 +107,12 @@ type visitor struct {
 	certified context.Context
 	// leave is closed when the caller should reconnect: then, or in a drain.
 	leave  <-chan struct{}
-	inHand share
+	inHand busy.Share
 }
 
 // breakOff closes a connection, with a reset if a clean close could pass for the end of a request or an answer.
 func (v *visitor) breakOff(e *end) {
-	conduit.PassEnd(e.Conn, !v.inHand.any())
+	conduit.PassEnd(e.Conn, !v.inHand.Any())
 	e.Close()
 }
 
@@ -156,8 +157,8 @@ func (f *Front) serve(caller net.Conn) {
 		return
 	}
 	conduit.ResetUnlessEnded(caller)
-	v.inHand.of = &f.load
-	defer v.inHand.close()
+	v.inHand.Of = &f.load
+	defer v.inHand.Close()
 	f.visitors.Store(v, nil)
 	defer f.visitors.Delete(v)
 	if string(start) != h2Start {
@@ -176,8 +177,8 @@ func (p *pair) serve(ahead []byte) {
 	p.wanted, p.hangUp = context.WithCancel(context.Background())
 	defer p.hangUp()
 	dialed, err := conduit.DialFor(p.ctx, p.Transport, p.Backend, p.caller.Conn, func() func() {
-		p.inHand.add(1)
-		return func() { p.inHand.add(-1) }
+		p.inHand.Add(1)
+		return func() { p.inHand.Add(-1) }
 	})
 	if err != nil {
 		p.complainOfBackend(err)

@@ -116,7 +116,7 @@ func FuzzAnyBytesEndCleanly(f *testing.F) {
 		if heard, _ := io.ReadAll(caller); !enhance && strings.Contains(string(heard), "heavy:") && !bytes.Contains(answers, []byte("heavy:")) {
 			t.Errorf("a dark plan was served: %q", heard)
 		}
-		front.load.awaitQuiet(t.Context(), 0)
+		front.load.AwaitQuiet(t.Context(), 0)
 	})
 }
 

@@ -50,8 +50,8 @@ func (h *http1) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		h.tunnel(w, r)
 		return
 	}
-	h.inHand.add(1)
-	defer h.inHand.add(-1)
+	h.inHand.Add(1)
+	defer h.inHand.Add(-1)
 	x := &exchange{http1: h, w: w, control: http.NewResponseController(w), call: h.newCall(r.Method, r.Host, r.URL)}
 	_ = x.control.EnableFullDuplex()
 	if x.call != nil {
@@ -72,8 +72,8 @@ func (h *http1) tunnel(w http.ResponseWriter, r *http.Request) {
 	}
 	defer caller.Close()
 	h.conn.beginBody(math.MaxInt64)
-	h.inHand.add(1)
-	defer h.inHand.close()
+	h.inHand.Add(1)
+	defer h.inHand.Close()
 	backend, err := h.backends.dial(h.ctx)
 	if err != nil {
 		h.complainOfBackend(err)
@@ -101,7 +101,7 @@ func (h *http1) tunnel(w http.ResponseWriter, r *http.Request) {
 		err = io.EOF
 	}
 	h.caller.passLast(err)
-	h.inHand.close()
+	h.inHand.Close()
 }
 
 // untilGranted passes on the bytes that a caller sends ahead of an upgrade's answer, since the backend may be waiting for

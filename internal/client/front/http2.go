@@ -233,7 +233,7 @@ func (h *http2Pair) open(b *headerBlock) {
 	}
 	s := &stream{id: b.StreamID, window: h.streamWindow}
 	h.streams[s.id] = s
-	h.inHand.add(1)
+	h.inHand.Add(1)
 	h.carriesGRPC = h.carriesGRPC || isGRPC(field(b.fields, "content-type"))
 	h.makeRoom()
 	target, err := url.ParseRequestURI(field(b.fields, ":path"))
@@ -374,7 +374,7 @@ func (h *http2Pair) finish() {
 			h.changed.Wait()
 		}
 	})
-	h.inHand.close()
+	h.inHand.Close()
 }
 
 func settingsOf(f *http2.SettingsFrame) []http2.Setting {

@@ -248,7 +248,7 @@ func TestASlowCallerGetsAllOfAnAnswerBeforeAResetOrTheEndOfADrain(t *testing.T) 
 			_ = key.(*visitor).caller.Conn.(*net.TCPConn).SetWriteBuffer(4 * size)
 		}
 		_, _ = fmt.Fprintf(w.server, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%*s", size, size, "")
-		w.front.load.awaitQuiet(t.Context(), 0)
+		w.front.load.AwaitQuiet(t.Context(), 0)
 		if drain {
 			limit, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 			if w.front.Drain(limit, 0); limit.Err() == nil {

@@ -240,7 +240,7 @@ func (h *http2Pair) forget(s *stream) {
 		h.overlapped = time.Now()
 	}
 	delete(h.starved, s)
-	h.inHand.add(-1)
+	h.inHand.Add(-1)
 	h.changed.Broadcast()
 	h.sendAway()
 }
