@@ -57,7 +57,7 @@ type Result[T any] struct {
 	// Token names this reply to Client.Record. It is empty if the reply was not sampled.
 	Token string
 	// Version is that of the model which served an enhanced reply, as its hosts state it, or empty if they state none.
-	// If the plan's pools state different versions, they are sorted and joined with "+".
+	// If the plan's pools differ, it names each that states one, as in "features=f3+ranker=v7".
 	Version string
 }
 

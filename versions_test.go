@@ -72,15 +72,15 @@ func TestAReplyComesFromOneVersionDuringARollOut(t *testing.T) {
 	}
 	seen := map[string]bool{}
 	for name, test := range map[string]struct {
-		rounds [][]call // The calls of a round run at once.
-		prefix string
+		rounds         [][]call // The calls of a round run at once.
+		prefix, suffix string
 	}{
 		"parallel calls":           {rounds: [][]call{{direct, direct, direct, direct}, {direct}}},
-		"parallel chains":          {rounds: [][]call{{chained, chained, chained}}, prefix: "f1+"},
-		"forwarded by gates":       {rounds: [][]call{{throughStore, throughStore, throughStore}}, prefix: "f1+"},
+		"parallel chains":          {rounds: [][]call{{chained, chained, chained}}, prefix: "rank=", suffix: "+store=f1"},
+		"forwarded by gates":       {rounds: [][]call{{throughStore, throughStore, throughStore}}, prefix: "rank=", suffix: "+store=f1"},
 		"forwarded by the plan":    {rounds: [][]call{{s.forwardToRank, s.forwardToRank, s.forwardToRank}}},
-		"forwarded after a direct": {rounds: [][]call{{direct}, {throughStore, s.forwardToRank}}, prefix: "f1+"},
-		"direct after a forwarded": {rounds: [][]call{{throughStore}, {direct, direct}}, prefix: "f1+"},
+		"forwarded after a direct": {rounds: [][]call{{direct}, {throughStore, s.forwardToRank}}, prefix: "rank=", suffix: "+store=f1"},
+		"direct after a forwarded": {rounds: [][]call{{throughStore}, {direct, direct}}, prefix: "rank=", suffix: "+store=f1"},
 	} {
 		plan := func(ctx context.Context) (answers string, _ error) {
 			var mu sync.Mutex
@@ -106,7 +106,8 @@ func TestAReplyComesFromOneVersionDuringARollOut(t *testing.T) {
 		for range 40 {
 			res := s.run(t, "a", plan)
 			ranker, named := strings.CutPrefix(res.Version, test.prefix)
-			if seen[ranker] = true; res.Label != ebb.Enhanced || !named || strings.ReplaceAll(res.Value, ranker, "") != "" {
+			ranker, stored := strings.CutSuffix(ranker, test.suffix)
+			if seen[ranker] = true; res.Label != ebb.Enhanced || !named || !stored || strings.ReplaceAll(res.Value, ranker, "") != "" {
 				t.Fatalf("%s: got %+v", name, res)
 			}
 		}

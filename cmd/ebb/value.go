@@ -95,8 +95,12 @@ func (c *valueCmd) Run(ctx context.Context, out *console) error {
 	}
 	report.Uplift, report.Sticky = tally.Plans(), tally.Sticky()
 	if report.Pending = tally.Pending(); report.Pending != nil {
-		report.Notes = append(report.Notes, fmt.Sprintf("About %.0f%% of outcomes, or more, seem to be still on their way: requests since %s have far fewer than earlier ones. "+
-			"The estimates may be wrong until they arrive. Wait, or give --until a time before that.", 100*report.Pending.Share, report.Pending.Since.Format(time.RFC3339)))
+		where := ""
+		if segment := report.Pending.Segment; segment != nil {
+			where = fmt.Sprintf(" in the segment %q", *segment)
+		}
+		report.Notes = append(report.Notes, fmt.Sprintf("About %.0f%% of outcomes%s, or more, seem to be still on their way: requests since %s have far fewer than earlier ones. "+
+			"The estimates may be wrong until they arrive. Wait, or give --until a time before that.", 100*report.Pending.Share, where, report.Pending.Since.Format(time.RFC3339)))
 	}
 	report.noteWithheld()
 	if slices.ContainsFunc(report.Uplift, func(v uplift.PlanValue) bool { return len(v.Served) > 0 && v.Served[0].Version == "" }) {

@@ -135,16 +135,20 @@ func (l *Log) Answered() map[string]string {
 	return l.answered.Map()
 }
 
-// Name is the version that has answered, or "" if no host stated one. Where pools state different ones, it joins them in order with "+".
+// Name is the version that has answered, or "" if no host stated one. Where pools differ, it names
+// each pool that states one, as in "features=f3+ranker=v7", and so claims nothing for the others.
 func (l *Log) Name() string {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if len(l.answered) > 0 && !slices.ContainsFunc(l.answered, func(e entry) bool { return e.version != l.answered[0].version }) {
+		return l.answered[0].version
+	}
 	var stated []string
 	for _, e := range l.answered {
 		if e.version != "" {
-			stated = append(stated, e.version)
+			stated = append(stated, e.pool+"="+e.version)
 		}
 	}
 	slices.Sort(stated)
-	return strings.Join(slices.Compact(stated), "+")
+	return strings.Join(stated, "+")
 }

@@ -110,3 +110,20 @@ func TestRefusalsUnderALimitNameIt(t *testing.T) {
 		t.Errorf("the first cause is %v", first)
 	}
 }
+
+// This test is expected to fail. Clients that fall silent are counted for some seconds more, each as an average one.
+func TestIdleClientsThatLeaveDoNotRaiseTheRate(t *testing.T) {
+	t.Parallel()
+	w := withModels(t, twoModels)
+	w.rate = 300
+	for range 20 * time.Second / worldStep {
+		w.brain.Report(w.now, &pb.Report{Clients: &pb.ClientReport{ClientSeconds: 1}})
+		w.run(worldStep)
+	}
+	w.within("the rate before", w.brain.Status(w.now).RequestsPerS, 270, 330)
+	w.run(8 * time.Second)
+	if rate := w.brain.Status(w.now).RequestsPerS; rate > 330 {
+		t.Skipf("expected to fail: 300 requests/s are stated as %.0f", rate)
+	}
+	t.Error("the bug is gone: make this an ordinary test, and change the documents")
+}

@@ -3,6 +3,7 @@ package uplift
 import (
 	"maps"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 )
@@ -12,6 +13,10 @@ const (
 	// The latest requests lack outcomes if they have under pendingRatio of the earlier ones' share,
 	// by pendingSigmas standard errors, and that is over leastPending of all outcomes.
 	pendingRatio, pendingSigmas, leastPending = 0.8, 4.5, 0.02
+	// The first watchedSegments are also judged alone. They need more evidence, since there are many.
+	watchedSegments, segmentSigmas = 1024, 5.5
+	// A timeline is thinned at maxTimes, to 2 to the power timeBits for each doubling of age.
+	maxTimes, timeBits = 1024, 4
 )
 
 // answered counts the requests of some time, and their outcomes.
@@ -23,31 +28,68 @@ func (a answered) plus(k float64, b answered) answered {
 
 func (a answered) rate() float64 { return a.outcomes / a.requests }
 
+// A timeline counts by time of issue, in units of pendingSeconds.
+type timeline map[int64]answered
+
+// add does nothing to a nil timeline.
+func (l timeline) add(r *Record) {
+	if l == nil {
+		return
+	}
+	at := r.Issued / pendingSeconds
+	if l[at] = l[at].plus(1, answered{indicator(r.First), indicator(r.HasOutcome)}); len(l) < maxTimes {
+		return
+	}
+	times := slices.Sorted(maps.Keys(l))
+	for _, at := range times {
+		coarser := max(bits.Len64(uint64(times[len(times)-1]-at))-1-timeBits, 0)
+		if start := at >> coarser << coarser; start != at {
+			l[start] = l[start].plus(1, l[at])
+			delete(l, at)
+		}
+	}
+}
+
 // Pending is the outcomes that seem to be still on their way.
 type Pending struct {
+	// Segment is set if the lack shows only in some segments. It is the one that lacks most.
+	Segment *string `json:"segment,omitempty"`
 	// The requests from Since on have clearly fewer outcomes than earlier ones.
 	Since time.Time `json:"since"`
 	// Share is how many they lack, of all that the period would have. It is too low if the earlier ones lack some too.
 	Share float64 `json:"share"`
 }
 
-// Pending returns nil if the latest requests have about as many outcomes as the others.
+// Pending returns nil if the latest requests have about as many outcomes as the others, in each segment.
 func (t *Tally) Pending() *Pending {
 	t.notices.settleAll(t.count)
-	times := slices.Sorted(maps.Keys(t.answered))
+	if all := t.answered.pending(pendingSigmas); all != nil {
+		return all
+	}
+	var most *Pending
+	for _, s := range t.segments {
+		if p := s.answered.pending(segmentSigmas); p != nil && (most == nil || p.Share > most.Share) {
+			most, p.Segment = p, &s.name
+		}
+	}
+	return most
+}
+
+func (l timeline) pending(leastSigmas float64) *Pending {
+	times := slices.Sorted(maps.Keys(l))
 	var all, before answered
-	for _, a := range t.answered {
+	for _, a := range l {
 		all = all.plus(1, a)
 	}
 	var pending *Pending
-	clearest := pendingSigmas
+	clearest := leastSigmas
 	for _, at := range times {
 		after := all.plus(-1, before)
 		sigmas := (before.rate() - after.rate()) / math.Sqrt(all.rate()*(1/before.requests+1/after.requests))
 		if share := 1 - all.rate()/before.rate(); sigmas > clearest && after.rate() < pendingRatio*before.rate() && share > leastPending {
-			pending, clearest = &Pending{time.Unix(at*pendingSeconds, 0).UTC(), share}, sigmas
+			pending, clearest = &Pending{Since: time.Unix(at*pendingSeconds, 0).UTC(), Share: share}, sigmas
 		}
-		before = before.plus(1, t.answered[at])
+		before = before.plus(1, l[at])
 	}
 	return pending
 }

@@ -25,7 +25,7 @@ type Tally struct {
 	cells    map[row]*cellTally
 	rollouts map[Cell]rollout
 	spans    map[Cell][]servingSpan // From an earlier Tally; see Split.
-	answered map[int64]answered     // By time of issue, in units of pendingSeconds.
+	answered timeline
 
 	notices             notices
 	outcomes, unnoticed int
@@ -35,9 +35,10 @@ type Tally struct {
 }
 
 type segmentTally struct {
-	name   string // as first spelt
-	curve  curve
-	sticky stickyTally
+	name     string // as first spelt
+	curve    curve
+	sticky   stickyTally
+	answered timeline // nil past watchedSegments
 }
 
 type cellTally struct {
@@ -55,7 +56,7 @@ type cellTally struct {
 func NewTally(missingIsZero bool) *Tally {
 	return &Tally{
 		missingIsZero: missingIsZero, segments: map[string]*segmentTally{}, cells: map[row]*cellTally{},
-		rollouts: map[Cell]rollout{}, spans: map[Cell][]servingSpan{}, answered: map[int64]answered{},
+		rollouts: map[Cell]rollout{}, spans: map[Cell][]servingSpan{}, answered: timeline{},
 		notices: notices{blocks: map[token.ID]*idBlock{}},
 	}
 }
@@ -99,8 +100,11 @@ func (t *Tally) count(record *Record, fair bool) {
 		t.unnoticed++
 		return
 	}
-	at := record.Issued / pendingSeconds
-	t.answered[at] = t.answered[at].plus(1, answered{indicator(record.First), indicator(record.HasOutcome)})
+	if s.answered == nil && len(t.segments) <= watchedSegments {
+		s.answered = timeline{}
+	}
+	t.answered.add(record)
+	s.answered.add(record)
 	r := s.curve.admit(record)
 	n, y := indicator(r.counts(t.missingIsZero)), r.Outcome*indicator(r.HasOutcome)
 	t.moments -= len(s.sticky.moments)

@@ -1,0 +1,27 @@
+package uplift
+
+import (
+	"testing"
+
+	"github.com/lanternfeed/ebb/internal/value/token"
+)
+
+func TestOutcomesOnTheirWayAreSeenInASmallSegmentOverALongPeriod(t *testing.T) {
+	const start, period = 1_800_000_000, 20_000
+	for _, delay := range []int64{0, 1000} {
+		tally := NewTally(false)
+		for i := range int64(10 * period) {
+			r := Record{Assignment: token.Assignment{Segment: "feed", Issued: start + i/10, SampleRate: 1}, First: true, HasOutcome: true}
+			if i%10 == 0 {
+				r.Segment, r.HasOutcome = "video", i/10 < period-delay
+			}
+			if err := tally.Add(&r); err != nil {
+				t.Fatal(err)
+			}
+		}
+		p := tally.Pending()
+		if p != nil != (delay > 0) || p != nil && (*p.Segment != "video" || p.Share < 0.04 || p.Share > 0.06) || len(tally.answered) >= maxTimes {
+			t.Errorf("%d s late: %+v, from %d times", delay, p, len(tally.answered))
+		}
+	}
+}
