@@ -83,3 +83,17 @@ def test_foreign_tokens_hold_up_no_others(ledger):
     acknowledged = recorder.acknowledged
     ledger.foreign.clear()
     assert recorder.close() and acknowledged == 1
+
+
+def test_background_threads_import_nothing_so_a_fork_finds_no_module_locked(ledger):
+    code = """if True:
+        import ebb, sys, threading
+        def audit(event, args):
+            if event == "import" and threading.current_thread() is not threading.main_thread():
+                print(args[0])
+        sys.addaudithook(audit)
+        with ebb.Client(sys.argv[1]) as client:
+            client.record("t", 1)
+    """
+    ledger.answers = [(503, {})]
+    assert subprocess.check_output([sys.executable, "-c", code, ledger.url.removeprefix("http://")]) == b""

@@ -1,5 +1,6 @@
 """Sends outcomes to Ebb's ledger in batches, off the request path. This file also works by itself."""
 
+import codecs
 import http.client
 import json
 import logging
@@ -20,6 +21,10 @@ _RETRY = 1.0  # seconds between tries
 _AFTER_EXIT = 10.0  # seconds for which a process that is ending keeps trying
 
 log = logging.getLogger("ebb")
+
+# Background threads must import nothing: a fork during an import leaves that module locked for ever in the child.
+# Sockets would import this codec when they first connect.
+codecs.lookup("idna")
 
 
 class _Outcome(TypedDict):
