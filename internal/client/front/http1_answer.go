@@ -126,6 +126,23 @@ func (x *exchange) writeHead(status int, from http.Header, closing bool) {
 	x.w.WriteHeader(status)
 }
 
+// finishEarly shows the caller the end of an answer whose request is still arriving, which net/http would do only
+// once the handler returns. So the upload can go on for as long as the caller sends and the backend reads.
+func (x *exchange) finishEarly() {
+	if <-x.judged; x.upload.whole.Load() {
+		return
+	}
+	unsized := x.response.ContentLength < 0 && x.response.Body != http.NoBody
+	chunked := unsized && x.upload.request.ProtoAtLeast(1, 1)
+	if chunked {
+		_, _ = x.conn.Write(lastChunk(x.response.Trailer))
+		x.conn.answered.Store(true)
+	}
+	if x.response.Close || unsized && !chunked {
+		x.conn.pass(io.EOF)
+	}
+}
+
 // finish ends the answer as its server did: with its trailer, or by breaking off.
 func (x *exchange) finish() {
 	if !errors.Is(x.ending, io.EOF) {

@@ -25,6 +25,8 @@ type callerConn struct {
 	inBody, stopped atomic.Bool
 	bodyLeft        atomic.Int64
 	mask            mask
+	// answered is set once the answer in hand has been ended without net/http, whose own ending is then dropped.
+	answered atomic.Bool
 	// next is set when another request begins during the one in hand, and onNext is then called.
 	next   atomic.Bool
 	onNext atomic.Pointer[context.CancelFunc]
@@ -39,6 +41,7 @@ func (c *callerConn) beginHead() { c.inBody.Store(false) }
 // beginBody takes a negative length for a chunked body.
 func (c *callerConn) beginBody(length int64) {
 	c.inBody.Store(true)
+	c.answered.Store(false)
 	c.bodyLeft.Store(length)
 }
 
@@ -75,6 +78,13 @@ func (c *callerConn) Read(p []byte) (int, error) {
 		}
 	}
 	return n, err
+}
+
+func (c *callerConn) Write(p []byte) (int, error) {
+	if c.answered.Load() {
+		return len(p), nil
+	}
+	return c.end.Write(p)
 }
 
 // CloseWrite lets net/http deliver an answer to a caller that is still uploading.

@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// uploadGrace is how long an upload may go on after the end of an answer that the caller cannot see the end of meanwhile.
+// uploadGrace is how long an upload may go on after its answer has broken off, or its caller has nothing more to send.
 const uploadGrace = 250 * time.Millisecond
 
 // exchange is an HTTP/1 request and its answer. It has a backend connection only until baseline's answer has been read.
@@ -91,14 +91,16 @@ func (x *exchange) fetch(ctx context.Context) {
 		x.giveBack(err)
 	}
 	_ = x.add(buffer[:n], err)
-	hurry := !errors.Is(err, io.EOF) || x.response.Close || x.response.ContentLength < 0
-	if hurry && !x.upload.whole.Load() {
+	switch {
+	case !errors.Is(err, io.EOF):
 		defer time.AfterFunc(uploadGrace, x.conn.stopReading).Stop()
+	case x.backend == nil:
+	case !x.upload.whole.Load():
+		x.finishEarly()
+	case x.response.Close || x.response.ContentLength < 0:
+		_ = x.backend.SetWriteDeadline(time.Now().Add(uploadGrace))
 	}
 	if x.backend != nil {
-		if hurry {
-			_ = x.backend.SetWriteDeadline(time.Now().Add(uploadGrace))
-		}
 		x.giveBack(err)
 	}
 	if x.upload.request.Body.Close() != nil || x.upload.err != nil && !x.upload.whole.Load() {

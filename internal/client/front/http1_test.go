@@ -143,6 +143,30 @@ func TestAnEarlyRefusalReachesACallerThatSendsNoMore(t *testing.T) {
 	}
 }
 
+func TestAnUploadOutlastsItsAnswerForAsLongAsTheBackendReads(t *testing.T) {
+	const start = "POST /predict HTTP/1.1\r\nHost: a\r\nContent-Length: 6\r\n\r\nhi"
+	for name, framing := range map[string]string{
+		"closing": "Connection: close\r\nContent-Length: 2\r\n\r\nno", "chunked": "Transfer-Encoding: chunked\r\n\r\n2\r\nno\r\n0\r\n\r\n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := connect(t, ebbtest.Baseline(t), start)
+			w.expect(t, start)
+			_, _ = io.WriteString(w.server, "HTTP/1.1 413 No\r\n"+framing)
+			closing, _, body := w.answer(t)
+			if body != "no" || closing != (name == "closing") {
+				t.Fatalf("the caller got %q, and it says close: %v", body, closing)
+			}
+			time.Sleep(2 * uploadGrace)
+			if w.send("more").expect(t, "more"); !closing {
+				w.send(plainGet).expect(t, plainGet)
+				_, _ = io.WriteString(w.server, lightAnswer)
+				w.wantKept(t, "light")
+			}
+		})
+	}
+}
+
 func TestARequestPipelinedBehindAHoldEndsItAndIsNotHeld(t *testing.T) {
 	for _, together := range []bool{false, true} {
 		f, addr := startFront(t, serveHTTP(t, light), holding(t, time.Hour, stuck))

@@ -88,10 +88,14 @@ func (u *upload) frame(out *bytes.Buffer) {
 		fmt.Fprintf(out, "%x\r\n%s\r\n", len(u.piece), u.piece)
 	}
 	if u.whole.Load() {
-		out.WriteString("0\r\n")
-		_ = without(u.request.Trailer, isEbbHeader).Write(out)
-		out.WriteString("\r\n")
+		out.Write(lastChunk(without(u.request.Trailer, isEbbHeader)))
 	}
+}
+
+func lastChunk(trailer http.Header) []byte {
+	out := bytes.NewBufferString("0\r\n")
+	_ = trailer.Write(out)
+	return append(out.Bytes(), "\r\n"...)
 }
 
 // rewind readies the request to be sent again, and reports whether it can be.
