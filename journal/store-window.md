@@ -69,5 +69,14 @@ The second run had quiet cores, with three or four runs at once. Each entry is p
 | Hot shard | 1.1, **+119%** | 19.0, +4.0% | 3.4, **+136%** | 4.7, +2.5% |
 
 **Only 9 of Ebb's 16 pairs kept p99 within 10%, so the promise is not shown on real Redis.** Neither fixed rate was ever safe, and Ebb did at least 85% of the lower one.
-The cause of the breaks is not established. In runs marked (s) the front end stalled for 24 ms or more, as it did in every control with a neighbor. A pair's halves ran on different cores, which differed in speed:
-in the worst pair Ebb served no plans, and its shard was 94% busy against the control's 80%. The benchmark has since been changed to run both halves on the same cores, and to open its connections beforehand. That version has not been run on quiet cores. Shares of 15% and 50% were not run again.
+The cause of the breaks is not established. In runs marked (s) the front end stalled for 24 ms or more, as it did in every control with a neighbor. A pair's halves also ran on different cores.
+Only Ebb's runs have a warm-up of 20 s, which is a further difference to remove. The window may itself be at fault: it keeps a shard about 80% busy, so a surprise of 30% overfills it until the limit has fallen.
+
+The benchmark now runs both halves on the same cores, and opens its connections beforehand. That version has run once (seed 21), on a machine with a load average over 100, and the breaks remained:
+
+| Case | Plans for 100 requests | Worst rise in p99 |
+|---|---|---|
+| Neighbor, share 5% | 0.0 | **+457%** |
+| Hot shard, share 5% | 6.3 | **+49%** |
+| Steady, share 15% | 5.1 | +4.9% |
+| Steady, share 50% | 0.0 | **+27%** |
