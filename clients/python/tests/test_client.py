@@ -151,3 +151,25 @@ def test_cancelling_a_held_request_cancels_its_plan_once_its_read_has_ended(agen
         meanwhile(agent.accept)
         asyncio.run(main())
     assert steps == ["read", "read"]
+
+
+def test_the_connecting_task_ends_at_whatever_moment_it_is_cancelled(agent, monkeypatch):
+    monkeypatch.delattr(asyncio, "wait_for")  # It loses a cancellation only before Python 3.12.
+    agent.listener.close()
+
+    async def main():
+        for turns in range(15):
+            task = ebb.aio.Client(agent.address)._keeper().task
+            for _ in range(turns):
+                await asyncio.sleep(0)
+            task.cancel()
+            await asyncio.wait([task], timeout=PATIENCE)
+            assert task.cancelled()
+
+    asyncio.run(main())
+
+
+def test_asyncio_gives_up_a_connection_that_is_never_welcomed(agent, meanwhile, monkeypatch):
+    monkeypatch.setattr(ebb.aio, "SILENCE", 0.5)
+    meanwhile(lambda: (agent.sockets.append(agent.listener.accept()[0]), agent.accept()))
+    assert asyncio.run(ebb.aio.Client(agent.address).wait_for_agent(PATIENCE))

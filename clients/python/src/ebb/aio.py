@@ -66,10 +66,12 @@ class Client:
 
     async def wait_for_agent(self, timeout: float = 5.0) -> bool:
         """Returns whether the agent was reached in time. No request needs this."""
+        connected = asyncio.create_task(self._keeper().connected.wait())
         try:
-            return await asyncio.wait_for(self._keeper().connected.wait(), timeout)
-        except asyncio.TimeoutError:
-            return False
+            await asyncio.wait([connected], timeout=timeout)
+            return connected.done()
+        finally:
+            connected.cancel()
 
     async def close(self, timeout: float = 30.0) -> bool:
         """Returns whether the ledger has answered for every outcome. `do` then runs baseline only."""
@@ -115,8 +117,8 @@ class _Keeper:
         outage = Outage(self._address)
         while True:
             try:
-                session = await asyncio.wait_for(self._connect(), SILENCE)
-            except (OSError, asyncio.TimeoutError) as error:
+                session = await self._connect()
+            except OSError as error:
                 outage.note(error)
             else:
                 outage.told = False
@@ -125,6 +127,13 @@ class _Keeper:
 
     async def _connect(self) -> Session:
         sock = socket.socket(socket.AF_INET6 if ":" in self._address.host else socket.AF_INET)
+
+        def give_up() -> None:
+            with contextlib.suppress(OSError):
+                sock.shutdown(socket.SHUT_RDWR)
+
+        # Before Python 3.12, asyncio.wait_for can swallow a cancellation, so this module never uses it.
+        timer = self._loop.call_later(SILENCE, give_up)
         try:
             sock.setblocking(False)
             await self._loop.sock_connect(sock, (self._address.host, self._address.port))
@@ -134,6 +143,8 @@ class _Keeper:
         except BaseException:
             sock.close()
             raise
+        finally:
+            timer.cancel()
 
     async def _watch(self, session: Session) -> None:
         loop, ended = self._loop, asyncio.Event()
