@@ -46,9 +46,13 @@ One pair each, on the scenario's own seed, at 300 hosts. Builds differ by about 
 | The governor | 0.612; the calm zone's p99 ratio is 1.07, and 1.15 at worst | 0.623; no failures; 14 broken windows |
 | A cutoff for each cell | 0.593; that zone is at 1.006, and 1.03 at worst | |
 | The leader waits where cells have probed for a bystander | 0.619 | |
-| A second look, a deeper cut, and growth that ends at a hint | 0.613 | 0.616; no failures; 8 broken windows |
+| A second look, a deeper cut, and growth that ends at a hint | 0.613; latency inconclusive in this one pair (1.01% in one second) | 0.616; no failures; 8 broken windows |
 | No guards and no cutoffs by cell (`--no-quiet-periods`) | 0.646; latency broken | |
 | No events | 0.649 | |
+
+At 3,000 hosts, the first 72 s of `ordinary-day` kept every promise that a simulation exercises, and harvested 0.611. All 15 older scenarios pass, and so do 360 random schedules of `steady` (seeds from 9100000 and 9200000).
+On real processes, one service's coverage over 30 s kept 1.00 of its level when another was slow for 8 s, 1.01 when that one's host was squeezed, and 0.91 when it failed. Each is one run.
+Metering a request twice, for the leader and the dispatcher, took 120 to 204 ns against 120 to 135 ns, in three alternating runs on a busy machine.
 
 In `hidden-store` the other cells' coverage was 0.527 before the trouble and 0.524 after. Its latency verdict is still `broken`: the store gives way within half a second, and the retry does it again three seconds later.
 No design avoids the first of those, since nothing is known of the store until it is slow.
