@@ -173,3 +173,24 @@ def test_asyncio_gives_up_a_connection_that_is_never_welcomed(agent, meanwhile, 
     monkeypatch.setattr(ebb.aio, "SILENCE", 0.5)
     meanwhile(lambda: (agent.sockets.append(agent.listener.accept()[0]), agent.accept()))
     assert asyncio.run(ebb.aio.Client(agent.address).wait_for_agent(PATIENCE))
+
+
+def test_a_late_plans_cancellation_spares_a_task_that_baseline_shares(agent, meanwhile):
+    async def main():
+        client, may_end = ebb.aio.Client(agent.address), asyncio.Event()
+        await client.wait_for_agent(PATIENCE)
+        shared = asyncio.create_task(may_end.wait())
+
+        async def plan():
+            agent.result(await asyncio.wrap_future(request), "late")
+            asyncio.get_running_loop().call_later(0.1, may_end.set)
+            await shared
+            await asyncio.Future()
+
+        request = meanwhile(agent.start_plan)
+        result = await client.do(ebb.Request(), lambda: shared, {"heavy": plan})
+        assert (result.value, result.reason) == (True, "late")
+        await asyncio.to_thread(agent.expect, _wire.RETURN)
+
+    meanwhile(agent.accept)
+    asyncio.run(main())

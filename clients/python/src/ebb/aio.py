@@ -46,7 +46,7 @@ class Client:
         """Runs baseline in this task, and at most one plan at a time in another.
 
         It returns when baseline is done and the plan has finished, failed or reached the cutoff.
-        It raises only what baseline raises. A plan that is no longer wanted is cancelled.
+        It raises only what baseline raises. A plan that is no longer wanted is cancelled, once baseline has ended.
         """
         race: _Race[T] = _Race(None if self._closed else self._keeper().session_in_use(), request, plans)
         with race:
@@ -194,13 +194,31 @@ class _Signal:
 
 
 class _Race(Race[T, Callable[[], Awaitable[T]]]):
+    """Cancels no task while baseline runs, since that would also cancel whatever both of them await."""
+
+    _unwanted: tuple[asyncio.Task[None], ...] = ()
+    _baseline_runs = True
+
+    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        self._baseline_runs = False
+        super().__exit__(kind)
+        if kind is not GeneratorExit:  # Then the loop may have closed.
+            for task in self._unwanted:
+                task.cancel()
+
+    def _cancel(self, task: asyncio.Task[None]) -> None:
+        if self._baseline_runs:
+            self._unwanted += (task,)
+        else:
+            task.cancel()
+
     def launch(self, scope: Scope, plan: Callable[[], Awaitable[T]], keep: Callable[[T], None]) -> None:
         async def run() -> None:
             keep(await plan())
 
         def interrupt() -> None:
             with contextlib.suppress(RuntimeError):  # The loop has closed.
-                task.get_loop().call_soon_threadsafe(task.cancel)  # A read may end on another thread.
+                task.get_loop().call_soon_threadsafe(self._cancel, task)  # A read may end on another thread.
 
         task = _start_in(scope, run)
         scope.run.interrupt = interrupt
