@@ -102,6 +102,10 @@ def test_a_bad_field_costs_only_the_plan(client, fields):
     assert (result.value, result.reason) == ("base", "excluded") and result.error
 
 
+def test_an_endpoint_counts_as_its_text(client):
+    assert client.do(ebb.Request(endpoint=["home"]), lambda: "base", {}).value == "base"
+
+
 def test_a_forked_child_has_a_session_of_its_own_and_leaves_its_parents_alone(agent, client, meanwhile):
     def child():
         client.wait_for_agent(PATIENCE)

@@ -54,6 +54,7 @@ class Race(Generic[T, P]):
         self._id = session.next_id()
         try:
             start = now if self._request.start is None else self._request.start
+            self._endpoint = "" if self._request.endpoint is None else str(self._request.endpoint)
             frame = _wire.begin(self._id, self._request, now - start, self._plans)
         except (TypeError, ValueError, AttributeError, OverflowError, struct.error) as error:
             self._word, self._error = _Word(0, "excluded"), error
@@ -129,7 +130,7 @@ class Race(Generic[T, P]):
         return until - time.monotonic()
 
     def _patience_left(self, session: Session) -> float:
-        endpoint, deadline = self._request.endpoint, self._request.deadline
+        endpoint, deadline = self._endpoint, self._request.deadline
         patience = session.patience.get(endpoint, 0.0)
         left = self._start + patience - time.monotonic()
         if left <= 0 and self.wake:  # It has waited in vain, and the next request should not.
