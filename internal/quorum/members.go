@@ -95,7 +95,7 @@ func seatedForGood(follower *pb.QuorumStatus, answers []answer) bool {
 // one that has a leader, then that of the latest generation, then that with the newest roster.
 func spokesman(answers []answer, group identity.Group) (best *pb.QuorumStatus) {
 	rank := func(s *pb.QuorumStatus) []uint64 {
-		return []uint64{uint64(min(len(s.Leader), 1)), uint64(identity.Generation(s)), s.Roster.GetVersion(), s.Cluster}
+		return []uint64{uint64(min(len(s.Leader), 1)), identity.Generation(s), s.Roster.GetVersion(), s.Cluster}
 	}
 	for _, answer := range answers {
 		if s := answer.status; s != nil && !identity.Of(s).Differs(group) && (best == nil || slices.Compare(rank(s), rank(best)) > 0) {
