@@ -40,6 +40,7 @@ The code of 8c63996.
 | `hidden-store` | 0.55 | 0.236 | 0.616 | latency broken | Both checks are met: no failures, and 8 broken windows. |
 | `real-models` | 0.55 | 0.374 | 0.377 | pass | |
 | `no-hints` | 0.60 | 0.505 | 0.506 | pass | Ebb takes no features yet. |
+| `full-size-day`, at fa0b9ab | 0.60 | 0.039 | 0.516 | latency broken | At worst 648 of 54,928 requests are over the limit from 74 to 79 s, in zone b. Deep coverage is 0.064, under its 0.08. |
 | `full-size-day --hosts 300` | 0.60 | not run | 0.593 | latency broken | Zone c has 1.3% over the limit from 95 to 100 s, at a load of 1.24 after zone b's loss. |
 
-`big-hosts`, and `full-size-day` at its own size, are not scored here. The first costs several times what it did, since each part of a plan now calls every shard.
+`big-hosts` was stopped halfway, and is not scored. It costs several times what it did, since each part of a plan now calls every shard.

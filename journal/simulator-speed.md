@@ -36,4 +36,7 @@ All that was kept, with garbage held near 1.5 GB, against the same decision code
 
 ## What is left
 
+A whole pair of `full-size-day` now takes 6.1 GB, but 2,780 s of CPU. It is not comparable with the first figure: 27% of replies are now enhanced, against 1%.
+Its treated run keeps under two of its three cores busy, for a reason that was not found.
+
 A control run hardly depends on the decision code, and is about a quarter of a pair. Keeping it between experiments would save that. It was not built.
