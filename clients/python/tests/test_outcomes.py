@@ -97,3 +97,34 @@ def test_background_threads_import_nothing_so_a_fork_finds_no_module_locked(ledg
     """
     ledger.answers = [(503, {})]
     assert subprocess.check_output([sys.executable, "-c", code, ledger.url.removeprefix("http://")]) == b""
+
+
+def record_after_main(url):
+    recorder, senders = Outcomes(url), set()
+    sys.addaudithook(lambda event, _: event == "socket.connect" and senders.add(threading.current_thread()))
+
+    def serve():
+        threading.main_thread().join()
+        recorder.record("t", 1)
+        recorder.record("after a wait" if threading.current_thread() in senders else "at once", 1)
+
+    threading.Thread(target=serve).start()
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn"])
+def test_a_thread_that_outlives_main_never_waits_to_record_and_loses_nothing(ledger, method):
+    process = multiprocessing.get_context(method).Process(target=record_after_main, args=(ledger.url,))
+    process.start()
+    process.join()
+    assert ledger.tokens == ["t", "at once"]
+
+
+@pytest.mark.parametrize("state", ["dead", "frozen"])
+def test_an_exit_waits_for_no_agent_and_leaves_its_outcomes_with_a_frozen_one(agent, state):
+    if state == "dead":
+        agent.listener.close()
+    code = "import ebb, sys; ebb.outcomes._GATHER = 60; ebb.aio.Client(sys.argv[1]).record('last', 1)"
+    subprocess.run([sys.executable, "-c", code, agent.address], check=True, timeout=outcomes._AFTER_EXIT)
+    if state == "frozen":
+        with agent.listener.accept()[0] as conn, conn.makefile("rb") as sent:
+            assert b'"last"' in sent.read()

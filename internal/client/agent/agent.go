@@ -16,7 +16,6 @@ import (
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/internal/base/rebinding"
 	"github.com/lanternfeed/ebb/internal/base/wait"
-	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 )
 
 // protocol is what a connection is upgraded to.
@@ -32,20 +31,19 @@ type Agent struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 
-	sessions atomic.Int64
-	scopes   sync.Map // of *scope, by id
+	busy     atomic.Int64 // counts sessions, and batches of outcomes that are under way
+	scopes   sync.Map     // of *scope, by id
 	patience patience
-	recorder recorder
 }
 
 // New returns an Agent whose decisions are the client's.
 func New(client *ebb.Client, log *slog.Logger) *Agent {
-	a := &Agent{client: client, log: log, recorder: recorder{record: client.Record}}
+	a := &Agent{client: client, log: log}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /v1/session", a.serveSession)
 	mux.HandleFunc(callsPath+"{scope}/{stage}/", a.serveCall)
-	mux.Handle("/v1/outcomes", ledgerclient.OutcomeHandler(&a.recorder))
+	mux.Handle("/v1/outcomes", a.outcomeHandler(client.Record))
 	a.handler = http.NewCrossOriginProtection().Handler(mux)
 	return a
 }
@@ -58,11 +56,11 @@ func (a *Agent) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	a.handler.ServeHTTP(w, r)
 }
 
-// Drain stops extra work, and returns when every process has ended its session, or ctx ends.
+// Drain stops extra work, and returns when every process has ended its session and the ledger has their outcomes, or ctx ends.
 // An agent is told to stop together with its application, whose last outcomes are still to come.
 func (a *Agent) Drain(ctx context.Context) {
 	a.client.SetOff(true)
-	for a.sessions.Load() > 0 && wait.Sleep(ctx, drainPoll) {
+	for a.busy.Load() > 0 && wait.Sleep(ctx, drainPoll) {
 	}
 }
 
@@ -80,8 +78,8 @@ func (a *Agent) serveSession(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer conn.Close()
-	a.sessions.Add(1)
-	defer a.sessions.Add(-1)
+	a.busy.Add(1)
+	defer a.busy.Add(-1)
 	if _, err := io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n\r\n"); err != nil {
 		return
 	}

@@ -16,12 +16,12 @@ from typing import Any, TypeVar
 
 from . import _wire, _workers
 from ._channel import Channel, Method
+from ._handover import AgentOutcomes
 from ._plan import Exchange, Metadata, Part, Scope, current, scope_for
 from ._race import Race
 from ._session import LINGER, REDIAL, SILENCE, Outage, Session
 from ._types import Request, Result
 from ._workers import Signal
-from .outcomes import Outcomes
 
 T = TypeVar("T")
 
@@ -34,7 +34,7 @@ class Client:
 
     def __init__(self, agent: str | None = None) -> None:
         self._address = _wire.Address(agent)
-        self._outcomes = Outcomes("http://" + self._address.text)
+        self._outcomes = AgentOutcomes("http://" + self._address.text)
         self._closed = False
         self._reset()
         self._start()
@@ -81,14 +81,15 @@ class Client:
     def close(self, timeout: float = 30.0) -> bool:
         """Returns whether the ledger has answered for every outcome. `do` then runs baseline only."""
         saved = self._outcomes.close(timeout)
-        self._hang_up()
-        return saved
-
-    def _hang_up(self) -> None:
         self._closed = True
         if session := self._session:
             session.flush()
             session.end()
+        return saved
+
+    def _flush(self) -> None:
+        if session := self._session:
+            session.flush()
 
     def __enter__(self) -> "Client":
         return self
@@ -142,7 +143,9 @@ def _for_each_client(act: Callable[[Client], None]) -> None:
 
 
 os.register_at_fork(after_in_child=lambda: _for_each_client(Client._reset))
-atexit.register(_for_each_client, Client._hang_up)
+atexit.register(
+    _for_each_client, Client._flush
+)  # The session stays, so that a draining agent awaits the last outcomes.
 
 
 class _Race(Race[T, Callable[[], T]]):

@@ -9,11 +9,11 @@ from typing import Any, TypeVar
 
 from . import _wire
 from ._channel import Channel, Method
+from ._handover import AgentOutcomes
 from ._plan import Metadata, Part, Scope, current, scope_for
 from ._race import Race
 from ._session import LINGER, REDIAL, SILENCE, Outage, Session
 from ._types import PlanEnded, Request, Result
-from .outcomes import Outcomes
 
 __all__ = ["Client", "fan_out", "pause", "split", "stage"]
 
@@ -28,7 +28,7 @@ class Client:
 
     def __init__(self, agent: str | None = None) -> None:
         self._address = _wire.Address(agent)
-        self._outcomes = Outcomes("http://" + self._address.text)
+        self._outcomes = AgentOutcomes("http://" + self._address.text)
         self._keepers: dict[asyncio.AbstractEventLoop, _Keeper] = {}
         self._closed = False
 

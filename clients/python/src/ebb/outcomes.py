@@ -1,10 +1,12 @@
 """Sends outcomes to Ebb's ledger in batches, off the request path. This file also works by itself."""
 
+import atexit
 import codecs
 import http.client
 import json
 import logging
 import math
+import multiprocessing.util
 import os
 import ssl
 import threading
@@ -18,6 +20,7 @@ BATCH = 1000
 MOST_WAITING = 100 * BATCH
 _GATHER = 0.1  # seconds for which a batch fills
 _RETRY = 1.0  # seconds between tries
+_ANSWER_WITHIN = 15.0  # seconds; a server answers within 10
 _AFTER_EXIT = 10.0  # seconds for which a process that is ending keeps trying
 
 log = logging.getLogger("ebb")
@@ -50,6 +53,11 @@ class _Queue:
             self._batch.append(self._again.popleft()[1])
         return self._batch
 
+    def take_all(self) -> list[_Outcome]:
+        left = [*self._batch, *self.new, *(outcome for _, outcome in self._again)]
+        self.new, self._again, self._batch = deque(), deque(), []
+        return left
+
     def settle(self, again: list[_Outcome], due: float) -> None:
         self._batch = []
         self._again.extend((due, outcome) for outcome in again)
@@ -79,6 +87,7 @@ class Outcomes:
         self._waiting = _Queue()
         self._changed = threading.Condition()
         self._sending = False
+        self._moved = 0.0  # when sending began, or the ledger last took an outcome
 
     def record(self, token: str | None, outcome: float) -> None:
         """Never waits. A reply that was not sampled has no token, and needs no record."""
@@ -95,46 +104,57 @@ class Outcomes:
                 self.dropped += 1
                 return
             self._waiting.new.append({"token": token, "outcome": float(outcome)})
-            if self._sending:
-                return
-            self._sending = True
-        if not threading.main_thread().is_alive():  # Python is ending, and would wait for no new thread.
-            self._send_all()
-            return
-        try:
-            # Python waits for such a thread even where it runs no atexit function, as in multiprocessing's workers.
-            threading.Thread(target=self._send_all, name="ebb-outcomes", daemon=False).start()
-        except RuntimeError:  # Threads have run out. The next record tries again.
-            self._sending = False
+        if _ending is threading.current_thread():  # Nothing will run after this caller.
+            self._finish()
+        elif self._become_sender():
+            try:
+                threading.Thread(target=self._send_all, name="ebb-outcomes", daemon=True).start()
+            except RuntimeError:  # Threads have run out, or Python is ending. The next record or the exit sends it.
+                self._sending = False
 
     def close(self, timeout: float = 30.0) -> bool:
         """Waits for the ledger, and returns whether it has answered for every outcome of this process's."""
         with self._changed:
             return self._changed.wait_for(lambda: not self._waiting, timeout) and not self.dropped
 
-    def _send_all(self) -> None:
-        give_up, pause = math.inf, _GATHER
-        while True:
+    def _finish(self) -> None:
+        """Runs when the process has nothing else left to do."""
+        if self._become_sender():
+            self._send_all(give_up=time.monotonic() + _AFTER_EXIT)
+        else:
+            self.close(_AFTER_EXIT)
+        if self._waiting:
+            log.error("ebb: ending with %d outcomes that the ledger has not taken", len(self._waiting))
+
+    def _become_sender(self) -> bool:
+        with self._changed:
+            if self._sending or not self._waiting:
+                return False
+            self._sending, self._moved = True, time.monotonic()
+            return True
+
+    def _send_all(self, give_up: float = math.inf) -> None:
+        pause = _GATHER
+        while (left := give_up - time.monotonic() - pause) > 0:
             time.sleep(pause)
             with self._changed:
                 batch = self._waiting.take(time.monotonic())
-            again = self._send(batch) if batch else []
-            if not threading.main_thread().is_alive():
-                give_up = min(give_up, time.monotonic() + _AFTER_EXIT)
+            again = self._send(batch, min(left, _ANSWER_WITHIN)) if batch else []
             with self._changed:
                 self._waiting.settle(again, time.monotonic() + _RETRY)
-                if not self._waiting or time.monotonic() > give_up:
-                    if self._waiting:
-                        log.error("ebb: ending with %d outcomes that the ledger has not taken", len(self._waiting))
+                self._changed.notify_all()
+                if not self._waiting:
                     self._sending = False
-                    self._changed.notify_all()
                     return
+                if len(again) < len(batch):
+                    self._moved = time.monotonic()
             pause = _RETRY if again and len(again) == len(batch) else _GATHER if len(batch) < BATCH else 0.0
+        self._sending = False
 
-    def _send(self, batch: list[_Outcome]) -> list[_Outcome]:
+    def _send(self, batch: list[_Outcome], timeout: float) -> list[_Outcome]:
         """Returns the outcomes to send again. That is safe: an outcome counts once."""
         try:
-            refusals = json.loads(self._post(json.dumps({"outcomes": batch}).encode()))["refused"]
+            refusals = json.loads(self._post(batch, timeout))["refused"]
             again = [batch[refusal["index"]] for refusal in refusals if refusal.get("retry")]
             if refusals:
                 log.error("ebb: the ledger refused %d outcomes: %s", len(refusals), refusals[0]["error"])
@@ -145,12 +165,12 @@ class Outcomes:
         self.refused += len(refusals) - len(again)
         return again
 
-    def _post(self, body: bytes) -> bytes:
-        connection = http.client.HTTPConnection(self._url.netloc, timeout=15)
+    def _post(self, batch: list[_Outcome], timeout: float) -> bytes:
+        connection = http.client.HTTPConnection(self._url.netloc, timeout=timeout)
         if self._tls:
-            connection = http.client.HTTPSConnection(self._url.netloc, timeout=15, context=self._tls)
+            connection = http.client.HTTPSConnection(self._url.netloc, timeout=timeout, context=self._tls)
         try:
-            connection.request("POST", self._url.path, body, self._headers)
+            connection.request("POST", self._url.path, _encode(batch), self._headers)
             reply = connection.getresponse()
             text = reply.read()
         finally:
@@ -158,6 +178,10 @@ class Outcomes:
         if reply.status != http.client.OK:
             raise http.client.HTTPException(f"status {reply.status}: {text[:200].decode(errors='replace')}")
         return text
+
+
+def _encode(batch: list[_Outcome]) -> bytes:
+    return json.dumps({"outcomes": batch}).encode()
 
 
 def _tls_context(cert: str | tuple[str, str] | None, verify: str | bool) -> ssl.SSLContext:
@@ -172,6 +196,7 @@ def _tls_context(cert: str | tuple[str, str] | None, verify: str | bool) -> ssl.
 
 
 _recorders: "weakref.WeakSet[Outcomes]" = weakref.WeakSet()
+_ending: threading.Thread | None = None  # the thread that ends the process
 
 
 def _reset_all() -> None:
@@ -179,5 +204,34 @@ def _reset_all() -> None:
         recorder._reset()
 
 
+def _finish_all() -> None:
+    global _ending
+    first, _ending = _ending is None, threading.current_thread()
+    for recorder in list(_recorders) if first else ():
+        recorder._finish()
+
+
+def _watch_for_a_workers_exit(_: object = None) -> None:
+    """A forked worker of multiprocessing's runs none of its parent's atexit functions."""
+
+    def finish_last() -> None:
+        me = threading.current_thread()
+        while others := [t for t in threading.enumerate() if t is not me and not t.daemon and t.is_alive()]:
+            others[0].join()
+        _finish_all()
+
+    def finalize() -> None:
+        if threading.main_thread().is_alive():  # Some versions of Python have yet to wait for threads.
+            threading.Thread(target=finish_last, name="ebb-outcomes", daemon=False).start()
+        else:
+            _finish_all()
+
+    multiprocessing.util.Finalize(None, finalize, exitpriority=0)
+
+
+atexit.register(_finish_all)
+multiprocessing.util.register_after_fork(Outcomes, _watch_for_a_workers_exit)
+if multiprocessing.parent_process():
+    _watch_for_a_workers_exit()
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_reset_all)
