@@ -1,6 +1,7 @@
 import asyncio
 import contextvars
 import multiprocessing
+import select
 import socket
 import threading
 import time
@@ -198,3 +199,12 @@ def test_a_late_plans_cancellation_spares_a_task_that_baseline_shares(agent, mea
 
     meanwhile(agent.accept)
     asyncio.run(main())
+
+
+def test_a_draining_agent_sees_the_process_until_it_closes_though_its_loop_has_ended(agent, meanwhile):
+    client = ebb.aio.Client(agent.address)
+    meanwhile(agent.accept)
+    assert asyncio.run(client.wait_for_agent(PATIENCE))
+    assert not select.select([agent.conn], [], [], 0.05)[0]
+    asyncio.run(client.close())
+    assert agent.conn.recv(1) == b""

@@ -148,6 +148,12 @@ class Session:
     def end(self) -> None:
         """Gives the agent up, and wakes whoever waits for it."""
         self._shut_down()
+        self.retire()
+
+    def retire(self) -> None:
+        """Is `end`, but leaves the connection open."""
+        self.flush()
+        self.alive = False
         for listener in self.listeners.copy().values():
             listener.lose()
 

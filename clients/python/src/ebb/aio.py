@@ -80,6 +80,7 @@ class Client:
         if keeper := self._keepers.get(asyncio.get_running_loop()):
             keeper.task.cancel()
             await asyncio.wait([keeper.task])
+        _leave_open(self._address, None)
         return saved
 
     async def __aenter__(self) -> "Client":
@@ -174,7 +175,20 @@ class _Keeper:
             self.connected.clear()
             loop.remove_reader(session.fd)
             loop.remove_writer(session.fd)
-            session.close()
+            session.on_full = lambda: None
+            session.retire()
+            _leave_open(self._address, session)
+
+
+_left_open: dict[str, Session] = {}  # by the agent's address
+
+
+def _leave_open(address: _wire.Address, session: Session | None) -> None:
+    """Keeps the last session connected, so that a draining agent waits for the process and not just for its loop."""
+    if earlier := _left_open.pop(address.text, None):
+        earlier.close()
+    if session and _left_open.setdefault(address.text, session) is not session:
+        session.close()
 
 
 class _Signal:
