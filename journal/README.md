@@ -1,0 +1,124 @@
+# Journal
+
+One file for each design decision: the problem, what was tried, and what failed. Older entries may describe mechanisms that have since been replaced.
+[bugs/](bugs) has a file for each bug. The authors, testers and reviewers are models.
+
+## Policy and safeguards
+
+- [One governor in place of five guards](one-governor.md)
+- [One limiter, and which restraints are needed](one-limiter.md)
+- [Prices from a sample of offered requests](prices-from-a-sample.md)
+- [Which p99 the cutoff comes from](cutoff-windows.md)
+- [A cutoff for a tail that moves](falling-tail.md)
+- [Telling harm from noise](harm-test.md)
+- [Harm or noise](harm-or-noise.md)
+- [Seeing harm that no gate owns](quiet-periods.md)
+- [Cutting extra work when time is stolen](stolen-time.md)
+- [Holding substitution back after a loss](holding-substitution-back.md)
+- [Who gets a shard, and what else was tried for harvest](bidding-for-a-shard.md)
+- [A request whose shard is busy gets a second choice](book-then-choose.md)
+- [A lead that did not repeat: a stall makes a pool look kept](stall-makes-pool-look-kept.md)
+- [Why harvest stops near 0.62 at peak](what-limits-harvest.md)
+- [A size limit did not bound the configuration's cost](yaml-nesting.md)
+
+## Dispatching, stores and cells
+
+- [One dispatcher for a cell, in place of tickets](dispatcher.md)
+- [The ticket design, measured before the dispatcher](before-dispatch.md)
+- [What was left in the dispatcher: transients, and low load](dispatcher-off-peak.md)
+- [The speed of the dispatcher](dispatcher-speed.md)
+- [Letting hosts ask for work](late-binding.md)
+- [Tickets across a real network](distance.md)
+- [Tickets broke the latency promise on nearly full hosts](ticket-allowance.md)
+- [What the ticket design harvested](ticket-results.md)
+- [A window for stores that have no gate](store-window.md)
+- [Stages on all shards, and in the front end](fan-out-and-local-stages.md)
+- [Forming cells](forming-cells.md)
+- [Sizing cells by load](sizing-cells-by-load.md)
+- [Cells inside zones](zones.md)
+
+## Leases and caps
+
+- [Keeping a cap through a failover](cap-slices-across-failover.md)
+- [Caps are taken at admission](caps-at-admission.md)
+- [A library for backoff, and none for the cap's buckets](buckets-and-backoff.md)
+- [Spreading the news of lost gates](news-without-a-leader.md)
+- [The control plane on a starved machine](overload-of-the-control-plane.md)
+
+## Gates and the proxy
+
+- [A gate in a pod](a-gate-in-a-pod.md)
+- [Extra work under a CPU quota](cpu-quota.md)
+- [Giving way when every processor is busy](one-core-polling.md)
+- [Hosts with several cores broke the latency promise](threads-on-many-cores.md)
+- [The kernel's own threads](the-kernels-own-threads.md)
+- [The rig's ramp froze the hosts that it slowed](a-ramp-that-froze-hosts.md)
+- [The proxy holds a slot until the backend answers](proxy-holds-slots.md)
+- [The proxy passes baseline through as bytes](baseline-as-bytes.md)
+- [The proxy rations how often baseline waits for extra work](rationing-waits.md)
+- [Servers that refuse when they are full](servers-that-refuse-when-full.md)
+- [Reaching every process of a gRPC server](grpc-worker-processes.md)
+- [One version of a model in each reply](model-versions.md)
+
+## Clients
+
+- [The agent runs `Do` for a request that another process serves](agent-and-python-client.md)
+- [The front ends HTTP/1, and pools the backend's connections](front-ends-http1.md)
+- [The front reads along with paired connections](front-reads-along.md)
+- [Four failures of requests that no design removes](limits-of-a-sidecar.md)
+- [HTTP extra work travels in an envelope](http-in-an-envelope.md)
+- [A transport of our own for extra work](lanes.md)
+- [What each caller pays when 32 cores call at once](many-cores-calling.md)
+
+## Replication and the ledger
+
+- [A cluster's identity, by construction](identity-by-construction.md)
+- [Peers are known by role, not by host name](identity-by-role.md)
+- [Keeping acknowledged data when a disk comes back old or empty](stale-disks.md)
+- [Copying a node of any size](copying-a-large-node.md)
+- [Damaged files, full disks and thin rosters](damaged-and-full-disks.md)
+- [A segment-file Raft log, and pebble behind a guard](raft-log-and-disk-errors.md)
+- [Limits of replication that no fix removes](limits-of-replication.md)
+- [How the ledger stores a million records a second](ledger-layout.md)
+- [Records leave with the lease's renewal](batching-records.md)
+- [A backlog of records broke the latency promise](pacing-a-backlog.md)
+- [Two heaps that would not stay flat](memory-that-rose.md)
+
+## Measuring value
+
+- [How the running estimate forgets, and what it compares with](following-uplift.md)
+- [Withdrawing a plan only on proof](always-valid-withdrawals.md)
+- [Recording the version that served](version-that-served.md)
+- [Pooling a request's hints, and not waiting for the tick](pooling-hints.md)
+- [What we knew before writing any code](starting-evidence.md)
+- [What is not measured](what-is-not-measured.md)
+- [Which sketch](sketch.md)
+
+## The lab, results and reviews
+
+- [Running on many machines](at-scale.md)
+- [Changed tests, reviewed](changed-tests-reviewed.md)
+- [Reading the code against what it rests on](code-review.md)
+- [Every scenario once on real processes, with the dispatcher](every-scenario-once.md)
+- [Real faults without root](faults-without-root.md)
+- [The commit that later versions are measured against](first-working.md)
+- [Scores on the fleet scenarios](fleet-scores.md)
+- [An independent check of the promises](independent-check.md)
+- [Judging real fleets](judging-real-fleets.md)
+- [One window of a mass reclaim broke the latency promise](one-bad-window.md)
+- [Solving the oracle's linear program](oracle-by-decomposition.md)
+- [Making the peers strong](peers.md)
+- [What random fault schedules found](random-fault-schedules.md)
+- [Real fleets on real processes](real-fleets-on-real-processes.md)
+- [What 0.2 fixed, and what it changed in the lab](release-0.2.md)
+- [What 0.3 fixed, and what that cost](release-0.3.md)
+- [Reviewing the lab, and three fault tests that had been changed](reviewing-the-lab.md)
+- [Keeping the rig out of its own measurements](rig-lag.md)
+- [A round trip on every link, without root](round-trip-without-root.md)
+- [Simulating real fleets](simulating-real-fleets.md)
+- [Simulating 3,000 hosts in minutes](simulator-epochs.md)
+- [Making the simulator cheaper](simulator-speed.md)
+- [`go test ./...` on two cores](test-time-on-two-cores.md)
+- [Tests that need some CPU](tests-that-need-some-cpu.md)
+- [What the demo's one pair can show](what-one-pair-shows.md)
+- [What the checker trusts, and how runs are recorded](what-the-checker-trusts.md)
