@@ -6,7 +6,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"net/http"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -42,10 +41,11 @@ func (c *agentCmd) Run(ctx context.Context, out *console) error {
 
 	a := agent.New(client, slog.Default())
 	defer a.Close()
+	apps, appListener := a.Server(l)
 	running, ctx := errgroup.WithContext(ctx)
 	serving, drained := context.WithCancel(context.WithoutCancel(ctx))
 	running.Go(func() error { return serveHTTP(serving, web, webListener) })
-	running.Go(func() error { return serveHTTP(serving, &http.Server{Handler: a, ReadHeaderTimeout: time.Minute}, l) })
+	running.Go(func() error { return serveHTTP(serving, apps, appListener) })
 	running.Go(func() error {
 		defer drained()
 		<-ctx.Done()

@@ -71,6 +71,18 @@ def test_an_agent_that_dies_ends_the_hold_and_voids_the_token(agent, client, mea
     assert result.result(PATIENCE) == ebb.Result("base", "late", "heavy")
 
 
+def test_the_agent_learns_how_many_http_calls_it_must_have_answered(agent, client, meanwhile):
+    def plan():
+        with ebb.http("web"), ebb.http("web"):
+            pass
+
+    meanwhile(do, client, plan)
+    request = agent.start_plan()
+    _, f = agent.expect(_wire.RETURN)
+    agent.result(request, "failed")
+    assert (f.integer(), f.text(), f.integer(), f.integer()) == (0, "", 0, 2)
+
+
 class Unprintable(Exception):
     def __str__(self):
         raise ValueError

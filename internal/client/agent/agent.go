@@ -23,7 +23,7 @@ const protocol = "ebb/1"
 
 const drainPoll = 50 * time.Millisecond
 
-// Agent is the handler for a listener on loopback. It serves any number of processes.
+// Agent serves any number of processes.
 type Agent struct {
 	client  *ebb.Client
 	log     *slog.Logger
@@ -48,7 +48,7 @@ func New(client *ebb.Client, log *slog.Logger) *Agent {
 	return a
 }
 
-func (a *Agent) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (a *Agent) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	if rebinding.Possible(r.Host) {
 		http.Error(w, "the Host must be localhost or an address", http.StatusForbidden)
 		return
@@ -83,7 +83,7 @@ func (a *Agent) serveSession(w http.ResponseWriter, r *http.Request) {
 	if _, err := io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n\r\n"); err != nil {
 		return
 	}
-	if err := newSession(a, conn).run(); err != nil {
+	if err := newSession(a, conn.(*appConn).TCPConn).run(); err != nil {
 		a.log.Warn("an application broke the agent's protocol, and was disconnected", "from", r.RemoteAddr, "error", err)
 	}
 }

@@ -27,6 +27,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/client/script"
 	"github.com/lanternfeed/ebb/internal/wire/link"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 func TestMain(m *testing.M) {
@@ -51,6 +52,10 @@ func (echo) Invoke(ctx context.Context, method string, in, out any, _ ...grpc.Ca
 	if method == "/fail" {
 		return errors.New("no model")
 	}
+	if answer, ok := out.(*pb.TunnelResponse); ok {
+		answer.Status, answer.Body = http.StatusOK, []byte("scores")
+		return nil
+	}
 	md, _ := metadata.FromOutgoingContext(ctx)
 	*out.(*[]byte) = fmt.Appendf(nil, "%s%s", md["trace"], *in.(*[]byte))
 	return nil
@@ -58,7 +63,9 @@ func (echo) Invoke(ctx context.Context, method string, in, out any, _ ...grpc.Ca
 
 func start(t testing.TB, sdk *ebb.Client) *httptest.Server {
 	a := New(sdk, slog.Default())
-	server := httptest.NewServer(a)
+	server := httptest.NewUnstartedServer(nil)
+	server.Config, server.Listener = a.Server(server.Listener)
+	server.Start()
 	t.Cleanup(func() { a.Close(); server.Close() })
 	return server
 }
@@ -110,7 +117,7 @@ func call(id, scope int64, method string) frame {
 }
 
 func returned(scope, unfinished int64, err error) frame {
-	return newFrame(returnFrame, scope).int(unfinished).error(err).int(0)
+	return newFrame(returnFrame, scope).int(unfinished).error(err).int(0).int(0)
 }
 
 // plan begins a request, and returns its plan's scope.
@@ -166,6 +173,7 @@ func TestOnlyAWholePlanIsServed(t *testing.T) {
 	for i, plan := range []func(scope int64){
 		func(scope int64) { a.send(returned(scope, 0, io.EOF)) },
 		func(scope int64) { a.send(returned(scope, 1, nil)) },
+		func(scope int64) { a.send(newFrame(returnFrame, scope).int(0).error(nil).int(0).int(1)) }, // An HTTP call never arrived.
 		func(scope int64) { a.send(read(100, scope), returned(scope, 0, nil)) },
 		func(scope int64) {
 			a.send(read(101, scope), newFrame(workedFrame, 101).int(1).error(io.EOF), returned(scope, 0, nil))
@@ -176,10 +184,27 @@ func TestOnlyAWholePlanIsServed(t *testing.T) {
 	}
 }
 
+func TestAnHTTPCallCountsOnlyIfItsAnswerWasRead(t *testing.T) {
+	server := start(t, ebbtest.Enhanced(t, "heavy", echo{}))
+	a := connect(t, server)
+	for id, reason := range []string{"enhanced", "failed"} {
+		scope, conn := a.plan(int64(id)), must(net.Dial("tcp", server.Listener.Addr().String()))
+		fmt.Fprintf(conn, "GET %s%d/model/score HTTP/1.1\r\nHost: localhost\r\n\r\n", callsPath, scope)
+		if reason == "enhanced" {
+			must(io.ReadAll(must(http.ReadResponse(bufio.NewReader(conn), nil)).Body)) //nolint:bodyclose // Its connection is closed.
+		} else {
+			must(conn.Read(make([]byte, 1)))
+		}
+		conn.Close()
+		a.send(returned(scope, 0, nil))
+		a.wantResult(reason)
+	}
+}
+
 func TestAPlanThatRanOutOfTimeInTheApplicationHasNotFailed(t *testing.T) {
 	sdk := ebbtest.Enhanced(t, "heavy", echo{})
 	a := connect(t, start(t, sdk))
-	a.send(newFrame(returnFrame, a.plan(1)).int(1).error(errPlanOver).int(1))
+	a.send(newFrame(returnFrame, a.plan(1)).int(1).error(errPlanOver).int(1).int(0))
 	a.plan(2) // and no verdict on the first
 	a.send(end(1, servedBaseline))
 	awaitCounted(t, sdk, "late")

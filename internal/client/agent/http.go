@@ -22,6 +22,8 @@ func (a *Agent) serveCall(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, errPlanOver.Error(), http.StatusGone)
 		return
 	}
+	d := sc.deliver(r.Context().Value(connKey{}).(*appConn))
+	defer close(d.written)
 	ctx, cancel := context.WithCancel(sc.ctx)
 	defer cancel()
 	defer context.AfterFunc(r.Context(), cancel)()
@@ -32,9 +34,14 @@ func (a *Agent) serveCall(w http.ResponseWriter, r *http.Request) {
 			p.Out.URL.RawPath, p.Out.URL.RawQuery = "/"+path, r.URL.RawQuery
 			p.Out.URL.Path, _ = url.PathUnescape(p.Out.URL.RawPath)
 		},
+		ModifyResponse: func(*http.Response) error {
+			d.answered.Store(true)
+			return nil
+		},
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
 			http.Error(w, err.Error(), http.StatusBadGateway)
 		},
 	}
 	proxy.ServeHTTP(w, r.WithContext(ctx))
+	_ = http.NewResponseController(w).Flush() // It fails only on a connection that was reset.
 }

@@ -2,10 +2,12 @@ package agent
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -34,12 +36,25 @@ type scope struct {
 	returned chan ending
 	// splits are closed as those end. They belong to the goroutine that reads the owner's frames.
 	splits []chan struct{}
+
+	mu         sync.Mutex
+	deliveries []*delivery
+}
+
+func (sc *scope) deliver(conn *appConn) *delivery {
+	d := &delivery{conn: conn, written: make(chan struct{})}
+	conn.latest.Store(d)
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	sc.deliveries = append(sc.deliveries, d)
+	return d
 }
 
 type ending struct {
-	err    error
-	late   bool // the application has seen the cutoff pass, which it does a little sooner
-	splits []chan struct{}
+	err        error
+	late       bool // the application has seen the cutoff pass, which it does a little sooner
+	splits     []chan struct{}
+	deliveries []*delivery
 }
 
 // runScope has the application run some code, and waits for it to return, or for linger after the end of ctx.
@@ -60,6 +75,9 @@ func (s *session) runScope(ctx context.Context, linger time.Duration, order func
 		if e.err == nil {
 			for _, split := range e.splits {
 				<-split
+			}
+			if slices.ContainsFunc(e.deliveries, func(d *delivery) bool { return !d.taken(ctx) }) {
+				return none, cmp.Or(ctx.Err(), errNotTaken)
 			}
 		}
 		return none, e.err
@@ -88,15 +106,19 @@ func (s *session) ownScope(id int64) *scope {
 }
 
 func (s *session) returned(id int64, in *reader) {
-	sc, unfinished, err, late := s.ownScope(id), in.int(), in.error(), in.int() != 0
+	sc, unfinished, err, late, httpCalls := s.ownScope(id), in.int(), in.error(), in.int() != 0, in.int()
 	if sc == nil || in.err != nil {
 		return
 	}
-	if err == nil && unfinished != 0 {
+	sc.mu.Lock()
+	deliveries := sc.deliveries
+	sc.mu.Unlock()
+	unanswered := int64(len(deliveries)) < httpCalls || slices.ContainsFunc(deliveries, func(d *delivery) bool { return !d.answered.Load() })
+	if err == nil && (unfinished != 0 || unanswered) {
 		err = failure.ErrUnfinished
 	}
 	select {
-	case sc.returned <- ending{err, late, slices.Clone(sc.splits)}:
+	case sc.returned <- ending{err, late, slices.Clone(sc.splits), deliveries}:
 	default:
 	}
 }

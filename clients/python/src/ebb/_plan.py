@@ -53,6 +53,7 @@ class Scope:
     def __init__(self, run: Run, ident: int) -> None:
         self.run, self.id = run, ident
         self.paused_cpu = 0
+        self.http: set[int] = set()  # the steps that make HTTP calls
         self._unfinished: set[int] = set()
         self._slice_ends = 0.0
 
@@ -77,7 +78,7 @@ class Scope:
         if error is not None:
             self._blame(error)
         run = self.run
-        run.session.returned(self.id, len(self._unfinished), run.error, late=not run.time_left())
+        run.session.returned(self.id, len(self._unfinished), run.error, late=not run.time_left(), http=len(self.http))
 
     @contextmanager
     def work(self, kind: int, name: str, clock: Callable[[], int]) -> Iterator[int]:
@@ -203,7 +204,8 @@ def time_left() -> float | None:
 def http(stage: str) -> Iterator[str]:
     """Gives a plan the base URL of a stage, for any HTTP client. Read the answer inside the block."""
     scope = scope_for("http")
-    with scope.step():
+    with scope.step() as ident:
+        scope.http.add(ident)
         host, port, *_ = scope.run.session.sock.getpeername()
         yield f"http://{f'[{host}]' if ':' in host else host}:{port}/v1/calls/{scope.id}/{quote(stage, safe='')}"
 

@@ -136,8 +136,8 @@ class Session:
         elif kind == _wire.RUN:
             self.returned(fields.integer(), 0, None, late=True)
 
-    def returned(self, scope: int, unfinished: int, error: BaseException | None, *, late: bool) -> None:
-        body = _wire.integer(unfinished) + _wire.failure(error) + _wire.integer(late)
+    def returned(self, scope: int, unfinished: int, error: BaseException | None, *, late: bool, http: int = 0) -> None:
+        body = _wire.integer(unfinished) + _wire.failure(error) + _wire.integer(late) + _wire.integer(http)
         self.send(_wire.frame(_wire.RETURN, scope, body))
 
     def _shut_down(self) -> None:
