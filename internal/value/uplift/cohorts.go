@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"gonum.org/v1/gonum/floats"
 )
 
 const (
@@ -14,15 +16,13 @@ const (
 	delayClasses = 38
 	// Delays are known once the last doubling of the wait has added under this share of the outcomes.
 	settledShare = 0.05
+	// leastOutcomes is the fewest among which that share could show.
+	leastOutcomes = 1 / settledShare
 )
 
 // cohorts files a cell's outcomes with the requests that they answer, however late they come.
 type cohorts struct {
 	List []cohort // Oldest first, and merged as they age.
-	// Arrived is the weighted amount of outcome, by arm and class of delay.
-	Arrived [2][delayClasses]float64
-	// Forgotten is the Weight of the cohorts that have aged out.
-	Forgotten float64
 }
 
 // A cohort is the requests whose tokens are dated From to To, and were first heard of from Opened to Closed.
@@ -30,6 +30,42 @@ type cohort struct {
 	From, To       int64
 	Opened, Closed time.Duration
 	Score          score
+	Outcomes       int
+	Arrived        []amounts // By class of delay.
+}
+
+// amounts holds a number for each arm, such as the weighted size of its outcomes.
+type amounts [2]float64
+
+func (a *amounts) add(k float64, b amounts) {
+	for i := range a {
+		a[i] += k * b[i]
+	}
+}
+
+func (a *amounts) dot(b amounts) float64 { return floats.Dot(a[:], b[:]) }
+
+func (c *cohort) file(class int, a amounts) {
+	for len(c.Arrived) <= class {
+		c.Arrived = append(c.Arrived, amounts{})
+	}
+	c.Arrived[class].add(1, a)
+}
+
+// come is all that has arrived.
+func (c *cohort) come() (sum amounts) {
+	for _, a := range c.Arrived {
+		sum.add(1, a)
+	}
+	return sum
+}
+
+func (c *cohorts) clone() cohorts {
+	list := slices.Clone(c.List)
+	for i := range list {
+		list[i].Arrived = slices.Clone(list[i].Arrived)
+	}
+	return cohorts{list}
 }
 
 // add takes a randomized record.
@@ -55,7 +91,10 @@ func (c *cohorts) add(now time.Duration, r *Record, missingIsZero bool) {
 			amount *= r.Outcome
 		}
 		class, _ := slices.BinarySearch(delayEdges[1:delayClasses], delay+1)
-		c.Arrived[int(indicator(r.Treated))][class] += math.Abs(amount)
+		var a amounts
+		a[int(indicator(r.Treated))] = math.Abs(amount)
+		own.file(class, a)
+		own.Outcomes++
 	}
 }
 
@@ -73,10 +112,13 @@ func (c *cohorts) age(now time.Duration) {
 	for i, next := range c.List {
 		switch last := len(kept) - 1; {
 		case now-next.Closed > memory || len(c.List)-i >= maxCohorts:
-			c.Forgotten += next.Score.Weight
 		case last >= 0 && next.From > kept[last].To && float64(next.To-kept[last].From) <= (now-next.Closed).Seconds()/3:
 			kept[last].To, kept[last].Closed = next.To, next.Closed
 			kept[last].Score.join(&next.Score)
+			kept[last].Outcomes += next.Outcomes
+			for class, a := range next.Arrived {
+				kept[last].file(class, a)
+			}
 		default:
 			kept = append(kept, next)
 		}
@@ -97,46 +139,87 @@ func (c *cohort) passed(now time.Duration, class int) float64 {
 	return float64(min(max(now-c.Opened-from, 0), width)+min(max(now-c.Closed-from, 0), width)) / float64(2*width)
 }
 
-// arrivals is the amount of outcome that a unit of weight brings, by arm and class of delay.
+// arrivals says how late each arm's outcomes come.
 type arrivals struct {
-	rate    [2][delayClasses]float64
-	total   [2]float64
-	tail    [2]float64 // The part of total from the last doubling of the longest wait.
+	share   []amounts // By class of delay.
+	tail    amounts   // The share from the last doubling of the longest wait.
+	total   amounts   // What a unit of weight brings in the end.
 	settled bool
 }
 
+// delays returns the share of outcomes in each class of delay. It compares what came in a class with what the
+// same requests had brought before it, so requests whose outcomes were never recorded have no say.
+func (c *cohorts) delays(now time.Duration) (share []amounts) {
+	come := make([]amounts, len(c.List))
+	for class := 0; class < delayClasses && c.List[0].passed(now, class) > 0; class++ {
+		var before, during amounts
+		for i := range c.List {
+			own := &c.List[i]
+			if before.add(own.passed(now, class), come[i]); class < len(own.Arrived) {
+				during.add(1, own.Arrived[class])
+				come[i].add(1, own.Arrived[class])
+			}
+		}
+		share = append(share, amounts{})
+		for k, amount := range during {
+			if amount > 0 {
+				share[class][k] = amount / (amount + before[k])
+				for earlier := range class {
+					share[earlier][k] *= 1 - share[class][k]
+				}
+			}
+		}
+	}
+	return share
+}
+
 func (c *cohorts) arrivals(now time.Duration) (a arrivals) {
-	if len(c.List) == 0 {
+	// The longest wait is the longest that enough outcomes vouch for.
+	var outcomes int
+	first := slices.IndexFunc(c.List, func(own cohort) bool {
+		outcomes += own.Outcomes
+		return outcomes >= leastOutcomes
+	})
+	if first < 0 {
 		return a
 	}
-	half := cohort{Opened: (now + c.List[0].Opened) / 2, Closed: (now + c.List[0].Opened) / 2}
-	for class := range delayClasses {
-		exposed := c.Forgotten
-		for i := range c.List {
-			exposed += c.List[i].Score.Weight * c.List[i].passed(now, class)
-		}
-		if exposed == 0 {
-			break
-		}
-		for arm := range a.rate {
-			a.rate[arm][class] = c.Arrived[arm][class] / exposed
-			a.total[arm] += a.rate[arm][class]
-			a.tail[arm] += a.rate[arm][class] * (1 - half.passed(now, class))
+	a.share = c.delays(now)
+	middle := (now + c.List[first].Opened) / 2
+	half := cohort{Opened: middle, Closed: middle}
+	for class, share := range a.share {
+		a.tail.add(1-half.passed(now, class), share)
+	}
+	var come, exposed amounts
+	for i := first; i < len(c.List); i++ {
+		come.add(1, c.List[i].come())
+		exposed.add(c.List[i].Score.Weight, a.due(now, &c.List[i]))
+	}
+	for k := range come {
+		if exposed[k] > 0 {
+			a.total[k] = come[k] / exposed[k]
 		}
 	}
-	a.settled = a.tail[0]+a.tail[1] < settledShare*(a.total[0]+a.total[1])
+	a.settled = a.overall(a.tail) < settledShare
 	return a
 }
 
-// progress returns the share of a cohort's outcomes that should have come, and by what share the treated arm may be behind.
-func (a *arrivals) progress(now time.Duration, c *cohort) (share, lag float64) {
-	var come [2]float64
-	for class := range delayClasses {
-		passed := c.passed(now, class)
-		come[0], come[1] = come[0]+passed*a.rate[0][class], come[1]+passed*a.rate[1][class]
+// overall turns a share of each arm's outcomes into a share of all.
+func (a *arrivals) overall(share amounts) float64 { return a.total.dot(share) / floats.Sum(a.total[:]) }
+
+// due is the share of a cohort's outcomes that should have come.
+func (a *arrivals) due(now time.Duration, c *cohort) (due amounts) {
+	for class, share := range a.share {
+		due.add(c.passed(now, class), share)
 	}
-	if a.total[0] > 0 && a.total[1] > 0 {
-		lag = max((come[0]-a.tail[0])/a.total[0]-(come[1]-a.tail[1])/a.total[1], 0)
+	return due
+}
+
+// credit is how much of a cohort's loss may be only because one arm's outcomes come before the other's.
+func (a *arrivals) credit(c *cohort, due amounts) float64 {
+	const ahead, behind = 0, 1
+	if due[ahead] == 0 || a.total[behind] == 0 {
+		return 0
 	}
-	return (come[0] + come[1]) / (a.total[0] + a.total[1]), lag
+	lead := (due[ahead] - a.tail[ahead]) - (due[behind] - a.tail[behind])
+	return c.come()[ahead] * min(max(lead/due[ahead], 0), 1)
 }

@@ -91,15 +91,14 @@ func (c *cohorts) judge(now, recent time.Duration, usual extremes, segments int,
 		if own.Score.Shown.YY > wild*wild*own.Score.Shown.N {
 			continue
 		}
-		share, lag := arrivals.progress(now, &own)
-		// The treated arm is credited with the outcomes that it is behind by.
+		due := arrivals.due(now, &own)
 		if missingIsZero {
-			own.Score.Effect[0] += lag * own.Score.Weight * arrivals.total[0]
+			own.Score.Effect[0] += arrivals.credit(&own, due)
 		}
 		if own.Closed >= recent || latest.Weight == 0 {
 			latest.join(&own.Score)
 		}
-		if share >= ripeShare {
+		if arrivals.overall(due) >= ripeShare {
 			end = max(end, own.Closed)
 			ripe.join(&own.Score)
 			v.proven = v.proven || ripe.sigmas() < -harmSigmas(end-own.Opened, i == 0, segments)

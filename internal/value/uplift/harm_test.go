@@ -37,20 +37,36 @@ func watching(missingIsZero bool, worth, length float64) upliftest.Vigil {
 	}
 }
 
+// recordedLate keeps only a share of the outcomes of the first 100 s of requests.
+func recordedLate(v upliftest.Vigil, share float64) upliftest.Vigil {
+	outcome := v.Outcome
+	v.PerSecond, v.Length = 900, 5*time.Minute
+	v.Outcome = func(r *rand.Rand, now time.Duration, treated bool) (float64, float64) {
+		if now < 100*time.Second && r.Float64() >= share {
+			return 0, 0
+		}
+		return outcome(r, now, treated)
+	}
+	return v
+}
+
 func TestOnlyRealHarmIsProven(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		upliftest.Vigil
 		harms bool
 	}{
-		"no effect in 16 segments":             {clicks(640, 16, 5*time.Minute, 0, 0.05), false},
-		"longer watching":                      {watching(true, 1.5, 1.5), false},
-		"longer watching, missing is unknown":  {watching(false, 1.2, 1.2), false},
-		"the same outcomes, later":             {watching(true, 1, 2), false},
-		"shorter watching":                     {watching(true, 0.8, 0.8), true},
-		"shorter watching, missing is unknown": {watching(false, 0.8, 1), true},
-		"worse and later":                      {watching(true, 0.8, 1.5), true},
-		"clicks halve":                         {clicks(1500, 1, 5*time.Minute, 2*time.Minute, 0.025), true},
+		"no effect in 16 segments":                 {clicks(640, 16, 5*time.Minute, 0, 0.05), false},
+		"longer watching":                          {watching(true, 1.5, 1.5), false},
+		"longer watching, missing is unknown":      {watching(false, 1.2, 1.2), false},
+		"the same outcomes, later":                 {watching(true, 1, 2), false},
+		"longer watching, none recorded at first":  {recordedLate(watching(true, 1.5, 1.5), 0), false},
+		"longer watching, few recorded at first":   {recordedLate(watching(true, 1.5, 1.5), 0.002), false},
+		"shorter watching, none recorded at first": {recordedLate(watching(true, 0.8, 0.8), 0), true},
+		"shorter watching":                         {watching(true, 0.8, 0.8), true},
+		"shorter watching, missing is unknown":     {watching(false, 0.8, 1), true},
+		"worse and later":                          {watching(true, 0.8, 1.5), true},
+		"clicks halve":                             {clicks(1500, 1, 5*time.Minute, 2*time.Minute, 0.025), true},
 	} {
 		for seed := range uint64(2) {
 			if _, at := c.Run(seed); (at > 0) != c.harms {

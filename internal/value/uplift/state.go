@@ -81,7 +81,7 @@ func (e *Estimator) Clone() *Estimator {
 	}
 	for cell, w := range e.watches {
 		c.watches[cell] = new(*w)
-		c.watches[cell].Cohorts.List = slices.Clone(w.Cohorts.List)
+		c.watches[cell].Cohorts = w.Cohorts.clone()
 	}
 	return c
 }

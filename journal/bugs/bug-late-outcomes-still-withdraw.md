@@ -1,0 +1,17 @@
+# Late outcomes still got harmless plans withdrawn
+
+**Found by** a tester, which is a model, on real processes. The design is in [always-valid-withdrawals.md](../always-valid-withdrawals.md).
+Each case is a row of `TestOnlyRealHarmIsProven`. Counts are of 10 seeds of such traffic, at 800 to 900 requests/s.
+
+## Recording began after the plan went live
+
+**How it showed.** The application began to record seconds watched 100 s after the plan went live. The plan made watches longer, and was withdrawn 38 s later.
+
+**Cause.** Delays were measured against the number of requests old enough to show them. Requests whose outcomes nobody recorded thus seemed to prove that no outcome comes late.
+
+**Fix.** What arrives at each delay is compared with what the same requests had brought before it, as in the chain-ladder method for insurance claims. The share of outcomes that is recorded cancels out.
+The longest wait counts from the oldest requests that have brought 20 outcomes. False withdrawals fell from 10 to 0, and from 4 to 0 with 1 outcome in 500 recorded at first.
+
+**Not built.** Starting the clock at the first outcome would fail if one is posted by hand, or if recording is rolled out gradually.
+
+**Cost.** Each cohort keeps its own arrivals, for every class of delay up to the longest that it has seen.
