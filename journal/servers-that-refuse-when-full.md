@@ -30,4 +30,8 @@ Probes and warm-up calls take slots in the same way, and so does extra work in a
 | `uvicorn --limit-concurrency 10`, for 50 s | 10 of 8,042 | 0 of 8,022 |
 | grpcio with `maximum_concurrent_rpcs=8`, for 50 s | 5 of 7,649 | 0 of 7,647 |
 
+Without resending, `uvicorn --limit-concurrency 10` refuses 12 of 9,948 with 8 callers, and 0 of 6,686 with 6. nginx's `limit_conn` refuses 0 of 9,507. Four grpcio processes that take 4 calls each, with `--slots 16`, refuse 1 or 2 of 6,300.
+Those refusals are an open bug. Lowering the limit after an HTTP/1 refusal was tried in those runs and dropped. It did not help uvicorn, and one 429 of an application's own would have made baseline wait beside free slots for good.
+Counting connections once a server has closed one with its refusal might work, and has not been built.
+
 **Tests.** `internal/host/admission`, `refusals_test.go` in `internal/host/proxy`, and `TestAdmitWaitsForTheSlotThatExtraWorkHas`.

@@ -44,11 +44,9 @@ type call struct {
 	sent bool
 }
 
-// finish ends a call whose answer is whole.
+// finish ends a call whose answer is whole. An HTTP/1 refusal says nothing of the server's room, since applications answer so for reasons of their own.
 func (k call) finish(refused bool) {
-	if refused {
-		k.slot.Refused()
-	} else {
+	if !refused {
 		k.slot.Answered()
 	}
 	k.End()

@@ -101,23 +101,40 @@ func TestACallWhoseSlotExtraWorkHasIsNotSentToBeRefused(t *testing.T) {
 	}
 }
 
-func TestARefusedCallIsNeverSentAgain(t *testing.T) {
+func TestARefusedHTTP1CallIsNotSentAgainAndDelaysNoOther(t *testing.T) {
 	t.Parallel()
 	r := startRefusing(t, 8, false)
 	if r.crowd(1000, func() bool { return r.refused.Load() > 0 }) || r.refused.Load() != 1 {
 		t.Fatal("the backend got the call again after answering it")
 	}
+	r.slots.Probe()
+	r.slots.Probe()
+	eventually(t, "the calls' end", func() bool { return r.baseline.calls.Open() == 0 })
+	if r.slots.Baseline().MustWait() {
+		t.Error("a call waits while slots are free")
+	}
 }
 
-func TestOneRefusalTeachesTheBackendsLimit(t *testing.T) {
+func TestOneRefusalOverHTTP2TeachesTheBackendsLimit(t *testing.T) {
 	t.Parallel()
-	for _, http2 := range []bool{false, true} {
-		r := startRefusing(t, 8, http2)
-		r.crowd(0, func() bool { return false })
-		for range 10 {
-			if !r.crowd(0, r.holdsACall) {
-				t.Fatalf("with HTTP/2 %t, a second call was refused", http2)
-			}
+	r := startRefusing(t, 8, true)
+	r.crowd(0, func() bool { return false })
+	for range 10 {
+		if !r.crowd(0, r.holdsACall) {
+			t.Fatal("a second call was refused")
 		}
 	}
+}
+
+// This test is expected to fail: journal/servers-that-refuse-when-full.md. The backend stands for any
+// that is full while slots are free, such as one that counts idle connections, or one process of several.
+func TestABackendThatIsFullBelowItsSlotsRefusesNoBaseline(t *testing.T) {
+	t.Parallel()
+	for _, http2 := range []bool{false, true} {
+		r, patience := startRefusing(t, 8, http2), time.Now().Add(5*time.Second)
+		if !r.crowd(0, func() bool { return time.Now().After(patience) }) {
+			t.Skip("expected to fail: a warm-up got a baseline call refused")
+		}
+	}
+	t.Error("the limit is gone: make this an ordinary test, and change the documents")
 }
