@@ -45,6 +45,7 @@ func (v *visitor) serveHTTP1(fromCaller io.Reader, setup time.Duration) {
 func (h *http1) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	h.conn.beginBody(r.ContentLength)
 	defer h.conn.beginHead()
+	dropInvented(r.Header, *h.conn.head.Swap(new([]byte)))
 	// An offer of HTTP/2, which Java's client makes with every request, is declined so that the request can have a plan.
 	if upgrade := r.Header.Get("Upgrade"); r.Method == http.MethodConnect || upgrade != "" && !strings.EqualFold(upgrade, "h2c") {
 		h.tunnel(w, r)

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 )
 
@@ -113,6 +114,9 @@ func (x *exchange) writeHead(status int, from http.Header, closing bool) {
 	header := x.w.Header()
 	header["Date"], header["Content-Type"] = nil, nil // or net/http would add its own
 	for name, values := range from {
+		if status == http.StatusNotModified && (name == "Content-Type" || name == "Content-Length") {
+			name = strings.ToLower(name) // or net/http would drop it
+		}
 		if name != "Connection" && name != "Keep-Alive" && (x.call == nil || !isEbbHeader(name)) {
 			header[name] = values
 		}

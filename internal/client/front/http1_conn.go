@@ -25,6 +25,7 @@ type callerConn struct {
 	inBody, stopped atomic.Bool
 	bodyLeft        atomic.Int64
 	mask            mask
+	head            atomic.Pointer[[]byte] // as it has arrived. net/http may be reading on when the handler takes it.
 	// answered is set once the answer in hand has been ended without net/http, whose own ending is then dropped.
 	answered atomic.Bool
 	// next is set when another request begins during the one in hand, and onNext is then called.
@@ -33,7 +34,9 @@ type callerConn struct {
 }
 
 func newCallerConn(caller *end, from io.Reader) *callerConn {
-	return &callerConn{end: caller, in: bufio.NewReader(from), closed: make(chan struct{})}
+	c := &callerConn{end: caller, in: bufio.NewReader(from), closed: make(chan struct{})}
+	c.head.Store(new([]byte))
+	return c
 }
 
 func (c *callerConn) beginHead() { c.inBody.Store(false) }
@@ -70,6 +73,8 @@ func (c *callerConn) Read(p []byte) (int, error) {
 	n, err := c.in.Read(p[:len(line)])
 	if !c.inBody.Load() {
 		c.mask.apply(p[:n])
+		head := c.head.Load()
+		c.head.CompareAndSwap(head, new(append(*head, p[:n]...)))
 	}
 	// After a whole request, net/http watches for a close by reading one byte. Old clients end a body with a line break.
 	if c.next.Store(len(p) == 1 && p[0] != '\r' && p[0] != '\n'); c.next.Load() {

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -123,7 +124,12 @@ func (x *exchange) ask(ctx context.Context) error {
 		}
 	}
 	for err == nil {
+		arrived, _ := x.backend.in.Peek(x.backend.in.Buffered())
+		head, _, whole := bytes.Cut(arrived, []byte("\n\r\n"))
 		x.response, err = http.ReadResponse(x.backend.in, x.upload.request) //nolint:bodyclose // It only reads the connection.
+		if err == nil && whole {                                            // It was read from the buffer, so head is still valid.
+			dropInvented(x.response.Header, head)
+		}
 		if err != nil || x.response.StatusCode >= http.StatusOK {
 			break
 		}

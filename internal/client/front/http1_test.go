@@ -66,6 +66,10 @@ func TestAnHTTP1MessageKeepsItsMeaning(t *testing.T) {
 		chunks   = "Transfer-Encoding: chunked\r\n\r\n"
 		head     = "HEAD /predict HTTP/1.1\r\nHost: a\r\n\r\n"
 		headOK   = "HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\n"
+		pragma   = "Content-Length: 0\r\nPragma: no-cache\r\n\r\n"
+		get, got = "GET / HTTP/1.1\r\nHost: a\r\n", "HTTP/1.1 200 OK\r\n"
+		noCache  = "Cache-Control: no-cache\r\n" + pragma
+		same     = "HTTP/1.1 304 Not Modified\r\ncontent-length: 5\r\ncontent-type: a/b\r\n\r\n"
 		likeEbbs = "POST /predict HTTP/1.1\r\nHost: a\r\nContent-Length: 11\r\n\r\n\nEbb-A: \x01\r\n"
 	)
 	labels := regexp.MustCompile("Ebb-[^\n]*\n")
@@ -84,6 +88,8 @@ func TestAnHTTP1MessageKeepsItsMeaning(t *testing.T) {
 		"continue": {strings.Replace(ask, "Host", "Expect: 100-continue\r\nHost", 1), "HTTP/1.1 100 Continue\r\n\r\n" + ok, 1, []string{ask, ok}},
 		"chunks": {"POST /predict HTTP/1.1\r\nHost: a\r\n" + chunks + "1;x=y\r\na\r\n0\r\nT: 1\r\n\r\n", "HTTP/1.1 200 OK\r\n" + chunks + "1\r\nb\r\n0\r\nT: 2\r\n\r\n", 1,
 			[]string{"POST /predict HTTP/1.1\r\nHost: a\r\n" + chunks + "1\r\na\r\n0\r\nT: 1\r\n\r\n", "HTTP/1.1 200 OK\r\n" + chunks + "01;c\r\nb\r\n0\r\nT: 2\r\n\r\n"}},
+		"pragma":             {get + noCache + get + pragma, got + noCache + got + pragma, 0, []string{get + noCache, got + noCache, get + pragma, got + pragma}},
+		"not modified":       {plainGet + ask, same + ok, 1, []string{plainGet, same, ask, ok}},
 		"an answer too many": {ask + ask, ok + ok, 2, []string{ask, ok + "HTTP/1.1 408 Bye\r\n\r\n", ask, ok}},
 		"an odd answer":      {ask, "", 0, []string{ask, "ICY 200 OK\r\n\r\nmusic"}},
 		"not HTTP":           {"\x16\x03\x01 hello\n", "HTTP/1.1 400 Bad Request\r\nContent-Type: text/plain; charset=utf-8\r\nConnection: close\r\n\r\n400 Bad Request", 0, nil},
@@ -118,6 +124,22 @@ func TestAnHTTP1MessageKeepsItsMeaning(t *testing.T) {
 			}
 		}
 	}
+}
+
+// This test is expected to fail: net/http refuses these requests before the front sees them.
+func TestWhatALenientBackendServesIsServedThroughTheFront(t *testing.T) {
+	for _, request := range []string{
+		"GET /a/50%off HTTP/1.1\r\nHost: a\r\n\r\n", "POST / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: gzip, chunked\r\n\r\n0\r\n\r\n",
+	} {
+		_, addr := startFront(t, serveTCP(t, func(server *net.TCPConn) {
+			_, _ = io.WriteString(server, lightAnswer)
+			_, _ = io.Copy(io.Discard, server)
+		}), ebbtest.Baseline(t))
+		if status, _ := bufio.NewReader(caller(t, addr).send(request).caller).ReadString('\n'); !strings.Contains(status, "200") {
+			t.Skipf("expected to fail: %q got %q", request, status)
+		}
+	}
+	t.Error("the limit is gone: make this an ordinary test, and change the documents")
 }
 
 func TestNothingFollowsTheHeadOfAnEnhanced204(t *testing.T) {

@@ -138,3 +138,10 @@ func announce(header, trailer http.Header) {
 		header.Set("Trailer", strings.Join(slices.Sorted(maps.Keys(trailer)), ", "))
 	}
 }
+
+// dropInvented takes out the Cache-Control that net/http adds when it reads a head with "Pragma: no-cache".
+func dropInvented(header http.Header, head []byte) {
+	if header["Pragma"] != nil && !bytes.Contains(bytes.ToLower(head), []byte("\ncache-control:")) {
+		header.Del("Cache-Control")
+	}
+}
