@@ -15,3 +15,11 @@ The longest wait counts from the oldest requests that have brought 20 outcomes. 
 **Not built.** Starting the clock at the first outcome would fail if one is posted by hand, or if recording is rolled out gradually.
 
 **Cost.** Each cohort keeps its own arrivals, for every class of delay up to the longest that it has seen.
+
+## Negative outcomes that came sooner
+
+**How it showed.** Half of requests got -1 on both arms, after 3 s with the plan and 20 s without. The plan was withdrawn in 2 of 4 runs.
+
+**Cause.** Arrivals were filed by size alone, and only a treated arm that was behind got credit. With losses, it is the arm that is ahead that looks worse.
+
+**Fix.** Gains and losses each have their own delays and their own credit. Flipping the credit by the sign of the mean would fail where both occur, as with purchases and refunds. False withdrawals fell from 4 to 0.

@@ -34,8 +34,15 @@ type cohort struct {
 	Arrived        []amounts // By class of delay.
 }
 
-// amounts holds a number for each arm, such as the weighted size of its outcomes.
-type amounts [2]float64
+// amounts holds a number for each kind of outcome, such as their weighted size. Each kind has its own delays.
+type amounts [4]float64
+
+const (
+	untreatedGain = iota
+	treatedGain
+	untreatedLoss
+	treatedLoss
+)
 
 func (a *amounts) add(k float64, b amounts) {
 	for i := range a {
@@ -86,13 +93,14 @@ func (c *cohorts) add(now time.Duration, r *Record, missingIsZero bool) {
 	}
 	own.Score.add(r, r.counts(missingIsZero))
 	if r.HasOutcome {
-		amount, _ := r.contrast()
+		z, _ := r.contrast()
+		gain := 1.0
 		if missingIsZero {
-			amount *= r.Outcome
+			gain = r.Outcome
 		}
 		class, _ := slices.BinarySearch(delayEdges[1:delayClasses], delay+1)
 		var a amounts
-		a[int(indicator(r.Treated))] = math.Abs(amount)
+		a[int(indicator(r.Treated)+untreatedLoss*indicator(gain < 0))] = math.Abs(z * gain)
 		own.file(class, a)
 		own.Outcomes++
 	}
@@ -139,7 +147,7 @@ func (c *cohort) passed(now time.Duration, class int) float64 {
 	return float64(min(max(now-c.Opened-from, 0), width)+min(max(now-c.Closed-from, 0), width)) / float64(2*width)
 }
 
-// arrivals says how late each arm's outcomes come.
+// arrivals says how late each kind of outcome comes.
 type arrivals struct {
 	share   []amounts // By class of delay.
 	tail    amounts   // The share from the last doubling of the longest wait.
@@ -203,7 +211,7 @@ func (c *cohorts) arrivals(now time.Duration) (a arrivals) {
 	return a
 }
 
-// overall turns a share of each arm's outcomes into a share of all.
+// overall turns a share of each kind of outcome into a share of all.
 func (a *arrivals) overall(share amounts) float64 { return a.total.dot(share) / floats.Sum(a.total[:]) }
 
 // due is the share of a cohort's outcomes that should have come.
@@ -214,12 +222,16 @@ func (a *arrivals) due(now time.Duration, c *cohort) (due amounts) {
 	return due
 }
 
-// credit is how much of a cohort's loss may be only because one arm's outcomes come before the other's.
+// credit is how much of a cohort's harm may be only a matter of timing. A plan looks worse than it is
+// while the untreated arm's gains, or the treated arm's losses, are ahead of the other arm's.
 func (a *arrivals) credit(c *cohort, due amounts) float64 {
-	const ahead, behind = 0, 1
-	if due[ahead] == 0 || a.total[behind] == 0 {
-		return 0
+	come := c.come()
+	early := func(ahead, behind int) float64 {
+		if due[ahead] == 0 || a.total[behind] == 0 {
+			return 0
+		}
+		lead := (due[ahead] - a.tail[ahead]) - (due[behind] - a.tail[behind])
+		return come[ahead] * min(max(lead/due[ahead], 0), 1)
 	}
-	lead := (due[ahead] - a.tail[ahead]) - (due[behind] - a.tail[behind])
-	return c.come()[ahead] * min(max(lead/due[ahead], 0), 1)
+	return early(untreatedGain, treatedGain) + early(treatedLoss, untreatedLoss)
 }

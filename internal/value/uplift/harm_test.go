@@ -50,6 +50,23 @@ func recordedLate(v upliftest.Vigil, share float64) upliftest.Vigil {
 	return v
 }
 
+// refunds of 1 come to a share of requests after about 20 s, and purchases to 5% at once. The plan brings refunds in 3 s.
+func refunds(untreatedShare, treatedShare float64) upliftest.Vigil {
+	return upliftest.Vigil{
+		PerSecond: 2000, Segments: 1, Holdout: 0.15, MissingIsZero: true, Length: 2 * time.Minute, LookEvery: 2 * time.Second,
+		Outcome: func(r *rand.Rand, _ time.Duration, treated bool) (float64, float64) {
+			switch spread := math.Exp(r.NormFloat64() / 2); {
+			case r.IntN(20) == 0:
+				return 1, 0
+			case treated:
+				return -math.Floor(r.Float64() + treatedShare), 3 * spread
+			default:
+				return -math.Floor(r.Float64() + untreatedShare), 20 * spread
+			}
+		},
+	}
+}
+
 func TestOnlyRealHarmIsProven(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
@@ -63,6 +80,8 @@ func TestOnlyRealHarmIsProven(t *testing.T) {
 		"longer watching, none recorded at first":  {recordedLate(watching(true, 1.5, 1.5), 0), false},
 		"longer watching, few recorded at first":   {recordedLate(watching(true, 1.5, 1.5), 0.002), false},
 		"shorter watching, none recorded at first": {recordedLate(watching(true, 0.8, 0.8), 0), true},
+		"the same refunds, sooner":                 {refunds(0.5, 0.5), false},
+		"more refunds, sooner":                     {refunds(0.5, 0.6), true},
 		"shorter watching":                         {watching(true, 0.8, 0.8), true},
 		"shorter watching, missing is unknown":     {watching(false, 0.8, 1), true},
 		"worse and later":                          {watching(true, 0.8, 1.5), true},
