@@ -125,3 +125,20 @@ func TestAGateThatWasGivenNoCPULeavesItToANeighborInAnotherCgroup(t *testing.T) 
 	startProcess(t, "taskset", "-c", strconv.Itoa(core), "sh", "-c", "while :; do :; done")
 	p.await("the gate to give way", func(_ int, cpu float64) bool { return cpu < 0.15 })
 }
+
+// Each session is a scheduling group of its own, as a pod is, and making one needs no root.
+func TestAGateThatWasGivenNoCPULeavesItToANeighborInAnotherSession(t *testing.T) {
+	if os.Getenv(podVariable) != "" {
+		runPod(t)
+	}
+	if on, _ := os.ReadFile("/proc/sys/kernel/sched_autogroup_enabled"); string(on) != "1\n" {
+		t.Skip("this kernel does not group processes by session")
+	}
+	core, _ := whereRunning()
+	apart := func(args ...string) *bufio.Reader {
+		return startProcess(t, append([]string{"setsid", "taskset", "-c", strconv.Itoa(core)}, args...)...)
+	}
+	p := testPod{t: t, lines: apart("env", podVariable+"=1", os.Args[0], "-test.run=^"+t.Name()+"$")}
+	apart("sh", "-c", "while :; do :; done")
+	p.await("the gate to give way", func(_ int, cpu float64) bool { return cpu < 0.15 })
+}

@@ -5,6 +5,7 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lanternfeed/ebb/ebbtest"
 )
@@ -69,6 +70,22 @@ func TestARequestBehindAnUpgradeIsSentOnlyAsPartOfTheNewProtocol(t *testing.T) {
 		// Its first few bytes may go before it is known for a request.
 		if got, _ := io.ReadAll(w.server); answer == grant && string(got) != behind || answer != grant && !strings.HasPrefix("POST /predict", string(got)) {
 			t.Errorf("after %q the backend got %q", answer, got)
+		}
+	}
+}
+
+func TestNoHeaderBehindADeclinedUpgradeIsSentWhereverItsRequestIsCut(t *testing.T) {
+	behind := strings.Replace(emptyPost, "Host", "eBb-User: u\r\nHost", 1)
+	firstLine, _, _ := strings.Cut(behind, "\n")
+	for cut := range len(behind) {
+		w := connect(t, ebbtest.Baseline(t), askUpgrade+behind[:cut])
+		w.expect(t, askUpgrade)
+		time.Sleep(2 * time.Millisecond) // Usually the front has read each piece by then. Either order is fair.
+		_ = w.send(behind[cut:]).caller.(*net.TCPConn).CloseWrite()
+		time.Sleep(2 * time.Millisecond)
+		_, _ = io.WriteString(w.server, lightAnswer)
+		if got, _ := io.ReadAll(w.server); !strings.HasPrefix(firstLine, string(got)) {
+			t.Errorf("cut after %q, the backend got %q", behind[:cut], got)
 		}
 	}
 }

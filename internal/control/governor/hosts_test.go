@@ -40,6 +40,26 @@ func TestExtraWorkThatGetsTimeStolenIsKeptLow(t *testing.T) {
 	c.within("work once they have room", c.run(5 * second)[""], 0.9, 1)
 }
 
+func TestALossThatACutDoesNotEndIsLeftAlone(t *testing.T) {
+	t.Parallel()
+	c := newCell(t, 1)
+	c.losing(func() float64 { return either(c.now > 15*second, 0.02, 0) })
+	c.run(55 * second)
+	c.within("work under a steady loss", c.run(60 * second)[""], 0.9, 1)
+}
+
+func TestTheUsualLossOutlastsTheReservedHosts(t *testing.T) {
+	t.Parallel()
+	c := newCell(t, 1)
+	hosts := func() *Hosts { return &Hosts{Stolen: either(c.now > 15*second, 0.035, 0)} }
+	c.hosts = hosts
+	c.run(55 * second)
+	c.hosts = nil
+	c.run(15 * second)
+	c.hosts = hosts
+	c.within("work when they return to their usual loss", c.run(5 * second)[""], 1, 1)
+}
+
 func bursts(every, lasting time.Duration, loss float64) func(time.Duration) float64 {
 	return func(at time.Duration) float64 { return either(at > 10*second && at%every < lasting, loss, 0.001) }
 }

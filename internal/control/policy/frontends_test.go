@@ -82,6 +82,16 @@ func TestAFleetTooQuietToJudgeHasNoQuietPeriodsAndIsNotLeftCut(t *testing.T) {
 	}
 }
 
+func (w *world) twoSpeeds(rate, slowShare float64) {
+	w.rate = rate
+	w.usual = func() time.Duration {
+		if w.random.Float64() < slowShare {
+			return 45 * ms
+		}
+		return 5 * ms
+	}
+}
+
 // A cache that mostly hits gives such a baseline. A period's few requests put a quantile
 // near the step on either side of it, by chance.
 func TestQuietPeriodsJudgeABaselineWithTwoSpeeds(t *testing.T) {
@@ -93,13 +103,7 @@ func TestQuietPeriodsJudgeABaselineWithTwoSpeeds(t *testing.T) {
 				t.Parallel()
 				harm := 0.0
 				w := guarded(t, func(_ *world, busy float64) float64 { return 1 + harm*busy })
-				w.rate = rate
-				w.usual = func() time.Duration {
-					if w.random.Float64() < slowShare {
-						return 45 * ms
-					}
-					return 5 * ms
-				}
+				w.twoSpeeds(rate, slowShare)
 				for range 24 {
 					w.brain.frontEnds.owed = roundPeriods
 					if w.run(5 * second); w.brain.Status(w.now).GuardLimit < 1 {
@@ -122,6 +126,19 @@ func TestQuietPeriodsJudgeABaselineWithTwoSpeeds(t *testing.T) {
 	}
 }
 
+func stallingEvery(t *testing.T, every time.Duration, harm *float64) *world {
+	var stallAt mono.Time
+	return guarded(t, func(w *world, busy float64) float64 {
+		if w.now > stallAt.Add(150*ms) {
+			stallAt = w.now.Add(time.Duration(float64(every) * (0.5 + w.random.Float64())))
+		}
+		if w.now >= stallAt {
+			return 4 * (1 + *harm*busy)
+		}
+		return 1 + *harm*busy
+	})
+}
+
 // Shared machines stall now and then, whatever they run. A stall is likelier to fall beside a period than in it.
 func TestStallsThatAreNotExtraWorksDoingBringNoCut(t *testing.T) {
 	slowtest.Sweep(t)
@@ -130,16 +147,7 @@ func TestStallsThatAreNotExtraWorksDoingBringNoCut(t *testing.T) {
 		t.Run(every.String(), func(t *testing.T) {
 			t.Parallel()
 			harm := 0.0
-			var stallAt mono.Time
-			w := guarded(t, func(w *world, busy float64) float64 {
-				if w.now > stallAt.Add(150*ms) {
-					stallAt = w.now.Add(time.Duration(float64(every) * (0.5 + w.random.Float64())))
-				}
-				if w.now >= stallAt {
-					return 4 * (1 + harm*busy)
-				}
-				return 1 + harm*busy
-			})
+			w := stallingEvery(t, every, &harm)
 			for range 24 {
 				w.brain.frontEnds.owed = roundPeriods
 				if w.run(5 * second); w.brain.Status(w.now).GuardLimit < 1 {
@@ -150,5 +158,40 @@ func TestStallsThatAreNotExtraWorksDoingBringNoCut(t *testing.T) {
 			w.run(40 * second)
 			w.within("the limit under harm", w.brain.Status(w.now).GuardLimit, 0, 0.6)
 		})
+	}
+}
+
+// The tests above leave the governor out. With it, either may be the one that cuts.
+func TestTheGovernorAndTheLimiterTogetherCutOnlyForHarm(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	test := func(name string, within time.Duration, build func(t *testing.T, harm *float64) *world) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var harm, free float64
+			w := build(t, &harm)
+			w.ungoverned = false
+			for range 24 {
+				w.brain.frontEnds.owed = roundPeriods
+				if free = w.run(5 * second)["attempts"]; w.isCut() || w.brain.Status(w.now).GuardLimit < 1 {
+					t.Fatalf("a false alarm at %v", time.Duration(w.now))
+				}
+			}
+			harm = 1
+			w.run(within)
+			w.within("attempts under harm", w.run(5 * second)["attempts"]/free, 0, 0.6)
+		})
+	}
+	for _, every := range []time.Duration{700 * ms, 1300 * ms} {
+		test(every.String(), 40*second, func(t *testing.T, harm *float64) *world { return stallingEvery(t, every, harm) })
+	}
+	for _, slowShare := range []float64{0.0625, 0.11, 0.14, 0.5} {
+		for _, rate := range []float64{300, 800} {
+			test(fmt.Sprint(slowShare, rate), 30*second, func(t *testing.T, harm *float64) *world {
+				w := guarded(t, func(_ *world, busy float64) float64 { return 1 + *harm*busy })
+				w.twoSpeeds(rate, slowShare)
+				return w
+			})
+		}
 	}
 }

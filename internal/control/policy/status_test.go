@@ -127,3 +127,16 @@ func TestIdleClientsThatLeaveDoNotRaiseTheRate(t *testing.T) {
 	}
 	t.Error("the bug is gone: make this an ordinary test, and change the documents")
 }
+
+func TestStatusGivesTheTimeStolenFromReservedHosts(t *testing.T) {
+	t.Parallel()
+	w := settled(t, twoLevers)
+	w.stolen = func(pool string) float64 {
+		if pool == "spot" {
+			return 0.3
+		}
+		return 0.035
+	}
+	w.run(40 * second)
+	w.within("the loss in the status", w.brain.Status(w.now).Stolen, 0.034, 0.036)
+}
