@@ -1,0 +1,56 @@
+# Tests changed for 0.4
+
+The reviewer was a model, and wrote none of the changes. It read every test that was changed or deleted between 54a4774 and 7c85d9e.
+The rule: a test that is wrong, or whose mechanism is gone, is replaced by one as strict. A row marked *read* was judged from the code, and not run.
+What was put back passed 10 runs of 10, and 10 more with the race detector. The seeded tests in `policy` ran three times, and once with it.
+
+## Weaker, and the old check fails
+
+No failing test was committed for these.
+
+| Change | What the old check shows now |
+|---|---|
+| The tests of harm at front ends switch the governor off (`ungoverned` in `guarded`) | **A false alarm is hidden.** With the governor on, the harmless `ramp` of `TestQuietPeriodsAreCheapAndCalmWhenLoadMoves` is cut for 21 of 120 s. Attempts average about 260 a second, against 660 at 54a4774. If the ramp begins only after 40 s, they fall from about 810 to 660. |
+| `TestANeighborsBurstDelaysOnlyTheNextCut` was deleted | **Stolen time is cut later.** Its workload was given to the governor's test cell. A minute after a neighbor's burst, a lasting loss of 5% brings a cut after 8 s, where the limit was 4.5. When that loss ends and returns 10 s later, the cut takes 17 s, where the limit was 2. |
+| `TestACutAndTheUsualLossOutlastALeaderAndAnOutage` was deleted | A cut for stolen time does not outlast 12 s without word from the hosts. The usual loss does. A cell that moves forgets both, as the documents say. |
+| `TestHarmAtFrontEndsIsCutAndWorkComesBack`, also without the governor | With it, the plan rests at no attempts, and the test wants at least 2%. That is the safe side, and documented. |
+| `TestBytesAheadOfAnUpgradesAnswerWaitForNothing` lost three inputs | All three fail: early bytes that look like an HTTP request wait for the backend's answer. A backend that reads them before it answers would hang. This is on purpose, so that no unread request reaches it. |
+
+## Weaker, and put back
+
+| What was lost | The test that checks it |
+|---|---|
+| Stalls and a baseline with two speeds, with the governor on | `TestTheGovernorAndTheLimiterTogetherCutOnlyForHarm` |
+| Stolen time in the status | `TestStatusGivesTheTimeStolenFromReservedHosts` |
+| A gate's stolen time brings a cut, and a replica's does not | `TestTimeStolenFromReservedHostsBringsAProbeOfTheirCell` |
+| A steady or usual loss is left alone | `TestALossThatACutDoesNotEndIsLeftAlone`, `TestTheUsualLossOutlastsTheReservedHosts` |
+| A request behind an upgrade, cut at every byte | `TestNoHeaderBehindADeclinedUpgradeIsSentWhereverItsRequestIsCut` |
+
+## The rest
+
+| Change | Verdict |
+|---|---|
+| The lab's gates | As strict. *Read.* No limit moved. Widened windows, other services and `broken_s` follow the lab's contract. |
+| The oracle | As strict. The code of 54a4774 gives the 15 stored values too. |
+| The real pair, the live audit, the digits example, the interleaved warm-up | Stricter. *Read.* Their excuses are gone. |
+| Expected failures that became ordinary tests | Stricter. *Read.* |
+| The other tests of stolen time, now in `governor` | As strict. A neighbor's heavy loss must leave 0.93 of the work: far above the old floors, but under the old aims of 0.95 and 1. |
+| One squeezed host cuts every pool | Rightly gone with the fleet-wide scope. A host that is squeezed without extra work too now leaves its own cell 0.81 of its work. |
+| The lull tests' checks of a plan's `Skip` | Rightly gone. No plan is skipped in a lull now. |
+| Holds that close connections, rationed reconnects, redials | Rightly gone. One cost: a hold on a reused connection keeps a one-worker backend from its other clients, as that caller's idle connection would. |
+| HTTP/1 byte for byte through the front | Rightly gone. *Read.* `TestAnHTTP1MessageKeepsItsMeaning` has exact bytes for the new form, and the proxy keeps every old case. |
+| Groups that grow or shrink, strayed pilots, guessing a cluster from its addresses | Rightly gone. *Read.* Refusals, ids and imports are tested instead, and the tests that still apply were moved. |
+| Support for programs older than 0.3 | Rightly gone. *Read.* Their refusal is tested. |
+| Foreign tokens, bad entries in a batch, exports, cell sizes, a read error in a salvage, new signatures | As strict, for the new behavior. *Read.* |
+
+## Outside cases that no longer run as written
+
+| Case | The project's test | Verdict |
+|---|---|---|
+| `bootstrap-founds-second-group` | `TestBootstrapFoundsNoSecondGroupOnAWipedMemberWhoseListNamesNobodyElse` | As strict. *Read.* |
+| `rollback-forgets-cost` | `TestAVersionsCostOutlastsItsPlaceInTheConfiguration`, unchanged | As strict. The case's 64 slots now cost one core, so it finds too little cost to judge. At 64 times the price it passes: 20.28 before the rollback, and 21.47 after. |
+| `upgrade-order-not-kept` | `TestKubernetesUpgradesOneRoleAndWaitsForAMemberThatIsDown` | Stricter. *Read.* |
+| `front-mixes-one-feed` | The script `feed` in `TestEveryClientConforms` | As strict for the clients. *Read.* **The front still decides for each call**, as its guide says. |
+| `pod-sees-whole-node` | `TestAPodReadsTheStolenTimeThatAVMWould`, `TestAPodIsSqueezedWhenAVMWouldBe` | As strict. *Read.* |
+| `yield-across-groups` | `TestAGateThatWasGivenNoCPULeavesItToANeighborInAnotherCgroup` | It needs root, so CI skips it. Its new twin, `TestAGateThatWasGivenNoCPULeavesItToANeighborInAnotherSession`, does not. The gate gives way after about 1.5 s, and then takes about 5%. |
+| `dispatcher-ignores-zone` | `TestACellsClientsAgreeOnADispatcherInItsZone` | Stricter, where zones are stated. *Read.* |
