@@ -14,9 +14,13 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbtest"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	slowtest.Overlap()
+	goleak.VerifyTestMain(m)
+}
 
 type planFunc = func(context.Context) (string, error)
 

@@ -18,6 +18,7 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/ops/server"
 )
 
@@ -126,6 +127,7 @@ func (v *valve) forward(ctx context.Context, to string) {
 
 // The replica's heartbeats go on, so nothing but the SDK's own bounds protects the client.
 func TestAReplicaThatReadsNothingCostsNoRequestAndNoMemory(t *testing.T) {
+	slowtest.Sweep(t)
 	const attempts, payload = 1000, 256 << 10
 	c, first := startClusterOf(t, clusterConfig, overloading)
 	_ = first.Close()

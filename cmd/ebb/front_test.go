@@ -24,6 +24,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/ops/trialca/catest"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
@@ -175,6 +176,7 @@ func (l *frontLoad) outcomes() (batch []byte, n int) {
 
 // Promise 1 is tested here only as far as no clock is needed: no reply waits on a stalled replica. BenchmarkFrontTail has the p99.
 func TestThePromisesHoldThroughAFront(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for scheme, wire := range modelWires {
 		t.Run(scheme, func(t *testing.T) {

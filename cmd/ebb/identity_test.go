@@ -178,9 +178,6 @@ func withAndWithoutAnID(t *testing.T, test func(t *testing.T, told bool)) {
 	t.Parallel()
 	for name, told := range map[string]bool{"told the id": true, "told no id": false} {
 		t.Run(name, func(t *testing.T) {
-			if !told {
-				slowtest.Sweep(t)
-			}
 			t.Parallel()
 			test(t, told)
 		})
@@ -189,6 +186,7 @@ func withAndWithoutAnID(t *testing.T, test func(t *testing.T, told bool)) {
 
 // The pilot's machine becomes a member of its successor. Then all three die, and only that machine comes back, as it was set up for the pilot.
 func TestAPilotsFlagsOnAMemberOfItsSuccessorLoseNoRecordAndConfirmNoStop(t *testing.T) {
+	slowtest.Sweep(t)
 	withAndWithoutAnID(t, func(t *testing.T, told bool) {
 		all, asPilot := newMachines(t, 4), []string{"--bootstrap", "--config", writeFile(t, "ebb.yaml", modelConfig)}
 		pilot, first, cluster, oldDisk := all[:1], all[1:], all[:3], t.TempDir()
@@ -238,6 +236,7 @@ func TestAPilotsFlagsOnAMemberOfItsSuccessorLoseNoRecordAndConfirmNoStop(t *test
 
 // A member moves, another cluster is given its address, and a relay restarts with the old list while its own cluster is down.
 func TestAnotherClusterAtAStaleAddressGetsNoRecordAndConfirmsNoStop(t *testing.T) {
+	slowtest.Sweep(t)
 	withAndWithoutAnID(t, func(t *testing.T, told bool) {
 		all, config := newMachines(t, 5), writeFile(t, "ebb.yaml", modelConfig)
 		stranger, stale, cluster, relay := all[:1], all[:3], all[1:4], all[4:]
@@ -271,6 +270,7 @@ func TestAnotherClusterAtAStaleAddressGetsNoRecordAndConfirmsNoStop(t *testing.T
 }
 
 func TestAClusterOfThreeMovesIntoOneOfFiveUnderLoadThoughTheImportIsKilled(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	three, five := newMachines(t, 3), newMachines(t, 5)
 	from, to := three.create(true), five.create(true)

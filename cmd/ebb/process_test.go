@@ -22,6 +22,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 )
 
 const (
@@ -37,6 +39,7 @@ func TestMain(m *testing.M) {
 	}
 	// The tests mostly wait, so even two cores have room for four. A -parallel flag is parsed later, and wins.
 	must(0, flag.Set("test.parallel", fmt.Sprint(max(4, runtime.GOMAXPROCS(0)))))
+	slowtest.Overlap()
 	os.Exit(m.Run())
 }
 

@@ -21,6 +21,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
 	"github.com/lanternfeed/ebb/internal/ops/server"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
@@ -254,6 +255,9 @@ func TestGroupsOfEverySizeThatEarlierVersionsMadeOpenWhole(t *testing.T) {
 		t.Cleanup(func() { archive.Close() })
 		for _, shape := range must(fs.ReadDir(archive, ".")) {
 			t.Run(version+"/"+shape.Name(), func(t *testing.T) {
+				if shape.Name() != "1-to-3" {
+					slowtest.Sweep(t)
+				}
 				t.Parallel()
 				r := released{t, must(fs.Sub(archive, shape.Name()))}
 				if r.checkGroups(); strings.HasSuffix(shape.Name(), "-to-1") || shape.Name() == "3-to-3" {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/ebbhttp"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/ops/trialca/catest"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
@@ -58,6 +59,7 @@ func (c *trio) operate(words string, args ...string) {
 }
 
 func TestStopHoldsThroughFailoverConfigurationAndRestart(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c := startTrio(t)
 	model := startReplica(t, c.issue(transport.Gate), c.relays...)

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
 )
@@ -87,6 +88,7 @@ func (c *cluster) writeAtAny(ctx context.Context) bool {
 }
 
 func TestACopyThatOutlastsTheLogFiveTimesEndsThroughAKillOfEachEnd(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	const retained = 8 << 10
 	const size = 5 * holdFactor * retained * copySpeed

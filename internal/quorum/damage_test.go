@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
 )
 
@@ -155,6 +156,7 @@ var spoilers = map[string]func(*host){
 }
 
 func TestDamageOnTheLeaderDoesNotBlockAFollowersRepair(t *testing.T) {
+	slowtest.Sweep(t)
 	tests := map[string]func(*testing.T){}
 	for name, spoil := range spoilers {
 		tests[name] = func(t *testing.T) {
@@ -173,6 +175,7 @@ func TestDamageOnTheLeaderDoesNotBlockAFollowersRepair(t *testing.T) {
 }
 
 func TestDamagedDatabasesAreCopiedAgainFromTheOneThatIsSound(t *testing.T) {
+	slowtest.Sweep(t)
 	tests := map[string]func(*testing.T){}
 	for name, spoil := range spoilers {
 		tests[name] = func(t *testing.T) {

@@ -21,6 +21,7 @@ import (
 	"go.uber.org/goleak"
 	"google.golang.org/grpc"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/transport"
 )
 
@@ -32,7 +33,10 @@ const (
 	quiet = 10 * electionTicks * testTick
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	slowtest.Overlap()
+	goleak.VerifyTestMain(m)
+}
 
 // together runs subtests at once whatever -parallel says, since they mostly wait.
 func together(t *testing.T, tests map[string]func(*testing.T)) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/lab/raw"
 	"github.com/lanternfeed/ebb/lab/report"
 	"github.com/lanternfeed/ebb/lab/scenario"
@@ -123,6 +124,7 @@ service: {batch: {max: 3, fixed_ms: 4, wait_ms: 2}, deep_cap: 0, cost: {heavy: {
 }
 
 func TestEveryFieldWorksWithTheOthers(t *testing.T) {
+	slowtest.Sweep(t)
 	for name, fields := range map[string]string{
 		"gated":  threeSmallZones + ", cells: formed, feature: 0.4}\nservice: {shards: 2, fan_out: all, batch: {max: 4, fixed_ms: 1}}",
 		"store":  threeSmallZones + ", feature: 0.4}\nservice: {shards: 2, fan_out: all, feature_hosts: store, candidate_bytes: 64}",

@@ -2,15 +2,18 @@
 package slowtest
 
 import (
+	"flag"
 	"os"
+	"runtime"
+	"strconv"
 	"testing"
 )
 
-// Sweep skips a test that computes for long, unless EBB_TEST_SWEEPS is set.
+// Sweep skips a test that computes or waits for long, unless EBB_TEST_SWEEPS is set.
 func Sweep(t *testing.T) {
 	t.Helper()
 	if os.Getenv("EBB_TEST_SWEEPS") == "" {
-		t.Skip("it computes for long: set EBB_TEST_SWEEPS")
+		t.Skip("it takes long: set EBB_TEST_SWEEPS")
 	}
 }
 
@@ -19,5 +22,16 @@ func Alone(t *testing.T) {
 	t.Helper()
 	if os.Getenv("EBB_TEST_ALONE") == "" {
 		t.Skip("it waits for minutes on cores that other tests fill: set EBB_TEST_ALONE")
+	}
+}
+
+// Overlap lets eight parallel tests run at once on fewer cores. Call it in TestMain of a package whose tests mostly wait.
+// It does nothing when the long tests run, since they fill the cores. A -parallel flag is parsed later, and wins.
+func Overlap() {
+	if os.Getenv("EBB_TEST_SWEEPS") != "" {
+		return
+	}
+	if err := flag.Set("test.parallel", strconv.Itoa(max(8, runtime.GOMAXPROCS(0)))); err != nil {
+		panic(err)
 	}
 }

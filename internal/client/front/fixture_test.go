@@ -18,12 +18,14 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbtest"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	scripted "github.com/lanternfeed/ebb/internal/client/script"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 func TestMain(m *testing.M) {
+	slowtest.Overlap()
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	goleak.VerifyTestMain(m)
 }

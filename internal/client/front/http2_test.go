@@ -20,6 +20,7 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbtest"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -113,6 +114,7 @@ var large stage = func(ctx context.Context, method string, in, out proto.Message
 }
 
 func TestTheBackendsEndReachesACallerThatKeepsOpeningStreams(t *testing.T) {
+	slowtest.Sweep(t)
 	for range 100 {
 		w, caller, server := connectHTTP2(t, nil)
 		var calling sync.WaitGroup

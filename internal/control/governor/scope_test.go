@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -49,6 +50,7 @@ func TestOnlyThePlanThatDoesHarmStaysCutAndOnlyWhileItDoes(t *testing.T) {
 }
 
 func TestTroubleThatIsNoPlansDoingCostsUnderThreePercent(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for _, spell := range []struct{ lasts, every time.Duration }{{second, 7 * second}, {10 * second, 40 * second}, {20 * second, 100 * second}, {time.Hour, time.Hour}} {
 		t.Run(fmt.Sprint(spell.lasts), func(t *testing.T) {

@@ -26,6 +26,7 @@ func guarded(t *testing.T, slow func(w *world, busy float64) float64) *world {
 }
 
 func TestHarmAtFrontEndsIsCutAndWorkComesBack(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	harm := 0.0
 	w := guarded(t, func(_ *world, busy float64) float64 { return 1 + harm*busy })

@@ -16,11 +16,15 @@ import (
 
 	"go.uber.org/goleak"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/host/busy"
 	"github.com/lanternfeed/ebb/internal/host/conduit/difftest"
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	slowtest.Overlap()
+	goleak.VerifyTestMain(m)
+}
 
 type slot struct{}
 

@@ -13,6 +13,7 @@ import (
 	"go.uber.org/goleak"
 	"google.golang.org/grpc"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/quorum"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
@@ -23,7 +24,10 @@ import (
 	"github.com/lanternfeed/ebb/transport"
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	slowtest.Overlap()
+	goleak.VerifyTestMain(m)
+}
 
 var (
 	testKey = []byte("0123456789abcdef0123456789abcdef")

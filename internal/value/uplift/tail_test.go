@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/value/token"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
 	"github.com/lanternfeed/ebb/internal/value/uplift/upliftest"
@@ -32,6 +33,7 @@ func TestIntervalsHoldTheTruthForVerySkewedOutcomes(t *testing.T) {
 }
 
 func TestIntervalsHoldTheTruthForAStickyHoldoutOfUnequalUsers(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		users, requests int
