@@ -23,3 +23,16 @@ The longest wait counts from the oldest requests that have brought 20 outcomes. 
 **Cause.** Arrivals were filed by size alone, and only a treated arm that was behind got credit. With losses, it is the arm that is ahead that looks worse.
 
 **Fix.** Gains and losses each have their own delays and their own credit. Flipping the credit by the sign of the mean would fail where both occur, as with purchases and refunds. False withdrawals fell from 4 to 0.
+
+## A new model changed the delays
+
+**How it showed.** A model that doubled watching was rolled out under the same configured version. The plan was withdrawn about 25 s later, in 4 of 5 runs.
+
+**Cause.** New requests were called ripe by the delays of the old model's requests.
+
+**Fix.** A cohort is judged only once its own outcomes, or a younger cohort's, have stopped coming: the last doubling of its wait added under 5%. Older requests can make it wait longer, but never shorter.
+False withdrawals fell from 5 to 0.
+
+**Not built.** Forgetting the delays when the served version changes would miss hosts that state no version, and every other cause of a change.
+
+**Cost.** Harm that begins later waits for about twice the slow outcomes' delay, as a new version's does. A loss of a fifth of 30 s watches is proven after a median of 168 s, up from 120. With clicks, `loses-a-fifth` and `loses-later` still take 40 s and 80 s.

@@ -147,6 +147,29 @@ func (c *cohort) passed(now time.Duration, class int) float64 {
 	return float64(min(max(now-c.Opened-from, 0), width)+min(max(now-c.Closed-from, 0), width)) / float64(2*width)
 }
 
+// lately sums the classes of delay that lie in the second half of the cohort's wait, or beyond it.
+func (c *cohort) lately(now time.Duration, byClass []amounts) (sum amounts) {
+	middle := (now + c.Opened) / 2
+	half := cohort{Opened: middle, Closed: middle}
+	for class, a := range byClass {
+		sum.add(1-half.passed(now, class), a)
+	}
+	return sum
+}
+
+// finished reports whether cohort i's own outcomes have stopped coming. Earlier requests cannot vouch for
+// that, since delays may have changed. They are added only to make up enough outcomes.
+func (c *cohorts) finished(now time.Duration, i int) bool {
+	var come, lately amounts
+	for outcomes := 0; i >= 0 && outcomes < leastOutcomes; i-- {
+		own := &c.List[i]
+		outcomes += own.Outcomes
+		come.add(1, own.come())
+		lately.add(1, own.lately(now, own.Arrived))
+	}
+	return floats.Sum(lately[:]) < settledShare*floats.Sum(come[:])
+}
+
 // arrivals says how late each kind of outcome comes.
 type arrivals struct {
 	share   []amounts // By class of delay.
@@ -192,11 +215,7 @@ func (c *cohorts) arrivals(now time.Duration) (a arrivals) {
 		return a
 	}
 	a.share = c.delays(now)
-	middle := (now + c.List[first].Opened) / 2
-	half := cohort{Opened: middle, Closed: middle}
-	for class, share := range a.share {
-		a.tail.add(1-half.passed(now, class), share)
-	}
+	a.tail = c.List[first].lately(now, a.share)
 	var come, exposed amounts
 	for i := first; i < len(c.List); i++ {
 		come.add(1, c.List[i].come())

@@ -10,7 +10,7 @@ const (
 	falseAlarmsPerDay = 0.02
 	// A window's length lies in one of so many doublings, and windows of one length begin at so many places in each.
 	windowSizes, windowStarts = 16, 6
-	// A cohort is judged once this share of its outcomes should have come.
+	// A cohort is judged once this share of its outcomes should have come, and they have stopped coming.
 	ripeShare = 0.9
 )
 
@@ -98,7 +98,7 @@ func (c *cohorts) judge(now, recent time.Duration, usual extremes, segments int,
 		if own.Closed >= recent || latest.Weight == 0 {
 			latest.join(&own.Score)
 		}
-		if arrivals.overall(due) >= ripeShare {
+		if end > 0 || arrivals.overall(due) >= ripeShare && c.finished(now, i) {
 			end = max(end, own.Closed)
 			ripe.join(&own.Score)
 			v.proven = v.proven || ripe.sigmas() < -harmSigmas(end-own.Opened, i == 0, segments)

@@ -67,6 +67,20 @@ func refunds(untreatedShare, treatedShare float64) upliftest.Vigil {
 	}
 }
 
+// rolledOut is watching for about 12 s. After two minutes, a new model multiplies it.
+func rolledOut(factor float64) upliftest.Vigil {
+	return upliftest.Vigil{
+		PerSecond: 1500, Segments: 1, Holdout: 0.15, MissingIsZero: true, Length: 200 * time.Second, LookEvery: time.Second,
+		Outcome: func(r *rand.Rand, now time.Duration, treated bool) (float64, float64) {
+			seconds := 12 * math.Exp(0.3*r.NormFloat64())
+			if treated && now >= 2*time.Minute {
+				seconds *= factor
+			}
+			return seconds, seconds
+		},
+	}
+}
+
 func TestOnlyRealHarmIsProven(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
@@ -82,6 +96,8 @@ func TestOnlyRealHarmIsProven(t *testing.T) {
 		"shorter watching, none recorded at first": {recordedLate(watching(true, 0.8, 0.8), 0), true},
 		"the same refunds, sooner":                 {refunds(0.5, 0.5), false},
 		"more refunds, sooner":                     {refunds(0.5, 0.6), true},
+		"a new model doubles watching":             {rolledOut(2), false},
+		"a new model halves watching":              {rolledOut(0.5), true},
 		"shorter watching":                         {watching(true, 0.8, 0.8), true},
 		"shorter watching, missing is unknown":     {watching(false, 0.8, 1), true},
 		"worse and later":                          {watching(true, 0.8, 1.5), true},
