@@ -100,7 +100,7 @@ func (a Admin) Override(ctx context.Context, addr string) error {
 // lost. Whatever that node lacks is gone. Empty nodes at the other seats then join.
 func (a Admin) Rebuild(ctx context.Context, addr string) error {
 	_, err := invoke(a.addressed(ctx), a, addr, func(ctx context.Context, conn *grpc.ClientConn) (*pb.QuorumReply, error) {
-		if s, err := probe(ctx, conn, &pb.QuorumRequest{Group: a.Group}); err != nil {
+		if s, err := pb.NewQuorumClient(conn).Probe(ctx, &pb.QuorumRequest{Group: a.Group}); err != nil {
 			return nil, err
 		} else if !s.CanRetire {
 			return nil, fmt.Errorf("%s runs an earlier version, whose rebuild would change the cluster's id: upgrade it first", addr)
