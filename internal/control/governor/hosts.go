@@ -26,12 +26,15 @@ func (s *Scope) starvation(elapsed time.Duration, h *Hosts) sample {
 		s.losses[i].age += elapsed
 	}
 	s.losses = slices.DeleteFunc(s.losses, func(l hostLoss) bool { return l.age >= stolenSpan })
-	if h == nil {
+	if s.hosts.ahead = 0; h == nil {
 		return sample{}
 	}
 	loss := hostLoss{share: min(h.Stolen, squeezeLoss/2)}
 	if h.Squeezed {
 		loss.share = squeezeLoss
+	}
+	if s.hosts.excess(sample{count: 1, sum: loss.share}, s.hosts.reference(), 0) > 0 {
+		s.hosts.ahead = stolenSpan / 2
 	}
 	s.losses = append(s.losses, loss)
 	sorted := slices.SortedFunc(slices.Values(s.losses), func(a, b hostLoss) int { return cmp.Compare(a.share, b.share) })

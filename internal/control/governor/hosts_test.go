@@ -88,6 +88,28 @@ func TestStolenTimeThatIsNotExtraWorksDoingCostsLittle(t *testing.T) {
 	}
 }
 
+func TestANeighborsBurstDelaysOnlyTheNextCut(t *testing.T) {
+	t.Parallel()
+	c := newCell(t, 1)
+	lose := func(loss float64, d time.Duration) {
+		c.hosts = func() *Hosts { return &Hosts{Stolen: loss} }
+		c.run(d)
+	}
+	untilCut := func() float64 {
+		from := c.now
+		for c.cutOf("deep") == nil && c.now < from+time.Minute {
+			lose(0.05, cellStep)
+		}
+		return (c.now - from).Seconds()
+	}
+	lose(0, 10*second)
+	lose(0.05, 4*second)
+	lose(0, time.Minute)
+	c.within("seconds until a lasting loss is cut for", untilCut(), 4.5, 4.5)
+	lose(0, 10*second)
+	c.within("and until it is when it comes back", untilCut(), 2, 2)
+}
+
 // On a host that is short of CPU, controls lost 2 to 9% of their time, and extra work added up to as much again.
 func TestAHeavyLossHoldsExtraWorkDownWhoeverBeganIt(t *testing.T) {
 	t.Parallel()

@@ -13,6 +13,8 @@ type probe struct {
 	narrow bool
 	// checks says that it only renews the level that growth is compared with, and blames no plan.
 	checks bool
+	// overdue says that the trouble had outlasted an excuse.
+	overdue bool
 	// lag is how long the signal takes to show that the plans have stopped.
 	lag, age time.Duration
 	// window is the level being gathered, and without the one before it, once the lag is over.
@@ -26,6 +28,7 @@ func (s *signal) beginProbe(trouble spell, suspects []*work, narrow bool, lag ti
 		lag += starvationLag
 	}
 	s.probe = &probe{spell: trouble, suspects: suspects, narrow: narrow, lag: lag * time.Duration(1+s.retests), shows: trouble.peak}
+	s.probe.overdue = s.outlastsExcuse()
 }
 
 // followProbe takes a step of a probe, and reports whether the signal has settled.
@@ -51,7 +54,7 @@ func (s *signal) followProbe(elapsed time.Duration, step sample) (settled bool) 
 	before := p.without
 	p.without, p.window = level, sample{}
 	switch {
-	case s.excess(level, s.atRecentLoad(s.reference()), 0) <= 0:
+	case s.gone(level):
 		return true
 	case before.count == 0:
 		// One short look cannot tell a level from a queue that is draining.
@@ -59,6 +62,11 @@ func (s *signal) followProbe(elapsed time.Duration, step sample) (settled bool) 
 	}
 	p.peak = higher(p.peak, before)
 	return !s.falling(before, level)
+}
+
+// gone reports whether a level shows none of the trouble.
+func (s *signal) gone(level sample) bool {
+	return s.excess(level, s.atRecentLoad(s.reference()), 0) <= 0
 }
 
 // backlog is for how long a level must be watched to see it fall, if it shows a queue that is too deep to drain at once.
@@ -95,7 +103,10 @@ func (s *signal) helped() bool {
 // then starts no probe for long enough that this one cost only probeDuty of the time.
 func (s *signal) endProbe(cost time.Duration) {
 	p := s.probe
-	s.excuse.cover(p.spell)
+	s.cover(p.spell)
+	if s.excuse.doubted = 0; p.overdue && s.helped() && s.gone(p.without) {
+		s.excuse.doubted = doubtLasts
+	}
 	s.excuse.left = max(s.excuse.left, min(inSeconds(cost.Seconds()/probeDuty), longestExcuse))
 	narrow := p.narrow && !s.helped()
 	s.probe = nil

@@ -34,6 +34,8 @@ type signal struct {
 	watched time.Duration
 	// clumping is how many times more a mean varies than that of independent requests.
 	clumping float64
+	// ahead is how much longer the signal is bound to show trouble, where it lags the readings that it is made from.
+	ahead time.Duration
 
 	spell *spell
 	probe *probe
@@ -66,6 +68,8 @@ type ownTrouble struct {
 type excuse struct {
 	peak        sample
 	lasts, left time.Duration
+	// doubted is for how much longer it covers nothing, since a spell outlasted it and then went with the work.
+	doubted time.Duration
 }
 
 func newSignal(k kind, endpoint string) *signal {
@@ -169,6 +173,7 @@ func (s *signal) observe(elapsed time.Duration, step sample, working bool) {
 }
 
 func (s *signal) pass(elapsed time.Duration) {
+	s.excuse.doubted = max(s.excuse.doubted-elapsed, 0)
 	if s.excuse.left -= elapsed; s.excuse.left <= 0 {
 		s.excuse = excuse{}
 	}
@@ -177,15 +182,17 @@ func (s *signal) pass(elapsed time.Duration) {
 	}
 	if o := s.own; o != nil {
 		o.lasted += elapsed
-		s.excuse.cover(o.spell)
+		s.cover(o.spell)
 		if o.left -= elapsed; o.left <= 0 {
 			s.own, s.retests = nil, min(s.retests+1, mostRetests)
 		}
 	}
 }
 
-func (e *excuse) cover(s spell) {
-	e.peak, e.lasts = higher(e.peak, s.peak), max(e.lasts, min(s.lasted+s.lasted/2, longestSpell))
+// cover widens the excuse to spells like one that was probed.
+func (s *signal) cover(like spell) {
+	e, lasts := &s.excuse, inSeconds(excusedRatio[s.kind]*like.lasted.Seconds())
+	e.peak, e.lasts = higher(e.peak, like.peak), max(e.lasts, min(lasts, longestSpell))
 }
 
 func (s *signal) followSpell() {
@@ -228,7 +235,11 @@ func (s *signal) setUsual(level sample) {
 
 // excused reports whether the present spell is like some that were no plan's doing.
 func (s *signal) excused() bool {
-	return s.excuse.left > 0 && s.spell.lasted <= s.excuse.lasts && s.over(s.excuse.peak) == 0
+	return s.excuse.left > 0 && s.excuse.doubted == 0 && !s.outlastsExcuse() && s.over(s.excuse.peak) == 0
+}
+
+func (s *signal) outlastsExcuse() bool {
+	return s.excuse.left > 0 && s.spell != nil && s.spell.lasted+s.ahead > s.excuse.lasts
 }
 
 // describe says in a sentence how bad some trouble is.

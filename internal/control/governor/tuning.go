@@ -51,12 +51,18 @@ const (
 // mostRise is how far one probe moves the usual level, by kind. Worse trouble is tested again from time to time.
 var mostRise = [...]float64{latency: 0.4, failures: 0.02, starvation: stolenBy}
 
+// excusedRatio is how many times as long as a spell that was probed in vain a later one may last, by kind.
+// Chance blurs the start and end of one that shows in requests. Gates measure their loss directly.
+var excusedRatio = [...]float64{latency: 1.5, failures: 1.5, starvation: 1}
+
 // Probes.
 const (
 	// probeDuty is the share of the time that probes may take for trouble that turns out to be no plan's doing.
 	probeDuty = 0.015
 	// A spell of over longestSpell is probed, whatever came before it, and so is any after longestExcuse.
 	longestSpell, longestExcuse = 30 * time.Second, 30 * time.Minute
+	// Trouble that outlasts its excuse and then goes in the probe has followed the work. If it is back within doubtLasts, it is probed at once.
+	doubtLasts = 30 * time.Second
 	// A probe gathers probeShare of the requests, or of the time, that its trouble took to show.
 	probeShare = 0.75
 	// Lasting trouble is tested again after firstRetest, which doubles up to mostRetests times. Each of those probes is longer, as a spent quota needs.
