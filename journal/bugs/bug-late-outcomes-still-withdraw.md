@@ -1,7 +1,7 @@
 # Late outcomes still got harmless plans withdrawn
 
 **Found by** a tester, which is a model, on real processes. The design is in [always-valid-withdrawals.md](../always-valid-withdrawals.md).
-Each case is a row of `TestOnlyRealHarmIsProven`. Counts are of 10 seeds of such traffic, at 800 to 900 requests/s.
+The tests are in `internal/value/uplift/harm_test.go`. Counts are of 10 seeds of such traffic, at 800 to 900 requests/s.
 
 ## Recording began after the plan went live
 
@@ -36,3 +36,13 @@ False withdrawals fell from 5 to 0.
 **Not built.** Forgetting the delays when the served version changes would miss hosts that state no version, and every other cause of a change.
 
 **Cost.** Harm that begins later waits for about twice the slow outcomes' delay, as a new version's does. A loss of a fifth of 30 s watches is proven after a median of 168 s, up from 120. With clicks, `loses-a-fifth` and `loses-later` still take 40 s and 80 s.
+
+## Quick zeros vouched for slow purchases
+
+**How it showed.** In seeded trials of the tester's traffic, where a missing outcome is unknown, 96% of requests got a zero at once, and the rest a purchase later. A plan with larger, slower baskets was found harmful.
+
+**Cause.** In that mode outcomes were filed by their number, so 96% were in before any purchase.
+
+**Fix.** In both modes, an outcome is filed by how far it is from what its request counted for while it was missing: zero, or baseline's prediction. Both modes get the credit for timing. False withdrawals fell from 4 to 0.
+
+**Cost.** In that mode, a loss of a fifth of 30 s watches is proven after a median of 226 s, up from 168.

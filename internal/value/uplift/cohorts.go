@@ -75,8 +75,8 @@ func (c *cohorts) clone() cohorts {
 	return cohorts{list}
 }
 
-// add takes a randomized record.
-func (c *cohorts) add(now time.Duration, r *Record, missingIsZero bool) {
+// add takes a randomized record, and the outcome that baseline predicts for it.
+func (c *cohorts) add(now time.Duration, r *Record, predicted float64, missingIsZero bool) {
 	own := c.find(r.Issued)
 	if own == nil && !r.First {
 		return
@@ -94,15 +94,13 @@ func (c *cohorts) add(now time.Duration, r *Record, missingIsZero bool) {
 	own.Score.add(r, r.counts(missingIsZero))
 	if r.HasOutcome {
 		z, _ := r.contrast()
-		gain := 1.0
-		if missingIsZero {
-			gain = r.Outcome
-		}
+		// An outcome matters by how far it is from what its request counted for while it was missing.
+		gain := r.Outcome - predicted*indicator(!missingIsZero)
 		class, _ := slices.BinarySearch(delayEdges[1:delayClasses], delay+1)
 		var a amounts
 		a[int(indicator(r.Treated)+untreatedLoss*indicator(gain < 0))] = math.Abs(z * gain)
 		own.file(class, a)
-		own.Outcomes++
+		own.Outcomes += int(indicator(gain != 0))
 	}
 }
 

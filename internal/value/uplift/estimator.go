@@ -93,9 +93,9 @@ func (e *Estimator) Observe(now time.Duration, record *Record) {
 				tamed.Outcome = w.tameOutcome(r, record.Outcome, predicted, usual)
 			}
 			entry(e.cells, cell).at(e.now, r.HasOutcome).observe(&tamed, counts, predicted, delay)
-			w.Cohorts.add(e.now, &tamed, e.missingIsZero)
+			w.Cohorts.add(e.now, &tamed, predicted, e.missingIsZero)
 		} else if c.N >= curveWarmup {
-			w.Cohorts.add(e.now, r, e.missingIsZero)
+			w.Cohorts.add(e.now, r, predicted, e.missingIsZero)
 		}
 	}
 	if first, ok := r.refused(); ok {
@@ -170,7 +170,7 @@ func (e *Estimator) Estimates() *ebbv1.Estimates {
 		// A caller's segment may be any bytes. Protobuf would refuse the whole message for one that is not text.
 		if estimate := estimate(w.Name, readings[i]); estimate != nil && utf8.ValidString(cell.Segment) {
 			c := e.curveOf(cell)
-			v := w.Cohorts.judge(e.now, readings[i].since.From, w.outcomes(c.OutcomeSpan.usual()), segments[cell.plan()], e.missingIsZero)
+			v := w.Cohorts.judge(e.now, readings[i].since.From, w.outcomes(c.OutcomeSpan.usual()), segments[cell.plan()])
 			estimate.HarmUnproven = !v.proven
 			estimate.Premature = estimate.Uplift < 0 && !v.settled || estimate.High < 0 && !v.loses
 			if !e.missingIsZero {

@@ -78,7 +78,7 @@ type verdict struct {
 
 // judge tries every window that ends with the latest ripe cohort, and is no longer than the time
 // since recent, the last change. It leaves out times whose outcomes were far beyond usual.
-func (c *cohorts) judge(now, recent time.Duration, usual extremes, segments int, missingIsZero bool) verdict {
+func (c *cohorts) judge(now, recent time.Duration, usual extremes, segments int) verdict {
 	arrivals, wild := c.arrivals(now), usual.size()+spanSlack*usual.width()
 	v := verdict{settled: arrivals.settled}
 	var ripe, latest score
@@ -92,9 +92,7 @@ func (c *cohorts) judge(now, recent time.Duration, usual extremes, segments int,
 			continue
 		}
 		due := arrivals.due(now, &own)
-		if missingIsZero {
-			own.Score.Effect[0] += arrivals.credit(&own, due)
-		}
+		own.Score.Effect[0] += arrivals.credit(&own, due)
 		if own.Closed >= recent || latest.Weight == 0 {
 			latest.join(&own.Score)
 		}

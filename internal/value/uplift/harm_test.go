@@ -81,6 +81,23 @@ func rolledOut(factor float64) upliftest.Vigil {
 	}
 }
 
+// baskets gives every request an outcome: zero at once, or for 4% a purchase later. The plan multiplies purchases, and they take twice as long.
+func baskets(factor float64) upliftest.Vigil {
+	return upliftest.Vigil{
+		PerSecond: 2000, Segments: 1, Holdout: 0.15, Length: 4 * time.Minute, LookEvery: 2 * time.Second,
+		Outcome: func(r *rand.Rand, _ time.Duration, treated bool) (float64, float64) {
+			switch delay := 10 * math.Exp(r.NormFloat64()/2); {
+			case r.IntN(25) > 0:
+				return 0, 0
+			case treated:
+				return 10 * factor, 2 * delay
+			default:
+				return 10, delay
+			}
+		},
+	}
+}
+
 func TestOnlyRealHarmIsProven(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
@@ -98,6 +115,7 @@ func TestOnlyRealHarmIsProven(t *testing.T) {
 		"more refunds, sooner":                     {refunds(0.5, 0.6), true},
 		"a new model doubles watching":             {rolledOut(2), false},
 		"a new model halves watching":              {rolledOut(0.5), true},
+		"smaller baskets, later":                   {baskets(0.5), true},
 		"shorter watching":                         {watching(true, 0.8, 0.8), true},
 		"shorter watching, missing is unknown":     {watching(false, 0.8, 1), true},
 		"worse and later":                          {watching(true, 0.8, 1.5), true},
@@ -107,6 +125,17 @@ func TestOnlyRealHarmIsProven(t *testing.T) {
 			if _, at := c.Run(seed); (at > 0) != c.harms {
 				t.Errorf("%s, seed %d: harm proven at %v", name, seed, at)
 			}
+		}
+	}
+}
+
+func TestQuickZerosDoNotVouchForSlowPurchases(t *testing.T) {
+	t.Parallel()
+	v := baskets(1.2)
+	v.PerSecond, v.Length = 800, 40*time.Second
+	for seed := range uint64(10) {
+		if _, at := v.Run(seed); at > 0 {
+			t.Errorf("seed %d: harm proven at %v", seed, at)
 		}
 	}
 }
