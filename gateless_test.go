@@ -15,6 +15,7 @@ import (
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/ops/server"
 )
 
@@ -93,6 +94,9 @@ func TestACapBindsAPlanThatCallsNoGate(t *testing.T) {
 	const perSecond = 20
 	for name, kind := range map[string]string{"a gate that is never called": "opportunistic", "a store": "store", "a local stage": "local"} {
 		t.Run(name, func(t *testing.T) {
+			if kind != "local" {
+				slowtest.Sweep(t)
+			}
 			t.Parallel()
 			runs := make(chan time.Time, 1<<16)
 			f := startFrontEnd(t, "pools: {features: {kind: "+kind+"}}\ncaps: {keys: 2000/s}\nplans: {deep: {uses: {features: 1ms}, draws: {keys: 100}, mode: live}}",

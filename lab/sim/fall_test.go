@@ -3,11 +3,13 @@ package sim
 import (
 	"testing"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/lab/scenario"
 )
 
 // Under a light load the cutoff has little margin, and many replies are held nearly to it.
 func TestLatencyHoldsWhenHostsGetQuickerAtOnce(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	mustPass(t, mustRun(t, Options{Shape: scenario.Shape{Hosts: scenario.StandardHosts}, ExactPairs: true, Scenario: parse(t, `duration_s: 23
 warmup_s: 10

@@ -57,6 +57,9 @@ events:
 expect: {harvest_min: 0.2, promises: {latency: hold}}`)
 	for name, noDetection := range map[string]bool{"detection on": false, "detection off": true} {
 		t.Run(name, func(t *testing.T) {
+			if noDetection {
+				slowtest.Sweep(t)
+			}
 			t.Parallel()
 			rep := mustRun(t, Options{Scenario: s, Shape: small, NoDetection: noDetection})
 			mustPass(t, rep)

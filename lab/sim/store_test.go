@@ -4,12 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/lab/report"
 	"github.com/lanternfeed/ebb/lab/scenario"
 )
 
 // Baseline keeps a store with no gate busy nearly half of the time, and plans could ask for more than the rest.
 func TestLatencyHoldsFromTheStartBesideAStoreWithNoGate(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	s := parse(t, "duration_s: 20\nwarmup_s: 2\ntraffic: {load: 0.5}")
 	rep := mustRun(t, Options{Scenario: s, Shape: scenario.Shape{Hosts: scenario.StandardHosts}, StoreCost: 600 * time.Microsecond, ExactPairs: true})

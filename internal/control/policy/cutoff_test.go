@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -116,6 +117,7 @@ func TestARiseOfTheTailAloneIsFollowedOnlyAfterAMinute(t *testing.T) {
 
 // A window of thin traffic often has a p99 far under the true one.
 func TestCutoffIsUnderNearlyEveryWindowOfThinTraffic(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := newWorld(t, noLevers)
 	var times []time.Duration

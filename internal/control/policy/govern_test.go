@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -39,6 +40,7 @@ func TestAPlanThatFailsASmallEndpointIsCutThereAlone(t *testing.T) {
 }
 
 func TestAnotherServicesFailuresCostOneShortProbe(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w := growing(t)
 	small := w.withSmallEndpoint(false)

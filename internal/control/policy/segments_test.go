@@ -6,12 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 func TestAHarmfulPlanIsWithdrawnFromMoreSegmentsThanTheTermsList(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	w, e := withModels(t, twoModels), uplift.New(false)
 	w.hints, w.rate = nil, 3000

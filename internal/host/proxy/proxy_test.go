@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/host/busy"
 	"github.com/lanternfeed/ebb/internal/host/ration"
 )
@@ -103,6 +104,7 @@ func TestWarmUpKeepsToExtraWorksSlotsAndSwitch(t *testing.T) {
 }
 
 func TestBaselineOutlivesTheNotice(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	answer, slow := make(chan struct{}), make(chan error)
 	s := startShared(t, Warmup{}, func(_ http.ResponseWriter, r *http.Request) {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/quorum"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
@@ -44,6 +45,7 @@ func (c *cluster) requireEverywhere(want recordSet) {
 }
 
 func TestAcknowledgedRecordsSurviveFaultsUnderLoadAndCountOnce(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	c, ctx := newCluster(t, 3), patient(t)
 	sources := []*source{newSource(1), newSource(2), newSource(3)}

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/value/token"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
 	"github.com/lanternfeed/ebb/internal/value/uplift/upliftest"
@@ -82,6 +83,7 @@ func shareOfHintsAlone(noise float64, length time.Duration, seeds ...uint64) flo
 }
 
 func TestLearningCostsLittleWhenHintsAreRight(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	// With noise 50 times the effects there is nothing to learn yet, and looking is all cost.
 	for noise, least := range map[float64]float64{3.5: 0.98, 100: 0.9} {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 	"github.com/lanternfeed/ebb/internal/value/token"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
 	"github.com/lanternfeed/ebb/internal/value/uplift/upliftest"
@@ -94,6 +95,7 @@ func TestNoOutcomesAreNotAnUpliftOfZero(t *testing.T) {
 }
 
 func TestHarmIsSeenHoweverManyCellsCameBefore(t *testing.T) {
+	slowtest.Sweep(t)
 	t.Parallel()
 	random, e, now := rand.New(rand.NewPCG(1, 1)), uplift.New(false), time.Second
 	run := func(n int, a token.Assignment, gain float64) {
