@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -67,8 +68,11 @@ func (c *Cell) govern() {
 	}
 }
 
-// reservedHosts sums up those that serve baseline, or is nil if the cell reaches none.
+// reservedHosts sums up those that serve baseline, or is nil if the cell has none.
 func (c *Cell) reservedHosts() *governor.Hosts {
+	if !slices.ContainsFunc(c.hosts, func(h *Host) bool { return !h.Opportunistic }) {
+		return nil
+	}
 	var all governor.Hosts
 	var cores float64
 	for _, h := range c.hosts {
@@ -78,7 +82,7 @@ func (c *Cell) reservedHosts() *governor.Hosts {
 		}
 	}
 	if cores == 0 {
-		return nil
+		return &governor.Hosts{Unheard: true}
 	}
 	all.Stolen /= cores
 	return &all

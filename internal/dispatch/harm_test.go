@@ -65,6 +65,22 @@ func TestTimeStolenFromReservedHostsBringsAProbeOfTheirCell(t *testing.T) {
 	}
 }
 
+func TestACutForStolenTimeStandsWhileReservedHostsAreSilentAndEndsWhenTheyLeave(t *testing.T) {
+	r := newRig(t)
+	r.serve(8*time.Second, 40*ms, reserved1, governor.Hosts{})
+	r.serve(4*time.Second, 40*ms, reserved1, governor.Hosts{Stolen: 0.3})
+	for _, g := range r.gates {
+		g.deaf = !g.Opportunistic
+	}
+	if cuts := r.serve(40*time.Second, 40*ms, replica1, governor.Hosts{}).GetCuts(); len(cuts) != 1 || cuts[0].Share < 0.05 || cuts[0].Share > 0.5 {
+		t.Errorf("while the hosts are silent, the cuts are %v", cuts)
+	}
+	r.SetGates(r.time, fleet[:2])
+	if cuts := r.serve(20*time.Second, 40*ms, replica1, governor.Hosts{}).GetCuts(); len(cuts) > 0 {
+		t.Errorf("only replicas are left, but the cuts are %v", cuts)
+	}
+}
+
 func TestTheCellsCutoffFollowsItsOwnP99(t *testing.T) {
 	r := newRig(t)
 	if cutoffs := r.serve(2*time.Second, 40*ms, replica1, governor.Hosts{}).GetCutoffs(); len(cutoffs) > 0 {

@@ -98,6 +98,8 @@ func (s *signal) verdict() verdict {
 		return verdict{}
 	case len(proven) > 0:
 		return verdict{guilty: proven}
+	case s.unheard: // Silence clears nobody.
+		return verdict{guilty: those(p.suspects, func(w *work) bool { return w.state == free || w.rising() }), share: retreatShare}
 	case len(accused) > 0 && len(running) == 0 && s.excess(s.blamed, p.peak, verdictSigmas) <= 0:
 		// The trouble came back as bad as ever without those that were blamed for it. If nothing ran, it is no plan's.
 		return verdict{retried: p.suspects, cleared: len(uncut) == 0}

@@ -13,7 +13,12 @@ type Hosts struct {
 	Stolen float64
 	// Squeezed says that baseline nearly fills one of them, and that others take more of it than is left.
 	Squeezed bool
+	// Unheard says that none of them answers, so that their state is not known.
+	Unheard bool
 }
+
+// unknownLoss is the share of hosts that are unheard. It is under any other, so after an outage a loss needs as many readings to show as ever.
+const unknownLoss = -1
 
 type hostLoss struct {
 	share float64
@@ -26,7 +31,12 @@ func (s *Scope) starvation(elapsed time.Duration, h *Hosts) sample {
 		s.losses[i].age += elapsed
 	}
 	s.losses = slices.DeleteFunc(s.losses, func(l hostLoss) bool { return l.age >= stolenSpan })
-	if s.hosts.ahead = 0; h == nil {
+	s.hosts.ahead, s.hosts.unheard = 0, h != nil && h.Unheard
+	if h == nil {
+		return sample{}
+	}
+	if h.Unheard {
+		s.losses = append(s.losses, hostLoss{share: unknownLoss})
 		return sample{}
 	}
 	loss := hostLoss{share: min(h.Stolen, squeezeLoss/2)}
@@ -38,5 +48,9 @@ func (s *Scope) starvation(elapsed time.Duration, h *Hosts) sample {
 	}
 	s.losses = append(s.losses, loss)
 	sorted := slices.SortedFunc(slices.Values(s.losses), func(a, b hostLoss) int { return cmp.Compare(a.share, b.share) })
-	return sample{count: 1, seconds: elapsed.Seconds()}.withMean(sorted[len(sorted)/2].share)
+	median := sorted[len(sorted)/2].share
+	if s.hosts.unheard = median == unknownLoss; s.hosts.unheard {
+		return sample{}
+	}
+	return sample{count: 1, seconds: elapsed.Seconds()}.withMean(median)
 }

@@ -60,6 +60,27 @@ func TestTheUsualLossOutlastsTheReservedHosts(t *testing.T) {
 	c.within("work when they return to their usual loss", c.run(5 * second)[""], 1, 1)
 }
 
+func TestACutAndTheUsualLossOutlastAnOutage(t *testing.T) {
+	t.Parallel()
+	for _, outage := range []time.Duration{12 * second, 2 * time.Minute} {
+		c := newCell(t, 1)
+		hear := func(h Hosts, d time.Duration) {
+			c.hosts = func() *Hosts { return &h }
+			c.run(d)
+		}
+		hear(Hosts{}, 15*second)
+		hear(Hosts{Stolen: 0.035}, 4*second)
+		hear(Hosts{Unheard: true}, outage)
+		hear(Hosts{Stolen: 0.035}, second)
+		c.within("the share under a cut", c.meanShare(), 0.05, 0.5)
+
+		hear(Hosts{Stolen: 0.035}, 35*second)
+		hear(Hosts{Unheard: true}, outage)
+		hear(Hosts{Stolen: 0.035}, 5*second)
+		c.within("the share under the usual loss", c.meanShare(), 1, 1)
+	}
+}
+
 func bursts(every, lasting time.Duration, loss float64) func(time.Duration) float64 {
 	return func(at time.Duration) float64 { return either(at > 10*second && at%every < lasting, loss, 0.001) }
 }

@@ -35,7 +35,7 @@ type Step struct {
 	// Growing names the plans whose allowances are. With any, ClientSeconds is the time covered, summed over clients.
 	Growing       []string
 	ClientSeconds float64
-	// Hosts is nil if no reserved host's state is known.
+	// Hosts is nil if the scope has no reserved hosts.
 	Hosts *Hosts
 }
 
@@ -143,6 +143,7 @@ func (s *Scope) raise(elapsed time.Duration, seconds float64) {
 			return other != w && other.cause == w.cause && other.state == growing && other.rising()
 		}
 		switch {
+		case w.state != free && w.cause != nil && w.cause.unheard: // Nothing would show a relapse.
 		case w.state == growing && !w.rising() && slices.ContainsFunc(s.works, hasTurn):
 			w.wait()
 		case w.state == growing && w.rising() && w.probes == 0 && w.at.trend.ease(typicalBusy) <= backOffEase:

@@ -36,6 +36,8 @@ type signal struct {
 	clumping float64
 	// ahead is how much longer the signal is bound to show trouble, where it lags the readings that it is made from.
 	ahead time.Duration
+	// unheard says that what it measures is still there, but cannot be read.
+	unheard bool
 
 	spell *spell
 	probe *probe
