@@ -46,3 +46,17 @@ False withdrawals fell from 5 to 0.
 **Fix.** In both modes, an outcome is filed by how far it is from what its request counted for while it was missing: zero, or baseline's prediction. Both modes get the credit for timing. False withdrawals fell from 4 to 0.
 
 **Cost.** In that mode, a loss of a fifth of 30 s watches is proven after a median of 226 s, up from 168.
+
+## The reverse: one late upload hid real harm
+
+**How it showed.** A plan began to halve clicks at 60 s, and a quarter of the first 70 s of clicks were uploaded at 70 s. The plan kept its traffic until 124 s or later, against 74 s without the upload.
+
+**Cause.** The upload made the delays unknown again, and until they were known nothing was judged, however large the harm.
+
+**Fix.** A cohort whose own outcomes have stopped coming is also judged at its best: every late outcome that favors the plan arrives, with another tail like the last, and none that counts against it. Harm that remains needs no wait.
+On real processes, with a 2% holdout, the plan lost most of its traffic by 94 s and was withdrawn at 103 and 107 s, against 124 and 141 before.
+With a 15% holdout, the slowest of 10 seeds fell from 126 s to 68. Halved clicks with a very long tail of delays are caught after a median of 103 s, down from 188.
+
+**Not built.** Keeping the delays once they seem known, or letting them fade, would forget outcomes that come in regular batches.
+
+**Left.** Harm that another such upload could undo still waits, for about as long as the upload was late. The first of a series of uploads looks the same as a single one.

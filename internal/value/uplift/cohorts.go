@@ -252,3 +252,19 @@ func (a *arrivals) credit(c *cohort, due amounts) float64 {
 	}
 	return early(untreatedGain, treatedGain) + early(treatedLoss, untreatedLoss)
 }
+
+// hope is the most that a cohort's late outcomes should do for the plan: all that favor it arrive, with
+// another tail like the last, and none that count against it. There is no such bound until half are in.
+func (a *arrivals) hope(c *cohort, due amounts) (sum float64, bounded bool) {
+	come := c.come()
+	for _, k := range [...]int{treatedGain, untreatedLoss} {
+		if a.total[k] == 0 {
+			continue
+		}
+		if due[k] < 0.5 {
+			return 0, false
+		}
+		sum += come[k] * (1 + a.tail[k] - due[k]) / due[k]
+	}
+	return sum, true
+}

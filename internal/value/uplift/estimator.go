@@ -172,7 +172,7 @@ func (e *Estimator) Estimates() *ebbv1.Estimates {
 			c := e.curveOf(cell)
 			v := w.Cohorts.judge(e.now, readings[i].since.From, w.outcomes(c.OutcomeSpan.usual()), segments[cell.plan()])
 			estimate.HarmUnproven = !v.proven
-			estimate.Premature = estimate.Uplift < 0 && !v.settled || estimate.High < 0 && !v.loses
+			estimate.Premature = !v.loses && (estimate.Uplift < 0 && !v.settled || estimate.High < 0)
 			if !e.missingIsZero {
 				estimate.Bias = c.Answers.bias(readings[i].uneven || w.Gaps.beyond(runningUnevenSigmas))
 				estimate.Suspect = w.Gaps.beyond(suspectSigmas)

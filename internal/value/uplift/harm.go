@@ -76,32 +76,53 @@ type verdict struct {
 	proven  bool
 }
 
-// judge tries every window that ends with the latest ripe cohort, and is no longer than the time
-// since recent, the last change. It leaves out times whose outcomes were far beyond usual.
+// A trial is a window of cohorts that grows into the past.
+type trial struct {
+	score
+	end    time.Duration
+	proven bool
+}
+
+// extend adds an older cohort, unless the window would then be longer than longest.
+func (t *trial) extend(c *cohort, longest time.Duration, whole bool, segments int) {
+	if t.end-c.Closed <= longest {
+		t.end = max(t.end, c.Closed)
+		t.join(&c.Score)
+		t.proven = t.proven || t.sigmas() < -harmSigmas(t.end-c.Opened, whole, segments)
+	}
+}
+
+// judge tries every window that is no longer than the time since recent, the last change, and ends with
+// the latest ripe cohort. It also tries those that end with a younger one, if the harm there is more than
+// its late outcomes could undo. It leaves out times whose outcomes were far beyond usual.
 func (c *cohorts) judge(now, recent time.Duration, usual extremes, segments int) verdict {
 	arrivals, wild := c.arrivals(now), usual.size()+spanSlack*usual.width()
-	v := verdict{settled: arrivals.settled}
-	var ripe, latest score
-	var end time.Duration
-	for i := len(c.List) - 1; i >= 0 && v.settled; i-- {
+	var ripe, early trial
+	var latest score
+	for i := len(c.List) - 1; i >= 0 && arrivals.share != nil; i-- {
 		own := c.List[i]
-		if end-own.Closed > now-recent {
-			break
-		}
 		if own.Score.Shown.YY > wild*wild*own.Score.Shown.N {
 			continue
 		}
 		due := arrivals.due(now, &own)
+		isRipe := arrivals.settled && arrivals.overall(due) >= ripeShare
+		hope, bounded := arrivals.hope(&own, due)
+		best := own
+		best.Score.Effect[0] += hope
 		own.Score.Effect[0] += arrivals.credit(&own, due)
-		if own.Closed >= recent || latest.Weight == 0 {
-			latest.join(&own.Score)
+		if isRipe && (ripe.end > 0 || c.finished(now, i)) {
+			ripe.extend(&own, now-recent, i == 0, segments)
 		}
-		if end > 0 || arrivals.overall(due) >= ripeShare && c.finished(now, i) {
-			end = max(end, own.Closed)
-			ripe.join(&own.Score)
-			v.proven = v.proven || ripe.sigmas() < -harmSigmas(end-own.Opened, i == 0, segments)
+		if bounded && (early.end > 0 || c.finished(now, i)) {
+			early.extend(&best, now-recent, i == 0, segments)
+		}
+		switch {
+		case own.Closed < recent && latest.Weight > 0:
+		case arrivals.settled:
+			latest.join(&own.Score)
+		case early.end > 0:
+			latest.join(&best.Score)
 		}
 	}
-	v.loses = latest.sigmas() < 0
-	return v
+	return verdict{settled: arrivals.settled, loses: latest.sigmas() < 0, proven: ripe.proven || early.proven}
 }

@@ -98,6 +98,20 @@ func baskets(factor float64) upliftest.Vigil {
 	}
 }
 
+// deferred clicks come at once, but for a fifth that take about 30 s. The plan changes only that share.
+func deferred(share float64) upliftest.Vigil {
+	return upliftest.Vigil{
+		PerSecond: 800, Segments: 1, Holdout: 0.15, MissingIsZero: true, Length: 3 * time.Minute, LookEvery: 2 * time.Second,
+		Outcome: func(r *rand.Rand, _ time.Duration, treated bool) (float64, float64) {
+			slow := 0.2
+			if treated {
+				slow = share
+			}
+			return math.Floor(r.Float64() + 0.3), math.Floor(r.Float64()+slow) * 30 * r.ExpFloat64()
+		},
+	}
+}
+
 func TestOnlyRealHarmIsProven(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
@@ -116,6 +130,7 @@ func TestOnlyRealHarmIsProven(t *testing.T) {
 		"a new model doubles watching":             {rolledOut(2), false},
 		"a new model halves watching":              {rolledOut(0.5), true},
 		"smaller baskets, later":                   {baskets(0.5), true},
+		"the same clicks, more of them slow":       {deferred(0.5), false},
 		"shorter watching":                         {watching(true, 0.8, 0.8), true},
 		"shorter watching, missing is unknown":     {watching(false, 0.8, 1), true},
 		"worse and later":                          {watching(true, 0.8, 1.5), true},
@@ -138,6 +153,39 @@ func TestQuickZerosDoNotVouchForSlowPurchases(t *testing.T) {
 			t.Errorf("seed %d: harm proven at %v", seed, at)
 		}
 	}
+}
+
+// uploaded has a plan halve clicks after five minutes. Just then, a share of all earlier clicks is uploaded.
+func uploaded(share float64) upliftest.Vigil {
+	const turn = 5 * time.Minute
+	return upliftest.Vigil{
+		PerSecond: 500, Segments: 1, Holdout: 0.15, MissingIsZero: true, Length: turn + 2*time.Minute, LookEvery: 4 * time.Second,
+		Outcome: func(r *rand.Rand, now time.Duration, treated bool) (float64, float64) {
+			if treated && now >= turn {
+				return math.Floor(r.Float64() + 0.2), 0
+			}
+			return math.Floor(r.Float64() + 0.4), math.Floor(r.Float64()+share) * max(turn-now, 0).Seconds()
+		},
+	}
+}
+
+func TestALateUploadHidesNoHarmThatItCouldNotUndo(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		if _, at := uploaded(0.25).Run(seed); at < 5*time.Minute {
+			t.Errorf("seed %d: harm proven at %v", seed, at)
+		}
+	}
+}
+
+// This test is expected to fail. It shows a limit that docs/value.md states: a harmless plan that
+// moved clicks into the next upload would give the same records.
+func TestALargeLateUploadDelaysNoWithdrawal(t *testing.T) {
+	t.Parallel()
+	if _, at := uploaded(0.6).Run(1); at == 0 {
+		t.Skip("expected to fail: another such upload could undo the harm")
+	}
+	t.Error("the limit is gone: make this an ordinary test, and change the documents")
 }
 
 func TestHarmThatHasEndedIsNoProof(t *testing.T) {
