@@ -99,7 +99,10 @@ func (c *valueCmd) Run(ctx context.Context, out *console) error {
 		if segment := report.Pending.Segment; segment != nil {
 			where = fmt.Sprintf(" in the segment %q", *segment)
 		}
-		report.Notes = append(report.Notes, fmt.Sprintf("About %.0f%% of outcomes%s, or more, seem to be still on their way: requests since %s have far fewer than earlier ones. "+
+		if report.Pending.BySize {
+			where += " by size"
+		}
+		report.Notes = append(report.Notes, fmt.Sprintf("About %.0f%% of outcomes%s, or more, seem to be still on their way: requests since %s have clearly fewer than earlier ones. "+
 			"The estimates may be wrong until they arrive. Wait, or give --until a time before that.", 100*report.Pending.Share, where, report.Pending.Since.Format(time.RFC3339)))
 	}
 	report.noteWithheld()

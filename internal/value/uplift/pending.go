@@ -10,8 +10,8 @@ import (
 
 const (
 	pendingSeconds = 5
-	// The latest requests lack outcomes if they have under pendingRatio of the earlier ones' share,
-	// by pendingSigmas standard errors, and that is over leastPending of all outcomes.
+	// The latest requests lack outcomes if they have fewer than the earlier ones by pendingSigmas standard errors.
+	// That matters if, by number or by size, they have under pendingRatio as much, and lack over leastPending of the whole.
 	pendingRatio, pendingSigmas, leastPending = 0.8, 4.5, 0.02
 	// The first watchedSegments are also judged alone. They need more evidence, since there are many.
 	watchedSegments, segmentSigmas = 1024, 5.5
@@ -19,14 +19,16 @@ const (
 	maxTimes, timeBits = 1024, 4
 )
 
-// answered counts the requests of some time, and their outcomes.
-type answered struct{ requests, outcomes float64 }
+// answered counts the requests of some time, their outcomes, and the sum of the outcomes' sizes.
+type answered struct{ requests, outcomes, size float64 }
 
 func (a answered) plus(k float64, b answered) answered {
-	return answered{a.requests + k*b.requests, a.outcomes + k*b.outcomes}
+	return answered{a.requests + k*b.requests, a.outcomes + k*b.outcomes, a.size + k*b.size}
 }
 
 func (a answered) rate() float64 { return a.outcomes / a.requests }
+
+func (a answered) sizeRate() float64 { return a.size / a.requests }
 
 // A timeline counts by time of issue, in units of pendingSeconds.
 type timeline map[int64]answered
@@ -37,7 +39,8 @@ func (l timeline) add(r *Record) {
 		return
 	}
 	at := r.Issued / pendingSeconds
-	if l[at] = l[at].plus(1, answered{indicator(r.First), indicator(r.HasOutcome)}); len(l) < maxTimes {
+	own := answered{indicator(r.First), indicator(r.HasOutcome), indicator(r.HasOutcome) * math.Abs(r.Outcome)}
+	if l[at] = l[at].plus(1, own); len(l) < maxTimes {
 		return
 	}
 	times := slices.Sorted(maps.Keys(l))
@@ -58,6 +61,8 @@ type Pending struct {
 	Since time.Time `json:"since"`
 	// Share is how many they lack, of all that the period would have. It is too low if the earlier ones lack some too.
 	Share float64 `json:"share"`
+	// BySize is set if the outcomes are few but large. Share is then of the outcomes' total size.
+	BySize bool `json:"by_size,omitempty"`
 }
 
 // Pending returns nil if the latest requests have about as many outcomes as the others, in each segment.
@@ -83,11 +88,15 @@ func (l timeline) pending(leastSigmas float64) *Pending {
 	}
 	var pending *Pending
 	clearest := leastSigmas
+	// The floor keeps a few missing outcomes from looking like proof where nearly every request has one.
+	variance := all.rate() * max(1-all.rate(), leastPending)
 	for _, at := range times {
 		after := all.plus(-1, before)
-		sigmas := (before.rate() - after.rate()) / math.Sqrt(all.rate()*(1/before.requests+1/after.requests))
-		if share := 1 - all.rate()/before.rate(); sigmas > clearest && after.rate() < pendingRatio*before.rate() && share > leastPending {
-			pending, clearest = &Pending{Since: time.Unix(at*pendingSeconds, 0).UTC(), Share: share}, sigmas
+		sigmas := (before.rate() - after.rate()) / math.Sqrt(variance*(1/before.requests+1/after.requests))
+		for i, rate := range []func(answered) float64{answered.rate, answered.sizeRate} {
+			if share := 1 - rate(all)/rate(before); sigmas > clearest && rate(after) < pendingRatio*rate(before) && share > leastPending {
+				pending, clearest = &Pending{Since: time.Unix(at*pendingSeconds, 0).UTC(), Share: share, BySize: i == 1}, sigmas
+			}
 		}
 		before = before.plus(1, l[at])
 	}

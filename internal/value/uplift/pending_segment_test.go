@@ -1,6 +1,7 @@
 package uplift
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/lanternfeed/ebb/internal/value/token"
@@ -22,6 +23,27 @@ func TestOutcomesOnTheirWayAreSeenInASmallSegmentOverALongPeriod(t *testing.T) {
 		p := tally.Pending()
 		if p != nil != (delay > 0) || p != nil && (*p.Segment != "video" || p.Share < 0.04 || p.Share > 0.06) || len(tally.answered) >= maxTimes {
 			t.Errorf("%d s late: %+v, from %d times", delay, p, len(tally.answered))
+		}
+	}
+}
+
+// Purchases stop for the last fifth of the period. They are on their way only if zeros did not take their place.
+func TestAFewLargeOutcomesOnTheirWayAreSeenAmongManyZeros(t *testing.T) {
+	for _, late := range []bool{false, true} {
+		tally, random := NewTally(false), rand.New(rand.NewPCG(1, 2))
+		for i := range int64(40_000) {
+			r := Record{Assignment: token.Assignment{Issued: 1_800_000_000 + i/400, SampleRate: 1}, First: true, HasOutcome: true}
+			if buys := random.IntN(25) == 0; buys && i < 32_000 {
+				r.Outcome = 10
+			} else if buys {
+				r.HasOutcome = !late
+			}
+			if err := tally.Add(&r); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if p := tally.Pending(); p != nil != late || p != nil && (!p.BySize || p.Share < 0.15 || p.Share > 0.25) {
+			t.Errorf("late %v: %+v", late, p)
 		}
 	}
 }
