@@ -1,6 +1,7 @@
 import http.server
 import json
 import multiprocessing
+import socket
 import subprocess
 import sys
 import threading
@@ -128,3 +129,16 @@ def test_an_exit_waits_for_no_agent_and_leaves_its_outcomes_with_a_frozen_one(ag
     if state == "frozen":
         with agent.listener.accept()[0] as conn, conn.makefile("rb") as sent:
             assert b'"last"' in sent.read()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="nothing keeps what a process leaves while its agent is down"
+)
+def test_an_agent_that_restarts_gets_the_outcomes_of_a_process_that_ended_meanwhile():
+    with socket.socket() as agent:
+        agent.bind(("127.0.0.1", 0))
+        code = "import ebb, sys; ebb.aio.Client(sys.argv[1]).record('last', 1)"
+        subprocess.run([sys.executable, "-c", code, f"127.0.0.1:{agent.getsockname()[1]}"], check=True)
+        agent.listen()
+        agent.settimeout(0.5)
+        agent.accept()[0].close()
