@@ -42,4 +42,4 @@ Three runs on a 32-core VM, with each benchmark on its own cores. The VM's cores
 The coverage benchmark leaves a plan only a few milliseconds to spare. In a run on three busy cores, most of Python's loss on large calls was refusals by the dispatcher. The likely cause is that its calls arrive a hop later; that was not proved.
 
 [The recommender](../examples/recommender) broke the latency promise when its baseline had no side call: p99 was 1.35 to 1.95 times its reference, 15 to 30 s after extra work began. Plans were being throttled by then in two of the runs.
-The likely cause is that a plan's parsing and encoding share the event loop with baseline, in slices too short to count as stalls, and outside any local stage. Charging all of a plan's CPU in the application to a budget for that process has not been tried.
+[The cause](bugs/bug-python-plans-share-the-interpreter.md) is that a plan's computing shares the event loop with baseline.

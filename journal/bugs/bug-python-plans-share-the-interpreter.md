@@ -1,0 +1,23 @@
+# A Python plan's CPU delays baseline (open)
+
+**How it showed:** `examples/recommender/run --side-call-ms 0` had 1.35 to 1.95 times the p99 of its reference.
+
+**Cause:** A plan's computing in the front end is added to every baseline that it overlaps. The slowest requests come in bursts, so they overlap several plans. Holding replies is not the cause: at p99, the reply's time is baseline's own.
+
+A changed copy of the recommender replayed each 0.3 s of arrivals five times, in shuffled order, with a different plan each time. It had one worker at 50 requests a second for 180 s, on three cores of a busy shared VM. Each row has about 1,600 requests.
+
+| Plan | p90, ms | p99, ms | Over no plan | Baseline's p99, ms | Thread's CPU during baseline, p90 | Its wait for a core, p90 |
+|---|---|---|---|---|---|---|
+| None | 17.1 | 28.7 | | 28.7 | 5.3 | 3.7 |
+| The real ones | 21.2 | 41.8 | 1.46 | 41.8 | 8.6 | 7.0 |
+| One that only waits 6 ms | 17.7 | 29.7 | 1.03 | 29.6 | 5.9 | 4.4 |
+| The same with 1.5 ms of computing, and no calls | 21.3 | 39.9 | 1.39 | 39.9 | 10.5 | 6.6 |
+| The real ones, at least 17 ms apart | 19.2 | 29.3 | 1.02 | 29.3 | 7.3 | 5.6 |
+
+An earlier run, whose rows had different arrivals, gave 1.09 for the real plans, 1.18 for waiting and 1.72 for computing. So one p99 here is good only to some tens of percent, though p90 agreed: 1.19, 1.13 and 1.34. A third run shared its cores with tests by mistake, and is left out.
+The worker also waits longer for a core, which it shares with the agent and Redis. That part was not separated.
+
+**Test:** `TestAPythonPlanLeavesBaselineItsInterpreter` in cmd/ebb is expected to fail. It counts only the thread's CPU, and gave 1.33 twice.
+
+**Not fixed.** The earlier guess was to charge all of a plan's CPU to the local pool. That cannot be enough: the test's plan is charged in full, and the pool offers up to 75% of a core. Spacing plans kept the promise above, with a third fewer enhanced replies, but cannot help where one plan is too much, as in the test.
+The rule needed is that plans take at most a small share of the cutoff from any baseline in progress. That needs the CPU of every task that a plan starts, which the client does not measure.
