@@ -6,13 +6,13 @@ What was put back passed 10 runs of 10, and 10 more with the race detector. The 
 
 ## Weaker, and the old check fails
 
-No failing test was committed for these.
+The first three have [since been worked on](bugs/bug-guards-lost-with-the-governor.md). The verdicts after *Now* are those of the model that made the fixes, and nobody else has checked them.
 
-| Change | What the old check shows now |
+| Change | What the old check showed |
 |---|---|
-| The tests of harm at front ends switch the governor off (`ungoverned` in `guarded`) | **A false alarm is hidden.** With the governor on, the harmless `ramp` of `TestQuietPeriodsAreCheapAndCalmWhenLoadMoves` is cut for 21 of 120 s. Attempts average about 260 a second, against 660 at 54a4774. If the ramp begins only after 40 s, they fall from about 810 to 660. |
-| `TestANeighborsBurstDelaysOnlyTheNextCut` was deleted | **Stolen time is cut later.** Its workload was given to the governor's test cell. A minute after a neighbor's burst, a lasting loss of 5% brings a cut after 8 s, where the limit was 4.5. When that loss ends and returns 10 s later, the cut takes 17 s, where the limit was 2. |
-| `TestACutAndTheUsualLossOutlastALeaderAndAnOutage` was deleted | A cut for stolen time does not outlast 12 s without word from the hosts. The usual loss does. A cell that moves forgets both, as the documents say. |
+| The tests of harm at front ends switch the governor off (`ungoverned` in `guarded`) | **A false alarm is hidden.** With the governor on, the harmless `ramp` of `TestQuietPeriodsAreCheapAndCalmWhenLoadMoves` is cut for 21 of 120 s. Attempts average about 260 a second, against 660 at 54a4774. If the ramp begins only after 40 s, they fall from about 810 to 660. *Now partly fixed.* That test runs with the governor on, with its old limits. From 20 s to 120 s attempts are 612, against 258 before and 714 in 0.3. Probes still take 17 s of those 100: `TestAFleetThatSlowsByItselfIsNeverCut` is expected to fail. |
+| `TestANeighborsBurstDelaysOnlyTheNextCut` was deleted | **Stolen time is cut later.** Its workload was given to the governor's test cell. A minute after a neighbor's burst, a lasting loss of 5% brings a cut after 8 s, where the limit was 4.5. When that loss ends and returns 10 s later, the cut takes 17 s, where the limit was 2. *Now fixed.* The test is back, in `governor`, with its workload and limits. |
+| `TestACutAndTheUsualLossOutlastALeaderAndAnOutage` was deleted | A cut for stolen time does not outlast 12 s without word from the hosts. The usual loss does. A cell that moves forgets both, as the documents say. *Now fixed for an outage:* `TestACutAndTheUsualLossOutlastAnOutage` has the old workload and limits, and a test in `dispatch` has only replicas answer. A cell that moves still forgets. |
 | `TestHarmAtFrontEndsIsCutAndWorkComesBack`, also without the governor | With it, the plan rests at no attempts, and the test wants at least 2%. That is the safe side, and documented. |
 | `TestBytesAheadOfAnUpgradesAnswerWaitForNothing` lost three inputs | All three fail: early bytes that look like an HTTP request wait for the backend's answer. A backend that reads them before it answers would hang. This is on purpose, so that no unread request reaches it. |
 

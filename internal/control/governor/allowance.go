@@ -9,6 +9,8 @@ type Allowance struct {
 	allowed float64
 	// settled is what was allowed when the plan last stopped growing.
 	settled float64
+	// reached is the most that was allowed before a slowdown turned growth back.
+	reached float64
 	// proven is how many attempts a second have really run.
 	proven float64
 	// calm is for how long the plan has not been near its allowance.
@@ -58,7 +60,7 @@ func (a *Allowance) Advance(elapsed time.Duration, d Demand, ease float64) {
 	// Attempts that were in vain have shown nothing, so what they earned is lost once they begin to run.
 	if known := max(a.proven, d.first()); d.Running > leapRatio*known {
 		a.allowed = min(a.allowed, leapRatio*known*d.Trying/d.Running)
-		a.settled = min(a.settled, a.allowed)
+		a.settled, a.reached = min(a.settled, a.allowed), min(a.reached, a.allowed)
 	}
 	a.proven = max(a.proven, min(d.Running, a.proven+pace))
 
@@ -71,4 +73,10 @@ func (a *Allowance) Advance(elapsed time.Duration, d Demand, ease float64) {
 	} else if !a.Growing() {
 		a.settled = a.allowed
 	}
+	if a.reached = max(a.reached, a.allowed); ease >= 1 { // Any slowdown has gone, perhaps because growth turned back.
+		a.reached = a.allowed
+	}
 }
+
+// Acquit gives back what the present slowdown has taken. It is for a plan that [Scope.Acquitted] names.
+func (a *Allowance) Acquit() { a.allowed = max(a.allowed, a.reached) }

@@ -26,6 +26,20 @@ func (s *Scope) Ease(plan string, busy float64) float64 {
 	return sum / all
 }
 
+// Acquitted reports whether the latest step ended a probe that found the slowdown without the plan too, and none of its other endpoints holds it back.
+func (s *Scope) Acquitted(plan string, busy float64) (acquitted bool) {
+	for _, w := range s.works {
+		if w.plan != plan || !w.active() {
+			continue
+		}
+		if w.state != free || w.probes > 0 || w.at.trend.ease(min(busy, mostBusy)) < 0 {
+			return false
+		}
+		acquitted = acquitted || w.at.trend.acquits
+	}
+	return acquitted
+}
+
 // trend compares an endpoint's latest latency with what it was before plans grew.
 type trend struct {
 	earlier, latest sample
@@ -37,10 +51,13 @@ type trend struct {
 	stalled time.Duration
 	// checks counts the probes that it has asked for.
 	checks int
+	// acquits says that the last step ended a probe which did nothing for its slowdown.
+	acquits bool
 }
 
 // observe takes a step. growing says that some plan of the scope is growing.
 func (t *trend) observe(elapsed time.Duration, step, load sample, growing bool) {
+	t.acquits = false
 	if t.age += elapsed; t.age <= partialStart {
 		return
 	}
@@ -79,10 +96,11 @@ func (t *trend) ease(busy float64) float64 {
 	return min(max(2*(1-hint/stop), leastEase), 1)
 }
 
-// refresh takes the latency that a probe has found without extra work.
-func (t *trend) refresh(without sample) {
+// refresh takes the latency that a probe has found without extra work. helped says that it was clearly higher with it.
+func (t *trend) refresh(without sample, helped bool) {
 	if without.mean()-t.earlier.mean() > driftSigmas*t.noise(without) && without.count > 0 {
 		t.earlier, t.latest = t.earlier.withMean(without.mean()), t.latest.withMean(without.mean())
+		t.acquits = !helped
 	} else {
 		t.earlier = t.earlier.plus(without)
 	}

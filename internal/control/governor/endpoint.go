@@ -67,7 +67,7 @@ func (e *endpoint) leftToCells(g *signal) bool {
 	}
 	if e.unhandled > cellsFirst && g.spell.lasted > cellsFirst {
 		level := g.window(g.spell.width, 0)
-		e.trend.refresh(level)
+		e.trend.refresh(level, false)
 		g.accept(level, *g.spell, false)
 	}
 	return true

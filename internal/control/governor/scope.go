@@ -53,7 +53,7 @@ func (s *Scope) Advance(step Step) (urgent bool) {
 			g.observe(elapsed, level, working)
 		} else if g.followProbe(elapsed, level) {
 			if g.kind == latency {
-				e.trend.refresh(g.probe.without)
+				e.trend.refresh(g.probe.without, g.helped())
 			}
 			s.judge(g)
 			urgent = true

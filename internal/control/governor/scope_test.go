@@ -76,6 +76,22 @@ func TestGrossHarmStopsWithinASecondAndAnAcquittalRestoresAtOnce(t *testing.T) {
 	c.within("the share after it", c.run(30 * second)[""], 1, 1)
 }
 
+func TestOnlyASlowdownThatOutlastsAProbeAcquitsAPlan(t *testing.T) {
+	t.Parallel()
+	for _, harmless := range []bool{true, false} {
+		c, acquitted := newCell(t, 1), false
+		c.run(30 * second)
+		c.slower = func(string) float64 { return either(harmless, 1.3, 1.3+c.share["deep"]) }
+		for range 10 * second / cellStep {
+			c.step()
+			acquitted = acquitted || c.scope.Acquitted("deep", typicalBusy)
+		}
+		if acquitted != harmless {
+			t.Errorf("harmless is %v, but acquitted is %v", harmless, acquitted)
+		}
+	}
+}
+
 func TestASuccessorKeepsACutAndItsRest(t *testing.T) {
 	t.Parallel()
 	c := newCell(t, 1)

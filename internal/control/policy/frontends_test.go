@@ -15,7 +15,7 @@ import (
 // busy is the share of the last few dozen requests that attempted a plan.
 func guarded(t *testing.T, slow func(w *world, busy float64) float64) *world {
 	w := newWorld(t, twoLevers)
-	w.clock, w.ungoverned = true, true
+	w.clock = true
 	var busy, attempts float64
 	w.baseline = func(string) time.Duration {
 		busy += (min(math.Abs(w.sums["attempts"]-attempts), 1) - busy) / 20
@@ -25,11 +25,13 @@ func guarded(t *testing.T, slow func(w *world, busy float64) float64) *world {
 	return w
 }
 
+// The tests of how the limiter answers harm leave the governor out, since it would cut first.
 func TestHarmAtFrontEndsIsCutAndWorkComesBack(t *testing.T) {
 	slowtest.Sweep(t)
 	t.Parallel()
 	harm := 0.0
 	w := guarded(t, func(_ *world, busy float64) float64 { return 1 + harm*busy })
+	w.ungoverned = true
 	w.run(15 * second)
 	free := w.run(5 * second)["attempts"]
 
@@ -73,6 +75,41 @@ func TestQuietPeriodsAreCheapAndCalmWhenLoadMoves(t *testing.T) {
 	}
 }
 
+// attemptsOnARamp returns the attempts a second, from 20 s to 120 s, of plans that start while the fleet slows by itself, and the seconds with a cut.
+func attemptsOnARamp(t *testing.T) (attempts, cut float64) {
+	w := guarded(t, func(w *world, _ float64) float64 { return 1 + time.Duration(w.now).Seconds()/30 })
+	w.run(20 * second)
+	for range 100 {
+		if attempts += w.run(second)["attempts"] / 100; w.isCut() {
+			cut++
+		}
+		for _, c := range w.brain.cuts() {
+			if c.State != "probing" {
+				t.Fatalf("a harmless plan is blamed at %v: %v", time.Duration(w.now), c)
+			}
+		}
+	}
+	return attempts, cut
+}
+
+func TestPlansGrowWhileTheFleetSlowsByItself(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	if attempts, _ := attemptsOnARamp(t); attempts < 580 {
+		t.Errorf("plans had %.0f attempts a second, want at least 580", attempts)
+	}
+}
+
+// This test is expected to fail. It asks for what version 0.3 did: journal/bugs/bug-guards-lost-with-the-governor.md.
+func TestAFleetThatSlowsByItselfIsNeverCut(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	if attempts, cut := attemptsOnARamp(t); attempts < 660 || cut > 0 {
+		t.Skipf("expected to fail: probes take %.0f s of 100, and leave %.0f attempts a second", cut, attempts)
+	}
+	t.Error("the cost is gone: make this an ordinary test, and change the documents")
+}
+
 func TestAFleetTooQuietToJudgeHasNoQuietPeriodsAndIsNotLeftCut(t *testing.T) {
 	t.Parallel()
 	w := guarded(t, func(*world, float64) float64 { return 1 })
@@ -105,6 +142,7 @@ func TestQuietPeriodsJudgeABaselineWithTwoSpeeds(t *testing.T) {
 				harm := 0.0
 				w := guarded(t, func(_ *world, busy float64) float64 { return 1 + harm*busy })
 				w.twoSpeeds(rate, slowShare)
+				w.ungoverned = true
 				for range 24 {
 					w.brain.frontEnds.owed = roundPeriods
 					if w.run(5 * second); w.brain.Status(w.now).GuardLimit < 1 {
@@ -149,6 +187,7 @@ func TestStallsThatAreNotExtraWorksDoingBringNoCut(t *testing.T) {
 			t.Parallel()
 			harm := 0.0
 			w := stallingEvery(t, every, &harm)
+			w.ungoverned = true
 			for range 24 {
 				w.brain.frontEnds.owed = roundPeriods
 				if w.run(5 * second); w.brain.Status(w.now).GuardLimit < 1 {
@@ -162,7 +201,7 @@ func TestStallsThatAreNotExtraWorksDoingBringNoCut(t *testing.T) {
 	}
 }
 
-// The tests above leave the governor out. With it, either may be the one that cuts.
+// With the governor, either may be the one that cuts.
 func TestTheGovernorAndTheLimiterTogetherCutOnlyForHarm(t *testing.T) {
 	slowtest.Sweep(t)
 	t.Parallel()
@@ -171,7 +210,6 @@ func TestTheGovernorAndTheLimiterTogetherCutOnlyForHarm(t *testing.T) {
 			t.Parallel()
 			var harm, free float64
 			w := build(t, &harm)
-			w.ungoverned = false
 			for range 24 {
 				w.brain.frontEnds.owed = roundPeriods
 				if free = w.run(5 * second)["attempts"]; w.isCut() || w.brain.Status(w.now).GuardLimit < 1 {
