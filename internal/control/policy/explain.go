@@ -24,7 +24,7 @@ func (c cause) sentence() string {
 	if c.kind == "failure" || c.kind == "dispatcher" { // These quote an error, which may hold anything.
 		return c.text
 	}
-	return strings.Replace(c.text, "%s", c.name, 1)
+	return strings.Replace(c.text, "%s", cmp.Or(c.name, `""`), 1)
 }
 
 // leastShown is the smallest share that is worth a line.
