@@ -1,6 +1,7 @@
 """The client for asyncio. `ebb.http`, `ebb.read` and `ebb.local` serve it too, with a plain `with`."""
 
 import asyncio
+import atexit
 import contextlib
 import functools
 import socket
@@ -189,6 +190,12 @@ def _leave_open(address: _wire.Address, session: Session | None) -> None:
         earlier.close()
     if session and _left_open.setdefault(address.text, session) is not session:
         session.close()
+
+
+@atexit.register
+def _leave_to_the_kernel() -> None:
+    for session in _left_open.copy().values():
+        session.sock.detach()  # Or Python would warn that it is unclosed.
 
 
 class _Signal:
