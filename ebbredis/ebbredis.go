@@ -4,6 +4,7 @@ package ebbredis
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -12,52 +13,99 @@ import (
 	"github.com/lanternfeed/ebb/internal/client"
 )
 
-// Hook returns a hook for the client that baseline uses. It treats each command or pipeline as one
+var errOtherClient = errors.New("ebbredis: a plan may use only the client that was given to Store, " +
+	"and not one from its Conn, Watch, WithTimeout or ForEach methods")
+
+// Store hooks the client that baseline uses. It treats each command or pipeline as one
 // ebb.Read of the named store, and sends those of plans through forPlans, which must be a second
 // client for the same servers. So a plan never holds a connection that baseline is waiting for.
 //
-//	rdb.AddHook(ebbredis.Hook("features", redis.NewClient(&redis.Options{Addr: addr})))
+//	ebbredis.Store("features", rdb, redis.NewClient(&redis.Options{Addr: addr}))
 //
-// Any error but redis.Nil fails the plan. A command that has been sent is read to its end even if
-// the plan is abandoned, which keeps its connection usable.
-func Hook(store string, forPlans redis.UniversalClient) redis.Hook { return hook{store, forPlans} }
+// Any error but redis.Nil fails the plan. So does a command on a client that was derived from baseline,
+// such as a Conn, since forPlans cannot stand in for it. A command that has been sent is read to its end
+// even if the plan is abandoned, which keeps its connection usable.
+func Store(store string, baseline, forPlans redis.UniversalClient) {
+	h := &hook{store: store, baseline: baseline, forPlans: forPlans}
+	baseline.AddHook(h)
+}
 
 type hook struct {
-	store    string
-	forPlans redis.UniversalClient
+	store              string
+	baseline, forPlans redis.UniversalClient
 }
 
-func (hook) DialHook(next redis.DialHook) redis.DialHook { return next }
+// A link is the hook's place in one chain of hooks. go-redis builds new chains for each client that it
+// derives, and does not say for which. So a link finds out by whether a PING on baseline comes to it.
+type link struct {
+	once       sync.Once
+	onBaseline bool
+}
 
-func (h hook) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
-	return func(ctx context.Context, cmd redis.Cmder) error {
-		if _, isExtra := extra.From(ctx); !isExtra {
-			return client.Read(ctx, h.store, func() error { return next(ctx, cmd) })
-		}
-		return h.read(ctx, []redis.Cmder{cmd}, func(ctx context.Context) error { return h.forPlans.Process(ctx, cmd) })
+// probeKey holds the *link that sent a PING, which goes no further than the hook.
+type probeKey struct{}
+
+// route runs a call through next or, if it is a plan's, through divert. ping must take the call's path through baseline.
+func (l *link) route(ctx context.Context, store string, ping func(context.Context), next, divert func() error) error {
+	if sender, isProbe := ctx.Value(probeKey{}).(*link); isProbe {
+		sender.onBaseline = sender == l
+		return nil
 	}
+	if _, isExtra := extra.From(ctx); !isExtra {
+		return client.Read(ctx, store, next)
+	}
+	l.once.Do(func() { ping(context.WithValue(context.Background(), probeKey{}, l)) })
+	if !l.onBaseline {
+		return extra.Trespass(ctx, errOtherClient, next)
+	}
+	return divert()
 }
 
-func (h hook) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
-	return func(ctx context.Context, cmds []redis.Cmder) error {
-		if _, isExtra := extra.From(ctx); !isExtra {
-			return client.Read(ctx, h.store, func() error { return next(ctx, cmds) })
-		}
-		pipe := h.forPlans.Pipeline()
-		// go-redis has put these two around a transaction, and will do so again.
-		if last := len(cmds) - 1; last > 0 && cmds[0].Name() == "multi" && cmds[last].Name() == "exec" {
-			pipe, cmds = h.forPlans.TxPipeline(), cmds[1:last]
-		}
-		return h.read(ctx, cmds, func(ctx context.Context) error {
-			_ = pipe.BatchProcess(ctx, cmds...) // It only queues them.
-			_, err := pipe.Exec(ctx)
-			return err
+func (*hook) DialHook(next redis.DialHook) redis.DialHook { return next }
+
+func (h *hook) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
+	var l link
+	return func(ctx context.Context, cmd redis.Cmder) error {
+		ping := func(ctx context.Context) { h.baseline.Ping(ctx) }
+		return l.route(ctx, h.store, ping, func() error { return next(ctx, cmd) }, func() error {
+			return h.read(ctx, []redis.Cmder{cmd}, func(ctx context.Context) error { return h.forPlans.Process(ctx, cmd) })
 		})
 	}
 }
 
+func (h *hook) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
+	var l link
+	return func(ctx context.Context, cmds []redis.Cmder) error {
+		open, queued := redis.UniversalClient.Pipeline, cmds
+		// go-redis has put these two around a transaction, and will do so again.
+		if last := len(cmds) - 1; last > 0 && cmds[0].Name() == "multi" && cmds[last].Name() == "exec" {
+			open, queued = redis.UniversalClient.TxPipeline, cmds[1:last]
+		}
+		ping := func(ctx context.Context) { _ = exec(ctx, open(h.baseline), redis.NewStatusCmd(ctx, "ping")) }
+		err := l.route(ctx, h.store, ping, func() error { return next(ctx, cmds) }, func() error {
+			return h.read(ctx, queued, func(ctx context.Context) error { return exec(ctx, open(h.forPlans), queued...) })
+		})
+		if errors.Is(err, errOtherClient) {
+			failAll(cmds, err)
+		}
+		return err
+	}
+}
+
+func exec(ctx context.Context, pipe redis.Pipeliner, cmds ...redis.Cmder) error {
+	_ = pipe.BatchProcess(ctx, cmds...) // It only queues them.
+	_, err := pipe.Exec(ctx)
+	return err
+}
+
+func failAll(cmds []redis.Cmder, err error) {
+	for _, cmd := range cmds {
+		cmd.SetErr(err)
+	}
+}
+
 // read sends a plan's commands, and returns what go-redis would.
-func (h hook) read(ctx context.Context, cmds []redis.Cmder, send func(context.Context) error) (answer error) {
+func (h *hook) read(ctx context.Context, cmds []redis.Cmder, send func(context.Context) error) (answer error) {
 	failure := client.Read(ctx, h.store, func() error {
 		if answer = send(withoutDeadline{ctx}); isFailure(answer) {
 			return answer
@@ -72,9 +120,7 @@ func (h hook) read(ctx context.Context, cmds []redis.Cmder, send func(context.Co
 	if failure == nil || answer != nil {
 		return answer
 	}
-	for _, cmd := range cmds {
-		cmd.SetErr(failure)
-	}
+	failAll(cmds, failure)
 	return failure
 }
 

@@ -29,7 +29,7 @@ func startRedis(t *testing.T) (rdb, forPlans *redis.Client) {
 	}
 	rdb, forPlans = dial(), dial()
 	t.Cleanup(func() { _, _, _ = rdb.Close(), forPlans.Close(), server.Wait() })
-	rdb.AddHook(ebbredis.Hook("features", forPlans))
+	ebbredis.Store("features", rdb, forPlans)
 	if err := rdb.Set(t.Context(), "k", "v", 0).Err(); err != nil {
 		t.Fatal(err)
 	}
@@ -98,3 +98,54 @@ func TestAnAbandonedReadTakesAndSpoilsNothing(t *testing.T) {
 type pastDeadline struct{ context.Context }
 
 func (pastDeadline) Deadline() (time.Time, bool) { return time.Now(), true }
+
+func base(context.Context) string { return "base" }
+
+// onlyOutsidePlans checks that get fails a plan, and still reads "v" for baseline and for detached work.
+func onlyOutsidePlans(t *testing.T, get func(context.Context) string) {
+	t.Helper()
+	got := make(chan [2]string, 1)
+	res := do(t.Context(), t, get, func(ctx context.Context) string {
+		got <- [2]string{get(ctx), get(context.WithoutCancel(ctx))}
+		return "deep"
+	})
+	if read := <-got; res.Value != "v" || read != [2]string{"", "v"} {
+		t.Errorf("got %+v, and the plan and its detached work read %q", res, read)
+	}
+}
+
+func TestAPlanCannotUseASingleConnection(t *testing.T) {
+	rdb, forPlans := startRedis(t)
+	onlyOutsidePlans(t, func(ctx context.Context) string {
+		conn := rdb.Conn()
+		defer conn.Close()
+		return conn.Get(ctx, "k").Val()
+	})
+	onlyOutsidePlans(t, func(ctx context.Context) string {
+		get := redis.NewStringCmd(ctx, "get", "k")
+		_ = rdb.Watch(ctx, func(tx *redis.Tx) error {
+			_, err := tx.TxPipelined(ctx, func(pipe redis.Pipeliner) error { return pipe.Process(ctx, get) })
+			return err
+		})
+		return get.Val()
+	})
+	if n := forPlans.PoolStats().TotalConns; n != 0 {
+		t.Errorf("the plans' pool has %d connections", n)
+	}
+}
+
+type idleHook struct{}
+
+func (idleHook) DialHook(next redis.DialHook) redis.DialHook          { return next }
+func (idleHook) ProcessHook(next redis.ProcessHook) redis.ProcessHook { return next }
+func (idleHook) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
+	return next
+}
+
+func TestOtherHooksMayBeAddedLater(t *testing.T) {
+	rdb, _ := startRedis(t)
+	rdb.AddHook(idleHook{})
+	if res := do(t.Context(), t, base, func(ctx context.Context) string { return rdb.Get(ctx, "k").Val() }); res.Value != "v" {
+		t.Errorf("got %+v", res)
+	}
+}

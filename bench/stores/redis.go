@@ -63,7 +63,7 @@ func fill(ctx context.Context, addr string) error {
 func dial(addrs []string) (s store) {
 	for i, addr := range addrs {
 		s[i] = redis.NewClient(&redis.Options{Addr: addr, PoolSize: 64, MinIdleConns: 64})
-		s[i].AddHook(ebbredis.Hook("features", redis.NewClient(&redis.Options{Addr: addr})))
+		ebbredis.Store("features", s[i], redis.NewClient(&redis.Options{Addr: addr}))
 	}
 	return s
 }
