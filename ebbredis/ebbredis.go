@@ -28,6 +28,22 @@ var errOtherClient = errors.New("ebbredis: a plan may use only the client that w
 func Store(store string, baseline, forPlans redis.UniversalClient) {
 	h := &hook{store: store, baseline: baseline, forPlans: forPlans}
 	baseline.AddHook(h)
+	if shards, ok := baseline.(sharded); ok {
+		shards.OnNewNode(func(shard *redis.Client) { shard.AddHook(h) })
+		// With a context that has ended, a cluster's client lists the nodes that it knows and dials none.
+		ended, cancel := context.WithCancel(context.Background())
+		cancel()
+		_ = shards.ForEachShard(ended, func(_ context.Context, shard *redis.Client) error {
+			shard.AddHook(h)
+			return nil
+		})
+	}
+}
+
+// sharded is a Ring or a ClusterClient. It hands out its shards' clients, which do not inherit its hooks.
+type sharded interface {
+	OnNewNode(func(*redis.Client))
+	ForEachShard(context.Context, func(context.Context, *redis.Client) error) error
 }
 
 type hook struct {

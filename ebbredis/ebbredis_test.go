@@ -2,6 +2,7 @@ package ebbredis_test
 
 import (
 	"context"
+	"net"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -147,5 +148,55 @@ func TestOtherHooksMayBeAddedLater(t *testing.T) {
 	rdb.AddHook(idleHook{})
 	if res := do(t.Context(), t, base, func(ctx context.Context) string { return rdb.Get(ctx, "k").Val() }); res.Value != "v" {
 		t.Errorf("got %+v", res)
+	}
+}
+
+func TestAPlanCannotUseAShardsOwnClient(t *testing.T) {
+	rdb, _ := startRedis(t)
+	dial := func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "unix", rdb.Options().Addr)
+	}
+	type sharded interface {
+		redis.UniversalClient
+		ForEachShard(context.Context, func(context.Context, *redis.Client) error) error
+	}
+	slots := func(context.Context) ([]redis.ClusterSlot, error) {
+		return []redis.ClusterSlot{{End: 16383, Nodes: []redis.ClusterNode{{Addr: "127.0.0.1:1"}}}}, nil
+	}
+	for _, open := range []func() sharded{
+		func() sharded {
+			return redis.NewRing(&redis.RingOptions{Addrs: map[string]string{"a": "127.0.0.1:1"}, Dialer: dial})
+		},
+		func() sharded {
+			return redis.NewClusterClient(&redis.ClusterOptions{ClusterSlots: slots, Dialer: dial})
+		},
+	} {
+		for _, usedBefore := range []bool{false, true} {
+			all, forPlans := open(), open()
+			t.Cleanup(func() { _, _ = all.Close(), forPlans.Close() })
+			get := func(ctx context.Context) string { return all.Get(ctx, "k").Val() }
+			if usedBefore {
+				get(t.Context())
+			}
+			ebbredis.Store("features", all, forPlans)
+			if res := do(t.Context(), t, base, func(ctx context.Context) string {
+				read := get(ctx)
+				for _, pipe := range []redis.Pipeliner{all.Pipeline(), all.TxPipeline()} {
+					cmd := pipe.Get(ctx, "k")
+					_, _ = pipe.Exec(ctx)
+					read += cmd.Val()
+				}
+				return read
+			}); res.Value != "vvv" {
+				t.Errorf("%T: got %+v", all, res)
+			}
+			onlyOutsidePlans(t, func(ctx context.Context) (value string) {
+				_ = all.ForEachShard(ctx, func(ctx context.Context, shard *redis.Client) error {
+					value = shard.Get(ctx, "k").Val()
+					return nil
+				})
+				return value
+			})
+		}
 	}
 }
