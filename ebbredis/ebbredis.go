@@ -49,6 +49,7 @@ type sharded interface {
 type hook struct {
 	store              string
 	baseline, forPlans redis.UniversalClient
+	missing            missingScripts
 }
 
 // A link is the hook's place in one chain of hooks. go-redis builds new chains for each client that it
@@ -83,9 +84,7 @@ func (h *hook) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
 	var l link
 	return func(ctx context.Context, cmd redis.Cmder) error {
 		ping := func(ctx context.Context) { h.baseline.Ping(ctx) }
-		return l.route(ctx, h.store, ping, func() error { return next(ctx, cmd) }, func() error {
-			return h.read(ctx, []redis.Cmder{cmd}, func(ctx context.Context) error { return h.forPlans.Process(ctx, cmd) })
-		})
+		return l.route(ctx, h.store, ping, func() error { return next(ctx, cmd) }, func() error { return h.readOne(ctx, cmd) })
 	}
 }
 
@@ -99,7 +98,7 @@ func (h *hook) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.Process
 		}
 		ping := func(ctx context.Context) { _ = exec(ctx, open(h.baseline), redis.NewStatusCmd(ctx, "ping")) }
 		err := l.route(ctx, h.store, ping, func() error { return next(ctx, cmds) }, func() error {
-			return h.read(ctx, queued, func(ctx context.Context) error { return exec(ctx, open(h.forPlans), queued...) })
+			return h.read(ctx, queued, isFailure, func(ctx context.Context) error { return exec(ctx, open(h.forPlans), queued...) })
 		})
 		if errors.Is(err, errOtherClient) {
 			failAll(cmds, err)
@@ -120,14 +119,26 @@ func failAll(cmds []redis.Cmder, err error) {
 	}
 }
 
+// readOne sends a plan's single command. Only there can Script.Run make up for a missing script.
+func (h *hook) readOne(ctx context.Context, cmd redis.Cmder) error {
+	fails := func(err error) bool { return isFailure(err) && !isNoScript(err) }
+	err := h.read(ctx, []redis.Cmder{cmd}, fails, func(ctx context.Context) error { return h.forPlans.Process(ctx, cmd) })
+	if isNoScript(err) {
+		h.missing.add(ctx, cmd, err)
+	} else {
+		h.missing.ran(ctx, cmd)
+	}
+	return err
+}
+
 // read sends a plan's commands, and returns what go-redis would.
-func (h *hook) read(ctx context.Context, cmds []redis.Cmder, send func(context.Context) error) (answer error) {
+func (h *hook) read(ctx context.Context, cmds []redis.Cmder, fails func(error) bool, send func(context.Context) error) (answer error) {
 	failure := client.Read(ctx, h.store, func() error {
-		if answer = send(withoutDeadline{ctx}); isFailure(answer) {
+		if answer = send(withoutDeadline{ctx}); fails(answer) {
 			return answer
 		}
 		for _, cmd := range cmds { // A pipeline returns only its first error.
-			if isFailure(cmd.Err()) {
+			if fails(cmd.Err()) {
 				return cmd.Err()
 			}
 		}
@@ -140,9 +151,9 @@ func (h *hook) read(ctx context.Context, cmds []redis.Cmder, send func(context.C
 	return failure
 }
 
-// isFailure is false for a missing key, and for a missing script, which Script.Run goes on to load.
+// isFailure is false for a missing key.
 func isFailure(err error) bool {
-	return err != nil && !errors.Is(err, redis.Nil) && !redis.HasErrorPrefix(err, "NOSCRIPT")
+	return err != nil && !errors.Is(err, redis.Nil)
 }
 
 // withoutDeadline still ends waits for a connection, and retries. A deadline would be

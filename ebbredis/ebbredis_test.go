@@ -200,3 +200,25 @@ func TestAPlanCannotUseAShardsOwnClient(t *testing.T) {
 		}
 	}
 }
+
+func TestAScriptThatNeverRanFailsThePlan(t *testing.T) {
+	rdb, _ := startRedis(t)
+	script := redis.NewScript("return 's'")
+	for name, run := range map[string]func(context.Context){
+		"in a pipeline": func(ctx context.Context) {
+			pipe := rdb.Pipeline()
+			script.Run(ctx, pipe, nil)
+			_, _ = pipe.Exec(ctx)
+		},
+		"by its hash": func(ctx context.Context) { script.EvalSha(ctx, rdb, nil) },
+		"detached":    func(ctx context.Context) { script.EvalSha(context.WithoutCancel(ctx), rdb, nil) },
+		"before another": func(ctx context.Context) {
+			script.EvalSha(ctx, rdb, nil)
+			rdb.Eval(ctx, "return 1", nil)
+		},
+	} {
+		if res := do(t.Context(), t, base, func(ctx context.Context) string { run(ctx); return "deep" }); res.Value != "base" {
+			t.Errorf("%s: got %+v", name, res)
+		}
+	}
+}
