@@ -69,8 +69,17 @@ func (t storeTransport) readWhole(r *http.Request) (*http.Response, error) {
 	if resp.StatusCode == http.StatusTooManyRequests || resp.StatusCode >= http.StatusInternalServerError {
 		return nil, fmt.Errorf("ebbhttp: the store %q answered %s", t.name, resp.Status)
 	}
+	if !statesItsEnd(resp, body) {
+		return nil, fmt.Errorf("ebbhttp: the store %q answered with neither Content-Length nor chunks, so the body may be cut short", t.name)
+	}
 	resp.Body, resp.Request = io.NopCloser(bytes.NewReader(body)), r
 	return resp, nil
+}
+
+// statesItsEnd is false for a body that ends only by the close of its connection, as it would if the server died.
+func statesItsEnd(resp *http.Response, body []byte) bool {
+	endedByGzip := resp.Uncompressed && (len(body) > 0 || !resp.Close)
+	return resp.ContentLength >= 0 || len(resp.TransferEncoding) > 0 || resp.ProtoMajor > 1 || resp.Request.Method == http.MethodHead || endedByGzip
 }
 
 // CloseIdleConnections is called by http.Client's method of the same name.

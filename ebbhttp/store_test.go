@@ -76,3 +76,13 @@ func TestAnAbandonedReadKeepsItsOwnConnection(t *testing.T) {
 		t.Errorf("baseline came from %s, the abandoned read from %s, and the next plan's from %s", first.Value, slowFrom, second.Value)
 	}
 }
+
+func TestAStoresAnswerMustStateItsEnd(t *testing.T) {
+	for encoding, want := range map[string]ebb.Reason{"chunked": "enhanced", "identity": "failed"} {
+		read := startStore(t, func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Transfer-Encoding", encoding) })
+		get := func(ctx context.Context) (string, error) { return read(ctx, "/") }
+		if res, _ := ebb.Do(t.Context(), ebbtest.Enhanced(t, "deep", nil), ebb.Request{}, get, ebb.Plans[string]{"deep": get}); res.Reason != want || res.Value == "" {
+			t.Errorf("%s: got %+v, want %s", encoding, res, want)
+		}
+	}
+}
