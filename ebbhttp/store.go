@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/extra"
@@ -52,12 +54,8 @@ func (t storeTransport) RoundTrip(r *http.Request) (resp *http.Response, err err
 }
 
 func (t storeTransport) readWhole(r *http.Request) (*http.Response, error) {
-	ctx, cancel := context.WithCancel(context.WithoutCancel(r.Context()))
+	ctx, cancel := finishIfSent(r.Context())
 	defer cancel()
-	defer context.AfterFunc(r.Context(), func() {
-		wait.Sleep(ctx, finishWithin)
-		cancel()
-	})()
 	resp, err := t.forPlans.RoundTrip(r.WithContext(ctx))
 	if err != nil {
 		return nil, err
@@ -74,6 +72,31 @@ func (t storeTransport) readWhole(r *http.Request) (*http.Response, error) {
 	}
 	resp.Body, resp.Request = io.NopCloser(bytes.NewReader(body)), r
 	return resp, nil
+}
+
+// finishIfSent returns a request's context, which ends with parent, or finishWithin later if the request is at the server by then.
+func finishIfSent(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, end := context.WithCancelCause(context.WithoutCancel(parent))
+	cancel := func() { end(context.Cause(parent)) }
+	var sent atomic.Bool
+	unsent := func() {
+		if sent.Store(false); parent.Err() != nil {
+			cancel()
+		}
+	}
+	unsent()
+	stop := context.AfterFunc(parent, func() {
+		if sent.Load() {
+			wait.Sleep(ctx, finishWithin)
+		}
+		cancel()
+	})
+	// The transport gets a connection again for each retry.
+	trace := &httptrace.ClientTrace{GetConn: func(string) { unsent() }, WroteHeaders: func() { sent.Store(true) }}
+	return httptrace.WithClientTrace(ctx, trace), func() {
+		stop()
+		cancel()
+	}
 }
 
 // statesItsEnd is false for a body that ends only by the close of its connection, as it would if the server died.

@@ -5,7 +5,10 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbhttp"
@@ -84,5 +87,35 @@ func TestAStoresAnswerMustStateItsEnd(t *testing.T) {
 		if res, _ := ebb.Do(t.Context(), ebbtest.Enhanced(t, "deep", nil), ebb.Request{}, get, ebb.Plans[string]{"deep": get}); res.Reason != want || res.Value == "" {
 			t.Errorf("%s: got %+v, want %s", encoding, res, want)
 		}
+	}
+}
+
+func TestAnAbandonedReadThatWaitsForAConnectionIsNeverSent(t *testing.T) {
+	var reads atomic.Int32
+	arrived, answer, returned := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	read := startStore(t, func(http.ResponseWriter, *http.Request) {
+		if reads.Add(1) == 1 {
+			close(arrived)
+			<-answer
+		}
+	})
+	ctx, abandon := context.WithCancel(t.Context())
+	defer abandon()
+	_, _ = ebb.Do(ctx, ebbtest.Enhanced(t, "deep", nil), ebb.Request{}, func(ctx context.Context) (string, error) {
+		<-ctx.Done()
+		return "", nil
+	}, ebb.Plans[string]{"deep": func(ctx context.Context) (string, error) {
+		defer close(returned)
+		go func() { _, _ = read(ctx, "/") }()
+		<-arrived
+		return read(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GetConn: func(string) { abandon() }}), "/")
+	}})
+	select {
+	case <-returned:
+	case <-time.After(800 * time.Millisecond): // A read that was sent gets a second.
+	}
+	close(answer)
+	if <-returned; reads.Load() != 1 {
+		t.Error("the read was sent after its plan had ended")
 	}
 }
