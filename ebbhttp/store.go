@@ -2,6 +2,7 @@ package ebbhttp
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -24,7 +25,8 @@ const finishWithin = time.Second
 //
 //	var features = &http.Client{Transport: ebbhttp.Store("features", transport)}
 //
-// A plan's answer is read whole, up to MaxBody, before RoundTrip returns. An answer of 429 or 5xx comes back as an error, and fails the plan.
+// A plan's answer is read whole, up to MaxBody, before RoundTrip returns. One that is larger, does not state its end, or has
+// the status 429 or 5xx fails the plan, and comes back as an error. Work that the plan has detached gets the answer all the same.
 func Store(name string, baseline *http.Transport) http.RoundTripper {
 	return storeTransport{name, baseline, baseline.Clone()}
 }
@@ -35,43 +37,78 @@ type storeTransport struct {
 }
 
 func (t storeTransport) RoundTrip(r *http.Request) (resp *http.Response, err error) {
-	roundTrip, sent := t.baseline.RoundTrip, false
-	if _, isExtra := extra.From(r.Context()); isExtra {
-		roundTrip = t.readWhole
-	}
-	err = client.Read(r.Context(), t.name, func() (err error) {
-		sent = true
-		resp, err = roundTrip(r) //nolint:bodyclose // It is returned.
+	ctx, sent := r.Context(), false
+	_, isExtra := extra.From(ctx)
+	err = client.Read(ctx, t.name, func() (err error) {
+		if sent = true; isExtra {
+			resp, err = t.readAhead(r) //nolint:bodyclose // It is returned.
+		} else {
+			resp, err = t.baseline.RoundTrip(r) //nolint:bodyclose // It is returned.
+		}
 		return err
 	})
 	if !sent && r.Body != nil {
 		_ = r.Body.Close()
 	}
-	if err != nil {
+	if resp == nil {
+		return nil, err
+	}
+	// An error has ended the plan. A context that outlives it was detached, and baseline may be waiting for the answer.
+	if err != nil && ctx.Err() != nil {
+		_ = resp.Body.Close()
 		return nil, err
 	}
 	return resp, nil
 }
 
-func (t storeTransport) readWhole(r *http.Request) (*http.Response, error) {
+// readAhead returns the store's answer as it came, if there is one. With it comes an error if a plan may not use it.
+func (t storeTransport) readAhead(r *http.Request) (*http.Response, error) {
 	ctx, cancel := finishIfSent(r.Context())
-	defer cancel()
 	resp, err := t.forPlans.RoundTrip(r.WithContext(ctx))
 	if err != nil {
+		cancel()
 		return nil, err
 	}
-	body, err := readBody(resp.Body)
-	if err != nil {
-		return nil, err
+	head, err := io.ReadAll(io.LimitReader(resp.Body, MaxBody+1))
+	body := &aheadBody{head: bytes.NewReader(head), rest: resp.Body, err: err, cancel: cancel}
+	resp.Body, resp.Request = body, r
+	if len(head) > MaxBody {
+		return resp, ErrBodyTooLarge
 	}
-	if resp.StatusCode == http.StatusTooManyRequests || resp.StatusCode >= http.StatusInternalServerError {
-		return nil, fmt.Errorf("ebbhttp: the store %q answered %s", t.name, resp.Status)
+	body.err = cmp.Or(err, io.EOF)
+	_ = body.Close()
+	switch {
+	case err != nil:
+		return resp, err
+	case resp.StatusCode == http.StatusTooManyRequests || resp.StatusCode >= http.StatusInternalServerError:
+		return resp, fmt.Errorf("ebbhttp: the store %q answered %s", t.name, resp.Status)
+	case !statesItsEnd(resp, head):
+		return resp, fmt.Errorf("ebbhttp: the store %q answered with neither Content-Length nor chunks, so the body may be cut short", t.name)
 	}
-	if !statesItsEnd(resp, body) {
-		return nil, fmt.Errorf("ebbhttp: the store %q answered with neither Content-Length nor chunks, so the body may be cut short", t.name)
-	}
-	resp.Body, resp.Request = io.NopCloser(bytes.NewReader(body)), r
 	return resp, nil
+}
+
+// aheadBody is a body whose head has been read. After that comes err or, if there is none, the rest.
+type aheadBody struct {
+	head   *bytes.Reader
+	err    error
+	rest   io.ReadCloser
+	cancel context.CancelFunc
+}
+
+func (b *aheadBody) Read(p []byte) (int, error) {
+	switch {
+	case b.head.Len() > 0:
+		return b.head.Read(p)
+	case b.err != nil:
+		return 0, b.err
+	}
+	return b.rest.Read(p)
+}
+
+func (b *aheadBody) Close() error {
+	defer b.cancel()
+	return b.rest.Close()
 }
 
 // finishIfSent returns a request's context, which ends with parent, or finishWithin later if the request is at the server by then.

@@ -119,3 +119,27 @@ func TestAnAbandonedReadThatWaitsForAConnectionIsNeverSent(t *testing.T) {
 		t.Error("the read was sent after its plan had ended")
 	}
 }
+
+func TestDetachedWorkGetsAnAnswerThatFailsItsPlan(t *testing.T) {
+	for name, c := range map[string]struct {
+		answer http.HandlerFunc
+		over   int
+	}{
+		"large":       {func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, 2*ebbhttp.MaxBody)) }, 2 * ebbhttp.MaxBody},
+		"unavailable": {func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }, 0},
+		"with no end": {func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Transfer-Encoding", "identity") }, 0},
+	} {
+		read, sizes := startStore(t, c.answer), make(chan int, 2)
+		res, _ := ebb.Do(t.Context(), ebbtest.Enhanced(t, "deep", nil), ebb.Request{}, func(context.Context) (string, error) { return "base", nil },
+			ebb.Plans[string]{"deep": func(ctx context.Context) (string, error) {
+				for range cap(sizes) {
+					body, _ := read(context.WithoutCancel(ctx), "/")
+					sizes <- len(body)
+				}
+				return "deep", nil
+			}})
+		if during, after := <-sizes, <-sizes; res.Value != "base" || min(during, after) <= c.over {
+			t.Errorf("%s: got %+v, with %d bytes during the plan and %d after it", name, res, during, after)
+		}
+	}
+}
