@@ -32,6 +32,10 @@ func slotsOf(cores int) int { return max(cores-1, 1) }
 
 // Turn is one stage's time on a core.
 type Turn struct {
+	// stage ends with the turn, or with the plan that took it.
+	stage context.Context
+	end   context.CancelFunc
+
 	mu            sync.Mutex
 	began, looked mono.Time
 	paused        time.Duration
@@ -47,6 +51,7 @@ func Take(ctx context.Context) (*Turn, error) {
 		return nil, ctx.Err()
 	}
 	t := &Turn{began: mono.Now(), samples: [2]metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}}
+	t.stage, t.end = context.WithCancel(ctx)
 	t.looked = t.began.Add(-lookEvery)
 	if err := t.Yield(ctx); err != nil {
 		t.End()
@@ -56,6 +61,7 @@ func Take(ctx context.Context) (*Turn, error) {
 }
 
 // Yield sleeps while other goroutines need the core. It returns the context's error.
+// It never sleeps past the end of the turn or its plan: work that goes on then was detached, and baseline may be waiting for it.
 func (t *Turn) Yield(ctx context.Context) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -68,7 +74,7 @@ func (t *Turn) Yield(ctx context.Context) error {
 	over := t.overbooked()
 	gives := over > 0 || over == 0 && t.wasFull
 	t.wasFull, t.looked = over == 0 && !gives, now
-	for ; gives && ctx.Err() == nil; gives = t.overbooked() > 0 {
+	for ; gives && ctx.Err() == nil && t.stage.Err() == nil; gives = t.overbooked() > 0 {
 		time.Sleep(nap)
 		t.looked = mono.Quick()
 	}
@@ -84,6 +90,7 @@ func (t *Turn) overbooked() int {
 
 // End frees the core, and returns for how long the turn had it.
 func (t *Turn) End() time.Duration {
+	t.end()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	<-slots()

@@ -52,3 +52,36 @@ func TestOneOfSeveralCoresIsNeverTaken(t *testing.T) {
 		t.Error("the last core was taken")
 	}
 }
+
+func TestDetachedWorkRunsOnOnceItsTurnOrPlanHasEnded(t *testing.T) {
+	for _, ended := range []string{"turn", "plan"} {
+		plan, abandon := context.WithCancel(t.Context())
+		turn, err := Take(plan)
+		if err != nil {
+			t.Fatal(err)
+		}
+		end := sync.OnceValue(turn.End)
+		time.Sleep(2 * lookEvery)
+		var baseline sync.WaitGroup
+		busy, finish := context.WithTimeout(t.Context(), 5*time.Second)
+		for range 2 * runtime.GOMAXPROCS(0) {
+			baseline.Go(func() {
+				for busy.Err() == nil {
+					continue
+				}
+			})
+		}
+		if ended == "turn" {
+			go end()
+		} else {
+			go abandon()
+		}
+		if err := turn.Yield(context.WithoutCancel(plan)); err != nil || busy.Err() != nil {
+			t.Errorf("after the %s's end, Yield waited for an idle core or failed: %v", ended, err)
+		}
+		finish()
+		abandon()
+		end()
+		baseline.Wait()
+	}
+}
