@@ -38,7 +38,7 @@ func timedRead(ctx context.Context, store string, read func() (time.Duration, er
 	case s == nil:
 		return extra.Trespass(ctx, fmt.Errorf("ebb: a gate's extra work read the store %q, which only a plan's own code may do", store), untimed)
 	case s.attempt.client.script.Stub != nil:
-		return s.Track(ctx, untimed)
+		return s.trackRead(ctx, untimed, untimed)
 	}
 	a, plan := s.attempt, s.attempt.place.Plan
 	stage := slices.IndexFunc(plan.Stages, func(st choose.Stage) bool { return st.Kind == choose.Store && spelling.Same(st.Pool, store) })
@@ -53,7 +53,7 @@ func timedRead(ctx context.Context, store string, read func() (time.Duration, er
 	if err := a.over(); err != nil {
 		return extra.Trespass(ctx, err, untimed)
 	}
-	return s.Track(ctx, func() error {
+	return s.trackRead(ctx, untimed, func() error {
 		took, err := read()
 		// A read that the plan's end cut short says nothing of the store, unless it was slow already.
 		if cutShort := err != nil && a.over() != nil; !cutShort || took > plan.Stages[stage].SlowRead {
@@ -61,6 +61,19 @@ func timedRead(ctx context.Context, store string, read func() (time.Duration, er
 		}
 		return err
 	})
+}
+
+// trackRead runs read as a call of the plan. If the plan may begin no call, it ends, and only detached work reads, through untracked.
+func (s *scope) trackRead(ctx context.Context, untracked, read func() error) error {
+	began := false
+	err := s.Track(ctx, func() error {
+		began = true
+		return read()
+	})
+	if !began {
+		return extra.Trespass(ctx, err, untracked)
+	}
+	return err
 }
 
 // readerKey holds a func(store string), in the contexts of one baseline in watchedOneIn.
