@@ -25,7 +25,7 @@ At 98bb23d, `TestAPatientConnectionEndsWhenItsPeersHostFallsSilent` failed for t
 ## Version 0.4: a cold run still misses
 
 Each row is one run of `GOCACHE=$(mktemp -d) taskset -c A,B go test ./...`, as root, with modules at hand. The 32-core VM had a load of 30 to 110.
-Other programs took about 1% of the two cores in the last three runs, but the cost of the same tests varied by 15% or more from run to run. So the rows compare only roughly, except for the last two, which ran at the same time. No run was on a quiet machine.
+In the last three runs, about 10% of the two cores' time went to work that was not counted to the command, and the cost of the same tests varied by 15% or more from run to run. So the rows compare only roughly, except for the last two, which ran at the same time. No run was on a quiet machine.
 
 | Build | Wall time | CPU time | Sum of the packages' test times |
 |---|---|---|---|
