@@ -78,7 +78,7 @@ func (x *exchange) settle(v verdict) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.verdict = v
-	close(x.judged)
+	defer close(x.judged) // Whoever it wakes may write to the connection.
 	if a := v.enhanced; a != nil {
 		if announce(a.header, a.trailer); len(a.trailer) == 0 && a.status != http.StatusNoContent {
 			a.header.Set("Content-Length", strconv.Itoa(len(a.body)))
