@@ -107,6 +107,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Judging real fleets](judging-real-fleets.md)
 - [One window of a mass reclaim broke the latency promise](one-bad-window.md)
 - [Solving the oracle's linear program](oracle-by-decomposition.md)
+- [Testers' cases, run again during 0.4](outside-cases-for-0.4.md)
 - [Making the peers strong](peers.md)
 - [What random fault schedules found](random-fault-schedules.md)
 - [Real fleets on real processes](real-fleets-on-real-processes.md)
@@ -119,6 +120,7 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Simulating 3,000 hosts in minutes](simulator-epochs.md)
 - [Making the simulator cheaper](simulator-speed.md)
 - [`go test ./...` on two cores](test-time-on-two-cores.md)
+- [Tests changed for 0.4](tests-changed-for-0.4.md)
 - [Tests that need some CPU](tests-that-need-some-cpu.md)
 - [What the demo's one pair can show](what-one-pair-shows.md)
 - [What the checker trusts, and how runs are recorded](what-the-checker-trusts.md)

@@ -1,0 +1,14 @@
+# Testers' cases, run again during 0.4
+
+Models that wrote none of the code left scripts for the bugs that they had found in 0.2 and 0.3. On 2027-01-08 we ran 136 of them, on wrong answers, records,
+replies, decisions and recovery, and six on deployment. All held except those below. The five on latency need quiet cores, and were not run as a list.
+
+| Case | Result | Why |
+|---|---|---|
+| `reason-hides-dropped-plan` | Reports its bug | Its list of reasons that may follow work predates `capped`. It did show that the docs listed `capped` and `store_busy` as "nothing was attempted", which is corrected. |
+| `bootstrap-founds-second-group` | Cannot test | It needs `ebb members add`. |
+| `rollback-forgets-cost` | Cannot test | Its 64 slots now cost one core, so the cost is under its floor. It holds at 64 times the price. |
+| `upgrade-order-not-kept` | Cannot test | It edits the tag `latest`, which the manifests no longer use. |
+| `extra-cut-short-served-enhanced` | Cannot test | Nor could it on 0.3. |
+
+[The review of changed tests](tests-changed-for-0.4.md) covers the replacements for the middle three.
