@@ -222,3 +222,38 @@ func TestAScriptThatNeverRanFailsThePlan(t *testing.T) {
 		}
 	}
 }
+
+func TestAFailedSubscriptionFailsThePlan(t *testing.T) {
+	rdb, _ := startRedis(t)
+	_ = rdb.Close()
+	if res := do(t.Context(), t, base, func(ctx context.Context) string {
+		_, _ = rdb.Subscribe(ctx, "news").Receive(ctx)
+		return "deep"
+	}); res.Value == "deep" {
+		t.Skip("expected to fail: go-redis runs no command hook for a subscription")
+	}
+	t.Error("the bug is gone: make this an ordinary test, and take it out of the README's known issues")
+}
+
+func TestAReadThatIsAbandonedInAHandshakeIsNeverSent(t *testing.T) {
+	server, _ := startRedis(t)
+	ctx, abandon := context.WithCancel(t.Context())
+	defer abandon()
+	rdb := redis.NewClient(&redis.Options{Network: "unix", Addr: server.Options().Addr})
+	forPlans := redis.NewClient(&redis.Options{Network: "unix", Addr: server.Options().Addr, OnConnect: func(ctx context.Context, _ *redis.Conn) error {
+		abandon()
+		<-ctx.Done()
+		return nil
+	}})
+	t.Cleanup(func() { _, _ = rdb.Close(), forPlans.Close() })
+	ebbredis.Store("features", rdb, forPlans)
+	read := make(chan string, 1)
+	do(ctx, t, base, func(ctx context.Context) string {
+		read <- rdb.Get(ctx, "k").Val()
+		return "deep"
+	})
+	if <-read == "v" {
+		t.Skip("expected to fail: go-redis does not look at the context between a handshake and the command")
+	}
+	t.Error("the bug is gone: make this an ordinary test, and take it out of the README's known issues")
+}
