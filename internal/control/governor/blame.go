@@ -24,7 +24,8 @@ func (s *Scope) answer(e *endpoint, g *signal) bool {
 	if trouble == nil && g.own != nil && g.own.narrow {
 		trouble = &g.own.spell
 	}
-	if trouble == nil || e.leftToCells(g) {
+	// A slowdown that has gone in the leader's own probe is the leader's to follow up, before its watch for a relapse ends.
+	if trouble == nil || (g.kind != latency || !s.onTrial(g)) && e.leftToCells(g) {
 		return false
 	}
 	all := those(s.works, (*work).active)

@@ -18,6 +18,9 @@ type endpoint struct {
 	requests, reporters sample
 	// clients is the most that have had its requests of late.
 	clients float64
+	// stopped is baseline's time when its cells last probed all at once, and sinceStopped the time from then.
+	stopped      sample
+	sinceStopped time.Duration
 	// unhandled is the time since many cells were dealing with its trouble, and unnoticed since any was.
 	unhandled, unnoticed time.Duration
 	unused               time.Duration
@@ -44,6 +47,12 @@ func (e *endpoint) observe(step Step, lag time.Duration, growing bool) [2]sample
 	if e.unnoticed += elapsed; local.count+localFailed > 0 {
 		e.unnoticed = 0
 	}
+	if e.sinceStopped += elapsed; ratio(local.count+localFailed, all) >= allCells && e.throttled() >= mostWork {
+		if e.sinceStopped > lag {
+			e.stopped = sample{}
+		}
+		e.stopped, e.sinceStopped = e.stopped.then(times, lag), 0
+	}
 	if e.unhandled += elapsed; local.count+localFailed > manyCells*all {
 		e.unhandled = 0
 	} else if local.count <= times.count {
@@ -53,8 +62,18 @@ func (e *endpoint) observe(step Step, lag time.Duration, growing bool) [2]sample
 	return [...]sample{times, shareSample(failed, times.count+failed, seconds)}
 }
 
+// throttled is the share of the latest step's winners that cuts kept from their plans.
+func (e *endpoint) throttled() float64 {
+	var kept, won float64
+	for _, c := range e.step.GetPlans() {
+		kept, won = kept+float64(c.Throttled), won+float64(c.Throttled)+float64(c.Attempts)
+	}
+	return ratio(kept, won)
+}
+
 // leftToCells reports whether a spell needs no probe of the whole fleet, since cells have seen it and probe by themselves.
-// The word of many on a mild slowdown stands. If failures or a backlog outlast their probes, the cause may be something that they all share.
+// If it outlasts their probes, the cause may be something that they share, which no cell can relieve alone.
+// So their word stands only on a mild slowdown, and only if that was also seen while they had all stopped.
 func (e *endpoint) leftToCells(g *signal) bool {
 	if e == nil || g.spell == nil {
 		return false
@@ -65,8 +84,11 @@ func (e *endpoint) leftToCells(g *signal) bool {
 	if g.kind == failures || g.backlog(g.spell.peak) > 0 {
 		return g.spell.lasted < cellsFirst
 	}
-	if e.unhandled > cellsFirst && g.spell.lasted > cellsFirst {
-		level := g.window(g.spell.width, 0)
+	level, tried := g.window(g.spell.width, 0), e.unhandled > cellsFirst && g.spell.lasted > cellsFirst
+	if e.stopped.count == 0 || e.sinceStopped > cellsVerdictLasts || g.excess(level, e.stopped, verdictSigmas) > 0 {
+		return !tried && g.spell.lasted < cellsLongest
+	}
+	if tried {
 		e.trend.refresh(level, false)
 		g.accept(level, *g.spell, false)
 	}

@@ -73,6 +73,9 @@ const (
 	// Where over manyCells of an endpoint's requests are in cells that see trouble, the leader counts them, and gives them cellsFirst to end it.
 	// That holds for cellsVerdictLasts after they last saw any.
 	manyCells, cellsFirst, cellsVerdictLasts = 0.6, 4 * time.Second, time.Minute
+	// Their probes stand in for the leader's if, in one step, allCells of the requests are in such cells and mostWork is stopped. Reports
+	// span about as long as a cell's probe, so none shows all of it stopped. Otherwise the leader waits for them to end, for up to cellsLongest.
+	allCells, mostWork, cellsLongest = 0.95, 1 - retreatShare, 15 * time.Second
 	// A slow bystander starts a probe at once for plans that grew by grewRatio, or whose late and failed attempts rose by
 	// suffersBy. Nothing links it to the others, so for them it must last bystanderWaits. So must failures that cells have already probed.
 	grewRatio, suffersBy, bystanderWaits = 1.25, 0.15, 15 * time.Second

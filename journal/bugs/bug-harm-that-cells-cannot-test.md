@@ -1,0 +1,24 @@
+# Harm that a cell cannot test by itself
+
+A model found both of these on real processes, with a mock dependency that slowed baselines while a plan called it too often.
+
+## A slowdown that cells share (fixed)
+
+A cell's probe changes nothing while other cells, or clients of 0.3, go on loading the same dependency. The cell acquitted the plan, and the leader took its word. p99 stayed at 75 ms, against 51.
+Now the cells' word stands only for a latency that the leader saw while they were all probing at once. Otherwise the leader probes when they have finished, or after 15 s.
+
+On real processes, one run with five cells and one with a mix of 0.3 and 0.4 were each cut in every cell. p99 was back at 49 to 54 ms from 25 s after the harm began. Two more runs of each, before the last change below, were cut too.
+One simulated pair each of `steady`, `moving-tail`, `hidden-store` and `ordinary-day` has the same harvest and p99 as before.
+
+- At first the leader left the relapse after its own probe to the cells as well. Its watch ended meanwhile, and the plan ran for 0.88 of the time.
+- Asking for 90% of the work to be stopped in one step cost `moving-tail` a needless probe: 0.533 against 0.549. Reports are about as long as a cell's probe, and showed only 85%. The rule now asks for three quarters, which is as deep as a cut, with 95% of requests in cells that see the trouble.
+
+Where only some cells see a harmless slowdown of the whole fleet, it now costs one probe of all of them.
+
+## A cell that starts under harm (open)
+
+A cell takes its first 3 s for usual. In a settled fleet its plans run at their full rate by then, so harm that they do from the start is never seen there. `TestACellThatStartsUnderHarmIsCut` is expected to fail.
+The leader sees it only if the cell is large, and then cuts every cell.
+
+A probe at each cell's start would find it. That would also stop plans whenever a cell moves to another relay, and just after every small cluster starts, so it was not added unmeasured.
+It would be cheaper for clients to hand a new dispatcher the usual level of their cell or of the fleet, and to probe only a cell that starts clearly above it.
