@@ -23,15 +23,16 @@ import (
 const coresPerRun = shards + 2
 
 type options struct {
-	FirstCore int     `help:"The first core to use."`
-	Cores     int     `default:"4" help:"How many cores to use. Each four make one run at a time."`
-	Port      int     `default:"26100" help:"The first of the shards' ports on loopback."`
-	Seed      uint64  `default:"1"`
-	Rate      float64 `default:"1500" help:"Requests a second."`
-	Busy      float64 `default:"0.5" help:"Baseline's use of each shard."`
-	Run       string  `hidden:"" help:"Make one run, described in JSON."`
+	FirstCore int           `help:"The first core to use."`
+	Cores     int           `default:"4" help:"How many cores to use. Each four make one run at a time."`
+	Port      int           `default:"26100" help:"The first of the shards' ports on loopback."`
+	Seed      uint64        `default:"1"`
+	Rate      float64       `default:"1500" help:"Requests a second."`
+	Busy      float64       `default:"0.5" help:"Baseline's use of each shard."`
+	Warmup    time.Duration `default:"20s" help:"How long every run goes before it is measured. Ebb phases a new plan in."`
+	Run       string        `hidden:"" help:"Make one run, described in JSON."`
 
-	Cases []string `arg:"" optional:"" sep:"none" help:"EVENT/SHARE/DESIGN,... as in neighbor/5/ebb,10,20. An event is steady, neighbor, hot or cost. The share is the store's percentage of baseline's mean time. A design is ebb, or a fixed number of plans for 100 requests."`
+	Cases []string `arg:"" optional:"" sep:"none" help:"EVENT/SHARE/DESIGN,... as in neighbor/5/ebb,10,20. An event is steady, neighbor, hot or cost. The share is the store's percentage of baseline's mean time. A design is ebb, a fixed number of plans for 100 requests, or null, which is Ebb with no plan offered."`
 }
 
 func main() {
@@ -51,7 +52,7 @@ func main() {
 // start makes a run in a process of its own, on the lane'th four cores.
 func (o *options) start(r run, lane int) (res result, err error) {
 	r.Core, r.Port = o.FirstCore+lane*coresPerRun, o.Port+lane*shards
-	if r.Design == "ebb" {
+	if r.usesEbb() {
 		dir, err := os.MkdirTemp("", "ebb-stores")
 		if err != nil {
 			return res, err
@@ -85,7 +86,7 @@ func (o *options) calibrate() (keys float64, read time.Duration, err error) {
 			return 0, 0, err
 		}
 		if read = res.Read; round < 2 {
-			keys *= o.Busy / res.Busy
+			keys *= o.Busy / mean(res.Busy)
 		}
 	}
 	return keys, read, nil
@@ -94,14 +95,11 @@ func (o *options) calibrate() (keys float64, read time.Duration, err error) {
 func (o *options) compare() error {
 	var runs []run
 	for _, text := range o.Cases {
-		r, designs := run{Rate: o.Rate, Seed: o.Seed, Measured: 20 * time.Second}, ""
+		r, designs := run{Rate: o.Rate, Seed: o.Seed, Warmup: o.Warmup, Measured: 20 * time.Second}, ""
 		if _, err := fmt.Sscan(strings.ReplaceAll(text, "/", " "), &r.Event, &r.Share, &designs); err != nil || !slices.Contains(events, r.Event) {
 			return fmt.Errorf("%q is not EVENT/SHARE/DESIGN", text)
 		}
 		for r.Design = range strings.SplitSeq("0,"+designs, ",") {
-			if r.Warmup = time.Second; r.Design == "ebb" {
-				r.Warmup = 20 * time.Second // A new plan is phased in.
-			}
 			runs = append(runs, r)
 		}
 	}
@@ -132,16 +130,17 @@ func (o *options) compare() error {
 	if err := all.Wait(); err != nil {
 		return err
 	}
-	fmt.Printf("seed %d, %.0f keys a read, %v. Case, design, plans/100, worst rise in p99 %%, shard busy %%, longest stall ms\n", o.Seed, keys, read.Round(time.Microsecond))
+	fmt.Printf("seed %d, %.0f keys a read, %v. Case, design, plans/100, worst rise in p99 %% @ second, shard busy %% before and after the event, longest stall ms\n", o.Seed, keys, read.Round(time.Microsecond))
 	var none result
 	for i, r := range runs {
 		res := results[i]
 		if r.Design == "0" {
 			none = res
-			fmt.Printf("%s/%g p99 %.1f ms %.0f %d\n", r.Event, r.Share, slices.Min(res.P99).Seconds()*1e3, 100*res.Busy, res.Stall.Milliseconds())
+			fmt.Printf("%s/%g p99 %.0f-%.0f ms %s\n", r.Event, r.Share, slices.Min(res.P99).Seconds()*1e3, slices.Max(res.P99).Seconds()*1e3, res.conditions())
 			continue
 		}
-		fmt.Printf("  %s %.1f %+.1f %.0f %d\n", r.Design, res.plansPer100(none), 100*res.worstRise(none), 100*res.Busy, res.Stall.Milliseconds())
+		rise, second := res.worstRise(none)
+		fmt.Printf("  %s %.1f %+.1f@%d %s\n", r.Design, res.plansPer100(none), 100*rise, second, res.conditions())
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -41,6 +42,8 @@ type run struct {
 	Relay                   string
 }
 
+func (r *run) usesEbb() bool { return r.Design == "ebb" || r.Design == "null" }
+
 // result is what a run's measured requests saw. All times count from when a request was due.
 type result struct {
 	P99 []time.Duration // of replies, by window
@@ -49,15 +52,34 @@ type result struct {
 	Plans              []time.Duration
 	// Read is the mean time of baseline's reads, and Stall the most that a request began late.
 	Read, Stall time.Duration
-	Busy        float64
+	// Busy is the first shard's use of its core, by second.
+	Busy []float64
 }
 
-func (r result) worstRise(none result) float64 {
-	worst := math.Inf(-1)
-	for i, p99 := range r.P99 {
-		worst = max(worst, float64(p99)/float64(none.P99[i])-1)
+// conditions describes the load and the machine as the run found them.
+func (r result) conditions() string {
+	span := func(busy []float64) string {
+		return fmt.Sprintf("%.0f-%.0f", 100*slices.Min(busy), 100*slices.Max(busy))
 	}
-	return worst
+	return fmt.Sprint(span(r.Busy[:eventAt/time.Second]), " ", span(r.Busy[eventAt/time.Second:]), " ", r.Stall.Milliseconds())
+}
+
+func mean(values []float64) (mean float64) {
+	for _, v := range values {
+		mean += v / float64(len(values))
+	}
+	return mean
+}
+
+// worstRise also returns the second at which that window began.
+func (r result) worstRise(none result) (worst float64, second int) {
+	worst = math.Inf(-1)
+	for i, p99 := range r.P99 {
+		if rise := float64(p99)/float64(none.P99[i]) - 1; rise > worst {
+			worst, second = rise, i
+		}
+	}
+	return worst, second
 }
 
 // plansPer100 counts a fixed rate's plans if they ended by baseline's p99. Unlike Ebb's, their replies were not held for them.
@@ -104,6 +126,7 @@ type service struct {
 	// apart serves the neighbor, and a fixed rate's plans.
 	store, apart store
 	client       *ebb.Client // nil at a fixed rate
+	offers       bool
 	zero         time.Time
 
 	mu      sync.Mutex
@@ -121,8 +144,8 @@ func (r *run) play() (result, error) {
 	}
 	defer wait()
 	defer cancel()
-	s := &service{store: dial(addrs), apart: dial(addrs), seconds: make([][]time.Duration, r.Measured/time.Second)}
-	if r.Design != "ebb" {
+	s := &service{store: dial(addrs), apart: dial(addrs), offers: r.Design == "ebb", seconds: make([][]time.Duration, r.Measured/time.Second)}
+	if !r.usesEbb() {
 		per100, err := strconv.ParseFloat(r.Design, 64)
 		if err != nil {
 			return result{}, err
@@ -140,14 +163,12 @@ func (r *run) play() (result, error) {
 func (s *service) play(ctx context.Context, r *run, share float64) (result, error) {
 	warmup, measured := r.trace(0, -r.Warmup, 0), r.trace(1, 0, r.Measured)
 	var all errgroup.Group
-	var tokens, cpu float64
+	var tokens float64
 	last := -r.Warmup
 	s.zero = time.Now().Add(r.Warmup + 20*time.Millisecond)
-	for i, q := range slices.Concat(warmup, measured) {
+	all.Go(func() error { s.watchShard(ctx); return nil })
+	for _, q := range slices.Concat(warmup, measured) {
 		time.Sleep(time.Until(s.zero.Add(q.at)))
-		if i == len(warmup) {
-			all.Go(func() error { cpu = s.apart.cpu(ctx); return nil })
-		}
 		if q.neighbors {
 			all.Go(func() error { return s.apart.read(ctx, q.first, q.keys) })
 			continue
@@ -159,12 +180,24 @@ func (s *service) play(ctx context.Context, r *run, share float64) (result, erro
 		}
 	}
 	err := all.Wait()
-	s.Busy, s.Read = (s.apart.cpu(ctx)-cpu)/time.Since(s.zero).Seconds(), s.reading/time.Duration(max(len(slices.Concat(s.seconds...)), 1))
+	s.Read = s.reading / time.Duration(max(len(slices.Concat(s.seconds...)), 1))
 	for i := 0; i+windowSeconds <= len(s.seconds) && err == nil; i++ {
 		times := slices.Sorted(slices.Values(slices.Concat(s.seconds[i : i+windowSeconds]...)))
 		s.P99 = append(s.P99, times[len(times)*99/100])
 	}
 	return s.result, err
+}
+
+// watchShard fills in Busy.
+func (s *service) watchShard(ctx context.Context) {
+	time.Sleep(time.Until(s.zero))
+	before, since := s.apart.cpu(ctx), time.Now()
+	for second := range s.seconds {
+		time.Sleep(time.Until(s.zero.Add(time.Duration(second+1) * time.Second)))
+		cpu, now := s.apart.cpu(ctx), time.Now()
+		s.Busy = append(s.Busy, (cpu-before)/now.Sub(since).Seconds())
+		before, since = cpu, now
+	}
 }
 
 func (q request) readDeep(ctx context.Context, from store) (reads int, err error) {
@@ -177,12 +210,16 @@ func (q request) readDeep(ctx context.Context, from store) (reads int, err error
 func (s *service) serve(ctx context.Context, q request) error {
 	due, began := s.zero.Add(q.at), time.Now()
 	var read time.Duration
+	var plans ebb.Plans[int]
+	if s.offers {
+		plans = ebb.Plans[int]{"deep": func(ctx context.Context) (int, error) { return q.readDeep(ctx, s.store) }}
+	}
 	res, err := ebb.Do(ctx, s.client, ebb.Request{Start: due}, func(ctx context.Context) (int, error) {
 		err := s.store.read(ctx, q.first, q.keys)
 		read = time.Since(began)
 		time.Sleep(q.other)
 		return 0, err
-	}, ebb.Plans[int]{"deep": func(ctx context.Context) (int, error) { return q.readDeep(ctx, s.store) }})
+	}, plans)
 	took := time.Since(due)
 	if errors.Is(res.Err, errWrong) || (res.Label == ebb.Enhanced) != (res.Value == deepReads) {
 		return errors.Join(errWrong, res.Err)
