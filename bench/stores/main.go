@@ -81,7 +81,7 @@ func (o *options) start(r run, lane int) (res result, err error) {
 func (o *options) calibrate() (keys float64, read time.Duration, err error) {
 	keys = 1e5 / o.Rate
 	for round := range 3 {
-		res, err := o.start(run{Design: "0", Rate: o.Rate, Keys: keys, Measured: 2 * time.Second}, 0)
+		res, err := o.start(run{Design: "0", Rate: o.Rate, Keys: keys, Warmup: time.Second, Measured: 2 * time.Second}, 0)
 		if err != nil {
 			return 0, 0, err
 		}
@@ -130,7 +130,7 @@ func (o *options) compare() error {
 	if err := all.Wait(); err != nil {
 		return err
 	}
-	fmt.Printf("seed %d, %.0f keys a read, %v. Case, design, plans/100, worst rise in p99 %% @ second, shard busy %% before and after the event, longest stall ms\n", o.Seed, keys, read.Round(time.Microsecond))
+	fmt.Printf("seed %d, %.0f keys a read, %v. Case, design, plans/100, worst rise in p99 %% @ second, shard busy %% before and after the event, mean read ms, longest stall ms\n", o.Seed, keys, read.Round(time.Microsecond))
 	var none result
 	for i, r := range runs {
 		res := results[i]

@@ -19,9 +19,14 @@ const shards, stored = 2, 20_000
 
 // sumKeys reads a run of keys, each of which holds its own number. The work is done in a script so that
 // two cores can keep both shards busy, and a sum so that every answer can be checked.
-var sumKeys = redis.NewScript(`local sum, first = 0, tonumber(ARGV[1])
+//
+// The script holds its shard for 5 µs a key by the clock, which is about three times what it needs. A virtual core's speed
+// drifts by a quarter within seconds, and baseline alone would otherwise overload a shard that is meant to be 80% busy.
+var sumKeys = redis.NewScript(`local function now() local t = redis.call('TIME') return t[1] * 1e6 + t[2] end
+local sum, first, done = 0, tonumber(ARGV[1]), now() + 5 * ARGV[2]
 for k = first, first + ARGV[2] - 1 do sum = sum + redis.call('GET', 'f' .. k) end
-return sum`)
+for _ = 1, 1e5 do if now() >= done then return sum end end
+return redis.error_reply('this benchmark needs a Redis whose TIME moves within a script, such as 7.0')`)
 
 // store is a client for each shard.
 type store [shards]*redis.Client

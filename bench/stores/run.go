@@ -61,7 +61,7 @@ func (r result) conditions() string {
 	span := func(busy []float64) string {
 		return fmt.Sprintf("%.0f-%.0f", 100*slices.Min(busy), 100*slices.Max(busy))
 	}
-	return fmt.Sprint(span(r.Busy[:eventAt/time.Second]), " ", span(r.Busy[eventAt/time.Second:]), " ", r.Stall.Milliseconds())
+	return fmt.Sprintf("%s %s %.1f %d", span(r.Busy[:eventAt/time.Second]), span(r.Busy[eventAt/time.Second:]), r.Read.Seconds()*1e3, r.Stall.Milliseconds())
 }
 
 func mean(values []float64) (mean float64) {
