@@ -130,7 +130,7 @@ func (o *options) compare() error {
 	if err := all.Wait(); err != nil {
 		return err
 	}
-	fmt.Printf("seed %d, %.0f keys a read, %v. Case, design, plans/100, worst rise in p99 %% @ second, shard busy %% before and after the event, mean read ms, longest stall ms\n", o.Seed, keys, read.Round(time.Microsecond))
+	fmt.Printf("seed %d, %.0f keys a read, %v. Case, design, plans/100, worst rise in p99 %% @ second, shard busy %% before and after the event, mean read ms, longest stall ms, most stolen %%\n", o.Seed, keys, read.Round(time.Microsecond))
 	var none result
 	for i, r := range runs {
 		res := results[i]

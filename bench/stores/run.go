@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternfeed/ebb"
@@ -54,6 +55,8 @@ type result struct {
 	Read, Stall time.Duration
 	// Busy is the first shard's use of its core, by second.
 	Busy []float64
+	// Stolen is the most that a hypervisor took from one of the run's cores in a second.
+	Stolen float64
 }
 
 // conditions describes the load and the machine as the run found them.
@@ -61,7 +64,7 @@ func (r result) conditions() string {
 	span := func(busy []float64) string {
 		return fmt.Sprintf("%.0f-%.0f", 100*slices.Min(busy), 100*slices.Max(busy))
 	}
-	return fmt.Sprintf("%s %s %.1f %d", span(r.Busy[:eventAt/time.Second]), span(r.Busy[eventAt/time.Second:]), r.Read.Seconds()*1e3, r.Stall.Milliseconds())
+	return fmt.Sprintf("%s %s %.1f %d %.0f", span(r.Busy[:eventAt/time.Second]), span(r.Busy[eventAt/time.Second:]), r.Read.Seconds()*1e3, r.Stall.Milliseconds(), 100*r.Stolen)
 }
 
 func mean(values []float64) (mean float64) {
@@ -166,7 +169,7 @@ func (s *service) play(ctx context.Context, r *run, share float64) (result, erro
 	var tokens float64
 	last := -r.Warmup
 	s.zero = time.Now().Add(r.Warmup + 20*time.Millisecond)
-	all.Go(func() error { s.watchShard(ctx); return nil })
+	all.Go(func() error { return s.watch(ctx, r.Core) })
 	for _, q := range slices.Concat(warmup, measured) {
 		time.Sleep(time.Until(s.zero.Add(q.at)))
 		if q.neighbors {
@@ -188,16 +191,33 @@ func (s *service) play(ctx context.Context, r *run, share float64) (result, erro
 	return s.result, err
 }
 
-// watchShard fills in Busy.
-func (s *service) watchShard(ctx context.Context) {
+// watch fills in Busy and Stolen.
+func (s *service) watch(ctx context.Context, firstCore int) error {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return err
+	}
 	time.Sleep(time.Until(s.zero))
+	earlier, err := proc.Stat()
+	if err != nil {
+		return err
+	}
 	before, since := s.apart.cpu(ctx), time.Now()
 	for second := range s.seconds {
 		time.Sleep(time.Until(s.zero.Add(time.Duration(second+1) * time.Second)))
 		cpu, now := s.apart.cpu(ctx), time.Now()
 		s.Busy = append(s.Busy, (cpu-before)/now.Sub(since).Seconds())
-		before, since = cpu, now
+		stat, err := proc.Stat()
+		if err != nil {
+			return err
+		}
+		for i := range coresPerRun {
+			core := int64(firstCore + i)
+			s.Stolen = max(s.Stolen, (stat.CPU[core].Steal-earlier.CPU[core].Steal)/now.Sub(since).Seconds())
+		}
+		before, since, earlier = cpu, now, stat
 	}
+	return nil
 }
 
 func (q request) readDeep(ctx context.Context, from store) (reads int, err error) {
