@@ -1,0 +1,28 @@
+package governor
+
+import (
+	"testing"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// This test is expected to fail. A cell tells of trouble only after it has seen some, and the leader takes those first failures for the fleet's.
+func TestFailuresFromJustBeforeACellNoticedThemAreNotTheFleets(t *testing.T) {
+	t.Parallel()
+	c := newCell(t, 1)
+	c.scope = NewScope(1500 * ms)
+	for i := range 600 {
+		r := c.report("home", 200)
+		r.Plans = []*pb.PlanCount{{Plan: "deep", Attempts: 50}}
+		// Every 10 s, one cell fails some requests before it notices and stops its plans.
+		if since := i % 40; i >= 120 && since < 2 {
+			r.Failed = 30 * uint64(since)
+		} else if i >= 120 && since < 20 {
+			r.Troubled = c.report("home", 60).Baseline
+		}
+		if c.scope.Advance(Step{Elapsed: cellStep, Covered: cellStep, Endpoints: []*pb.EndpointReport{r}}) {
+			t.Skip("expected to fail: one cell's failures brought a probe of every cell")
+		}
+	}
+	t.Error("the bug is gone: make this an ordinary test, and change the documents")
+}
