@@ -80,3 +80,55 @@ The benchmark now runs both halves on the same cores, and opens its connections 
 | Hot shard, share 5% | 6.3 | **+49%** |
 | Steady, share 15% | 5.1 | +4.9% |
 | Steady, share 50% | 0.0 | **+27%** |
+
+## The benchmark was at fault
+
+One of those breaks had no plans at all. So the benchmark got the design `null`, which runs Ebb's server and client but offers no plan, and both halves got the same warm-up. The window was not changed in any run below.
+Each entry is the worst window's rise in p99, after the plans for 100 requests where there were any. Every answer was right.
+
+### Null pairs broke the limit too
+
+`go run -C bench ./stores --cores 16 --warmup 1s --seed 31 {steady,neighbor,hot,cost}/5/null`, on a machine that ran nothing else. Seed 30 ran on a shared one. In brackets is the shard's use in the null half's busiest second.
+
+| Case | Seed 30 | 31 | 32 | 33 | 34 | 35 | 36 |
+|---|---|---|---|---|---|---|---|
+| Steady | +0.3% | +1.6% | +0.2% | +0.5% | +0.5% | +0.4% | +0.2% |
+| Doubled cost | not run | +2.6% | +0.3% | +0.5% | +0.6% | +0.6% | +0.4% |
+| Neighbor | **+10.3%** (94%) | **+133%** (100%) | +0.3% (79%) | **+46%** (100%) | +0.9% (81%) | +7.6% (94%) | **+30%** (100%) |
+| Hot shard | **+90%** (100%) | **+18%** (99%) | +1.2% (82%) | +7.9% (99%) | +1.0% (75%) | +1.0% (84%) | **+16%** (100%) |
+
+- **A virtual core's speed drifts.** The load that was calibrated to 50% used 32% to 73% of a shard on the quiet machine. So the one meant to be 80% often filled it with no extra work. A read now holds its shard for a fixed time a key, which gives the stated 50% and 80%.
+- **Calibration had no warm-up.** It took a read to last 2.9 to 8.0 ms, and so made baseline's p99 106 to 293 ms. That hid queues, and made the benchmark easier than it claimed. With both changes a read is 1.05 ms, and p99 40 ms. They were not timed apart.
+
+### Stolen time spoils a pair whatever runs
+
+The mended benchmark first ran seven cases at once on 28 cores, whose host kept them waiting for 40% to 57% as long as they ran. All cases rose or fell together, so these runs judge nothing. The benchmark now prints stolen time.
+
+| Case | Seed 41 | 42 | 43 |
+|---|---|---|---|
+| Steady, null | +27% | +217% | -13% |
+| Neighbor, null | +38% | +200% | -48% |
+| Hot shard, null | +36% | +131% | -27% |
+| Steady | 6.0, +38% | 3.8, +123% | 9.2, -17% |
+| Neighbor | 1.6, +86% | 1.2, +276% | 2.0, -37% |
+| Hot shard | 0.7, +33% | 0.0, +153% | 1.7, -25% |
+| Doubled cost | 2.0, +26% | 0.1, +50% | 4.9, -12% |
+
+Five more pairs ran on a shared machine with a load average of 30 to 90, with no null pairs beside them.
+The neighbor gave 3.9, **+10.2%** (seed 40); 3.7, +3.6% (44); and 4.2, +5.8% (45). The hot shard gave 1.1, **+10.4%** (44) and 3.7, +3.9% (45).
+
+### On a quiet host all 16 pairs held
+
+`go run -C bench ./stores --cores 24 --seed 51 {neighbor,hot}/5/null {steady,neighbor,hot,cost}/5/ebb`. The cores waited for their host for about 0.1% as long as they ran.
+
+| Case | Seed 51 | 52 | 53 | 54 |
+|---|---|---|---|---|
+| Neighbor, null | +3.8% | +3.6% | +0.8% | +0.3% |
+| Hot shard, null | +0.0% | +1.8% | +1.4% | +1.2% |
+| Steady | 24.8, +3.7% | 22.4, +4.7% | 23.4, +3.8% | 23.7, +2.2% |
+| Neighbor | 7.4, +7.4% | 5.5, +4.0% | 6.9, +3.8% | 6.2, +2.5% |
+| Hot shard | 3.7, +3.8% | 3.0, +4.5% | 3.1, +6.8% | 3.3, +3.7% |
+| Doubled cost | 12.3, +3.6% | 11.1, +4.1% | 11.2, +4.1% | 11.7, +4.7% |
+
+Under steady load Ebb kept the shard 80% to 90% busy. Fixed rates, and shares of 15% and 50%, have not run on the mended benchmark.
+It no longer shows how the window follows a store whose own speed drifts. Its 5 s windows also do not clear `wide-store`'s break of one second.
