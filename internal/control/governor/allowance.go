@@ -15,6 +15,8 @@ type Allowance struct {
 	proven float64
 	// calm is for how long the plan has not been near its allowance.
 	calm time.Duration
+	// rest is for how much longer it may not grow.
+	rest time.Duration
 }
 
 // Demand is what a plan is doing, in attempts a second.
@@ -53,6 +55,9 @@ func (a *Allowance) Growing() bool { return a.calm < settleAfter }
 
 // Advance lets time pass in which requests were reported. ease is from [Scope.Ease].
 func (a *Allowance) Advance(elapsed time.Duration, d Demand, ease float64) {
+	if a.rest = max(a.rest-elapsed, 0); a.rest > 0 {
+		ease = min(ease, 0)
+	}
 	pace := max(leastGrowth, growthShare*d.Offered) * elapsed.Seconds()
 	if d.Thin() {
 		a.proven, a.allowed = max(a.proven, d.Running), max(a.allowed, d.Running)
@@ -75,6 +80,14 @@ func (a *Allowance) Advance(elapsed time.Duration, d Demand, ease float64) {
 	}
 	if a.reached = max(a.reached, a.allowed); ease >= 1 { // Any slowdown has gone, perhaps because growth turned back.
 		a.reached = a.allowed
+	}
+}
+
+// Retreat gives up growth that has not settled, and rests. It is for a slowdown that has gone when the plan stopped.
+// Settled work gets a second test before it is cut, but new work has shown nothing that earns it one.
+func (a *Allowance) Retreat() {
+	if a.Growing() && a.rest == 0 {
+		a.allowed, a.reached, a.rest = a.settled, a.settled, firstRest
 	}
 }
 

@@ -6,6 +6,11 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
+// Cured reports whether a cut follows a probe in which the trouble went with the work.
+func Cured(c *pb.CutStatus) bool {
+	return c.State == stateNames[returning] || c.State == stateNames[resting]
+}
+
 // Describe gives a cut's scope, its evidence and its next try. It follows words such as "Plan deep is held back".
 func Describe(c *pb.CutStatus) string {
 	where := "in every cell"

@@ -2,6 +2,7 @@ package governor
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -38,6 +39,11 @@ func (s *Scope) Acquitted(plan string, busy float64) (acquitted bool) {
 		acquitted = acquitted || w.at.trend.acquits
 	}
 	return acquitted
+}
+
+// Widespread reports whether many cells have just seen trouble at an endpoint where the plan runs.
+func (s *Scope) Widespread(plan string) bool {
+	return slices.ContainsFunc(s.works, func(w *work) bool { return w.plan == plan && w.active() && w.at.unhandled < cellsFirst })
 }
 
 // trend compares an endpoint's latest latency with what it was before plans grew.
