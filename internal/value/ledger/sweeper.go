@@ -90,8 +90,10 @@ func (s *sweeper) free() error {
 	if err := s.node.group.ShedLog(s.ctx); err != nil {
 		return err
 	}
-	if err := s.node.group.Compact(s.ctx, tableJournal.key(), tableKeys.key()); err != nil {
-		return err
+	for _, t := range []table{tableJournal, tableEstimators} { // A prune's checkpoint replaces both.
+		if err := s.node.group.Compact(s.ctx, t.key(), t.end()); err != nil {
+			return err
+		}
 	}
 	return s.sweep(noted)
 }
