@@ -12,3 +12,9 @@ replies, decisions and recovery, and six on deployment. All held except those be
 | `extra-cut-short-served-enhanced` | Cannot test | Nor could it on 0.3. |
 
 [The review of changed tests](tests-changed-for-0.4.md) covers the replacements for the middle three.
+
+## The promises under faults
+
+Another such model recorded nine runs at a6816ec, with 363,302 requests and 248,504 acknowledged records, while nodes were killed, paused, cut off, and brought back with old or empty disks.
+No request failed, no reply was wrong and no record was lost. Decay, caps and stops held. It found one breach, which is a known issue: under a tight cap, a relay's loss stops capped plans for about 6 s.
+It did not cover latency, power loss, the sidecars, Python or stores, and the governor, the withdrawals and the adapters changed a little afterwards.
