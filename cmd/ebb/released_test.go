@@ -6,6 +6,7 @@ import (
 	"archive/zip"
 	"encoding/csv"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"math"
@@ -16,6 +17,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -50,7 +52,14 @@ func (r released) startWith(cfg server.Config) *server.Server {
 	began := time.Now()
 	cfg.Controller, cfg.Ledger, cfg.Relay, cfg.Logger = true, true, true, quiet
 	cfg.WallClock = func() time.Time { return then.Add(time.Since(began)) }
-	s := must(server.Start(cfg))
+	// A child that another test has forked holds every listener, even one closed since, until it has started its program.
+	var s *server.Server
+	var err error
+	eventually(r, "the address to be free", func() bool {
+		s, err = server.Start(cfg)
+		return !errors.Is(err, syscall.EADDRINUSE)
+	})
+	must(0, err)
 	r.Cleanup(func() { s.Close() })
 	return s
 }

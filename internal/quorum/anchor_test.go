@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -131,7 +132,11 @@ func TestRunningNodesDoNotGoOnFromCopiesOfTheirFolders(t *testing.T) {
 				}
 			}
 			swap("/hidden", "/copy")
-			c.eventually("it says what it lacks", func() bool { return c.hosts[0].says(note) })
+			// A heartbeat that was held up may instead show a follower that it is behind, and it then asks to rejoin.
+			c.eventually("each says what it lacks", func() bool {
+				silent := slices.DeleteFunc(slices.Clone(c.hosts), func(h *host) bool { return h.says(note) })
+				return len(silent) < size && !slices.ContainsFunc(silent, func(h *host) bool { return h.state() != "joining" })
+			})
 			c.staysDown("only the hidden folders may go on")
 			if size == 1 {
 				swap("/copy", "/hidden")
