@@ -13,9 +13,9 @@ import time
 
 sys.dont_write_bytecode = True
 sys.path[:0] = ["bench/cases", "clients/python/src"]
-import ebb  # noqa: E402
-import rig  # noqa: E402
-from ebb import _wire  # noqa: E402
+import ebb
+import rig
+from ebb import _wire
 
 NAMES = [f"plan{i}" for i in range(16)]
 REQUESTS = {

@@ -4,10 +4,9 @@ import collections
 import json
 import sys
 
+import client
 import ebb
 import requests
-
-import client
 
 args = client.options(__doc__).parse_args()
 ebb_client, plans_session = ebb.Client(), requests.Session()

@@ -20,6 +20,7 @@ type refusing struct {
 	t               *testing.T
 	client          *http.Client
 	inside, refused atomic.Int64
+	turnedAway      atomic.Int64  // calls whose callers got the 503
 	release         chan struct{} // ends one call of /block
 }
 
@@ -69,6 +70,9 @@ func (r *refusing) post(path string, body []byte) bool {
 	}
 	defer resp.Body.Close()
 	echo, _ := io.ReadAll(resp.Body)
+	if resp.StatusCode == http.StatusServiceUnavailable {
+		r.turnedAway.Add(1)
+	}
 	return resp.StatusCode == http.StatusOK && bytes.Equal(echo, body)
 }
 
@@ -104,8 +108,15 @@ func TestACallWhoseSlotExtraWorkHasIsNotSentToBeRefused(t *testing.T) {
 func TestARefusedHTTP1CallIsNotSentAgainAndDelaysNoOther(t *testing.T) {
 	t.Parallel()
 	r := startRefusing(t, 8, false)
-	if r.crowd(1000, func() bool { return r.refused.Load() > 0 }) || r.refused.Load() != 1 {
-		t.Fatal("the backend got the call again after answering it")
+	for i, size := range []int{0, 1000, 8 << 20} {
+		calls := int64(i + 1)
+		if r.crowd(size, func() bool { return r.refused.Load() >= calls }) || r.refused.Load() != calls {
+			t.Fatalf("the backend got a call of %d bytes again after answering it", size)
+		}
+		// The backend closes during a large upload, so even a direct caller may get an error in place of its answer.
+		if size <= 1000 && r.turnedAway.Load() != calls {
+			t.Fatalf("a call of %d bytes did not get the backend's 503", size)
+		}
 	}
 	r.slots.Probe()
 	r.slots.Probe()

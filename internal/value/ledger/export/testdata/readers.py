@@ -44,6 +44,6 @@ for name, read in READERS.items():
     try:
         table = read()
         faults += [f"{name}: {c} is misread, as {table[c].dtype}" for c in wanted if not same(table[c], wanted[c])]
-    except Exception as error:
+    except Exception as error:  # noqa: BLE001 - each reader has its own errors, and the test reports them
         faults.append(f"{name}: {error!r:.300}")
 sys.exit("\n".join(faults) or None)
