@@ -101,7 +101,15 @@ func TestACopyThatOutlastsTheLogFiveTimesEndsThroughAKillOfEachEnd(t *testing.T)
 			copied.Add(int64(bytes))
 		}}
 	})
-	c.writeBytes(c.ctx(), size)
+	// Writes during the copy add about 0.8 times the database. Starting over at either fault would add at least 0.6 more.
+	const most = 9 * size / 4
+	// The copy's pace is that of the writes, so this waits for as long as it moves.
+	copyUntil := func(what string, done func() bool) {
+		for at := copied.Load(); !done() && at <= most; at = copied.Load() {
+			c.eventually(what, func() bool { return done() || copied.Load() > at })
+		}
+	}
+	c.writeBytes(t.Context(), size)
 	c.heal()
 	newcomer := c.except(c.leader())[0]
 	kill(newcomer)
@@ -109,11 +117,11 @@ func TestACopyThatOutlastsTheLogFiveTimesEndsThroughAKillOfEachEnd(t *testing.T)
 	copied.Store(0)
 	start(newcomer)
 
-	c.eventually("a third is copied", func() bool { return copied.Load() > size/3 })
+	copyUntil("a third is copied", func() bool { return copied.Load() > size/3 })
 	powerOff(rand.New(rand.NewPCG(1, 1)), 50, newcomer)
 	start(newcomer)
 
-	c.eventually("two thirds are copied", func() bool { return copied.Load() > 2*size/3 })
+	copyUntil("two thirds are copied", func() bool { return copied.Load() > 2*size/3 })
 	lender := c.leader()
 	heir := c.except(lender, newcomer)[0]
 	kill(lender)
@@ -123,9 +131,9 @@ func TestACopyThatOutlastsTheLogFiveTimesEndsThroughAKillOfEachEnd(t *testing.T)
 		return c.leaderNow() == heir
 	})
 
+	copyUntil("it votes", func() bool { return newcomer.state() == "follower" || newcomer.state() == "leader" })
 	c.verify()
-	// Writes during the copy add about 0.8 times the database. Starting over at either fault would add at least 0.6 more.
-	if t.Logf("copied %.2f times the database", float64(copied.Load())/size); copied.Load() > 9*size/4 {
+	if t.Logf("copied %.2f times the database", float64(copied.Load())/size); copied.Load() > most {
 		t.Errorf("%d bytes were copied for a database of %d", copied.Load(), size)
 	}
 	c.eventually("the cache is dropped", func() bool {
