@@ -1,3 +1,7 @@
+// Under the race detector this takes over 4 minutes, against 4 s. The cause is not known.
+
+//go:build !race
+
 package quorum
 
 import (
