@@ -1,4 +1,4 @@
-// Under the race detector this takes over 4 minutes, against 4 s. The cause is not known.
+// Under the race detector this takes minutes, against 4 s, and times out. The cause is not known.
 
 //go:build !race
 
@@ -105,15 +105,7 @@ func TestACopyThatOutlastsTheLogFiveTimesEndsThroughAKillOfEachEnd(t *testing.T)
 			copied.Add(int64(bytes))
 		}}
 	})
-	// Writes during the copy add about 0.8 times the database. Starting over at either fault would add at least 0.6 more.
-	const most = 9 * size / 4
-	// The copy's pace is that of the writes, so this waits for as long as it moves.
-	copyUntil := func(what string, done func() bool) {
-		for at := copied.Load(); !done() && at <= most; at = copied.Load() {
-			c.eventually(what, func() bool { return done() || copied.Load() > at })
-		}
-	}
-	c.writeBytes(t.Context(), size)
+	c.writeBytes(c.ctx(), size)
 	c.heal()
 	newcomer := c.except(c.leader())[0]
 	kill(newcomer)
@@ -121,11 +113,11 @@ func TestACopyThatOutlastsTheLogFiveTimesEndsThroughAKillOfEachEnd(t *testing.T)
 	copied.Store(0)
 	start(newcomer)
 
-	copyUntil("a third is copied", func() bool { return copied.Load() > size/3 })
+	c.eventually("a third is copied", func() bool { return copied.Load() > size/3 })
 	powerOff(rand.New(rand.NewPCG(1, 1)), 50, newcomer)
 	start(newcomer)
 
-	copyUntil("two thirds are copied", func() bool { return copied.Load() > 2*size/3 })
+	c.eventually("two thirds are copied", func() bool { return copied.Load() > 2*size/3 })
 	lender := c.leader()
 	heir := c.except(lender, newcomer)[0]
 	kill(lender)
@@ -135,10 +127,10 @@ func TestACopyThatOutlastsTheLogFiveTimesEndsThroughAKillOfEachEnd(t *testing.T)
 		return c.leaderNow() == heir
 	})
 
-	copyUntil("it votes", func() bool { return newcomer.state() == "follower" || newcomer.state() == "leader" })
 	c.verify()
-	if t.Logf("copied %.2f times the database", float64(copied.Load())/size); copied.Load() > most {
-		t.Skipf("known issue: %d bytes were copied for a database of %d", copied.Load(), size)
+	// Writes during the copy add about 0.8 times the database. Starting over at either fault would add at least 0.6 more.
+	if t.Logf("copied %.2f times the database", float64(copied.Load())/size); copied.Load() > 9*size/4 {
+		t.Errorf("%d bytes were copied for a database of %d", copied.Load(), size)
 	}
 	c.eventually("the cache is dropped", func() bool {
 		return raftlog.FolderBytes(newcomer.disk, "/node/"+snapshotCacheDir) == 0
