@@ -66,6 +66,7 @@ func settings(text []byte) map[string]setting {
 		set(true, p.Version, "plans", p.Name, "version")
 		set(true, modes[p.Mode], "plans", p.Name, "mode")
 		set(true, percent(p.Users), "plans", p.Name, "users")
+		set(p.Worth > 0, number(p.Worth), "plans", p.Name, "worth")
 		var stages []string
 		for _, s := range p.Stages {
 			stage := fmt.Sprintf("%s %v", s.Name, s.Cost)
@@ -94,5 +95,6 @@ func settings(text []byte) map[string]setting {
 	set(c.Measure.MissingIsZero, "zero", "measure", "missing_outcome")
 	set(c.Measure.MissingAtRandom, "unknown", "measure", "missing_outcome")
 	set(true, number(c.Measure.MaxTokensPerSecond)+"/s", "measure", "max_tokens")
+	set(c.CrossZoneCostPerGB > 0, number(c.CrossZoneCostPerGB), "network", "cross_zone_cost_per_gb")
 	return all
 }

@@ -35,6 +35,9 @@ func (c *checker) config(f *file) *Config {
 	for _, name := range names(c, path{"plans"}, f.Plans, choose.MaxPlans) {
 		cfg.Plans = append(cfg.Plans, c.plan(path{"plans", name}, name, f))
 	}
+	if at := (path{"network", "cross_zone_cost_per_gb"}); c.given(at, f.Network.CrossZoneCost) {
+		cfg.CrossZoneCostPerGB = c.number(at, f.Network.CrossZoneCost)
+	}
 	return cfg
 }
 
@@ -108,6 +111,12 @@ func (c *checker) plan(at path, name string, whole *file) Plan {
 	}
 	if at := at.to("users"); c.given(at, f.Users) {
 		p.Users = c.percent(at, f.Users, 1)
+	}
+	if at := at.to("worth"); c.given(at, f.Worth) {
+		var ok bool
+		if p.Worth, ok = parseNumber(f.Worth.value); !ok || p.Worth == 0 {
+			c.fail(at, "want a number above 0, such as 0.002, not %q", f.Worth.value)
+		}
 	}
 	switch {
 	case (len(f.Uses.costs) == 0) == (len(f.Stages) == 0):

@@ -26,6 +26,8 @@ type Config struct {
 	Caps      []Cap
 	Segments  []Segment
 	Measure   Measure
+	// CrossZoneCostPerGB is the price of 10^9 bytes that pass between zones, in the operator's currency.
+	CrossZoneCostPerGB float64
 	// Digest identifies the text that was parsed, and how it was read.
 	Digest uint64
 }
@@ -68,6 +70,8 @@ type Plan struct {
 	// Users is the sticky share of users who may get the plan.
 	Users  float64
 	Stages []Stage
+	// Worth is what one unit of the plan's outcome is worth, in the operator's currency. Zero is not stated.
+	Worth float64
 }
 
 // Stage is the part of a plan that runs on one pool. Its cost and draws are per unit of size.

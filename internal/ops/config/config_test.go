@@ -17,7 +17,7 @@ pools:
   ranker: {kind: opportunistic, cost_per_hour: 0.90}
 endpoints: {home: {max_added_wait: 15ms}, 検索: {cutoff: 150%, allow_slower_p99: true}}
 plans:
-  heavy: {version: 1.10, uses: {ranker: 13ms}, mode: live, users: 5%}
+  heavy: {version: 1.10, uses: {ranker: 13ms}, mode: live, users: 5%, worth: 0.002}
   deep: {uses: {serving: 6ms, features: 5ms}, draws: {candidates: 1500}}
   both:
     mode: off
@@ -27,6 +27,7 @@ plans:
 caps: {candidates: 20M/s}
 segments: {minors: {max_coverage: 0%}, 18: {}}
 measure: {user_holdout: 2%, missing_outcome: zero}
+network: {cross_zone_cost_per_gb: 0.02}
 `
 
 func TestParse(t *testing.T) {
@@ -36,13 +37,15 @@ func TestParse(t *testing.T) {
 		Pools:     []Pool{{Name: "features", Sharded: true}, {Name: "ranker", Opportunistic: true, CostPerHour: 0.9}, {Name: "serving"}},
 		Endpoints: []Endpoint{{Name: "home", MaxAddedWait: 15 * ms}, {Name: "検索", CutoffShare: 1.5, AllowSlowerP99: true}},
 		Plans: []Plan{
-			{"both", "", pb.PlanMode_PLAN_MODE_OFF, 1, []Stage{{"up", "serving", "", 6 * ms, draws, false}, {"serving", "serving", "ranker", 13200 * time.Microsecond, nil, false}}},
-			{"deep", "", pb.PlanMode_PLAN_MODE_SHADOW, 1, []Stage{{"serving", "serving", "", 6 * ms, draws, false}, {"features", "features", "", 5 * ms, nil, false}}},
-			{"heavy", "1.10", pb.PlanMode_PLAN_MODE_LIVE, 0.05, []Stage{{"ranker", "ranker", "", 13 * ms, nil, false}}},
+			{"both", "", pb.PlanMode_PLAN_MODE_OFF, 1, []Stage{{"up", "serving", "", 6 * ms, draws, false}, {"serving", "serving", "ranker", 13200 * time.Microsecond, nil, false}}, 0},
+			{"deep", "", pb.PlanMode_PLAN_MODE_SHADOW, 1, []Stage{{"serving", "serving", "", 6 * ms, draws, false}, {"features", "features", "", 5 * ms, nil, false}}, 0},
+			{"heavy", "1.10", pb.PlanMode_PLAN_MODE_LIVE, 0.05, []Stage{{"ranker", "ranker", "", 13 * ms, nil, false}}, 0.002},
 		},
 		Caps:     []Cap{{"candidates", 20e6}},
 		Segments: []Segment{{"18", 1}, {"minors", 0}},
 		Measure:  Measure{0.02, true, false, defaultMaxTokensPerSecond},
+
+		CrossZoneCostPerGB: 0.02,
 	}
 	for name, text := range map[string]string{"clean": example, "as Notepad saves it": "\uFEFF" + strings.ReplaceAll(example, "\n", "\r\n")} {
 		got, err := Parse([]byte(text))

@@ -25,6 +25,11 @@ type file struct {
 	Caps      map[string]text         `yaml:"caps"`
 	Segments  map[string]segmentFile  `yaml:"segments"`
 	Measure   measureFile             `yaml:"measure"`
+	Network   networkFile             `yaml:"network"`
+}
+
+type networkFile struct {
+	CrossZoneCost text `yaml:"cross_zone_cost_per_gb"`
 }
 
 type poolFile struct {
@@ -44,6 +49,7 @@ type planFile struct {
 	Version text            `yaml:"version"`
 	Mode    text            `yaml:"mode"`
 	Users   text            `yaml:"users"`
+	Worth   text            `yaml:"worth"`
 	Uses    usesFile        `yaml:"uses"`
 	Draws   map[string]text `yaml:"draws"`
 	Stages  []stageFile     `yaml:"stages"`
