@@ -60,6 +60,8 @@ type Assignment struct {
 
 	// Refused is set if Plan was the request's second choice.
 	Refused Refused
+	// Features is zero for a request that gave none. A token leaves it out if it has no room.
+	Features Features
 }
 
 // Refused is a request's first draw, whose coin said to attempt a plan that was then turned away.
@@ -78,6 +80,7 @@ func (a Assignment) After(first *Assignment) Assignment {
 		both.Refused = Refused{first.Plan, first.Version, first.Probability, first.Hint, first.Shift}
 		both.Plan, both.Version, both.Treated, both.Delivered = a.Plan, a.Version, a.Treated, a.Delivered
 		both.Probability, both.Hint, both.Shift = a.Probability, a.Hint, a.Shift
+		both.Features = a.Features
 	}
 	return both
 }
@@ -87,12 +90,16 @@ func (a *Assignment) HasRoomFor(plan, version string) bool {
 	return len(a.Segment)+len(a.Plan)+len(a.Version)+len(plan)+len(version)+2+refusedSize <= 3*MaxName
 }
 
-func (a *Assignment) statesServed() bool {
-	size := len(a.Segment) + len(a.Plan) + len(a.Version) + 1 + len(a.Served)
+// optional says which of its optional parts a's token has, and has room for.
+func (a *Assignment) optional() (served, features bool) {
+	room := 3*MaxName - len(a.Segment) - len(a.Plan) - len(a.Version)
 	if r := &a.Refused; r.Plan != "" {
-		size += refusedSize + 2 + len(r.Plan) + len(r.Version)
+		room -= refusedSize + 2 + len(r.Plan) + len(r.Version)
 	}
-	return a.Served != "" && a.Delivered && len(a.Served) <= MaxName && size <= 3*MaxName
+	if served = a.Served != "" && a.Delivered && len(a.Served) <= min(MaxName, room-1); served {
+		room -= 1 + len(a.Served)
+	}
+	return served, a.Features.Layout != 0 && room > FeaturesSize
 }
 
 // A Leveler gives the geometric mean, to within a few percent, of the sizes of a request's nonzero
@@ -129,6 +136,8 @@ func (a *Assignment) Check() error {
 		return fmt.Errorf("sample rate %v is outside 0 to 1", a.SampleRate)
 	case !(math.Abs(a.Hint) <= math.MaxFloat32 && math.Abs(a.Level) <= math.MaxFloat32 && math.Abs(a.Shift) <= math.MaxFloat32):
 		return fmt.Errorf("hint %v, level %v or shift %v is not finite", a.Hint, a.Level, a.Shift)
+	case !(a.Features.Predicted() > 0 && a.Features.Predicted() <= math.MaxFloat32):
+		return fmt.Errorf("the features' factor %v is not a positive number", a.Features.Predicted())
 	case a.Delivered && !a.Treated:
 		return fmt.Errorf("plan %q was delivered without being assigned", a.Plan)
 	case a.Refused.Plan != "" && !a.HasRoomFor(a.Refused.Plan, a.Refused.Version):

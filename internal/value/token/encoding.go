@@ -14,7 +14,10 @@ import (
 //	sample rate 4 (only if under 1), seq varint, three names with a length byte each,
 //	only after a refusal: its probability 4, hint 4, shift 2 and two names,
 //	only if hosts stated it: the name of the version that served,
+//	extensions in the order of their tags, each a tag 1 and a body,
 //	only with flagMarked: the mark of the key 4, MAC 12
+//
+// Every version ignores extensions from the first that it does not know.
 const (
 	format      = 1
 	fixedSize   = 32
@@ -36,6 +39,9 @@ const (
 	flagRefused
 	flagServed
 )
+
+// tagFeatures starts the extension that holds [Features].
+const tagFeatures = 1
 
 // flagMarked is absent from the tokens of version 0.3 and earlier, which ignore both it and the mark.
 const flagMarked = 0x80
@@ -73,9 +79,10 @@ func Long(short uint16) float64 { return float64(math.Float32frombits(uint32(sho
 // appendBody appends all but the MAC. The assignment must have passed Check.
 func appendBody(b []byte, a *Assignment) []byte {
 	sampled := a.SampleRate < 1
+	served, features := a.optional()
 	b = append(b, format, bit(a.Treated, flagTreated)|bit(a.Delivered, flagDelivered)|
 		bit(a.Sticky, flagSticky)|bit(sampled, flagSampled)|bit(a.Unlisted, flagUnlisted)|bit(a.Refused.Plan != "", flagRefused)|
-		bit(a.statesServed(), flagServed))
+		bit(served, flagServed))
 	b = le.AppendUint64(b, a.ID.Source)
 	b = le.AppendUint32(b, uint32(a.Issued))
 	b = le.AppendUint16(le.AppendUint32(b, uint32(a.User)), uint16(a.User>>32))
@@ -92,8 +99,11 @@ func appendBody(b []byte, a *Assignment) []byte {
 		b = le.AppendUint16(le.AppendUint32(le.AppendUint32(b, bits32(r.Probability)), bits32(r.Hint)), Short(r.Shift))
 		b = appendNames(b, r.Plan, r.Version)
 	}
-	if a.statesServed() {
+	if served {
 		b = appendNames(b, a.Served)
+	}
+	if features {
+		b = a.Features.AppendTo(append(b, tagFeatures))
 	}
 	return b
 }
@@ -168,7 +178,10 @@ func parseBody(b []byte) (Assignment, error) {
 		}
 	}
 	if ok && flags&flagServed != 0 {
-		_, ok = cutNames(b, &a.Served)
+		b, ok = cutNames(b, &a.Served)
+	}
+	if ok && len(b) > FeaturesSize && b[0] == tagFeatures {
+		a.Features = ReadFeatures(b[1:])
 	}
 	if !ok {
 		return Assignment{}, ErrMalformed
