@@ -111,8 +111,12 @@ func (b *aheadBody) Close() error {
 	return b.rest.Close()
 }
 
-// finishIfSent returns a request's context, which ends with parent, or finishWithin later if the request is at the server by then.
+// finishIfSent returns a request's context, which ends with parent. If the plan's end finds the request at the server, that is finishWithin later.
 func finishIfSent(parent context.Context) (context.Context, context.CancelFunc) {
+	timeout, detached := client.OwnLimits(parent)
+	if detached {
+		return context.WithCancel(parent)
+	}
 	ctx, end := context.WithCancelCause(context.WithoutCancel(parent))
 	cancel := func() { end(context.Cause(parent)) }
 	var sent atomic.Bool
@@ -123,8 +127,12 @@ func finishIfSent(parent context.Context) (context.Context, context.CancelFunc) 
 	}
 	unsent()
 	stop := context.AfterFunc(parent, func() {
+		grace := finishWithin
+		if !timeout.IsZero() {
+			grace = min(grace, time.Until(timeout))
+		}
 		if sent.Load() {
-			wait.Sleep(ctx, finishWithin)
+			wait.Sleep(ctx, grace)
 		}
 		cancel()
 	})

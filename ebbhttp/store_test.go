@@ -145,20 +145,26 @@ func TestDetachedWorkGetsAnAnswerThatFailsItsPlan(t *testing.T) {
 }
 
 func TestADetachedReadEndsWithItsOwnContext(t *testing.T) {
-	ends, got := make(chan context.CancelFunc, 1), make(chan time.Duration, 1)
-	read := startStore(t, func(_ http.ResponseWriter, r *http.Request) {
-		(<-ends)()
-		<-r.Context().Done()
-	})
-	_, _ = ebb.Do(t.Context(), ebbtest.Enhanced(t, "deep", nil), ebb.Request{}, func(context.Context) (string, error) { return "base", nil },
-		ebb.Plans[string]{"deep": func(ctx context.Context) (string, error) {
-			own, end := context.WithCancel(context.WithoutCancel(ctx))
-			ends <- end
-			defer func(began time.Time) { got <- time.Since(began) }(time.Now())
-			return read(own, "/")
-		}})
-	if <-got >= time.Second {
-		t.Skip("expected to fail: a read that was sent is given time to finish, even if it was detached")
+	for name, limit := range map[string]func(context.Context) (context.Context, context.CancelFunc){
+		"a cancellation": context.WithCancel,
+		"a timeout": func(ctx context.Context) (context.Context, context.CancelFunc) {
+			return context.WithTimeout(ctx, 50*time.Millisecond)
+		},
+	} {
+		ends, got := make(chan context.CancelFunc, 1), make(chan time.Duration, 1)
+		read := startStore(t, func(_ http.ResponseWriter, r *http.Request) {
+			(<-ends)()
+			<-r.Context().Done()
+		})
+		_, _ = ebb.Do(t.Context(), ebbtest.Enhanced(t, "deep", nil), ebb.Request{}, func(context.Context) (string, error) { return "base", nil },
+			ebb.Plans[string]{"deep": func(ctx context.Context) (string, error) {
+				own, end := limit(context.WithoutCancel(ctx))
+				ends <- end
+				defer func(began time.Time) { got <- time.Since(began) }(time.Now())
+				return read(own, "/")
+			}})
+		if took := <-got; took >= time.Second {
+			t.Errorf("%s ended the read after %v", name, took)
+		}
 	}
-	t.Error("the bug is gone: make this an ordinary test, and take it out of the README's known issues")
 }

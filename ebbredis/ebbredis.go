@@ -4,6 +4,7 @@ package ebbredis
 import (
 	"context"
 	"errors"
+	"net"
 	"sync"
 	"time"
 
@@ -13,8 +14,11 @@ import (
 	"github.com/lanternfeed/ebb/internal/client"
 )
 
-var errOtherClient = errors.New("ebbredis: a plan may use only the client that was given to Store, " +
-	"and not one from its Conn, Watch, WithTimeout or ForEach methods")
+var (
+	errOtherClient = errors.New("ebbredis: a plan may use only the client that was given to Store, " +
+		"and not one from its Conn, Watch, WithTimeout or ForEach methods")
+	errSubscribes = errors.New("ebbredis: a plan cannot subscribe, since a subscription is not a read that ends")
+)
 
 // Store hooks the client that baseline uses. It treats each command or pipeline as one
 // ebb.Read of the named store, and sends those of plans through forPlans, which must be a second
@@ -23,21 +27,47 @@ var errOtherClient = errors.New("ebbredis: a plan may use only the client that w
 //	ebbredis.Store("features", rdb, redis.NewClient(&redis.Options{Addr: addr}))
 //
 // Any error but redis.Nil fails the plan. So does a command on a client that was derived from baseline,
-// such as a Conn, since forPlans cannot stand in for it. A command that has been sent is read to its end
-// even if the plan is abandoned, which keeps its connection usable.
+// such as a Conn, since forPlans cannot stand in for it, and so does a subscription. A command that has been
+// sent is read to its end even if the plan is abandoned, which keeps its connection usable.
+//
+// Call Store before forPlans is first used.
 func Store(store string, baseline, forPlans redis.UniversalClient) {
 	h := &hook{store: store, baseline: baseline, forPlans: forPlans}
 	baseline.AddHook(h)
-	if shards, ok := baseline.(sharded); ok {
-		shards.OnNewNode(func(shard *redis.Client) { shard.AddHook(h) })
-		// With a context that has ended, a cluster's client lists the nodes that it knows and dials none.
-		ended, cancel := context.WithCancel(context.Background())
-		cancel()
-		_ = shards.ForEachShard(ended, func(_ context.Context, shard *redis.Client) error {
-			shard.AddHook(h)
-			return nil
-		})
+	eachShard(baseline, func(shard *redis.Client) { shard.AddHook(h) })
+	if single, ok := forPlans.(*redis.Client); ok {
+		checkAfterHandshake(single)
 	}
+	eachShard(forPlans, checkAfterHandshake)
+}
+
+// checkAfterHandshake keeps back a command whose plan has ended during its connection's handshake. go-redis would send it.
+func checkAfterHandshake(c *redis.Client) {
+	onConnect := c.Options().OnConnect
+	c.Options().OnConnect = func(ctx context.Context, conn *redis.Conn) error {
+		if onConnect != nil {
+			if err := onConnect(ctx, conn); err != nil {
+				return err
+			}
+		}
+		return ctx.Err()
+	}
+}
+
+// eachShard calls f for the shards that c has, if any, and for those that it gets later.
+func eachShard(c redis.UniversalClient, f func(*redis.Client)) {
+	shards, ok := c.(sharded)
+	if !ok {
+		return
+	}
+	shards.OnNewNode(f)
+	// With a context that has ended, a cluster's client lists the nodes that it knows and dials none.
+	ended, cancel := context.WithCancel(context.Background())
+	cancel()
+	_ = shards.ForEachShard(ended, func(_ context.Context, shard *redis.Client) error {
+		f(shard)
+		return nil
+	})
 }
 
 // sharded is a Ring or a ClusterClient. It hands out its shards' clients, which do not inherit its hooks.
@@ -78,7 +108,19 @@ func (l *link) route(ctx context.Context, store string, ping func(context.Contex
 	return divert()
 }
 
-func (*hook) DialHook(next redis.DialHook) redis.DialHook { return next }
+// DialHook refuses a plan's subscription. That passes no command hook, but it alone dials with its caller's context.
+func (*hook) DialHook(next redis.DialHook) redis.DialHook {
+	return func(ctx context.Context, network, addr string) (conn net.Conn, err error) {
+		if _, isExtra := extra.From(ctx); !isExtra {
+			return next(ctx, network, addr)
+		}
+		err = extra.Trespass(ctx, errSubscribes, func() (err error) {
+			conn, err = next(ctx, network, addr)
+			return err
+		})
+		return conn, err
+	}
+}
 
 func (h *hook) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
 	var l link
@@ -133,8 +175,9 @@ func (h *hook) readOne(ctx context.Context, cmd redis.Cmder) error {
 
 // read sends a plan's commands, and returns what go-redis would.
 func (h *hook) read(ctx context.Context, cmds []redis.Cmder, fails func(error) bool, send func(context.Context) error) (answer error) {
+	timeout, _ := client.OwnLimits(ctx)
 	failure := client.Read(ctx, h.store, func() error {
-		if answer = send(withoutDeadline{ctx}); fails(answer) {
+		if answer = send(withoutCutoff{ctx, timeout}); fails(answer) {
 			return answer
 		}
 		for _, cmd := range cmds { // A pipeline returns only its first error.
@@ -156,8 +199,11 @@ func isFailure(err error) bool {
 	return err != nil && !errors.Is(err, redis.Nil)
 }
 
-// withoutDeadline still ends waits for a connection, and retries. A deadline would be
-// put on the socket, and go-redis closes a connection whose read has timed out.
-type withoutDeadline struct{ context.Context }
+// withoutCutoff still ends waits for a connection, and retries, but states only the read's own timeout. The plan's
+// cutoff would be put on the socket, and go-redis closes a connection whose read has timed out.
+type withoutCutoff struct {
+	context.Context
+	timeout time.Time
+}
 
-func (withoutDeadline) Deadline() (time.Time, bool) { return time.Time{}, false }
+func (c withoutCutoff) Deadline() (time.Time, bool) { return c.timeout, !c.timeout.IsZero() }

@@ -190,6 +190,7 @@ func TestAPlanCannotUseAShardsOwnClient(t *testing.T) {
 			}); res.Value != "vvv" {
 				t.Errorf("%T: got %+v", all, res)
 			}
+			onlyOutsidePlans(t, func(ctx context.Context) string { return subscribe(ctx, all) })
 			onlyOutsidePlans(t, func(ctx context.Context) (value string) {
 				_ = all.ForEachShard(ctx, func(ctx context.Context, shard *redis.Client) error {
 					value = shard.Get(ctx, "k").Val()
@@ -223,16 +224,44 @@ func TestAScriptThatNeverRanFailsThePlan(t *testing.T) {
 	}
 }
 
-func TestAFailedSubscriptionFailsThePlan(t *testing.T) {
+func TestASubscriptionFailsThePlanAndIsNotMade(t *testing.T) {
 	rdb, _ := startRedis(t)
-	_ = rdb.Close()
-	if res := do(t.Context(), t, base, func(ctx context.Context) string {
-		_, _ = rdb.Subscribe(ctx, "news").Receive(ctx)
-		return "deep"
-	}); res.Value == "deep" {
-		t.Skip("expected to fail: go-redis runs no command hook for a subscription")
+	onlyOutsidePlans(t, func(ctx context.Context) string { return subscribe(ctx, rdb) })
+}
+
+// subscribe returns "v" if the server has confirmed a subscription.
+func subscribe(ctx context.Context, rdb redis.UniversalClient) string {
+	news := rdb.Subscribe(ctx, "v")
+	defer news.Close()
+	if confirmed, err := news.Receive(ctx); err == nil {
+		return confirmed.(*redis.Subscription).Channel
 	}
-	t.Error("the bug is gone: make this an ordinary test, and take it out of the README's known issues")
+	return ""
+}
+
+func TestAFailedSubscriptionFailsThePlan(t *testing.T) {
+	gone := &redis.Options{Network: "unix", Addr: filepath.Join(t.TempDir(), "s"), DialerRetries: 1}
+	rdb, forPlans := redis.NewClient(gone), redis.NewClient(gone)
+	t.Cleanup(func() { _, _ = rdb.Close(), forPlans.Close() })
+	ebbredis.Store("features", rdb, forPlans)
+	if res := do(t.Context(), t, base, func(ctx context.Context) string { return "deep" + subscribe(ctx, rdb) }); res.Value != "base" {
+		t.Errorf("got %+v", res)
+	}
+}
+
+func TestADetachedReadEndsAtItsOwnTimeout(t *testing.T) {
+	rdb, _ := startRedis(t)
+	const blocks = 10 * time.Second
+	took := make(chan time.Duration, 1)
+	do(t.Context(), t, base, func(ctx context.Context) string {
+		own, end := context.WithTimeout(context.WithoutCancel(ctx), 50*time.Millisecond)
+		defer end()
+		defer func(began time.Time) { took <- time.Since(began) }(time.Now())
+		return rdb.BLPop(own, blocks, "list").String()
+	})
+	if got := <-took; got >= blocks {
+		t.Errorf("the read took %v", got)
+	}
 }
 
 func TestAReadThatIsAbandonedInAHandshakeIsNeverSent(t *testing.T) {
@@ -253,7 +282,6 @@ func TestAReadThatIsAbandonedInAHandshakeIsNeverSent(t *testing.T) {
 		return "deep"
 	})
 	if <-read == "v" {
-		t.Skip("expected to fail: go-redis does not look at the context between a handshake and the command")
+		t.Error("the command was sent after its plan had ended")
 	}
-	t.Error("the bug is gone: make this an ordinary test, and take it out of the README's known issues")
 }
