@@ -34,25 +34,35 @@ const (
 	ChangeKind_CHANGE_KIND_RESUME ChangeKind = 4
 	// A limit of 1 is none.
 	ChangeKind_CHANGE_KIND_LIMIT ChangeKind = 5
+	// The last three, for one plan or zone. They are kinds of their own so that no server of 0.3 applies one to everything.
+	ChangeKind_CHANGE_KIND_SCOPED_STOP   ChangeKind = 40
+	ChangeKind_CHANGE_KIND_SCOPED_RESUME ChangeKind = 41
+	ChangeKind_CHANGE_KIND_SCOPED_LIMIT  ChangeKind = 42
 )
 
 // Enum value maps for ChangeKind.
 var (
 	ChangeKind_name = map[int32]string{
-		0: "CHANGE_KIND_UNSPECIFIED",
-		1: "CHANGE_KIND_CONFIG",
-		2: "CHANGE_KIND_ROLLBACK",
-		3: "CHANGE_KIND_STOP",
-		4: "CHANGE_KIND_RESUME",
-		5: "CHANGE_KIND_LIMIT",
+		0:  "CHANGE_KIND_UNSPECIFIED",
+		1:  "CHANGE_KIND_CONFIG",
+		2:  "CHANGE_KIND_ROLLBACK",
+		3:  "CHANGE_KIND_STOP",
+		4:  "CHANGE_KIND_RESUME",
+		5:  "CHANGE_KIND_LIMIT",
+		40: "CHANGE_KIND_SCOPED_STOP",
+		41: "CHANGE_KIND_SCOPED_RESUME",
+		42: "CHANGE_KIND_SCOPED_LIMIT",
 	}
 	ChangeKind_value = map[string]int32{
-		"CHANGE_KIND_UNSPECIFIED": 0,
-		"CHANGE_KIND_CONFIG":      1,
-		"CHANGE_KIND_ROLLBACK":    2,
-		"CHANGE_KIND_STOP":        3,
-		"CHANGE_KIND_RESUME":      4,
-		"CHANGE_KIND_LIMIT":       5,
+		"CHANGE_KIND_UNSPECIFIED":   0,
+		"CHANGE_KIND_CONFIG":        1,
+		"CHANGE_KIND_ROLLBACK":      2,
+		"CHANGE_KIND_STOP":          3,
+		"CHANGE_KIND_RESUME":        4,
+		"CHANGE_KIND_LIMIT":         5,
+		"CHANGE_KIND_SCOPED_STOP":   40,
+		"CHANGE_KIND_SCOPED_RESUME": 41,
+		"CHANGE_KIND_SCOPED_LIMIT":  42,
 	}
 )
 
@@ -444,7 +454,9 @@ func (*InheritResponse) Descriptor() ([]byte, []int) {
 }
 
 type ClusterStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, the policy's status is that of one service, and not of all together.
+	Service       string `protobuf:"bytes,40,opt,name=service,proto3" json:"service,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -479,6 +491,13 @@ func (*ClusterStatusRequest) Descriptor() ([]byte, []int) {
 	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
+func (x *ClusterStatusRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
 type ClusterStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Leader   string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
@@ -497,7 +516,9 @@ type ClusterStatus struct {
 	// During a stop, Confirmation.working.
 	UnstoppedGates uint32 `protobuf:"varint,10,opt,name=unstopped_gates,json=unstoppedGates,proto3" json:"unstopped_gates,omitempty"`
 	// By name. It is empty if no process states a zone.
-	Zones         []*ZoneStatus `protobuf:"bytes,30,rep,name=zones,proto3" json:"zones,omitempty"`
+	Zones []*ZoneStatus `protobuf:"bytes,30,rep,name=zones,proto3" json:"zones,omitempty"`
+	// By name. It is empty if the configuration names no service.
+	Services      []*ServiceStatus `protobuf:"bytes,40,rep,name=services,proto3" json:"services,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -609,6 +630,99 @@ func (x *ClusterStatus) GetZones() []*ZoneStatus {
 	return nil
 }
 
+func (x *ClusterStatus) GetServices() []*ServiceStatus {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
+type ServiceStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "" is the default service.
+	Name         string   `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Clients      float64  `protobuf:"fixed64,2,opt,name=clients,proto3" json:"clients,omitempty"`
+	RequestsPerS float64  `protobuf:"fixed64,3,opt,name=requests_per_s,json=requestsPerS,proto3" json:"requests_per_s,omitempty"`
+	Coverage     float64  `protobuf:"fixed64,4,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	Plans        []string `protobuf:"bytes,5,rep,name=plans,proto3" json:"plans,omitempty"`
+	// Its present part of each pool that it shares with other services, from 0 to 1.
+	Portions      map[string]float64 `protobuf:"bytes,6,rep,name=portions,proto3" json:"portions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServiceStatus) Reset() {
+	*x = ServiceStatus{}
+	mi := &file_ebb_v1_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServiceStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServiceStatus) ProtoMessage() {}
+
+func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
+func (*ServiceStatus) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ServiceStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ServiceStatus) GetClients() float64 {
+	if x != nil {
+		return x.Clients
+	}
+	return 0
+}
+
+func (x *ServiceStatus) GetRequestsPerS() float64 {
+	if x != nil {
+		return x.RequestsPerS
+	}
+	return 0
+}
+
+func (x *ServiceStatus) GetCoverage() float64 {
+	if x != nil {
+		return x.Coverage
+	}
+	return 0
+}
+
+func (x *ServiceStatus) GetPlans() []string {
+	if x != nil {
+		return x.Plans
+	}
+	return nil
+}
+
+func (x *ServiceStatus) GetPortions() map[string]float64 {
+	if x != nil {
+		return x.Portions
+	}
+	return nil
+}
+
 // ZoneStatus counts the processes that state one zone.
 type ZoneStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -627,7 +741,7 @@ type ZoneStatus struct {
 
 func (x *ZoneStatus) Reset() {
 	*x = ZoneStatus{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[8]
+	mi := &file_ebb_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +753,7 @@ func (x *ZoneStatus) String() string {
 func (*ZoneStatus) ProtoMessage() {}
 
 func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[8]
+	mi := &file_ebb_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +766,7 @@ func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneStatus.ProtoReflect.Descriptor instead.
 func (*ZoneStatus) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ZoneStatus) GetName() string {
@@ -713,14 +827,16 @@ type Controls struct {
 	// The change that stopped extra work. Absent unless it is stopped.
 	Stop *LoggedChange `protobuf:"bytes,3,opt,name=stop,proto3" json:"stop,omitempty"`
 	// The share of spare capacity allowed, from 0 to 1.
-	Limit         float64 `protobuf:"fixed64,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit float64 `protobuf:"fixed64,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The stops and limits in force on one plan or zone, each as the change that set it.
+	Scoped        []*LoggedChange `protobuf:"bytes,40,rep,name=scoped,proto3" json:"scoped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Controls) Reset() {
 	*x = Controls{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[9]
+	mi := &file_ebb_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +848,7 @@ func (x *Controls) String() string {
 func (*Controls) ProtoMessage() {}
 
 func (x *Controls) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[9]
+	mi := &file_ebb_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +861,7 @@ func (x *Controls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Controls.ProtoReflect.Descriptor instead.
 func (*Controls) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Controls) GetLastChange() uint64 {
@@ -776,6 +892,13 @@ func (x *Controls) GetLimit() float64 {
 	return 0
 }
 
+func (x *Controls) GetScoped() []*LoggedChange {
+	if x != nil {
+		return x.Scoped
+	}
+	return nil
+}
+
 type ExplainRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Plan          string                 `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
@@ -785,7 +908,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[10]
+	mi := &file_ebb_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +920,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[10]
+	mi := &file_ebb_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +933,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExplainRequest) GetPlan() string {
@@ -833,14 +956,17 @@ type ChangeRequest struct {
 	// For ROLLBACK: the change to restore. Zero is the configuration before this one.
 	Restore uint64 `protobuf:"varint,6,opt,name=restore,proto3" json:"restore,omitempty"`
 	// For LIMIT.
-	Limit         float64 `protobuf:"fixed64,7,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit float64 `protobuf:"fixed64,7,opt,name=limit,proto3" json:"limit,omitempty"`
+	// For the scoped kinds, exactly one of these is set.
+	Plan          string `protobuf:"bytes,40,opt,name=plan,proto3" json:"plan,omitempty"`
+	Zone          string `protobuf:"bytes,41,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[11]
+	mi := &file_ebb_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +978,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[11]
+	mi := &file_ebb_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +991,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChangeRequest) GetId() uint64 {
@@ -917,6 +1043,20 @@ func (x *ChangeRequest) GetLimit() float64 {
 	return 0
 }
 
+func (x *ChangeRequest) GetPlan() string {
+	if x != nil {
+		return x.Plan
+	}
+	return ""
+}
+
+func (x *ChangeRequest) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 type ChangeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without its configuration text.
@@ -930,7 +1070,7 @@ type ChangeResponse struct {
 
 func (x *ChangeResponse) Reset() {
 	*x = ChangeResponse{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[12]
+	mi := &file_ebb_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1082,7 @@ func (x *ChangeResponse) String() string {
 func (*ChangeResponse) ProtoMessage() {}
 
 func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[12]
+	mi := &file_ebb_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1095,7 @@ func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeResponse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChangeResponse) GetChange() *LoggedChange {
@@ -994,14 +1134,17 @@ type LoggedChange struct {
 	// For LIMIT.
 	Limit float64 `protobuf:"fixed64,8,opt,name=limit,proto3" json:"limit,omitempty"`
 	// For CONFIG and ROLLBACK: the change whose configuration it replaced.
-	Replaced      uint64 `protobuf:"varint,9,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	Replaced uint64 `protobuf:"varint,9,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	// For the scoped kinds, exactly one of these is set.
+	Plan          string `protobuf:"bytes,40,opt,name=plan,proto3" json:"plan,omitempty"`
+	Zone          string `protobuf:"bytes,41,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LoggedChange) Reset() {
 	*x = LoggedChange{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[13]
+	mi := &file_ebb_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1156,7 @@ func (x *LoggedChange) String() string {
 func (*LoggedChange) ProtoMessage() {}
 
 func (x *LoggedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[13]
+	mi := &file_ebb_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1169,7 @@ func (x *LoggedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoggedChange.ProtoReflect.Descriptor instead.
 func (*LoggedChange) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LoggedChange) GetNumber() uint64 {
@@ -1092,15 +1235,32 @@ func (x *LoggedChange) GetReplaced() uint64 {
 	return 0
 }
 
+func (x *LoggedChange) GetPlan() string {
+	if x != nil {
+		return x.Plan
+	}
+	return ""
+}
+
+func (x *LoggedChange) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 type ConfirmRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most one is set, to ask about the stop of one plan or zone.
+	Plan          string `protobuf:"bytes,40,opt,name=plan,proto3" json:"plan,omitempty"`
+	Zone          string `protobuf:"bytes,41,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[14]
+	mi := &file_ebb_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1272,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[14]
+	mi := &file_ebb_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1285,21 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ConfirmRequest) GetPlan() string {
+	if x != nil {
+		return x.Plan
+	}
+	return ""
+}
+
+func (x *ConfirmRequest) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 type Confirmation struct {
@@ -1150,7 +1324,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[15]
+	mi := &file_ebb_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1336,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[15]
+	mi := &file_ebb_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1349,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Confirmation) GetConfirmed() bool {
@@ -1244,7 +1418,7 @@ type OverrunningGate struct {
 
 func (x *OverrunningGate) Reset() {
 	*x = OverrunningGate{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[16]
+	mi := &file_ebb_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1430,7 @@ func (x *OverrunningGate) String() string {
 func (*OverrunningGate) ProtoMessage() {}
 
 func (x *OverrunningGate) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[16]
+	mi := &file_ebb_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1443,7 @@ func (x *OverrunningGate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrunningGate.ProtoReflect.Descriptor instead.
 func (*OverrunningGate) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OverrunningGate) GetPool() string {
@@ -1296,7 +1470,7 @@ type GetConfigRequest struct {
 
 func (x *GetConfigRequest) Reset() {
 	*x = GetConfigRequest{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[17]
+	mi := &file_ebb_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1482,7 @@ func (x *GetConfigRequest) String() string {
 func (*GetConfigRequest) ProtoMessage() {}
 
 func (x *GetConfigRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[17]
+	mi := &file_ebb_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1495,7 @@ func (x *GetConfigRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfigRequest.ProtoReflect.Descriptor instead.
 func (*GetConfigRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetConfigRequest) GetNumber() uint64 {
@@ -1343,7 +1517,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[18]
+	mi := &file_ebb_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1529,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[18]
+	mi := &file_ebb_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1542,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HistoryRequest) GetBefore() uint64 {
@@ -1395,7 +1569,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[19]
+	mi := &file_ebb_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1581,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[19]
+	mi := &file_ebb_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1594,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HistoryResponse) GetChanges() []*LoggedChange {
@@ -1448,7 +1622,7 @@ type ControllerCommand struct {
 
 func (x *ControllerCommand) Reset() {
 	*x = ControllerCommand{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[20]
+	mi := &file_ebb_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1634,7 @@ func (x *ControllerCommand) String() string {
 func (*ControllerCommand) ProtoMessage() {}
 
 func (x *ControllerCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[20]
+	mi := &file_ebb_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1647,7 @@ func (x *ControllerCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerCommand.ProtoReflect.Descriptor instead.
 func (*ControllerCommand) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ControllerCommand) GetFormat() uint32 {
@@ -1578,7 +1752,7 @@ type ControllerState struct {
 
 func (x *ControllerState) Reset() {
 	*x = ControllerState{}
-	mi := &file_ebb_v1_admin_proto_msgTypes[21]
+	mi := &file_ebb_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1764,7 @@ func (x *ControllerState) String() string {
 func (*ControllerState) ProtoMessage() {}
 
 func (x *ControllerState) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_admin_proto_msgTypes[21]
+	mi := &file_ebb_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1777,7 @@ func (x *ControllerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerState.ProtoReflect.Descriptor instead.
 func (*ControllerState) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_ebb_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ControllerState) GetFormat() uint32 {
@@ -1663,8 +1837,9 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\x0eInheritRequest\x129\n" +
 	"\vwithdrawals\x18\x01 \x03(\v2\x17.ebb.v1.SavedWithdrawalR\vwithdrawals\x12\x19\n" +
 	"\buser_key\x18\x02 \x01(\fR\auserKey\"\x11\n" +
-	"\x0fInheritResponse\"\x16\n" +
-	"\x14ClusterStatusRequest\"\xef\x03\n" +
+	"\x0fInheritResponse\"0\n" +
+	"\x14ClusterStatusRequest\x12\x18\n" +
+	"\aservice\x18( \x01(\tR\aservice\"\xa2\x04\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
@@ -1677,11 +1852,22 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\agranted\x18\t \x03(\v2\".ebb.v1.ClusterStatus.GrantedEntryR\agranted\x12'\n" +
 	"\x0funstopped_gates\x18\n" +
 	" \x01(\rR\x0eunstoppedGates\x12(\n" +
-	"\x05zones\x18\x1e \x03(\v2\x12.ebb.v1.ZoneStatusR\x05zones\x1a:\n" +
+	"\x05zones\x18\x1e \x03(\v2\x12.ebb.v1.ZoneStatusR\x05zones\x121\n" +
+	"\bservices\x18( \x03(\v2\x15.ebb.v1.ServiceStatusR\bservices\x1a:\n" +
 	"\fGrantedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01B\x12\n" +
-	"\x10_estimates_age_s\"\xbb\x01\n" +
+	"\x10_estimates_age_s\"\x93\x02\n" +
+	"\rServiceStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aclients\x18\x02 \x01(\x01R\aclients\x12$\n" +
+	"\x0erequests_per_s\x18\x03 \x01(\x01R\frequestsPerS\x12\x1a\n" +
+	"\bcoverage\x18\x04 \x01(\x01R\bcoverage\x12\x14\n" +
+	"\x05plans\x18\x05 \x03(\tR\x05plans\x12?\n" +
+	"\bportions\x18\x06 \x03(\v2#.ebb.v1.ServiceStatus.PortionsEntryR\bportions\x1a;\n" +
+	"\rPortionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xbb\x01\n" +
 	"\n" +
 	"ZoneStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1690,15 +1876,16 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\x05gates\x18\x04 \x01(\rR\x05gates\x12\x14\n" +
 	"\x05cores\x18\x05 \x01(\rR\x05cores\x12\x14\n" +
 	"\x05cells\x18\x06 \x01(\rR\x05cells\x12%\n" +
-	"\x0eborrowed_gates\x18\a \x01(\rR\rborrowedGates\"\x90\x01\n" +
+	"\x0eborrowed_gates\x18\a \x01(\rR\rborrowedGates\"\xbe\x01\n" +
 	"\bControls\x12\x1f\n" +
 	"\vlast_change\x18\x01 \x01(\x04R\n" +
 	"lastChange\x12#\n" +
 	"\rconfig_change\x18\x02 \x01(\x04R\fconfigChange\x12(\n" +
 	"\x04stop\x18\x03 \x01(\v2\x14.ebb.v1.LoggedChangeR\x04stop\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\x01R\x05limit\"$\n" +
+	"\x05limit\x18\x04 \x01(\x01R\x05limit\x12,\n" +
+	"\x06scoped\x18( \x03(\v2\x14.ebb.v1.LoggedChangeR\x06scoped\"$\n" +
 	"\x0eExplainRequest\x12\x12\n" +
-	"\x04plan\x18\x01 \x01(\tR\x04plan\"\xb3\x01\n" +
+	"\x04plan\x18\x01 \x01(\tR\x04plan\"\xdb\x01\n" +
 	"\rChangeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x12.ebb.v1.ChangeKindR\x04kind\x12\x10\n" +
@@ -1706,11 +1893,13 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\x03why\x18\x04 \x01(\tR\x03why\x12\x16\n" +
 	"\x06config\x18\x05 \x01(\fR\x06config\x12\x18\n" +
 	"\arestore\x18\x06 \x01(\x04R\arestore\x12\x14\n" +
-	"\x05limit\x18\a \x01(\x01R\x05limit\"\x8e\x01\n" +
+	"\x05limit\x18\a \x01(\x01R\x05limit\x12\x12\n" +
+	"\x04plan\x18( \x01(\tR\x04plan\x12\x12\n" +
+	"\x04zone\x18) \x01(\tR\x04zone\"\x8e\x01\n" +
 	"\x0eChangeResponse\x12,\n" +
 	"\x06change\x18\x01 \x01(\v2\x14.ebb.v1.LoggedChangeR\x06change\x12,\n" +
 	"\bcontrols\x18\x02 \x01(\v2\x10.ebb.v1.ControlsR\bcontrols\x12 \n" +
-	"\vdifferences\x18\x03 \x03(\tR\vdifferences\"\xf1\x01\n" +
+	"\vdifferences\x18\x03 \x03(\tR\vdifferences\"\x99\x02\n" +
 	"\fLoggedChange\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12&\n" +
@@ -1720,8 +1909,12 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\x06config\x18\x06 \x01(\fR\x06config\x12\x1a\n" +
 	"\brestored\x18\a \x01(\x04R\brestored\x12\x14\n" +
 	"\x05limit\x18\b \x01(\x01R\x05limit\x12\x1a\n" +
-	"\breplaced\x18\t \x01(\x04R\breplaced\"\x10\n" +
-	"\x0eConfirmRequest\"\x9e\x02\n" +
+	"\breplaced\x18\t \x01(\x04R\breplaced\x12\x12\n" +
+	"\x04plan\x18( \x01(\tR\x04plan\x12\x12\n" +
+	"\x04zone\x18) \x01(\tR\x04zone\"8\n" +
+	"\x0eConfirmRequest\x12\x12\n" +
+	"\x04plan\x18( \x01(\tR\x04plan\x12\x12\n" +
+	"\x04zone\x18) \x01(\tR\x04zone\"\x9e\x02\n" +
 	"\fConfirmation\x12\x1c\n" +
 	"\tconfirmed\x18\x01 \x01(\bR\tconfirmed\x12\x18\n" +
 	"\astopped\x18\x02 \x01(\bR\astopped\x12\x14\n" +
@@ -1755,7 +1948,7 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\aleaders\x18\x02 \x01(\x04R\aleaders\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12,\n" +
-	"\bcontrols\x18\x04 \x01(\v2\x10.ebb.v1.ControlsR\bcontrols*\xa0\x01\n" +
+	"\bcontrols\x18\x04 \x01(\v2\x10.ebb.v1.ControlsR\bcontrols*\xfa\x01\n" +
 	"\n" +
 	"ChangeKind\x12\x1b\n" +
 	"\x17CHANGE_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
@@ -1763,7 +1956,10 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\x14CHANGE_KIND_ROLLBACK\x10\x02\x12\x14\n" +
 	"\x10CHANGE_KIND_STOP\x10\x03\x12\x16\n" +
 	"\x12CHANGE_KIND_RESUME\x10\x04\x12\x15\n" +
-	"\x11CHANGE_KIND_LIMIT\x10\x052\x8e\x04\n" +
+	"\x11CHANGE_KIND_LIMIT\x10\x05\x12\x1b\n" +
+	"\x17CHANGE_KIND_SCOPED_STOP\x10(\x12\x1d\n" +
+	"\x19CHANGE_KIND_SCOPED_RESUME\x10)\x12\x1c\n" +
+	"\x18CHANGE_KIND_SCOPED_LIMIT\x10*2\x8e\x04\n" +
 	"\x05Admin\x121\n" +
 	"\x06Locate\x12\x15.ebb.v1.LocateRequest\x1a\x10.ebb.v1.Location\x12=\n" +
 	"\x06Status\x12\x1c.ebb.v1.ClusterStatusRequest\x1a\x15.ebb.v1.ClusterStatus\x126\n" +
@@ -1788,7 +1984,7 @@ func file_ebb_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_ebb_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_ebb_v1_admin_proto_goTypes = []any{
 	(ChangeKind)(0),              // 0: ebb.v1.ChangeKind
 	(*LocateRequest)(nil),        // 1: ebb.v1.LocateRequest
@@ -1799,67 +1995,72 @@ var file_ebb_v1_admin_proto_goTypes = []any{
 	(*InheritResponse)(nil),      // 6: ebb.v1.InheritResponse
 	(*ClusterStatusRequest)(nil), // 7: ebb.v1.ClusterStatusRequest
 	(*ClusterStatus)(nil),        // 8: ebb.v1.ClusterStatus
-	(*ZoneStatus)(nil),           // 9: ebb.v1.ZoneStatus
-	(*Controls)(nil),             // 10: ebb.v1.Controls
-	(*ExplainRequest)(nil),       // 11: ebb.v1.ExplainRequest
-	(*ChangeRequest)(nil),        // 12: ebb.v1.ChangeRequest
-	(*ChangeResponse)(nil),       // 13: ebb.v1.ChangeResponse
-	(*LoggedChange)(nil),         // 14: ebb.v1.LoggedChange
-	(*ConfirmRequest)(nil),       // 15: ebb.v1.ConfirmRequest
-	(*Confirmation)(nil),         // 16: ebb.v1.Confirmation
-	(*OverrunningGate)(nil),      // 17: ebb.v1.OverrunningGate
-	(*GetConfigRequest)(nil),     // 18: ebb.v1.GetConfigRequest
-	(*HistoryRequest)(nil),       // 19: ebb.v1.HistoryRequest
-	(*HistoryResponse)(nil),      // 20: ebb.v1.HistoryResponse
-	(*ControllerCommand)(nil),    // 21: ebb.v1.ControllerCommand
-	(*ControllerState)(nil),      // 22: ebb.v1.ControllerState
-	nil,                          // 23: ebb.v1.ClusterStatus.GrantedEntry
-	(*SavedWithdrawal)(nil),      // 24: ebb.v1.SavedWithdrawal
-	(*PolicyStatus)(nil),         // 25: ebb.v1.PolicyStatus
-	(*PolicyState)(nil),          // 26: ebb.v1.PolicyState
-	(*Explanation)(nil),          // 27: ebb.v1.Explanation
+	(*ServiceStatus)(nil),        // 9: ebb.v1.ServiceStatus
+	(*ZoneStatus)(nil),           // 10: ebb.v1.ZoneStatus
+	(*Controls)(nil),             // 11: ebb.v1.Controls
+	(*ExplainRequest)(nil),       // 12: ebb.v1.ExplainRequest
+	(*ChangeRequest)(nil),        // 13: ebb.v1.ChangeRequest
+	(*ChangeResponse)(nil),       // 14: ebb.v1.ChangeResponse
+	(*LoggedChange)(nil),         // 15: ebb.v1.LoggedChange
+	(*ConfirmRequest)(nil),       // 16: ebb.v1.ConfirmRequest
+	(*Confirmation)(nil),         // 17: ebb.v1.Confirmation
+	(*OverrunningGate)(nil),      // 18: ebb.v1.OverrunningGate
+	(*GetConfigRequest)(nil),     // 19: ebb.v1.GetConfigRequest
+	(*HistoryRequest)(nil),       // 20: ebb.v1.HistoryRequest
+	(*HistoryResponse)(nil),      // 21: ebb.v1.HistoryResponse
+	(*ControllerCommand)(nil),    // 22: ebb.v1.ControllerCommand
+	(*ControllerState)(nil),      // 23: ebb.v1.ControllerState
+	nil,                          // 24: ebb.v1.ClusterStatus.GrantedEntry
+	nil,                          // 25: ebb.v1.ServiceStatus.PortionsEntry
+	(*SavedWithdrawal)(nil),      // 26: ebb.v1.SavedWithdrawal
+	(*PolicyStatus)(nil),         // 27: ebb.v1.PolicyStatus
+	(*PolicyState)(nil),          // 28: ebb.v1.PolicyState
+	(*Explanation)(nil),          // 29: ebb.v1.Explanation
 }
 var file_ebb_v1_admin_proto_depIdxs = []int32{
-	10, // 0: ebb.v1.Bequest.controls:type_name -> ebb.v1.Controls
-	24, // 1: ebb.v1.Bequest.withdrawals:type_name -> ebb.v1.SavedWithdrawal
-	24, // 2: ebb.v1.InheritRequest.withdrawals:type_name -> ebb.v1.SavedWithdrawal
-	10, // 3: ebb.v1.ClusterStatus.controls:type_name -> ebb.v1.Controls
-	25, // 4: ebb.v1.ClusterStatus.policy:type_name -> ebb.v1.PolicyStatus
-	23, // 5: ebb.v1.ClusterStatus.granted:type_name -> ebb.v1.ClusterStatus.GrantedEntry
-	9,  // 6: ebb.v1.ClusterStatus.zones:type_name -> ebb.v1.ZoneStatus
-	14, // 7: ebb.v1.Controls.stop:type_name -> ebb.v1.LoggedChange
-	0,  // 8: ebb.v1.ChangeRequest.kind:type_name -> ebb.v1.ChangeKind
-	14, // 9: ebb.v1.ChangeResponse.change:type_name -> ebb.v1.LoggedChange
-	10, // 10: ebb.v1.ChangeResponse.controls:type_name -> ebb.v1.Controls
-	0,  // 11: ebb.v1.LoggedChange.kind:type_name -> ebb.v1.ChangeKind
-	17, // 12: ebb.v1.Confirmation.overrunning:type_name -> ebb.v1.OverrunningGate
-	14, // 13: ebb.v1.HistoryResponse.changes:type_name -> ebb.v1.LoggedChange
-	12, // 14: ebb.v1.ControllerCommand.change:type_name -> ebb.v1.ChangeRequest
-	26, // 15: ebb.v1.ControllerCommand.save:type_name -> ebb.v1.PolicyState
-	10, // 16: ebb.v1.ControllerState.controls:type_name -> ebb.v1.Controls
-	1,  // 17: ebb.v1.Admin.Locate:input_type -> ebb.v1.LocateRequest
-	7,  // 18: ebb.v1.Admin.Status:input_type -> ebb.v1.ClusterStatusRequest
-	11, // 19: ebb.v1.Admin.Explain:input_type -> ebb.v1.ExplainRequest
-	12, // 20: ebb.v1.Admin.Change:input_type -> ebb.v1.ChangeRequest
-	15, // 21: ebb.v1.Admin.Confirm:input_type -> ebb.v1.ConfirmRequest
-	18, // 22: ebb.v1.Admin.GetConfig:input_type -> ebb.v1.GetConfigRequest
-	19, // 23: ebb.v1.Admin.History:input_type -> ebb.v1.HistoryRequest
-	3,  // 24: ebb.v1.Admin.Bequeath:input_type -> ebb.v1.BequeathRequest
-	5,  // 25: ebb.v1.Admin.Inherit:input_type -> ebb.v1.InheritRequest
-	2,  // 26: ebb.v1.Admin.Locate:output_type -> ebb.v1.Location
-	8,  // 27: ebb.v1.Admin.Status:output_type -> ebb.v1.ClusterStatus
-	27, // 28: ebb.v1.Admin.Explain:output_type -> ebb.v1.Explanation
-	13, // 29: ebb.v1.Admin.Change:output_type -> ebb.v1.ChangeResponse
-	16, // 30: ebb.v1.Admin.Confirm:output_type -> ebb.v1.Confirmation
-	14, // 31: ebb.v1.Admin.GetConfig:output_type -> ebb.v1.LoggedChange
-	20, // 32: ebb.v1.Admin.History:output_type -> ebb.v1.HistoryResponse
-	4,  // 33: ebb.v1.Admin.Bequeath:output_type -> ebb.v1.Bequest
-	6,  // 34: ebb.v1.Admin.Inherit:output_type -> ebb.v1.InheritResponse
-	26, // [26:35] is the sub-list for method output_type
-	17, // [17:26] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	11, // 0: ebb.v1.Bequest.controls:type_name -> ebb.v1.Controls
+	26, // 1: ebb.v1.Bequest.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	26, // 2: ebb.v1.InheritRequest.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	11, // 3: ebb.v1.ClusterStatus.controls:type_name -> ebb.v1.Controls
+	27, // 4: ebb.v1.ClusterStatus.policy:type_name -> ebb.v1.PolicyStatus
+	24, // 5: ebb.v1.ClusterStatus.granted:type_name -> ebb.v1.ClusterStatus.GrantedEntry
+	10, // 6: ebb.v1.ClusterStatus.zones:type_name -> ebb.v1.ZoneStatus
+	9,  // 7: ebb.v1.ClusterStatus.services:type_name -> ebb.v1.ServiceStatus
+	25, // 8: ebb.v1.ServiceStatus.portions:type_name -> ebb.v1.ServiceStatus.PortionsEntry
+	15, // 9: ebb.v1.Controls.stop:type_name -> ebb.v1.LoggedChange
+	15, // 10: ebb.v1.Controls.scoped:type_name -> ebb.v1.LoggedChange
+	0,  // 11: ebb.v1.ChangeRequest.kind:type_name -> ebb.v1.ChangeKind
+	15, // 12: ebb.v1.ChangeResponse.change:type_name -> ebb.v1.LoggedChange
+	11, // 13: ebb.v1.ChangeResponse.controls:type_name -> ebb.v1.Controls
+	0,  // 14: ebb.v1.LoggedChange.kind:type_name -> ebb.v1.ChangeKind
+	18, // 15: ebb.v1.Confirmation.overrunning:type_name -> ebb.v1.OverrunningGate
+	15, // 16: ebb.v1.HistoryResponse.changes:type_name -> ebb.v1.LoggedChange
+	13, // 17: ebb.v1.ControllerCommand.change:type_name -> ebb.v1.ChangeRequest
+	28, // 18: ebb.v1.ControllerCommand.save:type_name -> ebb.v1.PolicyState
+	11, // 19: ebb.v1.ControllerState.controls:type_name -> ebb.v1.Controls
+	1,  // 20: ebb.v1.Admin.Locate:input_type -> ebb.v1.LocateRequest
+	7,  // 21: ebb.v1.Admin.Status:input_type -> ebb.v1.ClusterStatusRequest
+	12, // 22: ebb.v1.Admin.Explain:input_type -> ebb.v1.ExplainRequest
+	13, // 23: ebb.v1.Admin.Change:input_type -> ebb.v1.ChangeRequest
+	16, // 24: ebb.v1.Admin.Confirm:input_type -> ebb.v1.ConfirmRequest
+	19, // 25: ebb.v1.Admin.GetConfig:input_type -> ebb.v1.GetConfigRequest
+	20, // 26: ebb.v1.Admin.History:input_type -> ebb.v1.HistoryRequest
+	3,  // 27: ebb.v1.Admin.Bequeath:input_type -> ebb.v1.BequeathRequest
+	5,  // 28: ebb.v1.Admin.Inherit:input_type -> ebb.v1.InheritRequest
+	2,  // 29: ebb.v1.Admin.Locate:output_type -> ebb.v1.Location
+	8,  // 30: ebb.v1.Admin.Status:output_type -> ebb.v1.ClusterStatus
+	29, // 31: ebb.v1.Admin.Explain:output_type -> ebb.v1.Explanation
+	14, // 32: ebb.v1.Admin.Change:output_type -> ebb.v1.ChangeResponse
+	17, // 33: ebb.v1.Admin.Confirm:output_type -> ebb.v1.Confirmation
+	15, // 34: ebb.v1.Admin.GetConfig:output_type -> ebb.v1.LoggedChange
+	21, // 35: ebb.v1.Admin.History:output_type -> ebb.v1.HistoryResponse
+	4,  // 36: ebb.v1.Admin.Bequeath:output_type -> ebb.v1.Bequest
+	6,  // 37: ebb.v1.Admin.Inherit:output_type -> ebb.v1.InheritResponse
+	29, // [29:38] is the sub-list for method output_type
+	20, // [20:29] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_admin_proto_init() }
@@ -1869,7 +2070,7 @@ func file_ebb_v1_admin_proto_init() {
 	}
 	file_ebb_v1_status_proto_init()
 	file_ebb_v1_admin_proto_msgTypes[7].OneofWrappers = []any{}
-	file_ebb_v1_admin_proto_msgTypes[20].OneofWrappers = []any{
+	file_ebb_v1_admin_proto_msgTypes[21].OneofWrappers = []any{
 		(*ControllerCommand_Inaugurate)(nil),
 		(*ControllerCommand_Change)(nil),
 		(*ControllerCommand_Save)(nil),
@@ -1881,7 +2082,7 @@ func file_ebb_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_admin_proto_rawDesc), len(file_ebb_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

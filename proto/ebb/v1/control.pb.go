@@ -128,7 +128,9 @@ type PeerHello struct {
 	// The id of the peer's cluster, if it states one.
 	Cluster string `protobuf:"bytes,15,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// The zone that a client states, if any.
-	Zone          string `protobuf:"bytes,30,opt,name=zone,proto3" json:"zone,omitempty"`
+	Zone string `protobuf:"bytes,30,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The service that a client belongs to, or "" for the default one.
+	Service       string `protobuf:"bytes,40,opt,name=service,proto3" json:"service,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +217,13 @@ func (x *PeerHello) GetCluster() string {
 func (x *PeerHello) GetZone() string {
 	if x != nil {
 		return x.Zone
+	}
+	return ""
+}
+
+func (x *PeerHello) GetService() string {
+	if x != nil {
+		return x.Service
 	}
 	return ""
 }
@@ -527,7 +536,11 @@ type GateClaim struct {
 	// The usual size of one draw on each cap: the mean of those wanted, weighted by size.
 	Draws map[string]float64 `protobuf:"bytes,9,rep,name=draws,proto3" json:"draws,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// That of most calls, however little they draw: the geometric mean.
-	CommonDraws   map[string]float64 `protobuf:"bytes,10,rep,name=common_draws,json=commonDraws,proto3" json:"common_draws,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	CommonDraws map[string]float64 `protobuf:"bytes,10,rep,name=common_draws,json=commonDraws,proto3" json:"common_draws,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// From a relay: its draws of the last second, and those that running plans may still make.
+	Drawn map[string]float64 `protobuf:"bytes,40,rep,name=drawn,proto3" json:"drawn,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// From a relay: the longest that a plan which it admits under the answering grant may run.
+	LongestPlanNs int64 `protobuf:"varint,41,opt,name=longest_plan_ns,json=longestPlanNs,proto3" json:"longest_plan_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -632,6 +645,20 @@ func (x *GateClaim) GetCommonDraws() map[string]float64 {
 	return nil
 }
 
+func (x *GateClaim) GetDrawn() map[string]float64 {
+	if x != nil {
+		return x.Drawn
+	}
+	return nil
+}
+
+func (x *GateClaim) GetLongestPlanNs() int64 {
+	if x != nil {
+		return x.LongestPlanNs
+	}
+	return 0
+}
+
 type GateAllowance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Gate          uint64                 `protobuf:"fixed64,1,opt,name=gate,proto3" json:"gate,omitempty"`
@@ -649,7 +676,11 @@ type GateAllowance struct {
 	// The share is zero because the operator has stopped all extra work.
 	Stopped bool `protobuf:"varint,9,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	// With cells: the names of its formed cells in zones. None of either is no change.
-	ZoneCells     []string `protobuf:"bytes,30,rep,name=zone_cells,json=zoneCells,proto3" json:"zone_cells,omitempty"`
+	ZoneCells []string `protobuf:"bytes,30,rep,name=zone_cells,json=zoneCells,proto3" json:"zone_cells,omitempty"`
+	// The relay may renew the gate by its Delegation, and need not pass on its claims until the next roll call.
+	Delegated bool `protobuf:"varint,40,opt,name=delegated,proto3" json:"delegated,omitempty"`
+	// To a relay: the part of each slice that it loses if it misses a renewal.
+	Brief         map[string]float64 `protobuf:"bytes,41,rep,name=brief,proto3" json:"brief,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -754,6 +785,20 @@ func (x *GateAllowance) GetZoneCells() []string {
 	return nil
 }
 
+func (x *GateAllowance) GetDelegated() bool {
+	if x != nil {
+		return x.Delegated
+	}
+	return false
+}
+
+func (x *GateAllowance) GetBrief() map[string]float64 {
+	if x != nil {
+		return x.Brief
+	}
+	return nil
+}
+
 // GateRecord is one gate as its relay sees it. Of two records with one id, that
 // with the greater (session, revision) stands.
 type GateRecord struct {
@@ -779,7 +824,9 @@ type GateRecord struct {
 	// The zone that it states, if any.
 	Zone string `protobuf:"bytes,14,opt,name=zone,proto3" json:"zone,omitempty"`
 	// With cells, which are those of no zone: the names of its formed cells in zones.
-	ZoneCells     []string `protobuf:"bytes,15,rep,name=zone_cells,json=zoneCells,proto3" json:"zone_cells,omitempty"`
+	ZoneCells []string `protobuf:"bytes,15,rep,name=zone_cells,json=zoneCells,proto3" json:"zone_cells,omitempty"`
+	// Its relay will not repeat it. It stands for as long as a stream that brought it, unless that stream lists it as lapsed.
+	Kept          bool `protobuf:"varint,40,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -912,9 +959,18 @@ func (x *GateRecord) GetZoneCells() []string {
 	return nil
 }
 
+func (x *GateRecord) GetKept() bool {
+	if x != nil {
+		return x.Kept
+	}
+	return false
+}
+
 type GateNews struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Gates         []*GateRecord          `protobuf:"bytes,1,rep,name=gates,proto3" json:"gates,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Gates []*GateRecord          `protobuf:"bytes,1,rep,name=gates,proto3" json:"gates,omitempty"`
+	// The ids of gates whose relay the sending controller no longer hears.
+	Lapsed        []uint64 `protobuf:"fixed64,40,rep,packed,name=lapsed,proto3" json:"lapsed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -952,6 +1008,13 @@ func (*GateNews) Descriptor() ([]byte, []int) {
 func (x *GateNews) GetGates() []*GateRecord {
 	if x != nil {
 		return x.Gates
+	}
+	return nil
+}
+
+func (x *GateNews) GetLapsed() []uint64 {
+	if x != nil {
+		return x.Lapsed
 	}
 	return nil
 }
@@ -1417,7 +1480,9 @@ type FromRelay struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Request *RelayRequest          `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	// An encoded GateNews.
-	News          []byte `protobuf:"bytes,2,opt,name=news,proto3" json:"news,omitempty"`
+	News []byte `protobuf:"bytes,2,opt,name=news,proto3" json:"news,omitempty"`
+	// In the first message: the relay needs no record repeated. One of 0.3 does.
+	ChangesOnly   bool `protobuf:"varint,40,opt,name=changes_only,json=changesOnly,proto3" json:"changes_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1466,6 +1531,13 @@ func (x *FromRelay) GetNews() []byte {
 	return nil
 }
 
+func (x *FromRelay) GetChangesOnly() bool {
+	if x != nil {
+		return x.ChangesOnly
+	}
+	return false
+}
+
 type FromController struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Standing *Standing              `protobuf:"bytes,1,opt,name=standing,proto3" json:"standing,omitempty"`
@@ -1480,7 +1552,9 @@ type FromController struct {
 	Group  uint64 `protobuf:"fixed64,6,opt,name=group,proto3" json:"group,omitempty"`
 	Leader string `protobuf:"bytes,7,opt,name=leader,proto3" json:"leader,omitempty"`
 	// With those: the addresses at which the group has or has had a seat.
-	Held          []string `protobuf:"bytes,8,rep,name=held,proto3" json:"held,omitempty"`
+	Held []string `protobuf:"bytes,8,rep,name=held,proto3" json:"held,omitempty"`
+	// With those: the controller needs no record repeated, and repeats none. One of 0.3 does both.
+	ChangesOnly   bool `protobuf:"varint,40,opt,name=changes_only,json=changesOnly,proto3" json:"changes_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1571,6 +1645,13 @@ func (x *FromController) GetHeld() []string {
 	return nil
 }
 
+func (x *FromController) GetChangesOnly() bool {
+	if x != nil {
+		return x.ChangesOnly
+	}
+	return false
+}
+
 // Standing is sent at intervals as a sign of life, and at once when it changes.
 type Standing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1649,7 +1730,11 @@ type RelayRequest struct {
 	Zone  string        `protobuf:"bytes,30,opt,name=zone,proto3" json:"zone,omitempty"`
 	Zones []*ZoneDemand `protobuf:"bytes,31,rep,name=zones,proto3" json:"zones,omitempty"`
 	// The cores that its dispatching should take, going by the calls and bytes that it passes.
-	Load          float32 `protobuf:"fixed32,32,opt,name=load,proto3" json:"load,omitempty"`
+	Load float32 `protobuf:"fixed32,32,opt,name=load,proto3" json:"load,omitempty"`
+	// The named services that the relay has clients of. The clients in report, and terms_number, are the default service's.
+	Services []*ServiceRequest `protobuf:"bytes,40,rep,name=services,proto3" json:"services,omitempty"`
+	// The number of the Delegation that the relay has from the leader of terms_epoch.
+	Delegation    uint64 `protobuf:"varint,41,opt,name=delegation,proto3" json:"delegation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1782,6 +1867,89 @@ func (x *RelayRequest) GetLoad() float32 {
 	return 0
 }
 
+func (x *RelayRequest) GetServices() []*ServiceRequest {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
+func (x *RelayRequest) GetDelegation() uint64 {
+	if x != nil {
+		return x.Delegation
+	}
+	return 0
+}
+
+type ServiceRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Report *Report                `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
+	// The service's terms that the relay has.
+	TermsEpoch    uint64 `protobuf:"varint,3,opt,name=terms_epoch,json=termsEpoch,proto3" json:"terms_epoch,omitempty"`
+	TermsNumber   uint64 `protobuf:"varint,4,opt,name=terms_number,json=termsNumber,proto3" json:"terms_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServiceRequest) Reset() {
+	*x = ServiceRequest{}
+	mi := &file_ebb_v1_control_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServiceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServiceRequest) ProtoMessage() {}
+
+func (x *ServiceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_control_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServiceRequest.ProtoReflect.Descriptor instead.
+func (*ServiceRequest) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ServiceRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ServiceRequest) GetReport() *Report {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+func (x *ServiceRequest) GetTermsEpoch() uint64 {
+	if x != nil {
+		return x.TermsEpoch
+	}
+	return 0
+}
+
+func (x *ServiceRequest) GetTermsNumber() uint64 {
+	if x != nil {
+		return x.TermsNumber
+	}
+	return 0
+}
+
 type RelayGrant struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Offer       *LeaseOffer            `protobuf:"bytes,1,opt,name=offer,proto3" json:"offer,omitempty"`
@@ -1799,14 +1967,18 @@ type RelayGrant struct {
 	// One for each zone that has cells. cell_plan is for the cells of no zone.
 	ZonePlans []*CellPlan `protobuf:"bytes,30,rep,name=zone_plans,json=zonePlans,proto3" json:"zone_plans,omitempty"`
 	// The mean load of the relays in this relay's zone.
-	MeanLoad      float32 `protobuf:"fixed32,31,opt,name=mean_load,json=meanLoad,proto3" json:"mean_load,omitempty"`
+	MeanLoad float32 `protobuf:"fixed32,31,opt,name=mean_load,json=meanLoad,proto3" json:"mean_load,omitempty"`
+	// The terms that the relay lacks, of the services in its request.
+	Services []*ServiceTerms `protobuf:"bytes,40,rep,name=services,proto3" json:"services,omitempty"`
+	// Absent if the relay has it.
+	Delegation    *Delegation `protobuf:"bytes,41,opt,name=delegation,proto3" json:"delegation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RelayGrant) Reset() {
 	*x = RelayGrant{}
-	mi := &file_ebb_v1_control_proto_msgTypes[20]
+	mi := &file_ebb_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1990,7 @@ func (x *RelayGrant) String() string {
 func (*RelayGrant) ProtoMessage() {}
 
 func (x *RelayGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[20]
+	mi := &file_ebb_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +2003,7 @@ func (x *RelayGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayGrant.ProtoReflect.Descriptor instead.
 func (*RelayGrant) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RelayGrant) GetOffer() *LeaseOffer {
@@ -1911,6 +2083,306 @@ func (x *RelayGrant) GetMeanLoad() float32 {
 	return 0
 }
 
+func (x *RelayGrant) GetServices() []*ServiceTerms {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
+func (x *RelayGrant) GetDelegation() *Delegation {
+	if x != nil {
+		return x.Delegation
+	}
+	return nil
+}
+
+type ServiceTerms struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Number uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// An encoded Terms.
+	Terms []byte `protobuf:"bytes,3,opt,name=terms,proto3" json:"terms,omitempty"`
+	// Counts the cuts in this service's terms.
+	Cuts          uint64 `protobuf:"varint,4,opt,name=cuts,proto3" json:"cuts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServiceTerms) Reset() {
+	*x = ServiceTerms{}
+	mi := &file_ebb_v1_control_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServiceTerms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServiceTerms) ProtoMessage() {}
+
+func (x *ServiceTerms) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_control_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServiceTerms.ProtoReflect.Descriptor instead.
+func (*ServiceTerms) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ServiceTerms) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ServiceTerms) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *ServiceTerms) GetTerms() []byte {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *ServiceTerms) GetCuts() uint64 {
+	if x != nil {
+		return x.Cuts
+	}
+	return 0
+}
+
+// Delegation is what a relay needs to renew gates without asking about each one.
+type Delegation struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// When this changes, the relay passes on the claims of all its gates again.
+	RollCall uint64 `protobuf:"varint,2,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
+	Stopped  bool   `protobuf:"varint,3,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// Every configured pool, by name.
+	Pools         []*PoolAllowance `protobuf:"bytes,4,rep,name=pools,proto3" json:"pools,omitempty"`
+	Zones         []*ZoneAllowance `protobuf:"bytes,5,rep,name=zones,proto3" json:"zones,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Delegation) Reset() {
+	*x = Delegation{}
+	mi := &file_ebb_v1_control_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Delegation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Delegation) ProtoMessage() {}
+
+func (x *Delegation) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_control_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Delegation.ProtoReflect.Descriptor instead.
+func (*Delegation) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Delegation) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Delegation) GetRollCall() uint64 {
+	if x != nil {
+		return x.RollCall
+	}
+	return 0
+}
+
+func (x *Delegation) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
+	}
+	return false
+}
+
+func (x *Delegation) GetPools() []*PoolAllowance {
+	if x != nil {
+		return x.Pools
+	}
+	return nil
+}
+
+func (x *Delegation) GetZones() []*ZoneAllowance {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+type PoolAllowance struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Share         float64                `protobuf:"fixed64,2,opt,name=share,proto3" json:"share,omitempty"`
+	Opportunistic bool                   `protobuf:"varint,3,opt,name=opportunistic,proto3" json:"opportunistic,omitempty"`
+	Sharded       bool                   `protobuf:"varint,4,opt,name=sharded,proto3" json:"sharded,omitempty"`
+	Gated         bool                   `protobuf:"varint,5,opt,name=gated,proto3" json:"gated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PoolAllowance) Reset() {
+	*x = PoolAllowance{}
+	mi := &file_ebb_v1_control_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PoolAllowance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PoolAllowance) ProtoMessage() {}
+
+func (x *PoolAllowance) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_control_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PoolAllowance.ProtoReflect.Descriptor instead.
+func (*PoolAllowance) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *PoolAllowance) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PoolAllowance) GetShare() float64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *PoolAllowance) GetOpportunistic() bool {
+	if x != nil {
+		return x.Opportunistic
+	}
+	return false
+}
+
+func (x *PoolAllowance) GetSharded() bool {
+	if x != nil {
+		return x.Sharded
+	}
+	return false
+}
+
+func (x *PoolAllowance) GetGated() bool {
+	if x != nil {
+		return x.Gated
+	}
+	return false
+}
+
+// ZoneAllowance is an operator's stop or limit in one zone.
+type ZoneAllowance struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Stopped       bool                   `protobuf:"varint,2,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	Limit         float64                `protobuf:"fixed64,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ZoneAllowance) Reset() {
+	*x = ZoneAllowance{}
+	mi := &file_ebb_v1_control_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ZoneAllowance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ZoneAllowance) ProtoMessage() {}
+
+func (x *ZoneAllowance) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_control_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ZoneAllowance.ProtoReflect.Descriptor instead.
+func (*ZoneAllowance) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ZoneAllowance) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ZoneAllowance) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
+	}
+	return false
+}
+
+func (x *ZoneAllowance) GetLimit() float64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
 // CellPlan is what a relay needs to spread its clients over the formed cells.
 type CellPlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1925,7 +2397,7 @@ type CellPlan struct {
 
 func (x *CellPlan) Reset() {
 	*x = CellPlan{}
-	mi := &file_ebb_v1_control_proto_msgTypes[21]
+	mi := &file_ebb_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2409,7 @@ func (x *CellPlan) String() string {
 func (*CellPlan) ProtoMessage() {}
 
 func (x *CellPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[21]
+	mi := &file_ebb_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2422,7 @@ func (x *CellPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellPlan.ProtoReflect.Descriptor instead.
 func (*CellPlan) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{21}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CellPlan) GetCapacity() []float32 {
@@ -1991,7 +2463,7 @@ type ZoneDemand struct {
 
 func (x *ZoneDemand) Reset() {
 	*x = ZoneDemand{}
-	mi := &file_ebb_v1_control_proto_msgTypes[22]
+	mi := &file_ebb_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2475,7 @@ func (x *ZoneDemand) String() string {
 func (*ZoneDemand) ProtoMessage() {}
 
 func (x *ZoneDemand) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[22]
+	mi := &file_ebb_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2488,7 @@ func (x *ZoneDemand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneDemand.ProtoReflect.Descriptor instead.
 func (*ZoneDemand) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{22}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ZoneDemand) GetZone() string {
@@ -2058,7 +2530,7 @@ var File_ebb_v1_control_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x14ebb/v1/control.proto\x12\x06ebb.v1\x1a\x13ebb/v1/ledger.proto\x1a\x13ebb/v1/report.proto\x1a\x13ebb/v1/status.proto\"\xf5\x01\n" +
+	"\x14ebb/v1/control.proto\x12\x06ebb.v1\x1a\x13ebb/v1/ledger.proto\x1a\x13ebb/v1/report.proto\x1a\x13ebb/v1/status.proto\"\x8f\x02\n" +
 	"\tPeerHello\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\x06R\x05place\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12&\n" +
@@ -2068,7 +2540,8 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"formerCell\x88\x01\x01\x12\x1a\n" +
 	"\bprotocol\x18\x06 \x01(\rR\bprotocol\x12\x18\n" +
 	"\acluster\x18\x0f \x01(\tR\acluster\x12\x12\n" +
-	"\x04zone\x18\x1e \x01(\tR\x04zoneB\x0e\n" +
+	"\x04zone\x18\x1e \x01(\tR\x04zone\x12\x18\n" +
+	"\aservice\x18( \x01(\tR\aserviceB\x0e\n" +
 	"\f_former_cell\"\xfa\x01\n" +
 	"\aRenewal\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x04R\arequest\x129\n" +
@@ -2095,7 +2568,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x05relax\x18\b \x01(\bR\x05relax\x12\x1b\n" +
 	"\tno_ledger\x18\t \x01(\bR\bnoLedger\x12\x18\n" +
 	"\acluster\x18\x0f \x01(\tR\acluster\x12\x10\n" +
-	"\x03far\x18\x1e \x01(\bR\x03far\"\xfc\x04\n" +
+	"\x03far\x18\x1e \x01(\bR\x03far\"\x92\x06\n" +
 	"\tGateClaim\x12\x12\n" +
 	"\x04gate\x18\x01 \x01(\x06R\x04gate\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x14\n" +
@@ -2107,7 +2580,9 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\arunning\x18\b \x01(\bR\arunning\x122\n" +
 	"\x05draws\x18\t \x03(\v2\x1c.ebb.v1.GateClaim.DrawsEntryR\x05draws\x12E\n" +
 	"\fcommon_draws\x18\n" +
-	" \x03(\v2\".ebb.v1.GateClaim.CommonDrawsEntryR\vcommonDraws\x1a7\n" +
+	" \x03(\v2\".ebb.v1.GateClaim.CommonDrawsEntryR\vcommonDraws\x122\n" +
+	"\x05drawn\x18( \x03(\v2\x1c.ebb.v1.GateClaim.DrawnEntryR\x05drawn\x12&\n" +
+	"\x0flongest_plan_ns\x18) \x01(\x03R\rlongestPlanNs\x1a7\n" +
 	"\tHeldEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a8\n" +
@@ -2121,7 +2596,11 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a>\n" +
 	"\x10CommonDrawsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x8d\x03\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a8\n" +
+	"\n" +
+	"DrawnEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x9d\x04\n" +
 	"\rGateAllowance\x12\x12\n" +
 	"\x04gate\x18\x01 \x01(\x06R\x04gate\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x12$\n" +
@@ -2134,10 +2613,16 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x06misfit\x18\b \x01(\bR\x06misfit\x12\x18\n" +
 	"\astopped\x18\t \x01(\bR\astopped\x12\x1d\n" +
 	"\n" +
-	"zone_cells\x18\x1e \x03(\tR\tzoneCells\x1a9\n" +
+	"zone_cells\x18\x1e \x03(\tR\tzoneCells\x12\x1c\n" +
+	"\tdelegated\x18( \x01(\bR\tdelegated\x126\n" +
+	"\x05brief\x18) \x03(\v2 .ebb.v1.GateAllowance.BriefEntryR\x05brief\x1a9\n" +
 	"\vSlicesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xdf\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a8\n" +
+	"\n" +
+	"BriefEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xf3\x02\n" +
 	"\n" +
 	"GateRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
@@ -2155,9 +2640,11 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x06misfit\x18\f \x01(\bR\x06misfit\x12\x12\n" +
 	"\x04zone\x18\x0e \x01(\tR\x04zone\x12\x1d\n" +
 	"\n" +
-	"zone_cells\x18\x0f \x03(\tR\tzoneCellsJ\x04\b\r\x10\x0e\"4\n" +
+	"zone_cells\x18\x0f \x03(\tR\tzoneCells\x12\x12\n" +
+	"\x04kept\x18( \x01(\bR\x04keptJ\x04\b\r\x10\x0e\"L\n" +
 	"\bGateNews\x12(\n" +
-	"\x05gates\x18\x01 \x03(\v2\x12.ebb.v1.GateRecordR\x05gates\"\x8e\x01\n" +
+	"\x05gates\x18\x01 \x03(\v2\x12.ebb.v1.GateRecordR\x05gates\x12\x16\n" +
+	"\x06lapsed\x18( \x03(\x06R\x06lapsed\"\x8e\x01\n" +
 	"\bGateView\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12)\n" +
 	"\x06groups\x18\x02 \x03(\v2\x11.ebb.v1.GateGroupR\x06groups\x12'\n" +
@@ -2185,10 +2672,11 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x05final\x18\x04 \x01(\bR\x05final\"\x13\n" +
 	"\x11SigningKeyRequest\"&\n" +
 	"\x12SigningKeyResponse\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\"O\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\"r\n" +
 	"\tFromRelay\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.ebb.v1.RelayRequestR\arequest\x12\x12\n" +
-	"\x04news\x18\x02 \x01(\fR\x04news\"\xf4\x01\n" +
+	"\x04news\x18\x02 \x01(\fR\x04news\x12!\n" +
+	"\fchanges_only\x18( \x01(\bR\vchangesOnly\"\x97\x02\n" +
 	"\x0eFromController\x12,\n" +
 	"\bstanding\x18\x01 \x01(\v2\x10.ebb.v1.StandingR\bstanding\x12(\n" +
 	"\x05grant\x18\x02 \x01(\v2\x12.ebb.v1.RelayGrantR\x05grant\x12\x12\n" +
@@ -2197,10 +2685,11 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x04self\x18\x05 \x01(\tR\x04self\x12\x14\n" +
 	"\x05group\x18\x06 \x01(\x06R\x05group\x12\x16\n" +
 	"\x06leader\x18\a \x01(\tR\x06leader\x12\x12\n" +
-	"\x04held\x18\b \x03(\tR\x04held\"4\n" +
+	"\x04held\x18\b \x03(\tR\x04held\x12!\n" +
+	"\fchanges_only\x18( \x01(\bR\vchangesOnly\"4\n" +
 	"\bStanding\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04cuts\x18\x02 \x01(\x04R\x04cuts\"\xc7\x03\n" +
+	"\x04cuts\x18\x02 \x01(\x04R\x04cuts\"\x9b\x04\n" +
 	"\fRelayRequest\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x04R\arequest\x12&\n" +
 	"\x06report\x18\x02 \x01(\v2\x0e.ebb.v1.ReportR\x06report\x12)\n" +
@@ -2217,7 +2706,17 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\town_claim\x18\x14 \x01(\v2\x11.ebb.v1.GateClaimR\bownClaim\x12\x12\n" +
 	"\x04zone\x18\x1e \x01(\tR\x04zone\x12(\n" +
 	"\x05zones\x18\x1f \x03(\v2\x12.ebb.v1.ZoneDemandR\x05zones\x12\x12\n" +
-	"\x04load\x18  \x01(\x02R\x04load\"\xad\x03\n" +
+	"\x04load\x18  \x01(\x02R\x04load\x122\n" +
+	"\bservices\x18( \x03(\v2\x16.ebb.v1.ServiceRequestR\bservices\x12\x1e\n" +
+	"\n" +
+	"delegation\x18) \x01(\x04R\n" +
+	"delegation\"\x90\x01\n" +
+	"\x0eServiceRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
+	"\x06report\x18\x02 \x01(\v2\x0e.ebb.v1.ReportR\x06report\x12\x1f\n" +
+	"\vterms_epoch\x18\x03 \x01(\x04R\n" +
+	"termsEpoch\x12!\n" +
+	"\fterms_number\x18\x04 \x01(\x04R\vtermsNumber\"\x93\x04\n" +
 	"\n" +
 	"RelayGrant\x12(\n" +
 	"\x05offer\x18\x01 \x01(\v2\x12.ebb.v1.LeaseOfferR\x05offer\x12!\n" +
@@ -2233,8 +2732,34 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\rown_allowance\x18\x14 \x01(\v2\x15.ebb.v1.GateAllowanceR\fownAllowance\x12/\n" +
 	"\n" +
 	"zone_plans\x18\x1e \x03(\v2\x10.ebb.v1.CellPlanR\tzonePlans\x12\x1b\n" +
-	"\tmean_load\x18\x1f \x01(\x02R\bmeanLoadB\b\n" +
-	"\x06_terms\"_\n" +
+	"\tmean_load\x18\x1f \x01(\x02R\bmeanLoad\x120\n" +
+	"\bservices\x18( \x03(\v2\x14.ebb.v1.ServiceTermsR\bservices\x122\n" +
+	"\n" +
+	"delegation\x18) \x01(\v2\x12.ebb.v1.DelegationR\n" +
+	"delegationB\b\n" +
+	"\x06_terms\"d\n" +
+	"\fServiceTerms\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
+	"\x05terms\x18\x03 \x01(\fR\x05terms\x12\x12\n" +
+	"\x04cuts\x18\x04 \x01(\x04R\x04cuts\"\xb5\x01\n" +
+	"\n" +
+	"Delegation\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1b\n" +
+	"\troll_call\x18\x02 \x01(\x04R\brollCall\x12\x18\n" +
+	"\astopped\x18\x03 \x01(\bR\astopped\x12+\n" +
+	"\x05pools\x18\x04 \x03(\v2\x15.ebb.v1.PoolAllowanceR\x05pools\x12+\n" +
+	"\x05zones\x18\x05 \x03(\v2\x15.ebb.v1.ZoneAllowanceR\x05zones\"\x8f\x01\n" +
+	"\rPoolAllowance\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05share\x18\x02 \x01(\x01R\x05share\x12$\n" +
+	"\ropportunistic\x18\x03 \x01(\bR\ropportunistic\x12\x18\n" +
+	"\asharded\x18\x04 \x01(\bR\asharded\x12\x14\n" +
+	"\x05gated\x18\x05 \x01(\bR\x05gated\"S\n" +
+	"\rZoneAllowance\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\astopped\x18\x02 \x01(\bR\astopped\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\x01R\x05limit\"_\n" +
 	"\bCellPlan\x12\x1a\n" +
 	"\bcapacity\x18\x01 \x03(\x02R\bcapacity\x12#\n" +
 	"\rothers_demand\x18\x02 \x03(\x02R\fothersDemand\x12\x12\n" +
@@ -2278,7 +2803,7 @@ func file_ebb_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_ebb_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_ebb_v1_control_proto_goTypes = []any{
 	(PeerFrame)(0),             // 0: ebb.v1.PeerFrame
 	(*PeerHello)(nil),          // 1: ebb.v1.PeerHello
@@ -2301,62 +2826,77 @@ var file_ebb_v1_control_proto_goTypes = []any{
 	(*FromController)(nil),     // 18: ebb.v1.FromController
 	(*Standing)(nil),           // 19: ebb.v1.Standing
 	(*RelayRequest)(nil),       // 20: ebb.v1.RelayRequest
-	(*RelayGrant)(nil),         // 21: ebb.v1.RelayGrant
-	(*CellPlan)(nil),           // 22: ebb.v1.CellPlan
-	(*ZoneDemand)(nil),         // 23: ebb.v1.ZoneDemand
-	nil,                        // 24: ebb.v1.GateClaim.HeldEntry
-	nil,                        // 25: ebb.v1.GateClaim.WantsEntry
-	nil,                        // 26: ebb.v1.GateClaim.DrawsEntry
-	nil,                        // 27: ebb.v1.GateClaim.CommonDrawsEntry
-	nil,                        // 28: ebb.v1.GateAllowance.SlicesEntry
-	(*ClientReport)(nil),       // 29: ebb.v1.ClientReport
-	(*GateReport)(nil),         // 30: ebb.v1.GateReport
-	(*GrantVersion)(nil),       // 31: ebb.v1.GrantVersion
-	(*LedgerEntry)(nil),        // 32: ebb.v1.LedgerEntry
-	(EntryStatus)(0),           // 33: ebb.v1.EntryStatus
-	(*Report)(nil),             // 34: ebb.v1.Report
+	(*ServiceRequest)(nil),     // 21: ebb.v1.ServiceRequest
+	(*RelayGrant)(nil),         // 22: ebb.v1.RelayGrant
+	(*ServiceTerms)(nil),       // 23: ebb.v1.ServiceTerms
+	(*Delegation)(nil),         // 24: ebb.v1.Delegation
+	(*PoolAllowance)(nil),      // 25: ebb.v1.PoolAllowance
+	(*ZoneAllowance)(nil),      // 26: ebb.v1.ZoneAllowance
+	(*CellPlan)(nil),           // 27: ebb.v1.CellPlan
+	(*ZoneDemand)(nil),         // 28: ebb.v1.ZoneDemand
+	nil,                        // 29: ebb.v1.GateClaim.HeldEntry
+	nil,                        // 30: ebb.v1.GateClaim.WantsEntry
+	nil,                        // 31: ebb.v1.GateClaim.DrawsEntry
+	nil,                        // 32: ebb.v1.GateClaim.CommonDrawsEntry
+	nil,                        // 33: ebb.v1.GateClaim.DrawnEntry
+	nil,                        // 34: ebb.v1.GateAllowance.SlicesEntry
+	nil,                        // 35: ebb.v1.GateAllowance.BriefEntry
+	(*ClientReport)(nil),       // 36: ebb.v1.ClientReport
+	(*GateReport)(nil),         // 37: ebb.v1.GateReport
+	(*GrantVersion)(nil),       // 38: ebb.v1.GrantVersion
+	(*LedgerEntry)(nil),        // 39: ebb.v1.LedgerEntry
+	(EntryStatus)(0),           // 40: ebb.v1.EntryStatus
+	(*Report)(nil),             // 41: ebb.v1.Report
 }
 var file_ebb_v1_control_proto_depIdxs = []int32{
 	7,  // 0: ebb.v1.PeerHello.gate:type_name -> ebb.v1.GateRecord
-	29, // 1: ebb.v1.Renewal.client_report:type_name -> ebb.v1.ClientReport
-	30, // 2: ebb.v1.Renewal.gate_report:type_name -> ebb.v1.GateReport
+	36, // 1: ebb.v1.Renewal.client_report:type_name -> ebb.v1.ClientReport
+	37, // 2: ebb.v1.Renewal.gate_report:type_name -> ebb.v1.GateReport
 	5,  // 3: ebb.v1.Renewal.claim:type_name -> ebb.v1.GateClaim
 	3,  // 4: ebb.v1.PeerGrant.offer:type_name -> ebb.v1.LeaseOffer
 	9,  // 5: ebb.v1.PeerGrant.view:type_name -> ebb.v1.GateView
 	6,  // 6: ebb.v1.PeerGrant.allowance:type_name -> ebb.v1.GateAllowance
-	24, // 7: ebb.v1.GateClaim.held:type_name -> ebb.v1.GateClaim.HeldEntry
-	25, // 8: ebb.v1.GateClaim.wants:type_name -> ebb.v1.GateClaim.WantsEntry
-	26, // 9: ebb.v1.GateClaim.draws:type_name -> ebb.v1.GateClaim.DrawsEntry
-	27, // 10: ebb.v1.GateClaim.common_draws:type_name -> ebb.v1.GateClaim.CommonDrawsEntry
-	28, // 11: ebb.v1.GateAllowance.slices:type_name -> ebb.v1.GateAllowance.SlicesEntry
-	31, // 12: ebb.v1.GateAllowance.horizon:type_name -> ebb.v1.GrantVersion
-	7,  // 13: ebb.v1.GateNews.gates:type_name -> ebb.v1.GateRecord
-	10, // 14: ebb.v1.GateView.groups:type_name -> ebb.v1.GateGroup
-	12, // 15: ebb.v1.GateView.pools:type_name -> ebb.v1.PoolCores
-	11, // 16: ebb.v1.GateGroup.gates:type_name -> ebb.v1.GateAddress
-	32, // 17: ebb.v1.RecordBatch.entries:type_name -> ebb.v1.LedgerEntry
-	33, // 18: ebb.v1.RecordResults.statuses:type_name -> ebb.v1.EntryStatus
-	20, // 19: ebb.v1.FromRelay.request:type_name -> ebb.v1.RelayRequest
-	19, // 20: ebb.v1.FromController.standing:type_name -> ebb.v1.Standing
-	21, // 21: ebb.v1.FromController.grant:type_name -> ebb.v1.RelayGrant
-	34, // 22: ebb.v1.RelayRequest.report:type_name -> ebb.v1.Report
-	5,  // 23: ebb.v1.RelayRequest.claims:type_name -> ebb.v1.GateClaim
-	5,  // 24: ebb.v1.RelayRequest.own_claim:type_name -> ebb.v1.GateClaim
-	23, // 25: ebb.v1.RelayRequest.zones:type_name -> ebb.v1.ZoneDemand
-	3,  // 26: ebb.v1.RelayGrant.offer:type_name -> ebb.v1.LeaseOffer
-	6,  // 27: ebb.v1.RelayGrant.allowances:type_name -> ebb.v1.GateAllowance
-	22, // 28: ebb.v1.RelayGrant.cell_plan:type_name -> ebb.v1.CellPlan
-	6,  // 29: ebb.v1.RelayGrant.own_allowance:type_name -> ebb.v1.GateAllowance
-	22, // 30: ebb.v1.RelayGrant.zone_plans:type_name -> ebb.v1.CellPlan
-	17, // 31: ebb.v1.Control.Attach:input_type -> ebb.v1.FromRelay
-	15, // 32: ebb.v1.Control.SigningKey:input_type -> ebb.v1.SigningKeyRequest
-	18, // 33: ebb.v1.Control.Attach:output_type -> ebb.v1.FromController
-	16, // 34: ebb.v1.Control.SigningKey:output_type -> ebb.v1.SigningKeyResponse
-	33, // [33:35] is the sub-list for method output_type
-	31, // [31:33] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	29, // 7: ebb.v1.GateClaim.held:type_name -> ebb.v1.GateClaim.HeldEntry
+	30, // 8: ebb.v1.GateClaim.wants:type_name -> ebb.v1.GateClaim.WantsEntry
+	31, // 9: ebb.v1.GateClaim.draws:type_name -> ebb.v1.GateClaim.DrawsEntry
+	32, // 10: ebb.v1.GateClaim.common_draws:type_name -> ebb.v1.GateClaim.CommonDrawsEntry
+	33, // 11: ebb.v1.GateClaim.drawn:type_name -> ebb.v1.GateClaim.DrawnEntry
+	34, // 12: ebb.v1.GateAllowance.slices:type_name -> ebb.v1.GateAllowance.SlicesEntry
+	38, // 13: ebb.v1.GateAllowance.horizon:type_name -> ebb.v1.GrantVersion
+	35, // 14: ebb.v1.GateAllowance.brief:type_name -> ebb.v1.GateAllowance.BriefEntry
+	7,  // 15: ebb.v1.GateNews.gates:type_name -> ebb.v1.GateRecord
+	10, // 16: ebb.v1.GateView.groups:type_name -> ebb.v1.GateGroup
+	12, // 17: ebb.v1.GateView.pools:type_name -> ebb.v1.PoolCores
+	11, // 18: ebb.v1.GateGroup.gates:type_name -> ebb.v1.GateAddress
+	39, // 19: ebb.v1.RecordBatch.entries:type_name -> ebb.v1.LedgerEntry
+	40, // 20: ebb.v1.RecordResults.statuses:type_name -> ebb.v1.EntryStatus
+	20, // 21: ebb.v1.FromRelay.request:type_name -> ebb.v1.RelayRequest
+	19, // 22: ebb.v1.FromController.standing:type_name -> ebb.v1.Standing
+	22, // 23: ebb.v1.FromController.grant:type_name -> ebb.v1.RelayGrant
+	41, // 24: ebb.v1.RelayRequest.report:type_name -> ebb.v1.Report
+	5,  // 25: ebb.v1.RelayRequest.claims:type_name -> ebb.v1.GateClaim
+	5,  // 26: ebb.v1.RelayRequest.own_claim:type_name -> ebb.v1.GateClaim
+	28, // 27: ebb.v1.RelayRequest.zones:type_name -> ebb.v1.ZoneDemand
+	21, // 28: ebb.v1.RelayRequest.services:type_name -> ebb.v1.ServiceRequest
+	41, // 29: ebb.v1.ServiceRequest.report:type_name -> ebb.v1.Report
+	3,  // 30: ebb.v1.RelayGrant.offer:type_name -> ebb.v1.LeaseOffer
+	6,  // 31: ebb.v1.RelayGrant.allowances:type_name -> ebb.v1.GateAllowance
+	27, // 32: ebb.v1.RelayGrant.cell_plan:type_name -> ebb.v1.CellPlan
+	6,  // 33: ebb.v1.RelayGrant.own_allowance:type_name -> ebb.v1.GateAllowance
+	27, // 34: ebb.v1.RelayGrant.zone_plans:type_name -> ebb.v1.CellPlan
+	23, // 35: ebb.v1.RelayGrant.services:type_name -> ebb.v1.ServiceTerms
+	24, // 36: ebb.v1.RelayGrant.delegation:type_name -> ebb.v1.Delegation
+	25, // 37: ebb.v1.Delegation.pools:type_name -> ebb.v1.PoolAllowance
+	26, // 38: ebb.v1.Delegation.zones:type_name -> ebb.v1.ZoneAllowance
+	17, // 39: ebb.v1.Control.Attach:input_type -> ebb.v1.FromRelay
+	15, // 40: ebb.v1.Control.SigningKey:input_type -> ebb.v1.SigningKeyRequest
+	18, // 41: ebb.v1.Control.Attach:output_type -> ebb.v1.FromController
+	16, // 42: ebb.v1.Control.SigningKey:output_type -> ebb.v1.SigningKeyResponse
+	41, // [41:43] is the sub-list for method output_type
+	39, // [39:41] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_control_proto_init() }
@@ -2368,14 +2908,14 @@ func file_ebb_v1_control_proto_init() {
 	file_ebb_v1_report_proto_init()
 	file_ebb_v1_status_proto_init()
 	file_ebb_v1_control_proto_msgTypes[0].OneofWrappers = []any{}
-	file_ebb_v1_control_proto_msgTypes[20].OneofWrappers = []any{}
+	file_ebb_v1_control_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_control_proto_rawDesc), len(file_ebb_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

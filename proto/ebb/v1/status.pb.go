@@ -1242,7 +1242,9 @@ type PolicyState struct {
 	// Lapsed slices of caps have gone to other gates only if granted before this.
 	Horizon *GrantVersion `protobuf:"bytes,21,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// The gates that a stop must hear from, in order.
-	Gates         []uint64 `protobuf:"fixed64,22,rep,packed,name=gates,proto3" json:"gates,omitempty"`
+	Gates []uint64 `protobuf:"fixed64,22,rep,packed,name=gates,proto3" json:"gates,omitempty"`
+	// The named services' states. The rest of this message is the default service's.
+	Services      []*SavedService `protobuf:"bytes,40,rep,name=services,proto3" json:"services,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1403,6 +1405,65 @@ func (x *PolicyState) GetGates() []uint64 {
 	return nil
 }
 
+func (x *PolicyState) GetServices() []*SavedService {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
+type SavedService struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	State         *PolicyState           `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedService) Reset() {
+	*x = SavedService{}
+	mi := &file_ebb_v1_status_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedService) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedService) ProtoMessage() {}
+
+func (x *SavedService) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_status_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedService.ProtoReflect.Descriptor instead.
+func (*SavedService) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SavedService) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SavedService) GetState() *PolicyState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
 // GrantVersion is a place in the order of all leaders' grants.
 type GrantVersion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1414,7 +1475,7 @@ type GrantVersion struct {
 
 func (x *GrantVersion) Reset() {
 	*x = GrantVersion{}
-	mi := &file_ebb_v1_status_proto_msgTypes[12]
+	mi := &file_ebb_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1487,7 @@ func (x *GrantVersion) String() string {
 func (*GrantVersion) ProtoMessage() {}
 
 func (x *GrantVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[12]
+	mi := &file_ebb_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1500,7 @@ func (x *GrantVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantVersion.ProtoReflect.Descriptor instead.
 func (*GrantVersion) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GrantVersion) GetEpoch() uint64 {
@@ -1467,7 +1528,7 @@ type SavedPool struct {
 
 func (x *SavedPool) Reset() {
 	*x = SavedPool{}
-	mi := &file_ebb_v1_status_proto_msgTypes[13]
+	mi := &file_ebb_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1540,7 @@ func (x *SavedPool) String() string {
 func (*SavedPool) ProtoMessage() {}
 
 func (x *SavedPool) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[13]
+	mi := &file_ebb_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1553,7 @@ func (x *SavedPool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedPool.ProtoReflect.Descriptor instead.
 func (*SavedPool) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SavedPool) GetName() string {
@@ -1527,7 +1588,7 @@ type SavedScope struct {
 
 func (x *SavedScope) Reset() {
 	*x = SavedScope{}
-	mi := &file_ebb_v1_status_proto_msgTypes[14]
+	mi := &file_ebb_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1600,7 @@ func (x *SavedScope) String() string {
 func (*SavedScope) ProtoMessage() {}
 
 func (x *SavedScope) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[14]
+	mi := &file_ebb_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1613,7 @@ func (x *SavedScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedScope.ProtoReflect.Descriptor instead.
 func (*SavedScope) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SavedScope) GetCuts() []*SavedCut {
@@ -1587,7 +1648,7 @@ type SavedCut struct {
 
 func (x *SavedCut) Reset() {
 	*x = SavedCut{}
-	mi := &file_ebb_v1_status_proto_msgTypes[15]
+	mi := &file_ebb_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1660,7 @@ func (x *SavedCut) String() string {
 func (*SavedCut) ProtoMessage() {}
 
 func (x *SavedCut) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[15]
+	mi := &file_ebb_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1673,7 @@ func (x *SavedCut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCut.ProtoReflect.Descriptor instead.
 func (*SavedCut) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SavedCut) GetPlan() string {
@@ -1687,7 +1748,7 @@ type SavedSignal struct {
 
 func (x *SavedSignal) Reset() {
 	*x = SavedSignal{}
-	mi := &file_ebb_v1_status_proto_msgTypes[16]
+	mi := &file_ebb_v1_status_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1760,7 @@ func (x *SavedSignal) String() string {
 func (*SavedSignal) ProtoMessage() {}
 
 func (x *SavedSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[16]
+	mi := &file_ebb_v1_status_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1773,7 @@ func (x *SavedSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSignal.ProtoReflect.Descriptor instead.
 func (*SavedSignal) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{16}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SavedSignal) GetEndpoint() string {
@@ -1772,7 +1833,7 @@ type SavedTail struct {
 
 func (x *SavedTail) Reset() {
 	*x = SavedTail{}
-	mi := &file_ebb_v1_status_proto_msgTypes[17]
+	mi := &file_ebb_v1_status_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1845,7 @@ func (x *SavedTail) String() string {
 func (*SavedTail) ProtoMessage() {}
 
 func (x *SavedTail) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[17]
+	mi := &file_ebb_v1_status_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1858,7 @@ func (x *SavedTail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedTail.ProtoReflect.Descriptor instead.
 func (*SavedTail) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{17}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SavedTail) GetEndpoint() string {
@@ -1864,7 +1925,7 @@ type SavedPlan struct {
 
 func (x *SavedPlan) Reset() {
 	*x = SavedPlan{}
-	mi := &file_ebb_v1_status_proto_msgTypes[18]
+	mi := &file_ebb_v1_status_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1937,7 @@ func (x *SavedPlan) String() string {
 func (*SavedPlan) ProtoMessage() {}
 
 func (x *SavedPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[18]
+	mi := &file_ebb_v1_status_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +1950,7 @@ func (x *SavedPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedPlan.ProtoReflect.Descriptor instead.
 func (*SavedPlan) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{18}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SavedPlan) GetName() string {
@@ -1976,7 +2037,7 @@ type SavedWithdrawal struct {
 
 func (x *SavedWithdrawal) Reset() {
 	*x = SavedWithdrawal{}
-	mi := &file_ebb_v1_status_proto_msgTypes[19]
+	mi := &file_ebb_v1_status_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2049,7 @@ func (x *SavedWithdrawal) String() string {
 func (*SavedWithdrawal) ProtoMessage() {}
 
 func (x *SavedWithdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[19]
+	mi := &file_ebb_v1_status_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2062,7 @@ func (x *SavedWithdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedWithdrawal.ProtoReflect.Descriptor instead.
 func (*SavedWithdrawal) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{19}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SavedWithdrawal) GetSegment() string {
@@ -2153,7 +2214,7 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\x01R\x05share\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\x90\x05\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xc2\x05\n" +
 	"\vPolicyState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12#\n" +
 	"\x05terms\x18\x02 \x01(\v2\r.ebb.v1.TermsR\x05terms\x12#\n" +
@@ -2175,7 +2236,11 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\bgovernor\x18\x12 \x01(\v2\x12.ebb.v1.SavedScopeR\bgovernor\x12\x14\n" +
 	"\x05epoch\x18\x14 \x01(\x04R\x05epoch\x12.\n" +
 	"\ahorizon\x18\x15 \x01(\v2\x14.ebb.v1.GrantVersionR\ahorizon\x12\x14\n" +
-	"\x05gates\x18\x16 \x03(\x06R\x05gatesJ\x04\b\f\x10\rJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"<\n" +
+	"\x05gates\x18\x16 \x03(\x06R\x05gates\x120\n" +
+	"\bservices\x18( \x03(\v2\x14.ebb.v1.SavedServiceR\bservicesJ\x04\b\f\x10\rJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"M\n" +
+	"\fSavedService\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
+	"\x05state\x18\x02 \x01(\v2\x13.ebb.v1.PolicyStateR\x05state\"<\n" +
 	"\fGrantVersion\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\"^\n" +
@@ -2250,7 +2315,7 @@ func file_ebb_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_ebb_v1_status_proto_goTypes = []any{
 	(HarmTest)(0),           // 0: ebb.v1.HarmTest
 	(*PolicyStatus)(nil),    // 1: ebb.v1.PolicyStatus
@@ -2265,49 +2330,52 @@ var file_ebb_v1_status_proto_goTypes = []any{
 	(*Explanation)(nil),     // 10: ebb.v1.Explanation
 	(*Constraint)(nil),      // 11: ebb.v1.Constraint
 	(*PolicyState)(nil),     // 12: ebb.v1.PolicyState
-	(*GrantVersion)(nil),    // 13: ebb.v1.GrantVersion
-	(*SavedPool)(nil),       // 14: ebb.v1.SavedPool
-	(*SavedScope)(nil),      // 15: ebb.v1.SavedScope
-	(*SavedCut)(nil),        // 16: ebb.v1.SavedCut
-	(*SavedSignal)(nil),     // 17: ebb.v1.SavedSignal
-	(*SavedTail)(nil),       // 18: ebb.v1.SavedTail
-	(*SavedPlan)(nil),       // 19: ebb.v1.SavedPlan
-	(*SavedWithdrawal)(nil), // 20: ebb.v1.SavedWithdrawal
-	nil,                     // 21: ebb.v1.PolicyStatus.ReasonsEntry
-	(*CutStatus)(nil),       // 22: ebb.v1.CutStatus
-	(PlanMode)(0),           // 23: ebb.v1.PlanMode
-	(*ValueTerms)(nil),      // 24: ebb.v1.ValueTerms
-	(*Terms)(nil),           // 25: ebb.v1.Terms
+	(*SavedService)(nil),    // 13: ebb.v1.SavedService
+	(*GrantVersion)(nil),    // 14: ebb.v1.GrantVersion
+	(*SavedPool)(nil),       // 15: ebb.v1.SavedPool
+	(*SavedScope)(nil),      // 16: ebb.v1.SavedScope
+	(*SavedCut)(nil),        // 17: ebb.v1.SavedCut
+	(*SavedSignal)(nil),     // 18: ebb.v1.SavedSignal
+	(*SavedTail)(nil),       // 19: ebb.v1.SavedTail
+	(*SavedPlan)(nil),       // 20: ebb.v1.SavedPlan
+	(*SavedWithdrawal)(nil), // 21: ebb.v1.SavedWithdrawal
+	nil,                     // 22: ebb.v1.PolicyStatus.ReasonsEntry
+	(*CutStatus)(nil),       // 23: ebb.v1.CutStatus
+	(PlanMode)(0),           // 24: ebb.v1.PlanMode
+	(*ValueTerms)(nil),      // 25: ebb.v1.ValueTerms
+	(*Terms)(nil),           // 26: ebb.v1.Terms
 }
 var file_ebb_v1_status_proto_depIdxs = []int32{
 	2,  // 0: ebb.v1.PolicyStatus.endpoints:type_name -> ebb.v1.EndpointStatus
 	3,  // 1: ebb.v1.PolicyStatus.resources:type_name -> ebb.v1.ResourceStatus
 	5,  // 2: ebb.v1.PolicyStatus.caps:type_name -> ebb.v1.CapStatus
 	6,  // 3: ebb.v1.PolicyStatus.plans:type_name -> ebb.v1.PlanStatus
-	21, // 4: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
-	22, // 5: ebb.v1.PolicyStatus.cuts:type_name -> ebb.v1.CutStatus
+	22, // 4: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
+	23, // 5: ebb.v1.PolicyStatus.cuts:type_name -> ebb.v1.CutStatus
 	4,  // 6: ebb.v1.PolicyStatus.stores:type_name -> ebb.v1.StoreStatus
-	23, // 7: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
+	24, // 7: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
 	8,  // 8: ebb.v1.PlanStatus.stages:type_name -> ebb.v1.StageStatus
 	9,  // 9: ebb.v1.PlanStatus.segments:type_name -> ebb.v1.SegmentStatus
 	7,  // 10: ebb.v1.PlanStatus.troubles:type_name -> ebb.v1.TroubleStatus
-	24, // 11: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
+	25, // 11: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
 	11, // 12: ebb.v1.Explanation.constraints:type_name -> ebb.v1.Constraint
-	25, // 13: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
-	14, // 14: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
-	18, // 15: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
-	19, // 16: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
-	20, // 17: ebb.v1.PolicyState.withdrawals:type_name -> ebb.v1.SavedWithdrawal
-	15, // 18: ebb.v1.PolicyState.governor:type_name -> ebb.v1.SavedScope
-	13, // 19: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
-	0,  // 20: ebb.v1.SavedPool.cut_by:type_name -> ebb.v1.HarmTest
-	16, // 21: ebb.v1.SavedScope.cuts:type_name -> ebb.v1.SavedCut
-	17, // 22: ebb.v1.SavedScope.signals:type_name -> ebb.v1.SavedSignal
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	26, // 13: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
+	15, // 14: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
+	19, // 15: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
+	20, // 16: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
+	21, // 17: ebb.v1.PolicyState.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	16, // 18: ebb.v1.PolicyState.governor:type_name -> ebb.v1.SavedScope
+	14, // 19: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
+	13, // 20: ebb.v1.PolicyState.services:type_name -> ebb.v1.SavedService
+	12, // 21: ebb.v1.SavedService.state:type_name -> ebb.v1.PolicyState
+	0,  // 22: ebb.v1.SavedPool.cut_by:type_name -> ebb.v1.HarmTest
+	17, // 23: ebb.v1.SavedScope.cuts:type_name -> ebb.v1.SavedCut
+	18, // 24: ebb.v1.SavedScope.signals:type_name -> ebb.v1.SavedSignal
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_status_proto_init() }
@@ -2317,14 +2385,14 @@ func file_ebb_v1_status_proto_init() {
 	}
 	file_ebb_v1_terms_proto_init()
 	file_ebb_v1_status_proto_msgTypes[5].OneofWrappers = []any{}
-	file_ebb_v1_status_proto_msgTypes[18].OneofWrappers = []any{}
+	file_ebb_v1_status_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_status_proto_rawDesc), len(file_ebb_v1_status_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
