@@ -1041,7 +1041,10 @@ type ToClient struct {
 	// In the first frame only: the dispatcher knows of awaits, stores, local stages and all_shards. That of 0.3 does not.
 	StartsPlans bool `protobuf:"varint,21,opt,name=starts_plans,json=startsPlans,proto3" json:"starts_plans,omitempty"`
 	// In the first frame only: the dispatcher's zone, if it states one.
-	Zone          string `protobuf:"bytes,30,opt,name=zone,proto3" json:"zone,omitempty"`
+	Zone string `protobuf:"bytes,30,opt,name=zone,proto3" json:"zone,omitempty"`
+	// With replies: the addresses of the gates that made them, and how long their steps waited in all before they were sent there.
+	Hosts         []string `protobuf:"bytes,40,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	QueuedNs      int64    `protobuf:"varint,41,opt,name=queued_ns,json=queuedNs,proto3" json:"queued_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1172,6 +1175,20 @@ func (x *ToClient) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *ToClient) GetHosts() []string {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *ToClient) GetQueuedNs() int64 {
+	if x != nil {
+		return x.QueuedNs
+	}
+	return 0
 }
 
 // ToGate holds any of its fields.
@@ -1821,7 +1838,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x05Carry\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\rR\x04step\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x05R\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\x05R\x02to\"\xfc\x02\n" +
+	"\x02to\x18\x03 \x01(\x05R\x02to\"\xaf\x03\n" +
 	"\bToClient\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\tR\x06closed\x12\x0e\n" +
@@ -1837,7 +1854,9 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x05terms\x18\f \x01(\v2\x11.ebb.v1.CellTermsR\x05terms\x12\x14\n" +
 	"\x05start\x18\x14 \x01(\bR\x05start\x12!\n" +
 	"\fstarts_plans\x18\x15 \x01(\bR\vstartsPlans\x12\x12\n" +
-	"\x04zone\x18\x1e \x01(\tR\x04zoneJ\x04\b\v\x10\f\"\x88\x01\n" +
+	"\x04zone\x18\x1e \x01(\tR\x04zone\x12\x14\n" +
+	"\x05hosts\x18( \x03(\tR\x05hosts\x12\x1b\n" +
+	"\tqueued_ns\x18) \x01(\x03R\bqueuedNsJ\x04\b\v\x10\f\"\x88\x01\n" +
 	"\x06ToGate\x12\x1d\n" +
 	"\x03job\x18\x01 \x01(\v2\v.ebb.v1.JobR\x03job\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\x04R\x06cancel\x12\x14\n" +
