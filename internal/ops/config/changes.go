@@ -67,6 +67,10 @@ func settings(text []byte) map[string]setting {
 		set(true, modes[p.Mode], "plans", p.Name, "mode")
 		set(true, percent(p.Users), "plans", p.Name, "users")
 		set(p.Worth > 0, number(p.Worth), "plans", p.Name, "worth")
+		set(p.RankBy != "", p.RankBy, "plans", p.Name, "rank_by")
+		for _, g := range p.Guardrails {
+			set(true, number(g.ToleratedLoss), "plans", p.Name, "guardrails", g.Outcome, "tolerated_loss")
+		}
 		var stages []string
 		for _, s := range p.Stages {
 			stage := fmt.Sprintf("%s %v", s.Name, s.Cost)
@@ -95,6 +99,11 @@ func settings(text []byte) map[string]setting {
 	set(c.Measure.MissingIsZero, "zero", "measure", "missing_outcome")
 	set(c.Measure.MissingAtRandom, "unknown", "measure", "missing_outcome")
 	set(true, number(c.Measure.MaxTokensPerSecond)+"/s", "measure", "max_tokens")
+	for _, o := range c.Measure.Outcomes {
+		set(o.MissingIsZero, "zero", "measure", "outcomes", o.Name, "missing")
+		set(!o.MissingIsZero, "unknown", "measure", "outcomes", o.Name, "missing")
+		set(o.LowerIsBetter, "lower", "measure", "outcomes", o.Name, "better")
+	}
 	set(c.CrossZoneCostPerGB > 0, number(c.CrossZoneCostPerGB), "network", "cross_zone_cost_per_gb")
 	return all
 }

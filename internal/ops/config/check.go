@@ -42,7 +42,7 @@ func (c *checker) config(f *file) *Config {
 }
 
 func (c *checker) measure(at path, f measureFile) Measure {
-	m := Measure{MaxTokensPerSecond: defaultMaxTokensPerSecond}
+	m := Measure{MaxTokensPerSecond: defaultMaxTokensPerSecond, Outcomes: c.outcomes(at.to("outcomes"), f.Outcomes)}
 	if at := at.to("user_holdout"); c.given(at, f.UserHoldout) {
 		m.UserHoldout = c.percent(at, f.UserHoldout, 1)
 	}
@@ -118,6 +118,7 @@ func (c *checker) plan(at path, name string, whole *file) Plan {
 			c.fail(at, "want a number above 0, such as 0.002, not %q", f.Worth.value)
 		}
 	}
+	p.RankBy, p.Guardrails = c.planOutcomes(at, f, whole.Measure.Outcomes)
 	switch {
 	case (len(f.Uses.costs) == 0) == (len(f.Stages) == 0):
 		c.fail(at, "a plan needs either uses or stages")

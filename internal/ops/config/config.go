@@ -72,6 +72,9 @@ type Plan struct {
 	Stages []Stage
 	// Worth is what one unit of the plan's outcome is worth, in the operator's currency. Zero is not stated.
 	Worth float64
+	// RankBy names the outcome that the plan's value is measured in. Empty is the outcome with no name.
+	RankBy     string
+	Guardrails []Guardrail
 }
 
 // Stage is the part of a plan that runs on one pool. Its cost and draws are per unit of size.
@@ -111,6 +114,7 @@ type Measure struct {
 	MissingAtRandom bool
 	// MaxTokensPerSecond bounds the ledger's load, by sampling.
 	MaxTokensPerSecond float64
+	Outcomes           []Outcome
 }
 
 const defaultMaxTokensPerSecond = 200_000

@@ -53,6 +53,9 @@ type planFile struct {
 	Uses    usesFile        `yaml:"uses"`
 	Draws   map[string]text `yaml:"draws"`
 	Stages  []stageFile     `yaml:"stages"`
+
+	RankBy     text                     `yaml:"rank_by"`
+	Guardrails map[string]guardrailFile `yaml:"guardrails"`
 }
 
 // usesFile is a map whose order counts.
@@ -94,6 +97,8 @@ type measureFile struct {
 	UserHoldout    text `yaml:"user_holdout"`
 	MissingOutcome text `yaml:"missing_outcome"`
 	MaxTokens      text `yaml:"max_tokens"`
+
+	Outcomes map[string]outcomeFile `yaml:"outcomes"`
 }
 
 // text is a scalar exactly as written, so that version 1.10 is not version 1.1.

@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// EntryStatus is final, except for FOREIGN: sending the entry again cannot turn a refusal into an acknowledgement.
+// EntryStatus is final, except for FOREIGN and UPGRADING: sending the entry again cannot turn a refusal into an acknowledgement.
 type EntryStatus int32
 
 const (
@@ -34,7 +34,10 @@ const (
 	EntryStatus_ENTRY_STATUS_PAST_HORIZON EntryStatus = 5
 	EntryStatus_ENTRY_STATUS_BAD_OUTCOME  EntryStatus = 6
 	// The token was signed with a key that this ledger does not have. Its own cluster may take it, so send it again.
-	EntryStatus_ENTRY_STATUS_FOREIGN EntryStatus = 7
+	EntryStatus_ENTRY_STATUS_FOREIGN  EntryStatus = 7
+	EntryStatus_ENTRY_STATUS_BAD_NAME EntryStatus = 8
+	// The outcome has a name, and not every member is known to be able to store that. Send it again.
+	EntryStatus_ENTRY_STATUS_UPGRADING EntryStatus = 9
 )
 
 // Enum value maps for EntryStatus.
@@ -48,6 +51,8 @@ var (
 		5: "ENTRY_STATUS_PAST_HORIZON",
 		6: "ENTRY_STATUS_BAD_OUTCOME",
 		7: "ENTRY_STATUS_FOREIGN",
+		8: "ENTRY_STATUS_BAD_NAME",
+		9: "ENTRY_STATUS_UPGRADING",
 	}
 	EntryStatus_value = map[string]int32{
 		"ENTRY_STATUS_UNSPECIFIED":  0,
@@ -58,6 +63,8 @@ var (
 		"ENTRY_STATUS_PAST_HORIZON": 5,
 		"ENTRY_STATUS_BAD_OUTCOME":  6,
 		"ENTRY_STATUS_FOREIGN":      7,
+		"ENTRY_STATUS_BAD_NAME":     8,
+		"ENTRY_STATUS_UPGRADING":    9,
 	}
 )
 
@@ -138,6 +145,56 @@ func (x Bias) Number() protoreflect.EnumNumber {
 // Deprecated: Use Bias.Descriptor instead.
 func (Bias) EnumDescriptor() ([]byte, []int) {
 	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{1}
+}
+
+type MissingOutcome int32
+
+const (
+	// It is left out, though the operator has not said that outcomes go missing at random.
+	MissingOutcome_MISSING_OUTCOME_UNSPECIFIED MissingOutcome = 0
+	MissingOutcome_MISSING_OUTCOME_UNKNOWN     MissingOutcome = 1
+	MissingOutcome_MISSING_OUTCOME_ZERO        MissingOutcome = 2
+)
+
+// Enum value maps for MissingOutcome.
+var (
+	MissingOutcome_name = map[int32]string{
+		0: "MISSING_OUTCOME_UNSPECIFIED",
+		1: "MISSING_OUTCOME_UNKNOWN",
+		2: "MISSING_OUTCOME_ZERO",
+	}
+	MissingOutcome_value = map[string]int32{
+		"MISSING_OUTCOME_UNSPECIFIED": 0,
+		"MISSING_OUTCOME_UNKNOWN":     1,
+		"MISSING_OUTCOME_ZERO":        2,
+	}
+)
+
+func (x MissingOutcome) Enum() *MissingOutcome {
+	p := new(MissingOutcome)
+	*p = x
+	return p
+}
+
+func (x MissingOutcome) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MissingOutcome) Descriptor() protoreflect.EnumDescriptor {
+	return file_ebb_v1_ledger_proto_enumTypes[2].Descriptor()
+}
+
+func (MissingOutcome) Type() protoreflect.EnumType {
+	return &file_ebb_v1_ledger_proto_enumTypes[2]
+}
+
+func (x MissingOutcome) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MissingOutcome.Descriptor instead.
+func (MissingOutcome) EnumDescriptor() ([]byte, []int) {
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{2}
 }
 
 type SigningKeys struct {
@@ -231,9 +288,11 @@ func (x *LedgerRedirect) GetLeader() string {
 
 // LedgerEntry is an outcome, or without one, notice that an assignment was made.
 type LedgerEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
-	Outcome       *float64               `protobuf:"fixed64,2,opt,name=outcome,proto3,oneof" json:"outcome,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Token string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	// NaN beside named, so that version 0.3 refuses the entry instead of taking it for something else.
+	Outcome       *float64      `protobuf:"fixed64,2,opt,name=outcome,proto3,oneof" json:"outcome,omitempty"`
+	Named         *NamedOutcome `protobuf:"bytes,3,opt,name=named,proto3" json:"named,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,6 +341,65 @@ func (x *LedgerEntry) GetOutcome() float64 {
 	return 0
 }
 
+func (x *LedgerEntry) GetNamed() *NamedOutcome {
+	if x != nil {
+		return x.Named
+	}
+	return nil
+}
+
+type NamedOutcome struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Value         float64                `protobuf:"fixed64,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamedOutcome) Reset() {
+	*x = NamedOutcome{}
+	mi := &file_ebb_v1_ledger_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamedOutcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamedOutcome) ProtoMessage() {}
+
+func (x *NamedOutcome) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_ledger_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamedOutcome.ProtoReflect.Descriptor instead.
+func (*NamedOutcome) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *NamedOutcome) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NamedOutcome) GetValue() float64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
 type AppendRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*LedgerEntry         `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
@@ -296,7 +414,7 @@ type AppendRequest struct {
 
 func (x *AppendRequest) Reset() {
 	*x = AppendRequest{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[3]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +426,7 @@ func (x *AppendRequest) String() string {
 func (*AppendRequest) ProtoMessage() {}
 
 func (x *AppendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[3]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +439,7 @@ func (x *AppendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRequest.ProtoReflect.Descriptor instead.
 func (*AppendRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AppendRequest) GetEntries() []*LedgerEntry {
@@ -355,7 +473,7 @@ type AppendResponse struct {
 
 func (x *AppendResponse) Reset() {
 	*x = AppendResponse{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[4]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +485,7 @@ func (x *AppendResponse) String() string {
 func (*AppendResponse) ProtoMessage() {}
 
 func (x *AppendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[4]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +498,7 @@ func (x *AppendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResponse.ProtoReflect.Descriptor instead.
 func (*AppendResponse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AppendResponse) GetStatuses() []EntryStatus {
@@ -394,13 +512,15 @@ type EstimateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Count an assignment with no outcome as an outcome of zero, instead of leaving it out.
 	MissingIsZero bool `protobuf:"varint,1,opt,name=missing_is_zero,json=missingIsZero,proto3" json:"missing_is_zero,omitempty"`
+	// From the leading controller: the named outcomes that decide something. The ledger follows them from then on.
+	Uses          *OutcomeUses `protobuf:"bytes,10,opt,name=uses,proto3" json:"uses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EstimateRequest) Reset() {
 	*x = EstimateRequest{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[5]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +532,7 @@ func (x *EstimateRequest) String() string {
 func (*EstimateRequest) ProtoMessage() {}
 
 func (x *EstimateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[5]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +545,7 @@ func (x *EstimateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EstimateRequest.ProtoReflect.Descriptor instead.
 func (*EstimateRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EstimateRequest) GetMissingIsZero() bool {
@@ -435,19 +555,242 @@ func (x *EstimateRequest) GetMissingIsZero() bool {
 	return false
 }
 
+func (x *EstimateRequest) GetUses() *OutcomeUses {
+	if x != nil {
+		return x.Uses
+	}
+	return nil
+}
+
+type OutcomeUses struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Uses          []*OutcomeUse          `protobuf:"bytes,1,rep,name=uses,proto3" json:"uses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutcomeUses) Reset() {
+	*x = OutcomeUses{}
+	mi := &file_ebb_v1_ledger_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutcomeUses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutcomeUses) ProtoMessage() {}
+
+func (x *OutcomeUses) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_ledger_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutcomeUses.ProtoReflect.Descriptor instead.
+func (*OutcomeUses) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *OutcomeUses) GetUses() []*OutcomeUse {
+	if x != nil {
+		return x.Uses
+	}
+	return nil
+}
+
+// OutcomeUse says that a named outcome ranks a plan's requests, or is one of its guardrails.
+type OutcomeUse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Plan          string                 `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	Outcome       string                 `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	MissingIsZero bool                   `protobuf:"varint,3,opt,name=missing_is_zero,json=missingIsZero,proto3" json:"missing_is_zero,omitempty"`
+	LowerIsBetter bool                   `protobuf:"varint,4,opt,name=lower_is_better,json=lowerIsBetter,proto3" json:"lower_is_better,omitempty"`
+	// Set for a guardrail: how much worse the outcome may get for each enhanced reply.
+	ToleratedLoss *float64 `protobuf:"fixed64,5,opt,name=tolerated_loss,json=toleratedLoss,proto3,oneof" json:"tolerated_loss,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutcomeUse) Reset() {
+	*x = OutcomeUse{}
+	mi := &file_ebb_v1_ledger_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutcomeUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutcomeUse) ProtoMessage() {}
+
+func (x *OutcomeUse) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_ledger_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutcomeUse.ProtoReflect.Descriptor instead.
+func (*OutcomeUse) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *OutcomeUse) GetPlan() string {
+	if x != nil {
+		return x.Plan
+	}
+	return ""
+}
+
+func (x *OutcomeUse) GetOutcome() string {
+	if x != nil {
+		return x.Outcome
+	}
+	return ""
+}
+
+func (x *OutcomeUse) GetMissingIsZero() bool {
+	if x != nil {
+		return x.MissingIsZero
+	}
+	return false
+}
+
+func (x *OutcomeUse) GetLowerIsBetter() bool {
+	if x != nil {
+		return x.LowerIsBetter
+	}
+	return false
+}
+
+func (x *OutcomeUse) GetToleratedLoss() float64 {
+	if x != nil && x.ToleratedLoss != nil {
+		return *x.ToleratedLoss
+	}
+	return 0
+}
+
+// GuardrailVerdict holds under continuous looking. Until the evidence is clear, neither broken nor kept is set.
+type GuardrailVerdict struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Segment       string                 `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
+	Plan          string                 `protobuf:"bytes,2,opt,name=plan,proto3" json:"plan,omitempty"`
+	Version       string                 `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
+	Outcome       string                 `protobuf:"bytes,4,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	ToleratedLoss float64                `protobuf:"fixed64,5,opt,name=tolerated_loss,json=toleratedLoss,proto3" json:"tolerated_loss,omitempty"`
+	Broken        bool                   `protobuf:"varint,6,opt,name=broken,proto3" json:"broken,omitempty"`
+	Kept          bool                   `protobuf:"varint,7,opt,name=kept,proto3" json:"kept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GuardrailVerdict) Reset() {
+	*x = GuardrailVerdict{}
+	mi := &file_ebb_v1_ledger_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GuardrailVerdict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GuardrailVerdict) ProtoMessage() {}
+
+func (x *GuardrailVerdict) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_ledger_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GuardrailVerdict.ProtoReflect.Descriptor instead.
+func (*GuardrailVerdict) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *GuardrailVerdict) GetSegment() string {
+	if x != nil {
+		return x.Segment
+	}
+	return ""
+}
+
+func (x *GuardrailVerdict) GetPlan() string {
+	if x != nil {
+		return x.Plan
+	}
+	return ""
+}
+
+func (x *GuardrailVerdict) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *GuardrailVerdict) GetOutcome() string {
+	if x != nil {
+		return x.Outcome
+	}
+	return ""
+}
+
+func (x *GuardrailVerdict) GetToleratedLoss() float64 {
+	if x != nil {
+		return x.ToleratedLoss
+	}
+	return 0
+}
+
+func (x *GuardrailVerdict) GetBroken() bool {
+	if x != nil {
+		return x.Broken
+	}
+	return false
+}
+
+func (x *GuardrailVerdict) GetKept() bool {
+	if x != nil {
+		return x.Kept
+	}
+	return false
+}
+
 type Estimates struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sorted by segment, plan and version. One that is absent is at the prior, a = c = 0.5 and b = 0.
 	Estimates []*Estimate `protobuf:"bytes,1,rep,name=estimates,proto3" json:"estimates,omitempty"`
 	// A new token from before this Unix second would be refused, because of a prune. The release 48a21cb gives none.
-	PrunedBefore  int64 `protobuf:"varint,2,opt,name=pruned_before,json=prunedBefore,proto3" json:"pruned_before,omitempty"`
+	PrunedBefore  int64               `protobuf:"varint,2,opt,name=pruned_before,json=prunedBefore,proto3" json:"pruned_before,omitempty"`
+	Guardrails    []*GuardrailVerdict `protobuf:"bytes,10,rep,name=guardrails,proto3" json:"guardrails,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Estimates) Reset() {
 	*x = Estimates{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[6]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +802,7 @@ func (x *Estimates) String() string {
 func (*Estimates) ProtoMessage() {}
 
 func (x *Estimates) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[6]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +815,7 @@ func (x *Estimates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Estimates.ProtoReflect.Descriptor instead.
 func (*Estimates) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Estimates) GetEstimates() []*Estimate {
@@ -487,6 +830,13 @@ func (x *Estimates) GetPrunedBefore() int64 {
 		return x.PrunedBefore
 	}
 	return 0
+}
+
+func (x *Estimates) GetGuardrails() []*GuardrailVerdict {
+	if x != nil {
+		return x.Guardrails
+	}
+	return nil
 }
 
 // Estimate says that a delivered reply is worth a x hint + c x peer hint + b (see ValueTerms).
@@ -529,7 +879,7 @@ type Estimate struct {
 
 func (x *Estimate) Reset() {
 	*x = Estimate{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[7]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +891,7 @@ func (x *Estimate) String() string {
 func (*Estimate) ProtoMessage() {}
 
 func (x *Estimate) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[7]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +904,7 @@ func (x *Estimate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Estimate.ProtoReflect.Descriptor instead.
 func (*Estimate) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Estimate) GetSegment() string {
@@ -719,14 +1069,18 @@ type ScanRequest struct {
 	Since int64 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
 	Until int64 `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
 	// Skip the blocks before this one. With LedgerInfo.next_block of an earlier scan, that leaves all that has come since.
-	FromBlock     uint64 `protobuf:"varint,10,opt,name=from_block,json=fromBlock,proto3" json:"from_block,omitempty"`
+	FromBlock uint64 `protobuf:"varint,10,opt,name=from_block,json=fromBlock,proto3" json:"from_block,omitempty"`
+	// With merged: the name of the outcome that the rows give.
+	Outcome string `protobuf:"bytes,11,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	// Also send the tallies of hours whose records have been pruned.
+	KeptTallies   bool `protobuf:"varint,12,opt,name=kept_tallies,json=keptTallies,proto3" json:"kept_tallies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[8]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +1092,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[8]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +1105,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ScanRequest) GetMerged() bool {
@@ -782,6 +1136,232 @@ func (x *ScanRequest) GetFromBlock() uint64 {
 	return 0
 }
 
+func (x *ScanRequest) GetOutcome() string {
+	if x != nil {
+		return x.Outcome
+	}
+	return ""
+}
+
+func (x *ScanRequest) GetKeptTallies() bool {
+	if x != nil {
+		return x.KeptTallies
+	}
+	return false
+}
+
+type ValueReportRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The period, in Unix seconds. Zero is no bound.
+	Since int64 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
+	Until int64 `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	// What a missing outcome is, by the outcome's name. The name "" also stands for those that are not listed.
+	Missing map[string]MissingOutcome `protobuf:"bytes,3,rep,name=missing,proto3" json:"missing,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=ebb.v1.MissingOutcome"`
+	// Read every record, instead of the tallies that were made from them.
+	Scan          bool `protobuf:"varint,4,opt,name=scan,proto3" json:"scan,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ValueReportRequest) Reset() {
+	*x = ValueReportRequest{}
+	mi := &file_ebb_v1_ledger_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ValueReportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ValueReportRequest) ProtoMessage() {}
+
+func (x *ValueReportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_ledger_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ValueReportRequest.ProtoReflect.Descriptor instead.
+func (*ValueReportRequest) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ValueReportRequest) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *ValueReportRequest) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *ValueReportRequest) GetMissing() map[string]MissingOutcome {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
+func (x *ValueReportRequest) GetScan() bool {
+	if x != nil {
+		return x.Scan
+	}
+	return false
+}
+
+type ValueReportPart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Progress, while records are being read.
+	RowsRead uint64 `protobuf:"varint,1,opt,name=rows_read,json=rowsRead,proto3" json:"rows_read,omitempty"`
+	// The next piece of a ledgerclient.Report, as JSON.
+	Report        []byte `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ValueReportPart) Reset() {
+	*x = ValueReportPart{}
+	mi := &file_ebb_v1_ledger_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ValueReportPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ValueReportPart) ProtoMessage() {}
+
+func (x *ValueReportPart) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_ledger_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ValueReportPart.ProtoReflect.Descriptor instead.
+func (*ValueReportPart) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ValueReportPart) GetRowsRead() uint64 {
+	if x != nil {
+		return x.RowsRead
+	}
+	return 0
+}
+
+func (x *ValueReportPart) GetReport() []byte {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+// TallyPiece is a piece of one hour's tally. The pieces come in order.
+type TallyPiece struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unix seconds over 3,600.
+	Hour  int64  `protobuf:"varint,1,opt,name=hour,proto3" json:"hour,omitempty"`
+	Index uint32 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Data  []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// These describe the whole tally.
+	Size          uint64 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	Checksum      uint64 `protobuf:"fixed64,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Assignments   uint64 `protobuf:"varint,6,opt,name=assignments,proto3" json:"assignments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TallyPiece) Reset() {
+	*x = TallyPiece{}
+	mi := &file_ebb_v1_ledger_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TallyPiece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TallyPiece) ProtoMessage() {}
+
+func (x *TallyPiece) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_ledger_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TallyPiece.ProtoReflect.Descriptor instead.
+func (*TallyPiece) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *TallyPiece) GetHour() int64 {
+	if x != nil {
+		return x.Hour
+	}
+	return 0
+}
+
+func (x *TallyPiece) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *TallyPiece) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *TallyPiece) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *TallyPiece) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+func (x *TallyPiece) GetAssignments() uint64 {
+	if x != nil {
+		return x.Assignments
+	}
+	return 0
+}
+
 // A scan is a head, any number of blocks, the saved estimators in pieces, and an end. A backup file holds the same parts.
 type ScanPart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -791,6 +1371,7 @@ type ScanPart struct {
 	//	*ScanPart_Block
 	//	*ScanPart_End
 	//	*ScanPart_Estimators
+	//	*ScanPart_Tally
 	Part          isScanPart_Part `protobuf_oneof:"part"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -798,7 +1379,7 @@ type ScanPart struct {
 
 func (x *ScanPart) Reset() {
 	*x = ScanPart{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[9]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +1391,7 @@ func (x *ScanPart) String() string {
 func (*ScanPart) ProtoMessage() {}
 
 func (x *ScanPart) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[9]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +1404,7 @@ func (x *ScanPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanPart.ProtoReflect.Descriptor instead.
 func (*ScanPart) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ScanPart) GetPart() isScanPart_Part {
@@ -869,6 +1450,15 @@ func (x *ScanPart) GetEstimators() *EstimatorsPiece {
 	return nil
 }
 
+func (x *ScanPart) GetTally() *TallyPiece {
+	if x != nil {
+		if x, ok := x.Part.(*ScanPart_Tally); ok {
+			return x.Tally
+		}
+	}
+	return nil
+}
+
 type isScanPart_Part interface {
 	isScanPart_Part()
 }
@@ -890,6 +1480,10 @@ type ScanPart_Estimators struct {
 	Estimators *EstimatorsPiece `protobuf:"bytes,4,opt,name=estimators,proto3,oneof"`
 }
 
+type ScanPart_Tally struct {
+	Tally *TallyPiece `protobuf:"bytes,5,opt,name=tally,proto3,oneof"`
+}
+
 func (*ScanPart_Head) isScanPart_Part() {}
 
 func (*ScanPart_Block) isScanPart_Part() {}
@@ -897,6 +1491,8 @@ func (*ScanPart_Block) isScanPart_Part() {}
 func (*ScanPart_End) isScanPart_Part() {}
 
 func (*ScanPart_Estimators) isScanPart_Part() {}
+
+func (*ScanPart_Tally) isScanPart_Part() {}
 
 type EstimatorsPiece struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -908,7 +1504,7 @@ type EstimatorsPiece struct {
 
 func (x *EstimatorsPiece) Reset() {
 	*x = EstimatorsPiece{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[10]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +1516,7 @@ func (x *EstimatorsPiece) String() string {
 func (*EstimatorsPiece) ProtoMessage() {}
 
 func (x *EstimatorsPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[10]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1529,7 @@ func (x *EstimatorsPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EstimatorsPiece.ProtoReflect.Descriptor instead.
 func (*EstimatorsPiece) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EstimatorsPiece) GetOffset() uint64 {
@@ -960,14 +1556,15 @@ type ScanEnd struct {
 	PrunedBeforeCrc *uint32 `protobuf:"fixed32,4,opt,name=pruned_before_crc,json=prunedBeforeCrc,proto3,oneof" json:"pruned_before_crc,omitempty"`
 	// When the backup's newest assignment was issued, or the backup made if that is earlier. It orders
 	// backups of different ledgers. Older files have none, and a restore works it out.
-	Newest        int64 `protobuf:"varint,5,opt,name=newest,proto3" json:"newest,omitempty"`
+	Newest        int64  `protobuf:"varint,5,opt,name=newest,proto3" json:"newest,omitempty"`
+	TallyPieces   uint64 `protobuf:"varint,6,opt,name=tally_pieces,json=tallyPieces,proto3" json:"tally_pieces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanEnd) Reset() {
 	*x = ScanEnd{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[11]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1576,7 @@ func (x *ScanEnd) String() string {
 func (*ScanEnd) ProtoMessage() {}
 
 func (x *ScanEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[11]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1589,7 @@ func (x *ScanEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanEnd.ProtoReflect.Descriptor instead.
 func (*ScanEnd) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ScanEnd) GetRows() uint64 {
@@ -1030,6 +1627,13 @@ func (x *ScanEnd) GetNewest() int64 {
 	return 0
 }
 
+func (x *ScanEnd) GetTallyPieces() uint64 {
+	if x != nil {
+		return x.TallyPieces
+	}
+	return 0
+}
+
 type RestoreResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Added          uint64                 `protobuf:"varint,1,opt,name=added,proto3" json:"added,omitempty"`
@@ -1043,7 +1647,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[12]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1659,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[12]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1672,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RestoreResponse) GetAdded() uint64 {
@@ -1107,14 +1711,17 @@ type PruneRequest struct {
 	// The caller's clock when the prune began, in Unix seconds. The release 48a21cb and earlier give none.
 	Began int64 `protobuf:"varint,3,opt,name=began,proto3" json:"began,omitempty"`
 	// The time was given as a period before began. The ledger counts that period back through its records, and may prune less.
-	ByPeriod      bool `protobuf:"varint,4,opt,name=by_period,json=byPeriod,proto3" json:"by_period,omitempty"`
+	ByPeriod bool `protobuf:"varint,4,opt,name=by_period,json=byPeriod,proto3" json:"by_period,omitempty"`
+	// In place of before, which is then zero so that version 0.3 deletes nothing: prune
+	// the whole hours before this time, and keep their tallies.
+	RecordsBefore int64 `protobuf:"varint,5,opt,name=records_before,json=recordsBefore,proto3" json:"records_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PruneRequest) Reset() {
 	*x = PruneRequest{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[13]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1733,7 @@ func (x *PruneRequest) String() string {
 func (*PruneRequest) ProtoMessage() {}
 
 func (x *PruneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[13]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1746,7 @@ func (x *PruneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PruneRequest.ProtoReflect.Descriptor instead.
 func (*PruneRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PruneRequest) GetBefore() int64 {
@@ -1170,6 +1777,13 @@ func (x *PruneRequest) GetByPeriod() bool {
 	return false
 }
 
+func (x *PruneRequest) GetRecordsBefore() int64 {
+	if x != nil {
+		return x.RecordsBefore
+	}
+	return 0
+}
+
 type PruneResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Rows   uint64                 `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
@@ -1182,7 +1796,7 @@ type PruneResponse struct {
 
 func (x *PruneResponse) Reset() {
 	*x = PruneResponse{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[14]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1808,7 @@ func (x *PruneResponse) String() string {
 func (*PruneResponse) ProtoMessage() {}
 
 func (x *PruneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[14]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1821,7 @@ func (x *PruneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PruneResponse.ProtoReflect.Descriptor instead.
 func (*PruneResponse) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PruneResponse) GetRows() uint64 {
@@ -1239,7 +1853,7 @@ type DescribeLedgerRequest struct {
 
 func (x *DescribeLedgerRequest) Reset() {
 	*x = DescribeLedgerRequest{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[15]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1865,7 @@ func (x *DescribeLedgerRequest) String() string {
 func (*DescribeLedgerRequest) ProtoMessage() {}
 
 func (x *DescribeLedgerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[15]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1878,7 @@ func (x *DescribeLedgerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeLedgerRequest.ProtoReflect.Descriptor instead.
 func (*DescribeLedgerRequest) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 type LedgerInfo struct {
@@ -1308,7 +1922,7 @@ type LedgerInfo struct {
 
 func (x *LedgerInfo) Reset() {
 	*x = LedgerInfo{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[16]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1934,7 @@ func (x *LedgerInfo) String() string {
 func (*LedgerInfo) ProtoMessage() {}
 
 func (x *LedgerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[16]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1947,7 @@ func (x *LedgerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerInfo.ProtoReflect.Descriptor instead.
 func (*LedgerInfo) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LedgerInfo) GetRows() uint64 {
@@ -1485,7 +2099,7 @@ type LedgerNodes struct {
 
 func (x *LedgerNodes) Reset() {
 	*x = LedgerNodes{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[17]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +2111,7 @@ func (x *LedgerNodes) String() string {
 func (*LedgerNodes) ProtoMessage() {}
 
 func (x *LedgerNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[17]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +2124,7 @@ func (x *LedgerNodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerNodes.ProtoReflect.Descriptor instead.
 func (*LedgerNodes) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LedgerNodes) GetNodes() []*LedgerNode {
@@ -1532,7 +2146,7 @@ type LedgerNode struct {
 
 func (x *LedgerNode) Reset() {
 	*x = LedgerNode{}
-	mi := &file_ebb_v1_ledger_proto_msgTypes[18]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +2158,7 @@ func (x *LedgerNode) String() string {
 func (*LedgerNode) ProtoMessage() {}
 
 func (x *LedgerNode) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_ledger_proto_msgTypes[18]
+	mi := &file_ebb_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +2171,7 @@ func (x *LedgerNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerNode.ProtoReflect.Descriptor instead.
 func (*LedgerNode) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ebb_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LedgerNode) GetAddr() string {
@@ -1589,23 +2203,51 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\vSigningKeys\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"(\n" +
 	"\x0eLedgerRedirect\x12\x16\n" +
-	"\x06leader\x18\x01 \x01(\tR\x06leader\"N\n" +
+	"\x06leader\x18\x01 \x01(\tR\x06leader\"z\n" +
 	"\vLedgerEntry\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1d\n" +
-	"\aoutcome\x18\x02 \x01(\x01H\x00R\aoutcome\x88\x01\x01B\n" +
+	"\aoutcome\x18\x02 \x01(\x01H\x00R\aoutcome\x88\x01\x01\x12*\n" +
+	"\x05named\x18\x03 \x01(\v2\x14.ebb.v1.NamedOutcomeR\x05namedB\n" +
 	"\n" +
-	"\b_outcome\"m\n" +
+	"\b_outcome\"8\n" +
+	"\fNamedOutcome\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value\"m\n" +
 	"\rAppendRequest\x12-\n" +
 	"\aentries\x18\x01 \x03(\v2\x13.ebb.v1.LedgerEntryR\aentries\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1b\n" +
 	"\tawait_key\x18\x03 \x01(\bR\bawaitKey\"A\n" +
 	"\x0eAppendResponse\x12/\n" +
-	"\bstatuses\x18\x01 \x03(\x0e2\x13.ebb.v1.EntryStatusR\bstatuses\"9\n" +
+	"\bstatuses\x18\x01 \x03(\x0e2\x13.ebb.v1.EntryStatusR\bstatuses\"b\n" +
 	"\x0fEstimateRequest\x12&\n" +
-	"\x0fmissing_is_zero\x18\x01 \x01(\bR\rmissingIsZero\"`\n" +
+	"\x0fmissing_is_zero\x18\x01 \x01(\bR\rmissingIsZero\x12'\n" +
+	"\x04uses\x18\n" +
+	" \x01(\v2\x13.ebb.v1.OutcomeUsesR\x04uses\"5\n" +
+	"\vOutcomeUses\x12&\n" +
+	"\x04uses\x18\x01 \x03(\v2\x12.ebb.v1.OutcomeUseR\x04uses\"\xc9\x01\n" +
+	"\n" +
+	"OutcomeUse\x12\x12\n" +
+	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x18\n" +
+	"\aoutcome\x18\x02 \x01(\tR\aoutcome\x12&\n" +
+	"\x0fmissing_is_zero\x18\x03 \x01(\bR\rmissingIsZero\x12&\n" +
+	"\x0flower_is_better\x18\x04 \x01(\bR\rlowerIsBetter\x12*\n" +
+	"\x0etolerated_loss\x18\x05 \x01(\x01H\x00R\rtoleratedLoss\x88\x01\x01B\x11\n" +
+	"\x0f_tolerated_loss\"\xc7\x01\n" +
+	"\x10GuardrailVerdict\x12\x18\n" +
+	"\asegment\x18\x01 \x01(\tR\asegment\x12\x12\n" +
+	"\x04plan\x18\x02 \x01(\tR\x04plan\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\tR\aversion\x12\x18\n" +
+	"\aoutcome\x18\x04 \x01(\tR\aoutcome\x12%\n" +
+	"\x0etolerated_loss\x18\x05 \x01(\x01R\rtoleratedLoss\x12\x16\n" +
+	"\x06broken\x18\x06 \x01(\bR\x06broken\x12\x12\n" +
+	"\x04kept\x18\a \x01(\bR\x04kept\"\x9a\x01\n" +
 	"\tEstimates\x12.\n" +
 	"\testimates\x18\x01 \x03(\v2\x10.ebb.v1.EstimateR\testimates\x12#\n" +
-	"\rpruned_before\x18\x02 \x01(\x03R\fprunedBefore\"\xe0\x04\n" +
+	"\rpruned_before\x18\x02 \x01(\x03R\fprunedBefore\x128\n" +
+	"\n" +
+	"guardrails\x18\n" +
+	" \x03(\v2\x18.ebb.v1.GuardrailVerdictR\n" +
+	"guardrails\"\xe0\x04\n" +
 	"\bEstimate\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\tR\asegment\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\tR\x04plan\x12\x18\n" +
@@ -1630,42 +2272,66 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\fhelps_anyway\x18\x15 \x01(\bR\vhelpsAnyway\x12!\n" +
 	"\fharms_anyway\x18\x16 \x01(\bR\vharmsAnyway\x12#\n" +
 	"\rharm_unproven\x18\x17 \x01(\bR\fharmUnproven\x12\x1c\n" +
-	"\tpremature\x18\x18 \x01(\bR\tprematureJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"p\n" +
+	"\tpremature\x18\x18 \x01(\bR\tprematureJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xad\x01\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06merged\x18\x01 \x01(\bR\x06merged\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x14\n" +
 	"\x05until\x18\x03 \x01(\x03R\x05until\x12\x1d\n" +
 	"\n" +
 	"from_block\x18\n" +
-	" \x01(\x04R\tfromBlock\"\xb4\x01\n" +
+	" \x01(\x04R\tfromBlock\x12\x18\n" +
+	"\aoutcome\x18\v \x01(\tR\aoutcome\x12!\n" +
+	"\fkept_tallies\x18\f \x01(\bR\vkeptTallies\"\xeb\x01\n" +
+	"\x12ValueReportRequest\x12\x14\n" +
+	"\x05since\x18\x01 \x01(\x03R\x05since\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\x12A\n" +
+	"\amissing\x18\x03 \x03(\v2'.ebb.v1.ValueReportRequest.MissingEntryR\amissing\x12\x12\n" +
+	"\x04scan\x18\x04 \x01(\bR\x04scan\x1aR\n" +
+	"\fMissingEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x16.ebb.v1.MissingOutcomeR\x05value:\x028\x01\"F\n" +
+	"\x0fValueReportPart\x12\x1b\n" +
+	"\trows_read\x18\x01 \x01(\x04R\browsRead\x12\x16\n" +
+	"\x06report\x18\x02 \x01(\fR\x06report\"\x9c\x01\n" +
+	"\n" +
+	"TallyPiece\x12\x12\n" +
+	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
+	"\x04size\x18\x04 \x01(\x04R\x04size\x12\x1a\n" +
+	"\bchecksum\x18\x05 \x01(\x06R\bchecksum\x12 \n" +
+	"\vassignments\x18\x06 \x01(\x04R\vassignments\"\xe0\x01\n" +
 	"\bScanPart\x12(\n" +
 	"\x04head\x18\x01 \x01(\v2\x12.ebb.v1.LedgerInfoH\x00R\x04head\x12\x16\n" +
 	"\x05block\x18\x02 \x01(\fH\x00R\x05block\x12#\n" +
 	"\x03end\x18\x03 \x01(\v2\x0f.ebb.v1.ScanEndH\x00R\x03end\x129\n" +
 	"\n" +
 	"estimators\x18\x04 \x01(\v2\x17.ebb.v1.EstimatorsPieceH\x00R\n" +
-	"estimatorsB\x06\n" +
+	"estimators\x12*\n" +
+	"\x05tally\x18\x05 \x01(\v2\x12.ebb.v1.TallyPieceH\x00R\x05tallyB\x06\n" +
 	"\x04part\"=\n" +
 	"\x0fEstimatorsPiece\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xce\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xf1\x01\n" +
 	"\aScanEnd\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12#\n" +
 	"\rpruned_before\x18\x02 \x01(\x03R\fprunedBefore\x12+\n" +
 	"\x11estimators_sha256\x18\x03 \x01(\fR\x10estimatorsSha256\x12/\n" +
 	"\x11pruned_before_crc\x18\x04 \x01(\aH\x00R\x0fprunedBeforeCrc\x88\x01\x01\x12\x16\n" +
-	"\x06newest\x18\x05 \x01(\x03R\x06newestB\x14\n" +
+	"\x06newest\x18\x05 \x01(\x03R\x06newest\x12!\n" +
+	"\ftally_pieces\x18\x06 \x01(\x04R\vtallyPiecesB\x14\n" +
 	"\x12_pruned_before_crc\"\x97\x01\n" +
 	"\x0fRestoreResponse\x12\x14\n" +
 	"\x05added\x18\x01 \x01(\x04R\x05added\x12'\n" +
 	"\x0falready_present\x18\x02 \x01(\x04R\x0ealreadyPresent\x12\x16\n" +
 	"\x06pruned\x18\x03 \x01(\x04R\x06pruned\x12-\n" +
-	"\x12estimates_restored\x18\x04 \x01(\bR\x11estimatesRestored\"q\n" +
+	"\x12estimates_restored\x18\x04 \x01(\bR\x11estimatesRestored\"\x98\x01\n" +
 	"\fPruneRequest\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x03R\x06before\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x14\n" +
 	"\x05began\x18\x03 \x01(\x03R\x05began\x12\x1b\n" +
-	"\tby_period\x18\x04 \x01(\bR\bbyPeriod\"S\n" +
+	"\tby_period\x18\x04 \x01(\bR\bbyPeriod\x12%\n" +
+	"\x0erecords_before\x18\x05 \x01(\x03R\rrecordsBefore\"S\n" +
 	"\rPruneResponse\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x16\n" +
@@ -1705,7 +2371,7 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"LedgerNode\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12&\n" +
 	"\x04info\x18\x02 \x01(\v2\x12.ebb.v1.LedgerInfoR\x04info\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error*\xee\x01\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error*\xa5\x02\n" +
 	"\vEntryStatus\x12\x1c\n" +
 	"\x18ENTRY_STATUS_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15ENTRY_STATUS_RECORDED\x10\x01\x12\x1a\n" +
@@ -1714,15 +2380,22 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\x13ENTRY_STATUS_FORGED\x10\x04\x12\x1d\n" +
 	"\x19ENTRY_STATUS_PAST_HORIZON\x10\x05\x12\x1c\n" +
 	"\x18ENTRY_STATUS_BAD_OUTCOME\x10\x06\x12\x18\n" +
-	"\x14ENTRY_STATUS_FOREIGN\x10\a*<\n" +
+	"\x14ENTRY_STATUS_FOREIGN\x10\a\x12\x19\n" +
+	"\x15ENTRY_STATUS_BAD_NAME\x10\b\x12\x1a\n" +
+	"\x16ENTRY_STATUS_UPGRADING\x10\t*<\n" +
 	"\x04Bias\x12\r\n" +
 	"\tBIAS_NONE\x10\x00\x12\x0f\n" +
 	"\vBIAS_UNEVEN\x10\x01\x12\x14\n" +
-	"\x10BIAS_EVENTS_ONLY\x10\x022\x87\x03\n" +
+	"\x10BIAS_EVENTS_ONLY\x10\x02*h\n" +
+	"\x0eMissingOutcome\x12\x1f\n" +
+	"\x1bMISSING_OUTCOME_UNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17MISSING_OUTCOME_UNKNOWN\x10\x01\x12\x18\n" +
+	"\x14MISSING_OUTCOME_ZERO\x10\x022\xc8\x03\n" +
 	"\x06Ledger\x127\n" +
 	"\x06Append\x12\x15.ebb.v1.AppendRequest\x1a\x16.ebb.v1.AppendResponse\x126\n" +
 	"\bEstimate\x12\x17.ebb.v1.EstimateRequest\x1a\x11.ebb.v1.Estimates\x12/\n" +
-	"\x04Scan\x12\x13.ebb.v1.ScanRequest\x1a\x10.ebb.v1.ScanPart0\x01\x124\n" +
+	"\x04Scan\x12\x13.ebb.v1.ScanRequest\x1a\x10.ebb.v1.ScanPart0\x01\x12?\n" +
+	"\x06Report\x12\x1a.ebb.v1.ValueReportRequest\x1a\x17.ebb.v1.ValueReportPart0\x01\x124\n" +
 	"\aRestore\x12\x10.ebb.v1.ScanPart\x1a\x17.ebb.v1.RestoreResponse\x124\n" +
 	"\x05Prune\x12\x14.ebb.v1.PruneRequest\x1a\x15.ebb.v1.PruneResponse\x12=\n" +
 	"\bDescribe\x12\x1d.ebb.v1.DescribeLedgerRequest\x1a\x12.ebb.v1.LedgerInfo\x120\n" +
@@ -1740,60 +2413,78 @@ func file_ebb_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_ebb_v1_ledger_proto_rawDescData
 }
 
-var file_ebb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ebb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_ebb_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_ebb_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_ebb_v1_ledger_proto_goTypes = []any{
 	(EntryStatus)(0),              // 0: ebb.v1.EntryStatus
 	(Bias)(0),                     // 1: ebb.v1.Bias
-	(*SigningKeys)(nil),           // 2: ebb.v1.SigningKeys
-	(*LedgerRedirect)(nil),        // 3: ebb.v1.LedgerRedirect
-	(*LedgerEntry)(nil),           // 4: ebb.v1.LedgerEntry
-	(*AppendRequest)(nil),         // 5: ebb.v1.AppendRequest
-	(*AppendResponse)(nil),        // 6: ebb.v1.AppendResponse
-	(*EstimateRequest)(nil),       // 7: ebb.v1.EstimateRequest
-	(*Estimates)(nil),             // 8: ebb.v1.Estimates
-	(*Estimate)(nil),              // 9: ebb.v1.Estimate
-	(*ScanRequest)(nil),           // 10: ebb.v1.ScanRequest
-	(*ScanPart)(nil),              // 11: ebb.v1.ScanPart
-	(*EstimatorsPiece)(nil),       // 12: ebb.v1.EstimatorsPiece
-	(*ScanEnd)(nil),               // 13: ebb.v1.ScanEnd
-	(*RestoreResponse)(nil),       // 14: ebb.v1.RestoreResponse
-	(*PruneRequest)(nil),          // 15: ebb.v1.PruneRequest
-	(*PruneResponse)(nil),         // 16: ebb.v1.PruneResponse
-	(*DescribeLedgerRequest)(nil), // 17: ebb.v1.DescribeLedgerRequest
-	(*LedgerInfo)(nil),            // 18: ebb.v1.LedgerInfo
-	(*LedgerNodes)(nil),           // 19: ebb.v1.LedgerNodes
-	(*LedgerNode)(nil),            // 20: ebb.v1.LedgerNode
+	(MissingOutcome)(0),           // 2: ebb.v1.MissingOutcome
+	(*SigningKeys)(nil),           // 3: ebb.v1.SigningKeys
+	(*LedgerRedirect)(nil),        // 4: ebb.v1.LedgerRedirect
+	(*LedgerEntry)(nil),           // 5: ebb.v1.LedgerEntry
+	(*NamedOutcome)(nil),          // 6: ebb.v1.NamedOutcome
+	(*AppendRequest)(nil),         // 7: ebb.v1.AppendRequest
+	(*AppendResponse)(nil),        // 8: ebb.v1.AppendResponse
+	(*EstimateRequest)(nil),       // 9: ebb.v1.EstimateRequest
+	(*OutcomeUses)(nil),           // 10: ebb.v1.OutcomeUses
+	(*OutcomeUse)(nil),            // 11: ebb.v1.OutcomeUse
+	(*GuardrailVerdict)(nil),      // 12: ebb.v1.GuardrailVerdict
+	(*Estimates)(nil),             // 13: ebb.v1.Estimates
+	(*Estimate)(nil),              // 14: ebb.v1.Estimate
+	(*ScanRequest)(nil),           // 15: ebb.v1.ScanRequest
+	(*ValueReportRequest)(nil),    // 16: ebb.v1.ValueReportRequest
+	(*ValueReportPart)(nil),       // 17: ebb.v1.ValueReportPart
+	(*TallyPiece)(nil),            // 18: ebb.v1.TallyPiece
+	(*ScanPart)(nil),              // 19: ebb.v1.ScanPart
+	(*EstimatorsPiece)(nil),       // 20: ebb.v1.EstimatorsPiece
+	(*ScanEnd)(nil),               // 21: ebb.v1.ScanEnd
+	(*RestoreResponse)(nil),       // 22: ebb.v1.RestoreResponse
+	(*PruneRequest)(nil),          // 23: ebb.v1.PruneRequest
+	(*PruneResponse)(nil),         // 24: ebb.v1.PruneResponse
+	(*DescribeLedgerRequest)(nil), // 25: ebb.v1.DescribeLedgerRequest
+	(*LedgerInfo)(nil),            // 26: ebb.v1.LedgerInfo
+	(*LedgerNodes)(nil),           // 27: ebb.v1.LedgerNodes
+	(*LedgerNode)(nil),            // 28: ebb.v1.LedgerNode
+	nil,                           // 29: ebb.v1.ValueReportRequest.MissingEntry
 }
 var file_ebb_v1_ledger_proto_depIdxs = []int32{
-	4,  // 0: ebb.v1.AppendRequest.entries:type_name -> ebb.v1.LedgerEntry
-	0,  // 1: ebb.v1.AppendResponse.statuses:type_name -> ebb.v1.EntryStatus
-	9,  // 2: ebb.v1.Estimates.estimates:type_name -> ebb.v1.Estimate
-	1,  // 3: ebb.v1.Estimate.bias:type_name -> ebb.v1.Bias
-	18, // 4: ebb.v1.ScanPart.head:type_name -> ebb.v1.LedgerInfo
-	13, // 5: ebb.v1.ScanPart.end:type_name -> ebb.v1.ScanEnd
-	12, // 6: ebb.v1.ScanPart.estimators:type_name -> ebb.v1.EstimatorsPiece
-	20, // 7: ebb.v1.LedgerNodes.nodes:type_name -> ebb.v1.LedgerNode
-	18, // 8: ebb.v1.LedgerNode.info:type_name -> ebb.v1.LedgerInfo
-	5,  // 9: ebb.v1.Ledger.Append:input_type -> ebb.v1.AppendRequest
-	7,  // 10: ebb.v1.Ledger.Estimate:input_type -> ebb.v1.EstimateRequest
-	10, // 11: ebb.v1.Ledger.Scan:input_type -> ebb.v1.ScanRequest
-	11, // 12: ebb.v1.Ledger.Restore:input_type -> ebb.v1.ScanPart
-	15, // 13: ebb.v1.Ledger.Prune:input_type -> ebb.v1.PruneRequest
-	17, // 14: ebb.v1.Ledger.Describe:input_type -> ebb.v1.DescribeLedgerRequest
-	2,  // 15: ebb.v1.Ledger.Keys:input_type -> ebb.v1.SigningKeys
-	6,  // 16: ebb.v1.Ledger.Append:output_type -> ebb.v1.AppendResponse
-	8,  // 17: ebb.v1.Ledger.Estimate:output_type -> ebb.v1.Estimates
-	11, // 18: ebb.v1.Ledger.Scan:output_type -> ebb.v1.ScanPart
-	14, // 19: ebb.v1.Ledger.Restore:output_type -> ebb.v1.RestoreResponse
-	16, // 20: ebb.v1.Ledger.Prune:output_type -> ebb.v1.PruneResponse
-	18, // 21: ebb.v1.Ledger.Describe:output_type -> ebb.v1.LedgerInfo
-	2,  // 22: ebb.v1.Ledger.Keys:output_type -> ebb.v1.SigningKeys
-	16, // [16:23] is the sub-list for method output_type
-	9,  // [9:16] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	6,  // 0: ebb.v1.LedgerEntry.named:type_name -> ebb.v1.NamedOutcome
+	5,  // 1: ebb.v1.AppendRequest.entries:type_name -> ebb.v1.LedgerEntry
+	0,  // 2: ebb.v1.AppendResponse.statuses:type_name -> ebb.v1.EntryStatus
+	10, // 3: ebb.v1.EstimateRequest.uses:type_name -> ebb.v1.OutcomeUses
+	11, // 4: ebb.v1.OutcomeUses.uses:type_name -> ebb.v1.OutcomeUse
+	14, // 5: ebb.v1.Estimates.estimates:type_name -> ebb.v1.Estimate
+	12, // 6: ebb.v1.Estimates.guardrails:type_name -> ebb.v1.GuardrailVerdict
+	1,  // 7: ebb.v1.Estimate.bias:type_name -> ebb.v1.Bias
+	29, // 8: ebb.v1.ValueReportRequest.missing:type_name -> ebb.v1.ValueReportRequest.MissingEntry
+	26, // 9: ebb.v1.ScanPart.head:type_name -> ebb.v1.LedgerInfo
+	21, // 10: ebb.v1.ScanPart.end:type_name -> ebb.v1.ScanEnd
+	20, // 11: ebb.v1.ScanPart.estimators:type_name -> ebb.v1.EstimatorsPiece
+	18, // 12: ebb.v1.ScanPart.tally:type_name -> ebb.v1.TallyPiece
+	28, // 13: ebb.v1.LedgerNodes.nodes:type_name -> ebb.v1.LedgerNode
+	26, // 14: ebb.v1.LedgerNode.info:type_name -> ebb.v1.LedgerInfo
+	2,  // 15: ebb.v1.ValueReportRequest.MissingEntry.value:type_name -> ebb.v1.MissingOutcome
+	7,  // 16: ebb.v1.Ledger.Append:input_type -> ebb.v1.AppendRequest
+	9,  // 17: ebb.v1.Ledger.Estimate:input_type -> ebb.v1.EstimateRequest
+	15, // 18: ebb.v1.Ledger.Scan:input_type -> ebb.v1.ScanRequest
+	16, // 19: ebb.v1.Ledger.Report:input_type -> ebb.v1.ValueReportRequest
+	19, // 20: ebb.v1.Ledger.Restore:input_type -> ebb.v1.ScanPart
+	23, // 21: ebb.v1.Ledger.Prune:input_type -> ebb.v1.PruneRequest
+	25, // 22: ebb.v1.Ledger.Describe:input_type -> ebb.v1.DescribeLedgerRequest
+	3,  // 23: ebb.v1.Ledger.Keys:input_type -> ebb.v1.SigningKeys
+	8,  // 24: ebb.v1.Ledger.Append:output_type -> ebb.v1.AppendResponse
+	13, // 25: ebb.v1.Ledger.Estimate:output_type -> ebb.v1.Estimates
+	19, // 26: ebb.v1.Ledger.Scan:output_type -> ebb.v1.ScanPart
+	17, // 27: ebb.v1.Ledger.Report:output_type -> ebb.v1.ValueReportPart
+	22, // 28: ebb.v1.Ledger.Restore:output_type -> ebb.v1.RestoreResponse
+	24, // 29: ebb.v1.Ledger.Prune:output_type -> ebb.v1.PruneResponse
+	26, // 30: ebb.v1.Ledger.Describe:output_type -> ebb.v1.LedgerInfo
+	3,  // 31: ebb.v1.Ledger.Keys:output_type -> ebb.v1.SigningKeys
+	24, // [24:32] is the sub-list for method output_type
+	16, // [16:24] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_ledger_proto_init() }
@@ -1802,21 +2493,23 @@ func file_ebb_v1_ledger_proto_init() {
 		return
 	}
 	file_ebb_v1_ledger_proto_msgTypes[2].OneofWrappers = []any{}
-	file_ebb_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{
+	file_ebb_v1_ledger_proto_msgTypes[8].OneofWrappers = []any{}
+	file_ebb_v1_ledger_proto_msgTypes[16].OneofWrappers = []any{
 		(*ScanPart_Head)(nil),
 		(*ScanPart_Block)(nil),
 		(*ScanPart_End)(nil),
 		(*ScanPart_Estimators)(nil),
+		(*ScanPart_Tally)(nil),
 	}
-	file_ebb_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
-	file_ebb_v1_ledger_proto_msgTypes[16].OneofWrappers = []any{}
+	file_ebb_v1_ledger_proto_msgTypes[18].OneofWrappers = []any{}
+	file_ebb_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_ledger_proto_rawDesc), len(file_ebb_v1_ledger_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   19,
+			NumEnums:      3,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

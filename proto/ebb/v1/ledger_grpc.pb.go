@@ -22,6 +22,7 @@ const (
 	Ledger_Append_FullMethodName   = "/ebb.v1.Ledger/Append"
 	Ledger_Estimate_FullMethodName = "/ebb.v1.Ledger/Estimate"
 	Ledger_Scan_FullMethodName     = "/ebb.v1.Ledger/Scan"
+	Ledger_Report_FullMethodName   = "/ebb.v1.Ledger/Report"
 	Ledger_Restore_FullMethodName  = "/ebb.v1.Ledger/Restore"
 	Ledger_Prune_FullMethodName    = "/ebb.v1.Ledger/Prune"
 	Ledger_Describe_FullMethodName = "/ebb.v1.Ledger/Describe"
@@ -32,7 +33,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Ledger keeps assignments and their outcomes. Every call but Scan and Describe goes to the
+// Ledger keeps assignments and their outcomes. Every call but Scan, Report and Describe goes to the
 // leader. Another node answers UNAVAILABLE, with a LedgerRedirect detail if it knows the leader.
 type LedgerClient interface {
 	// Append returns once a majority of nodes has synced the batch. It is safe to repeat.
@@ -41,6 +42,8 @@ type LedgerClient interface {
 	Estimate(ctx context.Context, in *EstimateRequest, opts ...grpc.CallOption) (*Estimates, error)
 	// Scan streams one node's own copy, after that node has caught up with all that was acknowledged.
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ScanPart], error)
+	// Report sums up a period from one node's own copy, as Scan would show it.
+	Report(ctx context.Context, in *ValueReportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ValueReportPart], error)
 	// Restore adds one part of a backup. It is safe to repeat.
 	Restore(ctx context.Context, in *ScanPart, opts ...grpc.CallOption) (*RestoreResponse, error)
 	// Prune does a bounded step of deleting. Call it again with the cursor until that is empty.
@@ -98,6 +101,25 @@ func (c *ledgerClient) Scan(ctx context.Context, in *ScanRequest, opts ...grpc.C
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Ledger_ScanClient = grpc.ServerStreamingClient[ScanPart]
 
+func (c *ledgerClient) Report(ctx context.Context, in *ValueReportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ValueReportPart], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Ledger_ServiceDesc.Streams[1], Ledger_Report_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ValueReportRequest, ValueReportPart]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Ledger_ReportClient = grpc.ServerStreamingClient[ValueReportPart]
+
 func (c *ledgerClient) Restore(ctx context.Context, in *ScanPart, opts ...grpc.CallOption) (*RestoreResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RestoreResponse)
@@ -142,7 +164,7 @@ func (c *ledgerClient) Keys(ctx context.Context, in *SigningKeys, opts ...grpc.C
 // All implementations must embed UnimplementedLedgerServer
 // for forward compatibility.
 //
-// Ledger keeps assignments and their outcomes. Every call but Scan and Describe goes to the
+// Ledger keeps assignments and their outcomes. Every call but Scan, Report and Describe goes to the
 // leader. Another node answers UNAVAILABLE, with a LedgerRedirect detail if it knows the leader.
 type LedgerServer interface {
 	// Append returns once a majority of nodes has synced the batch. It is safe to repeat.
@@ -151,6 +173,8 @@ type LedgerServer interface {
 	Estimate(context.Context, *EstimateRequest) (*Estimates, error)
 	// Scan streams one node's own copy, after that node has caught up with all that was acknowledged.
 	Scan(*ScanRequest, grpc.ServerStreamingServer[ScanPart]) error
+	// Report sums up a period from one node's own copy, as Scan would show it.
+	Report(*ValueReportRequest, grpc.ServerStreamingServer[ValueReportPart]) error
 	// Restore adds one part of a backup. It is safe to repeat.
 	Restore(context.Context, *ScanPart) (*RestoreResponse, error)
 	// Prune does a bounded step of deleting. Call it again with the cursor until that is empty.
@@ -177,6 +201,9 @@ func (UnimplementedLedgerServer) Estimate(context.Context, *EstimateRequest) (*E
 }
 func (UnimplementedLedgerServer) Scan(*ScanRequest, grpc.ServerStreamingServer[ScanPart]) error {
 	return status.Error(codes.Unimplemented, "method Scan not implemented")
+}
+func (UnimplementedLedgerServer) Report(*ValueReportRequest, grpc.ServerStreamingServer[ValueReportPart]) error {
+	return status.Error(codes.Unimplemented, "method Report not implemented")
 }
 func (UnimplementedLedgerServer) Restore(context.Context, *ScanPart) (*RestoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Restore not implemented")
@@ -257,6 +284,17 @@ func _Ledger_Scan_Handler(srv interface{}, stream grpc.ServerStream) error {
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Ledger_ScanServer = grpc.ServerStreamingServer[ScanPart]
+
+func _Ledger_Report_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ValueReportRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(LedgerServer).Report(m, &grpc.GenericServerStream[ValueReportRequest, ValueReportPart]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Ledger_ReportServer = grpc.ServerStreamingServer[ValueReportPart]
 
 func _Ledger_Restore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ScanPart)
@@ -366,6 +404,11 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Scan",
 			Handler:       _Ledger_Scan_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "Report",
+			Handler:       _Ledger_Report_Handler,
 			ServerStreams: true,
 		},
 	},
