@@ -37,13 +37,13 @@ func TestParse(t *testing.T) {
 		Pools:     []Pool{{Name: "features", Sharded: true}, {Name: "ranker", Opportunistic: true, CostPerHour: 0.9}, {Name: "serving"}},
 		Endpoints: []Endpoint{{Name: "home", MaxAddedWait: 15 * ms}, {Name: "検索", CutoffShare: 1.5, AllowSlowerP99: true}},
 		Plans: []Plan{
-			{"both", "", pb.PlanMode_PLAN_MODE_OFF, 1, []Stage{{"up", "serving", "", 6 * ms, draws, false}, {"serving", "serving", "ranker", 13200 * time.Microsecond, nil, false}}, 0},
-			{"deep", "", pb.PlanMode_PLAN_MODE_SHADOW, 1, []Stage{{"serving", "serving", "", 6 * ms, draws, false}, {"features", "features", "", 5 * ms, nil, false}}, 0},
-			{"heavy", "1.10", pb.PlanMode_PLAN_MODE_LIVE, 0.05, []Stage{{"ranker", "ranker", "", 13 * ms, nil, false}}, 0.002},
+			{"both", "", pb.PlanMode_PLAN_MODE_OFF, 1, []Stage{{"up", "serving", "", 6 * ms, draws, false}, {"serving", "serving", "ranker", 13200 * time.Microsecond, nil, false}}, 0, "", nil},
+			{"deep", "", pb.PlanMode_PLAN_MODE_SHADOW, 1, []Stage{{"serving", "serving", "", 6 * ms, draws, false}, {"features", "features", "", 5 * ms, nil, false}}, 0, "", nil},
+			{"heavy", "1.10", pb.PlanMode_PLAN_MODE_LIVE, 0.05, []Stage{{"ranker", "ranker", "", 13 * ms, nil, false}}, 0.002, "", nil},
 		},
 		Caps:     []Cap{{"candidates", 20e6}},
 		Segments: []Segment{{"18", 1}, {"minors", 0}},
-		Measure:  Measure{0.02, true, false, defaultMaxTokensPerSecond},
+		Measure:  Measure{0.02, true, false, defaultMaxTokensPerSecond, nil},
 
 		CrossZoneCostPerGB: 0.02,
 	}
