@@ -784,6 +784,7 @@ type Estimates struct {
 	// A new token from before this Unix second would be refused, because of a prune. The release 48a21cb gives none.
 	PrunedBefore  int64               `protobuf:"varint,2,opt,name=pruned_before,json=prunedBefore,proto3" json:"pruned_before,omitempty"`
 	Guardrails    []*GuardrailVerdict `protobuf:"bytes,10,rep,name=guardrails,proto3" json:"guardrails,omitempty"`
+	Models        []*FeatureModel     `protobuf:"bytes,11,rep,name=models,proto3" json:"models,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -835,6 +836,13 @@ func (x *Estimates) GetPrunedBefore() int64 {
 func (x *Estimates) GetGuardrails() []*GuardrailVerdict {
 	if x != nil {
 		return x.Guardrails
+	}
+	return nil
+}
+
+func (x *Estimates) GetModels() []*FeatureModel {
+	if x != nil {
+		return x.Models
 	}
 	return nil
 }
@@ -2199,7 +2207,7 @@ var File_ebb_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x13ebb/v1/ledger.proto\x12\x06ebb.v1\"!\n" +
+	"\x13ebb/v1/ledger.proto\x12\x06ebb.v1\x1a\x15ebb/v1/features.proto\"!\n" +
 	"\vSigningKeys\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"(\n" +
 	"\x0eLedgerRedirect\x12\x16\n" +
@@ -2240,14 +2248,15 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\aoutcome\x18\x04 \x01(\tR\aoutcome\x12%\n" +
 	"\x0etolerated_loss\x18\x05 \x01(\x01R\rtoleratedLoss\x12\x16\n" +
 	"\x06broken\x18\x06 \x01(\bR\x06broken\x12\x12\n" +
-	"\x04kept\x18\a \x01(\bR\x04kept\"\x9a\x01\n" +
+	"\x04kept\x18\a \x01(\bR\x04kept\"\xc8\x01\n" +
 	"\tEstimates\x12.\n" +
 	"\testimates\x18\x01 \x03(\v2\x10.ebb.v1.EstimateR\testimates\x12#\n" +
 	"\rpruned_before\x18\x02 \x01(\x03R\fprunedBefore\x128\n" +
 	"\n" +
 	"guardrails\x18\n" +
 	" \x03(\v2\x18.ebb.v1.GuardrailVerdictR\n" +
-	"guardrails\"\xe0\x04\n" +
+	"guardrails\x12,\n" +
+	"\x06models\x18\v \x03(\v2\x14.ebb.v1.FeatureModelR\x06models\"\xe0\x04\n" +
 	"\bEstimate\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\tR\asegment\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\tR\x04plan\x12\x18\n" +
@@ -2446,6 +2455,7 @@ var file_ebb_v1_ledger_proto_goTypes = []any{
 	(*LedgerNodes)(nil),           // 27: ebb.v1.LedgerNodes
 	(*LedgerNode)(nil),            // 28: ebb.v1.LedgerNode
 	nil,                           // 29: ebb.v1.ValueReportRequest.MissingEntry
+	(*FeatureModel)(nil),          // 30: ebb.v1.FeatureModel
 }
 var file_ebb_v1_ledger_proto_depIdxs = []int32{
 	6,  // 0: ebb.v1.LedgerEntry.named:type_name -> ebb.v1.NamedOutcome
@@ -2455,36 +2465,37 @@ var file_ebb_v1_ledger_proto_depIdxs = []int32{
 	11, // 4: ebb.v1.OutcomeUses.uses:type_name -> ebb.v1.OutcomeUse
 	14, // 5: ebb.v1.Estimates.estimates:type_name -> ebb.v1.Estimate
 	12, // 6: ebb.v1.Estimates.guardrails:type_name -> ebb.v1.GuardrailVerdict
-	1,  // 7: ebb.v1.Estimate.bias:type_name -> ebb.v1.Bias
-	29, // 8: ebb.v1.ValueReportRequest.missing:type_name -> ebb.v1.ValueReportRequest.MissingEntry
-	26, // 9: ebb.v1.ScanPart.head:type_name -> ebb.v1.LedgerInfo
-	21, // 10: ebb.v1.ScanPart.end:type_name -> ebb.v1.ScanEnd
-	20, // 11: ebb.v1.ScanPart.estimators:type_name -> ebb.v1.EstimatorsPiece
-	18, // 12: ebb.v1.ScanPart.tally:type_name -> ebb.v1.TallyPiece
-	28, // 13: ebb.v1.LedgerNodes.nodes:type_name -> ebb.v1.LedgerNode
-	26, // 14: ebb.v1.LedgerNode.info:type_name -> ebb.v1.LedgerInfo
-	2,  // 15: ebb.v1.ValueReportRequest.MissingEntry.value:type_name -> ebb.v1.MissingOutcome
-	7,  // 16: ebb.v1.Ledger.Append:input_type -> ebb.v1.AppendRequest
-	9,  // 17: ebb.v1.Ledger.Estimate:input_type -> ebb.v1.EstimateRequest
-	15, // 18: ebb.v1.Ledger.Scan:input_type -> ebb.v1.ScanRequest
-	16, // 19: ebb.v1.Ledger.Report:input_type -> ebb.v1.ValueReportRequest
-	19, // 20: ebb.v1.Ledger.Restore:input_type -> ebb.v1.ScanPart
-	23, // 21: ebb.v1.Ledger.Prune:input_type -> ebb.v1.PruneRequest
-	25, // 22: ebb.v1.Ledger.Describe:input_type -> ebb.v1.DescribeLedgerRequest
-	3,  // 23: ebb.v1.Ledger.Keys:input_type -> ebb.v1.SigningKeys
-	8,  // 24: ebb.v1.Ledger.Append:output_type -> ebb.v1.AppendResponse
-	13, // 25: ebb.v1.Ledger.Estimate:output_type -> ebb.v1.Estimates
-	19, // 26: ebb.v1.Ledger.Scan:output_type -> ebb.v1.ScanPart
-	17, // 27: ebb.v1.Ledger.Report:output_type -> ebb.v1.ValueReportPart
-	22, // 28: ebb.v1.Ledger.Restore:output_type -> ebb.v1.RestoreResponse
-	24, // 29: ebb.v1.Ledger.Prune:output_type -> ebb.v1.PruneResponse
-	26, // 30: ebb.v1.Ledger.Describe:output_type -> ebb.v1.LedgerInfo
-	3,  // 31: ebb.v1.Ledger.Keys:output_type -> ebb.v1.SigningKeys
-	24, // [24:32] is the sub-list for method output_type
-	16, // [16:24] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	30, // 7: ebb.v1.Estimates.models:type_name -> ebb.v1.FeatureModel
+	1,  // 8: ebb.v1.Estimate.bias:type_name -> ebb.v1.Bias
+	29, // 9: ebb.v1.ValueReportRequest.missing:type_name -> ebb.v1.ValueReportRequest.MissingEntry
+	26, // 10: ebb.v1.ScanPart.head:type_name -> ebb.v1.LedgerInfo
+	21, // 11: ebb.v1.ScanPart.end:type_name -> ebb.v1.ScanEnd
+	20, // 12: ebb.v1.ScanPart.estimators:type_name -> ebb.v1.EstimatorsPiece
+	18, // 13: ebb.v1.ScanPart.tally:type_name -> ebb.v1.TallyPiece
+	28, // 14: ebb.v1.LedgerNodes.nodes:type_name -> ebb.v1.LedgerNode
+	26, // 15: ebb.v1.LedgerNode.info:type_name -> ebb.v1.LedgerInfo
+	2,  // 16: ebb.v1.ValueReportRequest.MissingEntry.value:type_name -> ebb.v1.MissingOutcome
+	7,  // 17: ebb.v1.Ledger.Append:input_type -> ebb.v1.AppendRequest
+	9,  // 18: ebb.v1.Ledger.Estimate:input_type -> ebb.v1.EstimateRequest
+	15, // 19: ebb.v1.Ledger.Scan:input_type -> ebb.v1.ScanRequest
+	16, // 20: ebb.v1.Ledger.Report:input_type -> ebb.v1.ValueReportRequest
+	19, // 21: ebb.v1.Ledger.Restore:input_type -> ebb.v1.ScanPart
+	23, // 22: ebb.v1.Ledger.Prune:input_type -> ebb.v1.PruneRequest
+	25, // 23: ebb.v1.Ledger.Describe:input_type -> ebb.v1.DescribeLedgerRequest
+	3,  // 24: ebb.v1.Ledger.Keys:input_type -> ebb.v1.SigningKeys
+	8,  // 25: ebb.v1.Ledger.Append:output_type -> ebb.v1.AppendResponse
+	13, // 26: ebb.v1.Ledger.Estimate:output_type -> ebb.v1.Estimates
+	19, // 27: ebb.v1.Ledger.Scan:output_type -> ebb.v1.ScanPart
+	17, // 28: ebb.v1.Ledger.Report:output_type -> ebb.v1.ValueReportPart
+	22, // 29: ebb.v1.Ledger.Restore:output_type -> ebb.v1.RestoreResponse
+	24, // 30: ebb.v1.Ledger.Prune:output_type -> ebb.v1.PruneResponse
+	26, // 31: ebb.v1.Ledger.Describe:output_type -> ebb.v1.LedgerInfo
+	3,  // 32: ebb.v1.Ledger.Keys:output_type -> ebb.v1.SigningKeys
+	25, // [25:33] is the sub-list for method output_type
+	17, // [17:25] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_ledger_proto_init() }
@@ -2492,6 +2503,7 @@ func file_ebb_v1_ledger_proto_init() {
 	if File_ebb_v1_ledger_proto != nil {
 		return
 	}
+	file_ebb_v1_features_proto_init()
 	file_ebb_v1_ledger_proto_msgTypes[2].OneofWrappers = []any{}
 	file_ebb_v1_ledger_proto_msgTypes[8].OneofWrappers = []any{}
 	file_ebb_v1_ledger_proto_msgTypes[16].OneofWrappers = []any{

@@ -621,7 +621,8 @@ type Offer struct {
 	// A 16-bit hash of the user, which decides sticky shares.
 	Cohort uint32 `protobuf:"varint,6,opt,name=cohort,proto3" json:"cohort,omitempty"`
 	// The plans that the caller can run; none if it excluded the request.
-	Plans         []*OfferedPlan `protobuf:"bytes,7,rep,name=plans,proto3" json:"plans,omitempty"`
+	Plans         []*OfferedPlan    `protobuf:"bytes,7,rep,name=plans,proto3" json:"plans,omitempty"`
+	Features      []*OfferedFeature `protobuf:"bytes,12,rep,name=features,proto3" json:"features,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -701,6 +702,13 @@ func (x *Offer) GetCohort() uint32 {
 func (x *Offer) GetPlans() []*OfferedPlan {
 	if x != nil {
 		return x.Plans
+	}
+	return nil
+}
+
+func (x *Offer) GetFeatures() []*OfferedFeature {
+	if x != nil {
+		return x.Features
 	}
 	return nil
 }
@@ -1686,7 +1694,7 @@ var File_ebb_v1_report_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_report_proto_rawDesc = "" +
 	"\n" +
-	"\x13ebb/v1/report.proto\x12\x06ebb.v1\x1a\x12ebb/v1/terms.proto\":\n" +
+	"\x13ebb/v1/report.proto\x12\x06ebb.v1\x1a\x15ebb/v1/features.proto\x1a\x12ebb/v1/terms.proto\":\n" +
 	"\x06Sketch\x12\x18\n" +
 	"\abuckets\x18\x01 \x03(\rR\abuckets\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xa7\x04\n" +
@@ -1734,7 +1742,7 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\tthrottled\x18\a \x01(\x04R\tthrottled\"Z\n" +
 	"\vQuietReport\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12$\n" +
-	"\x05spans\x18\x04 \x03(\v2\x0e.ebb.v1.SketchR\x05spansJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xcd\x01\n" +
+	"\x05spans\x18\x04 \x03(\v2\x0e.ebb.v1.SketchR\x05spansJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\x81\x02\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x02R\x06weight\x12\x1a\n" +
 	"\bendpoint\x18\x02 \x01(\tR\bendpoint\x12\x18\n" +
@@ -1743,7 +1751,8 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\vdeadline_us\x18\x05 \x01(\x03R\n" +
 	"deadlineUs\x12\x16\n" +
 	"\x06cohort\x18\x06 \x01(\rR\x06cohort\x12)\n" +
-	"\x05plans\x18\a \x03(\v2\x13.ebb.v1.OfferedPlanR\x05plans\"M\n" +
+	"\x05plans\x18\a \x03(\v2\x13.ebb.v1.OfferedPlanR\x05plans\x122\n" +
+	"\bfeatures\x18\f \x03(\v2\x16.ebb.v1.OfferedFeatureR\bfeatures\"M\n" +
 	"\vOfferedPlan\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06hinted\x18\x02 \x01(\bR\x06hinted\x12\x12\n" +
@@ -1858,6 +1867,7 @@ var file_ebb_v1_report_proto_goTypes = []any{
 	(*PoolReport)(nil),     // 19: ebb.v1.PoolReport
 	(*ShardUse)(nil),       // 20: ebb.v1.ShardUse
 	(*CutStatus)(nil),      // 21: ebb.v1.CutStatus
+	(*OfferedFeature)(nil), // 22: ebb.v1.OfferedFeature
 }
 var file_ebb_v1_report_proto_depIdxs = []int32{
 	4,  // 0: ebb.v1.ClientReport.endpoints:type_name -> ebb.v1.EndpointReport
@@ -1877,25 +1887,26 @@ var file_ebb_v1_report_proto_depIdxs = []int32{
 	0,  // 14: ebb.v1.EndpointReport.troubled:type_name -> ebb.v1.Sketch
 	0,  // 15: ebb.v1.QuietReport.spans:type_name -> ebb.v1.Sketch
 	8,  // 16: ebb.v1.Offer.plans:type_name -> ebb.v1.OfferedPlan
-	12, // 17: ebb.v1.GateReport.use:type_name -> ebb.v1.GateUse
-	0,  // 18: ebb.v1.GateReport.quiet:type_name -> ebb.v1.Sketch
-	0,  // 19: ebb.v1.GateReport.active:type_name -> ebb.v1.Sketch
-	14, // 20: ebb.v1.GateReport.stages:type_name -> ebb.v1.StageWork
-	16, // 21: ebb.v1.GateReport.draws:type_name -> ebb.v1.CapDraw
-	15, // 22: ebb.v1.StageWork.sizes:type_name -> ebb.v1.SizeWork
-	1,  // 23: ebb.v1.Report.clients:type_name -> ebb.v1.ClientReport
-	19, // 24: ebb.v1.Report.pools:type_name -> ebb.v1.PoolReport
-	18, // 25: ebb.v1.Report.stores:type_name -> ebb.v1.StoreReport
-	16, // 26: ebb.v1.Report.draws:type_name -> ebb.v1.CapDraw
-	0,  // 27: ebb.v1.StoreReport.reads:type_name -> ebb.v1.Sketch
-	13, // 28: ebb.v1.PoolReport.gates:type_name -> ebb.v1.GateReport
-	20, // 29: ebb.v1.PoolReport.shards:type_name -> ebb.v1.ShardUse
-	12, // 30: ebb.v1.ShardUse.use:type_name -> ebb.v1.GateUse
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	22, // 17: ebb.v1.Offer.features:type_name -> ebb.v1.OfferedFeature
+	12, // 18: ebb.v1.GateReport.use:type_name -> ebb.v1.GateUse
+	0,  // 19: ebb.v1.GateReport.quiet:type_name -> ebb.v1.Sketch
+	0,  // 20: ebb.v1.GateReport.active:type_name -> ebb.v1.Sketch
+	14, // 21: ebb.v1.GateReport.stages:type_name -> ebb.v1.StageWork
+	16, // 22: ebb.v1.GateReport.draws:type_name -> ebb.v1.CapDraw
+	15, // 23: ebb.v1.StageWork.sizes:type_name -> ebb.v1.SizeWork
+	1,  // 24: ebb.v1.Report.clients:type_name -> ebb.v1.ClientReport
+	19, // 25: ebb.v1.Report.pools:type_name -> ebb.v1.PoolReport
+	18, // 26: ebb.v1.Report.stores:type_name -> ebb.v1.StoreReport
+	16, // 27: ebb.v1.Report.draws:type_name -> ebb.v1.CapDraw
+	0,  // 28: ebb.v1.StoreReport.reads:type_name -> ebb.v1.Sketch
+	13, // 29: ebb.v1.PoolReport.gates:type_name -> ebb.v1.GateReport
+	20, // 30: ebb.v1.PoolReport.shards:type_name -> ebb.v1.ShardUse
+	12, // 31: ebb.v1.ShardUse.use:type_name -> ebb.v1.GateUse
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_report_proto_init() }
@@ -1903,6 +1914,7 @@ func file_ebb_v1_report_proto_init() {
 	if File_ebb_v1_report_proto != nil {
 		return
 	}
+	file_ebb_v1_features_proto_init()
 	file_ebb_v1_terms_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -156,7 +156,9 @@ type Terms struct {
 	// The coming times in which no client starts extra work.
 	QuietPeriods []*QuietPeriod `protobuf:"bytes,11,rep,name=quiet_periods,json=quietPeriods,proto3" json:"quiet_periods,omitempty"`
 	// The leader's cuts, which hold in every cell.
-	Cuts          []*CutStatus `protobuf:"bytes,12,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	Cuts []*CutStatus `protobuf:"bytes,12,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	// One for each endpoint whose requests give features.
+	Features      []*FeatureTerms `protobuf:"bytes,20,rep,name=features,proto3" json:"features,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -271,6 +273,13 @@ func (x *Terms) GetQuietPeriods() []*QuietPeriod {
 func (x *Terms) GetCuts() []*CutStatus {
 	if x != nil {
 		return x.Cuts
+	}
+	return nil
+}
+
+func (x *Terms) GetFeatures() []*FeatureTerms {
+	if x != nil {
+		return x.Features
 	}
 	return nil
 }
@@ -1485,7 +1494,7 @@ var File_ebb_v1_terms_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\n" +
-	"\x12ebb/v1/terms.proto\x12\x06ebb.v1\"\xde\x03\n" +
+	"\x12ebb/v1/terms.proto\x12\x06ebb.v1\x1a\x15ebb/v1/features.proto\"\x90\x04\n" +
 	"\x05Terms\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\astopped\x18\x02 \x01(\bR\astopped\x12'\n" +
@@ -1501,7 +1510,8 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	" \x01(\x01R\n" +
 	"surveyRate\x128\n" +
 	"\rquiet_periods\x18\v \x03(\v2\x13.ebb.v1.QuietPeriodR\fquietPeriods\x12%\n" +
-	"\x04cuts\x18\f \x03(\v2\x11.ebb.v1.CutStatusR\x04cuts\"\xec\x01\n" +
+	"\x04cuts\x18\f \x03(\v2\x11.ebb.v1.CutStatusR\x04cuts\x120\n" +
+	"\bfeatures\x18\x14 \x03(\v2\x14.ebb.v1.FeatureTermsR\bfeatures\"\xec\x01\n" +
 	"\tCutStatus\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x1a\n" +
@@ -1652,6 +1662,7 @@ var file_ebb_v1_terms_proto_goTypes = []any{
 	(*EndpointTerms)(nil), // 15: ebb.v1.EndpointTerms
 	(*SegmentTerms)(nil),  // 16: ebb.v1.SegmentTerms
 	(*ValueTerms)(nil),    // 17: ebb.v1.ValueTerms
+	(*FeatureTerms)(nil),  // 18: ebb.v1.FeatureTerms
 }
 var file_ebb_v1_terms_proto_depIdxs = []int32{
 	7,  // 0: ebb.v1.Terms.pools:type_name -> ebb.v1.PoolTerms
@@ -1661,21 +1672,22 @@ var file_ebb_v1_terms_proto_depIdxs = []int32{
 	16, // 4: ebb.v1.Terms.segments:type_name -> ebb.v1.SegmentTerms
 	6,  // 5: ebb.v1.Terms.quiet_periods:type_name -> ebb.v1.QuietPeriod
 	3,  // 6: ebb.v1.Terms.cuts:type_name -> ebb.v1.CutStatus
-	3,  // 7: ebb.v1.CellTerms.cuts:type_name -> ebb.v1.CutStatus
-	5,  // 8: ebb.v1.CellTerms.cutoffs:type_name -> ebb.v1.CellCutoff
-	8,  // 9: ebb.v1.PoolTerms.shards:type_name -> ebb.v1.ShardTerms
-	0,  // 10: ebb.v1.PlanTerms.mode:type_name -> ebb.v1.PlanMode
-	13, // 11: ebb.v1.PlanTerms.stages:type_name -> ebb.v1.StageTerms
-	11, // 12: ebb.v1.PlanTerms.surcharges:type_name -> ebb.v1.Surcharge
-	12, // 13: ebb.v1.PlanTerms.forwarded:type_name -> ebb.v1.ForwardedCost
-	14, // 14: ebb.v1.StageTerms.draws:type_name -> ebb.v1.DrawTerms
-	1,  // 15: ebb.v1.StageTerms.kind:type_name -> ebb.v1.StageKind
-	17, // 16: ebb.v1.SegmentTerms.plans:type_name -> ebb.v1.ValueTerms
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	18, // 7: ebb.v1.Terms.features:type_name -> ebb.v1.FeatureTerms
+	3,  // 8: ebb.v1.CellTerms.cuts:type_name -> ebb.v1.CutStatus
+	5,  // 9: ebb.v1.CellTerms.cutoffs:type_name -> ebb.v1.CellCutoff
+	8,  // 10: ebb.v1.PoolTerms.shards:type_name -> ebb.v1.ShardTerms
+	0,  // 11: ebb.v1.PlanTerms.mode:type_name -> ebb.v1.PlanMode
+	13, // 12: ebb.v1.PlanTerms.stages:type_name -> ebb.v1.StageTerms
+	11, // 13: ebb.v1.PlanTerms.surcharges:type_name -> ebb.v1.Surcharge
+	12, // 14: ebb.v1.PlanTerms.forwarded:type_name -> ebb.v1.ForwardedCost
+	14, // 15: ebb.v1.StageTerms.draws:type_name -> ebb.v1.DrawTerms
+	1,  // 16: ebb.v1.StageTerms.kind:type_name -> ebb.v1.StageKind
+	17, // 17: ebb.v1.SegmentTerms.plans:type_name -> ebb.v1.ValueTerms
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_terms_proto_init() }
@@ -1683,6 +1695,7 @@ func file_ebb_v1_terms_proto_init() {
 	if File_ebb_v1_terms_proto != nil {
 		return
 	}
+	file_ebb_v1_features_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
