@@ -1000,6 +1000,10 @@ type GateUse struct {
 	// What extra work could have used, discounted where a gate fails its work.
 	Usable float64 `protobuf:"fixed64,3,opt,name=usable,proto3" json:"usable,omitempty"`
 	Extra  float64 `protobuf:"fixed64,4,opt,name=extra,proto3" json:"extra,omitempty"`
+	// The extra calls that were answered, their bytes in both directions, and the sum of their round trips from the dispatcher.
+	Answered    float64 `protobuf:"fixed64,50,opt,name=answered,proto3" json:"answered,omitempty"`
+	Bytes       float64 `protobuf:"fixed64,51,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	TripSeconds float64 `protobuf:"fixed64,52,opt,name=trip_seconds,json=tripSeconds,proto3" json:"trip_seconds,omitempty"`
 	// What a hypervisor took, if these cores fared like the rest of their machine.
 	Stolen float64 `protobuf:"fixed64,5,opt,name=stolen,proto3" json:"stolen,omitempty"`
 	// The time of hosts that baseline nearly filled, while others took more of their cores than it left.
@@ -1064,6 +1068,27 @@ func (x *GateUse) GetUsable() float64 {
 func (x *GateUse) GetExtra() float64 {
 	if x != nil {
 		return x.Extra
+	}
+	return 0
+}
+
+func (x *GateUse) GetAnswered() float64 {
+	if x != nil {
+		return x.Answered
+	}
+	return 0
+}
+
+func (x *GateUse) GetBytes() float64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *GateUse) GetTripSeconds() float64 {
+	if x != nil {
+		return x.TripSeconds
 	}
 	return 0
 }
@@ -1406,8 +1431,10 @@ func (x *CapDraw) GetLogs() float64 {
 type Report struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Clients *ClientReport          `protobuf:"bytes,1,opt,name=clients,proto3" json:"clients,omitempty"`
-	Pools   []*PoolReport          `protobuf:"bytes,2,rep,name=pools,proto3" json:"pools,omitempty"`
-	Stores  []*StoreReport         `protobuf:"bytes,20,rep,name=stores,proto3" json:"stores,omitempty"`
+	// Only one relay's own report has these.
+	Zones  []*ZoneReport  `protobuf:"bytes,50,rep,name=zones,proto3" json:"zones,omitempty"`
+	Pools  []*PoolReport  `protobuf:"bytes,2,rep,name=pools,proto3" json:"pools,omitempty"`
+	Stores []*StoreReport `protobuf:"bytes,20,rep,name=stores,proto3" json:"stores,omitempty"`
 	// The declared draws of the plans that dispatchers were asked to admit.
 	Draws         []*CapDraw `protobuf:"bytes,21,rep,name=draws,proto3" json:"draws,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1447,6 +1474,13 @@ func (*Report) Descriptor() ([]byte, []int) {
 func (x *Report) GetClients() *ClientReport {
 	if x != nil {
 		return x.Clients
+	}
+	return nil
+}
+
+func (x *Report) GetZones() []*ZoneReport {
+	if x != nil {
+		return x.Zones
 	}
 	return nil
 }
@@ -1690,6 +1724,232 @@ func (x *ShardUse) GetUse() *GateUse {
 	return nil
 }
 
+// ZoneReport is the part of a relay's report that comes from one zone. Processes that state none are in the zone "".
+type ZoneReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// As in ClientReport.
+	ClientSeconds  float64         `protobuf:"fixed64,2,opt,name=client_seconds,json=clientSeconds,proto3" json:"client_seconds,omitempty"`
+	BacklogSeconds float64         `protobuf:"fixed64,3,opt,name=backlog_seconds,json=backlogSeconds,proto3" json:"backlog_seconds,omitempty"`
+	Requests       uint64          `protobuf:"varint,4,opt,name=requests,proto3" json:"requests,omitempty"`
+	Cells          []*CellRequests `protobuf:"bytes,5,rep,name=cells,proto3" json:"cells,omitempty"`
+	// Enhanced replies, by plan.
+	Enhanced      map[string]uint64 `protobuf:"bytes,6,rep,name=enhanced,proto3" json:"enhanced,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Uses          []*ZoneUse        `protobuf:"bytes,7,rep,name=uses,proto3" json:"uses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ZoneReport) Reset() {
+	*x = ZoneReport{}
+	mi := &file_ebb_v1_report_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ZoneReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ZoneReport) ProtoMessage() {}
+
+func (x *ZoneReport) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_report_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ZoneReport.ProtoReflect.Descriptor instead.
+func (*ZoneReport) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ZoneReport) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ZoneReport) GetClientSeconds() float64 {
+	if x != nil {
+		return x.ClientSeconds
+	}
+	return 0
+}
+
+func (x *ZoneReport) GetBacklogSeconds() float64 {
+	if x != nil {
+		return x.BacklogSeconds
+	}
+	return 0
+}
+
+func (x *ZoneReport) GetRequests() uint64 {
+	if x != nil {
+		return x.Requests
+	}
+	return 0
+}
+
+func (x *ZoneReport) GetCells() []*CellRequests {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+func (x *ZoneReport) GetEnhanced() map[string]uint64 {
+	if x != nil {
+		return x.Enhanced
+	}
+	return nil
+}
+
+func (x *ZoneReport) GetUses() []*ZoneUse {
+	if x != nil {
+		return x.Uses
+	}
+	return nil
+}
+
+type CellRequests struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for all the cells that Ebb has formed.
+	Cell          string `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Endpoint      string `protobuf:"bytes,2,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	Requests      uint64 `protobuf:"varint,3,opt,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellRequests) Reset() {
+	*x = CellRequests{}
+	mi := &file_ebb_v1_report_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellRequests) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellRequests) ProtoMessage() {}
+
+func (x *CellRequests) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_report_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellRequests.ProtoReflect.Descriptor instead.
+func (*CellRequests) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *CellRequests) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *CellRequests) GetEndpoint() string {
+	if x != nil {
+		return x.Endpoint
+	}
+	return ""
+}
+
+func (x *CellRequests) GetRequests() uint64 {
+	if x != nil {
+		return x.Requests
+	}
+	return 0
+}
+
+// ZoneUse is the use of a zone's gates of one pool or shard.
+type ZoneUse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pool  string                 `protobuf:"bytes,1,opt,name=pool,proto3" json:"pool,omitempty"`
+	Shard string                 `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// For gates on loan, a cell that has borrowed them.
+	Borrower      *string  `protobuf:"bytes,3,opt,name=borrower,proto3,oneof" json:"borrower,omitempty"`
+	Use           *GateUse `protobuf:"bytes,4,opt,name=use,proto3" json:"use,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ZoneUse) Reset() {
+	*x = ZoneUse{}
+	mi := &file_ebb_v1_report_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ZoneUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ZoneUse) ProtoMessage() {}
+
+func (x *ZoneUse) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_report_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ZoneUse.ProtoReflect.Descriptor instead.
+func (*ZoneUse) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_report_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ZoneUse) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
+}
+
+func (x *ZoneUse) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *ZoneUse) GetBorrower() string {
+	if x != nil && x.Borrower != nil {
+		return *x.Borrower
+	}
+	return ""
+}
+
+func (x *ZoneUse) GetUse() *GateUse {
+	if x != nil {
+		return x.Use
+	}
+	return nil
+}
+
 var File_ebb_v1_report_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_report_proto_rawDesc = "" +
@@ -1773,12 +2033,15 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"ShardCount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\x04R\brequests\x12\x12\n" +
-	"\x04over\x18\x03 \x03(\x04R\x04over\"\xb7\x01\n" +
+	"\x04over\x18\x03 \x03(\x04R\x04over\"\x8c\x02\n" +
 	"\aGateUse\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x01R\x05total\x12\x1a\n" +
 	"\bbaseline\x18\x02 \x01(\x01R\bbaseline\x12\x16\n" +
 	"\x06usable\x18\x03 \x01(\x01R\x06usable\x12\x14\n" +
-	"\x05extra\x18\x04 \x01(\x01R\x05extra\x12\x16\n" +
+	"\x05extra\x18\x04 \x01(\x01R\x05extra\x12\x1a\n" +
+	"\banswered\x182 \x01(\x01R\banswered\x12\x14\n" +
+	"\x05bytes\x183 \x01(\x01R\x05bytes\x12!\n" +
+	"\ftrip_seconds\x184 \x01(\x01R\vtripSeconds\x12\x16\n" +
 	"\x06stolen\x18\x05 \x01(\x01R\x06stolen\x12\x1a\n" +
 	"\bsqueezed\x18\x06 \x01(\x01R\bsqueezed\x12\x18\n" +
 	"\asurplus\x18\x14 \x01(\x01R\asurplus\"\xcf\x01\n" +
@@ -1807,9 +2070,10 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\x03got\x18\x03 \x01(\x01R\x03got\x12\x18\n" +
 	"\asquares\x18\x04 \x01(\x01R\asquares\x12\x14\n" +
 	"\x05calls\x18\x05 \x01(\x01R\x05calls\x12\x12\n" +
-	"\x04logs\x18\x06 \x01(\x01R\x04logs\"\xb6\x01\n" +
+	"\x04logs\x18\x06 \x01(\x01R\x04logs\"\xe0\x01\n" +
 	"\x06Report\x12.\n" +
 	"\aclients\x18\x01 \x01(\v2\x14.ebb.v1.ClientReportR\aclients\x12(\n" +
+	"\x05zones\x182 \x03(\v2\x12.ebb.v1.ZoneReportR\x05zones\x12(\n" +
 	"\x05pools\x18\x02 \x03(\v2\x12.ebb.v1.PoolReportR\x05pools\x12+\n" +
 	"\x06stores\x18\x14 \x03(\v2\x13.ebb.v1.StoreReportR\x06stores\x12%\n" +
 	"\x05draws\x18\x15 \x03(\v2\x0f.ebb.v1.CapDrawR\x05draws\"\x8e\x02\n" +
@@ -1829,7 +2093,29 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\x06shards\x18\x03 \x03(\v2\x10.ebb.v1.ShardUseR\x06shards\"A\n" +
 	"\bShardUse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
-	"\x03use\x18\x02 \x01(\v2\x0f.ebb.v1.GateUseR\x03useB/Z-github.com/lanternfeed/ebb/proto/ebb/v1;ebbv1b\x06proto3"
+	"\x03use\x18\x02 \x01(\v2\x0f.ebb.v1.GateUseR\x03use\"\xd8\x02\n" +
+	"\n" +
+	"ZoneReport\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
+	"\x0eclient_seconds\x18\x02 \x01(\x01R\rclientSeconds\x12'\n" +
+	"\x0fbacklog_seconds\x18\x03 \x01(\x01R\x0ebacklogSeconds\x12\x1a\n" +
+	"\brequests\x18\x04 \x01(\x04R\brequests\x12*\n" +
+	"\x05cells\x18\x05 \x03(\v2\x14.ebb.v1.CellRequestsR\x05cells\x12<\n" +
+	"\benhanced\x18\x06 \x03(\v2 .ebb.v1.ZoneReport.EnhancedEntryR\benhanced\x12#\n" +
+	"\x04uses\x18\a \x03(\v2\x0f.ebb.v1.ZoneUseR\x04uses\x1a;\n" +
+	"\rEnhancedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"Z\n" +
+	"\fCellRequests\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
+	"\bendpoint\x18\x02 \x01(\tR\bendpoint\x12\x1a\n" +
+	"\brequests\x18\x03 \x01(\x04R\brequests\"\x84\x01\n" +
+	"\aZoneUse\x12\x12\n" +
+	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\tR\x05shard\x12\x1f\n" +
+	"\bborrower\x18\x03 \x01(\tH\x00R\bborrower\x88\x01\x01\x12!\n" +
+	"\x03use\x18\x04 \x01(\v2\x0f.ebb.v1.GateUseR\x03useB\v\n" +
+	"\t_borrowerB/Z-github.com/lanternfeed/ebb/proto/ebb/v1;ebbv1b\x06proto3"
 
 var (
 	file_ebb_v1_report_proto_rawDescOnce sync.Once
@@ -1843,7 +2129,7 @@ func file_ebb_v1_report_proto_rawDescGZIP() []byte {
 	return file_ebb_v1_report_proto_rawDescData
 }
 
-var file_ebb_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_ebb_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_ebb_v1_report_proto_goTypes = []any{
 	(*Sketch)(nil),         // 0: ebb.v1.Sketch
 	(*ClientReport)(nil),   // 1: ebb.v1.ClientReport
@@ -1866,8 +2152,12 @@ var file_ebb_v1_report_proto_goTypes = []any{
 	(*StoreReport)(nil),    // 18: ebb.v1.StoreReport
 	(*PoolReport)(nil),     // 19: ebb.v1.PoolReport
 	(*ShardUse)(nil),       // 20: ebb.v1.ShardUse
-	(*CutStatus)(nil),      // 21: ebb.v1.CutStatus
-	(*OfferedFeature)(nil), // 22: ebb.v1.OfferedFeature
+	(*ZoneReport)(nil),     // 21: ebb.v1.ZoneReport
+	(*CellRequests)(nil),   // 22: ebb.v1.CellRequests
+	(*ZoneUse)(nil),        // 23: ebb.v1.ZoneUse
+	nil,                    // 24: ebb.v1.ZoneReport.EnhancedEntry
+	(*CutStatus)(nil),      // 25: ebb.v1.CutStatus
+	(*OfferedFeature)(nil), // 26: ebb.v1.OfferedFeature
 }
 var file_ebb_v1_report_proto_depIdxs = []int32{
 	4,  // 0: ebb.v1.ClientReport.endpoints:type_name -> ebb.v1.EndpointReport
@@ -1876,7 +2166,7 @@ var file_ebb_v1_report_proto_depIdxs = []int32{
 	10, // 3: ebb.v1.ClientReport.attempts:type_name -> ebb.v1.AttemptCount
 	11, // 4: ebb.v1.ClientReport.shards:type_name -> ebb.v1.ShardCount
 	2,  // 5: ebb.v1.ClientReport.troubles:type_name -> ebb.v1.Trouble
-	21, // 6: ebb.v1.ClientReport.cuts:type_name -> ebb.v1.CutStatus
+	25, // 6: ebb.v1.ClientReport.cuts:type_name -> ebb.v1.CutStatus
 	19, // 7: ebb.v1.ClientReport.pools:type_name -> ebb.v1.PoolReport
 	18, // 8: ebb.v1.ClientReport.stores:type_name -> ebb.v1.StoreReport
 	3,  // 9: ebb.v1.Trouble.texts:type_name -> ebb.v1.TroubleText
@@ -1887,7 +2177,7 @@ var file_ebb_v1_report_proto_depIdxs = []int32{
 	0,  // 14: ebb.v1.EndpointReport.troubled:type_name -> ebb.v1.Sketch
 	0,  // 15: ebb.v1.QuietReport.spans:type_name -> ebb.v1.Sketch
 	8,  // 16: ebb.v1.Offer.plans:type_name -> ebb.v1.OfferedPlan
-	22, // 17: ebb.v1.Offer.features:type_name -> ebb.v1.OfferedFeature
+	26, // 17: ebb.v1.Offer.features:type_name -> ebb.v1.OfferedFeature
 	12, // 18: ebb.v1.GateReport.use:type_name -> ebb.v1.GateUse
 	0,  // 19: ebb.v1.GateReport.quiet:type_name -> ebb.v1.Sketch
 	0,  // 20: ebb.v1.GateReport.active:type_name -> ebb.v1.Sketch
@@ -1895,18 +2185,23 @@ var file_ebb_v1_report_proto_depIdxs = []int32{
 	16, // 22: ebb.v1.GateReport.draws:type_name -> ebb.v1.CapDraw
 	15, // 23: ebb.v1.StageWork.sizes:type_name -> ebb.v1.SizeWork
 	1,  // 24: ebb.v1.Report.clients:type_name -> ebb.v1.ClientReport
-	19, // 25: ebb.v1.Report.pools:type_name -> ebb.v1.PoolReport
-	18, // 26: ebb.v1.Report.stores:type_name -> ebb.v1.StoreReport
-	16, // 27: ebb.v1.Report.draws:type_name -> ebb.v1.CapDraw
-	0,  // 28: ebb.v1.StoreReport.reads:type_name -> ebb.v1.Sketch
-	13, // 29: ebb.v1.PoolReport.gates:type_name -> ebb.v1.GateReport
-	20, // 30: ebb.v1.PoolReport.shards:type_name -> ebb.v1.ShardUse
-	12, // 31: ebb.v1.ShardUse.use:type_name -> ebb.v1.GateUse
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	21, // 25: ebb.v1.Report.zones:type_name -> ebb.v1.ZoneReport
+	19, // 26: ebb.v1.Report.pools:type_name -> ebb.v1.PoolReport
+	18, // 27: ebb.v1.Report.stores:type_name -> ebb.v1.StoreReport
+	16, // 28: ebb.v1.Report.draws:type_name -> ebb.v1.CapDraw
+	0,  // 29: ebb.v1.StoreReport.reads:type_name -> ebb.v1.Sketch
+	13, // 30: ebb.v1.PoolReport.gates:type_name -> ebb.v1.GateReport
+	20, // 31: ebb.v1.PoolReport.shards:type_name -> ebb.v1.ShardUse
+	12, // 32: ebb.v1.ShardUse.use:type_name -> ebb.v1.GateUse
+	22, // 33: ebb.v1.ZoneReport.cells:type_name -> ebb.v1.CellRequests
+	24, // 34: ebb.v1.ZoneReport.enhanced:type_name -> ebb.v1.ZoneReport.EnhancedEntry
+	23, // 35: ebb.v1.ZoneReport.uses:type_name -> ebb.v1.ZoneUse
+	12, // 36: ebb.v1.ZoneUse.use:type_name -> ebb.v1.GateUse
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_report_proto_init() }
@@ -1916,13 +2211,14 @@ func file_ebb_v1_report_proto_init() {
 	}
 	file_ebb_v1_features_proto_init()
 	file_ebb_v1_terms_proto_init()
+	file_ebb_v1_report_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_report_proto_rawDesc), len(file_ebb_v1_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

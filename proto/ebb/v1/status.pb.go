@@ -90,8 +90,12 @@ type PolicyStatus struct {
 	Endpoints   []*EndpointStatus `protobuf:"bytes,8,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
 	// Each pool, followed by its shards.
 	Resources []*ResourceStatus `protobuf:"bytes,9,rep,name=resources,proto3" json:"resources,omitempty"`
-	Caps      []*CapStatus      `protobuf:"bytes,10,rep,name=caps,proto3" json:"caps,omitempty"`
-	Plans     []*PlanStatus     `protobuf:"bytes,11,rep,name=plans,proto3" json:"plans,omitempty"`
+	// Each pool with gates in each zone, if clients are in several.
+	ZonePools []*ZonePoolStatus `protobuf:"bytes,50,rep,name=zone_pools,json=zonePools,proto3" json:"zone_pools,omitempty"`
+	// For each opportunistic pool, and each zone that has clients.
+	Advice []*Advice     `protobuf:"bytes,51,rep,name=advice,proto3" json:"advice,omitempty"`
+	Caps   []*CapStatus  `protobuf:"bytes,10,rep,name=caps,proto3" json:"caps,omitempty"`
+	Plans  []*PlanStatus `protobuf:"bytes,11,rep,name=plans,proto3" json:"plans,omitempty"`
 	// The share of requests that ended for each reason.
 	Reasons map[string]float64 `protobuf:"bytes,12,rep,name=reasons,proto3" json:"reasons,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// The least share of the pools that were cut for harm to baseline, as clients see it; 1 if none was.
@@ -198,6 +202,20 @@ func (x *PolicyStatus) GetEndpoints() []*EndpointStatus {
 func (x *PolicyStatus) GetResources() []*ResourceStatus {
 	if x != nil {
 		return x.Resources
+	}
+	return nil
+}
+
+func (x *PolicyStatus) GetZonePools() []*ZonePoolStatus {
+	if x != nil {
+		return x.ZonePools
+	}
+	return nil
+}
+
+func (x *PolicyStatus) GetAdvice() []*Advice {
+	if x != nil {
+		return x.Advice
 	}
 	return nil
 }
@@ -713,6 +731,232 @@ func (x *CapStatus) GetPrice() float64 {
 	return 0
 }
 
+type ZonePoolStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pool  string                 `protobuf:"bytes,1,opt,name=pool,proto3" json:"pool,omitempty"`
+	Zone  string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The cores that the zone's cells use, and the part of them that is in other zones.
+	Cores         float64 `protobuf:"fixed64,3,opt,name=cores,proto3" json:"cores,omitempty"`
+	BorrowedCores float64 `protobuf:"fixed64,4,opt,name=borrowed_cores,json=borrowedCores,proto3" json:"borrowed_cores,omitempty"`
+	Price         float64 `protobuf:"fixed64,5,opt,name=price,proto3" json:"price,omitempty"`
+	Closed        bool    `protobuf:"varint,6,opt,name=closed,proto3" json:"closed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ZonePoolStatus) Reset() {
+	*x = ZonePoolStatus{}
+	mi := &file_ebb_v1_status_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ZonePoolStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ZonePoolStatus) ProtoMessage() {}
+
+func (x *ZonePoolStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_status_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ZonePoolStatus.ProtoReflect.Descriptor instead.
+func (*ZonePoolStatus) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ZonePoolStatus) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
+}
+
+func (x *ZonePoolStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *ZonePoolStatus) GetCores() float64 {
+	if x != nil {
+		return x.Cores
+	}
+	return 0
+}
+
+func (x *ZonePoolStatus) GetBorrowedCores() float64 {
+	if x != nil {
+		return x.BorrowedCores
+	}
+	return 0
+}
+
+func (x *ZonePoolStatus) GetPrice() float64 {
+	if x != nil {
+		return x.Price
+	}
+	return 0
+}
+
+func (x *ZonePoolStatus) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
+// Advice says how many cores of a pool are worth having for one zone's requests.
+type Advice struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pool  string                 `protobuf:"bytes,1,opt,name=pool,proto3" json:"pool,omitempty"`
+	Zone  string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The cores that are in the zone now, and those that are worth having.
+	Cores        float64 `protobuf:"fixed64,3,opt,name=cores,proto3" json:"cores,omitempty"`
+	AdvisedCores float64 `protobuf:"fixed64,4,opt,name=advised_cores,json=advisedCores,proto3" json:"advised_cores,omitempty"`
+	// What one core costs. 0 if that is not stated, or no plan on the pool states its worth.
+	CostPerHour float64 `protobuf:"fixed64,5,opt,name=cost_per_hour,json=costPerHour,proto3" json:"cost_per_hour,omitempty"`
+	// By rising cores.
+	Curve         []*ValuePoint `protobuf:"bytes,6,rep,name=curve,proto3" json:"curve,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Advice) Reset() {
+	*x = Advice{}
+	mi := &file_ebb_v1_status_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Advice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Advice) ProtoMessage() {}
+
+func (x *Advice) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_status_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Advice.ProtoReflect.Descriptor instead.
+func (*Advice) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Advice) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
+}
+
+func (x *Advice) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *Advice) GetCores() float64 {
+	if x != nil {
+		return x.Cores
+	}
+	return 0
+}
+
+func (x *Advice) GetAdvisedCores() float64 {
+	if x != nil {
+		return x.AdvisedCores
+	}
+	return 0
+}
+
+func (x *Advice) GetCostPerHour() float64 {
+	if x != nil {
+		return x.CostPerHour
+	}
+	return 0
+}
+
+func (x *Advice) GetCurve() []*ValuePoint {
+	if x != nil {
+		return x.Curve
+	}
+	return nil
+}
+
+type ValuePoint struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cores float64                `protobuf:"fixed64,1,opt,name=cores,proto3" json:"cores,omitempty"`
+	// What so many cores earn in an hour beyond what none would.
+	ValuePerHour  float64 `protobuf:"fixed64,2,opt,name=value_per_hour,json=valuePerHour,proto3" json:"value_per_hour,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ValuePoint) Reset() {
+	*x = ValuePoint{}
+	mi := &file_ebb_v1_status_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ValuePoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ValuePoint) ProtoMessage() {}
+
+func (x *ValuePoint) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_status_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ValuePoint.ProtoReflect.Descriptor instead.
+func (*ValuePoint) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ValuePoint) GetCores() float64 {
+	if x != nil {
+		return x.Cores
+	}
+	return 0
+}
+
+func (x *ValuePoint) GetValuePerHour() float64 {
+	if x != nil {
+		return x.ValuePerHour
+	}
+	return 0
+}
+
 type PlanStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -741,7 +985,7 @@ type PlanStatus struct {
 
 func (x *PlanStatus) Reset() {
 	*x = PlanStatus{}
-	mi := &file_ebb_v1_status_proto_msgTypes[5]
+	mi := &file_ebb_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +997,7 @@ func (x *PlanStatus) String() string {
 func (*PlanStatus) ProtoMessage() {}
 
 func (x *PlanStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[5]
+	mi := &file_ebb_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +1010,7 @@ func (x *PlanStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanStatus.ProtoReflect.Descriptor instead.
 func (*PlanStatus) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PlanStatus) GetName() string {
@@ -884,7 +1128,7 @@ type TroubleStatus struct {
 
 func (x *TroubleStatus) Reset() {
 	*x = TroubleStatus{}
-	mi := &file_ebb_v1_status_proto_msgTypes[6]
+	mi := &file_ebb_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +1140,7 @@ func (x *TroubleStatus) String() string {
 func (*TroubleStatus) ProtoMessage() {}
 
 func (x *TroubleStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[6]
+	mi := &file_ebb_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +1153,7 @@ func (x *TroubleStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TroubleStatus.ProtoReflect.Descriptor instead.
 func (*TroubleStatus) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TroubleStatus) GetCause() string {
@@ -952,7 +1196,7 @@ type StageStatus struct {
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_ebb_v1_status_proto_msgTypes[7]
+	mi := &file_ebb_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1208,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[7]
+	mi := &file_ebb_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1221,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StageStatus) GetName() string {
@@ -1021,7 +1265,7 @@ type SegmentStatus struct {
 
 func (x *SegmentStatus) Reset() {
 	*x = SegmentStatus{}
-	mi := &file_ebb_v1_status_proto_msgTypes[8]
+	mi := &file_ebb_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1277,7 @@ func (x *SegmentStatus) String() string {
 func (*SegmentStatus) ProtoMessage() {}
 
 func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[8]
+	mi := &file_ebb_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1290,7 @@ func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentStatus.ProtoReflect.Descriptor instead.
 func (*SegmentStatus) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SegmentStatus) GetName() string {
@@ -1083,14 +1327,16 @@ type Explanation struct {
 	Plan     string                 `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
 	Coverage float64                `protobuf:"fixed64,2,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	// Largest share first.
-	Constraints   []*Constraint `protobuf:"bytes,3,rep,name=constraints,proto3" json:"constraints,omitempty"`
+	Constraints []*Constraint `protobuf:"bytes,3,rep,name=constraints,proto3" json:"constraints,omitempty"`
+	// Present if clients are in several zones.
+	Zones         []*ZoneExplanation `protobuf:"bytes,50,rep,name=zones,proto3" json:"zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Explanation) Reset() {
 	*x = Explanation{}
-	mi := &file_ebb_v1_status_proto_msgTypes[9]
+	mi := &file_ebb_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1348,7 @@ func (x *Explanation) String() string {
 func (*Explanation) ProtoMessage() {}
 
 func (x *Explanation) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[9]
+	mi := &file_ebb_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1361,7 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Explanation) GetPlan() string {
@@ -1139,6 +1385,91 @@ func (x *Explanation) GetConstraints() []*Constraint {
 	return nil
 }
 
+func (x *Explanation) GetZones() []*ZoneExplanation {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+type ZoneExplanation struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Zone         string                 `protobuf:"bytes,1,opt,name=zone,proto3" json:"zone,omitempty"`
+	RequestsPerS float64                `protobuf:"fixed64,2,opt,name=requests_per_s,json=requestsPerS,proto3" json:"requests_per_s,omitempty"`
+	// Shares of the zone's requests: those that its prices give the plan, and those answered with it.
+	Target   float64 `protobuf:"fixed64,3,opt,name=target,proto3" json:"target,omitempty"`
+	Coverage float64 `protobuf:"fixed64,4,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	// What prices keep most of the zone's requests from the plan for.
+	Constraint    *Constraint `protobuf:"bytes,5,opt,name=constraint,proto3" json:"constraint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ZoneExplanation) Reset() {
+	*x = ZoneExplanation{}
+	mi := &file_ebb_v1_status_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ZoneExplanation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ZoneExplanation) ProtoMessage() {}
+
+func (x *ZoneExplanation) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_status_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ZoneExplanation.ProtoReflect.Descriptor instead.
+func (*ZoneExplanation) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ZoneExplanation) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *ZoneExplanation) GetRequestsPerS() float64 {
+	if x != nil {
+		return x.RequestsPerS
+	}
+	return 0
+}
+
+func (x *ZoneExplanation) GetTarget() float64 {
+	if x != nil {
+		return x.Target
+	}
+	return 0
+}
+
+func (x *ZoneExplanation) GetCoverage() float64 {
+	if x != nil {
+		return x.Coverage
+	}
+	return 0
+}
+
+func (x *ZoneExplanation) GetConstraint() *Constraint {
+	if x != nil {
+		return x.Constraint
+	}
+	return nil
+}
+
 type Constraint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One of: stop, mode, users, caller, holdout, segment, cutoff, value, pool,
@@ -1156,7 +1487,7 @@ type Constraint struct {
 
 func (x *Constraint) Reset() {
 	*x = Constraint{}
-	mi := &file_ebb_v1_status_proto_msgTypes[10]
+	mi := &file_ebb_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1499,7 @@ func (x *Constraint) String() string {
 func (*Constraint) ProtoMessage() {}
 
 func (x *Constraint) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[10]
+	mi := &file_ebb_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1512,7 @@ func (x *Constraint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Constraint.ProtoReflect.Descriptor instead.
 func (*Constraint) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Constraint) GetKind() string {
@@ -1251,7 +1582,7 @@ type PolicyState struct {
 
 func (x *PolicyState) Reset() {
 	*x = PolicyState{}
-	mi := &file_ebb_v1_status_proto_msgTypes[11]
+	mi := &file_ebb_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1594,7 @@ func (x *PolicyState) String() string {
 func (*PolicyState) ProtoMessage() {}
 
 func (x *PolicyState) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[11]
+	mi := &file_ebb_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1607,7 @@ func (x *PolicyState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyState.ProtoReflect.Descriptor instead.
 func (*PolicyState) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PolicyState) GetFormat() uint32 {
@@ -1422,7 +1753,7 @@ type SavedService struct {
 
 func (x *SavedService) Reset() {
 	*x = SavedService{}
-	mi := &file_ebb_v1_status_proto_msgTypes[12]
+	mi := &file_ebb_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1765,7 @@ func (x *SavedService) String() string {
 func (*SavedService) ProtoMessage() {}
 
 func (x *SavedService) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[12]
+	mi := &file_ebb_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1778,7 @@ func (x *SavedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedService.ProtoReflect.Descriptor instead.
 func (*SavedService) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SavedService) GetName() string {
@@ -1475,7 +1806,7 @@ type GrantVersion struct {
 
 func (x *GrantVersion) Reset() {
 	*x = GrantVersion{}
-	mi := &file_ebb_v1_status_proto_msgTypes[13]
+	mi := &file_ebb_v1_status_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1818,7 @@ func (x *GrantVersion) String() string {
 func (*GrantVersion) ProtoMessage() {}
 
 func (x *GrantVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[13]
+	mi := &file_ebb_v1_status_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1831,7 @@ func (x *GrantVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantVersion.ProtoReflect.Descriptor instead.
 func (*GrantVersion) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GrantVersion) GetEpoch() uint64 {
@@ -1528,7 +1859,7 @@ type SavedPool struct {
 
 func (x *SavedPool) Reset() {
 	*x = SavedPool{}
-	mi := &file_ebb_v1_status_proto_msgTypes[14]
+	mi := &file_ebb_v1_status_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1871,7 @@ func (x *SavedPool) String() string {
 func (*SavedPool) ProtoMessage() {}
 
 func (x *SavedPool) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[14]
+	mi := &file_ebb_v1_status_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1884,7 @@ func (x *SavedPool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedPool.ProtoReflect.Descriptor instead.
 func (*SavedPool) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SavedPool) GetName() string {
@@ -1588,7 +1919,7 @@ type SavedScope struct {
 
 func (x *SavedScope) Reset() {
 	*x = SavedScope{}
-	mi := &file_ebb_v1_status_proto_msgTypes[15]
+	mi := &file_ebb_v1_status_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1931,7 @@ func (x *SavedScope) String() string {
 func (*SavedScope) ProtoMessage() {}
 
 func (x *SavedScope) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[15]
+	mi := &file_ebb_v1_status_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1944,7 @@ func (x *SavedScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedScope.ProtoReflect.Descriptor instead.
 func (*SavedScope) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SavedScope) GetCuts() []*SavedCut {
@@ -1648,7 +1979,7 @@ type SavedCut struct {
 
 func (x *SavedCut) Reset() {
 	*x = SavedCut{}
-	mi := &file_ebb_v1_status_proto_msgTypes[16]
+	mi := &file_ebb_v1_status_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1991,7 @@ func (x *SavedCut) String() string {
 func (*SavedCut) ProtoMessage() {}
 
 func (x *SavedCut) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[16]
+	mi := &file_ebb_v1_status_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +2004,7 @@ func (x *SavedCut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCut.ProtoReflect.Descriptor instead.
 func (*SavedCut) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{16}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SavedCut) GetPlan() string {
@@ -1748,7 +2079,7 @@ type SavedSignal struct {
 
 func (x *SavedSignal) Reset() {
 	*x = SavedSignal{}
-	mi := &file_ebb_v1_status_proto_msgTypes[17]
+	mi := &file_ebb_v1_status_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +2091,7 @@ func (x *SavedSignal) String() string {
 func (*SavedSignal) ProtoMessage() {}
 
 func (x *SavedSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[17]
+	mi := &file_ebb_v1_status_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +2104,7 @@ func (x *SavedSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSignal.ProtoReflect.Descriptor instead.
 func (*SavedSignal) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{17}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SavedSignal) GetEndpoint() string {
@@ -1833,7 +2164,7 @@ type SavedTail struct {
 
 func (x *SavedTail) Reset() {
 	*x = SavedTail{}
-	mi := &file_ebb_v1_status_proto_msgTypes[18]
+	mi := &file_ebb_v1_status_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +2176,7 @@ func (x *SavedTail) String() string {
 func (*SavedTail) ProtoMessage() {}
 
 func (x *SavedTail) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[18]
+	mi := &file_ebb_v1_status_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +2189,7 @@ func (x *SavedTail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedTail.ProtoReflect.Descriptor instead.
 func (*SavedTail) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{18}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SavedTail) GetEndpoint() string {
@@ -1925,7 +2256,7 @@ type SavedPlan struct {
 
 func (x *SavedPlan) Reset() {
 	*x = SavedPlan{}
-	mi := &file_ebb_v1_status_proto_msgTypes[19]
+	mi := &file_ebb_v1_status_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2268,7 @@ func (x *SavedPlan) String() string {
 func (*SavedPlan) ProtoMessage() {}
 
 func (x *SavedPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[19]
+	mi := &file_ebb_v1_status_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2281,7 @@ func (x *SavedPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedPlan.ProtoReflect.Descriptor instead.
 func (*SavedPlan) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{19}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SavedPlan) GetName() string {
@@ -2037,7 +2368,7 @@ type SavedWithdrawal struct {
 
 func (x *SavedWithdrawal) Reset() {
 	*x = SavedWithdrawal{}
-	mi := &file_ebb_v1_status_proto_msgTypes[20]
+	mi := &file_ebb_v1_status_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2380,7 @@ func (x *SavedWithdrawal) String() string {
 func (*SavedWithdrawal) ProtoMessage() {}
 
 func (x *SavedWithdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[20]
+	mi := &file_ebb_v1_status_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2393,7 @@ func (x *SavedWithdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedWithdrawal.ProtoReflect.Descriptor instead.
 func (*SavedWithdrawal) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{20}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SavedWithdrawal) GetSegment() string {
@@ -2097,7 +2428,7 @@ var File_ebb_v1_status_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x13ebb/v1/status.proto\x12\x06ebb.v1\x1a\x12ebb/v1/terms.proto\"\xd8\x05\n" +
+	"\x13ebb/v1/status.proto\x12\x06ebb.v1\x1a\x12ebb/v1/terms.proto\"\xb7\x06\n" +
 	"\fPolicyStatus\x12\x18\n" +
 	"\astopped\x18\x01 \x01(\bR\astopped\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x01R\x05limit\x12\x18\n" +
@@ -2107,7 +2438,10 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\fwasted_share\x18\x06 \x01(\x01R\vwastedShare\x12\x1e\n" +
 	"\vnext_tick_s\x18\a \x01(\x01R\tnextTickS\x124\n" +
 	"\tendpoints\x18\b \x03(\v2\x16.ebb.v1.EndpointStatusR\tendpoints\x124\n" +
-	"\tresources\x18\t \x03(\v2\x16.ebb.v1.ResourceStatusR\tresources\x12%\n" +
+	"\tresources\x18\t \x03(\v2\x16.ebb.v1.ResourceStatusR\tresources\x125\n" +
+	"\n" +
+	"zone_pools\x182 \x03(\v2\x16.ebb.v1.ZonePoolStatusR\tzonePools\x12&\n" +
+	"\x06advice\x183 \x03(\v2\x0e.ebb.v1.AdviceR\x06advice\x12%\n" +
 	"\x04caps\x18\n" +
 	" \x03(\v2\x11.ebb.v1.CapStatusR\x04caps\x12(\n" +
 	"\x05plans\x18\v \x03(\v2\x12.ebb.v1.PlanStatusR\x05plans\x12;\n" +
@@ -2168,7 +2502,25 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"used_per_s\x18\x03 \x01(\x01R\busedPerS\x12 \n" +
 	"\fwanted_per_s\x18\x04 \x01(\x01R\n" +
 	"wantedPerS\x12\x14\n" +
-	"\x05price\x18\x05 \x01(\x01R\x05price\"\xfb\x03\n" +
+	"\x05price\x18\x05 \x01(\x01R\x05price\"\xa3\x01\n" +
+	"\x0eZonePoolStatus\x12\x12\n" +
+	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x12\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x14\n" +
+	"\x05cores\x18\x03 \x01(\x01R\x05cores\x12%\n" +
+	"\x0eborrowed_cores\x18\x04 \x01(\x01R\rborrowedCores\x12\x14\n" +
+	"\x05price\x18\x05 \x01(\x01R\x05price\x12\x16\n" +
+	"\x06closed\x18\x06 \x01(\bR\x06closed\"\xb9\x01\n" +
+	"\x06Advice\x12\x12\n" +
+	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x12\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x14\n" +
+	"\x05cores\x18\x03 \x01(\x01R\x05cores\x12#\n" +
+	"\radvised_cores\x18\x04 \x01(\x01R\fadvisedCores\x12\"\n" +
+	"\rcost_per_hour\x18\x05 \x01(\x01R\vcostPerHour\x12(\n" +
+	"\x05curve\x18\x06 \x03(\v2\x12.ebb.v1.ValuePointR\x05curve\"H\n" +
+	"\n" +
+	"ValuePoint\x12\x14\n" +
+	"\x05cores\x18\x01 \x01(\x01R\x05cores\x12$\n" +
+	"\x0evalue_per_hour\x18\x02 \x01(\x01R\fvaluePerHour\"\xfb\x03\n" +
 	"\n" +
 	"PlanStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -2204,11 +2556,20 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\x01R\x06target\x12\x1a\n" +
 	"\bcoverage\x18\x03 \x01(\x01R\bcoverage\x12(\n" +
-	"\x05value\x18\x04 \x01(\v2\x12.ebb.v1.ValueTermsR\x05value\"s\n" +
+	"\x05value\x18\x04 \x01(\v2\x12.ebb.v1.ValueTermsR\x05value\"\xa2\x01\n" +
 	"\vExplanation\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x1a\n" +
 	"\bcoverage\x18\x02 \x01(\x01R\bcoverage\x124\n" +
-	"\vconstraints\x18\x03 \x03(\v2\x12.ebb.v1.ConstraintR\vconstraints\"b\n" +
+	"\vconstraints\x18\x03 \x03(\v2\x12.ebb.v1.ConstraintR\vconstraints\x12-\n" +
+	"\x05zones\x182 \x03(\v2\x17.ebb.v1.ZoneExplanationR\x05zones\"\xb3\x01\n" +
+	"\x0fZoneExplanation\x12\x12\n" +
+	"\x04zone\x18\x01 \x01(\tR\x04zone\x12$\n" +
+	"\x0erequests_per_s\x18\x02 \x01(\x01R\frequestsPerS\x12\x16\n" +
+	"\x06target\x18\x03 \x01(\x01R\x06target\x12\x1a\n" +
+	"\bcoverage\x18\x04 \x01(\x01R\bcoverage\x122\n" +
+	"\n" +
+	"constraint\x18\x05 \x01(\v2\x12.ebb.v1.ConstraintR\n" +
+	"constraint\"b\n" +
 	"\n" +
 	"Constraint\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
@@ -2315,7 +2676,7 @@ func file_ebb_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_ebb_v1_status_proto_goTypes = []any{
 	(HarmTest)(0),           // 0: ebb.v1.HarmTest
 	(*PolicyStatus)(nil),    // 1: ebb.v1.PolicyStatus
@@ -2323,59 +2684,68 @@ var file_ebb_v1_status_proto_goTypes = []any{
 	(*ResourceStatus)(nil),  // 3: ebb.v1.ResourceStatus
 	(*StoreStatus)(nil),     // 4: ebb.v1.StoreStatus
 	(*CapStatus)(nil),       // 5: ebb.v1.CapStatus
-	(*PlanStatus)(nil),      // 6: ebb.v1.PlanStatus
-	(*TroubleStatus)(nil),   // 7: ebb.v1.TroubleStatus
-	(*StageStatus)(nil),     // 8: ebb.v1.StageStatus
-	(*SegmentStatus)(nil),   // 9: ebb.v1.SegmentStatus
-	(*Explanation)(nil),     // 10: ebb.v1.Explanation
-	(*Constraint)(nil),      // 11: ebb.v1.Constraint
-	(*PolicyState)(nil),     // 12: ebb.v1.PolicyState
-	(*SavedService)(nil),    // 13: ebb.v1.SavedService
-	(*GrantVersion)(nil),    // 14: ebb.v1.GrantVersion
-	(*SavedPool)(nil),       // 15: ebb.v1.SavedPool
-	(*SavedScope)(nil),      // 16: ebb.v1.SavedScope
-	(*SavedCut)(nil),        // 17: ebb.v1.SavedCut
-	(*SavedSignal)(nil),     // 18: ebb.v1.SavedSignal
-	(*SavedTail)(nil),       // 19: ebb.v1.SavedTail
-	(*SavedPlan)(nil),       // 20: ebb.v1.SavedPlan
-	(*SavedWithdrawal)(nil), // 21: ebb.v1.SavedWithdrawal
-	nil,                     // 22: ebb.v1.PolicyStatus.ReasonsEntry
-	(*CutStatus)(nil),       // 23: ebb.v1.CutStatus
-	(PlanMode)(0),           // 24: ebb.v1.PlanMode
-	(*ValueTerms)(nil),      // 25: ebb.v1.ValueTerms
-	(*Terms)(nil),           // 26: ebb.v1.Terms
+	(*ZonePoolStatus)(nil),  // 6: ebb.v1.ZonePoolStatus
+	(*Advice)(nil),          // 7: ebb.v1.Advice
+	(*ValuePoint)(nil),      // 8: ebb.v1.ValuePoint
+	(*PlanStatus)(nil),      // 9: ebb.v1.PlanStatus
+	(*TroubleStatus)(nil),   // 10: ebb.v1.TroubleStatus
+	(*StageStatus)(nil),     // 11: ebb.v1.StageStatus
+	(*SegmentStatus)(nil),   // 12: ebb.v1.SegmentStatus
+	(*Explanation)(nil),     // 13: ebb.v1.Explanation
+	(*ZoneExplanation)(nil), // 14: ebb.v1.ZoneExplanation
+	(*Constraint)(nil),      // 15: ebb.v1.Constraint
+	(*PolicyState)(nil),     // 16: ebb.v1.PolicyState
+	(*SavedService)(nil),    // 17: ebb.v1.SavedService
+	(*GrantVersion)(nil),    // 18: ebb.v1.GrantVersion
+	(*SavedPool)(nil),       // 19: ebb.v1.SavedPool
+	(*SavedScope)(nil),      // 20: ebb.v1.SavedScope
+	(*SavedCut)(nil),        // 21: ebb.v1.SavedCut
+	(*SavedSignal)(nil),     // 22: ebb.v1.SavedSignal
+	(*SavedTail)(nil),       // 23: ebb.v1.SavedTail
+	(*SavedPlan)(nil),       // 24: ebb.v1.SavedPlan
+	(*SavedWithdrawal)(nil), // 25: ebb.v1.SavedWithdrawal
+	nil,                     // 26: ebb.v1.PolicyStatus.ReasonsEntry
+	(*CutStatus)(nil),       // 27: ebb.v1.CutStatus
+	(PlanMode)(0),           // 28: ebb.v1.PlanMode
+	(*ValueTerms)(nil),      // 29: ebb.v1.ValueTerms
+	(*Terms)(nil),           // 30: ebb.v1.Terms
 }
 var file_ebb_v1_status_proto_depIdxs = []int32{
 	2,  // 0: ebb.v1.PolicyStatus.endpoints:type_name -> ebb.v1.EndpointStatus
 	3,  // 1: ebb.v1.PolicyStatus.resources:type_name -> ebb.v1.ResourceStatus
-	5,  // 2: ebb.v1.PolicyStatus.caps:type_name -> ebb.v1.CapStatus
-	6,  // 3: ebb.v1.PolicyStatus.plans:type_name -> ebb.v1.PlanStatus
-	22, // 4: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
-	23, // 5: ebb.v1.PolicyStatus.cuts:type_name -> ebb.v1.CutStatus
-	4,  // 6: ebb.v1.PolicyStatus.stores:type_name -> ebb.v1.StoreStatus
-	24, // 7: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
-	8,  // 8: ebb.v1.PlanStatus.stages:type_name -> ebb.v1.StageStatus
-	9,  // 9: ebb.v1.PlanStatus.segments:type_name -> ebb.v1.SegmentStatus
-	7,  // 10: ebb.v1.PlanStatus.troubles:type_name -> ebb.v1.TroubleStatus
-	25, // 11: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
-	11, // 12: ebb.v1.Explanation.constraints:type_name -> ebb.v1.Constraint
-	26, // 13: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
-	15, // 14: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
-	19, // 15: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
-	20, // 16: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
-	21, // 17: ebb.v1.PolicyState.withdrawals:type_name -> ebb.v1.SavedWithdrawal
-	16, // 18: ebb.v1.PolicyState.governor:type_name -> ebb.v1.SavedScope
-	14, // 19: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
-	13, // 20: ebb.v1.PolicyState.services:type_name -> ebb.v1.SavedService
-	12, // 21: ebb.v1.SavedService.state:type_name -> ebb.v1.PolicyState
-	0,  // 22: ebb.v1.SavedPool.cut_by:type_name -> ebb.v1.HarmTest
-	17, // 23: ebb.v1.SavedScope.cuts:type_name -> ebb.v1.SavedCut
-	18, // 24: ebb.v1.SavedScope.signals:type_name -> ebb.v1.SavedSignal
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	6,  // 2: ebb.v1.PolicyStatus.zone_pools:type_name -> ebb.v1.ZonePoolStatus
+	7,  // 3: ebb.v1.PolicyStatus.advice:type_name -> ebb.v1.Advice
+	5,  // 4: ebb.v1.PolicyStatus.caps:type_name -> ebb.v1.CapStatus
+	9,  // 5: ebb.v1.PolicyStatus.plans:type_name -> ebb.v1.PlanStatus
+	26, // 6: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
+	27, // 7: ebb.v1.PolicyStatus.cuts:type_name -> ebb.v1.CutStatus
+	4,  // 8: ebb.v1.PolicyStatus.stores:type_name -> ebb.v1.StoreStatus
+	8,  // 9: ebb.v1.Advice.curve:type_name -> ebb.v1.ValuePoint
+	28, // 10: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
+	11, // 11: ebb.v1.PlanStatus.stages:type_name -> ebb.v1.StageStatus
+	12, // 12: ebb.v1.PlanStatus.segments:type_name -> ebb.v1.SegmentStatus
+	10, // 13: ebb.v1.PlanStatus.troubles:type_name -> ebb.v1.TroubleStatus
+	29, // 14: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
+	15, // 15: ebb.v1.Explanation.constraints:type_name -> ebb.v1.Constraint
+	14, // 16: ebb.v1.Explanation.zones:type_name -> ebb.v1.ZoneExplanation
+	15, // 17: ebb.v1.ZoneExplanation.constraint:type_name -> ebb.v1.Constraint
+	30, // 18: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
+	19, // 19: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
+	23, // 20: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
+	24, // 21: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
+	25, // 22: ebb.v1.PolicyState.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	20, // 23: ebb.v1.PolicyState.governor:type_name -> ebb.v1.SavedScope
+	18, // 24: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
+	17, // 25: ebb.v1.PolicyState.services:type_name -> ebb.v1.SavedService
+	16, // 26: ebb.v1.SavedService.state:type_name -> ebb.v1.PolicyState
+	0,  // 27: ebb.v1.SavedPool.cut_by:type_name -> ebb.v1.HarmTest
+	21, // 28: ebb.v1.SavedScope.cuts:type_name -> ebb.v1.SavedCut
+	22, // 29: ebb.v1.SavedScope.signals:type_name -> ebb.v1.SavedSignal
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_status_proto_init() }
@@ -2384,15 +2754,15 @@ func file_ebb_v1_status_proto_init() {
 		return
 	}
 	file_ebb_v1_terms_proto_init()
-	file_ebb_v1_status_proto_msgTypes[5].OneofWrappers = []any{}
-	file_ebb_v1_status_proto_msgTypes[19].OneofWrappers = []any{}
+	file_ebb_v1_status_proto_msgTypes[8].OneofWrappers = []any{}
+	file_ebb_v1_status_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_status_proto_rawDesc), len(file_ebb_v1_status_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -141,8 +141,11 @@ type Terms struct {
 	// The operator has stopped all extra work.
 	Stopped bool         `protobuf:"varint,2,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	Pools   []*PoolTerms `protobuf:"bytes,3,rep,name=pools,proto3" json:"pools,omitempty"`
-	Caps    []*CapTerms  `protobuf:"bytes,4,rep,name=caps,proto3" json:"caps,omitempty"`
-	Plans   []*PlanTerms `protobuf:"bytes,5,rep,name=plans,proto3" json:"plans,omitempty"`
+	// Present if clients are in several zones. Prices in pools are then the zones' means. A relay
+	// puts the entries of a client's zone in their place, and leaves this field out.
+	Zones []*ZoneTerms `protobuf:"bytes,50,rep,name=zones,proto3" json:"zones,omitempty"`
+	Caps  []*CapTerms  `protobuf:"bytes,4,rep,name=caps,proto3" json:"caps,omitempty"`
+	Plans []*PlanTerms `protobuf:"bytes,5,rep,name=plans,proto3" json:"plans,omitempty"`
 	// An endpoint that is not listed has no cutoff, and gets no extra work.
 	Endpoints []*EndpointTerms `protobuf:"bytes,6,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
 	// The segment named "" stands for all that are not listed.
@@ -210,6 +213,13 @@ func (x *Terms) GetStopped() bool {
 func (x *Terms) GetPools() []*PoolTerms {
 	if x != nil {
 		return x.Pools
+	}
+	return nil
+}
+
+func (x *Terms) GetZones() []*ZoneTerms {
+	if x != nil {
+		return x.Zones
 	}
 	return nil
 }
@@ -692,6 +702,59 @@ func (x *PoolTerms) GetSlowReadUs() int64 {
 	return 0
 }
 
+// ZoneTerms is one zone's prices for the pools that have gates.
+type ZoneTerms struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Pools         []*PoolTerms           `protobuf:"bytes,2,rep,name=pools,proto3" json:"pools,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ZoneTerms) Reset() {
+	*x = ZoneTerms{}
+	mi := &file_ebb_v1_terms_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ZoneTerms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ZoneTerms) ProtoMessage() {}
+
+func (x *ZoneTerms) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_terms_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ZoneTerms.ProtoReflect.Descriptor instead.
+func (*ZoneTerms) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ZoneTerms) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ZoneTerms) GetPools() []*PoolTerms {
+	if x != nil {
+		return x.Pools
+	}
+	return nil
+}
+
 type ShardTerms struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -705,7 +768,7 @@ type ShardTerms struct {
 
 func (x *ShardTerms) Reset() {
 	*x = ShardTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[6]
+	mi := &file_ebb_v1_terms_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +780,7 @@ func (x *ShardTerms) String() string {
 func (*ShardTerms) ProtoMessage() {}
 
 func (x *ShardTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[6]
+	mi := &file_ebb_v1_terms_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +793,7 @@ func (x *ShardTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTerms.ProtoReflect.Descriptor instead.
 func (*ShardTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{6}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardTerms) GetName() string {
@@ -772,7 +835,7 @@ type CapTerms struct {
 
 func (x *CapTerms) Reset() {
 	*x = CapTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[7]
+	mi := &file_ebb_v1_terms_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +847,7 @@ func (x *CapTerms) String() string {
 func (*CapTerms) ProtoMessage() {}
 
 func (x *CapTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[7]
+	mi := &file_ebb_v1_terms_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +860,7 @@ func (x *CapTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapTerms.ProtoReflect.Descriptor instead.
 func (*CapTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{7}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CapTerms) GetName() string {
@@ -837,7 +900,9 @@ type PlanTerms struct {
 	// The value per unit of size that explored work declares, so that gates serve it.
 	ExploreBid float64 `protobuf:"fixed64,8,opt,name=explore_bid,json=exploreBid,proto3" json:"explore_bid,omitempty"`
 	// A price per unit of size, which keeps the plan to what has been shown harmless.
-	Toll          float64          `protobuf:"fixed64,9,opt,name=toll,proto3" json:"toll,omitempty"`
+	Toll float64 `protobuf:"fixed64,9,opt,name=toll,proto3" json:"toll,omitempty"`
+	// What the plan's ValueTerms have been multiplied by: its worth, and what its service needs to get its share. 0 means 1.
+	ValueScale    float64          `protobuf:"fixed64,50,opt,name=value_scale,json=valueScale,proto3" json:"value_scale,omitempty"`
 	Surcharges    []*Surcharge     `protobuf:"bytes,10,rep,name=surcharges,proto3" json:"surcharges,omitempty"`
 	Forwarded     []*ForwardedCost `protobuf:"bytes,11,rep,name=forwarded,proto3" json:"forwarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -846,7 +911,7 @@ type PlanTerms struct {
 
 func (x *PlanTerms) Reset() {
 	*x = PlanTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[8]
+	mi := &file_ebb_v1_terms_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +923,7 @@ func (x *PlanTerms) String() string {
 func (*PlanTerms) ProtoMessage() {}
 
 func (x *PlanTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[8]
+	mi := &file_ebb_v1_terms_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +936,7 @@ func (x *PlanTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanTerms.ProtoReflect.Descriptor instead.
 func (*PlanTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{8}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PlanTerms) GetName() string {
@@ -937,6 +1002,13 @@ func (x *PlanTerms) GetToll() float64 {
 	return 0
 }
 
+func (x *PlanTerms) GetValueScale() float64 {
+	if x != nil {
+		return x.ValueScale
+	}
+	return 0
+}
+
 func (x *PlanTerms) GetSurcharges() []*Surcharge {
 	if x != nil {
 		return x.Surcharges
@@ -964,7 +1036,7 @@ type Surcharge struct {
 
 func (x *Surcharge) Reset() {
 	*x = Surcharge{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[9]
+	mi := &file_ebb_v1_terms_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1048,7 @@ func (x *Surcharge) String() string {
 func (*Surcharge) ProtoMessage() {}
 
 func (x *Surcharge) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[9]
+	mi := &file_ebb_v1_terms_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1061,7 @@ func (x *Surcharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Surcharge.ProtoReflect.Descriptor instead.
 func (*Surcharge) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{9}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Surcharge) GetSizeClass() uint32 {
@@ -1018,7 +1090,7 @@ type ForwardedCost struct {
 
 func (x *ForwardedCost) Reset() {
 	*x = ForwardedCost{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[10]
+	mi := &file_ebb_v1_terms_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1102,7 @@ func (x *ForwardedCost) String() string {
 func (*ForwardedCost) ProtoMessage() {}
 
 func (x *ForwardedCost) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[10]
+	mi := &file_ebb_v1_terms_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1115,7 @@ func (x *ForwardedCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedCost.ProtoReflect.Descriptor instead.
 func (*ForwardedCost) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{10}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ForwardedCost) GetPool() string {
@@ -1080,7 +1152,7 @@ type StageTerms struct {
 
 func (x *StageTerms) Reset() {
 	*x = StageTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[11]
+	mi := &file_ebb_v1_terms_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1164,7 @@ func (x *StageTerms) String() string {
 func (*StageTerms) ProtoMessage() {}
 
 func (x *StageTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[11]
+	mi := &file_ebb_v1_terms_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1177,7 @@ func (x *StageTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageTerms.ProtoReflect.Descriptor instead.
 func (*StageTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{11}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StageTerms) GetName() string {
@@ -1174,7 +1246,7 @@ type DrawTerms struct {
 
 func (x *DrawTerms) Reset() {
 	*x = DrawTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[12]
+	mi := &file_ebb_v1_terms_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1258,7 @@ func (x *DrawTerms) String() string {
 func (*DrawTerms) ProtoMessage() {}
 
 func (x *DrawTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[12]
+	mi := &file_ebb_v1_terms_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1271,7 @@ func (x *DrawTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawTerms.ProtoReflect.Descriptor instead.
 func (*DrawTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{12}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DrawTerms) GetCap() string {
@@ -1237,7 +1309,7 @@ type EndpointTerms struct {
 
 func (x *EndpointTerms) Reset() {
 	*x = EndpointTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[13]
+	mi := &file_ebb_v1_terms_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1321,7 @@ func (x *EndpointTerms) String() string {
 func (*EndpointTerms) ProtoMessage() {}
 
 func (x *EndpointTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[13]
+	mi := &file_ebb_v1_terms_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1334,7 @@ func (x *EndpointTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndpointTerms.ProtoReflect.Descriptor instead.
 func (*EndpointTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{13}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EndpointTerms) GetName() string {
@@ -1323,7 +1395,7 @@ type SegmentTerms struct {
 
 func (x *SegmentTerms) Reset() {
 	*x = SegmentTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[14]
+	mi := &file_ebb_v1_terms_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1407,7 @@ func (x *SegmentTerms) String() string {
 func (*SegmentTerms) ProtoMessage() {}
 
 func (x *SegmentTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[14]
+	mi := &file_ebb_v1_terms_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1420,7 @@ func (x *SegmentTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentTerms.ProtoReflect.Descriptor instead.
 func (*SegmentTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{14}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SegmentTerms) GetName() string {
@@ -1406,7 +1478,7 @@ type ValueTerms struct {
 
 func (x *ValueTerms) Reset() {
 	*x = ValueTerms{}
-	mi := &file_ebb_v1_terms_proto_msgTypes[15]
+	mi := &file_ebb_v1_terms_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1490,7 @@ func (x *ValueTerms) String() string {
 func (*ValueTerms) ProtoMessage() {}
 
 func (x *ValueTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_terms_proto_msgTypes[15]
+	mi := &file_ebb_v1_terms_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1503,7 @@ func (x *ValueTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValueTerms.ProtoReflect.Descriptor instead.
 func (*ValueTerms) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{15}
+	return file_ebb_v1_terms_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ValueTerms) GetSlope() float64 {
@@ -1494,11 +1566,12 @@ var File_ebb_v1_terms_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\n" +
-	"\x12ebb/v1/terms.proto\x12\x06ebb.v1\x1a\x15ebb/v1/features.proto\"\x90\x04\n" +
+	"\x12ebb/v1/terms.proto\x12\x06ebb.v1\x1a\x15ebb/v1/features.proto\"\xb9\x04\n" +
 	"\x05Terms\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\astopped\x18\x02 \x01(\bR\astopped\x12'\n" +
-	"\x05pools\x18\x03 \x03(\v2\x11.ebb.v1.PoolTermsR\x05pools\x12$\n" +
+	"\x05pools\x18\x03 \x03(\v2\x11.ebb.v1.PoolTermsR\x05pools\x12'\n" +
+	"\x05zones\x182 \x03(\v2\x11.ebb.v1.ZoneTermsR\x05zones\x12$\n" +
 	"\x04caps\x18\x04 \x03(\v2\x10.ebb.v1.CapTermsR\x04caps\x12'\n" +
 	"\x05plans\x18\x05 \x03(\v2\x11.ebb.v1.PlanTermsR\x05plans\x123\n" +
 	"\tendpoints\x18\x06 \x03(\v2\x15.ebb.v1.EndpointTermsR\tendpoints\x120\n" +
@@ -1546,7 +1619,10 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\x06shards\x18\b \x03(\v2\x12.ebb.v1.ShardTermsR\x06shards\x12\x14\n" +
 	"\x05cores\x18\t \x01(\x01R\x05cores\x12 \n" +
 	"\fslow_read_us\x18\x14 \x01(\x03R\n" +
-	"slowReadUs\"o\n" +
+	"slowReadUs\"H\n" +
+	"\tZoneTerms\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
+	"\x05pools\x18\x02 \x03(\v2\x11.ebb.v1.PoolTermsR\x05pools\"o\n" +
 	"\n" +
 	"ShardTerms\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1557,7 +1633,7 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\bCapTerms\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x12\x14\n" +
-	"\x05price\x18\x03 \x01(\x01R\x05price\"\xf4\x02\n" +
+	"\x05price\x18\x03 \x01(\x01R\x05price\"\x95\x03\n" +
 	"\tPlanTerms\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12$\n" +
@@ -1568,7 +1644,9 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\x06served\x18\a \x03(\x02R\x06served\x12\x1f\n" +
 	"\vexplore_bid\x18\b \x01(\x01R\n" +
 	"exploreBid\x12\x12\n" +
-	"\x04toll\x18\t \x01(\x01R\x04toll\x121\n" +
+	"\x04toll\x18\t \x01(\x01R\x04toll\x12\x1f\n" +
+	"\vvalue_scale\x182 \x01(\x01R\n" +
+	"valueScale\x121\n" +
 	"\n" +
 	"surcharges\x18\n" +
 	" \x03(\v2\x11.ebb.v1.SurchargeR\n" +
@@ -1642,7 +1720,7 @@ func file_ebb_v1_terms_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_terms_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ebb_v1_terms_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_ebb_v1_terms_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_ebb_v1_terms_proto_goTypes = []any{
 	(PlanMode)(0),         // 0: ebb.v1.PlanMode
 	(StageKind)(0),        // 1: ebb.v1.StageKind
@@ -1652,42 +1730,45 @@ var file_ebb_v1_terms_proto_goTypes = []any{
 	(*CellCutoff)(nil),    // 5: ebb.v1.CellCutoff
 	(*QuietPeriod)(nil),   // 6: ebb.v1.QuietPeriod
 	(*PoolTerms)(nil),     // 7: ebb.v1.PoolTerms
-	(*ShardTerms)(nil),    // 8: ebb.v1.ShardTerms
-	(*CapTerms)(nil),      // 9: ebb.v1.CapTerms
-	(*PlanTerms)(nil),     // 10: ebb.v1.PlanTerms
-	(*Surcharge)(nil),     // 11: ebb.v1.Surcharge
-	(*ForwardedCost)(nil), // 12: ebb.v1.ForwardedCost
-	(*StageTerms)(nil),    // 13: ebb.v1.StageTerms
-	(*DrawTerms)(nil),     // 14: ebb.v1.DrawTerms
-	(*EndpointTerms)(nil), // 15: ebb.v1.EndpointTerms
-	(*SegmentTerms)(nil),  // 16: ebb.v1.SegmentTerms
-	(*ValueTerms)(nil),    // 17: ebb.v1.ValueTerms
-	(*FeatureTerms)(nil),  // 18: ebb.v1.FeatureTerms
+	(*ZoneTerms)(nil),     // 8: ebb.v1.ZoneTerms
+	(*ShardTerms)(nil),    // 9: ebb.v1.ShardTerms
+	(*CapTerms)(nil),      // 10: ebb.v1.CapTerms
+	(*PlanTerms)(nil),     // 11: ebb.v1.PlanTerms
+	(*Surcharge)(nil),     // 12: ebb.v1.Surcharge
+	(*ForwardedCost)(nil), // 13: ebb.v1.ForwardedCost
+	(*StageTerms)(nil),    // 14: ebb.v1.StageTerms
+	(*DrawTerms)(nil),     // 15: ebb.v1.DrawTerms
+	(*EndpointTerms)(nil), // 16: ebb.v1.EndpointTerms
+	(*SegmentTerms)(nil),  // 17: ebb.v1.SegmentTerms
+	(*ValueTerms)(nil),    // 18: ebb.v1.ValueTerms
+	(*FeatureTerms)(nil),  // 19: ebb.v1.FeatureTerms
 }
 var file_ebb_v1_terms_proto_depIdxs = []int32{
 	7,  // 0: ebb.v1.Terms.pools:type_name -> ebb.v1.PoolTerms
-	9,  // 1: ebb.v1.Terms.caps:type_name -> ebb.v1.CapTerms
-	10, // 2: ebb.v1.Terms.plans:type_name -> ebb.v1.PlanTerms
-	15, // 3: ebb.v1.Terms.endpoints:type_name -> ebb.v1.EndpointTerms
-	16, // 4: ebb.v1.Terms.segments:type_name -> ebb.v1.SegmentTerms
-	6,  // 5: ebb.v1.Terms.quiet_periods:type_name -> ebb.v1.QuietPeriod
-	3,  // 6: ebb.v1.Terms.cuts:type_name -> ebb.v1.CutStatus
-	18, // 7: ebb.v1.Terms.features:type_name -> ebb.v1.FeatureTerms
-	3,  // 8: ebb.v1.CellTerms.cuts:type_name -> ebb.v1.CutStatus
-	5,  // 9: ebb.v1.CellTerms.cutoffs:type_name -> ebb.v1.CellCutoff
-	8,  // 10: ebb.v1.PoolTerms.shards:type_name -> ebb.v1.ShardTerms
-	0,  // 11: ebb.v1.PlanTerms.mode:type_name -> ebb.v1.PlanMode
-	13, // 12: ebb.v1.PlanTerms.stages:type_name -> ebb.v1.StageTerms
-	11, // 13: ebb.v1.PlanTerms.surcharges:type_name -> ebb.v1.Surcharge
-	12, // 14: ebb.v1.PlanTerms.forwarded:type_name -> ebb.v1.ForwardedCost
-	14, // 15: ebb.v1.StageTerms.draws:type_name -> ebb.v1.DrawTerms
-	1,  // 16: ebb.v1.StageTerms.kind:type_name -> ebb.v1.StageKind
-	17, // 17: ebb.v1.SegmentTerms.plans:type_name -> ebb.v1.ValueTerms
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	8,  // 1: ebb.v1.Terms.zones:type_name -> ebb.v1.ZoneTerms
+	10, // 2: ebb.v1.Terms.caps:type_name -> ebb.v1.CapTerms
+	11, // 3: ebb.v1.Terms.plans:type_name -> ebb.v1.PlanTerms
+	16, // 4: ebb.v1.Terms.endpoints:type_name -> ebb.v1.EndpointTerms
+	17, // 5: ebb.v1.Terms.segments:type_name -> ebb.v1.SegmentTerms
+	6,  // 6: ebb.v1.Terms.quiet_periods:type_name -> ebb.v1.QuietPeriod
+	3,  // 7: ebb.v1.Terms.cuts:type_name -> ebb.v1.CutStatus
+	19, // 8: ebb.v1.Terms.features:type_name -> ebb.v1.FeatureTerms
+	3,  // 9: ebb.v1.CellTerms.cuts:type_name -> ebb.v1.CutStatus
+	5,  // 10: ebb.v1.CellTerms.cutoffs:type_name -> ebb.v1.CellCutoff
+	9,  // 11: ebb.v1.PoolTerms.shards:type_name -> ebb.v1.ShardTerms
+	7,  // 12: ebb.v1.ZoneTerms.pools:type_name -> ebb.v1.PoolTerms
+	0,  // 13: ebb.v1.PlanTerms.mode:type_name -> ebb.v1.PlanMode
+	14, // 14: ebb.v1.PlanTerms.stages:type_name -> ebb.v1.StageTerms
+	12, // 15: ebb.v1.PlanTerms.surcharges:type_name -> ebb.v1.Surcharge
+	13, // 16: ebb.v1.PlanTerms.forwarded:type_name -> ebb.v1.ForwardedCost
+	15, // 17: ebb.v1.StageTerms.draws:type_name -> ebb.v1.DrawTerms
+	1,  // 18: ebb.v1.StageTerms.kind:type_name -> ebb.v1.StageKind
+	18, // 19: ebb.v1.SegmentTerms.plans:type_name -> ebb.v1.ValueTerms
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_terms_proto_init() }
@@ -1702,7 +1783,7 @@ func file_ebb_v1_terms_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_terms_proto_rawDesc), len(file_ebb_v1_terms_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
