@@ -88,6 +88,8 @@ type ClientReport struct {
 	Endings   []*EndingCount    `protobuf:"bytes,5,rep,name=endings,proto3" json:"endings,omitempty"`
 	Attempts  []*AttemptCount   `protobuf:"bytes,6,rep,name=attempts,proto3" json:"attempts,omitempty"`
 	Shards    []*ShardCount     `protobuf:"bytes,7,rep,name=shards,proto3" json:"shards,omitempty"`
+	// Where the clients are. A relay adds this.
+	Zones []*ZoneReport `protobuf:"bytes,50,rep,name=zones,proto3" json:"zones,omitempty"`
 	// The part of client_seconds that is reported late, by clients that were cut off.
 	BacklogSeconds float64    `protobuf:"fixed64,8,opt,name=backlog_seconds,json=backlogSeconds,proto3" json:"backlog_seconds,omitempty"`
 	Troubles       []*Trouble `protobuf:"bytes,9,rep,name=troubles,proto3" json:"troubles,omitempty"`
@@ -177,6 +179,13 @@ func (x *ClientReport) GetAttempts() []*AttemptCount {
 func (x *ClientReport) GetShards() []*ShardCount {
 	if x != nil {
 		return x.Shards
+	}
+	return nil
+}
+
+func (x *ClientReport) GetZones() []*ZoneReport {
+	if x != nil {
+		return x.Zones
 	}
 	return nil
 }
@@ -1000,8 +1009,8 @@ type GateUse struct {
 	// What extra work could have used, discounted where a gate fails its work.
 	Usable float64 `protobuf:"fixed64,3,opt,name=usable,proto3" json:"usable,omitempty"`
 	Extra  float64 `protobuf:"fixed64,4,opt,name=extra,proto3" json:"extra,omitempty"`
-	// The extra calls that were answered, their bytes in both directions, and the sum of their round trips from the dispatcher.
-	Answered    float64 `protobuf:"fixed64,50,opt,name=answered,proto3" json:"answered,omitempty"`
+	// The extra calls that arrived, their bytes in both directions, and the sum of their round trips from the dispatcher.
+	Calls       float64 `protobuf:"fixed64,50,opt,name=calls,proto3" json:"calls,omitempty"`
 	Bytes       float64 `protobuf:"fixed64,51,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	TripSeconds float64 `protobuf:"fixed64,52,opt,name=trip_seconds,json=tripSeconds,proto3" json:"trip_seconds,omitempty"`
 	// What a hypervisor took, if these cores fared like the rest of their machine.
@@ -1072,9 +1081,9 @@ func (x *GateUse) GetExtra() float64 {
 	return 0
 }
 
-func (x *GateUse) GetAnswered() float64 {
+func (x *GateUse) GetCalls() float64 {
 	if x != nil {
-		return x.Answered
+		return x.Calls
 	}
 	return 0
 }
@@ -1431,10 +1440,8 @@ func (x *CapDraw) GetLogs() float64 {
 type Report struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Clients *ClientReport          `protobuf:"bytes,1,opt,name=clients,proto3" json:"clients,omitempty"`
-	// Only one relay's own report has these.
-	Zones  []*ZoneReport  `protobuf:"bytes,50,rep,name=zones,proto3" json:"zones,omitempty"`
-	Pools  []*PoolReport  `protobuf:"bytes,2,rep,name=pools,proto3" json:"pools,omitempty"`
-	Stores []*StoreReport `protobuf:"bytes,20,rep,name=stores,proto3" json:"stores,omitempty"`
+	Pools   []*PoolReport          `protobuf:"bytes,2,rep,name=pools,proto3" json:"pools,omitempty"`
+	Stores  []*StoreReport         `protobuf:"bytes,20,rep,name=stores,proto3" json:"stores,omitempty"`
 	// The declared draws of the plans that dispatchers were asked to admit.
 	Draws         []*CapDraw `protobuf:"bytes,21,rep,name=draws,proto3" json:"draws,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1474,13 +1481,6 @@ func (*Report) Descriptor() ([]byte, []int) {
 func (x *Report) GetClients() *ClientReport {
 	if x != nil {
 		return x.Clients
-	}
-	return nil
-}
-
-func (x *Report) GetZones() []*ZoneReport {
-	if x != nil {
-		return x.Zones
 	}
 	return nil
 }
@@ -1617,6 +1617,7 @@ type PoolReport struct {
 	Gates *GateReport `protobuf:"bytes,2,opt,name=gates,proto3" json:"gates,omitempty"`
 	// Use by shard; empty if the pool has none.
 	Shards        []*ShardUse `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	Zones         []*ZoneUse  `protobuf:"bytes,50,rep,name=zones,proto3" json:"zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1668,6 +1669,13 @@ func (x *PoolReport) GetGates() *GateReport {
 func (x *PoolReport) GetShards() []*ShardUse {
 	if x != nil {
 		return x.Shards
+	}
+	return nil
+}
+
+func (x *PoolReport) GetZones() []*ZoneUse {
+	if x != nil {
+		return x.Zones
 	}
 	return nil
 }
@@ -1724,7 +1732,7 @@ func (x *ShardUse) GetUse() *GateUse {
 	return nil
 }
 
-// ZoneReport is the part of a relay's report that comes from one zone. Processes that state none are in the zone "".
+// ZoneReport is the part of a ClientReport that comes from one zone. Clients that state none are in the zone "".
 type ZoneReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1733,9 +1741,8 @@ type ZoneReport struct {
 	BacklogSeconds float64         `protobuf:"fixed64,3,opt,name=backlog_seconds,json=backlogSeconds,proto3" json:"backlog_seconds,omitempty"`
 	Requests       uint64          `protobuf:"varint,4,opt,name=requests,proto3" json:"requests,omitempty"`
 	Cells          []*CellRequests `protobuf:"bytes,5,rep,name=cells,proto3" json:"cells,omitempty"`
-	// Enhanced replies, by plan.
-	Enhanced      map[string]uint64 `protobuf:"bytes,6,rep,name=enhanced,proto3" json:"enhanced,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Uses          []*ZoneUse        `protobuf:"bytes,7,rep,name=uses,proto3" json:"uses,omitempty"`
+	// Enhanced replies. Only the plan and the count are set.
+	Enhanced      []*EndingCount `protobuf:"bytes,6,rep,name=enhanced,proto3" json:"enhanced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1805,16 +1812,9 @@ func (x *ZoneReport) GetCells() []*CellRequests {
 	return nil
 }
 
-func (x *ZoneReport) GetEnhanced() map[string]uint64 {
+func (x *ZoneReport) GetEnhanced() []*EndingCount {
 	if x != nil {
 		return x.Enhanced
-	}
-	return nil
-}
-
-func (x *ZoneReport) GetUses() []*ZoneUse {
-	if x != nil {
-		return x.Uses
 	}
 	return nil
 }
@@ -1883,7 +1883,7 @@ func (x *CellRequests) GetRequests() uint64 {
 // ZoneUse is the use of a zone's gates of one pool or shard.
 type ZoneUse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Pool  string                 `protobuf:"bytes,1,opt,name=pool,proto3" json:"pool,omitempty"`
+	Zone  string                 `protobuf:"bytes,1,opt,name=zone,proto3" json:"zone,omitempty"`
 	Shard string                 `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
 	// For gates on loan, a cell that has borrowed them.
 	Borrower      *string  `protobuf:"bytes,3,opt,name=borrower,proto3,oneof" json:"borrower,omitempty"`
@@ -1922,9 +1922,9 @@ func (*ZoneUse) Descriptor() ([]byte, []int) {
 	return file_ebb_v1_report_proto_rawDescGZIP(), []int{23}
 }
 
-func (x *ZoneUse) GetPool() string {
+func (x *ZoneUse) GetZone() string {
 	if x != nil {
-		return x.Pool
+		return x.Zone
 	}
 	return ""
 }
@@ -1957,7 +1957,7 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\x13ebb/v1/report.proto\x12\x06ebb.v1\x1a\x15ebb/v1/features.proto\x1a\x12ebb/v1/terms.proto\":\n" +
 	"\x06Sketch\x12\x18\n" +
 	"\abuckets\x18\x01 \x03(\rR\abuckets\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xa7\x04\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xd1\x04\n" +
 	"\fClientReport\x12%\n" +
 	"\x0eclient_seconds\x18\x01 \x01(\x01R\rclientSeconds\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\x04R\brequests\x124\n" +
@@ -1965,7 +1965,8 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\x06offers\x18\x04 \x03(\v2\r.ebb.v1.OfferR\x06offers\x12-\n" +
 	"\aendings\x18\x05 \x03(\v2\x13.ebb.v1.EndingCountR\aendings\x120\n" +
 	"\battempts\x18\x06 \x03(\v2\x14.ebb.v1.AttemptCountR\battempts\x12*\n" +
-	"\x06shards\x18\a \x03(\v2\x12.ebb.v1.ShardCountR\x06shards\x12'\n" +
+	"\x06shards\x18\a \x03(\v2\x12.ebb.v1.ShardCountR\x06shards\x12(\n" +
+	"\x05zones\x182 \x03(\v2\x12.ebb.v1.ZoneReportR\x05zones\x12'\n" +
 	"\x0fbacklog_seconds\x18\b \x01(\x01R\x0ebacklogSeconds\x12+\n" +
 	"\btroubles\x18\t \x03(\v2\x0f.ebb.v1.TroubleR\btroubles\x12\x16\n" +
 	"\x06failed\x18\n" +
@@ -2033,13 +2034,13 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"ShardCount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\x04R\brequests\x12\x12\n" +
-	"\x04over\x18\x03 \x03(\x04R\x04over\"\x8c\x02\n" +
+	"\x04over\x18\x03 \x03(\x04R\x04over\"\x86\x02\n" +
 	"\aGateUse\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x01R\x05total\x12\x1a\n" +
 	"\bbaseline\x18\x02 \x01(\x01R\bbaseline\x12\x16\n" +
 	"\x06usable\x18\x03 \x01(\x01R\x06usable\x12\x14\n" +
-	"\x05extra\x18\x04 \x01(\x01R\x05extra\x12\x1a\n" +
-	"\banswered\x182 \x01(\x01R\banswered\x12\x14\n" +
+	"\x05extra\x18\x04 \x01(\x01R\x05extra\x12\x14\n" +
+	"\x05calls\x182 \x01(\x01R\x05calls\x12\x14\n" +
 	"\x05bytes\x183 \x01(\x01R\x05bytes\x12!\n" +
 	"\ftrip_seconds\x184 \x01(\x01R\vtripSeconds\x12\x16\n" +
 	"\x06stolen\x18\x05 \x01(\x01R\x06stolen\x12\x1a\n" +
@@ -2070,10 +2071,9 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\x03got\x18\x03 \x01(\x01R\x03got\x12\x18\n" +
 	"\asquares\x18\x04 \x01(\x01R\asquares\x12\x14\n" +
 	"\x05calls\x18\x05 \x01(\x01R\x05calls\x12\x12\n" +
-	"\x04logs\x18\x06 \x01(\x01R\x04logs\"\xe0\x01\n" +
+	"\x04logs\x18\x06 \x01(\x01R\x04logs\"\xb6\x01\n" +
 	"\x06Report\x12.\n" +
 	"\aclients\x18\x01 \x01(\v2\x14.ebb.v1.ClientReportR\aclients\x12(\n" +
-	"\x05zones\x182 \x03(\v2\x12.ebb.v1.ZoneReportR\x05zones\x12(\n" +
 	"\x05pools\x18\x02 \x03(\v2\x12.ebb.v1.PoolReportR\x05pools\x12+\n" +
 	"\x06stores\x18\x14 \x03(\v2\x13.ebb.v1.StoreReportR\x06stores\x12%\n" +
 	"\x05draws\x18\x15 \x03(\v2\x0f.ebb.v1.CapDrawR\x05draws\"\x8e\x02\n" +
@@ -2085,33 +2085,30 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\badmitted\x18\x05 \x01(\x04R\badmitted\x12\x18\n" +
 	"\arefused\x18\x06 \x01(\x04R\arefused\x12$\n" +
 	"\x05reads\x18\a \x01(\v2\x0e.ebb.v1.SketchR\x05reads\x12\x1c\n" +
-	"\tendpoints\x18\b \x03(\tR\tendpoints\"t\n" +
+	"\tendpoints\x18\b \x03(\tR\tendpoints\"\x9b\x01\n" +
 	"\n" +
 	"PoolReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x05gates\x18\x02 \x01(\v2\x12.ebb.v1.GateReportR\x05gates\x12(\n" +
-	"\x06shards\x18\x03 \x03(\v2\x10.ebb.v1.ShardUseR\x06shards\"A\n" +
+	"\x06shards\x18\x03 \x03(\v2\x10.ebb.v1.ShardUseR\x06shards\x12%\n" +
+	"\x05zones\x182 \x03(\v2\x0f.ebb.v1.ZoneUseR\x05zones\"A\n" +
 	"\bShardUse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
-	"\x03use\x18\x02 \x01(\v2\x0f.ebb.v1.GateUseR\x03use\"\xd8\x02\n" +
+	"\x03use\x18\x02 \x01(\v2\x0f.ebb.v1.GateUseR\x03use\"\xe9\x01\n" +
 	"\n" +
 	"ZoneReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eclient_seconds\x18\x02 \x01(\x01R\rclientSeconds\x12'\n" +
 	"\x0fbacklog_seconds\x18\x03 \x01(\x01R\x0ebacklogSeconds\x12\x1a\n" +
 	"\brequests\x18\x04 \x01(\x04R\brequests\x12*\n" +
-	"\x05cells\x18\x05 \x03(\v2\x14.ebb.v1.CellRequestsR\x05cells\x12<\n" +
-	"\benhanced\x18\x06 \x03(\v2 .ebb.v1.ZoneReport.EnhancedEntryR\benhanced\x12#\n" +
-	"\x04uses\x18\a \x03(\v2\x0f.ebb.v1.ZoneUseR\x04uses\x1a;\n" +
-	"\rEnhancedEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"Z\n" +
+	"\x05cells\x18\x05 \x03(\v2\x14.ebb.v1.CellRequestsR\x05cells\x12/\n" +
+	"\benhanced\x18\x06 \x03(\v2\x13.ebb.v1.EndingCountR\benhanced\"Z\n" +
 	"\fCellRequests\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bendpoint\x18\x02 \x01(\tR\bendpoint\x12\x1a\n" +
 	"\brequests\x18\x03 \x01(\x04R\brequests\"\x84\x01\n" +
 	"\aZoneUse\x12\x12\n" +
-	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x14\n" +
+	"\x04zone\x18\x01 \x01(\tR\x04zone\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12\x1f\n" +
 	"\bborrower\x18\x03 \x01(\tH\x00R\bborrower\x88\x01\x01\x12!\n" +
 	"\x03use\x18\x04 \x01(\v2\x0f.ebb.v1.GateUseR\x03useB\v\n" +
@@ -2129,7 +2126,7 @@ func file_ebb_v1_report_proto_rawDescGZIP() []byte {
 	return file_ebb_v1_report_proto_rawDescData
 }
 
-var file_ebb_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_ebb_v1_report_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_ebb_v1_report_proto_goTypes = []any{
 	(*Sketch)(nil),         // 0: ebb.v1.Sketch
 	(*ClientReport)(nil),   // 1: ebb.v1.ClientReport
@@ -2155,9 +2152,8 @@ var file_ebb_v1_report_proto_goTypes = []any{
 	(*ZoneReport)(nil),     // 21: ebb.v1.ZoneReport
 	(*CellRequests)(nil),   // 22: ebb.v1.CellRequests
 	(*ZoneUse)(nil),        // 23: ebb.v1.ZoneUse
-	nil,                    // 24: ebb.v1.ZoneReport.EnhancedEntry
-	(*CutStatus)(nil),      // 25: ebb.v1.CutStatus
-	(*OfferedFeature)(nil), // 26: ebb.v1.OfferedFeature
+	(*CutStatus)(nil),      // 24: ebb.v1.CutStatus
+	(*OfferedFeature)(nil), // 25: ebb.v1.OfferedFeature
 }
 var file_ebb_v1_report_proto_depIdxs = []int32{
 	4,  // 0: ebb.v1.ClientReport.endpoints:type_name -> ebb.v1.EndpointReport
@@ -2165,37 +2161,37 @@ var file_ebb_v1_report_proto_depIdxs = []int32{
 	9,  // 2: ebb.v1.ClientReport.endings:type_name -> ebb.v1.EndingCount
 	10, // 3: ebb.v1.ClientReport.attempts:type_name -> ebb.v1.AttemptCount
 	11, // 4: ebb.v1.ClientReport.shards:type_name -> ebb.v1.ShardCount
-	2,  // 5: ebb.v1.ClientReport.troubles:type_name -> ebb.v1.Trouble
-	25, // 6: ebb.v1.ClientReport.cuts:type_name -> ebb.v1.CutStatus
-	19, // 7: ebb.v1.ClientReport.pools:type_name -> ebb.v1.PoolReport
-	18, // 8: ebb.v1.ClientReport.stores:type_name -> ebb.v1.StoreReport
-	3,  // 9: ebb.v1.Trouble.texts:type_name -> ebb.v1.TroubleText
-	0,  // 10: ebb.v1.EndpointReport.baseline:type_name -> ebb.v1.Sketch
-	0,  // 11: ebb.v1.EndpointReport.added_wait:type_name -> ebb.v1.Sketch
-	6,  // 12: ebb.v1.EndpointReport.quiet_periods:type_name -> ebb.v1.QuietReport
-	5,  // 13: ebb.v1.EndpointReport.plans:type_name -> ebb.v1.PlanCount
-	0,  // 14: ebb.v1.EndpointReport.troubled:type_name -> ebb.v1.Sketch
-	0,  // 15: ebb.v1.QuietReport.spans:type_name -> ebb.v1.Sketch
-	8,  // 16: ebb.v1.Offer.plans:type_name -> ebb.v1.OfferedPlan
-	26, // 17: ebb.v1.Offer.features:type_name -> ebb.v1.OfferedFeature
-	12, // 18: ebb.v1.GateReport.use:type_name -> ebb.v1.GateUse
-	0,  // 19: ebb.v1.GateReport.quiet:type_name -> ebb.v1.Sketch
-	0,  // 20: ebb.v1.GateReport.active:type_name -> ebb.v1.Sketch
-	14, // 21: ebb.v1.GateReport.stages:type_name -> ebb.v1.StageWork
-	16, // 22: ebb.v1.GateReport.draws:type_name -> ebb.v1.CapDraw
-	15, // 23: ebb.v1.StageWork.sizes:type_name -> ebb.v1.SizeWork
-	1,  // 24: ebb.v1.Report.clients:type_name -> ebb.v1.ClientReport
-	21, // 25: ebb.v1.Report.zones:type_name -> ebb.v1.ZoneReport
+	21, // 5: ebb.v1.ClientReport.zones:type_name -> ebb.v1.ZoneReport
+	2,  // 6: ebb.v1.ClientReport.troubles:type_name -> ebb.v1.Trouble
+	24, // 7: ebb.v1.ClientReport.cuts:type_name -> ebb.v1.CutStatus
+	19, // 8: ebb.v1.ClientReport.pools:type_name -> ebb.v1.PoolReport
+	18, // 9: ebb.v1.ClientReport.stores:type_name -> ebb.v1.StoreReport
+	3,  // 10: ebb.v1.Trouble.texts:type_name -> ebb.v1.TroubleText
+	0,  // 11: ebb.v1.EndpointReport.baseline:type_name -> ebb.v1.Sketch
+	0,  // 12: ebb.v1.EndpointReport.added_wait:type_name -> ebb.v1.Sketch
+	6,  // 13: ebb.v1.EndpointReport.quiet_periods:type_name -> ebb.v1.QuietReport
+	5,  // 14: ebb.v1.EndpointReport.plans:type_name -> ebb.v1.PlanCount
+	0,  // 15: ebb.v1.EndpointReport.troubled:type_name -> ebb.v1.Sketch
+	0,  // 16: ebb.v1.QuietReport.spans:type_name -> ebb.v1.Sketch
+	8,  // 17: ebb.v1.Offer.plans:type_name -> ebb.v1.OfferedPlan
+	25, // 18: ebb.v1.Offer.features:type_name -> ebb.v1.OfferedFeature
+	12, // 19: ebb.v1.GateReport.use:type_name -> ebb.v1.GateUse
+	0,  // 20: ebb.v1.GateReport.quiet:type_name -> ebb.v1.Sketch
+	0,  // 21: ebb.v1.GateReport.active:type_name -> ebb.v1.Sketch
+	14, // 22: ebb.v1.GateReport.stages:type_name -> ebb.v1.StageWork
+	16, // 23: ebb.v1.GateReport.draws:type_name -> ebb.v1.CapDraw
+	15, // 24: ebb.v1.StageWork.sizes:type_name -> ebb.v1.SizeWork
+	1,  // 25: ebb.v1.Report.clients:type_name -> ebb.v1.ClientReport
 	19, // 26: ebb.v1.Report.pools:type_name -> ebb.v1.PoolReport
 	18, // 27: ebb.v1.Report.stores:type_name -> ebb.v1.StoreReport
 	16, // 28: ebb.v1.Report.draws:type_name -> ebb.v1.CapDraw
 	0,  // 29: ebb.v1.StoreReport.reads:type_name -> ebb.v1.Sketch
 	13, // 30: ebb.v1.PoolReport.gates:type_name -> ebb.v1.GateReport
 	20, // 31: ebb.v1.PoolReport.shards:type_name -> ebb.v1.ShardUse
-	12, // 32: ebb.v1.ShardUse.use:type_name -> ebb.v1.GateUse
-	22, // 33: ebb.v1.ZoneReport.cells:type_name -> ebb.v1.CellRequests
-	24, // 34: ebb.v1.ZoneReport.enhanced:type_name -> ebb.v1.ZoneReport.EnhancedEntry
-	23, // 35: ebb.v1.ZoneReport.uses:type_name -> ebb.v1.ZoneUse
+	23, // 32: ebb.v1.PoolReport.zones:type_name -> ebb.v1.ZoneUse
+	12, // 33: ebb.v1.ShardUse.use:type_name -> ebb.v1.GateUse
+	22, // 34: ebb.v1.ZoneReport.cells:type_name -> ebb.v1.CellRequests
+	9,  // 35: ebb.v1.ZoneReport.enhanced:type_name -> ebb.v1.EndingCount
 	12, // 36: ebb.v1.ZoneUse.use:type_name -> ebb.v1.GateUse
 	37, // [37:37] is the sub-list for method output_type
 	37, // [37:37] is the sub-list for method input_type
@@ -2218,7 +2214,7 @@ func file_ebb_v1_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_report_proto_rawDesc), len(file_ebb_v1_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
