@@ -1040,6 +1040,10 @@ type ToClient struct {
 	Start bool `protobuf:"varint,20,opt,name=start,proto3" json:"start,omitempty"`
 	// In the first frame only: the dispatcher knows of awaits, stores, local stages and all_shards. That of 0.3 does not.
 	StartsPlans bool `protobuf:"varint,21,opt,name=starts_plans,json=startsPlans,proto3" json:"starts_plans,omitempty"`
+	// Replaces the last that the client was sent.
+	BatchCosts *BatchCosts `protobuf:"bytes,22,opt,name=batch_costs,json=batchCosts,proto3" json:"batch_costs,omitempty"`
+	// With a verdict: a cap had no room for one of the order's calls.
+	Capped bool `protobuf:"varint,23,opt,name=capped,proto3" json:"capped,omitempty"`
 	// In the first frame only: the dispatcher's zone, if it states one.
 	Zone string `protobuf:"bytes,30,opt,name=zone,proto3" json:"zone,omitempty"`
 	// With replies: the addresses of the gates that made them, and how long their steps waited in all before they were sent there.
@@ -1170,6 +1174,20 @@ func (x *ToClient) GetStartsPlans() bool {
 	return false
 }
 
+func (x *ToClient) GetBatchCosts() *BatchCosts {
+	if x != nil {
+		return x.BatchCosts
+	}
+	return nil
+}
+
+func (x *ToClient) GetCapped() bool {
+	if x != nil {
+		return x.Capped
+	}
+	return false
+}
+
 func (x *ToClient) GetZone() string {
 	if x != nil {
 		return x.Zone
@@ -1191,6 +1209,52 @@ func (x *ToClient) GetQueuedNs() int64 {
 	return 0
 }
 
+// BatchCosts lists the pools whose servers run calls in batches.
+type BatchCosts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By pool: what a batch takes, however little is in it.
+	FixedNs       map[string]int64 `protobuf:"bytes,1,rep,name=fixed_ns,json=fixedNs,proto3" json:"fixed_ns,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchCosts) Reset() {
+	*x = BatchCosts{}
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchCosts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchCosts) ProtoMessage() {}
+
+func (x *BatchCosts) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchCosts.ProtoReflect.Descriptor instead.
+func (*BatchCosts) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *BatchCosts) GetFixedNs() map[string]int64 {
+	if x != nil {
+		return x.FixedNs
+	}
+	return nil
+}
+
 // ToGate holds any of its fields.
 type ToGate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1209,7 +1273,7 @@ type ToGate struct {
 
 func (x *ToGate) Reset() {
 	*x = ToGate{}
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[10]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1285,7 @@ func (x *ToGate) String() string {
 func (*ToGate) ProtoMessage() {}
 
 func (x *ToGate) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[10]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1298,7 @@ func (x *ToGate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToGate.ProtoReflect.Descriptor instead.
 func (*ToGate) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{10}
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ToGate) GetJob() *Job {
@@ -1311,7 +1375,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[11]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1387,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[11]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1400,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{11}
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Job) GetId() uint64 {
@@ -1512,15 +1576,17 @@ type FromGate struct {
 	// In the first frame only: the version of the model that the gate serves, if it states one.
 	Version string `protobuf:"bytes,20,opt,name=version,proto3" json:"version,omitempty"`
 	// As in the gate's last GateUse: the share of its time that a hypervisor took, and whether it was squeezed.
-	Stolen        float32 `protobuf:"fixed32,30,opt,name=stolen,proto3" json:"stolen,omitempty"`
-	Squeezed      bool    `protobuf:"varint,31,opt,name=squeezed,proto3" json:"squeezed,omitempty"`
+	Stolen   float32 `protobuf:"fixed32,30,opt,name=stolen,proto3" json:"stolen,omitempty"`
+	Squeezed bool    `protobuf:"varint,31,opt,name=squeezed,proto3" json:"squeezed,omitempty"`
+	// Set once the gate has seen its server run calls in batches. A core is then a place for one batch, and ran_ns leaves out fixed_ns.
+	Batching      *Batching `protobuf:"bytes,21,opt,name=batching,proto3" json:"batching,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FromGate) Reset() {
 	*x = FromGate{}
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[12]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1598,7 @@ func (x *FromGate) String() string {
 func (*FromGate) ProtoMessage() {}
 
 func (x *FromGate) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[12]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1611,7 @@ func (x *FromGate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromGate.ProtoReflect.Descriptor instead.
 func (*FromGate) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{12}
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FromGate) GetClock() int64 {
@@ -1695,6 +1761,77 @@ func (x *FromGate) GetSqueezed() bool {
 	return false
 }
 
+func (x *FromGate) GetBatching() *Batching {
+	if x != nil {
+		return x.Batching
+	}
+	return nil
+}
+
+// Batching is how a model server gathers calls, as its gate has measured it.
+type Batching struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The most calls to send for one batch.
+	Size uint32 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	// What a batch takes, however little is in it.
+	FixedNs int64 `protobuf:"varint,2,opt,name=fixed_ns,json=fixedNs,proto3" json:"fixed_ns,omitempty"`
+	// How long the server waits for a batch to fill.
+	DelayNs       int64 `protobuf:"varint,3,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Batching) Reset() {
+	*x = Batching{}
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Batching) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Batching) ProtoMessage() {}
+
+func (x *Batching) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Batching.ProtoReflect.Descriptor instead.
+func (*Batching) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Batching) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Batching) GetFixedNs() int64 {
+	if x != nil {
+		return x.FixedNs
+	}
+	return 0
+}
+
+func (x *Batching) GetDelayNs() int64 {
+	if x != nil {
+		return x.DelayNs
+	}
+	return 0
+}
+
 // Slice is a gate's part of a cap, per second, and what may be drawn at once. What is drawn comes back a second later.
 type Slice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1707,7 +1844,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[13]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1856,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[13]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1869,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{13}
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Slice) GetCap() string {
@@ -1838,7 +1975,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x05Carry\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\rR\x04step\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x05R\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\x05R\x02to\"\xaf\x03\n" +
+	"\x02to\x18\x03 \x01(\x05R\x02to\"\xfc\x03\n" +
 	"\bToClient\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\tR\x06closed\x12\x0e\n" +
@@ -1853,10 +1990,19 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	" \x01(\tR\alacking\x12'\n" +
 	"\x05terms\x18\f \x01(\v2\x11.ebb.v1.CellTermsR\x05terms\x12\x14\n" +
 	"\x05start\x18\x14 \x01(\bR\x05start\x12!\n" +
-	"\fstarts_plans\x18\x15 \x01(\bR\vstartsPlans\x12\x12\n" +
+	"\fstarts_plans\x18\x15 \x01(\bR\vstartsPlans\x123\n" +
+	"\vbatch_costs\x18\x16 \x01(\v2\x12.ebb.v1.BatchCostsR\n" +
+	"batchCosts\x12\x16\n" +
+	"\x06capped\x18\x17 \x01(\bR\x06capped\x12\x12\n" +
 	"\x04zone\x18\x1e \x01(\tR\x04zone\x12\x14\n" +
 	"\x05hosts\x18( \x03(\tR\x05hosts\x12\x1b\n" +
-	"\tqueued_ns\x18) \x01(\x03R\bqueuedNsJ\x04\b\v\x10\f\"\x88\x01\n" +
+	"\tqueued_ns\x18) \x01(\x03R\bqueuedNsJ\x04\b\v\x10\f\"\x84\x01\n" +
+	"\n" +
+	"BatchCosts\x12:\n" +
+	"\bfixed_ns\x18\x01 \x03(\v2\x1f.ebb.v1.BatchCosts.FixedNsEntryR\afixedNs\x1a:\n" +
+	"\fFixedNsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x88\x01\n" +
 	"\x06ToGate\x12\x1d\n" +
 	"\x03job\x18\x01 \x01(\v2\v.ebb.v1.JobR\x03job\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\x04R\x06cancel\x12\x14\n" +
@@ -1889,7 +2035,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\bversions\x18\x1f \x03(\v2\x19.ebb.v1.Job.VersionsEntryR\bversions\x1a;\n" +
 	"\rVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa6\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd4\x04\n" +
 	"\bFromGate\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x12\n" +
 	"\x04gate\x18\x02 \x01(\x06R\x04gate\x12&\n" +
@@ -1913,7 +2059,12 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x06slices\x18\x13 \x03(\v2\r.ebb.v1.SliceR\x06slices\x12\x18\n" +
 	"\aversion\x18\x14 \x01(\tR\aversion\x12\x16\n" +
 	"\x06stolen\x18\x1e \x01(\x02R\x06stolen\x12\x1a\n" +
-	"\bsqueezed\x18\x1f \x01(\bR\bsqueezed\"A\n" +
+	"\bsqueezed\x18\x1f \x01(\bR\bsqueezed\x12,\n" +
+	"\bbatching\x18\x15 \x01(\v2\x10.ebb.v1.BatchingR\bbatching\"T\n" +
+	"\bBatching\x12\x12\n" +
+	"\x04size\x18\x01 \x01(\rR\x04size\x12\x19\n" +
+	"\bfixed_ns\x18\x02 \x01(\x03R\afixedNs\x12\x19\n" +
+	"\bdelay_ns\x18\x03 \x01(\x03R\adelayNs\"A\n" +
 	"\x05Slice\x12\x10\n" +
 	"\x03cap\x18\x01 \x01(\tR\x03cap\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x01R\x04rate\x12\x12\n" +
@@ -1951,7 +2102,7 @@ func file_ebb_v1_dispatch_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_dispatch_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ebb_v1_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_ebb_v1_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_ebb_v1_dispatch_proto_goTypes = []any{
 	(Verdict)(0),          // 0: ebb.v1.Verdict
 	(Intake)(0),           // 1: ebb.v1.Intake
@@ -1966,39 +2117,45 @@ var file_ebb_v1_dispatch_proto_goTypes = []any{
 	(*Step)(nil),          // 10: ebb.v1.Step
 	(*Carry)(nil),         // 11: ebb.v1.Carry
 	(*ToClient)(nil),      // 12: ebb.v1.ToClient
-	(*ToGate)(nil),        // 13: ebb.v1.ToGate
-	(*Job)(nil),           // 14: ebb.v1.Job
-	(*FromGate)(nil),      // 15: ebb.v1.FromGate
-	(*Slice)(nil),         // 16: ebb.v1.Slice
-	nil,                   // 17: ebb.v1.Order.VersionsEntry
-	nil,                   // 18: ebb.v1.Job.VersionsEntry
-	(*ClientReport)(nil),  // 19: ebb.v1.ClientReport
-	(*CellTerms)(nil),     // 20: ebb.v1.CellTerms
+	(*BatchCosts)(nil),    // 13: ebb.v1.BatchCosts
+	(*ToGate)(nil),        // 14: ebb.v1.ToGate
+	(*Job)(nil),           // 15: ebb.v1.Job
+	(*FromGate)(nil),      // 16: ebb.v1.FromGate
+	(*Batching)(nil),      // 17: ebb.v1.Batching
+	(*Slice)(nil),         // 18: ebb.v1.Slice
+	nil,                   // 19: ebb.v1.Order.VersionsEntry
+	nil,                   // 20: ebb.v1.BatchCosts.FixedNsEntry
+	nil,                   // 21: ebb.v1.Job.VersionsEntry
+	(*ClientReport)(nil),  // 22: ebb.v1.ClientReport
+	(*CellTerms)(nil),     // 23: ebb.v1.CellTerms
 }
 var file_ebb_v1_dispatch_proto_depIdxs = []int32{
 	6,  // 0: ebb.v1.FromClient.order:type_name -> ebb.v1.Order
 	9,  // 1: ebb.v1.FromClient.part:type_name -> ebb.v1.Part
-	19, // 2: ebb.v1.FromClient.report:type_name -> ebb.v1.ClientReport
+	22, // 2: ebb.v1.FromClient.report:type_name -> ebb.v1.ClientReport
 	5,  // 3: ebb.v1.FromClient.reads:type_name -> ebb.v1.StoreReads
 	7,  // 4: ebb.v1.Order.stages:type_name -> ebb.v1.OrderStage
-	17, // 5: ebb.v1.Order.versions:type_name -> ebb.v1.Order.VersionsEntry
+	19, // 5: ebb.v1.Order.versions:type_name -> ebb.v1.Order.VersionsEntry
 	8,  // 6: ebb.v1.OrderStage.draws:type_name -> ebb.v1.Draw
 	10, // 7: ebb.v1.Part.steps:type_name -> ebb.v1.Step
 	11, // 8: ebb.v1.Step.carries:type_name -> ebb.v1.Carry
 	0,  // 9: ebb.v1.ToClient.verdict:type_name -> ebb.v1.Verdict
-	20, // 10: ebb.v1.ToClient.terms:type_name -> ebb.v1.CellTerms
-	14, // 11: ebb.v1.ToGate.job:type_name -> ebb.v1.Job
-	8,  // 12: ebb.v1.Job.draws:type_name -> ebb.v1.Draw
-	11, // 13: ebb.v1.Job.carries:type_name -> ebb.v1.Carry
-	18, // 14: ebb.v1.Job.versions:type_name -> ebb.v1.Job.VersionsEntry
-	1,  // 15: ebb.v1.FromGate.intake:type_name -> ebb.v1.Intake
-	2,  // 16: ebb.v1.FromGate.news:type_name -> ebb.v1.JobNews
-	16, // 17: ebb.v1.FromGate.slices:type_name -> ebb.v1.Slice
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	23, // 10: ebb.v1.ToClient.terms:type_name -> ebb.v1.CellTerms
+	13, // 11: ebb.v1.ToClient.batch_costs:type_name -> ebb.v1.BatchCosts
+	20, // 12: ebb.v1.BatchCosts.fixed_ns:type_name -> ebb.v1.BatchCosts.FixedNsEntry
+	15, // 13: ebb.v1.ToGate.job:type_name -> ebb.v1.Job
+	8,  // 14: ebb.v1.Job.draws:type_name -> ebb.v1.Draw
+	11, // 15: ebb.v1.Job.carries:type_name -> ebb.v1.Carry
+	21, // 16: ebb.v1.Job.versions:type_name -> ebb.v1.Job.VersionsEntry
+	1,  // 17: ebb.v1.FromGate.intake:type_name -> ebb.v1.Intake
+	2,  // 18: ebb.v1.FromGate.news:type_name -> ebb.v1.JobNews
+	18, // 19: ebb.v1.FromGate.slices:type_name -> ebb.v1.Slice
+	17, // 20: ebb.v1.FromGate.batching:type_name -> ebb.v1.Batching
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_dispatch_proto_init() }
@@ -2014,7 +2171,7 @@ func file_ebb_v1_dispatch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_dispatch_proto_rawDesc), len(file_ebb_v1_dispatch_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   16,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
