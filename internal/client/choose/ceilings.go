@@ -53,8 +53,11 @@ func (c *ceilings) admit(segment, plan int) float64 {
 	if plan < 0 {
 		return 1
 	}
-	return float64(row[plan].keep)
+	return c.keep(segment, plan)
 }
+
+// keep is the chance that a request may have the plan that it wants.
+func (c *ceilings) keep(segment, plan int) float64 { return float64(c.row(segment)[plan].keep) }
 
 // renew returns the successor of c, which may be nil, under new terms.
 func (c *ceilings) renew(now mono.Time, terms *Compiled) *ceilings {

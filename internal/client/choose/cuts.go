@@ -35,18 +35,21 @@ func (c cut) binds(endpoint, plan string) bool {
 	return c.Plan == plan && spelling.Same(c.Endpoint, endpoint)
 }
 
-// take reports whether the client's rate has room for one more attempt, and counts it. A lost update lets one more through.
-func (c cut) take(now mono.Time) bool {
-	each := longestTurn
-	if seconds := 1 / c.ClientRate; seconds >= 0 && seconds < each.Seconds() {
-		each = time.Duration(seconds * float64(time.Second))
+// turn is the time that one attempt takes of the client's rate.
+func (c cut) turn() time.Duration {
+	if seconds := 1 / c.ClientRate; seconds >= 0 && seconds < longestTurn.Seconds() {
+		return time.Duration(seconds * float64(time.Second))
 	}
-	spent := max(mono.Time(c.spent.Load()), now)
-	if spent.Sub(now) > max(each, cutBurst) {
-		return false
-	}
-	c.spent.Store(int64(spent.Add(each)))
-	return true
+	return longestTurn
+}
+
+func (c cut) hasRoom(now mono.Time) bool {
+	return mono.Time(c.spent.Load()).Sub(now) <= max(c.turn(), cutBurst)
+}
+
+// spend counts an attempt. A lost update lets one more through.
+func (c cut) spend(now mono.Time) {
+	c.spent.Store(int64(max(mono.Time(c.spent.Load()), now).Add(c.turn())))
 }
 
 // cellView is the dispatcher's latest terms. It is replaced, never changed.
@@ -82,29 +85,47 @@ func (c *Chooser) cellAt(now mono.Time) *cellView {
 	return &noCell
 }
 
-// passes reports whether the request gets past every cut of a plan. It comes before the coin is
-// tossed for the holdout, so that both arms are drawn from the same requests.
-func (r *round) passes(endpoint string, plan int) bool {
+// cutsOf visits the cuts of a plan on an endpoint.
+func (r *round) cutsOf(endpoint string, plan int, visit func(cut)) {
 	for _, list := range [...]cuts{r.cuts, r.cell.cuts} {
 		for _, c := range list {
-			if c.binds(endpoint, r.terms.plans[plan].Name) && (!r.dice.roll(c.Share) || !c.take(r.now)) {
-				return false
+			if c.binds(endpoint, r.terms.plans[plan].Name) {
+				visit(c)
 			}
 		}
 	}
-	return true
 }
 
-// plansCutAt returns the set of plans that have a cut on an endpoint.
-func (r *round) plansCutAt(endpoint string) (plans uint16) {
-	for _, list := range [...]cuts{r.cuts, r.cell.cuts} {
-		for _, c := range list {
-			for i := range r.terms.plans {
-				if c.binds(endpoint, r.terms.plans[i].Name) {
-					plans |= 1 << i
-				}
-			}
-		}
+// noteCuts reads the cuts' rates once, so that the decision and its token rest on the same reading.
+func (r *round) noteCuts(endpoint string) {
+	if len(r.cuts)+len(r.cell.cuts) == 0 {
+		return
 	}
-	return plans
+	for i := range r.terms.plans {
+		r.cutsOf(endpoint, i, func(c cut) {
+			if r.cutPlans |= 1 << i; !c.hasRoom(r.now) {
+				r.spentPlans |= 1 << i
+			}
+		})
+	}
+}
+
+// passChance is the chance that the request gets past every cut of a plan.
+func (r *round) passChance(endpoint string, plan int) float64 {
+	chance := 1.0
+	if r.spentPlans&(1<<plan) != 0 {
+		return 0
+	} else if r.cutPlans&(1<<plan) != 0 {
+		r.cutsOf(endpoint, plan, func(c cut) { chance *= min(max(c.Share, 0), 1) })
+	}
+	return chance
+}
+
+// passes reports whether the request gets past every cut of a plan, and if so counts it against their rates.
+func (r *round) passes(endpoint string, plan int) bool {
+	if !r.dice.roll(r.passChance(endpoint, plan)) {
+		return false
+	}
+	r.cutsOf(endpoint, plan, func(c cut) { c.spend(r.now) })
+	return true
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/value/token"
-	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // Decide picks at most one plan for a request. It takes no lock, allocates
@@ -20,8 +19,8 @@ func (c *Chooser) Decide(now mono.Time, in *Input, rnd uint64) (d Decision) {
 // Switch is Instead for a plan that was admitted, and then dropped. Its held-out requests
 // never learn that they would have been, so the token names both draws.
 func (c *Chooser) Switch(now mono.Time, in *Input, rnd uint64, first *Decision) Decision {
-	d := c.Instead(now, in, rnd, first)
-	if d.Assignment = d.Assignment.After(&first.Assignment); d.Reason == ShardBusy {
+	d := c.second(now, in, rnd, first, true)
+	if d.Reason == ShardBusy {
 		d.Reason = Late
 	}
 	return d
@@ -30,8 +29,14 @@ func (c *Chooser) Switch(now mono.Time, in *Input, rnd uint64, first *Decision) 
 // Instead decides for a request whose first plan could not be booked. It may turn
 // only to plans that run wholly on replicas, so this never moves load onto
 // reserved hosts. No work has started, and the coin is tossed afresh.
-func (c *Chooser) Instead(now mono.Time, in *Input, rnd uint64, first *Decision) (d Decision) {
-	c.decide(now, in, rnd, first, &d)
+func (c *Chooser) Instead(now mono.Time, in *Input, rnd uint64, first *Decision) Decision {
+	return c.second(now, in, rnd, first, first.wholeChance)
+}
+
+func (c *Chooser) second(now mono.Time, in *Input, rnd uint64, first *Decision, namesBoth bool) (d Decision) {
+	if c.decide(now, in, rnd, first, &d); namesBoth {
+		d.Assignment = d.Assignment.After(&first.Assignment)
+	}
 	if first.Plan != nil {
 		d.Passed, d.PassedClass = first.Plan, first.Class
 	}
@@ -140,6 +145,8 @@ type round struct {
 	now      mono.Time
 	dice     dice
 	cutPlans uint16 // which are not explored
+	// spentPlans have used up the rate that a cut allows.
+	spentPlans uint16
 	bid      Bid
 	prices   Prices // set only where they may differ from the terms'
 	charges  Charges
@@ -222,110 +229,6 @@ func (r *round) open(plans uint16) uint16 {
 		}
 	}
 	return plans
-}
-
-// assign runs the experiment among live plans. A dark plan gets the requests that it leaves
-// with baseline, so that it runs however many the live plans want, and takes none from them.
-func (r *round) assign(d *Decision, endpoint string) {
-	r.cutPlans = r.plansCutAt(endpoint)
-	plan, reason := r.winner()
-	if !r.dice.roll(r.ceilings.admit(r.bid.Segment, plan)) {
-		d.Reason, d.About = Ramping, r.terms.plans[plan].Name
-		return
-	}
-	if plan >= 0 && !r.passes(endpoint, plan) {
-		d.Reason, d.About = Throttled, r.terms.plans[plan].Name
-		return
-	}
-	dark := -1
-	if plan >= 0 {
-		switch p := &r.terms.plans[plan]; p.terms.Mode {
-		case pb.PlanMode_PLAN_MODE_SHADOW:
-			plan, reason, d.About = -1, Shadow, p.Name
-		case pb.PlanMode_PLAN_MODE_DARK:
-			plan, dark = -1, plan
-		default:
-			reason, dark = Holdout, r.terms.Dark(&r.bid, &r.charges, r.bid.segment.Bar)
-			if dark >= 0 && !r.passes(endpoint, dark) {
-				dark = -1
-			}
-		}
-	}
-	if r.toss(d, plan, reason); dark < 0 || d.Plan != nil {
-		return
-	}
-	if o := &r.bid.Options[dark]; d.Book != nil {
-		d.afterBook = darkPlan{&r.terms.plans[dark].Plan, o.queued(), o.Class}
-	} else {
-		r.attempt(d, dark, o.queued())
-		d.Dark = true
-	}
-}
-
-// toss picks a candidate plan and then tosses a coin for it, so that both
-// arms of the experiment are drawn from the same requests.
-func (r *round) toss(d *Decision, plan int, reason Reason) {
-	candidate, chance := r.candidate(plan, reason)
-	if d.Reason = reason; candidate < 0 {
-		return
-	}
-	p, o, a := &r.terms.plans[candidate], &r.bid.Options[candidate], &d.Assignment
-	a.Plan, a.Version, a.Probability, a.Hint, a.Shift = p.Name, p.Version, chance, o.hint, o.shift
-	switch a.Treated = r.dice.roll(chance); {
-	case candidate == plan:
-		r.attempt(d, candidate, o.queued())
-		if p.booked {
-			d.Book, d.Stake = d.Plan, r.stake(candidate, a)
-		}
-		if !a.Treated {
-			d.Plan, d.Reason = nil, Holdout
-		}
-	case a.Treated:
-		r.attempt(d, candidate, max(o.queued(), p.terms.ExploreBid*r.bid.Size, math.SmallestNonzeroFloat32))
-	case plan >= 0:
-		d.About = r.terms.plans[plan].Name
-	}
-}
-
-// candidate returns the plan to toss the coin for, and the coin's chance. Each
-// live plan but the winner is explored with its own small probability. Where
-// there is no winner, the requests left alone are a free control arm; where there
-// is one, the control arm has to be taken from it too, so half as many are treated.
-// All those control arms together get at most half of MostHeldOut, and the winner's the rest.
-func (r *round) candidate(winner int, reason Reason) (plan int, chance float64) {
-	worth := r.bid.segment.Plans
-	var others uint16
-	if reason != NoCapacity {
-		others = r.open(r.bid.Plans & r.terms.live &^ r.cutPlans)
-	}
-	if winner >= 0 {
-		others &^= 1 << winner
-	}
-	var diverted float64
-	for set := others; set != 0; set &= set - 1 {
-		diverted += worth[bits.TrailingZeros16(set)].Explore
-	}
-	if n := bits.OnesCount16(others); n > 0 {
-		for range uint64(uint32(r.dice.next())) * uint64(n) >> 32 {
-			others &= others - 1
-		}
-		plan = bits.TrailingZeros16(others)
-		explore := worth[plan].Explore * float64(n)
-		if winner < 0 && explore > 0 {
-			return plan, min(explore, 0.5)
-		}
-		if diverted > MostHeldOut {
-			explore, diverted = explore*MostHeldOut/diverted, MostHeldOut
-		}
-		if r.dice.roll(explore) {
-			return plan, 0.5
-		}
-	}
-	if winner < 0 {
-		return -1, 0
-	}
-	held := worth[winner].Holdout
-	return winner, 1 - min(held, (max(held, MostHeldOut)-diverted/2)/(1-diverted))
 }
 
 func (r *round) stake(plan int, first *token.Assignment) Stake {

@@ -60,7 +60,7 @@ type Decision struct {
 	// Plan is nil if only baseline runs.
 	Plan *Plan
 	// Book, if set, must be booked on its shards before the decision stands. If that
-	// fails, Instead decides again. It is set for a held-out request too, whose Plan is
+	// fails, Instead decides again. It may be set for a held-out request too, whose Plan is
 	// nil, so that both arms of the experiment are requests that could be booked.
 	Book *Plan
 	// Passed is the plan that could not be booked, and PassedClass its class.
@@ -95,6 +95,8 @@ type Decision struct {
 	SafeCutoff  time.Duration
 	QuietPeriod QuietPeriod
 
+	// wholeChance says that the token compares this request with some that never ask for a booking.
+	wholeChance bool
 	// afterBook waits for a held-out request's booking to be answered.
 	afterBook darkPlan
 

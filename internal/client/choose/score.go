@@ -87,6 +87,8 @@ type Option struct {
 	Class  int
 
 	surcharge float64
+	// Gain was drawn evenly from within reach of meanGain.
+	meanGain, reach float64
 }
 
 // Bid is a request with everything worked out that does not depend on prices.
@@ -155,10 +157,11 @@ func (c *Compiled) weigh(in *Input, cohort uint16, trim float64, rnd uint64, b *
 		odds, along := &p.chances[class], x-float64(class)
 		o := &b.Options[i]
 		o.Value, o.Gain, o.Served, o.Class = value, 0, odds.served+odds.servedStep*along, int(x+0.5)
-		o.surcharge = p.surcharge(b.Size)
+		o.surcharge, o.meanGain, o.reach = p.surcharge(b.Size), 0, 0
 		if o.hint, o.shift = hints.hints[i], shift; worth.Ceiling > 0 {
 			rnd = rnd*6364136223846793005 + 1442695040888963407
-			o.Gain = value * (odds.finish + odds.finishStep*along) * (1 + dither*(2*unit(rnd)-1))
+			o.meanGain = value * (odds.finish + odds.finishStep*along)
+			o.Gain, o.reach = o.meanGain*(1+dither*(2*unit(rnd)-1)), dither*o.meanGain
 		}
 	}
 	if b.Plans == 0 {
@@ -195,12 +198,7 @@ func (c *Compiled) Best(b *Bid, charges *Charges, bar float64) int {
 		best, most := -1, 0.0
 		for set := b.Plans & mode; set != 0; set &= set - 1 {
 			i := bits.TrailingZeros16(set) % MaxPlans
-			o := &b.Options[i]
-			net := o.Gain - b.Charged(i)*charges[i] - bar
-			if !c.plans[i].booked { // A refused booking loses nothing: the request turns to another plan.
-				net *= o.Served
-			}
-			if net > most {
+			if net := (b.Options[i].Gain - b.Charged(i)*charges[i] - bar) * c.worthTrying(b, i); net > most {
 				best, most = i, net
 			}
 		}
@@ -209,6 +207,14 @@ func (c *Compiled) Best(b *Bid, charges *Charges, bar float64) int {
 		}
 	}
 	return -1
+}
+
+// worthTrying scales a plan's net value. A refused booking loses nothing: the request turns to another plan.
+func (c *Compiled) worthTrying(b *Bid, plan int) float64 {
+	if c.plans[plan].booked {
+		return 1
+	}
+	return b.Options[plan].Served
 }
 
 // Dark returns the best dark plan, or -1. It runs if the request is held out from a live one.

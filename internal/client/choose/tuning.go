@@ -15,6 +15,8 @@ const (
 	// callers with no hints would all cross a price together, and no price could
 	// admit just some of them.
 	dither = 0.04
+	// leastLeftOut is the least chance of winning no plan for which a token states the whole chance of treatment.
+	leastLeftOut = 0.01
 
 	// Attempts fade out over fadeTime, and end fadeMargin before the lease does,
 	// so that the last one's parts also start inside it.
