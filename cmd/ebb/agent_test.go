@@ -12,7 +12,6 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
 )
 
-// This test is expected to fail: journal/bugs/bug-python-plans-share-the-interpreter.md.
 func TestAPythonPlanLeavesBaselineItsInterpreter(t *testing.T) {
 	slowtest.Alone(t)
 	const config = "pools: {here: {kind: local}}\nplans: {heavy: {mode: live, uses: {here: 3ms}}}\n"
@@ -26,6 +25,6 @@ func TestAPythonPlanLeavesBaselineItsInterpreter(t *testing.T) {
 		t.Fatal(err)
 	}
 	if ratio := must(strconv.ParseFloat(strings.TrimSpace(string(printed)), 64)); ratio > 1.1 {
-		t.Skipf("expected to fail: p99 is %.2f times that with no plan", ratio)
+		t.Errorf("p99 is %.2f times that with no plan", ratio)
 	}
 }

@@ -14,16 +14,16 @@ reasons = []
 
 
 def ask(session, url, user, images, truth):
-    def predict(session, url):
-        reply = session.post(url + "/invocations", json={"inputs": images}, timeout=5)
+    def predict(url, session):
+        reply = session.post(url, json={"inputs": images}, timeout=5)
         reply.raise_for_status()
         return reply
 
-    def heavy():
-        with ebb.http("spare") as spare:
-            return predict(plans_session, spare)
-
-    result = ebb_client.do(ebb.Request(endpoint="forms", user=user), lambda: predict(session, url), {"heavy": heavy})
+    result = ebb_client.do(
+        ebb.Request(endpoint="forms", user=user),
+        lambda: predict(url + "/invocations", session),
+        {"heavy": lambda: ebb.http("spare", predict, "/invocations", plans_session)},
+    )
     share = client.share_right(result.value, truth)
     ebb_client.record(result.token, share)
     reasons.append(result.reason)

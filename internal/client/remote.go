@@ -17,8 +17,10 @@ type Remote struct {
 	BaselineDone <-chan struct{}
 	// Hold is told of each attempt before its plan starts. It must not block.
 	Hold func(Hold)
-	// Settle is told what to serve, and waits for the reply.
-	Settle func(Verdict) Reply
+	// Settle is told what to serve, and waits for the reply. tail is the longest cutoff that the endpoint could have, or zero.
+	Settle func(v Verdict, tail time.Duration) Reply
+	// Starved says that Do is not given all of the request's plans, since the process has no CPU for some.
+	Starved bool
 }
 
 // Hold says how long a reply may wait for its Verdict, and what it carries if none comes.
@@ -69,8 +71,12 @@ func (r *race[T]) awaitRemote(remote *Remote) {
 
 // settle has the other process reply, and returns that reply and how the request ended there.
 func (c *Client) settle(remote *Remote, d *choose.Decision, in *choose.Input, v Verdict) (Reply, choose.Reason) {
+	if remote.Starved && v.Ending == choose.NoPlan {
+		v.Ending = choose.Starved
+	}
 	v.Token = c.signAhead(d, in.User, v.Ending)
-	reply := remote.Settle(v)
+	cutoff, safe := d.Terms.Cutoffs(in.Endpoint)
+	reply := remote.Settle(v, max(cutoff, safe))
 	if len(reply.Stores) > 0 {
 		reader := c.watchReads(context.Background(), d.Terms, in.Endpoint)
 		for _, store := range reply.Stores {

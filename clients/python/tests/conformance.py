@@ -25,12 +25,11 @@ def load_of(user):
     return int(microseconds) / 1e6, user + " " * int(padding)
 
 
-def post(user):
-    with ebb.http("web") as base:
-        url = urlsplit(base)
-        with contextlib.closing(http.client.HTTPConnection(url.netloc)) as connection:
-            connection.request("POST", url.path + "/a%2Fb?c=d", user)
-            return connection.getresponse().read().decode()
+def post(address, user):
+    url = urlsplit(address)
+    with contextlib.closing(http.client.HTTPConnection(url.netloc)) as connection:
+        connection.request("POST", f"{url.path}?{url.query}", user)
+        return connection.getresponse().read().decode()
 
 
 def with_threads(client, script, user):
@@ -75,7 +74,7 @@ def with_threads(client, script, user):
     plans = {
         "grpc": lambda: call("model"),
         "broken": lambda: call("model"),
-        "http": lambda: post(user),
+        "http": lambda: ebb.http("web", post, "/a%2Fb?c=d", user),
         "split": lambda: "+".join(ebb.split(2, lambda part, _: f"{part}{call('wide')}")),
         "shards": lambda: "+".join(ebb.fan_out(lambda shard: shard + call("index"))),
         "deep": deep,
@@ -137,7 +136,7 @@ async def with_asyncio(client, script, user):
     plans = {
         "grpc": lambda: call("model"),
         "broken": lambda: call("model"),
-        "http": lambda: asyncio.to_thread(post, user),
+        "http": lambda: ebb.aio.http("web", lambda url: asyncio.to_thread(post, url, user), "/a%2Fb?c=d"),
         "split": lambda: joined(ebb.aio.split(2, lambda part, _: after(part, "wide"))),
         "shards": lambda: joined(ebb.aio.fan_out(lambda shard: after(shard, "index"))),
         "deep": deep,

@@ -19,6 +19,7 @@ class Agent:
         self.listener.settimeout(PATIENCE)
         self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
         self.sockets = [self.listener]
+        self.spent = 0
 
     def accept(self):
         self.conn, _ = self.listener.accept()
@@ -33,6 +34,8 @@ class Agent:
         while True:
             length, kind, ident = _wire.HEAD.unpack(self.frames.read(_wire.HEAD.size))
             body = bytearray(self.frames.read(length - 8))
+            if (kind, ident) == (_wire.SPENT, SCOPE):
+                self.spent += _wire.Fields(body, 0).integer()
             if kind == wanted:
                 return ident, _wire.Fields(body, 0)
 
@@ -48,6 +51,12 @@ class Agent:
 
     def result(self, request, reason, error="", patience=0):
         self.send(_wire.RESULT, request, int(patience * 1e9), "", reason, "heavy", error, "last token")
+
+
+@pytest.fixture(autouse=True)
+def spool(tmp_path, monkeypatch):
+    monkeypatch.setenv("EBB_SPOOL", str(tmp_path))
+    return tmp_path
 
 
 @pytest.fixture

@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import contextvars
 import multiprocessing
 import select
@@ -73,14 +74,100 @@ def test_an_agent_that_dies_ends_the_hold_and_voids_the_token(agent, client, mea
 
 def test_the_agent_learns_how_many_http_calls_it_must_have_answered(agent, client, meanwhile):
     def plan():
-        with ebb.http("web"), ebb.http("web"):
-            pass
+        return [ebb.http("web", str, path) for path in ("/a", "/b")]
 
     meanwhile(do, client, plan)
     request = agent.start_plan()
     _, f = agent.expect(_wire.RETURN)
     agent.result(request, "failed")
     assert (f.integer(), f.text(), f.integer(), f.integer()) == (0, "", 0, 2)
+
+
+def test_an_http_call_that_times_out_unsent_fails_a_plan_that_catches_it(agent, client, meanwhile):
+    def send(url, timeout):
+        assert url.endswith(f"/v1/calls/{SCOPE}/web/score")
+        if not timeout:
+            raise TimeoutError
+
+    def plan():
+        for timeout in (1, 0):
+            with contextlib.suppress(TimeoutError):
+                ebb.http("web", send, "/score", timeout=timeout)
+
+    meanwhile(do, client, plan)
+    request = agent.start_plan()
+    _, f = agent.expect(_wire.RETURN)
+    agent.result(request, "failed")
+    assert (f.integer(), f.text()) == (1, "TimeoutError")
+
+
+def run_under_asyncio(agent, meanwhile, plan, baseline=lambda: asyncio.sleep(0)):
+    """Returns the fields of the plan's RETURN."""
+
+    def play():
+        agent.accept()
+        request = agent.start_plan()
+        _, returned = agent.expect(_wire.RETURN)
+        agent.result(request, "failed")
+        return returned
+
+    async def main():
+        async with ebb.aio.Client(agent.address) as client:
+            await client.wait_for_agent(PATIENCE)
+            await client.do(
+                ebb.Request(), lambda: asyncio.gather(baseline(), asyncio.wrap_future(played)), {"heavy": plan}
+            )
+
+    played = meanwhile(play)
+    asyncio.run(main())
+    return played.result()
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda: ebb.aio.stage("model").unary_unary("/m")(b""),
+        lambda: ebb.aio.http("web", asyncio.sleep, "/"),
+        lambda: ebb.aio.split(2, asyncio.sleep),
+        lambda: ebb.aio.fan_out(asyncio.sleep),
+    ],
+)
+def test_a_call_that_is_cancelled_before_its_first_turn_is_unfinished(agent, meanwhile, call):
+    async def plan():
+        asyncio.create_task(call()).cancel()
+
+    assert run_under_asyncio(agent, meanwhile, plan).integer() == 1
+
+
+def compute(milliseconds):
+    until = time.thread_time() + milliseconds / 1000
+    while time.thread_time() < until:
+        pass
+
+
+def test_a_plan_is_charged_for_its_tasks_and_threads_and_not_for_baseline(agent, meanwhile):
+    async def in_turns(milliseconds):
+        for _ in range(milliseconds):
+            compute(1)
+            await asyncio.sleep(0)
+
+    def stage():
+        with ebb.local("here"):
+            compute(10)
+
+    async def plan():
+        await asyncio.gather(in_turns(10), in_turns(10), asyncio.to_thread(stage))
+
+    run_under_asyncio(agent, meanwhile, plan, lambda: asyncio.gather(*(in_turns(20) for _ in range(10))))
+    assert 30e6 <= agent.spent < 60e6
+
+
+def test_a_plan_is_charged_for_its_own_thread(agent, client, meanwhile):
+    meanwhile(do, client, lambda: compute(20), lambda: compute(100))
+    request = agent.start_plan()
+    agent.expect(_wire.RETURN)
+    agent.result(request, "failed")
+    assert 20e6 <= agent.spent < 50e6
 
 
 class Unprintable(Exception):

@@ -1,7 +1,6 @@
 import http.server
 import json
 import multiprocessing
-import socket
 import subprocess
 import sys
 import threading
@@ -14,6 +13,10 @@ from ebb import Outcomes, outcomes
 
 
 class Handler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.wfile.write(b"HTTP/1.1 101 Switching Protocols\r\n\r\n")
+        self.rfile.read()
+
     def do_POST(self):
         batch = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["outcomes"]
         self.server.tokens += [outcome["token"] for outcome in batch]
@@ -33,7 +36,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
 @pytest.fixture
 def ledger(monkeypatch):
     monkeypatch.setattr(outcomes, "_RETRY", 0.001)
-    with http.server.HTTPServer(("127.0.0.1", 0), Handler) as server:
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         server.url, server.tokens, server.answers = f"http://127.0.0.1:{server.server_port}", [], []
         server.foreign = set()
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
@@ -131,14 +134,34 @@ def test_an_exit_waits_for_no_agent_and_leaves_its_outcomes_with_a_frozen_one(ag
             assert b'"last"' in sent.read()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="nothing keeps what a process leaves while its agent is down"
-)
-def test_an_agent_that_restarts_gets_the_outcomes_of_a_process_that_ended_meanwhile():
-    with socket.socket() as agent:
-        agent.bind(("127.0.0.1", 0))
-        code = "import ebb, sys; ebb.aio.Client(sys.argv[1]).record('last', 1)"
-        subprocess.run([sys.executable, "-c", code, f"127.0.0.1:{agent.getsockname()[1]}"], check=True)
-        agent.listen()
-        agent.settimeout(0.5)
-        agent.accept()[0].close()
+@pytest.mark.parametrize("connect", ["ebb.Client(at)", "asyncio.run(ebb.aio.Client(at).wait_for_agent())"])
+def test_an_agent_that_restarts_gets_the_outcomes_of_a_process_that_ended_meanwhile(spool, connect):
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler, bind_and_activate=False) as agent:
+        agent.tokens, agent.answers, agent.foreign = [], [], set()
+        agent.server_bind()
+        start = f"import asyncio, ebb, sys; at = '127.0.0.1:{agent.server_port}'; "
+        subprocess.run([sys.executable, "-c", start + "ebb.aio.Client(at).record('last', 1)"], check=True)
+        agent.server_activate()
+        threading.Thread(target=agent.serve_forever, args=(0.01,)).start()
+        with subprocess.Popen([sys.executable, "-c", f"{start}{connect}; sys.stdin.read()"], stdin=subprocess.PIPE):
+            await_empty(spool)
+        agent.shutdown()
+    assert set(agent.tokens) == {"last"} and not any(spool.iterdir())
+
+
+def await_empty(folder):
+    give_up = time.monotonic() + PATIENCE
+    while any(folder.iterdir()) and time.monotonic() < give_up:
+        time.sleep(0.01)
+
+
+def test_what_a_ledger_did_not_take_before_an_exit_goes_only_to_that_ledger_later(ledger, spool):
+    ledger.foreign.add("old")
+    code = "import ebb, sys; ebb.outcomes._AFTER_EXIT = 0; r = ebb.Outcomes(sys.argv[1]); r.record('old', 1)"
+    subprocess.run([sys.executable, "-c", code, ledger.url], check=True)
+    assert any(spool.iterdir()) and not Outcomes(ledger.url + "/other")._spool.files()
+    ledger.foreign.clear()
+    ledger.tokens.clear()
+    Outcomes(ledger.url).record("new", 1)
+    await_empty(spool)
+    assert ledger.tokens == ["new", "old"]

@@ -1,6 +1,8 @@
 import asyncio
+import contextlib
 import subprocess
 import tempfile
+import time
 
 import pytest
 import redis
@@ -59,3 +61,29 @@ def test_with_asyncio(agent, meanwhile, options):
     played = meanwhile(lambda: (agent.accept(), play(agent)))
     assert asyncio.run(main()).value == [b"a", b"b", 1]
     played.result()
+
+
+def test_a_subscription_fails_a_plan_that_catches_the_error(agent, client, meanwhile, options):
+    with ebb.redis.store("features", lambda: redis.Redis(**options)) as store:
+
+        def plan():
+            with contextlib.suppress(ebb.PlanError):
+                store.pubsub()
+
+        result = meanwhile(client.do, ebb.Request(), store.pubsub, {"heavy": plan})
+        request = agent.start_plan()
+        _, f = agent.expect(_wire.RETURN)
+        agent.result(request, "failed")
+        assert f.integer() == 1 and "pubsub" in f.text() and result.result().value
+
+
+def test_a_command_whose_plan_ends_in_the_handshake_is_not_sent(agent, client, meanwhile, options):
+    def handshake(connection):
+        time.sleep(ebb.time_left() or 0)
+        connection.on_connect()
+
+    with ebb.redis.store("features", lambda: redis.Redis(**options, redis_connect_func=handshake)) as store:
+        meanwhile(client.do, ebb.Request(), str, {"heavy": lambda: store.set("sent", 1)})
+        agent.start_plan(cutoff=0.2)
+        agent.expect(_wire.RETURN)
+        assert store.get("sent") is None

@@ -34,6 +34,7 @@ type Agent struct {
 	busy     atomic.Int64 // counts sessions, and batches of outcomes that are under way
 	scopes   sync.Map     // of *scope, by id
 	patience patience
+	costs    planCosts
 }
 
 // New returns an Agent whose decisions are the client's.

@@ -187,17 +187,21 @@ func TestOnlyAWholePlanIsServed(t *testing.T) {
 func TestAnHTTPCallCountsOnlyIfItsAnswerWasRead(t *testing.T) {
 	server := start(t, ebbtest.Enhanced(t, "heavy", echo{}))
 	a := connect(t, server)
-	for id, reason := range []string{"enhanced", "failed"} {
+	for id, c := range []struct {
+		read    bool
+		counted int64
+		reason  string
+	}{{true, 1, "enhanced"}, {false, 1, "failed"}, {true, 0, "failed"}} {
 		scope, conn := a.plan(int64(id)), must(net.Dial("tcp", server.Listener.Addr().String()))
 		fmt.Fprintf(conn, "GET %s%d/model/score HTTP/1.1\r\nHost: localhost\r\n\r\n", callsPath, scope)
-		if reason == "enhanced" {
+		if c.read {
 			must(io.ReadAll(must(http.ReadResponse(bufio.NewReader(conn), nil)).Body)) //nolint:bodyclose // Its connection is closed.
 		} else {
 			must(conn.Read(make([]byte, 1)))
 		}
 		conn.Close()
-		a.send(returned(scope, 0, nil))
-		a.wantResult(reason)
+		a.send(newFrame(returnFrame, scope).int(0).error(nil).int(0).int(c.counted))
+		a.wantResult(c.reason)
 	}
 }
 
@@ -277,7 +281,6 @@ func TestWhatHTTPRefuses(t *testing.T) {
 }
 
 func TestOnlyAnEndpointWithPlansWaitsForTheAgentAndNoLongerThanAHold(t *testing.T) {
-	const ms = time.Millisecond
 	var p patience
 	for hold, want := range map[client.Hold]time.Duration{{Cutoff: time.Second}: mostPatience, {Cutoff: 2 * ms}: 2 * ms, {Cutoff: time.Second, MaxWait: ms}: ms} {
 		if p.held(1, "home", hold); p.of(2, "home") != want || p.of(2, "other") != 0 || p.of(mono.Time(1).Add(patienceLasts), "home") != 0 {

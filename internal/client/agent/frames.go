@@ -20,6 +20,7 @@ const (
 	workedFrame
 	returnFrame
 	loadFrame
+	spentFrame
 )
 
 // The kinds of frame that the agent sends.

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/stack"
 	"github.com/lanternfeed/ebb/internal/client"
+	"github.com/lanternfeed/ebb/internal/client/choose"
 )
 
 // mostRequests is how many requests one process may have open.
@@ -28,6 +29,7 @@ type request struct {
 	id     int64
 	stated ebb.Request
 	plans  []string
+	visit  visit
 	// wanted ends once reply is set, or with the session.
 	wanted       context.Context
 	abandon      context.CancelFunc
@@ -55,6 +57,8 @@ func (s *session) begin(id int64, in *reader) error {
 	case len(s.requests) == mostRequests:
 		return fmt.Errorf("%d requests are open already", mostRequests)
 	}
+	r.visit = visit{endpoint: r.stated.Endpoint, size: (&choose.Input{Size: r.stated.Size}).Units(), start: mono.Now()}
+	s.cpu.baselineBegan(&r.visit)
 	r.wanted, r.abandon = context.WithCancel(s.ctx)
 	s.requests[id], s.unstarted = r, append(s.unstarted, r)
 	return nil
@@ -62,16 +66,22 @@ func (s *session) begin(id int64, in *reader) error {
 
 func (r *request) serve() {
 	stack.Grow()
+	remote := &client.Remote{Context: r.wanted, Process: &r.process, BaselineDone: r.baselineDone, Hold: r.announce, Settle: r.settle}
 	plans := make(ebb.Plans[struct{}], len(r.plans))
 	if r.wanted.Err() == nil {
-		for _, name := range r.plans {
-			plans[name] = func(ctx context.Context) (struct{}, error) {
-				return r.runScope(ctx, returnWithin, func(scope int64) frame { return newFrame(runFrame, r.id).int(scope).text(name) })
-			}
+		offered := r.cpu.offer(mono.Now(), &r.visit, r.plans)
+		remote.Starved = len(offered) < len(r.plans)
+		for _, name := range offered {
+			plans[name] = func(ctx context.Context) (struct{}, error) { return r.runPlan(ctx, name) }
 		}
 	}
-	remote := &client.Remote{Context: r.wanted, Process: &r.process, BaselineDone: r.baselineDone, Hold: r.announce, Settle: r.settle}
 	_, _ = ebb.Do(remote, r.client, r.stated, func(context.Context) (struct{}, error) { return struct{}{}, nil }, plans) // The application has the result.
+}
+
+func (r *request) runPlan(ctx context.Context, name string) (_ struct{}, err error) {
+	run := r.cpu.run(&r.visit, name)
+	defer func() { r.cpu.returned(run, err == nil) }()
+	return r.runScope(ctx, run, returnWithin, func(scope int64) frame { return newFrame(runFrame, r.id).int(scope).text(name) })
 }
 
 func (r *request) announce(h client.Hold) {
@@ -82,7 +92,8 @@ func (r *request) announce(h client.Hold) {
 	r.send(newFrame(holdFrame, r.id).duration(h.Cutoff).duration(h.MaxWait).text(h.Plan).text(h.Token))
 }
 
-func (r *request) settle(v client.Verdict) client.Reply {
+func (r *request) settle(v client.Verdict, tail time.Duration) client.Reply {
+	r.cpu.settled(mono.Now(), &r.visit, tail)
 	r.mu.Lock()
 	r.tokens = append(r.tokens, v.Token)
 	r.mu.Unlock()
@@ -100,6 +111,7 @@ func (r *request) baselineEnded() {
 	case <-r.baselineDone:
 	default:
 		close(r.baselineDone)
+		r.cpu.baselineEnded(&r.visit)
 	}
 }
 
@@ -110,6 +122,7 @@ func (s *session) finish(id int64, in *reader) {
 		return
 	}
 	delete(s.requests, id)
+	s.cpu.baselineEnded(&r.visit)
 	defer r.abandon()
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -27,12 +27,17 @@ const (
 	stragglersWithin = time.Second
 )
 
-var errPlanOver = errors.New("ebb: the plan has ended")
+var (
+	errPlanOver = errors.New("ebb: the plan has ended")
+	// A call that the client has not counted could stand in for one that was never sent.
+	errUncounted = errors.New("ebb: the plan made several HTTP calls with the URL that was given for one")
+)
 
 // scope is a plan, or a part of one, whose code the application runs.
 type scope struct {
 	ctx      context.Context
 	owner    *session
+	run      *planRun // nil for a part
 	returned chan ending
 	// splits are closed as those end. They belong to the goroutine that reads the owner's frames.
 	splits []chan struct{}
@@ -59,8 +64,8 @@ type ending struct {
 
 // runScope has the application run some code, and waits for it to return, or for linger after the end of ctx.
 // The scope's id cannot be guessed, since it is all that an HTTP call shows.
-func (s *session) runScope(ctx context.Context, linger time.Duration, order func(scope int64) frame) (none struct{}, _ error) {
-	id, sc := rand.Int64(), &scope{ctx: ctx, owner: s, returned: make(chan ending, 1)}
+func (s *session) runScope(ctx context.Context, run *planRun, linger time.Duration, order func(scope int64) frame) (none struct{}, _ error) {
+	id, sc := rand.Int64(), &scope{ctx: ctx, owner: s, run: run, returned: make(chan ending, 1)}
 	s.scopes.Store(id, sc)
 	defer func() { time.AfterFunc(stragglersWithin, func() { s.scopes.Delete(id) }) }()
 	if !s.sendWhile(ctx, order(id)) {
@@ -116,11 +121,21 @@ func (s *session) returned(id int64, in *reader) {
 	unanswered := int64(len(deliveries)) < httpCalls || slices.ContainsFunc(deliveries, func(d *delivery) bool { return !d.answered.Load() })
 	if err == nil && (unfinished != 0 || unanswered) {
 		err = failure.ErrUnfinished
+	} else if err == nil && int64(len(deliveries)) > httpCalls {
+		err = errUncounted
 	}
 	select {
 	case sc.returned <- ending{err, late, slices.Clone(sc.splits), deliveries}:
 	default:
 	}
+}
+
+func (s *session) spent(id int64, in *reader) {
+	var run *planRun
+	if sc := s.ownScope(id); sc != nil {
+		run = sc.run
+	}
+	s.cpu.spend(run, in.duration())
 }
 
 // call makes a plan's unary gRPC call.
@@ -155,7 +170,7 @@ func (s *session) split(id int64, in *reader) {
 		return
 	}
 	run := func(ctx context.Context, part, parts int, shard string) (struct{}, error) {
-		return s.runScope(ctx, 0, func(scope int64) frame {
+		return s.runScope(ctx, nil, 0, func(scope int64) frame {
 			return newFrame(partFrame, id).int(scope).int(int64(part)).int(int64(parts)).text(shard)
 		})
 	}

@@ -22,6 +22,7 @@ type session struct {
 	ctx     context.Context
 	end     context.CancelFunc
 	process client.Process
+	cpu     *interpreter
 
 	// These belong to the goroutine that reads.
 	requests  map[int64]*request
@@ -35,7 +36,7 @@ type session struct {
 }
 
 func newSession(a *Agent, conn net.Conn) *session {
-	s := &session{Agent: a, conn: conn, requests: map[int64]*request{}, works: map[int64]*work{}, wake: wait.NewSignal()}
+	s := &session{Agent: a, conn: conn, cpu: newInterpreter(&a.costs), requests: map[int64]*request{}, works: map[int64]*work{}, wake: wait.NewSignal()}
 	s.ctx, s.end = context.WithCancel(a.ctx)
 	return s
 }
@@ -89,6 +90,8 @@ func (s *session) handle(kind byte, in *reader) error {
 		s.returned(id, in)
 	case loadFrame:
 		s.process.SetLoad(in.duration(), int(in.int()))
+	case spentFrame:
+		s.spent(id, in)
 	}
 	return in.err
 }

@@ -4,7 +4,7 @@ import contextlib
 import http.client
 import time
 
-from .outcomes import _AFTER_EXIT, BATCH, Outcomes, _encode, _Outcome, log
+from .outcomes import _AFTER_EXIT, BATCH, Outcomes, _encode, _Outcome
 
 _RECEIPT_WITHIN = 0.1  # seconds for which an exit waits for the agent
 _STALL = 1.0  # seconds with no outcome taken, after which a backlog is not worth waiting for
@@ -13,13 +13,8 @@ _STALL = 1.0  # seconds with no outcome taken, after which a backlog is not wort
 class AgentOutcomes(Outcomes):
     """An exit must not wait for the ledger, since a server such as gunicorn starts no new worker until then.
 
-    So what is left goes to the agent, which keeps trying a batch whose sender has hung up.
+    So what is left goes to the agent, which keeps trying a batch whose sender has hung up. With no agent, it is saved.
     """
-
-    _handed_over = False
-
-    def close(self, timeout: float = 30.0) -> bool:
-        return super().close(timeout) and not self._handed_over
 
     def _finish(self) -> None:
         give_up = time.monotonic() + _AFTER_EXIT
@@ -28,23 +23,19 @@ class AgentOutcomes(Outcomes):
             while len(self._waiting) > BATCH and (wait := min(give_up, self._moved + _STALL) - time.monotonic()) > 0:
                 self._changed.wait(wait)
             left = self._waiting.take_all()
-        self._handed_over |= bool(left)
+        self._passed_on |= bool(left)
         receipts_due = time.monotonic() + _RECEIPT_WITHIN
-        for at in range(0, len(left), BATCH):
-            try:
-                self._hand_over(left[at : at + BATCH], receipts_due)
-            except OSError as error:
-                log.error("ebb: ending with %d outcomes that the agent has not taken: %r", len(left) - at, error)
-                return
+        while left and self._hand_over(left[:BATCH], receipts_due):
+            del left[:BATCH]
+        if left:
+            self._spool.save(left)
 
-    def _hand_over(self, batch: list[_Outcome], receipt_due: float) -> None:
+    def _hand_over(self, batch: list[_Outcome], receipt_due: float) -> bool:
+        """Returns whether the agent has said "100 Continue", after which it will not end its drain before the batch."""
         with contextlib.closing(http.client.HTTPConnection(self._url.netloc, timeout=_RECEIPT_WITHIN)) as connection:
-            # An agent that has said "100 Continue" will not end its drain before this batch.
-            connection.request("POST", self._url.path, _encode(batch), self._headers | {"Expect": "100-continue"})
-            connection.sock.settimeout(max(receipt_due - time.monotonic(), 0.001))
             try:
-                receipt = connection.sock.recv(4096)
-            except TimeoutError:  # It may still read the batch.
-                receipt = b""
-            if not receipt.startswith(b"HTTP/1.1 100 "):
-                log.error("ebb: ending with no receipt from the agent for %d outcomes", len(batch))
+                connection.request("POST", self._url.path, _encode(batch), self._headers | {"Expect": "100-continue"})
+                connection.sock.settimeout(max(receipt_due - time.monotonic(), 0.001))
+                return bool(connection.sock.recv(4096).startswith(b"HTTP/1.1 100 "))
+            except OSError:
+                return False

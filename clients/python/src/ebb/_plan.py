@@ -1,16 +1,17 @@
 """A running plan, and the steps of one that are the same for threads and for asyncio."""
 
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
-from typing import NamedTuple
+from typing import Any, NamedTuple, TypeVar
 from urllib.parse import quote
 
-from . import _wire
+from . import _cpu, _wire
 from ._session import Session
 from ._types import CallError, PlanEnded, PlanError
 
+T = TypeVar("T")
 Metadata = Iterable[tuple[str, str | bytes]]
 
 _DEADLINE_EXCEEDED, _RESOURCE_EXHAUSTED = 4, 8
@@ -20,12 +21,16 @@ _SLICE = 200e-6  # seconds for which a local stage computes before it gives way
 class Run:
     """One attempt of a plan."""
 
-    def __init__(self, session: Session, deadline: float) -> None:
-        self.session, self.deadline = session, deadline
+    def __init__(self, session: Session, ident: int, deadline: float) -> None:
+        self.session, self.id, self.deadline = session, ident, deadline
         self.error: BaseException | None = None
         self.exchanges: set[Exchange] = set()
         self.reads: set[int] = set()
         self.interrupt: Callable[[], object] = lambda: None
+
+    def spend(self, nanoseconds: int) -> None:
+        spent = self.session.spent
+        spent[self.id] = spent.pop(self.id, 0) + nanoseconds
 
     def time_left(self) -> float:
         return max(self.deadline - time.monotonic(), 0.0)
@@ -57,18 +62,43 @@ class Scope:
         self._unfinished: set[int] = set()
         self._slice_ends = 0.0
 
-    @contextmanager
-    def step(self) -> Iterator[int]:
-        """Gives an id to something that the plan's result needs. If it raises, the plan fails, caught or not."""
+    def _begin(self) -> int:
         ident = self.run.session.next_id()
         self._unfinished.add(ident)
+        return ident
+
+    @contextmanager
+    def step(self, begun: int = 0) -> Iterator[int]:
+        """Gives an id to something that the plan's result needs. If it raises, the plan fails, caught or not."""
+        ident = begun or self._begin()
+        _cpu.charge(self.run)
         try:
             self.run.check()
             yield ident
         except Exception as error:
             self._blame(error)
             raise
+        _cpu.charge(self.run)
         self._unfinished.remove(ident)
+
+    def async_step(self, work: Callable[[], Awaitable[T]]) -> Coroutine[Any, Any, T]:
+        """Is a step that begins now, so that it counts even if it is cancelled before its first turn."""
+        begun = self._begin()
+
+        async def run() -> T:
+            with self.step(begun):
+                return await work()
+
+        return run()
+
+    @contextmanager
+    def http_call(self, stage: str, path: str) -> Iterator[str]:
+        """Gives the URL for one call, which the agent must then see answered."""
+        with self.step() as ident:
+            self.http.add(ident)
+            host, port, *_ = self.run.session.sock.getpeername()
+            agent = f"http://{f'[{host}]' if ':' in host else host}:{port}"
+            yield f"{agent}/v1/calls/{self.id}/{quote(stage, safe='')}/{path.removeprefix('/')}"
 
     def _blame(self, error: BaseException) -> None:
         if self.run.error is None and self.run.deadline:  # Later errors follow from the plan's end.
@@ -119,6 +149,7 @@ class Scope:
 
     @contextmanager
     def paused(self) -> Iterator[None]:
+        _cpu.charge(self.run)
         began = time.thread_time_ns()
         yield
         self.paused_cpu += time.thread_time_ns() - began
@@ -198,16 +229,6 @@ def time_left() -> float | None:
     """Returns the seconds until the plan's cutoff, or None outside a plan."""
     scope = current.get()
     return None if scope is None else scope.run.time_left()
-
-
-@contextmanager
-def http(stage: str) -> Iterator[str]:
-    """Gives a plan the base URL of a stage, for any HTTP client. Read the answer inside the block."""
-    scope = scope_for("http")
-    with scope.step() as ident:
-        scope.http.add(ident)
-        host, port, *_ = scope.run.session.sock.getpeername()
-        yield f"http://{f'[{host}]' if ':' in host else host}:{port}/v1/calls/{scope.id}/{quote(stage, safe='')}"
 
 
 @contextmanager

@@ -90,7 +90,7 @@ class Race(Generic[T, P]):
 
     def _start_plan(self, scope_id: int, name: str) -> None:
         assert self._session is not None
-        run = self._run = Run(self._session, self._start + self._word.cutoff)
+        run = self._run = Run(self._session, scope_id, self._start + self._word.cutoff)
         scope = Scope(run, scope_id)
         if self._over:
             run.cancel()

@@ -43,6 +43,7 @@ class Session:
         self.next_id = itertools.count(1).__next__
         self.listeners: dict[int, Listener] = {}
         self.patience: dict[str, float] = {}  # by endpoint
+        self.spent: dict[int, int] = {}  # the CPU time that is yet to be reported, by plan
         self.unsent: deque[bytes | memoryview] = deque()
         self.on_full: Callable[[], object] = lambda: None
         self._sending, self._reading = threading.Lock(), threading.RLock()
@@ -60,7 +61,12 @@ class Session:
         if now > self._load_due:
             self._load_due = now + _LOAD_EVERY
             self.unsent.append(_wire.frame(_wire.LOAD, 0, _wire.integer(time.process_time_ns()) + _wire.integer(1)))
+        self._report_spent()
         return self.alive
+
+    def _report_spent(self) -> None:
+        for scope in list(self.spent):
+            self.unsent.append(_wire.frame(_wire.SPENT, scope, _wire.integer(self.spent.pop(scope, 0))))
 
     def send(self, frame: bytes) -> None:
         self.unsent.append(frame)
@@ -138,6 +144,7 @@ class Session:
 
     def returned(self, scope: int, unfinished: int, error: BaseException | None, *, late: bool, http: int = 0) -> None:
         body = _wire.integer(unfinished) + _wire.failure(error) + _wire.integer(late) + _wire.integer(http)
+        self._report_spent()
         self.send(_wire.frame(_wire.RETURN, scope, body))
 
     def _shut_down(self) -> None:

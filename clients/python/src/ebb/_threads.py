@@ -12,9 +12,9 @@ import threading
 import time
 import weakref
 from collections.abc import Callable, Mapping
-from typing import Any, TypeVar
+from typing import Any, Concatenate, ParamSpec, TypeVar
 
-from . import _wire, _workers
+from . import _cpu, _wire, _workers
 from ._channel import Channel, Method
 from ._handover import AgentOutcomes
 from ._plan import Exchange, Metadata, Part, Scope, current, scope_for
@@ -24,6 +24,7 @@ from ._types import Request, Result
 from ._workers import Signal
 
 T = TypeVar("T")
+P = ParamSpec("P")
 
 
 class Client:
@@ -106,6 +107,7 @@ class Client:
                 outage.note(error)
             else:
                 outage.told = False
+                self._outcomes.send_saved()
                 self._watch(session)
             time.sleep(REDIAL)
 
@@ -155,13 +157,15 @@ class _Race(Race[T, Callable[[], T]]):
 
 def _run_in(scope: Scope, code: Callable[[], None]) -> BaseException | None:
     current.set(scope)
+    _cpu.charge(scope.run)
+    failure = None
     try:
         code()
     except BaseException as error:
-        scope.returned(error)
-        return error
-    scope.returned(None)
-    return None
+        failure = error
+    _cpu.charge(scope.run)
+    scope.returned(failure)
+    return failure
 
 
 def _await(scope: Scope, exchange: Exchange, signal: Signal, timeout: float | None = None) -> None:
@@ -212,6 +216,12 @@ class _Call:
 def stage(name: str) -> Channel[_Method]:
     """Returns a channel to one of a plan's stages, for a generated gRPC stub. A call that fails fails the plan."""
     return Channel(name, _Method)
+
+
+def http(stage: str, send: Callable[Concatenate[str, P], T], path: str, /, *args: P.args, **options: P.kwargs) -> T:
+    """Makes one HTTP call to a stage, as `send(url, *args, **options)`, which must read the whole answer."""
+    with scope_for("http").http_call(stage, path) as url:
+        return send(url, *args, **options)
 
 
 def split(most: int, part: Callable[[int, int], T]) -> list[T]:

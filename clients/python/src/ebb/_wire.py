@@ -9,7 +9,7 @@ from urllib.parse import urlsplit
 
 from ._types import Request
 
-BEGIN, DONE, END, CALL, SPLIT, WORK, WORKED, RETURN, LOAD = range(1, 10)
+BEGIN, DONE, END, CALL, SPLIT, WORK, WORKED, RETURN, LOAD, SPENT = range(1, 11)
 HOLD, RUN, RESULT, PART, REPLY = range(65, 70)
 SERVED_BASELINE, SERVED_PLAN, BASELINE_FAILED = range(3)
 STORE_READ, LOCAL_STAGE = range(2)

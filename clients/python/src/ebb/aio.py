@@ -1,14 +1,15 @@
-"""The client for asyncio. `ebb.http`, `ebb.read` and `ebb.local` serve it too, with a plain `with`."""
+"""The client for asyncio. `ebb.read` and `ebb.local` serve it too, with a plain `with`."""
 
 import asyncio
 import atexit
 import contextlib
 import functools
 import socket
-from collections.abc import Awaitable, Callable, Mapping
-from typing import Any, TypeVar
+import weakref
+from collections.abc import Awaitable, Callable, Coroutine, Mapping
+from typing import Any, Concatenate, ParamSpec, TypeVar
 
-from . import _wire
+from . import _cpu, _wire
 from ._channel import Channel, Method
 from ._handover import AgentOutcomes
 from ._plan import Metadata, Part, Scope, current, scope_for
@@ -16,9 +17,10 @@ from ._race import Race
 from ._session import LINGER, REDIAL, SILENCE, Outage, Session
 from ._types import PlanEnded, Request, Result
 
-__all__ = ["Client", "fan_out", "pause", "split", "stage"]
+__all__ = ["Client", "fan_out", "http", "pause", "split", "stage"]
 
 T = TypeVar("T")
+P = ParamSpec("P")
 
 
 class Client:
@@ -37,7 +39,7 @@ class Client:
         loop = asyncio.get_running_loop()
         keeper = self._keepers.get(loop)
         if keeper is None:
-            keeper = self._keepers[loop] = _Keeper(loop, self._address)
+            keeper = self._keepers[loop] = _Keeper(loop, self._address, self._outcomes)
             keeper.task.add_done_callback(lambda _: self._keepers.pop(loop))
         return keeper
 
@@ -95,8 +97,8 @@ class Client:
 class _Keeper:
     """Keeps one event loop connected to the agent."""
 
-    def __init__(self, loop: asyncio.AbstractEventLoop, address: _wire.Address) -> None:
-        self._loop, self._address = loop, address
+    def __init__(self, loop: asyncio.AbstractEventLoop, address: _wire.Address, outcomes: AgentOutcomes) -> None:
+        self._loop, self._address, self._outcomes = loop, address, outcomes
         self._session: Session | None = None
         self._flushing = False
         self.connected = asyncio.Event()
@@ -124,6 +126,7 @@ class _Keeper:
                 outage.note(error)
             else:
                 outage.told = False
+                self._outcomes.send_saved()
                 await self._watch(session)
             await asyncio.sleep(REDIAL)
 
@@ -241,8 +244,19 @@ class _Race(Race[T, Callable[[], Awaitable[T]]]):
             with contextlib.suppress(RuntimeError):  # The loop has closed.
                 task.get_loop().call_soon_threadsafe(self._cancel, task)  # A read may end on another thread.
 
+        _meter_plans(asyncio.get_running_loop())
         task = _start_in(scope, run)
         scope.run.interrupt = interrupt
+
+
+_factories: "weakref.WeakSet[object]" = weakref.WeakSet()
+
+
+def _meter_plans(loop: asyncio.AbstractEventLoop) -> None:
+    """Is called for each plan, since the application may have set a task factory of its own meanwhile."""
+    if loop.get_task_factory() not in _factories:
+        _cpu.meter_tasks(loop, lambda: scope.run if (scope := current.get()) else None)
+        _factories.add(loop.get_task_factory())
 
 
 _tasks: set[asyncio.Task[Any]] = set()  # The loop keeps only weak references.
@@ -267,13 +281,18 @@ def _start_in(scope: Scope, code: Callable[[], Awaitable[T]]) -> asyncio.Task[T]
 
 
 class _Method(Method):
-    async def __call__(
+    def __call__(
         self, request: object, timeout: float | None = None, metadata: Metadata | None = None, **_: object
-    ) -> Any:
-        scope, signal = scope_for("a stage"), _Signal()
-        with scope.exchange(_wire.CALL, self._body(request, metadata), signal.set) as exchange:
-            await signal.wait(exchange.time_left(timeout))
-            return self._decode(exchange.message())
+    ) -> Coroutine[Any, Any, Any]:
+        scope, body = scope_for("a stage"), self._body(request, metadata)
+
+        async def call() -> Any:
+            signal = _Signal()
+            with scope.exchange(_wire.CALL, body, signal.set) as exchange:
+                await signal.wait(exchange.time_left(timeout))
+                return self._decode(exchange.message())
+
+        return scope.async_step(call)
 
 
 def stage(name: str) -> Channel[_Method]:
@@ -281,14 +300,27 @@ def stage(name: str) -> Channel[_Method]:
     return Channel(name, _Method)
 
 
-async def split(most: int, part: Callable[[int, int], Awaitable[T]]) -> list[T]:
+def http(
+    stage: str, send: Callable[Concatenate[str, P], Awaitable[T]], path: str, /, *args: P.args, **options: P.kwargs
+) -> Coroutine[Any, Any, T]:
+    """Makes one HTTP call to a stage, as `await send(url, *args, **options)`, which must read the whole answer."""
+    scope = scope_for("http")
+
+    async def call() -> T:
+        with scope.http_call(stage, path) as url:
+            return await send(url, *args, **options)
+
+    return scope.async_step(call)
+
+
+def split(most: int, part: Callable[[int, int], Awaitable[T]]) -> Coroutine[Any, Any, list[T]]:
     """Runs `part(number, parts)` for each of 1 to `most` parts at once, and returns their results in order."""
-    return await _in_parts(max(most, 1), lambda p: part(p.number, p.of))
+    return scope_for("split").async_step(lambda: _in_parts(max(most, 1), lambda p: part(p.number, p.of)))
 
 
-async def fan_out(part: Callable[[str], Awaitable[T]]) -> list[T]:
+def fan_out(part: Callable[[str], Awaitable[T]]) -> Coroutine[Any, Any, list[T]]:
     """Runs `part(shard)` for each of the request's `shards` at once, and returns their results in order."""
-    return await _in_parts(0, lambda p: part(p.shard))
+    return scope_for("fan_out").async_step(lambda: _in_parts(0, lambda p: part(p.shard)))
 
 
 async def _in_parts(most: int, code: Callable[[Part], Awaitable[T]]) -> list[T]:

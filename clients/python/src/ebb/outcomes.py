@@ -2,6 +2,8 @@
 
 import atexit
 import codecs
+import contextlib
+import hashlib
 import http.client
 import json
 import logging
@@ -9,10 +11,12 @@ import math
 import multiprocessing.util
 import os
 import ssl
+import tempfile
 import threading
 import time
 import weakref
 from collections import deque
+from pathlib import Path
 from typing import TypedDict
 from urllib.parse import urlsplit
 
@@ -21,6 +25,7 @@ MOST_WAITING = 100 * BATCH
 _GATHER = 0.1  # seconds for which a batch fills
 _RETRY = 1.0  # seconds between tries
 _ANSWER_WITHIN = 15.0  # seconds; a server answers within 10
+_RESEND = 10.0  # seconds between looks for what other processes have saved
 _AFTER_EXIT = 10.0  # seconds for which a process that is ending keeps trying
 
 log = logging.getLogger("ebb")
@@ -63,11 +68,46 @@ class _Queue:
         self._again.extend((due, outcome) for outcome in again)
 
 
+class _Spool:
+    """Files of the outcomes that processes could not send before they ended. Each is for one destination."""
+
+    def __init__(self, destination: str) -> None:
+        self._user = os.geteuid() if hasattr(os, "geteuid") else 0
+        self._prefix = hashlib.sha256(destination.encode()).hexdigest()[:16] + "-"
+
+    def _folder(self) -> Path:
+        if stated := os.environ.get("EBB_SPOOL"):
+            return Path(stated)
+        folder = Path(tempfile.gettempdir(), f"ebb-outcomes-{self._user}")
+        with contextlib.suppress(FileNotFoundError):
+            if folder.lstat().st_uid != self._user:
+                raise PermissionError(f"{folder} belongs to another user; set EBB_SPOOL")
+        return folder
+
+    def save(self, outcomes: list[_Outcome]) -> None:
+        try:
+            self._folder().mkdir(0o700, parents=True, exist_ok=True)
+            descriptor, name = tempfile.mkstemp(".part", self._prefix, self._folder())
+            with open(descriptor, "wb") as file:
+                file.write(_encode(outcomes))
+            saved = Path(name).rename(Path(name).with_suffix(".json"))
+            log.warning("ebb: leaving %d outcomes in %s, for the next process to send", len(outcomes), saved)
+        except OSError as error:
+            log.error("ebb: ending with %d outcomes that could be neither sent nor saved: %r", len(outcomes), error)
+
+    def files(self) -> list[Path]:
+        try:
+            return sorted(self._folder().glob(self._prefix + "*.json"))
+        except OSError:  # Then nothing could be saved either.
+            return []
+
+
 class Outcomes:
     """An outcome is safe only once the ledger has acknowledged it. Until then it is in this process's memory.
 
     Any thread may use it. After a fork, each process sends the outcomes that it has recorded itself.
-    A process that ends normally first tries for 10 s to send what is left.
+    A process that ends normally first tries for 10 s to send what is left. It saves the rest in a file,
+    which is sent by the next process of the same user that reaches the same address.
     """
 
     def __init__(self, url: str, *, cert: str | tuple[str, str] | None = None, verify: str | bool = True) -> None:
@@ -79,6 +119,7 @@ class Outcomes:
         self._headers = {"Content-Type": "application/json"}
         if cluster := os.environ.get("EBB_CLUSTER", "").strip():
             self._headers["Ebb-Cluster"] = cluster
+        self._spool = _Spool(f"{self._url.geturl()} {cluster}")
         self._reset()
         _recorders.add(self)
 
@@ -86,7 +127,9 @@ class Outcomes:
         self.acknowledged = self.refused = self.dropped = 0
         self._waiting = _Queue()
         self._changed = threading.Condition()
-        self._sending = False
+        self._sending = self._passed_on = False
+        self._resending = threading.Lock()
+        self._resend_due = 0.0
         self._moved = 0.0  # when sending began, or the ledger last took an outcome
 
     def record(self, token: str | None, outcome: float) -> None:
@@ -115,7 +158,7 @@ class Outcomes:
     def close(self, timeout: float = 30.0) -> bool:
         """Waits for the ledger, and returns whether it has answered for every outcome of this process's."""
         with self._changed:
-            return self._changed.wait_for(lambda: not self._waiting, timeout) and not self.dropped
+            return self._changed.wait_for(lambda: not self._waiting, timeout) and not (self.dropped or self._passed_on)
 
     def _finish(self) -> None:
         """Runs when the process has nothing else left to do."""
@@ -123,8 +166,34 @@ class Outcomes:
             self._send_all(give_up=time.monotonic() + _AFTER_EXIT)
         else:
             self.close(_AFTER_EXIT)
-        if self._waiting:
-            log.error("ebb: ending with %d outcomes that the ledger has not taken", len(self._waiting))
+        with self._changed:
+            left = self._waiting.take_all()
+        if left:
+            self._passed_on = True
+            self._spool.save(left)
+
+    def send_saved(self) -> None:
+        """Starts to send the outcomes that earlier processes have saved. It never waits for the ledger."""
+        self._resend_due = time.monotonic() + _RESEND
+        if (files := self._spool.files()) and self._resending.acquire(blocking=False):
+            try:
+                threading.Thread(target=self._send_files, args=(files,), name="ebb-outcomes", daemon=True).start()
+            except RuntimeError:
+                self._resending.release()
+
+    def _send_files(self, files: list[Path]) -> None:
+        """A file stays until the ledger has answered for all of it. Several processes may send it at once."""
+        for file in files:
+            try:
+                saved = json.loads(file.read_bytes())["outcomes"]
+                again = [self._send(saved[at : at + BATCH], _ANSWER_WITHIN) for at in range(0, len(saved), BATCH)]
+                if not any(again):
+                    file.unlink()
+            except FileNotFoundError:
+                pass
+            except (OSError, ValueError, LookupError, TypeError) as error:
+                log.error("ebb: cannot send the outcomes in %s: %r", file, error)
+        self._resending.release()
 
     def _become_sender(self) -> bool:
         with self._changed:
@@ -140,6 +209,8 @@ class Outcomes:
             with self._changed:
                 batch = self._waiting.take(time.monotonic())
             again = self._send(batch, min(left, _ANSWER_WITHIN)) if batch else []
+            if len(again) < len(batch) and time.monotonic() >= self._resend_due:
+                self.send_saved()
             with self._changed:
                 self._waiting.settle(again, time.monotonic() + _RETRY)
                 self._changed.notify_all()

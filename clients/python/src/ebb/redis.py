@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import Any, TypeVar
 
 from ._plan import current, read
+from ._types import PlanEnded, PlanError
 
 __all__ = ["store"]
 
@@ -31,6 +32,8 @@ def store(name: str, connect: Callable[[], R]) -> R:
     def pipeline(*args: object, **options: object) -> object:
         batch = new_pipeline(*args, **options)
         batch.execute = as_read(name, batch.execute)
+        if hasattr(batch, "immediate_execute_command"):  # A cluster's pipeline may lack it.
+            batch.immediate_execute_command = as_read(name, batch.immediate_execute_command)
         return batch
 
     closer = "aclose" if is_async else "close"
@@ -45,6 +48,11 @@ def store(name: str, connect: Callable[[], R]) -> R:
             await each(*args, **options)
 
     vars(client).update(execute_command=as_read(name, own("execute_command")), pipeline=pipeline)
+    for method in ("pubsub", "monitor", "client"):
+        if hasattr(client, method):
+            vars(client)[method] = _outside_plans(method, getattr(client, method))
+    if pool := getattr(for_plans, "connection_pool", None):
+        pool.get_connection = (_while_wanted_async if is_async else _while_wanted)(pool.get_connection, pool.release)
     vars(client)[closer] = aclose if is_async else close
     return client
 
@@ -58,8 +66,52 @@ def _as_read(name: str, round_trip: _Method) -> _Method:
 
 
 def _as_async_read(name: str, round_trip: _Method) -> _Method:
-    async def timed(*args: object, **options: object) -> object:
-        with read(name):
-            return await round_trip(*args, **options)
+    def begin(*args: object, **options: object) -> object:
+        async def timed() -> object:
+            with read(name):
+                return await round_trip(*args, **options)
 
-    return timed
+        return scope.async_step(timed) if (scope := current.get()) else timed()
+
+    return begin
+
+
+def _outside_plans(name: str, method: _Method) -> _Method:
+    """Refuses a plan whatever has a connection of its own, since Ebb would not see its commands."""
+
+    def checked(*args: object, **options: object) -> object:
+        if scope := current.get():
+            with scope.step():
+                raise PlanError(f"ebb: a plan cannot use Redis's {name}(), but only commands and pipelines")
+        return method(*args, **options)
+
+    return checked
+
+
+def _has_ended() -> bool:
+    scope = current.get()
+    return scope is not None and not scope.run.time_left()
+
+
+def _while_wanted(get_connection: _Method, release: _Method) -> _Method:
+    """Keeps back a command whose plan has ended while it waited for a connection, or for its handshake."""
+
+    def get(*args: object, **options: object) -> object:
+        connection = get_connection(*args, **options)
+        if _has_ended():
+            release(connection)
+            raise PlanEnded
+        return connection
+
+    return get
+
+
+def _while_wanted_async(get_connection: _Method, release: _Method) -> _Method:
+    async def get(*args: object, **options: object) -> object:
+        connection = await get_connection(*args, **options)
+        if _has_ended():
+            await release(connection)
+            raise PlanEnded
+        return connection
+
+    return get

@@ -1,0 +1,73 @@
+"""Measures the CPU time that plans take from the interpreter, which baseline needs too. The agent rations it."""
+
+import asyncio
+import threading
+import time
+from collections.abc import Callable, Coroutine, Generator
+from typing import Any, Protocol, TypeVar
+
+T = TypeVar("T")
+
+
+class Account(Protocol):
+    def spend(self, nanoseconds: int) -> None: ...
+
+
+class _Meter(threading.local):
+    account: Account | None = None
+    since = 0
+
+
+_meter = _Meter()
+
+
+def charge(account: Account) -> None:
+    """Charges the thread's CPU time since it last charged the same account."""
+    now = time.thread_time_ns()
+    if _meter.account is account:
+        account.spend(now - _meter.since)
+    _meter.account, _meter.since = account, now
+
+
+def meter_tasks(loop: asyncio.AbstractEventLoop, payer: Callable[[], Account | None]) -> None:
+    """Has each new task charged to the account that payer gives as it is made. An earlier task factory still runs."""
+    inner = loop.get_task_factory()
+
+    def new_task(loop: asyncio.AbstractEventLoop, code: Any, **options: Any) -> "asyncio.Future[Any]":
+        if (account := payer()) is not None and asyncio.iscoroutine(code):
+            code = _Metered(code, account)
+        return inner(loop, code, **options) if inner else asyncio.Task(code, loop=loop, **options)
+
+    loop.set_task_factory(new_task)
+
+
+class _Metered(Coroutine[Any, Any, T]):
+    """A coroutine that charges each of its turns on the loop."""
+
+    def __init__(self, code: Coroutine[Any, Any, T], account: Account) -> None:
+        self._code, self._account = code, account
+
+    def _turn(self, resume: Callable[..., object], *args: object) -> object:
+        outer = _meter.account  # An eager task starts inside another's turn.
+        charge(self._account)
+        try:
+            return resume(*args)
+        finally:
+            charge(self._account)
+            _meter.account = outer
+
+    def send(self, value: object) -> object:
+        return self._turn(self._code.send, value)
+
+    def throw(self, *error: object) -> object:
+        return self._turn(self._code.throw, *error)
+
+    def close(self) -> None:
+        self._code.close()
+
+    def __await__(self) -> Generator[Any, None, T]:
+        return self._code.__await__()
+
+    def __getattr__(self, name: str) -> object:
+        """Debuggers and anyio look at a coroutine's frame."""
+        return getattr(self._code, name)
