@@ -2175,8 +2175,10 @@ type Delegation struct {
 	RollCall uint64 `protobuf:"varint,2,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
 	Stopped  bool   `protobuf:"varint,3,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	// Every configured pool, by name.
-	Pools         []*PoolAllowance `protobuf:"bytes,4,rep,name=pools,proto3" json:"pools,omitempty"`
-	Zones         []*ZoneAllowance `protobuf:"bytes,5,rep,name=zones,proto3" json:"zones,omitempty"`
+	Pools []*PoolAllowance `protobuf:"bytes,4,rep,name=pools,proto3" json:"pools,omitempty"`
+	Zones []*ZoneAllowance `protobuf:"bytes,5,rep,name=zones,proto3" json:"zones,omitempty"`
+	// The gates that have new cells to hear of, and so must claim again, in order.
+	Recalled      []uint64 `protobuf:"fixed64,6,rep,packed,name=recalled,proto3" json:"recalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2242,6 +2244,13 @@ func (x *Delegation) GetPools() []*PoolAllowance {
 func (x *Delegation) GetZones() []*ZoneAllowance {
 	if x != nil {
 		return x.Zones
+	}
+	return nil
+}
+
+func (x *Delegation) GetRecalled() []uint64 {
+	if x != nil {
+		return x.Recalled
 	}
 	return nil
 }
@@ -2742,14 +2751,15 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05terms\x18\x03 \x01(\fR\x05terms\x12\x12\n" +
-	"\x04cuts\x18\x04 \x01(\x04R\x04cuts\"\xb5\x01\n" +
+	"\x04cuts\x18\x04 \x01(\x04R\x04cuts\"\xd1\x01\n" +
 	"\n" +
 	"Delegation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1b\n" +
 	"\troll_call\x18\x02 \x01(\x04R\brollCall\x12\x18\n" +
 	"\astopped\x18\x03 \x01(\bR\astopped\x12+\n" +
 	"\x05pools\x18\x04 \x03(\v2\x15.ebb.v1.PoolAllowanceR\x05pools\x12+\n" +
-	"\x05zones\x18\x05 \x03(\v2\x15.ebb.v1.ZoneAllowanceR\x05zones\"\x8f\x01\n" +
+	"\x05zones\x18\x05 \x03(\v2\x15.ebb.v1.ZoneAllowanceR\x05zones\x12\x1a\n" +
+	"\brecalled\x18\x06 \x03(\x06R\brecalled\"\x8f\x01\n" +
 	"\rPoolAllowance\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x12$\n" +
