@@ -1163,10 +1163,8 @@ type ValueReportRequest struct {
 	// The period, in Unix seconds. Zero is no bound.
 	Since int64 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
 	Until int64 `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
-	// What a missing outcome is, by the outcome's name. The name "" also stands for those that are not listed.
-	Missing map[string]MissingOutcome `protobuf:"bytes,3,rep,name=missing,proto3" json:"missing,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=ebb.v1.MissingOutcome"`
-	// Read every record, instead of the tallies that were made from them.
-	Scan          bool `protobuf:"varint,4,opt,name=scan,proto3" json:"scan,omitempty"`
+	// The outcomes to report, by name, and what a missing one is.
+	Missing       map[string]MissingOutcome `protobuf:"bytes,3,rep,name=missing,proto3" json:"missing,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=ebb.v1.MissingOutcome"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1220,13 +1218,6 @@ func (x *ValueReportRequest) GetMissing() map[string]MissingOutcome {
 		return x.Missing
 	}
 	return nil
-}
-
-func (x *ValueReportRequest) GetScan() bool {
-	if x != nil {
-		return x.Scan
-	}
-	return false
 }
 
 type ValueReportPart struct {
@@ -1723,6 +1714,8 @@ type PruneRequest struct {
 	// In place of before, which is then zero so that version 0.3 deletes nothing: prune
 	// the whole hours before this time, and keep their tallies.
 	RecordsBefore int64 `protobuf:"varint,5,opt,name=records_before,json=recordsBefore,proto3" json:"records_before,omitempty"`
+	// Move the time back to the start of its hour.
+	WholeHours    bool `protobuf:"varint,6,opt,name=whole_hours,json=wholeHours,proto3" json:"whole_hours,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1790,6 +1783,13 @@ func (x *PruneRequest) GetRecordsBefore() int64 {
 		return x.RecordsBefore
 	}
 	return 0
+}
+
+func (x *PruneRequest) GetWholeHours() bool {
+	if x != nil {
+		return x.WholeHours
+	}
+	return false
 }
 
 type PruneResponse struct {
@@ -2290,15 +2290,14 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"from_block\x18\n" +
 	" \x01(\x04R\tfromBlock\x12\x18\n" +
 	"\aoutcome\x18\v \x01(\tR\aoutcome\x12!\n" +
-	"\fkept_tallies\x18\f \x01(\bR\vkeptTallies\"\xeb\x01\n" +
+	"\fkept_tallies\x18\f \x01(\bR\vkeptTallies\"\xdd\x01\n" +
 	"\x12ValueReportRequest\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x03R\x05since\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12A\n" +
-	"\amissing\x18\x03 \x03(\v2'.ebb.v1.ValueReportRequest.MissingEntryR\amissing\x12\x12\n" +
-	"\x04scan\x18\x04 \x01(\bR\x04scan\x1aR\n" +
+	"\amissing\x18\x03 \x03(\v2'.ebb.v1.ValueReportRequest.MissingEntryR\amissing\x1aR\n" +
 	"\fMissingEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\x0e2\x16.ebb.v1.MissingOutcomeR\x05value:\x028\x01\"F\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x16.ebb.v1.MissingOutcomeR\x05value:\x028\x01J\x04\b\x04\x10\x05\"F\n" +
 	"\x0fValueReportPart\x12\x1b\n" +
 	"\trows_read\x18\x01 \x01(\x04R\browsRead\x12\x16\n" +
 	"\x06report\x18\x02 \x01(\fR\x06report\"\x9c\x01\n" +
@@ -2334,13 +2333,15 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\x05added\x18\x01 \x01(\x04R\x05added\x12'\n" +
 	"\x0falready_present\x18\x02 \x01(\x04R\x0ealreadyPresent\x12\x16\n" +
 	"\x06pruned\x18\x03 \x01(\x04R\x06pruned\x12-\n" +
-	"\x12estimates_restored\x18\x04 \x01(\bR\x11estimatesRestored\"\x98\x01\n" +
+	"\x12estimates_restored\x18\x04 \x01(\bR\x11estimatesRestored\"\xb9\x01\n" +
 	"\fPruneRequest\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x03R\x06before\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x14\n" +
 	"\x05began\x18\x03 \x01(\x03R\x05began\x12\x1b\n" +
 	"\tby_period\x18\x04 \x01(\bR\bbyPeriod\x12%\n" +
-	"\x0erecords_before\x18\x05 \x01(\x03R\rrecordsBefore\"S\n" +
+	"\x0erecords_before\x18\x05 \x01(\x03R\rrecordsBefore\x12\x1f\n" +
+	"\vwhole_hours\x18\x06 \x01(\bR\n" +
+	"wholeHours\"S\n" +
 	"\rPruneResponse\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x16\n" +
