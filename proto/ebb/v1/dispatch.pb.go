@@ -1339,7 +1339,7 @@ func (x *ToGate) GetBlamePlan() string {
 // Job is one step, bound to a gate.
 type Job struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Rises by one with each job on a connection.
+	// Rises by one with each job on a connection. A large job may arrive after later small ones.
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Whom the job is meant for. Any other gate refuses it.
 	Pool  string `protobuf:"bytes,2,opt,name=pool,proto3" json:"pool,omitempty"`
@@ -1552,6 +1552,8 @@ type FromGate struct {
 	Intake Intake `protobuf:"varint,3,opt,name=intake,proto3,enum=ebb.v1.Intake" json:"intake,omitempty"`
 	// The last job that the state takes into account.
 	Seen uint64 `protobuf:"varint,4,opt,name=seen,proto3" json:"seen,omitempty"`
+	// Earlier jobs that it does not, because they are large and later ones have overtaken them.
+	Awaited []uint64 `protobuf:"varint,60,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`
 	// The cores that a new job could have at once.
 	Open uint32 `protobuf:"varint,5,opt,name=open,proto3" json:"open,omitempty"`
 	// With none open: how long baseline should keep them, and after that, how long the jobs here.
@@ -1640,6 +1642,13 @@ func (x *FromGate) GetSeen() uint64 {
 		return x.Seen
 	}
 	return 0
+}
+
+func (x *FromGate) GetAwaited() []uint64 {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
 }
 
 func (x *FromGate) GetOpen() uint32 {
@@ -2035,12 +2044,13 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\bversions\x18\x1f \x03(\v2\x19.ebb.v1.Job.VersionsEntryR\bversions\x1a;\n" +
 	"\rVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd4\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xee\x04\n" +
 	"\bFromGate\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x12\n" +
 	"\x04gate\x18\x02 \x01(\x06R\x04gate\x12&\n" +
 	"\x06intake\x18\x03 \x01(\x0e2\x0e.ebb.v1.IntakeR\x06intake\x12\x12\n" +
-	"\x04seen\x18\x04 \x01(\x04R\x04seen\x12\x12\n" +
+	"\x04seen\x18\x04 \x01(\x04R\x04seen\x12\x18\n" +
+	"\aawaited\x18< \x03(\x04R\aawaited\x12\x12\n" +
 	"\x04open\x18\x05 \x01(\rR\x04open\x12\x1d\n" +
 	"\n" +
 	"blocked_ns\x18\x06 \x01(\x03R\tblockedNs\x12\x17\n" +
