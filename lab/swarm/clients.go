@@ -28,8 +28,8 @@ const (
 )
 
 type clientsSpec struct {
-	Relays        []string
-	Count, Shards int
+	Relays                  []string
+	Count, Shards, Services int
 	// Requests and Records are per second, over all the process's clients.
 	Requests, Records float64
 }
@@ -69,6 +69,7 @@ type tally struct {
 
 type client struct {
 	*peer.Client
+	service *service
 	chooser *choose.Chooser
 	meter   *meter.Client
 
@@ -97,8 +98,9 @@ type clients struct {
 
 func startClients(s clientsSpec) *clients {
 	cs := &clients{spec: s, mark: mono.Now()}
+	all, rnd := services(s.Services), rand.New(rand.NewPCG(rand.Uint64(), 0))
 	for range s.Count {
-		c := &client{chooser: choose.NewChooser(rand.Uint64()), meter: meter.NewClient(rand.Uint64())}
+		c := &client{service: &all[pickService(rnd, len(all))], chooser: choose.NewChooser(rand.Uint64()), meter: meter.NewClient(rand.Uint64())}
 		c.Client = peer.StartClient(peer.ClientConfig{
 			Relays: s.Relays, Chooser: c.chooser, Meter: c.meter, Logger: slog.New(slog.DiscardHandler),
 			OnGates: func(gates []peer.Gate) { cs.see(c, gates) },
@@ -141,7 +143,7 @@ func (cs *clients) load() {
 		elapsed, requests, attempts := mono.Now().Sub(began).Seconds(), 0, 0
 		for ; sent < int(elapsed*cs.spec.Requests) && requests < loadAtOnce; sent++ {
 			c := cs.all[rnd.IntN(len(cs.all))]
-			in, took := request(rnd, cs.spec.Shards, &hints)
+			in, took := c.service.request(rnd, cs.spec.Shards, &hints)
 			d := c.chooser.Decide(mono.Now(), &in, rnd.Uint64())
 			ending := d.Reason
 			if requests++; d.Plan != nil {

@@ -56,7 +56,7 @@ type cluster struct {
 // again on its old port whatever the clients have bound meanwhile.
 func (c *cluster) layOut() {
 	subnet, port := fmt.Sprintf("127.%d", 16+rand.IntN(200)), 2000+rand.IntN(8000)
-	servers := 0
+	o, servers := c.o.real(), 0
 	group := func(role string, n, threads int) (members []*member) {
 		for i := range n {
 			servers++
@@ -67,34 +67,38 @@ func (c *cluster) layOut() {
 		}
 		return members
 	}
-	c.controllers, c.relays = group(controllerRole, groupSize, 4), group(relayRole, c.o.Relays, max(2, (c.o.Clients+c.o.Gates)/c.o.Relays/peersPerRelay+1))
-	if c.o.Records > 0 {
+	c.controllers, c.relays = group(controllerRole, groupSize, 4), group(relayRole, o.Relays, max(2, (o.Clients+o.Gates)/o.Relays/peersPerRelay+1))
+	if o.Records > 0 {
 		c.ledgers = group(ledgerRole, groupSize, 4)
 	}
 	for _, m := range c.servers() {
 		s := m.spec.Server
-		s.Controllers, s.Ledgers, s.Config = addrs(c.controllers), addrs(c.ledgers), configuration(c.o.Gates)
+		s.Controllers, s.Ledgers, s.Config = addrs(c.controllers), addrs(c.ledgers), configuration(c.o)
 	}
 
 	// The customer's mix: 64% serving hosts, 16% feature hosts and 20% replicas.
-	replicas, features := c.o.Gates/5, c.o.Gates*16/100
+	replicas, features := o.Gates/5, o.Gates*16/100
 	shardCount := min(shards, features)
 	pool := func(name string, count, processes, shards int) (members []*member) {
 		for i := range processes {
-			s := &gatesSpec{Relays: addrs(c.relays), Pool: name, Process: fmt.Sprint(name, "-", i), Count: share(count, processes, i), Shards: shards}
+			s := &gatesSpec{Relays: addrs(c.relays), Pool: name, Process: fmt.Sprint(name, "-", i), Count: share(count, processes, i), Shards: shards, Services: o.Services}
 			members = append(members, &member{name: s.Process, threads: 2, spec: spec{Gates: s}})
 		}
 		return members
 	}
-	serving := c.o.Gates - replicas - features
+	serving := o.Gates - replicas - features
 	c.hosts = append(pool(servingPool, serving, 1+serving/gatesPerProcess, 0), pool(featurePool, features, 1+features/gatesPerProcess, shardCount)...)
 	c.replicas = pool(replicaPool, replicas, min(replicas, replicaProcesses), 0)
-	processes := 1 + (c.o.Clients-1)/clientsPerProcess
-	processes = max(processes, min(int(c.o.Records+float64(c.o.Gates*requestsPerGate))/loadPerProcess, c.o.Clients))
+	requests := float64(o.Gates * requestsPerGate)
+	if o.StandIns {
+		requests = float64(o.Clients * requestsPerClient)
+	}
+	processes := 1 + (o.Clients-1)/clientsPerProcess
+	processes = max(processes, min(int(o.Records+requests)/loadPerProcess, o.Clients))
 	for i := range processes {
 		c.clients = append(c.clients, &member{name: fmt.Sprint("clients-", i), threads: 4, spec: spec{Clients: &clientsSpec{
-			Relays: addrs(c.relays), Count: share(c.o.Clients, processes, i), Shards: shardCount,
-			Requests: float64(c.o.Gates*requestsPerGate) / float64(processes), Records: c.o.Records / float64(processes),
+			Relays: addrs(c.relays), Count: share(o.Clients, processes, i), Shards: shardCount, Services: o.Services,
+			Requests: requests / float64(processes), Records: o.Records / float64(processes),
 		}}})
 	}
 }

@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
-	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/control/peer"
 	"github.com/lanternfeed/ebb/internal/ops/server"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -32,8 +30,8 @@ type gatesSpec struct {
 	Relays []string
 	Pool   string
 	// Process is the host part of the gates' addresses, which nobody dials.
-	Process       string
-	Count, Shards int
+	Process                 string
+	Count, Shards, Services int
 }
 
 // Part plays one process of a swarm, as told on in, until in ends.
@@ -66,9 +64,8 @@ func Part(in io.Reader, out io.Writer) error {
 	return nil
 }
 
-// startGate starts a session whose reports are those of a one-core host at peak.
+// startGate starts a session that reports baseline alone.
 func startGate(s gatesSpec, index int) {
-	const baselineCallsPerSecond, baselineCall = 225, 2700 * time.Microsecond
 	cfg := peer.GateConfig{
 		Relays: s.Relays, Pool: s.Pool, Addr: fmt.Sprint(s.Process, ":", index), Cores: 1,
 		Logger: slog.New(slog.DiscardHandler),
@@ -76,20 +73,14 @@ func startGate(s gatesSpec, index int) {
 	if s.Shards > 0 {
 		cfg.Shard = shardName(index % s.Shards)
 	}
-	m, last := meter.NewGate(), mono.Now()
+	if all := services(s.Services); s.Pool == servingPool {
+		cfg.Pool = all[index%len(all)].serving
+	}
+	last := mono.Now()
 	cfg.Report = func() *ebbv1.GateReport {
-		now := mono.Now()
-		span, busy := now.Sub(last), time.Duration(0)
-		if last = now; s.Pool != replicaPool {
-			for i := range int(min(span.Seconds(), 1) * baselineCallsPerSecond) {
-				m.Baseline(baselineCall*time.Duration(10+i%23)/10, i%10 == 0)
-			}
-			busy = time.Duration(span.Seconds() * baselineCallsPerSecond * float64(baselineCall))
-		}
-		if s.Pool == servingPool {
-			m.Drawn(capName, 20*span.Seconds(), 20*span.Seconds())
-		}
-		return m.Drain(span, busy, span-busy, 1)
+		span := mono.Now().Sub(last)
+		last = last.Add(span)
+		return gateReport(s.Pool, span)
 	}
 	peer.StartGate(cfg)
 }

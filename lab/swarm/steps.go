@@ -14,10 +14,12 @@ import (
 	"github.com/lanternfeed/ebb/transport"
 )
 
-var steps = []struct {
+type step struct {
 	name, story string
 	take        func(*run, context.Context) error
-}{
+}
+
+var realSteps = []step{
 	{"start", "every client starts at once", (*run).coldStart},
 	{"steady", "nothing fails", (*run).steady},
 	{"stall", "every replica freezes, over 50 ms", func(r *run, ctx context.Context) error { return r.loseReplicas(ctx, true) }},
@@ -38,15 +40,22 @@ const (
 	megabyte      = 1e6
 )
 
-// Steps lists the steps that Options.Steps may name.
-func Steps() (names []string) {
-	for _, s := range steps[compulsory:] {
+func (o *Options) allSteps() []step {
+	if o.StandIns {
+		return crowdSteps
+	}
+	return realSteps
+}
+
+// stepNames lists the steps that o.Steps may name.
+func (o *Options) stepNames() (names []string) {
+	for _, s := range o.allSteps()[compulsory:] {
 		names = append(names, s.name)
 	}
 	return names
 }
 
-func (r *run) allRenewed(t *total) bool { return t.Renewed == r.o.Clients }
+func (r *run) allRenewed(t *total) bool { return t.Renewed == r.o.real().Clients }
 
 func (r *run) noteRenewal(ctx context.Context, since mono.Time) error {
 	t, err := r.until(ctx, "every client has renewed", order{}, r.allRenewed)
@@ -69,7 +78,12 @@ func (r *run) coldStart(ctx context.Context) error {
 	if err := r.start(slices.Concat(r.hosts, r.replicas, r.clients)...); err != nil {
 		return err
 	}
-	return r.noteRenewal(ctx, began)
+	if err := r.noteRenewal(ctx, began); err != nil || !r.o.StandIns {
+		return err
+	}
+	r.crowd = newCrowd(r.o, addrs(r.controllers))
+	r.crowd.start(ctx)
+	return sleep(ctx, 2*min(settle, r.o.Steady))
 }
 
 func (r *run) leader(ctx context.Context) (*member, error) {
@@ -95,7 +109,7 @@ func (r *run) meter(name string, per float64, members ...*member) func() error {
 	}
 }
 
-func (r *run) tenThousands() float64 { return float64(r.o.Clients+r.o.Gates) / 10_000 }
+func (r *run) tenThousands() float64 { return float64(r.o.real().Clients+r.o.real().Gates) / 10_000 }
 
 func (r *run) steady(ctx context.Context) error {
 	if err := sleep(ctx, min(settle, r.o.Steady)); err != nil {
@@ -146,7 +160,7 @@ func (t *total) attempted() (shares []float64) {
 func (r *run) noteHarm(t *total) {
 	r.note("clients that changed relay", float64(t.Moved), "")
 	r.note("least lease left", t.LeastLease.Seconds(), "s")
-	r.note("live gates dropped, per client", float64(t.Losses)/float64(r.o.Clients), "")
+	r.note("live gates dropped, per client", float64(t.Losses)/float64(r.o.real().Clients), "")
 	r.note("attempted share, lowest second", slices.Min(t.attempted()), "")
 	r.note("attempted share, highest second", slices.Max(t.attempted()), "")
 }
@@ -205,7 +219,7 @@ func (r *run) killLeader(ctx context.Context) error {
 	kill(leader)
 	brief, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	for relays := 0; relays < len(r.relays); time.Sleep(5 * time.Millisecond) {
+	for relays := 0; relays < r.o.Relays; time.Sleep(20 * time.Millisecond) {
 		status, err := r.admin.Status(brief)
 		if err != nil {
 			return err

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/control/directory"
 	"github.com/lanternfeed/ebb/internal/control/fanout"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
 	"github.com/lanternfeed/ebb/lab/rig/proc"
@@ -22,7 +23,7 @@ import (
 const (
 	MaxClients = 500_000
 	MinGates   = 10
-	MaxGates   = 20_000
+	MaxGates   = directory.MaxGates
 	MaxRecords = 2_000_000
 
 	peersPerRelay = 2000
@@ -33,12 +34,17 @@ type Options struct {
 	Clients, Gates int
 	// Relays defaults to one for every 2,000 peers, and at least two.
 	Relays int
+	// StandIns leaves one real relay, with its share of real sessions. The other relays and their peers
+	// are stand-ins, which the controllers cannot tell from real ones, and which take far less CPU.
+	StandIns bool
+	// Services is how many services share the fleet. Zero means one.
+	Services int
 	// Records is how many outcomes the clients record a second, in all. With none
 	// there is no ledger.
 	Records float64
 	// Steady is how long the undisturbed cluster is measured for.
 	Steady time.Duration
-	// Steps names the steps to take after that. Nil means all of Steps.
+	// Steps names the steps to take after that. Nil means all.
 	Steps []string
 	// PartArgs are the arguments that make this program call Part.
 	PartArgs []string
@@ -52,11 +58,11 @@ func (o *Options) Validate() error {
 		o.Relays = max(2, (peers+peersPerRelay-1)/peersPerRelay)
 	}
 	if o.Steps == nil {
-		o.Steps = Steps()
+		o.Steps = o.stepNames()
 	}
 	for _, name := range o.Steps {
-		if !slices.Contains(Steps(), name) {
-			return fmt.Errorf("steps: %q is not one of %v", name, Steps())
+		if !slices.Contains(o.stepNames(), name) {
+			return fmt.Errorf("steps: %q is not one of %v", name, o.stepNames())
 		}
 	}
 	switch {
@@ -68,10 +74,21 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("relays: must be at most 1000, and all but one must have room for %d peers, at %d each", peers, fanout.DefaultMaxPeers)
 	case !(o.Records >= 0 && o.Records <= MaxRecords):
 		return fmt.Errorf("records: must be from 0 to %d", MaxRecords)
+	case o.StandIns && (o.real().Gates < MinGates || o.real().Clients < 1):
+		return fmt.Errorf("stand-ins: each relay needs at least %d gates and one client", MinGates)
 	case o.Steady < time.Second:
 		return errors.New("steady: must be at least 1s")
 	}
 	return nil
+}
+
+// real is the part of the swarm that is made of real processes and sessions.
+func (o *Options) real() Options {
+	part := *o
+	if o.StandIns {
+		part.Clients, part.Gates, part.Relays = o.Clients/o.Relays, o.Gates/o.Relays, 1
+	}
+	return part
 }
 
 // Figure is one measurement.
@@ -86,6 +103,7 @@ type Figure struct {
 type run struct {
 	cluster
 	admin   *admin.Client
+	crowd   *crowd // nil until stand-ins run
 	step    string
 	figures []Figure
 }
@@ -123,18 +141,27 @@ func Run(ctx context.Context, o Options) (_ []Figure, err error) {
 	defer r.supervisor.Close()
 	defer kill(slices.Concat(r.servers(), r.hosts, r.replicas, r.clients)...)
 
-	for i, s := range steps {
+	err = r.takeSteps(ctx)
+	return r.figures, err
+}
+
+func (r *run) takeSteps(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx) // It ends the stand-ins.
+	defer cancel()
+	o := r.o
+	for i, s := range o.allSteps() {
 		if i >= compulsory && !slices.Contains(o.Steps, s.name) {
 			continue
 		}
 		if r.step = s.name; o.Progress != nil {
 			o.Progress(s.name + ": " + s.story)
 		}
-		if err := s.take(r, ctx); err != nil {
-			return r.figures, err
+		watched := r.watchCrowd(ctx)
+		if err := errors.Join(s.take(r, ctx), watched()); err != nil {
+			return err
 		}
 	}
-	return r.figures, nil
+	return nil
 }
 
 func (r *run) note(name string, value float64, unit string) {

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
 )
 
 var partArgs = []string{"swarm-part"}
@@ -34,6 +36,21 @@ func TestSmallSwarmHearsOfAStall(t *testing.T) {
 		if !slices.ContainsFunc(figures, func(f Figure) bool { return f.Name == name && f.Value > 0 }) {
 			t.Errorf("no %q among %v", name, figures)
 		}
+	}
+}
+
+// The steps themselves fail if a cap is passed, a confirmed stop is untrue or a lease outlives its bound.
+func TestStandInsKeepThePromisesThroughEveryStep(t *testing.T) {
+	if slowtest.Sweep(t); runtime.GOOS != "linux" {
+		t.Skip("the lab needs Linux")
+	}
+	t.Parallel()
+	figures, err := Run(t.Context(), Options{Clients: 400, Gates: 200, Relays: 4, StandIns: true, Steady: time.Second, PartArgs: partArgs})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !slices.ContainsFunc(figures, func(f Figure) bool { return f.Name == "use of the cap, busiest second" && f.Value > 0.5 }) {
+		t.Errorf("the cap was never put to the test: %v", figures)
 	}
 }
 
