@@ -3,6 +3,7 @@ package dispatch
 import (
 	"testing"
 
+	"github.com/lanternfeed/ebb/internal/base/mono"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -16,21 +17,36 @@ func holding(rate, left float64) *pb.FromGate {
 	return &pb.FromGate{Slices: []*pb.Slice{{Cap: "rows", Rate: rate, Left: left}}}
 }
 
-func TestWorkGoesToTheGateWhoseSliceCoversIt(t *testing.T) {
-	for name, slices := range map[string][2]*pb.FromGate{
-		"the only slice":                   {holding(0, 0), holding(20, 20)},
-		"the fuller bucket":                {holding(20, 1), holding(20, 10)},
-		"the bucket that could ever do so": {holding(9, 9), holding(20, 0)},
-	} {
-		t.Run(name, func(t *testing.T) {
-			for _, gates := range [][2]uint64{{reserved1, reserved2}, {reserved2, reserved1}} {
-				r := newRig(t)
-				r.say(gates[0], slices[0])
-				r.say(gates[1], slices[1])
-				r.sendDrawing(1, 10)
-				r.expectNoJobs(gates[0])
-				r.report(answer("a"), gates[1])
-			}
-		})
+// calls is a Quota that allows so many calls.
+type calls struct {
+	unlimited
+	left, open int
+}
+
+func (q *calls) BeginCall(mono.Time, *pb.Order, int, float64) (allowed, leftToGate bool) {
+	if allowed = q.left > 0; allowed {
+		q.left, q.open = q.left-1, q.open+1
 	}
+	return allowed, false
+}
+
+func (q *calls) EndCall(_ mono.Time, _ *pb.Order, _ int, _ float64, refused bool) {
+	if q.open--; refused {
+		q.left++
+	}
+}
+
+func TestEachCallIsPaidForAtTheRelayUnlessItsGateRefusesIt(t *testing.T) {
+	r, quota := newRig(t), &calls{left: 1}
+	r.cfg.Quota = quota
+	r.sendDrawing(1, 10)
+	r.report(&pb.FromGate{News: pb.JobNews_JOB_NEWS_REFUSED}, reserved1, reserved2)
+	if r.report(answer("a"), reserved1, reserved2); len(r.about(1).GetReplies()) != 1 || *quota != (calls{}) {
+		t.Fatalf("the client got %v, and the quota is %+v", r.about(1), quota)
+	}
+	if r.sendDrawing(2, 10); r.about(2).GetVerdict() != pb.Verdict_VERDICT_CAPPED {
+		t.Errorf("with no room, the client got %v", r.about(2))
+	}
+	r.expectNoJobs(reserved1)
+	r.expectNoJobs(reserved2)
 }

@@ -37,7 +37,6 @@ type Host struct {
 	at              mono.Time // when owed was true
 	spare, variance float64
 	unseen          int // bytes
-	buckets         []bucket
 
 	// pace is how long jobs took lately, over what they were said to cost.
 	pace    float64
@@ -98,7 +97,7 @@ func (c *Cell) Lost(now mono.Time, h *Host) {
 	c.review(h)
 	for len(h.jobs) > 0 {
 		j := h.jobs[0]
-		if j.unbind(); len(j.part.copies) == 0 {
+		if c.unbind(j); len(j.part.copies) == 0 {
 			c.lose(j.part.order)
 		}
 	}
@@ -139,7 +138,6 @@ func (h *Host) hear(now mono.Time, m *pb.FromGate) {
 	h.spare, h.variance = within(float64(m.Spare), leastSpare, float64(h.Cores)), within(float64(m.Variance), 0, maxVariance)
 	h.slots, h.blocked, h.owed, h.at, h.unseen = int(m.Open), window(m.BlockedNs), window(m.OwedNs), now.Add(-h.trip), 0
 	h.starved = governor.Hosts{Stolen: within(float64(m.Stolen), 0, 1), Squeezed: m.Squeezed}
-	h.hearSlices(m.Slices)
 	for _, j := range h.jobs {
 		if j.id > m.Seen {
 			h.add(max(j.sentAt, h.at), j)
@@ -151,7 +149,6 @@ func (h *Host) hear(now mono.Time, m *pb.FromGate) {
 func (h *Host) add(now mono.Time, j *job) {
 	h.owed, h.at = h.owedAt(now), now
 	h.unseen += j.size
-	h.draw(now, j.part)
 	if h.slots = max(h.slots-1, 0); h.slots == 0 {
 		h.owed += scale(j.cost, h.pace/max(h.spare, 1))
 	}

@@ -12,6 +12,10 @@ func (c *Cell) bind(p *part, h *Host) {
 	o, step := p.order, p.step()
 	described := o.Stages[step.Stage]
 	p.dequeue()
+	draws, allowed := c.pay(p)
+	if !allowed {
+		return
+	}
 	h.lastJob++
 	j := &job{id: h.lastJob, part: p, host: h, cost: p.cost, size: p.request.size(), sentAt: c.now}
 	p.copies, h.jobs, h.sentAt = append(p.copies, j), append(h.jobs, j), c.now
@@ -26,15 +30,12 @@ func (c *Cell) bind(p *part, h *Host) {
 		rank = c.now.Add(maxWindow)
 	}
 	m := &pb.Job{
-		Id: j.id, Pool: h.Pool, Shard: h.Shard, Plan: o.Plan, Stage: described.Name,
+		Id: j.id, Pool: h.Pool, Shard: h.Shard, Plan: o.Plan, Stage: described.Name, Draws: draws,
 		Priority: o.priority, Units: o.Size * p.Share, CostNs: int64(p.cost), Begun: o.begun,
 		Sent: int64(h.clock.Least(c.now)), FinishBy: int64(h.clock.Least(p.finishBy)), Rank: int64(h.clock.Least(rank)),
 		Call: p.request.call, Carries: p.request.carries, Replies: p.request.replies, Sole: len(h.site.hosts) == 1 && p.leg().booking != nil,
 	}
 	c.passVersions(o, m)
-	for _, d := range described.Draws {
-		m.Draws = append(m.Draws, &pb.Draw{Cap: d.Cap, Amount: p.amount(d)})
-	}
 	if len(h.site.hosts) > 1 && p.maySend() && c.mayCopy(p) {
 		m.PatienceNs = int64(scale(h.trip, tripPatience) + leastPatience)
 	}
@@ -43,13 +44,14 @@ func (c *Cell) bind(p *part, h *Host) {
 	o.begin()
 }
 
-func (j *job) unbind() {
+func (c *Cell) unbind(j *job) {
+	c.paid(j)
 	same := func(other *job) bool { return other == j }
 	j.host.jobs, j.part.copies = slices.DeleteFunc(j.host.jobs, same), slices.DeleteFunc(j.part.copies, same)
 }
 
 func (c *Cell) cancel(j *job) {
-	j.unbind()
+	c.unbind(j)
 	c.fx.ToGate(j.host, &pb.ToGate{Cancel: j.id})
 }
 
@@ -57,14 +59,14 @@ func (c *Cell) jobNews(j *job, m *pb.FromGate) {
 	p := j.part
 	switch m.News {
 	case pb.JobNews_JOB_NEWS_ANSWERED:
-		j.unbind()
+		c.unbind(j)
 		if !m.Failed {
 			j.host.learnPace(c.now, window(m.RanNs), j.cost)
 		}
 		c.stepDone(p, j.host, m)
 	case pb.JobNews_JOB_NEWS_REFUSED:
-		j.unbind()
 		p.refusers, p.capped = append(p.refusers, j.host), p.exceeds(m.Slices)
+		c.unbind(j)
 		c.placeAgain(p, j.host.site)
 	case pb.JobNews_JOB_NEWS_STUCK:
 		j.stuck = true

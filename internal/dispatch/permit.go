@@ -11,60 +11,51 @@ import (
 // Quota is the relay's right to start plans, which all of its cells share. Its methods must not call the Cell.
 type Quota interface {
 	// Begin sets a plan's draws aside. Unless it gives another verdict than ADMITTED, End is due once the plan can draw no more.
-	Begin(now mono.Time, draws []*pb.Draw) pb.Verdict
-	End(now mono.Time, draws []*pb.Draw)
+	Begin(now mono.Time, o *pb.Order) pb.Verdict
+	End(now mono.Time, o *pb.Order)
+	// BeginCall and EndCall do the same for a call that does a share of one stage. leftToGate says that the gate must count its draws too.
+	BeginCall(now mono.Time, o *pb.Order, stage int, share float64) (allowed, leftToGate bool)
+	EndCall(now mono.Time, o *pb.Order, stage int, share float64, refused bool)
 	// Report takes what a cell has seen of a store since its last report.
 	Report(*pb.StoreReport)
 }
 
 type unlimited struct{}
 
-func (unlimited) Begin(mono.Time, []*pb.Draw) pb.Verdict { return pb.Verdict_VERDICT_ADMITTED }
-func (unlimited) End(mono.Time, []*pb.Draw)              {}
-func (unlimited) Report(*pb.StoreReport)                 {}
+func (unlimited) Begin(mono.Time, *pb.Order) pb.Verdict                     { return pb.Verdict_VERDICT_ADMITTED }
+func (unlimited) End(mono.Time, *pb.Order)                                  {}
+func (unlimited) BeginCall(mono.Time, *pb.Order, int, float64) (bool, bool) { return true, true }
+func (unlimited) EndCall(mono.Time, *pb.Order, int, float64, bool)          {}
+func (unlimited) Report(*pb.StoreReport)                                    {}
 
 // permit covers what a plan does out of every gate's sight: its draws on caps, and its reads of stores.
 // It lasts until the plan has returned, which may be after its order has ended.
 type permit struct {
 	client *Client
 	id     uint64
-	draws  []*pb.Draw
+	order  *pb.Order
 	reads  []reading
 	// At lostAt the plan is taken to have returned without a word.
 	lostAt mono.Time
 	over   bool
 }
 
-// declaredDraws is what all of an order's stages draw together, by cap.
-func declaredDraws(o *pb.Order) (sums []*pb.Draw) {
-	for _, st := range o.Stages {
-		for _, d := range st.Draws {
-			i := slices.IndexFunc(sums, func(sum *pb.Draw) bool { return sum.Cap == d.Cap })
-			if i < 0 {
-				i, sums = len(sums), append(sums, &pb.Draw{Cap: d.Cap})
-			}
-			sums[i].Amount += d.Amount * o.Size
-		}
-	}
-	return sums
-}
-
 // permit is the last step of admission. The orders that handlers forward need none: their plan's covers them.
 func (c *Cell) permit(o *order) pb.Verdict {
-	draws := declaredDraws(o.Order)
-	if o.Begun || len(draws) == 0 && !o.Awaits {
+	draws := slices.ContainsFunc(o.Stages, func(st *pb.OrderStage) bool { return len(st.Draws) > 0 })
+	if o.Begun || !draws && !o.Awaits {
 		return pb.Verdict_VERDICT_ADMITTED
 	}
 	if len(c.permits) >= MaxOrders || o.client.permits[o.id] != nil {
 		return pb.Verdict_VERDICT_DROPPED
 	}
-	verdict := c.cfg.Quota.Begin(c.now, draws)
+	verdict := c.cfg.Quota.Begin(c.now, o.Order)
 	switch {
 	case verdict != pb.Verdict_VERDICT_ADMITTED:
 	case !o.Awaits: // An SDK of 0.3 has started its plan already, and will not say when that returns.
-		c.cfg.Quota.End(c.now, draws)
+		c.cfg.Quota.End(c.now, o.Order)
 	default:
-		p := &permit{client: o.client, id: o.id, draws: draws, lostAt: o.cutoff.Add(2*o.trip + returnWithin)}
+		p := &permit{client: o.client, id: o.id, order: o.Order, lostAt: o.cutoff.Add(2*o.trip + returnWithin)}
 		for i, st := range o.stages {
 			if st.store != nil {
 				p.reads = append(p.reads, st.store.enter(c.now, i, time.Duration(o.Stages[i].SlowReadNs)))
@@ -92,7 +83,7 @@ func (c *Cell) endPermit(p *permit) {
 	for i := range p.reads {
 		p.reads[i].leave(c.now)
 	}
-	c.cfg.Quota.End(c.now, p.draws)
+	c.cfg.Quota.End(c.now, p.order)
 	delete(p.client.permits, p.id)
 	p.over = true
 }

@@ -15,15 +15,19 @@ type purse struct {
 	running int
 }
 
-func (q *purse) Begin(_ mono.Time, draws []*pb.Draw) pb.Verdict {
-	if draws[0].Amount > q.left {
+func (q *purse) Begin(_ mono.Time, o *pb.Order) pb.Verdict {
+	var sum float64
+	for _, st := range o.Stages {
+		sum += st.Draws[0].Amount * o.Size
+	}
+	if sum > q.left {
 		return pb.Verdict_VERDICT_CAPPED
 	}
-	q.left, q.running = q.left-draws[0].Amount, q.running+1
+	q.left, q.running = q.left-sum, q.running+1
 	return pb.Verdict_VERDICT_ADMITTED
 }
 
-func (q *purse) End(mono.Time, []*pb.Draw) { q.running-- }
+func (q *purse) End(mono.Time, *pb.Order) { q.running-- }
 
 // ask sends an order that awaits, and returns the answer.
 func (r *rig) ask(id uint64, stages ...*pb.OrderStage) *pb.ToClient {

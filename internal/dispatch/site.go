@@ -141,21 +141,14 @@ func (c *Cell) feed(s *site) {
 	}
 }
 
-// pick returns the host that would finish a part soonest, of those that are ready for it and have
-// the most room under its caps. With none, again is when one should be, if it is only a matter of time.
+// pick returns the host that would finish a part soonest, of those that are ready for it.
+// With none, again is when one should be, if it is only a matter of time.
 func (c *Cell) pick(s *site, p *part) (best *Host, again mono.Time) {
 	again = Never
 	var least time.Duration
-	var bestLacks int
 	hosts := c.hostsFor(s, p)
-	// A gate learns of demand by refusing, so a part may try one without room, but only one while another has it.
-	needsRoom := len(p.refusers) > 0 && slices.ContainsFunc(hosts, func(h *Host) bool { return h.using && !p.tried(h) && h.lacks(c.now, p) == 0 })
 	for _, h := range hosts {
 		if !h.using || h.intake == pb.Intake_INTAKE_BEGUN && !p.order.begun || h.unseen > 0 && h.unseen+p.request.size() > maxUnseen || p.tried(h) {
-			continue
-		}
-		lacks := h.lacks(c.now, p)
-		if needsRoom && lacks > 0 {
 			continue
 		}
 		wait, run := h.wait(c.now), scale(p.cost, h.paceAt(c.now))
@@ -171,8 +164,8 @@ func (c *Cell) pick(s *site, p *part) (best *Host, again mono.Time) {
 			continue
 		}
 		// Among equals, the host that has gone longest without a job.
-		if takes := wait + run + h.trip - scale(min(c.now.Sub(h.sentAt), turnAge), turnWeight); best == nil || lacks < bestLacks || lacks == bestLacks && takes < least {
-			best, least, bestLacks = h, takes, lacks
+		if takes := wait + run + h.trip - scale(min(c.now.Sub(h.sentAt), turnAge), turnWeight); best == nil || takes < least {
+			best, least = h, takes
 		}
 	}
 	return best, again

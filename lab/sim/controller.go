@@ -46,11 +46,20 @@ func (n *controllerNode) bootController(p *process) {
 	c.flush = p.newAlarm(c.flushNews)
 	p.every(groupTick, c.follow)
 	p.every(leader.StandingEvery, func() {
-		c.directory.Advance(c.now)
+		if lapsed := c.directory.Advance(c.now); lapsed != nil {
+			c.flushNews()
+			c.broadcast(&pb.GateNews{Lapsed: lapsed})
+		}
+		for _, u := range slices.Clone(c.relays) {
+			if c.directory.Lapsed(u.upward) {
+				u.far.hangUp()
+			}
+		}
 		c.broadcastStanding()
 	})
 	p.every(leader.ConfirmEvery, c.inOffice(c.confirm))
-	p.every(leader.GatesEvery, c.inOffice(func() { c.leader.Gates(c.now, c.directory) }))
+	p.every(leader.ThinkEvery, c.inOffice(func() { c.leader.Think(c.now) }))
+	p.every(leader.GatesEvery, c.inOffice(func() { c.leader.Gates(c.now, c.directory.Listing()) }))
 	p.every(leader.SaveEvery, c.inOffice(c.save))
 	p.every(leader.EstimatesEvery, c.inOffice(c.estimate))
 	p.every(time.Second, c.inOffice(c.sample))
@@ -91,7 +100,7 @@ func (c *controller) follow() {
 		c.member.write(c.inTerm(func() {
 			if control.settings.Limit != wanted {
 				control.settings.Limit = wanted
-				c.leader.Set(c.now, control.settings)
+				c.leader.Set(control.settings)
 			}
 		}))
 	}
@@ -112,8 +121,8 @@ func (c *controller) takeOffice(epoch uint64) {
 func (c *controller) confirm() {
 	started := c.now
 	c.member.confirm(c.inTerm(func() {
-		c.leader.Gates(c.now, c.directory)
-		c.leader.Confirm(c.now, started)
+		c.leader.Gates(c.now, c.directory.Listing())
+		c.leader.Confirm(started)
 	}))
 }
 
@@ -132,7 +141,7 @@ func (c *controller) estimate() {
 	c.control.ledger.call(c.process, func(_ *member, answer func()) {
 		estimates = c.control.ledger.estimator.Estimates()
 		answer()
-	}, c.inTerm(func() { c.leader.Estimates(c.now, estimates) }))
+	}, c.inTerm(func() { c.leader.Estimates(estimates) }))
 }
 
 func (c *controller) sample() {
@@ -159,6 +168,7 @@ func (c *controller) renew(from *uplink, request *pb.RelayRequest) {
 		if c.control.noQuietPeriods {
 			known = 0 // A policy with no clock does not test the front ends.
 		}
+		c.leader.Hear(request)
 		if grant := c.leader.Renew(c.now, request, known); grant != nil {
 			grant.UnixMs = unixMs
 			from.sendGrant(grant)
@@ -167,25 +177,28 @@ func (c *controller) renew(from *uplink, request *pb.RelayRequest) {
 }
 
 func (c *controller) accept(u *uplink) {
-	u.controller, c.relays = c, append(c.relays, u)
+	u.controller, u.upward, c.relays = c, c.directory.Open(), append(c.relays, u)
 	u.far.onClose = func() { c.relays = slices.DeleteFunc(c.relays, func(other *uplink) bool { return other == u }) }
-	u.sendNews(slices.Collect(c.directory.Records()))
+	u.sendNews(&pb.GateNews{Gates: c.directory.Listing().Records})
 	u.sendStanding(c.standing)
 }
 
-func (c *controller) hear(news []*pb.GateRecord) {
-	for _, record := range news {
-		c.directory.Hear(record)
+func (c *controller) hear(from *uplink, news *pb.GateNews) {
+	if fresh := c.directory.HearFrom(from.upward, news); fresh != nil {
+		c.news = append(c.news, fresh...)
+		c.flush.set(max(c.now, c.flushed.Add(leader.NewsGap)))
 	}
-	c.news = append(c.news, news...)
-	c.flush.set(max(c.now, c.flushed.Add(leader.NewsGap)))
 }
 
 func (c *controller) flushNews() {
-	for _, u := range c.relays {
-		u.sendNews(c.news)
-	}
+	c.broadcast(&pb.GateNews{Gates: c.news})
 	c.news, c.flushed = nil, c.now
+}
+
+func (c *controller) broadcast(news *pb.GateNews) {
+	for _, u := range c.relays {
+		u.sendNews(news)
+	}
 }
 
 func (c *controller) announce(s *pb.Standing) {

@@ -25,16 +25,29 @@ func (n *deskNode) quota() (*fanout.Quota, mono.Time) {
 
 // The methods below are dispatch.Quota.
 
-func (n *deskNode) Begin(_ mono.Time, draws []*pb.Draw) pb.Verdict {
+func (n *deskNode) Begin(_ mono.Time, o *pb.Order) pb.Verdict {
 	if q, now := n.quota(); q != nil {
-		return q.Begin(now, draws)
+		return q.Begin(now, o)
 	}
 	return pb.Verdict_VERDICT_BUSY
 }
 
-func (n *deskNode) End(_ mono.Time, draws []*pb.Draw) {
+func (n *deskNode) End(_ mono.Time, o *pb.Order) {
 	if q, now := n.quota(); q != nil {
-		q.End(now, draws)
+		q.End(now, o)
+	}
+}
+
+func (n *deskNode) BeginCall(_ mono.Time, o *pb.Order, stage int, share float64) (allowed, leftToGate bool) {
+	if q, now := n.quota(); q != nil {
+		return q.BeginCall(now, o, stage, share)
+	}
+	return false, false
+}
+
+func (n *deskNode) EndCall(_ mono.Time, o *pb.Order, stage int, share float64, refused bool) {
+	if q, now := n.quota(); q != nil {
+		q.EndCall(now, o, stage, share, refused)
 	}
 }
 

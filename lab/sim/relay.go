@@ -2,6 +2,7 @@ package sim
 
 import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/control/directory"
 	"github.com/lanternfeed/ebb/internal/control/fanout"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -36,10 +37,12 @@ type relay struct {
 type uplink struct {
 	connection
 	relay       *relay
-	heard       mono.Time
+	heard, sent mono.Time
+	downward    *directory.Source
 	epoch, cuts uint64 // the controller's standing
 	// Set at the far end:
 	controller *controller
+	upward     *directory.Source
 }
 
 func (n *relayNode) bootRelay(p *process) {
@@ -79,8 +82,8 @@ func (r *relay) tick() {
 		if r.now.Sub(u.heard) > fanout.ControllerSilence {
 			u.near.hangUp()
 		}
-		if len(news) > 0 {
-			u.near.send(func() { u.controller.hear(news) })
+		if len(news) > 0 || r.now.Sub(u.sent) >= directory.RefreshEvery {
+			u.up(news)
 		}
 		if u.epoch > 0 && (leader == nil || u.epoch > leader.epoch) {
 			leader = u
@@ -130,25 +133,34 @@ func (r *relay) tell(c *peerConn) {
 }
 
 func (r *relay) attach(i int) {
-	u, to := &uplink{relay: r, heard: r.now}, r.control.controllers[i]
+	u, to := &uplink{relay: r, heard: r.now, downward: r.core.Attach()}, r.control.controllers[i]
 	r.uplinks[i] = u
 	u.dial(r.process, to.node, func() { to.controller.accept(u) }, func() {
 		u.epoch = 0
 		r.after(fanout.ReattachAfter, func() { r.attach(i) })
 	})
-	r.core.Repeat()
+	u.up(r.core.Records())
+}
+
+// up sends the controller some records, or with none, a sign of life.
+func (u *uplink) up(records []*pb.GateRecord) {
+	u.sent = u.relay.now
+	u.near.send(func() { u.controller.hear(u, &pb.GateNews{Gates: records}) })
 }
 
 // down sends the relay a message from the controller.
 func (u *uplink) down(do func(r *relay)) {
 	u.far.send(func() {
 		u.heard = u.relay.now
+		u.relay.core.Hear(u.downward, nil)
 		do(u.relay)
 		u.relay.changed()
 	})
 }
 
-func (u *uplink) sendNews(news []*pb.GateRecord) { u.down(func(r *relay) { r.core.Hear(news) }) }
+func (u *uplink) sendNews(news *pb.GateNews) {
+	u.down(func(r *relay) { r.core.Hear(u.downward, news) })
+}
 
 func (u *uplink) sendGrant(g *pb.RelayGrant) { u.down(func(r *relay) { r.core.Granted(r.now, g) }) }
 

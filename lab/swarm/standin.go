@@ -31,13 +31,21 @@ type standIn struct {
 type stream struct {
 	out      chan *ebbv1.FromRelay // nil while it is down
 	standing *ebbv1.Standing
+	sent     mono.Time
 }
 
 func (s *standIn) send(to *stream, m *ebbv1.FromRelay) {
 	select {
 	case to.out <- m:
+		to.sent = mono.Now()
 		s.crowd.newsBytes.Add(int64(len(m.GetNews())))
 	default:
+	}
+}
+
+func (s *standIn) tell(to *stream, records []*ebbv1.GateRecord) {
+	for _, part := range directory.Encode(&ebbv1.GateNews{Gates: records}) {
+		s.send(to, &ebbv1.FromRelay{News: part})
 	}
 }
 
@@ -68,12 +76,12 @@ func (s *standIn) locked(f func(now mono.Time)) {
 func (s *standIn) tick(now mono.Time) {
 	s.core.Tick(now)
 	s.peers.step(now, s.core)
-	news, _ := directory.Encode(s.core.News())
+	news := s.core.News()
 	leader := &s.streams[0]
 	for i := range s.streams {
 		to := &s.streams[i]
-		for _, part := range news {
-			s.send(to, &ebbv1.FromRelay{News: part})
+		if s.tell(to, news); now.Sub(to.sent) >= directory.RefreshEvery {
+			s.send(to, &ebbv1.FromRelay{})
 		}
 		if to.standing.GetEpoch() > leader.standing.GetEpoch() {
 			leader = to
@@ -112,7 +120,8 @@ func (s *standIn) attach(ctx context.Context, to *stream, addr string) {
 		s.locked(func(now mono.Time) {
 			if to.out == nil {
 				to.out = out
-				s.core.Repeat()
+				s.send(to, &ebbv1.FromRelay{ChangesOnly: true})
+				s.tell(to, s.core.Records())
 			}
 			if m.GetStanding() != nil && !proto.Equal(m.GetStanding(), to.standing) {
 				to.standing = m.GetStanding()

@@ -148,6 +148,8 @@ func (p *standInPeer) note(now, expires mono.Time, works bool) {
 	p.works.Store(int64(expires))
 }
 
+var drawing = []*ebbv1.OrderStage{{Draws: []*ebbv1.Draw{{Cap: capName, Amount: 1}}}}
+
 // dispatch asks for the plans that have fallen due.
 func (ps *standInPeers) dispatch(now mono.Time, quota *fanout.Quota) {
 	if now.Sub(ps.shifted) >= demandShifts {
@@ -156,10 +158,10 @@ func (ps *standInPeers) dispatch(now mono.Time, quota *fanout.Quota) {
 	ps.owed, ps.stepped = ps.owed+ps.demand*min(now.Sub(ps.stepped).Seconds(), 1), now
 	var drawn float64
 	for ; ps.owed >= 1; ps.owed-- {
-		draws := []*ebbv1.Draw{{Cap: capName, Amount: ps.crowd.draw * (0.5 + ps.rnd.Float64())}}
-		if quota.Begin(now, draws) == ebbv1.Verdict_VERDICT_ADMITTED {
-			quota.End(now, draws)
-			drawn += draws[0].Amount
+		o := &ebbv1.Order{Plan: "deep", Stages: drawing, Size: ps.crowd.draw * (0.5 + ps.rnd.Float64()), Cutoff: int64(now)}
+		if quota.Begin(now, o) == ebbv1.Verdict_VERDICT_ADMITTED {
+			quota.End(now, o)
+			drawn += o.Size
 		}
 	}
 	ps.crowd.drew(now, drawn)

@@ -147,9 +147,9 @@ type round struct {
 	cutPlans uint16 // which are not explored
 	// spentPlans have used up the rate that a cut allows.
 	spentPlans uint16
-	bid      Bid
-	prices   Prices // set only where they may differ from the terms'
-	charges  Charges
+	bid        Bid
+	prices     Prices // set only where they may differ from the terms'
+	charges    Charges
 }
 
 // price sets what each pool costs this request, and returns its shard's trim of the cutoff.

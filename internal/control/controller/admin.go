@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/control/leader"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
@@ -74,6 +75,12 @@ func (s adminService) asLeader(ctx context.Context, f func(now mono.Time, t *ter
 	return nil
 }
 
+// office is asLeader for a caller that waits for the policy, which nothing in the decision loop may do.
+func (s adminService) office(ctx context.Context) (office *leader.Leader, err error) {
+	err = s.asLeader(ctx, func(_ mono.Time, t *term) { office = t.Leader })
+	return office, err
+}
+
 func (s adminService) Locate(ctx context.Context, _ *ebbv1.LocateRequest) (*ebbv1.Location, error) {
 	if err := MayRead(ctx); err != nil {
 		return nil, err
@@ -82,8 +89,12 @@ func (s adminService) Locate(ctx context.Context, _ *ebbv1.LocateRequest) (*ebbv
 }
 
 func (s adminService) Status(ctx context.Context, _ *ebbv1.ClusterStatusRequest) (resp *ebbv1.ClusterStatus, err error) {
-	err = s.asLeader(ctx, func(now mono.Time, t *term) {
-		resp = t.Status(now)
+	office, err := s.office(ctx)
+	if err != nil {
+		return nil, err
+	}
+	resp = office.Status(mono.Now())
+	leads := s.c.decide(func(now mono.Time, t *term) {
 		resp.Leader, resp.Controls = s.c.cfg.Quorum.Addr, t.controls
 		resp.Relays, resp.Clients = s.c.board.count(now)
 		if t.stopping > 0 && !t.settings.Stopped {
@@ -93,26 +104,25 @@ func (s adminService) Status(ctx context.Context, _ *ebbv1.ClusterStatusRequest)
 			resp.EstimatesAgeS = new(now.Sub(t.estimated).Seconds())
 		}
 	})
-	return resp, err
+	if !leads {
+		return nil, s.redirect("this controller has just lost the lead")
+	}
+	return resp, nil
 }
 
 func (s adminService) Explain(ctx context.Context, req *ebbv1.ExplainRequest) (resp *ebbv1.Explanation, err error) {
-	var unknown error
-	err = s.asLeader(ctx, func(now mono.Time, t *term) { resp, unknown = t.Explain(now, req.GetPlan()) })
-	if unknown != nil {
-		return nil, status.Error(codes.NotFound, unknown.Error())
+	office, err := s.office(ctx)
+	if err != nil {
+		return nil, err
 	}
-	return resp, err
+	if resp, err = office.Explain(mono.Now(), req.GetPlan()); err != nil {
+		return nil, status.Error(codes.NotFound, err.Error())
+	}
+	return resp, nil
 }
 
 func (s adminService) Confirm(ctx context.Context, _ *ebbv1.ConfirmRequest) (resp *ebbv1.Confirmation, err error) {
-	err = s.asLeader(ctx, func(now mono.Time, t *term) {
-		if resp = t.Confirmation(now); resp.GetWorking() > 0 {
-			s.c.board.mu.Lock()
-			defer s.c.board.mu.Unlock()
-			resp.Overrunning = t.Overrunning(now, s.c.board.directory)
-		}
-	})
+	err = s.asLeader(ctx, func(now mono.Time, t *term) { resp = t.Confirmation(now) })
 	return resp, err
 }
 
@@ -224,7 +234,7 @@ func (s adminService) Change(ctx context.Context, req *ebbv1.ChangeRequest) (*eb
 		if req.GetKind() == ebbv1.ChangeKind_CHANGE_KIND_STOP {
 			stopping, commit = t, context.WithoutCancel(ctx) // It binds for as long as a hung disk keeps it waiting.
 			t.stopping++
-			t.enforce(now)
+			t.enforce()
 		}
 	}); err != nil {
 		return nil, err
@@ -235,7 +245,7 @@ func (s adminService) Change(ctx context.Context, req *ebbv1.ChangeRequest) (*eb
 			return
 		}
 		if t.stopping--; !t.settings.Stopped {
-			t.enforce(now)
+			t.enforce()
 		}
 	})
 	if err != nil {

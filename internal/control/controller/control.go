@@ -29,18 +29,28 @@ func (s controlService) Attach(stream ebbv1.Control_AttachServer) error {
 		out:  make(chan *ebbv1.FromController, relayQueue),
 		drop: func() { end(status.Error(codes.Unavailable, "the relay fell silent or too far behind")) },
 	}
-	if err := s.c.board.attach(r); err != nil {
+	greeting, listing, err := s.c.board.attach(r)
+	if err != nil {
 		return err
 	}
 	defer s.c.board.detach(r)
-	go func() { end(s.receive(stream, r)) }()
+	latest := make(chan *ebbv1.RelayRequest, 1)
+	go func() { end(s.receive(stream, r, latest)) }()
+	go s.answer(r, latest)
 	go func() {
+		send := func(m *ebbv1.FromController) {
+			if err := stream.Send(m); err != nil {
+				end(err)
+			}
+		}
+		send(greeting)
+		for _, part := range listing.Encoded() {
+			send(&ebbv1.FromController{News: part})
+		}
 		for {
 			select {
 			case m := <-r.out:
-				if err := stream.Send(m); err != nil {
-					end(err)
-				}
+				send(m)
 			case <-ctx.Done():
 				return
 			}
@@ -50,7 +60,10 @@ func (s controlService) Attach(stream ebbv1.Control_AttachServer) error {
 	return context.Cause(ctx)
 }
 
-func (s controlService) receive(stream ebbv1.Control_AttachServer, r *relay) error {
+// receive keeps a relay's latest request in latest. One that is overtaken gets no answer, so
+// a leader that has fallen behind catches up at once. Its reports still count.
+func (s controlService) receive(stream ebbv1.Control_AttachServer, r *relay, latest chan *ebbv1.RelayRequest) error {
+	defer close(latest)
 	for {
 		m, err := stream.Recv()
 		if err != nil {
@@ -62,8 +75,21 @@ func (s controlService) receive(stream ebbv1.Control_AttachServer, r *relay) err
 		if m.GetRequest() == nil {
 			continue
 		}
+		if t := s.c.term.Load(); t != nil {
+			t.Hear(m.GetRequest())
+		}
+		select {
+		case <-latest:
+		default:
+		}
+		latest <- m.GetRequest()
+	}
+}
+
+func (s controlService) answer(r *relay, requests <-chan *ebbv1.RelayRequest) {
+	for req := range requests {
 		s.c.decide(func(now mono.Time, t *term) {
-			if grant := t.Renew(now, m.GetRequest(), s.c.tokenTime(now, m.GetRequest()).UnixMilli()); grant != nil {
+			if grant := t.Renew(now, req, s.c.tokenTime(now, req).UnixMilli()); grant != nil {
 				r.send(&ebbv1.FromController{Grant: grant})
 			}
 		})

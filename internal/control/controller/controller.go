@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -58,10 +59,10 @@ type Controller struct {
 	// changing has a channel as a key for each change in progress, which is closed at its end.
 	changing sync.Map
 
-	// mu is the decision loop: every renewal, report and change passes through it.
-	// It is taken before switchboard.mu, and never held over I/O.
+	// mu is the decision loop: every renewal and change passes through it. It is taken
+	// before switchboard.mu, and never held over I/O, the policy or the forming of cells.
 	mu   sync.Mutex
-	term *term // nil unless this controller leads
+	term atomic.Pointer[term] // nil unless this controller leads
 }
 
 // Open starts a controller, and returns without waiting for its group.
@@ -73,7 +74,7 @@ func Open(cfg Config) (*Controller, error) {
 	c.saving = semaphore.NewWeighted(1)
 	c.board = switchboard{
 		directory: directory.New(mono.Now()), relays: map[*relay]struct{}{},
-		standing: &ebbv1.Standing{}, wake: wait.NewSignal(),
+		standing: &ebbv1.Standing{}, news: &ebbv1.GateNews{}, wake: wait.NewSignal(),
 	}
 	cfg.Quorum.StateMachine = &c.store
 	var err error
@@ -104,11 +105,7 @@ func (c *Controller) Register(s grpc.ServiceRegistrar) {
 func (c *Controller) Group() *quorum.Node { return c.node }
 
 // Leading reports whether this controller is in office.
-func (c *Controller) Leading() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.term != nil
-}
+func (c *Controller) Leading() bool { return c.term.Load() != nil }
 
 // Close stops granting, hands leadership over if it can, and closes the disk.
 func (c *Controller) Close() error {

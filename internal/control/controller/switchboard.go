@@ -2,7 +2,6 @@ package controller
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -23,11 +22,7 @@ const (
 	// relayQueue is how many messages a relay may fall behind before it is dropped.
 	relayQueue = 1024
 
-	// newsBytes is the size at which a batch is sent regardless.
-	newsBytes = 1 << 20
-	// relayGone is when a silent relay is dropped, and relayRecent how lately one
-	// must have renewed to be counted.
-	relayGone   = 10 * time.Second
+	// relayRecent is how lately a relay must have renewed to be counted.
 	relayRecent = 2 * time.Second
 )
 
@@ -37,8 +32,11 @@ type relay struct {
 	drop context.CancelFunc
 
 	// Guarded by switchboard.mu.
-	heard, renewed mono.Time
-	clients        uint32
+	source *directory.Source
+	// A relay of 0.3 is one that has spoken, and not said changesOnly.
+	spoke, changesOnly bool
+	renewed            mono.Time
+	clients            uint32
 }
 
 // send never blocks. A relay that is dropped attaches again and starts afresh.
@@ -50,7 +48,7 @@ func (r *relay) send(m *ebbv1.FromController) {
 	}
 }
 
-// switchboard passes each relay's news to all of them. It works the same on
+// switchboard passes what is new in each relay's news to all of them. It works the same on
 // every controller, so news keeps flowing through an election, and a new leader
 // already knows the gates.
 type switchboard struct {
@@ -61,7 +59,8 @@ type switchboard struct {
 	directory *directory.Directory
 	relays    map[*relay]struct{}
 	standing  *ebbv1.Standing
-	news      []byte // encoded GateNews messages, which joined together are one
+	news      *ebbv1.GateNews // yet to be sent
+	repeated  mono.Time
 }
 
 func (b *switchboard) run(ctx context.Context) {
@@ -85,18 +84,28 @@ func (b *switchboard) run(ctx context.Context) {
 func (b *switchboard) tick(now mono.Time) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.directory.Advance(now)
+	b.flushLocked()
+	b.news.Lapsed = b.directory.Advance(now)
+	b.flushLocked()
 	b.broadcastLocked(b.signOfLifeLocked())
+	repeat := now.Sub(b.repeated) >= directory.RefreshEvery
+	if repeat {
+		b.repeated = now
+	}
 	for r := range b.relays {
-		if now.Sub(r.heard) > relayGone {
+		if b.directory.Lapsed(r.source) {
 			r.drop()
+		} else if repeat && r.spoke && !r.changesOnly {
+			for _, part := range b.directory.Listing().Encoded() {
+				r.send(&ebbv1.FromController{News: part})
+			}
 		}
 	}
 }
 
 func (b *switchboard) signOfLifeLocked() *ebbv1.FromController {
 	m := b.greeting()
-	m.Standing = b.standing
+	m.Standing, m.ChangesOnly = b.standing, true
 	return m
 }
 
@@ -107,10 +116,10 @@ func (b *switchboard) broadcastLocked(m *ebbv1.FromController) {
 }
 
 func (b *switchboard) flushLocked() {
-	if len(b.news) > 0 {
-		b.broadcastLocked(&ebbv1.FromController{News: b.news})
-		b.news = nil
+	for _, part := range directory.Encode(b.news) {
+		b.broadcastLocked(&ebbv1.FromController{News: part})
 	}
+	b.news.Reset()
 }
 
 // announce tells the relays at once if the standing has changed.
@@ -123,27 +132,25 @@ func (b *switchboard) announce(s *ebbv1.Standing) {
 	}
 }
 
-// attach names the group, and sends the whole directory before the standing, so that
-// a relay knows the gates before it has a lease to give.
-func (b *switchboard) attach(r *relay) error {
+// attach returns what a relay must be sent before anything in its queue: a greeting that names the group, and
+// then the whole directory. The standing comes later, so that a relay knows the gates before it has a lease to give.
+func (b *switchboard) attach(r *relay) (*ebbv1.FromController, *directory.Listing, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if len(b.relays) >= MaxRelays {
-		return status.Errorf(codes.ResourceExhausted, "this controller has its limit of %d relays", MaxRelays)
-	}
-	parts, err := directory.Encode(slices.Collect(b.directory.Records()))
-	if err != nil {
-		return err
+		return nil, nil, status.Errorf(codes.ResourceExhausted, "this controller has its limit of %d relays", MaxRelays)
 	}
 	greeting := b.signOfLifeLocked()
 	greeting.Standing = nil
-	r.send(greeting)
-	for _, part := range parts {
-		r.send(&ebbv1.FromController{News: part})
-	}
 	r.send(b.signOfLifeLocked())
-	r.heard, b.relays[r] = mono.Now(), struct{}{}
-	return nil
+	r.source, b.relays[r] = b.directory.Open(), struct{}{}
+	return greeting, b.directory.Listing(), nil
+}
+
+func (b *switchboard) listing() *directory.Listing {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.directory.Listing()
 }
 
 func (b *switchboard) detach(r *relay) {
@@ -159,20 +166,13 @@ func (b *switchboard) hear(r *relay, m *ebbv1.FromRelay) error {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if r.heard = mono.Now(); m.GetRequest() != nil {
-		r.renewed, r.clients = r.heard, m.GetRequest().GetClients()
+	if r.spoke, r.changesOnly = true, r.changesOnly || m.GetChangesOnly(); m.GetRequest() != nil {
+		r.renewed, r.clients = mono.Now(), m.GetRequest().GetClients()
 	}
-	if len(news.GetGates()) == 0 {
-		return nil
+	if fresh := b.directory.HearFrom(r.source, &news); len(fresh) > 0 {
+		b.news.Gates = append(b.news.Gates, fresh...)
+		b.wake.Raise()
 	}
-	for _, record := range news.GetGates() {
-		b.directory.Hear(record)
-	}
-	if len(b.news)+len(m.GetNews()) > newsBytes {
-		b.flushLocked()
-	}
-	b.news = append(b.news, m.GetNews()...)
-	b.wake.Raise()
 	return nil
 }
 

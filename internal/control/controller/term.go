@@ -31,7 +31,7 @@ const (
 // This compiles only while the largest save, in its command, is a proposal that the group takes.
 const _ uint = quorum.MaxProposal - leader.MaxSave - 64
 
-// term is one term of office. It is guarded by Controller.mu.
+// term is one term of office. All but its Leader is guarded by Controller.mu.
 type term struct {
 	*leader.Leader
 	controls  *ebbv1.Controls // as put in force
@@ -42,10 +42,10 @@ type term struct {
 }
 
 // enforce puts the operators' decisions in force.
-func (t *term) enforce(now mono.Time) {
+func (t *term) enforce() {
 	s := t.settings
 	s.Stopped = s.Stopped || t.stopping > 0
-	t.Set(now, s)
+	t.Set(s)
 }
 
 // lead serves until ctx ends. Each duty has its own goroutine, so that neither a
@@ -63,6 +63,7 @@ func (c *Controller) lead(ctx context.Context, epoch uint64) {
 		Epoch: epoch, Settings: t.settings,
 		Saved: s.saved, Key: s.state.GetKey(), Seed: rand.Uint64(),
 	})
+	t.Gates(mono.Now(), c.board.listing())
 	c.setTerm(t)
 	defer c.setTerm(nil)
 	c.cfg.Logger.Info("leading", "epoch", epoch)
@@ -73,7 +74,8 @@ func (c *Controller) lead(ctx context.Context, epoch uint64) {
 
 	var duties sync.WaitGroup
 	duties.Go(func() { every(ctx, leader.ConfirmEvery, func() { c.confirm(ctx, epoch) }) })
-	duties.Go(func() { every(ctx, leader.GatesEvery, func() { c.decide(c.countGates) }) })
+	duties.Go(func() { every(ctx, leader.ThinkEvery, func() { c.think(t) }) })
+	duties.Go(func() { c.placeGates(ctx, t) })
 	duties.Go(func() { every(ctx, leader.SaveEvery, func() { _ = c.save(ctx, nil) }) })
 	if c.cfg.Ledger != nil {
 		duties.Go(func() { every(ctx, leader.EstimatesEvery, func() { c.estimate(ctx) }) })
@@ -116,7 +118,7 @@ func (c *Controller) propose(ctx context.Context, cmd *ebbv1.ControllerCommand) 
 func (c *Controller) setTerm(t *term) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.term = t; t == nil {
+	if c.term.Store(t); t == nil {
 		c.board.announce(&ebbv1.Standing{})
 	}
 }
@@ -139,7 +141,7 @@ func (c *Controller) settings(s snapshot, parsed *config.Config) leader.Settings
 func (c *Controller) decide(f func(now mono.Time, t *term)) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	t, now := c.term, mono.Now()
+	t, now := c.term.Load(), mono.Now()
 	if t == nil {
 		return false
 	}
@@ -150,7 +152,7 @@ func (c *Controller) decide(f func(now mono.Time, t *term)) bool {
 			parsed = nil
 		}
 		t.controls, t.settings = s.state.GetControls(), c.settings(s, parsed)
-		t.enforce(now)
+		t.enforce()
 	}
 	f(now, t)
 	c.board.announce(t.Standing())
@@ -162,35 +164,36 @@ func (c *Controller) confirm(ctx context.Context, epoch uint64) {
 	defer cancel()
 	started := mono.Now()
 	if confirmed, err := c.node.ConfirmLeader(ctx); err == nil && confirmed == epoch && c.node.Retired() == nil {
-		c.decide(func(now mono.Time, t *term) {
-			c.countGates(now, t)
-			t.Confirm(now, started)
-		})
+		c.decide(func(_ mono.Time, t *term) { t.Confirm(started) })
 	}
 }
 
-func (c *Controller) countGates(now mono.Time, t *term) {
-	c.board.mu.Lock()
-	defer c.board.mu.Unlock()
-	t.Gates(now, c.board.directory)
+func (c *Controller) think(t *term) {
+	t.Think(mono.Now())
+	c.decide(func(mono.Time, *term) {}) // It announces any cut.
 }
 
-// save returns nil once the group holds the policy's latest state. If prepare is set, it runs in the decision loop first, and may call the save off.
+// placeGates rests for long enough that a large fleet's churn takes at most a fifth of a core.
+func (c *Controller) placeGates(ctx context.Context, t *term) {
+	for took := time.Duration(0); wait.Sleep(ctx, min(max(leader.GatesEvery, 4*took), time.Second)); {
+		began := mono.Now()
+		t.Gates(began, c.board.listing())
+		took = mono.Now().Sub(began)
+	}
+}
+
+// save returns nil once the group holds the policy's latest state. If prepare is set, it runs first, and may call the save off.
 func (c *Controller) save(ctx context.Context, prepare func(mono.Time, *term) bool) error {
 	if err := c.saving.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer c.saving.Release(1)
-	var state *ebbv1.PolicyState
-	var office *term
-	c.decide(func(now mono.Time, t *term) {
-		if prepare == nil || prepare(now, t) {
-			office, state = t, t.TakeSave()
-		}
-	})
-	if office == nil {
+	office := c.term.Load()
+	if office == nil || prepare != nil && !prepare(mono.Now(), office) {
 		return errors.New("this controller is not in office yet")
-	} else if state == nil {
+	}
+	state := office.TakeSave()
+	if state == nil {
 		return nil
 	}
 	_, err := c.propose(ctx, &ebbv1.ControllerCommand{Command: &ebbv1.ControllerCommand_Save{Save: state}})
@@ -211,7 +214,7 @@ func (c *Controller) estimate(ctx context.Context) {
 	defer cancel()
 	if estimates, err := c.cfg.Ledger.Estimates(ctx, missingIsZero); err == nil {
 		c.decide(func(now mono.Time, t *term) {
-			t.Estimates(now, estimates)
+			t.Estimates(estimates)
 			t.estimated, c.clock.prunedBefore = now, time.Unix(estimates.GetPrunedBefore(), 0)
 		})
 	}

@@ -1,20 +1,20 @@
 // Package directory is the list of gates that every relay and controller keeps,
 // and what clients and dispatchers are told of it. It does no I/O and reads no clock.
 //
-// A gate's record is written only by the relay that it is connected to, which
-// repeats it every RefreshEvery. Records may arrive late, twice or in any order.
-// One that is not repeated lapses, so nothing has to be cleaned up after a relay
-// that dies, and its gates stay listed while they move to another.
+// A gate's record is written only by the relay that it is connected to, and is sent only when it
+// changes. Records may arrive late, twice or in any order. One stands for as long as a Source that
+// keeps it is heard from, and a little longer. So nothing has to be cleaned up after a relay that
+// dies, and its gates stay listed while they move to another.
 package directory
 
 import (
 	"cmp"
 	"errors"
 	"fmt"
-	"iter"
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// RefreshEvery is how often a relay repeats the records of its gates.
+	// RefreshEvery is how often a server of 0.3 repeats every record, and must have them repeated.
 	RefreshEvery = time.Second
 	// lapse is longer than a lease, so that a gate is listed while it may work.
 	lapse = 6 * time.Second
@@ -98,6 +98,8 @@ type Directory struct {
 
 	version uint64 // counts the changes that clients could see
 	gates   map[uint64]*entry
+	byID    []*entry // in order, or nil after a gate has come or gone
+	listing *Listing // nil after any change
 	cells   map[string]*cell
 	pools   []*pool
 }
@@ -108,6 +110,7 @@ type entry struct {
 	place   uint64
 	groups  []*group // one in each of its cells
 	heard   time.Duration
+	sources []*Source     // those that keep this very record
 	lost    time.Duration // when it became unusable
 }
 
@@ -134,30 +137,34 @@ func (d *Directory) Full(id uint64) bool { return len(d.gates) >= MaxGates && d.
 
 // Hear takes in a record, which must not be changed afterwards. One that is
 // older than the record held, or fails Check, or finds no room, is ignored.
-func (d *Directory) Hear(r *ebbv1.GateRecord) {
-	e := d.gates[r.GetId()]
-	if e != nil {
-		order := cmp.Or(cmp.Compare(r.GetSession(), e.record.GetSession()), cmp.Compare(r.GetRevision(), e.record.GetRevision()))
-		if order >= 0 {
-			e.heard = d.age
-		}
-		if order <= 0 {
-			return
+func (d *Directory) Hear(r *ebbv1.GateRecord) { d.hear(r) }
+
+// hear returns the gate's entry unless it ignores the record, and reports whether that was new.
+func (d *Directory) hear(r *ebbv1.GateRecord) (e *entry, changed bool) {
+	if e = d.gates[r.GetId()]; e != nil {
+		if order := cmp.Or(cmp.Compare(r.GetSession(), e.record.GetSession()), cmp.Compare(r.GetRevision(), e.record.GetRevision())); order < 0 {
+			return nil, false
+		} else if e.heard = d.age; order == 0 {
+			return e, false
 		}
 	}
-	if Check(r) != nil || d.Full(r.GetId()) {
-		return
+	// Relays refuse gates at the limit, but each by its own count. What they have admitted is not sent twice, so it must find room.
+	if Check(r) != nil || e == nil && len(d.gates) >= 2*MaxGates {
+		return nil, false
 	}
 	if e == nil {
 		e = &entry{heard: d.age, place: placeOf(r.GetAddr())}
-		d.gates[r.GetId()] = e
+		d.gates[r.GetId()], d.byID = e, nil
 	}
 	d.replace(e, r)
+	e.sources = e.sources[:0]
+	return e, true
 }
 
 // replace gives an entry a new record, or none.
 func (d *Directory) replace(e *entry, r *ebbv1.GateRecord) {
 	old := e.record
+	d.listing = nil
 	if e.record = r; old.GetMisfit() != r.GetMisfit() {
 		d.version++ // The leader reports such gates.
 	}
@@ -199,12 +206,14 @@ func (d *Directory) addCores(name string, cores int) {
 	}
 }
 
-// Advance ages the records. Call it a few times a second.
-func (d *Directory) Advance(now mono.Time) {
+// Advance ages the records, and returns the ids of those that have lapsed. Call it a few times a second.
+func (d *Directory) Advance(now mono.Time) (lapsed []uint64) {
 	d.age += min(max(now.Sub(d.last), 0), longestStep)
 	d.last = now
-	for id, e := range d.gates {
-		if d.age-e.heard > lapse {
+	for _, e := range d.entries() {
+		if !d.stands(e) {
+			id := e.record.GetId()
+			lapsed, d.byID = append(lapsed, id), nil
 			d.replace(e, nil)
 			d.seat(e, nil)
 			delete(d.gates, id)
@@ -213,6 +222,7 @@ func (d *Directory) Advance(now mono.Time) {
 		}
 	}
 	d.dropEmpty()
+	return lapsed
 }
 
 // Placement is a gate's formed cells, as its record or its allowance has them.
@@ -234,13 +244,32 @@ func (d *Directory) Record(id uint64) *ebbv1.GateRecord {
 	return nil
 }
 
-// Records yields every record, in order of id.
-func (d *Directory) Records() iter.Seq[*ebbv1.GateRecord] {
-	return func(yield func(*ebbv1.GateRecord) bool) {
+func (d *Directory) entries() []*entry {
+	if d.byID == nil {
 		for _, id := range slices.Sorted(maps.Keys(d.gates)) {
-			if !yield(d.gates[id].record) {
-				return
-			}
+			d.byID = append(d.byID, d.gates[id])
 		}
 	}
+	return d.byID
+}
+
+// Listing is a directory at one moment. It never changes.
+type Listing struct {
+	Version uint64
+	Records []*ebbv1.GateRecord // in order of id
+	// Encoded returns the records as Encode does. It is safe for concurrent use, and does the work once.
+	Encoded func() [][]byte
+}
+
+// Listing returns the same one until any record changes.
+func (d *Directory) Listing() *Listing {
+	if d.listing == nil {
+		d.listing = &Listing{Version: d.version, Records: make([]*ebbv1.GateRecord, 0, len(d.gates))}
+		for _, e := range d.entries() {
+			d.listing.Records = append(d.listing.Records, e.record)
+		}
+		news := &ebbv1.GateNews{Gates: d.listing.Records}
+		d.listing.Encoded = sync.OnceValue(func() [][]byte { return Encode(news) })
+	}
+	return d.listing
 }

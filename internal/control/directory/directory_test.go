@@ -40,7 +40,7 @@ func sampleOf(d *Directory, r Reader) (ids []uint64) {
 func pass(d *Directory, span time.Duration, repeat bool) {
 	for end := d.last.Add(span); d.last < end; {
 		d.Advance(d.last.Add(250 * time.Millisecond))
-		for _, r := range slices.Collect(d.Records()) {
+		for _, r := range d.Listing().Records {
 			if repeat {
 				d.Hear(r)
 			}

@@ -11,14 +11,18 @@ import (
 // newsRecords keeps a message under 1 MiB, however long the names and the lists of cells.
 const newsRecords = 1024
 
-// Encode returns the records as any number of encoded GateNews messages.
-func Encode(records []*ebbv1.GateRecord) (parts [][]byte, err error) {
-	for chunk := range slices.Chunk(records, newsRecords) {
-		part, err := proto.Marshal(&ebbv1.GateNews{Gates: chunk})
-		if err != nil {
-			return nil, err
-		}
+// Encode returns news as any number of encoded GateNews messages. Its
+// names have all come off the wire, so they are valid and this cannot fail.
+func Encode(news *ebbv1.GateNews) (parts [][]byte) {
+	add := func(m *ebbv1.GateNews) {
+		part, _ := proto.Marshal(m)
 		parts = append(parts, part)
 	}
-	return parts, nil
+	if len(news.GetLapsed()) > 0 {
+		add(&ebbv1.GateNews{Lapsed: news.GetLapsed()})
+	}
+	for chunk := range slices.Chunk(news.GetGates(), newsRecords) {
+		add(&ebbv1.GateNews{Gates: chunk})
+	}
+	return parts
 }

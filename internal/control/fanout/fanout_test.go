@@ -73,7 +73,7 @@ func TestPushesAreBoundedHoweverGatesFlicker(t *testing.T) {
 	for i := range uint64(seconds * time.Second / TickEvery) {
 		now = now.Add(TickEvery)
 		r.Tick(now)
-		r.Hear([]*ebbv1.GateRecord{{Id: 1, Revision: i, Addr: "a:1", Pool: "p", Cores: 1, Usable: i%2 == 0}})
+		r.Hear(nil, &ebbv1.GateNews{Gates: []*ebbv1.GateRecord{{Id: 1, Revision: i, Addr: "a:1", Pool: "p", Cores: 1, Usable: i%2 == 0}}})
 		for _, p := range r.Due(now) {
 			r.Grant(now, p)
 			pushes++
@@ -89,7 +89,7 @@ func TestLossThatDragsOnIsPushedToItsEnd(t *testing.T) {
 	for _, clients := range []int{500, 1250, 8000} {
 		r, now := relayWith(t, clients)
 		hear := func(id uint64, usable bool) {
-			r.Hear([]*ebbv1.GateRecord{{Id: id + 1, Revision: uint64(now), Addr: "a:1", Pool: "p", Cores: 1, Usable: usable}})
+			r.Hear(nil, &ebbv1.GateNews{Gates: []*ebbv1.GateRecord{{Id: id + 1, Revision: uint64(now), Addr: "a:1", Pool: "p", Cores: 1, Usable: usable}}})
 		}
 		for id := range uint64(gates) {
 			hear(id, true)
@@ -152,7 +152,7 @@ func BenchmarkPush(b *testing.B) {
 		} else if id < 36 {
 			record.Pool, record.Shard = "feature", fmt.Sprint(id%4)
 		}
-		r.Hear([]*ebbv1.GateRecord{record})
+		r.Hear(nil, &ebbv1.GateNews{Gates: []*ebbv1.GateRecord{record}})
 	}
 	for id := range uint64(100) {
 		hear(id, 0, true)

@@ -66,7 +66,11 @@ type gate struct {
 	placed directory.Placement // by the leader, or nil if it has given this relay no cells
 
 	pulse
-	notice, leased, opportunistic, left bool
+	notice, leased, opportunistic bool
+	// left says that it has disconnected, and moving that it will be at another relay.
+	left, moving bool
+	// delegated says that the leader needs none of its claims for now.
+	delegated bool
 
 	// The leader's last allowance, and the relay's lease that it came with.
 	allowance *ebbv1.GateAllowance
@@ -121,8 +125,8 @@ func (r *Relay) Leave(p *Peer, moving bool) {
 	if p.index < 0 {
 		return
 	}
-	if p.gate != nil && !moving {
-		p.gate.left = true
+	if p.gate != nil {
+		p.gate.left, p.gate.moving = true, moving
 		r.announce(p)
 	}
 	peers := r.listOf(p)
@@ -152,6 +156,7 @@ func (r *Relay) Renew(now mono.Time, p *Peer, m *ebbv1.Renewal) error {
 	}
 	claim.Gate, claim.Pool, claim.Shard = g.hello.GetId(), g.hello.GetPool(), g.hello.GetShard()
 	g.claim, g.leased, g.opportunistic = claim, m.GetLeased(), m.GetOpportunistic()
+	g.delegated = g.delegated && !needsLeader(claim)
 	r.merger.AddGate(claim.Pool, claim.Shard, m.GetGateReport())
 	// Not while a request is under way, or a slow leader would be sent ever more.
 	if r.awaited == 0 && r.lease.Left(now) > 0 && (g.allowance == nil || g.expires < r.lease.Expires()) {
@@ -165,7 +170,7 @@ func (r *Relay) Renew(now mono.Time, p *Peer, m *ebbv1.Renewal) error {
 // noteReturn makes a client that has been out of touch wait until the leader has answered
 // once more. The leader may have been lost before the client came back, and what is left of
 // the relay's lease would then let it work long after it last had a way to a controller.
-// A gate needs no such rule, since its allowance answers its own claim.
+// A gate needs no such rule, since after any gap its allowance answers its own claim.
 func (r *Relay) noteReturn(now mono.Time, p *Peer, request uint64) {
 	away := awayAfter
 	if p.relaxed {
@@ -198,20 +203,21 @@ func (r *Relay) Notice(p *Peer, reclaiming bool) {
 // its first renewal, so that a gate arriving from another relay never flickers.
 func (r *Relay) announce(p *Peer) {
 	g := p.gate
-	usable := g.leased && (r.cfg.NoDetection || !g.notice && !g.silent && !g.left)
+	usable := g.leased && (r.cfg.NoDetection || !g.notice && !g.silent && (!g.left || g.moving))
 	misfit := usable && g.allowance.GetMisfit()
 	usable = usable && !misfit
 	formed := g.placed
 	if formed == nil {
 		formed = r.directory.Record(g.hello.GetId()) // As its last relay had them.
 	}
-	if g.claim == nil || g.record != nil && g.record.GetUsable() == usable && g.record.GetMisfit() == misfit &&
+	if g.claim == nil || g.record != nil && g.record.GetUsable() == usable && g.record.GetMisfit() == misfit && g.record.GetKept() != g.left &&
 		g.record.GetOpportunistic() == g.opportunistic && directory.SameCells(g.record, formed) {
 		return
 	}
 	record := proto.CloneOf(g.hello)
 	record.Revision, record.Usable, record.Opportunistic = g.record.GetRevision()+1, usable, g.opportunistic
 	record.Cells, record.ZoneCells, record.Misfit, g.record = formed.GetCells(), formed.GetZoneCells(), misfit, record
+	record.Kept = !g.left
 	r.publish(record)
 }
 

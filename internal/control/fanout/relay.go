@@ -23,6 +23,8 @@ const (
 	// how soon it may for a gate that has none or after a cut.
 	roundEvery   = 250 * time.Millisecond
 	hurriedRound = 20 * time.Millisecond
+	// starvedRound is for a relay whose slice of a cap admits nothing, as when it has just taken over a cell.
+	starvedRound = 100 * time.Millisecond
 	sweepEvery   = 250 * time.Millisecond
 
 	// DefaultMaxPeers leaves room under a limit of 20,000 open files.
@@ -46,30 +48,32 @@ type Config struct {
 type Relay struct {
 	cfg       Config
 	directory *directory.Directory
+	own       *directory.Source // of its own gates' records
 	merger    *meter.Merger
 	quota     Quota
 
 	// awake is the time for which the relay has been running and on time.
 	// Silence is measured on it, so a paused or starved relay blames nobody.
-	awake                  time.Duration
-	ticked                 mono.Time
-	swept, refreshed, sent mono.Time
+	awake       time.Duration
+	ticked      mono.Time
+	swept, sent mono.Time
 
-	lease     lease.Holder
-	hurry     bool
-	awaited   uint64 // the last request, until it is answered
-	asked     uint64 // the last request
-	answered  uint64 // the latest request that got a lease
-	informed  bool   // a controller's directory has arrived
-	terms     termsID
-	encoded   []byte
-	cuts      cutID
-	key       []byte
-	keys      uint64 // counts the keys
-	unixMs    int64  // the leader's clock at grantedAt
-	grantedAt mono.Time
-	layout    cells.Layout
-	loads     cells.Loads
+	lease      lease.Holder
+	hurry      bool
+	awaited    uint64 // the last request, until it is answered
+	asked      uint64 // the last request
+	answered   uint64 // the latest request that got a lease
+	informed   bool   // a controller's directory has arrived
+	terms      termsID
+	encoded    []byte
+	cuts       cutID
+	key        []byte
+	keys       uint64 // counts the keys
+	unixMs     int64  // the leader's clock at grantedAt
+	grantedAt  mono.Time
+	delegation *ebbv1.Delegation // nil under a leader of 0.3
+	layout     cells.Layout
+	loads      cells.Loads
 
 	clients, gates []*Peer
 	news           []*ebbv1.GateRecord
@@ -87,9 +91,10 @@ func New(now mono.Time, cfg Config) *Relay {
 	if cfg.MaxPeers <= 0 {
 		cfg.MaxPeers = DefaultMaxPeers
 	}
+	gates := directory.New(now)
 	return &Relay{
-		cfg: cfg, directory: directory.New(now), merger: meter.NewMerger(cfg.Seed),
-		ticked: now, swept: now, refreshed: now, sent: now.Add(-roundEvery),
+		cfg: cfg, directory: gates, own: gates.Open(), merger: meter.NewMerger(cfg.Seed),
+		ticked: now, swept: now, sent: now.Add(-roundEvery),
 	}
 }
 
@@ -104,14 +109,11 @@ func (r *Relay) Tick(now mono.Time) (gone []*Peer) {
 			r.announce(p)
 		}
 	}
-	if now.Sub(r.refreshed) >= directory.RefreshEvery {
-		r.refreshed = now
-		r.Repeat()
-	}
 	if now.Sub(r.swept) < sweepEvery {
 		return nil
 	}
 	r.swept = now
+	r.directory.HearFrom(r.own, nil)
 	r.directory.Advance(now)
 	for _, peers := range [][]*Peer{r.clients, r.gates} {
 		for _, p := range peers {
@@ -123,17 +125,21 @@ func (r *Relay) Tick(now mono.Time) (gone []*Peer) {
 	return gone
 }
 
-// Repeat puts the records of all this relay's gates in the news.
-func (r *Relay) Repeat() {
+// Attach begins a stream to a controller. The controller must be sent Records, and then all News.
+func (r *Relay) Attach() *directory.Source { return r.directory.Open() }
+
+// Records returns those of all this relay's gates.
+func (r *Relay) Records() (records []*ebbv1.GateRecord) {
 	for _, p := range r.gates {
 		if record := p.gate.record; record != nil {
-			r.publish(record)
+			records = append(records, record)
 		}
 	}
+	return records
 }
 
 func (r *Relay) publish(record *ebbv1.GateRecord) {
-	r.directory.Hear(record)
+	r.directory.HearFrom(r.own, &ebbv1.GateNews{Gates: []*ebbv1.GateRecord{record}})
 	r.news = append(r.news, record)
 }
 
@@ -144,12 +150,8 @@ func (r *Relay) News() []*ebbv1.GateRecord {
 	return news
 }
 
-// Hear takes in a controller's news. The first from each is its whole directory.
-func (r *Relay) Hear(news []*ebbv1.GateRecord) {
-	for _, record := range news {
-		r.directory.Hear(record)
-	}
-}
+// Hear takes in any message of a controller, as directory.HearFrom does. The first news on a stream is the whole directory.
+func (r *Relay) Hear(from *directory.Source, news *ebbv1.GateNews) { r.directory.HearFrom(from, news) }
 
 // Hurry brings the next request forward: there is a new leader, or a cut.
 func (r *Relay) Hurry() { r.hurry = true }
@@ -157,7 +159,7 @@ func (r *Relay) Hurry() { r.hurry = true }
 // Request returns the request to send to the leader now, or nil. Call it even
 // when there is no leader, and drop the result: old reports would only mislead.
 func (r *Relay) Request(now mono.Time) *ebbv1.RelayRequest {
-	if since := now.Sub(r.sent); since < hurriedRound || since < roundEvery && !r.hurry {
+	if since := now.Sub(r.sent); since < hurriedRound || since < roundEvery && !r.hurry && (since < starvedRound || !r.quota.isStarved()) {
 		return nil
 	}
 	claim := r.quota.claim(now, now.Sub(r.sent), r.merger)
@@ -167,27 +169,21 @@ func (r *Relay) Request(now mono.Time) *ebbv1.RelayRequest {
 	req := &ebbv1.RelayRequest{
 		Request: r.awaited, Report: r.merger.Drain(), Clients: uint32(len(r.clients)),
 		TermsEpoch: r.terms.epoch, TermsNumber: r.terms.number, Leased: r.lease.Left(now) > 0,
-		Relay: r.cfg.Seed, OwnClaim: claim,
+		Relay: r.cfg.Seed, OwnClaim: claim, Claims: r.claims(now), Delegation: r.delegation.GetNumber(),
+	}
+	if !req.Leased {
+		req.Delegation = 0 // A cluster that was made anew may have the same epoch and number.
 	}
 	r.describeClients(req)
 	r.describeLoad(now, req)
-	for _, p := range r.gates {
-		if p.claiming(now) {
-			req.Claims = append(req.Claims, p.gate.claim)
-		}
-	}
 	return req
-}
-
-// claiming reports whether a gate belongs in the next request.
-func (p *Peer) claiming(now mono.Time) bool {
-	return p.gate.claim != nil && now.Sub(p.received) < claimFor
 }
 
 // Granted takes in the leader's answer.
 func (r *Relay) Granted(now mono.Time, g *ebbv1.RelayGrant) {
 	offer := lease.OfferFrom(g.GetOffer())
 	terms := termsID{offer.Version.Epoch, g.GetTermsNumber()}
+	anew := offer.Version.Epoch != r.lease.Version().Epoch || r.lease.Left(now) == 0
 	if g.Terms == nil && terms != r.terms || !r.lease.Accept(now, offer) {
 		return
 	}
@@ -208,24 +204,8 @@ func (r *Relay) Granted(now mono.Time, g *ebbv1.RelayGrant) {
 		r.cuts = cutID{offer.Version.Epoch, g.GetCuts()}
 	}
 	r.unixMs, r.grantedAt, r.informed, r.recheck = g.GetUnixMs(), now, true, true
-
 	r.spread(now, g)
-
-	allowances := make(map[uint64]*ebbv1.GateAllowance, len(g.GetAllowances()))
-	for _, a := range g.GetAllowances() {
-		allowances[a.GetGate()] = a
-	}
-	for _, p := range r.gates {
-		if a := allowances[p.gate.hello.GetId()]; a != nil {
-			p.gate.allowance, p.gate.version, p.gate.expires = a, offer.Version, r.lease.Expires()
-			if len(a.GetCells())+len(a.GetZoneCells()) > 0 {
-				p.gate.placed = a
-			}
-			r.announce(p)
-		} else if r.awaited == 0 && p.claiming(now) {
-			r.hurry = true // It renewed while the request was under way.
-		}
-	}
+	r.allowGates(now, g, anew)
 }
 
 // Members returns the gates of a cell, as directory.Directory does.

@@ -5,6 +5,7 @@ import "time"
 // How often a controller in office does each duty.
 const (
 	ConfirmEvery   = 200 * time.Millisecond
+	ThinkEvery     = 10 * time.Millisecond
 	GatesEvery     = 100 * time.Millisecond
 	SaveEvery      = 500 * time.Millisecond
 	EstimatesEvery = time.Second

@@ -7,24 +7,30 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/control/directory"
 	"github.com/lanternfeed/ebb/internal/control/lease"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// seeds runs a test on fleets that have settled, each at another phase.
+// seeds runs a test on fleets that have settled, each at another phase. In half of them
+// the gates hold slices and claim from the leader, and in half their relays renew them.
 func seeds(t *testing.T, n uint64, test func(f *fleet, fail func(format string, args ...any))) {
 	t.Parallel()
 	for seed := range n {
-		settled(t, seed, test)
+		settled(t, seed, false, test)
+		settled(t, seed, true, test)
 	}
 }
 
-func settled(t *testing.T, seed uint64, test func(f *fleet, fail func(format string, args ...any))) {
+func settled(t *testing.T, seed uint64, upgraded bool, test func(f *fleet, fail func(format string, args ...any))) {
 	f := newFleet(t, seed, true)
+	if f.upgraded = upgraded; upgraded {
+		f.directory = directory.New(f.clock(&f.board))
+	}
 	f.run(3*time.Second+time.Duration(f.rnd.Int64N(int64(time.Second))), nil)
 	test(f, func(format string, args ...any) {
 		t.Helper()
-		t.Fatalf("seed %d at %v: "+format, append([]any{seed, f.now}, args...)...)
+		t.Fatalf("seed %d, upgraded %v, at %v: "+format, append([]any{seed, upgraded, f.now}, args...)...)
 	})
 }
 
@@ -41,7 +47,7 @@ func (f *fleet) unharmed(fail func(string, ...any)) func() {
 				fail("peer %d has %v of its lease left", i, f.left(p))
 			}
 		}
-		if f.fewestGates() != len(f.gates()) || f.slices() < 0.7*capPerSecond {
+		if f.fewestGates() != len(f.gates()) || !f.upgraded && f.slices() < 0.7*capPerSecond {
 			fail("a client lists %d gates, and slices add up to %v", f.fewestGates(), f.slices())
 		}
 	}
@@ -93,6 +99,7 @@ func TestLeasesEndAfterEveryKindOfCut(t *testing.T) {
 	for name, cut := range map[string]func(*fleet){
 		"the quorum is lost":  func(f *fleet) { f.leader = nil },
 		"the leader hangs":    func(f *fleet) { f.leader.frozen = forever },
+		"the policy is stuck": func(f *fleet) { f.leader.stuck = forever },
 		"the leader is mute":  func(f *fleet) { f.leader.mute = forever },
 		"the leader is deaf":  func(f *fleet) { f.leader.deaf = forever },
 		"the relays are mute": func(f *fleet) { f.relays[0].mute, f.relays[1].mute = forever, forever },
@@ -102,7 +109,7 @@ func TestLeasesEndAfterEveryKindOfCut(t *testing.T) {
 				p.mute = forever
 			}
 			f.every(&f.board, 100*time.Millisecond, func() {
-				f.leader.Set(f.clock(&f.leader.process), f.settings)
+				f.leader.Set(f.settings)
 				f.announce(f.leader)
 			})
 		},
@@ -133,7 +140,7 @@ func TestFailoverCostsNothing(t *testing.T) { seeds(t, 10, failOver) }
 // With these seeds, demand calls for a third of the cap to change hands at once.
 func TestALargeShiftOfDemandLeavesMostOfACapInForce(t *testing.T) {
 	for _, seed := range []uint64{105, 180} {
-		settled(t, seed, failOver)
+		settled(t, seed, false, failOver)
 	}
 }
 
@@ -193,7 +200,7 @@ func TestStopIsPushedAndConfirmed(t *testing.T) {
 			fail("there is no work to stop")
 		}
 		f.settings.Stopped = true
-		f.leader.Set(f.clock(&f.leader.process), f.settings)
+		f.leader.Set(f.settings)
 		if f.announce(f.leader); confirmed() {
 			fail("confirmed before any gate was told")
 		}
@@ -215,5 +222,47 @@ func TestStopIsPushedAndConfirmed(t *testing.T) {
 		}
 		f.elect()
 		f.run(time.Second, stopped)
+	})
+}
+
+func TestAtRestTheControllersHearNothingOfSingleGates(t *testing.T) {
+	settled(t, 1, true, func(f *fleet, fail func(string, ...any)) {
+		for _, stopped := range []bool{false, true, false} {
+			f.settings.Stopped = stopped
+			f.leader.Set(f.settings)
+			f.run(2*time.Second, nil)
+			f.claims, f.records = 0, 0
+			if f.run(15*time.Second, f.unharmed(fail)); f.claims+f.records > 0 || f.gates()[0].gate.Grant().Stopped != stopped {
+				fail("%d claims and %d records were sent, and a gate holds %+v", f.claims, f.records, f.gates()[0].gate.Grant())
+			}
+		}
+	})
+}
+
+func TestAConfirmedStopIsTrueThroughRandomFaults(t *testing.T) {
+	seeds(t, 12, func(f *fleet, fail func(string, ...any)) {
+		f.replay = true
+		confirmations := 0
+		f.every(&f.board, 5*time.Millisecond, func() {
+			if f.leader.frozen > f.now || !f.leader.Confirmation(f.clock(&f.leader.process)).GetConfirmed() {
+				return
+			}
+			confirmations++
+			if i := slices.IndexFunc(f.gates(), func(p *peer) bool { return f.left(p) > 0 && !p.gate.Grant().Stopped }); i >= 0 {
+				fail("the stop is confirmed, and gate %d may work", i)
+			}
+		})
+		for range 24 {
+			p := []*process{&f.relays[f.rnd.IntN(2)].process, &f.gates()[f.rnd.IntN(6)].process}[f.rnd.IntN(2)]
+			until := f.now + time.Duration(f.rnd.Int64N(int64(12*time.Second)))
+			[]func(){func() { p.frozen = until }, func() { p.mute = until }, func() { p.deaf = until }, f.elect, func() { f.leader.stuck = until }, func() {}}[f.rnd.IntN(6)]()
+			f.run(time.Duration(f.rnd.Int64N(int64(2*time.Second))), nil)
+			f.settings.Stopped = !f.settings.Stopped
+			f.leader.Set(f.settings)
+			f.run(time.Duration(f.rnd.Int64N(int64(6*time.Second))), nil)
+		}
+		if confirmations == 0 {
+			fail("no stop was confirmed")
+		}
 	})
 }

@@ -64,7 +64,8 @@ func TestANewGateGetsItsShareHoweverLargeThePolicy(t *testing.T) {
 		}
 		now := mono.Time(time.Hour)
 		l := New(now, Office{Epoch: 1, Settings: Settings{Config: &config.Config{Pools: []config.Pool{{Name: "model"}}}, Limit: 1}})
-		l.Confirm(now, now)
+		l.Think(now)
+		l.Confirm(now)
 		renewal := &ebbv1.RelayRequest{Request: 1, Claims: []*ebbv1.GateClaim{{Gate: 7, Pool: "model"}}}
 		l.Renew(now, renewal, 1)
 		l.save = large

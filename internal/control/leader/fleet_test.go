@@ -83,18 +83,25 @@ type fleet struct {
 	board     process // the controllers' switchboards
 	// directory is the switchboards'. Leaders are told of no gates while it is nil.
 	directory *directory.Directory
+	// With upgraded, no dispatcher is of 0.3, so the gates see no draws.
+	upgraded bool
+	// How many gates' claims leaders have had, and how many records the switchboards.
+	claims, records int
 }
 
 type controller struct {
 	process
 	*leader.Leader
+	stuck time.Duration // until when its policy is
 }
 
 type relay struct {
 	process
 	*fanout.Relay
 	leader *controller
-	conns  map[*fanout.Peer]*conn
+	// Its stream of news to the switchboards, and theirs to it.
+	upward, downward *directory.Source
+	conns            map[*fanout.Peer]*conn
 }
 
 type peer struct {
@@ -123,6 +130,7 @@ func newFleet(t *testing.T, seed uint64, detect bool) *fleet {
 	for seed := range uint64(2) {
 		r := &relay{process: f.process(), conns: map[*fanout.Peer]*conn{}}
 		r.Relay = fanout.New(r.origin, fanout.Config{NoDetection: !detect, Seed: seed})
+		r.downward = r.Attach()
 		f.relays = append(f.relays, r)
 		f.every(&r.process, fanout.TickEvery, func() { f.pump(r) })
 	}
@@ -200,7 +208,7 @@ func (f *fleet) elect() {
 	c := &controller{process: f.process()}
 	elected := f.clock(&c.process)
 	if f.epoch == 1 { // The controllers were up before the fleet.
-		elected = elected.Add(-lease.Max)
+		elected = elected.Add(-lease.Max - time.Second)
 	}
 	c.Leader = leader.New(elected, leader.Office{Epoch: f.epoch, Settings: f.settings, Saved: f.saved, Key: []byte("key")})
 	f.leader = c
@@ -212,14 +220,23 @@ func (f *fleet) elect() {
 			}
 			if f.directory != nil {
 				f.directory.Advance(f.clock(&f.board))
-				c.Gates(f.clock(&c.process), f.directory)
+				c.Gates(f.clock(&c.process), f.directory.Listing())
 			}
 			f.confirmed = f.now
-			c.Confirm(f.clock(&c.process), f.clock(&c.process))
+			c.Confirm(f.clock(&c.process))
 		}
 	}
 	confirm()
 	f.every(&c.process, 200*time.Millisecond, confirm)
+	f.every(&c.process, leader.ThinkEvery, func() {
+		cuts := c.Standing().GetCuts()
+		if f.now >= c.stuck {
+			c.Think(f.clock(&c.process))
+		}
+		if c.Standing().GetCuts() != cuts {
+			f.announce(c)
+		}
+	})
 	f.announce(c)
 }
 
@@ -239,18 +256,20 @@ func (f *fleet) pump(r *relay) {
 	for _, gone := range r.Tick(now) {
 		r.Leave(gone, false)
 	}
-	if news := r.News(); news != nil {
-		f.send(&r.process, &f.board, nil, func() {
-			for i := 0; f.directory != nil && i < len(news); i++ {
-				f.directory.Hear(news[i])
-			}
-			for _, other := range f.relays {
-				f.send(&f.board, &other.process, nil, func() { other.Hear(news) })
-			}
-		})
+	if f.directory != nil && (r.upward == nil || f.directory.Lapsed(r.upward)) {
+		r.upward = f.directory.Open()
+		f.spread(r, r.Records())
 	}
+	if news := r.News(); news != nil {
+		f.spread(r, news)
+	} else if f.directory != nil && f.now >= r.mute {
+		f.directory.HearFrom(r.upward, nil)
+	}
+	r.Hear(r.downward, nil)
 	if req, c := r.Request(now), r.leader; req != nil && c != nil {
 		f.send(&r.process, &c.process, nil, func() {
+			f.claims += len(req.GetClaims())
+			c.Hear(req)
 			if grant := c.Renew(f.clock(&c.process), req, 1); grant != nil {
 				f.sendGrant(&c.process, &r.process, nil, func() { r.Granted(f.clock(&r.process), grant) })
 			}
@@ -259,6 +278,18 @@ func (f *fleet) pump(r *relay) {
 	for _, state := range r.Due(now) {
 		f.tell(r.conns[state])
 	}
+}
+
+func (f *fleet) spread(from *relay, records []*ebbv1.GateRecord) {
+	news, source := &ebbv1.GateNews{Gates: records}, from.upward
+	f.send(&from.process, &f.board, nil, func() {
+		if f.records += len(records); f.directory != nil {
+			f.directory.HearFrom(source, news)
+		}
+		for _, r := range f.relays {
+			f.send(&f.board, &r.process, nil, func() { r.Hear(r.downward, news) })
+		}
+	})
 }
 
 func (f *fleet) sendGrant(from, to *process, last *time.Duration, run func()) {
@@ -308,7 +339,9 @@ func (f *fleet) step(p *peer) {
 		if p.hello.Gate == nil {
 			m = &ebbv1.Renewal{Request: p.client.Ask(now), ClientReport: p.report}
 		} else {
-			p.gate.Observe(time.Second, &ebbv1.GateReport{Draws: []*ebbv1.CapDraw{{Cap: "candidates", Wanted: 500 * f.rnd.ExpFloat64()}}})
+			if !f.upgraded {
+				p.gate.Observe(time.Second, &ebbv1.GateReport{Draws: []*ebbv1.CapDraw{{Cap: "candidates", Wanted: 500 * f.rnd.ExpFloat64()}}})
+			}
 			m = p.gate.Renewal(now)
 		}
 		f.up(c, func() {

@@ -10,14 +10,26 @@ import (
 
 const perPlan = 10
 
-var onePlan = []*ebbv1.Draw{{Cap: "candidates", Amount: perPlan}}
+var onePlan = drawing("deep", perPlan)
+
+func drawing(plan string, amount float64) *ebbv1.Order {
+	return &ebbv1.Order{Plan: plan, Size: 1, Stages: []*ebbv1.OrderStage{{Pool: "serving", Draws: []*ebbv1.Draw{{Cap: "candidates", Amount: amount}}}}}
+}
 
 func (f *fleet) admits(r *relay) bool {
 	return r.Quota().Begin(f.clock(&r.process), onePlan) == ebbv1.Verdict_VERDICT_ADMITTED
 }
 
+// upgradedSeeds is seeds for fleets whose gates take no part of the cap.
+func upgradedSeeds(t *testing.T, n uint64, test func(f *fleet, fail func(string, ...any))) {
+	t.Parallel()
+	for seed := range n {
+		settled(t, seed, true, test)
+	}
+}
+
 func TestRelaysTogetherAdmitNoMoreThanACapThroughRandomFaults(t *testing.T) {
-	seeds(t, 6, func(f *fleet, fail func(string, ...any)) {
+	upgradedSeeds(t, 6, func(f *fleet, fail func(string, ...any)) {
 		f.replay = true
 		var drawn []time.Duration // in the last second
 		busy := f.relays[0]
@@ -49,7 +61,7 @@ func TestRelaysTogetherAdmitNoMoreThanACapThroughRandomFaults(t *testing.T) {
 }
 
 func TestAStopWaitsForPlansThatNoGateSees(t *testing.T) {
-	seeds(t, 3, func(f *fleet, fail func(string, ...any)) {
+	upgradedSeeds(t, 3, func(f *fleet, fail func(string, ...any)) {
 		r := f.relays[0]
 		confirmation := func() *ebbv1.Confirmation {
 			f.run(time.Second, nil)
@@ -59,7 +71,7 @@ func TestAStopWaitsForPlansThatNoGateSees(t *testing.T) {
 			fail("no plan is admitted")
 		}
 		f.settings.Stopped = true
-		f.leader.Set(f.clock(&f.leader.process), f.settings)
+		f.leader.Set(f.settings)
 		if c := confirmation(); c.Confirmed || c.WorkingRelays != 1 || int(c.Gates) != len(f.gates()) || f.admits(r) {
 			fail("with a plan running: %v", c)
 		}
@@ -79,7 +91,7 @@ func TestARelayAdmitsPlansUnderALeaderThatSlicesNothingForIt(t *testing.T) {
 }
 
 func TestARelayThatStandsByHasItsPartOfACapThatDoesNotBind(t *testing.T) {
-	seeds(t, 1, func(f *fleet, fail func(string, ...any)) {
+	upgradedSeeds(t, 1, func(f *fleet, fail func(string, ...any)) {
 		busy := f.relays[0]
 		f.every(&busy.process, 50*time.Millisecond, func() {
 			if f.admits(busy) {
@@ -93,4 +105,75 @@ func TestARelayThatStandsByHasItsPartOfACapThatDoesNotBind(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestUnseenDrawsAndExtraCallsStayUnderOneCapTogether(t *testing.T) {
+	settled(t, 1, true, func(f *fleet, fail func(string, ...any)) {
+		var drawn []time.Duration // in the last second
+		draw := func() {
+			for drawn = append(drawn, f.now); drawn[0] <= f.now-time.Second; {
+				drawn = drawn[1:]
+			}
+			if len(drawn)*perPlan > capPerSecond {
+				fail("%d draws were made in a second", len(drawn))
+			}
+		}
+		gateless, twice := drawing("gateless", perPlan), drawing("twice", perPlan)
+		for _, r := range f.relays {
+			f.every(&r.process, 10*time.Millisecond, func() {
+				q, now, o := r.Quota(), f.clock(&r.process), []*ebbv1.Order{gateless, twice}[f.rnd.IntN(2)]
+				if q.Begin(now, o) != ebbv1.Verdict_VERDICT_ADMITTED {
+					return
+				}
+				defer q.End(now, o)
+				if o == gateless {
+					draw()
+					return
+				}
+				for range 2 {
+					if allowed, _ := q.BeginCall(now, o, 0, 1); allowed {
+						draw()
+						q.EndCall(now, o, 0, 1, false)
+					}
+				}
+			})
+		}
+		if f.run(10*time.Second, nil); len(drawn)*perPlan < 0.85*capPerSecond {
+			fail("only %d draws were made in the last second", len(drawn))
+		}
+	})
+}
+
+func TestCappedPlansResumeWithin2SecondsOfLosingTheirRelay(t *testing.T) {
+	t.Parallel()
+	const takes, noticed = 100 * time.Millisecond, 300 * time.Millisecond
+	for seed, perSecond := range []float64{2.1, 3, 5, 10, 20, 40, 100} {
+		for _, dies := range []bool{true, false} { // Otherwise it is cut off from its clients alone.
+			settled(t, uint64(seed), true, func(f *fleet, fail func(string, ...any)) {
+				dispatcher, last := f.relays[0], f.now
+				f.every(&f.board, time.Duration(float64(time.Second)/(4*perSecond)), func() {
+					r := dispatcher
+					if r == nil {
+						return
+					}
+					o := drawing("deep", capPerSecond/perSecond)
+					if o.Cutoff = int64(f.clock(&r.process).Add(takes)); r.Quota().Begin(f.clock(&r.process), o) == ebbv1.Verdict_VERDICT_ADMITTED {
+						last = f.now
+						f.at(f.now+takes, &r.process, func() { r.Quota().End(f.clock(&r.process), o) })
+					}
+				})
+				if f.run(8*time.Second, nil); dies {
+					dispatcher.frozen = forever
+				}
+				dispatcher, last = nil, f.now
+				f.run(noticed, nil)
+				dispatcher = f.relays[1]
+				f.run(12*time.Second, func() {
+					if f.now-last > 2*time.Second-takes {
+						fail("with %v draws a second, and death %v, none was admitted since %v", perSecond, dies, last)
+					}
+				})
+			})
+		}
+	}
 }

@@ -13,14 +13,16 @@ import (
 func TestAStopAfterARestartCountsAGateThatOnlyThePredecessorKnew(t *testing.T) {
 	now, settings := mono.Time(time.Hour), Settings{Config: &config.Config{}, Limit: 1}
 	first := New(now, Office{Epoch: 1, Settings: settings})
-	first.Confirm(now, now)
+	first.Think(now)
+	first.Confirm(now)
 	first.Saved(now, first.TakeSave())
 	first.Renew(now, &ebbv1.RelayRequest{Request: 1, Claims: []*ebbv1.GateClaim{{Gate: 7, Pool: "model"}}}, 1)
 
 	settings.Stopped = true
 	second := New(now, Office{Epoch: 2, Settings: settings, Saved: first.TakeSave()})
 	now = now.Add(lease.Max)
-	second.Confirm(now, now)
+	second.Think(now)
+	second.Confirm(now)
 	if c := second.Confirmation(now); !c.GetConfirmed() || c.GetGates() != 1 || c.GetUnheard() != 1 {
 		t.Errorf("the stop's progress is %v", c)
 	}
@@ -31,7 +33,8 @@ func TestAGateWorksOnlyWhileASuccessorWouldCountIt(t *testing.T) {
 	l := New(now, Office{Epoch: 1, Settings: Settings{Config: &config.Config{Pools: []config.Pool{{Name: "model"}}}, Limit: 1}})
 	expect := func(when string, works bool) {
 		t.Helper()
-		l.Confirm(now, now)
+		l.Think(now)
+		l.Confirm(now)
 		grant := l.Renew(now, &ebbv1.RelayRequest{Request: 1, Claims: []*ebbv1.GateClaim{{Gate: 7, Pool: "model"}}}, 1)
 		if share := grant.GetAllowances()[0].GetShare(); share > 0 != works {
 			t.Errorf("%s, the gate's share is %v", when, share)
@@ -44,14 +47,16 @@ func TestAGateWorksOnlyWhileASuccessorWouldCountIt(t *testing.T) {
 	expect("once it is stored", true)
 
 	now = now.Add(time.Minute)
-	l.Confirm(now, now)
+	l.Think(now)
+	l.Confirm(now)
 	l.Saved(now, l.TakeSave())
 	expect("back after it was forgotten", false)
 	l.Saved(now, l.TakeSave())
 	expect("once it is stored again", true)
 
 	now = now.Add(time.Minute)
-	l.Confirm(now, now)
+	l.Think(now)
+	l.Confirm(now)
 	l.TakeSave()
 	expect("back while a save that forgets it is under way", false)
 }
@@ -61,7 +66,8 @@ func TestAStopAwaitsAGateWhoseLeaseHasNoShare(t *testing.T) {
 	now, settings := mono.Time(time.Hour), Settings{Config: &config.Config{}, Limit: 1}
 	l := New(now, Office{Epoch: 1, Settings: settings})
 	now = now.Add(lease.Max)
-	l.Confirm(now, now)
+	l.Think(now)
+	l.Confirm(now)
 	var applied lease.Version
 	renew := func() {
 		claim := &ebbv1.GateClaim{Gate: 7, Pool: "model", AppliedEpoch: applied.Epoch, AppliedSerial: applied.Serial}
@@ -70,7 +76,7 @@ func TestAStopAwaitsAGateWhoseLeaseHasNoShare(t *testing.T) {
 	renew()
 	renew()
 	settings.Stopped = true
-	l.Set(now, settings)
+	l.Set(settings)
 	for _, when := range []string{"before the gate is told", "before it has answered"} {
 		if l.Confirmation(now).GetConfirmed() {
 			t.Errorf("the stop is confirmed %s", when)

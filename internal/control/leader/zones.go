@@ -54,7 +54,7 @@ func (l *Leader) formedLoads(now mono.Time) map[string]float64 {
 	return loads
 }
 
-// zoneStatus counts the processes in each zone. It is nil if none states one.
+// zoneStatus counts the processes in each zone. It is nil if none states one. The caller holds the placer's lock.
 func (l *Leader) zoneStatus(now mono.Time) (zones []*ebbv1.ZoneStatus) {
 	byName := map[string]*ebbv1.ZoneStatus{}
 	in := func(name string) *ebbv1.ZoneStatus {
@@ -63,14 +63,17 @@ func (l *Leader) zoneStatus(now mono.Time) (zones []*ebbv1.ZoneStatus) {
 		}
 		return byName[name]
 	}
+	l.mu.Lock()
 	l.forgetRelays(now)
-	for _, r := range l.relays {
+	relays := maps.Clone(l.relays)
+	l.mu.Unlock()
+	for _, r := range relays {
 		in(r.own).Relays++
 		for _, d := range r.clients {
 			in(d.GetZone()).Clients += d.GetClients()
 		}
 	}
-	usable := slices.DeleteFunc(slices.Clone(l.fitting), func(r *ebbv1.GateRecord) bool { return !r.GetUsable() })
+	usable := slices.DeleteFunc(slices.Clone(l.placer.fitting), func(r *ebbv1.GateRecord) bool { return !r.GetUsable() })
 	for _, r := range usable {
 		in(r.GetZone()).Gates++
 		in(r.GetZone()).Cores += r.GetCores()
@@ -79,7 +82,7 @@ func (l *Leader) zoneStatus(now mono.Time) (zones []*ebbv1.ZoneStatus) {
 		return nil
 	}
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
-		cells, borrowed := l.zones.Describe(name, usable)
+		cells, borrowed := l.placer.zones.Describe(name, usable)
 		byName[name].Cells, byName[name].BorrowedGates = uint32(cells), uint32(borrowed)
 		zones = append(zones, byName[name])
 	}

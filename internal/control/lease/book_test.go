@@ -17,16 +17,18 @@ var testCaps = map[string]float64{"c": testCap}
 // world is gates and successive leaders, with a network that delays, repeats,
 // reorders and loses. Deposed leaders go on answering for as long as they can.
 type world struct {
-	rnd     *rand.Rand
-	disk    *rand.Rand // when horizons are recorded
-	now     mono.Time
-	gates   []Holding
-	wants   []float64
-	leaders []*Book
-	serial  uint64
-	horizon Version // as the group holds it
-	claims  []claimSent
-	grants  []grantSent
+	rnd           *rand.Rand
+	disk          *rand.Rand // when horizons are recorded
+	now           mono.Time
+	gates         []Holding
+	wants         []float64
+	leaders       []*Book
+	serial        uint64
+	horizon       Version // as the group holds it
+	claims        []claimSent
+	grants        []grantSent
+	tabs          []Tab // If set, the holders are relays.
+	drawsUnstated bool
 	// Ways to break the protocol, to show that the check can fail.
 	forgetPredecessor, gateTrustsLeader, freeByOwnClock, freeUnrecorded, reviveAny bool
 }
@@ -68,7 +70,13 @@ func (w *world) record(b *Book) {
 
 func (w *world) claim(gate int) claimSent {
 	g := &w.gates[gate]
-	return claimSent{Claim{Gate: uint64(gate), Applied: g.Version(), Held: g.Grant().Slices, Wants: map[string]float64{"c": w.wants[gate]}}, g.Ask(w.now)}
+	c := claimSent{Claim{Holder: uint64(gate), Applied: g.Version(), Held: g.Grant().Slices, Wants: map[string]float64{"c": w.wants[gate]}}, g.Ask(w.now)}
+	if c.Relay = w.tabs != nil; c.Relay {
+		c.Held, c.Drawn = g.Extendable(w.now), map[string]float64{"c": w.tabs[gate].Total(w.now)}
+	} else if !w.drawsUnstated {
+		c.Drawn = map[string]float64{}
+	}
+	return c
 }
 
 func (w *world) answer(b *Book, c claimSent) grantSent {
@@ -79,12 +87,12 @@ func (w *world) answer(b *Book, c claimSent) grantSent {
 		b.confirmed = confirmed
 	}
 	w.serial++
-	a := b.Grant(w.now, w.serial, c.Claim, true)
+	a := b.Grant(w.now, w.serial, c.Claim)
 	if a.Share, a.ExtendOnly = 1, a.ExtendOnly && !w.gateTrustsLeader; w.reviveAny {
 		a.Horizon = Version{Epoch: 1}
 	}
 	offer := Offer{Version{b.epoch, w.serial}, c.request, Life(b.Expires(), w.now)}
-	return grantSent{c.Gate, offer, a}
+	return grantSent{c.Holder, offer, a}
 }
 
 func (w *world) deliver(g grantSent) { w.gates[g.gate].Accept(w.now, g.offer, g.Allowance) }
@@ -181,7 +189,7 @@ func TestSlicesFollowDemandAndSurviveFailover(t *testing.T) {
 	w := newWorld(1, 4)
 	copy(w.wants, []float64{300, 100, 0, 0})
 	w.calm(2 * time.Second)
-	for i, want := range []float64{650, 250, 50, 50} {
+	for i, want := range []float64{483.3, 250, 133.3, 133.3} {
 		if got := w.gates[i].Held(w.now)["c"]; math.Abs(got-want) > 1 {
 			t.Errorf("gate %d holds %v, want %v", i, got, want)
 		}
@@ -200,67 +208,6 @@ func TestSlicesAreBackAtOnceAfterAnOutage(t *testing.T) {
 	w.elect()
 	if least := w.calm(2 * Max); least < 0.999*testCap {
 		t.Errorf("only %v in force after an outage", least)
-	}
-}
-
-func TestStopIsConfirmedByAcknowledgementOrExpiry(t *testing.T) {
-	b := NewBook(at(0), 2, Version{})
-	b.Confirm(at(0), nil)
-	b.Grant(at(0), 1, Claim{Gate: 1}, true)
-	b.Grant(at(0), 1, Claim{Gate: 2}, true)
-	expect := func(now time.Duration, want int, wantComplete bool) {
-		t.Helper()
-		if got := b.Progress(at(now)); got.Working != want || got.Complete != wantComplete {
-			t.Errorf("at %v: %+v; want %d working, complete %v", now, got, want, wantComplete)
-		}
-	}
-	b.Grant(at(0), 2, Claim{Gate: 1, Applied: Version{2, 1}}, false)
-	expect(0, 2, false)
-	b.Grant(at(0), 3, Claim{Gate: 1, Applied: Version{2, 2}}, false)
-	expect(Max-1, 1, false)
-	b.Confirm(at(Max), nil)
-	expect(Max, 0, true)
-}
-
-func TestAClaimThatAnotherRelayRepeatsConfirmsNothing(t *testing.T) {
-	b := NewBook(at(0), 2, Version{})
-	b.Confirm(at(Max), nil)
-	before := Claim{Gate: 1, Applied: Version{2, 1}}
-	b.Grant(at(Max), 1, Claim{Gate: 1}, true)
-	b.Grant(at(Max), 2, before, false)
-	b.Grant(at(Max), 3, Claim{Gate: 1, Applied: Version{2, 2}, Running: true}, false)
-	b.Grant(at(Max), 4, before, false)
-	if got := b.Progress(at(Max)); got.Working != 1 {
-		t.Errorf("while the gate says that it runs extra work: %+v", got)
-	}
-	b.Grant(at(Max), 5, Claim{Gate: 1, Applied: Version{2, 3}}, false)
-	b.Grant(at(Max), 6, before, false)
-	if got := b.Progress(at(Max)); got != (Progress{Gates: 1, Complete: true}) {
-		t.Errorf("once it has ended: %+v", got)
-	}
-}
-
-func TestOnlyAGateThatSaysSoCountsAsStopped(t *testing.T) {
-	b := NewBook(at(0), 2, Version{})
-	b.Confirm(at(0), nil)
-	b.Expect(at(0), 1)
-	b.Grant(at(0), 1, Claim{Gate: 2}, true)
-	// A gate of the group that this one replaces, in the same term.
-	b.Grant(at(0), 2, Claim{Gate: 3, Applied: Version{2, 5000}}, false)
-	if got := b.Progress(at(0)); got.Complete {
-		t.Errorf("while earlier leases may run: %+v", got)
-	}
-	b.Confirm(at(Max), nil)
-	if got := b.Progress(at(Max)); got != (Progress{Gates: 3, Unheard: 3, Complete: true}) {
-		t.Errorf("once every lease has ended: %+v", got)
-	}
-	b.Grant(at(Max), 3, Claim{Gate: 3, Applied: Version{2, 2}}, false)
-	if got := b.Progress(at(Max)); got.Unheard != 2 {
-		t.Errorf("once one has answered: %+v", got)
-	}
-	b.Confirm(at(doubtLife+1), nil)
-	if got := b.Progress(at(doubtLife + 1)); got != (Progress{Complete: true}) {
-		t.Errorf("long after: %+v", got)
 	}
 }
 
@@ -287,9 +234,12 @@ func TestNoSecondSeesMoreThanTheCap(t *testing.T) {
 		amount float64
 	}
 	var busiest float64
-	for seed := range uint64(40) {
+	for seed := range uint64(200) {
 		w := newWorld(seed, 2+int(seed%3))
 		buckets, rnd := make([]Buckets, len(w.gates)), rand.New(rand.NewPCG(seed, 3))
+		if w.drawsUnstated = true; seed >= 40 {
+			w.tabs = make([]Tab, len(w.gates))
+		}
 		var draws []draw
 		for range chaosSteps {
 			w.chaos(1)
@@ -297,8 +247,13 @@ func TestNoSecondSeesMoreThanTheCap(t *testing.T) {
 				buckets[i].Set(w.now, w.gates[i].Grant())
 			}
 			// Mostly it saves up, for the worst burst.
-			if b := &buckets[rnd.IntN(len(buckets))]; rnd.IntN(4) == 0 {
-				if all := b.Left(w.now, "c"); b.Take(w.now, "c", all) {
+			if i := rnd.IntN(len(buckets)); rnd.IntN(4) == 0 {
+				if w.tabs != nil {
+					all := Draw{Amount: max(w.gates[i].Slice(w.now, "c", true)-w.tabs[i].Total(w.now), 0)}
+					w.tabs[i].Reserve(all)
+					w.tabs[i].Spend(w.now, all)
+					draws = append(draws, draw{w.now, all.Amount})
+				} else if all := buckets[i].Left(w.now, "c"); buckets[i].Take(w.now, "c", all) {
 					draws = append(draws, draw{w.now, all})
 				}
 			}
@@ -312,5 +267,18 @@ func TestNoSecondSeesMoreThanTheCap(t *testing.T) {
 	}
 	if busiest > testCap*(1+1e-9) || busiest < 0.99*testCap {
 		t.Errorf("the busiest second drew %v, of a cap of %v", busiest, testCap)
+	}
+}
+
+func TestARelayKeepsItsWholeSliceThroughAQuickElectionAndMostThroughASlowOne(t *testing.T) {
+	for election, want := range map[time.Duration]float64{700 * time.Millisecond: 1, 3 * time.Second: 1 - briefPart} {
+		w := newWorld(1, 4)
+		w.tabs = make([]Tab, 4)
+		w.calm(2 * time.Second)
+		w.now = w.now.Add(election)
+		w.elect()
+		if least := w.calm(2 * Max); math.Abs(least-want*testCap) > 1 {
+			t.Errorf("an election of %v took the slices down to %v", election, least)
+		}
 	}
 }

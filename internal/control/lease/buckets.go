@@ -21,19 +21,13 @@ type Grant struct {
 	Slices map[string]float64
 }
 
-// Buckets spends a gate's slices. What it has drawn in the last second stays within the
+// Buckets spends a gate's slices, which it has only beside servers of 0.3.
+// What it has drawn in the last second stays within the
 // least slice that it held in that second. So in any second, all gates together draw no more
 // than the slices in force at its start. The zero value is ready; the caller does the locking.
 type Buckets struct {
 	expires mono.Time
 	byCap   map[string]*bucket
-	// reserved outlives the slices, as the work that it is for may.
-	reserved map[string]reservations
-}
-
-type reservations struct {
-	count int
-	sum   float64
 }
 
 type bucket struct {
@@ -82,13 +76,13 @@ func (b *Buckets) Set(now mono.Time, g Grant) {
 // Has reports whether Take would succeed.
 func (b *Buckets) Has(now mono.Time, name string, n float64) bool {
 	k := b.inForce(now, name)
-	return k != nil && k.left(now)-b.reserved[name].sum >= n
+	return k != nil && k.left(now) >= n
 }
 
 // Left is what may be drawn on the named cap at once.
 func (b *Buckets) Left(now mono.Time, name string) float64 {
 	if k := b.inForce(now, name); k != nil {
-		return max(k.left(now)-b.reserved[name].sum, 0)
+		return k.left(now)
 	}
 	return 0
 }
@@ -100,24 +94,6 @@ func (b *Buckets) Take(now mono.Time, name string, n float64) bool {
 	}
 	b.count(now, name, n)
 	return true
-}
-
-// Reserve sets aside n, for which Has must be true, for work that will draw it at some time before Spend.
-func (b *Buckets) Reserve(name string, n float64) {
-	if b.reserved == nil {
-		b.reserved = map[string]reservations{}
-	}
-	b.reserved[name] = reservations{b.reserved[name].count + 1, b.reserved[name].sum + n}
-}
-
-// Spend turns a reservation into a draw.
-func (b *Buckets) Spend(now mono.Time, name string, n float64) {
-	if r := b.reserved[name]; r.count > 1 {
-		b.reserved[name] = reservations{r.count - 1, r.sum - n}
-	} else {
-		delete(b.reserved, name)
-	}
-	b.count(now, name, n)
 }
 
 func (b *Buckets) count(now mono.Time, name string, n float64) {

@@ -1,6 +1,6 @@
 // Package lease is the arithmetic of the right to do extra work: how long a
 // lease lasts, which grant supersedes which, and how a global cap is sliced
-// among gates. It does no I/O and reads no clock.
+// among relays. It does no I/O and reads no clock.
 //
 // A lease passes from the controller's leader to a relay to a client or gate.
 // At each hop the holder counts from when it sent its request, and the granter

@@ -12,9 +12,9 @@ import (
 const (
 	// turnFor is long beside the second or two in which a slice changes hands and its bucket fills.
 	turnFor = 10 * time.Second
-	// turnDraws is how many of its usual draws a gate's bucket should hold in its turn.
+	// turnDraws is how many of its usual draws a holder's bucket should hold in its turn.
 	turnDraws = 2
-	// keptPart is the least of its slice that a gate keeps for its common calls.
+	// keptPart is the least of its slice that a holder keeps for its common calls.
 	keptPart = 0.5
 	// A slice of under fewDraws comes in whole draws if those are of one size, to within sameSize.
 	fewDraws, sameSize = 5, 0.001
@@ -22,9 +22,9 @@ const (
 	rounding = 1e-12
 )
 
-// pool joins the slices that are too small for one draw, and so would admit nothing. Their gates
+// pool joins the slices that are too small for one draw, and so would admit nothing. Their holders
 // take turns at holding the sum, in the order of their demand times how long they have waited.
-// A gate whose common calls fit its slice keeps a part for those. Where all calls draw the same,
+// A holder whose common calls fit its slice keeps a part for those. Where all calls draw the same,
 // a last fraction of a draw admits nothing either, and is pooled too.
 func (t *tally) pool(now mono.Time, name string, accounts []*account) {
 	usual := meanDraw(name, accounts, func(c Claim) float64 { return c.Draws[name] })
@@ -33,7 +33,7 @@ func (t *tally) pool(now mono.Time, name string, accounts []*account) {
 	var sum float64
 	for _, a := range accounts {
 		want, draws := a.claim.Wants[name]
-		draw, due := cmp.Or(a.claim.Draws[name], usual, a.claim.Configured[name]), t.fair(want, t.gates, t.wanted)
+		draw, due := cmp.Or(a.claim.Draws[name], usual, a.claim.Configured[name]), t.fair(want, t.holders, t.wanted)
 		common := cmp.Or(a.claim.CommonDraws[name], usualCommon, draw)
 		uniform := usual > 0 && math.Abs(draw-common) <= sameSize*draw
 		if !draws || due >= fewDraws*draw || due >= draw && !uniform {
@@ -69,12 +69,12 @@ func (t *tally) pool(now mono.Time, name string, accounts []*account) {
 	left := sum
 	for _, q := range queue[1:] {
 		part := q.whole(sum * q.needs / taken)
-		t.pooled[q.claim.Gate], left = q.keeps+part, left-part
+		t.pooled[q.claim.Holder], left = q.keeps+part, left-part
 	}
-	t.pooled[queue[0].claim.Gate] = queue[0].keeps + max(left, 0)
+	t.pooled[queue[0].claim.Holder] = queue[0].keeps + max(left, 0)
 }
 
-// meanDraw weighs a size of draw by demand, over the gates that state it. Those of an earlier release do not.
+// meanDraw weighs a size of draw by demand, over the holders that state it. Those with no demand do not.
 func meanDraw(name string, accounts []*account, draw func(Claim) float64) float64 {
 	var sum, demand float64
 	for _, a := range accounts {
@@ -88,7 +88,7 @@ func meanDraw(name string, accounts []*account, draw func(Claim) float64) float6
 	return sum / demand
 }
 
-// turn is a gate's place in the queue for one cap.
+// turn is a holder's place in the queue for one cap.
 type turn struct {
 	*account
 	needs   float64
@@ -98,7 +98,7 @@ type turn struct {
 	unit    float64 // the size of all its draws, or zero if they differ
 }
 
-// whole is as much of a slice as the gate could use.
+// whole is as much of a slice as the holder could use.
 func (q turn) whole(slice float64) float64 {
 	if q.unit == 0 {
 		return slice
@@ -111,7 +111,7 @@ func (a *account) turn(now mono.Time, name string, draw float64) turn {
 		a.beginTurn(now.Add(-turnFor), name) // It waits as if its turn had just ended.
 	}
 	waited := now.Sub(a.turnAt[name])
-	return turn{account: a, needs: turnDraws * draw, running: waited < turnFor, owed: a.claim.Wants[name] * waited.Seconds()}
+	return turn{account: a, needs: turnDraws * draw, running: waited < turnFor && a.claim.Wants[name] > 0, owed: a.claim.Wants[name] * waited.Seconds()}
 }
 
 func (a *account) beginTurn(now mono.Time, name string) {

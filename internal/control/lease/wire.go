@@ -33,3 +33,11 @@ func (v Version) Proto() *ebbv1.GrantVersion {
 	}
 	return &ebbv1.GrantVersion{Epoch: v.Epoch, Serial: v.Serial}
 }
+
+// AllowanceFrom reads an allowance off the wire.
+func AllowanceFrom(a *ebbv1.GateAllowance) Allowance {
+	return Allowance{
+		Share: a.GetShare(), Stopped: a.GetStopped(), Opportunistic: a.GetOpportunistic(),
+		Slices: a.GetSlices(), Brief: a.GetBrief(), ExtendOnly: a.GetExtendOnly(), Horizon: VersionFrom(a.GetHorizon()),
+	}
+}

@@ -216,11 +216,7 @@ func (r *Relay) pump(ctx context.Context) {
 		}
 		r.mu.Unlock()
 
-		parts, err := directory.Encode(news)
-		if err != nil {
-			r.cfg.Logger.Error("cannot encode the news of gates", "error", err)
-		}
-		for _, part := range parts {
+		for _, part := range directory.Encode(&ebbv1.GateNews{Gates: news}) {
 			for _, u := range r.uplinks.all() {
 				u.send(&ebbv1.FromRelay{News: part})
 			}

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,16 +14,14 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/wait"
+	"github.com/lanternfeed/ebb/internal/control/directory"
 	"github.com/lanternfeed/ebb/internal/control/fanout"
 	"github.com/lanternfeed/ebb/internal/wire/identity"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
 )
 
-const (
-	keepAliveEvery = time.Second
-	uplinkQueue    = 1024
-)
+const uplinkQueue = 1024
 
 // uplink is the stream to one controller. The relay keeps one to each, and every
 // controller says whether it leads, so a failover costs no search and no dial.
@@ -32,24 +31,27 @@ type uplink struct {
 
 	mu    sync.Mutex
 	out   chan *ebbv1.FromRelay // nil while there is no stream
+	end   func(error)           // ends the stream
 	epoch uint64                // zero unless the controller says that it leads
 }
 
-// send never blocks. Whatever is dropped is repeated: news every second, and
-// requests several times as often.
+// send never blocks. News is sent only once, so a stream that has no room is ended, and begun again.
 func (u *uplink) send(m *ebbv1.FromRelay) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	select {
 	case u.out <- m:
 	default:
+		if u.out != nil {
+			u.end(errBehind)
+		}
 	}
 }
 
-func (u *uplink) set(out chan *ebbv1.FromRelay, epoch uint64) {
+func (u *uplink) set(out chan *ebbv1.FromRelay, end func(error), epoch uint64) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.out, u.epoch = out, epoch
+	u.out, u.end, u.epoch = out, end, epoch
 }
 
 // uplinks follows the controllers' group as its seats are added and moved.
@@ -119,7 +121,10 @@ func (r *Relay) keepAttached(ctx context.Context, u *uplink) {
 	}
 }
 
-var errSilent = errors.New("the controller is silent")
+var (
+	errSilent = errors.New("the controller is silent")
+	errBehind = errors.New("the controller has stopped reading")
+)
 
 func (r *Relay) dialServer(addr string) (*grpc.ClientConn, error) {
 	return r.cfg.Transport.GRPCClient(addr, transport.Server)
@@ -152,9 +157,10 @@ func (r *Relay) attach(ctx context.Context, u *uplink) (heard bool, err error) {
 		return false, errors.Join(context.Cause(ctx), err)
 	}
 	out := make(chan *ebbv1.FromRelay, uplinkQueue)
-	defer u.set(nil, 0)
+	defer u.set(nil, nil, 0)
 
 	var standing *ebbv1.Standing
+	var source *directory.Source
 	var greeting *ebbv1.FromController
 	for ; ; heard = true {
 		m, err := stream.Recv()
@@ -173,9 +179,11 @@ func (r *Relay) attach(ctx context.Context, u *uplink) (heard bool, err error) {
 			return false, err
 		}
 		if !heard {
-			u.set(out, 0)
-			sender.Go(func() { sendAll(ctx, stream, out) })
-			r.update(func(mono.Time) { r.core.Repeat() })
+			u.set(out, end, 0)
+			sender.Go(func() { r.sendAll(ctx, stream, out, m.GetChangesOnly()) })
+			if m.GetChangesOnly() {
+				r.update(func(mono.Time) { source = r.core.Attach() })
+			}
 		}
 		var news ebbv1.GateNews
 		if err := proto.Unmarshal(m.GetNews(), &news); err != nil {
@@ -184,13 +192,13 @@ func (r *Relay) attach(ctx context.Context, u *uplink) (heard bool, err error) {
 		changed := m.GetStanding() != nil && !proto.Equal(m.GetStanding(), standing)
 		if changed {
 			standing = m.GetStanding()
-			u.set(out, standing.GetEpoch())
+			u.set(out, end, standing.GetEpoch())
 		}
 		if r.uplinks.add(m.GetControllers()); len(m.GetControllers()) > 0 && standing.GetEpoch() != 0 {
 			r.uplinks.keepOnly(slices.Concat(r.cfg.Controllers, m.GetControllers()))
 		}
 		r.update(func(now mono.Time) {
-			r.core.Hear(news.GetGates())
+			r.core.Hear(source, &news)
 			if changed {
 				r.core.Hurry()
 			}
@@ -201,20 +209,32 @@ func (r *Relay) attach(ctx context.Context, u *uplink) (heard bool, err error) {
 	}
 }
 
-// sendAll stops at the first error, which Recv then reports.
-func sendAll(ctx context.Context, stream ebbv1.Control_AttachClient, out <-chan *ebbv1.FromRelay) {
-	keepAlive := time.NewTicker(keepAliveEvery)
+// sendAll sends the relay's records, and then what is queued. A controller of 0.3 gets the records
+// again and again. It stops at the first error, which Recv then reports.
+func (r *Relay) sendAll(ctx context.Context, stream ebbv1.Control_AttachClient, out <-chan *ebbv1.FromRelay, changesOnly bool) {
+	keepAlive := time.NewTicker(directory.RefreshEvery)
 	defer keepAlive.Stop()
-	for {
-		m := &ebbv1.FromRelay{}
+	for err := r.sendRecords(stream); err == nil; err = cmp.Or(err, ctx.Err()) {
 		select {
-		case m = <-out:
+		case m := <-out:
+			err = stream.Send(m)
 		case <-keepAlive.C:
+			if changesOnly {
+				err = stream.Send(&ebbv1.FromRelay{})
+			} else {
+				err = r.sendRecords(stream)
+			}
 		case <-ctx.Done():
-			return
-		}
-		if stream.Send(m) != nil {
-			return
 		}
 	}
+}
+
+func (r *Relay) sendRecords(stream ebbv1.Control_AttachClient) error {
+	var records []*ebbv1.GateRecord
+	r.update(func(mono.Time) { records = r.core.Records() })
+	err := stream.Send(&ebbv1.FromRelay{ChangesOnly: true})
+	for _, part := range directory.Encode(&ebbv1.GateNews{Gates: records}) {
+		err = cmp.Or(err, stream.Send(&ebbv1.FromRelay{News: part}))
+	}
+	return err
 }

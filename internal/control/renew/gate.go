@@ -85,9 +85,6 @@ func (g *GateLease) Apply(now mono.Time, m *ebbv1.PeerGrant) (renewed, urgent bo
 		return false, false
 	}
 	hadNone, worked, stopped := g.Left(now) == 0, g.Grant().Share > 0, g.Grant().Stopped
-	renewed = g.Accept(now, lease.OfferFrom(m.GetOffer()), lease.Allowance{
-		Share: a.GetShare(), Stopped: a.GetStopped(), Opportunistic: a.GetOpportunistic(), Slices: a.GetSlices(), ExtendOnly: a.GetExtendOnly(),
-		Horizon: lease.VersionFrom(a.GetHorizon()),
-	})
+	renewed = g.Accept(now, lease.OfferFrom(m.GetOffer()), lease.AllowanceFrom(a))
 	return renewed, renewed && (hadNone || worked && a.GetShare() == 0 || !stopped && a.GetStopped())
 }

@@ -146,7 +146,7 @@ func TestConfigurationHistory(t *testing.T) {
 	op, g := dial(t, plain, s.Addr()), startGate(t, plain, "serving", s.RelayAddr())
 	slice := func(want float64) {
 		t.Helper()
-		await(t, fmt.Sprint("the only gate holds the whole cap of ", want), func() bool { return g.held().Slices["candidates"] == want })
+		await(t, fmt.Sprint("the only relay holds the whole cap of ", want), func() bool { return must(op.Status(ctx))(t).GetGranted()["candidates"] == want })
 	}
 	slice(1000)
 	if _, err := op.Rollback(ctx, by, 0); status.Code(err) != codes.NotFound {

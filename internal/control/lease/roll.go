@@ -1,0 +1,199 @@
+package lease
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+)
+
+const (
+	// doubtLife is how long a gate that fell silent with extra work in hand is remembered.
+	doubtLife = 2 * Max
+	// forgetEvery is how often the roll is searched for gates to forget.
+	forgetEvery = time.Second
+)
+
+// Roll is one leader's list of the gates and relays that a stop must hear from.
+//
+// A gate that is delegated is renewed by its relay alone. The roll then takes it to hold
+// whatever any relay could have given it, until it claims again and shows otherwise.
+type Roll struct {
+	epoch   uint64
+	settled mono.Time // when every predecessor's lease has run out
+	members map[uint64]*member
+	gates   []uint64 // in order, or nil after a change
+	// delegates is the most that a delegated gate can have been given.
+	delegates                   license
+	confirmed, listed, searched mono.Time
+}
+
+// license is the last grant that allowed extra work.
+type license struct {
+	serial uint64
+	ends   mono.Time
+}
+
+type member struct {
+	relay, delegated bool
+	// listed says that a relay is connected to it. Otherwise heard is when one last was, or it last claimed.
+	listed bool
+	heard  mono.Time
+
+	license   license
+	leaseEnds mono.Time
+	// From its last claim: the serial that it has applied, whether it has never had a lease, and Claim.Running.
+	applied        uint64
+	fresh, running bool
+}
+
+// NewRoll opens the roll of a leader elected at or before now.
+func NewRoll(now mono.Time, epoch uint64) *Roll {
+	return &Roll{epoch: epoch, settled: now.Add(Max), members: map[uint64]*member{}, searched: now}
+}
+
+func (r *Roll) member(id uint64) *member {
+	if r.members[id] == nil {
+		r.members[id], r.gates = &member{}, nil
+	}
+	return r.members[id]
+}
+
+// Expect notes a gate that may hold an earlier leader's lease, and may never claim from this one.
+func (r *Roll) Expect(now mono.Time, gate uint64) {
+	if now < r.settled && r.members[gate] == nil {
+		r.member(gate).heard = now
+	}
+}
+
+// Grant notes a claim, and its answer: the grant numbered serial, which lasts until
+// expires. Serials must not decrease. working says whether the grant allows any extra work.
+func (r *Roll) Grant(now mono.Time, serial uint64, expires mono.Time, c Claim, working bool) {
+	m, ours := r.member(c.Holder), c.Applied.precedes(Version{r.epoch, serial})
+	// A relay repeats a gate's last claim for a while after the gate has left it.
+	if m.applied == 0 || ours && c.Applied.Serial >= m.applied {
+		if m.relay, m.heard, m.fresh, m.running = c.Relay, now, c.Applied == (Version{}), c.Running; ours {
+			m.applied = c.Applied.Serial
+		}
+	}
+	if m.leaseEnds = expires; working {
+		m.license = license{serial, expires}
+	}
+}
+
+// GrantDelegates notes a grant that lets a relay's delegated gates do extra work.
+func (r *Roll) GrantDelegates(serial uint64, expires mono.Time) {
+	r.delegates = license{serial, expires}
+}
+
+// Delegate leaves a gate that has just claimed to its relay, unless more must be heard from it. It reports whether it did.
+func (r *Roll) Delegate(gate uint64, stopped bool) bool {
+	m := r.members[gate]
+	if !m.listed || m.running || stopped && m.applied <= max(m.license.serial, r.delegates.serial) {
+		return false
+	}
+	m.delegated = true
+	return true
+}
+
+// Delegated reports whether a gate has ever been.
+func (r *Roll) Delegated(gate uint64) bool {
+	return r.members[gate] != nil && r.members[gate].delegated
+}
+
+// List notes which gates the relays are connected to at now.
+func (r *Roll) List(now mono.Time, connected func(gate uint64) bool) {
+	r.listed = now
+	for id, m := range r.members {
+		if m.listed {
+			m.heard = max(m.heard, now)
+		}
+		m.listed = connected(id)
+	}
+}
+
+// Confirm records that a quorum confirmed this leader in a round begun at started.
+func (r *Roll) Confirm(started mono.Time) {
+	if r.confirmed = max(r.confirmed, started); r.confirmed.Sub(r.searched) < forgetEvery {
+		return
+	}
+	r.searched = r.confirmed
+	for id, m := range r.members {
+		if silent := r.confirmed.Sub(m.heard); !m.listed && (silent > doubtLife || silent > Max && r.idle(m)) {
+			delete(r.members, id)
+			r.gates = nil
+		}
+	}
+}
+
+// idle reports whether a member has said that it runs no extra work, and has been allowed none since.
+func (r *Roll) idle(m *member) bool {
+	allowed := m.license.serial
+	if m.delegated {
+		allowed = max(allowed, r.delegates.serial)
+	}
+	return !m.running && (m.applied > allowed || m.fresh && allowed == 0)
+}
+
+func (r *Roll) working(now mono.Time, m *member) bool {
+	byDelegation := m.delegated && now < r.delegates.ends && (m.listed || r.listed.Sub(m.heard) < Max)
+	return !r.idle(m) && (byDelegation || now < m.license.ends || m.overruns(now))
+}
+
+func (m *member) overruns(now mono.Time) bool { return m.running && now < m.leaseEnds }
+
+// Gates lists those on the roll, in order. The caller must not change the list.
+func (r *Roll) Gates() []uint64 {
+	if r.gates == nil {
+		for id, m := range r.members {
+			if !m.relay {
+				r.gates = append(r.gates, id)
+			}
+		}
+		slices.Sort(r.gates)
+	}
+	return r.gates
+}
+
+// Overrunning yields the gates which say that extra work from an earlier grant has yet to end.
+func (r *Roll) Overrunning(now mono.Time) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for id, m := range r.members {
+			if m.overruns(now) && !m.relay && !yield(id) {
+				return
+			}
+		}
+	}
+}
+
+// Progress is how far the gates are from doing no extra work.
+type Progress struct {
+	Gates int
+	// Working may still hold a grant to do extra work, or say that they still run some.
+	// Unheard hold none, but have not said that their work has ended.
+	Working, Unheard int
+	// WorkingRelays is as Working, for the relays.
+	WorkingRelays int
+	// Complete is false while earlier leases, which this roll never saw, may still run.
+	Complete bool
+}
+
+// Progress counts the gates.
+func (r *Roll) Progress(now mono.Time) Progress {
+	p := Progress{Complete: r.confirmed >= r.settled}
+	for _, m := range r.members {
+		if !m.relay {
+			p.Gates++
+		}
+		switch working := r.working(now, m); {
+		case working && m.relay:
+			p.WorkingRelays++
+		case working:
+			p.Working++
+		case !r.idle(m) && !m.relay:
+			p.Unheard++
+		}
+	}
+	return p
+}
