@@ -160,3 +160,11 @@ func (a *account) give(to *account) *Client {
 	a.movable = slices.DeleteFunc(a.movable, func(c *Client) bool { return c == best })
 	return best
 }
+
+// In returns the zone of the client's cell, or while it has none, the zone that it states.
+func (c *Client) In() string {
+	if c.among == 0 || c.among == math.MaxInt && c.in == "" {
+		return c.Zone
+	}
+	return c.in
+}

@@ -73,7 +73,7 @@ type Former struct {
 	capacity []float32
 }
 
-// Cells returns the cells of a gate, or nil if it has none yet or names its own.
+// Cells returns the cells of a gate, or nil if it has none yet.
 func (f *Former) Cells(id uint64) []uint32 {
 	if g := f.gates[id]; g != nil {
 		return g.cells
@@ -104,9 +104,6 @@ func (f *Former) see(now mono.Time, records iter.Seq[*ebbv1.GateRecord]) {
 		g.listed = false
 	}
 	for r := range records {
-		if r.GetCell() != "" {
-			continue
-		}
 		g := f.gates[r.GetId()]
 		if g == nil {
 			g = f.admit(now, r)

@@ -168,17 +168,6 @@ func TestFleetsOfEverySizeAreCutAtOnce(t *testing.T) {
 	}
 }
 
-func TestNamedCellsAreLeftAlone(t *testing.T) {
-	f := &fleet{}
-	f.add("serving", "", 1, 1003)
-	for _, r := range f.records[3:] {
-		r.Cell = "east"
-	}
-	if f.step(0); !slices.Equal(f.Capacity(), []float32{3}) || f.Cells(4) != nil {
-		t.Errorf("capacity %v, and a gate of a named cell is in %v", f.Capacity(), f.Cells(4))
-	}
-}
-
 func TestMassReclaimAndReturnMoveNothing(t *testing.T) {
 	for _, away := range []time.Duration{vacantFor / 2, time.Hour} {
 		f := lanternfeed(3000)

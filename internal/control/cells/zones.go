@@ -16,9 +16,15 @@ const lendAfter = 5 * time.Second
 
 // Zones forms the cells of each zone apart. The gates that state no zone make up the zone "".
 //
-// A zone's cells have its own gates. They borrow from other zones only a pool or shard that the zone lacks, and
-// gates that would otherwise be idle. A borrowed gate keeps its cells at home. The zero value is ready for use.
+// Replicas go where Needs say that they earn most, in named cells too. Other gates stay in their zone's cells, and
+// are shared with other zones only if those lack the pool or shard, or the gates would be idle. The zero value is ready for use.
 type Zones struct {
+	// Needs is the latest demand for replicas.
+	Needs []*Need
+
+	loans loans
+	// named has the named cells of the gates that are on loan, or have been.
+	named map[uint64][]string
 	zones []*zone // by name, so "" is the first
 	// known is since when each pool or shard has had gates.
 	known map[groupKey]mono.Time
@@ -55,16 +61,52 @@ func (zs *Zones) find(name string) (int, bool) {
 func (zs *Zones) Form(now mono.Time, records []*ebbv1.GateRecord, loads map[string]float64) {
 	homes := zs.see(now, records)
 	zs.closeEmpty(now)
+	zs.loans.renew(now, records, zs.Needs, zs.home)
+	zs.name(records)
 	for _, z := range zs.zones {
 		// A client is never split, so a cell beyond their number would only keep its gates idle.
 		z.Most, z.Load = max(z.turns.Clients(), 1), loads[z.zone]
 		z.Form(now, func(yield func(*ebbv1.GateRecord) bool) {
 			for i, r := range records {
-				if home := homes[i]; (home == z || home != nil && zs.lends(now, home, z, r)) && !yield(r) {
+				if zs.seats(now, homes[i], z, r) && !yield(r) {
 					return
 				}
 			}
 		})
+	}
+}
+
+func (zs *Zones) home(r *ebbv1.GateRecord) Place {
+	if _, found := zs.find(r.GetZone()); !found && r.GetCell() == "" {
+		return Place{}
+	}
+	return ownPlace(r)
+}
+
+// seats reports whether a gate belongs in a zone's cells.
+func (zs *Zones) seats(now mono.Time, home, z *zone, r *ebbv1.GateRecord) bool {
+	if !zs.loans.governs(now, r) {
+		return home == z || home != nil && zs.lends(now, home, z, r)
+	}
+	if serves := zs.loans.serves[r.GetId()]; serves == nil && home == z || slices.Contains(serves, Place{Zone: z.zone}) {
+		return true
+	}
+	delete(z.gates, r.GetId()) // It is not lost, so no place is kept for it.
+	return false
+}
+
+func (zs *Zones) name(records []*ebbv1.GateRecord) {
+	zs.named = map[uint64][]string{}
+	for _, r := range records {
+		serves := zs.loans.serves[r.GetId()]
+		if serves == nil && r.GetCell() != "" && len(r.GetCells())+len(r.GetZoneCells()) > 0 {
+			zs.named[r.GetId()] = []string{r.GetCell()}
+		}
+		for _, at := range serves {
+			if at.Cell != "" {
+				zs.named[r.GetId()] = append(zs.named[r.GetId()], at.Cell)
+			}
+		}
 	}
 }
 
@@ -120,6 +162,7 @@ func (zs *Zones) Cells(id uint64) (numbers []uint32, names []string) {
 			names = append(names, NameIn(z.zone, number))
 		}
 	}
+	names = append(names, zs.named[id]...)
 	return numbers, names[:min(len(names), MaxZoneCells)]
 }
 
@@ -143,16 +186,22 @@ func (zs *Zones) Plan(now mono.Time, req *ebbv1.RelayRequest) (unzoned *ebbv1.Ce
 	return none.turns.Plan(now, req, none.Capacity()), zoned
 }
 
-// Describe returns how many cells a zone has, and how many of the usable gates they borrow.
+// Describe returns how many formed cells a zone has, and how many of the usable gates it borrows from other zones.
 func (zs *Zones) Describe(name string, usable []*ebbv1.GateRecord) (cells, borrowed int) {
-	i, found := zs.find(name)
-	if !found {
-		return 0, 0
+	if i, found := zs.find(name); found {
+		cells = len(zs.zones[i].Capacity())
 	}
+	here := map[Place]bool{{Zone: name}: true}
 	for _, r := range usable {
-		if r.GetZone() != name && len(zs.zones[i].Cells(r.GetId())) > 0 {
+		if r.GetZone() == name {
+			here[ownPlace(r)] = true
+		}
+	}
+	var places []Place
+	for _, r := range usable {
+		if places = placesOf(places[:0], r); r.GetZone() != name && slices.ContainsFunc(places, func(at Place) bool { return here[at] && at != ownPlace(r) }) {
 			borrowed++
 		}
 	}
-	return len(zs.zones[i].Capacity()), borrowed
+	return cells, borrowed
 }

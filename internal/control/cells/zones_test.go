@@ -152,3 +152,16 @@ func TestGatesOfZonesPastTheLimitAreStillUsed(t *testing.T) {
 		}
 	}
 }
+
+func TestNamedCellsAreLeftAlone(t *testing.T) {
+	r := &region{}
+	r.addIn("", "serving", 1003)
+	for _, g := range r.records[3:] {
+		g.Cell = "east"
+	}
+	r.run(FormEvery)
+	plan, _ := r.zones.Plan(r.now, &ebbv1.RelayRequest{})
+	if numbers, names := r.zones.Cells(4); !slices.Equal(plan.Capacity, []float32{3}) || len(numbers)+len(names) > 0 {
+		t.Errorf("capacity %v, and a gate of a named cell is in %v and %v", plan.Capacity, numbers, names)
+	}
+}

@@ -36,7 +36,7 @@ func placeOf(addr string) uint64 {
 // cellsOf names the cells of a gate. One that the leader has yet to place, a third of
 // a second at most, waits for that unless the fleet is so small that there is no choice.
 func (d *Directory) cellsOf(r *ebbv1.GateRecord) (names []string) {
-	if r.GetCell() != "" || len(r.GetCells())+len(r.GetZoneCells()) == 0 && len(d.gates) <= cells.Gates {
+	if len(r.GetCells())+len(r.GetZoneCells()) == 0 && (r.GetCell() != "" || len(d.gates) <= cells.Gates) {
 		return []string{r.GetCell()}
 	}
 	for _, number := range r.GetCells() {

@@ -62,14 +62,14 @@ func Check(r *ebbv1.GateRecord) error {
 	case len(r.GetCells()) > cells.MaxDispatchers || slices.ContainsFunc(r.GetCells(), func(cell uint32) bool { return cell >= cells.Max }):
 		return fmt.Errorf("the gate must be in at most %d formed cells, numbered below %d", cells.MaxDispatchers, cells.Max)
 	case len(r.GetZoneCells()) > cells.MaxZoneCells || slices.ContainsFunc(r.GetZoneCells(), isNoZoneCell):
-		return fmt.Errorf("the gate must be in at most %d cells of zones, all of them formed by Ebb", cells.MaxZoneCells)
+		return fmt.Errorf("the gate must be in at most %d cells, each of them named or in a zone", cells.MaxZoneCells)
 	}
 	return cmp.Or(CheckCell(r.GetCell()), CheckZone(r.GetZone()))
 }
 
 func isNoZoneCell(name string) bool {
-	zone, _, _ := cells.Parse(name)
-	return zone == "" || len(name) > MaxName
+	zone, _, formed := cells.Parse(name)
+	return formed && zone == "" || len(name) > MaxName
 }
 
 // CheckZone reports what is wrong with the zone that a process states.

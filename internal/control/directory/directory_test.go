@@ -52,7 +52,7 @@ func TestClientSeesEveryShardOfItsOwnCellOnly(t *testing.T) {
 	d := New(0)
 	for id := range uint64(120) {
 		r := record(id+1, 1, 1, true)
-		r.Cell, r.Shard = fmt.Sprint(id%2), fmt.Sprint(id%3)
+		r.Cells, r.Cell, r.Shard = nil, fmt.Sprint(id%2), fmt.Sprint(id%3)
 		d.Hear(r)
 	}
 	got := sampleOf(d, Reader{Cell: "1"})
@@ -227,7 +227,7 @@ func TestAViewOfManyShardsComesInFramesThatFit(t *testing.T) {
 	d := New(0)
 	for id := range uint64(shards) {
 		r := record(id+1, 1, 1, true)
-		r.Pool, r.Shard, r.Cell = strings.Repeat("p", MaxName), fmt.Sprintf("%0*d", MaxName, id), "c"
+		r.Pool, r.Shard, r.Cell, r.Cells = strings.Repeat("p", MaxName), fmt.Sprintf("%0*d", MaxName, id), "c", nil
 		d.Hear(r)
 	}
 	r, told := Reader{Cell: "c"}, map[string]bool{}

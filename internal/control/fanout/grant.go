@@ -72,7 +72,7 @@ func (r *Relay) Grant(now mono.Time, p *Peer) *ebbv1.PeerGrant {
 	grant.Offer = p.offer(r.lease.Version(), r.lease.Expires())
 	grant.UnixMs = r.unixMs + now.Sub(r.grantedAt).Milliseconds()
 	if p.terms != r.terms && (p.terms == termsID{} || p.cuts != r.cuts || now.Sub(p.termsAt) >= termsEvery) {
-		grant.Terms, p.terms, p.termsAt = r.encoded, r.terms, now
+		grant.Terms, p.terms, p.termsAt = r.encoded.in(p.place().Zone), r.terms, now
 	}
 	if p.cuts = r.cuts; p.keys != r.keys {
 		grant.Key, p.keys = r.key, r.keys

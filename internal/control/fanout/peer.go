@@ -13,6 +13,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/control/cells"
 	"github.com/lanternfeed/ebb/internal/control/directory"
 	"github.com/lanternfeed/ebb/internal/control/lease"
+	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/wire/peerwire"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -144,6 +145,8 @@ func (r *Relay) Renew(now mono.Time, p *Peer, m *ebbv1.Renewal) error {
 	p.request, p.received = m.GetRequest(), now
 	if g == nil {
 		p.heard = r.awake
+		at := p.place()
+		meter.Locate(m.GetClientReport(), at.Zone, at.Cell)
 		r.merger.AddClient(m.GetClientReport())
 		if p.placed != nil {
 			p.placed.Observe(m.GetClientReport())
@@ -158,6 +161,7 @@ func (r *Relay) Renew(now mono.Time, p *Peer, m *ebbv1.Renewal) error {
 	g.claim, g.leased, g.opportunistic = claim, m.GetLeased(), m.GetOpportunistic()
 	g.delegated = g.delegated && !needsLeader(claim)
 	r.merger.AddGate(claim.Pool, claim.Shard, m.GetGateReport())
+	r.merger.AddZoneUse(claim.Pool, &ebbv1.ZoneUse{Zone: p.zone, Shard: claim.Shard, Borrower: cells.Borrower(g.record), Use: m.GetGateReport().GetUse()})
 	// Not while a request is under way, or a slow leader would be sent ever more.
 	if r.awaited == 0 && r.lease.Left(now) > 0 && (g.allowance == nil || g.expires < r.lease.Expires()) {
 		r.hurry = true // The last round left this gate out.

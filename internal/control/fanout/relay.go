@@ -65,7 +65,7 @@ type Relay struct {
 	answered   uint64 // the latest request that got a lease
 	informed   bool   // a controller's directory has arrived
 	terms      termsID
-	encoded    []byte
+	encoded    zonedTerms
 	cuts       cutID
 	key        []byte
 	keys       uint64 // counts the keys
@@ -193,7 +193,7 @@ func (r *Relay) Granted(now mono.Time, g *ebbv1.RelayGrant) {
 		r.awaited = 0
 	}
 	if g.Terms != nil {
-		r.terms, r.encoded = terms, g.GetTerms()
+		r.terms, r.encoded = terms, zonedTerms{whole: g.GetTerms()}
 	}
 	if !slices.Equal(r.key, g.GetKey()) {
 		r.key = g.GetKey()

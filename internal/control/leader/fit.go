@@ -32,12 +32,15 @@ func fitSave(s *ebbv1.PolicyState) {
 	}
 }
 
-// dropShards frees over bytes if it can, from the pools that have the most shards. That closes those shards.
+// dropShards frees over bytes if it can. First go the zones' own prices, which leaves their means. Then
+// go shards, from the pools that have the most. That closes those shards.
 func dropShards(t *ebbv1.Terms, over int) (fitted *ebbv1.Terms, leftOut int) {
 	if over <= 0 {
 		return t, 0
 	}
-	t = proto.CloneOf(t)
+	if t = proto.CloneOf(t); len(t.GetZones()) > 0 {
+		over, t.Zones = over-proto.Size(&ebbv1.Terms{Zones: t.Zones}), nil
+	}
 	for ; over > 0 && len(t.GetPools()) > 0; leftOut++ {
 		p := slices.MaxFunc(t.Pools, func(a, b *ebbv1.PoolTerms) int { return len(a.Shards) - len(b.Shards) })
 		last := len(p.Shards) - 1

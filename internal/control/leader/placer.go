@@ -55,11 +55,14 @@ func (l *Leader) Gates(now mono.Time, listing *directory.Listing) {
 	}
 	l.mu.Lock()
 	loads, pools := l.formedLoads(now), l.delegation
+	p.zones.Needs = l.decided.needs
 	l.mu.Unlock()
 	p.listing, p.formed = listing, now
 	p.fitting = slices.DeleteFunc(append(p.fitting[:0], listing.Records...), func(r *ebbv1.GateRecord) bool { return !lease.Fits(pools, r.GetPool(), r.GetShard()) })
 	p.zones.Form(now, p.fitting, loads)
 	l.adopt(now, p.placements())
+	reach := cells.ReachOf(p.fitting)
+	l.planner.post(func(in *inbox) { in.reach = reach })
 }
 
 func usableGates(records []*ebbv1.GateRecord) []policy.Gate {

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/control/cells"
 	"github.com/lanternfeed/ebb/internal/control/policy"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -30,7 +31,8 @@ type planner struct {
 type inbox struct {
 	settings  Settings
 	requests  []*ebbv1.RelayRequest
-	gates     []policy.Gate // nil unless they have changed
+	gates     []policy.Gate            // nil unless they have changed
+	reach     map[string][]cells.Reach // likewise
 	estimates *ebbv1.Estimates
 	// The wall clock read unixMs at clockAt.
 	unixMs  int64
@@ -42,6 +44,7 @@ type decision struct {
 	at           mono.Time
 	config       *config.Config
 	pools        map[string]policy.Budget
+	needs        []*cells.Need
 	termsNumber  uint64
 	encoded      []byte
 	unsentShards int // those that the terms have no room for
@@ -87,6 +90,9 @@ func (p *planner) read(now mono.Time) {
 	if in.gates != nil {
 		p.brain.Gates(now, in.gates)
 	}
+	if in.reach != nil {
+		p.brain.Reach(in.reach)
+	}
 	if in.estimates != nil {
 		p.brain.Estimates(now, in.estimates)
 	}
@@ -127,7 +133,7 @@ func (l *Leader) withPolicy(now mono.Time, f func(now mono.Time)) {
 		var terms *ebbv1.Terms
 		terms, d.unsentShards = fit(out.Terms)
 		d.encoded, _ = proto.Marshal(terms)
-		p.terms, d.config, d.pools = out.Terms, p.config, out.Pools
+		p.terms, d.config, d.pools, d.needs = out.Terms, p.config, out.Pools, out.Needs
 		d.termsNumber++
 	}
 

@@ -19,6 +19,7 @@ type clientTally struct {
 	endings   table[endingKey, endingTally]
 	attempts  table[attemptKey, attemptTally]
 	shards    table[string, shardTally]
+	zones     table[string, zoneTally]
 	offers    offerSample
 	troubles  troubles
 	cuts      cutTable
@@ -96,6 +97,9 @@ func (t *clientTally) merge(r *pb.ClientReport) {
 			}
 		}
 	}
+	for _, z := range r.Zones {
+		entry(&t.zones, z.Name, MaxZones).merge(z, r)
+	}
 	t.troubles.merge(r.Troubles)
 	for _, o := range r.Offers {
 		if soundOffer(o) {
@@ -136,6 +140,7 @@ func (t *clientTally) report() *pb.ClientReport {
 		Offers:         t.offers.kept,
 		Cuts:           t.cuts.report(),
 		Endpoints:      list(&t.endpoints, reportEndpoint),
+		Zones:          list(&t.zones, reportZone),
 		Endings: list(&t.endings, func(k endingKey, e *endingTally) *pb.EndingCount {
 			return &pb.EndingCount{Segment: k.segment, Plan: k.plan, Reason: uint32(k.reason), Count: e.count, Size: e.size}
 		}),

@@ -93,7 +93,7 @@ type gateTally struct {
 
 type (
 	latencyTally struct{ quiet, active Sketch }
-	useTally     struct{ total, baseline, usable, extra, surplus, stolen, squeezed float64 }
+	useTally     struct{ total, baseline, usable, extra, surplus, stolen, squeezed, calls, bytes, trips float64 }
 	stageTally   struct {
 		units, seconds, lost float64
 		sizes                table[uint32, sizeTally]
@@ -163,11 +163,15 @@ func (u *useTally) merge(r *pb.GateUse) {
 	u.baseline += min(amount(r.GetBaseline()), total)
 	u.usable += min(amount(r.GetUsable()), total)
 	u.extra += amount(r.GetExtra())
+	u.calls, u.bytes, u.trips = u.calls+amount(r.GetCalls()), u.bytes+amount(r.GetBytes()), u.trips+amount(r.GetTripSeconds())
 	u.surplus += min(amount(r.GetSurplus()), total)
 	u.stolen += min(amount(r.GetStolen()), total)
 	u.squeezed += min(amount(r.GetSqueezed()), total)
 }
 
 func (u *useTally) report() *pb.GateUse {
-	return &pb.GateUse{Total: u.total, Baseline: u.baseline, Usable: u.usable, Extra: u.extra, Surplus: u.surplus, Stolen: u.stolen, Squeezed: u.squeezed}
+	return &pb.GateUse{
+		Total: u.total, Baseline: u.baseline, Usable: u.usable, Extra: u.extra, Surplus: u.surplus, Stolen: u.stolen, Squeezed: u.squeezed,
+		Calls: u.calls, Bytes: u.bytes, TripSeconds: u.trips,
+	}
 }

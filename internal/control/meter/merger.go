@@ -20,6 +20,7 @@ type Merger struct {
 type poolTally struct {
 	gates  gateTally
 	shards table[string, useTally]
+	zones  table[useKey, useTally]
 }
 
 // NewMerger returns an empty Merger whose sampling follows from seed.
@@ -64,6 +65,9 @@ func (m *Merger) Add(r *pb.Report) {
 		for _, s := range p.Shards {
 			entry(&into.shards, s.Name, MaxShards).merge(s.Use)
 		}
+		for _, u := range p.Zones {
+			m.AddZoneUse(p.Name, u)
+		}
 	}
 }
 
@@ -75,7 +79,7 @@ func (m *Merger) Drain() *pb.Report {
 	r := &pb.Report{
 		Clients: m.clients.report(), Stores: m.stores.report(), Draws: m.admitted.report().Draws,
 		Pools: list(&m.pools, func(name string, p *poolTally) *pb.PoolReport {
-			return &pb.PoolReport{Name: name, Gates: p.gates.report(), Shards: list(&p.shards, func(name string, u *useTally) *pb.ShardUse {
+			return &pb.PoolReport{Name: name, Gates: p.gates.report(), Zones: list(&p.zones, reportZoneUse), Shards: list(&p.shards, func(name string, u *useTally) *pb.ShardUse {
 				return &pb.ShardUse{Name: name, Use: u.report()}
 			})}
 		}),

@@ -13,7 +13,10 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/control/cells"
+	"github.com/lanternfeed/ebb/internal/control/census"
 	"github.com/lanternfeed/ebb/internal/control/governor"
+	"github.com/lanternfeed/ebb/internal/control/market"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -53,6 +56,8 @@ type Output struct {
 	Pools map[string]Budget
 	// Caps is each cap's total per second.
 	Caps map[string]float64
+	// Needs is the demand for each pool of replicas, as far as it is known.
+	Needs []*cells.Need
 	// Save, if not nil, is the state to hand to a successor.
 	Save *pb.PolicyState
 }
@@ -65,6 +70,8 @@ type Brain struct {
 
 	inbox     *meter.Merger
 	gates     []Gate
+	reach     map[string][]cells.Reach
+	census    census.Census
 	traffic   traffic
 	endpoints map[string]*tail
 	spellings otherSpellings
@@ -80,7 +87,7 @@ type Brain struct {
 
 	accounts accounts
 
-	market   *market // the latest; nil until there is a sample
+	market   *market.Market // the latest; nil until there is a sample
 	handover *handover
 	out      Output
 	held     heldCutoffs
@@ -234,6 +241,7 @@ func (b *Brain) Advance(now mono.Time) Output {
 func (b *Brain) learn(now mono.Time, elapsed time.Duration) {
 	r := b.inbox.Drain()
 	b.traffic.learn(now, elapsed, r.GetClients())
+	b.census.Learn(elapsed, r)
 	for _, p := range b.pools {
 		p.learn(elapsed, named(r.GetPools(), p.Name))
 		if p.Store {
@@ -270,6 +278,8 @@ func (b *Brain) publish(now mono.Time) {
 	b.urgent = b.urgent || len(terms.GetEndpoints()) > 0 && b.out.Terms != nil && len(b.out.Terms.Endpoints) == 0 && !b.handover.recent
 	if terms == nil {
 		terms = b.price(now)
+		b.drawCurves(now)
+		b.out.Needs = b.needs(terms)
 	}
 	old := b.out.Terms
 	if terms != old {
@@ -307,8 +317,5 @@ func ratio(a, b float64) float64 {
 	}
 	return 0
 }
-
-// median is the middle value, or the greater of two. There must be at least one.
-func median(values []float64) float64 { return slices.Sorted(slices.Values(values))[len(values)/2] }
 
 func millis(d time.Duration) float64 { return d.Seconds() * 1e3 }

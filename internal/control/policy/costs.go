@@ -57,7 +57,7 @@ func (p *plan) costMs(stage int) float64 {
 // learnCosts takes a step's reports for the i'th plan. It returns the CPU seconds of finished work
 // that the stages' costs leave out.
 func (b *Brain) learnCosts(i int, elapsed time.Duration, r *pb.Report) (apart float64) {
-	p, mix := b.plans[i], b.market.sizeMix(i)
+	p, mix := b.plans[i], sizeMix(b.market.SizeMix(i))
 	if mix.usual() > 0 {
 		p.mix = mix
 	}
@@ -69,7 +69,7 @@ func (b *Brain) learnCosts(i int, elapsed time.Duration, r *pb.Report) (apart fl
 	p.noteRefusals(elapsed, r.GetClients())
 	// Only refusals and prices can be the cost's doing. It outlasts a stop, a lull, an outage or a closed cap.
 	ran := slices.ContainsFunc(work, func(w stageWork) bool { return w.units > 0 })
-	kept := !ran && (p.refusedFor > 0 || p.Mode >= pb.PlanMode_PLAN_MODE_DARK && b.traffic.sinceRequest <= 2*step && b.market.pricesOut(i))
+	kept := !ran && (p.refusedFor > 0 || p.Mode >= pb.PlanMode_PLAN_MODE_DARK && b.traffic.sinceRequest <= 2*step && b.market.PricesOut(i))
 	trusted := costTrusted
 	if !math.IsInf(b.cutTo(p), 1) || slices.ContainsFunc(b.pools, func(on *pool) bool { return on.cutBy != pb.HarmTest_HARM_TEST_NONE && p.runsOn(on.Name) }) {
 		trusted = costTrustedInCut

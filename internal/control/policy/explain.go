@@ -13,6 +13,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/control/market"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -25,6 +26,10 @@ func (c cause) sentence() string {
 		return c.text
 	}
 	return strings.Replace(c.text, "%s", cmp.Or(c.name, `""`), 1)
+}
+
+func (c cause) constraint(share float64) *pb.Constraint {
+	return &pb.Constraint{Kind: c.kind, Name: c.name, Share: share, Detail: c.sentence()}
 }
 
 // leastShown is the smallest share that is worth a line.
@@ -64,21 +69,22 @@ func (b *Brain) Explain(_ mono.Time, name string) (*pb.Explanation, error) {
 	name = b.plans[p].Name
 	recent := b.traffic.recent()
 	shares := map[cause]float64{}
+	var zones []*pb.ZoneExplanation
 	if c, ok := b.blanketCause(p); ok {
 		if shares[c] = 1; c.kind != "traffic" {
 			recent = &recentEndings{} // They are from before it.
 		}
 	} else {
-		b.sampleCauses(p, shares)
+		zones = b.explainZones(name, b.sampleCauses(p), shares)
 		unchosenCauses(name, recent, shares)
 		b.endingCauses(b.plans[p], recent, shares)
 		b.cutCauses(name, recent, shares)
 	}
-	e := &pb.Explanation{Plan: name, Coverage: recent.share(name, choose.Enhanced)}
+	e := &pb.Explanation{Plan: name, Coverage: recent.share(name, choose.Enhanced), Zones: zones}
 	balance(shares, 1-e.Coverage)
 	for c, share := range shares {
 		if share >= leastShown {
-			e.Constraints = append(e.Constraints, &pb.Constraint{Kind: c.kind, Name: c.name, Share: share, Detail: c.sentence()})
+			e.Constraints = append(e.Constraints, c.constraint(share))
 		}
 	}
 	slices.SortFunc(e.Constraints, func(a, b *pb.Constraint) int {
@@ -222,16 +228,16 @@ func (b *Brain) blanketCause(p int) (cause, bool) {
 	return cause{"traffic", "", fmt.Sprintf("This leader has not seen enough requests yet: a cutoff needs %d from one endpoint.", windowSamples)}, true
 }
 
-func (b *Brain) sampleCauses(p int, shares map[cause]float64) {
-	m, plan := b.marketFor(p), b.plans[p]
-	var total float64
-	for i := range m.bids {
-		total += m.bids[i].rate
-	}
-	for i := range m.bids {
-		bid := &m.bids[i]
-		share, segment := ratio(bid.rate, total), m.terms.Segments[bid.Segment]
-		c, kept := b.causeFor(m, bid, p, i%shardTiers)
+// sampleCauses returns what prices keep requests from the plan for, in shares of all requests and by zone.
+// The cause with no kind stands for those that get it.
+func (b *Brain) sampleCauses(p int) map[string]map[cause]float64 {
+	plan, byZone := b.plans[p], map[string]map[cause]float64{}
+	for v := range b.market.For(p).Verdicts(p) {
+		if byZone[v.Zone] == nil {
+			byZone[v.Zone] = map[cause]float64{}
+		}
+		shares, share, segment := byZone[v.Zone], v.Share, v.Terms
+		c, kept := b.causeFor(v, p)
 		shares[c] += share * kept
 		share *= 1 - kept
 		shares[maxCoverage(segment)] += share * segment.Skip
@@ -243,8 +249,10 @@ func (b *Brain) sampleCauses(p int, shares map[cause]float64) {
 			shares[cause{"mode", plan.Name, "These compute %s and discard it, because its mode is dark."}] += share
 		default:
 			shares[cause{"holdout", "", heldOutText}] += share * segment.Plans[p].Holdout
+			shares[cause{}] += share * (1 - segment.Plans[p].Holdout)
 		}
 	}
+	return byZone
 }
 
 func maxCoverage(segment *pb.SegmentTerms) cause {
@@ -252,44 +260,40 @@ func maxCoverage(segment *pb.SegmentTerms) cause {
 }
 
 // causeFor returns what keeps a request from plan p, and the chance that it does.
-func (b *Brain) causeFor(m *market, bid *bid, p, tier int) (cause, float64) {
+func (b *Brain) causeFor(v *market.Verdict, p int) (cause, float64) {
 	name := b.plans[p].Name
-	segment, o := m.terms.Segments[bid.Segment], bid.Options[p]
+	segment, o := v.Terms, v.Option
 	switch {
-	case bid.reason == choose.UserHoldout:
+	case v.Weighed == choose.UserHoldout:
 		return cause{"holdout", "", "These users are in the sticky holdout."}, 1
-	case bid.reason == choose.Ceiling:
+	case v.Weighed == choose.Ceiling:
 		return maxCoverage(segment), 1
-	case bid.reason == choose.NoCutoff:
-		return cause{"cutoff", bid.offer.Endpoint, "Endpoint %s has no cutoff yet, or these requests' deadlines leave no time."}, 1
-	case !bid.offer.Has(name):
+	case v.Weighed == choose.NoCutoff:
+		return cause{"cutoff", v.Endpoint, "Endpoint %s has no cutoff yet, or these requests' deadlines leave no time."}, 1
+	case !v.Has(name):
 		return cause{"caller", name, "Callers exclude these requests, or do not offer %s for them."}, 1
-	case bid.Plans&(1<<p) == 0:
+	case !v.Eligible:
 		return cause{"users", name, "These users are outside the share that %s is on for."}, 1
 	case segment.Plans[p].Ceiling == 0:
 		return cause{"value", segment.Name, "The plan was measured to do harm in segment %s, and is withdrawn there."}, 1
 	case o.Value <= 0:
 		return cause{"value", segment.Name, "The plan is worth nothing to these requests of segment %s."}, 1
 	}
-	var charges choose.Charges
-	prices := m.pricesAt(tier)
-	m.compiled.Charge(&prices, &charges)
-	cost := bid.Charged(p) * charges[p]
-	switch best := m.compiled.Best(&bid.Bid, &charges, segment.Bar); {
+	switch best, cost := v.Best, v.Cost; {
 	case best == p:
 		return cause{}, 0
-	case best >= 0 && m.compiled.Dark(&bid.Bid, &charges, segment.Bar) == p:
+	case best >= 0 && v.Dark == p:
 		return cause{"plan", b.plans[best].Name, "These get %s, which is live. A dark plan runs only on those that are held out from it."}, 1 - segment.Plans[best].Holdout
 	case o.Gain == 0 && b.plans[p].Mode == pb.PlanMode_PLAN_MODE_SHADOW:
-		return cause{"cutoff", bid.offer.Endpoint, "In one piece the plan takes longer than endpoint %s allows. If it splits its work, dark mode will show whether it finishes."}, 1
+		return cause{"cutoff", v.Endpoint, "In one piece the plan takes longer than endpoint %s allows. If it splits its work, dark mode will show whether it finishes."}, 1
 	case best >= 0 && o.Gain > cost+segment.Bar:
 		return cause{"plan", b.plans[best].Name, outbidText}, 1
 	case o.Value > cost+segment.Bar && o.Gain < o.Value/2:
-		return cause{"cutoff", bid.offer.Endpoint, unlikelyText}, 1
+		return cause{"cutoff", v.Endpoint, unlikelyText}, 1
 	case segment.Bar > 0 && segment.Bar >= cost:
 		return maxCoverage(segment), 1
 	}
-	return b.dearest(m, p, tier, &prices), 1
+	return b.dearest(p, v.Dearest()), 1
 }
 
 func (b *Brain) tollCause(name string) cause {
@@ -308,34 +312,16 @@ func (b *Brain) strayGate() string {
 }
 
 // dearest returns the resource that makes up most of a plan's price.
-func (b *Brain) dearest(m *market, p, tier int, prices *choose.Prices) cause {
-	var byPool [choose.MaxPools]float64
-	uses, draws := m.compiled.Uses(p)
-	worst := uses[0].Pool
-	for _, u := range uses {
-		on, price := u.Pool, prices.Pools[u.Pool]
-		if u.AnyShard {
-			price = prices.Means[on]
-		} else if prices.Pools[u.Or] < price {
-			on, price = u.Or, prices.Pools[u.Or]
-		}
-		if byPool[on] += u.CostMs * price; byPool[on] > byPool[worst] {
-			worst = on
-		}
-	}
-	if prices.Tolls[p] > byPool[worst] {
+func (b *Brain) dearest(p int, item market.Item) cause {
+	pool, closed := b.pools[item.Pool], item.Closed
+	switch {
+	case item.Toll:
 		return b.tollCause(b.plans[p].Name)
-	}
-	for _, d := range draws {
-		if d.PerSize*prices.Caps[d.Cap] > byPool[worst] {
-			return cause{"cap", b.caps[d.Cap].Name, "Cap %s is used up by more valuable requests."}
-		}
-	}
-	pool, tiers := b.pools[worst], m.tiers[worst]
-	switch closed := math.IsInf(byPool[worst], 1); {
+	case item.Cap != "":
+		return cause{"cap", item.Cap, "Cap %s is used up by more valuable requests."}
 	case closed && !pool.Gated():
 		return cause{"pool", pool.Name, "Pool %s has no spare capacity, as far as the clients have reported."}
-	case closed && tiers != nil:
+	case closed && item.ByShard:
 		return cause{"shard", pool.Name, "These requests' shards of %s have " + noLiveGate + "." + b.strayGate()}
 	case closed:
 		return cause{"pool", pool.Name, "Pool %s has " + noLiveGate + ", or no spare capacity." + b.strayGate()}
@@ -345,18 +331,12 @@ func (b *Brain) dearest(m *market, p, tier int, prices *choose.Prices) cause {
 		return cause{"limit", pool.Name, fmt.Sprintf("An operator has limited extra work to %.0f%% of the spare capacity of %%s.", b.limit*100)}
 	case pool.Store:
 		return b.storeCause(pool)
-	case tiers != nil && prices.Pools[worst] > 1.25*cheapest(tiers):
-		return cause{"shard", pool.Name + "/" + tiers[tier].shard, "Shard %s is fuller than the others."}
+	case item.DearShard != nil:
+		return cause{"shard", pool.Name + "/" + *item.DearShard, "Shard %s is fuller than the others."}
 	case pool.cutBy == pb.HarmTest_HARM_TEST_GATES:
 		return cause{"pool", pool.Name, "The budget of pool %s was cut, because extra work slowed baseline there."}
 	case pool.holdsBack():
 		return cause{"gates", pool.Name, heldBackText}
 	}
 	return cause{"pool", pool.Name, fullText}
-}
-
-// cheapest is a low price among a pool's shards: the one that a quarter of its traffic pays at most.
-func cheapest(tiers *[shardTiers]tier) float64 {
-	sorted := slices.SortedFunc(slices.Values(tiers[:]), func(a, b tier) int { return cmp.Compare(a.price, b.price) })
-	return sorted[shardTiers/4].price
 }

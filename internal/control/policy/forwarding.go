@@ -2,7 +2,6 @@ package policy
 
 import (
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
@@ -61,24 +60,6 @@ func (f *forwarding) restore(t *pb.PlanTerms, stagesMs float64) {
 		f.staged = 1
 		f.add(saved.Pool, saved.CostMs/stagesMs)
 	}
-}
-
-// clearForwarded raises a sharded pool's mean price, which only forwarded work pays, until the pool as a whole
-// has room. Shards' prices cannot do that: they follow the shards that requests name, which a handler may not call.
-// It reports whether the price is now far from before.
-func (m *market) clearForwarded(pool int, supply, before float64) (moved bool) {
-	if !slices.ContainsFunc(m.terms.Plans, func(p *pb.PlanTerms) bool {
-		return slices.ContainsFunc(p.Forwarded, func(f *pb.ForwardedCost) bool { return f.Pool == m.terms.Pools[pool].Name })
-	}) {
-		return false
-	}
-	c := m.poolConstraint(pool, supply, 1)
-	mean := *c.price
-	*c.price = math.Inf(1)
-	c.target = max(supply, c.load()+tolerance*supply) // Shards' own work may be a little over already.
-	*c.price = mean
-	c.clear(tolerance, true)
-	return math.Abs(*c.price-before) > 0.005*before
 }
 
 // forwarded lists what a plan is charged for beyond its stages. A pool with no cores is left out, since

@@ -72,7 +72,7 @@ func (b *Brain) restore(now mono.Time, s *pb.PolicyState) {
 	b.scope.Restore(s.Governor)
 	if s.Clients > 0 {
 		// Enough to outvote the steps in which relays are still reconnecting.
-		b.traffic.counts = slices.Repeat([]float64{s.Clients}, int(maxHandover/step))
+		b.traffic.requests.Expect(s.Clients, maxHandover)
 	}
 	for _, p := range b.pools {
 		if saved := named(s.Pools, p.Name); saved != nil {

@@ -9,6 +9,8 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/control/advice"
+	"github.com/lanternfeed/ebb/internal/control/census"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -75,10 +77,9 @@ type pool struct {
 	// The cores that the terms are for. After a loss they stand until graceEnds.
 	pricedCores float64
 	graceEnds   mono.Time
-	// The demand curve, and when and for what supply it was drawn.
-	curve       []float64
-	curveAt     mono.Time
-	curveSupply float64
+	// portions is what each of the census's zones could reach at the latest prices, if that is known.
+	portions map[string]census.Portion
+	demand   advice.Demand
 }
 
 func newPool(now mono.Time, c config.Pool) *pool {

@@ -19,7 +19,7 @@ func (b *Brain) Status(now mono.Time) *pb.PolicyStatus {
 	recent := b.traffic.recent()
 	s := &pb.PolicyStatus{
 		Stopped: b.stopped, Limit: b.limit, GuardLimit: b.leastShareCutBy(pb.HarmTest_HARM_TEST_FRONT_ENDS), Slowdown: b.frontEnds.slowdown(),
-		Stolen: b.stolen(), Cuts: b.cuts(),
+		Stolen: b.stolen(), Cuts: b.cuts(), ZonePools: b.zonePools(),
 		NextTickS: max(b.tickAt.Sub(now).Seconds(), 0), Reasons: map[string]float64{}, Notes: b.notes(),
 	}
 	// Prices keep absent clients in mind, but an operator needs to see that they are gone.
@@ -126,22 +126,13 @@ func (b *Brain) planStatus(i int, recent *recentEndings) *pb.PlanStatus {
 	for j, stage := range p.Stages {
 		s.Stages = append(s.Stages, &pb.StageStatus{Name: stage.Name, Pool: stage.Pool, DeclaredMs: millis(stage.Cost), LearnedMs: p.costMs(j)})
 	}
-	m := b.marketFor(i)
-	if m == nil {
-		return s
+	if m := b.market.For(i); m != nil {
+		s.Target, s.Segments = m.Targets(i)
 	}
-	var rate float64
-	for j, segment := range m.terms.Segments {
-		if d := &m.segments[j]; d.samples > 0 {
-			wins, key := d.wins[i]*(1-segment.Skip), spelling.Key(segment.Name)
-			s.Segments = append(s.Segments, &pb.SegmentStatus{
-				Name: segment.Name, Target: ratio(wins, d.rate), Value: segment.Plans[i],
-				Coverage: ratio(b.traffic.endings[ending{key, p.Name, choose.Enhanced}], recent.segments[key]),
-			})
-			s.Target, rate = s.Target+wins, rate+d.rate
-		}
+	for _, segment := range s.Segments {
+		key := spelling.Key(segment.Name)
+		segment.Coverage = ratio(b.traffic.endings[ending{key, p.Name, choose.Enhanced}], recent.segments[key])
 	}
-	s.Target = ratio(s.Target, rate)
 	return s
 }
 

@@ -2,7 +2,6 @@ package policy
 
 import (
 	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -10,6 +9,8 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/control/census"
+	"github.com/lanternfeed/ebb/internal/control/market"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -17,16 +18,13 @@ import (
 
 // traffic is what clients are being asked for, whatever they then do about it.
 type traffic struct {
-	random *rand.PCG
-	sample []offer // the latest, oldest first
+	random    *rand.PCG
+	sample    []market.Offer // the latest, oldest first
+	sampledAt []mono.Time
 
-	// The rate is requests per client-second times clients, so that reports which
-	// are late or lost do not read as a fall in demand.
-	requests, clientSeconds float64
-	clients                 float64
-	arrivals                []arrival
-	counts                  []float64 // of clients, one for each recent step
-	sinceRequest            time.Duration
+	requests     census.Rate
+	clients      float64
+	sinceRequest time.Duration
 
 	segments   map[string]*segmentTraffic // by spelling.Key
 	configured map[string]bool            // likewise
@@ -36,16 +34,6 @@ type traffic struct {
 	endings  map[ending]float64 // recent counts
 	troubles troubles
 }
-
-type offer struct {
-	choose.Input
-	at     mono.Time
-	weight float64
-	cohort uint16
-	rnd    uint64
-}
-
-type arrival struct{ wall, clientSeconds float64 }
 
 type segmentTraffic struct {
 	name   string // as requests first spelt it
@@ -75,12 +63,10 @@ func newTraffic(seed uint64) traffic {
 }
 
 // rate is the offered requests per second.
-func (t *traffic) rate() float64 { return ratio(t.requests, t.clientSeconds) * t.clients }
+func (t *traffic) rate() float64 { return t.requests.PerSecond() }
 
 // present reports whether any client has been heard from lately.
-func (t *traffic) present() bool {
-	return slices.ContainsFunc(t.arrivals, func(a arrival) bool { return a.clientSeconds > 0 })
-}
+func (t *traffic) present() bool { return t.requests.Present() }
 
 // idle reports whether requests have stopped coming.
 func (t *traffic) idle() bool { return t.sinceRequest >= idleAfter }
@@ -89,39 +75,18 @@ func (t *traffic) learn(now mono.Time, elapsed time.Duration, r *pb.ClientReport
 	if t.sinceRequest += elapsed; r.GetRequests() > 0 {
 		t.sinceRequest = 0
 	}
-	t.countClients(elapsed, r.GetClientSeconds()-r.GetBacklogSeconds())
+	t.requests.Learn(elapsed, r)
+	t.clients = t.requests.Clients()
 	t.learnEndings(elapsed, r)
 	t.troubles.learn(elapsed, r)
 	if r.GetClientSeconds() == 0 {
 		return
 	}
-	keep := fade(elapsed, rateMemory)
-	t.requests = t.requests*keep + float64(r.Requests)
-	t.clientSeconds = t.clientSeconds*keep + r.ClientSeconds
 	maps.DeleteFunc(t.segments, func(_ string, s *segmentTraffic) bool { return now.Sub(s.seen) > forgetAfter })
 	for _, o := range r.Offers {
 		t.addOffer(now, o)
 	}
 	t.learnShards(elapsed, r.Shards)
-}
-
-func (t *traffic) countClients(elapsed time.Duration, clientSeconds float64) {
-	if clientSeconds == 0 && len(t.arrivals) == 0 {
-		return
-	}
-	t.arrivals = keepLast(append(t.arrivals, arrival{elapsed.Seconds(), clientSeconds}), int(clientWindow/step))
-	if clientSeconds == 0 {
-		return
-	}
-	var sum arrival
-	for _, a := range t.arrivals {
-		sum.wall += a.wall
-		sum.clientSeconds += a.clientSeconds
-	}
-	lately := sum.clientSeconds / max(sum.wall, 1)
-	t.counts = keepLast(append(t.counts, lately), int(clientMemory/step))
-	// Reports arrive in lumps, which the square root allows for.
-	t.clients = max(median(t.counts), lately-math.Sqrt(lately)/2)
 }
 
 func keepLast[T any](list []T, n int) []T { return slices.Delete(list, 0, max(len(list)-n, 0)) }
@@ -143,12 +108,12 @@ func (t *traffic) addOffer(now mono.Time, o *pb.Offer) {
 		s.hinted = true
 		s.hints.learn(in.Hints)
 	}
-	// Offers leave in whole rounds, so that the others keep their tiers and their places on the curve.
-	const round = shardTiers * curveStride
-	for len(t.sample) >= sampleSize || len(t.sample) >= thinSample+round && now.Sub(t.sample[round].at) > sampleAge {
-		t.sample = t.sample[round:]
+	const round = market.Round
+	for len(t.sample) >= sampleSize || len(t.sample) >= thinSample+round && now.Sub(t.sampledAt[round]) > sampleAge {
+		t.sample, t.sampledAt = t.sample[round:], t.sampledAt[round:]
 	}
-	t.sample = append(t.sample, offer{in, now, float64(o.Weight), uint16(o.Cohort), t.random.Uint64()})
+	t.sample = append(t.sample, market.Offer{Input: in, Weight: float64(o.Weight), Cohort: uint16(o.Cohort), Rand: t.random.Uint64()})
+	t.sampledAt = append(t.sampledAt, now)
 }
 
 // segment notes that a segment is in use. Past the limit it counts as the segment "", unless it is

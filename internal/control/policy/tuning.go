@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/control/census"
 )
 
 // Every constant of the leader's policy, with its reason. The client's are in
@@ -15,7 +16,7 @@ const (
 	tick = 30 * time.Second
 	// step is how often the policy is restated as prices. Clients renew about once
 	// a second, so more often would reach few of them.
-	step = 500 * time.Millisecond
+	step = census.Step
 	// A gain of more than capacityChange in a pool's cores is priced at once, but
 	// no more often than repriceGap, since a fleet returns host by host.
 	capacityChange = 0.03
@@ -83,23 +84,16 @@ const (
 	// know nothing of a new plan, or of new hints.
 	sampleAge  = 8 * time.Second
 	thinSample = 400
-	// One request counts for at most wildRatio times the sample's 99th percentile, in size and
-	// in value, and its value for at most wildValue times the median.
-	wildRatio, wildValue = 4, 100
-	// minSample is the fewest offers that prices are made from, and minSegmentSample
-	// the fewest that a segment's coverage is predicted from.
-	minSample        = 100
-	minSegmentSample = 50
+	// minSample is the fewest offers that prices are made from.
+	minSample = 100
 
 	rateMemory   = 2 * time.Second
 	runMemory    = time.Second
 	spareMemory  = 1500 * time.Millisecond
 	statusMemory = 3 * time.Second
-	// The number of clients is the median over clientMemory, or the last
-	// clientWindow's if that is more. Clients that are cut off thus stay in the
-	// prices, and do not overshoot when they return.
-	clientWindow = 3 * time.Second
-	clientMemory = 30 * time.Second
+	// clientWindow is how long clients or gates may be silent before they count as absent.
+	// Absent clients stay in the prices for up to clientMemory.
+	clientWindow, clientMemory = census.ClientWindow, census.ClientMemory
 	// idleAfter is how long after the last request status and explain say that there is no traffic.
 	idleAfter = 10 * time.Second
 	// forgetAfter drops an endpoint or a segment that has had no traffic.
@@ -145,10 +139,6 @@ const (
 	minPriorChance = 0.1
 	// A class is discounted by the share of its attempts that gates take up, down to minServed.
 	minServed = 0.05
-	// An attempt counts as load in full, refused or not, unless its class is served
-	// less than fullLoadServed and so can hardly ever run. Otherwise refusals would
-	// lower prices, and bring more refusals.
-	fullLoadServed = 0.25
 	// outageShadow is how long after a loss reports still hold attempts that it killed.
 	outageShadow = 2 * time.Second
 )
@@ -264,38 +254,9 @@ const (
 	// The holdout grows from sure to unsure with the doubt about a plan's value.
 	holdoutSure   = 0.02
 	holdoutUnsure = choose.MostHeldOut
-	// So does exploration, of each plan, as a share of requests. Explored work is
-	// worth little, so all of it may take at most exploreBudget of any resource.
+	// So does exploration, of each plan, as a share of requests.
 	exploreSure   = 0.01
 	exploreUnsure = 0.05
-	exploreBudget = 0.03
-	// exploreBid is explored work's value in the dispatcher's queue, as a multiple of the
-	// mean of the work that the plan normally gets.
-	exploreBid = 1.5
 	// priorUnhinted is what a request with no hint is worth until it is measured.
 	priorUnhinted = 1
-
-	// A client's ceiling is ceilingRatio times the planned coverage, plus
-	// ceilingSlack, because one client's users are not the fleet's.
-	ceilingRatio = 1.5
-	ceilingSlack = 0.05
-)
-
-// The solver.
-const (
-	// tolerance is how close a load must come to its target. It is under the sample's noise.
-	tolerance = 0.015
-	maxSweeps = 8
-	// A stage with two pools is split between them while their prices are within
-	// tieBand of each other, as gates would split it.
-	tieBand = 0.15
-	// Shards are priced exactly at shardLevels levels of headroom, and interpolated
-	// between. The sample is spread over shardTiers quantiles of their prices.
-	shardLevels = 5
-	shardTiers  = 32
-	// A demand curve has curvePoints points, is drawn from every curveStride'th
-	// offer, and is redrawn every curveEvery.
-	curvePoints = 8
-	curveStride = 3
-	curveEvery  = 2 * time.Second
 )

@@ -65,6 +65,7 @@ func (s *Scheduler) Done(now mono.Time, k Key, reply []byte, succeeded bool) {
 		s.health.served(now, j.Plan)
 	}
 	if !j.aborted {
+		s.meter.Answered(len(reply))
 		s.mention(j, &pb.FromGate{News: pb.JobNews_JOB_NEWS_ANSWERED, Reply: reply, Failed: !succeeded, RanNs: int64(j.ran)})
 	}
 	finished := succeeded && !j.aborted

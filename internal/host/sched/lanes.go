@@ -2,8 +2,10 @@ package sched
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -44,6 +46,7 @@ func (s *Scheduler) Hear(now mono.Time, id uint64, m *pb.ToGate) {
 	if m.Job != nil && m.Job.Id > l.seen {
 		l.seen = m.Job.Id
 		l.trip.Hear(now, mono.Time(m.Job.Sent))
+		s.meter.Received(len(m.Job.Call)+lanewire.Size(m.Job.Replies), time.Duration(l.trip))
 		s.take(now, l, m.Job)
 	}
 	if s.Advance(now); m.Ping {

@@ -1,0 +1,83 @@
+package cells
+
+import (
+	"fmt"
+	"slices"
+
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// Place is a named cell, or with no Cell, all the formed cells of a zone.
+type Place struct{ Zone, Cell string }
+
+// placesOf appends the places that a gate's record says it serves. Named cells get no Zone.
+func placesOf(places []Place, r *ebbv1.GateRecord) []Place {
+	if len(r.GetCells()) > 0 {
+		places = append(places, Place{})
+	}
+	for _, name := range r.GetZoneCells() {
+		at := Place{Cell: name}
+		if zone, _, formed := Parse(name); formed {
+			at = Place{Zone: zone}
+		}
+		if !slices.Contains(places, at) {
+			places = append(places, at)
+		}
+	}
+	if len(places) == 0 {
+		return append(places, ownPlace(r))
+	}
+	return places
+}
+
+func ownPlace(r *ebbv1.GateRecord) Place {
+	if r.GetCell() != "" {
+		return Place{Cell: r.GetCell()}
+	}
+	return Place{Zone: r.GetZone()}
+}
+
+// Borrower returns a cell that a gate is on loan to, or nil.
+func Borrower(r *ebbv1.GateRecord) *string {
+	for i, name := range r.GetZoneCells() {
+		if zone, _, formed := Parse(name); name != r.GetCell() && (!formed || r.GetCell() != "" || zone != r.GetZone()) {
+			return &r.GetZoneCells()[i]
+		}
+	}
+	return nil
+}
+
+// Reach is the usable gates of one pool, shard and zone that serve the same places.
+type Reach struct {
+	Shard, Zone string
+	Serves      []Place
+	Cores       float64
+}
+
+// ReachOf sums up the records by pool. It goes by where gates are, which may lag behind where the leader has put them.
+func ReachOf(records []*ebbv1.GateRecord) map[string][]Reach {
+	type key struct {
+		groupKey
+		zone, others string
+		first        Place
+	}
+	reach, index := map[string][]Reach{}, map[key]int{}
+	var places []Place
+	for _, r := range records {
+		if !r.GetUsable() {
+			continue
+		}
+		places = placesOf(places[:0], r)
+		k := key{groupKey: groupKey{r.GetPool(), r.GetShard()}, zone: r.GetZone(), first: places[0]}
+		if len(places) > 1 {
+			k.others = fmt.Sprintf("%q", places[1:])
+		}
+		i, found := index[k]
+		if !found {
+			i = len(reach[k.pool])
+			index[k], reach[k.pool] = i, append(reach[k.pool], Reach{Shard: k.shard, Zone: k.zone, Serves: slices.Clone(places)})
+		}
+		reach[k.pool][i].Cores += float64(r.GetCores())
+	}
+	return reach
+}

@@ -1,0 +1,196 @@
+// Package market finds the prices at which demand for extra work fits supply, in each zone.
+//
+// It predicts what clients would do at any prices by running their own scoring over a sample of
+// offered requests. Pools have a price in each zone. Caps, tolls and bars hold for the whole fleet.
+// It does no I/O and reads no clock.
+package market
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// Offer is one sampled request.
+type Offer struct {
+	choose.Input
+	// Weight is the number of requests that it stands for.
+	Weight float64
+	Cohort uint16
+	// Rand is drawn once, so that the offer bids alike in every market.
+	Rand uint64
+}
+
+// Market is one sample under one set of terms. Call New, then Clear, and then anything else.
+type Market struct {
+	terms    *pb.Terms
+	compiled *choose.Compiled
+	bids     []bid
+	options  []choose.Option // the bids' storage
+
+	limits Limits
+	zones  []*zone
+	caps   [choose.MaxCaps]float64
+	tolls  [choose.MaxPlans]float64
+
+	segments []segmentDemand // in the order of the terms
+	// meanGain and meanSize are over all options, and give prices their scale.
+	meanGain, meanSize float64
+	// In any sum, one request's value and size count up to these, or it could outweigh all the rest.
+	mostValue, mostSize float64
+}
+
+type bid struct {
+	choose.Bid
+	share  float64 // of all requests
+	reason choose.Reason
+	offer  Offer
+}
+
+// segmentDemand is in shares of all requests.
+type segmentDemand struct {
+	samples int
+	share   float64
+	// eligible is the requests that could get each plan, and offered is their size.
+	eligible, offered [choose.MaxPlans]float64
+	// attempted is the part of a plan's winners that attempt it.
+	attempted [choose.MaxPlans]float64
+}
+
+// New weighs the offers under terms that have no prices yet. It reuses old's memory
+// and starts from its prices, so old must not be used again. It may be nil.
+func New(terms *pb.Terms, offers []Offer, old *Market) *Market {
+	m := &Market{terms: terms, compiled: choose.Compile(terms), segments: make([]segmentDemand, len(terms.Segments))}
+	if old != nil {
+		m.bids, m.options, m.zones, m.caps, m.tolls = old.bids[:0], old.options, old.zones, old.caps, old.tolls
+	}
+	plans := len(terms.Plans)
+	m.options = slices.Grow(m.options[:0], len(offers)*plans)[:len(offers)*plans]
+	var weight float64
+	for i := range offers {
+		weight += offers[i].Weight
+	}
+	for i := range offers {
+		o := &offers[i]
+		m.bids = append(m.bids, bid{Bid: choose.Bid{Options: m.options[i*plans:][:plans]}, share: o.Weight / weight, offer: *o})
+		b := &m.bids[i]
+		b.reason = m.compiled.Weigh(&o.Input, o.Cohort, o.Rand, &b.Bid)
+		m.segments[b.Segment].samples++
+		m.segments[b.Segment].share += b.share
+	}
+	m.findBounds()
+	var options float64
+	for i := range m.bids {
+		b := &m.bids[i]
+		for set := b.Plans; set != 0; set &= set - 1 {
+			p := bits.TrailingZeros16(set)
+			m.segments[b.Segment].offered[p] += b.share * m.size(b, p)
+			m.segments[b.Segment].eligible[p] += b.share
+			m.meanGain += min(max(b.Options[p].Gain, 0), m.mostValue)
+			m.meanSize += m.size(b, p)
+			options++
+		}
+	}
+	m.meanGain, m.meanSize = ratio(m.meanGain, options), ratio(m.meanSize, options)
+	return m
+}
+
+// findBounds sets mostValue and mostSize.
+func (m *Market) findBounds() {
+	values, sizes := make([]float64, 0, len(m.bids)), make([]float64, 0, len(m.bids))
+	for i := range m.bids {
+		b, best := &m.bids[i], 0.0
+		for set := b.Plans; set != 0; set &= set - 1 {
+			best = max(best, b.Options[bits.TrailingZeros16(set)].Value)
+		}
+		if sizes = append(sizes, b.Size); best > 0 {
+			values = append(values, best)
+		}
+	}
+	slices.Sort(values)
+	slices.Sort(sizes)
+	high := func(sorted []float64) float64 { return wildRatio * sorted[(len(sorted)-1)*99/100] }
+	if m.mostSize = high(sizes); len(values) > 0 {
+		m.mostValue = min(high(values), wildValue*values[(len(values)-1)/2])
+	}
+}
+
+func (m *Market) size(b *bid, plan int) float64 {
+	return b.Charged(plan) * min(m.mostSize/b.Size, 1)
+}
+
+// Offered returns the share of requests that could get a plan, and the set of all plans that those could get.
+func (m *Market) Offered(plan int) (share float64, rivals uint16) {
+	for i := range m.bids {
+		if b := &m.bids[i]; b.Plans&(1<<plan) != 0 {
+			share, rivals = share+b.share, rivals|b.Plans
+		}
+	}
+	return share, rivals
+}
+
+// SizeMix is the requests a second that could get a plan, by class of size. m may be nil.
+func (m *Market) SizeMix(plan int) (mix [choose.SizeClasses]float64) {
+	if m == nil {
+		return mix
+	}
+	rate := m.rate()
+	for i := range m.bids {
+		if b := &m.bids[i]; b.Plans&(1<<plan) != 0 {
+			mix[choose.SizeClass(b.Size)] += b.share * rate
+		}
+	}
+	return mix
+}
+
+// rate is the requests a second of all zones.
+func (m *Market) rate() (sum float64) {
+	for _, z := range m.zones {
+		sum += z.Rate
+	}
+	return sum
+}
+
+// demand is that of all zones, at the present prices.
+func (m *Market) demand() (sum demand) {
+	for _, z := range m.zones {
+		d := z.demand(1)
+		for p := range m.terms.Plans {
+			sum.units[p] += d.units[p]
+			sum.asked[p] += d.asked[p]
+			sum.gain[p] += d.gain[p]
+			sum.attempts[p] += d.attempts[p]
+		}
+	}
+	return sum
+}
+
+// Attempts is how many requests a second attempt each plan.
+func (m *Market) Attempts() [choose.MaxPlans]float64 { return m.demand().attempts }
+
+func (m *Market) capLoad(units *[choose.MaxPlans]float64, k int) (load float64) {
+	for p := range m.terms.Plans {
+		_, draws := m.compiled.Uses(p)
+		for _, d := range draws {
+			if d.Cap == k {
+				load += units[p] * d.PerSize
+			}
+		}
+	}
+	return load
+}
+
+// scale is the price at which a typical request just affords a given use per unit of size.
+func (m *Market) scale(perSize float64) float64 {
+	return max(ratio(m.meanGain, m.meanSize*perSize), 1e-100)
+}
+
+// ratio is a/b, or 0 where there is nothing to divide by.
+func ratio(a, b float64) float64 {
+	if b > 1e-12 {
+		return a / b
+	}
+	return 0
+}

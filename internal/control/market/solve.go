@@ -1,0 +1,195 @@
+package market
+
+import (
+	"math"
+
+	"github.com/lanternfeed/ebb/internal/client/choose"
+)
+
+// A constraint is one price, and the load that it has to keep within a target.
+// The load never rises with the price.
+type constraint struct {
+	price  *float64
+	load   func() float64
+	target float64
+	scale  float64 // a price that would deter a typical request
+}
+
+const noPool = -1
+
+// solve finds dual prices: each is zero, or just high enough for its resource. The fixed pool keeps its price.
+// It clears one resource at a time, starting from the last market's prices.
+// That can converge slowly where two resources limit the same plan, so the last
+// sweeps only raise, which leaves every load within its target.
+func (m *Market) solve(fixed int) {
+	var constraints []constraint
+	for _, z := range m.zones {
+		for i, target := range z.Pools {
+			if i != fixed && !closeIfEmpty(&z.prices[i], target) && !m.terms.Pools[i].Sharded {
+				constraints = append(constraints, z.poolConstraint(i, target, 1))
+			}
+		}
+	}
+	constraints = append(constraints, m.fleetConstraints()...)
+	const raisingSweeps = 2
+	for sweep, moved := 0, true; moved && sweep < maxSweeps+raisingSweeps; sweep++ {
+		raiseOnly := sweep >= maxSweeps
+		moved = false
+		for _, z := range m.zones {
+			for i, shards := range z.Shards {
+				if i != fixed && len(shards) > 0 && z.Pools[i] > 0 {
+					before := z.prices[i]
+					moved = z.clearShards(i, z.Pools[i], shards, raiseOnly) || moved
+					forwarded, fanned := z.clearForwarded(i, z.Pools[i], before), z.clearFanOut(i, z.Pools[i], shards, before)
+					moved = moved || forwarded || fanned
+				}
+			}
+		}
+		for _, c := range constraints {
+			moved = c.clear(tolerance, raiseOnly) || moved
+		}
+	}
+}
+
+// fleetConstraints returns those of the Limits.
+func (m *Market) fleetConstraints() (constraints []constraint) {
+	for k, target := range m.limits.Caps {
+		if !closeIfEmpty(&m.caps[k], target) {
+			load := func() float64 { d := m.demand(); return m.capLoad(&d.units, k) }
+			constraints = append(constraints, constraint{&m.caps[k], load, target, m.scale(m.capLoad(&oneOfEach, k))})
+		}
+	}
+	for i, most := range m.limits.Attempts {
+		if math.IsInf(most, 1) {
+			m.tolls[i] = 0
+			continue
+		}
+		load := func() float64 { return m.Attempts()[i] }
+		constraints = append(constraints, constraint{&m.tolls[i], load, most, m.scale(1)})
+	}
+	for i, most := range m.limits.Coverage {
+		if segment := m.terms.Segments[i]; most < 1 && segment.Skip == 0 {
+			load := func() (rate float64) {
+				for _, z := range m.zones {
+					rate += z.mostAttempts(i)
+				}
+				return rate
+			}
+			constraints = append(constraints, constraint{&segment.Bar, load, most * m.segments[i].share * m.rate(), m.scale(ratio(1, m.meanSize))})
+		}
+	}
+	return constraints
+}
+
+// mostAttempts is a segment's attempts per second if all its requests go to the cheapest shard.
+// Offers name no shard, and a country or a tenant may well live on one.
+func (z *zone) mostAttempts(segment int) (rate float64) {
+	prices, tiers := z.prices, z.tiers
+	for pool := range tiers {
+		if tiers[pool] != nil {
+			z.prices[pool], z.tiers[pool] = z.cheapest[pool], nil
+		}
+	}
+	z.demand(1)
+	z.prices, z.tiers = prices, tiers
+	for p, wins := range z.wins[segment] {
+		rate += wins * z.segments[segment].attempted[p]
+	}
+	return rate
+}
+
+var oneOfEach = func() (units [choose.MaxPlans]float64) {
+	for i := range units {
+		units[i] = 1
+	}
+	return units
+}()
+
+// closeIfEmpty makes the price of a resource with no supply infinite, and any other finite.
+func closeIfEmpty(price *float64, supply float64) (closed bool) {
+	if !(supply > 0) {
+		*price = math.Inf(1)
+		return true
+	}
+	if math.IsInf(*price, 1) {
+		*price = 0
+	}
+	return false
+}
+
+func (z *zone) poolConstraint(pool int, target float64, stride int) constraint {
+	load := func() float64 {
+		d := z.demand(stride)
+		if on := z.terms.Pools[pool]; on.Sharded || on.SlowReadUs != 0 {
+			return z.poolLoad(&d.asked, pool)
+		}
+		return z.poolLoad(&d.units, pool)
+	}
+	return constraint{&z.prices[pool], load, target, z.scale(max(z.poolLoad(&oneOfEach, pool), 1e-3))}
+}
+
+// clear moves the price until the load is near its target, or the price is zero.
+// It reports whether the price moved by much.
+func (c constraint) clear(within float64, raiseOnly bool) (moved bool) {
+	start := *c.price
+	// excess sets a price. It is 0 if that will do, and otherwise has the sign of the move needed.
+	excess := func(price float64) float64 {
+		*c.price = price
+		if e := c.load()/c.target - 1; e > within || e < -within && price > 0 {
+			return e
+		}
+		return 0
+	}
+	e := excess(start)
+	if e == 0 || e < 0 && raiseOnly {
+		return false
+	}
+	// Stride outwards, faster and faster, to a price on the other side.
+	const maxTrials = 40
+	floor := c.scale * 1e-4
+	low, high, stride := 0.0, math.Inf(1), 1+min(math.Abs(e)/2, 1)
+	for range maxTrials {
+		if e > 0 {
+			low = *c.price
+		} else {
+			high = *c.price
+		}
+		if high <= max(low*1.001, floor) && (low > 0 || e > 0) {
+			break
+		}
+		var next float64
+		switch {
+		case math.IsInf(high, 1):
+			next = max(low*stride, 100*floor)
+		case low == 0 && e > 0:
+			next = high / 8
+		case low == 0:
+			if next = high / stride; next < floor {
+				next = 0
+			}
+		default:
+			next = math.Sqrt(low * high)
+		}
+		stride = min(stride*stride, 1e3)
+		if e = excess(next); e == 0 {
+			high = next
+			break
+		}
+	}
+	if !math.IsInf(high, 1) {
+		*c.price = high
+	}
+	return math.Abs(*c.price-start) > 0.005*start+floor
+}
+
+// pricesAfterLoss returns a pool's price at each fraction of its supply, with other prices as they are.
+func (z *zone) pricesAfterLoss(pool int) []float64 {
+	price := z.prices[pool]
+	curve := make([]float64, lossCurvePoints)
+	for i := lossCurvePoints - 1; i >= 0; i-- {
+		z.poolConstraint(pool, z.Pools[pool]*max(float64(i), 0.25)/lossCurvePoints, lossCurveStride).clear(3*tolerance, true)
+		curve[i] = z.prices[pool]
+	}
+	z.prices[pool] = price
+	return curve
+}

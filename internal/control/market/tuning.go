@@ -1,0 +1,52 @@
+package market
+
+import "time"
+
+// The sample.
+const (
+	// Round is how many offers should leave the sample at a time, so that the others keep their zones and tiers.
+	Round = shardTiers * sampleParts
+	// Zones divide the sample into as many as sampleParts parts of at least leastPart, so three cost no more to price than one.
+	sampleParts, leastPart = 3, 256
+	// One request counts for at most wildRatio times the sample's 99th percentile, in size and
+	// in value, and its value for at most wildValue times the median.
+	wildRatio, wildValue = 4, 100
+	// minSegmentSample is the fewest offers that a segment's coverage is predicted from.
+	minSegmentSample = 50
+	// quickSample is how many offers a preview or a demand curve rests on.
+	quickSample = 1024
+	// An attempt counts as load in full, refused or not, unless its class is served
+	// less than fullLoadServed and so can hardly ever run. Otherwise refusals would
+	// lower prices, and bring more refusals.
+	fullLoadServed = 0.25
+)
+
+// Exploration and ceilings.
+const (
+	// Explored work is worth little, so all of it may take at most exploreBudget of any resource,
+	// and exploreAllowance of a plan's attempts.
+	exploreBudget, exploreAllowance = 0.03, 0.1
+	// exploreBid is explored work's value in the dispatcher's queue, as a multiple of the
+	// mean of the work that the plan normally gets.
+	exploreBid = 1.5
+	// A client's ceiling is ceilingRatio times the planned coverage, plus
+	// ceilingSlack, because one client's users are not the fleet's.
+	ceilingRatio, ceilingSlack = 1.5, 0.05
+)
+
+// The solver.
+const (
+	// tolerance is how close a load must come to its target. It is under the sample's noise.
+	tolerance = 0.015
+	maxSweeps = 8
+	// A stage with two pools is split between them while their prices are within
+	// tieBand of each other, as gates would split it.
+	tieBand = 0.15
+	// Shards are priced exactly at shardLevels levels of headroom, and interpolated
+	// between. The sample is spread over shardTiers quantiles of their prices.
+	shardLevels, shardTiers = 5, 32
+	// A lossCurve has lossCurvePoints points, and is drawn from every lossCurveStride'th offer.
+	// It is redrawn every lossCurveEvery, and when the supply has moved by lossCurveChange.
+	lossCurvePoints, lossCurveStride = 8, 3
+	lossCurveEvery, lossCurveChange  = 2 * time.Second, 0.1
+)
