@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/client"
 	"github.com/lanternfeed/ebb/internal/control/directory"
+	"github.com/lanternfeed/ebb/internal/value/token"
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 )
 
@@ -61,13 +62,33 @@ func (c *Client) SetOff(off bool) {
 // While calls overlap, one may wait up to 0.6 s to share a write with others, and
 // never over a tenth of the time that ctx leaves it.
 func (c *Client) Record(ctx context.Context, token string, outcome float64) error {
+	return c.RecordNamed(ctx, token, "", outcome)
+}
+
+// RecordNamed is [Client.Record] for one of a reply's several outcomes, such as "clicks" or "complaints".
+// Each name counts once for a token. A name is up to 64 lower-case letters, digits and underscores,
+// and starts with a letter. The empty name is the outcome that Record reports.
+func (c *Client) RecordNamed(ctx context.Context, token, name string, outcome float64) error {
 	switch {
 	case token == "":
 		return nil
 	case c == nil:
 		return errors.New("ebb: Record on a nil client")
 	}
-	return c.core.Session().Record(ctx, token, outcome)
+	return c.core.Session().RecordNamed(ctx, token, name, outcome)
+}
+
+// TokenKey returns what the ledger's export has in its column "key" for the reply that carried a token.
+// Log it to join your own data to the export. An empty token has an empty key.
+func TokenKey(signed string) (string, error) {
+	if signed == "" {
+		return "", nil
+	}
+	a, err := token.Parse(signed)
+	if err != nil {
+		return "", err
+	}
+	return a.ID.String(), nil
 }
 
 // Close stops extra work and releases the client's connections. Do still runs baseline.

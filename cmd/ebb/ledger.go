@@ -22,6 +22,7 @@ import (
 type ledgerCmd struct {
 	Status  ledgerStatusCmd  `cmd:"" default:"withargs" help:"Show each node's records and disk. This is the default."`
 	Export  ledgerExportCmd  `cmd:"" help:"Write one row for each assignment, as CSV or Parquet."`
+	Keys    ledgerKeysCmd    `cmd:"" help:"Turn tokens into the keys of their rows in an export. Needs no cluster."`
 	Backup  ledgerBackupCmd  `cmd:"" help:"Write all records and estimates to a file."`
 	Restore ledgerRestoreCmd `cmd:"" help:"Add a backup's records to the ledger. Deletes nothing, and is safe to repeat."`
 	Prune   ledgerPruneCmd   `cmd:"" help:"Delete old records for good, and refuse their tokens from now on."`
@@ -84,6 +85,9 @@ type moment struct {
 	time.Time
 	ago time.Duration // If it was given as a period.
 }
+
+// coarse says that the time may be moved back to the start of its hour, which spares the ledger reading that hour's records.
+func (m moment) coarse() bool { return m.ago >= 24*time.Hour }
 
 func (m *moment) UnmarshalText(text []byte) error {
 	s := string(text)
@@ -204,8 +208,9 @@ func writeLedgerNode(w io.Writer, node *pb.LedgerNode) {
 }
 
 type ledgerPruneCmd struct {
-	Before moment `required:"" placeholder:"TIME" help:"Delete assignments made before this time: 90d, 2027-01-31 or 2027-01-31T12:00:00Z."`
-	Yes    bool   `help:"Required: you accept that they are gone for good."`
+	Before      moment `required:"" placeholder:"TIME" help:"Delete assignments made before this time: 90d, 2027-01-31 or 2027-01-31T12:00:00Z."`
+	KeepTallies bool   `help:"Delete only the records, of whole hours, and keep the hourly sums that 'ebb value' reads."`
+	Yes         bool   `help:"Required: you accept that they are gone for good."`
 	adminFlags
 }
 
@@ -219,7 +224,8 @@ func (c *ledgerPruneCmd) Run(ctx context.Context, out *console) error {
 	}
 	return c.withLeader(ctx, out, func(ledger *ledgerclient.Client, _ string) error {
 		progress := rowProgress(out, "deleted")
-		rows, used, err := c.prune(ctx, ledger, func(rows uint64) { progress(rows, 0) })
+		pruning := ledgerclient.Pruning{Before: c.Before.Time, Period: c.Before.ago, WholeHours: c.Before.coarse(), KeepTallies: c.KeepTallies}
+		rows, used, err := ledger.PruneAs(ctx, pruning, func(rows uint64) { progress(rows, 0) })
 		before = used.UTC().Format(time.RFC3339)
 		if err != nil {
 			return fmt.Errorf("after deleting %d rows (it is safe to run again): %w", rows, err)
@@ -230,17 +236,9 @@ func (c *ledgerPruneCmd) Run(ctx context.Context, out *console) error {
 		}{rows, before}
 		return out.print(result, func(w io.Writer) {
 			fmt.Fprintf(w, "Deleted %d rows from before %s. Tokens that old are now refused.\n", rows, before)
-			if used.Unix() < c.Before.Unix() {
+			if asked := c.Before.Time; used.Unix() < asked.Unix() && !used.Equal(asked.Truncate(time.Hour)) {
 				fmt.Fprintln(w, "That is earlier than this clock says, because a time without records counts for at most a day. If the clock is right, give a date to delete more.")
 			}
 		})
 	})
-}
-
-func (c *ledgerPruneCmd) prune(ctx context.Context, ledger *ledgerclient.Client, progress func(uint64)) (rows uint64, before time.Time, err error) {
-	if c.Before.ago > 0 {
-		return ledger.PruneOlder(ctx, c.Before.ago, progress)
-	}
-	rows, err = ledger.Prune(ctx, c.Before.Time, progress)
-	return rows, c.Before.Time, err
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/value/ledger/export"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/value/token"
 )
 
 // outputFlags name a file that a command makes.
@@ -79,12 +80,16 @@ func (f outputFlags) create(fill func(io.Writer) error) error {
 
 type ledgerExportCmd struct {
 	outputFlags
-	Format string `enum:"csv,parquet," default:"" help:"csv or parquet (default: by the file's ending, and csv for -)."`
+	Format  string `enum:"csv,parquet," default:"" help:"csv or parquet (default: by the file's ending, and csv for -)."`
+	Outcome string `placeholder:"NAME" help:"Fill the column outcome with the outcome of this name (default: the one with no name)."`
 	periodFlags
 	readFlags
 }
 
 func (c *ledgerExportCmd) Run(ctx context.Context, out *console) error {
+	if c.Outcome != "" && !token.IsOutcomeName(c.Outcome) {
+		return badInput(fmt.Errorf("--outcome: %w", token.ErrOutcomeName))
+	}
 	newWriter := export.NewCSV
 	switch ending := strings.ToLower(filepath.Ext(c.File)); {
 	case c.Format == "parquet" || c.Format == "" && ending == ".parquet":
@@ -95,7 +100,7 @@ func (c *ledgerExportCmd) Run(ctx context.Context, out *console) error {
 	return c.write(out, func(file io.Writer, written *writtenFile) error {
 		return c.read(ctx, out, c.periodFlags, func(ledger *ledgerclient.Client, q ledgerclient.Query) error {
 			w := newWriter(file)
-			q.Merged = true
+			q.Merged, q.Outcome = true, c.Outcome
 			if err := ledger.Scan(ctx, q, func(r *ledgerclient.Record) error {
 				if written.Assignments++; r.HasOutcome {
 					written.Outcomes++

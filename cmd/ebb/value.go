@@ -22,6 +22,7 @@ import (
 type valueCmd struct {
 	Worth   float64 `default:"1" placeholder:"X" help:"What one unit of outcome is worth, in the currency of cost_per_hour (default ${default})."`
 	Missing string  `enum:"zero,unknown," default:"" help:"What a missing outcome is: zero or unknown (default: as configured). With this, no controller is needed."`
+	Scan    bool    `help:"Read every record instead of the ledger's hourly tallies. It is slow, and leaves out hours whose records were pruned."`
 	periodFlags
 	readFlags
 }
@@ -34,14 +35,22 @@ type valueReport struct {
 	Plans          []planAccount        `json:"plans"`
 	Notes          []string             `json:"notes"`
 	Pending        *uplift.Pending      `json:"outcomes_on_their_way,omitempty"`
+	Named          []namedReport        `json:"named_outcomes"`
 
-	missingAtRandom bool // The configuration says unknown in so many words.
+	cfg config.Config // Zero if no controller answered.
+}
+
+// namedReport is what the plans did to one named outcome.
+type namedReport struct {
+	uplift.Summary
+	MissingOutcome string `json:"missing_outcome"`
 }
 
 // planAccount sets the configured version of a plan against what it has cost.
 type planAccount struct {
 	Plan           string           `json:"plan"`
 	Version        string           `json:"version"`
+	Outcome        string           `json:"outcome,omitempty"` // The one that its value is in.
 	CPUHours       float64          `json:"cpu_hours"`
 	WastedCPUHours float64          `json:"wasted_cpu_hours"`
 	Cost           float64          `json:"cost"`
@@ -53,18 +62,14 @@ type planAccount struct {
 	note string // Why there is a value and no net value.
 }
 
-const (
-	// A net value is given if the replies behind the value and behind the cost are within this factor of each other.
-	repliesWithin = 1.25
-	// A smaller share of outcomes than this may simply be ahead of their notices.
-	notableUnnoticed = 0.02
-)
+// A net value is given if the replies behind the value and behind the cost are within this factor of each other.
+const repliesWithin = 1.25
 
 func (c *valueCmd) Run(ctx context.Context, out *console) error {
 	if !(c.Worth > 0) || math.IsInf(c.Worth, 0) {
 		return badInput(fmt.Errorf("--worth must be a number above 0, not %v", c.Worth))
 	}
-	report := valueReport{MissingOutcome: c.Missing, Worth: c.Worth, Plans: []planAccount{}, Notes: []string{}}
+	report := valueReport{Worth: c.Worth, Plans: []planAccount{}, Notes: []string{}, Named: []namedReport{}}
 	costs, err := c.askController(ctx, out, &report)
 	if err != nil && c.Missing == "" {
 		return fmt.Errorf("%w (with --missing, the controller is not needed)", err)
@@ -73,54 +78,43 @@ func (c *valueCmd) Run(ctx context.Context, out *console) error {
 		report.Notes = append(report.Notes, "There are no costs: "+cause)
 	}
 
-	tally, whole := uplift.NewTally(report.MissingOutcome == "zero"), c.periodFlags == periodFlags{}
-	tally.MissingAtRandom = c.Missing == "unknown" || report.missingAtRandom
-	if err := c.read(ctx, out, c.periodFlags, func(ledger *ledgerclient.Client, q ledgerclient.Query) error {
-		q.Head = func(info *pb.LedgerInfo) {
-			if info.PrunedBefore > 0 {
-				report.Notes = append(report.Notes, "The ledger has been pruned. Value counts the records that are left, and cost the whole life of each version.")
-			}
+	period, whole := c.periodFlags, c.periodFlags == periodFlags{}
+	for _, m := range []*moment{&period.Since, &period.Until} {
+		if m.coarse() {
+			m.Time = m.Truncate(time.Hour)
+			report.note(true, "%g hours ago is taken as %s, the start of that hour.", m.ago.Hours(), utc(m.Unix()))
 		}
-		if err := ledger.Scan(ctx, q, tally.Add); err != nil {
-			return err
+	}
+	missing := c.missing(&report)
+	var measured *ledgerclient.Report
+	if err := c.read(ctx, out, period, func(ledger *ledgerclient.Client, q ledgerclient.Query) (err error) {
+		ask := ledger.Report
+		if c.Scan {
+			ask = ledger.ScanReport
 		}
-		split := tally.Split()
-		if split == nil {
-			return nil
-		}
-		tally, q.Head, q.Progress = split, nil, rowProgress(out, "read again, by the version that served,")
-		return ledger.Scan(ctx, q, tally.Add)
+		measured, err = ask(ctx, q, missing)
+		return err
 	}); err != nil {
 		return err
 	}
-	report.Uplift, report.Sticky = tally.Plans(), tally.Sticky()
-	if report.Pending = tally.Pending(); report.Pending != nil {
-		where := ""
-		if segment := report.Pending.Segment; segment != nil {
-			where = fmt.Sprintf(" in the segment %q", *segment)
+	report.noteLedger(measured)
+	byOutcome := map[string][]uplift.PlanValue{}
+	for _, s := range measured.Outcomes {
+		if byOutcome[s.Name] = s.Plans; s.Name == "" {
+			report.Uplift, report.Sticky, report.Pending = s.Plans, s.Sticky, s.Pending
+		} else {
+			report.Named = append(report.Named, namedReport{s, missingWord(missing[s.Name])})
 		}
-		if report.Pending.BySize {
-			where += " by size"
-		}
-		report.Notes = append(report.Notes, fmt.Sprintf("About %.0f%% of outcomes%s, or more, seem to be still on their way: requests since %s have clearly fewer than earlier ones. "+
-			"The estimates may be wrong until they arrive. Wait, or give --until a time before that.", 100*report.Pending.Share, where, report.Pending.Since.Format(time.RFC3339)))
+		report.noteOutcome(s)
 	}
-	report.noteWithheld()
-	if slices.ContainsFunc(report.Uplift, func(v uplift.PlanValue) bool { return len(v.Served) > 0 && v.Served[0].Version == "" }) {
-		report.Notes = append(report.Notes, "Where hosts state no version, it is unknown which model served. Set EBB_MODEL_VERSION on gates and proxies.")
-	}
-	if len(costs) > 0 && slices.ContainsFunc(report.Uplift, servedByAnother) {
-		report.Notes = append(report.Notes, "Some replies were served by a version other than the configured one. Totals include them.")
-	}
-	if tally.Merged() {
-		report.Notes = append(report.Notes, "There are too many segments to list. Those that came last are counted under the one with no name.")
-	}
-	if share := tally.Unnoticed(); share > notableUnnoticed {
-		report.Notes = append(report.Notes, fmt.Sprintf("%.0f%% of outcomes are from times whose notices have not reached the ledger. "+
-			"The estimates leave those times out, and the counts of enhanced replies are short.", 100*share))
-	}
+	report.note(slices.ContainsFunc(report.Uplift, func(v uplift.PlanValue) bool { return len(v.Served) > 0 && v.Served[0].Version == "" }),
+		"Where hosts state no version, it is unknown which model served. Set EBB_MODEL_VERSION on gates and proxies.")
+	report.note(len(costs) > 0 && slices.ContainsFunc(report.Uplift, servedByAnother),
+		"Some replies were served by a version other than the configured one. Totals include them.")
 	for _, plan := range costs {
-		a := account(plan, report.Uplift, c.Worth, whole)
+		configured, _ := report.cfg.Plan(plan.Name)
+		a := account(plan, byOutcome[configured.RankBy], c.Worth, whole)
+		a.Outcome = configured.RankBy
 		if report.Plans = append(report.Plans, a); a.note != "" {
 			report.Notes = append(report.Notes, a.note)
 		}
@@ -131,28 +125,38 @@ func (c *valueCmd) Run(ctx context.Context, out *console) error {
 	return out.print(report, report.write)
 }
 
-// noteWithheld gives each reason for a withheld estimate once.
-func (r *valueReport) noteWithheld() {
-	var causes []string
-	for _, v := range r.Uplift {
-		causes = append(causes, v.Withheld)
-	}
-	for _, v := range r.Sticky {
-		causes = append(causes, v.Withheld)
-	}
-	slices.Sort(causes)
-	for _, cause := range slices.Compact(causes) {
-		if cause != "" {
-			r.Notes = append(r.Notes, "Withheld: "+cause)
+// missing settles which outcomes are reported, and what a missing one is.
+func (c *valueCmd) missing(report *valueReport) ledgerclient.Missing {
+	measure, all := report.cfg.Measure, ledgerclient.Missing{"": pb.MissingOutcome_MISSING_OUTCOME_UNSPECIFIED}
+	state := func(name string, isZero bool) {
+		if all[name] = pb.MissingOutcome_MISSING_OUTCOME_UNKNOWN; isZero {
+			all[name] = pb.MissingOutcome_MISSING_OUTCOME_ZERO
 		}
 	}
+	if c.Missing != "" {
+		state("", c.Missing == "zero")
+	} else if measure.MissingIsZero || measure.MissingAtRandom {
+		state("", measure.MissingIsZero)
+	}
+	for _, o := range measure.Outcomes {
+		state(o.Name, o.MissingIsZero)
+	}
+	report.MissingOutcome = missingWord(all[""])
+	return all
 }
 
-// askController returns each plan's costs, and settles what a missing outcome is unless that was given.
+func missingWord(m pb.MissingOutcome) string {
+	if m == pb.MissingOutcome_MISSING_OUTCOME_ZERO {
+		return "zero"
+	}
+	return "unknown"
+}
+
+// askController returns each plan's costs, and gives the report the configuration.
 func (c *valueCmd) askController(ctx context.Context, out *console, report *valueReport) (plans []*pb.PlanStatus, err error) {
 	err = c.withAdmin(ctx, out, func(ctx context.Context, cluster *admin.Client) error {
 		status, err := cluster.Status(ctx)
-		if plans = status.GetPolicy().GetPlans(); err != nil || report.MissingOutcome != "" {
+		if plans = status.GetPolicy().GetPlans(); err != nil {
 			return err
 		}
 		var text []byte
@@ -167,9 +171,7 @@ func (c *valueCmd) askController(ctx context.Context, out *console, report *valu
 		if err != nil {
 			return err
 		}
-		if report.MissingOutcome, report.missingAtRandom = "unknown", cfg.Measure.MissingAtRandom; cfg.Measure.MissingIsZero {
-			report.MissingOutcome = "zero"
-		}
+		report.cfg = *cfg
 		return nil
 	})
 	return plans, err
@@ -250,35 +252,45 @@ func servedCell(v uplift.PlanValue) string {
 	return strings.Join(parts, ", ")
 }
 
-func (r *valueReport) write(w io.Writer) {
-	name := func(text string) string {
-		if text == "" {
-			return "-"
-		}
-		return statusview.Printable(text)
+func nameCell(text string) string { return statusview.Printable(cmp.Or(text, "-")) }
+
+// writeOutcome writes the tables of one outcome.
+func writeOutcome(w io.Writer, o namedReport) {
+	upliftIn, outcome := "Uplift", "Outcome"
+	if o.Name != "" {
+		upliftIn, outcome = "\nUplift in "+o.Name, o.Name
 	}
-	if len(r.Uplift) == 0 {
-		fmt.Fprintln(w, "No plan has been assigned in this period. Is one live, and is traffic reaching it?")
-	} else {
-		fmt.Fprintf(w, "Uplift per enhanced reply. A missing outcome is %s, and - is too little data.\n", r.MissingOutcome)
+	if len(o.Plans) > 0 {
+		fmt.Fprintf(w, "%s per enhanced reply. A missing outcome is %s, and - is too little data.\n", upliftIn, o.MissingOutcome)
 		fmt.Fprintln(w, "SEGMENT\tPLAN\tCONFIGURED\tUPLIFT\t95% INTERVAL\tENHANCED\tTREATED\tUNTREATED\tSERVED BY")
 	}
-	for _, v := range r.Uplift {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%.0f\t%d\t%d\t%s\n", name(v.Segment), name(v.Plan), name(v.Version), estimateCells(v.Uplift, v.Withheld), v.Replies, v.Treated, v.Untreated, name(servedCell(v)))
+	for _, v := range o.Plans {
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%.0f\t%d\t%d\t%s\n", nameCell(v.Segment), nameCell(v.Plan), nameCell(v.Version),
+			estimateCells(v.Uplift, v.Withheld), v.Replies, v.Treated, v.Untreated, nameCell(servedCell(v)))
 	}
-	if len(r.Sticky) > 0 {
-		fmt.Fprintln(w, "\nOutcome per request, other users less the sticky holdout.")
+	if len(o.Sticky) > 0 {
+		fmt.Fprintf(w, "\n%s per request, other users less the sticky holdout.\n", outcome)
 		fmt.Fprintln(w, "SEGMENT\tDIFFERENCE\t95% INTERVAL\tHOLDOUT\tOTHERS")
 	}
-	for _, v := range r.Sticky {
-		fmt.Fprintf(w, "%s\t%s\t%d\t%d\n", name(v.Segment), estimateCells(v.Difference, v.Withheld), v.Holdout, v.Others)
+	for _, v := range o.Sticky {
+		fmt.Fprintf(w, "%s\t%s\t%d\t%d\n", nameCell(v.Segment), estimateCells(v.Difference, v.Withheld), v.Holdout, v.Others)
+	}
+}
+
+func (r *valueReport) write(w io.Writer) {
+	if len(r.Uplift) == 0 {
+		fmt.Fprintln(w, "No plan has been assigned in this period. Is one live, and is traffic reaching it?")
+	}
+	writeOutcome(w, namedReport{uplift.Summary{Plans: r.Uplift, Sticky: r.Sticky}, r.MissingOutcome})
+	for _, o := range r.Named {
+		writeOutcome(w, o)
 	}
 	if len(r.Plans) > 0 {
 		fmt.Fprintf(w, "\nTotals, with one unit of outcome worth %g.\n", r.Worth)
 		fmt.Fprintln(w, "PLAN\tCONFIGURED\tCPU-HOURS\tWASTED\tCOST\tVALUE\t95% INTERVAL\tNET\t95% INTERVAL\tUNMEASURED REPLIES")
 	}
 	for _, p := range r.Plans {
-		fmt.Fprintf(w, "%s\t%s\t%.3f\t%.3f\t%.2f\t%s\t%s\t%.0f\n", name(p.Plan), name(p.Version), p.CPUHours, p.WastedCPUHours, p.Cost,
+		fmt.Fprintf(w, "%s\t%s\t%.3f\t%.3f\t%.2f\t%s\t%s\t%.0f\n", nameCell(p.Plan), nameCell(p.Version), p.CPUHours, p.WastedCPUHours, p.Cost,
 			intervalCells(p.Value), intervalCells(p.Net), p.Unmeasured)
 	}
 	for _, note := range r.Notes {

@@ -44,7 +44,7 @@ func New(client *ebb.Client, log *slog.Logger) *Agent {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /v1/session", a.serveSession)
 	mux.HandleFunc(callsPath+"{scope}/{stage}/", a.serveCall)
-	mux.Handle("/v1/outcomes", a.outcomeHandler(client.Record))
+	mux.Handle("/v1/outcomes", a.outcomeHandler(client.RecordNamed))
 	a.handler = http.NewCrossOriginProtection().Handler(mux)
 	return a
 }

@@ -20,11 +20,11 @@ import (
 // is the agent's, which tries until it ends. So a process can exit without waiting for the ledger.
 type recorder struct {
 	*Agent
-	record  func(ctx context.Context, token string, outcome float64) error
+	record  func(ctx context.Context, token, name string, outcome float64) error
 	logging rate.Sometimes
 }
 
-func (a *Agent) outcomeHandler(record func(context.Context, string, float64) error) http.HandlerFunc {
+func (a *Agent) outcomeHandler(record func(context.Context, string, string, float64) error) http.HandlerFunc {
 	handler := ledgerclient.OutcomeHandler(&recorder{Agent: a, record: record, logging: rate.Sometimes{Interval: time.Second}})
 	return func(w http.ResponseWriter, r *http.Request) {
 		a.busy.Add(1)
@@ -67,7 +67,8 @@ func (r *recorder) recordAll(ctx context.Context, entries []*pb.LedgerEntry) ([]
 	for i, e := range entries {
 		records.Go(func() (err error) {
 			if statuses[i] = pb.EntryStatus_ENTRY_STATUS_MALFORMED; e.GetToken() != "" {
-				statuses[i], err = statusOf(r.record(ctx, e.GetToken(), e.GetOutcome()))
+				name, outcome := ledgerclient.OutcomeOf(e)
+				statuses[i], err = statusOf(r.record(ctx, e.GetToken(), name, outcome))
 			}
 			return err
 		})

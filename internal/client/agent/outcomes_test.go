@@ -25,7 +25,7 @@ func TestABatchIsTheAgentsOnlyIfItsSenderHangsUp(t *testing.T) {
 			if hangsUp {
 				hangUp()
 			}
-			a.outcomeHandler(func(ctx context.Context, _ string, _ float64) error {
+			a.outcomeHandler(func(ctx context.Context, _, _ string, _ float64) error {
 				recorded = wait.Sleep(ctx, outage)
 				return ctx.Err()
 			})(httptest.NewRecorder(), httptest.NewRequestWithContext(sender, http.MethodPost, "/", strings.NewReader(`{"outcomes": [{"token": "x", "outcome": 1}]}`)))

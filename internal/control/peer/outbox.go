@@ -38,11 +38,18 @@ var (
 // ends. After any other error the record may or may not be kept, and it is safe
 // to send again.
 func (c *Client) Record(ctx context.Context, tok string, outcome float64) error {
-	if _, err := token.Parse(tok); err != nil {
-		c.outbox.drop()
-		return err
+	return c.RecordNamed(ctx, tok, "", outcome)
+}
+
+// RecordNamed is Record for an outcome whose name may be empty.
+func (c *Client) RecordNamed(ctx context.Context, tok, name string, outcome float64) error {
+	_, err := token.Parse(tok)
+	if name != "" && !token.IsOutcomeName(name) {
+		err = fmt.Errorf("%w, unlike %.80q", token.ErrOutcomeName, name)
 	}
-	err := c.outbox.record(ctx, &ebbv1.LedgerEntry{Token: tok, Outcome: &outcome})
+	if err == nil {
+		err = c.outbox.record(ctx, ledgerclient.Entry(tok, name, outcome))
+	}
 	if err != nil {
 		c.outbox.drop()
 	}
@@ -51,7 +58,7 @@ func (c *Client) Record(ctx context.Context, tok string, outcome float64) error 
 
 type returnForeignKey struct{}
 
-// ReturnForeign returns a context with which Record ends with token.ErrForeign as soon as the ledger says so.
+// ReturnForeign returns a context with which Record ends with token.ErrForeign or ledgerclient.ErrUpgrading as soon as the ledger says so.
 // It is for a caller that passes each answer on to a sender that tries again itself.
 func ReturnForeign(ctx context.Context) context.Context {
 	return context.WithValue(ctx, returnForeignKey{}, true)
@@ -201,7 +208,8 @@ func (o *outbox) settle(r *ebbv1.RecordResults) (room int, behind bool) {
 		}
 		c.news = news{err: failure, final: r.GetFinal() || foreign && c.returnForeign}
 		if failure == nil {
-			c.news = news{err: ledgerclient.Refusal(r.GetStatuses()[i]), final: true}
+			refusal := ledgerclient.Refusal(ledgerclient.Understood(c.entry, r.GetStatuses()[i]))
+			c.news = news{err: refusal, final: c.returnForeign || !errors.Is(refusal, ledgerclient.ErrUpgrading)}
 		}
 		if c.news.final {
 			room += len(c.entry.GetToken())

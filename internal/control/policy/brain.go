@@ -211,7 +211,7 @@ func (b *Brain) Gates(now mono.Time, gates []Gate) {
 // Estimates takes the ledger's latest. They reach the next prices, except that a
 // plan that was withdrawn for harm comes back only at a tick.
 func (b *Brain) Estimates(_ mono.Time, e *pb.Estimates) {
-	if b.values.offer(e) {
+	if guarded := b.values.withdrawn.guard(b.cfg, e.GetGuardrails()); b.values.offer(e) || guarded {
 		b.stale = true
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
@@ -28,6 +30,9 @@ func (w withdrawals) enter(e *pb.Estimate, provisional bool) (withdrew bool) {
 // review ends a withdrawal if the plan is shown to help, or if the harm was never seen but through
 // outcomes that have turned out to be lopsided.
 func (w withdrawals) review(e *pb.Estimate, bias pb.Bias) {
+	if w[keyOf(e)].GetGuardrail() != "" { // No gain outweighs that.
+		return
+	}
 	helps := bias == pb.Bias_BIAS_NONE && e.Low > 0 && !e.Unproven || e.HelpsAnyway
 	if helps || bias == pb.Bias_BIAS_UNEVEN && w[keyOf(e)].GetProvisional() {
 		delete(w, keyOf(e))
@@ -94,7 +99,11 @@ func (b *Brain) handDownWithdrawals() {
 			continue
 		}
 		for _, p := range b.plans {
-			if shared := w[keyFor("", p.Name, p.Version)]; shared != nil {
+			if shared := w[keyFor("", p.Name, p.Version)]; shared.GetGuardrail() != "" {
+				own := proto.CloneOf(shared)
+				own.Segment = name
+				w[keyOf(own)] = own
+			} else if shared != nil {
 				w.enter(&pb.Estimate{Segment: name, Plan: p.Name, Version: p.Version}, shared.Provisional)
 			}
 		}

@@ -100,7 +100,12 @@ func (b *batcher) add(from *link.Conn, batch *ebbv1.RecordBatch) error {
 		if len(e.GetToken()) > token.MaxLen {
 			return fmt.Errorf("a token has at most %d characters", token.MaxLen)
 		}
-		e.ProtoReflect().SetUnknown(nil)
+		if e.ProtoReflect().SetUnknown(nil); e.Named != nil {
+			if len(e.Named.Name) > token.MaxOutcomeName {
+				return token.ErrOutcomeName
+			}
+			e.Named.ProtoReflect().SetUnknown(nil)
+		}
 	}
 	if len(batch.GetIds()) == 0 {
 		limit /= 2

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -39,7 +40,10 @@ func (s service) append(ctx context.Context, request *ebbv1.AppendRequest) (*ebb
 		}
 	}
 
-	door := door{signers: *s.machine.signers.Load(), oldest: s.oldest()}
+	door := door{signers: *s.machine.signers.Load(), oldest: s.oldest(), extended: sync.OnceValue(func() bool {
+		ok, _ := s.upgrade(ctx) // Without it, the entries that need it are to be sent again.
+		return ok
+	})}
 	statuses, rows, err := door.check(request.Entries)
 	if err != nil {
 		return nil, s.unavailable(err)
@@ -81,12 +85,15 @@ var errNoKey = errors.New("the ledger has not been given the signing key yet: it
 type door struct {
 	signers []*token.Signer
 	oldest  int64 // The earliest issue time within the horizon.
+	// extended is asked before a row is given a name or features.
+	extended func() bool
 }
 
 func (d door) check(entries []*ebbv1.LedgerEntry) ([]ebbv1.EntryStatus, *block.Block, error) {
 	statuses := make([]ebbv1.EntryStatus, len(entries))
 	rows := &block.Block{Rows: make([]block.Row, 0, len(entries))}
 	for i, e := range entries {
+		name, outcome := ledgerclient.OutcomeOf(e)
 		switch a, err := d.verify(e.GetToken()); {
 		case errors.Is(err, token.ErrMalformed):
 			statuses[i] = ebbv1.EntryStatus_ENTRY_STATUS_MALFORMED
@@ -98,10 +105,19 @@ func (d door) check(entries []*ebbv1.LedgerEntry) ([]ebbv1.EntryStatus, *block.B
 			return nil, nil, err
 		case a.Issued < d.oldest:
 			statuses[i] = ebbv1.EntryStatus_ENTRY_STATUS_PAST_HORIZON
-		case !(math.Abs(e.GetOutcome()) <= ledgerclient.MaxOutcome):
+		case !(math.Abs(outcome) <= ledgerclient.MaxOutcome):
 			statuses[i] = ebbv1.EntryStatus_ENTRY_STATUS_BAD_OUTCOME
+		case e.Named != nil && !token.IsOutcomeName(name):
+			statuses[i] = ebbv1.EntryStatus_ENTRY_STATUS_BAD_NAME
+		case e.Named != nil && e.Outcome == nil: // A relay checks its sender's role by that field.
+			statuses[i] = ebbv1.EntryStatus_ENTRY_STATUS_BAD_OUTCOME
+		case e.Named != nil && !d.extended():
+			statuses[i] = ebbv1.EntryStatus_ENTRY_STATUS_UPGRADING
 		default:
-			rows.Add(&uplift.Record{Assignment: a, HasOutcome: e.Outcome != nil, Outcome: e.GetOutcome()})
+			if a.Features.Layout != 0 && !d.extended() {
+				a.Features = token.Features{}
+			}
+			rows.Add(&uplift.Record{Assignment: a, HasOutcome: e.Outcome != nil, Outcome: outcome, Name: name})
 		}
 	}
 	return statuses, rows, nil

@@ -3,12 +3,14 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/quorum/raftlog"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 const (
@@ -101,8 +103,17 @@ func (w *diskWatch) watchPeers(ctx context.Context) {
 		voters, full, spent, able := w.node.group.Voters(), 0, 0, 0
 		var roomy []string
 		var pinned bool
-		if len(voters) > 1 && w.node.leadership().IsSelf {
-			for _, node := range w.peers.DescribeAll(ctx, voters, peerInterval).Nodes {
+		var members []*ebbv1.LedgerNode
+		switch seats := w.node.group.Claim().Present; {
+		case !w.node.leadership().IsSelf:
+		case len(seats) == 1:
+			members = []*ebbv1.LedgerNode{{Info: w.node.Info()}}
+		default:
+			members = w.peers.DescribeAll(ctx, seats, peerInterval).Nodes
+		}
+		w.node.versions.hear(members)
+		for _, node := range members {
+			if len(voters) > 1 && slices.Contains(voters, node.Addr) {
 				if node.Info.GetReserveSpent() {
 					spent++
 				} else if node.Info != nil {

@@ -11,6 +11,9 @@ import (
 // storeFormat covers the keys below, and the values that have no format byte of their own.
 const storeFormat = 1
 
+// extendedFormat adds what version 0.3 cannot read; see upgrade.go.
+const extendedFormat = 2
+
 // A table is a range of keys that start with one byte. Numbers in keys are big-endian.
 type table byte
 
@@ -19,13 +22,20 @@ const (
 	tableCounted    table = 'c' // the prune time of the backup whose estimators were adopted
 	tableDate       table = 'd' // the date of that backup
 	tableEstimators table = 'e' // the estimators at the last checkpoint
+	tableForgotten  table = 'f' // the latest time that kept tallies were pruned before
+	tableKeptHeads  table = 'g' // hour: the head of its kept tally
+	tableHeads      table = 'h' // hour: the head of its tally
 	tableSummaries  table = 'i' // block number: its summary
 	tableJournal    table = 'j' // entry number: a batch of rows since the last checkpoint
 	tableKeys       table = 'k' // position, newest first: a signing key
 	tableMeta       table = 'm' // the meta record
 	tableDoomed     table = 'p' // the latest time that a prune has begun to delete before
 	tableSeen       table = 's' // source and page number: a page of the seen set
+	tableTallies    table = 't' // hour, checksum and index: a piece of a tally
 	tableUpload     table = 'u' // offset: a piece of the estimators that are being restored
+	tableKept       table = 'v' // hour, checksum and index: a piece of a kept tally
+	tableTallied    table = 'w' // the first block that the tallies may lack
+	tableThinned    table = 'x' // the first block that is sure to have all of its notices
 )
 
 var be = binary.BigEndian
@@ -46,7 +56,11 @@ func (t table) clear(batch *pebble.Batch) error { return batch.DeleteRange(t.key
 
 // each visits t's keys from the given one on. visit may end early with io.EOF, and must not keep its arguments.
 func (t table) each(db pebble.Reader, from []byte, visit func(key, value []byte) error) error {
-	it, err := db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: t.end()})
+	return eachBetween(db, from, t.end(), visit)
+}
+
+func eachBetween(db pebble.Reader, from, to []byte, visit func(key, value []byte) error) error {
+	it, err := db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
 	if err != nil {
 		return err
 	}

@@ -299,13 +299,13 @@ func TestAPruneByTheWrongClockThatTheLeaderStartedWithDeletesNothing(t *testing.
 	c := newCluster(t, 1)
 	c.send(newSource(1).entries(5, time.Now().Add(-5*day))) // That is the true time, and every clock here is ahead.
 	for source := range uint64(2) {
-		if rows, _, err := c.client.PruneOlder(patient(t), 2*day, func(uint64) {}); rows != 0 || err != nil {
+		if rows, _, err := c.client.PruneAs(patient(t), ledgerclient.Pruning{Period: 2 * day}, func(uint64) {}); rows != 0 || err != nil {
 			t.Fatalf("deleted %d rows: %v", rows, err)
 		}
 		c.send(newSource(2+source).entries(5, time.Now())) // Records under the wrong clock change nothing.
 	}
 	c.send(newSource(4).entries(1, time.Now().Add(-5*day-20*time.Hour)))
-	if rows, _, err := c.client.PruneOlder(patient(t), 36*time.Hour, func(uint64) {}); rows == 0 || rows > 2 || err != nil {
+	if rows, _, err := c.client.PruneAs(patient(t), ledgerclient.Pruning{Period: 36 * time.Hour}, func(uint64) {}); rows == 0 || rows > 2 || err != nil {
 		t.Errorf("one assignment is older than the period, and %d rows were deleted: %v", rows, err)
 	}
 }
@@ -326,8 +326,11 @@ func TestATokenIsForeignOnlyIfTheControllersKeyIsNotItsKey(t *testing.T) {
 	if _, err := keyless.Append(ctx, entries[2:]); !errors.Is(err, unreachable) {
 		t.Errorf("with nobody to ask: %v", err)
 	}
+	if got := must(keyless.Append(ctx, entries)); got[0] != ebbv1.EntryStatus_ENTRY_STATUS_FOREIGN || got[1] != ebbv1.EntryStatus_ENTRY_STATUS_RECORDED || got[2] != got[0] {
+		t.Errorf("with nobody to ask, a batch with one good token gets %v", got)
+	}
 	unreachable = nil
-	want := []ebbv1.EntryStatus{ebbv1.EntryStatus_ENTRY_STATUS_FOREIGN, ebbv1.EntryStatus_ENTRY_STATUS_RECORDED, ebbv1.EntryStatus_ENTRY_STATUS_RECORDED}
+	want := []ebbv1.EntryStatus{ebbv1.EntryStatus_ENTRY_STATUS_FOREIGN, ebbv1.EntryStatus_ENTRY_STATUS_DUPLICATE, ebbv1.EntryStatus_ENTRY_STATUS_RECORDED}
 	if got := must(keyless.Append(ctx, entries)); !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}

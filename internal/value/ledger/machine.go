@@ -10,10 +10,12 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
 	"github.com/lanternfeed/ebb/internal/value/token"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // A proposal is a command byte, a 64-bit number and a body. Each is safe to apply twice.
@@ -28,6 +30,11 @@ const (
 	commandAdoptV1                    // as commandAdoptV2, but it also prunes; found only in logs that e6f8121 wrote
 	commandAdoptV2                    // as commandAdopt, with no date; found only in logs that 48a21cb wrote
 	commandAdopt                      // the backup's prune time, and its date and the upload's SHA-256; gives an adoption
+	commandUpgrade                    // nothing; only after it may the log hold extended blocks, and the commands below
+	commandThin                       // a block's number
+	commandFollow                     // nothing, and the uses of named outcomes
+	commandClose                      // the time to refuse tokens before
+	commandForget                     // the time to delete kept tallies before
 
 	proposalHead = 9
 )
@@ -50,6 +57,8 @@ type machine struct {
 
 	signers atomic.Pointer[[]*token.Signer]
 	meta    atomic.Pointer[meta]
+	// thinTook is how long the last block took to thin.
+	thinTook atomic.Int64
 	// sweeper is told of each step of a prune. It is nil until the node is open.
 	sweeper atomic.Pointer[sweeper]
 }
@@ -111,6 +120,12 @@ func (m *machine) run(db pebble.Reader, batch *pebble.Batch, c command, number u
 		defer m.publishKeys()
 		return nil, s.addKey(batch, body)
 	case commandPrune:
+		if number == 0 && isTallyStep(body) {
+			if taken, err := s.takeTallyStep(db, batch, body); err != nil || !taken {
+				return nil, err
+			}
+			return []byte{1}, nil
+		}
 		s.debris = nil
 		rows, cursor, err := s.prune(db, batch, int64(number), body)
 		if sweeper := m.sweeper.Load(); sweeper != nil {
@@ -131,6 +146,24 @@ func (m *machine) run(db pebble.Reader, batch *pebble.Batch, c command, number u
 		return s.adopt(db, batch, body, s.meta.Clock, int64(number))
 	case commandAdopt:
 		return s.adoptIfNewer(db, batch, body[8:], int64(be.Uint64(body)), int64(number))
+	case commandUpgrade:
+		s.meta.Format = extendedFormat
+		return nil, nil
+	case commandThin:
+		defer func(began time.Time) { m.thinTook.Store(int64(time.Since(began))) }(time.Now())
+		return nil, s.thin(db, batch, number, &m.rows)
+	case commandFollow:
+		var uses ebbv1.OutcomeUses
+		if err := proto.Unmarshal(body, &uses); err != nil {
+			return nil, err
+		}
+		s.estimators.follow(toFollow(&uses))
+		return nil, s.checkpoint(batch)
+	case commandClose:
+		s.meta.PrunedBefore = max(s.meta.PrunedBefore, int64(number))
+		return nil, s.checkpoint(batch)
+	case commandForget:
+		return nil, forget(db, batch, int64(number))
 	default:
 		return nil, fmt.Errorf("command %d in the log is from a newer Ebb: upgrade this node", c)
 	}

@@ -48,14 +48,17 @@ type Config struct {
 
 // A Node is a running member of the ledger. It is safe for concurrent use.
 type Node struct {
-	cfg      Config
-	group    *quorum.Node
-	machine  *machine
-	disk     *diskWatch
-	reading  *semaphore.Weighted // Batches that are arriving.
-	inFlight *semaphore.Weighted // Entries between arrival and answer.
-	scans    atomic.Int64        // In progress.
-	taught   atomic.Uint64       // How many batches have come with a key.
+	cfg       Config
+	group     *quorum.Node
+	machine   *machine
+	disk      *diskWatch
+	reading   *semaphore.Weighted // Batches that are arriving.
+	inFlight  *semaphore.Weighted // Entries between arrival and answer.
+	reporting *semaphore.Weighted // Reports that are being made.
+	scans     atomic.Int64        // In progress.
+	taught    atomic.Uint64       // How many batches have come with a key.
+	versions  versions
+	upkeep    upkeep
 
 	startWall time.Time
 	startMono mono.Time
@@ -85,7 +88,7 @@ func Open(cfg Config) (*Node, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	n := &Node{
-		cfg: cfg, group: group, machine: m, reading: semaphore.NewWeighted(maxReading),
+		cfg: cfg, group: group, machine: m, reading: semaphore.NewWeighted(maxReading), reporting: semaphore.NewWeighted(maxReports),
 		startWall: cfg.WallClock(), startMono: mono.Now(), stop: stop,
 	}
 	n.disk = newDiskWatch(n, peers)
@@ -96,6 +99,7 @@ func Open(cfg Config) (*Node, error) {
 	n.watching.Go(func() { n.keepBallast(ctx) })
 	n.watching.Go(func() { n.disk.watchOwn(ctx) })
 	n.watching.Go(func() { n.disk.watchPeers(ctx) })
+	n.watching.Go(func() { n.keepUp(ctx) })
 	return n, nil
 }
 
@@ -130,7 +134,7 @@ func (n *Node) info(m *meta) *ebbv1.LedgerInfo {
 	info := &ebbv1.LedgerInfo{
 		Rows: uint64(m.Counts.Rows), Assignments: uint64(m.Counts.Assignments), Outcomes: uint64(m.Counts.Outcomes),
 		PrunedBefore: m.PrunedBefore, HorizonSeconds: int64(n.cfg.Horizon / time.Second), Leader: n.leadership().IsSelf,
-		DiskUsedBytes: disk.used, DiskFreeBytes: disk.free, Full: disk.full, LastCommand: uint32(commandAdopt),
+		DiskUsedBytes: disk.used, DiskFreeBytes: disk.free, Full: disk.full, LastCommand: uint32(commandForget),
 		BeingRead: n.scans.Load() > 0, ReserveSpent: disk.spent(), NextBlock: m.Blocks,
 	}
 	info.Group, info.Voters, info.Held = n.group.History(), n.group.Voters(), n.group.Claim().Former

@@ -28,7 +28,7 @@ type debris struct {
 func (s *store) prune(db pebble.Reader, batch *pebble.Batch, before int64, cursor []byte) (rows int64, next []byte, err error) {
 	if before > s.doomedBefore {
 		s.doomedBefore = before
-		if err := batch.Set(tableDoomed.key(), encode(&before), nil); err != nil {
+		if err := errors.Join(batch.Set(tableDoomed.key(), encode(&before), nil), deleteHours(batch, hourOf(before), tableHeads, tableTallies)); err != nil {
 			return 0, nil, err
 		}
 	}
@@ -94,6 +94,7 @@ func (s *store) rewriteBlock(db pebble.Reader, batch *pebble.Batch, number uint6
 		return err
 	}
 	b.Rows = slices.DeleteFunc(b.Rows, func(r block.Row) bool { return int64(r.Issued) < before })
+	b.Dropped = slices.DeleteFunc(b.Dropped, func(issued uint32) bool { return int64(issued) < before })
 	s.meta.Counts.add(1, summarize(&b).Counts)
 	s.debris = append(s.debris, debris{from: number, to: number + 1, copied: true})
 	return writeBlock(batch, number, &b)

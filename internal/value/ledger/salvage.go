@@ -54,6 +54,10 @@ func (c *Config) salvage(ctx context.Context, db pebble.Reader, to *ledgerclient
 			case err != nil:
 				unread = fmt.Errorf("%w: block %d: %w", ErrPartlySalvaged, number, err)
 			default:
+				// Notices that are still there are sent too, since their outcomes may be unreadable.
+				if store.thinned > 0 {
+					addNotices(&rows)
+				}
 				if err := give(new(ebbv1.ScanPart), &rows); err != nil {
 					return err
 				}
@@ -62,7 +66,7 @@ func (c *Config) salvage(ctx context.Context, db pebble.Reader, to *ledgerclient
 		if err := give(new(ebbv1.ScanPart), &store.open); err != nil {
 			return err
 		}
-		return (&scanner{store: store, send: send}).sendEnd()
+		return (&scanner{db: db, store: store, request: &ebbv1.ScanRequest{KeptTallies: true}, send: send}).sendEnd()
 	})
 	return done, cmp.Or(err, unread)
 }

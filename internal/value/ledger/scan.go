@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -50,30 +49,60 @@ func (s *scanner) run(ctx context.Context) error {
 }
 
 func (s *scanner) sendBlock(data []byte, c counts) error {
-	if s.request.Merged && c.Outcomes < c.Rows {
-		if err := s.dropAnsweredNotices(data); err != nil {
-			return err
-		}
-		data, c.Rows = s.rows.AppendTo(nil), int64(len(s.rows.Rows))
+	send := func(data []byte, rows int) error {
+		s.sent += uint64(rows)
+		return s.send(&ebbv1.ScanPart{Part: &ebbv1.ScanPart_Block{Block: data}})
 	}
-	s.sent += uint64(c.Rows)
-	return s.send(&ebbv1.ScanPart{Part: &ebbv1.ScanPart_Block{Block: data}})
+	var change func(pebble.Reader, *block.Block) error
+	switch {
+	case s.request.Merged && (c.Outcomes < c.Rows || s.store.meta.Format == extendedFormat || s.request.Outcome != ""):
+		change = s.merge
+	case !s.request.Merged && s.store.thinned > 0:
+		change = s.store.restoreNotices
+	default:
+		return send(data, int(c.Rows))
+	}
+	err := s.rows.Decode(data)
+	if err == nil {
+		err = change(s.db, &s.rows)
+	}
+	for from := 0; err == nil && from < max(len(s.rows.Rows), 1); from += block.MaxRows {
+		if some := s.rows.Slice(from, min(from+block.MaxRows, len(s.rows.Rows))); s.request.Merged {
+			err = send(some.AppendTo(nil), len(some.Rows))
+		} else {
+			err = send(some.Compressed(), len(some.Rows))
+		}
+	}
+	return err
 }
 
-func (s *scanner) dropAnsweredNotices(data []byte) error {
-	err := s.rows.Decode(data)
-	s.rows.Rows = slices.DeleteFunc(s.rows.Rows, func(row block.Row) (answered bool) {
-		if err == nil && !row.HasOutcome() {
-			answered, err = s.store.seen.answered(s.db, row.ID)
+// merge leaves one row for each assignment, with the outcome that was asked for if it has that.
+func (s *scanner) merge(db pebble.Reader, b *block.Block) error {
+	if err := s.store.dropAnsweredNotices(db, b); err != nil {
+		return err
+	}
+	wanted, kept := s.request.Outcome, b.Rows[:0]
+	for _, row := range b.Rows {
+		if b.Name(&row) == wanted {
+			kept = append(kept, row)
+		} else if !row.Named() {
+			if answered, err := s.store.seen.answered(db, namedID(row.ID, wanted)); err != nil {
+				return err
+			} else if !answered {
+				kept = append(kept, row.Notice())
+			}
 		}
-		return answered
-	})
-	s.store.trim()
-	return err
+	}
+	b.Rows, b.Dropped = kept, nil
+	return nil
 }
 
 func (s *scanner) sendEnd() error {
 	saved, err := s.store.estimators.encode()
+	var tallyPieces uint64
+	if err == nil && s.request.KeptTallies {
+		tallyPieces, err = sendKept(s.db, s.send)
+	}
 	if err != nil {
 		return err
 	}
@@ -84,6 +113,6 @@ func (s *scanner) sendEnd() error {
 		}
 	}
 	sum := sha256.Sum256(saved)
-	end := &ebbv1.ScanEnd{Rows: s.sent, PrunedBefore: s.store.forgottenBefore(), EstimatorsSha256: sum[:]}
+	end := &ebbv1.ScanEnd{Rows: s.sent, PrunedBefore: s.store.forgottenBefore(), EstimatorsSha256: sum[:], TallyPieces: tallyPieces}
 	return s.send(&ebbv1.ScanPart{Part: &ebbv1.ScanPart_End{End: end}})
 }

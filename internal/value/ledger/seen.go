@@ -2,13 +2,17 @@ package ledger
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
+	"hash/fnv"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
 	"github.com/lanternfeed/ebb/internal/value/token"
+	"github.com/lanternfeed/ebb/internal/value/uplift"
 )
 
 const (
@@ -59,9 +63,19 @@ func (s seenSet) locate(db pebble.Reader, id token.ID) (p *page, at uint64, bit 
 	return p, id.Seq % pageIDs / 8, 1 << (id.Seq % 8), nil
 }
 
+// namedID is where the set keeps an assignment's named outcome: under a source of its own, which is as random as any other.
+func namedID(id token.ID, name string) token.ID {
+	if name != "" {
+		hash := fnv.New64a()
+		hash.Write([]byte(name))
+		id.Source ^= hash.Sum64()
+	}
+	return id
+}
+
 // add reports whether the row is news, and marks it if it is the first news of its assignment.
-func (s seenSet) add(db pebble.Reader, row *block.Row) (news bool, err error) {
-	p, at, bit, err := s.locate(db, row.ID)
+func (s seenSet) add(db pebble.Reader, row *block.Row, name string) (news bool, err error) {
+	p, at, bit, err := s.locate(db, namedID(row.ID, name))
 	if err != nil {
 		return false, err
 	}
@@ -69,7 +83,7 @@ func (s seenSet) add(db pebble.Reader, row *block.Row) (news bool, err error) {
 	if !first && (!row.HasOutcome() || p.answered[at]&bit != 0) {
 		return false, nil
 	}
-	row.SetFirst(first)
+	row.SetFirst(first && name == "")
 	p.known[at] |= bit
 	if row.HasOutcome() {
 		p.answered[at] |= bit
@@ -86,6 +100,22 @@ func (s seenSet) known(db pebble.Reader, id token.ID) (bool, error) {
 func (s seenSet) answered(db pebble.Reader, id token.ID) (bool, error) {
 	p, at, bit, err := s.locate(db, id)
 	return err == nil && p.answered[at]&bit != 0, err
+}
+
+// judge says whether an ID is from a time whose notices arrived, and whether no later record can change that.
+func (s seenSet) judge(db pebble.Reader, id token.ID) (fair, sure bool, err error) {
+	// A block of IDs starts one past a multiple of 64, so its last is in the next word of the bits, and may be in the next page.
+	first, place := id.Block()
+	var known, answered [2]uint64
+	for i := range known {
+		p, at, _, err := s.locate(db, token.ID{Source: id.Source, Seq: first.Seq - 1 + uint64(i)*token.IDsInBlock})
+		if err != nil {
+			return false, false, err
+		}
+		known[i], answered[i] = binary.LittleEndian.Uint64(p.known[at:]), binary.LittleEndian.Uint64(p.answered[at:])
+	}
+	all := known[0]>>1 | known[1]<<63
+	return uplift.FairIDs(all, answered[0]>>1|answered[1]<<63)>>place&1 != 0, all == math.MaxUint64, nil
 }
 
 // save writes the pages that have changed, and then evicts.

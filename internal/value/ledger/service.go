@@ -10,10 +10,12 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/internal/quorum"
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/value/token"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 	"github.com/lanternfeed/ebb/transport"
@@ -70,9 +72,30 @@ func (s service) Estimate(ctx context.Context, request *ebbv1.EstimateRequest) (
 	if _, err := s.group.ConfirmLeader(ctx); err != nil {
 		return nil, s.unavailable(err)
 	}
+	if request.Uses != nil && !s.machine.follows(request.Uses) {
+		if err := s.follow(ctx, request.Uses); err != nil {
+			return nil, err
+		}
+	}
 	estimates := s.machine.estimator(request.MissingIsZero).Estimates()
+	s.machine.useNamed(estimates, request.Uses)
 	estimates.PrunedBefore = s.machine.forgottenBefore()
 	return estimates, nil
+}
+
+// follow does nothing in a group that cannot store named outcomes yet.
+func (s service) follow(ctx context.Context, uses *ebbv1.OutcomeUses) error {
+	if err := transport.CheckContext(ctx, transport.Server); err != nil {
+		return err
+	}
+	if ok, err := s.upgrade(ctx); !ok {
+		return err
+	}
+	body, err := proto.Marshal(uses)
+	if err == nil {
+		_, err = s.propose(ctx, commandFollow.with(0, body))
+	}
+	return err
 }
 
 func (s service) Describe(ctx context.Context, _ *ebbv1.DescribeLedgerRequest) (*ebbv1.LedgerInfo, error) {
@@ -82,7 +105,8 @@ func (s service) Describe(ctx context.Context, _ *ebbv1.DescribeLedgerRequest) (
 	return s.Info(), nil
 }
 
-func (s service) Scan(request *ebbv1.ScanRequest, stream grpc.ServerStreamingServer[ebbv1.ScanPart]) error {
+// streamView sends what read makes of one snapshot, which has all that was acknowledged.
+func streamView[Part any](s service, stream grpc.ServerStreamingServer[Part], read func(context.Context, pebble.Reader, func(*Part) error) error) error {
 	ctx := stream.Context()
 	if err := transport.CheckContext(ctx, readers...); err != nil {
 		return err
@@ -94,13 +118,22 @@ func (s service) Scan(request *ebbv1.ScanRequest, stream grpc.ServerStreamingSer
 	// any time. So the view hands its parts over, and never sends.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	parts := make(chan *ebbv1.ScanPart, 1)
+	parts := make(chan *Part, 1)
 	var viewErr error
 	go func() {
 		defer close(parts)
 		s.scans.Add(1)
 		defer s.scans.Add(-1)
-		viewErr = s.group.View(ctx, func(ctx context.Context, db pebble.Reader) error { return s.scan(ctx, db, request, parts) })
+		viewErr = s.group.View(ctx, func(ctx context.Context, db pebble.Reader) error {
+			return read(ctx, db, func(part *Part) error {
+				select {
+				case parts <- part:
+					return nil
+				case <-ctx.Done():
+					return context.Cause(ctx)
+				}
+			})
+		})
 	}()
 	for part := range parts {
 		if err := stream.Send(part); err != nil {
@@ -113,25 +146,19 @@ func (s service) Scan(request *ebbv1.ScanRequest, stream grpc.ServerStreamingSer
 	return nil
 }
 
-func (s service) scan(ctx context.Context, db pebble.Reader, request *ebbv1.ScanRequest, parts chan<- *ebbv1.ScanPart) error {
-	store, err := loadStore(db, s.cfg.layout)
-	if err != nil {
-		return err
-	}
-	send := func(part *ebbv1.ScanPart) error {
-		select {
-		case parts <- part:
-			return nil
-		case <-ctx.Done():
-			return context.Cause(ctx)
+func (s service) Scan(request *ebbv1.ScanRequest, stream grpc.ServerStreamingServer[ebbv1.ScanPart]) error {
+	return streamView(s, stream, func(ctx context.Context, db pebble.Reader, send func(*ebbv1.ScanPart) error) error {
+		store, err := loadStore(db, s.cfg.layout)
+		if err != nil {
+			return err
 		}
-	}
-	head := s.info(&store.meta)
-	head.DoomedBefore = store.doomedBefore
-	if err := send(&ebbv1.ScanPart{Part: &ebbv1.ScanPart_Head{Head: head}}); err != nil {
-		return err
-	}
-	return (&scanner{db: db, store: store, request: request, send: send}).run(ctx)
+		head := s.info(&store.meta)
+		head.DoomedBefore = store.doomedBefore
+		if err := send(&ebbv1.ScanPart{Part: &ebbv1.ScanPart_Head{Head: head}}); err != nil {
+			return err
+		}
+		return (&scanner{db: db, store: store, request: request, send: send}).run(ctx)
+	})
 }
 
 func (s service) Prune(ctx context.Context, request *ebbv1.PruneRequest) (*ebbv1.PruneResponse, error) {
@@ -142,20 +169,38 @@ func (s service) Prune(ctx context.Context, request *ebbv1.PruneRequest) (*ebbv1
 		return nil, status.Errorf(codes.FailedPrecondition, "cannot prune: the command's clock is %v ahead of this node's, or of what this node's was before a step, "+
 			"so too much might be deleted; if both clocks are right now, restart this node", ahead)
 	}
-	if err := checkPruneTime(request.Before, s.surelyNow()); err != nil {
+	before, keep := max(request.Before, request.RecordsBefore), request.RecordsBefore != 0
+	if err := checkPruneTime(before, s.surelyNow()); err != nil {
 		return nil, err
+	}
+	if isTallyStep(request.Cursor) {
+		return nil, status.Error(codes.InvalidArgument, "that is no cursor of a prune")
 	}
 	// A step may write, and nothing that a scan holds on to comes back before it ends.
 	if s.scans.Load() > 0 && s.cfg.measureDisk().full || s.disk.peerPinned.Load() {
 		return nil, s.unavailable(errors.New("a node is nearly full, and a backup, export or report is reading it: prune once that has ended"))
 	}
-	before := request.Before
 	if request.ByPeriod {
 		spans, err := s.busySpans(ctx)
 		if err != nil {
 			return nil, s.unavailable(err)
 		}
 		before = countBack(spans, request.Began, request.Began-before)
+	}
+	if keep || request.WholeHours {
+		before = hourOf(before) * hourSeconds
+	}
+	switch first := len(request.Cursor) == 0; {
+	case keep && (first || tableKept.holds(request.Cursor)):
+		next, err := s.keepStep(ctx, before, request.Cursor)
+		if err != nil && status.Code(err) != codes.FailedPrecondition {
+			err = s.unavailable(err)
+		}
+		return &ebbv1.PruneResponse{Cursor: next, Before: before}, err
+	case first && s.upgraded():
+		if _, err := s.propose(ctx, commandForget.with(uint64(before), nil)); err != nil {
+			return nil, err
+		}
 	}
 	result, err := s.propose(ctx, commandPrune.with(uint64(before), request.Cursor))
 	if err != nil {
@@ -188,6 +233,8 @@ func (s service) Restore(ctx context.Context, part *ebbv1.ScanPart) (*ebbv1.Rest
 	case *ebbv1.ScanPart_Estimators:
 		_, err := s.propose(ctx, commandUpload.with(p.Estimators.GetOffset(), p.Estimators.GetData()))
 		return &ebbv1.RestoreResponse{}, err
+	case *ebbv1.ScanPart_Tally:
+		return &ebbv1.RestoreResponse{}, s.restoreTally(ctx, p.Tally)
 	case *ebbv1.ScanPart_End:
 		return s.restoreEnd(ctx, p.End)
 	default:
@@ -215,10 +262,18 @@ func (s service) restoreRows(ctx context.Context, data []byte) (*ebbv1.RestoreRe
 		if !(math.Abs(r.Outcome) <= ledgerclient.MaxOutcome) {
 			return ledgerclient.ErrBadOutcome
 		}
+		if r.Name != "" && (!r.HasOutcome || !token.IsOutcomeName(r.Name)) {
+			return token.ErrOutcomeName
+		}
 		return r.Check()
 	}))
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	if rows.Dropped = nil; rows.Extended() {
+		if ok, err := s.upgrade(ctx); !ok {
+			return nil, s.unavailable(errors.Join(err, ledgerclient.ErrUpgrading))
+		}
 	}
 	// The plain encoding, so that the limit on a proposal's size also limits its rows.
 	verdicts, err := s.propose(ctx, rows.AppendTo(commandRestore.with(0, nil)))

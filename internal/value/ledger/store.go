@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lanternfeed/ebb/internal/value/ledger/block"
-	"github.com/lanternfeed/ebb/internal/value/uplift"
 )
 
 // layout says when rows move from the journal into blocks. It must be the same on every node.
@@ -37,8 +36,12 @@ type summary struct {
 	Oldest, Newest int64
 }
 
+// summarize counts the notices that have been dropped too.
 func summarize(b *block.Block) summary {
-	s := summary{Counts: counts{Rows: int64(len(b.Rows))}, Oldest: math.MaxInt64}
+	s := summary{Counts: counts{Rows: int64(len(b.Rows) + len(b.Dropped)), Assignments: int64(len(b.Dropped))}, Oldest: math.MaxInt64}
+	for _, issued := range b.Dropped {
+		s.Oldest, s.Newest = min(s.Oldest, int64(issued)), max(s.Newest, int64(issued))
+	}
 	for i := range b.Rows {
 		row := &b.Rows[i]
 		s.Oldest, s.Newest = min(s.Oldest, int64(row.Issued)), max(s.Newest, int64(row.Issued))
@@ -80,18 +83,29 @@ type store struct {
 	countedBefore int64
 	// Rows from before this time are what a prune has yet to delete. 48a21cb did not save it.
 	doomedBefore int64
+	// The tallies cover all blocks before tallied. Those before thinned may have lost notices.
+	tallied, thinned uint64
 	// debris is what the last step of a prune left.
 	debris []debris
 }
 
-func loadStore(db pebble.Reader, l layout) (*store, error) {
-	s := &store{layout: l, meta: meta{Format: storeFormat}, seen: seenSet{}, estimators: newEstimators()}
+func loadStore(db pebble.Reader, l layout) (*store, error) { return load(db, l, newEstimators()) }
+
+// loadRows is loadStore without the estimators, which take most of the time.
+func loadRows(db pebble.Reader, l layout) (*store, error) { return load(db, l, estimators{}) }
+
+func load(db pebble.Reader, l layout, e estimators) (*store, error) {
+	s := &store{layout: l, meta: meta{Format: storeFormat}, seen: seenSet{}, estimators: e}
 	err := getIfPresent(db, tableMeta.key(), decode(&s.meta))
-	if s.meta.Format != storeFormat {
-		return nil, fmt.Errorf("the ledger's data has format %d, and this build reads %d", s.meta.Format, storeFormat)
+	if s.meta.Format != storeFormat && s.meta.Format != extendedFormat {
+		return nil, fmt.Errorf("the ledger's data has format %d, and this build reads up to %d", s.meta.Format, extendedFormat)
 	}
-	err = errors.Join(err, getIfPresent(db, tableCounted.key(), decode(&s.countedBefore)), getIfPresent(db, tableDoomed.key(), decode(&s.doomedBefore)))
-	if err = errors.Join(err, getIfPresent(db, tableEstimators.key(), s.estimators.decode)); err != nil {
+	err = errors.Join(err, getIfPresent(db, tableCounted.key(), decode(&s.countedBefore)), getIfPresent(db, tableDoomed.key(), decode(&s.doomedBefore)),
+		getIfPresent(db, tableTallied.key(), decode(&s.tallied)), getIfPresent(db, tableThinned.key(), decode(&s.thinned)))
+	if e.zero != nil {
+		err = errors.Join(err, getIfPresent(db, tableEstimators.key(), s.estimators.decode))
+	}
+	if err != nil {
 		return nil, err
 	}
 	err = tableKeys.each(db, tableKeys.key(), func(_, key []byte) error {
@@ -110,7 +124,7 @@ func (s *store) replayJournal(db pebble.Reader) error {
 				return err
 			}
 			for _, row := range rows.Rows {
-				if _, err := s.seen.add(db, &row); err != nil {
+				if _, err := s.seen.add(db, &row, rows.Name(&row)); err != nil {
 					return err
 				}
 			}
@@ -158,7 +172,7 @@ func (s *store) add(db pebble.Reader, batch *pebble.Batch, at time.Duration, row
 			verdicts[i] = verdictPruned
 			continue
 		}
-		switch news, err := s.seen.add(db, &row); {
+		switch news, err := s.seen.add(db, &row, rows.Name(&row)); {
 		case err != nil:
 			return nil, err
 		case news:
@@ -238,35 +252,4 @@ func (s *store) checkpoint(batch *pebble.Batch) error {
 		batch.Set(tableEstimators.key(), saved, nil), tableJournal.clear(batch))
 	s.meta.CheckpointBlocks, s.meta.CheckpointEntries = s.meta.Blocks, s.meta.Entries
 	return err
-}
-
-// estimators follow both meanings of a missing outcome, so that the configuration can change its
-// mind without losing what was learned.
-type estimators struct{ unknown, zero *uplift.Estimator }
-
-func newEstimators() estimators { return estimators{uplift.New(false), uplift.New(true)} }
-
-func (e estimators) observe(at time.Duration, rows *block.Block) {
-	if at == 0 {
-		return
-	}
-	_ = rows.Each(func(r *uplift.Record) error {
-		e.unknown.Observe(at, r)
-		e.zero.Observe(at, r)
-		return nil
-	})
-}
-
-func (e estimators) encode() ([]byte, error) {
-	unknown, err1 := e.unknown.MarshalBinary()
-	zero, err2 := e.zero.MarshalBinary()
-	return slices.Concat(be.AppendUint64(nil, uint64(len(unknown))), unknown, zero), errors.Join(err1, err2)
-}
-
-func (e estimators) decode(data []byte) error {
-	if len(data) < 8 || be.Uint64(data) > uint64(len(data)-8) {
-		return errors.New("the saved estimators are cut short")
-	}
-	split := 8 + be.Uint64(data)
-	return errors.Join(e.unknown.UnmarshalBinary(data[8:split]), e.zero.UnmarshalBinary(data[split:]))
 }

@@ -131,8 +131,8 @@ func TestStepsOfTheLeadersClockHardlyMoveTheEstimators(t *testing.T) {
 func TestDataFromANewerFormatIsRefused(t *testing.T) {
 	b := newBare(smallLayout, 256<<10)
 	defer b.db.Close()
-	must(0, b.db.Set(tableMeta.key(), encode(&meta{Format: storeFormat + 1}), pebble.NoSync))
-	if err := b.Load(b.db); err == nil || !strings.Contains(err.Error(), "format 2") {
+	must(0, b.db.Set(tableMeta.key(), encode(&meta{Format: extendedFormat + 1}), pebble.NoSync))
+	if err := b.Load(b.db); err == nil || !strings.Contains(err.Error(), "format 3") {
 		t.Errorf("loading gave %v", err)
 	}
 }

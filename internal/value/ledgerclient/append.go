@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"unicode/utf8"
 
@@ -27,9 +28,40 @@ var (
 	ErrPastHorizon = errors.New("the token is past the ledger's horizon")
 	// ErrBadOutcome means that an outcome is not a number within MaxOutcome of zero.
 	ErrBadOutcome = fmt.Errorf("the outcome must be a number between -%g and %[1]g", MaxOutcome)
+	// ErrUpgrading means that the ledger cannot take something yet.
+	ErrUpgrading = errors.New("named outcomes and kept tallies need version 0.4 on every server, and every ledger node up when they are first used")
 )
 
-// Refusal returns nil if an entry was acknowledged, and otherwise why not. Only after token.ErrForeign can it help to send the entry again.
+// Entry returns the entry for an outcome, whose name may be empty.
+func Entry(tok, name string, outcome float64) *ebbv1.LedgerEntry {
+	if name == "" {
+		return &ebbv1.LedgerEntry{Token: tok, Outcome: &outcome}
+	}
+	return &ebbv1.LedgerEntry{Token: tok, Outcome: new(math.NaN()), Named: &ebbv1.NamedOutcome{Name: name, Value: outcome}}
+}
+
+// OutcomeOf is the inverse of Entry.
+func OutcomeOf(e *ebbv1.LedgerEntry) (name string, outcome float64) {
+	if named := e.GetNamed(); named != nil {
+		return named.Name, named.Value
+	}
+	return "", e.GetOutcome()
+}
+
+// Understood returns what a status means for an entry. A relay or a ledger of version 0.3 sees only the NaN beside a named outcome.
+func Understood(e *ebbv1.LedgerEntry, s ebbv1.EntryStatus) ebbv1.EntryStatus {
+	if s == ebbv1.EntryStatus_ENTRY_STATUS_BAD_OUTCOME && e.GetNamed() != nil && math.Abs(e.Named.Value) <= MaxOutcome {
+		return ebbv1.EntryStatus_ENTRY_STATUS_UPGRADING
+	}
+	return s
+}
+
+// MayPass reports whether it can help to send an entry again after a refusal.
+func MayPass(refusal error) bool {
+	return errors.Is(refusal, token.ErrForeign) || errors.Is(refusal, ErrUpgrading)
+}
+
+// Refusal returns nil if an entry was acknowledged, and otherwise why not.
 func Refusal(s ebbv1.EntryStatus) error {
 	switch s {
 	case ebbv1.EntryStatus_ENTRY_STATUS_RECORDED, ebbv1.EntryStatus_ENTRY_STATUS_DUPLICATE:
@@ -44,6 +76,10 @@ func Refusal(s ebbv1.EntryStatus) error {
 		return ErrPastHorizon
 	case ebbv1.EntryStatus_ENTRY_STATUS_BAD_OUTCOME:
 		return ErrBadOutcome
+	case ebbv1.EntryStatus_ENTRY_STATUS_BAD_NAME:
+		return token.ErrOutcomeName
+	case ebbv1.EntryStatus_ENTRY_STATUS_UPGRADING:
+		return ErrUpgrading
 	default:
 		return fmt.Errorf("the ledger refused the record: %v", s)
 	}
@@ -64,26 +100,33 @@ func (c *Client) Append(ctx context.Context, entries []*ebbv1.LedgerEntry) ([]eb
 	if err != nil || c.cfg.AskKey == nil || !slices.ContainsFunc(statuses, unverified) {
 		return statuses, err
 	}
-	current, err := c.cfg.AskKey(ctx)
-	if err != nil {
-		return nil, fmt.Errorf("a token has a key that the ledger does not know, and whether that is the cluster's cannot be told: %w", err)
-	}
 	var doubted []*ebbv1.LedgerEntry
 	for i, s := range statuses {
 		if unverified(s) {
 			doubted = append(doubted, entries[i])
 		}
 	}
-	again, err := c.append(ctx, current, current == nil, doubted)
-	if err != nil {
+	again, err := c.appendDoubted(ctx, doubted)
+	if err != nil && len(doubted) == len(entries) {
 		return nil, err
 	}
 	for i, s := range statuses {
-		if unverified(s) {
+		if unverified(s) && err != nil { // The others have their answers, and these are to be sent again.
+			statuses[i] = ebbv1.EntryStatus_ENTRY_STATUS_FOREIGN
+		} else if unverified(s) {
 			statuses[i], again = again[0], again[1:]
 		}
 	}
 	return statuses, nil
+}
+
+// appendDoubted sends entries again with the cluster's present key.
+func (c *Client) appendDoubted(ctx context.Context, doubted []*ebbv1.LedgerEntry) ([]ebbv1.EntryStatus, error) {
+	current, err := c.cfg.AskKey(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("a token has a key that the ledger does not know, and whether that is the cluster's cannot be told: %w", err)
+	}
+	return c.append(ctx, current, current == nil, doubted)
 }
 
 // unverified says whether a token may be under a key that the ledger has yet to learn. Version 0.3 calls that forged.
@@ -102,7 +145,10 @@ func (c *Client) append(ctx context.Context, key []byte, awaitKey bool, entries 
 		if len(response.Statuses) != len(request.Entries) {
 			return nil, fmt.Errorf("the ledger answered %d of %d entries", len(response.Statuses), len(request.Entries))
 		}
-		statuses, entries = append(statuses, response.Statuses...), entries[len(request.Entries):]
+		for i, s := range response.Statuses {
+			statuses = append(statuses, Understood(entries[i], s))
+		}
+		entries = entries[len(request.Entries):]
 	}
 	return statuses, nil
 }
@@ -115,8 +161,10 @@ func sendable(entries []*ebbv1.LedgerEntry) []*ebbv1.LedgerEntry {
 	for _, e := range entries {
 		if len(e.GetToken()) > token.MaxLen || !utf8.ValidString(e.GetToken()) {
 			e = &ebbv1.LedgerEntry{}
+		} else if e.GetNamed() != nil && !token.IsOutcomeName(e.Named.Name) {
+			e = &ebbv1.LedgerEntry{Token: e.Token, Outcome: new(math.NaN()), Named: &ebbv1.NamedOutcome{}}
 		}
-		if size += len(e.GetToken()) + framing; size > maxRequestBytes {
+		if size += len(e.GetToken()) + len(e.GetNamed().GetName()) + framing; size > maxRequestBytes {
 			break
 		}
 		out = append(out, e)

@@ -35,7 +35,7 @@ func (c *Client) Backup(ctx context.Context, q Query, w io.Writer) (info *ebbv1.
 		return nil, err
 	}
 	var newest int64
-	err = c.parts(ctx, Query{Node: q.Node, Progress: q.Progress}, func(part *ebbv1.ScanPart, rows *block.Block) error {
+	err = c.parts(ctx, Query{Node: q.Node, Progress: q.Progress, keptTallies: true}, func(part *ebbv1.ScanPart, rows *block.Block) error {
 		newest = max(newest, newestUpTo(rows, math.MaxInt64))
 		if head := part.GetHead(); head != nil {
 			info = head
@@ -132,6 +132,8 @@ func (c *Client) restore(ctx context.Context, o RestoreOptions, read func(partVi
 		switch p := part.Part.(type) {
 		case *ebbv1.ScanPart_Head:
 			doomedBefore = p.Head.GetDoomedBefore()
+		case *ebbv1.ScanPart_Tally:
+			return send(part)
 		case *ebbv1.ScanPart_Estimators:
 			estimates = append(estimates, part)
 		case *ebbv1.ScanPart_End:

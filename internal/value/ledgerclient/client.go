@@ -231,6 +231,11 @@ func (c *Client) Estimates(ctx context.Context, missingIsZero bool) (*ebbv1.Esti
 	return onLeader(ctx, c, ebbv1.LedgerClient.Estimate, &ebbv1.EstimateRequest{MissingIsZero: missingIsZero})
 }
 
+// EstimatesFor is Estimates for the leading controller. It also has the ledger follow the named outcomes that decide something.
+func (c *Client) EstimatesFor(ctx context.Context, missingIsZero bool, uses *ebbv1.OutcomeUses) (*ebbv1.Estimates, error) {
+	return onLeader(ctx, c, ebbv1.LedgerClient.Estimate, &ebbv1.EstimateRequest{MissingIsZero: missingIsZero, Uses: uses})
+}
+
 // Describe asks one node about its own copy.
 func (c *Client) Describe(ctx context.Context, addr string, opts ...grpc.CallOption) (*ebbv1.LedgerInfo, error) {
 	conn, err := c.conn(addr)
@@ -271,31 +276,47 @@ func (c *Client) Leader(ctx context.Context) (string, error) {
 // Prune deletes every record issued before a time, and reports the count so far after each step.
 // From its first step on, the ledger refuses tokens that old. It is safe to interrupt and run again.
 func (c *Client) Prune(ctx context.Context, before time.Time, progress func(rows uint64)) (rows uint64, err error) {
-	return c.prune(ctx, &ebbv1.PruneRequest{Before: before.Unix(), Began: time.Now().Unix()}, progress)
+	rows, _, err = c.PruneAs(ctx, Pruning{Before: before}, progress)
+	return rows, err
 }
 
-// PruneOlder is Prune for a period. A time without records counts for at most a day of it, so that a
-// clock that is ahead cannot empty the ledger. It also returns the time that it pruned before.
-func (c *Client) PruneOlder(ctx context.Context, period time.Duration, progress func(rows uint64)) (rows uint64, before time.Time, err error) {
+// A Pruning says what to delete.
+type Pruning struct {
+	Before time.Time
+	// Period, if set, stands in place of Before. A time without records counts for at most a day of it, so that
+	// a clock that is ahead cannot empty the ledger.
+	Period time.Duration
+	// WholeHours moves the time back to the start of its hour. KeepTallies does too, and deletes only the records.
+	WholeHours, KeepTallies bool
+}
+
+// PruneAs is Prune with more choices. It also returns the time that it pruned before.
+func (c *Client) PruneAs(ctx context.Context, p Pruning, progress func(rows uint64)) (rows uint64, before time.Time, err error) {
 	now := time.Now()
-	request := &ebbv1.PruneRequest{Before: now.Add(-period).Unix(), Began: now.Unix(), ByPeriod: true}
-	rows, err = c.prune(ctx, request, progress)
-	return rows, time.Unix(request.Before, 0), err
-}
-
-func (c *Client) prune(ctx context.Context, request *ebbv1.PruneRequest, progress func(rows uint64)) (rows uint64, err error) {
+	request := &ebbv1.PruneRequest{Began: now.Unix(), ByPeriod: p.Period > 0, WholeHours: p.WholeHours}
+	if before = p.Before; p.Period > 0 {
+		before = now.Add(-p.Period)
+	}
+	limit := &request.Before
+	if p.KeepTallies {
+		limit = &request.RecordsBefore
+	}
 	for {
+		*limit = before.Unix()
 		step, err := onStep(ctx, c, ebbv1.LedgerClient.Prune, request)
+		if err == nil && p.KeepTallies && step.Before <= 0 && *limit > 0 {
+			err = ErrUpgrading
+		}
 		if err != nil {
-			return rows, err
+			return rows, before, err
 		}
 		rows += step.Rows
 		progress(rows)
 		if step.Before != 0 {
-			request.Before, request.ByPeriod = step.Before, false
+			before, request.ByPeriod = time.Unix(step.Before, 0), false
 		}
 		if request.Cursor = step.Cursor; len(step.Cursor) == 0 {
-			return rows, nil
+			return rows, before, nil
 		}
 	}
 }

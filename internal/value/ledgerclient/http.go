@@ -13,7 +13,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lanternfeed/ebb/internal/value/token"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -89,7 +88,7 @@ func serveOutcomes(ledger Appender, w http.ResponseWriter, r *http.Request) {
 	for i, s := range statuses {
 		switch err := Refusal(s); {
 		case err != nil:
-			reply.Refused = append(reply.Refused, refusedOutcome{i, statusName(s), cmp.Or(posted.faults[i], err).Error(), errors.Is(err, token.ErrForeign)})
+			reply.Refused = append(reply.Refused, refusedOutcome{i, statusName(s), cmp.Or(posted.faults[i], err).Error(), MayPass(err)})
 		case s == ebbv1.EntryStatus_ENTRY_STATUS_DUPLICATE:
 			reply.Duplicates++
 		default:
@@ -97,8 +96,8 @@ func serveOutcomes(ledger Appender, w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	// A batch that has reached the wrong cluster is sent again whole. One stray token must not hold up those around it.
-	if reply.Recorded+reply.Duplicates == 0 && slices.ContainsFunc(reply.Refused, func(r refusedOutcome) bool { return r.Retry }) {
-		fail(w, http.StatusServiceUnavailable, token.ErrForeign)
+	if i := slices.IndexFunc(reply.Refused, func(r refusedOutcome) bool { return r.Retry }); i >= 0 && reply.Recorded+reply.Duplicates == 0 {
+		fail(w, http.StatusServiceUnavailable, Refusal(statuses[reply.Refused[i].Index]))
 		return
 	}
 	answer(w, http.StatusOK, reply)

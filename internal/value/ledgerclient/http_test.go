@@ -71,6 +71,7 @@ func TestOutcomesOverHTTP(t *testing.T) {
 		"too large":         {batch(strings.Repeat("x", 5<<20)), 413, `4 MiB`},
 		"another cluster's": {batch("FOREIGN", "MALFORMED"), 503, `send it to its own`},
 		"one stray token":   {batch("RECORDED", "FOREIGN"), 200, `"retry":true`},
+		"during an upgrade": {batch("RECORDED", "UPGRADING"), 200, `"retry":true`},
 		"full":              {batch("full"), 507, `nearly full`},
 		"down":              {batch("down"), 503, `no leader`},
 	} {
@@ -97,7 +98,7 @@ func TestEveryAnswerIsCounted(t *testing.T) {
 	for _, body := range []string{batch("RECORDED", "FORGED", "FORGED", "PAST_HORIZON"), batch("RECORDED", "down")} {
 		ledgerclient.OutcomeHandler(tally).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", strings.NewReader(body)))
 	}
-	want := map[string]uint64{"recorded": 1, "duplicate": 0, "forged": 2, "foreign": 0, "past_horizon": 1, "malformed": 0, "bad_outcome": 0, "unanswered": 2}
+	want := map[string]uint64{"recorded": 1, "duplicate": 0, "forged": 2, "foreign": 0, "past_horizon": 1, "malformed": 0, "bad_outcome": 0, "bad_name": 0, "upgrading": 0, "unanswered": 2}
 	if got := tally.Counts(); !maps.Equal(got, want) {
 		t.Errorf("got %v", got)
 	}

@@ -21,7 +21,7 @@ type Copier struct {
 func (c *Copier) Pass(ctx context.Context) (*ebbv1.RestoreResponse, error) {
 	var next uint64
 	done, err := c.To.restore(ctx, RestoreOptions{}, func(visit partVisitor) error {
-		return c.From.parts(ctx, Query{Progress: c.Progress, fromBlock: c.next}, func(part *ebbv1.ScanPart, rows *block.Block) error {
+		return c.From.parts(ctx, Query{Progress: c.Progress, fromBlock: c.next, keptTallies: true}, func(part *ebbv1.ScanPart, rows *block.Block) error {
 			next = max(next, part.GetHead().GetNextBlock())
 			if c.newest = max(c.newest, newestUpTo(rows, time.Now().Unix())); part.GetEnd() != nil {
 				part.GetEnd().Newest = c.newest

@@ -77,20 +77,23 @@ func parseEntry(in validJSON) (entry *ebbv1.LedgerEntry, fault error) {
 	if !in.enter('{') {
 		return entry, fmt.Errorf(`an entry must be an object with "token" and "outcome", not %.40s`, in.value())
 	}
-	var token, outcome json.RawMessage
+	var token, outcome, outcomeName json.RawMessage
 	for in.More() {
 		switch name, value := strings.ToLower(in.name()), in.value(); {
 		case name == "token" && token == nil:
 			token = value
 		case name == "outcome" && outcome == nil:
 			outcome = value
-		case name == "token" || name == "outcome":
+		case name == "name" && outcomeName == nil:
+			outcomeName = value
+		case name == "token" || name == "outcome" || name == "name":
 			fault = fmt.Errorf("the field %q is given twice", name)
 		default:
-			fault = cmp.Or(fault, fmt.Errorf(`the field %.40q is unknown: an entry has only "token" and "outcome", and a token takes one outcome`, name))
+			fault = cmp.Or(fault, fmt.Errorf(`the field %.40q is unknown: an entry has only "token", "outcome" and "name", and a token takes one outcome for each name`, name))
 		}
 	}
 	in.leave()
+	var name string
 	switch {
 	case fault != nil:
 		return entry, fault
@@ -98,13 +101,15 @@ func parseEntry(in validJSON) (entry *ebbv1.LedgerEntry, fault error) {
 		return entry, errors.New(`"token" is missing, or is not a string`)
 	case outcome == nil:
 		return entry, errors.New(`"outcome" is missing`)
+	case outcomeName != nil && json.Unmarshal(outcomeName, &name) != nil:
+		entry.Named = &ebbv1.NamedOutcome{}
+		return entry, errors.New(`"name" is not a string`)
 	}
 	number, err := strconv.ParseFloat(string(outcome), 64)
 	if err != nil {
 		return entry, fmt.Errorf("%w, not %.40s", ErrBadOutcome, outcome)
 	}
-	*entry.Outcome = number
-	return entry, nil
+	return Entry(entry.Token, name, number), nil
 }
 
 // validJSON walks text that is known to be valid, so no step can fail. Unlike json.Unmarshal, it shows repeated names.

@@ -78,11 +78,13 @@ func (c *cohorts) clone() cohorts {
 // add takes a randomized record, and the outcome that baseline predicts for it.
 func (c *cohorts) add(now time.Duration, r *Record, predicted float64, missingIsZero bool) {
 	own := c.find(r.Issued)
-	if own == nil && !r.First {
+	// A named outcome is never the first news of its request, though it may come before the notice.
+	ahead := r.Name != "" && len(c.List) > 0 && r.Issued > c.List[len(c.List)-1].To
+	if own == nil && !r.First && !ahead {
 		return
 	} else if own == nil {
 		c.age(now)
-		c.List = append(c.List, cohort{From: r.Issued, To: r.Issued, Opened: now})
+		c.List = append(c.List, cohort{From: r.Issued, To: r.Issued, Opened: now, Closed: now})
 		own = &c.List[len(c.List)-1]
 	}
 	var delay time.Duration

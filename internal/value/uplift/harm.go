@@ -19,6 +19,7 @@ const (
 type score struct {
 	Weight float64 // Σ |z| over the requests that were assigned.
 	Effect vector  // Σ z times the outcome, 1 and the level.
+	Reach  float64 // Σ z over the replies that were delivered.
 	// Shown is weighted by z², and Expected by the mean of z² over the coin.
 	Shown, Expected squares
 }
@@ -40,12 +41,14 @@ func (s *score) add(r *Record, counts bool) {
 	own := squares{n, n * r.Level, n * r.Level * r.Level, y, y * r.Level, y * y}
 	s.Weight += math.Abs(z) * indicator(r.First)
 	s.Effect = s.Effect.plus(vector{y, n, n * r.Level}.times(z))
+	s.Reach += z * n * indicator(r.Delivered)
 	s.Shown.add(z*z, own)
 	s.Expected.add(2*zz-z*z, own)
 }
 
 func (s *score) join(t *score) {
 	s.Weight, s.Effect = s.Weight+t.Weight, s.Effect.plus(t.Effect)
+	s.Reach += t.Reach
 	s.Shown.add(1, t.Shown)
 	s.Expected.add(1, t.Expected)
 }

@@ -17,28 +17,42 @@ const maxUnnoticed = 1 << 20
 // those are no fair sample. IDs show such a time: a client gives each block of them out in order,
 // so an outcome's neighbors are all there unless notices were lost.
 type notices struct {
-	blocks  map[token.ID]*idBlock // by first ID; those that are not whole
+	blocks map[token.ID]*idBlock // by first ID; those that are not whole
+	// whole has a bit for each of the others, since a named outcome may come long after them.
+	whole   map[token.ID]uint64
 	waiting int
 }
 
 // An idBlock has a bit for each ID.
 type idBlock struct {
-	known, noticed uint64
-	unnoticed      []Record
+	known, answered uint64
+	unnoticed       []Record
 }
 
-// add takes the first news of an assignment, and passes it to judged now or later.
+// add passes a record to judged, now or later.
 func (n *notices) add(r *Record, judged func(r *Record, fair bool)) {
 	id, place := r.ID.Block()
+	number := id.Seq / token.IDsInBlock
+	word, bit := token.ID{Source: id.Source, Seq: number / 64}, uint64(1)<<(number%64)
+	if !r.First && n.blocks[id] == nil && (r.Noticed() || n.whole[word]&bit != 0) {
+		judged(r, true)
+		return
+	}
 	b := entry(n.blocks, id)
-	if b.known |= 1 << place; r.HasOutcome {
+	if r.First {
+		b.known |= 1 << place
+	}
+	if r.HasOutcome && r.Name == "" {
+		b.answered |= 1 << place
+	}
+	if r.Noticed() {
+		judged(r, true)
+	} else {
 		b.unnoticed = append(b.unnoticed, *r)
 		n.waiting++
-	} else {
-		b.noticed |= 1 << place
-		judged(r, true)
 	}
 	if bits.OnesCount64(b.known) == token.IDsInBlock {
+		n.whole[word] |= bit
 		n.settle(id, judged)
 	}
 	if n.waiting+len(n.blocks) > maxUnnoticed {
@@ -52,17 +66,22 @@ func (n *notices) settleAll(judged func(r *Record, fair bool)) {
 	}
 }
 
-// settle takes a record for fair if it is in an unbroken run of IDs that has a notice, or that
-// starts its block and is all of it so far.
+// FairIDs says which IDs of a block are from a time whose notices arrived, given those that are known and those that
+// have the outcome with no name. They are in an unbroken run in which some request has only a notice, or that starts the block and is all of it so far.
+func FairIDs(known, answered uint64) (fair uint64) {
+	if known&(known+1) == 0 {
+		return known
+	}
+	fair = known &^ answered
+	for before := uint64(0); fair != before; {
+		before, fair = fair, (fair|fair<<1|fair>>1)&known
+	}
+	return fair
+}
+
 func (n *notices) settle(id token.ID, judged func(r *Record, fair bool)) {
 	b := n.blocks[id]
-	fair := b.noticed
-	if b.known&(b.known+1) == 0 {
-		fair = b.known
-	}
-	for before := uint64(0); fair != before; {
-		before, fair = fair, (fair|fair<<1|fair>>1)&b.known
-	}
+	fair := FairIDs(b.known, b.answered)
 	for i := range b.unnoticed {
 		_, place := b.unnoticed[i].ID.Block()
 		judged(&b.unnoticed[i], fair&(1<<place) != 0)

@@ -40,9 +40,12 @@ func (l timeline) add(r *Record) {
 	}
 	at := r.Issued / pendingSeconds
 	own := answered{indicator(r.First), indicator(r.HasOutcome), indicator(r.HasOutcome) * math.Abs(r.Outcome)}
-	if l[at] = l[at].plus(1, own); len(l) < maxTimes {
-		return
+	if l[at] = l[at].plus(1, own); len(l) >= maxTimes {
+		l.thin()
 	}
+}
+
+func (l timeline) thin() {
 	times := slices.Sorted(maps.Keys(l))
 	for _, at := range times {
 		coarser := max(bits.Len64(uint64(times[len(times)-1]-at))-1-timeBits, 0)

@@ -19,12 +19,14 @@ import (
 )
 
 // A Record is news of one assignment: that it was made, its outcome, or both. Each assignment is
-// given once with First, and at most once with HasOutcome.
+// given once with First, and at most once with HasOutcome for each Name.
 type Record struct {
 	token.Assignment
 	First      bool
 	HasOutcome bool
 	Outcome    float64
+	// Name is the outcome's. A record that has one is never First.
+	Name string
 
 	// thinned is the share of such records that a second choice took away.
 	thinned float64
@@ -44,6 +46,9 @@ func (r *Record) refused() (first Record, ok bool) {
 	first.thinned, first.SampleRate = r.Probability, r.SampleRate*(1-r.Probability)
 	return first, true
 }
+
+// Noticed reports whether the record shows by itself that its request's notice reached the ledger.
+func (r *Record) Noticed() bool { return r.Name == "" && r.First != r.HasOutcome }
 
 // A Cell is what uplift is estimated for.
 type Cell struct{ Segment, Plan, Version string }

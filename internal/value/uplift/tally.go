@@ -17,26 +17,34 @@ const fullTally, maxTally = 100_000, 200_000
 type Tally struct {
 	// MissingAtRandom is the operator's word that outcomes go missing by chance; see [BiasOf].
 	MissingAtRandom bool
+	// Name is the outcome that is summed up. Other outcomes only show that their requests were made.
+	Name string
+	// Levels may be nil.
+	Levels Levels
 
 	merged        bool
 	missingIsZero bool
 	// Names are in the form of their keys.
 	segments map[string]*segmentTally
 	cells    map[row]*cellTally
-	rollouts map[Cell]rollout
+	rollouts Rollouts
 	spans    map[Cell][]servingSpan // From an earlier Tally; see Split.
+	byUnit   bool                   // Rows are kept apart by time instead, for an Hour.
 	answered timeline
 
 	notices             notices
 	outcomes, unnoticed int
 
+	issued     period
 	moments    int
 	momentBits int // A moment lasts for 2 to this power seconds.
 }
 
 type segmentTally struct {
-	name     string // as first spelt
-	curve    curve
+	name     string  // as first spelt
+	baseline squares // Of the untreated requests.
+	levels   *bound
+	answers  answers
 	sticky   stickyTally
 	answered timeline // nil past watchedSegments
 }
@@ -48,16 +56,28 @@ type cellTally struct {
 	arms      arms // Untreated, then treated.
 	turnout   turnout
 	plan      string // as first spelt
+	units     period // When its requests were made, in units of servingSeconds.
 	replies   float64
 	served    []ServedBy
+}
+
+// A period is [from, to). The zero value is empty.
+type period struct{ from, to int64 }
+
+func (p *period) join(q period) {
+	if *p == (period{}) {
+		*p = q
+	} else if q != (period{}) {
+		*p = period{min(p.from, q.from), max(p.to, q.to)}
+	}
 }
 
 // NewTally returns a Tally that counts an assignment with no outcome as zero, or leaves it out.
 func NewTally(missingIsZero bool) *Tally {
 	return &Tally{
 		missingIsZero: missingIsZero, segments: map[string]*segmentTally{}, cells: map[row]*cellTally{},
-		rollouts: map[Cell]rollout{}, spans: map[Cell][]servingSpan{}, answered: timeline{},
-		notices: notices{blocks: map[token.ID]*idBlock{}},
+		rollouts: Rollouts{}, spans: map[Cell][]servingSpan{}, answered: timeline{},
+		notices: notices{blocks: map[token.ID]*idBlock{}, whole: map[token.ID]uint64{}},
 	}
 }
 
@@ -68,10 +88,11 @@ func (t *Tally) Merged() bool { return t.merged }
 
 // Add counts a record. It fails only if there are very many versions.
 func (t *Tally) Add(r *Record) error {
-	t.outcomes += int(indicator(r.HasOutcome))
-	if t.missingIsZero && r.First {
+	switch {
+	case r.Name != "" && r.Name != t.Name:
+	case t.missingIsZero:
 		t.notices.add(r, t.count)
-	} else {
+	default:
 		t.count(r, true)
 	}
 	if len(t.cells) > maxTally {
@@ -82,48 +103,62 @@ func (t *Tally) Add(r *Record) error {
 
 // count takes a record into the estimates only if it is fair.
 func (t *Tally) count(record *Record, fair bool) {
-	key, s := t.segment(record.Segment)
+	r := *record
+	if r.HasOutcome = r.HasOutcome && r.Name == t.Name; !r.First && !r.HasOutcome {
+		return
+	}
+	t.outcomes += int(indicator(r.HasOutcome))
+	key, s := t.segment(r.Segment)
 	cell := func(r *Record) *cellTally {
-		c := entry(t.cells, t.rowOf(Cell{key, nameKey(r.Plan), r.Version}, r.Issued))
-		if c.plan == "" {
-			c.plan = r.Plan
-		}
-		return c
+		unit := r.Issued / servingSeconds
+		return t.cell(Cell{key, nameKey(r.Plan), r.Version}, r.Plan, period{unit, unit + 1})
 	}
 	var own *cellTally
-	if record.Plan != "" && !record.Sticky {
-		if own = cell(record); record.First && record.Delivered {
-			t.delivered(own, record)
+	if enhanced := r.First && r.Delivered; r.Plan != "" && !r.Sticky && (fair || enhanced) {
+		if own = cell(&r); enhanced {
+			t.rollouts.Add(&r)
+			own.serve(r.Served, 1/r.SampleRate)
 		}
 	}
 	if !fair {
-		t.unnoticed++
+		t.unnoticed += int(indicator(r.HasOutcome))
 		return
 	}
-	if s.answered == nil && len(t.segments) <= watchedSegments {
-		s.answered = timeline{}
-	}
-	t.answered.add(record)
-	s.answered.add(record)
-	r := s.curve.admit(record)
+	t.answered.add(&r)
+	s.answered.add(&r)
+	s.answers.add(&r)
+	s.levels.learn(r.Level)
+	r.Level = s.levels.clip(r.Level)
 	n, y := indicator(r.counts(t.missingIsZero)), r.Outcome*indicator(r.HasOutcome)
+	t.issued.join(period{r.Issued, r.Issued + 1})
 	t.moments -= len(s.sticky.moments)
 	s.sticky.add(&r, n, y, r.Issued>>t.momentBits)
-	for t.moments += len(s.sticky.moments); t.moments > maxMoments; {
+	for t.moments += len(s.sticky.moments); t.tooFine(); {
 		t.coarsen()
 	}
 	if r.Sticky {
 		return
 	}
 	if !r.Treated {
-		s.curve.add(&r, n)
+		s.baseline.add(1, squares{N: n, L: n * r.Level, LL: n * r.Level * r.Level, Y: y, LY: y * r.Level})
 	}
-	if refused, ok := r.refused(); ok {
-		cell(&refused).add(&refused, n, y)
+	if r.Refused.Plan != "" {
+		if refused, ok := r.refused(); ok {
+			cell(&refused).add(&refused, n, y)
+		}
 	}
 	if own != nil {
 		own.add(&r, n, y)
 	}
+}
+
+// cell returns the row for a cell's requests of some time. plan is its name as it was spelt.
+func (t *Tally) cell(cell Cell, plan string, units period) *cellTally {
+	c := entry(t.cells, t.rowOf(cell, units.from))
+	if c.units.join(units); c.plan == "" {
+		c.plan = plan
+	}
+	return c
 }
 
 func (t *Tally) segment(name string) (key string, s *segmentTally) {
@@ -131,10 +166,17 @@ func (t *Tally) segment(name string) (key string, s *segmentTally) {
 		key, name, t.merged = "", "", true
 	}
 	if s = t.segments[key]; s == nil {
-		s = &segmentTally{name: name, sticky: stickyTally{finely: map[uint64]*sums{}, moments: map[int64]*moment{}}}
-		t.segments[key] = s
+		s = &segmentTally{name: name, levels: t.Levels.of(key), sticky: stickyTally{finely: map[uint64]*sums{}, moments: map[int64]*moment{}}}
+		if t.segments[key] = s; len(t.segments) <= watchedSegments {
+			s.answered = timeline{}
+		}
 	}
 	return key, s
+}
+
+// tooFine depends only on which records t has, so a merged Tally ends with the same moments as one that was given them all.
+func (t *Tally) tooFine() bool {
+	return t.moments > maxMoments || t.momentBits < usualMomentBits && t.issued.to-t.issued.from > enoughMoments<<t.momentBits
 }
 
 func (t *Tally) coarsen() {
@@ -164,7 +206,7 @@ func (c *cellTally) add(r *Record, n, y float64) {
 //
 // The curve's slope rests on the few untreated requests, and may be noise that large hints magnify.
 // It is used only if it leaves the arms quieter than no slope does.
-func (c *cellTally) uplift(baseline *curve) *Interval {
+func (c *cellTally) uplift(baseline squares) *Interval {
 	if !c.arms.enough() {
 		return nil
 	}
@@ -175,7 +217,7 @@ func (c *cellTally) uplift(baseline *curve) *Interval {
 		return interval(estimate, variance+luck/(delivered*delivered), c.arms.unseen()*c.arms[1].weight/delivered), shown + lacking
 	}
 	flat, flatNoise := under(baseline.Y/baseline.N, 0)
-	if sloped, noise := under(baseline.line()); noise < flatNoise {
+	if sloped, noise := under(fitLine(baseline.N, baseline.L, baseline.LL, baseline.Y, baseline.LY)); noise < flatNoise {
 		return sloped
 	}
 	return flat
@@ -184,12 +226,12 @@ func (c *cellTally) uplift(baseline *curve) *Interval {
 // withheld says why a segment's outcomes allow no estimate, if they do not.
 func (t *Tally) withheld(s *segmentTally, uneven bool) string {
 	switch {
-	case s.curve.Answers.Outcomes == 0:
+	case s.answers.Outcomes == 0:
 		return noOutcomes
 	case t.missingIsZero:
 		return ""
 	}
-	return Cause(excuse(s.curve.Answers.bias(uneven), t.MissingAtRandom))
+	return Cause(excuse(s.answers.bias(uneven), t.MissingAtRandom))
 }
 
 // PlanValue is what one plan did for one segment.
@@ -231,7 +273,7 @@ func (t *Tally) Plans() []PlanValue {
 			Treated: uint64(c.arms[1].requests), Untreated: uint64(c.arms[0].requests),
 		}
 		if v.Withheld = t.withheld(s, c.turnout.uneven()); v.Withheld == "" {
-			v.Uplift = c.uplift(&s.curve)
+			v.Uplift = c.uplift(s.baseline)
 		}
 		values = append(values, v)
 	}

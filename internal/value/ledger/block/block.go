@@ -37,6 +37,7 @@ type Row struct {
 	level, shift                  uint16
 	flags                         uint8
 	refused                       refusedDraw // Zero without flagRefused.
+	name, features                uint32      // Places in the block's lists, from 1. Zero is none.
 }
 
 // refusedDraw is a [token.Refused].
@@ -52,6 +53,16 @@ func (r *Row) First() bool { return r.flags&flagFirst != 0 }
 // HasOutcome reports whether the row is an outcome, as opposed to a notice of an assignment.
 func (r *Row) HasOutcome() bool { return r.flags&flagOutcome != 0 }
 
+// Named reports whether the row is an outcome with a name.
+func (r *Row) Named() bool { return r.name != 0 }
+
+// Notice returns the notice of r's assignment.
+func (r *Row) Notice() Row {
+	notice := *r
+	notice.flags, notice.outcome, notice.name = r.flags&^flagOutcome|flagFirst, 0, 0
+	return notice
+}
+
 // SetFirst sets what First reports.
 func (r *Row) SetFirst(first bool) { r.flags = r.flags&^flagFirst | flag(first, flagFirst) }
 
@@ -64,14 +75,18 @@ func flag(set bool, bit uint8) uint8 {
 
 // A Block is a list of rows and the names that they use. The zero value is empty.
 type Block struct {
-	Rows  []Row
-	cells []uplift.Cell
-	index map[uplift.Cell]uint32
+	Rows []Row
+	// Dropped has the times of issue of notices that were taken out, because their outcomes say all that they did.
+	Dropped []uint32
+
+	features []token.Features
+	cells    []uplift.Cell // An outcome's name is kept as a cell's segment.
+	index    map[uplift.Cell]uint32
 }
 
 // Reset empties b and keeps its memory.
 func (b *Block) Reset() {
-	b.Rows, b.cells = b.Rows[:0], b.cells[:0]
+	b.Rows, b.Dropped, b.features, b.cells = b.Rows[:0], b.Dropped[:0], b.features[:0], b.cells[:0]
 	clear(b.index)
 }
 
@@ -99,14 +114,38 @@ func (b *Block) Add(r *uplift.Record) {
 		flags: flag(r.Treated, flagTreated) | flag(r.Delivered, flagDelivered) | flag(r.Sticky, flagSticky) |
 			flag(r.First, flagFirst) | flag(r.HasOutcome, flagOutcome) | flag(r.Unlisted, flagUnlisted),
 	})
-	if first, row := &r.Refused, &b.Rows[len(b.Rows)-1]; first.Plan != "" || r.Served != "" {
+	row := &b.Rows[len(b.Rows)-1]
+	if r.Name != "" {
+		row.name = 1 + b.intern(uplift.Cell{Segment: r.Name})
+	}
+	if r.Features.Layout != 0 {
+		b.features = append(b.features, r.Features)
+		row.features = uint32(len(b.features))
+	}
+	if first := &r.Refused; first.Plan != "" || r.Served != "" {
 		cell := b.intern(uplift.Cell{Segment: cmp.Or(r.Served, r.Segment), Plan: first.Plan, Version: first.Version})
 		row.refused = refusedDraw{cell, float32(first.Probability), float32(first.Hint), token.Short(first.Shift)}
 		row.flags |= flagRefused | flag(r.Served != "", flagServed)
 	}
 }
 
-// Extend appends all of other's rows.
+// Name returns the name of a row's outcome.
+func (b *Block) Name(row *Row) string {
+	if !row.Named() {
+		return ""
+	}
+	return b.cells[row.name-1].Segment
+}
+
+// DropFeatures takes the requests' features out of all rows.
+func (b *Block) DropFeatures() {
+	for i := range b.Rows {
+		b.Rows[i].features = 0
+	}
+	b.features = nil
+}
+
+// Extend appends all of other's rows without their features, which only the running estimates use.
 func (b *Block) Extend(other *Block) {
 	cells := make([]uint32, len(other.cells))
 	for i, cell := range other.cells {
@@ -116,12 +155,17 @@ func (b *Block) Extend(other *Block) {
 		if row.cell = cells[row.cell]; row.flags&flagRefused != 0 {
 			row.refused.cell = cells[row.refused.cell]
 		}
+		if row.features = 0; row.Named() {
+			row.name = 1 + cells[row.name-1]
+		}
 		b.Rows = append(b.Rows, row)
 	}
 }
 
 // Slice returns a read-only view of some of b's rows.
-func (b *Block) Slice(from, to int) *Block { return &Block{Rows: b.Rows[from:to], cells: b.cells} }
+func (b *Block) Slice(from, to int) *Block {
+	return &Block{Rows: b.Rows[from:to], cells: b.cells, features: b.features}
+}
 
 // Each calls visit with every row in order, until it fails. The record is reused between calls.
 func (b *Block) Each(visit func(*uplift.Record) error) error {
@@ -144,6 +188,9 @@ func (b *Block) Each(visit func(*uplift.Record) error) error {
 		}
 		if r.Served = ""; row.flags&flagServed != 0 {
 			r.Served = b.cells[row.refused.cell].Segment
+		}
+		if r.Name, r.Features = b.Name(row), (token.Features{}); row.features != 0 {
+			r.Features = b.features[row.features-1]
 		}
 		if err := visit(&r); err != nil {
 			return err
@@ -176,7 +223,7 @@ func (b *Block) Sort() {
 	for _, to := range next[:1<<pileBits] {
 		slices.SortFunc(sorted[from:to], func(x, y Row) int {
 			return cmp.Or(cmp.Compare(x.ID.Source, y.ID.Source), cmp.Compare(x.ID.Seq, y.ID.Seq),
-				cmp.Compare(x.flags&flagOutcome, y.flags&flagOutcome))
+				cmp.Compare(x.flags&flagOutcome, y.flags&flagOutcome), cmp.Compare(x.name, y.name))
 		})
 		from = to
 	}

@@ -21,14 +21,17 @@ import (
 //	runs of rows with one source: source (8 bytes), length, and each seq less the one before
 //	the other fields as byte planes: byte 0 of every row, then byte 1 of every row, and so on
 //	for each row that is a second choice, its refused draw: cell, probability 4, hint 4, shift 2
+//	only in the extended formats: the extras
 //
 // Counts are varints. Planes put bytes that hardly vary side by side, where they compress to nothing.
 const (
 	formatPlain      = 1
 	formatCompressed = 2 // zstd, with its checksum
+	// formatExtended is added to either if the block has extras, which version 0.3 cannot read.
+	formatExtended = 2
 
 	planes      = 39
-	maxBodySize = 64 << 20
+	maxBodySize = 256 << 20
 )
 
 // ErrCorrupt means that some bytes are not a block.
@@ -48,6 +51,12 @@ var (
 		return d
 	})
 )
+
+// Compress compresses any data as a block's body is.
+func Compress(data []byte) []byte { return compressor().EncodeAll(data, nil) }
+
+// Decompress is the inverse of Compress.
+func Decompress(data []byte) ([]byte, error) { return decompressor().DecodeAll(data, nil) }
 
 func (r *Row) pack(p *[planes]byte) {
 	le.PutUint64(p[0:], r.user) // The next field overwrites the two unused bytes.
@@ -79,11 +88,11 @@ func (r *Row) unpack(p *[planes]byte) {
 const tile = 64
 
 // AppendTo appends b's quick encoding to out.
-func (b *Block) AppendTo(out []byte) []byte { return b.appendBody(append(out, formatPlain)) }
+func (b *Block) AppendTo(out []byte) []byte { return b.appendBody(append(out, b.format(formatPlain))) }
 
 // Compressed returns b's small encoding. Sort first.
 func (b *Block) Compressed() []byte {
-	return compressor().EncodeAll(b.appendBody(nil), append(make([]byte, 0, 26*len(b.Rows)+64), formatCompressed))
+	return compressor().EncodeAll(b.appendBody(nil), append(make([]byte, 0, 26*len(b.Rows)+64), b.format(formatCompressed)))
 }
 
 func (b *Block) appendBody(out []byte) []byte {
@@ -126,6 +135,9 @@ func (b *Block) appendBody(out []byte) []byte {
 			out = le.AppendUint32(binary.AppendUvarint(out, uint64(first.cell)), math.Float32bits(first.probability))
 			out = le.AppendUint16(le.AppendUint32(out, math.Float32bits(first.hint)), first.shift)
 		}
+	}
+	if b.Extended() {
+		out = b.appendExtras(out)
 	}
 	return out
 }
@@ -170,16 +182,16 @@ func (b *Block) Decode(data []byte) error {
 	}
 	body := data[1:]
 	switch data[0] {
-	case formatPlain:
-	case formatCompressed:
+	case formatPlain, formatPlain + formatExtended:
+	case formatCompressed, formatCompressed + formatExtended:
 		var err error
-		if body, err = decompressor().DecodeAll(body, nil); err != nil {
+		if body, err = Decompress(body); err != nil {
 			return fmt.Errorf("%w: %w", ErrCorrupt, err)
 		}
 	default:
 		return fmt.Errorf("%w, or from a newer Ebb: format %d", ErrCorrupt, data[0])
 	}
-	if !b.decodeBody(&reader{rest: body}) {
+	if r := (&reader{rest: body}); !b.decodeBody(r) || data[0] > formatExtended && !b.decodeExtras(r) || len(r.rest) > 0 {
 		b.Reset()
 		return ErrCorrupt
 	}
@@ -225,5 +237,5 @@ func (b *Block) decodeBody(r *reader) (ok bool) {
 			}
 		}
 	}
-	return !r.bad && len(r.rest) == 0
+	return !r.bad
 }

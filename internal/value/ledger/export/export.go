@@ -48,6 +48,8 @@ type Row struct {
 	RefusedHint        float32 `parquet:"refused_hint"`
 	// What the hosts of an enhanced reply stated. Version is the configuration's.
 	ServedVersion string `parquet:"served_version,dict"`
+	// Key is Source and Seq as one text, which ebb.TokenKey gives for a token.
+	Key string `parquet:"key,plain"`
 }
 
 const (
@@ -74,7 +76,7 @@ func (w *parquetWriter) Write(r *uplift.Record) error {
 		Treated: r.Treated, Delivered: r.Delivered, Sticky: r.Sticky,
 		Probability: float32(r.Probability), SampleRate: float32(r.SampleRate), Hint: float32(r.Hint), Peer: float32(r.Hint + r.Shift), Level: float32(r.Level),
 		RefusedPlan: valid(r.Refused.Plan), RefusedVersion: valid(r.Refused.Version), RefusedProbability: float32(r.Refused.Probability), RefusedHint: float32(r.Refused.Hint),
-		ServedVersion: valid(r.Served),
+		ServedVersion: valid(r.Served), Key: r.ID.String(),
 	}
 	if r.HasOutcome {
 		row.Outcome = &w.outcomes[len(w.rows)]
@@ -127,7 +129,7 @@ func (w *csvWriter) Write(r *uplift.Record) error {
 		inert(r.Segment), inert(r.Plan), inert(r.Version),
 		strconv.FormatBool(r.Treated), strconv.FormatBool(r.Delivered), strconv.FormatBool(r.Sticky),
 		short(r.Probability), short(r.SampleRate), short(r.Hint), short(r.Hint+r.Shift), short(r.Level), outcome,
-		inert(r.Refused.Plan), inert(r.Refused.Version), short(r.Refused.Probability), short(r.Refused.Hint), inert(r.Served))
+		inert(r.Refused.Plan), inert(r.Refused.Version), short(r.Refused.Probability), short(r.Refused.Hint), inert(r.Served), r.ID.String())
 	return w.out.Write(w.fields)
 }
 

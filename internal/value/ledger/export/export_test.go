@@ -34,9 +34,9 @@ func written(t *testing.T, newWriter func(io.Writer) export.Writer, n int) []byt
 }
 
 func TestCSVKeepsNamesAsText(t *testing.T) {
-	const want = `source,seq,issued,user_hash,segment,plan,version,treated,delivered,sticky_holdout,probability,sample_rate,hint,peer_hint,hint_level,outcome,refused_plan,refused_version,refused_probability,refused_hint,"served_version"
--9223372036854775808,0,2027-01-15T08:00:00Z,9,"'=cmd(),""x""",重い,v�,true,false,false,0.95,1.0,-2.0,-1.5,0.0,-0.1,first,v2,0.5,3.0,m1
--9223372036854775808,1,2027-01-15T08:00:00Z,9,"'=cmd(),""x""",重い,v�,true,false,false,0.95,1.0,-2.0,-1.5,0.0,,first,v2,0.5,3.0,m1
+	const want = `source,seq,issued,user_hash,segment,plan,version,treated,delivered,sticky_holdout,probability,sample_rate,hint,peer_hint,hint_level,outcome,refused_plan,refused_version,refused_probability,refused_hint,served_version,"key"
+-9223372036854775808,0,2027-01-15T08:00:00Z,9,"'=cmd(),""x""",重い,v�,true,false,false,0.95,1.0,-2.0,-1.5,0.0,-0.1,first,v2,0.5,3.0,m1,8000000000000000-0
+-9223372036854775808,1,2027-01-15T08:00:00Z,9,"'=cmd(),""x""",重い,v�,true,false,false,0.95,1.0,-2.0,-1.5,0.0,,first,v2,0.5,3.0,m1,8000000000000000-1
 `
 	if got := string(written(t, export.NewCSV, 2)); got != want {
 		t.Errorf("got\n%swant\n%s", got, want)

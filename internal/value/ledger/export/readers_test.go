@@ -28,6 +28,7 @@ type wanted struct {
 	SampleRate  float64  `json:"sample_rate"`
 	Hint        float64  `json:"hint"`
 	Outcome     *float64 `json:"outcome"`
+	Key         string   `json:"key"`
 }
 
 // Readers guess types from the first 20,480 rows or fewer. Those are from shadow mode here, with
@@ -52,7 +53,7 @@ func TestDataToolsReadEveryValueBack(t *testing.T) {
 			r.Treated, r.Probability, r.SampleRate = random.IntN(2) == 0, 0.85, 0.25
 			r.Hint, r.Outcome = []float64{1e-7, 2.5, 3e9}[i%3], 1e6*random.NormFloat64()
 		}
-		row := wanted{int64(r.ID.Source), r.ID.Seq, r.Issued, r.User, r.Segment, r.Plan, r.Treated, r.Probability, r.SampleRate, r.Hint, nil}
+		row := wanted{int64(r.ID.Source), r.ID.Seq, r.Issued, r.User, r.Segment, r.Plan, r.Treated, r.Probability, r.SampleRate, r.Hint, nil, r.ID.String()}
 		if r.HasOutcome {
 			row.Outcome = &r.Outcome
 		}

@@ -1,0 +1,87 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/gob"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/value/ledger/block"
+	"github.com/lanternfeed/ebb/internal/value/uplift"
+)
+
+// estimators follow the outcome with no name under both meanings of a missing one, so that the configuration can
+// change its mind without losing what was learned. They follow a named outcome only where it decides something.
+type estimators struct {
+	unknown, zero *uplift.Estimator
+	named         []*followed
+	byPlan        map[string][]*followed
+}
+
+func newEstimators() estimators {
+	return estimators{unknown: uplift.New(false), zero: uplift.New(true)}
+}
+
+// observe does nothing if the estimators have not been loaded.
+func (e *estimators) observe(at time.Duration, rows *block.Block) {
+	if at == 0 || e.zero == nil {
+		return
+	}
+	_ = rows.Each(func(r *uplift.Record) error {
+		if r.Name == "" {
+			e.unknown.Observe(at, r)
+			e.zero.Observe(at, r)
+		}
+		if len(e.named) == 0 {
+			return nil
+		}
+		own := e.byPlan[spelling.Key(r.Plan)]
+		for _, f := range own {
+			f.observe(at, r)
+		}
+		for _, f := range e.byPlan[spelling.Key(r.Refused.Plan)] {
+			if !slices.Contains(own, f) {
+				f.observe(at, r)
+			}
+		}
+		return nil
+	})
+}
+
+// namedMark ends saved estimators that have named ones, after those and their length. Version 0.3 reads no further than the first two.
+const namedMark = "named outcomes\n"
+
+func (e *estimators) encode() ([]byte, error) {
+	unknown, err1 := e.unknown.MarshalBinary()
+	zero, err2 := e.zero.MarshalBinary()
+	saved := slices.Concat(be.AppendUint64(nil, uint64(len(unknown))), unknown, zero)
+	if len(e.named) == 0 {
+		return saved, errors.Join(err1, err2)
+	}
+	var named bytes.Buffer
+	err := gob.NewEncoder(&named).Encode(e.named)
+	return append(be.AppendUint64(append(saved, named.Bytes()...), uint64(named.Len())), namedMark...), errors.Join(err1, err2, err)
+}
+
+func (e *estimators) decode(data []byte) error {
+	errShort := errors.New("the saved estimators are cut short")
+	if rest, ok := bytes.CutSuffix(data, []byte(namedMark)); ok {
+		end := len(rest) - 8
+		if end < 0 || be.Uint64(rest[end:]) > uint64(end) {
+			return errShort
+		}
+		data = rest[:end-int(be.Uint64(rest[end:]))]
+		var named []*followed
+		if err := gob.NewDecoder(bytes.NewReader(rest[len(data):end])).Decode(&named); err != nil {
+			return err
+		}
+		e.follow(named)
+	}
+	if len(data) < 8 || be.Uint64(data) > uint64(len(data)-8) {
+		return errShort
+	}
+	split := 8 + be.Uint64(data)
+	return errors.Join(e.unknown.UnmarshalBinary(data[8:split]), e.zero.UnmarshalBinary(data[split:]))
+}

@@ -1,0 +1,177 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/grpc"
+
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/value/uplift"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// maxReports bounds the memory and the cores that reports take from new records.
+const maxReports = 4
+
+// endOfTime is a whole hour, after any token's date.
+const endOfTime = (math.MaxUint32/hourSeconds + 1) * hourSeconds
+
+func (s service) Report(request *ebbv1.ValueReportRequest, stream grpc.ServerStreamingServer[ebbv1.ValueReportPart]) error {
+	return streamView(s, stream, func(ctx context.Context, db pebble.Reader, send func(*ebbv1.ValueReportPart) error) error {
+		if err := s.reporting.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		var read uint64
+		report, err := makeReport(ctx, db, s.cfg.layout, request, func(rows int) error {
+			read += uint64(rows)
+			return send(&ebbv1.ValueReportPart{RowsRead: read})
+		})
+		if s.reporting.Release(1); err != nil {
+			return err
+		}
+		text, err := json.Marshal(report)
+		for piece := range slices.Chunk(text, pieceBytes) {
+			err = cmp.Or(err, send(&ebbv1.ValueReportPart{Report: piece}))
+		}
+		return err
+	})
+}
+
+func makeReport(ctx context.Context, db pebble.Reader, l layout, request *ebbv1.ValueReportRequest, progress func(int) error) (*ledgerclient.Report, error) {
+	t, err := newTallier(db, l, uplift.Levels{})
+	if err != nil {
+		return nil, err
+	}
+	t.progress, t.end = progress, t.store.meta.Blocks+1
+	report := &ledgerclient.Report{PrunedBefore: t.store.meta.PrunedBefore}
+	since, until := min(max(request.Since, 0), endOfTime), min(max(cmp.Or(request.Until, endOfTime), 0), endOfTime)
+	heads, err := t.cover(ctx, since, until)
+	if err == nil {
+		report.Remnants, err = t.hasRemnants(ctx, since, until)
+	}
+	if err == nil {
+		err = addKept(db, heads, since, until, report)
+	}
+	if err != nil {
+		return nil, err
+	}
+	sum, err := t.sum(ctx, heads)
+	if report.TooLarge = errors.Is(err, errTooLarge); report.TooLarge {
+		return report, nil
+	} else if err != nil {
+		return nil, err
+	}
+	for _, name := range sum.Names() {
+		if _, asked := request.Missing[name]; asked {
+			tally := ledgerclient.TallyFor(name, request.Missing[name])
+			sum.Fill(tally)
+			report.Outcomes = append(report.Outcomes, tally.Summary())
+		} else if name != "" {
+			report.OtherNames = append(report.OtherNames, name)
+		}
+	}
+	return report, nil
+}
+
+// cover makes tallies of all the records in [since, until), and returns their heads.
+func (t *tallier) cover(ctx context.Context, since, until int64) (tallyHeads, error) {
+	first, last := hourOf(since+hourSeconds-1), hourOf(until)
+	if since <= t.store.doomedBefore {
+		since, first = t.store.doomedBefore, hourOf(t.store.doomedBefore)
+	}
+	for first < last && t.tallied < t.end {
+		if err := t.advance(ctx, t.end, first, last); err != nil {
+			return nil, err
+		}
+	}
+	heads := maps.Clone(t.heads)
+	maps.DeleteFunc(heads, func(hour int64, _ tallyHead) bool { return hour < first || hour >= last })
+	for _, hour := range slices.Compact([]int64{hourOf(since), last}) {
+		from, to := max(since, hour*hourSeconds), min(until, (hour+1)*hourSeconds)
+		if from >= to || first <= hour && hour < last {
+			continue
+		}
+		d, err := t.remake(ctx, from, to, endOfTime)
+		if err != nil {
+			return nil, err
+		}
+		t.fresh[hour] = d.encode(tallyHead{Hour: hour})
+		heads[hour] = t.fresh[hour].tallyHead
+	}
+	return heads, nil
+}
+
+// addKept puts kept tallies among the heads. If a restore has brought records into such an hour, it may or may not have
+// counted them already. So whichever of the two has more assignments stands for the hour.
+func addKept(db pebble.Reader, heads tallyHeads, since, until int64, report *ledgerclient.Report) error {
+	kept, err := readHeads(db, tableKeptHeads)
+	for hour, h := range kept {
+		switch from, to, records := hour*hourSeconds, (hour+1)*hourSeconds, heads[hour].Assignments; {
+		case to <= since || from >= until:
+		case from < since || to > until:
+			if records == 0 {
+				report.SplitHours++
+			}
+		default:
+			if records > 0 && records != h.Assignments {
+				report.RivalHours++
+			}
+			if h.Assignments > records || records == 0 {
+				heads[hour] = h
+				report.KeptHours++
+			}
+		}
+	}
+	return err
+}
+
+var errTooLarge = errors.New("there are too many combinations of segment, plan, version and outcome to keep a tally of")
+
+// sum merges tallies. It reads them twice, because rows are split by the versions that served over the whole period.
+func (t *tallier) sum(ctx context.Context, heads tallyHeads) (*uplift.Hour, error) {
+	each := func(visit func(*unpacked) error) error {
+		for _, hour := range slices.Sorted(maps.Keys(heads)) {
+			stored, ok := t.fresh[hour]
+			var err error
+			if h := heads[hour]; h.TooLarge {
+				return errTooLarge
+			} else if !ok || h.Kept {
+				stored, err = readTally(t.db, h)
+			}
+			u, bad := stored.unpack()
+			if err = cmp.Or(err, bad, ctx.Err()); err == nil {
+				err = visit(&u)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	all := uplift.Rollouts{}
+	if err := each(func(u *unpacked) error {
+		own := uplift.Rollouts{}
+		err := errors.Join(own.Merge(u.rollouts), u.doubts.Each(func(r *uplift.Record) error {
+			own.Add(r)
+			return nil
+		}))
+		all.JoinWhole(own)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	d := draft{sums: uplift.NewSum(t.levels, all), final: true}
+	return d.sums, each(func(u *unpacked) error {
+		if d.sums.Size() > maxTallySize {
+			return errTooLarge
+		}
+		return errors.Join(u.mergeInto(d.sums), u.doubts.Each(func(r *uplift.Record) error { return d.add(t, r) }))
+	})
+}

@@ -1,0 +1,268 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lanternfeed/ebb/internal/value/ledger/block"
+	"github.com/lanternfeed/ebb/internal/value/token"
+	"github.com/lanternfeed/ebb/internal/value/uplift"
+)
+
+// A tallier brings the tallies of one snapshot up to date, in memory. To it, the open block is the one after the last that is sealed.
+type tallier struct {
+	db     pebble.Reader
+	store  *store
+	levels uplift.Levels
+	// progress, if set, hears of each block's rows.
+	progress func(rows int) error
+	// end is the first block that is left out of a tally that is made anew.
+	end uint64
+
+	// The tallies cover all blocks before tallied. An hour that has none has no rows there.
+	tallied uint64
+	heads   tallyHeads
+	fresh   map[int64]tally // Those that are not in the database.
+
+	rows   block.Block
+	latest int64 // The latest time of issue that has been read.
+}
+
+func newTallier(db pebble.Reader, l layout, levels uplift.Levels) (*tallier, error) {
+	s, err := loadRows(db, l)
+	if err != nil {
+		return nil, err
+	}
+	heads, err := readHeads(db, tableHeads)
+	t := &tallier{db: db, store: s, levels: levels, end: s.meta.Blocks, tallied: s.tallied, heads: heads, fresh: map[int64]tally{}}
+	if err != nil || len(levels) > 0 {
+		return t, err
+	}
+	// The latest records say what levels are usual.
+	for number := max(s.meta.Blocks, 2) - 2; number < s.meta.Blocks; number++ {
+		err = errors.Join(err, getIfPresent(db, tableBlocks.key(number), t.rows.Decode), t.rows.Slice(0, min(len(t.rows.Rows), 1<<14)).Each(levels.Learn))
+	}
+	return t, errors.Join(err, s.open.Each(levels.Learn))
+}
+
+func (t *tallier) tally(hour int64) (tally, error) {
+	if fresh, ok := t.fresh[hour]; ok {
+		return fresh, nil
+	}
+	return readTally(t.db, t.heads[hour])
+}
+
+// span is what prunes have left of an hour.
+func (t *tallier) span(hour int64) (from, to int64) {
+	return max(hour*hourSeconds, t.store.doomedBefore), (hour + 1) * hourSeconds
+}
+
+// eachBlock visits the blocks in [from, to) that may have rows from [since, until). visit may change the rows, and end early with io.EOF.
+func (t *tallier) eachBlock(ctx context.Context, from, to uint64, since, until int64, visit func(number uint64, rows *block.Block) error) error {
+	var ended bool
+	read := func(number uint64, sum summary, fill func() error) error {
+		if ended = number >= to; ended {
+			return io.EOF
+		} else if ctx.Err() != nil || sum.Newest < since || sum.Oldest >= until {
+			return ctx.Err()
+		}
+		err := fill()
+		if t.latest = max(t.latest, sum.Newest); err == nil && t.progress != nil {
+			err = t.progress(len(t.rows.Rows))
+		}
+		if err == nil {
+			err = visit(number, &t.rows)
+		}
+		ended = err != nil
+		return err
+	}
+	err := tableSummaries.each(t.db, tableSummaries.key(from), func(key, value []byte) error {
+		var sum summary
+		if err := decode(&sum)(value); err != nil {
+			return err
+		}
+		number := be.Uint64(key[1:])
+		return read(number, sum, func() error { return get(t.db, tableBlocks.key(number), t.rows.Decode) })
+	})
+	if open := &t.store.open; err == nil && !ended {
+		err = read(t.store.meta.Blocks, summarize(open), func() error {
+			t.rows.Reset()
+			t.rows.Extend(open)
+			return nil
+		})
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+// advance takes the tallies of the hours in [first, last) towards the block to. It stops short if they would take too much memory.
+func (t *tallier) advance(ctx context.Context, to uint64, first, last int64) error {
+	drafts, reached := map[int64]*draft{}, to
+	since, until := max(first*hourSeconds, t.store.doomedBefore), last*hourSeconds
+	err := t.eachBlock(ctx, t.tallied, to, since, until, func(number uint64, rows *block.Block) error {
+		if err := t.addBlock(drafts, number, rows, since, until); err != nil {
+			return err
+		}
+		var size int
+		for _, d := range drafts {
+			d.tidy(t.latest)
+			size += d.sums.Size()
+		}
+		if size > maxTallySize {
+			reached = number + 1
+			return io.EOF
+		}
+		return nil
+	})
+	for hour, h := range t.heads {
+		from, end := t.span(hour)
+		if due := h.From != from || h.Open && t.latest >= end+uplift.OpenSeconds; due && err == nil && drafts[hour] == nil && since < end && from < until {
+			drafts[hour], err = t.reopen(hour)
+		}
+	}
+	for hour, d := range drafts {
+		if err == nil {
+			err = t.finish(ctx, hour, d, reached)
+		}
+		delete(drafts, hour)
+	}
+	t.tallied = reached
+	return err
+}
+
+func (t *tallier) addBlock(drafts map[int64]*draft, number uint64, rows *block.Block, since, until int64) (err error) {
+	var own *draft // Of the latest row's hour, if its tally lacks this block.
+	hour := int64(-1)
+	find := func(issued int64) bool {
+		if err != nil || issued < since || issued >= until {
+			return false
+		}
+		if hour != hourOf(issued) {
+			if hour, own = hourOf(issued), nil; number >= t.heads[hour].Through {
+				if drafts[hour] == nil {
+					drafts[hour], err = t.reopen(hour)
+				}
+				// A block that has lost notices adds up only with all the others.
+				own = drafts[hour]
+				own.spoilt = own.spoilt || number < t.store.thinned
+			}
+		}
+		return own != nil && err == nil
+	}
+	for _, issued := range rows.Dropped {
+		find(int64(issued))
+	}
+	added := rows.Each(func(r *uplift.Record) error {
+		if !find(r.Issued) {
+			return nil
+		}
+		return own.add(t, r)
+	})
+	return errors.Join(err, added)
+}
+
+// reopen returns a draft for what is to be added to an hour's tally, beginning with its doubts. It is not nil.
+func (t *tallier) reopen(hour int64) (*draft, error) {
+	rollouts := uplift.Rollouts{}
+	d := &draft{sums: uplift.NewHour(t.levels, rollouts)}
+	h, stored := t.heads[hour]
+	if from, _ := t.span(hour); !stored || h.From != from {
+		d.spoilt = stored
+		return d, nil
+	}
+	u, err := t.unpack(hour)
+	if err == nil {
+		err = errors.Join(rollouts.Merge(u.rollouts), u.doubts.Each(func(r *uplift.Record) error { return d.add(t, r) }))
+	}
+	d.assignments, d.tooLarge = h.Assignments, h.TooLarge
+	return d, err
+}
+
+func (t *tallier) unpack(hour int64) (unpacked, error) {
+	stored, err := t.tally(hour)
+	if err != nil {
+		return unpacked{}, err
+	}
+	return stored.unpack()
+}
+
+// finish makes an hour's tally from the one that it had, and a draft of the rest.
+func (t *tallier) finish(ctx context.Context, hour int64, d *draft, through uint64) (err error) {
+	h, stored := t.heads[hour]
+	if stored && !d.spoilt && !d.tooLarge {
+		u, err := t.unpack(hour)
+		if err = errors.Join(err, u.mergeInto(d.sums)); err != nil {
+			return err
+		}
+	}
+	from, to := t.span(hour)
+	now := t.latest
+	if stored && !h.Open {
+		now = max(now, to+uplift.OpenSeconds)
+	}
+	if d.tidy(now); d.spoilt && !d.tooLarge {
+		if d, err = t.remake(ctx, from, to, now); err != nil {
+			return err
+		}
+		through = t.end
+	}
+	t.fresh[hour] = d.encode(tallyHead{Hour: hour, Through: max(through, h.Through), From: from, Open: now < to+uplift.OpenSeconds})
+	t.heads[hour] = t.fresh[hour].tallyHead
+	return nil
+}
+
+// remake sums up a time within one hour from its records. If they show a change of version too late, it reads them again.
+func (t *tallier) remake(ctx context.Context, since, until, now int64) (*draft, error) {
+	d, err := t.sumUp(ctx, since, until, now, uplift.Rollouts{})
+	if err == nil && d.spoilt && !d.tooLarge {
+		return t.sumUp(ctx, since, until, now, d.sums.Rollouts())
+	}
+	return d, err
+}
+
+func (t *tallier) sumUp(ctx context.Context, since, until, now int64, known uplift.Rollouts) (*draft, error) {
+	d := &draft{sums: uplift.NewHour(t.levels, known)}
+	add := func(r *uplift.Record) error {
+		if r.Issued < since || r.Issued >= until {
+			return nil
+		}
+		return d.add(t, r)
+	}
+	var thinned, spoilt bool
+	err := t.eachBlock(ctx, 0, t.end, since, until, func(number uint64, rows *block.Block) (err error) {
+		newest := summarize(rows).Newest
+		if thinned = thinned || number < t.store.thinned; thinned {
+			err = t.store.restoreNotices(t.db, rows)
+		}
+		err = errors.Join(err, rows.Each(add))
+		d.tidy(min(newest, now))
+		spoilt, d.spoilt = spoilt || d.spoilt, false // It goes on, to learn of every change.
+		return err
+	})
+	if err == nil && thinned && t.end == t.store.meta.Blocks {
+		err = t.addNoticesOfOpenOutcomes(add)
+	}
+	d.tidy(now)
+	d.spoilt = d.spoilt || spoilt
+	return d, err
+}
+
+// addNoticesOfOpenOutcomes adds the sealed notices that restoreNotices left out for the sake of outcomes in the open block.
+// That block will be read as it is, once it has been sealed.
+func (t *tallier) addNoticesOfOpenOutcomes(add func(*uplift.Record) error) error {
+	open := map[token.ID]bool{}
+	return t.store.open.Each(func(r *uplift.Record) error {
+		if r.First {
+			open[r.ID] = true
+		} else if r.Name == "" && !open[r.ID] {
+			r.First, r.HasOutcome = true, false
+			return add(r)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,260 @@
+package ledger
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/lanternfeed/ebb/internal/value/ledger/block"
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/value/token"
+	"github.com/lanternfeed/ebb/internal/value/uplift"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+var tallySeeds = flag.Int("tally-seeds", 4, "how many histories TestTalliesSayWhatAScanDoes tries")
+
+const (
+	zero    = ebbv1.MissingOutcome_MISSING_OUTCOME_ZERO
+	unknown = ebbv1.MissingOutcome_MISSING_OUTCOME_UNKNOWN
+
+	historyStart, historySeconds = 1_800_000_000, 4 * hourSeconds
+)
+
+// history makes up four hours of records, in their order of arrival. Outcomes overtake their notices or come
+// hours late, notices are lost or late for a while, and a second version of the model is rolled out.
+func history(random *rand.Rand, start int64, requests int) (records []uplift.Record) {
+	type arrival struct {
+		at float64
+		uplift.Record
+	}
+	var all []arrival
+	ids := []token.ID{{Source: random.Uint64()}, {Source: random.Uint64()}, {Source: random.Uint64()}}
+	lost, late, rollout := random.Float64()*historySeconds, random.Float64()*historySeconds, (0.2+0.5*random.Float64())*historySeconds
+	for i := range requests {
+		at, id := float64(i)/float64(requests)*historySeconds, &ids[random.IntN(len(ids))]
+		id.Seq++
+		a := token.Assignment{
+			ID: *id, Issued: start + int64(at), User: random.Uint64N(500), Segment: []string{"us", "us", "eu"}[random.IntN(3)],
+			Plan: "deep", Version: "v2", Probability: 0.75, SampleRate: []float64{1, 0.5}[random.IntN(2)], Level: 1 + float64(random.IntN(8))/8,
+		}
+		if a.Sticky = a.User%10 == 0; random.IntN(5) == 0 {
+			a.Plan, a.Refused = "light", token.Refused{Plan: "deep", Version: "v2", Probability: 0.75}
+		}
+		a.Treated = !a.Sticky && random.Float64() < a.Probability
+		gain := 0.0
+		if a.Delivered = a.Treated && random.IntN(10) > 0; a.Delivered {
+			if gain, a.Served = 1, "v1"; at > rollout+600*random.Float64() {
+				gain, a.Served = 2, "v2"
+			}
+		}
+		switch {
+		case lost < at && at < lost+900:
+		case late < at && at < late+600:
+			all = append(all, arrival{at + 4000, uplift.Record{Assignment: a}})
+		default:
+			all = append(all, arrival{at + 1, uplift.Record{Assignment: a}})
+		}
+		for _, name := range []string{"", "complaints"} {
+			if delay := []float64{0, 5, 5, 100, 9000}[random.IntN(5)] * random.Float64(); random.IntN(5) < 2 {
+				all = append(all, arrival{at + delay, uplift.Record{Assignment: a, Name: name, HasOutcome: true, Outcome: gain + a.Level + random.NormFloat64()}})
+			}
+		}
+	}
+	slices.SortStableFunc(all, func(a, b arrival) int { return cmp.Compare(a.at, b.at) })
+	for _, a := range all {
+		records = append(records, a.Record)
+	}
+	return records
+}
+
+func (b bare) add(records []uplift.Record) {
+	var rows block.Block
+	for i := range records {
+		rows.Add(&records[i])
+	}
+	b.apply(rows.AppendTo(commandRestore.with(0, nil)))
+}
+
+func (b bare) scan(t *testing.T) (records []uplift.Record) {
+	s := scanner{db: b.db, store: must(loadStore(b.db, b.layout)), request: &ebbv1.ScanRequest{}, send: func(part *ebbv1.ScanPart) error {
+		var rows block.Block
+		if part.GetBlock() != nil {
+			must(0, rows.Decode(part.GetBlock()))
+		}
+		return rows.Each(func(r *uplift.Record) error {
+			records = append(records, *r)
+			return nil
+		})
+	}}
+	if must(0, s.run(t.Context())); int64(len(records)) != s.store.meta.Counts.Rows {
+		t.Fatalf("a scan has %d rows, and the ledger counts %+v", len(records), s.store.meta.Counts)
+	}
+	return records
+}
+
+// tally does a round of the leader's, of which only so many proposals reach the log.
+func (b bare) tally(t *testing.T, proposals int) {
+	tallier := must(newTallier(b.db, b.layout, uplift.Levels{}))
+	must(0, tallier.advance(t.Context(), tallier.end, 0, hourOf(endOfTime)))
+	all := tallier.proposals()
+	for _, proposal := range all[:min(proposals, len(all))] {
+		if len(b.apply(proposal)) == 0 {
+			t.Fatal("a tally was refused")
+		}
+	}
+}
+
+// byScan gives all of the records to one plain tally. Those outside the period only show which notices were lost.
+func byScan(records []uplift.Record, name string, missing ebbv1.MissingOutcome, since, until int64) uplift.Summary {
+	const outside = "outside"
+	within := func(r uplift.Record) bool { return since <= r.Issued && r.Issued < until }
+	tally := ledgerclient.TallyFor(name, missing)
+	tally.Levels = uplift.Levels{}
+	anyTime := since
+	for i, r := range records {
+		if _ = tally.Levels.Learn(&records[i]); within(r) && r.First && r.Noticed() {
+			anyTime = r.Issued
+		}
+	}
+	fill := func(tally *uplift.Tally) *uplift.Tally {
+		for _, r := range records {
+			if !within(r) {
+				r.Segment, r.Plan, r.Refused, r.Sticky, r.Issued = outside, "", token.Refused{}, false, anyTime
+			}
+			must(0, tally.Add(&r))
+		}
+		return tally
+	}
+	if split := fill(tally).Split(); split != nil {
+		tally = fill(split)
+	}
+	return tally.Summary()
+}
+
+// differ compares two values as JSON, allowing for sums that were made in another order.
+func differ(got, want any) error {
+	var compare func(path string, a, b any) error
+	compare = func(path string, a, b any) (err error) {
+		switch a := a.(type) {
+		case map[string]any:
+			if b, ok := b.(map[string]any); ok && len(a) == len(b) {
+				for key := range a {
+					err = errors.Join(err, compare(path+"."+key, a[key], b[key]))
+				}
+				return err
+			}
+		case []any:
+			if b, ok := b.([]any); ok && len(a) == len(b) {
+				for i := range a {
+					err = errors.Join(err, compare(fmt.Sprint(path, ".", i), a[i], b[i]))
+				}
+				return err
+			}
+		case float64:
+			if b, ok := b.(float64); ok && math.Abs(a-b) < 1e-7 {
+				return nil
+			}
+		default:
+			if a == b {
+				return nil
+			}
+		}
+		return fmt.Errorf("%s is %v, want %v", path, a, b)
+	}
+	var a, b any
+	must(0, cmp.Or(json.Unmarshal(must(json.Marshal(got)), &a), json.Unmarshal(must(json.Marshal(want)), &b)))
+	return compare("", a, b)
+}
+
+// The reference is a second store that is never tallied, thinned or pruned.
+func TestTalliesSayWhatAScanDoes(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(*tallySeeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 1))
+			b, plain := newBare(smallLayout, 4<<20), newBare(smallLayout, 4<<20)
+			defer func() { b.db.Close(); plain.db.Close() }()
+			var visibleFrom, keptBefore int64
+			check := func(since, until int64) {
+				request := &ebbv1.ValueReportRequest{Since: since, Until: until, Missing: ledgerclient.Missing{
+					"": unknown + ebbv1.MissingOutcome(random.IntN(2)), "complaints": unknown + ebbv1.MissingOutcome(random.IntN(2)),
+				}}
+				// An hour that has only its tally counts whole, or not at all.
+				if since < keptBefore {
+					since = hourOf(since+hourSeconds-1) * hourSeconds
+				}
+				if until < keptBefore {
+					until = hourOf(until) * hourSeconds
+				}
+				seen := must(loadRows(b.db, b.layout)).seen
+				records := slices.DeleteFunc(plain.scan(t), func(r uplift.Record) bool { return r.Issued < visibleFrom && !must(seen.known(b.db, r.ID)) })
+				for _, got := range must(makeReport(t.Context(), b.db, b.layout, request, nil)).Outcomes {
+					want := byScan(records, got.Name, request.Missing[got.Name], max(since, visibleFrom), until)
+					if got.Pending = want.Pending; max(since, visibleFrom) > 0 {
+						got.Unnoticed = want.Unnoticed // The reference's includes the records outside.
+					}
+					if err := differ(got, want); err != nil {
+						t.Fatalf("pruned before %d and kept before %d; %v, outcome %q: %v", visibleFrom, keptBefore, request, got.Name, err)
+					}
+				}
+			}
+			records := history(random, historyStart, 4000)
+			for done := 0; done < len(records); {
+				next := min(done+1+random.IntN(300), len(records))
+				again := max(done-random.IntN(20), 0)
+				// The reference must lack what a prune has refused.
+				some := slices.DeleteFunc(slices.Clone(records[again:next]), func(r uplift.Record) bool { return r.Issued < b.store.meta.PrunedBefore })
+				b.add(records[again:next])
+				plain.add(some)
+				done = next
+				elapsed := int64(done * historySeconds / len(records))
+				switch event := random.IntN(40); {
+				case event < 16:
+					b.tally(t, math.MaxInt)
+				case event < 20: // The leader is killed.
+					b.tally(t, random.IntN(3))
+					must(0, b.Load(b.db))
+				case event < 25: // A leader whose tallies this node lacks may thin any block.
+					for number := range random.Uint64N(b.store.meta.Blocks + 1) {
+						b.apply(commandThin.with(number, nil))
+					}
+				case event < 27 && b.store.meta.PrunedBefore == 0: // A backup is restored into a new ledger.
+					backup := b.scan(t)
+					b.db.Close()
+					b = newBare(smallLayout, 4<<20)
+					for some := range slices.Chunk(backup, 400) {
+						if b.add(some); random.IntN(4) == 0 {
+							b.tally(t, math.MaxInt)
+						}
+					}
+				case event < 28 && keptBefore == 0:
+					visibleFrom = max(visibleFrom, historyStart+random.Int64N(elapsed/3+1))
+					b.prune(visibleFrom)
+				case event < 38 && visibleFrom == 0 && !slices.ContainsFunc(records[done:], func(r uplift.Record) bool { return r.Issued < historyStart+hourSeconds+900 }):
+					// Which of a kept hour's notices were lost is settled for good, so none of its neighbors may come later.
+					keptBefore = historyStart + hourSeconds
+					b.apply(commandClose.with(uint64(keptBefore), nil))
+					b.tally(t, math.MaxInt)
+					for _, proposal := range must(keepSome(b.db, b.layout, keptBefore)) {
+						b.apply(proposal)
+					}
+					b.prune(keptBefore)
+				}
+				if random.IntN(5) == 0 {
+					since := historyStart + random.Int64N(elapsed/2+1)
+					check(since, since+1500+random.Int64N(historySeconds))
+				}
+			}
+			b.scan(t)
+			check(0, endOfTime)
+		})
+	}
+}

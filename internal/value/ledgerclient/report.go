@@ -1,0 +1,118 @@
+package ledgerclient
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/lanternfeed/ebb/internal/value/uplift"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// A Report is what the ledger has measured in a period.
+type Report struct {
+	// Outcomes are those that were asked for, in the order of their names. A name that no record has is left out.
+	Outcomes []uplift.Summary `json:"outcomes"`
+	// OtherNames are those of outcomes that were recorded, and not asked for.
+	OtherNames   []string `json:"other_names"`
+	PrunedBefore int64    `json:"pruned_before"`
+	// Remnants says that some of the records are from before that time.
+	Remnants bool `json:"remnants"`
+	// KeptHours have only their tallies left. SplitHours are such hours that the period has only a part of, and so leaves out.
+	// RivalHours have both a kept tally and other records, and count by the larger.
+	KeptHours  int `json:"kept_hours"`
+	SplitHours int `json:"split_hours"`
+	RivalHours int `json:"rival_hours"`
+	// TooLarge says that the period has too many cells for the ledger's tallies.
+	TooLarge bool `json:"too_large"`
+	// Scanned says that the report was made from the records alone, with no kept tally.
+	Scanned bool `json:"-"`
+}
+
+// Missing says which outcomes to report, by name, and what a missing one is.
+type Missing = map[string]ebbv1.MissingOutcome
+
+// TallyFor returns an empty tally of an outcome.
+func TallyFor(name string, missing ebbv1.MissingOutcome) *uplift.Tally {
+	t := uplift.NewTally(missing == ebbv1.MissingOutcome_MISSING_OUTCOME_ZERO)
+	t.Name, t.MissingAtRandom = name, missing == ebbv1.MissingOutcome_MISSING_OUTCOME_UNKNOWN
+	return t
+}
+
+// Report asks a node to merge its tallies. If it is of version 0.3, or the period has too many cells, the records are read instead.
+func (c *Client) Report(ctx context.Context, q Query, missing Missing) (*Report, error) {
+	var text []byte
+	request := &ebbv1.ValueReportRequest{Since: unix(q.Since), Until: unix(q.Until), Missing: missing}
+	err := onStream(ctx, c, q.Node, ebbv1.LedgerClient.Report, request, func(next func() (*ebbv1.ValueReportPart, error)) error {
+		for {
+			part, err := next()
+			if err != nil {
+				return err
+			}
+			if text = append(text, part.Report...); part.RowsRead > 0 && q.Progress != nil {
+				q.Progress(part.RowsRead, 0)
+			}
+		}
+	})
+	var merged Report
+	if errors.Is(err, io.EOF) {
+		err = json.Unmarshal(text, &merged)
+	}
+	if !merged.TooLarge && status.Code(err) != codes.Unimplemented {
+		return &merged, err
+	}
+	scanned, err := c.ScanReport(ctx, q, missing)
+	scanned.TooLarge = merged.TooLarge
+	return scanned, err
+}
+
+// ScanReport makes a report from the records. It reads them twice if the version that served a plan has changed.
+func (c *Client) ScanReport(ctx context.Context, q Query, missing Missing) (*Report, error) {
+	report, names := &Report{Scanned: true}, map[string]bool{}
+	var all, unfinished []*uplift.Tally
+	levels := uplift.Levels{}
+	for _, name := range slices.Sorted(maps.Keys(missing)) {
+		t := TallyFor(name, missing[name])
+		t.Levels, all = levels, append(all, t)
+	}
+	q.Head, q.preview = func(info *ebbv1.LedgerInfo) { report.PrunedBefore = info.PrunedBefore }, levels.Learn
+	read := func(tallies []*uplift.Tally) error {
+		return c.Scan(ctx, q, func(r *Record) (err error) {
+			if report.Remnants = report.Remnants || r.Issued < report.PrunedBefore; r.Name != "" && len(names) < maxNames {
+				names[r.Name] = true
+			}
+			for i := 0; i < len(tallies) && err == nil; i++ {
+				err = tallies[i].Add(r)
+			}
+			return err
+		})
+	}
+	err := read(all)
+	for i, t := range all {
+		if split := t.Split(); split != nil {
+			all[i], unfinished = split, append(unfinished, split)
+		}
+	}
+	if err == nil && len(unfinished) > 0 {
+		err = read(unfinished)
+	}
+	for _, t := range all {
+		if t.Name == "" || names[t.Name] || len(names) == maxNames {
+			report.Outcomes = append(report.Outcomes, t.Summary())
+		}
+	}
+	for name := range missing {
+		delete(names, name)
+	}
+	report.OtherNames = slices.Sorted(maps.Keys(names))
+	return report, err
+}
+
+// maxNames bounds the memory that a sender of ever new names can cost a scan.
+const maxNames = 10_000

@@ -1,0 +1,105 @@
+package uplift
+
+import (
+	"encoding/binary"
+	"math"
+)
+
+// A coder writes sums, or reads sums and adds them to those that are there. So one method for each
+// type defines its stored form and how it merges.
+//
+// Tallies may outlive their records. Any change to a code method needs a new hourFormat, and a way to read the old one.
+type coder struct {
+	data    []byte
+	reading bool
+	// skipCounts leaves out what the sums say of the number of requests; see [Hour].
+	skipCounts bool
+	// bad is set once a read has run out of data. Reads then give zeros.
+	bad bool
+}
+
+// merge adds one value to another, given their code methods.
+func merge(to, from func(*coder), scratch *coder) {
+	scratch.data = scratch.data[:0]
+	from(scratch)
+	to(&coder{data: scratch.data, reading: true})
+}
+
+func (c *coder) take(n uint64) []byte {
+	if n > uint64(len(c.data)) {
+		c.data, c.bad = nil, true
+		return make([]byte, 8)
+	}
+	taken := c.data[:n]
+	c.data = c.data[n:]
+	return taken
+}
+
+// word writes x and returns it, or returns what it reads. So do number, integer, flag and text.
+func (c *coder) word(x uint64) uint64 {
+	if c.reading {
+		return binary.LittleEndian.Uint64(c.take(8))
+	}
+	c.data = binary.LittleEndian.AppendUint64(c.data, x)
+	return x
+}
+
+func (c *coder) number(x float64) float64 { return math.Float64frombits(c.word(math.Float64bits(x))) }
+
+func (c *coder) integer(x int64) int64 {
+	if !c.reading {
+		c.data = binary.AppendVarint(c.data, x)
+		return x
+	}
+	x, n := binary.Varint(c.data)
+	if n <= 0 {
+		c.data, c.bad = nil, true
+		return 0
+	}
+	c.data = c.data[n:]
+	return x
+}
+
+func (c *coder) flag(x bool) bool { return c.integer(int64(indicator(x))) != 0 }
+
+func (c *coder) text(x string) string {
+	n := c.integer(int64(len(x)))
+	if c.reading {
+		return string(c.take(uint64(n)))
+	}
+	c.data = append(c.data, x...)
+	return x
+}
+
+func (c *coder) cell(x Cell) Cell { return Cell{c.text(x.Segment), c.text(x.Plan), c.text(x.Version)} }
+
+func (c *coder) sum(xs ...*float64) {
+	for _, x := range xs {
+		if more := c.number(*x); c.reading {
+			*x += more
+		}
+	}
+}
+
+// count is sum for what grows with each record that counts as a request.
+func (c *coder) count(xs ...*float64) {
+	for _, x := range xs {
+		if more := c.number(*x); c.reading && !c.skipCounts {
+			*x += more
+		}
+	}
+}
+
+// eachKey calls code for each of m's keys, or with a zero key for each that was written. code must write or read the key itself.
+func eachKey[K comparable, V any](c *coder, m map[K]V, code func(K)) {
+	n := c.integer(int64(len(m)))
+	if !c.reading {
+		for key := range m {
+			code(key)
+		}
+		return
+	}
+	for none := *new(K); n > 0 && !c.bad; n-- {
+		code(none)
+	}
+}

@@ -1,0 +1,185 @@
+package uplift
+
+import (
+	"errors"
+	"slices"
+)
+
+const (
+	hourFormat = 1
+	// OpenSeconds is how long after a request its notice is expected. An Hour keeps younger times apart, in case another version turns out to have served then.
+	OpenSeconds = 30
+)
+
+var errBadHour = errors.New("a stored tally is damaged, or from a newer Ebb")
+
+// An Hour holds sums that can be stored, and merged into a [Tally] for any outcome and either meaning of a missing one.
+//
+// Requests and each name's outcomes are summed apart, and both are counted as if they were the requests. A report takes
+// the counts from the requests if a missing outcome is zero, and otherwise from the outcomes.
+// A cell's sums are also kept apart wherever the version that served has changed.
+type Hour struct {
+	parts    map[part]*Tally
+	levels   Levels
+	rollouts Rollouts
+	others   Rollouts // Of the records that these will be merged with.
+	// spans is set in the sum of a whole report, whose rows are then final.
+	spans map[Cell][]servingSpan
+}
+
+type part struct {
+	outcomes bool
+	name     string
+	// unfair records are from a time whose notices were lost.
+	unfair bool
+}
+
+// NewHour returns empty sums. They can be merged with any that saw no change of version beyond those in others.
+func NewHour(levels Levels, others Rollouts) *Hour {
+	return &Hour{parts: map[part]*Tally{}, levels: levels, rollouts: Rollouts{}, others: others}
+}
+
+// NewSum returns an Hour to merge those of a report into, given all of their rollouts.
+func NewSum(levels Levels, all Rollouts) *Hour {
+	h := NewHour(levels, nil)
+	h.spans = all.spans()
+	return h
+}
+
+func (h *Hour) part(p part) *Tally {
+	t := h.parts[p]
+	if t == nil {
+		t = NewTally(!p.outcomes)
+		t.Levels, t.rollouts, t.spans, t.byUnit = h.levels, h.rollouts, h.spans, h.spans == nil
+		h.parts[p] = t
+	}
+	return t
+}
+
+// Add counts a record. fair is the verdict of [FairIDs], or true if the record is [Record.Noticed].
+func (h *Hour) Add(r *Record, fair bool) {
+	half := *r
+	if r.First {
+		half.HasOutcome = false
+		h.part(part{unfair: !fair}).count(&half, true)
+	}
+	if r.HasOutcome {
+		half.First, half.HasOutcome, half.Name = false, true, ""
+		h.part(part{true, r.Name, !fair}).count(&half, true)
+	}
+}
+
+// Expect keeps h's sums fit to be merged with a record that it is not given.
+func (h *Hour) Expect(r *Record) { h.others.Add(r) }
+
+// Rollouts returns those of h's records, and of the others that it knows of.
+func (h *Hour) Rollouts() Rollouts {
+	all := Rollouts{}
+	all.join(h.rollouts)
+	all.join(h.others)
+	return all
+}
+
+// Size is how many cells and segments h has, at up to 4 kB each.
+func (h *Hour) Size() (n int) {
+	for _, t := range h.parts {
+		n += len(t.cells) + len(t.segments)
+	}
+	return n
+}
+
+// Tidy joins the sums of times that the same versions served, but for those within OpenSeconds of now.
+// It reports false if some sums span a change of version, and so must be made again from their records.
+func (h *Hour) Tidy(now int64) (sound bool) {
+	changes := map[Cell][]int64{}
+	for plan, o := range h.Rollouts() {
+		for _, run := range o.runs() {
+			changes[plan] = append(changes[plan], run.from)
+		}
+	}
+	sound = true
+	var scratch coder
+	for _, t := range h.parts {
+		apart := t.cells
+		t.cells = map[row]*cellTally{}
+		for key, own := range apart {
+			cuts := changes[key.plan()]
+			next, _ := slices.BinarySearch(cuts, own.units.from+1)
+			sound = sound && (next == len(cuts) || own.units.to <= cuts[next])
+			if key.unit < 0 || own.units.to*servingSeconds+OpenSeconds <= now {
+				key.unit = -1 - int64(next) // No record's unit is negative.
+			}
+			if to := t.cells[key]; to == nil {
+				t.cells[key] = own
+			} else {
+				to.units.join(own.units)
+				merge(to.code, own.code, &scratch)
+			}
+		}
+	}
+	return sound
+}
+
+// Encode returns h's stored form: what [Rollouts.Merge] reads, and what [Hour.Merge] reads besides.
+func (h *Hour) Encode() (rollouts, sums []byte) {
+	head, body := coder{data: []byte{hourFormat}}, coder{}
+	for _, t := range h.parts {
+		t.answered.thin()
+		for _, s := range t.segments {
+			s.answered.thin()
+		}
+	}
+	h.rollouts.code(&head)
+	h.code(&body)
+	return head.data, body.data
+}
+
+func (h *Hour) code(c *coder) {
+	eachKey(c, h.parts, func(p part) { h.part(part{c.flag(p.outcomes), c.text(p.name), c.flag(p.unfair)}).code(c) })
+}
+
+// Merge adds another Hour's stored form. After an error, h is of no use.
+func (h *Hour) Merge(rollouts, sums []byte) error {
+	if h.spans == nil {
+		if err := h.rollouts.Merge(rollouts); err != nil {
+			return err
+		}
+	}
+	c := coder{data: sums, reading: true}
+	if h.code(&c); c.bad || len(c.data) > 0 {
+		return errBadHour
+	}
+	return nil
+}
+
+// Names lists the names that outcomes have had, and the empty one, in order.
+func (h *Hour) Names() []string {
+	names := []string{""}
+	for p := range h.parts {
+		names = append(names, p.name)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// Fill gives an empty Tally what it would have made of the records behind a sum.
+func (h *Hour) Fill(t *Tally) {
+	t.spans = h.spans
+	for _, p := range []part{{}, {true, t.Name, false}, {unfair: true}, {true, t.Name, true}} {
+		switch from := h.parts[p]; {
+		case from == nil:
+		case p.unfair && t.missingIsZero:
+			t.outcomes, t.unnoticed = t.outcomes+from.outcomes, t.unnoticed+from.outcomes
+			for key, c := range from.cells {
+				for _, s := range c.served {
+					key.Segment, _ = t.segment(from.segments[key.Segment].name)
+					t.cell(key.Cell, c.plan, c.units).serve(s.Version, s.Replies)
+				}
+			}
+		default:
+			var written coder
+			from.code(&written)
+			t.code(&coder{data: written.data, reading: true, skipCounts: p.outcomes == t.missingIsZero})
+		}
+	}
+}
