@@ -2178,7 +2178,9 @@ type Delegation struct {
 	Pools []*PoolAllowance `protobuf:"bytes,4,rep,name=pools,proto3" json:"pools,omitempty"`
 	Zones []*ZoneAllowance `protobuf:"bytes,5,rep,name=zones,proto3" json:"zones,omitempty"`
 	// The gates that have new cells to hear of, and so must claim again, in order.
-	Recalled      []uint64 `protobuf:"fixed64,6,rep,packed,name=recalled,proto3" json:"recalled,omitempty"`
+	Recalled []uint64 `protobuf:"fixed64,6,rep,packed,name=recalled,proto3" json:"recalled,omitempty"`
+	// By name, with the default service first. It is empty if the configuration names no service.
+	Services      []*ServicePools `protobuf:"bytes,7,rep,name=services,proto3" json:"services,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2255,6 +2257,66 @@ func (x *Delegation) GetRecalled() []uint64 {
 	return nil
 }
 
+func (x *Delegation) GetServices() []*ServicePools {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
+// ServicePools lists the pools that a service's clients must hear of.
+type ServicePools struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Pools         []string               `protobuf:"bytes,2,rep,name=pools,proto3" json:"pools,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServicePools) Reset() {
+	*x = ServicePools{}
+	mi := &file_ebb_v1_control_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServicePools) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServicePools) ProtoMessage() {}
+
+func (x *ServicePools) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_control_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServicePools.ProtoReflect.Descriptor instead.
+func (*ServicePools) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ServicePools) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ServicePools) GetPools() []string {
+	if x != nil {
+		return x.Pools
+	}
+	return nil
+}
+
 type PoolAllowance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2268,7 +2330,7 @@ type PoolAllowance struct {
 
 func (x *PoolAllowance) Reset() {
 	*x = PoolAllowance{}
-	mi := &file_ebb_v1_control_proto_msgTypes[24]
+	mi := &file_ebb_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2342,7 @@ func (x *PoolAllowance) String() string {
 func (*PoolAllowance) ProtoMessage() {}
 
 func (x *PoolAllowance) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[24]
+	mi := &file_ebb_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2355,7 @@ func (x *PoolAllowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolAllowance.ProtoReflect.Descriptor instead.
 func (*PoolAllowance) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{24}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PoolAllowance) GetName() string {
@@ -2343,7 +2405,7 @@ type ZoneAllowance struct {
 
 func (x *ZoneAllowance) Reset() {
 	*x = ZoneAllowance{}
-	mi := &file_ebb_v1_control_proto_msgTypes[25]
+	mi := &file_ebb_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2417,7 @@ func (x *ZoneAllowance) String() string {
 func (*ZoneAllowance) ProtoMessage() {}
 
 func (x *ZoneAllowance) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[25]
+	mi := &file_ebb_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2430,7 @@ func (x *ZoneAllowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneAllowance.ProtoReflect.Descriptor instead.
 func (*ZoneAllowance) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{25}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ZoneAllowance) GetName() string {
@@ -2406,7 +2468,7 @@ type CellPlan struct {
 
 func (x *CellPlan) Reset() {
 	*x = CellPlan{}
-	mi := &file_ebb_v1_control_proto_msgTypes[26]
+	mi := &file_ebb_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2480,7 @@ func (x *CellPlan) String() string {
 func (*CellPlan) ProtoMessage() {}
 
 func (x *CellPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[26]
+	mi := &file_ebb_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2493,7 @@ func (x *CellPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellPlan.ProtoReflect.Descriptor instead.
 func (*CellPlan) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{26}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CellPlan) GetCapacity() []float32 {
@@ -2472,7 +2534,7 @@ type ZoneDemand struct {
 
 func (x *ZoneDemand) Reset() {
 	*x = ZoneDemand{}
-	mi := &file_ebb_v1_control_proto_msgTypes[27]
+	mi := &file_ebb_v1_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2484,7 +2546,7 @@ func (x *ZoneDemand) String() string {
 func (*ZoneDemand) ProtoMessage() {}
 
 func (x *ZoneDemand) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_control_proto_msgTypes[27]
+	mi := &file_ebb_v1_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2497,7 +2559,7 @@ func (x *ZoneDemand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneDemand.ProtoReflect.Descriptor instead.
 func (*ZoneDemand) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_control_proto_rawDescGZIP(), []int{27}
+	return file_ebb_v1_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ZoneDemand) GetZone() string {
@@ -2751,7 +2813,7 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05terms\x18\x03 \x01(\fR\x05terms\x12\x12\n" +
-	"\x04cuts\x18\x04 \x01(\x04R\x04cuts\"\xd1\x01\n" +
+	"\x04cuts\x18\x04 \x01(\x04R\x04cuts\"\x83\x02\n" +
 	"\n" +
 	"Delegation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1b\n" +
@@ -2759,7 +2821,11 @@ const file_ebb_v1_control_proto_rawDesc = "" +
 	"\astopped\x18\x03 \x01(\bR\astopped\x12+\n" +
 	"\x05pools\x18\x04 \x03(\v2\x15.ebb.v1.PoolAllowanceR\x05pools\x12+\n" +
 	"\x05zones\x18\x05 \x03(\v2\x15.ebb.v1.ZoneAllowanceR\x05zones\x12\x1a\n" +
-	"\brecalled\x18\x06 \x03(\x06R\brecalled\"\x8f\x01\n" +
+	"\brecalled\x18\x06 \x03(\x06R\brecalled\x120\n" +
+	"\bservices\x18\a \x03(\v2\x14.ebb.v1.ServicePoolsR\bservices\"8\n" +
+	"\fServicePools\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05pools\x18\x02 \x03(\tR\x05pools\"\x8f\x01\n" +
 	"\rPoolAllowance\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x12$\n" +
@@ -2813,7 +2879,7 @@ func file_ebb_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_ebb_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_ebb_v1_control_proto_goTypes = []any{
 	(PeerFrame)(0),             // 0: ebb.v1.PeerFrame
 	(*PeerHello)(nil),          // 1: ebb.v1.PeerHello
@@ -2840,73 +2906,75 @@ var file_ebb_v1_control_proto_goTypes = []any{
 	(*RelayGrant)(nil),         // 22: ebb.v1.RelayGrant
 	(*ServiceTerms)(nil),       // 23: ebb.v1.ServiceTerms
 	(*Delegation)(nil),         // 24: ebb.v1.Delegation
-	(*PoolAllowance)(nil),      // 25: ebb.v1.PoolAllowance
-	(*ZoneAllowance)(nil),      // 26: ebb.v1.ZoneAllowance
-	(*CellPlan)(nil),           // 27: ebb.v1.CellPlan
-	(*ZoneDemand)(nil),         // 28: ebb.v1.ZoneDemand
-	nil,                        // 29: ebb.v1.GateClaim.HeldEntry
-	nil,                        // 30: ebb.v1.GateClaim.WantsEntry
-	nil,                        // 31: ebb.v1.GateClaim.DrawsEntry
-	nil,                        // 32: ebb.v1.GateClaim.CommonDrawsEntry
-	nil,                        // 33: ebb.v1.GateClaim.DrawnEntry
-	nil,                        // 34: ebb.v1.GateAllowance.SlicesEntry
-	nil,                        // 35: ebb.v1.GateAllowance.BriefEntry
-	(*ClientReport)(nil),       // 36: ebb.v1.ClientReport
-	(*GateReport)(nil),         // 37: ebb.v1.GateReport
-	(*GrantVersion)(nil),       // 38: ebb.v1.GrantVersion
-	(*LedgerEntry)(nil),        // 39: ebb.v1.LedgerEntry
-	(EntryStatus)(0),           // 40: ebb.v1.EntryStatus
-	(*Report)(nil),             // 41: ebb.v1.Report
+	(*ServicePools)(nil),       // 25: ebb.v1.ServicePools
+	(*PoolAllowance)(nil),      // 26: ebb.v1.PoolAllowance
+	(*ZoneAllowance)(nil),      // 27: ebb.v1.ZoneAllowance
+	(*CellPlan)(nil),           // 28: ebb.v1.CellPlan
+	(*ZoneDemand)(nil),         // 29: ebb.v1.ZoneDemand
+	nil,                        // 30: ebb.v1.GateClaim.HeldEntry
+	nil,                        // 31: ebb.v1.GateClaim.WantsEntry
+	nil,                        // 32: ebb.v1.GateClaim.DrawsEntry
+	nil,                        // 33: ebb.v1.GateClaim.CommonDrawsEntry
+	nil,                        // 34: ebb.v1.GateClaim.DrawnEntry
+	nil,                        // 35: ebb.v1.GateAllowance.SlicesEntry
+	nil,                        // 36: ebb.v1.GateAllowance.BriefEntry
+	(*ClientReport)(nil),       // 37: ebb.v1.ClientReport
+	(*GateReport)(nil),         // 38: ebb.v1.GateReport
+	(*GrantVersion)(nil),       // 39: ebb.v1.GrantVersion
+	(*LedgerEntry)(nil),        // 40: ebb.v1.LedgerEntry
+	(EntryStatus)(0),           // 41: ebb.v1.EntryStatus
+	(*Report)(nil),             // 42: ebb.v1.Report
 }
 var file_ebb_v1_control_proto_depIdxs = []int32{
 	7,  // 0: ebb.v1.PeerHello.gate:type_name -> ebb.v1.GateRecord
-	36, // 1: ebb.v1.Renewal.client_report:type_name -> ebb.v1.ClientReport
-	37, // 2: ebb.v1.Renewal.gate_report:type_name -> ebb.v1.GateReport
+	37, // 1: ebb.v1.Renewal.client_report:type_name -> ebb.v1.ClientReport
+	38, // 2: ebb.v1.Renewal.gate_report:type_name -> ebb.v1.GateReport
 	5,  // 3: ebb.v1.Renewal.claim:type_name -> ebb.v1.GateClaim
 	3,  // 4: ebb.v1.PeerGrant.offer:type_name -> ebb.v1.LeaseOffer
 	9,  // 5: ebb.v1.PeerGrant.view:type_name -> ebb.v1.GateView
 	6,  // 6: ebb.v1.PeerGrant.allowance:type_name -> ebb.v1.GateAllowance
-	29, // 7: ebb.v1.GateClaim.held:type_name -> ebb.v1.GateClaim.HeldEntry
-	30, // 8: ebb.v1.GateClaim.wants:type_name -> ebb.v1.GateClaim.WantsEntry
-	31, // 9: ebb.v1.GateClaim.draws:type_name -> ebb.v1.GateClaim.DrawsEntry
-	32, // 10: ebb.v1.GateClaim.common_draws:type_name -> ebb.v1.GateClaim.CommonDrawsEntry
-	33, // 11: ebb.v1.GateClaim.drawn:type_name -> ebb.v1.GateClaim.DrawnEntry
-	34, // 12: ebb.v1.GateAllowance.slices:type_name -> ebb.v1.GateAllowance.SlicesEntry
-	38, // 13: ebb.v1.GateAllowance.horizon:type_name -> ebb.v1.GrantVersion
-	35, // 14: ebb.v1.GateAllowance.brief:type_name -> ebb.v1.GateAllowance.BriefEntry
+	30, // 7: ebb.v1.GateClaim.held:type_name -> ebb.v1.GateClaim.HeldEntry
+	31, // 8: ebb.v1.GateClaim.wants:type_name -> ebb.v1.GateClaim.WantsEntry
+	32, // 9: ebb.v1.GateClaim.draws:type_name -> ebb.v1.GateClaim.DrawsEntry
+	33, // 10: ebb.v1.GateClaim.common_draws:type_name -> ebb.v1.GateClaim.CommonDrawsEntry
+	34, // 11: ebb.v1.GateClaim.drawn:type_name -> ebb.v1.GateClaim.DrawnEntry
+	35, // 12: ebb.v1.GateAllowance.slices:type_name -> ebb.v1.GateAllowance.SlicesEntry
+	39, // 13: ebb.v1.GateAllowance.horizon:type_name -> ebb.v1.GrantVersion
+	36, // 14: ebb.v1.GateAllowance.brief:type_name -> ebb.v1.GateAllowance.BriefEntry
 	7,  // 15: ebb.v1.GateNews.gates:type_name -> ebb.v1.GateRecord
 	10, // 16: ebb.v1.GateView.groups:type_name -> ebb.v1.GateGroup
 	12, // 17: ebb.v1.GateView.pools:type_name -> ebb.v1.PoolCores
 	11, // 18: ebb.v1.GateGroup.gates:type_name -> ebb.v1.GateAddress
-	39, // 19: ebb.v1.RecordBatch.entries:type_name -> ebb.v1.LedgerEntry
-	40, // 20: ebb.v1.RecordResults.statuses:type_name -> ebb.v1.EntryStatus
+	40, // 19: ebb.v1.RecordBatch.entries:type_name -> ebb.v1.LedgerEntry
+	41, // 20: ebb.v1.RecordResults.statuses:type_name -> ebb.v1.EntryStatus
 	20, // 21: ebb.v1.FromRelay.request:type_name -> ebb.v1.RelayRequest
 	19, // 22: ebb.v1.FromController.standing:type_name -> ebb.v1.Standing
 	22, // 23: ebb.v1.FromController.grant:type_name -> ebb.v1.RelayGrant
-	41, // 24: ebb.v1.RelayRequest.report:type_name -> ebb.v1.Report
+	42, // 24: ebb.v1.RelayRequest.report:type_name -> ebb.v1.Report
 	5,  // 25: ebb.v1.RelayRequest.claims:type_name -> ebb.v1.GateClaim
 	5,  // 26: ebb.v1.RelayRequest.own_claim:type_name -> ebb.v1.GateClaim
-	28, // 27: ebb.v1.RelayRequest.zones:type_name -> ebb.v1.ZoneDemand
+	29, // 27: ebb.v1.RelayRequest.zones:type_name -> ebb.v1.ZoneDemand
 	21, // 28: ebb.v1.RelayRequest.services:type_name -> ebb.v1.ServiceRequest
-	41, // 29: ebb.v1.ServiceRequest.report:type_name -> ebb.v1.Report
+	42, // 29: ebb.v1.ServiceRequest.report:type_name -> ebb.v1.Report
 	3,  // 30: ebb.v1.RelayGrant.offer:type_name -> ebb.v1.LeaseOffer
 	6,  // 31: ebb.v1.RelayGrant.allowances:type_name -> ebb.v1.GateAllowance
-	27, // 32: ebb.v1.RelayGrant.cell_plan:type_name -> ebb.v1.CellPlan
+	28, // 32: ebb.v1.RelayGrant.cell_plan:type_name -> ebb.v1.CellPlan
 	6,  // 33: ebb.v1.RelayGrant.own_allowance:type_name -> ebb.v1.GateAllowance
-	27, // 34: ebb.v1.RelayGrant.zone_plans:type_name -> ebb.v1.CellPlan
+	28, // 34: ebb.v1.RelayGrant.zone_plans:type_name -> ebb.v1.CellPlan
 	23, // 35: ebb.v1.RelayGrant.services:type_name -> ebb.v1.ServiceTerms
 	24, // 36: ebb.v1.RelayGrant.delegation:type_name -> ebb.v1.Delegation
-	25, // 37: ebb.v1.Delegation.pools:type_name -> ebb.v1.PoolAllowance
-	26, // 38: ebb.v1.Delegation.zones:type_name -> ebb.v1.ZoneAllowance
-	17, // 39: ebb.v1.Control.Attach:input_type -> ebb.v1.FromRelay
-	15, // 40: ebb.v1.Control.SigningKey:input_type -> ebb.v1.SigningKeyRequest
-	18, // 41: ebb.v1.Control.Attach:output_type -> ebb.v1.FromController
-	16, // 42: ebb.v1.Control.SigningKey:output_type -> ebb.v1.SigningKeyResponse
-	41, // [41:43] is the sub-list for method output_type
-	39, // [39:41] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	26, // 37: ebb.v1.Delegation.pools:type_name -> ebb.v1.PoolAllowance
+	27, // 38: ebb.v1.Delegation.zones:type_name -> ebb.v1.ZoneAllowance
+	25, // 39: ebb.v1.Delegation.services:type_name -> ebb.v1.ServicePools
+	17, // 40: ebb.v1.Control.Attach:input_type -> ebb.v1.FromRelay
+	15, // 41: ebb.v1.Control.SigningKey:input_type -> ebb.v1.SigningKeyRequest
+	18, // 42: ebb.v1.Control.Attach:output_type -> ebb.v1.FromController
+	16, // 43: ebb.v1.Control.SigningKey:output_type -> ebb.v1.SigningKeyResponse
+	42, // [42:44] is the sub-list for method output_type
+	40, // [40:42] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_control_proto_init() }
@@ -2925,7 +2993,7 @@ func file_ebb_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_control_proto_rawDesc), len(file_ebb_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
