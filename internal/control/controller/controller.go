@@ -24,7 +24,7 @@ import (
 
 // Estimator is what a controller needs of the ledger.
 type Estimator interface {
-	Estimates(ctx context.Context, missingIsZero bool) (*ebbv1.Estimates, error)
+	EstimatesFor(ctx context.Context, missingIsZero bool, uses *ebbv1.OutcomeUses) (*ebbv1.Estimates, error)
 }
 
 // Config describes one controller.

@@ -209,10 +209,13 @@ func (c *Controller) save(ctx context.Context, prepare func(mono.Time, *term) bo
 // Status shows their age.
 func (c *Controller) estimate(ctx context.Context) {
 	var missingIsZero bool
-	c.decide(func(_ mono.Time, t *term) { missingIsZero = t.settings.Config.Measure.MissingIsZero })
+	var uses *ebbv1.OutcomeUses
+	c.decide(func(_ mono.Time, t *term) {
+		missingIsZero, uses = t.settings.Config.Measure.MissingIsZero, t.settings.Config.OutcomeUses()
+	})
 	ctx, cancel := context.WithTimeout(ctx, estimatesTimeout)
 	defer cancel()
-	if estimates, err := c.cfg.Ledger.Estimates(ctx, missingIsZero); err == nil {
+	if estimates, err := c.cfg.Ledger.EstimatesFor(ctx, missingIsZero, uses); err == nil {
 		c.decide(func(now mono.Time, t *term) {
 			t.Estimates(estimates)
 			t.estimated, c.clock.prunedBefore = now, time.Unix(estimates.GetPrunedBefore(), 0)
