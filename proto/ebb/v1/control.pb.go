@@ -675,7 +675,7 @@ type GateAllowance struct {
 	Misfit bool `protobuf:"varint,8,opt,name=misfit,proto3" json:"misfit,omitempty"`
 	// The share is zero because the operator has stopped all extra work.
 	Stopped bool `protobuf:"varint,9,opt,name=stopped,proto3" json:"stopped,omitempty"`
-	// With cells: the names of its formed cells in zones. None of either is no change.
+	// With cells: the names of its other cells. None of either is no change.
 	ZoneCells []string `protobuf:"bytes,30,rep,name=zone_cells,json=zoneCells,proto3" json:"zone_cells,omitempty"`
 	// The relay may renew the gate by its Delegation, and need not pass on its claims until the next roll call.
 	Delegated bool `protobuf:"varint,40,opt,name=delegated,proto3" json:"delegated,omitempty"`
@@ -823,7 +823,8 @@ type GateRecord struct {
 	Misfit bool `protobuf:"varint,12,opt,name=misfit,proto3" json:"misfit,omitempty"`
 	// The zone that it states, if any.
 	Zone string `protobuf:"bytes,14,opt,name=zone,proto3" json:"zone,omitempty"`
-	// With cells, which are those of no zone: the names of its formed cells in zones.
+	// With cells, which are those of no zone: the names of its formed cells in zones, and of named
+	// cells that it is on loan to. If it has any of either, they stand in place of cell.
 	ZoneCells []string `protobuf:"bytes,15,rep,name=zone_cells,json=zoneCells,proto3" json:"zone_cells,omitempty"`
 	// Its relay will not repeat it. It stands for as long as a stream that brought it, unless that stream lists it as lapsed.
 	Kept          bool `protobuf:"varint,40,opt,name=kept,proto3" json:"kept,omitempty"`

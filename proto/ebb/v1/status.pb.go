@@ -957,6 +957,51 @@ func (x *ValuePoint) GetValuePerHour() float64 {
 	return 0
 }
 
+// AdviceList is what `ebb replicas --json` prints.
+type AdviceList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Advice        []*Advice              `protobuf:"bytes,1,rep,name=advice,proto3" json:"advice,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdviceList) Reset() {
+	*x = AdviceList{}
+	mi := &file_ebb_v1_status_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdviceList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdviceList) ProtoMessage() {}
+
+func (x *AdviceList) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_status_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdviceList.ProtoReflect.Descriptor instead.
+func (*AdviceList) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AdviceList) GetAdvice() []*Advice {
+	if x != nil {
+		return x.Advice
+	}
+	return nil
+}
+
 type PlanStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -985,7 +1030,7 @@ type PlanStatus struct {
 
 func (x *PlanStatus) Reset() {
 	*x = PlanStatus{}
-	mi := &file_ebb_v1_status_proto_msgTypes[8]
+	mi := &file_ebb_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1042,7 @@ func (x *PlanStatus) String() string {
 func (*PlanStatus) ProtoMessage() {}
 
 func (x *PlanStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[8]
+	mi := &file_ebb_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1055,7 @@ func (x *PlanStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanStatus.ProtoReflect.Descriptor instead.
 func (*PlanStatus) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PlanStatus) GetName() string {
@@ -1128,7 +1173,7 @@ type TroubleStatus struct {
 
 func (x *TroubleStatus) Reset() {
 	*x = TroubleStatus{}
-	mi := &file_ebb_v1_status_proto_msgTypes[9]
+	mi := &file_ebb_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1185,7 @@ func (x *TroubleStatus) String() string {
 func (*TroubleStatus) ProtoMessage() {}
 
 func (x *TroubleStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[9]
+	mi := &file_ebb_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1198,7 @@ func (x *TroubleStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TroubleStatus.ProtoReflect.Descriptor instead.
 func (*TroubleStatus) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TroubleStatus) GetCause() string {
@@ -1196,7 +1241,7 @@ type StageStatus struct {
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_ebb_v1_status_proto_msgTypes[10]
+	mi := &file_ebb_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1253,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[10]
+	mi := &file_ebb_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1266,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StageStatus) GetName() string {
@@ -1265,7 +1310,7 @@ type SegmentStatus struct {
 
 func (x *SegmentStatus) Reset() {
 	*x = SegmentStatus{}
-	mi := &file_ebb_v1_status_proto_msgTypes[11]
+	mi := &file_ebb_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1322,7 @@ func (x *SegmentStatus) String() string {
 func (*SegmentStatus) ProtoMessage() {}
 
 func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[11]
+	mi := &file_ebb_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1335,7 @@ func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentStatus.ProtoReflect.Descriptor instead.
 func (*SegmentStatus) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SegmentStatus) GetName() string {
@@ -1336,7 +1381,7 @@ type Explanation struct {
 
 func (x *Explanation) Reset() {
 	*x = Explanation{}
-	mi := &file_ebb_v1_status_proto_msgTypes[12]
+	mi := &file_ebb_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1393,7 @@ func (x *Explanation) String() string {
 func (*Explanation) ProtoMessage() {}
 
 func (x *Explanation) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[12]
+	mi := &file_ebb_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1406,7 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Explanation) GetPlan() string {
@@ -1407,7 +1452,7 @@ type ZoneExplanation struct {
 
 func (x *ZoneExplanation) Reset() {
 	*x = ZoneExplanation{}
-	mi := &file_ebb_v1_status_proto_msgTypes[13]
+	mi := &file_ebb_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1464,7 @@ func (x *ZoneExplanation) String() string {
 func (*ZoneExplanation) ProtoMessage() {}
 
 func (x *ZoneExplanation) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[13]
+	mi := &file_ebb_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1477,7 @@ func (x *ZoneExplanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneExplanation.ProtoReflect.Descriptor instead.
 func (*ZoneExplanation) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ZoneExplanation) GetZone() string {
@@ -1487,7 +1532,7 @@ type Constraint struct {
 
 func (x *Constraint) Reset() {
 	*x = Constraint{}
-	mi := &file_ebb_v1_status_proto_msgTypes[14]
+	mi := &file_ebb_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1544,7 @@ func (x *Constraint) String() string {
 func (*Constraint) ProtoMessage() {}
 
 func (x *Constraint) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[14]
+	mi := &file_ebb_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1557,7 @@ func (x *Constraint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Constraint.ProtoReflect.Descriptor instead.
 func (*Constraint) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Constraint) GetKind() string {
@@ -1582,7 +1627,7 @@ type PolicyState struct {
 
 func (x *PolicyState) Reset() {
 	*x = PolicyState{}
-	mi := &file_ebb_v1_status_proto_msgTypes[15]
+	mi := &file_ebb_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1639,7 @@ func (x *PolicyState) String() string {
 func (*PolicyState) ProtoMessage() {}
 
 func (x *PolicyState) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[15]
+	mi := &file_ebb_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1652,7 @@ func (x *PolicyState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyState.ProtoReflect.Descriptor instead.
 func (*PolicyState) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PolicyState) GetFormat() uint32 {
@@ -1753,7 +1798,7 @@ type SavedService struct {
 
 func (x *SavedService) Reset() {
 	*x = SavedService{}
-	mi := &file_ebb_v1_status_proto_msgTypes[16]
+	mi := &file_ebb_v1_status_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1810,7 @@ func (x *SavedService) String() string {
 func (*SavedService) ProtoMessage() {}
 
 func (x *SavedService) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[16]
+	mi := &file_ebb_v1_status_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1823,7 @@ func (x *SavedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedService.ProtoReflect.Descriptor instead.
 func (*SavedService) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{16}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SavedService) GetName() string {
@@ -1806,7 +1851,7 @@ type GrantVersion struct {
 
 func (x *GrantVersion) Reset() {
 	*x = GrantVersion{}
-	mi := &file_ebb_v1_status_proto_msgTypes[17]
+	mi := &file_ebb_v1_status_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1863,7 @@ func (x *GrantVersion) String() string {
 func (*GrantVersion) ProtoMessage() {}
 
 func (x *GrantVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[17]
+	mi := &file_ebb_v1_status_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1876,7 @@ func (x *GrantVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantVersion.ProtoReflect.Descriptor instead.
 func (*GrantVersion) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{17}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GrantVersion) GetEpoch() uint64 {
@@ -1859,7 +1904,7 @@ type SavedPool struct {
 
 func (x *SavedPool) Reset() {
 	*x = SavedPool{}
-	mi := &file_ebb_v1_status_proto_msgTypes[18]
+	mi := &file_ebb_v1_status_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +1916,7 @@ func (x *SavedPool) String() string {
 func (*SavedPool) ProtoMessage() {}
 
 func (x *SavedPool) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[18]
+	mi := &file_ebb_v1_status_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +1929,7 @@ func (x *SavedPool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedPool.ProtoReflect.Descriptor instead.
 func (*SavedPool) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{18}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SavedPool) GetName() string {
@@ -1919,7 +1964,7 @@ type SavedScope struct {
 
 func (x *SavedScope) Reset() {
 	*x = SavedScope{}
-	mi := &file_ebb_v1_status_proto_msgTypes[19]
+	mi := &file_ebb_v1_status_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +1976,7 @@ func (x *SavedScope) String() string {
 func (*SavedScope) ProtoMessage() {}
 
 func (x *SavedScope) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[19]
+	mi := &file_ebb_v1_status_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +1989,7 @@ func (x *SavedScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedScope.ProtoReflect.Descriptor instead.
 func (*SavedScope) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{19}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SavedScope) GetCuts() []*SavedCut {
@@ -1979,7 +2024,7 @@ type SavedCut struct {
 
 func (x *SavedCut) Reset() {
 	*x = SavedCut{}
-	mi := &file_ebb_v1_status_proto_msgTypes[20]
+	mi := &file_ebb_v1_status_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2036,7 @@ func (x *SavedCut) String() string {
 func (*SavedCut) ProtoMessage() {}
 
 func (x *SavedCut) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[20]
+	mi := &file_ebb_v1_status_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2049,7 @@ func (x *SavedCut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCut.ProtoReflect.Descriptor instead.
 func (*SavedCut) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{20}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SavedCut) GetPlan() string {
@@ -2079,7 +2124,7 @@ type SavedSignal struct {
 
 func (x *SavedSignal) Reset() {
 	*x = SavedSignal{}
-	mi := &file_ebb_v1_status_proto_msgTypes[21]
+	mi := &file_ebb_v1_status_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2136,7 @@ func (x *SavedSignal) String() string {
 func (*SavedSignal) ProtoMessage() {}
 
 func (x *SavedSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[21]
+	mi := &file_ebb_v1_status_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2149,7 @@ func (x *SavedSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSignal.ProtoReflect.Descriptor instead.
 func (*SavedSignal) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{21}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SavedSignal) GetEndpoint() string {
@@ -2164,7 +2209,7 @@ type SavedTail struct {
 
 func (x *SavedTail) Reset() {
 	*x = SavedTail{}
-	mi := &file_ebb_v1_status_proto_msgTypes[22]
+	mi := &file_ebb_v1_status_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2221,7 @@ func (x *SavedTail) String() string {
 func (*SavedTail) ProtoMessage() {}
 
 func (x *SavedTail) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[22]
+	mi := &file_ebb_v1_status_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2234,7 @@ func (x *SavedTail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedTail.ProtoReflect.Descriptor instead.
 func (*SavedTail) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{22}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SavedTail) GetEndpoint() string {
@@ -2256,7 +2301,7 @@ type SavedPlan struct {
 
 func (x *SavedPlan) Reset() {
 	*x = SavedPlan{}
-	mi := &file_ebb_v1_status_proto_msgTypes[23]
+	mi := &file_ebb_v1_status_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2313,7 @@ func (x *SavedPlan) String() string {
 func (*SavedPlan) ProtoMessage() {}
 
 func (x *SavedPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[23]
+	mi := &file_ebb_v1_status_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2326,7 @@ func (x *SavedPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedPlan.ProtoReflect.Descriptor instead.
 func (*SavedPlan) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{23}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SavedPlan) GetName() string {
@@ -2371,7 +2416,7 @@ type SavedWithdrawal struct {
 
 func (x *SavedWithdrawal) Reset() {
 	*x = SavedWithdrawal{}
-	mi := &file_ebb_v1_status_proto_msgTypes[24]
+	mi := &file_ebb_v1_status_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2428,7 @@ func (x *SavedWithdrawal) String() string {
 func (*SavedWithdrawal) ProtoMessage() {}
 
 func (x *SavedWithdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[24]
+	mi := &file_ebb_v1_status_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2441,7 @@ func (x *SavedWithdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedWithdrawal.ProtoReflect.Descriptor instead.
 func (*SavedWithdrawal) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{24}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SavedWithdrawal) GetSegment() string {
@@ -2537,7 +2582,10 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"ValuePoint\x12\x14\n" +
 	"\x05cores\x18\x01 \x01(\x01R\x05cores\x12$\n" +
-	"\x0evalue_per_hour\x18\x02 \x01(\x01R\fvaluePerHour\"\xfb\x03\n" +
+	"\x0evalue_per_hour\x18\x02 \x01(\x01R\fvaluePerHour\"4\n" +
+	"\n" +
+	"AdviceList\x12&\n" +
+	"\x06advice\x18\x01 \x03(\v2\x0e.ebb.v1.AdviceR\x06advice\"\xfb\x03\n" +
 	"\n" +
 	"PlanStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -2696,7 +2744,7 @@ func file_ebb_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_ebb_v1_status_proto_goTypes = []any{
 	(HarmTest)(0),           // 0: ebb.v1.HarmTest
 	(*PolicyStatus)(nil),    // 1: ebb.v1.PolicyStatus
@@ -2707,28 +2755,29 @@ var file_ebb_v1_status_proto_goTypes = []any{
 	(*ZonePoolStatus)(nil),  // 6: ebb.v1.ZonePoolStatus
 	(*Advice)(nil),          // 7: ebb.v1.Advice
 	(*ValuePoint)(nil),      // 8: ebb.v1.ValuePoint
-	(*PlanStatus)(nil),      // 9: ebb.v1.PlanStatus
-	(*TroubleStatus)(nil),   // 10: ebb.v1.TroubleStatus
-	(*StageStatus)(nil),     // 11: ebb.v1.StageStatus
-	(*SegmentStatus)(nil),   // 12: ebb.v1.SegmentStatus
-	(*Explanation)(nil),     // 13: ebb.v1.Explanation
-	(*ZoneExplanation)(nil), // 14: ebb.v1.ZoneExplanation
-	(*Constraint)(nil),      // 15: ebb.v1.Constraint
-	(*PolicyState)(nil),     // 16: ebb.v1.PolicyState
-	(*SavedService)(nil),    // 17: ebb.v1.SavedService
-	(*GrantVersion)(nil),    // 18: ebb.v1.GrantVersion
-	(*SavedPool)(nil),       // 19: ebb.v1.SavedPool
-	(*SavedScope)(nil),      // 20: ebb.v1.SavedScope
-	(*SavedCut)(nil),        // 21: ebb.v1.SavedCut
-	(*SavedSignal)(nil),     // 22: ebb.v1.SavedSignal
-	(*SavedTail)(nil),       // 23: ebb.v1.SavedTail
-	(*SavedPlan)(nil),       // 24: ebb.v1.SavedPlan
-	(*SavedWithdrawal)(nil), // 25: ebb.v1.SavedWithdrawal
-	nil,                     // 26: ebb.v1.PolicyStatus.ReasonsEntry
-	(*CutStatus)(nil),       // 27: ebb.v1.CutStatus
-	(PlanMode)(0),           // 28: ebb.v1.PlanMode
-	(*ValueTerms)(nil),      // 29: ebb.v1.ValueTerms
-	(*Terms)(nil),           // 30: ebb.v1.Terms
+	(*AdviceList)(nil),      // 9: ebb.v1.AdviceList
+	(*PlanStatus)(nil),      // 10: ebb.v1.PlanStatus
+	(*TroubleStatus)(nil),   // 11: ebb.v1.TroubleStatus
+	(*StageStatus)(nil),     // 12: ebb.v1.StageStatus
+	(*SegmentStatus)(nil),   // 13: ebb.v1.SegmentStatus
+	(*Explanation)(nil),     // 14: ebb.v1.Explanation
+	(*ZoneExplanation)(nil), // 15: ebb.v1.ZoneExplanation
+	(*Constraint)(nil),      // 16: ebb.v1.Constraint
+	(*PolicyState)(nil),     // 17: ebb.v1.PolicyState
+	(*SavedService)(nil),    // 18: ebb.v1.SavedService
+	(*GrantVersion)(nil),    // 19: ebb.v1.GrantVersion
+	(*SavedPool)(nil),       // 20: ebb.v1.SavedPool
+	(*SavedScope)(nil),      // 21: ebb.v1.SavedScope
+	(*SavedCut)(nil),        // 22: ebb.v1.SavedCut
+	(*SavedSignal)(nil),     // 23: ebb.v1.SavedSignal
+	(*SavedTail)(nil),       // 24: ebb.v1.SavedTail
+	(*SavedPlan)(nil),       // 25: ebb.v1.SavedPlan
+	(*SavedWithdrawal)(nil), // 26: ebb.v1.SavedWithdrawal
+	nil,                     // 27: ebb.v1.PolicyStatus.ReasonsEntry
+	(*CutStatus)(nil),       // 28: ebb.v1.CutStatus
+	(PlanMode)(0),           // 29: ebb.v1.PlanMode
+	(*ValueTerms)(nil),      // 30: ebb.v1.ValueTerms
+	(*Terms)(nil),           // 31: ebb.v1.Terms
 }
 var file_ebb_v1_status_proto_depIdxs = []int32{
 	2,  // 0: ebb.v1.PolicyStatus.endpoints:type_name -> ebb.v1.EndpointStatus
@@ -2736,36 +2785,37 @@ var file_ebb_v1_status_proto_depIdxs = []int32{
 	6,  // 2: ebb.v1.PolicyStatus.zone_pools:type_name -> ebb.v1.ZonePoolStatus
 	7,  // 3: ebb.v1.PolicyStatus.advice:type_name -> ebb.v1.Advice
 	5,  // 4: ebb.v1.PolicyStatus.caps:type_name -> ebb.v1.CapStatus
-	9,  // 5: ebb.v1.PolicyStatus.plans:type_name -> ebb.v1.PlanStatus
-	26, // 6: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
-	27, // 7: ebb.v1.PolicyStatus.cuts:type_name -> ebb.v1.CutStatus
+	10, // 5: ebb.v1.PolicyStatus.plans:type_name -> ebb.v1.PlanStatus
+	27, // 6: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
+	28, // 7: ebb.v1.PolicyStatus.cuts:type_name -> ebb.v1.CutStatus
 	4,  // 8: ebb.v1.PolicyStatus.stores:type_name -> ebb.v1.StoreStatus
 	8,  // 9: ebb.v1.Advice.curve:type_name -> ebb.v1.ValuePoint
-	28, // 10: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
-	11, // 11: ebb.v1.PlanStatus.stages:type_name -> ebb.v1.StageStatus
-	12, // 12: ebb.v1.PlanStatus.segments:type_name -> ebb.v1.SegmentStatus
-	10, // 13: ebb.v1.PlanStatus.troubles:type_name -> ebb.v1.TroubleStatus
-	29, // 14: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
-	15, // 15: ebb.v1.Explanation.constraints:type_name -> ebb.v1.Constraint
-	14, // 16: ebb.v1.Explanation.zones:type_name -> ebb.v1.ZoneExplanation
-	15, // 17: ebb.v1.ZoneExplanation.constraint:type_name -> ebb.v1.Constraint
-	30, // 18: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
-	19, // 19: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
-	23, // 20: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
-	24, // 21: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
-	25, // 22: ebb.v1.PolicyState.withdrawals:type_name -> ebb.v1.SavedWithdrawal
-	20, // 23: ebb.v1.PolicyState.governor:type_name -> ebb.v1.SavedScope
-	18, // 24: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
-	17, // 25: ebb.v1.PolicyState.services:type_name -> ebb.v1.SavedService
-	16, // 26: ebb.v1.SavedService.state:type_name -> ebb.v1.PolicyState
-	0,  // 27: ebb.v1.SavedPool.cut_by:type_name -> ebb.v1.HarmTest
-	21, // 28: ebb.v1.SavedScope.cuts:type_name -> ebb.v1.SavedCut
-	22, // 29: ebb.v1.SavedScope.signals:type_name -> ebb.v1.SavedSignal
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	7,  // 10: ebb.v1.AdviceList.advice:type_name -> ebb.v1.Advice
+	29, // 11: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
+	12, // 12: ebb.v1.PlanStatus.stages:type_name -> ebb.v1.StageStatus
+	13, // 13: ebb.v1.PlanStatus.segments:type_name -> ebb.v1.SegmentStatus
+	11, // 14: ebb.v1.PlanStatus.troubles:type_name -> ebb.v1.TroubleStatus
+	30, // 15: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
+	16, // 16: ebb.v1.Explanation.constraints:type_name -> ebb.v1.Constraint
+	15, // 17: ebb.v1.Explanation.zones:type_name -> ebb.v1.ZoneExplanation
+	16, // 18: ebb.v1.ZoneExplanation.constraint:type_name -> ebb.v1.Constraint
+	31, // 19: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
+	20, // 20: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
+	24, // 21: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
+	25, // 22: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
+	26, // 23: ebb.v1.PolicyState.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	21, // 24: ebb.v1.PolicyState.governor:type_name -> ebb.v1.SavedScope
+	19, // 25: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
+	18, // 26: ebb.v1.PolicyState.services:type_name -> ebb.v1.SavedService
+	17, // 27: ebb.v1.SavedService.state:type_name -> ebb.v1.PolicyState
+	0,  // 28: ebb.v1.SavedPool.cut_by:type_name -> ebb.v1.HarmTest
+	22, // 29: ebb.v1.SavedScope.cuts:type_name -> ebb.v1.SavedCut
+	23, // 30: ebb.v1.SavedScope.signals:type_name -> ebb.v1.SavedSignal
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_status_proto_init() }
@@ -2774,15 +2824,15 @@ func file_ebb_v1_status_proto_init() {
 		return
 	}
 	file_ebb_v1_terms_proto_init()
-	file_ebb_v1_status_proto_msgTypes[8].OneofWrappers = []any{}
-	file_ebb_v1_status_proto_msgTypes[23].OneofWrappers = []any{}
+	file_ebb_v1_status_proto_msgTypes[9].OneofWrappers = []any{}
+	file_ebb_v1_status_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_status_proto_rawDesc), len(file_ebb_v1_status_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -702,7 +702,7 @@ func (x *PoolTerms) GetSlowReadUs() int64 {
 	return 0
 }
 
-// ZoneTerms is one zone's prices for the pools that have gates.
+// ZoneTerms is one zone's prices for all the pools, in their order.
 type ZoneTerms struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
