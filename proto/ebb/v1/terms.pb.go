@@ -1471,7 +1471,9 @@ type ValueTerms struct {
 	// A request's peer hint for a plan is typical_hint times the geometric mean,
 	// over its plans with positive hints, of hint / typical_hint. With fewer than
 	// two such plans, or for a plan that is not one, it is the hint itself.
-	TypicalHint   float64 `protobuf:"fixed64,8,opt,name=typical_hint,json=typicalHint,proto3" json:"typical_hint,omitempty"`
+	TypicalHint float64 `protobuf:"fixed64,8,opt,name=typical_hint,json=typicalHint,proto3" json:"typical_hint,omitempty"`
+	// Each request's value is scaled up or down at random by up to this share, and by at least 0.04.
+	Dither        float32 `protobuf:"fixed32,12,opt,name=dither,proto3" json:"dither,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1558,6 +1560,13 @@ func (x *ValueTerms) GetPeerSlope() float64 {
 func (x *ValueTerms) GetTypicalHint() float64 {
 	if x != nil {
 		return x.TypicalHint
+	}
+	return 0
+}
+
+func (x *ValueTerms) GetDither() float32 {
+	if x != nil {
+		return x.Dither
 	}
 	return 0
 }
@@ -1684,7 +1693,7 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04skip\x18\x02 \x01(\x01R\x04skip\x12\x10\n" +
 	"\x03bar\x18\x03 \x01(\x01R\x03bar\x12(\n" +
-	"\x05plans\x18\x04 \x03(\v2\x12.ebb.v1.ValueTermsR\x05plans\"\xe6\x01\n" +
+	"\x05plans\x18\x04 \x03(\v2\x12.ebb.v1.ValueTermsR\x05plans\"\xfe\x01\n" +
 	"\n" +
 	"ValueTerms\x12\x14\n" +
 	"\x05slope\x18\x01 \x01(\x01R\x05slope\x12\x16\n" +
@@ -1695,7 +1704,8 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\aceiling\x18\x06 \x01(\x01R\aceiling\x12\x1d\n" +
 	"\n" +
 	"peer_slope\x18\a \x01(\x01R\tpeerSlope\x12!\n" +
-	"\ftypical_hint\x18\b \x01(\x01R\vtypicalHint*[\n" +
+	"\ftypical_hint\x18\b \x01(\x01R\vtypicalHint\x12\x16\n" +
+	"\x06dither\x18\f \x01(\x02R\x06dither*[\n" +
 	"\bPlanMode\x12\x11\n" +
 	"\rPLAN_MODE_OFF\x10\x00\x12\x14\n" +
 	"\x10PLAN_MODE_SHADOW\x10\x01\x12\x12\n" +
