@@ -36,6 +36,9 @@ type Slots struct {
 	waiting              []*Call
 	// entries counts Ebb's own calls. Those up to writtenOff are no longer in own, since a call has waited for them in vain.
 	entries, writtenOff uint64
+	// connected counts baseline's connections.
+	connected   int
+	connections connectionLimit
 }
 
 // New returns the Slots of a server that is said to take so many calls. slowest, if not nil, returns how long a call of extra work may take.
@@ -52,7 +55,7 @@ func (s *Slots) Extra(ctx context.Context) (leave func(), err error) {
 	}
 	for {
 		s.change(func() {
-			if s.usedLocked() < s.limit && len(s.waiting)+s.delayed == 0 {
+			if s.usedLocked() < s.limit && len(s.waiting)+s.delayed == 0 && s.connections.allows(time.Now(), s.connected+s.own+1) {
 				leave = s.enterLocked()
 			}
 		})
@@ -102,7 +105,7 @@ func (s *Slots) change(update func()) {
 	defer s.mu.Unlock()
 	update()
 	s.waiting = slices.DeleteFunc(s.waiting, func(c *Call) bool {
-		if c.state == waiting && (s.usedLocked() < s.limit || s.prompt >= s.limit) {
+		if c.state == waiting && !s.overConnectedLocked() && (s.usedLocked() < s.limit || s.prompt >= s.limit) {
 			c.enterLocked(delayed)
 		}
 		return c.state != waiting

@@ -33,7 +33,7 @@ func (s *Slots) Baseline() *Call {
 	c := &Call{slots: s}
 	s.change(func() {
 		// A delayed call counts like extra work, since without the delay it might have ended by now.
-		if ahead := len(s.waiting); s.usedLocked()+ahead >= s.limit && s.prompt+ahead < s.limit {
+		if ahead := len(s.waiting); s.usedLocked()+ahead >= s.limit && s.prompt+ahead < s.limit || s.overConnectedLocked() {
 			c.queueLocked()
 		} else {
 			c.enterLocked(prompt)

@@ -55,6 +55,7 @@ func (c *Conduit) serve(caller net.Conn) {
 	if transport.Check(caller, transport.Client) != nil {
 		return
 	}
+	defer c.Slots.Connection()()
 	backend, err := c.dialFor(caller)
 	if err != nil {
 		reset(caller)

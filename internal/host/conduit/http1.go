@@ -28,6 +28,7 @@ var methods = map[string]method{http.MethodHead: bodiless, http.MethodConnect: t
 type head struct {
 	length         uint64
 	sized, chunked bool
+	closes         bool
 	upgrade        string
 }
 
@@ -99,6 +100,9 @@ func (c *calls) http1Responses(t *tap) error {
 		if err != nil {
 			return err
 		}
+		if IsRefusal(code) && h.closes {
+			c.slots.TurnedAway()
+		}
 		switch k := c.get(id); {
 		case code == http.StatusSwitchingProtocols || k.method == tunnel && code/100 == 2:
 			c.upgrade(h.upgrade)
@@ -115,7 +119,7 @@ func (c *calls) http1Responses(t *tap) error {
 		if err != nil {
 			return err
 		}
-		c.take(id).finish(isRefusal(code))
+		c.take(id).finish(IsRefusal(code))
 		id++
 	}
 }
@@ -190,6 +194,8 @@ func (h *head) note(line []byte) (err error) {
 		h.sized = true
 	case bytes.EqualFold(name, []byte("Transfer-Encoding")):
 		h.chunked = strings.HasSuffix(text(), "chunked")
+	case bytes.EqualFold(name, []byte("Connection")):
+		h.closes = bytes.EqualFold(bytes.TrimSpace(value), []byte("close"))
 	case bytes.EqualFold(name, []byte("Upgrade")):
 		h.upgrade = text()
 	}

@@ -9,8 +9,8 @@ import (
 	"google.golang.org/grpc/codes"
 )
 
-// isRefusal reports whether an HTTP status is one that a full server answers with.
-func isRefusal(status int) bool {
+// IsRefusal reports whether an HTTP status is one that a full server answers with.
+func IsRefusal(status int) bool {
 	return status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable
 }
 
@@ -36,7 +36,7 @@ func newRefusals() *refusals {
 		switch f.Name {
 		case ":status":
 			status, _ := strconv.Atoi(f.Value)
-			r.found = r.found || isRefusal(status)
+			r.found = r.found || IsRefusal(status)
 		case "grpc-status":
 			code, _ := strconv.Atoi(f.Value)
 			r.found = r.found || code == int(codes.ResourceExhausted) || code == int(codes.Unavailable)

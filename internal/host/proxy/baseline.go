@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/wait"
-	"github.com/lanternfeed/ebb/internal/host/admission"
 	"github.com/lanternfeed/ebb/internal/host/busy"
 	"github.com/lanternfeed/ebb/internal/host/conduit"
 	"github.com/lanternfeed/ebb/internal/host/ration"
@@ -46,7 +45,6 @@ func (p *Proxy) passBaseline(backend string) (*baseline, error) {
 		return func() { b.answered(time.Since(began), extra > 0, over > 0 && over <= extra) }
 	}
 	b.Conduit = conduit.New(backend, b.calls, p.watcher.suspect)
-	p.slots = admission.New(p.cfg.Gate.Slots, p.overdue)
 	b.Transport, b.Slots = p.cfg.Gate.Transport, p.slots
 	go b.Serve(l)
 	return b, nil

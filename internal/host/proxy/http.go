@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternfeed/ebb/ebbhttp"
 	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/host/admission"
 	"github.com/lanternfeed/ebb/internal/host/conduit"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -25,10 +26,12 @@ var errSwitched = errors.New("the backend switched protocols, and extra work is 
 type httpBackend struct {
 	via          transport.Config
 	addr, health string
+	// slots, if not nil, hears of refusals.
+	slots *admission.Slots
 }
 
-func newHTTPBackend(via transport.Config, addr, health string) *httpBackend {
-	return &httpBackend{via: via, addr: addr, health: health}
+func newHTTPBackend(via transport.Config, addr, health string, slots *admission.Slots) *httpBackend {
+	return &httpBackend{via: via, addr: addr, health: health, slots: slots}
 }
 
 // lent is a connection whose user may stop it, but whose owner closes it.
@@ -102,6 +105,9 @@ func (b *httpBackend) exchangeOn(conn net.Conn, r *http.Request) (answer, error)
 		return answer{}, err
 	}
 	defer resp.Body.Close()
+	if conduit.IsRefusal(resp.StatusCode) && resp.Close {
+		b.slots.TurnedAway()
+	}
 	if resp.StatusCode == http.StatusSwitchingProtocols { // Its body would not end with the context.
 		return answer{}, errSwitched
 	}

@@ -86,11 +86,15 @@ type Proxy struct {
 
 // New opens the gate, on standby until Run.
 func New(cfg Config) (*Proxy, error) {
-	b, addr, err := newBackend(cfg)
+	p := &Proxy{cfg: cfg}
+	if cfg.Baseline != "" {
+		p.slots = admission.New(cfg.Gate.Slots, p.overdue)
+	}
+	b, addr, err := newBackend(cfg, p.slots)
 	if err != nil {
 		return nil, err
 	}
-	p := &Proxy{cfg: cfg, addr: addr, backend: b}
+	p.addr, p.backend = addr, b
 	cfg.Gate.Standby, cfg.Gate.Running = true, p.holdsUpStop
 	g, err := gate.New(cfg.Gate)
 	if err != nil {
@@ -109,7 +113,7 @@ func New(cfg Config) (*Proxy, error) {
 	return p, nil
 }
 
-func newBackend(cfg Config) (b backend, addr string, err error) {
+func newBackend(cfg Config, slots *admission.Slots) (b backend, addr string, err error) {
 	u, err := url.Parse(cfg.Backend)
 	if err == nil && u.Port() != "" && (u.Path == "" || u.Path == "/") {
 		via := cfg.Gate.Transport
@@ -118,7 +122,7 @@ func newBackend(cfg Config) (b backend, addr string, err error) {
 		}
 		switch u.Scheme {
 		case "http":
-			return newHTTPBackend(via, u.Host, cfg.Health), u.Host, nil
+			return newHTTPBackend(via, u.Host, cfg.Health, slots), u.Host, nil
 		case "grpc":
 			return newGRPCBackend(via, u.Host, cfg.Health, cfg.Gate.Slots), u.Host, nil
 		}

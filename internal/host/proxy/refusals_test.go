@@ -137,8 +137,8 @@ func TestOneRefusalOverHTTP2TeachesTheBackendsLimit(t *testing.T) {
 	}
 }
 
-// This test is expected to fail: journal/servers-that-refuse-when-full.md. The backend stands for any
-// that is full while slots are free, such as one that counts idle connections, or one process of several.
+// This test is expected to fail: journal/servers-that-refuse-when-full.md shows that no proxy can know of a limit
+// before the first refusal. The backend stands for any that is full while slots are free.
 func TestABackendThatIsFullBelowItsSlotsRefusesNoBaseline(t *testing.T) {
 	t.Parallel()
 	for _, http2 := range []bool{false, true} {

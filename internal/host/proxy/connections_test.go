@@ -1,0 +1,71 @@
+package proxy
+
+import (
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/gate"
+)
+
+// The backend is like uvicorn with --limit-concurrency 4: it refuses any call while over three connections are open.
+func TestABackendThatCountsIdleConnectionsRefusesNoBaselineOnceItHasRefusedExtraWork(t *testing.T) {
+	t.Parallel()
+	var open atomic.Int64
+	r := &refusing{t: t, release: make(chan struct{}), client: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}}
+	backend := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		if open.Load() > 3 {
+			w.Header().Set("Connection", "close")
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else if req.URL.Path == "/block" {
+			r.inside.Add(1)
+			<-r.release
+		}
+	}))
+	backend.Config.ConnState = func(_ net.Conn, s http.ConnState) {
+		open.Add(map[http.ConnState]int64{http.StateNew: 1, http.StateClosed: -1}[s])
+	}
+	backend.Start()
+	var err error
+	r.Proxy, err = New(Config{
+		Gate:    gate.Config{Pool: "model", Slots: 3, KeepFree: 1, Logger: slog.New(slog.DiscardHandler)},
+		Backend: backend.URL, Baseline: "127.0.0.1:0", Warmup: Warmup{Target: "/block", Count: 1}, Timeout: time.Hour,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { close(r.release); _ = r.Close(); backend.Close() })
+
+	var idle net.Conn
+	for range 3 {
+		if idle, err = net.Dial("tcp", r.BaselineAddr()); err != nil {
+			t.Fatal(err)
+		}
+		defer idle.Close()
+	}
+	eventually(t, "three idle connections", func() bool { return open.Load() == 3 })
+	if r.warmUp(t.Context()) == nil {
+		t.Fatal("the backend took a fourth connection")
+	}
+	_ = idle.Close()
+	eventually(t, "two idle connections", func() bool { return open.Load() == 2 })
+	go func() { _ = r.warmUp(t.Context()) }()
+	eventually(t, "the warm-up", func() bool { return r.inside.Load() == 1 })
+
+	served := make(chan bool, 1)
+	go func() { served <- r.post("/", nil) }()
+	select {
+	case <-served:
+		t.Fatal("the call was sent while the warm-up had the backend's last connection")
+	case <-time.After(100 * time.Millisecond):
+	}
+	eventually(t, "the call", func() bool { return r.baseline.calls.Open() == 1 && open.Load() == 4 })
+	open.Add(-1) // A busy machine may be slow to tell the backend of the warm-up's close.
+	if r.release <- struct{}{}; !<-served {
+		t.Error("the call was refused")
+	}
+}
