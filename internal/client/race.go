@@ -29,7 +29,7 @@ type race[T any] struct {
 	attempt  *attempt // nil if no plan runs after all
 	value    *T       // valid once the attempt has ended as Enhanced
 	// dropped is the first choice, if work on it had begun when it gave way.
-	dropped *choose.Plan
+	dropped *place.Attempt
 	// Once over, the decision is final, and nothing of the caller's request is read.
 	over bool
 }
@@ -80,7 +80,7 @@ func (r *race[T]) follow(a *attempt, goOn bool) *attempt {
 	defer r.mu.Unlock()
 	if a != nil && a == r.attempt && !r.over && a.place.Follow(mono.Now(), r.client.chooser, &r.in, rand.Uint64(), &r.decision) {
 		if a.place.Verdict == pb.Verdict_VERDICT_SWITCH {
-			r.dropped = a.place.Plan
+			r.dropped = a.place
 		}
 		r.client.vet(&r.decision)
 		r.pursueLocked()
@@ -121,13 +121,13 @@ func (r *race[T]) await(baselineDone mono.Time, baselineErr error) (choose.Reaso
 }
 
 // account returns the decision that stood, the ending to report, and the plan that was attempted, if any. Work
-// was done for a first choice that was dropped, so unless the second had its turn, the first is what was late.
+// was done for a first choice that was dropped, so unless the second had its turn, the first's ending stands.
 func (r *race[T]) account(ending choose.Reason) (_ choose.Decision, _ choose.Reason, plan string) {
 	d := r.decision
 	switch {
 	case r.dropped != nil && (d.Plan == nil || ending == choose.Refused):
-		if d.About = r.dropped.Name; ending != choose.Failed {
-			ending = choose.Late
+		if d.About = r.dropped.Plan.Name; ending != choose.Failed {
+			ending = r.dropped.Missed()
 		}
 		return d, ending, d.About
 	case d.Plan != nil:

@@ -79,6 +79,23 @@ func TestAFirstChoiceThatWasDroppedIsLateUnlessTheSecondHadItsTurn(t *testing.T)
 	}
 }
 
+func TestAFirstChoiceThatACapRefusedEndsAsCapped(t *testing.T) {
+	first := func(ctx context.Context) (string, error) {
+		a := scopeOf(ctx).attempt
+		a.step(func(now mono.Time) {
+			a.hearLocked(now, &pb.ToClient{Verdict: pb.Verdict_VERDICT_SWITCH, Capped: true})
+		})
+		a.onVerdict(a)
+		return "", ctx.Err()
+	}
+	for _, share := range []float64{0, 1} {
+		got := run(t.Context(), withSecondChoice(t, share), time.Time{}, first, judged(pb.Verdict_VERDICT_BUSY))
+		if got.Ending != choose.Capped || got.Plan != "first" {
+			t.Errorf("with a second choice for %v of requests: got %+v", share, got)
+		}
+	}
+}
+
 func TestAPlanThatNoDispatcherHeardOfIsNotRefused(t *testing.T) {
 	c := withSecondChoice(t, 1)
 	ctx, cancel := context.WithCancel(t.Context())

@@ -154,11 +154,16 @@ func (c *Cell) drop(o *order) {
 		c.turnAway(o, pb.Verdict_VERDICT_BUSY)
 	case o.switchAt != Never:
 		c.turnAway(o, pb.Verdict_VERDICT_SWITCH)
-	case slices.ContainsFunc(o.parts, func(p *part) bool { return p.capped && len(p.copies) == 0 }):
+	case o.capped():
 		c.dismiss(o, pb.Verdict_VERDICT_CAPPED)
 	default:
 		c.dismiss(o, pb.Verdict_VERDICT_DROPPED)
 	}
+}
+
+// capped reports whether a cap is what keeps one of an order's parts from running.
+func (o *order) capped() bool {
+	return slices.ContainsFunc(o.parts, func(p *part) bool { return p.capped && len(p.copies) == 0 })
 }
 
 // turnAway sends an order to its second choice, unless what stops it is that a stage has lost its hosts.
@@ -181,7 +186,7 @@ func (c *Cell) lose(o *order) {
 
 func (c *Cell) dismiss(o *order, verdict pb.Verdict) {
 	if !o.over {
-		c.tell(o.client, &pb.ToClient{Id: o.id, Verdict: verdict})
+		c.tell(o.client, &pb.ToClient{Id: o.id, Verdict: verdict, Capped: o.capped()})
 		c.end(o)
 	}
 }

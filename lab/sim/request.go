@@ -32,6 +32,7 @@ type request struct {
 	// used lists the hosts that baseline has called. Unless it was rerouted, the trace knows them.
 	used         []int32
 	fewUsed      [6]int32
+	droppedAs    choose.Reason
 	rerouted     bool
 	baselineDone mono.Time // zero until it is
 	over         bool
@@ -92,7 +93,7 @@ func (r *request) ended(a *attempt) {
 	c := r.client
 	if a.place.Follow(c.now, c.chooser, &r.input, c.rand.Uint64(), &r.decision) {
 		if r.attempt = nil; a.place.Verdict == pb.Verdict_VERDICT_SWITCH {
-			r.dropped = a.plan
+			r.dropped, r.droppedAs = a.plan, a.place.Missed()
 		}
 		place.Vet(&r.decision, c.line())
 		r.pursue()
@@ -144,7 +145,7 @@ func (r *request) settle() {
 	}
 	gaveWay := r.dropped != scenario.Baseline && (d.Plan == nil || ending == choose.Refused)
 	if gaveWay {
-		d.About, ending = r.dropped.String(), choose.Late
+		d.About, ending = r.dropped.String(), r.droppedAs
 	}
 	row := r.finish(ending)
 	if gaveWay {

@@ -76,6 +76,7 @@ type Attempt struct {
 	Verdict pb.Verdict
 
 	opened, vouched bool
+	capped          bool // as in pb.ToClient
 	parts           uint32
 	open            int       // parts with no answer
 	called          []float64 // the share of each stage
@@ -135,6 +136,7 @@ func (a *Attempt) Call(now mono.Time, share float64, steps []*pb.Step) *pb.FromC
 func (a *Attempt) Hear(m *pb.ToClient) (goesOn bool) {
 	switch a.Verdict = m.Verdict; {
 	case a.Verdict != pb.Verdict_VERDICT_UNSPECIFIED:
+		a.capped = m.Capped
 		return false
 	case m.Start:
 		a.permit.started = a.Line.heard
@@ -153,6 +155,9 @@ func (a *Attempt) Doubtful(now mono.Time) bool {
 
 // Missed is how the attempt ended, given that it did not finish.
 func (a *Attempt) Missed() choose.Reason {
+	if a.capped {
+		return choose.Capped
+	}
 	switch a.Verdict {
 	case pb.Verdict_VERDICT_NO_HOST:
 		return choose.NoCapacity
