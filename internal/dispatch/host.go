@@ -184,6 +184,9 @@ func (h *Host) learnPace(now mono.Time, ran, cost time.Duration) {
 	h.pace = within(h.pace, 1/maxPace, maxPace)
 }
 
+// wide reports whether the host has so many spare cores that baseline seldom takes a job's. Its jobs need no rescue.
+func (h *Host) wide() bool { return h.spare >= wideSpare }
+
 func (h *Host) reached() bool { return h.Usable && h.open && !h.silent }
 
 // review follows any change to whether a host can be used.

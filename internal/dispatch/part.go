@@ -152,7 +152,9 @@ func (c *Cell) startStep(p *part) {
 		p.rescueAt = p.finishBy.Add(-scale(p.cost, or.pace) - or.trip - scale(rescueMargin, max(own.busy-calmBusy, 0)) - rescueSlack)
 		// A try that could not be over by then is not worth making.
 		if c.now.Add(scale(p.cost, own.pace)+own.trip) > p.rescueAt {
-			to, own, p.rescued, p.rescueAt = l.or, or, true, Never
+			if p.rescueAt = Never; !slices.ContainsFunc(to.hosts, func(h *Host) bool { return h.using && h.wide() && h.slots > 0 }) {
+				to, own, p.rescued = l.or, or, true
+			}
 		}
 	}
 	if own.hosts == 0 {
@@ -171,7 +173,8 @@ func (c *Cell) startStep(p *part) {
 func (c *Cell) attend(p *part) {
 	o := p.order
 	if c.now >= p.rescueAt {
-		if p.rescueAt = Never; p.leg().or.supply(c.now).hosts > 0 && (len(p.copies) == 0 || c.mayCopy(p)) {
+		safe := slices.ContainsFunc(p.copies, func(j *job) bool { return j.host.wide() && !j.stuck })
+		if p.rescueAt = Never; !safe && p.leg().or.supply(c.now).hosts > 0 && (len(p.copies) == 0 || c.mayCopy(p)) {
 			p.dequeue()
 			p.rescued = true
 			p.leg().or.insert(p)

@@ -109,6 +109,8 @@ const (
 	// A rescue takes a replica from another plan, and is needless if baseline leaves the first copy alone.
 	// So it comes early only as far as the first pool is busy: by rescueMargin times its share over calmBusy.
 	rescueMargin, calmBusy = 3750 * time.Microsecond, 0.27
+	// A host with wideSpare cores to spare is about as sure to finish a job as a replica is.
+	wideSpare = 2
 	// rescueSlack is for the timer that starts a rescue, which is always a little late.
 	rescueSlack = 1500 * time.Microsecond
 	// A step goes to another host once baseline should keep it waiting for tripPatience round trips and leastPatience.
