@@ -39,6 +39,7 @@ type Slots struct {
 	// connected counts baseline's connections.
 	connected   int
 	connections connectionLimit
+	probing     bool // a probe is about to go in
 }
 
 // New returns the Slots of a server that is said to take so many calls. slowest, if not nil, returns how long a call of extra work may take.
@@ -55,7 +56,7 @@ func (s *Slots) Extra(ctx context.Context) (leave func(), err error) {
 	}
 	for {
 		s.change(func() {
-			if s.usedLocked() < s.limit && len(s.waiting)+s.delayed == 0 && s.connections.allows(time.Now(), s.connected+s.own+1) {
+			if s.usedLocked() < s.limit && len(s.waiting)+s.delayed == 0 && !s.probing && s.connections.allows(time.Now(), s.connected+s.own+1) {
 				leave = s.enterLocked()
 			}
 		})
@@ -68,12 +69,13 @@ func (s *Slots) Extra(ctx context.Context) (leave func(), err error) {
 	}
 }
 
-// Probe counts a health probe, which must not wait.
+// Probe counts a health probe, which waits for no slot.
 func (s *Slots) Probe() (leave func()) {
 	if s == nil {
 		return func() {}
 	}
-	s.change(func() { leave = s.enterLocked() })
+	s.awaitConnection()
+	s.change(func() { leave, s.probing = s.enterLocked(), false })
 	return leave
 }
 

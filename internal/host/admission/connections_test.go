@@ -6,11 +6,11 @@ import (
 )
 
 func TestALimitOnConnectionsLastsOnlyWhileTrialsAreRefused(t *testing.T) {
-	for _, isReal := range []bool{true, false} {
+	for isReal, want := range map[bool]int{true: 1, false: trials + 1} {
 		var l connectionLimit
 		now, sent := time.Now(), 0
 		l.refusedAt(now, 10)
-		for range 10 * (trials + 1) {
+		for range 10 * (trials + firstTrial/trialEvery) {
 			if now = now.Add(trialEvery / 10); !l.allows(now, 9) {
 				t.Fatal("a call within the limit must wait")
 			}
@@ -20,7 +20,7 @@ func TestALimitOnConnectionsLastsOnlyWhileTrialsAreRefused(t *testing.T) {
 				}
 			}
 		}
-		if sent != trials+1 || l.exceededBy(10) != isReal {
+		if sent != want || l.exceededBy(10) != isReal {
 			t.Errorf("with a real limit %t: %d trials, and the limit is %d", isReal, sent, l.most)
 		}
 	}
