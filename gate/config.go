@@ -97,12 +97,12 @@ func everyInterface(addr string) bool {
 	return err == nil && (host == "" || net.ParseIP(host).IsUnspecified())
 }
 
-// surplus is the share of the gate's time that counts slots with no core of their own.
-func (c *Config) surplus() float64 {
+// surplus is the share of the gate's time that counts workers with no core of their own. It is negative if a worker has several.
+func (c *Config) surplus(workers int) float64 {
 	if c.Slots == 0 {
 		return 0
 	}
-	return max(0, 1-float64(cmp.Or(c.Cores, 1))/float64(c.Slots))
+	return 1 - float64(min(cmp.Or(c.Cores, 1), c.Slots))/float64(workers)
 }
 
 // leastQuota is the smallest CPU quota that has room for a core of extra work and for baseline's bursts.

@@ -33,7 +33,7 @@ func (g *Gate) report() (r *pb.GateReport) {
 		// A process that was given its cores may use them, whoever else would like to.
 		g.sched.Contended(interval.Contended() && cmp.Or(g.cfg.Slots, g.cfg.Cores) == 0 && math.IsInf(g.given, 1))
 		r = g.sched.Report(now)
-		r.Use.Stolen, r.Use.Surplus = r.Use.Total*own.StolenShare(), r.Use.Total*g.cfg.surplus()
+		r.Use.Stolen, r.Use.Surplus = r.Use.Total*own.StolenShare(), r.Use.Total*g.cfg.surplus(g.sched.Workers())
 		squeezed := s.squeeze.Observe(squeeze.Reading{
 			At: now, All: s.own.All, Idle: s.own.Idle, Interrupts: s.own.Interrupts,
 			Process: s.machine.process.Seconds(), Baseline: r.Use.Baseline, Extra: r.Use.Extra,

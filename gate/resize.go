@@ -44,5 +44,5 @@ func (g *Gate) resize(procs int, cpus float64) {
 func (g *Gate) cores() int {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.sched.Cores()
+	return g.sched.Workers()
 }

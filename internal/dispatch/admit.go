@@ -61,7 +61,7 @@ func (c *Cell) admit(o *order) pb.Verdict {
 	}
 
 	if o.Second > 0 {
-		o.switchAt = o.cutoff.Add(-scale(window(o.SecondCostNs), usualShare*switchRoom) - 2*o.trip - switchMargin)
+		o.switchAt = o.cutoff.Add(-scale(window(o.SecondCostNs), usualShare*switchRoom) - 2*o.trip - switchMargin - switchBatches*c.longestBatch())
 	}
 	score := c.score(o)
 	if math.IsInf(score, 1) {

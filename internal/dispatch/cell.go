@@ -73,6 +73,8 @@ type Cell struct {
 	permits []*permit // those that have ended stay until the next check
 	stores  []*store
 	harm    harm
+	// batchCosts is what clients were last told.
+	batchCosts *pb.BatchCosts
 
 	feedAt, checkAt mono.Time
 }
@@ -114,6 +116,7 @@ func (c *Cell) Advance(now mono.Time) {
 	if now >= c.checkAt {
 		c.govern()
 		c.checkHosts()
+		c.tellBatchCosts()
 		c.checkPermits()
 		c.reportStores()
 		c.checkService()
@@ -138,7 +141,7 @@ func (c *Cell) Join(now mono.Time, link any) *Client {
 	c.now = now
 	client := &Client{Link: link, orders: map[uint64]*order{}, permits: map[uint64]*permit{}}
 	c.clients = append(c.clients, client)
-	c.tell(client, &pb.ToClient{StartsPlans: true, Zone: c.cfg.Zone, Terms: c.harm.terms})
+	c.tell(client, &pb.ToClient{StartsPlans: true, Zone: c.cfg.Zone, Terms: c.harm.terms, BatchCosts: c.batchCosts})
 	return client
 }
 

@@ -38,6 +38,8 @@ type Host struct {
 	spare, variance float64
 	unseen          int // bytes
 
+	batching batching
+
 	// pace is how long jobs took lately, over what they were said to cost.
 	pace    float64
 	pacedAt mono.Time
@@ -138,6 +140,7 @@ func (h *Host) hear(now mono.Time, m *pb.FromGate) {
 	h.spare, h.variance = within(float64(m.Spare), leastSpare, float64(h.Cores)), within(float64(m.Variance), 0, maxVariance)
 	h.slots, h.blocked, h.owed, h.at, h.unseen = int(m.Open), window(m.BlockedNs), window(m.OwedNs), now.Add(-h.trip), 0
 	h.starved = governor.Hosts{Stolen: within(float64(m.Stolen), 0, 1), Squeezed: m.Squeezed}
+	h.batching.hear(m.Batching)
 	for _, j := range h.jobs {
 		if j.id > m.Seen {
 			h.add(max(j.sentAt, h.at), j)
@@ -149,8 +152,15 @@ func (h *Host) hear(now mono.Time, m *pb.FromGate) {
 func (h *Host) add(now mono.Time, j *job) {
 	h.owed, h.at = h.owedAt(now), now
 	h.unseen += j.size
-	if h.slots = max(h.slots-1, 0); h.slots == 0 {
-		h.owed += scale(j.cost, h.pace/max(h.spare, 1))
+	takes := scale(j.cost, h.pace/max(h.spare, 1))
+	if h.batching.size > 0 {
+		takes = scale(j.adds, 1/max(h.spare, 1))
+	}
+	if !j.joins {
+		h.slots = max(h.slots-1, 0)
+	}
+	if h.slots == 0 {
+		h.owed += takes
 	}
 }
 

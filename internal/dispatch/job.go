@@ -20,6 +20,9 @@ func (c *Cell) bind(p *part, h *Host) {
 	j := &job{id: h.lastJob, part: p, host: h, cost: p.cost, size: p.request.size(), sentAt: c.now}
 	p.copies, h.jobs, h.sentAt = append(p.copies, j), append(h.jobs, j), c.now
 	p.sent++
+	if h.batching.size > 0 {
+		h.enterBatch(c.now, j)
+	}
 	h.add(c.now, j)
 
 	// A replica runs its jobs as they come, which keeps the quick requests quick, but a rescue first.

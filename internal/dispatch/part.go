@@ -44,6 +44,10 @@ type job struct {
 	size   int
 	sentAt mono.Time
 	stuck  bool
+	// joins is set if it shares a batch with the job before it, and so takes no core of its own.
+	joins bool
+	// adds is how much longer it makes its batch keep that core.
+	adds time.Duration
 }
 
 func (p *part) step() *pb.Step { return p.Steps[len(p.replies)] }
@@ -148,7 +152,7 @@ func (c *Cell) startStep(p *part) {
 	case or.hosts == 0:
 	case own.hosts == 0 || o.Stages[n].OrIsCheaper || own.intake != pb.Intake_INTAKE_ALL && !o.begun:
 		to, own = l.or, or
-	case or.opportunistic && !own.opportunistic:
+	case or.opportunistic && !own.opportunistic && !or.batches:
 		p.rescueAt = p.finishBy.Add(-scale(p.cost, or.pace) - or.trip - scale(rescueMargin, max(own.busy-calmBusy, 0)) - rescueSlack)
 		// A try that could not be over by then is not worth making.
 		if c.now.Add(scale(p.cost, own.pace)+own.trip) > p.rescueAt {
@@ -161,7 +165,7 @@ func (c *Cell) startStep(p *part) {
 		c.strand(p, to)
 		return
 	}
-	p.startBy = min(p.finishBy.Add(-scale(p.cost, own.pace)-own.trip-startMargin), c.now.Add(max(scale(window(o.Stages[n].CostNs), leadWait), leastLeadWait)))
+	p.startBy = min(p.finishBy.Add(-scale(p.cost, own.pace)-own.trip-startMargin), c.now.Add(scale(max(scale(window(o.Stages[n].CostNs), leadWait), leastLeadWait), K("LEAD", 1))))
 	to.insert(p)
 	c.feed(to)
 	if c.shed(to); !o.over {

@@ -49,7 +49,10 @@ type supply struct {
 	spare, variance float64
 	busy            float64       // the mean share of the cores that is not spare
 	pace            float64       // the mean
-	trip            time.Duration // the mean
+	trip            time.Duration // the mean, with what a batch takes however small it is
+	batches         bool
+	// perJob is the mean share of that for a job in a full batch.
+	perJob time.Duration
 	// blocked and owed are the spare time that baseline's backlog and the jobs on the hosts will take.
 	blocked, owed time.Duration
 }
@@ -69,12 +72,16 @@ func (s *site) supply(now mono.Time) (sum supply) {
 		sum.busy += 1 - h.spare/float64(max(h.Cores, 1))
 		sum.variance += h.variance
 		sum.pace += h.paceAt(now)
-		sum.trip += h.trip
+		sum.trip += h.trip + h.batching.fixed
+		if h.batching.size > 0 {
+			sum.batches, sum.perJob = true, sum.perJob+h.batching.fixed/time.Duration(h.batching.size)
+		}
 		sum.blocked += scale(h.blocked, h.spare)
 		sum.owed += scale(h.owedAt(now), max(h.spare, 1))
 	}
 	if sum.hosts > 0 {
 		sum.busy, sum.pace, sum.trip = sum.busy/float64(sum.hosts), sum.pace/float64(sum.hosts), sum.trip/time.Duration(sum.hosts)
+		sum.perJob /= time.Duration(sum.hosts)
 	}
 	return sum
 }
@@ -151,24 +158,38 @@ func (c *Cell) pick(s *site, p *part) (best *Host, again mono.Time) {
 		if !h.using || h.intake == pb.Intake_INTAKE_BEGUN && !p.order.begun || h.unseen > 0 && h.unseen+p.request.size() > maxUnseen || p.tried(h) {
 			continue
 		}
-		wait, run := h.wait(c.now), scale(p.cost, h.paceAt(c.now))
-		// With no other host to wait for, the gate's own queue is the better place. A
-		// rescue is more urgent than what a replica has, and takes its core.
-		if ahead := wait - feedAhead; ahead > 0 && !p.rescued && (len(s.hosts) > 1 || !p.order.begun) {
-			if h.blocked == 0 {
-				again = min(again, c.now.Add(ahead))
-			}
-			continue
-		}
-		if c.now.Add(run+h.trip) > p.finishBy {
+		takes, readyAt := h.offer(c.now, p)
+		if readyAt > c.now {
+			again = min(again, readyAt)
 			continue
 		}
 		// Among equals, the host that has gone longest without a job.
-		if takes := wait + run + h.trip - scale(min(c.now.Sub(h.sentAt), turnAge), turnWeight); best == nil || takes < least {
+		if takes -= scale(min(c.now.Sub(h.sentAt), turnAge), turnWeight); best == nil || takes < least {
 			best, least = h, takes
 		}
 	}
 	return best, again
+}
+
+// offer returns how long a host would take to answer a part, and when it is ready for it. That is Never if it is not only a matter of time.
+func (h *Host) offer(now mono.Time, p *part) (takes time.Duration, readyAt mono.Time) {
+	if h.batching.size > 0 {
+		return h.offerBatch(now, p)
+	}
+	wait := h.wait(now)
+	// With no other host to wait for, the gate's own queue is the better place. A
+	// rescue is more urgent than what a replica has, and takes its core.
+	if ahead := wait - feedAhead; ahead > 0 && !p.rescued && (len(h.site.hosts) > 1 || !p.order.begun) {
+		if h.blocked > 0 {
+			return 0, Never
+		}
+		return 0, now.Add(ahead)
+	}
+	run := scale(p.cost, h.paceAt(now)) + h.trip
+	if now.Add(run) > p.finishBy {
+		return 0, Never
+	}
+	return wait + run, now
 }
 
 // shed refuses, from a queue, the plans that have not begun and will not get a core in time.
@@ -187,7 +208,7 @@ func (c *Cell) shed(s *site) {
 			late = append(late, p.order)
 			continue
 		}
-		ahead += scale(p.cost, sum.pace)
+		ahead += scale(p.cost, sum.pace) + sum.perJob
 	}
 	for _, o := range late {
 		c.drop(o)

@@ -86,6 +86,8 @@ const (
 	// A second choice made at that moment is had secondOdds as often as a first. It needs
 	// switchRoom times its cost, and switchMargin for its wait.
 	secondOdds, switchRoom, switchMargin = 0.75, 1.2, 6 * time.Millisecond
+	// Where replicas batch, it also needs switchBatches times a batch's fixed time: for its own, and for the one before.
+	switchBatches = 2
 	// Chances are learned in classes of the score, from oddsMemory of orders and a prior worth oddsPrior.
 	scoreClasses, scoreStep = 16, 0.33
 	oddsMemory, oddsPrior   = 4 * time.Second, 10
@@ -116,6 +118,10 @@ const (
 	// A step goes to another host once baseline should keep it waiting for tripPatience round trips and leastPatience.
 	tripPatience, leastPatience = 2, 2 * time.Millisecond
 	maxSends, maxRefusals       = 3, 3
+	// A job joins a batch only if all its jobs would be in time though it took batchStretch times as long as expected.
+	batchStretch = 1.1
+	// Clients are told when the fixed time of a pool's batches has changed by the factor batchCostChange.
+	batchCostChange = 1.25
 	// callersMemory is how long it is remembered who called a stage.
 	callersMemory = 10 * time.Second
 )

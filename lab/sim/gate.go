@@ -22,7 +22,6 @@ type gate struct {
 	due     *alarm
 	session *gateSession
 	id      uint64
-	slots   int         // or cores
 	lanes   []*gateConn // by the number in a sched.Key; nil once closed
 	jobs    map[sched.Key]*job
 	leaving bool
@@ -52,7 +51,7 @@ func startGate(h *host) *gate {
 		cfg.Cores, cfg.KeepFree, cfg.Unsliced = feed.Backends(s).Batch.Slots(h.cores.count), 0, true
 		g.batcher = newBatcher(g, *s.Service.Batch)
 	}
-	g.sched, g.slots = sched.New(h.now, cfg, g, g.meter), cfg.Cores
+	g.sched = sched.New(h.now, cfg, g, g.meter)
 	g.due = h.newAlarm(func() {
 		if g.now >= g.sched.Next() {
 			g.sched.Advance(g.now)
@@ -77,7 +76,7 @@ func (g *gate) report() *pb.GateReport {
 	g.stolen, g.reported = c.stolen, g.now
 	g.sched.Stolen(g.now, stolen)
 	r := g.sched.Report(g.now)
-	r.Use.Stolen, r.Use.Surplus = r.Use.Total*stolen, r.Use.Total*(1-float64(c.count)/float64(g.slots))
+	r.Use.Stolen, r.Use.Surplus = r.Use.Total*stolen, r.Use.Total*(1-float64(c.count)/float64(g.sched.Workers()))
 	all := time.Duration(g.now).Seconds() * float64(c.count)
 	reading := squeeze.Reading{At: g.now, All: all, Idle: all - (c.ran + c.stolen).Seconds(), Process: c.ran.Seconds(), Baseline: r.Use.Baseline, Extra: r.Use.Extra}
 	if g.squeeze.Observe(reading) {

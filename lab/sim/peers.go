@@ -106,6 +106,7 @@ type gateSession struct {
 	session
 	gate      *gate
 	id, count uint64
+	cores     int // as announced
 	lease     renew.GateLease
 	reported  mono.Time
 	beating   bool
@@ -123,8 +124,8 @@ func startGateSession(g *gate) *gateSession {
 
 func (s *gateSession) hello() *pb.PeerHello {
 	g := s.gate
-	s.count++
-	record := &pb.GateRecord{Id: s.id, Session: s.count, Addr: g.name, Pool: pools[g.spec.Pool], Shard: g.shard(), Cell: g.cell.name, Zone: g.cell.fleet.Zones[g.zone].Name, Cores: uint32(g.slots)}
+	s.count, s.cores = s.count+1, g.sched.Workers()
+	record := &pb.GateRecord{Id: s.id, Session: s.count, Addr: g.name, Pool: pools[g.spec.Pool], Shard: g.shard(), Cell: g.cell.name, Zone: g.cell.fleet.Zones[g.zone].Name, Cores: uint32(s.cores)}
 	return renew.GateHello(record, g.leaving)
 }
 
@@ -144,6 +145,13 @@ func (s *gateSession) granted(m *pb.PeerGrant) (time.Duration, bool) {
 	if renewed {
 		s.gate.sched.Grant(s.now, s.lease.Grant())
 		s.gate.rearm()
+	}
+	if conn := s.conn; s.cores != s.gate.sched.Workers() { // Only a hello states them.
+		s.after(0, func() {
+			if conn != nil && s.conn == conn {
+				s.move()
+			}
+		})
 	}
 	if s.lease.Grant().Opportunistic && !s.beating {
 		s.beating = true

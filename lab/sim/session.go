@@ -73,13 +73,17 @@ func (s *session) step() {
 		renewal := s.role.renewal()
 		s.send(func(c *peerConn) { c.relay.renew(c, renewal) })
 	case renew.Move:
-		s.send(func(c *peerConn) { c.moving = true })
-		s.conn.near.close()
-		s.reconnect()
+		s.move()
 		return
 	case renew.Wait:
 	}
 	s.due.setLate(s.route.Wake(), hostTimerLate)
+}
+
+func (s *session) move() {
+	s.send(func(c *peerConn) { c.moving = true })
+	s.conn.near.close()
+	s.reconnect()
 }
 
 func (s *session) receive(grant *pb.PeerGrant) {

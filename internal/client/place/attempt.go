@@ -32,6 +32,8 @@ type Order struct {
 	Served *served.Log
 	// AskOnly only asks whether the plan would be admitted.
 	AskOnly bool
+
+	batchCosts *pb.BatchCosts // as its dispatcher last said
 }
 
 // Priority is the order's value per millisecond of CPU.
@@ -85,6 +87,9 @@ type Attempt struct {
 
 // NewAttempt begins an order. The id must be new, and not zero.
 func NewAttempt(o Order, id uint64, line *Line) *Attempt {
+	if line != nil {
+		o.batchCosts = line.batchCosts
+	}
 	return &Attempt{Order: o, ID: id, Line: line, called: make([]float64, len(o.Plan.Stages))}
 }
 

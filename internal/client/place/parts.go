@@ -20,6 +20,9 @@ const (
 // leastPart is about ten times what a part's frames cost.
 const leastPart = time.Millisecond
 
+// Where servers batch, each part may have to pay for a batch of its own. So it must cost leastBatched times a batch's fixed time.
+const leastBatched = 2
+
 // Parts is how many parts, up to most, the request's work is best split into. More
 // parts finish sooner and lose less when baseline cuts in, but each one costs frames.
 // All the parts of a sharded stage go to one host, so splitting it gains nothing. Nor should a store be read in parallel.
@@ -32,6 +35,9 @@ func (o *Order) Parts(now mono.Time, most int) int {
 		}
 		if st.Kind == choose.AllShards { // Each part makes a call to every shard.
 			most = min(most, int(math.Ceil(float64(st.Cost)*o.Size/float64(max(len(o.Shards), 1))/float64(leastPart))))
+		}
+		if fixed := o.batchCosts.GetFixedNs()[st.Pool]; fixed > 0 {
+			most = min(most, int(int64(scale(st.Cost, o.Size))/fixed/leastBatched))
 		}
 		if st.Reserved {
 			share = partShare

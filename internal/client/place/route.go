@@ -56,6 +56,7 @@ type Line struct {
 	// Link belongs to whoever carries out the Effects.
 	Link any
 
+	batchCosts  *pb.BatchCosts
 	clock       mono.Remote
 	trip        time.Duration
 	greeted     bool
@@ -215,6 +216,7 @@ func (r *Route) Hear(now mono.Time, l *Line, m *pb.ToClient) {
 	if !l.greeted {
 		l.startsPlans = m.StartsPlans
 	}
+	l.batchCosts = cmp.Or(m.BatchCosts, l.batchCosts)
 	if m.Zone != "" {
 		r.zones[l.Addr] = statedZone{m.Zone, now.Add(zoneMemory)}
 	}

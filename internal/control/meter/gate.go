@@ -164,7 +164,7 @@ func (u *useTally) merge(r *pb.GateUse) {
 	u.usable += min(amount(r.GetUsable()), total)
 	u.extra += amount(r.GetExtra())
 	u.calls, u.bytes, u.trips = u.calls+amount(r.GetCalls()), u.bytes+amount(r.GetBytes()), u.trips+amount(r.GetTripSeconds())
-	u.surplus += min(amount(r.GetSurplus()), total)
+	u.surplus += min(amount(r.GetSurplus()), total) - amount(-r.GetSurplus())
 	u.stolen += min(amount(r.GetStolen()), total)
 	u.squeezed += min(amount(r.GetSqueezed()), total)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/host/capacity"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -16,6 +17,7 @@ type item struct {
 	lane     *lane
 	cost     time.Duration // as this host expects it
 	finishBy mono.Time
+	call     *capacity.Call // nil unless the Scheduler has a server
 
 	ran                              time.Duration
 	started, running, stuck, aborted bool

@@ -19,7 +19,7 @@ func (s *Scheduler) take(now mono.Time, l *lane, m *pb.Job) {
 		s.refuse(j)
 		return
 	}
-	j.cost = s.costs.expect(now, m)
+	j.cost = s.expect(now, j)
 	at := len(s.jobs)
 	for at > 0 && s.jobs[at-1].Rank > m.Rank {
 		at--
@@ -58,6 +58,7 @@ func (s *Scheduler) Done(now mono.Time, k Key, reply []byte, succeeded bool) {
 	if j == nil {
 		return
 	}
+	own, used := s.spent(now, j, succeeded)
 	if succeeded || j.ran > j.cost {
 		s.costs.learn(now, j)
 	}
@@ -66,15 +67,15 @@ func (s *Scheduler) Done(now mono.Time, k Key, reply []byte, succeeded bool) {
 	}
 	if !j.aborted {
 		s.meter.Answered(len(reply))
-		s.mention(j, &pb.FromGate{News: pb.JobNews_JOB_NEWS_ANSWERED, Reply: reply, Failed: !succeeded, RanNs: int64(j.ran)})
+		s.mention(j, &pb.FromGate{News: pb.JobNews_JOB_NEWS_ANSWERED, Reply: reply, Failed: !succeeded, RanNs: int64(own)})
 	}
 	finished := succeeded && !j.aborted
-	s.meter.Extra(j.Plan, j.Stage, j.Units, j.ran, finished)
+	s.meter.Extra(j.Plan, j.Stage, j.Units, used, finished)
 	if finished {
 		s.totals.Finished++
 	} else {
 		s.totals.Abandoned++
-		s.totals.WastedCPU += j.ran
+		s.totals.WastedCPU += used
 	}
 	s.Advance(now)
 }
@@ -109,6 +110,9 @@ func (s *Scheduler) runJobs(now mono.Time, free int) {
 		if s.pinned(j) {
 			free--
 		}
+	}
+	if s.server.Known() && s.server.Splits(now) {
+		free = 0
 	}
 	s.jobs = slices.DeleteFunc(s.jobs, func(j *item) bool {
 		if j.aborted {
@@ -151,7 +155,9 @@ func (s *Scheduler) backlog() time.Duration {
 func (s *Scheduler) setRunning(j *item, run bool) {
 	switch {
 	case run && !j.running:
-		j.started, j.running = true, true
+		if j.started, j.running = true, true; s.server != nil {
+			s.server.Send(s.usage.at, j.call)
+		}
 		s.fx.Run(j.key, j.Job)
 	case !run && j.running:
 		j.running = false

@@ -113,6 +113,9 @@ func (s *Scheduler) tell(now mono.Time, l *lane, m *pb.FromGate) {
 	if m.Open = uint32(max(0, free-len(s.jobs))); m.Open == 0 {
 		m.BlockedNs, m.OwedNs = int64(s.blockedFor(1-free)), int64(s.owed(max(free, 1)))
 	}
+	if s.server.Known() {
+		s.describeServer(now, m)
+	}
 	for name, rate := range s.grant.Slices {
 		m.Slices = append(m.Slices, &pb.Slice{Cap: name, Rate: rate, Left: s.buckets.Left(now, name)})
 	}

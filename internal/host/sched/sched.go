@@ -16,6 +16,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/lease"
 	"github.com/lanternfeed/ebb/internal/control/meter"
+	"github.com/lanternfeed/ebb/internal/host/capacity"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -82,6 +83,8 @@ type Scheduler struct {
 	pauses   pauses
 	crowded  bool
 	news     news
+	// server is nil unless the host has slots, all of them for extra work.
+	server *capacity.Server
 
 	lanes []*lane
 	jobs  []*item // in the order in which they get cores
@@ -114,6 +117,9 @@ func New(now mono.Time, cfg Config, fx Effects, m *meter.Gate) *Scheduler {
 	s.guard.share, s.garbage.share, s.courtesy.share = 1, 1, 1
 	if s.pauses = newPauses(cfg); cfg.Timed {
 		s.load.long = make(chan interval, mostUntold)
+	}
+	if cfg.Unsliced && cfg.KeepFree == 0 && cfg.Cores > 1 {
+		s.server = capacity.New(cfg.Cores)
 	}
 	s.quiet.plan(now, s.rand)
 	return s
@@ -242,7 +248,7 @@ func LongSlice(took time.Duration) bool { return took > longSlice }
 // Report drains the meter.
 func (s *Scheduler) Report(now mono.Time) *pb.GateReport {
 	s.Advance(now)
-	r := s.meter.Drain(now.Sub(s.report.since), max(0, s.report.busy), max(0, s.report.usable), s.cfg.Cores)
+	r := s.meter.Drain(now.Sub(s.report.since), max(0, s.report.busy), s.ofWorkers(max(0, s.report.usable)), s.Workers())
 	s.report.since, s.report.busy, s.report.usable = now, 0, 0
 	return r
 }
@@ -298,6 +304,12 @@ func (s *Scheduler) account(now mono.Time) {
 			ran += dt
 		}
 	}
+	if s.server != nil && (s.ServesBaseline() || s.load.InFlight() > 0) {
+		s.server.Forget()
+	}
+	if s.server.Known() {
+		ran = dt * time.Duration(s.server.Busy())
+	}
 	s.totals.ExtraCPU += ran
 	s.garbage.ran += ran
 	for len(s.load.long) > 0 {
@@ -305,7 +317,7 @@ func (s *Scheduler) account(now mono.Time) {
 	}
 	s.pauses.note(now, busy, ran, s.usage.lastCalls-s.load.partial.Load())
 	s.news.settle(dt, s.IdleShare()*float64(s.cfg.Cores))
-	s.budget.settle(s.Share(now), free, ran, s.cfg.Cores)
+	s.budget.settle(s.Share(now), s.ofWorkers(free), ran, s.Workers())
 }
 
 // intake is the work that the host takes now.

@@ -1,0 +1,105 @@
+package dispatch
+
+import (
+	"maps"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// batching is how a host's model server gathers calls. It is zero for a host that runs each job by itself, as it comes.
+type batching struct {
+	size         int
+	fixed, delay time.Duration
+	// last is the latest batch that the host was sent.
+	last batch
+}
+
+// batch is some jobs that were sent so as to run together. Its times are as in Host.
+type batch struct {
+	jobs int
+	// It has a core from free on, and begins once it is full or has waited for that long enough.
+	free, begins, ends mono.Time
+	// finishBy is the earliest of its jobs'.
+	finishBy mono.Time
+}
+
+func (b *batching) hear(m *pb.Batching) {
+	b.size, b.fixed, b.delay = int(m.GetSize()), window(m.GetFixedNs()), window(m.GetDelayNs())
+}
+
+// filling reports whether a job sent now would join the last batch.
+func (b *batching) filling(now mono.Time) bool { return b.last.jobs < b.size && now <= b.last.begins }
+
+// with returns the batch that a part would run in, if it were sent now.
+func (h *Host) with(now mono.Time, p *part) batch {
+	b := h.batching.last
+	if !h.batching.filling(now) {
+		free := now.Add(h.wait(now))
+		begins := max(free, now.Add(h.batching.delay))
+		b = batch{free: free, begins: begins, ends: begins.Add(h.batching.fixed), finishBy: Never}
+	}
+	b.jobs, b.ends, b.finishBy = b.jobs+1, b.ends.Add(scale(p.cost, h.paceAt(now))), min(b.finishBy, p.finishBy)
+	if begins := max(now, b.free); b.jobs == h.batching.size {
+		b.begins, b.ends = begins, b.ends.Add(begins.Sub(b.begins))
+	}
+	return b
+}
+
+// enterBatch puts a job that is about to be sent in its batch.
+func (h *Host) enterBatch(now mono.Time, j *job) {
+	b := h.with(now, j.part)
+	if j.joins, j.adds = b.jobs > 1, b.ends.Sub(b.free); j.joins {
+		j.adds = b.ends.Sub(h.batching.last.ends)
+	}
+	h.batching.last = b
+}
+
+// offerBatch is offer for a host that batches. A part joins a batch only if that makes none of its jobs late.
+func (h *Host) offerBatch(now mono.Time, p *part) (takes time.Duration, readyAt mono.Time) {
+	b := h.with(now, p)
+	if ahead := h.wait(now) - feedAhead - h.batching.delay; b.jobs == 1 && ahead > 0 {
+		return 0, now.Add(ahead)
+	}
+	takes = b.ends.Sub(now) + h.trip
+	if b.jobs == 1 && now.Add(takes) > b.finishBy {
+		return 0, Never
+	}
+	if b.jobs > 1 && now.Add(scale(takes, batchStretch)) > b.finishBy {
+		return 0, b.begins + 1
+	}
+	if b.jobs > 1 {
+		takes -= h.batching.fixed // That much of a core is saved.
+	}
+	return takes, now
+}
+
+// longestBatch is the largest of the pools' fixed times.
+func (c *Cell) longestBatch() (d time.Duration) {
+	for _, ns := range c.batchCosts.GetFixedNs() {
+		d = max(d, time.Duration(ns))
+	}
+	return d
+}
+
+// tellBatchCosts lets clients know which pools make each part pay for a batch, so that they split plans less.
+func (c *Cell) tellBatchCosts() {
+	var costs map[string]int64
+	for _, h := range c.hosts {
+		if !h.using || h.batching.fixed == 0 {
+			continue
+		}
+		if costs == nil {
+			costs = map[string]int64{}
+		}
+		costs[h.Pool] = max(costs[h.Pool], int64(h.batching.fixed))
+	}
+	if maps.EqualFunc(costs, c.batchCosts.GetFixedNs(), func(a, b int64) bool { return float64(max(a, b)) < batchCostChange*float64(min(a, b)) }) {
+		return
+	}
+	c.batchCosts = &pb.BatchCosts{FixedNs: costs}
+	for _, client := range c.clients {
+		c.tell(client, &pb.ToClient{BatchCosts: c.batchCosts})
+	}
+}
