@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -87,6 +88,7 @@ type Client struct {
 	permits map[uint64]*permit
 	held    int
 	trip    mono.Trip
+	names   lanewire.HostNames
 
 	complaints map[string]*complaints // by plan
 }
@@ -184,6 +186,7 @@ func (c *Cell) FromClient(now mono.Time, client *Client, m *pb.FromClient) {
 
 func (c *Cell) tell(client *Client, m *pb.ToClient) {
 	m.Clock, m.Closed, m.Lacking, m.TripNs = int64(c.now), c.closed, c.lacking, int64(client.trip)
+	client.names.Tell(m, c.addrOf)
 	c.fx.ToClient(client, m)
 }
 

@@ -294,7 +294,7 @@ func TestBegunPlansGoFirstAndThenTheMostValuable(t *testing.T) {
 	r.Lost(r.time, r.gates[replica2].Host)
 	g := r.gates[replica1]
 	// The one replica is about to have a core, so parts queue without being refused.
-	g.slots, g.unseen = 1, maxUnseen
+	g.slots, g.unseen.small = 1, maxUnseen
 	for id, plan := range []string{"cheap", "dear", "begun"} {
 		o := r.order(on("model"))
 		o.Plan, o.Value, o.Begun = plan, []float64{10, 90, 1}[id], plan == "begun"

@@ -26,6 +26,7 @@ type Host struct {
 	open, silent, using bool
 	heardAt, pingedAt   mono.Time // pingedAt is zero unless an answer is awaited
 	clock               mono.Remote
+	newest              int64 // the latest clock that it has sent
 	trip                time.Duration
 
 	// The gate's last word, with the jobs sent since added to it.
@@ -36,7 +37,7 @@ type Host struct {
 	blocked, owed   time.Duration
 	at              mono.Time // when owed was true
 	spare, variance float64
-	unseen          int // bytes
+	unseen          inTransit
 
 	batching batching
 
@@ -92,10 +93,18 @@ func (c *Cell) host(id uint64) *Host {
 	return nil
 }
 
+// addrOf is "" for a gate that has left the cell.
+func (c *Cell) addrOf(gate uint64) string {
+	if h := c.host(gate); h != nil {
+		return h.Addr
+	}
+	return ""
+}
+
 // Lost is the end of a connection to a gate. Its jobs may have run, so they are not sent again.
 func (c *Cell) Lost(now mono.Time, h *Host) {
 	c.now = now
-	h.open, h.clock, h.lastJob, h.unseen = false, mono.Remote{}, 0, 0
+	h.open, h.clock, h.newest, h.lastJob, h.unseen = false, mono.Remote{}, 0, 0, inTransit{}
 	c.review(h)
 	for len(h.jobs) > 0 {
 		j := h.jobs[0]
@@ -116,12 +125,14 @@ func (c *Cell) FromGate(now mono.Time, h *Host, m *pb.FromGate) bool {
 	// Only a frame that shows that the gate can hear is a sign of life.
 	alive := !h.open || m.Pong || m.Seen > h.seen
 	revived := !h.open || h.silent && alive
-	if h.seen = m.Seen; alive {
+	if alive {
 		h.open, h.silent, h.heardAt, h.pingedAt = true, false, now, 0
 	}
 	c.countAnswer(m)
 	c.hearVersion(h, m)
-	h.hear(now, m)
+	if m.Clock >= h.newest { // Otherwise it is a large answer, and newer frames have overtaken it.
+		h.hear(now, m)
+	}
 	c.review(h)
 	if i := slices.IndexFunc(h.jobs, func(j *job) bool { return j.id == m.Job }); i >= 0 {
 		c.jobNews(h.jobs[i], m)
@@ -135,23 +146,39 @@ func (c *Cell) FromGate(now mono.Time, h *Host, m *pb.FromGate) bool {
 }
 
 func (h *Host) hear(now mono.Time, m *pb.FromGate) {
+	h.newest, h.seen = m.Clock, m.Seen
 	h.clock.Hear(now, mono.Time(m.Clock))
 	h.trip, h.intake, h.crowded = window(m.TripNs), m.Intake, m.Crowded
 	h.spare, h.variance = within(float64(m.Spare), leastSpare, float64(h.Cores)), within(float64(m.Variance), 0, maxVariance)
-	h.slots, h.blocked, h.owed, h.at, h.unseen = int(m.Open), window(m.BlockedNs), window(m.OwedNs), now.Add(-h.trip), 0
+	h.slots, h.blocked, h.owed, h.at, h.unseen = int(m.Open), window(m.BlockedNs), window(m.OwedNs), now.Add(-h.trip), inTransit{}
 	h.starved = governor.Hosts{Stolen: within(float64(m.Stolen), 0, 1), Squeezed: m.Squeezed}
 	h.batching.hear(m.Batching)
 	for _, j := range h.jobs {
-		if j.id > m.Seen {
+		if j.id > m.Seen || slices.Contains(m.Awaited, j.id) {
 			h.add(max(j.sentAt, h.at), j)
 		}
 	}
 }
 
+// inTransit is the bytes of jobs on their way to a gate. Small jobs overtake large ones, so the two are counted apart.
+type inTransit struct{ small, large int }
+
+func (t *inTransit) like(size int) *int {
+	if size > largeJob {
+		return &t.large
+	}
+	return &t.small
+}
+
+func (t *inTransit) hasRoom(size int) bool {
+	ahead := *t.like(size)
+	return ahead == 0 || ahead+size <= maxUnseen
+}
+
 // add counts a job that the gate has yet to see.
 func (h *Host) add(now mono.Time, j *job) {
 	h.owed, h.at = h.owedAt(now), now
-	h.unseen += j.size
+	*h.unseen.like(j.size) += j.size
 	takes := scale(j.cost, h.pace/max(h.spare, 1))
 	if h.batching.size > 0 {
 		takes = scale(j.adds, 1/max(h.spare, 1))

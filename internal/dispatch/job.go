@@ -66,6 +66,7 @@ func (c *Cell) jobNews(j *job, m *pb.FromGate) {
 		if !m.Failed {
 			j.host.learnPace(c.now, window(m.RanNs), j.cost)
 		}
+		p.queued += j.sentAt.Sub(p.stepAt)
 		c.stepDone(p, j.host, m)
 	case pb.JobNews_JOB_NEWS_REFUSED:
 		p.refusers, p.capped = append(p.refusers, j.host), p.exceeds(m.Slices)
@@ -128,7 +129,7 @@ func (c *Cell) failStep(p *part, err error) {
 // siblings: the plan needs them all, and one write wakes its front end once.
 func (c *Cell) answer(p *part, failed bool) {
 	o, size := p.order, lanewire.Size(p.replies)+stepOverhead
-	o.answers = append(o.answers, &pb.ToClient{Id: o.id, Part: p.Number, Replies: p.replies, Gates: p.gates})
+	o.answers = append(o.answers, &pb.ToClient{Id: o.id, Part: p.Number, Replies: p.replies, Gates: p.gates, QueuedNs: int64(p.queued)})
 	last := len(o.stages) - 1
 	if !failed && size <= maxGathered && len(o.parts) > 0 && int(p.Steps[len(p.Steps)-1].Stage) == last && o.stages[last].done <= whole {
 		if o.weight += size; c.charge(o.client, size) {

@@ -18,8 +18,11 @@ type part struct {
 	replies [][]byte
 	gates   []uint64
 	held    int // bytes
+	// queued is how long its answered steps waited here for their hosts.
+	queued time.Duration
 
 	// Of the present step:
+	stepAt  mono.Time
 	request request
 	cost    time.Duration
 	// Its answer must be here by finishBy. A plan that has not begun is refused at startBy.
@@ -142,7 +145,7 @@ func (c *Cell) startStep(p *part) {
 	o, n := p.order, int(p.step().Stage)
 	st, l := p.stage(), p.leg()
 	p.cost, p.rescued, p.rescueAt, p.refusers, p.sent = scale(st.cost, p.Share), false, Never, nil, 0
-	p.capped = false
+	p.capped, p.stepAt = false, c.now
 	// Each later stage that is not one of this part's steps needs a trip to the client.
 	trips := max(0, len(o.stages)-1-n-(len(p.Steps)-1-len(p.replies)))
 	p.finishBy = o.cutoff.Add(-st.fixedAfter - scale(st.dividedAfter, p.Share) - time.Duration(trips)*o.trip)
@@ -152,7 +155,7 @@ func (c *Cell) startStep(p *part) {
 	case or.hosts == 0:
 	case own.hosts == 0 || o.Stages[n].OrIsCheaper || own.intake != pb.Intake_INTAKE_ALL && !o.begun:
 		to, own = l.or, or
-	case or.opportunistic && !own.opportunistic && !or.batches:
+	case or.opportunistic && !own.opportunistic && !or.batches: // A model server cannot put a rescue first.
 		p.rescueAt = p.finishBy.Add(-scale(p.cost, or.pace) - or.trip - scale(rescueMargin, max(own.busy-calmBusy, 0)) - rescueSlack)
 		// A try that could not be over by then is not worth making.
 		if c.now.Add(scale(p.cost, own.pace)+own.trip) > p.rescueAt {
@@ -165,7 +168,7 @@ func (c *Cell) startStep(p *part) {
 		c.strand(p, to)
 		return
 	}
-	p.startBy = min(p.finishBy.Add(-scale(p.cost, own.pace)-own.trip-startMargin), c.now.Add(scale(max(scale(window(o.Stages[n].CostNs), leadWait), leastLeadWait), K("LEAD", 1))))
+	p.startBy = min(p.finishBy.Add(-scale(p.cost, own.pace)-own.trip-startMargin), c.now.Add(max(scale(window(o.Stages[n].CostNs), leadWait), leastLeadWait)))
 	to.insert(p)
 	c.feed(to)
 	if c.shed(to); !o.over {

@@ -80,3 +80,11 @@ func TestAHandlerThatMayForwardPricedWorkIsNotCopied(t *testing.T) {
 	r.send(100, forwarded, through(0))
 	expect("a handler calls it too", false, through(0, 1))
 }
+
+func TestAJobOnAWideHostIsNotRescued(t *testing.T) {
+	r := newRig(t)
+	r.gates[reserved1].spare, r.gates[reserved2].spare = wideSpare, wideSpare
+	r.sendRescuable(false)
+	r.wait(20 * ms)
+	r.expectNoJobs(replica1, replica2)
+}

@@ -153,9 +153,10 @@ func (c *Cell) feed(s *site) {
 func (c *Cell) pick(s *site, p *part) (best *Host, again mono.Time) {
 	again = Never
 	var least time.Duration
+	size := p.request.size()
 	hosts := c.hostsFor(s, p)
 	for _, h := range hosts {
-		if !h.using || h.intake == pb.Intake_INTAKE_BEGUN && !p.order.begun || h.unseen > 0 && h.unseen+p.request.size() > maxUnseen || p.tried(h) {
+		if !h.using || h.intake == pb.Intake_INTAKE_BEGUN && !p.order.begun || !h.unseen.hasRoom(size) || p.tried(h) {
 			continue
 		}
 		takes, readyAt := h.offer(c.now, p)

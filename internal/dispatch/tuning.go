@@ -26,6 +26,8 @@ const (
 	maxGathered = 32 << 10
 	// maxUnseen is the bytes that may be on their way to a gate, beyond one job.
 	maxUnseen = 2 << 20
+	// A job over largeJob travels in pieces.
+	largeJob = 128 << 10
 
 	// Whatever a peer says is held within these.
 	maxWindow               = time.Minute

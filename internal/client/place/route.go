@@ -59,6 +59,7 @@ type Line struct {
 	batchCosts  *pb.BatchCosts
 	clock       mono.Remote
 	trip        time.Duration
+	newest      int64 // the latest clock that it has brought
 	greeted     bool
 	startsPlans bool   // as in pb.ToClient; it never changes once the line is in use
 	closed      string // why it sends its clients elsewhere
@@ -210,9 +211,12 @@ func (r *Route) Next() mono.Time {
 
 // Hear takes any frame from a line.
 func (r *Route) Hear(now mono.Time, l *Line, m *pb.ToClient) {
-	l.clock.Hear(now, mono.Time(m.Clock))
 	l.carry(now, lanewire.Size(m.Replies))
-	l.trip, l.heard, l.awaited, l.pinged = min(time.Duration(m.TripNs), greetWithin), now, 0, 0
+	if l.heard, l.awaited, l.pinged = now, 0, 0; m.Clock < l.newest {
+		return // It is a large answer, and newer frames have overtaken it.
+	}
+	l.clock.Hear(now, mono.Time(m.Clock))
+	l.newest, l.trip = m.Clock, min(time.Duration(m.TripNs), greetWithin)
 	if !l.greeted {
 		l.startsPlans = m.StartsPlans
 	}

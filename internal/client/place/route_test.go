@@ -215,3 +215,13 @@ func TestAClientLeavesADispatcherThatLacksAPoolOnlyForABetterOne(t *testing.T) {
 		t.Errorf("with every dispatcher lacking the pool, it dialed %d more and has %d lines", w.dials-dials, len(w.open))
 	}
 }
+
+func TestAnOvertakenAnswerDoesNotReopenADispatcher(t *testing.T) {
+	w := newWorld(t, 1, 1)
+	l, _ := w.Current()
+	w.Hear(w.now, l, &pb.ToClient{Clock: int64(w.now), Closed: "no lease"})
+	w.Hear(w.now, l, &pb.ToClient{Clock: int64(w.now) - 1})
+	if w.Trouble() != "no lease" {
+		t.Errorf("the trouble is %q", w.Trouble())
+	}
+}

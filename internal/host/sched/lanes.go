@@ -13,10 +13,28 @@ import (
 type lane struct {
 	id   uint64
 	seen uint64 // its last job
-	trip mono.Trip
-	told stance
+	// awaited has the earlier jobs that later ones have overtaken.
+	awaited []uint64
+	trip    mono.Trip
+	told    stance
 
 	seenAtPing uint64
+}
+
+// see notes a job's arrival, and reports whether it is new.
+func (l *lane) see(id uint64) bool {
+	if i := slices.Index(l.awaited, id); i >= 0 {
+		l.awaited = slices.Delete(l.awaited, i, i+1)
+		return true
+	}
+	if id <= l.seen {
+		return false
+	}
+	for skipped := id - min(id-l.seen-1, mostAwaited); skipped < id; skipped++ {
+		l.awaited = append(l.awaited, skipped)
+	}
+	l.seen, l.awaited = id, slices.Delete(l.awaited, 0, max(len(l.awaited)-mostAwaited, 0))
+	return true
 }
 
 // Connect greets a dispatcher. Its lane is a number that has not been used before.
@@ -43,8 +61,7 @@ func (s *Scheduler) Hear(now mono.Time, id uint64, m *pb.ToGate) {
 		s.health.blame(now, m.BlamePlan)
 	}
 	s.jobs = slices.DeleteFunc(s.jobs, func(j *item) bool { return j.key == Key{id, m.Cancel} && s.abort(j) })
-	if m.Job != nil && m.Job.Id > l.seen {
-		l.seen = m.Job.Id
+	if m.Job != nil && l.see(m.Job.Id) {
 		l.trip.Hear(now, mono.Time(m.Job.Sent))
 		s.meter.Received(len(m.Job.Call)+lanewire.Size(m.Job.Replies), time.Duration(l.trip))
 		s.take(now, l, m.Job)

@@ -3,6 +3,7 @@ package sched
 import (
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
@@ -106,7 +107,7 @@ func (s *Scheduler) tell(now mono.Time, l *lane, m *pb.FromGate) {
 	l.told = s.stance(now)
 	free, busy := s.freeToTell(now), 1-s.usage.idleShare(s.cfg.Cores)
 	m.Clock, m.Intake, m.Seen, m.TripNs = int64(now), l.told.intake, l.seen, int64(l.trip)
-	m.Crowded = s.crowded && s.leaveAt == 0
+	m.Crowded, m.Awaited = s.crowded && s.leaveAt == 0, slices.Clone(l.awaited)
 	m.Stolen, m.Squeezed = float32(s.starved.stolen), s.starved.squeezed
 	m.Spare = float32(s.usage.spareCores())
 	m.Variance = float32(spread * busy * float64(s.cfg.Cores) * s.usage.callTime().Seconds())

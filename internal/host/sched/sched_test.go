@@ -453,3 +453,14 @@ func TestNewsOfBaselineIsBoundedByIdleTimeAndStopsWithNoJobs(t *testing.T) {
 		t.Errorf("%d frames to a dispatcher that sends no work", n)
 	}
 }
+
+func TestAnOvertakenJobIsAwaitedAndRunOnce(t *testing.T) {
+	h := leased(t, Config{Cores: 4})
+	h.start(3, h.part(1, ms, 50*ms))
+	h.start(1, h.part(1, ms, 50*ms))
+	h.send(1, h.part(1, ms, 50*ms))
+	h.expect()
+	if h.done(3); h.told.Seen != 3 || !slices.Equal(h.told.Awaited, []uint64{2}) {
+		t.Errorf("the dispatcher was told %v", h.told)
+	}
+}

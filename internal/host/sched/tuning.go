@@ -5,6 +5,9 @@ import "time"
 // MaxHeld limits the jobs that a gate holds for each core. Past it, the one of least value goes.
 const MaxHeld = 256
 
+// mostAwaited is how many overtaken jobs are remembered for one dispatcher.
+const mostAwaited = 64
+
 // HeapEvery is how often Heap is due. A quiet period holds one whole interval.
 const HeapEvery = quietPeriod / 2
 

@@ -1,0 +1,143 @@
+package capacity
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+)
+
+const ms, tick = time.Millisecond, 50 * time.Microsecond
+
+// build describes a model server. A call of one unit takes 4 ms, a batch's time varies by a tenth, and its answers leave a tick apart.
+type build struct {
+	workers, size int
+	fixed, delay  time.Duration
+}
+
+// bench is such a server, and a Server that follows it.
+type bench struct {
+	build
+	*Server
+	rand    *rand.Rand
+	now     mono.Time
+	queue   []*Call
+	answers []answer
+	ends    []mono.Time // of the running batches
+	// busy is the workers' real time, and used what the calls were charged.
+	busy, used time.Duration
+	served     int
+}
+
+type answer struct {
+	*Call
+	at mono.Time
+}
+
+func newBench(b build, slots int, seed uint64) *bench {
+	return &bench{build: b, Server: New(slots), rand: rand.New(rand.NewPCG(seed, 0)), now: mono.Time(time.Hour)}
+}
+
+func (b *bench) call() {
+	if len(b.calls) < b.slots {
+		c := &Call{Units: math.Exp(0.4*b.rand.NormFloat64() - 0.08)}
+		b.Send(b.now, c)
+		b.queue = append(b.queue, c)
+	}
+}
+
+func (b *bench) step() {
+	b.now = b.now.Add(tick)
+	b.ends = slices.DeleteFunc(b.ends, func(end mono.Time) bool { return end <= b.now })
+	for len(b.queue) > 0 && len(b.ends) < b.workers && (len(b.queue) >= b.size || b.now.Sub(b.queue[0].sent) > b.delay) {
+		batch, work := b.queue[:min(len(b.queue), b.size)], float64(b.fixed)
+		for _, c := range batch {
+			work += c.Units * float64(4*ms)
+		}
+		takes := time.Duration(work * math.Exp(0.1*b.rand.NormFloat64()))
+		for i, c := range batch {
+			b.answers = append(b.answers, answer{c, b.now.Add(takes + time.Duration(i)*tick)})
+		}
+		b.queue, b.ends, b.busy = b.queue[len(batch):], append(b.ends, b.now.Add(takes)), b.busy+takes
+	}
+	b.answers = slices.DeleteFunc(b.answers, func(a answer) bool {
+		if a.at <= b.now {
+			_, used := b.Answer(b.now, a.Call, true)
+			b.used, b.served = b.used+used, b.served+1
+		}
+		return a.at <= b.now
+	})
+}
+
+// serve offers more work than the server can do, until it has answered so many calls. It sends what a dispatcher would.
+func (b *bench) serve(calls int) {
+	rate := 1.1 * float64(b.workers*b.size) / float64(b.fixed+time.Duration(b.size)*4*ms)
+	wanted, room, closes := 0, 0, b.now
+	for b.served, b.busy, b.used = 0, 0, 0; b.served < calls; b.step() {
+		if b.rand.Float64() < rate*float64(tick) {
+			wanted = min(wanted+1, 2*b.size)
+		}
+		if !b.Known() {
+			room, closes = 1, b.now
+		} else if wanted > 0 && (room == 0 || b.now > closes) {
+			if _, wait := b.Outlook(b.now, nil); wait < ms/2 {
+				m := b.Batching()
+				room, closes = int(m.Size), b.now.Add(max(wait, time.Duration(m.DelayNs)))
+			}
+		}
+		for ; wanted > 0 && room > 0 && b.now <= closes; wanted, room = wanted-1, room-1 {
+			b.call()
+		}
+	}
+}
+
+func TestAServersWorkersBatchesAndUseAreLearned(t *testing.T) {
+	for _, is := range []build{{1, 4, 5 * ms, ms}, {1, 16, 30 * ms, 3 * ms}, {1, 8, 10 * ms, 0}, {3, 4, 12 * ms, ms}, {1, 1, 0, 0}, {4, 1, 0, 0}} {
+		for _, times := range []int{2, 4} {
+			b := newBench(is, times*is.workers*is.size, uint64(times))
+			b.serve(2000)
+			if b.serve(1000); !b.Known() {
+				t.Errorf("%+v with %d slots: nothing was learned", is, b.slots)
+				continue
+			}
+			s, use := b.shape, float64(b.used)/float64(b.busy)
+			full := float64(s.fixed+time.Duration(is.size)*s.work(&Call{Units: 1})) / float64(is.fixed+time.Duration(is.size)*4*ms)
+			if s.workers != is.workers || s.size != is.size || math.Abs(use-1) > 0.1 || math.Abs(full-1) > 0.1 {
+				t.Errorf("%+v with %d slots: learned %+v; use is %.2f of the truth, and a full batch %.2f", is, b.slots, s, use, full)
+			}
+		}
+	}
+}
+
+func TestAServerWithAWorkerForEachSlotIsLeftAlone(t *testing.T) {
+	for seed := range uint64(4) {
+		for _, workers := range []int{2, 8, 32} {
+			b := newBench(build{workers: workers, size: 1}, workers, seed)
+			for range 50 {
+				if b.serve(firstFit); b.Known() {
+					t.Fatalf("%d workers were taken for %+v", workers, b.shape)
+				}
+			}
+		}
+	}
+}
+
+func TestAServerThatChangesIsFollowed(t *testing.T) {
+	b := newBench(build{}, 32, 1)
+	for _, b.build = range []build{{1, 4, 10 * ms, ms}, {3, 4, 10 * ms, ms}, {1, 4, 10 * ms, ms}, {1, 8, 10 * ms, ms}, {1, 2, 10 * ms, ms}} {
+		if b.serve(6000); !b.Known() || b.Workers() != b.workers || b.shape.size != b.size {
+			t.Errorf("%+v was taken for %+v", b.build, b.shape)
+		}
+	}
+}
+
+func BenchmarkFit(b *testing.B) {
+	s := newBench(build{2, 8, 10 * ms, ms}, 32, 1)
+	s.serve(1000)
+	for b.Loop() {
+		fit(s.history[:leastHistory], s.slots, s.shape)
+	}
+}
