@@ -46,9 +46,9 @@ type Config struct {
 	// container's CPU quota rounded down if that is less, or the request of a pod that has
 	// no quota. The default follows changes to those. By default a quota under
 	// 1.5 CPUs leaves no room for extra work beside baseline. With Slots it only prices
-	// the work: a server with all its slots in use counts as this many cores, by default 1.
+	// the work: a server that is fully used counts as this many cores, by default 1.
 	Cores int
-	// Slots, if set, is how many calls a server that cannot slice its work runs at
+	// Slots, if set, is the most calls that a server that cannot slice its work has at
 	// once. Extra work then keeps its slot until its handler returns.
 	Slots int
 	// KeepFree is how many of the Slots are kept for baseline.

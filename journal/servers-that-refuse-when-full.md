@@ -31,7 +31,27 @@ Probes and warm-up calls take slots in the same way, and so does extra work in a
 | grpcio with `maximum_concurrent_rpcs=8`, for 50 s | 5 of 7,649 | 0 of 7,647 |
 
 Without resending, `uvicorn --limit-concurrency 10` refuses 12 of 9,948 with 8 callers, and 0 of 6,686 with 6. nginx's `limit_conn` refuses 0 of 9,507. Four grpcio processes that take 4 calls each, with `--slots 16`, refuse 1 or 2 of 6,300.
-Those refusals are an open bug. Lowering the limit after an HTTP/1 refusal was tried in those runs and dropped. It did not help uvicorn, and one 429 of an application's own would have made baseline wait beside free slots for good.
-Counting connections once a server has closed one with its refusal might work, and has not been built.
+Lowering the limit after an HTTP/1 refusal was tried in those runs and dropped. It did not help uvicorn, and one 429 of an application's own would have made baseline wait beside free slots for good.
 
-**Tests.** `internal/host/admission`, `refusals_test.go` in `internal/host/proxy`, and `TestAdmitWaitsForTheSlotThatExtraWorkHas`.
+## Counting connections
+
+A server that counts connections must close the one that it refuses, or it would gain nothing. So a 429 or 503 with `Connection: close`, while Ebb's own calls take the connections past `--slots`, now sets a limit on connections.
+Extra work comes on top of baseline's connections, so it usually meets that refusal first. An application's own 503 can set the limit wrongly. So after 30 s one call a second goes over it while baseline waits, and 20 that pass lift it.
+
+These are runs of 60 s against `uvicorn --limit-concurrency 10`, with 8 callers and `--slots 8`, on a busy machine. Each had 9,000 to 9,900 requests.
+
+| Design | Refused | Enhanced |
+|---|---|---|
+| Calls only | 12, 12, 10 | 829, 899, 939 |
+| Connections too, with a trial every second, and probes that never wait | 1, 1, 1 | 193, 132, 138 |
+| **Trials from 30 s after a refusal, and probes that wait for the last connection** | 0, 0, 0 | 204, 290, 1,490 |
+
+It costs harvest on such a server, which has room for one extra call. A held call counts as a wait, and waits rest extra work.
+
+## What no design removes
+
+Take two servers, one with a limit under `--slots` and one with none. They answer alike until a call arrives at that limit, so the proxy must treat that call alike for both. If it sends the call, the first server refuses it, and it cannot be sent again.
+If it holds every call that would set a new record, it delays baseline behind extra work on every ordinary server, which the latency promise forbids. Even that fails where several processes share a port:
+the kernel picks one for each connection, so no total that has passed once proves that it will pass again. Only the operator knows that limit, and `--slots` is where to state it. `TestABackendThatIsFullBelowItsSlotsRefusesNoBaseline` shows the first refusal.
+
+**Tests.** `internal/host/admission`, `refusals_test.go` and `connections_test.go` in `internal/host/proxy`, and `TestAdmitWaitsForTheSlotThatExtraWorkHas`.

@@ -24,8 +24,8 @@ type proxyCmd struct {
 	Pool     string   `required:"" help:"The backend's pool in the configuration."`
 	Shard    string   `help:"Its shard, in a sharded pool."`
 	Backend  string   `required:"" placeholder:"URL" help:"The model server: http://HOST:PORT or grpc://HOST:PORT."`
-	Slots    int      `required:"" help:"How many calls keep the backend at its full rate: its workers, or twice its batch size."`
-	Cores    int      `default:"1" help:"How many cores the backend counts as when all its slots are in use, for its pool's cost_per_hour (default ${default})."`
+	Slots    int      `required:"" help:"The most calls that the backend may have at once: at least its workers, or twice its batch size."`
+	Cores    int      `default:"1" help:"How many cores the backend counts as when it is fully used, for its pool's cost_per_hour (default ${default})."`
 	Baseline string   `placeholder:"ADDR" help:"Pass baseline traffic on this address through to the backend."`
 	KeepFree *int     `help:"Slots kept for baseline (default: half with --baseline, else none)."`
 	Relays   addrList `name:"relay" env:"EBB_RELAYS" default:"127.0.0.1:7410" placeholder:"ADDR" help:"Relays, separated by commas (default ${default})."`
