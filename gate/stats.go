@@ -9,7 +9,7 @@ import (
 
 // Stats is a gate's state, and its counts since it started.
 type Stats struct {
-	// Cores is the number of cores, or of slots.
+	// Cores is the number of cores, or of slots, or of workers once a server is seen to queue or batch its calls.
 	Cores         int
 	BaselineCalls int64
 	// BaselineBusy is the core-time that baseline alone has used. Scale reserved
@@ -45,7 +45,7 @@ func (g *Gate) Stats() (s Stats) {
 		g.sched.Advance(now)
 		t := g.sched.Totals()
 		s = Stats{
-			Cores: g.sched.Cores(), BaselineCalls: g.census.calls(), BaselineBusy: t.BaselineBusy,
+			Cores: g.sched.Workers(), BaselineCalls: g.census.calls(), BaselineBusy: t.BaselineBusy,
 			Finished: t.Finished, Abandoned: t.Abandoned, Refused: t.Refused, ExtraCPU: t.ExtraCPU, WastedCPU: t.WastedCPU,
 			Share: g.sched.Share(now), LeaseLeft: max(0, g.expires.Sub(now)), Reclaiming: g.leaving, Off: g.off, Stopped: g.sched.Stopped(),
 		}
