@@ -25,6 +25,9 @@ const (
 // stampsPerRequest keeps a request to about 1 MiB.
 const stampsPerRequest = 30_000
 
+// restPerLook keeps the measuring of large caches to a small part of a copy's time.
+const restPerLook = 20
+
 var errBetterLender = errors.New("more of another node's database is here already")
 
 // A copier fetches one database, from whichever node has the least left to send.
@@ -40,8 +43,8 @@ type copier struct {
 	// progress, if set, is told how many bytes are still to come.
 	progress func(lender string, left uint64)
 
-	began    time.Time
-	nextLook time.Duration // after began
+	lastLook  time.Time
+	lookEvery time.Duration
 }
 
 func (c *copier) cache(lender string) store.Cache {
@@ -66,30 +69,32 @@ func (c *copier) ranked() []string {
 
 // tryEach calls try, which must call fetch, with each lender until it succeeds, and says whether it did.
 func (c *copier) tryEach(try func(lender string) error) bool {
-	c.began, c.nextLook = time.Now(), retryTicks*c.node.cfg.tick
+	c.lastLook, c.lookEvery = time.Now(), c.node.cfg.tick
 	for left := c.ranked(); len(left) > 0 && c.node.closing.Err() == nil; {
+		began := time.Now()
 		switch err := try(left[0]); {
 		case err == nil:
 			return true
 		case errors.Is(err, errBetterLender):
 			left = c.ranked()
 		default:
-			left = left[1:]
+			left, c.lastLook, c.lookEvery = left[1:], time.Now(), 2*max(c.lookEvery, min(time.Since(began), hungTicks*c.node.cfg.tick))
 		}
 	}
 	return false
 }
 
-// outranked says whether to go back to a lender that had failed or was away. It looks after twice
-// as long each time, so one that keeps failing costs little.
+// outranked says whether to go back to a lender that had failed or was away. After each failure it
+// looks at most half as often, so a lender that keeps failing costs little.
 func (c *copier) outranked(lender string) bool {
-	elapsed := time.Since(c.began)
-	if elapsed < c.nextLook {
+	if time.Since(c.lastLook) < c.lookEvery {
 		return false
 	}
-	c.nextLook = 2 * elapsed
+	began := time.Now()
 	ranked := c.ranked()
-	return len(ranked) > 0 && ranked[0] != lender && c.cache(ranked[0]).Bytes() > c.cache(lender).Bytes()
+	better := len(ranked) > 0 && ranked[0] != lender && c.cache(ranked[0]).Bytes() > c.cache(lender).Bytes()
+	c.lastLook = time.Now().Add(restPerLook * time.Since(began))
+	return better
 }
 
 // fetch copies a node's database into dir, and checks it unless it may be damaged. It fails for one of another history.

@@ -1,11 +1,8 @@
-// Under the race detector this takes minutes, against 4 s, and times out. The cause is not known.
-
-//go:build !race
-
 package quorum
 
 import (
 	"context"
+	"crypto/sha256"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -30,12 +27,12 @@ const (
 // pacedDisk calls arriving before each write to a table of a copy.
 type pacedDisk struct {
 	vfs.FS
-	arriving func(bytes int)
+	arriving func(data []byte)
 }
 
 type pacedTable struct {
 	vfs.File
-	arriving func(bytes int)
+	arriving func(data []byte)
 }
 
 func (d pacedDisk) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -47,7 +44,7 @@ func (d pacedDisk) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 }
 
 func (t pacedTable) Write(p []byte) (int, error) {
-	t.arriving(len(p))
+	t.arriving(p)
 	return t.File.Write(p)
 }
 
@@ -60,6 +57,8 @@ func likeALedger(cfg *Config) {
 		for level := range o.TargetFileSizes {
 			o.TargetFileSizes[level] = 32 << 10
 		}
+		// Under the race detector, pebble checks every table of level 0 again after each flush.
+		o.L0CompactionFileThreshold = 20
 		o.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
 			return pebble.SpanPolicy{}, []byte{start[0] + 1}, nil
 		}
@@ -97,12 +96,16 @@ func TestACopyThatOutlastsTheLogFiveTimesEndsThroughAKillOfEachEnd(t *testing.T)
 	const retained = 8 << 10
 	const size = 5 * holdFactor * retained * copySpeed
 	var c *cluster
-	var copied atomic.Int64
+	var copied, repeated atomic.Int64
+	var seen sync.Map
 	c = startCluster(t, 3, likeALedger, func(cfg *Config) {
 		cfg.RetainBytes = retained
-		cfg.FS = pacedDisk{cfg.FS, func(bytes int) {
-			c.writeBytes(t.Context(), bytes/copySpeed)
-			copied.Add(int64(bytes))
+		cfg.FS = pacedDisk{cfg.FS, func(data []byte) {
+			c.writeBytes(t.Context(), len(data)/copySpeed)
+			copied.Add(int64(len(data)))
+			if _, again := seen.LoadOrStore(sha256.Sum256(data), true); again {
+				repeated.Add(int64(len(data)))
+			}
 		}}
 	})
 	c.writeBytes(c.ctx(), size)
@@ -127,12 +130,16 @@ func TestACopyThatOutlastsTheLogFiveTimesEndsThroughAKillOfEachEnd(t *testing.T)
 		return c.leaderNow() == heir
 	})
 
-	c.verify()
-	// Writes during the copy add about 0.8 times the database. Starting over at either fault would add at least 0.6 more.
-	if t.Logf("copied %.2f times the database", float64(copied.Load())/size); copied.Load() > 9*size/4 {
-		t.Errorf("%d bytes were copied for a database of %d", copied.Load(), size)
-	}
+	// The cache goes once no further copy is needed. Until then copies cause writes, which a check would find missing from what it had read.
 	c.eventually("the cache is dropped", func() bool {
 		return raftlog.FolderBytes(newcomer.disk, "/node/"+snapshotCacheDir) == 0
 	})
+	c.verify()
+	if repeated.Load() > size/20 {
+		t.Errorf("%d bytes were sent twice, of a database of %d", repeated.Load(), size)
+	}
+	// Writes during the copy add about 0.7 times the database. Starting over from the new leader would add about 1.
+	if t.Logf("copied %.2f times the database", float64(copied.Load())/size); copied.Load() > 9*size/4 {
+		t.Errorf("%d bytes were copied for a database of %d", copied.Load(), size)
+	}
 }

@@ -119,13 +119,14 @@ func (r *replica) receiveSnapshot(ctx context.Context, l letter) error {
 func (r *replica) copyFor(ctx context.Context, l letter) (at *pb.QuorumApplied, failure error) {
 	n, leader, term := r.node, l.envelope.FromAddr, l.message.GetTerm()
 	c := copier{node: n, own: r.folder.identity.Load(), dir: r.folder.store.Incoming(), cacheDir: snapshotCacheDir, leader: leader}
-	follows := func(s *pb.QuorumStatus) bool {
-		return s.GetState() == pb.QuorumState_QUORUM_STATE_FOLLOWER && s.Cluster == r.cluster && s.Committed.GetTerm() == term
+	// What a node last said may be from before this leader's election.
+	votes := func(s *pb.QuorumStatus) bool {
+		return s.GetCluster() == r.cluster && (s.State == pb.QuorumState_QUORUM_STATE_FOLLOWER || s.State == pb.QuorumState_QUORUM_STATE_LEADER)
 	}
 	c.lenders = func(heard statuses) []string {
 		addrs := []string{leader}
 		for addr, s := range heard {
-			if addr != leader && follows(s) && len(c.cache(addr).Stamps()) > 0 {
+			if addr != leader && votes(s) && len(c.cache(addr).Stamps()) > 0 {
 				addrs = append(addrs, addr)
 			}
 		}
@@ -142,8 +143,12 @@ func (r *replica) copyFor(ctx context.Context, l letter) (at *pb.QuorumApplied, 
 			return failure
 		}
 		// The leader holds its log from the message's index on, and a follower is a little behind that.
-		for waited := 0; n.peers.heard()[addr].GetAppliedIndex() < snapshotPosition(l.message.Snapshot).Index; waited++ {
-			if waited == hungTicks || !n.sleep(ctx, 1) {
+		for waited := 0; ; waited++ {
+			s := n.peers.heard()[addr]
+			if s.GetCommitted().GetTerm() == term && s.AppliedIndex >= snapshotPosition(l.message.Snapshot).Index {
+				break
+			}
+			if waited == hungTicks || !votes(s) || !n.sleep(ctx, 1) {
 				return ErrNotReady
 			}
 		}
