@@ -8,7 +8,7 @@ import (
 )
 
 // MaxBody is the largest body of a request or response that is extra work.
-const MaxBody = 1 << 20
+const MaxBody = 16 << 20
 
 // ErrBodyTooLarge is the error for a body over MaxBody.
 var ErrBodyTooLarge = errors.New("ebbhttp: the body is over the limit of 1 MiB")

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/netpoll"
 )
 
 // overtakenFor is how long baseline stops polling once a poll has let one of its calls overtake another.
@@ -54,6 +55,6 @@ func (b *baselineYield) poll(now mono.Time) {
 		b.pollFrom.Store(int64(now.Add(overtakenFor)))
 		return
 	}
-	pollNetwork(now, time.Duration(b.pollEvery.Load()))
+	netpoll.Poll(now, time.Duration(b.pollEvery.Load()))
 	b.polling.Store(false)
 }

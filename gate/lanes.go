@@ -33,6 +33,7 @@ func (g *Gate) serve(conn net.Conn) {
 		return
 	}
 	out := &dispatcher{link.NewQueue(), lanewire.PeerOf(conn)}
+	out.Topic = lanewire.Topic
 	var lane uint64
 	g.step(func(now mono.Time) {
 		if len(g.lanes) < MaxClients {

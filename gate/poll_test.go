@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/netpoll"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -22,7 +23,7 @@ func BenchmarkWakeBehindWork(b *testing.B) {
 	for name, giveWay := range map[string]func(){
 		"nothing": func() {},
 		"Gosched": runtime.Gosched,
-		"poll":    func() { pollNetwork(mono.Now(), extraPoll) },
+		"poll":    func() { netpoll.Poll(mono.Now(), extraPoll) },
 	} {
 		b.Run(name, func(b *testing.B) {
 			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
@@ -62,7 +63,7 @@ func BenchmarkWakeBehindWork(b *testing.B) {
 func BenchmarkPoll(b *testing.B) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	for b.Loop() {
-		pollNetwork(poller.last, 0)
+		netpoll.Poll(mono.Now(), 0)
 	}
 }
 
@@ -70,11 +71,7 @@ func TestAJobWhoseGoroutinesFillEveryProcessorPolls(t *testing.T) {
 	const procs = 2
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(procs))
 	began, polled := mono.Now(), make(chan struct{}, procs)
-	hasPolled := func() bool {
-		poller.Lock()
-		defer poller.Unlock()
-		return poller.last > began
-	}
+	hasPolled := func() bool { return netpoll.Last() > began }
 	g := leasedGateOf(t, procs, func(ctx context.Context) error {
 		for range procs {
 			go func() {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/extra"
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/netpoll"
 	"github.com/lanternfeed/ebb/internal/host/sched"
 )
 
@@ -60,7 +61,7 @@ func Yield(ctx context.Context) error {
 	}
 	if g.load.InFlight()+max(int(g.held.Load()), 1) >= procs || allProcessors.filled(now, every, procs) {
 		// Baseline lay unread through a slice of each goroutine that joined. Any more time may have been its own.
-		took, joined := pollNetwork(now, every)
+		took, joined := netpoll.Poll(now, every)
 		if slice := min(took, time.Duration(joined)*usualSlice/time.Duration(procs)); sched.LongSlice(slice) {
 			g.step(func(mono.Time) { g.sched.Slice(slice) })
 		}
@@ -108,7 +109,7 @@ func (j *job) awaitCore(ctx context.Context) error {
 			case <-t.over:
 			case <-ctx.Done():
 			}
-		} else if !awaitPoll() {
+		} else if !netpoll.Await() {
 			break
 		}
 	}

@@ -47,3 +47,14 @@ An idle rejoin of 1 GB is no slower (`go test ./internal/quorum -run none -bench
 3.27, 3.86 and 4.68 s in 0.3, and 3.29, 3.46 and 3.67 s now.
 
 Not measured: a database of terabytes. Each round links and stamps every table, so it has a cost that grows with their number.
+
+## Why the paced test was slow, and sometimes copied too much
+
+Under the race detector the test took 48 s alone on two cores, and timed out beside others. It was not stuck. Pebble turns its invariant checks on under `-race`, and rebuilds level 0
+after each flush, where the test's tiny tables had piled up by the hundred. With level 0 held to 20 tables it takes 13 s, and 1.3 s without the detector.
+
+The quicker test then reported about 600 lost values. They were not lost: a further copy was still causing writes between the check's read and its comparison. The test now waits
+for the last copy first, and so counts that copy's bytes too. It also fails if over 5% of the database is sent twice.
+
+About one run in fifteen copied 1.9 to 2.3 times the database, against 1.7. After an election, the old leader's last probe still showed the old term for up to 12 ticks, so the copy began
+afresh from the new leader. A voter with cached tables is now waited for. Then 80 runs of 80 copied 1.65 to 1.75 times (`EBB_TEST_SWEEPS=1 go test ./internal/quorum -run OutlastsTheLog -v -count 80`).

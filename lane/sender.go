@@ -18,7 +18,7 @@ type sender struct {
 }
 
 func newSender(conn net.Conn) *sender {
-	return &sender{conn: conn, link: link.New(conn, lanewire.MaxFrame), turn: make(chan struct{}, 1)}
+	return &sender{conn: conn, link: link.New(conn, lanewire.MaxLaneFrame), turn: make(chan struct{}, 1)}
 }
 
 // lock waits until the frames before have left, and gives the right to send one more.

@@ -39,6 +39,11 @@ type nonblocking struct {
 	flushing int           // bytes that flush is writing; -1 when it is not running
 	err      error         // sticky
 	flushed  chan struct{} // closed when the last flush to start has ended
+
+	// For WriteBulk:
+	gathering   *[]byte // If set, Write only appends to it.
+	waiting     bool
+	limitUnsent sync.Once
 }
 
 func newNonblocking(c *net.TCPConn) (net.Conn, error) {
@@ -54,6 +59,15 @@ func newNonblocking(c *net.TCPConn) (net.Conn, error) {
 func (c *nonblocking) Write(p []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.gathering != nil {
+		*c.gathering = append(*c.gathering, p...)
+	} else if err := c.writeLocked(p); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+func (c *nonblocking) writeLocked(p []byte) error {
 	c.unsent = p
 	if c.err == nil && c.flushing < 0 {
 		c.err = c.raw.Write(c.try)
@@ -65,14 +79,14 @@ func (c *nonblocking) Write(p []byte) (int, error) {
 		_ = c.Conn.Close()
 	}
 	if c.err != nil {
-		return 0, c.err
+		return c.err
 	}
 	c.backlog = append(c.backlog, rest...)
 	if len(rest) > 0 && c.flushing < 0 {
 		c.flushing, c.flushed = 0, make(chan struct{})
 		go c.flush()
 	}
-	return len(p), nil
+	return nil
 }
 
 // writeOnce leaves errors to flush, which meets them again and names them.
@@ -88,6 +102,10 @@ func (c *nonblocking) writeOnce(fd uintptr) bool {
 func (c *nonblocking) flush() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.flushLocked()
+}
+
+func (c *nonblocking) flushLocked() {
 	for len(c.backlog) > 0 {
 		p := c.backlog
 		c.backlog, c.flushing = nil, len(p)
@@ -117,7 +135,7 @@ func (c *nonblocking) Close() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.err = net.ErrClosed
-	if c.flushing < 0 {
+	if c.flushing < 0 || c.waiting {
 		return c.Conn.Close()
 	}
 	now := time.Now()

@@ -18,6 +18,11 @@ func limitSilence(socket syscall.RawConn, limit time.Duration) error {
 	return errors.Join(err, setErr)
 }
 
+// limitUnsent bounds the bytes that wait in the kernel for their turn on the network. It fails only on a closed socket, as the next write will.
+func limitUnsent(socket syscall.RawConn, bytes int) {
+	_ = socket.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
+}
+
 // closeIfGone closes conn once it has been sending something again for limit, with no word from the peer's host.
 // The host of a peer that is only paused goes on acknowledging. It looks until conn is closed.
 func closeIfGone(conn *net.TCPConn, limit time.Duration) {

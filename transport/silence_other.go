@@ -12,3 +12,5 @@ import (
 func limitSilence(syscall.RawConn, time.Duration) error { return nil }
 
 func closeIfGone(*net.TCPConn, time.Duration) {}
+
+func limitUnsent(syscall.RawConn, int) {}

@@ -15,6 +15,19 @@ func rawWrite(fd uintptr, p []byte) int {
 	return n
 }
 
+// rawWritev is rawWrite for several parts.
+func rawWritev(fd uintptr, parts [][]byte) int {
+	const mostParts = 16
+	vectors, room := make([]syscall.Iovec, 0, mostParts), 2*maxUnwatched
+	for _, p := range parts[:min(len(parts), mostParts)] {
+		v := syscall.Iovec{Base: unsafe.SliceData(p)}
+		v.SetLen(min(len(p), room))
+		vectors, room = append(vectors, v), max(room-len(p), 0)
+	}
+	n, _, _ := syscall.RawSyscall(syscall.SYS_WRITEV, fd, uintptr(unsafe.Pointer(unsafe.SliceData(vectors))), uintptr(len(vectors)))
+	return max(int(n), 0)
+}
+
 func rawCall(call, fd uintptr, p []byte) (int, syscall.Errno) {
 	for {
 		n, _, errno := syscall.RawSyscall(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))

@@ -4,10 +4,12 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"log"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -28,20 +30,30 @@ import (
 const (
 	// A call begins with a random number, which its answer has inverted. The rest comes back as it went.
 	serialBytes = 8
-	cutoff      = 100 * time.Millisecond
+	// A call has leastCutoff, and cutoffPerByte for each of its bytes.
+	leastCutoff, cutoffPerByte = 100 * time.Millisecond, 20 * time.Nanosecond
 )
+
+// work is what a host does with a call.
+type work struct {
+	Burn   time.Duration
+	Answer int
+}
 
 var quiet = slog.New(slog.DiscardHandler)
 
 var echo = grpc.ServiceDesc{ServiceName: "bench.Echo", HandlerType: (*any)(nil), Methods: []grpc.MethodDesc{{
 	MethodName: "Echo",
-	Handler: func(burn any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+	Handler: func(w any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 		var m wrapperspb.BytesValue
 		check(decode(&m))
 		binary.LittleEndian.PutUint64(m.Value, ^binary.LittleEndian.Uint64(m.Value))
-		return &m, compute(ctx, burn.(time.Duration))
+		m.Value = w.(work).cut(m.Value)
+		return &m, compute(ctx, w.(work).Burn)
 	},
 }}}
+
+func (w work) cut(call []byte) []byte { return call[:min(len(call), cmp.Or(w.Answer, len(call)))] }
 
 // compute spins for so long in all, apart from its calls of Yield and any time off the core.
 func compute(ctx context.Context, left time.Duration) error {
@@ -58,21 +70,27 @@ func compute(ctx context.Context, left time.Duration) error {
 	return nil
 }
 
-// runHosts serves each host's calls both as extra work and on a lane.
+// runHosts serves each host's calls as extra work, on a lane and over gRPC. It gives the lanes' addresses, and then the others.
 func runHosts() {
 	join(func(s setup) (lanes []string) {
+		var servers []string
 		for range s.Count {
-			cfg := gate.Config{Pool: "echo", Relays: []string{s.Relay}, Logger: quiet}
-			if s.Burn == 0 {
+			cfg := gate.Config{Pool: "echo", Relays: []string{s.Relay}, Logger: quiet, Transport: transport.FromEnv()}
+			if s.Work.Burn == 0 {
 				cfg.Slots = 32
 			}
-			must(gate.New(cfg)).RegisterService(&echo, s.Burn)
-			server, l := lane.NewServer(nil), must(transport.Config{}.Listen(""))
-			server.RegisterService(&echo, s.Burn)
+			must(gate.New(cfg)).RegisterService(&echo, s.Work)
+			server, l := lane.NewServer(nil), must(transport.FromEnv().Listen(""))
+			server.RegisterService(&echo, s.Work)
 			go func() { check(server.Serve(l)) }()
 			lanes = append(lanes, l.Addr().String())
+			plain, pl, err := transport.FromEnv().GRPCServer("", grpc.MaxRecvMsgSize(math.MaxInt32))
+			check(err)
+			plain.RegisterService(&echo, s.Work)
+			go func() { check(plain.Serve(pl)) }()
+			servers = append(servers, pl.Addr().String())
 		}
-		return lanes
+		return append(lanes, servers...)
 	})
 	select {}
 }
@@ -88,13 +106,18 @@ type tally struct {
 
 func runClients() {
 	conns := map[string][]grpc.ClientConnInterface{}
+	var w work
 	in, out := join(func(s setup) []string {
+		w = s.Work
 		for range s.Count {
-			client := must(ebb.New(ebb.Config{Relays: []string{s.Relay}, Logger: quiet}))
-			conns[viaDispatcher] = append(conns[viaDispatcher], client.Forward(ebb.Hop{Pool: "echo", Cost: s.Burn + 20*time.Microsecond}))
+			client := must(ebb.New(ebb.Config{Relays: []string{s.Relay}, Logger: quiet, Transport: transport.FromEnv()}))
+			conns[viaDispatcher] = append(conns[viaDispatcher], client.Forward(ebb.Hop{Pool: "echo", Cost: s.Work.Burn + 20*time.Microsecond}))
+			for way, addresses := range s.GRPC {
+				conns[way] = append(conns[way], must(transport.FromEnv().GRPCClient(addresses[0])))
+			}
 			for way, addresses := range s.Lanes {
 				for _, addr := range addresses {
-					conns[way] = append(conns[way], lane.Dial(transport.Config{}, addr))
+					conns[way] = append(conns[way], lane.Dial(transport.FromEnv(), addr))
 				}
 			}
 		}
@@ -103,12 +126,22 @@ func runClients() {
 	for {
 		var o order
 		check(in.Decode(&o))
-		check(out.Encode(offer(o, conns[o.Way])))
+		var others sync.WaitGroup
+		var untimed tally
+		if o.OtherRate > 0 {
+			others.Go(func() {
+				untimed = offer(order{Rate: o.OtherRate, Bytes: o.OtherBytes, Length: o.Length}, w, conns[o.Way])
+			})
+		}
+		t := offer(o, w, conns[o.Way])
+		others.Wait()
+		t.Failed += untimed.Failed
+		check(out.Encode(t))
 	}
 }
 
 // offer makes calls at random times, whatever becomes of the earlier ones.
-func offer(o order, conns []grpc.ClientConnInterface) (t tally) {
+func offer(o order, w work, conns []grpc.ClientConnInterface) (t tally) {
 	filler := make([]byte, o.Bytes)
 	must(rand.NewChaCha8([32]byte{}).Read(filler))
 	var (
@@ -124,7 +157,7 @@ func offer(o order, conns []grpc.ClientConnInterface) (t tally) {
 			_ = syscall.Nanosleep(new(syscall.NsecToTimespec(int64(early))), nil) // Go's timers are a millisecond coarse.
 		}
 		calls.Go(func() {
-			if !call(conns[rand.N(len(conns))], filler, due) {
+			if !call(conns[rand.N(len(conns))], w, filler, due) {
 				failed.Add(1)
 				return
 			}
@@ -139,14 +172,15 @@ func offer(o order, conns []grpc.ClientConnInterface) (t tally) {
 }
 
 // call reports whether an answer came in time. A wrong one ends the run.
-func call(conn grpc.ClientConnInterface, filler []byte, due mono.Time) bool {
+func call(conn grpc.ClientConnInterface, w work, filler []byte, due mono.Time) bool {
+	cutoff := leastCutoff + time.Duration(len(filler))*cutoffPerByte
 	serial, in, out := rand.Uint64(), wrapperspb.Bytes(bytes.Clone(filler)), new(wrapperspb.BytesValue)
 	binary.LittleEndian.PutUint64(in.Value, serial)
 	ctx := extra.With(context.Background(), extra.Mark{Plan: "echo", Priority: 1, FinishBy: due.Add(cutoff)})
-	if conn.Invoke(ctx, "/bench.Echo/Echo", in, out) != nil || mono.Now().Sub(due) > cutoff {
+	if conn.Invoke(ctx, "/bench.Echo/Echo", in, out, grpc.MaxCallRecvMsgSize(math.MaxInt32)) != nil || mono.Now().Sub(due) > cutoff {
 		return false
 	}
-	if len(out.Value) != len(filler) || binary.LittleEndian.Uint64(out.Value) != ^serial || !bytes.Equal(out.Value[serialBytes:], filler[serialBytes:]) {
+	if filler = w.cut(filler); len(out.Value) != len(filler) || binary.LittleEndian.Uint64(out.Value) != ^serial || !bytes.Equal(out.Value[serialBytes:], filler[serialBytes:]) {
 		log.Panic("a wrong answer")
 	}
 	return true

@@ -2,7 +2,7 @@
 
 // Command dispatcher measures one `ebb server --role relay`, pinned to one core, under an open loop of
 // calls from real clients to real gates. Every answer is checked. The same calls can go straight to the
-// hosts, or through a forwarder that only copies bytes, which is the least that a hop can cost.
+// hosts, through nginx or HAProxy as gRPC, or through a forwarder that only copies bytes, which is the least that a hop can cost.
 //
 //	go build -o bin/ ./cmd/ebb && go run -C bench ./dispatcher $PWD/bin/ebb dispatcher:20000:2048 direct:20000:2048
 package main
@@ -19,26 +19,28 @@ import (
 )
 
 // The ways that a call can take.
-const viaDispatcher, viaForwarder, direct = "dispatcher", "forwarder", "direct"
+const viaDispatcher, viaForwarder, direct, viaNginx, viaHAProxy = "dispatcher", "forwarder", "direct", "nginx", "haproxy"
 
-// phase is a spell of steady load. A call and its answer have Bytes each.
+// phase is a spell of steady load.
 type phase struct {
 	Way         string
 	Rate, Bytes int
-	Length      time.Duration
+	// Other calls may go the same way meanwhile, untimed.
+	OtherRate, OtherBytes int
+	Length                time.Duration
 }
 
 func (p *phase) UnmarshalText(text []byte) error {
-	_, err := fmt.Sscan(strings.ReplaceAll(string(text), ":", " "), &p.Way, &p.Rate, &p.Bytes)
-	if err != nil || !slices.Contains([]string{viaDispatcher, viaForwarder, direct}, p.Way) || p.Rate < 1 || p.Bytes < serialBytes {
-		return fmt.Errorf("%q is not dispatcher, forwarder or direct, then :RATE:BYTES", text)
+	_, err := fmt.Sscan(strings.ReplaceAll(string(text)+":0:0", ":", " "), &p.Way, &p.Rate, &p.Bytes, &p.OtherRate, &p.OtherBytes)
+	if err != nil || !slices.Contains([]string{viaDispatcher, viaForwarder, direct, viaNginx, viaHAProxy}, p.Way) || p.Rate < 1 || p.Bytes < serialBytes {
+		return fmt.Errorf("%q is not dispatcher, forwarder, direct, nginx or haproxy, then :RATE:BYTES", text)
 	}
 	return nil
 }
 
 type options struct {
 	Ebb         string        `arg:"" type:"existingfile" help:"The ebb program."`
-	Phases      []phase       `arg:"" help:"WAY:RATE:BYTES, where WAY is dispatcher, forwarder or direct."`
+	Phases      []phase       `arg:"" help:"WAY:RATE:BYTES, where WAY is dispatcher, forwarder, direct, nginx or haproxy. A second :RATE:BYTES adds untimed calls."`
 	Length      time.Duration `default:"5s" help:"Of each phase."`
 	RelayCores  string        `default:"1" help:"The cores of the relay, and of the forwarder."`
 	ClientCores []string      `default:"2-4,5-7,8-10,11-13" help:"The cores of each process of clients."`
@@ -46,6 +48,8 @@ type options struct {
 	OtherCores  string        `default:"0" help:"The cores of the controller and the ledger."`
 	Clients     int           `default:"32"`
 	Gates       int           `default:"24"`
+	Answer      int           `help:"Cut each answer to so many bytes. By default it is as long as its call."`
+	TLS         bool          `name:"tls" help:"Use TLS on both sides of the hop. The forwarder does not end it."`
 	Burn        time.Duration `help:"Have each call compute for so long, on a gate that slices it."`
 	Awake       []int         `help:"Cores to keep from halting, since a virtual machine is slow to wake one."`
 }
@@ -59,7 +63,7 @@ func main() {
 	kong.Parse(&o)
 	r := startRig(&o)
 	defer r.close()
-	for r.run(phase{viaDispatcher, 100, 2048, time.Second}).failed > 0 {
+	for r.run(phase{Way: viaDispatcher, Rate: 100, Bytes: 2048, Length: time.Second}).failed > 0 {
 		if time.Since(r.began) > time.Minute {
 			log.Panic("calls still fail after a minute")
 		}
@@ -73,7 +77,7 @@ func main() {
 		slices.Sort(m.took)
 		calls := float64(max(len(m.took), 1))
 		at := func(q float64) int64 { return append(m.took, 0)[int(q*float64(len(m.took)))].Microseconds() }
-		fmt.Printf("%-10s %6d %7d %6.0f %5d | %4d %5d %6d | %6.1f %6.1f %6.1f | %.2f %.2f %.2f\n",
+		fmt.Printf("%-10s %6d %8d %6.0f %5d | %4d %5d %6d | %6.1f %6.1f %6.1f | %.2f %.2f %.2f\n",
 			p.Way, p.Rate, p.Bytes, calls/p.Length.Seconds(), m.failed, at(0.5), at(0.99), at(0.999),
 			m.hop.micros/calls, m.clients.micros/calls, m.hosts.micros/calls, m.hop.reads/calls, m.hop.writes/calls, m.hop.switches/calls)
 	}

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/lanternfeed/ebb/transport"
 )
 
 // roleVariable tells this program which part of the rig to be.
@@ -26,8 +28,9 @@ const config = "pools:\n  echo: {kind: opportunistic}\nplans:\n  echo: {uses: {e
 type setup struct {
 	Count int
 	Relay string
-	Burn  time.Duration
-	Lanes map[string][]string // addresses, by way
+	Work  work
+	// Addresses, by way.
+	Lanes, GRPC map[string][]string
 }
 
 // rig is the processes of a run.
@@ -47,8 +50,15 @@ type process struct {
 }
 
 func startRig(o *options) *rig {
-	r := &rig{dir: must(os.MkdirTemp("", "dispatcher")), began: time.Now()}
+	r := &rig{dir: must(os.MkdirTemp("", "dispatcher")), began: time.Now(), hops: map[string][]*process{}}
 	check(os.WriteFile(filepath.Join(r.dir, "ebb.yaml"), []byte(config), 0o644))
+	if o.TLS {
+		check(exec.Command(o.Ebb, "certs", r.dir, "--name", "all", "--role", "client,gate,server,operator").Run())
+		certs := filepath.Join(r.dir, "all")
+		read := func(name string) []byte { return must(os.ReadFile(filepath.Join(certs, name))) }
+		check(os.WriteFile(filepath.Join(r.dir, "both.pem"), append(read(transport.CertFile), read(transport.KeyFile)...), 0o600))
+		check(os.Setenv("EBB_CERTS", certs))
+	}
 	var control, relay struct{ Server, Relay string }
 	const ports = " --json --listen 127.0.0.1:0 --relay-listen 127.0.0.1:0 --http 127.0.0.1:0"
 	server := func(cores, flags string, addresses any) *process {
@@ -59,13 +69,19 @@ func startRig(o *options) *rig {
 	server(o.OtherCores, "--role controller,ledger --bootstrap --config ebb.yaml", &control)
 	dispatcher := server(o.RelayCores, "--role relay --controllers "+control.Server+" --ledgers "+control.Server, &relay)
 
-	s := setup{Relay: relay.Relay, Burn: o.Burn, Count: o.Gates / len(o.HostCores), Lanes: map[string][]string{}}
+	s := setup{Relay: relay.Relay, Work: work{o.Burn, o.Answer}, Count: o.Gates / len(o.HostCores), Lanes: map[string][]string{}, GRPC: map[string][]string{}}
+	var servers []string
 	for _, cores := range o.HostCores {
 		p, lanes := r.startRole(cores, "hosts", s)
-		r.hosts, s.Lanes[direct] = append(r.hosts, p), append(s.Lanes[direct], lanes...)
+		r.hosts, s.Lanes[direct], servers = append(r.hosts, p), append(s.Lanes[direct], lanes[:s.Count]...), append(servers, lanes[s.Count:]...)
+	}
+	for _, p := range o.Phases {
+		if (p.Way == viaNginx || p.Way == viaHAProxy) && s.GRPC[p.Way] == nil {
+			s.GRPC[p.Way] = []string{r.startProxy(p.Way, o, servers)}
+		}
 	}
 	forwarder, lanes := r.startRole(o.RelayCores, "forwarder", s)
-	r.hops = map[string][]*process{viaDispatcher: {dispatcher}, viaForwarder: {forwarder}}
+	r.hops[viaDispatcher], r.hops[viaForwarder] = []*process{dispatcher}, []*process{forwarder}
 	s.Count, s.Lanes[viaForwarder] = o.Clients/len(o.ClientCores), lanes
 	for _, cores := range o.ClientCores {
 		p, _ := r.startRole(cores, "clients", s)
@@ -91,7 +107,7 @@ func (r *rig) start(cores string, env []string, args ...string) *process {
 
 // startRole returns the addresses that the process listens on. It collects garbage seldom, so as to add little to the tail.
 func (r *rig) startRole(cores, role string, s setup) (p *process, addresses []string) {
-	p = r.start(cores, []string{roleVariable + "=" + role, "GOGC=off", "GOMEMLIMIT=256MiB"}, must(os.Executable()))
+	p = r.start(cores, []string{roleVariable + "=" + role, "GOGC=off", "GOMEMLIMIT=512MiB"}, must(os.Executable()))
 	p.Encoder, p.Decoder = gob.NewEncoder(p.in), gob.NewDecoder(p.out)
 	check(p.Encode(s))
 	check(p.Decode(&addresses))
@@ -129,7 +145,7 @@ func (r *rig) run(p phase) (m measures) {
 		m.hosts.add(sign, r.hosts)
 	}
 	count(-1)
-	p.Rate /= len(r.clients)
+	p.Rate, p.OtherRate = p.Rate/len(r.clients), p.OtherRate/len(r.clients)
 	for _, c := range r.clients {
 		check(c.Encode(order(p)))
 	}

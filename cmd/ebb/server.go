@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -69,11 +70,16 @@ type serverAddrs struct {
 	HTTP   string `json:"http"`
 }
 
+// heapFloor counts as live heap, though it is never touched and takes no memory. A relay's own
+// is so small that it would otherwise collect garbage after every few large calls.
+const heapFloor = 32 << 20
+
 func (c *serverCmd) Run(ctx context.Context, out *console) error {
 	cfg, err := c.config()
 	if err != nil {
 		return badInput(err)
 	}
+	defer runtime.KeepAlive(make([]byte, heapFloor))
 	// The routes come later, so that a bad address is refused before any data is touched.
 	routes := http.NewServeMux()
 	web, webListener, err := c.transport().HTTPServer(c.HTTP, routes)

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
+	"github.com/lanternfeed/ebb/internal/wire/link"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -72,7 +73,7 @@ func (p *part) reply(step int) (*pb.LaneReply, error) {
 		return nil, fmt.Errorf("ebb: there was no answer to step %d", step+1)
 	}
 	reply, gate := new(pb.LaneReply), p.answer.Gates[step]
-	err := proto.Unmarshal(p.answer.Replies[step], reply)
+	err := link.Unmarshal(p.answer.Replies[step], reply)
 	if reply.Blameless {
 		gate = 0
 		p.scope.blameless.Store(true)

@@ -172,7 +172,9 @@ func (r *route) Dial(l *place.Line, cell string) {
 	}
 	ctx, cancel := context.WithCancel(r.ctx)
 	out := link.NewQueue()
+	out.Topic = lanewire.Topic
 	out.Put(lanewire.DispatchHello, &pb.DispatchHello{Cluster: r.cluster, Cell: cell}, 0)
+	out.OfferPieces()
 	l.Link = &line{out, cancel}
 	r.running.Go(func() {
 		err := r.converse(ctx, l, out)

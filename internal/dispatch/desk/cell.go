@@ -27,6 +27,7 @@ type cell struct {
 
 	mu    sync.Mutex // guards the rest; frames are only queued under it
 	core  *dispatch.Cell
+	loans loans
 	timer *time.Timer
 	due   mono.Time
 }
@@ -65,6 +66,7 @@ func (c *cell) decide(f func(now mono.Time)) {
 	if f(now); now >= c.core.Next() {
 		c.core.Advance(now)
 	}
+	c.loans.recall()
 	if next := c.core.Next(); next < c.due && c.timer != nil {
 		c.due = next
 		c.timer.Reset(next.Sub(now))
@@ -99,11 +101,12 @@ func (c *cell) ToClient(to *dispatch.Client, m *pb.ToClient) {
 	if m.Verdict != pb.Verdict_VERDICT_UNSPECIFIED {
 		c.desk.verdicts[m.Verdict].Add(1)
 	}
-	c.out.Put(to.Link.(*link.Queue), lanewire.ToClient, m, lanewire.Size(m.Replies))
+	c.out.Put(to.Link.(*link.Queue), lanewire.ToClient, m, lanewire.Size(m.Replies), c.loans.holdFor(nil, m.Replies)...)
 }
 
 func (c *cell) ToGate(h *dispatch.Host, m *pb.ToGate) {
-	c.out.Put(h.Link.(*gate).out, lanewire.ToGate, m, len(m.Job.GetCall())+lanewire.Size(m.Job.GetReplies()))
+	call, replies := m.Job.GetCall(), m.Job.GetReplies()
+	c.out.Put(h.Link.(*gate).out, lanewire.ToGate, m, len(call)+lanewire.Size(replies), c.loans.holdFor(call, replies)...)
 }
 
 func (c *cell) Dial(h *dispatch.Host) {

@@ -111,8 +111,10 @@ func (d *Desk) Serve(conn *link.Conn, hello *pb.DispatchHello) error {
 		return err
 	}
 	defer d.leave(c)
+	conn.UseBlocks()
 	conn.SetMax(lanewire.MaxDispatchFrame)
 	out := link.NewSharedQueue(&d.toClients)
+	out.Topic = lanewire.Topic
 	var client *dispatch.Client
 	c.step(func(now mono.Time) { client = c.core.Join(now, out) })
 	defer c.step(func(now mono.Time) { c.core.Leave(now, client) })
@@ -120,7 +122,12 @@ func (d *Desk) Serve(conn *link.Conn, hello *pb.DispatchHello) error {
 		if m.Order != nil {
 			d.orders.Add(1)
 		}
-		c.hear(conn, lanewire.FromClient, func(now mono.Time) { c.core.FromClient(now, client, m) })
+		c.hear(conn, lanewire.FromClient, func(now mono.Time) {
+			if block := conn.Block(); block != nil {
+				c.loans.lend(block, client.Holder(m.Id))
+			}
+			c.core.FromClient(now, client, m)
+		})
 		return nil
 	}, nil)
 }

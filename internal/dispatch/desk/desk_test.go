@@ -1,9 +1,11 @@
 package desk
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -121,10 +123,14 @@ func (f *fixture) receive(c client, id uint64) *pb.ToClient {
 	}
 }
 
-func (c client) call(id uint64, call []byte) error {
+func (c client) call(id uint64, calls ...[]byte) error {
+	var steps []*pb.Step
+	for _, call := range calls {
+		steps = append(steps, &pb.Step{Call: call})
+	}
 	_ = transport.Flushed(context.Background(), c.raw)
 	return c.SendProto(lanewire.FromClient, &pb.FromClient{
-		Id: id, Part: &pb.Part{Share: 1, Steps: []*pb.Step{{Call: call}}},
+		Id: id, Part: &pb.Part{Share: 1, Steps: steps},
 		Order: &pb.Order{Stages: []*pb.OrderStage{{Pool: "p"}}, Size: 1, Begun: true, Sent: int64(mono.Now()), Cutoff: int64(mono.Now().Add(time.Minute))},
 	})
 }
@@ -208,4 +214,39 @@ func TestGarbageEndsOneConnection(t *testing.T) {
 	}
 	_ = good.Close()
 	f.await("every byte to be released", func() bool { return f.held() == 0 })
+}
+
+// Each order's second call waits in the desk while other orders come and go, and a client that reads late leaves answers there too.
+func TestReusedMemoryNeverMixesTwoOrders(t *testing.T) {
+	const clients, rounds, together = 3, 6, 8
+	f := start(t, answering(gateID, func(j *pb.Job) []byte { return j.Call }))
+	payload := func(id uint64, step int) []byte {
+		return bytes.Repeat([]byte{byte(id), byte(step)}, []int{20 << 10, 150 << 10}[id%2])
+	}
+	var running sync.WaitGroup
+	for n := range uint64(clients) {
+		c := f.connect()
+		f.await("the gate", f.usable.Load)
+		running.Go(func() {
+			for first := 1 + n*rounds*together; first <= (n+1)*rounds*together; first += together {
+				for id := first; id < first+together; id++ {
+					_ = c.call(id, payload(id, 0), payload(id, 1))
+				}
+				for answered := 0; answered < together; {
+					var m pb.ToClient
+					if _, body, err := c.Receive(); err != nil || proto.Unmarshal(body, &m) != nil {
+						t.Error("no frame from the desk:", err)
+						return
+					}
+					if m.Id == 0 {
+						continue
+					}
+					if answered++; !slices.EqualFunc(m.Replies, [][]byte{payload(m.Id, 0), payload(m.Id, 1)}, bytes.Equal) {
+						t.Errorf("order %d got another's bytes, or the verdict %v", m.Id, m.Verdict)
+					}
+				}
+			}
+		})
+	}
+	running.Wait()
 }

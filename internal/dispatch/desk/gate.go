@@ -59,9 +59,15 @@ func (g *gate) converse(ctx context.Context) (heard bool, err error) {
 	}
 	transport.Unwatch(conn)
 	in, out := link.New(conn, lanewire.MaxDispatchFrame), link.NewSharedQueue(&c.desk.toGates)
+	out.Topic = lanewire.Topic
+	out.OfferPieces()
+	in.UseBlocks()
 	c.step(func(mono.Time) { g.out = out })
 	err = link.Converse(ctx, in, out, gather, lanewire.FromGate, func(m *pb.FromGate) (err error) {
 		c.hear(in, lanewire.FromGate, func(now mono.Time) {
+			if block := in.Block(); block != nil {
+				c.loans.lend(block, g.host.Holder(m.Job))
+			}
 			if err = ctx.Err(); err == nil && !c.core.FromGate(now, g.host, m) {
 				err = errStranger
 			}

@@ -96,7 +96,7 @@ func (b *grpcBackend) attach(g *gate.Gate, guard guard) {
 		var out []byte
 		err := guard(metadata.NewOutgoingContext(ctx, md), func(ctx context.Context) error {
 			return b.use(true, func(conn *grpc.ClientConn) error {
-				return conn.Invoke(ctx, method, &in, &out, grpc.ForceCodec(codec), grpc.Header(&header), grpc.Trailer(&trailer))
+				return conn.Invoke(ctx, method, &in, &out, grpc.ForceCodec(codec), grpc.Header(&header), grpc.Trailer(&trailer), grpc.MaxCallRecvMsgSize(lanewire.MaxFrame))
 			})
 		})
 		if errors.Is(err, errHung) {

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternfeed/ebb/internal/wire/link"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -37,15 +38,30 @@ func Size(encoded [][]byte) (size int) {
 	return size
 }
 
+// Topic is a [link.Queue]'s. The frames about one order or job keep their order.
+func Topic(m proto.Message) uint64 {
+	switch m := m.(type) {
+	case *pb.FromClient:
+		return m.Id
+	case *pb.ToClient:
+		return m.Id
+	case *pb.ToGate:
+		return max(m.Job.GetId(), m.Cancel)
+	case *pb.FromGate:
+		return m.Job
+	}
+	return 0
+}
+
 // CallOf decodes a job's call, and adds the fields that it carries from earlier replies.
 func CallOf(job *pb.Job) (*pb.LaneCall, error) {
 	call := new(pb.LaneCall)
-	if err := proto.Unmarshal(job.Call, call); err != nil {
+	if err := link.Unmarshal(job.Call, call); err != nil {
 		return nil, err
 	}
 	for _, c := range job.Carries {
 		var reply pb.LaneReply
-		if int(c.Step) >= len(job.Replies) || proto.Unmarshal(job.Replies[c.Step], &reply) != nil {
+		if int(c.Step) >= len(job.Replies) || link.Unmarshal(job.Replies[c.Step], &reply) != nil {
 			return nil, fmt.Errorf("step %d has no reply to carry a field from", c.Step)
 		}
 		answer, err := decompress(reply.Payload, reply.Compressor, MaxFrame)

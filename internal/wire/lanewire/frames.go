@@ -16,8 +16,12 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// MaxFrame limits one call or reply. It is gRPC's default too.
-const MaxFrame = 4 << 20
+const (
+	// MaxFrame limits one call or reply of extra work.
+	MaxFrame = 16 << 20
+	// MaxLaneFrame limits one on a lane. It is gRPC's default too.
+	MaxLaneFrame = 4 << 20
+)
 
 // The kinds of frame. An end skips kinds that it does not know, so the list can grow.
 const (

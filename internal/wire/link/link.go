@@ -38,6 +38,9 @@ type Conn struct {
 	max  int
 	// lent holds the body that Receive returned last, unless that lies in the read buffer.
 	lent largeBody
+
+	useBlocks bool
+	block     *Block
 }
 
 // New frames conn, with bodies of at most maxFrame bytes either way.
@@ -117,19 +120,13 @@ func (c *Conn) appendFrame(buf *[]byte, kind byte, appendBody func([]byte) ([]by
 // Receive waits for the next frame. The body is valid until the next Receive.
 func (c *Conn) Receive() (kind byte, body []byte, err error) {
 	c.lent.release() // An idle link keeps no buffer.
-	header, err := c.in.Peek(headerSize)
-	if err != nil {
-		return 0, nil, err
-	}
-	size, kind := uint64(binary.LittleEndian.Uint32(header)), header[4]
-	if size > uint64(c.max) {
-		return 0, nil, c.tooLarge(size)
-	}
-	_, _ = c.in.Discard(headerSize) // Peek has shown that it is there.
-	if size > uint64(c.in.Size()) {
-		body, err = c.lent.read(c.in, int(size))
-	} else if body, err = c.in.Peek(int(size)); err == nil {
-		_, _ = c.in.Discard(len(body))
+	kind, size, err := c.readHeader()
+	switch {
+	case err != nil:
+	case size > c.in.Size():
+		body, err = c.lent.read(c.in, size)
+	default:
+		body, err = c.buffered(size)
 	}
 	if err != nil {
 		return 0, nil, err
@@ -137,9 +134,30 @@ func (c *Conn) Receive() (kind byte, body []byte, err error) {
 	return kind, slices.Clip(body), nil
 }
 
+func (c *Conn) readHeader() (kind byte, size int, err error) {
+	header, err := c.buffered(headerSize)
+	if err != nil {
+		return 0, 0, err
+	}
+	claimed := uint64(binary.LittleEndian.Uint32(header))
+	if claimed > uint64(c.max) {
+		return 0, 0, c.tooLarge(claimed)
+	}
+	return header[4], int(claimed), nil
+}
+
+// buffered takes the next bytes, which must fit in the read buffer. They are valid until the next read.
+func (c *Conn) buffered(size int) ([]byte, error) {
+	b, err := c.in.Peek(size)
+	if err == nil {
+		_, _ = c.in.Discard(size) // Peek has shown that they are there.
+	}
+	return b, err
+}
+
 // widen gives the link a wideBuffer if the frame just received, and what came with it, filled the present one.
 func (c *Conn) widen(body int) {
-	if c.in.Size() < wideBuffer && headerSize+body+c.in.Buffered() >= readBuffer {
+	if c.in.Size() < wideBuffer && body <= wideBuffer && headerSize+body+c.in.Buffered() >= readBuffer {
 		c.in = bufio.NewReaderSize(c.in, wideBuffer) // Once the old one is empty, reads pass it by.
 	}
 }

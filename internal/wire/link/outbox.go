@@ -15,9 +15,9 @@ type Outbox struct {
 	next   int
 }
 
-// Put is q.Put, but the frame may wait for Flush.
-func (o *Outbox) Put(q *Queue, kind byte, m proto.Message, size int) {
-	if q.add(kind, m, size) {
+// Put is q.Put, but the frame may wait for Flush. The blocks are released once it has been written.
+func (o *Outbox) Put(q *Queue, kind byte, m proto.Message, size int, held ...*Block) {
+	if q.add(queued{kind, m, size + frameWeight, held}) {
 		o.mu.Lock()
 		defer o.mu.Unlock()
 		o.queues = append(o.queues, q)

@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -25,26 +26,38 @@ const (
 	frameWeight = 256
 )
 
-// Queue sends frames in order, and never makes its caller wait for the peer or for a
-// large frame to be encoded. Any goroutine may use it. A frame that cannot be sent closes the Conn.
+// Queue sends frames, and never makes its caller wait for the peer or for a large frame to be
+// encoded. Any goroutine may use it. A frame that cannot be sent closes the Conn.
 type Queue struct {
+	// Topic, if set before the first Put, lets small frames and large ones of other topics pass each other. Nothing else changes the order.
+	Topic func(proto.Message) uint64
+
 	wake   wait.Signal
 	shared *atomic.Int64
+	turn   turn // Run's
 
-	mu      sync.Mutex
-	conn    *Conn // nil until Run
-	frames  []queued
-	spare   []queued // the last batch's memory
+	mu     sync.Mutex
+	conn   *Conn // nil until Run
+	frames []queued
+	spare  []queued // the last batch's memory
+	// large holds the large frames, and the small ones that must follow them.
+	large   []queued
 	bytes   int
+	small   int  // the part of bytes that is in frames
 	writing bool // Whoever sets it sees to the frames that are put meanwhile.
 	over    bool // set once a frame has been dropped, or Converse has ended
+	// This end has said that it reads pieces, and so has the peer.
+	offered, accepted bool
 }
 
 type queued struct {
 	kind   byte
 	m      proto.Message
 	weight int
+	held   []*Block
 }
+
+func (f queued) isLarge() bool { return f.weight > LargeFrame+frameWeight }
 
 // NewQueue returns a Queue that holds its frames until Run.
 func NewQueue() *Queue { return NewSharedQueue(new(atomic.Int64)) }
@@ -57,13 +70,13 @@ func NewSharedQueue(shared *atomic.Int64) *Queue {
 // Put queues a frame, which must not be changed afterwards and has about size bytes of
 // payload. Frames that are put before the writer next runs leave in one write.
 func (q *Queue) Put(kind byte, m proto.Message, size int) {
-	if q.add(kind, m, size) {
+	if q.add(queued{kind, m, size + frameWeight, nil}) {
 		q.wake.Raise()
 	}
 }
 
 // add reports whether the frame is the first in the queue, so that its caller must have it written.
-func (q *Queue) add(kind byte, m proto.Message, size int) (first bool) {
+func (q *Queue) add(f queued) (first bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.over = q.over || q.bytes > MaxQueued || q.bytes > fairShare && q.shared.Load() > MaxShared; q.over {
@@ -72,9 +85,39 @@ func (q *Queue) add(kind byte, m proto.Message, size int) (first bool) {
 		}
 		return false
 	}
-	q.frames = append(q.frames, queued{kind, m, size + frameWeight})
-	q.countLocked(size + frameWeight)
+	q.countLocked(f.weight)
+	return q.placeLocked(f)
+}
+
+func (q *Queue) placeLocked(f queued) (first bool) {
+	if f.isLarge() || q.followsLocked(f, q.large) {
+		q.large = append(q.large, f)
+		return len(q.large) == 1
+	}
+	q.frames, q.small = append(q.frames, f), q.small+f.weight
 	return len(q.frames) == 1
+}
+
+// followsLocked reports whether f may not overtake one of some earlier frames.
+func (q *Queue) followsLocked(f queued, earlier []queued) bool {
+	return slices.ContainsFunc(earlier, func(e queued) bool { return q.Topic == nil || q.Topic(e.m) == q.Topic(f.m) })
+}
+
+// OfferPieces tells the peer that it may send large frames in pieces. The end that dialed calls it, and Converse answers for the other.
+func (q *Queue) OfferPieces() {
+	q.mu.Lock()
+	again := q.offered
+	q.offered = true
+	if q.mu.Unlock(); !again {
+		q.Put(kindPiece, nil, 0)
+	}
+}
+
+func (q *Queue) acceptPieces() {
+	q.OfferPieces()
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.accepted = true
 }
 
 // Bytes is the weight of the frames that have yet to be written.
@@ -94,13 +137,17 @@ func (q *Queue) discard() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.forgetLocked(q.frames)
-	q.frames, q.over = nil, true
+	q.forgetLocked(q.large)
+	q.frames, q.large, q.over = nil, nil, true
 }
 
 func (q *Queue) forgetLocked(frames []queued) {
 	bytes := 0
 	for _, f := range frames {
 		bytes += f.weight
+		for _, b := range f.held {
+			b.Release()
+		}
 	}
 	q.countLocked(-bytes)
 	clear(frames)
@@ -116,13 +163,13 @@ var ended = func() context.Context {
 func (q *Queue) flush() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.writing || len(q.frames) == 0 {
+	if q.writing {
 		return
 	}
-	if q.conn != nil && q.bytes <= flushSize && transport.Flushed(ended, q.conn.conn) == nil {
+	if q.conn != nil && len(q.frames) > 0 && q.small <= flushSize && transport.Flushed(ended, q.conn.conn) == nil {
 		q.writeLocked(func() error { return nil })
 	}
-	if len(q.frames) > 0 {
+	if len(q.frames)+len(q.large) > 0 {
 		q.wake.Raise()
 	}
 }
@@ -130,13 +177,20 @@ func (q *Queue) flush() {
 // Run writes to c until ctx ends. It calls gather before it takes what has been put.
 func (q *Queue) Run(ctx context.Context, c *Conn, gather func()) {
 	flushed := func() error { return transport.Flushed(ctx, c.conn) }
+	var leaving departing
 	for {
 		q.mu.Lock()
 		if q.conn = c; q.over {
 			_ = c.Close()
 		}
-		for !q.writing && len(q.frames) > 0 {
-			q.writeLocked(flushed)
+		for !q.writing && len(q.frames)+len(q.large) > 0 {
+			if len(q.frames) > 0 {
+				q.writeLocked(flushed)
+			}
+			// A frame that was put during that write may be one that the large frame must follow.
+			if len(q.large) > 0 && (leaving.parts != nil || !q.followsLocked(q.large[0], q.frames)) {
+				q.writePieceLocked(&leaving, flushed)
+			}
 		}
 		q.mu.Unlock()
 		select {
@@ -151,7 +205,7 @@ func (q *Queue) Run(ctx context.Context, c *Conn, gather func()) {
 // writeLocked writes what is queued, and lets go of the lock meanwhile.
 func (q *Queue) writeLocked(beforeWrite func() error) {
 	c, batch := q.conn, q.frames
-	q.frames, q.spare, q.writing = q.spare, nil, true
+	q.frames, q.small, q.spare, q.writing = q.spare, 0, nil, true
 	q.mu.Unlock()
 	if c.writeAll(batch, beforeWrite) != nil {
 		_ = c.Close()
@@ -159,6 +213,35 @@ func (q *Queue) writeLocked(beforeWrite func() error) {
 	q.mu.Lock()
 	q.forgetLocked(batch)
 	q.spare, q.writing = batch[:0], false
+}
+
+// writePieceLocked writes more of the first large frame, and lets go of the lock meanwhile.
+func (q *Queue) writePieceLocked(leaving *departing, beforeWrite func() error) {
+	c, f, inPieces := q.conn, q.large[0], q.accepted
+	q.writing = true
+	q.mu.Unlock()
+	err := beforeWrite()
+	if err == nil && leaving.parts == nil {
+		*leaving, err = c.depart(f.kind, f.m, inPieces)
+	}
+	if err == nil {
+		err = transport.WriteBulk(c.conn, leaving.next())
+	}
+	more := err == nil && len(leaving.parts) > 0
+	if more {
+		q.turn.giveWay()
+	} else if err != nil {
+		_ = c.Close()
+	}
+	q.mu.Lock()
+	if q.writing = false; !more {
+		rest := q.large[1:]
+		q.forgetLocked(q.large[:1])
+		*leaving, q.large = departing{}, nil
+		for _, f := range rest {
+			q.placeLocked(f)
+		}
+	}
 }
 
 func (c *Conn) writeAll(batch []queued, beforeWrite func() error) error {
@@ -180,40 +263,6 @@ func (c *Conn) writeAll(batch []queued, beforeWrite func() error) error {
 		*buf = (*buf)[:0]
 	}
 	return nil
-}
-
-// Converse runs q on c, and passes each frame of one kind to hear, until the connection
-// or ctx ends or hear fails. Other kinds go to other, which may be nil. It closes c.
-func Converse[M any, P interface {
-	*M
-	proto.Message
-}](ctx context.Context, c *Conn, q *Queue, gather func(), kind byte, hear func(P) error, other func(kind byte, body []byte) error) error {
-	ctx, cancel := context.WithCancel(ctx)
-	var writer sync.WaitGroup
-	defer writer.Wait()
-	defer cancel()
-	writer.Go(func() {
-		defer q.discard()
-		defer c.Close()
-		q.Run(ctx, c, gather)
-	})
-	for {
-		got, body, err := c.Receive()
-		c.widen(len(body))
-		switch {
-		case err != nil:
-		case got == kind:
-			m := P(new(M))
-			if err = proto.Unmarshal(body, m); err == nil {
-				err = hear(m)
-			}
-		case other != nil:
-			err = other(got, body)
-		}
-		if err != nil {
-			return err
-		}
-	}
 }
 
 // SetMax changes the limit on frames. Only the receiver may call it, before any other goroutine sends.

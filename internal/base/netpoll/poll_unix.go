@@ -1,6 +1,6 @@
 //go:build unix
 
-package gate
+package netpoll
 
 import (
 	"runtime"
@@ -11,11 +11,6 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 )
 
-// Go reads the network only when a P has nothing to run, or every 10 ms. So
-// while work fills every P, a baseline call lies unread, and runtime.Gosched does
-// not help: the scheduler finds the yielding goroutine before it polls. Waiting
-// on a file that is already readable makes the scheduler poll at once, with no
-// thread switch.
 var poller struct {
 	sync.Mutex
 	last mono.Time
@@ -31,9 +26,9 @@ var poller struct {
 // begun, so that few are ever runnable. They keep off the poller's lock, which that poll needs.
 var polled = sync.NewCond(new(sync.Mutex))
 
-// pollNetwork lets every goroutine whose socket or timer is ready run, unless
+// Poll lets every goroutine whose socket or timer is ready run, unless
 // that was done within the last interval. It returns how long the poll took, and how many goroutines awaited it.
-func pollNetwork(now mono.Time, interval time.Duration) (took time.Duration, joined int) {
+func Poll(now mono.Time, interval time.Duration) (took time.Duration, joined int) {
 	p := &poller
 	if !p.TryLock() {
 		// The goroutine that is polling may be waiting for this P.
@@ -58,9 +53,9 @@ func pollNetwork(now mono.Time, interval time.Duration) (took time.Duration, joi
 	return took, joined
 }
 
-// awaitPoll returns once a poll that is under way has ended. That takes a P with nothing to run,
+// Await returns once a poll that is under way has ended. That takes a P with nothing to run,
 // which never comes while more goroutines than there are Ps take turns at them.
-func awaitPoll() (waited bool) {
+func Await() (waited bool) {
 	p := &poller
 	if !p.parked.Load() {
 		return false
@@ -73,6 +68,13 @@ func awaitPoll() (waited bool) {
 	}
 	polled.Signal()
 	return true
+}
+
+// Last returns when the last poll began.
+func Last() mono.Time {
+	poller.Lock()
+	defer poller.Unlock()
+	return poller.last
 }
 
 func ringThenHear(fd uintptr) (done bool) {

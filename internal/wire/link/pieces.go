@@ -1,0 +1,119 @@
+package link
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// A large frame travels as a run of pieces, so that small frames can pass between them. The pieces'
+// bodies, joined, are the frame with its header. An empty piece says that its sender can read pieces.
+
+const (
+	// kindPiece is a kind that version 0.3 skips.
+	kindPiece byte = 255
+	// LargeFrame is the most payload that is sent as one frame.
+	LargeFrame = 128 << 10
+	// pieceSize takes about 0.1 ms to write, and 0.2 ms to cross a link of 10 Gbit/s.
+	pieceSize = 256 << 10
+)
+
+var errBadPiece = errors.New("a piece does not fit the frame that it is part of")
+
+func appendHeader(b []byte, kind byte, size int) []byte {
+	return append(binary.LittleEndian.AppendUint32(b, uint32(size)), kind)
+}
+
+// departing is what is left to send of a large frame.
+type departing struct {
+	parts    [][]byte
+	inPieces bool
+}
+
+func (c *Conn) depart(kind byte, m proto.Message, inPieces bool) (departing, error) {
+	parts, err := marshalInPlace(m.ProtoReflect())
+	size := 0
+	for _, p := range parts {
+		size += len(p)
+	}
+	if size > c.max {
+		return departing{}, c.tooLarge(uint64(size))
+	}
+	return departing{append([][]byte{appendHeader(nil, kind, size)}, parts...), inPieces}, err
+}
+
+// next takes what goes in the next write. The last piece may be a little longer, so that no write is for a few bytes.
+func (d *departing) next() (write [][]byte) {
+	if !d.inPieces {
+		write, d.parts = d.parts, nil
+		return write
+	}
+	size := 0
+	for _, p := range d.parts {
+		size += len(p)
+	}
+	if size > pieceSize+pieceSize/8 {
+		size = pieceSize
+	}
+	for write = append(write, appendHeader(nil, kindPiece, size)); len(d.parts) > 0; d.parts = d.parts[1:] {
+		if len(d.parts[0]) > size {
+			write, d.parts[0] = append(write, d.parts[0][:size]), d.parts[0][size:]
+			break
+		}
+		write, size = append(write, d.parts[0]), size-len(d.parts[0])
+	}
+	return write
+}
+
+// arriving is a frame that is read into memory of its own, which its message may then keep.
+type arriving struct {
+	kind byte
+	size int
+	body []byte
+	// block is the body's, if useBlocks is set.
+	block     *Block
+	useBlocks bool
+	// proven is the largest body that the peer has sent whole.
+	proven int
+}
+
+// read takes n more bytes of the body. Memory grows with what the peer has sent, and not with what
+// it claims: to four times what has arrived, and at once to twice its largest body so far.
+func (a *arriving) read(r io.Reader, n int) error {
+	if len(a.body)+n > a.size {
+		return errBadPiece
+	}
+	for n > 0 {
+		have := len(a.body)
+		if have == 0 {
+			a.body = make([]byte, 0, min(a.size, firstTier))
+		} else if have == cap(a.body) {
+			a.body = append(a.room(min(a.size, max(4*have, 2*a.proven))), a.body...)
+		}
+		a.body = a.body[:min(have+n, cap(a.body))]
+		if _, err := io.ReadFull(r, a.body[have:]); err != nil {
+			return err
+		}
+		n -= len(a.body) - have
+	}
+	return nil
+}
+
+func (a *arriving) room(size int) []byte {
+	if !a.useBlocks || size < a.size {
+		return make([]byte, 0, size)
+	}
+	a.block = newBlock(size)
+	return a.block.memory[:0:size]
+}
+
+// take returns the body once it is whole, and otherwise nil.
+func (a *arriving) take() (body []byte, block *Block) {
+	if len(a.body) == a.size {
+		body, a.body, a.size, a.proven = a.body, nil, 0, max(a.proven, a.size)
+		block, a.block = a.block, nil
+	}
+	return body, block
+}
