@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
-	"github.com/lanternfeed/ebb/internal/wire/link"
 )
 
 // Limits. Work that would pass one is refused at once.
@@ -28,7 +27,7 @@ const (
 	// maxUnseen is the bytes that may be on their way to a gate, beyond one job.
 	maxUnseen = 2 << 20
 	// A job over largeJob travels in pieces.
-	largeJob = link.LargeFrame
+	largeJob = lanewire.LargeFrame
 
 	// Whatever a peer says is held within these.
 	maxWindow               = time.Minute

@@ -24,6 +24,8 @@ const (
 	MaxEncoded = MaxFrame + 32<<10
 	// MaxDispatchFrame leaves room for the rest of a frame.
 	MaxDispatchFrame = MaxEncoded + 64<<10
+	// LargeFrame is the size of payload over which smaller frames may overtake one.
+	LargeFrame = link.LargeFrame
 	// MaxSteps limits the calls of one part.
 	MaxSteps = 16
 	// MaxShards limits those that an order fans out to.
