@@ -30,13 +30,14 @@ type commands struct {
 	Front     frontCmd     `cmd:"" group:"Run" help:"Be the client for a front end in any language, on the way to its model server."`
 	Certs     certsCmd     `cmd:"" group:"Run" help:"Make a trial CA and a certificate for each role, or renew them."`
 
-	Status  statusCmd  `cmd:"" group:"On call" help:"Is it Ebb? Baseline against the quiet reference, coverage and each resource."`
-	Explain explainCmd `cmd:"" group:"On call" help:"Say what keeps a plan's coverage from being higher."`
-	Stop    stopCmd    `cmd:"" group:"On call" help:"Stop all extra work, until resume."`
-	Limit   limitCmd   `cmd:"" group:"On call" help:"Hold extra work to a share of spare capacity."`
-	Resume  resumeCmd  `cmd:"" group:"On call" help:"End a stop."`
-	Config  configCmd  `cmd:"" group:"On call" help:"Check, apply, show and roll back configuration, and list changes."`
-	Members membersCmd `cmd:"" group:"On call" help:"Show and change the nodes of the controller and the ledger."`
+	Status   statusCmd   `cmd:"" group:"On call" help:"Is it Ebb? Baseline against the quiet reference, coverage and each resource."`
+	Explain  explainCmd  `cmd:"" group:"On call" help:"Say what keeps a plan's coverage from being higher."`
+	Replicas replicasCmd `cmd:"" group:"On call" help:"Say how many cores of replicas are worth having."`
+	Stop     stopCmd     `cmd:"" group:"On call" help:"Stop all extra work, until resume."`
+	Limit    limitCmd    `cmd:"" group:"On call" help:"Hold extra work to a share of spare capacity."`
+	Resume   resumeCmd   `cmd:"" group:"On call" help:"End a stop."`
+	Config   configCmd   `cmd:"" group:"On call" help:"Check, apply, show and roll back configuration, and list changes."`
+	Members  membersCmd  `cmd:"" group:"On call" help:"Show and change the nodes of the controller and the ledger."`
 
 	Demo demoCmd `cmd:"" group:"Try it" help:"Watch a whole cluster give its extra work back, in about a minute."`
 	Up   upCmd   `cmd:"" group:"Try it" help:"Start a whole cluster with Lanternfeed on it, and keep it up."`

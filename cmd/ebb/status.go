@@ -25,13 +25,20 @@ func (c *statusCmd) Run(ctx context.Context, out *console) error {
 			}
 			fmt.Fprintln(w, view.Cluster)
 			for _, table := range view.Tables {
-				fmt.Fprintf(w, "\n%s\n", strings.ToUpper(strings.Join(table.Columns, "\t")))
-				for _, row := range table.Rows {
-					fmt.Fprintln(w, strings.Join(row, "\t"))
-				}
+				printTable(w, table)
 			}
 		})
 	})
+}
+
+// printTable writes a blank line and a table, unless that has no rows.
+func printTable(w io.Writer, table statusview.Table) {
+	if len(table.Rows) > 0 {
+		fmt.Fprintf(w, "\n%s\n", strings.ToUpper(strings.Join(table.Columns, "\t")))
+	}
+	for _, row := range table.Rows {
+		fmt.Fprintln(w, strings.Join(row, "\t"))
+	}
 }
 
 type explainCmd struct {
@@ -54,6 +61,7 @@ func (c *explainCmd) Run(ctx context.Context, out *console) error {
 				by := strings.TrimSpace(bound.GetKind() + " " + bound.GetName())
 				fmt.Fprintf(w, "%s\t%s\t%s\n", statusview.Percent(bound.GetShare()), statusview.Printable(by), statusview.Printable(bound.GetDetail()))
 			}
+			printTable(w, statusview.ExplainedZones(why))
 		})
 	})
 }

@@ -2,49 +2,94 @@
 package advice
 
 import (
+	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/market"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 const (
-	// A curve is drawn firstGap after the first, and then ever less often, down to lastGap.
+	// A curve is due firstGap after the first, and then ever less often, down to lastGap.
 	firstGap, lastGap = time.Second, 10 * time.Second
 	// Each counts for at least leastWeight of the mean, which so rests on the last minute or so.
 	leastWeight = 0.25
+	// leastSpare keeps the advice finite for gates that offer next to nothing.
+	leastSpare = 0.1
 )
 
-// Demand is the mean of a pool's recent demand curves, each for one request a second. The zero value has none.
-type Demand struct {
-	// Weights is as Market.Weights last gave it.
-	Weights map[string]float64
+// Sample is one zone's demand at one time.
+type Sample struct {
+	Zone string
+	// Curves follow Widths, and are for one request a second. Rate is how many there are.
+	Curves []Curve
+	Rate   float64
+	Cells  int
+}
 
-	zones map[string]market.Curve
+// Demand is the mean of a pool's recent demand curves. The zero value has none.
+type Demand struct {
+	pool  Pool
+	zones map[string]*zone
 	all   market.Curve
 	draws int
 	drawn mono.Time
 }
 
-// Due reports whether it is time to Draw.
-func (d *Demand) Due(now mono.Time) bool {
-	return d.draws == 0 || now.Sub(d.drawn) >= min(time.Duration(d.draws)*firstGap, lastGap)
+// Due reports whether it is time to Learn, and how often that has been done.
+func (d *Demand) Due(now mono.Time) (due bool, turn int) {
+	return d.draws == 0 || now.Sub(d.drawn) >= min(time.Duration(d.draws)*firstGap, lastGap), d.draws
 }
 
-// Draw takes in the curves of a pool, as Market.Curves gives them.
-func (d *Demand) Draw(now mono.Time, m *market.Market, pool int, attempts []float64) {
-	curves := m.Curves(pool, attempts, d.draws)
-	d.draws, d.drawn, d.Weights, d.all = d.draws+1, now, m.Weights(pool), nil
-	for n, zone := range slices.Sorted(maps.Keys(curves)) {
-		if old := d.zones[zone]; old.Wanted() > 0 {
-			curves[zone] = old.Toward(curves[zone], max(2/float64(d.draws+1), leastWeight))
-		}
-		d.all = d.all.Toward(curves[zone], 1/float64(n+1))
+// Learn takes a sample of each zone that has requests.
+func (d *Demand) Learn(now mono.Time, p Pool, samples []Sample) {
+	if d.zones == nil {
+		d.zones = map[string]*zone{}
 	}
-	d.zones = curves
+	d.draws++
+	p.Spare = max(p.Spare, leastSpare)
+	weight := max(2/float64(d.draws+1), leastWeight)
+	keepRate := min(math.Exp(-now.Sub(d.drawn).Seconds()/rateMemory.Seconds()), 1-weight)
+	d.pool, d.drawn, d.all = p, now, nil
+	rates := map[string]float64{}
+	for n, s := range samples {
+		z := d.zones[s.Zone]
+		if z == nil {
+			z = &zone{lowSince: now}
+			d.zones[s.Zone] = z
+		}
+		for i, c := range s.Curves {
+			if z.rate > 0 && (i == 0 || len(z.curves) == len(s.Curves)) && z.curves[i].Wanted() > 0 && c.Wanted() > 0 {
+				s.Curves[i].Curve = z.curves[i].Toward(c.Curve, weight)
+			}
+		}
+		z.curves, z.rate, z.cells = s.Curves, cmp.Or(z.rate, s.Rate), float64(max(s.Cells, 1))
+		rates[s.Zone] = s.Rate + (z.rate-s.Rate)*keepRate
+		d.all = d.all.Toward(z.curves[0].Curve, 1/float64(n+1))
+	}
+	maps.DeleteFunc(d.zones, func(name string, z *zone) bool {
+		if z.rate = rates[name]; d.draws >= leastDraws {
+			z.follow(now, z.best(p))
+		}
+		return z.rate == 0 && z.advised == 0
+	})
 }
 
 // PerRequest is the mean of the zones' curves.
 func (d *Demand) PerRequest() market.Curve { return d.all }
+
+// Advice returns that for each zone, without its pool or its present cores. It reports false while it is too early to say.
+func (d *Demand) Advice() (all []*pb.Advice, known bool) {
+	if d.draws < leastDraws {
+		return nil, false
+	}
+	for _, name := range slices.Sorted(maps.Keys(d.zones)) {
+		a := d.zones[name].describe(d.pool)
+		a.Zone, all = name, append(all, a)
+	}
+	return all, true
+}

@@ -1,6 +1,7 @@
 package cells
 
 import (
+	"cmp"
 	"math"
 	"slices"
 )
@@ -20,6 +21,8 @@ type lot struct {
 	*replica
 	cores float64
 	gone  bool // from the party that lists it
+	// held is what each of its cores is worth to the party that has it on loan now.
+	held float64
 }
 
 // party is a zone among zones, or a place among those of one zone. It may lend or borrow, but not both.
@@ -29,7 +32,7 @@ type party struct {
 	lots          []*lot
 
 	lends, borrows, content bool
-	// loss is what lending its next lot would cost it for each core.
+	// loss is what lending its next lot would cost it, or the lot's present holder, for each core.
 	loss float64
 	// held is the lots that it has on loan now and has yet to renew.
 	held []*heldLots
@@ -104,34 +107,42 @@ func (d *dealer) cutLots() float64 {
 	return cores / max(lots, 1)
 }
 
-// findLoans notes who holds each lot now. Those on loan go to the front, so that new loans are made of others.
+// findLoans notes who holds each lot now. Those that are worth most on loan go to the front, so that new loans are made of others.
 func (d *dealer) findLoans() {
+	borrowed := map[*party]float64{}
 	for _, from := range d.parties {
-		lent := 0
-		for i, l := range from.lots {
-			isLent := false
+		for _, l := range from.lots {
 			for _, at := range l.serves {
 				to := d.holder(at)
 				if to == nil || to == from {
 					continue
 				}
-				if isLent = true; len(to.held) == 0 || to.held[len(to.held)-1].from != from {
+				if len(to.held) == 0 || to.held[len(to.held)-1].from != from {
 					to.held = append(to.held, &heldLots{from: from})
 				}
-				to.held[len(to.held)-1].lots = append(to.held[len(to.held)-1].lots, l)
-			}
-			if isLent {
-				from.lots[i], from.lots[lent] = from.lots[lent], l
-				lent++
+				h := to.held[len(to.held)-1]
+				h.lots, borrowed[to] = append(h.lots, l), borrowed[to]+l.cores/float64(len(l.serves))
 			}
 		}
-		d.quote(from)
+	}
+	for _, to := range d.parties {
+		now := &party{wanted: to.wanted, cores: to.cores + borrowed[to]}
+		for _, h := range to.held {
+			kept, cost := d.terms(Route{h.from.Zone, to.Zone})
+			for _, l := range h.lots {
+				l.held = max(l.held, kept*d.slope(now, -l.cores)-cost)
+			}
+		}
+	}
+	for _, p := range d.parties {
+		slices.SortStableFunc(p.lots, func(a, b *lot) int { return cmp.Compare(b.held, a.held) })
+		d.quote(p)
 	}
 }
 
 func (d *dealer) quote(p *party) {
-	if p.loss = math.Inf(1); last(&p.lots) != nil {
-		p.loss = d.slope(p, -last(&p.lots).cores)
+	if l := last(&p.lots); l != nil {
+		p.loss = max(d.slope(p, -l.cores), l.held)
 	}
 }
 
@@ -158,15 +169,15 @@ func (d *dealer) neediest(size float64) (neediest *party) {
 // bestLoan returns the lot whose loan to a party gains most, or nil if none is worth making.
 func (d *dealer) bestLoan(to *party) (lender *party, best *lot) {
 	var most float64
-	consider := func(from *party, l *lot, margin, least float64) {
+	consider := func(from *party, l *lot, bar float64) {
 		kept, cost := d.terms(Route{from.Zone, to.Zone})
-		if gain := kept*d.slope(to, l.cores) - cost - margin*d.slope(from, -l.cores) - least; gain > most {
+		if gain := kept*d.slope(to, l.cores) - cost - bar; gain > most {
 			lender, best, most = from, l, gain
 		}
 	}
 	for _, h := range to.held {
 		if l := last(&h.lots); l != nil && !h.from.borrows {
-			consider(h.from, l, 1, leastGain/2)
+			consider(h.from, l, d.slope(h.from, -l.cores)+leastGain/2)
 		}
 	}
 	// Of each zone's parties, which are next to each other, only the one that would lose least is asked.
@@ -176,7 +187,7 @@ func (d *dealer) bestLoan(to *party) (lender *party, best *lot) {
 			cheapest = p
 		}
 		if cheapest != nil && (i+1 == len(d.parties) || d.parties[i+1].Zone != p.Zone) {
-			consider(cheapest, last(&cheapest.lots), d.margin, leastGain)
+			consider(cheapest, last(&cheapest.lots), d.margin*cheapest.loss+leastGain)
 			cheapest = nil
 		}
 	}

@@ -84,15 +84,18 @@ func (zs *Zones) home(r *ebbv1.GateRecord) Place {
 }
 
 // seats reports whether a gate belongs in a zone's cells.
-func (zs *Zones) seats(now mono.Time, home, z *zone, r *ebbv1.GateRecord) bool {
+func (zs *Zones) seats(now mono.Time, home, z *zone, r *ebbv1.GateRecord) (seated bool) {
 	if !zs.loans.governs(now, r) {
-		return home == z || home != nil && zs.lends(now, home, z, r)
+		seated = home == z || home != nil && zs.lends(now, home, z, r)
+	} else if serves := zs.loans.serves[r.GetId()]; serves != nil {
+		seated = slices.Contains(serves, Place{Zone: z.zone})
+	} else {
+		seated = home == z
 	}
-	if serves := zs.loans.serves[r.GetId()]; serves == nil && home == z || slices.Contains(serves, Place{Zone: z.zone}) {
-		return true
+	if !seated && r.GetOpportunistic() {
+		delete(z.gates, r.GetId()) // It is not lost, so no place is kept for it.
 	}
-	delete(z.gates, r.GetId()) // It is not lost, so no place is kept for it.
-	return false
+	return seated
 }
 
 func (zs *Zones) name(records []*ebbv1.GateRecord) {

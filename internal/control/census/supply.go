@@ -21,9 +21,9 @@ const (
 type poolUse struct {
 	spare map[site]*spareTime
 	// home is the round trip to gates that are not on loan.
-	home           trip
-	lent           map[cells.Route]*trip
-	bytes, seconds float64 // of extra work
+	home                  trip
+	lent                  map[cells.Route]*trip
+	calls, bytes, seconds float64 // of extra work
 }
 
 type site struct{ zone, shard string }
@@ -55,7 +55,7 @@ func (c *Census) learnPools(elapsed time.Duration, reports []*pb.PoolReport) {
 			p := c.pools[r.Name]
 			spare, keep := at(p.spare, site{u.Zone, u.Shard}), callMemory/(callMemory+u.Use.Calls)
 			spare.usable, spare.total = spare.usable+u.Use.Usable, spare.total+u.Use.Total
-			p.bytes, p.seconds = p.bytes*keep+u.Use.Bytes, p.seconds*keep+u.Use.Extra
+			p.calls, p.bytes, p.seconds = p.calls*keep+u.Use.Calls, p.bytes*keep+u.Use.Bytes, p.seconds*keep+u.Use.Extra
 			switch zone, _, formed := cells.Parse(u.GetBorrower()); {
 			case u.Borrower == nil:
 				p.home.add(u.Use)
@@ -83,7 +83,8 @@ func (p *poolUse) age(elapsed time.Duration) (empty bool) {
 		return s.total < leastCount
 	})
 	maps.DeleteFunc(p.lent, func(_ cells.Route, t *trip) bool { t.age += elapsed; return t.age > tripLasts })
-	return len(p.spare)+len(p.lent) == 0
+	p.home.age += elapsed
+	return len(p.spare)+len(p.lent) == 0 && p.home.age > tripLasts
 }
 
 // Delays returns how much longer the round trip to a pool's gates has been while they were on loan.
@@ -102,6 +103,14 @@ func (c *Census) Delays(pool string) map[cells.Route]time.Duration {
 func (c *Census) Bytes(pool string) float64 {
 	if p := c.pools[pool]; p != nil {
 		return ratio(p.bytes, p.seconds)
+	}
+	return 0
+}
+
+// CallMs is the CPU that a call to a pool's gates has taken on average, or 0 if there has been none.
+func (c *Census) CallMs(pool string) float64 {
+	if p := c.pools[pool]; p != nil {
+		return 1e3 * ratio(p.seconds, p.calls)
 	}
 	return 0
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/client/choose"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // Curve is the demand for a pool, from a price that next to nobody pays down to one that everybody does.
@@ -87,10 +88,11 @@ const finerPoints, mostPoints = 8, 32
 // Curves draws each zone's demand for a pool, for one request a second, whether or not there is any supply. At each
 // price the other prices are found again, since more of one pool relieves or crowds the others.
 // attempts stands in for Limits.Attempts. Each turn rests on another part of the sample.
-func (m *Market) Curves(pool int, attempts []float64, turn int) map[string]Curve {
-	trial, stride := *m, max(len(m.bids)/quickSample, 1)
-	trial.terms, trial.limits.Attempts = proto.CloneOf(m.terms), attempts
-	trial.enter(m.supplies(), turn%stride, stride)
+// The pool's stages are taken to run speedup times as fast as they do now.
+func (m *Market) Curves(pool int, attempts []float64, turn int, speedup float64) map[string]Curve {
+	stride := max((len(m.bids)+quickSample/2)/quickSample, 1)
+	trial := m.trial(m.hastened(pool, speedup), turn%stride, stride, attempts)
+	trial.limits.Fair = false
 
 	var all Curve
 	own := make([]Curve, len(trial.zones))
@@ -131,6 +133,35 @@ func (m *Market) Curves(pool int, attempts []float64, turn int) map[string]Curve
 		curves[trial.zones[n].Name] = c
 	}
 	return curves
+}
+
+// hastened returns the terms with the chances that plans would have if their stages on a pool were quicker.
+func (m *Market) hastened(pool int, speedup float64) *pb.Terms {
+	terms := proto.CloneOf(m.terms)
+	for p, plan := range terms.Plans {
+		var before, after float64
+		uses, _ := m.compiled.Uses(p)
+		for _, u := range uses {
+			if before, after = before+u.CostMs, after+u.CostMs; u.Pool == pool {
+				after += u.CostMs/speedup - u.CostMs
+			}
+		}
+		if after != before {
+			classes := math.Log(after/before) / math.Log(choose.Tightness(1)/choose.Tightness(0))
+			plan.Finish, plan.Served = shifted(plan.Finish, classes), shifted(plan.Served, classes)
+		}
+	}
+	return terms
+}
+
+// shifted returns a table whose entry i is the old one's at i+by.
+func shifted(table []float32, by float64) (moved []float32) {
+	for i := range table {
+		at, along := math.Modf(min(max(float64(i)+by, 0), float64(len(table)-1)))
+		from, to := table[int(at)], table[min(int(at)+1, len(table)-1)]
+		moved = append(moved, from+(to-from)*float32(along))
+	}
+	return moved
 }
 
 // leastCost is that of the cheapest stage that can run on a pool, or infinite if none can.
@@ -175,3 +206,6 @@ func (m *Market) Weights(pool int) map[string]float64 {
 	}
 	return weights
 }
+
+// StageMs is the CPU that a typical request's cheapest stage takes on a pool.
+func (m *Market) StageMs(pool int) float64 { return m.meanSize * m.leastCost(pool) }

@@ -20,17 +20,24 @@ func (m *Market) For(plan int) *Market {
 	}
 	terms := proto.CloneOf(m.terms)
 	terms.Plans[plan].Mode = pb.PlanMode_PLAN_MODE_LIVE
-	var latest []Offer
-	for i := max(len(m.bids)-quickSample, 0); i < len(m.bids); i++ {
-		latest = append(latest, m.bids[i].offer)
-	}
-	preview := New(terms, latest, &Market{zones: m.zones, caps: m.caps})
-	preview.limits = Limits{m.limits.Caps, slices.Repeat([]float64{math.Inf(1)}, len(terms.Plans)), m.limits.Coverage}
-	preview.enter(m.supplies(), 0, 1)
-	preview.open()
+	preview := m.trial(terms, max(len(m.bids)-quickSample, 0), 1, slices.Repeat([]float64{math.Inf(1)}, len(terms.Plans)))
 	preview.solve(noPool)
 	preview.demand()
 	return preview
+}
+
+// trial returns an unsolved market for the same supply, under other terms and from every stride'th offer.
+func (m *Market) trial(terms *pb.Terms, first, stride int, attempts []float64) *Market {
+	var offers []Offer
+	for i := first; i < len(m.bids); i += stride {
+		offers = append(offers, m.bids[i].offer)
+	}
+	trial := New(terms, offers, &Market{zones: m.zones, caps: m.caps})
+	trial.limits = m.limits
+	trial.limits.Attempts = attempts
+	trial.enter(m.Zones())
+	trial.open()
+	return trial
 }
 
 // Targets returns the share of all requests that prices give a plan, and the same for each segment that has requests.
@@ -41,7 +48,7 @@ func (m *Market) Targets(plan int) (all float64, segments []*pb.SegmentStatus) {
 			for _, z := range m.zones {
 				wins += ratio(z.wins[i][plan], m.rate()) * (1 - segment.Skip)
 			}
-			all, segments = all+wins, append(segments, &pb.SegmentStatus{Name: segment.Name, Target: ratio(wins, d.share), Value: segment.Plans[plan]})
+			all, segments = all+wins, append(segments, &pb.SegmentStatus{Name: segment.Name, Target: ratio(wins, d.share), Value: Unscaled(m.terms.Plans[plan], segment.Plans[plan])})
 		}
 	}
 	return min(all, 1), segments

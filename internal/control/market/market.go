@@ -34,6 +34,7 @@ type Market struct {
 	zones  []*zone
 	caps   [choose.MaxCaps]float64
 	tolls  [choose.MaxPlans]float64
+	boosts [choose.MaxPlans]float64 // see group
 
 	segments []segmentDemand // in the order of the terms
 	// meanGain and meanSize are over all options, and give prices their scale.
@@ -62,10 +63,15 @@ type segmentDemand struct {
 // New weighs the offers under terms that have no prices yet. It reuses old's memory
 // and starts from its prices, so old must not be used again. It may be nil.
 func New(terms *pb.Terms, offers []Offer, old *Market) *Market {
-	m := &Market{terms: terms, compiled: choose.Compile(terms), segments: make([]segmentDemand, len(terms.Segments))}
+	m := &Market{terms: terms, segments: make([]segmentDemand, len(terms.Segments))}
 	if old != nil {
 		m.bids, m.options, m.zones, m.caps, m.tolls = old.bids[:0], old.options, old.zones, old.caps, old.tolls
+		m.boosts = old.boosts
 	}
+	for p := range terms.Plans {
+		ScaleValues(terms, p, 1+m.boosts[p])
+	}
+	m.compiled = choose.Compile(terms)
 	plans := len(terms.Plans)
 	m.options = slices.Grow(m.options[:0], len(offers)*plans)[:len(offers)*plans]
 	var weight float64

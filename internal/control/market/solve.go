@@ -31,10 +31,24 @@ func (m *Market) solve(fixed int) {
 		}
 	}
 	constraints = append(constraints, m.fleetConstraints()...)
+	var groups []*group
+	if m.limits.Fair {
+		groups = m.findGroups()
+	}
+	if len(groups) == 1 {
+		groups[0].boost = 0
+		groups[0].apply()
+		groups = nil
+	}
+	fair := m.fairConstraints(groups)
 	const raisingSweeps = 2
 	for sweep, moved := 0, true; moved && sweep < maxSweeps+raisingSweeps; sweep++ {
 		raiseOnly := sweep >= maxSweeps
 		moved = false
+		for i := 0; i < len(fair) && !raiseOnly; i++ {
+			moved = fair[i].clear(tolerance, false) || moved
+			groups[i].apply()
+		}
 		for _, z := range m.zones {
 			for i, shards := range z.Shards {
 				if i != fixed && len(shards) > 0 && z.Pools[i] > 0 {
@@ -118,14 +132,16 @@ func closeIfEmpty(price *float64, supply float64) (closed bool) {
 }
 
 func (z *zone) poolConstraint(pool int, target float64, stride int) constraint {
-	load := func() float64 {
-		d := z.demand(stride)
-		if on := z.terms.Pools[pool]; on.Sharded || on.SlowReadUs != 0 {
-			return z.poolLoad(&d.asked, pool)
-		}
-		return z.poolLoad(&d.units, pool)
-	}
+	load := func() float64 { d := z.demand(stride); return z.pricedLoad(&d, pool) }
 	return constraint{&z.prices[pool], load, target, z.scale(max(z.poolLoad(&oneOfEach, pool), 1e-3))}
+}
+
+// pricedLoad is the load that a pool's price holds down.
+func (z *zone) pricedLoad(d *demand, pool int) float64 {
+	if on := z.terms.Pools[pool]; on.Sharded || on.SlowReadUs != 0 {
+		return z.poolLoad(&d.asked, pool)
+	}
+	return z.poolLoad(&d.units, pool)
 }
 
 // clear moves the price until the load is near its target, or the price is zero.

@@ -16,7 +16,7 @@ import (
 // the exploration and the ceilings that go with them.
 func (m *Market) Clear(now mono.Time, zones []Zone, limits Limits) {
 	m.limits = limits
-	m.enter(zones, 0, 1)
+	m.enter(zones)
 	m.boundSegments()
 	m.budgetExploration()
 	m.open()

@@ -33,6 +33,8 @@ type Limits struct {
 	Attempts []float64
 	// Coverage is the most of each segment's requests that may attempt a plan.
 	Coverage []float64
+	// Fair gives equal parts of what is scarce to plans that are never offered together.
+	Fair bool
 }
 
 // zone is one zone's part of a market.
@@ -80,9 +82,9 @@ type demand struct {
 	gain, attempts [choose.MaxPlans]float64
 }
 
-// enter replaces the zones, which keep their quotes. They share out every stride'th bid from first on.
-func (m *Market) enter(zones []Zone, first, stride int) {
-	old, parts := m.zones, max(min(len(zones), sampleParts, len(m.bids)/stride/leastPart), 1)
+// enter replaces the zones, which keep their quotes.
+func (m *Market) enter(zones []Zone) {
+	old, parts := m.zones, max(min(len(zones), sampleParts, len(m.bids)/leastPart), 1)
 	m.zones = nil
 	for n, supply := range zones {
 		z := &zone{Market: m, Zone: supply, wins: make([][choose.MaxPlans]float64, len(m.segments))}
@@ -94,15 +96,15 @@ func (m *Market) enter(zones []Zone, first, stride int) {
 			z.quotes = old[max(i, 0)].quotes
 		}
 		var share float64
-		for i := first + n%parts*stride; i < len(m.bids); i += parts * stride {
+		for i := n % parts; i < len(m.bids); i += parts {
 			z.own, share = append(z.own, &m.bids[i]), share+m.bids[i].share
 		}
 		z.perShare, m.zones = ratio(z.Rate, share), append(m.zones, z)
 	}
 }
 
-// supplies returns what the zones were last solved for.
-func (m *Market) supplies() (zones []Zone) {
+// Zones returns what the zones were last solved for.
+func (m *Market) Zones() (zones []Zone) {
 	for _, z := range m.zones {
 		zones = append(zones, z.Zone)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/control/market"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -105,7 +106,7 @@ func (b *Brain) restore(now mono.Time, s *pb.PolicyState) {
 			b.traffic.segment(now, segment.Name)
 		}
 		for i, p := range s.Terms.Plans[:min(len(s.Terms.Plans), len(segment.Plans))] {
-			b.values.restore(segment.Name, p, segment.Plans[i])
+			b.values.restore(segment.Name, p, market.Unscaled(p, segment.Plans[i]))
 		}
 	}
 }

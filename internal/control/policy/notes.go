@@ -14,7 +14,7 @@ const maxNotes = 5
 
 // notes points out what would otherwise go wrong without a word.
 func (b *Brain) notes() (all []string) {
-	for _, kind := range [][]string{b.values.withdrawn.guardrailNotes(b.plans), b.values.biases(b.plans), b.strayGates(), b.strayShards(), b.unusedNames()} {
+	for _, kind := range [][]string{b.values.withdrawn.guardrailNotes(b.plans), b.values.biases(b.plans), b.strayGates(), b.strayShards(), b.unusedNames(), b.missingWorths()} {
 		all = append(all, kind[:min(len(kind), maxNotes)]...)
 		if more := len(kind) - maxNotes; more > 0 {
 			all = append(all, fmt.Sprintf("There are %d more like that.", more))

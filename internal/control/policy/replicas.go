@@ -1,27 +1,84 @@
 package policy
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/control/advice"
 	"github.com/lanternfeed/ebb/internal/control/cells"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// drawCurves redraws the demand for one pool of replicas, if any is due. Plans count
-// as fully grown, since they cannot grow without replicas, but the governor's cuts stand.
+// drawCurves samples the demand for one pool of replicas, if any is due. A stop leaves the advice as it was, since replicas are slow to come back.
 func (b *Brain) drawCurves(now mono.Time) {
+	if b.allowed() == 0 || b.market == nil && !b.traffic.idle() {
+		return
+	}
 	for i, p := range b.pools {
-		if b.market != nil && p.Opportunistic && p.demand.Due(now) {
-			var attempts []float64
-			for _, plan := range b.plans {
-				attempts = append(attempts, max(b.cutTo(plan), leastTolled))
+		if due, turn := p.demand.Due(now); due && p.Opportunistic {
+			facts := advice.Pool{Spare: p.spare(&p.resource) * b.allowed(), Booking: overbookOpportunistic, CoreShare: max(b.coreShare(p.Name), 1e-3)}
+			if b.valued() {
+				facts.CostPerHour = p.CostPerHour
 			}
-			p.demand.Draw(now, b.market, i, attempts)
+			p.demand.Learn(now, facts, b.sampleDemand(i, turn))
 			return
 		}
 	}
+}
+
+// sampleDemand counts plans as fully grown, since they cannot grow without replicas. The governor's cuts stand.
+func (b *Brain) sampleDemand(pool, turn int) (samples []advice.Sample) {
+	if b.traffic.idle() {
+		return nil
+	}
+	var attempts []float64
+	for _, p := range b.plans {
+		attempts = append(attempts, max(b.cutTo(p), leastTolled))
+	}
+	p := b.pools[pool]
+	p.weights = b.market.Weights(pool)
+	places, cellCount := map[string]int{}, 0.0
+	for _, w := range b.census.Spread(1, p.weights) {
+		if w.Cores > 0 {
+			places[w.Zone], cellCount = places[w.Zone]+1, cellCount+1
+		}
+	}
+	for _, z := range b.market.Zones() {
+		samples = append(samples, advice.Sample{Zone: z.Name, Rate: z.Rate, Cells: places[z.Name]})
+	}
+	for width, speedup := range advice.Widths(p.cores/max(cellCount, 1), ratio(b.market.StageMs(pool), b.census.CallMs(p.Name))) {
+		curves := b.market.Curves(pool, attempts, turn, speedup)
+		for i, s := range samples {
+			samples[i].Curves = append(s.Curves, advice.Curve{Curve: curves[s.Zone], Width: width})
+		}
+	}
+	return samples
+}
+
+// advice has an entry for each zone with requests or with replicas, and at least one for each pool.
+func (b *Brain) advice() (all []*pb.Advice) {
+	for _, p := range b.pools {
+		own, known := p.demand.Advice()
+		if !known {
+			continue
+		}
+		for _, r := range b.reach[p.Name] {
+			i := slices.IndexFunc(own, func(a *pb.Advice) bool { return a.Zone == r.Zone })
+			if i < 0 {
+				i, own = len(own), append(own, &pb.Advice{Zone: r.Zone})
+			}
+			own[i].Cores += r.Cores * b.coreShare(p.Name)
+		}
+		if len(own) == 0 {
+			own = append(own, &pb.Advice{})
+		}
+		for _, a := range own {
+			a.Pool, all = p.Name, append(all, a)
+		}
+	}
+	return all
 }
 
 // needs says where each pool's replicas are wanted.
@@ -41,12 +98,12 @@ func (b *Brain) needs(t *pb.Terms) (needs []*cells.Need) {
 			continue
 		}
 		n := &cells.Need{
-			Pool: p.Name, Demand: b.census.Spread(ratio(wanted*rate, p.spare(&p.resource)*b.allowed()), p.demand.Weights), Delays: b.census.Delays(p.Name),
+			Pool: p.Name, Demand: b.census.Spread(ratio(wanted*rate, p.spare(&p.resource)*b.allowed()), p.weights), Delays: b.census.Delays(p.Name),
 			Values:    cells.Tabulate(func(fill float64) float64 { return curve.Value(fill*wanted) / value }),
 			BytesCost: b.cfg.CrossZoneCostPerGB * b.census.Bytes(p.Name) / 1e9 / (value / wanted), Cutoff: time.Hour,
 		}
 		for _, e := range t.Endpoints {
-			if p.demand.Weights[spelling.Key(e.Name)] > 0 {
+			if p.weights[spelling.Key(e.Name)] > 0 {
 				n.Cutoff = min(n.Cutoff, time.Duration(max(e.CutoffUs, 1))*time.Microsecond)
 			}
 		}

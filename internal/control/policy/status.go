@@ -19,7 +19,7 @@ func (b *Brain) Status(now mono.Time) *pb.PolicyStatus {
 	recent := b.traffic.recent()
 	s := &pb.PolicyStatus{
 		Stopped: b.stopped, Limit: b.limit, GuardLimit: b.leastShareCutBy(pb.HarmTest_HARM_TEST_FRONT_ENDS), Slowdown: b.frontEnds.slowdown(),
-		Stolen: b.stolen(), Cuts: b.cuts(), ZonePools: b.zonePools(),
+		Stolen: b.stolen(), Cuts: b.cuts(), ZonePools: b.zonePools(), Advice: b.advice(),
 		NextTickS: max(b.tickAt.Sub(now).Seconds(), 0), Reasons: map[string]float64{}, Notes: b.notes(),
 	}
 	// Prices keep absent clients in mind, but an operator needs to see that they are gone.

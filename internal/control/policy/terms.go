@@ -22,6 +22,8 @@ func (b *Brain) price(now mono.Time) *pb.Terms {
 		b.market = nil
 		return t
 	}
+	b.writeWorths(t)
+	limits.Fair = !b.valued()
 	b.market = market.New(t, b.traffic.sample, b.market)
 	b.shareGrowth(t)
 	for _, p := range b.plans {

@@ -27,6 +27,7 @@ func cluster(s promsink.Sink, status *pb.ClusterStatus) {
 		s.With("reason", reason).Gauge("ebb_reason_ratio", "The share of requests that ended for a reason.", share)
 	}
 	zones(s, status.GetZones())
+	zonePools(s, p)
 	for _, e := range p.GetEndpoints() {
 		// The Prometheus Operator overwrites the label endpoint with the name of the port that it scrapes.
 		endpoint(s.With("endpoint", e.GetName()).With("endpoint_name", e.GetName()), e)

@@ -2,6 +2,7 @@ package statusview
 
 import (
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 	"unicode"
@@ -48,3 +49,13 @@ func ratio(a, b float64) string {
 func rate(perSecond float64) string { return fmt.Sprintf("%.0f/s", perSecond) }
 
 func price(p float64) string { return fmt.Sprintf("%.3g", p) }
+
+func cores(n float64) string { return strings.TrimSuffix(fmt.Sprintf("%.1f", n), ".0") }
+
+// amount writes three digits or more, with no exponent.
+func amount(x float64) string {
+	if x <= 0 {
+		return "0"
+	}
+	return strconv.FormatFloat(x, 'f', min(max(2-int(math.Floor(math.Log10(x))), 0), 9), 64)
+}

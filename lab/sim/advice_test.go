@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternfeed/ebb/internal/base/slowtest"
+	"github.com/lanternfeed/ebb/internal/control/advice"
+	"github.com/lanternfeed/ebb/lab/raw"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// withReplicas runs a fleet of which only so many replicas are left. It returns the true value that was delivered in an hour, and the last advice.
+func withReplicas(t testing.TB, fleet string, seed uint64, replicas int) (perHour float64, said *pb.Advice, err error) {
+	const warmup, duration, all = 25 * time.Second, 85 * time.Second, 5
+	text := fmt.Sprintf("duration_s: %g\n%s\n", duration.Seconds(), fleet)
+	if replicas < all {
+		text += fmt.Sprintf("groups: {gone: {pool: opportunistic, count: %d}}\nevents: [{at_s: 0, kind: reclaim, target: [gone]}]", all-replicas)
+	}
+	o := Options{Scenario: parse(t, text), Seed: seed, progress: &progress{whole: duration}}
+	w, err := newWorld(&o, 0, raw.Treated, nil)
+	if err != nil {
+		return 0, nil, err
+	}
+	for _, n := range w.control.controllers {
+		n.pushTo(n.loop, event{at: w.control.end.Add(-time.Second), do: func() {
+			if c := n.controller; c.leader != nil {
+				said = c.leader.Status(c.now).GetPolicy().GetAdvice()[0]
+			}
+		}})
+	}
+	run, err := w.simulate(t.Context())
+	if err != nil {
+		return 0, nil, err
+	}
+	err = run.Requests(func(r *raw.Request) {
+		if r.Scheduled >= warmup {
+			perHour += r.TrueValue / (duration - warmup).Hours()
+		}
+	})
+	return perHour, said, err
+}
+
+// gains returns what one more replica was said to gain, and what it did, with each number of them under most.
+func gains(t testing.TB, fleet string, seed uint64, most int) (advised, measured []float64) {
+	values, said := make([]float64, most+1), make([]*pb.Advice, most+1)
+	var runs errgroup.Group
+	for n := range values {
+		runs.Go(func() (err error) {
+			values[n], said[n], err = withReplicas(t, fleet, seed, n)
+			return err
+		})
+	}
+	if err := runs.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	for n := range most {
+		advised, measured = append(advised, advice.NextCore(said[n])), append(measured, values[n+1]-values[n])
+	}
+	return advised, measured
+}
+
+const onePlan = `traffic: {load: 0.4}
+segments:
+  all: {share: 1, users: 1, user_sigma: 1, deadline_ms: 100, outcome_base: 5, uplift: {heavy: 2, deep: 0, deep_heavy: 0}}`
+
+func TestTheAdvisedGainFromAReplicaIsNearTheMeasuredOne(t *testing.T) {
+	slowtest.Sweep(t)
+	t.Parallel()
+	advised, measured := gains(t, onePlan, 7, 2)
+	for n := range advised {
+		if math.Abs(advised[n]/measured[n]-1) > 0.25 {
+			t.Errorf("with %d replicas, one more is said to gain %.0f an hour, and gains %.0f", n, advised[n], measured[n])
+		}
+	}
+}
+
+// BenchmarkAdvice prints the table in journal/replica-advice.md.
+func BenchmarkAdvice(b *testing.B) {
+	for _, fleet := range [][2]string{{"one plan", onePlan}, {"peak", ""}, {"load 0.7", "traffic: {load: 0.7}"}, {"load 0.4", "traffic: {load: 0.4}"}} {
+		b.Run(fleet[0], func(b *testing.B) {
+			for seed := uint64(101); seed <= 103; seed++ {
+				advised, measured := gains(b, fleet[1], seed, 5)
+				b.Logf("seed %d: advised %.0f, measured %.0f", seed, advised, measured)
+			}
+		})
+	}
+}
