@@ -371,8 +371,10 @@ type EndpointReport struct {
 	// The part of baseline and of failed that is from cells whose dispatchers are dealing with trouble.
 	Troubled       *Sketch `protobuf:"bytes,8,opt,name=troubled,proto3" json:"troubled,omitempty"`
 	TroubledFailed uint64  `protobuf:"varint,9,opt,name=troubled_failed,json=troubledFailed,proto3" json:"troubled_failed,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Baseline's times over their sizes.
+	PerSize       *Sketch `protobuf:"bytes,10,opt,name=per_size,json=perSize,proto3" json:"per_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EndpointReport) Reset() {
@@ -468,6 +470,13 @@ func (x *EndpointReport) GetTroubledFailed() uint64 {
 	return 0
 }
 
+func (x *EndpointReport) GetPerSize() *Sketch {
+	if x != nil {
+		return x.PerSize
+	}
+	return nil
+}
+
 // PlanCount counts one endpoint's requests that won a plan.
 type PlanCount struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -480,7 +489,9 @@ type PlanCount struct {
 	HeldOut       uint64 `protobuf:"varint,5,opt,name=held_out,json=heldOut,proto3" json:"held_out,omitempty"`
 	HeldOutFailed uint64 `protobuf:"varint,6,opt,name=held_out_failed,json=heldOutFailed,proto3" json:"held_out_failed,omitempty"`
 	// The requests that a cut kept from the plan.
-	Throttled     uint64 `protobuf:"varint,7,opt,name=throttled,proto3" json:"throttled,omitempty"`
+	Throttled uint64 `protobuf:"varint,7,opt,name=throttled,proto3" json:"throttled,omitempty"`
+	// Changes with the plan's version. Only reports to a dispatcher have it.
+	Version       string `protobuf:"bytes,8,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -562,6 +573,13 @@ func (x *PlanCount) GetThrottled() uint64 {
 		return x.Throttled
 	}
 	return 0
+}
+
+func (x *PlanCount) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
 }
 
 // QuietReport is baseline's completion times in one QuietPeriod, and just before and after it.
@@ -1981,7 +1999,7 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\x05texts\x18\x04 \x03(\v2\x13.ebb.v1.TroubleTextR\x05texts\"7\n" +
 	"\vTroubleText\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xf6\x02\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xa1\x03\n" +
 	"\x0eEndpointReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\bbaseline\x18\x02 \x01(\v2\x0e.ebb.v1.SketchR\bbaseline\x12-\n" +
@@ -1992,7 +2010,9 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\x05plans\x18\x06 \x03(\v2\x11.ebb.v1.PlanCountR\x05plans\x12%\n" +
 	"\x0eclient_seconds\x18\a \x01(\x01R\rclientSeconds\x12*\n" +
 	"\btroubled\x18\b \x01(\v2\x0e.ebb.v1.SketchR\btroubled\x12'\n" +
-	"\x0ftroubled_failed\x18\t \x01(\x04R\x0etroubledFailed\"\xcc\x01\n" +
+	"\x0ftroubled_failed\x18\t \x01(\x04R\x0etroubledFailed\x12)\n" +
+	"\bper_size\x18\n" +
+	" \x01(\v2\x0e.ebb.v1.SketchR\aperSize\"\xe6\x01\n" +
 	"\tPlanCount\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x1a\n" +
 	"\battempts\x18\x02 \x01(\x04R\battempts\x12\x16\n" +
@@ -2000,7 +2020,8 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\x06failed\x18\x04 \x01(\x04R\x06failed\x12\x19\n" +
 	"\bheld_out\x18\x05 \x01(\x04R\aheldOut\x12&\n" +
 	"\x0fheld_out_failed\x18\x06 \x01(\x04R\rheldOutFailed\x12\x1c\n" +
-	"\tthrottled\x18\a \x01(\x04R\tthrottled\"Z\n" +
+	"\tthrottled\x18\a \x01(\x04R\tthrottled\x12\x18\n" +
+	"\aversion\x18\b \x01(\tR\aversion\"Z\n" +
 	"\vQuietReport\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12$\n" +
 	"\x05spans\x18\x04 \x03(\v2\x0e.ebb.v1.SketchR\x05spansJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\x81\x02\n" +
@@ -2172,32 +2193,33 @@ var file_ebb_v1_report_proto_depIdxs = []int32{
 	6,  // 13: ebb.v1.EndpointReport.quiet_periods:type_name -> ebb.v1.QuietReport
 	5,  // 14: ebb.v1.EndpointReport.plans:type_name -> ebb.v1.PlanCount
 	0,  // 15: ebb.v1.EndpointReport.troubled:type_name -> ebb.v1.Sketch
-	0,  // 16: ebb.v1.QuietReport.spans:type_name -> ebb.v1.Sketch
-	8,  // 17: ebb.v1.Offer.plans:type_name -> ebb.v1.OfferedPlan
-	25, // 18: ebb.v1.Offer.features:type_name -> ebb.v1.OfferedFeature
-	12, // 19: ebb.v1.GateReport.use:type_name -> ebb.v1.GateUse
-	0,  // 20: ebb.v1.GateReport.quiet:type_name -> ebb.v1.Sketch
-	0,  // 21: ebb.v1.GateReport.active:type_name -> ebb.v1.Sketch
-	14, // 22: ebb.v1.GateReport.stages:type_name -> ebb.v1.StageWork
-	16, // 23: ebb.v1.GateReport.draws:type_name -> ebb.v1.CapDraw
-	15, // 24: ebb.v1.StageWork.sizes:type_name -> ebb.v1.SizeWork
-	1,  // 25: ebb.v1.Report.clients:type_name -> ebb.v1.ClientReport
-	19, // 26: ebb.v1.Report.pools:type_name -> ebb.v1.PoolReport
-	18, // 27: ebb.v1.Report.stores:type_name -> ebb.v1.StoreReport
-	16, // 28: ebb.v1.Report.draws:type_name -> ebb.v1.CapDraw
-	0,  // 29: ebb.v1.StoreReport.reads:type_name -> ebb.v1.Sketch
-	13, // 30: ebb.v1.PoolReport.gates:type_name -> ebb.v1.GateReport
-	20, // 31: ebb.v1.PoolReport.shards:type_name -> ebb.v1.ShardUse
-	23, // 32: ebb.v1.PoolReport.zones:type_name -> ebb.v1.ZoneUse
-	12, // 33: ebb.v1.ShardUse.use:type_name -> ebb.v1.GateUse
-	22, // 34: ebb.v1.ZoneReport.cells:type_name -> ebb.v1.CellRequests
-	9,  // 35: ebb.v1.ZoneReport.enhanced:type_name -> ebb.v1.EndingCount
-	12, // 36: ebb.v1.ZoneUse.use:type_name -> ebb.v1.GateUse
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	0,  // 16: ebb.v1.EndpointReport.per_size:type_name -> ebb.v1.Sketch
+	0,  // 17: ebb.v1.QuietReport.spans:type_name -> ebb.v1.Sketch
+	8,  // 18: ebb.v1.Offer.plans:type_name -> ebb.v1.OfferedPlan
+	25, // 19: ebb.v1.Offer.features:type_name -> ebb.v1.OfferedFeature
+	12, // 20: ebb.v1.GateReport.use:type_name -> ebb.v1.GateUse
+	0,  // 21: ebb.v1.GateReport.quiet:type_name -> ebb.v1.Sketch
+	0,  // 22: ebb.v1.GateReport.active:type_name -> ebb.v1.Sketch
+	14, // 23: ebb.v1.GateReport.stages:type_name -> ebb.v1.StageWork
+	16, // 24: ebb.v1.GateReport.draws:type_name -> ebb.v1.CapDraw
+	15, // 25: ebb.v1.StageWork.sizes:type_name -> ebb.v1.SizeWork
+	1,  // 26: ebb.v1.Report.clients:type_name -> ebb.v1.ClientReport
+	19, // 27: ebb.v1.Report.pools:type_name -> ebb.v1.PoolReport
+	18, // 28: ebb.v1.Report.stores:type_name -> ebb.v1.StoreReport
+	16, // 29: ebb.v1.Report.draws:type_name -> ebb.v1.CapDraw
+	0,  // 30: ebb.v1.StoreReport.reads:type_name -> ebb.v1.Sketch
+	13, // 31: ebb.v1.PoolReport.gates:type_name -> ebb.v1.GateReport
+	20, // 32: ebb.v1.PoolReport.shards:type_name -> ebb.v1.ShardUse
+	23, // 33: ebb.v1.PoolReport.zones:type_name -> ebb.v1.ZoneUse
+	12, // 34: ebb.v1.ShardUse.use:type_name -> ebb.v1.GateUse
+	22, // 35: ebb.v1.ZoneReport.cells:type_name -> ebb.v1.CellRequests
+	9,  // 36: ebb.v1.ZoneReport.enhanced:type_name -> ebb.v1.EndingCount
+	12, // 37: ebb.v1.ZoneUse.use:type_name -> ebb.v1.GateUse
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_report_proto_init() }

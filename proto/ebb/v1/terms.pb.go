@@ -1302,7 +1302,9 @@ type EndpointTerms struct {
 	SafeCutoffUs int64 `protobuf:"varint,5,opt,name=safe_cutoff_us,json=safeCutoffUs,proto3" json:"safe_cutoff_us,omitempty"`
 	// How far under the median a client's latest baselines must be, in logarithms,
 	// before it shortens the cutoff by itself.
-	PaceMargin    float64 `protobuf:"fixed64,6,opt,name=pace_margin,json=paceMargin,proto3" json:"pace_margin,omitempty"`
+	PaceMargin float64 `protobuf:"fixed64,6,opt,name=pace_margin,json=paceMargin,proto3" json:"pace_margin,omitempty"`
+	// About the least time that a baseline of size 1 takes, or 0. Unlike the median, load does not move it.
+	FloorUs       int64 `protobuf:"varint,7,opt,name=floor_us,json=floorUs,proto3" json:"floor_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1375,6 +1377,13 @@ func (x *EndpointTerms) GetSafeCutoffUs() int64 {
 func (x *EndpointTerms) GetPaceMargin() float64 {
 	if x != nil {
 		return x.PaceMargin
+	}
+	return 0
+}
+
+func (x *EndpointTerms) GetFloorUs() int64 {
+	if x != nil {
+		return x.FloorUs
 	}
 	return 0
 }
@@ -1680,7 +1689,7 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\x06shards\x18\b \x01(\rR\x06shards\"8\n" +
 	"\tDrawTerms\x12\x10\n" +
 	"\x03cap\x18\x01 \x01(\tR\x03cap\x12\x19\n" +
-	"\bper_size\x18\x02 \x01(\x01R\aperSize\"\xcf\x01\n" +
+	"\bper_size\x18\x02 \x01(\x01R\aperSize\"\xea\x01\n" +
 	"\rEndpointTerms\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tcutoff_us\x18\x02 \x01(\x03R\bcutoffUs\x12)\n" +
@@ -1688,7 +1697,8 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\tmedian_us\x18\x04 \x01(\x03R\bmedianUs\x12$\n" +
 	"\x0esafe_cutoff_us\x18\x05 \x01(\x03R\fsafeCutoffUs\x12\x1f\n" +
 	"\vpace_margin\x18\x06 \x01(\x01R\n" +
-	"paceMargin\"r\n" +
+	"paceMargin\x12\x19\n" +
+	"\bfloor_us\x18\a \x01(\x03R\afloorUs\"r\n" +
 	"\fSegmentTerms\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04skip\x18\x02 \x01(\x01R\x04skip\x12\x10\n" +
