@@ -24,7 +24,7 @@ func Do[T any](ctx context.Context, c *Client, req Request, baseline func(contex
 	}
 	res, err := client.Do(ctx, c.core, choose.Input{
 		Endpoint: req.Endpoint, Segment: req.Segment, Shard: req.Shard, Shards: req.Shards, User: req.User, Size: req.Size,
-		Deadline: req.Deadline, Hints: req.Hints, Exclude: req.Exclude,
+		Deadline: req.Deadline, Hints: req.Hints, Features: req.Features, Exclude: req.Exclude,
 	}, req.Start, baseline, client.Plans[T](plans))
 	return Result[T]{
 		Value: res.Value, Label: labelOf(res.Ending), Plan: res.Plan, Reason: Reason(res.Ending.String()), Err: res.Err, Token: res.Token, Version: res.Version,

@@ -28,6 +28,9 @@ type Request struct {
 	Deadline time.Duration
 	// Hints guess what each plan is worth to this request. Measurement corrects them.
 	Hints []Hint
+	// Features let Ebb learn what each plan is worth to this request. Those past MaxFeatures are
+	// ignored, and so are all of them if there are Hints.
+	Features []Feature
 	// Exclude keeps the request out of extra work and out of its measurement.
 	Exclude bool
 }

@@ -19,11 +19,20 @@ func ShardName(shard int) string { return strconv.Itoa(shard) }
 
 type ebbStrategy struct{ client *ebb.Client }
 
+// Features names a user's features by their places.
+func Features(numbers []float64) []ebb.Feature {
+	features := make([]ebb.Feature, len(numbers))
+	for i, x := range numbers {
+		features[i] = ebb.Number(strconv.Itoa(i), x)
+	}
+	return features
+}
+
 func (s ebbStrategy) Serve(ctx context.Context, w *Work) (Reply, error) {
 	r := &w.Request
 	request := ebb.Request{
 		Endpoint: Endpoint, User: strconv.FormatUint(r.User, 10), Segment: r.Segment, Shard: ShardName(r.Shard),
-		Size: r.Size, Deadline: r.Deadline, Start: r.Start, Shards: w.frontend.shardNames,
+		Size: r.Size, Deadline: r.Deadline, Start: r.Start, Shards: w.frontend.shardNames, Features: Features(r.UserFeatures),
 	}
 	hinted := r.Hints != [ranking.NumPlans]float64{}
 	if hinted {

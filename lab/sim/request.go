@@ -69,6 +69,7 @@ func (r *request) begin() {
 		}
 		r.input.Hints = r.hints[:]
 	}
+	r.input.Features = lanternfeed.Features(c.cell.trace.AppendFeatures(nil, r.User))
 	if c.cell.fleet.Scenario.Service.FanOut == scenario.AllShards {
 		r.input.Shards = c.cell.shardNames
 	}

@@ -135,3 +135,9 @@ func (r *round) wholeChance(wins *planChances, explored uint16, attempted int, t
 	}
 	return candidate, attempts[candidate] / (attempts[candidate] + untreated*shares[candidate]/allShares)
 }
+
+// DitherFor is the dither of a plan with no hints, whose estimate has a margin of doubt times its size.
+func DitherFor(doubt float64) float32 {
+	const sure, unsure = 0.1, 0.6
+	return float32(MostDither * min(max((doubt-sure)/(unsure-sure), 0), 1))
+}

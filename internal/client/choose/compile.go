@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/value/feature"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -21,6 +22,7 @@ type Compiled struct {
 	live      uint16
 	dark      uint16
 	endpoints index[pb.EndpointTerms]
+	models    index[feature.Model] // by endpoint
 	segments  index[segment]
 	respelt   map[string]*segment // by spelling.Key
 	others    *segment
@@ -122,6 +124,11 @@ func Compile(t *pb.Terms) *Compiled {
 	c.compileShards()
 	for _, e := range t.Endpoints {
 		c.endpoints.add(e.Name, e)
+	}
+	for _, f := range t.Features {
+		if m := feature.NewModel(f, t.Plans); m != nil {
+			c.models.add(f.Endpoint, m)
+		}
 	}
 	for i, s := range t.Segments {
 		if len(s.Plans) < len(c.plans) {

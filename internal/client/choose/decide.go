@@ -121,6 +121,9 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, first, d *Decisio
 	}
 	a := &d.Assignment
 	a.Segment, a.Sticky, a.Level = r.bid.segment.Name, d.Reason == UserHoldout, level.Level()
+	if m := r.bid.model; m != nil {
+		a.Features, a.Level = r.bid.features, m.Outcome(&r.bid.features)
+	}
 	if a.Unlisted = r.bid.segment == v.terms.others && in.Segment != ""; a.Unlisted && len(in.Segment) <= token.MaxName {
 		a.Segment = in.Segment
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/value/feature"
 	"github.com/lanternfeed/ebb/internal/value/token"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -37,14 +38,24 @@ type Input struct {
 	// Deadline is counted from the request's start. Zero means none.
 	Deadline time.Duration
 	// Hints that are not finite are ignored.
-	Hints   []Hint
-	Exclude bool
+	Hints []Hint
+	// Features count only if there are no Hints.
+	Features []feature.Feature
+	Exclude  bool
 	// Barred keeps the request from extra work, as a quiet period does. Unlike an excluded one, it counts as demand.
 	Barred bool
 	// Stalls are the process's own, or nil.
 	Stalls *Stalls
 	// Has reports whether the caller can run a plan. Nil means all of them.
 	Has func(plan string) bool
+}
+
+// Described returns the features that count.
+func (in *Input) Described() []feature.Feature {
+	if len(in.Hints) > 0 || in.Exclude {
+		return nil
+	}
+	return in.Features
 }
 
 // Units is the size that the request is charged for.

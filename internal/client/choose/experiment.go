@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 
+	"github.com/lanternfeed/ebb/internal/value/token"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -60,6 +61,9 @@ func (r *round) toss(d *Decision, endpoint string, winner int, reason Reason) {
 	if named >= 0 {
 		p, o := &r.terms.plans[named], &r.bid.Options[named]
 		a.Plan, a.Version, a.Probability, a.Hint, a.Shift = p.Name, p.Version, chance, o.hint, o.shift
+		if m := r.bid.model; m != nil {
+			r.bid.features.Factor = token.Short(m.Uplift(named, &r.bid.features))
+		}
 	}
 	if candidate < 0 {
 		return

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/value/feature"
+	"github.com/lanternfeed/ebb/internal/value/token"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -89,6 +91,8 @@ type Option struct {
 	surcharge float64
 	// Gain was drawn evenly from within reach of meanGain.
 	meanGain, reach float64
+	// luck is the share that it gained beyond the usual dither, if that is positive.
+	luck float64
 }
 
 // Bid is a request with everything worked out that does not depend on prices.
@@ -103,6 +107,9 @@ type Bid struct {
 	segment  *segment
 	endpoint *pb.EndpointTerms
 	cutoff   time.Duration
+	// model is nil unless the request has features that count.
+	model    *feature.Model
+	features token.Features
 }
 
 // Weigh fills in b, whose Options must have room for every plan of the terms.
@@ -115,6 +122,11 @@ func (c *Compiled) weigh(in *Input, cohort uint16, trim float64, rnd uint64, b *
 	b.Plans, b.Size = 0, in.Units()
 	b.segment = c.segment(in.Segment)
 	b.Segment, b.endpoint = b.segment.index, c.endpoints.find(in.Endpoint)
+	if b.model = nil; len(in.Described()) > 0 {
+		if b.model = c.models.find(in.Endpoint); b.model != nil {
+			b.features = b.model.Sort(in.Features)
+		}
+	}
 	switch {
 	case in.Exclude:
 		return Excluded
@@ -147,6 +159,9 @@ func (c *Compiled) weigh(in *Input, cohort uint16, trim float64, rnd uint64, b *
 		i := bits.TrailingZeros16(set) % MaxPlans
 		p, worth := &c.plans[i], b.segment.Plans[i]
 		value, shift := hints.value(i, worth)
+		if b.model != nil && value > 0 {
+			value *= b.model.Uplift(i, &b.features)
+		}
 		x := p.class + hurry
 		if x > Classes-1 {
 			x = Classes - 1
@@ -157,11 +172,16 @@ func (c *Compiled) weigh(in *Input, cohort uint16, trim float64, rnd uint64, b *
 		odds, along := &p.chances[class], x-float64(class)
 		o := &b.Options[i]
 		o.Value, o.Gain, o.Served, o.Class = value, 0, odds.served+odds.servedStep*along, int(x+0.5)
-		o.surcharge, o.meanGain, o.reach = p.surcharge(b.Size), 0, 0
+		o.surcharge, o.meanGain, o.reach, o.luck = p.surcharge(b.Size), 0, 0, 0
 		if o.hint, o.shift = hints.hints[i], shift; worth.Ceiling > 0 {
 			rnd = rnd*6364136223846793005 + 1442695040888963407
+			dither := leastDither
+			if worth.Dither > leastDither {
+				dither = min(float64(worth.Dither), MostDither)
+			}
+			draw := 1 + dither*(2*unit(rnd)-1)
 			o.meanGain = value * (odds.finish + odds.finishStep*along)
-			o.Gain, o.reach = o.meanGain*(1+dither*(2*unit(rnd)-1)), dither*o.meanGain
+			o.Gain, o.reach, o.luck = o.meanGain*draw, dither*o.meanGain, draw-1-leastDither
 		}
 	}
 	if b.Plans == 0 {

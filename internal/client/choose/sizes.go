@@ -34,5 +34,6 @@ func (p *plan) surcharge(size float64) float64 {
 // Charged is the size that a request pays for if it gets a plan.
 func (b *Bid) Charged(plan int) float64 { return b.Size * (1 + b.Options[plan].surcharge) }
 
-// queued is the value to tell the dispatcher, which sets it against the size as stated.
-func (o *Option) queued() float64 { return o.Value / (1 + o.surcharge) }
+// queued is the value to tell the dispatcher, which sets it against the size as stated. It includes
+// the luck of a wide dither, or the dispatcher would refuse what only that luck had let pay its price.
+func (o *Option) queued() float64 { return o.Value * (1 + max(o.luck, 0)) / (1 + o.surcharge) }

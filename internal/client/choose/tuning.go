@@ -11,10 +11,13 @@ const (
 	// MostHeldOut is the most that measuring keeps back, of the requests that would get a plan.
 	MostHeldOut = 0.15
 
-	// dither is how far each value is scaled up or down at random. Without it,
+	// leastDither is how far each value is scaled up or down at random. Without it,
 	// callers with no hints would all cross a price together, and no price could
 	// admit just some of them.
-	dither = 0.04
+	leastDither = 0.04
+	// MostDither is for a plan with no hints whose value is not known yet. It leaves the choice
+	// to chance even among requests of unequal size, which brings the answer about three times as soon.
+	MostDither = 0.8
 	// leastLeftOut is the least chance of winning no plan for which a token states the whole chance of treatment.
 	leastLeftOut = 0.01
 

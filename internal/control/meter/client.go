@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/stripe"
 	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/value/feature"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -135,6 +136,7 @@ func describe(in *choose.Input, terms *pb.Terms, weight float64, rnd uint64) *pb
 	o := &pb.Offer{
 		Weight: float32(weight), Endpoint: ownName(in.Endpoint), Segment: ownName(in.Segment),
 		Size: float32(in.Units()), DeadlineUs: in.Deadline.Microseconds(), Cohort: uint32(in.Cohort(rnd)),
+		Features: feature.Offer(in.Described()),
 	}
 	for _, p := range terms.Plans {
 		if !in.Exclude && (in.Has == nil || in.Has(p.Name)) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/value/feature"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -124,7 +125,7 @@ func (t *clientTally) makeRoomFor(e *pb.EndpointReport) {
 
 func soundOffer(o *pb.Offer) bool {
 	return amount(float64(o.Weight)) > 0 && finite(o.Size) && len(o.Endpoint) <= MaxName && len(o.Segment) <= MaxName &&
-		len(o.Plans) <= choose.MaxPlans &&
+		len(o.Plans) <= choose.MaxPlans && feature.Sound(o.Features) &&
 		!slices.ContainsFunc(o.Plans, func(p *pb.OfferedPlan) bool { return len(p.Name) > MaxName || !finite(p.Hint) })
 }
 

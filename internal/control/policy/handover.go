@@ -97,6 +97,7 @@ func (b *Brain) restore(now mono.Time, s *pb.PolicyState) {
 			p.restore(saved)
 		}
 	}
+	b.traffic.features.Restore(now, s.Terms.Features)
 	for _, w := range s.Withdrawals {
 		b.values.withdrawn[keyOf(w)] = w
 	}

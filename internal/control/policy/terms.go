@@ -72,6 +72,7 @@ func (b *Brain) draft(now mono.Time) *pb.Terms {
 		t.Segments = append(t.Segments, s)
 	}
 	b.values.withdrawn.bindOthers(t)
+	t.Features = b.featureTerms()
 	return t
 }
 

@@ -9,10 +9,12 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/control/binning"
 	"github.com/lanternfeed/ebb/internal/control/census"
 	"github.com/lanternfeed/ebb/internal/control/market"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/ops/config"
+	"github.com/lanternfeed/ebb/internal/value/feature"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -33,6 +35,7 @@ type traffic struct {
 	shards   map[string]*shardTraffic
 	endings  map[ending]float64 // recent counts
 	troubles troubles
+	features *binning.Layouts
 }
 
 type segmentTraffic struct {
@@ -55,6 +58,7 @@ type ending struct {
 func newTraffic(seed uint64) traffic {
 	return traffic{
 		random:   rand.NewPCG(seed, 0),
+		features: binning.New(seed),
 		segments: map[string]*segmentTraffic{},
 		shards:   map[string]*shardTraffic{},
 		endings:  map[ending]float64{},
@@ -104,6 +108,8 @@ func (t *traffic) addOffer(now mono.Time, o *pb.Offer) {
 			in.Hints = append(in.Hints, choose.Hint{Plan: p.Name, Value: float64(p.Hint)})
 		}
 	}
+	in.Features = feature.Offered(o.Features)
+	t.features.Survey(now, o.Endpoint, in.Features)
 	if s := t.segment(now, o.Segment); len(in.Hints) > 0 {
 		s.hinted = true
 		s.hints.learn(in.Hints)

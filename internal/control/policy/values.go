@@ -97,24 +97,7 @@ func valueOf(e *pb.Estimate) (v value, ok bool) {
 	if sum := e.A + e.B + e.C + e.Uplift + e.Low + e.High + e.HintsHold; math.IsNaN(sum) || math.IsInf(sum, 0) {
 		return v, false
 	}
-	margin := max(e.High-e.Low, 0) / 2
-	v = value{slope: e.A, peerSlope: e.C, offset: e.B, unhinted: e.Uplift}
-	if margin > 0 {
-		v.doubt = min(margin/math.Abs(e.Uplift), 1)
-	}
-	if e.MeanHint != 0 {
-		// Hints that more likely hold than not need little measuring, however noisy the outcomes.
-		v.doubt *= min(max(1-2*e.HintsHold, 0), 1)
-	} else {
-		// With nothing else to go on, a plan has the benefit of the doubt. Otherwise
-		// an unlucky start would leave it with only exploration to recover by.
-		v.unhinted = max(e.Uplift+margin/2, e.High/4)
-		if e.HarmUnproven {
-			// It keeps the capacity that nothing else wants, which also settles the question soonest.
-			v.unhinted = max(v.unhinted, margin/16)
-		}
-	}
-	return v, true
+	return value{slope: e.A, peerSlope: e.C, offset: e.B, unhinted: uplift.Unhinted(e), doubt: uplift.Doubt(e)}, true
 }
 
 // terms returns a plan's worth in a segment. Explore and Ceiling are upper bounds, for the market to lower.
@@ -130,6 +113,9 @@ func (v *values) terms(key valueKey, hinted bool, typicalHint float64) *pb.Value
 		Offset: worth.offset, Unhinted: worth.unhinted, Ceiling: 1,
 		Holdout: holdoutSure + (holdoutUnsure-holdoutSure)*worth.doubt,
 		Explore: exploreSure + (exploreUnsure-exploreSure)*worth.doubt,
+	}
+	if !hinted {
+		t.Dither = choose.DitherFor(worth.doubt)
 	}
 	if v.withdrawn[key] != nil {
 		t.Ceiling = 0

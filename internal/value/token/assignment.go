@@ -54,8 +54,8 @@ type Assignment struct {
 	// Shift leads from Hint to the peer hint: what all of the request's hints together suggest for
 	// Plan. It is zero where there is nothing to pool.
 	Shift float64
-	// Level is the request's hints for all plans, summed up by a [Leveler]. It predicts the baseline
-	// outcome, which sharpens estimates and cannot bias them.
+	// Level is the request's hints for all plans, summed up by a [Leveler], or else what its features predict of
+	// the outcome. It follows the baseline outcome, which sharpens estimates and cannot bias them.
 	Level float64
 
 	// Refused is set if Plan was the request's second choice.

@@ -8,6 +8,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/lanternfeed/ebb/internal/value/learner"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -31,6 +32,7 @@ type Estimator struct {
 	cells   map[Cell]*history
 	hints   map[Cell]*bound
 	watches map[Cell]*watch
+	learner learner.Learner
 }
 
 // New returns an Estimator that counts an assignment with no outcome as zero, or leaves it out.
@@ -93,6 +95,7 @@ func (e *Estimator) Observe(now time.Duration, record *Record) {
 				tamed.Outcome = w.tameOutcome(r, record.Outcome, predicted, usual)
 			}
 			entry(e.cells, cell).at(e.now, r.HasOutcome).observe(&tamed, counts, predicted, delay)
+			e.learnUplift(cell, &tamed, predicted, delay)
 			w.Cohorts.add(e.now, &tamed, predicted, e.missingIsZero)
 		} else if c.N >= curveWarmup {
 			w.Cohorts.add(e.now, r, predicted, e.missingIsZero)
@@ -102,6 +105,9 @@ func (e *Estimator) Observe(now time.Duration, record *Record) {
 		observe(&first)
 	}
 	observe(&r)
+	if c.N >= curveWarmup && (counts || r.HasOutcome) {
+		e.learnOutcome(key, &r, c.Y/c.N, delay)
+	}
 	if !r.Treated {
 		c.add(&r, indicator(counts))
 		if c.N > curveMemory {
@@ -164,7 +170,7 @@ func (e *Estimator) Estimates() *ebbv1.Estimates {
 	for _, cell := range cells {
 		segments[cell.plan()]++
 	}
-	out := &ebbv1.Estimates{}
+	out := &ebbv1.Estimates{Models: e.learner.Models(e.now)}
 	for i, cell := range cells {
 		w := e.watches[cell]
 		// A caller's segment may be any bytes. Protobuf would refuse the whole message for one that is not text.

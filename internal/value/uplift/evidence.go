@@ -12,6 +12,8 @@ import (
 // The coin makes z independent of all that came before it, so Σ z x (R - D x·θ) has mean zero:
 // Effect is about Normal(Reach θ, Noise). This z weighs a request by p(1-p), the most that its coin
 // can tell, so that rare exploration and rare holdouts add up without huge weights.
+//
+// Where features predicted a multiple of the typical uplift, D is that multiple. So θ stays that of a typical request, whichever get the plan.
 type evidence struct {
 	From, To time.Duration
 
@@ -62,7 +64,7 @@ func (e *evidence) observe(r *Record, counts bool, predicted, delaySeconds float
 	e.Treated++
 	if r.Delivered {
 		e.Delivered++
-		e.Reach.addSquare(z, &x)
+		e.Reach.addSquare(z*r.Features.Predicted(), &x)
 	}
 }
 

@@ -28,26 +28,28 @@ type Service struct {
 	Refused float64
 	// The governor cuts the first plan to the share Cut, and the last has a Ceiling. Zero means no limit.
 	Cut, Ceiling float64
-	Holdout      float64
+	// Doubt is the controller's, from 0 to 1. It sets the holdout and the dither.
+	Doubt float64
 }
 
 // Services are the ways of choosing that intervals are checked under.
 func Services() []Service {
-	const holdout = choose.MostHeldOut
 	return []Service{
-		{Name: "one plan", Plans: 1, Wanted: 0.35, Holdout: holdout},
-		{Name: "one plan, 2% held out", Plans: 1, Wanted: 0.3, Holdout: 0.02},
-		{Name: "three plans", Plans: 3, Wanted: 0.5, Holdout: holdout},
-		{Name: "refusals and second choices", Plans: 2, Wanted: 0.4, Refused: 0.2, Holdout: holdout},
-		{Name: "a cut and a ceiling", Plans: 2, Wanted: 1, Cut: 0.3, Ceiling: 0.2, Holdout: 0.02},
-		{Name: "unequal sizes", Plans: 1, Wanted: 0.35, SizeSigma: 0.45, Holdout: holdout},
-		{Name: "all of these", Plans: 3, Wanted: 0.7, SizeSigma: 0.45, Refused: 0.2, Cut: 0.5, Ceiling: 0.1, Holdout: holdout},
+		{Name: "one plan", Plans: 1, Wanted: 0.35, Doubt: 1},
+		{Name: "one plan, no doubt left", Plans: 1, Wanted: 0.3},
+		{Name: "three plans", Plans: 3, Wanted: 0.5, Doubt: 1},
+		{Name: "three plans, room for all", Plans: 3, Wanted: 1, Doubt: 1},
+		{Name: "refusals and second choices", Plans: 2, Wanted: 0.4, Refused: 0.2, Doubt: 1},
+		{Name: "a cut and a ceiling", Plans: 2, Wanted: 1, Cut: 0.3, Ceiling: 0.2},
+		{Name: "unequal sizes", Plans: 1, Wanted: 0.35, SizeSigma: 0.45, Doubt: 1},
+		{Name: "unequal sizes, no doubt left", Plans: 1, Wanted: 0.3, SizeSigma: 0.45},
+		{Name: "all of these", Plans: 3, Wanted: 0.7, SizeSigma: 0.45, Refused: 0.2, Cut: 0.5, Ceiling: 0.1, Doubt: 1},
 	}
 }
 
 func (s Service) terms() *pb.Terms {
 	gains, random := make([]float64, 4096), rand.New(rand.NewPCG(0, 0))
-	t := PlainTerms(s.Plans, s.Holdout)
+	t := PlainTerms(s.Plans, s.Doubt)
 	compiled, bid := choose.Compile(t), choose.Bid{Options: make([]choose.Option, s.Plans)}
 	for i := range gains {
 		compiled.Weigh(&choose.Input{Size: lognormal(random, s.SizeSigma)}, 0, random.Uint64(), &bid)
@@ -72,7 +74,7 @@ func (s Service) terms() *pb.Terms {
 }
 
 // PlainTerms has one free pool, and live plans named "0", "1" and so on that each cost 1 and are worth 1.
-func PlainTerms(plans int, holdout float64) *pb.Terms {
+func PlainTerms(plans int, doubt float64) *pb.Terms {
 	t := &pb.Terms{
 		SampleRate: 1, Pools: []*pb.PoolTerms{{Name: "pool", Cores: 1}},
 		Endpoints: []*pb.EndpointTerms{{CutoffUs: 50_000}}, Segments: []*pb.SegmentTerms{{}},
@@ -83,9 +85,13 @@ func PlainTerms(plans int, holdout float64) *pb.Terms {
 			Name: strconv.Itoa(i), Mode: pb.PlanMode_PLAN_MODE_LIVE, Users: 1, Finish: sure, Served: sure,
 			Stages: []*pb.StageTerms{{Pool: "pool", CostMs: 1}},
 		})
-		t.Segments[0].Plans = append(t.Segments[0].Plans, &pb.ValueTerms{Unhinted: 1, Ceiling: 1, Holdout: holdout, Explore: 0.009})
+		t.Segments[0].Plans = append(t.Segments[0].Plans, worth(1, doubt))
 	}
 	return t
+}
+
+func worth(value, doubt float64) *pb.ValueTerms {
+	return &pb.ValueTerms{Unhinted: value, Ceiling: 1, Holdout: 0.02 + (choose.MostHeldOut-0.02)*doubt, Explore: 0.009, Dither: choose.DitherFor(doubt)}
 }
 
 const servedPerSecond = 8000
