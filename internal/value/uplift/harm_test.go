@@ -1,12 +1,14 @@
 package uplift_test
 
 import (
+	"hash/maphash"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/value/uplift"
 	"github.com/lanternfeed/ebb/internal/value/uplift/upliftest"
 )
 
@@ -178,15 +180,43 @@ func TestALateUploadHidesNoHarmThatItCouldNotUndo(t *testing.T) {
 	}
 }
 
-// This test is expected to fail. It shows a limit that docs/value.md states: a harmless plan that
-// moved clicks into the next upload would give the same records.
-func TestALargeLateUploadDelaysNoWithdrawal(t *testing.T) {
+// Until the next upload, a plan that halves clicks gives the very records of one that moves half of them into
+// that upload. So no rule can withdraw the first sooner and spare the second.
+func TestAfterALargeLateUploadOnlyWaitingTellsHarmFromDelay(t *testing.T) {
 	t.Parallel()
-	if _, at := uploaded(0.6).Run(1); at == 0 {
-		t.Skip("expected to fail: another such upload could undo the harm")
+	const turn, next = 5 * time.Minute, 8 * time.Minute
+	run := func(harmless bool) (digest uint64, proven time.Duration) {
+		v := uploaded(0.6)
+		before := v.Outcome
+		v.Length, v.Outcome = 2*turn, func(r *rand.Rand, now time.Duration, treated bool) (float64, float64) {
+			if !treated || now < turn {
+				return before(r, now, treated)
+			}
+			u := r.Float64()
+			if harmless && u < 0.2 {
+				return 1, (next - turn - (now-turn)%(next-turn)).Seconds()
+			}
+			return math.Floor(u + 0.2), 0
+		}
+		v.Saw = func(now time.Duration, r *uplift.Record) {
+			if now < next {
+				digest = 31*digest + uint64(now) + maphash.Comparable(digestSeed, *r)
+			}
+		}
+		_, proven = v.Run(1)
+		return digest, proven
 	}
-	t.Error("the limit is gone: make this an ordinary test, and change the documents")
+	harmful, withdrawn := run(false)
+	harmless, wronged := run(true)
+	if harmful != harmless {
+		t.Error("the records differ before the next upload")
+	}
+	if withdrawn < next || wronged != 0 {
+		t.Errorf("the harmful plan was withdrawn at %v, and the harmless one at %v", withdrawn, wronged)
+	}
 }
+
+var digestSeed = maphash.MakeSeed()
 
 func TestHarmThatHasEndedIsNoProof(t *testing.T) {
 	s := newStream(1, false, -1)

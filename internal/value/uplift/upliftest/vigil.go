@@ -18,25 +18,32 @@ type Vigil struct {
 	Length, LookEvery   time.Duration
 	// Outcome gives a request's outcome, and how many seconds late it comes.
 	Outcome func(r *rand.Rand, now time.Duration, treated bool) (outcome, delay float64)
+	// Saw, if set, is shown every record as it arrives.
+	Saw func(now time.Duration, r *uplift.Record)
 }
 
 // Run returns when the 95% interval first fell below zero, and when harm was first proven. Zero is never.
 func (v Vigil) Run(seed uint64) (interval, proven time.Duration) {
 	random, e, due := rand.New(rand.NewPCG(seed, 2)), uplift.New(v.MissingIsZero), map[int64][]uplift.Record{}
+	observe := func(now time.Duration, r *uplift.Record) {
+		if e.Observe(now, r); v.Saw != nil {
+			v.Saw(now, r)
+		}
+	}
 	for now := time.Second; now <= v.Length; now += time.Second {
 		second := int64(now / time.Second)
 		for i := range v.PerSecond {
 			a := token.Assignment{Issued: second, Segment: strconv.Itoa(i % v.Segments), Plan: "p", Probability: 1 - v.Holdout, SampleRate: 1}
 			a.Treated = random.Float64() < a.Probability
 			a.Delivered = a.Treated
-			e.Observe(now, &uplift.Record{Assignment: a, First: true})
+			observe(now, &uplift.Record{Assignment: a, First: true})
 			if y, delay := v.Outcome(random, now, a.Treated); y != 0 || !v.MissingIsZero {
 				at := second + int64(delay)
 				due[at] = append(due[at], uplift.Record{Assignment: a, HasOutcome: true, Outcome: y})
 			}
 		}
 		for _, r := range due[second] {
-			e.Observe(now, &r)
+			observe(now, &r)
 		}
 		if delete(due, second); now%v.LookEvery != 0 {
 			continue
