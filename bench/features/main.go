@@ -4,6 +4,7 @@ package main
 import (
 	"flag"
 	"fmt"
+	"log"
 	"math"
 	"math/rand/v2"
 	"regexp"
@@ -69,9 +70,18 @@ func audiences() (all []audience) {
 func main() {
 	seeds := flag.Int("seeds", 10, "runs of each kind")
 	only := flag.String("only", "", "a pattern for the names of the audiences to run")
+	file := flag.String("csv", "", "a randomized experiment to replay instead; see replayed")
 	flag.Parse()
 	fmt.Println("Gain over a random choice's, as mean (worst), and the difference with its standard error.")
-	for _, a := range audiences() {
+	if *file != "" {
+		a, err := replayed(*file)
+		if err != nil {
+			log.Fatal(err)
+		}
+		compare(a, *seeds)
+		return
+	}
+	for _, a := range append(audiences(), drawn()...) {
 		if regexp.MustCompile(*only).MatchString(a.Name) {
 			compare(a, *seeds)
 		}

@@ -82,16 +82,26 @@ func (c *column) draw() *pb.FeatureBins {
 	return bins
 }
 
-// edges gives a number that is very common a bin of its own, and shares the other bins among the rest.
+// edges splits one bin at a time, wherever that tells the most pairs of requests apart. So a number that is very common takes only one bin.
 func edges(numbers []float32) (edges []float32) {
 	slices.Sort(numbers)
-	for left := numberBins; left > 1 && numbers[0] < numbers[len(numbers)-1]; left-- {
-		end, _ := slices.BinarySearch(numbers, numbers[len(numbers)/left])
-		if end == 0 {
-			end = slices.IndexFunc(numbers, func(x float32) bool { return x > numbers[0] })
+	bounds := []int{0, len(numbers)}
+	for range numberBins - 1 {
+		var best, most int
+		for bin, end := range bounds[1:] {
+			for i := bounds[bin] + 1; i < end; i++ {
+				if apart := (i - bounds[bin]) * (end - i); numbers[i-1] < numbers[i] && apart > most {
+					best, most = i, apart
+				}
+			}
 		}
-		edges, numbers = append(edges, numbers[end-1]), numbers[end:]
+		if most == 0 {
+			break
+		}
+		bounds, edges = append(bounds, best), append(edges, numbers[best-1])
+		slices.Sort(bounds)
 	}
+	slices.Sort(edges)
 	return edges
 }
 

@@ -176,3 +176,19 @@ func TestASuccessorHashesUsersAlikeAndSignsApart(t *testing.T) {
 		t.Errorf("the earlier cluster says %v", err)
 	}
 }
+
+func TestFeaturesAreKeptWhileThereIsRoom(t *testing.T) {
+	signer := token.NewSigner(key)
+	for length := range token.MaxName + 1 {
+		want := typical
+		want.Segment, want.Plan, want.Version = strings.Repeat("s", token.MaxName), strings.Repeat("p", 120), strings.Repeat("v", length)
+		want.Served, want.Features = "model", token.Features{Layout: 1 << 31, Cuts: 5, Bins: math.MaxUint64, Factor: token.Short(1.5)}
+		got, err := signer.Verify(signer.Sign(want))
+		if length > 111 {
+			want.Features = token.Features{}
+		}
+		if err != nil || got != want {
+			t.Fatalf("got %+v, %v; want %+v", got, err, want)
+		}
+	}
+}

@@ -9,6 +9,9 @@ const (
 	// The room is for roomPerSpread outcomes for each unit of variance in the outcomes' logarithms.
 	roomPerSpread       = 4
 	leastRoom, mostRoom = 6, 40
+	// What arms of like size lack partly cancels. Within a factor of likeSize, and from knownSpread outcomes
+	// other than zero, the room is for evenRoom times the square of that variance, if that is less.
+	likeSize, knownSpread, evenRoom, leastEvenRoom = 3, 300, 0.7, 3
 )
 
 // jump is the size of the outcomes that make the arm's tail: the third moment over the variance. It is
@@ -32,7 +35,10 @@ func (a *arm) spread() float64 {
 // room turns what one large outcome does to a mean into a margin. It is an arm's own, or lent by a
 // larger arm. That has seen further into the tail, so fewer of its outcomes make up the same room.
 func room(spread, own, lent float64) float64 {
-	outcomes := min(max(roomPerSpread*spread, leastRoom), mostRoom)
+	return roomFor(min(max(roomPerSpread*spread, leastRoom), mostRoom), own, lent)
+}
+
+func roomFor(outcomes, own, lent float64) float64 {
 	return max(outcomes*own, math.Sqrt(outcomes)*lent)
 }
 
@@ -42,5 +48,10 @@ func (a *arms) unseen() float64 {
 	smaller, larger := a.bySize()
 	own := max(smaller.jump()/smaller.effective(), larger.jump()/larger.effective())
 	lent := larger.jump() * math.Sqrt(smaller.louder(larger)) / smaller.effective()
-	return room(max(smaller.spread(), larger.spread()), own, lent)
+	spread := max(smaller.spread(), larger.spread())
+	margin := room(spread, own, lent)
+	if larger.effective() < likeSize*smaller.effective() && smaller.nonzero+larger.nonzero >= knownSpread {
+		margin = min(margin, roomFor(max(evenRoom*spread*spread, leastEvenRoom), own, lent))
+	}
+	return margin
 }
