@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )

@@ -88,3 +88,25 @@ func (d *design) appendWeights(all []*pb.FeatureWeights, plan string, weights, s
 	}
 	return append(all, w)
 }
+
+// Replace gives some plans the weights that they have in others, which were learned from another outcome.
+// It changes models. The outcome's own weights come along where there are none.
+func Replace(models, others []*pb.FeatureModel, replaced func(plan string) bool) []*pb.FeatureModel {
+	for _, m := range models {
+		m.Weights = slices.DeleteFunc(m.Weights, func(w *pb.FeatureWeights) bool { return replaced(w.Plan) })
+	}
+	for _, other := range others {
+		i := slices.IndexFunc(models, func(m *pb.FeatureModel) bool { return m.Layout == other.Layout })
+		if i < 0 {
+			i, models = len(models), append(models, &pb.FeatureModel{Layout: other.Layout, Cuts: other.Cuts})
+		}
+		m := models[i]
+		hasOutcome := slices.ContainsFunc(m.Weights, func(w *pb.FeatureWeights) bool { return w.Plan == "" })
+		for _, w := range other.Weights {
+			if m.Cuts == other.Cuts && (replaced(w.Plan) || w.Plan == "" && !hasOutcome) {
+				m.Weights = append(m.Weights, w)
+			}
+		}
+	}
+	return models
+}

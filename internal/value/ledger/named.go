@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/value/learner"
 	"github.com/lanternfeed/ebb/internal/value/token"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -131,4 +132,5 @@ func rankBy(all, other *ebbv1.Estimates, ranked func(plan string) bool) {
 			all.Estimates = append(all.Estimates, e)
 		}
 	}
+	all.Models = learner.Replace(all.Models, other.Models, ranked)
 }

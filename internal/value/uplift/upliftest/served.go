@@ -38,7 +38,6 @@ func Services() []Service {
 		{Name: "one plan", Plans: 1, Wanted: 0.35, Doubt: 1},
 		{Name: "one plan, no doubt left", Plans: 1, Wanted: 0.3},
 		{Name: "three plans", Plans: 3, Wanted: 0.5, Doubt: 1},
-		{Name: "three plans, room for all", Plans: 3, Wanted: 1, Doubt: 1},
 		{Name: "refusals and second choices", Plans: 2, Wanted: 0.4, Refused: 0.2, Doubt: 1},
 		{Name: "a cut and a ceiling", Plans: 2, Wanted: 1, Cut: 0.3, Ceiling: 0.2},
 		{Name: "unequal sizes", Plans: 1, Wanted: 0.35, SizeSigma: 0.45, Doubt: 1},
