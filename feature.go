@@ -6,7 +6,7 @@ import (
 )
 
 // A Feature is a fact about a request, from which Ebb learns what each plan is worth to it.
-// Make one with [Number] or [Category]. Its name is 1 to 128 bytes of UTF-8.
+// Make one with [Number] or [Category]. It is ignored unless its name is 1 to 64 bytes of UTF-8.
 type Feature = feature.Feature
 
 // MaxFeatures is the most features that count, for one request and for one endpoint.

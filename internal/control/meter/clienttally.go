@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternfeed/ebb/internal/client/choose"
 	"github.com/lanternfeed/ebb/internal/value/feature"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -194,8 +196,7 @@ func reweigh(o *pb.Offer, factor float32) *pb.Offer {
 	if factor == 1 {
 		return o
 	}
-	return &pb.Offer{
-		Weight: o.Weight * factor, Endpoint: o.Endpoint, Segment: o.Segment,
-		Size: o.Size, DeadlineUs: o.DeadlineUs, Cohort: o.Cohort, Plans: o.Plans,
-	}
+	o = proto.CloneOf(o)
+	o.Weight *= factor
+	return o
 }

@@ -13,6 +13,9 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
+// MaxName is the longest name of a feature, in bytes. It keeps a report full of offers within a frame.
+const MaxName = 64
+
 // A Feature is a named number or category that describes a request.
 type Feature struct {
 	name string
@@ -60,7 +63,7 @@ func (v Value) Bin(bins *pb.FeatureBins) int {
 func counted[T any](features []T) []T { return features[:min(len(features), token.MaxFeatures)] }
 
 func (f *Feature) usable() bool {
-	return f.name != "" && len(f.name) <= token.MaxName && utf8.ValidString(f.name) && !math.IsNaN(float64(f.Number))
+	return f.name != "" && len(f.name) <= MaxName && utf8.ValidString(f.name) && !math.IsNaN(float64(f.Number))
 }
 
 // Name is the feature's name.
@@ -78,7 +81,7 @@ func Offer(features []Feature) (offered []*pb.OfferedFeature) {
 
 // Sound reports whether offered features are within the limits.
 func Sound(offered []*pb.OfferedFeature) bool {
-	return len(offered) <= token.MaxFeatures && !slices.ContainsFunc(offered, func(o *pb.OfferedFeature) bool { return len(o.GetName()) > token.MaxName })
+	return len(offered) <= token.MaxFeatures && !slices.ContainsFunc(offered, func(o *pb.OfferedFeature) bool { return len(o.GetName()) > MaxName })
 }
 
 // Offered is the inverse of Offer.
