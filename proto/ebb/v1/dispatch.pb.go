@@ -384,7 +384,7 @@ func (x *FromClient) GetReturned() bool {
 	return false
 }
 
-// StoreReads is what one plan has seen of one store so far.
+// StoreReads is what one plan has seen of one store in its present turn to read it.
 type StoreReads struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A place in Order.stages.
@@ -392,8 +392,10 @@ type StoreReads struct {
 	// The longest that a read has taken, or zero if none has ended.
 	SlowestNs int64 `protobuf:"varint,2,opt,name=slowest_ns,json=slowestNs,proto3" json:"slowest_ns,omitempty"`
 	Failed    bool  `protobuf:"varint,3,opt,name=failed,proto3" json:"failed,omitempty"`
-	// The plan has gone on to a later stage.
-	Done          bool `protobuf:"varint,4,opt,name=done,proto3" json:"done,omitempty"`
+	// The plan gives back its turn, or stops waiting for it.
+	Done bool `protobuf:"varint,4,opt,name=done,proto3" json:"done,omitempty"`
+	// The plan asks for a turn.
+	WantsTurn     bool `protobuf:"varint,5,opt,name=wants_turn,json=wantsTurn,proto3" json:"wants_turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -452,6 +454,13 @@ func (x *StoreReads) GetFailed() bool {
 func (x *StoreReads) GetDone() bool {
 	if x != nil {
 		return x.Done
+	}
+	return false
+}
+
+func (x *StoreReads) GetWantsTurn() bool {
+	if x != nil {
+		return x.WantsTurn
 	}
 	return false
 }
@@ -1038,6 +1047,8 @@ type ToClient struct {
 	Terms *CellTerms `protobuf:"bytes,12,opt,name=terms,proto3" json:"terms,omitempty"`
 	// The plan of an order that awaits may start.
 	Start bool `protobuf:"varint,20,opt,name=start,proto3" json:"start,omitempty"`
+	// With start: the plan has started already, and now has its turn to read a store. This is one more than that stage's place in Order.stages.
+	Turn uint32 `protobuf:"varint,28,opt,name=turn,proto3" json:"turn,omitempty"`
 	// In the first frame only: the dispatcher knows of awaits, stores, local stages and all_shards. That of 0.3 does not.
 	StartsPlans bool `protobuf:"varint,21,opt,name=starts_plans,json=startsPlans,proto3" json:"starts_plans,omitempty"`
 	// Replaces the last that the client was sent.
@@ -1165,6 +1176,13 @@ func (x *ToClient) GetStart() bool {
 		return x.Start
 	}
 	return false
+}
+
+func (x *ToClient) GetTurn() uint32 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
 }
 
 func (x *ToClient) GetStartsPlans() bool {
@@ -1924,14 +1942,16 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x06report\x18\x0f \x01(\v2\x14.ebb.v1.ClientReportR\x06report\x12(\n" +
 	"\x05reads\x18\t \x03(\v2\x12.ebb.v1.StoreReadsR\x05reads\x12\x1a\n" +
 	"\breturned\x18\n" +
-	" \x01(\bR\breturned\"m\n" +
+	" \x01(\bR\breturned\"\x8c\x01\n" +
 	"\n" +
 	"StoreReads\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1d\n" +
 	"\n" +
 	"slowest_ns\x18\x02 \x01(\x03R\tslowestNs\x12\x16\n" +
 	"\x06failed\x18\x03 \x01(\bR\x06failed\x12\x12\n" +
-	"\x04done\x18\x04 \x01(\bR\x04done\"\x9e\x04\n" +
+	"\x04done\x18\x04 \x01(\bR\x04done\x12\x1d\n" +
+	"\n" +
+	"wants_turn\x18\x05 \x01(\bR\twantsTurn\"\x9e\x04\n" +
 	"\x05Order\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12*\n" +
 	"\x06stages\x18\x02 \x03(\v2\x12.ebb.v1.OrderStageR\x06stages\x12\x14\n" +
@@ -1984,7 +2004,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x05Carry\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\rR\x04step\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x05R\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\x05R\x02to\"\xfc\x03\n" +
+	"\x02to\x18\x03 \x01(\x05R\x02to\"\x90\x04\n" +
 	"\bToClient\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\tR\x06closed\x12\x0e\n" +
@@ -1998,7 +2018,8 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\alacking\x18\n" +
 	" \x01(\tR\alacking\x12'\n" +
 	"\x05terms\x18\f \x01(\v2\x11.ebb.v1.CellTermsR\x05terms\x12\x14\n" +
-	"\x05start\x18\x14 \x01(\bR\x05start\x12!\n" +
+	"\x05start\x18\x14 \x01(\bR\x05start\x12\x12\n" +
+	"\x04turn\x18\x1c \x01(\rR\x04turn\x12!\n" +
 	"\fstarts_plans\x18\x15 \x01(\bR\vstartsPlans\x123\n" +
 	"\vbatch_costs\x18\x16 \x01(\v2\x12.ebb.v1.BatchCostsR\n" +
 	"batchCosts\x12\x16\n" +
