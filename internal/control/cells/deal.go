@@ -2,14 +2,13 @@ package cells
 
 import (
 	"cmp"
-	"math"
 	"slices"
 )
 
 const (
-	// Gates are cut into lots until there are lotsEach for every party that wants some. A gate whose lots
-	// end up with several parties is shared.
-	lotsEach = 3
+	// A party borrows about its even share of all cores in loanSteps. If a replica is far more than a step, it borrows a part, and shares it.
+	// It counts as wanting at least leastShare of the mean, which bounds the number of steps.
+	loanSteps, leastShare = 3, 0.01
 	// A new loan must gain leastGain of a mean core's value, beyond its margin. One that exists needs only half, and no margin.
 	leastGain = 0.01
 	// A party counts as needier by renewalEdge while it has loans to renew, so that chance does not pass them to another.
@@ -20,7 +19,6 @@ const (
 type lot struct {
 	*replica
 	cores float64
-	gone  bool // from the party that lists it
 	// held is what each of its cores is worth to the party that has it on loan now.
 	held float64
 }
@@ -31,6 +29,8 @@ type party struct {
 	wanted, cores float64
 	lots          []*lot
 
+	// step is how many cores it would borrow at a time.
+	step                    float64
 	lends, borrows, content bool
 	// loss is what lending its next lot would cost it, or the lot's present holder, for each core.
 	loss float64
@@ -47,10 +47,18 @@ func (p *party) take(r *replica, cores float64) {
 	p.lots, p.cores = append(p.lots, &lot{replica: r, cores: cores}), p.cores+cores
 }
 
-// last drops the lots at the end that have gone, and returns the last of the others, or nil.
+// partOf is how many of a lot's cores the party would borrow at once.
+func (p *party) partOf(l *lot) float64 {
+	if l.cores > 1.5*p.step {
+		return p.step
+	}
+	return l.cores
+}
+
+// last drops the lots at the end that have been lent, and returns the last of the others, or nil.
 func last(lots *[]*lot) *lot {
 	for ; len(*lots) > 0; *lots = (*lots)[:len(*lots)-1] {
-		if l := (*lots)[len(*lots)-1]; !l.gone {
+		if l := (*lots)[len(*lots)-1]; l.cores > 0 {
 			return l
 		}
 	}
@@ -64,47 +72,39 @@ type dealer struct {
 	parties []*party
 	// margin is how many times the lender's loss a new loan must gain.
 	margin float64
+	size   float64 // of the mean lot
 	// holder returns the party that has a replica which serves a place, or nil.
 	holder func(Place) *party
 }
 
 func (d *dealer) deal() {
-	if len(d.parties) < 2 {
+	all, lots := party{}, 0
+	for _, p := range d.parties {
+		all.cores, all.wanted = all.cores+p.cores, all.wanted+p.wanted
+		lots += len(p.lots)
+	}
+	if len(d.parties) < 2 || !(all.cores > 0 && all.wanted > 0) {
 		return
 	}
-	size := d.cutLots()
+	for _, p := range d.parties {
+		p.step = all.cores * max(p.wanted/all.wanted, leastShare/float64(len(d.parties))) / loanSteps
+		if p.wanted > 0 {
+			p.step = min(p.step, max(p.wanted, leastShare))
+		}
+	}
+	d.size = all.cores / float64(lots)
 	d.findLoans()
-	for to := d.neediest(size); to != nil; to = d.neediest(size) {
+	for to := d.neediest(); to != nil; to = d.neediest() {
 		from, l := d.bestLoan(to)
 		if to.content = l == nil; to.content {
 			continue
 		}
-		l.gone, from.cores, from.lends, to.borrows = true, from.cores-l.cores, true, true
-		to.take(l.replica, l.cores)
+		cores := to.partOf(l)
+		l.cores, from.cores, from.lends, to.borrows = l.cores-cores, from.cores-cores, true, true
+		to.take(l.replica, cores)
+		to.held = slices.DeleteFunc(to.held, func(h *heldLots) bool { return last(&h.lots) == nil })
 		d.quote(from)
 	}
-}
-
-// cutLots returns the mean size of a lot.
-func (d *dealer) cutLots() float64 {
-	var cores, wanting, lots float64
-	for _, p := range d.parties {
-		if cores += p.cores; p.wanted > 0 {
-			wanting++
-		}
-	}
-	for _, p := range d.parties {
-		whole := p.lots
-		p.lots, p.cores = nil, 0
-		for _, l := range whole {
-			pieces := min(max(math.Ceil(l.cores/cores*lotsEach*wanting-1e-9), 1), MaxDispatchers)
-			for range int(pieces) {
-				p.take(l.replica, l.cores/pieces)
-			}
-			lots += pieces
-		}
-	}
-	return cores / max(lots, 1)
 }
 
 // findLoans notes who holds each lot now. Those that are worth most on loan go to the front, so that new loans are made of others.
@@ -130,7 +130,9 @@ func (d *dealer) findLoans() {
 		for _, h := range to.held {
 			kept, cost := d.terms(Route{h.from.Zone, to.Zone})
 			for _, l := range h.lots {
-				l.held = max(l.held, kept*d.slope(now, -l.cores)-cost)
+				if len(l.serves) == 1 {
+					l.held = kept*d.slope(now, -to.partOf(l)) - cost
+				}
 			}
 		}
 	}
@@ -142,7 +144,7 @@ func (d *dealer) findLoans() {
 
 func (d *dealer) quote(p *party) {
 	if l := last(&p.lots); l != nil {
-		p.loss = max(d.slope(p, -l.cores), l.held)
+		p.loss = max(d.slope(p, -p.partOf(l)), l.held)
 	}
 }
 
@@ -151,11 +153,11 @@ func (d *dealer) slope(p *party, cores float64) float64 {
 	return (d.Values.of(p.cores+cores, p.wanted) - d.Values.of(p.cores, p.wanted)) / cores
 }
 
-// neediest returns the party that would have the least of what it wants with one more lot, of those that may still borrow.
-func (d *dealer) neediest(size float64) (neediest *party) {
+// neediest returns the party that would have the least of what it wants after one more loan, of those that may still borrow.
+func (d *dealer) neediest() (neediest *party) {
 	var most float64
 	for _, p := range d.parties {
-		need := p.wanted / (p.cores + size)
+		need := p.wanted / (p.cores + min(p.step, d.size))
 		if len(p.held) > 0 {
 			need *= renewalEdge
 		}
@@ -169,15 +171,19 @@ func (d *dealer) neediest(size float64) (neediest *party) {
 // bestLoan returns the lot whose loan to a party gains most, or nil if none is worth making.
 func (d *dealer) bestLoan(to *party) (lender *party, best *lot) {
 	var most float64
-	consider := func(from *party, l *lot, bar float64) {
+	consider := func(from *party, l *lot, renewed bool) {
 		kept, cost := d.terms(Route{from.Zone, to.Zone})
-		if gain := kept*d.slope(to, l.cores) - cost - bar; gain > most {
+		bar := d.slope(from, -to.partOf(l))
+		if !renewed {
+			bar = d.margin*max(bar, l.held) + leastGain/2
+		}
+		if gain := kept*d.slope(to, to.partOf(l)) - cost - bar - leastGain/2; gain > most {
 			lender, best, most = from, l, gain
 		}
 	}
 	for _, h := range to.held {
 		if l := last(&h.lots); l != nil && !h.from.borrows {
-			consider(h.from, l, d.slope(h.from, -l.cores)+leastGain/2)
+			consider(h.from, l, true)
 		}
 	}
 	// Of each zone's parties, which are next to each other, only the one that would lose least is asked.
@@ -187,10 +193,9 @@ func (d *dealer) bestLoan(to *party) (lender *party, best *lot) {
 			cheapest = p
 		}
 		if cheapest != nil && (i+1 == len(d.parties) || d.parties[i+1].Zone != p.Zone) {
-			consider(cheapest, last(&cheapest.lots), d.margin*cheapest.loss+leastGain)
+			consider(cheapest, last(&cheapest.lots), false)
 			cheapest = nil
 		}
 	}
-	to.held = slices.DeleteFunc(to.held, func(h *heldLots) bool { return len(h.lots) == 0 || len(h.lots) == 1 && h.lots[0] == best })
 	return lender, best
 }

@@ -116,7 +116,7 @@ func lend(replicas []*replica, need *Need, share float64, home func(*ebbv1.GateR
 	for _, r := range replicas {
 		zones.party(Place{Zone: homeOf(r).Zone}).take(r, float64(r.GetCores()))
 	}
-	(&dealer{need, zones.list, farMargin, func(at Place) *party { return zones.at[Place{Zone: locate(at, "").Zone}] }}).deal()
+	(&dealer{Need: need, parties: zones.list, margin: farMargin, holder: func(at Place) *party { return zones.at[Place{Zone: locate(at, "").Zone}] }}).deal()
 
 	for _, zone := range zones.list {
 		var places roster
@@ -127,13 +127,13 @@ func lend(replicas []*replica, need *Need, share float64, home func(*ebbv1.GateR
 		}
 		visitors := Place{zone.Zone, Prefix} // No cell has this name, so it wants nothing.
 		for _, l := range zone.lots {
-			if at := homeOf(l.replica); !l.gone && at.Zone == zone.Zone {
+			if at := homeOf(l.replica); l.cores > 0 && at.Zone == zone.Zone {
 				places.party(at).take(l.replica, l.cores)
-			} else if !l.gone {
+			} else if l.cores > 0 {
 				places.party(visitors).take(l.replica, l.cores)
 			}
 		}
-		(&dealer{need, places.list, nearMargin, func(at Place) *party { return places.at[locate(at, "")] }}).deal()
+		(&dealer{Need: need, parties: places.list, margin: nearMargin, holder: func(at Place) *party { return places.at[locate(at, "")] }}).deal()
 		for _, p := range places.list {
 			if p.Place != visitors {
 				p.settle()
@@ -150,7 +150,7 @@ func (p *party) settle() {
 	}
 	for _, l := range p.lots {
 		i, found := slices.BinarySearchFunc(l.next, at, func(a, b Place) int { return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Cell, b.Cell)) })
-		if !l.gone && !found && len(l.next) < MaxDispatchers {
+		if l.cores > 0 && !found && len(l.next) < MaxDispatchers {
 			l.next = slices.Insert(l.next, i, at)
 		}
 	}

@@ -167,3 +167,13 @@ func BenchmarkLending(b *testing.B) {
 		ReachOf(l.records)
 	}
 }
+
+func TestAZoneWithFewRequestsAndNoGatesSharesAReplica(t *testing.T) {
+	l := newLenders()
+	l.place(zoneA, 3, 12)
+	l.addClients("c", 1)
+	l.need.Demand = append(l.need.Demand, Want{zoneC, 0.05})
+	l.run(10 * time.Second)
+	l.expect(t, "c", "replica", "a")
+	l.expectReplicas(t, zoneC, 0.5, 0.5)
+}

@@ -34,10 +34,12 @@ type zone struct {
 	Former
 	turns  Turns
 	opened mono.Time
-	// Until these times it counts as having gates, clients, and its own gates of each pool or shard.
-	gatesUntil, clientsUntil mono.Time
-	ownUntil                 map[groupKey]mono.Time
+	// Until these times it counts as having gates, clients that state it, clients in its cells, and its own gates of each pool or shard.
+	gatesUntil, statedUntil, clientsUntil mono.Time
+	ownUntil                              map[groupKey]mono.Time
 }
+
+func (z *zone) isOpen(now mono.Time) bool { return now < max(z.gatesUntil, z.statedUntil) }
 
 // zone returns the named zone. It opens one that is new, or returns "" if there are too many.
 func (zs *Zones) zone(now mono.Time, name string) *zone {
@@ -130,7 +132,7 @@ func (zs *Zones) see(now mono.Time, records []*ebbv1.GateRecord) []*zone {
 	return homes
 }
 
-// closeEmpty closes the zones that have lost all their gates, if there is another for their clients to go to.
+// closeEmpty closes the zones that have neither gates nor clients. Clients that state no zone go where there are gates.
 func (zs *Zones) closeEmpty(now mono.Time) {
 	hasGates := func(z *zone) bool { return now < z.gatesUntil }
 	for _, z := range zs.zones {
@@ -139,13 +141,13 @@ func (zs *Zones) closeEmpty(now mono.Time) {
 	if none := zs.zones[0]; !hasGates(none) && slices.ContainsFunc(zs.zones, hasGates) {
 		none.Former = Former{}
 	}
-	zs.zones = slices.DeleteFunc(zs.zones, func(z *zone) bool { return z.zone != "" && !hasGates(z) })
+	zs.zones = slices.DeleteFunc(zs.zones, func(z *zone) bool { return z.zone != "" && !z.isOpen(now) })
 }
 
 func (zs *Zones) lends(now mono.Time, home, to *zone, r *ebbv1.GateRecord) bool {
 	key := groupKey{r.GetPool(), r.GetShard()}
 	_, hasItsOwn := to.ownUntil[key]
-	if now >= to.gatesUntil || hasItsOwn && home.zone != "" && now < home.clientsUntil {
+	if !to.isOpen(now) || hasItsOwn && home.zone != "" && now < home.clientsUntil {
 		return false
 	}
 	if now.Sub(max(home.opened, to.opened, zs.known[key])) < lendAfter {
@@ -172,21 +174,41 @@ func (zs *Zones) Cells(id uint64) (numbers []uint32, names []string) {
 // Plan takes in a relay's request, and returns what to tell it of the cells of no zone, and of each zone's.
 func (zs *Zones) Plan(now mono.Time, req *ebbv1.RelayRequest) (unzoned *ebbv1.CellPlan, zoned []*ebbv1.CellPlan) {
 	none := zs.zone(now, "")
+	zs.openForClients(now, req)
 	for _, z := range zs.zones {
 		var clients *ebbv1.ZoneDemand
 		if i := slices.IndexFunc(req.GetZones(), func(d *ebbv1.ZoneDemand) bool { return d.GetZone() == z.zone && d.GetPlaced() > 0 }); i >= 0 {
 			clients, z.clientsUntil = req.GetZones()[i], now.Add(vacantFor)
 		}
-		if z == none || len(z.Capacity()) == 0 {
+		plan := &ebbv1.CellPlan{Capacity: z.Capacity()}
+		if len(plan.Capacity) == 0 && now < z.statedUntil {
+			plan.Capacity = []float32{0}
+		}
+		if z == none || len(plan.Capacity) == 0 {
 			continue
 		}
-		plan := &ebbv1.CellPlan{Capacity: z.Capacity()}
 		if clients != nil { // Only the relays that have clients in the zone take turns there.
-			plan = z.turns.Plan(now, &ebbv1.RelayRequest{Relay: req.GetRelay(), Clients: clients.GetPlaced(), Demand: clients.GetDemand()}, z.Capacity())
+			plan = z.turns.Plan(now, &ebbv1.RelayRequest{Relay: req.GetRelay(), Clients: clients.GetPlaced(), Demand: clients.GetDemand()}, plan.Capacity)
 		}
 		plan.Zone, zoned = z.zone, append(zoned, plan)
 	}
 	return none.turns.Plan(now, req, none.Capacity()), zoned
+}
+
+// openForClients gives clients a cell in their own zone even if that has no gates, so that what it borrows is weighed against
+// the cost, and its demand is known to be there. If no gate states a zone, none is nearer than another, and the clients stay together.
+func (zs *Zones) openForClients(now mono.Time, req *ebbv1.RelayRequest) {
+	if !slices.ContainsFunc(zs.zones[1:], func(z *zone) bool { return now < z.gatesUntil }) {
+		return
+	}
+	for _, d := range req.GetZones() {
+		if d.GetClients() == 0 {
+			continue
+		}
+		if z := zs.zone(now, d.GetZone()); z.zone != "" {
+			z.statedUntil = now.Add(vacantFor)
+		}
+	}
 }
 
 // Describe returns how many formed cells a zone has, and how many of the usable gates it borrows from other zones.

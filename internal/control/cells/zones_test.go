@@ -48,7 +48,11 @@ func (r *region) run(d time.Duration) {
 		r.now = r.now.Add(FormEvery)
 		r.zones.Form(r.now, r.records, nil)
 		var grant ebbv1.RelayGrant
-		grant.CellPlan, grant.ZonePlans = r.zones.Plan(r.now, &ebbv1.RelayRequest{Clients: uint32(len(r.clients)), Zones: r.layout.Demand(r.clients)})
+		req := &ebbv1.RelayRequest{Clients: uint32(len(r.clients)), Zones: r.layout.Demand(r.clients)}
+		for _, c := range r.clients {
+			req.Zones = append(req.Zones, &ebbv1.ZoneDemand{Zone: c.Zone, Clients: 1})
+		}
+		grant.CellPlan, grant.ZonePlans = r.zones.Plan(r.now, req)
 		r.layout.Follow(&grant)
 		for _, record := range r.records {
 			if numbers, names := r.zones.Cells(record.Id); len(numbers)+len(names) > 0 {

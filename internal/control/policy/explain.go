@@ -293,7 +293,7 @@ func (b *Brain) causeFor(v *market.Verdict, p int) (cause, float64) {
 	case segment.Bar > 0 && segment.Bar >= cost:
 		return maxCoverage(segment), 1
 	}
-	return b.dearest(p, v.Dearest()), 1
+	return b.dearest(p, v.Zone, v.Dearest()), 1
 }
 
 func (b *Brain) tollCause(name string) cause {
@@ -312,7 +312,7 @@ func (b *Brain) strayGate() string {
 }
 
 // dearest returns the resource that makes up most of a plan's price.
-func (b *Brain) dearest(p int, item market.Item) cause {
+func (b *Brain) dearest(p int, zone string, item market.Item) cause {
 	pool, closed := b.pools[item.Pool], item.Closed
 	switch {
 	case item.Toll:
@@ -323,6 +323,8 @@ func (b *Brain) dearest(p int, item market.Item) cause {
 		return cause{"pool", pool.Name, "Pool %s has no spare capacity, as far as the clients have reported."}
 	case closed && item.ByShard:
 		return cause{"shard", pool.Name, "These requests' shards of %s have " + noLiveGate + "." + b.strayGate()}
+	case closed && pool.cores > 0 && len(pool.portions) > 0 && pool.portions[zone].Cores == 0:
+		return cause{"pool", pool.Name, "These requests' cells have " + noLiveGate + " of %s, and none is on loan to them. Others may need those more, or be too far away to pay."}
 	case closed:
 		return cause{"pool", pool.Name, "Pool %s has " + noLiveGate + ", or no spare capacity." + b.strayGate()}
 	case pool.share < b.limit && pool.cutBy == pb.HarmTest_HARM_TEST_FRONT_ENDS:
