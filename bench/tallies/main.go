@@ -1,0 +1,86 @@
+// Command tallies fills a running ledger with made-up records of the last days, to time reports on.
+//
+// Segments are uneven, most outcomes take seconds and a few take hours, a new model is rolled out
+// every few days, and notices are lost for ten minutes.
+package main
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/lanternfeed/ebb/internal/value/ledger/block"
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/value/token"
+	"github.com/lanternfeed/ebb/internal/value/uplift"
+	"github.com/lanternfeed/ebb/internal/value/uplift/upliftest"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+const day = 24 * 3600
+
+type options struct {
+	Ledger   string `arg:"" help:"The address of a ledger node."`
+	Records  int    `default:"100000000" help:"About how many notices and outcomes to add."`
+	Days     int64  `default:"14"`
+	Segments int    `default:"8"`
+	Clients  int    `default:"1000"`
+	Seed     uint64 `default:"1"`
+}
+
+func main() {
+	var o options
+	cli := kong.Parse(&o)
+	client, err := ledgerclient.New(ledgerclient.Config{Addrs: []string{o.Ledger}})
+	cli.FatalIfErrorf(err)
+	done, err := client.RestoreParts(context.Background(), o.makeUp)
+	cli.FatalIfErrorf(err)
+	fmt.Println("added", done.Added, "records")
+}
+
+func (o *options) makeUp(give func(*pb.ScanPart, *block.Block) error) error {
+	world, kinds := upliftest.NewWorld(o.Seed), upliftest.Drift(0)
+	world.Users, world.Sticky, world.Missing = 10_000_000, 0.02, 0
+	random, segments, ids := world.Rand, make([]upliftest.Segment, o.Segments), make([]token.ID, o.Clients)
+	for i := range segments {
+		segments[i] = kinds[i%len(kinds)]
+		segments[i].Name = fmt.Sprint("segment", i)
+	}
+	for i := range ids {
+		ids[i].Source = random.Uint64() >> 1
+	}
+	seconds, due := o.Days*day, map[int64][]uplift.Record{}
+	start := time.Now().Unix() - seconds
+	var rows block.Block
+	for at := range seconds {
+		rate := float64(o.Records) / 2 / float64(seconds) * (1 + 0.6*math.Sin(2*math.Pi*float64(at)/day))
+		for range int(rate + random.Float64()) {
+			r, id := world.Request(&segments[random.IntN(1+random.IntN(len(segments)))]).Record, &ids[random.IntN(len(ids))]
+			id.Seq++
+			if r.ID, r.Issued, r.Version = *id, start+at, "v1"; r.Delivered {
+				r.Served = fmt.Sprint("m", (at+random.Int64N(1800))/(5*day))
+			}
+			delay := 30 * random.ExpFloat64()
+			if random.IntN(50) == 0 {
+				delay = 6 * 3600 * random.Float64()
+			}
+			due[at+int64(delay)] = append(due[at+int64(delay)], r)
+			if r.HasOutcome, r.Outcome = false, 0; at/600 != seconds/1200 {
+				rows.Add(&r)
+			}
+		}
+		for i := range due[at] {
+			rows.Add(&due[at][i])
+		}
+		if delete(due, at); len(rows.Rows) > 16_000 {
+			if err := give(new(pb.ScanPart), &rows); err != nil {
+				return err
+			}
+			rows.Reset()
+		}
+	}
+	return give(new(pb.ScanPart), &rows)
+}

@@ -1,0 +1,120 @@
+package ledger
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
+	"github.com/lanternfeed/ebb/internal/value/token"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+var bothOutcomes = ledgerclient.Missing{"": unknown, "complaints": zero}
+
+// sendHistory records four hours of yesterday, and returns when they began.
+func (c *cluster) sendHistory() time.Time {
+	start, signer := time.Now().Add(-24*time.Hour).Truncate(time.Hour), token.NewSigner(testKey)
+	var entries []*ebbv1.LedgerEntry
+	for _, r := range history(rand.New(rand.NewPCG(1, 2)), start.Unix(), 2000) {
+		entry := &ebbv1.LedgerEntry{Token: signer.Sign(r.Assignment)}
+		if r.HasOutcome {
+			entry = ledgerclient.Entry(entry.Token, r.Name, r.Outcome)
+		}
+		entries = append(entries, entry)
+	}
+	for batch := range slices.Chunk(entries, 200) {
+		eventually(c.t, "names are taken", func() bool {
+			return !slices.Contains(must(c.client.Append(patient(c.t), batch)), ebbv1.EntryStatus_ENTRY_STATUS_UPGRADING)
+		})
+	}
+	return start
+}
+
+func (c *cluster) requireReport(node int, want *ledgerclient.Report) (got *ledgerclient.Report, rowsRead uint64) {
+	c.t.Helper()
+	q := ledgerclient.Query{Node: c.addrs[node], Progress: func(done, _ uint64) { rowsRead = done }}
+	got = must(c.client.Report(patient(c.t), q, bothOutcomes))
+	if err := differ(got.Outcomes, want.Outcomes); err != nil || len(got.Outcomes) != 2 {
+		c.t.Errorf("node %d has %d outcomes: %v", node, len(got.Outcomes), err)
+	}
+	return got, rowsRead
+}
+
+func (c *cluster) scanReport() *ledgerclient.Report {
+	return must(c.client.ScanReport(patient(c.t), ledgerclient.Query{}, bothOutcomes))
+}
+
+func TestEveryNodeReportsFromTalliesThroughAPowerLossAndThinning(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.sendHistory()
+	want := c.scanReport()
+	c.powerOff(c.all()...)
+	c.start(c.all()...)
+	for i, h := range c.hosts {
+		eventually(t, "all blocks are thinned", func() bool {
+			m := h.node.machine
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			return m.store.thinned > 0 && m.store.thinned == m.store.meta.Blocks
+		})
+		if _, read := c.requireReport(i, want); read > uint64(smallLayout.blockRows) {
+			t.Errorf("node %d read %d rows", i, read)
+		}
+	}
+	if err := differ(c.scanReport(), want); err != nil {
+		t.Errorf("a scan of thinned blocks: %v", err)
+	}
+}
+
+func TestTalliesOutliveTheirRecordsInBackupsAndImports(t *testing.T) {
+	t.Parallel()
+	from, restored, imported, ctx := newCluster(t, 1), newCluster(t, 1), newCluster(t, 1), patient(t)
+	start := from.sendHistory()
+	want, withRecords := from.scanReport(), from.backup()
+	for _, wantRows := range []bool{true, false} {
+		rows, before, err := from.client.PruneAs(ctx, ledgerclient.Pruning{Before: start.Add(150 * time.Minute), KeepTallies: true}, func(uint64) {})
+		if err != nil || rows > 0 != wantRows || !before.Equal(start.Add(2*time.Hour)) {
+			t.Fatalf("pruned %d rows before %v: %v", rows, before, err)
+		}
+	}
+	if got, _ := from.requireReport(0, want); got.KeptHours != 2 {
+		t.Errorf("%d hours were kept", got.KeptHours)
+	}
+	must((&ledgerclient.Copier{From: from.client, To: imported.client}).Pass(ctx))
+	imported.requireReport(0, want)
+	for _, backup := range [][]byte{from.backup(), from.backup(), withRecords} {
+		restored.restore(backup)
+		restored.requireReport(0, want)
+	}
+	moved := edited(from.backup(), func(part *ebbv1.ScanPart) {
+		if part.GetTally() != nil {
+			part.GetTally().Hour++
+		}
+	})
+	if ledgerclient.CheckBackup(ctx, bytes.NewReader(moved), nil) == nil {
+		t.Error("a damaged tally passed the check")
+	}
+	must(from.client.Prune(ctx, start.Add(time.Minute), func(uint64) {}))
+	if got := must(from.client.Report(ctx, ledgerclient.Query{}, bothOutcomes)); got.KeptHours != 1 {
+		t.Errorf("a plain prune left %d kept hours", got.KeptHours)
+	}
+}
+
+func TestAGroupTakesNoNameUntilItHasHeardFromEveryMember(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.awaitVoters()
+	absent := c.leader()
+	c.powerOff(absent)
+	plain := newSource(1).entries(1, time.Now())[0]
+	entries := []*ebbv1.LedgerEntry{plain, ledgerclient.Entry(plain.Token, "clicks", 1)}
+	if got := must(c.client.Append(patient(t), entries)); ledgerclient.Refusal(got[0]) != nil || got[1] != ebbv1.EntryStatus_ENTRY_STATUS_UPGRADING {
+		t.Errorf("got %v", got)
+	}
+	c.start(absent)
+	eventually(t, "the name is taken", func() bool { return ledgerclient.Refusal(must(c.client.Append(patient(t), entries))[1]) == nil })
+}
