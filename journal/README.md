@@ -80,6 +80,9 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [A segment-file Raft log, and pebble behind a guard](raft-log-and-disk-errors.md)
 - [Limits of replication that no fix removes](limits-of-replication.md)
 - [How the ledger stores a million records a second](ledger-layout.md)
+- [Reports from hourly tallies](hourly-tallies.md)
+- [Named outcomes and guardrails](named-outcomes.md)
+- [Four limits on records that stay, and one that went](limits-on-records.md)
 - [Records leave with the lease's renewal](batching-records.md)
 - [A backlog of records broke the latency promise](pacing-a-backlog.md)
 - [Two heaps that would not stay flat](memory-that-rose.md)

@@ -31,11 +31,13 @@ measure: {missing_outcome: zero}
 }
 
 // fillLedger records n requests from two days ago, on which "heavy" is worth about 2 and is often hinted so.
-func fillLedger(t *testing.T, addr string, n int) {
+func fillLedger(t *testing.T, addr string, n int) { fillLedgerFrom(t, addr, n, 1) }
+
+func fillLedgerFrom(t *testing.T, addr string, n int, seed uint64) {
 	key := []byte("key")
 	client := must(ledgerclient.New(ledgerclient.Config{Addrs: []string{addr}, Key: func() []byte { return key }}))
 	defer client.Close()
-	w, signer := upliftest.NewWorld(1), token.NewSigner(key)
+	w, signer := upliftest.NewWorld(seed), token.NewSigner(key)
 	w.Users, w.Sticky, w.Holdout = 100_000, 0.05, 0.3
 	var entries []*pb.LedgerEntry
 	for range n {

@@ -37,7 +37,8 @@ type valueReport struct {
 	Pending        *uplift.Pending      `json:"outcomes_on_their_way,omitempty"`
 	Named          []namedReport        `json:"named_outcomes"`
 
-	cfg config.Config // Zero if no controller answered.
+	cfg       config.Config // Zero if no controller answered.
+	onlyNamed bool          // Every outcome has a name.
 }
 
 // namedReport is what the plans did to one named outcome.
@@ -105,7 +106,15 @@ func (c *valueCmd) Run(ctx context.Context, out *console) error {
 		} else {
 			report.Named = append(report.Named, namedReport{s, missingWord(missing[s.Name])})
 		}
-		report.noteOutcome(s)
+		if s.Name == "" && s.Empty() && len(measured.Outcomes) > 1 {
+			report.onlyNamed = true
+		} else {
+			report.noteOutcome(s)
+		}
+	}
+	for _, o := range report.cfg.Measure.Outcomes {
+		_, recorded := byOutcome[o.Name]
+		report.note(!recorded, "No outcome named %s has been recorded in this period.", o.Name)
 	}
 	report.note(slices.ContainsFunc(report.Uplift, func(v uplift.PlanValue) bool { return len(v.Served) > 0 && v.Served[0].Version == "" }),
 		"Where hosts state no version, it is unknown which model served. Set EBB_MODEL_VERSION on gates and proxies.")
@@ -281,7 +290,9 @@ func (r *valueReport) write(w io.Writer) {
 	if len(r.Uplift) == 0 {
 		fmt.Fprintln(w, "No plan has been assigned in this period. Is one live, and is traffic reaching it?")
 	}
-	writeOutcome(w, namedReport{uplift.Summary{Plans: r.Uplift, Sticky: r.Sticky}, r.MissingOutcome})
+	if !r.onlyNamed {
+		writeOutcome(w, namedReport{uplift.Summary{Plans: r.Uplift, Sticky: r.Sticky}, r.MissingOutcome})
+	}
 	for _, o := range r.Named {
 		writeOutcome(w, o)
 	}

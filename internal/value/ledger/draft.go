@@ -11,7 +11,7 @@ import (
 
 const (
 	// maxTallySize bounds the cells and segments that a node holds sums of at once, at up to 4 kB each.
-	maxTallySize = 50_000
+	maxTallySize = 100_000
 	// A tally holds so many doubts that now seem fair, and so many that do not. The rest count as they seem.
 	maxFairDoubts, maxUnfairDoubts = 128, 4096
 )

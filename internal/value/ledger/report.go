@@ -146,7 +146,7 @@ func (t *tallier) sum(ctx context.Context, heads tallyHeads) (*uplift.Hour, erro
 				stored, err = readTally(t.db, h)
 			}
 			u, bad := stored.unpack()
-			if err = cmp.Or(err, bad, ctx.Err()); err == nil {
+			if err = cmp.Or(err, bad, ctx.Err(), t.progress(0)); err == nil {
 				err = visit(&u)
 			}
 			if err != nil {

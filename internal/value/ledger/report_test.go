@@ -118,3 +118,15 @@ func TestAGroupTakesNoNameUntilItHasHeardFromEveryMember(t *testing.T) {
 	c.start(absent)
 	eventually(t, "the name is taken", func() bool { return ledgerclient.Refusal(must(c.client.Append(patient(t), entries))[1]) == nil })
 }
+
+func TestAReportSaysThatItHasRecordsFromBeforeAPrune(t *testing.T) {
+	t.Parallel()
+	c, pruned := newCluster(t, 1), time.Now().Add(-time.Hour)
+	c.send(newSource(1).entries(50, pruned.Add(-time.Hour)))
+	must(service{Node: c.hosts[0].node}.propose(patient(t), commandAdoptV1.with(uint64(pruned.Unix()), nil)))
+	for since, want := range map[time.Time]bool{{}: true, pruned: false} {
+		if got := must(c.client.Report(patient(t), ledgerclient.Query{Since: since}, bothOutcomes)); got.Remnants != want {
+			t.Errorf("since %v, remnants are %v", since, got.Remnants)
+		}
+	}
+}

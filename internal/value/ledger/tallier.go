@@ -17,7 +17,7 @@ type tallier struct {
 	db     pebble.Reader
 	store  *store
 	levels uplift.Levels
-	// progress, if set, hears of each block's rows.
+	// progress hears of each block's rows.
 	progress func(rows int) error
 	// end is the first block that is left out of a tally that is made anew.
 	end uint64
@@ -38,6 +38,7 @@ func newTallier(db pebble.Reader, l layout, levels uplift.Levels) (*tallier, err
 	}
 	heads, err := readHeads(db, tableHeads)
 	t := &tallier{db: db, store: s, levels: levels, end: s.meta.Blocks, tallied: s.tallied, heads: heads, fresh: map[int64]tally{}}
+	t.progress = func(int) error { return nil }
 	if err != nil || len(levels) > 0 {
 		return t, err
 	}
@@ -70,7 +71,7 @@ func (t *tallier) eachBlock(ctx context.Context, from, to uint64, since, until i
 			return ctx.Err()
 		}
 		err := fill()
-		if t.latest = max(t.latest, sum.Newest); err == nil && t.progress != nil {
+		if t.latest = max(t.latest, sum.Newest); err == nil {
 			err = t.progress(len(t.rows.Rows))
 		}
 		if err == nil {

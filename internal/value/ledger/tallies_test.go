@@ -198,7 +198,7 @@ func TestTalliesSayWhatAScanDoes(t *testing.T) {
 				}
 				seen := must(loadRows(b.db, b.layout)).seen
 				records := slices.DeleteFunc(plain.scan(t), func(r uplift.Record) bool { return r.Issued < visibleFrom && !must(seen.known(b.db, r.ID)) })
-				for _, got := range must(makeReport(t.Context(), b.db, b.layout, request, nil)).Outcomes {
+				for _, got := range must(makeReport(t.Context(), b.db, b.layout, request, func(int) error { return nil })).Outcomes {
 					want := byScan(records, got.Name, request.Missing[got.Name], max(since, visibleFrom), until)
 					if max(since, visibleFrom) > 0 {
 						got.Unnoticed = want.Unnoticed // The reference's includes the records outside.

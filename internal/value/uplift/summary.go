@@ -13,6 +13,11 @@ type Summary struct {
 	Unnoticed float64 `json:"unnoticed,omitempty"`
 }
 
+// Empty reports whether requests were made, and none has this outcome.
+func (s *Summary) Empty() bool {
+	return len(s.Plans) > 0 && !slices.ContainsFunc(s.Plans, func(v PlanValue) bool { return v.Withheld != noOutcomes })
+}
+
 // Summary leaves out the plans and segments that have never had a named outcome, since it may be another service's.
 func (t *Tally) Summary() Summary {
 	s := Summary{t.Name, t.Plans(), t.Sticky(), t.Pending(), t.Merged(), t.Unnoticed()}

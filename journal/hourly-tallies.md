@@ -1,0 +1,1 @@
+# Reports from hourly tallies
