@@ -26,6 +26,7 @@ type scales struct {
 	hint        float64 // of this cell's hints
 	largestHint float64 // of any cell's: the size of effect that the caller thinks possible
 	outcome     float64 // the long-run variance of one record
+	kindred     float64 // for a cell with no hints, of the largest effect that is proven in a related one
 }
 
 // spread lets the uplift at a typical hint move by about sqrt(variance), through the slope and
@@ -61,7 +62,16 @@ func (s scales) around(mean vector, aboutRight float64) belief {
 }
 
 // prior takes the hint and the peer hint half and half, with no offset.
-func (s scales) prior() belief { return s.around(vector{1, 0, 0}, 0.75) }
+//
+// With no hints that means no effect. Once related cells have shown one, it is no longer likely: a plan
+// that had been tried little would look surely worthless beside them, and so would never be tried more.
+func (s scales) prior() belief {
+	b := s.around(vector{1, 0, 0}, 0.75)
+	for i := range b {
+		b[i].cov[1][1] = max(b[i].cov[1][1], s.kindred)
+	}
+	return b
+}
 
 // afterChange is centered on what held before, so that without data a suspected change pulls nowhere.
 func (s scales) afterChange(before vector) belief { return s.around(before, 0.01) }

@@ -151,6 +151,7 @@ func (e *Estimator) Estimates() *ebbv1.Estimates {
 	var cells []Cell
 	var histories []history
 	var largestHint float64
+	provenInSegment, provenOfPlan := map[string]float64{}, map[string]float64{}
 	for _, cell := range slices.SortedFunc(maps.Keys(e.cells), Cell.compare) {
 		if replaced(cell) > retiredAfter {
 			continue
@@ -158,12 +159,14 @@ func (e *Estimator) Estimates() *ebbv1.Estimates {
 		w := e.watches[cell]
 		if h := e.cells[cell].usable(w.outcomes(e.curveOf(cell).OutcomeSpan.usual()), w.Hints.usual()); len(h) > 0 {
 			cells, histories = append(cells, cell), append(histories, h)
-			largestHint = max(largestHint, h.suffixes()[0].meanSquaredHint())
+			all := h.suffixes()[0]
+			largestHint = max(largestHint, all.meanSquaredHint())
+			provenInSegment[cell.Segment], provenOfPlan[cell.Plan] = max(provenInSegment[cell.Segment], all.proven()), max(provenOfPlan[cell.Plan], all.proven())
 		}
 	}
 	readings := make([]reading, len(cells))
 	for i, h := range histories {
-		readings[i] = h.read(largestHint)
+		readings[i] = h.read(largestHint, max(provenInSegment[cells[i].Segment], provenOfPlan[cells[i].Plan]))
 	}
 	shareLean(readings)
 	segments := map[Cell]int{}

@@ -102,6 +102,15 @@ func (e *evidence) helps(usual float64) bool {
 	return e.readable() && e.Effect[1] > z95*math.Sqrt(max(e.variance(), usual)*e.Weight)
 }
 
+// proven is the squared effect less what luck could give, over the variance of a record. It is 0 if there are hints.
+func (e *evidence) proven() float64 {
+	const sigmas = 3
+	if !e.readable() || e.HintSquared > 0 || !(e.Reach[1][1] > 0) {
+		return 0
+	}
+	return max(e.Effect[1]*e.Effect[1]/e.variance()-sigmas*sigmas*e.Weight, 0) / (e.Reach[1][1] * e.Reach[1][1])
+}
+
 // wild reports whether e's outcomes or hints went beyond all that these usual ranges let through.
 func (e *evidence) wild(outcomes, hints extremes) bool {
 	width, size := (1+spanSlack)*outcomes.width(), (1+spanSlack)*hints.size()

@@ -86,9 +86,12 @@ type reading struct {
 // evidence after it is predicted by a jump than by the evidence before it. If one is near certain,
 // the search starts again from there. The estimate is the mean of the remaining accounts, by their
 // odds. Nothing is discarded for good, so a false alarm lasts only while the data support it.
-func (h history) read(largestHint float64) reading {
+func (h history) read(largestHint, kindred float64) reading {
 	since := h.suffixes()
-	s := scales{since[0].meanSquaredHint(), largestHint, since[0].variance()}
+	s := scales{since[0].meanSquaredHint(), largestHint, since[0].variance(), 0}
+	if s.hint == 0 {
+		s.kindred = kindred * s.outcome
+	}
 	starts, logOdds := make([]belief, len(h)), make([]float64, len(h))
 	ends := make([]belief, len(h))
 	starts[0] = s.prior()
