@@ -3,13 +3,11 @@ package main
 import (
 	"context"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/internal/client/agent"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -28,37 +26,15 @@ func (c *agentCmd) Run(ctx context.Context, out *console) error {
 		return badInput(fmt.Errorf("--listen: %w", err))
 	}
 	defer l.Close()
-	client, err := c.newClient(c.Relays)
-	if err != nil {
-		return badInput(err)
-	}
-	defer client.Close()
-	web, webListener, err := c.transport().HTTPServer(c.HTTP, clientRoutes(ctx, client))
-	if err != nil {
-		return badInput(fmt.Errorf("--http: %w", err))
-	}
-	defer webListener.Close()
-
-	a := agent.New(client, slog.Default())
-	defer a.Close()
-	apps, appListener := a.Server(l)
-	running, ctx := errgroup.WithContext(ctx)
-	serving, drained := context.WithCancel(context.WithoutCancel(ctx))
-	running.Go(func() error { return serveHTTP(serving, web, webListener) })
-	running.Go(func() error { return serveHTTP(serving, apps, appListener) })
-	running.Go(func() error {
-		defer drained()
-		<-ctx.Done()
-		limit, cancel := context.WithTimeout(serving, c.Drain)
-		defer cancel()
-		a.Drain(limit)
-		return nil
+	s := sidecar{securityFlags: c.securityFlags, relays: c.Relays, http: c.HTTP, drainFor: c.Drain, callers: "applications", listener: l}
+	return s.run(ctx, out, func(client *ebb.Client) sidecarService {
+		a := agent.New(client, slog.Default())
+		return sidecarService{drain: a.Drain, serve: func(ctx context.Context) error {
+			defer a.Close()
+			apps, appListener := a.Server(l)
+			return serveHTTP(ctx, apps, appListener)
+		}}
 	})
-	running.Go(func() error {
-		addrs := frontAddrs{Listen: l.Addr().String(), HTTP: c.webURL(webListener)}
-		return out.print(addrs, func(w io.Writer) { fmt.Fprintf(w, "applications\t%s\nmetrics\t%s/metrics\n", addrs.Listen, addrs.HTTP) })
-	})
-	return running.Wait()
 }
 
 func (c *agentCmd) listen() (net.Listener, error) {

@@ -3,18 +3,13 @@ package main
 import (
 	"context"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
-	"net/http"
 	"net/url"
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/lanternfeed/ebb"
-	"github.com/lanternfeed/ebb/ebbprom"
 	"github.com/lanternfeed/ebb/internal/client/front"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -31,11 +26,6 @@ type frontCmd struct {
 	HTTP   string        `default:"127.0.0.1:7482" placeholder:"ADDR" help:"Address for probes, metrics and local calls (default ${default})."`
 	Drain  time.Duration `default:"60s" help:"The longest that requests are still served after SIGTERM (default ${default})."`
 	securityFlags
-}
-
-type frontAddrs struct {
-	Listen string `json:"listen"`
-	HTTP   string `json:"http"`
 }
 
 func (c *frontCmd) Run(ctx context.Context, out *console) error {
@@ -58,44 +48,19 @@ func (c *frontCmd) Run(ctx context.Context, out *console) error {
 	if reachesItself(l, backend.Host) {
 		return badInput(fmt.Errorf("--backend %s is the front's own address", c.Backend))
 	}
-	client, err := c.newClient(c.Relays)
-	if err != nil {
-		return badInput(err)
-	}
-	defer client.Close()
-	web, webListener, err := c.transport().HTTPServer(c.HTTP, clientRoutes(ctx, client))
-	if err != nil {
-		return badInput(fmt.Errorf("--http: %w", err))
-	}
-	defer webListener.Close()
-
-	f := front.New(front.Config{Backend: backend.Host, Transport: c.transport(), Routes: routes, Client: client, Logger: slog.Default()})
-	defer f.Close()
-	go f.Serve(l)
-	running, ctx := errgroup.WithContext(ctx)
-	// Probes and metrics go on for as long as baseline does.
-	serving, drained := context.WithCancel(context.WithoutCancel(ctx))
-	running.Go(func() error { return serveHTTP(serving, web, webListener) })
-	running.Go(func() error {
-		defer drained()
-		<-ctx.Done()
-		limit, cancel := context.WithTimeout(serving, c.Drain)
-		defer cancel()
-		f.Drain(limit, frontQuiet)
-		return nil
+	s := sidecar{securityFlags: c.securityFlags, relays: c.Relays, http: c.HTTP, drainFor: c.Drain, callers: "model client", listener: l}
+	return s.run(ctx, out, func(client *ebb.Client) sidecarService {
+		f := front.New(front.Config{Backend: backend.Host, Transport: c.transport(), Routes: routes, Client: client, Logger: slog.Default()})
+		return sidecarService{
+			drain: func(ctx context.Context) { f.Drain(ctx, frontQuiet) },
+			serve: func(ctx context.Context) error {
+				defer f.Close()
+				go f.Serve(l)
+				<-ctx.Done()
+				return nil
+			},
+		}
 	})
-	running.Go(func() error {
-		addrs := frontAddrs{Listen: l.Addr().String(), HTTP: c.webURL(webListener)}
-		return out.print(addrs, func(w io.Writer) { fmt.Fprintf(w, "model client\t%s\nmetrics\t%s/metrics\n", addrs.Listen, addrs.HTTP) })
-	})
-	return running.Wait()
-}
-
-// newClient starts the SDK inside a sidecar.
-func (f securityFlags) newClient(relays addrList) (*ebb.Client, error) {
-	cfg := ebb.FromEnv()
-	cfg.Relays, cfg.Transport = strings.Fields(strings.Join(relays, " ")), f.transport()
-	return ebb.New(cfg)
 }
 
 // listen leaves loopback in plain text, so that the model client beside a front needs no certificate.
@@ -119,13 +84,4 @@ func reachesItself(l net.Listener, backend string) bool {
 	host, port, _ := net.SplitHostPort(backend)
 	ip := net.ParseIP(strings.Replace(host, "localhost", "127.0.0.1", 1))
 	return port == fmt.Sprint(own.Port) && (ip.Equal(own.IP) || ip.IsLoopback() && own.IP.IsUnspecified())
-}
-
-// clientRoutes are ready until ctx ends. Baseline needs no lease, so readiness does not wait for one.
-func clientRoutes(ctx context.Context, client *ebb.Client) http.Handler {
-	mux := newMux(func() bool { return ctx.Err() == nil }, ebbprom.Client(client))
-	for path, off := range map[string]bool{"/off": true, "/on": false} {
-		mux.Handle("POST "+path, localCall(func() { client.SetOff(off) }, transport.Client))
-	}
-	return mux
 }

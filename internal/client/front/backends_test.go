@@ -14,52 +14,60 @@ import (
 	"time"
 
 	"golang.org/x/net/netutil"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternfeed/ebb/ebbtest"
 )
 
 const plainGet = "GET / HTTP/1.1\r\nHost: a\r\n\r\n"
 
-// awaitPool returns once so many connections are idle, and so many requests wait for one.
-func awaitPool(t *testing.T, f *Front, idle, waiting int) {
+// awaitIdle returns once so many of the backend's connections are idle.
+func awaitIdle(t *testing.T, f *Front, idle int) {
 	t.Helper()
 	for began, there := time.Now(), false; !there; time.Sleep(time.Millisecond) {
 		if time.Since(began) > patience {
-			t.Fatalf("the pool never had %d idle and %d waiting", idle, waiting)
+			t.Fatalf("there never were %d idle connections", idle)
 		}
 		f.backends.mu.Lock()
-		there = len(f.backends.idle) == idle && len(f.backends.waiting) == waiting
+		there = len(f.backends.idle) == idle
 		f.backends.mu.Unlock()
 	}
 }
 
-func TestAHoldClosesNothingAndLendsItsConnection(t *testing.T) {
+func TestAHoldClosesNothing(t *testing.T) {
 	pool, open := gated()
 	w := connect(t, holding(t, time.Hour, pool), emptyPost) // The backend takes no second connection.
 	w.expect(t, emptyPost)
 	_, _ = io.WriteString(w.server, lightAnswer)
-	awaitPool(t, w.front, 1, 0)
-
-	probe := caller(t, w.caller.RemoteAddr().String()).send(strings.Replace(plainGet, "Host", "Connection: close\r\nHost", 1))
-	w.expect(t, plainGet)
-	_, _ = io.WriteString(w.server, lightAnswer)
-	must(io.ReadAll(probe.caller))
+	awaitIdle(t, w.front, 1)
 
 	open()
 	w.wantKept(t, "heavy:")
 	w.send(emptyPost).expect(t, emptyPost)
 }
 
-func TestWhileDialsFailARequestWaitsForAWorkingConnection(t *testing.T) {
-	w := connect(t, ebbtest.Baseline(t), emptyPost)
-	w.expect(t, emptyPost)
-	second := caller(t, w.caller.RemoteAddr().String()).send(emptyPost)
-	awaitPool(t, w.front, 0, 1)
-	_, _ = io.WriteString(w.server, lightAnswer)
-	w.expect(t, emptyPost)
-	_, _ = io.WriteString(w.server, lightAnswer)
-	w.wantKept(t, "light")
-	second.wantKept(t, "light")
+func TestWhileDialsFailACallerKeepsItsWorkingConnection(t *testing.T) {
+	w := connect(t, ebbtest.Baseline(t), order) // The backend takes no second connection.
+	for range 3 {
+		w.expect(t, order)
+		_, _ = io.WriteString(w.server, "HTTP/1.1 401 No\r\nKeep-Alive: timeout=0\r\nContent-Length: 2\r\n\r\nno")
+		w.wantKept(t, "no")
+		w.send(order)
+	}
+}
+
+func TestAHoldBringsNoRequestNearAnIdleTimeout(t *testing.T) {
+	const ms = time.Millisecond
+	now := time.Now()
+	for _, c := range []struct {
+		held, callerIdle time.Duration
+		avoided          bool
+	}{{40 * ms, ms, false}, {40 * ms, 4500 * ms, false}, {40 * ms, 4955 * ms, true}, {40 * ms, 4990 * ms, true}, {0, 5001 * ms, false}, {time.Second, 0, true}} {
+		conn := backendConn{answer: new(http1Message), used: now.Add(-c.held - c.callerIdle)}
+		if conn.mayTimeOut(now, now.Add(-c.callerIdle)) != c.avoided {
+			t.Errorf("want %+v", c)
+		}
+	}
 }
 
 func TestANameThatCannotBeLookedUpLeadsWhereItLastDid(t *testing.T) {
@@ -81,12 +89,16 @@ func TestANameThatCannotBeLookedUpLeadsWhereItLastDid(t *testing.T) {
 
 func TestABackendsCloseDuringAHoldFailsNoRequest(t *testing.T) {
 	for _, answer := range []string{lightAnswer, "HTTP/1.0 200 OK\r\n\r\nlight", "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 1\r\n\r\nl"} {
-		pool, open := gated()
+		closed := make(chan struct{}, 1)
+		pool := func(ctx context.Context, method string, in, out proto.Message) error {
+			<-closed
+			return heavy(ctx, method, in, out)
+		}
 		_, addr := startFront(t, serveTCP(t, func(server *net.TCPConn) {
 			_, _ = http.ReadRequest(bufio.NewReader(server))
 			_, _ = io.WriteString(server, answer)
 			server.Close()
-			open()
+			closed <- struct{}{}
 		}), holding(t, time.Hour, pool))
 		w := caller(t, addr)
 		for range 20 {
@@ -95,37 +107,22 @@ func TestABackendsCloseDuringAHoldFailsNoRequest(t *testing.T) {
 	}
 }
 
-func TestOnlyARequestWithNoSideEffectsIsSentAgainAndOnlyOnce(t *testing.T) {
-	body := strings.Repeat("x", 3*bufferSize)
-	large := fmt.Sprintf("POST /predict HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
-	chunked := fmt.Sprintf("POST /predict HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", len(body), body)
-	for _, c := range []struct {
-		request, want  string
-		closes, copies int64
-	}{
-		{emptyPost, "0", 1, 2}, {plainGet, "0", 1, 2}, {large, fmt.Sprint(len(body)), 1, 2}, {chunked, fmt.Sprint(len(body)), 1, 2},
-		{emptyPost, "", 9, 2}, {strings.Replace(emptyPost, "predict", "order", 1), "", 1, 1},
-	} {
+func TestNoRequestIsSentTwice(t *testing.T) {
+	for _, request := range []string{emptyPost, plainGet, order} {
 		var copies atomic.Int64
 		_, addr := startFront(t, serveTCP(t, func(server *net.TCPConn) {
 			for in := bufio.NewReader(server); ; {
-				r, err := http.ReadRequest(in)
-				if err != nil || r.URL.Path != "/first" && copies.Add(1) <= c.closes {
+				if r, err := http.ReadRequest(in); err != nil || r.URL.Path != "/first" && copies.Add(1) == 1 {
 					return
 				}
-				size := fmt.Sprint(must(io.Copy(io.Discard, r.Body)))
-				fmt.Fprintf(server, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s", len(size), size)
+				_, _ = io.WriteString(server, lightAnswer)
 			}
 		}), ebbtest.Baseline(t))
 		w := caller(t, addr)
-		w.send(strings.Replace(plainGet, "/", "/first", 1)).wantKept(t, "0")
-		if w.send(c.request); c.want != "" {
-			w.wantKept(t, c.want)
-		} else if got, _ := io.ReadAll(w.caller); len(got) > 0 {
-			t.Errorf("%.20q got %q", c.request, got)
-		}
-		if copies.Load() != c.copies {
-			t.Errorf("%.20q was sent %d times", c.request, copies.Load())
+		w.send(strings.Replace(plainGet, "/", "/first", 1)).wantKept(t, "light")
+		// The caller sees the close as it would directly, so its own rule for retries applies.
+		if got, err := io.ReadAll(w.send(request).caller); len(got) > 0 || err != nil || copies.Load() != 1 {
+			t.Errorf("%.20q was sent %d times, and got %q, %v", request, copies.Load(), got, err)
 		}
 	}
 }
@@ -142,9 +139,11 @@ func TestARequestWithSideEffectsAvoidsAConnectionThatTheBackendMayBeClosing(t *t
 		w := caller(t, addr)
 		for range 3 {
 			w.send(strings.Replace(emptyPost, "predict", "order", 1)).wantKept(t, "light")
-			awaitPool(t, f, 1, 0)
+			awaitIdle(t, f, 1)
 			f.backends.mu.Lock()
-			f.backends.idle[0].used = f.backends.idle[0].used.Add(-idleFor)
+			for _, conn := range f.backends.idle {
+				conn.used = conn.used.Add(-idleFor)
+			}
 			f.backends.mu.Unlock()
 		}
 	}
@@ -166,27 +165,14 @@ func numbering(t *testing.T, headers string) string {
 	})
 }
 
-func TestARequestWithSideEffectsTakesNoConnectionThatAnotherCallerHasUsed(t *testing.T) {
-	dials := make(chan struct{}, 1)
-	f, addr := startFront(t, numbering(t, ""), ebbtest.Baseline(t), func(f *Front) {
-		f.backends.connect = func(ctx context.Context, network, addr string) (net.Conn, error) {
-			<-dials
-			return f.Transport.DialBackend(ctx, network, addr)
-		}
-	})
+func TestNoRequestTakesAConnectionThatAnotherCallerHasUsed(t *testing.T) {
+	_, addr := startFront(t, numbering(t, ""), ebbtest.Baseline(t))
 	first, second := caller(t, addr), caller(t, addr)
-	dials <- struct{}{}
-	first.send(plainGet).wantKept(t, "1")
-	second.send(order)
-	awaitPool(t, f, 1, 1)
-	first.send(plainGet).wantKept(t, "1") // Its connection is freed while the second waits.
-	close(dials)
-	second.wantKept(t, "2")
-	first.send(plainGet).wantKept(t, "1")
-	second.send(order).wantKept(t, "2")
-
-	caller(t, addr).send(plainGet).wantKept(t, "2")
-	second.send(order).wantKept(t, "3")
+	for _, request := range []string{plainGet, order, emptyPost} {
+		first.send(request).wantKept(t, "1")
+		second.send(request).wantKept(t, "2")
+	}
+	caller(t, addr).send(plainGet).wantKept(t, "3")
 }
 
 func TestARequestWithSideEffectsHeedsTheBackendsKeepAliveTimeout(t *testing.T) {
@@ -196,7 +182,7 @@ func TestARequestWithSideEffectsHeedsTheBackendsKeepAliveTimeout(t *testing.T) {
 			f, addr := startFront(t, numbering(t, "Keep-Alive: "+hint+"\r\n"), ebbtest.Baseline(t))
 			w := caller(t, addr)
 			w.send(order).wantKept(t, "1")
-			awaitPool(t, f, 1, 0)
+			awaitIdle(t, f, 1)
 			time.Sleep(time.Second - safeIdle)
 			w.send(order).wantKept(t, want)
 		})
@@ -209,7 +195,7 @@ func TestHoldsKeepNoWorkerThatTheirCallersWouldHaveFreed(t *testing.T) {
 	t.Cleanup(func() { server.Close() })
 	f, addr := startFront(t, l.Addr().String(), holding(t, time.Hour, stuck))
 	first := caller(t, addr).send(emptyPost)
-	awaitPool(t, f, 1, 0)
+	awaitIdle(t, f, 1)
 	first.caller.Close()
 	for range 3 {
 		other := caller(t, l.Addr().String()).send(plainGet)
@@ -225,5 +211,5 @@ func TestAnIdleConnectionThatTheBackendClosesIsClosed(t *testing.T) {
 	_, _ = io.WriteString(w.server, lightAnswer)
 	w.wantKept(t, "light")
 	_ = w.server.(*net.TCPConn).CloseWrite()
-	awaitPool(t, w.front, 0, 0)
+	awaitIdle(t, w.front, 0)
 }

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -31,6 +32,7 @@ var (
 	errTooLarge     = fmt.Errorf("the request is over %d bytes", maxBody)
 	errNotUnary     = errors.New("the request is a stream, or baseline answered before its end")
 	errPipelined    = errors.New("the request was sent before the previous answer")
+	errCoded        = errors.New("the request has a transfer coding besides chunked")
 	errHiddenStatus = errors.New("the request is gRPC-Web or a Connect stream, whose errors look like successes")
 	errExpired      = errors.New("the certificate that this connection was opened with has expired, or its CA has been taken out")
 	errCrossSite    = errors.New("a browser sent the request for another site's page")
@@ -54,12 +56,16 @@ type call struct {
 }
 
 // newCall returns nil for a request that is on no route.
-func (v *visitor) newCall(method, host string, target *url.URL) *call {
+func (v *visitor) newCall(method, host, uri string) *call {
+	target, err := url.ParseRequestURI(uri)
+	if err != nil {
+		return nil
+	}
 	r := v.Routes[routeKey{method, target.Path}]
 	if r == nil {
 		return nil
 	}
-	return &call{route: r, start: time.Now(), method: method, host: host, url: target, fieldBytes: maxFieldBytes}
+	return &call{route: r, start: time.Now(), method: method, host: cmp.Or(target.Host, host), url: target, fieldBytes: maxFieldBytes}
 }
 
 // expect makes room for a body of the given size, which is negative if it is not known.

@@ -1,9 +1,8 @@
 // Package front is the SDK as a sidecar, for a front end that is not written in Go.
 //
 // Every request goes on to baseline's backend as it comes. One on a route is also given to ebb.Do, and
-// baseline's answer is held for Do's verdict. A hold takes nothing of the backend's. Over HTTP/1, net/http
-// serves the caller, and a request borrows a pooled connection until baseline's answer has been read.
-// Over HTTP/2, each caller's connection is joined to one of its own, frame by frame.
+// baseline's answer is held for Do's verdict. Each caller's connection has one of its own to the backend.
+// Over HTTP/1 they are joined message by message, so either may end before the other, and over HTTP/2 frame by frame.
 package front
 
 import (
@@ -73,7 +72,7 @@ type Front struct {
 // New returns a Front that is yet to Serve.
 func New(cfg Config) *Front {
 	f := &Front{Config: cfg, roundTrip: conduit.RoundTrip}
-	f.backends = backends{addr: cfg.Backend, connect: cfg.Transport.DialBackend, stalledAfter: stalledDial, open: map[*backendConn]struct{}{}}
+	f.backends = backends{addr: cfg.Backend, connect: cfg.Transport.DialBackend, stalledAfter: stalledDial, idle: map[*http1]*backendConn{}}
 	f.silentFor = keepAlive
 	f.lull.Store(int64(longestLull))
 	f.ctx, f.cancel = context.WithCancel(context.Background())
@@ -93,7 +92,6 @@ func (f *Front) Close() {
 		v.breakOff(v.caller)
 	}
 	f.cancel()
-	f.backends.close()
 	f.acceptor.Close()
 }
 

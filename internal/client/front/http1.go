@@ -6,8 +6,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"log/slog"
-	"math"
 	"net/http"
 	"strings"
 	"sync"
@@ -19,62 +17,82 @@ import (
 // headTimeout is how long a request's head may take to arrive, once it has begun.
 const headTimeout = time.Minute
 
+const badRequest = "HTTP/1.1 400 Bad Request\r\nContent-Type: text/plain; charset=utf-8\r\nConnection: close\r\n\r\n400 Bad Request"
+
 // http1 serves one caller's HTTP/1 connection, a request at a time.
 type http1 struct {
 	*visitor
-	conn *callerConn
+	in       *bufio.Reader
+	watching sync.WaitGroup // has in between one request's end and the next one's start
+	requests int
 	// setup is how long the caller took to connect, until its first request has counted that as its own.
 	setup time.Duration
 	// answered is when the last request ended, and pipelined whether the next had begun before its answer.
 	answered  time.Time
 	pipelined bool
-	claim     claim
+	// calledOnce is set while its only request is one on a route.
+	calledOnce bool
 }
 
 func (v *visitor) serveHTTP1(fromCaller io.Reader, setup time.Duration) {
-	h := &http1{visitor: v, conn: newCallerConn(v.caller, fromCaller), setup: setup, answered: time.Now()}
-	defer v.backends.left(&h.claim)
-	server := &http.Server{
-		Handler: h, Protocols: new(http.Protocols), ReadHeaderTimeout: headTimeout, DisableGeneralOptionsHandler: true,
-		ErrorLog: slog.NewLogLogger(v.Logger.Handler(), slog.LevelWarn),
+	h := &http1{visitor: v, in: bufio.NewReader(fromCaller), setup: setup}
+	for h.awaitRequest() && h.serveRequest() {
+		h.watching.Wait()
 	}
-	server.Protocols.SetHTTP1(true)
-	_ = server.Serve(&soleListener{conn: h.conn}) // It ends with the connection.
+	if h.calledOnce {
+		h.backends.oneShot.Store(true)
+	}
+	h.backends.take(h).release()
+	h.caller.pass(io.EOF)
+	// A close with bytes unread would reset the connection, and could take the last answer with it.
+	_ = h.caller.SetReadDeadline(time.Now().Add(2 * uploadGrace))
+	h.watching.Wait()
+	_, _ = io.Copy(io.Discard, h.caller)
 }
 
-func (h *http1) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	h.conn.beginBody(r.ContentLength)
-	defer h.conn.beginHead()
-	dropInvented(r.Header, *h.conn.head.Swap(new([]byte)))
+// awaitRequest reports whether another request has begun. Old clients end a body with a line break.
+func (h *http1) awaitRequest() bool {
+	for {
+		if next, err := h.in.Peek(1); err != nil || next[0] != '\r' && next[0] != '\n' {
+			return err == nil
+		}
+		_, _ = h.in.Discard(1)
+	}
+}
+
+// serveRequest reports whether the connection can take another.
+func (h *http1) serveRequest() bool {
+	_ = h.caller.SetReadDeadline(time.Now().Add(headTimeout))
+	r, err := readRequest(h.in)
+	if errors.Is(err, errMalformed) {
+		_, _ = io.WriteString(h.caller, badRequest)
+	}
+	if _ = h.caller.SetReadDeadline(time.Time{}); err != nil {
+		return false
+	}
 	// An offer of HTTP/2, which Java's client makes with every request, is declined so that the request can have a plan.
-	if upgrade := r.Header.Get("Upgrade"); r.Method == http.MethodConnect || upgrade != "" && !strings.EqualFold(upgrade, "h2c") {
-		h.tunnel(w, r)
-		return
+	if upgrade := r.header.Get("Upgrade"); r.method == http.MethodConnect || upgrade != "" && !strings.EqualFold(upgrade, "h2c") {
+		h.tunnel(r)
+		return false
 	}
 	h.inHand.Add(1)
 	defer h.inHand.Add(-1)
-	x := &exchange{http1: h, w: w, control: http.NewResponseController(w), call: h.newCall(r.Method, r.Host, r.URL)}
-	_ = x.control.EnableFullDuplex()
-	if x.call != nil {
-		x.call.header, x.call.start = r.Header, x.call.start.Add(-h.setup)
+	x := &exchange{http1: h, request: r, call: h.newCall(r.method, r.host, r.target)}
+	if h.requests++; x.call != nil {
+		x.call.header, x.call.start = r.header, x.call.start.Add(-h.setup)
+		h.backends.oneShot.CompareAndSwap(h.requests == 2, false)
 	}
-	x.upload = newUpload(r, x.call, requestHead(r, h.Backend, isForFront))
-	h.backends.asked(&h.claim, x.call != nil)
-	x.serve(r.Context())
-	h.setup, h.answered = 0, time.Now()
+	x.serve()
+	h.setup, h.answered, h.calledOnce = 0, time.Now(), h.requests == 1 && x.call != nil
+	return !x.closing && x.upload.whole.Load() && errors.Is(x.ending, io.EOF)
 }
 
-// tunnel gives a caller that asks for another protocol a backend connection of its own, and copies bytes both ways.
+// tunnel gives a caller that asks for another protocol a new backend connection, and copies bytes both ways.
 // If the backend declines, the connection ends with its answer.
-func (h *http1) tunnel(w http.ResponseWriter, r *http.Request) {
-	caller, early, err := http.NewResponseController(w).Hijack()
-	if err != nil {
-		return
-	}
-	defer caller.Close()
-	h.conn.beginBody(math.MaxInt64)
+func (h *http1) tunnel(r *http1Message) {
 	h.inHand.Add(1)
 	defer h.inHand.Close()
+	h.backends.take(h).release()
 	backend, err := h.backends.dial(h.ctx)
 	if err != nil {
 		h.complainOfBackend(err)
@@ -87,15 +105,15 @@ func (h *http1) tunnel(w http.ResponseWriter, r *http.Request) {
 	var up sync.WaitGroup
 	defer up.Wait()
 	up.Go(func() {
-		_, _ = backend.Write(requestHead(r, h.Backend, isEbbHeader))
-		_, err := io.Copy(&untilGranted{to: backend, granted: granted}, early.Reader)
+		_, _ = requestHead(r, h.Backend, isEbbHeader).WriteTo(backend)
+		_, err := io.Copy(&untilGranted{to: backend, granted: granted}, h.in)
 		conduit.PassEnd(backend.Conn, err == nil || errors.Is(err, io.ErrClosedPipe))
 	})
 	if grants(backend.in, r) {
 		granted <- true
-		_, err = io.Copy(caller, backend.in)
+		_, err = io.Copy(h.caller, backend.in)
 	} else {
-		err = passDeclined(caller, backend.in, r)
+		err = passDeclined(h.caller, backend.in, r.method)
 		granted <- false
 	}
 	if err == nil {
@@ -128,13 +146,13 @@ func (u *untilGranted) Write(p []byte) (int, error) {
 }
 
 // grants reports whether the next answer begins another protocol. It consumes nothing.
-func grants(in *bufio.Reader, r *http.Request) bool {
+func grants(in *bufio.Reader, r *http1Message) bool {
 	start, _ := in.Peek(len("HTTP/1.1 1"))
-	return strings.HasSuffix(string(start), " 1") || r.Method == http.MethodConnect && strings.HasSuffix(string(start), " 2")
+	return strings.HasSuffix(string(start), " 1") || r.method == http.MethodConnect && strings.HasSuffix(string(start), " 2")
 }
 
-func passDeclined(to io.Writer, in *bufio.Reader, r *http.Request) error {
-	resp, err := http.ReadResponse(in, r)
+func passDeclined(to io.Writer, in *bufio.Reader, method string) error {
+	resp, err := http.ReadResponse(in, &http.Request{Method: method})
 	if err != nil {
 		return err
 	}

@@ -1,13 +1,12 @@
 package front
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"io"
-	"maps"
-	"net"
 	"net/http"
 	"strconv"
-	"strings"
 	"sync"
 )
 
@@ -15,32 +14,31 @@ import (
 type outbox struct {
 	judged chan struct{} // closed once verdict is set
 
-	mu      sync.Mutex // guards the rest, and the exchange's ResponseWriter
+	mu      sync.Mutex // guards the rest, and writes to the caller
 	verdict verdict
 	heard   progress
-	head    *http.Response // until it is sent
+	head    *http1Message // until it is sent
 	held    []byte
 	ending  error // io.EOF once the answer is whole
+	// chunked and closing are what the caller's head has said.
+	chunked, closing bool
 }
 
-// inform passes on an informational answer. The caller has had its 100 Continue from net/http.
-func (x *exchange) inform(resp *http.Response) {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	if resp.StatusCode > http.StatusSwitchingProtocols && x.upload.request.ProtoAtLeast(1, 1) {
-		maps.Copy(x.w.Header(), resp.Header)
-		x.w.WriteHeader(resp.StatusCode)
-		clear(x.w.Header())
+// inform passes on an informational answer. The caller has had its 100 Continue from the front.
+func (x *exchange) inform(m *http1Message) {
+	if m.status > http.StatusSwitchingProtocols && !x.request.old {
+		out := x.statusLine(m)
+		writeFields(out, m.header)
+		_, _ = out.WriteTo(x.caller)
 	}
 }
 
 // begin takes the head of baseline's answer. With more at hand, the two leave together.
-func (x *exchange) begin(resp *http.Response, more bool) {
+func (x *exchange) begin(more bool) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	announce(resp.Header, resp.Trailer)
-	if x.head = resp; x.call != nil {
-		x.report(x.call.opening(resp.StatusCode, resp.Header.Get("Content-Type"), resp.Header.Get("Grpc-Status")))
+	if x.head = x.response; x.call != nil {
+		x.report(x.call.opening(x.head.status, x.head.header.Get("Content-Type"), x.head.header.Get("Grpc-Status")))
 	}
 	if !more && isClosed(x.judged) {
 		_ = x.deliver(nil)
@@ -61,10 +59,10 @@ func (x *exchange) add(piece []byte, ending error) error {
 		return x.deliver(piece)
 	}
 	if x.held == nil && x.head != nil {
-		x.held = takeBytes(int(min(x.head.ContentLength, maxHeld)))
+		x.held = takeBytes(int(min(x.head.length, maxHeld)))
 	}
 	if x.held = append(x.held, piece...); errors.Is(ending, io.EOF) {
-		x.report(x.call.ending(x.head.Trailer.Get("Grpc-Status")))
+		x.report(x.call.ending(x.head.trailer.Get("Grpc-Status")))
 	} else if ending != nil {
 		x.report(failed)
 	}
@@ -80,12 +78,16 @@ func (x *exchange) settle(v verdict) {
 	x.verdict = v
 	defer close(x.judged) // Whoever it wakes may write to the connection.
 	if a := v.enhanced; a != nil {
-		if announce(a.header, a.trailer); len(a.trailer) == 0 && a.status != http.StatusNoContent {
-			a.header.Set("Content-Length", strconv.Itoa(len(a.body)))
+		m := &http1Message{status: a.status, reason: http.StatusText(a.status), header: a.header, length: inChunks}
+		for name := range a.trailer {
+			a.header.Add("Trailer", name)
 		}
-		x.writeHead(a.status, a.header, false)
-		_, _ = x.w.Write(a.body)
-		_ = x.control.Flush()
+		if len(a.trailer) == 0 {
+			if m.length = int64(len(a.body)); a.status != http.StatusNoContent {
+				a.header.Set("Content-Length", strconv.Itoa(len(a.body)))
+			}
+		}
+		_ = x.write(x.headFor(m), a.body, a.trailer)
 	} else if x.head != nil {
 		_ = x.deliver(x.held)
 	}
@@ -95,73 +97,58 @@ func (x *exchange) settle(v verdict) {
 
 // deliver sends the caller a piece of baseline's answer, after its head if that is still to go.
 func (x *exchange) deliver(piece []byte) error {
-	if x.response == nil || x.response.StatusCode < http.StatusOK {
+	if x.response == nil {
 		return nil
 	}
-	if head := x.head; head != nil {
-		x.head = nil
-		x.writeHead(head.StatusCode, head.Header, head.Close && !x.upload.whole.Load())
+	out := new(bytes.Buffer)
+	if x.head != nil {
+		out, x.head = x.headFor(x.head), nil
 	}
-	if len(piece) > 0 {
-		if _, err := x.w.Write(piece); err != nil {
-			return err
-		}
+	var trailer http.Header
+	if errors.Is(x.ending, io.EOF) {
+		trailer = endToEnd(x.response.trailer)
 	}
-	return x.control.Flush()
+	return x.write(out, piece, trailer)
 }
 
-func (x *exchange) writeHead(status int, from http.Header, closing bool) {
-	header := x.w.Header()
-	header["Date"], header["Content-Type"] = nil, nil // or net/http would add its own
-	for name, values := range from {
-		if status == http.StatusNotModified && (name == "Content-Type" || name == "Content-Length") {
-			name = strings.ToLower(name) // or net/http would drop it
-		}
-		if name != "Connection" && name != "Keep-Alive" && (x.call == nil || !isEbbHeader(name)) {
-			header[name] = values
-		}
+// write ends the answer if trailer is not nil. The caller sees that end even while its upload goes on.
+func (x *exchange) write(out *bytes.Buffer, piece []byte, trailer http.Header) error {
+	err := writeBody(x.caller, out, piece, x.chunked, trailer)
+	if err == nil && trailer != nil && x.closing {
+		x.caller.pass(io.EOF)
 	}
+	return err
+}
+
+func (x *exchange) statusLine(m *http1Message) *bytes.Buffer {
+	version := "HTTP/1.1"
+	if x.request.old {
+		version = "HTTP/1.0"
+	}
+	return bytes.NewBuffer(fmt.Appendf(make([]byte, 0, 512), "%s %d %s\r\n", version, m.status, m.reason))
+}
+
+// headFor returns an answer's head as the caller gets it, and settles how its body will end.
+func (x *exchange) headFor(m *http1Message) *bytes.Buffer {
+	old := x.request.old
+	header := without(m.header, func(name string) bool {
+		return name == "Connection" || name == "Keep-Alive" || old && name == "Transfer-Encoding" || x.call != nil && isEbbHeader(name)
+	})
 	for _, l := range x.verdict.labels {
 		header.Set(l.name, l.value)
 	}
-	if x.pipelined = x.conn.next.Load(); closing || isClosed(x.leave) && !x.pipelined && x.upload.whole.Load() {
+	if x.chunked = m.length < 0 && !old; x.chunked && m.chunks == nil {
+		header.Add("Transfer-Encoding", "chunked")
+	}
+	whole := x.upload.whole.Load()
+	x.pipelined = x.next.Load()
+	x.closing = x.request.last || old && m.length < 0 || !whole && (m.last || m.length == untilClose) || whole && isClosed(x.leave) && !x.pipelined
+	if x.closing && !old {
 		header.Set("Connection", "close")
+	} else if !x.closing && old {
+		header.Set("Connection", "keep-alive")
 	}
-	x.w.WriteHeader(status)
-}
-
-// finishEarly shows the caller the end of an answer whose request is still arriving, which net/http would do only
-// once the handler returns. So the upload can go on for as long as the caller sends and the backend reads.
-func (x *exchange) finishEarly() {
-	if <-x.judged; x.upload.whole.Load() {
-		return
-	}
-	unsized := x.response.ContentLength < 0 && x.response.Body != http.NoBody
-	chunked := unsized && x.upload.request.ProtoAtLeast(1, 1)
-	if chunked {
-		_, _ = x.conn.Write(lastChunk(x.response.Trailer))
-		x.conn.answered.Store(true)
-	}
-	if x.response.Close || unsized && !chunked {
-		x.conn.pass(io.EOF)
-	}
-}
-
-// finish ends the answer as its server did: with its trailer, or by breaking off.
-func (x *exchange) finish() {
-	if !errors.Is(x.ending, io.EOF) {
-		if x.response != nil && !x.upload.request.ProtoAtLeast(1, 1) { // To this caller, a close would be the answer's end.
-			x.ending = net.ErrClosed
-		}
-		x.caller.passLast(x.ending)
-		panic(http.ErrAbortHandler)
-	}
-	trailer := x.response.Trailer
-	if a := x.verdict.enhanced; a != nil {
-		trailer = a.trailer
-	}
-	for name, values := range trailer {
-		delete(x.w.Header(), name) // net/http would repeat a header of the same name.
-		x.w.Header()[http.TrailerPrefix+name] = values
-	}
+	out := x.statusLine(m)
+	writeFields(out, header)
+	return out
 }

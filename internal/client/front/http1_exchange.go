@@ -4,32 +4,34 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"math"
+	"net"
 	"net/http"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // uploadGrace is how long an upload may go on after its answer has broken off, or its caller has nothing more to send.
 const uploadGrace = 250 * time.Millisecond
 
-// exchange is an HTTP/1 request and its answer. It has a backend connection only until baseline's answer has been read.
+// exchange is an HTTP/1 request and its answer.
 type exchange struct {
 	*http1
-	w       http.ResponseWriter
-	control *http.ResponseController
+	request *http1Message
 	call    *call // nil off the routes
-	upload  *upload
+	upload  upload
+	// present ends when the caller closes its connection. patient ends then too, or when its next request begins, which sets next.
+	present, patient context.Context
+	hangUp, endHold  context.CancelFunc
+	next             atomic.Bool
 
 	// These belong to fetch.
 	backend  *backendConn
 	sent     chan struct{} // closed when the upload to backend has ended
 	sendErr  error
-	unwatch  func() bool // stops passing the caller's close on to backend
-	response *http.Response
+	unwatch  func() bool // stops passing the caller's close, and the front's, on to backend
+	response *http1Message
 
 	// due ends when a call's race should start: baseline has been sent, has answered or has failed.
 	due     context.Context
@@ -38,129 +40,109 @@ type exchange struct {
 	outbox
 }
 
-func (x *exchange) serve(ctx context.Context) {
+func (x *exchange) serve() {
+	x.present, x.hangUp = context.WithCancel(context.Background())
+	x.patient, x.endHold = context.WithCancel(x.present)
 	x.due, x.makeDue = context.WithCancel(context.Background())
 	x.news, x.judged = make(chan progress, 2), make(chan struct{}) // begun, and one ending
-	if x.call == nil {
+	coded := x.request.isCoded()
+	// A backend that does not know the coding may take the body for further requests, so none of the caller's follows it.
+	x.request.last = x.request.last || coded
+	if x.beginUpload(); x.call == nil {
 		x.settle(verdict{})
-		x.fetch(ctx)
+		x.fetch()
 	} else {
 		var fetching sync.WaitGroup
-		fetching.Go(func() { x.fetch(ctx) })
-		x.settle(x.judge(ctx))
+		fetching.Go(x.fetch)
+		x.settle(x.judge(coded))
 		fetching.Wait()
 		x.call.recycle()
 	}
-	x.finish()
+	if !errors.Is(x.ending, io.EOF) {
+		if x.response != nil && x.request.old { // To this caller, a close would be the answer's end.
+			x.ending = net.ErrClosed
+		}
+		x.caller.passLast(x.ending)
+	} else if !x.upload.whole.Load() {
+		x.caller.passLast(x.sendErr)
+	}
 }
 
-func (x *exchange) judge(ctx context.Context) verdict {
+// watchCaller notices what follows a whole request.
+func (x *exchange) watchCaller() {
+	ahead, _ := x.in.Peek(x.in.Buffered())
+	x.next.Store(len(bytes.TrimLeft(ahead, "\r\n")) > 0)
+	x.watching.Go(func() {
+		defer x.endHold()
+		if x.next.Store(x.awaitRequest()); !x.next.Load() {
+			x.hangUp()
+		}
+	})
+}
+
+func (x *exchange) judge(coded bool) verdict {
 	<-x.due.Done()
 	switch isWhole := x.upload.whole.Load(); {
 	case x.upload.tooLarge.Load():
 		return passed(errTooLarge)
 	case !isWhole:
 		return passed(errNotUnary)
+	case coded:
+		return passed(errCoded)
 	case x.pipelined: // It has waited for another, for a time that is not known.
 		return passed(errPipelined)
 	}
-	ctx, endHold := context.WithCancel(ctx)
-	defer endHold()
-	if x.conn.onNext.Store(&endHold); x.conn.next.Load() {
-		endHold()
-	}
-	return x.race(ctx, x.call, watchNews(ctx, x.news))
+	return x.race(x.patient, x.call, watchNews(x.patient, x.news))
 }
 
 // fetch reads baseline's answer into the outbox, and gives the backend's connection back.
-func (x *exchange) fetch(ctx context.Context) {
+func (x *exchange) fetch() {
 	defer buffers.Put(x.upload.buffer)
-	err := x.ask(ctx)
+	err := x.ask()
 	x.makeDue()
 	buffer := buffers.Get().(*[bufferSize]byte)
 	defer buffers.Put(buffer)
 	var n int
 	if err == nil {
-		x.begin(x.response, x.backend.in.Buffered() > 0)
-		for n, err = x.response.Body.Read(buffer[:]); err == nil; n, err = x.response.Body.Read(buffer[:]) {
+		x.begin(x.backend.in.Buffered() > 0)
+		for n, err = x.response.Read(buffer[:]); err == nil; n, err = x.response.Read(buffer[:]) {
 			if err = x.add(buffer[:n], nil); err != nil {
 				break
 			}
 		}
 	}
-	if x.backend != nil && isClosed(x.sent) { // The caller's next request will find it free.
+	if x.backend != nil && isClosed(x.sent) { // A caller that reads slowly keeps no worker.
 		x.giveBack(err)
 	}
 	_ = x.add(buffer[:n], err)
 	switch {
-	case !errors.Is(err, io.EOF):
-		defer time.AfterFunc(uploadGrace, x.conn.stopReading).Stop()
 	case x.backend == nil:
-	case !x.upload.whole.Load():
-		x.finishEarly()
-	case x.response.Close || x.response.ContentLength < 0:
+		return
+	case !errors.Is(err, io.EOF):
+		_ = x.caller.SetReadDeadline(time.Now().Add(uploadGrace))
+	case x.upload.whole.Load() && (x.response.last || x.response.length < 0):
 		_ = x.backend.SetWriteDeadline(time.Now().Add(uploadGrace))
 	}
-	if x.backend != nil {
-		x.giveBack(err)
-	}
-	if x.upload.request.Body.Close() != nil || x.upload.err != nil && !x.upload.whole.Load() {
-		x.conn.stopReading()
-	}
+	x.giveBack(err)
 }
 
 // ask sends the request, and reads the head of its answer.
-//
-// A backend may close a used connection just as a request is sent on it. A repeatable request is then sent once more, on a new one.
-func (x *exchange) ask(ctx context.Context) error {
-	fits := x.isAsSafeAsDirect
-	if x.upload.repeatable() {
-		fits = anyUsed
-	}
-	reused, err := x.try(ctx, fits)
-	if err != nil && reused && x.upload.repeatable() && ctx.Err() == nil {
-		if x.giveBack(err); x.upload.rewind() {
-			_, err = x.try(ctx, noneUsed)
-		}
-	}
-	for err == nil {
-		arrived, _ := x.backend.in.Peek(x.backend.in.Buffered())
-		head, _, whole := bytes.Cut(arrived, []byte("\n\r\n"))
-		x.response, err = http.ReadResponse(x.backend.in, x.upload.request) //nolint:bodyclose // It only reads the connection.
-		if err == nil && whole {                                            // It was read from the buffer, so head is still valid.
-			dropInvented(x.response.Header, head)
-		}
-		if err != nil || x.response.StatusCode >= http.StatusOK {
-			break
-		}
-		x.inform(x.response)
-	}
-	return err
-}
-
-// isAsSafeAsDirect reports whether the backend has no more reason to close conn than one that came straight from the caller.
-// It has carried no other caller's request, has been idle about as long as the caller's, and has not expired.
-func (x *exchange) isAsSafeAsDirect(conn *backendConn) bool {
-	return conn.owner == &x.claim && x.answered.Sub(conn.used) < safeIdle && time.Now().Before(conn.expires)
-}
-
-// try sends the request on one connection, and waits for the answer's first byte.
-func (x *exchange) try(ctx context.Context, fits func(*backendConn) bool) (reused bool, err error) {
-	backend, err := x.backends.take(ctx, &waiter{claim: &x.claim, fits: fits})
+func (x *exchange) ask() error {
+	backend, err := x.connect()
 	if err != nil {
 		x.complainOfBackend(err)
-		return false, err
+		return err
 	}
-	sent := make(chan struct{})
-	x.backend, x.sent = backend, sent
+	x.backend, x.sent = backend, make(chan struct{})
 	// A caller that has closed only its sending half looks like one that has left, so the backend decides.
-	x.unwatch = context.AfterFunc(ctx, func() { <-sent; backend.pass(io.EOF) })
+	stays := context.AfterFunc(x.present, func() { <-x.sent; backend.pass(io.EOF) })
+	serves := context.AfterFunc(x.ctx, func() { backend.Close() })
+	x.unwatch = func() bool { serves(); return stays() }
 	send := func() {
-		if x.sendErr = x.upload.send(backend); x.sendErr != nil {
+		if x.sendErr = x.send(backend); x.sendErr != nil {
 			backend.pass(io.EOF)
 		}
-		close(sent)
-		if x.upload.whole.Load() {
+		if close(x.sent); x.upload.whole.Load() {
 			x.makeDue()
 		}
 	}
@@ -169,10 +151,30 @@ func (x *exchange) try(ctx context.Context, fits func(*backendConn) bool) (reuse
 	} else {
 		go send() // The backend may answer before it reads on.
 	}
-	if _, err = backend.in.Peek(1); errors.Is(err, io.EOF) {
-		err = io.ErrUnexpectedEOF
+	for {
+		head, err := readAnswer(backend.in, x.request.method)
+		if err != nil || head.status >= http.StatusOK {
+			x.response = head
+			return err
+		}
+		x.inform(head)
 	}
-	return backend.reused, err
+}
+
+// connect returns the caller's own connection to the backend. One that the backend may be closing is used only if a dial fails.
+func (x *exchange) connect() (*backendConn, error) {
+	own := x.backends.take(x.http1)
+	// Some servers close after a refusal without saying so, and a caller cannot repeat a request with side effects.
+	sideEffects := x.call == nil && x.request.method != http.MethodGet && x.request.method != http.MethodHead
+	if own != nil && !own.mayTimeOut(time.Now(), x.answered) && (!sideEffects || own.answer.status < http.StatusMultipleChoices) {
+		return own, nil
+	}
+	fresh, err := x.backends.dial(x.present)
+	if err != nil && own != nil && x.present.Err() == nil {
+		return own, nil
+	}
+	own.release()
+	return fresh, err
 }
 
 // giveBack waits for the upload, and parts with the backend's connection. ending is io.EOF after a whole answer.
@@ -183,24 +185,15 @@ func (x *exchange) giveBack(ending error) {
 		backend.Close()
 	}
 	<-x.sent
-	if !x.unwatch() || x.sendErr != nil || !errors.Is(ending, io.EOF) || x.response.Close {
-		x.backends.discard(backend)
+	// An idle connection may occupy a worker, which a caller that dials for each call would have freed by now.
+	unwanted := x.request.last || x.requests == 1 && x.backends.oneShot.Load()
+	if !x.unwatch() || unwanted || x.sendErr != nil || !errors.Is(ending, io.EOF) || x.response.last || x.response.length == untilClose {
+		backend.release()
 		return
 	}
-	backend.used, backend.expires = time.Now(), time.Now().Add(keptFor(x.response)-safeIdle)
+	backend.answer, backend.used = x.response, time.Now()
 	_ = backend.SetWriteDeadline(time.Time{})
-	x.backends.put(backend)
-}
-
-// keptFor is how long the backend is expected to keep a connection after resp. Some close after a refusal without saying so.
-func keptFor(resp *http.Response) time.Duration {
-	if resp.StatusCode >= http.StatusMultipleChoices {
-		return 0
-	}
-	seconds := uint32(math.MaxUint32) // unless it says
-	_, timeout, _ := strings.Cut(strings.ToLower(resp.Header.Get("Keep-Alive")), "timeout=")
-	_, _ = fmt.Sscanf(timeout, "%d", &seconds)
-	return time.Duration(seconds) * time.Second
+	x.backends.put(x.http1, backend)
 }
 
 func isClosed(c <-chan struct{}) bool {

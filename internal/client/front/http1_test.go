@@ -69,7 +69,7 @@ func TestAnHTTP1MessageKeepsItsMeaning(t *testing.T) {
 		pragma   = "Content-Length: 0\r\nPragma: no-cache\r\n\r\n"
 		get, got = "GET / HTTP/1.1\r\nHost: a\r\n", "HTTP/1.1 200 OK\r\n"
 		noCache  = "Cache-Control: no-cache\r\n" + pragma
-		same     = "HTTP/1.1 304 Not Modified\r\ncontent-length: 5\r\ncontent-type: a/b\r\n\r\n"
+		same     = "HTTP/1.1 304 Not Modified\r\nContent-Length: 5\r\nContent-Type: a/b\r\n\r\n"
 		likeEbbs = "POST /predict HTTP/1.1\r\nHost: a\r\nContent-Length: 11\r\n\r\n\nEbb-A: \x01\r\n"
 	)
 	labels := regexp.MustCompile("Ebb-[^\n]*\n")
@@ -79,7 +79,7 @@ func TestAnHTTP1MessageKeepsItsMeaning(t *testing.T) {
 		labelled   int
 		steps      []string
 	}{
-		"odd spelling": {"POST /predict?a=%zz;b HTTP/1.1\nhOsT: a\nx_y: 1\n\t2\n\n", "HTTP/1.1 200 OK\r\nA: 2\r\nContent-Length: 1\r\n\r\n.", 1,
+		"odd spelling": {"POST /predict?a=%zz;b HTTP/1.1\nhOsT: a\nx_y: 1\n\t2\n\n", "HTTP/1.1 200 Fine\r\nA: 2\r\nContent-Length: 1\r\n\r\n.", 1,
 			[]string{"POST /predict?a=%zz;b HTTP/1.1\r\nHost: a\r\nX_y: 1 2\r\n\r\n", "HTTP/1.1 200 Fine\na:  2\ncontent-length: 1\n\n."}},
 		"pipelined":                    {ask + head + ask + "\r\n" + ask, ok + headOK + ok + ok, 3, []string{ask, ok, head, headOK, ask, ok, ask, ok}},
 		"a body that looks like Ebb's": {likeEbbs + likeEbbs, ok + ok, 2, []string{likeEbbs, ok, likeEbbs, ok}},
@@ -88,11 +88,17 @@ func TestAnHTTP1MessageKeepsItsMeaning(t *testing.T) {
 		"continue": {strings.Replace(ask, "Host", "Expect: 100-continue\r\nHost", 1), "HTTP/1.1 100 Continue\r\n\r\n" + ok, 1, []string{ask, ok}},
 		"chunks": {"POST /predict HTTP/1.1\r\nHost: a\r\n" + chunks + "1;x=y\r\na\r\n0\r\nT: 1\r\n\r\n", "HTTP/1.1 200 OK\r\n" + chunks + "1\r\nb\r\n0\r\nT: 2\r\n\r\n", 1,
 			[]string{"POST /predict HTTP/1.1\r\nHost: a\r\n" + chunks + "1\r\na\r\n0\r\nT: 1\r\n\r\n", "HTTP/1.1 200 OK\r\n" + chunks + "01;c\r\nb\r\n0\r\nT: 2\r\n\r\n"}},
-		"pragma":             {get + noCache + get + pragma, got + noCache + got + pragma, 0, []string{get + noCache, got + noCache, get + pragma, got + pragma}},
-		"not modified":       {plainGet + ask, same + ok, 1, []string{plainGet, same, ask, ok}},
-		"an answer too many": {ask + ask, ok + ok, 2, []string{ask, ok + "HTTP/1.1 408 Bye\r\n\r\n", ask, ok}},
-		"an odd answer":      {ask, "", 0, []string{ask, "ICY 200 OK\r\n\r\nmusic"}},
-		"not HTTP":           {"\x16\x03\x01 hello\n", "HTTP/1.1 400 Bad Request\r\nContent-Type: text/plain; charset=utf-8\r\nConnection: close\r\n\r\n400 Bad Request", 0, nil},
+		"pragma":              {get + noCache + get + pragma, got + noCache + got + pragma, 0, []string{get + noCache, got + noCache, get + pragma, got + pragma}},
+		"not modified":        {plainGet + ask, same + ok, 1, []string{plainGet, same, ask, ok}},
+		"an answer too many":  {ask + ask, ok + ok, 2, []string{ask, ok + "HTTP/1.1 408 Bye\r\n\r\n", ask, ok}},
+		"two lengths":         {get + "Content-Length: 1\r\nContent-Length: 2\r\n\r\n", badRequest, 0, nil},
+		"a signed length":     {get + "Content-Length: +1\r\n\r\n", badRequest, 0, nil},
+		"a spaced name":       {get + "Transfer-Encoding : chunked\r\n\r\n", badRequest, 0, nil},
+		"no last chunk":       {get + "Transfer-Encoding: chunked, gzip\r\n\r\n", badRequest, 0, nil},
+		"a length and chunks": {get + "Content-Length: 3\r\n" + chunks + "0\r\n\r\n", ok, 0, []string{get + chunks + "0\r\n\r\n", ok}},
+		"kept in HTTP 1.0":    {"GET / HTTP/1.0\r\nHost: a\r\nConnection: Keep-Alive\r\n\r\n", "HTTP/1.0 200 OK\r\nConnection: keep-alive\r\nContent-Length: 2\r\n\r\nok", 0, []string{plainGet, ok}},
+		"an odd answer":       {ask, "", 0, []string{ask, "ICY 200 OK\r\n\r\nmusic"}},
+		"not HTTP":            {"\x16\x03\x01 hello\n", "HTTP/1.1 400 Bad Request\r\nContent-Type: text/plain; charset=utf-8\r\nConnection: close\r\n\r\n400 Bad Request", 0, nil},
 	} {
 		for _, piece := range []int{len(c.sent), 1} {
 			steps := make(chan string, len(c.steps))
@@ -126,20 +132,20 @@ func TestAnHTTP1MessageKeepsItsMeaning(t *testing.T) {
 	}
 }
 
-// This test is expected to fail: net/http refuses these requests before the front sees them.
 func TestWhatALenientBackendServesIsServedThroughTheFront(t *testing.T) {
+	const coded = "Transfer-Encoding: gzip, chunked\r\n\r\n1\r\nz\r\n0\r\n\r\n"
 	for _, request := range []string{
-		"GET /a/50%off HTTP/1.1\r\nHost: a\r\n\r\n", "POST / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: gzip, chunked\r\n\r\n0\r\n\r\n",
+		"GET /a/50%off HTTP/1.1\r\nHost: a\r\n\r\n", "GET /\xff\x7f HTTP/1.1\r\nHost: a/b\r\nA[0]: \x01\r\n\r\n",
+		"POST / HTTP/1.1\r\nHost: a\r\n" + coded, "POST /predict HTTP/1.1\r\nHost: a\r\n" + coded,
 	} {
-		_, addr := startFront(t, serveTCP(t, func(server *net.TCPConn) {
-			_, _ = io.WriteString(server, lightAnswer)
-			_, _ = io.Copy(io.Discard, server)
-		}), ebbtest.Baseline(t))
-		if status, _ := bufio.NewReader(caller(t, addr).send(request).caller).ReadString('\n'); !strings.Contains(status, "200") {
-			t.Skipf("expected to fail: %q got %q", request, status)
+		w := connect(t, ebbtest.Enhanced(t, "heavy", heavy), request)
+		w.expect(t, request)
+		_, _ = io.WriteString(w.server, "HTTP/1.1 200 OK\r\n"+coded)
+		_ = w.caller.(*net.TCPConn).CloseWrite()
+		if got := string(must(io.ReadAll(w.caller))); !strings.HasPrefix(got, "HTTP/1.1 200") || !strings.HasSuffix(got, coded) {
+			t.Errorf("%q got %q", request, got)
 		}
 	}
-	t.Error("the limit is gone: make this an ordinary test, and change the documents")
 }
 
 func TestNothingFollowsTheHeadOfAnEnhanced204(t *testing.T) {
@@ -197,7 +203,7 @@ func TestARequestPipelinedBehindAHoldEndsItAndIsNotHeld(t *testing.T) {
 			w.send(emptyPost + emptyPost)
 		} else {
 			w.send(emptyPost)
-			awaitPool(t, f, 1, 0)
+			awaitIdle(t, f, 1)
 			w.send(emptyPost)
 		}
 		answers := bufio.NewReader(w.caller)
@@ -218,7 +224,7 @@ func TestARequestPipelinedBehindAnAnswerThatHasLeftIsServed(t *testing.T) {
 	pool, open := gated()
 	f, addr := startFront(t, serveHTTP(t, light), holding(t, time.Hour, pool))
 	w := caller(t, addr).send(emptyPost)
-	awaitPool(t, f, 1, 0)
+	awaitIdle(t, f, 1)
 	open()
 	_, _ = w.caller.Read(make([]byte, 1)) // until the answer has left
 	w.send("GET / HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n")

@@ -5,7 +5,6 @@ import (
 	"io"
 	"math"
 	"net/http"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -236,11 +235,7 @@ func (h *http2Pair) open(b *headerBlock) {
 	h.inHand.Add(1)
 	h.carriesGRPC = h.carriesGRPC || isGRPC(field(b.fields, "content-type"))
 	h.makeRoom()
-	target, err := url.ParseRequestURI(field(b.fields, ":path"))
-	if err != nil {
-		return
-	}
-	if s.call = h.newCall(field(b.fields, ":method"), field(b.fields, ":authority"), target); s.call == nil {
+	if s.call = h.newCall(field(b.fields, ":method"), field(b.fields, ":authority"), field(b.fields, ":path")); s.call == nil {
 		return
 	}
 	s.state, s.call.header, s.call.fieldBytes = collecting, headerOf(b.fields), h.fieldBytes
