@@ -28,6 +28,7 @@ func Do[T any](ctx context.Context, c *Client, req Request, baseline func(contex
 	}, req.Start, baseline, client.Plans[T](plans))
 	return Result[T]{
 		Value: res.Value, Label: labelOf(res.Ending), Plan: res.Plan, Reason: Reason(res.Ending.String()), Err: res.Err, Token: res.Token, Version: res.Version,
+		Explanation: Explanation(res.Explanation),
 	}, err
 }
 

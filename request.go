@@ -61,7 +61,8 @@ type Result[T any] struct {
 	Token string
 	// Version is that of the model which served an enhanced reply, as its hosts state it, or empty if they state none.
 	// If the plan's pools differ, it names each that states one, as in "features=f3+ranker=v7".
-	Version string
+	Version     string
+	Explanation Explanation
 }
 
 // Label says which computation a reply is.

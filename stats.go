@@ -15,6 +15,8 @@ type Stats struct {
 	Failures []Failure
 	// AddedWait is the total time for which finished baselines were held for a plan.
 	AddedWait time.Duration
+	// Holds divides that time by plan, and by the length of each wait.
+	Holds []Holds
 	// LeaseAge is the time since the lease was renewed, and LeaseLeft the time that
 	// it still runs. Both are zero before the first.
 	LeaseAge, LeaseLeft time.Duration
@@ -34,6 +36,25 @@ type Count struct {
 	N      uint64
 }
 
+// Holds is a histogram of the time for which replies were held, over the N requests that concern Plan.
+type Holds struct {
+	Plan string
+	N    uint64
+	Sum  time.Duration
+	// AtMost counts the replies that were held for no longer than each key.
+	AtMost map[time.Duration]uint64
+}
+
+func cumulative(h client.Holds) Holds {
+	sum := Holds{Plan: h.Plan, Sum: h.Sum, AtMost: map[time.Duration]uint64{}}
+	for i, n := range h.Buckets {
+		if sum.N += n; i < len(client.HoldBounds) {
+			sum.AtMost[client.HoldBounds[i]] = sum.N
+		}
+	}
+	return sum
+}
+
 // Failure is a struct with the fields Plan, Cause and N: how many times a plan failed for
 // one cause. Causes are a fixed set of strings, which docs/metrics.md lists.
 type Failure = failure.Count
@@ -49,8 +70,10 @@ func (c *Client) Stats() Stats {
 		s.LeaseAge, s.LeaseLeft = now.Sub(session.Renewed), max(0, session.Expires.Sub(now))
 	}
 	s.Failures = c.core.Failures()
-	var counts []client.Count
-	counts, s.AddedWait = c.core.Endings()
+	counts, holds := c.core.Endings()
+	for _, h := range holds {
+		s.AddedWait, s.Holds = s.AddedWait+h.Sum, append(s.Holds, cumulative(h))
+	}
 	for _, n := range counts {
 		s.Requests = append(s.Requests, Count{n.Plan, labelOf(n.Reason), Reason(n.Reason.String()), n.N})
 	}

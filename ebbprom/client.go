@@ -25,6 +25,9 @@ func Client(c *ebb.Client) prometheus.Collector {
 			s.With("plan", f.Plan).With("cause", string(f.Cause)).Counter("ebb_client_failures_total", "Plans that failed, by cause.", float64(f.N))
 		}
 		s.Counter("ebb_client_added_wait_seconds_total", "Time for which finished baselines were held for a plan.", stats.AddedWait.Seconds())
+		for _, h := range promsink.Rows(s, stats.Holds) {
+			s.With("plan", h.Plan).Histogram("ebb_client_request_added_wait_seconds", "Time for which each finished baseline was held for a plan.", h.N, h.Sum, h.AtMost)
+		}
 		s.Gauge("ebb_client_lease_age_seconds", "Time since the lease was renewed; 0 before the first.", stats.LeaseAge.Seconds())
 		s.Gauge("ebb_client_lease_left_seconds", "What is left of the lease; 0 without one.", stats.LeaseLeft.Seconds())
 		s.Gauge("ebb_client_records_pending", "Records that await the ledger's acknowledgement.", float64(stats.PendingRecords))

@@ -3,12 +3,14 @@ package ebbprom_test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/ebbprom"
+	"github.com/lanternfeed/ebb/ebbtest"
 	"github.com/lanternfeed/ebb/gate"
 )
 
@@ -49,4 +51,27 @@ func TestACollectorCanBeReplaced(t *testing.T) {
 			t.Errorf("after the replacement %s has %d series: %v", metric, n, err)
 		}
 	}
+}
+
+func TestTheAddedWaitHasAHistogram(t *testing.T) {
+	const wait = 3 * time.Millisecond
+	client, registry := ebbtest.Enhanced(t, "heavy", nil), prometheus.NewPedanticRegistry()
+	registry.MustRegister(ebbprom.Client(client))
+	var requests uint64
+	for before := -wait; client.Stats().AddedWait-before < wait || requests == 0; requests++ { // until one reply has waited that long
+		before = client.Stats().AddedWait
+		_, _ = ebb.Do(t.Context(), client, ebb.Request{}, func(context.Context) (int, error) { return 0, nil },
+			ebb.Plans[int]{"heavy": func(context.Context) (int, error) { time.Sleep(2 * wait); return 1, nil }})
+	}
+	families, err := registry.Gather()
+	for _, family := range families {
+		if family.GetName() == "ebb_client_request_added_wait_seconds" {
+			h := family.GetMetric()[0].GetHistogram()
+			if short := h.GetBucket()[2]; h.GetSampleCount() != requests || h.GetSampleSum() < wait.Seconds() || short.GetUpperBound() != 0.002 || short.GetCumulativeCount() == requests {
+				t.Errorf("after %d requests: %v", requests, h)
+			}
+			return
+		}
+	}
+	t.Errorf("there is none: %v", err)
 }

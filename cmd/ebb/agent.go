@@ -26,9 +26,15 @@ func (c *agentCmd) Run(ctx context.Context, out *console) error {
 		return badInput(fmt.Errorf("--listen: %w", err))
 	}
 	defer l.Close()
+	traces, stopTraces, err := startTraces(ctx)
+	if err != nil {
+		return badInput(err)
+	}
+	defer stopTraces()
 	s := sidecar{securityFlags: c.securityFlags, relays: c.Relays, http: c.HTTP, drainFor: c.Drain, callers: "applications", listener: l}
 	return s.run(ctx, out, func(client *ebb.Client) sidecarService {
 		a := agent.New(client, slog.Default())
+		a.Traces = traces
 		return sidecarService{drain: a.Drain, serve: func(ctx context.Context) error {
 			defer a.Close()
 			apps, appListener := a.Server(l)

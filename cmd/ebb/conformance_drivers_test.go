@@ -42,8 +42,9 @@ func loadOf(user string) load {
 
 // driven is a reply. Its reason is "error" if baseline failed.
 type driven struct {
-	took                              time.Duration
-	label, reason, plan, token, value string
+	took                                       time.Duration
+	label, reason, plan, token, value, version string
+	why                                        ebb.Explanation
 }
 
 func startDrivers(t testing.TB, relay, agent string) map[string]driver {
@@ -77,7 +78,7 @@ func goDriver(t testing.TB, relay string) driver {
 			return driven{took: time.Since(began), reason: "error"}
 		}
 		go func() { _ = client.Record(t.Context(), res.Token, map[ebb.Label]float64{ebb.Enhanced: 1}[res.Label]) }() // The ledger is checked.
-		return driven{time.Since(began), string(res.Label), string(res.Reason), res.Plan, res.Token, res.Value}
+		return driven{time.Since(began), string(res.Label), string(res.Reason), res.Plan, res.Token, res.Value, res.Version, res.Explanation}
 	}
 }
 
@@ -138,7 +139,7 @@ func goPlans(user string) ebb.Plans[string] {
 }
 
 // programDriver runs a driver in another language. That reads lines of "SCRIPT USER", and serves them all at once.
-// For each it writes a line with the user and the fields of driven, separated by tabs, with the time in nanoseconds.
+// For each it writes a line with the user and the fields of driven, separated by tabs, with times in nanoseconds.
 func programDriver(t testing.TB, env []string, program string, args ...string) driver {
 	cmd := exec.Command(program, args...)
 	requests := must(cmd.StdinPipe())
@@ -151,7 +152,9 @@ func programDriver(t testing.TB, env []string, program string, args ...string) d
 		for lines := bufio.NewScanner(replies); lines.Scan(); {
 			f := strings.Split(lines.Text(), "\t")
 			reply, _ := waiting.LoadAndDelete(f[0])
-			reply.(chan driven) <- driven{must(time.ParseDuration(f[1] + "ns")), f[2], f[3], f[4], f[5], f[6]}
+			ns := func(i int) time.Duration { return must(time.ParseDuration(f[i] + "ns")) }
+			why := ebb.Explanation{Cutoff: ns(8), Baseline: ns(9), Held: ns(10), Queued: ns(11), Hosts: f[12], Chance: must(strconv.ParseFloat(f[13], 64))}
+			reply.(chan driven) <- driven{ns(1), f[2], f[3], f[4], f[5], f[6], f[7], why}
 		}
 	}()
 	return func(script, user string) driven {

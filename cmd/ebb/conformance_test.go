@@ -83,6 +83,10 @@ func (s *suite) ask(client, script, kind string) driven {
 	if !slices.Contains(right, got.value) || (got.label == "enhanced") != (got.reason == "enhanced") || got.took > suiteCutoff+suiteGrace {
 		s.Errorf("%s, %s: %+v", client, script, got)
 	}
+	if e := got.why; got.label == "enhanced" && (got.version != "v7" || !strings.HasPrefix(e.Hosts, "127.0.0.1:") || script == "shards" && strings.Count(e.Hosts, ",") != 1 ||
+		e.Chance <= 0 || e.Chance > 1 || e.Cutoff <= e.Queued || e.Cutoff > suiteCutoff || e.Baseline < 5*time.Millisecond || e.Baseline+e.Held > got.took) {
+		s.Errorf("%s, %s is wrongly explained: %+v", client, script, got)
+	}
 	if got.token != "" {
 		s.tokens.Add(1)
 	}
@@ -148,7 +152,7 @@ func (s *suite) noneEnhanced(what string) {
 // startGate starts one that answers with its name and the request, after some time. With none, its handler fails.
 func (s *suite) startGate(pool, shard string, takes time.Duration) *gate.Gate {
 	slots := cmp.Or(map[string]int{"narrow": 1, "booked": 1}[pool], 64)
-	g := must(gate.New(gate.Config{Pool: pool, Shard: shard, Slots: slots, Relays: []string{s.at.Relay}, Logger: quiet}))
+	g := must(gate.New(gate.Config{Pool: pool, Shard: shard, Slots: slots, Version: "v7", Relays: []string{s.at.Relay}, Logger: quiet}))
 	s.Cleanup(func() { g.Close() })
 	if pool == "web" {
 		ebbhttp.Register(g, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -40,6 +40,7 @@ type attempt struct {
 
 	// The rest is guarded by the route's lock.
 	place   *place.Attempt
+	trail   trail
 	answers []chan *pb.ToClient // by part
 	spent   []time.Duration     // in local stages, by stage
 	// unfinished counts the calls and splits that have begun, and not ended well.

@@ -18,7 +18,8 @@ type Result[T any] struct {
 	Err    error
 	Token  string
 
-	Version string
+	Version     string
+	Explanation Explanation
 }
 
 // Do decides, runs baseline beside the chosen plan, and accounts for the ending. The input
@@ -66,14 +67,18 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 		d.Assignment.Served = res.Version
 	}
 
+	why := extra.explain(&d, in.Endpoint)
 	reply := Reply{Took: baselineDone.Sub(start), Held: replied.Sub(baselineDone), BaselineFailed: err != nil}
 	if remote != nil {
-		reply, ending = c.settle(remote, &d, &in, Verdict{Ending: ending, Plan: res.Plan, Err: res.Err})
+		reply, ending = c.settle(remote, &d, &in, Verdict{Ending: ending, Plan: res.Plan, Err: res.Err, Version: res.Version, Explanation: why})
 	} else if err == nil {
 		reply.Token = c.sign(&d, in.User, ending)
 	}
 
 	res.Ending = ending
+	if why.Baseline, why.Held = reply.Took, reply.Held; c.script.Decide == nil { // Tests compare whole results.
+		res.Explanation = why
+	}
 	c.tally.add(d.About, ending, reply.Held)
 	c.noteTrouble(d.About, ending, res.Err)
 	switch {

@@ -28,6 +28,7 @@ type Hold struct {
 	// Cutoff counts from the request's start. MaxWait, unless zero, counts from baseline's end.
 	Cutoff, MaxWait time.Duration
 	Plan, Token     string
+	Chance          float64
 }
 
 // Verdict is a Result whose value is in the other process.
@@ -51,7 +52,7 @@ func (r *race[T]) announceLocked(a *attempt) {
 		return
 	}
 	d, _, plan := r.account(choose.Late)
-	remote.Hold(Hold{Cutoff: a.place.Cutoff.Sub(r.start), MaxWait: d.MaxWait, Plan: plan, Token: r.client.signAhead(&d, r.in.User, choose.Late)})
+	remote.Hold(Hold{Cutoff: a.place.Cutoff.Sub(r.start), MaxWait: d.MaxWait, Plan: plan, Chance: d.Assignment.Probability, Token: r.client.signAhead(&d, r.in.User, choose.Late)})
 }
 
 // awaitRemote returns when baseline has ended, or the last attempt has. A verdict need not wait for baseline.

@@ -137,6 +137,8 @@ func (r *route) converse(ctx context.Context, l *place.Line, out *link.Queue) er
 	if err != nil {
 		return err
 	}
+	var names lanewire.HostNames
+	var hosts []string
 	// The writer lets every goroutine that can run go first: baseline's call leaves sooner, and a plan's parts leave together.
 	return link.Converse(ctx, link.New(conn, lanewire.MaxDispatchFrame), out, runtime.Gosched, lanewire.ToClient, func(m *pb.ToClient) error {
 		var judged *attempt
@@ -147,8 +149,11 @@ func (r *route) converse(ctx context.Context, l *place.Line, out *link.Queue) er
 			if r.core.Hear(now, l, m); r.core.Serves(l) {
 				r.client.chooser.SetCell(now, m.Terms)
 			}
-			if a := r.attempts[m.Id]; a != nil && !a.hearLocked(now, m) {
-				judged = a
+			hosts = names.Hear(m, hosts[:0])
+			if a := r.attempts[m.Id]; a != nil {
+				if a.trail.add(m, hosts); !a.hearLocked(now, m) {
+					judged = a
+				}
 			}
 		})
 		if judged != nil && judged.onVerdict != nil {

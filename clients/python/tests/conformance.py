@@ -161,12 +161,14 @@ def answering(client, user):
 
     def answer(result):
         client.record(result.token, result.label == "enhanced")
-        say(result.label, result.reason, result.plan, result.token, result.value)
+        e = result.explanation
+        why = *(round(t * 1e9) for t in (e.cutoff, e.baseline, e.held, e.queued)), ",".join(e.hosts), e.chance
+        say(result.label, result.reason, result.plan, result.token, result.value, result.version, *why)
 
     try:
         yield answer
     except LookupError:
-        say("", "error", "", "", "")
+        say("", "error", "", "", "", "", 0, 0, 0, 0, "", 0)
 
 
 def serve_threads():

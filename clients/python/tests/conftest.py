@@ -40,17 +40,18 @@ class Agent:
                 return ident, _wire.Fields(body, 0)
 
     def send(self, kind, ident, *fields):
-        encode = {int: struct.Struct("<q").pack, str: _wire.text, bytes: _wire.blob}
+        encode = {float: struct.Struct("<d").pack, int: struct.Struct("<q").pack, str: _wire.text, bytes: _wire.blob}
         self.conn.sendall(_wire.frame(kind, ident, b"".join(encode[type(f)](f) for f in fields)))
 
     def start_plan(self, cutoff=PATIENCE, max_wait=0):
         request, _ = self.expect(_wire.BEGIN)
-        self.send(_wire.HOLD, request, int(cutoff * 1e9), int(max_wait * 1e9), "heavy", "held token")
+        self.send(_wire.HOLD, request, int(cutoff * 1e9), int(max_wait * 1e9), "heavy", "held token", 0.5)
         self.send(_wire.RUN, request, SCOPE, "heavy")
         return request
 
     def result(self, request, reason, error="", patience=0):
-        self.send(_wire.RESULT, request, int(patience * 1e9), "", reason, "heavy", error, "last token")
+        explained = 0, 0, 0.5, "", ""
+        self.send(_wire.RESULT, request, int(patience * 1e9), "", reason, "heavy", error, "last token", *explained)
 
 
 @pytest.fixture(autouse=True)

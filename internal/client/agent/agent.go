@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.opentelemetry.io/otel/trace"
+
 	"github.com/lanternfeed/ebb"
 	"github.com/lanternfeed/ebb/internal/base/rebinding"
 	"github.com/lanternfeed/ebb/internal/base/wait"
@@ -25,6 +27,9 @@ const drainPoll = 50 * time.Millisecond
 
 // Agent serves any number of processes.
 type Agent struct {
+	// Traces, if set before the Agent serves, gets a span for each request.
+	Traces trace.TracerProvider
+
 	client  *ebb.Client
 	log     *slog.Logger
 	handler http.Handler

@@ -105,7 +105,7 @@ func (a app) expect(want byte) *reader {
 }
 
 func begin(id int64) frame {
-	return newFrame(beginFrame, id).int(0).int(0).int(0).int(0).text("home").text("u").text("").text("").length(1).text("Heavy").length(0).length(0)
+	return newFrame(beginFrame, id).int(0).int(0).int(0).int(0).text("home").text("u").text("").text("").length(1).text("Heavy").length(0).length(0).text("")
 }
 
 func end(id, served int64) frame {
@@ -234,7 +234,7 @@ func TestARequestThatHasEndedUnheardStartsNoPlan(t *testing.T) {
 	a := connect(t, start(t, sdk))
 	const two = 0x4000000000000000
 	a.send(newFrame(beginFrame, 1).int(0).int(5).int(two).int(1).text("e").text("u").text("s").text("3").
-		length(1).text("heavy").length(1).text("a").length(1).text("heavy").int(two).text("a field of a later version"), newFrame(40, 1), end(1, servedBaseline))
+		length(1).text("heavy").length(1).text("a").length(1).text("heavy").int(two).text("").text("a field of a later version"), newFrame(40, 1), end(1, servedBaseline))
 	got := <-decided
 	if got.Has("heavy") {
 		t.Error("the plan was offered")

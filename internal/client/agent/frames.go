@@ -88,6 +88,7 @@ func newFrame(kind byte, id int64) frame {
 
 func (f frame) int(n int64) frame              { return binary.LittleEndian.AppendUint64(f, uint64(n)) }
 func (f frame) duration(d time.Duration) frame { return f.int(int64(d)) }
+func (f frame) float(x float64) frame          { return f.int(int64(math.Float64bits(x))) }
 func (f frame) length(n int) frame             { return binary.LittleEndian.AppendUint32(f, uint32(n)) }
 func (f frame) text(s string) frame            { return append(f.length(len(s)), s...) }
 func (f frame) bytes(b []byte) frame           { return append(f.length(len(b)), b...) }

@@ -2,11 +2,15 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
 
+	"go.opentelemetry.io/otel/propagation"
+
 	"github.com/lanternfeed/ebb"
+	"github.com/lanternfeed/ebb/ebbotel"
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/stack"
 	"github.com/lanternfeed/ebb/internal/client"
@@ -23,6 +27,8 @@ const (
 	baselineFailed
 )
 
+var errBaseline = errors.New("baseline failed in the application")
+
 // request is one of an application's, from its first frame to its last.
 type request struct {
 	*session
@@ -30,6 +36,8 @@ type request struct {
 	stated ebb.Request
 	plans  []string
 	visit  visit
+	// traceParent is the application's span, as in the W3C header of that name.
+	traceParent string
 	// wanted ends once reply is set, or with the session.
 	wanted       context.Context
 	abandon      context.CancelFunc
@@ -49,6 +57,7 @@ func (s *session) begin(id int64, in *reader) error {
 	r.plans = list(in, in.text)
 	r.stated.Shards = list(in, in.text)
 	r.stated.Hints = list(in, func() ebb.Hint { return ebb.Hint{Plan: in.text(), Value: in.float()} })
+	r.traceParent = in.text()
 	switch {
 	case in.err != nil:
 		return in.err
@@ -66,7 +75,7 @@ func (s *session) begin(id int64, in *reader) error {
 
 func (r *request) serve() {
 	stack.Grow()
-	remote := &client.Remote{Context: r.wanted, Process: &r.process, BaselineDone: r.baselineDone, Hold: r.announce, Settle: r.settle}
+	remote := &client.Remote{Process: &r.process, BaselineDone: r.baselineDone, Hold: r.announce, Settle: r.settle}
 	plans := make(ebb.Plans[struct{}], len(r.plans))
 	if r.wanted.Err() == nil {
 		offered := r.cpu.offer(mono.Now(), &r.visit, r.plans)
@@ -75,7 +84,20 @@ func (r *request) serve() {
 			plans[name] = func(ctx context.Context) (struct{}, error) { return r.runPlan(ctx, name) }
 		}
 	}
-	_, _ = ebb.Do(remote, r.client, r.stated, func(context.Context) (struct{}, error) { return struct{}{}, nil }, plans) // The application has the result.
+	do := func(ctx context.Context) (ebb.Result[struct{}], error) {
+		remote.Context = ctx
+		res, err := ebb.Do(remote, r.client, r.stated, func(context.Context) (struct{}, error) { return struct{}{}, nil }, plans)
+		if r.lastReply().BaselineFailed {
+			err = errBaseline
+		}
+		return res, err
+	}
+	if r.Traces == nil {
+		_, _ = do(r.wanted) // The application has the result.
+		return
+	}
+	parent := propagation.TraceContext{}.Extract(r.wanted, propagation.MapCarrier{"traceparent": r.traceParent})
+	_, _ = ebbotel.Trace(parent, r.Traces, r.stated, do)
 }
 
 func (r *request) runPlan(ctx context.Context, name string) (_ struct{}, err error) {
@@ -89,7 +111,7 @@ func (r *request) announce(h client.Hold) {
 	r.hold, r.tokens = h, append(r.tokens, h.Token)
 	r.mu.Unlock()
 	r.patience.held(mono.Now(), r.stated.Endpoint, h)
-	r.send(newFrame(holdFrame, r.id).duration(h.Cutoff).duration(h.MaxWait).text(h.Plan).text(h.Token))
+	r.send(newFrame(holdFrame, r.id).duration(h.Cutoff).duration(h.MaxWait).text(h.Plan).text(h.Token).float(h.Chance))
 }
 
 func (r *request) settle(v client.Verdict, tail time.Duration) client.Reply {
@@ -97,9 +119,14 @@ func (r *request) settle(v client.Verdict, tail time.Duration) client.Reply {
 	r.mu.Lock()
 	r.tokens = append(r.tokens, v.Token)
 	r.mu.Unlock()
-	endpoint := r.stated.Endpoint
-	r.send(newFrame(resultFrame, r.id).duration(r.patience.of(mono.Now(), endpoint)).text(endpoint).text(v.Ending.String()).text(v.Plan).error(v.Err).text(v.Token))
+	endpoint, e := r.stated.Endpoint, v.Explanation
+	r.send(newFrame(resultFrame, r.id).duration(r.patience.of(mono.Now(), endpoint)).text(endpoint).text(v.Ending.String()).text(v.Plan).error(v.Err).text(v.Token).
+		duration(e.Cutoff).duration(e.Queued).float(e.Chance).text(e.Hosts).text(v.Version))
 	<-r.wanted.Done()
+	return r.lastReply()
+}
+
+func (r *request) lastReply() client.Reply {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.reply

@@ -3,12 +3,13 @@
 from . import aio, redis
 from ._plan import local, read, time_left
 from ._threads import Client, fan_out, http, pause, split, stage
-from ._types import CallError, PlanEnded, PlanError, Request, Result
+from ._types import CallError, Explanation, PlanEnded, PlanError, Request, Result
 from .outcomes import Outcomes
 
 __all__ = [
     "CallError",
     "Client",
+    "Explanation",
     "Outcomes",
     "PlanEnded",
     "PlanError",

@@ -9,7 +9,7 @@ from typing import Generic, NamedTuple, TypeVar
 from . import _wire
 from ._plan import Run, Scope, baseline_stores, current
 from ._session import Session, log
-from ._types import PlanError, Request, Result
+from ._types import Explanation, PlanError, Request, Result
 
 T = TypeVar("T")  # a result
 P = TypeVar("P")  # a plan's function
@@ -25,6 +25,8 @@ class _Word(NamedTuple):
     token: str = ""
     cutoff: float = 0.0  # zero once the word is final
     max_wait: float = 0.0
+    why: tuple[float, float, float, tuple[str, ...]] = (0.0, 0.0, 0.0, ())  # an Explanation, from its cutoff on
+    version: str = ""
 
 
 _UNHEARD = _Word(0, "no_agent")
@@ -72,10 +74,13 @@ class Race(Generic[T, P]):
     def hear(self, kind: int, fields: _wire.Fields) -> None:
         number = self._word.number + 1
         if kind == _wire.RESULT:
-            self._word = _Word(number, fields.text(), fields.text(), fields.text(), fields.text())
+            reason, plan, error, token = fields.text(), fields.text(), fields.text(), fields.text()
+            cutoff, queued, chance, hosts = fields.seconds(), fields.seconds(), fields.number(), fields.text()
+            why = cutoff, chance, queued, tuple(hosts.split(",")) if hosts else ()
+            self._word = _Word(number, reason, plan, error, token, 0.0, 0.0, why, fields.text())
         elif kind == _wire.HOLD:
-            cutoff, max_wait = fields.seconds(), fields.seconds()
-            self._word = _Word(number, "late", fields.text(), "", fields.text(), cutoff, max_wait)
+            cutoff, max_wait, plan, token = fields.seconds(), fields.seconds(), fields.text(), fields.text()
+            self._word = _Word(number, "late", plan, "", token, cutoff, max_wait, (cutoff, fields.number(), 0.0, ()))
         else:
             if kind == _wire.RUN:
                 self._start_plan(fields.integer(), fields.text())
@@ -141,14 +146,18 @@ class Race(Generic[T, P]):
         word, run, session = self._word, self._run, self._session
         # The ledger would not hear of a token whose agent has gone.
         result = Result(baseline, word.reason, word.plan, word.token if session and session.alive else "", self._error)
+        result.explanation = Explanation(self._baseline_done - self._start, self._held(), *word.why)
         if word.reason == "enhanced" and run is not None:
-            result.value = self._values[run]
+            result.value, result.version = self._values[run], word.version
             self._end(_wire.SERVED_PLAN, word.number)
             return result
         if word.error:
             result.error = (run and run.error) or PlanError(word.error)
         self._end(_wire.SERVED_BASELINE, word.number)
         return result
+
+    def _held(self) -> float:
+        return time.monotonic() - self._baseline_done if self.wake else 0.0
 
     def abandon(self) -> None:
         """Ends a request whose hold was interrupted. It does nothing after `finish`."""
@@ -160,8 +169,7 @@ class Race(Generic[T, P]):
         if session is None:
             return
         took = self._baseline_done - self._start
-        held = time.monotonic() - self._baseline_done if self.wake else 0.0
-        session.unsent.append(_wire.end(self._id, served, token_number, took, held, self._stores.copy()))
+        session.unsent.append(_wire.end(self._id, served, token_number, took, self._held(), self._stores.copy()))
         session.listeners.pop(self._id, None)
         if self._word.cutoff:  # Extra work goes on until the agent hears.
             session.flush()

@@ -1,8 +1,8 @@
 """What an application gives to Ebb, and gets back."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
-from typing import Generic, Literal, TypeVar
+from dataclasses import dataclass, field
+from typing import Generic, Literal, NamedTuple, TypeVar
 
 T = TypeVar("T")
 
@@ -31,6 +31,25 @@ class Request:
     """Seconds from the start after which a plan's result is useless."""
     exclude: bool = False
     """Keeps the request out of extra work and its measurement."""
+    traceparent: str | None = None
+    """The present span, as in the W3C header of that name. The agent's span becomes its child."""
+
+
+class Explanation(NamedTuple):
+    """Where one request's time went. Times are in seconds."""
+
+    baseline: float = 0.0
+    """From the request's start to baseline's end."""
+    held: float = 0.0
+    """How long the reply then waited."""
+    cutoff: float = 0.0
+    """When the plan had to be whole, from the request's start. With no plan it is the endpoint's cutoff, if any."""
+    chance: float = 0.0
+    """The probability with which the request was to attempt its candidate plan, or 0 if there was none."""
+    queued: float = 0.0
+    """The longest that one of the plan's answered calls waited in the dispatcher for a host."""
+    hosts: tuple[str, ...] = ()
+    """The addresses of the gates that answered the plan's calls."""
 
 
 @dataclass(slots=True)
@@ -47,6 +66,9 @@ class Result(Generic[T]):
     """Names this reply to `record`. It is empty if the reply was not sampled."""
     error: BaseException | None = None
     """Why the plan failed, or why the request could have none. The request itself has not failed."""
+    version: str = ""
+    """That of the model which served an enhanced reply, if its hosts state one."""
+    explanation: Explanation = field(default=Explanation(), compare=False)
 
     @property
     def label(self) -> Literal["baseline", "enhanced"]:

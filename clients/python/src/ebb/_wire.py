@@ -94,7 +94,7 @@ def begin(ident: int, r: Request, age: float, plans: Collection[str]) -> bytes:
     hints = items([_name(plan) + _FLOAT.pack(value) for plan, value in r.hints.items()]) if r.hints else _EMPTY
     numbers = _BEGIN.pack(int(age * 1e9), deadline, r.size, bool(r.exclude))
     names = text(r.endpoint), text(r.user), text(r.segment), text(r.shard)
-    body = b"".join((numbers, *names, _names(*plans), _names(*r.shards), hints))
+    body = b"".join((numbers, *names, _names(*plans), _names(*r.shards), hints, text(r.traceparent)))
     if len(body) > MAX_FRAME // 8:
         raise ValueError("ebb: the Request's fields are over 1 MiB")
     return frame(BEGIN, ident, body)
@@ -114,6 +114,11 @@ class Fields:
 
     def integer(self) -> int:
         value: int = _INT.unpack_from(self._data, self._at)[0]
+        self._at += 8
+        return value
+
+    def number(self) -> float:
+        value: float = _FLOAT.unpack_from(self._data, self._at)[0]
         self._at += 8
         return value
 
