@@ -49,9 +49,18 @@ type driven struct {
 
 func startDrivers(t testing.TB, relay, agent string) map[string]driver {
 	drivers := map[string]driver{"go": goDriver(t, relay)}
+	env := []string{"EBB_AGENT=" + agent, "EBB_SPOOL=" + t.TempDir(), "PYTHONPATH=../../clients/python/src"}
 	for _, style := range []string{"threads", "asyncio"} {
-		env := []string{"EBB_AGENT=" + agent, "PYTHONPATH=../../clients/python/src"}
 		drivers[style] = programDriver(t, env, needProgram(t, "python3"), "-B", "../../clients/python/tests/conformance.py", style)
+	}
+	classes := t.TempDir()
+	sources := must(filepath.Glob("../../clients/java/src/*/java/io/github/lanternfeed/ebb/*.java"))
+	if said, err := exec.Command(needProgram(t, "javac"), append(sources, "-d", classes)...).CombinedOutput(); err != nil {
+		t.Fatalf("javac: %v: %s", err, said)
+	}
+	drivers["java"] = programDriver(t, env, needProgram(t, "java"), "-cp", classes, "io.github.lanternfeed.ebb.Conformance")
+	for _, drive := range drivers { // A driver's own start is no part of any request.
+		drive("broken", "first:0:0")
 	}
 	return drivers
 }

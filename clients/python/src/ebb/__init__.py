@@ -4,7 +4,7 @@ from . import aio, redis
 from ._plan import local, read, time_left
 from ._threads import Client, fan_out, http, pause, split, stage
 from ._types import CallError, Explanation, PlanEnded, PlanError, Request, Result
-from .outcomes import Outcomes
+from .outcomes import Outcomes, token_key
 
 __all__ = [
     "CallError",
@@ -25,4 +25,5 @@ __all__ = [
     "split",
     "stage",
     "time_left",
+    "token_key",
 ]

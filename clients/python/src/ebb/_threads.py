@@ -70,9 +70,9 @@ class Client:
         finally:
             race.abandon()
 
-    def record(self, token: str | None, outcome: float) -> None:
+    def record(self, token: str | None, outcome: float, name: str | None = None) -> None:
         """Reports how the reply that carried the token turned out. It never waits: see `Outcomes`."""
-        self._outcomes.record(token, outcome)
+        self._outcomes.record(token, outcome, name)
 
     def wait_for_agent(self, timeout: float = 5.0) -> bool:
         """Returns whether the agent was reached in time. No request needs this."""

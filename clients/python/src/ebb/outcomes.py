@@ -1,6 +1,7 @@
 """Sends outcomes to Ebb's ledger in batches, off the request path. This file also works by itself."""
 
 import atexit
+import base64
 import codecs
 import contextlib
 import hashlib
@@ -10,6 +11,7 @@ import logging
 import math
 import multiprocessing.util
 import os
+import re
 import ssl
 import tempfile
 import threading
@@ -27,6 +29,7 @@ _RETRY = 1.0  # seconds between tries
 _ANSWER_WITHIN = 15.0  # seconds; a server answers within 10
 _RESEND = 10.0  # seconds between looks for what other processes have saved
 _AFTER_EXIT = 10.0  # seconds for which a process that is ending keeps trying
+_NAME = re.compile("[a-z][a-z0-9_]{0,63}")
 
 log = logging.getLogger("ebb")
 
@@ -35,7 +38,11 @@ log = logging.getLogger("ebb")
 codecs.lookup("idna")
 
 
-class _Outcome(TypedDict):
+class _Named(TypedDict, total=False):
+    name: str
+
+
+class _Outcome(_Named):
     token: str
     outcome: float
 
@@ -132,21 +139,29 @@ class Outcomes:
         self._resend_due = 0.0
         self._moved = 0.0  # when sending began, or the ledger last took an outcome
 
-    def record(self, token: str | None, outcome: float) -> None:
-        """Never waits. A reply that was not sampled has no token, and needs no record."""
+    def record(self, token: str | None, outcome: float, name: str | None = None) -> None:
+        """Never waits. A reply that was not sampled has no token, and needs no record.
+
+        A name, such as "complaints", makes it a further outcome of the same reply.
+        """
         if not token:
             return
         if not isinstance(token, str) or len(token) > 2048:
             raise ValueError(f"ebb: a token is a reply's own string, not {token!r:.80}")
         if not math.isfinite(outcome):
             raise ValueError(f"ebb: an outcome must be a finite number, not {outcome}")
+        entry: _Outcome = {"token": token, "outcome": float(outcome)}
+        if name:
+            if not _NAME.fullmatch(name):
+                raise ValueError(f"ebb: an outcome's name must match {_NAME.pattern}, unlike {name!r:.80}")
+            entry["name"] = name
         with self._changed:
             if len(self._waiting) >= MOST_WAITING:
                 if self.dropped % BATCH == 0:
                     log.error("ebb: dropping outcomes, since %d await the ledger", MOST_WAITING)
                 self.dropped += 1
                 return
-            self._waiting.new.append({"token": token, "outcome": float(outcome)})
+            self._waiting.new.append(entry)
         if _ending is threading.current_thread():  # Nothing will run after this caller.
             self._finish()
         elif self._become_sender():
@@ -249,6 +264,18 @@ class Outcomes:
         if reply.status != http.client.OK:
             raise http.client.HTTPException(f"status {reply.status}: {text[:200].decode(errors='replace')}")
         return text
+
+
+def token_key(token: str | None) -> str:
+    """Returns the key of a token's row in the ledger's export, for joins with your own logs. It is empty for none."""
+    if not token:
+        return ""
+    raw, sequence = base64.urlsafe_b64decode(token + "=="), 0
+    for place, byte in enumerate(raw[36 if len(raw) > 1 and raw[1] & 8 else 32 :]):
+        sequence |= (byte & 0x7F) << 7 * place
+        if byte < 0x80:
+            return f"{int.from_bytes(raw[2:10], 'little'):016x}-{sequence}"
+    raise ValueError(f"ebb: {token!r:.80} is not a reply's token")
 
 
 def _encode(batch: list[_Outcome]) -> bytes:

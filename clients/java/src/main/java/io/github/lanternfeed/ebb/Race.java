@@ -1,0 +1,256 @@
+package io.github.lanternfeed.ebb;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Future;
+
+/** One request's part in the protocol. The agent decides; this only keeps its latest word, and the time. */
+final class Race<T> implements Session.Listener {
+  private static final int SERVED_BASELINE = 0;
+  private static final int SERVED_PLAN = 1;
+  private static final int BASELINE_FAILED = 2;
+
+  private final Map<String, Plan<T>> plans;
+  private final CompletableFuture<Result<T>> reply = new CompletableFuture<>();
+
+  // These are set before the agent is told. The session stays null if it is not.
+  private Session session;
+  private long id;
+  private long start = System.nanoTime();
+  private long deadline;
+  private String endpoint;
+  private List<String> stores;
+
+  // The rest is guarded by this. First comes what to reply with if no more is heard.
+  private int words;
+  private boolean settled;
+  private String reason = "no_agent";
+  private String plan = "";
+  private String token = "";
+  private String hosts = "";
+  private String version = "";
+  private Throwable error;
+  private long cutoff;
+  private long maxWait;
+  private long queued;
+  private double chance;
+
+  private Run run;
+  private T planValue;
+  private T baselineValue;
+  private boolean baselineEnded;
+  private long baselineEnd;
+  private boolean toldDone;
+  private boolean over;
+  private Future<?> timer;
+
+  Race(Map<String, Plan<T>> plans) {
+    this.plans = plans;
+  }
+
+  /** Takes null for no session. */
+  CompletableFuture<Result<T>> run(Session current, Request request, Callable<? extends CompletionStage<T>> baseline) {
+    if (current != null) {
+      begin(current, request);
+    }
+    Background.attempt(baseline).whenComplete(this::endBaseline);
+    reply.whenComplete((result, failure) -> abandon());
+    return reply;
+  }
+
+  private void begin(Session current, Request request) {
+    long now = start;
+    Frame frame;
+    try {
+      id = current.nextId();
+      start = request.startOr(now);
+      deadline = request.deadlineNanos();
+      endpoint = request.endpoint();
+      stores = request.stores();
+      frame = request.begin(id, now - start, plans.keySet());
+    } catch (RuntimeException badField) {
+      reason = "excluded";
+      error = badField;
+      return;
+    }
+    if (current.isResponsive(now)) {
+      session = current;
+      session.listen(id, this);
+      session.send(frame);
+    }
+  }
+
+  private void endBaseline(T value, Throwable failure) {
+    if (failure != null) {
+      abandon();
+      reply.completeExceptionally(failure);
+      return;
+    }
+    Result<T> result;
+    synchronized (this) {
+      baselineEnded = true;
+      baselineEnd = System.nanoTime();
+      baselineValue = value;
+      result = resultIfDue();
+    }
+    if (result != null) {
+      reply.complete(result);
+    }
+  }
+
+  @Override
+  public void hear(Fields frame) {
+    switch (frame.kind()) {
+      case Frame.HOLD -> hold(frame);
+      case Frame.RUN -> startPlan(frame.integer(), frame.text());
+      case Frame.RESULT -> settle(frame);
+      default -> { }
+    }
+    replyIfDue();
+  }
+
+  @Override
+  public void lose() {
+    cancelPlan();
+    replyIfDue();
+  }
+
+  private synchronized void hold(Fields frame) {
+    cancelPlan();
+    words++;
+    reason = "late";
+    cutoff = frame.integer();
+    maxWait = frame.integer();
+    plan = frame.text();
+    token = frame.text();
+    chance = frame.number();
+  }
+
+  private synchronized void settle(Fields frame) {
+    words++;
+    settled = true;
+    reason = frame.text();
+    plan = frame.text();
+    String why = frame.text();
+    if (!why.isEmpty()) {
+      error = run != null && run.error() != null ? run.error() : new PlanException(PlanException.UNKNOWN, why);
+    }
+    token = frame.text();
+    cutoff = frame.integer();
+    queued = frame.integer();
+    chance = frame.number();
+    hosts = frame.text();
+    version = frame.text();
+    cancelPlan();
+  }
+
+  private void startPlan(long scope, String name) {
+    Run started;
+    synchronized (this) {
+      started = new Run(session, scope, start + cutoff);
+      run = started;
+      if (over) {
+        cancelPlan();
+      }
+    }
+    new Scope(started, scope, 0, 1, "").start(whole -> plans.get(name).run(whole), value -> keep(started, value));
+  }
+
+  private synchronized void keep(Run from, T value) {
+    if (from == run) {
+      planValue = value;
+    }
+  }
+
+  private synchronized void cancelPlan() {
+    if (run != null) {
+      run.cancel();
+    }
+  }
+
+  private void replyIfDue() {
+    Result<T> result = resultIfDue();
+    if (result != null) {
+      Background.deliver(() -> reply.complete(result));
+    }
+  }
+
+  /** Ends the request if it may wait no longer. Otherwise it returns null, and is called again in time. */
+  private synchronized Result<T> resultIfDue() {
+    if (over || !baselineEnded) {
+      return null;
+    }
+    long left = nanosLeft();
+    if (left <= 0) {
+      return finish();
+    }
+    if (words > 0 && !toldDone) {
+      toldDone = true;
+      session.send(new Frame(Frame.DONE, id));
+    }
+    stopTimer();
+    timer = Background.after(left, this::replyIfDue);
+    return null;
+  }
+
+  private long nanosLeft() {
+    if (session == null || settled || !session.isAlive()) {
+      return 0;
+    }
+    long now = System.nanoTime();
+    if (words > 0) {
+      return maxWait == 0 ? start + cutoff - now : Math.min(start + cutoff - now, baselineEnd + maxWait - now);
+    }
+    long patience = session.patience(endpoint);
+    if (start + patience - now <= 0 && timer != null) { // It has waited in vain, and the next request should not.
+      session.setPatience(endpoint, 0);
+    }
+    return deadline == 0 || deadline > patience ? start + patience - now : 0;
+  }
+
+  private Result<T> finish() {
+    boolean enhanced = "enhanced".equals(reason);
+    end(enhanced ? SERVED_PLAN : SERVED_BASELINE, words);
+    Explanation explanation = new Explanation(
+        Duration.ofNanos(cutoff), Duration.ofNanos(baselineEnd - start), Duration.ofNanos(held()),
+        Duration.ofNanos(queued), hosts.isEmpty() ? List.of() : List.of(hosts.split(",")), chance);
+    // The ledger would not hear of a token whose agent has gone.
+    String valid = session != null && session.isAlive() ? token : "";
+    T value = enhanced ? planValue : baselineValue;
+    return new Result<>(value, reason, plan, valid, Optional.ofNullable(error), version, explanation);
+  }
+
+  /** Ends a request whose baseline has failed, or whose caller has stopped waiting. */
+  private synchronized void abandon() {
+    if (!over) {
+      end(baselineEnded ? SERVED_BASELINE : BASELINE_FAILED, 0);
+    }
+  }
+
+  private long held() {
+    return timer == null ? 0 : System.nanoTime() - baselineEnd;
+  }
+
+  private void stopTimer() {
+    if (timer != null) {
+      timer.cancel(false);
+    }
+  }
+
+  private void end(int served, int tokenNumber) {
+    over = true;
+    stopTimer();
+    if (session != null) {
+      long took = (baselineEnded ? baselineEnd : System.nanoTime()) - start;
+      Frame frame = new Frame(Frame.END, id).integer(served).integer(tokenNumber);
+      session.send(frame.integer(took).integer(held()).texts(stores));
+      session.forget(id);
+      cancelPlan();
+    }
+  }
+}

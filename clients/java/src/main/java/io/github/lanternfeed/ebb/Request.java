@@ -1,0 +1,132 @@
+package io.github.lanternfeed.ebb;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** What Ebb knows of a request when it decides. Every field is optional, and a null text counts as empty. */
+public final class Request {
+  private static final Duration LONGEST = Duration.ofDays(1);
+
+  private final String endpoint;
+  private final Map<String, Double> hints = new LinkedHashMap<>();
+  private String user;
+  private String segment;
+  private String shard;
+  private String traceparent;
+  private List<String> shards = List.of();
+  private List<String> stores = List.of();
+  private double size = 1;
+  private Long start;
+  private Duration deadline;
+  private boolean exclude;
+
+  /** An endpoint groups requests whose baseline takes about as long. The cutoff is measured for each. */
+  public Request(String endpoint) {
+    this.endpoint = Objects.requireNonNullElse(endpoint, "");
+  }
+
+  /** Keeps a person in or out of roll-outs and the holdout. */
+  public Request user(String id) {
+    user = id;
+    return this;
+  }
+
+  /** Groups requests whose value is measured together. */
+  public Request segment(String name) {
+    segment = name;
+    return this;
+  }
+
+  /** Says where the request's work goes in a sharded pool. */
+  public Request shard(String name) {
+    shard = name;
+    return this;
+  }
+
+  /** Names the shards that {@link Scope#fanOut} calls. */
+  public Request shards(List<String> names) {
+    shards = names;
+    return this;
+  }
+
+  /** Names the stores that baseline reads, so that plans' reads of them are held to this endpoint's latency. */
+  public Request reads(String... storeNames) {
+    stores = Arrays.asList(storeNames.clone());
+    return this;
+  }
+
+  /** Scales the plans' configured costs. */
+  public Request size(double factor) {
+    size = factor;
+    return this;
+  }
+
+  /** States the outcome that a plan is expected to add. */
+  public Request hint(String plan, double value) {
+    hints.put(plan, value);
+    return this;
+  }
+
+  /** Says when the request arrived, by {@link System#nanoTime}, if that was earlier. */
+  public Request start(long nanoTime) {
+    start = nanoTime;
+    return this;
+  }
+
+  /** Says how long after the start a plan's result is useless. If your caller has a timeout, give half of it. */
+  public Request deadline(Duration fromStart) {
+    deadline = fromStart;
+    return this;
+  }
+
+  /** Keeps the request out of extra work and its measurement. */
+  public Request exclude(boolean excluded) {
+    exclude = excluded;
+    return this;
+  }
+
+  /** Names the present span, as the W3C header does. The agent's span becomes its child. */
+  public Request traceparent(String header) {
+    traceparent = header;
+    return this;
+  }
+
+  String endpoint() {
+    return endpoint;
+  }
+
+  List<String> stores() {
+    return stores;
+  }
+
+  long startOr(long now) {
+    if (start != null && Math.abs(now - start) > LONGEST.toNanos()) {
+      throw new IllegalArgumentException("ebb: a request's start must come from System.nanoTime()");
+    }
+    return start == null || start - now > 0 ? now : start;
+  }
+
+  /** Returns 0 for none. */
+  long deadlineNanos() {
+    if (deadline == null || deadline.compareTo(LONGEST) > 0) {
+      return 0;
+    }
+    return deadline.isNegative() ? 1 : Math.max(deadline.toNanos(), 1);
+  }
+
+  Frame begin(long id, long age, Collection<String> plans) {
+    Frame frame = new Frame(Frame.BEGIN, id).integer(age).integer(deadlineNanos()).number(size).flag(exclude);
+    frame.text(endpoint).text(user).text(segment).text(shard).texts(plans).texts(shards).count(hints.size());
+    hints.forEach((plan, value) -> frame.text(plan).number(value));
+    frame.text(traceparent);
+    if (frame.size() > 1 << 20) {
+      throw new IllegalArgumentException("ebb: the request's fields are over 1 MiB");
+    }
+    return frame;
+  }
+}

@@ -1,0 +1,91 @@
+package io.github.lanternfeed.ebb;
+
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+
+/** One attempt of a plan, which its parts share. */
+final class Run {
+  private final Session session;
+  private final long id;
+  private final long deadline;
+  private final AtomicReference<Throwable> error = new AtomicReference<>();
+  private final Set<Session.Listener> exchanges = ConcurrentHashMap.newKeySet();
+  private volatile boolean cancelled;
+
+  Run(Session session, long id, long deadline) {
+    this.session = session;
+    this.id = id;
+    this.deadline = deadline;
+  }
+
+  Session session() {
+    return session;
+  }
+
+  long id() {
+    return id;
+  }
+
+  /** Returns the first error, or null. */
+  Throwable error() {
+    return error.get();
+  }
+
+  long nanosLeft() {
+    return cancelled ? 0 : Math.max(deadline - System.nanoTime(), 0);
+  }
+
+  void check() {
+    if (nanosLeft() == 0) {
+      throw PlanException.ended();
+    }
+  }
+
+  /** Does nothing for null, or after the plan's end, from which later errors follow. */
+  void blame(Throwable cause) {
+    if (cause != null && !cancelled) {
+      error.compareAndSet(null, Background.unwrap(cause));
+    }
+  }
+
+  void cancel() {
+    cancelled = true;
+    exchanges.forEach(Session.Listener::lose);
+  }
+
+  /** Sends a frame, and gives each of its answers to reader until that returns something other than null. */
+  <T> CompletableFuture<T> exchange(long frameId, Frame frame, Function<Fields, T> reader) {
+    CompletableFuture<T> answer = new CompletableFuture<>();
+    Session.Listener listener = new Session.Listener() {
+      @Override
+      public void hear(Fields fields) {
+        try {
+          Optional.ofNullable(reader.apply(fields)).ifPresent(answer::complete);
+        } catch (PlanException failure) {
+          answer.completeExceptionally(failure);
+        }
+      }
+
+      @Override
+      public void lose() {
+        answer.completeExceptionally(PlanException.ended());
+      }
+    };
+    exchanges.add(listener);
+    session.listen(frameId, listener);
+    answer.whenComplete((value, failure) -> {
+      exchanges.remove(listener);
+      session.forget(frameId);
+    });
+    if (cancelled) {
+      listener.lose();
+    } else {
+      session.send(frame);
+    }
+    return answer;
+  }
+}

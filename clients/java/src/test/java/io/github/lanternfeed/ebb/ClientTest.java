@@ -1,0 +1,270 @@
+package io.github.lanternfeed.ebb;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.lang.reflect.Method;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+
+/** Tests against an agent that each plays by hand, for moments that a real one cannot be made to meet. */
+final class ClientTest {
+  /** It only ends a test that has failed. */
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
+  private static final byte[] EMPTY = new byte[0];
+
+  private final ServerSocket listener = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
+  private final EbbClient client = new EbbClient("127.0.0.1:" + listener.getLocalPort());
+  private final CompletableFuture<String> baseline = new CompletableFuture<>();
+  private Socket socket;
+  private DataInputStream frames;
+  private long request;
+
+  private ClientTest() throws IOException, InterruptedException {
+    listener.setSoTimeout((int) PATIENCE.toMillis());
+    accept();
+    check(client.awaitAgent(PATIENCE), true);
+  }
+
+  public static void main(String[] args) throws Exception {
+    if (args.length > 0) {
+      recordAndExit(args[0]);
+      return;
+    }
+    for (Method method : ClientTest.class.getDeclaredMethods()) {
+      if (method.getName().startsWith("test")) {
+        ClientTest test = new ClientTest();
+        method.invoke(test);
+        test.client.close();
+        System.out.println("ok " + method.getName());
+      }
+    }
+  }
+
+  private static void check(Object got, Object want) {
+    if (!want.equals(got)) {
+      throw new AssertionError("got " + got + ", want " + want);
+    }
+  }
+
+  private static <T> T await(Future<T> future) throws Exception {
+    return future.get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  private static void checkReply(Future<Result<String>> reply, String... want) throws Exception {
+    Result<String> result = await(reply);
+    check(List.of(result.value(), result.reason(), result.token()), List.of(want));
+  }
+
+  private void accept() throws IOException {
+    socket = listener.accept();
+    socket.setSoTimeout((int) PATIENCE.toMillis());
+    socket.setTcpNoDelay(true);
+    frames = new DataInputStream(socket.getInputStream());
+    check(frames.read(new byte[1024]) > 0, true);
+    socket.getOutputStream().write("HTTP/1.1 101 OK\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+  }
+
+  private Fields expect(int kind) throws IOException {
+    Fields frame = new Fields(frames);
+    return frame.kind() == kind ? frame : expect(kind);
+  }
+
+  private void send(Frame frame) throws IOException {
+    frame.writeTo(socket.getOutputStream());
+  }
+
+  private void startPlan(Duration cutoff, Duration maxWait) throws IOException {
+    Frame hold = new Frame(Frame.HOLD, request).integer(cutoff.toNanos()).integer(maxWait.toNanos());
+    send(hold.text("heavy").text("held").number(1));
+    send(new Frame(Frame.RUN, request).integer(7).text("heavy"));
+  }
+
+  private CompletableFuture<Result<String>> begin(Plan<String> plan) throws IOException {
+    CompletableFuture<Result<String>> reply = client.run(new Request("home"), () -> baseline, Map.of("heavy", plan));
+    request = expect(Frame.BEGIN).integer();
+    return reply;
+  }
+
+  private void settle(String reason) throws IOException {
+    Frame result = new Frame(Frame.RESULT, request).integer(0).text("home").text(reason).text("heavy").text("");
+    send(result.text("last").integer(0).integer(0).number(1).text("").text(""));
+  }
+
+  private static CompletableFuture<String> call(Scope scope) {
+    return scope.call("model", "m", EMPTY).thenApply(reply -> "scores");
+  }
+
+  /** Returns a reply that is held for a plan whose call is unanswered. */
+  private CompletableFuture<Result<String>> held(Duration cutoff, Duration maxWait) throws IOException {
+    CompletableFuture<Result<String>> reply = begin(ClientTest::call);
+    startPlan(cutoff, maxWait);
+    expect(Frame.CALL);
+    baseline.complete("base");
+    return reply;
+  }
+
+  void testAFrozenAgentHoldsNoReplyPastItsCutoff() throws Exception {
+    checkReply(held(Duration.ofSeconds(1), Duration.ZERO), "base", "late", "held");
+    expect(Frame.RETURN);
+  }
+
+  void testAFrozenAgentHoldsNoReplyPastItsLongestWait() throws Exception {
+    checkReply(held(Duration.ofHours(1), Duration.ofMillis(10)), "base", "late", "held");
+  }
+
+  void testAnAgentThatDiesEndsTheHoldAndVoidsTheToken() throws Exception {
+    CompletableFuture<Result<String>> reply = held(Duration.ofHours(1), Duration.ZERO);
+    socket.close();
+    checkReply(reply, "base", "late", "");
+  }
+
+  void testCancellingAReplyEndsItsPlan() throws Exception {
+    held(Duration.ofHours(1), Duration.ZERO).cancel(false);
+    Fields end = expect(Frame.END);
+    check(List.of(end.integer(), end.integer(), end.integer()), List.of(request, 0L, 0L));
+    expect(Frame.RETURN);
+  }
+
+  void testAnAgentThatReadsNothingBlocksNoRequestAndIsGivenUp() throws Exception {
+    baseline.complete("base");
+    FutureTask<Socket> redial = new FutureTask<>(listener::accept);
+    new Thread(redial).start();
+    while (!redial.isDone()) {
+      Request large = new Request("").user("u".repeat(50_000));
+      checkReply(client.run(large, () -> baseline, Map.of()), "base", "no_agent", "");
+      Thread.sleep(2);
+    }
+    redial.get().close();
+  }
+
+  void testAPlanThatStopsWaitingFailsEvenIfTheAnswerComesBeforeItsEnd() throws Exception {
+    List<Consumer<CompletableFuture<String>>> ways = List.of(
+        call -> call.completeOnTimeout("default", 1, TimeUnit.MILLISECONDS).join(),
+        call -> call.orTimeout(1, TimeUnit.MILLISECONDS).exceptionally(ignored -> "default").join(),
+        call -> new FutureTask<>(() -> call.get(1, TimeUnit.MILLISECONDS)).run(),
+        call -> call.getNow("default"),
+        call -> call.cancel(false));
+    for (Consumer<CompletableFuture<String>> giveUp : ways) {
+      CompletableFuture<Void> gaveUp = new CompletableFuture<>();
+      begin(scope -> {
+        CompletableFuture<String> call = call(scope);
+        giveUp.accept(call.thenApply(String::strip));
+        gaveUp.complete(null);
+        return call;
+      });
+      startPlan(PATIENCE, Duration.ZERO);
+      await(gaveUp);
+      send(new Frame(Frame.REPLY, expect(Frame.CALL).integer()).integer(0).text("").bytes(EMPTY));
+      Fields returned = expect(Frame.RETURN);
+      check(List.of(returned.integer(), returned.integer()), List.of(7L, 0L));
+      check(returned.text().contains("stopped waiting"), true);
+    }
+  }
+
+  void testAFirstChoiceThatEndsLateDoesNotReplaceTheSecond() throws Exception {
+    BlockingQueue<CompletableFuture<String>> runs = new LinkedBlockingQueue<>();
+    final CompletableFuture<Result<String>> reply = begin(scope -> {
+      CompletableFuture<String> run = new CompletableFuture<>();
+      runs.add(run);
+      return run;
+    });
+    startPlan(PATIENCE, Duration.ZERO);
+    final CompletableFuture<String> first = runs.take();
+    startPlan(PATIENCE, Duration.ZERO);
+    runs.take().complete("second");
+    expect(Frame.RETURN);
+    first.complete("first");
+    expect(Frame.RETURN);
+    baseline.complete("base");
+    settle("enhanced");
+    checkReply(reply, "second", "enhanced", "last");
+  }
+
+  void testABadFieldCostsOnlyThePlan() throws Exception {
+    baseline.complete("base");
+    for (Request bad : Arrays.asList(null, new Request("").shards(null), new Request("").start(Long.MAX_VALUE / 2))) {
+      checkReply(client.run(bad, () -> baseline, Map.of()), "base", "excluded", "");
+    }
+  }
+
+  void testCloseTellsTheAgentOfTheLastReply() throws Exception {
+    begin(ClientTest::call);
+    baseline.complete("base");
+    client.close();
+    expect(Frame.END);
+  }
+
+  private static HttpServer ledger(int port, BlockingQueue<String> bodies, String... firstAnswers) throws IOException {
+    Deque<String> answers = new ArrayDeque<>(List.of(firstAnswers));
+    HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", port), 0);
+    server.createContext("/v1/outcomes", exchange -> {
+      bodies.add(new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
+      exchange.sendResponseHeaders(200, 0);
+      String answer = answers.isEmpty() ? "{\"refused\": []}" : answers.remove();
+      exchange.getResponseBody().write(answer.getBytes(StandardCharsets.UTF_8));
+      exchange.close();
+    });
+    server.start();
+    return server;
+  }
+
+  void testAnOutcomeIsSentUntilTheLedgerHasGivenItsLastWord() throws Exception {
+    BlockingQueue<String> bodies = new LinkedBlockingQueue<>();
+    String refusal = "{\"refused\":[{\"index\":0,\"error\":\"a \\\"}] " + "\\n".repeat(5000) + "\"";
+    HttpServer server = ledger(0, bodies, "a proxy's page", refusal + ",\"retry\":true}]}", refusal + "}]}");
+    try (EbbClient recorder = new EbbClient("127.0.0.1:" + server.getAddress().getPort())) {
+      recorder.record("t\"", 1);
+      check(recorder.flush(PATIENCE), true);
+      check(List.copyOf(bodies), Collections.nCopies(3, "{\"outcomes\":[{\"token\":\"t\\u0022\",\"outcome\":1.0}]}"));
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  private static void recordAndExit(String agent) {
+    EbbClient recorder = new EbbClient(agent);
+    recorder.record("early", 1);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1200));
+      recorder.record("last", 1);
+    }));
+  }
+
+  void testOutcomesOutliveAProcessThatEndsWithNoAgent() throws Exception {
+    client.close();
+    listener.close();
+    String agent = "127.0.0.1:" + listener.getLocalPort();
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    String classes = System.getProperty("java.class.path");
+    check(new ProcessBuilder(java, "-cp", classes, getClass().getName(), agent).start().waitFor(), 0);
+    BlockingQueue<String> bodies = new LinkedBlockingQueue<>();
+    HttpServer server = ledger(listener.getLocalPort(), bodies);
+    try {
+      new Outcomes(new Agent(agent)).sendSavedSoon();
+      String sent = bodies.poll(PATIENCE.toSeconds(), TimeUnit.SECONDS);
+      check(sent, "{\"outcomes\":[{\"token\":\"early\",\"outcome\":1.0},{\"token\":\"last\",\"outcome\":1.0}]}");
+    } finally {
+      server.stop(0);
+    }
+  }
+}
