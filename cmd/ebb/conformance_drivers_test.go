@@ -148,7 +148,7 @@ func goPlans(user string) ebb.Plans[string] {
 }
 
 // programDriver runs a driver in another language. That reads lines of "SCRIPT USER", and serves them all at once.
-// For each it writes a line with the user and the fields of driven, separated by tabs, with times in nanoseconds.
+// For each it writes a line with the user, the fields of driven and the token's key, separated by tabs, with times in nanoseconds.
 func programDriver(t testing.TB, env []string, program string, args ...string) driver {
 	cmd := exec.Command(program, args...)
 	requests := must(cmd.StdinPipe())
@@ -161,6 +161,9 @@ func programDriver(t testing.TB, env []string, program string, args ...string) d
 		for lines := bufio.NewScanner(replies); lines.Scan(); {
 			f := strings.Split(lines.Text(), "\t")
 			reply, _ := waiting.LoadAndDelete(f[0])
+			if key, err := ebb.TokenKey(f[5]); key != f[14] || err != nil {
+				t.Errorf("%s gives a token the key %q, want %q: %v", program, f[14], key, err)
+			}
 			ns := func(i int) time.Duration { return must(time.ParseDuration(f[i] + "ns")) }
 			why := ebb.Explanation{Cutoff: ns(8), Baseline: ns(9), Held: ns(10), Queued: ns(11), Hosts: f[12], Chance: must(strconv.ParseFloat(f[13], 64))}
 			reply.(chan driven) <- driven{ns(1), f[2], f[3], f[4], f[5], f[6], f[7], why}

@@ -163,12 +163,13 @@ def answering(client, user):
         client.record(result.token, result.label == "enhanced")
         e = result.explanation
         why = *(round(t * 1e9) for t in (e.cutoff, e.baseline, e.held, e.queued)), ",".join(e.hosts), e.chance
-        say(result.label, result.reason, result.plan, result.token, result.value, result.version, *why)
+        key = ebb.token_key(result.token)
+        say(result.label, result.reason, result.plan, result.token, result.value, result.version, *why, key)
 
     try:
         yield answer
     except LookupError:
-        say("", "error", "", "", "", "", 0, 0, 0, 0, "", 0)
+        say("", "error", "", "", "", "", 0, 0, 0, 0, "", 0, "")
 
 
 def serve_threads():

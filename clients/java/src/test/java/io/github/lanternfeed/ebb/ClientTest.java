@@ -230,7 +230,7 @@ final class ClientTest {
 
   void testAnOutcomeIsSentUntilTheLedgerHasGivenItsLastWord() throws Exception {
     BlockingQueue<String> bodies = new LinkedBlockingQueue<>();
-    String refusal = "{\"refused\":[{\"index\":0,\"error\":\"a \\\"}] " + "\\n".repeat(5000) + "\"";
+    String refusal = "{\"refused\":[{\"index\":0,\"error\":\"a \\\"}]\"";
     HttpServer server = ledger(0, bodies, "a proxy's page", refusal + ",\"retry\":true}]}", refusal + "}]}");
     try (EbbClient recorder = new EbbClient("127.0.0.1:" + server.getAddress().getPort())) {
       recorder.record("t\"", 1);

@@ -49,14 +49,14 @@ final class Conformance {
     client.run(request, this::baseline, plans).whenComplete((result, failure) -> {
       List<Object> fields = new ArrayList<>(List.of(user, System.nanoTime() - start));
       if (failure != null) {
-        fields.addAll(List.of("", "error", "", "", "", "", 0, 0, 0, 0, "", 0));
+        fields.addAll(List.of("", "error", "", "", "", "", 0, 0, 0, 0, "", 0, ""));
       } else {
         client.record(result.token(), "enhanced".equals(result.label()) ? 1 : 0);
         Explanation e = result.explanation();
         fields.addAll(List.of(result.label(), result.reason(), result.plan(), result.token(), result.value()));
         fields.add(result.version());
         Stream.of(e.cutoff(), e.baseline(), e.held(), e.queued()).forEach(time -> fields.add(time.toNanos()));
-        fields.addAll(List.of(String.join(",", e.hosts()), e.chance()));
+        fields.addAll(List.of(String.join(",", e.hosts()), e.chance(), EbbClient.tokenKey(result.token())));
       }
       System.out.println(fields.stream().map(Object::toString).collect(Collectors.joining("\t")));
     });
