@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""What the Python client adds to a request with no plan, and how many decisions an agent makes on one core.
+"""What each client adds to a request with no plan, and how many decisions an agent makes on one core.
 
 Run it from the root of a checkout, on at least two cores. The agent has a lease, and the last core to itself."""
 
@@ -8,8 +8,11 @@ import os
 import selectors
 import socket
 import statistics
+import subprocess
 import sys
 import time
+from collections.abc import Callable
+from pathlib import Path
 
 sys.dont_write_bytecode = True
 sys.path[:0] = ["bench/cases", "clients/python/src"]
@@ -18,30 +21,34 @@ import rig
 from ebb import _wire
 
 NAMES = [f"plan{i}" for i in range(16)]
-REQUESTS = {
-    "small": ({}, NAMES[:1]),
-    "large": ({"hints": dict.fromkeys(NAMES, 0.5), "shards": range(64), "segment": "new"}, NAMES),
-}
+SHARDS = range(64)
 TIMES = 3000
 
 
-def report(what, run, *request):
+def request_of(user: int, large: bool) -> ebb.Request:
+    if large:
+        return ebb.Request(endpoint="home", user=user, hints=dict.fromkeys(NAMES, 0.5), shards=SHARDS, segment="new")
+    return ebb.Request(endpoint="home", user=user)
+
+
+def report(what: str, run: Callable[[bool, bool], list[float]], large: bool) -> None:
     """CPU time includes what the client does while baseline waits. A run that calls baseline directly is taken off."""
     cpu = []
     for through_ebb in (False, True):
         began = time.process_time()
-        added = run(through_ebb, *request)
+        added = run(through_ebb, large)
         cpu.append((time.process_time() - began) / TIMES * 1e6)
     cuts = [cut * 1e6 for cut in statistics.quantiles(added, n=100)]
     print(f"{what} adds {cuts[49]:.0f} us to the median and {cuts[98]:.0f} at p99, and {cpu[1] - cpu[0]:.0f} of CPU")
 
 
-def with_threads(through_ebb, fields, plans):
-    def baseline():
+def with_threads(through_ebb: bool, large: bool) -> list[float]:
+    def baseline() -> float:
         began = time.perf_counter()
         time.sleep(0.001)
         return time.perf_counter() - began
 
+    added, plans = [], dict.fromkeys(NAMES if large else NAMES[:1], baseline)
     with ebb.Client(address) as client:
         assert client.wait_for_agent()
         for user in range(TIMES):
@@ -49,17 +56,18 @@ def with_threads(through_ebb, fields, plans):
                 baseline()
                 continue
             began = time.perf_counter()
-            result = client.do(ebb.Request(endpoint="home", user=user, **fields), baseline, dict.fromkeys(plans))
-            yield time.perf_counter() - began - result.value
+            result = client.do(request_of(user, large), baseline, dict(plans))
+            added.append(time.perf_counter() - began - result.value)
+    return added
 
 
-async def with_asyncio(through_ebb, fields, plans):
-    async def baseline():
+async def with_asyncio(through_ebb: bool, large: bool) -> list[float]:
+    async def baseline() -> float:
         began = time.perf_counter()
         await asyncio.sleep(0.001)
         return time.perf_counter() - began
 
-    added = []
+    added, plans = [], dict.fromkeys(NAMES if large else NAMES[:1], baseline)
     async with ebb.aio.Client(address) as client:
         assert await client.wait_for_agent()
         for user in range(TIMES):
@@ -67,30 +75,31 @@ async def with_asyncio(through_ebb, fields, plans):
                 await baseline()
                 continue
             began = time.perf_counter()
-            result = await client.do(ebb.Request(endpoint="home", user=user, **fields), baseline, dict.fromkeys(plans))
+            result = await client.do(request_of(user, large), baseline, dict(plans))
             added.append(time.perf_counter() - began - result.value)
     return added
 
 
-def agent_cpu():
+def agent_cpu() -> float:
     with open(f"/proc/{agent.pid}/stat") as stat:
         return sum(map(int, stat.read().split()[13:15])) / os.sysconf("SC_CLK_TCK")
 
 
-def decisions(sessions=32, seconds=5):
+def decisions(sessions: int = 32, seconds: float = 3) -> None:
     """Each session has one request open at a time, so no two decisions share a read or a write."""
-    ready, open_ids, made, shadow = selectors.DefaultSelector(), {}, 0, 0
+    ready, made, shadow = selectors.DefaultSelector(), 0, 0
+    open_ids: dict[int, int] = {}
     for _ in range(sessions):
         sock = socket.create_connection(("127.0.0.1", port))
         sock.sendall(_wire.GREETING)
-        ready.register(sock, selectors.EVENT_READ)
+        ready.register(sock, selectors.EVENT_READ, sock)
     until, cpu = time.monotonic() + seconds, agent_cpu()
     while time.monotonic() < until:
         for key, _ in ready.select():
-            shadow += b"shadow" in key.fileobj.recv(4096)
+            shadow += b"shadow" in key.data.recv(4096)
             made += 1
             end = _wire.end(open_ids.get(key.fd, 0), _wire.SERVED_BASELINE, 1, 0.01 + made % 100 / 1e4, 0, ())
-            key.fileobj.send(end + _wire.begin(made, ebb.Request(endpoint="busy", user=made), 0, NAMES[:1]))
+            key.data.send(end + _wire.begin(made, ebb.Request(endpoint="busy", user=made), 0, NAMES[:1]))
             open_ids[key.fd] = made
     each = (agent_cpu() - cpu) / made
     print(f"{made / seconds:.0f} decisions a second, at {each * 1e6:.0f} us each; {shadow / made:.0%} chose a plan")
@@ -107,8 +116,11 @@ address = f"127.0.0.1:{port}"
 flags = "--relay", relay, "--listen", address, "--http", f"127.0.0.1:{rig.port()}"
 agent = rig.start("agent", "taskset", "-c", last, binary, "agent", *flags)
 rig.listening(port)
-for size, request in REQUESTS.items():
-    report(f"threads, {size}", lambda *args: list(with_threads(*args)), *request)
-    report(f"asyncio, {size}", lambda *args: asyncio.run(with_asyncio(*args)), *request)
+for size in ("small", "large"):
+    report(f"threads, {size}", with_threads, size == "large")
+    report(f"asyncio, {size}", lambda *args: asyncio.run(with_asyncio(*args)), size == "large")
+sources = [Path("bench/agent/Speed.java"), *Path("clients/java/src/main").rglob("*.java")]
+subprocess.run(["javac", "-d", rig.TMP, *sources], check=True)
+subprocess.run(["java", "-cp", rig.TMP, "Speed", address], check=True)
 for _ in range(3):
     decisions()

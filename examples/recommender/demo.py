@@ -75,6 +75,10 @@ class Demo(contextlib.ExitStack):
         script = "for i = 1, 250000 do end"
         return self.start("neighbor", "redis-cli", "-u", self.redis_url, "-r", -1, "-i", 0.001, "eval", script, 0)
 
+    def kill_replicas(self) -> None:
+        for replica in self.replicas:
+            replica.kill()
+
     def phase(self, name: str, reference: float = 0, halfway: Callable[[], object] = lambda: None) -> float:
         """Prints a row, and returns its p99."""
         o, script = self.options, (sys.executable, HERE / "worker.py", self.light, self.redis_url)
@@ -111,7 +115,7 @@ class Demo(contextlib.ExitStack):
         neighbor = self.fill_redis()
         self.phase("on, Redis busy", off_and_busy)
         neighbor.kill()
-        self.phase("replicas killed halfway", off, lambda: [replica.kill() for replica in self.replicas])
+        self.phase("replicas killed halfway", off, self.kill_replicas)
         print(f"\nNo request failed, and {self.mixed} feeds mixed two models. Value is in clicks a feed:\n", flush=True)
         subprocess.run(["./ebb", "value"], check=True)
         if self.mixed or not self.enhanced:

@@ -11,8 +11,8 @@ from scipy.sparse import csr_array
 
 from data import Ints
 from models import WIDTH, Floats, affinity
+from ranker import RankerStub, messages, services
 
-messages, services = grpc.protos_and_services("ranker.proto")
 SHOWN, CANDIDATES, CALLS, DEPTH = 10, 120, 6, 4
 
 
@@ -42,7 +42,7 @@ class FrontEnd:
     async def features(self, items: Ints) -> Floats:
         return np.frombuffer(b"".join(await self.store.mget(items.tolist())), np.float32).reshape(-1, WIDTH)
 
-    async def rank(self, model: services.RankerStub, user: int, items: Ints, features: Floats) -> Feed:
+    async def rank(self, model: RankerStub, user: int, items: Ints, features: Floats) -> Feed:
         who, batches = self.users[user].tobytes(), np.array_split(features, CALLS)
         calls = [model.Score(messages.Candidates(user=who, items=batch.tobytes()), timeout=5) for batch in batches]
         answers = await asyncio.gather(*calls)

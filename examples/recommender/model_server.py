@@ -12,18 +12,17 @@ import grpc
 import numpy as np
 
 from models import WIDTH, Floats, inputs
+from ranker import Candidates, Scores, messages, services
 
-messages, services = grpc.protos_and_services("ranker.proto")
 
-
-class Ranker(services.RankerServicer):
+class Ranker:
     """It scores calls in batches. The heavy model waits a millisecond for one to fill."""
 
     def __init__(self, name: str) -> None:
         self.name, self.model = name, pickle.loads(Path(f"{name}.pickle").read_bytes())
         self.batch: list[tuple[Floats, asyncio.Future[Floats]]] = []
 
-    async def Score(self, request: messages.Candidates, _: grpc.aio.ServicerContext) -> messages.Scores:
+    async def Score(self, request: Candidates, _: grpc.aio.ServicerContext) -> Scores:
         loop = asyncio.get_running_loop()
         items = np.frombuffer(request.items, np.float32).reshape(-1, WIDTH)
         users = np.broadcast_to(np.frombuffer(request.user, np.float32), items.shape)
@@ -31,7 +30,8 @@ class Ranker(services.RankerServicer):
             loop.call_later(0.001 if self.name == "heavy" else 0, self.run_batch)
         scores = loop.create_future()
         self.batch.append((inputs(self.name, users, items), scores))
-        return messages.Scores(values=(await asyncio.shield(scores)).tobytes(), model=self.name)
+        answer: Scores = messages.Scores(values=(await asyncio.shield(scores)).tobytes(), model=self.name)
+        return answer
 
     def run_batch(self) -> None:
         batch, self.batch = self.batch, []

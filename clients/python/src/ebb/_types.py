@@ -25,6 +25,8 @@ class Request:
     """Scales the plans' configured costs."""
     hints: Mapping[str, float] | None = None
     """The outcome that each plan is expected to add."""
+    features: Mapping[str, float | str | None] | None = None
+    """Numbers and categories from which Ebb learns what each plan is worth, if there are no hints."""
     start: float | None = None
     """When the request arrived, by `time.monotonic()`, if that was before `do`."""
     deadline: float | None = None

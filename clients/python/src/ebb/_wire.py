@@ -1,6 +1,7 @@
 """The frames of the agent's protocol, which docs/agent.md defines."""
 
 import functools
+import math
 import os
 import struct
 import traceback
@@ -13,6 +14,7 @@ BEGIN, DONE, END, CALL, SPLIT, WORK, WORKED, RETURN, LOAD, SPENT = range(1, 11)
 HOLD, RUN, RESULT, PART, REPLY = range(65, 70)
 SERVED_BASELINE, SERVED_PLAN, BASELINE_FAILED = range(3)
 STORE_READ, LOCAL_STAGE = range(2)
+_NUMBER, _CATEGORY = range(2)
 
 MAX_FRAME = 8 << 20
 HEAD = struct.Struct("<IBq")  # the length counts from the id on
@@ -85,6 +87,12 @@ def failure(error: BaseException | None) -> bytes:
     return _EMPTY if error is None else text("".join(traceback.format_exception_only(error)).strip()[:1000])
 
 
+def _feature(name: str, value: float | str | None) -> bytes:
+    if isinstance(value, str):
+        return _name(name) + _INT.pack(_CATEGORY) + text(value)
+    return _name(name) + _INT.pack(_NUMBER) + _FLOAT.pack(math.nan if value is None else value)
+
+
 def begin(ident: int, r: Request, age: float, plans: Collection[str]) -> bytes:
     if not -1 < age < 86400:
         raise ValueError("ebb: Request.start must come from time.monotonic()")
@@ -92,9 +100,10 @@ def begin(ident: int, r: Request, age: float, plans: Collection[str]) -> bytes:
         raise TypeError("ebb: Request.shards must be a list, and not a string")
     deadline = 0 if r.deadline is None else max(int(min(r.deadline, 1e9) * 1e9), 1)
     hints = items([_name(plan) + _FLOAT.pack(value) for plan, value in r.hints.items()]) if r.hints else _EMPTY
+    features = items([_feature(*each) for each in r.features.items()]) if r.features else _EMPTY
     numbers = _BEGIN.pack(int(age * 1e9), deadline, r.size, bool(r.exclude))
     names = text(r.endpoint), text(r.user), text(r.segment), text(r.shard)
-    body = b"".join((numbers, *names, _names(*plans), _names(*r.shards), hints, text(r.traceparent)))
+    body = b"".join((numbers, *names, _names(*plans), _names(*r.shards), hints, text(r.traceparent), features))
     if len(body) > MAX_FRAME // 8:
         raise ValueError("ebb: the Request's fields are over 1 MiB")
     return frame(BEGIN, ident, body)

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /** What Ebb knows of a request when it decides. Every field is optional, and a null text counts as empty. */
 public final class Request {
@@ -14,6 +15,7 @@ public final class Request {
 
   private final String endpoint;
   private final Map<String, Double> hints = new LinkedHashMap<>();
+  private final Map<String, Consumer<Frame>> features = new LinkedHashMap<>();
   private String user;
   private String segment;
   private String shard;
@@ -72,6 +74,18 @@ public final class Request {
     return this;
   }
 
+  /** States a number from which Ebb learns what each plan is worth, if there are no hints. NaN means none. */
+  public Request feature(String name, double number) {
+    features.put(name, frame -> frame.flag(false).number(number));
+    return this;
+  }
+
+  /** States a feature whose values have no order, such as a country. */
+  public Request feature(String name, String category) {
+    features.put(name, frame -> frame.flag(true).text(category));
+    return this;
+  }
+
   /** Says when the request arrived, by {@link System#nanoTime}, if that was earlier. */
   public Request start(long nanoTime) {
     start = nanoTime;
@@ -123,7 +137,8 @@ public final class Request {
     Frame frame = new Frame(Frame.BEGIN, id).integer(age).integer(deadlineNanos()).number(size).flag(exclude);
     frame.text(endpoint).text(user).text(segment).text(shard).texts(plans).texts(shards).count(hints.size());
     hints.forEach((plan, value) -> frame.text(plan).number(value));
-    frame.text(traceparent);
+    frame.text(traceparent).count(features.size());
+    features.forEach((name, value) -> value.accept(frame.text(name)));
     if (frame.size() > 1 << 20) {
       throw new IllegalArgumentException("ebb: the request's fields are over 1 MiB");
     }
