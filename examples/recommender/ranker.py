@@ -1,5 +1,6 @@
 """The messages and services of ranker.proto, which gRPC generates at import, and their types."""
 
+from collections.abc import Awaitable
 from typing import Protocol
 
 import grpc
@@ -18,4 +19,4 @@ class Scores(Protocol):
 
 
 class RankerStub(Protocol):
-    async def Score(self, request: Candidates, timeout: float) -> Scores: ...
+    def Score(self, request: Candidates, timeout: float) -> Awaitable[Scores]: ...
