@@ -2,7 +2,8 @@ package ebb
 
 import "time"
 
-// Explanation says where one request's time went, for logs and traces. A client from ebbtest leaves it zero.
+// Explanation says where one request's time went, for logs and traces.
+// It is zero if the client is off, has never had a lease, or is from ebbtest.
 type Explanation struct {
 	// Cutoff is how long after the request's start its plan had to be whole.
 	// With no plan it is the endpoint's cutoff, or zero if there is none yet.

@@ -34,7 +34,7 @@ func TestASpanExplainsItsRequestAndFailsOnlyWithBaseline(t *testing.T) {
 		_, _ = ebbotel.Do(t.Context(), ebbtest.Enhanced(t, "heavy", nil), ebb.Request{Endpoint: "home\xff", User: "alice"}, ending(c.baseline), ebb.Plans[int]{"heavy": ending(c.plan)})
 
 		span := spans.Ended()[0]
-		if id := span.SpanContext().SpanID(); <-parents != id || <-parents != id {
+		if id := span.SpanContext().SpanID(); [2]trace.SpanID{<-parents, <-parents} != [2]trace.SpanID{id, id} {
 			t.Error("baseline or the plan ran outside the span")
 		}
 		said := new(attribute.NewSet(span.Attributes()...)).Encoded(attribute.DefaultEncoder())
