@@ -3,10 +3,15 @@
 package main
 
 import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/lanternfeed/ebb/internal/base/slowtest"
@@ -26,5 +31,28 @@ func TestAPythonPlanLeavesBaselineItsInterpreter(t *testing.T) {
 	}
 	if ratio := must(strconv.ParseFloat(strings.TrimSpace(string(printed)), 64)); ratio > 1.1 {
 		t.Errorf("p99 is %.2f times that with no plan", ratio)
+	}
+}
+
+func TestTheAgentsSpanJoinsTheApplicationsTraceAndIsSentBeforeItEnds(t *testing.T) {
+	const trace, parent = "sixteen bytes id", "8 bytes."
+	exports := make(chan string, 8)
+	collector := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { exports <- string(must(io.ReadAll(r.Body))) }))
+	defer collector.Close()
+	at := freeAddr()
+	agent := spawn(t, []string{asEbb + "=1", "OTEL_EXPORTER_OTLP_ENDPOINT=" + collector.URL, "OTEL_TRACES_SAMPLER=parentbased_always_off"},
+		must(os.Executable()), "agent", "--relay", freeAddr(), "--listen", at, "--http", freeAddr())
+	app := spawn(t, []string{"EBB_AGENT=" + at, "PYTHONPATH=../../clients/python/src"}, needProgram(t, "python3"), "-B", "-c", fmt.Sprintf(`import ebb, time
+with ebb.Client() as client:
+    while client.do(ebb.Request(endpoint="home", traceparent="00-%x-%x-01"), lambda: time.sleep(0.02), {}).reason == "no_agent":
+        pass`, trace, parent))
+	if app.wait() != 0 || agent.end(syscall.SIGTERM) != 0 || len(exports) == 0 {
+		t.Fatal("a process has failed, or no span was sent")
+	}
+	export := <-exports
+	for _, want := range []string{trace, parent, "ebb-agent", "ebb.Do", "home", "no_lease"} {
+		if !strings.Contains(export, want) {
+			t.Errorf("%q lacks %q", export, want)
+		}
 	}
 }

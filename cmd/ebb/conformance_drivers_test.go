@@ -159,7 +159,8 @@ func programDriver(t testing.TB, env []string, program string, args ...string) d
 	p := spawnCmd(t, env, cmd)
 	var waiting sync.Map
 	go func() {
-		for lines := bufio.NewScanner(replies); lines.Scan(); {
+		lines := bufio.NewScanner(replies)
+		for lines.Buffer(nil, lanewire.MaxFrame); lines.Scan(); {
 			f := strings.Split(lines.Text(), "\t")
 			reply, _ := waiting.LoadAndDelete(f[0])
 			if key, err := ebb.TokenKey(f[5]); key != f[14] || err != nil {

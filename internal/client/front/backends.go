@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"net"
 	"strings"
@@ -19,14 +20,18 @@ import (
 const (
 	// safeIdle is how near to the timeout that a backend states its connection is still used, and idleSlack how near to one that it may have.
 	safeIdle, idleSlack = 500 * time.Millisecond, 10 * time.Millisecond
+	// A close right behind an answer has arrived after settleTime, and one for a timeout is late by timerLag at most.
+	settleTime, timerLag = 2 * time.Millisecond, 50 * time.Millisecond
+	// While dials fail and other connections work, a request tries again every redialPause, for redialFor at most.
+	redialPause, redialFor = 5 * time.Millisecond, 5 * time.Second
 	// stalledDial is the wait after which a caller's close means that it has left, and not that it has sent all.
 	stalledDial = 250 * time.Millisecond
 	// sweepEvery is how often an idle connection is checked for the backend's close.
 	sweepEvery = 250 * time.Millisecond
 )
 
-// backends makes the HTTP/1 connections to baseline's server. Each serves one caller's connection and no other.
-// So the backend has no more reason to close it than a direct one, and no request has to be sent twice.
+// backends has the HTTP/1 connections to baseline's server. An idle one may occupy one of the server's workers, so each
+// caller's connection keeps one at most. Holds make callers open more connections, so those borrow before they dial.
 type backends struct {
 	addr         string
 	connect      func(ctx context.Context, network, addr string) (net.Conn, error)
@@ -35,6 +40,7 @@ type backends struct {
 	lastGood atomic.Pointer[string]
 	// oneShot is whether callers were last seen to close after one call, and not to make a second.
 	oneShot atomic.Bool
+	busy    atomic.Int64 // connections
 
 	mu    sync.Mutex
 	idle  map[*http1]*backendConn
@@ -47,6 +53,9 @@ type backendConn struct {
 	// answer is its last, which ended at used.
 	answer *http1Message
 	used   time.Time
+	// keeper is the caller that it was last kept for, and shared whether several have used it.
+	keeper *http1
+	shared bool
 }
 
 // mayTimeOut reports whether the backend may be closing the connection for being idle, where it would not yet be closing one
@@ -56,7 +65,7 @@ func (c *backendConn) mayTimeOut(now, callerIdleSince time.Time) bool {
 	if _, timeout, ok := strings.Cut(strings.ToLower(c.answer.header.Get("Keep-Alive")), "timeout="); ok {
 		_, _ = fmt.Sscanf(timeout, "%d", &stated)
 	}
-	return idle+safeIdle >= time.Duration(stated)*time.Second || (idle+idleSlack).Truncate(time.Second) > now.Sub(callerIdleSince)
+	return idle+safeIdle >= time.Duration(stated)*time.Second || (idle+idleSlack).Truncate(time.Second) > max(now.Sub(callerIdleSince), 0)
 }
 
 // dial gives up once it has stalled and caller has ended, which it does when the request's caller closes its connection.
@@ -78,36 +87,55 @@ func (b *backends) dial(caller context.Context) (*backendConn, error) {
 	return &backendConn{end: e, in: bufio.NewReader(e)}, nil
 }
 
-// put keeps a connection for its caller's next request.
+// put keeps a connection for whoever lent it, or else for the caller that has used it.
 func (b *backends) put(caller *http1, conn *backendConn) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.idle[caller] = conn; b.sweep == nil {
+	if conn.keeper == nil || conn.keeper.left.Load() || b.idle[conn.keeper] != nil {
+		conn.keeper = caller
+		b.idle[caller].release()
+	}
+	if b.idle[conn.keeper] = conn; b.sweep == nil {
 		b.sweep = time.AfterFunc(sweepEvery, b.closeSpent)
 	}
 }
 
-// take returns the caller's idle connection, or nil if it has none that works.
-func (b *backends) take(caller *http1) *backendConn {
+// take returns an idle connection that fits, or nil. It prefers the caller's own, and then the last used,
+// so that those which a burst has added can reach the backend's idle timeout.
+func (b *backends) take(caller *http1, fits func(*backendConn) bool) *backendConn {
 	b.mu.Lock()
-	conn := b.idle[caller]
-	delete(b.idle, caller)
-	b.mu.Unlock()
-	if conn == nil || conn.closeIfSpent() {
-		return nil
+	best := b.idle[caller]
+	if best == nil || !fits(best) {
+		best = nil
+		for _, conn := range b.idle {
+			if (best == nil || conn.used.After(best.used)) && fits(conn) {
+				best = conn
+			}
+		}
 	}
-	return conn
+	if best != nil {
+		best.shared = best.shared || best.keeper != caller
+		delete(b.idle, best.keeper)
+	}
+	if b.mu.Unlock(); best != nil && best.closeIfSpent() {
+		return b.take(caller, fits)
+	}
+	return best
+}
+
+// drop closes the caller's idle connection, if it has one.
+func (b *backends) drop(caller *http1) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.idle[caller].release()
+	delete(b.idle, caller)
 }
 
 // closeSpent frees the workers that wait for the front's side of a close.
 func (b *backends) closeSpent() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for caller, conn := range b.idle {
-		if conn.closeIfSpent() {
-			delete(b.idle, caller)
-		}
-	}
+	maps.DeleteFunc(b.idle, func(_ *http1, conn *backendConn) bool { return conn.closeIfSpent() })
 	if b.sweep = nil; len(b.idle) > 0 {
 		b.sweep = time.AfterFunc(sweepEvery, b.closeSpent)
 	}

@@ -34,16 +34,41 @@ func awaitIdle(t *testing.T, f *Front, idle int) {
 	}
 }
 
-func TestAHoldClosesNothing(t *testing.T) {
+func TestAHoldClosesNothingAndLendsItsConnection(t *testing.T) {
 	pool, open := gated()
 	w := connect(t, holding(t, time.Hour, pool), emptyPost) // The backend takes no second connection.
 	w.expect(t, emptyPost)
 	_, _ = io.WriteString(w.server, lightAnswer)
 	awaitIdle(t, w.front, 1)
 
+	probe := caller(t, w.caller.RemoteAddr().String()).send(strings.Replace(plainGet, "Host", "Connection: close\r\nHost", 1))
+	w.expect(t, plainGet)
+	_, _ = io.WriteString(w.server, lightAnswer)
+	must(io.ReadAll(probe.caller))
+
 	open()
 	w.wantKept(t, "heavy:")
 	w.send(emptyPost).expect(t, emptyPost)
+}
+
+func TestWhileDialsFailARequestWaitsForAWorkingConnection(t *testing.T) {
+	failed, fail := context.WithCancel(t.Context())
+	w := connect(t, ebbtest.Baseline(t), emptyPost, func(f *Front) {
+		f.backends.connect = func(ctx context.Context, network, addr string) (conn net.Conn, err error) {
+			if conn, err = f.Transport.DialBackend(ctx, network, addr); err != nil {
+				fail()
+			}
+			return conn, err
+		}
+	})
+	w.expect(t, emptyPost)
+	second := caller(t, w.caller.RemoteAddr().String()).send(emptyPost)
+	<-failed.Done()
+	_, _ = io.WriteString(w.server, lightAnswer)
+	w.expect(t, emptyPost)
+	_, _ = io.WriteString(w.server, lightAnswer)
+	w.wantKept(t, "light")
+	second.wantKept(t, "light")
 }
 
 func TestWhileDialsFailACallerKeepsItsWorkingConnection(t *testing.T) {
@@ -165,14 +190,16 @@ func numbering(t *testing.T, headers string) string {
 	})
 }
 
-func TestNoRequestTakesAConnectionThatAnotherCallerHasUsed(t *testing.T) {
+func TestARequestWithSideEffectsTakesNoConnectionThatAnotherCallerHasUsed(t *testing.T) {
 	_, addr := startFront(t, numbering(t, ""), ebbtest.Baseline(t))
 	first, second := caller(t, addr), caller(t, addr)
-	for _, request := range []string{plainGet, order, emptyPost} {
-		first.send(request).wantKept(t, "1")
-		second.send(request).wantKept(t, "2")
+	for range 2 {
+		first.send(plainGet).wantKept(t, "1")
+		second.send(order).wantKept(t, "2")
 	}
-	caller(t, addr).send(plainGet).wantKept(t, "3")
+	time.Sleep(settleTime)
+	caller(t, addr).send(plainGet).wantKept(t, "2")
+	second.send(order).wantKept(t, "3")
 }
 
 func TestARequestWithSideEffectsHeedsTheBackendsKeepAliveTimeout(t *testing.T) {

@@ -21,7 +21,7 @@ const (
 	// maxBody is the largest request that may get a plan. Larger ones pass through uncopied.
 	maxBody = ebbhttp.MaxBody
 	// maxHeld is the largest answer of baseline's that may be replaced.
-	maxHeld = 8 << 20
+	maxHeld = maxBody
 	// endWait is how long an answer that has begun is given to end before it counts as a success,
 	// with or without a plan. A gRPC server may send a message and then refuse the call.
 	endWait = 5 * time.Millisecond
@@ -69,7 +69,7 @@ func (v *visitor) newCall(method, host, uri string) *call {
 }
 
 // expect makes room for a body of the given size, which is negative if it is not known.
-func (c *call) expect(size int) { c.body = takeBytes(min(size, maxBody)) }
+func (c *call) expect(size int) { c.body = takeBytes(size) }
 
 // collect adds to the body, unless that would be too large for a plan.
 func (c *call) collect(data []byte) bool {

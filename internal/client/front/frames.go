@@ -149,7 +149,7 @@ func (w *frameWriter) flush() {
 			w.broken = err != nil
 		}
 	}
-	if w.spare.Reset(); w.spare.Cap() > 2*maxBody {
+	if w.spare.Reset(); w.spare.Cap() > 2*mostAhead {
 		w.spare = new(bytes.Buffer)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/host/conduit"
@@ -32,6 +33,7 @@ type http1 struct {
 	pipelined bool
 	// calledOnce is set while its only request is one on a route.
 	calledOnce bool
+	left       atomic.Bool
 }
 
 func (v *visitor) serveHTTP1(fromCaller io.Reader, setup time.Duration) {
@@ -42,7 +44,8 @@ func (v *visitor) serveHTTP1(fromCaller io.Reader, setup time.Duration) {
 	if h.calledOnce {
 		h.backends.oneShot.Store(true)
 	}
-	h.backends.take(h).release()
+	h.left.Store(true)
+	h.backends.drop(h)
 	h.caller.pass(io.EOF)
 	// A close with bytes unread would reset the connection, and could take the last answer with it.
 	_ = h.caller.SetReadDeadline(time.Now().Add(2 * uploadGrace))
@@ -92,7 +95,7 @@ func (h *http1) serveRequest() bool {
 func (h *http1) tunnel(r *http1Message) {
 	h.inHand.Add(1)
 	defer h.inHand.Close()
-	h.backends.take(h).release()
+	h.backends.drop(h)
 	backend, err := h.backends.dial(h.ctx)
 	if err != nil {
 		h.complainOfBackend(err)

@@ -59,7 +59,7 @@ func (x *exchange) add(piece []byte, ending error) error {
 		return x.deliver(piece)
 	}
 	if x.held == nil && x.head != nil {
-		x.held = takeBytes(int(min(x.head.length, maxHeld)))
+		x.held = takeBytes(int(x.head.length))
 	}
 	if x.held = append(x.held, piece...); errors.Is(ending, io.EOF) {
 		x.report(x.call.ending(x.head.trailer.Get("Grpc-Status")))

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/wait"
 )
 
 // uploadGrace is how long an upload may go on after its answer has broken off, or its caller has nothing more to send.
@@ -133,6 +135,7 @@ func (x *exchange) ask() error {
 		x.complainOfBackend(err)
 		return err
 	}
+	x.backends.busy.Add(1)
 	x.backend, x.sent = backend, make(chan struct{})
 	// A caller that has closed only its sending half looks like one that has left, so the backend decides.
 	stays := context.AfterFunc(x.present, func() { <-x.sent; backend.pass(io.EOF) })
@@ -161,32 +164,52 @@ func (x *exchange) ask() error {
 	}
 }
 
-// connect returns the caller's own connection to the backend. One that the backend may be closing is used only if a dial fails.
+// connect returns a connection to the backend. Once a dial has failed, any that works is better than none.
 func (x *exchange) connect() (*backendConn, error) {
-	own := x.backends.take(x.http1)
-	// Some servers close after a refusal without saying so, and a caller cannot repeat a request with side effects.
-	sideEffects := x.call == nil && x.request.method != http.MethodGet && x.request.method != http.MethodHead
-	if own != nil && !own.mayTimeOut(time.Now(), x.answered) && (!sideEffects || own.answer.status < http.StatusMultipleChoices) {
-		return own, nil
+	if conn := x.backends.take(x.http1, x.fits); conn != nil {
+		return conn, nil
 	}
-	fresh, err := x.backends.dial(x.present)
-	if err != nil && own != nil && x.present.Err() == nil {
-		return own, nil
+	for began := time.Now(); ; {
+		conn, err := x.backends.dial(x.present)
+		if err == nil || x.present.Err() != nil {
+			x.backends.drop(x.http1)
+			return conn, err
+		}
+		othersWork := x.backends.busy.Load() > 0
+		if conn = x.backends.take(x.http1, func(*backendConn) bool { return true }); conn != nil {
+			return conn, nil
+		}
+		if !othersWork || time.Since(began) > redialFor || !wait.Sleep(x.ctx, redialPause) {
+			return nil, err
+		}
 	}
-	own.release()
-	return fresh, err
+}
+
+// fits is false of a connection that the backend may be closing. That matters since no request is sent twice.
+func (x *exchange) fits(conn *backendConn) bool {
+	now, own := time.Now(), conn.keeper == x.http1
+	succeeded := conn.answer.status < http.StatusMultipleChoices // Some servers close after a refusal without saying so.
+	switch sideEffects := x.call == nil && x.request.method != http.MethodGet && x.request.method != http.MethodHead; {
+	case sideEffects:
+		return own && succeeded && !conn.shared && !conn.mayTimeOut(now, x.answered)
+	case own:
+		return (succeeded || !conn.shared) && !conn.mayTimeOut(now, x.answered)
+	}
+	return succeeded && now.Sub(conn.used) >= settleTime && !conn.mayTimeOut(now, conn.used.Add(timerLag))
 }
 
 // giveBack waits for the upload, and parts with the backend's connection. ending is io.EOF after a whole answer.
 func (x *exchange) giveBack(ending error) {
 	backend := x.backend
 	x.backend = nil
+	defer x.backends.busy.Add(-1)
 	if !errors.Is(ending, io.EOF) {
 		backend.Close()
 	}
 	<-x.sent
 	// An idle connection may occupy a worker, which a caller that dials for each call would have freed by now.
-	unwanted := x.request.last || x.requests == 1 && x.backends.oneShot.Load()
+	borrowed := backend.keeper != nil && backend.keeper != x.http1 && !x.request.isCoded()
+	unwanted := !borrowed && (x.request.last || x.requests == 1 && x.backends.oneShot.Load())
 	if !x.unwatch() || unwanted || x.sendErr != nil || !errors.Is(ending, io.EOF) || x.response.last || x.response.length == untilClose {
 		backend.release()
 		return

@@ -1,9 +1,13 @@
 package lanewire
 
-import pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+import (
+	"slices"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
 
 // HostNames lets a dispatcher send a client each gate's address about once, and not with every answer.
-// Both ends of a connection keep one, and pass it the same frames in the same order. The zero value is ready.
+// Both ends of a connection keep one. The zero value is ready.
 type HostNames struct {
 	slots map[uint16]hostName
 }
@@ -23,26 +27,24 @@ func (h *HostNames) keep(gate uint64, addr string) {
 	h.slots[uint16(gate%hostSlots)] = hostName{gate, addr}
 }
 
-// Tell adds to a frame the addresses of those of its gates that the client will not know.
+// Tell adds the addresses of all of a frame's gates to it, if the client would not know one of them.
 func (h *HostNames) Tell(m *pb.ToClient, addrOf func(gate uint64) string) {
+	if !slices.ContainsFunc(m.Gates, func(gate uint64) bool { return h.slots[uint16(gate%hostSlots)].gate != gate }) {
+		return
+	}
 	for _, gate := range m.Gates {
-		if gate != 0 && h.slots[uint16(gate%hostSlots)].gate != gate {
-			h.keep(gate, "")
-			m.Hosts = append(m.Hosts, addrOf(gate))
-		}
+		h.keep(gate, "")
+		m.Hosts = append(m.Hosts, addrOf(gate))
 	}
 }
 
-// Hear appends the addresses of a frame's gates to addrs. It leaves out those that the dispatcher has not told.
+// Hear appends the addresses of a frame's gates to addrs. It leaves out one whose own frame has been overtaken.
 func (h *HostNames) Hear(m *pb.ToClient, addrs []string) []string {
-	told := m.Hosts
-	for _, gate := range m.Gates {
-		name := h.slots[uint16(gate%hostSlots)]
-		if gate != 0 && name.gate != gate && len(told) > 0 {
-			name, told = hostName{gate, told[0]}, told[1:]
-			h.keep(gate, name.addr)
+	for i, gate := range m.Gates {
+		if i < len(m.Hosts) {
+			h.keep(gate, m.Hosts[i])
 		}
-		if name.gate == gate && name.addr != "" {
+		if name := h.slots[uint16(gate%hostSlots)]; name.gate == gate && name.addr != "" {
 			addrs = append(addrs, name.addr)
 		}
 	}

@@ -132,7 +132,7 @@ class Scope:
         run = self.run
         with self.step() as ident:
             if (size := sum(map(len, body))) + 16 > _wire.MAX_FRAME:
-                raise CallError(_RESOURCE_EXHAUSTED, f"ebb: the call has {size} bytes, and the limit is 4 MiB")
+                raise CallError(_RESOURCE_EXHAUSTED, f"ebb: the call has {size} bytes, and the limit is 16 MiB")
             exchange = run.session.listeners[ident] = Exchange(run, wake)
             run.exchanges.add(exchange)
             try:

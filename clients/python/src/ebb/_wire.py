@@ -16,7 +16,7 @@ SERVED_BASELINE, SERVED_PLAN, BASELINE_FAILED = range(3)
 STORE_READ, LOCAL_STAGE = range(2)
 _NUMBER, _CATEGORY = range(2)
 
-MAX_FRAME = 8 << 20
+MAX_FRAME = 32 << 20
 HEAD = struct.Struct("<IBq")  # the length counts from the id on
 _LENGTH = struct.Struct("<I")
 _INT = struct.Struct("<q")
@@ -104,7 +104,7 @@ def begin(ident: int, r: Request, age: float, plans: Collection[str]) -> bytes:
     numbers = _BEGIN.pack(int(age * 1e9), deadline, r.size, bool(r.exclude))
     names = text(r.endpoint), text(r.user), text(r.segment), text(r.shard)
     body = b"".join((numbers, *names, _names(*plans), _names(*r.shards), hints, text(r.traceparent), features))
-    if len(body) > MAX_FRAME // 8:
+    if len(body) > 1 << 20:
         raise ValueError("ebb: the Request's fields are over 1 MiB")
     return frame(BEGIN, ident, body)
 

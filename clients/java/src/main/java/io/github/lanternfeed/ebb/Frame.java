@@ -26,7 +26,7 @@ final class Frame {
   static final int PART = 68;
   static final int REPLY = 69;
 
-  static final int MAX_SIZE = 8 << 20;
+  static final int MAX_SIZE = 32 << 20;
   private static final int HEADER = 5;
   private static final int LONGEST_ERROR = 1000;
 
