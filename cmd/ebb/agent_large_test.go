@@ -35,13 +35,15 @@ endpoints: {grpc: {cutoff: 3s, allow_slower_p99: true}, home: {cutoff: 3s, allow
 
 	const user = "u:5000:12000000"
 	large := string(loadOf(user).message)
-	for name, drive := range startDrivers(t, at.Relay, agent) {
-		eventually(t, "an echo through "+name, func() bool { return drive("grpc", user).value == large })
-	}
-
 	web := modelWires["http"]
 	_, front := spawnFront(t, "http://"+web.serve(t, func(string) string { return "" }), at.Relay)
-	score := web.dial(t, front.Listen)
+	score, drivers := web.dial(t, front.Listen), startDrivers(t, at.Relay, agent)
+	eventually(t, "plans for both endpoints", func() bool {
+		return must(score("", "u")).label+drivers["go"]("grpc", "u:1000:0").label == "enhancedenhanced"
+	})
+	for name, drive := range drivers {
+		eventually(t, "an echo through "+name, func() bool { return drive("grpc", user).value == large })
+	}
 	eventually(t, "an echo over HTTP", func() bool { return must(score(large, "u")).text == large })
 
 	l, light := must(net.Listen("tcp", "127.0.0.1:0")), grpc.NewServer(grpc.MaxRecvMsgSize(2*len(large)), grpc.UnknownServiceHandler(func(_ any, s grpc.ServerStream) error {
