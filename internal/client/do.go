@@ -76,7 +76,7 @@ func Do[T any](ctx context.Context, c *Client, in choose.Input, arrived time.Tim
 	}
 
 	res.Ending = ending
-	if why.Baseline, why.Held = reply.Took, reply.Held; d.Terms != nil { // Users' tests, which have no cluster, compare whole results.
+	if why.Baseline, why.Held = reply.Took, reply.Held; d.Terms != nil && c.script.Decide == nil { // Users' tests, which have no cluster, compare whole results.
 		res.Explanation = why
 	}
 	c.tally.add(d.About, ending, reply.Held)

@@ -17,7 +17,8 @@ import ebb
 
 def request_for(script, user):
     hints = {"first": 500, "second": 400, "refused": 500, "deep": 500} if user.startswith("prized") else None
-    return ebb.Request(endpoint=script, user=user, shard="c", shards=["a", "b"], hints=hints)
+    features = {"age": 31, "device": "tv", "new": True, "income": None}
+    return ebb.Request(endpoint=script, user=user, shard="c", shards=["a", "b"], hints=hints, features=features)
 
 
 def load_of(user):

@@ -105,7 +105,7 @@ func (a app) expect(want byte) *reader {
 }
 
 func begin(id int64) frame {
-	return newFrame(beginFrame, id).int(0).int(0).int(0).int(0).text("home").text("u").text("").text("").length(1).text("Heavy").length(0).length(0).text("")
+	return newFrame(beginFrame, id).int(0).int(0).int(0).int(0).text("home").text("u").text("").text("").length(1).text("Heavy").length(0).length(0).text("").length(0)
 }
 
 func end(id, served int64) frame {
@@ -234,14 +234,24 @@ func TestARequestThatHasEndedUnheardStartsNoPlan(t *testing.T) {
 	a := connect(t, start(t, sdk))
 	const two = 0x4000000000000000
 	a.send(newFrame(beginFrame, 1).int(0).int(5).int(two).int(1).text("e").text("u").text("s").text("3").
-		length(1).text("heavy").length(1).text("a").length(1).text("heavy").int(two).text("").text("a field of a later version"), newFrame(40, 1), end(1, servedBaseline))
+		length(1).text("heavy").length(1).text("a").length(1).text("heavy").int(two).text("").
+		length(2).text("age").int(0).float(31).text("device").int(1).text("tv").text("a field of a later version"), newFrame(40, 1), end(1, servedBaseline))
 	got := <-decided
 	if got.Has("heavy") {
 		t.Error("the plan was offered")
 	}
 	want := choose.Input{Endpoint: "e", User: "u", Segment: "s", Shard: "3", Shards: []string{"a"}, Size: 2, Deadline: 5, Exclude: true, Hints: []ebb.Hint{{Plan: "heavy", Value: 2}}}
+	want.Features = []ebb.Feature{ebb.Number("age", 31), ebb.Category("device", "tv")}
 	if got.Has = nil; !reflect.DeepEqual(got, want) {
 		t.Errorf("the request is %+v", got)
+	}
+}
+
+func TestAFeatureThatWouldBeIgnoredIsNamedInTheResult(t *testing.T) {
+	a, plain := connect(t, start(t, ebbtest.Baseline(t))), begin(1)
+	a.send(plain[:len(plain)-4].length(1).text("").int(0).float(1))
+	if result := a.expect(resultFrame); !strings.Contains(string(result.rest), `feature 1 is ""`) {
+		t.Errorf("the result is %q", result.rest)
 	}
 }
 

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,7 @@ type request struct {
 	visit  visit
 	// traceParent is the application's span, as in the W3C header of that name.
 	traceParent string
+	badField    error // why it is excluded
 	// wanted ends once reply is set, or with the session.
 	wanted       context.Context
 	abandon      context.CancelFunc
@@ -58,6 +60,7 @@ func (s *session) begin(id int64, in *reader) error {
 	r.stated.Shards = list(in, in.text)
 	r.stated.Hints = list(in, func() ebb.Hint { return ebb.Hint{Plan: in.text(), Value: in.float()} })
 	r.traceParent = in.text()
+	r.readFeatures(in)
 	switch {
 	case in.err != nil:
 		return in.err
@@ -71,6 +74,19 @@ func (s *session) begin(id int64, in *reader) error {
 	r.wanted, r.abandon = context.WithCancel(s.ctx)
 	s.requests[id], s.unstarted = r, append(s.unstarted, r)
 	return nil
+}
+
+func (r *request) readFeatures(in *reader) {
+	n := 0
+	r.stated.Features = list(in, func() ebb.Feature {
+		n++
+		name := in.text()
+		if r.badField = cmp.Or(r.badField, client.CheckFeature(n, name)); in.int() == 0 {
+			return ebb.Number(name, in.float())
+		}
+		return ebb.Category(name, in.text())
+	})
+	r.stated.Exclude = r.stated.Exclude || r.badField != nil
 }
 
 func (r *request) serve() {
@@ -120,7 +136,7 @@ func (r *request) settle(v client.Verdict, tail time.Duration) client.Reply {
 	r.tokens = append(r.tokens, v.Token)
 	r.mu.Unlock()
 	endpoint, e := r.stated.Endpoint, v.Explanation
-	r.send(newFrame(resultFrame, r.id).duration(r.patience.of(mono.Now(), endpoint)).text(endpoint).text(v.Ending.String()).text(v.Plan).error(v.Err).text(v.Token).
+	r.send(newFrame(resultFrame, r.id).duration(r.patience.of(mono.Now(), endpoint)).text(endpoint).text(v.Ending.String()).text(v.Plan).error(cmp.Or(r.badField, v.Err)).text(v.Token).
 		duration(e.Cutoff).duration(e.Queued).float(e.Chance).text(e.Hosts).text(v.Version))
 	<-r.wanted.Done()
 	return r.lastReply()

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -13,6 +14,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/lanternfeed/ebb"
+	"github.com/lanternfeed/ebb/internal/client"
 )
 
 const (
@@ -85,7 +87,9 @@ func (v *visitor) describe(c *call) (req ebb.Request, timeout time.Duration, err
 				err = errors.New("want a number that is not negative")
 			}
 		case "Hints":
-			req.Hints, err = parseHints(value)
+			req.Hints, err = parsePairs(value, parseHint)
+		case "Features":
+			req.Features, err = parsePairs(value, parseFeature)
 		case "Exclude":
 			if req.Exclude, err = strconv.ParseBool(value); err != nil {
 				err = errors.New("want true or false")
@@ -97,7 +101,7 @@ func (v *visitor) describe(c *call) (req ebb.Request, timeout time.Duration, err
 			}
 		default:
 			// A misspelt Ebb-Segment or Ebb-Exclude would otherwise lift a safeguard.
-			err = errors.New("want Ebb-User, -Segment, -Shard, -Size, -Hints, -Exclude or -Timeout")
+			err = errors.New("want Ebb-User, -Segment, -Shard, -Size, -Hints, -Features, -Exclude or -Timeout")
 		}
 		if err != nil {
 			return req, 0, fmt.Errorf("%+.64q is %+.64q: %w", name, value, err)
@@ -123,19 +127,33 @@ func number(text string) (float64, error) {
 	return n, nil
 }
 
-func parseHints(text string) (hints []ebb.Hint, err error) {
-	for hint := range strings.SplitSeq(text, ",") {
-		if strings.TrimSpace(hint) == "" {
-			continue
+// parsePairs reads NAME=VALUE, separated by commas. parse gets each one's number, from 1.
+func parsePairs[T any](text string, parse func(n int, name, value string) (T, error)) (items []T, _ error) {
+	for pair := range strings.SplitSeq(text, ",") {
+		if name, value, _ := strings.Cut(pair, "="); strings.TrimSpace(pair) != "" {
+			item, err := parse(len(items)+1, strings.TrimSpace(name), strings.TrimSpace(value))
+			if err != nil {
+				return nil, err
+			}
+			items = append(items, item)
 		}
-		plan, value, _ := strings.Cut(hint, "=")
-		n, err := number(value)
-		if err != nil {
-			return nil, errors.New("want PLAN=NUMBER, separated by commas")
-		}
-		hints = append(hints, ebb.Hint{Plan: strings.TrimSpace(plan), Value: n})
 	}
-	return hints, nil
+	return items, nil
+}
+
+func parseHint(_ int, plan, value string) (ebb.Hint, error) {
+	if n, err := number(value); err == nil {
+		return ebb.Hint{Plan: plan, Value: n}, nil
+	}
+	return ebb.Hint{}, errors.New("want PLAN=NUMBER, separated by commas")
+}
+
+// parseFeature takes a value that is no number for a category, and an empty one as missing.
+func parseFeature(n int, name, value string) (ebb.Feature, error) {
+	if x, err := strconv.ParseFloat(cmp.Or(value, "NaN"), 64); err == nil {
+		return ebb.Number(name, x), client.CheckFeature(n, name)
+	}
+	return ebb.Category(name, strings.Trim(value, `"`)), client.CheckFeature(n, name)
 }
 
 var grpcUnits = map[string]string{"H": "h", "M": "m", "S": "s", "m": "ms", "u": "us", "n": "ns"}

@@ -51,9 +51,10 @@ func (f from) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(f.ip)}
 func TestHeadersCountOnlyFromLoopbackOrAClient(t *testing.T) {
 	c := &call{route: &route{endpoint: "home"}, header: http.Header{
 		"Ebb-User": {"u", "u"}, "Ebb-Segment": {"s"}, "Ebb-Shard": {"3"}, "Ebb-Size": {"1.5"}, "Ebb-Hints": {"a=1, b = -2e-1,", "c=0"},
-		"Ebb-Exclude": {"True"}, "Ebb-Timeout": {"20 MS"}, "Grpc-Timeout": {"1S"},
+		"Ebb-Exclude": {"True"}, "Ebb-Timeout": {"20 MS"}, "Grpc-Timeout": {"1S"}, "Ebb-Features": {`age = 31, device=tv, zip="101"`},
 	}}
 	full := ebb.Request{Endpoint: "home", User: "u", Segment: "s", Shard: "3", Size: 1.5, Exclude: true, Hints: []ebb.Hint{{Plan: "a", Value: 1}, {Plan: "b", Value: -0.2}, {Plan: "c"}}}
+	full.Features = []ebb.Feature{ebb.Number("age", 31), ebb.Category("device", "tv"), ebb.Category("zip", "101")}
 	for ip, want := range map[string]struct {
 		req     ebb.Request
 		timeout time.Duration
@@ -64,7 +65,7 @@ func TestHeadersCountOnlyFromLoopbackOrAClient(t *testing.T) {
 			t.Errorf("from %s: %+v, %v, %v", ip, req, timeout, err)
 		}
 	}
-	for name, values := range map[string][]string{"Ebb-User": {"a", "b"}, "Ebb-Size": {"-1"}, "Ebb-Hints": {"a=NaN"}, "Ebb-Exclude": {"maybe"}, "Ebb-Timeout": {"20"}} {
+	for name, values := range map[string][]string{"Ebb-User": {"a", "b"}, "Ebb-Size": {"-1"}, "Ebb-Hints": {"a=NaN"}, "Ebb-Features": {strings.Repeat("a=1,", ebb.MaxFeatures+1)}, "Ebb-Exclude": {"maybe"}, "Ebb-Timeout": {"20"}} {
 		c.header = http.Header{name: values}
 		if _, _, err := (&visitor{trusted: true}).describe(c); err == nil || !strings.Contains(err.Error(), name) {
 			t.Errorf("%s: %v gives %v", name, values, err)

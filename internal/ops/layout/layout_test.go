@@ -18,7 +18,7 @@ var rules = []struct {
 	{
 		why:  "a service that adopts Ebb must not link its storage, or a metrics library",
 		from: `ebb|ebb/(gate|lane|transport|ebbgrpc|ebbhttp|ebbtest)`,
-		not:  `github.com/(cockroachdb|prometheus|parquet-go|redis)/.*|go.etcd.io/.*`,
+		not:  `github.com/(cockroachdb|prometheus|parquet-go|redis)/.*|go.etcd.io/.*|go.opentelemetry.io/.*`,
 	},
 	{
 		why:    "decisions are pure, so that the simulator can drive them",

@@ -41,6 +41,7 @@ final class Conformance {
 
   private void serve(EbbClient client) {
     Request request = new Request(script).user(user).shard("c").shards(List.of("a", "b"));
+    request.feature("age", 31).feature("device", "tv").feature("new", 1).feature("income", Double.NaN);
     if (user.startsWith("prized")) {
       request.hint("first", 500).hint("second", 400).hint("refused", 500).hint("deep", 500);
     }
