@@ -72,6 +72,9 @@ func (l *load) send(ctx context.Context, addrs []string, index int) error {
 	}
 	for n := index; ; n += senders {
 		entries, sum := maker.batch()
+		if l.Thin && n == 0 {
+			batches.Go(func() error { return recordNamed(ctx, client, entries[0].Token) })
+		}
 		due := time.Now()
 		if l.Rate > 0 {
 			due = l.start.Add(100*time.Millisecond + time.Duration(float64(n*l.Batch)/float64(l.Rate)*float64(time.Second)))
@@ -91,6 +94,16 @@ func (l *load) send(ctx context.Context, addrs []string, index int) error {
 			}
 			return err
 		})
+	}
+}
+
+// recordNamed makes the ledger take on the format in which it may delete notices.
+func recordNamed(ctx context.Context, client *ledgerclient.Client, signed string) error {
+	for {
+		statuses, err := client.Append(ctx, []*ebbv1.LedgerEntry{ledgerclient.Entry(signed, "first", 1)})
+		if err != nil || ledgerclient.Refusal(statuses[0]) == nil || sleep(ctx, 100*time.Millisecond) != nil {
+			return err
+		}
 	}
 }
 
@@ -142,6 +155,9 @@ func (m *maker) batch() (entries []*ebbv1.LedgerEntry, d digest) {
 		id := &m.ids[m.world.Rand.IntN(len(m.ids))]
 		id.Seq++
 		r.ID, r.Issued, r.Version = *id, now, "v1"
+		if m.Thin {
+			r.Issued -= 2 * 3600
+		}
 		signed := m.signer.Sign(r.Assignment)
 		if m.Notices {
 			entries = append(entries, &ebbv1.LedgerEntry{Token: signed})

@@ -24,6 +24,7 @@ type options struct {
 	Clients int           `default:"10000" help:"How many clients issue the tokens."`
 	Batch   int           `default:"500" help:"Records in a batch."`
 	Notices bool          `help:"Make half of the records notices of the others' assignments."`
+	Thin    bool          `help:"Date the tokens two hours ago and record one named outcome, so that the ledger deletes answered notices during the run."`
 	KillAt  time.Duration `help:"Kill the leader at this time, and start it again with an empty disk 2 s later."`
 	Dir     string        `default:"." help:"Where to make the data folder, which is removed at the end."`
 	Then    string        `help:"A shell command to run at the end, with EBB_SERVERS set."`

@@ -34,19 +34,11 @@ func (s service) keepStep(ctx context.Context, before int64, cursor []byte) (nex
 	if _, whole, err := s.tallyRound(ctx, be.Uint64(cursor[1:])); !whole {
 		return cursor, err
 	}
-	var proposals [][]byte
-	if err := s.group.View(ctx, func(_ context.Context, db pebble.Reader) (err error) {
-		proposals, err = keepSome(db, s.cfg.layout, before)
-		return err
-	}); err != nil || len(proposals) == 0 {
+	written, err := s.proposeFromView(ctx, func(_ context.Context, db pebble.Reader) ([][]byte, error) { return keepSome(db, s.cfg.layout, before) })
+	if written == 0 {
 		return tableSummaries.key(), err
 	}
-	for _, proposal := range proposals {
-		if err := s.proposeTallyStep(ctx, proposal); err != nil {
-			return nil, err
-		}
-	}
-	return cursor, nil
+	return cursor, err
 }
 
 // keepSome returns proposals that keep the tallies of some hours before a time, or none if all are kept.
@@ -120,7 +112,7 @@ func forget(db pebble.Reader, batch *pebble.Batch, before int64) error {
 		return err
 	}
 	return errors.Join(batch.Set(tableForgotten.key(), encode(new(max(was, before))), nil),
-		deleteHours(batch, hourOf(before+hourSeconds-1), tableKeptHeads, tableKept))
+		deleteHours(batch, hourOf(before+hourSeconds-1), tableKeptHeads, tableKept), deleteDays(batch, 0, before))
 }
 
 // hasRemnants reports whether a period has records from before the last prune that are still in sight. They may be

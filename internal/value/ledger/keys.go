@@ -36,6 +36,8 @@ const (
 	tableKept       table = 'v' // hour, checksum and index: a piece of a kept tally
 	tableTallied    table = 'w' // the first block that the tallies may lack
 	tableThinned    table = 'x' // the first block that is sure to have all of its notices
+	tableDayHeads   table = 'y' // a day's first hour: the head of its tally
+	tableDays       table = 'z' // a day's first hour, checksum and index: a piece of its tally
 )
 
 var be = binary.BigEndian

@@ -7,18 +7,22 @@ import (
 	"errors"
 	"maps"
 	"math"
+	"runtime"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
+	"github.com/lanternfeed/ebb/internal/value/ledger/block"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	"github.com/lanternfeed/ebb/internal/value/uplift"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// maxReports bounds the memory and the cores that reports take from new records.
-const maxReports = 4
+// These bound the memory and the cores that reports take from new records.
+const maxReports, maxMergers = 2, 4
 
 // endOfTime is a whole hour, after any token's date.
 const endOfTime = (math.MaxUint32/hourSeconds + 1) * hourSeconds
@@ -28,10 +32,9 @@ func (s service) Report(request *ebbv1.ValueReportRequest, stream grpc.ServerStr
 		if err := s.reporting.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		var read uint64
+		var read atomic.Uint64
 		report, err := makeReport(ctx, db, s.cfg.layout, request, func(rows int) error {
-			read += uint64(rows)
-			return send(&ebbv1.ValueReportPart{RowsRead: read})
+			return send(&ebbv1.ValueReportPart{RowsRead: read.Add(uint64(rows))})
 		})
 		if s.reporting.Release(1); err != nil {
 			return err
@@ -135,43 +138,63 @@ func addKept(db pebble.Reader, heads tallyHeads, since, until int64, report *led
 var errTooLarge = errors.New("there are too many combinations of segment, plan, version and outcome to keep a tally of")
 
 // sum merges tallies. It reads them twice, because rows are split by the versions that served over the whole period.
-func (t *tallier) sum(ctx context.Context, heads tallyHeads) (*uplift.Hour, error) {
-	each := func(visit func(*unpacked) error) error {
-		for _, hour := range slices.Sorted(maps.Keys(heads)) {
-			stored, ok := t.fresh[hour]
-			var err error
-			if h := heads[hour]; h.TooLarge {
-				return errTooLarge
-			} else if !ok || h.Kept {
-				stored, err = readTally(t.db, h)
-			}
-			u, bad := stored.unpack()
-			if err = cmp.Or(err, bad, ctx.Err(), t.progress(0)); err == nil {
-				err = visit(&u)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return nil
+func (t *tallier) sum(ctx context.Context, byHour tallyHeads) (*uplift.Hour, error) {
+	heads, err := fewest(t.db, byHour)
+	if err != nil {
+		return nil, err
 	}
-	all := uplift.Rollouts{}
-	if err := each(func(u *unpacked) error {
+	all, doubts := uplift.Rollouts{}, block.Block{}
+	if err := t.eachTally(ctx, heads, func(h tallyHead, u *unpacked) error {
 		own := uplift.Rollouts{}
 		err := errors.Join(own.Merge(u.rollouts), u.doubts.Each(func(r *uplift.Record) error {
-			own.Add(r)
+			if h.MadeOf == 0 { // A day's rollouts have them already.
+				own.Add(r)
+			}
 			return nil
 		}))
 		all.JoinWhole(own)
+		doubts.Extend(&u.doubts)
 		return err
 	}); err != nil {
 		return nil, err
 	}
+	sums := make([]*uplift.Hour, min(runtime.GOMAXPROCS(0), maxMergers, 1+len(heads)/24))
+	merging, ctx := errgroup.WithContext(ctx)
+	for i := range sums {
+		sums[i] = uplift.NewSum(nil, all)
+		merging.Go(func() error {
+			return t.eachTally(ctx, heads[i*len(heads)/len(sums):(i+1)*len(heads)/len(sums)], func(_ tallyHead, u *unpacked) error {
+				if sums[i].Size() > maxTallySize {
+					return errTooLarge
+				}
+				return u.mergeInto(sums[i])
+			})
+		})
+	}
 	d := draft{sums: uplift.NewSum(t.levels, all), final: true}
-	return d.sums, each(func(u *unpacked) error {
-		if d.sums.Size() > maxTallySize {
+	err = errors.Join(doubts.Each(func(r *uplift.Record) error { return d.add(t, r) }), merging.Wait())
+	for i := 0; i < len(sums) && err == nil; i++ {
+		err = d.sums.Merge(sums[i].Encode())
+	}
+	return d.sums, err
+}
+
+// eachTally may be called from several goroutines.
+func (t *tallier) eachTally(ctx context.Context, heads []tallyHead, visit func(tallyHead, *unpacked) error) (err error) {
+	for _, h := range heads {
+		stored, ok := t.fresh[h.Hour]
+		if h.TooLarge {
 			return errTooLarge
+		} else if !ok || stored.tallyHead != h {
+			stored, err = readTally(t.db, h)
 		}
-		return errors.Join(u.mergeInto(d.sums), u.doubts.Each(func(r *uplift.Record) error { return d.add(t, r) }))
-	})
+		u, bad := stored.unpack()
+		if err := cmp.Or(err, bad, ctx.Err(), t.progress(0)); err != nil {
+			return err
+		}
+		if err := visit(h, &u); err != nil {
+			return err
+		}
+	}
+	return nil
 }

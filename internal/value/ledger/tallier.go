@@ -31,14 +31,15 @@ type tallier struct {
 	latest int64 // The latest time of issue that has been read.
 }
 
+func unheard(int) error { return nil }
+
 func newTallier(db pebble.Reader, l layout, levels uplift.Levels) (*tallier, error) {
 	s, err := loadRows(db, l)
 	if err != nil {
 		return nil, err
 	}
 	heads, err := readHeads(db, tableHeads)
-	t := &tallier{db: db, store: s, levels: levels, end: s.meta.Blocks, tallied: s.tallied, heads: heads, fresh: map[int64]tally{}}
-	t.progress = func(int) error { return nil }
+	t := &tallier{db: db, store: s, levels: levels, progress: unheard, end: s.meta.Blocks, tallied: s.tallied, heads: heads, fresh: map[int64]tally{}}
 	if err != nil || len(levels) > 0 {
 		return t, err
 	}

@@ -30,10 +30,15 @@ type tallyHead struct {
 	Open, TooLarge bool
 	// A Kept tally stands for records that have been pruned. Any other can be made again.
 	Kept bool
+	// MadeOf is set for the tally of a whole day; see days.go.
+	MadeOf uint64
 }
 
 // tables returns where the head and the pieces go.
 func (h *tallyHead) tables() (heads, pieces table) {
+	if h.MadeOf != 0 {
+		return tableDayHeads, tableDays
+	}
 	if h.Kept {
 		return tableKeptHeads, tableKept
 	}
@@ -128,10 +133,10 @@ func (s *store) takeTallyStep(db pebble.Reader, batch *pebble.Batch, body []byte
 
 // takePiece replaces the hour's tally once the last piece has come.
 func (s *store) takePiece(db pebble.Reader, batch *pebble.Batch, h tallyHead, index uint64, piece []byte) (taken bool, err error) {
-	if !h.Kept && (h.Through < s.tallied || h.From < s.doomedBefore) {
+	heads, pieces := h.tables()
+	if heads == tableHeads && (h.Through < s.tallied || h.From < s.doomedBefore) {
 		return false, nil
 	}
-	heads, pieces := h.tables()
 	hour := uint64(h.Hour)
 	if err := batch.Set(pieces.key(hour, h.Checksum, index), piece, nil); err != nil || index+1 < h.pieces() {
 		return true, err

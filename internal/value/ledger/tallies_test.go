@@ -257,6 +257,18 @@ func TestTalliesSayWhatAScanDoes(t *testing.T) {
 			}
 			b.scan(t)
 			check(0, endOfTime)
+			b.apply(commandClose.with(0, nil)) // It seals the open block.
+			b.tally(t, math.MaxInt)
+			for _, proposal := range must(mergeDays(t.Context(), b.db, hourOf(endOfTime))) {
+				b.apply(proposal)
+			}
+			hours := must(readHeads(b.db, tableHeads))
+			must(0, addKept(b.db, hours, 0, endOfTime, new(ledgerclient.Report)))
+			if heads := must(fewest(b.db, hours)); len(heads) != 1 {
+				t.Errorf("the day takes %d tallies", len(heads))
+			}
+			check(0, endOfTime)
+			check(historyStart+2*hourSeconds, endOfTime)
 		})
 	}
 }

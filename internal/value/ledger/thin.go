@@ -19,26 +19,25 @@ import (
 const (
 	thinAfter = hourSeconds
 	// A block is written again only if that drops one row in thinWorth.
-	thinWorth = 16
-	// thinRoundBlocks is over twice what arrives between two rounds at full size.
+	thinWorth       = 16
 	thinRoundBlocks = 64
 	// thinRest is how many times as long as a block took the leader waits before the next, to leave the log to new records.
 	thinRest = 2
 )
 
 // thinRound thins the next blocks that are old enough, and have been tallied.
-func (s service) thinRound(ctx context.Context) error {
+func (s service) thinRound(ctx context.Context) (rest time.Duration, err error) {
 	if !s.upgraded() && s.versions.allNewFor() < rollbackWindow {
-		return nil
+		return usualRest, nil
 	}
 	s.machine.mu.Lock()
 	from, to := s.machine.store.thinned, s.machine.store.tallied
 	s.machine.mu.Unlock()
 	if from >= to {
-		return nil
+		return usualRest, nil
 	}
 	var due []uint64
-	err := s.group.View(ctx, func(_ context.Context, db pebble.Reader) error {
+	err = s.group.View(ctx, func(_ context.Context, db pebble.Reader) error {
 		return eachBetween(db, tableSummaries.key(from), tableSummaries.key(to), func(key, value []byte) error {
 			var sum summary
 			err := decode(&sum)(value)
@@ -51,21 +50,21 @@ func (s service) thinRound(ctx context.Context) error {
 		})
 	})
 	if err != nil || len(due) == 0 {
-		return err
+		return usualRest, err
 	}
 	if ok, err := s.upgrade(ctx); !ok {
-		return err
+		return usualRest, err
 	}
 	for _, number := range due {
 		if s.writable() != nil {
 			break
 		}
 		if _, err := s.propose(ctx, commandThin.with(number, nil)); err != nil {
-			return err
+			return 0, err
 		}
 		wait.Sleep(ctx, thinRest*time.Duration(s.machine.thinTook.Load()))
 	}
-	return nil
+	return 0, nil
 }
 
 func (s *store) thin(db pebble.Reader, batch *pebble.Batch, number uint64, rows *block.Block) error {

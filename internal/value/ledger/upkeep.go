@@ -17,7 +17,8 @@ import (
 
 const (
 	// tallyLag is how long a sealed block waits, so that the notices which its outcomes overtook have come.
-	tallyLag = 1500 * time.Millisecond
+	tallyLag  = 1500 * time.Millisecond
+	usualRest = 1500 * time.Millisecond
 	// roundBlocks is the most work that a kill can undo.
 	roundBlocks = 256
 	// tallyBytesPerSecond bounds what rewriting tallies adds to the log, once they have caught up.
@@ -28,36 +29,49 @@ const (
 type upkeep struct {
 	mu     sync.Mutex // Held for a round of tallying.
 	levels uplift.Levels
+
+	done meta // As of when tallyNew, which alone uses it, last caught up.
 }
 
 var errOvertaken = errors.New("another change to the ledger has overtaken its tallies")
 
+// keepUp does the leader's chores side by side, so that none waits for another.
 func (n *Node) keepUp(ctx context.Context) {
 	s := service{Node: n}
-	var done meta // When there was last nothing to do.
-	for rest := time.Duration(0); wait.Sleep(ctx, rest); {
-		began := *n.machine.meta.Load()
-		if rest = tallyLag; !wait.Sleep(ctx, tallyLag) || s.writable() != nil || n.versions.someOld() || n.group.Retired() != nil {
+	var chores sync.WaitGroup
+	chores.Go(func() { s.repeat(ctx, "tally new records, so reports are slower", s.tallyNew) })
+	chores.Go(func() { s.repeat(ctx, "merge a day's tallies, so reports are slower", s.dayRound) })
+	chores.Go(func() { s.repeat(ctx, "delete answered notices, so the ledger takes more disk", s.thinRound) })
+	chores.Wait()
+}
+
+// repeat does a chore while this node leads, the disks have room and no member is known to be old. The chore says how long to rest.
+func (s service) repeat(ctx context.Context, what string, chore func(context.Context) (time.Duration, error)) {
+	for rest := usualRest; wait.Sleep(ctx, rest); {
+		if rest = usualRest; s.versions.someOld() || s.writable() != nil || s.group.Retired() != nil {
 			continue
 		}
-		var err error
-		if began.Blocks != done.Blocks || began.PrunedBefore != done.PrunedBefore {
-			var written uint64
-			var whole bool
-			if written, whole, err = s.tallyRound(ctx, began.Blocks); whole {
-				done, rest = began, max(rest, time.Duration(written)*time.Second/tallyBytesPerSecond)
-			} else if err == nil {
-				rest = 0
-			}
-		}
-		if err == nil {
-			err = s.thinRound(ctx)
-		}
-		if err != nil && ctx.Err() == nil && n.leadership().IsSelf && !errors.Is(err, errOvertaken) && !errors.Is(err, quorum.ErrNotReady) {
-			n.cfg.Quorum.Logger.Warn("cannot bring the ledger's tallies up to date, so reports are slower", "error", err)
+		switch asked, err := chore(ctx); {
+		case err == nil:
+			rest = asked
+		case ctx.Err() == nil && s.leadership().IsSelf && !errors.Is(err, errOvertaken) && !errors.Is(err, quorum.ErrNotReady):
+			s.cfg.Quorum.Logger.Warn("cannot "+what, "error", err)
 			rest = time.Minute
 		}
 	}
+}
+
+func (s service) tallyNew(ctx context.Context) (rest time.Duration, err error) {
+	began, done := *s.machine.meta.Load(), &s.upkeep.done
+	if began.Blocks == done.Blocks && began.PrunedBefore == done.PrunedBefore || !wait.Sleep(ctx, tallyLag) {
+		return usualRest, nil
+	}
+	written, whole, err := s.tallyRound(ctx, began.Blocks)
+	if !whole {
+		return 0, err
+	}
+	*done = began
+	return max(usualRest, time.Duration(written)*time.Second/tallyBytesPerSecond), nil
 }
 
 // tallyRound takes the stored tallies towards a block, and reports whether they have reached it.
@@ -67,22 +81,29 @@ func (s service) tallyRound(ctx context.Context, to uint64) (written uint64, who
 	if s.upkeep.levels == nil || len(s.upkeep.levels) > maxTallySize {
 		s.upkeep.levels = uplift.Levels{}
 	}
-	var t *tallier
-	if err := s.group.View(ctx, func(ctx context.Context, db pebble.Reader) (err error) {
-		if t, err = newTallier(db, s.cfg.layout, s.upkeep.levels); err != nil {
-			return err
+	written, err = s.proposeFromView(ctx, func(ctx context.Context, db pebble.Reader) ([][]byte, error) {
+		t, err := newTallier(db, s.cfg.layout, s.upkeep.levels)
+		if err != nil {
+			return nil, err
 		}
-		return t.advance(ctx, max(min(to, t.end, t.tallied+roundBlocks), t.tallied), 0, hourOf(endOfTime))
-	}); err != nil {
-		return 0, false, err
+		err = t.advance(ctx, max(min(to, t.end, t.tallied+roundBlocks), t.tallied), 0, hourOf(endOfTime))
+		whole = t.tallied >= to
+		return t.proposals(), err
+	})
+	return written, whole && err == nil, err
+}
+
+// proposeFromView proposes the steps that are made from one snapshot, and returns their size.
+func (s service) proposeFromView(ctx context.Context, steps func(context.Context, pebble.Reader) ([][]byte, error)) (written uint64, err error) {
+	var proposals [][]byte
+	err = s.group.View(ctx, func(ctx context.Context, db pebble.Reader) (err error) {
+		proposals, err = steps(ctx, db)
+		return err
+	})
+	for i := 0; i < len(proposals) && err == nil; i++ {
+		written, err = written+uint64(len(proposals[i])), s.proposeTallyStep(ctx, proposals[i])
 	}
-	for _, proposal := range t.proposals() {
-		if err := s.proposeTallyStep(ctx, proposal); err != nil {
-			return 0, false, err
-		}
-		written += uint64(len(proposal))
-	}
-	return written, t.tallied >= to, nil
+	return written, err
 }
 
 // proposals store what t has made.

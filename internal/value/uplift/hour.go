@@ -80,6 +80,13 @@ func (h *Hour) Rollouts() Rollouts {
 	return all
 }
 
+// Close makes h's rollouts as small as they can be, and puts the others' among them. Nothing more may be added to its time.
+func (h *Hour) Close() {
+	all := h.Rollouts()
+	clear(h.rollouts)
+	h.rollouts.JoinWhole(all)
+}
+
 // Size is how many cells and segments h has, at up to 4 kB each.
 func (h *Hour) Size() (n int) {
 	for _, t := range h.parts {

@@ -14,7 +14,7 @@ const (
 	// periodRequests is how many requests of other users make a period.
 	periodRequests = 100
 	// Moments grow from a second to 2 to the power usualMomentBits, while the records span over enoughMoments of them.
-	usualMomentBits, enoughMoments = 6, 256
+	usualMomentBits, enoughMoments = 10, 256
 	// maxMoments bounds the moments of all segments together, at about 80 bytes each.
 	maxMoments = 1 << 20
 )
