@@ -39,7 +39,7 @@ func (c *Cell) hearBaselines(r *pb.ClientReport) {
 		return
 	}
 	if c.harm.scope == nil {
-		c.harm = harm{inbox: meter.NewMerger(0), scope: governor.NewScope(harmLag), tails: tails{}, steppedAt: c.now}
+		c.harm = harm{inbox: meter.NewMerger(0), scope: governor.NewCell(harmLag), tails: tails{}, steppedAt: c.now}
 	}
 	c.harm.inbox.AddClient(r)
 }

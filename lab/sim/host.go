@@ -24,7 +24,7 @@ type hostNode struct {
 // follow takes the host's part of a new timeline.
 func (n *hostNode) follow(timeline scenario.Timeline) {
 	n.troubles = timeline.OnHost(n.spec.Index)
-	n.neighbor = neighbor{host: n.spec.Index, trace: n.cell.trace, events: n.troubles.Only(scenario.Neighbor)}
+	n.neighbor = neighbor{host: n.spec.Index, cores: n.cell.fleet.Shape.HostCores, trace: n.cell.trace, events: n.troubles.Only(scenario.Neighbor)}
 }
 
 // host models lanternfeed.Host: direct calls first come, first served, and a gate beside them.

@@ -50,7 +50,7 @@ func TestEveryStartOnBusyClientsKeepsP99(t *testing.T) {
 		run := onBusyClients(t, pair)
 		control, _ := run(raw.Control, false)
 		if guarded, _ := run(raw.Treated, false); guarded > control*11/10 {
-			t.Skipf("known issue: in pair %d p99 is %v against %v", pair, guarded, control)
+			t.Errorf("in pair %d p99 is %v against %v", pair, guarded, control)
 		}
 	}
 }

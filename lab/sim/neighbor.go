@@ -10,16 +10,17 @@ import (
 
 // neighbor is whoever takes whole milliseconds of a host's cores, ahead of all its work.
 type neighbor struct {
-	host   int
-	trace  *trace.Trace
-	events scenario.Timeline // empty for most hosts
+	host, cores int
+	trace       *trace.Trace
+	events      scenario.Timeline // empty for most hosts
 }
 
-// has reports whether the neighbor has a core at t, and when that millisecond ends.
+// has reports whether the neighbor has a core at t, and when that millisecond ends. A number
+// past the last core is of a task that started just before another gave that core up.
 func (n *neighbor) has(core int, t mono.Time) (taken bool, until mono.Time) {
 	from := t - t%mono.Time(time.Millisecond)
 	at := from.Sub(origin)
-	return n.trace.Taken(n.host, core, at, n.events.Stolen(n.host, at)), from.Add(time.Millisecond)
+	return n.trace.Taken(n.host, core%n.cores, at, n.events.Stolen(n.host, at)), from.Add(time.Millisecond)
 }
 
 // after is when a core has run for d, counting from t.

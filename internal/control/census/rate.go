@@ -30,13 +30,20 @@ type Rate struct {
 	requests, clientSeconds float64
 	clients                 float64
 	arrivals                []arrival
-	counts                  []float64 // of clients, one for each recent step
+	// These have the clients that were heard from, and their requests a second, for each recent step.
+	counts, rates []float64
 }
 
 type arrival struct{ wall, clientSeconds float64 }
 
-// PerSecond is the requests a second.
-func (r *Rate) PerSecond() float64 { return ratio(r.requests, r.clientSeconds) * r.clients }
+// PerSecond is the requests a second. Clients that have fallen silent count for no more requests than went with them.
+func (r *Rate) PerSecond() float64 {
+	all := ratio(r.requests, r.clientSeconds) * r.clients
+	if last := len(r.counts) - 1; last >= 0 && r.clients > r.counts[last]+math.Sqrt(r.counts[last])/2 {
+		return min(all, max(r.rates[last], median(r.rates)))
+	}
+	return all
+}
 
 // Clients is how many there are, counting those that were lately cut off.
 func (r *Rate) Clients() float64 { return r.clients }
@@ -49,15 +56,16 @@ func (r *Rate) Present() bool {
 // Expect makes it as if there had been so many clients for a while.
 func (r *Rate) Expect(clients float64, span time.Duration) {
 	r.counts = slices.Repeat([]float64{clients}, int(span/Step))
+	r.rates = slices.Repeat([]float64{math.Inf(1)}, len(r.counts))
 }
 
 // Learn takes a step's counts.
 func (r *Rate) Learn(elapsed time.Duration, c Counts) {
-	r.countClients(elapsed, c.GetClientSeconds()-c.GetBacklogSeconds())
 	if c.GetClientSeconds() > 0 {
 		keep := fade(elapsed, rateMemory)
 		r.requests, r.clientSeconds = r.requests*keep+float64(c.GetRequests()), r.clientSeconds*keep+c.GetClientSeconds()
 	}
+	r.countClients(elapsed, c.GetClientSeconds()-c.GetBacklogSeconds())
 }
 
 func (r *Rate) countClients(elapsed time.Duration, clientSeconds float64) {
@@ -75,10 +83,12 @@ func (r *Rate) countClients(elapsed time.Duration, clientSeconds float64) {
 	}
 	lately := sum.clientSeconds / max(sum.wall, 1)
 	r.counts = keepLast(append(r.counts, lately), int(ClientMemory/Step))
-	median := slices.Sorted(slices.Values(r.counts))[len(r.counts)/2]
+	r.rates = keepLast(append(r.rates, ratio(r.requests, r.clientSeconds)*lately), len(r.counts))
 	// Reports arrive in lumps, which the square root allows for.
-	r.clients = max(median, lately-math.Sqrt(lately)/2)
+	r.clients = max(median(r.counts), lately-math.Sqrt(lately)/2)
 }
+
+func median(values []float64) float64 { return slices.Sorted(slices.Values(values))[len(values)/2] }
 
 func keepLast[T any](list []T, n int) []T { return slices.Delete(list, 0, max(len(list)-n, 0)) }
 

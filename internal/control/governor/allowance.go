@@ -9,14 +9,14 @@ type Allowance struct {
 	allowed float64
 	// settled is what was allowed when the plan last stopped growing.
 	settled float64
-	// reached is the most that was allowed before a slowdown turned growth back.
+	// reached is the most that was allowed before the plan was thought to do harm.
 	reached float64
 	// proven is how many attempts a second have really run.
 	proven float64
 	// calm is for how long the plan has not been near its allowance.
 	calm time.Duration
-	// rest is for how much longer it may not grow.
-	rest time.Duration
+	// harms is from the latest outlook.
+	harms bool
 }
 
 // Demand is what a plan is doing, in attempts a second.
@@ -30,9 +30,13 @@ type Demand struct {
 	Trying, Running float64
 	// Explored says that exploration would find any request for which it can run.
 	Explored bool
+	// Heard is for how long the leader has heard of requests.
+	Heard time.Duration
 }
 
 func (d Demand) first() float64 { return max(leastFirst, firstShare*d.Offered) * d.Part }
+
+func (d Demand) early() bool { return d.Heard < firstMeasure }
 
 // Thin reports whether there are too few requests for even gross harm to show while a plan grows. It then gets all that it asks for.
 func (d Demand) Thin() bool { return d.Offered < leastWatched }
@@ -48,16 +52,21 @@ func (a *Allowance) Shown() (attempts, runs float64) {
 }
 
 // Most is the attempts that are allowed now.
-func (a *Allowance) Most(d Demand) float64 { return max(a.allowed, d.first()) }
+func (a *Allowance) Most(d Demand) float64 {
+	if a.harms || d.early() || a.allowed < a.reached {
+		return max(a.allowed, leastShare*d.first())
+	}
+	return max(a.allowed, d.first())
+}
+
+// Harms reports whether growth has been given up, since it slowed baseline.
+func (a *Allowance) Harms() bool { return a.harms }
 
 // Growing reports whether the plan has lately been near its allowance.
 func (a *Allowance) Growing() bool { return a.calm < settleAfter }
 
-// Advance lets time pass in which requests were reported. ease is from [Scope.Ease].
-func (a *Allowance) Advance(elapsed time.Duration, d Demand, ease float64) {
-	if a.rest = max(a.rest-elapsed, 0); a.rest > 0 {
-		ease = min(ease, 0)
-	}
+// Advance lets time pass in which requests were reported.
+func (a *Allowance) Advance(elapsed time.Duration, d Demand, o Outlook) {
 	pace := max(leastGrowth, growthShare*d.Offered) * elapsed.Seconds()
 	if d.Thin() {
 		a.proven, a.allowed = max(a.proven, d.Running), max(a.allowed, d.Running)
@@ -72,24 +81,16 @@ func (a *Allowance) Advance(elapsed time.Duration, d Demand, ease float64) {
 	most := a.Most(d)
 	if a.calm += elapsed; !d.Thin() && (d.Tolled || d.Priced*allowanceRoom > most) {
 		// A plan that seldom runs shows little. It must still grow, or top bidders that cannot run would keep out those that can.
-		if a.calm = 0; a.proven > 0 || !d.Explored {
-			a.allowed = max(most+pace*d.Part*ease*min(max(d.Running/(leastRunning*most), idlePace), 1), a.settled)
+		if a.calm = 0; !d.early() && (a.proven > 0 || !d.Explored) {
+			a.allowed = most + pace*d.Part*o.Pace*min(max(d.Running/(leastRunning*most), idlePace), 1)
 		}
+	}
+	a.reached = max(a.reached, a.allowed)
+	// Settled work is cut only by probes. New work has shown nothing that earns it such a test.
+	if a.harms = o.Harms && a.Growing(); a.harms {
+		a.allowed = a.settled
 	} else if !a.Growing() {
 		a.settled = a.allowed
 	}
-	if a.reached = max(a.reached, a.allowed); ease >= 1 { // Any slowdown has gone, perhaps because growth turned back.
-		a.reached = a.allowed
-	}
+	a.allowed = max(a.allowed, min(a.reached, a.settled+o.Harmless))
 }
-
-// Retreat gives up growth that has not settled, and rests. It is for a slowdown that has gone when the plan stopped.
-// Settled work gets a second test before it is cut, but new work has shown nothing that earns it one.
-func (a *Allowance) Retreat() {
-	if a.Growing() && a.rest == 0 {
-		a.allowed, a.reached, a.rest = a.settled, a.settled, firstRest
-	}
-}
-
-// Acquit gives back what the present slowdown has taken. It is for a plan that [Scope.Acquitted] names.
-func (a *Allowance) Acquit() { a.allowed = max(a.allowed, a.reached) }

@@ -95,8 +95,6 @@ func (s *signal) verdict() verdict {
 	rising := those(accused, func(w *work) bool { return w.rising() })
 	uncut := those(p.suspects, func(w *work) bool { return w.state == free || w.state == returning })
 	switch {
-	case p.checks:
-		return verdict{}
 	case len(proven) > 0:
 		return verdict{guilty: proven}
 	case s.unheard: // Silence clears nobody.
@@ -125,6 +123,10 @@ func (s *Scope) judge(g *signal) {
 	ramp, shows, cost := returnLags*s.lag, p.lag+2*p.shows.span(), p.age
 	for _, w := range p.suspects {
 		w.endProbe()
+	}
+	if p.first && (p.without.count == 0 || !g.helped()) {
+		g.probe = nil
+		return
 	}
 	for _, w := range v.retried {
 		w.cause, w.evidence, cost = g, g.describe(p.peak), max(cost, p.age+ramp/2)

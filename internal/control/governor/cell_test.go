@@ -23,9 +23,12 @@ const (
 // "home" has 800 requests a second and two plans, and "other" has 80 and none.
 type cell struct {
 	*testing.T
-	scope  *Scope
-	random *rand.Rand
-	now    time.Duration
+	scope   *Scope
+	random  *rand.Rand
+	now     time.Duration
+	version string
+	// gone is how many of home's 200 requests in a step have gone elsewhere.
+	gone int
 	// share is how much of its wantedRate each plan had in the last step.
 	share map[string]float64
 
@@ -56,14 +59,14 @@ func (c *cell) run(d time.Duration) outcome {
 }
 
 func (c *cell) step() {
-	s := Step{Elapsed: cellStep, Covered: cellStep, Endpoints: []*pb.EndpointReport{c.report("home", 200), c.report("other", 20)}}
+	s := Step{Elapsed: cellStep, Covered: cellStep, Endpoints: []*pb.EndpointReport{c.report("home", 200-c.gone), c.report("other", 20)}}
 	if c.hosts != nil {
 		s.Hosts = c.hosts()
 	}
 	for _, plan := range plans {
 		const wanted = wantedRate / 4
 		attempts := uint64(c.share[plan]*wanted + c.random.Float64()*0.999)
-		s.Endpoints[0].Plans = append(s.Endpoints[0].Plans, &pb.PlanCount{Plan: plan, Attempts: attempts, Throttled: wanted - attempts})
+		s.Endpoints[0].Plans = append(s.Endpoints[0].Plans, &pb.PlanCount{Plan: plan, Version: c.version, Attempts: attempts, Throttled: wanted - attempts})
 		c.share[plan] = min(c.scope.Limit(plan)/wantedRate, 1) // Decisions take a step to show.
 	}
 	c.now += cellStep

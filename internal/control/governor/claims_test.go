@@ -6,7 +6,7 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// This test is expected to fail. A cell tells of trouble only after it has seen some, and the leader takes those first failures for the fleet's.
+// A cell tells of trouble only after it has seen some.
 func TestFailuresFromJustBeforeACellNoticedThemAreNotTheFleets(t *testing.T) {
 	t.Parallel()
 	c := newCell(t, 1)
@@ -21,8 +21,7 @@ func TestFailuresFromJustBeforeACellNoticedThemAreNotTheFleets(t *testing.T) {
 			r.Troubled = c.report("home", 60).Baseline
 		}
 		if c.scope.Advance(Step{Elapsed: cellStep, Covered: cellStep, Endpoints: []*pb.EndpointReport{r}}) {
-			t.Skip("expected to fail: one cell's failures brought a probe of every cell")
+			t.Fatal("one cell's failures brought a probe of every cell")
 		}
 	}
-	t.Error("the bug is gone: make this an ordinary test, and change the documents")
 }

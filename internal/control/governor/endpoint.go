@@ -1,6 +1,7 @@
 package governor
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/control/meter"
@@ -9,13 +10,16 @@ import (
 
 // endpoint is what a scope knows of one endpoint.
 type endpoint struct {
-	name    string
-	signals [2]*signal // by kind
-	trend   trend
+	name     string
+	signals  [2]*signal // by kind
+	response *response
+	age      time.Duration
 	// step is the latest step's report, which may be nil.
 	step *pb.EndpointReport
 	// requests is of the last moments, and reporters counts the seconds that clients reported.
 	requests, reporters sample
+	// troubled is 1 for each of those requests whose cell was dealing with trouble. One step may have only a few clients'.
+	troubled sample
 	// clients is the most that have had its requests of late.
 	clients float64
 	// stopped is baseline's time when its cells last probed all at once, and sinceStopped the time from then.
@@ -26,13 +30,12 @@ type endpoint struct {
 	unused               time.Duration
 }
 
-func newEndpoint(name string) *endpoint {
-	return &endpoint{name: name, unhandled: cellsVerdictLasts, unnoticed: cellsVerdictLasts, signals: [...]*signal{newSignal(latency, name), newSignal(failures, name)}}
+func newEndpoint(name string, lag time.Duration) *endpoint {
+	return &endpoint{name: name, response: newResponse(lag), unhandled: cellsVerdictLasts, unnoticed: cellsVerdictLasts, signals: [...]*signal{newSignal(latency, name), newSignal(failures, name)}}
 }
 
 // observe returns the step's samples, by kind. They leave out cells that are dealing with trouble of their own, unless many are.
-// growing says that one of the endpoint's plans is.
-func (e *endpoint) observe(step Step, lag time.Duration, growing bool) [2]sample {
+func (e *endpoint) observe(step Step, lag time.Duration) [2]sample {
 	elapsed, seconds := step.Elapsed, step.Covered.Seconds()
 	times, failed := timesOf(e.step.GetBaseline(), seconds), float64(e.step.GetFailed())
 	all := times.count + failed
@@ -44,7 +47,14 @@ func (e *endpoint) observe(step Step, lag time.Duration, growing bool) [2]sample
 	e.clients = max(e.clients*fade(elapsed, liftAfter), e.reporters.rate())
 
 	local, localFailed := timesOf(e.step.GetTroubled(), 0), min(float64(e.step.GetTroubledFailed()), failed)
+	e.troubled = e.troubled.then(shareSample(local.count+localFailed, all, seconds), lag)
+	many := e.troubled.mean() > manyCells || ratio(local.count+localFailed, all) >= allCells
 	if e.unnoticed += elapsed; local.count+localFailed > 0 {
+		if e.unnoticed > lag && !many { // A cell tells of trouble only after it has seen some.
+			for _, g := range e.signals {
+				g.discard(min(e.unnoticed, cellsFirst))
+			}
+		}
 		e.unnoticed = 0
 	}
 	if e.sinceStopped += elapsed; ratio(local.count+localFailed, all) >= allCells && e.throttled() >= mostWork {
@@ -53,12 +63,17 @@ func (e *endpoint) observe(step Step, lag time.Duration, growing bool) [2]sample
 		}
 		e.stopped, e.sinceStopped = e.stopped.then(times, lag), 0
 	}
-	if e.unhandled += elapsed; local.count+localFailed > manyCells*all {
+	if e.unhandled += elapsed; many {
 		e.unhandled = 0
 	} else if local.count <= times.count {
 		times, failed = times.plus(local.times(-1)), failed-localFailed
 	}
-	e.trend.observe(elapsed, times, sample{count: all, seconds: step.ClientSeconds}, growing)
+	var load sample
+	if e.age > partialStart {
+		load = sample{count: all, seconds: cmp.Or(step.ClientSeconds, seconds)}
+	}
+	e.age += elapsed
+	e.response.observe(elapsed, times, load, e.step.GetPlans(), all)
 	return [...]sample{times, shareSample(failed, times.count+failed, seconds)}
 }
 
@@ -89,7 +104,6 @@ func (e *endpoint) leftToCells(g *signal) bool {
 		return !tried && g.spell.lasted < cellsLongest
 	}
 	if tried {
-		e.trend.refresh(level, false)
 		g.accept(level, *g.spell, false)
 	}
 	return true

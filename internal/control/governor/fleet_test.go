@@ -58,15 +58,3 @@ func TestTheLeaderCutsASlowdownThatNoCellCanEndAlone(t *testing.T) {
 		}
 	}
 }
-
-// This test is expected to fail: journal/bugs/bug-harm-that-cells-cannot-test.md.
-func TestACellThatStartsUnderHarmIsCut(t *testing.T) {
-	t.Parallel()
-	c := newCell(t, 1)
-	c.slower = func(string) float64 { return either(c.share["deep"] > 0.5, 2, 1) }
-	c.run(15 * second)
-	if harmed := c.timeOver(0.5, time.Minute); harmed > 0.1 {
-		t.Skipf("expected to fail: baseline is twice as slow for %.2f of the time", harmed)
-	}
-	t.Error("the bug is gone: make this an ordinary test, and change the documents")
-}

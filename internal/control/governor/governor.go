@@ -11,6 +11,8 @@ package governor
 import (
 	"math"
 	"time"
+
+	"github.com/lanternfeed/ebb/internal/control/meter"
 )
 
 // state is what a governor does while no probe runs.
@@ -107,7 +109,8 @@ func (g *governor) suspend(ramp, shows time.Duration) {
 }
 
 // advance lets time pass. Only time in which enough requests want the plan shows anything, and raises its limit.
-func (g *governor) advance(elapsed time.Duration, wanted bool) {
+// Without them a plan still returns to its old share of the requests, which are now load times as many.
+func (g *governor) advance(elapsed time.Duration, wanted bool, load float64) {
 	if g.state != free {
 		g.held += elapsed
 	}
@@ -119,7 +122,7 @@ func (g *governor) advance(elapsed time.Duration, wanted bool) {
 		} else if g.left == 0 {
 			g.state, g.idle = growing, turnLasts
 		}
-	case !wanted:
+	case !wanted && (g.state != returning || g.limit >= g.whole*load):
 		if g.idle += elapsed; g.idle >= liftAfter {
 			*g = governor{}
 		}
@@ -146,7 +149,7 @@ func (g *governor) wait() { g.idle = turnLasts }
 // String names the state for operators.
 func (g *governor) String() string {
 	if g.probes > 0 {
-		return "probing"
+		return meter.Probing
 	}
 	return stateNames[g.state]
 }

@@ -11,8 +11,8 @@ type probe struct {
 	suspects []*work
 	// narrow says that the scope has other plans, which go on.
 	narrow bool
-	// checks says that it only renews the level that growth is compared with, and blames no plan.
-	checks bool
+	// first says that it checks the signal's first level, and that no trouble has been seen.
+	first bool
 	// overdue says that the trouble had outlasted an excuse.
 	overdue bool
 	// lag is how long the signal takes to show that the plans have stopped.
@@ -39,7 +39,7 @@ func (s *signal) followProbe(elapsed time.Duration, step sample) (settled bool) 
 	level := p.window
 	enough := level.count > 0 && (level.count >= probeShare*p.shows.count || level.seconds >= probeShare*p.shows.seconds)
 	if lagging {
-		if enough {
+		if enough && !p.first {
 			p.peak = higher(p.peak, level)
 		}
 		if enough || p.age >= p.lag {
@@ -54,7 +54,7 @@ func (s *signal) followProbe(elapsed time.Duration, step sample) (settled bool) 
 	before := p.without
 	p.without, p.window = level, sample{}
 	switch {
-	case s.gone(level):
+	case s.gone(level) || p.first:
 		return true
 	case before.count == 0:
 		// One short look cannot tell a level from a queue that is draining.
@@ -108,6 +108,10 @@ func (s *signal) endProbe(cost time.Duration) {
 		s.excuse.doubted = doubtLasts
 	}
 	s.excuse.left = max(s.excuse.left, min(inSeconds(cost.Seconds()/probeDuty), longestExcuse))
+	if p.first {
+		s.usual = s.usual.withMean(p.without.mean())
+		s.recent = s.usual
+	}
 	narrow := p.narrow && !s.helped()
 	s.probe = nil
 	s.accept(p.without, p.spell, narrow)

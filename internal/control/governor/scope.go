@@ -1,6 +1,7 @@
 package governor
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -12,11 +13,12 @@ import (
 
 // Scope governs the plans of one cell, or of the fleet. It is not safe for concurrent use.
 type Scope struct {
-	lag       time.Duration
-	endpoints []*endpoint
-	works     []*work
-	hosts     *signal
-	losses    []hostLoss // the latest, oldest first
+	lag, age          time.Duration
+	endpoints         []*endpoint
+	works             []*work
+	hosts             *signal
+	losses            []hostLoss // the latest, oldest first
+	checksFirstLevels bool
 	// credit is the time that probes for bystanders may still take.
 	credit time.Duration
 }
@@ -32,8 +34,7 @@ type Step struct {
 	Elapsed, Covered time.Duration
 	// Endpoints must have been through a [meter.Merger].
 	Endpoints []*pb.EndpointReport
-	// Growing names the plans whose allowances are. With any, ClientSeconds is the time covered, summed over clients.
-	Growing       []string
+	// ClientSeconds is the time covered, summed over clients. It is needed where Covered is only an estimate.
 	ClientSeconds float64
 	// Hosts is nil if the scope has no reserved hosts.
 	Hosts *Hosts
@@ -43,32 +44,31 @@ type Step struct {
 func (s *Scope) Advance(step Step) (urgent bool) {
 	s.file(step.Endpoints)
 	elapsed, seconds := step.Elapsed, step.Covered.Seconds()
+	s.age += elapsed
 	s.credit = min(s.credit+inSeconds(probeDuty*elapsed.Seconds()), s.lag)
 	for _, w := range s.works {
 		w.observe(elapsed, seconds, s.lag)
 	}
 	working := slices.ContainsFunc(s.works, (*work).active)
-	observe := func(e *endpoint, g *signal, level sample) {
+	observe := func(g *signal, level sample) {
 		if g.probe == nil {
 			g.observe(elapsed, level, working)
 		} else if g.followProbe(elapsed, level) {
-			if g.kind == latency {
-				e.trend.refresh(g.probe.without, g.helped())
-			}
 			s.judge(g)
 			urgent = true
 		}
 	}
 	for _, e := range s.endpoints {
-		levels := e.observe(step, s.lag, slices.ContainsFunc(s.works, func(w *work) bool {
-			return w.at == e && (w.state == growing || slices.Contains(step.Growing, w.plan))
-		}))
+		levels := e.observe(step, s.lag)
 		for k, g := range e.signals {
-			observe(e, g, levels[k])
+			if s.checksFirstLevels && !g.checked && s.isBare(e) {
+				g.bare = g.bare.plus(levels[k])
+			}
+			observe(g, levels[k])
 		}
-		urgent = s.checkTrend(e) || urgent
 	}
-	observe(nil, s.hosts, s.starvation(elapsed, step.Hosts))
+	observe(s.hosts, s.starvation(elapsed, step.Hosts))
+	urgent = s.checkFirstLevels() || urgent
 	for e, g := range s.signals() {
 		urgent = g.probe == nil && s.answer(e, g) || urgent
 	}
@@ -78,7 +78,7 @@ func (s *Scope) Advance(step Step) (urgent bool) {
 
 // file hands each endpoint and plan its report, and forgets those that are long out of use.
 func (s *Scope) file(reports []*pb.EndpointReport) {
-	s.works = slices.DeleteFunc(s.works, func(w *work) bool { return !w.active() && w.unused > liftAfter })
+	s.drop(func(w *work) bool { return !w.active() && w.unused > liftAfter })
 	s.endpoints = slices.DeleteFunc(s.endpoints, func(e *endpoint) bool {
 		idle := e.unused > forgetAfter || e.unused > workMemory && len(s.endpoints) >= maxEndpoints
 		return idle && e.signals[latency].probe == nil && e.signals[failures].probe == nil && !slices.ContainsFunc(s.works, func(w *work) bool { return w.at == e })
@@ -94,7 +94,9 @@ func (s *Scope) file(reports []*pb.EndpointReport) {
 		if e := s.endpoint(r.Name, len(r.Plans) > 0 && len(s.works) < maxWorks); e != nil {
 			e.step = r
 			for _, c := range r.Plans {
-				s.work(e, c.Plan).step = c
+				s.drop(func(w *work) bool { return w.at == e && w.replacedBy(c) })
+				w := s.work(e, c.Plan)
+				w.step, w.version = c, cmp.Or(c.Version, w.version)
 			}
 		}
 	}
@@ -108,7 +110,7 @@ func (s *Scope) endpoint(name string, needed bool) *endpoint {
 	if name == meter.BadName || len(s.endpoints) >= maxEndpoints && !needed {
 		return nil
 	}
-	s.endpoints = append(s.endpoints, newEndpoint(name))
+	s.endpoints = append(s.endpoints, newEndpoint(name, s.lag))
 	return s.endpoints[len(s.endpoints)-1]
 }
 
@@ -146,10 +148,10 @@ func (s *Scope) raise(elapsed time.Duration, seconds float64) {
 		case w.state != free && w.cause != nil && w.cause.unheard: // Nothing would show a relapse.
 		case w.state == growing && !w.rising() && slices.ContainsFunc(s.works, hasTurn):
 			w.wait()
-		case w.state == growing && w.rising() && w.probes == 0 && w.at.trend.ease(typicalBusy) <= backOffEase:
+		case w.state == growing && w.rising() && w.probes == 0 && w.at.response.hint(typicalBusy) >= 1:
 			w.backOff()
 		default:
-			w.advance(elapsed, w.wanted(seconds))
+			w.advance(elapsed, w.wanted(seconds), ratio(w.at.requests.rate(), w.load))
 		}
 	}
 }
@@ -204,5 +206,14 @@ func (s *Scope) Troubled() (names []string) {
 
 // Forget lifts a plan's cuts, as for a new version of it.
 func (s *Scope) Forget(plan string) {
-	s.works = slices.DeleteFunc(s.works, func(w *work) bool { return w.plan == plan })
+	s.drop(func(w *work) bool { return w.plan == plan })
+}
+
+func (s *Scope) drop(gone func(*work) bool) {
+	for _, w := range s.works {
+		if gone(w) {
+			w.at.response.forget(w.plan)
+		}
+	}
+	s.works = slices.DeleteFunc(s.works, gone)
 }

@@ -76,20 +76,28 @@ func TestGrossHarmStopsWithinASecondAndAnAcquittalRestoresAtOnce(t *testing.T) {
 	c.within("the share after it", c.run(30 * second)[""], 1, 1)
 }
 
-func TestOnlyASlowdownThatOutlastsAProbeAcquitsAPlan(t *testing.T) {
+func TestANewVersionIsFreeOfACellsCut(t *testing.T) {
 	t.Parallel()
-	for _, harmless := range []bool{true, false} {
-		c, acquitted := newCell(t, 1), false
-		c.run(30 * second)
-		c.slower = func(string) float64 { return either(harmless, 1.3, 1.3+c.share["deep"]) }
-		for range 10 * second / cellStep {
-			c.step()
-			acquitted = acquitted || c.scope.Acquitted("deep", typicalBusy)
-		}
-		if acquitted != harmless {
-			t.Errorf("harmless is %v, but acquitted is %v", harmless, acquitted)
-		}
-	}
+	c := newCell(t, 1)
+	c.version = "old"
+	c.run(30 * second)
+	troubles["slow"](c, "home", func() bool { return c.version == "old" && c.share["deep"] > 0.5 })
+	c.run(8 * second)
+	c.within("the old version's share", c.run(second)["deep"], 0, 0.5)
+	c.version = "new"
+	c.run(second)
+	c.within("the new one's", c.run(10 * second)["deep"], 1, 1)
+}
+
+func TestAPlanReturnsToACellThatHasLostHalfOfItsClients(t *testing.T) {
+	t.Parallel()
+	c := newCell(t, 1)
+	c.run(30 * second)
+	troubles["failing"](c, "home", func() bool { return c.gone == 0 })
+	c.run(3 * cellStep)
+	c.gone = 100
+	c.run(3 * second)
+	c.within("the plans' share of their old rate", c.run(10 * second)[""], 0.5, 1)
 }
 
 func TestASuccessorKeepsACutAndItsRest(t *testing.T) {

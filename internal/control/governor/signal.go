@@ -30,6 +30,9 @@ type signal struct {
 	recent sample
 	// usual falls with recent. It rises only while no plan runs, or it would creep up with their harm.
 	usual sample
+	// checked says that the first level has been compared with bare, or with a probe.
+	checked bool
+	bare    sample
 	// watched is the time that the blocks have covered.
 	watched time.Duration
 	// clumping is how many times more a mean varies than that of independent requests.
@@ -172,6 +175,16 @@ func (s *signal) observe(elapsed time.Duration, step sample, working bool) {
 		s.followSpell()
 	}
 	s.learn(block, working)
+}
+
+// discard forgets the latest steps, and a spell that only they showed.
+func (s *signal) discard(span time.Duration) {
+	for left := span - s.open.span(); left > 0 && len(s.blocks) > 0; s.blocks = s.blocks[:len(s.blocks)-1] {
+		left -= s.blocks[len(s.blocks)-1].span()
+	}
+	if s.open = (sample{}); s.probe == nil && s.over(s.reference()) == 0 {
+		s.spell = nil
+	}
 }
 
 func (s *signal) pass(elapsed time.Duration) {

@@ -39,13 +39,15 @@ const (
 	widestSpan, widestCount = 1500 * time.Millisecond, 200
 	// An endpoint's first partialStart of reports may cover time before its first request, and says nothing of its rate.
 	partialStart = 1250 * time.Millisecond
-	// The first firstLook of a signal counts as usual, whatever runs.
-	firstLook    = 3 * time.Second
+	// A signal's first firstLook counts as usual, once that is checked against bareSpan or leastReading requests without the
+	// plans. A probe for that has at least leastBare requests.
+	firstLook, bareSpan, leastBare = 3 * time.Second, time.Second, 50
+
 	recentMemory = 20 * time.Second
 	workMemory   = 10 * time.Second
 	forgetAfter  = 10 * time.Minute
 	// These bound what clients can make a scope hold.
-	maxEndpoints, maxWorks = 256, 1024
+	maxEndpoints, maxWorks, maxDoses = 256, 1024, 32
 )
 
 // mostRise is how far one probe moves the usual level, by kind. Worse trouble is tested again from time to time.
@@ -98,12 +100,30 @@ const (
 	firstRest, firstClimb, restShows, climbShows, mostDoublings = 20 * time.Second, 20 * time.Second, 3, 6, 4
 	// A cut for stolen time lasts only shortRest, and leaves shortShare, which adds under stolenBy to a loss of 13%.
 	shortRest, shortShare = 15 * time.Second, 0.15
-	// Growth after a cut ends where its ease would be backOffEase, on hosts that are typicalBusy.
-	backOffEase, typicalBusy = -0.5, 0.5
 	// At clearedRatio times the rate that did harm, the harm has passed.
 	clearedRatio = 1.25
 	// A growing plan keeps its turn through turnLasts with too few requests. Its cut ends after liftAfter of that, which outlasts a job that runs each minute.
 	turnLasts, liftAfter = 10 * time.Second, 75 * time.Second
+)
+
+// Responses.
+const (
+	// A reading has leastReading requests, and spans readingLags of the scope's lag. Their times are taken to vary by at least leastSpread.
+	leastReading, readingLags, leastSpread = 200, 0.6, 0.1
+	// firstReadingClumping is under firstClumping, since the number of requests explains a part of that.
+	firstReadingClumping, readingClumpMemory = 8, 30 * time.Second
+	// On hosts at 60% load, latency follows requests to the power of firstPerLoad. That is trusted within nearLoad.
+	firstPerLoad, perLoadVariance, nearLoad = 1.2, 0.1, 0.3
+	// At first latency may be anything, and a plan may well double it if every request has it.
+	baseVariance, perWorkVariance = 100, 0.5
+	// In a second, latency wanders by baseDrift, and a plan's effect by perWorkDrift of itself. So shown harm is tried again in two or three minutes.
+	baseDrift, perWorkDrift = 0.006, 0.045
+	// Growth is measured from the share that a plan has had over usualDoseMemory.
+	usualDoseMemory = time.Minute
+	// No reading counts for over mostSigmas, but one that is contradictsSigmas against a verdict puts that in doubt.
+	mostSigmas, contradictsSigmas = 3, 4
+	// One that is out by grossFrom and grossSigmas is passed over, for up to longestStall. Nor is a shorter slowdown harm.
+	grossFrom, grossSigmas, longestStall = 0.1, 6, 2250 * time.Millisecond
 )
 
 // Allowances.
@@ -112,22 +132,20 @@ const (
 	// 2 s to show, and this is what can be added meanwhile. Thin traffic has the least rates instead.
 	firstShare, leastFirst   = 0.05, 100
 	growthShare, leastGrowth = 0.05, 50
+	// For a new fleet's firstMeasure they get only leastShare of that, so that baseline is seen without them.
+	firstMeasure = 2750 * time.Millisecond
 	// Under leastWatched requests a second, not even gross harm shows in that time.
 	leastWatched = 200
-	// Growth stops while latency over trendMemory is hintFrom and hintSigmas above its earlier
-	// level. It slows from half of that, and beyond that it turns back, at up to leastEase.
-	trendMemory, hintFrom, hintSigmas, leastEase = 1250 * time.Millisecond, 0.015, 1.7, -1.5
-	// Both grow with the queue at the busiest hosts, which is taken to be at least leastQueue, and as at mostBusy at most.
-	leastQueue, mostBusy = 0.5, 0.75
-	// A step that is stallFrom slower than those before it is no hint, but a stall or gross harm. Probes tell which.
-	stallFrom = 0.2
-	// The earlier level rests on earlierSpan of requests. It follows a fall of over coldStart, or harm could hide in the difference.
-	earlierSpan, coldStart = 4 * time.Second, 0.1
-	// Growth at under stalledEase for firstCheck brings a probe of checkSpan. Each later one waits four times as long, up
-	// to mostChecks times. A level that is driftSigmas above the earlier one replaces it, and a nearer one is added to it.
-	stalledEase, firstCheck, checkSpan, mostChecks, driftSigmas = 0.3, 3 * time.Second, 2 * time.Second, 3, 3.5
-	// A fall in requests counts up to chanceFall. A greater one may be clients that have joined and are idle.
-	chanceFall = 0.04
+	// Growth slows to leastPace while latency over latestMemory is hintFrom and hintSigmas above what it is without
+	// the plan, and begins to at half of that. It does not stop, since harm that stays that small could never be shown.
+	latestMemory, hintFrom, hintSigmas, leastPace = 1250 * time.Millisecond, 0.015, 1.7, 0.3
+	// Both grow with the queue at the busiest hosts, which is taken to be at least leastQueue, and as at mostBusy at most. Cells assume typicalBusy.
+	leastQueue, mostBusy, typicalBusy = 0.5, 0.75, 0.5
+	// A plan harms baseline if it adds harmsBy, at harmsSigmas, and until that is under stillHarmsSigmas.
+	// It then keeps to what would add harmlessBy, but to no less than leastShare of its first allowance.
+	harmsBy, harmsSigmas, stillHarmsSigmas, harmlessBy = 0.05, 2.25, 1, 0.015
+	// Giving up the growth tests that verdict, which takes harmStands.
+	harmStands = 5 * time.Second
 	// An allowance grows until it is allowanceRoom times the plan's attempts, so that their noise meets no toll.
 	// It slows, down to idlePace, while under leastRunning of it begins work.
 	allowanceRoom, leastRunning, idlePace = 1.25, 0.1, 0.05

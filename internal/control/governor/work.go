@@ -10,13 +10,13 @@ import (
 // work is one plan at one endpoint: what it has done of late, and its governor.
 type work struct {
 	governor
-	plan string
-	at   *endpoint
+	plan, version string
+	at            *endpoint
 	// step is the latest step's counts, which may be nil.
 	step *pb.PlanCount
 	// These count attempts, as 1 if they were late or failed. The first is of the last moments.
 	latest, recent sample
-	// winners counts the requests that won the plan in the last moments, whether or not a cut kept them from it.
+	// winners counts the requests that won the plan in the last moments, as 1 if a cut kept them from it.
 	winners sample
 	// These count failed baselines among the attempts, and among the requests that were held out.
 	treated, heldOut sample
@@ -36,7 +36,7 @@ func (w *work) observe(elapsed time.Duration, seconds float64, lag time.Duration
 	if w.probes == 0 {
 		w.latest, w.recent = w.latest.then(attempts, lag), w.recent.then(attempts, workMemory)
 	}
-	w.winners = w.winners.then(sample{count: attempts.count + float64(c.GetThrottled()), seconds: seconds}, lag)
+	w.winners = w.winners.then(shareSample(float64(c.GetThrottled()), attempts.count+float64(c.GetThrottled()), seconds), lag)
 	if w.at.step.GetFailed() == 0 { // Such steps would only thin out the evidence.
 		w.treated, w.heldOut = w.treated.times(fade(elapsed, workMemory)), w.heldOut.times(fade(elapsed, workMemory))
 	} else {
@@ -46,6 +46,11 @@ func (w *work) observe(elapsed time.Duration, seconds float64, lag time.Duration
 	if w.unused += elapsed; attempts.count > 0 {
 		w.unused = 0
 	}
+}
+
+// replacedBy reports whether some counts are of another version of the plan. Only dispatchers are told of versions.
+func (w *work) replacedBy(c *pb.PlanCount) bool {
+	return w.plan == c.Plan && w.version != "" && c.Version != "" && w.version != c.Version
 }
 
 // active reports whether the plan has run of late, or would have but for a cut.

@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// cellEvery is the least time between a client's reports to its dispatcher.
-	cellEvery = 150 * time.Millisecond
+	// A client reports to its dispatcher at most every cellEvery. Reports load its machine as plans do, and no cut would
+	// stop them. So each attempt or failure earns one, up to mostEarned, and one that is not earned waits for cellAtLeast.
+	cellEvery, cellAtLeast, mostEarned = 150 * time.Millisecond, 1250 * time.Millisecond, 4
 	// A merged report has at most maxCuts of the cells' cuts, with sentences of maxEvidence bytes.
 	maxCuts, maxEvidence = 64, 1024
 )
@@ -22,6 +23,7 @@ const (
 type cellMeter struct {
 	tallies stripe.Set[clientTally]
 	drained atomic.Int64 // a mono.Time
+	earned  atomic.Int32 // a lost update does no harm
 }
 
 // countBaseline counts a request's baseline in t, which is for the leader, and for the dispatcher too.
@@ -29,15 +31,16 @@ func (c *Client) countBaseline(t *clientTally, in *choose.Input, d *choose.Decis
 	e := entry(&t.endpoints, in.Endpoint, MaxEndpoints)
 	e.count(d, ending, took, failed)
 	if t.cell = d.Cell; slices.Contains(d.Cell.GetTroubled(), in.Endpoint) {
-		if failed {
-			e.troubledFailed++
-		} else {
-			e.troubled.Add(took)
-		}
+		e.inTrouble = true
+	}
+	if earned := c.cell.earned.Load(); earned < mostEarned && (d.Plan != nil || failed || slices.ContainsFunc(d.Cell.GetCuts(), isProbe)) {
+		c.cell.earned.Store(earned + 1)
 	}
 	s := c.cell.tallies.Lock()
 	s.Value.requests++
-	entry(&s.Value.endpoints, in.Endpoint, MaxEndpoints).count(d, ending, took, failed)
+	inCell := entry(&s.Value.endpoints, in.Endpoint, MaxEndpoints)
+	inCell.count(d, ending, took, failed)
+	inCell.noteVersions(d.Terms)
 	s.Unlock()
 	return e
 }
@@ -47,11 +50,18 @@ func (c *Client) countBaseline(t *clientTally, in *choose.Input, d *choose.Decis
 func (c *Client) ForDispatcher(now mono.Time) *pb.FromClient {
 	last := c.cell.drained.Load()
 	span := now.Sub(mono.Time(last))
-	if span < cellEvery || !c.cell.drained.CompareAndSwap(last, int64(now)) {
+	earned := c.cell.earned.Load()
+	if span < cellEvery || earned == 0 && span < cellAtLeast || !c.cell.drained.CompareAndSwap(last, int64(now)) {
 		return nil
 	}
+	c.cell.earned.Store(max(earned-1, 0))
 	return &pb.FromClient{Report: drain(&c.cell.tallies, min(span, longestGap))}
 }
+
+// Probing is the state of a cut that stops a plan for a moment, to see what becomes of baseline.
+const Probing = "probing"
+
+func isProbe(c *pb.CutStatus) bool { return c.State == Probing }
 
 // cutTable has the latest word on each of the cells' cuts.
 type cutTable struct {

@@ -75,6 +75,7 @@ func (t *clientTally) merge(r *pb.ClientReport) {
 		t.makeRoomFor(e)
 		entry(&t.endpoints, e.Name, MaxEndpoints).merge(e, r.Requests, amount(r.ClientSeconds))
 	}
+	t.placeFailures(r)
 	t.cuts.merge(r.Cuts)
 	for _, e := range r.Endings {
 		if e.Reason < uint32(choose.Reasons) && e.Count <= r.Requests && len(e.Segment) <= MaxName && len(e.Plan) <= MaxName {

@@ -1,6 +1,7 @@
 package meter
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/client/choose"
@@ -14,9 +15,14 @@ type endpointTally struct {
 	failed, troubledFailed        uint64
 	plans                         table[string, planTally]
 	seconds                       float64
+	// inTrouble is for one client's tally. It marks all of the requests, since a cell notices trouble only after some have met it.
+	inTrouble bool
 }
 
-type planTally struct{ attempts, missed, failed, heldOut, heldOutFailed, throttled uint64 }
+type planTally struct {
+	attempts, missed, failed, heldOut, heldOutFailed, throttled uint64
+	version                                                     string
+}
 
 // count takes what the governor needs of one request. took means nothing if its baseline failed.
 func (e *endpointTally) count(d *choose.Decision, ending choose.Reason, took time.Duration, failed bool) {
@@ -38,6 +44,20 @@ func (e *endpointTally) count(d *choose.Decision, ending choose.Reason, took tim
 		p.heldOut, p.heldOutFailed = p.heldOut+1, p.heldOutFailed+failures
 	case d.Reason == choose.Throttled:
 		e.plans.at(d.About, choose.MaxPlans).throttled++
+	}
+}
+
+// noteVersions marks the plans that have been counted with their versions. The mark is never empty, though a version may be.
+func (e *endpointTally) noteVersions(terms *choose.Compiled) {
+	for i, p := range e.plans.values {
+		if p.version != "" || terms == nil {
+			continue
+		}
+		for _, plan := range terms.Terms().Plans {
+			if plan.Name == e.plans.keys[i] {
+				p.version = "@" + plan.Version
+			}
+		}
 	}
 }
 
@@ -64,18 +84,22 @@ func (e *endpointTally) merge(r *pb.EndpointReport, requests uint64, seconds flo
 		*p = planTally{
 			p.attempts + c.Attempts, p.missed + min(c.Missed, c.Attempts), p.failed + min(c.Failed, c.Attempts),
 			p.heldOut + c.HeldOut, p.heldOutFailed + min(c.HeldOutFailed, c.HeldOut), p.throttled + c.Throttled,
+			cmp.Or(ownName(c.Version), p.version),
 		}
 	}
 }
 
 func reportEndpoint(name string, e *endpointTally) *pb.EndpointReport {
+	if e.inTrouble {
+		e.troubled, e.troubledFailed = e.baseline, e.failed
+	}
 	return &pb.EndpointReport{
 		Name: name, Baseline: e.baseline.Proto(), AddedWait: e.addedWait.Proto(), QuietPeriods: e.periods.report(),
 		Failed: e.failed, Troubled: e.troubled.Proto(), TroubledFailed: e.troubledFailed, ClientSeconds: e.seconds,
 		Plans: list(&e.plans, func(plan string, p *planTally) *pb.PlanCount {
 			return &pb.PlanCount{
 				Plan: plan, Attempts: p.attempts, Missed: p.missed, Failed: p.failed,
-				HeldOut: p.heldOut, HeldOutFailed: p.heldOutFailed, Throttled: p.throttled,
+				HeldOut: p.heldOut, HeldOutFailed: p.heldOutFailed, Throttled: p.throttled, Version: p.version,
 			}
 		}),
 	}

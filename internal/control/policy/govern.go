@@ -23,11 +23,6 @@ func (b *Brain) govern(elapsed time.Duration, r *pb.ClientReport) {
 	b.fillForOlderClients(r)
 	covered := time.Duration(ratio(r.GetClientSeconds(), b.traffic.clients) * float64(time.Second))
 	s := governor.Step{Elapsed: elapsed, Covered: covered, Endpoints: r.GetEndpoints(), ClientSeconds: r.GetClientSeconds()}
-	for _, p := range b.plans {
-		if p.allowance.Growing() {
-			s.Growing = append(s.Growing, p.Name)
-		}
-	}
 	b.urgent = b.scope.Advance(s) || b.urgent
 	b.cellCuts = keepLast(append(b.cellCuts, r.GetCuts()), int(reportCovers/step))
 	if r.GetRequests() > 0 {
@@ -61,17 +56,12 @@ func (p *plan) noteOlderClients(elapsed time.Duration, r *pb.ClientReport) {
 }
 
 // fillForOlderClients adds what clients and relays of version 0.3 do not count by endpoint. Every endpoint
-// that attempted a plan is taken to have attempted all that it offers, and to have had all the failures.
+// that attempted a plan is taken to have attempted all that it offers.
 func (b *Brain) fillForOlderClients(r *pb.ClientReport) {
-	unplaced := r.GetFailed()
-	for _, e := range r.GetEndpoints() {
-		unplaced -= min(e.Failed, unplaced)
-	}
 	for _, e := range r.GetEndpoints() {
 		if len(e.Plans) > 0 || e.ClientSeconds > 0 {
 			continue
 		}
-		e.Failed += unplaced
 		for _, p := range b.plans {
 			offers := func(o *pb.Offer) bool { return spelling.Same(o.Endpoint, e.Name) && named(o.Plans, p.Name) != nil }
 			if all, _ := p.attempted(r); all > 0 && slices.ContainsFunc(r.Offers, offers) {
@@ -89,7 +79,13 @@ func (b *Brain) cuts() []*pb.CutStatus {
 	local := slices.Concat(b.cellCuts...)
 	slices.Reverse(local)
 	slices.SortStableFunc(local, byScope)
-	return append(b.scope.Cuts(), slices.CompactFunc(local, func(x, y *pb.CutStatus) bool { return byScope(x, y) == 0 })...)
+	own := b.scope.Cuts()
+	for _, p := range b.plans {
+		if p.allowance.Harms() {
+			own = append(own, b.scope.Slowdowns(p.Name)...)
+		}
+	}
+	return append(own, slices.CompactFunc(local, func(x, y *pb.CutStatus) bool { return byScope(x, y) == 0 })...)
 }
 
 // cutCauses adds the requests that clients kept from a plan for its cuts to those that its toll did, and says why.

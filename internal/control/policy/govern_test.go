@@ -109,13 +109,3 @@ func TestACellsCutoffOnlyShortensTheLeaders(t *testing.T) {
 		w.within("the longest cutoff", longest, want[0], want[1])
 	}
 }
-
-// This test is expected to fail. Clients of version 0.3 do not say which endpoint failed, so each is taken to have.
-func TestAnOlderClientsFailuresCountAgainstOneEndpoint(t *testing.T) {
-	t.Parallel()
-	r := &pb.ClientReport{Failed: 5, Endpoints: []*pb.EndpointReport{{Name: "home"}, {Name: "other"}}}
-	if new(Brain).fillForOlderClients(r); r.Endpoints[0].Failed+r.Endpoints[1].Failed > r.Failed {
-		t.Skip("expected to fail: both endpoints are given all of the failures")
-	}
-	t.Error("the bug is gone: make this an ordinary test, and change the documents")
-}

@@ -111,7 +111,6 @@ func TestRefusalsUnderALimitNameIt(t *testing.T) {
 	}
 }
 
-// This test is expected to fail. Clients that fall silent are counted for some seconds more, each as an average one.
 func TestIdleClientsThatLeaveDoNotRaiseTheRate(t *testing.T) {
 	t.Parallel()
 	w := withModels(t, twoModels)
@@ -122,10 +121,7 @@ func TestIdleClientsThatLeaveDoNotRaiseTheRate(t *testing.T) {
 	}
 	w.within("the rate before", w.brain.Status(w.now).RequestsPerS, 270, 330)
 	w.run(8 * time.Second)
-	if rate := w.brain.Status(w.now).RequestsPerS; rate > 330 {
-		t.Skipf("expected to fail: 300 requests/s are stated as %.0f", rate)
-	}
-	t.Error("the bug is gone: make this an ordinary test, and change the documents")
+	w.within("the rate after", w.brain.Status(w.now).RequestsPerS, 270, 330)
 }
 
 func TestStatusGivesTheTimeStolenFromReservedHosts(t *testing.T) {

@@ -24,9 +24,10 @@ type traffic struct {
 	sample    []market.Offer // the latest, oldest first
 	sampledAt []mono.Time
 
-	requests     census.Rate
-	clients      float64
-	sinceRequest time.Duration
+	requests census.Rate
+	clients  float64
+	// heard is the time since the first request, and sinceRequest since the last.
+	heard, sinceRequest time.Duration
 
 	segments   map[string]*segmentTraffic // by spelling.Key
 	configured map[string]bool            // likewise
@@ -78,6 +79,9 @@ func (t *traffic) idle() bool { return t.sinceRequest >= idleAfter }
 func (t *traffic) learn(now mono.Time, elapsed time.Duration, r *pb.ClientReport) {
 	if t.sinceRequest += elapsed; r.GetRequests() > 0 {
 		t.sinceRequest = 0
+	}
+	if t.heard > 0 || r.GetRequests() > 0 {
+		t.heard += elapsed
 	}
 	t.requests.Learn(elapsed, r)
 	t.clients = t.requests.Clients()

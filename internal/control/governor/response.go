@@ -1,0 +1,257 @@
+package governor
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// The terms of a response. Each plan has one more.
+const (
+	base = iota
+	perLoad
+	perWork
+	firstPlan
+)
+
+// response estimates how much an endpoint's plans slow it, by fitting
+//
+//	latency = base + perLoad × log(load) + the sum of (perWork + a plan's own term) × its share of the requests
+//
+// Every change in a share is evidence, whether it comes from growth, a probe or a cut. So harm is not taken
+// for the usual level, and a mistake is undone by the very cut that it brings. See journal/safe-start-by-regression.md.
+type response struct {
+	fit   regression
+	doses []*dose // in the order of their terms
+	// clumping is how many times more a reading varies than one of independent requests.
+	clumping float64
+	// missed is how far the last reading was from the fit, and wander the variance that base has been seen to gain in a second.
+	missed, wander float64
+	// load is the one that base is for.
+	load float64
+	// times and requests gather steps until they make a reading. That takes span, in which every client reports once.
+	times, requests sample
+	gathered, span  time.Duration
+	// gross is for how long readings have been far from the fit.
+	gross time.Duration
+	// latest is the latency of the last moments, as it would be at load and at the usual doses.
+	latest sample
+	// slow is for how long the endpoint has been slower with the plans than base. A hiccup is over sooner.
+	slow time.Duration
+	// harms says that the change from each dose's before to its peak is shown to slow the endpoint.
+	harms bool
+	// stood is for how long it has been.
+	stood time.Duration
+}
+
+// dose follows the share of an endpoint's requests that attempt one plan.
+type dose struct {
+	// plan is empty if the term is free.
+	plan     string
+	attempts float64 // in the reading that is being gathered
+	// latest is of the last moments, and usual of the last minute. peak and before are what they were when harm was likeliest.
+	latest, usual, peak, before float64
+}
+
+func newResponse(lag time.Duration) *response {
+	r := &response{span: inSeconds(readingLags * lag.Seconds()), clumping: firstReadingClumping}
+	r.fit.reset(base, 0, baseVariance)
+	r.fit.reset(perLoad, firstPerLoad, perLoadVariance)
+	r.fit.reset(perWork, 0, perWorkVariance)
+	return r
+}
+
+func (r *response) indexOf(plan string) int {
+	return slices.IndexFunc(r.doses, func(d *dose) bool { return d.plan == plan })
+}
+
+// dose returns one that is not kept, if there is no room.
+func (r *response) dose(plan string) *dose {
+	if i := r.indexOf(plan); i >= 0 {
+		return r.doses[i]
+	}
+	d := &dose{plan: plan}
+	if r.indexOf("") < 0 && len(r.doses) < maxDoses {
+		r.doses = append(r.doses, &dose{})
+	}
+	if i := r.indexOf(""); i >= 0 {
+		r.doses[i] = d
+		r.fit.reset(firstPlan+i, 0, perWorkVariance)
+	}
+	return d
+}
+
+// forget frees a plan's term, and ends a verdict that it had a part in.
+func (r *response) forget(plan string) {
+	if i := r.indexOf(plan); i >= 0 {
+		r.doses[i], r.harms = &dose{}, false
+		for _, d := range r.doses {
+			d.peak = d.before
+		}
+	}
+}
+
+// observe takes a step. requests counts them over client-seconds, and is empty if the load is not known.
+func (r *response) observe(elapsed time.Duration, times, requests sample, plans []*pb.PlanCount, all float64) {
+	for _, c := range plans {
+		if c.Attempts > 0 {
+			r.dose(c.Plan).attempts += float64(c.Attempts) * ratio(times.count, all)
+		}
+	}
+	r.times, r.requests = r.times.plus(times), r.requests.plus(requests)
+	if r.gathered += elapsed; r.gathered < r.span || r.times.count < leastReading {
+		return
+	}
+	x := []float64{base: 1, perLoad: r.relativeLoad(), perWork: 0}
+	for _, d := range r.doses {
+		share := d.attempts / r.times.count
+		x[perWork] += share
+		x, d.attempts = append(x, share), 0
+	}
+	if r.drift(); r.learn(x) {
+		r.judge(x)
+	}
+	r.times, r.requests, r.gathered = sample{}, sample{}, 0
+}
+
+// drift lets a reading's time make the terms less certain. No plan's gets less so than at first, or than its own size.
+func (r *response) drift() {
+	r.fit.loosen(base, r.times.seconds*max(baseDrift*baseDrift, r.wander))
+	for term := perWork; term < len(r.fit.mean); term++ {
+		if most := max(square(r.fit.mean[term]), perWorkVariance); r.fit.covariance[term][term] < most {
+			r.fit.loosen(term, r.times.seconds*most*perWorkDrift*perWorkDrift)
+		}
+	}
+}
+
+// relativeLoad returns the logarithm of a reading's load over the one that base is for. Far from that,
+// base is learned afresh: queues are not linear, and the change may be one of clients and not of requests.
+func (r *response) relativeLoad() float64 {
+	if r.requests.rate() == 0 {
+		return 0
+	}
+	change := math.Log(r.requests.rate() / r.load)
+	if r.load == 0 {
+		change = 1 / math.Sqrt(r.requests.count)
+	} else if math.Abs(change) < nearLoad {
+		return change
+	}
+	r.load = r.requests.rate()
+	r.fit.loosen(base, square(firstPerLoad*change))
+	return 0
+}
+
+// learn fits a reading. It reports false for a stall or for gross harm, which are left to probes.
+func (r *response) learn(x []float64) (taken bool) {
+	if r.latest.count == 0 {
+		r.fit.mean[base] = r.times.mean()
+	}
+	expected, variance := r.fit.at(x)
+	miss, chance := r.times.mean()-expected, r.chance(r.times)
+	sigmas := math.Abs(miss) / math.Sqrt(variance+chance)
+	// Harm that a reading flatly contradicts was the fleet's own slowdown, which came while the plans grew.
+	if growth := r.mix((*dose).growth); r.harms && sigmas > contradictsSigmas && miss*r.fit.between(growth, x) < 0 {
+		r.fit.doubt(growth, sigmas*sigmas/mostSigmas)
+	}
+	if math.Abs(miss) > max(grossFrom, grossSigmas*math.Sqrt(chance), mostSigmas*math.Sqrt(r.fit.covariance[base][base])) {
+		if r.gross += r.times.span(); r.gross >= longestStall {
+			r.fit.loosen(base, miss*miss)
+		}
+		return false
+	}
+	r.fit.correct(x, miss, (r.fit.between(x, x)+chance)*max(sigmas/mostSigmas, 1))
+
+	// Misses that differ are chance. Misses that agree, though the plans have not grown, are the fleet's own drift.
+	surprise := min(square(miss-r.missed)/(variance+2*chance), mostSigmas*mostSigmas)
+	r.clumping = max(r.clumping*(1+(surprise-1)*(1-fade(r.times.span(), readingClumpMemory))), 1)
+	if r.eased(x) {
+		r.wander += (miss*r.missed/r.times.seconds - r.wander) * (1 - fade(r.times.span(), readingClumpMemory))
+	}
+	r.missed, r.gross = miss, 0
+	return true
+}
+
+// judge follows the doses, and decides whether their growth has done harm.
+func (r *response) judge(x []float64) {
+	for i, d := range r.doses {
+		d.latest += (x[firstPlan+i] - d.latest) * (1 - fade(r.times.span(), latestMemory/2))
+		d.usual += (x[firstPlan+i] - d.usual) * (1 - fade(r.times.span(), usualDoseMemory))
+	}
+	usual, _ := r.effect(func(d *dose) float64 { return d.usual })
+	r.latest = r.latest.then(r.times.withMean(r.times.mean()-r.fit.mean[perLoad]*x[perLoad]-usual), latestMemory)
+
+	if r.evidence(func(d *dose) float64 { return d.latest - d.usual }) >= r.evidence((*dose).growth) {
+		for _, d := range r.doses {
+			d.peak, d.before = d.latest, d.usual
+		}
+	}
+	if r.times.mean()-dot(x[:perWork], r.fit.mean) > harmsBy {
+		r.slow += r.gathered
+	} else if !r.eased(x) {
+		r.slow = max(r.slow-r.gathered, 0)
+	}
+	r.slow = min(r.slow, 2*longestStall)
+	evidence := r.evidence((*dose).growth)
+	r.harms = evidence > harmsSigmas && r.slow > longestStall || r.harms && evidence > stillHarmsSigmas
+	if r.stood += r.gathered; !r.harms {
+		r.stood = 0
+	}
+}
+
+// eased reports whether the plans have under half of their peak.
+func (r *response) eased(x []float64) bool {
+	return 2*x[perWork] <= r.mix(func(d *dose) float64 { return d.peak })[perWork]
+}
+
+func (d *dose) growth() float64 { return d.peak - d.before }
+
+// effect is what some share of each plan adds to latency.
+func (r *response) effect(share func(*dose) float64) (mean, variance float64) {
+	return r.fit.at(r.mix(share))
+}
+
+func (r *response) mix(share func(*dose) float64) []float64 {
+	x := make([]float64, firstPlan, len(r.fit.mean))
+	for _, d := range r.doses {
+		x[perWork] += share(d)
+		x = append(x, share(d))
+	}
+	return x
+}
+
+// evidence is by how many deviations an effect is more than matters.
+func (r *response) evidence(share func(*dose) float64) float64 {
+	mean, variance := r.effect(share)
+	return (mean - max(harmsBy, r.jitter())) / math.Sqrt(variance)
+}
+
+// chance is the variance of the mean of some times.
+func (r *response) chance(times sample) float64 {
+	return ratio(r.clumping*max(times.variance(), leastSpread*leastSpread), times.count)
+}
+
+// jitter is the slowdown that timers and schedulers can account for.
+func (r *response) jitter() float64 { return math.Log1p(jitter.Seconds() / math.Exp(r.latest.mean())) }
+
+// hint is the latest slowdown, as a multiple of the least that is worth slowing growth for. busy is baseline's use
+// of its busiest pool: the fuller a queue, the more it wanders, and the more it makes of the little that harmless work adds.
+func (r *response) hint(busy float64) float64 {
+	if r.latest.count == 0 {
+		return 0
+	}
+	queue := max(1/(1-min(busy, mostBusy))-1, leastQueue)
+	chance := queue * math.Sqrt(r.latest.variance()/r.latest.count)
+	return (r.latest.mean() - r.fit.mean[base]) / (max(hintFrom*(1+queue), r.jitter()/2) + hintSigmas*chance)
+}
+
+// harmless is the share of requests that a plan can gain, if all give up enough of their growth that it adds only harmlessBy.
+func (r *response) harmless(plan string) float64 {
+	added, _ := r.effect((*dose).growth)
+	if added < harmsBy {
+		return 1
+	}
+	d := r.dose(plan)
+	return max(d.growth(), 0) * harmlessBy / added
+}
