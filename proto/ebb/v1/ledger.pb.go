@@ -782,11 +782,13 @@ type Estimates struct {
 	// Sorted by segment, plan and version. One that is absent is at the prior, a = c = 0.5 and b = 0.
 	Estimates []*Estimate `protobuf:"bytes,1,rep,name=estimates,proto3" json:"estimates,omitempty"`
 	// A new token from before this Unix second would be refused, because of a prune. The release 48a21cb gives none.
-	PrunedBefore  int64               `protobuf:"varint,2,opt,name=pruned_before,json=prunedBefore,proto3" json:"pruned_before,omitempty"`
-	Guardrails    []*GuardrailVerdict `protobuf:"bytes,10,rep,name=guardrails,proto3" json:"guardrails,omitempty"`
-	Models        []*FeatureModel     `protobuf:"bytes,11,rep,name=models,proto3" json:"models,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PrunedBefore int64               `protobuf:"varint,2,opt,name=pruned_before,json=prunedBefore,proto3" json:"pruned_before,omitempty"`
+	Guardrails   []*GuardrailVerdict `protobuf:"bytes,10,rep,name=guardrails,proto3" json:"guardrails,omitempty"`
+	Models       []*FeatureModel     `protobuf:"bytes,11,rep,name=models,proto3" json:"models,omitempty"`
+	// The ledger has left the format of version 0.3, and so can store that a request is the control of several plans.
+	SharesControls bool `protobuf:"varint,15,opt,name=shares_controls,json=sharesControls,proto3" json:"shares_controls,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Estimates) Reset() {
@@ -845,6 +847,13 @@ func (x *Estimates) GetModels() []*FeatureModel {
 		return x.Models
 	}
 	return nil
+}
+
+func (x *Estimates) GetSharesControls() bool {
+	if x != nil {
+		return x.SharesControls
+	}
+	return false
 }
 
 // Estimate says that a delivered reply is worth a x hint + c x peer hint + b (see ValueTerms).
@@ -2248,7 +2257,7 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"\aoutcome\x18\x04 \x01(\tR\aoutcome\x12%\n" +
 	"\x0etolerated_loss\x18\x05 \x01(\x01R\rtoleratedLoss\x12\x16\n" +
 	"\x06broken\x18\x06 \x01(\bR\x06broken\x12\x12\n" +
-	"\x04kept\x18\a \x01(\bR\x04kept\"\xc8\x01\n" +
+	"\x04kept\x18\a \x01(\bR\x04kept\"\xf1\x01\n" +
 	"\tEstimates\x12.\n" +
 	"\testimates\x18\x01 \x03(\v2\x10.ebb.v1.EstimateR\testimates\x12#\n" +
 	"\rpruned_before\x18\x02 \x01(\x03R\fprunedBefore\x128\n" +
@@ -2256,7 +2265,8 @@ const file_ebb_v1_ledger_proto_rawDesc = "" +
 	"guardrails\x18\n" +
 	" \x03(\v2\x18.ebb.v1.GuardrailVerdictR\n" +
 	"guardrails\x12,\n" +
-	"\x06models\x18\v \x03(\v2\x14.ebb.v1.FeatureModelR\x06models\"\xe0\x04\n" +
+	"\x06models\x18\v \x03(\v2\x14.ebb.v1.FeatureModelR\x06models\x12'\n" +
+	"\x0fshares_controls\x18\x0f \x01(\bR\x0esharesControls\"\xe0\x04\n" +
 	"\bEstimate\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\tR\asegment\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\tR\x04plan\x12\x18\n" +

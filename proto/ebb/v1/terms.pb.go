@@ -161,9 +161,11 @@ type Terms struct {
 	// The leader's cuts, which hold in every cell.
 	Cuts []*CutStatus `protobuf:"bytes,12,rep,name=cuts,proto3" json:"cuts,omitempty"`
 	// One for each endpoint whose requests give features.
-	Features      []*FeatureTerms `protobuf:"bytes,20,rep,name=features,proto3" json:"features,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Features []*FeatureTerms `protobuf:"bytes,20,rep,name=features,proto3" json:"features,omitempty"`
+	// Tokens may name a request as the control of several plans. See Estimates.
+	SharesControls bool `protobuf:"varint,21,opt,name=shares_controls,json=sharesControls,proto3" json:"shares_controls,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Terms) Reset() {
@@ -292,6 +294,13 @@ func (x *Terms) GetFeatures() []*FeatureTerms {
 		return x.Features
 	}
 	return nil
+}
+
+func (x *Terms) GetSharesControls() bool {
+	if x != nil {
+		return x.SharesControls
+	}
+	return false
 }
 
 // CutStatus is one limit that the governor has put on a plan.
@@ -1584,7 +1593,7 @@ var File_ebb_v1_terms_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\n" +
-	"\x12ebb/v1/terms.proto\x12\x06ebb.v1\x1a\x15ebb/v1/features.proto\"\xb9\x04\n" +
+	"\x12ebb/v1/terms.proto\x12\x06ebb.v1\x1a\x15ebb/v1/features.proto\"\xe2\x04\n" +
 	"\x05Terms\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\astopped\x18\x02 \x01(\bR\astopped\x12'\n" +
@@ -1602,7 +1611,8 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"surveyRate\x128\n" +
 	"\rquiet_periods\x18\v \x03(\v2\x13.ebb.v1.QuietPeriodR\fquietPeriods\x12%\n" +
 	"\x04cuts\x18\f \x03(\v2\x11.ebb.v1.CutStatusR\x04cuts\x120\n" +
-	"\bfeatures\x18\x14 \x03(\v2\x14.ebb.v1.FeatureTermsR\bfeatures\"\xec\x01\n" +
+	"\bfeatures\x18\x14 \x03(\v2\x14.ebb.v1.FeatureTermsR\bfeatures\x12'\n" +
+	"\x0fshares_controls\x18\x15 \x01(\bR\x0esharesControls\"\xec\x01\n" +
 	"\tCutStatus\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x1a\n" +
