@@ -30,7 +30,7 @@ func (c *Client) inner() *client.Client {
 // New returns a client at once; it connects in the background. It fails only on
 // a Config that could never work.
 func New(cfg Config) (*Client, error) {
-	if err := cmp.Or(cfg.Transport.Load(), directory.CheckZone(cfg.Zone)); err != nil {
+	if err := cmp.Or(cfg.Transport.Load(), directory.CheckZone(cfg.Zone), directory.CheckService(cfg.Service)); err != nil {
 		return nil, fmt.Errorf("ebb: %w", err)
 	}
 	for _, addr := range cfg.Relays {
@@ -39,7 +39,7 @@ func New(cfg Config) (*Client, error) {
 		}
 	}
 	return &Client{client.Start(client.Config{
-		Relays: cfg.Relays, Transport: cfg.Transport, Cell: cfg.Cell, Zone: cfg.Zone, Off: cfg.Off,
+		Relays: cfg.Relays, Transport: cfg.Transport, Cell: cfg.Cell, Zone: cfg.Zone, Service: cfg.Service, Off: cfg.Off,
 		Hooks:  lanewire.Hooks{Interceptors: cfg.Interceptors, Stats: cfg.StatsHandlers},
 		Logger: cfg.Logger, OnGate: cfg.OnGate, Seed: cfg.Seed, Script: cfg.Script,
 	})}, nil

@@ -21,6 +21,8 @@ type Config struct {
 	Cell string
 	// Zone is where the client runs, such as us-east-1a. It then prefers the relays and gates of that zone.
 	Zone string
+	// Service is the `service` of the plans that the client offers. It is not needed if they name none.
+	Service string
 	// Off starts the client with its local switch off; see Client.SetOff.
 	Off bool
 
@@ -40,7 +42,7 @@ type Config struct {
 	Script script.Script
 }
 
-// FromEnv reads EBB_RELAYS (addresses, separated by commas), EBB_CELL, EBB_ZONE, EBB_CERTS,
+// FromEnv reads EBB_RELAYS (addresses, separated by commas), EBB_CELL, EBB_ZONE, EBB_SERVICE, EBB_CERTS,
 // EBB_INSECURE and EBB_OFF. Any EBB_OFF but "", "0" and "false" turns extra work off.
 func FromEnv() Config {
 	off := strings.ToLower(os.Getenv("EBB_OFF"))
@@ -49,6 +51,7 @@ func FromEnv() Config {
 		Transport: transport.FromEnv(),
 		Cell:      os.Getenv("EBB_CELL"),
 		Zone:      os.Getenv("EBB_ZONE"),
+		Service:   os.Getenv("EBB_SERVICE"),
 		Off:       off != "" && off != "0" && off != "false",
 	}
 }

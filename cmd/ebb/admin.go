@@ -79,6 +79,11 @@ func (f changeFlags) change(ctx context.Context, out *console, send func(*admin.
 			if controls.GetLimit() < 1 && change.GetKind() != pb.ChangeKind_CHANGE_KIND_LIMIT {
 				fmt.Fprintf(w, "The limit of %s still holds: `ebb limit 100%%` lifts it.\n", statusview.Percent(controls.GetLimit()))
 			}
+			for _, c := range controls.GetScoped() {
+				if c.GetNumber() != change.GetNumber() {
+					fmt.Fprintln(w, statusview.InForce(c))
+				}
+			}
 		})
 	})
 }
@@ -116,6 +121,12 @@ func describeChange(c *pb.LoggedChange) string {
 		return "resumed"
 	case pb.ChangeKind_CHANGE_KIND_LIMIT:
 		return "limit set to " + statusview.Percent(c.GetLimit())
+	case pb.ChangeKind_CHANGE_KIND_SCOPED_STOP:
+		return statusview.Scope(c) + " stopped"
+	case pb.ChangeKind_CHANGE_KIND_SCOPED_RESUME:
+		return statusview.Scope(c) + " resumed"
+	case pb.ChangeKind_CHANGE_KIND_SCOPED_LIMIT:
+		return "limit of " + statusview.Scope(c) + " set to " + statusview.Percent(c.GetLimit())
 	default:
 		return c.GetKind().String()
 	}

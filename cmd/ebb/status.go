@@ -10,11 +10,14 @@ import (
 	"github.com/lanternfeed/ebb/internal/ops/statusview"
 )
 
-type statusCmd struct{ adminFlags }
+type statusCmd struct {
+	Service string `placeholder:"NAME" help:"Show only one service."`
+	adminFlags
+}
 
 func (c *statusCmd) Run(ctx context.Context, out *console) error {
 	return c.withAdmin(ctx, out, func(ctx context.Context, cluster *admin.Client) error {
-		status, err := cluster.Status(ctx)
+		status, err := cluster.StatusOf(ctx, c.Service)
 		if err != nil {
 			return err
 		}

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -9,11 +11,30 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/ops/admin"
+	"github.com/lanternfeed/ebb/internal/ops/statusview"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
+// scopeFlags narrow a change. They are pointers so that an empty name, as from an unset variable, does not mean everything.
+type scopeFlags struct {
+	Plan *string `xor:"scope" placeholder:"NAME" help:"Only this plan."`
+	Zone *string `xor:"scope" placeholder:"NAME" help:"Only the clients and gates that state this zone."`
+}
+
+func (f scopeFlags) Validate() error {
+	if in := f.scope(); (f.Plan != nil || f.Zone != nil) && in == (admin.Scope{}) {
+		return errors.New("--plan or --zone needs a name")
+	}
+	return nil
+}
+
+func (f scopeFlags) scope() admin.Scope {
+	return admin.Scope{Plan: strings.TrimSpace(*cmp.Or(f.Plan, new(""))), Zone: strings.TrimSpace(*cmp.Or(f.Zone, new("")))}
+}
+
 type stopCmd struct {
 	Wait bool `help:"Return only once every gate has ended its extra work, or has lost its lease."`
+	scopeFlags
 	changeFlags
 }
 
@@ -28,20 +49,24 @@ type stopResult struct {
 func (c *stopCmd) Run(ctx context.Context, out *console) error {
 	began := time.Now()
 	return c.withAdmin(ctx, out, func(ctx context.Context, cluster *admin.Client) error {
-		stopped, err := cluster.Stop(ctx, c.author())
+		stopped, err := cluster.StopIn(ctx, c.author(), c.scope())
 		if err != nil {
 			return whyUnsaved(ctx, cluster, err)
 		}
 		number := stopped.GetChange().GetNumber()
 		var reached *pb.Confirmation
 		if c.Wait {
-			if reached, err = cluster.AwaitStop(ctx, stopProgress(out)); err != nil {
+			if reached, err = cluster.AwaitStopIn(ctx, c.scope(), stopProgress(out)); err != nil {
 				return fmt.Errorf("the stop is saved as change %d, but not confirmed: %w", number, err)
 			}
 		}
 		took := time.Since(began)
 		result := stopResult{number, reached.GetConfirmed(), reached.GetGates(), reached.GetUnheard(), took.Seconds() * 1000}
 		return out.print(result, func(w io.Writer) {
+			if c.scope() != (admin.Scope{}) {
+				c.writeScoped(w, stopped.GetChange(), took)
+				return
+			}
 			fmt.Fprintf(w, "Change %d: extra work is stopped until `ebb resume`.\n", number)
 			if result.Unheard > 0 {
 				fmt.Fprintf(w, "Confirmed at %d of %d gates after %v. The rest are gone or cannot be heard: their leases have ended, so they start nothing, "+
@@ -51,6 +76,17 @@ func (c *stopCmd) Run(ctx context.Context, out *console) error {
 			}
 		})
 	})
+}
+
+func (c *stopCmd) writeScoped(w io.Writer, change *pb.LoggedChange, took time.Duration) {
+	fmt.Fprintf(w, "Change %d: the %[2]s is stopped until `ebb resume --%[2]s`.\n", change.GetNumber(), statusview.Scope(change))
+	if c.Wait {
+		fmt.Fprintf(w, "Confirmed after %v: every earlier lease has ended, so none of its extra work can start. A handler that ignores cancellation may still run", took.Round(time.Millisecond))
+		if c.Zone != nil {
+			fmt.Fprint(w, " at a gate that cannot be heard")
+		}
+		fmt.Fprintln(w, ".")
+	}
 }
 
 // stopProgress says what a stop still awaits, when that changes and at most twice a second.
@@ -64,20 +100,26 @@ func stopProgress(out *console) func(*pb.Confirmation) {
 	}
 }
 
-type resumeCmd struct{ changeFlags }
+type resumeCmd struct {
+	scopeFlags
+	changeFlags
+}
 
 func (c *resumeCmd) Run(ctx context.Context, out *console) error {
-	return c.change(ctx, out, (*admin.Client).Resume)
+	return c.change(ctx, out, func(cluster *admin.Client, ctx context.Context, by admin.Author) (*pb.ChangeResponse, error) {
+		return cluster.ResumeIn(ctx, by, c.scope())
+	})
 }
 
 type limitCmd struct {
 	Share percentage `arg:"" help:"The share of spare capacity that extra work may use, such as 20%. 100% lifts the limit."`
+	scopeFlags
 	changeFlags
 }
 
 func (c *limitCmd) Run(ctx context.Context, out *console) error {
 	return c.change(ctx, out, func(cluster *admin.Client, ctx context.Context, by admin.Author) (*pb.ChangeResponse, error) {
-		return cluster.Limit(ctx, by, float64(c.Share))
+		return cluster.LimitIn(ctx, by, c.scope(), float64(c.Share))
 	})
 }
 

@@ -25,6 +25,7 @@ type Config struct {
 	Relays     []string
 	Transport  transport.Config
 	Cell, Zone string
+	Service    string
 	Off        bool
 	Hooks      lanewire.Hooks
 	Logger     *slog.Logger
@@ -63,7 +64,7 @@ func Start(cfg Config) *Client {
 	c.route = newRoute(c, cfg.Transport, seed)
 	c.route.core.Zone = spelling.Key(cfg.Zone)
 	c.session = peer.StartClient(peer.ClientConfig{
-		Relays: cfg.Relays, Transport: cfg.Transport, Cell: cfg.Cell, Zone: c.route.core.Zone, Seed: seed, Logger: c.log,
+		Relays: cfg.Relays, Transport: cfg.Transport, Cell: cfg.Cell, Zone: c.route.core.Zone, Service: cfg.Service, Seed: seed, Logger: c.log,
 		Chooser: c.chooser, Meter: c.meter, OnGates: gateChanges(cfg.OnGate), OnCell: c.route.aim,
 	})
 	return c

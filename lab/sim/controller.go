@@ -148,7 +148,8 @@ func (c *controller) sample() {
 	if c.now < origin || c.now > c.control.end {
 		return
 	}
-	status := c.leader.Status(c.now).GetPolicy()
+	cluster, _ := c.leader.Status(c.now, "")
+	status := cluster.GetPolicy()
 	for _, row := range raw.GuardsOf(c.elapsed(), status) {
 		c.control.guards.add(row)
 	}

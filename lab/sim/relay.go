@@ -168,7 +168,7 @@ func (u *uplink) sendStanding(s *pb.Standing) {
 	u.down(func(r *relay) {
 		if s.GetEpoch() != u.epoch || s.GetCuts() != u.cuts {
 			u.epoch, u.cuts = s.GetEpoch(), s.GetCuts()
-			r.core.Hurry()
+			r.core.Hurry(u.epoch)
 		}
 	})
 }

@@ -102,7 +102,7 @@ func startClients(s clientsSpec) *clients {
 	for range s.Count {
 		c := &client{service: &all[pickService(rnd, len(all))], chooser: choose.NewChooser(rand.Uint64()), meter: meter.NewClient(rand.Uint64())}
 		c.Client = peer.StartClient(peer.ClientConfig{
-			Relays: s.Relays, Chooser: c.chooser, Meter: c.meter, Logger: slog.New(slog.DiscardHandler),
+			Relays: s.Relays, Service: c.service.name, Chooser: c.chooser, Meter: c.meter, Logger: slog.New(slog.DiscardHandler),
 			OnGates: func(gates []peer.Gate) { cs.see(c, gates) },
 		})
 		cs.all = append(cs.all, c)

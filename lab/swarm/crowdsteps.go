@@ -45,6 +45,7 @@ func (r *run) watchCrowd(ctx context.Context) func() error {
 		cancel()
 		took, seconds := c.takeRenewals(), mono.Now().Sub(began).Seconds()
 		all, most := c.drawn(began)
+		r.note("relays' renewals", took.Count()/seconds, "/s")
 		r.note("relays' renewals p50", took.Quantile(0.5).Seconds()*1e3, "ms")
 		r.note("relays' renewals p99", took.Quantile(0.99).Seconds()*1e3, "ms")
 		r.note("directory traffic", float64(c.newsBytes.Load()-news)/megabyte/seconds, "MB/s")

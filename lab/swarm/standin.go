@@ -125,7 +125,7 @@ func (s *standIn) attach(ctx context.Context, to *stream, addr string) {
 			}
 			if m.GetStanding() != nil && !proto.Equal(m.GetStanding(), to.standing) {
 				to.standing = m.GetStanding()
-				s.core.Hurry()
+				s.core.Hurry(to.standing.GetEpoch())
 			}
 			if g := m.GetGrant(); g != nil {
 				s.crowd.renewed(arrived.Sub(s.asked[g.GetOffer().GetRequest()]))

@@ -20,7 +20,7 @@ import (
 const (
 	gateRenewsEvery, clientRenewsEvery = 500 * time.Millisecond, time.Second
 	// requestsPerClient is low to spare the machine. Reports hold sums and sketches, so their size hardly depends on it.
-	requestsPerClient = 2
+	requestsPerClient = 1
 	// A stand-in's dispatcher is asked for plansPerSecond plans on average. Together they want twice
 	// the cap, and each one's part of that is drawn anew every demandShifts.
 	plansPerSecond, demandShifts = 200, 3 * time.Second
@@ -107,7 +107,7 @@ func (ps *standInPeers) renewal(now mono.Time, p *standInPeer) *ebbv1.Renewal {
 		}
 		t.meter.Observe(&in, d, took, ending, 0)
 	}
-	if t.renewals++; now.Sub(t.reported) >= 100*time.Millisecond {
+	if t.renewals++; now.Sub(t.reported) >= 400*time.Millisecond {
 		m.ClientReport = t.meter.Drain(time.Duration(t.renewals) * clientRenewsEvery)
 		m.ClientReport.BacklogSeconds, t.renewals, t.reported = 0, 0, now
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/control/directory"
 	"github.com/lanternfeed/ebb/internal/control/fanout"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
+	"github.com/lanternfeed/ebb/internal/ops/config"
 	"github.com/lanternfeed/ebb/lab/rig/proc"
 	"github.com/lanternfeed/ebb/transport"
 )
@@ -76,6 +77,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("records: must be from 0 to %d", MaxRecords)
 	case o.StandIns && (o.real().Gates < MinGates || o.real().Clients < 1):
 		return fmt.Errorf("stand-ins: each relay needs at least %d gates and one client", MinGates)
+	case o.Services < 0 || o.Services > config.MaxServices:
+		return fmt.Errorf("services: must be at most %d", config.MaxServices)
 	case o.Steady < time.Second:
 		return errors.New("steady: must be at least 1s")
 	}

@@ -88,12 +88,14 @@ func (s adminService) Locate(ctx context.Context, _ *ebbv1.LocateRequest) (*ebbv
 	return s.c.cfg.Locate(), nil
 }
 
-func (s adminService) Status(ctx context.Context, _ *ebbv1.ClusterStatusRequest) (resp *ebbv1.ClusterStatus, err error) {
+func (s adminService) Status(ctx context.Context, req *ebbv1.ClusterStatusRequest) (resp *ebbv1.ClusterStatus, err error) {
 	office, err := s.office(ctx)
 	if err != nil {
 		return nil, err
 	}
-	resp = office.Status(mono.Now())
+	if resp, err = office.Status(mono.Now(), req.GetService()); err != nil {
+		return nil, status.Error(codes.NotFound, err.Error())
+	}
 	leads := s.c.decide(func(now mono.Time, t *term) {
 		resp.Leader, resp.Controls = s.c.cfg.Quorum.Addr, t.controls
 		resp.Relays, resp.Clients = s.c.board.count(now)
@@ -121,8 +123,8 @@ func (s adminService) Explain(ctx context.Context, req *ebbv1.ExplainRequest) (r
 	return resp, nil
 }
 
-func (s adminService) Confirm(ctx context.Context, _ *ebbv1.ConfirmRequest) (resp *ebbv1.Confirmation, err error) {
-	err = s.asLeader(ctx, func(now mono.Time, t *term) { resp = t.Confirmation(now) })
+func (s adminService) Confirm(ctx context.Context, req *ebbv1.ConfirmRequest) (resp *ebbv1.Confirmation, err error) {
+	err = s.asLeader(ctx, func(now mono.Time, t *term) { resp = t.Confirmation(now, req) })
 	return resp, err
 }
 
@@ -331,7 +333,7 @@ func fitAuthor(req *ebbv1.ChangeRequest) {
 }
 
 func checkChange(req *ebbv1.ChangeRequest) error {
-	if req.GetKind() == ebbv1.ChangeKind_CHANGE_KIND_STOP {
+	if req.GetKind() == ebbv1.ChangeKind_CHANGE_KIND_STOP || req.GetKind() == ebbv1.ChangeKind_CHANGE_KIND_SCOPED_STOP {
 		fitAuthor(req)
 	}
 	switch {
@@ -341,6 +343,8 @@ func checkChange(req *ebbv1.ChangeRequest) error {
 		return fmt.Errorf("who: must be one line of at most %d bytes", maxWho)
 	case len(req.GetWhy()) > maxWhy:
 		return fmt.Errorf("why: must be at most %d bytes long", maxWhy)
+	case math.IsNaN(req.GetLimit()) || req.GetLimit() < 0 || req.GetLimit() > 1:
+		return fmt.Errorf("limit: must be a share from 0 to 1, not %g", req.GetLimit())
 	}
 	switch req.GetKind() {
 	case ebbv1.ChangeKind_CHANGE_KIND_CONFIG:
@@ -349,11 +353,11 @@ func checkChange(req *ebbv1.ChangeRequest) error {
 	case ebbv1.ChangeKind_CHANGE_KIND_ROLLBACK:
 		_, err := config.Load(req.GetConfig())
 		return err
-	case ebbv1.ChangeKind_CHANGE_KIND_LIMIT:
-		if limit := req.GetLimit(); math.IsNaN(limit) || limit < 0 || limit > 1 {
-			return fmt.Errorf("limit: must be a share from 0 to 1, not %g", limit)
+	case ebbv1.ChangeKind_CHANGE_KIND_SCOPED_STOP, ebbv1.ChangeKind_CHANGE_KIND_SCOPED_RESUME, ebbv1.ChangeKind_CHANGE_KIND_SCOPED_LIMIT:
+		if err := checkScope(req); err != nil {
+			return err
 		}
-	case ebbv1.ChangeKind_CHANGE_KIND_STOP, ebbv1.ChangeKind_CHANGE_KIND_RESUME:
+	case ebbv1.ChangeKind_CHANGE_KIND_STOP, ebbv1.ChangeKind_CHANGE_KIND_RESUME, ebbv1.ChangeKind_CHANGE_KIND_LIMIT:
 	default:
 		return fmt.Errorf("kind: %v is not a change that this server knows", req.GetKind())
 	}

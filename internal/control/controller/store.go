@@ -153,6 +153,9 @@ func (s *snapshot) change(db pebble.Reader, batch *pebble.Batch, req *ebbv1.Chan
 		controls.Stop = nil
 	case ebbv1.ChangeKind_CHANGE_KIND_LIMIT:
 		logged.Limit, controls.Limit = req.GetLimit(), req.GetLimit()
+	case ebbv1.ChangeKind_CHANGE_KIND_SCOPED_STOP, ebbv1.ChangeKind_CHANGE_KIND_SCOPED_RESUME, ebbv1.ChangeKind_CHANGE_KIND_SCOPED_LIMIT:
+		logged.Plan, logged.Zone, logged.Limit = req.GetPlan(), req.GetZone(), req.GetLimit()
+		controls.Scoped = withScoped(controls.GetScoped(), logged)
 	default:
 		return nil, fmt.Errorf("the controller's log holds a change of kind %d, which this version of Ebb does not know", req.GetKind())
 	}

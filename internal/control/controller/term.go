@@ -133,7 +133,7 @@ func (c *Controller) settings(s snapshot, parsed *config.Config) leader.Settings
 		}
 	}
 	controls := s.state.GetControls()
-	return leader.Settings{Config: parsed, Stopped: controls.GetStop() != nil, Limit: controls.GetLimit()}
+	return leader.Settings{Config: parsed, Stopped: controls.GetStop() != nil, Limit: controls.GetLimit(), Scoped: controls.GetScoped()}
 }
 
 // decide runs f in the decision loop, with every committed change in force, and

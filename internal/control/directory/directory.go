@@ -16,6 +16,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/cells"
@@ -76,6 +77,14 @@ func isNoZoneCell(name string) bool {
 func CheckZone(name string) error {
 	if len(name) > MaxZone {
 		return fmt.Errorf("the name of a zone must be at most %d bytes long", MaxZone)
+	}
+	return nil
+}
+
+// CheckService reports what is wrong with the service that a client states.
+func CheckService(name string) error {
+	if len(name) > MaxName || !utf8.ValidString(name) {
+		return fmt.Errorf("the name of a service must be at most %d bytes of UTF-8", MaxName)
 	}
 	return nil
 }

@@ -56,6 +56,7 @@ func (g *group) sampled() *sample {
 // Reader is one client's cell, and what it has been told.
 type Reader struct {
 	Cell string
+	only *ebbv1.ServicePools // nil for all
 	seen uint64
 	told bool
 	owed []*group // changed, but too many for the last view
@@ -67,9 +68,18 @@ func (r *Reader) Enter(cell string) (moved bool) {
 	if cell == r.Cell {
 		return false
 	}
-	moved, *r = r.told, Reader{Cell: cell}
+	moved, *r = r.told, Reader{Cell: cell, only: r.only}
 	return moved
 }
+
+// Only limits the client to one service's pools, or with nil, lifts that. If they change, its next view is complete.
+func (r *Reader) Only(s *ebbv1.ServicePools) {
+	if !proto.Equal(s, r.only) {
+		*r = Reader{Cell: r.Cell, only: s}
+	}
+}
+
+func (r *Reader) reads(pool string) bool { return r.only == nil || slices.Contains(r.only.Pools, pool) }
 
 // Urgent reports whether the client should hear the news before its next
 // renewal: much of a pool has gone, or a gate that it was told of has. With
@@ -78,10 +88,13 @@ func (d *Directory) Urgent(r *Reader, gains bool) bool {
 	if r.seen == d.version {
 		return false
 	}
-	if slices.ContainsFunc(d.pools, func(p *pool) bool { return p.alarm > r.seen }) {
+	if slices.ContainsFunc(d.pools, func(p *pool) bool { return p.alarm > r.seen && r.reads(p.name) }) {
 		return true
 	}
 	return slices.ContainsFunc(d.groupsFor(r), func(g *group) bool {
+		if g.changed <= r.seen || !r.reads(g.pool) {
+			return false
+		}
 		s := g.sampled()
 		return s.lost > r.seen || gains && s.changed > r.seen
 	})
@@ -97,7 +110,7 @@ func (d *Directory) View(r *Reader) *ebbv1.GateView {
 	}
 	view := &ebbv1.GateView{Complete: !r.told, Cell: r.Cell}
 	for _, g := range d.groupsFor(r) {
-		if g.sampled().changed > r.seen {
+		if g.changed > r.seen && r.reads(g.pool) && g.sampled().changed > r.seen {
 			r.owed = append(r.owed, g)
 		}
 	}
@@ -109,7 +122,7 @@ func (d *Directory) View(r *Reader) *ebbv1.GateView {
 		r.owed = nil
 	}
 	for _, p := range d.pools {
-		if p.changed > r.seen {
+		if p.changed > r.seen && r.reads(p.name) {
 			view.Pools = append(view.Pools, &ebbv1.PoolCores{Pool: p.name, Cores: p.cores})
 		}
 	}

@@ -25,11 +25,7 @@ func (r *Relay) claims(now mono.Time) (claims []*ebbv1.GateClaim) {
 
 // allowGates renews the gates' allowances from a grant that the relay has just accepted.
 // anew says that its leader may know nothing of the gates that were delegated before.
-func (r *Relay) allowGates(now mono.Time, grant *ebbv1.RelayGrant, anew bool) {
-	rollCall := false
-	if d := grant.GetDelegation(); d != nil {
-		rollCall, r.delegation = d.GetRollCall() != r.delegation.GetRollCall(), d
-	}
+func (r *Relay) allowGates(now mono.Time, grant *ebbv1.RelayGrant, anew, rollCall bool) {
 	answers := make(map[uint64]*ebbv1.GateAllowance, len(grant.GetAllowances()))
 	for _, a := range grant.GetAllowances() {
 		answers[a.GetGate()] = a
@@ -44,7 +40,7 @@ func (r *Relay) allowGates(now mono.Time, grant *ebbv1.RelayGrant, anew bool) {
 			}
 		case g.delegated && !anew && p.claiming(now):
 			_, recalled := slices.BinarySearch(r.delegation.GetRecalled(), g.hello.GetId())
-			a, g.delegated = lease.Delegated(r.delegation, g.hello.GetPool(), g.hello.GetShard()), !rollCall && !recalled
+			a, g.delegated = lease.Delegated(r.delegation, g.hello.GetPool(), g.hello.GetShard(), p.zone), !rollCall && !recalled
 			r.hurry = r.hurry || recalled
 		default:
 			g.delegated = false

@@ -65,16 +65,16 @@ func (r *Relay) Grant(now mono.Time, p *Peer) *ebbv1.PeerGrant {
 		p.moved = false
 		grant.View = r.directory.View(&p.reader)
 	}
-	if p.waiting = r.answered < p.needs; p.waiting || r.lease.Left(now) == 0 || p.offered == p.request && p.cuts == r.cuts {
+	if p.waiting = !r.mayLease(p); p.waiting || r.lease.Left(now) == 0 || p.offered == p.request && !r.isCut(p) {
 		return grant // News alone is kept small, since all clients get it at once.
 	}
 	p.offered = p.request
 	grant.Offer = p.offer(r.lease.Version(), r.lease.Expires())
 	grant.UnixMs = r.unixMs + now.Sub(r.grantedAt).Milliseconds()
-	if p.terms != r.terms && (p.terms == termsID{} || p.cuts != r.cuts || now.Sub(p.termsAt) >= termsEvery) {
-		grant.Terms, p.terms, p.termsAt = r.encoded.in(p.place().Zone), r.terms, now
+	if r.isCut(p) || p.terms != p.service.terms && (p.terms == termsID{} || now.Sub(p.termsAt) >= termsEvery) {
+		grant.Terms, p.terms, p.termsAt = r.termsFor(p), p.service.terms, now
 	}
-	if p.cuts = r.cuts; p.keys != r.keys {
+	if p.cuts, p.zoneChanges = p.service.cuts, r.zoneChanges; p.keys != r.keys {
 		grant.Key, p.keys = r.key, r.keys
 	}
 	return grant
@@ -111,7 +111,7 @@ func (r *Relay) Due(now mono.Time) (due []*Peer) {
 	r.checked = r.directory.Version()
 	leased, gains := r.lease.Left(now) > 0, r.pushed < gainBurst*r.pushBase()
 	for _, p := range r.clients {
-		if p.request != 0 && (p.moved || leased && r.answered >= p.needs && (p.waiting || p.cuts != r.cuts) || r.directory.Urgent(&p.reader, gains)) {
+		if p.request != 0 && (p.moved || leased && r.mayLease(p) && (p.waiting || r.isCut(p)) || r.directory.Urgent(&p.reader, gains)) {
 			due = append(due, p)
 			r.pushed++
 		}

@@ -42,16 +42,21 @@ type Peer struct {
 	needs   uint64
 	waiting bool // it has been refused a lease for that reason
 
+	// A client is in the service that it has stated, or if it is a stray, in the default one.
+	stated  string
+	service *service
+	stray   bool
+
 	// What a client has been told.
-	sequence uint64
-	offered  uint64 // the last request that got an offer
-	relaxed  bool
-	sent     mono.Time // its last grant or heartbeat
-	reader   directory.Reader
-	terms    termsID
-	termsAt  mono.Time
-	cuts     cutID
-	keys     uint64
+	sequence          uint64
+	offered           uint64 // the last request that got an offer
+	relaxed           bool
+	sent              mono.Time // its last grant or heartbeat
+	reader            directory.Reader
+	terms             termsID
+	termsAt           mono.Time
+	cuts              cutID
+	keys, zoneChanges uint64
 
 	// placed is set for a client that names no cell, and moved until it is told of a new one.
 	placed *cells.Client
@@ -101,12 +106,16 @@ func (r *Relay) Join(hello *ebbv1.PeerHello) (*Peer, error) {
 			return nil, fmt.Errorf("the cluster has its limit of %d gates", directory.MaxGates)
 		}
 		p.gate = &gate{hello: record, notice: hello.GetNotice()}
-	} else if err := cmp.Or(directory.CheckCell(p.reader.Cell), directory.CheckZone(p.zone)); err != nil {
+	} else if err := cmp.Or(directory.CheckCell(p.reader.Cell), directory.CheckZone(p.zone), directory.CheckService(hello.GetService())); err != nil {
 		return nil, err
 	} else if p.reader.Cell == "" {
 		p.placed = cells.NewClient(hello.GetPlace(), hello.FormerCell)
 		p.placed.Zone = p.zone
 		r.place(p)
+	}
+	if p.gate == nil {
+		p.stated = spelling.Key(hello.GetService())
+		r.enroll(p)
 	}
 	peers := r.listOf(p)
 	p.index, *peers = len(*peers), append(*peers, p)
@@ -129,6 +138,8 @@ func (r *Relay) Leave(p *Peer, moving bool) {
 	if p.gate != nil {
 		p.gate.left, p.gate.moving = true, moving
 		r.announce(p)
+	} else {
+		p.service.clients--
 	}
 	peers := r.listOf(p)
 	last := (*peers)[len(*peers)-1]
@@ -147,7 +158,7 @@ func (r *Relay) Renew(now mono.Time, p *Peer, m *ebbv1.Renewal) error {
 		p.heard = r.awake
 		at := p.place()
 		meter.Locate(m.GetClientReport(), at.Zone, at.Cell)
-		r.merger.AddClient(m.GetClientReport())
+		p.service.merger.AddClient(m.GetClientReport())
 		if p.placed != nil {
 			p.placed.Observe(m.GetClientReport())
 		}

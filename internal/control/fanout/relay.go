@@ -25,7 +25,9 @@ const (
 	hurriedRound = 20 * time.Millisecond
 	// starvedRound is for a relay whose slice of a cap admits nothing, as when it has just taken over a cell.
 	starvedRound = 100 * time.Millisecond
-	sweepEvery   = 250 * time.Millisecond
+	// unansweredRound is the wait for an answer. So a leader that is slow is asked less, and no queue grows.
+	unansweredRound = 750 * time.Millisecond
+	sweepEvery      = 250 * time.Millisecond
 
 	// DefaultMaxPeers leaves room under a limit of 20,000 open files.
 	DefaultMaxPeers = 16_000
@@ -58,22 +60,23 @@ type Relay struct {
 	ticked      mono.Time
 	swept, sent mono.Time
 
-	lease      lease.Holder
-	hurry      bool
-	awaited    uint64 // the last request, until it is answered
-	asked      uint64 // the last request
-	answered   uint64 // the latest request that got a lease
-	informed   bool   // a controller's directory has arrived
-	terms      termsID
-	encoded    zonedTerms
-	cuts       cutID
-	key        []byte
-	keys       uint64 // counts the keys
-	unixMs     int64  // the leader's clock at grantedAt
-	grantedAt  mono.Time
-	delegation *ebbv1.Delegation // nil under a leader of 0.3
-	layout     cells.Layout
-	loads      cells.Loads
+	lease    lease.Holder
+	leader   uint64 // its epoch
+	hurry    bool
+	awaited  uint64 // the last request, until it is answered
+	asked    uint64 // the last request
+	answered uint64 // the latest request that got a lease
+	informed bool   // a controller's directory has arrived
+	// services always has the default one, whose merger also takes the gates' reports.
+	services    map[string]*service
+	zoneChanges uint64 // counts those of the operators' stops and limits
+	key         []byte
+	keys        uint64 // counts the keys
+	unixMs      int64  // the leader's clock at grantedAt
+	grantedAt   mono.Time
+	delegation  *ebbv1.Delegation // nil under a leader of 0.3
+	layout      cells.Layout
+	loads       cells.Loads
 
 	clients, gates []*Peer
 	news           []*ebbv1.GateRecord
@@ -92,10 +95,12 @@ func New(now mono.Time, cfg Config) *Relay {
 		cfg.MaxPeers = DefaultMaxPeers
 	}
 	gates := directory.New(now)
-	return &Relay{
+	r := &Relay{
 		cfg: cfg, directory: gates, own: gates.Open(), merger: meter.NewMerger(cfg.Seed),
 		ticked: now, swept: now, sent: now.Add(-roundEvery),
 	}
+	r.services = map[string]*service{"": {merger: r.merger}}
+	return r
 }
 
 // Tick runs the timers, and returns the peers that have been silent for so long
@@ -153,13 +158,20 @@ func (r *Relay) News() []*ebbv1.GateRecord {
 // Hear takes in any message of a controller, as directory.HearFrom does. The first news on a stream is the whole directory.
 func (r *Relay) Hear(from *directory.Source, news *ebbv1.GateNews) { r.directory.HearFrom(from, news) }
 
-// Hurry brings the next request forward: there is a new leader, or a cut.
-func (r *Relay) Hurry() { r.hurry = true }
+// Hurry brings the next request forward: the leader of that epoch is new, or has made a cut.
+func (r *Relay) Hurry(epoch uint64) {
+	if r.hurry = true; epoch != r.leader && epoch != 0 {
+		r.leader, r.awaited = epoch, 0
+	}
+}
 
 // Request returns the request to send to the leader now, or nil. Call it even
 // when there is no leader, and drop the result: old reports would only mislead.
 func (r *Relay) Request(now mono.Time) *ebbv1.RelayRequest {
 	if since := now.Sub(r.sent); since < hurriedRound || since < roundEvery && !r.hurry && (since < starvedRound || !r.quota.isStarved()) {
+		return nil
+	}
+	if r.awaited != 0 && now.Sub(r.sent) < unansweredRound {
 		return nil
 	}
 	claim := r.quota.claim(now, now.Sub(r.sent), r.merger)
@@ -168,7 +180,7 @@ func (r *Relay) Request(now mono.Time) *ebbv1.RelayRequest {
 	r.awaited = r.asked
 	req := &ebbv1.RelayRequest{
 		Request: r.awaited, Report: r.merger.Drain(), Clients: uint32(len(r.clients)),
-		TermsEpoch: r.terms.epoch, TermsNumber: r.terms.number, Leased: r.lease.Left(now) > 0,
+		Services: r.describeServices(now), TermsEpoch: r.services[""].terms.epoch, TermsNumber: r.services[""].terms.number, Leased: r.lease.Left(now) > 0,
 		Relay: r.cfg.Seed, OwnClaim: claim, Claims: r.claims(now), Delegation: r.delegation.GetNumber(),
 	}
 	if !req.Leased {
@@ -184,7 +196,7 @@ func (r *Relay) Granted(now mono.Time, g *ebbv1.RelayGrant) {
 	offer := lease.OfferFrom(g.GetOffer())
 	terms := termsID{offer.Version.Epoch, g.GetTermsNumber()}
 	anew := offer.Version.Epoch != r.lease.Version().Epoch || r.lease.Left(now) == 0
-	if g.Terms == nil && terms != r.terms || !r.lease.Accept(now, offer) {
+	if g.Terms == nil && terms != r.services[""].terms || !r.lease.Accept(now, offer) {
 		return
 	}
 	r.answered = max(r.answered, offer.Request)
@@ -192,20 +204,15 @@ func (r *Relay) Granted(now mono.Time, g *ebbv1.RelayGrant) {
 	if offer.Request == r.awaited {
 		r.awaited = 0
 	}
-	if g.Terms != nil {
-		r.terms, r.encoded = terms, zonedTerms{whole: g.GetTerms()}
-	}
+	rollCall := g.GetDelegation() != nil && g.GetDelegation().GetRollCall() != r.delegation.GetRollCall()
+	r.takeTerms(g)
 	if !slices.Equal(r.key, g.GetKey()) {
 		r.key = g.GetKey()
 		r.keys++
 	}
-	// A new leader counts its cuts from zero, and its first terms are no cut.
-	if g.GetCuts() > 0 {
-		r.cuts = cutID{offer.Version.Epoch, g.GetCuts()}
-	}
 	r.unixMs, r.grantedAt, r.informed, r.recheck = g.GetUnixMs(), now, true, true
 	r.spread(now, g)
-	r.allowGates(now, g, anew)
+	r.allowGates(now, g, anew, rollCall)
 }
 
 // Members returns the gates of a cell, as directory.Directory does.

@@ -16,12 +16,15 @@ import (
 // delegate restates what relays may allow their gates. Call it after any change to what it is made of.
 func (l *Leader) delegate() {
 	old := l.delegation
-	d := &ebbv1.Delegation{Number: old.GetNumber(), RollCall: old.GetRollCall(), Stopped: l.settings.Stopped, Recalled: l.recalled}
+	d := &ebbv1.Delegation{
+		Number: old.GetNumber(), RollCall: old.GetRollCall(), Stopped: l.settings.Stopped,
+		Zones: l.settings.Zones(), Recalled: l.recalled, Services: l.decided.services,
+	}
 	if d.Stopped && !old.GetStopped() {
 		d.RollCall++
 	}
-	for _, p := range l.decided.config.Pools {
-		d.Pools = append(d.Pools, &ebbv1.PoolAllowance{Name: p.Name, Share: l.decided.pools[p.Name].Share, Opportunistic: p.Opportunistic, Sharded: p.Sharded, Gated: p.Gated()})
+	for _, p := range l.decided.settings.Config.Pools {
+		d.Pools = append(d.Pools, &ebbv1.PoolAllowance{Name: p.Name, Share: l.decided.budgets[p.Name], Opportunistic: p.Opportunistic, Sharded: p.Sharded, Gated: p.Gated()})
 	}
 	slices.SortFunc(d.Pools, func(a, b *ebbv1.PoolAllowance) int { return cmp.Compare(a.Name, b.Name) })
 	if !proto.Equal(d, old) {
@@ -33,10 +36,11 @@ func (l *Leader) delegate() {
 // allowGate answers a gate's claim, and leaves the gate to its relay if nothing more must be said either way.
 // A gate that the group has yet to store gets no share, since a successor's stop would not count it.
 func (l *Leader) allowGate(now, expires mono.Time, c *ebbv1.GateClaim) *ebbv1.GateAllowance {
-	a, at := lease.Delegated(l.delegation, c.GetPool(), c.GetShard()), l.placements[c.GetGate()]
+	at := l.placements[c.GetGate()]
+	a := lease.Delegated(l.delegation, c.GetPool(), c.GetShard(), at.record.GetZone())
 	a.Gate, a.Cells, a.ZoneCells = c.GetGate(), at.cells, at.zoneCells
 	_, stored := slices.BinarySearch(l.savedGates, a.Gate)
-	if !stored {
+	if !stored || at.record == nil && len(l.delegation.Zones) > 0 { // It may be in one of those.
 		a.Share = 0
 	}
 	var wanted draws // Only a dispatcher of 0.3 leaves draws to a gate.

@@ -131,7 +131,7 @@ func TestAGateWithAShardInAnUnshardedPoolIsNoCapacityToAnybody(t *testing.T) {
 	if held := stray.gate.Grant().Slices; len(held) > 0 {
 		t.Errorf("the gate holds %v", held)
 	}
-	if notes := fmt.Sprint(f.leader.Status(f.clock(&f.leader.process)).GetPolicy().GetNotes()); !strings.Contains(notes, "gives a shard") {
+	if notes := fmt.Sprint(f.status().GetPolicy().GetNotes()); !strings.Contains(notes, "gives a shard") {
 		t.Errorf("the notes are %s", notes)
 	}
 }

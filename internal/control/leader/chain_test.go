@@ -195,7 +195,7 @@ func TestNoDetectionLeavesStalledGatesListed(t *testing.T) {
 
 func TestStopIsPushedAndConfirmed(t *testing.T) {
 	seeds(t, 5, func(f *fleet, fail func(string, ...any)) {
-		confirmed := func() bool { return f.leader.Confirmation(f.clock(&f.leader.process)).GetConfirmed() }
+		confirmed := func() bool { return f.leader.Confirmation(f.clock(&f.leader.process), nil).GetConfirmed() }
 		if f.gates()[0].gate.Grant().Share == 0 {
 			fail("there is no work to stop")
 		}
@@ -204,7 +204,7 @@ func TestStopIsPushedAndConfirmed(t *testing.T) {
 		if f.announce(f.leader); confirmed() {
 			fail("confirmed before any gate was told")
 		}
-		if n := f.leader.Status(f.clock(&f.leader.process)).GetUnstoppedGates(); int(n) != len(f.gates()) {
+		if n := f.status().GetUnstoppedGates(); int(n) != len(f.gates()) {
 			fail("status counts %d gates that have yet to stop", n)
 		}
 		stopped := func() {
@@ -244,7 +244,7 @@ func TestAConfirmedStopIsTrueThroughRandomFaults(t *testing.T) {
 		f.replay = true
 		confirmations := 0
 		f.every(&f.board, 5*time.Millisecond, func() {
-			if f.leader.frozen > f.now || !f.leader.Confirmation(f.clock(&f.leader.process)).GetConfirmed() {
+			if f.leader.frozen > f.now || !f.leader.Confirmation(f.clock(&f.leader.process), nil).GetConfirmed() {
 				return
 			}
 			confirmations++

@@ -23,23 +23,43 @@ func fit(t *ebbv1.Terms) (fitted *ebbv1.Terms, leftOut int) {
 }
 
 // fitSave keeps a state storable, since new gates and freed slices of caps wait for that. Shards go first: a successor
-// prices them anew within seconds. Then go the last withdrawals, which it has to learn from the ledger again.
+// prices them anew within seconds. Then go named services' terms, and their whole states, which costs those a cold
+// start. Then go the last withdrawals, which it has to learn from the ledger again.
 func fitSave(s *ebbv1.PolicyState) {
-	s.Terms, _ = dropShards(s.Terms, proto.Size(s)-MaxSave)
-	for over := proto.Size(s) - MaxSave; over > 0 && len(s.Withdrawals) > 0; {
+	over := proto.Size(s) - MaxSave
+	shrink := func(state *ebbv1.PolicyState, to func() *ebbv1.Terms) {
+		if before := proto.Size(state.Terms); over > 0 && before > 0 {
+			state.Terms = to()
+			over -= before - proto.Size(state.Terms)
+		}
+	}
+	for _, each := range append([]*ebbv1.SavedService{{State: s}}, s.Services...) {
+		shrink(each.State, func() *ebbv1.Terms { fitted, _ := dropShards(each.State.Terms, over); return fitted })
+	}
+	for _, each := range s.Services {
+		shrink(each.State, func() *ebbv1.Terms { return &ebbv1.Terms{} })
+	}
+	for over > 0 && len(s.Services) > 0 {
+		last := len(s.Services) - 1
+		over, s.Services = over-proto.Size(s.Services[last]), s.Services[:last]
+	}
+	for over > 0 && len(s.Withdrawals) > 0 {
 		last := len(s.Withdrawals) - 1
 		over, s.Withdrawals = over-proto.Size(&ebbv1.PolicyState{Withdrawals: s.Withdrawals[last:]}), s.Withdrawals[:last]
 	}
 }
 
-// dropShards frees over bytes if it can. First go the zones' own prices, which leaves their means. Then
-// go shards, from the pools that have the most. That closes those shards.
+// dropShards frees over bytes if it can. First go the zones' own prices, which leaves their means, and then features.
+// Last go shards, from the pools that have the most. That closes those shards.
 func dropShards(t *ebbv1.Terms, over int) (fitted *ebbv1.Terms, leftOut int) {
 	if over <= 0 {
 		return t, 0
 	}
 	if t = proto.CloneOf(t); len(t.GetZones()) > 0 {
 		over, t.Zones = over-proto.Size(&ebbv1.Terms{Zones: t.Zones}), nil
+	}
+	if over > 0 && len(t.GetFeatures()) > 0 {
+		over, t.Features = over-proto.Size(&ebbv1.Terms{Features: t.Features}), nil
 	}
 	for ; over > 0 && len(t.GetPools()) > 0; leftOut++ {
 		p := slices.MaxFunc(t.Pools, func(a, b *ebbv1.PoolTerms) int { return len(a.Shards) - len(b.Shards) })

@@ -245,7 +245,7 @@ func (f *fleet) announce(c *controller) {
 		f.send(&c.process, &r.process, nil, func() {
 			if r.leader == nil || r.leader.Standing().GetEpoch() <= c.Standing().GetEpoch() {
 				r.leader = c
-				r.Hurry()
+				r.Hurry(c.Standing().GetEpoch())
 			}
 		})
 	}
@@ -388,4 +388,9 @@ func (f *fleet) fewestGates() int {
 		fewest = min(fewest, len(gates))
 	}
 	return fewest
+}
+
+func (f *fleet) status() *ebbv1.ClusterStatus {
+	s, _ := f.leader.Status(f.clock(&f.leader.process), "")
+	return s
 }

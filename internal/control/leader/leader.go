@@ -12,17 +12,12 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/lease"
-	"github.com/lanternfeed/ebb/internal/ops/config"
+	"github.com/lanternfeed/ebb/internal/control/services"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
 // Settings is what operators have decided.
-type Settings struct {
-	Config  *config.Config
-	Stopped bool
-	// Limit is the share of spare capacity allowed. 1 is no limit.
-	Limit float64
-}
+type Settings = services.Settings
 
 // Office is what a leader starts from.
 type Office struct {
@@ -52,7 +47,10 @@ type Leader struct {
 	serial    uint64
 	cuts      uint64
 
-	decided    decision
+	decided decision
+	terms   map[string]*terms // by service
+	// binding has, for the number of each stop of one plan or zone, when the last lease from before it ends.
+	binding    map[uint64]mono.Time
 	placements map[uint64]placement
 	recalled   []uint64
 	delegation *ebbv1.Delegation
@@ -69,7 +67,7 @@ func New(now mono.Time, o Office) *Leader {
 	l := &Leader{
 		epoch: o.Epoch, key: o.Key, settings: o.Settings, caps: capsOf(o.Settings.Config), planner: newPlanner(now, o),
 		book: lease.NewBook(now, o.Epoch, lease.VersionFrom(o.Saved.GetHorizon())), roll: lease.NewRoll(now, o.Epoch),
-		save: o.Saved, savedGates: o.Saved.GetGates(), relays: map[uint64]relayZones{},
+		save: o.Saved, savedGates: o.Saved.GetGates(), terms: map[string]*terms{}, relays: map[uint64]relayZones{},
 	}
 	for _, gate := range l.savedGates {
 		l.roll.Expect(now, gate)
@@ -127,11 +125,11 @@ func (l *Leader) Renew(now mono.Time, req *ebbv1.RelayRequest, unixMs int64) *eb
 	l.planner.setClock(now, unixMs)
 	l.serial++
 	offer := lease.Offer{Version: lease.Version{Epoch: l.epoch, Serial: l.serial}, Request: req.GetRequest(), Life: lease.Life(expires, now)}
-	grant := &ebbv1.RelayGrant{Offer: offer.Proto(), Cuts: l.cuts, Key: l.key, UnixMs: unixMs}
+	grant := &ebbv1.RelayGrant{Offer: offer.Proto(), Key: l.key, UnixMs: unixMs}
 	grant.CellPlan, grant.ZonePlans = l.placer.plan(now, req)
 	l.noteZones(now, req)
 	grant.MeanLoad = l.meanLoad(req.GetZone())
-	l.decided.writeTerms(grant, req, l.epoch)
+	l.writeTerms(grant, req)
 	if req.GetTermsEpoch() != l.epoch || req.GetDelegation() != l.delegation.Number {
 		grant.Delegation = l.delegation
 	}

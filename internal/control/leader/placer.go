@@ -49,8 +49,8 @@ func (l *Leader) Gates(now mono.Time, listing *directory.Listing) {
 		return
 	}
 	if p.listing == nil || listing.Version != p.listing.Version {
-		gates := usableGates(listing.Records)
-		p.gates = len(gates)
+		var gates []policy.Gate
+		gates, p.gates = usableGates(listing.Records)
 		l.planner.post(func(in *inbox) { in.gates = gates })
 	}
 	l.mu.Lock()
@@ -65,14 +65,23 @@ func (l *Leader) Gates(now mono.Time, listing *directory.Listing) {
 	l.planner.post(func(in *inbox) { in.reach = reach })
 }
 
-func usableGates(records []*ebbv1.GateRecord) []policy.Gate {
-	gates := make([]policy.Gate, 0, len(records))
+// usableGates sums them up by pool and shard, and counts them.
+func usableGates(records []*ebbv1.GateRecord) (groups []policy.Gate, gates int) {
+	groups, index := []policy.Gate{}, map[[2]string]int{}
 	for _, r := range records {
-		if r.GetUsable() || r.GetMisfit() {
-			gates = append(gates, policy.Gate{Pool: r.GetPool(), Shard: r.GetShard(), Cores: int(r.GetCores())})
+		if !r.GetUsable() && !r.GetMisfit() {
+			continue
+		}
+		gates++
+		if i, known := index[[2]string{r.GetPool(), r.GetShard()}]; known {
+			groups[i].Cores += int(r.GetCores())
+			groups[i].Others++
+		} else {
+			index[[2]string{r.GetPool(), r.GetShard()}] = len(groups)
+			groups = append(groups, policy.Gate{Pool: r.GetPool(), Shard: r.GetShard(), Cores: int(r.GetCores())})
 		}
 	}
-	return gates
+	return groups, gates
 }
 
 func (p *placer) placements() map[uint64]placement {

@@ -1,6 +1,8 @@
 package leader
 
 import (
+	"maps"
+	"slices"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -8,7 +10,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/control/cells"
 	"github.com/lanternfeed/ebb/internal/control/policy"
-	"github.com/lanternfeed/ebb/internal/ops/config"
+	"github.com/lanternfeed/ebb/internal/control/services"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -21,10 +23,8 @@ type planner struct {
 	inbox   inbox
 
 	mu         sync.Mutex
-	brain      *policy.Brain
-	config     *config.Config
-	savedEpoch uint64 // of the predecessor whose state it started from
-	terms      *ebbv1.Terms
+	policies   *services.All
+	savedEpoch uint64 // of the predecessor whose state they started from
 	decided    decision
 }
 
@@ -41,19 +41,23 @@ type inbox struct {
 
 // decision is what the policy last came to. Its parts are replaced and never changed.
 type decision struct {
-	at           mono.Time
-	config       *config.Config
-	pools        map[string]policy.Budget
-	needs        []*cells.Need
-	termsNumber  uint64
-	encoded      []byte
-	unsentShards int // those that the terms have no room for
+	at       mono.Time
+	settings Settings
+	services []*ebbv1.ServicePools
+	budgets  map[string]float64
+	needs    []*cells.Need
+}
+
+// terms are one service's.
+type terms struct {
+	*ebbv1.ServiceTerms
+	unsentShards int // those that they have no room for
 }
 
 func newPlanner(now mono.Time, o Office) *planner {
 	return &planner{
-		inbox: inbox{settings: o.Settings}, brain: policy.New(o.Settings.Config, o.Saved, now, o.Seed),
-		config: o.Settings.Config, savedEpoch: o.Saved.GetEpoch(), decided: decision{at: now},
+		inbox: inbox{settings: o.Settings}, policies: services.New(now, o.Settings, o.Saved, o.Seed),
+		savedEpoch: o.Saved.GetEpoch(), decided: decision{at: now},
 	}
 }
 
@@ -81,31 +85,24 @@ func (p *planner) hear(req *ebbv1.RelayRequest) {
 func (p *planner) read(now mono.Time) {
 	var in inbox
 	p.post(func(waiting *inbox) { in, *waiting = *waiting, inbox{settings: waiting.settings} })
-	if in.settings.Config != p.config {
-		p.config = in.settings.Config
-		p.brain.SetConfig(now, p.config)
+	if p.policies.Set(now, in.settings); in.settings.Config != p.decided.settings.Config {
+		p.decided.services = p.policies.Pools()
 	}
-	p.brain.SetLimit(now, in.settings.Limit)
-	p.brain.Stop(now, in.settings.Stopped)
+	p.decided.settings = in.settings
 	if in.gates != nil {
-		p.brain.Gates(now, in.gates)
+		p.policies.Gates(now, in.gates)
 	}
 	if in.reach != nil {
-		p.brain.Reach(in.reach)
+		p.policies.Reach(in.reach)
 	}
 	if in.estimates != nil {
-		p.brain.Estimates(now, in.estimates)
+		p.policies.Estimates(now, in.estimates)
 	}
 	if in.unixMs != 0 {
-		p.brain.SetClock(in.clockAt, in.unixMs)
+		p.policies.SetClock(in.clockAt, in.unixMs)
 	}
 	for _, req := range in.requests {
-		if req.GetReport() != nil {
-			p.brain.Report(now, req.GetReport())
-		}
-		if req.GetLeased() && req.GetTermsEpoch() == p.savedEpoch {
-			p.brain.InForce(now, req.GetTermsNumber())
-		}
+		p.policies.Hear(now, req, p.savedEpoch)
 	}
 }
 
@@ -125,36 +122,60 @@ func (l *Leader) withPolicy(now mono.Time, f func(now mono.Time)) {
 	d := &p.decided
 	d.at = max(d.at, now)
 	p.read(d.at)
-	out := p.brain.Advance(d.at)
-	changed := out.Terms != p.terms
-	if changed {
-		// Names have passed protobuf's or the configuration's check for UTF-8, so this
-		// cannot fail. If it did, empty terms would allow nothing.
-		var terms *ebbv1.Terms
-		terms, d.unsentShards = fit(out.Terms)
-		d.encoded, _ = proto.Marshal(terms)
-		p.terms, d.config, d.pools, d.needs = out.Terms, p.config, out.Pools, out.Needs
-		d.termsNumber++
+	changes, save := p.policies.Advance(d.at)
+	encoded := make([]terms, len(changes))
+	for i, c := range changes {
+		fitted, leftOut := fit(c.Terms)
+		// Names have passed protobuf's or the configuration's check for UTF-8, so this cannot fail.
+		bytes, _ := proto.Marshal(fitted)
+		encoded[i] = terms{&ebbv1.ServiceTerms{Name: c.Service, Number: c.Terms.Serial, Terms: bytes}, leftOut}
 	}
-
-	l.mu.Lock()
-	if l.decided = *d; changed {
-		l.delegate()
+	if len(changes) > 0 {
+		d.budgets, d.needs = p.policies.Budgets(), p.policies.Needs()
 	}
-	if out.Cut {
-		l.cuts++
-	}
-	if out.Save != nil {
-		out.Save.Epoch = l.epoch
-		l.save, l.unsaved = out.Save, true
-	}
-	l.mu.Unlock()
+	l.publish(*d, changes, encoded, save)
 	f(d.at)
 }
 
-// writeTerms gives a relay the terms that it lacks.
-func (d *decision) writeTerms(grant *ebbv1.RelayGrant, req *ebbv1.RelayRequest, epoch uint64) {
-	if grant.TermsNumber = d.termsNumber; req.GetTermsEpoch() != epoch || req.GetTermsNumber() != d.termsNumber {
-		grant.Terms = d.encoded
+// publish puts what the policy has come to in the next grants.
+func (l *Leader) publish(d decision, changes []services.Change, encoded []terms, save *ebbv1.PolicyState) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if d.settings.Config != l.decided.settings.Config {
+		maps.DeleteFunc(l.terms, func(name string, _ *terms) bool {
+			return name != "" && !slices.ContainsFunc(d.services, func(s *ebbv1.ServicePools) bool { return s.Name == name })
+		})
+	}
+	commanded := !d.settings.Same(l.decided.settings)
+	for i, c := range changes {
+		if c.Cut || commanded {
+			l.cuts++
+			encoded[i].Cuts = l.cuts
+		} else if old := l.terms[c.Service]; old != nil {
+			encoded[i].Cuts = old.Cuts
+		}
+		l.terms[c.Service] = &encoded[i]
+	}
+	if l.decided = d; len(changes) > 0 {
+		l.delegate()
+		l.noteScopedStops()
+	}
+	if save != nil {
+		save.Epoch = l.epoch
+		l.save, l.unsaved = save, true
+	}
+}
+
+// writeTerms gives a relay the terms that it lacks, of the services that it has clients of.
+func (l *Leader) writeTerms(grant *ebbv1.RelayGrant, req *ebbv1.RelayRequest) {
+	lacks := func(t *terms, epoch, number uint64) bool { return t != nil && (epoch != l.epoch || number != t.Number) }
+	first := l.terms[""]
+	if grant.TermsNumber, grant.Cuts = first.Number, first.Cuts; lacks(first, req.GetTermsEpoch(), req.GetTermsNumber()) {
+		grant.Terms = first.Terms
+	}
+	for _, s := range req.GetServices() {
+		if t := l.terms[s.GetName()]; lacks(t, s.GetTermsEpoch(), s.GetTermsNumber()) {
+			grant.Services = append(grant.Services, t.ServiceTerms)
+		}
 	}
 }

@@ -65,7 +65,7 @@ func TestAStopWaitsForPlansThatNoGateSees(t *testing.T) {
 		r := f.relays[0]
 		confirmation := func() *ebbv1.Confirmation {
 			f.run(time.Second, nil)
-			return f.leader.Confirmation(f.clock(&f.leader.process))
+			return f.leader.Confirmation(f.clock(&f.leader.process), nil)
 		}
 		if f.run(4*time.Second, nil); !f.admits(r) {
 			fail("no plan is admitted")

@@ -47,7 +47,7 @@ func (l *Leader) Saved(now mono.Time, s *ebbv1.PolicyState) {
 // It does not in a cluster's first moments, before the policy has a state to save.
 func (l *Leader) Inherit(now mono.Time, withdrawn []*ebbv1.SavedWithdrawal) (held bool) {
 	l.withPolicy(now, func(mono.Time) {
-		all := l.planner.brain.Inherit(withdrawn)
+		all := l.planner.policies.Inherit(withdrawn)
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		if held = l.save.GetTerms() != nil; held {

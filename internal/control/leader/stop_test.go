@@ -23,7 +23,7 @@ func TestAStopAfterARestartCountsAGateThatOnlyThePredecessorKnew(t *testing.T) {
 	now = now.Add(lease.Max)
 	second.Think(now)
 	second.Confirm(now)
-	if c := second.Confirmation(now); !c.GetConfirmed() || c.GetGates() != 1 || c.GetUnheard() != 1 {
+	if c := second.Confirmation(now, nil); !c.GetConfirmed() || c.GetGates() != 1 || c.GetUnheard() != 1 {
 		t.Errorf("the stop's progress is %v", c)
 	}
 }
@@ -78,12 +78,12 @@ func TestAStopAwaitsAGateWhoseLeaseHasNoShare(t *testing.T) {
 	settings.Stopped = true
 	l.Set(settings)
 	for _, when := range []string{"before the gate is told", "before it has answered"} {
-		if l.Confirmation(now).GetConfirmed() {
+		if l.Confirmation(now, nil).GetConfirmed() {
 			t.Errorf("the stop is confirmed %s", when)
 		}
 		renew()
 	}
-	if c := l.Confirmation(now); !c.GetConfirmed() || c.GetUnheard() != 0 {
+	if c := l.Confirmation(now, nil); !c.GetConfirmed() || c.GetUnheard() != 0 {
 		t.Errorf("once it has, the stop's progress is %v", c)
 	}
 }

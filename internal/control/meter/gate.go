@@ -103,7 +103,7 @@ type (
 )
 
 func (t *gateTally) addStage(plan, stage string, s stageTally) *stageTally {
-	into := t.stages.at([2]string{plan, stage}, maxEntries)
+	into := t.stages.at([2]string{plan, stage}, maxOfAll)
 	into.units += amount(s.units)
 	into.seconds += amount(s.seconds)
 	into.lost += amount(s.lost)
@@ -119,7 +119,7 @@ func (t *stageTally) addSize(class uint32, units, seconds float64) {
 }
 
 func (t *gateTally) addDraw(capName string, d drawTally) {
-	into := entry(&t.draws, capName, maxEntries)
+	into := entry(&t.draws, capName, maxOfAll)
 	into.wanted += amount(d.wanted)
 	into.got += amount(d.got)
 	into.squares, into.calls, into.logs = into.squares+d.squares, into.calls+d.calls, into.logs+d.logs

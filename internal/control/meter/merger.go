@@ -46,7 +46,7 @@ func (m *Merger) AddGate(pool, shard string, r *pb.GateReport) {
 		return
 	}
 	m.used = true
-	p := entry(&m.pools, pool, maxEntries)
+	p := entry(&m.pools, pool, maxOfAll)
 	p.gates.merge(r)
 	if shard != "" {
 		entry(&p.shards, shard, MaxShards).merge(r.Use)
@@ -61,7 +61,7 @@ func (m *Merger) Add(r *pb.Report) {
 	m.admitted.merge(&pb.GateReport{Draws: r.GetDraws()})
 	for _, p := range r.GetPools() {
 		m.AddGate(p.Name, "", p.Gates)
-		into := entry(&m.pools, p.Name, maxEntries)
+		into := entry(&m.pools, p.Name, maxOfAll)
 		for _, s := range p.Shards {
 			entry(&into.shards, s.Name, MaxShards).merge(s.Use)
 		}

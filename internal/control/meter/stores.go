@@ -19,7 +19,7 @@ type storeTally struct {
 
 func (t *storeTallies) merge(reports []*pb.StoreReport) {
 	for _, r := range reports {
-		s := entry(&t.table, r.Name, maxEntries)
+		s := entry(&t.table, r.Name, maxOfAll)
 		s.seconds, s.limit, s.flight = s.seconds+amount(r.WindowSeconds), s.limit+amount(r.LimitSeconds), s.flight+amount(r.FlightSeconds)
 		s.admitted, s.refused = s.admitted+min(r.Admitted, maxCount), s.refused+min(r.Refused, maxCount)
 		s.reads.MergeProto(r.Reads)

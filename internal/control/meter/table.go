@@ -14,7 +14,8 @@ const (
 	MaxName = 128
 
 	maxEndings = 4096
-	maxEntries = 256 // of any other list
+	maxOfAll   = 4096 // pools, caps or stages, which are those of all services
+	maxEntries = 256  // of any other list
 	maxOffers  = 512
 	maxCount   = 1 << 40
 )

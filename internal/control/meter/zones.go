@@ -74,7 +74,7 @@ type useKey struct {
 // AddZoneUse says where some of a pool's use, which AddGate has counted, took place.
 func (m *Merger) AddZoneUse(pool string, u *pb.ZoneUse) {
 	if u.Use != nil {
-		entry(&m.pools, pool, maxEntries).zones.at(useKey{u.Zone, u.Shard, u.GetBorrower(), u.Borrower != nil}, MaxZoneEntries).merge(u.Use)
+		entry(&m.pools, pool, maxOfAll).zones.at(useKey{u.Zone, u.Shard, u.GetBorrower(), u.Borrower != nil}, MaxZoneEntries).merge(u.Use)
 	}
 }
 

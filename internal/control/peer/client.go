@@ -28,6 +28,7 @@ type ClientConfig struct {
 	Transport transport.Config
 	// The client uses only gates of the same Cell.
 	Cell, Zone string
+	Service    string
 	// Chooser gets the leases and the supply of gates. Nothing else may update it.
 	Chooser *choose.Chooser
 	// Meter is drained into the renewals.
@@ -120,7 +121,7 @@ func (c *Client) Close() {
 
 func (c *Client) attach(conn *link.Conn) error {
 	hello := c.lease.Hello(c.place, c.cfg.Cell)
-	hello.Cluster, hello.Zone = c.cfg.Transport.Cluster, c.cfg.Zone
+	hello.Cluster, hello.Zone, hello.Service = c.cfg.Transport.Cluster, c.cfg.Zone, c.cfg.Service
 	if err := conn.SendProto(peerwire.Hello, hello); err != nil {
 		return err
 	}

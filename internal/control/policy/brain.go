@@ -26,14 +26,11 @@ import (
 type Gate struct {
 	Pool, Shard string
 	Cores       int
+	// Others is how many gates besides the first those cores belong to.
+	Others int
 }
 
-// Fits reports whether the gate can be given work under a configuration. Dispatchers look
-// for an unsharded pool's gates among those that give no shard.
-func (g Gate) Fits(cfg *config.Config) bool {
-	return slices.ContainsFunc(cfg.Pools, func(p config.Pool) bool { return g.serves(&p) })
-}
-
+// serves reports whether the gate can be given a pool's work. Dispatchers look for an unsharded pool's gates among those that give no shard.
 func (g Gate) serves(p *config.Pool) bool {
 	return g.Pool == p.Name && p.Gated() && (p.Sharded || g.Shard == "")
 }
@@ -58,6 +55,8 @@ type Output struct {
 	Caps map[string]float64
 	// Needs is the demand for each pool of replicas, as far as it is known.
 	Needs []*cells.Need
+	// Uses has what the prices sell of each pool and cap, if the service shares any and has prices.
+	Uses map[Shared]Use
 	// Save, if not nil, is the state to hand to a successor.
 	Save *pb.PolicyState
 }
@@ -67,6 +66,8 @@ type Brain struct {
 	cfg     *config.Config
 	limit   float64
 	stopped bool
+	limits  Limits
+	portion Portion
 
 	inbox     *meter.Merger
 	gates     []Gate
@@ -103,6 +104,7 @@ func New(cfg *config.Config, saved *pb.PolicyState, now mono.Time, seed uint64) 
 	random := rand.New(rand.NewPCG(seed, 0))
 	b := &Brain{
 		limit:     1,
+		portion:   Portion{Tokens: 1, Sample: 1},
 		inbox:     meter.NewMerger(random.Uint64()),
 		traffic:   newTraffic(random.Uint64()),
 		endpoints: map[string]*tail{},

@@ -336,9 +336,9 @@ func BenchmarkStep(b *testing.B) {
 	for _, shards := range []int{4, 480} {
 		b.Run(fmt.Sprint(shards, " shards"), func(b *testing.B) {
 			w := newWorld(b, twoLevers)
-			gates := []Gate{{"web", "", 4 * shards}, {"spot", "", 5 * shards / 4}}
+			gates := []Gate{{"web", "", 4 * shards, 0}, {"spot", "", 5 * shards / 4, 0}}
 			for i := range shards {
-				gates = append(gates, Gate{"store", fmt.Sprint(i), 1})
+				gates = append(gates, Gate{"store", fmt.Sprint(i), 1, 0})
 			}
 			w.setGates(gates...)
 			w.rate, w.factor["join"] = 375*float64(shards), 2

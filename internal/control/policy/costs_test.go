@@ -198,14 +198,14 @@ func forwardedLoad(t *testing.T, to Gate, pools string) float64 {
 
 func TestForwardedCPUIsPriced(t *testing.T) {
 	t.Parallel()
-	if got := forwardedLoad(t, Gate{"far", "", 1}, "far: {kind: opportunistic}"); got < 900 || got > 1400 {
+	if got := forwardedLoad(t, Gate{"far", "", 1, 0}, "far: {kind: opportunistic}"); got < 900 || got > 1400 {
 		t.Errorf("one core is asked for %.0f ms a second", got)
 	}
 }
 
 func TestCPUForwardedToShardsIsPriced(t *testing.T) {
 	t.Parallel()
-	if got := forwardedLoad(t, Gate{"far", "0", 1}, "far: {kind: opportunistic, sharded: true}"); got < 900 || got > 1400 {
+	if got := forwardedLoad(t, Gate{"far", "0", 1, 0}, "far: {kind: opportunistic, sharded: true}"); got < 900 || got > 1400 {
 		t.Errorf("one core is asked for %.0f ms a second", got)
 	}
 }

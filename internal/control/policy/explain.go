@@ -315,6 +315,8 @@ func (b *Brain) strayGate() string {
 func (b *Brain) dearest(p int, zone string, item market.Item) cause {
 	pool, closed := b.pools[item.Pool], item.Closed
 	switch {
+	case item.Toll && b.limitedTo(b.plans[p]) < b.mostAttempts(b.plans[p]):
+		return cause{"limit", b.plans[p].Name, "An operator has limited the plan. `ebb limit 100% --plan %s` lifts that."}
 	case item.Toll:
 		return b.tollCause(b.plans[p].Name)
 	case item.Cap != "":

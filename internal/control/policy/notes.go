@@ -66,7 +66,7 @@ func (b *Brain) strayShards() (notes []string) {
 
 // unusedNames points out settings that no request has met.
 func (b *Brain) unusedNames() (notes []string) {
-	if b.market == nil {
+	if b.market == nil || len(b.cfg.Services) > 0 { // They may be meant for another service.
 		return nil
 	}
 	const unused = "The configuration lists the %s %q, which no recent request names."

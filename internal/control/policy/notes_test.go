@@ -8,7 +8,7 @@ import (
 func TestAGateWithNoShardIsNotTakenForItsWholePool(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, noLevers)
-	w.setGates(Gate{"store", "0", 1}, Gate{"store", "", 1})
+	w.setGates(Gate{"store", "0", 1, 0}, Gate{"store", "", 1, 0})
 	rows := map[[2]string]bool{}
 	for _, r := range w.brain.Status(w.now).Resources {
 		labels := [2]string{r.Pool, r.Shard}
@@ -24,7 +24,7 @@ func TestAGateWithAShardIsNoCapacityInAnUnshardedPool(t *testing.T) {
 	t.Parallel()
 	w := withModels(t, twoModels)
 	w.rate = 200
-	w.setGates(Gate{"spot", "a", 8})
+	w.setGates(Gate{"spot", "a", 8, 0})
 	w.run(4 * time.Second)
 	w.within("the cores that are priced", named(w.out.Terms.Pools, "spot").Cores, 0, 0)
 	w.blames("big", "pool", "spot", 0.9)

@@ -116,7 +116,7 @@ func (p *pool) count(now mono.Time, gates []Gate) (changed bool) {
 		if !g.serves(&p.Pool) || g.Cores <= 0 {
 			continue
 		}
-		p.gates++
+		p.gates += 1 + g.Others
 		p.cores += float64(g.Cores)
 		if !p.Sharded || shards[g.Shard] == nil && len(shards) >= meter.MaxShards {
 			continue
@@ -129,7 +129,7 @@ func (p *pool) count(now mono.Time, gates []Gate) (changed bool) {
 			}
 			shards[g.Shard] = s
 		}
-		shards[g.Shard].gates++
+		shards[g.Shard].gates += 1 + g.Others
 		shards[g.Shard].cores += float64(g.Cores)
 	}
 	changed = len(shards) != len(p.shards) || p.cores > p.pricedCores*(1+capacityChange)

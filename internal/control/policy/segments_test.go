@@ -68,7 +68,7 @@ func TestMaxCoverageHoldsOnAShardWithRoom(t *testing.T) {
 pools: {store: {kind: opportunistic, sharded: true}}
 plans: {big: {uses: {store: 8ms}, mode: live}}
 segments: {poor: {max_coverage: 10%}}`)
-	w.setGates(Gate{"store", "0", 32}, Gate{"store", "1", 1}, Gate{"store", "2", 1}, Gate{"store", "3", 1})
+	w.setGates(Gate{"store", "0", 32, 0}, Gate{"store", "1", 1, 0}, Gate{"store", "2", 1, 0}, Gate{"store", "3", 1, 0})
 	w.hints["poor"]["big"] = 1
 	var segment string
 	w.segment = func() string {

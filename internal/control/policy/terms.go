@@ -19,7 +19,7 @@ func (b *Brain) price(now mono.Time) *pb.Terms {
 	pools, limits := b.supply(now, t, ready)
 	b.handover = nil
 	if !ready {
-		b.market = nil
+		b.market, b.out.Uses = nil, nil
 		return t
 	}
 	b.writeWorths(t)
@@ -29,7 +29,7 @@ func (b *Brain) price(now mono.Time) *pb.Terms {
 	for _, p := range b.plans {
 		limits.Attempts = append(limits.Attempts, b.mostAttempts(p))
 	}
-	b.market.Clear(now, b.zones(pools), limits)
+	b.clear(now, t, pools, limits)
 	b.trimShards(t)
 	attempts := b.market.Attempts()
 	for i, p := range b.plans {
@@ -42,8 +42,8 @@ func (b *Brain) price(now mono.Time) *pb.Terms {
 func (b *Brain) draft(now mono.Time) *pb.Terms {
 	t := &pb.Terms{Stopped: b.stopped, UserHoldout: b.cfg.Measure.UserHoldout, QuietPeriods: b.frontEnds.periods(), Cuts: b.scope.Cuts()}
 	rate := max(b.traffic.rate(), 1e-9)
-	t.SampleRate = min(b.cfg.Measure.MaxTokensPerSecond/rate, 1)
-	t.SurveyRate = min(surveysPerSecond/rate, 1)
+	t.SampleRate = min(b.portion.Tokens*b.cfg.Measure.MaxTokensPerSecond/rate, 1)
+	t.SurveyRate = min(b.portion.Sample*surveysPerSecond/rate, 1)
 	for _, p := range b.pools {
 		t.Pools = append(t.Pools, &pb.PoolTerms{
 			Name: p.Name, Reserved: !p.Opportunistic, Sharded: p.Sharded, Closed: true,

@@ -22,6 +22,7 @@ import (
 type traffic struct {
 	random    *rand.PCG
 	sample    []market.Offer // the latest, oldest first
+	room      int            // for so many
 	sampledAt []mono.Time
 
 	requests census.Rate
@@ -58,6 +59,7 @@ type ending struct {
 
 func newTraffic(seed uint64) traffic {
 	return traffic{
+		room:     sampleSize,
 		random:   rand.NewPCG(seed, 0),
 		features: binning.New(seed),
 		segments: map[string]*segmentTraffic{},
@@ -119,7 +121,7 @@ func (t *traffic) addOffer(now mono.Time, o *pb.Offer) {
 		s.hints.learn(in.Hints)
 	}
 	const round = market.Round
-	for len(t.sample) >= sampleSize || len(t.sample) >= thinSample+round && now.Sub(t.sampledAt[round]) > sampleAge {
+	for len(t.sample) >= t.room || len(t.sample) >= thinSample+round && now.Sub(t.sampledAt[round]) > sampleAge {
 		t.sample, t.sampledAt = t.sample[round:], t.sampledAt[round:]
 	}
 	t.sample = append(t.sample, market.Offer{Input: in, Weight: float64(o.Weight), Cohort: uint16(o.Cohort), Rand: t.random.Uint64()})

@@ -103,7 +103,7 @@ func newWorld(t testing.TB, text string) *world {
 	w.usual = func() time.Duration { return w.lognormal(60 * time.Millisecond) }
 	w.baseline = func(string) time.Duration { return w.usual() }
 	w.ending = func(*choose.Input, choose.Decision) choose.Reason { return choose.Enhanced }
-	w.setGates(Gate{"web", "", 16}, Gate{"spot", "", 5}, Gate{"store", "0", 1}, Gate{"store", "1", 1}, Gate{"store", "2", 1}, Gate{"store", "3", 1})
+	w.setGates(Gate{"web", "", 16, 0}, Gate{"spot", "", 5, 0}, Gate{"store", "0", 1, 0}, Gate{"store", "1", 1, 0}, Gate{"store", "2", 1, 0}, Gate{"store", "3", 1, 0})
 	return w
 }
 

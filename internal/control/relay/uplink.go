@@ -200,7 +200,7 @@ func (r *Relay) attach(ctx context.Context, u *uplink) (heard bool, err error) {
 		r.update(func(now mono.Time) {
 			r.core.Hear(source, &news)
 			if changed {
-				r.core.Hurry()
+				r.core.Hurry(standing.GetEpoch())
 			}
 			if m.GetGrant() != nil {
 				r.core.Granted(now, m.GetGrant())

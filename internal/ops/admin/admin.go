@@ -68,7 +68,12 @@ func (c *Client) SigningKey(ctx context.Context) ([]byte, error) {
 
 // Status is the leader's view of the cluster.
 func (c *Client) Status(ctx context.Context) (*ebbv1.ClusterStatus, error) {
-	return c.rpc.Status(ctx, &ebbv1.ClusterStatusRequest{})
+	return c.StatusOf(ctx, "")
+}
+
+// StatusOf is Status for one service, or with "", for all together.
+func (c *Client) StatusOf(ctx context.Context, service string) (*ebbv1.ClusterStatus, error) {
+	return c.rpc.Status(ctx, &ebbv1.ClusterStatusRequest{Service: service})
 }
 
 // Explain says what keeps a plan's coverage from being higher.
@@ -145,9 +150,14 @@ func (c *Client) Inherit(ctx context.Context, withdrawals []*ebbv1.SavedWithdraw
 // AwaitStop returns once every gate has ended its extra work or lost its lease.
 // progress, which may be nil, is called with each answer before that.
 func (c *Client) AwaitStop(ctx context.Context, progress func(*ebbv1.Confirmation)) (*ebbv1.Confirmation, error) {
+	return c.AwaitStopIn(ctx, Scope{}, progress)
+}
+
+// AwaitStopIn is AwaitStop for a scope.
+func (c *Client) AwaitStopIn(ctx context.Context, in Scope, progress func(*ebbv1.Confirmation)) (*ebbv1.Confirmation, error) {
 	var last *ebbv1.Confirmation
 	for {
-		got, err := c.rpc.Confirm(ctx, &ebbv1.ConfirmRequest{})
+		got, err := c.rpc.Confirm(ctx, &ebbv1.ConfirmRequest{Plan: in.Plan, Zone: in.Zone})
 		switch {
 		case err != nil && last != nil && ctx.Err() != nil:
 			return last, fmt.Errorf("at the leader's last answer, %s", Awaited(last))
@@ -171,7 +181,7 @@ func Awaited(c *ebbv1.Confirmation) string {
 		return fmt.Sprintf("%d relays still have plans running in front ends, or have yet to answer", c.GetWorkingRelays())
 	}
 	if c.GetWorking() == 0 && c.GetAwaitsOldLeases() {
-		return "the leader is new, and its predecessor's leases may run for up to 5 s"
+		return "leases from before the stop, or from an earlier leader, may run for up to 5 s"
 	}
 	text := fmt.Sprintf("%d of %d gates still run extra work, or have yet to answer", c.GetWorking(), c.GetGates())
 	var names []string

@@ -56,13 +56,26 @@ func settings(text []byte) map[string]setting {
 		set(p.Sharded, "true", "pools", p.Name, "sharded")
 		set(p.CostPerHour > 0, number(p.CostPerHour), "pools", p.Name, "cost_per_hour")
 	}
+	endpoint := func(e Endpoint, under ...string) {
+		at := path(under).to("endpoints", e.Name)
+		set(e.MaxAddedWait > 0, e.MaxAddedWait.String(), at.to("max_added_wait")...)
+		set(e.Cutoff > 0, e.Cutoff.String(), at.to("cutoff")...)
+		set(e.CutoffShare > 0, percent(e.CutoffShare), at.to("cutoff")...)
+		set(e.AllowSlowerP99, "true", at.to("allow_slower_p99")...)
+	}
 	for _, e := range c.Endpoints {
-		set(e.MaxAddedWait > 0, e.MaxAddedWait.String(), "endpoints", e.Name, "max_added_wait")
-		set(e.Cutoff > 0, e.Cutoff.String(), "endpoints", e.Name, "cutoff")
-		set(e.CutoffShare > 0, percent(e.CutoffShare), "endpoints", e.Name, "cutoff")
-		set(e.AllowSlowerP99, "true", "endpoints", e.Name, "allow_slower_p99")
+		endpoint(e)
+	}
+	for _, s := range c.Services {
+		for of, share := range s.Shares {
+			set(true, percent(share), "services", s.Name, "shares", of)
+		}
+		for _, e := range s.Endpoints {
+			endpoint(e, "services", s.Name)
+		}
 	}
 	for _, p := range c.Plans {
+		set(true, p.Service, "plans", p.Name, "service")
 		set(true, p.Version, "plans", p.Name, "version")
 		set(true, modes[p.Mode], "plans", p.Name, "mode")
 		set(true, percent(p.Users), "plans", p.Name, "users")

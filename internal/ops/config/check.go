@@ -16,13 +16,13 @@ const maxCutoffShare = 100
 
 func (c *checker) config(f *file) *Config {
 	cfg := &Config{Measure: c.measure(path{"measure"}, f.Measure)}
-	for _, name := range names(c, path{"pools"}, f.Pools, choose.MaxPools) {
+	for _, name := range names(c, path{"pools"}, f.Pools, MaxListed) {
 		cfg.Pools = append(cfg.Pools, c.pool(path{"pools", name}, name, f.Pools[name]))
 	}
 	for _, name := range names(c, path{"endpoints"}, f.Endpoints, meter.MaxEndpoints) {
 		cfg.Endpoints = append(cfg.Endpoints, c.endpoint(path{"endpoints", name}, name, f.Endpoints[name]))
 	}
-	for _, name := range names(c, path{"caps"}, f.Caps, choose.MaxCaps) {
+	for _, name := range names(c, path{"caps"}, f.Caps, MaxListed) {
 		cfg.Caps = append(cfg.Caps, Cap{name, c.rate(path{"caps", name}, f.Caps[name])})
 	}
 	for _, name := range names(c, path{"segments"}, f.Segments, MaxSegments) {
@@ -32,12 +32,13 @@ func (c *checker) config(f *file) *Config {
 		}
 		cfg.Segments = append(cfg.Segments, s)
 	}
-	for _, name := range names(c, path{"plans"}, f.Plans, choose.MaxPlans) {
+	for _, name := range names(c, path{"plans"}, f.Plans, MaxListed) {
 		cfg.Plans = append(cfg.Plans, c.plan(path{"plans", name}, name, f))
 	}
 	if at := (path{"network", "cross_zone_cost_per_gb"}); c.given(at, f.Network.CrossZoneCost) {
 		cfg.CrossZoneCostPerGB = c.number(at, f.Network.CrossZoneCost)
 	}
+	c.services(cfg, f)
 	return cfg
 }
 
@@ -103,6 +104,9 @@ var modes = []string{"off", "shadow", "dark", "live"}
 func (c *checker) plan(at path, name string, whole *file) Plan {
 	f := whole.Plans[name]
 	p := Plan{Name: name, Mode: pb.PlanMode_PLAN_MODE_SHADOW, Users: 1}
+	if at := at.to("service"); c.given(at, f.Service) {
+		p.Service = spelling.Key(c.name(at, f.Service.value))
+	}
 	if at := at.to("version"); c.given(at, f.Version) {
 		p.Version = c.name(at, f.Version.value)
 	}

@@ -12,7 +12,10 @@ import (
 
 // Limits on a configuration, beside those of packages choose and meter.
 const (
-	MaxBytes    = 64 << 10
+	MaxBytes    = 256 << 10
+	MaxServices = 256
+	// MaxListed is the most plans, pools or caps of all services together.
+	MaxListed   = 512
 	MaxSegments = 128
 	MaxStages   = 8
 )
@@ -25,7 +28,9 @@ type Config struct {
 	Plans     []Plan
 	Caps      []Cap
 	Segments  []Segment
-	Measure   Measure
+	// Services has those that plans name, and not the default one.
+	Services []Service
+	Measure  Measure
 	// CrossZoneCostPerGB is the price of 10^9 bytes that pass between zones, in the operator's currency.
 	CrossZoneCostPerGB float64
 	// Digest identifies the text that was parsed, and how it was read.
@@ -66,7 +71,9 @@ const SafeCutoffShare = 1.0
 // Plan is one whole enhanced computation.
 type Plan struct {
 	Name, Version string
-	Mode          pb.PlanMode
+	// Service is a [spelling.Key], and is empty for the default service.
+	Service string
+	Mode    pb.PlanMode
 	// Users is the sticky share of users who may get the plan.
 	Users  float64
 	Stages []Stage

@@ -37,9 +37,9 @@ func TestParse(t *testing.T) {
 		Pools:     []Pool{{Name: "features", Sharded: true}, {Name: "ranker", Opportunistic: true, CostPerHour: 0.9}, {Name: "serving"}},
 		Endpoints: []Endpoint{{Name: "home", MaxAddedWait: 15 * ms}, {Name: "検索", CutoffShare: 1.5, AllowSlowerP99: true}},
 		Plans: []Plan{
-			{"both", "", pb.PlanMode_PLAN_MODE_OFF, 1, []Stage{{"up", "serving", "", 6 * ms, draws, false}, {"serving", "serving", "ranker", 13200 * time.Microsecond, nil, false}}, 0, "", nil},
-			{"deep", "", pb.PlanMode_PLAN_MODE_SHADOW, 1, []Stage{{"serving", "serving", "", 6 * ms, draws, false}, {"features", "features", "", 5 * ms, nil, false}}, 0, "", nil},
-			{"heavy", "1.10", pb.PlanMode_PLAN_MODE_LIVE, 0.05, []Stage{{"ranker", "ranker", "", 13 * ms, nil, false}}, 0.002, "", nil},
+			{"both", "", "", pb.PlanMode_PLAN_MODE_OFF, 1, []Stage{{"up", "serving", "", 6 * ms, draws, false}, {"serving", "serving", "ranker", 13200 * time.Microsecond, nil, false}}, 0, "", nil},
+			{"deep", "", "", pb.PlanMode_PLAN_MODE_SHADOW, 1, []Stage{{"serving", "serving", "", 6 * ms, draws, false}, {"features", "features", "", 5 * ms, nil, false}}, 0, "", nil},
+			{"heavy", "1.10", "", pb.PlanMode_PLAN_MODE_LIVE, 0.05, []Stage{{"ranker", "ranker", "", 13 * ms, nil, false}}, 0.002, "", nil},
 		},
 		Caps:     []Cap{{"candidates", 20e6}},
 		Segments: []Segment{{"18", 1}, {"minors", 0}},
@@ -153,11 +153,11 @@ func TestFaultsNameTheirLine(t *testing.T) {
 		{"sharded: true", "sharded: maybe", `want true or false`},
 		{"minors", "m\xff", `line 16: not UTF-8`},
 		{"measure:", "---\nmeasure:", `line 18: a configuration is one YAML document`},
-		{"# a comment", strings.Repeat("#", MaxBytes), `the limit is 65536`},
+		{"# a comment", strings.Repeat("#", MaxBytes), `the limit is 262144`},
 		{"# a comment", "a: " + strings.Repeat("[", MaxBytes/2), `line 1: nested more than`},
 		{"# a comment", strings.Repeat("- ", MaxBytes/4), `line 1: nested more than`},
 		{"# a comment", "a: [" + strings.Repeat("? ", MaxBytes/4), `line 1: nested more than`},
-		{"# a comment", strings.Repeat("k", MaxBytes/2) + ": [1, 1]", `line 1: a key or a value of 32768 bytes`},
+		{"# a comment", strings.Repeat("k", MaxBytes/2) + ": [1, 1]", `line 1: a key or a value of 131072 bytes`},
 	} {
 		_, err := Parse([]byte(strings.Replace(example, c.from, c.to, 1)))
 		if err == nil || !strings.Contains(err.Error(), c.want) {

@@ -24,12 +24,18 @@ type file struct {
 	Plans     map[string]planFile     `yaml:"plans"`
 	Caps      map[string]text         `yaml:"caps"`
 	Segments  map[string]segmentFile  `yaml:"segments"`
+	Services  map[string]serviceFile  `yaml:"services"`
 	Measure   measureFile             `yaml:"measure"`
 	Network   networkFile             `yaml:"network"`
 }
 
 type networkFile struct {
 	CrossZoneCost text `yaml:"cross_zone_cost_per_gb"`
+}
+
+type serviceFile struct {
+	Shares    map[string]text         `yaml:"shares"`
+	Endpoints map[string]endpointFile `yaml:"endpoints"`
 }
 
 type poolFile struct {
@@ -46,6 +52,7 @@ type endpointFile struct {
 }
 
 type planFile struct {
+	Service text            `yaml:"service"`
 	Version text            `yaml:"version"`
 	Mode    text            `yaml:"mode"`
 	Users   text            `yaml:"users"`

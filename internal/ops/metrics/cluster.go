@@ -28,6 +28,7 @@ func cluster(s promsink.Sink, status *pb.ClusterStatus) {
 	}
 	zones(s, status.GetZones())
 	zonePools(s, p)
+	services(s, status)
 	for _, e := range p.GetEndpoints() {
 		// The Prometheus Operator overwrites the label endpoint with the name of the port that it scrapes.
 		endpoint(s.With("endpoint", e.GetName()).With("endpoint_name", e.GetName()), e)

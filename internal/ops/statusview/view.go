@@ -45,7 +45,7 @@ func New(s *pb.ClusterStatus) View {
 		Cluster: fmt.Sprintf("Leader %s (epoch %d). Relays %d, clients %d, gates %d. Next tick in %.0f s.",
 			s.GetLeader(), s.GetEpoch(), s.GetRelays(), s.GetClients(), s.GetGates(), p.GetNextTickS()),
 	}
-	for _, t := range []Table{latency(p), endpoints(p), plans(p), resources(p), zones(s), zonePools(p), stores(p), caps(p), endings(p)} {
+	for _, t := range []Table{services(s), latency(p), endpoints(p), plans(p), resources(p), zones(s), zonePools(p), stores(p), caps(p), endings(p)} {
 		if len(t.Rows) > 0 {
 			v.Tables = append(v.Tables, t)
 		}
@@ -81,6 +81,7 @@ func warnings(s *pb.ClusterStatus) (notes []Note) {
 	if limit := s.GetPolicy().GetGuardLimit(); limit > 0 && limit < 1 {
 		notes = append(notes, Note{Bad, fmt.Sprintf("Extra work slowed baseline at the clients, so it is limited to %s of spare capacity. Front ends may be short of CPU or network.", Percent(limit))})
 	}
+	notes = append(notes, scopes(s)...)
 	notes = append(notes, cuts(s.GetPolicy())...)
 	for _, r := range s.GetPolicy().GetResources() {
 		if r.GetGates() == 0 && r.GetShard() == "" && !r.GetLocal() {

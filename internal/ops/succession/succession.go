@@ -10,8 +10,10 @@ import (
 	"errors"
 	"fmt"
 	"hash/fnv"
+	"slices"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
 	"github.com/lanternfeed/ebb/internal/ops/config"
 	"github.com/lanternfeed/ebb/internal/quorum"
@@ -163,6 +165,14 @@ func (i Import) inherit(ctx context.Context, source *pb.Bequest, result *Result)
 	}
 	if limit := controls.GetLimit(); err == nil && limit < target.GetControls().GetLimit() {
 		err = change(controls.GetLastChange(), &pb.ChangeRequest{Kind: pb.ChangeKind_CHANGE_KIND_LIMIT, Limit: limit, Why: "imported"})
+	}
+	for _, c := range controls.GetScoped() {
+		stricter := func(own *pb.LoggedChange) bool {
+			return own.Kind == c.Kind && spelling.Same(own.Plan, c.Plan) && spelling.Same(own.Zone, c.Zone) && own.Limit <= c.Limit
+		}
+		if err == nil && !slices.ContainsFunc(target.GetControls().GetScoped(), stricter) {
+			err = change(c.Number, &pb.ChangeRequest{Kind: c.Kind, Plan: c.Plan, Zone: c.Zone, Limit: c.Limit, Why: "imported"})
+		}
 	}
 	var userKey []byte
 	if result.Estimates { // The target has recorded no user of its own.

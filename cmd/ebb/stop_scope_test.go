@@ -1,0 +1,30 @@
+//go:build linux
+
+package main
+
+import (
+	"testing"
+
+	"github.com/lanternfeed/ebb/transport"
+)
+
+func TestAnOperatorStopsAndLimitsOnePlan(t *testing.T) {
+	t.Parallel()
+	s := startPilot(t, writeFile(t, "ebb.yaml", "pools: {model: {kind: opportunistic}}\nplans: {better: {uses: {model: 1ms}, service: feed}}"), transport.Config{})
+	run := func(code int, words string, args ...string) {
+		t.Helper()
+		expect(t, code, words, append(args, "--server", s.Server)...)
+	}
+	run(exitBadInput, `no plan "beter"; the cluster has better`, "stop", "--plan", "beter")
+	run(exitBadInput, `no zone "east"`, "limit", "10%", "--zone", "east")
+	run(exitBadInput, "can't be used together", "stop", "--plan", "better", "--zone", "east")
+	run(exitBadInput, "needs a name", "resume", "--plan", "")
+	run(0, "until `ebb resume --plan better`", "stop", "--plan", "better")
+	run(0, "The plan better was stopped", "resume")
+	run(0, "An operator has stopped this plan", "explain", "--plan", "better")
+	run(0, "limit of plan better set to 20%", "limit", "20%", "--plan", "better")
+	run(0, "plan better resumed", "resume", "--plan", "better")
+	run(0, "The plan better is limited to 20%", "status", "--service", "feed")
+	run(exitBadInput, `no service "fed"; the configuration has feed`, "status", "--service", "fed")
+	run(0, "plan better stopped", "config", "history")
+}

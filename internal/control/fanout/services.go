@@ -1,0 +1,136 @@
+package fanout
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/control/lease"
+	"github.com/lanternfeed/ebb/internal/control/meter"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+const (
+	// maxStrays is how many services that the configuration lacks are named to the leader.
+	maxStrays = 5
+	// With more than fewServices, each reports in every second round, which halves the leader's work on reports.
+	fewServices, reportEvery = 16, 2*roundEvery - hurriedRound
+)
+
+// service is what the relay holds for one service's clients.
+type service struct {
+	merger   *meter.Merger
+	reported mono.Time
+	clients  int
+	terms    termsID // zero until the leader has sent some
+	encoded  zonedTerms
+	cuts     cutID
+}
+
+// enroll puts a client in the service that it states, or in the default one if the configuration has no such service.
+func (r *Relay) enroll(p *Peer) {
+	listed := r.delegation.GetServices()
+	i, found := slices.BinarySearchFunc(listed, p.stated, func(s *ebbv1.ServicePools, name string) int { return cmp.Compare(s.GetName(), name) })
+	name := p.stated
+	if p.stray = !found && name != ""; !found {
+		i, name = 0, ""
+	}
+	s := r.services[name]
+	if s == nil {
+		s, r.hurry = &service{merger: meter.NewMerger(r.cfg.Seed + r.asked)}, true
+		r.services[name] = s
+	}
+	if s != p.service {
+		if p.service != nil {
+			p.service.clients--
+		}
+		p.service, p.terms, p.waiting = s, termsID{}, p.service != nil
+		s.clients++
+	}
+	if len(listed) == 0 {
+		p.reader.Only(nil)
+	} else {
+		p.reader.Only(listed[i])
+	}
+}
+
+// describeServices returns the named services' part of a request, and forgets those that have no clients left.
+func (r *Relay) describeServices(now mono.Time) (all []*ebbv1.ServiceRequest) {
+	for _, name := range slices.Sorted(maps.Keys(r.services))[1:] {
+		s := r.services[name]
+		all = append(all, &ebbv1.ServiceRequest{Name: name, TermsEpoch: s.terms.epoch, TermsNumber: s.terms.number})
+		if len(r.services) <= fewServices || s.clients == 0 || now.Sub(s.reported) >= reportEvery {
+			all[len(all)-1].Report, s.reported = s.merger.Drain(), now
+		}
+		if s.clients == 0 {
+			delete(r.services, name)
+		}
+	}
+	known := len(all)
+	for _, p := range r.clients {
+		if p.stray && len(all) < known+maxStrays && !slices.ContainsFunc(all[known:], func(s *ebbv1.ServiceRequest) bool { return s.Name == p.stated }) {
+			all = append(all, &ebbv1.ServiceRequest{Name: p.stated})
+		}
+	}
+	return all
+}
+
+// takeTerms takes in the delegation and the terms of a grant that the relay has just accepted.
+func (r *Relay) takeTerms(g *ebbv1.RelayGrant) {
+	epoch, old := g.GetOffer().GetEpoch(), r.delegation
+	if d := g.GetDelegation(); d != nil || g.GetOwnAllowance() == nil { // A leader of 0.3 sends neither.
+		r.delegation = d
+		if !sameMessages(d.GetZones(), old.GetZones()) {
+			r.zoneChanges++
+		}
+		if !sameMessages(d.GetServices(), old.GetServices()) {
+			for _, p := range r.clients {
+				r.enroll(p)
+			}
+		}
+	}
+	r.services[""].take(epoch, g.GetTermsNumber(), g.Terms, g.GetCuts())
+	for _, t := range g.GetServices() {
+		if s := r.services[t.GetName()]; s != nil {
+			s.take(epoch, t.GetNumber(), t.GetTerms(), t.GetCuts())
+		}
+	}
+}
+
+func sameMessages[M proto.Message](a, b []M) bool {
+	return slices.EqualFunc(a, b, func(x, y M) bool { return proto.Equal(x, y) })
+}
+
+func (s *service) take(epoch, number uint64, terms []byte, cuts uint64) {
+	if terms != nil {
+		s.terms, s.encoded = termsID{epoch, number}, zonedTerms{whole: terms}
+	}
+	if cuts > 0 { // A new leader counts its cuts from zero, and its first terms are no cut.
+		s.cuts = cutID{epoch, cuts}
+	}
+}
+
+// stoppedTerms stops any encoded terms that it is appended to.
+var stoppedTerms, _ = proto.Marshal(&ebbv1.Terms{Stopped: true})
+
+// termsFor returns a client's terms: its service's, with its zone's prices, and stopped if the zone that it states is.
+func (r *Relay) termsFor(p *Peer) []byte {
+	terms := p.service.encoded.in(p.place().Zone)
+	if lease.ZoneIn(r.delegation, p.zone).GetStopped() {
+		return slices.Concat(terms, stoppedTerms)
+	}
+	return terms
+}
+
+// isCut reports whether a client's terms must be replaced at once.
+func (r *Relay) isCut(p *Peer) bool {
+	return p.cuts != p.service.cuts || p.zoneChanges != r.zoneChanges
+}
+
+// mayLease reports whether a client may share the relay's lease.
+func (r *Relay) mayLease(p *Peer) bool {
+	return r.answered >= p.needs && p.service.encoded.whole != nil
+}

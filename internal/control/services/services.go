@@ -1,0 +1,250 @@
+// Package services runs one policy for each service, and divides among them the pools and caps that they share.
+// It does no I/O and reads no clock.
+//
+// Each service has its own sample, prices, cutoffs and guards. So the limits on plans, pools and endpoints
+// are each service's, a client's terms hold only its own, and no two services' values are ever compared.
+package services
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/control/cells"
+	"github.com/lanternfeed/ebb/internal/control/meter"
+	"github.com/lanternfeed/ebb/internal/control/policy"
+	"github.com/lanternfeed/ebb/internal/ops/config"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+const (
+	// shareEvery is how often gates' reports are passed to the services, and their portions worked out.
+	shareEvery = 125 * time.Millisecond
+	// Services take their steps at different times within stagger, so that none waits long for the others.
+	stagger = 500 * time.Millisecond
+	// servicesPerCore is well under what one core can price.
+	servicesPerCore = 48
+	// saveGap is the least time between two saves of several services.
+	saveGap = time.Second
+)
+
+// All is every service's policy. It is not safe for concurrent use.
+type All struct {
+	seed     uint64
+	settings Settings
+	list     []*service // the default one first
+	byName   map[string]*service
+	byPlan   map[string]*service // by spelling.Key
+	users    map[policy.Shared][]*service
+
+	// What the services were last told, for those that are added.
+	gates     []policy.Gate
+	reach     map[string][]cells.Reach
+	estimates *pb.Estimates
+
+	common            *meter.Merger // reports that are not of one service's clients
+	sharedAt, savedAt mono.Time
+	unsaved           bool
+	// strays are the services that clients state and the configuration lacks, and when they last did.
+	strays map[string]mono.Time
+}
+
+type service struct {
+	*policy.Brain
+	name    string
+	config  *config.Config
+	portion policy.Portion
+	out     policy.Output
+	saved   *pb.PolicyState // the latest, or nil
+}
+
+// New starts a leader's policies. saved is the last state that a predecessor gave out, or nil.
+func New(now mono.Time, s Settings, saved *pb.PolicyState, seed uint64) *All {
+	a := &All{seed: seed, common: meter.NewMerger(seed), sharedAt: now, savedAt: now, strays: map[string]mono.Time{}}
+	states := map[string]*pb.PolicyState{"": saved}
+	for _, each := range saved.GetServices() {
+		states[each.Name] = each.State
+	}
+	a.configure(now, s, states)
+	a.Set(now, s)
+	a.Inherit(saved.GetWithdrawals())
+	return a
+}
+
+// Set takes the operators' decisions. It is cheap if they have not changed.
+func (a *All) Set(now mono.Time, s Settings) {
+	if s.Config != a.settings.Config || !s.sameScopes(a.settings) {
+		a.configure(now, s, nil)
+	}
+	a.settings = s
+	for _, each := range a.list {
+		each.SetLimit(now, s.Limit)
+		each.Stop(now, s.Stopped)
+	}
+}
+
+// configure starts and ends services. A new one starts from its saved state, if there is one.
+func (a *All) configure(now mono.Time, settings Settings, states map[string]*pb.PolicyState) {
+	before, former := a.byName, a.list
+	a.list, a.byName, a.byPlan = nil, map[string]*service{}, map[string]*service{}
+	configs, limits := settings.Config.ByService(), settings.limits()
+	for i, cfg := range configs {
+		name := ""
+		if cfg = settings.withoutStoppedPlans(cfg); i > 0 {
+			name = cfg.Services[0].Name
+		}
+		s := before[name]
+		if s == nil {
+			began := now.Add(-stagger * time.Duration(i) / time.Duration(len(configs)))
+			s = &service{name: name, saved: states[name], Brain: policy.New(cfg, states[name], began, a.seed+uint64(i))}
+		}
+		if s.SetConfig(now, cfg); len(settings.Scoped)+len(a.settings.Scoped) > 0 {
+			s.SetLimits(now, limits)
+		}
+		s.config, a.list, a.byName[name] = cfg, append(a.list, s), s
+		for _, p := range cfg.Plans {
+			a.byPlan[spelling.Key(p.Name)] = s
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(states)) {
+		if a.byName[name] == nil {
+			a.handOut(policy.Belongings{Accounts: states[name].GetPlans()})
+		}
+	}
+	for _, s := range slices.Concat(former, a.list) {
+		a.sortOut(s)
+	}
+	a.settings = settings
+	a.findShared()
+	a.divide()
+	if a.gates != nil {
+		a.Gates(now, a.gates)
+	}
+	a.Reach(a.reach)
+	a.Estimates(now, a.estimates)
+}
+
+// owner returns a plan's service. The default one keeps what is known of plans that are no longer configured.
+func (a *All) owner(plan string) *service {
+	if s := a.byPlan[spelling.Key(plan)]; s != nil {
+		return s
+	}
+	return a.list[0]
+}
+
+// sortOut passes on what a service holds of other services' plans.
+func (a *All) sortOut(s *service) {
+	a.handOut(s.Release(func(plan string) bool { return a.owner(plan) != s }))
+}
+
+func (a *All) handOut(gone policy.Belongings) {
+	if len(gone.Accounts)+len(gone.Withdrawals) == 0 {
+		return
+	}
+	accounts, withdrawals := byOwner(a, gone.Accounts, (*pb.SavedPlan).GetName), byOwner(a, gone.Withdrawals, (*pb.SavedWithdrawal).GetPlan)
+	for _, s := range a.list {
+		s.Adopt(policy.Belongings{Accounts: accounts[s], Withdrawals: withdrawals[s]})
+	}
+}
+
+func byOwner[T any](a *All, list []T, plan func(T) string) map[*service][]T {
+	sorted := map[*service][]T{}
+	for _, each := range list {
+		s := a.owner(plan(each))
+		sorted[s] = append(sorted[s], each)
+	}
+	return sorted
+}
+
+// Change is one service's new terms.
+type Change struct {
+	Service string
+	Terms   *pb.Terms
+	// Cut says that they should reach clients without waiting for their renewals.
+	Cut bool
+}
+
+// Advance does whatever is due. save, if not nil, is the state to hand to a successor.
+func (a *All) Advance(now mono.Time) (changes []Change, save *pb.PolicyState) {
+	if now.Sub(a.sharedAt) >= shareEvery && len(a.list) > 1 {
+		a.sharedAt = now
+		a.shareReports(now)
+		a.divide()
+	}
+	for i, out := range a.advanceEach(now) {
+		s := a.list[i]
+		if out.Terms != s.out.Terms {
+			changes = append(changes, Change{s.name, out.Terms, out.Cut})
+		}
+		if s.out = out; out.Save != nil {
+			s.saved, a.unsaved = out.Save, true
+		}
+	}
+	if a.unsaved && now.Sub(a.savedAt) >= saveGap {
+		save, a.savedAt, a.unsaved = a.save(), now, false
+	}
+	return changes, save
+}
+
+// advanceEach uses several cores if there are many services. They share nothing that changes, so the result is the same.
+func (a *All) advanceEach(now mono.Time) []policy.Output {
+	outs := make([]policy.Output, len(a.list))
+	var next atomic.Int64
+	work := func() {
+		for i := next.Add(1) - 1; i < int64(len(outs)); i = next.Add(1) - 1 {
+			outs[i] = a.list[i].Advance(now)
+		}
+	}
+	var others sync.WaitGroup
+	for range len(a.list) / servicesPerCore {
+		others.Go(work)
+	}
+	work()
+	others.Wait()
+	return outs
+}
+
+// Budgets returns what each pool's gates may do. For a shared pool, that is the mean of its services' budgets by their portions.
+func (a *All) Budgets() map[string]float64 {
+	shares := map[string]float64{}
+	for _, s := range a.list {
+		for name, budget := range s.out.Pools {
+			part, shared := s.portion.Of[policy.Shared{Pool: name}]
+			if !shared {
+				part = 1
+			}
+			shares[name] += part * budget.Share
+		}
+	}
+	for key := range a.users {
+		shares[key.Pool] = min(float64(float32(shares[key.Pool])), a.settings.Limit) // Or the sum's last digit would be news.
+	}
+	return shares
+}
+
+// Needs returns the services' demand for replicas.
+func (a *All) Needs() (needs []*cells.Need) {
+	for _, s := range a.list {
+		needs = append(needs, s.out.Needs...)
+	}
+	return needs
+}
+
+// Pools lists each service's, or nothing if there is only the default service.
+func (a *All) Pools() (all []*pb.ServicePools) {
+	if len(a.list) == 1 {
+		return nil
+	}
+	for _, s := range a.list {
+		own := &pb.ServicePools{Name: s.name}
+		for _, p := range s.config.Pools {
+			own.Pools = append(own.Pools, p.Name)
+		}
+		all = append(all, own)
+	}
+	return all
+}

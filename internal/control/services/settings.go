@@ -1,0 +1,86 @@
+package services
+
+import (
+	"slices"
+
+	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/control/policy"
+	"github.com/lanternfeed/ebb/internal/ops/config"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// Settings is what operators have decided.
+type Settings struct {
+	Config  *config.Config
+	Stopped bool
+	// Limit is the share of spare capacity allowed. 1 is no limit.
+	Limit float64
+	// Scoped has the stops and limits on single plans and zones.
+	Scoped []*pb.LoggedChange
+}
+
+// Same reports whether nothing has changed from one to the other.
+func (s Settings) Same(other Settings) bool {
+	return s.Config == other.Config && s.Stopped == other.Stopped && s.Limit == other.Limit && s.sameScopes(other)
+}
+
+func (s Settings) sameScopes(other Settings) bool {
+	return slices.EqualFunc(s.Scoped, other.Scoped, func(a, b *pb.LoggedChange) bool { return a.Number == b.Number })
+}
+
+// StopOf returns the change that has stopped one plan or one zone, or nil.
+func (s Settings) StopOf(plan, zone string) *pb.LoggedChange {
+	for _, c := range s.Scoped {
+		if c.Kind == pb.ChangeKind_CHANGE_KIND_SCOPED_STOP && spelling.Same(c.Plan, plan) && spelling.Same(c.Zone, zone) {
+			return c
+		}
+	}
+	return nil
+}
+
+// withoutStoppedPlans turns those off. The digest changes too, so that no successor goes on with terms that have them.
+func (s Settings) withoutStoppedPlans(cfg *config.Config) *config.Config {
+	for i, p := range cfg.Plans {
+		// A limit of 0 is a stop too, and a stop's limit is 0.
+		if j := slices.IndexFunc(s.Scoped, func(c *pb.LoggedChange) bool { return c.Limit == 0 && spelling.Same(c.Plan, p.Name) }); j >= 0 {
+			next := *cfg
+			next.Plans, next.Digest = slices.Clone(cfg.Plans), 31*cfg.Digest+s.Scoped[j].Number
+			next.Plans[i].Mode, cfg = pb.PlanMode_PLAN_MODE_OFF, &next
+		}
+	}
+	return cfg
+}
+
+func (s Settings) limits() policy.Limits {
+	l := policy.Limits{Plans: map[string]float64{}, Zones: map[string]float64{}}
+	for _, c := range s.Scoped {
+		if c.Plan != "" && c.Kind == pb.ChangeKind_CHANGE_KIND_SCOPED_LIMIT {
+			l.Plans[spelling.Key(c.Plan)] = c.Limit
+		}
+	}
+	for _, z := range s.Zones() {
+		if l.Zones[z.Name] = z.Limit; z.Stopped {
+			l.Zones[z.Name] = 0
+		}
+	}
+	return l
+}
+
+// Zones lists those that are stopped or limited.
+func (s Settings) Zones() (zones []*pb.ZoneAllowance) {
+	for _, c := range s.Scoped {
+		if c.Zone == "" {
+			continue
+		}
+		i := slices.IndexFunc(zones, func(z *pb.ZoneAllowance) bool { return spelling.Same(z.Name, c.Zone) })
+		if i < 0 {
+			i, zones = len(zones), append(zones, &pb.ZoneAllowance{Name: spelling.Key(c.Zone), Limit: 1})
+		}
+		if c.Kind == pb.ChangeKind_CHANGE_KIND_SCOPED_STOP {
+			zones[i].Stopped = true
+		} else {
+			zones[i].Limit = c.Limit
+		}
+	}
+	return zones
+}

@@ -1,0 +1,150 @@
+package services
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/spelling"
+	"github.com/lanternfeed/ebb/internal/control/policy"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// mostListed bounds the names in an error, and the notes of all services together.
+const mostListed = 20
+
+// Status describes one service, or all together if name is "". It also lists the services described, if any has a name.
+func (a *All) Status(now mono.Time, name string) (*pb.PolicyStatus, []*pb.ServiceStatus, error) {
+	described := a.list
+	if name != "" {
+		if described = []*service{a.byName[spelling.Key(name)]}; described[0] == nil {
+			return nil, nil, fmt.Errorf("there is no service %q; the configuration has %s", name, some(slices.Sorted(maps.Keys(a.byName))[1:]))
+		}
+	}
+	var each []*pb.PolicyStatus
+	var list []*pb.ServiceStatus
+	for _, s := range described {
+		status := s.Status(now)
+		if each = append(each, status); len(a.list) > 1 {
+			list = append(list, s.summary(status))
+		}
+		if len(described) > 1 && s.name != "" {
+			s.sign(status)
+		}
+	}
+	all := join(each)
+	for _, stray := range slices.Sorted(maps.Keys(a.strays)) {
+		all.Notes = append(all.Notes, fmt.Sprintf("Clients state the service %q, which no plan names, so they count as the default service.", stray))
+	}
+	return all, list, nil
+}
+
+func some(names []string) string {
+	if more := len(names) - mostListed; more > 0 {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:mostListed], ", "), more)
+	}
+	return cmp.Or(strings.Join(names, ", "), "none")
+}
+
+func (s *service) summary(status *pb.PolicyStatus) *pb.ServiceStatus {
+	sum := &pb.ServiceStatus{Name: s.name, Clients: status.Clients, RequestsPerS: status.RequestsPerS, Coverage: status.Coverage, Portions: map[string]float64{}}
+	for _, p := range status.Plans {
+		sum.Plans = append(sum.Plans, p.Name)
+	}
+	for key, part := range s.portion.Of {
+		if key.Pool != "" {
+			sum.Portions[key.Pool] = part
+		}
+	}
+	return sum
+}
+
+// sign marks what would be ambiguous beside other services' statuses.
+func (s *service) sign(status *pb.PolicyStatus) {
+	for _, e := range status.Endpoints {
+		e.Name = s.name + "/" + e.Name
+	}
+	for i, note := range status.Notes {
+		status.Notes[i] = s.name + ": " + note
+	}
+}
+
+// join sums up the services. A plan's shares stay those of its own service's requests.
+// A shared pool or cap is shown as the busiest of its services sees it.
+func join(each []*pb.PolicyStatus) *pb.PolicyStatus {
+	if len(each) == 1 {
+		return each[0]
+	}
+	slices.SortStableFunc(each, func(a, b *pb.PolicyStatus) int { return cmp.Compare(b.RequestsPerS, a.RequestsPerS) })
+	all, sum := &pb.PolicyStatus{}, &pb.PolicyStatus{GuardLimit: 1, Reasons: map[string]float64{}}
+	for _, s := range each {
+		proto.Merge(all, s)
+		sum.Clients, sum.RequestsPerS = sum.Clients+s.Clients, sum.RequestsPerS+s.RequestsPerS
+		sum.GuardLimit, sum.Slowdown, sum.Stolen = min(sum.GuardLimit, s.GuardLimit), max(sum.Slowdown, s.Slowdown), max(sum.Stolen, s.Stolen)
+	}
+	for _, s := range each {
+		weight := s.RequestsPerS / max(sum.RequestsPerS, 1e-9)
+		sum.Coverage, sum.WastedShare = sum.Coverage+weight*s.Coverage, sum.WastedShare+weight*s.Coverage*s.WastedShare
+		for reason, share := range s.Reasons {
+			sum.Reasons[reason] += weight * share
+		}
+	}
+	all.Clients, all.RequestsPerS, all.GuardLimit, all.Slowdown, all.Stolen = sum.Clients, sum.RequestsPerS, sum.GuardLimit, sum.Slowdown, sum.Stolen
+	all.Coverage, all.WastedShare, all.Reasons = sum.Coverage, sum.WastedShare/max(sum.Coverage, 1e-9), sum.Reasons
+
+	all.Endpoints = distinct(all.Endpoints, func(e *pb.EndpointStatus) [2]string { return [2]string{e.Name} }, nil)
+	all.Resources = distinct(all.Resources, func(r *pb.ResourceStatus) [2]string { return [2]string{r.Pool, r.Shard} }, nil)
+	all.Stores = distinct(all.Stores, func(s *pb.StoreStatus) [2]string { return [2]string{s.Name} }, nil)
+	all.Caps = distinct(all.Caps, func(c *pb.CapStatus) [2]string { return [2]string{c.Name} }, nil)
+	all.ZonePools = distinct(all.ZonePools, func(p *pb.ZonePoolStatus) [2]string { return [2]string{p.Pool, p.Zone} }, nil)
+	all.Advice = distinct(all.Advice, func(a *pb.Advice) [2]string { return [2]string{a.Pool, a.Zone} }, func(first, other *pb.Advice) {
+		first.AdvisedCores, first.Curve = first.AdvisedCores+other.AdvisedCores, nil
+	})
+	return all
+}
+
+// distinct sorts a list by key, and keeps the first entry of each. add, if set, folds the others into that.
+func distinct[T any](list []T, key func(T) [2]string, add func(first, other T)) (kept []T) {
+	slices.SortStableFunc(list, func(a, b T) int { x, y := key(a), key(b); return slices.Compare(x[:], y[:]) })
+	for _, each := range list {
+		if last := len(kept) - 1; last < 0 || key(kept[last]) != key(each) {
+			kept = append(kept, each)
+		} else if add != nil {
+			add(kept[last], each)
+		}
+	}
+	return kept
+}
+
+// Explain says what keeps a plan's coverage from being higher.
+func (a *All) Explain(now mono.Time, plan string) (*pb.Explanation, error) {
+	s := a.byPlan[spelling.Key(plan)]
+	if s == nil && len(a.list) > 1 {
+		return nil, fmt.Errorf("there is no plan %q; the configuration has %s", plan, some(slices.Sorted(maps.Keys(a.byPlan))))
+	}
+	e, err := a.owner(plan).Explain(now, plan)
+	if err == nil && a.settings.StopOf(plan, "") != nil {
+		e.Constraints = []*pb.Constraint{{Kind: "stop", Name: e.Plan, Share: 1, Detail: fmt.Sprintf("An operator has stopped this plan. `ebb resume --plan %s` lifts that.", e.Plan)}}
+	}
+	for _, c := range e.GetConstraints() {
+		if part, shared := s.portion.Of[sharedOf(c)]; shared && s.out.Uses[sharedOf(c)].Priced {
+			c.Detail += fmt.Sprintf(" This service has %.3g%% of it, and other services have the rest.", 100*part)
+		}
+	}
+	return e, err
+}
+
+func sharedOf(c *pb.Constraint) (key policy.Shared) {
+	switch c.Kind {
+	case "pool":
+		key.Pool = c.Name
+	case "cap":
+		key.Cap = c.Name
+	}
+	return key
+}

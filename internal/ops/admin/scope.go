@@ -1,0 +1,105 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/lanternfeed/ebb/internal/base/spelling"
+	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// versionWait is how long a controller has to say which version it runs. A stop must not wait long for one that is down.
+const versionWait = 300 * time.Millisecond
+
+// Scope is one plan or one zone. The zero value is all extra work.
+type Scope struct{ Plan, Zone string }
+
+// StopIn is Stop for a scope. AwaitStopIn confirms it.
+func (c *Client) StopIn(ctx context.Context, by Author, in Scope) (*ebbv1.ChangeResponse, error) {
+	if in == (Scope{}) {
+		return c.Stop(ctx, by)
+	}
+	return c.changeIn(ctx, by, in, ebbv1.ChangeKind_CHANGE_KIND_SCOPED_STOP, 0)
+}
+
+// ResumeIn ends the stop of one scope, and of no other.
+func (c *Client) ResumeIn(ctx context.Context, by Author, in Scope) (*ebbv1.ChangeResponse, error) {
+	if in == (Scope{}) {
+		return c.Resume(ctx, by)
+	}
+	return c.changeIn(ctx, by, in, ebbv1.ChangeKind_CHANGE_KIND_SCOPED_RESUME, 0)
+}
+
+// LimitIn is Limit for a scope. Where several limits apply, the least holds.
+func (c *Client) LimitIn(ctx context.Context, by Author, in Scope, share float64) (*ebbv1.ChangeResponse, error) {
+	if in == (Scope{}) {
+		return c.Limit(ctx, by, share)
+	}
+	return c.changeIn(ctx, by, in, ebbv1.ChangeKind_CHANGE_KIND_SCOPED_LIMIT, share)
+}
+
+func (c *Client) changeIn(ctx context.Context, by Author, in Scope, kind ebbv1.ChangeKind, limit float64) (*ebbv1.ChangeResponse, error) {
+	if err := c.checkUpgraded(ctx); err != nil {
+		return nil, err
+	}
+	if err := c.checkKnown(ctx, in); err != nil {
+		return nil, err
+	}
+	return c.change(ctx, by, &ebbv1.ChangeRequest{Kind: kind, Plan: in.Plan, Zone: in.Zone, Limit: limit})
+}
+
+// checkKnown refuses a misspelt name, whose stop would be confirmed and stop nothing.
+func (c *Client) checkKnown(ctx context.Context, in Scope) error {
+	s, err := c.Status(ctx)
+	if err != nil {
+		return err
+	}
+	var plans, zones []string
+	for _, p := range s.GetPolicy().GetPlans() {
+		plans = append(plans, spelling.Key(p.GetName()))
+	}
+	for _, z := range s.GetZones() {
+		zones = append(zones, z.GetName())
+	}
+	for _, c := range s.GetControls().GetScoped() {
+		plans, zones = append(plans, spelling.Key(c.GetPlan())), append(zones, spelling.Key(c.GetZone()))
+	}
+	kind, known := "plan", plans
+	if in.Plan == "" {
+		kind, known = "zone", zones
+	}
+	slices.Sort(known)
+	known = slices.DeleteFunc(slices.Compact(known), func(name string) bool { return name == "" })
+	if name := cmp.Or(in.Plan, in.Zone); !slices.Contains(known, spelling.Key(name)) {
+		return status.Errorf(codes.NotFound, "there is no %s %q; the cluster has %s", kind, name, cmp.Or(strings.Join(known, ", "), "none"))
+	}
+	return nil
+}
+
+// checkUpgraded fails if a controller of 0.3 answers, since a scoped change in its log would shut it down.
+func (c *Client) checkUpgraded(ctx context.Context) error {
+	where, err := c.Locate(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, versionWait)
+	defer cancel()
+	var asked errgroup.Group
+	for _, addr := range where.GetControllers() {
+		asked.Go(func() error {
+			own, _ := ebbv1.NewAdminClient(c.conn.conn(addr)).Locate(ctx, &ebbv1.LocateRequest{})
+			if own.GetControllerGroup() != 0 && own.GetCluster() == "" {
+				return status.Errorf(codes.InvalidArgument, "the controller %s runs Ebb 0.3, which cannot stop or limit one plan or zone; upgrade it first", addr)
+			}
+			return nil
+		})
+	}
+	return asked.Wait()
+}

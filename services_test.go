@@ -1,0 +1,110 @@
+package ebb_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	health "google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/lanternfeed/ebb"
+	"github.com/lanternfeed/ebb/gate"
+	"github.com/lanternfeed/ebb/internal/ops/admin"
+	"github.com/lanternfeed/ebb/internal/ops/server"
+	"github.com/lanternfeed/ebb/transport"
+)
+
+// tenant is one service's client, under steady load. Its plan calls the pool named model.
+type tenant struct {
+	requests, runs, enhanced atomic.Int64
+}
+
+func startTenant(t *testing.T, s *server.Server, service, zone, plan string) *tenant {
+	client, err := ebb.New(ebb.Config{Relays: []string{s.RelayAddr()}, Service: service, Zone: zone, Logger: silent, Script: overloading})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = client.Close() })
+	n := &tenant{}
+	baseline := func(context.Context) (bool, error) {
+		if time.Sleep(10 * time.Millisecond); n.requests.Add(1)%10 == 0 {
+			time.Sleep(150 * time.Millisecond)
+		}
+		return false, nil
+	}
+	plans := ebb.Plans[bool]{plan: func(ctx context.Context) (bool, error) {
+		n.runs.Add(1)
+		_, err := health.NewHealthClient(ebb.Stage(ctx, "model")).Check(ctx, &health.HealthCheckRequest{})
+		return true, err
+	}}
+	var load sync.WaitGroup
+	t.Cleanup(load.Wait)
+	for range 16 {
+		load.Go(func() {
+			for t.Context().Err() == nil {
+				if res, _ := ebb.Do(t.Context(), client, ebb.Request{}, baseline, plans); res.Value {
+					n.enhanced.Add(1)
+				}
+			}
+		})
+	}
+	return n
+}
+
+func awaitRise(t *testing.T, what string, n *atomic.Int64, by int64) {
+	t.Helper()
+	for end, want := time.Now().Add(time.Minute), n.Load()+by; n.Load() < want; time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}
+
+func TestServicesShareAPoolAndOnePlanOrZoneStopsAlone(t *testing.T) {
+	t.Parallel()
+	for _, scope := range []admin.Scope{{Plan: "PLAN-39"}, {Zone: "East"}} {
+		t.Run(fmt.Sprint(scope), func(t *testing.T) {
+			t.Parallel()
+			config := "pools: {model: {kind: opportunistic}}\nplans:\n"
+			for i := range 40 {
+				config += fmt.Sprintf("  plan-%d: {service: team-%d, uses: {model: 1ms}, mode: live}\n", i, i/2)
+			}
+			s := startServer(t, config)
+			var calls [2]atomic.Int64
+			for i, zone := range []string{"east", "west"} {
+				g, err := gate.New(gate.Config{Pool: "model", Zone: zone, Slots: 32, Relays: []string{s.RelayAddr()}, Logger: silent})
+				if err != nil {
+					t.Fatal(err)
+				}
+				t.Cleanup(func() { _ = g.Close() })
+				g.HandleOpaque(func(context.Context, string, []byte) ([]byte, error) { calls[i].Add(1); return nil, nil })
+			}
+			stopped, other := startTenant(t, s, "Team-19", "east", "plan-39"), startTenant(t, s, "team-4", "west", "plan-9")
+			awaitRise(t, "enhanced replies", &stopped.enhanced, 5)
+
+			op, err := admin.Dial(transport.Config{}, []string{s.Addr()})
+			check := func(_ any, err error) {
+				t.Helper()
+				if err != nil {
+					t.Fatal(err)
+				}
+			}
+			check(nil, err)
+			defer op.Close()
+			check(op.StopIn(t.Context(), admin.Author{}, scope))
+			check(op.AwaitStopIn(t.Context(), scope, nil))
+			runs, eastCalls := stopped.runs.Load(), calls[0].Load()
+			check(op.Apply(t.Context(), admin.Author{}, []byte(config+"# again\n")))
+			check(op.Resume(t.Context(), admin.Author{}))
+			awaitRise(t, "the other service's enhanced replies", &other.enhanced, 20)
+			if awaitRise(t, "requests", &stopped.requests, 1000); stopped.runs.Load() != runs || scope.Zone != "" && calls[0].Load() != eastCalls {
+				t.Errorf("after a confirmed stop, the plan ran %d times, and the east had %d calls", stopped.runs.Load()-runs, calls[0].Load()-eastCalls)
+			}
+			check(op.ResumeIn(t.Context(), admin.Author{}, scope))
+			awaitRise(t, "enhanced replies after the stop", &stopped.enhanced, 5)
+		})
+	}
+}
