@@ -79,8 +79,9 @@ func (c *configCheckCmd) Run(out *console) error {
 }
 
 type configApplyCmd struct {
-	File   string `arg:"" help:"The configuration."`
-	DryRun bool   `help:"Only show what it would change."`
+	File   string  `arg:"" help:"The configuration."`
+	DryRun bool    `help:"Only show what it would change."`
+	After  *uint64 `placeholder:"CHANGE" help:"Refuse unless the configuration in force is still that of this change."`
 	changeFlags
 }
 
@@ -93,8 +94,16 @@ func (c *configApplyCmd) Run(ctx context.Context, out *console) error {
 		return c.preview(ctx, out, text)
 	}
 	return c.change(ctx, out, func(cluster *admin.Client, ctx context.Context, by admin.Author) (*pb.ChangeResponse, error) {
+		if c.After != nil {
+			return cluster.ApplyAfter(ctx, by, text, *c.After)
+		}
 		return cluster.Apply(ctx, by, text)
 	})
+}
+
+type previewedConfig struct {
+	After       uint64   `json:"after"`
+	Differences []string `json:"differences"`
 }
 
 func (c *configApplyCmd) preview(ctx context.Context, out *console, text []byte) error {
@@ -104,9 +113,10 @@ func (c *configApplyCmd) preview(ctx context.Context, out *console, text []byte)
 			return err
 		}
 		differences := config.Changes(current.GetConfig(), config.Stored(text))
-		return out.print(map[string][]string{"differences": differences}, func(w io.Writer) {
+		return out.print(previewedConfig{current.GetNumber(), differences}, func(w io.Writer) {
 			fmt.Fprintln(w, "Nothing was applied. Against the configuration in force:")
 			writeDifferences(w, differences)
+			fmt.Fprintf(w, "Apply it with `--after %d` to be sure that it changes only that.\n", current.GetNumber())
 		})
 	})
 }
@@ -149,6 +159,9 @@ func (c *configShowCmd) Run(ctx context.Context, out *console) error {
 		}
 		if out.JSON {
 			return out.print(shownConfig{change.GetNumber(), string(change.GetConfig())}, nil)
+		}
+		if c.Change == 0 {
+			out.progress("This is the configuration of change %d. Apply an edit with `--after %[1]d`, so that it overwrites no later change.", change.GetNumber())
 		}
 		_, err = out.Out.Write(change.GetConfig()) // byte for byte, so that it can be edited and applied
 		return err

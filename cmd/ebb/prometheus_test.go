@@ -59,7 +59,7 @@ func TestPrometheusScrapesEveryRole(t *testing.T) {
 	asServer := []string{"server", "--certs", server.CertDir, "--controllers", controller, "--ledgers", ledger, "--data", t.TempDir(), "--bootstrap"}
 	var targets []string
 	for _, args := range [][]string{
-		slices.Concat(asServer, []string{"--role", "controller", "--listen", controller, "--config", writeFile(t, "ebb.yaml", strings.Replace(modelConfig, "pools: {", "pools: {features: {kind: store}, ", 1))}),
+		slices.Concat(asServer, []string{"--role", "controller", "--listen", controller, "--config", writeFile(t, "ebb.yaml", strings.NewReplacer("pools: {", "pools: {features: {kind: store}, ", "plans: {", "plans: {other: {service: other, uses: {model: 1ms}}, ").Replace(modelConfig))}),
 		slices.Concat(asServer, []string{"--role", "ledger", "--listen", ledger}),
 		slices.Concat(asServer, []string{"--role", "relay", "--relay-listen", relay, "--zone", "a"}),
 		{"proxy", "--certs", issue(transport.Gate).CertDir, "--pool", "model", "--backend", backend.URL, "--slots", "4", "--relay", relay},

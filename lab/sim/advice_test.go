@@ -29,7 +29,8 @@ func withReplicas(t testing.TB, fleet string, seed uint64, replicas int) (perHou
 	for _, n := range w.control.controllers {
 		n.pushTo(n.loop, event{at: w.control.end.Add(-time.Second), do: func() {
 			if c := n.controller; c.leader != nil {
-				said = c.leader.Status(c.now).GetPolicy().GetAdvice()[0]
+				status, _ := c.leader.Status(c.now, "")
+				said = status.GetPolicy().GetAdvice()[0]
 			}
 		}})
 	}

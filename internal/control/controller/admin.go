@@ -213,13 +213,19 @@ func (s adminService) Change(ctx context.Context, req *ebbv1.ChangeRequest) (*eb
 	s.c.changing.Store(ended, nil)
 	defer close(ended)
 	defer s.c.changing.Delete(ended)
-	if configures(req.GetKind()) {
+	conditional := req.GetKind() == ebbv1.ChangeKind_CHANGE_KIND_CONFIG_AFTER
+	if configures(req.GetKind()) || conditional {
 		if err := s.c.configuring.Acquire(ctx, 1); err != nil {
 			return nil, status.FromContextError(err).Err()
 		}
 		defer s.c.configuring.Release(1)
 	}
-	if req.GetKind() == ebbv1.ChangeKind_CHANGE_KIND_ROLLBACK {
+	if conditional {
+		req.Kind = ebbv1.ChangeKind_CHANGE_KIND_CONFIG
+		if err := s.refuseUnseen(ctx, req); err != nil {
+			return nil, err
+		}
+	} else if req.GetKind() == ebbv1.ChangeKind_CHANGE_KIND_ROLLBACK {
 		if err := s.resolveRollback(ctx, req); err != nil {
 			return nil, err
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/control/cells"
+	"github.com/lanternfeed/ebb/internal/control/market"
 	"github.com/lanternfeed/ebb/internal/control/meter"
 	"github.com/lanternfeed/ebb/internal/control/policy"
 	"github.com/lanternfeed/ebb/internal/ops/config"
@@ -178,7 +179,11 @@ func (a *All) Advance(now mono.Time) (changes []Change, save *pb.PolicyState) {
 	for i, out := range a.advanceEach(now) {
 		s := a.list[i]
 		if out.Terms != s.out.Terms {
-			changes = append(changes, Change{s.name, out.Terms, out.Cut})
+			change := Change{s.name, out.Terms, out.Cut}
+			if len(a.list) > 1 {
+				change.Terms = market.Normalized(out.Terms)
+			}
+			changes = append(changes, change)
 		}
 		if s.out = out; out.Save != nil {
 			s.saved, a.unsaved = out.Save, true

@@ -97,28 +97,18 @@ func join(each []*pb.PolicyStatus) *pb.PolicyStatus {
 	all.Clients, all.RequestsPerS, all.GuardLimit, all.Slowdown, all.Stolen = sum.Clients, sum.RequestsPerS, sum.GuardLimit, sum.Slowdown, sum.Stolen
 	all.Coverage, all.WastedShare, all.Reasons = sum.Coverage, sum.WastedShare/max(sum.Coverage, 1e-9), sum.Reasons
 
-	all.Endpoints = distinct(all.Endpoints, func(e *pb.EndpointStatus) [2]string { return [2]string{e.Name} }, nil)
-	all.Resources = distinct(all.Resources, func(r *pb.ResourceStatus) [2]string { return [2]string{r.Pool, r.Shard} }, nil)
-	all.Stores = distinct(all.Stores, func(s *pb.StoreStatus) [2]string { return [2]string{s.Name} }, nil)
-	all.Caps = distinct(all.Caps, func(c *pb.CapStatus) [2]string { return [2]string{c.Name} }, nil)
-	all.ZonePools = distinct(all.ZonePools, func(p *pb.ZonePoolStatus) [2]string { return [2]string{p.Pool, p.Zone} }, nil)
-	all.Advice = distinct(all.Advice, func(a *pb.Advice) [2]string { return [2]string{a.Pool, a.Zone} }, func(first, other *pb.Advice) {
-		first.AdvisedCores, first.Curve = first.AdvisedCores+other.AdvisedCores, nil
-	})
+	all.Endpoints = distinct(all.Endpoints, func(e *pb.EndpointStatus) [2]string { return [2]string{e.Name} })
+	all.Resources = distinct(all.Resources, func(r *pb.ResourceStatus) [2]string { return [2]string{r.Pool, r.Shard} })
+	all.Stores = distinct(all.Stores, func(s *pb.StoreStatus) [2]string { return [2]string{s.Name} })
+	all.Caps = distinct(all.Caps, func(c *pb.CapStatus) [2]string { return [2]string{c.Name} })
+	all.ZonePools = distinct(all.ZonePools, func(p *pb.ZonePoolStatus) [2]string { return [2]string{p.Pool, p.Zone} })
 	return all
 }
 
-// distinct sorts a list by key, and keeps the first entry of each. add, if set, folds the others into that.
-func distinct[T any](list []T, key func(T) [2]string, add func(first, other T)) (kept []T) {
+// distinct sorts a list by key, and keeps the first entry of each.
+func distinct[T any](list []T, key func(T) [2]string) []T {
 	slices.SortStableFunc(list, func(a, b T) int { x, y := key(a), key(b); return slices.Compare(x[:], y[:]) })
-	for _, each := range list {
-		if last := len(kept) - 1; last < 0 || key(kept[last]) != key(each) {
-			kept = append(kept, each)
-		} else if add != nil {
-			add(kept[last], each)
-		}
-	}
-	return kept
+	return slices.CompactFunc(list, func(a, b T) bool { return key(a) == key(b) })
 }
 
 // Explain says what keeps a plan's coverage from being higher.

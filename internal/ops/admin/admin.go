@@ -103,6 +103,11 @@ func (c *Client) Apply(ctx context.Context, by Author, config []byte) (*ebbv1.Ch
 	return c.change(ctx, by, &ebbv1.ChangeRequest{Kind: ebbv1.ChangeKind_CHANGE_KIND_CONFIG, Config: config})
 }
 
+// ApplyAfter is Apply, unless the configuration in force is another than that of the numbered change.
+func (c *Client) ApplyAfter(ctx context.Context, by Author, config []byte, seen uint64) (*ebbv1.ChangeResponse, error) {
+	return c.change(ctx, by, &ebbv1.ChangeRequest{Kind: ebbv1.ChangeKind_CHANGE_KIND_CONFIG_AFTER, Config: config, After: seen})
+}
+
 // Rollback restores the configuration set by the numbered change. Zero is the
 // one before the present one, and each such call goes further back.
 func (c *Client) Rollback(ctx context.Context, by Author, number uint64) (*ebbv1.ChangeResponse, error) {
@@ -181,7 +186,7 @@ func Awaited(c *ebbv1.Confirmation) string {
 		return fmt.Sprintf("%d relays still have plans running in front ends, or have yet to answer", c.GetWorkingRelays())
 	}
 	if c.GetWorking() == 0 && c.GetAwaitsOldLeases() {
-		return "leases from before the stop, or from an earlier leader, may run for up to 5 s"
+		return "leases from before the stop, or the leader's predecessor's leases, may run for up to 5 s"
 	}
 	text := fmt.Sprintf("%d of %d gates still run extra work, or have yet to answer", c.GetWorking(), c.GetGates())
 	var names []string

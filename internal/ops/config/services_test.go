@@ -42,7 +42,7 @@ func TestFaultsInServicesAreNamed(t *testing.T) {
 	}
 	for _, c := range [][3]string{
 		{"  feed: {", "  fed: {", "line 9: services.fed: no plan has `service: fed`"},
-		{"{model: 60%}", "{modle: 60%}", `there is no "modle" under pools or caps`},
+		{"{model: 60%}", "{other: 60%}", `there is no "other" under pools or caps`},
 		{"{model: 60%}", "{front: 60%}", "has no shares"},
 		{"services:\n", "services:\n  ads: {shares: {Model: 41%}}\n", "add up to more than 100%"},
 		{"plans:\n", "plans:\n" + many.String(), "there are 17, and the limit is 16 for the service ads"},

@@ -38,6 +38,8 @@ const (
 	ChangeKind_CHANGE_KIND_SCOPED_STOP   ChangeKind = 40
 	ChangeKind_CHANGE_KIND_SCOPED_RESUME ChangeKind = 41
 	ChangeKind_CHANGE_KIND_SCOPED_LIMIT  ChangeKind = 42
+	// CONFIG, but only if the configuration in force is that of the change `after`. It is logged as CONFIG.
+	ChangeKind_CHANGE_KIND_CONFIG_AFTER ChangeKind = 43
 )
 
 // Enum value maps for ChangeKind.
@@ -52,6 +54,7 @@ var (
 		40: "CHANGE_KIND_SCOPED_STOP",
 		41: "CHANGE_KIND_SCOPED_RESUME",
 		42: "CHANGE_KIND_SCOPED_LIMIT",
+		43: "CHANGE_KIND_CONFIG_AFTER",
 	}
 	ChangeKind_value = map[string]int32{
 		"CHANGE_KIND_UNSPECIFIED":   0,
@@ -63,6 +66,7 @@ var (
 		"CHANGE_KIND_SCOPED_STOP":   40,
 		"CHANGE_KIND_SCOPED_RESUME": 41,
 		"CHANGE_KIND_SCOPED_LIMIT":  42,
+		"CHANGE_KIND_CONFIG_AFTER":  43,
 	}
 )
 
@@ -958,8 +962,10 @@ type ChangeRequest struct {
 	// For LIMIT.
 	Limit float64 `protobuf:"fixed64,7,opt,name=limit,proto3" json:"limit,omitempty"`
 	// For the scoped kinds, exactly one of these is set.
-	Plan          string `protobuf:"bytes,40,opt,name=plan,proto3" json:"plan,omitempty"`
-	Zone          string `protobuf:"bytes,41,opt,name=zone,proto3" json:"zone,omitempty"`
+	Plan string `protobuf:"bytes,40,opt,name=plan,proto3" json:"plan,omitempty"`
+	Zone string `protobuf:"bytes,41,opt,name=zone,proto3" json:"zone,omitempty"`
+	// For CONFIG_AFTER. Zero is a cluster that has never had a configuration.
+	After         uint64 `protobuf:"varint,42,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1055,6 +1061,13 @@ func (x *ChangeRequest) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *ChangeRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
 }
 
 type ChangeResponse struct {
@@ -1885,7 +1898,7 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\x01R\x05limit\x12,\n" +
 	"\x06scoped\x18( \x03(\v2\x14.ebb.v1.LoggedChangeR\x06scoped\"$\n" +
 	"\x0eExplainRequest\x12\x12\n" +
-	"\x04plan\x18\x01 \x01(\tR\x04plan\"\xdb\x01\n" +
+	"\x04plan\x18\x01 \x01(\tR\x04plan\"\xf1\x01\n" +
 	"\rChangeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x12.ebb.v1.ChangeKindR\x04kind\x12\x10\n" +
@@ -1895,7 +1908,8 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\arestore\x18\x06 \x01(\x04R\arestore\x12\x14\n" +
 	"\x05limit\x18\a \x01(\x01R\x05limit\x12\x12\n" +
 	"\x04plan\x18( \x01(\tR\x04plan\x12\x12\n" +
-	"\x04zone\x18) \x01(\tR\x04zone\"\x8e\x01\n" +
+	"\x04zone\x18) \x01(\tR\x04zone\x12\x14\n" +
+	"\x05after\x18* \x01(\x04R\x05after\"\x8e\x01\n" +
 	"\x0eChangeResponse\x12,\n" +
 	"\x06change\x18\x01 \x01(\v2\x14.ebb.v1.LoggedChangeR\x06change\x12,\n" +
 	"\bcontrols\x18\x02 \x01(\v2\x10.ebb.v1.ControlsR\bcontrols\x12 \n" +
@@ -1948,7 +1962,7 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\aleaders\x18\x02 \x01(\x04R\aleaders\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12,\n" +
-	"\bcontrols\x18\x04 \x01(\v2\x10.ebb.v1.ControlsR\bcontrols*\xfa\x01\n" +
+	"\bcontrols\x18\x04 \x01(\v2\x10.ebb.v1.ControlsR\bcontrols*\x98\x02\n" +
 	"\n" +
 	"ChangeKind\x12\x1b\n" +
 	"\x17CHANGE_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
@@ -1959,7 +1973,8 @@ const file_ebb_v1_admin_proto_rawDesc = "" +
 	"\x11CHANGE_KIND_LIMIT\x10\x05\x12\x1b\n" +
 	"\x17CHANGE_KIND_SCOPED_STOP\x10(\x12\x1d\n" +
 	"\x19CHANGE_KIND_SCOPED_RESUME\x10)\x12\x1c\n" +
-	"\x18CHANGE_KIND_SCOPED_LIMIT\x10*2\x8e\x04\n" +
+	"\x18CHANGE_KIND_SCOPED_LIMIT\x10*\x12\x1c\n" +
+	"\x18CHANGE_KIND_CONFIG_AFTER\x10+2\x8e\x04\n" +
 	"\x05Admin\x121\n" +
 	"\x06Locate\x12\x15.ebb.v1.LocateRequest\x1a\x10.ebb.v1.Location\x12=\n" +
 	"\x06Status\x12\x1c.ebb.v1.ClusterStatusRequest\x1a\x15.ebb.v1.ClusterStatus\x126\n" +

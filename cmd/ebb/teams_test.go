@@ -28,3 +28,19 @@ func TestAnOperatorStopsAndLimitsOnePlan(t *testing.T) {
 	run(exitBadInput, `no service "fed"; the configuration has feed`, "status", "--service", "fed")
 	run(0, "plan better stopped", "config", "history")
 }
+
+func TestApplyAfterRefusesToOverwriteAnUnseenChange(t *testing.T) {
+	t.Parallel()
+	s := startPilot(t, writeFile(t, "ebb.yaml", "caps: {rows: 1/s}"), transport.Config{})
+	apply := func(code int, words, text string, flags ...string) {
+		t.Helper()
+		expect(t, code, words, append([]string{"config", "apply", writeFile(t, "new.yaml", text), "--server", s.Server}, flags...)...)
+	}
+	apply(0, "--after 1", "caps: {rows: 2/s}", "--dry-run")
+	apply(0, "Change 2", "caps: {rows: 2/s}", "--after", "1", "--who", "first team")
+	expect(t, 0, "Change 3", "limit", "50%", "--server", s.Server)
+	apply(exitBadInput, `change 2, by "first team" (""). Since change 1: ~ caps.rows: 1/s -> 2/s`, "caps: {rows: 3/s}", "--after", "1")
+	apply(exitBadInput, "nothing was applied", "caps: {rows: 3/s}", "--after", "0")
+	apply(exitBadInput, "change 3 did not set a configuration", "caps: {rows: 3/s}", "--after", "3")
+	apply(0, "2/s -> 3/s", "caps: {rows: 3/s}", "--after", "2")
+}
