@@ -169,7 +169,9 @@ func (c *controller) renew(from *uplink, request *pb.RelayRequest) {
 		if c.control.noQuietPeriods {
 			known = 0 // A policy with no clock does not test the front ends.
 		}
-		c.leader.Hear(request)
+		if c.leader.Hear(request) {
+			c.leader.Think(c.now)
+		}
 		if grant := c.leader.Renew(c.now, request, known); grant != nil {
 			grant.UnixMs = unixMs
 			from.sendGrant(grant)

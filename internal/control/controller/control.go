@@ -75,8 +75,8 @@ func (s controlService) receive(stream ebbv1.Control_AttachServer, r *relay, lat
 		if m.GetRequest() == nil {
 			continue
 		}
-		if t := s.c.term.Load(); t != nil {
-			t.Hear(m.GetRequest())
+		if t := s.c.term.Load(); t != nil && t.Hear(m.GetRequest()) {
+			t.Think(mono.Now())
 		}
 		select {
 		case <-latest:

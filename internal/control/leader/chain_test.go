@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternfeed/ebb/internal/control/directory"
 	"github.com/lanternfeed/ebb/internal/control/lease"
+	"github.com/lanternfeed/ebb/internal/control/meter"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -264,5 +265,26 @@ func TestAConfirmedStopIsTrueThroughRandomFaults(t *testing.T) {
 		if confirmations == 0 {
 			fail("no stop was confirmed")
 		}
+	})
+}
+
+func TestNoClientLosesItsCutoffInAFailover(t *testing.T) {
+	seeds(t, 2, func(f *fleet, fail func(string, ...any)) {
+		var times meter.Sketch
+		for i := range 200 {
+			times.Add(time.Duration(100+i) * 200 * time.Microsecond)
+		}
+		for _, p := range f.clients() {
+			p.report = &ebbv1.ClientReport{ClientSeconds: 0.5, Requests: 200, Endpoints: []*ebbv1.EndpointReport{{Name: "home", Baseline: times.Proto()}}}
+		}
+		f.run(10*time.Second, nil)
+		f.every(&f.board, 10*time.Millisecond, func() {
+			for i, p := range f.clients() {
+				if terms := new(ebbv1.Terms); proto.Unmarshal(p.client.Terms(), terms) != nil || len(terms.Endpoints) == 0 {
+					fail("client %d has no cutoff", i)
+				}
+			}
+		})
+		failOver(f, fail)
 	})
 }

@@ -269,7 +269,9 @@ func (f *fleet) pump(r *relay) {
 	if req, c := r.Request(now), r.leader; req != nil && c != nil {
 		f.send(&r.process, &c.process, nil, func() {
 			f.claims += len(req.GetClaims())
-			c.Hear(req)
+			if c.Hear(req) && f.now >= c.stuck {
+				c.Think(f.clock(&c.process))
+			}
 			if grant := c.Renew(f.clock(&c.process), req, 1); grant != nil {
 				f.sendGrant(&c.process, &r.process, nil, func() { r.Granted(f.clock(&r.process), grant) })
 			}

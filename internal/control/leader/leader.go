@@ -109,7 +109,12 @@ func (l *Leader) SetKey(key []byte) {
 }
 
 // Hear queues the reports in a relay's request for the policy. The caller must not change the request afterwards.
-func (l *Leader) Hear(req *ebbv1.RelayRequest) { l.planner.hear(req) }
+// thinkFirst marks a relay that comes straight from the predecessor. That shows the saved cutoffs to be recent, so
+// Think should come before its answer, or its clients would go without cutoffs until their next terms.
+func (l *Leader) Hear(req *ebbv1.RelayRequest) (thinkFirst bool) {
+	l.planner.hear(req)
+	return req.GetLeased() && req.GetTermsEpoch() == l.planner.savedEpoch
+}
 
 // Renew answers a relay's request, received at or before now. Only a relay's latest request needs an answer.
 // It returns nil if the leader's own lease has run out. That runs from the last Confirm or the last Think,
