@@ -201,7 +201,9 @@ type DispatchHello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
 	// The id of the cluster that gave the client its lease.
-	Cluster       string `protobuf:"bytes,15,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Cluster string `protobuf:"bytes,15,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// As in PeerHello.
+	Service       string `protobuf:"bytes,40,opt,name=service,proto3" json:"service,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +248,13 @@ func (x *DispatchHello) GetCell() string {
 func (x *DispatchHello) GetCluster() string {
 	if x != nil {
 		return x.Cluster
+	}
+	return ""
+}
+
+func (x *DispatchHello) GetService() string {
+	if x != nil {
+		return x.Service
 	}
 	return ""
 }
@@ -1924,10 +1933,11 @@ var File_ebb_v1_dispatch_proto protoreflect.FileDescriptor
 
 const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\n" +
-	"\x15ebb/v1/dispatch.proto\x12\x06ebb.v1\x1a\x13ebb/v1/report.proto\x1a\x12ebb/v1/terms.proto\"=\n" +
+	"\x15ebb/v1/dispatch.proto\x12\x06ebb.v1\x1a\x13ebb/v1/report.proto\x1a\x12ebb/v1/terms.proto\"W\n" +
 	"\rDispatchHello\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x18\n" +
-	"\acluster\x18\x0f \x01(\tR\acluster\"\xd8\x02\n" +
+	"\acluster\x18\x0f \x01(\tR\acluster\x12\x18\n" +
+	"\aservice\x18( \x01(\tR\aservice\"\xd8\x02\n" +
 	"\n" +
 	"FromClient\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
