@@ -62,7 +62,7 @@ func Start(cfg Config) *Client {
 	c.off.Store(cfg.Off)
 	c.caller = lanewire.NewCaller(lanewire.ExtraTarget, cfg.Transport.CertDir != "", cfg.Hooks)
 	c.route = newRoute(c, cfg.Transport, seed)
-	c.route.core.Zone = spelling.Key(cfg.Zone)
+	c.route.core.Zone, c.route.service = spelling.Key(cfg.Zone), spelling.Key(cfg.Service)
 	c.session = peer.StartClient(peer.ClientConfig{
 		Relays: cfg.Relays, Transport: cfg.Transport, Cell: cfg.Cell, Zone: c.route.core.Zone, Service: cfg.Service, Seed: seed, Logger: c.log,
 		Chooser: c.chooser, Meter: c.meter, OnGates: gateChanges(cfg.OnGate), OnCell: c.route.aim,

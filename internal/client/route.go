@@ -24,6 +24,7 @@ const complainAfter, complainEvery = 5 * time.Second, time.Minute
 type route struct {
 	client    *Client
 	transport transport.Config
+	service   string
 	ctx       context.Context
 	cancel    context.CancelFunc
 	running   sync.WaitGroup
@@ -178,7 +179,7 @@ func (r *route) Dial(l *place.Line, cell string) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	out := link.NewQueue()
 	out.Topic = lanewire.Topic
-	out.Put(lanewire.DispatchHello, &pb.DispatchHello{Cluster: r.cluster, Cell: cell}, 0)
+	out.Put(lanewire.DispatchHello, &pb.DispatchHello{Cluster: r.cluster, Cell: cell, Service: r.service}, 0)
 	out.OfferPieces()
 	l.Link = &line{out, cancel}
 	r.running.Go(func() {

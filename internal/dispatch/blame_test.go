@@ -20,7 +20,7 @@ func (b *blameCounter) ToGate(h *Host, m *pb.ToGate) {
 
 func TestOneClientsComplaintsRestNoGateWhileAnotherIsContent(t *testing.T) {
 	r := newRig(t)
-	counter, first, second := &blameCounter{rig: r}, r.client, r.Join(r.time, nil)
+	counter, first, second := &blameCounter{rig: r}, r.client, r.Join(r.time, nil, "")
 	r.fx = counter
 	var id uint64
 	// heard runs 20 orders for each client, and returns how many complaints reached the gates.
@@ -53,7 +53,7 @@ func TestAClientThatIsContentWithOtherGatesSilencesNoComplaint(t *testing.T) {
 	r := newRig(t)
 	counter := &blameCounter{rig: r}
 	r.fx = counter
-	clients := []*Client{r.client, r.Join(r.time, nil)}
+	clients := []*Client{r.client, r.Join(r.time, nil, "")}
 	const rounds = 30
 	for id := range uint64(2 * rounds) {
 		r.client = clients[id%2]
@@ -72,7 +72,7 @@ func TestAClientThatIsContentWithOtherGatesSilencesNoComplaint(t *testing.T) {
 
 func TestOrdersThatAreNeverFinishedDoNotDiluteAClientsComplaints(t *testing.T) {
 	r := newRig(t)
-	counter, sound, faulty := &blameCounter{rig: r}, r.client, r.Join(r.time, nil)
+	counter, sound, faulty := &blameCounter{rig: r}, r.client, r.Join(r.time, nil, "")
 	r.fx = counter
 	var id uint64
 	run := func(client *Client, stages ...*pb.OrderStage) {

@@ -73,7 +73,7 @@ type Cell struct {
 	odds    odds
 	permits []*permit // those that have ended stay until the next check
 	stores  []*store
-	harm    harm
+	harms   []*harm
 	// batchCosts is what clients were last told.
 	batchCosts *pb.BatchCosts
 
@@ -90,6 +90,7 @@ type Client struct {
 	trip    mono.Trip
 	names   lanewire.HostNames
 
+	harm       *harm                  // its service's
 	complaints map[string]*complaints // by plan
 }
 
@@ -116,7 +117,9 @@ func (c *Cell) Advance(now mono.Time) {
 		c.wake(c.orders[0])
 	}
 	if now >= c.checkAt {
-		c.govern()
+		for _, h := range c.harms {
+			c.govern(h)
+		}
 		c.checkHosts()
 		c.tellBatchCosts()
 		c.checkPermits()
@@ -138,18 +141,19 @@ func (c *Cell) Renew(now, expires mono.Time) {
 	c.checkService()
 }
 
-// Join admits a client.
-func (c *Cell) Join(now mono.Time, link any) *Client {
+// Join admits a client of the named service.
+func (c *Cell) Join(now mono.Time, link any, service string) *Client {
 	c.now = now
-	client := &Client{Link: link, orders: map[uint64]*order{}, permits: map[uint64]*permit{}}
+	client := &Client{Link: link, harm: c.harmTo(service), orders: map[uint64]*order{}, permits: map[uint64]*permit{}}
 	c.clients = append(c.clients, client)
-	c.tell(client, &pb.ToClient{StartsPlans: true, Zone: c.cfg.Zone, Terms: c.harm.terms, BatchCosts: c.batchCosts})
+	c.tell(client, &pb.ToClient{StartsPlans: true, Zone: c.cfg.Zone, Terms: client.harm.terms, BatchCosts: c.batchCosts})
 	return client
 }
 
 // Leave drops a client's work.
 func (c *Cell) Leave(now mono.Time, client *Client) {
 	c.now = now
+	client.harm.clients--
 	c.clients = slices.DeleteFunc(c.clients, func(other *Client) bool { return other == client })
 	for _, o := range slices.Clone(c.orders) {
 		if o.client == client {
@@ -175,7 +179,7 @@ func (c *Cell) FromClient(now mono.Time, client *Client, m *pb.FromClient) {
 		c.settle(o, m.Finished)
 		c.end(o)
 	}
-	c.hearBaselines(m.Report)
+	c.hearBaselines(client.harm, m.Report)
 	if m.Ping {
 		c.tell(client, &pb.ToClient{})
 	}

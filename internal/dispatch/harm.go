@@ -17,13 +17,18 @@ const (
 	// The governor takes a step each harmStep. harmLag is for its terms to reach the
 	// clients, for the requests under way to end, and for the clients to report.
 	harmStep, harmLag = 250 * time.Millisecond, 450 * time.Millisecond
+	// Past maxServices, those that have no clients left are forgotten.
+	maxServices = 256
 	// Terms that have not changed are repeated well before they run out.
 	repeatTerms = choose.CellTermsLast / 2
 )
 
-// harm looks for what extra work does to the baseline of the cell's own clients.
+// harm looks for what extra work does to the baseline of one service's clients in the cell.
+// Two services may give their endpoints the same name, so each has its own.
 type harm struct {
-	inbox *meter.Merger
+	service string
+	clients int
+	inbox   *meter.Merger
 	// scope is nil until a client has reported.
 	scope     *governor.Scope
 	tails     tails
@@ -33,20 +38,32 @@ type harm struct {
 	sentAt mono.Time
 }
 
+// harmTo returns a service's, for one more client.
+func (c *Cell) harmTo(service string) *harm {
+	i := slices.IndexFunc(c.harms, func(h *harm) bool { return h.service == service })
+	if i < 0 {
+		if len(c.harms) >= maxServices {
+			c.harms = slices.DeleteFunc(c.harms, func(h *harm) bool { return h.clients == 0 })
+		}
+		i, c.harms = len(c.harms), append(c.harms, &harm{service: service})
+	}
+	c.harms[i].clients++
+	return c.harms[i]
+}
+
 // hearBaselines takes a client's report, which may be nil.
-func (c *Cell) hearBaselines(r *pb.ClientReport) {
+func (c *Cell) hearBaselines(h *harm, r *pb.ClientReport) {
 	if r == nil {
 		return
 	}
-	if c.harm.scope == nil {
-		c.harm = harm{inbox: meter.NewMerger(0), scope: governor.NewCell(harmLag), tails: tails{}, steppedAt: c.now}
+	if h.scope == nil {
+		h.inbox, h.scope, h.tails, h.steppedAt = meter.NewMerger(0), governor.NewCell(harmLag), tails{}, c.now
 	}
-	c.harm.inbox.AddClient(r)
+	h.inbox.AddClient(r)
 }
 
 // govern takes the governor's step, if that is due, and tells the clients what they need to know.
-func (c *Cell) govern() {
-	h := &c.harm
+func (c *Cell) govern(h *harm) {
 	elapsed := c.now.Sub(h.steppedAt)
 	if h.scope == nil || elapsed < harmStep {
 		return
@@ -64,7 +81,9 @@ func (c *Cell) govern() {
 	}
 	h.terms, h.sentAt = terms, c.now
 	for _, client := range c.clients {
-		c.tell(client, &pb.ToClient{Terms: terms})
+		if client.harm == h {
+			c.tell(client, &pb.ToClient{Terms: terms})
+		}
 	}
 }
 

@@ -44,7 +44,7 @@ func TestASqueezedReservedHostBringsAProbeOfItsCell(t *testing.T) {
 	if len(cuts) != 1 || cuts[0].Share != 0 || !cuts[0].Local || !strings.Contains(cuts[0].Evidence, "nearly full host") {
 		t.Errorf("the cuts are %v", cuts)
 	}
-	if r.Join(r.time, nil); len(r.told[len(r.told)-1].Terms.GetCuts()) != 1 {
+	if r.Join(r.time, nil, ""); len(r.told[len(r.told)-1].Terms.GetCuts()) != 1 {
 		t.Error("a new client is not told of the cut")
 	}
 	if cuts := r.serve(5*time.Second, 40*ms, reserved1, governor.Hosts{Squeezed: true}).GetCuts(); len(cuts) > 0 {
@@ -90,6 +90,23 @@ func TestTheCellsCutoffFollowsItsOwnP99(t *testing.T) {
 		cutoffs := r.serve(15*time.Second, p99, replica1, governor.Hosts{}).GetCutoffs()
 		if len(cutoffs) != 1 || cutoffs[0].SafeCutoffUs > p99.Microseconds()*9/10 || cutoffs[0].SafeCutoffUs < p99.Microseconds()*8/10 {
 			t.Errorf("with a p99 of %v, the cutoffs are %v", p99, cutoffs)
+		}
+	}
+}
+
+func TestServicesWhoseEndpointsHaveOneNameHaveCutoffsOfTheirOwn(t *testing.T) {
+	r := newRig(t)
+	quick, slow := r.client, r.Join(r.time, nil, "slow")
+	for range 150 {
+		r.client = quick
+		r.serve(100*ms, 20*ms, replica1, governor.Hosts{})
+		r.client = slow
+		r.serve(100*ms, 400*ms, replica1, governor.Hosts{})
+	}
+	for service, p99 := range map[string]time.Duration{"": 20 * ms, "slow": 400 * ms} {
+		r.Join(r.time, nil, service)
+		if got := r.told[len(r.told)-1].Terms.GetCutoffs(); len(got) != 1 || got[0].SafeCutoffUs > p99.Microseconds() || got[0].SafeCutoffUs < p99.Microseconds()/2 {
+			t.Errorf("with a p99 of %v, the cutoffs are %v", p99, got)
 		}
 	}
 }

@@ -56,7 +56,7 @@ func newRig(t *testing.T) *rig {
 	for _, m := range fleet {
 		r.say(m.ID, &pb.FromGate{Gate: m.ID})
 	}
-	r.client = r.Join(r.time, nil)
+	r.client = r.Join(r.time, nil, "")
 	return r
 }
 

@@ -104,7 +104,7 @@ func (s *storm) act() {
 		s.time = s.time.Add(time.Duration(s.Int64N(int64(60 * ms)))) // a pause, with no timer run
 	case n < 29 && s.IntN(4) == 0:
 		s.Leave(s.time, s.client)
-		s.client = s.Join(s.time, nil)
+		s.client = s.Join(s.time, nil, "")
 	case n < 45:
 		s.wait(time.Duration(s.Int64N(int64(3 * ms))))
 	case g == nil:

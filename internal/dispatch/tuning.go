@@ -16,7 +16,7 @@ const (
 	MaxShards = lanewire.MaxShards
 
 	maxStores                     = 256
-	maxStages, maxDraws, maxPlans = 16, 8, 256
+	maxStages, maxDraws, maxPlans = 16, 8, 1024
 	maxOrderSize, maxBesideCalls  = 32 << 10, 16 << 10
 	maxClientPlans                = 32
 	maxJob                        = lanewire.MaxEncoded

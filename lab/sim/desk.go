@@ -133,7 +133,7 @@ func (d *dispatcher) tellWork(r *relay, cell string) {
 func (d *dispatcher) rearm() { d.due.setLate(d.core.Next(), clientTimerLate) }
 
 func (d *dispatcher) accept(c *clientConn) {
-	c.dispatcher, c.joined = d, d.core.Join(d.now, c)
+	c.dispatcher, c.joined = d, d.core.Join(d.now, c, "")
 	c.far.onClose = func() {
 		d.core.Leave(d.now, c.joined)
 		d.rearm()

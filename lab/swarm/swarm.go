@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternfeed/ebb/internal/control/controller"
 	"github.com/lanternfeed/ebb/internal/control/directory"
 	"github.com/lanternfeed/ebb/internal/control/fanout"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
@@ -71,8 +72,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("clients: must be from 1 to %d", MaxClients)
 	case o.Gates < MinGates || o.Gates > MaxGates:
 		return fmt.Errorf("gates: must be from %d to %d", MinGates, MaxGates)
-	case o.Relays > 1000 || (o.Relays-1)*fanout.DefaultMaxPeers < peers:
-		return fmt.Errorf("relays: must be at most 1000, and all but one must have room for %d peers, at %d each", peers, fanout.DefaultMaxPeers)
+	case o.Relays > controller.MaxRelays || (o.Relays-1)*fanout.DefaultMaxPeers < peers:
+		return fmt.Errorf("relays: must be at most %d, and all but one must have room for %d peers, at %d each", controller.MaxRelays, peers, fanout.DefaultMaxPeers)
 	case !(o.Records >= 0 && o.Records <= MaxRecords):
 		return fmt.Errorf("records: must be from 0 to %d", MaxRecords)
 	case o.StandIns && (o.real().Gates < MinGates || o.real().Clients < 1):

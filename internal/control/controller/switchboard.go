@@ -18,9 +18,9 @@ import (
 
 const (
 	// MaxRelays is the most relays that may attach to a controller.
-	MaxRelays = 1024
+	MaxRelays = 256
 	// relayQueue is how many messages a relay may fall behind before it is dropped.
-	relayQueue = 1024
+	relayQueue = 4096
 
 	// relayRecent is how lately a relay must have renewed to be counted.
 	relayRecent = 2 * time.Second

@@ -8,8 +8,8 @@ import (
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// newsRecords keeps a message under 1 MiB, however long the names and the lists of cells.
-const newsRecords = 1024
+// newsRecords keeps a usual message under 32 KiB. gRPC gives each larger one a buffer of 1 MiB, for every relay.
+const newsRecords = 256
 
 // Encode returns news as any number of encoded GateNews messages. Its
 // names have all come off the wire, so they are valid and this cannot fail.

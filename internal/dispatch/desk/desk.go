@@ -106,6 +106,9 @@ func (d *Desk) Orders() (all uint64, byVerdict map[pb.Verdict]uint64) {
 
 // Serve dispatches for a client that has said hello, until its connection ends. It closes conn, unless it refuses it.
 func (d *Desk) Serve(conn *link.Conn, hello *pb.DispatchHello) error {
+	if err := directory.CheckService(hello.GetService()); err != nil {
+		return err
+	}
 	c, err := d.enter(hello.GetCell())
 	if err != nil {
 		return err
@@ -116,7 +119,7 @@ func (d *Desk) Serve(conn *link.Conn, hello *pb.DispatchHello) error {
 	out := link.NewSharedQueue(&d.toClients)
 	out.Topic = lanewire.Topic
 	var client *dispatch.Client
-	c.step(func(now mono.Time) { client = c.core.Join(now, out) })
+	c.step(func(now mono.Time) { client = c.core.Join(now, out, hello.GetService()) })
 	defer c.step(func(now mono.Time) { c.core.Leave(now, client) })
 	return link.Converse(d.ctx, conn, out, gather, lanewire.FromClient, func(m *pb.FromClient) error {
 		if m.Order != nil {
