@@ -27,7 +27,8 @@ const (
 
 var segments = []string{"core", "regular", "occasional", "background"}
 
-// service is one of the swarm's. They share the replicas, the feature hosts and the cap.
+// service is one of the swarm's. They share the replicas, the feature hosts and one cap.
+// Each also has a pool and a cap of its own, both named serving.
 type service struct {
 	name, serving string
 	plans         []string
@@ -48,12 +49,13 @@ func services(n int) (all []service) {
 func capFor(gates int) float64 { return float64(gates * requestsPerGate / 2) }
 
 func configuration(o Options) string {
-	var pools, plans strings.Builder
+	var pools, caps, plans strings.Builder
 	for _, s := range services(o.Services) {
 		fmt.Fprintf(&pools, "  %s: {kind: reserved}\n", s.serving)
+		fmt.Fprintf(&caps, "  %s: %.0f/s\n", s.serving, capFor(o.Gates))
 		uses := []string{
 			"{ranker: 13ms}",
-			"{" + s.serving + ": 12ms, features: 5ms}, draws: {candidates: 1}",
+			"{" + s.serving + ": 12ms, features: 5ms}, draws: {candidates: 1, " + s.serving + ": 1}",
 			"{" + s.serving + ": 6ms, features: 5ms, ranker: 30ms}, draws: {candidates: 1}",
 		}
 		for i, plan := range s.plans {
@@ -63,7 +65,7 @@ func configuration(o Options) string {
 			fmt.Fprintf(&plans, "  %s: {mode: live, uses: %s}\n", plan, uses[i])
 		}
 	}
-	return fmt.Sprintf("pools:\n  features: {kind: reserved, sharded: true}\n  ranker: {kind: opportunistic}\n%scaps: {candidates: %.0f/s}\nplans:\n%s", &pools, capFor(o.Gates), &plans)
+	return fmt.Sprintf("pools:\n  features: {kind: reserved, sharded: true}\n  ranker: {kind: opportunistic}\n%scaps:\n  candidates: %.0f/s\n%splans:\n%s", &pools, capFor(o.Gates), &caps, &plans)
 }
 
 func shardName(i int) string { return strconv.Itoa(i) }

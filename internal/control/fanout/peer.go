@@ -25,7 +25,7 @@ const (
 	awayAfter = 900 * time.Millisecond
 	// claimFor is how long a gate's claim is repeated to the leader.
 	claimFor = 1500 * time.Millisecond
-	// maxClaimed bounds a claim. No configuration has more caps.
+	// maxClaimed bounds a gate's claim. No configuration that a server of 0.3 can read has more caps.
 	maxClaimed = 64
 )
 
@@ -237,4 +237,4 @@ func (r *Relay) announce(p *Peer) {
 }
 
 // HasNews reports whether News would return anything, or Request is in a hurry.
-func (r *Relay) HasNews() bool { return len(r.news) > 0 || r.hurry }
+func (r *Relay) HasNews() bool { return len(r.news) > 0 || r.hurry && r.awaited == 0 }

@@ -13,6 +13,9 @@ import (
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
+// maxCaps bounds the names that a relay keeps count for. No configuration has so many.
+const maxCaps = 1024
+
 // Quota is a relay's slices of the caps, from which its dispatcher takes what each plan declares
 // and what each call draws. It implements dispatch.Quota, and is safe for concurrent use.
 type Quota struct {
@@ -61,6 +64,12 @@ func (q *Quota) take(now mono.Time, o *ebbv1.Order, stages []*ebbv1.OrderStage, 
 	type need struct {
 		name       string
 		room, rise float64
+	}
+	unknown := func(st *ebbv1.OrderStage) bool {
+		return slices.ContainsFunc(st.Draws, func(d *ebbv1.Draw) bool { return q.caps[d.Cap] == nil })
+	}
+	if len(q.caps) >= maxCaps && slices.ContainsFunc(stages, unknown) {
+		return false
 	}
 	needs := make([]need, 0, 4)
 	q.eachDraw(o, stages, share, called, func(name string, u *capUse, d lease.Draw) {

@@ -194,8 +194,10 @@ func TestEachServiceHasItsOwnLimitOfEndpointsAndOnlyItsOwnTerms(t *testing.T) {
 	var pools, caps, plans strings.Builder
 	for i := range config.MaxListed {
 		fmt.Fprintf(&pools, "  pool%d: {kind: reserved}\n", i)
-		fmt.Fprintf(&caps, "  cap%d: 1/s\n", i)
-		fmt.Fprintf(&plans, "  plan%d: {service: s%d, uses: {pool%[1]d: 1ms}, draws: {cap%[1]d: 1}}\n", i, i%config.MaxServices)
+		if i < config.MaxServices {
+			fmt.Fprintf(&caps, "  cap%d: 1/s\n", i)
+		}
+		fmt.Fprintf(&plans, "  plan%d: {service: s%d, uses: {pool%[1]d: 1ms}, draws: {cap%[2]d: 1}}\n", i, i%config.MaxServices)
 	}
 	w := newWorld(t, fmt.Sprintf("pools:\n%scaps:\n%splans:\n%s", &pools, &caps, &plans), "s0", "s255")
 	for _, n := range w.tenants {
@@ -203,7 +205,7 @@ func TestEachServiceHasItsOwnLimitOfEndpointsAndOnlyItsOwnTerms(t *testing.T) {
 	}
 	w.run(8 * time.Second)
 	for _, n := range w.tenants {
-		if got := [...]int{len(n.terms.Plans), len(n.terms.Pools), len(n.terms.Caps), len(n.terms.Endpoints)}; got != [...]int{2, 2, 2, meter.MaxEndpoints} {
+		if got := [...]int{len(n.terms.Plans), len(n.terms.Pools), len(n.terms.Caps), len(n.terms.Endpoints)}; got != [...]int{2, 2, 1, meter.MaxEndpoints} {
 			t.Errorf("%s has %v plans, pools, caps and endpoints", n.name, got)
 		}
 	}

@@ -22,7 +22,7 @@ func (c *checker) config(f *file) *Config {
 	for _, name := range names(c, path{"endpoints"}, f.Endpoints, meter.MaxEndpoints) {
 		cfg.Endpoints = append(cfg.Endpoints, c.endpoint(path{"endpoints", name}, name, f.Endpoints[name]))
 	}
-	for _, name := range names(c, path{"caps"}, f.Caps, MaxListed) {
+	for _, name := range names(c, path{"caps"}, f.Caps, MaxServices) {
 		cfg.Caps = append(cfg.Caps, Cap{name, c.rate(path{"caps", name}, f.Caps[name])})
 	}
 	for _, name := range names(c, path{"segments"}, f.Segments, MaxSegments) {

@@ -14,7 +14,7 @@ import (
 const (
 	MaxBytes    = 256 << 10
 	MaxServices = 256
-	// MaxListed is the most plans, pools or caps of all services together.
+	// MaxListed is the most plans or pools of all services together. They may have as many caps as there can be services.
 	MaxListed   = 512
 	MaxSegments = 128
 	MaxStages   = 8
