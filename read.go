@@ -8,8 +8,8 @@ import (
 
 // Read wraps one round trip to a store, such as Redis, that the configuration lists as a pool of the kind store.
 //
-// In a plan, the time that it takes decides how many plans may read the store, and an error fails the plan.
-// A missing key is an answer, so return no error for it. Read in calls no larger than baseline's, one after another.
+// In a plan, it first waits for the plan's turn. The time that read takes decides how many plans may read at once, and an error fails the plan.
+// A missing key is an answer, so return no error for it. Read in calls no larger than a large baseline's, one after another.
 //
 // Outside a plan it only calls read. Wrap baseline's reads too, so that Ebb learns which endpoints share the store.
 // The packages ebbredis, ebbgrpc and ebbhttp have adapters that call it for you.

@@ -89,9 +89,15 @@ func (l *list) inPieces(ctx context.Context, job *pb.Job, pieces int,
 	return err
 }
 
-// Deadliner is a [Placer] that gives each stage a deadline of its own. A read of a store goes through no Conn, so it asks.
-type Deadliner interface {
-	Deadline(Stage) time.Time
+// mostPerRead is how many candidates a plan reads from a store in one call: as many as a large baseline does.
+const mostPerRead = 2 * ranking.PerSize
+
+// StoreReads is into how many calls a plan cuts its reading of so many candidates.
+func StoreReads(candidates int) int { return max(1, (candidates+mostPerRead-1)/mostPerRead) }
+
+// StoreReader is a [Placer] that wraps each of a plan's reads of a store, which go through no Conn.
+type StoreReader interface {
+	ReadStore(ctx context.Context, read func(context.Context) error) error
 }
 
 // extraFeatures runs the feature stage of one part of a plan.
@@ -101,26 +107,24 @@ func (w *Work) extraFeatures(ctx context.Context, placer Placer, job *pb.Job, l 
 		return l.fetchFeatures(ctx, pb.NewFeedServiceClient(placer.Conn(ctx, Feature)), job)
 	}
 	fromStore := func(ctx context.Context, piece int, job *pb.Job, l *list) error {
-		if d, ok := placer.(Deadliner); ok {
-			var cancel func()
-			ctx, cancel = context.WithDeadline(ctx, d.Deadline(Feature))
-			defer cancel()
-		}
 		// Each read draws its own hosts, apart from baseline's.
 		r := Request{Shard: w.Request.Shard}
 		r.ID = ranking.Mix(w.Request.ID) + uint64(job.GetPart())<<32 + uint64(piece)
-		return f.read(ctx, &f.store, &r, job, l)
+		read := func(ctx context.Context) error { return f.read(ctx, &f.store, &r, job, l) }
+		if reader, ok := placer.(StoreReader); ok {
+			return reader.ReadStore(ctx, read)
+		}
+		return read(ctx)
 	}
 	switch backends := &f.cfg.Backends; {
 	case backends.FeatureHosts == HiddenStore:
 		return fromStore(ctx, 0, job, l)
 	case backends.FeatureHosts == Store:
 		// A store serves calls in order, so baseline waits behind whatever a plan has
-		// there. That is kept to one read at a time, no larger than baseline's own.
+		// there. That is kept to one read at a time.
 		w.reading.Lock()
 		defer w.reading.Unlock()
-		most := w.Request.Base().Len()
-		return l.inPieces(ctx, job, max(1, (l.candidates.Len()+most-1)/most), inTurn, fromStore)
+		return l.inPieces(ctx, job, StoreReads(l.candidates.Len()), inTurn, fromStore)
 	case backends.FanOut:
 		return l.inPieces(ctx, job, len(f.features.byShard), placer.FanOut, throughGate)
 	}

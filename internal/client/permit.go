@@ -9,18 +9,37 @@ import (
 )
 
 // whenAdmitted runs a plan's code. If that needs the dispatcher's leave and does not get it, none of the code runs.
-func (a *attempt) whenAdmitted(whole *scope, plan func(context.Context) error) {
+func (a *attempt) whenAdmitted(whole *scope, remote bool, plan func(context.Context) error) {
 	if a.admitted != nil {
 		defer a.step(a.returnLocked)
-		select {
-		case <-a.admitted:
-		case <-a.ctx.Done():
+		if a.awaitLeave(a.admitted); remote {
+			a.awaitTurns()
 		}
 		if a.ctx.Err() != nil {
 			return
 		}
 	}
 	_ = whole.run(a.ctx, plan) // The attempt has the error.
+}
+
+// awaitLeave returns when leave is given, or the attempt ends.
+func (a *attempt) awaitLeave(given <-chan struct{}) {
+	select {
+	case <-given:
+	case <-a.ctx.Done():
+	}
+}
+
+// awaitTurns gets a turn at each of the plan's stores. A plan in another process needs them
+// before it starts, since it only tells of its reads and does not ask.
+func (a *attempt) awaitTurns() {
+	for i, st := range a.place.Plan.Stages {
+		if st.Kind == choose.Store && a.ctx.Err() == nil {
+			turn := make(chan struct{})
+			a.step(func(mono.Time) { a.sendLocked(a.place.AwaitTurn(i, func() { close(turn) })) })
+			a.awaitLeave(turn)
+		}
+	}
 }
 
 // returnLocked gives back what the plan was admitted with, and meters its stages that have no gate.

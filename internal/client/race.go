@@ -71,7 +71,8 @@ func (r *race[T]) pursueLocked() {
 		}
 		return err
 	}
-	go a.whenAdmitted(whole, run)
+	_, remote := r.ctx.(*Remote)
+	go a.whenAdmitted(whole, remote, run)
 }
 
 // follow acts on the end of an attempt, unless that has been done, and returns the attempt that stands.

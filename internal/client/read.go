@@ -15,14 +15,15 @@ import (
 
 // Read makes one read of a store. ebb.Read documents it.
 func Read(ctx context.Context, store string, read func() error) error {
-	return timedRead(ctx, store, func() (time.Duration, error) {
+	return timedRead(ctx, store, true, func() (time.Duration, error) {
 		began := mono.Now()
 		err := read()
 		return mono.Now().Sub(began), err
 	})
 }
 
-func timedRead(ctx context.Context, store string, read func() (time.Duration, error)) error {
+// timedRead waits for the plan's turn at the store, if the read canWait.
+func timedRead(ctx context.Context, store string, canWait bool, read func() (time.Duration, error)) error {
 	untimed := func() error {
 		_, err := read()
 		return err
@@ -45,11 +46,20 @@ func timedRead(ctx context.Context, store string, read func() (time.Duration, er
 	if stage < 0 {
 		return extra.Trespass(ctx, fmt.Errorf("ebb: plan %q has no stage on a store %q in the configuration", plan.Name, store), untimed)
 	}
+	turn := make(chan struct{})
 	a.step(func(now mono.Time) {
-		if a.sendLocked(a.place.Enter(now, stage)); !a.place.MayRead(stage) {
+		switch {
+		case a.ending != choose.Chosen:
+		case a.place.MayRead(stage):
+			a.sendLocked(a.place.Enter(now, stage))
+			a.sendLocked(a.place.BeginRead(stage, func() { close(turn) }))
+		default:
 			a.endLocked(now, choose.StoreBusy)
 		}
 	})
+	if canWait {
+		a.awaitLeave(turn)
+	}
 	if err := a.over(); err != nil {
 		return extra.Trespass(ctx, err, untimed)
 	}
@@ -57,7 +67,7 @@ func timedRead(ctx context.Context, store string, read func() (time.Duration, er
 		took, err := read()
 		// A read that the plan's end cut short says nothing of the store, unless it was slow already.
 		if cutShort := err != nil && a.over() != nil; !cutShort || took > plan.Stages[stage].SlowRead {
-			a.step(func(mono.Time) { a.sendLocked(a.place.Read(stage, max(took, 1), err != nil)) })
+			a.step(func(now mono.Time) { a.sendLocked(a.place.EndRead(now, stage, max(took, 1), err != nil)) })
 		}
 		return err
 	})

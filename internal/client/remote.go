@@ -103,7 +103,7 @@ func (c *Client) signAhead(d *choose.Decision, user string, ending choose.Reason
 
 // RemoteRead is Read for a read that another process makes and times.
 func RemoteRead(ctx context.Context, store string, read func() (time.Duration, error)) error {
-	return timedRead(ctx, store, read)
+	return timedRead(ctx, store, false, read)
 }
 
 // ShardOf returns which of a FanOut's parts the context is for, and how many there are.

@@ -103,7 +103,7 @@ func New(cfg Config, fx Effects) *Cell {
 
 // Next is when Advance is due if nothing else happens.
 func (c *Cell) Next() mono.Time {
-	next := min(c.feedAt, c.checkAt)
+	next := min(c.feedAt, c.checkAt, c.nextTurn())
 	if len(c.orders) > 0 {
 		next = min(next, c.orders[0].wakeAt)
 	}
@@ -126,6 +126,7 @@ func (c *Cell) Advance(now mono.Time) {
 		c.reportStores()
 		c.checkService()
 	}
+	c.giveTurns()
 	c.feedAt = Never
 	hungry := c.hungry
 	c.hungry = nil

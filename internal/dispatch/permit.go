@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"slices"
-	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -34,7 +33,7 @@ type permit struct {
 	client *Client
 	id     uint64
 	order  *pb.Order
-	reads  []reading
+	reads  []*reading
 	// At lostAt the plan is taken to have returned without a word.
 	lostAt mono.Time
 	over   bool
@@ -58,7 +57,7 @@ func (c *Cell) permit(o *order) pb.Verdict {
 		p := &permit{client: o.client, id: o.id, order: o.Order, lostAt: o.cutoff.Add(2*o.trip + returnWithin)}
 		for i, st := range o.stages {
 			if st.store != nil {
-				p.reads = append(p.reads, st.store.enter(c.now, i, time.Duration(o.Stages[i].SlowReadNs)))
+				p.reads = append(p.reads, st.store.book(o, i))
 			}
 		}
 		c.permits, o.client.permits[o.id] = append(c.permits, p), p
@@ -70,7 +69,7 @@ func (c *Cell) permit(o *order) pb.Verdict {
 // hearOfPermit takes a client's word on a plan that it was told to start.
 func (c *Cell) hearOfPermit(p *permit, m *pb.FromClient) {
 	for _, news := range m.Reads {
-		if i := slices.IndexFunc(p.reads, func(r reading) bool { return r.stage == int(news.Stage) }); i >= 0 {
+		if i := slices.IndexFunc(p.reads, func(r *reading) bool { return r.stage == int(news.Stage) }); i >= 0 {
 			p.reads[i].hear(c.now, news)
 		}
 	}
@@ -80,8 +79,8 @@ func (c *Cell) hearOfPermit(p *permit, m *pb.FromClient) {
 }
 
 func (c *Cell) endPermit(p *permit) {
-	for i := range p.reads {
-		p.reads[i].leave(c.now)
+	for _, r := range p.reads {
+		r.leave(c.now)
 	}
 	c.cfg.Quota.End(c.now, p.order)
 	delete(p.client.permits, p.id)
@@ -92,8 +91,8 @@ func (c *Cell) endPermit(p *permit) {
 func (c *Cell) checkPermits() {
 	c.permits = slices.DeleteFunc(c.permits, func(p *permit) bool {
 		if !p.over && c.now >= p.lostAt {
-			for i := range p.reads {
-				if r := &p.reads[i]; !r.left {
+			for _, r := range p.reads {
+				if r.hasTurn {
 					r.hear(c.now, &pb.StoreReads{Failed: true})
 				}
 			}

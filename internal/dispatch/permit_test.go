@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"testing"
-	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -73,84 +72,6 @@ func TestARefusalIsCappedOnlyIfTheGatesSliceWasShort(t *testing.T) {
 		if got := r.about(1).GetVerdict(); got != want {
 			t.Errorf("with %v left: got %v, want %v", left, got, want)
 		}
-	}
-}
-
-var redis = &pb.OrderStage{Name: "redis", Pool: "redis", SlowReadNs: int64(5 * ms), CostNs: int64(ms)}
-
-// fillStore asks until the store refuses, and returns the plans that it admitted.
-func (r *rig) fillStore() (ids []uint64) {
-	for {
-		id := uint64(len(r.told)) + 1
-		if m := r.ask(id, redis); m.GetVerdict() == pb.Verdict_VERDICT_STORE_BUSY {
-			return ids
-		} else if !m.GetStart() {
-			r.t.Fatalf("got %v", m)
-		}
-		ids = append(ids, id)
-	}
-}
-
-// openStore has quick plans read the store until it takes four at once, and returns those.
-func (r *rig) openStore() []uint64 {
-	for range 100 {
-		ids := r.fillStore()
-		if len(ids) == 4 {
-			return ids
-		}
-		for _, id := range ids {
-			r.returns(id, &pb.StoreReads{SlowestNs: int64(ms)})
-		}
-		r.wait(20 * ms)
-	}
-	r.t.Fatal("the window does not grow")
-	return nil
-}
-
-func TestAStoresWindowFollowsItsReads(t *testing.T) {
-	for name, c := range map[string]struct {
-		reads *pb.StoreReads // nil for no word at all
-		want  int
-	}{
-		"quick":        {&pb.StoreReads{SlowestNs: int64(4 * ms)}, 4},
-		"none":         {&pb.StoreReads{}, 4},
-		"slow":         {&pb.StoreReads{SlowestNs: int64(6 * ms)}, 2},
-		"failed":       {&pb.StoreReads{SlowestNs: 1, Failed: true}, 2},
-		"not reported": {nil, 2},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := newRig(t)
-			for _, id := range r.openStore() {
-				if c.reads != nil {
-					r.returns(id, c.reads)
-				}
-			}
-			r.wait(time.Second)
-			if got := len(r.fillStore()); got != c.want {
-				t.Errorf("the store then takes %d plans, want %d", got, c.want)
-			}
-		})
-	}
-}
-
-func TestAPlanHoldsItsPlaceAtAStoreOnlyWhileItMayRead(t *testing.T) {
-	r := newRig(t)
-	ids := r.openStore()
-	if r.FromClient(r.time, r.client, &pb.FromClient{Id: ids[0], Withdraw: true}); len(r.fillStore()) != 0 {
-		t.Error("a plan that was given up lost its place, though its read may still be in the store")
-	}
-	if r.FromClient(r.time, r.client, &pb.FromClient{Id: ids[1], Reads: []*pb.StoreReads{{SlowestNs: 1, Done: true}}}); len(r.fillStore()) != 1 {
-		t.Error("a plan that went on to its next stage kept its place")
-	}
-}
-
-func TestAnUnusedWindowStartsAgainFromNothing(t *testing.T) {
-	r := newRig(t)
-	for _, id := range r.openStore() {
-		r.returns(id)
-	}
-	if r.wait(storeMemory + time.Second); len(r.fillStore()) != 1 {
-		t.Error("an old limit was trusted")
 	}
 }
 

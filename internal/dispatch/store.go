@@ -15,6 +15,11 @@ import (
 type store struct {
 	name   string
 	window law.Window
+	// waiting is the plans that have asked for a turn, by place.
+	waiting []*reading
+	places  uint64
+	// backlog is the cost of the admitted plans that have had no turn yet, and lastBooked that of the last to get one.
+	backlog, lastBooked time.Duration
 
 	report                       *pb.StoreReport
 	reads                        meter.Sketch
@@ -32,19 +37,6 @@ func (c *Cell) storeNamed(name string) *store {
 	}
 	c.stores[i].askedAt = c.now
 	return c.stores[i]
-}
-
-// storesHaveRoom reports whether every store that an order reads can take one more plan.
-func (c *Cell) storesHaveRoom(o *order) bool {
-	for _, st := range o.stages {
-		if s := st.store; s != nil && !s.window.HasRoom(c.now) {
-			if !o.AskOnly {
-				s.report.Refused++
-			}
-			return false
-		}
-	}
-	return true
 }
 
 // count brings the report's integrals up to now. It precedes every change to the window.
@@ -66,50 +58,6 @@ func (c *Cell) reportStores() {
 		s.report.Name, s.report.Reads = s.name, s.reads.Proto()
 		c.cfg.Quota.Report(s.report)
 		s.report, s.reads, s.reportAt = &pb.StoreReport{}, meter.Sketch{}, c.now.Add(idleCheck)
-		return s.window.Flying() == 0 && c.now.Sub(s.askedAt) > storeMemory
+		return s.window.Flying() == 0 && s.backlog == 0 && c.now.Sub(s.askedAt) > storeMemory
 	})
-}
-
-// reading is one plan's place in a store's window.
-type reading struct {
-	store *store
-	stage int
-	// A read that takes longer than allowed is slow.
-	allowed, slowest time.Duration
-	slow, left       bool
-}
-
-func (s *store) enter(now mono.Time, stage int, allowed time.Duration) reading {
-	s.count(now)
-	s.window.Enter()
-	s.report.Admitted++
-	return reading{store: s, stage: stage, allowed: allowed}
-}
-
-// hear lowers the limit at the first slow read, even if the plan has left the window and come back to the store.
-func (r *reading) hear(now mono.Time, news *pb.StoreReads) {
-	if r.slowest = max(r.slowest, window(news.SlowestNs)); !r.slow && (news.Failed || r.slowest > r.allowed) {
-		r.store.count(now)
-		r.store.window.Slow()
-		r.slow = true
-	}
-	if news.Done {
-		r.leave(now)
-	}
-}
-
-func (r *reading) leave(now mono.Time) {
-	if r.left {
-		return
-	}
-	r.left = true
-	s, took := r.store, r.slowest
-	if took > 0 {
-		s.reads.Add(took)
-	}
-	if r.slow { // A store that refuses at once must be given the same rest as one that is slow.
-		took = max(took, r.allowed)
-	}
-	s.count(now)
-	s.window.Leave(now, took, r.slow)
 }

@@ -202,7 +202,7 @@ func (a *attempt) hear(m *pb.ToClient) {
 		a.miss()
 		return
 	}
-	if m.Start {
+	if m.Start && m.Turn == 0 {
 		a.run()
 	}
 	if m.Start || m.Vouch {

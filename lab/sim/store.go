@@ -19,12 +19,12 @@ func (r *request) noteStore() {
 }
 
 // readStore runs a part's feature stage on hosts that have no gate, as Lanternfeed does. A hidden
-// store is just called. A declared one gets one read at a time from a plan, no larger than baseline's.
+// store is just called. A declared one gets one read at a time from a plan.
 func (a *attempt) readStore(i int) {
 	r, pieces := a.request, 1
 	inTurn := a.declared(lanternfeed.Feature) >= 0
-	if most := (ranking.Request{Size: r.Size}).Base().Len(); inTurn {
-		pieces = max(1, (a.extra(i)+most-1)/most)
+	if inTurn {
+		pieces = lanternfeed.StoreReads(a.extra(i))
 	}
 	a.parts[i].open = pieces
 	for piece := 0; piece < pieces && a.ending == choose.Chosen; piece++ {
@@ -64,12 +64,14 @@ func (a *attempt) beginRead() {
 		a.end(choose.StoreBusy)
 		return
 	}
-	a.readBegan = a.client.now
-	a.reads[0].start()
+	a.send(a.place.BeginRead(stage, func() {
+		a.readBegan = a.client.now
+		a.reads[0].start()
+	}))
 }
 
 func (a *attempt) endRead(ok bool) {
-	a.send(a.place.Read(a.declared(lanternfeed.Feature), max(1, a.client.now.Sub(a.readBegan)), !ok))
+	a.send(a.place.EndRead(a.client.now, a.declared(lanternfeed.Feature), max(1, a.client.now.Sub(a.readBegan)), !ok))
 	if a.reads, a.readBegan = a.reads[1:], 0; ok && len(a.reads) > 0 {
 		a.beginRead()
 	}

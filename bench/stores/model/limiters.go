@@ -74,7 +74,7 @@ func design(spec string) Design {
 			w := plainWindow{Slow: p("k", .12), up: p("up", .05), down: p("down", .2), least: p("min", .002)}
 			return &ownTime{b, slices.Repeat([]plainWindow{w}, s.Cells), make([]lows, s.Cells), p("floor", 0), p("most", 1)}
 		case "shipped":
-			return &shipped{s: s, windows: make([]window.Window, s.Cells), distance: p("distance", 1) != 0, giveUp: p("giveup", 1) != 0}
+			return &shipped{s: s, windows: make([]window.Window, s.Cells), waits: make([]bool, s.Cells), distance: p("distance", 1) != 0, giveUp: p("giveup", 1) != 0}
 		case "leader":
 			return &leaderRate{b, k, g}
 		case "compare":

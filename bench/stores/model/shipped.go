@@ -14,6 +14,7 @@ func duration(seconds float64) time.Duration { return time.Duration(seconds * 1e
 type shipped struct {
 	s       *sim
 	windows []window.Window
+	waits   []bool
 	// distance and giveUp can be switched off, to show what each gains.
 	distance, giveUp bool
 
@@ -29,22 +30,32 @@ func (l *shipped) mayGoOn(slowest float64) bool {
 
 func (l *shipped) Base(int, float64, bool) {}
 
+// Admit lets one plan in each cell wait for a turn.
 func (l *shipped) Admit(client int) bool {
-	w := &l.windows[client%len(l.windows)]
-	if !w.HasRoom(mono.Time(duration(l.s.now))) {
-		return false
+	waits := &l.waits[client%len(l.waits)]
+	free := !*waits
+	*waits = true
+	return free
+}
+
+// takeTurn ends a plan's wait if its window has room, or if it has waited for too long.
+func (l *shipped) takeTurn(c *call) (given, waits bool) {
+	const patience = 0.2
+	i, now := int(c.client)%len(l.windows), mono.Time(duration(l.s.now))
+	if given = l.windows[i].HasRoom(now); given {
+		l.windows[i].Enter(now)
 	}
-	w.Enter()
-	return true
+	l.waits[i] = !given && l.s.now-c.begin < patience*l.s.terms.P99
+	return given, l.waits[i]
 }
 
 func (l *shipped) Extra(client int, took float64, failed bool) {
 	l.reads = append(l.reads, duration(took))
 	w, slow := &l.windows[client%len(l.windows)], failed || duration(took) > l.slowRead()
 	if slow {
-		w.Slow()
+		w.Slow(mono.Time(duration(l.s.now)), max(duration(took), l.slowRead()))
 	}
-	w.Leave(mono.Time(duration(l.s.now)), duration(took), slow)
+	w.Leave(mono.Time(duration(l.s.now)), !slow)
 }
 
 func (l *shipped) Terms() {

@@ -104,6 +104,7 @@ type kind uint8
 
 const (
 	sendExtra kind = iota
+	wantTurn
 	baseDone
 	extraDone
 	told // the dispatcher hears that a plan's reads have ended
@@ -309,12 +310,32 @@ func (s *sim) attempt(c call, delay float64) {
 		s.admitted++
 		c.kind, c.left, c.noise = sendExtra, uint8(s.d.Pieces), c.noise^0x5555555555
 		c.size *= deep / float64(s.d.Pieces)
+		if _, ok := s.lim.(*shipped); ok {
+			c.kind, delay = wantTurn, hop
+		}
 		s.push(s.now+delay, s.newCall(c))
+	}
+}
+
+func (s *sim) askTurn(id int32) {
+	const poll = 100e-6
+	switch given, waits := s.lim.(*shipped).takeTurn(&s.calls[id]); {
+	case given:
+		s.calls[id].kind = sendExtra
+		s.push(s.now+hop, id)
+	case waits:
+		s.push(s.now+poll, id)
+	default:
+		s.spare = append(s.spare, id)
 	}
 }
 
 func (s *sim) handle(id int32) {
 	c := s.calls[id]
+	if c.kind == wantTurn {
+		s.askTurn(id)
+		return
+	}
 	if c.kind == sendExtra {
 		s.calls[id].kind, s.calls[id].sent = extraDone, s.now
 		s.send(id)

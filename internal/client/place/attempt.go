@@ -137,12 +137,14 @@ func (a *Attempt) Call(now mono.Time, share float64, steps []*pb.Step) *pb.FromC
 }
 
 // Hear takes a frame with the attempt's id, and reports whether the attempt goes on.
-// It then answers a part, unless it only vouches or lets the plan start. Otherwise it is the Verdict.
+// It then answers a part, unless it only vouches or lets the plan start or read. Otherwise it is the Verdict.
 func (a *Attempt) Hear(m *pb.ToClient) (goesOn bool) {
 	switch a.Verdict = m.Verdict; {
 	case a.Verdict != pb.Verdict_VERDICT_UNSPECIFIED:
 		a.capped = m.Capped
 		return false
+	case m.Turn > 0:
+		a.hearTurn(a.Line.heard, int(m.Turn-1))
 	case m.Start:
 		a.permit.started = a.Line.heard
 	case m.Vouch:
@@ -155,7 +157,7 @@ func (a *Attempt) Hear(m *pb.ToClient) (goesOn bool) {
 
 // Doubtful reports whether a finished baseline should be held no longer.
 func (a *Attempt) Doubtful(now mono.Time) bool {
-	return now >= a.Doubt && a.opened && !a.vouched && (a.open > 0 || a.AskOnly || a.permit.asked && a.permit.started == 0)
+	return now >= a.Doubt && a.opened && !a.vouched && (a.open > 0 || a.AskOnly || a.permit.asked && a.permit.started == 0 || a.awaitsTurn())
 }
 
 // Missed is how the attempt ended, given that it did not finish.

@@ -39,7 +39,7 @@ func (o *Order) Parts(now mono.Time, most int) int {
 		if fixed := o.batchCosts.GetFixedNs()[st.Pool]; fixed > 0 {
 			most = min(most, int(int64(scale(st.Cost, o.Size))/fixed/leastBatched))
 		}
-		if st.Reserved {
+		if st.Reserved && !o.Plan.Has(choose.Store) { // Each part makes its own reads of a store, which is scarcer.
 			share = partShare
 		}
 	}

@@ -1,15 +1,12 @@
 package place
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
 	"github.com/lanternfeed/ebb/internal/client/choose"
-	"github.com/lanternfeed/ebb/internal/dispatch/window"
 	"github.com/lanternfeed/ebb/internal/wire/lanewire"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
@@ -39,13 +36,6 @@ type permit struct {
 	reads   []reads   // by stage
 }
 
-// reads is a plan's reading of one store.
-type reads struct {
-	slowest time.Duration
-	failed  bool
-	done    mono.Time // zero until the plan has gone on to a later stage
-}
-
 // Awaits reports whether the plan must Ask before it starts. That is so if it could draw on
 // a cap or use a resource without a gate's seeing it.
 func (a *Attempt) Awaits() bool {
@@ -57,44 +47,10 @@ func (a *Attempt) Awaits() bool {
 func (a *Attempt) Ask(now mono.Time) *pb.FromClient {
 	m := a.Open(now)
 	m.Order.Awaits, a.permit = true, permit{asked: true, reads: make([]reads, len(a.Plan.Stages))}
+	if a.Plan.Stages[0].Kind == choose.Store { // That saves it a round trip.
+		m.Reads = a.AwaitTurn(0, func() {}).Reads
+	}
 	return m
-}
-
-// MayRead reports whether the plan may read a stage's store again. If not, it ends as StoreBusy.
-func (a *Attempt) MayRead(stage int) bool {
-	return window.MayGoOn(a.permit.reads[stage].slowest, a.Plan.Stages[stage].SlowRead)
-}
-
-// Read notes the end of one read of a stage's store. Only one that is worse than all before it is news.
-func (a *Attempt) Read(stage int, took time.Duration, failed bool) *pb.FromClient {
-	r := &a.permit.reads[stage]
-	if took <= r.slowest && (r.failed || !failed) {
-		return nil
-	}
-	r.slowest, r.failed = max(r.slowest, took), r.failed || failed
-	return &pb.FromClient{Id: a.ID, Reads: []*pb.StoreReads{{Stage: uint32(stage), SlowestNs: int64(r.slowest), Failed: r.failed}}}
-}
-
-// Enter notes that work on a stage begins. That frees the plan's places at the stores that it has read in earlier stages.
-func (a *Attempt) Enter(now mono.Time, stage int) *pb.FromClient {
-	var news []*pb.StoreReads
-	for i := range min(stage, len(a.permit.reads)) {
-		if r := &a.permit.reads[i]; r.slowest > 0 && r.done == 0 {
-			r.done, news = now, append(news, &pb.StoreReads{Stage: uint32(i), Done: true})
-		}
-	}
-	if news == nil {
-		return nil
-	}
-	return &pb.FromClient{Id: a.ID, Reads: news}
-}
-
-// Held is how long the plan has had its place at a stage's store, which is that stage's cost.
-func (a *Attempt) Held(now mono.Time, stage int) time.Duration {
-	if a.permit.started == 0 {
-		return 0
-	}
-	return cmp.Or(a.permit.reads[stage].done, now).Sub(a.permit.started)
 }
 
 // Returned notes that the plan's code has returned, or will never run.
@@ -102,5 +58,11 @@ func (a *Attempt) Returned() *pb.FromClient {
 	if refused := a.permit.started == 0 && a.Verdict != pb.Verdict_VERDICT_UNSPECIFIED; refused || !a.permit.asked {
 		return nil
 	}
-	return &pb.FromClient{Id: a.ID, Returned: true}
+	m := &pb.FromClient{Id: a.ID, Returned: true}
+	for i := range a.permit.reads {
+		if r := &a.permit.reads[i]; r.slowest > 0 {
+			m.Reads = append(m.Reads, r.news(i))
+		}
+	}
+	return m
 }

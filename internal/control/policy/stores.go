@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// A window admits plans as they come, so offering it many more than it has room for would crowd out the valuable ones.
+	// A window admits plans as they come, and rests after slow reads, so offering it its whole limit would crowd out the valuable ones.
 	// Each is taken to have growingRoom beyond its limit, so that one that has shrunk gets plans enough to recover.
-	overbookStore, growingRoom = 1.15, 0.25
+	overbookStore, growingRoom = 0.85, 0.25
 	// A step's reads are summed up in at most readsPerStep, so that no one step decides a store's distance.
 	readsPerStep = 3
 	// readerMemory is for how long an endpoint is taken to read a store after it was last seen to.
@@ -65,7 +65,7 @@ func (b *Brain) learnStore(now mono.Time, elapsed time.Duration, p *pool, r *pb.
 	for i := range sample {
 		sample[i] = latest.Quantile((float64(i) + 0.5) / float64(len(sample)))
 	}
-	s.distance.Learn(sample, ratio(report.GetLimitSeconds(), report.GetWindowSeconds()), b.readersP99(p))
+	s.distance.Learn(sample, ratio(report.GetLimitSeconds(), report.GetWindowSeconds()), b.readersSpan(p))
 }
 
 // learn takes a step's report of the store, which may be nil.
@@ -76,11 +76,12 @@ func (s *storeState) learn(elapsed time.Duration, r *pb.StoreReport) {
 	s.reads = keepLast(append(s.reads, r.GetReads()), int(statusMemory/step))
 }
 
-// readersP99 is the lowest of the endpoints that read a store, or zero.
-func (b *Brain) readersP99(p *pool) (least time.Duration) {
+// readersSpan is the lowest of the endpoints that read a store, or zero.
+func (b *Brain) readersSpan(p *pool) (least time.Duration) {
 	for name := range p.store.readers {
 		if t := b.endpoints[name]; t != nil && t.low.p99 > 0 {
-			least = min(cmp.Or(least, t.low.p99), t.low.p99)
+			span := window.Span(t.low.p50, t.low.p99)
+			least = min(cmp.Or(least, span), span)
 		}
 	}
 	return least
@@ -88,7 +89,7 @@ func (b *Brain) readersP99(p *pool) (least time.Duration) {
 
 // slowRead is how long a read of a store may take before its windows shrink.
 func (b *Brain) slowRead(p *pool) time.Duration {
-	slow := p.store.distance.SlowRead(b.readersP99(p), min(p.share, b.allowed()))
+	slow := p.store.distance.SlowRead(b.readersSpan(p), min(p.share, b.allowed()))
 	return max(min(slow, cmp.Or(p.MaxDelay, slow)), time.Microsecond)
 }
 

@@ -42,8 +42,8 @@ func TestAStoreIsHeldToTheQuickestEndpointThatReadsIt(t *testing.T) {
 		}
 	}
 	w.usual = func() time.Duration { return w.lognormal(p99) }
-	w.within("a slow read, beside a quick endpoint that reads nothing", w.runStore(6*time.Second, 1, 100*time.Microsecond).SlowReadMs, 5.5, 8)
-	w.within("a slow read, once that reads the store", w.runStore(time.Second, 1, 100*time.Microsecond, "Suggest").SlowReadMs, 1.4, 2)
+	w.within("a slow read, beside a quick endpoint that reads nothing", w.runStore(6*time.Second, 1, 100*time.Microsecond).SlowReadMs, 4.1, 6)
+	w.within("a slow read, once that reads the store", w.runStore(time.Second, 1, 100*time.Microsecond, "Suggest").SlowReadMs, 1.05, 1.5)
 
 	w.brain.SetConfig(w.now, w.parse("pools: {redis: {kind: store, max_delay: 1ms}}\nplans: {wide: {uses: {redis: 10ms}, mode: live}}"))
 	w.within("a slow read under max_delay", w.runStore(step, 1, 100*time.Microsecond).SlowReadMs, 1, 1)

@@ -1,9 +1,9 @@
 // Package window limits how many of one cell's plans read a store at once.
 //
 // A store has no gate, so extra reads queue in it beside baseline's. The time that they take is
-// therefore a sample of the delay that baseline meets. The limit grows by a step for each plan whose
-// reads were all quick, and shrinks by a share for each that had a slow one. Under a limit of one,
-// plans run one at a time with rests between them. journal/store-window.md has the rival laws.
+// therefore a sample of the delay that baseline meets. Plans take turns to read. The limit grows by a step for
+// each turn whose reads were all quick, and shrinks by a share for each that had a slow one. A fraction of the
+// limit is kept on average, by rests between turns. journal/store-window.md and journal/store-turns.md have the rival laws.
 package window
 
 import (
@@ -13,55 +13,73 @@ import (
 )
 
 const (
-	// A quick plan adds increase to the limit, and a slow one multiplies it by decrease.
-	increase, decrease = 0.05, 0.8
+	// A quick turn adds increase to the limit, and a slow one multiplies it by decrease.
+	increase, decrease = 0.04, 0.9
 	// Least is the lowest limit. With longestRest, it keeps a trickle of plans going that notice a recovery.
 	Least, longestRest = 0.002, 2 * time.Second
-	// A slow read has met a queue, which more extra reads would prolong. So no plan starts for drainFor times as long as
+	// A slow read has met a queue, which more extra reads would prolong. So no turn begins for drainFor times as long as
 	// it took, and a plan whose read took giveUpAt times too long reads no more. Both matter where reads are few and large.
 	drainFor, giveUpAt = 2, 1.25
 )
 
-// MayGoOn reports whether a plan whose slowest read took so long may read the store again.
-func MayGoOn(slowest, slowRead time.Duration) bool {
-	return float64(slowest) <= giveUpAt*float64(slowRead)
+// MayGoOn reports whether a plan may read the store again after a read that took so long.
+func MayGoOn(took, slowRead time.Duration) bool {
+	return float64(took) <= giveUpAt*float64(slowRead)
 }
 
 // Window is not safe for concurrent use. The zero value is at the lowest limit.
 type Window struct {
 	limit  float64
 	flying int
-	next   mono.Time
+	// owed is by how much the turns had overrun the limit at owedAt, in turns times nanoseconds.
+	owed            float64
+	owedAt, drained mono.Time
 }
 
-// Limit is how many plans may be in flight, on average.
+// Limit is how many plans may have their turn at once, on average.
 func (w *Window) Limit() float64 { return max(w.limit, Least) }
 
 // Flying counts the plans that have entered and not left.
 func (w *Window) Flying() int { return w.flying }
 
-// HasRoom reports whether a plan may enter.
-func (w *Window) HasRoom(now mono.Time) bool {
-	return float64(w.flying) < max(w.limit, 1) && now >= w.next
+func (w *Window) room() float64 { return w.Limit() - float64(w.flying) }
+
+// Opens returns when a plan may enter, or false if one must leave first.
+func (w *Window) Opens() (at mono.Time, ok bool) {
+	if w.room() <= 0 {
+		return w.drained, false
+	}
+	return max(w.drained, w.owedAt.Add(time.Duration(min(w.owed/w.room(), float64(longestRest))))), true
 }
 
-// Enter counts a plan, which must later Leave.
-func (w *Window) Enter() { w.flying++ }
+// HasRoom reports whether a plan may enter.
+func (w *Window) HasRoom(now mono.Time) bool {
+	at, ok := w.Opens()
+	return ok && now >= at
+}
 
-// Slow takes the news that a plan in flight had a read that was slow, failed or was never reported. Call it once for a plan at most.
-func (w *Window) Slow() { w.limit = max(w.limit*decrease, Least) }
+// advance precedes every change.
+func (w *Window) advance(now mono.Time) {
+	w.owed, w.owedAt = min(max(w.owed-w.room()*float64(now.Sub(w.owedAt)), 0), w.Limit()*float64(longestRest)), now
+}
 
-// Leave ends a plan's reads, of which the slowest took so long, or zero if it made none. slow says that Slow was called for it.
-func (w *Window) Leave(now mono.Time, slowest time.Duration, slow bool) {
-	if w.flying--; slowest == 0 {
-		return
-	}
-	if !slow && float64(w.flying)+2 >= w.limit { // A limit that is far from use has not been tested.
+// Enter begins a plan's turn, which must end with Leave.
+func (w *Window) Enter(now mono.Time) {
+	w.advance(now)
+	w.flying++
+}
+
+// Slow takes the news of a read that took too long, failed or was never reported. Call it once for a turn at most.
+func (w *Window) Slow(now mono.Time, took time.Duration) {
+	w.advance(now)
+	w.limit = max(w.limit*decrease, Least)
+	w.drained = max(w.drained, now.Add(min(time.Duration(max(drainFor, 1/w.limit-1)*float64(took)), longestRest)))
+}
+
+// Leave ends a turn. quick says that it had reads, and that none was slow.
+func (w *Window) Leave(now mono.Time, quick bool) {
+	if w.advance(now); quick && w.room() <= 0 { // A limit that is not reached has not been tested.
 		w.limit += increase
 	}
-	rest := 1/w.Limit() - 1
-	if slow {
-		rest = max(rest, drainFor)
-	}
-	w.next = now.Add(min(time.Duration(rest*float64(slowest)), longestRest))
+	w.flying--
 }

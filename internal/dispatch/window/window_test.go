@@ -27,13 +27,13 @@ func play(busy float64, slowRead time.Duration) (p99 time.Duration, harvest floa
 		for ; len(flying) > 0 && flying[0].ends <= now; flying = flying[1:] {
 			took := flying[0].ends.Sub(flying[0].began)
 			if took > slowRead {
-				w.Slow()
+				w.Slow(flying[0].ends, took)
 			}
-			w.Leave(flying[0].ends, took, took > slowRead)
+			w.Leave(flying[0].ends, took <= slowRead)
 		}
 		free = max(free, now).Add(read)
 		if reads = append(reads, free.Sub(now)); w.HasRoom(now) {
-			w.Enter()
+			w.Enter(now)
 			free = free.Add(3 * read)
 			flying, plans = append(flying, plan{now, free}), plans+1
 		}
@@ -57,10 +57,32 @@ func TestTheWindowFillsAStoreAndKeepsItsQueueShort(t *testing.T) {
 func TestASlowReadLeavesTimeForItsQueueToDrain(t *testing.T) {
 	const took = 10 * time.Millisecond
 	w := Window{limit: 10}
-	w.Enter()
-	w.Slow()
-	w.Leave(0, took, true)
+	w.Enter(0)
+	w.Enter(0)
+	w.Slow(0, took)
+	w.Leave(0, false)
+	w.Leave(0, true) // A quick turn does not cut the rest short.
 	if w.HasRoom(mono.Time(took)) || !w.HasRoom(mono.Time(drainFor*took)) {
 		t.Errorf("got %+v", w)
+	}
+}
+
+func TestAFractionalLimitIsKeptOnAverage(t *testing.T) {
+	const turn, span = 1000, 1_000_000
+	for _, limit := range []float64{0.1, 0.7, 1.2, 2.5} {
+		w, turns := Window{limit: limit}, 0.0
+		var ends []mono.Time
+		for now := range mono.Time(span) {
+			for ; len(ends) > 0 && ends[0] == now; ends = ends[1:] {
+				w.Leave(now, false)
+			}
+			if w.HasRoom(now) {
+				w.Enter(now)
+				ends, turns = append(ends, now+turn), turns+1
+			}
+		}
+		if mean := turns * turn / span; mean < 0.98*limit || mean > 1.02*limit {
+			t.Errorf("%.3f plans read at once, under a limit of %v", mean, limit)
+		}
 	}
 }
