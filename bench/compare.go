@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/lanternfeed/ebb/bench/peers"
 	"github.com/lanternfeed/ebb/lab/report"
@@ -17,6 +18,7 @@ type compareCmd struct {
 	ControlFrom string   `help:"Reuse the controls of an earlier lab run of this scenario."`
 	Lab         lab      `embed:""`
 	Pairs       int      `default:"3" help:"Pairs of runs for each entry."`
+	Set         string   `placeholder:"JSON" help:"Change these fields of each entry's setting, as in {\"wait\": 0.8}."`
 	Only        []string `help:"Run only these entries. replace-and-retry, the usual design, runs only if named."`
 }
 
@@ -39,6 +41,13 @@ func (c *compareCmd) Run(ctx context.Context) error {
 	results := map[string]result{}
 	for _, e := range entries {
 		setting := peers.Settings[e.Name]
+		if c.Set != "" && e.Name != itself {
+			changes := json.NewDecoder(strings.NewReader(c.Set))
+			changes.DisallowUnknownFields()
+			if err := changes.Decode(&setting); err != nil {
+				return fmt.Errorf("--set: %w", err)
+			}
+		}
 		r, err := c.Lab.run(ctx, c.Scenario, e.Name, setting, c.Pairs)
 		if err != nil {
 			return fmt.Errorf("%s: %w", e.Name, err)

@@ -37,6 +37,7 @@ type lab struct {
 	HostCores int           `help:"Cores for each host (default: the scenario's, or 1)."`
 	Shards    int           `help:"How many feature shards (default: the scenario's)."`
 	Work      string        `default:"burn" enum:"burn,timed" help:"Burn real CPU, or hold virtual cores."`
+	Transport string        `default:"lane" enum:"lane,grpc" help:"What carries baseline's calls, and the peers' calls to hosts."`
 	Duration  float64       `placeholder:"S" help:"Run only the scenario's first seconds."`
 	RoundTrip time.Duration `placeholder:"2ms" help:"Add this round trip, and up to a fifth more, to every link between two nodes."`
 
@@ -56,6 +57,7 @@ func (l *lab) run(ctx context.Context, name, folder string, s peers.Setting, pai
 	o := rig.Options{
 		Scenario: loaded, Shape: scenario.Shape{Hosts: l.Hosts, HostCores: l.HostCores, Shards: l.Shards}, Out: filepath.Join(l.Out, folder),
 		Pairs: pairs, ExactPairs: true, Timed: l.Work == "timed", ControlFrom: l.controls[name], RoundTrip: scenario.RoundTrip(l.RoundTrip),
+		GRPC:     l.Transport == "grpc",
 		Observer: rig.Observer{Step: func(text string) { fmt.Fprintf(os.Stderr, "%s: %s\n", folder, text) }},
 	}
 	if s.Name != "" {

@@ -15,7 +15,7 @@ import (
 type searchCmd struct {
 	Lab       lab      `embed:""`
 	Name      string   `required:"" help:"The peer or ablation. The search starts from its present setting."`
-	Scenarios []string `default:"steady,deep-rich,mass-reclaim,bottleneck-shift" help:"The scenarios that the one setting must suit."`
+	Scenarios []string `default:"steady,deep-rich,mass-reclaim,bottleneck-shift,wide-store,real-models" help:"The scenarios that the one setting must suit."`
 }
 
 // trial is one setting's results, on one pair of each scenario.
@@ -54,6 +54,9 @@ var knobs = []knob{
 	{func(s *peers.Setting) *float64 { return &s.Shards }, 1.5},
 	{func(s *peers.Setting) *float64 { return &s.Serving }, 1.5},
 	{func(s *peers.Setting) *float64 { return &s.Replicas }, 1.2},
+	{func(s *peers.Setting) *float64 { return &s.Store }, 1.3},
+	{func(s *peers.Setting) *float64 { return &s.SlowRead }, 1.3},
+	{func(s *peers.Setting) *float64 { return &s.Fill }, 1.5},
 	{func(s *peers.Setting) *float64 { return &s.PartMs }, 2},
 	{func(s *peers.Setting) *float64 { return &s.DeepPartMs }, 2},
 	{func(s *peers.Setting) *float64 { return &s.AgeMs }, 4},

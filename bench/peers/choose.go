@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"cmp"
 	"math"
 	"sync"
 
@@ -61,6 +62,9 @@ func allowance(s Setting, f *scenario.Fleet) amounts {
 	spare := func(p scenario.Pool, r resource) float64 {
 		return max(0, float64(len(f.Pool(p))*f.Shape.HostCores)/rate-baseline.use[r])
 	}
+	if f.Scenario.Service.FeatureHosts != scenario.Gated {
+		s.Shards = cmp.Or(s.Store, s.Shards)
+	}
 	return amounts{
 		replicaCPU: s.Replicas * spare(scenario.Opportunistic, replicaCPU),
 		shardCPU:   s.Shards * spare(scenario.Feature, shardCPU),
@@ -83,11 +87,16 @@ const sizeClasses = 8
 // chooser gives each request the option whose pooled hint, times its chance of finishing,
 // most exceeds a threshold on each resource that it uses. The thresholds follow the allowance.
 type chooser struct {
-	allowance amounts
-	options   []option
+	options []option
+	// storeCap is the most that the shards' allowance can be.
+	storeCap float64
+	// perBatch is how many calls are expected to share a batch, or 1.
+	batch    lanternfeed.Batch
+	perBatch float64
 
-	mu    sync.Mutex
-	hints hintPool
+	mu        sync.Mutex
+	allowance amounts
+	hints     hintPool
 	// typical is the mean value of a request's best plan. A threshold is the share of it that the allowance costs.
 	typical    mean
 	thresholds amounts
@@ -100,6 +109,13 @@ func newChooser(s Setting, f *scenario.Fleet) *chooser {
 	c.options = []option{
 		newOption(&costs, ranking.Heavy, false), newOption(&costs, ranking.Deep, false),
 		newOption(&costs, ranking.Deep, true), newOption(&costs, ranking.DeepHeavy, false),
+	}
+	c.storeCap, c.batch = c.allowance[shardCPU], feed.Backends(f.Scenario).Batch
+	c.perBatch = max(1, min(s.Fill, 1)*float64(c.batch.Max))
+	for i := range c.options {
+		if use := &c.options[i].use[replicaCPU]; *use > 0 {
+			*use += c.batch.Fixed.Seconds() / c.perBatch
+		}
 	}
 	c.chances = make([][sizeClasses]float64, len(c.options))
 	for i := range c.chances {

@@ -19,6 +19,7 @@ import (
 // caller is one client's way to the hosts.
 type caller struct {
 	Setting
+	*knowledge
 	costs             lanternfeed.Costs
 	serving, replicas pool
 	// features is by shard.
@@ -26,7 +27,7 @@ type caller struct {
 }
 
 func newCaller(s Setting, env node.Env) (*caller, error) {
-	c := &caller{Setting: s, costs: feed.Costs(env.Fleet.Scenario)}
+	c := &caller{Setting: s, knowledge: knowledgeOf(s, env), costs: feed.Costs(env.Fleet.Scenario)}
 	var errs [3]error
 	c.serving, errs[0] = dial(env.Wire, env.Serving)
 	for _, addrs := range env.Features {
@@ -60,6 +61,9 @@ func (d *direct) Split(ctx context.Context, most int, run lanternfeed.PartFunc) 
 	if d.plan.IsDeep() {
 		partMs = d.DeepPartMs
 	}
+	if d.use[replicaCPU] > 0 { // Each part pays for its share of a batch.
+		partMs += d.batch.Fixed.Seconds() * 1e3
+	}
 	d.parts = int(min(float64(most), max(1, math.Ceil(cpuMs/partMs))))
 	results := make([]ranking.Ranking, d.parts)
 	running, ctx := errgroup.WithContext(ctx)
@@ -72,8 +76,14 @@ func (d *direct) Split(ctx context.Context, most int, run lanternfeed.PartFunc) 
 	return results, running.Wait()
 }
 
+// cost is how long one call of a stage takes once it has started. In a batch, that includes the other calls.
 func (d *direct) cost(stage lanternfeed.Stage) time.Duration {
-	return time.Duration(float64(d.costs[d.plan][stage]) * d.request.Size / float64(d.parts))
+	usual := float64(d.costs[d.plan][stage]) / float64(d.parts)
+	own := time.Duration(usual * d.request.Size)
+	if d.uses(stage) != replicaCPU {
+		return own
+	}
+	return own + d.batch.Fixed + time.Duration(usual*(d.perBatch-1))
 }
 
 type shardKey struct{}
@@ -84,8 +94,8 @@ func (*direct) FanOut(ctx context.Context, shards int, call lanternfeed.PieceFun
 	})
 }
 
-// Deadline leaves time for the later stages.
-func (d *direct) Deadline(stage lanternfeed.Stage) time.Time {
+// deadlineOf leaves time for the later stages.
+func (d *direct) deadlineOf(stage lanternfeed.Stage) time.Time {
 	deadline, stages := d.deadline, d.costs.Stages(d.plan)
 	for _, later := range stages[slices.Index(stages, stage)+1:] {
 		deadline = deadline.Add(-d.cost(later) - milliseconds(d.HopMs))
@@ -95,7 +105,7 @@ func (d *direct) Deadline(stage lanternfeed.Stage) time.Time {
 
 func (d *direct) Conn(ctx context.Context, stage lanternfeed.Stage) grpc.ClientConnInterface {
 	uses := d.uses(stage)
-	c := call{deadline: d.Deadline(stage), sheddable: sheddable{d.value / (d.use[uses]*d.request.Size + 1e-6), d.cost(stage)}}
+	c := call{deadline: d.deadlineOf(stage), sheddable: sheddable{d.value / (d.use[uses]*d.request.Size + 1e-6), d.cost(stage)}}
 	switch uses {
 	case shardCPU:
 		shard, fansOut := ctx.Value(shardKey{}).(int)

@@ -32,13 +32,12 @@ type limiter func(ctx context.Context, merit float64) (done func(inTime bool), o
 // gates: baseline always runs, and the extra calls run beside it under a timeout.
 type guarded struct {
 	*caller
-	*knowledge
 	limiters [ranking.NumPlans]limiter
 }
 
 func guardedBy(newLimiter func() (limiter, error)) func(Setting, node.Env) (lanternfeed.Strategy, error) {
 	return func(s Setting, env node.Env) (_ lanternfeed.Strategy, err error) {
-		g := &guarded{knowledge: knowledgeOf(s, env)}
+		g := new(guarded)
 		for plan := ranking.Heavy; plan < ranking.NumPlans; plan++ {
 			if g.limiters[plan], err = newLimiter(); err != nil {
 				return nil, err

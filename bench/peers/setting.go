@@ -72,6 +72,12 @@ type Setting struct {
 
 	// The rest is for peers. Ablations leave it to Ebb.
 
+	// Store takes the place of Shards where the feature hosts are a store, which has no limiter. It is a fixed cap.
+	Store float64 `json:"store,omitzero"`
+	// SlowRead, unless zero, adds an adaptive limit under that cap. A read is slow if it takes over this share of baseline's p99.
+	SlowRead float64 `json:"slow_read,omitzero"`
+	// Fill is how full a model server's batches are expected to be, from 0 to 1.
+	Fill float64 `json:"fill,omitzero"`
 	// PartMs is the most CPU in one part of a heavy plan, and DeepPartMs of a deep one.
 	PartMs     float64 `json:"part_ms,omitzero"`
 	DeepPartMs float64 `json:"deep_part_ms,omitzero"`

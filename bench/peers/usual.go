@@ -13,14 +13,11 @@ import (
 // instead of the light one, and if that fails, retry the request on baseline.
 // While the replicas are up they carry part of the reserved hosts' load. When
 // they go, that load comes back at once, with the retries on top.
-type usual struct {
-	*caller
-	*knowledge
-}
+type usual struct{ *caller }
 
 func replaceAndRetry(s Setting, env node.Env) (lanternfeed.Strategy, error) {
 	c, err := newCaller(s, env)
-	return usual{c, knowledgeOf(s, env)}, err
+	return usual{c}, err
 }
 
 func (u usual) Serve(ctx context.Context, w *lanternfeed.Work) (reply lanternfeed.Reply, err error) {
