@@ -28,7 +28,7 @@ func TestPlansAreExactOnEveryBackend(t *testing.T) {
 		for strategy.plan = ranking.Heavy; strategy.plan < ranking.NumPlans; strategy.plan++ {
 			for _, bytes := range sizes {
 				f.extra = nil
-				r := ranking.Request{ID: 5, User: 9, Size: 1.1, CandidateBytes: bytes}
+				r := ranking.Request{ID: 5, User: 9, Size: 1.4, CandidateBytes: bytes}
 				reply, err := f.Rank(t.Context(), Request{Request: r})
 				if err != nil || reply.Ranking != ranking.Rank(r, strategy.plan) {
 					t.Errorf("%+v, %v, %d bytes: got %+v, %v", backends, strategy.plan, bytes, reply, err)
