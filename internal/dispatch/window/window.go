@@ -14,7 +14,7 @@ import (
 
 const (
 	// A quick turn adds increase to the limit, and a slow one multiplies it by decrease.
-	increase, decrease = 0.04, 0.9
+	increase, decrease = 0.05, 0.8
 	// Least is the lowest limit. With longestRest, it keeps a trickle of plans going that notice a recovery.
 	Least, longestRest = 0.002, 2 * time.Second
 	// A slow read has met a queue, which more extra reads would prolong. So no turn begins for drainFor times as long as
