@@ -3,6 +3,8 @@ package choose
 import (
 	"math"
 	"math/bits"
+
+	"github.com/lanternfeed/ebb/internal/value/token"
 )
 
 // The last coin is not all that is random in a decision. The dither, a ceiling or a cut may leave a
@@ -13,7 +15,8 @@ import (
 // planChances holds a probability for each plan.
 type planChances [MaxPlans]float64
 
-// leftToChance reports whether the request may win a live plan, and may well win none. If so, it sets the chance of winning each.
+// leftToChance reports whether the request may win a live plan, and may well win none, or another with which it
+// could share its controls. If so, it sets the chance of winning each.
 //
 // Otherwise the last coin says all there is to say. That has the advantage that both arms ask for a
 // booking, and refused requests drop out of both. The answer depends on no draw, so neither kind of token is biased.
@@ -22,12 +25,15 @@ func (r *round) leftToChance(endpoint string, wins *planChances) bool {
 		return false
 	}
 	var some float64
-	for set := r.bestChances(wins); set != 0; set &= set - 1 {
+	var shares, booked bool
+	rivals := r.bestChances(wins)
+	for set := rivals; set != 0; set &= set - 1 {
 		i := bits.TrailingZeros16(set)
 		wins[i] *= r.ceilings.keep(r.bid.Segment, i) * r.passChance(endpoint, i)
-		some += wins[i]
+		p := &r.terms.plans[i]
+		some, shares, booked = some+wins[i], shares || p.sharing.contested(rivals), booked || p.booked
 	}
-	return some > 0 && some < 1-leastLeftOut
+	return some > 0 && (some < 1-leastLeftOut || shares && !booked)
 }
 
 // netRange is where the dither may put a plan's net value.
@@ -105,35 +111,42 @@ func (p *polynomial) mean() (sum float64) {
 
 // wholeChance restates all of a decision's draws as one candidate and one coin, which is what a token holds.
 //
-// A request that got no plan becomes the control of one of those that it might have got. Plans share
+// A request that got no plan becomes the control of one of those that it might have got. Plans divide
 // the controls by the square root of their chances, so that a rare plan has enough and a common one loses little.
-func (r *round) wholeChance(wins *planChances, explored uint16, attempted int, treated bool) (candidate int, coin float64) {
-	var attempts, shares planChances
+func (r *round) wholeChance(wins *planChances, explored uint16, attempted int, a *token.Assignment) (candidate int, coin float64) {
+	var attempts, controls planChances
+	var rivals uint16
 	worth, none := r.bid.segment.Plans, 1.0
 	for i, chance := range wins[:len(r.terms.plans)] {
 		if chance > 0 {
 			newLottery(worth, i, explored).addTo(&attempts, chance)
-			none -= chance
+			none, rivals = none-chance, rivals|1<<i
 		}
 	}
 	newLottery(worth, -1, explored).addTo(&attempts, none)
-	untreated, allShares := 1.0, 0.0
-	for i, chance := range attempts[:len(r.terms.plans)] {
-		shares[i] = math.Sqrt(chance)
-		untreated, allShares = untreated-chance, allShares+shares[i]
+	plans, untreated, roots := len(r.terms.plans), 1.0, 0.0
+	for i, chance := range attempts[:plans] {
+		controls[i] = math.Sqrt(max(chance, 0))
+		untreated, roots = untreated-chance, roots+controls[i]
 	}
-	if candidate = attempted; !treated {
+	if candidate = attempted; !a.Treated {
 		candidate = -1
-		for i, left := 0, unit(r.dice.next())*allShares; i < len(r.terms.plans) && left >= 0; i++ {
-			if shares[i] > 0 {
-				candidate, left = i, left-shares[i]
+		for i, left := 0, unit(r.dice.next())*roots; i < plans && left >= 0; i++ {
+			if controls[i] > 0 {
+				candidate, left = i, left-controls[i]
 			}
 		}
 	}
 	if candidate < 0 {
 		return -1, 0
 	}
-	return candidate, attempts[candidate] / (attempts[candidate] + untreated*shares[candidate]/allShares)
+	for i := range plans {
+		controls[i] *= max(untreated, 0) / roots
+	}
+	if s := r.terms.plans[candidate].sharing; s.contested(rivals) && !r.second {
+		a.Shared = s.state(&attempts, &controls, candidate, a.Treated)
+	}
+	return candidate, attempts[candidate] / (attempts[candidate] + controls[candidate])
 }
 
 // DitherFor is the dither of a plan with no hints, whose estimate has a margin of doubt times its size.

@@ -12,6 +12,7 @@ import (
 // contested makes every plan worth about its charge, with each further cause of chance present or not.
 func contested(random *rand.Rand) *pb.Terms {
 	t := testTerms()
+	t.SharesControls = random.IntN(3) > 0
 	for i, worth := range t.Segments[1].Plans {
 		worth.Unhinted, worth.Holdout = float64(i+1)*(0.95+0.1*random.Float64()), 0.02+0.13*random.Float64()
 		worth.Explore = []float64{0, 0.01, 0.05, 0.2}[random.IntN(4)]
@@ -36,6 +37,7 @@ func TestTokensStateTheTrueChance(t *testing.T) {
 	type coin struct {
 		plan   string
 		chance float64
+		shared bool
 	}
 	for seed := range uint64(30) {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -48,8 +50,14 @@ func TestTokensStateTheTrueChance(t *testing.T) {
 			}
 			d := c.Decide(now, &in, random.Uint64())
 			a := d.Assignment
-			if tossed[coin{a.Plan, a.Probability}]++; a.Treated {
-				treated[coin{a.Plan, a.Probability}]++
+			count := func(c coin) {
+				if tossed[c]++; a.Treated {
+					treated[c]++
+				}
+			}
+			count(coin{a.Plan, a.Probability, false})
+			for draw := range a.Draws() {
+				count(coin{draw.Plan, draw.Probability, true})
 			}
 			if a.Treated != (d.Plan != nil && !d.Dark) || a.Treated && d.Plan.Name != a.Plan {
 				t.Fatalf("seed %d: the token %+v is for the plan %v", seed, a, d.Plan)

@@ -46,6 +46,7 @@ type plan struct {
 	chances [Classes]chance
 	uses    []Use
 	draws   []CapUse
+	sharing *sharing // nil unless the terms allow it
 }
 
 // Use is a stage's cost, with pools given by their place in the terms.
@@ -122,6 +123,7 @@ func Compile(t *pb.Terms) *Compiled {
 		}
 	}
 	c.compileShards()
+	c.compileSharing()
 	for _, e := range t.Endpoints {
 		c.endpoints.add(e.Name, e)
 	}

@@ -55,7 +55,7 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, first, d *Decisio
 		return
 	}
 	var r round
-	r.view, r.now, r.dice = v, now, dice(rnd)
+	r.view, r.now, r.dice, r.second = v, now, dice(rnd), first != nil
 	r.cell = c.cellAt(now)
 	d.Cell = r.cell.terms
 	if len(v.terms.plans) <= fewPlans {
@@ -150,6 +150,7 @@ type round struct {
 	cutPlans uint16 // which are not explored
 	// spentPlans have used up the rate that a cut allows.
 	spentPlans uint16
+	second     bool // This is the request's second choice.
 	bid        Bid
 	prices     Prices // set only where they may differ from the terms'
 	charges    Charges

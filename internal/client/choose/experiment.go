@@ -56,7 +56,7 @@ func (r *round) toss(d *Decision, endpoint string, winner int, reason Reason) {
 	named := candidate
 	var wins planChances
 	if d.wholeChance = r.leftToChance(endpoint, &wins); d.wholeChance {
-		named, chance = r.wholeChance(&wins, explored, candidate, a.Treated)
+		named, chance = r.wholeChance(&wins, explored, candidate, a)
 	}
 	if named >= 0 {
 		p, o := &r.terms.plans[named], &r.bid.Options[named]

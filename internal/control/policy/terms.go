@@ -72,7 +72,7 @@ func (b *Brain) draft(now mono.Time) *pb.Terms {
 		t.Segments = append(t.Segments, s)
 	}
 	b.values.withdrawn.bindOthers(t)
-	t.Features = b.featureTerms()
+	t.Features, t.SharesControls = b.featureTerms(), b.values.latest.GetSharesControls()
 	return t
 }
 

@@ -40,6 +40,9 @@ func (s service) append(ctx context.Context, request *ebbv1.AppendRequest) (*ebb
 		}
 	}
 
+	if s.machine.meta.Load().Entries == 0 {
+		s.tookFirst.Store(true)
+	}
 	door := door{signers: *s.machine.signers.Load(), oldest: s.oldest(), extended: sync.OnceValue(func() bool {
 		ok, _ := s.upgrade(ctx) // Without it, the entries that need it are to be sent again.
 		return ok
@@ -85,7 +88,7 @@ var errNoKey = errors.New("the ledger has not been given the signing key yet: it
 type door struct {
 	signers []*token.Signer
 	oldest  int64 // The earliest issue time within the horizon.
-	// extended is asked before a row is given a name or features.
+	// extended is asked before a row is given a name, features or shared controls.
 	extended func() bool
 }
 
@@ -116,6 +119,9 @@ func (d door) check(entries []*ebbv1.LedgerEntry) ([]ebbv1.EntryStatus, *block.B
 		default:
 			if a.Features.Layout != 0 && !d.extended() {
 				a.Features = token.Features{}
+			}
+			if a.Shared != (token.Shared{}) && !d.extended() {
+				a.Shared = token.Shared{}
 			}
 			rows.Add(&uplift.Record{Assignment: a, HasOutcome: e.Outcome != nil, Outcome: outcome, Name: name})
 		}

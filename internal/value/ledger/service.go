@@ -80,6 +80,9 @@ func (s service) Estimate(ctx context.Context, request *ebbv1.EstimateRequest) (
 	estimates := s.machine.estimator(request.MissingIsZero).Estimates()
 	s.machine.useNamed(estimates, request.Uses)
 	estimates.PrunedBefore = s.machine.forgottenBefore()
+	if estimates.SharesControls = s.upgraded(); !estimates.SharesControls && s.tookFirst.Load() {
+		estimates.SharesControls, _ = s.upgrade(ctx) // A new cluster has no version to go back to. The next call tries again.
+	}
 	return estimates, nil
 }
 

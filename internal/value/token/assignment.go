@@ -62,6 +62,8 @@ type Assignment struct {
 	Refused Refused
 	// Features is zero for a request that gave none. A token leaves it out if it has no room.
 	Features Features
+	// Shared is zero unless several plans competed for the request. A second choice has none.
+	Shared Shared
 }
 
 // Refused is a request's first draw, whose coin said to attempt a plan that was then turned away.
@@ -80,7 +82,7 @@ func (a Assignment) After(first *Assignment) Assignment {
 		both.Refused = Refused{first.Plan, first.Version, first.Probability, first.Hint, first.Shift}
 		both.Plan, both.Version, both.Treated, both.Delivered = a.Plan, a.Version, a.Treated, a.Delivered
 		both.Probability, both.Hint, both.Shift = a.Probability, a.Hint, a.Shift
-		both.Features = a.Features
+		both.Features, both.Shared = a.Features, Shared{}
 	}
 	return both
 }
@@ -91,15 +93,18 @@ func (a *Assignment) HasRoomFor(plan, version string) bool {
 }
 
 // optional says which of its optional parts a's token has, and has room for.
-func (a *Assignment) optional() (served, features bool) {
+func (a *Assignment) optional() (served, features, shared bool) {
 	room := 3*MaxName - len(a.Segment) - len(a.Plan) - len(a.Version)
 	if r := &a.Refused; r.Plan != "" {
 		room -= refusedSize + 2 + len(r.Plan) + len(r.Version)
 	}
+	if size := 3 + len(a.Shared.Plans) + 4*MaxSharing; a.Shared != (Shared{}) && size <= room {
+		shared, room = true, room-size
+	}
 	if served = a.Served != "" && a.Delivered && len(a.Served) <= min(MaxName, room-1); served {
 		room -= 1 + len(a.Served)
 	}
-	return served, a.Features.Layout != 0 && room > FeaturesSize
+	return served, a.Features.Layout != 0 && room > FeaturesSize, shared
 }
 
 // A Leveler gives the geometric mean, to within a few percent, of the sizes of a request's nonzero
@@ -138,6 +143,8 @@ func (a *Assignment) Check() error {
 		return fmt.Errorf("hint %v, level %v or shift %v is not finite", a.Hint, a.Level, a.Shift)
 	case !(a.Features.Predicted() > 0 && a.Features.Predicted() <= math.MaxFloat32):
 		return fmt.Errorf("the features' factor %v is not a positive number", a.Features.Predicted())
+	case !a.Shared.sound():
+		return fmt.Errorf("the odds %v of the plans that share a control are out of range, or their names too long", a.Shared.Odds)
 	case a.Delivered && !a.Treated:
 		return fmt.Errorf("plan %q was delivered without being assigned", a.Plan)
 	case a.Refused.Plan != "" && !a.HasRoomFor(a.Refused.Plan, a.Refused.Version):

@@ -40,8 +40,10 @@ const (
 	flagServed
 )
 
-// tagFeatures starts the extension that holds [Features].
-const tagFeatures = 1
+const (
+	tagFeatures = 1 + iota
+	tagShared   // the plans as one name, a count 1, and odds 4 each
+)
 
 // flagMarked is absent from the tokens of version 0.3 and earlier, which ignore both it and the mark.
 const flagMarked = 0x80
@@ -79,7 +81,7 @@ func Long(short uint16) float64 { return float64(math.Float32frombits(uint32(sho
 // appendBody appends all but the MAC. The assignment must have passed Check.
 func appendBody(b []byte, a *Assignment) []byte {
 	sampled := a.SampleRate < 1
-	served, features := a.optional()
+	served, features, shared := a.optional()
 	b = append(b, format, bit(a.Treated, flagTreated)|bit(a.Delivered, flagDelivered)|
 		bit(a.Sticky, flagSticky)|bit(sampled, flagSampled)|bit(a.Unlisted, flagUnlisted)|bit(a.Refused.Plan != "", flagRefused)|
 		bit(served, flagServed))
@@ -105,6 +107,9 @@ func appendBody(b []byte, a *Assignment) []byte {
 	if features {
 		b = a.Features.AppendTo(append(b, tagFeatures))
 	}
+	if shared {
+		b = a.Shared.AppendOdds(appendNames(append(b, tagShared), a.Shared.Plans))
+	}
 	return b
 }
 
@@ -117,15 +122,19 @@ func appendNames(b []byte, names ...string) []byte {
 
 // cutNames fills names from the front of b, and returns the rest.
 func cutNames(b []byte, names ...*string) (rest []byte, ok bool) {
-	all := string(b) // One allocation serves them all.
+	left, ok := cutStrings(string(b), names...) // One allocation serves them all.
+	return b[len(b)-len(left):], ok
+}
+
+func cutStrings(all string, names ...*string) (rest string, ok bool) {
 	for _, name := range names {
 		if len(all) == 0 || len(all) <= int(all[0]) {
-			return nil, false
+			return "", false
 		}
 		end := 1 + int(all[0])
 		*name, all = all[1:end], all[end:]
 	}
-	return b[len(b)-len(all):], true
+	return all, true
 }
 
 // split decodes s into buf, which holds maxRaw bytes.
@@ -181,7 +190,12 @@ func parseBody(b []byte) (Assignment, error) {
 		b, ok = cutNames(b, &a.Served)
 	}
 	if ok && len(b) > FeaturesSize && b[0] == tagFeatures {
-		a.Features = ReadFeatures(b[1:])
+		a.Features, b = ReadFeatures(b[1:]), b[1+FeaturesSize:]
+	}
+	if ok && len(b) > 0 && b[0] == tagShared {
+		if b, ok = cutNames(b[1:], &a.Shared.Plans); ok {
+			_, ok = a.Shared.CutOdds(b)
+		}
 	}
 	if !ok {
 		return Assignment{}, ErrMalformed

@@ -192,3 +192,20 @@ func TestFeaturesAreKeptWhileThereIsRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestAControlNamesEachPlanThatSharesIt(t *testing.T) {
+	a, long := typical, strings.Repeat("v", 78)
+	a.Segment, a.Version, a.Treated, a.Delivered = strings.Repeat("s", token.MaxName), long, false, false
+	a.Features.Layout, a.Shared.Odds = 1, [token.MaxSharing]float32{1, 0, 3}
+	for _, d := range []token.Draw{{Plan: "deep"}, {Plan: "unused", Version: "2"}, {Plan: "heavy", Version: long}} {
+		var fits bool
+		if a.Shared.Plans, fits = token.AddSharing(a.Shared.Plans, d.Plan, d.Version); !fits {
+			t.Fatal("no room for", d)
+		}
+	}
+	got, err := token.Parse(token.NewSigner(key).Sign(a))
+	want := []token.Draw{{Plan: "deep", Probability: 0.5}, {Plan: "heavy", Version: long, Probability: 0.75}}
+	if draws := slices.Collect(got.Draws()); err != nil || got != a || !slices.Equal(draws, want) {
+		t.Errorf("got %+v with %v, %v", got, draws, err)
+	}
+}

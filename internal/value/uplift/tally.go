@@ -147,7 +147,14 @@ func (t *Tally) count(record *Record, fair bool) {
 			cell(&refused).add(&refused, n, y)
 		}
 	}
-	if own != nil {
+	if own == nil {
+		return
+	}
+	for d := range record.Draws() {
+		if r.Probability = d.Probability; d.Plan != r.Plan {
+			r.Plan, r.Version = d.Plan, d.Version
+			own = cell(&r)
+		}
 		own.add(&r, n, y)
 	}
 }
@@ -305,7 +312,7 @@ func (t *Tally) Unnoticed() float64 {
 }
 
 // Total adds up the gain of all enhanced replies in the cells that have an estimate.
-// Cells share no coins, so their errors are independent.
+// The cells of one plan share no requests, so their errors are independent.
 func Total(plans []PlanValue) Interval {
 	var sum, squares float64
 	for _, p := range plans {

@@ -37,7 +37,7 @@ type Row struct {
 	level, shift                  uint16
 	flags                         uint8
 	refused                       refusedDraw // Zero without flagRefused.
-	name, features                uint32      // Places in the block's lists, from 1. Zero is none.
+	name, features, shared        uint32      // Places in the block's lists, from 1. Zero is none.
 }
 
 // refusedDraw is a [token.Refused].
@@ -80,13 +80,15 @@ type Block struct {
 	Dropped []uint32
 
 	features []token.Features
-	cells    []uplift.Cell // An outcome's name is kept as a cell's segment.
+	shared   []token.Shared
+	cells    []uplift.Cell // An outcome's name, or a list of plans that share controls, is kept as a cell's segment.
 	index    map[uplift.Cell]uint32
 }
 
 // Reset empties b and keeps its memory.
 func (b *Block) Reset() {
 	b.Rows, b.Dropped, b.features, b.cells = b.Rows[:0], b.Dropped[:0], b.features[:0], b.cells[:0]
+	b.shared = b.shared[:0]
 	clear(b.index)
 }
 
@@ -122,11 +124,20 @@ func (b *Block) Add(r *uplift.Record) {
 		b.features = append(b.features, r.Features)
 		row.features = uint32(len(b.features))
 	}
+	if r.Shared != (token.Shared{}) {
+		row.shared = b.addShared(r.Shared)
+	}
 	if first := &r.Refused; first.Plan != "" || r.Served != "" {
 		cell := b.intern(uplift.Cell{Segment: cmp.Or(r.Served, r.Segment), Plan: first.Plan, Version: first.Version})
 		row.refused = refusedDraw{cell, float32(first.Probability), float32(first.Hint), token.Short(first.Shift)}
 		row.flags |= flagRefused | flag(r.Served != "", flagServed)
 	}
+}
+
+func (b *Block) addShared(s token.Shared) (place uint32) {
+	b.intern(uplift.Cell{Segment: s.Plans})
+	b.shared = append(b.shared, s)
+	return uint32(len(b.shared))
 }
 
 // Name returns the name of a row's outcome.
@@ -158,13 +169,16 @@ func (b *Block) Extend(other *Block) {
 		if row.features = 0; row.Named() {
 			row.name = 1 + cells[row.name-1]
 		}
+		if row.shared != 0 {
+			row.shared = b.addShared(other.shared[row.shared-1])
+		}
 		b.Rows = append(b.Rows, row)
 	}
 }
 
 // Slice returns a read-only view of some of b's rows.
 func (b *Block) Slice(from, to int) *Block {
-	return &Block{Rows: b.Rows[from:to], cells: b.cells, features: b.features}
+	return &Block{Rows: b.Rows[from:to], cells: b.cells, index: b.index, features: b.features, shared: b.shared}
 }
 
 // Each calls visit with every row in order, until it fails. The record is reused between calls.
@@ -191,6 +205,9 @@ func (b *Block) Each(visit func(*uplift.Record) error) error {
 		}
 		if r.Name, r.Features = b.Name(row), (token.Features{}); row.features != 0 {
 			r.Features = b.features[row.features-1]
+		}
+		if r.Shared = (token.Shared{}); row.shared != 0 {
+			r.Shared = b.shared[row.shared-1]
 		}
 		if err := visit(&r); err != nil {
 			return err

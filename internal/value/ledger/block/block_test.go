@@ -64,6 +64,22 @@ func TestASecondChoiceKeepsItsFirstDraw(t *testing.T) {
 	}
 }
 
+func TestSharedControlsAreKeptInSealedBlocks(t *testing.T) {
+	want := uplift.Record{Assignment: token.Assignment{Plan: "deep", Probability: 0.5, SampleRate: 1}}
+	want.Shared = token.Shared{Plans: "\x04deep\x00\x05heavy\x02v2", Odds: [token.MaxSharing]float32{0.25, 0.5}}
+	var own, decoded block.Block
+	own.Add(&want)
+	if err := decoded.Decode(own.Slice(0, 1).AppendTo(nil)); err != nil {
+		t.Fatal(err)
+	}
+	b := traffic(100)
+	b.Extend(&decoded)
+	b.Sort()
+	if err := decoded.Decode(b.Compressed()); err != nil || records(&decoded)[want.ID] != want {
+		t.Errorf("got %+v, %v", records(&decoded)[want.ID], err)
+	}
+}
+
 func TestARowTakesUnder28Bytes(t *testing.T) {
 	b := traffic(1 << 16)
 	unsorted := len(b.Compressed())

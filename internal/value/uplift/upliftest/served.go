@@ -38,6 +38,8 @@ func Services() []Service {
 		{Name: "one plan", Plans: 1, Wanted: 0.35, Doubt: 1},
 		{Name: "one plan, no doubt left", Plans: 1, Wanted: 0.3},
 		{Name: "three plans", Plans: 3, Wanted: 0.5, Doubt: 1},
+		{Name: "three plans, room for all", Plans: 3, Wanted: 1, Doubt: 1},
+		{Name: "six plans", Plans: 6, Wanted: 0.6, Doubt: 1},
 		{Name: "refusals and second choices", Plans: 2, Wanted: 0.4, Refused: 0.2, Doubt: 1},
 		{Name: "a cut and a ceiling", Plans: 2, Wanted: 1, Cut: 0.3, Ceiling: 0.2},
 		{Name: "unequal sizes", Plans: 1, Wanted: 0.35, SizeSigma: 0.45, Doubt: 1},
@@ -75,7 +77,7 @@ func (s Service) terms() *pb.Terms {
 // PlainTerms has one free pool, and live plans named "0", "1" and so on that each cost 1 and are worth 1.
 func PlainTerms(plans int, doubt float64) *pb.Terms {
 	t := &pb.Terms{
-		SampleRate: 1, Pools: []*pb.PoolTerms{{Name: "pool", Cores: 1}},
+		SampleRate: 1, SharesControls: true, Pools: []*pb.PoolTerms{{Name: "pool", Cores: 1}},
 		Endpoints: []*pb.EndpointTerms{{CutoffUs: 50_000}}, Segments: []*pb.SegmentTerms{{}},
 	}
 	sure := slices.Repeat([]float32{1}, choose.Classes)
