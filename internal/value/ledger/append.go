@@ -40,9 +40,6 @@ func (s service) append(ctx context.Context, request *ebbv1.AppendRequest) (*ebb
 		}
 	}
 
-	if s.machine.meta.Load().Entries == 0 {
-		s.tookFirst.Store(true)
-	}
 	door := door{signers: *s.machine.signers.Load(), oldest: s.oldest(), extended: sync.OnceValue(func() bool {
 		ok, _ := s.upgrade(ctx) // Without it, the entries that need it are to be sent again.
 		return ok

@@ -57,7 +57,7 @@ type Node struct {
 	reporting *semaphore.Weighted // Reports that are being made.
 	scans     atomic.Int64        // In progress.
 	taught    atomic.Uint64       // How many batches have come with a key.
-	tookFirst atomic.Bool         // This node was offered the ledger's first records.
+	ledEmpty  atomic.Bool         // This node led the ledger before it had any record.
 	versions  versions
 	upkeep    upkeep
 

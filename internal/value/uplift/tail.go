@@ -9,9 +9,9 @@ const (
 	// The room is for roomPerSpread outcomes for each unit of variance in the outcomes' logarithms.
 	roomPerSpread       = 4
 	leastRoom, mostRoom = 6, 40
-	// What arms of like size lack partly cancels. Within a factor of likeSize, and from knownSpread outcomes
-	// other than zero, the room is for evenRoom times the square of that variance, if that is less.
-	likeSize, knownSpread, evenRoom, leastEvenRoom = 3, 300, 0.7, 3
+	// Once each arm has manyInArm outcomes other than zero, and both have manyInAll, a moderate tail has mostly
+	// been seen. The room is then for roomOfMany times the square of that variance, if that is less.
+	manyInArm, manyInAll, roomOfMany, leastRoomOfMany = 100, 300, 0.7, 3
 )
 
 // jump is the size of the outcomes that make the arm's tail: the third moment over the variance. It is
@@ -32,6 +32,9 @@ func (a *arm) spread() float64 {
 	return a.squaredLogs/n - a.logs*a.logs/(n*n)
 }
 
+// events is how many outcomes are not zero, in requests of equal weight.
+func (a *arm) events() float64 { return a.nonzero * a.effective() / a.requests }
+
 // room turns what one large outcome does to a mean into a margin. It is an arm's own, or lent by a
 // larger arm. That has seen further into the tail, so fewer of its outcomes make up the same room.
 func room(spread, own, lent float64) float64 {
@@ -50,8 +53,8 @@ func (a *arms) unseen() float64 {
 	lent := larger.jump() * math.Sqrt(smaller.louder(larger)) / smaller.effective()
 	spread := max(smaller.spread(), larger.spread())
 	margin := room(spread, own, lent)
-	if larger.effective() < likeSize*smaller.effective() && smaller.nonzero+larger.nonzero >= knownSpread {
-		margin = min(margin, roomFor(max(evenRoom*spread*spread, leastEvenRoom), own, lent))
+	if few, many := smaller.events(), larger.events(); min(few, many) >= manyInArm && few+many >= manyInAll {
+		margin = min(margin, roomFor(max(roomOfMany*spread*spread, leastRoomOfMany), own, lent))
 	}
 	return margin
 }
