@@ -296,3 +296,9 @@ func (c *cluster) send(entries []*ebbv1.LedgerEntry) {
 		c.t.Fatal(err)
 	}
 }
+
+// learned leaves out what an answer says of the ledger's format.
+func learned(e *ebbv1.Estimates, err error) *ebbv1.Estimates {
+	must(e, err).SharesControls = false
+	return e
+}
