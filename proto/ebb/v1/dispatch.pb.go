@@ -281,7 +281,9 @@ type FromClient struct {
 	// News of the order's reads of stores.
 	Reads []*StoreReads `protobuf:"bytes,9,rep,name=reads,proto3" json:"reads,omitempty"`
 	// The plan of an order that awaits has returned, or will never start. It draws and reads no more.
-	Returned      bool `protobuf:"varint,10,opt,name=returned,proto3" json:"returned,omitempty"`
+	Returned bool `protobuf:"varint,10,opt,name=returned,proto3" json:"returned,omitempty"`
+	// A withheld call that the client cannot take to its gate. Only gate, job and call are set.
+	Relayed       *CallGrant `protobuf:"bytes,60,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,6 +393,13 @@ func (x *FromClient) GetReturned() bool {
 		return x.Returned
 	}
 	return false
+}
+
+func (x *FromClient) GetRelayed() *CallGrant {
+	if x != nil {
+		return x.Relayed
+	}
+	return nil
 }
 
 // StoreReads is what one plan has seen of one store in its present turn to read it.
@@ -916,8 +925,10 @@ type Step struct {
 	// A place in Order.stages.
 	Stage uint32 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
 	// An encoded LaneCall.
-	Call          []byte   `protobuf:"bytes,2,opt,name=call,proto3" json:"call,omitempty"`
-	Carries       []*Carry `protobuf:"bytes,3,rep,name=carries,proto3" json:"carries,omitempty"`
+	Call    []byte   `protobuf:"bytes,2,opt,name=call,proto3" json:"call,omitempty"`
+	Carries []*Carry `protobuf:"bytes,3,rep,name=carries,proto3" json:"carries,omitempty"`
+	// In place of call, in a step that carries nothing: its size. The client keeps it until it is granted a gate.
+	Withheld      uint32 `protobuf:"varint,4,opt,name=withheld,proto3" json:"withheld,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -973,6 +984,110 @@ func (x *Step) GetCarries() []*Carry {
 	return nil
 }
 
+func (x *Step) GetWithheld() uint32 {
+	if x != nil {
+		return x.Withheld
+	}
+	return 0
+}
+
+// CallGrant lets a client take one withheld call to one gate, once.
+type CallGrant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A place in Part.steps.
+	Step uint32 `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
+	Gate uint64 `protobuf:"fixed64,2,opt,name=gate,proto3" json:"gate,omitempty"`
+	Job  uint64 `protobuf:"varint,3,opt,name=job,proto3" json:"job,omitempty"`
+	// These are empty for a gate of 0.3, whose calls must be relayed.
+	Addr string `protobuf:"bytes,4,opt,name=addr,proto3" json:"addr,omitempty"`
+	// An encoded Job with no call. Its deadline is on the gate's clock.
+	Sealed []byte `protobuf:"bytes,5,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Seal   []byte `protobuf:"bytes,6,opt,name=seal,proto3" json:"seal,omitempty"`
+	// The client adds this.
+	Call          []byte `protobuf:"bytes,7,opt,name=call,proto3" json:"call,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallGrant) Reset() {
+	*x = CallGrant{}
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallGrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallGrant) ProtoMessage() {}
+
+func (x *CallGrant) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallGrant.ProtoReflect.Descriptor instead.
+func (*CallGrant) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CallGrant) GetStep() uint32 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *CallGrant) GetGate() uint64 {
+	if x != nil {
+		return x.Gate
+	}
+	return 0
+}
+
+func (x *CallGrant) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *CallGrant) GetAddr() string {
+	if x != nil {
+		return x.Addr
+	}
+	return ""
+}
+
+func (x *CallGrant) GetSealed() []byte {
+	if x != nil {
+		return x.Sealed
+	}
+	return nil
+}
+
+func (x *CallGrant) GetSeal() []byte {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
+func (x *CallGrant) GetCall() []byte {
+	if x != nil {
+		return x.Call
+	}
+	return nil
+}
+
 // Carry adds a field of an earlier step's reply to a request.
 type Carry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -985,7 +1100,7 @@ type Carry struct {
 
 func (x *Carry) Reset() {
 	*x = Carry{}
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[8]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1112,7 @@ func (x *Carry) String() string {
 func (*Carry) ProtoMessage() {}
 
 func (x *Carry) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[8]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1125,7 @@ func (x *Carry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Carry.ProtoReflect.Descriptor instead.
 func (*Carry) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{8}
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Carry) GetStep() uint32 {
@@ -1060,6 +1175,10 @@ type ToClient struct {
 	Turn uint32 `protobuf:"varint,28,opt,name=turn,proto3" json:"turn,omitempty"`
 	// In the first frame only: the dispatcher knows of awaits, stores, local stages and all_shards. That of 0.3 does not.
 	StartsPlans bool `protobuf:"varint,21,opt,name=starts_plans,json=startsPlans,proto3" json:"starts_plans,omitempty"`
+	// In the first frame only: calls may be withheld.
+	GrantsCalls bool `protobuf:"varint,60,opt,name=grants_calls,json=grantsCalls,proto3" json:"grants_calls,omitempty"`
+	// For a step of the part.
+	Grant *CallGrant `protobuf:"bytes,61,opt,name=grant,proto3" json:"grant,omitempty"`
 	// Replaces the last that the client was sent.
 	BatchCosts *BatchCosts `protobuf:"bytes,22,opt,name=batch_costs,json=batchCosts,proto3" json:"batch_costs,omitempty"`
 	// With a verdict: a cap had no room for one of the order's calls.
@@ -1075,7 +1194,7 @@ type ToClient struct {
 
 func (x *ToClient) Reset() {
 	*x = ToClient{}
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[9]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1206,7 @@ func (x *ToClient) String() string {
 func (*ToClient) ProtoMessage() {}
 
 func (x *ToClient) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[9]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1219,7 @@ func (x *ToClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToClient.ProtoReflect.Descriptor instead.
 func (*ToClient) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{9}
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ToClient) GetClock() int64 {
@@ -1201,6 +1320,20 @@ func (x *ToClient) GetStartsPlans() bool {
 	return false
 }
 
+func (x *ToClient) GetGrantsCalls() bool {
+	if x != nil {
+		return x.GrantsCalls
+	}
+	return false
+}
+
+func (x *ToClient) GetGrant() *CallGrant {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
+}
+
 func (x *ToClient) GetBatchCosts() *BatchCosts {
 	if x != nil {
 		return x.BatchCosts
@@ -1247,7 +1380,7 @@ type BatchCosts struct {
 
 func (x *BatchCosts) Reset() {
 	*x = BatchCosts{}
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[10]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1392,7 @@ func (x *BatchCosts) String() string {
 func (*BatchCosts) ProtoMessage() {}
 
 func (x *BatchCosts) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[10]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1405,7 @@ func (x *BatchCosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchCosts.ProtoReflect.Descriptor instead.
 func (*BatchCosts) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{10}
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BatchCosts) GetFixedNs() map[string]int64 {
@@ -1293,14 +1426,16 @@ type ToGate struct {
 	// Asks for an answer at once.
 	Ping bool `protobuf:"varint,4,opt,name=ping,proto3" json:"ping,omitempty"`
 	// With blame: the plan that complains. Without it, the complaint counts against the whole gate.
-	BlamePlan     string `protobuf:"bytes,5,opt,name=blame_plan,json=blamePlan,proto3" json:"blame_plan,omitempty"`
+	BlamePlan string `protobuf:"bytes,5,opt,name=blame_plan,json=blamePlan,proto3" json:"blame_plan,omitempty"`
+	// The only field that a client may send. An empty one opens its connection.
+	Granted       *CallGrant `protobuf:"bytes,60,opt,name=granted,proto3" json:"granted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ToGate) Reset() {
 	*x = ToGate{}
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[11]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1447,7 @@ func (x *ToGate) String() string {
 func (*ToGate) ProtoMessage() {}
 
 func (x *ToGate) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[11]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1460,7 @@ func (x *ToGate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToGate.ProtoReflect.Descriptor instead.
 func (*ToGate) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{11}
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ToGate) GetJob() *Job {
@@ -1361,6 +1496,13 @@ func (x *ToGate) GetBlamePlan() string {
 		return x.BlamePlan
 	}
 	return ""
+}
+
+func (x *ToGate) GetGranted() *CallGrant {
+	if x != nil {
+		return x.Granted
+	}
+	return nil
 }
 
 // Job is one step, bound to a gate.
@@ -1402,7 +1544,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[12]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1556,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[12]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1569,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{12}
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Job) GetId() uint64 {
@@ -1581,6 +1723,10 @@ type FromGate struct {
 	Seen uint64 `protobuf:"varint,4,opt,name=seen,proto3" json:"seen,omitempty"`
 	// Earlier jobs that it does not, because they are large and later ones have overtaken them.
 	Awaited []uint64 `protobuf:"varint,60,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`
+	// In the first frame only: the key that seals this connection's grants.
+	GrantKey []byte `protobuf:"bytes,61,opt,name=grant_key,json=grantKey,proto3" json:"grant_key,omitempty"`
+	// To a client, alone: one more of its frames has arrived.
+	Receipt bool `protobuf:"varint,62,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// The cores that a new job could have at once.
 	Open uint32 `protobuf:"varint,5,opt,name=open,proto3" json:"open,omitempty"`
 	// With none open: how long baseline should keep them, and after that, how long the jobs here.
@@ -1615,7 +1761,7 @@ type FromGate struct {
 
 func (x *FromGate) Reset() {
 	*x = FromGate{}
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[13]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1773,7 @@ func (x *FromGate) String() string {
 func (*FromGate) ProtoMessage() {}
 
 func (x *FromGate) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[13]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1786,7 @@ func (x *FromGate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromGate.ProtoReflect.Descriptor instead.
 func (*FromGate) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{13}
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FromGate) GetClock() int64 {
@@ -1676,6 +1822,20 @@ func (x *FromGate) GetAwaited() []uint64 {
 		return x.Awaited
 	}
 	return nil
+}
+
+func (x *FromGate) GetGrantKey() []byte {
+	if x != nil {
+		return x.GrantKey
+	}
+	return nil
+}
+
+func (x *FromGate) GetReceipt() bool {
+	if x != nil {
+		return x.Receipt
+	}
+	return false
 }
 
 func (x *FromGate) GetOpen() uint32 {
@@ -1819,7 +1979,7 @@ type Batching struct {
 
 func (x *Batching) Reset() {
 	*x = Batching{}
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[14]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1991,7 @@ func (x *Batching) String() string {
 func (*Batching) ProtoMessage() {}
 
 func (x *Batching) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[14]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +2004,7 @@ func (x *Batching) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batching.ProtoReflect.Descriptor instead.
 func (*Batching) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{14}
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Batching) GetSize() uint32 {
@@ -1880,7 +2040,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[15]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +2052,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_dispatch_proto_msgTypes[15]
+	mi := &file_ebb_v1_dispatch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +2065,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{15}
+	return file_ebb_v1_dispatch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Slice) GetCap() string {
@@ -1937,7 +2097,7 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\rDispatchHello\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x18\n" +
 	"\acluster\x18\x0f \x01(\tR\acluster\x12\x18\n" +
-	"\aservice\x18( \x01(\tR\aservice\"\xd8\x02\n" +
+	"\aservice\x18( \x01(\tR\aservice\"\x85\x03\n" +
 	"\n" +
 	"FromClient\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
@@ -1952,7 +2112,8 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x06report\x18\x0f \x01(\v2\x14.ebb.v1.ClientReportR\x06report\x12(\n" +
 	"\x05reads\x18\t \x03(\v2\x12.ebb.v1.StoreReadsR\x05reads\x12\x1a\n" +
 	"\breturned\x18\n" +
-	" \x01(\bR\breturned\"\x8c\x01\n" +
+	" \x01(\bR\breturned\x12+\n" +
+	"\arelayed\x18< \x01(\v2\x11.ebb.v1.CallGrantR\arelayed\"\x8c\x01\n" +
 	"\n" +
 	"StoreReads\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1d\n" +
@@ -2006,15 +2167,24 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x12\"\n" +
 	"\x05steps\x18\x03 \x03(\v2\f.ebb.v1.StepR\x05steps\x12\x14\n" +
-	"\x05shard\x18\x04 \x01(\rR\x05shard\"Y\n" +
+	"\x05shard\x18\x04 \x01(\rR\x05shard\"u\n" +
 	"\x04Step\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\fR\x04call\x12'\n" +
-	"\acarries\x18\x03 \x03(\v2\r.ebb.v1.CarryR\acarries\"?\n" +
+	"\acarries\x18\x03 \x03(\v2\r.ebb.v1.CarryR\acarries\x12\x1a\n" +
+	"\bwithheld\x18\x04 \x01(\rR\bwithheld\"\x99\x01\n" +
+	"\tCallGrant\x12\x12\n" +
+	"\x04step\x18\x01 \x01(\rR\x04step\x12\x12\n" +
+	"\x04gate\x18\x02 \x01(\x06R\x04gate\x12\x10\n" +
+	"\x03job\x18\x03 \x01(\x04R\x03job\x12\x12\n" +
+	"\x04addr\x18\x04 \x01(\tR\x04addr\x12\x16\n" +
+	"\x06sealed\x18\x05 \x01(\fR\x06sealed\x12\x12\n" +
+	"\x04seal\x18\x06 \x01(\fR\x04seal\x12\x12\n" +
+	"\x04call\x18\a \x01(\fR\x04call\"?\n" +
 	"\x05Carry\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\rR\x04step\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x05R\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\x05R\x02to\"\x90\x04\n" +
+	"\x02to\x18\x03 \x01(\x05R\x02to\"\xdc\x04\n" +
 	"\bToClient\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\tR\x06closed\x12\x0e\n" +
@@ -2030,7 +2200,9 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\x05terms\x18\f \x01(\v2\x11.ebb.v1.CellTermsR\x05terms\x12\x14\n" +
 	"\x05start\x18\x14 \x01(\bR\x05start\x12\x12\n" +
 	"\x04turn\x18\x1c \x01(\rR\x04turn\x12!\n" +
-	"\fstarts_plans\x18\x15 \x01(\bR\vstartsPlans\x123\n" +
+	"\fstarts_plans\x18\x15 \x01(\bR\vstartsPlans\x12!\n" +
+	"\fgrants_calls\x18< \x01(\bR\vgrantsCalls\x12'\n" +
+	"\x05grant\x18= \x01(\v2\x11.ebb.v1.CallGrantR\x05grant\x123\n" +
 	"\vbatch_costs\x18\x16 \x01(\v2\x12.ebb.v1.BatchCostsR\n" +
 	"batchCosts\x12\x16\n" +
 	"\x06capped\x18\x17 \x01(\bR\x06capped\x12\x12\n" +
@@ -2042,14 +2214,15 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\bfixed_ns\x18\x01 \x03(\v2\x1f.ebb.v1.BatchCosts.FixedNsEntryR\afixedNs\x1a:\n" +
 	"\fFixedNsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x88\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xb5\x01\n" +
 	"\x06ToGate\x12\x1d\n" +
 	"\x03job\x18\x01 \x01(\v2\v.ebb.v1.JobR\x03job\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\x04R\x06cancel\x12\x14\n" +
 	"\x05blame\x18\x03 \x01(\bR\x05blame\x12\x12\n" +
 	"\x04ping\x18\x04 \x01(\bR\x04ping\x12\x1d\n" +
 	"\n" +
-	"blame_plan\x18\x05 \x01(\tR\tblamePlan\"\xd6\x04\n" +
+	"blame_plan\x18\x05 \x01(\tR\tblamePlan\x12+\n" +
+	"\agranted\x18< \x01(\v2\x11.ebb.v1.CallGrantR\agranted\"\xd6\x04\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x14\n" +
@@ -2075,13 +2248,15 @@ const file_ebb_v1_dispatch_proto_rawDesc = "" +
 	"\bversions\x18\x1f \x03(\v2\x19.ebb.v1.Job.VersionsEntryR\bversions\x1a;\n" +
 	"\rVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xee\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa5\x05\n" +
 	"\bFromGate\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x12\n" +
 	"\x04gate\x18\x02 \x01(\x06R\x04gate\x12&\n" +
 	"\x06intake\x18\x03 \x01(\x0e2\x0e.ebb.v1.IntakeR\x06intake\x12\x12\n" +
 	"\x04seen\x18\x04 \x01(\x04R\x04seen\x12\x18\n" +
-	"\aawaited\x18< \x03(\x04R\aawaited\x12\x12\n" +
+	"\aawaited\x18< \x03(\x04R\aawaited\x12\x1b\n" +
+	"\tgrant_key\x18= \x01(\fR\bgrantKey\x12\x18\n" +
+	"\areceipt\x18> \x01(\bR\areceipt\x12\x12\n" +
 	"\x04open\x18\x05 \x01(\rR\x04open\x12\x1d\n" +
 	"\n" +
 	"blocked_ns\x18\x06 \x01(\x03R\tblockedNs\x12\x17\n" +
@@ -2143,7 +2318,7 @@ func file_ebb_v1_dispatch_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_dispatch_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ebb_v1_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_ebb_v1_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_ebb_v1_dispatch_proto_goTypes = []any{
 	(Verdict)(0),          // 0: ebb.v1.Verdict
 	(Intake)(0),           // 1: ebb.v1.Intake
@@ -2156,47 +2331,51 @@ var file_ebb_v1_dispatch_proto_goTypes = []any{
 	(*Draw)(nil),          // 8: ebb.v1.Draw
 	(*Part)(nil),          // 9: ebb.v1.Part
 	(*Step)(nil),          // 10: ebb.v1.Step
-	(*Carry)(nil),         // 11: ebb.v1.Carry
-	(*ToClient)(nil),      // 12: ebb.v1.ToClient
-	(*BatchCosts)(nil),    // 13: ebb.v1.BatchCosts
-	(*ToGate)(nil),        // 14: ebb.v1.ToGate
-	(*Job)(nil),           // 15: ebb.v1.Job
-	(*FromGate)(nil),      // 16: ebb.v1.FromGate
-	(*Batching)(nil),      // 17: ebb.v1.Batching
-	(*Slice)(nil),         // 18: ebb.v1.Slice
-	nil,                   // 19: ebb.v1.Order.VersionsEntry
-	nil,                   // 20: ebb.v1.BatchCosts.FixedNsEntry
-	nil,                   // 21: ebb.v1.Job.VersionsEntry
-	(*ClientReport)(nil),  // 22: ebb.v1.ClientReport
-	(*CellTerms)(nil),     // 23: ebb.v1.CellTerms
+	(*CallGrant)(nil),     // 11: ebb.v1.CallGrant
+	(*Carry)(nil),         // 12: ebb.v1.Carry
+	(*ToClient)(nil),      // 13: ebb.v1.ToClient
+	(*BatchCosts)(nil),    // 14: ebb.v1.BatchCosts
+	(*ToGate)(nil),        // 15: ebb.v1.ToGate
+	(*Job)(nil),           // 16: ebb.v1.Job
+	(*FromGate)(nil),      // 17: ebb.v1.FromGate
+	(*Batching)(nil),      // 18: ebb.v1.Batching
+	(*Slice)(nil),         // 19: ebb.v1.Slice
+	nil,                   // 20: ebb.v1.Order.VersionsEntry
+	nil,                   // 21: ebb.v1.BatchCosts.FixedNsEntry
+	nil,                   // 22: ebb.v1.Job.VersionsEntry
+	(*ClientReport)(nil),  // 23: ebb.v1.ClientReport
+	(*CellTerms)(nil),     // 24: ebb.v1.CellTerms
 }
 var file_ebb_v1_dispatch_proto_depIdxs = []int32{
 	6,  // 0: ebb.v1.FromClient.order:type_name -> ebb.v1.Order
 	9,  // 1: ebb.v1.FromClient.part:type_name -> ebb.v1.Part
-	22, // 2: ebb.v1.FromClient.report:type_name -> ebb.v1.ClientReport
+	23, // 2: ebb.v1.FromClient.report:type_name -> ebb.v1.ClientReport
 	5,  // 3: ebb.v1.FromClient.reads:type_name -> ebb.v1.StoreReads
-	7,  // 4: ebb.v1.Order.stages:type_name -> ebb.v1.OrderStage
-	19, // 5: ebb.v1.Order.versions:type_name -> ebb.v1.Order.VersionsEntry
-	8,  // 6: ebb.v1.OrderStage.draws:type_name -> ebb.v1.Draw
-	10, // 7: ebb.v1.Part.steps:type_name -> ebb.v1.Step
-	11, // 8: ebb.v1.Step.carries:type_name -> ebb.v1.Carry
-	0,  // 9: ebb.v1.ToClient.verdict:type_name -> ebb.v1.Verdict
-	23, // 10: ebb.v1.ToClient.terms:type_name -> ebb.v1.CellTerms
-	13, // 11: ebb.v1.ToClient.batch_costs:type_name -> ebb.v1.BatchCosts
-	20, // 12: ebb.v1.BatchCosts.fixed_ns:type_name -> ebb.v1.BatchCosts.FixedNsEntry
-	15, // 13: ebb.v1.ToGate.job:type_name -> ebb.v1.Job
-	8,  // 14: ebb.v1.Job.draws:type_name -> ebb.v1.Draw
-	11, // 15: ebb.v1.Job.carries:type_name -> ebb.v1.Carry
-	21, // 16: ebb.v1.Job.versions:type_name -> ebb.v1.Job.VersionsEntry
-	1,  // 17: ebb.v1.FromGate.intake:type_name -> ebb.v1.Intake
-	2,  // 18: ebb.v1.FromGate.news:type_name -> ebb.v1.JobNews
-	18, // 19: ebb.v1.FromGate.slices:type_name -> ebb.v1.Slice
-	17, // 20: ebb.v1.FromGate.batching:type_name -> ebb.v1.Batching
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	11, // 4: ebb.v1.FromClient.relayed:type_name -> ebb.v1.CallGrant
+	7,  // 5: ebb.v1.Order.stages:type_name -> ebb.v1.OrderStage
+	20, // 6: ebb.v1.Order.versions:type_name -> ebb.v1.Order.VersionsEntry
+	8,  // 7: ebb.v1.OrderStage.draws:type_name -> ebb.v1.Draw
+	10, // 8: ebb.v1.Part.steps:type_name -> ebb.v1.Step
+	12, // 9: ebb.v1.Step.carries:type_name -> ebb.v1.Carry
+	0,  // 10: ebb.v1.ToClient.verdict:type_name -> ebb.v1.Verdict
+	24, // 11: ebb.v1.ToClient.terms:type_name -> ebb.v1.CellTerms
+	11, // 12: ebb.v1.ToClient.grant:type_name -> ebb.v1.CallGrant
+	14, // 13: ebb.v1.ToClient.batch_costs:type_name -> ebb.v1.BatchCosts
+	21, // 14: ebb.v1.BatchCosts.fixed_ns:type_name -> ebb.v1.BatchCosts.FixedNsEntry
+	16, // 15: ebb.v1.ToGate.job:type_name -> ebb.v1.Job
+	11, // 16: ebb.v1.ToGate.granted:type_name -> ebb.v1.CallGrant
+	8,  // 17: ebb.v1.Job.draws:type_name -> ebb.v1.Draw
+	12, // 18: ebb.v1.Job.carries:type_name -> ebb.v1.Carry
+	22, // 19: ebb.v1.Job.versions:type_name -> ebb.v1.Job.VersionsEntry
+	1,  // 20: ebb.v1.FromGate.intake:type_name -> ebb.v1.Intake
+	2,  // 21: ebb.v1.FromGate.news:type_name -> ebb.v1.JobNews
+	19, // 22: ebb.v1.FromGate.slices:type_name -> ebb.v1.Slice
+	18, // 23: ebb.v1.FromGate.batching:type_name -> ebb.v1.Batching
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_dispatch_proto_init() }
@@ -2212,7 +2391,7 @@ func file_ebb_v1_dispatch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_dispatch_proto_rawDesc), len(file_ebb_v1_dispatch_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
