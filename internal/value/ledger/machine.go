@@ -31,7 +31,7 @@ const (
 	commandAdoptV2                    // as commandAdopt, with no date; found only in logs that 48a21cb wrote
 	commandAdopt                      // the backup's prune time, and its date and the upload's SHA-256; gives an adoption
 	commandUpgrade                    // nothing; only after it may the log hold extended blocks, and the commands below
-	commandThin                       // a block's number
+	commandThin                       // a block's number, and nothing or its summary and what is left of it
 	commandFollow                     // nothing, and the uses of named outcomes
 	commandClose                      // the time to refuse tokens before
 	commandForget                     // the time to delete kept tallies before
@@ -57,8 +57,6 @@ type machine struct {
 
 	signers atomic.Pointer[[]*token.Signer]
 	meta    atomic.Pointer[meta]
-	// thinTook is how long the last block took to thin.
-	thinTook atomic.Int64
 	// sweeper is told of each step of a prune. It is nil until the node is open.
 	sweeper atomic.Pointer[sweeper]
 }
@@ -150,8 +148,7 @@ func (m *machine) run(db pebble.Reader, batch *pebble.Batch, c command, number u
 		s.meta.Format = extendedFormat
 		return nil, nil
 	case commandThin:
-		defer func(began time.Time) { m.thinTook.Store(int64(time.Since(began))) }(time.Now())
-		return nil, s.thin(db, batch, number, &m.rows)
+		return nil, s.thin(db, batch, number, body)
 	case commandFollow:
 		var uses ebbv1.OutcomeUses
 		if err := proto.Unmarshal(body, &uses); err != nil {

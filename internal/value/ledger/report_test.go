@@ -2,11 +2,15 @@ package ledger
 
 import (
 	"bytes"
+	"context"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lanternfeed/ebb/internal/value/ledger/block"
 	"github.com/lanternfeed/ebb/internal/value/ledgerclient"
 	"github.com/lanternfeed/ebb/internal/value/token"
 	ebbv1 "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -64,6 +68,11 @@ func TestEveryNodeReportsFromTalliesThroughAPowerLossAndThinning(t *testing.T) {
 		if _, read := c.requireReport(i, want); read > uint64(smallLayout.blockRows) {
 			t.Errorf("node %d read %d rows", i, read)
 		}
+	}
+	var first block.Block
+	must(0, c.hosts[0].node.group.View(patient(t), func(_ context.Context, db pebble.Reader) error { return get(db, tableBlocks.key(0), first.Decode) }))
+	if len(first.Dropped) == 0 {
+		t.Error("the first block has all of its notices")
 	}
 	if err := differ(c.scanReport(), want); err != nil {
 		t.Errorf("a scan of thinned blocks: %v", err)

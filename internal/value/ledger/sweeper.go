@@ -112,7 +112,7 @@ func (s *sweeper) sweep(upTo int) error {
 		}
 	}
 	for _, first := range slices.Compact(firsts) {
-		if err := s.node.group.Compact(s.ctx, tableBlocks.key(first), append(tableBlocks.key(first+perFile-1), 0)); err != nil {
+		if err := s.node.compactBlocks(s.ctx, first, perFile); err != nil {
 			return err
 		}
 	}
@@ -120,4 +120,8 @@ func (s *sweeper) sweep(upTo int) error {
 	defer s.mu.Unlock()
 	s.debris, s.swept = s.debris[len(pending):], s.swept+len(pending)
 	return nil
+}
+
+func (n *Node) compactBlocks(ctx context.Context, first, count uint64) error {
+	return n.group.Compact(ctx, tableBlocks.key(first), append(tableBlocks.key(first+count-1), 0))
 }

@@ -209,6 +209,7 @@ func TestTalliesSayWhatAScanDoes(t *testing.T) {
 				}
 			}
 			records := history(random, historyStart, 4000)
+			var thinning [][]byte
 			for done := 0; done < len(records); {
 				next := min(done+1+random.IntN(300), len(records))
 				again := max(done-random.IntN(20), 0)
@@ -225,13 +226,14 @@ func TestTalliesSayWhatAScanDoes(t *testing.T) {
 					b.tally(t, random.IntN(3))
 					must(0, b.Load(b.db))
 				case event < 25: // A leader whose tallies this node lacks may thin any block.
-					for number := range random.Uint64N(b.store.meta.Blocks + 1) {
-						b.apply(commandThin.with(number, nil))
+					for _, proposal := range thinning { // Other changes have overtaken these.
+						b.apply(proposal)
 					}
+					thinning = must(thinBlocks(t.Context(), b.db, b.layout, b.store.thinned, b.store.meta.Blocks, endOfTime))
 				case event < 27 && b.store.meta.PrunedBefore == 0: // A backup is restored into a new ledger.
 					backup := b.scan(t)
 					b.db.Close()
-					b = newBare(smallLayout, 4<<20)
+					b, thinning = newBare(smallLayout, 4<<20), nil
 					for some := range slices.Chunk(backup, 400) {
 						if b.add(some); random.IntN(4) == 0 {
 							b.tally(t, math.MaxInt)

@@ -1,10 +1,12 @@
 package ledger
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -20,71 +22,103 @@ const (
 	thinAfter = hourSeconds
 	// A block is written again only if that drops one row in thinWorth.
 	thinWorth       = 16
-	thinRoundBlocks = 64
-	// thinRest is how many times as long as a block took the leader waits before the next, to leave the log to new records.
-	thinRest = 2
+	thinRoundBlocks = 32
+	// maxThinnedBytes fits in a proposal. Only a block of very many very long names is larger.
+	maxThinnedBytes = 2<<20 - 1024
 )
 
 // thinRound thins the next blocks that are old enough, and have been tallied.
+// The leader does the work and sends the result, which spares the thread that applies new records.
 func (s service) thinRound(ctx context.Context) (rest time.Duration, err error) {
 	if !s.upgraded() && s.versions.allNewFor() < rollbackWindow {
 		return usualRest, nil
 	}
-	s.machine.mu.Lock()
-	from, to := s.machine.store.thinned, s.machine.store.tallied
-	s.machine.mu.Unlock()
-	if from >= to {
-		return usualRest, nil
-	}
-	var due []uint64
-	err = s.group.View(ctx, func(_ context.Context, db pebble.Reader) error {
-		return eachBetween(db, tableSummaries.key(from), tableSummaries.key(to), func(key, value []byte) error {
-			var sum summary
-			err := decode(&sum)(value)
-			// A block that is dated far ahead holds up no other.
-			if age := s.surelyNow() - sum.Newest; len(due) == thinRoundBlocks || max(age, -age) < thinAfter {
-				return io.EOF
-			}
-			due = append(due, be.Uint64(key[1:]))
-			return err
-		})
+	var proposals [][]byte
+	err = s.group.View(ctx, func(ctx context.Context, db pebble.Reader) (err error) {
+		from, to := s.machine.thinnedAndTallied()
+		proposals, err = thinBlocks(ctx, db, s.cfg.layout, from, to, s.surelyNow())
+		return err
 	})
-	if err != nil || len(due) == 0 {
+	if err != nil || len(proposals) == 0 {
 		return usualRest, err
 	}
 	if ok, err := s.upgrade(ctx); !ok {
 		return usualRest, err
 	}
-	for _, number := range due {
-		if s.writable() != nil {
-			break
-		}
-		if _, err := s.propose(ctx, commandThin.with(number, nil)); err != nil {
-			return 0, err
-		}
-		wait.Sleep(ctx, thinRest*time.Duration(s.machine.thinTook.Load()))
+	for i := 0; i < len(proposals) && err == nil && s.writable() == nil; i++ {
+		_, err = s.propose(ctx, proposals[i])
 	}
-	return 0, nil
+	if len(proposals) < thinRoundBlocks {
+		rest = usualRest
+	}
+	return rest, err
 }
 
-func (s *store) thin(db pebble.Reader, batch *pebble.Batch, number uint64, rows *block.Block) error {
-	if number < s.thinned {
+func (m *machine) thinnedAndTallied() (thinned, tallied uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.store.thinned, m.store.tallied
+}
+
+// thinBlocks returns a proposal for each of the first blocks in [from, to) that are old enough.
+func thinBlocks(ctx context.Context, db pebble.Reader, l layout, from, to uint64, now int64) (proposals [][]byte, err error) {
+	load := sync.OnceValues(func() (*store, error) { return loadRows(db, l) })
+	var rows block.Block
+	err = eachBetween(db, tableSummaries.key(from), tableSummaries.key(max(from, to)), func(key, value []byte) error {
+		var sum summary
+		if err := errors.Join(decode(&sum)(value), ctx.Err()); err != nil {
+			return err
+		}
+		// A block that is dated far ahead holds up no other.
+		if age := now - sum.Newest; len(proposals) == thinRoundBlocks || max(age, -age) < thinAfter {
+			return io.EOF
+		}
+		number, body := be.Uint64(key[1:]), []byte(nil)
+		if (sum.Counts.Rows-sum.Counts.Outcomes)*thinWorth > sum.Counts.Rows {
+			s, err := load()
+			if err == nil {
+				err = errors.Join(get(db, tableBlocks.key(number), rows.Decode), s.dropAnsweredNotices(db, &rows))
+			}
+			if err != nil {
+				return err
+			}
+			if slices.Sort(rows.Dropped); int64(len(rows.Dropped))*thinWorth > sum.Counts.Rows {
+				body = slices.Concat(value, rows.Compressed())
+			}
+		}
+		if len(body) > maxThinnedBytes {
+			body = nil
+		}
+		proposals = append(proposals, commandThin.with(number, body))
 		return nil
+	})
+	return proposals, err
+}
+
+// thin leaves a block alone if a prune has changed it since the leader read it.
+func (s *store) thin(db pebble.Reader, batch *pebble.Batch, number uint64, body []byte) error {
+	s.thinned = max(s.thinned, number+1)
+	return errors.Join(batch.Set(tableThinned.key(), encode(&s.thinned), nil), getIfPresent(db, tableSummaries.key(number), func(sum []byte) error {
+		if thinned, unchanged := bytes.CutPrefix(body, sum); unchanged {
+			return batch.Set(tableBlocks.key(number), thinned, nil)
+		}
+		return nil
+	}))
+}
+
+// freeThinned compacts each file of blocks once they are all thinned. Pebble would keep their old copies for long.
+func (n *Node) freeThinned(ctx context.Context) {
+	var next uint64
+	for wait.Sleep(ctx, usualRest) {
+		thinned, _ := n.machine.thinnedAndTallied()
+		perFile := n.disk.own.Load().blocksPerFile()
+		if next == 0 { // An earlier run has done all but the last few.
+			next = (thinned - min(thinned, 4*thinRoundBlocks)) / perFile * perFile
+		}
+		for next+perFile <= thinned && n.compactBlocks(ctx, next, perFile) == nil {
+			next += perFile
+		}
 	}
-	s.thinned = number + 1
-	var sum summary
-	err := errors.Join(batch.Set(tableThinned.key(), encode(&s.thinned), nil), getIfPresent(db, tableSummaries.key(number), decode(&sum)))
-	if err != nil || (sum.Counts.Rows-sum.Counts.Outcomes)*thinWorth <= sum.Counts.Rows {
-		return err
-	}
-	if err := get(db, tableBlocks.key(number), rows.Decode); err != nil {
-		return err
-	}
-	if err := s.dropAnsweredNotices(db, rows); err != nil || int64(len(rows.Dropped))*thinWorth < sum.Counts.Rows {
-		return err
-	}
-	slices.Sort(rows.Dropped)
-	return writeBlock(batch, number, rows)
 }
 
 // dropAnsweredNotices moves them to the block's Dropped.
