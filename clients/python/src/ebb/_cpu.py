@@ -16,6 +16,7 @@ class Account(Protocol):
 class _Meter(threading.local):
     account: Account | None = None
     since = 0
+    in_turn = False
 
 
 _meter = _Meter()
@@ -27,6 +28,24 @@ def charge(account: Account) -> None:
     if _meter.account is account:
         account.spend(now - _meter.since)
     _meter.account, _meter.since = account, now
+
+
+def mark(account: Account) -> None:
+    """Is `charge`, unless the present turn of a task will be charged whole. Reading the clock is a system call."""
+    if not _meter.in_turn:
+        charge(account)
+
+
+def metered(account: Account, code: Callable[..., T], *args: object) -> T:
+    """Runs one turn on an event loop."""
+    outer = _meter.account, _meter.in_turn  # An eager task starts inside another's turn.
+    charge(account)
+    _meter.in_turn = True
+    try:
+        return code(*args)
+    finally:
+        charge(account)
+        _meter.account, _meter.in_turn = outer
 
 
 def meter_tasks(loop: asyncio.AbstractEventLoop, payer: Callable[[], Account | None]) -> None:
@@ -47,20 +66,11 @@ class _Metered(Coroutine[Any, Any, T]):
     def __init__(self, code: Coroutine[Any, Any, T], account: Account) -> None:
         self._code, self._account = code, account
 
-    def _turn(self, resume: Callable[..., object], *args: object) -> object:
-        outer = _meter.account  # An eager task starts inside another's turn.
-        charge(self._account)
-        try:
-            return resume(*args)
-        finally:
-            charge(self._account)
-            _meter.account = outer
-
     def send(self, value: object) -> object:
-        return self._turn(self._code.send, value)
+        return metered(self._account, self._code.send, value)
 
     def throw(self, *error: object) -> object:
-        return self._turn(self._code.throw, *error)
+        return metered(self._account, self._code.throw, *error)
 
     def close(self) -> None:
         self._code.close()

@@ -25,6 +25,7 @@ class Run:
         self.session, self.id, self.deadline = session, ident, deadline
         self.error: BaseException | None = None
         self.exchanges: set[Exchange] = set()
+        self.flushing = False
         self.reads: set[int] = set()
         self.interrupt: Callable[[], object] = lambda: None
 
@@ -62,7 +63,8 @@ class Scope:
         self._unfinished: set[int] = set()
         self._slice_ends = 0.0
 
-    def _begin(self) -> int:
+    def begin(self) -> int:
+        """Counts a step as unfinished before it runs. `step` takes the id."""
         ident = self.run.session.next_id()
         self._unfinished.add(ident)
         return ident
@@ -70,20 +72,20 @@ class Scope:
     @contextmanager
     def step(self, begun: int = 0) -> Iterator[int]:
         """Gives an id to something that the plan's result needs. If it raises, the plan fails, caught or not."""
-        ident = begun or self._begin()
-        _cpu.charge(self.run)
+        ident = begun or self.begin()
+        _cpu.mark(self.run)
         try:
             self.run.check()
             yield ident
         except Exception as error:
             self._blame(error)
             raise
-        _cpu.charge(self.run)
+        _cpu.mark(self.run)
         self._unfinished.remove(ident)
 
     def async_step(self, work: Callable[[], Awaitable[T]]) -> Coroutine[Any, Any, T]:
         """Is a step that begins now, so that it counts even if it is cancelled before its first turn."""
-        begun = self._begin()
+        begun = self.begin()
 
         async def run() -> T:
             with self.step(begun):
@@ -128,16 +130,19 @@ class Scope:
                 session.send(_wire.frame(_wire.WORKED, ident, _wire.integer(clock() - began) + _wire.failure(failure)))
 
     @contextmanager
-    def exchange(self, kind: int, body: list[bytes], wake: Callable[[], object]) -> Iterator["Exchange"]:
+    def exchange(
+        self, kind: int, body: list[bytes], wake: Callable[[], object], begun: int = 0
+    ) -> Iterator["Exchange"]:
+        """Queues a frame, which the caller must flush."""
         run = self.run
-        with self.step() as ident:
+        with self.step(begun) as ident:
             if (size := sum(map(len, body))) + 16 > _wire.MAX_FRAME:
                 raise CallError(_RESOURCE_EXHAUSTED, f"ebb: the call has {size} bytes, and the limit is 16 MiB")
             exchange = run.session.listeners[ident] = Exchange(run, wake)
             run.exchanges.add(exchange)
             try:
                 run.check()
-                run.session.send(_wire.long_frame(kind, ident, [_wire.integer(self.id), *body]))
+                run.session.unsent.append(_wire.long_frame(kind, ident, [_wire.integer(self.id), *body]))
                 yield exchange
             finally:
                 run.exchanges.discard(exchange)
@@ -149,7 +154,7 @@ class Scope:
 
     @contextmanager
     def paused(self) -> Iterator[None]:
-        _cpu.charge(self.run)
+        _cpu.mark(self.run)
         began = time.thread_time_ns()
         yield
         self.paused_cpu += time.thread_time_ns() - began

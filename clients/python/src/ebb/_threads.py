@@ -170,6 +170,7 @@ def _run_in(scope: Scope, code: Callable[[], None]) -> BaseException | None:
 
 def _await(scope: Scope, exchange: Exchange, signal: Signal, timeout: float | None = None) -> None:
     session = scope.run.session
+    session.flush()
     while session.unsent and session.alive and scope.run.time_left():  # Only a plan's thread waits for room.
         writable = select.poll()
         writable.register(session.fd, select.POLLOUT)
@@ -193,6 +194,7 @@ class _Method(Method):
     def _begin(self, request: object, timeout: float | None, metadata: Metadata | None) -> Callable[[], Any]:
         scope, signal, open_call = scope_for("a stage"), Signal(), contextlib.ExitStack()
         exchange = open_call.enter_context(scope.exchange(_wire.CALL, self._body(request, metadata), signal.set))
+        scope.run.session.flush()
 
         def finish() -> Any:
             with open_call:

@@ -12,7 +12,7 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 from . import _cpu, _wire
 from ._channel import Channel, Method
 from ._handover import AgentOutcomes
-from ._plan import Metadata, Part, Scope, current, scope_for
+from ._plan import Metadata, Part, Run, Scope, current, scope_for
 from ._race import Race
 from ._session import LINGER, REDIAL, SILENCE, Outage, Session
 from ._types import PlanEnded, Request, Result
@@ -209,7 +209,9 @@ class _Signal:
         if not self._future.done():
             self._future.set_result(None)
 
-    async def wait(self, seconds: float) -> None:
+    async def wait(self, seconds: float | None) -> None:
+        if seconds is None:
+            return await self._future
         timer = self._future.get_loop().call_later(seconds, self.set)
         try:
             await self._future
@@ -285,14 +287,27 @@ class _Method(Method):
         self, request: object, timeout: float | None = None, metadata: Metadata | None = None, **_: object
     ) -> Coroutine[Any, Any, Any]:
         scope, body = scope_for("a stage"), self._body(request, metadata)
+        return self._call(scope, scope.begin(), body, timeout)
 
-        async def call() -> Any:
-            signal = _Signal()
-            with scope.exchange(_wire.CALL, body, signal.set) as exchange:
-                await signal.wait(exchange.time_left(timeout))
-                return self._decode(exchange.message())
+    async def _call(self, scope: Scope, begun: int, body: list[bytes], timeout: float | None) -> Any:
+        signal = _Signal()
+        with scope.exchange(_wire.CALL, body, signal.set, begun) as exchange:
+            _flush_soon(scope.run)
+            # The plan's end wakes its calls, so only a shorter timeout needs a timer.
+            await signal.wait(timeout if timeout is not None and timeout < exchange.time_left() else None)
+            return self._decode(exchange.message())
 
-        return scope.async_step(call)
+
+def _flush_soon(run: Run) -> None:
+    """Lets the calls that a plan makes at once share a write, which is the dearest part of each."""
+
+    def flush() -> None:
+        run.flushing = False
+        run.session.flush()
+
+    if not run.flushing:
+        run.flushing = True
+        asyncio.get_running_loop().call_soon(_cpu.metered, run, flush)
 
 
 def stage(name: str) -> Channel[_Method]:
@@ -326,6 +341,7 @@ def fan_out(part: Callable[[str], Awaitable[T]]) -> Coroutine[Any, Any, list[T]]
 async def _in_parts(most: int, code: Callable[[Part], Awaitable[T]]) -> list[T]:
     scope, signal = scope_for("split or fan_out"), _Signal()
     with scope.exchange(_wire.SPLIT, [_wire.integer(most)], signal.set) as exchange:
+        scope.run.session.flush()
         await signal.wait(exchange.time_left())
         tasks = [_start_in(part.scope, functools.partial(code, part)) for part in exchange.parts()]
         try:
