@@ -15,6 +15,8 @@ import (
 	"time"
 
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+
+	"github.com/lanternfeed/ebb/internal/base/owncpu"
 )
 
 // These tests put a gate in a real cgroup, under the folder in EBB_TEST_CGROUP. That needs root.
@@ -23,7 +25,7 @@ const cgroupVariable, podVariable = "EBB_TEST_CGROUP", "EBB_TEST_POD"
 // runPod is the process in the cgroup: a replica with endless extra work. It prints its cores and its use of CPU twice a second.
 func runPod(t *testing.T) {
 	g := leasedGateOf(t, 0, func(ctx context.Context) (err error) {
-		for start := processCPU(); err == nil && processCPU()-start < 10*time.Millisecond; err = Yield(ctx) {
+		for start := owncpu.Used(); err == nil && owncpu.Used()-start < 10*time.Millisecond; err = Yield(ctx) {
 			for slice := time.Now(); time.Since(slice) < 50*time.Microsecond; {
 				runtime.KeepAlive(slice)
 			}
@@ -32,10 +34,10 @@ func runPod(t *testing.T) {
 	})
 	go func() {
 		const every = 500 * time.Millisecond
-		for used := processCPU(); ; used = processCPU() {
+		for used := owncpu.Used(); ; used = owncpu.Used() {
 			time.Sleep(every)
 			g.report()
-			fmt.Println(g.Stats().Cores, float64(processCPU()-used)/float64(every))
+			fmt.Println(g.Stats().Cores, float64(owncpu.Used()-used)/float64(every))
 		}
 	}()
 	for c, id := connect(t, g), uint64(1); ; id++ {

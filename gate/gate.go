@@ -28,6 +28,7 @@ import (
 	"github.com/lanternfeed/ebb/internal/base/extra"
 	"github.com/lanternfeed/ebb/internal/base/failure"
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/owncpu"
 	"github.com/lanternfeed/ebb/internal/base/spelling"
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/control/lease"
@@ -66,10 +67,11 @@ type Gate struct {
 	held   atomic.Int32 // jobs
 	shared atomic.Bool  // with baseline
 
-	out    link.Outbox
-	wake   wait.Signal
-	closed chan struct{}
-	loops  sync.WaitGroup
+	out     link.Outbox
+	wake    wait.Signal
+	closed  chan struct{}
+	runners runners
+	loops   sync.WaitGroup
 
 	mu       sync.Mutex // guards the rest; frames are only queued under it
 	sched    *sched.Scheduler
@@ -109,8 +111,9 @@ func New(cfg Config) (*Gate, error) {
 		lanes: map[uint64]*dispatcher{}, jobs: map[sched.Key]*job{},
 	}
 	g.procs.Store(int64(procs))
+	g.runners.next, g.runners.closed = make(chan func()), g.closed
 	g.host.ID, g.host.Pool, g.host.Shard, g.host.Version = rand.Uint64()|1, cfg.Pool, cfg.Shard, cfg.Version
-	g.host.CPU, g.host.Timed = processCPU, !g.host.Unsliced
+	g.host.CPU, g.host.Timed = owncpu.Used, !g.host.Unsliced
 	g.host.Admits = func(plan string) bool { return g.escapes.Admit(plan) == nil }
 	g.services.Interceptors, g.services.Stats = cfg.Interceptors, cfg.StatsHandlers
 	g.sched = sched.New(mono.Now(), g.host, effects{g}, g.meter)

@@ -82,7 +82,7 @@ func (j *job) runLocked() {
 	j.served.Follow(j.VersionSeed, j.Versions)
 	ctx, j.cancel = context.WithCancelCause(context.WithValue(ctx, jobKey{}, j))
 	j.tether.Escapes, j.tether.Cut = &j.g.escapes, j.cancel
-	go j.serve(ctx)
+	j.g.runners.run(func() { j.serve(ctx) })
 }
 
 // serve runs the handler. A panic in it costs this call only.

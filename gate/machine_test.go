@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/fstest"
 	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/owncpu"
 )
 
 func TestOnlyTheProcesssOwnCoresAndThreadsAreCounted(t *testing.T) {
@@ -72,6 +74,6 @@ func TestAPodWithNoLimitHasTheCoresThatItRequests(t *testing.T) {
 func BenchmarkReadMachine(b *testing.B) {
 	var m machine
 	for b.Loop() {
-		m.read(os.DirFS("/"), ownCores(), processCPU())
+		m.read(os.DirFS("/"), ownCores(), owncpu.Used())
 	}
 }

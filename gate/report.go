@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/owncpu"
 	"github.com/lanternfeed/ebb/internal/host/pod"
 	"github.com/lanternfeed/ebb/internal/host/squeeze"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
@@ -21,7 +22,7 @@ type surroundings struct {
 // report measures the gate's own part of its machine, and drains the meter.
 func (g *Gate) report() (r *pb.GateReport) {
 	s := &g.surroundings
-	interval := s.machine.read(os.DirFS("/"), ownCores(), processCPU())
+	interval := s.machine.read(os.DirFS("/"), ownCores(), owncpu.Used())
 	g.step(func(now mono.Time) {
 		cores := g.sched.Cores()
 		if g.host.Unsliced { // The work may be another process's, on any of the cores.

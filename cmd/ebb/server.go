@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternfeed/ebb/internal/base/owncpu"
 	"github.com/lanternfeed/ebb/internal/base/wait"
 	"github.com/lanternfeed/ebb/internal/ops/admin"
 	"github.com/lanternfeed/ebb/internal/ops/config"
@@ -100,6 +101,9 @@ func (c *serverCmd) Run(ctx context.Context, out *console) error {
 	running, ctx := errgroup.WithContext(ctx)
 	running.Go(func() error { return node.Wait(ctx) })
 	running.Go(func() error { return serveHTTP(ctx, web, webListener) })
+	if !cfg.Controller && !cfg.Ledger {
+		running.Go(func() error { owncpu.FitThreads(ctx); return nil })
+	}
 	if cfg.Controller {
 		running.Go(func() error { site.page.Watch(ctx); return nil })
 	}

@@ -32,6 +32,11 @@ func (b *batching) hear(m *pb.Batching) {
 // filling reports whether a job sent now would join the last batch.
 func (b *batching) filling(now mono.Time) bool { return b.last.jobs < b.size && now <= b.last.begins }
 
+// lead is how long before a core is free its next batch is sent.
+func (b *batching) lead() time.Duration {
+	return feedAhead + b.delay + scale(b.last.ends.Sub(b.last.begins), batchLead)
+}
+
 // with returns the batch that a part would run in, if it were sent now.
 func (h *Host) with(now mono.Time, p *part) batch {
 	b := h.batching.last
@@ -59,7 +64,7 @@ func (h *Host) enterBatch(now mono.Time, j *job) {
 // offerBatch is offer for a host that batches. A part joins a batch only if that makes none of its jobs late.
 func (h *Host) offerBatch(now mono.Time, p *part) (takes time.Duration, readyAt mono.Time) {
 	b := h.with(now, p)
-	if ahead := h.wait(now) - feedAhead - h.batching.delay; b.jobs == 1 && ahead > 0 {
+	if ahead := h.wait(now) - h.batching.lead(); b.jobs == 1 && ahead > 0 {
 		return 0, now.Add(ahead)
 	}
 	takes = b.ends.Sub(now) + h.trip

@@ -26,10 +26,10 @@ func TestABatchIsFilledAndTheNextIsSentAsItEnds(t *testing.T) {
 	for id := range uint64(10) {
 		r.sendBegun(id+1, 100*ms)
 	}
-	if r.wait(11 * ms); len(g.jobs) != 4 {
+	if r.wait(8 * ms); len(g.jobs) != 4 {
 		t.Fatalf("the replica has %d jobs during its first batch", len(g.jobs))
 	}
-	if r.wait(2 * ms); len(g.jobs) != 8 {
+	if r.wait(4 * ms); len(g.jobs) != 8 {
 		t.Errorf("it has had %d jobs just before that ends", len(g.jobs))
 	}
 }

@@ -382,3 +382,46 @@ func TestAnUntimelyOrderIsNotSaidToLackHosts(t *testing.T) {
 		t.Errorf("the client was told %v", r.about(1))
 	}
 }
+
+func TestFinishedOrdersShareAWakeUpAndStillTakeParts(t *testing.T) {
+	r := newRig(t)
+	for id := range uint64(10) {
+		r.wait(ms)
+		r.send(id+1, r.order(on("model")), through(0))
+		r.report(answer("a"), replica1, replica2)
+	}
+	for _, o := range r.orders {
+		if o.wakeAt != r.orders[0].wakeAt {
+			t.Fatalf("finished orders are due at %v and %v", o.wakeAt, r.orders[0].wakeAt)
+		}
+	}
+	cutoff := r.client.orders[1].cutoff
+	r.send(1, nil, through(0))
+	if r.wait(cutoff.Sub(r.time)); r.client.orders[1] != nil || len(r.gates[replica1].jobs)+len(r.gates[replica2].jobs) != 1 {
+		t.Error("a further part was not sent, or has outlived its cutoff")
+	}
+	r.wait(forgetEvery)
+	r.expectEmpty()
+}
+
+func TestEveryHostOfALargePoolGetsWork(t *testing.T) {
+	r := newRig(t)
+	members := make([]directory.Member, 3*fewHosts)
+	for i := range members {
+		members[i] = directory.Member{ID: uint64(100 + i), Pool: "model", Cores: 1, Opportunistic: true, Usable: true}
+	}
+	r.SetGates(r.time, members)
+	for _, m := range members {
+		r.say(m.ID, &pb.FromGate{Gate: m.ID})
+	}
+	for _, m := range members {
+		o := r.order(on("model"))
+		o.Size = 10
+		r.send(m.ID, o, through(0))
+	}
+	for _, m := range members {
+		if jobs := len(r.gates[m.ID].jobs); jobs != 1 {
+			t.Errorf("gate %d has %d jobs", m.ID, jobs)
+		}
+	}
+}

@@ -230,7 +230,7 @@ func (h *Host) reached() bool { return h.Usable && h.open && !h.silent }
 func (c *Cell) review(h *Host) {
 	using := h.reached() && h.intake != pb.Intake_INTAKE_NONE
 	if using != h.using {
-		h.using = using
+		h.using, h.site.summedUntil = using, 0
 		c.fx.Using(h, using)
 		c.starve(h.site, c.now)
 	}

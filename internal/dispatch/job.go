@@ -139,5 +139,7 @@ func (c *Cell) answer(p *part, failed bool) {
 	for _, m := range o.answers {
 		c.tell(o.client, m)
 	}
-	o.answers = nil
+	if o.answers = nil; !o.over && len(o.parts) == 0 && o.stages[last].done > whole {
+		c.rest(o)
+	}
 }

@@ -133,6 +133,13 @@ func (c *Cell) wake(o *order) {
 	}
 }
 
+// rest leaves a finished order alone until it is forgotten, or has another part.
+func (c *Cell) rest(o *order) {
+	const every = mono.Time(forgetEvery)
+	o.wakeAt = (o.cutoff + every - 1) / every * every
+	heap.Fix(&c.orders, o.index)
+}
+
 // begin puts the rest of an order's parts ahead of plans that have not begun.
 func (o *order) begin() {
 	if o.begun {

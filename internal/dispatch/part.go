@@ -98,6 +98,7 @@ func (c *Cell) takePart(o *order, m *pb.Part) {
 	}
 	p := &part{Part: m, order: o}
 	o.parts, o.taken = append(o.parts, p), o.taken+1
+	c.wakeBy(o, min(o.cutoff, o.switchAt, o.vouchAt)) // It may have been at rest.
 	c.noteCalls(p)
 	c.nextStep(p, size)
 }

@@ -17,6 +17,10 @@ type site struct {
 	hosts  []*Host
 	queue  []*part // the first to be served first
 	hungry bool
+	// In a site of over fewHosts, pick begins at turn, and summed stands for the supply until summedUntil.
+	turn        int
+	summed      supply
+	summedUntil mono.Time
 	// booked holds the admitted orders with work still to do here, if the site is a shard.
 	booked []*booking
 }
@@ -62,6 +66,9 @@ func (s *site) supply(now mono.Time) (sum supply) {
 	if s == nil {
 		return sum
 	}
+	if now < s.summedUntil {
+		return s.summed
+	}
 	for _, h := range s.hosts {
 		if !h.using {
 			continue
@@ -82,6 +89,9 @@ func (s *site) supply(now mono.Time) (sum supply) {
 	if sum.hosts > 0 {
 		sum.busy, sum.pace, sum.trip = sum.busy/float64(sum.hosts), sum.pace/float64(sum.hosts), sum.trip/time.Duration(sum.hosts)
 		sum.perJob /= time.Duration(sum.hosts)
+	}
+	if sum.hosts > fewHosts {
+		s.summed, s.summedUntil = sum, now.Add(supplyLasts)
 	}
 	return sum
 }
@@ -148,14 +158,19 @@ func (c *Cell) feed(s *site) {
 	}
 }
 
-// pick returns the host that would finish a part soonest, of those that are ready for it.
+// pick returns the host that would finish a part soonest, of the next few that are ready for it.
 // With none, again is when one should be, if it is only a matter of time.
 func (c *Cell) pick(s *site, p *part) (best *Host, again mono.Time) {
 	again = Never
 	var least time.Duration
 	size := p.request.size()
-	hosts := c.hostsFor(s, p)
-	for _, h := range hosts {
+	hosts, first, ready := c.hostsFor(s, p), 0, 0
+	if len(hosts) > fewHosts {
+		first = s.turn
+	}
+	for i := 0; i < len(hosts) && ready < fewHosts; i++ {
+		s.turn = (first + i + 1) % len(hosts)
+		h := hosts[(first+i)%len(hosts)]
 		if !h.using || h.intake == pb.Intake_INTAKE_BEGUN && !p.order.begun || !h.unseen.hasRoom(size) || p.tried(h) {
 			continue
 		}
@@ -164,6 +179,7 @@ func (c *Cell) pick(s *site, p *part) (best *Host, again mono.Time) {
 			again = min(again, readyAt)
 			continue
 		}
+		ready++
 		// Among equals, the host that has gone longest without a job.
 		if takes -= scale(min(c.now.Sub(h.sentAt), turnAge), turnWeight); best == nil || takes < least {
 			best, least = h, takes

@@ -48,6 +48,8 @@ const (
 	busyQuiet, idleQuiet = 25 * time.Millisecond, 250 * time.Millisecond
 	answerWithin         = 20 * time.Millisecond
 	busyCheck, idleCheck = 5 * time.Millisecond, 100 * time.Millisecond
+	// Finished orders are forgotten together, every forgetEvery, so that each does not wake the process.
+	forgetEvery = 20 * time.Millisecond
 	// A host's pace rests on its last few jobs, and is forgotten over paceMemory.
 	paceGain, paceMemory = 0.15, 2 * time.Second
 )
@@ -101,6 +103,8 @@ const (
 const (
 	// A job is sent to arrive feedAhead before its core is free. That covers a late timer.
 	feedAhead = time.Millisecond
+	// A job goes to the best of fewHosts that are ready. The supply of more hosts than that is summed once in supplyLasts.
+	fewHosts, supplyLasts = 16, time.Millisecond
 	// feedDepth is how many parts that no host will take are passed over.
 	feedDepth = 4
 	// A host counts as nearer by turnWeight of the time since its last job, up to turnAge.
@@ -122,6 +126,8 @@ const (
 	maxSends, maxRefusals       = 3, 3
 	// A job joins a batch only if all its jobs would be in time though it took batchStretch times as long as expected.
 	batchStretch = 1.1
+	// A batch is sent early by batchLead of the one before, whose time is only an estimate.
+	batchLead = 0.25
 	// Clients are told when the fixed time of a pool's batches has changed by the factor batchCostChange.
 	batchCostChange = 1.25
 	// callersMemory is how long it is remembered who called a stage.

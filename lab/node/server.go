@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/lanternfeed/ebb/internal/base/owncpu"
 	"github.com/lanternfeed/ebb/internal/ops/server"
 	"github.com/lanternfeed/ebb/lab/fault/disk"
 	"github.com/lanternfeed/ebb/lab/raw"
@@ -41,6 +42,9 @@ func (n *node) runServer() (err error) {
 	running, err := server.Start(cfg)
 	if err != nil {
 		return err
+	}
+	if !cfg.Controller && !cfg.Ledger {
+		go owncpu.FitThreads(asked) // As `ebb server` does.
 	}
 	n.report(Report{Ready: true})
 	return running.Wait(asked)

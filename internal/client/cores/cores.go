@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/base/owncpu"
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -104,7 +105,7 @@ type Load struct {
 }
 
 // OwnLoad is this process's.
-func OwnLoad() Load { return Load{processCPU(), runtime.GOMAXPROCS(0)} }
+func OwnLoad() Load { return Load{owncpu.Used(), runtime.GOMAXPROCS(0)} }
 
 // Account measures one process's spare CPU. The zero value is ready.
 type Account struct {

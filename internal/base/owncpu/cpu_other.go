@@ -1,0 +1,8 @@
+//go:build !unix
+
+package owncpu
+
+import "time"
+
+// Used is not read here.
+func Used() time.Duration { return 0 }
