@@ -27,12 +27,15 @@ type batch struct {
 
 func (b *batching) hear(m *pb.Batching) {
 	b.size, b.fixed, b.delay = int(m.GetSize()), window(m.GetFixedNs()), window(m.GetDelayNs())
+	if b.size == 0 {
+		b.last = batch{}
+	}
 }
 
 // filling reports whether a job sent now would join the last batch.
 func (b *batching) filling(now mono.Time) bool { return b.last.jobs < b.size && now <= b.last.begins }
 
-// lead is how long before a core is free its next batch is sent.
+// lead is how long before a core is free its next job or batch is sent.
 func (b *batching) lead() time.Duration {
 	return feedAhead + b.delay + scale(b.last.ends.Sub(b.last.begins), batchLead)
 }
@@ -64,9 +67,6 @@ func (h *Host) enterBatch(now mono.Time, j *job) {
 // offerBatch is offer for a host that batches. A part joins a batch only if that makes none of its jobs late.
 func (h *Host) offerBatch(now mono.Time, p *part) (takes time.Duration, readyAt mono.Time) {
 	b := h.with(now, p)
-	if ahead := h.wait(now) - h.batching.lead(); b.jobs == 1 && ahead > 0 {
-		return 0, now.Add(ahead)
-	}
 	takes = b.ends.Sub(now) + h.trip
 	if b.jobs == 1 && now.Add(takes) > b.finishBy {
 		return 0, Never

@@ -234,6 +234,7 @@ func (c *Cell) review(h *Host) {
 		c.fx.Using(h, using)
 		c.starve(h.site, c.now)
 	}
+	h.site.readyAt = min(h.site.readyAt, h.readyAt(c.now))
 }
 
 // checkHosts asks after gates that have said nothing for a while, and stops using those that do not answer.

@@ -17,6 +17,8 @@ type site struct {
 	hosts  []*Host
 	queue  []*part // the first to be served first
 	hungry bool
+	// No host is ready for a job before readyAt.
+	readyAt mono.Time
 	// In a site of over fewHosts, pick begins at turn, and summed stands for the supply until summedUntil.
 	turn        int
 	summed      supply
@@ -156,57 +158,6 @@ func (c *Cell) feed(s *site) {
 			i++
 		}
 	}
-}
-
-// pick returns the host that would finish a part soonest, of the next few that are ready for it.
-// With none, again is when one should be, if it is only a matter of time.
-func (c *Cell) pick(s *site, p *part) (best *Host, again mono.Time) {
-	again = Never
-	var least time.Duration
-	size := p.request.size()
-	hosts, first, ready := c.hostsFor(s, p), 0, 0
-	if len(hosts) > fewHosts {
-		first = s.turn
-	}
-	for i := 0; i < len(hosts) && ready < fewHosts; i++ {
-		s.turn = (first + i + 1) % len(hosts)
-		h := hosts[(first+i)%len(hosts)]
-		if !h.using || h.intake == pb.Intake_INTAKE_BEGUN && !p.order.begun || !h.unseen.hasRoom(size) || p.tried(h) {
-			continue
-		}
-		takes, readyAt := h.offer(c.now, p)
-		if readyAt > c.now {
-			again = min(again, readyAt)
-			continue
-		}
-		ready++
-		// Among equals, the host that has gone longest without a job.
-		if takes -= scale(min(c.now.Sub(h.sentAt), turnAge), turnWeight); best == nil || takes < least {
-			best, least = h, takes
-		}
-	}
-	return best, again
-}
-
-// offer returns how long a host would take to answer a part, and when it is ready for it. That is Never if it is not only a matter of time.
-func (h *Host) offer(now mono.Time, p *part) (takes time.Duration, readyAt mono.Time) {
-	if h.batching.size > 0 {
-		return h.offerBatch(now, p)
-	}
-	wait := h.wait(now)
-	// With no other host to wait for, the gate's own queue is the better place. A
-	// rescue is more urgent than what a replica has, and takes its core.
-	if ahead := wait - feedAhead; ahead > 0 && !p.rescued && (len(h.site.hosts) > 1 || !p.order.begun) {
-		if h.blocked > 0 {
-			return 0, Never
-		}
-		return 0, now.Add(ahead)
-	}
-	run := scale(p.cost, h.paceAt(now)) + h.trip
-	if now.Add(run) > p.finishBy {
-		return 0, Never
-	}
-	return wait + run, now
 }
 
 // shed refuses, from a queue, the plans that have not begun and will not get a core in time.
