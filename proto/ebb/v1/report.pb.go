@@ -97,6 +97,8 @@ type ClientReport struct {
 	Failed uint64 `protobuf:"varint,10,opt,name=failed,proto3" json:"failed,omitempty"`
 	// The cuts that the clients' dispatchers have made, for status.
 	Cuts []*CutStatus `protobuf:"bytes,11,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	// As in CellTerms. Only a report to a dispatcher has it.
+	Saved []byte `protobuf:"bytes,60,opt,name=saved,proto3" json:"saved,omitempty"`
 	// Only one client's own report has these: its work in pools that have no gates, and the endpoints whose baselines read each store.
 	Pools         []*PoolReport  `protobuf:"bytes,20,rep,name=pools,proto3" json:"pools,omitempty"`
 	Stores        []*StoreReport `protobuf:"bytes,21,rep,name=stores,proto3" json:"stores,omitempty"`
@@ -214,6 +216,13 @@ func (x *ClientReport) GetFailed() uint64 {
 func (x *ClientReport) GetCuts() []*CutStatus {
 	if x != nil {
 		return x.Cuts
+	}
+	return nil
+}
+
+func (x *ClientReport) GetSaved() []byte {
+	if x != nil {
+		return x.Saved
 	}
 	return nil
 }
@@ -1975,7 +1984,7 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\x13ebb/v1/report.proto\x12\x06ebb.v1\x1a\x15ebb/v1/features.proto\x1a\x12ebb/v1/terms.proto\":\n" +
 	"\x06Sketch\x12\x18\n" +
 	"\abuckets\x18\x01 \x03(\rR\abuckets\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xd1\x04\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xe7\x04\n" +
 	"\fClientReport\x12%\n" +
 	"\x0eclient_seconds\x18\x01 \x01(\x01R\rclientSeconds\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\x04R\brequests\x124\n" +
@@ -1989,7 +1998,8 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\btroubles\x18\t \x03(\v2\x0f.ebb.v1.TroubleR\btroubles\x12\x16\n" +
 	"\x06failed\x18\n" +
 	" \x01(\x04R\x06failed\x12%\n" +
-	"\x04cuts\x18\v \x03(\v2\x11.ebb.v1.CutStatusR\x04cuts\x12(\n" +
+	"\x04cuts\x18\v \x03(\v2\x11.ebb.v1.CutStatusR\x04cuts\x12\x14\n" +
+	"\x05saved\x18< \x01(\fR\x05saved\x12(\n" +
 	"\x05pools\x18\x14 \x03(\v2\x12.ebb.v1.PoolReportR\x05pools\x12+\n" +
 	"\x06stores\x18\x15 \x03(\v2\x13.ebb.v1.StoreReportR\x06stores\"t\n" +
 	"\aTrouble\x12\x12\n" +

@@ -2006,6 +2006,67 @@ func (x *SavedScope) GetSignals() []*SavedSignal {
 	return nil
 }
 
+// SavedCell is what a dispatcher hands to its successor, through its clients.
+type SavedCell struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Scope         *SavedScope            `protobuf:"bytes,2,opt,name=scope,proto3" json:"scope,omitempty"`
+	Cutoffs       []*CellCutoff          `protobuf:"bytes,3,rep,name=cutoffs,proto3" json:"cutoffs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedCell) Reset() {
+	*x = SavedCell{}
+	mi := &file_ebb_v1_status_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedCell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedCell) ProtoMessage() {}
+
+func (x *SavedCell) ProtoReflect() protoreflect.Message {
+	mi := &file_ebb_v1_status_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedCell.ProtoReflect.Descriptor instead.
+func (*SavedCell) Descriptor() ([]byte, []int) {
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *SavedCell) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SavedCell) GetScope() *SavedScope {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
+}
+
+func (x *SavedCell) GetCutoffs() []*CellCutoff {
+	if x != nil {
+		return x.Cutoffs
+	}
+	return nil
+}
+
 type SavedCut struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Plan     string                 `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
@@ -2024,7 +2085,7 @@ type SavedCut struct {
 
 func (x *SavedCut) Reset() {
 	*x = SavedCut{}
-	mi := &file_ebb_v1_status_proto_msgTypes[21]
+	mi := &file_ebb_v1_status_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2097,7 @@ func (x *SavedCut) String() string {
 func (*SavedCut) ProtoMessage() {}
 
 func (x *SavedCut) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[21]
+	mi := &file_ebb_v1_status_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2110,7 @@ func (x *SavedCut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCut.ProtoReflect.Descriptor instead.
 func (*SavedCut) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{21}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SavedCut) GetPlan() string {
@@ -2124,7 +2185,7 @@ type SavedSignal struct {
 
 func (x *SavedSignal) Reset() {
 	*x = SavedSignal{}
-	mi := &file_ebb_v1_status_proto_msgTypes[22]
+	mi := &file_ebb_v1_status_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2197,7 @@ func (x *SavedSignal) String() string {
 func (*SavedSignal) ProtoMessage() {}
 
 func (x *SavedSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[22]
+	mi := &file_ebb_v1_status_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2210,7 @@ func (x *SavedSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSignal.ProtoReflect.Descriptor instead.
 func (*SavedSignal) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{22}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SavedSignal) GetEndpoint() string {
@@ -2209,7 +2270,7 @@ type SavedTail struct {
 
 func (x *SavedTail) Reset() {
 	*x = SavedTail{}
-	mi := &file_ebb_v1_status_proto_msgTypes[23]
+	mi := &file_ebb_v1_status_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2282,7 @@ func (x *SavedTail) String() string {
 func (*SavedTail) ProtoMessage() {}
 
 func (x *SavedTail) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[23]
+	mi := &file_ebb_v1_status_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2234,7 +2295,7 @@ func (x *SavedTail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedTail.ProtoReflect.Descriptor instead.
 func (*SavedTail) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{23}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SavedTail) GetEndpoint() string {
@@ -2301,7 +2362,7 @@ type SavedPlan struct {
 
 func (x *SavedPlan) Reset() {
 	*x = SavedPlan{}
-	mi := &file_ebb_v1_status_proto_msgTypes[24]
+	mi := &file_ebb_v1_status_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2374,7 @@ func (x *SavedPlan) String() string {
 func (*SavedPlan) ProtoMessage() {}
 
 func (x *SavedPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[24]
+	mi := &file_ebb_v1_status_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2387,7 @@ func (x *SavedPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedPlan.ProtoReflect.Descriptor instead.
 func (*SavedPlan) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{24}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SavedPlan) GetName() string {
@@ -2416,7 +2477,7 @@ type SavedWithdrawal struct {
 
 func (x *SavedWithdrawal) Reset() {
 	*x = SavedWithdrawal{}
-	mi := &file_ebb_v1_status_proto_msgTypes[25]
+	mi := &file_ebb_v1_status_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2428,7 +2489,7 @@ func (x *SavedWithdrawal) String() string {
 func (*SavedWithdrawal) ProtoMessage() {}
 
 func (x *SavedWithdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_ebb_v1_status_proto_msgTypes[25]
+	mi := &file_ebb_v1_status_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2441,7 +2502,7 @@ func (x *SavedWithdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedWithdrawal.ProtoReflect.Descriptor instead.
 func (*SavedWithdrawal) Descriptor() ([]byte, []int) {
-	return file_ebb_v1_status_proto_rawDescGZIP(), []int{25}
+	return file_ebb_v1_status_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SavedWithdrawal) GetSegment() string {
@@ -2677,7 +2738,11 @@ const file_ebb_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"SavedScope\x12$\n" +
 	"\x04cuts\x18\x01 \x03(\v2\x10.ebb.v1.SavedCutR\x04cuts\x12-\n" +
-	"\asignals\x18\x02 \x03(\v2\x13.ebb.v1.SavedSignalR\asignals\"\xcd\x01\n" +
+	"\asignals\x18\x02 \x03(\v2\x13.ebb.v1.SavedSignalR\asignals\"w\n" +
+	"\tSavedCell\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
+	"\x05scope\x18\x02 \x01(\v2\x12.ebb.v1.SavedScopeR\x05scope\x12,\n" +
+	"\acutoffs\x18\x03 \x03(\v2\x12.ebb.v1.CellCutoffR\acutoffs\"\xcd\x01\n" +
 	"\bSavedCut\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x1a\n" +
 	"\bendpoint\x18\x02 \x01(\tR\bendpoint\x12\x1a\n" +
@@ -2744,7 +2809,7 @@ func file_ebb_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_ebb_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_ebb_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_ebb_v1_status_proto_goTypes = []any{
 	(HarmTest)(0),           // 0: ebb.v1.HarmTest
 	(*PolicyStatus)(nil),    // 1: ebb.v1.PolicyStatus
@@ -2768,16 +2833,18 @@ var file_ebb_v1_status_proto_goTypes = []any{
 	(*GrantVersion)(nil),    // 19: ebb.v1.GrantVersion
 	(*SavedPool)(nil),       // 20: ebb.v1.SavedPool
 	(*SavedScope)(nil),      // 21: ebb.v1.SavedScope
-	(*SavedCut)(nil),        // 22: ebb.v1.SavedCut
-	(*SavedSignal)(nil),     // 23: ebb.v1.SavedSignal
-	(*SavedTail)(nil),       // 24: ebb.v1.SavedTail
-	(*SavedPlan)(nil),       // 25: ebb.v1.SavedPlan
-	(*SavedWithdrawal)(nil), // 26: ebb.v1.SavedWithdrawal
-	nil,                     // 27: ebb.v1.PolicyStatus.ReasonsEntry
-	(*CutStatus)(nil),       // 28: ebb.v1.CutStatus
-	(PlanMode)(0),           // 29: ebb.v1.PlanMode
-	(*ValueTerms)(nil),      // 30: ebb.v1.ValueTerms
-	(*Terms)(nil),           // 31: ebb.v1.Terms
+	(*SavedCell)(nil),       // 22: ebb.v1.SavedCell
+	(*SavedCut)(nil),        // 23: ebb.v1.SavedCut
+	(*SavedSignal)(nil),     // 24: ebb.v1.SavedSignal
+	(*SavedTail)(nil),       // 25: ebb.v1.SavedTail
+	(*SavedPlan)(nil),       // 26: ebb.v1.SavedPlan
+	(*SavedWithdrawal)(nil), // 27: ebb.v1.SavedWithdrawal
+	nil,                     // 28: ebb.v1.PolicyStatus.ReasonsEntry
+	(*CutStatus)(nil),       // 29: ebb.v1.CutStatus
+	(PlanMode)(0),           // 30: ebb.v1.PlanMode
+	(*ValueTerms)(nil),      // 31: ebb.v1.ValueTerms
+	(*Terms)(nil),           // 32: ebb.v1.Terms
+	(*CellCutoff)(nil),      // 33: ebb.v1.CellCutoff
 }
 var file_ebb_v1_status_proto_depIdxs = []int32{
 	2,  // 0: ebb.v1.PolicyStatus.endpoints:type_name -> ebb.v1.EndpointStatus
@@ -2786,36 +2853,38 @@ var file_ebb_v1_status_proto_depIdxs = []int32{
 	7,  // 3: ebb.v1.PolicyStatus.advice:type_name -> ebb.v1.Advice
 	5,  // 4: ebb.v1.PolicyStatus.caps:type_name -> ebb.v1.CapStatus
 	10, // 5: ebb.v1.PolicyStatus.plans:type_name -> ebb.v1.PlanStatus
-	27, // 6: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
-	28, // 7: ebb.v1.PolicyStatus.cuts:type_name -> ebb.v1.CutStatus
+	28, // 6: ebb.v1.PolicyStatus.reasons:type_name -> ebb.v1.PolicyStatus.ReasonsEntry
+	29, // 7: ebb.v1.PolicyStatus.cuts:type_name -> ebb.v1.CutStatus
 	4,  // 8: ebb.v1.PolicyStatus.stores:type_name -> ebb.v1.StoreStatus
 	8,  // 9: ebb.v1.Advice.curve:type_name -> ebb.v1.ValuePoint
 	7,  // 10: ebb.v1.AdviceList.advice:type_name -> ebb.v1.Advice
-	29, // 11: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
+	30, // 11: ebb.v1.PlanStatus.mode:type_name -> ebb.v1.PlanMode
 	12, // 12: ebb.v1.PlanStatus.stages:type_name -> ebb.v1.StageStatus
 	13, // 13: ebb.v1.PlanStatus.segments:type_name -> ebb.v1.SegmentStatus
 	11, // 14: ebb.v1.PlanStatus.troubles:type_name -> ebb.v1.TroubleStatus
-	30, // 15: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
+	31, // 15: ebb.v1.SegmentStatus.value:type_name -> ebb.v1.ValueTerms
 	16, // 16: ebb.v1.Explanation.constraints:type_name -> ebb.v1.Constraint
 	15, // 17: ebb.v1.Explanation.zones:type_name -> ebb.v1.ZoneExplanation
 	16, // 18: ebb.v1.ZoneExplanation.constraint:type_name -> ebb.v1.Constraint
-	31, // 19: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
+	32, // 19: ebb.v1.PolicyState.terms:type_name -> ebb.v1.Terms
 	20, // 20: ebb.v1.PolicyState.pools:type_name -> ebb.v1.SavedPool
-	24, // 21: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
-	25, // 22: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
-	26, // 23: ebb.v1.PolicyState.withdrawals:type_name -> ebb.v1.SavedWithdrawal
+	25, // 21: ebb.v1.PolicyState.tails:type_name -> ebb.v1.SavedTail
+	26, // 22: ebb.v1.PolicyState.plans:type_name -> ebb.v1.SavedPlan
+	27, // 23: ebb.v1.PolicyState.withdrawals:type_name -> ebb.v1.SavedWithdrawal
 	21, // 24: ebb.v1.PolicyState.governor:type_name -> ebb.v1.SavedScope
 	19, // 25: ebb.v1.PolicyState.horizon:type_name -> ebb.v1.GrantVersion
 	18, // 26: ebb.v1.PolicyState.services:type_name -> ebb.v1.SavedService
 	17, // 27: ebb.v1.SavedService.state:type_name -> ebb.v1.PolicyState
 	0,  // 28: ebb.v1.SavedPool.cut_by:type_name -> ebb.v1.HarmTest
-	22, // 29: ebb.v1.SavedScope.cuts:type_name -> ebb.v1.SavedCut
-	23, // 30: ebb.v1.SavedScope.signals:type_name -> ebb.v1.SavedSignal
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	23, // 29: ebb.v1.SavedScope.cuts:type_name -> ebb.v1.SavedCut
+	24, // 30: ebb.v1.SavedScope.signals:type_name -> ebb.v1.SavedSignal
+	21, // 31: ebb.v1.SavedCell.scope:type_name -> ebb.v1.SavedScope
+	33, // 32: ebb.v1.SavedCell.cutoffs:type_name -> ebb.v1.CellCutoff
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_ebb_v1_status_proto_init() }
@@ -2825,14 +2894,14 @@ func file_ebb_v1_status_proto_init() {
 	}
 	file_ebb_v1_terms_proto_init()
 	file_ebb_v1_status_proto_msgTypes[9].OneofWrappers = []any{}
-	file_ebb_v1_status_proto_msgTypes[24].OneofWrappers = []any{}
+	file_ebb_v1_status_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ebb_v1_status_proto_rawDesc), len(file_ebb_v1_status_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -426,7 +426,10 @@ type CellTerms struct {
 	// The endpoints whose trouble the dispatcher is dealing with.
 	Troubled []string `protobuf:"bytes,2,rep,name=troubled,proto3" json:"troubled,omitempty"`
 	// For endpoints whose p99 in the cell may be under the fleet's.
-	Cutoffs       []*CellCutoff `protobuf:"bytes,3,rep,name=cutoffs,proto3" json:"cutoffs,omitempty"`
+	Cutoffs []*CellCutoff `protobuf:"bytes,3,rep,name=cutoffs,proto3" json:"cutoffs,omitempty"`
+	// An encoded SavedCell. Clients keep the latest, and give it to a dispatcher that wants it because it has just taken over.
+	Saved         []byte `protobuf:"bytes,20,opt,name=saved,proto3" json:"saved,omitempty"`
+	WantsSaved    bool   `protobuf:"varint,21,opt,name=wants_saved,json=wantsSaved,proto3" json:"wants_saved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -480,6 +483,20 @@ func (x *CellTerms) GetCutoffs() []*CellCutoff {
 		return x.Cutoffs
 	}
 	return nil
+}
+
+func (x *CellTerms) GetSaved() []byte {
+	if x != nil {
+		return x.Saved
+	}
+	return nil
+}
+
+func (x *CellTerms) GetWantsSaved() bool {
+	if x != nil {
+		return x.WantsSaved
+	}
+	return false
 }
 
 type CellCutoff struct {
@@ -1624,11 +1641,14 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\x05share\x18\a \x01(\x01R\x05share\x12\x1f\n" +
 	"\vclient_rate\x18\b \x01(\x01R\n" +
 	"clientRate\x12\x14\n" +
-	"\x05local\x18\t \x01(\bR\x05local\"|\n" +
+	"\x05local\x18\t \x01(\bR\x05local\"\xb3\x01\n" +
 	"\tCellTerms\x12%\n" +
 	"\x04cuts\x18\x01 \x03(\v2\x11.ebb.v1.CutStatusR\x04cuts\x12\x1a\n" +
 	"\btroubled\x18\x02 \x03(\tR\btroubled\x12,\n" +
-	"\acutoffs\x18\x03 \x03(\v2\x12.ebb.v1.CellCutoffR\acutoffs\"N\n" +
+	"\acutoffs\x18\x03 \x03(\v2\x12.ebb.v1.CellCutoffR\acutoffs\x12\x14\n" +
+	"\x05saved\x18\x14 \x01(\fR\x05saved\x12\x1f\n" +
+	"\vwants_saved\x18\x15 \x01(\bR\n" +
+	"wantsSaved\"N\n" +
 	"\n" +
 	"CellCutoff\x12\x1a\n" +
 	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12$\n" +
