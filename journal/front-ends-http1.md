@@ -1,5 +1,7 @@
 # The front ends HTTP/1, and pools the backend's connections
 
+Its use of `net/http` and its second try were [later replaced](front-repeats-nothing.md).
+
 ## The problem
 
 The front [paired each caller's connection with one to the backend](front-reads-along.md). A held answer therefore kept a backend connection, and in some servers a worker.
