@@ -48,9 +48,11 @@ func BenchmarkTakeoverUnderATightCap(b *testing.B) {
 			}, addrs...)
 			awaitMore(b, "enhanced replies", &front.enhanced, 8*int64(perSecond))
 			from := time.Now()
+			var faults []time.Time
 			for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP} {
 				for i, addr := range addrs {
 					must(0, relays[i].cmd.Process.Signal(signal))
+					faults = append(faults, time.Now())
 					time.Sleep(8 * time.Second)
 					relays[i].end(syscall.SIGKILL)
 					relays[i] = relay(addr)
@@ -65,11 +67,19 @@ func BenchmarkTakeoverUnderATightCap(b *testing.B) {
 				}
 			}
 			ended = slices.DeleteFunc(ended, from.After)
-			var longest time.Duration
-			for i := range ended[1:] {
-				longest = max(longest, ended[i+1].Sub(ended[i]))
+			// Prices thin the attempts at random, so a tiny cap has long gaps with no fault too.
+			longest := map[bool]time.Duration{}
+			for i, at := range ended[1:] {
+				since, faulty := ended[i], false
+				for _, fault := range faults {
+					if at.After(fault) && since.Sub(fault) < 8*time.Second {
+						since, faulty = slices.MaxFunc([]time.Time{since, fault}, time.Time.Compare), true
+					}
+				}
+				longest[faulty] = max(longest[faulty], at.Sub(since))
 			}
-			b.ReportMetric(longest.Seconds(), "longest-gap-s")
+			b.ReportMetric(longest[true].Seconds(), "gap-after-fault-s")
+			b.ReportMetric(longest[false].Seconds(), "gap-otherwise-s")
 			b.ReportMetric(float64(len(ended))/time.Since(from).Seconds()/float64(perSecond), "cap-used")
 		})
 	}
