@@ -97,8 +97,11 @@ func (ps *standInPeers) renewal(now mono.Time, p *standInPeer) *ebbv1.Renewal {
 	}
 	m, t := &ebbv1.Renewal{Request: p.client.Ask(now)}, p.traffic
 	p.due = now.Add(clientRenewsEvery - 100*time.Millisecond + time.Duration(ps.rnd.Int64N(int64(200*time.Millisecond))))
+	if t.renewals++; now.Sub(t.reported) < 400*time.Millisecond {
+		return m
+	}
 	var hints [3]choose.Hint
-	for range requestsPerClient {
+	for range t.renewals * requestsPerClient {
 		in, took := t.request(ps.rnd, shards, &hints)
 		d := t.chooser.Decide(now, &in, ps.rnd.Uint64())
 		ending := d.Reason
@@ -107,10 +110,8 @@ func (ps *standInPeers) renewal(now mono.Time, p *standInPeer) *ebbv1.Renewal {
 		}
 		t.meter.Observe(&in, d, took, ending, 0)
 	}
-	if t.renewals++; now.Sub(t.reported) >= 400*time.Millisecond {
-		m.ClientReport = t.meter.Drain(time.Duration(t.renewals) * clientRenewsEvery)
-		m.ClientReport.BacklogSeconds, t.renewals, t.reported = 0, 0, now
-	}
+	m.ClientReport = t.meter.Drain(time.Duration(t.renewals) * clientRenewsEvery)
+	m.ClientReport.BacklogSeconds, t.renewals, t.reported = 0, 0, now
 	return m
 }
 

@@ -27,6 +27,8 @@ const (
 	claimLife = time.Second
 	// horizonLead is how long before it may raise slices a leader moves the horizon, which takes a save and a quorum round.
 	horizonLead = time.Second
+	// recountGap bounds the work when many relays are late at once.
+	recountGap = 50 * time.Millisecond
 	// window is the span in which a cap's worth may be drawn.
 	window = time.Second
 )
@@ -166,7 +168,7 @@ func (b *Book) recount(now mono.Time) {
 	// In order, so that the sums round the same way in every simulated run.
 	for _, id := range slices.Sorted(maps.Keys(b.accounts)) {
 		a := b.accounts[id]
-		b.recountAt = min(b.recountAt, a.age(now, b.confirmed))
+		b.recountAt = min(b.recountAt, max(a.age(now, b.confirmed), now.Add(recountGap)))
 		if now.Sub(a.claimed) > claimLife {
 			if a.claim.Wants = nil; len(a.open)+len(a.drawn) == 0 {
 				delete(b.accounts, id)

@@ -23,6 +23,7 @@ type traffic struct {
 	random    *rand.PCG
 	sample    []market.Offer // the latest, oldest first
 	room      int            // for so many
+	offered   offeredPlans   // by the latest
 	sampledAt []mono.Time
 
 	requests census.Rate
@@ -102,16 +103,15 @@ func (t *traffic) learn(now mono.Time, elapsed time.Duration, r *pb.ClientReport
 func keepLast[T any](list []T, n int) []T { return slices.Delete(list, 0, max(len(list)-n, 0)) }
 
 func (t *traffic) addOffer(now mono.Time, o *pb.Offer) {
+	t.offered = t.offered.next(o.Plans)
 	in := choose.Input{
-		Endpoint: o.Endpoint, Segment: o.Segment, Size: float64(o.Size),
+		Endpoint: shared(o.Endpoint), Segment: shared(o.Segment), Size: float64(o.Size),
 		Deadline: time.Duration(o.DeadlineUs) * time.Microsecond,
-		Has: func(plan string) bool {
-			return slices.ContainsFunc(o.Plans, func(p *pb.OfferedPlan) bool { return p.Name == plan })
-		},
+		Has:      t.offered.has,
 	}
-	for _, p := range o.Plans {
+	for i, p := range o.Plans {
 		if p.Hinted {
-			in.Hints = append(in.Hints, choose.Hint{Plan: p.Name, Value: float64(p.Hint)})
+			in.Hints = append(in.Hints, choose.Hint{Plan: t.offered.names[i], Value: float64(p.Hint)})
 		}
 	}
 	in.Features = feature.Offered(o.Features)
