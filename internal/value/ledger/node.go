@@ -101,6 +101,7 @@ func Open(cfg Config) (*Node, error) {
 	n.watching.Go(func() { n.disk.watchOwn(ctx) })
 	n.watching.Go(func() { n.disk.watchPeers(ctx) })
 	n.watching.Go(func() { n.keepUp(ctx) })
+	n.watching.Go(func() { n.freeThinned(ctx) })
 	return n, nil
 }
 
