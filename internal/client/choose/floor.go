@@ -10,8 +10,8 @@ import (
 // Sizes and queues spread times so widely that a fall of a third takes the pace many requests to see,
 // and every reply held meanwhile is a slow one. But a single baseline under the floor shows it.
 //
-// Times are taken relative to the median of the terms, which moves as their cutoff does. So a fall counts
-// until the leader has followed it, and a rise that the leader has followed raises the floor at once.
+// Times are taken relative to the fleet's floor, which the leader lowers only once its cutoff has followed. So a fall counts
+// until then, and a rise raises the floor. The median would not do: as load rises, every baseline that met no queue would look like a fall.
 type floor struct {
 	times ownTimes
 	// cut is the share that the latest baselines take off the cutoff.
@@ -28,14 +28,14 @@ func (f *floor) level() time.Duration {
 	return f.times.quantile(floorQuantile)
 }
 
-// relative is the time for a unit of size, were the median a second.
+// relative is the time for a unit of size, were the fleet's floor a second.
 func (d *Decision) relative(took time.Duration) time.Duration {
-	return time.Duration(min(float64(took)/float64(d.tail.pooledMedian)/d.size, mostRelative) * float64(time.Second))
+	return time.Duration(min(float64(took)/float64(d.tail.unit)/d.size, mostRelative) * float64(time.Second))
 }
 
 // overFloor is a baseline's time over the floor, which is infinite if that is not known.
 func (d *Decision) overFloor(took time.Duration) float64 {
-	if d.SafeCutoff <= 0 || d.tail == nil || d.tail.floor == 0 || d.tail.pooledMedian <= 0 {
+	if d.SafeCutoff <= 0 || d.tail == nil || d.tail.floor == 0 || d.tail.unit <= 0 {
 		return math.Inf(1)
 	}
 	return float64(d.relative(took)) / float64(d.tail.floor)
@@ -52,7 +52,7 @@ func fallOf(overFloor float64) float64 {
 // noteFall lets a baseline shorten the next few requests' cutoffs too, since those may meet queues and show nothing.
 // One that is far under the floor must follow another such: a fall that deep shows in nearly all, and a cache hit comes alone.
 func (d *Decision) noteFall(took time.Duration) {
-	if d.tail == nil || d.tail.pooledMedian <= 0 {
+	if d.tail == nil || d.tail.unit <= 0 {
 		return
 	}
 	f := &d.tail.falls

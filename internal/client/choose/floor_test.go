@@ -53,6 +53,23 @@ func TestOneBaselineThatIsQuickForItsSizeShortensItsOwnHoldAndTheNext(t *testing
 	}
 }
 
+func TestARisingMedianIsNoFallWhileTheFleetsFloorStands(t *testing.T) {
+	c := newTailClient()
+	e := c.terms.Endpoints[0]
+	e.FloorUs, e.PaceMargin = 20_000, 10 // which leaves the pace out
+	for range 40 {
+		for range 10 {
+			c.sized(20 * ms)
+		}
+		c.renew()
+	}
+	e.MedianUs *= 2
+	c.renew()
+	if until := c.heldUntil(24 * ms); c.heldUntil(24*ms) < until || until < 40*ms {
+		t.Errorf("a baseline that hardly queued is held until %v", until)
+	}
+}
+
 // This is expected to fail: journal/bugs/bug-k7-sudden-fall.md. Size says nothing of these times.
 func TestAFallInsideTheUsualSpreadTakesSeveralRequestsToSee(t *testing.T) {
 	c := newTailClient()

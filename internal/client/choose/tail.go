@@ -1,6 +1,7 @@
 package choose
 
 import (
+	"cmp"
 	"math"
 	"sync/atomic"
 	"time"
@@ -52,8 +53,8 @@ type ownTail struct {
 	safe       time.Duration
 	median     time.Duration
 	paceMargin float64
-	// floor is relative to pooledMedian, which is the terms'.
-	floor, pooledMedian time.Duration
+	// floor is relative to unit, which is the fleet's floor, or its median if the leader is of version 0.3.
+	floor, unit time.Duration
 	// quickTrim is for shards whose p99 the terms know only to be under the last of TailMarks.
 	quickTrim float64
 }
@@ -190,7 +191,7 @@ func (h *tailHistory) renew(e *pb.EndpointTerms) *ownTail {
 	h.times.sumUp()
 	h.quick.sumUp()
 	o := &ownTail{tailHistory: h, quickTrim: 1, median: time.Duration(e.MedianUs) * time.Microsecond, paceMargin: e.PaceMargin}
-	o.floor, o.pooledMedian = h.falls.level(), o.median
+	o.floor, o.unit = h.falls.level(), cmp.Or(time.Duration(e.FloorUs)*time.Microsecond, o.median)
 	safe := time.Duration(e.SafeCutoffUs) * time.Microsecond
 	o.safe = safe
 	if most, known := h.times.mostP99(); known && most < safe {

@@ -120,6 +120,9 @@ func (s *signal) endProbe(cost time.Duration) {
 // accept ends a spell, and takes a level as no plan's doing.
 func (s *signal) accept(level sample, was spell, narrow bool) {
 	s.spell, s.own, s.blocks, s.open = nil, nil, nil, sample{}
+	if s.kind == latency && level.count > 0 { // The level is for its own load, so more requests no longer excuse it.
+		s.recent.seconds = ratio(s.recent.count, level.rate())
+	}
 	s.usual = s.atRecentLoad(s.usual)
 	lower := s.kind == latency && s.excess(s.usual, level, verdictSigmas) > 0
 	if level.count == 0 || s.excess(level, s.usual, 0) <= 0 && !lower {

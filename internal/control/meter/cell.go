@@ -15,6 +15,8 @@ const (
 	// A client reports to its dispatcher at most every cellEvery. Reports load its machine as plans do, and no cut would
 	// stop them. So each attempt or failure earns one, up to mostEarned, and one that is not earned waits for cellAtLeast.
 	cellEvery, cellAtLeast, mostEarned = 150 * time.Millisecond, 1250 * time.Millisecond, 4
+	// A new client has firstEarned, so that a new cell is seen before its plans begin.
+	firstEarned = 10
 	// A merged report has at most maxCuts of the cells' cuts, with sentences of maxEvidence bytes.
 	maxCuts, maxEvidence = 64, 1024
 )

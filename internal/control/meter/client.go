@@ -30,6 +30,7 @@ type Client struct {
 func NewClient(seed uint64) *Client {
 	c := &Client{}
 	c.seed.Store(seed)
+	c.cell.earned.Store(firstEarned)
 	return c
 }
 
@@ -42,6 +43,7 @@ func (c *Client) Observe(in *choose.Input, d choose.Decision, baselineTook time.
 	t := &s.Value
 	c.count(t, in, &d, ending)
 	e := c.countBaseline(t, in, &d, ending, baselineTook, false)
+	e.perSize.Add(time.Duration(min(float64(baselineTook)/in.Units(), float64(time.Hour))))
 	e.periods.add(d.QuietPeriod, baselineTook)
 	if d.Plan != nil {
 		e.addedWait.Add(addedWait)

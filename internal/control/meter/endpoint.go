@@ -10,11 +10,11 @@ import (
 
 // endpointTally is a pb.EndpointReport in the making.
 type endpointTally struct {
-	baseline, addedWait, troubled Sketch
-	periods                       quietTallies
-	failed, troubledFailed        uint64
-	plans                         table[string, planTally]
-	seconds                       float64
+	baseline, perSize, addedWait, troubled Sketch
+	periods                                quietTallies
+	failed, troubledFailed                 uint64
+	plans                                  table[string, planTally]
+	seconds                                float64
 	// inTrouble is for one client's tally. It marks all of the requests, since a cell notices trouble only after some have met it.
 	inTrouble bool
 }
@@ -70,6 +70,7 @@ func (p *planTally) attempt(missed bool, failures uint64) {
 // merge adds r, which is part of a report of so many requests and client-seconds.
 func (e *endpointTally) merge(r *pb.EndpointReport, requests uint64, seconds float64) {
 	e.baseline.MergeProto(r.Baseline)
+	e.perSize.MergeProto(r.PerSize)
 	e.addedWait.MergeProto(r.AddedWait)
 	e.troubled.MergeProto(r.Troubled)
 	e.periods.merge(r.QuietPeriods)
@@ -94,7 +95,7 @@ func reportEndpoint(name string, e *endpointTally) *pb.EndpointReport {
 		e.troubled, e.troubledFailed = e.baseline, e.failed
 	}
 	return &pb.EndpointReport{
-		Name: name, Baseline: e.baseline.Proto(), AddedWait: e.addedWait.Proto(), QuietPeriods: e.periods.report(),
+		Name: name, Baseline: e.baseline.Proto(), PerSize: e.perSize.Proto(), AddedWait: e.addedWait.Proto(), QuietPeriods: e.periods.report(),
 		Failed: e.failed, Troubled: e.troubled.Proto(), TroubledFailed: e.troubledFailed, ClientSeconds: e.seconds,
 		Plans: list(&e.plans, func(plan string, p *planTally) *pb.PlanCount {
 			return &pb.PlanCount{

@@ -91,7 +91,7 @@ func TestClientLosesNothingUnderContention(t *testing.T) {
 	}
 	want := &pb.ClientReport{
 		ClientSeconds: 10, BacklogSeconds: 7.5, Requests: n,
-		Endpoints: []*pb.EndpointReport{{Name: "home", Baseline: one(40 * ms), AddedWait: one(5 * ms), Plans: []*pb.PlanCount{{Plan: "deep", Attempts: n}}}},
+		Endpoints: []*pb.EndpointReport{{Name: "home", Baseline: one(40 * ms), PerSize: one(20 * ms), AddedWait: one(5 * ms), Plans: []*pb.PlanCount{{Plan: "deep", Attempts: n}}}},
 		Endings:   []*pb.EndingCount{{Segment: "daily", Plan: "deep", Reason: uint32(choose.Enhanced), Count: n, Size: 2 * n}},
 		Attempts:  []*pb.AttemptCount{{Plan: "deep", Class: 3, Finished: n}},
 		Shards:    []*pb.ShardCount{{Name: "7", Requests: n, Over: []uint64{0, 0, n, n, n}}},

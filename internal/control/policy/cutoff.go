@@ -25,6 +25,7 @@ func (b *Brain) learnTails(now mono.Time, r *pb.ClientReport) (names []string) {
 			}
 			b.endpoints[name] = &tail{}
 		}
+		b.endpoints[name].open.idle = max(1-b.busiest(), leastIdle)
 		measured = b.endpoints[name].learn(now, e) || measured
 	}
 	b.stale = b.stale || measured && b.held.farAbove(b.cutoffs())
@@ -107,7 +108,7 @@ func (t *tail) terms(name string, e config.Endpoint, busy float64) *pb.EndpointT
 	}
 	return &pb.EndpointTerms{
 		Name: name, CutoffUs: cutoff.Microseconds(), SafeCutoffUs: safe.Microseconds(),
-		MaxAddedWaitUs: wait.Microseconds(), MedianUs: t.low.p50.Microseconds(), PaceMargin: t.paceMargin,
+		MaxAddedWaitUs: wait.Microseconds(), MedianUs: t.low.p50.Microseconds(), PaceMargin: t.paceMargin, FloorUs: t.floor.Microseconds(),
 	}
 }
 

@@ -213,3 +213,19 @@ func TestASlowClientDoesNotTakeAllowSlowerP99FromTheOthers(t *testing.T) {
 		t.Errorf("clients would trim the cutoff to their own p99: %v", e)
 	}
 }
+
+func TestTheCutoffRisesInProportionOnlyWhereBaselineFillsItsHosts(t *testing.T) {
+	t.Parallel()
+	for idle, want := range map[float64][2]float64{0.3: {0.85, 1}, 0.6: {0.6, 0.8}} {
+		w, tail := newWorld(t, ""), &tail{}
+		feed := func(idle float64, p99, d time.Duration) (last float64) {
+			for range d / step {
+				tail.open.idle = idle
+				last = w.feed(tail, 1500, p99, step)[0]
+			}
+			return last
+		}
+		feed(0.6, 40*ms, 25*second)
+		w.within("the cutoff over p99", feed(idle, 60*ms, 12*second), want[0], want[1])
+	}
+}

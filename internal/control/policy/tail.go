@@ -35,12 +35,15 @@ type tail struct {
 	// low is what the cutoff comes from, or zero if there is nothing yet.
 	low        shape
 	paceMargin float64
+	floor      time.Duration
 	quickest   time.Duration // of the present window, at quickestShare
 }
 
 type tailBatch struct {
-	baseline, wait meter.Sketch
-	closed         mono.Time
+	baseline, perSize, wait meter.Sketch
+	closed                  mono.Time
+	// idle is the share of its busiest pool that baseline leaves, or 0 if that is not known.
+	idle float64
 }
 
 // shape sums up a window. body is a mean of its slower half, short of the tail.
@@ -49,11 +52,14 @@ type shape struct{ p50, body, p99 time.Duration }
 type pastWindow struct {
 	shape
 	ended mono.Time
+	floor time.Duration
+	idle  float64
 }
 
 func (t *tail) learn(now mono.Time, r *pb.EndpointReport) (measured bool) {
 	t.seen = now
 	t.open.baseline.MergeProto(r.Baseline)
+	t.open.perSize.MergeProto(r.PerSize)
 	t.open.wait.MergeProto(r.AddedWait)
 	elapsed := step
 	if len(t.batches) > 0 {
@@ -83,8 +89,14 @@ func (t *tail) measure(now mono.Time, elapsed time.Duration) {
 	t.known = min(t.known+min(elapsed, length).Seconds()/(firstWindows*length.Seconds()), 1)
 	newest := t.present
 	newest.p99 = window.Quantile(0.99 - spareSlow/window.Count())
+	t.floor = t.presentFloor()
 	if whole && (len(t.past) == 0 || now.Sub(t.past[len(t.past)-1].ended) >= step) {
-		t.past = append(t.past, pastWindow{newest, now})
+		t.past = append(t.past, pastWindow{newest, now, t.floor, t.idle()})
+	}
+	for _, w := range t.past {
+		if now.Sub(w.ended) <= floorHolds {
+			t.floor = max(t.floor, w.floor)
+		}
 	}
 	calm, _ := t.calmest(now, newest)
 	calm.p99 = min(calm.p99, scale(newest.p99, presentShare))
@@ -124,7 +136,7 @@ func (t *tail) widen(now mono.Time) (window meter.Sketch, latest shape, whole bo
 // calmest returns the window with the least p99, once each is raised by what the median
 // has gained since, and when it ended. A gain counts if it has lasted for lastingRise.
 func (t *tail) calmest(now mono.Time, newest shape) (calm shape, ended mono.Time) {
-	median := newest.p50
+	median, idle := newest.p50, t.idle()
 	for _, w := range t.past {
 		if now.Sub(w.ended) <= lastingRise {
 			median = min(median, w.p50)
@@ -132,11 +144,38 @@ func (t *tail) calmest(now mono.Time, newest shape) (calm shape, ended mono.Time
 	}
 	calm, ended = newest, now
 	for _, w := range t.past {
-		if rise := max(median-w.p50, 0); w.p99+rise < calm.p99 {
-			calm, ended = shape{w.p50 + rise, w.body + rise, w.p99 + rise}, w.ended
+		if raised := w.raisedTo(median, idle); raised.p99 < calm.p99 {
+			calm, ended = raised, w.ended
 		}
 	}
 	return calm, ended
+}
+
+// raisedTo returns the window as it would be with a longer median. A delay adds the same to every request. A fuller
+// queue lengthens the tail more, but only baseline's own load counts for that, or the cutoff would follow plans' harm.
+func (w pastWindow) raisedTo(median time.Duration, idle float64) shape {
+	rise, times, fuller := max(median-w.p50, 0), ratio(float64(median), float64(w.p50)), ratio(w.idle, idle)
+	return shape{
+		p50:  w.p50 + rise,
+		body: max(w.body+rise, scale(w.body, min(times, fuller))),
+		p99:  max(w.p99+rise, scale(w.p99, min(math.Pow(times, risePower), fuller))),
+	}
+}
+
+// idle is what baseline left at the start or the end of the present window, whichever is more.
+func (t *tail) idle() float64 {
+	if len(t.batches) == 0 {
+		return 0
+	}
+	return max(t.batches[0].idle, t.batches[len(t.batches)-1].idle)
+}
+
+func (t *tail) presentFloor() time.Duration {
+	var perSize meter.Sketch
+	for i := range t.batches {
+		perSize.Merge(&t.batches[i].perSize)
+	}
+	return perSize.Quantile(floorQuantile)
 }
 
 // bodyOf is the geometric mean of the times from the median to p90, moved by a number of
@@ -177,6 +216,6 @@ func restoreTail(now mono.Time, s *pb.SavedTail, median time.Duration) *tail {
 	calm := shape{p50, cmp.Or(us(s.BodyUs), p50), us(s.P99Us)}
 	return &tail{
 		seen: now, known: 1 - s.Unknown, present: calm,
-		past: []pastWindow{{calm, now.Add(-time.Duration(s.AgeMs) * time.Millisecond)}},
+		past: []pastWindow{{shape: calm, ended: now.Add(-time.Duration(s.AgeMs) * time.Millisecond)}},
 	}
 }

@@ -160,6 +160,11 @@ const (
 	presentShare = 0.95
 	// A rise is followed once every window that ended within lastingRise has it.
 	lastingRise = 2500 * time.Millisecond
+	// Where hosts have got busier, p99 rises with the median to risePower, which is how clients follow it down again.
+	// It rises by no more than their idle time has fallen, and that counts as at least leastIdle.
+	risePower, leastIdle = 1.6, 0.1
+	// The floor is the floorQuantile of baseline's times for their size. A fall in it shows after floorHolds, once the cutoff has followed.
+	floorQuantile, floorHolds = 0.01, 1500 * time.Millisecond
 	// The latest requests are those of latestSpan, and at least latestSamples. Their body
 	// counts at bodySigmas and fallBand over its estimate, since chance alone moves it that far.
 	// The cutoff falls with it to fallPower: the news is half a second old, and the fall goes on.

@@ -1,0 +1,33 @@
+# The last windows of a zone that dies
+
+## The problem
+
+`zone-loss` and `full-size-day` are inconclusive or broken in the windows that hold zone b's crash, and nowhere else. The requests inside its front ends never get a reply, so they count as infinitely slow.
+
+## What binds
+
+By Little's law, a zone holds its rate times its mean latency. A 5 s window that began L seconds before the crash has its rate times L requests. So the share that is lost is the mean latency over L, at any size of fleet.
+Windows start every second, so L takes five values. Where the share is over 1% in the control too, the limit is infinite and the window holds. The next window has the least room.
+
+These are three pooled pairs of `ebb lab sim zone-loss --pairs 3 --duration 50`, recomputed from the raw rows. The mean latency is 19.0 ms against 14.8, and 121 requests were inside against 91. The limit is 1%.
+
+| L | Requests | Gate 1 | Gate 2 | Gate 2, of the replies alone |
+|---|---|---|---|---|
+| 4.3 s | 26,827 | 0.74% | **1.03%** | 0.52% |
+| 3.3 s | 20,601 | 0.83% | **1.26%** | 0.44% |
+| 2.3 s | 14,390 | **1.01%** | no limit | 0.31% |
+| 1.3 s | 8,061 | no limit | no limit | no limit |
+
+- **Gate 1** fails whenever some L is between 100 times the two means, or a little more, as ordinary slow requests add about 0.2%. Here that is about one time of crash in two. Every millisecond of mean wait adds about a tenth to that chance, so only a system that never waits for a plan is safe.
+- **Gate 2** is of replies that are labeled baseline. The checker puts every request that is not labeled enhanced there, the lost ones too, while coverage halves the number that they are divided by. With no added wait at all, the control's 91 would still be 0.92% by themselves.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Shorter waits | The chance falls only in proportion, and harvest with it. |
+| Less coverage | It helps only gate 2, and only by giving up most of the harvest. |
+| Sending baseline's reply at once, and the better one later | That is another interface, which callers do not have. |
+| Stopping plans before the crash | A kill gives no notice. A front end that drains loses nothing. |
+
+Neither the system nor the gate was changed. [The guarantees](../docs/guarantees.md#where-they-end) state the limit.
