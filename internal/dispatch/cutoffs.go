@@ -49,6 +49,13 @@ func (all tails) learn(now mono.Time, reports []*pb.EndpointReport) (cutoffs []*
 	return cutoffs
 }
 
+// restore takes a predecessor's cutoffs, which stand until the cell's are measured again.
+func (all tails) restore(now mono.Time, cutoffs []*pb.CellCutoff) {
+	for _, c := range cutoffs[:min(len(cutoffs), meter.MaxEndpoints)] {
+		all[c.Endpoint] = &tail{openedAt: now, cutoff: time.Duration(c.SafeCutoffUs) * time.Microsecond}
+	}
+}
+
 func (t *tail) learn(now mono.Time, times *pb.Sketch) {
 	if t.open.MergeProto(times); t.open.Count() < batchCount || now.Sub(t.openedAt) < batchSpan {
 		return

@@ -33,6 +33,8 @@ type harm struct {
 	scope     *governor.Scope
 	tails     tails
 	steppedAt mono.Time
+	// The clients are asked for a predecessor's state until asksUntil. This one's was last encoded at savedAt.
+	asksUntil, savedAt mono.Time
 	// terms were sent to every client at sentAt.
 	terms  *pb.CellTerms
 	sentAt mono.Time
@@ -58,7 +60,9 @@ func (c *Cell) hearBaselines(h *harm, r *pb.ClientReport) {
 	}
 	if h.scope == nil {
 		h.inbox, h.scope, h.tails, h.steppedAt = meter.NewMerger(0), governor.NewCell(harmLag), tails{}, c.now
+		h.asksUntil = c.now.Add(askFor)
 	}
+	c.takeOver(h, r.Saved)
 	h.inbox.AddClient(r)
 }
 
@@ -76,7 +80,11 @@ func (c *Cell) govern(h *harm) {
 	for _, cut := range terms.Cuts {
 		cut.Cell, cut.Local = c.cfg.Name, true
 	}
-	if proto.Size(terms)+proto.Size(h.terms) == 0 || proto.Equal(terms, h.terms) && c.now.Sub(h.sentAt) < repeatTerms {
+	terms.Saved, terms.WantsSaved = h.terms.GetSaved(), c.now < h.asksUntil
+	if !terms.WantsSaved && c.now.Sub(h.savedAt) >= repeatTerms {
+		terms.Saved, h.savedAt = c.save(h, terms.Cutoffs), c.now
+	}
+	if proto.Equal(terms, h.terms) && c.now.Sub(h.sentAt) < repeatTerms {
 		return
 	}
 	h.terms, h.sentAt = terms, c.now

@@ -16,6 +16,8 @@ type endpoint struct {
 	age      time.Duration
 	// step is the latest step's report, which may be nil.
 	step *pb.EndpointReport
+	// times is baseline's in the latest step, and latest in the last moments.
+	times, latest sample
 	// requests is of the last moments, and reporters counts the seconds that clients reported.
 	requests, reporters sample
 	// troubled is 1 for each of those requests whose cell was dealing with trouble. One step may have only a few clients'.
@@ -72,7 +74,7 @@ func (e *endpoint) observe(step Step, lag time.Duration) [2]sample {
 	if e.age > partialStart {
 		load = sample{count: all, seconds: cmp.Or(step.ClientSeconds, seconds)}
 	}
-	e.age += elapsed
+	e.age, e.times, e.latest = e.age+elapsed, times, e.latest.then(times, latestMemory)
 	e.response.observe(elapsed, times, load, e.step.GetPlans(), all)
 	return [...]sample{times, shareSample(failed, times.count+failed, seconds)}
 }

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// NewCell returns a cell's scope. That may begin while plans run at their full rate, as when the cell moves to another
-// relay, and what it sees first could be their harm. So a first level stands only if it is no worse than some time without them.
+// NewCell returns a cell's scope. That may begin while plans run at their full rate, as when a zone
+// returns, and what it sees first could be their harm. So a first level stands only if it is no worse than some time without them.
 // The leader needs no such check: it has its predecessor's levels, or starts the plans itself.
 func NewCell(lag time.Duration) *Scope {
 	s := NewScope(lag)

@@ -224,7 +224,7 @@ func (r *response) mix(share func(*dose) float64) []float64 {
 // evidence is by how many deviations an effect is more than matters.
 func (r *response) evidence(share func(*dose) float64) float64 {
 	mean, variance := r.effect(share)
-	return (mean - max(harmsBy, r.jitter())) / math.Sqrt(variance)
+	return (mean - max(harmsBy, jitterOf(r.latest))) / math.Sqrt(variance)
 }
 
 // chance is the variance of the mean of some times.
@@ -232,18 +232,22 @@ func (r *response) chance(times sample) float64 {
 	return ratio(r.clumping*max(times.variance(), leastSpread*leastSpread), times.count)
 }
 
-// jitter is the slowdown that timers and schedulers can account for.
-func (r *response) jitter() float64 { return math.Log1p(jitter.Seconds() / math.Exp(r.latest.mean())) }
+// jitterOf is the slowdown of some times that timers and schedulers can account for.
+func jitterOf(times sample) float64 { return math.Log1p(jitter.Seconds() / math.Exp(times.mean())) }
 
-// hint is the latest slowdown, as a multiple of the least that is worth slowing growth for. busy is baseline's use
-// of its busiest pool: the fuller a queue, the more it wanders, and the more it makes of the little that harmless work adds.
+// hint is the latest slowdown, as a multiple of leastHint.
 func (r *response) hint(busy float64) float64 {
 	if r.latest.count == 0 {
 		return 0
 	}
+	return (r.latest.mean() - r.fit.mean[base]) / leastHint(r.latest, busy)
+}
+
+// leastHint is the least slowdown of some times that is worth slowing growth for. busy is baseline's use of its
+// busiest pool: the fuller a queue, the more it wanders, and the more it makes of the little that harmless work adds.
+func leastHint(times sample, busy float64) float64 {
 	queue := max(1/(1-min(busy, mostBusy))-1, leastQueue)
-	chance := queue * math.Sqrt(r.latest.variance()/r.latest.count)
-	return (r.latest.mean() - r.fit.mean[base]) / (max(hintFrom*(1+queue), r.jitter()/2) + hintSigmas*chance)
+	return max(hintFrom*(1+queue), jitterOf(times)/2) + hintSigmas*queue*math.Sqrt(ratio(times.variance(), times.count))
 }
 
 // harmless is the share of requests that a plan can gain, if all give up enough of their growth that it adds only harmlessBy.

@@ -1,6 +1,9 @@
 package governor
 
 import (
+	"math"
+	"slices"
+
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
@@ -16,7 +19,7 @@ func (s *Scope) Save() *pb.SavedScope {
 		}
 	}
 	for e, g := range s.signals() {
-		if u := g.usual; e != nil && u.count > 0 {
+		if u := g.usual; e != nil && u.count > 0 && (g.checked && (g.probe == nil || !g.probe.first) || !s.checksFirstLevels) {
 			saved.Signals = append(saved.Signals, &pb.SavedSignal{
 				Endpoint: e.name, Kind: uint32(g.kind), Count: u.count, Mean: u.mean(), Variance: u.variance(), Seconds: u.seconds,
 			})
@@ -25,23 +28,28 @@ func (s *Scope) Save() *pb.SavedScope {
 	return saved
 }
 
-// Restore takes what a predecessor saved, which may be nil.
+// Restore takes what a predecessor saved, which may be nil. A cell's has passed through a client, so it is checked.
 func (s *Scope) Restore(saved *pb.SavedScope) {
 	for _, u := range saved.GetSignals() {
-		if e := s.endpoint(u.Endpoint, false); e != nil && int(u.Kind) < len(e.signals) {
+		if e := s.endpoint(u.Endpoint, false); e != nil && int(u.Kind) < len(e.signals) && amounts(u.Count, u.Variance, u.Seconds, math.Abs(u.Mean)) {
 			g := e.signals[u.Kind]
 			g.usual = sample{u.Count, 0, u.Count * u.Variance, u.Seconds}.withMean(u.Mean)
-			g.recent, g.watched = g.usual, firstLook
+			g.recent, g.watched, g.checked = g.usual, firstLook, true
 		}
 	}
 	for _, c := range saved.GetCuts() {
-		if e := s.endpoint(c.Endpoint, true); e != nil {
+		if e := s.endpoint(c.Endpoint, len(s.works) < maxWorks); e != nil && amounts(c.Limit, c.Whole, c.Harmful, c.RestS) {
 			w := s.work(e, c.Plan)
 			w.cause, w.evidence = e.signals[latency], c.Evidence
 			w.governor = governor{
-				state: resting, limit: c.Limit, whole: c.Whole, harmful: c.Harmful, strikes: int(c.Strikes), left: inSeconds(c.RestS),
+				state: resting, limit: c.Limit, whole: c.Whole, harmful: c.Harmful, strikes: int(c.Strikes), left: min(inSeconds(c.RestS), longestExcuse),
 				ramp: returnLags * s.lag, climb: firstClimb << min(max(c.Strikes, 1)-1, mostDoublings),
 			}
 		}
 	}
+}
+
+// amounts reports whether none of some numbers is negative, absurdly large or not a number.
+func amounts(values ...float64) bool {
+	return !slices.ContainsFunc(values, func(v float64) bool { return !(v >= 0 && v < 1e9) })
 }

@@ -148,7 +148,7 @@ func (s *Scope) raise(elapsed time.Duration, seconds float64) {
 		case w.state != free && w.cause != nil && w.cause.unheard: // Nothing would show a relapse.
 		case w.state == growing && !w.rising() && slices.ContainsFunc(s.works, hasTurn):
 			w.wait()
-		case w.state == growing && w.rising() && w.probes == 0 && w.at.response.hint(typicalBusy) >= 1:
+		case w.state == growing && w.rising() && w.probes == 0 && w.slowsAgain():
 			w.backOff()
 		default:
 			w.advance(elapsed, w.wanted(seconds), ratio(w.at.requests.rate(), w.load))

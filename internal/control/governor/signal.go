@@ -93,7 +93,7 @@ func (s *signal) reference() sample {
 func (s *signal) excess(a, b sample, sigmas float64) float64 {
 	switch s.kind {
 	case latency:
-		return a.mean() - b.mean() - slowerBy - math.Log1p(jitter.Seconds()/math.Exp(b.mean())) - swell(a, b) - sigmas*s.noise(a, b)
+		return a.mean() - b.mean() - slowerBy - jitterOf(b) - swell(a, b) - sigmas*s.noise(a, b)
 	case failures:
 		// As many failures a second among fewer requests are no worse.
 		expected := max(ratio(b.sum+unseenFailures, b.count)*a.count, ratio(b.sum, b.seconds)*a.seconds)

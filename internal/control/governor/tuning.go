@@ -100,6 +100,8 @@ const (
 	firstRest, firstClimb, restShows, climbShows, mostDoublings = 20 * time.Second, 20 * time.Second, 3, 6, 4
 	// A cut for stolen time lasts only shortRest, and leaves shortShare, which adds under stolenBy to a loss of 13%.
 	shortRest, shortShare = 15 * time.Second, 0.15
+	// Growth after a cut is compared with the last restedMemory before it.
+	restedMemory = 3 * time.Second
 	// At clearedRatio times the rate that did harm, the harm has passed.
 	clearedRatio = 1.25
 	// A growing plan keeps its turn through turnLasts with too few requests. Its cut ends after liftAfter of that, which outlasts a job that runs each minute.

@@ -18,6 +18,8 @@ type work struct {
 	latest, recent sample
 	// winners counts the requests that won the plan in the last moments, as 1 if a cut kept them from it.
 	winners sample
+	// rested is baseline's time before the plan began to grow back from a cut.
+	rested sample
 	// These count failed baselines among the attempts, and among the requests that were held out.
 	treated, heldOut sample
 	unused           time.Duration
@@ -37,6 +39,9 @@ func (w *work) observe(elapsed time.Duration, seconds float64, lag time.Duration
 		w.latest, w.recent = w.latest.then(attempts, lag), w.recent.then(attempts, workMemory)
 	}
 	w.winners = w.winners.then(shareSample(float64(c.GetThrottled()), attempts.count+float64(c.GetThrottled()), seconds), lag)
+	if w.state != growing || !w.rising() {
+		w.rested = w.rested.then(w.at.times, restedMemory)
+	}
 	if w.at.step.GetFailed() == 0 { // Such steps would only thin out the evidence.
 		w.treated, w.heldOut = w.treated.times(fade(elapsed, workMemory)), w.heldOut.times(fade(elapsed, workMemory))
 	} else {
@@ -59,6 +64,12 @@ func (w *work) active() bool { return w.unused < workMemory || w.state != free |
 // grew reports whether the plan runs clearly more often than it did a moment ago.
 func (w *work) grew() bool {
 	return ratio(w.latest.count-alarmSigmas*math.Sqrt(w.latest.count), w.latest.seconds) > grewRatio*w.recent.rate()
+}
+
+// slowsAgain reports whether baseline is a little slower than it was while the plan rested.
+func (w *work) slowsAgain() bool {
+	now := w.at.latest
+	return now.mean()-w.rested.mean()-swell(now, w.rested) > leastHint(now, typicalBusy)
 }
 
 // suffers reports whether clearly more of the plan's attempts are late or fail, as they do if it waits for something that it has filled.

@@ -26,6 +26,16 @@ type cellMeter struct {
 	tallies stripe.Set[clientTally]
 	drained atomic.Int64 // a mono.Time
 	earned  atomic.Int32 // a lost update does no harm
+	// saved is the latest terms that had a dispatcher's state. asked is the latest that wanted it, and answered the latest that got it.
+	saved, asked, answered atomic.Pointer[pb.CellTerms]
+}
+
+func (m *cellMeter) note(terms *pb.CellTerms) {
+	if len(terms.GetSaved()) > 0 && m.saved.Load() != terms {
+		m.saved.Store(terms)
+	} else if terms.GetWantsSaved() && m.asked.Load() != terms {
+		m.asked.Store(terms)
+	}
 }
 
 // countBaseline counts a request's baseline in t, which is for the leader, and for the dispatcher too.
@@ -35,6 +45,7 @@ func (c *Client) countBaseline(t *clientTally, in *choose.Input, d *choose.Decis
 	if t.cell = d.Cell; slices.Contains(d.Cell.GetTroubled(), in.Endpoint) {
 		e.inTrouble = true
 	}
+	c.cell.note(d.Cell)
 	if earned := c.cell.earned.Load(); earned < mostEarned && (d.Plan != nil || failed || slices.ContainsFunc(d.Cell.GetCuts(), isProbe)) {
 		c.cell.earned.Store(earned + 1)
 	}
@@ -57,7 +68,11 @@ func (c *Client) ForDispatcher(now mono.Time) *pb.FromClient {
 		return nil
 	}
 	c.cell.earned.Store(max(earned-1, 0))
-	return &pb.FromClient{Report: drain(&c.cell.tallies, min(span, longestGap))}
+	r := drain(&c.cell.tallies, min(span, longestGap))
+	if asked := c.cell.asked.Load(); c.cell.answered.Swap(asked) != asked {
+		r.Saved = c.cell.saved.Load().GetSaved()
+	}
+	return &pb.FromClient{Report: r}
 }
 
 // Probing is the state of a cut that stops a plan for a moment, to see what becomes of baseline.

@@ -154,7 +154,7 @@ func (t *tail) calmest(now mono.Time, newest shape) (calm shape, ended mono.Time
 // raisedTo returns the window as it would be with a longer median. A delay adds the same to every request. A fuller
 // queue lengthens the tail more, but only baseline's own load counts for that, or the cutoff would follow plans' harm.
 func (w pastWindow) raisedTo(median time.Duration, idle float64) shape {
-	rise, times, fuller := max(median-w.p50, 0), ratio(float64(median), float64(w.p50)), ratio(w.idle, idle)
+	rise, times, fuller := max(median-w.p50, 0), ratio(float64(median), float64(w.p50)), ratio(w.idle, idle*idleBand)
 	return shape{
 		p50:  w.p50 + rise,
 		body: max(w.body+rise, scale(w.body, min(times, fuller))),

@@ -161,8 +161,8 @@ const (
 	// A rise is followed once every window that ended within lastingRise has it.
 	lastingRise = 2500 * time.Millisecond
 	// Where hosts have got busier, p99 rises with the median to risePower, which is how clients follow it down again.
-	// It rises by no more than their idle time has fallen, and that counts as at least leastIdle.
-	risePower, leastIdle = 1.6, 0.1
+	// It rises by no more than their idle time has fallen beyond idleBand, which is chance. That time counts as at least leastIdle.
+	risePower, idleBand, leastIdle = 1.6, 1.1, 0.1
 	// The floor is the floorQuantile of baseline's times for their size. A fall in it shows after floorHolds, once the cutoff has followed.
 	floorQuantile, floorHolds = 0.01, 1500 * time.Millisecond
 	// The latest requests are those of latestSpan, and at least latestSamples. Their body

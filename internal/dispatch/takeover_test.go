@@ -1,0 +1,32 @@
+package dispatch
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/client/choose"
+	"github.com/lanternfeed/ebb/internal/control/governor"
+	"github.com/lanternfeed/ebb/internal/control/meter"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+func TestANewDispatcherTakesOverFromItsClientsAndStopsNoPlan(t *testing.T) {
+	former := newRig(t).serve(15*time.Second, 40*ms, replica1, governor.Hosts{})
+	for _, sameCell := range []bool{true, false} {
+		r, client := newRig(t), meter.NewClient(1)
+		if !sameCell {
+			r.cfg.Name = "another"
+		}
+		for _, terms := range []*pb.CellTerms{former, r.serve(time.Second, 40*ms, replica1, governor.Hosts{})} {
+			client.Observe(&choose.Input{Endpoint: "home"}, choose.Decision{Cell: terms}, 30*ms, choose.LowValue, 0)
+		}
+		r.FromClient(r.time, r.client, client.ForDispatcher(r.time))
+		hasCutoff := len(r.serve(time.Second, 40*ms, replica1, governor.Hosts{}).Cutoffs) > 0
+		r.serve(5*time.Second, 40*ms, replica1, governor.Hosts{})
+		probed := slices.ContainsFunc(r.told, func(m *pb.ToClient) bool { return len(m.Terms.GetCuts()) > 0 })
+		if hasCutoff != sameCell || probed == sameCell {
+			t.Errorf("the same cell: %v; has a cutoff at once: %v; probed: %v", sameCell, hasCutoff, probed)
+		}
+	}
+}
