@@ -503,7 +503,9 @@ type CellCutoff struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Endpoint string                 `protobuf:"bytes,1,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
 	// The longest cutoff that keeps the latency promise in the cell.
-	SafeCutoffUs  int64 `protobuf:"varint,2,opt,name=safe_cutoff_us,json=safeCutoffUs,proto3" json:"safe_cutoff_us,omitempty"`
+	SafeCutoffUs int64 `protobuf:"varint,2,opt,name=safe_cutoff_us,json=safeCutoffUs,proto3" json:"safe_cutoff_us,omitempty"`
+	// The dispatcher shortens it at once if baseline gets quicker, so a client need act alone only on strong evidence.
+	Watched       bool `protobuf:"varint,3,opt,name=watched,proto3" json:"watched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -550,6 +552,13 @@ func (x *CellCutoff) GetSafeCutoffUs() int64 {
 		return x.SafeCutoffUs
 	}
 	return 0
+}
+
+func (x *CellCutoff) GetWatched() bool {
+	if x != nil {
+		return x.Watched
+	}
+	return false
 }
 
 // QuietPeriod is timed by the clock that leases carry, in Unix milliseconds.
@@ -1648,11 +1657,12 @@ const file_ebb_v1_terms_proto_rawDesc = "" +
 	"\acutoffs\x18\x03 \x03(\v2\x12.ebb.v1.CellCutoffR\acutoffs\x12\x14\n" +
 	"\x05saved\x18\x14 \x01(\fR\x05saved\x12\x1f\n" +
 	"\vwants_saved\x18\x15 \x01(\bR\n" +
-	"wantsSaved\"N\n" +
+	"wantsSaved\"h\n" +
 	"\n" +
 	"CellCutoff\x12\x1a\n" +
 	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12$\n" +
-	"\x0esafe_cutoff_us\x18\x02 \x01(\x03R\fsafeCutoffUs\"E\n" +
+	"\x0esafe_cutoff_us\x18\x02 \x01(\x03R\fsafeCutoffUs\x12\x18\n" +
+	"\awatched\x18\x03 \x01(\bR\awatched\"E\n" +
 	"\vQuietPeriod\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12\x1b\n" +
 	"\tlength_ms\x18\x02 \x01(\x03R\blengthMs\"\x91\x02\n" +
