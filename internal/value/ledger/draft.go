@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// maxTallySize bounds the cells and segments that a node holds sums of at once, at up to 4 kB each.
+	// maxTallySize bounds the cells and segments that one tally may have.
 	maxTallySize = 100_000
+	// draftBytes is how much memory the drafts of several hours may take together.
+	draftBytes = 96 << 20
 	// A tally holds so many doubts that now seem fair, and so many that do not. The rest count as they seem.
 	maxFairDoubts, maxUnfairDoubts = 128, 4096
 )

@@ -22,7 +22,11 @@ import (
 )
 
 // These bound the memory and the cores that reports take from new records.
-const maxReports, maxMergers = 2, 4
+const (
+	maxReports, maxMergers = 2, 4
+	// A merger takes some tens of times the size of a stored tally.
+	mergerBytes = 4 << 20
+)
 
 // endOfTime is a whole hour, after any token's date.
 const endOfTime = (math.MaxUint32/hourSeconds + 1) * hourSeconds
@@ -158,10 +162,16 @@ func (t *tallier) sum(ctx context.Context, byHour tallyHeads) (*uplift.Hour, err
 	}); err != nil {
 		return nil, err
 	}
-	sums := make([]*uplift.Hour, min(runtime.GOMAXPROCS(0), maxMergers, 1+len(heads)/24))
+	var largest uint64
+	for _, h := range heads {
+		largest = max(largest, h.Size)
+	}
+	sums := make([]*uplift.Hour, min(runtime.GOMAXPROCS(0), maxMergers, 1+len(heads)/8, 1+int(mergerBytes/(largest+1))))
 	merging, ctx := errgroup.WithContext(ctx)
 	for i := range sums {
-		sums[i] = uplift.NewSum(nil, all)
+		if sums[i] = uplift.NewSum(nil, all); i == 0 {
+			sums[i] = uplift.NewSum(t.levels, all)
+		}
 		merging.Go(func() error {
 			return t.eachTally(ctx, heads[i*len(heads)/len(sums):(i+1)*len(heads)/len(sums)], func(_ tallyHead, u *unpacked) error {
 				if sums[i].Size() > maxTallySize {
@@ -171,9 +181,9 @@ func (t *tallier) sum(ctx context.Context, byHour tallyHeads) (*uplift.Hour, err
 			})
 		})
 	}
-	d := draft{sums: uplift.NewSum(t.levels, all), final: true}
-	err = errors.Join(doubts.Each(func(r *uplift.Record) error { return d.add(t, r) }), merging.Wait())
-	for i := 0; i < len(sums) && err == nil; i++ {
+	d := draft{sums: sums[0], final: true}
+	err = errors.Join(merging.Wait(), doubts.Each(func(r *uplift.Record) error { return d.add(t, r) }))
+	for i := 1; i < len(sums) && err == nil; i++ {
 		err = d.sums.Merge(sums[i].Encode())
 	}
 	return d.sums, err

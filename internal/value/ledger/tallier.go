@@ -102,6 +102,9 @@ func (t *tallier) eachBlock(ctx context.Context, from, to uint64, since, until i
 	return err
 }
 
+// leastBlocks are worth the memory, since a round ends by writing each of its tallies whole.
+const leastBlocks = 8
+
 // advance takes the tallies of the hours in [first, last) towards the block to. It stops short if they would take too much memory.
 func (t *tallier) advance(ctx context.Context, to uint64, first, last int64) error {
 	drafts, reached := map[int64]*draft{}, to
@@ -113,9 +116,9 @@ func (t *tallier) advance(ctx context.Context, to uint64, first, last int64) err
 		var size int
 		for _, d := range drafts {
 			d.tidy(t.latest)
-			size += d.sums.Size()
+			size += d.sums.Bytes()
 		}
-		if size > maxTallySize {
+		if size > draftBytes && (len(drafts) > 1 && number >= t.tallied+leastBlocks || size > 4*draftBytes) {
 			reached = number + 1
 			return io.EOF
 		}

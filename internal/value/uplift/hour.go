@@ -87,10 +87,22 @@ func (h *Hour) Close() {
 	h.rollouts.JoinWhole(all)
 }
 
-// Size is how many cells and segments h has, at up to 4 kB each.
+// Size is how many cells and segments h has.
 func (h *Hour) Size() (n int) {
 	for _, t := range h.parts {
 		n += len(t.cells) + len(t.segments)
+	}
+	return n
+}
+
+// Bytes is roughly the memory that h takes.
+func (h *Hour) Bytes() int {
+	const large, small = 4000, 80
+	n := large * h.Size()
+	for _, t := range h.parts {
+		for _, s := range t.segments {
+			n += large + small*(len(s.answered)+len(s.sticky.finely)+len(s.sticky.moments))
+		}
 	}
 	return n
 }
