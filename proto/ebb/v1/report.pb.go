@@ -381,7 +381,9 @@ type EndpointReport struct {
 	Troubled       *Sketch `protobuf:"bytes,8,opt,name=troubled,proto3" json:"troubled,omitempty"`
 	TroubledFailed uint64  `protobuf:"varint,9,opt,name=troubled_failed,json=troubledFailed,proto3" json:"troubled_failed,omitempty"`
 	// Baseline's times over their sizes.
-	PerSize       *Sketch `protobuf:"bytes,10,opt,name=per_size,json=perSize,proto3" json:"per_size,omitempty"`
+	PerSize *Sketch `protobuf:"bytes,10,opt,name=per_size,json=perSize,proto3" json:"per_size,omitempty"`
+	// Some of the requests are in cells whose dispatchers would tell of trouble.
+	InCells       bool `protobuf:"varint,11,opt,name=in_cells,json=inCells,proto3" json:"in_cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +486,13 @@ func (x *EndpointReport) GetPerSize() *Sketch {
 		return x.PerSize
 	}
 	return nil
+}
+
+func (x *EndpointReport) GetInCells() bool {
+	if x != nil {
+		return x.InCells
+	}
+	return false
 }
 
 // PlanCount counts one endpoint's requests that won a plan.
@@ -2009,7 +2018,7 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\x05texts\x18\x04 \x03(\v2\x13.ebb.v1.TroubleTextR\x05texts\"7\n" +
 	"\vTroubleText\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xa1\x03\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xbc\x03\n" +
 	"\x0eEndpointReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\bbaseline\x18\x02 \x01(\v2\x0e.ebb.v1.SketchR\bbaseline\x12-\n" +
@@ -2022,7 +2031,8 @@ const file_ebb_v1_report_proto_rawDesc = "" +
 	"\btroubled\x18\b \x01(\v2\x0e.ebb.v1.SketchR\btroubled\x12'\n" +
 	"\x0ftroubled_failed\x18\t \x01(\x04R\x0etroubledFailed\x12)\n" +
 	"\bper_size\x18\n" +
-	" \x01(\v2\x0e.ebb.v1.SketchR\aperSize\"\xe6\x01\n" +
+	" \x01(\v2\x0e.ebb.v1.SketchR\aperSize\x12\x19\n" +
+	"\bin_cells\x18\v \x01(\bR\ainCells\"\xe6\x01\n" +
 	"\tPlanCount\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\tR\x04plan\x12\x1a\n" +
 	"\battempts\x18\x02 \x01(\x04R\battempts\x12\x16\n" +
