@@ -28,6 +28,9 @@ func (s *Scope) answer(e *endpoint, g *signal) bool {
 	if trouble == nil || (g.kind != latency || !s.onTrial(g)) && e.leftToCells(g) {
 		return false
 	}
+	if trouble == g.spell && g.kind != starvation && g.over(g.reference()) == 0 { // It is passing, and any probe would seem to cure it.
+		return false
+	}
 	all := those(s.works, (*work).active)
 	suspects := s.suspects(e, g, trouble, all)
 	if len(suspects) == 0 {
