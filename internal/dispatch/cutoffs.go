@@ -24,26 +24,48 @@ const (
 type tails map[string]*tail
 
 type tail struct {
-	open     meter.Sketch
-	openedAt mono.Time
-	batches  []meter.Sketch // oldest first
-	cutoff   time.Duration  // 0 until it is known
+	// open and perSize gather the next batch.
+	open, perSize meter.Sketch
+	openedAt      mono.Time
+	batches       []tailBatch // oldest first
+	// cutoff is 0 until it is known. told is the one that clients last got.
+	cutoff, told time.Duration
+
+	// watched says that there are enough requests to show a fall. latest gathers the next glance at them.
+	watched   bool
+	latest    meter.Sketch
+	glancedAt mono.Time
+	// fallen is the cutoff until fallEnds.
+	fallen   time.Duration
+	fallEnds mono.Time
 }
 
-// learn takes a step's reports, and returns the cutoffs that are known.
-func (all tails) learn(now mono.Time, reports []*pb.EndpointReport) (cutoffs []*pb.CellCutoff) {
+type tailBatch struct {
+	times    meter.Sketch
+	p99      time.Duration
+	speeds   speeds
+	closedAt mono.Time
+}
+
+// learn takes a step's reports.
+func (all tails) learn(now mono.Time, reports []*pb.EndpointReport) {
 	maps.DeleteFunc(all, func(_ string, t *tail) bool { return now.Sub(t.openedAt) > tailLasts })
 	for _, r := range reports {
 		if all[r.Name] == nil && len(r.Plans) > 0 && len(all) < meter.MaxEndpoints {
 			all[r.Name] = &tail{openedAt: now}
 		}
 		if t := all[r.Name]; t != nil {
-			t.learn(now, r.Baseline)
+			t.learn(now, r)
 		}
 	}
+}
+
+// tell returns the cutoffs that are known, for clients.
+func (all tails) tell(now mono.Time) (cutoffs []*pb.CellCutoff) {
 	for _, name := range slices.Sorted(maps.Keys(all)) {
-		if cutoff := all[name].cutoff; cutoff > 0 {
-			cutoffs = append(cutoffs, &pb.CellCutoff{Endpoint: name, SafeCutoffUs: cutoff.Microseconds()})
+		if t := all[name]; t.cutoff > 0 {
+			t.told = t.shortest(now)
+			cutoffs = append(cutoffs, &pb.CellCutoff{Endpoint: name, SafeCutoffUs: t.told.Microseconds(), Watched: t.watched})
 		}
 	}
 	return cutoffs
@@ -56,15 +78,17 @@ func (all tails) restore(now mono.Time, cutoffs []*pb.CellCutoff) {
 	}
 }
 
-func (t *tail) learn(now mono.Time, times *pb.Sketch) {
-	if t.open.MergeProto(times); t.open.Count() < batchCount || now.Sub(t.openedAt) < batchSpan {
+func (t *tail) learn(now mono.Time, r *pb.EndpointReport) {
+	t.perSize.MergeProto(r.PerSize)
+	if t.open.MergeProto(r.Baseline); t.open.Count() < batchCount || now.Sub(t.openedAt) < batchSpan {
 		return
 	}
-	t.batches = append(t.batches[max(len(t.batches)+1-tailBatches, 0):], t.open)
-	t.open, t.openedAt = meter.Sketch{}, now
+	t.batches = append(t.batches[max(len(t.batches)+1-tailBatches, 0):], tailBatch{t.open, t.open.Quantile(0.99), speedsOf(&t.perSize), now})
+	t.watched = t.perSize.Count() >= leastWatched*now.Sub(t.openedAt).Seconds()
+	t.open, t.perSize, t.openedAt = meter.Sketch{}, meter.Sketch{}, now
 	var window meter.Sketch
 	for i := range t.batches {
-		window.Merge(&t.batches[i])
+		window.Merge(&t.batches[i].times)
 	}
 	if window.Count() >= tailBatches*batchCount {
 		t.cutoff = max(scale(window.Quantile(0.99), tailShare)-timerSlack, time.Microsecond)

@@ -64,6 +64,11 @@ func (c *Cell) hearBaselines(h *harm, r *pb.ClientReport) {
 	}
 	c.takeOver(h, r.Saved)
 	h.inbox.AddClient(r)
+	if h.tails.glance(c.now, r.Endpoints) {
+		terms := proto.CloneOf(h.terms)
+		terms.Cutoffs = h.tails.tell(c.now)
+		c.announce(h, terms)
+	}
 }
 
 // govern takes the governor's step, if that is due, and tells the clients what they need to know.
@@ -76,7 +81,8 @@ func (c *Cell) govern(h *harm) {
 	endpoints := h.inbox.Drain().GetClients().GetEndpoints()
 	h.scope.Advance(governor.Step{Elapsed: elapsed, Covered: elapsed, Endpoints: endpoints, Hosts: c.reservedHosts()})
 
-	terms := &pb.CellTerms{Cuts: h.scope.Cuts(), Troubled: h.scope.Troubled(), Cutoffs: h.tails.learn(c.now, endpoints)}
+	h.tails.learn(c.now, endpoints)
+	terms := &pb.CellTerms{Cuts: h.scope.Cuts(), Troubled: h.scope.Troubled(), Cutoffs: h.tails.tell(c.now)}
 	for _, cut := range terms.Cuts {
 		cut.Cell, cut.Local = c.cfg.Name, true
 	}
@@ -84,9 +90,12 @@ func (c *Cell) govern(h *harm) {
 	if !terms.WantsSaved && c.now.Sub(h.savedAt) >= repeatTerms {
 		terms.Saved, h.savedAt = c.save(h, terms.Cutoffs), c.now
 	}
-	if proto.Equal(terms, h.terms) && c.now.Sub(h.sentAt) < repeatTerms {
-		return
+	if !proto.Equal(terms, h.terms) || c.now.Sub(h.sentAt) >= repeatTerms {
+		c.announce(h, terms)
 	}
+}
+
+func (c *Cell) announce(h *harm, terms *pb.CellTerms) {
 	h.terms, h.sentAt = terms, c.now
 	for _, client := range c.clients {
 		if client.harm == h {

@@ -20,7 +20,7 @@ func (r *rig) serve(d, slowest time.Duration, gate uint64, short governor.Hosts)
 	}
 	for range d / (100 * ms) {
 		r.FromClient(r.time, r.client, &pb.FromClient{Report: &pb.ClientReport{Requests: 50, ClientSeconds: 0.1, Endpoints: []*pb.EndpointReport{
-			{Name: "home", Baseline: times.Proto(), Plans: []*pb.PlanCount{{Plan: "deep", Attempts: 20}}},
+			{Name: "home", Baseline: times.Proto(), PerSize: times.Proto(), Plans: []*pb.PlanCount{{Plan: "deep", Attempts: 20}}},
 		}}})
 		for range 10 {
 			r.say(gate, &pb.FromGate{Pong: true, Squeezed: short.Squeezed, Stolen: float32(short.Stolen)})

@@ -66,14 +66,14 @@ func (c *Chooser) SetCell(now mono.Time, terms *pb.CellTerms) {
 	}
 }
 
-// cutoff is the longest that keeps the latency promise in the cell, or 0 if that is not known.
-func (v *cellView) cutoff(endpoint string) time.Duration {
+// cutoff is the cell's own, or nil if that is not known.
+func (v *cellView) cutoff(endpoint string) *pb.CellCutoff {
 	for _, c := range v.terms.GetCutoffs() {
 		if c.Endpoint == endpoint {
-			return time.Duration(c.SafeCutoffUs) * time.Microsecond
+			return c
 		}
 	}
-	return 0
+	return nil
 }
 
 var noCell cellView

@@ -68,7 +68,9 @@ func (c *Chooser) decide(now mono.Time, in *Input, rnd uint64, first, d *Decisio
 		stale = staleTrim
 	}
 	tail, shardTrim := v.tails.find(in.Endpoint), r.price(in.Shard)
-	trim := max(tail.shardTrim(shardTrim), tail.cut(stale, r.cell.cutoff(in.Endpoint)))
+	inCell := r.cell.cutoff(in.Endpoint)
+	d.watched = inCell.GetWatched()
+	trim := max(tail.shardTrim(shardTrim), tail.cut(stale, time.Duration(inCell.GetSafeCutoffUs())*time.Microsecond))
 	reason := v.terms.weigh(in, in.Cohort(r.dice.next()), trim, r.dice.next(), &r.bid)
 	if e := r.bid.endpoint; e != nil {
 		d.SafeCutoff, d.tail, d.size = time.Duration(e.SafeCutoffUs)*time.Microsecond, tail, r.bid.Size

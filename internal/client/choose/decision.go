@@ -117,6 +117,8 @@ type Decision struct {
 	inTail bool
 	// quickShard says that the terms trim the whole cutoff for the request's shard.
 	quickShard bool
+	// watched says that the dispatcher looks out for falls in baseline's times.
+	watched bool
 }
 
 type darkPlan struct {

@@ -42,11 +42,15 @@ func (d *Decision) overFloor(took time.Duration) float64 {
 }
 
 // fallOf is the share that a baseline takes off the cutoff.
-func fallOf(overFloor float64) float64 {
-	if floorBand*overFloor >= 1 {
+func (d *Decision) fallOf(overFloor float64) float64 {
+	band := floorBand
+	if d.watched {
+		band = watchedFloorBand
+	}
+	if band*overFloor >= 1 {
 		return 0
 	}
-	return min(1-math.Pow(floorBand*overFloor, floorSlope), mostFloorCut)
+	return min(1-math.Pow(band*overFloor, floorSlope), mostFloorCut)
 }
 
 // noteFall lets a baseline shorten the next few requests' cutoffs too, since those may meet queues and show nothing.
@@ -60,7 +64,7 @@ func (d *Decision) noteFall(took time.Duration) {
 		f.times.add(d.relative(took))
 	}
 	over := d.overFloor(took)
-	fall, far := fallOf(over), over < farUnderFloor
+	fall, far := d.fallOf(over), over < farUnderFloor
 	if far != f.far.Load() {
 		if f.far.Store(far); far {
 			fall = 0
@@ -74,7 +78,7 @@ func (d *Decision) noteFall(took time.Duration) {
 
 // Wait is the longest that a baseline which took so long may be held, or 0 if only the cutoff limits that.
 func (d *Decision) Wait(took time.Duration) time.Duration {
-	fall := fallOf(d.overFloor(took))
+	fall := d.fallOf(d.overFloor(took))
 	if fall == 0 {
 		return d.MaxWait
 	}

@@ -228,7 +228,11 @@ func (d *Decision) BaselineTook(took time.Duration) (over [len(TailMarks)]bool, 
 	d.noteFall(took)
 	// A busy client goes on with a sample, picked by the last digits of the time.
 	if o := d.tail; o != nil && o.median > 0 && (d.inTail || took%busyPaceSample == 0) {
-		o.pace.observe(paceSample(took, o.median) + o.paceMargin)
+		margin := o.paceMargin
+		if d.watched {
+			margin += watchedPaceMargin
+		}
+		o.pace.observe(paceSample(took, o.median) + margin)
 	}
 	for i, mark := range TailMarks {
 		over[i] = float64(took) > mark*float64(d.SafeCutoff)

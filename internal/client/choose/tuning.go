@@ -86,6 +86,8 @@ const (
 	// and by mostFloorCut at most. The slope is steep because queues shrink too, and because most baselines meet
 	// some queue and so show only a part of a fall. Each later baseline gives back floorRelease.
 	floorBand, floorSlope, mostFloorCut, floorRelease = 0.93, 3, 0.7, 0.1
+	// A dispatcher that watches for falls sees a small one better, so its clients act alone only on a deeper one.
+	watchedPaceMargin, watchedFloorBand = 0.25, 1.05
 
 	// mostMisses is the longest run of late plans that a client counts. Each renewal
 	// forgets one, in case no plan fits the shorter cutoff.

@@ -41,7 +41,7 @@ func (m *cellMeter) note(terms *pb.CellTerms) {
 // countBaseline counts a request's baseline in t, which is for the leader, and for the dispatcher too.
 func (c *Client) countBaseline(t *clientTally, in *choose.Input, d *choose.Decision, ending choose.Reason, took time.Duration, failed bool) *endpointTally {
 	e := entry(&t.endpoints, in.Endpoint, MaxEndpoints)
-	e.count(d, ending, took, failed)
+	e.count(d, ending, took, in.Units(), failed)
 	if t.cell = d.Cell; slices.Contains(d.Cell.GetTroubled(), in.Endpoint) {
 		e.inTrouble = true
 	}
@@ -52,7 +52,7 @@ func (c *Client) countBaseline(t *clientTally, in *choose.Input, d *choose.Decis
 	s := c.cell.tallies.Lock()
 	s.Value.requests++
 	inCell := entry(&s.Value.endpoints, in.Endpoint, MaxEndpoints)
-	inCell.count(d, ending, took, failed)
+	inCell.count(d, ending, took, in.Units(), failed)
 	inCell.noteVersions(d.Terms)
 	s.Unlock()
 	return e

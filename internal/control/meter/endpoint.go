@@ -25,12 +25,13 @@ type planTally struct {
 }
 
 // count takes what the governor needs of one request. took means nothing if its baseline failed.
-func (e *endpointTally) count(d *choose.Decision, ending choose.Reason, took time.Duration, failed bool) {
+func (e *endpointTally) count(d *choose.Decision, ending choose.Reason, took time.Duration, size float64, failed bool) {
 	var failures uint64
 	if failed {
 		failures = 1
 	} else {
 		e.baseline.Add(took)
+		e.perSize.Add(time.Duration(min(float64(took)/size, float64(time.Hour))))
 	}
 	e.failed += failures
 	if d.Passed != nil { // Its code may have run until it was turned away.
