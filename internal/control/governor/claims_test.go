@@ -25,3 +25,25 @@ func TestFailuresFromJustBeforeACellNoticedThemAreNotTheFleets(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLeaderWaitsForWordFromACellWhoseRequestsAreSlow(t *testing.T) {
+	t.Parallel()
+	for _, wordComes := range []bool{true, false} {
+		c, probed := newCell(t, 1), false
+		c.scope = NewScope(1500 * ms)
+		for i := range 140 {
+			r := c.report("home", 200)
+			r.InCells, r.Plans = true, []*pb.PlanCount{{Plan: "deep", Attempts: 50}}
+			if i >= 120 {
+				r.Failed = 50
+			}
+			if i >= 128 && wordComes {
+				r.TroubledFailed = 50
+			}
+			probed = c.scope.Advance(Step{Elapsed: cellStep, Covered: cellStep, Endpoints: []*pb.EndpointReport{r}}) || probed
+		}
+		if probed == wordComes {
+			t.Errorf("word comes: %v; a probe of every cell: %v", wordComes, probed)
+		}
+	}
+}

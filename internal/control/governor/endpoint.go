@@ -29,11 +29,13 @@ type endpoint struct {
 	sinceStopped time.Duration
 	// unhandled is the time since many cells were dealing with its trouble, and unnoticed since any was.
 	unhandled, unnoticed time.Duration
-	unused               time.Duration
+	// unwatched is the time since any of its requests was in a cell that would notice.
+	unwatched time.Duration
+	unused    time.Duration
 }
 
 func newEndpoint(name string, lag time.Duration) *endpoint {
-	return &endpoint{name: name, response: newResponse(lag), unhandled: cellsVerdictLasts, unnoticed: cellsVerdictLasts, signals: [...]*signal{newSignal(latency, name), newSignal(failures, name)}}
+	return &endpoint{name: name, unwatched: cellsVerdictLasts, response: newResponse(lag), unhandled: cellsVerdictLasts, unnoticed: cellsVerdictLasts, signals: [...]*signal{newSignal(latency, name), newSignal(failures, name)}}
 }
 
 // observe returns the step's samples, by kind. They leave out cells that are dealing with trouble of their own, unless many are.
@@ -58,6 +60,9 @@ func (e *endpoint) observe(step Step, lag time.Duration) [2]sample {
 			}
 		}
 		e.unnoticed = 0
+	}
+	if e.unwatched += elapsed; e.step.GetInCells() {
+		e.unwatched = 0
 	}
 	if e.sinceStopped += elapsed; ratio(local.count+localFailed, all) >= allCells && e.throttled() >= mostWork {
 		if e.sinceStopped > lag {
@@ -96,7 +101,7 @@ func (e *endpoint) leftToCells(g *signal) bool {
 		return false
 	}
 	if e.unhandled >= cellsVerdictLasts { // The spell may be of requests that began before their cell noticed.
-		return e.unnoticed < cellsFirst && g.spell.lasted < cellsFirst
+		return e.unnoticed < cellsFirst && g.spell.lasted < cellsFirst || e.unwatched < cellsFirst && g.spell.lasted < cellsTell
 	}
 	if g.kind == failures || g.backlog(g.spell.peak) > 0 {
 		return g.spell.lasted < cellsFirst

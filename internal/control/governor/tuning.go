@@ -75,6 +75,8 @@ const (
 	// Where over manyCells of an endpoint's requests are in cells that see trouble, the leader counts them, and gives them cellsFirst to end it.
 	// That holds for cellsVerdictLasts after they last saw any.
 	manyCells, cellsFirst, cellsVerdictLasts = 0.6, 4 * time.Second, time.Minute
+	// Word of a cell's trouble comes with its later requests, which may be slow. The leader waits cellsTell for that.
+	cellsTell = 2500 * time.Millisecond
 	// Their probes stand in for the leader's if, in one step, allCells of the requests are in such cells and mostWork is stopped. Reports
 	// span about as long as a cell's probe, so none shows all of it stopped. Otherwise the leader waits for them to end, for up to cellsLongest.
 	allCells, mostWork, cellsLongest = 0.95, 1 - retreatShare, 15 * time.Second

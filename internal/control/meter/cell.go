@@ -42,6 +42,7 @@ func (m *cellMeter) note(terms *pb.CellTerms) {
 func (c *Client) countBaseline(t *clientTally, in *choose.Input, d *choose.Decision, ending choose.Reason, took time.Duration, failed bool) *endpointTally {
 	e := entry(&t.endpoints, in.Endpoint, MaxEndpoints)
 	e.count(d, ending, took, in.Units(), failed)
+	e.inCells = e.inCells || d.Cell != nil
 	if t.cell = d.Cell; slices.Contains(d.Cell.GetTroubled(), in.Endpoint) {
 		e.inTrouble = true
 	}

@@ -15,6 +15,7 @@ type endpointTally struct {
 	failed, troubledFailed                 uint64
 	plans                                  table[string, planTally]
 	seconds                                float64
+	inCells                                bool
 	// inTrouble is for one client's tally. It marks all of the requests, since a cell notices trouble only after some have met it.
 	inTrouble bool
 }
@@ -74,6 +75,7 @@ func (e *endpointTally) merge(r *pb.EndpointReport, requests uint64, seconds flo
 	e.perSize.MergeProto(r.PerSize)
 	e.addedWait.MergeProto(r.AddedWait)
 	e.troubled.MergeProto(r.Troubled)
+	e.inCells = e.inCells || r.InCells
 	e.periods.merge(r.QuietPeriods)
 	e.failed += min(r.Failed, requests)
 	e.troubledFailed += min(r.TroubledFailed, r.Failed, requests)
@@ -97,7 +99,7 @@ func reportEndpoint(name string, e *endpointTally) *pb.EndpointReport {
 	}
 	return &pb.EndpointReport{
 		Name: name, Baseline: e.baseline.Proto(), PerSize: e.perSize.Proto(), AddedWait: e.addedWait.Proto(), QuietPeriods: e.periods.report(),
-		Failed: e.failed, Troubled: e.troubled.Proto(), TroubledFailed: e.troubledFailed, ClientSeconds: e.seconds,
+		Failed: e.failed, Troubled: e.troubled.Proto(), TroubledFailed: e.troubledFailed, ClientSeconds: e.seconds, InCells: e.inCells,
 		Plans: list(&e.plans, func(plan string, p *planTally) *pb.PlanCount {
 			return &pb.PlanCount{
 				Plan: plan, Attempts: p.attempts, Missed: p.missed, Failed: p.failed,
