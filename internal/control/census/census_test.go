@@ -57,3 +57,17 @@ func TestALoansDelayIsItsLongerTrip(t *testing.T) {
 		t.Errorf("got %v", delays)
 	}
 }
+
+func TestALoanThatBringsNoCallIsGivenUpForAWhile(t *testing.T) {
+	c, route := &Census{}, cells.Route{From: "a", To: "b"}
+	idle := []*pb.ZoneUse{{Zone: "a", Borrower: new(cells.NameIn("b", 0)), Use: &pb.GateUse{Total: 1}}}
+	for range 2 * unusedAfter / Step {
+		c.Learn(Step, &pb.Report{Pools: []*pb.PoolReport{{Name: "p", Zones: idle}}})
+	}
+	if delay := c.Delays("p")[route]; delay < time.Minute {
+		t.Errorf("the delay is %v", delay)
+	}
+	if c.Learn(2*unusedLasts, nil); len(c.Delays("p")) > 0 {
+		t.Errorf("later it is %v", c.Delays("p"))
+	}
+}

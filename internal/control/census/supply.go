@@ -15,6 +15,8 @@ const (
 	callMemory = 1000
 	// A round trip that has not been measured for tripLasts is forgotten, so that a loan may be tried again.
 	tripLasts = 10 * time.Minute
+	// If gates on loan get no call for unusedAfter, their borrower is taken to have no way to them, for unusedLasts.
+	unusedAfter, unusedLasts = 10 * time.Second, time.Minute
 )
 
 // poolUse is what a pool's gates have lately reported.
@@ -32,12 +34,15 @@ type spareTime struct{ usable, total float64 }
 
 type trip struct {
 	calls, seconds float64
-	age            time.Duration
+	// age is the time since the gates last reported, and unused for how long they have reported no call.
+	age, unused time.Duration
 }
 
 func (t *trip) add(u *pb.GateUse) {
 	if keep := callMemory / (callMemory + u.Calls); u.Calls > 0 {
 		*t = trip{calls: t.calls*keep + u.Calls, seconds: t.seconds*keep + u.TripSeconds}
+	} else {
+		t.age, t.unused = 0, t.unused+min(t.age, ClientWindow)
 	}
 }
 
@@ -82,7 +87,10 @@ func (p *poolUse) age(elapsed time.Duration) (empty bool) {
 		s.usable, s.total = s.usable*keep, s.total*keep
 		return s.total < leastCount
 	})
-	maps.DeleteFunc(p.lent, func(_ cells.Route, t *trip) bool { t.age += elapsed; return t.age > tripLasts })
+	maps.DeleteFunc(p.lent, func(_ cells.Route, t *trip) bool {
+		t.age += elapsed
+		return t.age > tripLasts || t.age > unusedLasts && t.unused > unusedAfter
+	})
 	p.home.age += elapsed
 	return len(p.spare)+len(p.lent) == 0 && p.home.age > tripLasts
 }
@@ -92,8 +100,12 @@ func (c *Census) Delays(pool string) map[cells.Route]time.Duration {
 	delays := map[cells.Route]time.Duration{}
 	if p := c.pools[pool]; p != nil {
 		for route, t := range p.lent {
-			longer := ratio(t.seconds, t.calls) - ratio(p.home.seconds, p.home.calls)
-			delays[route] = time.Duration(min(max(longer, 0), time.Hour.Seconds()) * float64(time.Second))
+			if t.unused > unusedAfter {
+				delays[route] = time.Hour
+			} else if t.calls > 0 {
+				longer := ratio(t.seconds, t.calls) - ratio(p.home.seconds, p.home.calls)
+				delays[route] = time.Duration(min(max(longer, 0), time.Hour.Seconds()) * float64(time.Second))
+			}
 		}
 	}
 	return delays

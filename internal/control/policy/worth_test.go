@@ -103,3 +103,10 @@ func TestAdviceStartsFromNoReplicasAndHoldsStill(t *testing.T) {
 		})
 	}
 }
+
+func BenchmarkDemandCurves(b *testing.B) {
+	w := settled(b, twoLevers)
+	for turn := 0; b.Loop(); turn++ {
+		w.brain.sampleDemand(0, turn)
+	}
+}
