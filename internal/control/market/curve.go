@@ -92,7 +92,7 @@ const finerPoints, mostPoints = 8, 32
 func (m *Market) Curves(pool int, attempts []float64, turn int, speedup float64) map[string]Curve {
 	stride := max((len(m.bids)+quickSample/2)/quickSample, 1)
 	trial := m.trial(m.hastened(pool, speedup), turn%stride, stride, attempts)
-	trial.limits.Fair = false
+	trial.limits.Fair, trial.within = false, curveTolerance
 
 	var all Curve
 	own := make([]Curve, len(trial.zones))

@@ -31,6 +31,7 @@ type Market struct {
 	options  []choose.Option // the bids' storage
 
 	limits Limits
+	within float64 // how close a load must come to its target
 	zones  []*zone
 	caps   [choose.MaxCaps]float64
 	tolls  [choose.MaxPlans]float64
@@ -63,7 +64,7 @@ type segmentDemand struct {
 // New weighs the offers under terms that have no prices yet. It reuses old's memory
 // and starts from its prices, so old must not be used again. It may be nil.
 func New(terms *pb.Terms, offers []Offer, old *Market) *Market {
-	m := &Market{terms: terms, segments: make([]segmentDemand, len(terms.Segments))}
+	m := &Market{terms: terms, within: tolerance, segments: make([]segmentDemand, len(terms.Segments))}
 	if old != nil {
 		m.bids, m.options, m.zones, m.caps, m.tolls = old.bids[:0], old.options, old.zones, old.caps, old.tolls
 		m.boosts = old.boosts

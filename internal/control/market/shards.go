@@ -26,7 +26,7 @@ func (z *zone) clearShards(pool int, supply float64, shards []Shard, raiseOnly b
 			continue
 		}
 		z.prices[pool] = prices[i]
-		moved = z.poolConstraint(pool, level, 1).clear(tolerance, raiseOnly) || moved
+		moved = z.poolConstraint(pool, level, 1).clear(z.within, raiseOnly) || moved
 		prices[i] = z.prices[pool]
 	}
 
@@ -86,9 +86,9 @@ func (z *zone) clearForwarded(pool int, supply, before float64) (moved bool) {
 	c := z.poolConstraint(pool, supply, 1)
 	mean := *c.price
 	*c.price = math.Inf(1)
-	c.target = max(supply, c.load()+tolerance*supply) // Shards' own work may be a little over already.
+	c.target = max(supply, c.load()+z.within*supply) // Shards' own work may be a little over already.
 	*c.price = mean
-	c.clear(tolerance, true)
+	c.clear(z.within, true)
 	return math.Abs(*c.price-before) > 0.005*before
 }
 
@@ -119,8 +119,8 @@ func (z *zone) clearFanOut(pool int, supply float64, shards []Shard, before floa
 	}
 	mean := *c.price
 	*c.price = math.Inf(1)
-	c.target = max(c.target, c.load()+tolerance*c.target, 1e-9) // The shard's own work may be a little over already.
+	c.target = max(c.target, c.load()+z.within*c.target, 1e-9) // The shard's own work may be a little over already.
 	*c.price = mean
-	c.clear(tolerance, true)
+	c.clear(z.within, true)
 	return math.Abs(*c.price-before) > 0.005*before
 }

@@ -46,7 +46,7 @@ func (m *Market) solve(fixed int) {
 		raiseOnly := sweep >= maxSweeps
 		moved = false
 		for i := 0; i < len(fair) && !raiseOnly; i++ {
-			moved = fair[i].clear(tolerance, false) || moved
+			moved = fair[i].clear(m.within, false) || moved
 			groups[i].apply()
 		}
 		for _, z := range m.zones {
@@ -60,7 +60,7 @@ func (m *Market) solve(fixed int) {
 			}
 		}
 		for _, c := range constraints {
-			moved = c.clear(tolerance, raiseOnly) || moved
+			moved = c.clear(m.within, raiseOnly) || moved
 		}
 	}
 }
@@ -203,7 +203,7 @@ func (z *zone) pricesAfterLoss(pool int) []float64 {
 	price := z.prices[pool]
 	curve := make([]float64, lossCurvePoints)
 	for i := lossCurvePoints - 1; i >= 0; i-- {
-		z.poolConstraint(pool, z.Pools[pool]*max(float64(i), 0.25)/lossCurvePoints, lossCurveStride).clear(3*tolerance, true)
+		z.poolConstraint(pool, z.Pools[pool]*max(float64(i), 0.25)/lossCurvePoints, lossCurveStride).clear(curveTolerance, true)
 		curve[i] = z.prices[pool]
 	}
 	z.prices[pool] = price

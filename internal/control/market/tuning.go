@@ -37,8 +37,9 @@ const (
 // The solver.
 const (
 	// tolerance is how close a load must come to its target. It is under the sample's noise.
-	tolerance = 0.015
-	maxSweeps = 8
+	// Curves rest on smaller samples.
+	tolerance, curveTolerance = 0.015, 0.045
+	maxSweeps                 = 8
 	// A stage with two pools is split between them while their prices are within
 	// tieBand of each other, as gates would split it.
 	tieBand = 0.15
