@@ -138,13 +138,18 @@ func (c *Cell) legScore(o *order, st *stage, l *leg, before time.Duration) float
 }
 
 // cull drops the order booked on a shard that has become hopeless, if there is one. What it would have taken goes to the others.
+// That takes time in the square of the orders booked, so after finding none it waits for a little of the latest order's time.
 func (c *Cell) cull(s *site) {
+	if len(s.booked) == 0 || c.now < s.cullAt {
+		return
+	}
 	for _, b := range slices.Backward(s.booked) {
 		if chanceOf(c.score(b.order)) < hopeless {
 			c.drop(b.order)
 			return
 		}
 	}
+	s.cullAt = c.now.Add(min(scale(s.booked[len(s.booked)-1].order.cutoff.Sub(c.now), cullShare), time.Duration(len(s.booked)*len(s.booked))*cullEach))
 }
 
 func chanceOf(score float64) float64 { return math.Erfc(-score/math.Sqrt2) / 2 }

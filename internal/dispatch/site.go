@@ -25,6 +25,7 @@ type site struct {
 	summedUntil mono.Time
 	// booked holds the admitted orders with work still to do here, if the site is a shard.
 	booked []*booking
+	cullAt mono.Time
 }
 
 // booking is what an order has yet to run on a shard.

@@ -84,6 +84,8 @@ const (
 	leastDoubt = 0.3
 	// An order needs leastChance to be admitted, and is dropped under hopeless.
 	leastChance, hopeless = 0.3, 0.11
+	// A shard looks for hopeless orders after cullShare of an order's time, or after cullEach times their number squared if that is sooner.
+	cullShare, cullEach = 0.03, time.Microsecond
 	// A plan that fails uses only some of what it is charged for: chargeShare from its
 	// start, and switchCharge from the last moment for a second choice.
 	chargeShare, switchCharge = 0.6, 0.25
