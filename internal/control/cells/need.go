@@ -72,7 +72,18 @@ func (n *Need) terms(route Route) (kept, cost float64) {
 	return max(1-delayCost*delay.Seconds()/n.Cutoff.Seconds(), 0), cost
 }
 
-func (n *Need) wanted() (cores float64) {
+// Times returns a copy with so many times the demand.
+func (n *Need) Times(factor float64) *Need {
+	scaled := *n
+	scaled.Demand = nil
+	for _, d := range n.Demand {
+		scaled.Demand = append(scaled.Demand, Want{d.Place, d.Cores * factor})
+	}
+	return &scaled
+}
+
+// Wanted is the cores that all places want.
+func (n *Need) Wanted() (cores float64) {
 	for _, d := range n.Demand {
 		cores += d.Cores
 	}
@@ -83,7 +94,7 @@ func (n *Need) wanted() (cores float64) {
 func mergeNeeds(needs []*Need) map[string]*Need {
 	merged, wanted := map[string]*Need{}, map[string]float64{}
 	for _, n := range needs {
-		own := n.wanted()
+		own := n.Wanted()
 		if !(own > 0) {
 			continue
 		}

@@ -86,7 +86,8 @@ type Brain struct {
 	caps  []*capState
 	plans []*plan
 
-	accounts accounts
+	accounts  accounts
+	drawnPool int // the last that DrawCurves looked at
 
 	market   *market.Market // the latest; nil until there is a sample
 	handover *handover
@@ -280,7 +281,6 @@ func (b *Brain) publish(now mono.Time) {
 	b.urgent = b.urgent || len(terms.GetEndpoints()) > 0 && b.out.Terms != nil && len(b.out.Terms.Endpoints) == 0 && !b.handover.recent
 	if terms == nil {
 		terms = b.price(now)
-		b.drawCurves(now)
 		b.out.Needs = b.needs(terms)
 	}
 	old := b.out.Terms

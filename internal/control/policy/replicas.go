@@ -11,21 +11,26 @@ import (
 	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
 )
 
-// drawCurves samples the demand for one pool of replicas, if any is due. A stop leaves the advice as it was, since replicas are slow to come back.
-func (b *Brain) drawCurves(now mono.Time) {
+// DrawCurves samples the demand for one pool of replicas, and reports whether any was due. It takes as long as
+// several steps of pricing. Output.Needs and the advice rest on it.
+// A stop leaves the advice as it was, since replicas are slow to come back.
+func (b *Brain) DrawCurves(now mono.Time) bool {
 	if b.allowed() == 0 || b.market == nil && !b.traffic.idle() {
-		return
+		return false
 	}
-	for i, p := range b.pools {
+	for range b.pools {
+		b.drawnPool = (b.drawnPool + 1) % len(b.pools)
+		p := b.pools[b.drawnPool]
 		if due, turn := p.demand.Due(now); due && p.Opportunistic {
 			facts := advice.Pool{Spare: p.spare(&p.resource) * b.allowed(), Booking: overbookOpportunistic, CoreShare: max(b.coreShare(p.Name), 1e-3)}
 			if b.valued() {
 				facts.CostPerHour = p.CostPerHour
 			}
-			p.demand.Learn(now, facts, b.sampleDemand(i, turn))
-			return
+			p.demand.Learn(now, facts, b.sampleDemand(b.drawnPool, turn))
+			return true
 		}
 	}
+	return false
 }
 
 // sampleDemand counts plans as fully grown, since they cannot grow without replicas. The governor's cuts stand.

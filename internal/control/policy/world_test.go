@@ -55,6 +55,7 @@ type world struct {
 
 	// Knobs.
 	rate         float64
+	advised      bool // demand curves are drawn
 	cutOff       bool
 	oldSDK       bool                          // clients know of no toll, and no cuts
 	olderReports bool                          // clients count nothing but times by endpoint and know of no cuts, as in version 0.3
@@ -270,6 +271,9 @@ func (w *world) exchange() {
 	w.brain.Report(w.now, relay.Drain())
 	if w.out = w.brain.Advance(w.now); w.out.Save != nil {
 		w.saved = w.out.Save
+	}
+	if w.advised {
+		w.brain.DrawCurves(w.now)
 	}
 	w.trace(turn)
 	if w.terms == nil || w.terms.Terms() != w.out.Terms {

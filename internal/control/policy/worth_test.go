@@ -88,7 +88,7 @@ func TestAdviceStartsFromNoReplicasAndHoldsStill(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, noLevers+"plans: {big: {uses: {spot: 12ms}, mode: live"+c.worth+"}}")
 			advised := func() float64 { return w.brain.Status(w.now).Advice[0].AdvisedCores }
-			w.rate = 500
+			w.rate, w.advised = 500, true
 			w.setCores("spot", 0)
 			w.run(20 * second)
 			first := advised()

@@ -50,6 +50,9 @@ type All struct {
 	common            *meter.Merger // reports that are not of one service's clients
 	sharedAt, savedAt mono.Time
 	unsaved           bool
+	// drawn is the last service to have had its turn at drawing demand curves, at drawnAt.
+	drawn   int
+	drawnAt mono.Time
 	// strays are the services that clients state and the configuration lacks, and when they last did.
 	strays map[string]mono.Time
 }
@@ -189,6 +192,7 @@ func (a *All) Advance(now mono.Time) (changes []Change, save *pb.PolicyState) {
 			s.saved, a.unsaved = out.Save, true
 		}
 	}
+	a.drawCurves(now)
 	if a.unsaved && now.Sub(a.savedAt) >= saveGap {
 		save, a.savedAt, a.unsaved = a.save(), now, false
 	}
@@ -229,14 +233,6 @@ func (a *All) Budgets() map[string]float64 {
 		shares[key.Pool] = min(float64(float32(shares[key.Pool])), a.settings.Limit) // Or the sum's last digit would be news.
 	}
 	return shares
-}
-
-// Needs returns the services' demand for replicas.
-func (a *All) Needs() (needs []*cells.Need) {
-	for _, s := range a.list {
-		needs = append(needs, s.out.Needs...)
-	}
-	return needs
 }
 
 // Pools lists each service's, or nothing if there is only the default service.

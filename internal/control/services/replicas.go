@@ -1,0 +1,59 @@
+package services
+
+import (
+	"time"
+
+	"github.com/lanternfeed/ebb/internal/base/mono"
+	"github.com/lanternfeed/ebb/internal/control/cells"
+	"github.com/lanternfeed/ebb/internal/control/policy"
+)
+
+// drawEvery keeps demand curves to about a tenth of a core, however many services there are.
+const drawEvery = 125 * time.Millisecond
+
+// drawCurves gives the turn to the next service that has a curve due.
+func (a *All) drawCurves(now mono.Time) {
+	if now.Sub(a.drawnAt) < drawEvery {
+		return
+	}
+	a.drawnAt = now
+	for range a.list {
+		if a.drawn = (a.drawn + 1) % len(a.list); a.list[a.drawn].DrawCurves(now) {
+			return
+		}
+	}
+}
+
+// Needs returns the services' demand for replicas. Where a pool is too small for them all, their demands are
+// scaled to be in proportion to their parts of it. Loans would otherwise take the replicas to the cells of the largest.
+func (a *All) Needs() (needs []*cells.Need) {
+	asks, places := map[string][]ask{}, map[string][]int{}
+	cores := map[string]float64{}
+	for pool, reach := range a.reach {
+		for _, r := range reach {
+			cores[pool] += r.Cores
+		}
+	}
+	for _, s := range a.list {
+		for _, n := range s.out.Needs {
+			if a.users[policy.Shared{Pool: n.Pool}] != nil && cores[n.Pool] > 0 && n.Wanted() > 0 {
+				asks[n.Pool] = append(asks[n.Pool], ask{n.Wanted() / cores[n.Pool], s.config.Services[0].Shares[n.Pool]})
+				places[n.Pool] = append(places[n.Pool], len(needs))
+			}
+			needs = append(needs, n)
+		}
+	}
+	for pool, asked := range asks {
+		var all float64
+		for _, each := range asked {
+			all += each.wants
+		}
+		if all <= 1 {
+			continue
+		}
+		for i, part := range split(asked) {
+			needs[places[pool][i]] = needs[places[pool][i]].Times(part * all / asked[i].wants)
+		}
+	}
+	return needs
+}
