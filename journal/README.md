@@ -36,6 +36,9 @@ One file for each design decision: the problem, what was tried, and what failed.
 - [Forming cells](forming-cells.md)
 - [Sizing cells by load](sizing-cells-by-load.md)
 - [Cells inside zones](zones.md)
+- [Prices by zone, and lending replicas](lending-replicas.md)
+- [Saying how many replicas are worth having](replica-advice.md)
+- [Plans whose outcomes have different units](worth-and-units.md)
 
 ## Leases and caps
 
