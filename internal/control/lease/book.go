@@ -76,7 +76,7 @@ type Book struct {
 	recountAt mono.Time // when the next brief part is free
 	accounts  map[uint64]*account
 	totals    map[string]float64
-	caps      map[string]*tally
+	caps      []tally // in order of name
 
 	inherited Version // the horizon at the start of the term
 	lapsed    uint64  // one more than the last serial whose slices have lapsed
@@ -86,30 +86,17 @@ type Book struct {
 	recordedAt        mono.Time
 }
 
-type account struct {
-	claim   Claim
-	claimed mono.Time
-	open    []entry // grants that may be in force, oldest first
-	drawn   []entry // what it may have drawn under earlier ones
-	// turnAt is when its last turn at each cap began.
-	turnAt map[string]mono.Time
-}
-
-// entry counts until ends. Its brief part counts until briefEnds, and until a quorum round has begun after graceEnds.
-type entry struct {
-	serial                     uint64
-	slices, brief              map[string]float64
-	ends, briefEnds, graceEnds mono.Time
-}
-
 // tally is one cap. Sums over holders are adjusted as accounts change.
 type tally struct {
+	name    string
 	total   float64
 	shared  float64 // all of that but what is kept for holders that have fallen silent
 	counted float64 // the most that holders may be using
 	assured float64 // the least that they hold
 	wanted  float64
 	holders float64 // how many may draw on it
+	// largestDraw is that of any holder that has been counted.
+	largestDraw float64
 	// pooled is the slices of the holders that take turns, and what those that wait keep.
 	pooled map[uint64]float64
 }
@@ -150,53 +137,51 @@ func (b *Book) Confirm(started mono.Time, caps map[string]float64) {
 				b.lapsed = max(b.lapsed, e.serial+1)
 			}
 		}
-		a.open = slices.DeleteFunc(a.open, func(e entry) bool {
+		a.drop(&a.open, func(e entry) bool {
 			return e.ends <= b.confirmed && (len(e.slices) == 0 || Version{b.epoch, e.serial}.Before(b.horizon))
 		})
 	}
-	b.totals = caps
+	if !maps.Equal(caps, b.totals) {
+		b.totals, b.caps = caps, nil
+		for _, name := range slices.Sorted(maps.Keys(caps)) {
+			b.caps = append(b.caps, tally{name: name, total: caps[name]})
+		}
+		for _, a := range b.accounts {
+			a.stakes = nil
+		}
+	}
 	b.recount(b.confirmed)
 }
 
 // recount frees what time alone frees, and sums the accounts afresh.
 func (b *Book) recount(now mono.Time) {
-	b.caps, b.recountAt = make(map[string]*tally, len(b.totals)), math.MaxInt64
-	for name, total := range b.totals {
-		b.caps[name] = &tally{total: total, shared: total}
+	b.recountAt = math.MaxInt64
+	for i, t := range b.caps {
+		b.caps[i] = tally{name: t.name, total: t.total, shared: t.total}
 	}
 	var live []*account
 	// In order, so that the sums round the same way in every simulated run.
 	for _, id := range slices.Sorted(maps.Keys(b.accounts)) {
 		a := b.accounts[id]
 		b.recountAt = min(b.recountAt, max(a.age(now, b.confirmed), now.Add(recountGap)))
-		if now.Sub(a.claimed) > claimLife {
-			if a.claim.Wants = nil; len(a.open)+len(a.drawn) == 0 {
-				delete(b.accounts, id)
-			}
-			for name, t := range b.caps {
-				_, most := a.holds(name)
-				t.shared = max(t.shared-most, 0)
-			}
+		silent := now.Sub(a.claimed) > claimLife
+		if silent && a.claim.Wants != nil {
+			a.claim.Wants, a.stakes = nil, nil
+		}
+		if silent && len(a.open)+len(a.drawn) == 0 {
+			delete(b.accounts, id)
 		}
 		b.count(a, +1)
+		for i := 0; silent && i < len(b.caps); i++ {
+			b.caps[i].shared = max(b.caps[i].shared-a.stakes[i].most, 0)
+		}
 		live = append(live, a)
 	}
-	for name, t := range b.caps {
-		t.pool(now, name, live)
-	}
-}
-
-// age drops the draws and brief parts that have ended, and returns when the next brief part does.
-func (a *account) age(now, confirmed mono.Time) (next mono.Time) {
-	a.drawn, next = slices.DeleteFunc(a.drawn, func(e entry) bool { return e.ends <= now }), math.MaxInt64
-	for i, e := range a.open {
-		if e.brief != nil && e.briefEnds <= now && e.graceEnds <= confirmed {
-			a.open[i].slices, a.open[i].brief = less(e.slices, e.brief), nil
-		} else if e.brief != nil && e.briefEnds > now {
-			next = min(next, e.briefEnds)
+	for i := range b.caps {
+		if t := &b.caps[i]; t.wanted > 0 && t.fair(0, t.holders, t.wanted) < fewDraws*t.largestDraw {
+			t.pool(now, t.name, live)
 		}
 	}
-	return next
 }
 
 // Expires is the end of the leader's own lease. Confirm must have been called.
@@ -222,8 +207,9 @@ func (b *Book) Grant(now mono.Time, serial uint64, c Claim) (granted Allowance) 
 	if b.confirmed < b.settled || b.horizon.Epoch != b.epoch {
 		granted.ExtendOnly, granted.Horizon = true, b.inherited
 	}
-	for name := range a.claim.Wants {
-		if t := b.caps[name]; t != nil {
+	for i := range b.caps {
+		t, name := &b.caps[i], b.caps[i].name
+		if _, draws := a.claim.Wants[name]; draws {
 			set(&granted.Slices, name, t.sliceFor(a, name, granted.ExtendOnly))
 			if brief := a.claim.briefPartOf(name, granted.Slices[name]); brief > 0 && t.holders > 0 && !granted.ExtendOnly {
 				set(&granted.Brief, name, brief)
@@ -232,24 +218,9 @@ func (b *Book) Grant(now mono.Time, serial uint64, c Claim) (granted Allowance) 
 	}
 	tail := a.claim.LongestPlan + window
 	a.open = append(a.open, entry{serial, granted.Slices, granted.Brief, b.Expires().Add(tail), now.Add(BriefFor + tail), now.Add(BriefFor + briefGrace)})
+	a.stakes = nil
 	b.count(a, +1)
 	return granted
-}
-
-// hear takes in a claim, unless it is older than the last. ours is the grant that will answer it.
-func (a *account) hear(now mono.Time, c Claim, ours Version) {
-	if a.claim.Applied.precedes(ours) && (c.Applied.Epoch != ours.Epoch || c.Applied.Before(a.claim.Applied)) {
-		a.claim.LongestPlan = c.LongestPlan
-		return
-	}
-	if a.claim, a.claimed = c, now; c.Drawn != nil {
-		a.drawn = append(a.drawn[:0], entry{slices: c.Drawn, ends: now.Add(c.LongestPlan + window)})
-	}
-	for ; len(a.open) > 0 && c.Applied.precedes(ours) && a.open[0].serial < c.Applied.Serial; a.open = a.open[1:] {
-		if c.Drawn == nil {
-			a.drawn = append(a.drawn, entry{slices: a.open[0].slices, ends: now.Add(window)})
-		}
-	}
 }
 
 // sliceFor returns an account's next slice. The tally must leave that account out.
@@ -286,37 +257,29 @@ func (t *tally) fair(want, holders, wanted float64) float64 {
 	return t.shared * (part*even + (1-part)*want/wanted)
 }
 
-// holds bounds the holder's slice of a cap, whichever of its open grants is in force. The upper bound covers its recent draws too.
-func (a *account) holds(name string) (least, most float64) {
-	for i, e := range a.open {
-		if slice := e.slices[name]; i == 0 {
-			least, most = slice, slice
-		} else {
-			least, most = min(least, slice), max(most, slice)
-		}
-	}
-	for _, e := range a.drawn {
-		most = max(most, e.slices[name])
-	}
-	return least, most
-}
-
 // count adds an account to the tallies, or takes it out.
 func (b *Book) count(a *account, sign float64) {
-	for name, t := range b.caps {
-		least, most := a.holds(name)
-		t.assured, t.counted = t.assured+sign*least, t.counted+sign*most
-		if want, draws := a.claim.Wants[name]; draws {
-			t.wanted += sign * want
-			t.holders += sign
+	if a.stakes == nil {
+		a.stakes = make([]stake, len(b.caps))
+		for i := range a.stakes {
+			s, name := &a.stakes[i], b.caps[i].name
+			s.least, s.most = a.holds(name)
+			s.want, s.draws = a.claim.Wants[name]
+			s.draw = max(a.claim.Draws[name], a.claim.Configured[name])
+		}
+	}
+	for i, s := range a.stakes {
+		t := &b.caps[i]
+		if t.assured, t.counted = t.assured+sign*s.least, t.counted+sign*s.most; s.draws {
+			t.wanted, t.holders, t.largestDraw = t.wanted+sign*s.want, t.holders+sign, max(t.largestDraw, s.draw)
 		}
 	}
 }
 
 // Counted is the most that may be drawn on a cap, per second, under this leader's grants.
 func (b *Book) Counted(name string) float64 {
-	if t := b.caps[name]; t != nil {
-		return max(t.counted, 0)
+	if i := slices.IndexFunc(b.caps, func(t tally) bool { return t.name == name }); i >= 0 {
+		return max(b.caps[i].counted, 0)
 	}
 	return 0
 }

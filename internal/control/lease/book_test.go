@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -280,5 +281,21 @@ func TestARelayKeepsItsWholeSliceThroughAQuickElectionAndMostThroughASlowOne(t *
 		if least := w.calm(2 * Max); math.Abs(least-want*testCap) > 1 {
 			t.Errorf("an election of %v took the slices down to %v", election, least)
 		}
+	}
+}
+
+// BenchmarkConfirm has as many relays and caps as there may be.
+func BenchmarkConfirm(b *testing.B) {
+	caps, wants := map[string]float64{}, map[string]float64{}
+	for i := range 256 {
+		caps[fmt.Sprint("cap-", i)], wants[fmt.Sprint("cap-", i)] = 1e6, 10
+	}
+	book := NewBook(at(0), 1, Version{})
+	book.Confirm(at(0), caps)
+	for relay := range uint64(256) {
+		book.Grant(at(0), 1, Claim{Holder: relay, Relay: true, Held: wants, Drawn: wants, Wants: wants, Draws: wants})
+	}
+	for b.Loop() {
+		book.Confirm(at(0), caps)
 	}
 }
