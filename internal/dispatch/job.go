@@ -27,7 +27,7 @@ func (c *Cell) bind(p *part, h *Host) {
 
 	// A replica runs its jobs as they come, which keeps the quick requests quick, but a rescue first.
 	rank := o.rank
-	if p.rescued {
+	if p.rescued() {
 		rank = min(rank, c.now)
 	} else if h.Opportunistic {
 		rank = c.now.Add(maxWindow)

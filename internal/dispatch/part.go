@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -29,7 +30,7 @@ type part struct {
 	finishBy, startBy mono.Time
 	// At rescueAt it goes to its stage's other pool, where no baseline can delay it.
 	rescueAt mono.Time
-	rescued  bool
+	rescuer  *site // that pool, once it has gone there
 	queuedAt *site
 	copies   []*job
 	refusers []*Host
@@ -74,10 +75,22 @@ func (p *part) maySend() bool {
 
 // spares is 1 if the present step waits only for a second host to try, and otherwise 0.
 func (p *part) spares() int {
-	if p.rescued {
+	if p.rescued() {
 		return 0
 	}
 	return min(len(p.copies), 1)
+}
+
+func (p *part) rescued() bool { return p.rescuer != nil }
+
+func (p *part) rescue(to *site) {
+	p.rescuer = to
+	to.rescues++
+}
+
+// takesRescues allows a few for each core. They go ahead of a replica's own work, and would otherwise swamp a small pool.
+func (s *site) takesRescues(now mono.Time) bool {
+	return float64(s.rescues) < math.Round(rescuesPerCore*s.supply(now).spare)
 }
 
 func (p *part) tried(h *Host) bool {
@@ -135,7 +148,10 @@ func (c *Cell) release(p *part) {
 
 // recall takes a part's present step out of its queue, and off its hosts.
 func (c *Cell) recall(p *part) {
-	p.dequeue()
+	if p.dequeue(); p.rescuer != nil {
+		p.rescuer.rescues--
+		p.rescuer = nil
+	}
 	for len(p.copies) > 0 {
 		c.cancel(p.copies[0])
 	}
@@ -145,7 +161,7 @@ func (c *Cell) recall(p *part) {
 func (c *Cell) startStep(p *part) {
 	o, n := p.order, int(p.step().Stage)
 	st, l := p.stage(), p.leg()
-	p.cost, p.rescued, p.rescueAt, p.refusers, p.sent = scale(st.cost, p.Share), false, Never, nil, 0
+	p.cost, p.rescueAt, p.refusers, p.sent = scale(st.cost, p.Share), Never, nil, 0
 	p.capped, p.stepAt = false, c.now
 	// Each later stage that is not one of this part's steps needs a trip to the client.
 	trips := max(0, len(o.stages)-1-n-(len(p.Steps)-1-len(p.replies)))
@@ -160,8 +176,9 @@ func (c *Cell) startStep(p *part) {
 		p.rescueAt = p.finishBy.Add(-scale(p.cost, or.pace) - or.trip - scale(rescueMargin, max(own.busy-calmBusy, 0)) - rescueSlack)
 		// A try that could not be over by then is not worth making.
 		if c.now.Add(scale(p.cost, own.pace)+own.trip) > p.rescueAt {
-			if p.rescueAt = Never; !slices.ContainsFunc(to.hosts, func(h *Host) bool { return h.using && h.wide() && h.slots > 0 }) {
-				to, own, p.rescued = l.or, or, true
+			if p.rescueAt = Never; !slices.ContainsFunc(to.hosts, func(h *Host) bool { return h.using && h.wide() && h.slots > 0 }) && l.or.takesRescues(c.now) {
+				to, own = l.or, or
+				p.rescue(to)
 			}
 		}
 	}
@@ -182,9 +199,9 @@ func (c *Cell) attend(p *part) {
 	o := p.order
 	if c.now >= p.rescueAt {
 		safe := slices.ContainsFunc(p.copies, func(j *job) bool { return j.host.wide() && !j.stuck })
-		if p.rescueAt = Never; !safe && p.leg().or.supply(c.now).hosts > 0 && (len(p.copies) == 0 || c.mayCopy(p)) {
+		if p.rescueAt = Never; !safe && p.leg().or.takesRescues(c.now) && (len(p.copies) == 0 || c.mayCopy(p)) {
 			p.dequeue()
-			p.rescued = true
+			p.rescue(p.leg().or)
 			p.leg().or.insert(p)
 			c.feed(p.leg().or)
 		}

@@ -12,7 +12,7 @@ import (
 func (c *Cell) pick(s *site, p *part) (best *Host, again mono.Time) {
 	// With no other host to wait for, the gate's own queue is the better place. A
 	// rescue is more urgent than what a replica has, and takes its core.
-	eager := p.rescued || len(s.hosts) == 1 && p.order.begun
+	eager := p.rescued() || len(s.hosts) == 1 && p.order.begun
 	if !eager && c.now < s.readyAt {
 		return nil, s.readyAt
 	}

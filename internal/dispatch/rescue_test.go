@@ -88,3 +88,20 @@ func TestAJobOnAWideHostIsNotRescued(t *testing.T) {
 	r.wait(20 * ms)
 	r.expectNoJobs(replica1, replica2)
 }
+
+func TestAPoolTakesFewRescuesForEachCore(t *testing.T) {
+	r := newRig(t)
+	for round := 1; round <= 2; round++ {
+		for id := range uint64(8) {
+			stage := on("serving")
+			stage.Or = "model"
+			o := r.order(stage)
+			o.Begun, o.Cutoff = true, int64(r.time.Add(20*ms))
+			r.send(id+1, o, through(0))
+		}
+		r.wait(20 * ms)
+		if got := len(r.gates[replica1].jobs) + len(r.gates[replica2].jobs); got != 2*rescuesPerCore*round {
+			t.Fatalf("two cores have had %d rescues in %d rounds", got, round)
+		}
+	}
+}

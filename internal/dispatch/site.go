@@ -17,6 +17,8 @@ type site struct {
 	hosts  []*Host
 	queue  []*part // the first to be served first
 	hungry bool
+	// rescues counts the steps that have come here from another pool, and are not over.
+	rescues int
 	// No host is ready for a job before readyAt.
 	readyAt mono.Time
 	// In a site of over fewHosts, pick begins at turn, and summed stands for the supply until summedUntil.

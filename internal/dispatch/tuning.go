@@ -121,6 +121,8 @@ const (
 	rescueMargin, calmBusy = 3750 * time.Microsecond, 0.27
 	// A host with wideSpare cores to spare is about as sure to finish a job as a replica is.
 	wideSpare = 2
+	// A pool has at most rescuesPerCore at once.
+	rescuesPerCore = 2
 	// rescueSlack is for the timer that starts a rescue, which is always a little late.
 	rescueSlack = 1500 * time.Microsecond
 	// A step goes to another host once baseline should keep it waiting for tripPatience round trips and leastPatience.
