@@ -18,6 +18,8 @@ type Call struct {
 	sent  mono.Time
 	batch *batch // nil while it waits
 	used  time.Duration
+	// tests is set if it was sent while the costs were in doubt.
+	tests bool
 }
 
 // batch is the one that a worker is thought to be running, or ran last.
@@ -36,8 +38,9 @@ type Server struct {
 	calls   []*Call  // in the order sent
 	batches []*batch // one for each worker
 
-	history []sample
-	fresh   int // calls since the last fit
+	answered mono.Time // the last call
+	history  []sample
+	fresh    int // calls since the last fit
 	// A trial is due in fitsLeft of fitsBetween fits, and lasts for trialLeft more calls.
 	fitsLeft, fitsBetween, trialLeft int
 }
@@ -55,7 +58,8 @@ func (s *Server) Forget() {
 
 // Send counts a call that goes to the server.
 func (s *Server) Send(now mono.Time, c *Call) {
-	c.sent, s.calls = now, append(s.calls, c)
+	c.sent, c.tests = now, s.inDoubt(now)
+	s.calls = append(s.calls, c)
 	s.follow(now)
 }
 
@@ -63,10 +67,12 @@ func (s *Server) Send(now mono.Time, c *Call) {
 // If the server was Known, own is the worker's time that the call added to its batch, and used is that with its share of the rest.
 func (s *Server) Answer(now mono.Time, c *Call, ran bool) (own, used time.Duration) {
 	if s.follow(now); s.Known() {
-		own = s.end(now, c, ran)
+		if own = s.end(now, c, ran); ran && c.tests {
+			s.correct(c, now.Sub(c.sent))
+		}
 	}
 	s.calls = slices.DeleteFunc(s.calls, func(other *Call) bool { return other == c })
-	if ran {
+	if s.answered = now; ran {
 		s.learn(now, sample{c.Stage, c.Units, c.sent, now})
 	}
 	return own, c.used
@@ -89,6 +95,18 @@ func (s *Server) end(now mono.Time, c *Call, ran bool) (own time.Duration) {
 	}
 	b.over, b.ends = true, now
 	return time.Duration(b.pace * float64(s.shape.work(c)))
+}
+
+func (s *Server) inDoubt(now mono.Time) bool {
+	return len(s.calls) == 0 && now.Sub(s.answered) > doubtAfter
+}
+
+// correct cuts the costs, and forgets the calls that they came from, if the first call after a lull shows them to be too high.
+func (s *Server) correct(c *Call, took time.Duration) {
+	if pace := float64(took) / float64(s.shape.delay+s.shape.fixed+s.shape.work(c)); pace < doubtPace {
+		s.shape.scale(pace)
+		s.history, s.fresh = s.history[:0], 0
+	}
 }
 
 // divide shares a batch's time among its calls.
@@ -212,15 +230,24 @@ func (s *Server) holds() bool {
 }
 
 // Alone is how long a call should take in a batch of its own.
-func (s *Server) Alone(c *Call) time.Duration { return s.shape.fixed + s.shape.work(c) }
+func (s *Server) Alone(now mono.Time, c *Call) time.Duration {
+	if s.inDoubt(now) {
+		return c.Declared
+	}
+	return s.shape.fixed + s.shape.work(c)
+}
 
 // Batching is how dispatchers should gather calls for the server.
-func (s *Server) Batching() *pb.Batching {
+func (s *Server) Batching(now mono.Time) *pb.Batching {
 	size := min(s.shape.most(), 1+int(ampleWork*s.shape.fixed/max(s.shape.usual, 1)))
 	if s.trialLeft > 0 {
 		size += 1 + size/4
 	}
-	return &pb.Batching{Size: uint32(min(size, s.slots)), FixedNs: int64(s.shape.fixed), DelayNs: int64(s.shape.delay)}
+	m := &pb.Batching{Size: uint32(min(size, s.slots))}
+	if !s.inDoubt(now) {
+		m.FixedNs, m.DelayNs = int64(s.shape.fixed), int64(s.shape.delay)
+	}
+	return m
 }
 
 // Outlook returns how many workers could begin another batch now, once the held calls have been sent too. With none, wait is how long until one can.

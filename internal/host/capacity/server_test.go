@@ -84,7 +84,7 @@ func (b *bench) serve(calls int) {
 			room, closes = 1, b.now
 		} else if wanted > 0 && (room == 0 || b.now > closes) {
 			if _, wait := b.Outlook(b.now, nil); wait < ms/2 {
-				m := b.Batching()
+				m := b.Batching(b.now)
 				room, closes = int(m.Size), b.now.Add(max(wait, time.Duration(m.DelayNs)))
 			}
 		}
@@ -139,5 +139,28 @@ func BenchmarkFit(b *testing.B) {
 	s.serve(1000)
 	for b.Loop() {
 		fit(s.history[:leastHistory], s.slots, s.shape)
+	}
+}
+
+func TestCostsThatKeepAllWorkAwayAreDoubtedAndThenCorrectedByOneCall(t *testing.T) {
+	b := newBench(build{1, 4, 200 * ms, ms}, 8, 1)
+	b.serve(200)
+	b.fixed = 5 * ms
+	for len(b.calls) > 0 {
+		b.step()
+	}
+	c := &Call{Units: 1, Declared: 9 * ms}
+	fits := func() bool { return b.Alone(b.now, c) < 20*ms && b.Batching(b.now).FixedNs < int64(20*ms) }
+	if fits() {
+		t.Fatal("the slow spell was not learned")
+	}
+	if b.now = b.now.Add(doubtAfter + ms); !fits() {
+		t.Fatal("no call would ever be sent again")
+	}
+	for b.call(); len(b.calls) > 0; {
+		b.step()
+	}
+	if !fits() {
+		t.Errorf("after a quick call, one is expected to take %v", b.Alone(b.now, c))
 	}
 }

@@ -60,6 +60,15 @@ func (s *shape) work(c *Call) time.Duration {
 	return s.perCall + time.Duration(min(perUnit*c.Units, float64(time.Hour)))
 }
 
+func (s *shape) scale(by float64) {
+	for _, d := range [...]*time.Duration{&s.fixed, &s.perCall, &s.usual, &s.delay, &s.gap} {
+		*d = time.Duration(float64(*d) * by)
+	}
+	for stage := range s.perUnit {
+		s.perUnit[stage] *= by
+	}
+}
+
 // next returns how many of the waiting calls make up the next batch of a worker that is free at a given time, and when it begins and should end.
 func (s *shape) next(waiting []*Call, free mono.Time) (n int, begins, ends mono.Time) {
 	begins = waiting[0].sent.Add(s.delay)

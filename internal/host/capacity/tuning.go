@@ -1,5 +1,7 @@
 package capacity
 
+import "time"
+
 // journal/batching.md has the measurements behind these.
 const (
 	// A shape rests on the last leastHistory calls, or historyPerSlot for each slot, up to mostHistory.
@@ -16,6 +18,10 @@ const (
 	// Too few workers or too small a batch would never show, so now and then the server is sent more, for one
 	// trialShare of a history. The fits between two trials double from firstTrial to lastTrial while nothing changes.
 	trialShare, firstTrial, lastTrial = 6, 2, 32
+
+	// Costs that are too high keep away the calls that would correct them. So they are not told after doubtAfter
+	// with no call, and are cut at once if the next takes under doubtPace of the expected time.
+	doubtAfter, doubtPace = time.Second, 0.7
 
 	// A batch is large enough once its calls cost ampleWork times its fixed part. More would only delay them.
 	ampleWork = 16

@@ -32,7 +32,7 @@ func (s *Scheduler) expect(now mono.Time, j *item) time.Duration {
 		j.call = &capacity.Call{Stage: capacity.Stage{Plan: j.Plan, Name: j.Stage}, Units: j.Units, Declared: window(j.CostNs)}
 	}
 	if s.server.Known() {
-		return s.server.Alone(j.call)
+		return s.server.Alone(now, j.call)
 	}
 	return s.costs.expect(now, j.Job)
 }
@@ -59,5 +59,5 @@ func (s *Scheduler) describeServer(now mono.Time, m *pb.FromGate) {
 	}
 	free, wait := s.server.Outlook(now, held)
 	m.Open, m.BlockedNs, m.OwedNs = uint32(free), 0, int64(wait)
-	m.Spare, m.Batching = float32(s.server.Workers()), s.server.Batching()
+	m.Spare, m.Batching = float32(s.server.Workers()), s.server.Batching(now)
 }
