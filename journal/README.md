@@ -94,6 +94,9 @@ One file for each design decision: the problem, what was tried, and what failed.
 
 - [How the running estimate forgets, and what it compares with](following-uplift.md)
 - [Withdrawing a plan only on proof](always-valid-withdrawals.md)
+- [Recording a request's whole chance of treatment](whole-chance.md)
+- [Learning value from features](learning-from-features.md)
+- [After a late upload, no rule can tell harm from delay](late-uploads.md)
 - [Recording the version that served](version-that-served.md)
 - [Pooling a request's hints, and not waiting for the tick](pooling-hints.md)
 - [What we knew before writing any code](starting-evidence.md)

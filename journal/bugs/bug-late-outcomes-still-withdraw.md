@@ -59,4 +59,4 @@ With a 15% holdout, the slowest of 10 seeds fell from 126 s to 68. Halved clicks
 
 **Not built.** Keeping the delays once they seem known, or letting them fade, would forget outcomes that come in regular batches.
 
-**Left.** Harm that another such upload could undo still waits, for about as long as the upload was late. The first of a series of uploads looks the same as a single one.
+**Left.** Harm that another such upload could undo still waits, for about as long as the upload was late. The first of a series of uploads looks the same as a single one, so [no rule can avoid that](../late-uploads.md).

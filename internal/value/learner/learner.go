@@ -50,8 +50,10 @@ type Sample struct {
 	Effect, Reach, Noise   float64
 	// Overlap is the part of Noise that is cancelled by the request's notice, which came Delay seconds earlier.
 	Overlap, Delay float64
-	// Answered is set for an outcome other than zero.
-	Answered bool
+	// Range is the width of the segment's usual outcomes, which is infinite until enough have come.
+	Range float64
+	// Outcome is zero for a notice.
+	Outcome float64
 }
 
 // Observe adds a sample that arrived at now, on a steady clock.

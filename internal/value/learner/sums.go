@@ -24,6 +24,9 @@ var halfLives = [...]time.Duration{30 * time.Second, 4 * time.Minute, 32 * time.
 const (
 	longest   = len(halfLives) - 1
 	foldEvery = 2 * time.Second
+	// A cell starts again once outcomes have become wildRatio times smaller. The old ones were wild, or in
+	// other units, and their squares would drown the new ones for weeks.
+	wildRatio = 30
 )
 
 func fade(elapsed time.Duration, window int) float64 {
@@ -51,7 +54,8 @@ func (p *plan) forget(feature int) {
 
 type cell struct {
 	Born, Folded, Used time.Duration
-	Issued             int64 // of the latest token
+	Issued             int64   // of the latest token
+	Widest             float64 // of the samples' ranges
 	// Fresh waits for an outcome before it joins the windows, so that the time between batches does not read as no effect.
 	Fresh   sums
 	Windows [len(halfLives)]sums
@@ -76,6 +80,14 @@ func (c *cell) each(visit func(*sums)) {
 }
 
 func (c *cell) add(now time.Duration, s *Sample, bins uint64) {
+	if s.Range > 0 && c.Widest > wildRatio*s.Range {
+		*c = cell{Born: now, Folded: now}
+	}
+	if math.IsInf(s.Range, 1) {
+		c.Widest = max(c.Widest, math.Abs(s.Outcome))
+	} else {
+		c.Widest = max(c.Widest, s.Range)
+	}
 	f := &c.Fresh
 	if now-c.Folded >= foldEvery && f.Answers > 0 {
 		for i := range c.Windows {
@@ -87,7 +99,7 @@ func (c *cell) add(now time.Duration, s *Sample, bins uint64) {
 	f.All = moment{f.All.Effect + s.Effect, f.All.Reach + s.Reach}
 	f.Predicted += s.Reach * s.Features.Predicted()
 	f.Noise, f.Overlap, f.OverlapDelay = f.Noise+s.Noise, f.Overlap+s.Overlap, f.OverlapDelay+s.Overlap*s.Delay
-	if s.Answered {
+	if s.Outcome != 0 {
 		f.Answers++
 	}
 	f.Bins = grown(f.Bins, columnsOf(bins))

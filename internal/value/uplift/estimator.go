@@ -95,7 +95,7 @@ func (e *Estimator) Observe(now time.Duration, record *Record) {
 				tamed.Outcome = w.tameOutcome(r, record.Outcome, predicted, usual)
 			}
 			entry(e.cells, cell).at(e.now, r.HasOutcome).observe(&tamed, counts, predicted, delay)
-			e.learnUplift(cell, &tamed, predicted, delay)
+			e.learnUplift(cell, &tamed, setting{predicted, usual, delay})
 			w.Cohorts.add(e.now, &tamed, predicted, e.missingIsZero)
 		} else if c.N >= curveWarmup {
 			w.Cohorts.add(e.now, r, predicted, e.missingIsZero)
@@ -106,7 +106,7 @@ func (e *Estimator) Observe(now time.Duration, record *Record) {
 	}
 	observe(&r)
 	if c.N >= curveWarmup && (counts || r.HasOutcome) {
-		e.learnOutcome(key, &r, c.Y/c.N, delay)
+		e.learnOutcome(key, &r, setting{c.Y / c.N, usual, delay})
 	}
 	if !r.Treated {
 		c.add(&r, indicator(counts))

@@ -48,10 +48,11 @@ type binned struct {
 	random   *rand.Rand
 	second   int64
 	features token.Features
+	noise    float64
 }
 
 func newBinned() *binned {
-	return &binned{uplift.New(false), rand.New(rand.NewPCG(1, 1)), 100, token.Features{Layout: 7, Cuts: 1}}
+	return &binned{uplift.New(false), rand.New(rand.NewPCG(1, 1)), 100, token.Features{Layout: 7, Cuts: 1}, 1}
 }
 
 // run has the plan add 2 in one bin, and nothing in the other.
@@ -60,7 +61,7 @@ func (b *binned) run(seconds int, helped uint64) {
 		b.second++
 		for range 200 {
 			b.features.Bins = 1 + b.random.Uint64N(2)
-			r := uplift.Record{First: true, HasOutcome: true, Outcome: b.random.NormFloat64()}
+			r := uplift.Record{First: true, HasOutcome: true, Outcome: b.noise * b.random.NormFloat64()}
 			r.Assignment = token.Assignment{Issued: b.second, Plan: "p", Probability: 0.5, SampleRate: 1, Features: b.features}
 			r.Treated = b.random.IntN(2) == 0
 			if r.Delivered = r.Treated; r.Treated && b.features.Bins == helped {
@@ -101,6 +102,17 @@ func TestAPatternThatTurnsIsDroppedLongBeforeItIsOutnumbered(t *testing.T) {
 	b.run(1200, 1)
 	if b.run(60, 2); b.lead() > 0 {
 		t.Errorf("the lead is still %v", b.lead())
+	}
+}
+
+func TestFeaturesAreLearnedAgainSoonAfterWildOutcomes(t *testing.T) {
+	b := newBinned()
+	b.run(60, 1)
+	b.noise = 1e4
+	b.run(120, 1)
+	b.noise = 1
+	if b.run(90, 1); math.Abs(b.lead()-2) > 0.3 {
+		t.Errorf("the lead is %v", b.lead())
 	}
 }
 
