@@ -21,7 +21,11 @@ Widths over a plain comparison's, for normal outcomes. Each column adds to the o
 | Unequal sizes | 2.47 | 2.41 | 1.30* | 1.31 |
 | All of these | 2.52 | 1.52 | 1.39* | 1.19 |
 
-@@REAL@@
+On a real single-node cluster, with two plans, two gates and 600 requests/s for 90 s, about 60% of requests attempted a plan and a tenth of those were refused.
+The two plans' widths were 3.7 and 3.9 with the last coin, and 1.31 and 1.46 with the whole chance. With everything they were 1.17 to 1.35 in three runs, with a mean of 1.23.
+Five of those six intervals held the truth, and the sixth missed by 0.04 margins.
+
+A decision with hints takes about 300 ns, up from 250. One that is left to chance among three plans takes about 600 (`BenchmarkDecide` and `BenchmarkUnhinted`, on a busy machine).
 
 ## The whole chance
 
@@ -47,7 +51,8 @@ So the ledger tells the controller, and the lease tells clients. The cost is abo
 ## A wide dither while the value is in doubt
 
 Where sizes differ, the price picks the small requests, and there is no chance to record. Narrow intervals then need more randomness, which costs value.
-The dither of a plan with no hints is now ±80% while its margin is over 60% of its uplift, and falls to ±4% as that falls to 10%. At ±40% the width was 1.80.
+The dither of a plan with no hints is now ±80% while its margin is over 70% of its uplift, and falls to ±4% as that falls to 35%. At ±40% the width was 1.80.
+The table is for my first choice of 60% and 10%. That kept the dither wide long after the answer was in, and [cost harvest](learning-from-features.md#what-went-wrong).
 
 | Value delivered, 6 seeds | ±4% | Wide in doubt |
 |---|---|---|

@@ -151,6 +151,6 @@ func (r *round) wholeChance(wins *planChances, explored uint16, attempted int, a
 
 // DitherFor is the dither of a plan with no hints, whose estimate has a margin of doubt times its size.
 func DitherFor(doubt float64) float32 {
-	const sure, unsure = 0.1, 0.6
+	const sure, unsure = 0.35, 0.7
 	return float32(MostDither * min(max((doubt-sure)/(unsure-sure), 0), 1))
 }
