@@ -26,7 +26,7 @@ Overtaking has a price in the state machines. A gate names the jobs that it stil
 
 ## On a quiet machine
 
-[Speed](../docs/speed.md#the-dispatcher) has the table. At 1 MB the relay takes 0.66 of 0.3's CPU, where the aim was half. **What binds is the kernel:** on that VM the forwarder
+[Speed](../docs/speed.md#large-calls-beside-nginx-and-haproxy) has the table. At 1 MB the relay takes 0.66 of 0.3's CPU, where the aim was half. **What binds is the kernel:** on that VM the forwarder
 itself takes 0.52 of 0.3's, and copies in Go are now 2% of the profile. The rest is the kernel's copies, page clearing and wake-ups.
 
 Small calls beside 100 calls of 1 MB a second had a p99 of 2.7 to 3.7 ms, against 2.1 to 2.8 alone and 3.7 to 5.0 through 0.3's relay. The study's 17 ms was on busier cores.

@@ -39,10 +39,11 @@ type attempt struct {
 	versions served.Log
 
 	// The rest is guarded by the route's lock.
-	place   *place.Attempt
-	trail   trail
-	answers []chan *pb.ToClient // by part
-	spent   []time.Duration     // in local stages, by stage
+	place    *place.Attempt
+	trail    trail
+	withheld map[stepPlace][]byte
+	answers  []chan *pb.ToClient // by part
+	spent    []time.Duration     // in local stages, by stage
 	// unfinished counts the calls and splits that have begun, and not ended well.
 	unfinished int
 	ending     choose.Reason // Chosen until it is known

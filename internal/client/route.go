@@ -33,26 +33,28 @@ type route struct {
 	current atomic.Pointer[place.Line]
 	trouble atomic.Pointer[string] // as place.Route.Trouble
 
-	mu       sync.Mutex // guards the rest, and every attempt; frames are only queued under it
-	core     *place.Route
-	cell     string
-	cluster  string
-	relays   []string
-	timer    *time.Timer
-	due      mono.Time
-	complain mono.Time // zero while there is a line
-	serial   uint64
-	attempts map[uint64]*attempt // in progress
+	mu        sync.Mutex // guards the rest, and every attempt; frames are only queued under it
+	core      *place.Route
+	cell      string
+	cluster   string
+	relays    []string
+	timer     *time.Timer
+	due       mono.Time
+	complain  mono.Time // zero while there is a line
+	serial    uint64
+	attempts  map[uint64]*attempt        // in progress
+	shortcuts map[uint64]*place.Shortcut // by gate
 }
 
-// line is one connection to a dispatcher.
+// line is one connection to a dispatcher or a gate.
 type line struct {
-	out    *link.Queue
-	cancel context.CancelFunc
+	out         *link.Queue
+	cancel      context.CancelFunc
+	grantsCalls bool // as in pb.ToClient
 }
 
 func newRoute(c *Client, t transport.Config, seed uint64) *route {
-	r := &route{client: c, transport: t, due: place.Never, attempts: map[uint64]*attempt{}}
+	r := &route{client: c, transport: t, due: place.Never, attempts: map[uint64]*attempt{}, shortcuts: map[uint64]*place.Shortcut{}}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.core = place.NewRoute(seed, r)
 	r.timer = time.AfterFunc(time.Hour, func() {
@@ -60,6 +62,7 @@ func newRoute(c *Client, t transport.Config, seed uint64) *route {
 			if r.due = place.Never; r.ctx.Err() == nil {
 				r.core.Advance(now)
 				r.checkLocked(now)
+				r.closeShortcutsLocked(now)
 			}
 		})
 	})
@@ -151,7 +154,12 @@ func (r *route) converse(ctx context.Context, l *place.Line, out *link.Queue) er
 				r.client.chooser.SetCell(now, m.Terms)
 			}
 			hosts = names.Hear(m, hosts[:0])
-			if a := r.attempts[m.Id]; a != nil {
+			if m.GrantsCalls {
+				l.Link.(*line).grantsCalls = true
+			}
+			if a := r.attempts[m.Id]; a != nil && m.Grant != nil {
+				r.deliverLocked(now, a, m.Part, m.Grant)
+			} else if a != nil {
 				if a.trail.add(m, hosts); !a.hearLocked(now, m) {
 					judged = a
 				}
@@ -181,7 +189,7 @@ func (r *route) Dial(l *place.Line, cell string) {
 	out.Topic = lanewire.Topic
 	out.Put(lanewire.DispatchHello, &pb.DispatchHello{Cluster: r.cluster, Cell: cell, Service: r.service}, 0)
 	out.OfferPieces()
-	l.Link = &line{out, cancel}
+	l.Link = &line{out: out, cancel: cancel}
 	r.running.Go(func() {
 		err := r.converse(ctx, l, out)
 		r.step(func(now mono.Time) { r.core.Broken(now, l, l.Addr+": "+err.Error()) })
@@ -198,6 +206,7 @@ func (r *route) Hangup(l *place.Line) {
 }
 
 func (r *route) Send(l *place.Line, m *pb.FromClient) {
+	r.withholdLocked(l.Link.(*line), m)
 	size := 0
 	for _, step := range m.Part.GetSteps() {
 		size += len(step.Call)

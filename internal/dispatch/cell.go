@@ -147,7 +147,7 @@ func (c *Cell) Join(now mono.Time, link any, service string) *Client {
 	c.now = now
 	client := &Client{Link: link, harm: c.harmTo(service), orders: map[uint64]*order{}, permits: map[uint64]*permit{}}
 	c.clients = append(c.clients, client)
-	c.tell(client, &pb.ToClient{StartsPlans: true, Zone: c.cfg.Zone, Terms: client.harm.terms, BatchCosts: c.batchCosts})
+	c.tell(client, &pb.ToClient{StartsPlans: true, GrantsCalls: true, Zone: c.cfg.Zone, Terms: client.harm.terms, BatchCosts: c.batchCosts})
 	return client
 }
 
@@ -172,6 +172,9 @@ func (c *Cell) FromClient(now mono.Time, client *Client, m *pb.FromClient) {
 	}
 	if o := client.orders[m.Id]; o != nil && m.Part != nil {
 		c.takePart(o, m.Part)
+	}
+	if o := client.orders[m.Id]; o != nil && m.Relayed != nil {
+		c.relay(o, m.Relayed)
 	}
 	if h := c.host(m.Blame); h != nil && h.open {
 		c.blame(client, h, m.BlamePlan)

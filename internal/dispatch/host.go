@@ -21,7 +21,8 @@ type Host struct {
 	Link any
 	site *site
 	// version is that of its model, if it states one.
-	version string
+	version  string
+	grantKey []byte
 
 	open, silent, using bool
 	heardAt, pingedAt   mono.Time // pingedAt is zero unless an answer is awaited
@@ -130,6 +131,9 @@ func (c *Cell) FromGate(now mono.Time, h *Host, m *pb.FromGate) bool {
 	}
 	c.countAnswer(m)
 	c.hearVersion(h, m)
+	if m.Gate != 0 {
+		h.grantKey = slices.Clone(m.GrantKey)
+	}
 	if m.Clock >= h.newest { // Otherwise it is a large answer, and newer frames have overtaken it.
 		h.hear(now, m)
 	}

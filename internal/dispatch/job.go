@@ -17,7 +17,7 @@ func (c *Cell) bind(p *part, h *Host) {
 		return
 	}
 	h.lastJob++
-	j := &job{id: h.lastJob, part: p, host: h, cost: p.cost, size: p.request.size(), sentAt: c.now}
+	j := &job{id: h.lastJob, part: p, host: h, cost: p.cost, size: p.size(), sentAt: c.now}
 	p.copies, h.jobs, h.sentAt = append(p.copies, j), append(h.jobs, j), c.now
 	p.sent++
 	if h.batching.size > 0 {
@@ -42,7 +42,7 @@ func (c *Cell) bind(p *part, h *Host) {
 	if len(h.site.hosts) > 1 && p.maySend() && c.mayCopy(p) {
 		m.PatienceNs = int64(scale(h.trip, tripPatience) + leastPatience)
 	}
-	c.fx.ToGate(h, &pb.ToGate{Job: m})
+	c.send(j, m)
 	c.checkAt = min(c.checkAt, c.now.Add(busyCheck))
 	o.begin()
 }

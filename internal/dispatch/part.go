@@ -48,6 +48,8 @@ type job struct {
 	size   int
 	sentAt mono.Time
 	stuck  bool
+	// granted is set while its client may still hand the call back.
+	granted *pb.Job
 	// joins is set if it shares a batch with the job before it, and so takes no core of its own.
 	joins bool
 	// adds is how much longer it makes its batch keep that core.
@@ -55,6 +57,9 @@ type job struct {
 }
 
 func (p *part) step() *pb.Step { return p.Steps[len(p.replies)] }
+
+// size is the bytes that the present step sends to its host.
+func (p *part) size() int { return p.request.size() + int(p.step().Withheld) }
 
 func (p *part) stage() *stage { return &p.order.stages[p.step().Stage] }
 
@@ -102,7 +107,7 @@ func (c *Cell) takePart(o *order, m *pb.Part) {
 	ok = ok && int(m.Shard) < max(len(o.Shards), 1)
 	besideCalls := size
 	for _, step := range m.Steps {
-		size, ok = size+(1+len(step.Carries))*stepOverhead, ok && int(step.Stage) < len(o.stages) && gated(o.Stages[step.Stage])
+		size, ok = size+(1+len(step.Carries))*stepOverhead, ok && int(step.Stage) < len(o.stages) && gated(o.Stages[step.Stage]) && withholdsRightly(step)
 		besideCalls -= len(step.Call)
 	}
 	if !ok || besideCalls > maxBesideCalls || len(o.parts) >= MaxParts {

@@ -16,7 +16,7 @@ func (c *Cell) pick(s *site, p *part) (best *Host, again mono.Time) {
 	if !eager && c.now < s.readyAt {
 		return nil, s.readyAt
 	}
-	hosts, size, first := c.hostsFor(s, p), p.request.size(), 0
+	hosts, size, first := c.hostsFor(s, p), p.size(), 0
 	if len(hosts) > fewHosts {
 		first = s.turn
 	}

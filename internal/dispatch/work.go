@@ -15,6 +15,7 @@ func (c *Cell) countCalls(m *pb.FromClient) {
 	if m.Order != nil && m.Part == nil {
 		c.work += workPerCall
 	}
+	c.work += time.Duration(len(m.Relayed.GetCall())) * workPerByte
 	for _, step := range m.Part.GetSteps() {
 		c.work += workPerCall + time.Duration(len(step.Call))*workPerByte
 	}

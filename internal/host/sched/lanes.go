@@ -61,6 +61,7 @@ func (s *Scheduler) Hear(now mono.Time, id uint64, m *pb.ToGate) {
 		s.health.blame(now, m.BlamePlan)
 	}
 	s.jobs = slices.DeleteFunc(s.jobs, func(j *item) bool { return j.key == Key{id, m.Cancel} && s.abort(j) })
+	l.see(m.Cancel) // A job that comes by way of its client may be later than its cancellation.
 	if m.Job != nil && l.see(m.Job.Id) {
 		l.trip.Hear(now, mono.Time(m.Job.Sent))
 		s.meter.Received(len(m.Job.Call)+lanewire.Size(m.Job.Replies), time.Duration(l.trip))

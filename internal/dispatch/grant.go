@@ -1,0 +1,44 @@
+package dispatch
+
+import (
+	"slices"
+
+	"github.com/lanternfeed/ebb/internal/wire/lanewire"
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+// A client may withhold a large call. Its job then goes to the gate by way of the client, who adds the call.
+
+// send starts a job on its way to its host.
+func (c *Cell) send(j *job, m *pb.Job) {
+	p, h := j.part, j.host
+	if p.step().Withheld == 0 {
+		c.fx.ToGate(h, &pb.ToGate{Job: m})
+		return
+	}
+	j.granted = m
+	grant := &pb.CallGrant{Step: uint32(len(p.replies)), Gate: h.ID, Job: j.id}
+	if lanewire.LaneOf(h.grantKey) != 0 && lanewire.Seal(grant, h.grantKey, m) == nil {
+		grant.Addr = h.Addr
+	}
+	c.tell(p.order.client, &pb.ToClient{Id: p.order.id, Part: p.Number, Grant: grant})
+}
+
+// relay sends a granted job itself, with the call that its client could not deliver.
+func (c *Cell) relay(o *order, grant *pb.CallGrant) {
+	h := c.host(grant.Gate)
+	if h == nil {
+		return
+	}
+	i := slices.IndexFunc(h.jobs, func(j *job) bool { return j.id == grant.Job && j.part.order == o && j.granted != nil })
+	if i >= 0 && len(grant.Call) == int(h.jobs[i].part.step().Withheld) {
+		m := h.jobs[i].granted
+		h.jobs[i].granted, m.Call = nil, grant.Call
+		c.fx.ToGate(h, &pb.ToGate{Job: m})
+	}
+}
+
+// withholdsRightly reports whether a step's call is either there, or could be relayed later.
+func withholdsRightly(step *pb.Step) bool {
+	return step.Withheld == 0 || step.Withheld <= maxJob && len(step.Call)+len(step.Carries) == 0
+}

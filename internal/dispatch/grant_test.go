@@ -1,0 +1,38 @@
+package dispatch
+
+import (
+	"testing"
+
+	pb "github.com/lanternfeed/ebb/proto/ebb/v1"
+)
+
+func TestAWithheldCallIsRelayedOnceAndOnlyForItsOwnOrder(t *testing.T) {
+	r := newRig(t)
+	r.send(1, r.order(on("store")), &pb.Part{Share: 1, Steps: []*pb.Step{{Withheld: 5}}})
+	r.send(2, r.order(on("model")), through(0))
+	grant := r.about(1).GetGrant()
+	if grant.GetGate() != shardA || grant.Addr != "" {
+		t.Fatalf("a gate that gave no key has the grant %v", grant)
+	}
+	handBack := func(order uint64, call string) {
+		r.FromClient(r.time, r.client, &pb.FromClient{Id: order, Relayed: &pb.CallGrant{Gate: grant.Gate, Job: grant.Job, Call: []byte(call)}})
+	}
+	handBack(2, "other")
+	handBack(1, "larger than was said")
+	r.expectNoJobs(shardA)
+	handBack(1, "large")
+	handBack(1, "again")
+	if job := r.report(answer("done"), shardA); string(job.Call) != "large" || len(r.about(1).Replies) != 1 {
+		t.Errorf("the gate got %q, and the client %v", job.Call, r.about(1))
+	}
+	r.expectNoJobs(shardA)
+}
+
+func TestAWithheldCallOverTheLimitIsDropped(t *testing.T) {
+	r := newRig(t)
+	r.send(1, r.order(on("model")), &pb.Part{Share: 1, Steps: []*pb.Step{{Withheld: maxJob + 1}}})
+	if m := r.about(1); m.GetVerdict() == pb.Verdict_VERDICT_UNSPECIFIED {
+		t.Errorf("the client was told %v", m)
+	}
+	r.expectEmpty()
+}
