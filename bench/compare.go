@@ -33,10 +33,15 @@ type result struct {
 }
 
 func (c *compareCmd) Run(ctx context.Context) error {
+	_, err := c.compare(ctx)
+	return err
+}
+
+func (c *compareCmd) compare(ctx context.Context) (map[string]result, error) {
 	c.Lab.controls = map[string]string{c.Scenario: c.ControlFrom}
 	entries, err := c.entries()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	results := map[string]result{}
 	for _, e := range entries {
@@ -45,24 +50,24 @@ func (c *compareCmd) Run(ctx context.Context) error {
 			changes := json.NewDecoder(strings.NewReader(c.Set))
 			changes.DisallowUnknownFields()
 			if err := changes.Decode(&setting); err != nil {
-				return fmt.Errorf("--set: %w", err)
+				return nil, fmt.Errorf("--set: %w", err)
 			}
 		}
 		r, err := c.Lab.run(ctx, c.Scenario, e.Name, setting, c.Pairs)
 		if err != nil {
-			return fmt.Errorf("%s: %w", e.Name, err)
+			return nil, fmt.Errorf("%s: %w", e.Name, err)
 		}
 		results[e.Name] = result{string(e.Kind), r.Harvest, r.Verdict, r.HarvestIgnoringLatency, r.P50Ratio, r.P99Ratio.WorstWindow, setting}
 		fmt.Printf("%-20s %-9s %-13s harvest %s\n", e.Name, e.Kind, r.Verdict, report.Show("%.3f", r.Harvest))
 		text, err := json.MarshalIndent(results, "", "  ")
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if err := os.WriteFile(filepath.Join(c.Lab.Out, "compare.json"), text, 0o644); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return results, nil
 }
 
 const itself = "ebb"

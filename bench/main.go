@@ -24,13 +24,14 @@ func main() {
 	defer stop()
 	var commands struct {
 		Compare compareCmd `cmd:"" help:"Run Ebb and each peer in turn, and write compare.json."`
+		Suite   suiteCmd   `cmd:"" help:"Compare on several scenarios, and print Ebb's ratio to the best peer."`
 		Search  searchCmd  `cmd:"" help:"Look for one entry's best setting over the compared scenarios, and print each trial as a line of JSON."`
 	}
-	k := kong.Parse(&commands, kong.BindTo(ctx, (*context.Context)(nil)), kong.Exit(func(code int) { os.Exit(min(code, 2)) }))
+	k := kong.Parse(&commands, kong.Vars{"scenarios": comparedScenarios}, kong.BindTo(ctx, (*context.Context)(nil)), kong.Exit(func(code int) { os.Exit(min(code, 2)) }))
 	k.FatalIfErrorf(k.Run())
 }
 
-// lab is the flags that both commands share. All runs of one scenario are judged against the same controls.
+// lab is the flags that the commands share. All runs of one scenario are judged against the same controls.
 type lab struct {
 	Out       string        `required:"" help:"Folder for the results."`
 	Hosts     int           `help:"How many hosts (default: the scenario's, or 25)."`

@@ -15,7 +15,7 @@ import (
 type searchCmd struct {
 	Lab       lab      `embed:""`
 	Name      string   `required:"" help:"The peer or ablation. The search starts from its present setting."`
-	Scenarios []string `default:"steady,deep-rich,mass-reclaim,bottleneck-shift,wide-store,real-models" help:"The scenarios that the one setting must suit."`
+	Scenarios []string `default:"${scenarios}" help:"The scenarios that the one setting must suit."`
 }
 
 // trial is one setting's results, on one pair of each scenario.

@@ -35,3 +35,31 @@ The first three pairs had a quiet machine. In each of the last two, its cores wa
 - **The broken run** had 26 of 1,244 requests over the limit in the second after the neighbor arrived, with next to no stolen time. The later build did not break there, but its median of requests that attempted nothing was 1.100 times the control's, right at the limit. So `wide-store` is not shown to keep latency on real processes.
 
 No `--null` run of these scenarios was made on real processes. No control timed out.
+
+## The gaps
+
+**`real-models`: stolen time.** One more pair at 1f112e0, whose cores waited 1.3 s in all for the hypervisor, passed at 0.334 against a simulated 0.374. The gap is 0.040, and the governor cut nothing.
+The 0.097 above came with 40 s of waiting and two cuts. What is left is in the heavy plan, which was late 5,769 times against 4,237. The real control's p99, which sets the cutoff, is 56.0 ms against 57.9.
+
+**`wide-store`: stray slow reads.** With [turns](store-turns.md), three real pairs give 0.368 and three simulated ones 0.456. A build that logged every read found a tail in the real *control* that the simulator lacks.
+The likely cause is that the rig's store has two threads on one core, so an answer can wait for a time slice behind later calls. `bench/patches/store-loses-its-core.patch` models that with one free number, the share of answers that wait while calls queue.
+These are single pairs of `bench/scenarios/store-neighbors.yaml`:
+
+| | Control's reads: p50, p90, p99 | Deep replies | Harvest |
+|---|---|---|---|
+| Real | 0.9, 2.0, 3.8 ms | 12.9% | 0.348 |
+| Simulated | 0.9, 1.5, 2.4 | 19.1% | 0.410 |
+| 5% wait | 0.9, 1.6, 3.4 | 15.0% | 0.374 |
+| **10% wait** | 0.9, 1.8, 4.1 | 12.7% | 0.348 |
+| 20% wait | 0.9, 2.1, 4.5 | 11.0% | 0.318 |
+
+With that 10%, three simulated pairs of `wide-store` then gave 0.377, which is 0.009 from the real ones. So the tail explains the gap: the window takes each such read for a queue.
+That the threads cause the tail is not shown. A store with one thread was tried on a busy machine, whose noise hid any difference.
+
+The patch is not applied. A scenario's store is defined to serve in order of arrival, so it is the rig's store that should change. The patch also makes `TestLatencyHoldsFromTheStartBesideAStoreWithNoGate` inconclusive, with 1.02% of one window over the limit.
+
+## Fields together
+
+Fifteen generated scenarios of 12 timed hosts and 14 s drew zones, cells, cores, kinds of feature host, fan-out, batches, payloads, hints, features, other services, groups, picks, neighbors and faults of zones at random.
+All ran in the simulator. Ten ran in `bench compare`, with Ebb and each of the nine other entries in turn, and five as three labs on loopback, three of those with a store.
+None crashed or broke a promise other than latency, which was not looked at. Each control lost exactly as many requests in a killed zone as its simulated twin.

@@ -132,3 +132,5 @@ The neighbor gave 3.9, **+10.2%** (seed 40); 3.7, +3.6% (44); and 4.2, +5.8% (45
 
 Under steady load Ebb kept the shard 80% to 90% busy. Fixed rates, and shares of 15% and 50%, have not run on the mended benchmark.
 It no longer shows how the window follows a store whose own speed drifts. Its 5 s windows also do not clear `wide-store`'s break of one second.
+
+[Turns](store-turns.md) later replaced the count of plans in flight.

@@ -1,0 +1,84 @@
+# Plans take turns to read a store
+
+## The problem
+
+On real processes, `wide-store` broke p99 in the second after its neighbor arrived (1.235), and its median was at the limit (1.100). The simulator showed neither.
+One pair has only one such second, so `bench/scenarios/store-neighbors.yaml` has nine. With [the first window](store-window.md), a real pair of it broke the same way, and a build that logged every read showed this:
+
+- Even with no neighbor, baseline's reads took 2.4, 5.0 and 8.3 ms at p50, p90 and p99, against 1.0, 2.1 and 4.1 in the control. That used nearly all of both allowances before any surprise.
+- In the two bad seconds, the requests over the limit had spent 9 to 11 ms in the store.
+
+The code had four faults.
+
+1. **A plan left the window when its first part went on to the next stage.** Lanternfeed's plans had 3.3 parts, so most reads were under no limit and no pause.
+2. A plan held its place through its earlier stages, so the number really reading swung widely around the limit.
+3. The threshold followed p99 alone. Here p99 is three times the median, and the median is what binds.
+4. The pause after a slow read began only when that plan left, and the next quick plan cancelled it.
+
+## Options
+
+One simulated pair each of `wide-store`'s first minute, seed 1, with only a short neighbor at its end. All but the first row have plans of one part, and reads of up to 1,000 candidates.
+
+| Design | Harvest | Median of untouched requests | p99 of baseline's reads |
+|---|---|---|---|
+| The first window | 0.435 | 1.069 | 6.8 ms |
+| The same, with one part | 0.470 | 1.045 | 6.0 ms |
+| A threshold of 9% of p99 | 0.469 | 1.034 | 4.7 ms |
+| Each plan backs off between its reads | 0.476 | 1.041 | 5.9 ms |
+| Turns, a fixed two at a time, of six plans admitted | 0.496 | 1.040 | 4.7 ms |
+| **Turns, one at a time** | 0.504 | 1.023 | 3.6 ms |
+
+Reads that follow one another act on a queue like one large read, and plans arrive at random. With turns, that randomness queues in the dispatcher, where it costs only the plan's spare time.
+A turn for every read would bound parallel reads too, but costs a round trip and three frames for each, and was not built. The agent's protocol reports reads without asking, so such plans get their turn before they start.
+
+## What each change gains
+
+`ebb lab sim wide-store --seed 11`, means of three pairs. Each row but the first two takes one change out.
+
+| Build | Harvest | Median of untouched requests |
+|---|---|---|
+| Before | 0.387 | 1.065 |
+| **Shipped** | 0.467 | 1.040 |
+| The threshold follows p99 alone | 0.453, and one pair inconclusive | 1.062 |
+| The leader sells 1.15 times the limit, not 0.85 | 0.443 | 1.043 |
+| Plans on a store are split as finely as others | 0.438 | 1.041 |
+| Lanternfeed reads 500 candidates a call, not 1,000 | 0.434 | 1.039 |
+
+The last is a change to the service, and the peers have it too. Waiting for turns and having fewer parts cost time: the median of all requests went from 1.21 to 1.25 times the control's.
+
+The queueing model has plans of one stage and one part, so it shows only the costs. `go run -C bench ./stores/model -size 200 -seed 301 -n 10 shipped`:
+
+| Law | Broken of 240, at 1,500/s | Work | Broken, at 200/s | Worst rise | Work |
+|---|---|---|---|---|---|
+| Before | 0 | 58% | 3 | 12% | 68% |
+| **Shipped** | 0 | 51% | 6 | 15% | 59% |
+| Cuts of 15% | 0 | 56% | 8 | 15% | 66% |
+| Cuts of 10%, steps of 0.04 | 1 | 61% | 10 | 15% | 71% |
+
+The last row was the choice on seeds 1 to 6, and these seeds showed it wrong. They then chose the shipped steps, so they are not fresh for that row.
+Three of the shipped law's five worst cases at 200/s are where the store is half of baseline's time and only the probing trickle runs.
+
+## Against fixed caps
+
+Three simulated pairs, with `feature_hosts: hidden` and `deep_cap`. Harvest is over the uncapped oracle. A cap of 4% holds at 0.274, and 5%, 6% and 8% break latency.
+The window has 0.456 on those seeds, or 1.66 times as much. With [the rig's stray slow reads](real-fleets-on-real-processes.md#the-gaps) it has 1.35 times. The aim of 2 is missed: about 0.10 of either figure is the heavy plan, which reads no store.
+
+## On real processes
+
+`ebb lab run wide-store` on a 32-core AMD EPYC VM **keeps every promise with three pairs**. p99 is 1.023 times the control's, and 1.056 in the worst window. Untouched requests' median is 1.041.
+Harvest is 0.368 (0.351, 0.374 and 0.380), against the aim of 0.45. The first pair lost 11 s of CPU to the hypervisor, and alone was inconclusive at 1.121.
+
+One real pair of `store-neighbors.yaml` each:
+
+| | Before | After |
+|---|---|---|
+| Latency | broken | inconclusive |
+| p99 ratio in the neighbor's first second, the worst three of nine | 1.22, 1.18, 1.03 | 1.15, 1.09, 1.06 |
+| Requests over the limit in those nine seconds, of about 10,800 | 75 | 71 |
+| Median of untouched requests | 1.089 | 1.065 |
+| Baseline's reads with no neighbor: p50, p90, p99 | 2.4, 5.0, 8.3 ms | 1.9, 4.1, 6.6 ms |
+| Front ends' CPU | 1.88 | 1.63 |
+| Harvest | 0.363 | 0.348 |
+
+So on real processes turns bought margin and no harvest, and **a neighbor's first second is still close to the limit**. Beside the neighbor, 5% to 7% of requests still go deep, and baseline's reads take about 1.5 times the control's.
+The next thing to try is a limit that grows more slowly while most turns are slow.
