@@ -1,5 +1,7 @@
 # Caps are taken at admission
 
+Gates no longer hold slices, and the gaps that this entry ends with are closed: see [the later decision](one-mechanism-for-caps.md).
+
 **The problem.** Only gates enforced caps. A plan that declared draws and then called Redis itself, as the docs advised, reached 106,100 keys/s under a cap of 60,000, while `ebb status` showed 0. A tester, which is a model, found it. Such a plan never even sent its order, since that left with the first call.
 
 **Options.** Only the last was built.
