@@ -44,6 +44,9 @@ One file for each design decision: the problem, what was tried, and what failed.
 
 - [Keeping a cap through a failover](cap-slices-across-failover.md)
 - [Caps are taken at admission](caps-at-admission.md)
+- [Relays alone enforce caps](one-mechanism-for-caps.md)
+- [A leader for 30,000 gates](a-leader-for-30000-gates.md)
+- [One policy for each service](one-policy-for-each-service.md)
 - [A library for backoff, and none for the cap's buckets](buckets-and-backoff.md)
 - [Spreading the news of lost gates](news-without-a-leader.md)
 - [The control plane on a starved machine](overload-of-the-control-plane.md)
